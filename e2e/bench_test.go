@@ -57,7 +57,8 @@ func BenchmarkThousandPlanChanges(b *testing.B) {
 
 	for i := range 250 {
 		for _, op := range []string{"pin", "unpin", "forbid", "allow"} {
-			if c.Steer(op, of(i)); op == "pin" {
+			c.Steer(op, of(i))
+			if op == "pin" {
 				assert.Len(b, c.Ask(of(i)).Matrix, 4)
 			}
 		}

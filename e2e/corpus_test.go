@@ -97,7 +97,8 @@ func TestCorpusIsServedFromSummaries(t *testing.T) {
 			}
 			return a.Path == summary
 		})
-		if rounds++; rounds >= 3 && len(waiting) > 0 {
+		rounds++
+		if rounds >= 3 && len(waiting) > 0 {
 			rig.Until(t, "the planner has caught up", func() bool { return caughtUp(c.Plan()) })
 		}
 		return len(waiting) == 0 || t.Failed()

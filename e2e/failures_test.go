@@ -146,7 +146,8 @@ func aStormsExcessIsRefused(t *testing.T) {
 	for i := range answers {
 		asking.Go(func() {
 			defer ended.Add(1)
-			if answers[i] = c.Ask(panel(fmt.Sprintf(`max(stormy{pod="p%d"})`, i), 5*minute)); strings.Contains(answers[i].Body, "overloaded") {
+			answers[i] = c.Ask(panel(fmt.Sprintf(`max(stormy{pod="p%d"})`, i), 5*minute))
+			if strings.Contains(answers[i].Body, "overloaded") {
 				shed.Add(1)
 			}
 		})
@@ -180,7 +181,8 @@ func summariesTakeAStormOver(t *testing.T) {
 		i := sent.Add(1)
 		text := fmt.Sprintf([]string{`sum(rate(stormy{pod="p%d"}[1m]))`, `max(stormy{pod="p%d"})`, `irate(stormy{pod="p%d"}[1m])`, `avg(delta(stormy{pod="p%d"}[2m]))`}[i%4], i/4%500)
 		a := c.Ask(panel(text, 5*minute))
-		if streak.Add(1); a.Path != summary {
+		streak.Add(1)
+		if a.Path != summary {
 			streak.Store(0)
 		}
 		if a.Code != http.StatusServiceUnavailable && i%11 == 0 {

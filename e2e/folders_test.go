@@ -34,7 +34,8 @@ func startWithoutVolumes(t *testing.T, emptyGateway bool) {
 	rig.Parallel(t)
 	c := rig.Start(t, rig.Options{})
 	c.Write(counters("kept", 40, rig.Now(1)-20*minute, rig.Now(1))...)
-	if g := c.Gateways[0]; emptyGateway {
+	g := c.Gateways[0]
+	if emptyGateway {
 		g.Kill()
 		require.NoError(t, os.RemoveAll(g.Dir))
 		c.Restart(g)

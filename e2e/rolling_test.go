@@ -144,7 +144,8 @@ func TestControllersStartOneAfterAnother(t *testing.T) {
 	c := rig.Start(t, rig.Options{Controllers: 3})
 	for _, disks := range []string{"kept", "empty"} {
 		for _, p := range c.Controllers {
-			if p.Kill(); disks == "empty" {
+			p.Kill()
+			if disks == "empty" {
 				require.NoError(t, os.RemoveAll(p.Dir))
 			}
 		}

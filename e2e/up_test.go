@@ -23,7 +23,8 @@ import (
 func stopUp(c *rig.Cluster, signal syscall.Signal) {
 	members := c.Status().Members
 	c.Up.Signal(signal)
-	if code := c.Up.ExitCode(); signal != syscall.SIGKILL {
+	code := c.Up.ExitCode()
+	if signal != syscall.SIGKILL {
 		require.Zero(c.T, code, c.Up.Log())
 	}
 	for _, m := range members {
@@ -50,7 +51,8 @@ func TestUpSupervisesItsMembers(t *testing.T) {
 	c.AwaitHealthy()
 	roles := map[string]int{}
 	for _, m := range c.Status().Members {
-		if roles[string(m.Role)]++; roles[string(m.Role)] > 1 {
+		roles[string(m.Role)]++
+		if roles[string(m.Role)] > 1 {
 			continue
 		}
 		require.NoError(t, syscall.Kill(m.PID, syscall.SIGKILL))

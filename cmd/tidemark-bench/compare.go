@@ -77,7 +77,8 @@ func (c *compareCommand) Run(ctx context.Context) error {
 	var failures []error
 	for i := 0; i < c.Rounds*len(contenders) && ctx.Err() == nil; i++ {
 		r, err := c.runOne(ctx, contenders[i%len(contenders)])
-		if failures = append(failures, err); r != nil {
+		failures = append(failures, err)
+		if r != nil {
 			reports = append(reports, r)
 		}
 	}
@@ -104,7 +105,8 @@ func (c *compareCommand) runOne(ctx context.Context, one contender) (r *report.R
 	system.Stop()
 	if err == nil {
 		r.System = system.Name
-		if r.Print(os.Stdout); !one.lenient {
+		r.Print(os.Stdout)
+		if !one.lenient {
 			err = r.Verdict()
 		}
 	}

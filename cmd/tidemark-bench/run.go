@@ -67,7 +67,8 @@ type targetFlags struct {
 func (f targetFlags) apply(cfg *run.Config) (err error) {
 	cfg.Target = client.Config{QueryURLs: f.URL, WriteURLs: f.WriteURL, Token: f.Token}
 	cfg.Part, cfg.Start = feed.Part(f.Part), f.Start
-	cfg.DataDir, cfg.Processes = f.Data, usage.Roles{}
+	cfg.DataDir = f.Data
+	cfg.Processes = usage.Roles{}
 	for _, pid := range f.PID {
 		cfg.Processes[pid] = "given"
 	}

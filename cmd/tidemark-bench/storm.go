@@ -24,7 +24,8 @@ func (f scenarioFlags) run(ctx context.Context, cfg storm.Config) error {
 	if err := f.Target.apply(&base); err != nil {
 		return err
 	}
-	cfg.Length, cfg.Quiet = f.Duration, f.Quiet
+	cfg.Length = f.Duration
+	cfg.Quiet = f.Quiet
 	result, err := storm.Run(ctx, base, cfg)
 	if err != nil {
 		return err

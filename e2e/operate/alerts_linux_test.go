@@ -41,7 +41,8 @@ func (m *monitor) forget() { m.scrapes = [][]promql.Series{scrape(m.Client, m.ta
 
 // firing takes a scrape, and evaluates an alert as if the first and the last three lay 90 s apart.
 func (m *monitor) firing(alert string) bool {
-	if m.scrapes = append(m.scrapes, scrape(m.Client, m.targets, 0)); len(m.scrapes) > 4 {
+	m.scrapes = append(m.scrapes, scrape(m.Client, m.targets, 0))
+	if len(m.scrapes) > 4 {
 		m.scrapes = slices.Delete(m.scrapes, 1, 2)
 	}
 	now, places := rig.Now(1), map[string]int{}

@@ -126,7 +126,8 @@ func TestDashboardAndAlertsWorkOnWhatMembersExport(t *testing.T) {
 		exprs[rule.Alert] = rule.Expr
 		require.Contains(t, string(manual), "`"+rule.Alert+"`")
 		// How slow this machine is, and how much it has refused meanwhile, is not the test's business.
-		if got := c.Check(rig.Query{Expr: rule.Expr, End: end}).Matrix; !strings.Contains(rule.Expr, "tidemark_http_") {
+		got := c.Check(rig.Query{Expr: rule.Expr, End: end}).Matrix
+		if !strings.Contains(rule.Expr, "tidemark_http_") {
 			require.Empty(t, got, "%s fires on a healthy cluster", rule.Alert)
 		}
 	}

@@ -214,7 +214,8 @@ func TestOnePrometheusBlocksImportedOneByOneLoseNothing(t *testing.T) {
 	for _, late := range []struct{ every, first int64 }{{20, 0}, {20, 1}, {2, 0}} {
 		name, f := fmt.Sprintf("late_%d_%d", late.every, late.first), newFolder(t)
 		for k := int64(0); k <= 240; k++ {
-			if at := end - hour + k*15*second; k%late.every != 1 {
+			at := end - hour + k*15*second
+			if k%late.every != 1 {
 				f.scrape(name, at, at, 1)
 			}
 		}

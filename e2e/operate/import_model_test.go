@@ -82,7 +82,7 @@ func drawTarget(r *rand.Rand) target {
 			// The target is read up to a fifth of an interval after the timestamp.
 			s := reading{at: at + r.Int64N(3), level: float64(at + r.Int64N(g.interval/5)), histogram: histogramsFrom <= at && at < histogramsTo}
 			s.stale = at >= end || slices.ContainsFunc(holes, func(h [2]int64) bool { return h[0] <= at && at < h[1] })
-			if !s.stale || up && marks {
+			if !s.stale || (up && marks) {
 				g.scrapes[i] = append(g.scrapes[i], s)
 			}
 			up = !s.stale
@@ -175,7 +175,8 @@ func drawAlone(r *rand.Rand) target {
 			s.at = min(s.at+r.Int64N(g.interval-5), modelBlocks*modelBlock-1)
 		}
 		s.late = late && r.IntN(8) == 0
-		if list = append(list, s); marked && !uneven && r.IntN(4) == 0 {
+		list = append(list, s)
+		if marked && !uneven && r.IntN(4) == 0 {
 			list = append(list, reading{at: s.at + g.interval/3, histogram: !s.histogram, stale: true, late: true})
 		}
 	}
@@ -281,7 +282,7 @@ func (g target) check(got []int64, until int64, repeated *int64) error {
 		gap := got[i] - got[i-1]
 		// Beside remote write of one replica alone, it is the known bug import-source-not-on-record.
 		known := until != math.MaxInt64 && got[i] >= 2*modelBlock && gap >= 10*second && (g.alone(got[i-1], until) || g.alone(got[i], until))
-		if gap < g.interval/2-3 && !known || scrapes[got[i]].level < scrapes[got[i-1]].level {
+		if (gap < g.interval/2-3 && !known) || scrapes[got[i]].level < scrapes[got[i-1]].level {
 			return fmt.Errorf("the scrape at %d is stored twice: %s", got[i], around(got[i]))
 		} else if gap < g.interval/2-3 {
 			*repeated++

@@ -34,7 +34,8 @@ func writeBlock(t *testing.T, dir string, all []promql.Series, ints map[int64]*h
 			must(app.Append(0, s.Metric, p.T, p.F))
 		}
 		for _, p := range s.Histograms {
-			if whole := ints[p.T]; s.Metric.Get("__name__") == "ints" {
+			whole := ints[p.T]
+			if s.Metric.Get("__name__") == "ints" {
 				must(app.AppendHistogram(0, s.Metric, p.T, whole.Copy(), nil))
 			} else {
 				must(app.AppendHistogram(0, s.Metric, p.T, nil, p.H.Copy()))

@@ -66,7 +66,8 @@ func TestARestoreGetsThroughLessRoomThanOneRequestNeeds(t *testing.T) {
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		if refused[string(body)]++; refused[string(body)] > 3 {
+		refused[string(body)]++
+		if refused[string(body)] > 3 {
 			http.Error(w, "this request will never fit", http.StatusGone)
 		} else {
 			http.Error(w, route.ErrSeriesLimit.Error()+": wait", http.StatusServiceUnavailable)

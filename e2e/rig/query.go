@@ -81,7 +81,8 @@ func (a Answer) Values() (values []float64) {
 func (c Client) Ask(q Query) Answer {
 	path := "/api/v1/query_range"
 	if q.Step == 0 {
-		if path = "/api/v1/query"; q.End == 0 {
+		path = "/api/v1/query"
+		if q.End == 0 {
 			q.End = Now(1)
 		}
 	}

@@ -80,7 +80,8 @@ func (r *Record) Add(series ...promql.Series) {
 		r.metrics = map[string]map[string]promql.Series{}
 	}
 	for _, s := range series {
-		name, key := s.Metric.Get("__name__"), s.Metric.String()
+		name := s.Metric.Get("__name__")
+		key := s.Metric.String()
 		if r.metrics[name] == nil {
 			r.metrics[name] = map[string]promql.Series{}
 		}

@@ -46,7 +46,7 @@ func (s *Server) lastFiles() int64 {
 // leavingFiles refuses a look-up for the sake of writes. Only the engine knows whether a query has lost its summary.
 func (s *Server) leavingFiles(isQuery bool, read func(http.ResponseWriter, *http.Request) int) func(http.ResponseWriter, *http.Request) int {
 	return func(w http.ResponseWriter, r *http.Request) int {
-		if !isQuery && (s.usesOver(7) || s.crowded() && !isRule(r.Header)) {
+		if !isQuery && (s.usesOver(7) || (s.crowded() && !isRule(r.Header))) {
 			return sendFailure(w, classify(sched.ErrCrowded))
 		}
 		return read(w, r)

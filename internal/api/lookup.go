@@ -54,7 +54,8 @@ func (s *Server) series(ctx context.Context, w http.ResponseWriter, p *params) e
 		return fault.Invalid("no match[] parameter provided")
 	}
 	l, err := s.lookup(p)
-	if p.check("match[]", err); p.err != nil {
+	p.check("match[]", err)
+	if p.err != nil {
 		return p.err
 	}
 	list, err := s.cfg.Engine.Series(ctx, l)
@@ -100,7 +101,8 @@ func (s *Server) names(w http.ResponseWriter, p *params, find func(engine.Lookup
 
 func endList[T any](out *reply, list []T, limit int, encode func([]T)) {
 	list, cut := truncate(list, limit)
-	if encode(list); cut {
+	encode(list)
+	if cut {
 		out.notes("warnings", []string{truncated})
 	}
 	out.end()
@@ -118,7 +120,8 @@ func (s *Server) metadata(ctx context.Context, w http.ResponseWriter, p *params)
 		}
 		return n
 	}
-	limit, perMetric := number("limit"), number("limit_per_metric")
+	limit := number("limit")
+	perMetric := number("limit_per_metric")
 	if p.err != nil {
 		return p.err
 	}

@@ -26,7 +26,9 @@ func originOf(r *http.Request) (route.Origin, error) {
 	if o.History {
 		seconds, err := strconv.ParseUint(cmp.Or(query.Get("interval"), "0"), 10, 16)
 		source, known := map[string]uint32{"": 0, "late": batch.LateSource, "own": batch.OwnBackup, "records": batch.Records}[query.Get("source")]
-		if o.Source, o.Interval = source, uint16(seconds); err != nil || !known {
+		o.Source = source
+		o.Interval = uint16(seconds)
+		if err != nil || !known {
 			return o, fault.Invalid("a history's interval is a whole number of seconds below 65,536, and its source is late, own or records")
 		}
 	}

@@ -50,7 +50,8 @@ func readParams(w http.ResponseWriter, r *http.Request) *params {
 	if multi := r.ParseMultipartForm(maxFormBytes); err == nil && !errors.Is(multi, http.ErrNotMultipart) {
 		err = multi
 	}
-	if intake.From(r.Context()).Done(); errors.Is(err, os.ErrDeadlineExceeded) {
+	intake.From(r.Context()).Done()
+	if errors.Is(err, os.ErrDeadlineExceeded) {
 		p.err = fault.Refused("the form took too long to arrive")
 	} else if err != nil {
 		p.err = fault.Invalid("error parsing form values: %w", err)

@@ -39,7 +39,8 @@ func (p *params) instantRequest(now time.Time) engine.Request {
 }
 
 func (p *params) rangeRequest() engine.Request {
-	start, end := p.time("start"), p.time("end")
+	start := p.time("start")
+	end := p.time("end")
 	if end < start {
 		p.check("end", errors.New("end timestamp must not be before start time"))
 	}
@@ -110,7 +111,9 @@ func (s *Server) query(ctx context.Context, w http.ResponseWriter, p *params, re
 	out := s.succeed(w, p.r)
 	work := new(fan.Serial)
 	defer work.Rest()
-	out.points, out.work, out.watch = true, work, watch
+	out.points = true
+	out.work = work
+	out.watch = watch
 	out.Raw(`{"resultType":"` + string(value.Type()) + `","result":`)
 	out.result(value)
 	// Only on request: given stats, Grafana forgets the result type of the first series.

@@ -61,10 +61,16 @@ func (s *Server) succeed(w http.ResponseWriter, r *http.Request) *reply {
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Vary", "Accept-Encoding")
 	p := s.replies.Get().(*reply)
-	p.server, p.w, p.Buf = s, w, p.Buf[:0]
+	p.server = s
+	p.w = w
+	p.Buf = p.Buf[:0]
 	p.client, p.until = outlet.Of(r.Context()), time.Now().Add(2*maxTimeout)
-	p.zip, p.begun, p.points, p.work = acceptsGzip(r.Header.Get("Accept-Encoding")), false, false, nil
-	p.stream, p.failed = pointzip.Stream{}, false
+	p.zip = acceptsGzip(r.Header.Get("Accept-Encoding"))
+	p.begun = false
+	p.points = false
+	p.work = nil
+	p.stream = pointzip.Stream{}
+	p.failed = false
 	p.zipper.Reset()
 	p.Raw(`{"status":"success","data":`)
 	return p
@@ -72,7 +78,8 @@ func (s *Server) succeed(w http.ResponseWriter, r *http.Request) *reply {
 
 func (p *reply) send(part []byte, last bool) {
 	whole := last && !p.begun
-	if p.zip = p.zip && (!whole || len(part) >= zipBytes); p.zip {
+	p.zip = p.zip && (!whole || len(part) >= zipBytes)
+	if p.zip {
 		part = p.compress(part, last)
 		p.w.Header().Set("Content-Encoding", "gzip")
 	}
@@ -91,7 +98,8 @@ func (p *reply) write(part []byte, last bool) {
 	if !p.failed && (p.begun || len(part) >= spillBytes/4) { // The kernel takes a small reply at once.
 		_ = http.NewResponseController(p.w).SetWriteDeadline(time.Now().Add(min(partTimeout, time.Until(p.until))))
 	}
-	p.begun, p.watch = true, nil
+	p.begun = true
+	p.watch = nil
 	p.client.Write(func() {
 		_, err := p.w.Write(part)
 		p.failed = err != nil
@@ -102,7 +110,8 @@ func (p *reply) write(part []byte, last bool) {
 }
 
 func (p *reply) compress(part []byte, last bool) []byte {
-	if p.zipped.Reset(); p.points {
+	p.zipped.Reset()
+	if p.points {
 		p.zipped.Grow(2*len(part) + 512)
 		p.stream.Add(part)
 		out := p.zipper.Append(p.stream.Begin(p.zipped.AvailableBuffer()), part)
@@ -117,7 +126,8 @@ func (p *reply) compress(part []byte, last bool) []byte {
 		}
 		p.general.Reset(&p.zipped)
 	}
-	if _, _ = p.general.Write(part); last {
+	_, _ = p.general.Write(part)
+	if last {
 		_ = p.general.Close()
 	}
 	return p.zipped.Bytes()
@@ -134,7 +144,8 @@ func (p *reply) notes(name string, list []string) {
 func (p *reply) end() {
 	p.Raw("}")
 	p.send(p.Buf, true)
-	p.w, p.client = nil, nil
+	p.w = nil
+	p.client = nil
 	p.server.replies.Put(p)
 }
 

@@ -115,7 +115,8 @@ func (p *reply) encodePart(list seriesList, lo, hi int, zip bool) {
 		p.Series(s)
 		return true
 	})
-	if p.zipped.Reset(); zip {
+	p.zipped.Reset()
+	if zip {
 		p.zipped.Grow(2*len(p.Buf) + 512)
 		p.part = p.zipper.Append(p.zipped.AvailableBuffer(), p.Buf)
 	}

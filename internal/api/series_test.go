@@ -51,7 +51,8 @@ func TestALongResultInPartsIsTheSameText(t *testing.T) {
 			h := &histogram.FloatHistogram{Count: 3 * p.F, PositiveSpans: []histogram.Span{{Length: 3}}, PositiveBuckets: []float64{p.F, p.F, p.F}}
 			histograms[i].Histograms = append(histograms[i].Histograms, promql.HPoint{T: p.T, H: h})
 		}
-		if histograms[i].Floats = nil; i > 0 {
+		histograms[i].Floats = nil
+		if i > 0 {
 			mixed[i] = histograms[i]
 		}
 	}

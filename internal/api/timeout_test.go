@@ -64,7 +64,8 @@ func TestKnownAQueryThatHasLostItsSummaryOutlastsTheLimitOnARead(t *testing.T) {
 		_, e := newServer(Config{})
 		s, began := New(Config{Engine: slowEngine{e, sched.NewAdmission(sched.New(1), 100, time.Now)}}), time.Now()
 		var broken error
-		if w := get(s, "query?query=displaced"); time.Since(began) > sched.MaxTimeout {
+		w := get(s, "query?query=displaced")
+		if time.Since(began) > sched.MaxTimeout {
 			broken = fmt.Errorf("it got %d after %v of a fake clock", w.Code, time.Since(began))
 		}
 		knownbug.Open(t, "displaced-query-has-no-time-limit", broken)

@@ -49,7 +49,8 @@ func findBlocks(ctx context.Context, scratch string, paths []string) (blocks []B
 			return nil, fault.Invalid("%s holds no Prometheus block", path)
 		}
 		for i := range found {
-			if found[i].folder = filepath.Clean(path); found[i].Dir == path {
+			found[i].folder = filepath.Clean(path)
+			if found[i].Dir == path {
 				found[i].folder = filepath.Dir(found[i].folder)
 			}
 		}
@@ -184,7 +185,8 @@ func (j *Job) Import(ctx context.Context, paths []string, given map[string]strin
 	err = l.importAll(ctx, passes)
 	var doubtful []Block
 	for _, p := range passes {
-		if l.result.add(p.result); p.result.Covered > 0 && onlyLate(blocks, p.group[0].source()) {
+		l.result.add(p.result)
+		if p.result.Covered > 0 && onlyLate(blocks, p.group[0].source()) {
 			doubtful = append(doubtful, p.group...)
 		}
 	}
@@ -218,7 +220,8 @@ func (l *loader) importAll(ctx context.Context, passes []pass) error {
 			}
 			one := &loader{Job: l.Job, span: l.span, path: p.path, quiet: again, result: Loaded{Floor: l.result.Floor, MayRepeat: p.result.MayRepeat}}
 			err := one.importBlocks(ctx, p.group, p.extra, p.replica)
-			if p.result, l.result.Floor = one.result, one.result.Floor; err != nil {
+			p.result, l.result.Floor = one.result, one.result.Floor
+			if err != nil {
 				return fmt.Errorf("%s: %w", names(p.group), err)
 			}
 		}

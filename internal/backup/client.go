@@ -81,7 +81,8 @@ func (j *Job) once(ctx context.Context, path, contentType string, body []byte) (
 		return reply{}, fault.Invalid("--url: %w", err)
 	}
 	if contentType != "" {
-		req.Method, req.Header = http.MethodPost, http.Header{"Content-Type": {contentType}, "Content-Encoding": {"snappy"}}
+		req.Method = http.MethodPost
+		req.Header = http.Header{"Content-Type": {contentType}, "Content-Encoding": {"snappy"}}
 	}
 	if j.Token != "" {
 		req.Header.Set("Authorization", "Bearer "+j.Token)

@@ -106,7 +106,8 @@ func (c *labelCheck) judge(probe labels.Labels, stored []labels.Labels) (seen si
 			}
 		})
 		if len(lacking) == 0 {
-			seen.plain, seen.named = seen.plain || !named, seen.named || named
+			seen.plain = seen.plain || !named
+			seen.named = seen.named || named
 			continue
 		}
 		seen.refusal = fault.Invalid("nothing was written: the blocks have %s, and the cluster has %s. If that is the same Prometheus, "+
@@ -150,10 +151,12 @@ func probesOf(ctx context.Context, block *tsdb.Block, metric string, extra label
 		if len(metas) == 0 {
 			continue
 		}
-		if end := metas[len(metas)-1].MaxTime; metric == targetMetric {
+		end := metas[len(metas)-1].MaxTime
+		if metric == targetMetric {
 			probes = append(probes, withExternal(own.Labels(), extra))
 		} else if len(probes) == 0 || end > latest {
-			probes, latest = []labels.Labels{withExternal(own.Labels(), extra)}, end
+			probes = []labels.Labels{withExternal(own.Labels(), extra)}
+			latest = end
 		}
 	}
 	return probes, series.Err()

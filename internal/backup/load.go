@@ -63,10 +63,14 @@ type Loaded struct {
 func (l *Loaded) samples() int64 { return l.Stored + l.Covered + l.Skipped + l.Expired + l.Rejected }
 
 func (l *Loaded) add(more Loaded) {
-	l.Stored, l.Covered, l.Skipped = l.Stored+more.Stored, l.Covered+more.Covered, l.Skipped+more.Skipped
-	l.Expired, l.Floor = l.Expired+more.Expired, max(l.Floor, more.Floor)
+	l.Stored = l.Stored + more.Stored
+	l.Covered = l.Covered + more.Covered
+	l.Skipped = l.Skipped + more.Skipped
+	l.Expired = l.Expired + more.Expired
+	l.Floor = max(l.Floor, more.Floor)
 	l.Rejected, l.Rejection = l.Rejected+more.Rejected, cmp.Or(l.Rejection, more.Rejection)
-	l.Guessed, l.MayRepeat = l.Guessed+more.Guessed, l.MayRepeat+more.MayRepeat
+	l.Guessed = l.Guessed + more.Guessed
+	l.MayRepeat = l.MayRepeat + more.MayRepeat
 }
 
 // loader writes samples to a cluster.
@@ -144,7 +148,8 @@ type request struct {
 func (w *lane) request(interval uint16) *request {
 	q := w.requests[interval]
 	if q == nil {
-		if q = (&request{path: w.path}); interval > 0 {
+		q = (&request{path: w.path})
+		if interval > 0 {
 			q.path += fmt.Sprint("&interval=", interval)
 		}
 		w.requests[interval] = q
@@ -170,7 +175,8 @@ func appendField(b []byte, field protowire.Number, value []byte) []byte {
 func (w *lane) Add(s *frame.Series) error {
 	first, end := w.span.within(s.T)
 	from, _ := slices.BinarySearch(s.T[:end], w.floor)
-	if from = max(from, first); end-from < len(s.T) {
+	from = max(from, first)
+	if end-from < len(s.T) {
 		w.note(Loaded{Skipped: int64(len(s.T) - (end - first)), Expired: int64(from - first), Floor: w.floor})
 	}
 	for from < end {
@@ -293,7 +299,9 @@ func (w *lane) account(r reply, times []int64) (Loaded, error) {
 			out.Expired++
 		}
 	}
-	if out.Floor, out.Rejected = d.Floor, missing-out.Expired; out.Rejected > 0 {
+	out.Floor = d.Floor
+	out.Rejected = missing - out.Expired
+	if out.Rejected > 0 {
 		out.Rejection = fmt.Sprint(r.err())
 	}
 	return out, nil
@@ -302,7 +310,8 @@ func (w *lane) account(r reply, times []int64) (Loaded, error) {
 // Describe implements frame.Sink.
 func (w *lane) Describe(m frame.Metadata) error {
 	w.metadata = append(w.metadata, prompb.MetricMetadata{MetricFamilyName: m.Metric, Type: prompb.FromMetadataType(m.Type), Unit: m.Unit, Help: m.Help})
-	if w.metadataWeight += seriesWeight + textWeight*(len(m.Metric)+len(m.Unit)+len(m.Help)); w.metadataWeight < requestWeight {
+	w.metadataWeight += seriesWeight + textWeight*(len(m.Metric)+len(m.Unit)+len(m.Help))
+	if w.metadataWeight < requestWeight {
 		return nil
 	}
 	return w.sendMetadata()
@@ -317,7 +326,8 @@ func (w *lane) sendMetadata() error {
 	if err != nil {
 		return err
 	}
-	w.metadata, w.metadataWeight = w.metadata[:0], 0
+	w.metadata = w.metadata[:0]
+	w.metadataWeight = 0
 	r, err := w.call(w.ctx, writePath, writeV1, s2.EncodeSnappy(nil, body))
 	if err != nil {
 		return err

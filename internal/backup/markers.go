@@ -90,7 +90,8 @@ func keepOvertaken(wal, late *wlog.WL, since int64) error {
 	records := wlog.NewReader(segments)
 	for records.Next() {
 		found, err := o.in(records.Record())
-		if found = slices.DeleteFunc(found, func(s record.RefFloatHistogramSample) bool { return s.T < since }); err == nil && len(found) > 0 {
+		found = slices.DeleteFunc(found, func(s record.RefFloatHistogramSample) bool { return s.T < since })
+		if err == nil && len(found) > 0 {
 			data, _ := encoder.FloatHistogramSamples(found, nil)
 			err = late.Log(data)
 		}

@@ -18,7 +18,8 @@ import (
 func (j *Job) Restore(ctx context.Context, dir string, span Span) (Loaded, error) {
 	m, err := Open(dir)
 	if err != nil {
-		if m = salvage(ctx, dir); m == nil {
+		m = salvage(ctx, dir)
+		if m == nil {
 			return Loaded{}, err
 		}
 	}
@@ -90,7 +91,8 @@ func (r *reading) fill(ctx context.Context, _ int, sink frame.Sink) error {
 		}
 		path := partPath(r.dir, i)
 		decode := func(f frame.Frame) error {
-			if r.hasSources[i] = r.hasSources[i] || f.Sources(); f.Sources() != r.sources {
+			r.hasSources[i] = r.hasSources[i] || f.Sources()
+			if f.Sources() != r.sources {
 				return nil
 			}
 			return decoder.Decode(f, sink)

@@ -141,7 +141,8 @@ func (j *Job) page(ctx context.Context, cluster string, part int, cursor string)
 	if err == nil {
 		err = r.err()
 	}
-	if next = r.header.Get(export.NextHeader); err == nil && next == "" {
+	next = r.header.Get(export.NextHeader)
+	if err == nil && next == "" {
 		err = fmt.Errorf("a reply has no %s header; a proxy must pass it on", export.NextHeader)
 	}
 	if err == nil {

@@ -49,7 +49,8 @@ func oneTenant(blocks []Block, given map[string]string) error {
 	var first string
 	for _, b := range blocks {
 		tenant := b.Thanos.Labels[tenantLabel]
-		if first = cmp.Or(first, tenant); tenant != "" && tenant != first {
+		first = cmp.Or(first, tenant)
+		if tenant != "" && tenant != first {
 			return fault.Invalid("nothing was written: the blocks are of the tenants %q and %q. Import each with a --label of its own, "+
 				"or give --label %s= to merge them", first, tenant, tenantLabel)
 		}
@@ -63,7 +64,7 @@ func withoutReplaced(blocks []Block) []Block {
 	kept := map[[16]byte]bool{}
 	for _, b := range blocks {
 		for _, id := range b.Compaction.Sources {
-			kept[id] = kept[id] || !b.marked && b.Thanos.Downsample.Resolution == 0
+			kept[id] = kept[id] || (!b.marked && b.Thanos.Downsample.Resolution == 0)
 		}
 	}
 	return slices.DeleteFunc(blocks, func(b Block) bool {

@@ -17,7 +17,8 @@ func isTorn(rest []byte, offset int) bool {
 	for len(rest) > fragmentHeader {
 		size := fragmentHeader + int(binary.BigEndian.Uint16(rest[1:]))
 		if rest[0] == 0 {
-			if size = min(logPage-offset%logPage, len(rest)); slices.Max(rest[:size]) != 0 {
+			size = min(logPage-offset%logPage, len(rest))
+			if slices.Max(rest[:size]) != 0 {
 				return false
 			}
 		} else if size > len(rest) {
@@ -32,7 +33,8 @@ func isTorn(rest []byte, offset int) bool {
 func isWhole(fragment []byte) bool {
 	var sum uint32
 	for b := range slices.Chunk(fragment[fragmentHeader:], 1) {
-		if sum = crc32.Update(sum, castagnoli, b); sum == binary.BigEndian.Uint32(fragment[3:]) {
+		sum = crc32.Update(sum, castagnoli, b)
+		if sum == binary.BigEndian.Uint32(fragment[3:]) {
 			return true
 		}
 	}

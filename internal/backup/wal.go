@@ -33,7 +33,8 @@ func copyLogs(scratch, dir string) (found bool, _ error) {
 			return false, fmt.Errorf("%s is damaged: %w. Starting Prometheus on a copy of the folder cuts the log off there, and the rest can be imported",
 				filepath.Join(dir, segment), err)
 		}
-		if found = true; name == "wbl" {
+		found = true
+		if name == "wbl" {
 			if err := dropMarkers(filepath.Join(scratch, name)); err != nil {
 				return false, err
 			}
@@ -53,7 +54,8 @@ func checkLog(root, name string) (segment string, err error) {
 		return name, err
 	}
 	err = fs.WalkDir(os.DirFS(root), name, func(path string, entry fs.DirEntry, err error) error {
-		if segment = path; err != nil {
+		segment = path
+		if err != nil {
 			return err
 		} else if filepath.Ext(path) == ".tmp" && entry.IsDir() { // a checkpoint that is being written
 			return fs.SkipDir

@@ -51,7 +51,8 @@ func (cmd deleteCmd) Run(c console) error {
 	if err != nil {
 		return err
 	}
-	if p.Deleted = cmd.Yes; cmd.Yes {
+	p.Deleted = cmd.Yes
+	if cmd.Yes {
 		resp, err := cmd.do(c, http.MethodPost, "/api/v1/admin/tsdb/delete_series", form)
 		if err != nil {
 			return err
@@ -72,7 +73,8 @@ func (cmd deleteCmd) preview(c console, form url.Values) (deletionPreview, error
 	}
 	p := deletionPreview{Series: min(len(reply.Data), previewCounts), More: len(reply.Data) > previewCounts, Metrics: map[string]int{}}
 	for i, lset := range reply.Data[:p.Series] {
-		if p.Metrics[lset.Get(model.MetricNameLabel)]++; i < previewShows {
+		p.Metrics[lset.Get(model.MetricNameLabel)]++
+		if i < previewShows {
 			p.Examples = append(p.Examples, lset.String())
 		}
 	}

@@ -24,7 +24,7 @@ func (f haltFlags) halt(logger *slog.Logger) *controller.Halt {
 	chosen := func(c plan.Change) bool {
 		return slices.ContainsFunc(f.TestHaltAt, func(at string) bool {
 			kind, metric, _ := strings.Cut(at, ":")
-			return kind == c.Kind.String() && (metric == "" || c.Leaf != nil && c.Leaf.Metric() == metric)
+			return kind == c.Kind.String() && (metric == "" || (c.Leaf != nil && c.Leaf.Metric() == metric))
 		})
 	}
 	return &controller.Halt{

@@ -55,7 +55,7 @@ func ambiguity(text string, at, now time.Time) string {
 		unlikely := seconds != 0 && seconds < firstSecond
 		for _, compact := range []string{"2006010215", "200601021504"} {
 			_, err := time.Parse(compact, text)
-			unlikely = unlikely || err == nil && at.After(now.AddDate(1, 0, 0))
+			unlikely = unlikely || (err == nil && at.After(now.AddDate(1, 0, 0)))
 		}
 		if unlikely {
 			return "a number is Unix seconds, which makes it " + at.UTC().Format(time.RFC3339)

@@ -51,7 +51,8 @@ func (cmd planShowCmd) Run(c console, parent *planCmd) error {
 
 func printPlan(s *sheet, rep planner.Report) {
 	s.line("Plan version %d: %s", rep.Version, english.Plural(rep.Total, "summary", "summaries"))
-	if b := rep.Budget; rep.Measured || rep.Surveyed {
+	b := rep.Budget
+	if rep.Measured || rep.Surveyed {
 		s.line("Budget: %s of %s, %.2f of %.1f cores", bytesText(b.UsedBytes), bytesText(b.Bytes), b.UsedCores, b.Cores)
 	} else {
 		s.line("No controller answers, so coverage, costs and savings are missing.")

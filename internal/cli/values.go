@@ -18,7 +18,8 @@ func tidyEnvironment() {
 			continue
 		}
 		// Neither call fails for a name that is in the environment.
-		if value = strings.TrimSpace(value); value == "" {
+		value = strings.TrimSpace(value)
+		if value == "" {
 			_ = os.Unsetenv(name)
 		} else {
 			_ = os.Setenv(name, value)
@@ -50,7 +51,8 @@ type count int
 
 func (c *count) UnmarshalText(text []byte) error {
 	n, err := strconv.Atoi(string(text))
-	if *c = count(n); err != nil || n < 1 {
+	*c = count(n)
+	if err != nil || n < 1 {
 		return fmt.Errorf("%q is not a number of at least 1", text)
 	}
 	return nil

@@ -56,7 +56,7 @@ type Member struct {
 // Displaces reports whether a process may run beside the last that had its id: it is at another address, or it has neither
 // that one's folder nor its network.
 func (m Member) Displaces(last Member) bool {
-	return m.Address != last.Address || last.Network != "" && m.Network != last.Network && m.Folder != last.Folder
+	return m.Address != last.Address || (last.Network != "" && m.Network != last.Network && m.Folder != last.Folder)
 }
 
 // Shunned lists each Member.Shunned of m, which may be nil.

@@ -9,7 +9,8 @@ func (m *Map) Decommission(id ID) {
 		m.Leaving = append(slices.Clone(m.Leaving), id)
 	}
 	mb := m.Members[id]
-	if mb.WrittenOff = mb.State == Down; !mb.WrittenOff {
+	mb.WrittenOff = mb.State == Down
+	if !mb.WrittenOff {
 		mb.State = Leaving
 	}
 	m.Members[id] = mb

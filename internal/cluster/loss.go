@@ -11,7 +11,7 @@ func (m *Map) Hopeless(id ShardID, stranded func(ID) bool) bool {
 	s := &m.Shards[id]
 	awaited := func(n ID) bool {
 		mb, listed := m.Members[n]
-		return listed && !mb.WrittenOff && (mb.State == Down || s.View.Has(n) && !stranded(n))
+		return listed && !mb.WrittenOff && (mb.State == Down || (s.View.Has(n) && !stranded(n)))
 	}
 	return s.View.Epoch > 0 && !s.View.GivesUp() && !slices.ContainsFunc(slices.Concat(s.View.InSync, s.Holders()), awaited)
 }

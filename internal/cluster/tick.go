@@ -25,7 +25,8 @@ func (m *Map) Large() bool {
 	nodes := 0
 	for _, mb := range m.Members {
 		if mb.Role == Node {
-			if nodes++; nodes == largeNodes {
+			nodes++
+			if nodes == largeNodes {
 				return true
 			}
 		}

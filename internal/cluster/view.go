@@ -52,7 +52,7 @@ func (v *View) OnlyTwins(ids []ID) bool {
 // rest. The members are the view's, or those of an earlier one that it names.
 func (v *View) Quorate(members []ID, present func(ID) bool) bool {
 	absent := slices.DeleteFunc(slices.Clone(members), present)
-	return len(absent) == 0 || len(members) > 2 && len(absent) <= Minority(len(members)) || len(members) == 4 && v.OnlyTwins(absent)
+	return len(absent) == 0 || (len(members) > 2 && len(absent) <= Minority(len(members))) || (len(members) == 4 && v.OnlyTwins(absent))
 }
 
 // IDs is a list of members. In JSON a list of one is a plain string.
@@ -121,7 +121,7 @@ func (m *Map) Loses(p Proposal) bool {
 // Forgets reports whether a proposal would go on without a write that was acknowledged at a position: it changes a view
 // that the write's had already replaced, or resumes from a log that ends before it. One copy has no better disk to wait for.
 func (p Proposal) Forgets(acked Position) bool {
-	return acked.Epoch >= p.View.Epoch || acked.Epoch > p.View.LastFresh && p.Resumes != nil && len(p.View.InSync) > 1 && p.Resumes.Compare(acked) < 0
+	return acked.Epoch >= p.View.Epoch || (acked.Epoch > p.View.LastFresh && p.Resumes != nil && len(p.View.InSync) > 1 && p.Resumes.Compare(acked) < 0)
 }
 
 // Thins reports whether a proposal would take a shard down to one copy, although the cluster now keeps more. Its

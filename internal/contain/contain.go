@@ -31,7 +31,8 @@ func (p *Panic) Error() string { return fmt.Sprint("internal error: ", p.value) 
 func catch(f func()) (p *Panic) {
 	defer func() {
 		if r := recover(); r != nil {
-			if p, _ = r.(*Panic); p == nil {
+			p, _ = r.(*Panic)
+			if p == nil {
 				p = &Panic{r, debug.Stack()}
 			}
 		}
@@ -88,7 +89,8 @@ func (g *Group) Do(f func()) { g.panicked.CompareAndSwap(nil, catch(f)) }
 
 // Wait returns once all have ended.
 func (g *Group) Wait() {
-	if g.running.Wait(); g.panicked.Load() != nil {
+	g.running.Wait()
+	if g.panicked.Load() != nil {
 		panic(g.panicked.Load())
 	}
 }

@@ -56,7 +56,8 @@ func unlock(l sync.Locker, spoiled *atomic.Bool, panicked any) {
 	if panicked != nil && spoiled != nil {
 		spoiled.Store(true)
 	}
-	if l.Unlock(); panicked != nil {
+	l.Unlock()
+	if panicked != nil {
 		panic(panicked)
 	}
 }

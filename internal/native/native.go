@@ -98,7 +98,8 @@ func (f form) fitsSide(spans []histogram.Span, counts []float64) bool {
 	var end int64
 	for i, s := range spans {
 		start := end + int64(s.Offset)
-		if end = start + int64(s.Length); s.Length == 0 || f.compact && i > 0 && s.Offset == 0 || start < -int64(f.limit) || end-1 > int64(f.limit) {
+		end = start + int64(s.Length)
+		if s.Length == 0 || (f.compact && i > 0 && s.Offset == 0) || start < -int64(f.limit) || end-1 > int64(f.limit) {
 			return false
 		}
 	}
@@ -118,7 +119,8 @@ func (f form) copySide(toSpans []histogram.Span, to []float64, spans []histogram
 		index += s.Offset
 		for i, n := range counts[:s.Length] {
 			at := min(max(index, -f.limit), f.limit)
-			if index++; n == 0 && f.compact {
+			index++
+			if n == 0 && f.compact {
 				continue
 			}
 			switch {
@@ -172,7 +174,8 @@ func Digest(h *histogram.FloatHistogram) float64 {
 	sum.Reset()
 	b := room[:0]
 	add := func(word uint64) {
-		if b = binary.LittleEndian.AppendUint64(b, word); len(b) == len(room) {
+		b = binary.LittleEndian.AppendUint64(b, word)
+		if len(b) == len(room) {
 			_, _ = sum.Write(b) // It never fails.
 			b = b[:0]
 		}

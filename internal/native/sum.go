@@ -21,7 +21,8 @@ func Add(sum, shed, h *histogram.FloatHistogram) (_ *histogram.FloatHistogram, r
 	term, threshold := *h, sum.ZeroThreshold
 	sum.ZeroThreshold, term.ZeroThreshold = none, none
 	shed, _, reconciled, err = sum.KahanAdd(&term, shed)
-	if sum.ZeroThreshold = threshold; shed != nil {
+	sum.ZeroThreshold = threshold
+	if shed != nil {
 		shed.ZeroThreshold = threshold
 	}
 	return shed, reconciled, err
@@ -127,5 +128,5 @@ func BucketInZero(h *histogram.FloatHistogram) bool {
 		return false
 	}
 	positive, negative := h.PositiveBucketIterator(), h.NegativeBucketIterator()
-	return positive.Next() && positive.At().Upper <= h.ZeroThreshold || negative.Next() && math.Abs(negative.At().Lower) <= h.ZeroThreshold
+	return (positive.Next() && positive.At().Upper <= h.ZeroThreshold) || (negative.Next() && math.Abs(negative.At().Lower) <= h.ZeroThreshold)
 }

@@ -96,7 +96,8 @@ func isList(expr string) bool {
 	for i := 0; i < len(expr); i++ {
 		switch expr[i] {
 		case '\\':
-			if i++; i == len(expr) || !strings.Contains(`\.+*?()|[]{}^$-/`, expr[i:i+1]) {
+			i++
+			if i == len(expr) || !strings.Contains(`\.+*?()|[]{}^$-/`, expr[i:i+1]) {
 				return false
 			}
 		case '.', '+', '*', '?', '(', ')', '[', ']', '{', '}', '^', '$':
@@ -140,7 +141,8 @@ func measure(re *syntax.Regexp) (c Cost, length, floating int) {
 		case re.Op == syntax.OpAlternate && i == 0:
 			length = n
 		case re.Op == syntax.OpAlternate:
-			if s.Steps++; n != length {
+			s.Steps++
+			if n != length {
 				length = varies
 			}
 		case length == varies:
@@ -181,7 +183,8 @@ func (t *Tally) Add(expr string) error {
 	if isList(expr) {
 		return nil
 	}
-	if t.excess += wideClasses(expr) * classSteps; t.excess <= MaxExcess && expands(expr) {
+	t.excess += wideClasses(expr) * classSteps
+	if t.excess <= MaxExcess && expands(expr) {
 		t.excess += max(Of(expr).Steps-len(expr), 0)
 	}
 	if t.excess > MaxExcess {

@@ -14,7 +14,8 @@ func (t *Tally) AddMatchers(text string) error {
 	}
 	var item parser.Item
 	for lex, isNext := parser.Lex(text), false; item.Typ != parser.EOF && item.Typ != parser.ERROR; {
-		if lex.NextItem(&item); item.Typ == parser.COMMENT {
+		lex.NextItem(&item)
+		if item.Typ == parser.COMMENT {
 			continue
 		}
 		if isNext && item.Typ == parser.STRING {

@@ -104,7 +104,8 @@ func (p *Plan) Encode() []byte {
 	b = binary.AppendUvarint(b, uint64(p.Len()))
 	for _, pg := range p.pages {
 		for _, rec := range pg.records() {
-			if b = rec.append(b); rec.Pinned {
+			b = rec.append(b)
+			if rec.Pinned {
 				b = f.appendOwners(b, rec.PinnedBy)
 			}
 		}
@@ -138,7 +139,8 @@ func Decode(b []byte) (*Plan, error) {
 		if r.Err() != nil {
 			break
 		}
-		if run, last = append(run, recordOf(s.Summary)), s.ID; len(run) == pageSize || n == 1 {
+		run, last = append(run, recordOf(s.Summary)), s.ID
+		if len(run) == pageSize || n == 1 {
 			p.pages, run = pack(p.pages, run, false), run[:0]
 		}
 	}

@@ -90,7 +90,8 @@ func eventOf(d Delta, content *draft) Event {
 	e := Event{Version: d.Version, Time: d.Time, Reason: d.Reason, Counts: map[string]int{}, Changes: []EventChange{}}
 	for _, c := range d.Changes {
 		kind := c.Kind.String()
-		if e.Counts[kind]++; e.Counts[kind] <= maxEventChanges {
+		e.Counts[kind]++
+		if e.Counts[kind] <= maxEventChanges {
 			e.Changes = append(e.Changes, EventChange{Kind: kind, ID: c.ID, Expr: shortened(content.definition(c.ID).summary().Leaf.String()), Reason: c.Reason})
 		}
 	}

@@ -56,7 +56,8 @@ func (d *draft) edited(old *page) *page {
 		if !set {
 			m = old.mark(id)
 		}
-		if pg.ids = append(pg.ids, id); !m.plain() {
+		pg.ids = append(pg.ids, id)
+		if !m.plain() {
 			pg.marks = append(pg.marks, m)
 		}
 	}

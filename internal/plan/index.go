@@ -81,7 +81,8 @@ func (p *Plan) buildIndex(parent *layers) {
 		recent += len(pg.ids)
 	}
 	into := &p.index.recent
-	if p.index.old, p.index.oldEnd, p.index.oldSize = parent.old, parent.oldEnd, parent.oldSize; 4*recent > size || 4*(size-recent) < 3*parent.oldSize {
+	p.index.old, p.index.oldEnd, p.index.oldSize = parent.old, parent.oldEnd, parent.oldSize
+	if 4*recent > size || 4*(size-recent) < 3*parent.oldSize {
 		p.index, first, into = layers{oldEnd: p.NextID, oldSize: size}, 0, &p.index.old
 	}
 	for _, pg := range p.pages[first:] {

@@ -104,7 +104,8 @@ func BenchmarkChurn(b *testing.B) {
 				gone := draining
 				for draining = map[ID]bool{}; len(draining) < dashboards*panels; {
 					for id := ID(rng.Uint64N(uint64(p.NextID))) / panels * panels; p.Has(id) && !gone[id] && !draining[id]; id++ {
-						if draining[id], d.Changes = true, append(d.Changes, Change{Kind: Drain, ID: id}); id%panels == panels-1 {
+						draining[id], d.Changes = true, append(d.Changes, Change{Kind: Drain, ID: id})
+						if id%panels == panels-1 {
 							break
 						}
 					}

@@ -128,7 +128,8 @@ func pack(pages []*page, records []record, open bool) []*page {
 				pg.marks = append(pg.marks, m)
 			}
 		}
-		if pg.defs = (&definitions{len(chunk), slices.Clone(s2.Encode(nil, b))}); open {
+		pg.defs = (&definitions{len(chunk), slices.Clone(s2.Encode(nil, b))})
+		if open {
 			pg.opened.Store(summariesOf(chunk))
 		}
 		pages = append(pages, pg)
@@ -159,7 +160,8 @@ func (pg *page) records() []record {
 	}
 	for r := wire.NewReader(b); len(records) < len(pg.ids); {
 		rec := readRecord(r)
-		if rec.metric = r.String(); rec.ID == pg.ids[len(records)] {
+		rec.metric = r.String()
+		if rec.ID == pg.ids[len(records)] {
 			pg.mark(rec.ID).onto(&rec.Summary)
 			records = append(records, rec)
 		}

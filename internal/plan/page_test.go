@@ -44,7 +44,8 @@ func randomDelta(t *rapid.T, p *Plan, list []*Summary) (d Delta, next []*Summary
 	}
 	for i := range ID(rapid.IntRange(0, 300).Draw(t, "adds")) {
 		s := Summary{Leaf: numbered(p.NextID + i), Window: Window{Step: 1000, Span: 1000 * int64(i)}, Since: d.Version, Changed: d.Version, Pinned: i%5 == 0}
-		if s.ID = d.Add(p, s.Leaf, s.Window, ""); s.Pinned {
+		s.ID = d.Add(p, s.Leaf, s.Window, "")
+		if s.Pinned {
 			d.Changes = append(d.Changes, Change{Kind: Pin, ID: s.ID})
 		}
 		next = append(next, &s)

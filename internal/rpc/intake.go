@@ -107,7 +107,8 @@ func (in *intake) placed(l *link, id uint64) (reply []byte) {
 		return nil
 	}
 	t.have, t.moved = t.have+1, time.Now()
-	if l.due--; t.have == t.pieces() {
+	l.due--
+	if t.have == t.pieces() {
 		reply, in.downloads = t.reply, slices.DeleteFunc(in.downloads, func(o *download) bool { return o == t })
 	}
 	in.pullLocked()

@@ -23,5 +23,5 @@ func (s *Server) admits(f frame, theirs *string) bool {
 	if realm := s.realm.Load(); realm != nil {
 		own = *realm
 	}
-	return own == *theirs || s.security != nil && (own == "" || *theirs == "")
+	return own == *theirs || (s.security != nil && (own == "" || *theirs == ""))
 }

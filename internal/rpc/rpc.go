@@ -123,7 +123,8 @@ func readFrameInto(r *bufio.Reader, place func(id uint64) []byte, watch func(fra
 		return frame{}, err
 	}
 	if f.kind == kindPiece && place != nil {
-		if f.payload = place(f.id); f.payload != nil && len(f.payload) != size {
+		f.payload = place(f.id)
+		if f.payload != nil && len(f.payload) != size {
 			return frame{}, fmt.Errorf("%w: a piece of %d bytes instead of %d", wire.ErrMalformed, size, len(f.payload))
 		}
 		if _, err := io.ReadFull(r, f.payload); err != nil {

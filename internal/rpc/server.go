@@ -237,7 +237,8 @@ func (s *Server) run(f func()) {
 	s.running.Go(func() {
 		for f != nil {
 			f()
-			if f = nil; s.idle.Add(1) <= maxIdle {
+			f = nil
+			if s.idle.Add(1) <= maxIdle {
 				select {
 				case f = <-s.tasks:
 				case <-s.ctx.Done():

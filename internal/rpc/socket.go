@@ -43,7 +43,8 @@ func newSocket(tcp net.Conn) *socket {
 // try reports false if the call would have had to wait.
 func (t *transit) try(call func(uintptr, []byte) (int, error), fd uintptr) bool {
 	for {
-		switch t.n, t.err = call(fd, t.b); {
+		t.n, t.err = call(fd, t.b)
+		switch {
 		case errors.Is(t.err, syscall.EINTR):
 		case errors.Is(t.err, syscall.EAGAIN):
 			t.n, t.err = 0, nil
@@ -60,7 +61,8 @@ func (s *socket) Read(b []byte) (int, error) {
 	}
 	s.in.b = b
 	err := s.raw.Read(s.in.call)
-	switch s.in.b = nil; {
+	s.in.b = nil
+	switch {
 	case err != nil:
 		return 0, err
 	case s.in.err != nil:
@@ -102,7 +104,8 @@ func (s *socket) sendLocked(b []byte) (int, error) {
 	if len(s.rest) == 0 {
 		s.out.b = b
 		err := s.raw.Write(s.out.call)
-		if s.out.b, sent = nil, s.out.n; err == nil && s.out.err != nil {
+		s.out.b, sent = nil, s.out.n
+		if err == nil && s.out.err != nil {
 			err = os.NewSyscallError("write", s.out.err)
 		}
 		if err != nil {
@@ -131,7 +134,8 @@ func (s *socket) drain(patience time.Duration) error {
 		return err
 	}
 	n, err := s.Conn.Write(s.rest)
-	if s.rest = s.rest[n:]; err == nil {
+	s.rest = s.rest[n:]
+	if err == nil {
 		s.rest = nil
 	}
 	return errors.Join(err, s.SetWriteDeadline(time.Time{}))

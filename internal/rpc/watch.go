@@ -23,7 +23,8 @@ func readWatched(r io.Reader, f *frame, have int, watch func(frame)) error {
 		if err != nil {
 			return err
 		}
-		if have += n; time.Since(told) >= watchEvery {
+		have += n
+		if time.Since(told) >= watchEvery {
 			told = time.Now()
 			watch(frame{kind: f.kind, cluster: f.cluster, method: f.method, payload: f.payload[:have]})
 		}

@@ -106,8 +106,8 @@ func (a *Admission) Meet(dashboard string, shape uint64) (_ *History, keep bool)
 	now := a.now()
 	texts := a.texts.add(now, 1, shape, dashboard)
 	h := &History{stranger: dashboard != "" && texts.dashboard > manyPanels}
-	vouched := a.dashboard(dashboard).established.Load() || dashboard == "" && texts.dashboard <= manyPanels // as is a query typed in an incident
-	if texts.all > manyTexts && (h.stranger || texts.shape > manyPanels && !vouched) {
+	vouched := a.dashboard(dashboard).established.Load() || (dashboard == "" && texts.dashboard <= manyPanels) // as is a query typed in an incident
+	if texts.all > manyTexts && (h.stranger || (texts.shape > manyPanels && !vouched)) {
 		h.stormed.Store(int64(now))
 		a.stormed.Store(int64(now))
 		return h, false
@@ -155,7 +155,8 @@ func (a *Admission) Admit(ctx context.Context, q Query) (Ticket, error) {
 	if err := a.judge(q, t.Class, t.Cost, here, there, now); err != nil {
 		return t, err
 	}
-	if t.lastFile = q.LastFiles > 0; t.lastFile && a.onLastFiles.Add(1) > q.LastFiles {
+	t.lastFile = q.LastFiles > 0
+	if t.lastFile && a.onLastFiles.Add(1) > q.LastFiles {
 		a.onLastFiles.Add(-1)
 		return t, ErrCrowded
 	}
@@ -197,7 +198,7 @@ func (t Ticket) Resume(ctx context.Context) error { return t.pass(ctx, true) }
 // once it runs, so each stretch of it begins with this. Rules and established queries pass at once unless they are many, since
 // they would wait out a flood's refusals.
 func (t Ticket) pass(ctx context.Context, begun bool) error {
-	if t.a == nil || t.Class != Fresh && t.a.open[t.Class].Load() <= max(t.a.maxOpen/2, manyPanels) {
+	if t.a == nil || (t.Class != Fresh && t.a.open[t.Class].Load() <= max(t.a.maxOpen/2, manyPanels)) {
 		return nil
 	}
 	w := t.a.cores.Begin(t.Class)
@@ -212,7 +213,7 @@ func (t Ticket) pass(ctx context.Context, begun bool) error {
 
 // classOf takes an instant that keeps coming from no dashboard for a rule, since vmalert does not say who it is.
 func (a *Admission) classOf(q Query, known []*History) Class {
-	established := q.History.established.Load() || !q.History.stranger && known[len(known)-1].established.Load()
+	established := q.History.established.Load() || (!q.History.stranger && known[len(known)-1].established.Load())
 	switch {
 	case q.Rule:
 		return Rule
@@ -237,7 +238,7 @@ func (a *Admission) establish(q Query, known []*History, now time.Duration) {
 		if h.established.Load() || a.lately(&h.flooded) {
 			continue
 		}
-		if room := a.calmAt.Load() >= settled || calm && int64(now) >= settled && q.Delay(Fresh, hopeless) <= Calm; !room {
+		if room := a.calmAt.Load() >= settled || (calm && int64(now) >= settled && q.Delay(Fresh, hopeless) <= Calm); !room {
 			continue
 		}
 		if refused := a.floodRefused.Load(); settled > a.floodCalm.Load() && h.first.Load() <= refused {
@@ -269,12 +270,12 @@ func (a *Admission) blame(q Query, class Class, demand sums, now time.Duration) 
 
 func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Duration) error {
 	until, delay := &a.floodUntil[class], max(here, there)
-	spared := q.Displaced || q.Bereft && a.open[class].Load() < a.maxOpen
-	if !spared && (q.Crowded && !q.Rule || q.LastFiles > 0) {
+	spared := q.Displaced || (q.Bereft && a.open[class].Load() < a.maxOpen)
+	if !spared && ((q.Crowded && !q.Rule) || q.LastFiles > 0) {
 		return ErrCrowded
 	}
 	open := a.open[Fresh].Load()
-	full := class == Fresh && (open >= a.maxOpen || open >= max(a.maxOpen/stormShare, manyPanels) && a.OfStorm(q.History))
+	full := class == Fresh && (open >= a.maxOpen || (open >= max(a.maxOpen/stormShare, manyPanels) && a.OfStorm(q.History)))
 	if delay > hopeless || full {
 		until.Store(int64(now + settle))
 	}
@@ -287,7 +288,7 @@ func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Dura
 	if class != Fresh && here <= limit { // Their floods are a few nodes' trouble, and a late answer is better than none.
 		limit *= traits[class].weight / traits[Fresh].weight
 	}
-	if !flood || spared || delay <= limit && !full {
+	if !flood || spared || (delay <= limit && !full) {
 		return nil
 	}
 	until.Store(int64(now + settle))
@@ -303,7 +304,8 @@ func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Dura
 
 // Done takes the work that the query cost its busiest node, or 0 if that is not known.
 func (t Ticket) Done(cost time.Duration) {
-	if t.a.open[t.Class].Add(-1); t.lastFile {
+	t.a.open[t.Class].Add(-1)
+	if t.lastFile {
 		t.a.onLastFiles.Add(-1)
 	}
 	if cost > 0 && t.text.cost.Swap(int64(cost)) == 0 {

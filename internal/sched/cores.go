@@ -71,7 +71,8 @@ type queue struct {
 // large one minutes. So the oldest job gets every third turn, once it is older than settle.
 func (q *queue) pop() *Worker {
 	w := q.waiting[0]
-	if q.turns++; q.turns%3 == 0 {
+	q.turns++
+	if q.turns%3 == 0 {
 		if oldest := slices.MinFunc(q.waiting, func(a, b *Worker) int { return a.job.began.Compare(b.job.began) }); q.noted.Sub(oldest.job.began) > settle {
 			w = oldest
 		}
@@ -163,7 +164,8 @@ func (c *Cores) behindLocked() bool {
 
 // restLocked takes the time for which a worker was giving way, as its core comes free.
 func (c *Cores) restLocked(gaveWay time.Duration) {
-	if c.owed += restTimes * gaveWay; c.owed < shortestRest {
+	c.owed += restTimes * gaveWay
+	if c.owed < shortestRest {
 		return
 	}
 	time.AfterFunc(min(c.owed, longestRest), func() {
@@ -188,7 +190,8 @@ func (c *Cores) chargeLocked(w *Worker, worked time.Duration) {
 		}
 	}
 	q.share, q.served = q.share+worked/weight, q.served+worked/time.Duration(max(q.jobs, 1))
-	if q.worked += worked; q.noted.Sub(q.idle) > settle && 2*(w.end-w.job.start)*time.Duration(q.jobs) < q.left {
+	q.worked += worked
+	if q.noted.Sub(q.idle) > settle && 2*(w.end-w.job.start)*time.Duration(q.jobs) < q.left {
 		worked /= 2 // A small job passes the backlog and does not clear it, and by now more of its kind are likely to come.
 	}
 	q.done += worked.Seconds()

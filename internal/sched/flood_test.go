@@ -101,7 +101,8 @@ func (s *site) run(loads ...*load) {
 				if l.texts > 0 {
 					text %= l.texts
 				}
-				if q.Shape = uint64(n*100_000 + text%max(l.shapes, 1)); known[text] == nil {
+				q.Shape = uint64(n*100_000 + text%max(l.shapes, 1))
+				if known[text] == nil {
 					known[text], _ = s.Meet(q.Dashboard, q.Shape)
 				}
 				q.History = known[text]
@@ -122,7 +123,8 @@ func (s *site) ask(l *load, q Query) {
 	}
 	q.AllCalm = q.Delay(Fresh, time.Hour) <= Calm
 	ticket, err := s.Admit(ctx, q)
-	if o.refused = fault.KindOf(err) == fault.KindRefused; err == nil {
+	o.refused = fault.KindOf(err) == fault.KindRefused
+	if err == nil {
 		other := make(chan bool)
 		go func() { other <- work(ctx, s.nodes[0], ticket.Class, l.cost) }()
 		own := work(ctx, s.nodes[1], ticket.Class, l.cost)
@@ -154,7 +156,8 @@ func (l *load) between(from, to time.Duration) (t tally) {
 			t.hung++
 		}
 	}
-	if slices.Sort(waits); len(waits) > 0 {
+	slices.Sort(waits)
+	if len(waits) > 0 {
 		t.p99 = waits[len(waits)*99/100]
 	}
 	return t

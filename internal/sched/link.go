@@ -60,7 +60,8 @@ func (t *Transfer) count(more, done time.Duration) {
 		q.jobs, t.start = q.jobs+1, q.served
 	}
 	q.served, q.done = q.served+done/time.Duration(q.jobs), q.done+done.Seconds()
-	if q.left, t.left = q.left+more, t.left+more; t.left == 0 {
+	q.left, t.left = q.left+more, t.left+more
+	if t.left == 0 {
 		q.jobs--
 	}
 }

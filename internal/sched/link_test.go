@@ -35,7 +35,8 @@ func TestAFullLinkStarvesNoReplyAndTellsItsBacklog(t *testing.T) {
 			}
 			time.Sleep(10 * ms)
 			q := slices.MinFunc(waiting, func(a, b *query) int { return cmp.Compare(a.rank.End, b.rank.End) })
-			if q.Arrived(mb); q.left == mb {
+			q.Arrived(mb)
+			if q.left == mb {
 				waiting = slices.DeleteFunc(waiting, func(o *query) bool { return o == q })
 			}
 			q.left -= mb

@@ -63,7 +63,7 @@ func (w *Worker) Room() int {
 		return 0 // Jobs of about one size are cheaper with one core each.
 	}
 	for _, o := range c.running {
-		if o != w && (o.job == j || o.job.class < j.class || o.job.class == j.class && o.job.left < 2*size) {
+		if o != w && (o.job == j || o.job.class < j.class || (o.job.class == j.class && o.job.left < 2*size)) {
 			room--
 		}
 	}
@@ -75,7 +75,8 @@ func (w *Worker) Expect(left time.Duration) { w.job.expected.Store(int64(w.Worke
 
 // After puts the worker's next turn behind that of another job of its class, if both want one. o may be nil.
 func (w *Worker) After(o *Worker) {
-	if w.after = nil; o != nil {
+	w.after = nil
+	if o != nil {
 		w.after = o.job
 	}
 }
@@ -148,7 +149,8 @@ func (w *Worker) Wait(ctx context.Context) error {
 func (w *Worker) End() {
 	worked := w.turn()
 	w.job.worked.Add(int64(worked))
-	if w.since = (time.Time{}); w.joined {
+	w.since = (time.Time{})
+	if w.joined {
 		w.leave(worked, false)
 	}
 }
@@ -173,7 +175,8 @@ func (w *Worker) settleLocked(worked time.Duration, stays bool, cores int) {
 	j, c := w.job, w.job.cores
 	q, all := &c.queues[j.class], time.Duration(j.worked.Load())
 	q.note(time.Now(), cores)
-	if w.inTurnSince.Store(0); w.running {
+	w.inTurnSince.Store(0)
+	if w.running {
 		c.chargeLocked(w, max(worked, j.class.Turn()))
 		c.running, w.running = slices.DeleteFunc(c.running, func(o *Worker) bool { return o == w }), false
 		if c.patientLocked(w) {
@@ -182,16 +185,19 @@ func (w *Worker) settleLocked(worked time.Duration, stays bool, cores int) {
 	}
 	switch {
 	case stays && !w.joined:
-		if j.workers++; j.workers == 1 {
+		j.workers++
+		if j.workers == 1 {
 			q.jobs, j.start = q.jobs+1, q.served-all
 		}
 	case !stays:
-		if j.workers--; j.workers == 0 {
+		j.workers--
+		if j.workers == 0 {
 			q.jobs--
 		}
 	}
 	left := max(time.Duration(j.expected.Load())-all, j.class.Turn())
-	if w.joined, w.end = stays, j.start+all+left; j.workers == 0 {
+	w.joined, w.end = stays, j.start+all+left
+	if j.workers == 0 {
 		left = 0
 	}
 	if o := w.after; o != nil && o.workers > 0 {

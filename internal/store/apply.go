@@ -146,7 +146,8 @@ func (sh *Shard) put(ref batch.Ref, t int64, v float64, h *histogram.FloatHistog
 		return batch.UnknownRef
 	}
 	// The three times at the ends of int64 stand for "none".
-	if s.idle = 0; t < sh.floor || t <= noSamples || t == math.MaxInt64 {
+	s.idle = 0
+	if t < sh.floor || t <= noSamples || t == math.MaxInt64 {
 		return batch.TooOld
 	}
 	if h != nil {
@@ -159,7 +160,8 @@ func (sh *Shard) put(ref batch.Ref, t int64, v float64, h *histogram.FloatHistog
 	if t <= s.newest {
 		return sh.putLate(ref.Slot(), t, v, h, stored)
 	}
-	if sh.noteAppend(s, ref.Slot(), t); h == nil {
+	sh.noteAppend(s, ref.Slot(), t)
+	if h == nil {
 		sh.unflushed += int64(sh.arena.Append(&s.buffer, uint64(s.key.Scrape()), t, v))
 	} else {
 		sh.unflushed += int64(sh.extra(s).Histograms.Append(t, h))
@@ -172,7 +174,8 @@ func (sh *Shard) noteAppend(s *series, slot uint32, t int64) {
 	if s.newest == noSamples {
 		s.oldest = t
 	}
-	if s.gap, s.newest = gapBetween(s.newest, t), t; s.returned {
+	s.gap, s.newest = gapBetween(s.newest, t), t
+	if s.returned {
 		sh.noteRewrite(slot, t)
 	}
 	sh.arrivals.note(slot, t, s.gap)

@@ -45,7 +45,8 @@ func (s *Store) compactLoop() {
 func (s *Store) scrubLoop() {
 	var debt time.Duration
 	pace := func(bytes int) error {
-		if debt += time.Duration(bytes) * time.Second / scrubBytesPerSecond; debt < 100*time.Millisecond {
+		debt += time.Duration(bytes) * time.Second / scrubBytesPerSecond
+		if debt < 100*time.Millisecond {
 			return nil
 		}
 		defer func() { debt = 0 }()

@@ -96,7 +96,8 @@ func (f *fleet) apply(b testing.TB, entries [][]byte) {
 // run ingests some scrapes, with a checkpoint every five minutes.
 func (f *fleet) run(b testing.TB, ticks int) {
 	for i := range ticks {
-		if f.apply(b, f.tick(len(f.refs[0]))); (i+1)%ticksPerCheckpoint == 0 {
+		f.apply(b, f.tick(len(f.refs[0])))
+		if (i+1)%ticksPerCheckpoint == 0 {
 			for _, sh := range f.shards {
 				sh.Flush()
 				require.NoError(b, sh.Compact())

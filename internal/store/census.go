@@ -64,7 +64,8 @@ func (sh *Shard) EachLive(visit func(Vitals)) {
 				marked, gap := sh.ending(uint32(slot))
 				heard := sh.arrivals.of(uint32(slot))
 				at, loaded := sh.loaded[uint32(slot)]
-				if loaded = loaded && at == s.newest; loaded {
+				loaded = loaded && at == s.newest
+				if loaded {
 					heard = 0
 				}
 				list = append(list, Vitals{sh.live.labels(uint32(slot)), s.oldest, s.newest, gap, marked, heard, sh.arrivals.since, loaded})

@@ -110,7 +110,8 @@ func (sh *Shard) capture() (*capture, error) {
 	for _, key := range sh.sourceKeys {
 		c.written = append(c.written, written{key, -1})
 	}
-	if c.snapshot = sh.snapshot(saved); c.empty() {
+	c.snapshot = sh.snapshot(saved)
+	if c.empty() {
 		sh.arena.Thaw()
 	}
 	sh.frozen, sh.extras, sh.sourceKeys, sh.scattered = sh.extras, nil, nil, 0
@@ -177,7 +178,8 @@ func (c *capture) warm(some []written) {
 func (sh *Shard) release(c *capture, f *file) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	if f.after = sh.published.position.Index; len(sh.files) > 0 {
+	f.after = sh.published.position.Index
+	if len(sh.files) > 0 {
 		f.after = max(f.after, sh.files[len(sh.files)-1].index)
 	}
 	sh.files, sh.frozen = append(slices.Clip(sh.files), f), nil

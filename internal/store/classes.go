@@ -59,7 +59,8 @@ func (sel *Selection) classesOf(m *metric, series int) (index.Classes, uint32) {
 	}
 	first := sel.classes.last + 1
 	c := m.Classes(names, &sel.sh.live, math.MaxInt32-first)
-	if sel.classes.last += c.Len; c.Len == 0 {
+	sel.classes.last += c.Len
+	if c.Len == 0 {
 		first = 0
 	}
 	return c, first
@@ -74,8 +75,9 @@ func (c *classes) warm(l *liveSet, some []listed) uint64 {
 		n     int
 	)
 	for _, x := range some {
-		if i := recentPlace(x.class); x.class == 0 || seen[i] != x.class && (c.recent == nil || c.recent[i].number != x.class) {
-			if seen[i] = x.class; int(x.slot) < len(l.places) && l.places[x.slot] != 0 {
+		if i := recentPlace(x.class); x.class == 0 || (seen[i] != x.class && (c.recent == nil || c.recent[i].number != x.class)) {
+			seen[i] = x.class
+			if int(x.slot) < len(l.places) && l.places[x.slot] != 0 {
 				slots[n], n = x.slot, n+1
 			}
 		}

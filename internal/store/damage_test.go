@@ -228,7 +228,8 @@ func TestABadImportLeavesTheOldCopy(t *testing.T) {
 		} {
 			replies := 0
 			_, err := copyShard(t, e, target.Store, func(reply []byte) ([]byte, error) {
-				if replies++; replies-1 == victim {
+				replies++
+				if replies-1 == victim {
 					return spoil(bytes.Clone(reply)), nil
 				}
 				return reply, nil

@@ -41,7 +41,7 @@ func (sh *Shard) define(b *batch.Batch, res *batch.Result) {
 		}
 		// Replicas differ in what they still have of a series that is below the floor, and no read sees it.
 		retained := r.newest != noSamples && r.newest >= sh.floor
-		if live && !labels.Equal(sh.live.labels(slot), lset) || !live && retained && !labels.Equal(r.lset, lset) {
+		if (live && !labels.Equal(sh.live.labels(slot), lset)) || (!live && retained && !labels.Equal(r.lset, lset)) {
 			res.Refs = append(res.Refs, collided)
 			continue
 		}
@@ -58,7 +58,8 @@ func (sh *Shard) enliven(r *retiree, salt uint32) (slot uint32) {
 	delete(sh.limbo[r.key.Metric()], r.key)
 	sh.births++
 	r.gen, r.birth, r.returned = generation(sh.history.Last.Epoch, sh.sweeps+sh.culls, salt), sh.births, r.newest != noSamples
-	if slot = sh.live.add(r); sh.nameless.index != nil {
+	slot = sh.live.add(r)
+	if sh.nameless.index != nil {
 		sh.nameless.index.Add(slot)
 	}
 	if r.returned {

@@ -68,7 +68,7 @@ func (sh *Shard) PrepareDeletion(ctx context.Context, entry []byte) (found bool,
 	if err == nil {
 		err = sh.rewriteFiles(ctx, *b.Deletion, r)
 	}
-	if sh.ctx.Err() != nil || err != nil && ctx.Err() == nil {
+	if sh.ctx.Err() != nil || (err != nil && ctx.Err() == nil) {
 		sh.discardRewrite()
 	}
 	return true, asDiskError(err)
@@ -158,7 +158,8 @@ func (sh *Shard) rewriteFiles(ctx context.Context, d batch.Deletion, r *segment.
 			touched bool
 			out     spooled
 		)
-		if touched, err = f.Touches(r); touched {
+		touched, err = f.Touches(r)
+		if touched {
 			out.path, out.seg, err = sh.store.spool(func(w io.Writer) error { return f.Without(ctx, w, r, left) })
 		}
 		if err = f.wrap(err); err == nil {
@@ -240,7 +241,7 @@ func (sh *Shard) applyDeletion(pos cluster.Position, b *batch.Batch) error {
 		return err
 	}
 	sh.mu.Lock()
-	if sh.deletions.has(d.ID) || len(r.Keys) == 0 && d.ID == 0 { // one with an identity is recorded even if it finds nothing
+	if sh.deletions.has(d.ID) || (len(r.Keys) == 0 && d.ID == 0) { // one with an identity is recorded even if it finds nothing
 		defer sh.mu.Unlock()
 		sh.history.Add(pos)
 		sh.fence = fence
@@ -276,11 +277,13 @@ func (sh *Shard) swapIn(pos cluster.Position, id, fence uint64, r *segment.Remov
 	newest := int64(math.MinInt64)
 	for _, f := range old {
 		out := sh.rewrite.files[f]
-		if newest = max(newest, f.newest()); out.seg == nil {
+		newest = max(newest, f.newest())
+		if out.seg == nil {
 			files = append(files, f)
 		} else if out.seg.Samples > 0 || out.seg.Retired.MinT <= out.seg.Retired.MaxT {
 			f = &file{Segment: out.seg, number: sh.nextFile, level: f.level, after: f.after, index: f.index}
-			if sh.nextFile, files = sh.nextFile+1, append(files, f); err == nil {
+			sh.nextFile, files = sh.nextFile+1, append(files, f)
+			if err == nil {
 				err = os.Link(out.path, filepath.Join(sh.dir, f.name()))
 			}
 		}

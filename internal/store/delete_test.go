@@ -50,7 +50,8 @@ func TestDeletionsMatchTheModelWhateverReplicasCheckpoint(t *testing.T) {
 			}
 			for j, r := range replicas {
 				if i%12 == 11 {
-					if r.pending = nil; w.IntN(2) == 0 {
+					r.pending = nil
+					if w.IntN(2) == 0 {
 						_, err := r.PrepareDeletion(t.Context(), log[i].data)
 						require.NoError(t, err)
 					}
@@ -60,7 +61,8 @@ func TestDeletionsMatchTheModelWhateverReplicasCheckpoint(t *testing.T) {
 				}
 				r.catchUp(log)
 			}
-			if r := replicas[w.IntN(2)]; i%12 == 11 || i%5 == 0 {
+			r := replicas[w.IntN(2)]
+			if i%12 == 11 || i%5 == 0 {
 				checkReads(t, r.Shard, m, w)
 				checkLive(t, r.Shard, m, w)
 			}

@@ -87,7 +87,8 @@ func (sh *Shard) readEdge(r *EdgeReader, out []WindowEnds, ids []ID, hints []Hin
 			continue
 		}
 		back := uint32(0)
-		if past[i] = hints[i].entry(sh.generation, ids[i].ref, w); past[i] == nil && w.Tail == 0 { // The window begins in the run.
+		past[i] = hints[i].entry(sh.generation, ids[i].ref, w)
+		if past[i] == nil && w.Tail == 0 { // The window begins in the run.
 			back = math.MaxUint32
 		} else if s.newest > w.Until {
 			back = w.Tail + 2
@@ -105,7 +106,8 @@ func (sh *Shard) readEdge(r *EdgeReader, out []WindowEnds, ids []ID, hints []Hin
 	runtime.KeepAlive(warmed)
 	r.shape = Unsettled
 	for i, s := range found {
-		if out[i].Shape = Unsettled; s != nil {
+		out[i].Shape = Unsettled
+		if s != nil {
 			sh.readEnds(r, &out[i], s, past[i], hints[i].Past, w)
 		}
 	}
@@ -154,16 +156,18 @@ func (sh *Shard) readEnds(r *EdgeReader, out *WindowEnds, s *series, e *pastEntr
 	case b.Rises():
 		last = sh.arena.At(b, r.cut.To-1)
 	default:
-		if first, last, flags = sh.arena.Ends(b, &r.cut); first < e.last[1] {
+		first, last, flags = sh.arena.Ends(b, &r.cut)
+		if first < e.last[1] {
 			flags = head.Falls
 		}
 	}
 	if r.earlier.count > 0 {
-		if first = past.value(e, r.earlier.first); !e.rises {
+		first = past.value(e, r.earlier.first)
+		if !e.rises {
 			flags = head.Falls
 		}
 	}
-	if w.Tail == 0 && flags == 0 || w.Tail == 1 || w.Tail == 2 && !value.IsStaleNaN(first) && !value.IsStaleNaN(last) {
+	if (w.Tail == 0 && flags == 0) || w.Tail == 1 || (w.Tail == 2 && !value.IsStaleNaN(first) && !value.IsStaleNaN(last)) {
 		*out = WindowEnds{first, last, r.shape}
 	}
 }

@@ -43,7 +43,8 @@ func TestADeletionChangesAPairsStateWhateverIsHeldBelowTheFloor(t *testing.T) {
 		for _, s := range scrapes(1, 100, 200, 10) {
 			offer(sh, "m", s)
 		}
-		if sh.Sweep(50_000); sh == tidy {
+		sh.Sweep(50_000)
+		if sh == tidy {
 			sh.Flush()
 			require.NoError(t, sh.Compact())
 		}
@@ -66,7 +67,8 @@ func TestReplicasAgreeWhateverTheyStillHoldBelowTheFloor(t *testing.T) {
 			for step := range 150 {
 				var entry []byte
 				name := fmt.Sprint("m", rng.IntN(4))
-				switch now += 15_000; rng.IntN(12) {
+				now += 15_000
+				switch rng.IntN(12) {
 				case 0, 1:
 					floor = max(floor, now-rng.Int64N(120_000))
 					entry = (&batch.Upkeep{Floor: floor, Sweep: tidy.Sweeps() + rng.Uint64N(2)}).Append(nil)

@@ -95,7 +95,8 @@ func (e *Export) Serve(req []byte) ([]byte, error) {
 	r := wire.NewReader(req)
 	kind, b := r.Byte(), readBlob(r)
 	if kind == askCut {
-		if part := readExtent(r); r.Done() == nil && e.files[b] != nil {
+		part := readExtent(r)
+		if r.Done() == nil && e.files[b] != nil {
 			return e.serveCut(string(req), e.files[b], part)
 		}
 	} else if offset := r.Uvarint(); kind == askChunk && r.Done() == nil && offset < uint64(b.size) {
@@ -137,7 +138,8 @@ func (e *Export) make(c *cut, from *segment.Segment, part segment.Extent) {
 	fill := func(out io.Writer) error { return from.Extract(e.ctx, out, part, nil) }
 	if from.Size() <= smallFile {
 		var out bytes.Buffer
-		if c.err = fill(&out); c.err == nil {
+		c.err = fill(&out)
+		if c.err == nil {
 			seg, c.err = segment.FromBytes(out.Bytes())
 		}
 	} else {

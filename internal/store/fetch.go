@@ -89,7 +89,7 @@ func (im *Import) aim(st *state) {
 		// Both the goal and what is sure have committed, so one follows from the other, unless the shard has lost its
 		// history and begun another, under a later epoch.
 		agreed = min(im.sure.Index, goal.Index)
-		if st.history.Refutes(im.sure) || goal.Index < im.sure.Index && goal.Epoch > im.sure.Epoch {
+		if st.history.Refutes(im.sure) || (goal.Index < im.sure.Index && goal.Epoch > im.sure.Epoch) {
 			agreed = 0
 		}
 	}

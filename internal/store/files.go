@@ -79,7 +79,8 @@ func (p *published) withState(dir string) (*published, error) {
 	if err != nil {
 		return nil, asDamage(err)
 	}
-	if out.state = payload[max(len(payload)-p.size, 0):]; wire.Checksum(out.state) != p.checksum {
+	out.state = payload[max(len(payload)-p.size, 0):]
+	if wire.Checksum(out.state) != p.checksum {
 		return nil, errors.New("the manifest is of a checkpoint that failed to publish, until the next succeeds")
 	}
 	return &out, nil

@@ -142,7 +142,8 @@ func (h holdings) save(dir string) error {
 func loadHoldings(dir string) holdings {
 	payload, err := wire.ReadFile(filepath.Join(dir, holdingsName), holdingsMagic, holdingsVersion)
 	r := wire.NewReader(payload)
-	if h := readHoldings(r); err == nil && r.Done() == nil {
+	h := readHoldings(r)
+	if err == nil && r.Done() == nil {
 		return h
 	}
 	return holdings{}

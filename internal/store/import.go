@@ -138,7 +138,8 @@ func (im *Import) take(listed holdings, verify bool) error {
 		f := &file{number: h.number, level: h.level, after: h.after, index: h.index}
 		im.next = max(im.next, h.number+1)
 		var err error
-		switch f.Segment, err = openBlob(im.path(f), h.blob, verify); {
+		f.Segment, err = openBlob(im.path(f), h.blob, verify)
+		switch {
 		case err == nil:
 			im.files = append(im.files, f)
 		case errors.Is(asDamage(err), ErrCorrupt):

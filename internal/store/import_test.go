@@ -24,7 +24,8 @@ var errCut = errors.New("the link is cut")
 func (r *replica) spoil(w *workload) {
 	require.NoError(r.t, r.store.Close())
 	if paths, _ := filepath.Glob(filepath.Join(r.dir, "0007", "*")); len(paths) > 0 {
-		if path := paths[w.IntN(len(paths))]; w.IntN(2) == 0 {
+		path := paths[w.IntN(len(paths))]
+		if w.IntN(2) == 0 {
 			require.NoError(r.t, os.Remove(path))
 		} else {
 			flip(r.t, path, w.Int64N(sizeOf(r.t, path)), 0)
@@ -66,7 +67,8 @@ func testCopies(t *testing.T, deletes, shortLives bool) {
 					log = w.retireAll(t, m, log)
 				}
 				for _, r := range present {
-					if r.catchUp(log); w.IntN(5) == 0 {
+					r.catchUp(log)
+					if w.IntN(5) == 0 {
 						require.NoError(t, r.checkpoint().Publish())
 						require.NoError(t, r.Compact())
 					}
@@ -105,10 +107,14 @@ func testCopies(t *testing.T, deletes, shortLives bool) {
 					}
 					return reply, nil
 				})
-				if done = err == nil; done {
+				done = err == nil
+				if done {
 					away.Shard = sh
-				} else if require.ErrorIs(t, err, errCut); w.IntN(2) == 0 {
-					away.restart()
+				} else {
+					require.ErrorIs(t, err, errCut)
+					if w.IntN(2) == 0 {
+						away.restart()
+					}
 				}
 			}
 			away.catchUp(log)
@@ -156,7 +162,8 @@ func TestACopyOfFilesWithoutHoldingsKeepsEveryLife(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			own, peer := open(t), open(t)
 			for _, c := range []copyOf{own, peer} {
-				if c.Append(named("m"), hour, 1); c == own {
+				c.Append(named("m"), hour, 1)
+				if c == own {
 					c.Flush()
 				}
 				c.Append(named("m"), hour+1, 1)
@@ -204,7 +211,8 @@ func (s *scraper) run(minutes int, shards ...*storetest.Shard) {
 			}
 		}
 		for _, sh := range shards {
-			if sh.Entry(b.Append(nil)); s.minute%5 == 0 {
+			sh.Entry(b.Append(nil))
+			if s.minute%5 == 0 {
 				sh.Sweep(0)
 			}
 			if s.minute%s.every[sh] == 0 {
@@ -228,7 +236,8 @@ func TestACopyCostsWhatIsMissing(t *testing.T) {
 			require.Less(t, tries, 100)
 			replies := 0
 			sh, err := copyShard(t, e, target.Store, func(reply []byte) ([]byte, error) {
-				if replies++; replies == cutEvery {
+				replies++
+				if replies == cutEvery {
 					return nil, errCut
 				}
 				received += int64(len(reply))

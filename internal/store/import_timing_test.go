@@ -34,7 +34,8 @@ func BenchmarkCatchUp(b *testing.B) {
 				entry.Float(refs[i], t, values[i])
 			}
 			data := entry.Append(nil)
-			if res := source.Entry(data); scrape == 0 {
+			res := source.Entry(data)
+			if scrape == 0 {
 				refs = res.Refs
 			}
 			if scrape%(scrapes/2) == scrapes/2-1 {

@@ -106,7 +106,8 @@ func BenchmarkNode(b *testing.B) {
 					}
 				}
 			})
-			if entries = nil; (k-first)%perCheckpoint == perCheckpoint/2 {
+			entries = nil
+			if (k-first)%perCheckpoint == perCheckpoint/2 {
 				heap, weighed = heap+(liveHeap()-before)/float64(s.Stats().Series), weighed+1
 			}
 			for i := 0; (k-first+1)%perSweep == 0 && i < shards; i++ {

@@ -139,7 +139,8 @@ func (sh *Shard) insertLate(slot uint32, t int64, v float64, h *histogram.FloatH
 		w.mint = t + 1
 	}
 	filling := e.Follows(t) && !e.Vacant(t) && t < s.newest // appends may come after the newest
-	if sh.storeLate(e, t, v, h); filling {
+	sh.storeLate(e, t, v, h)
+	if filling {
 		sh.err = sh.findVacancy(ws, w, slot, e, t)
 	}
 	return true, 0

@@ -183,11 +183,13 @@ func (l *liveSet) add(r *retiree) (slot uint32) {
 	for l.taken < len(l.places) && l.places[l.taken] != 0 {
 		l.taken++
 	}
-	if slot = uint32(l.taken); l.taken == len(l.places) {
+	slot = uint32(l.taken)
+	if l.taken == len(l.places) {
 		l.places = appendTight(l.places, 0)
 	}
 	l.series, l.identities = appendTight(l.series, s), appendTight(l.identities, id)
-	if l.places[slot] = uint32(len(l.series)); 2*len(l.series) > len(l.byKey) {
+	l.places[slot] = uint32(len(l.series))
+	if 2*len(l.series) > len(l.byKey) {
 		l.rehash()
 	}
 	*l.probe(s.key) = slot + 1
@@ -241,7 +243,8 @@ func (l *liveSet) tidy() {
 	old := l.metrics
 	l.metrics, l.byName = nil, map[string]uint32{}
 	for _, m := range old {
-		if m.Remove(gone); len(m.Slots) == 0 {
+		m.Remove(gone)
+		if len(m.Slots) == 0 {
 			continue
 		}
 		for _, slot := range m.Slots {
@@ -261,7 +264,8 @@ func (l *liveSet) tidy() {
 	}
 	l.series, l.identities, n = shrink(l.series, n), shrink(l.identities, n), 0
 	for slot, place := range l.places {
-		if l.places[slot] = moved[place]; place != 0 {
+		l.places[slot] = moved[place]
+		if place != 0 {
 			n = slot + 1
 		}
 	}

@@ -102,7 +102,8 @@ func (s *sieve) passes(lset labels.Labels) bool {
 		key := verdict{i, lset.Get(m.Name)}
 		ok, known := s.verdicts[key]
 		if !known {
-			if ok = m.Matches(key.value); len(s.verdicts) < maxVerdicts {
+			ok = m.Matches(key.value)
+			if len(s.verdicts) < maxVerdicts {
 				s.verdicts[key] = ok
 			}
 		}
@@ -126,7 +127,8 @@ func (sel *Selection) Next(dst []Series, most int) (_ []Series, err error) {
 	}
 	if !sel.begun {
 		var rest []*labels.Matcher
-		if sel.ms, rest = sel.sh.divide(sel.ms); len(rest) > 0 { // They need all the labels.
+		sel.ms, rest = sel.sh.divide(sel.ms)
+		if len(rest) > 0 { // They need all the labels.
 			sel.sieve, sel.names, sel.liveAs = &sieve{ms: rest, verdicts: map[verdict]bool{}}, nil, labels.EmptyLabels()
 		}
 	}
@@ -140,14 +142,16 @@ func (sel *Selection) Next(dst []Series, most int) (_ []Series, err error) {
 			if errors.Is(err, ErrUnfinished) && len(dst) > had {
 				break
 			}
-			if s.waiting = s.buffer; err != nil || len(s.waiting) == 0 {
+			s.waiting = s.buffer
+			if err != nil || len(s.waiting) == 0 {
 				return dst, err
 			}
 		}
 		if s.passes(s.waiting[0].lset) {
 			dst = append(dst, s.waiting[0])
 		}
-		if s.waiting = s.waiting[1:]; !sel.sliceOver() {
+		s.waiting = s.waiting[1:]
+		if !sel.sliceOver() {
 			continue
 		}
 		if len(dst) == had {

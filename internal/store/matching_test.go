@@ -36,7 +36,8 @@ func TestASlowMatcherLetsWritesInAndCanBeStopped(t *testing.T) {
 	sh, ms, stops := withPaths(t, 300), onPath(`([a-z]*x?){1000}[0-6]+`), 0
 	write := func() error {
 		sh.Append(labels.FromStrings("__name__", "other"), int64(2000+stops), 1) // It would wait for ever under the read lock.
-		if stops++; stops%5 == 0 {
+		stops++
+		if stops%5 == 0 {
 			return context.Canceled
 		}
 		return nil
@@ -45,7 +46,8 @@ func TestASlowMatcherLetsWritesInAndCanBeStopped(t *testing.T) {
 		_, err := sh.Selection(ms, 0, math.MaxInt64).NextWith(nil, 10, write)
 		require.ErrorIs(t, err, context.Canceled)
 		require.ErrorIs(t, sh.List(store.ListNames().Pausing(write), ms, 0, math.MaxInt64), context.Canceled)
-		if sh.RetireAll(); stops > 10 {
+		sh.RetireAll()
+		if stops > 10 {
 			sh.Flush()
 		}
 	}

@@ -38,7 +38,7 @@ func (fs *families) note(name string, md metadata.Metadata, sweep uint64, most i
 	}
 	list = slices.DeleteFunc(slices.Clone(list), func(d description) bool { return d.Metadata == md })
 	list = append(list, description{md, sweep})
-	for len(list) > most || len(list) > lastDescriptions && list[len(list)-lastDescriptions].sweep > list[0].sweep+unsentSweeps {
+	for len(list) > most || (len(list) > lastDescriptions && list[len(list)-lastDescriptions].sweep > list[0].sweep+unsentSweeps) {
 		list = list[1:]
 	}
 	(*fs)[name] = list

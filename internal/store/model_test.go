@@ -57,7 +57,8 @@ func (m *model) apply(index uint64, b *batch.Batch) (res batch.Result) {
 		m.floor, m.sweeps = max(m.floor, b.Floor), m.sweeps+1
 		for slot, s := range m.slots {
 			if s != nil {
-				if s.idle++; s.idle == 3 {
+				s.idle++
+				if s.idle == 3 {
 					s.ref, m.slots[slot] = 0, nil
 				}
 			}
@@ -70,7 +71,8 @@ func (m *model) apply(index uint64, b *batch.Batch) (res batch.Result) {
 		if ref.Provisional() {
 			ref = res.Refs[ref.Slot()]
 		}
-		if reject.Cause = m.put(index, ref, t, x); reject.Cause != 0 {
+		reject.Cause = m.put(index, ref, t, x)
+		if reject.Cause != 0 {
 			res.Rejects = append(res.Rejects, reject)
 		}
 	}
@@ -96,7 +98,8 @@ func (m *model) define(lset labels.Labels) batch.Ref {
 		s = &modelSeries{lset: lset, newest: math.MinInt64, samples: map[int64]sample{}}
 		m.series[lset.String()] = s
 	}
-	if s.idle = 0; s.ref == 0 {
+	s.idle = 0
+	if s.ref == 0 {
 		m.slots = append(m.slots, nil)
 		slot := slices.Index(m.slots, nil)
 		m.births++
@@ -110,7 +113,8 @@ func (m *model) put(index uint64, ref batch.Ref, t int64, x sample) batch.Cause 
 		return batch.UnknownRef
 	}
 	s := m.slots[ref.Slot()]
-	if s.idle = 0; t < m.floor {
+	s.idle = 0
+	if t < m.floor {
 		return batch.TooOld
 	}
 	if old, ok := s.samples[t]; ok {

@@ -31,7 +31,8 @@ func (n *news) add(before, index uint64, pods []placement.Pod) {
 	for _, p := range pods {
 		n.items = append(n.items, newsItem{p, index})
 	}
-	if old := len(n.items) - maxNews/2; len(n.items) > maxNews {
+	old := len(n.items) - maxNews/2
+	if len(n.items) > maxNews {
 		n.after, n.items = n.items[old-1].index, slices.Clone(n.items[old:])
 	}
 }

@@ -99,7 +99,7 @@ func (to *pairTarget) putHistory(from batch.Sender, list []offered, res *batch.R
 	if live != nil && live.Meets(list[len(list)-1].T) {
 		live.Conclude(to)
 	}
-	if newest := to.sh.live.at(to.ref.Slot()).newest; list[0].T <= newest || !to.released && pair.Adjoins(newest, list[0].T, from.Named(), live) {
+	if newest := to.sh.live.at(to.ref.Slot()).newest; list[0].T <= newest || (!to.released && pair.Adjoins(newest, list[0].T, from.Named(), live)) {
 		if to.released {
 			covered = pair.CoveredAsReleased(history, to.read, live)
 		} else {
@@ -116,11 +116,15 @@ func (to *pairTarget) putHistory(from batch.Sender, list []offered, res *batch.R
 			s.as.Cause = batch.Guessed
 		} else if covered[i] {
 			s.as.Cause = batch.Standby
-		} else if s.as.Cause = to.Put(s.Sample); s.as.Cause == batch.Conflict && from.Named() && !isOwn(s.T) {
-			s.as.Cause = batch.Standby // replicas evaluate a rule at the same times
+		} else {
+			s.as.Cause = to.Put(s.Sample)
+			if s.as.Cause == batch.Conflict && from.Named() && !isOwn(s.T) {
+				s.as.Cause = batch.Standby // replicas evaluate a rule at the same times
+			}
 		}
 		if s.as.Cause == 0 {
-			if stored = append(stored, s.T); live != nil {
+			stored = append(stored, s.T)
+			if live != nil {
 				live.Adopt(s.Sample)
 			}
 			if unsure[i] {
@@ -143,14 +147,15 @@ func (sh *Shard) writePaired(b *batch.Batch, stored *windows, res *batch.Result)
 		history = history[:0]
 	}
 	offer := func(x batch.Reject, from batch.Sender, ref batch.Ref, s pair.Sample) {
-		if to.ref = ref; ref.Provisional() {
+		to.ref = ref
+		if ref.Provisional() {
 			to.ref = res.Refs[ref.Slot()]
 		}
 		if from.Role == batch.Seeks {
 			x.Cause = to.seek(from, s)
 		} else if from.Role == batch.Ends {
 			to.end(from, s)
-		} else if from.Replica == 0 || sh.live.byRef(to.ref) == nil || s.T < max(sh.floor, pair.None/2) || s.T > -pair.None/2 || s.H != nil && s.H.Validate() != nil {
+		} else if from.Replica == 0 || sh.live.byRef(to.ref) == nil || s.T < max(sh.floor, pair.None/2) || s.T > -pair.None/2 || (s.H != nil && s.H.Validate() != nil) {
 			x.Cause = to.Put(s) // What put must refuse has no part in the choice.
 		} else if from.Replica == batch.History {
 			next := offered{s, to.ref, x}
@@ -165,7 +170,8 @@ func (sh *Shard) writePaired(b *batch.Batch, stored *windows, res *batch.Result)
 			if s.H != nil && !to.released {
 				s.H, _ = native.Normal(s.H) // which is valid, and which storing then leaves as it is
 			}
-			if x.Cause = p.Offer(from, s, to); sh.revived(to.ref.Slot()) {
+			x.Cause = p.Offer(from, s, to)
+			if sh.revived(to.ref.Slot()) {
 				sh.arrivals.note(to.ref.Slot(), s.T, gapBetween(0, p.Interval()))
 			}
 			res.Takeovers, p.Takeovers = res.Takeovers+int(p.Takeovers), 0
@@ -260,7 +266,8 @@ func (sh *Shard) settleEnded(slots []uint32) {
 func (to *pairTarget) settle(slot uint32) {
 	if p := to.sh.pairs.of(slot); p != nil {
 		to.ref = batch.MakeRef(slot, to.sh.live.at(slot).gen)
-		if p.Settle(to); !p.Released() && !p.Owned() {
+		p.Settle(to)
+		if !p.Released() && !p.Owned() {
 			to.tighten()
 		}
 		to.sh.pairs[slot] = nil
@@ -310,7 +317,7 @@ func readPairs(r *wire.Reader, live *liveSet) (ps pairs) {
 		default:
 			r.Failf("a pair's state of kind %d", mark)
 		}
-		if slot := len(ps); slot >= len(live.places) || p != nil && live.places[slot] == 0 {
+		if slot := len(ps); slot >= len(live.places) || (p != nil && live.places[slot] == 0) {
 			r.Failf("a pair's state for slot %d, which is free", slot)
 		} else if len(p.Tentative()) > 0 {
 			live.at(uint32(slot)).hasExtra = true

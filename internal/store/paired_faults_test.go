@@ -144,7 +144,8 @@ func TestEntriesOfTheLastReleaseKeepTheirOutcome(t *testing.T) {
 			b.Float(b.Define(named("m")), s.t, s.v)
 			entry := b.Append(nil)
 			entry[0] = 2 // the version
-			if sh.Entry(entry); i == reopenAt {
+			sh.Entry(entry)
+			if i == reopenAt {
 				sh.Reopen()
 			}
 		}
@@ -226,7 +227,8 @@ func TestABacklogKeepsATrueOutageAndUndoesAFalseOne(t *testing.T) {
 							for n := range int64(70) {
 								s := scraped{replica: replica, t: n*every*1000 + offset, arrives: n*every*1000 + offset, v: 1}
 								if fails && 40 <= n && n < 40+missed {
-									if s.v = failure; metric == "m" && n > 40 {
+									s.v = failure
+									if metric == "m" && n > 40 {
 										continue
 									}
 								}

@@ -52,7 +52,8 @@ func heldUntil(second int64, list []scraped) []scraped {
 func offer(sh *storetest.Shard, name string, s scraped) batch.Result {
 	return sh.Write(func(b *batch.Builder) {
 		ref := b.Define(named(name))
-		if b.From(batch.Sender{Replica: 2*uint32(s.replica) + 1}); s.asHistogram {
+		b.From(batch.Sender{Replica: 2*uint32(s.replica) + 1})
+		if s.asHistogram {
 			b.Histogram(ref, s.t, nil, &histogram.FloatHistogram{Count: s.v, ZeroCount: s.v, Sum: 1})
 		} else {
 			b.Float(ref, s.t, s.v)
@@ -137,7 +138,8 @@ func TestWhichReplicaIsStored(t *testing.T) {
 				sh := storetest.New(t)
 				for i, s := range byArrival(c.sent...) {
 					offer(sh, metric, s)
-					if offer(sh, metric, s); reopens && i%3 == 0 { // after a resend
+					offer(sh, metric, s)
+					if reopens && i%3 == 0 { // after a resend
 						sh.Reopen()
 					}
 				}
@@ -162,7 +164,8 @@ func TestSeriesWithTheSameScrapesEndWithTheSameWriter(t *testing.T) {
 				if at < troubled && r.IntN(20) == 0 {
 					s.v = staleMarker
 				}
-				if streams[i] = append(streams[i], s); at == first && seed%2 == 0 {
+				streams[i] = append(streams[i], s)
+				if at == first && seed%2 == 0 {
 					at += away
 				} else if at < troubled && r.IntN(15) == 0 {
 					at += r.Int64N(4 * every)
@@ -176,7 +179,8 @@ func TestSeriesWithTheSameScrapesEndWithTheSameWriter(t *testing.T) {
 			for _, stream := range streams {
 				flush, stall := r.Int64N(5000), r.Int64N(troubled)
 				for _, s := range stream {
-					if s.arrives = (s.t+flush+4999)/5000*5000 - flush; stalls && s.t >= stall {
+					s.arrives = (s.t+flush+4999)/5000*5000 - flush
+					if stalls && s.t >= stall {
 						s.arrives = max(s.arrives, stall+10*every)
 					}
 					sent = append(sent, s)

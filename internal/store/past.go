@@ -128,7 +128,8 @@ func (p *Past) cut(l *pastLine, w Window, shape *Shape) (c pastCut) {
 		}
 		if t > w.After {
 			c.count, c.first, shape.First = end-from, place, t
-			if t, c.last, _ = timeOf(end - 1); shape.Count == 0 {
+			t, c.last, _ = timeOf(end - 1)
+			if shape.Count == 0 {
 				shape.Last = t
 			}
 			shape.Count += c.count
@@ -174,7 +175,8 @@ func (sh *Shard) ReadPast(r *PastReader, ids []ID, from, to int64) (*Past, error
 			if s == nil || s.hasExtra || from+1 < sh.floor {
 				continue
 			}
-			if before[i] = s.newest + 1; s.buffer.Times() != (head.Times{}) {
+			before[i] = s.newest + 1
+			if s.buffer.Times() != (head.Times{}) {
 				before[i] = sh.arena.Begins(&s.buffer)
 			}
 			if before[i] > from+1 {
@@ -222,7 +224,8 @@ func (r *PastReader) addLine(ts []int64) {
 func (r *PastReader) addEntry(e *pastEntry, ref batch.Ref) error {
 	p, in := &r.past, &r.reader
 	l := &p.lines[len(p.lines)-1]
-	if *e = (pastEntry{ref: ref, line: uint8(len(p.lines))}); l.count == 0 {
+	*e = (pastEntry{ref: ref, line: uint8(len(p.lines))})
+	if l.count == 0 {
 		return nil
 	}
 	const pickCost = 8 // in values that are read in a row
@@ -247,7 +250,8 @@ func (r *PastReader) addEntry(e *pastEntry, ref batch.Ref) error {
 		}
 		p.small, differs = append(p.small, d), differs|d
 	}
-	if e.form = inSmall; differs == 0 {
+	e.form = inSmall
+	if differs == 0 {
 		e.form, p.small = allFirst, p.small[:at]
 	}
 	return nil

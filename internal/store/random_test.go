@@ -90,7 +90,8 @@ func copyShard(t *testing.T, e *store.Export, to *store.Store, tamper func(reply
 	defer im.Close()
 	err = im.Fetch(t.Context(), e.Listing, func(req []byte) ([]byte, error) {
 		reply, err := e.Serve(req)
-		if require.NoError(t, err); tamper != nil {
+		require.NoError(t, err)
+		if tamper != nil {
 			return tamper(reply)
 		}
 		return reply, nil
@@ -241,7 +242,7 @@ func checkSeries(t *testing.T, sh *store.Shard, m *model, s store.Series, mint, 
 	plain, magnitude := true, 0.0
 	for i, ts := range times {
 		x := want.samples[ts]
-		if !x.equal(sample{got.V[i], got.Histogram(i)}) || x.h != nil && !x.h.Equals(got.H[i]) {
+		if !x.equal(sample{got.V[i], got.Histogram(i)}) || (x.h != nil && !x.h.Equals(got.H[i])) {
 			t.Fatalf("%v at %d: got %v %v, want %v", want.lset, ts, got.V[i], got.Histogram(i), x)
 		}
 		checkHint(t, &got, i, x.h)
@@ -252,7 +253,8 @@ func checkSeries(t *testing.T, sh *store.Shard, m *model, s store.Series, mint, 
 	}
 	stats, ok, err := sh.StatsWith(store.WantSum|store.WantDrops, s, mint, maxt)
 	require.NoError(t, err)
-	if require.Equal(t, plain, ok); ok {
+	require.Equal(t, plain, ok)
+	if ok {
 		require.InDelta(t, wantStats.Sum, stats.Sum, magnitude*1e-12)
 		wantStats.Sum, wantStats.Lost, wantStats.Skipped = stats.Sum, stats.Lost, stats.Skipped
 		require.Equal(t, wantStats, stats)
@@ -260,7 +262,8 @@ func checkSeries(t *testing.T, sh *store.Shard, m *model, s store.Series, mint, 
 }
 
 func addToStats(st *store.Stats, t int64, v float64) {
-	if st.Count++; st.Count == 1 {
+	st.Count++
+	if st.Count == 1 {
 		st.FirstT, st.First, st.Min, st.Max = t, v, v, v
 	} else if v < st.Last {
 		st.Drops = append(st.Drops, st.Last)
@@ -299,7 +302,8 @@ func checkLive(t *testing.T, sh *store.Shard, m *model, w *workload) {
 	stillLive := uint32(0)
 	for _, s := range m.series {
 		if s.ref != 0 && s.birth > after {
-			if stillLive++; index.Matches(s.lset, ms) {
+			stillLive++
+			if index.Matches(s.lset, ms) {
 				want = append(want, s.ref)
 			}
 		}
@@ -319,14 +323,14 @@ func checkChanges(t *testing.T, sh *store.Shard, m *model, since cluster.Positio
 		listed[pod] = append(listed[pod], r)
 	}
 	for _, w := range m.writes {
-		if w.index <= since.Index || metric != "" && w.series.lset.Get("__name__") != metric {
+		if w.index <= since.Index || (metric != "" && w.series.lset.Get("__name__") != metric) {
 			continue
 		}
 		if w.t < others && !slices.ContainsFunc(late, func(ls labels.Labels) bool { return labels.Equal(ls, w.series.lset) }) {
 			t.Fatalf("the write of %v at %d by entry %d is before %d, and its series is not late since %v", w.series.lset, w.t, w.index, others, since)
 		}
 		covers := func(r store.Rewrite) bool { return r.MinT <= w.t && w.t <= r.MaxT }
-		if w.t < oldest || complete && w.late && !slices.ContainsFunc(listed[w.series.lset.Get("pod")], covers) {
+		if w.t < oldest || (complete && w.late && !slices.ContainsFunc(listed[w.series.lset.Get("pod")], covers)) {
 			t.Fatalf("the write of %v at %d by entry %d is not listed since %v", w.series.lset, w.t, w.index, since)
 		}
 	}

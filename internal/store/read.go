@@ -77,7 +77,8 @@ func (sh *Shard) inMemory(key segment.Key) *series {
 
 // readMemory is beginRead for a series whose state is at hand, without tentative samples. The caller holds mu.
 func (sh *Shard) readMemory(s *series, mint, maxt int64, dst *Samples) (files []*file, err error) {
-	if dst.Reset(); mint > min(s.newest, maxt) {
+	dst.Reset()
+	if mint > min(s.newest, maxt) {
 		return nil, nil
 	}
 	if !sh.arena.Load(&s.buffer, mint, maxt, dst) {
@@ -149,7 +150,8 @@ func (sh *Shard) StatsWith(want Want, s Series, mint, maxt int64) (Stats, bool, 
 func (sh *Shard) Oldest(metric string, since cluster.Position) (t int64, ok bool) {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	if ok = sh.follows(since); metric == "" {
+	ok = sh.follows(since)
+	if metric == "" {
 		return sh.live.writes.All().Oldest(since.Index), ok
 	}
 	i, known := sh.live.byName[metric]

@@ -197,7 +197,8 @@ func (sh *Shard) takeView(r *Reader, series []Series, in Range) error {
 }
 
 func (r *Reader) open(state readState) error {
-	if r.Plain = state.buffer != notPlain; !r.Plain {
+	r.Plain = state.buffer != notPlain
+	if !r.Plain {
 		return nil
 	}
 	r.Newest, r.EndsStale, r.Rough, r.thin, r.blocks, r.sources = state.newest, false, false, r.Edges.N > 0, r.blocks[:0], r.sources[:0]
@@ -206,7 +207,8 @@ func (r *Reader) open(state readState) error {
 	if state.buffer >= 0 && r.view.Current(state.buffer, &r.current) {
 		current = r.current.Times()
 	}
-	if r.SameTimes = l.valid && l.current == current; !r.SameTimes {
+	r.SameTimes = l.valid && l.current == current
+	if !r.SameTimes {
 		l.valid, l.current, l.covered, l.recent, l.ofCurrent = false, current, false, l.recent[:0], block.Place{}
 		if current != (head.Times{}) {
 			l.recent, l.ofCurrent, l.covered = r.current.AppendTimes(l.recent, r.in)
@@ -221,12 +223,14 @@ func (r *Reader) open(state readState) error {
 			return err
 		}
 	}
-	if r.SameTimes = r.SameTimes && l.frozen == frozen && (r.thin || !l.thin) && slices.Equal(l.sources, r.sources); !r.SameTimes {
+	r.SameTimes = r.SameTimes && l.frozen == frozen && (r.thin || !l.thin) && slices.Equal(l.sources, r.sources)
+	if !r.SameTimes {
 		if err := r.arrange(frozen); err != nil {
 			return err
 		}
 	}
-	if r.Plain = l.ordered; !r.Plain {
+	r.Plain = l.ordered
+	if !r.Plain {
 		return nil
 	}
 	for i := len(r.blocks) - 1; i >= 0 && int(l.places[i].To) == len(r.T); i-- {
@@ -279,7 +283,8 @@ func (r *Reader) seek() error {
 	r.found.from, r.found.to, r.sought = r.at, r.at+n, slices.Grow(r.sought[:0], n)[:n]
 	for i := range r.sought {
 		x, s := &r.sought[i], &r.series[r.at+i]
-		if x.Key, x.Range = s.key, segment.NoTimes(); r.states[r.at+i].buffer >= onlyFiles {
+		x.Key, x.Range = s.key, segment.NoTimes()
+		if r.states[r.at+i].buffer >= onlyFiles {
 			x.MinT, x.MaxT = s.life.clip(r.in.MinT, r.in.MaxT)
 		}
 	}
@@ -301,7 +306,8 @@ func (r *Reader) arrange(frozen head.Times) (err error) {
 		}
 	}
 	var edges Edges
-	if l.thin = r.thin && len(r.sources) > 0; l.thin {
+	l.thin = r.thin && len(r.sources) > 0
+	if l.thin {
 		edges = r.Edges
 	}
 	for _, s := range r.sources {

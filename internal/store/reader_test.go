@@ -29,7 +29,8 @@ func TestAReaderSeesEveryAppliedSampleOnce(t *testing.T) {
 	write := func(round int64) {
 		sh.Write(func(b *batch.Builder) {
 			for id := range series {
-				if at, v := sample(id, round); has(id, round) {
+				at, v := sample(id, round)
+				if has(id, round) {
 					b.Float(b.Define(labels.FromStrings("__name__", "g", "id", strconv.Itoa(id))), at, v)
 				}
 			}
@@ -41,7 +42,7 @@ func TestAReaderSeesEveryAppliedSampleOnce(t *testing.T) {
 	var r store.Reader
 	overlap(t, sh, rounds, write, func(applied int64) error {
 		found, err := sh.Selection(nil, 0, math.MaxInt64).ForOneRead(nil).Next(nil, math.MaxInt)
-		if err != nil || applied > 1 && len(found) != series {
+		if err != nil || (applied > 1 && len(found) != series) {
 			return fmt.Errorf("%d series after round %d: %w", len(found), applied, err)
 		}
 		return sh.Each(&r, found, store.Range{MaxT: applied*4000 - 1}, func(i int) error {
@@ -52,8 +53,10 @@ func TestAReaderSeesEveryAppliedSampleOnce(t *testing.T) {
 			_, err := r.Read(nil, false)
 			n := 0
 			for round := range applied {
-				if at, v := sample(id, round); has(id, round) {
-					if n++; n > len(r.T) || r.T[n-1] != at || r.V[n-1] != v {
+				at, v := sample(id, round)
+				if has(id, round) {
+					n++
+					if n > len(r.T) || r.T[n-1] != at || r.V[n-1] != v {
 						return fmt.Errorf("series %d lacks round %d of %d", id, round, applied)
 					}
 				}

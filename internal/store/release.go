@@ -33,7 +33,8 @@ func (sh *Shard) releaseHeld(due []batch.Ending) {
 	to, done := sh.storeHeld()
 	defer done()
 	for _, d := range due {
-		if to.ref = d.Ref; sh.live.byRef(d.Ref) == nil {
+		to.ref = d.Ref
+		if sh.live.byRef(d.Ref) == nil {
 			continue
 		}
 		if p := to.choice(); p != nil {

@@ -24,7 +24,8 @@ func (sh *Shard) Select(dst []Series, ms []*labels.Matcher, mint, maxt int64) ([
 func (sh *Shard) selectMemory(ms []*labels.Matcher, mint, maxt int64, live func(mint int64), visit func(*retiree)) ([]*file, int64, error) {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	if mint = max(mint, sh.floor); sh.err != nil || mint > maxt {
+	mint = max(mint, sh.floor)
+	if sh.err != nil || mint > maxt {
 		return nil, mint, sh.err
 	}
 	live(mint)

@@ -96,7 +96,8 @@ func (sh *Shard) Selection(ms []*labels.Matcher, mint, maxt int64) *Selection {
 // ForOneRead makes the handles quicker to make and to read, and returns sel. They may then miss samples that are
 // written after the first Next. Unless names is nil, their labels may lack all but those and the metric's name, type and unit.
 func (sel *Selection) ForOneRead(names []string) *Selection {
-	if sel.oneRead = true; names != nil {
+	sel.oneRead = true
+	if names != nil {
 		sel.names = slices.DeleteFunc(append([]string{}, names...), schema.IsMetadataLabel)
 		sel.classes.names = append(slices.Clone(sel.names), metadataLabels()...)
 	}
@@ -126,7 +127,8 @@ func (sel *Selection) next(dst []Series, most int) (_ []Series, err error) {
 		switch {
 		case sel.taken < len(sel.live):
 			some := sel.live[sel.taken:][:min(room, viewLen, len(sel.live)-sel.taken)]
-			if dst, sel.taken = sel.appendLive(dst, some), sel.taken+len(some); sel.taken == len(sel.live) {
+			dst, sel.taken = sel.appendLive(dst, some), sel.taken+len(some)
+			if sel.taken == len(sel.live) {
 				sel.live, sel.taken, sel.since = sel.live[:0], 0, nil
 			}
 		case sel.taken < len(sel.ready):
@@ -134,7 +136,8 @@ func (sel *Selection) next(dst []Series, most int) (_ []Series, err error) {
 			dst, sel.taken = append(dst, sel.ready[sel.taken:][:n]...), sel.taken+n
 		default:
 			clear(sel.ready)
-			if sel.ready, sel.taken = sel.ready[:0], 0; len(sel.catalogs) > 0 {
+			sel.ready, sel.taken = sel.ready[:0], 0
+			if len(sel.catalogs) > 0 {
 				if err = sel.readPage(); err == nil && len(dst)+len(sel.ready) == had && sel.sliceOver() {
 					return dst, ErrUnfinished
 				}
@@ -192,7 +195,8 @@ func (sel *Selection) begin() error {
 	for i := 0; i < len(files) && err == nil; i++ {
 		c := catalog{file: files[i]}
 		c.Cursor, err = c.file.Retirees(sel.ms, mint, sel.maxt)
-		if err = c.file.wrap(err); c.Left() > 0 {
+		err = c.file.wrap(err)
+		if c.Left() > 0 {
 			until = max(until, c.file.Retired.MaxT)
 			c.until, c.doubtful, index = until, c.file.after < index, max(index, c.file.index)
 			sel.catalogs = append(sel.catalogs, c)
@@ -243,12 +247,17 @@ func (sel *Selection) appendLive(dst []Series, some []listed) []Series {
 		}
 		dst = dst[:len(dst)+1]
 		h := &dst[len(dst)-1]
-		if h.key, h.ref = s.key, batch.MakeRef(x.slot, s.gen); gone != nil {
+		h.key, h.ref = s.key, batch.MakeRef(x.slot, s.gen)
+		if gone != nil {
 			h.lset = gone.lset
-		} else if h.lset = sel.liveAs; h.lset.IsEmpty() {
-			h.lset = sel.classes.labelsOf(l, x)
+		} else {
+			h.lset = sel.liveAs
+			if h.lset.IsEmpty() {
+				h.lset = sel.classes.labelsOf(l, x)
+			}
 		}
-		if h.class, h.life, h.filed, h.place = x.class, (coarseRange{}), false, 0; sel.oneRead {
+		h.class, h.life, h.filed, h.place = x.class, (coarseRange{}), false, 0
+		if sel.oneRead {
 			h.life = coarsen(segment.Range{MinT: s.oldest, MaxT: max(s.newest, lastCoarse)})
 			h.place = uint64(s.key.Scrape())<<47 | uint64(uint32(s.oldest))<<15 | uint64(uint16(s.key.Hi)>>1) // as compare has it
 		}
@@ -276,7 +285,8 @@ func (sel *Selection) add(s Series, life segment.Range, listedUntil int64) {
 }
 
 func (sel *Selection) noteGiven(key segment.Key, oldest, listedUntil int64) {
-	if oldest = min(oldest, sel.looseFrom); oldest <= listedUntil {
+	oldest = min(oldest, sel.looseFrom)
+	if oldest <= listedUntil {
 		sel.given.add(key, oldest)
 	}
 }
@@ -306,7 +316,8 @@ func (sel *Selection) readPage() error {
 			} else {
 				s.lset = p.Labels(row)
 			}
-			if sel.add(s, life, older); c.doubtful {
+			sel.add(s, life, older)
+			if c.doubtful {
 				sel.ready[len(sel.ready)-1].life = coarseRange{}
 			}
 		}

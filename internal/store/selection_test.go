@@ -31,7 +31,8 @@ func TestSelectionGivesEachSeriesOnceWithAllItsSamples(t *testing.T) {
 					written[id]++
 				}
 			})
-			if sh.Sweep(math.MinInt64); r.IntN(2) == 0 {
+			sh.Sweep(math.MinInt64)
+			if r.IntN(2) == 0 {
 				sh.Flush()
 			}
 			if r.IntN(8) == 0 {
@@ -49,7 +50,8 @@ func TestSelectionGivesEachSeriesOnceWithAllItsSamples(t *testing.T) {
 		var samples store.Samples
 		for sel := sh.Selection(nil, 0, end).ForOneRead([]string{"job"}); ; round() {
 			series, err := sel.Next(nil, 1+r.IntN(200))
-			if require.NoError(t, err); len(series) == 0 {
+			require.NoError(t, err)
+			if len(series) == 0 {
 				break
 			}
 			for _, s := range series {
@@ -77,14 +79,16 @@ func TestSelectionsMemoryDoesNotGrowWithRetiredSeries(t *testing.T) {
 				b.Float(b.Define(podLabels(id)), int64(round)*3600_000, 1)
 			}
 		})
-		if sh.Sweep(math.MinInt64); round%4 == 3 {
+		sh.Sweep(math.MinInt64)
+		if round%4 == 3 {
 			sh.Flush()
 		}
 	}
 	sel, total := sh.Selection(nil, 0, math.MaxInt64), 0
 	for {
 		series, err := sel.Next(nil, 100)
-		if require.NoError(t, err); len(series) == 0 {
+		require.NoError(t, err)
+		if len(series) == 0 {
 			break
 		}
 		total += len(series)

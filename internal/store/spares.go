@@ -35,7 +35,8 @@ func (sh *Shard) noteFence(deletion []byte) {
 		next.deletions = append(slices.Clone(old.deletions), recentDeletion{old.fence, old.at, slices.Clone(deletion)})
 	}
 	for i, bytes := len(next.deletions)-1, 0; i >= 0; i-- {
-		if bytes += len(next.deletions[i].entry) + 32; bytes > maxRecentBytes {
+		bytes += len(next.deletions[i].entry) + 32
+		if bytes > maxRecentBytes {
 			next.deletions = slices.Clone(next.deletions[i+1:])
 			break
 		}

@@ -145,7 +145,8 @@ func (l *liveSet) read(r *wire.Reader, pooled bool) (loaded map[uint32]int64) {
 		id.birth += uint64(r.Varint())
 		s.gen ^= uint32(r.Uvarint())
 		s.oldest += r.Varint()
-		if s.newest += r.Varint(); marks&isLoaded != 0 {
+		s.newest += r.Varint()
+		if marks&isLoaded != 0 {
 			if loaded == nil {
 				loaded = map[uint32]int64{}
 			}
@@ -157,7 +158,7 @@ func (l *liveSet) read(r *wire.Reader, pooled bool) (loaded map[uint32]int64) {
 			text = wire.AppendLabels(text[:0], r.Labels())
 			id.labels = pool.Add(text)
 		}
-		if s.gen == 0 || pooled && (len(slots) >= pool.Sets || !pool.Keep(id.labels)) {
+		if s.gen == 0 || (pooled && (len(slots) >= pool.Sets || !pool.Keep(id.labels))) {
 			r.Failf("a series of generation 0, or without labels")
 			return nil
 		}

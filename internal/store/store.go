@@ -188,7 +188,8 @@ func (s *Store) Open(id cluster.ShardID) (*Shard, error) {
 	if s.ctx.Err() != nil {
 		return nil, sh.wrap(ErrClosed)
 	}
-	if s.open[id] = sh; len(sh.files) > 0 {
+	s.open[id] = sh
+	if len(sh.files) > 0 {
 		s.compactions.request(&sh.wantsCompaction)
 		s.scrubs.request(&sh.wantsScrub)
 	}
@@ -211,7 +212,8 @@ func (s *Store) closeShard(id cluster.ShardID) {
 func (s *Store) Drop(ids ...cluster.ShardID) (err error) {
 	var bins []string
 	for _, id := range ids {
-		if s.closeShard(id); s.ctx.Err() != nil {
+		s.closeShard(id)
+		if s.ctx.Err() != nil {
 			return ErrClosed
 		}
 		bin := filepath.Join(s.tmpDir(), fmt.Sprint("dropped", id))

@@ -281,7 +281,8 @@ func TestFillingAGapInOrderStillFindsWhatIsStored(t *testing.T) {
 			for at := int64(0); at <= 1_000_000; at += 1000 {
 				conflicts := slices.Contains(stored, at)
 				require.Equal(t, conflicts, len(sh.Append(named("g"), at, 1).Rejects) > 0, at)
-				if want = append(want, 1); conflicts {
+				want = append(want, 1)
+				if conflicts {
 					want[len(want)-1] = 0
 				}
 				if at == 400_000 { // into the stretch that is known to be vacant, and then back

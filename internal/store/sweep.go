@@ -44,7 +44,8 @@ func (sh *Shard) Ended(now time.Time, before []batch.Ending) (confirmed, found [
 			for len(before) > 0 && before[0].Ref.Slot() < slot {
 				before = before[1:]
 			}
-			if found = append(found, e); len(before) > 0 && before[0] == e && len(confirmed) < maxEnded {
+			found = append(found, e)
+			if len(before) > 0 && before[0] == e && len(confirmed) < maxEnded {
 				confirmed = append(confirmed, e)
 			}
 		}
@@ -136,7 +137,8 @@ func (sh *Shard) sweep() {
 	sh.settlePairs()
 	var slots []uint32
 	for slot, s := range sh.live.all {
-		if s.idle++; s.idle >= retireAfter {
+		s.idle++
+		if s.idle >= retireAfter {
 			slots = append(slots, slot)
 		}
 	}
@@ -155,10 +157,12 @@ func (sh *Shard) retireAll(slots []uint32) {
 		if gone[slot] != nil {
 			continue
 		}
-		if gone[slot] = sh.live.remove(slot); int(slot) < len(sh.pairs) {
+		gone[slot] = sh.live.remove(slot)
+		if int(slot) < len(sh.pairs) {
 			sh.pairs[slot] = nil
 		}
-		if delete(sh.loaded, slot); len(sh.loaded) == 0 {
+		delete(sh.loaded, slot)
+		if len(sh.loaded) == 0 {
 			sh.loaded = nil
 		}
 		sh.arrivals.forget(slot)
@@ -178,7 +182,8 @@ func (sh *Shard) retireAll(slots []uint32) {
 
 func (sh *Shard) retire(r *retiree) {
 	sh.retiredBirth, sh.retiredUntil = max(sh.retiredBirth, r.birth), max(sh.retiredUntil, r.newest)
-	if delete(sh.earlier, r.key); r.newest == noSamples {
+	delete(sh.earlier, r.key)
+	if r.newest == noSamples {
 		return
 	}
 	metric := r.key.Metric()

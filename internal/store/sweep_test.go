@@ -77,7 +77,8 @@ func TestReplicasThatDifferBelowTheFloorRetireTheSameSeries(t *testing.T) {
 		sh := storetest.New(t)
 		ref := sh.Append(named("m"), 1, 1).Refs[0]
 		sh.Flush()
-		if sh.Sweep(10); compacts {
+		sh.Sweep(10)
+		if compacts {
 			sh.Flush()
 			require.NoError(t, sh.Compact())
 			require.Zero(t, sh.Usage().Files)

@@ -27,7 +27,8 @@ func (ps pairs) of(slot uint32) *pair.Series {
 func (to *pairTarget) Show(t int64) bool {
 	sh, slot := to.sh, to.ref.Slot()
 	s := sh.live.at(slot)
-	if s.idle = 0; t < sh.floor || sh.err != nil {
+	s.idle = 0
+	if t < sh.floor || sh.err != nil {
 		return false
 	}
 	if t > s.newest {
@@ -68,7 +69,7 @@ func (to *pairTarget) coverWithdrawn(history []pair.Sample, covered, unsure []bo
 	key := withdrawalsOf(to.sh.live.at(to.ref.Slot()).key)
 	for _, w := range to.sh.readRecord(key, history[0].T, history[len(history)-1].T) {
 		i, found := slices.BinarySearchFunc(history, w.T, atTime)
-		if found && (w.V < 0 && history[i].MayBeFailure() || pair.Replaced(w.T, int64(max(w.V, -w.V)), to)) {
+		if found && ((w.V < 0 && history[i].MayBeFailure()) || pair.Replaced(w.T, int64(max(w.V, -w.V)), to)) {
 			covered[i], unsure[i] = true, false
 		}
 	}

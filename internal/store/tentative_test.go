@@ -184,7 +184,8 @@ func TestCopiesAgreeOnTentativeSamples(t *testing.T) {
 			// A third copy leaves now and then, and fetches what it has missed.
 			traveller, away, trips := storetest.Open(t, storetest.NewStore(t), 7), false, rand.New(rand.NewPCG(seed, 4))
 			travel := func() {
-				if away = !away; away {
+				away = !away
+				if away {
 					traveller.Flush()
 					return
 				}
@@ -206,7 +207,8 @@ func TestCopiesAgreeOnTentativeSamples(t *testing.T) {
 			write := func(from uint32, at int64, v float64) {
 				var b batch.Builder
 				b.From(batch.Sender{Replica: from})
-				if b.Float(b.Define(named("up")), at, v); len(apply(b.Append(nil)).Rejects) == 0 {
+				b.Float(b.Define(named("up")), at, v)
+				if len(apply(b.Append(nil)).Rejects) == 0 {
 					acked[fmt.Sprint(named("up"), at)] = v
 				}
 			}
@@ -216,10 +218,12 @@ func TestCopiesAgreeOnTentativeSamples(t *testing.T) {
 			)
 			for now := int64(0); now < 3600_000; now += 15_000 {
 				for i := range 2 {
-					if spell := []*int64{&cut[i], &lost[i], &absent[i]}; rng.IntN(12) == 0 {
+					spell := []*int64{&cut[i], &lost[i], &absent[i]}
+					if rng.IntN(12) == 0 {
 						*spell[rng.IntN(3)] = now + rng.Int64N(1+rng.Int64N(900_000))
 					}
-					if s := (scraped{t: now + int64(i)*int64(seed%3)*5000, v: 1}); now >= absent[i] {
+					s := (scraped{t: now + int64(i)*int64(seed%3)*5000, v: 1})
+					if now >= absent[i] {
 						if now < lost[i] {
 							s.v = []float64{0, staleMarker}[seed%2]
 						}
@@ -270,7 +274,8 @@ func TestAWriterWhoseClockIsSlowHandsOverOnceAndShowsNoReset(t *testing.T) {
 					about := fmt.Sprintf("%+v, %s, at %d s: %+v", c, names, offset, s)
 					got := storedOf(t, sh, "m")
 					require.True(t, slices.IsSorted(got.V), "a false reset: %s in %v at %v", about, got.V, got.T)
-					if takeovers += res.Takeovers; s.arrives > 200_000 && c.skew > c.every+5 {
+					takeovers += res.Takeovers
+					if s.arrives > 200_000 && c.skew > c.every+5 {
 						require.Equal(t, s.replica == names[1], len(res.Rejects) == 0, about)
 						require.Equal(t, 1, takeovers, about)
 					}
@@ -357,7 +362,8 @@ func TestACopyKeepsASeriesThatRetiredWithItsNewestSampleWithdrawn(t *testing.T) 
 	for late := range int64(4) {
 		peer, own, away := storetest.New(t), storetest.Open(t, storetest.NewStore(t), 7), false
 		apply := func(entry []byte) {
-			if peer.Entry(entry); !away {
+			peer.Entry(entry)
+			if !away {
 				own.Entry(entry)
 			}
 		}

@@ -73,7 +73,8 @@ func compareWithTSDB(t *testing.T, db *tsdb.DB, sh *store.Shard, w *workload) {
 	got := map[string]*store.Samples{}
 	for _, s := range found {
 		var out store.Samples
-		if require.NoError(t, sh.Load(s, mint, maxt, &out)); len(out.T) > 0 {
+		require.NoError(t, sh.Load(s, mint, maxt, &out))
+		if len(out.T) > 0 {
 			got[sh.Labels(s).String()] = &out
 		}
 	}

@@ -32,7 +32,7 @@ const (
 func oldSample(id, k int) (t int64, v float64, ok bool) {
 	x := float64(k)
 	v = []float64{x, 1, x * x, x / 100, x * 0.1, math.Sin(x), float64(k % 37 * 4096), float64(k / 90)}[id%8]
-	if id == 0 && k == 500 || id == 9 && k%100 == 50 {
+	if (id == 0 && k == 500) || (id == 9 && k%100 == 50) {
 		v = math.Float64frombits(value.StaleNaN)
 	}
 	return int64(k*4000 + k*k%7 + id/8), v, id > 0 || k <= 500
@@ -125,7 +125,8 @@ func TestSegmentsOfTheFirstReleaseStayWholeThroughCrashes(t *testing.T) {
 
 		halfWritten, unpublished, undeleted := maps.Clone(before), maps.Clone(before), maps.Clone(before)
 		for name, f := range after {
-			if undeleted[name] = f; name != "0000/checkpoint" {
+			undeleted[name] = f
+			if name != "0000/checkpoint" {
 				unpublished[name] = f
 			}
 			if strings.HasSuffix(name, ".seg") && before[name] == nil {

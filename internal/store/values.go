@@ -39,14 +39,14 @@ func (r *Reader) readBlocks(ends *Ends, drops bool) (stale bool, err error) {
 		if p.From == p.To {
 			continue
 		}
-		if ends == nil || drops && !b.Rises() {
+		if ends == nil || (drops && !b.Rises()) {
 			some = nil
 		}
 		if err := r.decoder.Read(r.V, r.layout.places[i].File, b, p, some); err != nil {
 			return false, err
 		}
 		endsStale := b.EndsStale(p)
-		stale = stale || endsStale && int(p.To) < len(r.T) || b.MayHideStale() && hasStale(r.V[p.From:p.To], endsStale)
+		stale = stale || (endsStale && int(p.To) < len(r.T)) || (b.MayHideStale() && hasStale(r.V[p.From:p.To], endsStale))
 		if drops {
 			r.findDrops(p, b.Rises())
 		}
@@ -89,7 +89,7 @@ func (r *Reader) findDrops(p block.Place, rises bool) {
 func (r *Reader) ReadCounts() (ok bool, err error) {
 	l := &r.layout
 	for i := range r.blocks {
-		if b, p := &r.blocks[i], l.places[i].Place; !b.Counts() || b.EndsStale(p) && int(p.To) < len(r.T) {
+		if b, p := &r.blocks[i], l.places[i].Place; !b.Counts() || (b.EndsStale(p) && int(p.To) < len(r.T)) {
 			return false, nil
 		}
 	}
@@ -103,5 +103,5 @@ func (r *Reader) ReadCounts() (ok bool, err error) {
 }
 
 func (r *Reader) countRun(run *head.Run, p block.Place) bool {
-	return p.From == p.To || run.Read(r.V, p, nil) == 0 && r.Counts.Add(p.From, r.V[p.From:p.To])
+	return p.From == p.To || (run.Read(r.V, p, nil) == 0 && r.Counts.Add(p.From, r.V[p.From:p.To]))
 }

@@ -96,7 +96,7 @@ func (w *workload) sample(b *batch.Builder, s *source, ref batch.Ref, t int64) {
 		n++
 	}
 	switch kind := s.id % 10; {
-	case kind == 9 || kind == 8 && n/20%2 == 0:
+	case kind == 9 || (kind == 8 && n/20%2 == 0):
 		w.histogram(b, ref, t, n, r, s.id)
 	case r.IntN(400) == 0:
 		odd := []float64{math.Float64frombits(value.StaleNaN), math.Inf(1), math.NaN(), math.Copysign(0, -1), 1e30, 5e-324}
@@ -118,7 +118,8 @@ func (w *workload) histogram(b *batch.Builder, ref batch.Ref, t, n int64, r *ran
 		h.PositiveBuckets = append(h.PositiveBuckets, -(n%13 + 1))
 	}
 	// A sender's hint is about the sample that it sent before, which need not be the one before it in time.
-	if h.CounterResetHint = histogram.NotCounterReset; id%3 == 1 {
+	h.CounterResetHint = histogram.NotCounterReset
+	if id%3 == 1 {
 		h.CounterResetHint = histogram.GaugeType
 	}
 	switch {

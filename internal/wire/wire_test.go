@@ -39,7 +39,8 @@ func FuzzReader(f *testing.F) {
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, b []byte) {
 		r := NewReader(b)
-		if once := encode(r.Labels(), r.Matchers(), r.Strings()); r.Err() == nil {
+		once := encode(r.Labels(), r.Matchers(), r.Strings())
+		if r.Err() == nil {
 			r = NewReader(once)
 			require.Equal(t, once, encode(r.Labels(), r.Matchers(), r.Strings()))
 			require.NoError(t, r.Done())

@@ -30,7 +30,8 @@ func To(otherProcesses bool) {
 	if p.coresFull() {
 		p.pass()
 	}
-	if pollers.Put(p); otherProcesses {
+	pollers.Put(p)
+	if otherProcesses {
 		inKernel.Add(1)
 		toOtherProcesses()
 		inKernel.Add(-1)

@@ -80,7 +80,8 @@ func (c *Conn) Read(b []byte) (int, error) {
 	if c.paused {
 		return n, err
 	}
-	if c.bytes += n; c.place != nil {
+	c.bytes += n
+	if c.place != nil {
 		l.bytes += n
 	} else if c.bytes > free {
 		c.place, l.bytes = l.large.PushBack(c), l.bytes+c.bytes
@@ -123,7 +124,8 @@ func (c *Conn) change(release, pause bool) {
 	}
 	c.l.mu.Lock()
 	defer c.l.mu.Unlock()
-	if c.paused = pause; release {
+	c.paused = pause
+	if release {
 		c.releaseLocked()
 	}
 }
@@ -133,5 +135,6 @@ func (c *Conn) releaseLocked() {
 		c.l.large.Remove(c.place)
 		c.l.bytes -= c.bytes
 	}
-	c.bytes, c.place = 0, nil
+	c.bytes = 0
+	c.place = nil
 }

@@ -50,7 +50,8 @@ func usualBook() *book {
 		}
 	}
 	for s := range c.distances {
-		if c.distances[s] = 10; 8 <= s && s <= 10 || 20 <= s && s <= 26 { // The last point, and the last series.
+		c.distances[s] = 10
+		if (8 <= s && s <= 10) || (20 <= s && s <= 26) { // The last point, and the last series.
 			c.distances[s] = 60
 		}
 	}
@@ -128,7 +129,8 @@ func huffman(lengths []uint8, weights []uint32) bool {
 		}
 	}
 	for i := 2*n - 3; i >= 0; i-- {
-		if depth[i] = depth[parent[i]] + 1; i < n {
+		depth[i] = depth[parent[i]] + 1
+		if i < n {
 			lengths[uint16(leaves[i])], tooLong = depth[i], tooLong || depth[i] > longestCode
 		}
 	}

@@ -80,7 +80,8 @@ func (z *Zipper) Append(out, text []byte) []byte {
 	}
 	z.w = z.book.headEnd
 	out = append(slices.Grow(out, len(text)*longestCode/8+3*len(z.book.head)), z.book.head[:z.w.at]...)
-	z.w.at, out = len(out), out[:cap(out)]
+	z.w.at = len(out)
+	out = out[:cap(out)]
 	at := 0
 	if len(text) >= z.unsampled+2*sampleBytes {
 		var sample counts
@@ -105,15 +106,20 @@ func (z *Zipper) Append(out, text []byte) []byte {
 func (z *Zipper) compress(out, text []byte, at, until int, sample *counts) int {
 	w, b := z.w, z.book
 	for at < until {
-		word, n, back := load(text, at), 0, 0
+		word := load(text, at)
+		n := 0
+		back := 0
 		if byte(word) == '"' {
-			if back = z.find(text, at, word); back > 0 {
+			back = z.find(text, at, word)
+			if back > 0 {
 				n = matchLength(text, at, back)
 			}
 		} else if run := leadingDigits(word); run > 0 {
 			if run == 8 { // With no further branch, since values are of about 16 characters.
-				second, third := leadingDigits(load(text, at+8)), leadingDigits(load(text, at+16))
-				if run += second + third&-(second>>3); text[at+run] == '"' {
+				second := leadingDigits(load(text, at+8))
+				third := leadingDigits(load(text, at+16))
+				run += second + third&-(second>>3)
+				if text[at+run] == '"' {
 					n, back = z.findEnding(text, at+run, run)
 				}
 			}
@@ -135,7 +141,8 @@ func (z *Zipper) compress(out, text []byte, at, until int, sample *counts) int {
 		for n > 0 {
 			sample.addMatch(n, back)
 			v, size := b.match(n, back)
-			if w, at = w.put(out, v, size), at+n; n < maxMatch || at >= until || load(text, at) != load(text, at-back) {
+			w, at = w.put(out, v, size), at+n
+			if n < maxMatch || at >= until || load(text, at) != load(text, at-back) {
 				break
 			}
 			n = matchLength(text, at, back)
@@ -181,14 +188,16 @@ func (z *Zipper) findEnding(text []byte, end, run int) (n, back int) {
 		return 0, 0
 	}
 	own := (*[24]byte)(text[end-24:])
-	last, before := binary.LittleEndian.Uint64(own[16:]), binary.LittleEndian.Uint64(own[8:])
+	last := binary.LittleEndian.Uint64(own[16:])
+	before := binary.LittleEndian.Uint64(own[8:])
 	long, short := &z.longEnd[(last*spread+before)*spread>>(64-tableBits)], &z.shortEnd[last*spread>>(64-tableBits)]
 	far, near, reach := int(uint16(end)-*long), int(uint16(end)-*short), uint(min(end-24, window))
 	*long, *short = uint16(end), uint16(end)
 	if uint(near-1) >= reach || load(text, end-8-near) != last {
 		return 0, 0
 	}
-	if back = near; uint(far-1) < reach && load(text, end-8-far) == last {
+	back = near
+	if uint(far-1) < reach && load(text, end-8-far) == last {
 		back = far
 	}
 	other := (*[24]byte)(text[end-24-back:])

@@ -22,7 +22,7 @@ var powersOfFive = [...]uint64{
 // length. It is strconv's answer, found faster for the sizes that metrics have.
 func putFloat(out *[floatRoom]byte, f float64) int {
 	size := math.Abs(f)
-	if !(size < 1<<53) || size < 1e-6 && size != 0 {
+	if !(size < 1<<53) || (size < 1e-6 && size != 0) {
 		return putAnyFloat(out, f)
 	}
 	out[0] = '-'

@@ -161,7 +161,9 @@ func (e *Encoder) points(points []promql.FPoint) {
 				b = append(appendFloat(b[:len(b)+n], p.F), `"],`...)
 				continue
 			}
-			s.t, s.n, s.text = p.T, uint8(n), [len(s.text)]byte(out[:])
+			s.t = p.T
+			s.n = uint8(n)
+			s.text = [len(s.text)]byte(out[:])
 		}
 		*(*[len(s.text)]byte)(out[:]) = s.text
 		n := int(s.n)
@@ -210,7 +212,8 @@ func appendTime(b []byte, t int64) []byte {
 		b, ms = append(b, '-'), -ms
 	}
 	b = strconv.AppendUint(b, ms/1000, 10)
-	if ms %= 1000; ms != 0 {
+	ms %= 1000
+	if ms != 0 {
 		b = append(b, '.', byte('0'+ms/100), byte('0'+ms/10%10), byte('0'+ms%10))
 	}
 	return b
@@ -224,7 +227,7 @@ func appendFloat(b []byte, f float64) []byte {
 // putAnyFloat is putFloat for every value, at the standard library's speed.
 func putAnyFloat(out *[floatRoom]byte, f float64) int {
 	format := byte('f')
-	if size := math.Abs(f); f != 0 && size < 1e-6 || size >= 1e21 {
+	if size := math.Abs(f); (f != 0 && size < 1e-6) || size >= 1e21 {
 		format = 'e'
 	}
 	return len(strconv.AppendFloat(out[:0], f, format, -1, 64))

@@ -56,7 +56,8 @@ func prometheus(t int64, f float64, h *histogram.FloatHistogram) string {
 	s := jsoniter.NewStream(jsoniter.ConfigCompatibleWithStandardLibrary, nil, 64)
 	s.WriteRaw("[")
 	jsonutil.MarshalTimestamp(t, s)
-	if s.WriteRaw(","); h != nil {
+	s.WriteRaw(",")
+	if h != nil {
 		jsonutil.MarshalHistogram(h, s)
 	} else {
 		jsonutil.MarshalFloat(f, s)

@@ -204,7 +204,8 @@ func (s *Server) samples(ctx context.Context, shard []cluster.ShardID, at span, 
 	// Repeat is the class that an overloaded node sheds first.
 	req := shardapi.SamplesRequest{Class: sched.Fresh, Start: at.start, Shards: shard, MaxBytes: s.pageBytes}
 	for {
-		if req.End, req.Share = at.start+at.width-1, at.share; req.End >= horizon && at.share.Count == 0 {
+		req.End, req.Share = at.start+at.width-1, at.share
+		if req.End >= horizon && at.share.Count == 0 {
 			req.End, at.width = math.MaxInt64, horizon-at.start
 		}
 		narrower, divisible := at.narrower()
@@ -213,7 +214,8 @@ func (s *Server) samples(ctx context.Context, shard []cluster.ShardID, at span, 
 		}
 		raw, err := s.cfg.Reader.Samples(ctx, req, unlimited)
 		var sources gather.Raw
-		if second := req; err == nil && withSources && len(raw.Series) > 0 {
+		second := req
+		if err == nil && withSources && len(raw.Series) > 0 {
 			second.Sources = true
 			sources, err = s.cfg.Reader.Samples(ctx, second, unlimited)
 		}
@@ -223,7 +225,8 @@ func (s *Server) samples(ctx context.Context, shard []cluster.ShardID, at span, 
 		} else if err != nil {
 			return "", err
 		}
-		if bytes := max(encode(raw.Series, enc.Add), encode(sources.Series, enc.AddSources)); req.End == math.MaxInt64 {
+		bytes := max(encode(raw.Series, enc.Add), encode(sources.Series, enc.AddSources))
+		if req.End == math.MaxInt64 {
 			return Done, nil
 		} else if bytes < s.pageBytes/3 {
 			return at.next(2).cursor(), nil

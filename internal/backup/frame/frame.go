@@ -148,7 +148,8 @@ func (e *Encoder) add(s *Series) {
 
 // Describe encodes metadata.
 func (e *Encoder) Describe(m Metadata) {
-	if e.hold(false); e.full(0) {
+	e.hold(false)
+	if e.full(0) {
 		e.flush()
 	}
 	e.items = append(e.items, itemMetadata)
@@ -180,7 +181,8 @@ func (e *Encoder) flush() {
 		e.out, *column = wire.AppendBytes(e.out, e.body), (*column)[:0]
 	}
 	frame := e.out[start:]
-	if frame[0] = Version; e.sources {
+	frame[0] = Version
+	if e.sources {
 		frame[0] = sourcesVersion
 	}
 	binary.LittleEndian.PutUint32(frame[1:], uint32(e.samples))
@@ -274,11 +276,13 @@ func (d *Decoder) Decode(f Frame, sink Sink) (err error) {
 		case itemLabels:
 			d.series.Labels = d.items.Labels()
 		case itemFloats, itemHistograms:
-			if d.run(kind, &left); d.err() == nil {
+			d.run(kind, &left)
+			if d.err() == nil {
 				err = sink.Add(&d.series)
 			}
 		case itemMetadata:
-			if m := (Metadata{d.items.String(), model.MetricType(d.items.String()), d.items.String(), d.items.String()}); d.err() == nil {
+			m := (Metadata{d.items.String(), model.MetricType(d.items.String()), d.items.String(), d.items.String()})
+			if d.err() == nil {
 				err = sink.Describe(m)
 			}
 		default:

@@ -45,7 +45,8 @@ func randomSeries(r *rand.Rand, n int) *Series {
 	for i := range n {
 		t += 1 + r.Int64N(1<<r.IntN(40))
 		s.T = append(s.T, t)
-		if s.V[i] = []float64{float64(i), float64(r.IntN(1e6)) / 1000, r.NormFloat64(), math.Float64frombits(r.Uint64()), 0}[kind]; r.IntN(20) == 0 {
+		s.V[i] = []float64{float64(i), float64(r.IntN(1e6)) / 1000, r.NormFloat64(), math.Float64frombits(r.Uint64()), 0}[kind]
+		if r.IntN(20) == 0 {
 			s.V[i] = odd[r.IntN(len(odd))]
 		}
 		if kind == 4 {

@@ -15,7 +15,8 @@ func TestEmptyBucketsComeBackWhicheverBuildWroteThem(t *testing.T) {
 	require.NoError(t, want.Add(sent))
 	for _, older := range []bool{false, true} {
 		e := NewEncoder()
-		if e.Add(sent); older { // It wrote the last two numbers as the integers 0 and 1.
+		e.Add(sent)
+		if older { // It wrote the last two numbers as the integers 0 and 1.
 			e.integers[len(e.integers)-2], e.bits = 0, nil
 		}
 		got, err := decode(e.Finish())

@@ -66,7 +66,8 @@ func (s *scene) intake(ctx context.Context) (in intake, err error) {
 	}
 	nodes := s.all(node)
 	for _, m := range nodes {
-		if received := read(m, "tidemark_rpc_received_bytes_total"); m == s.victim {
+		received := read(m, "tidemark_rpc_received_bytes_total")
+		if m == s.victim {
 			in.received, in.copied = received, read(m, "tidemark_replication_copied_bytes_total")
 		} else {
 			in.others += received / float64(len(nodes)-1)

@@ -137,7 +137,8 @@ func (c *conductor) underLoad(ctx context.Context) (err error) {
 	h.Beside = func(context.Context, *run.Session) error { return c.play(ctx) }
 	h.OnOutcome = func(o run.Outcome) {
 		seen := outcome{Due: time.Now().Add(-time.Since(o.At)), Expr: o.Query.Expr, Path: o.Answer.Path, Grid: gridOf(o.Query)}
-		if seen.Answered = seen.Due.Add(o.Wait); o.Err != nil {
+		seen.Answered = seen.Due.Add(o.Wait)
+		if o.Err != nil {
 			seen.Err = o.Err.Error()
 		}
 		if o.Err != nil || o.Class == traffic.Panel || o.Class == traffic.InstantPanel {
@@ -218,12 +219,13 @@ func (c *conductor) endure(ctx context.Context, f fault) error {
 	if f.role == leader || f.role == follower {
 		candidates = slices.DeleteFunc(c.all(controller), func(m *member) bool { return before.Leader != "" && (m.id == before.Leader) != (f.role == leader) })
 	}
-	if candidates = slices.DeleteFunc(candidates, func(m *member) bool { return m.role == node && !before.holdsLedger(m.id) }); len(candidates) == 0 {
+	candidates = slices.DeleteFunc(candidates, func(m *member) bool { return m.role == node && !before.holdsLedger(m.id) })
+	if len(candidates) == 0 {
 		return errors.New("no possible victim holds any of the checked samples, so the fault would show nothing")
 	}
 	s.victim = candidates[s.rng.IntN(len(candidates))]
 	e := &Episode{Fault: f.name, Victims: []string{s.victim.id}, Began: time.Now(), harm: f.harm}
-	e.stopsPlanner = f.role == leader || f.harm != timeOnly && (f.harm != oneGateway || f.role != gateway)
+	e.stopsPlanner = f.role == leader || (f.harm != timeOnly && (f.harm != oneGateway || f.role != gateway))
 	s.episode, c.result.Episodes = e, append(c.result.Episodes, e)
 	c.logf("%s %s", f.name, s.victim.id)
 
@@ -236,13 +238,16 @@ func (c *conductor) endure(ctx context.Context, f fault) error {
 		meter.Go(func() { looks = append(looks, c.trail(metering)...) })
 	}
 	err = errors.Join(f.inject(s, ctx), c.startStopped())
-	if e.Ended = time.Now(); err == nil {
+	e.Ended = time.Now()
+	if err == nil {
 		err = await(ctx, c.ready)
 	}
-	if e.Ready = time.Now(); err == nil {
+	e.Ready = time.Now()
+	if err == nil {
 		err = await(ctx, c.whole)
 	}
-	if e.Whole = time.Now(); err == nil && s.whenWhole != nil {
+	e.Whole = time.Now()
+	if err == nil && s.whenWhole != nil {
 		err = s.whenWhole(ctx)
 	}
 	stopMetering()

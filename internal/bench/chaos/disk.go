@@ -28,7 +28,8 @@ func damage(pattern string, n int, rng *rand.Rand, harm func(f *os.File, content
 	result := errNoFile
 	for _, path := range paths {
 		content, _ := os.ReadFile(path) // a folder, or a file that its node has just deleted, is passed over
-		if content = bytes.TrimRight(content, "\x00"); len(content) < 16 {
+		content = bytes.TrimRight(content, "\x00")
+		if len(content) < 16 {
 			continue
 		}
 		f, err := os.OpenFile(path, os.O_WRONLY, 0)
@@ -37,7 +38,8 @@ func damage(pattern string, n int, rng *rand.Rand, harm func(f *os.File, content
 		} else if err != nil {
 			return err
 		}
-		if result, n = errors.Join(harm(f, content), f.Close()), n-1; result != nil || n == 0 {
+		result, n = errors.Join(harm(f, content), f.Close()), n-1
+		if result != nil || n == 0 {
 			break
 		}
 	}

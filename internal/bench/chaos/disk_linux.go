@@ -8,7 +8,8 @@ func fillDisk(pid int, full bool) error {
 	if err := unix.Prlimit(pid, unix.RLIMIT_FSIZE, nil, &limit); err != nil {
 		return err
 	}
-	if limit.Cur = limit.Max; full {
+	limit.Cur = limit.Max
+	if full {
 		limit.Cur = 0
 	}
 	return unix.Prlimit(pid, unix.RLIMIT_FSIZE, &limit, nil)

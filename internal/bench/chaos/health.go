@@ -159,7 +159,7 @@ func (f *fleet) whole(ctx context.Context) error {
 	}
 	for _, m := range f.all() {
 		up := slices.ContainsFunc(st.Members, func(o client.Member) bool { return o.ID == m.id && o.State == "up" && o.PID == m.pid() })
-		if !up || m.role == node && !holds[m.id] {
+		if !up || (m.role == node && !holds[m.id]) {
 			return fmt.Errorf("%s is not up, or holds no shard", m.id)
 		}
 	}

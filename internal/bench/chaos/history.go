@@ -76,7 +76,8 @@ func (s *scene) longSummaries(ctx context.Context) error {
 		return nil
 	})
 	took := time.Since(ready).Round(100 * time.Millisecond)
-	if s.episode.Note = fmt.Sprint("short summaries served after ", took); err == nil && took > adaptsWithin {
+	s.episode.Note = fmt.Sprint("short summaries served after ", took)
+	if err == nil && took > adaptsWithin {
 		err = errors.New(s.episode.Note)
 	}
 	return errors.Join(err, s.steer(ctx, "unpin", q, q.Expr, other))

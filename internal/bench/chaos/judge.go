@@ -78,7 +78,7 @@ func (j *judge) checkWrite(w *write) {
 	if w.Abandoned.Sub(w.Sent) > patience {
 		j.found.add(healing, "a write at %s was never acknowledged: %q", clock(w.Sent), slices.Compact(w.Errors))
 	}
-	if w.Rejected || len(w.Errors) > 0 && !w.Acked.IsZero() && len(j.during(span{w.Sent, w.Acked})) == 0 {
+	if w.Rejected || (len(w.Errors) > 0 && !w.Acked.IsZero() && len(j.during(span{w.Sent, w.Acked})) == 0) {
 		j.found.add(uninterrupted, "a write at %s was rejected, or failed without a fault: %q", clock(w.Sent), slices.Compact(w.Errors))
 	}
 }
@@ -101,7 +101,8 @@ func (j *judge) bounds(a *read, writer int, t int64) (least, most float64) {
 			continue
 		}
 		sum := float64(seriesPerWriter * (value(0, batch) + value(seriesPerWriter-1, batch)) / 2)
-		if most += sum; !w.Acked.IsZero() && w.Acked.Before(a.Sent) && j.kept(batch, a.Answered) {
+		most += sum
+		if !w.Acked.IsZero() && w.Acked.Before(a.Sent) && j.kept(batch, a.Answered) {
 			least += sum
 		}
 	}
@@ -134,7 +135,7 @@ func (j *judge) checkSums(a *read) {
 }
 
 func (j *judge) checkTrace(a *read) {
-	if a.Trace == nil || a.Trace.Version != a.Version || a.Trace.Path != a.Path || a.Query.Exact && a.Path != "exact" {
+	if a.Trace == nil || a.Trace.Version != a.Version || a.Trace.Path != a.Path || (a.Query.Exact && a.Path != "exact") {
 		j.found.add(versioned, "%s: the headers and the body say different things: %+v", a, a.Trace)
 		return
 	}
@@ -195,7 +196,8 @@ func (j *judge) checkAdaptation() {
 		if a.Err != "" || a.Query.Exact || settled[a.Panel] {
 			continue
 		}
-		if misses[a.Panel]++; misses[a.Panel] <= 3 {
+		misses[a.Panel]++
+		if misses[a.Panel] <= 3 {
 			third[a.Panel] = a.Answered
 		}
 		waited := span{third[a.Panel], a.Sent}
@@ -206,7 +208,8 @@ func (j *judge) checkAdaptation() {
 			}
 		}
 		late := a.Path != "summary" && left > time.Minute
-		if settled[a.Panel] = late || a.Path == "summary"; late {
+		settled[a.Panel] = late || a.Path == "summary"
+		if late {
 			j.found.add(adaptive, "%s: it has missed since %s", a, clock(third[a.Panel]))
 		}
 	}

@@ -112,7 +112,8 @@ func (r *record) ask(ctx context.Context, gateways []*member, rng *rand.Rand) {
 			p = panel(firstPanels + born - 1 - rng.IntN(min(born, 6)))
 		}
 		q, g := p.query(due.UnixMilli()), gateways[rng.IntN(len(gateways))]
-		if q.Exact = rng.IntN(8) == 0; q.Exact && q.Step > 0 {
+		q.Exact = rng.IntN(8) == 0
+		if q.Exact && q.Step > 0 {
 			q.Start = r.Origin - r.Origin%panelStep
 		}
 		asking.Go(func() {

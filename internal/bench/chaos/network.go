@@ -123,7 +123,7 @@ func (p *proxy) obey(ctx context.Context, port int, accepted time.Time, toOwner 
 	if f := c.from; f != nil && !slices.Contains(f.side, p.owner) && !f.dialled(port, accepted) {
 		return
 	}
-	if inward := ownerInside == toOwner; inward && c.deaf || !inward && c.mute {
+	if inward := ownerInside == toOwner; (inward && c.deaf) || (!inward && c.mute) {
 		<-c.over
 	}
 	client.SleepUntil(ctx, time.Now().Add(c.delay))

@@ -63,7 +63,7 @@ type grid struct{ Step, Range int64 }
 
 // within reports whether a summary that has answered o also has g's steps.
 func (g grid) within(o grid) bool {
-	return g == o || o.Step > 0 && g.Step > 0 && g.Step%o.Step == 0 && g.Range <= o.Range+o.Step
+	return g == o || (o.Step > 0 && g.Step > 0 && g.Step%o.Step == 0 && g.Range <= o.Range+o.Step)
 }
 
 func gridOf(q client.Query) grid {

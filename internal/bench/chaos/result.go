@@ -70,7 +70,7 @@ func (e *Episode) excuses(query span, id string) bool {
 	if e.harm != oneGateway {
 		return e.harm != timeOnly
 	}
-	is := func(victim string) bool { return victim == id || id == "" && strings.HasPrefix(victim, gateway) }
+	is := func(victim string) bool { return victim == id || (id == "" && strings.HasPrefix(victim, gateway)) }
 	return slices.ContainsFunc(e.Victims, is) ||
 		slices.ContainsFunc(e.absent, func(a absence) bool { return is(a.member) && a.overlaps(query) })
 }
@@ -199,7 +199,7 @@ func (r *Result) missed(e *Episode) (missed []string) {
 	for target, met := range map[string]bool{
 		"p99":     p99 <= 3*normal,
 		"writes":  e.LongestWrite <= 5*time.Second,
-		"summary": e.Served.Count == 0 && r.Calm.Served.Count == 0 || usual-e.Served.Share("summary") < 0.05,
+		"summary": (e.Served.Count == 0 && r.Calm.Served.Count == 0) || usual-e.Served.Share("summary") < 0.05,
 		"whole":   e.Whole.Sub(e.Ended) <= 15*time.Second,
 	} {
 		if !met {

@@ -73,7 +73,8 @@ func TestRightAnswersToTheWorkloadPass(t *testing.T) {
 		v := f.check(f.ask(r.Query))
 		require.Empty(t, v.Mismatch, r.Query.Expr)
 		require.Zero(t, v.Unsettled)
-		if checked++; v.Points == 0 && r.Class != traffic.Alert {
+		checked++
+		if v.Points == 0 && r.Class != traffic.Alert {
 			empty++
 		}
 	}

@@ -45,7 +45,8 @@ func compare(ctx context.Context, data oracle.Data, expr parser.Expr, g grid, go
 		return points, "", err
 	}
 	// Only an answer that differs pays for finding the other right ones.
-	if c.ranking = outermostRanking(expr); c.ranking != nil {
+	c.ranking = outermostRanking(expr)
+	if c.ranking != nil {
 		c.candidates = eval(c.ranking.Expr.String())
 	}
 	for _, query := range nudged(expr) {
@@ -107,7 +108,7 @@ func (c *comparison) rankedValues(step map[string]point) map[string][]float64 {
 
 func (c *comparison) equal(got, want []float64) bool {
 	return slices.EqualFunc(got, want, func(g, w float64) bool {
-		if g == w || math.IsNaN(g) && math.IsNaN(w) {
+		if g == w || (math.IsNaN(g) && math.IsNaN(w)) {
 			return true
 		}
 		return !math.IsInf(w, 0) && math.Abs(g-w) <= c.tolerance*math.Abs(w)+absoluteSlack

@@ -58,7 +58,7 @@ func New(cfg Config) (*Client, error) {
 	}
 	for _, list := range [][]string{c.cfg.QueryURLs, c.cfg.WriteURLs} {
 		for _, text := range list {
-			if u, err := url.Parse(text); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+			if u, err := url.Parse(text); err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
 				return nil, fmt.Errorf("%q is not an http or https URL", text)
 			}
 		}

@@ -59,7 +59,8 @@ func (n *narrator) answered(expr string, wait time.Duration, path string, err er
 		n.exact[expr] = wait
 	case path == "summary" && missed:
 		delete(n.exact, expr)
-		if n.moved++; n.moved <= examples {
+		n.moved++
+		if n.moved <= examples {
 			n.sayLocked("  exact (%.1f ms) -> summary (%.1f ms): %s", before.Seconds()*1000, wait.Seconds()*1000, brief(expr))
 		}
 	}

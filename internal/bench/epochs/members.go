@@ -59,7 +59,8 @@ type reading struct {
 func (mb member) read(ctx context.Context) (reading, error) {
 	r := reading{sent: time.Now()}
 	page, err := mb.http.Get(ctx, "/metrics")
-	if r.received = time.Now(); err == nil {
+	r.received = time.Now()
+	if err == nil {
 		r.values, err = client.ParseMetrics(page)
 	}
 	if err != nil {

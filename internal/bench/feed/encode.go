@@ -90,7 +90,8 @@ func (e *encoder) add(run world.Run, templates []*world.Template) {
 	e.scrapes = e.scrapes[:0]
 	old := 0
 	for k := e.past.Next(run, run.From); k < run.To; k = e.past.Next(run, k+1) {
-		if e.scrapes = append(e.scrapes, run.Scrape(k)); k < e.past.End {
+		e.scrapes = append(e.scrapes, run.Scrape(k))
+		if k < e.past.End {
 			old++
 		}
 	}

@@ -115,7 +115,8 @@ func TestLiveKeepsPaceInRequestsLikePrometheus(t *testing.T) {
 		require.LessOrEqual(t, largest, 2000)
 		require.Greater(t, samples/requests, 1500)
 		for _, s := range w.Sources {
-			if behind := time.Now().UnixMilli() - f.Acked().Of(s); s.Lag == 0 {
+			behind := time.Now().UnixMilli() - f.Acked().Of(s)
+			if s.Lag == 0 {
 				require.Less(t, behind, int64(10_000))
 			} else {
 				require.Greater(t, behind, int64(60_000))

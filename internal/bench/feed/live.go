@@ -26,7 +26,8 @@ func (f *Feed) Live(ctx context.Context) error {
 			group.Go(func() error { return f.runSender(sending, s) })
 		}
 	}
-	if err := group.Wait(); ctx.Err() == nil {
+	err := group.Wait()
+	if ctx.Err() == nil {
 		return err
 	}
 	return nil

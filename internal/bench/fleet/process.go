@@ -59,7 +59,8 @@ func (p *Process) PID() int { return p.cmd.Process.Pid }
 
 // Kill is kill -9, and waits for the end.
 func (p *Process) Kill() {
-	if p.Signal(syscall.SIGKILL); p.cmd != nil {
+	p.Signal(syscall.SIGKILL)
+	if p.cmd != nil {
 		<-p.exited
 	}
 }

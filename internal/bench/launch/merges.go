@@ -25,7 +25,8 @@ func awaitMerges(ctx context.Context, addresses []string) error {
 			if err != nil {
 				return fmt.Errorf("read the merges of vmstorage at %s: %w", address, err)
 			}
-			if quiet++; merges > 0 {
+			quiet++
+			if merges > 0 {
 				quiet = 0
 			}
 			client.SleepUntil(ctx, time.Now().Add(time.Second))

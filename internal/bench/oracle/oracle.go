@@ -84,7 +84,8 @@ func (q querier) Select(_ context.Context, sorted bool, hints *storage.SelectHin
 	set := &seriesSet{}
 	for _, m := range q.data.World.Select(matchers, max(mint, q.data.Origin), maxt) {
 		source := m.Run.Source
-		if m.Run.To = min(m.Run.To, source.After(q.data.Until(source))); m.Run.From >= m.Run.To {
+		m.Run.To = min(m.Run.To, source.After(q.data.Until(source)))
+		if m.Run.From >= m.Run.To {
 			continue
 		}
 		for _, t := range m.Templates {

@@ -37,7 +37,8 @@ func (it *iterator) Seek(t millis) chunkenc.ValueType {
 }
 
 func (it *iterator) moveTo(index int64) chunkenc.ValueType {
-	if it.index = it.past.Next(it.run, index); it.index >= it.run.To {
+	it.index = it.past.Next(it.run, index)
+	if it.index >= it.run.To {
 		return chunkenc.ValNone
 	}
 	it.scrape = it.run.Scrape(it.index)

@@ -71,7 +71,8 @@ func (l *Latency) Millis(q float64) (ms float64, failed bool) {
 	rank := int(math.Ceil(q*float64(l.Count) - 1e-9))
 	for _, i := range slices.Sorted(maps.Keys(l.Buckets)) {
 		ms = math.Round(math.Pow(bucketRatio, float64(i))) / 1000
-		if rank -= l.Buckets[i]; rank <= 0 {
+		rank -= l.Buckets[i]
+		if rank <= 0 {
 			return ms, false
 		}
 	}

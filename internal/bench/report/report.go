@@ -193,7 +193,7 @@ func (c *Check) AddMismatch(m Mismatch) {
 // Usage sums the processes of a role. The role "" stands for the whole system under test.
 func (r *Report) Usage(role string) (cores float64, rss uint64, processes int) {
 	for _, p := range r.Processes {
-		if p.Role == role || role == "" && p.Role != SelfRole {
+		if p.Role == role || (role == "" && p.Role != SelfRole) {
 			cores += p.CPUSeconds / r.Setup.Seconds()
 			rss += p.PeakRSS
 			processes++

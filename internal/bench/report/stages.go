@@ -102,7 +102,8 @@ func (r *Report) AddStages(wait time.Duration, stages map[string]float64, node s
 	for _, group := range append(groups, Panel) {
 		r.Stages.add(group, bandOf(wait), one)
 	}
-	if of := (map[string]float64{}); node != "" {
+	of := (map[string]float64{})
+	if node != "" {
 		for _, s := range []timing.Stage{timing.Network, timing.NodeWait, timing.NodeWork} {
 			of[s.String()] = stages[s.String()]
 		}

@@ -178,7 +178,7 @@ func (s *Session) play(ctx, timed context.Context, start time.Time) {
 		checked := make([]bool, len(e.Requests))
 		for j, r := range e.Requests {
 			// Ad hoc queries are few, but each is different.
-			checked[j] = r.Class != traffic.Lookup && rng.Float64() < chance || r.Class == traffic.AdHoc && rng.Float64() < 2.5*chance
+			checked[j] = (r.Class != traffic.Lookup && rng.Float64() < chance) || (r.Class == traffic.AdHoc && rng.Float64() < 2.5*chance)
 		}
 		if !client.SleepUntil(timed, e.At) {
 			return

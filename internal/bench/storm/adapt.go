@@ -23,13 +23,15 @@ func adapt(ctx context.Context, session *run.Session, plans *planWatch, expr str
 		r := traffic.Request{Class: "quiet", Form: "sum of rate", Scope: "service", Query: hourPanel(expr, at)}
 		o := session.Send(context.WithoutCancel(ctx), at, r, true)
 		if o.Err != nil || o.Answer.Path != "summary" {
-			if a.Misses++; a.Misses <= 3 {
+			a.Misses++
+			if a.Misses <= 3 {
 				thirdMiss = time.Now()
 			}
 			continue
 		}
 		answered := time.Now()
-		if a.Served = true; a.Misses > 0 {
+		a.Served = true
+		if a.Misses > 0 {
 			covered := plans.coveredBy(summaryOf(o.Answer.Body), answered)
 			a.ToCoverage, a.ToAnswer = max(0, covered.Sub(thirdMiss).Seconds()), answered.Sub(covered).Seconds()
 		}

@@ -38,7 +38,8 @@ func (s *storm) events(w *world.World) func(i int) traffic.Event {
 	return func(i int) traffic.Event {
 		at := s.began.Add(time.Duration(i) * time.Second / time.Duration(s.cfg.PerSecond))
 		r := traffic.Request{Form: "templated", Scope: "pod", Query: hourPanel(texts.text(i), at)}
-		if r.Query.Dashboard = "storm"; s.cfg.Kind == Wide {
+		r.Query.Dashboard = "storm"
+		if s.cfg.Kind == Wide {
 			r = traffic.Request{Form: "sum of rate", Scope: "fleet", Query: hourPanel(fmt.Sprintf("sum by (job) (rate(http_requests_total[%dms]))", 60_000+i), at)}
 		}
 		return traffic.Event{At: at, Requests: []traffic.Request{r}}
@@ -57,7 +58,8 @@ func (s *storm) flood(ctx context.Context, session *run.Session) {
 	defer sending.Wait()
 	for i, sent := 0, 0; ; i++ {
 		e := next(i)
-		if sent += len(e.Requests); !s.part.Owns(i) {
+		sent += len(e.Requests)
+		if !s.part.Owns(i) {
 			continue
 		}
 		if e.At.Sub(s.began) >= s.cfg.Length || !client.SleepUntil(ctx, e.At) {

@@ -95,14 +95,16 @@ func (s *storm) observe(o run.Outcome) {
 	}
 	switch {
 	case s.began.IsZero() || age < 0:
-		if s.established[o.Query.Dashboard] = true; o.Timed {
+		s.established[o.Query.Dashboard] = true
+		if o.Timed {
 			before.Add(o.Wait, o.Answer.Path, o.Err != nil)
 		}
 	case !s.established[o.Query.Dashboard]:
 	case age >= s.cfg.Length+recovery:
 		after.Add(o.Wait, o.Answer.Path, o.Err != nil)
 	case age <= s.cfg.Length:
-		if during.Add(o.Wait, o.Answer.Path, o.Err != nil); !rule {
+		during.Add(o.Wait, o.Answer.Path, o.Err != nil)
+		if !rule {
 			second := &r.Seconds[age/time.Second]
 			second.Established = max(second.Established, o.Wait.Milliseconds())
 		}
@@ -158,7 +160,8 @@ func (s *storm) count(o run.Outcome) {
 	defer s.mu.Unlock()
 	s.result.Flood.Add(o.Wait, o.Answer.Path, o.Err != nil)
 	second := &s.result.Seconds[o.At.Sub(s.began)/time.Second]
-	if second.Due++; o.Err == nil {
+	second.Due++
+	if o.Err == nil {
 		s.result.Answered.Add(o.Wait, o.Answer.Path, false)
 	} else if strings.Contains(o.Err.Error(), "overloaded") {
 		s.result.Refused.Add(o.Wait, "", false)

@@ -112,7 +112,8 @@ func (l lookup) check(ctx context.Context, d *data, body []byte) (err error) {
 		return err
 	}
 	got, err := l.decode(body)
-	if slices.Sort(got); err == nil && !slices.Equal(got, slices.Sorted(maps.Keys(want))) {
+	slices.Sort(got)
+	if err == nil && !slices.Equal(got, slices.Sorted(maps.Keys(want))) {
 		return fmt.Errorf("%w: %d items, which are not the right %d", errWrong, len(got), len(want))
 	}
 	return err

@@ -99,7 +99,7 @@ func (d *data) query(q question) client.Query {
 // median times a request five times, more often if that fits in 200 ms, and less if it takes over two seconds.
 func median(request func() error) (Result, error) {
 	var times []float64
-	for first := time.Now(); time.Since(first) < 200*time.Millisecond || len(times) < 5 && time.Since(first) < 2*time.Second; {
+	for first := time.Now(); time.Since(first) < 200*time.Millisecond || (len(times) < 5 && time.Since(first) < 2*time.Second); {
 		began := time.Now()
 		if err := request(); err != nil {
 			return Result{}, err

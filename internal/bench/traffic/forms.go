@@ -125,7 +125,8 @@ func fill(rng *rand.Rand, text string, s scope, f *world.Family) string {
 		if s.single() || rng.IntN(2) == 0 {
 			by = d.Name
 		}
-		if d = pick(rng, f.Dimensions); len(d.Values) > 1 && rng.IntN(100) < 45 {
+		d = pick(rng, f.Dimensions)
+		if len(d.Values) > 1 && rng.IntN(100) < 45 {
 			one, other := pick(rng, d.Values), pick(rng, d.Values)
 			filter += "," + d.Name + oneOf(rng, `="`+one, `="`+one, `!="`+one, `=~"`+one+"|"+other, `!~"`+one+".*") + `"`
 		}

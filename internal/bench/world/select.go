@@ -53,7 +53,7 @@ func (w *World) candidates(matchers []*labels.Matcher) []Export {
 // mayRun rules out a service before the labels of its sources are built.
 func mayRun(svc *Service, matchers []*labels.Matcher) bool {
 	return !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool {
-		return m.Name == "app" && !m.Matches(svc.Name) || m.Name == "job" && !m.Matches(svc.Name) || m.Name == "namespace" && !m.Matches(svc.Namespace)
+		return (m.Name == "app" && !m.Matches(svc.Name)) || (m.Name == "job" && !m.Matches(svc.Name)) || (m.Name == "namespace" && !m.Matches(svc.Namespace))
 	})
 }
 

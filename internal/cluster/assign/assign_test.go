@@ -59,7 +59,8 @@ func TestFullLoad(t *testing.T) {
 	for s := range w.r.Loads {
 		w.r.Loads[s] += w.r.Loads[s] * int64(w.rng.IntN(5)-2) / 100
 	}
-	if w.expect("loads drift by 2%", limit*1.02, 24); w.copies > 30 {
+	w.expect("loads drift by 2%", limit*1.02, 24)
+	if w.copies > 30 {
 		t.Errorf("noise moved %d replicas", w.copies)
 	}
 	for _, mb := range w.m.WithRole(cluster.Node) {
@@ -80,7 +81,8 @@ func TestCopiesRiseOnlyOnceEveryShardHasThem(t *testing.T) {
 				t.Fatalf("Copies is %d before every shard has that many", w.m.Copies)
 			}
 		}
-		if w.expect("grown", 1.01, 2); w.m.Copies != want {
+		w.expect("grown", 1.01, 2)
+		if w.m.Copies != want {
 			t.Fatalf("%d copies on %d nodes", w.m.Copies, want)
 		}
 	}
@@ -92,18 +94,22 @@ func TestThirdReplicaWarmsWhileOneIsAway(t *testing.T) {
 	before := w.m.Shards[0]
 	w.copies = 0
 	w.setState(before.Warm[0], cluster.Down)
-	if w.settle(); !slices.Equal(w.m.Shards[0].Warm, before.Warm) {
+	w.settle()
+	if !slices.Equal(w.m.Shards[0].Warm, before.Warm) {
 		t.Errorf("a restart changed the warm replicas to %v", w.m.Shards[0].Warm)
 	}
 	w.r.Away[before.Warm[0]] = true
-	if w.settle(); !slices.Equal(w.m.Shards[0].Warm, before.Replicas) || w.copies > 0 {
+	w.settle()
+	if !slices.Equal(w.m.Shards[0].Warm, before.Replicas) || w.copies > 0 {
 		t.Errorf("with one away: %+v after %d copies", w.m.Shards[0], w.copies)
 	}
 	w.setState(before.Warm[0], cluster.Up)
-	if w.round(); len(w.m.Shards[0].Warm) != 3 {
+	w.round()
+	if len(w.m.Shards[0].Warm) != 3 {
 		t.Errorf("the stand-in was let go before the other was warm again: %+v", w.m.Shards[0])
 	}
-	if w.settle(); !slices.Equal(w.m.Shards[0].Warm, before.Warm) {
+	w.settle()
+	if !slices.Equal(w.m.Shards[0].Warm, before.Warm) {
 		t.Errorf("after its return: %+v", w.m.Shards[0])
 	}
 }
@@ -222,7 +228,8 @@ func TestLightBundlesStayWholeAndHeavyOnesSpread(t *testing.T) {
 	w := newWorld(t, 9, placement.Default(), 12, 0)
 	size := w.m.Layout.Bundle()
 	for s := range w.r.Loads {
-		if w.r.Loads[s] = 5000; s < size {
+		w.r.Loads[s] = 5000
+		if s < size {
 			w.r.Loads[s] = 300_000
 		}
 	}

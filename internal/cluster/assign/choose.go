@@ -144,7 +144,7 @@ func (f *fleet) balance() {
 	open := slices.DeleteFunc(slices.Clone(f.nodes), func(n *node) bool { return !n.open() })
 	byKey(open, func(n *node) int64 { return -n.load })
 	for _, n := range open {
-		for f.shouldShed(n, open) && (f.shed(n, false) || n.load > f.percent(heavyAbove) && (f.shed(n, true) || f.separate(n))) {
+		for f.shouldShed(n, open) && (f.shed(n, false) || (n.load > f.percent(heavyAbove) && (f.shed(n, true) || f.separate(n)))) {
 		}
 		f.separate(n)
 	}

@@ -40,7 +40,8 @@ func churned(data *bench.World, layout placement.Layout, minutes int) [][]int64 
 func TestSteadyChurnMovesLittle(t *testing.T) {
 	t.Parallel()
 	scale, nodes, layout := 0.05, 20, placement.Default()
-	if layout.Shards = 64; *raceLayouts {
+	layout.Shards = 64
+	if *raceLayouts {
 		scale, nodes, layout = 1, 400, placement.Default()
 	}
 	data, err := bench.New(bench.Config{Seed: 29, Scale: scale})
@@ -50,7 +51,8 @@ func TestSteadyChurnMovesLittle(t *testing.T) {
 	for minute, loads := range churned(data, layout, 240) {
 		w.r.Loads = slices.Clone(loads)
 		trend.Smooth(w.r.Loads, time.Unix(60*int64(minute), 0))
-		if w.settle(); minute == 0 {
+		w.settle()
+		if minute == 0 {
 			w.copies = 0
 		}
 		w.r.Loads = loads
@@ -70,12 +72,14 @@ func TestSeriesThatRetireAfterABacklogMoveLittle(t *testing.T) {
 		live, sweeps := slices.Clone(w.r.Loads), w.rng.Perm(len(w.r.Loads))
 		for second := -10; second < 1200; second += 10 {
 			for s := range live {
-				if w.r.Loads[s] = live[s]; second <= sweeps[s]*300/len(live) {
+				w.r.Loads[s] = live[s]
+				if second <= sweeps[s]*300/len(live) {
 					w.r.Loads[s] += live[s] / 4
 				}
 			}
 			smooth(w.r.Loads, time.Unix(int64(second), 0))
-			if w.round(); second < 0 {
+			w.round()
+			if second < 0 {
 				w.settle()
 				w.copies = 0
 			}

@@ -56,7 +56,8 @@ func survey(m *cluster.Map, r Reports) *fleet {
 		weights: make([]int64, len(m.Shards)), placed: make([][]*node, len(m.Shards)),
 	}
 	f.listNodes(r)
-	if f.bundle = m.Layout.Bundle(); 2*len(m.Shards)/f.bundle*f.copies < 3*f.staying {
+	f.bundle = m.Layout.Bundle()
+	if 2*len(m.Shards)/f.bundle*f.copies < 3*f.staying {
 		f.bundle = 1
 	}
 	var total int64

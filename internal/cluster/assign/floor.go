@@ -71,12 +71,14 @@ func (k *Timekeeper) MoveFloor(m *cluster.Map, r Readings, retention time.Durati
 	earliest, latest, elapsed := slices.Min(r.Machines), slices.Max(r.Machines), r.Elapsed.Milliseconds()
 	unanimous := latest-earliest <= ClocksAgree.Milliseconds()
 	if m.Clock == 0 {
-		if m.Clock, m.Founded, m.Floor = earliest, earliest, math.MinInt64; !unanimous {
+		m.Clock, m.Founded, m.Floor = earliest, earliest, math.MinInt64
+		if !unanimous {
 			m.Doubt = latest - earliest
 		}
 	}
 	drift := earliest - k.last - elapsed
-	if k.last, k.steady = earliest, k.steady+r.Elapsed; max(drift, -drift) > ClocksAgree.Milliseconds() {
+	k.last, k.steady = earliest, k.steady+r.Elapsed
+	if max(drift, -drift) > ClocksAgree.Milliseconds() {
 		k.steady = 0
 	}
 	if r.Expiring || m.Clock-m.Founded >= retention.Milliseconds()/2 {
@@ -90,7 +92,8 @@ func (k *Timekeeper) MoveFloor(m *cluster.Map, r Readings, retention time.Durati
 	case !r.All:
 	case m.Doubt > 0 && unanimous:
 		jump := min(lag, m.Doubt)
-		if m.Clock, m.Doubt = m.Clock+jump, 0; m.Lowering.To > 0 {
+		m.Clock, m.Doubt = m.Clock+jump, 0
+		if m.Lowering.To > 0 {
 			m.Lowering.Due += jump
 		}
 	case k.steady >= steadyFor, len(r.Machines) > 1 && lag <= ShortLag.Milliseconds():

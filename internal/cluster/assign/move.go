@@ -25,10 +25,10 @@ func finishStep(m *cluster.Map, id cluster.ShardID, r Reports) {
 	have := settled(s)
 	gone := func(n cluster.ID) bool {
 		_, member := m.Members[n]
-		return !slices.Contains(have, n) && (!member || r.Away[n] || r.Stuck[n] && !s.View.Has(n) || slices.Contains(m.Leaving, n))
+		return !slices.Contains(have, n) && (!member || r.Away[n] || (r.Stuck[n] && !s.View.Has(n)) || slices.Contains(m.Leaving, n))
 	}
 	wanting := func(n cluster.ID) bool { return !serves(m, s, n) || slices.Contains(m.Leaving, n) }
-	if slices.ContainsFunc(s.Target, gone) || s.Rebuilding && len(have) == len(s.Target) && !slices.ContainsFunc(have, wanting) {
+	if slices.ContainsFunc(s.Target, gone) || (s.Rebuilding && len(have) == len(s.Target) && !slices.ContainsFunc(have, wanting)) {
 		s.Replicas, s.Target, s.Joining, s.Rebuilding = have, nil, "", false
 		return
 	}
@@ -101,7 +101,7 @@ func chooseWarm(m *cluster.Map, id cluster.ShardID, r Reports) {
 		}
 	}
 	for _, n := range s.Holders() {
-		if !slices.Contains(want, n) && (n == s.Joining || slices.Contains(s.Readers, n) || !ready && slices.Contains(s.Warm, n)) {
+		if !slices.Contains(want, n) && (n == s.Joining || slices.Contains(s.Readers, n) || (!ready && slices.Contains(s.Warm, n))) {
 			want = append(want, n)
 		}
 	}

@@ -39,7 +39,7 @@ func (f *fleet) partNews() {
 	best, least := choice{}, f.sharedWithNews(l, f.placed[s])
 	for _, t := range f.teams {
 		c, shared := f.rate(l, t.nodes, false), f.sharedWithNews(l, t.nodes)
-		if t.shards > 0 && c.team != nil && (shared < least || shared == least && best.team != nil && c.score < best.score) {
+		if t.shards > 0 && c.team != nil && (shared < least || (shared == least && best.team != nil && c.score < best.score)) {
 			best, least = c, shared
 		}
 	}

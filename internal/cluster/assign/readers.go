@@ -77,7 +77,8 @@ func newHeat(f *fleet, r Reports) *heat {
 			all = append(all, h.cpu[n])
 		}
 	}
-	if slices.Sort(all); 2*len(all) > f.staying {
+	slices.Sort(all)
+	if 2*len(all) > f.staying {
 		h.median = max(all[len(all)/2], 1)
 	}
 	return h
@@ -124,7 +125,8 @@ func (h *heat) count(s int, sign int64) {
 
 func (h *heat) set(s int, readers []*node) {
 	h.count(s, -1)
-	if sh := &h.m.Shards[s]; len(readers) > 0 {
+	sh := &h.m.Shards[s]
+	if len(readers) > 0 {
 		sh.Readers = h.ids(readers)
 	} else {
 		sh.Readers, sh.ReadersUntil = nil, 0
@@ -170,7 +172,7 @@ func (h *heat) review(s int) {
 		slot := slices.Index(h.placed[s], n)
 		limit := h.r.Efforts[n.id].MaxSeries
 		full := slot < 0 && limit > 0 && h.series[n] > limit*fullAbove/100
-		return !n.staying || h.r.Away[n.id] || n.stuck && !sh.View.Has(n.id) || full || sh.Target == nil && slot >= 0 && slot < warmCopies
+		return !n.staying || h.r.Away[n.id] || (n.stuck && !sh.View.Has(n.id)) || full || (sh.Target == nil && slot >= 0 && slot < warmCopies)
 	})
 	if len(readers) == len(sh.Readers) && h.known() {
 		if h.needsAll(s) {
@@ -268,7 +270,8 @@ func (h *heat) coolest(s int, below int64) []*node {
 			if !gains(n, more) || !h.zoneFits(s, append(with, n), n.zone, len(extra)+more) {
 				continue
 			}
-			if with = append(with, n); len(with) == len(extra)+more {
+			with = append(with, n)
+			if len(with) == len(extra)+more {
 				return with[len(extra):]
 			}
 		}

@@ -25,7 +25,8 @@ func (w *world) measure() {
 			if !member {
 				continue
 			}
-			if e.CPU += w.r.Loads[s] / 10; slices.Contains(serving, id) {
+			e.CPU += w.r.Loads[s] / 10
+			if slices.Contains(serving, id) {
 				e.Reads[cluster.ShardID(s)] = w.readCPU[s] / int64(len(serving))
 				e.CPU += e.Reads[cluster.ShardID(s)]
 			}
@@ -47,7 +48,8 @@ func (w *world) shareExactReads() {
 		for s, sh := range w.m.Shards {
 			weights, sum := make([]float64, len(sh.View.InSync)), 0.0
 			for i, id := range sh.View.InSync {
-				if weights[i] = 1; w.byHeat {
+				weights[i] = 1
+				if w.byHeat {
 					weights[i] = cluster.ReadShare(int64(cpu[id]))
 				}
 				sum += weights[i]

@@ -249,7 +249,7 @@ func (w *world) expect(what string, heaviest float64, maxPeers int) figures {
 	rounds, f := w.settle(), w.figures()
 	w.t.Logf("%-22s %4d nodes %4d rounds %5d copies  load %.2f-%.2f leads %.2f warm %.2f peers %.1f max %d",
 		what, len(w.m.Members), rounds, w.copies, f.lightest, f.heaviest, f.leads, f.warm, f.meanPeers, f.maxPeers)
-	if f.heaviest > heaviest || f.maxPeers > maxPeers || f.sharedZones > 0 && (w.zones == 0 || w.zones >= MaxCopies) {
+	if f.heaviest > heaviest || f.maxPeers > maxPeers || (f.sharedZones > 0 && (w.zones == 0 || w.zones >= MaxCopies)) {
 		w.t.Errorf("%s: %+v", what, f)
 	}
 	for s, sh := range w.m.Shards {

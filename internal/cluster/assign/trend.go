@@ -22,7 +22,8 @@ type Trend struct {
 // Smooth replaces the loads that were measured at a time with their trend.
 func (t *Trend) Smooth(loads []int64, now time.Time) {
 	share := -math.Expm1(-now.Sub(t.at).Seconds() / trendSpan.Seconds())
-	if t.at = now; t.loads == nil {
+	t.at = now
+	if t.loads == nil {
 		t.loads, share = make([]float64, len(loads)), 1
 	}
 	for s, series := range loads {

@@ -72,7 +72,8 @@ func TestMapsWithAnotherPastAreMergedNotMixed(t *testing.T) {
 		t.Fatal("these histories should each have a view that the other lacks")
 	}
 	merged := cluster.Merge(a.Map, b.Map)
-	if merged.Version++; !merged.Follows(a.Map) || !merged.Follows(b.Map) {
+	merged.Version++
+	if !merged.Follows(a.Map) || !merged.Follows(b.Map) {
 		t.Errorf("the merged map takes something back: %+v", merged)
 	}
 }
@@ -87,7 +88,8 @@ func FuzzApply(f *testing.F) {
 			if err != nil || s.Map == nil {
 				continue
 			}
-			if s.Map.Follows(old.Map); len(s.Map.Shards) != s.Map.Layout.Shards || s.Map.Version < old.Map.Stamp().Version {
+			s.Map.Follows(old.Map)
+			if len(s.Map.Shards) != s.Map.Layout.Shards || s.Map.Version < old.Map.Stamp().Version {
 				t.Errorf("accepted %+v", s.Map)
 			}
 		}

@@ -56,7 +56,7 @@ func (t *Term) Accept(m *cluster.Map, p cluster.Proposal) bool {
 		members = s.Replicas
 	}
 	ours := t.founded || s.View.Reign == count
-	if p.View.Epoch != s.View.Epoch+1 || m.Thins(p) || m.Loses(p) || !ours && (!t.fences(m, &s.View, members) || !t.fences(m, &s.View, p.View.PriorMembers())) {
+	if p.View.Epoch != s.View.Epoch+1 || m.Thins(p) || m.Loses(p) || (!ours && (!t.fences(m, &s.View, members) || !t.fences(m, &s.View, p.View.PriorMembers()))) {
 		return false
 	}
 	p.View.Epoch += Leap * (count - max(s.View.Reign, 1))
@@ -69,6 +69,6 @@ func (t *Term) Accept(m *cluster.Map, p cluster.Proposal) bool {
 // fences reports whether enough of some members of a view are fenced, or gone.
 func (t *Term) fences(m *cluster.Map, v *cluster.View, members []cluster.ID) bool {
 	return v.Quorate(members, func(id cluster.ID) bool {
-		return t.fenced[id] || m.Members[id].WrittenOff || !m.Live(id) && slices.Contains(m.Departed, id)
+		return t.fenced[id] || m.Members[id].WrittenOff || (!m.Live(id) && slices.Contains(m.Departed, id))
 	})
 }

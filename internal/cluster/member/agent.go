@@ -214,12 +214,13 @@ func (a *Agent) update(change func()) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	admitted := a.admitted
-	if change(); admitted && !a.admitted {
+	change()
+	if admitted && !a.admitted {
 		a.stale.send()
 	}
 	defer a.progress.fire()
 	m, p := a.tried.Map, a.rule.Applied()
-	if m == nil || a.oldest == 0 || m.Version < a.oldest || a.Map() == nil && !a.isMe(m) {
+	if m == nil || a.oldest == 0 || m.Version < a.oldest || (a.Map() == nil && !a.isMe(m)) {
 		return
 	}
 	newMap, newPlan := a.shownMap.Swap(m) != m, a.shownPlan.Swap(p) != p
@@ -301,7 +302,7 @@ func (a *Agent) receive(encoded []byte, from source) error {
 		if rejoins && err == nil {
 			a.head.history++
 		}
-		a.forked = err != nil || a.forked && next.Plan() == old.Plan()
+		a.forked = err != nil || (a.forked && next.Plan() == old.Plan())
 		a.head.state, a.diverged = next, a.diverged && next.Map == old.Map
 	})
 	a.toSave.send()

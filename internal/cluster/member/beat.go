@@ -59,7 +59,8 @@ func (a *Agent) keepBeating() {
 		if err != nil && !to.relayed {
 			h.failed = addr
 		}
-		if failures++; failures == 3 && a.Map() == nil {
+		failures++
+		if failures == 3 && a.Map() == nil {
 			a.Refresh()
 		}
 		if failures%200 == 20 && err != nil {
@@ -71,7 +72,8 @@ func (a *Agent) keepBeating() {
 		case reply.Redirect != "":
 			to, detoured = way{addr: reply.Redirect}, false
 		default:
-			if turn++; a.controller(turn) == h.failed { // if it hangs, another try would cost the whole patience
+			turn++
+			if a.controller(turn) == h.failed { // if it hangs, another try would cost the whole patience
 				turn++
 			}
 			to = way{addr: a.controller(turn)}
@@ -150,7 +152,8 @@ func (a *Agent) heed(h *heart, by way, b controlapi.Beat, reply controlapi.BeatR
 	if h.link == nil {
 		h.link = a.connect(by, reply.Redirect)
 	}
-	if h.failed = reply.Redirect; by.relayed {
+	h.failed = reply.Redirect
+	if by.relayed {
 		h.link.behind.Store(&reply.Redirect)
 	}
 	if b.Report != nil || reply.WantFull {
@@ -163,13 +166,15 @@ func (a *Agent) heed(h *heart, by way, b controlapi.Beat, reply controlapi.BeatR
 		a.skew.Store(int64(reply.Skew))
 	}
 	err := a.receive(update, fromLeader)
-	if h.resting = err != nil; h.resting {
+	h.resting = err != nil
+	if h.resting {
 		a.cfg.Logger.Debug("cannot use the controller's update", "err", err)
 	}
 	a.update(func() {
 		a.leader, a.admitted = h.link, reply.Admitted
-		a.forked = a.forked || reply.Forked && a.head.state.Plan().Version == b.Have.Plan
-		if a.joined = a.joined || reply.Admitted; reply.Admitted && !reply.Fetch {
+		a.forked = a.forked || (reply.Forked && a.head.state.Plan().Version == b.Have.Plan)
+		a.joined = a.joined || reply.Admitted
+		if reply.Admitted && !reply.Fetch {
 			a.markAsked()
 		}
 		if reply.Newest != nil {
@@ -193,7 +198,8 @@ func (a *Agent) report(h *heart) (*controlapi.Report, []byte) {
 	h.number++
 	r := &controlapi.Report{Number: h.number, Full: h.reports == 0, AllWarm: hooks.Warm == nil}
 	if hooks.Loads != nil && h.reports%loadsEvery == 0 {
-		if r.Loads = hooks.Loads(); hooks.Effort != nil {
+		r.Loads = hooks.Loads()
+		if hooks.Effort != nil {
 			r.Effort = new(hooks.Effort())
 		}
 		if hooks.Commits != nil {
@@ -202,11 +208,13 @@ func (a *Agent) report(h *heart) (*controlapi.Report, []byte) {
 	}
 	if hooks.Warm != nil {
 		warm := append([]cluster.ShardID{}, hooks.Warm()...)
-		if slices.Sort(warm); r.Full || !slices.Equal(warm, h.warm) {
+		slices.Sort(warm)
+		if r.Full || !slices.Equal(warm, h.warm) {
 			r.Warm, h.warm = &warm, warm
 		}
 	}
-	if r.Troubles = a.troubles(); hooks.Troubles != nil {
+	r.Troubles = a.troubles()
+	if hooks.Troubles != nil {
 		r.Troubles = append(r.Troubles, hooks.Troubles()...)
 	}
 	if hooks.Stranded != nil {

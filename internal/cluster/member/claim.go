@@ -37,7 +37,8 @@ func (a *Agent) keepClaiming() {
 						a.awaitReturn(m.Members[id], wait)
 					}
 					a.mu.Lock()
-					if pauses[id] = wait; ok {
+					pauses[id] = wait
+					if ok {
 						delete(pauses, id)
 					}
 					delete(calling, id)
@@ -97,7 +98,7 @@ func (a *Agent) catchUpWith(ctx context.Context, witness cluster.Member, reply c
 	a.mu.Lock()
 	starting, have := !a.admitted && a.rule.Applied() == nil, a.tried.Stamp()
 	a.mu.Unlock()
-	if !starting || reply.Map <= have.Map.Version && reply.Version <= have.Plan {
+	if !starting || (reply.Map <= have.Map.Version && reply.Version <= have.Plan) {
 		return nil
 	}
 	if _, err := a.askPeer(witness.Address, controlapi.SyncMethod, fetchPatience); err != nil {
@@ -117,7 +118,7 @@ func (a *Agent) serveClaim(ctx context.Context, c controlapi.Claim, _ []byte) (c
 	a.mu.Lock()
 	unfit, own := a.saved.state.Map == nil || a.forked, a.head.state.Plan().Version
 	// This node's own plan stands for the claims up to it, which it must not do for another plan with its number.
-	unfit = unfit || c.Have.Plan == own && !bytes.Equal(c.Have.PlanHash, a.head.state.Stamp().PlanHash)
+	unfit = unfit || (c.Have.Plan == own && !bytes.Equal(c.Have.PlanHash, a.head.state.Stamp().PlanHash))
 	if !unfit && a.head.facts.Of(c.ID, own) < c.Version {
 		a.head.facts = a.head.facts.With(c.ID, c.Version, a.saved.state.Plan().Version)
 		a.toSave.send()

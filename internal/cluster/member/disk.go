@@ -183,7 +183,8 @@ func (d *disk) save(last, next record) error {
 	if err == nil {
 		err = d.log.Sync()
 	}
-	if d.logBytes += n; err != nil {
+	d.logBytes += n
+	if err != nil {
 		d.close() // what a failed write or fsync left behind is unknown, so the next save starts afresh
 	}
 	return err
@@ -218,7 +219,8 @@ func (d *disk) rebase(r record) error {
 
 func (d *disk) noteBase(size int, r record) {
 	d.baseBytes, d.basePlan = size, r.state.Plan().Version
-	if d.share = 1; size > minLogBytes {
+	d.share = 1
+	if size > minLogBytes {
 		d.share -= rand.Float64() / 2
 	}
 }

@@ -58,7 +58,7 @@ func versionOnDisk(t *testing.T, dir string) uint64 {
 	t.Helper()
 	_, r := load(t, dir)
 	version := r.state.Plan().Version
-	if r.state.Map.Stamp().Version != version || version > 0 && r.facts["peer"] != version+1 {
+	if r.state.Map.Stamp().Version != version || (version > 0 && r.facts["peer"] != version+1) {
 		t.Fatalf("plan %d with map %d and facts %v", version, r.state.Map.Stamp().Version, r.facts)
 	}
 	return version
@@ -77,7 +77,8 @@ func TestDamageOnlyMakesTheDiskOlder(t *testing.T) {
 			flipped := slices.Clone(whole)
 			flipped[i] ^= 4
 			for _, damaged := range [][]byte{whole[:i], flipped} {
-				if write(t, path, damaged); versionOnDisk(t, dir) >= 3 {
+				write(t, path, damaged)
+				if versionOnDisk(t, dir) >= 3 {
 					t.Fatalf("damage at byte %d of %s went unnoticed", i, path)
 				}
 			}
@@ -107,13 +108,15 @@ func TestARestartGoesOnWithTheLogUnlessItIsTorn(t *testing.T) {
 	saveVersions(t, d, r, 3)
 	base := read(t, d.basePath)
 	d, r = load(t, dir)
-	if saveVersions(t, d, r, 2); versionOnDisk(t, dir) != 5 || !slices.Equal(base, read(t, d.basePath)) {
+	saveVersions(t, d, r, 2)
+	if versionOnDisk(t, dir) != 5 || !slices.Equal(base, read(t, d.basePath)) {
 		t.Fatal("versions were lost, or the base was written again")
 	}
 	log := read(t, d.logPath)
 	write(t, d.logPath, log[:len(log)-1])
 	d, r = load(t, dir)
-	if saveVersions(t, d, r, 2); versionOnDisk(t, dir) != 6 {
+	saveVersions(t, d, r, 2)
+	if versionOnDisk(t, dir) != 6 {
 		t.Fatal("versions were logged behind a torn entry")
 	}
 }
@@ -126,7 +129,8 @@ func TestSaveAfterFailedWriteStartsAfresh(t *testing.T) {
 	if d.save(r, r) == nil {
 		t.Fatal("a write to a closed file succeeded")
 	}
-	if saveVersions(t, d, r, 2); versionOnDisk(t, dir) != 4 {
+	saveVersions(t, d, r, 2)
+	if versionOnDisk(t, dir) != 4 {
 		t.Fatal("versions were lost")
 	}
 }

@@ -53,7 +53,8 @@ func (a *Agent) seekShortcut(l *link) {
 		direct := way{addr: *l.behind.Load()}
 		ctx, cancel := context.WithTimeout(l.ctx, probePatience)
 		_, _, err := callBy[controlapi.Presence](ctx, a, direct, controlapi.RollMethod, a.from(), nil)
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			a.cfg.Logger.Info("found the leading controller", "controller", direct.addr)
 			l.way.Store(&direct)
 			return

@@ -37,7 +37,8 @@ func (a *Agent) keepFresh() {
 		case !admitted && !founding: // with no map, the only peers would be the controllers
 			a.askPeers()
 		}
-		if every = askPeersEvery; admitted {
+		every = askPeersEvery
+		if admitted {
 			every = 0 // losing the controller sends a kick
 		}
 		a.fetching.Store(false)
@@ -78,7 +79,7 @@ func (a *Agent) askPeers() {
 	a.mu.Unlock()
 	for i, o := range offers {
 		// A newer plan alone is left for the controller to push, unless this process cannot start without it.
-		if o.Map.Version > best.Map.Version || short && o.Plan > best.Plan {
+		if o.Map.Version > best.Map.Version || (short && o.Plan > best.Plan) {
 			best, fetchAt = o, addrs[i]
 		}
 	}

@@ -102,7 +102,8 @@ func (a *Agent) noteTried(r record, failure error) {
 		a.witnesses, a.circle = adopt.Witnesses(m, a.cfg.Self.ID), adopt.Circle(m, a.cfg.Self.ID)
 	}
 	a.update(func() {
-		if a.tried, a.unsaved = r.state, failure; failure == nil {
+		a.tried, a.unsaved = r.state, failure
+		if failure == nil {
 			a.saved = r
 		}
 		if m != nil {
@@ -120,7 +121,7 @@ func (a *Agent) noteTried(r record, failure error) {
 func (a *Agent) troubles() []string {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if since, hung := errors.AsType[hungError](a.unsaved); a.unsaved == nil || hung && time.Since(time.Time(since)) < troubleAfter {
+	if since, hung := errors.AsType[hungError](a.unsaved); a.unsaved == nil || (hung && time.Since(time.Time(since)) < troubleAfter) {
 		return nil
 	}
 	return []string{fmt.Sprintf("it cannot save the map and the plan, and goes on with them in memory: %v", a.unsaved)}

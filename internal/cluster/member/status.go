@@ -125,7 +125,8 @@ func (a *Agent) question(mb cluster.Member, msg []byte) *question {
 		ctx, cancel := context.WithTimeout(a.ctx, probePatience)
 		defer cancel()
 		there, _, err := controlapi.Call[controlapi.Presence](ctx, a.cfg.Pool, mb.Address, controlapi.RollMethod, msg)
-		if q.ended = time.Now(); err == nil && there.ID == mb.ID {
+		q.ended = time.Now()
+		if err == nil && there.ID == mb.ID {
 			q.answered, q.applied, q.troubles = true, there.Applied, there.Troubles
 		}
 	}()

@@ -35,7 +35,8 @@ func partsOf(s string, dots []uint64) (uint64, []uint64) {
 	last, _ := utf8.DecodeLastRuneInString(s)
 	length := uint64(0)
 	for _, c := range s {
-		if length++; c == '.' {
+		length++
+		if c == '.' {
 			dots = append(dots, mix(length))
 		}
 	}

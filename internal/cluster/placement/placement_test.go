@@ -58,7 +58,8 @@ func TestShardsForOmitsNoMatchingSeries(t *testing.T) {
 			if slices.ContainsFunc(ms, func(m *labels.Matcher) bool { return !m.Matches(ls.Get(m.Name)) }) {
 				continue
 			}
-			if matched++; len(shards) < l.Spread {
+			matched++
+			if len(shards) < l.Spread {
 				pruned++
 			}
 			if !slices.Contains(shards, uint32(l.ShardOf(ls))) {

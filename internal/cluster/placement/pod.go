@@ -64,7 +64,7 @@ func AppendShardsOf[S ~uint32](dst []S, l Layout, name string, p Pod) []S {
 	metric, g := xxhash.Sum64String(name), l.gridOf(name)
 	for band := range g.bands {
 		for row := range g.rows {
-			if p.Job != 0 && band != chooseBy(metric, p.Job, g.bands) || p.Instance != 0 && row != chooseBy(metric, p.Instance, g.rows) {
+			if (p.Job != 0 && band != chooseBy(metric, p.Job, g.bands)) || (p.Instance != 0 && row != chooseBy(metric, p.Instance, g.rows)) {
 				continue
 			}
 			for column := range g.columns {

@@ -215,8 +215,11 @@ func notable(all []pair, n int) []pair {
 func (l *Label) sample(hash uint64, n Count) {
 	if l.highest != 0 && hash > l.highest {
 		l.Sketch.Add(hash)
-	} else if l.Sample[hash] = l.Sample[hash].plus(n); len(l.Sample) > 2*sampled {
-		l.thin()
+	} else {
+		l.Sample[hash] = l.Sample[hash].plus(n)
+		if len(l.Sample) > 2*sampled {
+			l.thin()
+		}
 	}
 }
 

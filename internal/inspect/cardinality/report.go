@@ -116,7 +116,8 @@ func tallyValues[K comparable](values map[K]Count) (live, growth int64) {
 // distinct returns how many values the label has, and their growth.
 func (l *Label) distinct() (values, growth int64) {
 	l.thin()
-	if values, growth = tallyValues(l.Sample); l.Sketch == nil {
+	values, growth = tallyValues(l.Sample)
+	if l.Sketch == nil {
 		return values, growth
 	}
 	all := max(int64(l.sketch().Count()), sampled)

@@ -230,7 +230,8 @@ func Merge(lists []List, limit int) List {
 				i, places[keyOf(&c.Query)], all.Recent = len(all.Recent), len(all.Recent), append(all.Recent, Costly{Query: c.Query})
 			}
 			sum := &all.Recent[i]
-			if sum.Runs, sum.TotalSeconds = sum.Runs+c.Runs, sum.TotalSeconds+c.TotalSeconds; c.Began > sum.Began {
+			sum.Runs, sum.TotalSeconds = sum.Runs+c.Runs, sum.TotalSeconds+c.TotalSeconds
+			if c.Began > sum.Began {
 				sum.Query = c.Query
 			}
 		}

@@ -53,7 +53,7 @@ func (m *Member) asked() []cluster.ID {
 	working := slices.DeleteFunc(m.inCircle(m.witnesses), func(id cluster.ID) bool { return m.failed[id] })
 	short := m.applied != m.saved && len(working) < min(len(m.circle), maxWitnesses)
 	for _, id := range m.circle {
-		if (short || m.applied == nil && !m.vouched) && !slices.Contains(ids, id) {
+		if (short || (m.applied == nil && !m.vouched)) && !slices.Contains(ids, id) {
 			ids = append(ids, id)
 		}
 	}
@@ -141,7 +141,7 @@ func (m *Member) Recalled(id cluster.ID) {
 // Knows reports whether this witness, whose own plan has a version, answers a member with no less than any earlier
 // process in its place did.
 func (m *Member) Knows(id cluster.ID, own uint64) bool {
-	return m.vouched && own >= m.vouchedAt || m.recalled[id]
+	return (m.vouched && own >= m.vouchedAt) || m.recalled[id]
 }
 
 func (m *Member) require(version uint64) {
@@ -156,7 +156,7 @@ func (m *Member) holds(witness cluster.ID, p *plan.Plan) bool {
 }
 
 func (m *Member) advance(p *plan.Plan) {
-	if p == nil || p.Version < m.need || m.applied != nil && p.Version <= m.applied.Version {
+	if p == nil || p.Version < m.need || (m.applied != nil && p.Version <= m.applied.Version) {
 		return
 	}
 	lacks := func(id cluster.ID) bool { return !m.holds(id, p) }
@@ -178,7 +178,8 @@ func (m *Member) caughtUp() bool {
 	asked, silent, doubtful := m.asked(), 0, 0
 	for _, id := range asked {
 		if _, answered := m.answers[id]; !answered {
-			if silent++; !m.failed[id] {
+			silent++
+			if !m.failed[id] {
 				return false
 			}
 		} else if m.doubtful[id] && slices.Contains(m.circle, id) {
@@ -186,5 +187,5 @@ func (m *Member) caughtUp() bool {
 		}
 	}
 	spares := len(asked) >= maxWitnesses && (len(m.handover.former) == 0 || len(m.handover.former) >= maxWitnesses)
-	return len(asked) > 0 && silent == 0 || spares && silent == 1 && doubtful == 0
+	return (len(asked) > 0 && silent == 0) || (spares && silent == 1 && doubtful == 0)
 }

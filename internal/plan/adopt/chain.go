@@ -86,7 +86,8 @@ func (c Chain) Apply(u Update) (Chain, error) {
 func Newest[T any](history []T, maxItems, maxBytes int, size func(T) int) []T {
 	from, bytes := len(history), 0
 	for ; from > 0 && len(history)-from < maxItems; from-- {
-		if bytes += size(history[from-1]); bytes > maxBytes && from < len(history) {
+		bytes += size(history[from-1])
+		if bytes > maxBytes && from < len(history) {
 			break
 		}
 	}

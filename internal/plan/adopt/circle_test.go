@@ -82,7 +82,8 @@ func TestAVersionInUseIsOnRecordWithTheCircle(t *testing.T) {
 					before.Answered(id, second, second.Version)
 				}
 			}
-			if up := slices.DeleteFunc(slices.Clone(circle), func(id cluster.ID) bool { return !m.Live(id) }); before.Applied() == nil {
+			up := slices.DeleteFunc(slices.Clone(circle), func(id cluster.ID) bool { return !m.Live(id) })
+			if before.Applied() == nil {
 				if len(up) >= 2 {
 					t.Fatalf("the version is not used, although %v of the circle are up", up)
 				}

@@ -25,12 +25,14 @@ func (m *Member) Succeed(anchor []cluster.ID, mp *cluster.Map) {
 	if !sameNodes(h.circle, m.circle) {
 		h.circle, h.since = m.circle, mp.Version
 	}
-	if h.former, h.needed = nil, 0; sameNodes(anchor, m.circle) {
+	h.former, h.needed = nil, 0
+	if sameNodes(anchor, m.circle) {
 		h.maps = nil
 		return
 	}
 	h.former = slices.DeleteFunc(slices.Clone(anchor), func(id cluster.ID) bool { return mp.Members[id].Role != cluster.Node })
-	if h.needed = min(quorum(anchor), len(h.former)); h.maps == nil {
+	h.needed = min(quorum(anchor), len(h.former))
+	if h.maps == nil {
 		h.maps = map[cluster.ID]uint64{}
 	}
 }

@@ -149,7 +149,8 @@ func (s *sim) claim(n *simMember) {
 
 // recall has a witness ask a member how far it has got.
 func (s *sim) recall(w, n *simMember) {
-	if version := n.memory.plans.Head.Version; n.up && (n.rule.Applied() != nil || s.bug == recallFromAnyone) {
+	version := n.memory.plans.Head.Version
+	if n.up && (n.rule.Applied() != nil || s.bug == recallFromAnyone) {
 		s.send(w, func() {
 			w.memory.facts = w.memory.facts.With(n.id, version, w.disk.plans.Head.Version)
 			w.rule.Recalled(n.id)
@@ -263,7 +264,8 @@ func (s *sim) run() error {
 	}
 	behind := func(n *simMember) bool { return n.rule.Applied() == nil || n.used < uint64(s.committed) }
 	for steps := 0; slices.ContainsFunc(s.members, behind); steps++ {
-		if s.work(false); steps > 20_000 {
+		s.work(false)
+		if steps > 20_000 {
 			return fmt.Errorf("with no more faults, some member does not reach version %d", s.committed)
 		}
 		if err := s.check(); err != nil {
@@ -321,7 +323,8 @@ func TestWitnessesAreLiveNodesInOtherZones(t *testing.T) {
 	for id, mb := range m.Members {
 		zones := map[string]bool{mb.Zone: true}
 		for _, w := range Witnesses(m, id) {
-			if duties[w]++; !m.Live(w) || w == "g" || duties[w] > 20 {
+			duties[w]++
+			if !m.Live(w) || w == "g" || duties[w] > 20 {
 				t.Fatalf("%+v is a witness of %d members", m.Members[w], duties[w])
 			}
 			zones[m.Members[w].Zone] = true

@@ -47,7 +47,8 @@ func New[V any](entries int, bytes int64) *LRU[V] {
 // Add sets the value of key, which takes so many bytes.
 func (c *LRU[V]) Add(key string, value V, bytes int) {
 	key = Key(key)
-	if c.heavy.Remove(key); bytes < Heavy {
+	c.heavy.Remove(key)
+	if bytes < Heavy {
 		c.light.Add(key, value)
 		return
 	}

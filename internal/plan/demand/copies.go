@@ -64,7 +64,8 @@ func (c *Copies) trimLocked(now time.Time) {
 func (c *Copies) Recap(anew bool, now time.Time) (some []Copy) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.trimLocked(now); anew {
+	c.trimLocked(now)
+	if anew {
 		c.owed = len(c.all)
 	}
 	for size := 0; c.owed > 0 && size < recapBytes; c.owed-- {

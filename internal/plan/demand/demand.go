@@ -99,7 +99,8 @@ func New(cfg Config) *Table {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
-	if own := cfg.Now; cfg.Skew != nil {
+	own := cfg.Now
+	if cfg.Skew != nil {
 		cfg.Now = func() time.Time { return own().Add(cfg.Skew()) }
 	}
 	if cfg.Plan == nil {
@@ -132,7 +133,8 @@ func (t *Table) Record(o Observation) {
 			answered = p.Get(o.Summary)
 		}
 		t.hit(o, answered, now)
-		if u.by = answered; u.suited() && (!o.Course.Pinned || answered.Window.Until != 0) {
+		u.by = answered
+		if u.suited() && (!o.Course.Pinned || answered.Window.Until != 0) {
 			return
 		}
 	}
@@ -282,7 +284,8 @@ func (t *Table) need(l *leaf.Leaf, tm *template, n Need, now int64) {
 	}
 	var heavy int64
 	if l.Bytes() >= bounded.Heavy {
-		if heavy = int64(l.Bytes()); t.cfg.Memory > 0 && t.heavy > t.cfg.Memory/2 {
+		heavy = int64(l.Bytes())
+		if t.cfg.Memory > 0 && t.heavy > t.cfg.Memory/2 {
 			return // Its count is kept, and goes with a later request.
 		}
 	}
@@ -351,7 +354,8 @@ func (t *Table) Run(ctx context.Context, measure func(context.Context, *leaf.Lea
 				last.size, err = measure(ctx, l)
 			}
 			t.mu.Lock()
-			if tm.measured(last.size, err == nil, t.forbids(l)); err == nil {
+			tm.measured(last.size, err == nil, t.forbids(l))
+			if err == nil {
 				t.sizes.Add(key, last)
 				t.counts.Add(countKey(l), last.size.Series)
 			}

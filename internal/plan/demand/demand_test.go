@@ -48,7 +48,8 @@ func TestEveryMissIsReportedOnce(t *testing.T) {
 func TestAStormOfNewShapesHidesNoRepeat(t *testing.T) {
 	table, quiet := newTable(), missOf("quiet")
 	for i := range 30_000 {
-		if table.Record(missOf(fmt.Sprint("storm_", i))); i%10_000 == 9_999 {
+		table.Record(missOf(fmt.Sprint("storm_", i)))
+		if i%10_000 == 9_999 {
 			table.Record(quiet)
 		}
 	}

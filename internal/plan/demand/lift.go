@@ -70,7 +70,7 @@ func (t *Table) template(o Observation, w plan.Window, now int64) *template {
 		key += "\x00" + name
 	}
 	tm, ok := t.templates.Get(key)
-	if !ok || now-tm.born > templateLife || tm.lifted != nil && t.forbids(tm.lifted) {
+	if !ok || now-tm.born > templateLife || (tm.lifted != nil && t.forbids(tm.lifted)) {
 		tm = &template{first: o.Leaf, window: w, born: now, variants: map[uint64]struct{}{}}
 		t.templates.Add(key, tm, o.Leaf.Bytes())
 	}

@@ -49,7 +49,7 @@ func (s seen) find(key string, now int64) (*atomic.Uint64, seenSlot) {
 			}
 			return &bucket[i], fresh
 		}
-		if slot.tag == 0 || oldest.tag != 0 && tick-slot.tick > tick-oldest.tick {
+		if slot.tag == 0 || (oldest.tag != 0 && tick-slot.tick > tick-oldest.tick) {
 			victim, oldest = &bucket[i], slot
 		}
 	}

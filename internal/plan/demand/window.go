@@ -97,7 +97,7 @@ func slidingRange(request, g leaf.Grid, c leaf.Course, follows bool, now int64) 
 	age, until := now-to, now
 	if follows {
 		age = request.End() - to
-		if aligned(request) || request != g && request.Step > minute { // it may stand still until its next step
+		if aligned(request) || (request != g && request.Step > minute) { // it may stand still until its next step
 			until = max(now, request.End()+request.Step)
 		}
 	} else if !c.Pinned && aligned(request) && request.Step > minute && request.End() < now { // so may a panel with a time shift

@@ -50,7 +50,7 @@ func (r *round) abandon(c Command) {
 			r.finishDraining(s, r.usage[id], r.appliedEverywhere())
 		}
 	}
-	if age := r.now.Sub(c.asked); age < abandonAtLeast || len(left) > 0 && age < abandonAtMost {
+	if age := r.now.Sub(c.asked); age < abandonAtLeast || (len(left) > 0 && age < abandonAtMost) {
 		r.commands = append(r.commands, c)
 	}
 }

@@ -31,7 +31,8 @@ func TestASubqueryOfManyStepsGetsOneSummary(t *testing.T) {
 			t.Run(fmt.Sprint(name, sub), func(t *testing.T) {
 				run(t, 1, func(w *world) {
 					w.pass(10*time.Minute, func(second int) {
-						if root := request(); second%7 == 0 {
+						root := request()
+						if second%7 == 0 {
 							from := root.Start - sub.span
 							hit := w.askWithin(root, sumOf("m"), leaf.Between(from-from%sub.step+sub.step, root.End(), sub.step))
 							require.True(w, hit || second < 60, "a miss after %d s", second)

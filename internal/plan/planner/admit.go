@@ -32,7 +32,7 @@ type bid struct {
 func (r *round) admit() {
 	// Until the nodes have reported to a new leader, it knows neither the budget nor the costs.
 	mostReported := 10*len(r.accounts) >= 9*r.fleet.Map.CountLive(cluster.Node)
-	if len(r.accounts) == 0 || !mostReported && r.plan.Policy.BudgetFull && r.now.Sub(r.began) < grace {
+	if len(r.accounts) == 0 || (!mostReported && r.plan.Policy.BudgetFull && r.now.Sub(r.began) < grace) {
 		return
 	}
 	r.counted = len(r.delta.Changes)

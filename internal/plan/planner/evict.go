@@ -56,7 +56,8 @@ func (r *round) contest(rm *room, bids []*bid) {
 		}
 		if rm.eases(c.claims) {
 			rm.charge(c.claims, -1)
-			if out = append(out, c); c.summary != nil {
+			out = append(out, c)
+			if c.summary != nil {
 				evictions++
 			}
 		}
@@ -92,7 +93,8 @@ func (r *round) contenders(rm *room, bids []*bid) (all []contender) {
 		}
 		u := r.usage[s.ID]
 		c := contender{summary: s, resting: u.unused(r.now), worth: r.worth(u.savesPerSecond(r.now), u.cost())}
-		if c.borrows = !c.resting; c.borrows {
+		c.borrows = !c.resting
+		if c.borrows {
 			least = min(least, c.worth)
 		}
 		switch {

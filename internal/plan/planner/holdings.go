@@ -55,8 +55,10 @@ func (t *tally) count(s share, sign int64) {
 }
 
 func (t *tally) withdraw(node cluster.ID, s share) {
-	if t.count(s, -1); !s.serving {
-		if delete(t.warming, node); len(t.warming) == 0 {
+	t.count(s, -1)
+	if !s.serving {
+		delete(t.warming, node)
+		if len(t.warming) == 0 {
 			t.warming = nil
 		}
 	}
@@ -109,7 +111,8 @@ func (pl *Planner) book(node cluster.ID, rep telemetry.Report, now time.Time) {
 		} else {
 			a.holdings = slices.Insert(a.holdings, i, s)
 		}
-		if t.count(s, +1); !h.Serving {
+		t.count(s, +1)
+		if !h.Serving {
 			if t.warming == nil {
 				t.warming = map[cluster.ID]int64{}
 			}

@@ -70,7 +70,8 @@ func (pl *Planner) readNotes(notes []byte) error {
 		flags := r.Byte()
 		pl.usage[id], u.succeeded = u, flags&hasSucceeded != 0
 		if flags&wasDraining != 0 {
-			if u.drained = u.born; idle >= age { // Its last use must stay before the drain.
+			u.drained = u.born
+			if idle >= age { // Its last use must stay before the drain.
 				u.used = written.Add(-idle)
 			}
 		}

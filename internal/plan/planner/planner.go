@@ -149,7 +149,8 @@ func (pl *Planner) Round(wall time.Time, p *plan.Plan, f plan.Fleet) (plan.Delta
 	if !now.Before(pl.listenUntil) && now.Sub(pl.published) >= Interval && (!now.Before(pl.due) || pl.wants.ripened) {
 		pl.due, pl.wants.ripened = now.Add(Interval), false
 		r := begin()
-		if r.follow(); r.changesAnything() {
+		r.follow()
+		if r.changesAnything() {
 			pl.published = now
 			return r.finish()
 		}
@@ -157,7 +158,8 @@ func (pl *Planner) Round(wall time.Time, p *plan.Plan, f plan.Fleet) (plan.Delta
 	if len(pl.commands) > 0 {
 		c, r := pl.commands[0], begin()
 		pl.commands = pl.commands[1:]
-		if r.obey(c); r.changesAnything() || c.Op != OpAbandon { // For the others, somebody waits for a version.
+		r.obey(c)
+		if r.changesAnything() || c.Op != OpAbandon { // For the others, somebody waits for a version.
 			return r.finish()
 		}
 	}

@@ -163,7 +163,8 @@ func TestADashboardIsServedSoonAfterAFlood(t *testing.T) {
 			for i := second % 20; i < shapes; i += 20 {
 				w.ask(sumOf(fmt.Sprint("flood", i)), panel())
 			}
-			if rep := w.plan.All(); second > 100 {
+			rep := w.plan.All()
+			if second > 100 {
 				peak = max(peak, len(rep))
 			}
 		}

@@ -141,7 +141,8 @@ func choose(requests []request, over time.Duration, budget int64, built map[*sha
 		gain[r.shape] += r.miss() - r.hit()
 	}
 	for s := range gain {
-		if gain[s] -= s.upkeep(over); !built[s] {
+		gain[s] -= s.upkeep(over)
+		if !built[s] {
 			gain[s] -= s.backfill()
 		}
 	}
@@ -164,7 +165,8 @@ func (rp *replay) byPeriod(next func(period []request, held map[*shape]bool) map
 		before := held
 		held = next(rest[:n], held)
 		for s := range held {
-			if b.seconds += s.upkeep(replayPeriod); !before[s] {
+			b.seconds += s.upkeep(replayPeriod)
+			if !before[s] {
 				b.build(s)
 			}
 		}
@@ -184,7 +186,8 @@ func (rp *replay) lru(budget int64) (b bill) {
 	for _, r := range rp.requests {
 		now = r.at
 		_, hit := held.Get(r.shape)
-		if b.answer(r, hit); !hit && r.cost.Bytes <= budget {
+		b.answer(r, hit)
+		if !hit && r.cost.Bytes <= budget {
 			b.build(r.shape)
 			held.Add(r.shape, now)
 			for used += r.cost.Bytes; used > budget; {

@@ -134,7 +134,8 @@ func (pl *Planner) report(p *plan.Plan, f plan.Fleet, sel Selection, have uint64
 	defer pl.mu.Unlock()
 	for _, s := range page {
 		b = wire.AppendBool(append(binary.AppendUvarint(b, uint64(s.ID)), byte(s.State)), s.Pinned)
-		if b = wire.AppendBool(b, s.Since > have); s.Since > have {
+		b = wire.AppendBool(b, s.Since > have)
+		if s.Since > have {
 			b = s.Window.Append(s.Leaf.Append(binary.AppendUvarint(b, s.Since)))
 		}
 		u := pl.usage[s.ID]
@@ -198,7 +199,7 @@ func coverage(w plan.Window, t plan.Holding, now int64) Coverage {
 func (r *round) topMisses() []MissReport {
 	latest := r.wants.unripe.Values()
 	ws := slices.DeleteFunc(append(r.wants.current(r.now), latest[max(len(latest)-1000, 0):]...), func(w *want) bool {
-		return w.Misses == 0 || r.now.Sub(w.recent[0]) > repeatWithin || w.Doubtful && w.First == w.Last
+		return w.Misses == 0 || r.now.Sub(w.recent[0]) > repeatWithin || (w.Doubtful && w.First == w.Last)
 	})
 	slices.SortStableFunc(ws, func(a, b *want) int { return cmp.Compare(b.Work, a.Work) })
 	out := []MissReport{}

@@ -131,7 +131,8 @@ func (rm *room) claims(l *leaf.Leaf, id plan.ID, cost telemetry.Budget) []claim 
 	for _, shard := range shards {
 		slots += int64(len(rm.fleet.Shards[shard].Warm))
 		for _, res := range rm.warm[shard] {
-			if rm.slots[res]++; rm.slots[res] == 1 {
+			rm.slots[res]++
+			if rm.slots[res] == 1 {
 				claims = append(claims, claim{resource: res})
 			}
 		}
@@ -139,7 +140,8 @@ func (rm *room) claims(l *leaf.Leaf, id plan.ID, cost telemetry.Budget) []claim 
 	for i := int(firstNode); i < len(claims); i++ {
 		c := &claims[i]
 		held, ok := rm.accounts[c.resource].share(id)
-		if c.amount = int64(held.bytes); !ok || !held.serving || held.overBudget {
+		c.amount = int64(held.bytes)
+		if !ok || !held.serving || held.overBudget {
 			c.amount = max(c.amount, cost.Bytes*rm.slots[c.resource]/slots)
 		}
 		rm.slots[c.resource] = 0
@@ -153,7 +155,8 @@ func (rm *room) lacks(res resource) bool { return rm.used[res] > rm.limit[res] }
 func (rm *room) charge(claims []claim, sign int64) {
 	for _, c := range claims {
 		was := rm.lacks(c.resource)
-		if rm.used[c.resource] += sign * c.amount; was != rm.lacks(c.resource) {
+		rm.used[c.resource] += sign * c.amount
+		if was != rm.lacks(c.resource) {
 			rm.short += int(sign)
 		}
 	}

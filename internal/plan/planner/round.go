@@ -47,7 +47,8 @@ func (pl *Planner) newRound(now time.Time, p *plan.Plan, f plan.Fleet) *round {
 	}
 	pl.forgetDeleted(p)
 	for _, s := range p.All() {
-		if u := pl.usageOf(s.ID, now); s.State == plan.Active {
+		u := pl.usageOf(s.ID, now)
+		if s.State == plan.Active {
 			u.drained = time.Time{}
 			if u.measured() {
 				u.known = u.total().Bytes
@@ -193,7 +194,8 @@ func (r *round) retire() {
 		case !u.succeeded && r.warmEverywhere(s, r.fleet.Map):
 			u.succeeded, warm = true, append(warm, s)
 		case !s.Pinned && r.now.Sub(u.reviewed) > u.patience():
-			if u.shrinking = u.oversized(warmCopies(r.fleet.Map)); u.shrinking {
+			u.shrinking = u.oversized(warmCopies(r.fleet.Map))
+			if u.shrinking {
 				r.drain(s, "its few remaining queries read a small part of it, and get summaries of their own")
 			}
 			u.breadth, u.reviewed = demand.Breadth{}, r.now

@@ -67,7 +67,8 @@ func (sel Selection) rank(p *plan.Plan, usageOf func(plan.ID) *usage, now time.T
 	order, all := orders[cmp.Or(sel.Sort, "saves")], make([]ranked, len(p.All()))
 	for i, s := range p.All() {
 		u := usageOf(s.ID)
-		if all[i] = (ranked{Summary: s, figure: order(s, u, now)}); sel.Search != "" {
+		all[i] = (ranked{Summary: s, figure: order(s, u, now)})
+		if sel.Search != "" {
 			all[i].dashboards = slices.Clone(u.users.Dashboards)
 		}
 	}

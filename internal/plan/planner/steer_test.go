@@ -20,7 +20,8 @@ func panelWindow() plan.Window { return demand.Windows(panel(), time.Now().UnixM
 func about(op planner.Op, leaves ...*leaf.Leaf) planner.Command {
 	q := planner.Query{Text: leaves[0].String()}
 	for i, l := range leaves {
-		if q.Shapes = append(q.Shapes, planner.Shape{Leaf: []byte(l.Key()), Window: panelWindow()}); i > 0 {
+		q.Shapes = append(q.Shapes, planner.Shape{Leaf: []byte(l.Key()), Window: panelWindow()})
+		if i > 0 {
 			q.Text += " + " + l.String()
 		}
 	}

@@ -128,7 +128,7 @@ func (ws *wants) add(n *demand.Need, at time.Time) {
 			defer ws.add(fixed, at)
 		}
 	}
-	if ripe || !repeated || w.Doubtful && !slides {
+	if ripe || !repeated || (w.Doubtful && !slides) {
 		return
 	}
 	ws.unripe.Remove(w.Key)

@@ -162,7 +162,8 @@ func (w *world) reportNode(shard cluster.ShardID) {
 	for _, s := range w.plan.All() {
 		if w.fleet.Map.ShardsFor(s.Leaf.Matchers)[0] == shard {
 			h := plan.Holding{ID: s.ID, Serving: time.Since(w.born[s.ID]) >= w.warmUp, Bytes: cmp.Or(w.bytes[s.Leaf.Metric()], summaryBytes), Series: seriesOf(s.Leaf), Groups: 1}
-			if h.OverBudget = s.Leaf.Metric() == w.noRoomFor; !h.OverBudget {
+			h.OverBudget = s.Leaf.Metric() == w.noRoomFor
+			if !h.OverBudget {
 				rep.Used += h.Bytes
 			}
 			rep.Holdings = append(rep.Holdings, h)

@@ -37,7 +37,8 @@ func (k *Keeper) backfill(p *part, oldest int64, sc *scratch) {
 		}
 	}
 	for _, r := range runs {
-		if k.check(r.part, r.err); r != first {
+		k.check(r.part, r.err)
+		if r != first {
 			r.part.warming.Unlock()
 			k.queuePart(r.part)
 		}
@@ -60,7 +61,7 @@ func (k *Keeper) runsWith(first *run, sc *scratch) []*run {
 	room := min(maxPassBytes, k.Budget()/3) - first.bytes()
 	for _, q := range alike {
 		widens := slices.ContainsFunc(s.leaf.Matchers, func(m *labels.Matcher) bool { return !hasMatcher(q.summary.leaf.Matchers, m) })
-		if room <= 0 || few && widens || !q.warming.TryLock() {
+		if room <= 0 || (few && widens) || !q.warming.TryLock() {
 			continue
 		}
 		if r := k.join(q, first, sc); r != nil {
@@ -96,7 +97,8 @@ func (p *part) beginRun(oldest int64, sc *scratch) *run {
 	s := p.summary
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if oldest = max(oldest, s.start()); !p.usableLocked() || p.from <= oldest {
+	oldest = max(oldest, s.start())
+	if !p.usableLocked() || p.from <= oldest {
 		return nil
 	}
 	if p.sealed+s.window.Step < p.from && p.finishSealLocked(sc) != nil {
@@ -155,7 +157,8 @@ func (r *run) install(slabs []*slab) {
 	p.installLocked(slabs, r.table, r.to)
 	length := r.to - r.from + 1
 	p.stride = max(recent, length*min(maxRunEffort/max(p.summary.effort(r.series, r.from, r.to), 1), maxGrowth))
-	if p.from, r.table = p.lo, nil; p.floor > r.floor && p.usableLocked() { // The dead groups were not there to get dirty.
+	p.from, r.table = p.lo, nil
+	if p.floor > r.floor && p.usableLocked() { // The dead groups were not there to get dirty.
 		p.floor = r.floor
 		p.absorbLocked()
 	}

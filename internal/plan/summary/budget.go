@@ -40,7 +40,8 @@ func (k *Keeper) overBudget() bool { return k.bytes.Load() > k.limit() }
 
 // enforceBudget decides which summaries must go and which may come back, and reports whether there are any.
 func (k *Keeper) enforceBudget(st *state) bool {
-	if now := st.clock.Load(); !k.overBudget() {
+	now := st.clock.Load()
+	if !k.overBudget() {
 		k.fitted = now
 	} else {
 		urgent := now-k.fitted > plannerPatience || k.bytes.Load() > k.Budget()-k.Budget()/12
@@ -115,7 +116,8 @@ func (k *Keeper) evict(st *state, excess int64, urgent bool) (acted bool) {
 			break
 		}
 		k.putOut(st, c.id, eviction{bytes: c.size})
-		if excess, acted = excess-c.size, true; c.standing != draining {
+		excess, acted = excess-c.size, true
+		if c.standing != draining {
 			k.cfg.Logger.Warn("the summary budget is full, so a summary loses its coverage", "summary", c.id, "bytes", c.size, "budget", k.Budget())
 			k.metrics.evictions.Inc()
 		}

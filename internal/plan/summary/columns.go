@@ -79,7 +79,8 @@ func (c *column) put(n int32, v float64, h *histogram.FloatHistogram, final bool
 	if p.histograms != nil {
 		p.histograms[uint32(n)%pageLen] = h
 	}
-	if *p.cell(n), p.pending = cellOf(v), p.pending&^bitOf(n); h != nil {
+	*p.cell(n), p.pending = cellOf(v), p.pending&^bitOf(n)
+	if h != nil {
 		c.held += h.Size()
 	} else if final && p.cell(n).known() {
 		p.final |= bitOf(n)
@@ -167,7 +168,8 @@ func (r *roster) noteInstant(s *summary, at, now int64) bool {
 func (r *roster) dropColumns(drop func(*column) bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.columns = slices.DeleteFunc(r.columns, drop); len(r.columns) == 0 {
+	r.columns = slices.DeleteFunc(r.columns, drop)
+	if len(r.columns) == 0 {
 		r.columns = nil
 	}
 	r.accountLocked()

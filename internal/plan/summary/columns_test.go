@@ -69,7 +69,8 @@ func (k *kin) visitSlowly(f *feed) error {
 			if k.meddle != nil {
 				k.meddle(f)
 			}
-			if f.follow(); k.IntN(4) == 0 {
+			f.follow()
+			if k.IntN(4) == 0 {
 				if err := k.ask(false); err != nil {
 					return err
 				}
@@ -84,7 +85,8 @@ func (k *kin) visitSlowly(f *feed) error {
 		if k.IntN(2) == 0 {
 			k.check(p, p.seal(sc, true))
 		} else if p.usableLocked() && p.sealed == p.sealing { // Leave a seal half done.
-			if p.sealing = p.sealableLocked(sc); p.sealed < p.sealing {
+			p.sealing = p.sealableLocked(sc)
+			if p.sealed < p.sealing {
 				k.check(p, (&folder{part: p, sc: sc, sink: &paneSink{part: p}}).sealSome())
 			}
 		}
@@ -102,7 +104,8 @@ func (k *kin) Perm32(n int) (all []int32) {
 func (k *kin) run(rounds int) error {
 	for round := range rounds {
 		k.clock.Add(oracle.Pick(k.Rand, second, 7*second, 20*second, 31*second, k.Int64N(3*minute)))
-		if k.scrape(); round%8 == 0 {
+		k.scrape()
+		if round%8 == 0 {
 			k.addSome()
 		}
 		for _, f := range k.reconcile().feeds {
@@ -159,7 +162,8 @@ func TestHistoriesCatchAColumnThatIsKeptTooLong(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(64) {
 				k := newKin(t, seed)
-				if k.meddle = meddle; k.run(40) != nil {
+				k.meddle = meddle
+				if k.run(40) != nil {
 					t.Logf("caught with seed %d", seed)
 					return
 				}

@@ -117,7 +117,8 @@ func (f *feed) endIfOverLocked(q quietSeries, sc *scratch) error {
 	}
 	r.mu.Hold(func() {
 		e := &r.entries[q.number]
-		if over = over && e.seen == q.seen; over {
+		over = over && e.seen == q.seen
+		if over {
 			e.traits |= ended
 		} else if e.seen == q.seen {
 			e.traits |= notStale
@@ -138,7 +139,8 @@ func (f *feed) retireLocked(n int32, id store.ID, from int64, sc *scratch) error
 	r := &f.roster
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if e := &r.entries[n]; r.ids[n] == id {
+	e := &r.entries[n]
+	if r.ids[n] == id {
 		r.forgetLocked(n, e.seen+1)
 		r.version++
 		e.seen, e.traits = max(e.seen, last, from-1), ended|retired|revenant
@@ -202,7 +204,8 @@ func (f *feed) wakeLocked(id store.ID, seen int64, now store.Pulse, sc *scratch)
 		if err := sh.Load(id.With(labels.EmptyLabels()), seen+1, math.MaxInt64, &sc.samples); err != nil {
 			return err
 		}
-		if first = seen + 1; len(sc.samples.T) > 0 {
+		first = seen + 1
+		if len(sc.samples.T) > 0 {
 			first, now.Newest = sc.samples.T[0], max(now.Newest, sc.samples.T[len(sc.samples.T)-1])
 		}
 	}
@@ -214,7 +217,8 @@ func (f *feed) wakeLocked(id store.ID, seen int64, now store.Pulse, sc *scratch)
 		n, known = r.findLocked(id)
 		if known && r.ids[n] == id {
 			e := &r.entries[n]
-			if e.seen, e.changed, e.traits = max(e.seen, now.Newest), momentOf(sc.now), e.traits&revenant; over {
+			e.seen, e.changed, e.traits = max(e.seen, now.Newest), momentOf(sc.now), e.traits&revenant
+			if over {
 				e.traits = ended | retired | revenant
 			}
 		}

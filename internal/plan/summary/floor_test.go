@@ -27,7 +27,8 @@ func TestARetiredSeriesPassesAFilterOnceTheFloorHasPassedItsFirstSample(t *testi
 			w.pass(10*minute, minute, nil)
 			w.served(id, l, w.last(hour, step))
 
-			if sweep := func() { w.sweep(epoch - 40*minute + 1) }; c.stopped {
+			sweep := func() { w.sweep(epoch - 40*minute + 1) }
+			if c.stopped {
 				w.restart(sweep)
 				w.settle()
 			} else {

@@ -101,18 +101,21 @@ func (f *folder) fetch(members []int32, g leaf.Grid) error {
 		labelsOf = func(i int) labels.Labels { return f.members.labels[members[sc.missing[i].place]] }
 	}
 	values, err := sc.evalMissing(s, f.sketches, g.Slice(lo, hi), labelsOf, func(i int, steps *partial.Steps) {
-		if sc.missing[i].noteOdd(steps, len(sc.columns) > 0); sc.missing[i].private {
+		sc.missing[i].noteOdd(steps, len(sc.columns) > 0)
+		if sc.missing[i].private {
 			f.private++
 		}
 		f.addSteps(members[sc.missing[i].place], steps)
 	})
-	if r.noteOdd(sc); err != nil {
+	r.noteOdd(sc)
+	if err != nil {
 		return err
 	}
 	for i := range sc.missing {
 		out, odd := sc.values[int(sc.missing[i].place)*g.N:][lo:hi], sc.missing[i].odd
 		for j := range out {
-			if out[j] = values[i*len(out)+j]; odd {
+			out[j] = values[i*len(out)+j]
+			if odd {
 				out[j] = partial.Absent()
 			}
 		}
@@ -169,7 +172,8 @@ func (f *folder) addFloats(members []int32, g leaf.Grid) {
 		table, until := f.sink.table(g.At(lo))
 		hi := g.Search(until + 1)
 		for k, i := range members {
-			if sc.rows[k] = -1; !allAbsent(sc.values[k*g.N:][lo:hi]) {
+			sc.rows[k] = -1
+			if !allAbsent(sc.values[k*g.N:][lo:hi]) {
 				sc.rows[k] = f.sink.row(f.members.groups.at(i))
 			}
 		}

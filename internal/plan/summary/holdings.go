@@ -56,7 +56,8 @@ func (k *Keeper) holdings(full bool) []plan.Holding {
 			out = append(out, r.holding(id))
 		}
 	}
-	if k.reported = st; full || old == st || st.plan == nil {
+	k.reported = st
+	if full || old == st || st.plan == nil {
 		return out
 	}
 	if st.own == old.own {
@@ -110,7 +111,7 @@ func (f *feed) coveredFrom(s *summary) int64 {
 
 func differs(a, b plan.Holding) bool {
 	far := func(x, y, slack int64) bool { return max(x, y)-min(x, y) > slack+min(x, y)/4 }
-	return a.ID != b.ID || a.Serving != b.Serving || a.OverBudget != b.OverBudget || !b.Serving && a.From != b.From ||
+	return a.ID != b.ID || a.Serving != b.Serving || a.OverBudget != b.OverBudget || (!b.Serving && a.From != b.From) ||
 		far(a.Bytes, b.Bytes, 16<<10) || far(a.Series, b.Series, 0) || far(a.Groups, b.Groups, 0) ||
 		far(int64(a.Upkeep), int64(b.Upkeep), int64(time.Millisecond+a.Upkeep/2))
 }

@@ -59,7 +59,8 @@ func newReplay(w *world, metric string, history int64) *replay {
 		}
 	}
 	for t := w.now() - history; t <= w.now(); t += harborline.Interval {
-		if r.writeUntil(t); (w.now()-t)%(10*minute) == 2*minute {
+		r.writeUntil(t)
+		if (w.now()-t)%(10*minute) == 2*minute {
 			w.shards[0].Flush()
 			require.NoError(w, w.shards[0].Compact())
 		}
@@ -206,7 +207,8 @@ func (r *replay) run(d int64, name string, upkeep, reads *time.Duration) {
 				if (int64(s.ID)+w.now()/second)%30 == 0 {
 					began := time.Now()
 					a := w.read(s.ID, s.Leaf, g)
-					if require.True(w, a.whole()); a.cost.Series >= wideRead {
+					require.True(w, a.whole())
+					if a.cost.Series >= wideRead {
 						r.waits[min(s.Window.Step, 1)] = append(r.waits[min(s.Window.Step, 1)], time.Since(began))
 					}
 				}

@@ -31,7 +31,8 @@ func TestInstantsStayRightWhileTheirSamplesChange(t *testing.T) {
 				h.clock.Add(h.Int64N(20 * second))
 				h.scrape()
 				h.settle()
-				if h.changeData(); h.IntN(20) == 0 {
+				h.changeData()
+				if h.IntN(20) == 0 {
 					s := oracle.Pick(h.Rand, h.sources...)
 					h.write(s.labels, s.next-h.Int64N(5*second)-1, oracle.Pick(h.Rand, math.NaN(), math.Inf(1)))
 				} else if h.IntN(50) == 0 {

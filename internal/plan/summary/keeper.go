@@ -155,7 +155,8 @@ func (k *Keeper) run(ctx context.Context) {
 	for {
 		changed := k.cfg.Control.Changed()
 		var again <-chan time.Time
-		if k.workOnAll(func() { k.tick(ctx) }); k.replaying {
+		k.workOnAll(func() { k.tick(ctx) })
+		if k.replaying {
 			again = time.After(replayPoll)
 		}
 		select {

@@ -24,7 +24,8 @@ func (l *list) add(n int32) {
 	if n > math.MaxUint16 && l.high == nil {
 		l.high = make([]uint16, len(l.low), max(cap(l.low), 1))
 	}
-	if l.low = appendTight(l.low, uint16(n)); l.high != nil {
+	l.low = appendTight(l.low, uint16(n))
+	if l.high != nil {
 		l.high = appendTight(l.high, uint16(n>>16))
 	}
 }
@@ -51,7 +52,8 @@ func (l *list) appendTo(dst []int32, from, to int) []int32 {
 
 // remove takes out the numbers at some places, which are in order.
 func (l *list) remove(places []int32) {
-	if l.low = without(l.low, places); l.high != nil {
+	l.low = without(l.low, places)
+	if l.high != nil {
 		l.high = without(l.high, places)
 	}
 	if len(l.low) == 0 {

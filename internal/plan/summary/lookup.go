@@ -63,7 +63,8 @@ func (r *roster) lookUp(s *summary, numbers []int32, g leaf.Grid, w wish, sc *sc
 		sc.columns = sc.columns[:0]
 	}
 	sc.takeFinal(numbers)
-	if r.warmLocked(sc.rest); len(sc.columns) > 0 || w.finalOnly {
+	r.warmLocked(sc.rest)
+	if len(sc.columns) > 0 || w.finalOnly {
 		r.observeLocked(sc.rest, g.End(), sc)
 	}
 	lo = g.N
@@ -76,7 +77,8 @@ func (r *roster) lookUp(s *summary, numbers []int32, g leaf.Grid, w wish, sc *sc
 			sc.unready, reached = append(sc.unready, k), 0
 		}
 		for j := reached; j < g.N; j++ {
-			if out[j] = partial.Absent(); e.is(ended) && j < len(sc.columns) && sc.columns[j].find(n) != nil {
+			out[j] = partial.Absent()
+			if e.is(ended) && j < len(sc.columns) && sc.columns[j].find(n) != nil {
 				sc.columns[j].put(n, out[j], nil, true)
 			}
 		}
@@ -85,7 +87,8 @@ func (r *roster) lookUp(s *summary, numbers []int32, g leaf.Grid, w wish, sc *sc
 			sc.missing, sc.missingIDs = append(sc.missing, missing{place: k, number: n, seen: e.seen}), append(sc.missingIDs, r.ids[n])
 		}
 	}
-	if sc.hints = sc.hints[:0]; s.atEdge && hi-lo <= maxEdgeSteps && lo < hi {
+	sc.hints = sc.hints[:0]
+	if s.atEdge && hi-lo <= maxEdgeSteps && lo < hi {
 		uses := hi - lo
 		if g.At(lo) < sc.now-pastBehind {
 			uses = 0
@@ -110,7 +113,8 @@ func (sc *scratch) takeFinal(numbers []int32) {
 		if n/pageLen != current && steps > 0 {
 			current, final = n/pageLen, ^uint64(0)
 			for j, c := range sc.columns {
-				if pages[j] = c.find(n); pages[j] == nil {
+				pages[j] = c.find(n)
+				if pages[j] == nil {
 					final = 0
 					break
 				}
@@ -140,8 +144,11 @@ func (sc *scratch) takeKnown(out []float64, place, n int32, e *entry) (from, to 
 			from, to = min(from, j), j+1
 		} else if h := p.histogram(n); h != nil {
 			out[j], sc.histograms = partial.Absent(), append(sc.histograms, knownHistogram{place, int32(j), h})
-		} else if out[j] = p.cell(n).value(); e.finalAt(c.at) {
-			p.final |= bitOf(n)
+		} else {
+			out[j] = p.cell(n).value()
+			if e.finalAt(c.at) {
+				p.final |= bitOf(n)
+			}
 		}
 	}
 	return from, to

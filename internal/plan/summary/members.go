@@ -48,7 +48,8 @@ func (p *part) admitLocked(number int32, lset labels.Labels, group int32) int32 
 	m := &p.members
 	p.groups[group].size++
 	m.numbers.add(number)
-	if m.groups.add(group); p.summary.needsLabels {
+	m.groups.add(group)
+	if p.summary.needsLabels {
 		m.labels = appendTight(m.labels, lset)
 	}
 	return int32(m.len() - 1)
@@ -145,7 +146,8 @@ func (p *part) dropDeadLocked() {
 	s := p.summary
 	done := min(p.sealed, s.openFrom())
 	if s.window.Until != 0 {
-		if done = p.sealed; done+s.window.Step > s.window.Until {
+		done = p.sealed
+		if done+s.window.Step > s.window.Until {
 			done = forever
 		}
 	}
@@ -196,7 +198,8 @@ func (p *part) dropMembersLocked(places []int32) {
 		p.groups[m.groups.at(i)].size--
 	}
 	m.numbers.remove(places)
-	if m.groups.remove(places); p.summary.needsLabels {
+	m.groups.remove(places)
+	if p.summary.needsLabels {
 		m.labels = without(m.labels, places)
 	}
 	p.feed.roster.letGo(numbers...)
@@ -205,7 +208,8 @@ func (p *part) dropMembersLocked(places []int32) {
 func (p *part) dropGroupsLocked(expired func(group) bool) {
 	renumbered, kept := make([]int32, len(p.groups)), int32(0)
 	for g := range p.groups {
-		if renumbered[g] = kept; expired(p.groups[g]) {
+		renumbered[g] = kept
+		if expired(p.groups[g]) {
 			renumbered[g], p.labelBytes = -1, p.labelBytes-int64(p.groups[g].labels.ByteSize())
 		} else {
 			kept++

@@ -181,7 +181,8 @@ func (f *feed) tellMissedLocked(sc *scratch) bool {
 func (r *roster) entryOf(of store.ID) (n int32, id store.ID, seen int64, known bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if n, known = r.findLocked(of); known {
+	n, known = r.findLocked(of)
+	if known {
 		id, seen = r.ids[n], r.entries[n].seen
 	}
 	return n, id, seen, known
@@ -193,7 +194,7 @@ func (f *feed) tellLocked(s store.Series, n news, sc *scratch) {
 	n.labels = f.shard.store.Labels(s)
 	started := f.started.Load()
 	f.family.candidates(n.labels, func(sum *summary) {
-		if sum.seq > started || n.cut && !sum.reads(n.to) {
+		if sum.seq > started || (n.cut && !sum.reads(n.to)) {
 			return
 		}
 		selects, sure := sum.selects(n.labels)
@@ -213,7 +214,8 @@ func (f *feed) tellLocked(s store.Series, n news, sc *scratch) {
 		}
 		if n.kind != rewritten {
 			r.mu.Hold(func() {
-				if n.number = r.enrollLocked(s.ID, sc.now); n.kind == born && !told {
+				n.number = r.enrollLocked(s.ID, sc.now)
+				if n.kind == born && !told {
 					r.births++
 					r.entries[n.number].born = r.births
 				} else if n.kind == resumed {
@@ -261,8 +263,11 @@ func (p *part) absorbLocked() {
 		i, isMember := known[n.number]
 		if isMember {
 			p.feed.roster.letGo(n.number)
-		} else if i = p.admitLocked(n.number, n.labels, p.groupOfLocked(n.labels)); known != nil {
-			known[n.number] = i
+		} else {
+			i = p.admitLocked(n.number, n.labels, p.groupOfLocked(n.labels))
+			if known != nil {
+				known[n.number] = i
+			}
 		}
 		switch {
 		case n.kind == born && !isMember && n.from == math.MaxInt64:
@@ -287,7 +292,7 @@ func (p *part) absorbLocked() {
 
 // staleLocked reports whether absorbLocked has anything to do.
 func (p *part) staleLocked(floor int64) bool {
-	return p.hasNews.Load() || floor > p.floor && floor+p.summary.leaf.Reach > p.lo
+	return p.hasNews.Load() || (floor > p.floor && floor+p.summary.leaf.Reach > p.lo)
 }
 
 // absorb is absorbLocked for upkeep. If many series lag, it makes the part due, since reads must evaluate them until then.
@@ -298,7 +303,8 @@ func (p *part) absorb() {
 		return
 	}
 	had := len(p.laggards)
-	if p.absorbLocked(); len(p.laggards)-had > p.members.len()/8 {
+	p.absorbLocked()
+	if len(p.laggards)-had > p.members.len()/8 {
 		p.due.Store(min(p.due.Load(), p.summary.clock.Load()))
 	}
 	p.accountLocked()

@@ -55,14 +55,16 @@ func TestSummariesFollowAPairsTentativeSamples(t *testing.T) {
 								b.Float(b.Define(instance(s.target)), s.t, s.v)
 							}
 						})
-						if unsent[replica] = nil; r.IntN(30) == 0 {
+						unsent[replica] = nil
+						if r.IntN(30) == 0 {
 							cutUntil[replica] = w.now() + r.Int64N(8*minute)
 						}
 					}
 				}
 				sh.Entry((&batch.Upkeep{Floor: math.MinInt64, Releases: sh.Overdue(5 * time.Second)}).Append(nil))
 				withdrawn += w.believe(sh.Shard)
-				if last := w.now() - leaf.Mod(w.now(), 15*second); w.now() > epoch+minute {
+				last := w.now() - leaf.Mod(w.now(), 15*second)
+				if w.now() > epoch+minute {
 					require.NoError(t, w.compare(w.read(id, l, leaf.Between(last-12*minute, last, 15*second))))
 				}
 			})

@@ -58,7 +58,8 @@ type paneSink struct {
 func (s *paneSink) table(t int64) (*partial.Table, int64) {
 	grid := s.paneOf(t)
 	i, found := search(s.panes, grid.Start)
-	if s.edits++; !found {
+	s.edits++
+	if !found {
 		s.serials++
 		s.panes = slices.Insert(s.panes, i, pane{start: grid.Start, table: partial.New(s.summary.leaf, grid), serial: s.serials})
 	}
@@ -121,7 +122,8 @@ func (p *part) clearLocked(groups []int32, stretch span) error {
 				places = append(places, int32(i))
 			}
 		}
-		if slices.Sort(places); len(places) == 0 {
+		slices.Sort(places)
+		if len(places) == 0 {
 			continue
 		}
 		if pane := p.paneOf(sl.start); pane.Start < stretch.from || pane.End() > stretch.to {

@@ -203,5 +203,5 @@ func (p *part) failLocked() {
 func (p *part) failed() bool {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
-	return p.stage == failed || p.stage != released && p.blind.Load()
+	return p.stage == failed || (p.stage != released && p.blind.Load())
 }

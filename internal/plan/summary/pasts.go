@@ -108,7 +108,8 @@ func (r *roster) duePasts(now int64, worth uint16) (due []duePast) {
 	generation, of := r.store.Generation(), uint64(0)
 	r.pasts = slices.DeleteFunc(r.pasts, func(ps *pasts) (unused bool) {
 		halves := now-ps.halved >= pastAhead
-		if unused = halves; halves {
+		unused = halves
+		if halves {
 			ps.halved = now
 		}
 		for page, p := range ps.pages {
@@ -116,11 +117,13 @@ func (r *roster) duePasts(now int64, worth uint16) (due []duePast) {
 				ps.uses[page] /= 2
 			}
 			uses := ps.uses[page]
-			if unused = unused && uses == 0; uses < worth/2 || uses < worth && p == nil {
+			unused = unused && uses == 0
+			if uses < worth/2 || (uses < worth && p == nil) {
 				ps.set(page, nil, 0)
 				continue
 			}
-			if of = generation + 1; ps.generation != generation || now >= ps.until[page] {
+			of = generation + 1
+			if ps.generation != generation || now >= ps.until[page] {
 				due = append(due, duePast{ps, page})
 			}
 		}

@@ -112,7 +112,7 @@ func (e *entry) expected(step, now int64) bool {
 	if next+interval <= step && interval > 0 {
 		next += (step - next) / interval * interval
 	}
-	return next+usualDelay <= now || next <= step && step <= now // Reads are waiting for that one.
+	return next+usualDelay <= now || (next <= step && step <= now) // Reads are waiting for that one.
 }
 
 func (r *roster) prepareSome(c *column, s *summary, pages span, sc *scratch) error {

@@ -72,7 +72,8 @@ func TestPreparedStepsEqualPrometheus(t *testing.T) {
 			ahead := 0
 			for range 120 {
 				f.clock.Add(oracle.Pick(f.Rand, second, second, second, f.Int64N(10*second)))
-				if f.scrape(); f.IntN(4) > 0 {
+				f.scrape()
+				if f.IntN(4) > 0 {
 					f.settle()
 				}
 				if f.IntN(2) == 0 {
@@ -97,7 +98,8 @@ func TestAReadJustAfterAStepEvaluatesFewSteadyMembers(t *testing.T) {
 	for i := range 90 {
 		f.pass(second, second, f.scrape)
 		a := f.read(id, l, f.last(minute, 15*second))
-		if require.True(t, a.whole()); i > 45 {
+		require.True(t, a.whole())
+		if i > 45 {
 			const samplesInWindow = 15
 			require.Less(t, a.cost.Samples/samplesInWindow, a.cost.Series/8, "second %d", i)
 		}

@@ -64,7 +64,8 @@ func (h *history) birth(first int64) {
 func (h *history) scrape() {
 	for _, s := range h.sources {
 		for ; s.next+s.delay <= h.now(); s.next += oracle.Pick(h.Rand, 15*second, 15*second, 5*second+h.Int64N(20*second)) {
-			if s.level += h.Float64() * 10; h.IntN(60) == 0 {
+			s.level += h.Float64() * 10
+			if h.IntN(60) == 0 {
 				s.level = h.Float64()
 			}
 			h.write(s.labels, s.next, s.level)
@@ -86,7 +87,8 @@ func (h *history) changeData() {
 		h.birth(h.now() - oracle.Pick(h.Rand, 0, 0, h.Int64N(30*minute)))
 	case roll < 7 && len(h.sources) > 1:
 		s := h.take(&h.sources)
-		if h.silent = append(h.silent, s); h.IntN(2) == 0 {
+		h.silent = append(h.silent, s)
+		if h.IntN(2) == 0 {
 			h.write(s.labels, s.next, stale())
 			s.next += second
 		}
@@ -200,7 +202,7 @@ func (h *history) randomQuery(s *plan.Summary) (*leaf.Leaf, leaf.Grid) {
 		l = s.Leaf
 	}
 	w := s.Window
-	if w.Step == 0 || w.Until == 0 && h.IntN(5) == 0 {
+	if w.Step == 0 || (w.Until == 0 && h.IntN(5) == 0) {
 		return l, leaf.Instant(w.Edge(h.now()) + plan.OpenWindow - h.Int64N(2*plan.OpenWindow))
 	}
 	g := w.Stored(h.now())
@@ -222,8 +224,11 @@ func (h *history) ask(settled bool) error {
 		a := h.read(s.ID, l, g)
 		if a.whole() {
 			h.whole++
-		} else if h.some++; settled {
-			return fmt.Errorf("summary %d (%s) does not cover %+v at %d: %+v", s.ID, s.Window, g, h.now(), a.attests)
+		} else {
+			h.some++
+			if settled {
+				return fmt.Errorf("summary %d (%s) does not cover %+v at %d: %+v", s.ID, s.Window, g, h.now(), a.attests)
+			}
 		}
 		if err := h.compare(a); err != nil {
 			return fmt.Errorf("summary %d (%s, %s) at %d: %w", s.ID, s.Leaf, s.Window, h.now(), err)
@@ -243,7 +248,8 @@ func (h *history) run(rounds int) error {
 			h.changePlan()
 		}
 		settled := h.IntN(8) == 0
-		if h.work(); settled {
+		h.work()
+		if settled {
 			h.finishRuns()
 			h.settle()
 		} else if h.IntN(2) == 0 {
@@ -356,7 +362,8 @@ func TestConcurrentWritesUpkeepAndReads(t *testing.T) {
 			h.sweep(never)
 			h.add(h.randomLeaf(), plan.Window{Step: 15 * second, Span: hour})
 		}
-		if a := h.read(id, counted, h.last(hour, 15*second)); round%5 == 0 {
+		a := h.read(id, counted, h.last(hour, 15*second))
+		if round%5 == 0 {
 			require.NoError(t, h.compare(a))
 		}
 	}

@@ -52,7 +52,7 @@ func (p *part) repairLocked(groups []int32, from int64, sc *scratch) error {
 		var alike, rest []int32
 		all := first
 		for i, g := range groups {
-			if d := dirt(g); i == 0 || d.from >= first.from-slack && d.to <= first.to+slack {
+			if d := dirt(g); i == 0 || (d.from >= first.from-slack && d.to <= first.to+slack) {
 				alike, all = append(alike, g), span{min(all.from, d.from), max(all.to, d.to)}
 			} else {
 				rest = append(rest, g)
@@ -105,7 +105,8 @@ func (p *part) repair(sc *scratch) error {
 	s := p.summary
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.repairedLast = true; !p.usableLocked() {
+	p.repairedLast = true
+	if !p.usableLocked() {
 		return nil
 	}
 	var groups []int32
@@ -121,7 +122,7 @@ func (p *part) repair(sc *scratch) error {
 				from = p.from
 			}
 		}
-		if more := p.repairEffortLocked(g, from); len(groups) == 0 || d.to >= from && effort+more <= enough {
+		if more := p.repairEffortLocked(g, from); len(groups) == 0 || (d.to >= from && effort+more <= enough) {
 			groups, effort = append(groups, g), effort+more
 		}
 	}

@@ -119,7 +119,8 @@ func (k *Keeper) restore(p *part, oldest int64, sc *scratch) bool {
 	if !p.usableLocked() || !p.feed.follow() {
 		return false
 	}
-	if p.absorbLocked(); !p.fitsLocked(sv, wanted) || wanted.from < p.uncutLocked(sv) {
+	p.absorbLocked()
+	if !p.fitsLocked(sv, wanted) || wanted.from < p.uncutLocked(sv) {
 		return false
 	}
 	p.installLocked(slabs, groups, wanted.to)
@@ -153,12 +154,15 @@ func (p *part) loadSlabs(saved []byte, wanted span, sc *scratch) (slabs []*slab,
 		for range r.Count() {
 			if group, packed := int32(r.Uvarint()), r.Bytes(); whole {
 				b.copy(group, packed)
-			} else if lset := groups.Labels(int(group)); cut.Grid().N > 0 {
-				row := cut.Group(lset)
-				cut.FoldPacked(row, &from, lset, packed)
-				b.Add(cut, row)
-				b.next(group)
-				sc.pause()
+			} else {
+				lset := groups.Labels(int(group))
+				if cut.Grid().N > 0 {
+					row := cut.Group(lset)
+					cut.FoldPacked(row, &from, lset, packed)
+					b.Add(cut, row)
+					b.next(group)
+					sc.pause()
+				}
 			}
 		}
 		slabs = append(slabs, b.finish(s.shelfFor(pane)))

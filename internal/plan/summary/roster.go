@@ -107,7 +107,8 @@ func (r *roster) enrollLocked(id store.ID, now int64) int32 {
 }
 
 func (r *roster) holdLocked(n int32) {
-	if r.entries[n].holds++; r.entries[n].holds == 1 {
+	r.entries[n].holds++
+	if r.entries[n].holds == 1 {
 		r.unheld--
 	}
 	r.holds++
@@ -120,7 +121,8 @@ func (r *roster) addLocked(id store.ID, e entry) (n int32) {
 	} else {
 		n, r.ids, r.entries = int32(len(r.ids)), appendTight(r.ids, id), appendTight(r.entries, e)
 	}
-	if r.unheld++; 3*len(r.index) < 4*len(r.ids) {
+	r.unheld++
+	if 3*len(r.index) < 4*len(r.ids) {
 		r.reindexLocked()
 	} else {
 		*slot(r.index, r, id) = n + 1
@@ -142,7 +144,8 @@ func (r *roster) letGo(numbers ...int32) {
 	for some := range slices.Chunk(numbers, longBatch) {
 		r.mu.Hold(func() {
 			for _, n := range some {
-				if r.entries[n].holds--; r.entries[n].holds == 0 {
+				r.entries[n].holds--
+				if r.entries[n].holds == 0 {
 					r.unheld++
 				}
 			}
@@ -166,7 +169,8 @@ func (r *roster) tidyLocked() {
 			continue
 		}
 		r.ids[n], r.entries[n] = store.ID{}, entry{traits: ended | retired}
-		if r.forgetLocked(int32(n), never); n < end {
+		r.forgetLocked(int32(n), never)
+		if n < end {
 			r.free = append(r.free, int32(n))
 		}
 	}

@@ -81,7 +81,8 @@ func (r *run) slabs(to *shelf, between func()) (slabs []*slab) {
 		b := s.newSlab(pane)
 		for row := range r.table.Len() {
 			b.Add(r.table, row)
-			if b.next(int32(row)); row%few == few-1 {
+			b.next(int32(row))
+			if row%few == few-1 {
 				between()
 			}
 		}
@@ -133,7 +134,8 @@ func compute(runs []*run, matchers []*labels.Matcher, sc *scratch, between func(
 		return
 	}
 	selection := p.store().Selection(matchers, ps.grid.Start-p.summary.leaf.Reach+1, ps.grid.End()).ForOneRead(labelsFor(runs))
-	if ps.unlabelled = !slices.ContainsFunc(runs, func(r *run) bool { return r.part.summary.needsLabels }); ps.unlabelled {
+	ps.unlabelled = !slices.ContainsFunc(runs, func(r *run) bool { return r.part.summary.needsLabels })
+	if ps.unlabelled {
 		selection.LiveAs(p.summary.name)
 	}
 	var batch []store.Series
@@ -144,7 +146,8 @@ func compute(runs []*run, matchers []*labels.Matcher, sc *scratch, between func(
 		}
 		if err != nil {
 			for _, r := range runs {
-				if r.err = cmp.Or(r.err, err); errors.Is(r.err, errSeriesTooLarge) {
+				r.err = cmp.Or(r.err, err)
+				if errors.Is(r.err, errSeriesTooLarge) {
 					r.shorten()
 				}
 			}
@@ -196,7 +199,8 @@ func (ps *pass) add(batch []store.Series, between func() bool) error {
 			}
 			*s = with
 		}
-		if ps.findNeeds(batch[i], known); len(ps.needs) > ps.ends[len(ps.series)] {
+		ps.findNeeds(batch[i], known)
+		if len(ps.needs) > ps.ends[len(ps.series)] {
 			ps.series, ps.ends = append(ps.series, batch[i]), append(ps.ends, len(ps.needs))
 		}
 	}
@@ -242,7 +246,8 @@ func (r *roster) entriesOf(out []numbered, series []store.Series) []numbered {
 	defer r.mu.Unlock()
 	n, known := int32(-1), false
 	for i := range series {
-		if n, known = r.findAfterLocked(n, series[i].ID); known {
+		n, known = r.findAfterLocked(n, series[i].ID)
+		if known {
 			out[i] = numbered{r.entries[n], n}
 		} else {
 			out[i] = numbered{number: -1}

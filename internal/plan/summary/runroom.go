@@ -67,7 +67,8 @@ func (p *part) stepBytesLocked() int64 {
 // noteCells tells the summary how large the cells of r have been, which for histograms or dead series only a run can find out.
 func (r *run) noteCells(factor int64) {
 	s := r.part.summary
-	if cells := int64(r.groups * r.table.Grid().N); r.table.Grid().N >= minRepairSteps || factor > 1 {
+	cells := int64(r.groups * r.table.Grid().N)
+	if r.table.Grid().N >= minRepairSteps || factor > 1 {
 		s.cellBytes.Store(max(factor*int64(r.table.Bytes())/cells, s.cellBytes.Load()/2))
 	}
 }
@@ -86,7 +87,8 @@ func (k *Keeper) reserve(runs []*run, sc *scratch) (release func()) {
 	for _, r := range runs {
 		bytes += r.bytes()
 	}
-	if bytes = min(bytes, 4*runBytesOf(k.cfg.Budget)); !k.runs.TryAcquire(bytes) {
+	bytes = min(bytes, 4*runBytesOf(k.cfg.Budget))
+	if !k.runs.TryAcquire(bytes) {
 		sc.worker.End()
 		if k.runs.Acquire(sc.ctx, bytes) != nil {
 			return nil

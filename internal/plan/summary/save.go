@@ -69,7 +69,8 @@ func (k *Keeper) Save() (err error) {
 		k.workOn(f, newScratch(f), func(*scratch) {
 			for _, p := range f.snapshot(nil) {
 				var sv *saving
-				if sv, panes = p.save(panes[:0]); sv != nil && !f.spoiled.Load() {
+				sv, panes = p.save(panes[:0])
+				if sv != nil && !f.spoiled.Load() {
 					writeFrame(w, sv.append(nil))
 					writeFrame(w, panes)
 				}
@@ -175,7 +176,8 @@ func (ss *savings) open(path, build string) error {
 		var length [lengthSize]byte
 		_, err = file.ReadAt(length[:], at)
 		offset, size = at+lengthSize, int64(binary.LittleEndian.Uint64(length[:]))
-		if at = offset + size; err == nil && (size < checksumSize || size > info.Size()-offset) {
+		at = offset + size
+		if err == nil && (size < checksumSize || size > info.Size()-offset) {
 			err = errSavingDamaged
 		}
 		return offset, size, err

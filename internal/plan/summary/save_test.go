@@ -32,7 +32,8 @@ func (h *history) restarts(meddle func()) (restored int, err error) {
 		if err := h.run(12); err != nil {
 			return restored, err
 		}
-		if restored += h.restored(); h.IntN(2) == 0 {
+		restored += h.restored()
+		if h.IntN(2) == 0 {
 			h.finishRuns()
 			h.settle()
 		}
@@ -45,7 +46,8 @@ func (h *history) restarts(meddle func()) (restored int, err error) {
 			}
 			oracle.Pick(h.Rand, h.shards...).Reopen()
 		})
-		if meddle(); h.IntN(2) == 0 {
+		meddle()
+		if h.IntN(2) == 0 {
 			h.settle()
 			if err := h.ask(true); err != nil {
 				return restored, err

@@ -110,7 +110,7 @@ func (sc *scratch) pause() {
 // whileWanted returns what a slow selection calls between its slices. It ends that once wanted is false or the keeper closes.
 func (sc *scratch) whileWanted(wanted func() bool) func() error {
 	return func() error {
-		if !wanted() || sc.ctx != nil && sc.ctx.Err() != nil {
+		if !wanted() || (sc.ctx != nil && sc.ctx.Err() != nil) {
 			return errFeedLost
 		}
 		return nil

@@ -94,7 +94,8 @@ func (s *shelf) reserve(size int64) (e extent, ok bool) {
 	switch i := slices.IndexFunc(s.free, func(gap extent) bool { return gap.size >= size }); {
 	case i >= 0:
 		gap := &s.free[i]
-		if e, *gap = (extent{gap.at, size}), (extent{gap.at + size, gap.size - size}); gap.size == 0 {
+		e, *gap = (extent{gap.at, size}), (extent{gap.at + size, gap.size - size})
+		if gap.size == 0 {
 			s.free = slices.Delete(s.free, i, i+1)
 		}
 	case s.mayReach(s.end + size):

@@ -105,7 +105,8 @@ func (b *slabBuilder) finish(to *shelf) *slab {
 	slices.SortFunc(sl.records, byGroup)
 	sl.offered = to != nil
 	var shelved bool
-	if sl.extent, shelved = to.put(b.packed); !shelved {
+	sl.extent, shelved = to.put(b.packed)
+	if !shelved {
 		sl.data = slices.Clone(b.packed)
 	}
 	return sl

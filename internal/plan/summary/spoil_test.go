@@ -27,7 +27,8 @@ func TestAPanicStopsOneSummaryForAWhile(t *testing.T) {
 			scrape := w.fleet(8, 2*hour)
 			bad, good := sumOf(true, "service"), sumOf(false, "service")
 			badID, goodID := w.add(bad, anHour()), w.add(good, anHour())
-			if w.tick(t.Context()); during != "warm-up" {
+			w.tick(t.Context())
+			if during != "warm-up" {
 				w.settle()
 				w.served(badID, bad, w.last(hour, step))
 			}

@@ -84,7 +84,7 @@ func newSummary(def *plan.Summary, program *kernel.Program) *summary {
 
 // groupNames returns the labels of a series that the summary needs besides its kind, or nil for all.
 func (s *summary) groupNames() []string {
-	if l := s.leaf; !s.shares || l.Without || l.Op.PerSeries() || s.needsLabels && l.Op != leaf.Distinct {
+	if l := s.leaf; !s.shares || l.Without || l.Op.PerSeries() || (s.needsLabels && l.Op != leaf.Distinct) {
 		return nil
 	}
 	return append(append([]string{}, s.leaf.Grouping...), s.leaf.Of...)

@@ -46,7 +46,8 @@ func newFeeder(w *world, n int, history int64, late bool, lset func(i int) label
 		f.streams[id] = append(f.streams[id], s)
 	}
 	for t := w.now() - history; t <= w.now(); t += interval {
-		if f.writeUntil(t); t == w.now()-4*minute {
+		f.writeUntil(t)
+		if t == w.now()-4*minute {
 			for _, sh := range w.shards {
 				sh.Flush()
 			}
@@ -94,7 +95,8 @@ func BenchmarkFleetWideSum(b *testing.B) {
 					for range 300 {
 						f.writeUntil(w.clock.Add(second))
 						timed(&upkeep, w.settle)
-						if seconds++; reading {
+						seconds++
+						if reading {
 							timed(&reads, func() { require.True(b, w.read(id, l, w.last(4*minute, step)).whole()) })
 						}
 					}

@@ -71,14 +71,14 @@ func (k *Keeper) visit(f *feed, parts []*part, sc *scratch) {
 			sc.pause()
 		}
 		idle := p.idle(now)
-		if p.due.Load() <= now || !idle && p.dozes.Load() {
+		if p.due.Load() <= now || (!idle && p.dozes.Load()) {
 			due = append(due, p)
 		}
 		if !idle && p.summary.window.Step > 0 {
 			attentive = append(attentive, p)
 		}
 	}
-	if since := now - f.reviewed; since >= idleEvery+lazyEvery || since >= lazyEvery-tick.Milliseconds() && len(due) > 0 {
+	if since := now - f.reviewed; since >= idleEvery+lazyEvery || (since >= lazyEvery-tick.Milliseconds() && len(due) > 0) {
 		f.reviewed = now
 		k.checkAll(parts, f.review(sc))
 	}
@@ -136,7 +136,8 @@ func (k *Keeper) sealAll(f *feed, due, attentive []*part, sc *scratch) {
 			sc.pause()
 		}
 		chargeByMembers(due[:n], sc.worker.Worked()-began)
-		if due = due[n:]; len(due) > 0 {
+		due = due[n:]
+		if len(due) > 0 {
 			f.roster.dropColumns(func(c *column) bool { return c.expression == e && useless(c) })
 		}
 	}
@@ -169,7 +170,8 @@ func chargeByMembers(parts []*part, worked time.Duration) {
 
 func (k *Keeper) upkeep(p *part, sc *scratch, keep bool) {
 	if p.failed() {
-		if p = p.feed.replace(p); p != nil {
+		p = p.feed.replace(p)
+		if p != nil {
 			k.startPart(p, sc)
 		}
 		return
@@ -193,7 +195,8 @@ func (k *Keeper) check(p *part, err error) {
 	if err == nil {
 		return
 	}
-	if p.fail(); errors.Is(err, errRunTooLarge) {
+	p.fail()
+	if errors.Is(err, errRunTooLarge) {
 		p.due.Store(p.summary.clock.Load())
 		return
 	}

@@ -32,7 +32,8 @@ func (v *visit) run() (err error) {
 	p := v.part
 	var stale, done bool
 	p.mu.HoldShared(func() {
-		if stale = p.usableLocked() && p.staleLocked(v.statement.Floor); !stale {
+		stale = p.usableLocked() && p.staleLocked(v.statement.Floor)
+		if !stale {
 			done, err = v.readLocked(false)
 		}
 	})
@@ -102,7 +103,8 @@ func (v *visit) coverageLocked() (stored span, openTo int64) {
 func (v *visit) selectGroupsLocked() {
 	p, sc := v.part, v.sc
 	sc.stamp++
-	if v.series = int64(p.members.len()); len(v.filter) == 0 {
+	v.series = int64(p.members.len())
+	if len(v.filter) == 0 {
 		return
 	}
 	sc.groups, v.series = v.selectLocked(sc.groups[:0], p), 0
@@ -121,7 +123,7 @@ func (v *visit) resultLocked(g int32) *result {
 }
 
 func (v *visit) selects(g int32) bool {
-	return len(v.filter) == 0 || int(g) < len(v.sc.results) && v.sc.results[g].stamp == v.sc.stamp
+	return len(v.filter) == 0 || (int(g) < len(v.sc.results) && v.sc.results[g].stamp == v.sc.stamp)
 }
 
 // pickLocked returns the members in [from, to) of the selected groups, until the next call.
@@ -187,7 +189,7 @@ func (v *visit) foldSlabsLocked() error {
 			}
 		}
 		groups, listed := sc.groups, len(v.filter) > 0
-		if late, only := v.out.Before(steps); only && (len(late) == 0 || !v.regroups && len(late) < len(sl.records)) {
+		if late, only := v.out.Before(steps); only && (len(late) == 0 || (!v.regroups && len(late) < len(sl.records))) {
 			sc.late = p.groupsByHashLocked(sc.late[:0], late)
 			groups, listed = sc.late, true
 		}

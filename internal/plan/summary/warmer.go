@@ -58,7 +58,8 @@ func (js jobs) Less(i, j int) bool {
 func (js *jobs) Pop() any {
 	last := len(*js) - 1
 	j := (*js)[last]
-	if (*js)[last], *js = (job{}), (*js)[:last]; last == 0 {
+	(*js)[last], *js = (job{}), (*js)[:last]
+	if last == 0 {
 		*js = nil
 	}
 	return j
@@ -91,7 +92,7 @@ func (w *warmer) push(j job) {
 
 func (w *warmer) pop() (j job, ok bool) {
 	w.mu.Lock()
-	if len(w.jobs) == 0 || w.jobs[0].urgency >= backfillOld && w.jobs[0].missed == 0 {
+	if len(w.jobs) == 0 || (w.jobs[0].urgency >= backfillOld && w.jobs[0].missed == 0) {
 		w.startsAhead, w.startsWait = 0, false
 	}
 	from := &w.starts
@@ -114,7 +115,7 @@ func (w *warmer) done(j job, worked time.Duration) {
 		worked = -worked
 	}
 	w.startsAhead = max(w.startsAhead+worked, 0)
-	w.startsWait = w.startsAhead > turnLength || w.startsWait && w.startsAhead > 0
+	w.startsWait = w.startsAhead > turnLength || (w.startsWait && w.startsAhead > 0)
 }
 
 // forgetGone drops the jobs of summaries that are gone. Behind more urgent jobs they would hold memory that the budget
@@ -173,11 +174,14 @@ func (k *Keeper) warmFrom(ctx context.Context, queue *warmer) bool {
 	k.workOn(j.feed, pacedScratch(ctx, j.feed, w), func(sc *scratch) {
 		if j.part == nil {
 			k.startSummaries(j.feed, sc)
-		} else if sc.of = j.part.summary; j.start {
-			k.check(j.part, j.part.start(sc))
-			k.queuePart(j.part)
 		} else {
-			k.warmPart(j.part, sc)
+			sc.of = j.part.summary
+			if j.start {
+				k.check(j.part, j.part.start(sc))
+				k.queuePart(j.part)
+			} else {
+				k.warmPart(j.part, sc)
+			}
 		}
 	})
 	queue.done(j, w.Worked())
@@ -268,7 +272,8 @@ func (k *Keeper) warmPart(p *part, sc *scratch) {
 		k.check(p, p.repair(sc))
 		p.summary.busy.Add(int64(sc.worker.Worked()))
 	case !k.restore(p, oldest, sc):
-		if k.backfill(p, k.aim(p, oldest), sc); j.urgency == backfillOld {
+		k.backfill(p, k.aim(p, oldest), sc)
+		if j.urgency == backfillOld {
 			p.misses.oldRuns.Add(1)
 		}
 	}

@@ -17,7 +17,8 @@ const lookAhead = 3_600_000
 // start selects the part's members and makes it live: it covers every step after the present edge.
 func (p *part) start(sc *scratch) error {
 	var gone bool
-	if p.mu.HoldShared(func() { gone = p.stage == released || p.blind.Load() }); gone { // It may have waited for its turn.
+	p.mu.HoldShared(func() { gone = p.stage == released || p.blind.Load() })
+	if gone { // It may have waited for its turn.
 		return nil
 	}
 	s, sh := p.summary, p.store()
@@ -53,7 +54,8 @@ func (p *part) start(sc *scratch) error {
 		p.lo = forever
 		p.absorbLocked()
 		p.sealing = p.sealableLocked(sc)
-		if p.lo = max(p.sealing+1, start); s.window.Step == 0 || empty && len(p.groups) == 0 {
+		p.lo = max(p.sealing+1, start)
+		if s.window.Step == 0 || (empty && len(p.groups) == 0) {
 			p.lo = start
 		}
 		p.from, p.stage = p.lo, ready
@@ -92,12 +94,13 @@ func (p *part) adoptLocked(selection *store.Selection, oldest int64, sc *scratch
 		if first && !f.follow() { // It must have seen the births first, or it would take them for new.
 			return errFeedLost
 		}
-		if room := len(batch) + selection.Left(); p.members.len() == 0 {
+		room := len(batch) + selection.Left()
+		if p.members.len() == 0 {
 			p.members.numbers, p.members.groups = newList(room), newList(room)
 		}
 		numbers, unseen = r.enroll(batch, numbers[:0], unseen[:0], sc.now)
 		for k, n := range numbers {
-			if have.has(n) || p.stage == ready && r.bornAfter(n, p.births) { // The feed brings those.
+			if have.has(n) || (p.stage == ready && r.bornAfter(n, p.births)) { // The feed brings those.
 				r.letGo(n)
 				continue
 			}
@@ -125,7 +128,8 @@ func (r *roster) enroll(series []store.Series, numbers, unseen []int32, now int6
 		} else {
 			n = r.enrollLocked(series[i].ID, now)
 		}
-		if numbers = append(numbers, n); r.entries[n].seen == never {
+		numbers = append(numbers, n)
+		if r.entries[n].seen == never {
 			unseen = append(unseen, n)
 		}
 	}
@@ -192,7 +196,8 @@ func (p *part) lookFurther(sc *scratch) error {
 	p.horizon = horizon
 	began := time.Now()
 	return p.adoptLocked(p.store().Selection(s.leaf.Matchers, old+1, horizon), old+1, sc, func() {
-		if sc.clock.Tick(); s.leaf.Slow() && time.Since(began) > slowBurst { // This holds up the tick.
+		sc.clock.Tick()
+		if s.leaf.Slow() && time.Since(began) > slowBurst { // This holds up the tick.
 			p.makeBlind()
 		}
 	})

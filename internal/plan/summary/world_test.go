@@ -139,7 +139,7 @@ func (w *world) write(lset labels.Labels, t int64, v float64) {
 	if ref != 0 { // as a gateway does, which takes another way through the store
 		res = sh.Write(func(b *batch.Builder) { b.Float(ref, t, v) })
 	}
-	if ref == 0 || len(res.Rejects) > 0 && res.Rejects[0].Cause == batch.UnknownRef {
+	if ref == 0 || (len(res.Rejects) > 0 && res.Rejects[0].Cause == batch.UnknownRef) {
 		res = sh.Append(lset, t, v)
 		w.refs[lset.String()] = res.Refs[0]
 	}

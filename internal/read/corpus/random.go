@@ -49,7 +49,8 @@ func randomPoints(r *rand.Rand, start, end int64, counter bool, scale float64) (
 			v = 0
 		}
 		v += scale * (0.5 + r.Float64())
-		if points = append(points, promql.FPoint{T: t, F: v}); r.IntN(100) == 0 {
+		points = append(points, promql.FPoint{T: t, F: v})
+		if r.IntN(100) == 0 {
 			points[len(points)-1].F = math.Float64frombits(value.StaleNaN)
 			t += r.Int64N(120_000)
 		}

@@ -15,7 +15,7 @@ type Tolerance struct{ Relative, Absolute float64 }
 
 // Same reports whether a and b agree. NaN agrees with NaN.
 func (tol Tolerance) Same(a, b float64) bool {
-	if a == b || math.IsNaN(a) && math.IsNaN(b) {
+	if a == b || (math.IsNaN(a) && math.IsNaN(b)) {
 		return true
 	}
 	return !math.IsInf(a, 0) && !math.IsInf(b, 0) && math.Abs(a-b) <= tol.Absolute+tol.Relative*math.Abs(b)

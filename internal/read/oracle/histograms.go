@@ -29,7 +29,8 @@ func withoutEmptySpans(h *histogram.FloatHistogram) *histogram.FloatHistogram {
 		var kept []histogram.Span
 		var skipped int32
 		for _, s := range *spans {
-			if skipped += s.Offset; s.Length > 0 {
+			skipped += s.Offset
+			if s.Length > 0 {
 				kept, skipped = append(kept, histogram.Span{Offset: skipped, Length: s.Length}), 0
 			}
 		}
@@ -106,7 +107,8 @@ func Shaped(r *rand.Rand, custom, wild bool) *histogram.FloatHistogram {
 		h.PositiveSpans, h.PositiveBuckets = side(first())
 		h.NegativeSpans, h.NegativeBuckets = side(first())
 	}
-	if h.Count = odd(h.Count+h.ZeroCount, 0, math.NaN(), 1000); h.Validate() != nil {
+	h.Count = odd(h.Count+h.ZeroCount, 0, math.NaN(), 1000)
+	if h.Validate() != nil {
 		return Shaped(r, custom, wild)
 	}
 	return h

@@ -60,7 +60,8 @@ func randomValues(r *rand.Rand) func() float64 {
 	level := float64(r.IntN(3) * 500)
 	return Pick(r,
 		func() float64 { // a counter
-			if level += float64(r.IntN(20)); r.IntN(40) == 0 {
+			level += float64(r.IntN(20))
+			if r.IntN(40) == 0 {
 				level = float64(r.IntN(5))
 			}
 			return level

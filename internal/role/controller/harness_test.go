@@ -219,7 +219,8 @@ func (f *fleet) leader() (leader *process) {
 func (f *fleet) at(version uint64) (n, of int) {
 	for _, p := range f.members {
 		if p.running {
-			if of++; p.Plan() != nil && p.Plan().Version == version {
+			of++
+			if p.Plan() != nil && p.Plan().Version == version {
 				n++
 			}
 		}

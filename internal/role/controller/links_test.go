@@ -107,7 +107,8 @@ func TestALostReplyCostsNoFullReport(t *testing.T) {
 	f.peers = []string{lossy(t, f.controllers[0].addr, &dropping)}
 	g := f.newProcess("g0", cluster.Gateway)
 	g.hooks = member.Hooks{Telemetry: func(full bool) []byte {
-		if made.Add(1); !full && armed.Swap(false) {
+		made.Add(1)
+		if !full && armed.Swap(false) {
 			lostAt.Store(made.Load())
 			dropping.Store(true)
 		}

@@ -41,7 +41,8 @@ type entry struct {
 
 func (e entry) with(u feed.Update) []byte {
 	body := u.Encode()
-	if e.Packed = len(body) > feed.PackAbove; e.Packed {
+	e.Packed = len(body) > feed.PackAbove
+	if e.Packed {
 		body = feed.Pack(body)
 	}
 	e.Sum = e.checksum(body)
@@ -100,7 +101,8 @@ func (m *machine) apply(data []byte) error {
 		return fmt.Errorf("wrong checksum: %w", wire.ErrMalformed)
 	}
 	n := *m.notes.Load()
-	if n.Clock = max(n.Clock, e.Clock); e.Planner != nil {
+	n.Clock = max(n.Clock, e.Clock)
+	if e.Planner != nil {
 		n.Planner = e.Planner
 	}
 	if e.Commits != nil {
@@ -146,7 +148,8 @@ func (m *machine) archiveVersions(p *plan.Plan, deltas [][]byte) {
 		if err != nil {
 			return
 		}
-		if m.archive.Add(d, p); i+1 < len(deltas) {
+		m.archive.Add(d, p)
+		if i+1 < len(deltas) {
 			if p, err = p.Apply(d); err != nil {
 				return
 			}

@@ -60,7 +60,8 @@ func (t *term) keepPlanning() {
 			owed  bool
 			fleet plan.Fleet
 		)
-		if t.do(func(l *leader.Leader, now time.Time) { p, owed = l.MayPlan(now); fleet = l.Fleet() }); p == nil {
+		t.do(func(l *leader.Leader, now time.Time) { p, owed = l.MayPlan(now); fleet = l.Fleet() })
+		if p == nil {
 			continue
 		}
 		published, err := t.planRound(p, owed, fleet)
@@ -80,8 +81,11 @@ func (t *term) planRound(p *plan.Plan, owed bool, fleet plan.Fleet) (publish boo
 	d := p.Next(now.UnixMilli())
 	if owed {
 		d.Reason = "in place of a version that was lost with the disks that held it"
-	} else if d, publish = t.planner.Round(now, p, fleet); !publish {
-		return false, nil
+	} else {
+		d, publish = t.planner.Round(now, p, fleet)
+		if !publish {
+			return false, nil
+		}
 	}
 	if _, err := p.Apply(d); err != nil {
 		return true, err

@@ -30,7 +30,8 @@ func TestControllerWithOldOrEmptyDiskAdoptsTheFleet(t *testing.T) {
 			name, epoch, first := n.Map().Cluster, n.Map().Shards[0].View.Epoch, n.Plan().All()
 
 			f.kill(c)
-			if restore(); disk == "empty" {
+			restore()
+			if disk == "empty" {
 				f.wipe(c)
 			}
 			f.wanted.Store(4) // a planner that would fork at once if it were let

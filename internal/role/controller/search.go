@@ -39,17 +39,19 @@ func (c *Controller) announceLeader() { close(*c.elected.Swap(new(make(chan stru
 // findLeader returns this controller's term, or else where the leader is, if it knows. Before it names none, or the
 // one that has just failed the caller, it waits for news.
 func (c *Controller) findLeader(ctx context.Context, failed string) (t *term, redirect string) {
-	if t = c.term.Load(); t != nil {
+	t = c.term.Load()
+	if t != nil {
 		return t, ""
 	}
 	ctx, cancel := context.WithTimeout(ctx, searchHold)
 	defer cancel()
 	for {
 		news := *c.elected.Load()
-		if t, redirect = c.term.Load(), c.group.LeaderAddress(); redirect == c.self.Address {
+		t, redirect = c.term.Load(), c.group.LeaderAddress()
+		if redirect == c.self.Address {
 			redirect = ""
 		}
-		if t != nil || redirect != "" && redirect != failed || ctx.Err() != nil {
+		if t != nil || (redirect != "" && redirect != failed) || ctx.Err() != nil {
 			return t, redirect
 		}
 		select {

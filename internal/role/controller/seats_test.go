@@ -20,7 +20,7 @@ func (f *fleet) follower() *process {
 func (f *fleet) decommission(c *process) {
 	f.t.Helper()
 	f.until("the decommission", func() bool {
-		return f.members[0].RemoveController(f.t.Context(), c.id) == nil || c.running && c.control.Err() != nil
+		return f.members[0].RemoveController(f.t.Context(), c.id) == nil || (c.running && c.control.Err() != nil)
 	})
 	f.awaitMap("its seat to go", func(m *cluster.Map) bool { return m.Members[c.id].ID == "" })
 }

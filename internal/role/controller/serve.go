@@ -79,7 +79,8 @@ func (t *term) beat(ctx context.Context, b controlapi.Beat, telemetry []byte) (r
 	t.members.pass(ctx)
 	var parcel leader.Parcel
 	t.do(func(l *leader.Leader, now time.Time) {
-		if reply, parcel = l.Answer(now, b); t.held[b.ID] == news {
+		reply, parcel = l.Answer(now, b)
+		if t.held[b.ID] == news {
 			delete(t.held, b.ID)
 		}
 	})
@@ -87,7 +88,8 @@ func (t *term) beat(ctx context.Context, b controlapi.Beat, telemetry []byte) (r
 		reply.Redirect = t.self.Address
 	}
 	update, source := parcel.Update()
-	if reply.Plan, reply.Fetch = source, (feed.Update{Maps: update.Maps}).Size() > leader.MaxInlineMap; reply.Fetch {
+	reply.Plan, reply.Fetch = source, (feed.Update{Maps: update.Maps}).Size() > leader.MaxInlineMap
+	if reply.Fetch {
 		return reply, nil, nil
 	}
 	t.metrics.sentBytes.Add(float64(update.Size()))
@@ -130,7 +132,8 @@ func serveAsLeader[Request interface{ Caller() controlapi.From }, Reply any](
 		if t == nil {
 			return none, nil, errNotLeading
 		}
-		if t.do(func(l *leader.Leader, _ time.Time) { err = l.CheckCaller(req.Caller()) }); err != nil {
+		t.do(func(l *leader.Leader, _ time.Time) { err = l.CheckCaller(req.Caller()) })
+		if err != nil {
 			return none, nil, err
 		}
 		return h(t, ctx, req, body)
@@ -195,7 +198,8 @@ func (t *term) ask(_ context.Context, from controlapi.From, req []byte) (struct{
 		return struct{}{}, nil, fault.Refused("the controller is catching up with the members' plan; try again in a few seconds")
 	}
 	var fleet plan.Fleet
-	if t.do(func(l *leader.Leader, _ time.Time) { fleet = l.Fleet() }); fleet.Map == nil {
+	t.do(func(l *leader.Leader, _ time.Time) { fleet = l.Fleet() })
+	if fleet.Map == nil {
 		return struct{}{}, nil, fault.Refused("the cluster is waiting for its first nodes")
 	}
 	reply, err := t.planner.Ask(req, t.Plan(), fleet)
@@ -221,7 +225,8 @@ func (t *term) remove(ctx context.Context, req controlapi.Remove, _ []byte) (non
 		return none, nil, t.command(ctx, leader.Decommission(req.Member))
 	}
 	seats := t.group.Seats()
-	if t.do(func(l *leader.Leader, now time.Time) { err = l.MayUnseat(now, seats, req.Member) }); err != nil {
+	t.do(func(l *leader.Leader, now time.Time) { err = l.MayUnseat(now, seats, req.Member) })
+	if err != nil {
 		return none, nil, err
 	}
 	if err := t.command(ctx, leader.Dismiss(req.Member)); err != nil {
@@ -237,7 +242,8 @@ func (t *term) retain(ctx context.Context, req controlapi.Retain, _ []byte) (str
 func (t *term) acceptLoss(ctx context.Context, req controlapi.AcceptLoss, _ []byte) (controlapi.Loss, []byte, error) {
 	loss := controlapi.Loss{Shards: []cluster.ShardID{}}
 	t.do(func(l *leader.Leader, now time.Time) { loss.Shards = append(loss.Shards, l.Hopeless(now)...) })
-	if loss.Accepted = req.Confirm && len(loss.Shards) > 0; !loss.Accepted {
+	loss.Accepted = req.Confirm && len(loss.Shards) > 0
+	if !loss.Accepted {
 		return loss, nil, nil
 	}
 	t.cfg.Logger.Warn("an operator gives up the samples that some shards wait for", "shards", loss.Shards, "gateway", req.ID)

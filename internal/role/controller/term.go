@@ -149,7 +149,8 @@ func (t *term) command(ctx context.Context, change leader.Edit) error {
 		return err
 	}
 	for version, spread := t.Map().Version, false; ; {
-		if t.do(func(l *leader.Leader, now time.Time) { spread = l.Spread(now, version) }); spread {
+		t.do(func(l *leader.Leader, now time.Time) { spread = l.Spread(now, version) })
+		if spread {
 			return nil
 		}
 		if !pulse.Sleep(ctx, spreadPoll) || t.ctx.Err() != nil {

@@ -63,7 +63,8 @@ func reportDemand(p *process.Process, agent *member.Agent, table *demand.Table) 
 	saving.Go(func() {
 		var b []byte
 		for mark := int64(0); pulse.Sleep(ctx, max(saveEvery, time.Duration(len(b))*savePerByte)); {
-			if b, mark = table.SaveAfter(mark); b != nil {
+			b, mark = table.SaveAfter(mark)
+			if b != nil {
 				save(b)
 			}
 		}

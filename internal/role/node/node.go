@@ -47,10 +47,12 @@ func Run(ctx context.Context, cfg Config) error {
 			return err
 		}
 		err = live(ctx, p, cfg)
-		if p.Close(); !errors.Is(err, errEmptied) {
+		p.Close()
+		if !errors.Is(err, errEmptied) {
 			return err
 		}
-		if cfg.ID = p.Self.ID; !pulse.Sleep(ctx, watchEvery) { // so that whatever empties the folder can finish
+		cfg.ID = p.Self.ID
+		if !pulse.Sleep(ctx, watchEvery) { // so that whatever empties the folder can finish
 			return nil
 		}
 	}
@@ -113,7 +115,8 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 	if alone { // first, since a checkpoint blurs what was written before it, and the summaries would have to repeat that
 		within(checkpointTimeout, shards.Checkpoint)
 	}
-	if saveSummaries(keeper, p.Logger); alone {
+	saveSummaries(keeper, p.Logger)
+	if alone {
 		within(handOverTimeout, shards.Leave)
 	}
 	return nil

@@ -135,7 +135,7 @@ func (r *relief) ask(ctx context.Context, m *cluster.Map, peers map[cluster.ID]h
 func present(peers map[cluster.ID]heard, now time.Time) map[cluster.ID]controlapi.Fitness {
 	out := map[cluster.ID]controlapi.Fitness{}
 	for id, h := range peers {
-		if silence := now.Sub(h.at); !h.Stopping && (silence < silencePatience || h.slow && silence < slowPatience) {
+		if silence := now.Sub(h.at); !h.Stopping && (silence < silencePatience || (h.slow && silence < slowPatience)) {
 			out[id] = h.Fitness
 		}
 	}
@@ -163,7 +163,7 @@ func awaitedPeers(m *cluster.Map, self controlapi.Fitness, peers map[cluster.ID]
 		others := partners(s, self.ID)
 		alone := covers(self) && !slices.ContainsFunc(others, func(id cluster.ID) bool { return slices.Contains(s.Warm, id) && covers(peers[id]) })
 		for _, id := range others {
-			if f, ok := peers[id]; ok && (!f.CaughtUp || alone && slices.Contains(s.Warm, id)) {
+			if f, ok := peers[id]; ok && (!f.CaughtUp || (alone && slices.Contains(s.Warm, id))) {
 				awaited[id] = true
 			}
 		}

@@ -29,7 +29,8 @@ func (d *door) guard(server *http.Server) {
 	next := server.Handler
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if d.closing.Load() != nil {
-			if w.Header().Set("Connection", "close"); strings.HasPrefix(r.URL.Path, "/api/") { // health checks go on to the end
+			w.Header().Set("Connection", "close")
+			if strings.HasPrefix(r.URL.Path, "/api/") { // health checks go on to the end
 				d.closing.Store(new(time.Now()))
 			}
 		}

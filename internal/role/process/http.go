@@ -77,7 +77,8 @@ func (p *Process) listen() (err error) {
 	if p.listener, err = cfg.Listen(context.Background(), "tcp", p.HTTP.Listen); err != nil {
 		return err
 	}
-	if p.listener = intake.Listen(p.listener); p.cert != nil {
+	p.listener = intake.Listen(p.listener)
+	if p.cert != nil {
 		p.listener = tls.NewListener(p.listener, &tls.Config{
 			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return p.cert.value.Load(), nil }, MinVersion: tls.VersionTLS12,
 		})
@@ -98,7 +99,8 @@ func (p *Process) scopes(token string) []api.Scope {
 	if p.tokens == nil {
 		return scopes
 	}
-	if scopes = append(scopes, p.tokens.value.Load().Scopes(token)...); len(scopes) > 0 || token == "" {
+	scopes = append(scopes, p.tokens.value.Load().Scopes(token)...)
+	if len(scopes) > 0 || token == "" {
 		return scopes
 	}
 	latest, _ := p.tokens.parseFiles(p.tokens.read()) // A broken file has no tokens, and watch reports it.
@@ -107,7 +109,8 @@ func (p *Process) scopes(token string) []api.Scope {
 
 // API returns the HTTP handler, given the part of its settings that is the role's own.
 func (p *Process) API(cfg api.Config) *api.Server {
-	if cfg.Logger, cfg.Registerer = p.Logger, p.Registry; p.HTTP.guarded() {
+	cfg.Logger, cfg.Registerer = p.Logger, p.Registry
+	if p.HTTP.guarded() {
 		cfg.Scopes = p.scopes
 	}
 	cfg.Version, cfg.Revision = Build()

@@ -46,7 +46,8 @@ func (p *Process) settleIdentity() error {
 // recordIdentity takes an identity for the member's, and writes the files that lack it.
 func (p *Process) recordIdentity(path string, stored []byte, lacking bool, spare []byte) error {
 	role, id, _ := strings.Cut(string(stored), " ")
-	if p.Self.ID = cluster.ID(id); cluster.Role(role) != p.Self.Role || p.ID != "" && p.ID != p.Self.ID {
+	p.Self.ID = cluster.ID(id)
+	if cluster.Role(role) != p.Self.Role || (p.ID != "" && p.ID != p.Self.ID) {
 		return fmt.Errorf("%s belongs to the %s %q", p.Dir, role, id)
 	}
 	if lacking {

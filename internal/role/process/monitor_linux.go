@@ -25,7 +25,8 @@ func SlowMonitor() {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	if program, err := os.Executable(); err == nil && slack() < monitorSlack {
-		if setSlack(monitorSlack); slack() == monitorSlack {
+		setSlack(monitorSlack)
+		if slack() == monitorSlack {
 			_ = syscall.Exec(program, os.Args, os.Environ())
 		}
 	}

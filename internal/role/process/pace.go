@@ -78,7 +78,8 @@ func (p *pacer) tick(now reading) (percent int, wait time.Duration) {
 	if cycles := now.cycles - p.last.cycles; cycles > 0 {
 		p.cost, p.collected = (p.cost+(now.collecting-p.last.collecting)/float64(cycles))/2, now
 	}
-	if p.last = now; now.live == 0 {
+	p.last = now
+	if now.live == 0 {
 		return 100, paceEvery
 	}
 	room := min(max(math.Sqrt(coreBytes*p.cost*p.rate), min(now.live, minRoom), now.live/10), now.live+maxRoom)

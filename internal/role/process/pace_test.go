@@ -23,7 +23,8 @@ func (h *heap) run(length time.Duration, live, perSecond float64, cost time.Dura
 	h.now.live = live
 	for end, last := h.now.at.Add(length), h.now.allocated; h.now.at.Before(end); {
 		var wait time.Duration
-		if percent, wait = h.tick(h.now); wait == 0 {
+		percent, wait = h.tick(h.now)
+		if wait == 0 {
 			room, last, wait = h.now.allocated-last, h.now.allocated, time.Millisecond
 			h.now.cycles, h.now.collecting = h.now.cycles+1, h.now.collecting+cost.Seconds()
 		}

@@ -68,7 +68,8 @@ func (w *watched[T]) watch(ctx context.Context, what string, log *slog.Logger, r
 	for judged, shown := w.first, false; pulse.Sleep(ctx, pulse.Until(time.Second)); {
 		texts, err := w.read()
 		changed := !slices.Equal(texts, judged)
-		if shown = changed && !shown; shown || !changed {
+		shown = changed && !shown
+		if shown || !changed {
 			continue
 		}
 		judged = texts

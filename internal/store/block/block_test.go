@@ -48,7 +48,8 @@ func requireRoundTrip(t *testing.T, in *Samples, from, to int) {
 	require.NoError(t, r.Open(f.data, int(f.at), 0))
 	ok, err := r.Stats(WantSum|WantDrops, in.T[from], in.T[to], &st, new(Samples))
 	require.NoError(t, err)
-	if want, _ := out.Stats(WantSum | WantDrops); ok {
+	want, _ := out.Stats(WantSum | WantDrops)
+	if ok {
 		require.Equal(t, [...]float64{want.First, want.Last, want.Min, want.Max}, [...]float64{st.First, st.Last, st.Min, st.Max})
 		size := 1e-28 * float64(want.Count) * max(-want.Min, want.Max)
 		require.InDelta(t, 0, want.Sum-st.Sum+(want.Lost-st.Lost), size)
@@ -108,16 +109,19 @@ func TestColumnsOfEveryWidth(t *testing.T) {
 		at, slope, factor, width, wander := r.Int64(), int64(r.Uint64())>>r.IntN(64), int64(1+r.IntN(2)*r.IntN(1000)), r.IntN(65), r.IntN(2) == 0
 		rarity := 1 + r.IntN(2)*r.IntN(10)
 		for i := range xs {
-			if xs[i] = at; r.IntN(rarity) == 0 {
+			xs[i] = at
+			if r.IntN(rarity) == 0 {
 				xs[i] += int64(r.Uint64()>>(64-width)) * factor
 			}
-			if at += slope * factor; wander {
+			at += slope * factor
+			if wander {
 				at = xs[i]
 			}
 		}
 		var got Column
 		in := NewInput(AppendWholeColumn(nil, xs))
-		if got.ReadWhole(&in, len(xs)); in.Err() != nil || in.Len() > 0 || !slices.Equal(xs, got[:len(xs)]) {
+		got.ReadWhole(&in, len(xs))
+		if in.Err() != nil || in.Len() > 0 || !slices.Equal(xs, got[:len(xs)]) {
 			t.Fatalf("%v came back as %v", xs, got[:len(xs)])
 		}
 	}
@@ -134,7 +138,8 @@ func TestATypicalMixTakesAboutOneAndAHalfBytesASample(t *testing.T) {
 func TestLoadingAllocatesNothing(t *testing.T) {
 	record, out := encode(shapes()[6].generate(1, 300, 8)), new(Samples)
 	require.Zero(t, testing.AllocsPerRun(10, func() {
-		if out.Reset(); decode(record, 0, math.MaxInt64, out) != nil {
+		out.Reset()
+		if decode(record, 0, math.MaxInt64, out) != nil {
 			t.Fail()
 		}
 	}))

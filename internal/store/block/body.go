@@ -69,7 +69,7 @@ func (e *Ends) before(i int32) bool {
 	if len(e.First) > 0 && e.First[0] < i {
 		return true
 	}
-	return len(e.End) > 0 && (e.End[0] <= i || e.Pairs && e.End[0] == i+1)
+	return len(e.End) > 0 && (e.End[0] <= i || (e.Pairs && e.End[0] == i+1))
 }
 
 // Decoder reads Body. The zero value is ready.
@@ -180,7 +180,8 @@ func pickConstant(out []float64, v float64, p Place, ends *Ends) {
 		}
 		return list
 	}
-	if out[p.From], out[p.To-1] = v, v; ends.Pairs {
+	out[p.From], out[p.To-1] = v, v
+	if ends.Pairs {
 		each(ends.End, 2)
 	}
 	ends.First, ends.End = each(ends.First, 0), each(ends.End, 1)

@@ -110,7 +110,8 @@ func commonFactor(xs []int64) int64 {
 				g = d
 				break
 			}
-			if d %= g; d != 0 {
+			d %= g
+			if d != 0 {
 				g, d = d, g
 			}
 		}
@@ -147,7 +148,8 @@ func frameOf(group []int64) frame {
 	}
 	// A sparse group is slower to read, so it must save a few bytes.
 	const overhead = groupLen + 24
-	if f.bits = int(f.width) * len(group); f.bits > overhead {
+	f.bits = int(f.width) * len(group)
+	if f.bits > overhead {
 		var others uint64
 		for rest = group; len(rest) >= 4; rest = rest[4:] {
 			others += nonZero(rest[0]-base) + nonZero(rest[1]-base) + (nonZero(rest[2]-base) + nonZero(rest[3]-base))
@@ -182,7 +184,8 @@ func (c *candidate) appendGroups(dst []byte, n int) []byte {
 	for i := 0; i < n; i += groupLen {
 		group, f := c.rest[i:min(i+groupLen, n)], c.frames[i/groupLen]
 		head := len(dst)
-		if dst = append(dst, byte(min(f.width, fullWidth))|sameBaseFlag); f.base != prev {
+		dst = append(dst, byte(min(f.width, fullWidth))|sameBaseFlag)
+		if f.base != prev {
 			dst[head] &^= sameBaseFlag
 			dst = binary.AppendVarint(dst, f.base-prev)
 		}
@@ -207,7 +210,8 @@ func appendPacked(dst []byte, group []int64, f frame) []byte {
 	for _, x := range group {
 		u := uint64(x - f.base)
 		word |= u << (held & 63)
-		if held += f.width; held >= 64 {
+		held += f.width
+		if held >= 64 {
 			dst = binary.LittleEndian.AppendUint64(dst, word)
 			held -= 64
 			word = u >> (f.width - held)
@@ -268,7 +272,8 @@ func readGroups[N number](c *[MaxSamples]N, src *Input, n, from, to int, origin,
 		}
 		head, step, w := rest[0], int64(0), 0
 		if head&sameBaseFlag == 0 {
-			if step, w = binary.Varint(rest[1:]); w <= 0 {
+			step, w = binary.Varint(rest[1:])
+			if w <= 0 {
 				src.Fail()
 				return
 			}
@@ -282,11 +287,12 @@ func readGroups[N number](c *[MaxSamples]N, src *Input, n, from, to int, origin,
 			packed, count = packed[4:], bits.OnesCount32(bitmap)
 		}
 		size := (count*int(width) + 7) / 8
-		if size > len(packed) || width > maxPacked && width != 64 {
+		if size > len(packed) || (width > maxPacked && width != 64) {
 			src.Fail()
 			return
 		}
-		if base, rest = base+step, packed[size:]; i+groupLen >= n {
+		base, rest = base+step, packed[size:]
+		if i+groupLen >= n {
 			src.rest = rest
 		}
 		if i >= to || i+groupLen <= from {

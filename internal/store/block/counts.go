@@ -49,7 +49,8 @@ func (c *Counts) Pick(out []float64, ends *Ends) {
 			}
 		}
 	}
-	if each(ends.First, 0); ends.Pairs {
+	each(ends.First, 0)
+	if ends.Pairs {
 		each(ends.End, 2)
 	}
 	each(ends.End, 1)
@@ -151,7 +152,8 @@ func (d *direct) unpackCounts(out []Count, from, to uint, origin int64) (last in
 			return 0, false
 		}
 		if first+groupLen > from {
-			if o := (*[groupLen]Count)(out); g.width <= maxPaired {
+			o := (*[groupLen]Count)(out)
+			if g.width <= maxPaired {
 				line := uint64(g.base-origin)*(groupLen*bothHalves) + uint64(g.rise)<<32
 				unpackPairs(o, unsafe.Add(d.data.start, g.at/8), g.width, line, uint64(g.rise)*(2*bothHalves), &pairings[g.width])
 			} else {

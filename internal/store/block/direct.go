@@ -42,7 +42,8 @@ func (g *lineOf) fit(group []int64, level bool) {
 			g.rise, least, most = 0, lo, hi
 		}
 	}
-	if g.base, g.width = least, uint(bits.Len64(uint64(most-least))); g.width > maxPacked {
+	g.base, g.width = least, uint(bits.Len64(uint64(most-least)))
+	if g.width > maxPacked {
 		g.width = 64
 	}
 }
@@ -121,7 +122,8 @@ func (g *lineOf) append(dst []byte, group []int64) []byte {
 	for _, x := range group {
 		u := uint64(x - base - climbed>>groupShift)
 		word, climbed = word|u<<(held&63), climbed+rise
-		if held += width; held >= 64 {
+		held += width
+		if held >= 64 {
 			dst = binary.LittleEndian.AppendUint64(dst, word)
 			held -= 64
 			word = u >> (width - held)
@@ -197,7 +199,8 @@ func (d *direct) openTable(body []byte, n int) bool {
 	if sizes == constantSizes {
 		return true
 	}
-	if d.factor = 1; sizes >= noFactor {
+	d.factor = 1
+	if sizes >= noFactor {
 		sizes -= noFactor
 	} else {
 		d.factor = int64(in.Uvarint())

@@ -59,7 +59,8 @@ func (d *decimals) split(vs []float64) byte {
 	for i := 0; i < len(vs); i += len(vs)/probes + 1 {
 		var ok bool
 		if places, ok = placesOf(vs[i], places); !ok {
-			if misses++; misses > 2 {
+			misses++
+			if misses > 2 {
 				return kindBits
 			}
 		}
@@ -94,7 +95,8 @@ func (d *decimals) fill(vs []float64, places int) {
 // describe is Samples.Stats, and also reports whether the values are finite and none is below the one before. For whole
 // numbers, which most are, it fills d on the way.
 func (d *decimals) describe(ts []int64, vs []float64) (st Stats, ok, rises bool) {
-	if st, rises, d.whole = d.describeWhole(vs); d.whole {
+	st, rises, d.whole = d.describeWhole(vs)
+	if d.whole {
 		d.fixed, d.odd, st.FirstT, st.LastT = false, d.odd[:0], ts[0], ts[len(vs)-1]
 		return st, true, rises
 	}
@@ -170,14 +172,15 @@ func (d *decimals) appendBody(dst []byte, vs []float64, rises, hasStale bool) (_
 			ints[i] = int64(math.Float64bits(v))
 		}
 	}
-	if hasStale || kind != kindBits && (d.fixed || len(d.odd) > 0) {
+	if hasStale || (kind != kindBits && (d.fixed || len(d.odd) > 0)) {
 		return d.appendChained(dst, vs, kind), kind, flags
 	}
 	start := len(dst)
 	dst = d.appendDirect(dst, ints, rises && kind != kindBits)
 	// A line suits badly what moves seldom and then far.
 	if size := len(dst) - start; size > len(vs)/3+16 && mostlyStill(ints) {
-		if dst = d.appendChained(dst, vs, kind); 3*(len(dst)-start-size) < 2*size {
+		dst = d.appendChained(dst, vs, kind)
+		if 3*(len(dst)-start-size) < 2*size {
 			return append(dst[:start], dst[start+size:]...), kind, flags
 		}
 		dst = dst[:start+size]
@@ -205,7 +208,8 @@ func (b *Block) loadFloats(mint, maxt int64, known *rememberedTimes, dst *Sample
 		copy(times[:b.Count], known.times[:])
 	} else {
 		column := NewInput(b.times)
-		if times.read(&column, b.MinT, b.Count, 0, b.Count); column.failed {
+		times.read(&column, b.MinT, b.Count, 0, b.Count)
+		if column.failed {
 			return ErrCorrupt
 		}
 		dst.Memo.remember(b, times)
@@ -215,13 +219,15 @@ func (b *Block) loadFloats(mint, maxt int64, known *rememberedTimes, dst *Sample
 		return nil
 	}
 	end := start + to - from
-	if dst.T, dst.V = dst.T[:end], slices.Grow(dst.V, to-from)[:end]; from > 0 {
+	dst.T, dst.V = dst.T[:end], slices.Grow(dst.V, to-from)[:end]
+	if from > 0 {
 		copy(times[:], times[from:to])
 	}
 	v, p := Body{end: uint32(len(b.body)), count: int32(b.Count), kind: b.kind, flags: b.flags, checked: true}, Place{int32(start - from), int32(start), int32(end)}
 	err := dst.ensureDecoder().Read(dst.V, b.body, &v, p, nil)
 	if dst.Rising == start && v.Rises() && (start == 0 || dst.V[start-1] <= dst.V[start]) {
-		if dst.Rising = end; v.EndsStale(p) {
+		dst.Rising = end
+		if v.EndsStale(p) {
 			dst.Rising--
 		}
 	}

@@ -46,7 +46,8 @@ func guessSum(ints *[summaryLen]int64, count int) int64 {
 // appendSummary appends the values of st, each as a difference from the last decimal one where that is exact.
 func appendSummary(dst []byte, st Stats, kind byte) []byte {
 	scale, head := math.Pow10(int(kind%kindBits)), len(dst)
-	if dst = append(dst, exactSum); kind == kindBits {
+	dst = append(dst, exactSum)
+	if kind == kindBits {
 		dst[head] |= allFloats
 	}
 	if st.Min == st.Max {

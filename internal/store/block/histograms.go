@@ -55,7 +55,8 @@ func (hs *Histograms) fits(kind byte, listed, n int) bool {
 // Append adds a histogram that is later than all the others, and returns about how many bytes it takes, at least one.
 func (hs *Histograms) Append(t int64, h *histogram.FloatHistogram) int {
 	size := hs.add(t, h)
-	if hs.appended++; hs.appended < worthAppender {
+	hs.appended++
+	if hs.appended < worthAppender {
 		hs.appender = nil
 	}
 	return size
@@ -93,7 +94,8 @@ func (hs *Histograms) add(t int64, given *histogram.FloatHistogram) int {
 		hs.width = native.Buckets(h)
 	}
 	if must(next, err) != nil {
-		if hs.chunk = next; !recoded {
+		hs.chunk = next
+		if !recoded {
 			hs.blocks = append(hs.blocks, Block{MinT: t, kind: kind})
 		}
 	}
@@ -161,8 +163,11 @@ func (s *Samples) appendHistogram(t int64, h *histogram.FloatHistogram, padded b
 	}
 	if s.Reduce != nil {
 		v, h = s.Reduce(copyTo(&x.normal, h)), reduced
-	} else if h = copyTo(s.Spare.Next(h), h); !s.admits(h.Size()) {
-		return
+	} else {
+		h = copyTo(s.Spare.Next(h), h)
+		if !s.admits(h.Size()) {
+			return
+		}
 	}
 	s.padH()
 	s.T, s.V, s.H = append(s.T, t), append(s.V, v), append(s.H, h)
@@ -184,7 +189,7 @@ func (b *Block) loadHistograms(mint, maxt int64, dst *Samples) error {
 		if layouts.listed {
 			h = layouts.apply(h, x)
 		}
-		dst.appendHistogram(t, h, layouts.compact || !layouts.listed && native.MostlyPadding(h), x)
+		dst.appendHistogram(t, h, layouts.compact || (!layouts.listed && native.MostlyPadding(h)), x)
 	}
 	if err := it.Err(); err != nil {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)

@@ -66,7 +66,8 @@ func (in *Input) Uint64() uint64 { return uint64(in.Uint32()) | uint64(in.Uint32
 func (in *Input) Uvarint() uint64 {
 	var x uint64
 	for i, b := range in.rest {
-		if x |= uint64(b&0x7f) << (7 * uint(i) & 63); b < 0x80 {
+		x |= uint64(b&0x7f) << (7 * uint(i) & 63)
+		if b < 0x80 {
 			in.rest = in.rest[i+1:]
 			return x
 		}

@@ -63,7 +63,8 @@ func readLayouts(column []byte) layouts {
 }
 
 func (l *layouts) findNext() {
-	if l.next = -1; l.in.Len() > 0 {
+	l.next = -1
+	if l.in.Len() > 0 {
 		l.next = int(l.in.Byte())
 	}
 }

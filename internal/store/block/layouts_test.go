@@ -63,7 +63,8 @@ func asReleased(t *testing.T, hs ...*histogram.FloatHistogram) *Block {
 		next, recoded, a, err := appender.AppendFloatHistogram(nil, 0, int64(i), h.Copy(), false)
 		require.NoError(t, err)
 		require.Equal(t, next != nil, recoded)
-		if appender = a; recoded {
+		appender = a
+		if recoded {
 			chunk = next
 		}
 	}

@@ -36,7 +36,8 @@ func (m *Memo) recall(b *Block) *rememberedTimes {
 	if m == nil {
 		return nil
 	}
-	if m.next++; m.next <= len(m.blocks) {
+	m.next++
+	if m.next <= len(m.blocks) {
 		if last := m.blocks[m.next-1]; last.first == b.MinT && last.count == b.Count && bytes.Equal(b.times, last.encoded) {
 			return last
 		}

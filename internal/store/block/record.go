@@ -30,7 +30,7 @@ func (b *Block) verify() error {
 func (b *Block) load(mint, maxt int64, dst *Samples) error {
 	if b.kind <= kindBits {
 		known := dst.Memo.recall(b)
-		if known != nil && known.checksum^wire.Checksum(b.body) != b.checksum || known == nil && b.verify() != nil {
+		if (known != nil && known.checksum^wire.Checksum(b.body) != b.checksum) || (known == nil && b.verify() != nil) {
 			return ErrCorrupt
 		}
 		return b.loadFloats(mint, maxt, known, dst)
@@ -67,7 +67,8 @@ func (r *Record) Open(file []byte, at int, seed uint32) error {
 	}
 	r.times = NewInput(file[at-int(back):])
 	spans := r.times.Bytes()
-	if r.spans = NewInput(spans); r.directory.Len() == 0 || wire.Checksum(spans)^wire.Checksum(directory)^seed != checksum {
+	r.spans = NewInput(spans)
+	if r.directory.Len() == 0 || wire.Checksum(spans)^wire.Checksum(directory)^seed != checksum {
 		return ErrCorrupt
 	}
 	return nil

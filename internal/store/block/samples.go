@@ -141,7 +141,8 @@ func (s *Samples) interleave(split int) {
 		if i >= 0 && s.T[i] > run.T[j] {
 			src, at = s, &i
 		}
-		if s.T[to], s.V[to], s.H[to] = src.T[*at], src.V[*at], src.H[*at]; src != last {
+		s.T[to], s.V[to], s.H[to] = src.T[*at], src.V[*at], src.H[*at]
+		if src != last {
 			doubtHint(s.Histogram(to + 1))
 		}
 		last = src

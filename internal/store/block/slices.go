@@ -24,7 +24,7 @@ func (load Loader) InSlices(mint, maxt int64, s *Samples, visit func(*Samples) e
 		s.Spare = new(Spare)
 	}
 	s.Admit = func(bytes int) bool {
-		full = full || held >= SliceBytes && bytes > 0
+		full = full || (held >= SliceBytes && bytes > 0)
 		held += bytes
 		return !full
 	}
@@ -46,7 +46,8 @@ func (load Loader) InSlices(mint, maxt int64, s *Samples, visit func(*Samples) e
 		if n := len(s.T); n > 0 { // The first slice may begin long before its samples.
 			width = uint64(end - s.T[0])
 		}
-		if mint = end + 1; held < SliceBytes/3 {
+		mint = end + 1
+		if held < SliceBytes/3 {
 			width = 2*min(width, math.MaxInt64) + 1
 		}
 	}

@@ -32,7 +32,7 @@ func shifting(n int) *Samples {
 func requireSame(t *testing.T, want *Samples, from int, got *Samples) {
 	require.Equal(t, want.T[from:][:len(got.T)], got.T)
 	for i := range got.T {
-		require.True(t, got.Histogram(i) == nil && want.H[from+i] == nil || got.H[i].Equals(want.H[from+i]), "sample %d", from+i)
+		require.True(t, (got.Histogram(i) == nil && want.H[from+i] == nil) || got.H[i].Equals(want.H[from+i]), "sample %d", from+i)
 	}
 }
 

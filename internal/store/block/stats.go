@@ -51,7 +51,8 @@ func (s *Samples) Stats(want Want) (Stats, bool) {
 		if math.Float64bits(v) == value.StaleNaN {
 			continue
 		}
-		if st.Count++; st.Count == 1 {
+		st.Count++
+		if st.Count == 1 {
 			st.FirstT, st.First, st.Min, st.Max = s.T[i], v, v, v
 		} else if want&WantDrops != 0 && v < st.Last {
 			st.Drops = append(st.Drops, st.Last)

@@ -45,7 +45,7 @@ func tableLen(hs []*histogram.FloatHistogram) int {
 	gauge := hs[0].CounterResetHint == histogram.GaugeType
 	for i := 1; i < len(hs); i++ {
 		h := hs[i]
-		if h == nil || gauge != (h.CounterResetHint == histogram.GaugeType) || !sameLayout(hs[i-1], h) || !gauge && h.DetectReset(hs[i-1]) {
+		if h == nil || gauge != (h.CounterResetHint == histogram.GaugeType) || !sameLayout(hs[i-1], h) || (!gauge && h.DetectReset(hs[i-1])) {
 			return i
 		}
 	}
@@ -133,7 +133,8 @@ func (b *Block) loadTable(mint, maxt int64, dst *Samples) error {
 			row := x.cells[i*columns:][:columns]
 			h.Count, h.ZeroCount, h.Sum = row[columnCount], row[columnZero], row[columnSum]
 			h.PositiveBuckets, h.NegativeBuckets = row[columnBuckets:][:positives], row[columnBuckets+positives:]
-			if h.CounterResetHint = hint; from+i == 0 {
+			h.CounterResetHint = hint
+			if from+i == 0 {
 				doubtHint(&h)
 			}
 			dst.appendHistogram(times[from+i], &h, traits&tableListed == 0 && native.MostlyPadding(&h), x)

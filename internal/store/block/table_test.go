@@ -20,7 +20,8 @@ func histogramRuns(r *rand.Rand, n, every int) *Samples {
 				Schema: r.Int32N(2), ZeroThreshold: 0.001, PositiveSpans: []histogram.Span{{Offset: r.Int32N(2), Length: 5}, {Offset: 2, Length: 7}},
 				PositiveBuckets: make([]float64, 12),
 			}
-			switch unit = 1; r.IntN(8) {
+			unit = 1
+			switch r.IntN(8) {
 			case 0:
 				h.Schema, h.ZeroThreshold, h.CustomValues = histogram.CustomBucketsSchema, 0, []float64{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
 			case 1:
@@ -58,7 +59,8 @@ func TestHistogramsComeBackWithTrueHints(t *testing.T) {
 		require.Equal(t, in.T[from:], out.T)
 		for i := range out.T {
 			got, want := out.Histogram(i), in.Histogram(from+i)
-			if require.Equal(t, want == nil, got == nil); got == nil {
+			require.Equal(t, want == nil, got == nil)
+			if got == nil {
 				continue
 			}
 			require.True(t, got.Equals(want), "seed %d: got %v, want %v", seed, got, want)

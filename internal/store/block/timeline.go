@@ -35,7 +35,8 @@ func (tl *Timeline) read(file []byte, at int) bool {
 	in := NewInput(encoded)
 	for maxT := int64(0); in.Len() > 0; {
 		s := span{minT: maxT + in.Varint()}
-		if maxT = s.minT + int64(in.Uvarint()); s.minT > tl.maxt {
+		maxT = s.minT + int64(in.Uvarint())
+		if s.minT > tl.maxt {
 			break
 		}
 		s.count, s.times = int(in.Byte())+1, times.Take(int(in.Uvarint()))
@@ -58,7 +59,8 @@ func (tl *Timeline) Bounds() (mint, maxt int64) {
 func uvarintAt(p []byte, at uint) (x, next uint) {
 	for shift := uint(0); at < uint(len(p)) && shift < 35; shift += 7 {
 		b := uint(p[at])
-		if x, at = x|b&0x7f<<(shift&63), at+1; b < 0x80 {
+		x, at = x|b&0x7f<<(shift&63), at+1
+		if b < 0x80 {
 			return x, at
 		}
 	}
@@ -85,7 +87,8 @@ func (tl *Timeline) Open(dst []Body, file []byte, at int, seed uint32) ([]Body, 
 		return dst, ErrCorrupt
 	}
 	if timeline := at - int(back); timeline != tl.At {
-		if tl.At, tl.file = timeline, file; !tl.read(file, timeline) {
+		tl.At, tl.file = timeline, file
+		if !tl.read(file, timeline) {
 			tl.At = 0
 			return dst, ErrCorrupt
 		}
@@ -99,7 +102,8 @@ func (tl *Timeline) Open(dst []Body, file []byte, at int, seed uint32) ([]Body, 
 		if summary >= size || bodies+length > uint(len(file)) {
 			return dst, ErrCorrupt
 		}
-		if kind := directory[i]; k >= 0 {
+		kind := directory[i]
+		if k >= 0 {
 			dst = append(dst, Body{})
 			b, s := &dst[len(dst)-1], &tl.spans[k]
 			b.at, b.end, b.summary, b.checksum = uint32(bodies), uint32(bodies+length), uint32(start+summary), binary.LittleEndian.Uint32(directory[i+1:])^s.checksum
@@ -152,7 +156,8 @@ func (tl *Timeline) AppendTimes(ts []int64, places []Placed, bodies []Body, edge
 		if cap(ts)-start < MaxSamples {
 			ts = append(ts, make([]int64, MaxSamples)...)
 		}
-		if end := start + s.count; s.minT >= tl.mint && s.maxT <= tl.maxt && edges.spare(s.minT, s.maxT) {
+		end := start + s.count
+		if s.minT >= tl.mint && s.maxT <= tl.maxt && edges.spare(s.minT, s.maxT) {
 			ts, places = ts[:end], append(places, Placed{Place{int32(start), int32(start), int32(end)}, tl.file})
 			fill(ts[start:], s.minT)
 			ts[end-1] = s.maxT
@@ -162,11 +167,13 @@ func (tl *Timeline) AppendTimes(ts []int64, places []Placed, bodies []Body, edge
 			return ts[:start], places, ErrCorrupt
 		}
 		times, in := (*Column)(ts[start:start+MaxSamples]), NewInput(s.times)
-		if times.read(&in, s.minT, s.count, 0, s.count); in.failed {
+		times.read(&in, s.minT, s.count, 0, s.count)
+		if in.failed {
 			return ts[:start], places, ErrCorrupt
 		}
 		from, to := within(times[:s.count], tl.mint, tl.maxt)
-		if to = max(from, to); from > 0 {
+		to = max(from, to)
+		if from > 0 {
 			copy(times[:], times[from:to])
 		}
 		ts, places = ts[:start+to-from], append(places, Placed{Place{int32(start - from), int32(start), int32(start + to - from)}, tl.file})

@@ -54,7 +54,8 @@ func requireEveryWayAgrees(t *testing.T, r *rand.Rand, in *Samples) (counted boo
 	for i, p := range places {
 		require.NoError(t, d.Read(whole, f.data, &bodies[i], p.Place, nil))
 		require.NoError(t, d.Read(some, f.data, &bodies[i], p.Place, &left))
-		if counted = counted && bodies[i].Counts(); counted {
+		counted = counted && bodies[i].Counts()
+		if counted {
 			counted, err = d.ReadCounts(&counts, f.data, &bodies[i], p.Place)
 			require.NoError(t, err)
 		}
@@ -65,7 +66,8 @@ func requireEveryWayAgrees(t *testing.T, r *rand.Rand, in *Samples) (counted boo
 		}
 	}
 	for i, v := range want {
-		if same("in a row", int32(i), whole[i]); counted && !value.IsStaleNaN(v) {
+		same("in a row", int32(i), whole[i])
+		if counted && !value.IsStaleNaN(v) {
 			same("as a count", int32(i), counts.Value(int32(i)))
 		}
 		if counted && counts.Whole() && !counts.Flat() && !value.IsStaleNaN(v) {
@@ -74,7 +76,8 @@ func requireEveryWayAgrees(t *testing.T, r *rand.Rand, in *Samples) (counted boo
 	}
 	for k, end := range ends.End {
 		same("as a first", ends.First[k], some[ends.First[k]])
-		if same("as a last", end-1, some[end-1]); ends.Pairs && end > 1 {
+		same("as a last", end-1, some[end-1])
+		if ends.Pairs && end > 1 {
 			same("as a last but one", end-2, some[end-2])
 		}
 	}

@@ -77,7 +77,8 @@ func (w *Writer) Finish(dst []byte, offset int64, seed uint32) (_ []byte, at int
 }
 
 func (w *Writer) share(timeline []byte, at int64) {
-	if w.sharedBytes += len(timeline); w.timelines == nil || w.sharedBytes > maxShared {
+	w.sharedBytes += len(timeline)
+	if w.timelines == nil || w.sharedBytes > maxShared {
 		w.timelines, w.sharedBytes = map[string]int64{}, len(timeline)
 	}
 	w.timelines[string(timeline)] = at
@@ -117,14 +118,17 @@ func (w *Writer) Add(s *Samples) {
 			}
 			flush()
 			w.addFloats(s.T[from:to], s.V[from:to])
-		} else if to += tableLen(s.H[from:]); to-from >= minTable {
-			flush()
-			for at, n := range cuts(to - from) {
-				w.addTable(s.T[from+at:][:n], s.H[from+at:][:n])
-			}
 		} else {
-			for i := from; i < to; i++ {
-				odd.add(s.T[i], s.H[i])
+			to += tableLen(s.H[from:])
+			if to-from >= minTable {
+				flush()
+				for at, n := range cuts(to - from) {
+					w.addTable(s.T[from+at:][:n], s.H[from+at:][:n])
+				}
+			} else {
+				for i := from; i < to; i++ {
+					odd.add(s.T[i], s.H[i])
+				}
 			}
 		}
 	}
@@ -238,5 +242,5 @@ func (w *Writer) addBefore(s *Samples, t int64) {
 
 // halfFull leaves out a block of floats with no flags, which may be of the format before there were any.
 func (b *Block) halfFull() bool {
-	return b.Count >= MaxSamples/2 && (b.flags != 0 || b.kind == kindTable) || b.kind > kindBits && b.kind < kindTable && b.Count >= maxHistograms*3/4
+	return (b.Count >= MaxSamples/2 && (b.flags != 0 || b.kind == kindTable)) || (b.kind > kindBits && b.kind < kindTable && b.Count >= maxHistograms*3/4)
 }

@@ -31,7 +31,8 @@ func (w *Writes) list(m *metricWrites, series uint32) {
 	if w.late.lastIndex == w.index && w.late.lastSeries == series {
 		return
 	}
-	if w.late.lastSeries, w.late.lastIndex = series, w.index; m.series == nil {
+	w.late.lastSeries, w.late.lastIndex = series, w.index
+	if m.series == nil {
 		m.series = map[uint32]uint64{}
 	}
 	before := len(m.series)

@@ -60,7 +60,8 @@ func (rs *Rewrites[S]) Add(metric string, index uint64, w Rewrite[S]) {
 		l.entries[n-1].absorb(w)
 		return
 	}
-	if l.entries = append(l.entries, entry[S]{w, index}); len(l.entries) >= max(minFold, 2*l.folded) {
+	l.entries = append(l.entries, entry[S]{w, index})
+	if len(l.entries) >= max(minFold, 2*l.folded) {
 		l.fold()
 	}
 }

@@ -38,7 +38,8 @@ type lateMarks struct {
 
 // end finishes an entry, and returns its oldest time.
 func (m *lateMarks) end(index uint64) (oldest int64) {
-	if oldest, m.oldest = m.oldest, math.MaxInt64; oldest != math.MaxInt64 {
+	oldest, m.oldest = m.oldest, math.MaxInt64
+	if oldest != math.MaxInt64 {
 		m.Add(index, oldest)
 	}
 	return oldest
@@ -78,7 +79,8 @@ func (w *Writes) Begin(index uint64) {
 // Note adds a sample to the entry. Series are numbered from 0 within the shard.
 func (w *Writes) Note(metric, series uint32, t int64) {
 	newest := max(w.newest^math.MinInt64, t)
-	if w.newest = newest ^ math.MinInt64; uint64(newest-t) <= timely {
+	w.newest = newest ^ math.MinInt64
+	if uint64(newest-t) <= timely {
 		w.lastTimely[metric], w.oldestTimely = w.index, min(w.oldestTimely, t)
 		return
 	}
@@ -109,7 +111,8 @@ func (w *Writes) End() {
 		oldest = min(oldest, m.listed.end(w.index), m.unlisted.end(w.index))
 	}
 	oldest = min(oldest, w.oldestMoved)
-	if w.lateMetrics = w.lateMetrics[:0]; oldest != math.MaxInt64 {
+	w.lateMetrics = w.lateMetrics[:0]
+	if oldest != math.MaxInt64 {
 		w.all.Add(w.index, oldest)
 	}
 }

@@ -171,7 +171,8 @@ func (a *Arena) addSlowly(c *chunk, v float64) {
 			flags |= troubled
 		}
 		c.setLink(a.seal(c))
-		if c.start(v, least, next, flags); c[kindAt] != kind {
+		c.start(v, least, next, flags)
+		if c[kindAt] != kind {
 			c[widthAt] = 0
 		}
 	}

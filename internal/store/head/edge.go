@@ -67,7 +67,8 @@ func (a *Arena) Cut(b *Buffer, after, until int64, tail uint32) Cut {
 	}
 	c := Cut{To: i + 1, Last: t}
 	if tail == 0 {
-		if c.First = a.Begins(b); c.First > after {
+		c.First = a.Begins(b)
+		if c.First > after {
 			return c
 		}
 	}

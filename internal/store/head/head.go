@@ -83,7 +83,8 @@ func (a *Arena) Append(b *Buffer, source uint64, t int64, v float64) int {
 				b.open[flagsAt] = byte(troubled)
 			}
 		}
-		if size, a.last = a.lines.follow(b, source, t), step; b.line != step.line {
+		size, a.last = a.lines.follow(b, source, t), step
+		if b.line != step.line {
 			a.last = advance{}
 		}
 	}
@@ -178,7 +179,8 @@ func (a *Arena) Load(b *Buffer, mint, maxt int64, dst *block.Samples) (covered b
 	if r, ok := a.frozen.before(b, a.pages); ok && maxt >= a.frozen.mint.time() {
 		load(r)
 	}
-	if wasCovered := covered; b.n > 0 && maxt >= a.mint.time() {
+	wasCovered := covered
+	if b.n > 0 && maxt >= a.mint.time() {
 		load(a.run(b))
 		covered = covered || wasCovered
 	}

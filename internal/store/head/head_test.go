@@ -29,7 +29,8 @@ func TestABufferGivesBackWhatCameAfterTheLastCut(t *testing.T) {
 		}
 		at += 1 + r.Int64N(1<<r.IntN(45))
 		a.Append(&b, 0, at, v)
-		if want.Insert(len(want.T), at, v, nil); r.IntN(200) > 0 {
+		want.Insert(len(want.T), at, v, nil)
+		if r.IntN(200) > 0 {
 			continue
 		}
 		from := r.IntN(2) * r.IntN(len(want.T))
@@ -102,7 +103,7 @@ func checkRun(t *testing.T, r Run, ts []int64, vs []float64, stride int32) {
 		}
 	}
 	for i, v := range vs {
-		if flags&Stale == 0 && value.IsStaleNaN(v) || flags&Falls == 0 && i > 0 && v < vs[i-1] {
+		if (flags&Stale == 0 && value.IsStaleNaN(v)) || (flags&Falls == 0 && i > 0 && v < vs[i-1]) {
 			t.Fatalf("value %d of %v belies the flags %d", i, vs, flags)
 		}
 	}

@@ -40,13 +40,16 @@ func (r *Run) AppendTimes(ts []int64, in Range) (_ []int64, p block.Place, cover
 	ts = slices.Grow(ts, int(i)+1)
 	room, end, tail := ts[start:start+int(i)+1], i+1, in.Tail
 	for {
-		if room[i] = t; t <= in.From {
+		room[i] = t
+		if t <= in.From {
 			tail--
 		}
-		if covered = tail == 0 && in.Tail > 0 || t == in.MinT; covered || i == 0 {
+		covered = (tail == 0 && in.Tail > 0) || t == in.MinT
+		if covered || i == 0 {
 			break
 		}
-		if t -= l.gap(i - 1); t < in.MinT {
+		t -= l.gap(i - 1)
+		if t < in.MinT {
 			covered = true
 			break
 		}
@@ -69,10 +72,12 @@ func (r *Run) Read(out []float64, p block.Place, ends *block.Ends) (flags Flags)
 	for c, end := &r.buffer.open, p.Start+int32(r.buffer.n); ; c = chunkIn(r.pages, c.link()) {
 		start := end - int32(c.count())
 		from, to := max(start, p.From), min(end, p.To)
-		if end = start; from >= to {
+		end = start
+		if from >= to {
 			continue
 		}
-		if flags |= Flags(c[flagsAt]) &^ troubled; ends == nil {
+		flags |= Flags(c[flagsAt]) &^ troubled
+		if ends == nil {
 			c.read(out[from:to], uint(from-start))
 		} else {
 			base, width, kind := c.base(), uint(c[widthAt]), c[kindAt]
@@ -83,12 +88,13 @@ func (r *Run) Read(out []float64, p block.Place, ends *block.Ends) (flags Flags)
 			}
 			for ; len(lasts) > 0 && lasts[len(lasts)-1] > from; lasts = lasts[:len(lasts)-1] {
 				if at := lasts[len(lasts)-1] - 1; at < to {
-					if out[at] = toFloat(base+c.distance(uint(at-start), width), kind); ends.Pairs && at > from {
+					out[at] = toFloat(base+c.distance(uint(at-start), width), kind)
+					if ends.Pairs && at > from {
 						out[at-1] = toFloat(base+c.distance(uint(at-1-start), width), kind)
 					}
 				}
 			}
-			if ends.Pairs || ends.Seams && to == p.To && int(to) < len(out) {
+			if ends.Pairs || (ends.Seams && to == p.To && int(to) < len(out)) {
 				out[to-1] = toFloat(base+c.distance(uint(to-1-start), width), kind)
 			}
 			if ends.Seams && from == p.From && from > 0 {

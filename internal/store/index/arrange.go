@@ -52,7 +52,8 @@ func (m *Metric) arranged(compare func(a, b int32) int) []int32 {
 	for i := range fresh {
 		fresh[i] = int32(old + i)
 	}
-	if slices.SortFunc(fresh, compare); old == 0 {
+	slices.SortFunc(fresh, compare)
+	if old == 0 {
 		m.order = fresh
 		return fresh
 	}
@@ -80,7 +81,8 @@ func (m *Metric) Classes(names []string, src Source, limit uint32) (c Classes) {
 	n := uint64(1)
 	for _, name := range names {
 		col := m.column(Key{Label: name}, src)
-		if n *= uint64(len(col.values)); n >= uint64(limit) {
+		n *= uint64(len(col.values))
+		if n >= uint64(limit) {
 			return Classes{}
 		}
 		c.columns = append(c.columns, col)

@@ -93,7 +93,8 @@ func (c *column) add(code int32) {
 // thin drops the rows whose new number is negative. It returns false for a column that is no longer worth keeping,
 // because no query uses it or a third of its values are gone.
 func (c *column) thin(moved []int32) bool {
-	if c.idle++; c.idle > 1 {
+	c.idle++
+	if c.idle > 1 {
 		return false
 	}
 	for code := range c.values {
@@ -103,7 +104,8 @@ func (c *column) thin(moved []int32) bool {
 	c.rows = old[:0]
 	for i, r := range old {
 		if moved[i] >= 0 {
-			if c.add(r.code); c.values[r.code].count == 1 {
+			c.add(r.code)
+			if c.values[r.code].count == 1 {
 				used++
 			}
 		}

@@ -39,7 +39,8 @@ func (m *Metric) Remove(gone func(slot uint32) bool) {
 	}
 	moved, kept := make([]int32, len(m.Slots)), m.Slots[:0] // the new row of each, or -1
 	for row, slot := range m.Slots {
-		if moved[row] = -1; !gone(slot) {
+		moved[row] = -1
+		if !gone(slot) {
 			moved[row], kept = int32(len(kept)), append(kept, slot)
 		}
 	}
@@ -177,11 +178,12 @@ func (m *Metric) Values(label string, src Source) (values, bytes int) {
 func (m *Metric) Distinct(key Key, ms []*labels.Matcher, src Source, offer func(text string, slot uint32) bool) {
 	var rows []int32
 	if len(m.Slots) > scanLimit && len(ms) > 0 {
-		if rows = m.rows(ms, src); len(rows) == 0 {
+		rows = m.rows(ms, src)
+		if len(rows) == 0 {
 			return
 		}
 	}
-	if len(m.Slots) <= scanLimit || len(ms) > 0 && len(rows) <= scanLimit {
+	if len(m.Slots) <= scanLimit || (len(ms) > 0 && len(rows) <= scanLimit) {
 		var scratch []byte
 		m.Select(ms, src, func(slot uint32) { offer(key.of(src, slot, &scratch), slot) })
 		return

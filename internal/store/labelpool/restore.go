@@ -24,7 +24,7 @@ func (p *Restorer) Keep(r Ref) bool {
 	}
 	set := wire.NewReader(p.Text[r:])
 	for n := set.Count(); n > 0 && set.Err() == nil; n-- {
-		if at := set.Uvarint(); at >= uint64(len(p.Text)) || p.checked[at/64]&(1<<(at%64)) == 0 && !p.keepPair(at) {
+		if at := set.Uvarint(); at >= uint64(len(p.Text)) || (p.checked[at/64]&(1<<(at%64)) == 0 && !p.keepPair(at)) {
 			return false
 		}
 	}

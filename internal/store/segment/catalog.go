@@ -43,7 +43,8 @@ func (w *Writer) addCatalog(rows []Entry) {
 		k := pageKey(rows[0].Key.Metric(), rows[n-1].MaxT, serial)
 		w.pages, body = w.appendOffset(k.append(w.pages), w.size()), appendPage(body[:0], rows[:n])
 		w.buf = wire.AppendBytes(binary.LittleEndian.AppendUint32(w.buf, wire.Checksum(body)^k.seed()), body)
-		if rows = rows[n:]; len(w.buf) >= flushSize {
+		rows = rows[n:]
+		if len(w.buf) >= flushSize {
 			w.flush()
 		}
 	}

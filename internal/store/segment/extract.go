@@ -42,7 +42,8 @@ func (s *Segment) Extract(ctx context.Context, out io.Writer, part Extent, other
 			w.record.Add(samples)
 			return nil
 		})
-		if w.endRecord(k); err != nil {
+		w.endRecord(k)
+		if err != nil {
 			return err
 		}
 	}
@@ -64,7 +65,8 @@ func subtract(s *block.Samples, times []int64) {
 		if len(times) > 0 && times[0] == t {
 			continue
 		}
-		if s.T[n], s.V[n] = t, s.V[i]; len(s.H) > 0 {
+		s.T[n], s.V[n] = t, s.V[i]
+		if len(s.H) > 0 {
 			s.H[n] = s.H[i]
 		}
 		n++

@@ -24,7 +24,8 @@ type Finder struct {
 // Reset readies f for a segment and a range. With nil it lets go of the segment.
 func (f *Finder) Reset(s *Segment, mint, maxt int64) {
 	f.Timeline.Reset(mint, maxt)
-	if f.s, f.verified = s, 0; s != nil {
+	f.s, f.verified = s, 0
+	if s != nil {
 		f.blocks = math.Ceil(float64(s.Samples+1) / float64(s.records.len()+1) / block.MaxSamples)
 		share := func(t int64, blocks float64) float64 {
 			return min(max((float64(t)-float64(s.MinT))/(float64(s.MaxT)-float64(s.MinT)+1)+blocks/f.blocks, 0), 1)
@@ -116,13 +117,15 @@ func (s *Search) bound(finders []*Finder, series []Sought) {
 	least, most, sources := series[0].Key.Hi, series[0].Key.Hi, 1
 	for i := 1; i < len(series); i++ {
 		k := series[i].Key
-		if least, most = min(least, k.Hi), max(most, k.Hi); k.Source() != series[i-1].Key.Source() {
+		least, most = min(least, k.Hi), max(most, k.Hi)
+		if k.Source() != series[i-1].Key.Source() {
 			sources++
 		}
 	}
 	for _, f := range finders {
 		t := &f.s.records
-		if f.bounds = [2]uint32{0, uint32(t.len())}; sources > fewSources {
+		f.bounds = [2]uint32{0, uint32(t.len())}
+		if sources > fewSources {
 			s.probes = append(s.probes, probe{t, least, 0, t.len() + 1, &f.bounds[0]}, probe{t, most, 0, t.len() + 1, &f.bounds[1]})
 		}
 	}
@@ -156,7 +159,8 @@ func (s *Search) settle(f *Finder, series []Sought) error {
 	t, records, next := &f.s.records, s.records[:0], 0
 	n := t.len()
 	for i, near := range f.found {
-		if f.found[i] = 0; near == needless {
+		f.found[i] = 0
+		if near == needless {
 			continue
 		}
 		at, k := next, series[i].Key
@@ -164,8 +168,10 @@ func (s *Search) settle(f *Finder, series []Sought) error {
 			at = int(near)
 		}
 		if at >= n || t.key(at) != k {
-			if at = t.searchNear(at, k); at == n || t.key(at) != k {
-				if next = at; f.verified != at+1 {
+			at = t.searchNear(at, k)
+			if at == n || t.key(at) != k {
+				next = at
+				if f.verified != at+1 {
 					if err := t.verify(at-1, at); err != nil {
 						return err
 					}
@@ -176,7 +182,8 @@ func (s *Search) settle(f *Finder, series []Sought) error {
 		}
 		r, streams := extent{at: uint32(max(t.offset(at), 1)), leads: near != follows}, at == next && f.to-f.from > 0.5
 		// The processor fetches ahead by itself where most of record after record is read.
-		if f.found[i], next = r.at, at+1; !streams {
+		f.found[i], next = r.at, at+1
+		if !streams {
 			if next < n {
 				r.end = uint32(t.offset(next))
 			}

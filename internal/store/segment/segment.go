@@ -73,7 +73,7 @@ func Open(path string) (*Segment, error) {
 
 func openFile(path string) (*os.File, int64, error) {
 	info, err := os.Stat(path)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() < int64(headerSize+footerSize) {
+	if errors.Is(err, fs.ErrNotExist) || (err == nil && info.Size() < int64(headerSize+footerSize)) {
 		return nil, 0, fmt.Errorf("%w: %s is missing or cut short", block.ErrCorrupt, path)
 	}
 	if err != nil {

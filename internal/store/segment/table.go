@@ -40,7 +40,7 @@ func (k Key) Scrape() uint16 { return uint16(k.Source()) }
 // seed is mixed into the checksum of what k points to, so that a damaged offset cannot lead to another series' data.
 func (k Key) seed() uint32 { return uint32(k.Hi>>32 ^ k.Hi ^ k.Lo>>32 ^ k.Lo) }
 
-func (k Key) less(o Key) bool { return k.Hi < o.Hi || k.Hi == o.Hi && k.Lo < o.Lo }
+func (k Key) less(o Key) bool { return k.Hi < o.Hi || (k.Hi == o.Hi && k.Lo < o.Lo) }
 
 // Compare orders keys as files do.
 func (k Key) Compare(o Key) int {

@@ -41,7 +41,7 @@ func (s *Segment) Touches(r *Removal) (touched bool, err error) {
 func (s *Segment) SpanWithout(k Key, r *Removal, within Range, span *Range, scratch *block.Samples) error {
 	all := NoTimes()
 	switch err := s.Span(k, &all); {
-	case err != nil || !all.Overlaps(within.MinT, within.MaxT) || r.holds(all.MinT) && r.holds(all.MaxT):
+	case err != nil || !all.Overlaps(within.MinT, within.MaxT) || (r.holds(all.MinT) && r.holds(all.MaxT)):
 		return err
 	case !r.holds(all.MinT) && !r.holds(all.MaxT) && within.MinT <= all.MinT && all.MaxT <= within.MaxT:
 		span.widen(all.MinT, all.MaxT)
@@ -56,7 +56,8 @@ func (s *Segment) SpanWithout(k Key, r *Removal, within Range, span *Range, scra
 }
 
 func (s *Segment) loadWithout(k Key, r *Removal, mint, maxt int64, dst *block.Samples) (err error) {
-	if dst.Reset(); r.MinT > mint {
+	dst.Reset()
+	if r.MinT > mint {
 		err = s.Load(k, mint, min(r.MinT-1, maxt), dst)
 	}
 	if err == nil && r.MaxT < maxt {

@@ -65,7 +65,8 @@ func (w *Writer) endRecord(k Key) {
 	w.samples += int64(w.record.Samples)
 	var at int64
 	w.buf, at = w.record.Finish(w.buf, w.flushed, k.seed())
-	if w.records = w.appendOffset(k.append(w.records), at); len(w.buf) >= flushSize {
+	w.records = w.appendOffset(k.append(w.records), at)
+	if len(w.buf) >= flushSize {
 		w.flush()
 	}
 }

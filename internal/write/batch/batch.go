@@ -138,7 +138,8 @@ func readKind(r *wire.Reader) (kind byte, s Stamp, stamped bool) {
 		}
 		return r.Byte()
 	}
-	if kind = header(); kind != kindStamped {
+	kind = header()
+	if kind != kindStamped {
 		return kind, s, false
 	}
 	s = readStamp(r)
@@ -154,26 +155,31 @@ func walk(entry []byte, b *Batch) (defines int, err error) {
 	}
 	switch kind {
 	case kindUpkeep:
-		if u := readUpkeep(r); b != nil {
+		u := readUpkeep(r)
+		if b != nil {
 			b.Upkeep = u
 		}
 	case kindSweep:
-		if floor := r.Varint(); b != nil {
+		floor := r.Varint()
+		if b != nil {
 			b.Sweep, b.Floor = true, floor
 		}
 	case kindDeletion:
-		if d := readDeletion(r); b != nil {
+		d := readDeletion(r)
+		if b != nil {
 			b.Deletion = d
 		}
 	case kindNews:
-		if pods := placement.ReadPods(r); b != nil {
+		pods := placement.ReadPods(r)
+		if b != nil {
 			b.News = pods
 		}
 	case kindSamples, kindPaired:
 		var floats, histograms int
 		defines = readDefines(r, b)
 		floats, histograms, err = readSamples(r, defines, b)
-		if readMetadata(r, b); kind == kindPaired {
+		readMetadata(r, b)
+		if kind == kindPaired {
 			readRuns(r, floats, histograms, b)
 		}
 	default:
@@ -204,7 +210,7 @@ func readSamples(r *wire.Reader, defines int, b *Batch) (floats, histograms int,
 	histograms = r.Count()
 	for n := histograms; n > 0 && r.Err() == nil; n-- {
 		h, ok := ReadHistogram(r)
-		if !ok || h.Ref.Provisional() && int(h.Ref.Slot()) >= defines {
+		if !ok || (h.Ref.Provisional() && int(h.Ref.Slot()) >= defines) {
 			return 0, 0, fmt.Errorf("histograms: %w", wire.ErrMalformed)
 		}
 		if b != nil {

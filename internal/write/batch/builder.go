@@ -69,7 +69,8 @@ func (b *Builder) Append(dst []byte) []byte {
 	}
 	dst = b.defines.append(append(dst, version, kind))
 	dst = wire.AppendBytes(dst, b.floats.data)
-	if dst = b.metadata.append(b.histograms.append(dst)); kind == kindPaired {
+	dst = b.metadata.append(b.histograms.append(dst))
+	if kind == kindPaired {
 		dst = b.appendRun(append(binary.AppendUvarint(dst, uint64(b.runs.n+1)), b.runs.data...))
 	}
 	return dst

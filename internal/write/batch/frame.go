@@ -105,8 +105,10 @@ type Reply []Outcome
 // Append appends the encoding of r to dst.
 func (r Reply) Append(dst []byte) []byte {
 	return appendList(append(dst, version), r, func(dst []byte, o Outcome) []byte {
-		if dst = binary.AppendVarint(append(dst, byte(o.Status)), o.Sent); o.Status == Committed {
-			if dst = wire.AppendBool(binary.AppendUvarint(o.Position.Append(o.Result.Append(dst)), o.Fence), o.Barred); o.Barred {
+		dst = binary.AppendVarint(append(dst, byte(o.Status)), o.Sent)
+		if o.Status == Committed {
+			dst = wire.AppendBool(binary.AppendUvarint(o.Position.Append(o.Result.Append(dst)), o.Fence), o.Barred)
+			if o.Barred {
 				dst = binary.AppendVarint(binary.AppendUvarint(dst, o.Oldest), int64(o.OldestAge))
 			}
 			return dst
@@ -121,7 +123,8 @@ func (r *Reply) Decode(data []byte) (err error) {
 		o := Outcome{Status: Status(in.Byte()), Sent: in.Varint()}
 		if o.Status == Committed {
 			o.Result.read(in)
-			if o.Position, o.Fence, o.Barred = cluster.ReadPosition(in), in.Uvarint(), in.Bool(); o.Barred {
+			o.Position, o.Fence, o.Barred = cluster.ReadPosition(in), in.Uvarint(), in.Bool()
+			if o.Barred {
 				o.Oldest, o.OldestAge = in.Uvarint(), time.Duration(in.Varint())
 			}
 		} else {

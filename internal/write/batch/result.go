@@ -116,7 +116,8 @@ func (r *Result) Reset() { *r = Result{Refs: r.Refs[:0], Rejects: r.Rejects[:0]}
 
 // Append appends the encoding of r to dst.
 func (r *Result) Append(dst []byte) []byte {
-	if dst = wire.AppendBool(dst, r.Fenced); r.Fenced {
+	dst = wire.AppendBool(dst, r.Fenced)
+	if r.Fenced {
 		return binary.AppendVarint(binary.AppendUvarint(dst, r.Fence), int64(r.FenceAge))
 	}
 	dst = binary.AppendUvarint(binary.AppendVarint(wire.AppendBool(dst, r.Unlisted), r.Limit), uint64(r.Takeovers))
@@ -137,7 +138,8 @@ func (r *Result) Decode(data []byte) error {
 }
 
 func (r *Result) read(in *wire.Reader) {
-	if *r = (Result{Fenced: in.Bool()}); r.Fenced {
+	*r = (Result{Fenced: in.Bool()})
+	if r.Fenced {
 		r.Fence, r.FenceAge = in.Uvarint(), time.Duration(in.Varint())
 		return
 	}

@@ -122,7 +122,8 @@ func readRuns(r *wire.Reader, floats, histograms int, b *Batch) {
 		if run.Floats < last.Floats || run.Histograms < last.Histograms {
 			r.Failf("runs out of order")
 		}
-		if last = run; b != nil {
+		last = run
+		if b != nil {
 			b.Runs = append(b.Runs, run)
 		}
 	}

@@ -22,7 +22,7 @@ type Span struct {
 // Historical reports whether the samples are a load of history at the time now.
 func (s Span) Historical(now time.Time) bool {
 	const lookback = 5 * time.Minute // A series with a later sample may not have ended, and a sender may carry it on.
-	return s.Loaded && s.Newest < now.Add(-lookback).UnixMilli() || s.Newest < now.Add(-HistoryAge).UnixMilli()
+	return (s.Loaded && s.Newest < now.Add(-lookback).UnixMilli()) || s.Newest < now.Add(-HistoryAge).UnixMilli()
 }
 
 // Spans returns one for each series that b defines.
@@ -67,7 +67,8 @@ func (b *Batch) Without(refused []Cause) ([]byte, *Cut) {
 	}
 	keep := func(ref Ref, x Reject, kept *[]int) (Ref, bool) {
 		if ref.Provisional() {
-			if x.Cause = refused[ref.Slot()]; x.Cause != 0 {
+			x.Cause = refused[ref.Slot()]
+			if x.Cause != 0 {
 				c.rejects = append(c.rejects, x)
 				return 0, false
 			}

@@ -56,7 +56,8 @@ func (h *Host) askPeers(since time.Duration, ids []cluster.ShardID, insist bool)
 func (h *Host) Confirmed(since time.Duration, id cluster.ShardID) bool {
 	for s := h.slots.find(id); s != nil; {
 		p := s.permit.Load()
-		if confirmed := p != nil && p.Confirmed(since); s.permit.Load() == p {
+		confirmed := p != nil && p.Confirmed(since)
+		if s.permit.Load() == p {
 			return confirmed
 		}
 	}

@@ -43,7 +43,8 @@ func TestANodeWhoseClockStoodStillConfirmsNoRead(t *testing.T) {
 	require.True(t, leased)
 	require.Less(t, sh.Position().Index, r.host(0).Held(0).Position().Index)
 	require.False(t, paused.Confirmed(since, 0))
-	if stoppedAt.Store(0); resume.Stop() {
+	stoppedAt.Store(0)
+	if resume.Stop() {
 		paused.mu.Unlock()
 	}
 	r.heal()

@@ -117,7 +117,8 @@ func (h *Host) download(clusterName string, s *slot, from cluster.Member) (err e
 // requireAlive gives up early on a source that has gone silent, since many copies may be queued for it.
 func (h *Host) requireAlive(from cluster.Member) error {
 	alive := false
-	if h.step(func(n *replica.Node) { alive = n.Hears(from.ID) }); !alive {
+	h.step(func(n *replica.Node) { alive = n.Hears(from.ID) })
+	if !alive {
 		return fmt.Errorf("node %s is silent", from.ID)
 	}
 	return nil
@@ -138,7 +139,7 @@ func (h *Host) pruneCopies() {
 	m := h.cfg.Control.Map()
 	err := h.cfg.Store.PruneImports(func(id cluster.ShardID) bool {
 		s := h.slots.find(id)
-		return (m == nil || int(id) < len(m.Shards) && m.Shards[id].Involves(h.cfg.ID)) && (s == nil || s.permit.Load() == nil)
+		return (m == nil || (int(id) < len(m.Shards) && m.Shards[id].Involves(h.cfg.ID))) && (s == nil || s.permit.Load() == nil)
 	})
 	if err != nil {
 		h.cfg.Logger.Warn("cannot remove what a copy has left", "err", err)

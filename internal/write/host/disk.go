@@ -180,7 +180,8 @@ func (h *Host) applyTask(t *replica.Task) {
 		}
 		err = h.apply(s.id, sh, e.Pos, e.Data, result)
 	}
-	if t.Failed = err != nil; errors.Is(err, store.ErrDisk) {
+	t.Failed = err != nil
+	if errors.Is(err, store.ErrDisk) {
 		h.forfeitShard(s, err)
 	} else if t.Failed {
 		h.giveUp(s, err)
@@ -215,7 +216,8 @@ func (h *Host) giveUp(s *slot, err error) {
 
 // bringTo returns the slot's copy at a position of its log. It reloads one that has applied entries since dropped.
 func (h *Host) bringTo(s *slot, pos cluster.Position) (sh *store.Shard, err error) {
-	if sh = s.held.Load(); sh == nil || sh.Position().Index > pos.Index {
+	sh = s.held.Load()
+	if sh == nil || sh.Position().Index > pos.Index {
 		if sh != nil {
 			h.metrics.reloads.Inc()
 		}

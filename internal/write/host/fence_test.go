@@ -90,7 +90,8 @@ func (g *gateway) write(job string, t int64) error {
 	}
 	defer req.Release()
 	req.Series(g.Hasher().Sum([]byte(job)), 0)
-	if req.Float(t, 1); err == nil {
+	req.Float(t, 1)
+	if err == nil {
 		err = req.Resolve(jobBody(job))
 	}
 	if err == nil {
@@ -245,7 +246,8 @@ func TestAWriteThatIsHeldUpBringsNoDeletedSampleBack(t *testing.T) {
 			assert.NoError(t, healthy.deleteJob("a"))
 		}}})
 		defer held.Close()
-		if err := (&gateway{Writer: held}).write(job, 1); deleted {
+		err := (&gateway{Writer: held}).write(job, 1)
+		if deleted {
 			require.ErrorContains(t, err, "took a deletion")
 			r.requireOnAll(map[string][]int64{})
 		} else {
@@ -305,7 +307,8 @@ func TestAWriteThatADeletionBarsFailsNoOtherInItsRound(t *testing.T) {
 	var commits sync.WaitGroup
 	for _, req := range slices.Insert(others, len(others)/2, slow) {
 		commits.Go(func() {
-			if _, err := req.Commit(); req == slow {
+			_, err := req.Commit()
+			if req == slow {
 				assert.ErrorContains(t, err, "took a deletion")
 			} else {
 				assert.NoError(t, err)

@@ -24,7 +24,8 @@ func (h *Host) forfeitExpired() {
 		return
 	}
 	var census replica.Census
-	if h.step(func(n *replica.Node) { census = n.Census() }); census.CatchingUp == 0 || census.Forked > 0 {
+	h.step(func(n *replica.Node) { census = n.Census() })
+	if census.CatchingUp == 0 || census.Forked > 0 {
 		return
 	}
 	h.forfeited = m.Floor

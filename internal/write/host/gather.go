@@ -46,23 +46,27 @@ func (g *gatherer) offer(c *call, size int, m *cluster.Map) {
 	if c.phased {
 		due, wait = len(g.held) >= g.gateways, phaseSlack
 	}
-	if due = due || g.bytes >= gatherBytes; !due && len(g.held) == 1 {
+	due = due || g.bytes >= gatherBytes
+	if !due && len(g.held) == 1 {
 		g.armed = true
 		g.remind(wait)
 	}
-	if g.mu.Unlock(); due {
+	g.mu.Unlock()
+	if due {
 		g.release()
 	}
 }
 
 func (g *gatherer) busyLocked(m *cluster.Map, now time.Time) bool {
 	if second := now.Unix(); second != g.second {
-		if g.prior = 0; second == g.second+1 {
+		g.prior = 0
+		if second == g.second+1 {
 			g.prior = g.frames
 		}
 		g.second, g.frames = second, 0
 	}
-	if g.frames++; m != g.counted {
+	g.frames++
+	if m != g.counted {
 		g.counted, g.gateways = m, m.CountLive(cluster.Gateway)
 	}
 	return g.gateways >= busyGateways && max(g.prior, g.frames) > busyFrames
@@ -71,11 +75,13 @@ func (g *gatherer) busyLocked(m *cluster.Map, now time.Time) bool {
 func (g *gatherer) release() {
 	g.mu.Lock()
 	due := g.held
-	if g.held, g.bytes = nil, 0; g.armed {
+	g.held, g.bytes = nil, 0
+	if g.armed {
 		g.armed = false
 		g.remind(0)
 	}
-	if g.mu.Unlock(); len(due) > 0 {
+	g.mu.Unlock()
+	if len(due) > 0 {
 		g.submit(due)
 	}
 }

@@ -31,7 +31,8 @@ func gatherFor(t *testing.T, phased bool, gateways, frameBytes int, millis ...ti
 		start, timer := time.Now(), time.AfterFunc(time.Hour, g.release)
 		g.remind = func(d time.Duration) { timer.Reset(cmp.Or(d, time.Hour)) }
 		g.submit = func(calls []*call) {
-			if submitted = append(submitted, calls...); arrived[calls[0]].Sub(start) >= 2*time.Second {
+			submitted = append(submitted, calls...)
+			if arrived[calls[0]].Sub(start) >= 2*time.Second {
 				batches = append(batches, gathered{len(calls), time.Since(arrived[calls[0]])})
 			}
 		}

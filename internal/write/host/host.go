@@ -214,7 +214,8 @@ func (h *Host) EndRead(id cluster.ShardID, ticket uint64) bool {
 		if p == nil || p.Ticket != ticket {
 			break
 		}
-		if valid := p.Valid(h.now()); s.permit.Load() == p {
+		valid := p.Valid(h.now())
+		if s.permit.Load() == p {
 			return valid
 		}
 	}

@@ -25,7 +25,8 @@ func (r *rig) restartFull(fill, free func()) (broken error) {
 	fill()
 	r.control.down.Store(false)
 	r.eventually("a write has failed", func() bool { return r.host(0).diskFailure.Load() != nil })
-	if time.Sleep(time.Second); !r.read(0, 0) {
+	time.Sleep(time.Second)
+	if !r.read(0, 0) {
 		broken = errors.New("the shard does not answer")
 	}
 	free()
@@ -72,7 +73,8 @@ func TestKnownALossIsNotRepairedFromACopyOnAFullDisk(t *testing.T) {
 	r.acked[0] = r.acked[0][:1]
 	r.control.edit(func(m *cluster.Map) { m.Shards[0].View = m.GiveUp(0).View })
 	var broken error
-	if time.Sleep(8 * time.Second); !r.read(1, 0) && !r.read(2, 0) {
+	time.Sleep(8 * time.Second)
+	if !r.read(1, 0) && !r.read(2, 0) {
 		broken = errors.New("the shard does not answer, although two of its nodes have room")
 	}
 	r.nodes[0].syncErr.Store(nil)

@@ -67,7 +67,8 @@ func (l *seriesLimit) tick() {
 		l.cullEvery.Store(0)
 		return
 	}
-	if l.unweighed = 0; l.outdatedLocked(weight) {
+	l.unweighed = 0
+	if l.outdatedLocked(weight) {
 		l.countAsideLocked()
 	}
 	counted, ended := l.ledger.Size()
@@ -176,7 +177,8 @@ func (l *seriesLimit) admit(series []labels.Labels, fresh []int, spans []batch.S
 		l.unweighed += store.Weight(series[i])
 	}
 	if l.ledger == nil || l.unweighed > l.max/weighPart {
-		if l.unweighed = 0; l.outdatedLocked(l.weigh()) {
+		l.unweighed = 0
+		if l.outdatedLocked(l.weigh()) {
 			l.adoptLocked(l.census())
 		}
 	}
@@ -206,12 +208,14 @@ func (l *seriesLimit) admit(series []labels.Labels, fresh []int, spans []batch.S
 			cause = l.ledger.Judge(series[i], spans[i].Oldest)
 		}
 		if cause == 0 {
-			if l.ledger.Admit(series[i]); l.counting {
+			l.ledger.Admit(series[i])
+			if l.counting {
 				l.meanwhile = append(l.meanwhile, series[i])
 			}
 			continue
 		}
-		if refuse(i, cause); cause == batch.Crowded {
+		refuse(i, cause)
+		if cause == batch.Crowded {
 			continue
 		}
 		if count == 0 {

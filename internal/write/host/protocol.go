@@ -120,7 +120,8 @@ func (h *Host) runClock() {
 
 // takeWork also ticks, if that is nearly due. Writes come about as often as ticks, so a busy node is not woken for those.
 func (h *Host) takeWork(n *replica.Node) *replica.Work {
-	if h.worked = true; h.now()-h.tickedAt >= replica.TickEvery*3/4 {
+	h.worked = true
+	if h.now()-h.tickedAt >= replica.TickEvery*3/4 {
 		h.tickLocked(n)
 	}
 	return n.TakeWork()
@@ -137,7 +138,8 @@ func (h *Host) tickLocked(n *replica.Node) {
 	}
 	// A peer is often ahead for a moment, so only what a tick finds is worth a request.
 	h.tickedAt, h.worked, h.outdated = h.now(), false, false
-	if n.Tick(); h.outdated {
+	n.Tick()
+	if h.outdated {
 		h.cfg.Control.Refresh()
 	}
 }
@@ -157,7 +159,8 @@ func (h *Host) runProposals() {
 		if len(proposals) == 0 {
 			continue
 		}
-		if proposals = h.witnessed(before, proposals); len(proposals) == 0 {
+		proposals = h.witnessed(before, proposals)
+		if len(proposals) == 0 {
 			h.cfg.Control.Refresh()
 			pulse.Sleep(h.ctx, proposalRetry)
 			continue
@@ -171,7 +174,8 @@ func (h *Host) runProposals() {
 		} else if !failing && h.ctx.Err() == nil {
 			h.cfg.Logger.Warn("no controller takes this node's views, so some shards may wait", "shards", len(proposals), "err", err)
 		}
-		if failing = err != nil; failing || h.cfg.Control.Map() == before {
+		failing = err != nil
+		if failing || h.cfg.Control.Map() == before {
 			pulse.Sleep(h.ctx, proposalRetry)
 		}
 	}

@@ -42,7 +42,8 @@ func (h *Host) recover() ([]replica.Found, error) {
 		if !f.Anchor() {
 			h.log.Forget(id)
 		}
-		if f.Doubtful = f.Doubtful || h.log.Damaged(); f.Broken || f.Log.Last().Index > 0 {
+		f.Doubtful = f.Doubtful || h.log.Damaged()
+		if f.Broken || f.Log.Last().Index > 0 {
 			found = append(found, *f)
 		}
 	}

@@ -24,7 +24,8 @@ func (h *Host) runRedos() {
 		)
 		h.step(func(n *replica.Node) { m, ends = h.m, n.Redos() })
 		deletions, err := h.deletionsAfter(m, ends)
-		if h.redoFailure.Store(&err); err != nil || len(ends) == 0 {
+		h.redoFailure.Store(&err)
+		if err != nil || len(ends) == 0 {
 			continue
 		}
 		h.step(func(n *replica.Node) {

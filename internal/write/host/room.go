@@ -112,7 +112,8 @@ func (h *Host) followRoom() {
 		h.noteDiskFailure(err, time.Second)
 	} else if disk.Size > 0 { // Some file systems give no size.
 		spare := disk.spare()
-		if most = min(most, max((spare+size)/4, h.segmentBytes())); spare < size {
+		most = min(most, max((spare+size)/4, h.segmentBytes()))
+		if spare < size {
 			h.room.noteShort(h.cfg.ID, h.now())
 			h.metrics.diskErrors.Inc() // so that the alert for a full disk fires
 			h.tellShort()

@@ -38,7 +38,8 @@ func (h *Host) runSpares() {
 		)
 		full := h.outOfSpace()
 		h.step(func(n *replica.Node) { m, copies = h.m, n.Outsiders() })
-		if copies = slices.DeleteFunc(copies, func(c replica.Outside) bool { return !c.Unwanted && !full }); len(copies) == 0 {
+		copies = slices.DeleteFunc(copies, func(c replica.Outside) bool { return !c.Unwanted && !full })
+		if len(copies) == 0 {
 			continue
 		}
 		wholes := h.askPrimaries(m, copies)

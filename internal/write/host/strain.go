@@ -23,12 +23,14 @@ type strain struct {
 // seconds, so one that waited to try them again would rejoin its views only to ask to be left out.
 func (h *Host) forgiveFailures() {
 	was := h.strain.cramped
-	if h.strain.cramped = !h.room.suffices(h.cfg.ID); h.strain.cramped || !was {
+	h.strain.cramped = !h.room.suffices(h.cfg.ID)
+	if h.strain.cramped || !was {
 		return
 	}
 	h.strain.failingUntil.Store(0)
 	for _, s := range h.slots.all() {
-		if s.retryAt = 0; s.checkpointing.TryLock() {
+		s.retryAt = 0
+		if s.checkpointing.TryLock() {
 			s.failed = false
 			s.checkpointing.Unlock()
 		}

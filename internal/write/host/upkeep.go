@@ -110,7 +110,7 @@ func (h *Host) startCheckpoints() {
 	scattered := h.scattered()
 	for _, s := range h.slots.all() {
 		b := h.log.Backlog(s.id, s.durable.Load())
-		if !h.checkpointDue(s, b) && !scattered[s] || h.now() < s.retryAt || !s.checkpointing.TryLock() {
+		if (!h.checkpointDue(s, b) && !scattered[s]) || h.now() < s.retryAt || !s.checkpointing.TryLock() {
 			continue
 		}
 		if s.failed {

@@ -26,7 +26,8 @@ const firstWitnessWait, otherWitnessesWait = time.Minute, 10 * time.Second
 func (h *Host) witnessed(m *cluster.Map, proposals []cluster.Proposal) []cluster.Proposal {
 	shards, patience := make(batch.Inquiry, len(proposals)), witnessPatience
 	for i, p := range proposals {
-		if shards[i] = p.Shard; p.Resumes != nil {
+		shards[i] = p.Shard
+		if p.Resumes != nil {
 			patience = resumePatience
 		}
 	}

@@ -62,7 +62,8 @@ func testWitness(t *testing.T, restart bool) {
 	if restart {
 		require.NoError(t, server.Close())
 	}
-	if restartOn(old); restart {
+	restartOn(old)
+	if restart {
 		awaitTrouble("wait a little for the gateways")
 		startGateway()
 	}

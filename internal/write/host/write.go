@@ -37,7 +37,8 @@ type pending struct {
 
 func (h *Host) resolveLocked(w *pending, status batch.Status, cause string) {
 	w.status, w.cause = status, cause
-	if w.call.unresolved--; w.call.unresolved == 0 {
+	w.call.unresolved--
+	if w.call.unresolved == 0 {
 		h.resolved = append(h.resolved, w.call)
 	}
 }
@@ -74,7 +75,8 @@ func (h *Host) admit(c *call, size int) {
 			if w, sh := &c.writes[i], h.Held(e.Shard); sh != nil {
 				var spared bool
 				e.Fence, spared = sh.Spares(data, e.Fence)
-				if w.fence, w.barred = e.Fence, !spared; w.barred {
+				w.fence, w.barred = e.Fence, !spared
+				if w.barred {
 					w.oldest, w.oldestAt = sh.OldestFence()
 				}
 			}
@@ -136,10 +138,12 @@ func (h *Host) reply(writes []pending) batch.Reply {
 		reply[i] = batch.Outcome{Status: w.status, Cause: w.cause}
 		switch w.status {
 		case batch.Committed:
-			if reply[i].Fence, reply[i].Barred = w.fence, w.barred; w.barred {
+			reply[i].Fence, reply[i].Barred = w.fence, w.barred
+			if w.barred {
 				reply[i].Oldest, reply[i].OldestAge = w.oldest, time.Since(w.oldestAt)
 			}
-			if reply[i].Position, reply[i].Result = w.pos, w.result; w.cut != nil {
+			reply[i].Position, reply[i].Result = w.pos, w.result
+			if w.cut != nil {
 				reply[i].Result = w.cut.Restore(w.result, h.cfg.MaxSeries)
 			}
 		case batch.Refused:

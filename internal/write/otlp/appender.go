@@ -97,7 +97,8 @@ func (a *appender) describe(md batch.Metadata) {
 const itemBytes = 128
 
 func (a *appender) add(it item) error {
-	if a.req.Hold(itemBytes + int64(it.lset.ByteSize())); a.req.Full() {
+	a.req.Hold(itemBytes + int64(it.lset.ByteSize()))
+	if a.req.Full() {
 		return errFull
 	}
 	a.scratch = it.lset.Bytes(a.scratch)
@@ -110,7 +111,8 @@ func (a *appender) add(it item) error {
 const keySpace = 'o'
 
 func (a *appender) endResource() {
-	if a.current.to = len(a.streams); !a.current.lset.IsEmpty() {
+	a.current.to = len(a.streams)
+	if !a.current.lset.IsEmpty() {
 		a.infos = append(a.infos, a.current)
 	}
 	a.current = info{from: len(a.streams)}
@@ -166,7 +168,8 @@ func (a *appender) send(from int) {
 		if it.point > 0 && !it.follows {
 			a.streams[it.point-1].lead = uint32(token)
 		}
-		if a.req.Series(it.key, uint32(token)); it.h != nil || it.fh != nil {
+		a.req.Series(it.key, uint32(token))
+		if it.h != nil || it.fh != nil {
 			a.req.Histogram(it.t, it.h, it.fh)
 		} else {
 			a.req.Float(it.t, it.v)
@@ -228,7 +231,8 @@ func (a *appender) sender(it *item) batch.Sender {
 	}
 	s := &a.streams[it.point-1]
 	from := s.sender()
-	if from.Leads = s.several && !it.follows; it.follows {
+	from.Leads = s.several && !it.follows
+	if it.follows {
 		from.Role, from.Start, from.Kin = batch.Follows, 0, 0
 	}
 	return from

@@ -73,7 +73,8 @@ type meter struct {
 
 func (m *meter) Read(p []byte) (int, error) {
 	n, err := m.src.Read(p)
-	if m.read += int64(n); m.read > MaxBodyBytes {
+	m.read += int64(n)
+	if m.read > MaxBodyBytes {
 		return 0, errLargeBody
 	}
 	if err := m.req.Reserve(expansion * m.read); err != nil {

@@ -28,14 +28,15 @@ func identify(resource pcommon.Map) (job, instance string) {
 	job, instance = text(resource, serviceName), text(resource, serviceInstance)
 	others := resource.Len()
 	if _, ok := resource.Get(serviceName); ok {
-		if others--; has(resource, serviceNamespace) {
+		others--
+		if has(resource, serviceNamespace) {
 			job, others = text(resource, serviceNamespace)+"/"+job, others-1
 		}
 	}
 	if has(resource, serviceInstance) {
 		others--
 	}
-	if others == 0 || instance != "" && !isLoopback(instance) {
+	if others == 0 || (instance != "" && !isLoopback(instance)) {
 		return job, instance
 	}
 	place := placeOf(resource)
@@ -48,7 +49,8 @@ func identify(resource pcommon.Map) (job, instance string) {
 		resource.CopyTo(naming)
 		naming.RemoveIf(isSDKs)
 	}
-	if instance = digest(naming); place != "" {
+	instance = digest(naming)
+	if place != "" {
 		instance = place + "-" + instance
 	}
 	resource.PutStr(serviceInstance, instance)

@@ -42,7 +42,8 @@ func newWorld(seed uint64) *world {
 	resource := with("service.name=api")
 	if w.named {
 		resource.PutStr("service.instance.id", "i")
-		if w.lines = 1; w.IntN(2) == 0 {
+		w.lines = 1
+		if w.IntN(2) == 0 {
 			resource.PutStr("telemetry.sdk.name", "go")
 			w.lines = 1 + w.IntN(2)
 		}
@@ -94,7 +95,8 @@ func (w *world) deliver(r *rig, readings, earlier []reading) {
 		} else {
 			r.send(queue[:n]...)
 		}
-		if earlier, queue = append(earlier, queue[:n]...), queue[n:]; w.IntN(4) == 0 {
+		earlier, queue = append(earlier, queue[:n]...), queue[n:]
+		if w.IntN(4) == 0 {
 			r.send(earlier[w.IntN(len(earlier))])
 		}
 	}
@@ -170,7 +172,8 @@ func (w *world) check(t *testing.T, stored map[string][]sample) {
 		for _, s := range samples {
 			require.Contains(t, sent, s, series)
 			require.Equal(t, sent[samples[0]].scope, sent[s].scope, "%s has two streams", series)
-			if places[s] = append(places[s], apartLabels.FindString(series)); s.value != ended {
+			places[s] = append(places[s], apartLabels.FindString(series))
+			if s.value != ended {
 				// Who had a series last is not known then, so it may pass once more to a process that was never set apart.
 				turn := int(s.value) / perProcess
 				if s.at < w.forgotten {

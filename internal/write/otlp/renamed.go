@@ -22,7 +22,7 @@ func formerNameOf(resource pcommon.Map) formerName {
 	if !isLoopback(id) || placeOf(resource) == "" {
 		return formerName{}
 	}
-	if host, _, err := net.SplitHostPort(id); err != nil || host != "localhost" && net.ParseIP(host) == nil { // 0.2.0 did not know it for a loopback address
+	if host, _, err := net.SplitHostPort(id); err != nil || (host != "localhost" && net.ParseIP(host) == nil) { // 0.2.0 did not know it for a loopback address
 		return formerName{id, true}
 	}
 	if isScraped(resource) && hasSDKs(resource) {

@@ -131,7 +131,7 @@ func processOf(resource pmetric.ResourceMetrics) process {
 		return process{unnamed: id == "", sdk: has(attributes, "telemetry.sdk.name") && !isScraped(attributes)}
 	}
 	p := process{unnamed: true, failed: isScraped(attributes) && timeOfUp(resource) == 0}
-	if placeOf(attributes) == "" || isScraped(attributes) && hasSDKs(attributes) {
+	if placeOf(attributes) == "" || (isScraped(attributes) && hasSDKs(attributes)) {
 		p.mark = int64(xxhash.Sum64String(digest(attributes)) | 1<<63)
 	}
 	return p
@@ -140,7 +140,7 @@ func processOf(resource pmetric.ResourceMetrics) process {
 // startOf returns what tells a point's process from others that write the same series.
 func (pr process) startOf(m pmetric.Metric, p point) (batch.Role, int64) {
 	start, gauge := int64(p.StartTimestamp()), m.Type() == pmetric.MetricTypeGauge
-	if p.StartTimestamp() > p.Timestamp() || p.StartTimestamp() == p.Timestamp() && (gauge || !pr.unnamed) {
+	if p.StartTimestamp() > p.Timestamp() || (p.StartTimestamp() == p.Timestamp() && (gauge || !pr.unnamed)) {
 		start = 0
 	}
 	switch {

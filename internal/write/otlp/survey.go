@@ -34,7 +34,8 @@ func (s *survey) proto(data []byte, depth int) {
 	s.enter(depth)
 	for len(data) > 0 && s.depth <= maxDepth {
 		var tag, size uint64
-		switch tag, data = looseVarint(data); tag & 7 {
+		tag, data = looseVarint(data)
+		switch tag & 7 {
 		case 0:
 			_, data = looseVarint(data)
 		case 1:
@@ -42,7 +43,8 @@ func (s *survey) proto(data []byte, depth int) {
 		case 5:
 			size = 4
 		case 2:
-			if size, data = looseVarint(data); size <= uint64(len(data)) {
+			size, data = looseVarint(data)
+			if size <= uint64(len(data)) {
 				s.proto(data[:size], depth+1)
 			}
 		}
@@ -52,7 +54,8 @@ func (s *survey) proto(data []byte, depth int) {
 
 func looseVarint(data []byte) (v uint64, rest []byte) {
 	for i, c := range data {
-		if v |= uint64(c&0x7f) << (7 * i); c < 0x80 {
+		v |= uint64(c&0x7f) << (7 * i)
+		if c < 0x80 {
 			return v, data[i+1:]
 		}
 	}

@@ -153,7 +153,8 @@ func (t *target) hasOne(attribute uint32) bool {
 func hashesOf(attributes pcommon.Map) (sorted, afterScheme []uint32) {
 	hashes, after := make([]uint32, 0, attributes.Len()), 0
 	for name, value := range attributes.All() {
-		if hashes = append(hashes, uint32(xxhash.Sum64String(name+"\x00"+value.AsString()))); name == urlScheme || name == httpScheme {
+		hashes = append(hashes, uint32(xxhash.Sum64String(name+"\x00"+value.AsString())))
+		if name == urlScheme || name == httpScheme {
 			after = len(hashes)
 		}
 	}

@@ -148,7 +148,8 @@ func TestAFailedScrapeNeedsNoMarkersToReachItsTarget(t *testing.T) {
 		for name, r := range map[string]*rig{"round robin": newRig(t), "one gateway": newRig(t).oneGateway()} {
 			var want []float64
 			for at := 10.0; at <= 140; at += 10 {
-				if want = append(want, at); at <= 40 || at > 100 {
+				want = append(want, at)
+				if at <= 40 || at > 100 {
 					r.scrape("cluster=a", info, at, true)
 				} else {
 					r.send(reading{with(scraped + "cluster=a"), "", "up", isGauge, nil, 0, at, 0})

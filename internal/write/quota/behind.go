@@ -37,7 +37,8 @@ func (c *Census) countLate(asked map[group]int64) {
 		}
 		for _, s := range g.spans {
 			ended := s.endsAt < now || s.oldest > now
-			if c.count(k, s, now, ended); !ended {
+			c.count(k, s, now, ended)
+			if !ended {
 				for _, f := range k.families() {
 					c.ending[f] = append(c.ending[f], moment{s.endsAt, s.weight})
 				}
@@ -74,7 +75,8 @@ func (c *Census) noteEnded(g group, v store.Vitals) {
 // Judge returns why a new series, whose first sample is at t, cannot get in now, or 0 if it can.
 func (l *Ledger) Judge(lset labels.Labels, t int64) batch.Cause {
 	g, weight := groupOf(lset), store.Weight(lset)
-	switch l.countAt(g, t); {
+	l.countAt(g, t)
+	switch {
 	case l.fits(active, g, weight) && l.fits(resident, g, weight):
 		return 0
 	case l.fitsLater(g, weight, t):

@@ -51,7 +51,8 @@ func (n *node) arrive(src source, i int, at time.Time, stale bool) batch.Cause {
 		n.ledger.Admit(lset)
 		v = store.Vitals{Labels: lset, Oldest: t, Newest: t}
 	}
-	if v.Gap, v.Newest, v.Stale = int32(t-v.Newest), t, stale; n.now.Sub(at) > 5*time.Second {
+	v.Gap, v.Newest, v.Stale = int32(t-v.Newest), t, stale
+	if n.now.Sub(at) > 5*time.Second {
 		v.Heard = n.now.UnixMilli()
 	}
 	n.live[lset.String()] = v
@@ -63,7 +64,7 @@ func (n *node) pass(d time.Duration) {
 	n.now = n.now.Add(d)
 	maps.DeleteFunc(n.live, func(_ string, v store.Vitals) bool {
 		idle := n.now.Sub(time.UnixMilli(max(v.Heard, v.Newest)))
-		return idle > 12*time.Minute || v.Stale && idle > 2*store.EndedEvery
+		return idle > 12*time.Minute || (v.Stale && idle > 2*store.EndedEvery)
 	})
 	c := NewCensus(n.now)
 	for _, v := range n.live {

@@ -88,7 +88,8 @@ func TestManyThatGrowLeaveRoomForOneThatDoesNot(t *testing.T) {
 		for size := 0; size < 1000; size += 20 {
 			for i := range 8 {
 				noisy := of(fmt.Sprint("noisy", i), fmt.Sprint("x", i))
-				if n.scrape(noisy, size, size+20); ends {
+				n.scrape(noisy, size, size+20)
+				if ends {
 					n.end(noisy, size, size+20)
 				}
 			}

@@ -34,7 +34,8 @@ func (l *Ledger) learnSteady(c *Census) {
 			tr = trend{c.now.Add(-lately), c.now, size, size}
 		case first || arrived:
 			// What has filled a node is as still as the rest, once it is held back. But it is seldom small.
-			if tr = (trend{c.now, c.now, size, size}); !full || arrived && size <= l.limit/2 {
+			tr = (trend{c.now, c.now, size, size})
+			if !full || (arrived && size <= l.limit/2) {
 				level = size
 			}
 		case !known:

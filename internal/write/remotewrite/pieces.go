@@ -155,7 +155,7 @@ func (s *splitter) inHead(f span) bool {
 }
 
 func (s *splitter) isExemplar(f span) bool {
-	return s.version == V1 && f.tag == v1Exemplar || s.version == V2 && f.tag == v2Exemplar
+	return (s.version == V1 && f.tag == v1Exemplar) || (s.version == V2 && f.tag == v2Exemplar)
 }
 
 // addSeries walks a series twice, since its labels may follow its samples.
@@ -163,7 +163,8 @@ func (s *splitter) addSeries(ctx context.Context, series span) error {
 	it, headBytes, samples := item{tag: series.tag}, 0, 0
 	err := s.tape.walk(series, func(f span) (err error) {
 		if s.inHead(f) {
-			if headBytes += f.size(); headBytes <= s.limit/8 {
+			headBytes += f.size()
+			if headBytes <= s.limit/8 {
 				it.head, err = s.tape.appendTo(it.head, f.start, f.to)
 			}
 		}
@@ -177,7 +178,7 @@ func (s *splitter) addSeries(ctx context.Context, series span) error {
 		if s.inHead(f) {
 			return nil
 		}
-		if samples == itemSamples || len(it.rest)+f.size() > itemBytes && samples > 0 {
+		if samples == itemSamples || (len(it.rest)+f.size() > itemBytes && samples > 0) {
 			if err := s.add(ctx, it); err != nil {
 				return err
 			}

@@ -72,7 +72,8 @@ func (f *fields) nextAny() bool {
 	if n > 0 && kind != protowire.StartGroupType {
 		size = protowire.ConsumeFieldValue(number, kind, f.data[f.at+n:])
 	}
-	if f.bad = size < 0; f.bad {
+	f.bad = size < 0
+	if f.bad {
 		return false
 	}
 	f.tag, f.start, f.from, f.at = protowire.EncodeTag(number, kind), f.at, f.at+n, f.at+n+size
@@ -142,7 +143,8 @@ func addHistogram(req *route.Request, p []byte) error {
 	case len(p) <= maxHistogramBytes:
 	case req.IsHistory():
 		size := decodedBytes(p)
-		if req.Hold(size); req.Full() {
+		req.Hold(size)
+		if req.Full() {
 			return nil // Resolve fails.
 		}
 		req.Hold(-size)

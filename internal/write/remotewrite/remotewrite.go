@@ -203,7 +203,8 @@ func (b *body) open() error {
 	if err != nil {
 		return errNotSnappy
 	}
-	if m.data = data; b.version == V2 {
+	m.data = data
+	if b.version == V2 {
 		return m.readSymbols()
 	}
 	return nil

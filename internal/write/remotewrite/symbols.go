@@ -115,7 +115,8 @@ func (n *numbering) appendTable(dst []byte) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if n.room -= len(text); n.room < 0 {
+		n.room -= len(text)
+		if n.room < 0 {
 			return nil, errLongSymbols
 		}
 		texts[n.refs[ref]], next = text, mark{ref + 1, f.to}
@@ -134,10 +135,11 @@ func (x *symbolIndex) find(ref uint64, from mark) (span, error) {
 	}
 	for {
 		f, err := x.tape.field(from.at, x.tape.whole().to)
-		if err != nil || f.tag == v2Symbol && from.ref == ref {
+		if err != nil || (f.tag == v2Symbol && from.ref == ref) {
 			return f, err
 		}
-		if from.at = f.to; f.tag == v2Symbol {
+		from.at = f.to
+		if f.tag == v2Symbol {
 			from.ref++
 		}
 	}

@@ -43,7 +43,8 @@ func (u *unsnapper) read(p []byte, past func(at int) ([]byte, error)) (n int, _ 
 			return 0, err
 		}
 	}
-	if p = p[:min(len(p), u.left)]; u.back == 0 {
+	p = p[:min(len(p), u.left)]
+	if u.back == 0 {
 		if _, err := io.ReadFull(u.src, p); err != nil {
 			return 0, readError(err)
 		}

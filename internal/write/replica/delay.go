@@ -41,7 +41,8 @@ func (n *Node) measure(p *peer, f *Frame, whole bool) {
 		d.firstAt = n.awake
 	}
 	if whole {
-		if d.lastWhole = n.awake; d.firstWhole == 0 {
+		d.lastWhole = n.awake
+		if d.firstWhole == 0 {
 			d.firstWhole = n.awake
 		}
 		if n.now-f.Echo < stallAfter {
@@ -65,7 +66,7 @@ func (d *delay) clog() bool {
 
 // distant reports whether round trips stay so long that writes fail, or have long slowed them, however the two directions share that.
 func (d *delay) distant(grace time.Duration) bool {
-	return d.firstStalled != 0 && d.lastWhole-d.firstStalled >= stallAfter+grace || d.lastWhole-d.firstWhole >= slowFor+grace
+	return (d.firstStalled != 0 && d.lastWhole-d.firstStalled >= stallAfter+grace) || d.lastWhole-d.firstWhole >= slowFor+grace
 }
 
 // clogged reports whether a peer's link holds up a shard that another member keeps up with.

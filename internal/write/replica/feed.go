@@ -121,5 +121,5 @@ func (n *Node) gauge(p *peer) {
 // worthAwaiting reports whether writes should begin to wait for a learner: it keeps up, or they cannot do without it,
 // or it has had its time and is simply a little slow.
 func (n *Node) worthAwaiting(l *link) bool {
-	return !n.spared(l.shard) || n.settled(l.peer) && !l.peer.delay.some() && !n.hampers(l) && (!l.peer.pressed || n.awake-l.feed.began >= replayFor)
+	return !n.spared(l.shard) || (n.settled(l.peer) && !l.peer.delay.some() && !n.hampers(l) && (!l.peer.pressed || n.awake-l.feed.began >= replayFor))
 }

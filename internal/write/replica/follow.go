@@ -21,7 +21,7 @@ func (n *Node) source(s *shard) *link {
 		return s.lead.longer
 	}
 	// A log that is ahead of the map must not be brought in line with a peer that has been left behind too.
-	if !s.involved || s.copying || !s.member && n.unfit() || s.log.last.Epoch > s.view.Epoch || s.forked {
+	if !s.involved || s.copying || (!s.member && n.unfit()) || s.log.last.Epoch > s.view.Epoch || s.forked {
 		return nil
 	}
 	primary := s.linkTo(s.view.Primary)
@@ -29,7 +29,7 @@ func (n *Node) source(s *shard) *link {
 		return primary
 	}
 	// If the primary has restarted, nothing more can commit in this epoch, and any trusted member will do.
-	if s.trusted || !s.member || s.view.Primary != n.id && !primary.deposed() {
+	if s.trusted || !s.member || (s.view.Primary != n.id && !primary.deposed()) {
 		return nil
 	}
 	i := slices.IndexFunc(s.links, func(l *link) bool { return l.member && l.says(Trusted) && n.alive(l.peer) })
@@ -52,7 +52,7 @@ func (n *Node) follow(s *shard) {
 	}
 	switch {
 	case from == nil:
-	case s.pull.needsCopy || !s.trusted && (s.broken || s.damaged):
+	case s.pull.needsCopy || (!s.trusted && (s.broken || s.damaged)):
 		n.startCopy(s, from)
 	case s.pull.request == 0:
 		s.pull.request = n.next()
@@ -102,7 +102,7 @@ func (n *Node) onAnswer(l *link, m *Message) {
 		s.lead.longer, s.lead.serving = nil, true // that log is no extension of ours, which is as good
 	case m.Kind == KindCut && n.cut(s, m.Pos):
 		s.pull.request = 0
-	case !s.trusted && s.precious() && (m.Kind == KindCut && s.lacks(m.Pos) || m.Kind == KindCopy && s.contradicts(m.Pos)):
+	case !s.trusted && s.precious() && ((m.Kind == KindCut && s.lacks(m.Pos)) || (m.Kind == KindCopy && s.contradicts(m.Pos))):
 		s.forked = true
 	default:
 		s.pull.streaming, s.pull.needsCopy = false, true

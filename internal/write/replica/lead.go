@@ -109,7 +109,7 @@ func (n *Node) reviewLead(s *shard) {
 	for _, l := range s.links {
 		// A learner is awaited once it has been sent everything, so that the commit index cannot run away from it.
 		fed := l.feed.heard && (l.awaited || l.feed.sent == s.log.last.Index)
-		l.awaited = l.proposed || fed && !l.member && l.wanted && n.alive(l.peer) && !l.peer.unfit && n.worthAwaiting(l) && n.mayGrow(s)
+		l.awaited = l.proposed || (fed && !l.member && l.wanted && n.alive(l.peer) && !l.peer.unfit && n.worthAwaiting(l) && n.mayGrow(s))
 	}
 	n.advanceCommit(s)
 }
@@ -119,7 +119,7 @@ func (n *Node) reviewLead(s *shard) {
 func (n *Node) adoptLongest(s *shard) {
 	lead := s.lead
 	if l := lead.longer; l != nil {
-		if s.pull.streaming && s.log.last.Index >= s.pull.target || !n.offers(l) {
+		if (s.pull.streaming && s.log.last.Index >= s.pull.target) || !n.offers(l) {
 			lead.longer, lead.serving = nil, true
 		}
 		return
@@ -150,7 +150,7 @@ func (n *Node) advanceCommit(s *shard) {
 	}
 	index := s.done
 	for _, l := range s.links {
-		if l.member && !l.says(Trusted|Ready) || l.blocking() && !l.feed.heard {
+		if (l.member && !l.says(Trusted|Ready)) || (l.blocking() && !l.feed.heard) {
 			return
 		}
 		if l.blocking() {

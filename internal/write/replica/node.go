@@ -144,7 +144,7 @@ func (n *Node) Tick() {
 	n.now = n.env.Now()
 	n.awake += min(n.now-n.lastTick, 2*TickEvery)
 	n.lastTick = n.now
-	if n.working && n.awake-n.workSince >= stallAfter || n.late > 0 && n.awake-n.lateSince >= stallAfter {
+	if (n.working && n.awake-n.workSince >= stallAfter) || (n.late > 0 && n.awake-n.lateSince >= stallAfter) {
 		n.Strained()
 	}
 	n.pace.expire(n.awake)
@@ -154,7 +154,7 @@ func (n *Node) Tick() {
 			p.in.drained = p.in.received // entries that were ignored never reach a Work
 		}
 		n.gauge(p)
-		p.urgent = p.urgent || p.active && n.now-p.lastSent >= n.beatFor(p)-TickEvery/2
+		p.urgent = p.urgent || (p.active && n.now-p.lastSent >= n.beatFor(p)-TickEvery/2)
 	}
 	for _, s := range n.shards {
 		n.expireWrites(s)
@@ -193,7 +193,7 @@ func (n *Node) urgeAll() {
 func (n *Node) HandedOver() bool {
 	return !slices.ContainsFunc(n.shards, func(s *shard) bool {
 		helped := slices.ContainsFunc(s.links, func(l *link) bool { return n.whole(l) && !l.peer.unfit })
-		return helped && (s.view.Dropped.Has(n.id) || s.member && n.spared(s, n.id))
+		return helped && (s.view.Dropped.Has(n.id) || (s.member && n.spared(s, n.id)))
 	})
 }
 
@@ -251,7 +251,8 @@ func (n *Node) Census() Census {
 		case s.trusted:
 			c.Backing++
 		case s.involved:
-			if c.CatchingUp++; n.outpaced(s) {
+			c.CatchingUp++
+			if n.outpaced(s) {
 				c.Outpaced++
 			}
 		}

@@ -28,7 +28,8 @@ type pace struct {
 
 func (p *pace) note(took, now time.Duration) {
 	p.usual, p.at = p.usual+(min(took, stallAfter)-p.usual)/8, now
-	if p.long++; took < stallAfter/2 {
+	p.long++
+	if took < stallAfter/2 {
 		p.long = 0
 	}
 	switch {

@@ -121,7 +121,8 @@ func (n *Node) Flush() {
 			Sent: p.lastSent, Echo: p.echo, Grant: p.grant, Unfit: n.unfit(), Leaving: n.leaving, Behind: n.replaying,
 			Asks: p.asking.due, Pace: n.pace.usual, Slow: n.pace.slow, Late: n.comesLate(p), Misses: n.misses, Messages: p.out.messages,
 		})
-		if clear(p.out.messages); p.asking.due {
+		clear(p.out.messages)
+		if p.asking.due {
 			p.asking = asking{sent: p.lastSent}
 		}
 		p.urgent, p.out.first, p.out.messages = false, false, p.out.messages[:0]
@@ -157,12 +158,14 @@ func (n *Node) Receive(f *Frame) {
 		n.dispatch(p, &f.Messages[i])
 	}
 	if p.pressed || p.behind {
-		if n.gauge(p); !p.pressed { // so it can join without waiting for a tick
+		n.gauge(p)
+		if !p.pressed { // so it can join without waiting for a tick
 			n.touchAll(p)
 		}
 	}
 	n.reviewDirty()
-	if p.onTrial = f.Grant != f.Echo; f.Grant <= n.now {
+	p.onTrial = f.Grant != f.Echo
+	if f.Grant <= n.now {
 		p.lease.renew(f.Grant) // only now that the permits reflect what the frame revoked
 		p.askAgain()
 	}
@@ -183,7 +186,8 @@ func (n *Node) greet(p *peer, f *Frame) {
 		n.reopen(p)
 		n.forget(p)
 	}
-	if p.echo = max(p.echo, f.Sent); f.Sent > p.grant && n.mayGrant(p) {
+	p.echo = max(p.echo, f.Sent)
+	if f.Sent > p.grant && n.mayGrant(p) {
 		p.urgent = p.urgent || f.Asks || p.grant == 0 || n.now-p.granted > lapseAfter // it has no lease, or soon will not
 		p.grant, p.granted = f.Sent, n.now
 	}
@@ -202,7 +206,7 @@ func (n *Node) greet(p *peer, f *Frame) {
 func (n *Node) inOrder(p *peer, f *Frame) bool {
 	in := &p.in
 	switch {
-	case f.ToBoot != n.boot || f.Stream != in.want || in.open && f.Seq < in.next:
+	case f.ToBoot != n.boot || f.Stream != in.want || (in.open && f.Seq < in.next):
 		return false
 	case !in.open && f.First, in.open && !f.First && f.Seq == in.next:
 		in.open, in.next = true, f.Seq+1

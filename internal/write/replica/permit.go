@@ -44,7 +44,8 @@ func (p *Permit) Valid(now time.Duration) bool {
 	held := 0
 	for _, l := range p.leases {
 		if int64(now) < l.until.Load() {
-			if held++; held == p.need {
+			held++
+			if held == p.need {
 				return true
 			}
 		}

@@ -39,7 +39,7 @@ func (n *Node) mayRecover(s *shard) bool {
 			intact++
 		}
 	}
-	if !best || missing && (intact < 2 || s.view.GivesUp()) {
+	if !best || (missing && (intact < 2 || s.view.GivesUp())) {
 		s.troubleSince = n.awake
 		return false
 	}

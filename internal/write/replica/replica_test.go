@@ -39,7 +39,8 @@ func TestHistoryAgainstAList(t *testing.T) {
 			require.Equal(t, slices.Contains(list, probe), h.Contains(probe), "seed %d", seed)
 			below := slices.DeleteFunc(slices.Clone(list), func(p cluster.Position) bool { return p.Epoch > probe.Epoch || p.Index > probe.Index })
 			floor, ok := h.maybeFloor(probe)
-			if require.Equal(t, len(below) > 0, ok, "seed %d", seed); ok {
+			require.Equal(t, len(below) > 0, ok, "seed %d", seed)
+			if ok {
 				require.Equal(t, below[len(below)-1], floor, "seed %d", seed)
 			}
 		}

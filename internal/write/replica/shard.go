@@ -132,7 +132,7 @@ func (n *Node) adopt(s *shard, want *cluster.Shard, large bool) {
 	if want.View.Epoch == s.view.Epoch {
 		s.view.RaiseBase(want.View.Base)
 	}
-	if want.View.Epoch < s.view.Epoch || want.View.Epoch == s.view.Epoch && slices.Equal(wanted, s.wanted) {
+	if want.View.Epoch < s.view.Epoch || (want.View.Epoch == s.view.Epoch && slices.Equal(wanted, s.wanted)) {
 		return
 	}
 	if want.View.Epoch > s.view.Epoch || s.view.Epoch == 0 {
@@ -173,8 +173,8 @@ func (n *Node) enter(s *shard, v cluster.View) {
 	s.view, s.member = v, v.Has(n.id)
 	s.adoptedAt, s.troubleSince = n.awake, n.awake
 	s.trusted = v.Token(n.id) == s.token
-	s.forked = !s.trusted && (s.forked || s.precious() && s.contradicts(v.Base))
-	s.doubtful = s.doubtful || v.Epoch > 0 && !s.reachesBase() // part of a peer's log will not make it intact
+	s.forked = !s.trusted && (s.forked || (s.precious() && s.contradicts(v.Base)))
+	s.doubtful = s.doubtful || (v.Epoch > 0 && !s.reachesBase()) // part of a peer's log will not make it intact
 	s.lead = nil
 	for _, l := range s.links {
 		l.awaited, l.proposed = false, false
@@ -301,7 +301,7 @@ func (n *Node) tell(s *shard) {
 // lost, and the shard may have gone on without its joiners' knowledge, so leases are only between earlier members.
 func (n *Node) vouches(l *link) bool {
 	s, prior := l.shard, l.shard.view.PriorMembers()
-	return s.trusted && l.member && !s.apart(n.id, l.peer.id) && (s.opened() || slices.Contains(prior, n.id) && slices.Contains(prior, l.peer.id))
+	return s.trusted && l.member && !s.apart(n.id, l.peer.id) && (s.opened() || (slices.Contains(prior, n.id) && slices.Contains(prior, l.peer.id)))
 }
 
 func flag(f Flags, on bool) Flags {

@@ -90,7 +90,7 @@ func (n *Node) noteToken(c *comeback, token uint64) {
 func (n *Node) overdue(l *link) bool {
 	c := &l.comeback
 	lagging := n.awake-max(l.peer.out.markedAt, l.shard.ledSince) > catchUpGrace
-	return n.recent(c) && (n.quiet(l.peer) || lagging || c.behind && n.awake-max(c.first, l.shard.ledSince) >= catchUpGrace)
+	return n.recent(c) && (n.quiet(l.peer) || lagging || (c.behind && n.awake-max(c.first, l.shard.ledSince) >= catchUpGrace))
 }
 
 func (n *Node) recent(c *comeback) bool { return c.last != 0 && n.awake-c.last < loopRest }

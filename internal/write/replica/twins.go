@@ -17,7 +17,7 @@ func (n *Node) nameTwins(s *shard, next *cluster.View) {
 	}
 	if old.Twins != nil && !slices.ContainsFunc(old.Twins, forgotten) && (!old.Parting || !s.opened()) {
 		// With another number of members, they would be short of grantors.
-		next.Twins, next.Parting = old.Twins, old.Parting || next.Has(old.Twins[0]) && next.Has(old.Twins[1]) && len(next.InSync) != 4
+		next.Twins, next.Parting = old.Twins, old.Parting || (next.Has(old.Twins[0]) && next.Has(old.Twins[1]) && len(next.InSync) != 4)
 		return
 	}
 	if !s.committed() || len(old.InSync) != 3 || len(next.InSync) != 4 || len(next.Dropped) > 0 {

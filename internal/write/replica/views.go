@@ -21,8 +21,10 @@ func (n *Node) Proposals() []cluster.Proposal {
 			continue
 		}
 		c, ok := n.wish(s)
-		if s.wishing = ok; ok {
-			if n.wishing = true; c.fault {
+		s.wishing = ok
+		if ok {
+			n.wishing = true
+			if c.fault {
 				n.failovers++
 			}
 			p := cluster.Proposal{Shard: s.id, View: n.propose(s, c)}
@@ -67,13 +69,14 @@ func (n *Node) propose(s *shard, c change) cluster.View {
 		v.Base = s.log.last
 	}
 	v.Fresh = (s.view.Epoch == 0 || s.view.Fresh) && v.Base == cluster.Position{}
-	if v.LastFresh = s.view.LastFresh; s.view.Fresh {
+	v.LastFresh = s.view.LastFresh
+	if s.view.Fresh {
 		v.LastFresh = s.view.Epoch
 	}
 	v.InSync, v.Tokens = []cluster.ID{n.id}, []uint64{s.token}
 	for _, l := range s.links {
 		founds := s.view.Epoch == 0 && l.wanted && n.offers(l)
-		if c.drop.Has(l.peer.id) || !l.member && !founds && !l.joins() {
+		if c.drop.Has(l.peer.id) || (!l.member && !founds && !l.joins()) {
 			continue
 		}
 		token := s.view.Token(l.peer.id)
@@ -112,7 +115,7 @@ func (l *link) joins() bool { return l.awaited && l.caughtUp() }
 
 // verified reports whether a view may name the peer's present token.
 func (l *link) verified() bool {
-	return l.member && (l.says(Trusted) || l.caughtUp()) || l.joins()
+	return (l.member && (l.says(Trusted) || l.caughtUp())) || l.joins()
 }
 
 // whole reports whether a peer is alive and counts as a copy. A joiner does not yet: it may be gone when the view is made.
@@ -122,12 +125,12 @@ func (n *Node) whole(l *link) bool {
 
 // unresponsive reports whether a peer is dead, or has long failed to learn of the view.
 func (n *Node) unresponsive(l *link) bool {
-	return !n.alive(l.peer) || !l.current() && n.awake-max(l.shard.adoptedAt, l.tokenSince) >= stuckAfter
+	return !n.alive(l.peer) || (!l.current() && n.awake-max(l.shard.adoptedAt, l.tokenSince) >= stuckAfter)
 }
 
 // excused reports whether a peer has asked to be left out, which is no use if we are no better, or its link or disk cannot keep up.
 func (n *Node) excused(l *link) bool {
-	return l.peer.unfit && !n.unfit() || n.hampers(l) || n.yielded(l)
+	return (l.peer.unfit && !n.unfit()) || n.hampers(l) || n.yielded(l)
 }
 
 // hampers reports whether a peer's link or disk is far worse than another member's.
@@ -236,7 +239,7 @@ func (n *Node) burdens(s *shard) (ids cluster.IDs) {
 		func(*link) bool { return true },
 	} {
 		for _, l := range s.links {
-			if !l.member || ids.Has(l.peer.id) || !first(l) || l.wanted && !n.failing(s, l) || n.yields(l) {
+			if !l.member || ids.Has(l.peer.id) || !first(l) || (l.wanted && !n.failing(s, l)) || n.yields(l) {
 				continue
 			}
 			if more := append(slices.Clip(ids), l.peer.id); (n.failing(s, l) || n.copiesWithout(s, more) >= len(s.wanted)) && n.mayDrop(s, more) {
@@ -264,7 +267,7 @@ func (n *Node) myTurn(s *shard, since time.Duration, rival func(*link) bool) boo
 // prefers orders nodes as primaries: the wanted ones as the map lists them, and then the rest.
 func (s *shard) prefers(a, b cluster.ID) bool {
 	i, j := uint(slices.Index(s.wanted, a)), uint(slices.Index(s.wanted, b))
-	return i < j || i == j && a < b
+	return i < j || (i == j && a < b)
 }
 
 // mayFound reports whether we should propose a shard's first view, with the wanted nodes that answer.
@@ -288,7 +291,7 @@ func (n *Node) upkeep(s *shard) (change, bool) {
 		renamed := l.verified() && l.deposed()
 		abandoned := l.proposed && (!n.alive(l.peer) || n.excused(l) || !l.feed.heard) // only a new epoch ends the wait for it
 		due = due || renamed || abandoned
-		c.fault = c.fault || (abandoned || c.drop.Has(l.peer.id)) && n.failing(s, l)
+		c.fault = c.fault || ((abandoned || c.drop.Has(l.peer.id)) && n.failing(s, l))
 	}
 	if due || len(c.drop) > 0 || s.redone() {
 		return c, true
@@ -299,7 +302,7 @@ func (n *Node) upkeep(s *shard) (change, bool) {
 // failing reports whether a peer holds writes up.
 func (n *Node) failing(s *shard, l *link) bool {
 	restarted := l.current() && !l.verified() && n.awake-max(s.adoptedAt, l.tokenSince) >= catchUpGrace
-	return n.unresponsive(l) || n.excused(l) || (restarted || n.overdue(l) || n.looping(l.peer)) && !n.anyQuiet(s, l)
+	return n.unresponsive(l) || n.excused(l) || ((restarted || n.overdue(l) || n.looping(l.peer)) && !n.anyQuiet(s, l))
 }
 
 // anyQuiet reports whether another member has missed its heartbeats without being dead yet. To drop a live member then might
@@ -317,7 +320,7 @@ func (n *Node) handOver(s *shard) (change, bool) {
 	}
 	wanted := slices.Contains(s.wanted, n.id)
 	for _, id := range s.wanted {
-		if l := s.linkTo(id); l != nil && l.member && l.says(Trusted) && n.offers(l) && !n.hampers(l) && n.settled(l.peer) && !n.unheard(id) && (!wanted || l.reachesAll() && n.proven(l.peer) && n.rested(l.peer)) {
+		if l := s.linkTo(id); l != nil && l.member && l.says(Trusted) && n.offers(l) && !n.hampers(l) && n.settled(l.peer) && !n.unheard(id) && (!wanted || (l.reachesAll() && n.proven(l.peer) && n.rested(l.peer))) {
 			return change{primary: id}, true
 		}
 		if wanted {
@@ -332,7 +335,7 @@ func (n *Node) handOver(s *shard) (change, bool) {
 func (n *Node) takeOver(s *shard) (change, bool) {
 	c, p := change{primary: n.id, fault: true}, s.linkTo(s.view.Primary)
 	failed := p == nil || n.unresponsive(p) || p.deposed() // without a link, the primary was our last life
-	failed = failed || n.unheard(s.view.Primary) && !n.unheard(n.id) && !n.unfit()
+	failed = failed || (n.unheard(s.view.Primary) && !n.unheard(n.id) && !n.unfit())
 	if !failed && !n.excused(p) {
 		s.troubleSince = n.awake
 		return c, false

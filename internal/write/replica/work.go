@@ -97,7 +97,7 @@ func (l *link) blocking() bool { return l.member || l.awaited }
 
 func (l *link) fetchable() bool {
 	inFlight := l.peer.out.inFlight()
-	return l.lagging() && !l.shard.heldBack() && (inFlight < catchUpWindow || inFlight < liveWindow && l.blocking())
+	return l.lagging() && !l.shard.heldBack() && (inFlight < catchUpWindow || (inFlight < liveWindow && l.blocking()))
 }
 
 // heldBack reports whether a shard's next task waits for its last, so that the log on disk stays behind ours.
@@ -128,7 +128,8 @@ func (n *Node) TakeWork() *Work {
 	})
 	for _, blocking := range [...]bool{true, false} {
 		for _, l := range n.behind {
-			if s := l.shard; l.blocking() == blocking && l.fetchable() {
+			s := l.shard
+			if l.blocking() == blocking && l.fetchable() {
 				w.Fetches = append(w.Fetches, Fetch{Shard: s.id, From: l.feed.sent + 1, To: s.log.last.Index, link: l, request: l.feed.request})
 			}
 		}
@@ -155,8 +156,11 @@ func (n *Node) Finish(w *Work) {
 	for i := range w.Tasks {
 		if t := &w.Tasks[i]; !t.Late {
 			n.finishTask(t)
-		} else if n.late++; n.late == 1 {
-			n.lateSince = n.awake
+		} else {
+			n.late++
+			if n.late == 1 {
+				n.lateSince = n.awake
+			}
 		}
 	}
 	if len(w.Tasks) > 0 {
@@ -190,7 +194,7 @@ func (n *Node) finishTask(t *Task) {
 		n.breakShard(s)
 		return
 	}
-	if t.edition != s.edition || t.Drop && len(t.Entries) == 0 {
+	if t.edition != s.edition || (t.Drop && len(t.Entries) == 0) {
 		return
 	}
 	s.applied, s.done = true, t.After.Index+uint64(len(t.Entries))

@@ -65,7 +65,8 @@ func (r *Request) exchange() error {
 	r.locate()
 	r.w.pacer.submit(r, r.w.cfg.Source.Map())
 	err := <-r.done
-	if r.w.pacer.leave(); errors.Is(err, errBarredTogether) {
+	r.w.pacer.leave()
+	if errors.Is(err, errBarredTogether) {
 		err = r.exchangeAlone()
 	}
 	if err != nil {
@@ -123,7 +124,7 @@ func (r *Request) settle(written *Written) {
 		histograms []histogramSample
 	)
 	for _, x := range r.rejects {
-		if x.Cause == batch.Standby || x.Cause == batch.Overdue && r.leavesHeld {
+		if x.Cause == batch.Standby || (x.Cause == batch.Overdue && r.leavesHeld) {
 			written.Standby++
 		} else if x.Cause == batch.Guessed {
 			written.Standby, written.Guessed = written.Standby+1, written.Guessed+1

@@ -103,7 +103,8 @@ func (w *Writer) commitSome(ctx context.Context, e *erasure) (failure error) {
 	for id, entry := range e.left { // in any order, so that shards which are stuck do not keep out the rest
 		node := m.Shards[id].View.Primary
 		if !e.light[id] {
-			if removals[node]++; removals[node] > removalsAtOnce {
+			removals[node]++
+			if removals[node] > removalsAtOnce {
 				continue
 			}
 		}

@@ -44,7 +44,7 @@ func (a attempt) why() string {
 // to an earlier primary is not waited for, as that one may be paused or cut off.
 // Should both commit the entry, it counts once, or else a deletion has fenced the later one off.
 func (a attempt) due(primary cluster.Member, via string, epoch uint32, now time.Time) bool {
-	if a.number == 0 || a.fenced || a.to.ID != primary.ID || a.to.Address != primary.Address || via != "" && via != a.via {
+	if a.number == 0 || a.fenced || a.to.ID != primary.ID || a.to.Address != primary.Address || (via != "" && via != a.via) {
 		return true
 	}
 	return a.failure != nil && (a.epoch != epoch || !now.Before(a.retryAt))
@@ -93,7 +93,8 @@ func (w *Writer) deliver(r *round, phased bool) {
 	for ; r.left > 0; r.giveBack(time.Now()) {
 		select {
 		case <-d.replied:
-			if d.receiveAll(false); d.fenced {
+			d.receiveAll(false)
+			if d.fenced {
 				changed = d.send(false)
 			}
 		case <-changed:

@@ -45,7 +45,8 @@ func (d *detours) set(addr, via string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.via = maps.Clone(d.via)
-	if d.via[addr] = via; via == "" {
+	d.via[addr] = via
+	if via == "" {
 		delete(d.via, addr)
 		delete(d.watched, addr)
 	}

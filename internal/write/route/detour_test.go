@@ -23,7 +23,8 @@ func TestWritesGoRoundABrokenLink(t *testing.T) {
 			var mended atomic.Bool
 			var calls [3]atomic.Int64
 			c.Relays, c.Before = true, func(ctx context.Context, node string) error {
-				if calls[node[1]-'0'].Add(1); node == "n1" && !mended.Load() {
+				calls[node[1]-'0'].Add(1)
+				if node == "n1" && !mended.Load() {
 					return broken(ctx, node)
 				}
 				return nil

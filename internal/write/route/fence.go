@@ -55,7 +55,7 @@ func (r *Request) isOpen(now time.Time) bool { return !now.After(r.deadline.Add(
 // withoutExpired refuses the parts that are out of time, or would pass a new fence although their senders may have given up.
 func withoutExpired(parts []part, now time.Time) []part {
 	return slices.DeleteFunc(parts, func(p part) bool {
-		expired := now.After(p.deadline) || !p.isOpen(now) && !slices.Equal(p.fences, p.w.fences.current())
+		expired := now.After(p.deadline) || (!p.isOpen(now) && !slices.Equal(p.fences, p.w.fences.current()))
 		if expired {
 			p.finishPart(errTooLate)
 		}

@@ -21,7 +21,8 @@ func slotOf(k Key, pos uint32) uint64 { return k.a&^0xffff_ffff | uint64(pos+1) 
 func (s *stripe) home(slot uint64) int { return int(slot >> 32 * uint64(len(s.slots)) >> 32) }
 
 func (s *stripe) after(i int) int {
-	if i++; i == len(s.slots) {
+	i++
+	if i == len(s.slots) {
 		return 0
 	}
 	return i
@@ -87,7 +88,8 @@ func (x *keyIndex) remove(k Key, pos uint32) {
 		s.slots[i] = 0
 		s.slots[s.seek(slot)] = slot
 	}
-	if s.used--; s.used < len(s.slots)/4-8 {
+	s.used--
+	if s.used < len(s.slots)/4-8 {
 		s.resize()
 	}
 }

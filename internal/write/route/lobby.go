@@ -89,7 +89,8 @@ func (a *arrival) readAll(limit int64) (last *chunk, n int, _ error) {
 			last, n = a.lobby.newChunk(), 0
 		}
 		more, err := a.Read(last[n:min(chunkBytes, int64(n)+limit-a.got)])
-		if n += more; errors.Is(err, io.EOF) {
+		n += more
+		if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
 			return last, 0, fault.Refused("reading the body: %w", err)
@@ -115,7 +116,7 @@ func (a *arrival) keep(c *chunk) error {
 	}
 	for a.err == nil && a.held() < l.largest.held() && l.countedLocked()+chunkBytes > l.room {
 		if !a.awaitDiskLocked() && !l.cutStalledLocked() {
-			l.putOutLocked(l.slowestLocked(-1, func(b *arrival) bool { return b == a || b != l.largest && b.held() > 0 }), errCrowdedOut)
+			l.putOutLocked(l.slowestLocked(-1, func(b *arrival) bool { return b == a || (b != l.largest && b.held() > 0) }), errCrowdedOut)
 		}
 	}
 	if a.err != nil {
@@ -147,7 +148,7 @@ func (l *lobby) slowestLocked(bySize int64, eligible func(*arrival) bool) (slowe
 			continue
 		}
 		waited := min(a.waitedInAll(now), slowTime)
-		if slowest == nil || waited > longest || waited == longest && bySize*(a.held()-slowest.held()) > 0 {
+		if slowest == nil || waited > longest || (waited == longest && bySize*(a.held()-slowest.held()) > 0) {
 			slowest, longest = a, waited
 		}
 	}

@@ -41,7 +41,8 @@ func newsPrimaries(m *cluster.Map) (nodes []string) {
 func newTarget(t *testing.T, c *routetest.Cluster, w *route.Writer, instance string) (commit func() error) {
 	m, body := c.Map(), target{}
 	for name := "m"; ; name += "x" {
-		if body.lset = labels.FromStrings("__name__", name, "instance", instance); !slices.Contains(newsPrimaries(m), string(m.Shards[m.ShardOf(body.lset)].View.Primary)) {
+		body.lset = labels.FromStrings("__name__", name, "instance", instance)
+		if !slices.Contains(newsPrimaries(m), string(m.Shards[m.ShardOf(body.lset)].View.Primary)) {
 			break
 		}
 	}

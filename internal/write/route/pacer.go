@@ -80,7 +80,8 @@ func (p *pacer) submitWhole(r *Request, m *cluster.Map) {
 		p.departLocked(now)
 		return
 	}
-	if p.due = now.Add(wait); p.timer == nil {
+	p.due = now.Add(wait)
+	if p.timer == nil {
 		p.timer = time.AfterFunc(wait, p.expire)
 	} else {
 		p.timer.Reset(wait)

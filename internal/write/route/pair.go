@@ -52,7 +52,8 @@ func oddID(hash uint32) uint32 { return max(hash|1, batch.History+2) }
 
 // From names the request's sender. It must come before Resolve.
 func (r *Request) From(o Origin) {
-	if r.keepLabel = o.KeepLabel; o.History {
+	r.keepLabel = o.KeepLabel
+	if o.History {
 		r.replica, r.source, r.interval = batch.History, o.Source, o.Interval
 	} else if o.Replica != "" {
 		r.replica = replicaID(o.Pair, o.Replica)
@@ -109,9 +110,10 @@ func (g graces) left(replica uint32) bool {
 func (r *Request) judgeBacklog() {
 	olderThan := func(age time.Duration) bool {
 		cutoff := r.w.cfg.Now().Add(-age).UnixMilli()
-		return len(r.floats) > 0 && r.floats[0].t < cutoff || len(r.histograms) > 0 && r.histograms[0].t < cutoff
+		return (len(r.floats) > 0 && r.floats[0].t < cutoff) || (len(r.histograms) > 0 && r.histograms[0].t < cutoff)
 	}
-	if r.patient = olderThan(backlogAge); r.patient {
+	r.patient = olderThan(backlogAge)
+	if r.patient {
 		r.replaying = olderThan(replayAge)
 	}
 }
@@ -128,16 +130,18 @@ func (r *Request) awaitOthers(round time.Duration) {
 		if r.waited != 0 && round > stalledRound {
 			g.began.Remove(r.overdue)
 		}
-		if r.patient = g.left(r.overdue); r.waited == 0 {
+		r.patient = g.left(r.overdue)
+		if r.waited == 0 {
 			r.waitsUntil = time.Now().Add(writerGrace)
 		}
 		// Other requests renew the grace while the writer's backlog moves. The shard holds the samples meanwhile, as durably as any.
 		r.waited, r.leavesHeld = r.overdue, r.patient && (!time.Now().Before(r.waitsUntil) || time.Until(r.deadline) < stalledRound)
-		waits = waits || r.patient && !r.leavesHeld
+		waits = waits || (r.patient && !r.leavesHeld)
 	case r.waited != 0 && r.patient && !r.leavesHeld: // the writer came, and is worth a whole wait again
 		g.began.Remove(r.waited)
 	}
-	if r.overdue, r.alone = 0, 0; waits {
+	r.overdue, r.alone = 0, 0
+	if waits {
 		pulse.Sleep(r.w.ctx, overdueRetry)
 	}
 }

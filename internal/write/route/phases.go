@@ -36,7 +36,8 @@ func (p *phases) submit(r *Request, plan *phasePlan) bool {
 	if tick := current / cluster.WritePhases; tick != p.tick {
 		p.tick, p.size = tick, 0
 	}
-	if p.size += r.size; p.closed || p.size > largeTick {
+	p.size += r.size
+	if p.closed || p.size > largeTick {
 		return false
 	}
 	for phase, part := range parts {
@@ -58,7 +59,8 @@ func (p *phases) armLocked(from int64, now time.Time) {
 		if len(p.waiting[due%cluster.WritePhases]) == 0 {
 			continue
 		}
-		if wait := time.Duration(due*int64(phaseLength) - now.UnixNano()); p.timer == nil {
+		wait := time.Duration(due*int64(phaseLength) - now.UnixNano())
+		if p.timer == nil {
 			p.timer = time.AfterFunc(wait, p.expire)
 		} else if due != p.due {
 			p.timer.Reset(wait)
@@ -93,7 +95,8 @@ func (p *phases) departLocked(phase int) {
 func (p *phases) close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.closed, p.due = true, 0; p.timer != nil {
+	p.closed, p.due = true, 0
+	if p.timer != nil {
 		p.timer.Stop()
 	}
 	for phase := range p.waiting {

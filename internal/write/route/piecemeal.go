@@ -60,7 +60,8 @@ func (w *Writer) deletePiecemeal(ctx context.Context, d batch.Deletion, whole *e
 		}
 		switch halves := p.halves(m.Floor, w.cfg.Now().UnixMilli()); {
 		case err == nil:
-			if todo, whole.openUntil = todo[1:], e.openUntil; !e.light[p.shard] {
+			todo, whole.openUntil = todo[1:], e.openUntil
+			if !e.light[p.shard] {
 				waitUntil, misfits = time.Now().Add(roomReturns), 0
 			}
 		case !errors.Is(err, errNoRoom):

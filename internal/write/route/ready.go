@@ -23,7 +23,8 @@ func (w *Writer) Ready(ctx context.Context) error {
 		if ok && (p.State != cluster.Down || asked[p.ID]) {
 			continue
 		}
-		if asked[p.ID] = true; !ok {
+		asked[p.ID] = true
+		if !ok {
 			return errNoPrimary(id)
 		}
 		probes.Go(func() error {

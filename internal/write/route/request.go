@@ -192,7 +192,8 @@ func (r *Request) begin(w *Writer, m *cluster.Map, reserved int64, since Moment,
 	r.newest, r.behind = max(now, m.Clock)+MaxAhead.Milliseconds(), now < m.Clock-time.Minute.Milliseconds()
 	r.beforeFloor = now < m.Floor
 	// A floor of 0 is one that was never set. Differences of times must not overflow.
-	if r.oldest = m.Floor; m.Floor <= 0 {
+	r.oldest = m.Floor
+	if m.Floor <= 0 {
 		r.oldest = math.MinInt64 / 4
 	}
 	if r.done == nil {
@@ -290,7 +291,7 @@ func (r *Request) Describe(key Key, token uint32) {
 }
 
 func (r *Request) rejectTime(t int64) {
-	if t > r.newest && r.behind || t < r.oldest && r.beforeFloor {
+	if (t > r.newest && r.behind) || (t < r.oldest && r.beforeFloor) {
 		r.unjudged = true
 	} else if t > r.newest {
 		r.reject(len(r.series)-1, t, "too_new", errAhead)
@@ -304,7 +305,8 @@ func (r *Request) reject(series int, t int64, reason string, why error) {
 		r.first = rejection{token, t, why}
 	}
 	r.rejected++
-	if s := &r.series[series]; r.streams.body != nil {
+	s := &r.series[series]
+	if r.streams.body != nil {
 		s.unsent = true
 		r.update(s.token, func(st *standing) { st.reason, st.why = reason, why })
 	}

@@ -55,7 +55,8 @@ func (r *Request) Full() bool { return r.size+r.held > r.reserved && r.grow() !=
 
 // grow reserves what the request holds, and an eighth more. Its error sticks.
 func (r *Request) grow() error {
-	if size := r.size + r.held; r.full == nil {
+	size := r.size + r.held
+	if r.full == nil {
 		r.full = r.Reserve(max(size, min(size+size/8, r.w.MaxRequest())))
 	}
 	return r.full

@@ -54,7 +54,8 @@ func (r *Request) defineUntil(full func() bool) (i int, _ error) {
 		} else if !errors.Is(err, ErrBadRefs) {
 			return i, err
 		}
-		if s.bad = err != nil; s.bad {
+		s.bad = err != nil
+		if s.bad {
 			if firstBad == nil {
 				firstBad = fmt.Errorf("invalid labels: %w", err)
 			}

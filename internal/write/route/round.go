@@ -66,7 +66,8 @@ func (s shardSet) all() iter.Seq[cluster.ShardID] {
 
 func (w *Writer) runRound(parts []part, phased bool) {
 	start := time.Now()
-	if parts = withoutExpired(parts, start); len(parts) == 0 {
+	parts = withoutExpired(parts, start)
+	if len(parts) == 0 {
 		return
 	}
 	r := w.rounds.Get().(*round)
@@ -140,7 +141,8 @@ func (r *round) merge(n uint32, part *part, touched shardSet) {
 			s := &req.series[f.series]
 			ref, from = s.ref, req.sender(s)
 		}
-		if p.builder.From(from); from.Replica == batch.History && (i == part.floats.from || req.floats[i-1].series != f.series) {
+		p.builder.From(from)
+		if from.Replica == batch.History && (i == part.floats.from || req.floats[i-1].series != f.series) {
 			p.builder.EndRun()
 		}
 		p.builder.Float(ref, f.t, f.v)
@@ -151,7 +153,8 @@ func (r *round) merge(n uint32, part *part, touched shardSet) {
 		h := &req.histograms[i]
 		s := &req.series[h.series]
 		p := r.parcel(s.shard)
-		if p.builder.From(req.sender(s)); req.replica == batch.History && (i == part.histograms.from || req.histograms[i-1].series != h.series) {
+		p.builder.From(req.sender(s))
+		if req.replica == batch.History && (i == part.histograms.from || req.histograms[i-1].series != h.series) {
 			p.builder.EndRun()
 		}
 		p.builder.Histogram(s.ref, h.t, h.h, h.fh)
@@ -192,7 +195,8 @@ func (r *round) commit(id cluster.ShardID, res *batch.Result) error {
 			req.mu.Unlock()
 		}
 	}
-	if r.drop(id); r.anyOne {
+	r.drop(id)
+	if r.anyOne {
 		r.dropAll()
 	}
 	return nil
@@ -225,7 +229,8 @@ func (r *round) giveBack(now time.Time) {
 		for at < len(r.pending) && r.pending[at]&touched[at] == 0 {
 			at++
 		}
-		if r.cursors[i] = at; at == len(r.pending) {
+		r.cursors[i] = at
+		if at == len(r.pending) {
 			r.finish(i, nil)
 		} else if now.After(req.deadline) {
 			id := at*64 + bits.TrailingZeros64(r.pending[at]&touched[at])

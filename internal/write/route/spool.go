@@ -116,7 +116,8 @@ func (l *lobby) moveLocked(a *arrival, buffer []byte) (err error) {
 		}
 		return nil
 	}
-	if a.file = file; err == nil {
+	a.file = file
+	if err == nil {
 		a.filed, s.used = at+size, s.used+size
 		l.freeLocked(a, n)
 	}

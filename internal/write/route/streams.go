@@ -86,7 +86,8 @@ func (r *Request) labelsOf(s *series) (err error) {
 		return err
 	}
 	d, from := r.streams.standings[s.token].distance, body.Sender(s.token)
-	if r.list, s.replica = body.LabelsAt(r.list[:0], s.token, d), from.Replica; d == OfProcess || d == OfStream && from.Start == 0 {
+	r.list, s.replica = body.LabelsAt(r.list[:0], s.token, d), from.Replica
+	if d == OfProcess || (d == OfStream && from.Start == 0) {
 		s.replica = 0 // no other sender has those labels
 	}
 	return nil
@@ -116,7 +117,8 @@ func (r *Request) holdFollowers() {
 	}
 	r.floats = slices.DeleteFunc(r.floats, func(f floatSample) bool {
 		s := &r.series[f.series]
-		if s.unsent = r.streams.body.Sender(s.token).Role == batch.Follows; s.unsent {
+		s.unsent = r.streams.body.Sender(s.token).Role == batch.Follows
+		if s.unsent {
 			r.streams.followers = append(r.streams.followers, f)
 		}
 		return s.unsent
@@ -180,7 +182,8 @@ func (r *Request) seekPasts() error {
 	for _, x := range r.rejects {
 		answered := r.streams.seeks[r.series[r.floats[x.Index].series].token]
 		r.update(answered.token, func(st *standing) {
-			if st.past |= answered.meaning; x.Cause == batch.Found {
+			st.past |= answered.meaning
+			if x.Cause == batch.Found {
 				st.past |= batch.Then
 			}
 		})

@@ -120,7 +120,8 @@ func (t *table) lookUpSome(list []series) (searched int) {
 			s.place, ahead, wrong = t.use(&ahead[0]), ahead[1:], 0
 			continue
 		}
-		if wrong++; wrong%prefetchRun == lostAfter {
+		wrong++
+		if wrong%prefetchRun == lostAfter {
 			t.prefetch(list[i:min(i+prefetchRun, len(list))])
 		}
 		s.place = place{ref: noRef}
@@ -158,7 +159,7 @@ func (t *table) put(list ...series) {
 		k, p := list[i].key.stored(), list[i].place
 		pos, found := t.find(k)
 		if !found {
-			if t.keys >= maxKeys || t.limit > 0 && t.keys >= t.limit {
+			if t.keys >= maxKeys || (t.limit > 0 && t.keys >= t.limit) {
 				continue
 			}
 			pos = t.take()

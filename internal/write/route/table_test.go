@@ -83,7 +83,8 @@ func TestTableAgreesWithAMap(t *testing.T) {
 			default:
 				tab.lookUp(some)
 				for _, s := range some {
-					if lastUse[s.key] = period; s.place != cmp.Or(known[s.key], place{ref: noRef}) {
+					lastUse[s.key] = period
+					if s.place != cmp.Or(known[s.key], place{ref: noRef}) {
 						t.Fatalf("%v is at %v", s, known[s.key])
 					}
 				}

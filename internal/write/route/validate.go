@@ -32,7 +32,8 @@ func canonical(list []labels.Label, b *labels.ScratchBuilder) (labels.Labels, er
 	size, named := 0, false
 	for i, l := range list {
 		var err error
-		switch size += len(l.Name) + len(l.Value); {
+		size += len(l.Name) + len(l.Value)
+		switch {
 		case len(l.Name) > MaxNameBytes:
 			err = fmt.Errorf("a label name is longer than %d bytes", MaxNameBytes)
 		case len(l.Value) > MaxValueBytes:

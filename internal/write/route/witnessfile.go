@@ -110,7 +110,8 @@ func (w *witness) write(buf []byte) []byte {
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if f.writing = nil; err != nil {
+	f.writing = nil
+	if err != nil {
 		w.markLocked(from, to)
 	}
 	close(done)

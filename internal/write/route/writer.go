@@ -175,7 +175,8 @@ func (w *Writer) BeginSince(ctx context.Context, size int64, since Moment) (*Req
 	if !fits {
 		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
-		if m = w.awaitMap(ctx); m == nil {
+		m = w.awaitMap(ctx)
+		if m == nil {
 			return nil, errNoMap
 		}
 		if w.memory.Acquire(ctx, size) != nil {

@@ -239,7 +239,7 @@ func (c *Cluster) applyLocked(shard cluster.ShardID, b *batch.Batch) (res batch.
 		}
 		var from batch.Sender
 		if i := slices.IndexFunc(b.Runs, func(r batch.Run) bool {
-			return x.Histogram && x.Index < r.Histograms || !x.Histogram && x.Index < r.Floats
+			return (x.Histogram && x.Index < r.Histograms) || (!x.Histogram && x.Index < r.Floats)
 		}); i >= 0 {
 			from = b.Runs[i].Sender
 		}
@@ -270,7 +270,8 @@ func (c *Cluster) applyLocked(shard cluster.ShardID, b *batch.Batch) (res batch.
 		store(batch.Reject{Index: i}, s.Ref, s.T, s.V)
 	}
 	for i, s := range b.Histograms {
-		if x := (batch.Reject{Index: i, Histogram: true}); s.H != nil {
+		x := (batch.Reject{Index: i, Histogram: true})
+		if s.H != nil {
 			store(x, s.Ref, s.T, s.H)
 		} else {
 			store(x, s.Ref, s.T, s.FH)

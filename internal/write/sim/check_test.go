@@ -49,7 +49,8 @@ func (w *world) write(shard cluster.ShardID, d time.Duration) bool {
 		return slices.ContainsFunc(tries, func(c *client) bool { return c.status == batch.Committed })
 	}
 	for end := w.now + d; w.now < end && w.err == nil; {
-		if tries = append(tries, w.offer(shard)); w.runUntil(min(100*ms, end-w.now), acked) {
+		tries = append(tries, w.offer(shard))
+		if w.runUntil(min(100*ms, end-w.now), acked) {
 			return true
 		}
 	}
@@ -60,7 +61,8 @@ func (w *world) resolve(c *client, status batch.Status) {
 	if c.status != 0 {
 		w.failf("a write was resolved twice")
 	}
-	if c.status = status; status != batch.Committed {
+	c.status = status
+	if status != batch.Committed {
 		return
 	}
 	w.count["acknowledged"]++

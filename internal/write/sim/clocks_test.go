@@ -25,7 +25,8 @@ func (p *process) beginRead(id cluster.ShardID) {
 		return
 	}
 	r := read{id, p.permits[id].Ticket, p.Now(), p.stores[id], p.w.ledgers[id].acked}
-	if p.reads = append(p.reads, r); !r.found.holds(r.owed) {
+	p.reads = append(p.reads, r)
+	if !r.found.holds(r.owed) {
 		p.w.count["stale read under a lease"]++
 	}
 	p.after(1000, func() { p.core.Ask(id, r.since, false) })
@@ -63,7 +64,8 @@ func (w *world) freeze(n *node, d time.Duration) {
 }
 
 func (w *world) hiddenPause(n *node) {
-	if w.freeze(n, w.lasting()); w.chance(0.5) {
+	w.freeze(n, w.lasting())
+	if w.chance(0.5) {
 		w.isolate(n)
 	}
 }

@@ -50,7 +50,8 @@ func (w *world) apply(shard cluster.ShardID, prev *state, pos cluster.Position, 
 	if len(data) == valueSize {
 		next.value = binary.LittleEndian.Uint64(data)
 	}
-	if next.began = pos.Epoch; prev != nil {
+	next.began = pos.Epoch
+	if prev != nil {
 		next.began, next.redone = prev.began, prev.redone
 	}
 	if string(data) == lostDeletion {

@@ -44,7 +44,8 @@ func (w *world) endure(kinds func(*world) []func(*node), story func(string, ...a
 	w.heal()
 	busy = false
 	w.run(12 * time.Second) // for late frames, and for nodes with slow disks to count as fit again
-	if w.requireHealthy(); w.current().Copies == 3 && w.err == nil {
+	w.requireHealthy()
+	if w.current().Copies == 3 && w.err == nil {
 		w.loseOne()
 		w.heal()
 	}
@@ -59,7 +60,8 @@ func (w *world) load(on *bool) {
 	} else {
 		w.offer(shard)
 	}
-	if pause := []time.Duration{5 * ms, 100 * ms, 400 * ms}[w.rng.IntN(3)]; *on {
+	pause := []time.Duration{5 * ms, 100 * ms, 400 * ms}[w.rng.IntN(3)]
+	if *on {
 		w.after(w.between(0, pause), func() { w.load(on) })
 	}
 }
@@ -100,7 +102,8 @@ func (w *world) block(kind string, rule func(from, to int) bool) {
 	var routes [][2]int
 	for from := range len(w.nodes) + 1 {
 		for to := range len(w.nodes) + 1 {
-			if route := [2]int{from, to}; from != to && rule(from, to) {
+			route := [2]int{from, to}
+			if from != to && rule(from, to) {
 				routes, w.blocked[route] = append(routes, route), true
 			}
 		}
@@ -154,7 +157,7 @@ func (w *world) mayBreak() bool { return w.count["heal"] == 0 && !w.unmounted }
 
 // wound reports whether a node may lose data now.
 func (w *world) wound(n *node) bool {
-	if w.current().Copies < 2 || w.wounded != nil && w.wounded != n || w.unmounted {
+	if w.current().Copies < 2 || (w.wounded != nil && w.wounded != n) || w.unmounted {
 		return false
 	}
 	w.wounded, w.woundedAt = n, w.now
@@ -198,7 +201,8 @@ func (w *world) haunt(ghost *node) {
 	w.after(w.between(3*time.Second, longestFault), func() {
 		w.note("meeting", ghost.id, other.id)
 		other.kill(true)
-		if w.checkWound(); w.chance(0.5) && w.wound(other) {
+		w.checkWound()
+		if w.chance(0.5) && w.wound(other) {
 			w.note("old disk", other.id)
 			other.disk = old
 		}

@@ -96,7 +96,7 @@ func (w *world) rivals(first *node) {
 	clear(w.blocked)
 	near := w.rng.Uint32()&w.rng.Uint32() | 1<<second.index
 	w.block("one-way partition", func(from, to int) bool {
-		return to == w.controller() && near>>from&1 == 0 || from == w.controller() && near>>to&1 == 0
+		return (to == w.controller() && near>>from&1 == 0) || (from == w.controller() && near>>to&1 == 0)
 	})
 	w.note("lost log back")
 	w.lead(lost)

@@ -19,7 +19,8 @@ func (s scene) longestWait(d time.Duration) (longest, total time.Duration) {
 				last, tries = s.now, nil
 			}
 		}
-		if longest = max(longest, wait); last == s.now && wait > time.Second {
+		longest = max(longest, wait)
+		if last == s.now && wait > time.Second {
 			total += wait
 		}
 		tries = append(tries, s.offer(0))

@@ -63,7 +63,8 @@ type sameTokens struct {
 }
 
 func (s *sameTokens) Uint64() (u uint64) {
-	if u, s.first = s.first, 0; u != 0 {
+	u, s.first = s.first, 0
+	if u != 0 {
 		return u
 	}
 	return s.Source.Uint64()
@@ -83,7 +84,8 @@ func (n *node) start() {
 	var found []replica.Found
 	for id := range cluster.ShardID(shards) {
 		var f replica.Found
-		if f, p.logs[id] = n.disk.recover(id); f.Log.Last().Index > 0 {
+		f, p.logs[id] = n.disk.recover(id)
+		if f.Log.Last().Index > 0 {
 			found = append(found, f)
 			p.bringTo(id, f.Log.At(f.Commit))
 		}
@@ -248,10 +250,11 @@ func (p *process) startWork() {
 func (p *process) applyTasks(tasks []replica.Task) {
 	for i := range tasks {
 		t := &tasks[i]
-		if t.Late || t.Drop && len(t.Entries) == 0 {
+		if t.Late || (t.Drop && len(t.Entries) == 0) {
 			continue
 		}
-		if t.Failed = p.forfeited[t.Shard]; t.Failed {
+		t.Failed = p.forfeited[t.Shard]
+		if t.Failed {
 			continue
 		}
 		if p.w.wounded == p.node && p.w.chance(0.02) && p.w.mayBreak() {
@@ -284,7 +287,8 @@ func (p *process) bringTo(id cluster.ShardID, pos cluster.Position) {
 		}
 		s = p.w.apply(id, s, r.Pos, r.Data)
 	}
-	if p.stores[id], p.open[id] = s, true; s.position() != pos {
+	p.stores[id], p.open[id] = s, true
+	if s.position() != pos {
 		p.w.failf("%s cannot bring shard %d to %v, only to %v", p.id, id, pos, s.position())
 	}
 }

@@ -14,7 +14,8 @@ import (
 func (s scene) slowestWrite(d time.Duration) (slowest time.Duration) {
 	for start := s.now; s.now < start+d; s.run(100 * ms) {
 		began, c := s.now, s.offer(0)
-		if s.await("the write ends", func() bool { return c.status != 0 }); began > start+d/2 {
+		s.await("the write ends", func() bool { return c.status != 0 })
+		if began > start+d/2 {
 			slowest = max(slowest, s.now-began)
 		}
 	}
@@ -88,7 +89,8 @@ func TestAPrimaryWhoseDiskHangsMakesWayForACopyThatReturns(t *testing.T) {
 			play(t, func(s scene) {
 				old := s.c.disk.snapshot()
 				s.commit()
-				if s.c.kill(true); dropped {
+				s.c.kill(true)
+				if dropped {
 					s.commit()
 					s.run(5 * time.Second)
 				}

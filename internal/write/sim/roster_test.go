@@ -54,7 +54,8 @@ func (w *world) callRoll(n *node) {
 }
 
 func (w *world) welcome(n *node) {
-	if w.heard[n.index] = w.now; !w.down && !w.current().Live(n.id) {
+	w.heard[n.index] = w.now
+	if !w.down && !w.current().Live(n.id) {
 		w.note("marked up", n.id)
 		w.publish(func(m *cluster.Map) { m.Members[n.id], m.Departed = n.member(), without(m.Departed, n.id) })
 	}
@@ -125,7 +126,7 @@ func (w *world) unmount(*node) {
 		acked := w.ledgers[id].acked
 		return acked != nil && slices.ContainsFunc(w.view(id).InSync, func(m cluster.ID) bool { return !w.node(m).disk.has(id, acked) })
 	}
-	if w.wounded != nil || slices.ContainsFunc(w.shards(), short) || w.woundedAt > 0 && w.now-w.woundedAt < longestFault || w.current().Copies < 2 {
+	if w.wounded != nil || slices.ContainsFunc(w.shards(), short) || (w.woundedAt > 0 && w.now-w.woundedAt < longestFault) || w.current().Copies < 2 {
 		return
 	}
 	w.note("all empty")

@@ -78,7 +78,7 @@ type events []event
 func (e events) Len() int      { return len(e) }
 func (e events) Swap(i, j int) { e[i], e[j] = e[j], e[i] }
 func (e events) Less(i, j int) bool {
-	return e[i].at < e[j].at || e[i].at == e[j].at && e[i].serial < e[j].serial
+	return e[i].at < e[j].at || (e[i].at == e[j].at && e[i].serial < e[j].serial)
 }
 func (e *events) Push(x any) { *e = append(*e, x.(event)) }
 func (e *events) Pop() any {
@@ -213,7 +213,7 @@ func (w *world) decide(from *node, proposals []cluster.Proposal) {
 	}
 	proposals = slices.DeleteFunc(slices.Clone(proposals), func(p cluster.Proposal) bool {
 		epoch := w.view(p.Shard).Epoch
-		return p.View.Epoch != epoch+1 && (!w.bugs.reuseEpoch || p.View.Epoch != epoch) || w.current().Thins(p) || w.current().Loses(p)
+		return (p.View.Epoch != epoch+1 && (!w.bugs.reuseEpoch || p.View.Epoch != epoch)) || w.current().Thins(p) || w.current().Loses(p)
 	})
 	if w.down || len(proposals) == 0 {
 		return

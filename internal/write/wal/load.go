@@ -61,7 +61,8 @@ func (l *Log) loadSegment(start int64, last bool, room *bytes.Buffer) error {
 		}
 	})
 	missing := len(l.segments) > 0 && start != l.end
-	if l.damaged = l.damaged || damaged || missing || holes || !last && end < written(b); l.damaged && l.mirrored {
+	l.damaged = l.damaged || damaged || missing || holes || (!last && end < written(b))
+	if l.damaged && l.mirrored {
 		return l.errLost()
 	}
 	if last && holes { // It may be read again some day, so nothing is cut off.

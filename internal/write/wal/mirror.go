@@ -96,7 +96,7 @@ func (l *Log) mend(start int64) error {
 	}
 	mended := mergeGroups(found[0], found[1], start)
 	for i, path := range paths {
-		if holed[i] || !bytes.Equal(found[i][:written(found[i])], mended[:written(mended)]) || len(found[i]) < len(mended) && i == 0 {
+		if holed[i] || !bytes.Equal(found[i][:written(found[i])], mended[:written(mended)]) || (len(found[i]) < len(mended) && i == 0) {
 			if err := replaceFile(path, mended); err != nil {
 				return err
 			}

@@ -76,7 +76,8 @@ func (l *Log) Trim(needed func(cluster.ShardID) uint64, keepFor time.Duration, k
 		// One at a time, so that a crash cannot leave a hole.
 		err = errors.Join(err, seg.onBoth((*os.File).Close), l.removeMirror(seg.start), os.Remove(l.path(seg.start)), wire.SyncDir(l.dir))
 	}
-	if l.makeBlank(); err != nil {
+	l.makeBlank()
+	if err != nil {
 		return fmt.Errorf("trim the write-ahead log: %w", err)
 	}
 	return nil
@@ -87,7 +88,7 @@ func (l *Log) detachLocked(needed func(cluster.ShardID) uint64, keepFor time.Dur
 	defer l.mu.Unlock()
 	count, now := 0, l.opts.Now()
 	for _, seg := range l.segments {
-		if seg == l.active || now.Sub(seg.born) < keepFor && l.end-seg.start <= keepBytes {
+		if seg == l.active || (now.Sub(seg.born) < keepFor && l.end-seg.start <= keepBytes) {
 			break
 		}
 		count++

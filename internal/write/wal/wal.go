@@ -136,7 +136,8 @@ func (l *Log) appendLocked(records []Record) error {
 		b = appendSegmentHeader(b)
 	}
 	b, l.offsets = appendGroup(b, l.offsets[:0], seg.end+int64(len(b)), records)
-	if l.buf = nil; cap(b) <= maxKeptBytes {
+	l.buf = nil
+	if cap(b) <= maxKeptBytes {
 		l.buf = wire.Reuse(b)
 	}
 	// A failed fsync may drop the pages that it could not write, so a retry always writes them again.
@@ -162,13 +163,15 @@ func (l *Log) appendLocked(records []Record) error {
 
 // prepareLocked makes l.active a segment that ends cleanly and has room.
 func (l *Log) prepareLocked() error {
-	if seg := l.active; l.ragged {
+	seg := l.active
+	if l.ragged {
 		if err := seg.onBoth(func(f *os.File) error { return errors.Join(f.Truncate(seg.end-seg.start), l.opts.Sync(f)) }); err != nil {
 			return err
 		}
 		l.ragged = false
 	}
-	if l.maybeSealLocked(); l.active != nil {
+	l.maybeSealLocked()
+	if l.active != nil {
 		return nil
 	}
 	f, err := l.createLocked(l.path(l.end))

@@ -62,7 +62,8 @@ func TestSplicedEqualsWhole(t *testing.T) {
 			}
 			keep := e.Guess(want, want.End()-step*int64(rng.IntN(20)-2), 0)
 			fresh := tail(want.Slice(keep, want.N), version)
-			if fresh.Changed = changed; keep > 0 && e.Check(want, fresh) == keep {
+			fresh.Changed = changed
+			if keep > 0 && e.Check(want, fresh) == keep {
 				e, hits = e.Extend(want, fresh), hits+1
 			} else {
 				e = cache.New(tail(want, version))
@@ -86,7 +87,8 @@ func TestCheck(t *testing.T) {
 		t.Helper()
 		fresh := tail(want.Slice(30, 40), nil)
 		fresh.Notes = []string{"another", "a note"}
-		if change(fresh); e.Check(want, fresh) != holds {
+		change(fresh)
+		if e.Check(want, fresh) != holds {
 			t.Errorf("%s: %d steps hold, want %d", name, e.Check(want, fresh), holds)
 		}
 	}
@@ -115,10 +117,12 @@ func TestLRUIsBoundedInBytesAndTime(t *testing.T) {
 	if c.Bytes() != 800 || c.Get(1, now) != 1 || c.Get(13, now) != 0 || c.Get(14, now) != 14 {
 		t.Errorf("it holds %d bytes, or the wrong items", c.Bytes())
 	}
-	if c.Put(1, 1, 101, now); c.Get(1, now) != 0 {
+	c.Put(1, 1, 101, now)
+	if c.Get(1, now) != 0 {
 		t.Error("an oversized value, or the one that it replaces, was kept")
 	}
-	if c.Put(0, 0, 5, now.Add(time.Hour)); c.Bytes() != 5 {
+	c.Put(0, 0, 5, now.Add(time.Hour))
+	if c.Bytes() != 5 {
 		t.Errorf("%d bytes are left after an idle hour", c.Bytes())
 	}
 }
@@ -126,12 +130,14 @@ func TestLRUIsBoundedInBytesAndTime(t *testing.T) {
 func TestItemsThatAreUsedOnceDisplaceNothingAndGoSoon(t *testing.T) {
 	c, now := cache.NewLRU[int, int](16_000), time.Unix(0, 0)
 	for i := 1; i <= 1000; i++ {
-		if c.Put(i, i, 100, now); i <= 10 {
+		c.Put(i, i, 100, now)
+		if i <= 10 {
 			c.Get(i, now)
 		}
 	}
 	now = now.Add(3 * time.Minute)
-	if c.Put(0, 0, 100, now); c.Get(1, now) != 1 || c.Bytes() != 2000 {
+	c.Put(0, 0, 100, now)
+	if c.Get(1, now) != 1 || c.Bytes() != 2000 {
 		t.Errorf("it holds %d bytes, or has lost an item in use", c.Bytes())
 	}
 }
@@ -155,13 +161,14 @@ func TestSharedRoundsBeginAfterTheirCallersArrive(t *testing.T) {
 					}
 					return began, ctx.Err()
 				})
-				if impatient := i%7 == 0; impatient != errors.Is(err, context.DeadlineExceeded) || err == nil && began.Before(arrived) {
+				if impatient := i%7 == 0; impatient != errors.Is(err, context.DeadlineExceeded) || (err == nil && began.Before(arrived)) {
 					t.Errorf("caller %d arrived at %v and got a round from %v, or %v", i, arrived, began, err)
 				}
 			})
 			time.Sleep(time.Millisecond)
 		}
-		if wg.Wait(); runs.Load() > 100 {
+		wg.Wait()
+		if runs.Load() > 100 {
 			t.Errorf("1000 callers made %d rounds", runs.Load())
 		}
 	})
@@ -184,7 +191,8 @@ func TestLatenessFollowsAMetricsLateSource(t *testing.T) {
 	if behind("late") < 4*time.Minute || behind("unknown") > time.Minute || behind("imported") > 20*time.Minute {
 		t.Errorf("it expects writes %v, %v and %v behind", behind("late"), behind("unknown"), behind("imported"))
 	}
-	if now = now.Add(time.Hour); behind("late") > time.Minute {
+	now = now.Add(time.Hour)
+	if behind("late") > time.Minute {
 		t.Errorf("an hour later it still expects writes %v behind", behind("late"))
 	}
 }

@@ -61,7 +61,8 @@ func (s *seam) steps(step int64) (start int64, n int) {
 	if len(later) == 0 {
 		return s.start, len(s.v)
 	}
-	if start = s.start; len(s.v) == 0 {
+	start = s.start
+	if len(s.v) == 0 {
 		start = later[0].T
 	}
 	return start, int((later[len(later)-1].T-start)/step) + 1
@@ -106,7 +107,8 @@ func spliceSome(old []column, head leaf.Grid, tail promql.Matrix) []column {
 	room, out := make([]float64, floats), make([]column, 0, max(len(old), len(tail)))
 	for s := range seams(old, head, tail) {
 		var c column
-		if c, room = s.join(head.Step, room); len(c.v)+len(c.histograms) > 0 {
+		c, room = s.join(head.Step, room)
+		if len(c.v)+len(c.histograms) > 0 {
 			out = append(out, c)
 		}
 	}

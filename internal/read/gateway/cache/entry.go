@@ -132,7 +132,7 @@ func (e *Entry) Fits(t *Tail) bool {
 	for i, old := range e.Sources {
 		// A summary that attests the whole range may take over. A sketch's steps go with it, and an exact answer has
 		// no step from a summary.
-		if now := t.Sources[i]; now.Summary != old.Summary && old.Summary != 0 && (now.Summary == 0 || e.ErrorBound > 0) || t.NearFloor && now.FloorSum != old.FloorSum {
+		if now := t.Sources[i]; (now.Summary != old.Summary && old.Summary != 0 && (now.Summary == 0 || e.ErrorBound > 0)) || (t.NearFloor && now.FloorSum != old.FloorSum) {
 			return false
 		}
 	}

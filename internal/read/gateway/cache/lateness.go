@@ -62,7 +62,8 @@ func (l *Lateness) Observe(metric string, read time.Time, oldest int64, now time
 	if seen.late <= expected || oldest == r.strayAt {
 		return
 	}
-	if r.expected = (peak{max(expected, min(stray, seen.late)), seen.at}); seen.late > stray {
+	r.expected = (peak{max(expected, min(stray, seen.late)), seen.at})
+	if seen.late > stray {
 		r.stray, r.strayAt = seen, oldest
 	}
 	if r.expected.late > l.any.decayed(seen.at) {

@@ -120,7 +120,7 @@ func (c *LRU[K, V]) evictLocked(now time.Time) {
 	for {
 		full, tooMany, idle := c.new.bytes+c.used.bytes > c.limit, c.new.bytes > c.limit/newShare, c.new.idleFor(now)
 		switch {
-		case idle > c.idle || tooMany && (idle > c.idle/3 || full && c.new.Len() > 1):
+		case idle > c.idle || (tooMany && (idle > c.idle/3 || (full && c.new.Len() > 1))):
 			c.new.RemoveOldest()
 		case full || c.used.idleFor(now) > c.idle:
 			c.used.RemoveOldest()

@@ -64,7 +64,8 @@ func (r *Rounds[K, V]) join(key K) (*line[V], *round[V]) {
 		l = &line[V]{turn: make(chan struct{}, 1)}
 		r.lines[key] = l
 	}
-	if l.callers++; l.next == nil {
+	l.callers++
+	if l.next == nil {
 		l.next = &round[V]{done: make(chan struct{})}
 	}
 	return l, l.next
@@ -84,7 +85,8 @@ func (r *Rounds[K, V]) begin(l *line[V], rd *round[V]) bool {
 func (r *Rounds[K, V]) leave(key K, l *line[V]) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if l.callers--; l.callers == 0 {
+	l.callers--
+	if l.callers == 0 {
 		delete(r.lines, key)
 	}
 }

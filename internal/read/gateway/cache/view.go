@@ -47,7 +47,8 @@ func (v View) Some(lo, hi int, yield func(*promql.Series) bool) {
 	var s promql.Series
 	points := make([]promql.FPoint, 0, v.grid.N)
 	for _, c := range v.columns[lo:hi] {
-		if s = c.series(v.grid, points); len(s.Floats)+len(s.Histograms) > 0 && !yield(&s) {
+		s = c.series(v.grid, points)
+		if len(s.Floats)+len(s.Histograms) > 0 && !yield(&s) {
 			return
 		}
 	}

@@ -61,7 +61,8 @@ func add(op parser.ItemType, group vector, sums []total) ([]float64, bool) {
 				continue
 			}
 			t := &sums[j]
-			if t.count++; t.count == 1 {
+			t.count++
+			if t.count == 1 {
 				t.sum = v
 			} else {
 				t.sum, t.lost = kahansum.Inc(v, t.sum, t.lost)
@@ -89,14 +90,14 @@ func add(op parser.ItemType, group vector, sums []total) ([]float64, bool) {
 
 // beats reports whether a ranks before b. Any number ranks before NaN.
 func beats(a, b float64, highest bool) bool {
-	return highest && a > b || !highest && a < b || math.IsNaN(b) && !math.IsNaN(a)
+	return (highest && a > b) || (!highest && a < b) || (math.IsNaN(b) && !math.IsNaN(a))
 }
 
 func extreme(group vector, highest bool) []float64 {
 	out := group[0].v
 	for column := range group[1:].warmly {
 		for j, v := range column[:len(out)] {
-			if highest && v <= out[j] || !highest && v >= out[j] {
+			if (highest && v <= out[j]) || (!highest && v >= out[j]) {
 				continue
 			}
 			if has(v) && (!has(out[j]) || beats(v, out[j], highest)) {
@@ -112,7 +113,7 @@ func extreme(group vector, highest bool) []float64 {
 func (ev *evaluator) rank(n *parser.AggregateExpr) (vector, bool) {
 	k, ok := split.Constant(n.Param)
 	grouped := n.Without || len(n.Grouping) > 0
-	if !ok || !(k >= 1 && k < 1<<62) || k > maxRanked && !grouped {
+	if !ok || !(k >= 1 && k < 1<<62) || (k > maxRanked && !grouped) {
 		return nil, false
 	}
 	vec, ok := ev.vector(n.Expr)
@@ -170,7 +171,7 @@ func findBest(best [][]placed, group vector, from, k int, highest bool) bool {
 	}
 	for i, s := range group {
 		for j, v := range s.v[from:][:len(bar)] {
-			if highest && v <= bar[j] || !highest && v >= bar[j] || !has(v) {
+			if (highest && v <= bar[j]) || (!highest && v >= bar[j]) || !has(v) {
 				continue
 			}
 			list := best[j]
@@ -181,7 +182,8 @@ func findBest(best [][]placed, group vector, from, k int, highest bool) bool {
 			if at > k {
 				continue
 			}
-			if best[j] = slices.Insert(list[:min(len(list), k)], at, placed{v, i}); len(best[j]) > k {
+			best[j] = slices.Insert(list[:min(len(list), k)], at, placed{v, i})
+			if len(best[j]) > k {
 				bar[j] = best[j][k].v
 			}
 		}

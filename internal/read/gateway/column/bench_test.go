@@ -27,7 +27,8 @@ func fleetWindow(b *testing.B, l *leaf.Leaf, g leaf.Grid, name string, values ..
 			lset := labels.FromStrings("__name__", l.Metric(), name, value, "cluster", "rotterdam", "job", job, "namespace", fmt.Sprint("team-", pod%30),
 				"instance", fmt.Sprintf("10.4.%d.%d:8080", pod/256, pod%256), "node", fmt.Sprint("rotterdam-node-", pod%3000), "pod", fmt.Sprintf("%s-%013x", job, pod))
 			for j := range steps.V {
-				if steps.V[j] = float64(k+1) + r.Float64(); name == "version" {
+				steps.V[j] = float64(k+1) + r.Float64()
+				if name == "version" {
 					steps.V[j] = 1
 				}
 			}

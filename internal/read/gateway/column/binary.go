@@ -186,7 +186,7 @@ func (ev *evaluator) join(n *parser.BinaryExpr, many, one vector) (vector, bool)
 	partners := matching(n).sort(one)
 	found := partners.find(many)
 	repeated := card == parser.CardOneToOne && repeats(found, partners.len())
-	if partners.overlaps() || repeated && slices.ContainsFunc(fan.Deal(many, found, partners.len()), overlap) {
+	if partners.overlaps() || (repeated && slices.ContainsFunc(fan.Deal(many, found, partners.len()), overlap)) {
 		return nil, false
 	}
 	for k := 0; partners.starts != nil && k < len(found); k++ { // A series' last partner takes over its column.
@@ -277,14 +277,15 @@ func (j *joinedNames) of(n *parser.BinaryExpr, many, one labels.Labels) labels.L
 		many = many.DropReserved(schema.IsMetadataLabel)
 	}
 	m := n.VectorMatching
-	if len(m.Include) == 0 && (m.Card != parser.CardOneToOne || !m.On && len(m.MatchingLabels) == 0) {
+	if len(m.Include) == 0 && (m.Card != parser.CardOneToOne || (!m.On && len(m.MatchingLabels) == 0)) {
 		return many
 	}
 	if j.b == nil {
 		j.b = labels.NewBuilder(labels.EmptyLabels())
 	}
 	b := j.b
-	switch b.Reset(many); {
+	b.Reset(many)
+	switch {
 	case m.Card != parser.CardOneToOne:
 		for _, name := range m.Include {
 			b.Set(name, one.Get(name))
@@ -332,7 +333,8 @@ func (ev *evaluator) scalarCall(n *parser.Call) ([]float64, bool) {
 				if !has(v) {
 					continue
 				}
-				if counts[j]++; counts[j] > 1 {
+				counts[j]++
+				if counts[j] > 1 {
 					v = math.NaN()
 				}
 				out[j] = v

@@ -147,7 +147,8 @@ func (ev *evaluator) filled(v float64) []float64 {
 
 func (ev *evaluator) load(l Leaf) (vector, bool) {
 	m, n := l.Matrix, ev.grid.N
-	if ev.cells += l.len() * n; ev.cells > ev.limit {
+	ev.cells += l.len() * n
+	if ev.cells > ev.limit {
 		return nil, false
 	}
 	if l.Window != nil {

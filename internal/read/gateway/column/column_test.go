@@ -94,7 +94,8 @@ func compareWithEngine(t *testing.T, eval evaluator, seeds uint64, least int, gr
 				answer := oracle.Answer{Matrix: got.Matrix, Notes: oracle.Texts(notes, q.Text)}
 				err = oracle.Diff(answer, want, oracle.Tolerance{Relative: 1e-12})
 			}
-			if compared++; err != nil {
+			compared++
+			if err != nil {
 				t.Fatalf("seed %d: %s on %+v: %v", seed, q.Text, g, err)
 			}
 		}
@@ -115,7 +116,8 @@ func TestTakesNearlyAllOfTheCorpus(t *testing.T) {
 			taken++
 		}
 	}
-	if t.Logf("of %d queries, %d are one leaf and %d take columns", len(queries), bare, taken); bare+taken < len(queries)*95/100 {
+	t.Logf("of %d queries, %d are one leaf and %d take columns", len(queries), bare, taken)
+	if bare+taken < len(queries)*95/100 {
 		t.Error("too many need the engine")
 	}
 }

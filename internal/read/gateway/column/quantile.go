@@ -125,7 +125,8 @@ func usualQuantile(q float64, buckets []bucket, j int) (float64, bool) {
 		if !(count > before*(1+1e-10)+1e-300) && count != before {
 			return 0, false
 		}
-		if before = count; count < rank {
+		before = count
+		if count < rank {
 			below, in = count, in+1
 		}
 	}

@@ -17,10 +17,12 @@ func TestUsualQuantilesEqualPrometheus(t *testing.T) {
 		var theirs promql.Buckets
 		bound, count := oracle.Pick(r, -1.0, 0, 0, 0), 0.0
 		for n := r.IntN(6); n >= 0; n-- {
-			if bound += oracle.Pick(r, 0, 0.1, 0.5, 1, 1, 2, 3); n == 0 && r.IntN(10) > 0 {
+			bound += oracle.Pick(r, 0, 0.1, 0.5, 1, 1, 2, 3)
+			if n == 0 && r.IntN(10) > 0 {
 				bound = math.Inf(1)
 			}
-			if count += oracle.Pick(r, 0, 1, 1, r.Float64(), r.Float64()); r.IntN(10) == 0 {
+			count += oracle.Pick(r, 0, 1, 1, r.Float64(), r.Float64())
+			if r.IntN(10) == 0 {
 				count = oracle.Pick(r, count*(1+1e-12), count*(1+1e-9), count*(1-1e-13), -count, 5e-324, 1e308, math.NaN(), math.Inf(1))
 			}
 			ours, theirs = append(ours, bucket{bound, []float64{count}}), append(theirs, promql.Bucket{UpperBound: bound, Count: count})
@@ -31,7 +33,7 @@ func TestUsualQuantilesEqualPrometheus(t *testing.T) {
 			continue
 		}
 		taken++
-		if want, forced, _, _, _, _ := promql.BucketQuantile(q, theirs); forced || got != want && !(math.IsNaN(got) && math.IsNaN(want)) {
+		if want, forced, _, _, _, _ := promql.BucketQuantile(q, theirs); forced || (got != want && !(math.IsNaN(got) && math.IsNaN(want))) {
 			t.Fatalf("the %g-quantile of %v is %g, want %g (forced: %t)", q, ours, got, want, forced)
 		}
 	}

@@ -49,7 +49,8 @@ func (ev *evaluator) countValues(n *parser.AggregateExpr) (vector, bool) {
 					columns[math.Float64bits(v)] = counts
 					out = append(out, series{b.Set(name.Val, strconv.FormatFloat(v, 'f', -1, 64)).Labels(), counts})
 				}
-				if counts[j]++; math.IsNaN(counts[j]) {
+				counts[j]++
+				if math.IsNaN(counts[j]) {
 					counts[j] = 1
 				}
 			}

@@ -25,7 +25,8 @@ const leastSteps = 8
 func evalInWindows(ctx context.Context, q *split.Query, grid leaf.Grid, leaves []Leaf, windows, limit int) (Result, bool) {
 	all, whole := Result{TimedFrom: math.MaxInt64}, make([]promql.Matrix, len(leaves))
 	for k, l := range leaves {
-		if whole[k] = l.Matrix; l.Window != nil {
+		whole[k] = l.Matrix
+		if l.Window != nil {
 			whole[k] = l.Window.Matrix(grid.Start)
 		}
 	}
@@ -57,7 +58,8 @@ func within(m promql.Matrix, g leaf.Grid) (out promql.Matrix) {
 	for _, s := range m {
 		lo, _ := slices.BinarySearchFunc(s.Floats, g.Start, byTime)
 		hi, _ := slices.BinarySearchFunc(s.Floats, g.End()+1, byTime)
-		if s.Floats = s.Floats[lo:hi]; lo < hi || len(s.Histograms) > 0 {
+		s.Floats = s.Floats[lo:hi]
+		if lo < hi || len(s.Histograms) > 0 {
 			out = append(out, s)
 		}
 	}
@@ -74,7 +76,8 @@ func stitch(m promql.Matrix) promql.Matrix {
 	parts, out := fan.Deal(m, equal.of, equal.len()), make(promql.Matrix, equal.len())
 	fan.Each(len(out), 8*windowSteps, func(lo, hi int) {
 		for i := lo; i < hi; i++ {
-			if out[i] = parts[i][0]; len(parts[i]) == 1 {
+			out[i] = parts[i][0]
+			if len(parts[i]) == 1 {
 				continue
 			}
 			out[i].Floats = make([]promql.FPoint, 0, parts[i].TotalSamples())

@@ -77,7 +77,8 @@ func (r *run) placeLeaves(p *pass) error {
 	for i := range r.q.Parts {
 		res := &p.answers[i].Result
 		r.shift(p, i)
-		if bytes += res.Matrix.TotalSamples() * pointBytes; res.Window != nil {
+		bytes += res.Matrix.TotalSamples() * pointBytes
+		if res.Window != nil {
 			bytes += res.Window.Len() * res.Window.Grid.N * 8
 		}
 	}
@@ -124,7 +125,8 @@ func (r *run) matrixOf(p *pass, part int) (promql.Matrix, error) {
 // annotate gives p the annotations of its leaves and of the expression above them. It reports whether any names its steps.
 func (r *run) annotate(p *pass) (timed bool) {
 	p.notes = p.raised.All(r.q.Query, r.want, r.req.End, func(part int) annotations.Annotations { return p.answers[part].Result.Notes })
-	if p.Notes = nil; !p.raised.Whole() {
+	p.Notes = nil
+	if !p.raised.Whole() {
 		p.TimedFrom = math.MinInt64 // No step can be reused without its count.
 	}
 	for text, note := range p.notes {
@@ -155,7 +157,7 @@ func (r *run) shift(p *pass, part int) {
 }
 
 // sortsLast reports whether the leaves may come in any order. The result is then sorted, which often has far fewer series.
-func (r *run) sortsLast() bool { return r.req.Step > 0 || !r.q.Ordered && !r.q.NeedsSamples }
+func (r *run) sortsLast() bool { return r.req.Step > 0 || (!r.q.Ordered && !r.q.NeedsSamples) }
 
 // vectorValue gives the series of a vector expression the form that the request calls for.
 func (r *run) vectorValue(m promql.Matrix) parser.Value {
@@ -170,7 +172,8 @@ func (r *run) vectorValue(m promql.Matrix) parser.Value {
 	}
 	vec := make(promql.Vector, len(m))
 	for i, s := range m {
-		if vec[i] = (promql.Sample{Metric: s.Metric, T: r.req.End}); len(s.Floats) > 0 {
+		vec[i] = (promql.Sample{Metric: s.Metric, T: r.req.End})
+		if len(s.Floats) > 0 {
 			vec[i].F = s.Floats[0].F
 		} else {
 			vec[i].H = s.Histograms[0].H

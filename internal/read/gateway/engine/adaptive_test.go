@@ -161,7 +161,8 @@ func (m *missRecord) add(trace *engine.Trace, now, step int64, due bool) error {
 			continue
 		}
 		times := slices.Compact(append(m.times[l.Expr], now))
-		if m.times[l.Expr] = times; len(times) > 3 && now > times[2]+step+70*second {
+		m.times[l.Expr] = times
+		if len(times) > 3 && now > times[2]+step+70*second {
 			return fmt.Errorf("%s still misses, as at %v", l.Expr, times)
 		}
 		if due {

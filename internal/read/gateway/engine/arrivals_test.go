@@ -26,7 +26,8 @@ func TestEveryPathFindsSeriesThatArriveLate(t *testing.T) {
 					h.compare(p, cached, uncached, pushed, seen)
 				}
 			}
-			if t.Log(seen); seen["summary"] == 0 || seen["exact"] == 0 {
+			t.Log(seen)
+			if seen["summary"] == 0 || seen["exact"] == 0 {
 				t.Error("a path was never taken")
 			}
 		})

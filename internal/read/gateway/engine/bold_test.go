@@ -133,7 +133,8 @@ func TestSummariesOfWhatIsLeftToTheShardsGivePrometheusAnswer(t *testing.T) {
 			t.Parallel()
 			h, seen := newHistory(t, seed), map[string]int{}
 			for i, p := range h.panels {
-				if p.query = randomTower(h.r); i%2 == 0 {
+				p.query = randomTower(h.r)
+				if i%2 == 0 {
 					// summarize needs a subquery to have several steps at every time.
 					p.query = strings.NewReplacer(":1ms", ":1s", "[10s:", "[30s:", "[20s:", "[2m:").Replace(randomSubquery(h.r))
 				}

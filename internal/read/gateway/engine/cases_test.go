@@ -62,7 +62,8 @@ func TestAShardWithNoValidResultIsNotAShardWithNoData(t *testing.T) {
 	g, req := w.gateway(engine.Config{}), engine.Request{Query: `sum(m)`, End: noon}
 	for _, path := range []string{engine.PathExact, engine.PathSummary} {
 		res, err := g.Query(t.Context(), req)
-		if must(t, err); res.Trace.Path != path || len(answerOf(res.Value, nil).Matrix) != 0 || len(res.Warnings) != 1 {
+		must(t, err)
+		if res.Trace.Path != path || len(answerOf(res.Value, nil).Matrix) != 0 || len(res.Warnings) != 1 {
 			t.Errorf("%s: %+v", path, res)
 		}
 		g.warm(req)

@@ -51,7 +51,8 @@ func checkFromSummaries(t *testing.T, g *gateway, requests []engine.Request) {
 		}
 		withData += min(len(answerOf(res.Value, nil).Matrix), 1)
 	}
-	if t.Logf("%d of %d answers have data", withData, len(requests)); withData < len(requests)*3/4 {
+	t.Logf("%d of %d answers have data", withData, len(requests))
+	if withData < len(requests)*3/4 {
 		t.Error("that is too few")
 	}
 }

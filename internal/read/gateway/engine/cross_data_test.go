@@ -48,7 +48,8 @@ func (c *crossing) scrapes(start, end int64) (all []scrape) {
 	var heldUntil, heldBy int64
 	for at := start - start%interval + oracle.Pick(r, 0, r.Int64N(interval)); at < end; at += interval {
 		s := scrape{t: at + r.Int64N(jitter)}
-		switch s.arrives = s.t + lag; r.IntN(150) {
+		s.arrives = s.t + lag
+		switch r.IntN(150) {
 		case 0, 1:
 			s.stale, at = r.IntN(3) > 0, at+interval*r.Int64N(50)
 			if r.IntN(2) == 0 { // It comes back with its newest samples first.
@@ -75,7 +76,8 @@ func counterSource(r *rand.Rand, scale float64) source {
 		if r.IntN(80) == 0 {
 			v = 0
 		}
-		if v += scale * (0.5 + r.Float64()); whole {
+		v += scale * (0.5 + r.Float64())
+		if whole {
 			v = math.Round(v)
 		}
 		return v, nil
@@ -108,7 +110,8 @@ func histogramSource(r *rand.Rand, mixed bool) source {
 				shape.Schema, shape.ZeroThreshold, shape.CustomValues = histogram.CustomBucketsSchema, 0, []float64{1, 2, oracle.Pick(r, 5.0, 7), 10}
 			}
 		}
-		if n += float64(1 + r.IntN(9)); shape == nil {
+		n += float64(1 + r.IntN(9))
+		if shape == nil {
 			return floats()
 		}
 		h := shape.Copy()
@@ -133,10 +136,12 @@ func (c *crossing) populate(start, end int64) {
 			c.series = append(c.series, s)
 			for _, sc := range scrapes {
 				d := delivery{series: s, t: sc.t, arrives: sc.arrives}
-				if d.v, d.h = next(); sc.stale || r.IntN(400) == 0 {
+				d.v, d.h = next()
+				if sc.stale || r.IntN(400) == 0 {
 					d.v, d.h = math.Float64frombits(value.StaleNaN), nil
 				}
-				if c.pending = append(c.pending, d); r.IntN(200) == 0 {
+				c.pending = append(c.pending, d)
+				if r.IntN(200) == 0 {
 					d.arrives, d.resent = d.arrives+1+r.Int64N(3*minute), true
 					c.pending = append(c.pending, d)
 				}

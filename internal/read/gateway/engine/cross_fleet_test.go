@@ -117,7 +117,8 @@ func (f *fleet) start(name string) {
 		cfg.Memory = int64(f.pods)*f.span/f.steps[2]*oracle.Pick[int64](f.r, 200, 600) + 64<<10
 	}
 	g := f.gateway(cfg)
-	if g.ExchangeAll(); name != "ahead" {
+	g.ExchangeAll()
+	if name != "ahead" {
 		g.PatchAll()
 	}
 	if name == "behind" || name == "ahead" {
@@ -153,7 +154,8 @@ func (f *fleet) round() {
 	if f.r.IntN(2) == 0 {
 		f.oldPlan.Store(f.Plan())
 	}
-	if name := oracle.Pick(f.r, f.names...); f.r.IntN(2) == 0 {
+	name := oracle.Pick(f.r, f.names...)
+	if f.r.IntN(2) == 0 {
 		f.retire(name)
 		f.start(name)
 	}
@@ -219,7 +221,8 @@ func (f *fleet) jostle() {
 			time.Sleep(100 * time.Microsecond)
 		}
 		f.now.Add(f.r.Int64N(4 * second))
-		if f.deliver(); f.r.IntN(3) == 0 {
+		f.deliver()
+		if f.r.IntN(3) == 0 {
 			f.disturb()
 		}
 		lapsed.noLease.Store(oracle.Pick(f.r, 0, 0, f.r.Int64()))
@@ -250,7 +253,8 @@ func (f *fleet) ask() {
 	}
 	for i, req := range reqs {
 		fitted := slices.DeleteFunc(replies[i], func(r reply) bool { return r.path == "small" && fault.KindOf(r.err) == fault.KindLimit })
-		if f.seen["too large"] += 3 - len(fitted); len(fitted) > 0 {
+		f.seen["too large"] += 3 - len(fitted)
+		if len(fitted) > 0 {
 			f.judge(req, fitted, f.prometheus(f.series, req))
 		}
 	}

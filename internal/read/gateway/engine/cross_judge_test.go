@@ -31,7 +31,7 @@ func (c *crossing) judge(req engine.Request, replies []reply, want *promql.Resul
 		}
 		if r.err == nil {
 			r.res.Warnings, r.res.Infos = slices.DeleteFunc(slices.Concat(r.res.Warnings, r.res.Infos), func(note string) bool {
-				return c.floor > math.MinInt64 && strings.Contains(note, "past retention") || r.res.Trace.ErrorBound > 0 && strings.HasPrefix(note, "approximate")
+				return (c.floor > math.MinInt64 && strings.Contains(note, "past retention")) || (r.res.Trace.ErrorBound > 0 && strings.HasPrefix(note, "approximate"))
 			}), nil
 		}
 		if r.err == nil && r.res.Trace.ErrorBound > 0 {
@@ -45,7 +45,8 @@ func (c *crossing) judge(req engine.Request, replies []reply, want *promql.Resul
 				c.seen["judged in stages"]++
 				continue
 			}
-			if c.seen["unstable"]++; closeInTime(req, r.res, want) || unstable(req, r, want, variants) {
+			c.seen["unstable"]++
+			if closeInTime(req, r.res, want) || unstable(req, r, want, variants) {
 				c.tb.Logf("unstable: %s: %.200q", req.Query, err)
 				continue
 			}
@@ -108,7 +109,8 @@ func unstable(req engine.Request, r reply, want *promql.Result, variants iter.Se
 		lacking = slices.DeleteFunc(oracle.Texts(want.Warnings, req.Query), func(note string) bool { return slices.Contains(extra, note) })
 	}
 	explains := func(v *promql.Result) bool {
-		if raised := oracle.Texts(v.Warnings, req.Query); v.Err == nil {
+		raised := oracle.Texts(v.Warnings, req.Query)
+		if v.Err == nil {
 			extra = slices.DeleteFunc(extra, func(note string) bool { return slices.Contains(raised, note) })
 			lacking = slices.DeleteFunc(lacking, func(note string) bool { return !slices.Contains(raised, note) })
 		}

@@ -33,7 +33,7 @@ func (c *crossing) checkLookups() {
 		_, listed := slices.BinarySearchFunc(series, s.Metric, labels.Compare)
 		_, whole := slices.BinarySearch(pods, s.Metric.Get("pod"))
 		s.Metric.Range(func(lb labels.Label) { whole = whole && slices.Contains(names, lb.Name) })
-		if listed && !matches || matches && inRange && (!listed || !whole) {
+		if (listed && !matches) || (matches && inRange && (!listed || !whole)) {
 			c.tb.Fatalf("look-up of %s in [%d, %d]: %s is listed: %t, and its labels: %t", selector, l.Start, l.End, s.Metric, listed, whole)
 		}
 	}

@@ -73,7 +73,8 @@ func (g *grammar) scalar(depth int) string {
 func (g *grammar) call(f *parser.Function, depth int, operand string) string {
 	args := make([]string, len(f.ArgTypes))
 	for i, t := range f.ArgTypes {
-		if args[i] = operand; t == parser.ValueTypeScalar {
+		args[i] = operand
+		if t == parser.ValueTypeScalar {
 			args[i] = g.scalar(depth)
 		}
 	}

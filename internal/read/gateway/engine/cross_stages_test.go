@@ -20,7 +20,8 @@ import (
 // own leaves, and it makes ours from ours. So those digits are the whole cause of the difference.
 func (c *crossing) agreesInStages(req engine.Request, r reply, want *promql.Result) bool {
 	g := c.gateways[r.path]
-	if req.Exact = g == nil; req.Exact {
+	req.Exact = g == nil
+	if req.Exact {
 		g = c.gateways["cached"]
 	}
 	return r.err == nil && want.Err == nil && slices.ContainsFunc([]split.Mode{split.Bold, split.Plain, split.Cautious}, func(mode split.Mode) bool {

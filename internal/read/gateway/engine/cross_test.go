@@ -83,10 +83,12 @@ type crossPanel struct {
 func (p *crossPanel) requests(now int64) (all []engine.Request) {
 	for _, job := range []string{"j0", "j1", ""} {
 		req := p.request(now - p.ago)
-		if req.Query, req.Lookback = strings.ReplaceAll(p.query, "$job", job), p.lookback; req.Step == 0 {
+		req.Query, req.Lookback = strings.ReplaceAll(p.query, "$job", job), p.lookback
+		if req.Step == 0 {
 			req.Start = req.End
 		}
-		if all = append(all, req); req.Query == p.query {
+		all = append(all, req)
+		if req.Query == p.query {
 			break
 		}
 	}
@@ -125,7 +127,8 @@ func crossAll(t *testing.T, play func(*testing.T, uint64) *crossing, paths ...st
 		})
 	}
 	t.Cleanup(func() {
-		if t.Log(seen); t.Failed() || seen["crossings"] < 24 {
+		t.Log(seen)
+		if t.Failed() || seen["crossings"] < 24 {
 			return
 		}
 		for _, path := range paths {
@@ -199,10 +202,12 @@ func (c *crossing) round() {
 
 func (c *crossing) advance() {
 	for range 1 + c.r.IntN(4) {
-		if c.now.Add(c.r.Int64N(9 * second)); c.r.IntN(30) == 0 {
+		c.now.Add(c.r.Int64N(9 * second))
+		if c.r.IntN(30) == 0 {
 			c.now.Add(c.r.Int64N(c.leap))
 		}
-		if c.deliver(); c.r.IntN(2) == 0 {
+		c.deliver()
+		if c.r.IntN(2) == 0 {
 			c.disturb()
 		}
 		if c.r.IntN(5) > 0 {
@@ -212,7 +217,8 @@ func (c *crossing) advance() {
 	if c.r.IntN(15) == 0 {
 		c.expire(c.now.Load() - c.span/2 - c.r.Int64N(c.past))
 	}
-	if c.replan(); c.r.IntN(4) > 0 {
+	c.replan()
+	if c.r.IntN(4) > 0 {
 		c.settle()
 	}
 	c.now.Add(c.r.Int64N(4 * second))
@@ -318,7 +324,8 @@ func (c *crossing) askAll() {
 		for k := range replies[i] {
 			r, req := &replies[i][k], req
 			g := c.gateways[r.path]
-			if req.Exact = g == nil; req.Exact {
+			req.Exact = g == nil
+			if req.Exact {
 				g = c.gateways["cached"]
 			}
 			wg.Go(func() { r.res, r.err = g.Query(c.tb.Context(), req) })

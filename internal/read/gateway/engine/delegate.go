@@ -28,7 +28,7 @@ func (r *run) worthDelegating(e *cache.Entry) bool {
 	}
 	var values int64
 	for i, s := range e.Sources {
-		if op := r.q.Parts[i].Leaf.Op; op == leaf.Quantile && r.q.Parts[i].Use.By == leaf.ByAnything || op == leaf.Distinct {
+		if op := r.q.Parts[i].Leaf.Op; (op == leaf.Quantile && r.q.Parts[i].Use.By == leaf.ByAnything) || op == leaf.Distinct {
 			values += s.Series
 		} else {
 			values += s.Values()
@@ -58,14 +58,16 @@ func (r *run) delegate(ctx context.Context, key cache.Key, old *cache.Entry) *ou
 	}
 	timing.Of(ctx).Adopt(timing.ParseHeader(spent), timing.Cache)
 	for i, l := range out.Trace.Leaves {
-		if r.q.lastSource[i].Store(l.Summary); l.Summary != 0 {
+		r.q.lastSource[i].Store(l.Summary)
+		if l.Summary != 0 {
 			r.q.lastHit[i].Store(r.now.UnixMilli())
 			if s := r.p.Get(plan.ID(l.Summary)); s != nil {
 				r.q.windows[i].add(s.Window)
 			}
 		}
 	}
-	if out.Value = r.valueOf(entry); !old.Outranks(entry, r.now) {
+	out.Value = r.valueOf(entry)
+	if !old.Outranks(entry, r.now) {
 		r.e.results.Put(key, entry.ReadBy(r.now), r.now)
 	}
 	return out

@@ -25,7 +25,8 @@ func (e *Engine) drifts(req Request, stretches []stretch) (drifts, changed bool)
 	key, now := driftKey{req.Query, req.Step}, e.cfg.Now()
 	next := &drift{stretches: stretches}
 	if last := e.drift.Get(key, now); last != nil {
-		if next.changes = last.changes; len(stretches) > maxStretches || slices.ContainsFunc(stretches, last.lacks) {
+		next.changes = last.changes
+		if len(stretches) > maxStretches || slices.ContainsFunc(stretches, last.lacks) {
 			next.changes, changed = [2]time.Time{now, last.changes[0]}, true
 		}
 	}

@@ -190,8 +190,9 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	req.forbidden = req.forbidden || !req.Exact && e.forbids(req.Query)
-	if timing.Of(ctx).Lap(timing.Parse); len(q.Parameters) > 0 {
+	req.forbidden = req.forbidden || (!req.Exact && e.forbids(req.Query))
+	timing.Of(ctx).Lap(timing.Parse)
+	if len(q.Parameters) > 0 {
 		if res, err := e.answerSettled(ctx, q, &req); err != nil {
 			return nil, err
 		} else if res != nil {
@@ -213,7 +214,7 @@ func (e *Engine) answer(ctx context.Context, q *query, req Request) (*Result, er
 	// A query that was refused, timed out or passed a limit still shows demand, and a summary is its cure. One that was stopped does not.
 	// A delegated one has shown it at its home.
 	kind := fault.KindOf(err)
-	if !req.Exact && (out == nil || !out.delegated) && (err == nil || kind == fault.KindRefused || kind == fault.KindLimit || ctx.Err() != nil && !errors.Is(context.Cause(ctx), running.ErrStopped)) {
+	if !req.Exact && (out == nil || !out.delegated) && (err == nil || kind == fault.KindRefused || kind == fault.KindLimit || (ctx.Err() != nil && !errors.Is(context.Cause(ctx), running.ErrStopped))) {
 		e.recordDemand(q, req, out, dashboard, kind == fault.KindLimit)
 	}
 	if err != nil {

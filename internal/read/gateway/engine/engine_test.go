@@ -50,7 +50,8 @@ func TestQueryWithNoSelectorTouchesNoShard(t *testing.T) {
 	for _, query := range []string{`1+1`, `"text"`, `vector(time())`, `max_over_time(vector(1)[5m:])`} {
 		g.check(engine.Request{Query: query, End: 4 * second})
 	}
-	if g.check(lastHour(`time()`, noon)); w.calls.Load() != 0 {
+	g.check(lastHour(`time()`, noon))
+	if w.calls.Load() != 0 {
 		t.Errorf("%d calls were made", w.calls.Load())
 	}
 }
@@ -68,7 +69,8 @@ func TestRefreshReadsOnlyTheTail(t *testing.T) {
 	// A sample ten minutes late needs a longer tail. After two of them the next is expected.
 	for i := range 3 {
 		w.load(w.now.Load()-10*minute, fmt.Sprintf(`g{i="late%d"} 1000`, i))
-		if g.wantTrace(lastHour(query, w.now.Add(15*second)), engine.PathExact, true); g.count("cache_requests", "longer_tail") != min(i+1, 2) {
+		g.wantTrace(lastHour(query, w.now.Add(15*second)), engine.PathExact, true)
+		if g.count("cache_requests", "longer_tail") != min(i+1, 2) {
 			t.Errorf("after late sample %d, %d refreshes took two rounds", i, g.count("cache_requests", "longer_tail"))
 		}
 	}
@@ -112,7 +114,8 @@ func TestRetentionWarnsAndEmptiesTheCache(t *testing.T) {
 		}
 		for range 2 {
 			res, err := g.Query(t.Context(), req)
-			if must(t, err); res.Value.(promql.Matrix)[0].Floats[0].T != floor || len(res.Warnings) != 1 || !strings.Contains(res.Warnings[0], "retention") {
+			must(t, err)
+			if res.Value.(promql.Matrix)[0].Floats[0].T != floor || len(res.Warnings) != 1 || !strings.Contains(res.Warnings[0], "retention") {
 				t.Fatalf("the answer starts at %d, with warnings %q", res.Value.(promql.Matrix)[0].Floats[0].T, res.Warnings)
 			}
 		}
@@ -234,7 +237,8 @@ func TestSketchesStateTheirBound(t *testing.T) {
 	want := w.expect(req).Value.(promql.Matrix)[0].Floats
 	for range 2 { // The second comes from the cache.
 		res, err := g.Query(t.Context(), req)
-		if must(t, err); res.Trace.ErrorBound != 0.01 || len(res.Infos) != 1 || !strings.Contains(res.Infos[0], "1%") {
+		must(t, err)
+		if res.Trace.ErrorBound != 0.01 || len(res.Infos) != 1 || !strings.Contains(res.Infos[0], "1%") {
 			t.Fatalf("infos %q, trace %+v", res.Infos, res.Trace)
 		}
 		for i, p := range res.Value.(promql.Matrix)[0].Floats {
@@ -257,7 +261,8 @@ func TestDemandCountsCachedExactAnswersAsMisses(t *testing.T) {
 	exact.Exact = true
 	g.check(exact)
 	x, err := g.Explain(t.Context(), req)
-	if must(t, err); x.Leaves[0].Misses != 3 || !strings.Contains(x.Leaves[0].Next, "three misses") {
+	must(t, err)
+	if x.Leaves[0].Misses != 3 || !strings.Contains(x.Leaves[0].Next, "three misses") {
 		t.Errorf("%+v", x.Leaves[0])
 	}
 	if needs := g.demand.Digest().Needs; len(needs) != 1 || needs[0].Misses != 3 || needs[0].Series != 8 || needs[0].Window.Span < 60*minute {
@@ -323,7 +328,8 @@ func TestLookups(t *testing.T) {
 	f := func(got []string, err error) func(...string) {
 		return func(want ...string) {
 			t.Helper()
-			if must(t, err); !slices.Equal(got, want) {
+			must(t, err)
+			if !slices.Equal(got, want) {
 				t.Errorf("got %q, want %q", got, want)
 			}
 		}

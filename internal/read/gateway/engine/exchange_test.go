@@ -118,7 +118,7 @@ func TestAWideRefreshIsEvaluatedAtItsHome(t *testing.T) {
 				all[0].warm(req)
 			}
 			res := all[round%len(all)].check(req)
-			require.True(t, round < 12 || res.Trace.Path == engine.PathSummary && res.Trace.PlanVersion == f.Plan().Version, "%+v", res.Trace)
+			require.True(t, round < 12 || (res.Trace.Path == engine.PathSummary && res.Trace.PlanVersion == f.Plan().Version), "%+v", res.Trace)
 			settle(all)
 		}
 	}

@@ -58,7 +58,7 @@ func (r *run) volumeOf(p *pass, node parser.Expr, known map[parser.Node]volume) 
 	case *parser.VectorSelector:
 		part, standsIn := r.q.PartOf(n)
 		for i := range p.answers {
-			if standsIn && i == part || !standsIn && r.reads[i].Leaf.Op == leaf.Samples && r.q.Parts[i].Expr == node {
+			if (standsIn && i == part) || (!standsIn && r.reads[i].Leaf.Op == leaf.Samples && r.q.Parts[i].Expr == node) {
 				v.most = int64(len(p.answers[i].Result.Matrix))
 				for _, s := range p.answers[i].Result.Matrix {
 					v.histogram = max(v.histogram, int64(largestHistogram(s)))
@@ -74,7 +74,8 @@ func (r *run) volumeOf(p *pass, node parser.Expr, known map[parser.Node]volume) 
 			if b, _ := node.(*parser.BinaryExpr); b != nil && b.Op == parser.LOR {
 				c.most += v.most
 			}
-			if v.most, v.histogram = max(v.most, c.most), max(v.histogram, c.histogram); v.sure < 0 || c.sure < v.sure {
+			v.most, v.histogram = max(v.most, c.most), max(v.histogram, c.histogram)
+			if v.sure < 0 || c.sure < v.sure {
 				v.sure = c.sure
 			}
 		}
@@ -83,11 +84,12 @@ func (r *run) volumeOf(p *pass, node parser.Expr, known map[parser.Node]volume) 
 	switch n := node.(type) {
 	case *parser.AggregateExpr:
 		ranks := n.Op == parser.TOPK || n.Op == parser.BOTTOMK
-		if v.sure = 0; len(n.Grouping) == 0 && !n.Without && !ranks {
+		v.sure = 0
+		if len(n.Grouping) == 0 && !n.Without && !ranks {
 			v.most = 1
 		}
 	case *parser.BinaryExpr:
-		if n.Op.IsComparisonOperator() && !n.ReturnBool || n.Op == parser.LAND || n.Op == parser.LUNLESS {
+		if (n.Op.IsComparisonOperator() && !n.ReturnBool) || n.Op == parser.LAND || n.Op == parser.LUNLESS {
 			v.sure = 0
 		}
 	case *parser.Call:

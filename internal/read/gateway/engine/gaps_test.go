@@ -25,7 +25,8 @@ func TestARefreshSeesWhatASubqueryMeetsBetweenItsWindows(t *testing.T) {
 				w.load(at, odd)
 			}
 			req.Start, req.End = req.Start+req.Step, noon
-			if res := g.check(req); odd == "" {
+			res := g.check(req)
+			if odd == "" {
 				require.Positive(t, res.Trace.Leaves[0].CachedSteps)
 			} else {
 				require.True(t, res == nil || len(res.Warnings)+len(res.Infos) > 0, query)

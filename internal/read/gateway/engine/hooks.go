@@ -62,7 +62,8 @@ func init() {
 				h.count(len(m[0].Floats) + 16*len(m[0].Histograms))
 			}
 			out, raised := call(v, m, args, enh)
-			if before := h.raised.Bytes(); len(raised) > 0 {
+			before := h.raised.Bytes()
+			if len(raised) > 0 {
 				h.raised.Raise(h.site, enh.Ts, raised)
 				if err := h.charge(h.raised.Bytes() - before); err != nil {
 					panic(err)
@@ -75,11 +76,13 @@ func init() {
 
 // count stops a window function when the context ends. The engine looks only between series, and the steps of one can take hours.
 func (w *watch) count(points int) {
-	if w.points += 8 + points; w.points < pointsPerLook {
+	w.points += 8 + points
+	if w.points < pointsPerLook {
 		return
 	}
 	w.points = 0
-	if w.clock.Tick(); w.ctx.Err() != nil {
+	w.clock.Tick()
+	if w.ctx.Err() != nil {
 		panic(w.ctx.Err())
 	}
 }

@@ -28,7 +28,8 @@ func (r *run) read(ctx context.Context, p *pass, old *cache.Entry) (err error) {
 	p.windows = make([]*partial.Window, len(r.reads))
 	joins := slices.DeleteFunc(slices.Clone(r.q.Joins), func(j split.Join) bool { return !r.pays(j, r.reads[j.Info].Grid.N) })
 	for i := range r.reads {
-		if r.reads[i].Join = nil; slices.ContainsFunc(joins, func(j split.Join) bool { return j.Info == i }) {
+		r.reads[i].Join = nil
+		if slices.ContainsFunc(joins, func(j split.Join) bool { return j.Info == i }) {
 			infos = append(infos, i)
 		} else if len(joins) > 0 {
 			others = append(others, i)
@@ -89,7 +90,8 @@ func (r *run) gather(ctx context.Context, reads []gather.Read) ([]gather.Answer,
 	for i := range answers {
 		most = max(most, answers[i].Worked)
 	}
-	if r.worked += most; err == nil {
+	r.worked += most
+	if err == nil {
 		err = r.ticket.Resume(ctx)
 		timing.Of(ctx).Lap(timing.Queue)
 	}
@@ -134,7 +136,7 @@ func (r *run) pays(j split.Join, steps int) bool {
 		nodes := min(len(r.m.Members), r.m.Layout.SpreadOf(r.reads[i].Leaf.Metric()))
 		gain, known = gain+series*int64(seriesCost+stepCost*steps)-keys*int64(keyCost*nodes), known && seen
 	}
-	return known && gain > r.e.leastGain || !known && !r.e.admission.OfStorm(r.q.history)
+	return (known && gain > r.e.leastGain) || (!known && !r.e.admission.OfStorm(r.q.history))
 }
 
 // sizeOf returns how many series a leaf had when it, or one like it, was last read.

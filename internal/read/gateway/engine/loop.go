@@ -47,7 +47,8 @@ func (r *run) answer(ctx context.Context) (*outcome, error) {
 	out, shared, err := r.e.rounds[xxhash.Sum64String(r.req.Query)%uint64(len(r.e.rounds))].Do(ctx, r.req, r.attempts)
 	if shared {
 		timing.Of(ctx).Lap(timing.Queue)
-		if r.e.sharedRounds.Inc(); err == nil {
+		r.e.sharedRounds.Inc()
+		if err == nil {
 			err = r.e.holdAnswer(ctx, r.req, &out.Result)
 		}
 	}
@@ -106,7 +107,7 @@ func (r *run) revise(ctx context.Context, cause error) (err error) {
 		if r.q, err = r.e.split(r.req, split.Plain); err != nil {
 			return err
 		}
-	case errors.Is(cause, tooWide) || r.mayFitInTurns(cause) && !r.memory.inTurn:
+	case errors.Is(cause, tooWide) || (r.mayFitInTurns(cause) && !r.memory.inTurn):
 		if fault.KindOf(cause) == fault.KindLimit {
 			r.narrow(r.tried)
 		}
@@ -123,7 +124,8 @@ func (r *run) revise(ctx context.Context, cause error) (err error) {
 
 // end gives back all that the run holds, and forgets its slices.
 func (r *run) end() {
-	if r.memory.release(); r.memory.inTurn {
+	r.memory.release()
+	if r.memory.inTurn {
 		r.kept.release()
 	}
 	if r.loaded != nil {

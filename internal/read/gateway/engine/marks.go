@@ -95,7 +95,8 @@ func (t *markTable) fill(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if share.First += share.Count; bytes < t.memory.limit()/8 {
+		share.First += share.Count
+		if bytes < t.memory.limit()/8 {
 			share.Count *= 2
 		}
 	}

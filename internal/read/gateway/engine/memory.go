@@ -102,7 +102,8 @@ func valueBytes(v parser.Value) (bytes int) {
 		return v.Len() * v.Steps() * 8
 	case promql.Vector:
 		for _, s := range v {
-			if bytes += 64 + int(s.Metric.ByteSize()); s.H != nil {
+			bytes += 64 + int(s.Metric.ByteSize())
+			if s.H != nil {
 				bytes += s.H.Size()
 			}
 		}

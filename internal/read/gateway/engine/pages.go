@@ -40,7 +40,8 @@ func (p *pager) next(ctx context.Context) (promql.Matrix, error) {
 		if doesNotFit(err) && p.width > 1 {
 			continue
 		}
-		if p.from += p.width; held.bytes < held.limit()/8 {
+		p.from += p.width
+		if held.bytes < held.limit()/8 {
 			p.width *= 2
 		}
 		return m, err

@@ -41,7 +41,8 @@ func (e *Engine) answerSettled(ctx context.Context, q *query, asked *Request) (*
 	if !req.Exact {
 		var drifts bool
 		drifts, req.proven = e.drifts(req, stretches)
-		if asked.proven = req.proven; drifts {
+		asked.proven = req.proven
+		if drifts {
 			return nil, nil
 		}
 	}
@@ -61,7 +62,7 @@ func (e *Engine) answerSettled(ctx context.Context, q *query, asked *Request) (*
 	var pieces []*Result
 	for i, piece := range requests {
 		res, err := e.Query(ctx, piece)
-		if err != nil || !inPlace[i] && res.annotated() {
+		if err != nil || (!inPlace[i] && res.annotated()) {
 			return nil, unlessOfTheText(ctx, err)
 		}
 		pieces = append(pieces, res)
@@ -93,7 +94,7 @@ func (e *Engine) parametersOf(ctx context.Context, q *query, req Request) (param
 // only a range draws, and a subquery also runs between them.
 func (q *query) settlesOn(req Request, stretches []stretch) bool {
 	n := len(stretches)
-	return n == 1 || n <= maxStretches && !q.Pinned && !q.Contextual && !q.HasSubquery && n != gridOf(req).N
+	return n == 1 || (n <= maxStretches && !q.Pinned && !q.Contextual && !q.HasSubquery && n != gridOf(req).N)
 }
 
 func (r *Result) annotated() bool { return len(r.Warnings)+len(r.Infos) > 0 }
@@ -112,7 +113,7 @@ func notesAddUp(q *query, pieces []*Result) bool {
 		for _, note := range slices.Concat(r.Warnings, r.Infos) {
 			text := note[:max(strings.LastIndex(note, " ("), 0)]
 			if strings.HasPrefix(note, annotations.HistogramQuantileForcedMonotonicityInfo.Error()) ||
-				ranks && strings.HasPrefix(note, annotations.InvalidQuantileWarning.Error()) || text != "" && cmp.Or(placed[text], note) != note {
+				(ranks && strings.HasPrefix(note, annotations.InvalidQuantileWarning.Error())) || (text != "" && cmp.Or(placed[text], note) != note) {
 				return false
 			}
 			placed[text] = note
@@ -151,7 +152,7 @@ func stretchesOf(req Request, params []*Result) (all []stretch) {
 }
 
 func sameNumber(a, b float64) bool {
-	return math.Float64bits(a) == math.Float64bits(b) || math.IsNaN(a) && math.IsNaN(b)
+	return math.Float64bits(a) == math.Float64bits(b) || (math.IsNaN(a) && math.IsNaN(b))
 }
 
 // joined makes one answer of those for consecutive stretches, or returns nil if they are of different plan versions.

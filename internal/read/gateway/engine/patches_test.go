@@ -47,7 +47,8 @@ func newLateFleet(tb testing.TB, layout placement.Layout, pods int, history int6
 	f := &lateFleet{world: newWorld(tb, layout)}
 	f.now.Store(noon)
 	for i := range pods {
-		if p := f.add(noon - history); i%100 == 7 {
+		p := f.add(noon - history)
+		if i%100 == 7 {
 			p.late = 2*minute + int64(i)*1009%(2*minute)
 		}
 	}
@@ -75,7 +76,8 @@ func (f *lateFleet) advance(by int64) {
 			var points []promql.FPoint
 			for t := p.next; t <= now-p.late && t < p.until+15*second; t += 15 * second {
 				age := float64(t-noon+100*minute) / 1000
-				if points = append(points, promql.FPoint{T: t, F: float64(1+k+n*7919%1009) * (100*age + float64(t*7919%997))}); t >= p.until {
+				points = append(points, promql.FPoint{T: t, F: float64(1+k+n*7919%1009) * (100*age + float64(t*7919%997))})
+				if t >= p.until {
 					points[len(points)-1].F = partial.Absent()
 				}
 			}

@@ -84,7 +84,8 @@ func (g *gateway) awaitSummary(req engine.Request) {
 	g.w.tb.Helper()
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(2 * time.Millisecond) {
 		x, err := g.Explain(g.w.tb.Context(), req)
-		if must(g.w.tb, err); x.Path == engine.PathSummary {
+		must(g.w.tb, err)
+		if x.Path == engine.PathSummary {
 			return
 		}
 		if time.Now().After(deadline) {
@@ -194,7 +195,8 @@ func TestEveryPathGivesPrometheusAnswer(t *testing.T) {
 					h.compare(p, cached, uncached, pushed, seen)
 				}
 			}
-			if t.Log(seen); seen["summary"] == 0 || seen["exact"] == 0 || cached.count("cache_requests", "hit") == 0 {
+			t.Log(seen)
+			if seen["summary"] == 0 || seen["exact"] == 0 || cached.count("cache_requests", "hit") == 0 {
 				t.Error("a path was never taken")
 			}
 		})
@@ -223,7 +225,8 @@ func (h *history) compare(p *panel, cached, uncached *gateway, pushed bool, seen
 				h.tb.Fatalf("summary %d is not in version %d", l.Summary, got.Trace.PlanVersion)
 			}
 		}
-		if seen[got.Trace.Path]++; got.Trace.Leaves[0].CachedSteps > 0 {
+		seen[got.Trace.Path]++
+		if got.Trace.Leaves[0].CachedSteps > 0 {
 			seen["cached "+got.Trace.Path]++
 		}
 	}

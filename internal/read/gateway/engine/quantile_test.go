@@ -88,7 +88,8 @@ type tap struct {
 
 func (p *tap) Start(addr string, m rpc.Method, req []byte, offered func(rpc.Offer), done func([]byte, error)) func() {
 	var r shardapi.Request
-	if must(p.tb, r.Decode(req)); p.sending != nil {
+	must(p.tb, r.Decode(req))
+	if p.sending != nil {
 		p.sending(&r.Reads[0])
 	}
 	return p.world.Start(addr, m, req, offered, func(reply []byte, err error) {

@@ -98,7 +98,8 @@ func (e *Engine) split(req Request, mode split.Mode) (*query, error) {
 		q.shape = q.shape*31 + gather.SelectorShape(part.Leaf)
 	}
 	q.history, q.kept = e.admission.Meet(req.Dashboard, q.shape)
-	if q.kept = q.kept || e.sightings.again(req.Query); q.kept && !s.Contextual {
+	q.kept = q.kept || e.sightings.again(req.Query)
+	if q.kept && !s.Contextual {
 		e.splits.Put(key, q, int64(bytes), now)
 	}
 	return q, nil

@@ -63,7 +63,8 @@ func (s *rawStorage) find(ctx context.Context, ms []*labels.Matcher, start, end 
 	}
 	m := make(promql.Matrix, 0, len(h.series))
 	for _, series := range h.series {
-		if series = within(series, start, end); len(series.Floats)+len(series.Histograms) > 0 {
+		series = within(series, start, end)
+		if len(series.Floats)+len(series.Histograms) > 0 {
 			m = append(m, series)
 		}
 	}
@@ -113,7 +114,8 @@ func settleHints(s promql.Series) {
 		if p.H.CounterResetHint == histogram.GaugeType {
 			continue
 		}
-		if p.H.CounterResetHint = histogram.UnknownCounterReset; i == 0 {
+		p.H.CounterResetHint = histogram.UnknownCounterReset
+		if i == 0 {
 			continue
 		}
 		before := s.Histograms[i-1]
@@ -134,7 +136,8 @@ func (s *rawStorage) fetch(ctx context.Context, ms []*labels.Matcher, start, end
 	if err != nil {
 		return nil, err
 	}
-	if s.applied = min(s.applied, raw.Applied); start < raw.Floor {
+	s.applied = min(s.applied, raw.Applied)
+	if start < raw.Floor {
 		s.floor = max(s.floor, raw.Floor)
 	}
 	trace := LeafTrace{

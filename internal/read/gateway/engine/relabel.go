@@ -67,7 +67,7 @@ func (r *run) chargeRelabelling(p *pass) error {
 	parser.Inspect(r.q.Above, func(n parser.Node, _ []parser.Node) error {
 		c, ok := n.(*parser.Call)
 		b, _ := n.(*parser.BinaryExpr)
-		found = found || ok && (relabels(c) || isAbsent(c)) || mayFill && b != nil && b.VectorMatching != nil && len(b.VectorMatching.Include) > 0
+		found = found || (ok && (relabels(c) || isAbsent(c))) || (mayFill && b != nil && b.VectorMatching != nil && len(b.VectorMatching.Include) > 0)
 		return nil
 	})
 	if !found {
@@ -80,9 +80,10 @@ func (r *run) chargeRelabelling(p *pass) error {
 		if res.Window != nil {
 			m = res.Window.Names()
 		}
-		rl.leaves, rl.fetches = append(rl.leaves, m), rl.fetches || r.reads[i].Cover.N == 0 && r.q.NeedsSamples
+		rl.leaves, rl.fetches = append(rl.leaves, m), rl.fetches || (r.reads[i].Cover.N == 0 && r.q.NeedsSamples)
 	}
-	if rl.shapeOf(r.q.Above); !(rl.longest <= maxMadeLabel) {
+	rl.shapeOf(r.q.Above)
+	if !(rl.longest <= maxMadeLabel) {
 		return fault.Limit("label_replace or label_join could make a value of more than %d MiB", maxMadeLabel>>20)
 	}
 	if rl.work > maxSlowWork {
@@ -126,11 +127,13 @@ func (rl *relabelling) shapeOf(node parser.Node) shape {
 			s.made[textOf(n.Param)], rl.counts = e, true
 		}
 	case *parser.Call:
-		if s.series = max(s.series, 1); relabels(n) {
+		s.series = max(s.series, 1)
+		if relabels(n) {
 			s.made[textOf(n.Args[1])] = rl.extentAfter(n, s)
 		} else if isAbsent(n) {
 			for _, m := range slices.Concat(parser.ExtractSelectors(n.Args[0])...) {
-				if length := float64(len(m.Value)); m.Type == labels.MatchEqual {
+				length := float64(len(m.Value))
+				if m.Type == labels.MatchEqual {
 					s.made[m.Name] = extent{length, length}
 				}
 			}

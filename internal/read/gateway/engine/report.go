@@ -34,7 +34,8 @@ func (r *run) report(p *pass, cachedSteps int) *outcome {
 			t.Reason, t.unread = r.whyExact(i, a), hasNoStep(r.reads[i])
 		}
 		r.q.lastSource[i].Store(t.Summary)
-		if out.Trace.Leaves[i] = t; r.reads[i].Leaf.Op != leaf.Samples && a.Cover.Start-r.reads[i].Leaf.Reach+1 < a.Floor {
+		out.Trace.Leaves[i] = t
+		if r.reads[i].Leaf.Op != leaf.Samples && a.Cover.Start-r.reads[i].Leaf.Reach+1 < a.Floor {
 			floor = max(floor, a.Floor)
 		}
 	}

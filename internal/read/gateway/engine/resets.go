@@ -67,7 +67,7 @@ func (r *run) searchOrTabulate(ctx context.Context, p *pass) ([]*marker, error) 
 	if err != nil && fault.KindOf(err) != fault.KindRefused && bounded.Err() == nil {
 		err = r.tabulateMarks(bounded)
 	}
-	if err == nil || ctx.Err() != nil || fault.KindOf(err) == fault.KindRefused && bounded.Err() == nil {
+	if err == nil || ctx.Err() != nil || (fault.KindOf(err) == fault.KindRefused && bounded.Err() == nil) {
 		return found, err
 	}
 	r.giveUpMarks()
@@ -119,7 +119,7 @@ func (s *collisionSearch) search(ctx context.Context, raised annotations.Annotat
 	if len(groups) == 0 {
 		return err
 	}
-	if s.Opaque || s.Group != nil && dropsSteps(raised) {
+	if s.Opaque || (s.Group != nil && dropsSteps(raised)) {
 		return errOpaque
 	}
 	for _, members := range groups {
@@ -201,7 +201,8 @@ func (s *collisionSearch) groupsThatReset(ctx context.Context) (groups []promql.
 // read looks at the series with these labels. One that has more labels does no harm.
 func (s *collisionSearch) read(ctx context.Context, series labels.Labels) error {
 	m, _, err := s.mark(ctx, series, shardapi.Share{})
-	if s.done = s.blamed != nil && s.Group == nil; s.Group != nil && slices.ContainsFunc(m, s.collides) {
+	s.done = s.blamed != nil && s.Group == nil
+	if s.Group != nil && slices.ContainsFunc(m, s.collides) {
 		s.blamed, s.done = s.Group.Expr, true
 	}
 	return err
@@ -211,7 +212,8 @@ func (s *collisionSearch) read(ctx context.Context, series labels.Labels) error 
 func (s *marker) mark(ctx context.Context, having labels.Labels, share shardapi.Share) (_ promql.Matrix, bytes int64, _ error) {
 	some := someSeries{Querier: storage.NoopQuerier(), run: s.run, labels: having, share: share, held: &account{e: s.e}}
 	m, bytes, err := s.markFrom(ctx, some)
-	if some.paged = doesNotFit(err) && share.Count <= 1; some.paged {
+	some.paged = doesNotFit(err) && share.Count <= 1
+	if some.paged {
 		return s.markFrom(ctx, some)
 	}
 	return m, bytes, err
@@ -265,7 +267,8 @@ type someSeries struct {
 }
 
 func (s someSeries) Select(ctx context.Context, _ bool, hints *storage.SelectHints, ms ...*labels.Matcher) storage.SeriesSet {
-	if ms = narrowed(ms, s.labels); s.paged {
+	ms = narrowed(ms, s.labels)
+	if s.paged {
 		pages := pager{source: s, matchers: ms, from: hints.Start, to: hints.End, width: split.HintReach}
 		return bucketless{pagedSet{&lazySet{fetch: func() (promql.Matrix, error) { return pages.list(ctx) }}, ctx, pages}}
 	}

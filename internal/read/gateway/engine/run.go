@@ -102,7 +102,8 @@ func (r *run) key() cache.Key {
 }
 
 func (r *run) answerOnce(ctx context.Context) (*outcome, error) {
-	if timing.Of(ctx).Lap(timing.Queue); r.cacheable() {
+	timing.Of(ctx).Lap(timing.Queue)
+	if r.cacheable() {
 		return r.answerCached(ctx)
 	}
 	p, err := r.evaluate(ctx, 0, nil)
@@ -123,8 +124,11 @@ func (r *run) begin(ctx context.Context) (err error) {
 			return err
 		}
 		r.e.countGateways(r.m)
-	} else if r.p = r.e.cfg.Source.Plan(); r.p == nil {
-		r.p = plan.Empty()
+	} else {
+		r.p = r.e.cfg.Source.Plan()
+		if r.p == nil {
+			r.p = plan.Empty()
+		}
 	}
 	r.now = r.e.cfg.Now()
 	if q := r.steeredEarlier(); q != nil {
@@ -134,7 +138,8 @@ func (r *run) begin(ctx context.Context) (err error) {
 	for i, part := range r.q.Parts {
 		rd := &r.reads[i]
 		rd.Leaf, rd.Use = part.Leaf, part.Use
-		if rd.Cover, _ = part.Grids(r.want); r.req.Exact {
+		rd.Cover, _ = part.Grids(r.want)
+		if r.req.Exact {
 			continue
 		}
 		rd.Candidates = r.p.Candidates(rd.Leaf, rd.Cover, r.e.onNodes(r.now))
@@ -147,7 +152,8 @@ func (r *run) begin(ctx context.Context) (err error) {
 // same replies that bring the other steps whether they do.
 func (r *run) answerCached(ctx context.Context) (*outcome, error) {
 	key, h := r.key(), r.hope
-	if r.hope = nil; h == nil {
+	r.hope = nil
+	if h == nil {
 		h = &hope{entry: r.cached(ctx, key)}
 		if r.worthDelegating(h.entry) {
 			if out := r.delegate(ctx, key, h.entry); out != nil {
@@ -158,7 +164,7 @@ func (r *run) answerCached(ctx context.Context) (*outcome, error) {
 		timing.Of(ctx).Lap(timing.Cache)
 	}
 	old, keep, from := h.entry, max(h.keep, 0), h.entry
-	if h.dashed >= maxHopes || keep == 0 && !r.mayPatchAll(old) {
+	if h.dashed >= maxHopes || (keep == 0 && !r.mayPatchAll(old)) {
 		keep, from = 0, nil
 	}
 	p, err := r.evaluate(ctx, keep, from)
@@ -169,7 +175,7 @@ func (r *run) answerCached(ctx context.Context) (*outcome, error) {
 	for i := 0; from != nil && i < len(r.q.Parts); i++ {
 		r.e.lateness.Observe(r.q.Parts[i].Leaf.Metric(), old.Read, p.answers[i].Oldest, r.now)
 	}
-	if from == nil || keep == 0 && (!p.patched() || old.Fits(&p.Tail)) {
+	if from == nil || (keep == 0 && (!p.patched() || old.Fits(&p.Tail))) {
 		entry := cache.New(&p.Tail)
 		r.store(key, old, entry, [...]string{"miss", "discarded"}[min(h.dashed, 1)])
 		return r.reportCached(p, 0, entry), nil
@@ -218,7 +224,7 @@ func (r *run) mayPatchAll(old *cache.Entry) bool {
 		return false
 	}
 	for i, s := range old.Sources {
-		if r.worthWindow(i, s, r.want.N) || s.Bands != nil && s.Series*int64(r.want.N) >= leastBanded {
+		if r.worthWindow(i, s, r.want.N) || (s.Bands != nil && s.Series*int64(r.want.N) >= leastBanded) {
 			return true
 		}
 	}
@@ -230,7 +236,8 @@ func (r *run) storeBeginning(key cache.Key, old *cache.Entry, keep int, p *pass)
 	if p == nil {
 		return
 	}
-	if done := r.want.Slice(0, keep+p.Grid.N); keep == 0 {
+	done := r.want.Slice(0, keep+p.Grid.N)
+	if keep == 0 {
 		r.store(key, old, cache.New(&p.Tail), "unfinished")
 	} else if old.Check(done, &p.Tail) >= keep {
 		r.store(key, old, old.Extend(done, &p.Tail), "unfinished")
@@ -303,11 +310,12 @@ func (r *run) evaluateOn(ctx context.Context, g leaf.Grid, old *cache.Entry) (*p
 		rd := &r.reads[i]
 		rd.Grid, _ = part.Grids(g)
 		// A leaf of samples has no Cover if the range is too long, and is then not read for a slice either.
-		if _, known := r.fixed[i]; known && rd.Grid == rd.Cover || rd.Cover.N == 0 {
+		if _, known := r.fixed[i]; (known && rd.Grid == rd.Cover) || rd.Cover.N == 0 {
 			rd.Grid.N = 0
 		}
 		rd.Bands, rd.Remember = r.bandsOf(i, old), r.cacheable() && !r.memory.inTurn
-		if rd.Since, rd.Mark, rd.Kept, rd.Window = nil, (gather.Mark{}), nil, nil; old != nil {
+		rd.Since, rd.Mark, rd.Kept, rd.Window = nil, (gather.Mark{}), nil, nil
+		if old != nil {
 			rd.Since, rd.SinceAt = old.Sources[i].Positions, old.Began
 			rd.Mark, _ = old.Sources[i].Mark.(gather.Mark)
 		}
@@ -319,7 +327,7 @@ func (r *run) evaluateOn(ctx context.Context, g leaf.Grid, old *cache.Entry) (*p
 	}
 	r.reuseFixed(p)
 	if slices.ContainsFunc(p.answers, func(a gather.Answer) bool { return a.Result.MayCollide }) || !r.q.Holds(p.result) ||
-		!r.lenient && r.q.MayLackResets(p.result) {
+		(!r.lenient && r.q.MayLackResets(p.result)) {
 		return nil, wrongSplit
 	}
 	r.describe(p)
@@ -353,7 +361,8 @@ func (r *run) describe(p *pass) {
 		if r.reads[i].Grid.N > 0 {
 			r.e.breadths.note(part.Leaf, a.Series)
 		}
-		if p.Sources[i].Window = p.windows[i]; p.windows[i].Patched() {
+		p.Sources[i].Window = p.windows[i]
+		if p.windows[i].Patched() {
 			r.e.patches.Inc()
 		}
 		if m, ok := r.misses[i]; ok {
@@ -380,7 +389,8 @@ func (r *run) judgeRaw(p *pass) error {
 		evidence = append(evidence, p.answers[i].Evidence)
 	}
 	w, broken := gather.Judge(p.version, evidence)
-	if p.version = w; len(broken) > 0 {
+	p.version = w
+	if len(broken) > 0 {
 		for i := range r.reads {
 			r.reads[i].Candidates = nil // The raw samples came from a node whose plan lacks one of them.
 		}

@@ -28,7 +28,7 @@ const (
 
 // mayFitInTurns reports whether a query that ended with err can succeed if it queues, and is evaluated in slices.
 func (r *run) mayFitInTurns(err error) bool {
-	return errors.Is(err, errFull) || fault.KindOf(err) == fault.KindLimit && r.sliceable()
+	return errors.Is(err, errFull) || (fault.KindOf(err) == fault.KindLimit && r.sliceable())
 }
 
 // sliceable reports whether slices of the range give the same answer in less memory.
@@ -87,7 +87,8 @@ func (r *run) widen(steps int, bytes int64) {
 // With an error it may return a pass of the first of those steps, which is right as far as it goes.
 func (r *run) evaluate(ctx context.Context, skip int, old *cache.Entry) (*pass, error) {
 	g := r.want.Slice(skip, r.want.N)
-	if r.tried = g.N; !r.memory.inTurn {
+	r.tried = g.N
+	if !r.memory.inTurn {
 		if g.N > r.width() {
 			return nil, tooWide
 		}
@@ -121,7 +122,7 @@ func (r *run) evaluateInSlices(ctx context.Context, g leaf.Grid, old *cache.Entr
 			err = r.judgeSlice(all, p)
 		}
 		if err != nil {
-			if all == nil || fault.KindOf(err) != fault.KindRefused && ctx.Err() == nil {
+			if all == nil || (fault.KindOf(err) != fault.KindRefused && ctx.Err() == nil) {
 				return nil, err
 			}
 			return r.conclude(all, results), err
@@ -149,7 +150,8 @@ func (r *run) nextSlice(ctx context.Context, g leaf.Grid, old *cache.Entry) (*pa
 		if steps <= leastWidth || !r.sliceable() || !r.mayFitInTurns(err) {
 			return p, err
 		}
-		if r.narrow(steps); g.Start == r.want.Start {
+		r.narrow(steps)
+		if g.Start == r.want.Start {
 			clear(r.fixed) // The next try may have other sources.
 		}
 	}
@@ -196,7 +198,8 @@ func (r *run) judgeSlice(all, p *pass) (err error) {
 		if all != nil && all.answers[i].Summary != a.Summary {
 			err = newSources
 		}
-		if rd.Candidates = from(rd.Candidates, a.Summary); a.Miss.Summary != nil {
+		rd.Candidates = from(rd.Candidates, a.Summary)
+		if a.Miss.Summary != nil {
 			r.missed(i, a)
 		}
 	}

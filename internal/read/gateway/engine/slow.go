@@ -29,14 +29,16 @@ func (r *run) watchSummaries(ctx context.Context) (_ context.Context, stop func(
 	ctx, cancel := context.WithCancelCause(ctx)
 	var watch *time.Timer
 	r.onWide = func() {
-		if q := r.q; watch == nil {
+		q := r.q
+		if watch == nil {
 			watch = time.AfterFunc(slowAfter, func() {
 				_ = r.e.contain(func() { cancel(r.e.awaitSummaries(timing.Without(ctx), q, r.req, r.dashboard)) })
 			})
 		}
 	}
 	return ctx, func() {
-		if cancel(nil); watch != nil {
+		cancel(nil)
+		if watch != nil {
 			watch.Stop()
 		}
 	}

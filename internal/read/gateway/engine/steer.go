@@ -108,7 +108,7 @@ func (e *Engine) shapesOf(q *query, req Request) (shapes []Shape) {
 			windows = windows[:1]
 		}
 		// A subquery that has no step in the range at present will have some once that slides.
-		if w := windows[len(windows)-1]; grid.N > 0 || grid.Step > 0 && w.Until == 0 {
+		if w := windows[len(windows)-1]; grid.N > 0 || (grid.Step > 0 && w.Until == 0) {
 			shapes = append(shapes, Shape{part.Leaf, w})
 		}
 	}
@@ -168,7 +168,7 @@ func (r *run) steeredEarlier() *query {
 	for _, m := range q.MarkedLeaves() {
 		part := q.Parts[m.Part]
 		cover, _ := part.Grids(r.want)
-		if i := r.p.Policy.FindForbid(part.Leaf); i >= 0 && earlier(r.p.Policy.Forbidden[i].By) ||
+		if i := r.p.Policy.FindForbid(part.Leaf); (i >= 0 && earlier(r.p.Policy.Forbidden[i].By)) ||
 			slices.ContainsFunc(r.p.Candidates(part.Leaf, cover, r.e.onNodes(r.now)), func(s *plan.Summary) bool { return s.Pinned && earlier(s.PinnedBy) }) {
 			return q
 		}

@@ -124,7 +124,8 @@ func TestAnEarlierReleasesPinAndForbidOfASumOfCountersHold(t *testing.T) {
 			i := slices.IndexFunc(f.Others, func(sh engine.Shape) bool { return sh.Leaf.String() == was })
 			require.GreaterOrEqual(t, i, 0, "unpin and allow find it")
 			w.publish(w.nodes, func(p *plan.Plan, d *plan.Delta) {
-				if old := f.Others[i]; forbid {
+				old := f.Others[i]
+				if forbid {
 					d.Policy.Forbidden = []plan.Forbid{{Leaf: old.Leaf}}
 				} else {
 					id := d.Add(p, old.Leaf, old.Window, "")

@@ -41,7 +41,8 @@ func TestPrometheusSuite(t *testing.T) {
 		})
 	})
 	for why, n := range s.skipped {
-		if t.Logf("%d of %d queries: %s", n, s.queries.Load(), why); n > int(s.queries.Load())/30 {
+		t.Logf("%d of %d queries: %s", n, s.queries.Load(), why)
+		if n > int(s.queries.Load())/30 {
 			t.Error("that is too many")
 		}
 	}
@@ -78,7 +79,8 @@ type twinAppender struct {
 }
 
 func (a *twinAppender) Append(ref storage.SeriesRef, ls labels.Labels, st, t int64, v float64, h *histogram.Histogram, fh *histogram.FloatHistogram, opts storage.AOptions) (storage.SeriesRef, error) {
-	if stored := ls.WithoutEmpty(); h != nil || fh != nil {
+	stored := ls.WithoutEmpty()
+	if h != nil || fh != nil {
 		a.w.shardOf(stored).AppendHistogram(stored, t, h, fh)
 	} else {
 		a.w.shardOf(stored).Append(stored, t, v)
@@ -106,7 +108,8 @@ func (s *suite) NewRangeQuery(_ context.Context, q storage.Queryable, _ promql.Q
 }
 
 func (s *suite) run(data *twinStorage, req engine.Request) *promql.Result {
-	if s.queries.Add(1); data.g == nil {
+	s.queries.Add(1)
+	if data.g == nil {
 		data.g = data.w.gateway(engine.Config{Syntax: promqltest.TestParserOpts, Demand: s.demand})
 	}
 	got, err := data.g.Query(context.Background(), req)

@@ -101,7 +101,7 @@ func (s *summer) sum(out, operand promql.Vector, at posrange.PositionRange) (_ p
 				exponential++
 				continue
 			}
-			reconciled = reconciled || custom > 0 && !slices.Equal(bounds, sample.H.CustomValues)
+			reconciled = reconciled || (custom > 0 && !slices.Equal(bounds, sample.H.CustomValues))
 			custom, bounds = custom+1, sample.H.CustomValues
 		}
 		incompatible, mixed := custom > 0 && exponential > 0, floats > 0 && floats < len(group)

@@ -280,7 +280,8 @@ func execute(ng *promql.Engine, data storage.Queryable, req engine.Request) *pro
 	ctx, opts := context.Background(), promql.NewPrometheusQueryOpts(false, time.Duration(req.Lookback)*time.Millisecond, nil)
 	var q promql.Query
 	var err error
-	if start, end := time.UnixMilli(req.Start), time.UnixMilli(req.End); req.Step > 0 {
+	start, end := time.UnixMilli(req.Start), time.UnixMilli(req.End)
+	if req.Step > 0 {
 		q, err = ng.NewRangeQuery(ctx, data, opts, req.Query, start, end, time.Duration(req.Step)*time.Millisecond)
 	} else {
 		q, err = ng.NewInstantQuery(ctx, data, opts, req.Query, end)

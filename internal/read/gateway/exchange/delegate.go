@@ -33,7 +33,8 @@ func (x *Exchange) serveAnswer(ctx context.Context, req []byte) ([]byte, error) 
 	if err != nil {
 		return nil, err
 	}
-	if req = r.Bytes(); r.Done() != nil {
+	req = r.Bytes()
+	if r.Done() != nil {
 		return nil, r.Done()
 	}
 	rpc.Busy()

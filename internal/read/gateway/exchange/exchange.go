@@ -99,7 +99,8 @@ func (x *Exchange) Fetch(ctx context.Context, m *cluster.Map, key cache.Key, wan
 	lacks := want.N
 	if own != nil {
 		// No entry has the newest step, and few have the one before.
-		if lacks = cache.Lacks(own.Grid, want); !own.WorthMoving(lacks-2) || own.HasWindow(want) {
+		lacks = cache.Lacks(own.Grid, want)
+		if !own.WorthMoving(lacks-2) || own.HasWindow(want) {
 			return own
 		}
 	}
@@ -163,7 +164,7 @@ func (x *Exchange) Leaving() int64 { return x.leaving.Load() }
 func (x *Exchange) Leave(m *cluster.Map, key cache.Key, e *cache.Entry) {
 	// Gateways that have windows keep to their own entries, so the home's is only for one that has none yet.
 	unshared := e.Grid.N - e.Grid.Within(e.Shared.Start, e.Shared.End()).N
-	if !e.WorthMoving(unshared) || unshared < e.Grid.N/8 && e.HasWindow(e.Grid) {
+	if !e.WorthMoving(unshared) || (unshared < e.Grid.N/8 && e.HasWindow(e.Grid)) {
 		return
 	}
 	home, size := x.homeOf(m, key), e.SentBytes()

@@ -35,7 +35,8 @@ func (x *Exchange) header() []byte { return wire.AppendString([]byte{version}, x
 
 func (x *Exchange) open(req []byte) (*wire.Reader, error) {
 	r := wire.NewReader(req)
-	if r.Version(version); r.String() != x.cfg.Build {
+	r.Version(version)
+	if r.String() != x.cfg.Build {
 		return nil, fault.Refused("this gateway runs another build")
 	}
 	return r, nil

@@ -49,7 +49,8 @@ func candidatesOf(choices []choice, r *routes) []candidate {
 	all, numbers := make([]candidate, 0, min(2*len(choices), len(peers), 32)), make([]uint16, len(peers))
 	for _, c := range choices {
 		for k, node := range c.options {
-			if p := peers[node]; numbers[node] == 0 {
+			p := peers[node]
+			if numbers[node] == 0 {
 				all = append(all, candidate{peer: p, zone: r.zones[node], busy: p.asked.Load() / wideWeight, preference: p.preference(c.seed)})
 				numbers[node] = uint16(len(all))
 			}

@@ -48,7 +48,8 @@ func (c *writeChain) extend(unions []*union) Mark {
 		if u.answer.Summary == nil {
 			continue
 		}
-		if oldest = min(oldest, u.answer.Oldest); furthest == nil {
+		oldest = min(oldest, u.answer.Oldest)
+		if furthest == nil {
 			furthest = slices.Clone(u.answer.Positions)
 		}
 		for i, p := range u.answer.Positions {
@@ -73,7 +74,8 @@ func (c *writeChain) add(l link) {
 	for n > 0 && c.links[n-1].oldest >= l.oldest {
 		n--
 	}
-	if c.links = append(c.links[:n], l); len(c.links) > maxLinks {
+	c.links = append(c.links[:n], l)
+	if len(c.links) > maxLinks {
 		c.links[1].oldest, c.links = c.links[0].oldest, c.links[1:] // An older time is always safe.
 	}
 }

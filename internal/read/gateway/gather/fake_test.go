@@ -136,7 +136,8 @@ func (f *fleet) Start(addr string, m rpc.Method, frame []byte, _ func(rpc.Offer)
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
 		defer cancel()
-		if reply, err := f.Call(ctx, addr, m, frame); ctx.Err() == nil {
+		reply, err := f.Call(ctx, addr, m, frame)
+		if ctx.Err() == nil {
 			done(reply, err)
 		}
 	}()
@@ -151,7 +152,8 @@ func (b behaviour) answer(rd shardapi.Read) shardapi.Answer {
 		if b.status != nil {
 			at.Status = b.status(ask.ID, rd.Summary)
 		}
-		if a.Shards = append(a.Shards, at); at.Status == shardapi.OK {
+		a.Shards = append(a.Shards, at)
+		if at.Status == shardapi.OK {
 			table.Add(table.Group(labels.EmptyLabels()), labels.EmptyLabels(), &partial.Steps{Grid: rd.Grid, V: []float64{float64(int64(1) << (2 * ask.ID))}})
 		}
 	}

@@ -30,7 +30,8 @@ func simulate(t *testing.T, nodes int, test func(t *testing.T, f *fleet)) {
 func TestSmallReadsAskFewNodesAndLargeOnesAll(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, f *fleet) {
 		all := map[string]int{"n0": 1, "n1": 1, "n2": 1}
-		if f.mustRead(t, "a", "b"); !maps.Equal(f.sent(), all) {
+		f.mustRead(t, "a", "b")
+		if !maps.Equal(f.sent(), all) {
 			t.Error("a read of unknown size did not use each replica once")
 		}
 		f.all(behaviour{series: 100_000})
@@ -38,7 +39,8 @@ func TestSmallReadsAskFewNodesAndLargeOnesAll(t *testing.T) {
 		if sent := f.sent(); len(sent) != 1 || slices.Max(slices.Collect(maps.Values(sent))) != 1 {
 			t.Errorf("a small read sent %v", sent)
 		}
-		if f.mustRead(t, "a", "b"); !maps.Equal(f.sent(), all) {
+		f.mustRead(t, "a", "b")
+		if !maps.Equal(f.sent(), all) {
 			t.Error("a large read did not use each replica once")
 		}
 	})
@@ -73,7 +75,8 @@ func survive(t *testing.T, f *fleet, bad behaviour, summary bool) {
 		if (o.answers[0].Summary != nil) != summary {
 			t.Fatalf("the path changed: %s", o.answers[0].Miss.Why)
 		}
-		if worst = max(worst, o.took); o.took > 0 {
+		worst = max(worst, o.took)
+		if o.took > 0 {
 			delayed++
 		}
 		time.Sleep(5 * time.Millisecond)
@@ -95,7 +98,8 @@ func survive(t *testing.T, f *fleet, bad behaviour, summary bool) {
 func TestALongReadIsNotRepeated(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, f *fleet) {
 		f.all(behaviour{delay: 30 * time.Second})
-		if f.mustRead(t, "a"); !maps.Equal(f.sent(), map[string]int{"n0": 1, "n1": 1, "n2": 1}) {
+		f.mustRead(t, "a")
+		if !maps.Equal(f.sent(), map[string]int{"n0": 1, "n1": 1, "n2": 1}) {
 			t.Error("nodes that answer probes were hedged")
 		}
 	})
@@ -162,7 +166,8 @@ func TestEachWarmReplicaIsTriedBeforeTheExactPath(t *testing.T) {
 			return shardapi.OK
 		}}
 		for _, node := range []string{"n0", "n1"} {
-			if f.only(node, cold); f.mustRead(t, "a").answers[0].Summary == nil {
+			f.only(node, cold)
+			if f.mustRead(t, "a").answers[0].Summary == nil {
 				t.Errorf("with only %s cold, the leaf went exact", node)
 			}
 		}
@@ -176,7 +181,8 @@ func TestEachWarmReplicaIsTriedBeforeTheExactPath(t *testing.T) {
 func TestYoungSummaryIsRefusedEvenIfANodeOffersIt(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, f *fleet) {
 		f.summarize(t, "a")
-		if f.all(behaviour{from: 1001}); f.mustRead(t, "a").answers[0].Summary != nil {
+		f.all(behaviour{from: 1001})
+		if f.mustRead(t, "a").answers[0].Summary != nil {
 			t.Error("a summary answered for a time that it does not cover")
 		}
 	})
@@ -205,7 +211,8 @@ func TestHalfPushLeavesOlderSummariesServing(t *testing.T) {
 
 		// Only the replica that is not warm lags, but an exact leaf hears from it, which takes W below the new summary.
 		f.only("n2", lagging)
-		if o = f.mustRead(t, "new", "other"); o.version != 1 || o.answers[0].Summary != nil {
+		o = f.mustRead(t, "new", "other")
+		if o.version != 1 || o.answers[0].Summary != nil {
 			t.Errorf("version %d, from summary %v", o.version, o.answers[0].Summary)
 		}
 	})
@@ -258,7 +265,7 @@ func TestEachShardCountsOnceInChaos(t *testing.T) {
 						t.Fatal(o.err)
 					}
 					for _, a := range o.answers {
-						if a.Applied < o.version || a.Summary != nil && a.Summary.Since > o.version {
+						if a.Applied < o.version || (a.Summary != nil && a.Summary.Since > o.version) {
 							t.Fatalf("version %d with evidence %+v", o.version, a.Evidence)
 						}
 					}

@@ -54,14 +54,14 @@ func (r *round) abandonIfHung(c *call, now time.Duration) {
 
 func (r *round) whyOverdue(c *call, age, now time.Duration) string {
 	// A wide read can keep every core of its node busy, probes included, and is costly to repeat.
-	if c.overdue || c.wide() && age < 4*minSilence {
+	if c.overdue || (c.wide() && age < 4*minSilence) {
 		return ""
 	}
 	straggles := len(r.flying) <= max(fewCalls, r.sent/4)
 	switch s := r.g.standing(c.peer, now); {
 	case s == gone:
 		return "silent"
-	case s == suspect && (!c.wide() || straggles && age >= 2*r.slowest) && r.g.hedgeCredit.Load() > -maxHedgeCredit:
+	case s == suspect && (!c.wide() || (straggles && age >= 2*r.slowest)) && r.g.hedgeCredit.Load() > -maxHedgeCredit:
 		r.g.hedgeCredit.Add(-hedgeCost / 2)
 		return "silent"
 	}
@@ -75,10 +75,11 @@ func (r *round) whyOverdue(c *call, age, now time.Duration) string {
 	case !r.g.Calm(): // The other replica is likely to be as busy, and both would do the work.
 		limit *= 8
 	}
-	if age < limit || !straggles || c.wide() && r.slowest == 0 || r.g.hedgeCredit.Load() < hedgeCost {
+	if age < limit || !straggles || (c.wide() && r.slowest == 0) || r.g.hedgeCredit.Load() < hedgeCost {
 		return ""
 	}
-	if r.g.hedgeCredit.Add(-hedgeCost); c.small {
+	r.g.hedgeCredit.Add(-hedgeCost)
+	if c.small {
 		r.g.late.note(true)
 	}
 	return "slow"
@@ -104,7 +105,8 @@ func (r *round) dropNeedless() {
 		needed := slices.ContainsFunc(c.items, func(it item) bool {
 			return it.job.left > 0 && slices.ContainsFunc(it.shards, func(i int) bool { return it.job.state[i] != answered })
 		})
-		if c.dropped = !needed && c.offer.Load() == nil; c.dropped {
+		c.dropped = !needed && c.offer.Load() == nil
+		if c.dropped {
 			r.noteLoser(c)
 			c.end()
 		}

@@ -42,7 +42,8 @@ func (g *Gatherer) guess(m *cluster.Map, rd *Read, shards int) *hint.Guess {
 	s := hint.Selector{Layout: m.Layout, Metric: rd.Leaf.Metric(), Names: placement.PodsIn(rd.Leaf.Matchers), From: rd.Cover.Start}
 	if len(s.Names) == 0 || len(s.Names) > maxPods {
 		var literal []*labels.Matcher
-		if literal, s.Names = placement.AddressIn(rd.Leaf.Matchers); literal == nil {
+		literal, s.Names = placement.AddressIn(rd.Leaf.Matchers)
+		if literal == nil {
 			return nil
 		}
 		s.Shards = m.ShardsFor(literal)
@@ -95,7 +96,8 @@ func (l *leaves) narrow(j *job) {
 	if !l.q.Hints || state.doubted || rd.Kept != nil {
 		return
 	}
-	if state.guess = l.g.guess(l.m, rd, len(j.shards)); state.guess == nil {
+	state.guess = l.g.guess(l.m, rd, len(j.shards))
+	if state.guess == nil {
 		return
 	}
 	if l.news == nil && !l.confirmed {
@@ -154,7 +156,8 @@ func (l *leaves) confirm(ctx context.Context) (again []*job) {
 			continue
 		}
 		l.g.hinted.WithLabelValues("failed").Inc()
-		if state.doubted = true; l.answers[i].Summary != nil {
+		state.doubted = true
+		if l.answers[i].Summary != nil {
 			state.candidates = slices.Insert(slices.Clone(state.candidates), 0, l.answers[i].Summary)
 		}
 		again = appendJob(again, l.start(i))

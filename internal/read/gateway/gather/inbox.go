@@ -31,7 +31,8 @@ func (in *inbox) put(c *call) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.returned = append(in.returned, c)
-	if in.due--; in.due == 0 || in.prompt || c.err != nil || len(c.reply) >= largeReply {
+	in.due--
+	if in.due == 0 || in.prompt || c.err != nil || len(c.reply) >= largeReply {
 		pulse.Wake(in.ready)
 	}
 }

@@ -35,7 +35,8 @@ func TestBriefStallsOfSingleNodesStayOutOfTheTail(t *testing.T) {
 		})
 		var waits []time.Duration
 		for range 2 * queries {
-			if waits = append(waits, f.mustRead(t, "a").took); len(waits) == queries {
+			waits = append(waits, f.mustRead(t, "a").took)
+			if len(waits) == queries {
 				f.sent()
 			}
 			time.Sleep(200 * time.Millisecond)

@@ -96,8 +96,10 @@ func (g *Gatherer) Leaves(ctx context.Context, m *cluster.Map, p *plan.Plan, q Q
 	timing.Of(ctx).Lap(timing.Evaluate)
 	l := g.newLeaves(m, q)
 	for i := range l.reads {
-		if rd, state := &q.Reads[i], &l.reads[i]; !q.AttestOnly {
-			if state.use = g.useOf(m, rd); state.use.By == leaf.ByAnything {
+		rd, state := &q.Reads[i], &l.reads[i]
+		if !q.AttestOnly {
+			state.use = g.useOf(m, rd)
+			if state.use.By == leaf.ByAnything {
 				state.sieve = g.firstSieve(rd)
 			}
 			state.alone = state.sieve != nil || state.use.By != leaf.ByAnything
@@ -108,7 +110,8 @@ func (g *Gatherer) Leaves(ctx context.Context, m *cluster.Map, p *plan.Plan, q Q
 		if err := l.run(ctx, jobs); err != nil {
 			return nil, 0, err
 		}
-		if jobs = l.confirm(ctx); len(jobs) > 0 {
+		jobs = l.confirm(ctx)
+		if len(jobs) > 0 {
 			continue
 		}
 		for i := range l.answers {
@@ -124,7 +127,8 @@ func (g *Gatherer) Leaves(ctx context.Context, m *cluster.Map, p *plan.Plan, q Q
 		}
 		var err error
 		jobs, err = l.finish()
-		if timing.Of(ctx).Lap(timing.Merge); err != nil || len(jobs) == 0 {
+		timing.Of(ctx).Lap(timing.Merge)
+		if err != nil || len(jobs) == 0 {
 			return l.answers, w, err
 		}
 	}
@@ -151,7 +155,8 @@ func (l *leaves) run(ctx context.Context, jobs []*job) (err error) {
 	for {
 		if len(jobs) > 0 {
 			r := round{g: l.g, method: shardapi.ReadMethod, proto: l, seed: l.seed, jobs: jobs, arrived: l.arrived}
-			if r.offers.transfer = l.g.link.Begin(l.q.Class); l.q.Room > 0 {
+			r.offers.transfer = l.g.link.Begin(l.q.Class)
+			if l.q.Room > 0 {
 				r.offers.charge, r.offers.room = l.q.Charge, l.q.Room
 			}
 			err := r.run(ctx)
@@ -233,7 +238,8 @@ func (l *leaves) start(i int) *job {
 		Evidence: Evidence{Cover: rd.Cover, Applied: math.MaxUint64, From: math.MinInt64, To: math.MaxInt64},
 		Miss:     a.Miss, Unsketchable: a.Unsketchable, Oldest: math.MaxInt64, Floor: math.MinInt64,
 	}
-	if _ = l.charge(i, -state.charged); rd.Cover.N == 0 { // Giving back cannot fail.
+	_ = l.charge(i, -state.charged)
+	if rd.Cover.N == 0 { // Giving back cannot fail.
 		return nil
 	}
 	if len(state.candidates) > 0 {
@@ -247,7 +253,8 @@ func (l *leaves) start(i int) *job {
 		state.leaf = rd.Leaf.Exact()
 	}
 	state.replies, state.table, state.tableBytes, state.guess = nil, nil, 0, nil
-	if state.bundles = (bundles{}); a.Summary != nil && l.q.Share && !state.alone && rd.Kept == nil && rd.Join == nil {
+	state.bundles = (bundles{})
+	if a.Summary != nil && l.q.Share && !state.alone && rd.Kept == nil && rd.Join == nil {
 		state.ticket = l.g.join(l.m, a.Summary, rd)
 	}
 	switch {
@@ -267,18 +274,21 @@ func (l *leaves) start(i int) *job {
 	switch {
 	case a.Summary != nil:
 		// A replica prepares an expression's steps only while they are read there, and once for all its summaries.
-		if j.summary, j.inUse = true, rd.HadSummary; max(rd.Grid.N, rd.Cover.N) > 1 {
+		j.summary, j.inUse = true, rd.HadSummary
+		if max(rd.Grid.N, rd.Cover.N) > 1 {
 			j.seed, j.loyal = uint64(shardapi.AffinityOf(rd.Leaf)), true
 		}
 	case l.q.AttestOnly || l.forView:
 		return nil
 	default:
 		// Reads of one expression share a scan if they meet. The complement makes the choice independent of its summaries'.
-		if j.wide, j.spread = l.g.widthOf(rd); j.wide {
+		j.wide, j.spread = l.g.widthOf(rd)
+		if j.wide {
 			j.seed = ^uint64(shardapi.AffinityOf(rd.Leaf))
 		}
 	}
-	if l.narrow(j); j.wide && l.q.OnWide != nil {
+	l.narrow(j)
+	if j.wide && l.q.OnWide != nil {
 		l.q.OnWide()
 	}
 	l.g.leafReads.Inc()
@@ -312,7 +322,8 @@ func (l *leaves) finish() (again []*job, err error) {
 		switch {
 		case state.replies != nil && state.sieve != nil:
 			var unfinished bool
-			if unfinished, err = l.finishSifted(i); unfinished {
+			unfinished, err = l.finishSifted(i)
+			if unfinished {
 				again = appendJob(again, l.start(i))
 				continue
 			}
@@ -323,7 +334,8 @@ func (l *leaves) finish() (again []*job, err error) {
 		default:
 			continue
 		}
-		switch state.replies, state.table = nil, nil; {
+		state.replies, state.table = nil, nil
+		switch {
 		case errors.Is(err, partial.ErrApart):
 			if !state.bundles.split { // Otherwise it tells nothing of the data.
 				l.g.apart.of(state.leaf).Store(int64(l.g.now() + apartFor))
@@ -331,7 +343,8 @@ func (l *leaves) finish() (again []*job, err error) {
 			state.use, state.sieve = leaf.Use{}, l.g.firstSieve(&l.q.Reads[i])
 			fallthrough
 		case errors.Is(err, partial.ErrWindow):
-			if state.kept = nil; a.Summary != nil {
+			state.kept = nil
+			if a.Summary != nil {
 				state.candidates = append([]*plan.Summary{a.Summary}, state.candidates...)
 			}
 			again = appendJob(again, l.start(i))
@@ -364,7 +377,8 @@ func (l *leaves) encode(items []item) []byte {
 			out.Summary = s.ID
 		}
 		for n, i := range it.shards {
-			if out.Shards[n].ID = it.job.shards[i]; len(rd.Since) == len(it.job.shards) {
+			out.Shards[n].ID = it.job.shards[i]
+			if len(rd.Since) == len(it.job.shards) {
 				out.Shards[n].Since = rd.Since[i]
 			}
 		}

@@ -85,7 +85,8 @@ func (c *newsCall) heard(ctx context.Context) bool {
 		}
 		select {
 		case ok := <-c.done:
-			if c.waiting--; ok {
+			c.waiting--
+			if ok {
 				if len(c.cancels) == 1 {
 					c.peer.win(c.sent)
 				}

@@ -35,7 +35,7 @@ func (r *round) fetchOffers() error {
 	var bytes, known, unknown int
 	for _, c := range r.flying {
 		switch o := c.offer.Load(); {
-		case c.overdue || c.wasteful() || r.hedged && c.overtaken():
+		case c.overdue || c.wasteful() || (r.hedged && c.overtaken()):
 		case o == nil:
 			unknown++
 		default:
@@ -102,7 +102,8 @@ func (c *call) wasteful() bool {
 func (r *round) dropWasteful() bool {
 	had := len(r.flying)
 	r.flying = slices.DeleteFunc(r.flying, func(c *call) bool {
-		if c.dropped = c.offer.Load() != nil && c.wasteful(); !c.dropped {
+		c.dropped = c.offer.Load() != nil && c.wasteful()
+		if !c.dropped {
 			return false
 		}
 		for _, it := range c.items {
@@ -111,7 +112,8 @@ func (r *round) dropWasteful() bool {
 				it.job.release(c, i)
 			}
 		}
-		if c.end(); c.fetched {
+		c.end()
+		if c.fetched {
 			r.offers.transfer.Arrived(c.offer.Load().Size)
 		}
 		return true
@@ -126,7 +128,8 @@ func (o *offers) reserve(bytes int) error {
 		return nil
 	}
 	o.reserved = bytes
-	if err := o.charge(more); more > 0 {
+	err := o.charge(more)
+	if more > 0 {
 		return err
 	}
 	return nil

@@ -49,7 +49,8 @@ func TestRepliesThatCannotFitAreNeverFetched(t *testing.T) {
 			simulate(t, 3, func(t *testing.T, f *fleet) {
 				pool, charged, g := &offering{fleet: f, sizes: c.sizes}, 0, leaf.Instant(1000)
 				q := gather.Query{Reads: []gather.Read{{Leaf: sumOf("a"), Grid: g, Cover: g}}, Room: room, Charge: func(bytes int) error {
-					if charged += bytes; charged > room {
+					charged += bytes
+					if charged > room {
 						return fault.Limit("too large")
 					}
 					return nil
@@ -111,7 +112,8 @@ func TestListsAndSamplesThatCannotFitAreNeverFetched(t *testing.T) {
 			simulate(t, 3, func(t *testing.T, f *fleet) {
 				pool, charged := &offering{fleet: f, sizes: []int{room * 0.6, room * 0.6, room * 0.6}}, 0 // None fits once it is decoded.
 				err := read(gather.New(gather.Config{Source: f, Pool: pool}), f.Map().ShardsFor(nil), func(bytes int) error {
-					if charged += bytes; charged > room {
+					charged += bytes
+					if charged > room {
 						return fault.Limit("too large")
 					}
 					return nil

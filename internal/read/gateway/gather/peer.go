@@ -110,7 +110,8 @@ func (g *Gatherer) probeLocked(p *peer, now time.Duration) {
 func (p *peer) record(replied bool, now time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.failed = !replied; replied {
+	p.failed = !replied
+	if replied {
 		p.heard = now
 	}
 }
@@ -128,7 +129,8 @@ func (p *peer) lose(sent, now time.Duration) (avoided bool) {
 	if sent < last {
 		return false
 	}
-	if p.lostAt.Store(int64(now)); last != 0 {
+	p.lostAt.Store(int64(now))
+	if last != 0 {
 		p.avoid(now)
 	}
 	return last != 0

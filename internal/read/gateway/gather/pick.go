@@ -50,7 +50,8 @@ func (p *picker) options(j *job, i int) (nodes []int, hope bool, why outcome) {
 		worst = avoided // A hedge goes only to a node that looks better than the one it doubts.
 	}
 	for _, tier := range tiers {
-		if nodes = p.best(j, i, tier, worst); len(nodes) > 0 {
+		nodes = p.best(j, i, tier, worst)
+		if len(nodes) > 0 {
 			break
 		}
 	}
@@ -64,7 +65,7 @@ func (p *picker) best(j *job, i int, tier []int, worst standing) []int {
 			continue
 		}
 		s := p.standing(node)
-		if to := p.routes.peers[node]; j.summary && int64(p.now) < to.coldUntil.Load() || !j.loyal && p.now < time.Duration(to.lostAt.Load())+avoidFor {
+		if to := p.routes.peers[node]; (j.summary && int64(p.now) < to.coldUntil.Load()) || (!j.loyal && p.now < time.Duration(to.lostAt.Load())+avoidFor) {
 			s = max(s, avoided)
 		}
 		if s < worst {

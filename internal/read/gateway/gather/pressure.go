@@ -74,7 +74,7 @@ func (g *Gatherer) Delay(shards iter.Seq2[cluster.ShardID, bool], class sched.Cl
 			if s > healthy || d > sched.Calm { // If all are refused, nothing else tells of its recovery.
 				g.probeIfQuiet(p, now-reportLife/8, now)
 			}
-			if s < best || s == best && d < delay {
+			if s < best || (s == best && d < delay) {
 				best, delay = s, d
 			}
 		}

@@ -19,7 +19,8 @@ import (
 // readWithin reads sum(a) and sum(b), and returns what is charged in the end.
 func readWithin(t *testing.T, f *fleet, room int) (charged int) {
 	q := gather.Query{Room: room, Charge: func(bytes int) error {
-		if charged += bytes; charged > room {
+		charged += bytes
+		if charged > room {
 			return fault.Limit("too large")
 		}
 		return nil
@@ -67,7 +68,8 @@ func (b bulky) Start(addr string, m rpc.Method, frame []byte, offered func(rpc.O
 	}
 	size, transfer := 0, time.Second
 	for _, rd := range req.Reads {
-		if size += len(rd.Shards) << 20; rd.Summary != 0 && addr == "n2" {
+		size += len(rd.Shards) << 20
+		if rd.Summary != 0 && addr == "n2" {
 			transfer = 4 * time.Second
 		}
 	}

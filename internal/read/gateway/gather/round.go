@@ -111,7 +111,8 @@ func (r *round) run(ctx context.Context) error {
 		if err := r.dispatch(); err != nil {
 			return err
 		}
-		if watch.Lap(timing.Send); !slices.ContainsFunc(r.jobs, func(j *job) bool { return j.left > 0 }) {
+		watch.Lap(timing.Send)
+		if !slices.ContainsFunc(r.jobs, func(j *job) bool { return j.left > 0 }) {
 			for _, c := range r.flying {
 				r.noteLoser(c)
 			}
@@ -141,7 +142,8 @@ func (r *round) run(ctx context.Context) error {
 				return err
 			}
 		}
-		if watch.Lap(timing.Merge); ticked {
+		watch.Lap(timing.Merge)
+		if ticked {
 			now := r.g.now()
 			r.watch(now)
 			tick.Reset(r.nextTick(now))
@@ -185,7 +187,8 @@ func (r *round) dispatch() error {
 					r.jobs = append(r.jobs, next)
 				}
 			default:
-				if r.noteStuck(j.shards[i]); stuck == nil {
+				r.noteStuck(j.shards[i])
+				if stuck == nil {
 					stuck = unavailable(j.shards[i], why)
 				}
 			}
@@ -222,7 +225,7 @@ func (r *round) waitOut(stuck error, now time.Duration) error {
 		r.stuckAt, r.retryAt = now, now+retryPause/4
 		r.g.retries.Inc()
 		r.g.cfg.Source.Refresh()
-	case now-r.stuckAt >= r.g.cfg.Patience || r.overdue && now-r.arrived >= r.g.cfg.Patience:
+	case now-r.stuckAt >= r.g.cfg.Patience || (r.overdue && now-r.arrived >= r.g.cfg.Patience):
 		for shard := range r.stuckOn {
 			r.g.gaveUp.Store(shard, now)
 		}
@@ -269,7 +272,8 @@ func (r *round) send(routes *routes, choices []choice) {
 }
 
 func (r *round) start(c *call) {
-	if c.weight, c.small = 1, r.method == shardapi.ReadMethod && !c.wide(); !c.small {
+	c.weight, c.small = 1, r.method == shardapi.ReadMethod && !c.wide()
+	if !c.small {
 		c.weight = wideWeight
 	}
 	c.peer.asked.Add(c.weight)
@@ -347,10 +351,12 @@ func (r *round) take(c *call, it item, a answer) error {
 	if !it.settle(c, a.attests) {
 		return nil
 	}
-	if it.noteCold(now); !c.overdue {
+	it.noteCold(now)
+	if !c.overdue {
 		c.peer.win(c.sent)
 	}
-	if took := c.returned - c.sent; c.small {
+	took := c.returned - c.sent
+	if c.small {
 		r.slowestSmall, r.mostWork = max(r.slowestSmall, took), max(r.mostWork, a.took-a.waited)
 		if !c.overdue && it.job == c.items[0].job {
 			r.g.late.note(took > r.lateLimit())

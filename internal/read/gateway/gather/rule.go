@@ -20,7 +20,7 @@ func (e *Evidence) add(applied uint64, a shardapi.Attest) {
 }
 
 func (e *Evidence) covers() bool {
-	return e.Cover.N == 0 || e.From <= e.Cover.Start && e.Cover.End() <= e.To
+	return e.Cover.N == 0 || (e.From <= e.Cover.Start && e.Cover.End() <= e.To)
 }
 
 // Judge applies the read rule to all the leaves of a query, given the version of the gateway's plan.

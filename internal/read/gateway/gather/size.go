@@ -34,7 +34,7 @@ func (g *Gatherer) widthOf(rd *Read) (wide, spread bool) {
 // picksSources reports whether a matcher is likely to leave a small part of the fleet.
 func picksSources(m *labels.Matcher) bool {
 	return slices.Contains([]string{model.JobLabel, model.InstanceLabel, placement.PodLabel, "namespace"}, m.Name) &&
-		(m.Type == labels.MatchEqual || m.Type == labels.MatchRegexp && len(m.SetMatches()) > 0)
+		(m.Type == labels.MatchEqual || (m.Type == labels.MatchRegexp && len(m.SetMatches()) > 0))
 }
 
 // A size is what an exact read found.

@@ -62,7 +62,8 @@ func (s spread) trade(c *choice) {
 			was := other.node
 			s.lift(other)
 			if limit := s.crowd(from); s.crowd(to) < limit {
-				if s.put(c, to); s.crowd(s.best(other)) < limit {
+				s.put(c, to)
+				if s.crowd(s.best(other)) < limit {
 					s.put(other, s.best(other))
 					return
 				}

@@ -14,7 +14,8 @@ func mostOnAMachine(t *testing.T, machines, shards int, zoned bool) float64 {
 	r, sum := rand.New(rand.NewPCG(1, 0)), 0
 	peers, zones := make([]*peer, 4*machines), make([]int, 4*machines)
 	for i := range peers {
-		if peers[i], zones[i] = (&peer{hash: r.Uint64(), name: string(rune(i / 4))}), i; zoned {
+		peers[i], zones[i] = (&peer{hash: r.Uint64(), name: string(rune(i / 4))}), i
+		if zoned {
 			zones[i] = i / 4
 		}
 	}

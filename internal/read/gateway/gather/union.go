@@ -73,7 +73,8 @@ func (u *union) add(s selection) {
 		if values == nil {
 			continue
 		}
-		if values[s[i].Value] = struct{}{}; len(values) > len(u.values[u.widest]) {
+		values[s[i].Value] = struct{}{}
+		if len(values) > len(u.values[u.widest]) {
 			u.widest = i
 		}
 	}

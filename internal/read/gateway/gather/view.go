@@ -81,7 +81,8 @@ func (g *Gatherer) join(m *cluster.Map, s *plan.Summary, rd *Read) *ticket {
 		v.next = &viewRound{m: m, open: map[unionKey]*union{}, done: make(chan struct{})}
 	}
 	t.round = v.next
-	if t.union = t.round.open[key]; t.union == nil || t.union.full() {
+	t.union = t.round.open[key]
+	if t.union == nil || t.union.full() {
 		if len(t.round.unions) == maxUnions {
 			return nil
 		}
@@ -104,7 +105,8 @@ func (v *view) count(now time.Duration, hotReads int) bool {
 	if second := now.Truncate(time.Second); second > v.second {
 		v.second, v.reads = second, 0
 	}
-	if v.reads++; v.reads >= hotReads {
+	v.reads++
+	if v.reads >= hotReads {
 		v.hotUntil = now + hotFor
 	}
 	return now < v.hotUntil
@@ -139,7 +141,8 @@ func (g *Gatherer) runRound(v *view, r *viewRound, since Read, began time.Time) 
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if r.mark = v.writes.extend(r.unions); r.mark != (Mark{}) {
+	r.mark = v.writes.extend(r.unions)
+	if r.mark != (Mark{}) {
 		v.writes.began = began
 	}
 	return nil
@@ -150,7 +153,8 @@ var errOverBudget = errors.New("the replies take too much memory")
 // budget returns a Query.Charge for a read that is no one query's.
 func budget(bytes int) func(int) error {
 	return func(more int) error {
-		if bytes -= more; bytes < 0 {
+		bytes -= more
+		if bytes < 0 {
 			return errOverBudget
 		}
 		return nil
@@ -197,7 +201,7 @@ func (l *leaves) collect(ctx context.Context) (again []*job, err error) {
 		state.ticket, state.alone = nil, true
 		switch {
 		// It may be another query's trouble, such as groups that need repair.
-		case t.round.err != nil || t.union.answer.Summary == nil && l.q.Reads[i].HadSummary:
+		case t.round.err != nil || (t.union.answer.Summary == nil && l.q.Reads[i].HadSummary):
 			state.candidates = append([]*plan.Summary{l.answers[i].Summary}, state.candidates...)
 			again = appendJob(again, l.start(i))
 		case t.union.answer.Summary == nil:

@@ -58,7 +58,8 @@ type bundles struct {
 func (b *bundles) add(reply []shardapi.Attest) {
 	earlier := b.seen
 	for _, at := range reply {
-		if bundle := at.ID / partial.BundleShards; at.Status == shardapi.OK {
+		bundle := at.ID / partial.BundleShards
+		if at.Status == shardapi.OK {
 			b.seen, b.split = append(b.seen, bundle), b.split || slices.Contains(earlier, bundle)
 		}
 	}

@@ -95,7 +95,8 @@ func (x *Index) Hear(a Ask, n shardapi.News, now time.Duration) {
 	if a.gaps != log.gaps { // That gap has ended every guess that waits for this.
 		return
 	}
-	if log.confirmed = max(log.confirmed, now); n.Gap {
+	log.confirmed = max(log.confirmed, now)
+	if n.Gap {
 		log.gaps, log.position = log.gaps+1, n.Position
 		x.age(now)
 		x.age(now)
@@ -104,7 +105,8 @@ func (x *Index) Hear(a Ask, n shardapi.News, now time.Duration) {
 	if x.news[0] == nil || now-x.began >= generationSpan || len(x.news[0]) >= generationPods {
 		x.age(now)
 	}
-	if x.heard++; n.Position.Index > log.position.Index {
+	x.heard++
+	if n.Position.Index > log.position.Index {
 		log.position = n.Position
 	}
 	for _, p := range n.Pods {
@@ -141,7 +143,7 @@ func (x *Index) keeps(l *list) bool { return l.generation+1 >= x.generation }
 func (x *Index) Claim(metric string, now time.Duration) bool {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if at, ok := x.tried[metric]; ok && now-at < listPause || x.sightings >= maxSightings && x.lists[metric] == nil {
+	if at, ok := x.tried[metric]; (ok && now-at < listPause) || (x.sightings >= maxSightings && x.lists[metric] == nil) {
 		return false
 	}
 	if x.tried == nil {

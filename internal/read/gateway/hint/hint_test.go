@@ -56,11 +56,13 @@ func (s *sim) write() []func() {
 	x, ref, defined := sample{b.Labels(), s.time()}, batch.NoRef, false
 	sh := s.shards[s.m.ShardOf(x.lset)]
 	return []func(){func() {
-		if ref = s.refs[x.lset.String()]; ref == 0 || len(sh.Write(func(b *batch.Builder) { b.Float(ref, x.t, 1) }).Rejects) > 0 {
+		ref = s.refs[x.lset.String()]
+		if ref == 0 || len(sh.Write(func(b *batch.Builder) { b.Float(ref, x.t, 1) }).Rejects) > 0 {
 			ref, defined = sh.Append(x.lset, x.t, 1).Refs[0], true
 		}
 	}, func() {
-		if news := placement.NewsOf(x.lset); defined {
+		news := placement.NewsOf(x.lset)
+		if defined {
 			s.newsShard().Entry(batch.News(news[:]))
 		}
 	}, func() {

@@ -93,8 +93,8 @@ func (l *Ledger) Place(q *split.Query, raised annotations.Annotations) {
 		pos, ofParam := positionOf(note), errors.Is(note, annotations.InvalidQuantileWarning)
 		site := len(q.Sites) - 1
 		for i, s := range slices.Backward(q.Sites) {
-			if agg, _ := s.Node.(*parser.AggregateExpr); ofParam && agg != nil && agg.Param != nil && agg.Param.PositionRange() == pos ||
-				!ofParam && s.Node.PositionRange() == pos {
+			if agg, _ := s.Node.(*parser.AggregateExpr); (ofParam && agg != nil && agg.Param != nil && agg.Param.PositionRange() == pos) ||
+				(!ofParam && s.Node.PositionRange() == pos) {
 				site = i
 				break
 			}

@@ -156,7 +156,8 @@ func (p *Pool) joinLocked(c *Client, answer any) {
 	c.After(func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if delete(h.clients, c); len(h.clients) == 0 {
+		delete(h.clients, c)
+		if len(h.clients) == 0 {
 			delete(p.held, answer)
 			h.from.Release(h.bytes)
 		}

@@ -138,7 +138,8 @@ func (b *batch) eachAlone(from, to int) error {
 	for i := from; i < to; i++ {
 		mint, maxt := b.series[i].Bounds()
 		steps, err := b.Eval(b.sh, b.series[i], b.reached(b.grid, mint, maxt))
-		if b.frame.found = false; err != nil {
+		b.frame.found = false
+		if err != nil {
 			return err
 		}
 		b.visit(i, steps)
@@ -149,7 +150,8 @@ func (b *batch) eachAlone(from, to int) error {
 func (b *batch) together(from, to int) error {
 	r, p, g := b.Runner, b.program, b.grid
 	in := store.Range{MinT: g.Start - p.reach + 1, MaxT: g.End(), From: g.Start, Tail: p.window.tail}
-	if r.reader.Edges = (store.Edges{}); p.window.needs != needsAll && p.window.needs != needsPair && (g.N == 1 || g.Step > minSpared) {
+	r.reader.Edges = (store.Edges{})
+	if p.window.needs != needsAll && p.window.needs != needsPair && (g.N == 1 || g.Step > minSpared) {
 		r.reader.Edges = store.Edges{Start: g.Start, Step: g.Step, Reach: p.reach, N: g.N}
 	}
 	return b.sh.Each(&r.reader, b.series[from:to], in, func(i int) error {
@@ -211,11 +213,13 @@ func (r *Runner) evalOpen(sh *store.Shard, s *store.Series, g leaf.Grid) (ok boo
 	if in.EndsStale && w.call != nil { // a window holds no stale marker
 		n--
 	}
-	if r.Newest, r.SamplesRead = in.Newest, int64(len(in.T)); !in.SameTimes || !f.found || n != len(f.t) {
+	r.Newest, r.SamplesRead = in.Newest, int64(len(in.T))
+	if !in.SameTimes || !f.found || n != len(f.t) {
 		r.frameTimes(in.T[:n], g)
 	}
 	r.steps.Resize(f.grid)
-	if f.out = r.steps.V; n == 0 || f.grid.N == 0 {
+	f.out = r.steps.V
+	if n == 0 || f.grid.N == 0 {
 		f.fillAbsent()
 		return true, nil
 	}
@@ -248,7 +252,8 @@ func (r *Runner) evalWithStale(sh *store.Shard, s *store.Series, g leaf.Grid) (o
 	}
 	g = r.reached(g, own.T[0], own.T[len(own.T)-1])
 	r.Newest, r.SamplesRead = in.Newest, int64(len(own.T))
-	if r.steps.Resize(g); g.N == 0 {
+	r.steps.Resize(g)
+	if g.N == 0 {
 		r.frame.found = false
 		return true, nil
 	}
@@ -300,10 +305,12 @@ func (r *Runner) frameTimes(t []int64, g leaf.Grid) {
 func (r *Runner) EvalInto(sh *store.Shard, series []store.Series, g leaf.Grid, out []float64, newest []int64, odd func(i int, steps *partial.Steps)) error {
 	var read int64
 	err := r.EvalEach(sh, series, g, func(i int, steps *partial.Steps) {
-		if copy(out[i*g.N:], steps.V); newest != nil {
+		copy(out[i*g.N:], steps.V)
+		if newest != nil {
 			newest[i] = r.Newest
 		}
-		if read += r.SamplesRead; !steps.Plain() {
+		read += r.SamplesRead
+		if !steps.Plain() {
 			odd(i, steps)
 		}
 	})

@@ -10,7 +10,7 @@ import (
 // AtEdge reports whether EvalEdge can run p: a selector, rate, increase or irate, and arithmetic on that.
 func (p *Program) AtEdge() bool {
 	w := &p.window
-	known := w.selects || w.counter != nil || w.call != nil && w.call.Func.Name == "irate"
+	known := w.selects || w.counter != nil || (w.call != nil && w.call.Func.Name == "irate")
 	return known && p.inner == nil && !p.doubtsName() && !slices.ContainsFunc(p.stages, func(s stage) bool { return s.float == nil })
 }
 

@@ -112,7 +112,8 @@ func TestTheEdgeHasTheBitsOfEval(t *testing.T) {
 						require.NoError(t, err)
 					}
 					text := oracle.Pick(h.Rand, "rate(_[%dms])", "rate(_[%dms])", "increase(_[%dms]) * 8 > 1", "irate(_[%dms])", "-irate(_[%dms])")
-					if text = fmt.Sprintf(text, reach); h.IntN(6) == 0 {
+					text = fmt.Sprintf(text, reach)
+					if h.IntN(6) == 0 {
 						text = "_"
 					}
 					at := h.now + 3000 - h.Int64N(oracle.Pick[int64](h.Rand, 10_000, 40_000))
@@ -143,7 +144,8 @@ func compareEdge(t *testing.T, sh *store.Shard, series []store.Series, ids []sto
 		want, err := r.Eval(sh, s, leaf.Instant(at))
 		require.NoError(t, err)
 		isNaN := func(v float64) bool { return math.IsNaN(v) && !partial.IsAbsent(v) }
-		if settled++; !want.Plain() || math.Float64bits(got[i]) != math.Float64bits(want.V[0]) && (!isNaN(got[i]) || !isNaN(want.V[0])) {
+		settled++
+		if !want.Plain() || (math.Float64bits(got[i]) != math.Float64bits(want.V[0]) && (!isNaN(got[i]) || !isNaN(want.V[0]))) {
 			t.Fatalf("%s of %s at %d is %v, not %v", text, s.Labels(), at, got[i], want.V[0])
 		}
 	}

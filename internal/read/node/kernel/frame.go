@@ -175,7 +175,8 @@ func (f *frame) eachWindow(atLeast int32, value func(lo, hi int32) float64) bool
 // spend counts work on so many samples, and reports whether to go on.
 func (f *frame) spend(samples int) bool {
 	const betweenChecks = 1 << 15
-	if f.spent += samples; f.spent >= betweenChecks && f.ctx != nil && f.err == nil {
+	f.spent += samples
+	if f.spent >= betweenChecks && f.ctx != nil && f.err == nil {
 		f.spent, f.err = 0, f.ctx.Err()
 	}
 	return f.err == nil

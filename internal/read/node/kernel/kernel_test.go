@@ -71,7 +71,7 @@ func TestEveryWayOfReadingReportsTheNewestSample(t *testing.T) {
 		{"_", hour, leaf.Grid{}, false, nil},
 	} {
 		p, err := Compile(leaf.New(leaf.Leaf{Series: c.series, Reach: c.reach}))
-		if err != nil || c.grid.N > 0 && p.prefersStats(c.grid) != c.stats {
+		if err != nil || (c.grid.N > 0 && p.prefersStats(c.grid) != c.stats) {
 			t.Fatalf("%+v: %v, or the wrong way of reading", c, err)
 		}
 		r := p.Runner()

@@ -98,7 +98,8 @@ func (h *horizons) on(c *call, g leaf.Grid) (ahead []float64, finite bool) {
 	if h.call != c || h.grid != g {
 		h.call, h.grid, h.ahead, h.finite = c, g, resize(h.ahead, g.N), true
 		for i := range h.ahead {
-			if h.ahead[i] = c.params[0]; c.horizon != nil {
+			h.ahead[i] = c.params[0]
+			if c.horizon != nil {
 				h.ahead[i] = c.horizon(g.At(i))
 			}
 			h.finite = h.finite && h.ahead[i]*0 == 0

@@ -79,7 +79,7 @@ func (p *Panes) Bytes() int64 {
 
 // EvalWith is Eval, but may use and fill panes that were made for the runner's leaf. They may be nil.
 func (r *Runner) EvalWith(p *Panes, sh *store.Shard, s store.Series, g leaf.Grid) (*partial.Steps, error) {
-	if p == nil || g.N == 0 || g.N > 1 && g.Step > p.length { // Steps so far apart would seldom share a band.
+	if p == nil || g.N == 0 || (g.N > 1 && g.Step > p.length) { // Steps so far apart would seldom share a band.
 		return r.Eval(sh, s, g)
 	}
 	p.mu.Lock()
@@ -119,7 +119,8 @@ func (r *Runner) setBand(p *Panes, ps *panedSeries) {
 		ps.seen = max(ps.seen, r.samples.T[n-1])
 	}
 	f.numbers = slices.DeleteFunc(append(f.numbers[:0], r.samples.V...), partial.IsAbsent)
-	if ps.panes = nil; len(f.numbers) >= minPanedSamples && len(r.samples.H) == 0 {
+	ps.panes = nil
+	if len(f.numbers) >= minPanedSamples && len(r.samples.H) == 0 {
 		ps.band, ps.panes = partial.BandAround(p.q, bandMargin, f.numbers), map[int64]*partial.Tally{}
 	}
 }

@@ -45,7 +45,8 @@ func (r *Runner) apply(s *stage) error {
 		case s.histogram != nil:
 			hs[i] = s.histogram(hs[i].Copy())
 		default:
-			if r.clearStep(i); s.note != "" {
+			r.clearStep(i)
+			if s.note != "" {
 				r.steps.Annotate(s.note, i, i+1)
 			}
 		}
@@ -112,7 +113,7 @@ func arithmetic(op parser.ItemType, c float64, swapped bool) func(float64) float
 
 func comparison(op parser.ItemType, c float64, swapped bool) func(float64) bool {
 	is := func(plain, mirrored parser.ItemType) bool {
-		return op == plain && !swapped || op == mirrored && swapped
+		return (op == plain && !swapped) || (op == mirrored && swapped)
 	}
 	switch {
 	case op == parser.EQLC:

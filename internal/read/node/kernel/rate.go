@@ -35,7 +35,8 @@ func (e extrapolation) kernel(f *frame) bool {
 		if len(drops) > 0 {
 			limit = drops[0]
 		}
-		if i = e.usualSteps(f, i, limit); i == len(f.out) {
+		i = e.usualSteps(f, i, limit)
+		if i == len(f.out) {
 			break
 		}
 		first, last := f.lo[i], f.hi[i]-1
@@ -125,7 +126,8 @@ func (f *frame) findDrops(counter bool) []int32 {
 	cleaned := false
 	for i := risingRun(f.v, max(f.rising-1, 0), math.Inf(-1)); i < len(f.v); i = risingRun(f.v, i+1, f.v[i]) {
 		if !cleaned && partial.IsAbsent(f.v[i]) {
-			if f.dropStale(); i == len(f.v) {
+			f.dropStale()
+			if i == len(f.v) {
 				break
 			}
 			cleaned = true
@@ -220,7 +222,8 @@ func (f *frame) lastGaps() []float64 {
 	if f.timing.per != mark {
 		f.timing.per, f.timing.factors = mark, resize(f.timing.factors, len(f.out))
 		for i, hi := range f.hi {
-			if f.timing.factors[i] = 0; hi-f.lo[i] >= 2 {
+			f.timing.factors[i] = 0
+			if hi-f.lo[i] >= 2 {
 				f.timing.factors[i] = seconds(f.t[hi-1] - f.t[hi-2])
 			}
 		}
@@ -235,7 +238,8 @@ func instantRate(f *frame) bool {
 	for i, gap := range gaps {
 		x := partial.Absent()
 		if last := uint(uint32(his[i] - 1)); gap > 0 && last < uint(len(v)) {
-			if x = v[last]; !(x < v[last-1]) {
+			x = v[last]
+			if !(x < v[last-1]) {
 				x -= v[last-1]
 			}
 			x /= gap

@@ -34,11 +34,13 @@ func (r *Runner) ChargeBesides(bytes int64) { r.room.besides = bytes }
 // add counts bytes toward one of m's sums, and reports whether there is room.
 func (m *room) add(to *int64, bytes int) bool {
 	const grain = 32 << 10
-	if *to += int64(bytes); m.err != nil || m.charge == nil {
+	*to += int64(bytes)
+	if m.err != nil || m.charge == nil {
 		return m.err == nil
 	}
 	if short := m.loaded + m.steps + m.besides - m.charged; short > 0 {
-		if m.err = m.charge(short + grain); m.err == nil {
+		m.err = m.charge(short + grain)
+		if m.err == nil {
 			m.charged += short + grain
 		}
 	}
@@ -80,7 +82,7 @@ func (m *room) takeErr(own error) error {
 }
 
 // thins reports whether the window function has no use for most of the histograms of a counter.
-func (w *window) thins() bool { return w.counter != nil || w.needs == needsTimes && w.tail == 0 }
+func (w *window) thins() bool { return w.counter != nil || (w.needs == needsTimes && w.tail == 0) }
 
 // loadThinned is load for a window that thins. Where a counter has only risen, it keeps the histograms at the ends of g's
 // windows, and lets the one before stand in for each of the others. That changes neither the ends nor the resets.

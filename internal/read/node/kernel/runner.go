@@ -191,7 +191,7 @@ func (r *Runner) load(sh *store.Shard, s store.Series, g leaf.Grid, divisible bo
 			return err
 		}
 		newest := r.samples.Newest
-		if reach == p.reach || r.hasTail(g.Start) || newest <= g.Start-p.reach && newest != store.Retired {
+		if reach == p.reach || r.hasTail(g.Start) || (newest <= g.Start-p.reach && newest != store.Retired) {
 			r.Newest = min(r.Newest, newest)
 			r.SamplesRead += int64(len(r.samples.T))
 			return nil

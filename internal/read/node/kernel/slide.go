@@ -31,7 +31,8 @@ func slide[S any](out []float64, lo, hi []int32, scratch *[]S,
 			}
 			before[last] = reduce(lo[last], pivot)
 			for k := last - 1; k >= i; k-- {
-				if before[k] = before[k+1]; lo[k] < lo[k+1] {
+				before[k] = before[k+1]
+				if lo[k] < lo[k+1] {
 					before[k] = merge(reduce(lo[k], lo[k+1]), before[k])
 				}
 			}

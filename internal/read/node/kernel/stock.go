@@ -59,7 +59,8 @@ func (r *Runner) callStock(c *call, i int, window promql.Matrix) {
 }
 
 func (r *Runner) clearStep(i int) {
-	if r.steps.V[i] = partial.Absent(); len(r.steps.H) > 0 {
+	r.steps.V[i] = partial.Absent()
+	if len(r.steps.H) > 0 {
 		r.steps.H[i] = nil
 	}
 }
@@ -122,7 +123,8 @@ func (r *Runner) evalStock(series labels.Labels, first int) (err error) {
 		s.window[0] = promql.Series{
 			Metric: series, Floats: s.floats[floats.lo:floats.hi], Histograms: s.histograms[histograms.lo:histograms.hi],
 		}
-		if r.callStock(c, first+i, s.window[:]); len(r.steps.H) > 0 && !r.room.addStep(r.steps.H[first+i]) {
+		r.callStock(c, first+i, s.window[:])
+		if len(r.steps.H) > 0 && !r.room.addStep(r.steps.H[first+i]) {
 			break
 		}
 	}
@@ -151,7 +153,8 @@ func (r *Runner) applyStock(c *call) (err error) {
 		if partial.IsAbsent(v) {
 			continue
 		}
-		if *in = (promql.Sample{T: r.steps.Grid.At(i), F: v}); len(r.steps.H) > 0 {
+		*in = (promql.Sample{T: r.steps.Grid.At(i), F: v})
+		if len(r.steps.H) > 0 {
 			in.H = r.steps.H[i]
 		}
 		r.callStock(c, i, nil)

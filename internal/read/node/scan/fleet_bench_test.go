@@ -18,7 +18,7 @@ import (
 func largest(w *world.World, kind world.Kind) (name string) {
 	sizes := w.Names()
 	for n, size := range sizes {
-		if w.Exports(n)[0].Templates[0].Family.Kind == kind && (size > sizes[name] || size == sizes[name] && n < name) {
+		if w.Exports(n)[0].Templates[0].Family.Kind == kind && (size > sizes[name] || (size == sizes[name] && n < name)) {
 			name = n
 		}
 	}
@@ -67,7 +67,8 @@ func oneShard(b *testing.B, w *world.World, name string, spread int, span, every
 		}
 		// Over days, a checkpoint follows as many samples as it does live.
 		age := (k*world.Interval - epoch) / every
-		if checkpointIfDue(b, sh, age); age*every%(10*minute) == 0 {
+		checkpointIfDue(b, sh, age)
+		if age*every%(10*minute) == 0 {
 			sh.Sweep(epoch - 8*24*60*minute)
 		}
 	}

@@ -44,14 +44,16 @@ func longFleet(t *testing.T, r *rand.Rand) (f *fleet, bytes int64) {
 		h.PositiveBuckets[r.IntN(width+3)]++
 		h.Count++
 		p := promql.HPoint{T: at, H: h}
-		if s.Histograms, bytes = append(s.Histograms, p), bytes+int64(h.Size()); r.IntN(300) == 0 {
+		s.Histograms, bytes = append(s.Histograms, p), bytes+int64(h.Size())
+		if r.IntN(300) == 0 {
 			late = append(late, p)
 			p.H.Count += 1000 * float64(r.IntN(2)) // which may make the next a reset
 			h = h.Copy()
 			h.Count = math.Mod(h.Count, 1000)
 			continue
 		}
-		if f.shards[0].AppendHistogram(s.Metric, at, nil, h); r.IntN(1500) == 0 {
+		f.shards[0].AppendHistogram(s.Metric, at, nil, h)
+		if r.IntN(1500) == 0 {
 			f.shards[0].Flush()
 		}
 	}

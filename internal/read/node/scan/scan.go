@@ -28,7 +28,8 @@ func Into(ctx context.Context, t *partial.Table, sh *store.Shard, l *leaf.Leaf, 
 			return total, err
 		}
 		cost, err := Series(ctx, t, sh, series, l, g)
-		if total = (Cost{total.Series + cost.Series, total.Samples + cost.Samples}); err != nil {
+		total = (Cost{total.Series + cost.Series, total.Samples + cost.Samples})
+		if err != nil {
 			return total, err
 		}
 	}
@@ -72,7 +73,8 @@ func (r *Sharer) Series(ctx context.Context, t *partial.Table, sh *store.Shard, 
 	}
 	add := func(s *store.Series, steps *partial.Steps, samples int64) {
 		cost.Series, cost.Samples = cost.Series+min(samples, 1), cost.Samples+samples
-		if groups.add(t, l, s, steps); !steps.Plain() { // The caller charges for the table only afterwards.
+		groups.add(t, l, s, steps)
+		if !steps.Plain() { // The caller charges for the table only afterwards.
 			runner.ChargeBesides(int64(t.Bytes() - before))
 		}
 	}

@@ -179,7 +179,8 @@ func TestRatesOfCountersAreBitForBit(t *testing.T) {
 			s := promql.Series{Metric: labels.FromStrings("__name__", "m", "id", strconv.Itoa(i))}
 			interval, v := oracle.Pick[int64](r, 4000, 10_000, 15_000), 0.0
 			for at := epoch + r.Int64N(60)*1000; at < epoch+10*minute; at += interval + oracle.Pick[int64](r, 0, 0, 0, 1000, 3) {
-				if v += r.Float64() * 10; r.IntN(30) == 0 {
+				v += r.Float64() * 10
+				if r.IntN(30) == 0 {
 					v = r.Float64()
 				}
 				s.Floats = append(s.Floats, promql.FPoint{T: at, F: v})

@@ -30,7 +30,8 @@ func scrapeTimes(r *rand.Rand) (times []int64) {
 func bucket(r *rand.Rand, times []int64) (points []promql.FPoint) {
 	count, growth, unit := r.IntN(2)*r.IntN(1000), oracle.Pick(r, 1, 2, 50), oracle.Pick(r, 1.0, 1, 100)
 	for _, t := range times {
-		if count += r.IntN(growth) * (r.IntN(4) / 3); r.IntN(600) == 0 {
+		count += r.IntN(growth) * (r.IntN(4) / 3)
+		if r.IntN(600) == 0 {
 			count = r.IntN(3) - 1
 		}
 		points = append(points, promql.FPoint{T: t, F: float64(count) / unit})

@@ -146,17 +146,20 @@ func (r *Sharer) Leave() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	r.giveUp()
-	if c.sharers = slices.DeleteFunc(c.sharers, func(o *Sharer) bool { return o == r }); len(c.sharers) > 0 {
+	c.sharers = slices.DeleteFunc(c.sharers, func(o *Sharer) bool { return o == r })
+	if len(c.sharers) > 0 {
 		return
 	}
-	if cs.all[c.scanKey] = slices.DeleteFunc(cs.all[c.scanKey], func(o *sharedScan) bool { return o == c }); len(cs.all[c.scanKey]) == 0 {
+	cs.all[c.scanKey] = slices.DeleteFunc(cs.all[c.scanKey], func(o *sharedScan) bool { return o == c })
+	if len(cs.all[c.scanKey]) == 0 {
 		delete(cs.all, c.scanKey)
 	}
 }
 
 // Start makes r give out a selection from its beginning.
 func (r *Sharer) Start(sel *store.Selection) *Sharer {
-	if r.sel = sel; r.c != nil {
+	r.sel = sel
+	if r.c != nil {
 		r.c.mu.Lock()
 		defer r.c.mu.Unlock()
 		r.giveUp()
@@ -180,7 +183,8 @@ func (r *Sharer) Next(dst []store.Series, most int) (_ []store.Series, err error
 	had := len(dst)
 	for more := true; more && len(dst) == had && err == nil; {
 		dst, err = r.sel.Next(dst, most)
-		if more = len(dst) > had; r.c != nil && err == nil {
+		more = len(dst) > had
+		if r.c != nil && err == nil {
 			dst = append(dst[:had], r.take(dst[had:], most)...)
 		}
 	}
@@ -194,12 +198,14 @@ func (r *Sharer) take(batch []store.Series, most int) []store.Series {
 	defer c.mu.Unlock()
 	if len(batch) == 0 {
 		n := min(most, len(r.pending))
-		if batch, r.pending = append(batch, r.pending[:n]...), r.pending[n:]; n == 0 {
+		batch, r.pending = append(batch, r.pending[:n]...), r.pending[n:]
+		if n == 0 {
 			r.front, r.place = math.MaxUint64, math.MaxUint64
 		}
 		return batch
 	}
-	if r.front, r.place = batch[0].Place(), batch[0].Place(); len(r.pending) > 0 {
+	r.front, r.place = batch[0].Place(), batch[0].Place()
+	if len(r.pending) > 0 {
 		r.place = r.pending[0].Place()
 	}
 	if len(c.sharers) == 1 && len(c.parts)+len(r.pending) == 0 {
@@ -245,7 +251,8 @@ func (r *Sharer) newPart(batch []store.Series) (p *part) {
 	if len(c.parts) == maxParts || !slices.ContainsFunc(c.sharers, func(o *Sharer) bool { return o != r && o.front <= last }) {
 		return nil
 	}
-	if p = new(part); len(c.spare) > 0 {
+	p = new(part)
+	if len(c.spare) > 0 {
 		p, c.spare = c.spare[len(c.spare)-1], c.spare[:len(c.spare)-1]
 	}
 	if c.index == nil {
@@ -342,7 +349,8 @@ func (l *load) unload() {
 			shared++
 		}
 	}
-	if l.sharer.all.Shared.Add(shared); l.own != nil {
+	l.sharer.all.Shared.Add(shared)
+	if l.own != nil {
 		l.own.done = true
 	}
 }

@@ -33,7 +33,8 @@ func sharingLabels(i int) labels.Labels {
 func sharingShard(t *testing.T, r *rand.Rand) *storetest.Shard {
 	sh := storetest.New(t)
 	for i := range sharedSeries {
-		if oracle.Write(sh, oracle.Random(r, sharingLabels(i), epoch, epoch+10*minute, oracle.Mix{Odd: true, Histograms: i%9 == 0})); i == sharedSeries/3 {
+		oracle.Write(sh, oracle.Random(r, sharingLabels(i), epoch, epoch+10*minute, oracle.Mix{Odd: true, Histograms: i%9 == 0}))
+		if i == sharedSeries/3 {
 			sh.RetireAll()
 			sh.Flush()
 		}
@@ -65,7 +66,7 @@ func panelLeaf(r *rand.Rand) *leaf.Leaf {
 
 // advance takes a batch or evaluates one, and reports whether there is more to do.
 func (p *panel) advance(ctx context.Context, r *rand.Rand, sh *store.Shard) (bool, error) {
-	if len(p.given) == 0 || len(p.given) < 3 && r.IntN(3) == 0 {
+	if len(p.given) == 0 || (len(p.given) < 3 && r.IntN(3) == 0) {
 		series, err := p.Next(nil, 1+r.IntN(20))
 		if len(series) > 0 {
 			p.given = append(p.given, series)

@@ -52,7 +52,8 @@ func nextValue(r *rand.Rand, kind int, v float64) float64 {
 
 func (g *target) scrape(r *rand.Rand, b *batch.Builder) {
 	at, restart := g.next+int64(r.IntN(3)/2*r.IntN(40)), r.IntN(300) == 0
-	if g.next += g.interval; at > g.until+g.interval {
+	g.next += g.interval
+	if at > g.until+g.interval {
 		return
 	}
 	for i, lset := range g.lsets {
@@ -146,7 +147,8 @@ func compareWithEachAlone(t *testing.T, r *rand.Rand, sh *store.Shard, now int64
 	visited := 0
 	require.NoError(t, together.EvalEach(sh, series, g, func(i int, got *partial.Steps) {
 		want, err := alone.Eval(sh, series[i].With(sh.Labels(series[i])), g)
-		if visited++; err != nil || !slices.Equal(bitsOf(want, g), bitsOf(got, g)) || want.Plain() != got.Plain() || alone.Newest != together.Newest {
+		visited++
+		if err != nil || !slices.Equal(bitsOf(want, g), bitsOf(got, g)) || want.Plain() != got.Plain() || alone.Newest != together.Newest {
 			t.Fatalf("%s of %s on %+v: got %v, want %v, %v", l, sh.Labels(series[i]), g, got, want, err)
 		}
 	}))
@@ -159,7 +161,8 @@ func TestSeriesReadTogetherGiveWhatEachDoesAlone(t *testing.T) {
 		var flushing sync.WaitGroup // so that some reads meet samples that a checkpoint is writing
 		defer flushing.Wait()
 		writeTargets(r, sh, func(now int64) {
-			if flushing.Wait(); r.IntN(4) == 0 {
+			flushing.Wait()
+			if r.IntN(4) == 0 {
 				sh.Sweep(oracle.Pick(r, 0, 0, now-70*minute))
 			}
 			if r.IntN(5) == 0 {

@@ -148,11 +148,12 @@ func (j *job) take() *cursor {
 		}
 	}
 	switch {
-	case j.err != nil || best == nil && len(j.unread) == 0:
+	case j.err != nil || (best == nil && len(j.unread) == 0):
 		return nil
 	case len(j.unread) > 0 && (best == nil || best.users > 0):
 		best = &cursor{src: &j.unread[0]}
-		if j.unread, j.begun = j.unread[1:], j.begun+1; j.selectFrom == nil {
+		j.unread, j.begun = j.unread[1:], j.begun+1
+		if j.selectFrom == nil {
 			j.done++
 		} else {
 			j.open = append(j.open, best)
@@ -185,7 +186,8 @@ func (j *job) next(c *cursor, dst []store.Series) ([]store.Series, error) {
 	if !opened.IsZero() {
 		j.before += time.Since(opened) // That does not grow with the series to come.
 	}
-	if j.done, c.left, c.users = j.done+len(dst), c.sel.Left(), c.users-1; ended {
+	j.done, c.left, c.users = j.done+len(dst), c.sel.Left(), c.users-1
+	if ended {
 		j.open = slices.DeleteFunc(j.open, func(o *cursor) bool { return o == c })
 	}
 	return dst, err
@@ -204,7 +206,8 @@ func (j *job) recruit(w *sched.Worker) {
 	}
 	toCome += (j.done + toCome) * len(j.unread) / j.begun
 	left := time.Duration(float64(max(w.Worked()-j.before, 0)) * float64(toCome) / float64(j.done))
-	if w.Expect(left); j.alone {
+	w.Expect(left)
+	if j.alone {
 		return
 	}
 	wanted := min(j.query.cfg.Cores.Count(), int(left/j.query.class.Turn()/2)+1) - j.workers

@@ -54,7 +54,8 @@ func (q *query) read(req *shardapi.Request) (*shardapi.Response, error) {
 func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
 	began, before := time.Now(), q.held.used.Load()
 	read, path := q.exact, &q.metrics.exact
-	if q.held.urgent = rd.Summary != 0; q.held.urgent {
+	q.held.urgent = rd.Summary != 0
+	if q.held.urgent {
 		read, path = q.summary, &q.metrics.summary
 	}
 	for i := range rd.Shards {
@@ -73,7 +74,8 @@ func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
 		// After the read, so that it tells of every write that the data reflects.
 		for _, src := range sources {
 			oldest, ok := src.Oldest(rd.Leaf.Metric(), src.since)
-			if src.attest.Oldest = oldest; !ok {
+			src.attest.Oldest = oldest
+			if !ok {
 				src.attest.Oldest = math.MinInt64
 			}
 		}

@@ -87,7 +87,8 @@ func (q *query) listLabels(req *shardapi.LookupRequest) (all []string, attests [
 	for _, l := range listings[1:] {
 		listings[0].Absorb(l)
 	}
-	if all = listings[0].Sorted(); req.Limit > 0 {
+	all = listings[0].Sorted()
+	if req.Limit > 0 {
 		all = all[:min(len(all), req.Limit)]
 	}
 	return all, attests, err
@@ -133,13 +134,16 @@ func (a *anyOf) open() *anyOf {
 }
 
 func (a *anyOf) Next(dst []store.Series, most int) (_ []store.Series, err error) {
-	if had := len(dst); a.at < len(a.selectors) {
+	had := len(dst)
+	if a.at < len(a.selectors) {
 		if dst, err = a.selection.Next(dst, most); len(dst) == had && err == nil {
-			if a.at++; a.at < len(a.selectors) {
+			a.at++
+			if a.at < len(a.selectors) {
 				a.open()
 			}
 		}
-		if dst = dst[:had+len(slices.DeleteFunc(dst[had:], a.listedBefore))]; len(dst) == had && err == nil && a.at < len(a.selectors) {
+		dst = dst[:had+len(slices.DeleteFunc(dst[had:], a.listedBefore))]
+		if len(dst) == had && err == nil && a.at < len(a.selectors) {
 			err = store.ErrUnfinished
 		}
 	}
@@ -155,7 +159,7 @@ func hasSample(sh *store.Shard, s store.Series, newest, mint, maxt int64, scratc
 	if newest > store.Retired+1 && max(mint, sh.Floor()) <= newest && newest <= maxt {
 		return true, nil
 	}
-	if stats, ok, err := sh.Stats(s, mint, maxt); err != nil || ok && stats.Count > 0 {
+	if stats, ok, err := sh.Stats(s, mint, maxt); err != nil || (ok && stats.Count > 0) {
 		return err == nil, err
 	}
 	err := sh.Load(s, mint, maxt, scratch)

@@ -59,7 +59,8 @@ func (a *allowance) grow(n int64) error {
 func (a *allowance) shrink(keep int64) { a.memory.used.Add(keep - a.used.Swap(keep)) }
 
 func (a *allowance) release() {
-	if a.shrink(0); a.place != nil {
+	a.shrink(0)
+	if a.place != nil {
 		a.place.End()
 	}
 }

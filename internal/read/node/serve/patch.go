@@ -70,7 +70,8 @@ func (p *piece) answered() (id partial.PieceID) {
 // widen reports whether p must be read again, because a shard has dropped out or a write has come outside its patch.
 func (p *piece) widen(rd *shardapi.Read, last bool) bool {
 	asked, whole := p.ID, partial.Patch{From: rd.Grid.Start}
-	switch p.ID = p.answered(); {
+	p.ID = p.answered()
+	switch {
 	case p.Patch.From == whole.From:
 		return false
 	case p.ID != asked:
@@ -83,7 +84,8 @@ func (p *piece) widen(rd *shardapi.Read, last bool) bool {
 	if p.Patch.Covers(lacking) {
 		return false
 	}
-	if p.Patch = lacking; last {
+	p.Patch = lacking
+	if last {
 		p.Patch = whole
 	}
 	return true

@@ -46,7 +46,8 @@ func newRefresher(t *testing.T, op leaf.Op) *refresher {
 	f.summary = func(ctx context.Context, into *partial.Table, sh *store.Shard, a *shardapi.Attest) (scan.Cost, error) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		if a.Status = shardapi.OK; a.ID == f.lacks {
+		a.Status = shardapi.OK
+		if a.ID == f.lacks {
 			a.Status = shardapi.NotCovered
 			return scan.Cost{}, nil
 		}
@@ -87,7 +88,8 @@ func (f *refresher) refresh(frames ...[]cluster.ShardID) (partial.Result, error)
 		require.NoError(f.t, a.Err)
 		replies.AddPieces(a.Pieces)
 		for _, at := range a.Shards {
-			if f.since[at.ID] = at.Position; at.Status != shardapi.OK {
+			f.since[at.ID] = at.Position
+			if at.Status != shardapi.OK {
 				frames, f.lacks = append(frames, []cluster.ShardID{at.ID}), 3
 			}
 		}
@@ -118,7 +120,8 @@ func TestAWindowEqualsAWholeRead(t *testing.T) {
 			for round := range 80 {
 				f.now += 1 + r.Int64N(30_000)
 				for pod := round; pod < round+150; pod++ { // Pods come and go, some are late, and some skip scrapes.
-					if late := int64(pod%40/39) * 3 * minute; r.IntN(5) > 0 {
+					late := int64(pod%40/39) * 3 * minute
+					if r.IntN(5) > 0 {
 						f.write(pod, f.now-late, oracle.Pick(r, float64(r.IntN(100)), r.Float64(), r.Float64(), partial.Absent()))
 					}
 				}

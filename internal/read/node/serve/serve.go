@@ -183,10 +183,12 @@ func (s *Service) newQuery(ctx context.Context) *query {
 
 // begin starts the work. Unless it fails, the caller must end q.worker. Fresh work can come in any amount, so even its first turn is queued.
 func (q *query) begin(class sched.Class) error {
-	if q.plan = q.cfg.Plans.Plan(); q.plan == nil {
+	q.plan = q.cfg.Plans.Plan()
+	if q.plan == nil {
 		return fault.Refused("the node is still catching up with the plan; retry in a few seconds")
 	}
-	if q.class, q.worker = class, q.cfg.Cores.Begin(class); class == sched.Fresh {
+	q.class, q.worker = class, q.cfg.Cores.Begin(class)
+	if class == sched.Fresh {
 		return q.worker.Wait(q.ctx)
 	}
 	return nil

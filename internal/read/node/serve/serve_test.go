@@ -352,7 +352,8 @@ func TestLookups(t *testing.T) {
 		sh.Write(func(b *batch.Builder) { b.Metadata("gappy", help) })
 	}
 	look := func(req shardapi.LookupRequest) *shardapi.LookupResponse {
-		if req.Shards = allShards(); req.End == 0 {
+		req.Shards = allShards()
+		if req.End == 0 {
 			req.End = hour
 		}
 		resp, err := n.Lookup(t.Context(), &req)

@@ -18,7 +18,8 @@ func TestReadsThatMeetShareTheirScanAndEqualPrometheus(t *testing.T) {
 	var reads []shardapi.Read
 	for i, op := range []leaf.Op{leaf.Sum, leaf.Max, leaf.Count, leaf.Sum} {
 		l := *rateBy(op)
-		if l.Series = "irate(_[5m])"; i == 2 {
+		l.Series = "irate(_[5m])"
+		if i == 2 {
 			l.Matchers = append(matching("service", "1|2"), l.Matchers...)
 		}
 		reads = append(reads, readOf(leaf.New(l)))

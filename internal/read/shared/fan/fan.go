@@ -55,7 +55,8 @@ func (l *loop) run() {
 		}
 	}
 	own.Rest()
-	if l.unfinished.Wait(); l.panicked.Load() != nil {
+	l.unfinished.Wait()
+	if l.panicked.Load() != nil {
 		panic(*l.panicked.Load())
 	}
 }

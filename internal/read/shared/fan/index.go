@@ -45,7 +45,8 @@ func (x *Index) Add(hash uint64) (number int, isNew bool) {
 		x.Reserve(len(x.Hashes) + 1)
 	}
 	s := x.slot(hash)
-	if isNew = *s == 0; isNew {
+	isNew = *s == 0
+	if isNew {
 		x.Hashes = append(x.Hashes, hash)
 		*s = int32(len(x.Hashes))
 	}

@@ -75,7 +75,7 @@ func (g Grid) Append(b []byte) []byte {
 func ReadGrid(r *wire.Reader) Grid {
 	start, step, n := r.Varint(), r.Varint(), r.Uvarint()
 	g := Grid{Start: start, Step: step, N: int(n)}
-	if n > MaxSteps || step < 0 || n > 1 && (step == 0 || step > 1<<62/int64(n) || g.End() < start) {
+	if n > MaxSteps || step < 0 || (n > 1 && (step == 0 || step > 1<<62/int64(n) || g.End() < start)) {
 		r.Failf("grid of %d steps of %d ms", n, step)
 		return Grid{}
 	}

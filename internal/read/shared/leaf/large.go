@@ -19,7 +19,7 @@ func readMatchers(r *wire.Reader) (ms []*labels.Matcher, tooLarge bool) {
 	texts := r.MatcherTexts()
 	var tally pattern.Tally
 	for _, m := range texts {
-		tooLarge = tooLarge || pattern.IsRegexp(m.Type) && tally.Add(m.Value) != nil
+		tooLarge = tooLarge || (pattern.IsRegexp(m.Type) && tally.Add(m.Value) != nil)
 	}
 	if !tooLarge {
 		return r.Compile(texts), false

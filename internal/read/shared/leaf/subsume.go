@@ -51,7 +51,7 @@ func (l *Leaf) serves(q *Leaf) (filter []*labels.Matcher, ok bool) {
 	if l.key == q.key {
 		return nil, true
 	}
-	if l.metric != q.metric || l.Series != q.Series || l.Reach != q.Reach || l.approximates() && !q.Sketch || !l.holdsStateOf(q) || !l.finerThan(q) {
+	if l.metric != q.metric || l.Series != q.Series || l.Reach != q.Reach || (l.approximates() && !q.Sketch) || !l.holdsStateOf(q) || !l.finerThan(q) {
 		return nil, false
 	}
 	// Both lists are sorted: l's matchers must all be among q's, and q's others must be on labels that l keeps.

@@ -39,7 +39,8 @@ func (u Use) Fits(l *Leaf) bool {
 
 // Append encodes u.
 func (u Use) Append(b []byte) []byte {
-	if b = append(b, byte(u.By)); u.By == ByAnything {
+	b = append(b, byte(u.By))
+	if u.By == ByAnything {
 		return b
 	}
 	return wire.AppendFloat(b, u.Param)

@@ -71,7 +71,8 @@ func (r *Replies) advise(groups []encodedGroup, of int) advice {
 	defer sum.release()
 	for _, g := range groups {
 		c := r.arrived.merge(&r.head, g, src, sum)
-		if a.malformed = c == nil; a.malformed {
+		a.malformed = c == nil
+		if a.malformed {
 			break
 		}
 		hash, counted := g.labels.Hash(), r.sieve.bandsOf(g.labels)

@@ -44,7 +44,8 @@ func (t *Table) newCells(group int) *cells {
 		a.cells, a.freeCells = append(a.cells, slab), slab[:]
 	}
 	c, n := &a.freeCells[0], rowWidth(t.leaf.Op)*(t.grid.N-t.From(group))
-	if a.freeCells = a.freeCells[1:]; n == 0 || n > maxLentNumbers {
+	a.freeCells = a.freeCells[1:]
+	if n == 0 || n > maxLentNumbers {
 		return c
 	}
 	if len(a.freeRows) < n {

@@ -130,7 +130,8 @@ func (a *arrivals) place(k keyed, t *encodedTable) bool {
 		}
 	}
 	a.pieces = append(a.pieces, where)
-	if n := int32(len(a.pieces)); g.first == 0 {
+	n := int32(len(a.pieces))
+	if g.first == 0 {
 		g.first, g.last = n, n
 	} else {
 		a.pieces[g.last-1].next, g.last = n, n
@@ -205,14 +206,16 @@ func (a *arrivals) groupOf(where piece, hash uint64) int {
 // merge returns a group's cells in the memory of src or of sum, or nil if it is malformed. Many may call it at once.
 func (a *arrivals) merge(head *Table, g encodedGroup, src, sum *cells) *cells {
 	l, arrived := head.leaf, &a.groups[g.number]
-	if sum.reset(); arrived.summed {
+	sum.reset()
+	if arrived.summed {
 		sum.rows = span[float64]{0, append(sum.rows.v, a.sumsOf(g.number)...)}
 	}
 	for next := arrived.first; next != 0; next = a.pieces[next-1].next {
 		p := a.pieces[next-1]
 		t, packed := &a.tables[p.table], a.stringAt(p)
 		lo, hi := t.shared.srcRange()
-		if src.reset(); !src.read(packed, l.Op, t.texts, t.steps, lo, hi) {
+		src.reset()
+		if !src.read(packed, l.Op, t.texts, t.steps, lo, hi) {
 			return nil
 		}
 		if arrived.first == arrived.last && !arrived.summed && t.steps == head.grid.N && t.shared == identity(t.steps) {

@@ -133,13 +133,16 @@ func (t *Tally) Quantile(b Band, q float64) (v float64, ok bool) {
 }
 
 func (t *Tally) at(b Band, rank int) (v float64, ok bool) {
-	if rank -= t.counts[notANumber]; rank < 0 {
+	rank -= t.counts[notANumber]
+	if rank < 0 {
 		return math.NaN(), true
 	}
-	if rank -= t.counts[belowLo]; rank < t.counts[atLo] {
+	rank -= t.counts[belowLo]
+	if rank < t.counts[atLo] {
 		return b.Lo, rank >= 0
 	}
-	if rank -= t.counts[atLo]; rank >= len(t.inside) {
+	rank -= t.counts[atLo]
+	if rank >= len(t.inside) {
 		return b.Hi, rank < len(t.inside)+t.counts[atHi]
 	}
 	placeRank(t.inside, rank)

@@ -120,7 +120,8 @@ func (b *Bands) note(group labels.Labels, t int64, q float64, d *distribution, o
 	if b.bands[hash] == nil {
 		b.bands[hash] = openBands(b.grid.N)
 	}
-	if setBand(b.bands[hash], step, band.rounded()); n >= sampledGroup {
+	setBand(b.bands[hash], step, band.rounded())
+	if n >= sampledGroup {
 		b.banded[step] += n
 	}
 }
@@ -131,7 +132,7 @@ func (b Band) rounded() Band {
 	if math.IsInf(width, 0) {
 		width = min(math.Abs(b.Lo), math.Abs(b.Hi)) / 64
 	}
-	if !(width > 1e-300 && width < 1e300) || b.Lo == math.Floor(b.Lo) && b.Hi == math.Floor(b.Hi) {
+	if !(width > 1e-300 && width < 1e300) || (b.Lo == math.Floor(b.Lo) && b.Hi == math.Floor(b.Hi)) {
 		return b
 	}
 	unit := math.Ldexp(1, math.Ilogb(width)-3)

@@ -31,7 +31,8 @@ func TestBinsEqualAddingEachSeries(t *testing.T) {
 			for i := range of {
 				of[i] = r.Int32N(groups)
 				for range g.N {
-					if v = append(v, float64(r.IntN(99)-9)/8); r.IntN(3) == 0 {
+					v = append(v, float64(r.IntN(99)-9)/8)
+					if r.IntN(3) == 0 {
 						v[len(v)-1] = odd[r.IntN(len(odd))]
 					}
 				}

@@ -69,7 +69,8 @@ func (c *census) addDistribution(b Band, d *distribution) {
 	for _, k := range d.knots {
 		x := valueOf(k.key)
 		below, above := outside(b, x)
-		if c[0], c[censusAbove] = c[0]+uint32(below)*k.down, c[censusAbove]+uint32(above)*k.down; below+above == 0 {
+		c[0], c[censusAbove] = c[0]+uint32(below)*k.down, c[censusAbove]+uint32(above)*k.down
+		if below+above == 0 {
 			c.countWithin(b, x, k.down)
 		}
 	}

@@ -68,7 +68,8 @@ func appendColumn(b []byte, v []float64, stride int) []byte {
 			base, top, differing, inAll = min(base, w), max(top, w), differing|w, inAll&w
 		}
 	}
-	if differing &^= inAll; base > top {
+	differing &^= inAll
+	if base > top {
 		base, top = 0, 0
 	}
 	shift := bits.TrailingZeros64(uint64(differing)) % 64
@@ -94,7 +95,8 @@ func appendColumn(b []byte, v []float64, stride int) []byte {
 			w = uint64(toWord(v[i], code)-base) >> (shift & 63)
 		}
 		pending |= w << (used & 63)
-		if used += width; used >= 64 {
+		used += width
+		if used >= 64 {
 			b = binary.LittleEndian.AppendUint64(b, pending)
 			used -= 64
 			pending = w >> (width - used)
@@ -111,7 +113,7 @@ func appendColumn(b []byte, v []float64, stride int) []byte {
 func (d *decoder) column(n, first int, dst []float64, stride int) {
 	head := d.upTo(64<<3 | rawBits)
 	code, width := byte(head&7), head>>3
-	if code > rawBits || width > maxPackedWidth && width != 64 {
+	if code > rawBits || (width > maxPackedWidth && width != 64) {
 		d.fail()
 	}
 	var base uint64
@@ -133,7 +135,8 @@ func (d *decoder) column(n, first int, dst []float64, stride int) {
 	shift := d.byte() & 63
 	// Loads may run on into what follows the column, which the mask then drops.
 	data := d.b[d.at:]
-	if d.take((n*width + 7) / 8); d.failed {
+	d.take((n*width + 7) / 8)
+	if d.failed {
 		return
 	}
 	unpack(dst, stride, data, uint(first*width), uint(width), base, shift)
@@ -141,7 +144,8 @@ func (d *decoder) column(n, first int, dst []float64, stride int) {
 		return
 	}
 	for i, scale := 0, powerOfTen(code); i < len(dst); i += stride {
-		if dst[i] = float64(int64(math.Float64bits(dst[i]))); code > 0 {
+		dst[i] = float64(int64(math.Float64bits(dst[i])))
+		if code > 0 {
 			dst[i] /= scale
 		}
 	}

@@ -122,7 +122,8 @@ func borrowLabels(encoded []byte) (_ labels.Labels, ok bool) {
 	d, n := decoder{b: encoded}, 0
 	for last := ""; d.left() > 0; n++ {
 		name := d.borrowString()
-		if d.borrowString(); name <= last {
+		d.borrowString()
+		if name <= last {
 			return labels.EmptyLabels(), false
 		}
 		last = name

@@ -57,7 +57,8 @@ func (c *cells) ensureMembers() *members {
 func (c *cells) addMember(l *leaf.Leaf, o overlap, series labels.Labels, v span[float64]) {
 	m, hash := c.ensureMembers(), memberHash(l, series)
 	w := stepWriter{m: m, write: func(b *memberBlock, steps uint64) { b.sketchFull(l, b.addHash(hash, steps)) }}
-	if o = o.clip(v.lo, v.hi(1)); !o.isRun() {
+	o = o.clip(v.lo, v.hi(1))
+	if !o.isRun() {
 		eachValue(o, v, func(step int, _ float64) { w.set(step) })
 		o.n = 0
 	}
@@ -169,7 +170,8 @@ func (b *memberBlock) slot(key uint64) *int32 {
 
 // reserve makes the slots at most half full with so many keys in all.
 func (b *memberBlock) reserve(keys int) {
-	if keys = max(keys, len(b.keys)); len(b.slots) > 2*keys {
+	keys = max(keys, len(b.keys))
+	if len(b.slots) > 2*keys {
 		return
 	}
 	b.keys, b.slots = slices.Grow(b.keys, keys-len(b.keys)), make([]int32, 2<<bits.Len(uint(keys)))
@@ -201,7 +203,8 @@ func (b *memberBlock) addHash(hash, steps uint64) (added uint64) {
 	if steps&b.sketched != 0 {
 		b.set(registerKey(hash), steps&b.sketched)
 	}
-	if added = b.set(hash, steps&^b.sketched); b.sizes != nil {
+	added = b.set(hash, steps&^b.sketched)
+	if b.sizes != nil {
 		for rest := added; rest != 0; rest &= rest - 1 {
 			b.sizes[bits.TrailingZeros64(rest)]++
 		}
@@ -211,7 +214,7 @@ func (b *memberBlock) addHash(hash, steps uint64) (added uint64) {
 
 // sketchFull sketches those of some steps that have too many values, if the leaf allows it.
 func (b *memberBlock) sketchFull(l *leaf.Leaf, steps uint64) {
-	if !l.Sketch || b.sizes == nil && len(b.keys) <= maxExactMembers {
+	if !l.Sketch || (b.sizes == nil && len(b.keys) <= maxExactMembers) {
 		return
 	}
 	if b.sizes == nil {
@@ -228,7 +231,8 @@ func (b *memberBlock) sketchFull(l *leaf.Leaf, steps uint64) {
 
 // toSketch turns the keys of some steps into registers.
 func (b *memberBlock) toSketch(which uint64) {
-	if which &^= b.sketched; which == 0 {
+	which &^= b.sketched
+	if which == 0 {
 		return
 	}
 	old := b.keys
@@ -360,7 +364,7 @@ func (d *decoder) members(n, lo, hi int) *members {
 			last := key
 			key -= in.uvarint()
 			steps ^= in.uvarint()
-			if steps&b.sketched != 0 && !validRegisterKey(key) || len(b.keys) > 0 && key >= last || steps&lowBits(n-base) == 0 {
+			if (steps&b.sketched != 0 && !validRegisterKey(key)) || (len(b.keys) > 0 && key >= last) || steps&lowBits(n-base) == 0 {
 				in.fail()
 			}
 			b.keys = append(b.keys, member{key, steps & lowBits(n-base)})

@@ -59,7 +59,8 @@ func (t *Table) appendGroups(b []byte, groups []group, texts []string) []byte {
 			b = wire.AppendBytes(appendLabels(b, g.labels), g.packed)
 		case g.open != nil && !g.open.empty(w):
 			var done bool
-			if b, done = g.open.appendRaw(appendLabels(b, g.labels), w); !done {
+			b, done = g.open.appendRaw(appendLabels(b, g.labels), w)
+			if !done {
 				b = prefixLength(g.open.append(b, t.leaf, texts), len(b))
 			}
 		}
@@ -115,7 +116,7 @@ func (t *Table) readHeader(d *decoder) (g leaf.Grid, texts []string, err error) 
 	for i := range texts {
 		texts[i] = string(d.bytes())
 	}
-	inRange := g.Start == t.grid.Start || -maxTime < g.Start && g.Start < maxTime
+	inRange := g.Start == t.grid.Start || (-maxTime < g.Start && g.Start < maxTime)
 	if d.failed || g.Step == 0 || !inRange || int64(g.N) > maxTime/g.Step {
 		return g, nil, errMalformed
 	}

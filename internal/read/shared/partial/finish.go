@@ -57,13 +57,13 @@ func (r *Result) Annotations() annotations.Annotations { return r.Notes }
 // Floats reports whether r has only floats, none of its series has any of some labels, and, if ones is set, every value is 1.
 func (r *Result) Floats(without []string, ones bool) bool {
 	if r.Window != nil {
-		return len(without) == 0 && !ones || r.Window.All(func(lset labels.Labels, v []float64) bool {
+		return (len(without) == 0 && !ones) || r.Window.All(func(lset labels.Labels, v []float64) bool {
 			return !slices.ContainsFunc(without, lset.Has) && (!ones || !slices.ContainsFunc(v, func(x float64) bool { return x != 1 && !IsAbsent(x) }))
 		})
 	}
 	return !slices.ContainsFunc(r.Matrix, func(s promql.Series) bool {
 		return len(s.Histograms) > 0 || slices.ContainsFunc(without, s.Metric.Has) ||
-			ones && slices.ContainsFunc(s.Floats, func(p promql.FPoint) bool { return p.F != 1 })
+			(ones && slices.ContainsFunc(s.Floats, func(p promql.FPoint) bool { return p.F != 1 }))
 	})
 }
 
@@ -199,7 +199,7 @@ func (f *finisher) notes(ns notes) error {
 		case noteCollision:
 			return ErrSameLabelset
 		case noteIgnored:
-			if op := f.leaf.Op; op != leaf.TopK && op != leaf.BottomK || f.leaf.Param >= 1 {
+			if op := f.leaf.Op; (op != leaf.TopK && op != leaf.BottomK) || f.leaf.Param >= 1 {
 				f.annotateGroup(annotations.NewHistogramIgnoredInAggregationInfo(op.String(), posrange.PositionRange{}).Error())
 			}
 		default:

@@ -156,7 +156,8 @@ func (c *cells) foldInPlace(op leaf.Op, o overlap, src source) bool {
 		return false
 	}
 	rows := rowOpOf(op)
-	if o = o.trim(src.rows, rows.width); o.n == 0 {
+	o = o.trim(src.rows, rows.width)
+	if o.n == 0 {
 		return true
 	}
 	from := src.rows.v[(o.src-src.rows.lo)*rows.width:][:o.n*rows.width]

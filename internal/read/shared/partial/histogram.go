@@ -150,7 +150,8 @@ func (t *subtotal) merge(src *subtotal) (flags histogramFlags) {
 
 func (t *subtotal) add(h *histogram.FloatHistogram) histogramFlags {
 	shed, differed, err := native.Add(t.sum, t.err, h)
-	switch t.err = shed; {
+	t.err = shed
+	switch {
 	case err != nil:
 		return malformed
 	case differed:
@@ -181,7 +182,8 @@ func (s *histogramSum) rescale(down bool) {
 		factor = 1 / overflowScale
 	}
 	for t := range s.subtotals {
-		if t.sum = t.sum.Copy().Mul(factor); t.err != nil {
+		t.sum = t.sum.Copy().Mul(factor)
+		if t.err != nil {
 			t.err = t.err.Copy().Mul(factor)
 		}
 	}
@@ -253,7 +255,8 @@ func (s *histogramSum) append(b []byte, _ *dictionary) []byte {
 	left := len(s.others)
 	for t := range s.subtotals {
 		flags := s.flags
-		if left--; left >= 0 {
+		left--
+		if left >= 0 {
 			flags |= hasNext
 		}
 		if isZero(t.err) {
@@ -270,7 +273,8 @@ func (s *histogramSum) read(d *decoder) {
 	for flags := hasNext; flags&hasNext != 0 && !d.failed; {
 		flags = histogramFlags(d.byte())
 		t := subtotal{sum: d.histogram()}
-		if s.flags = flags &^ (hasErr | hasNext); flags&hasErr != 0 {
+		s.flags = flags &^ (hasErr | hasNext)
+		if flags&hasErr != 0 {
 			t.err = d.histogram()
 		}
 		if s.sum == nil {
@@ -284,7 +288,8 @@ func (s *histogramSum) read(d *decoder) {
 func (s *histogramSum) bytes() int {
 	n := int(unsafe.Sizeof(*s)) + len(s.metric) + cap(s.others)*int(unsafe.Sizeof(subtotal{}))
 	for t := range s.subtotals {
-		if n += t.sum.Size(); t.err != nil {
+		n += t.sum.Size()
+		if t.err != nil {
 			n += t.err.Size()
 		}
 	}

@@ -166,7 +166,8 @@ func (ks knots) thin() (out knots) {
 		}
 		floor := k.key &^ (cellSize - 1)
 		extreme := i == 0 || i == len(ks)-1 || ks[i-1].key <= keyMinusInf || ks[i+1].key == keyInf
-		if across += int(k.down); extreme || k.key == floor || across > limit {
+		across += int(k.down)
+		if extreme || k.key == floor || across > limit {
 			k.up += rising.up
 			out, across, rising.up = append(out, k), across-int(k.up), 0
 			continue
@@ -184,10 +185,12 @@ func (ks knots) thin() (out knots) {
 func (ks knots) quantile(q float64, values []float64, r rounding) float64 {
 	rank, weight := rankOf(q, len(values)+ks.count(r))
 	nans := moveNaNs(values)
-	if values = values[nans:]; ks[0].key == keyNaN {
+	values = values[nans:]
+	if ks[0].key == keyNaN {
 		ks, nans = ks[1:], nans+ks[:1].count(r)
 	}
-	if rank -= nans; rank < 0 {
+	rank -= nans
+	if rank < 0 {
 		return math.NaN()
 	}
 	if weight == 0 {
@@ -221,7 +224,8 @@ func (ks knots) append(b []byte) []byte {
 	cell := int64(keyNaN >> cellBits)
 	for _, k := range ks {
 		gap, low := uint64(k.key>>cellBits-cell), uint64(k.key&(cellSize-1))
-		if b = binary.AppendUvarint(b, gap<<1|min(low, 1)); low != 0 {
+		b = binary.AppendUvarint(b, gap<<1|min(low, 1))
+		if low != 0 {
 			b = appendWord(b, low<<(64-cellBits))
 		}
 		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(k.down)), uint64(k.up))
@@ -244,11 +248,11 @@ func (d *decoder) knots(room knots) knots {
 			key |= int64(d.word() >> (64 - cellBits))
 		}
 		ks[i] = knot{key, uint32(d.upTo(math.MaxUint32)), uint32(d.upTo(math.MaxUint32))}
-		if i > 0 && key <= ks[i-1].key || keyOf(valueOf(key)) != key {
+		if (i > 0 && key <= ks[i-1].key) || keyOf(valueOf(key)) != key {
 			d.fail()
 		}
 	}
-	if n := ks.count(roundedDown); len(ks) > 0 && n == 0 || n != ks.count(roundedUp) || n > 0 && ks[0].key == keyNaN && !ks[:1].exact() {
+	if n := ks.count(roundedDown); (len(ks) > 0 && n == 0) || n != ks.count(roundedUp) || (n > 0 && ks[0].key == keyNaN && !ks[:1].exact()) {
 		d.fail()
 	}
 	return ks

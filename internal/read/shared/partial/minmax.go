@@ -6,7 +6,7 @@ import "math"
 
 func addMin(rows, v []float64) {
 	for i, x := range v {
-		if x < rows[i] || math.IsNaN(rows[i]) && !IsAbsent(x) {
+		if x < rows[i] || (math.IsNaN(rows[i]) && !IsAbsent(x)) {
 			rows[i] = x
 		}
 	}
@@ -14,7 +14,7 @@ func addMin(rows, v []float64) {
 
 func addMax(rows, v []float64) {
 	for i, x := range v {
-		if x > rows[i] || math.IsNaN(rows[i]) && !IsAbsent(x) {
+		if x > rows[i] || (math.IsNaN(rows[i]) && !IsAbsent(x)) {
 			rows[i] = x
 		}
 	}

@@ -48,7 +48,8 @@ const trustedBits = 76
 // would break the tie.
 func variance(row []float64) float64 {
 	v := widen(row[2], row[3]).over(row[4])
-	if _, exp := math.Frexp(v.hi); v.lo != 0 && v.hi*0 == 0 {
+	_, exp := math.Frexp(v.hi)
+	if v.lo != 0 && v.hi*0 == 0 {
 		return v.hi + math.Ldexp(math.Round(math.Ldexp(v.lo, trustedBits-exp)), exp-trustedBits)
 	}
 	return v.hi + 0

@@ -222,7 +222,8 @@ func (c *cells) readObjects(d *decoder, op leaf.Op, n, lo, hi int) {
 		}
 		c.objects.cover(step, step+1, 1, nil)[0] = obj
 		d.at -= len(encoded)
-		if obj.read(d); d.at != next {
+		obj.read(d)
+		if d.at != next {
 			d.fail()
 		}
 	}

@@ -119,7 +119,8 @@ func (k *knownWriter) take(t *Table) {
 		default:
 			k.texts = c.notes.listTexts(k.texts)
 			k.hashes[k.n], k.rows[k.n] = p.hashes[i], c.rows.v[(k.first-c.rows.lo)*k.width:]
-			if k.n += min(len(k.rows[k.n]), 1); k.n == blockGroups {
+			k.n += min(len(k.rows[k.n]), 1)
+			if k.n == blockGroups {
 				k.flush()
 			}
 		}
@@ -148,7 +149,8 @@ func (k *knownWriter) flush() {
 		k.b = binary.AppendUvarint(k.b, absent)
 		for col := range k.width {
 			for i, rows := range k.rows[:k.n] {
-				if column[i] = Absent(); absent>>i&1 == 0 {
+				column[i] = Absent()
+				if absent>>i&1 == 0 {
 					column[i] = rows[at+col]
 				}
 			}

@@ -16,7 +16,8 @@ import (
 func (t *Table) finished(v []float64, c *cells) {
 	w := rowWidth(t.leaf.Op)
 	fill(v, Absent())
-	if v = v[c.rows.lo:][:len(c.rows.v)/w]; w == 1 {
+	v = v[c.rows.lo:][:len(c.rows.v)/w]
+	if w == 1 {
 		copy(v, c.rows.v)
 	}
 	finishRows(t.leaf.Op, v, c.rows.v)
@@ -62,7 +63,8 @@ func (t *Table) neededBuckets(q float64, unit func(labels.Labels) uint64) []bool
 	all := make([]bucket, len(t.groups))
 	for i, g := range t.groups {
 		bound, err := strconv.ParseFloat(g.labels.Get(labels.BucketLabel), 64)
-		if all[i] = (bucket{i, bound, unit(g.labels)}); err != nil || g.open.hasObjects() || len(g.open.rows.v) == 0 {
+		all[i] = (bucket{i, bound, unit(g.labels)})
+		if err != nil || g.open.hasObjects() || len(g.open.rows.v) == 0 {
 			all[i].bound = math.NaN()
 		}
 	}
@@ -92,7 +94,7 @@ func (t *Table) neededBuckets(q float64, unit func(labels.Labels) uint64) []bool
 func (t *Table) markBuckets(q float64, buckets []bucket, counts []float64, needed []bool) bool {
 	n, last := t.grid.N, len(buckets)-1
 	for i, b := range buckets {
-		if math.IsNaN(b.bound) || i > 0 && b.bound == buckets[i-1].bound {
+		if math.IsNaN(b.bound) || (i > 0 && b.bound == buckets[i-1].bound) {
 			return false
 		}
 		t.finished(counts[i*n:][:n], t.groups[b.group].open)
@@ -107,10 +109,11 @@ func (t *Table) markBuckets(q float64, buckets []bucket, counts []float64, neede
 			if IsAbsent(count) && IsAbsent(total) {
 				continue
 			}
-			if IsAbsent(total) || !(count > before*(1+1e-10)+1e-300 && total < 1e300) && count != before {
+			if IsAbsent(total) || (!(count > before*(1+1e-10)+1e-300 && total < 1e300) && count != before) {
 				return false
 			}
-			if before = count; count < q*total {
+			before = count
+			if count < q*total {
 				in++
 			}
 		}

@@ -31,7 +31,8 @@ var spareDistributions = sync.Pool{New: func() any { return new(distribution) }}
 const mostSpareValues = 512
 
 func (c *cells) addToDistributions(l *leaf.Leaf, o overlap, v span[float64]) {
-	if o = o.trim(v, 1); o.n >= manySteps && o.isRun() && !l.Sketch {
+	o = o.trim(v, 1)
+	if o.n >= manySteps && o.isRun() && !l.Sketch {
 		c.addRunToDistributions(o.dst, v.v[o.src-v.lo:][:o.n])
 		return
 	}
@@ -71,7 +72,7 @@ func (c *cells) growDistributions(own []object, values []float64) {
 	const firstRoom, mostShared = 8, 4096
 	room := func(k int) int {
 		switch d, _ := own[k].(*distribution); {
-		case IsAbsent(values[k]) || d != nil && len(d.values) < cap(d.values):
+		case IsAbsent(values[k]) || (d != nil && len(d.values) < cap(d.values)):
 			return 0
 		case d == nil:
 			return firstRoom
@@ -84,7 +85,8 @@ func (c *cells) growDistributions(own []object, values []float64) {
 	}
 	missing, numbers := 0, 0
 	for k := range own {
-		if numbers += room(k); own[k] == nil && room(k) > 0 {
+		numbers += room(k)
+		if own[k] == nil && room(k) > 0 {
 			missing++
 		}
 	}
@@ -106,7 +108,8 @@ func (c *cells) growDistributions(own []object, values []float64) {
 // reserveDistributions gives c those that it lacks for src's, all in two pieces of memory. If they are small, they have room
 // for the other shards of a bundle too.
 func (c *cells) reserveDistributions(o overlap, src source) {
-	if o = o.clip(src.objects.lo, src.objects.hi(1)); o.n < 2 || !o.isRun() || src.leaf.Op != leaf.Quantile {
+	o = o.clip(src.objects.lo, src.objects.hi(1))
+	if o.n < 2 || !o.isRun() || src.leaf.Op != leaf.Quantile {
 		return
 	}
 	own, from := c.objects.cover(o.dst, o.dst+o.n, 1, nil), src.objects.v[o.src-src.objects.lo:]
@@ -149,7 +152,8 @@ func (c *cells) settleDistributions(l *leaf.Leaf) {
 func (d *distribution) settle(l *leaf.Leaf) {
 	all := knotsOf(d.values)
 	all.merge(d.knots)
-	if d.values, d.knots = d.values[:0], d.knots[:0]; !all.exact() || l.Sketch && len(all) > maxExactValues {
+	d.values, d.knots = d.values[:0], d.knots[:0]
+	if !all.exact() || (l.Sketch && len(all) > maxExactValues) {
 		d.values, d.knots = nil, all.thin()
 		return
 	}
@@ -207,14 +211,16 @@ func (d *distribution) quantile(q float64, scratch *[]float64) (v, bound float64
 }
 
 func (d *distribution) append(b []byte, _ *dictionary) []byte {
-	if b = d.knots.append(appendList(b, d.values)); len(d.values)+len(d.knots) == 0 {
+	b = d.knots.append(appendList(b, d.values))
+	if len(d.values)+len(d.knots) == 0 {
 		b = d.census.append(b)
 	}
 	return b
 }
 
 func (d *distribution) read(dec *decoder) {
-	if d.values, d.knots = dec.appendList(d.values[:0]), dec.knots(d.knots[:0]); len(d.values)+len(d.knots) == 0 {
+	d.values, d.knots = dec.appendList(d.values[:0]), dec.knots(d.knots[:0])
+	if len(d.values)+len(d.knots) == 0 {
 		d.census = dec.census()
 	}
 }

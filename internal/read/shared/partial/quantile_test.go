@@ -206,7 +206,8 @@ func BenchmarkSift(b *testing.B) {
 	}
 	for name, s := range map[string]*Sieve{"census": {round: censusRound}, "tally": {round: tallyRound}} {
 		band, groups := []float64{0.49, 0.51}, make([]labels.Labels, 200)
-		if s.bands = map[uint64][]float64{}; s.round == censusRound {
+		s.bands = map[uint64][]float64{}
+		if s.round == censusRound {
 			band = []float64{0.35, 0.65}
 		}
 		for i := range groups {

@@ -43,7 +43,8 @@ func placeRank(v []float64, rank int) {
 			continue
 		}
 		if below == 0 { // the pivot is the least value, and perhaps a common one
-			if below = partition(v, math.Nextafter(pivot, math.Inf(1))); rank < below || below == 0 {
+			below = partition(v, math.Nextafter(pivot, math.Inf(1)))
+			if rank < below || below == 0 {
 				return
 			}
 		}

@@ -64,7 +64,8 @@ func readRaw(rows *span[float64], packed []byte, w, n, lo, hi int) bool {
 	first, end := d.stepRange(n)
 	sizes, rowBytes := d.take(w), 0
 	for _, size := range sizes {
-		if rowBytes += int(size); size > 8 {
+		rowBytes += int(size)
+		if size > 8 {
 			return false
 		}
 	}

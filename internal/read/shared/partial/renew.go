@@ -20,7 +20,8 @@ const crowdedLinks = 64
 
 // Keep makes r take Pieces, which were asked for with old's Kept, and returns r. old may be nil.
 func (r *Replies) Keep(old *Window) *Replies {
-	if r.keeps = true; old.Serves(r.head.grid) {
+	r.keeps = true
+	if old.Serves(r.head.grid) {
 		r.old = old
 	}
 	return r
@@ -190,7 +191,8 @@ type renewal struct {
 func (j *renewal) begin(w *Window, r *Replies, p *Piece) error {
 	d := w.dir
 	*j = renewal{Piece: p, dir: d, op: rowOpOf(d.leaf.Op), first: w.Grid.Search(p.Patch.From), time: w.Grid.Start / stepOf(w.Grid)}
-	if j.number = slices.IndexFunc(d.rosters, func(r *roster) bool { return r.id == p.ID }); j.number < 0 {
+	j.number = slices.IndexFunc(d.rosters, func(r *roster) bool { return r.id == p.ID })
+	if j.number < 0 {
 		j.number, d.rosters = len(d.rosters), append(d.rosters, &roster{id: p.ID})
 	}
 	w.pieces = append(w.pieces, make([]*keptPiece, len(d.rosters)-len(w.pieces))...)
@@ -198,7 +200,8 @@ func (j *renewal) begin(w *Window, r *Replies, p *Piece) error {
 		return errMalformed
 	}
 	j.roster, j.out = d.rosters[j.number], &keptPiece{id: p.ID, steps: make([][]float64, w.Grid.N)}
-	if w.pieces[j.number] = j.out; j.first > 0 && !j.inherit(r.old, w.Grid) {
+	w.pieces[j.number] = j.out
+	if j.first > 0 && !j.inherit(r.old, w.Grid) {
 		return errMalformed
 	}
 	if len(p.Table) == 0 {
@@ -278,7 +281,8 @@ func (j *renewal) numberNamed() ([]int32, error) {
 	j.roster.rows.Reserve(max(j.named-len(j.roster.rows.Hashes), 0))
 	for i := range rows {
 		lset, ok := borrowLabels(d.bytes())
-		if d.bytes(); !ok {
+		d.bytes()
+		if !ok {
 			return nil, errMalformed
 		}
 		hash := lset.Hash()
@@ -286,7 +290,8 @@ func (j *renewal) numberNamed() ([]int32, error) {
 			return nil, ErrWindow
 		}
 		row, isNew := j.roster.rows.Add(hash)
-		if rows[i] = int32(row); isNew {
+		rows[i] = int32(row)
+		if isNew {
 			j.fresh = append(j.fresh, lset)
 		} else if row >= j.roster.linked && !labels.Equal(j.fresh[row-j.roster.linked], lset) {
 			return nil, ErrWindow
@@ -303,7 +308,8 @@ func (j *renewal) readNamed(rows []int32) error {
 	defer c.release()
 	for _, row := range rows {
 		j.table.bytes()
-		if c.reset(); !c.read(j.table.bytes(), j.dir.leaf.Op, j.texts, len(steps), 0, len(steps)) {
+		c.reset()
+		if !c.read(j.table.bytes(), j.dir.leaf.Op, j.texts, len(steps), 0, len(steps)) {
 			return errMalformed
 		}
 		if c.hasObjects() {
@@ -362,8 +368,11 @@ func (j *renewal) readKnown() error {
 			// Groups come in much the same order each time.
 			if hash, all := binary.LittleEndian.Uint64(hashes[8*i:]), j.roster.rows.Hashes; row+1 < len(all) && all[row+1] == hash {
 				row++
-			} else if row = j.roster.rows.Find(hash); row < 0 {
-				return ErrWindow
+			} else {
+				row = j.roster.rows.Find(hash)
+				if row < 0 {
+					return ErrWindow
+				}
 			}
 			rows[i] = row
 		}

@@ -75,7 +75,8 @@ func (r *Replies) Add(b []byte) (bytes int, err error) {
 	if shared.n == 0 {
 		return 0, nil
 	}
-	if r.bytes += len(b); !r.arrived.add(encodedTable{b, shared, grid.N, texts}, d) {
+	r.bytes += len(b)
+	if !r.arrived.add(encodedTable{b, shared, grid.N, texts}, d) {
 		return 0, errMalformed
 	}
 	return r.Bytes() - before, nil
@@ -207,7 +208,8 @@ func (f *finisher) reserve(c *cells, groups int) error {
 	if need := len(c.rows.v)/max(rowWidth(f.leaf.Op), 1) + c.sampleCount(); need > cap(f.room) {
 		points = need * min(groups, max(slabPoints/need, 1))
 	}
-	if bytes += points * pointBytes; bytes == 0 {
+	bytes += points * pointBytes
+	if bytes == 0 {
 		return nil
 	}
 	err := f.charge(bytes)

@@ -43,7 +43,8 @@ func firstNumber(row []float64) float64 { return row[0] }
 
 // combine applies f to c's rows, each w wide, and to src's, each srcWidth wide, at shared times.
 func (c *cells) combine(w int, o overlap, src span[float64], srcWidth int, f func(rows, src []float64)) {
-	if o = o.trim(src, srcWidth); o.n == 0 {
+	o = o.trim(src, srcWidth)
+	if o.n == 0 {
 		return
 	}
 	lo, hi := o.dstRange()
@@ -59,7 +60,8 @@ func (c *cells) combine(w int, o overlap, src span[float64], srcWidth int, f fun
 
 // copyRows is a merge into cells that have no rows yet, at shared times that form a run.
 func (c *cells) copyRows(w int, o overlap, src span[float64]) {
-	if o = o.trim(src, w); o.n > 0 {
+	o = o.trim(src, w)
+	if o.n > 0 {
 		c.rows = span[float64]{o.dst, append(c.rows.v, src.v[(o.src-src.lo)*w:][:o.n*w]...)}
 	}
 }

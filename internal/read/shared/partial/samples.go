@@ -83,7 +83,8 @@ func (r *sampleRun) append(b []byte, _ *dictionary) []byte {
 }
 
 func (r *sampleRun) read(d *decoder) {
-	if r.count, r.encoded = d.count(), slices.Clone(d.bytes()); r.count > len(r.encoded) {
+	r.count, r.encoded = d.count(), slices.Clone(d.bytes())
+	if r.count > len(r.encoded) {
 		d.fail()
 	}
 }

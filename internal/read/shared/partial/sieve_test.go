@@ -145,7 +145,8 @@ func TestARefreshThroughTheLastBandsIsExact(t *testing.T) {
 					s, _ := bands.Sieve(g)
 					got, rounds, bytes := siftedFrom(t, s, l, g, len(now), 0, func(table *Table, _, shard int) { table.Merge(now[shard]) })
 					whole := requireMerged(t, got, l, now)
-					if bands = got.Bands; i == 1 || i == 2 {
+					bands = got.Bands
+					if i == 1 || i == 2 {
 						require.Equal(t, 1, rounds, "q=%v", q)
 						require.True(t, name != "lognormal" || bytes < whole/2, "q=%v: %d bytes of %d", q, bytes, whole)
 					}

@@ -71,7 +71,8 @@ func (t *Table) Sifted() *Table {
 // sift is addToDistributions for a group that has a sifter.
 func (c *cells) sift(l *leaf.Leaf, o overlap, v span[float64]) {
 	s := c.sifter
-	switch o = o.clip(v.lo, v.hi(1)); {
+	o = o.clip(v.lo, v.hi(1))
+	switch {
 	case s.round == sampleRound:
 		s.picker.each(1, func(int) { c.addToDistributions(l, o, v) })
 	case s.censuses != nil:
@@ -154,7 +155,8 @@ func (t *Tally) moveTo(d *distribution, b Band) {
 // quantileInBand finishes a step whose values have been sifted. If the band has missed, it opens that for the Retry.
 func (f *finisher) quantileInBand(d *distribution, bands []float64, step int) (v float64) {
 	b, ok := bandAt(bands, step), d.knots.exact()
-	if f.tally.Reset(); ok {
+	f.tally.Reset()
+	if ok {
 		f.tally.addDistribution(b, d)
 		v, ok = f.tally.Quantile(b, f.leaf.Param)
 	}

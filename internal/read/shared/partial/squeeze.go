@@ -23,7 +23,8 @@ func appendSqueezed(b, table []byte, of []*Table) (_ []byte, ok bool) {
 	}
 	buf := scratchBytes.Get().(*[]byte)
 	defer scratchBytes.Put(buf)
-	if *buf = s2.EncodeSnappy((*buf)[:cap(*buf)], table[:squeezeTrial]); 3*len(*buf) > squeezeTrial {
+	*buf = s2.EncodeSnappy((*buf)[:cap(*buf)], table[:squeezeTrial])
+	if 3*len(*buf) > squeezeTrial {
 		return b, false
 	}
 	*buf = s2.EncodeSnappy((*buf)[:cap(*buf)], table)

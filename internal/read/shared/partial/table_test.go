@@ -52,7 +52,8 @@ func randomInputs(r *rand.Rand, g leaf.Grid) (inputs []input) {
 		in.steps.Reset(g)
 		lo, scale := r.IntN(g.N), oracle.Pick(r, 1, 100, math.Pi)
 		for i := range r.IntN(g.N-lo) + 1 {
-			switch i += lo; {
+			i += lo
+			switch {
 			case r.IntN(20) == 0:
 			case histograms && id%7 == 0:
 				n := float64(r.IntN(9)) / scale
@@ -89,7 +90,8 @@ func resample(inputs []input, g leaf.Grid, keep func(series labels.Labels, t int
 			if from == in.steps.Grid.N || in.steps.Grid.At(from) != g.At(i) || !keep(in.labels, g.At(i)) {
 				continue
 			}
-			if s.V[i] = in.steps.V[from]; len(in.steps.H) > 0 && in.steps.H[from] != nil {
+			s.V[i] = in.steps.V[from]
+			if len(in.steps.H) > 0 && in.steps.H[from] != nil {
 				s.SetHistogram(i, in.steps.H[from])
 			}
 			for _, n := range in.steps.notes {
@@ -125,7 +127,8 @@ func requireSame(t *testing.T, got, want *Table) {
 
 func recount(t *Table) (n int) {
 	for _, g := range t.groups {
-		if n += int(g.labels.ByteSize()) + cap(g.packed); g.open != nil {
+		n += int(g.labels.ByteSize()) + cap(g.packed)
+		if g.open != nil {
 			n += g.open.bytes() - g.open.objectBytes
 			for _, obj := range g.open.objects.v {
 				if obj != nil {
@@ -281,7 +284,8 @@ func TestSmallPanesAreSmall(t *testing.T) {
 			s.V = append(s.V, c.value(i))
 		}
 		table := tableOf(leafOf(leaf.Sum), g, []input{{steps: s}})
-		if table.Pack(); table.Bytes() > c.limit {
+		table.Pack()
+		if table.Bytes() > c.limit {
 			t.Errorf("%s: %d bytes, want at most %d", c.name, table.Bytes(), c.limit)
 		}
 	}
@@ -316,7 +320,8 @@ func FuzzMergeEncoded(f *testing.F) {
 	}
 	for _, op := range []leaf.Op{leaf.Quantile, leaf.Distinct} {
 		table := tableOf(leafOf(op), g, randomInputs(r, g))
-		if c := table.groups[0].open; op == leaf.Distinct {
+		c := table.groups[0].open
+		if op == leaf.Distinct {
 			c.members.block(0).toSketch(0b10110)
 		} else {
 			c.eachObject(identity(g.N), func(_ overlap, obj object) {

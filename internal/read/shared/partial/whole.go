@@ -130,7 +130,7 @@ func (w *wholeness) add(hash uint64, s stepSpan) {
 	for at := w.first[n]; at != 0; at = w.spans[at-1].next {
 		switch other := w.spans[at-1]; {
 		case other.reply != s.reply:
-			w.apart = w.apart || other.lo < s.hi && s.lo < other.hi
+			w.apart = w.apart || (other.lo < s.hi && s.lo < other.hi)
 		case other.lo == s.lo && other.hi == s.hi: // It is another bucket of one histogram.
 			return
 		}
@@ -146,7 +146,8 @@ func ReadUse(r *wire.Reader, l *leaf.Leaf) leaf.Use {
 	if use.By == leaf.ByAnything {
 		return use
 	}
-	if use.Param = r.Float(); l == nil || !use.Fits(l) {
+	use.Param = r.Float()
+	if l == nil || !use.Fits(l) {
 		r.Failf("a leaf cannot have use %d with %v", use.By, use.Param)
 	}
 	return use

@@ -180,13 +180,15 @@ func finishRows(of leaf.Op, v, rows []float64) {
 	case op.width == 1:
 	case of == leaf.Sum:
 		for j, row := range pairsOf(rows)[:len(v)] {
-			if v[j] = row[0]; !IsAbsent(row[0]) {
+			v[j] = row[0]
+			if !IsAbsent(row[0]) {
 				v[j] = Settle(row[0], row[1])
 			}
 		}
 	default:
 		for j := range v {
-			if v[j] = Absent(); !IsAbsent(rows[j*op.width]) {
+			v[j] = Absent()
+			if !IsAbsent(rows[j*op.width]) {
 				v[j] = op.value(rows[j*op.width:][:op.width])
 			}
 		}
@@ -205,20 +207,23 @@ func (w *Window) gather(l link, width int, dst []float64) bool {
 	switch steps, rest := p.steps[done/width:], dst[done:]; width {
 	case 1:
 		for j, step := range steps {
-			if rest[j] = Absent(); at < len(step) {
+			rest[j] = Absent()
+			if at < len(step) {
 				rest[j] = step[at]
 			}
 		}
 	case sumWidth:
 		pairs := pairsOf(rest)[:len(steps)]
 		for j, step := range steps {
-			if pairs[j][0] = Absent(); at+1 < len(step) {
+			pairs[j][0] = Absent()
+			if at+1 < len(step) {
 				pairs[j] = [sumWidth]float64{step[at], step[at+1]}
 			}
 		}
 	default:
 		for j, step := range steps {
-			if rest[j*width] = Absent(); at < len(step) {
+			rest[j*width] = Absent()
+			if at < len(step) {
 				copy(rest[j*width:][:width], step[at:])
 			}
 		}

@@ -78,13 +78,16 @@ func (r *Request) Append(b []byte) []byte {
 			b = a.Since.Append(binary.AppendUvarint(b, uint64(a.ID)))
 		}
 		b = binary.AppendVarint(b, rd.Age.Microseconds())
-		if b = wire.AppendBool(b, rd.Kept != nil); rd.Kept != nil {
+		b = wire.AppendBool(b, rd.Kept != nil)
+		if rd.Kept != nil {
 			b = rd.Kept.Append(b)
 		}
-		if b = wire.AppendBool(b, rd.Join != nil); rd.Join != nil {
+		b = wire.AppendBool(b, rd.Join != nil)
+		if rd.Join != nil {
 			b = rd.Join.Append(b)
 		}
-		if b = wire.AppendBool(b, rd.Sieve != nil); rd.Sieve != nil {
+		b = wire.AppendBool(b, rd.Sieve != nil)
+		if rd.Sieve != nil {
 			b = rd.Sieve.Append(b)
 		}
 		b = rd.Use.Append(b)
@@ -169,14 +172,16 @@ func (d decoder) read(leafOf func([]byte) (*leaf.Leaf, error)) Read {
 		rd.Kept = partial.ReadKept(d.Reader)
 	}
 	if d.Bool() {
-		if rd.Join = partial.ReadJoin(d.Reader, l, rd.Grid); rd.Kept != nil {
+		rd.Join = partial.ReadJoin(d.Reader, l, rd.Grid)
+		if rd.Kept != nil {
 			d.Failf("a read in pieces has a join")
 		}
 	}
 	if d.Bool() {
 		rd.Sieve = partial.ReadSieve(d.Reader, l, rd.Grid)
 	}
-	if rd.Use = partial.ReadUse(d.Reader, l); rd.Use.By != leaf.ByAnything && (rd.Kept != nil || rd.Join != nil || rd.Sieve != nil) {
+	rd.Use = partial.ReadUse(d.Reader, l)
+	if rd.Use.By != leaf.ByAnything && (rd.Kept != nil || rd.Join != nil || rd.Sieve != nil) {
 		d.Failf("a read with a use has more")
 	}
 	return rd

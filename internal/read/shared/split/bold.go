@@ -53,7 +53,7 @@ func (s *splitter) stepOf(in *scope) int64 {
 func (s *splitter) ofNativeHistograms(n *parser.Call, in *scope) (chain, bool) {
 	last := len(n.Args) - 1
 	params, constant := constants(n.Args[:last])
-	if s.mode != Bold || !constant || n.Func.Name == "histogram_quantile" && !(params[0] >= 0 && params[0] <= 1) {
+	if s.mode != Bold || !constant || (n.Func.Name == "histogram_quantile" && !(params[0] >= 0 && params[0] <= 1)) {
 		return chain{}, false
 	}
 	ch, ok := s.under(n.Args[last], in)

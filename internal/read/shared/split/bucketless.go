@@ -27,7 +27,7 @@ func (s *splitter) findBucketless(expr parser.Expr) {
 				break
 			}
 			adds, passes := treatsMarks(above)
-			s.bucketless[above], s.marked[vs], marked = true, s.marked[vs] || marked && adds, marked && passes
+			s.bucketless[above], s.marked[vs], marked = true, s.marked[vs] || (marked && adds), marked && passes
 			if adds && s.marked[vs] {
 				s.q.adders[vs] = append(s.q.adders[vs], above)
 			}
@@ -55,7 +55,7 @@ func treatsMarks(node parser.Node) (adds, passes bool) {
 func skipsBuckets(e parser.Expr) (skips bool) {
 	parser.Inspect(e, func(node parser.Node, _ []parser.Node) error {
 		vs, _ := node.(*parser.VectorSelector)
-		skips = skips || vs != nil && vs.SkipHistogramBuckets
+		skips = skips || (vs != nil && vs.SkipHistogramBuckets)
 		return nil
 	})
 	return skips

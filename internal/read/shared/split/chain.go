@@ -38,9 +38,9 @@ type chain struct {
 // mayCollide reports whether series of different metrics can have lost their names. The engine refuses such series if
 // they meet at a step, so nothing that could hide one of them may go into the same leaf.
 func (c *chain) mayCollide() bool {
-	return c.DropName && c.cautious || c.DropName && !slices.ContainsFunc(c.Matchers, func(m *labels.Matcher) bool {
-		return m.Name == model.MetricNameLabel && (m.Type == labels.MatchEqual || m.Type == labels.MatchRegexp && len(m.SetMatches()) == 1)
-	})
+	return (c.DropName && c.cautious) || (c.DropName && !slices.ContainsFunc(c.Matchers, func(m *labels.Matcher) bool {
+		return m.Name == model.MetricNameLabel && (m.Type == labels.MatchEqual || (m.Type == labels.MatchRegexp && len(m.SetMatches()) == 1))
+	}))
 }
 
 func (c *chain) operand() string {
@@ -100,7 +100,8 @@ func (s *splitter) withConstant(n *parser.BinaryExpr, in *scope) (chain, bool) {
 	c, onRight := Constant(n.RHS)
 	if !onRight {
 		var onLeft bool
-		if c, onLeft = Constant(n.LHS); !onLeft {
+		c, onLeft = Constant(n.LHS)
+		if !onLeft {
 			return chain{}, false
 		}
 		operand = n.RHS
@@ -175,7 +176,8 @@ func (s *splitter) window(n *parser.Call, in *scope) (chain, bool) {
 	switch name {
 	case "predict_linear":
 		// It predicts from the evaluation time, which the offset moves back in a leaf and not in the engine.
-		if ok = ok && ch.at == nil; ch.offset != 0 {
+		ok = ok && ch.at == nil
+		if ch.offset != 0 {
 			operand += " offset " + model.Duration(time.Duration(ch.offset)*time.Millisecond).String()
 		}
 	case "rate", "increase", "irate":

@@ -9,7 +9,7 @@ func (q *Query) Course(p *Part, root leaf.Grid) leaf.Course {
 		at = s.at
 	}
 	// start() and end() have become numbers by now.
-	slides := at == nil || q.Contextual && (*at == q.times.Start || *at == q.times.End)
+	slides := at == nil || (q.Contextual && (*at == q.times.Start || *at == q.times.End))
 	c := leaf.Course{Pinned: !slides}
 	read, _ := p.Grids(root)
 	switch {

@@ -153,7 +153,7 @@ func (q *Query) Holds(result func(part int) Outcome) bool {
 		}
 	}
 	for _, a := range q.assumptions {
-		if o := result(a.part); !a.allOnes && !onlyDoubtsName(o.Annotations()) || a.silent && len(o.Annotations()) > 0 || !o.Floats(a.lacks, a.allOnes) {
+		if o := result(a.part); (!a.allOnes && !onlyDoubtsName(o.Annotations())) || (a.silent && len(o.Annotations()) > 0) || !o.Floats(a.lacks, a.allOnes) {
 			return false
 		}
 	}

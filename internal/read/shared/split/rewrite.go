@@ -53,7 +53,7 @@ func (s *splitter) rewrite(e parser.Expr, in *scope, rough bool) parser.Expr {
 	case *parser.BinaryExpr:
 		_, left := Constant(n.LHS)
 		_, right := Constant(n.RHS)
-		rough = rough && (n.Op == parser.MUL && (left || right) || n.Op == parser.DIV && right)
+		rough = rough && ((n.Op == parser.MUL && (left || right)) || (n.Op == parser.DIV && right))
 		n.LHS, n.RHS = s.rewrite(n.LHS, in, rough), s.rewrite(n.RHS, in, rough)
 	case *parser.AggregateExpr:
 		if s.pushDown(n, in) {
@@ -127,7 +127,7 @@ func (s *splitter) aggregate(n *parser.AggregateExpr, in *scope) (chain, bool) {
 		return chain{}, false
 	}
 	ch, ok := s.perSeries(n.Expr, in)
-	if !ok || ch.mayCollide() || ch.marked && (op == leaf.Count || op == leaf.Group) {
+	if !ok || ch.mayCollide() || (ch.marked && (op == leaf.Count || op == leaf.Group)) {
 		return chain{}, false
 	}
 	ch.Op, ch.Param, ch.Grouping, ch.Without = op, param, n.Grouping, n.Without
@@ -159,7 +159,8 @@ func aggregation(n *parser.AggregateExpr) (op leaf.Op, param float64, ok bool) {
 		param, ok = Constant(n.Param)
 		return leaf.Quantile, param, ok && param >= 0 && param <= 1
 	case parser.TOPK, parser.BOTTOMK:
-		if op = leaf.TopK; n.Op == parser.BOTTOMK {
+		op = leaf.TopK
+		if n.Op == parser.BOTTOMK {
 			op = leaf.BottomK
 		}
 		param, ok = Constant(n.Param)
@@ -171,7 +172,7 @@ func aggregation(n *parser.AggregateExpr) (op leaf.Op, param float64, ok bool) {
 // distinct recognizes count by (a) (count by (a, b) (x)), and the same with group inside.
 func (s *splitter) distinct(n *parser.AggregateExpr, in *scope) (chain, bool) {
 	inner, ok := n.Expr.(*parser.AggregateExpr)
-	if !ok || n.Op != parser.COUNT || n.Without || inner.Without || inner.Op != parser.COUNT && inner.Op != parser.GROUP {
+	if !ok || n.Op != parser.COUNT || n.Without || inner.Without || (inner.Op != parser.COUNT && inner.Op != parser.GROUP) {
 		return chain{}, false
 	}
 	ch, ok := s.aggregate(inner, in)

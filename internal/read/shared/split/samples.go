@@ -82,7 +82,8 @@ func (s *scope) selected(from, to int64) (int64, int64) {
 	if s == nil {
 		return from, to
 	}
-	if from, to = s.parent.selected(from, to); s.at != nil {
+	from, to = s.parent.selected(from, to)
+	if s.at != nil {
 		from, to = *s.at, *s.at
 	}
 	return from - s.offset - s.span, to - s.offset

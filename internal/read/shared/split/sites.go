@@ -27,7 +27,7 @@ func (s Site) Grid(root leaf.Grid) leaf.Grid { return s.scope.grid(root) }
 func (s Site) InRange(root leaf.Grid, end int64) bool {
 	g := s.Grid(root)
 	switch in := s.scope; {
-	case g.N == 0 || in != nil && in.once:
+	case g.N == 0 || (in != nil && in.once):
 		return false
 	case in != nil && in.at != nil:
 		end = *in.at - in.offset
@@ -89,7 +89,8 @@ func (s *splitter) sites() []Site {
 	sites := appendSites(nil, s.q.Above, nil)
 	for i := range sites {
 		site := &sites[i]
-		if site.Replaces = s.replaced[site.Node]; site.Replaces != nil {
+		site.Replaces = s.replaced[site.Node]
+		if site.Replaces != nil {
 			site.Bucketless = skipsBuckets(site.Replaces)
 		} else {
 			site.Bucketless = s.bucketless[site.Node]

@@ -209,10 +209,10 @@ func freezesParameter(expr parser.Expr) (frozen bool) {
 	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
 		if agg, ok := node.(*parser.AggregateExpr); ok && agg.Param != nil && agg.Param.Type() == parser.ValueTypeScalar {
 			_, constant := Constant(agg.Param)
-			frozen = frozen || !constant && slices.ContainsFunc(path, func(n parser.Node) bool {
+			frozen = frozen || (!constant && slices.ContainsFunc(path, func(n parser.Node) bool {
 				_, once := n.(*parser.StepInvariantExpr)
 				return once
-			})
+			}))
 		}
 		return nil
 	})
@@ -252,7 +252,7 @@ func subqueryUse(expr parser.Expr) (has, inGaps bool) {
 func hasTinyStep(expr parser.Expr) (has bool) {
 	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
 		sub, ok := node.(*parser.SubqueryExpr)
-		has = has || ok && sub.Step != 0 && sub.Step < time.Millisecond
+		has = has || (ok && sub.Step != 0 && sub.Step < time.Millisecond)
 		return nil
 	})
 	return has

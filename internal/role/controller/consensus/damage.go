@@ -40,7 +40,7 @@ func unlessDamaged(step func() error) (err error) {
 
 // unreadable marks the error of a step that only reads, unless it says nothing of what the files hold.
 func unreadable(err error) error {
-	if errno, ok := errors.AsType[syscall.Errno](err); err == nil || errors.Is(err, bbolt.ErrTimeout) || ok && errno != syscall.EIO {
+	if errno, ok := errors.AsType[syscall.Errno](err); err == nil || errors.Is(err, bbolt.ErrTimeout) || (ok && errno != syscall.EIO) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", errDamaged, err)

@@ -17,7 +17,7 @@ type logEnd struct {
 }
 
 func (e logEnd) before(o logEnd) bool {
-	return e.Term < o.Term || e.Term == o.Term && e.Index < o.Index
+	return e.Term < o.Term || (e.Term == o.Term && e.Index < o.Index)
 }
 
 // gate stands in for what a restarted member may have forgotten: the terms in which it voted and the entries that it
@@ -68,7 +68,7 @@ func compareLogs(self Hello, others []Hello, waited time.Duration) *gate {
 			withDisk++
 		}
 	}
-	if voters > 0 && silent == 0 || self.End != (logEnd{}) && waited >= waitForAll && 2*withDisk > voters {
+	if (voters > 0 && silent == 0) || (self.End != (logEnd{}) && waited >= waitForAll && 2*withDisk > voters) {
 		return g
 	}
 	return nil

@@ -35,7 +35,7 @@ func TestWhenRestartedMemberMayVote(t *testing.T) {
 		{"one silent for long", old, []Hello{b}, waitForAll, &gate{3, b.End}},
 		{"no group yet", empty, []Hello{member("b", 0, 0), member("c", 0, 0)}, time.Hour, nil},
 	} {
-		if got := compareLogs(tc.self, tc.others, tc.waited); (got == nil) != (tc.want == nil) || got != nil && *got != *tc.want {
+		if got := compareLogs(tc.self, tc.others, tc.waited); (got == nil) != (tc.want == nil) || (got != nil && *got != *tc.want) {
 			t.Errorf("%s: gate %+v, want %+v", tc.name, got, tc.want)
 		}
 	}

@@ -162,7 +162,8 @@ func (g *Group) Close() error {
 	g.stop(nil)
 	err := g.Shutdown().Error()
 	g.running.Wait()
-	switch err = errors.Join(err, g.store.Close()); {
+	err = errors.Join(err, g.store.Close())
+	switch {
 	case err != nil:
 	case errors.Is(g.Err(), errDiverged):
 		return errors.Join(markClaimed(g.cfg.Dir), setAside(g.cfg.Dir))

@@ -192,10 +192,11 @@ func (g *Group) arrive(ctx context.Context, a *arrival) bool {
 		}
 	}
 	i := slices.IndexFunc(others, func(h Hello) bool { return h.Leads })
-	if g.lonely.Store(i < 0 && silent && a.logged == ""); i >= 0 {
+	g.lonely.Store(i < 0 && silent && a.logged == "")
+	if i >= 0 {
 		return g.catchUp(a, others[i])
 	}
-	if g.Voting() || a.logged != "" && self.End == (logEnd{}) {
+	if g.Voting() || (a.logged != "" && self.End == (logEnd{})) {
 		return false
 	}
 	g.found(a, self, replies)
@@ -232,7 +233,7 @@ func (g *Group) found(a *arrival, self Hello, replies map[string]Hello) {
 	}
 	for _, addr := range g.cfg.Peers {
 		h, answered := replies[addr]
-		if addr == self.Member.Address || answered && h.Boot == self.Boot {
+		if addr == self.Member.Address || (answered && h.Boot == self.Boot) {
 			continue
 		}
 		if !answered || h.End != (logEnd{}) || h.Member.ID <= self.Member.ID {
@@ -252,7 +253,8 @@ func (g *Group) found(a *arrival, self Hello, replies map[string]Hello) {
 		return
 	}
 	var err error
-	if g.alone.Store(len(servers) == 1); len(servers) == 1 {
+	g.alone.Store(len(servers) == 1)
+	if len(servers) == 1 {
 		err = g.store.Set([]byte(aloneKey), []byte{1})
 	}
 	if err == nil {

@@ -64,7 +64,7 @@ func (g *Group) admit(ctx context.Context, h Hello, s raft.Server, seated bool) 
 			return fault.Invalid("controller %s gives its address as %s, where %s is running", id, addr, other.Member.ID)
 		}
 		other, ok := there[string(s.Address)]
-		if h.Member.ID == g.cfg.Self.ID || ok && other.Member.ID == h.Member.ID && other.Boot != h.Boot {
+		if h.Member.ID == g.cfg.Self.ID || (ok && other.Member.ID == h.Member.ID && other.Boot != h.Boot) {
 			return fault.Invalid("controller %s is already running at %s", id, s.Address)
 		}
 		g.net.addresses.Store(id, h.Member.Address)

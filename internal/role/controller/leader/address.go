@@ -36,11 +36,12 @@ func (l *Leader) CheckGone(now time.Time, known cluster.Member, caller controlap
 		return fault.Refused("%s may still be running at %s", known.ID, known.Address)
 	}
 	// Releases up to 0.2.0 recorded no folder, and the upgrade from them begins with a stop of every member.
-	p.Moved = p.Moved || known.Folder == 0 && known.Network == "" && caller.Have.Cluster != ""
+	p.Moved = p.Moved || (known.Folder == 0 && known.Network == "" && caller.Have.Cluster != "")
 	ended := p.Moved || p.Here
 	k := knock{at: now, ended: ended, here: p.Here, copied: caller.Have.Cluster != "" && !p.Moved}
 	k.moves = k.copied && l.knocks[known.ID].moves && l.knocking(known.ID)
-	if l.knocks[known.ID] = k; ended && !l.forgetful(known, p.Moved) {
+	l.knocks[known.ID] = k
+	if ended && !l.forgetful(known, p.Moved) {
 		return nil
 	}
 	other := l.silentPartner(now, known.ID)
@@ -75,7 +76,7 @@ func (l *Leader) forgetful(known cluster.Member, sameFolder bool) bool {
 func (l *Leader) readmit() {
 	for id, s := range l.sessions {
 		known, listed := l.state.Map.Members[id]
-		if listed && s.member.Role == cluster.Node && (s.member.Displaces(known) || known.Network != "" && known.Folder != s.member.Folder) {
+		if listed && s.member.Role == cluster.Node && (s.member.Displaces(known) || (known.Network != "" && known.Folder != s.member.Folder)) {
 			delete(l.sessions, id)
 		}
 	}

@@ -32,7 +32,8 @@ func TestAReplacementWaitsUntilItsPeersShunTheOldProcess(t *testing.T) {
 	f.pass(time.Minute)
 	tune, replace := f.tune, func() error { return f.replace("n0000") }
 	f.tune = func(b *controlapi.Beat) {
-		if tune(b); b.ID == "n0001" {
+		tune(b)
+		if b.ID == "n0001" {
 			b.Shuns = nil
 		}
 	}

@@ -25,7 +25,8 @@ func (l *Leader) Spread(now time.Time, version uint64) bool {
 		if s.member.Role == cluster.Controller || !s.fresh(now) || !l.serves(s) {
 			continue
 		}
-		if members++; s.have.Map.Version < version {
+		members++
+		if s.have.Map.Version < version {
 			lacking++
 			l.wake(s)
 		}

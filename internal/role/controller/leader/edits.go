@@ -43,7 +43,8 @@ func Retain(now time.Time, req controlapi.Retain) Edit {
 			if err := l.settleDate(now, m, req); err != nil {
 				return err
 			}
-			if m.SetRetention(req.Retention, 0); req.Lower {
+			m.SetRetention(req.Retention, 0)
+			if req.Lower {
 				l.hearing.ordered = m.Keeping
 			}
 		default:
@@ -71,7 +72,8 @@ func Decommission(id cluster.ID) Edit {
 		case mb.Role == cluster.Gateway && !slices.ContainsFunc(m.WithRole(cluster.Gateway), func(g cluster.Member) bool { return g.ID != id && m.Live(g.ID) }):
 			return fault.Invalid("without %s, no gateway would be up; start another first", id)
 		}
-		if m.Decommission(id); mb.Role == cluster.Gateway {
+		m.Decommission(id)
+		if mb.Role == cluster.Gateway {
 			l.remove(m, id)
 		}
 		return nil
@@ -94,7 +96,7 @@ func WriteOff(id cluster.ID) Edit {
 // remaining counts the nodes that would be left without one. Those that are down cannot take the place of one that is up.
 func remaining(m *cluster.Map, id cluster.ID) int {
 	return len(slices.DeleteFunc(m.WithRole(cluster.Node), func(mb cluster.Member) bool {
-		return mb.ID == id || slices.Contains(m.Leaving, mb.ID) || m.Live(id) && !m.Live(mb.ID)
+		return mb.ID == id || slices.Contains(m.Leaving, mb.ID) || (m.Live(id) && !m.Live(mb.ID))
 	}))
 }
 

@@ -47,7 +47,7 @@ func (s *session) ahead(state *feed.State) bool {
 	case s.have.Cluster != state.Map.Cluster:
 		return false
 	}
-	return s.diverged || !state.Map.Reign.Follows(s.have.Reign) || s.have.Map.Version >= ours.Version && s.have.Map != ours || s.have.Plan > state.Plan().Version && !s.forked
+	return s.diverged || !state.Map.Reign.Follows(s.have.Reign) || (s.have.Map.Version >= ours.Version && s.have.Map != ours) || (s.have.Plan > state.Plan().Version && !s.forked)
 }
 
 // examine reports whether some member is ahead of the log, and has the furthest one asked for what it has.
@@ -68,7 +68,7 @@ func (l *Leader) examine(now time.Time) (waiting bool) {
 func (l *Leader) askFurthest(now time.Time, among []*session, instead bool) {
 	var best *session
 	for _, s := range among {
-		if now.After(s.examineAt) && (best == nil || s.have.Plan > best.have.Plan || s.have.Plan == best.have.Plan && s.have.Map.Version > best.have.Map.Version) {
+		if now.After(s.examineAt) && (best == nil || s.have.Plan > best.have.Plan || (s.have.Plan == best.have.Plan && s.have.Map.Version > best.have.Map.Version)) {
 			best = s
 		}
 	}
@@ -98,7 +98,8 @@ func (l *Leader) weighPlan(now time.Time) {
 		if s.member.Role != cluster.Node || !s.fresh(now) {
 			continue
 		}
-		if nodes++; s.forked {
+		nodes++
+		if s.forked {
 			forked = append(forked, s)
 		} else if bytes.Equal(s.have.PlanHash, ours.PlanHash) {
 			level++
@@ -123,7 +124,7 @@ func ReadFinding(now time.Time, ours *feed.State, shown controlapi.Show, body []
 	if err != nil {
 		return nil, err
 	}
-	if theirs.Map == nil || ours.Map != nil && theirs.Map.Layout != ours.Map.Layout {
+	if theirs.Map == nil || (ours.Map != nil && theirs.Map.Layout != ours.Map.Layout) {
 		return nil, fmt.Errorf("%s sent no map of this cluster", shown.ID)
 	}
 	f := &Finding{stamp: shown.Have, theirs: theirs.Map, instead: shown.Instead}
@@ -131,8 +132,11 @@ func ReadFinding(now time.Time, ours *feed.State, shown controlapi.Show, body []
 		f.plan, err = overtaking(now, u.Plan, ours.Plan().Version)
 	} else if _, err = ours.WithPlan(u.Plan); err == nil {
 		f.plan = u.Plan
-	} else if f.Forked = errors.Is(err, plan.ErrFork); f.Forked {
-		err = nil
+	} else {
+		f.Forked = errors.Is(err, plan.ErrFork)
+		if f.Forked {
+			err = nil
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -165,7 +169,7 @@ func (l *Leader) Examined(now time.Time, id cluster.ID, f *Finding) {
 		if e.of != nil && e.of.member.ID == id {
 			e.of.examineAt, e.of = now.Add(time.Second), nil
 		}
-	case s != nil && (f.instead && !l.hearing.upheld || !f.instead && (s == e.of || s.ahead(l.state))): // perhaps later than it was waited for
+	case s != nil && ((f.instead && !l.hearing.upheld) || (!f.instead && (s == e.of || s.ahead(l.state)))): // perhaps later than it was waited for
 		e.of, e.found, s.forked, l.effects.Round = s, f, s.forked || f.Forked, true
 	}
 }
@@ -176,7 +180,8 @@ func (l *Leader) adoptFound(d *Draft) bool {
 	if f == nil {
 		return false
 	}
-	if d.Adopts, d.Replaces, d.next, d.plan = true, f.instead, f.theirs.Clone(), f.plan; d.old != nil {
+	d.Adopts, d.Replaces, d.next, d.plan = true, f.instead, f.theirs.Clone(), f.plan
+	if d.old != nil {
 		d.next = cluster.Merge(d.old, f.theirs)
 	}
 	if d.old == nil || !maps.Equal(d.old.Members, d.next.Members) || !reflect.DeepEqual(d.old.Shards, d.next.Shards) {
@@ -187,7 +192,8 @@ func (l *Leader) adoptFound(d *Draft) bool {
 
 // Adopted reports whether a Draft that Adopts was committed.
 func (l *Leader) Adopted(committed bool) {
-	if e := l.exam; committed {
+	e := l.exam
+	if committed {
 		e.of.examined, l.hearing.upheld = e.found.stamp, l.hearing.upheld || e.found.instead
 		l.wakeAll()
 	}

@@ -20,7 +20,7 @@ func TestOneForkedNodeDoesNotOutvoteTheLogWhileTheOthersAreDown(t *testing.T) {
 	asked := func() bool {
 		reply, _ := w.beat("n0000")
 		other, _ := w.beat("n0001")
-		return reply.Wanted != nil && reply.Wanted.Instead || other.Wanted != nil && other.Wanted.Instead
+		return (reply.Wanted != nil && reply.Wanted.Instead) || (other.Wanted != nil && other.Wanted.Instead)
 	}
 	p, _ := w.MayPlan(w.now)
 	require.Nil(t, p)

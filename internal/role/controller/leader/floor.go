@@ -25,7 +25,7 @@ func (l *Leader) moveFloor(now time.Time, m *cluster.Map) {
 		return
 	}
 	machines := l.clocks(now)
-	if len(machines) == 0 || l.missesMost(m) && !l.hearing.orders(m.Keeping) {
+	if len(machines) == 0 || (l.missesMost(m) && !l.hearing.orders(m.Keeping)) {
 		return
 	}
 	l.keeper.MoveFloor(m, l.readings(m, machines, elapsed), retention)

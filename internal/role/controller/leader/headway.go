@@ -76,10 +76,11 @@ func (l *Leader) followHeadway(now time.Time, m *cluster.Map, elapsed time.Durat
 		}
 		if h.idleUp >= stuckAfter {
 			h.stuckAt = now
-		} else if now.Sub(h.stuckAt) >= shunFor || proven && s.first.After(h.stuckAt) {
+		} else if now.Sub(h.stuckAt) >= shunFor || (proven && s.first.After(h.stuckAt)) {
 			h.stuckAt = time.Time{}
 		}
-		if h.standing = st; s != nil {
+		h.standing = st
+		if s != nil {
 			s.advanced = false
 		}
 		next[mb.ID] = h

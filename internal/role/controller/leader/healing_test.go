@@ -27,7 +27,8 @@ type fleet struct {
 func newFleet(t *testing.T, nodes, zones int) *fleet {
 	f := &fleet{world: newWorld(t, nodes), useless: map[cluster.ID]bool{}}
 	f.edits, f.tune = f.views, func(b *controlapi.Beat) {
-		if b.Report = (&controlapi.Report{Full: true, AllWarm: true}); f.useless[b.ID] {
+		b.Report = (&controlapi.Report{Full: true, AllWarm: true})
+		if f.useless[b.ID] {
 			b.Report.CaughtUp, b.Boot = f.caughtUp, f.boots
 		}
 		if zones > 0 {
@@ -369,7 +370,8 @@ func (f *fleet) inherit() (call func(callers ...cluster.Member) error) {
 			}
 			draft, _ := f.Round(f.now, leader.Group{Seats: []cluster.ID{"c"}}, nil)
 			update, _ := draft.Finish()
-			if f.commit(update); draft.Adopts {
+			f.commit(update)
+			if draft.Adopts {
 				f.Adopted(true)
 			}
 		}

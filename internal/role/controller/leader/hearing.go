@@ -48,7 +48,8 @@ func (l *Leader) settle(now time.Time) bool {
 	if !h.settled {
 		h.inherited = state.Map
 	}
-	if h.heard = h.heard || l.heardEnough(now, h.inherited); h.heard && h.heardAt.IsZero() {
+	h.heard = h.heard || l.heardEnough(now, h.inherited)
+	if h.heard && h.heardAt.IsZero() {
 		h.heardAt = now
 	}
 	if h.heard && !h.upheld {
@@ -57,7 +58,7 @@ func (l *Leader) settle(now time.Time) bool {
 	h.settled = h.settled || h.heard || l.heardEveryShard(now, state.Map)
 	// Past RebuildAfter, the member that claimed a lost version is not coming back with it.
 	h.sure = h.upheld && (l.witnessed(now) <= state.Plan().Version || now.Sub(l.began) > l.cfg.RebuildAfter)
-	if h.settled != was.settled || h.sure && !was.sure {
+	if h.settled != was.settled || (h.sure && !was.sure) {
 		l.wakeAll()
 	}
 	return h.settled
@@ -78,7 +79,8 @@ func (l *Leader) heardEnough(now time.Time, m *cluster.Map) bool {
 		if l.sessions[id] != nil {
 			one = 1
 		}
-		if nodes, heard = nodes+1, heard+one; mb.State != cluster.Down {
+		nodes, heard = nodes+1, heard+one
+		if mb.State != cluster.Down {
 			live, heardLive = live+1, heardLive+one
 		}
 	}
@@ -94,7 +96,7 @@ func (l *Leader) heardEnough(now time.Time, m *cluster.Map) bool {
 	} else if h.most.IsZero() {
 		h.most = now
 	}
-	return heardLive == live || !h.most.IsZero() && now.Sub(h.most) >= waitForRest || some && now.Sub(h.first) >= waitForMost
+	return heardLive == live || (!h.most.IsZero() && now.Sub(h.most) >= waitForRest) || (some && now.Sub(h.first) >= waitForMost)
 }
 
 // heardEveryShard reports whether, for waitForRest, no shard can have gone on unknown to the nodes that have been heard. That is
@@ -120,7 +122,8 @@ func (l *Leader) missesMost(m *cluster.Map) bool {
 	var nodes, unheard int
 	for id := range l.hearing.inherited.Members {
 		if mb := m.Members[id]; mb.Role == cluster.Node && !mb.WrittenOff {
-			if nodes++; l.sessions[id] == nil {
+			nodes++
+			if l.sessions[id] == nil {
 				unheard++
 			}
 		}

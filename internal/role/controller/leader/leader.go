@@ -148,7 +148,7 @@ func (d Draft) Finish() (feed.Update, cluster.MapDelta) {
 	if d.assign != nil {
 		d.assign()
 	}
-	if d.next == nil || !d.Adopts && reflect.DeepEqual(d.old, d.next) {
+	if d.next == nil || (!d.Adopts && reflect.DeepEqual(d.old, d.next)) {
 		return feed.Update{}, cluster.MapDelta{}
 	}
 	d.next.Version, d.next.Tag = max(d.next.Version, d.old.Stamp().Version)+1, d.tag>>11 // exact in any JSON reader

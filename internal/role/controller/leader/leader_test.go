@@ -97,7 +97,8 @@ func (w *world) pass(d time.Duration) {
 		if w.edits != nil {
 			edits = w.edits()
 		}
-		if w.round(edits...); w.Clock(w.now)-w.noted >= w.LogClockEvery() {
+		w.round(edits...)
+		if w.Clock(w.now)-w.noted >= w.LogClockEvery() {
 			w.noted, w.commits = w.Clock(w.now), w.Commits()
 		}
 	}
@@ -121,7 +122,8 @@ func TestANodeIsLostAfterTheSameTimeHoweverLeadersChange(t *testing.T) {
 		var waited time.Duration
 		for ; !w.rebuilding("n0000"); waited += time.Second {
 			// However many elections there have been, only the last costs time: a new leader first listens for 10 s itself.
-			if require.Less(t, waited, rebuildAfter+5*time.Second+5*time.Second*min(waited/term, 1)); waited%term == term-time.Second {
+			require.Less(t, waited, rebuildAfter+5*time.Second+5*time.Second*min(waited/term, 1))
+			if waited%term == term-time.Second {
 				w.elect()
 			}
 			w.pass(time.Second)

@@ -49,7 +49,8 @@ func TestALossIsAcceptedWithEveryNodeThatMayHaveACopy(t *testing.T) {
 		for i := range 6 {
 			f := newFleet(t, 9, 3)
 			spare, f.tune = "", func(b *controlapi.Beat) {
-				if b.Report = (&controlapi.Report{Full: true, AllWarm: true}); b.ID == spare {
+				b.Report = (&controlapi.Report{Full: true, AllWarm: true})
+				if b.ID == spare {
 					b.Report.Spares = []cluster.ShardID{0}
 				}
 			}

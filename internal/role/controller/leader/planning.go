@@ -16,7 +16,7 @@ func (l *Leader) MayPlan(now time.Time) (p *plan.Plan, owed bool) {
 	p = l.state.Plan()
 	for _, s := range l.sessions {
 		// It used a version that no disk has any more, or has a history of its own that reaches this far.
-		owed = owed || s.fresh(now) && (s.witnessed > p.Version || s.forked && s.have.Plan >= p.Version)
+		owed = owed || (s.fresh(now) && (s.witnessed > p.Version || (s.forked && s.have.Plan >= p.Version)))
 	}
 	return p, owed
 }

@@ -56,7 +56,7 @@ func (l *Leader) Parcel(now time.Time, from controlapi.From) Parcel {
 	p, version := Parcel{state: l.state, have: from.Have, inline: maxInlinePlan / max(len(l.sessions), 1)}, l.state.Plan().Version
 	switch s := l.sessions[from.ID]; {
 	case from.Have.Plan >= version:
-	case s == nil || l.offered(s) < version || s.forked && !l.hearing.upheld:
+	case s == nil || l.offered(s) < version || (s.forked && !l.hearing.upheld):
 		p.have.Plan = version
 	case s.forked:
 		p.rejoins = true

@@ -41,7 +41,7 @@ func (l *Leader) newcomers(now time.Time) (n int) {
 // controller may have the flag that sets it, so it listens for each for a while.
 func (l *Leader) found(now time.Time, seats []cluster.ID) *cluster.Map {
 	unheard := slices.ContainsFunc(seats, func(id cluster.ID) bool { return !l.sessions[id].fresh(now) })
-	if l.newcomers(now) < l.cfg.ExpectNodes || unheard && now.Sub(l.began) < listenFirst {
+	if l.newcomers(now) < l.cfg.ExpectNodes || (unheard && now.Sub(l.began) < listenFirst) {
 		return nil
 	}
 	l.hearing.settled, l.hearing.heard, l.hearing.upheld, l.hearing.sure = true, true, true, true
@@ -94,12 +94,13 @@ func (l *Leader) roster(now time.Time, m *cluster.Map, seats []cluster.ID) {
 			delete(l.sessions, id)
 		case s.fresh(now):
 			// A controller is dismissed before it loses its seat.
-			if _, listed := m.Members[id]; departed && (s.member.Role != cluster.Controller || !listed && slices.Contains(seats, id)) {
+			if _, listed := m.Members[id]; departed && (s.member.Role != cluster.Controller || (!listed && slices.Contains(seats, id))) {
 				m.Departed = without(m.Departed, id)
 			}
 			m.Unforget(id)
 			mb := s.member
-			if mb.State = cluster.Up; slices.Contains(m.Leaving, id) {
+			mb.State = cluster.Up
+			if slices.Contains(m.Leaving, id) {
 				mb.State = cluster.Leaving
 			}
 			m.Members[id] = mb
@@ -174,7 +175,7 @@ func (l *Leader) assignment(now time.Time, m *cluster.Map) func() {
 	if m.Shards == nil {
 		return func() { assign.First(m) }
 	}
-	if wait := now.Sub(l.lastAssign); wait < Tick || Moves(m) == 0 && wait < time.Second {
+	if wait := now.Sub(l.lastAssign); wait < Tick || (Moves(m) == 0 && wait < time.Second) {
 		return nil
 	}
 	l.followHeadway(now, m, min(now.Sub(l.lastAssign), stall))
@@ -183,7 +184,7 @@ func (l *Leader) assignment(now time.Time, m *cluster.Map) func() {
 	keepEnough(m, r)
 	if len(m.Leaving)+len(r.Lost) > 0 {
 		for _, id := range assign.Unused(m) {
-			if r.Lost[id] && !m.Live(id) || slices.Contains(m.Leaving, id) {
+			if (r.Lost[id] && !m.Live(id)) || slices.Contains(m.Leaving, id) {
 				l.remove(m, id)
 			}
 		}
@@ -199,7 +200,8 @@ func keepEnough(m *cluster.Map, r assign.Reports) {
 	unfit := func(id cluster.ID) bool { return r.Lost[id] || r.Stuck[id] }
 	staying := len(slices.DeleteFunc(m.WithRole(cluster.Node), func(mb cluster.Member) bool { return unfit(mb.ID) || slices.Contains(m.Leaving, mb.ID) }))
 	for _, id := range slices.Backward(m.Leaving) {
-		if mb := m.Members[id]; staying < m.Copies && m.Live(id) && !unfit(id) {
+		mb := m.Members[id]
+		if staying < m.Copies && m.Live(id) && !unfit(id) {
 			mb.State = cluster.Up
 			m.Members[id], m.Leaving = mb, without(m.Leaving, id)
 			staying++
@@ -228,7 +230,8 @@ func (l *Leader) reports(now time.Time, m *cluster.Map) assign.Reports {
 			}
 		}
 	}
-	if l.reportHeadway(&r); mostDown(m) {
+	l.reportHeadway(&r)
+	if mostDown(m) {
 		clear(r.Lost)
 	}
 	if now.Sub(l.began) > loadsKnownAfter {

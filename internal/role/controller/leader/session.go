@@ -74,7 +74,8 @@ func (l *Leader) Controller(now time.Time, c Colleague) {
 	if s := l.sessions[c.Member.ID]; s == nil || s.member.Role == cluster.Controller {
 		// A controller that is behind may be replaying its log, and then it has been further.
 		next := &session{member: c.Member, heard: now, applied: c.Plan, troubles: c.Troubles}
-		if next.unversioned = !l.hearing.settled || c.Plan < l.state.Plan().Version; next.unversioned && s != nil {
+		next.unversioned = !l.hearing.settled || c.Plan < l.state.Plan().Version
+		if next.unversioned && s != nil {
 			next.applied, next.unversioned = s.applied, s.unversioned
 		}
 		l.sessions[c.Member.ID] = next
@@ -85,7 +86,7 @@ func (l *Leader) Controller(now time.Time, c Colleague) {
 // If it displaces the last with its id, or may have forgotten a view, Admit returns that member, for the caller to call there and ask CheckGone.
 func (l *Leader) Admit(b controlapi.Beat) (*cluster.Member, error) {
 	mb, m := b.Member, l.state.Map
-	if mb.ID == "" || mb.ID != b.ID || mb.Address == "" || mb.Role != cluster.Node && mb.Role != cluster.Gateway {
+	if mb.ID == "" || mb.ID != b.ID || mb.Address == "" || (mb.Role != cluster.Node && mb.Role != cluster.Gateway) {
 		return nil, fault.Invalid("a member needs an id, an address, and the role of a node or a gateway")
 	}
 	if err := l.checkCluster(b.From); err != nil && b.Joined {
@@ -95,7 +96,8 @@ func (l *Leader) Admit(b controlapi.Beat) (*cluster.Member, error) {
 	}
 	var known cluster.Member
 	if m != nil {
-		if known = m.Members[mb.ID]; b.Have.Cluster != "" && b.Have.Map.Version <= m.Version && slices.Contains(m.Departed, mb.ID) {
+		known = m.Members[mb.ID]
+		if b.Have.Cluster != "" && b.Have.Map.Version <= m.Version && slices.Contains(m.Departed, mb.ID) {
 			return nil, fault.Invalid("%s; to use it again, empty its data folder", cluster.Decommissioned(mb.ID))
 		}
 	}
@@ -136,13 +138,14 @@ func (l *Leader) Beat(now time.Time, b controlapi.Beat) (observe, hold bool) {
 	s := l.sessions[b.ID]
 	if s == nil || s.boot != b.Boot {
 		s = &session{boot: b.Boot, first: now}
-		if l.sessions[b.ID] = s; !b.Joined {
+		l.sessions[b.ID] = s
+		if !b.Joined {
 			s.born = now
 		}
 	}
 	wasForked := s.forked
 	// A fork is a property of one plan, so a member that has moved on is judged afresh.
-	s.forked = s.forked && bytes.Equal(s.have.PlanHash, b.Have.PlanHash) || b.Forked && b.Have.Plan < l.state.Plan().Version
+	s.forked = (s.forked && bytes.Equal(s.have.PlanHash, b.Have.PlanHash)) || (b.Forked && b.Have.Plan < l.state.Plan().Version)
 	if ours := l.state.Stamp(); b.Have.Plan == ours.Plan {
 		s.forked = !bytes.Equal(b.Have.PlanHash, ours.PlanHash)
 	}
@@ -153,7 +156,7 @@ func (l *Leader) Beat(now time.Time, b controlapi.Beat) (observe, hold bool) {
 		s.hasFull = false
 	}
 	if r := b.Report; r != nil && (r.Number > s.report || s.report == 0) {
-		s.hasFull, s.report = r.Full || s.hasFull && r.Number == s.report+1, r.Number
+		s.hasFull, s.report = r.Full || (s.hasFull && r.Number == s.report+1), r.Number
 		observe, s.allWarm, s.troubles, s.stranded = s.hasFull, r.AllWarm, r.Troubles, r.Stranded
 		s.spares, s.reported = r.Spares, !r.Starting
 		if r.Warm != nil {

@@ -24,7 +24,8 @@ func (l *Leader) readNodesClock(now time.Time) {
 			readings = append(readings, s.clock+now.Sub(s.heard).Milliseconds())
 		}
 	}
-	if slices.Sort(readings); len(readings) > 0 {
+	slices.Sort(readings)
+	if len(readings) > 0 {
 		l.nodesClock = nodesClock{readings[len(readings)/2], now}
 	}
 }

@@ -15,7 +15,8 @@ func TestEveryoneLearnsHowFarMostNodesClocksAreFromItsOwn(t *testing.T) {
 	w := newWorld(t, 3)
 	ahead := map[cluster.ID]time.Duration{"n0000": day, "n0001": day + time.Second, "n0002": -5 * day, "g": -2 * day}
 	w.tune = func(b *controlapi.Beat) {
-		if b.Clock = w.now.Add(ahead[b.ID]).UnixMilli(); b.ID == "g" {
+		b.Clock = w.now.Add(ahead[b.ID]).UnixMilli()
+		if b.ID == "g" {
 			b.Member.Role = cluster.Gateway
 		}
 	}

@@ -16,7 +16,8 @@ func (l *Leader) Status(now time.Time) controlapi.ClusterStatus {
 	if m == nil { // show who has joined so far
 		m = &cluster.Map{Layout: l.cfg.Layout, Members: map[cluster.ID]cluster.Member{}}
 		for id, s := range l.sessions {
-			if mb := s.member; s.fresh(now) {
+			mb := s.member
+			if s.fresh(now) {
 				mb.State = cluster.Up
 				m.Members[id] = mb
 			}
@@ -49,7 +50,8 @@ func (l *Leader) Status(now time.Time) controlapi.ClusterStatus {
 			mb.Troubles = append(slices.Clip(mb.Troubles), trouble)
 		}
 		if s != nil {
-			if mb.Forked = s.forked; !s.unversioned {
+			mb.Forked = s.forked
+			if !s.unversioned {
 				mb.SetPlanVersion(s.applied)
 			}
 		}
