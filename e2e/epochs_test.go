@@ -24,7 +24,7 @@ func TestEpochsTimesVersionsAndAFailover(t *testing.T) {
 	var killed string
 	began := time.Now()
 	res, err := epochs.Run(t.Context(), epochs.Config{
-		URL: c.URL, Fill: 500, Idle: time.Second, Versions: 1, Summaries: 3, Failover: rig.Patience,
+		URL: c.URL, Fill: 500, Idle: time.Second, Versions: 1, Summaries: 3, Failover: rig.Timeout,
 		Progress: writerFunc(func(line []byte) {
 			for _, p := range c.Controllers {
 				if bytes.Contains(line, []byte(p.ID+", to be stopped")) {

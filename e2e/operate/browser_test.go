@@ -30,12 +30,12 @@ func newBrowser(t *testing.T) browser {
 	if err != nil {
 		t.Skip("chromium is not on PATH")
 	}
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(program), chromedp.DisableGPU, chromedp.WSURLReadTimeout(rig.Patience),
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(program), chromedp.DisableGPU, chromedp.WSURLReadTimeout(rig.Timeout),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true), chromedp.Env("TZ=Asia/Kolkata"))
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox) // it does not start as root otherwise
 	}
-	ctx, giveUp := context.WithTimeout(context.Background(), 2*rig.Patience)
+	ctx, giveUp := context.WithTimeout(context.Background(), 2*rig.Timeout)
 	ctx, stop := chromedp.NewExecAllocator(ctx, options...)
 	ctx, closeTab := chromedp.NewContext(ctx)
 	t.Cleanup(func() { closeTab(); stop(); giveUp() })
@@ -65,7 +65,7 @@ func (b browser) text(selector string) string {
 func (b browser) await(selector, want string) {
 	b.t.Helper()
 	for began := time.Now(); !strings.Contains(b.text(selector), want); time.Sleep(50 * time.Millisecond) {
-		if time.Since(began) > rig.Patience/3 {
+		if time.Since(began) > rig.Timeout/3 {
 			b.t.Fatalf("%s lacks %q:\n%.2000s", selector, want, b.text(selector))
 		}
 	}

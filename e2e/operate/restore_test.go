@@ -51,7 +51,7 @@ func TestEveryDamagedFileIsNamed(t *testing.T) {
 // those that are stored from retiring. The proxy stands for such a node.
 func TestARestoreGetsThroughLessRoomThanOneRequestNeeds(t *testing.T) {
 	rig.Parallel(t)
-	const series, room = 2000, 40
+	const series, capacity = 2000, 40
 	c, dir := backupOfShortSeries(t, series)
 	var (
 		mu      sync.Mutex
@@ -61,7 +61,7 @@ func TestARestoreGetsThroughLessRoomThanOneRequestNeeds(t *testing.T) {
 		body, _ := io.ReadAll(r.Body)
 		r.Body = io.NopCloser(strings.NewReader(string(body)))
 		var req writev2.Request
-		if plain, err := snappy.Decode(nil, body); err != nil || req.Unmarshal(plain) != nil || len(req.Timeseries) <= room {
+		if plain, err := snappy.Decode(nil, body); err != nil || req.Unmarshal(plain) != nil || len(req.Timeseries) <= capacity {
 			return false
 		}
 		mu.Lock()

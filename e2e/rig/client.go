@@ -25,7 +25,7 @@ type Client struct {
 
 // NewClient returns a client with an empty record.
 func NewClient(t testing.TB, url string) Client {
-	c := Client{T: t, URL: url, Acked: &Record{}, HTTP: &http.Client{Timeout: Patience, Transport: &http.Transport{MaxIdleConnsPerHost: 100}}}
+	c := Client{T: t, URL: url, Acked: &Record{}, HTTP: &http.Client{Timeout: Timeout, Transport: &http.Transport{MaxIdleConnsPerHost: 100}}}
 	t.Cleanup(c.HTTP.CloseIdleConnections)
 	return c
 }

@@ -24,8 +24,8 @@ import (
 	_ "harborline.example/tidemark/internal/cli" // so that a change to the program voids cached test results
 )
 
-// Patience bounds every wait. It is there to end a hung test, and says nothing about speed.
-const Patience = 150 * time.Second
+// Timeout bounds every wait. It is there to end a hung test, and says nothing about speed.
+const Timeout = 150 * time.Second
 
 // shared is what the tests of one package have in common. Only Main sets it.
 var shared struct {
@@ -167,7 +167,7 @@ func (c Client) AwaitHealthy() {
 func Until(t testing.TB, what string, holds func() bool) {
 	t.Helper()
 	for pause, began := 20*time.Millisecond, time.Now(); !holds(); pause = min(2*pause, 500*time.Millisecond) {
-		if time.Since(began) > Patience {
+		if time.Since(began) > Timeout {
 			t.Fatalf("gave up waiting until %s", what)
 		}
 		time.Sleep(pause)
@@ -187,7 +187,7 @@ func Run(t testing.TB, args ...string) Output {
 	cmd := exec.CommandContext(t.Context(), Program(), args...)
 	cmd.Stdout, cmd.Stderr, cmd.Env = &out, &errs, fleet.Environ()
 	require.NoError(t, cmd.Start())
-	defer time.AfterFunc(Patience, func() { _ = cmd.Process.Kill() }).Stop()
+	defer time.AfterFunc(Timeout, func() { _ = cmd.Process.Kill() }).Stop()
 	_ = cmd.Wait() // the exit code tells
 	return Output{cmd.ProcessState.ExitCode(), out.String(), errs.String()}
 }

@@ -295,7 +295,7 @@ func TestWriteStatuses(t *testing.T) {
 
 	down := routetest.New(3)
 	down.Before = func(context.Context, string) error { return errors.New("down") }
-	s = New(Config{Writer: down.Writer(t, route.Config{Patience: time.Millisecond})})
+	s = New(Config{Writer: down.Writer(t, route.Config{Timeout: time.Millisecond})})
 	require.Equal(t, "503 01", outcome(post(s, v2, "snappy", first, future)), "a passing fault outranks a bad sample")
 }
 

@@ -32,8 +32,8 @@ const (
 type Job struct {
 	URL, Token string
 	Client     *http.Client // with a timeout
-	// Patience is for how long one request is tried again. The very first is not, so that a wrong URL fails at once.
-	Patience time.Duration
+	// Timeout is for how long one request is tried again. The very first is not, so that a wrong URL fails at once.
+	Timeout time.Duration
 
 	// Progress may be read while the job runs.
 	Progress Progress
@@ -102,14 +102,14 @@ func (j *Job) once(ctx context.Context, path, contentType string, body []byte) (
 	return r, nil
 }
 
-// call is once, repeated for as long as the job has patience.
+// call is once, repeated until the job times out.
 func (j *Job) call(ctx context.Context, path, contentType string, body []byte) (reply, error) {
 	return j.callUnless(ctx, func(error) bool { return false }, path, contentType, body)
 }
 
 // callUnless is call, but it returns at once an error that the caller deals with.
 func (j *Job) callUnless(ctx context.Context, dealsWith func(error) bool, path, contentType string, body []byte) (reply, error) {
-	deadline := time.Now().Add(j.Patience)
+	deadline := time.Now().Add(j.Timeout)
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		r, err := j.once(ctx, path, contentType, body)
 		if err == nil || dealsWith(err) || time.Now().After(deadline) {

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// transferPatience outlasts a failover, and a full node's wait for the series that were loaded earlier to retire.
-	transferPatience = 30 * time.Minute
-	progressPeriod   = 2 * time.Second
+	// transferTimeout outlasts a failover, and a full node's wait for the series that were loaded earlier to retire.
+	transferTimeout = 30 * time.Minute
+	progressPeriod  = 2 * time.Second
 )
 
 // transfer runs work, and prints its progress meanwhile.
@@ -25,7 +25,7 @@ func (r remote) transfer(c console, work func(*backup.Job) error) error {
 	if err != nil {
 		return err
 	}
-	job := &backup.Job{URL: r.base(), Token: r.Token, Client: client, Patience: transferPatience}
+	job := &backup.Job{URL: r.base(), Token: r.Token, Client: client, Timeout: transferTimeout}
 	var printing sync.WaitGroup
 	stopped := make(chan struct{})
 	printing.Go(func() {

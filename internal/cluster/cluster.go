@@ -42,8 +42,8 @@ type Member struct {
 	// Network tells a node's network stack from any other, and changes when its machine or container restarts. Only within one does
 	// a process that listens at an address show that the last to listen there has ended.
 	Network string `json:"network,omitempty"`
-	// Shunned is set, to a random number, while another process asks for this one's id and this one may still run. Nodes then take no frames from it.
-	Shunned uint32 `json:"shunned,omitempty"`
+	// Fenced is set, to a random number, while another process asks for this one's id and this one may still run. Nodes then take no frames from it.
+	Fenced uint32 `json:"shunned,omitempty"`
 	// RetentionFlag is the retention that a controller was started with, in milliseconds, if any.
 	RetentionFlag int64 `json:"retention_flag_ms,omitempty"`
 	// DownSince is when a member that is down was last heard, by the clock of Map.Led.
@@ -59,14 +59,14 @@ func (m Member) Displaces(last Member) bool {
 	return m.Address != last.Address || (last.Network != "" && m.Network != last.Network && m.Folder != last.Folder)
 }
 
-// Shunned lists each Member.Shunned of m, which may be nil.
-func (m *Map) Shunned() (marks []uint32) {
+// Fenced lists each Member.Fenced of m, which may be nil.
+func (m *Map) Fenced() (marks []uint32) {
 	if m == nil {
 		return nil
 	}
 	for _, mb := range m.Members {
-		if mb.Shunned != 0 {
-			marks = append(marks, mb.Shunned)
+		if mb.Fenced != 0 {
+			marks = append(marks, mb.Fenced)
 		}
 	}
 	return marks

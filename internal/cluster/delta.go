@@ -115,12 +115,12 @@ func (d *MapDelta) checkWhole() error {
 }
 
 // Follows reports whether a member that holds old, which may be nil, can take m in its place: m is of the same
-// cluster, is later, and takes back neither a reign, a view nor the retention floor, except by a rewind.
+// cluster, is later, and takes back neither a ballot, a view nor the retention floor, except by a rewind.
 func (m *Map) Follows(old *Map) bool {
 	if old == nil {
 		return true
 	}
-	if m.Cluster != old.Cluster || m.Layout != old.Layout || m.Version <= old.Version || !m.Reign.Follows(old.Reign) {
+	if m.Cluster != old.Cluster || m.Layout != old.Layout || m.Version <= old.Version || !m.Ballot.Follows(old.Ballot) {
 		return false
 	}
 	if cmp.Or(cmp.Compare(m.Rewinds, old.Rewinds), cmp.Compare(m.Floor, old.Floor)) < 0 {
@@ -137,7 +137,7 @@ func (m *Map) Follows(old *Map) bool {
 // Merge returns an unpublished map that takes back nothing of a or b, two maps of one cluster: the later of them,
 // with each shard from whichever has the higher epoch. The caller gives it a higher Version and a new Tag.
 func Merge(a, b *Map) *Map {
-	if cmp.Or(cmp.Compare(a.Reign, b.Reign), cmp.Compare(a.Version, b.Version)) < 0 {
+	if cmp.Or(cmp.Compare(a.Ballot, b.Ballot), cmp.Compare(a.Version, b.Version)) < 0 {
 		a, b = b, a
 	}
 	m := a.Clone()
@@ -150,8 +150,8 @@ func Merge(a, b *Map) *Map {
 			m.Founded = 0
 		}
 	}
-	if !a.Reign.Follows(b.Reign) {
-		m.Reign = a.Reign.Next(0) // neither's members would take the other's
+	if !a.Ballot.Follows(b.Ballot) {
+		m.Ballot = a.Ballot.Next(0) // neither's members would take the other's
 	}
 	for i, s := range b.Shards {
 		if s.View.Epoch <= m.Shards[i].View.Epoch {

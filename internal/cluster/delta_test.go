@@ -10,7 +10,7 @@ import (
 
 func firstMap() *Map {
 	return &Map{
-		Cluster: "c", Version: 1, Tag: 7, Layout: placement.Layout{Shards: 2, Spread: 1}, Reign: Reign(0).Next(1), Floor: 100,
+		Cluster: "c", Version: 1, Tag: 7, Layout: placement.Layout{Shards: 2, Spread: 1}, Ballot: Ballot(0).Next(1), Floor: 100,
 		Members: map[ID]Member{"a": {ID: "a"}, "b": {ID: "b"}}, Departed: []ID{"z"},
 		Shards: []Shard{{View: View{Epoch: 3}}, {View: View{Epoch: 3}}},
 	}
@@ -48,7 +48,7 @@ func TestAMapThatTakesAnythingBackDoesNotFollow(t *testing.T) {
 	for name, change := range map[string]func(*Map){
 		"cluster": func(m *Map) { m.Cluster = "d" },
 		"version": func(m *Map) { m.Version = first.Version },
-		"reign":   func(m *Map) { m.Reign = Reign(0).Next(2) },
+		"reign":   func(m *Map) { m.Ballot = Ballot(0).Next(2) },
 		"floor":   func(m *Map) { m.Floor-- },
 		"view":    func(m *Map) { m.Shards[1].View.Epoch-- },
 	} {
@@ -57,9 +57,9 @@ func TestAMapThatTakesAnythingBackDoesNotFollow(t *testing.T) {
 }
 
 func TestAMergeFollowsBothRivals(t *testing.T) {
-	a := after(firstMap(), func(m *Map) { m.Reign, m.Floor, m.Shards[0].View.Epoch = m.Reign.Next(2), 200, 4 })
+	a := after(firstMap(), func(m *Map) { m.Ballot, m.Floor, m.Shards[0].View.Epoch = m.Ballot.Next(2), 200, 4 })
 	b := after(firstMap(), func(m *Map) {
-		m.Reign, m.Members["c"], m.Shards[1].View = m.Reign.Next(1), Member{ID: "c"}, View{Epoch: 4, InSync: []ID{"c"}}
+		m.Ballot, m.Members["c"], m.Shards[1].View = m.Ballot.Next(1), Member{ID: "c"}, View{Epoch: 4, InSync: []ID{"c"}}
 	})
 	for _, merged := range []*Map{Merge(a, b), Merge(b, a)} {
 		merged.Version++

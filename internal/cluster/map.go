@@ -55,8 +55,8 @@ type Map struct {
 
 	// Tag is random, and tells apart two maps that controllers with different pasts gave the same Version.
 	Tag uint64 `json:"tag"`
-	// Reign orders the terms of leadership that wrote maps. A member takes no map of an earlier reign than its own.
-	Reign Reign `json:"reign"`
+	// Ballot orders the terms of leadership that wrote maps. A member takes no map of an earlier ballot than its own.
+	Ballot Ballot `json:"reign"`
 	// Clock is the time that the members' clocks were last trusted to show. Floor follows it.
 	Clock int64 `json:"clock"`
 	// Founded is what Clock was at first, or 0 once samples may have expired.

@@ -56,7 +56,7 @@ func TestALoweringWaitsForADayAndCanBeUndone(t *testing.T) {
 	}
 	require.Equal(t, 7*day, kept(withFlags(withFlags(m), 30*day)), "the flag that was left in place")
 
-	m.Reign = m.Reign.Next(0) // an old log that has led since
+	m.Ballot = m.Ballot.Next(0) // an old log that has led since
 	require.Equal(t, undone.Keeping, Merge(m, undone).Keeping)
 }
 

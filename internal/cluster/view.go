@@ -35,8 +35,8 @@ type View struct {
 	// Parting, they do once this view has opened.
 	Twins   IDs  `json:"twins,omitempty"`
 	Parting bool `json:"parting,omitempty"`
-	// Reign is the count of the reign that accepted it. Only the controller reads or sets it.
-	Reign uint32 `json:"reign,omitempty"`
+	// Ballot is the count of the ballot that accepted it. Only the controller reads or sets it.
+	Ballot uint32 `json:"reign,omitempty"`
 }
 
 // Minority is how many of a view's members can be dropped at once. As many grant each read lease, so that those who are

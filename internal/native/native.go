@@ -168,14 +168,14 @@ func Digest(h *histogram.FloatHistogram) float64 {
 		h = CompactTo(new(histogram.FloatHistogram), h)
 	}
 	var (
-		sum  xxhash.Digest
-		room [512]byte
+		sum      xxhash.Digest
+		capacity [512]byte
 	)
 	sum.Reset()
-	b := room[:0]
+	b := capacity[:0]
 	add := func(word uint64) {
 		b = binary.LittleEndian.AppendUint64(b, word)
-		if len(b) == len(room) {
+		if len(b) == len(capacity) {
 			_, _ = sum.Write(b) // It never fails.
 			b = b[:0]
 		}

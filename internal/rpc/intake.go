@@ -140,13 +140,13 @@ func (in *intake) pull() {
 
 // pullLocked asks for as many pieces as the bounds allow.
 func (in *intake) pullLocked() {
-	now, room := time.Now(), poolPieces
+	now, capacity := time.Now(), poolPieces
 	for _, t := range in.downloads {
 		if now.Sub(t.moved) < stalledAfter {
-			room -= t.asked - t.have
+			capacity -= t.asked - t.have
 		}
 	}
-	for ; room > 0; room-- {
+	for ; capacity > 0; capacity-- {
 		t := in.nextLocked()
 		if t == nil {
 			return

@@ -124,13 +124,13 @@ func (s *socket) behind() bool {
 }
 
 // drain waits until the kernel has taken all that was written.
-func (s *socket) drain(patience time.Duration) error {
+func (s *socket) drain(timeout time.Duration) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.rest) == 0 {
 		return nil
 	}
-	if err := s.SetWriteDeadline(time.Now().Add(patience)); err != nil {
+	if err := s.SetWriteDeadline(time.Now().Add(timeout)); err != nil {
 		return err
 	}
 	n, err := s.Conn.Write(s.rest)

@@ -238,7 +238,7 @@ func (a *Admission) establish(q Query, known []*History, now time.Duration) {
 		if h.established.Load() || a.lately(&h.flooded) {
 			continue
 		}
-		if room := a.calmAt.Load() >= settled || (calm && int64(now) >= settled && q.Delay(Fresh, hopeless) <= Calm); !room {
+		if capacity := a.calmAt.Load() >= settled || (calm && int64(now) >= settled && q.Delay(Fresh, hopeless) <= Calm); !capacity {
 			continue
 		}
 		if refused := a.floodRefused.Load(); settled > a.floodCalm.Load() && h.first.Load() <= refused {

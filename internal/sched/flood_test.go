@@ -189,8 +189,8 @@ func TestAFloodCostsOnlyTheFlood(t *testing.T) {
 				require.NotZero(s.t, late.refused)
 				require.Zero(s.t, all.slowestRefusal)
 				require.Less(s.t, late.p99, 2*time.Second)
-				const room = 1 - 0.12 - 0.05
-				require.Greater(s.t, float64(late.answered)*flood.cost.Seconds(), 0.9*20*room, "the cores stay in use")
+				const capacity = 1 - 0.12 - 0.05
+				require.Greater(s.t, float64(late.answered)*flood.cost.Seconds(), 0.9*20*capacity, "the cores stay in use")
 				require.Equal(s.t, tally{}, tally{refused: lookups.between(70, 90).refused, hung: lookups.between(0, 115).hung})
 				after := lookups.between(105, 115)
 				require.True(s.t, after.refused == 0 && after.p99 < 20*ms, "%+v", after)

@@ -52,10 +52,10 @@ func (c *Cores) Begin(class Class) *Worker {
 // Helper returns another worker of the same job, which must begin with Wait.
 func (w *Worker) Helper() *Worker { return &Worker{job: w.job} }
 
-// Room returns how many more workers of the job would soon have a core, since they would go before those that have it now.
-func (w *Worker) Room() int {
+// Capacity returns how many more workers of the job would soon have a core, since they would go before those that have it now.
+func (w *Worker) Capacity() int {
 	j, c := w.job, w.job.cores
-	room := c.Count() - 1
+	capacity := c.Count() - 1
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	q, size := &c.queues[j.class], time.Duration(j.expected.Load()-j.worked.Load())
@@ -64,10 +64,10 @@ func (w *Worker) Room() int {
 	}
 	for _, o := range c.running {
 		if o != w && (o.job == j || o.job.class < j.class || (o.job.class == j.class && o.job.left < 2*size)) {
-			room--
+			capacity--
 		}
 	}
-	return room
+	return capacity
 }
 
 // Expect says how much work the job has left. Without it, a job counts as one that may end in any turn.

@@ -81,12 +81,12 @@ func (sh *Shard) write(x *scratch, res *batch.Result) {
 	} else {
 		sh.writePlain(x, res)
 	}
-	room := b.Stamp.MetadataRoom
+	capacity := b.Stamp.MetadataCapacity
 	if !b.Stamped {
-		room = sh.store.MetadataRoom()
+		capacity = sh.store.MetadataCapacity()
 	}
 	for _, m := range b.Metadata {
-		sh.describe(m.Name, m.Metadata, room, b.Released)
+		sh.describe(m.Name, m.Metadata, capacity, b.Released)
 	}
 	for _, slot := range sh.returned {
 		sh.live.at(slot).returned = false
@@ -105,8 +105,8 @@ func (sh *Shard) warm(floats []batch.Float) (sum uint64) {
 			sum += uint64(sh.live.places[slot])
 		}
 	}
-	var room [warmRun]*series
-	found := room[:0]
+	var capacity [warmRun]*series
+	found := capacity[:0]
 	for _, f := range floats {
 		if s := sh.live.inSlot(f.Ref.Slot()); s != nil {
 			found = append(found, s)

@@ -164,8 +164,8 @@ func (c *capture) pack() (*segment.Segment, error) {
 }
 
 func (c *capture) warm(some []written) {
-	var room [64]int
-	numbers := room[:0]
+	var capacity [64]int
+	numbers := capacity[:0]
 	for _, s := range some {
 		if s.buffer >= 0 {
 			numbers = append(numbers, s.buffer)

@@ -65,15 +65,15 @@ func (sh *Shard) ReadEdge(r *EdgeReader, ids []ID, hints []Hint, w Window) {
 // readEdge mostly waits for memory. So each loop takes one step of the way, and its misses overlap.
 func (sh *Shard) readEdge(r *EdgeReader, out []WindowEnds, ids []ID, hints []Hint, w Window) {
 	var (
-		room   [viewLen]*series
-		past   [viewLen]*pastEntry
-		behind [viewLen]*byte
-		warmed uint64
-		times  head.Times
+		capacity [viewLen]*series
+		past     [viewLen]*pastEntry
+		behind   [viewLen]*byte
+		warmed   uint64
+		times    head.Times
 	)
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	found := sh.live.byHandles(room[:], ids)
+	found := sh.live.byHandles(capacity[:], ids)
 	for i, s := range found {
 		if s == nil || s.hasExtra || sh.err != nil || w.After+1 < sh.floor {
 			found[i] = nil

@@ -89,7 +89,7 @@ func TestReplicasKeepTheSameMetadataWhateverTheirMemory(t *testing.T) {
 		s, err := store.Open(t.TempDir(), store.Options{MaxMetadataBytes: memory})
 		require.NoError(t, err)
 		sh := storetest.Open(t, s, 0)
-		sh.Entry(batch.Stamp{MetadataRoom: 2000}.Append(nil, b.Append(nil)))
+		sh.Entry(batch.Stamp{MetadataCapacity: 2000}.Append(nil, b.Append(nil)))
 		require.Len(t, sh.Metadata(""), 2)
 		require.NoError(t, s.Close())
 	}

@@ -109,9 +109,9 @@ func (l *liveSet) AppendNames(dst []byte, slot uint32) []byte {
 
 // keep puts labels in the pool, and counts their weight.
 func (l *liveSet) keep(lset labels.Labels) labelpool.Ref {
-	var room [512]byte
+	var capacity [512]byte
 	l.weight += Weight(lset)
-	return l.pool.Add(wire.AppendLabels(room[:0], lset))
+	return l.pool.Add(wire.AppendLabels(capacity[:0], lset))
 }
 
 func (l *liveSet) handle(slot uint32) Series {
@@ -136,14 +136,14 @@ func (l *liveSet) byHandle(h *ID) *series {
 }
 
 // byHandles is byHandle for as many series as room holds. Each loop takes one step of the way, so that its misses overlap.
-func (l *liveSet) byHandles(room []*series, ids []ID) []*series {
+func (l *liveSet) byHandles(capacity []*series, ids []ID) []*series {
 	var warmed uint64
 	for i := range ids {
 		if slot := int(ids[i].ref.Slot()); slot < len(l.places) {
 			warmed += uint64(l.places[slot])
 		}
 	}
-	found := room[:len(ids)]
+	found := capacity[:len(ids)]
 	for i := range ids {
 		found[i] = l.inSlot(ids[i].ref.Slot())
 	}

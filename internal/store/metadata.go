@@ -56,12 +56,12 @@ func descriptionBytes(name string, md metadata.Metadata) int64 {
 	return int64(128 + len(name) + len(md.Unit) + len(md.Help))
 }
 
-// MetadataRoom is one shard's share of Options.MaxMetadataBytes.
-func (s *Store) MetadataRoom() int64 { return s.maxMetadata / max(s.shards.Load(), 1) }
+// MetadataCapacity is one shard's share of Options.MaxMetadataBytes.
+func (s *Store) MetadataCapacity() int64 { return s.maxMetadata / max(s.shards.Load(), 1) }
 
 // describe keeps a description, unless it is new and would take the shard's descriptions beyond room bytes. In an entry that
 // 0.2.0 wrote, only its first mention between two sweeps counts, and a family has only its last descriptions.
-func (sh *Shard) describe(name string, md metadata.Metadata, room int64, released bool) {
+func (sh *Shard) describe(name string, md metadata.Metadata, capacity int64, released bool) {
 	if released && slices.Contains(sh.families[name], description{md, sh.sweeps}) {
 		return
 	}
@@ -69,10 +69,10 @@ func (sh *Shard) describe(name string, md metadata.Metadata, room int64, release
 		sh.weighDescriptions(maxDescriptions)
 	}
 	known := slices.ContainsFunc(sh.families[name], func(d description) bool { return d.Metadata == md })
-	if !known && sh.described+descriptionBytes(name, md) > room && sh.surplus {
+	if !known && sh.described+descriptionBytes(name, md) > capacity && sh.surplus {
 		sh.weighDescriptions(lastDescriptions)
 	}
-	if !known && sh.described+descriptionBytes(name, md) > room {
+	if !known && sh.described+descriptionBytes(name, md) > capacity {
 		return
 	}
 	sh.described -= sh.families.bytes(name)

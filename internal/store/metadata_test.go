@@ -16,7 +16,7 @@ func TestDescriptionsBeyondAFamilysLastMakeRoom(t *testing.T) {
 	describe := func(name string, help int) {
 		var b batch.Builder
 		b.Metadata(name, metadata.Metadata{Help: fmt.Sprint(help)})
-		sh.Entry(batch.Stamp{MetadataRoom: 20 * 135}.Append(nil, b.Append(nil)))
+		sh.Entry(batch.Stamp{MetadataCapacity: 20 * 135}.Append(nil, b.Append(nil)))
 	}
 	for i := range 40 {
 		describe("busy", i)

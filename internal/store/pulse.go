@@ -17,9 +17,9 @@ type Pulse struct {
 func (sh *Shard) Pulses(dst []Pulse, ss []ID) []Pulse {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	var room [viewLen]*series
+	var capacity [viewLen]*series
 	for some := range slices.Chunk(ss, viewLen) {
-		for _, s := range sh.live.byHandles(room[:], some) {
+		for _, s := range sh.live.byHandles(capacity[:], some) {
 			p := Pulse{Newest: Retired}
 			if s != nil {
 				t, v, ok := s.buffer.Last()

@@ -46,7 +46,7 @@ type Reader struct {
 	Counts block.Counts
 
 	in      Range
-	view    head.View
+	view    head.Snapshot
 	states  []readState
 	files   []*file
 	series  []Series // in the view, as is at

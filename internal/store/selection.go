@@ -123,16 +123,16 @@ func (sel *Selection) next(dst []Series, most int) (_ []Series, err error) {
 		err = sel.begin()
 	}
 	for had := len(dst); err == nil && len(dst)-had < most && sel.lists != nil; {
-		room := most - (len(dst) - had)
+		capacity := most - (len(dst) - had)
 		switch {
 		case sel.taken < len(sel.live):
-			some := sel.live[sel.taken:][:min(room, viewLen, len(sel.live)-sel.taken)]
+			some := sel.live[sel.taken:][:min(capacity, viewLen, len(sel.live)-sel.taken)]
 			dst, sel.taken = sel.appendLive(dst, some), sel.taken+len(some)
 			if sel.taken == len(sel.live) {
 				sel.live, sel.taken, sel.since = sel.live[:0], 0, nil
 			}
 		case sel.taken < len(sel.ready):
-			n := min(room, len(sel.ready)-sel.taken)
+			n := min(capacity, len(sel.ready)-sel.taken)
 			dst, sel.taken = append(dst, sel.ready[sel.taken:][:n]...), sel.taken+n
 		default:
 			clear(sel.ready)

@@ -35,8 +35,8 @@ type savedSeries struct {
 const isReturned, isLoaded = 1, 2
 
 // snapshot copies the series into room, if they fit.
-func (st *state) snapshot(room []savedSeries) *snapshot {
-	out := &snapshot{*st, len(st.live.places), room[:0]}
+func (st *state) snapshot(capacity []savedSeries) *snapshot {
+	out := &snapshot{*st, len(st.live.places), capacity[:0]}
 	out.rewrites, out.families, out.pairs = st.rewrites.Clone(), maps.Clone(st.families), st.pairs.clone()
 	out.loaded, out.live = nil, liveSet{writes: change.RestoreWrites(slices.Clone(st.live.writes.All()))}
 	out.live.pool = labelpool.Pool{Text: st.live.pool.Text, Sets: st.live.pool.Sets}
@@ -127,9 +127,9 @@ func (l *liveSet) read(r *wire.Reader, pooled bool) (loaded map[uint32]int64) {
 	}
 	n := r.Count()
 	l.places = make([]uint32, n)
-	room := min(n, max(pool.Sets, 64))
-	l.series, l.identities = make([]series, 0, room), make([]identity, 0, room)
-	slots := make([]uint32, 0, room)
+	capacity := min(n, max(pool.Sets, 64))
+	l.series, l.identities = make([]series, 0, capacity), make([]identity, 0, capacity)
+	slots := make([]uint32, 0, capacity)
 	var (
 		s    series
 		id   identity

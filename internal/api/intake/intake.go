@@ -16,8 +16,8 @@ import (
 const (
 	// free is what any request may take without counting as large.
 	free = 16 << 10
-	// room is for all the large ones together. It holds 32 of the longest forms.
-	room = 32 << 20
+	// capacity is for all the large ones together. It holds 32 of the longest forms.
+	capacity = 32 << 20
 )
 
 type listener struct {
@@ -86,7 +86,7 @@ func (c *Conn) Read(b []byte) (int, error) {
 	} else if c.bytes > free {
 		c.place, l.bytes = l.large.PushBack(c), l.bytes+c.bytes
 	}
-	for l.bytes > room {
+	for l.bytes > capacity {
 		oldest := l.large.Front().Value.(*Conn)
 		oldest.releaseLocked()
 		_ = oldest.SetReadDeadline(time.Now()) // It fails only if the connection is closed.

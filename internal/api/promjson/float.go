@@ -6,8 +6,8 @@ import (
 	"math/bits"
 )
 
-// floatRoom is the space that putFloat may write to.
-const floatRoom = 48
+// floatCapacity is the space that putFloat may write to.
+const floatCapacity = 48
 
 // zeros is eight '0' characters.
 const zeros = 0x3030_3030_3030_3030
@@ -20,14 +20,14 @@ var powersOfFive = [...]uint64{
 
 // putFloat writes the shortest decimal that reads back as f, and returns its
 // length. It is strconv's answer, found faster for the sizes that metrics have.
-func putFloat(out *[floatRoom]byte, f float64) int {
+func putFloat(out *[floatCapacity]byte, f float64) int {
 	size := math.Abs(f)
 	if !(size < 1<<53) || (size < 1e-6 && size != 0) {
 		return putAnyFloat(out, f)
 	}
 	out[0] = '-'
 	sign := int(math.Float64bits(f) >> 63)
-	text := (*[floatRoom - 1]byte)(out[sign:])
+	text := (*[floatCapacity - 1]byte)(out[sign:])
 	if whole := int64(size); float64(whole) == size {
 		return sign + putWhole(text, uint64(whole))
 	}
@@ -73,7 +73,7 @@ func eightDigits(n uint64) uint64 {
 }
 
 // putWhole writes n < 1e16.
-func putWhole(out *[floatRoom - 1]byte, n uint64) int {
+func putWhole(out *[floatCapacity - 1]byte, n uint64) int {
 	if n < 1e8 {
 		return putShort(out, n)
 	}
@@ -82,7 +82,7 @@ func putWhole(out *[floatRoom - 1]byte, n uint64) int {
 	return at + 8
 }
 
-func putShort(out *[floatRoom - 1]byte, n uint64) int {
+func putShort(out *[floatCapacity - 1]byte, n uint64) int {
 	digits := eightDigits(n)
 	skip := bits.TrailingZeros64(digits|1<<56) &^ 7
 	binary.LittleEndian.PutUint64(out[:], (digits|zeros)>>skip)
@@ -90,7 +90,7 @@ func putShort(out *[floatRoom - 1]byte, n uint64) int {
 }
 
 // putDecimal writes what shortest returned.
-func putDecimal(out *[floatRoom - 1]byte, digits uint64, decimals int) int {
+func putDecimal(out *[floatCapacity - 1]byte, digits uint64, decimals int) int {
 	first, middle, last := digits/1e16, eightDigits(digits/1e8%1e8), eightDigits(digits%1e8)
 	var text [48]byte // 24 digits, then room to copy fixed sizes
 	binary.LittleEndian.PutUint64(text[0:], first<<56|zeros)

@@ -147,13 +147,13 @@ func (e *Encoder) Series(s *promql.Series) {
 
 // points appends one or more points, with commas between.
 func (e *Encoder) points(points []promql.FPoint) {
-	const room = 32 + floatRoom + 4
+	const capacity = 32 + floatCapacity + 4
 	b := e.Buf
 	for _, p := range points {
-		if cap(b)-len(b) < room {
-			b = slices.Grow(b, len(b)+room) // Growing by a quarter, as append does, would allocate a large buffer five times over.
+		if cap(b)-len(b) < capacity {
+			b = slices.Grow(b, len(b)+capacity) // Growing by a quarter, as append does, would allocate a large buffer five times over.
 		}
-		out := (*[room]byte)(b[len(b) : len(b)+room])
+		out := (*[capacity]byte)(b[len(b) : len(b)+capacity])
 		s := &e.stamps[uint64(p.T)*0x9e3779b97f4a7c15>>(64-stampBits)]
 		if s.t != p.T || s.n == 0 {
 			n := len(append(appendTime(append(out[:0], '['), p.T), `,"`...))
@@ -167,7 +167,7 @@ func (e *Encoder) points(points []promql.FPoint) {
 		}
 		*(*[len(s.text)]byte)(out[:]) = s.text
 		n := int(s.n)
-		n += putFloat((*[floatRoom]byte)(out[n:]), p.F)
+		n += putFloat((*[floatCapacity]byte)(out[n:]), p.F)
 		binary.LittleEndian.PutUint32(out[n:], '"'|']'<<8|','<<16)
 		b = b[:len(b)+n+3]
 	}
@@ -220,12 +220,12 @@ func appendTime(b []byte, t int64) []byte {
 }
 
 func appendFloat(b []byte, f float64) []byte {
-	b = slices.Grow(b, floatRoom)
-	return b[:len(b)+putFloat((*[floatRoom]byte)(b[len(b):len(b)+floatRoom]), f)]
+	b = slices.Grow(b, floatCapacity)
+	return b[:len(b)+putFloat((*[floatCapacity]byte)(b[len(b):len(b)+floatCapacity]), f)]
 }
 
 // putAnyFloat is putFloat for every value, at the standard library's speed.
-func putAnyFloat(out *[floatRoom]byte, f float64) int {
+func putAnyFloat(out *[floatCapacity]byte, f float64) int {
 	format := byte('f')
 	if size := math.Abs(f); (f != 0 && size < 1e-6) || size >= 1e21 {
 		format = 'e'

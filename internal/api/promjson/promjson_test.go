@@ -18,7 +18,7 @@ import (
 )
 
 func checkFloat(t *testing.T, f float64) {
-	var got, want [floatRoom]byte
+	var got, want [floatCapacity]byte
 	if g, w := got[:putFloat(&got, f)], want[:putAnyFloat(&want, f)]; string(g) != string(w) {
 		t.Fatalf("%#x is written %s, want %s", math.Float64bits(f), g, w)
 	}

@@ -132,7 +132,7 @@ func (c *conductor) underLoad(ctx context.Context) (err error) {
 	for _, g := range c.all(gateway) {
 		h.Target.QueryURLs = append(h.Target.QueryURLs, g.url())
 	}
-	h.Duration = c.cfg.Calm + patience + time.Duration(len(c.faults))*(c.cfg.Hold+c.cfg.Gap+time.Minute)
+	h.Duration = c.cfg.Calm + timeout + time.Duration(len(c.faults))*(c.cfg.Hold+c.cfg.Gap+time.Minute)
 	h.Retention = c.cfg.Retention
 	h.Beside = func(context.Context, *run.Session) error { return c.play(ctx) }
 	h.OnOutcome = func(o run.Outcome) {

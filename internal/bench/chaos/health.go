@@ -16,8 +16,8 @@ import (
 	"harborline.example/tidemark/internal/cluster/placement"
 )
 
-// patience is how long the cluster may take over anything before it counts as stuck.
-const patience = 3 * time.Minute
+// timeout is how long the cluster may take over anything before it counts as stuck.
+const timeout = 3 * time.Minute
 
 // status is the part of /api/v1/cluster that says whether the cluster is whole.
 type status struct {
@@ -115,7 +115,7 @@ func (f *fleet) status(ctx context.Context) (st status, err error) {
 
 // await returns once a condition holds, or with the last reason why it does not.
 func await(ctx context.Context, condition func(context.Context) error) error {
-	for deadline := time.Now().Add(patience); ; {
+	for deadline := time.Now().Add(timeout); ; {
 		err := condition(ctx)
 		if err == nil || time.Now().After(deadline) || !client.SleepUntil(ctx, time.Now().Add(250*time.Millisecond)) {
 			return err

@@ -75,7 +75,7 @@ func (j *judge) during(s span) []*Episode {
 }
 
 func (j *judge) checkWrite(w *write) {
-	if w.Abandoned.Sub(w.Sent) > patience {
+	if w.Abandoned.Sub(w.Sent) > timeout {
 		j.found.add(healing, "a write at %s was never acknowledged: %q", clock(w.Sent), slices.Compact(w.Errors))
 	}
 	if w.Rejected || (len(w.Errors) > 0 && !w.Acked.IsZero() && len(j.during(span{w.Sent, w.Acked})) == 0) {

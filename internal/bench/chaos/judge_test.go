@@ -87,7 +87,7 @@ func TestJudgeCatchesEachBrokenPromise(t *testing.T) {
 			r.Audits = append(r.Audits, audit{Without: "a"})
 		}},
 		"writes stop for good": {broken: healing, change: func(r *record, _ *read) {
-			r.Writes = append(r.Writes, write{Writer: 1, Batch: 1000, Sent: at(9), Abandoned: at(9).Add(2 * patience)})
+			r.Writes = append(r.Writes, write{Writer: 1, Batch: 1000, Sent: at(9), Abandoned: at(9).Add(2 * timeout)})
 		}},
 		"a failure without a fault":     {change: func(_ *record, a *read) { a.Err = "503" }, broken: uninterrupted},
 		"a write is rejected":           {change: func(r *record, _ *read) { r.Writes[0].Rejected = true }, broken: uninterrupted},

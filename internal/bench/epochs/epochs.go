@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	patience = time.Minute
+	timeout = time.Minute
 	// fillBatch is the number of summaries in one version of the filling, and fillMetrics the metrics that they share.
 	fillBatch, fillMetrics = 400, 3000
 )
@@ -132,7 +132,7 @@ func (b *bench) steer(ctx context.Context, op string, leaves []string) (uint64, 
 func retry(ctx context.Context, pause time.Duration, try func() error) error {
 	for began := time.Now(); ; {
 		err := try()
-		if err == nil || !client.Retryable(err) || time.Since(began) > patience || !client.SleepUntil(ctx, time.Now().Add(pause)) {
+		if err == nil || !client.Retryable(err) || time.Since(began) > timeout || !client.SleepUntil(ctx, time.Now().Add(pause)) {
 			return err
 		}
 	}

@@ -11,8 +11,8 @@ import (
 
 const (
 	watchEvery = 40 * time.Millisecond
-	// lossPatience is how long the leader may take over a reading before the others are watched too.
-	lossPatience = 500 * time.Millisecond
+	// lossTimeout is how long the leader may take over a reading before the others are watched too.
+	lossTimeout = 500 * time.Millisecond
 	// aftermath outlasts the silence after which a new leader marks a member as down.
 	aftermath = 6 * time.Second
 )
@@ -75,7 +75,7 @@ func (b *bench) awaitSuccessor(ctx context.Context, old member, last reading) (m
 	const term = "tidemark_controller_raft_term"
 	others := slices.DeleteFunc(slices.Clone(b.controllers), func(mb member) bool { return mb == old })
 	for began := time.Now(); time.Since(began) < b.Failover && client.SleepUntil(ctx, time.Now().Add(watchEvery)); {
-		if r, err := within(ctx, lossPatience, old); err == nil && r.values["tidemark_controller_leader"] == 1 {
+		if r, err := within(ctx, lossTimeout, old); err == nil && r.values["tidemark_controller_leader"] == 1 {
 			if r.values[term] != last.values[term] { // it was restarted, or elected again
 				return old, last, r, nil
 			}

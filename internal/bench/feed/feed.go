@@ -123,8 +123,8 @@ func (f *Feed) encode(fill func(*encoder)) (body []byte, samples int) {
 	return e.finish(), e.samples
 }
 
-// patience is how long a request is retried before the feed gives up.
-const patience = 3 * time.Minute
+// timeout is how long a request is retried before the feed gives up.
+const timeout = 3 * time.Minute
 
 // deliver sends a request until it is accepted, with Prometheus' backoff. It returns the first failure on the way.
 func (f *Feed) deliver(ctx context.Context, body []byte, samples int) (failure, err error) {
@@ -138,7 +138,7 @@ func (f *Feed) deliver(ctx context.Context, body []byte, samples int) (failure, 
 		if failure == nil {
 			failure = err
 		}
-		if !client.Retryable(err) || time.Since(began) > patience {
+		if !client.Retryable(err) || time.Since(began) > timeout {
 			return failure, fmt.Errorf("remote write: %w", err)
 		}
 		if !client.SleepUntil(ctx, time.Now().Add(backoff)) {

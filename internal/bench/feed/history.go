@@ -81,7 +81,7 @@ type piece struct {
 // packRuns cuts runs into requests. A series is in only one of them, so they can be sent in any order.
 func packRuns(runs []world.Run, past world.Past) [][]piece {
 	var requests [][]piece
-	room := 0
+	capacity := 0
 	for _, run := range runs {
 		// A series' labels weigh about as much as a dozen samples.
 		weight := int(past.Count(run)) + 12
@@ -90,10 +90,10 @@ func packRuns(runs []world.Run, past world.Past) [][]piece {
 			all = slices.DeleteFunc(slices.Clone(all), func(t *world.Template) bool { return !past.Has(t) })
 		}
 		for templates := range slices.Chunk(all, max(1, historySamples/4/weight)) {
-			if room < weight*len(templates) {
-				requests, room = append(requests, nil), historySamples
+			if capacity < weight*len(templates) {
+				requests, capacity = append(requests, nil), historySamples
 			}
-			room -= weight * len(templates)
+			capacity -= weight * len(templates)
 			requests[len(requests)-1] = append(requests[len(requests)-1], piece{run, templates})
 		}
 	}

@@ -20,7 +20,7 @@ import (
 	"harborline.example/tidemark/internal/bench/fleet"
 )
 
-const patience = 5 * time.Minute
+const timeout = 5 * time.Minute
 
 // Config describes the scenario.
 type Config struct {
@@ -250,7 +250,7 @@ func await(ctx context.Context, what string, try func() error) error {
 		switch {
 		case err == nil:
 			return nil
-		case time.Since(began) > patience:
+		case time.Since(began) > timeout:
 			return fmt.Errorf("gave up waiting for %q: %w", what, err)
 		case !client.SleepUntil(ctx, time.Now().Add(200*time.Millisecond)):
 			return context.Cause(ctx)

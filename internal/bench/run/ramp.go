@@ -80,7 +80,7 @@ func (s *Session) step(ctx context.Context, perMinute float64, rng *rand.Rand) r
 		e = s.schedule.Next()
 	}
 	s.schedule.SetRate(e.At, perMinute)
-	t := &trial{Session: s, room: semaphore.NewWeighted(maxWaiting), step: report.Step{PerMinute: perMinute}}
+	t := &trial{Session: s, capacity: semaphore.NewWeighted(maxWaiting), step: report.Step{PerMinute: perMinute}}
 	t.from = e.At.Add(s.cfg.Ramp.Settle)
 	t.to = t.from.Add(s.cfg.Ramp.Timed)
 	ctx, cancel := context.WithDeadline(ctx, t.to.Add(report.LimitMillis*time.Millisecond))
@@ -112,15 +112,15 @@ func (s *Session) step(ctx context.Context, perMinute float64, rng *rand.Rand) r
 type trial struct {
 	*Session
 	from, to time.Time
-	room     *semaphore.Weighted
+	capacity *semaphore.Weighted
 	step     report.Step // guarded by the session's lock
 }
 
 func (t *trial) send(ctx context.Context, at time.Time, q client.Query, checked bool) {
 	delay, answer, err := time.Since(at), client.Answer{}, errTooManyWaiting
-	if t.room.TryAcquire(1) {
+	if t.capacity.TryAcquire(1) {
 		answer, err = t.ask(ctx, q, checked)
-		t.room.Release(1)
+		t.capacity.Release(1)
 	}
 	wait := time.Since(at)
 	if at.Before(t.from) || !at.Before(t.to) {

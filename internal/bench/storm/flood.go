@@ -53,7 +53,7 @@ func (s *storm) flood(ctx context.Context, session *run.Session) {
 	}
 	next := s.events(session.World)
 	checkEvery := s.cfg.PerSecond*int(s.cfg.Length.Seconds())/100 | 1 // odd, so that every panel gets its turn
-	room := make(chan struct{}, maxInFlight)
+	capacity := make(chan struct{}, maxInFlight)
 	var sending sync.WaitGroup
 	defer sending.Wait()
 	for i, sent := 0, 0; ; i++ {
@@ -69,10 +69,10 @@ func (s *storm) flood(ctx context.Context, session *run.Session) {
 			checked := (sent-len(e.Requests)+k)%checkEvery == 0 && r.Class != traffic.Lookup && (s.cfg.Kind != Wide || i == 0) // The checker is slow.
 			r.Class, r.Query.Apart = "storm", true
 			select {
-			case room <- struct{}{}:
+			case capacity <- struct{}{}:
 				sending.Go(func() {
 					s.count(session.Send(context.WithoutCancel(ctx), e.At, r, checked))
-					<-room
+					<-capacity
 				})
 			default:
 				s.count(session.Fail(e.At, r, errors.New("not sent: too many storm queries are waiting")))

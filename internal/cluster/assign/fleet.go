@@ -100,11 +100,11 @@ func (f *fleet) listNodes(r Reports) {
 	}
 	f.copies = max(f.m.Copies, min(MaxCopies, f.staying))
 	for f.perZone = 1; f.perZone < f.copies; f.perZone++ {
-		room := 0
+		capacity := 0
 		for _, size := range sizes {
-			room += min(size, f.perZone)
+			capacity += min(size, f.perZone)
 		}
-		if room >= f.copies {
+		if capacity >= f.copies {
 			break
 		}
 	}

@@ -101,8 +101,8 @@ type Beat struct {
 	Fetching     bool   `json:"fetching,omitempty"`      // so the reply needs no update
 	FetchingPlan bool   `json:"fetching_plan,omitempty"` // so it needs only the map
 
-	// Shuns has each Member.Shunned of the map that the member acts on.
-	Shuns []uint32 `json:"shuns,omitempty"`
+	// Fences has each Member.Fenced of the map that the member acts on.
+	Fences []uint32 `json:"shuns,omitempty"`
 	// Controllers are those of the member's map, sent while it looks for the leader.
 	Controllers []cluster.Member `json:"controllers,omitempty"`
 	// Failed is the address that last gave it no answer, sent likewise.

@@ -27,7 +27,7 @@ const (
 type Stamp struct {
 	Cluster  string           `json:"cluster,omitempty"`
 	Map      cluster.MapStamp `json:"map"`
-	Reign    cluster.Reign    `json:"reign,omitempty"`
+	Ballot   cluster.Ballot   `json:"reign,omitempty"`
 	Plan     uint64           `json:"plan"`
 	PlanHash []byte           `json:"plan_hash,omitempty"`
 }
@@ -62,7 +62,7 @@ func (s *State) Stamp() Stamp {
 	hash := s.Plan().Hash()
 	stamp := Stamp{Map: s.Map.Stamp(), Plan: s.Plan().Version, PlanHash: hash[:]}
 	if s.Map != nil {
-		stamp.Cluster, stamp.Reign = s.Map.Cluster, s.Map.Reign
+		stamp.Cluster, stamp.Ballot = s.Map.Cluster, s.Map.Ballot
 	}
 	return stamp
 }

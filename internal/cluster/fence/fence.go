@@ -1,16 +1,16 @@
 // Package fence is the rule by which a controller accepts views although its log may be any that it ever had: an old
 // one, or one that it once lost. It has no I/O.
 //
-// The nodes are the evidence, as the acceptors are in Paxos, and a reign is a ballot:
+// The nodes are the evidence, as the acceptors are in Paxos:
 //
-//  1. A term's maps have a Reign whose count is above any that it has seen. A member that takes such a map had no view
-//     which the map lacks, and takes no other reign of that count or below again. It is then fenced.
+//  1. A term's maps have a Ballot whose count is above any that it has seen. A member that takes such a map had no view
+//     which the map lacks, and takes no other ballot of that count or below again. It is then fenced.
 //  2. Nothing commits under a later view until a majority of a view's members have moved on from it. So a term
-//     changes a view of an earlier reign only once a majority of its members are fenced: then no
+//     changes a view of an earlier ballot only once a majority of its members are fenced: then no
 //     successor that the log lacks has done anything, or ever will. If the view may never have opened, it could be a lost
 //     one itself, and the same goes for the members of the last view that did. The two members beside
 //     a pair of twins count as a majority, since the twins cannot go on without them.
-//  3. An epoch rises by Leap for each reign that has begun since the view before. So of two rivals the later reign's
+//  3. An epoch rises by Leap for each ballot that has begun since the view before. So of two rivals the later ballot's
 //     has the higher epoch, and replaces the other wherever they meet.
 //
 // This holds while no node takes back its map as well, and while fewer than Leap views in a row go unaccepted.
@@ -22,27 +22,27 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
-// Leap is what each reign adds to an epoch.
+// Leap is what each ballot adds to an epoch.
 const Leap = 1000
 
-// Term is what one term of leadership knows. The zero value has claimed no reign. It is not safe for concurrent use.
+// Term is what one term of leadership knows. The zero value has claimed no ballot. It is not safe for concurrent use.
 type Term struct {
-	reign   cluster.Reign
+	ballot  cluster.Ballot
 	founded bool // this term made the cluster, so nothing came before it
 	fenced  map[cluster.ID]bool
 }
 
-// Claim starts a reign in the unpublished map m, unless m has this term's. A map adopted from a member can end that.
+// Claim starts a ballot in the unpublished map m, unless m has this term's. A map adopted from a member can end that.
 func (t *Term) Claim(m *cluster.Map, founding bool, random uint64) {
-	if t.reign == 0 || m.Reign != t.reign {
-		m.Reign = m.Reign.Next(random)
-		*t = Term{m.Reign, founding, map[cluster.ID]bool{}}
+	if t.ballot == 0 || m.Ballot != t.ballot {
+		m.Ballot = m.Ballot.Next(random)
+		*t = Term{m.Ballot, founding, map[cluster.ID]bool{}}
 	}
 }
 
-// Heard notes the reign of a member's map.
-func (t *Term) Heard(id cluster.ID, reign cluster.Reign) {
-	if t.reign != 0 && reign == t.reign {
+// Heard notes the ballot of a member's map.
+func (t *Term) Heard(id cluster.ID, ballot cluster.Ballot) {
+	if t.ballot != 0 && ballot == t.ballot {
 		t.fenced[id] = true
 	}
 }
@@ -50,17 +50,17 @@ func (t *Term) Heard(id cluster.ID, reign cluster.Reign) {
 // Accept puts a proposed view into m, which has been through Claim, and reports whether it did. It does not if the
 // proposal is not for the shard's present view, or if that may not change yet.
 func (t *Term) Accept(m *cluster.Map, p cluster.Proposal) bool {
-	s, count := &m.Shards[p.Shard], t.reign.Count()
+	s, count := &m.Shards[p.Shard], t.ballot.Count()
 	members := s.View.InSync
 	if s.View.Epoch == 0 {
 		members = s.Replicas
 	}
-	ours := t.founded || s.View.Reign == count
+	ours := t.founded || s.View.Ballot == count
 	if p.View.Epoch != s.View.Epoch+1 || m.Thins(p) || m.Loses(p) || (!ours && (!t.fences(m, &s.View, members) || !t.fences(m, &s.View, p.View.PriorMembers()))) {
 		return false
 	}
-	p.View.Epoch += Leap * (count - max(s.View.Reign, 1))
-	p.View.Reign = count
+	p.View.Epoch += Leap * (count - max(s.View.Ballot, 1))
+	p.View.Ballot = count
 	p.View.RaiseBase(s.View.Base)
 	s.View = p.View
 	return true

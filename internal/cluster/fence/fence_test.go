@@ -8,10 +8,10 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
-// inherited returns a term that has claimed the second reign of a map, whose one shard has a view of the first.
+// inherited returns a term that has claimed the second ballot of a map, whose one shard has a view of the first.
 func inherited(members ...cluster.ID) (*Term, *cluster.Map) {
-	m := &cluster.Map{Copies: 3, Reign: cluster.Reign(0).Next(1), Members: map[cluster.ID]cluster.Member{}}
-	m.Shards = []cluster.Shard{{Replicas: members, View: cluster.View{Epoch: 5, Reign: 1, InSync: members}}}
+	m := &cluster.Map{Copies: 3, Ballot: cluster.Ballot(0).Next(1), Members: map[cluster.ID]cluster.Member{}}
+	m.Shards = []cluster.Shard{{Replicas: members, View: cluster.View{Epoch: 5, Ballot: 1, InSync: members}}}
 	for _, id := range members {
 		m.Members[id] = cluster.Member{ID: id, State: cluster.Up}
 	}
@@ -27,10 +27,10 @@ func next(m *cluster.Map, members ...cluster.ID) cluster.Proposal {
 func TestAnInheritedViewChangesOnceAllButOneMemberAreFenced(t *testing.T) {
 	term, m := inherited("a", "b", "c")
 	p := next(m, "a", "b", "c")
-	term.Heard("a", m.Reign)
-	term.Heard("b", cluster.Reign(0).Next(1).Next(3)) // a rival with the same count
+	term.Heard("a", m.Ballot)
+	term.Heard("b", cluster.Ballot(0).Next(1).Next(3)) // a rival with the same count
 	require.False(t, term.Accept(m, p))
-	term.Heard("b", m.Reign)
+	term.Heard("b", m.Ballot)
 	require.True(t, term.Accept(m, p))
 	require.EqualValues(t, 6+Leap, m.Shards[0].View.Epoch)
 
@@ -42,7 +42,7 @@ func TestAnInheritedViewChangesOnceAllButOneMemberAreFenced(t *testing.T) {
 
 func TestOfTwoMembersBothMustBeFencedOrWrittenOff(t *testing.T) {
 	term, m := inherited("a", "b")
-	term.Heard("a", m.Reign)
+	term.Heard("a", m.Ballot)
 	m.Members["b"] = cluster.Member{ID: "b", State: cluster.Down}
 	require.False(t, term.Accept(m, next(m, "a", "b")))
 	m.Leaving = []cluster.ID{"b"}
@@ -53,21 +53,21 @@ func TestOfTwoMembersBothMustBeFencedOrWrittenOff(t *testing.T) {
 
 func TestTheMembersOfTheLastOpenedViewMustBeFencedToo(t *testing.T) {
 	term, m := inherited("a", "b")
-	term.Heard("a", m.Reign)
-	term.Heard("b", m.Reign)
+	term.Heard("a", m.Ballot)
+	term.Heard("b", m.Ballot)
 	p := next(m, "a", "b")
 	p.View.Prior = []cluster.ID{"a", "c"}
 	require.False(t, term.Accept(m, p))
-	term.Heard("c", m.Reign)
+	term.Heard("c", m.Ballot)
 	require.True(t, term.Accept(m, p))
 }
 
-func TestAMapFromAnotherReignVoidsWhatWasHeard(t *testing.T) {
+func TestAMapFromAnotherBallotVoidsWhatWasHeard(t *testing.T) {
 	term, m := inherited("a", "b")
-	term.Heard("a", m.Reign)
-	term.Heard("b", m.Reign)
-	m.Reign = m.Reign.Next(3)
+	term.Heard("a", m.Ballot)
+	term.Heard("b", m.Ballot)
+	m.Ballot = m.Ballot.Next(3)
 	term.Claim(m, false, 4)
-	require.EqualValues(t, 4, m.Reign.Count())
+	require.EqualValues(t, 4, m.Ballot.Count())
 	require.False(t, term.Accept(m, next(m, "a", "b")))
 }

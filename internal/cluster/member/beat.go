@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// replyPatience is how late the reply to a beat may be before the agent looks for another leader.
-	replyPatience = 1200 * time.Millisecond
+	// replyTimeout is how late the reply to a beat may be before the agent looks for another leader.
+	replyTimeout = 1200 * time.Millisecond
 	// loadsEvery is the number of reports from one measurement of the loads to the next.
 	loadsEvery = 5
 )
@@ -73,7 +73,7 @@ func (a *Agent) keepBeating() {
 			to, detoured = way{addr: reply.Redirect}, false
 		default:
 			turn++
-			if a.controller(turn) == h.failed { // if it hangs, another try would cost the whole patience
+			if a.controller(turn) == h.failed { // if it hangs, another try would cost the whole timeout
 				turn++
 			}
 			to = way{addr: a.controller(turn)}
@@ -137,9 +137,9 @@ func (a *Agent) beat(h *heart, to way) (controlapi.BeatReply, error) {
 	b.CatchingUp = a.Plan() == nil
 	b.Joined, b.Diverged, b.Forked, b.Clock = a.joined, a.diverged, a.forked, a.cfg.Now().UnixMilli()
 	a.mu.Unlock()
-	b.Shuns = a.Map().Shunned()
+	b.Fences = a.Map().Fenced()
 
-	ctx, cancel := context.WithTimeout(a.ctx, b.Hold+replyPatience)
+	ctx, cancel := context.WithTimeout(a.ctx, b.Hold+replyTimeout)
 	defer cancel()
 	reply, update, err := callBy[controlapi.BeatReply](ctx, a, to, controlapi.BeatMethod, b, telemetry)
 	if err == nil && reply.Leads {

@@ -11,8 +11,8 @@ import (
 	"harborline.example/tidemark/internal/rpc"
 )
 
-// electionPatience is how long a call waits for a leader to be found.
-const electionPatience = 5 * time.Second
+// electionTimeout is how long a call waits for a leader to be found.
+const electionTimeout = 5 * time.Second
 
 var (
 	errStopped      = fault.Refused("this process is leaving the cluster")
@@ -25,7 +25,7 @@ func call[Reply any](ctx context.Context, a *Agent, m rpc.Method, header any, bo
 		leader *link
 		none   Reply
 	)
-	search, cancel := context.WithTimeout(ctx, electionPatience)
+	search, cancel := context.WithTimeout(ctx, electionTimeout)
 	defer cancel()
 	if a.await(search, func() bool { leader = a.leader; return leader != nil }) != nil {
 		return none, nil, errNoController
@@ -56,7 +56,7 @@ func (a *Agent) Propose(ctx context.Context, views []cluster.Proposal) error {
 // show gives the leader what its log may lack.
 func (a *Agent) show(w controlapi.Wanted) {
 	defer a.showing.Store(false)
-	ctx, cancel := context.WithTimeout(a.ctx, fetchPatience)
+	ctx, cancel := context.WithTimeout(a.ctx, fetchTimeout)
 	defer cancel()
 	state := a.state()
 	u := state.Since(feed.Stamp{Plan: w.After})

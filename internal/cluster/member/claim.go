@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	claimPatience = 2 * time.Second
+	claimTimeout = 2 * time.Second
 	// The pause after a failed claim doubles from claimRetry. Without a controller the map does not say who is back, and a
 	// restart waits for its witnesses, so it stays short for one that the map has up.
 	claimRetry     = 300 * time.Millisecond
@@ -67,7 +67,7 @@ func (a *Agent) awaitReturn(mb cluster.Member, d time.Duration) {
 }
 
 func (a *Agent) claim(witness cluster.Member, p *plan.Plan) bool {
-	ctx, cancel := context.WithTimeout(a.ctx, claimPatience)
+	ctx, cancel := context.WithTimeout(a.ctx, claimTimeout)
 	defer cancel()
 	msg := controlapi.Encode(controlapi.Claim{From: a.from(), Witness: witness.ID, Version: p.Version}, nil)
 	reply, _, err := controlapi.Call[controlapi.ClaimReply](ctx, a.cfg.Pool, witness.Address, controlapi.ClaimMethod, msg)
@@ -101,7 +101,7 @@ func (a *Agent) catchUpWith(ctx context.Context, witness cluster.Member, reply c
 	if !starting || (reply.Map <= have.Map.Version && reply.Version <= have.Plan) {
 		return nil
 	}
-	if _, err := a.askPeer(witness.Address, controlapi.SyncMethod, fetchPatience); err != nil {
+	if _, err := a.askPeer(witness.Address, controlapi.SyncMethod, fetchTimeout); err != nil {
 		return err
 	}
 	return a.await(ctx, func() bool { return a.tried.Map.Version >= reply.Map })

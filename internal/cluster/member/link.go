@@ -51,7 +51,7 @@ func (a *Agent) connect(w way, leader string) *link {
 func (a *Agent) seekShortcut(l *link) {
 	for pause(l.ctx, shortcutEvery); l.ctx.Err() == nil; pause(l.ctx, shortcutEvery) {
 		direct := way{addr: *l.behind.Load()}
-		ctx, cancel := context.WithTimeout(l.ctx, probePatience)
+		ctx, cancel := context.WithTimeout(l.ctx, probeTimeout)
 		_, _, err := callBy[controlapi.Presence](ctx, a, direct, controlapi.RollMethod, a.from(), nil)
 		cancel()
 		if err == nil {

@@ -18,8 +18,8 @@ import (
 const (
 	refreshPause  = 100 * time.Millisecond // the least between two refreshes
 	askPeersEvery = 2 * time.Second        // while no controller answers
-	probePatience = time.Second
-	fetchPatience = time.Minute
+	probeTimeout  = time.Second
+	fetchTimeout  = time.Minute
 	peersAtOnce   = 3
 )
 
@@ -47,7 +47,7 @@ func (a *Agent) keepFresh() {
 }
 
 func (a *Agent) fetch() {
-	ctx, cancel := context.WithTimeout(a.ctx, fetchPatience)
+	ctx, cancel := context.WithTimeout(a.ctx, fetchTimeout)
 	defer cancel()
 	_, update, err := call[controlapi.Offer](ctx, a, controlapi.FetchMethod, a.from(), nil)
 	if err == nil {
@@ -71,7 +71,7 @@ func (a *Agent) askPeers() {
 		fetchAt string
 	)
 	for i, addr := range addrs {
-		probes.Go(func() { offers[i], _ = a.askPeer(addr, controlapi.PeekMethod, probePatience) })
+		probes.Go(func() { offers[i], _ = a.askPeer(addr, controlapi.PeekMethod, probeTimeout) })
 	}
 	probes.Wait()
 	a.mu.Lock()
@@ -84,7 +84,7 @@ func (a *Agent) askPeers() {
 		}
 	}
 	if fetchAt != "" {
-		if _, err := a.askPeer(fetchAt, controlapi.SyncMethod, fetchPatience/6); err != nil {
+		if _, err := a.askPeer(fetchAt, controlapi.SyncMethod, fetchTimeout/6); err != nil {
 			a.cfg.Logger.Debug("cannot fetch from a peer", "peer", fetchAt, "err", err)
 		}
 	}
@@ -114,8 +114,8 @@ func (a *Agent) peers(m *cluster.Map) []string {
 	return addrs
 }
 
-func (a *Agent) askPeer(addr string, m rpc.Method, patience time.Duration) (feed.Stamp, error) {
-	ctx, cancel := context.WithTimeout(a.ctx, patience)
+func (a *Agent) askPeer(addr string, m rpc.Method, timeout time.Duration) (feed.Stamp, error) {
+	ctx, cancel := context.WithTimeout(a.ctx, timeout)
 	defer cancel()
 	offer, body, err := controlapi.Call[controlapi.Offer](ctx, a.cfg.Pool, addr, m, controlapi.Encode(a.from(), nil))
 	if err != nil {

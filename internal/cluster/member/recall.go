@@ -40,7 +40,7 @@ func (a *Agent) recall() {
 }
 
 func (a *Agent) recallOne(ward cluster.Member) {
-	ctx, cancel := context.WithTimeout(a.ctx, probePatience)
+	ctx, cancel := context.WithTimeout(a.ctx, probeTimeout)
 	defer cancel()
 	there, _, err := controlapi.Call[controlapi.Presence](ctx, a.cfg.Pool, ward.Address, controlapi.RollMethod, controlapi.Encode(a.from(), nil))
 	if err != nil || there.ID != ward.ID || there.Applied == nil {

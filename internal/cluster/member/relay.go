@@ -10,14 +10,14 @@ import (
 	"harborline.example/tidemark/internal/fault"
 )
 
-// relayPatience is how long a member waits for its relay before it turns to the leader.
-const relayPatience = 1500 * time.Millisecond
+// relayTimeout is how long a member waits for its relay before it turns to the leader.
+const relayTimeout = 1500 * time.Millisecond
 
 // fetchPlan gets a plan that was too large for a beat's reply. Heartbeats, and the maps on them, go on meanwhile.
 func (a *Agent) fetchPlan(source controlapi.PlanSource) {
 	defer a.fetchingPlan.Store(false)
 	if source.Relay != "" {
-		ctx, cancel := context.WithTimeout(a.ctx, relayPatience)
+		ctx, cancel := context.WithTimeout(a.ctx, relayTimeout)
 		defer cancel()
 		msg := controlapi.Encode(controlapi.WantPlan{From: a.from(), Want: source.Want}, nil)
 		_, packed, err := controlapi.Call[struct{}](ctx, a.cfg.Pool, source.Relay, controlapi.PlanMethod, msg)
@@ -25,7 +25,7 @@ func (a *Agent) fetchPlan(source controlapi.PlanSource) {
 			return
 		}
 	}
-	ctx, cancel := context.WithTimeout(a.ctx, fetchPatience)
+	ctx, cancel := context.WithTimeout(a.ctx, fetchTimeout)
 	defer cancel()
 	_, packed, err := call[struct{}](ctx, a, controlapi.PlanMethod, controlapi.WantPlan{From: a.from()}, nil)
 	if err == nil {

@@ -61,11 +61,11 @@ func (a *Agent) write(r record, save func() error) error {
 	done, shown := make(chan error, 1), r.state
 	go func() { done <- save() }()
 	var kicks kick // nil while the write may yet be quick
-	patience := hungAfter
+	timeout := hungAfter
 	if hooks := a.hooks.Load(); hooks != nil && hooks.DiskHangs != nil && hooks.DiskHangs() {
-		patience = 0 // Its peers' writes wait until it has taken the view that drops it.
+		timeout = 0 // Its peers' writes wait until it has taken the view that drops it.
 	}
-	for began, late := time.Now(), time.After(patience); ; {
+	for began, late := time.Now(), time.After(timeout); ; {
 		select {
 		case err := <-done:
 			if shown == r.state {

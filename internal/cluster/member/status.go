@@ -15,7 +15,7 @@ import (
 type ClusterStatus = controlapi.ClusterStatus
 
 const (
-	statusPatience = 2 * time.Second
+	statusTimeout = 2 * time.Second
 	// rollKeeps is how long a member's answer, or its silence, serves further callers.
 	rollKeeps = time.Second
 )
@@ -59,7 +59,7 @@ func (a *Agent) Cluster(ctx context.Context) ClusterStatus {
 		}
 	}
 	for i, q := range a.callRoll(st) {
-		<-q.done // within probePatience
+		<-q.done // within probeTimeout
 		mb := &st.Members[i]
 		if q.applied != nil {
 			mb.SetPlanVersion(max(mb.PlanVersion, *q.applied))
@@ -84,7 +84,7 @@ func (a *Agent) Cluster(ctx context.Context) ClusterStatus {
 // outline returns the leader's status, or else one of the last map, with that map.
 func (a *Agent) outline(ctx context.Context) (ClusterStatus, *cluster.Map) {
 	if a.Connected() {
-		ctx, cancel := context.WithTimeout(ctx, statusPatience)
+		ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 		defer cancel()
 		if st, _, err := call[ClusterStatus](ctx, a, controlapi.StatusMethod, a.from(), nil); err == nil {
 			return st, nil
@@ -122,7 +122,7 @@ func (a *Agent) question(mb cluster.Member, msg []byte) *question {
 	q := &question{done: make(chan struct{})}
 	go func() {
 		defer close(q.done)
-		ctx, cancel := context.WithTimeout(a.ctx, probePatience)
+		ctx, cancel := context.WithTimeout(a.ctx, probeTimeout)
 		defer cancel()
 		there, _, err := controlapi.Call[controlapi.Presence](ctx, a.cfg.Pool, mb.Address, controlapi.RollMethod, msg)
 		q.ended = time.Now()

@@ -20,8 +20,8 @@ const maxDots = 5
 
 // OutlineOf returns the hash of an instance's outline, which is never 0.
 func OutlineOf(instance string) uint64 {
-	var room [maxDots]uint64
-	hash, dots := partsOf(instance, room[:0])
+	var capacity [maxDots]uint64
+	hash, dots := partsOf(instance, capacity[:0])
 	for _, dot := range dots {
 		hash ^= dot
 	}

@@ -40,7 +40,7 @@ func (pl *Planner) doomedLocked(p *plan.Plan, shapes []Shape) []plan.ID {
 
 // abandon undoes the demand of a query that an operator has stopped, since warming its summaries is the same work again.
 // If it is asked anew, it gets them anew.
-func (r *round) abandon(c Command) {
+func (r *planRound) abandon(c Command) {
 	r.dropWants(c.shapes())
 	left := r.unprovenLocked(r.plan, c.shapes())
 	for _, id := range left {
@@ -55,7 +55,7 @@ func (r *round) abandon(c Command) {
 	}
 }
 
-func (r *round) dropWants(shapes []Shape) {
+func (r *planRound) dropWants(shapes []Shape) {
 	for _, w := range r.wants.ripe.Values() {
 		if slices.ContainsFunc(shapes, func(sh Shape) bool { return plan.MadeFor(w.leaf, sh.leaf) }) {
 			r.wants.ripe.Remove(w.Key)

@@ -29,14 +29,14 @@ type bid struct {
 }
 
 // admit gives every shape that keeps missing a summary, and the most useful ones if there is not room for all.
-func (r *round) admit() {
+func (r *planRound) admit() {
 	// Until the nodes have reported to a new leader, it knows neither the budget nor the costs.
 	mostReported := 10*len(r.accounts) >= 9*r.fleet.Map.CountLive(cluster.Node)
 	if len(r.accounts) == 0 || (!mostReported && r.plan.Policy.BudgetFull && r.now.Sub(r.began) < grace) {
 		return
 	}
 	r.counted = len(r.delta.Changes)
-	rm, bids := r.newRoom(), r.bids()
+	rm, bids := r.newCapacity(), r.bids()
 	full := len(bids) > MaxChanges && r.plan.Policy.BudgetFull
 	bids = bids[:min(len(bids), MaxChanges)]
 	for _, b := range bids {
@@ -74,7 +74,7 @@ func (r *round) admit() {
 }
 
 // credit settles a want if an active summary, perhaps still warming, stands for it.
-func (r *round) credit(w *want, window plan.Window) bool {
+func (r *planRound) credit(w *want, window plan.Window) bool {
 	s := r.find(w.leaf, window, plan.Active)
 	if s != nil {
 		u, work := r.usage[s.ID], int64(w.work.at(r.now))
@@ -87,7 +87,7 @@ func (r *round) credit(w *want, window plan.Window) bool {
 	return s != nil
 }
 
-func (r *round) grant(b *bid) {
+func (r *planRound) grant(b *bid) {
 	reason := fmt.Sprintf("%d requests, %d of them misses", max(b.Requests, b.Seen), b.Misses)
 	if b.Costly {
 		reason += ", costly for a dashboard"
@@ -115,7 +115,7 @@ func (r *round) grant(b *bid) {
 }
 
 // bids returns the open demand, best first.
-func (r *round) bids() (bids []*bid) {
+func (r *planRound) bids() (bids []*bid) {
 	for _, w := range r.wants.current(r.now) {
 		if w.Lifted && r.plan.Policy.Touches(w.leaf) { // Gateways go on to count its texts one by one.
 			r.wants.ripe.Remove(w.Key)
@@ -144,7 +144,7 @@ func (r *round) bids() (bids []*bid) {
 
 // gridFor widens a want's grid to that of a summary which served the same client at other phases, so that a client
 // which slides its range ends up with one fine grid and not with a summary per phase.
-func (r *round) gridFor(w *want) plan.Window {
+func (r *planRound) gridFor(w *want) plan.Window {
 	window := w.Window
 	for s := range r.plan.Serving(w.leaf) {
 		o := s.Window

@@ -116,7 +116,7 @@ func (pl *Planner) Ask(req []byte, p *plan.Plan, f plan.Fleet) ([]byte, error) {
 	return nil, nil
 }
 
-func (r *round) obey(c Command) {
+func (r *planRound) obey(c Command) {
 	if c.Op == OpAbandon {
 		r.abandon(c)
 		return

@@ -44,7 +44,7 @@ func byRank(a, b contender) int {
 //
 // It takes out the least worthy of those that claim what is lacking, and then puts back, best first, all that fit after
 // all. So nothing is evicted for a bid that loses anyway.
-func (r *round) contest(rm *room, bids []*bid) {
+func (r *planRound) contest(rm *capacity, bids []*bid) {
 	var out []contender
 	evictions := 0
 	for _, c := range r.contenders(rm, bids) {
@@ -85,7 +85,7 @@ func (r *round) contest(rm *room, bids []*bid) {
 //
 // A summary rests once it is unused, and counts for less the longer that lasts. A shape that has lost its summary that way
 // rests as if it were still away. Otherwise two that take turns would displace each other at every turn.
-func (r *round) contenders(rm *room, bids []*bid) (all []contender) {
+func (r *planRound) contenders(rm *capacity, bids []*bid) (all []contender) {
 	tight, least := rm.tightMetrics(), math.Inf(1) // of the summaries in use, without margins
 	for _, s := range r.plan.All() {
 		if r.state(s) != plan.Active || s.Pinned || !tight(s.Leaf) {
@@ -109,7 +109,7 @@ func (r *round) contenders(rm *room, bids []*bid) (all []contender) {
 	}
 	for _, b := range bids {
 		c := contender{bid: b, worth: b.worth, claims: b.claims}
-		if b.away > b.gap() && r.now.Sub(b.first) < patienceAfter(b.removals) {
+		if b.away > b.gap() && r.now.Sub(b.first) < timeoutAfter(b.removals) {
 			c.worth *= b.gap().Seconds() / b.away.Seconds()
 			c.resting = c.worth <= margin*least
 		}
@@ -121,11 +121,11 @@ func (r *round) contenders(rm *room, bids []*bid) (all []contender) {
 }
 
 // share is the part of the scarcer budget of the whole cluster that a cost takes.
-func (r *round) share(cost telemetry.Budget) float64 {
+func (r *planRound) share(cost telemetry.Budget) float64 {
 	return max(float64(cost.Bytes)/float64(max(r.budget.Bytes, 1)), float64(cost.Upkeep)/float64(max(r.budget.Upkeep, 1)))
 }
 
 // worth is the work saved each second per share of the budget. A place in the plan is itself a small share, which grows as the plan fills.
-func (r *round) worth(savesPerSecond float64, cost telemetry.Budget) float64 {
+func (r *planRound) worth(savesPerSecond float64, cost telemetry.Budget) float64 {
 	return savesPerSecond / max(r.share(cost), float64(len(r.plan.All())+1)/MaxSummaries/MaxSummaries)
 }

@@ -140,7 +140,7 @@ func (pl *Planner) Round(wall time.Time, p *plan.Plan, f plan.Fleet) (plan.Delta
 		pl.published = now.Add(-max(wall.Sub(time.UnixMilli(p.History[len(p.History)-1].Time)), 0))
 	}
 	pl.noteStallLocked(now)
-	begin := func() *round {
+	begin := func() *planRound {
 		r := pl.newRound(now, p, f)
 		r.delta.Time = wall.UnixMilli()
 		return r

@@ -196,7 +196,7 @@ func coverage(w plan.Window, t plan.Holding, now int64) Coverage {
 }
 
 // topMisses lists the costliest shapes among the ripe ones and the latest others.
-func (r *round) topMisses() []MissReport {
+func (r *planRound) topMisses() []MissReport {
 	latest := r.wants.unripe.Values()
 	ws := slices.DeleteFunc(append(r.wants.current(r.now), latest[max(len(latest)-1000, 0):]...), func(w *want) bool {
 		return w.Misses == 0 || r.now.Sub(w.recent[0]) > repeatWithin || (w.Doubtful && w.First == w.Last)
@@ -211,7 +211,7 @@ func (r *round) topMisses() []MissReport {
 	return out
 }
 
-func (r *round) why(w *want, l *leaf.Leaf) string {
+func (r *planRound) why(w *want, l *leaf.Leaf) string {
 	switch policy := r.plan.Policy; {
 	case policy.Forbids(l):
 		return "an operator has forbidden its summary"

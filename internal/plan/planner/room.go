@@ -31,8 +31,8 @@ type claim struct {
 	amount int64
 }
 
-// room is what the active summaries take of each resource, or will once they are warm.
-type room struct {
+// capacity is what the active summaries take of each resource, or will once they are warm.
+type capacity struct {
 	used, limit []int64
 	short       int // how many resources are over their limits
 
@@ -43,8 +43,8 @@ type room struct {
 	slots    []int64      // all 0 between calls
 }
 
-func (r *round) newRoom() *room {
-	rm := &room{
+func (r *planRound) newCapacity() *capacity {
+	rm := &capacity{
 		used: make([]int64, firstNode), limit: []int64{upkeepTime: int64(r.budget.Upkeep), planPlaces: MaxSummaries, definitions: r.roomForDefinitions()},
 		fleet: r.fleet.Map, nodes: make([]cluster.ID, firstNode), accounts: make([]*account, firstNode),
 	}
@@ -90,15 +90,15 @@ func (r *round) newRoom() *room {
 }
 
 // roomForDefinitions is an eighth of the controller's memory, or half of the smallest node's budget if that is less.
-func (r *round) roomForDefinitions() int64 {
+func (r *planRound) roomForDefinitions() int64 {
 	if r.cfg.Memory == 0 {
 		return math.MaxInt64 / 2
 	}
-	room := r.cfg.Memory / 8
+	capacity := r.cfg.Memory / 8
 	for _, a := range r.accounts {
-		room = min(room, a.budget.Bytes/2)
+		capacity = min(capacity, a.budget.Bytes/2)
 	}
-	return room
+	return capacity
 }
 
 func heavyBytes(l *leaf.Leaf) int64 {
@@ -125,7 +125,7 @@ func (pl *Planner) fullestLocked() (fullest cluster.ID, share float64) {
 
 // claims returns what a summary takes, with its nodes' memory from index firstNode on. A node that has not measured it gets
 // an even share of cost for each shard.
-func (rm *room) claims(l *leaf.Leaf, id plan.ID, cost telemetry.Budget) []claim {
+func (rm *capacity) claims(l *leaf.Leaf, id plan.ID, cost telemetry.Budget) []claim {
 	shards, slots := rm.fleet.ShardsFor(l.Matchers), int64(0)
 	claims := append(make([]claim, 0, int(firstNode)+min(2*len(shards), len(rm.used))), claim{upkeepTime, int64(cost.Upkeep)}, claim{planPlaces, 1}, claim{definitions, heavyBytes(l)})
 	for _, shard := range shards {
@@ -149,10 +149,10 @@ func (rm *room) claims(l *leaf.Leaf, id plan.ID, cost telemetry.Budget) []claim 
 	return claims
 }
 
-func (rm *room) lacks(res resource) bool { return rm.used[res] > rm.limit[res] }
+func (rm *capacity) lacks(res resource) bool { return rm.used[res] > rm.limit[res] }
 
 // charge adds claims, or with a sign of -1 takes them back.
-func (rm *room) charge(claims []claim, sign int64) {
+func (rm *capacity) charge(claims []claim, sign int64) {
 	for _, c := range claims {
 		was := rm.lacks(c.resource)
 		rm.used[c.resource] += sign * c.amount
@@ -163,12 +163,12 @@ func (rm *room) charge(claims []claim, sign int64) {
 }
 
 // eases reports whether taking claims back would give room where it is lacking.
-func (rm *room) eases(claims []claim) bool {
+func (rm *capacity) eases(claims []claim) bool {
 	return slices.ContainsFunc(claims, func(c claim) bool { return c.amount > 0 && rm.lacks(c.resource) })
 }
 
 // refuser returns a resource that cannot take its claim, even with this share of its limit added.
-func (rm *room) refuser(claims []claim, slack float64) (resource, bool) {
+func (rm *capacity) refuser(claims []claim, slack float64) (resource, bool) {
 	for _, c := range claims {
 		if c.amount > 0 && float64(rm.used[c.resource]+c.amount) > float64(rm.limit[c.resource])*(1+slack) {
 			return c.resource, true
@@ -178,7 +178,7 @@ func (rm *room) refuser(claims []claim, slack float64) (resource, bool) {
 }
 
 // tightMetrics returns a test of whether a metric's summaries can claim a resource that is lacking now.
-func (rm *room) tightMetrics() func(*leaf.Leaf) bool {
+func (rm *capacity) tightMetrics() func(*leaf.Leaf) bool {
 	everywhere, tight, known := rm.lacks(upkeepTime) || rm.lacks(planPlaces) || rm.lacks(definitions), make([]bool, len(rm.warm)), map[string]bool{}
 	for shard, nodes := range rm.warm {
 		tight[shard] = slices.ContainsFunc(nodes, rm.lacks)
@@ -197,7 +197,7 @@ func ofMetric(name string) []*labels.Matcher {
 	return []*labels.Matcher{{Type: labels.MatchEqual, Name: model.MetricNameLabel, Value: name}}
 }
 
-func (rm *room) describe(res resource) string {
+func (rm *capacity) describe(res resource) string {
 	switch res {
 	case upkeepTime:
 		return "the budget for upkeep"

@@ -16,8 +16,8 @@ import (
 // fewGroups is how many stored groups a query may merge before a summary of its own is worth having.
 const fewGroups = 2000
 
-// round builds one delta.
-type round struct {
+// planRound builds one delta.
+type planRound struct {
 	*Planner
 	now   time.Time
 	plan  *plan.Plan
@@ -33,8 +33,8 @@ type round struct {
 	counted      int // changes from before the present phase
 }
 
-func (pl *Planner) newRound(now time.Time, p *plan.Plan, f plan.Fleet) *round {
-	r := &round{
+func (pl *Planner) newRound(now time.Time, p *plan.Plan, f plan.Fleet) *planRound {
+	r := &planRound{
 		Planner: pl, now: now, plan: p, fleet: f, delta: p.Next(now.UnixMilli()),
 		states: map[plan.ID]plan.State{}, gone: map[plan.ID]bool{}, misjudged: misjudged{},
 	}
@@ -63,7 +63,7 @@ func (pl *Planner) newRound(now time.Time, p *plan.Plan, f plan.Fleet) *round {
 }
 
 // follow makes the changes that demand and the passing of time call for.
-func (r *round) follow() {
+func (r *planRound) follow() {
 	if r.plan.Policy.Frozen {
 		r.finishForbidden()
 		return
@@ -77,35 +77,35 @@ func (r *round) follow() {
 	r.admit()
 }
 
-func (r *round) changesAnything() bool { return len(r.delta.Changes) > 0 || r.delta.Reason != "" }
+func (r *planRound) changesAnything() bool { return len(r.delta.Changes) > 0 || r.delta.Reason != "" }
 
-func (r *round) finish() (plan.Delta, bool) {
+func (r *planRound) finish() (plan.Delta, bool) {
 	r.made = r.delta
 	return r.delta, true
 }
 
 // spent reports whether the present phase has made all the changes that it may.
-func (r *round) spent() bool { return len(r.delta.Changes)-r.counted >= MaxChanges }
+func (r *planRound) spent() bool { return len(r.delta.Changes)-r.counted >= MaxChanges }
 
-func (r *round) state(s *plan.Summary) plan.State {
+func (r *planRound) state(s *plan.Summary) plan.State {
 	if state, ok := r.states[s.ID]; ok {
 		return state
 	}
 	return s.State
 }
 
-func (r *round) change(kind plan.Kind, s *plan.Summary, reason string) {
+func (r *planRound) change(kind plan.Kind, s *plan.Summary, reason string) {
 	r.delta.Changes = append(r.delta.Changes, plan.Change{Kind: kind, ID: s.ID, Reason: reason})
 }
 
-func (r *round) add(l *leaf.Leaf, w plan.Window, cost telemetry.Budget, reason string) *plan.Summary {
+func (r *planRound) add(l *leaf.Leaf, w plan.Window, cost telemetry.Budget, reason string) *plan.Summary {
 	s := &plan.Summary{ID: r.delta.Add(r.plan, l, w, reason), Leaf: l, Window: w}
 	r.added.Add(s)
 	r.usageOf(s.ID, r.now).estimate = cost
 	return s
 }
 
-func (r *round) drain(s *plan.Summary, reason string) {
+func (r *planRound) drain(s *plan.Summary, reason string) {
 	r.change(plan.Drain, s, reason)
 	r.states[s.ID] = plan.Draining
 	u := r.usage[s.ID]
@@ -118,12 +118,12 @@ func (r *round) drain(s *plan.Summary, reason string) {
 }
 
 // evict drains a summary whose room is needed.
-func (r *round) evict(s *plan.Summary, reason string) {
+func (r *planRound) evict(s *plan.Summary, reason string) {
 	r.drain(s, reason)
 	r.usage[s.ID].evicted = true
 }
 
-func (r *round) revive(s *plan.Summary, reason string) {
+func (r *planRound) revive(s *plan.Summary, reason string) {
 	r.change(plan.Revive, s, reason)
 	r.states[s.ID] = plan.Active
 	u := r.usage[s.ID]
@@ -133,7 +133,7 @@ func (r *round) revive(s *plan.Summary, reason string) {
 }
 
 // standsFor reports whether s makes a summary of l over w needless.
-func (r *round) standsFor(s *plan.Summary, l *leaf.Leaf, w plan.Window) bool {
+func (r *planRound) standsFor(s *plan.Summary, l *leaf.Leaf, w plan.Window) bool {
 	if !s.Window.Contains(w) {
 		return false
 	}
@@ -148,7 +148,7 @@ func (r *round) standsFor(s *plan.Summary, l *leaf.Leaf, w plan.Window) bool {
 }
 
 // find returns a summary in the given state that stands for l over w, or nil.
-func (r *round) find(l *leaf.Leaf, w plan.Window, state plan.State) *plan.Summary {
+func (r *planRound) find(l *leaf.Leaf, w plan.Window, state plan.State) *plan.Summary {
 	for s := range r.serving(l) {
 		if r.state(s) == state && !r.gone[s.ID] && r.standsFor(s, l, w) {
 			return s
@@ -158,7 +158,7 @@ func (r *round) find(l *leaf.Leaf, w plan.Window, state plan.State) *plan.Summar
 }
 
 // serving yields the summaries that serve l, with those that the delta adds.
-func (r *round) serving(l *leaf.Leaf) iter.Seq[*plan.Summary] {
+func (r *planRound) serving(l *leaf.Leaf) iter.Seq[*plan.Summary] {
 	return func(yield func(*plan.Summary) bool) {
 		for s := range r.plan.Serving(l) {
 			if !yield(s) {
@@ -170,7 +170,7 @@ func (r *round) serving(l *leaf.Leaf) iter.Seq[*plan.Summary] {
 }
 
 // appliedEverywhere returns the newest version that all live members have.
-func (r *round) appliedEverywhere() uint64 {
+func (r *planRound) appliedEverywhere() uint64 {
 	applied := r.plan.Version
 	for _, v := range r.fleet.Applied {
 		applied = min(applied, v)
@@ -179,7 +179,7 @@ func (r *round) appliedEverywhere() uint64 {
 }
 
 // retire drains what is unused or replaced, and deletes what has drained.
-func (r *round) retire() {
+func (r *planRound) retire() {
 	applied := r.appliedEverywhere()
 	var warm []*plan.Summary // since the last round
 	for _, s := range r.plan.All() {
@@ -193,7 +193,7 @@ func (r *round) retire() {
 			r.drain(s, fmt.Sprintf("unused for %s", model.Duration(u.idleLife(s.Window))))
 		case !u.succeeded && r.warmEverywhere(s, r.fleet.Map):
 			u.succeeded, warm = true, append(warm, s)
-		case !s.Pinned && r.now.Sub(u.reviewed) > u.patience():
+		case !s.Pinned && r.now.Sub(u.reviewed) > u.timeout():
 			u.shrinking = u.oversized(warmCopies(r.fleet.Map))
 			if u.shrinking {
 				r.drain(s, "its few remaining queries read a small part of it, and get summaries of their own")
@@ -207,7 +207,7 @@ func (r *round) retire() {
 }
 
 // finishForbidden is all that a frozen plan retires, since an operator has asked for it.
-func (r *round) finishForbidden() {
+func (r *planRound) finishForbidden() {
 	applied := r.appliedEverywhere()
 	for _, s := range r.plan.All() {
 		if s.State == plan.Draining && !r.spent() && r.plan.Policy.Touches(s.Leaf) {
@@ -223,15 +223,15 @@ func (u *usage) idleLife(w plan.Window) time.Duration {
 	if u.removals == 0 && w.Step > 0 && w.Until == 0 && w.Span <= shortRange.Milliseconds() && u.total().Series >= manySeries {
 		return repeatWithin
 	}
-	return u.patience()
+	return u.timeout()
 }
 
-// patience is the usual idle life, and the time between reviews. It doubles each time that the same summary has had to come back.
-func (u *usage) patience() time.Duration { return patienceAfter(u.removals) }
+// timeout is the usual idle life, and the time between reviews. It doubles each time that the same summary has had to come back.
+func (u *usage) timeout() time.Duration { return timeoutAfter(u.removals) }
 
-func patienceAfter(removals int) time.Duration { return MinLife << min(removals, 4) }
+func timeoutAfter(removals int) time.Duration { return MinLife << min(removals, 4) }
 
-func (r *round) finishDraining(s *plan.Summary, u *usage, applied uint64) {
+func (r *planRound) finishDraining(s *plan.Summary, u *usage, applied uint64) {
 	wanted := u.used.After(u.drained)
 	if u.shrinking {
 		wanted = r.now.Sub(u.used) < repeatWithin
@@ -248,7 +248,7 @@ func (r *round) finishDraining(s *plan.Summary, u *usage, applied uint64) {
 
 // drainPredecessors is the break of make before break. It goes by the old summaries, since a plan can list what
 // serves a leaf but not what a leaf serves.
-func (r *round) drainPredecessors(warm []*plan.Summary) {
+func (r *planRound) drainPredecessors(warm []*plan.Summary) {
 	var successors plan.Index
 	for _, s := range warm {
 		successors.Add(s)

@@ -11,7 +11,7 @@ import (
 // steering carries out one pin, unpin, forbid or allow. Several queries can have the same leaf, so the plan says whose each
 // pin and forbid is, and a command takes back only its own.
 type steering struct {
-	*round
+	*planRound
 	reason string
 	pins   map[plan.ID]plan.Owners // that the delta sets
 }

@@ -61,7 +61,7 @@ func (u *usage) unused(now time.Time) bool {
 }
 
 // overran reports whether it costs several times what it was admitted on.
-func (r *round) overran(u *usage) bool {
+func (r *planRound) overran(u *usage) bool {
 	const factor = 4
 	return u.estimate.Bytes > 0 && r.share(u.cost()) > factor*max(r.share(u.estimate), 1.0/MaxSummaries)
 }

@@ -58,14 +58,14 @@ func (k *Keeper) runsWith(first *run, sc *scratch) []*run {
 	}
 	// A pass selects by the matchers that all its runs have. It is not worth selecting the whole metric for a few of its series.
 	few := members < int64(p.feed.roster.size()/8)
-	room := min(maxPassBytes, k.Budget()/3) - first.bytes()
+	capacity := min(maxPassBytes, k.Budget()/3) - first.bytes()
 	for _, q := range alike {
 		widens := slices.ContainsFunc(s.leaf.Matchers, func(m *labels.Matcher) bool { return !hasMatcher(q.summary.leaf.Matchers, m) })
-		if room <= 0 || (few && widens) || !q.warming.TryLock() {
+		if capacity <= 0 || (few && widens) || !q.warming.TryLock() {
 			continue
 		}
 		if r := k.join(q, first, sc); r != nil {
-			runs, room = append(runs, r), room-r.bytes()
+			runs, capacity = append(runs, r), capacity-r.bytes()
 		} else {
 			q.warming.Unlock()
 		}
@@ -132,7 +132,7 @@ func finishRuns(runs []*run, sc *scratch) {
 	for _, r := range runs {
 		if r.wanted() {
 			r.noteCells(1)
-			r.install(r.slabs(r.part.summary.shelf, sc.pause))
+			r.install(r.slabs(r.part.summary.spillFile, sc.pause))
 		}
 	}
 }

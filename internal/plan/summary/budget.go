@@ -14,9 +14,9 @@ const (
 	lastRetry  = 30 * 60_000
 )
 
-// plannerPatience is how long a node a little over its limit waits for the planner to make room. Only the planner knows what each
+// plannerTimeout is how long a node a little over its limit waits for the planner to make room. Only the planner knows what each
 // summary saves, and what one node drops is kept in vain by all the others.
-const plannerPatience = 25_000
+const plannerTimeout = 25_000
 
 type eviction struct {
 	out     bool // it is not kept at present
@@ -44,16 +44,16 @@ func (k *Keeper) enforceBudget(st *state) bool {
 	if !k.overBudget() {
 		k.fitted = now
 	} else {
-		urgent := now-k.fitted > plannerPatience || k.bytes.Load() > k.Budget()-k.Budget()/12
+		urgent := now-k.fitted > plannerTimeout || k.bytes.Load() > k.Budget()-k.Budget()/12
 		return k.evict(st, k.bytes.Load()-k.limit()+k.limit()/32, urgent)
 	}
-	room, acted := k.limit()-k.bytes.Load(), false
+	capacity, acted := k.limit()-k.bytes.Load(), false
 	for id, e := range k.evictions {
 		switch need := e.bytes; {
 		case st.plan != nil && !st.plan.Has(id):
 			delete(k.evictions, id)
-		case e.out && e.retryAt <= st.clock.Load() && need <= room && !st.drains(id):
-			e.out, room, acted = false, room-need, true
+		case e.out && e.retryAt <= st.clock.Load() && need <= capacity && !st.drains(id):
+			e.out, capacity, acted = false, capacity-need, true
 			k.evictions[id] = e
 		}
 	}

@@ -20,7 +20,7 @@ func TestANodeALittleOverItsLimitWaitsForThePlanner(t *testing.T) {
 	require.True(t, w.overBudget())
 	require.Empty(t, w.evictions)
 
-	w.fitted -= plannerPatience + 1
+	w.fitted -= plannerTimeout + 1
 	w.tick(t.Context())
 	require.True(t, w.evictions[id].out)
 	require.Zero(t, w.Bytes())
@@ -43,7 +43,7 @@ func dashboard() *leaf.Leaf { return filtered(sumOf(true), nil, equal("pod", pod
 
 // overdraw makes the node give up a little, and at once.
 func (w *world) overdraw() {
-	w.cfg.Budget, w.fitted = (w.Bytes()-10)*6/5, w.now()-plannerPatience-1
+	w.cfg.Budget, w.fitted = (w.Bytes()-10)*6/5, w.now()-plannerTimeout-1
 	w.tick(w.Context())
 }
 

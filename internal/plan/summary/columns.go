@@ -32,8 +32,8 @@ type expression struct {
 	reach  int64
 }
 
-// column is one expression's values at one time, by number. Only the pages that have any exist.
-type column struct {
+// stepValues is one expression's values at one time, by number. Only the pages that have any exist.
+type stepValues struct {
 	expression unique.Handle[expression]
 	at         int64
 	pages      []*page
@@ -71,7 +71,7 @@ func (p *page) histogram(n int32) *histogram.FloatHistogram {
 }
 
 // put stores h, which must never change, or else v.
-func (c *column) put(n int32, v float64, h *histogram.FloatHistogram, final bool) {
+func (c *stepValues) put(n int32, v float64, h *histogram.FloatHistogram, final bool) {
 	p := c.ensure(n)
 	if h != nil && p.histograms == nil {
 		p.histograms = new([pageLen]*histogram.FloatHistogram)
@@ -88,14 +88,14 @@ func (c *column) put(n int32, v float64, h *histogram.FloatHistogram, final bool
 }
 
 // find returns the page of a series, or nil. c may be nil.
-func (c *column) find(n int32) *page {
+func (c *stepValues) find(n int32) *page {
 	if i := uint32(n) / pageLen; c != nil && i < uint32(len(c.pages)) {
 		return c.pages[i]
 	}
 	return nil
 }
 
-func (c *column) ensure(n int32) *page {
+func (c *stepValues) ensure(n int32) *page {
 	if p := c.find(n); p != nil {
 		return p
 	}
@@ -107,7 +107,7 @@ func (c *column) ensure(n int32) *page {
 	return c.pages[i]
 }
 
-func (c *column) bytes() int {
+func (c *stepValues) bytes() int {
 	return int(unsafe.Sizeof(*c)) + sizeOf(c.pages) + c.held
 }
 
@@ -124,17 +124,17 @@ func (r *roster) forgetLocked(n int32, from int64) {
 }
 
 // columnsLocked appends the column of each step of g. One that does not exist is nil, unless create is set.
-func (r *roster) columnsLocked(dst []*column, e unique.Handle[expression], g leaf.Grid, create bool) []*column {
+func (r *roster) columnsLocked(dst []*stepValues, e unique.Handle[expression], g leaf.Grid, create bool) []*stepValues {
 	for j := range g.N {
 		at := g.At(j)
-		i, _ := slices.BinarySearchFunc(r.columns, at, func(c *column, at int64) int { return cmp.Compare(at, c.at) })
+		i, _ := slices.BinarySearchFunc(r.columns, at, func(c *stepValues, at int64) int { return cmp.Compare(at, c.at) })
 		for i < len(r.columns) && r.columns[i].at == at && r.columns[i].expression != e {
 			i++
 		}
 		switch {
 		case i < len(r.columns) && r.columns[i].at == at:
 		case create:
-			r.columns = slices.Insert(r.columns, i, &column{expression: e, at: at})
+			r.columns = slices.Insert(r.columns, i, &stepValues{expression: e, at: at})
 		default:
 			dst = append(dst, nil)
 			continue
@@ -165,7 +165,7 @@ func (r *roster) noteInstant(s *summary, at, now int64) bool {
 }
 
 // dropColumns forgets the columns for which drop, which is called under the roster's lock, is true.
-func (r *roster) dropColumns(drop func(*column) bool) {
+func (r *roster) dropColumns(drop func(*stepValues) bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.columns = slices.DeleteFunc(r.columns, drop)

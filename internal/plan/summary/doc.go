@@ -15,7 +15,7 @@
 // costs its own evaluation, and not its group's. Steps become dirty only if an ended series resumes, a sample is stored out of
 // order, or the retention floor passes.
 //
-// The newest pane is a table. Older ones are packed into slabs, which move to a file (slab.go, shelf.go).
+// The newest pane is a table. Older ones are packed into slabs, which move to a file (slab.go, spill file.go).
 //
 // A dead series is a member only while it reaches an open step. After that it has no state, and counts as having the part's
 // watermark. So backfill and repair select their series from the store (run.go).
@@ -27,5 +27,5 @@
 // A summary with no series on a shard has no part there. A restarted node recomputes while the other warm replica answers,
 // helped by what a clean stop has saved (save.go).
 //
-// Lock order: part.mu, feed.mu, roster.mu, the store's; part.mu, shelf.mu. warmer.mu is taken with none held.
+// Lock order: part.mu, feed.mu, roster.mu, the store's; part.mu, spill file.mu. warmer.mu is taken with none held.
 package summary

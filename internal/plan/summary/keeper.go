@@ -47,9 +47,9 @@ type Config struct {
 	Cores   *sched.Cores     // by default the process'
 	// File is where Save writes, and where New looks for what the same Build has saved.
 	File, Build string
-	// Shelf is a file for old stored steps, of up to ShelfBytes. With none, all stay in memory.
-	Shelf      string
-	ShelfBytes int64
+	// SpillFile is a file for old stored steps, of up to SpillBytes. With none, all stay in memory.
+	SpillFile  string
+	SpillBytes int64
 	// BackfillLimit is for tests of young summaries. If set, backfill goes only this far back
 	// from where a summary went live: 0 turns it off. It is asked again every few seconds.
 	BackfillLimit func() time.Duration
@@ -73,7 +73,7 @@ type Keeper struct {
 	slowTime   allowance
 	runs       *semaphore.Weighted // bytes of the runs of backfill that are under way
 	savings    savings
-	shelf      *shelf
+	spillFile  *spillFile
 	opened     int64
 	guard      *contain.Guard
 	metrics    *metrics
@@ -128,9 +128,9 @@ func newKeeper(cfg Config) *Keeper {
 	if err := k.savings.open(cfg.File, cfg.Build); err != nil {
 		cfg.Logger.Warn("computing the summaries whose saved steps cannot be read", "err", err)
 	}
-	if cfg.Shelf != "" {
+	if cfg.SpillFile != "" {
 		var err error
-		if k.shelf, err = openShelf(cfg.Shelf, cfg.ShelfBytes); err != nil {
+		if k.spillFile, err = openSpillFile(cfg.SpillFile, cfg.SpillBytes); err != nil {
 			cfg.Logger.Warn("summaries keep all their steps in memory", "err", err)
 		}
 	}
@@ -146,7 +146,7 @@ func (k *Keeper) Close() {
 	}
 	k.running.Wait()
 	k.savings.close()
-	_ = k.shelf.close() // The next start empties it.
+	_ = k.spillFile.close() // The next start empties it.
 }
 
 func (k *Keeper) run(ctx context.Context) {
@@ -181,7 +181,7 @@ func (k *Keeper) tick(ctx context.Context) {
 	st := k.reconcile()
 	k.visitDue(ctx, st)
 	k.accountUpkeep(st)
-	k.shelf.trim()
+	k.spillFile.trim()
 	if st.clock.Load()-k.opened > savedFor {
 		k.savings.close()
 	}

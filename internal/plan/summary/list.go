@@ -8,7 +8,7 @@ type list struct {
 	high []uint16 // nil, or parallel to low
 }
 
-func newList(room int) list { return list{low: make([]uint16, 0, room)} }
+func newList(capacity int) list { return list{low: make([]uint16, 0, capacity)} }
 
 func (l *list) len() int   { return len(l.low) }
 func (l *list) bytes() int { return sizeOf(l.low) + sizeOf(l.high) }

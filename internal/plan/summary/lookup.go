@@ -59,7 +59,7 @@ func (r *roster) lookUp(s *summary, numbers []int32, g leaf.Grid, w wish, sc *sc
 	if s.shares && g.N <= maxColumnSteps {
 		sc.columns = r.columnsLocked(sc.columns, s.expression, g, w.keep)
 	}
-	if !slices.ContainsFunc(sc.columns, func(c *column) bool { return c != nil }) {
+	if !slices.ContainsFunc(sc.columns, func(c *stepValues) bool { return c != nil }) {
 		sc.columns = sc.columns[:0]
 	}
 	sc.takeFinal(numbers)
@@ -105,10 +105,10 @@ func (r *roster) lookUp(s *summary, numbers []int32, g leaf.Grid, w wish, sc *sc
 func (sc *scratch) takeFinal(numbers []int32) {
 	rest, places, steps := sc.rest[:0], sc.places[:0], len(sc.columns)
 	var (
-		room  [maxColumnSteps]*page
-		final uint64
+		capacity [maxColumnSteps]*page
+		final    uint64
 	)
-	pages, current := room[:steps], int32(-1)
+	pages, current := capacity[:steps], int32(-1)
 	for k, n := range numbers {
 		if n/pageLen != current && steps > 0 {
 			current, final = n/pageLen, ^uint64(0)
@@ -157,7 +157,7 @@ func (sc *scratch) takeKnown(out []float64, place, n int32, e *entry) (from, to 
 func (e *entry) finalAt(t int64) bool { return e.seen >= t || e.is(ended) }
 
 // remember stores the values of the missing series, each at the steps of the columns given, unless they may be outdated.
-func (r *roster) remember(series []missing, columns []*column, values []float64, version uint64) {
+func (r *roster) remember(series []missing, columns []*stepValues, values []float64, version uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if version != r.version {

@@ -22,8 +22,8 @@ func newMetrics(reg prometheus.Registerer, k *Keeper) *metrics {
 	gauge("tidemark_node_summaries_refused", "Summaries of the plan that this node does not keep, mostly for lack of memory.",
 		func() int64 { return int64(len(k.state.Load().refused)) })
 	gauge("tidemark_node_summary_bytes", "Memory held by summaries.", k.bytes.Load)
-	if k.shelf != nil {
-		gauge("tidemark_node_summary_file_bytes", "Old steps of summaries that are on disk and not in memory.", k.shelf.used.Load)
+	if k.spillFile != nil {
+		gauge("tidemark_node_summary_file_bytes", "Old steps of summaries that are on disk and not in memory.", k.spillFile.used.Load)
 	}
 	gauge("tidemark_node_summary_budget_bytes", "Memory that summaries may hold.", k.Budget)
 	gauge("tidemark_node_summary_jobs", "Warm-up and repair jobs that are waiting.", func() int64 { return int64(k.warmer.len() + k.slowWarmer.len()) })

@@ -62,7 +62,7 @@ func (f *feed) followLocked() bool {
 		f.tellLocked(w.Series, news{kind: rewritten, from: w.MinT, to: w.MaxT}, sc)
 	}
 	if floor := sh.Floor(); floor > f.floor {
-		f.roster.dropColumns(func(c *column) bool { return c.at-c.expression.Value().reach < floor })
+		f.roster.dropColumns(func(c *stepValues) bool { return c.at-c.expression.Value().reach < floor })
 		if !f.tellCutLocked(floor, sc) {
 			f.lost.Store(true)
 			return false

@@ -93,7 +93,7 @@ func (p *part) installLocked(slabs []*slab, groups *partial.Table, last int64) {
 
 func (p *part) addSlabLocked(sl *slab) {
 	if len(sl.records) == 0 || p.stage == released {
-		p.summary.shelf.release(sl.extent)
+		p.summary.spillFile.release(sl.extent)
 		return
 	}
 	i, _ := search(p.slabs, sl.start+1)
@@ -105,7 +105,7 @@ func (p *part) dropSlabsLocked(drop func(*slab) bool) {
 		if !drop(sl) {
 			return false
 		}
-		p.summary.shelf.release(sl.extent)
+		p.summary.spillFile.release(sl.extent)
 		p.edits++
 		return true
 	})

@@ -50,7 +50,7 @@ func (r *roster) want(s *summary, numbers []int32, at int64, sc *scratch) {
 }
 
 // preparing returns the columns that are being prepared, each with the summary to do it by.
-func (r *roster) preparing() (columns []*column, by []*summary, series int) {
+func (r *roster) preparing() (columns []*stepValues, by []*summary, series int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, c := range r.columns {
@@ -81,12 +81,12 @@ func (r *roster) prepare(sc *scratch) (busy bool, err error) {
 const prepareBatch = 8 * pageLen
 
 // observeExpected observes the series in some pages of the columns that should have a new sample by now.
-func (r *roster) observeExpected(columns []*column, pages span, sc *scratch) {
+func (r *roster) observeExpected(columns []*stepValues, pages span, sc *scratch) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	sc.numbers = sc.numbers[:0]
 	for page := int(pages.from); page < int(pages.to); page++ {
-		i := slices.IndexFunc(columns, func(c *column) bool { return page < len(c.pages) && c.pages[page] != nil })
+		i := slices.IndexFunc(columns, func(c *stepValues) bool { return page < len(c.pages) && c.pages[page] != nil })
 		for n := page * pageLen; i >= 0 && n < min((page+1)*pageLen, len(r.entries)); n++ {
 			if e := &r.entries[n]; e.seen < columns[i].at && e.expected(soonest(columns, e.seen), sc.now) {
 				sc.numbers = append(sc.numbers, int32(n))
@@ -97,7 +97,7 @@ func (r *roster) observeExpected(columns []*column, pages span, sc *scratch) {
 }
 
 // soonest returns the time of the first of some columns that is after t. There must be one.
-func soonest(columns []*column, t int64) int64 {
+func soonest(columns []*stepValues, t int64) int64 {
 	i := len(columns) - 1
 	for columns[i].at <= t {
 		i--
@@ -115,7 +115,7 @@ func (e *entry) expected(step, now int64) bool {
 	return next+usualDelay <= now || (next <= step && step <= now) // Reads are waiting for that one.
 }
 
-func (r *roster) prepareSome(c *column, s *summary, pages span, sc *scratch) error {
+func (r *roster) prepareSome(c *stepValues, s *summary, pages span, sc *scratch) error {
 	version := r.pickPending(c, s, pages, sc)
 	if len(sc.missing) == 0 {
 		return nil
@@ -123,13 +123,13 @@ func (r *roster) prepareSome(c *column, s *summary, pages span, sc *scratch) err
 	values, err := sc.evalMissing(s, nil, leaf.Instant(c.at), nil, func(i int, steps *partial.Steps) { sc.missing[i].noteOdd(steps, true) })
 	r.noteOdd(sc)
 	if err == nil {
-		r.remember(sc.missing, []*column{c}, values, version)
+		r.remember(sc.missing, []*stepValues{c}, values, version)
 	}
 	return err
 }
 
 // pickPending lists in sc.missing the pending series that are not expected to get another sample up to the column's time.
-func (r *roster) pickPending(c *column, s *summary, pages span, sc *scratch) (version uint64) {
+func (r *roster) pickPending(c *stepValues, s *summary, pages span, sc *scratch) (version uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	sc.missing, sc.missingIDs, sc.hints = sc.missing[:0], sc.missingIDs[:0], sc.hints[:0]

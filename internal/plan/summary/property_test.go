@@ -279,7 +279,7 @@ func TestSummaryEqualsScanEqualsPrometheus(t *testing.T) {
 			h.finishRuns()
 			h.settle()
 			require.Zero(t, h.bytes.Load(), "memory is still charged with an empty plan")
-			require.Zero(t, h.shelf.end, "the shelf is still in use")
+			require.Zero(t, h.spillFile.end, "the shelf is still in use")
 		})
 	}
 }

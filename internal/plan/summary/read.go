@@ -98,7 +98,7 @@ func (r *reader) readFeed(ctx context.Context, f *feed, sc *scratch, t *partial.
 	p.noteCall(r.now)
 	sc.of = r.summary
 	v := visit{reader: r, ctx: ctx, part: p, sc: sc, out: t, statement: a}
-	if err = v.run(); errors.Is(err, errShelf) {
+	if err = v.run(); errors.Is(err, errSpillFile) {
 		r.keeper.check(p, err)
 	}
 	if a.Status == shardapi.NotCovered && r.onGrid && p.cold.Load() {

@@ -106,7 +106,7 @@ func (k *Keeper) restore(p *part, oldest int64, sc *scratch) bool {
 	}
 	defer func() {
 		for _, sl := range slabs {
-			k.shelf.release(sl.extent)
+			k.spillFile.release(sl.extent)
 		}
 	}()
 	if err != nil {
@@ -165,7 +165,7 @@ func (p *part) loadSlabs(saved []byte, wanted span, sc *scratch) (slabs []*slab,
 				}
 			}
 		}
-		slabs = append(slabs, b.finish(s.shelfFor(pane)))
+		slabs = append(slabs, b.finish(s.spillFileFor(pane)))
 		sc.pause()
 	}
 	return slabs, groups, r.Err()

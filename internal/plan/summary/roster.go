@@ -30,7 +30,7 @@ type roster struct {
 	unheld  int        // numbers in use that nothing holds
 	births  uint32     // of new series, as told by the feed
 
-	columns  []*column // the latest first
+	columns  []*stepValues // the latest first
 	pasts    []*pasts
 	instants map[unique.Handle[expression]]instantUse
 	// version changes whenever a value may change though its series' seen does not.

@@ -72,8 +72,8 @@ func (r *run) bytes() int64 {
 
 func (r *run) wanted() bool { return r.err == nil && !r.part.summary.gone.Load() }
 
-// slabs packs the result, with the rows of the table for groups. Unless to is nil, it shelves the old panes.
-func (r *run) slabs(to *shelf, between func()) (slabs []*slab) {
+// slabs packs the result, with the rows of the table for groups. Unless to is nil, it spills the old panes.
+func (r *run) slabs(to *spillFile, between func()) (slabs []*slab) {
 	const few = 64
 	s, all := r.part.summary, r.table.Grid()
 	for t := all.Start; all.N > 0 && t <= all.End(); {
@@ -87,7 +87,7 @@ func (r *run) slabs(to *shelf, between func()) (slabs []*slab) {
 			}
 		}
 		if to != nil {
-			to = s.shelfFor(pane)
+			to = s.spillFileFor(pane)
 		}
 		slabs, t = append(slabs, b.finish(to)), pane.At(paneSteps)
 	}

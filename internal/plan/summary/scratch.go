@@ -41,7 +41,7 @@ type scratch struct {
 	ids                         []store.ID
 	pulses                      []store.Pulse
 	progress                    []progress
-	columns                     []*column
+	columns                     []*stepValues
 	histograms                  []knownHistogram
 	one                         partial.Steps
 	missing                     []missing

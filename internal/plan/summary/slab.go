@@ -13,16 +13,16 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// slab is packed steps of one pane's times, in memory or on the shelf. A pane may have several, which add up. The bytes never
+// slab is packed steps of one pane's times, in memory or in the spill file. A pane may have several, which add up. The bytes never
 // change, and have no labels and no pointers.
 type slab struct {
 	start   int64
 	texts   []string
 	records []record // by group
-	data    []byte   // nil once it is on the shelf
+	data    []byte   // nil once it is in the spill file
 	extent  extent
 	size    int64
-	offered bool   // to the shelf
+	offered bool   // to the spill file
 	stamp   uint32 // is in the checksums, so that what an extent held before does not pass
 }
 
@@ -70,8 +70,8 @@ var slabBuffers = sync.Pool{New: func() any { return new(slabBuffer) }}
 func (s *summary) newSlab(pane leaf.Grid) *slabBuilder {
 	b := &slabBuilder{slab: &slab{start: pane.Start}, slabBuffer: slabBuffers.Get().(*slabBuffer)}
 	b.Packing, b.packed, b.records = partial.Packing{Leaf: s.leaf, Grid: pane}, b.packed[:0], b.records[:0]
-	if s.shelf != nil {
-		b.slab.stamp = s.shelf.stamps.Add(1)
+	if s.spillFile != nil {
+		b.slab.stamp = s.spillFile.stamps.Add(1)
 	}
 	return b
 }
@@ -97,16 +97,16 @@ func (b *slabBuilder) end(group int32, at int) {
 	}
 }
 
-// finish returns the slab, which is on the shelf if that takes it. So the caller holds no lock, unless to is nil.
-func (b *slabBuilder) finish(to *shelf) *slab {
+// finish returns the slab, which is in the spill file if that takes it. So the caller holds no lock, unless to is nil.
+func (b *slabBuilder) finish(to *spillFile) *slab {
 	defer slabBuffers.Put(b.slabBuffer)
 	sl := b.slab
 	sl.texts, sl.records, sl.size = b.Texts, slices.Clone(b.records), int64(len(b.packed))
 	slices.SortFunc(sl.records, byGroup)
 	sl.offered = to != nil
-	var shelved bool
-	sl.extent, shelved = to.put(b.packed)
-	if !shelved {
+	var spilled bool
+	sl.extent, spilled = to.put(b.packed)
+	if !spilled {
 		sl.data = slices.Clone(b.packed)
 	}
 	return sl
@@ -115,20 +115,20 @@ func (b *slabBuilder) finish(to *shelf) *slab {
 // slabReader gives a slab's packed groups. The caller holds the lock of its part.
 type slabReader struct {
 	partial.Packing
-	slab  *slab
-	shelf *shelf
-	all   []byte // nil if each record is read by itself
-	buf   *[]byte
+	slab      *slab
+	spillFile *spillFile
+	all       []byte // nil if each record is read by itself
+	buf       *[]byte
 }
 
 // openSlab prepares to read so many records, with the help of a buffer.
 func (s *summary) openSlab(sl *slab, records int, buf *[]byte) (r slabReader, err error) {
 	const callBytes = 4096 // can be copied in the time of a system call
 	grid := leaf.Grid{Start: sl.start, Step: s.window.Step, N: paneSteps}
-	r = slabReader{partial.Packing{Leaf: s.leaf, Grid: grid, Texts: sl.texts}, sl, s.shelf, sl.data, buf}
+	r = slabReader{partial.Packing{Leaf: s.leaf, Grid: grid, Texts: sl.texts}, sl, s.spillFile, sl.data, buf}
 	if sl.data == nil && int64(records)*callBytes >= sl.size {
 		*buf = resize(*buf, int(sl.size))
-		r.all, err = *buf, s.shelf.read(*buf, sl.extent.at)
+		r.all, err = *buf, s.spillFile.read(*buf, sl.extent.at)
 	}
 	return r, err
 }
@@ -140,10 +140,10 @@ func (r *slabReader) read(i int) (b []byte, err error) {
 		b = r.all[rec.at:]
 	} else {
 		*r.buf = resize(*r.buf, int(rec.size)+checksumSize)
-		b, err = *r.buf, r.shelf.read(*r.buf, sl.extent.at+rec.at)
+		b, err = *r.buf, r.spillFile.read(*r.buf, sl.extent.at+rec.at)
 	}
 	if err == nil && sl.data == nil && wire.Checksum(b[:rec.size])+sl.stamp != binary.LittleEndian.Uint32(b[rec.size:]) {
-		err = fmt.Errorf("%w: they are damaged", errShelf)
+		err = fmt.Errorf("%w: they are damaged", errSpillFile)
 	}
 	return b[:rec.size], err
 }

@@ -201,7 +201,7 @@ func (k *Keeper) summariesOf(st, old *state, defs []*plan.Summary) (list []*summ
 			k.seq++
 			s = newSummary(def, program)
 			s.runBytes = runBytesOf(k.cfg.Budget)
-			s.seq, s.batch, s.clock, s.total, s.shelf, s.slow = k.seq, k.batch, st.clock, &k.bytes, k.shelf, &k.slowTime
+			s.seq, s.batch, s.clock, s.total, s.spillFile, s.slow = k.seq, k.batch, st.clock, &k.bytes, k.spillFile, &k.slowTime
 		}
 		st.summaries[def.ID], list = s, append(list, s)
 	}

@@ -45,11 +45,11 @@ type summary struct {
 	needsLabels bool
 	name        labels.Labels
 
-	batch int           // how many members upkeep takes at a time
-	clock *atomic.Int64 // the time of the last tick; it never goes back
-	slow  *allowance
-	total *atomic.Int64 // the bytes of all summaries
-	shelf *shelf
+	batch     int           // how many members upkeep takes at a time
+	clock     *atomic.Int64 // the time of the last tick; it never goes back
+	slow      *allowance
+	total     *atomic.Int64 // the bytes of all summaries
+	spillFile *spillFile
 
 	runBytes  int64        // that one run of backfill may take
 	cellBytes atomic.Int64 // that runs have lately taken for each group and step

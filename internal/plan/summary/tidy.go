@@ -8,12 +8,12 @@ import (
 	"harborline.example/tidemark/internal/read/shared/partial"
 )
 
-// shelveAfter is how long a pane stays in memory after its last step, while the part is being read. Refreshes ask for steps
+// spillAfter is how long a pane stays in memory after its last step, while the part is being read. Refreshes ask for steps
 // as old as the latest source is late.
-const shelveAfter = 300_000
+const spillAfter = 300_000
 
-// tidyPanesLocked drops the panes before the window, packs those that have ended, and shelves the old. An idle part packs and
-// shelves all. It lets go of the lock now and then.
+// tidyPanesLocked drops the panes before the window, packs those that have ended, and spills the old. An idle part packs and
+// spills all. It lets go of the lock now and then.
 func (p *part) tidyPanesLocked(idle bool, sc *scratch) error {
 	s := p.summary
 	start := s.start()
@@ -23,9 +23,9 @@ func (p *part) tidyPanesLocked(idle bool, sc *scratch) error {
 	p.dropSlabsLocked(func(sl *slab) bool { return expired(sl.start) })
 	for at, more := p.nextPaneLocked(never); more; at, more = p.nextPaneLocked(at + 1) {
 		pane := p.paneOf(at)
-		to := s.shelfFor(pane)
+		to := s.spillFileFor(pane)
 		if idle {
-			to = s.shelf
+			to = s.spillFile
 		} else if pane.End() > p.sealed && s.window.Until == 0 {
 			continue
 		}
@@ -36,10 +36,10 @@ func (p *part) tidyPanesLocked(idle bool, sc *scratch) error {
 	return nil
 }
 
-// shelfFor returns nil unless a pane is old.
-func (s *summary) shelfFor(pane leaf.Grid) *shelf {
-	if pane.End() < s.edge()-shelveAfter {
-		return s.shelf
+// spillFileFor returns nil unless a pane is old.
+func (s *summary) spillFileFor(pane leaf.Grid) *spillFile {
+	if pane.End() < s.edge()-spillAfter {
+		return s.spillFile
 	}
 	return nil
 }
@@ -59,7 +59,7 @@ func (p *part) nextPaneLocked(t int64) (start int64, ok bool) {
 // repackLocked makes one slab of a pane's open table and its newer slabs. It takes an older one only if that is not much larger
 // than those, so that a few late series do not have the whole pane packed again at each step. It gives up if the panes change
 // while it has let go of the lock. to is nil for a pane that stays in memory.
-func (p *part) repackLocked(grid leaf.Grid, to *shelf, sc *scratch) error {
+func (p *part) repackLocked(grid leaf.Grid, to *spillFile, sc *scratch) error {
 	s, start, size := p.summary, grid.Start, int64(0)
 	var table *partial.Table
 	if i, open := search(p.panes, start); open {
@@ -67,12 +67,12 @@ func (p *part) repackLocked(grid leaf.Grid, to *shelf, sc *scratch) error {
 		size = int64(table.Bytes() / 2)
 	}
 	all := overlapping(s, p.slabs, start, start)
-	awaitsShelf := func(sl *slab) bool { return !sl.offered && to.takes(int(sl.size)) }
+	awaitsSpill := func(sl *slab) bool { return !sl.offered && to.takes(int(sl.size)) }
 	first := len(all)
-	for ; first > 0 && (size == 0 || all[first-1].size <= 2*size || slices.ContainsFunc(all[:first], awaitsShelf)); first-- {
+	for ; first > 0 && (size == 0 || all[first-1].size <= 2*size || slices.ContainsFunc(all[:first], awaitsSpill)); first-- {
 		size += all[first-1].size
 	}
-	if table == nil && len(all)-first < 2 && !slices.ContainsFunc(all, awaitsShelf) {
+	if table == nil && len(all)-first < 2 && !slices.ContainsFunc(all, awaitsSpill) {
 		return nil
 	}
 	slabs, edits := slices.Clone(all[first:]), p.edits
@@ -87,7 +87,7 @@ func (p *part) repackLocked(grid leaf.Grid, to *shelf, sc *scratch) error {
 		b.finish(nil)
 	}
 	if !unchanged() {
-		s.shelf.release(b.slab.extent)
+		s.spillFile.release(b.slab.extent)
 		return nil
 	}
 	p.panes = slices.DeleteFunc(p.panes, func(pn pane) bool { return pn.table == table })

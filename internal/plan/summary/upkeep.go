@@ -117,7 +117,7 @@ func (k *Keeper) sealAll(f *feed, due, attentive []*part, sc *scratch) {
 	for _, p := range attentive {
 		users[p.summary.expression] = append(users[p.summary.expression], p)
 	}
-	useless := func(c *column) bool {
+	useless := func(c *stepValues) bool {
 		if c.wantedBy != nil && c.at+linger < c.wantedBy.edge() {
 			c.wantedBy = nil
 		}
@@ -138,7 +138,7 @@ func (k *Keeper) sealAll(f *feed, due, attentive []*part, sc *scratch) {
 		chargeByMembers(due[:n], sc.worker.Worked()-began)
 		due = due[n:]
 		if len(due) > 0 {
-			f.roster.dropColumns(func(c *column) bool { return c.expression == e && useless(c) })
+			f.roster.dropColumns(func(c *stepValues) bool { return c.expression == e && useless(c) })
 		}
 	}
 	f.roster.dropColumns(useless)
@@ -151,7 +151,7 @@ func (p *part) isAwaitedBy(o *part) bool {
 }
 
 // needs reports whether a column is of a step that the part has yet to seal.
-func (p *part) needs(c *column) bool {
+func (p *part) needs(c *stepValues) bool {
 	s := p.summary
 	return s.expression == c.expression && c.at >= p.openFrom.Load() && c.at <= s.edge()+lead && s.window.OnGrid(leaf.Instant(c.at))
 }

@@ -94,9 +94,9 @@ func (p *part) adoptLocked(selection *store.Selection, oldest int64, sc *scratch
 		if first && !f.follow() { // It must have seen the births first, or it would take them for new.
 			return errFeedLost
 		}
-		room := len(batch) + selection.Left()
+		capacity := len(batch) + selection.Left()
 		if p.members.len() == 0 {
-			p.members.numbers, p.members.groups = newList(room), newList(room)
+			p.members.numbers, p.members.groups = newList(capacity), newList(capacity)
 		}
 		numbers, unseen = r.enroll(batch, numbers[:0], unseen[:0], sc.now)
 		for k, n := range numbers {

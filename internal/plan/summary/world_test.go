@@ -65,19 +65,19 @@ func newWorld(tb testing.TB, shards int, cfg Config) *world {
 	w.plan.Store(plan.Empty())
 	w.cluster.Store(m)
 	cfg.Self, cfg.Control, cfg.Shards, cfg.Now = "self", w, w, func() time.Time { return time.UnixMilli(w.now()) }
-	cfg.Shelf, cfg.ShelfBytes = filepath.Join(tb.TempDir(), "steps"), cmp.Or(cfg.ShelfBytes, 1<<30)
+	cfg.SpillFile, cfg.SpillBytes = filepath.Join(tb.TempDir(), "steps"), cmp.Or(cfg.SpillBytes, 1<<30)
 	w.open(cfg)
 	return w
 }
 
-// open starts a keeper that shelves even small slabs, and reads the pasts of a few series.
+// open starts a keeper that spills even small slabs, and reads the pasts of a few series.
 func (w *world) open(cfg Config) {
 	w.Keeper = newKeeper(cfg)
-	shelf := w.shelf
+	spillFile := w.spillFile
 	if _, isTest := w.TB.(*testing.T); isTest {
-		shelf.least, w.worthPast = 100, 2
+		spillFile.least, w.worthPast = 100, 2
 	}
-	w.Cleanup(func() { _ = shelf.close() })
+	w.Cleanup(func() { _ = spillFile.close() })
 }
 
 func (w *world) now() int64                           { return w.clock.Load() }

@@ -160,7 +160,7 @@ func BenchmarkFleet(b *testing.B) {
 			figures := map[string]float64{"cold-start-s": time.Since(began).Seconds(), "cold-start-cpu-s": f.ask("").Seconds()}
 
 			time.Sleep(3 * time.Second)
-			figures["cold-start-reigns"] = float64(f.members[0].Map().Reign.Count())
+			figures["cold-start-reigns"] = float64(f.members[0].Map().Ballot.Count())
 			leader, agents := f.ask(""), cpuTime()
 			time.Sleep(10 * time.Second)
 			figures["idle-leader-cores"] = (f.ask("") - leader).Seconds() / 10

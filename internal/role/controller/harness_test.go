@@ -24,8 +24,8 @@ import (
 	"harborline.example/tidemark/internal/rpc"
 )
 
-// patience bounds a wait for something that should take a second or two. It is not a timing assertion.
-const patience = 60 * time.Second
+// timeout bounds a wait for something that should take a second or two. It is not a timing assertion.
+const timeout = 60 * time.Second
 
 // process is a controller or an agent with its own port and connections, in this process.
 type process struct {
@@ -196,7 +196,7 @@ func (f *fleet) wipe(p *process) { f.must(os.RemoveAll(p.dir)) }
 
 func (f *fleet) until(what string, done func() bool) {
 	f.t.Helper()
-	for deadline := time.Now().Add(patience); !done(); time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !done(); time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			f.t.Fatalf("gave up waiting for %s", what)
 		}

@@ -14,7 +14,7 @@ import (
 	"harborline.example/tidemark/internal/rpc"
 )
 
-const probePatience = 500 * time.Millisecond
+const probeTimeout = 500 * time.Millisecond
 
 func (c *Controller) serve() {
 	c.cfg.Server.PaceHandshakes(func() { c.strangers.pass(context.Background()) })
@@ -107,7 +107,7 @@ func (t *term) admit(ctx context.Context, b controlapi.Beat, record func(*leader
 	if known == nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, probePatience)
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	there, _, failure := controlapi.Call[controlapi.Offer](ctx, t.cfg.Pool, known.Address, controlapi.PeekMethod, controlapi.Encode(controlapi.From{}, nil))
 	t.do(func(l *leader.Leader, now time.Time) {

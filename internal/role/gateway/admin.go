@@ -24,7 +24,7 @@ import (
 	"harborline.example/tidemark/internal/write/route"
 )
 
-const reportPatience = 3 * time.Second
+const reportTimeout = 3 * time.Second
 
 var errNotJoined = fault.Refused("this gateway has not joined the cluster yet")
 
@@ -116,7 +116,7 @@ func (a admin) report(r *http.Request, c planner.Command, read func([]byte) (any
 	if p := a.agent.Plan(); p != nil && !a.agent.Connected() {
 		return describe(p, c.Selection)
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), reportPatience)
+	ctx, cancel := context.WithTimeout(r.Context(), reportTimeout)
 	defer cancel()
 	reply, err := a.ask(ctx, c)
 	if err == nil {

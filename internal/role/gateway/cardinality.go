@@ -18,11 +18,11 @@ const (
 	// keptPerSeries is how long a count serves: a minute for 12 million series. That is several times what the nodes
 	// spend on it, so however often it is asked for, a gateway takes a fraction of one core from them.
 	keptPerSeries = 5 * time.Microsecond
-	countPatience = time.Minute
+	countTimeout  = time.Minute
 )
 
-// census serves the count of live series. It reads one replica of each shard, as a query does.
-type census struct {
+// cardinalityReader serves the count of live series. It reads one replica of each shard, as a query does.
+type cardinalityReader struct {
 	reader *gather.Gatherer
 	counts singleflight.Group
 	last   atomic.Pointer[keptReport]
@@ -33,11 +33,11 @@ type keptReport struct {
 	until time.Time
 }
 
-func (c *census) mount(s *api.Server) {
+func (c *cardinalityReader) mount(s *api.Server) {
 	s.Mount("GET /api/v1/status/tsdb", api.Read, jsonRoute(c.status))
 }
 
-func (c *census) status(_ http.ResponseWriter, r *http.Request) (any, error) {
+func (c *cardinalityReader) status(_ http.ResponseWriter, r *http.Request) (any, error) {
 	limit, err := numberOf(r, "limit", 1, cardinality.MaxLimit, 10)
 	if err != nil {
 		return nil, err
@@ -50,8 +50,8 @@ func (c *census) status(_ http.ResponseWriter, r *http.Request) (any, error) {
 	return map[string]any{"status": "success", "data": c.last.Load().Top(limit)}, nil
 }
 
-func (c *census) count(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, countPatience)
+func (c *cardinalityReader) count(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, countTimeout)
 	defer cancel()
 	m, _, err := c.reader.Cluster(ctx)
 	if err != nil {

@@ -24,7 +24,7 @@ const (
 	demandFile, demandMagic = "demand", "TMKQ"
 	// New misses are saved every saveEvery, but at no more than a megabyte a second.
 	saveEvery, savePerByte = time.Second, time.Microsecond
-	copyPatience           = 5 * time.Second
+	copyTimeout            = 5 * time.Second
 )
 
 // reportDemand has the heartbeat carry a table's digests. It keeps the latest on disk for the next process and on two nodes,
@@ -91,7 +91,7 @@ func leaveCopies(p *process.Process, m *cluster.Map, d demand.Digest) {
 	}
 	for _, n := range nodes {
 		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), copyPatience)
+			ctx, cancel := context.WithTimeout(context.Background(), copyTimeout)
 			defer cancel()
 			_, _ = p.Pool.Call(ctx, n.Address, telemetry.CopyMethod, b) // The leader and this gateway still have it.
 		}()

@@ -69,7 +69,7 @@ func Run(ctx context.Context, cfg Config) error {
 	operator.mount(handler, writer)
 	queries{operator, p, listed}.mount(handler)
 	shards := gather.New(gather.Config{Source: agent, Pool: p.Pool})
-	(&census{reader: shards}).mount(handler)
+	(&cardinalityReader{reader: shards}).mount(handler)
 	export.Mount(handler, export.Config{Map: agent.Map, Reader: shards, Memory: cfg.Memory / 8, Now: time.Now})
 	handler.Mount("GET /{$}", api.Read, web.Handler())
 	handler.Mount("GET /assets/", api.Read, web.Handler())

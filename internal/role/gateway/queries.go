@@ -23,8 +23,8 @@ import (
 	"harborline.example/tidemark/internal/rpc"
 )
 
-// peerPatience is how long another gateway has to list or stop its queries.
-const peerPatience = time.Second
+// peerTimeout is how long another gateway has to list or stop its queries.
+const peerTimeout = time.Second
 
 var queriesMethod = rpc.Method{Name: "gateway.queries", Lane: rpc.Bulk}
 
@@ -66,7 +66,7 @@ func (q queries) askAll(ctx context.Context, req queriesRequest) running.List {
 	if m := q.agent.Map(); m != nil {
 		peers = m.WithRole(cluster.Gateway)
 	}
-	ctx, cancel := context.WithTimeout(ctx, peerPatience)
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	lists := make([]running.List, len(peers))
 	var calls sync.WaitGroup

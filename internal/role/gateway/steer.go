@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	commandPatience = 15 * time.Second
-	// lookPatience is how long a command may read data to learn which leaves its queries have.
-	lookPatience = 2 * time.Second
+	commandTimeout = 15 * time.Second
+	// lookTimeout is how long a command may read data to learn which leaves its queries have.
+	lookTimeout = 2 * time.Second
 )
 
 // steer passes an operator's command on, and answers with the version that carries it out.
@@ -30,7 +30,7 @@ func (a admin) steer(w http.ResponseWriter, r *http.Request) (any, error) {
 	switch c.Op {
 	case planner.OpFreeze, planner.OpUnfreeze:
 	case planner.OpPin, planner.OpForbid:
-		c.Queries, err = a.queriesOf(w, r, lookPatience)
+		c.Queries, err = a.queriesOf(w, r, lookTimeout)
 	case planner.OpUnpin, planner.OpAllow: // The plan knows what is theirs.
 		c.Queries, err = a.queriesOf(w, r, 0)
 	default:
@@ -42,7 +42,7 @@ func (a admin) steer(w http.ResponseWriter, r *http.Request) (any, error) {
 	if c.Op == planner.OpForbid || c.Op == planner.OpAllow { // these may change no summary, and then nothing else names the query
 		c.Reason += fmt.Sprintf(" of %.200s", strings.ToValidUTF8(r.Form.Get("query"), "?"))
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), commandPatience)
+	ctx, cancel := context.WithTimeout(r.Context(), commandTimeout)
 	defer cancel()
 	if _, err := a.ask(ctx, c); err != nil {
 		return nil, err
@@ -63,12 +63,12 @@ func (a admin) steer(w http.ResponseWriter, r *http.Request) (any, error) {
 }
 
 // queriesOf returns a request's queries, with the summaries that they would get by repeating.
-func (a admin) queriesOf(w http.ResponseWriter, r *http.Request, patience time.Duration) (all []planner.Query, _ error) {
+func (a admin) queriesOf(w http.ResponseWriter, r *http.Request, timeout time.Duration) (all []planner.Query, _ error) {
 	req, err := api.ReadQuery(w, r, time.Now())
 	if err != nil {
 		return nil, err
 	}
-	look, cancel := context.WithTimeout(r.Context(), patience)
+	look, cancel := context.WithTimeout(r.Context(), timeout)
 	defer cancel()
 	for _, req.Query = range r.Form["query"] {
 		q, err := a.queryOf(look, req)

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// surveyPatience is how long a member has to give its figures.
-	surveyPatience = 2 * time.Second
+	// surveyTimeout is how long a member has to give its figures.
+	surveyTimeout = 2 * time.Second
 	// surveyKeeps is how long they serve further callers, however many those are.
 	surveyKeeps = 2 * time.Second
 )
@@ -56,7 +56,7 @@ func (s *surveyor) survey(p *plan.Plan, m *cluster.Map) *planner.Survey {
 }
 
 func (s *surveyor) askAll(m *cluster.Map) map[cluster.ID][]byte {
-	ctx, cancel := context.WithTimeout(context.Background(), surveyPatience)
+	ctx, cancel := context.WithTimeout(context.Background(), surveyTimeout)
 	defer cancel()
 	figures := map[cluster.ID][]byte{}
 	var mu sync.Mutex

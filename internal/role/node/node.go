@@ -80,8 +80,8 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 	budget := telemetry.Budget{Bytes: cfg.Memory / 4, Upkeep: time.Duration(runtime.GOMAXPROCS(0)) * time.Minute / 4}
 	keeper := summary.New(summary.Config{
 		Self: p.Self.ID, Control: agent, Shards: shards, Budget: budget.Bytes, BackfillLimit: cfg.BackfillLimit,
-		Spare: func() int64 { return spareMemory(cfg.Memory, st.Stats().Weight) },
-		Shelf: filepath.Join(p.Dir, "steps"), ShelfBytes: 4 * cfg.Memory,
+		Spare:     func() int64 { return spareMemory(cfg.Memory, st.Stats().Weight) },
+		SpillFile: filepath.Join(p.Dir, "steps"), SpillBytes: 4 * cfg.Memory,
 		File: filepath.Join(p.Dir, "summaries"), Build: build, Logger: p.Logger, Registerer: p.Registry,
 	})
 	p.Defer(func() error { keeper.Close(); return nil })

@@ -19,10 +19,10 @@ import (
 const (
 	// reliefTimeout bounds the wait of a stopping node. The systemd unit's TimeoutStopSec must stay above it.
 	reliefTimeout = 5 * time.Minute
-	// silencePatience is how long a silent peer is expected back. One that was started a moment ago has no port yet.
-	silencePatience = 3 * time.Second
-	// slowPatience takes its place for a peer that is slow to answer, but that the controller still hears.
-	slowPatience = 15 * time.Second
+	// silenceTimeout is how long a silent peer is expected back. One that was started a moment ago has no port yet.
+	silenceTimeout = 3 * time.Second
+	// slowTimeout takes its place for a peer that is slow to answer, but that the controller still hears.
+	slowTimeout  = 15 * time.Second
 	askEvery     = 200 * time.Millisecond
 	logWaitEvery = 10 * time.Second
 )
@@ -109,7 +109,7 @@ func (r *relief) ask(ctx context.Context, m *cluster.Map, peers map[cluster.ID]h
 			}
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, silencePatience/2)
+	ctx, cancel := context.WithTimeout(ctx, silenceTimeout/2)
 	defer cancel()
 	var (
 		asking sync.WaitGroup
@@ -135,7 +135,7 @@ func (r *relief) ask(ctx context.Context, m *cluster.Map, peers map[cluster.ID]h
 func present(peers map[cluster.ID]heard, now time.Time) map[cluster.ID]controlapi.Fitness {
 	out := map[cluster.ID]controlapi.Fitness{}
 	for id, h := range peers {
-		if silence := now.Sub(h.at); !h.Stopping && (silence < silencePatience || (h.slow && silence < slowPatience)) {
+		if silence := now.Sub(h.at); !h.Stopping && (silence < silenceTimeout || (h.slow && silence < slowTimeout)) {
 			out[id] = h.Fitness
 		}
 	}

@@ -16,10 +16,10 @@ func TestWhomAStoppingNodeWaitsFor(t *testing.T) {
 	var (
 		warm     = heard{controlapi.Fitness{CaughtUp: true, Warm: []cluster.ShardID{0}}, now, false}
 		cold     = heard{controlapi.Fitness{CaughtUp: true}, now, false}
-		starting = heard{at: now.Add(-silencePatience / 2)}
-		gone     = heard{warm.Fitness, now.Add(-silencePatience), false}
-		slow     = heard{cold.Fitness, now.Add(-silencePatience), true}
-		hung     = heard{cold.Fitness, now.Add(-slowPatience), true}
+		starting = heard{at: now.Add(-silenceTimeout / 2)}
+		gone     = heard{warm.Fitness, now.Add(-silenceTimeout), false}
+		slow     = heard{cold.Fitness, now.Add(-silenceTimeout), true}
+		hung     = heard{cold.Fitness, now.Add(-slowTimeout), true}
 		stopping = heard{controlapi.Fitness{Stopping: true}, now, false}
 
 		usual   = cluster.Shard{Replicas: ids{"a", "b", "c"}, Warm: ids{"a", "b"}}

@@ -156,7 +156,7 @@ func (p *Process) Serve(ctx context.Context, handler *api.Server, part Mortal) e
 	case err = <-failed:
 	}
 	p.stopping.Store(true)
-	patience := drainTimeout
+	timeout := drainTimeout
 	orderly := err == nil && !errors.Is(context.Cause(ctx), ErrAllStopping)
 	if orderly && p.Farewell.Stay != nil {
 		p.Farewell.Stay(context.WithoutCancel(ctx))
@@ -164,9 +164,9 @@ func (p *Process) Serve(ctx context.Context, handler *api.Server, part Mortal) e
 	if orderly && p.Farewell.Notice > 0 {
 		p.Logger.Info("stopping, once load balancers have had time to notice", "in", p.Farewell.Notice)
 		door.giveNotice(p.Farewell.Notice)
-		patience = max(patience, p.Farewell.Finish)
+		timeout = max(timeout, p.Farewell.Finish)
 	}
-	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
+	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	defer cancel()
 	if server.Shutdown(drain) != nil {
 		server.Close()

@@ -24,7 +24,7 @@ const (
 
 	// Room is at least minRoom or a tenth of the live heap, and at most maxRoom more than the live heap.
 	// A heap smaller than minRoom is sure only of its own size.
-	minRoom, maxRoom = 20 << 20, 96 << 20
+	minCapacity, maxCapacity = 20 << 20, 96 << 20
 
 	// The runtime's own goal is goalRooms away. GOGC is a share of a live heap that may have grown by the next collection, so a
 	// tiny one must not make it over maxPercent.
@@ -82,9 +82,9 @@ func (p *pacer) tick(now reading) (percent int, wait time.Duration) {
 	if now.live == 0 {
 		return 100, paceEvery
 	}
-	room := min(max(math.Sqrt(coreBytes*p.cost*p.rate), min(now.live, minRoom), now.live/10), now.live+maxRoom)
-	if left := room - (now.allocated - p.collected.allocated); left > 0 {
+	capacity := min(max(math.Sqrt(coreBytes*p.cost*p.rate), min(now.live, minCapacity), now.live/10), now.live+maxCapacity)
+	if left := capacity - (now.allocated - p.collected.allocated); left > 0 {
 		wait = max(time.Duration(min(left/(p.recent+1), paceEvery.Seconds())*float64(time.Second)), paceSoonest)
 	}
-	return min(int(100*goalRooms*room/now.live), maxPercent), wait
+	return min(int(100*goalRooms*capacity/now.live), maxPercent), wait
 }

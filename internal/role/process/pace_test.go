@@ -19,18 +19,18 @@ type heap struct {
 }
 
 // run allocates for a while, and returns the bytes between the last two collections, and GOGC.
-func (h *heap) run(length time.Duration, live, perSecond float64, cost time.Duration) (room float64, percent int) {
+func (h *heap) run(length time.Duration, live, perSecond float64, cost time.Duration) (capacity float64, percent int) {
 	h.now.live = live
 	for end, last := h.now.at.Add(length), h.now.allocated; h.now.at.Before(end); {
 		var wait time.Duration
 		percent, wait = h.tick(h.now)
 		if wait == 0 {
-			room, last, wait = h.now.allocated-last, h.now.allocated, time.Millisecond
+			capacity, last, wait = h.now.allocated-last, h.now.allocated, time.Millisecond
 			h.now.cycles, h.now.collecting = h.now.cycles+1, h.now.collecting+cost.Seconds()
 		}
 		h.now.at, h.now.allocated = h.now.at.Add(wait), h.now.allocated+perSecond*wait.Seconds()
 	}
-	return room, percent
+	return capacity, percent
 }
 
 func TestRoomFollowsTheRateOfAllocationAndTheCostOfCollecting(t *testing.T) {
@@ -39,7 +39,7 @@ func TestRoomFollowsTheRateOfAllocationAndTheCostOfCollecting(t *testing.T) {
 		name            string
 		live, perSecond float64 // MiB
 		cost            time.Duration
-		room            float64
+		capacity        float64
 	}{
 		{"large and steady", 2000, 40, 600 * time.Millisecond, 605},
 		{"the same with few pointers", 2000, 40, 150 * time.Millisecond, 302},
@@ -52,10 +52,10 @@ func TestRoomFollowsTheRateOfAllocationAndTheCostOfCollecting(t *testing.T) {
 		{"small and idle", 10, 0.1, 3 * time.Millisecond, 10},
 		{"small and in use", 40, 1, 12 * time.Millisecond, 20},
 	} {
-		room, percent := h.run(10*riseSpan, c.live*mib, c.perSecond*mib, c.cost)
+		capacity, percent := h.run(10*riseSpan, c.live*mib, c.perSecond*mib, c.cost)
 		late := c.perSecond * (paceSoonest + time.Millisecond).Seconds() // what may be allocated between two looks, and in a collection
-		require.InDelta(t, c.room+late/2, room/mib, late/2+1, c.name)
-		require.InDelta(t, min(100*goalRooms*c.room/c.live, maxPercent), percent, 1, c.name)
+		require.InDelta(t, c.capacity+late/2, capacity/mib, late/2+1, c.name)
+		require.InDelta(t, min(100*goalRooms*c.capacity/c.live, maxPercent), percent, 1, c.name)
 	}
 }
 

@@ -13,7 +13,7 @@ type Counts struct {
 	// fraction that means nothing. It is void while they are Flat.
 	Numbers []Count
 
-	room         []Count // Numbers, with groupLen more at each end
+	capacity     []Count // Numbers, with groupLen more at each end
 	origin, last int64
 	places       byte
 	begun        bool
@@ -58,8 +58,8 @@ func (c *Counts) Pick(out []float64, ends *Ends) {
 
 // Reset makes room for n numbers, which must then be added in order.
 func (c *Counts) Reset(n int) {
-	c.room = slices.Grow(c.room[:0], n+2*groupLen)[:n+2*groupLen]
-	c.Numbers, c.origin, c.last, c.places, c.begun = c.room[groupLen:][:n], 0, 0, 0, false
+	c.capacity = slices.Grow(c.capacity[:0], n+2*groupLen)[:n+2*groupLen]
+	c.Numbers, c.origin, c.last, c.places, c.begun = c.capacity[groupLen:][:n], 0, 0, 0, false
 }
 
 // begin reports whether numbers with so many places can go on from first.
@@ -125,7 +125,7 @@ func (d *Decoder) ReadCounts(c *Counts, file []byte, v *Body, p Place) (bool, er
 			fill(out, Count(last-c.origin)<<groupShift)
 		}
 	case 1:
-		last, ok = column.unpackCounts(c.room[groupLen+int(p.Start)+from&^(groupLen-1):], uint(from), uint(to), c.origin)
+		last, ok = column.unpackCounts(c.capacity[groupLen+int(p.Start)+from&^(groupLen-1):], uint(from), uint(to), c.origin)
 	default:
 		if !column.openGroups(to) {
 			return false, ErrCorrupt

@@ -41,8 +41,8 @@ func (hs *Histograms) noteLayout(open *Block, h *histogram.FloatHistogram, compa
 	if compact {
 		h = new(histogram.FloatHistogram) // Having no spans says so.
 	}
-	var room [64]byte
-	if spans := appendSpans(room[:0], h); len(open.times) == 0 || !bytes.Equal(open.times[hs.lastLayout:], spans) {
+	var capacity [64]byte
+	if spans := appendSpans(capacity[:0], h); len(open.times) == 0 || !bytes.Equal(open.times[hs.lastLayout:], spans) {
 		hs.lastLayout = len(open.times) + 1
 		open.times = append(append(open.times, byte(open.Count)), spans...)
 	}

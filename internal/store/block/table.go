@@ -73,8 +73,8 @@ func (w *Writer) addTable(ts []int64, hs []*histogram.FloatHistogram) {
 	for _, bound := range first.CustomValues {
 		body = wire.AppendFloat(body, bound)
 	}
-	var room [MaxSamples]float64
-	values := room[:len(hs)]
+	var capacity [MaxSamples]float64
+	values := capacity[:len(hs)]
 	for column := range columnBuckets + len(first.PositiveBuckets) + len(first.NegativeBuckets) {
 		for i, h := range hs {
 			values[i] = cell(h, column)
@@ -145,8 +145,8 @@ func (b *Block) loadTable(mint, maxt int64, dst *Samples) error {
 
 // readRows fills cells with some rows of the columns at in, row after row.
 func (b *Block) readRows(in Input, from, rows int, cells []float64, decoder *Decoder) error {
-	var room [MaxSamples]float64
-	values, columns := room[:rows], len(cells)/rows
+	var capacity [MaxSamples]float64
+	values, columns := capacity[:rows], len(cells)/rows
 	for column := range columns {
 		kind, packed := in.Byte(), in.Bytes()
 		body := Body{end: uint32(len(packed)), count: int32(b.Count), kind: kind & kindMask, flags: kind & flagDirect, checked: true}

@@ -63,7 +63,7 @@ type Arena struct {
 type Frozen struct {
 	generation
 	buffers []Buffer
-	view    View // scratch for Warm
+	view    Snapshot // scratch for Warm
 }
 
 // bound is a time that no sample precedes, stored so that zero is math.MaxInt64.

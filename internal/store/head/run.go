@@ -38,9 +38,9 @@ func (r *Run) AppendTimes(ts []int64, in Range) (_ []int64, p block.Place, cover
 	}
 	// The times go in from the far end of room for all, and then move down.
 	ts = slices.Grow(ts, int(i)+1)
-	room, end, tail := ts[start:start+int(i)+1], i+1, in.Tail
+	capacity, end, tail := ts[start:start+int(i)+1], i+1, in.Tail
 	for {
-		room[i] = t
+		capacity[i] = t
 		if t <= in.From {
 			tail--
 		}
@@ -55,7 +55,7 @@ func (r *Run) AppendTimes(ts []int64, in Range) (_ []int64, p block.Place, cover
 		}
 		i--
 	}
-	ts = ts[:start+copy(room, room[i:end])]
+	ts = ts[:start+copy(capacity, capacity[i:end])]
 	return ts, block.Place{Start: int32(start) - int32(i), From: int32(start), To: int32(len(ts))}, covered
 }
 
@@ -131,8 +131,8 @@ func (c *chunk) read(out []float64, i uint) {
 	}
 }
 
-// View is a copy of some buffers, which can be read without a lock. The zero value is empty.
-type View struct {
+// Snapshot is a copy of some buffers, which can be read without a lock. The zero value is empty.
+type Snapshot struct {
 	buffers []Buffer
 	lineOf  []int32 // parallel to buffers; indexes lines
 	lines   []timeline
@@ -143,24 +143,24 @@ type View struct {
 }
 
 // Reset empties v, and lets go of what it has kept alive.
-func (v *View) Reset() {
+func (v *Snapshot) Reset() {
 	clear(v.lines)
 	v.buffers, v.lineOf, v.lines, v.pages, v.frozen = v.buffers[:0], v.lineOf[:0], v.lines[:0], nil, nil
 }
 
 // Add copies a buffer, and returns its number.
-func (v *View) Add(b *Buffer) int32 {
+func (v *Snapshot) Add(b *Buffer) int32 {
 	v.buffers = append(v.buffers, *b)
 	return int32(len(v.buffers) - 1)
 }
 
 // Complete copies what the buffers need of their arena. Nothing may have been appended since the first Add.
-func (v *View) Complete(a *Arena) {
+func (v *Snapshot) Complete(a *Arena) {
 	v.frozen = a.frozen
 	v.complete(&a.generation)
 }
 
-func (v *View) complete(g *generation) {
+func (v *Snapshot) complete(g *generation) {
 	v.pages = g.pages
 	var last uint32
 	for i := range v.buffers { // A loop of its own lets the waits for memory overlap.
@@ -178,7 +178,7 @@ func (v *View) complete(g *generation) {
 
 // Warm brings the newest few chunks behind each buffer into the processor's cache, and the newest end of each
 // timeline. A read meets them one after another and waits for each. Here the waits overlap.
-func (v *View) Warm(depth int) {
+func (v *Snapshot) Warm(depth int) {
 	var sum uint32
 	for i := range v.lines {
 		if gaps := v.lines[i].gaps; len(gaps) > 0 {
@@ -205,7 +205,7 @@ func (v *View) Warm(depth int) {
 }
 
 // Current sets r to the samples that buffer i has had since the last Freeze, if any.
-func (v *View) Current(i int32, r *Run) bool {
+func (v *Snapshot) Current(i int32, r *Run) bool {
 	b := &v.buffers[i]
 	if b.n == 0 {
 		return false
@@ -215,7 +215,7 @@ func (v *View) Current(i int32, r *Run) bool {
 }
 
 // Frozen sets r to the frozen samples of buffer i, if any.
-func (v *View) Frozen(i int32, r *Run) (ok bool) {
+func (v *Snapshot) Frozen(i int32, r *Run) (ok bool) {
 	if v.frozen != nil {
 		*r, ok = v.frozen.before(&v.buffers[i], v.pages)
 	}

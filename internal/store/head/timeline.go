@@ -69,8 +69,8 @@ func (l *timeline) add(t int64) {
 
 // widen leaves the old bytes alone, since readers may still have them.
 func (l *timeline) widen(width uint8) {
-	const room = 32
-	wider := make([]byte, 0, max(int(l.n), room)*int(width))
+	const capacity = 32
+	wider := make([]byte, 0, max(int(l.n), capacity)*int(width))
 	for i := range l.n - 1 {
 		wider = appendGap(wider, l.gap(i)-l.step, width)
 	}

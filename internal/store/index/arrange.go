@@ -68,7 +68,7 @@ func (m *Metric) arranged(compare func(a, b int32) int) []int32 {
 
 // Classes numbers the series of a metric by their values of some labels.
 type Classes struct {
-	columns []*column
+	columns []*labelIndex
 	// Len is above every number, or 0 if the series are not numbered.
 	Len uint32
 }

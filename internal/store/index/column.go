@@ -7,9 +7,9 @@ import (
 	"unsafe"
 )
 
-// column indexes one label of the series Slots[:len(rows)]. A series without the label has the value "". Most values
+// labelIndex indexes one label of the series Slots[:len(rows)]. A series without the label has the value "". Most values
 // belong to a series or two, so each must be small, and give the collector no pointer to follow.
-type column struct {
+type labelIndex struct {
 	key    Key
 	seed   maphash.Seed
 	codes  []int32   // open addressing by value; holds code+1; at most three quarters full
@@ -43,12 +43,12 @@ func (k Key) of(src Source, slot uint32, scratch *[]byte) string {
 	return unsafe.String(unsafe.SliceData(b), len(b))
 }
 
-func newColumn(key Key) *column {
+func newColumn(key Key) *labelIndex {
 	key.Label = strings.Clone(key.Label)
-	return &column{key: key, seed: maphash.MakeSeed(), codes: make([]int32, 2)}
+	return &labelIndex{key: key, seed: maphash.MakeSeed(), codes: make([]int32, 2)}
 }
 
-func (c *column) text(code int32) string {
+func (c *labelIndex) text(code int32) string {
 	start := 0
 	if code > 0 {
 		start = c.values[code-1].end
@@ -58,7 +58,7 @@ func (c *column) text(code int32) string {
 }
 
 // probe returns the place in codes that holds a value, or else would.
-func (c *column) probe(text string) *int32 {
+func (c *labelIndex) probe(text string) *int32 {
 	for i := maphash.String(c.seed, text); ; i++ {
 		if p := &c.codes[i&uint64(len(c.codes)-1)]; *p == 0 || c.text(*p-1) == text {
 			return p
@@ -67,7 +67,7 @@ func (c *column) probe(text string) *int32 {
 }
 
 // extend adds the rows that c lacks. It writes nothing if there are none.
-func (c *column) extend(slots []uint32, src Source) {
+func (c *labelIndex) extend(slots []uint32, src Source) {
 	have := len(c.rows)
 	if have == len(slots) {
 		return
@@ -84,7 +84,7 @@ func (c *column) extend(slots []uint32, src Source) {
 	}
 }
 
-func (c *column) add(code int32) {
+func (c *labelIndex) add(code int32) {
 	p := &c.values[code]
 	c.rows = append(c.rows, row{code, p.last})
 	p.last, p.count = int32(len(c.rows)-1), p.count+1
@@ -92,7 +92,7 @@ func (c *column) add(code int32) {
 
 // thin drops the rows whose new number is negative. It returns false for a column that is no longer worth keeping,
 // because no query uses it or a third of its values are gone.
-func (c *column) thin(moved []int32) bool {
+func (c *labelIndex) thin(moved []int32) bool {
 	c.idle++
 	if c.idle > 1 {
 		return false
@@ -113,7 +113,7 @@ func (c *column) thin(moved []int32) bool {
 	return 3*used >= 2*len(c.values) && 2*len(c.rows) >= cap(c.rows)
 }
 
-func (c *column) intern(text string) (code int32) {
+func (c *labelIndex) intern(text string) (code int32) {
 	p := c.probe(text)
 	if *p != 0 {
 		return *p - 1

@@ -25,7 +25,7 @@ type Metric struct {
 	Slots []uint32
 
 	mu      sync.Mutex
-	columns []*column
+	columns []*labelIndex
 	order   []int32 // the first so many rows, as Arranged gives them
 }
 
@@ -45,7 +45,7 @@ func (m *Metric) Remove(gone func(slot uint32) bool) {
 		}
 	}
 	m.Slots = slices.Clone(kept)
-	m.columns = slices.DeleteFunc(m.columns, func(c *column) bool { return !c.thin(moved) })
+	m.columns = slices.DeleteFunc(m.columns, func(c *labelIndex) bool { return !c.thin(moved) })
 	for i, row := range m.order {
 		m.order[i] = moved[row]
 	}
@@ -62,10 +62,10 @@ func (m *Metric) unlock() {
 }
 
 // column returns the up-to-date column of a label.
-func (m *Metric) column(key Key, src Source) *column {
+func (m *Metric) column(key Key, src Source) *labelIndex {
 	m.mu.Lock()
 	defer m.unlock()
-	i := slices.IndexFunc(m.columns, func(c *column) bool { return c.key == key })
+	i := slices.IndexFunc(m.columns, func(c *labelIndex) bool { return c.key == key })
 	if i < 0 {
 		if len(m.columns) == maxColumns {
 			m.columns = nil
@@ -107,7 +107,7 @@ func Matches(lset labels.Labels, ms []*labels.Matcher) bool {
 
 // term is one matcher on its column.
 type term struct {
-	*column
+	*labelIndex
 	matcher  *labels.Matcher
 	resolved bool
 	accepted []int32 // codes, if resolved
@@ -209,7 +209,7 @@ func (m *Metric) Distinct(key Key, ms []*labels.Matcher, src Source, offer func(
 func (m *Metric) rows(ms []*labels.Matcher, src Source) []int32 {
 	terms := make([]term, len(ms))
 	for i, matcher := range ms {
-		terms[i] = term{column: m.column(Key{Label: matcher.Name}, src), matcher: matcher}
+		terms[i] = term{labelIndex: m.column(Key{Label: matcher.Name}, src), matcher: matcher}
 		terms[i].lookUp()
 	}
 	lead := narrowest(terms, len(m.Slots))

@@ -57,9 +57,9 @@ func pair(p []byte) []byte {
 
 // Add adds labels as wire.AppendLabels wrote them.
 func (p *Pool) Add(encoded []byte) Ref {
-	var room [128]byte
+	var capacity [128]byte
 	n, encoded := uvarint(encoded)
-	set := binary.AppendUvarint(room[:0], uint64(n))
+	set := binary.AppendUvarint(capacity[:0], uint64(n))
 	for range n {
 		next := pair(encoded)
 		set, encoded = binary.AppendUvarint(set, p.intern(next)), encoded[len(next):]
@@ -141,15 +141,15 @@ func (t Text) Warm(refs []Ref) (sum byte) {
 	for _, r := range refs {
 		sum += t[r]
 	}
-	var room [256]int
-	pairs := room[:0]
+	var capacity [256]int
+	pairs := capacity[:0]
 	for k, r := range refs {
-		for n, set := uvarint(t[r:]); n > 0 && len(pairs) < len(room); n-- {
+		for n, set := uvarint(t[r:]); n > 0 && len(pairs) < len(capacity); n-- {
 			var at int
 			at, set = uvarint(set)
 			pairs = append(pairs, at)
 		}
-		if len(pairs) > len(room)*3/4 || k == len(refs)-1 {
+		if len(pairs) > len(capacity)*3/4 || k == len(refs)-1 {
 			for _, at := range pairs {
 				sum += t[at]
 			}
@@ -161,9 +161,9 @@ func (t Text) Warm(refs []Ref) (sum byte) {
 
 // Labels builds a set.
 func (t Text) Labels(r Ref) labels.Labels {
-	var room [512]byte
+	var capacity [512]byte
 	n, set := uvarint(t[r:])
-	return wire.LabelsOf(string(t.appendPairs(room[:0], n, set)), n)
+	return wire.LabelsOf(string(t.appendPairs(capacity[:0], n, set)), n)
 }
 
 // Each visits the labels of a set, in order, until visit returns false. Strings that are kept keep all of t alive.

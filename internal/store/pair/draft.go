@@ -201,8 +201,8 @@ func (p *Series) next() (i int, ordered bool) {
 		return -1, false // a replica that scraped it sooner may yet come
 	}
 	ordered, company := true, false
-	var room [maxReplicas]*replica
-	missing := room[:0]
+	var capacity [maxReplicas]*replica
+	missing := capacity[:0]
 	for k := range d.ahead.replicas {
 		switch r := &d.ahead.replicas[k]; {
 		case r.id == head.from:
@@ -295,7 +295,7 @@ func (p *Series) awaits(r *replica, q queued) bool {
 		return true
 	case taken != nil && taken.silent && taken.last.T == r.last.T:
 		return false
-	case q.stale() && r.last.stale() && q.T-r.last.T <= ahead.patience(): // the series has ended
+	case q.stale() && r.last.stale() && q.T-r.last.T <= ahead.timeout(): // the series has ended
 		return false
 	}
 	// If q's replica has had a break too, as when the target was down, both have their time from its end.

@@ -66,7 +66,7 @@ func TestKnownATargetsSeriesDifferAfterAStallOfUnderFourMinutes(t *testing.T) {
 	for _, seed := range []uint64{43, 84, 248, 330} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			w := worldOf(seed)
-			w.patience = 4 * 60_000
+			w.timeout = 4 * 60_000
 			err := w.check(pair.New, seed)
 			if err != nil {
 				require.ErrorContains(t, err, "mixed:")

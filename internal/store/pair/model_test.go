@@ -344,7 +344,7 @@ func (w *world) scrapesOf(series int) (_ string, prompt bool) {
 	prompt = w.has&(retires|deleted) == 0 && (w.has&manyReplicas == 0 || w.manyAgree)
 	for _, s := range w.sent {
 		if s.series == series {
-			list, prompt = append(list, fmt.Sprint(s.replica, s.t)), prompt && s.arrives-s.t < max(30_000, 4*min(w.first, w.second), w.patience)
+			list, prompt = append(list, fmt.Sprint(s.replica, s.t)), prompt && s.arrives-s.t < max(30_000, 4*min(w.first, w.second), w.timeout)
 		}
 	}
 	slices.Sort(list)

@@ -83,8 +83,8 @@ func (ts *pace) interval(finest int64, absent absences) (interval int64, steady 
 	divides := func(gap, of int64) bool {
 		return isMultiple(of, gap) && (finest == 0 || alike(gap, finest) || isMultiple(gap, finest))
 	}
-	var room [len(ts) - 1]int64
-	gaps := room[:0]
+	var capacity [len(ts) - 1]int64
+	gaps := capacity[:0]
 	for i := range ts.gaps() {
 		if !absent.has(i) {
 			gaps = append(gaps, ts.gap(i))

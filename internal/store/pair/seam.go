@@ -26,7 +26,7 @@ func (p *Series) fills(r *replica, before, s, after Sample, ownsAfter bool, st S
 	if !p.isHole(before, after) && (!ownsAfter || !p.owns(r, before)) || !p.clearsBefore(r, before, s, st) {
 		return false
 	}
-	if p.failed(s) && after.T != None && !ownsAfter && !p.failed(after) && after.T-s.T <= p.patience() {
+	if p.failed(s) && after.T != None && !ownsAfter && !p.failed(after) && after.T-s.T <= p.timeout() {
 		return false
 	}
 	for after.stale() && !s.stale() && after.T-s.T < p.reach() {

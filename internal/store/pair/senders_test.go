@@ -59,7 +59,7 @@ type world struct {
 	strict         bool  // the checks allow for no doubt about the interval
 	watchful       bool  // nor for a moment in which queries lack a scrape that they have seen
 	manyAgree      bool  // nor for series that differ among three or more replicas
-	patience       int64 // nor for those that differ after a sample came less late than this
+	timeout        int64 // nor for those that differ after a sample came less late than this
 	ids            []uint32
 	first, second  int64 // intervals
 	change         int64 // from one to the other

@@ -7,10 +7,10 @@ import (
 	"harborline.example/tidemark/internal/write/batch"
 )
 
-// patience is how far a standby can be ahead of the writer while that is well.
-func (p *Series) patience() int64 { return p.interval + batchDelay }
+// timeout is how far a standby can be ahead of the writer while that is well.
+func (p *Series) timeout() int64 { return p.interval + batchDelay }
 
-func (p *Series) keptUp(r *replica, t int64) bool { return t-r.last.T <= p.patience() }
+func (p *Series) keptUp(r *replica, t int64) bool { return t-r.last.T <= p.timeout() }
 
 func (p *Series) takeOver(r *replica) {
 	if p.writer != 0 {
@@ -94,7 +94,7 @@ func (p *Series) claim(r *replica, s Sample, interval int64) claim {
 
 // refutes reports whether s, which is r's next sample after another replica's failure, takes its place.
 func (p *Series) refutes(r *replica, s, failure Sample) bool {
-	return !p.failed(s) && s.T-failure.T <= p.patience() && !p.precedes(failure, r, s)
+	return !p.failed(s) && s.T-failure.T <= p.timeout() && !p.precedes(failure, r, s)
 }
 
 // precedes reports whether a failure is from before r's unbroken scrapes, so that its sample s tells nothing of that time.
@@ -110,7 +110,7 @@ func sameScrape(interval int64) int64 { return interval * 6 / 10 }
 
 // spanned reports whether a replica had the series before t and at its next scrape, which it need not hold any more.
 func (p *Series) spanned(t int64) bool {
-	next := func(at int64) bool { return t < at && at-t <= p.patience() }
+	next := func(at int64) bool { return t < at && at-t <= p.timeout() }
 	return slices.ContainsFunc(p.replicas, func(r replica) bool {
 		return r.began <= t && !p.failed(r.last) && slices.ContainsFunc(r.pace[:], next)
 	})

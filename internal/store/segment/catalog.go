@@ -85,12 +85,12 @@ type Page struct {
 	builder    labels.ScratchBuilder
 	keys       []byte
 	mint, maxt block.Column
-	columns    []column
+	columns    []labelColumn
 	rows       []byte   // those that are selected
 	texts      []string // backs the columns' values
 }
 
-type column struct {
+type labelColumn struct {
 	name          string
 	codes, packed []byte
 	values        []string // by code, once Page.values has unpacked them
@@ -106,7 +106,7 @@ func (p *Page) read(body []byte, mint, maxt int64) error {
 	p.mint.ReadWhole(&in, n)
 	p.maxt.ReadWhole(&in, n)
 	for in.Len() > 0 {
-		p.columns = append(p.columns, column{name: borrow(in.Bytes()), codes: in.Take(n), packed: in.Bytes()})
+		p.columns = append(p.columns, labelColumn{name: borrow(in.Bytes()), codes: in.Take(n), packed: in.Bytes()})
 	}
 	for i := range n {
 		if p.mint[i] <= maxt && p.maxt[i] >= mint {
@@ -116,7 +116,7 @@ func (p *Page) read(body []byte, mint, maxt int64) error {
 	return in.Err()
 }
 
-func (p *Page) values(c *column) []string {
+func (p *Page) values(c *labelColumn) []string {
 	if c.values == nil {
 		start := len(p.texts)
 		p.texts = append(p.texts, "")
@@ -128,7 +128,7 @@ func (p *Page) values(c *column) []string {
 	return c.values
 }
 
-func (p *Page) value(c *column, row byte) string {
+func (p *Page) value(c *labelColumn, row byte) string {
 	if values := p.values(c); int(c.codes[row]) < len(values) {
 		return values[c.codes[row]]
 	}
@@ -137,7 +137,7 @@ func (p *Page) value(c *column, row byte) string {
 
 // filter keeps the selected rows that m matches, testing each distinct value once.
 func (p *Page) filter(m *labels.Matcher) {
-	i := slices.IndexFunc(p.columns, func(c column) bool { return c.name == m.Name })
+	i := slices.IndexFunc(p.columns, func(c labelColumn) bool { return c.name == m.Name })
 	if i < 0 {
 		if !m.Matches("") {
 			p.rows = p.rows[:0]

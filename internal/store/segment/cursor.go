@@ -71,7 +71,7 @@ func (p *Page) Life(row byte) (Key, Range) {
 
 // Keep drops the labels that are not named, and returns how many columns are left.
 func (p *Page) Keep(names []string) int {
-	p.columns = slices.DeleteFunc(p.columns, func(c column) bool { return !slices.Contains(names, c.name) })
+	p.columns = slices.DeleteFunc(p.columns, func(c labelColumn) bool { return !slices.Contains(names, c.name) })
 	return len(p.columns)
 }
 

@@ -13,8 +13,8 @@ type Stamp struct {
 	// Salt goes into the refs of the series that the entry makes live. It is random for each copy that a primary opens,
 	// so two histories that go on from one state give different refs.
 	Salt uint32
-	// MetadataRoom is how many bytes of descriptions the shard may keep.
-	MetadataRoom int64
+	// MetadataCapacity is how many bytes of descriptions the shard may keep.
+	MetadataCapacity int64
 }
 
 // MaxStampBytes bounds what a stamp adds to an entry.
@@ -23,10 +23,10 @@ const MaxStampBytes = 2 + 3*binary.MaxVarintLen64
 // Append appends an entry that is s and another entry, which has no stamp.
 func (s Stamp) Append(dst, entry []byte) []byte {
 	dst = binary.AppendUvarint(append(dst, version, kindStamped), s.Fence)
-	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(s.Salt)), uint64(s.MetadataRoom))
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(s.Salt)), uint64(s.MetadataCapacity))
 	return append(dst, entry...)
 }
 
 func readStamp(r *wire.Reader) Stamp {
-	return Stamp{Fence: r.Uvarint(), Salt: uint32(r.Uvarint()), MetadataRoom: int64(r.Uvarint())}
+	return Stamp{Fence: r.Uvarint(), Salt: uint32(r.Uvarint()), MetadataCapacity: int64(r.Uvarint())}
 }

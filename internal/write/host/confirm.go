@@ -66,8 +66,8 @@ func (h *Host) Confirmed(since time.Duration, id cluster.ShardID) bool {
 
 // Await follows Ask, and waits until each of the shards is Confirmed or has lost its lease.
 func (h *Host) Await(ctx context.Context, since time.Duration, ids ...cluster.ShardID) {
-	patience := insistAfter
-	late := time.NewTimer(patience)
+	timeout := insistAfter
+	late := time.NewTimer(timeout)
 	defer late.Stop()
 	for len(ids) > 0 {
 		arrived := h.arrivals.wait()
@@ -79,8 +79,8 @@ func (h *Host) Await(ctx context.Context, since time.Duration, ids ...cluster.Sh
 		case <-arrived:
 		case <-late.C:
 			h.askPeers(since, ids, true)
-			patience = min(2*patience, replica.TickEvery)
-			late.Reset(patience)
+			timeout = min(2*timeout, replica.TickEvery)
+			late.Reset(timeout)
 		case <-ctx.Done():
 			return
 		}

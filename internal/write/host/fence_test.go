@@ -41,9 +41,9 @@ func newGatewayRig(t *testing.T, nodes int) *rig {
 	return r
 }
 
-func (r *rig) gateway(patience time.Duration) *gateway {
+func (r *rig) gateway(timeout time.Duration) *gateway {
 	g := &gateway{r: r}
-	g.Writer = route.New(route.Config{Source: r.control, Pool: g, Patience: patience})
+	g.Writer = route.New(route.Config{Source: r.control, Pool: g, Timeout: timeout})
 	r.tb.Cleanup(func() { _ = g.Close() })
 	return g
 }

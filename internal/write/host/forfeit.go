@@ -20,10 +20,10 @@ func (h *Host) outOfSpace() bool {
 // floor. It goes by the map's, and copies them from its peers once it has room.
 func (h *Host) forfeitExpired() {
 	m := h.cfg.Control.Map()
-	if full := h.outOfSpace() || !h.room.suffices(h.cfg.ID); !full || m == nil || m.Floor == h.forfeited {
+	if full := h.outOfSpace() || !h.capacity.suffices(h.cfg.ID); !full || m == nil || m.Floor == h.forfeited {
 		return
 	}
-	var census replica.Census
+	var census replica.ShardCounts
 	h.step(func(n *replica.Node) { census = n.Census() })
 	if census.CatchingUp == 0 || census.Forked > 0 {
 		return

@@ -78,7 +78,7 @@ type Host struct {
 	salt       uint32        // keeps the replicas of a shard from checkpointing together
 	metrics    *metrics
 	limit      logLimit
-	room       room
+	capacity   capacity
 	series     seriesLimit
 	ledger     ledgerFile
 	slots      slots
@@ -164,7 +164,7 @@ func Start(cfg Config) (*Host, error) {
 	h.gatherer.submit, h.gatherer.remind = h.submit, h.reminder.set
 	cfg.Server.Receive(frameMethod, h.receive)
 	cfg.Server.Watch(frameMethod, h.watch)
-	cfg.Server.Receive(shortMethod, func(id []byte) { h.room.noteShort(cluster.ID(id), h.now()) })
+	cfg.Server.Receive(shortMethod, func(id []byte) { h.capacity.noteShort(cluster.ID(id), h.now()) })
 	for _, m := range []rpc.Method{batch.WriteMethod, batch.PhasedMethod} {
 		cfg.Server.Accept(m, func(req []byte, answer func([]byte, error)) { h.write(req, m == batch.PhasedMethod, answer) })
 	}

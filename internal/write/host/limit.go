@@ -98,7 +98,7 @@ func (l *seriesLimit) outdatedLocked(weight int64) bool {
 }
 
 // census takes seconds for ten million series.
-func (l *seriesLimit) census() (c *quota.Census, began time.Time, weight int64) {
+func (l *seriesLimit) census() (c *quota.SeriesCounts, began time.Time, weight int64) {
 	began, weight = time.Now(), l.weigh()
 	c = quota.NewCensus(began)
 	for _, sh := range l.held() {
@@ -107,7 +107,7 @@ func (l *seriesLimit) census() (c *quota.Census, began time.Time, weight int64) 
 	return c, began, weight
 }
 
-func (l *seriesLimit) adoptLocked(c *quota.Census, began time.Time, weight int64) {
+func (l *seriesLimit) adoptLocked(c *quota.SeriesCounts, began time.Time, weight int64) {
 	if l.ledger == nil {
 		l.ledger, l.restored = quota.Restore(l.max, l.restored), nil
 	}

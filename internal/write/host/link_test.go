@@ -119,7 +119,7 @@ func requireSilence(t *testing.T, edit func(*cluster.Member)) {
 func TestFramesOfAProcessThatIsBeingReplacedAreIgnored(t *testing.T) {
 	t.Parallel()
 	for name, edit := range map[string]func(*cluster.Member){
-		"shunned":  func(mb *cluster.Member) { mb.Shunned = 1 },
+		"shunned":  func(mb *cluster.Member) { mb.Fenced = 1 },
 		"replaced": func(mb *cluster.Member) { mb.Folder, mb.Network = 1, "another" },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -18,11 +18,11 @@ func newMetrics(h *Host) *metrics {
 	counter := func(name, help string) prometheus.Counter {
 		return with.NewCounter(prometheus.CounterOpts{Name: "tidemark_replication_" + name + "_total", Help: help})
 	}
-	take := func() (c replica.Census) {
+	take := func() (c replica.ShardCounts) {
 		h.step(func(n *replica.Node) { c = n.Census() })
 		return c
 	}
-	census := func(name, help string, labels prometheus.Labels, pick func(replica.Census) int) {
+	census := func(name, help string, labels prometheus.Labels, pick func(replica.ShardCounts) int) {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_replication_" + name, Help: help, ConstLabels: labels},
 			func() float64 { return float64(pick(take())) })
 	}
@@ -33,10 +33,10 @@ func newMetrics(h *Host) *metrics {
 		Name: "tidemark_store_damaged_shards_total", Help: "Times that a shard's files or the log were found damaged.",
 	}, func() float64 { return float64(h.damages.Load()) })
 	const shardsHelp = "Shards that this node holds or is meant to."
-	census("shards", shardsHelp, prometheus.Labels{"state": "primary"}, func(c replica.Census) int { return c.Leading })
-	census("shards", shardsHelp, prometheus.Labels{"state": "backup"}, func(c replica.Census) int { return c.Backing })
-	census("shards", shardsHelp, prometheus.Labels{"state": "catching_up"}, func(c replica.Census) int { return c.CatchingUp })
-	census("waiting_bytes", "Bytes of writes that are not yet committed or refused.", nil, func(c replica.Census) int { return c.WaitingBytes })
+	census("shards", shardsHelp, prometheus.Labels{"state": "primary"}, func(c replica.ShardCounts) int { return c.Leading })
+	census("shards", shardsHelp, prometheus.Labels{"state": "backup"}, func(c replica.ShardCounts) int { return c.Backing })
+	census("shards", shardsHelp, prometheus.Labels{"state": "catching_up"}, func(c replica.ShardCounts) int { return c.CatchingUp })
+	census("waiting_bytes", "Bytes of writes that are not yet committed or refused.", nil, func(c replica.ShardCounts) int { return c.WaitingBytes })
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_wal_bytes", Help: "Size of the write-ahead log."},
 		func() float64 { return float64(h.log.Size()) })
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_series_limit", Help: "Series that this node has room for."},

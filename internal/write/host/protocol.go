@@ -67,22 +67,22 @@ func (h *Host) receive(msg []byte) {
 		h.cfg.Logger.Warn("ignoring a frame from a peer", "err", err)
 		return
 	}
-	if h.shuns(f) {
+	if h.fences(f) {
 		return
 	}
 	h.step(func(n *replica.Node) { n.Receive(f) })
 	h.arrivals.fire()
 }
 
-// shuns reports whether a frame is from a process that is being replaced, or has been. It goes by the map that the
+// fences reports whether a frame is from a process that is being replaced, or has been. It goes by the map that the
 // heartbeats speak for, which the protocol may not have yet.
-func (h *Host) shuns(f *replica.Frame) bool {
+func (h *Host) fences(f *replica.Frame) bool {
 	m := h.cfg.Control.Map()
 	if m == nil {
 		return false
 	}
 	listed := m.Members[f.From]
-	return listed.Shunned != 0 || cluster.Member{Address: listed.Address, Folder: f.Folder, Network: f.Network}.Displaces(listed)
+	return listed.Fenced != 0 || cluster.Member{Address: listed.Address, Folder: f.Folder, Network: f.Network}.Displaces(listed)
 }
 
 func (h *Host) watch(start []byte) {

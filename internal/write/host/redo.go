@@ -12,8 +12,8 @@ import (
 	"harborline.example/tidemark/internal/write/replica"
 )
 
-// redoPatience is for a gateway to read its record of deletions.
-const redoPatience = time.Minute
+// redoTimeout is for a gateway to read its record of deletions.
+const redoTimeout = time.Minute
 
 // runRedos gives the shards that go on after a loss the deletions that their logs have lost.
 func (h *Host) runRedos() {
@@ -45,7 +45,7 @@ func (h *Host) deletionsAfter(m *cluster.Map, ends map[cluster.ShardID]cluster.R
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(h.ctx, redoPatience)
+	ctx, cancel := context.WithTimeout(h.ctx, redoTimeout)
 	defer cancel()
 	for _, mb := range m.Missed() {
 		if mb.Role == cluster.Gateway && !mb.WrittenOff {

@@ -47,17 +47,17 @@ func Spare(dir string) int64 {
 	return math.MaxInt64
 }
 
-// room keeps samples from filling the disks that a shard needs. Freeing space takes space: the floor is logged, and a file
+// capacity keeps samples from filling the disks that a shard needs. Freeing space takes space: the floor is logged, and a file
 // goes only after a checkpoint. So the log shrinks with the free space, a node is short of room when a checkpoint of its
 // whole log only just fits, and a shard takes no samples unless enough of its members are not.
-type room struct {
+type capacity struct {
 	anyShort atomic.Bool // spares writes the lock
 
 	mu    sync.Mutex
 	short map[cluster.ID]time.Duration // until when
 }
 
-func (r *room) noteShort(id cluster.ID, now time.Duration) {
+func (r *capacity) noteShort(id cluster.ID, now time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.short == nil {
@@ -67,7 +67,7 @@ func (r *room) noteShort(id cluster.ID, now time.Duration) {
 	r.anyShort.Store(true)
 }
 
-func (r *room) expire(now time.Duration) {
+func (r *capacity) expire(now time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	maps.DeleteFunc(r.short, func(_ cluster.ID, until time.Duration) bool { return until <= now })
@@ -75,7 +75,7 @@ func (r *room) expire(now time.Duration) {
 }
 
 // suffices reports whether enough of a view's members have room to commit by themselves.
-func (r *room) suffices(members ...cluster.ID) bool {
+func (r *capacity) suffices(members ...cluster.ID) bool {
 	if !r.anyShort.Load() {
 		return true
 	}
@@ -92,11 +92,11 @@ func (r *room) suffices(members ...cluster.ID) bool {
 
 // cramped reports whether a shard takes no samples for want of room.
 func (h *Host) cramped(id cluster.ShardID) bool {
-	if !h.room.anyShort.Load() {
+	if !h.capacity.anyShort.Load() {
 		return false
 	}
 	m := h.cfg.Control.Map()
-	return m != nil && int(id) < len(m.Shards) && !h.room.suffices(m.Shards[id].View.InSync...)
+	return m != nil && int(id) < len(m.Shards) && !h.capacity.suffices(m.Shards[id].View.InSync...)
 }
 
 // hasSamples is for a checked entry.
@@ -114,13 +114,13 @@ func (h *Host) followRoom() {
 		spare := disk.spare()
 		most = min(most, max((spare+size)/4, h.segmentBytes()))
 		if spare < size {
-			h.room.noteShort(h.cfg.ID, h.now())
+			h.capacity.noteShort(h.cfg.ID, h.now())
 			h.metrics.diskErrors.Inc() // so that the alert for a full disk fires
 			h.tellShort()
 			h.unmapFiles(checkpointRetry)
 		}
 	}
-	h.room.expire(h.now())
+	h.capacity.expire(h.now())
 	h.limit.follow(h.cfg.Store.Stats().Series, size, most)
 }
 

@@ -56,7 +56,7 @@ func TestFullDisksTakeNoSamplesAndStillExpireTheOldOnes(t *testing.T) {
 	r.fileAll()
 
 	full.Store(1)
-	r.eventually("the primary knows of one full disk", r.host(0).room.anyShort.Load)
+	r.eventually("the primary knows of one full disk", r.host(0).capacity.anyShort.Load)
 	require.NotEmpty(t, r.host(2).Troubles())
 	r.write()
 

@@ -17,7 +17,7 @@ import (
 // wholeMethod takes a wholeRequest to a primary. The reply has a whole for each of those shards that can do without the caller's copy.
 var wholeMethod = rpc.Method{Name: "replica.whole", Lane: rpc.Control}
 
-const wholePatience = 2 * time.Second
+const wholeTimeout = 2 * time.Second
 
 type wholeRequest struct {
 	Cluster   string                               `json:"cluster"`
@@ -64,7 +64,7 @@ func (h *Host) askPrimaries(m *cluster.Map, copies []replica.Outside) map[cluste
 		}
 		questions[c.Primary][c.Shard] = c.Committed
 	}
-	ctx, cancel := context.WithTimeout(h.ctx, wholePatience)
+	ctx, cancel := context.WithTimeout(h.ctx, wholeTimeout)
 	defer cancel()
 	var (
 		calls sync.WaitGroup

@@ -23,7 +23,7 @@ type strain struct {
 // seconds, so one that waited to try them again would rejoin its views only to ask to be left out.
 func (h *Host) forgiveFailures() {
 	was := h.strain.cramped
-	h.strain.cramped = !h.room.suffices(h.cfg.ID)
+	h.strain.cramped = !h.capacity.suffices(h.cfg.ID)
 	if h.strain.cramped || !was {
 		return
 	}

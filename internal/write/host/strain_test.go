@@ -61,7 +61,7 @@ func TestCheckpointsThatFailedOnAFullDiskAreForgottenOnceItHasRoom(t *testing.T)
 	r.write()
 	h, tmp := r.host(0), filepath.Join(r.nodes[0].dir, "store", "tmp")
 	full.Store(true)
-	r.eventually("it is short of room", func() bool { return !h.room.suffices(h.cfg.ID) })
+	r.eventually("it is short of room", func() bool { return !h.capacity.suffices(h.cfg.ID) })
 	s := h.slots.get(0)
 	func() {
 		s.checkpointing.Lock()

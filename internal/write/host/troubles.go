@@ -30,10 +30,10 @@ func (h *Host) Troubles() (troubles []string) {
 	if f := h.diskFailure.Load(); f != nil && h.now() < f.until {
 		troubles = append(troubles, fmt.Sprintf("it cannot write to its disk, and will go on by itself once it can: %v", f.err))
 	}
-	if !h.room.suffices(h.cfg.ID) {
+	if !h.capacity.suffices(h.cfg.ID) {
 		troubles = append(troubles, "its disk is nearly full, and a shard with fewer than two other copies takes no samples; `tidemark retention` and `tidemark delete` make room")
 	}
-	var census replica.Census
+	var census replica.ShardCounts
 	h.step(func(n *replica.Node) { census = n.Census() })
 	if h.rollCall.open(h.now()) {
 		troubles = append(troubles, "some of its shards wait a little for the gateways, which know how far their disks must reach; start those that are down")

@@ -78,7 +78,7 @@ func (h *Host) checkpointDue(s *slot, b wal.Backlog) bool {
 		return true
 	case sh == nil:
 		return false
-	case !h.room.suffices(h.cfg.ID) && sh.Floor() > sh.DurableFloor(): // which may let files go
+	case !h.capacity.suffices(h.cfg.ID) && sh.Floor() > sh.DurableFloor(): // which may let files go
 		return true
 	case float64(now-s.cleanAt) >= share*float64(period/5):
 		if u := sh.Usage(); u.Unflushed >= max(u.Series*ampleBytes, 4*worthCheckpoint) {

@@ -13,8 +13,8 @@ import (
 // How long a gateway is waited for. A failover proposes its view half a second before leases have lapsed, so the shorter
 // wait costs writes nothing. A shard whose members have all restarted is the likelier to have gone back.
 const (
-	witnessPatience = 250 * time.Millisecond
-	resumePatience  = time.Second
+	witnessTimeout = 250 * time.Millisecond
+	resumeTimeout  = time.Second
 )
 
 // A gateway keeps what it saw on its disk, and after a stop of the whole cluster it may start later than the nodes. So such a shard
@@ -24,14 +24,14 @@ const firstWitnessWait, otherWitnessesWait = time.Minute, 10 * time.Second
 // witnessed leaves out the proposals that would forget a write which a gateway saw acknowledged. A gateway that does not
 // answer is passed over in the end, since any may be gone for good.
 func (h *Host) witnessed(m *cluster.Map, proposals []cluster.Proposal) []cluster.Proposal {
-	shards, patience := make(batch.Inquiry, len(proposals)), witnessPatience
+	shards, timeout := make(batch.Inquiry, len(proposals)), witnessTimeout
 	for i, p := range proposals {
 		shards[i] = p.Shard
 		if p.Resumes != nil {
-			patience = resumePatience
+			timeout = resumeTimeout
 		}
 	}
-	ctx, cancel := context.WithTimeout(h.ctx, patience)
+	ctx, cancel := context.WithTimeout(h.ctx, timeout)
 	defer cancel()
 	gateways, req := m.WithRole(cluster.Gateway), shards.Append(nil)
 	replies := make([]batch.Acked, len(gateways))

@@ -25,7 +25,7 @@ func testWitness(t *testing.T, restart bool) {
 	file := filepath.Join(t.TempDir(), "acked")
 	startGateway := func() (*gateway, *rpc.Server) {
 		g := &gateway{r: r}
-		g.Writer = route.New(route.Config{Source: r.control, Pool: g, Patience: time.Minute, AckedFile: file})
+		g.Writer = route.New(route.Config{Source: r.control, Pool: g, Timeout: time.Minute, AckedFile: file})
 		server, err := rpc.Listen("127.0.0.1:0", nil)
 		require.NoError(t, err)
 		t.Cleanup(func() { _, _ = server.Close(), g.Close() })

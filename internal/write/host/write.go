@@ -89,7 +89,7 @@ func (h *Host) admit(c *call, size int) {
 }
 
 func (h *Host) stamp(e batch.Entry) batch.Stamp {
-	stamp := batch.Stamp{Fence: e.Fence, MetadataRoom: h.cfg.Store.MetadataRoom()}
+	stamp := batch.Stamp{Fence: e.Fence, MetadataCapacity: h.cfg.Store.MetadataCapacity()}
 	if batch.MayDefine(e.Data) {
 		stamp.Salt = h.salt
 		if s := h.slots.find(e.Shard); s != nil {

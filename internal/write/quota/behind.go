@@ -21,7 +21,7 @@ func (g *lateGroup) aliveAt(t int64) int64 { return g.births.before(t+1) - g.end
 
 // countLate counts each group's late series that were alive at one time, or all that has come and gone in a backlog would
 // count at once. That is the time of their newest sample, or one at which a new series has asked, if more were alive then.
-func (c *Census) countLate(asked map[group]int64) {
+func (c *SeriesCounts) countLate(asked map[group]int64) {
 	for k, g := range c.late {
 		now := g.spans[0].newest
 		for _, s := range g.spans {
@@ -59,7 +59,7 @@ func (c *Census) countLate(asked map[group]int64) {
 
 // noteEnded notes a series that has ended, if it may have come late and is still to retire in the time that this takes.
 // History always is, since no more of it gets in while room is short.
-func (c *Census) noteEnded(g group, v store.Vitals) {
+func (c *SeriesCounts) noteEnded(g group, v store.Vitals) {
 	history := v.Oldest <= v.Newest && batch.Span{Newest: v.Newest, Loaded: v.Loaded}.Historical(c.now)
 	for _, stay := range v.Stays() {
 		if history || max(v.Heard, v.Opened) >= c.now.Add(-stay).UnixMilli() {

@@ -42,8 +42,8 @@ func (t tally) growing() bool {
 	return t.newborns > t.size[resident]-t.size[active] || t.gained > t.size[active]/32
 }
 
-// Census counts a node's series.
-type Census struct {
+// SeriesCounts counts a node's series.
+type SeriesCounts struct {
 	now    time.Time
 	shards int
 	groups map[group]tally
@@ -60,18 +60,18 @@ type Census struct {
 type span struct{ weight, oldest, newest, endsAt int64 }
 
 // NewCensus starts an empty one.
-func NewCensus(now time.Time) *Census {
-	return &Census{now: now, groups: map[group]tally{}, late: map[group]*lateGroup{}, backlogs: map[group]bool{}, ending: map[group]timeline{}}
+func NewCensus(now time.Time) *SeriesCounts {
+	return &SeriesCounts{now: now, groups: map[group]tally{}, late: map[group]*lateGroup{}, backlogs: map[group]bool{}, ending: map[group]timeline{}}
 }
 
 // AddShard counts a shard and its series.
-func (c *Census) AddShard(sh *store.Shard) {
+func (c *SeriesCounts) AddShard(sh *store.Shard) {
 	c.shards++
 	sh.EachLive(c.Add)
 }
 
 // Add counts a series.
-func (c *Census) Add(v store.Vitals) {
+func (c *SeriesCounts) Add(v store.Vitals) {
 	g := groupOf(v.Labels)
 	s := span{weight: store.Weight(v.Labels), oldest: v.Oldest, newest: v.Newest, endsAt: v.EndsAt()}
 	ended := v.Ended(c.now)
@@ -88,7 +88,7 @@ func (c *Census) Add(v store.Vitals) {
 	c.late[g].spans = append(c.late[g].spans, s)
 }
 
-func (c *Census) count(g group, s span, now int64, ended bool) {
+func (c *SeriesCounts) count(g group, s span, now int64, ended bool) {
 	t := c.groups[g]
 	t.size[resident] += s.weight
 	c.total[resident] += s.weight

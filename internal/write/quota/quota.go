@@ -28,7 +28,7 @@ const (
 // Ledger follows a node's series from one Census to the next. It is not safe for concurrent use.
 type Ledger struct {
 	limit   int64
-	latest  *Census                   // with what has been admitted since
+	latest  *SeriesCounts             // with what has been admitted since
 	before  [measures]map[group]int64 // sizes when the node was last comfortable
 	excess  [measures]map[group]int64 // what groups, jobs and metrics have taken of the reserve
 	overlap [measures]int64           // what steady groups have grown by, within their allowance
@@ -52,7 +52,7 @@ func (l *Ledger) comfortable(measure int) bool {
 }
 
 // Update takes over a census that has all series.
-func (l *Ledger) Update(c *Census) {
+func (l *Ledger) Update(c *SeriesCounts) {
 	c.countLate(l.asked)
 	l.latest = c
 	l.learnSteady(c)

@@ -19,7 +19,7 @@ type trend struct {
 }
 
 // learnSteady notes the sizes of the groups that are not growing.
-func (l *Ledger) learnSteady(c *Census) {
+func (l *Ledger) learnSteady(c *SeriesCounts) {
 	maps.DeleteFunc(l.refused, func(_ group, at time.Time) bool { return c.now.Sub(at) > distrustFor })
 	maps.DeleteFunc(l.steady, func(g group, _ int64) bool { return c.groups[g].size[resident] == 0 })
 	full := c.total[active] >= l.limit-l.limit/64 // a group may then be steady because another node refuses it

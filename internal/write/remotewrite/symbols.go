@@ -52,22 +52,22 @@ func indexSymbols(t *tape) (*symbolIndex, error) {
 // numbering gives one piece a table of its own, with only the symbols that it uses.
 type numbering struct {
 	*symbolIndex
-	refs map[uint64]uint64 // in the piece, by that in the body
-	room int
+	refs     map[uint64]uint64 // in the piece, by that in the body
+	capacity int
 }
 
-func (x *symbolIndex) number(room int) *numbering {
-	n := &numbering{x, map[uint64]uint64{}, room}
+func (x *symbolIndex) number(capacity int) *numbering {
+	n := &numbering{x, map[uint64]uint64{}, capacity}
 	n.of(0) // which a ref that is left out stands for
 	return n
 }
 
 func (n *numbering) of(ref uint64) uint64 {
-	if ref >= n.count || n.room < 0 {
+	if ref >= n.count || n.capacity < 0 {
 		return noSymbol
 	}
 	if _, ok := n.refs[ref]; !ok {
-		n.refs[ref], n.room = uint64(len(n.refs)), n.room-numberingBytes
+		n.refs[ref], n.capacity = uint64(len(n.refs)), n.capacity-numberingBytes
 	}
 	return n.refs[ref]
 }
@@ -115,8 +115,8 @@ func (n *numbering) appendTable(dst []byte) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		n.room -= len(text)
-		if n.room < 0 {
+		n.capacity -= len(text)
+		if n.capacity < 0 {
 			return nil, errLongSymbols
 		}
 		texts[n.refs[ref]], next = text, mark{ref + 1, f.to}

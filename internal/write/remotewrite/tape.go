@@ -18,10 +18,10 @@ const pageBytes = 64 << 10
 // keeps it in pages that are compressed one by one: the first in memory, the others in a file. A disk that fails matters only
 // once such a page is needed again, so a body that is read straight through needs none.
 type tape struct {
-	ctx  context.Context // ends the work
-	src  *unsnapper
-	file *route.Scratch
-	room int // for more pages in memory
+	ctx      context.Context // ends the work
+	src      *unsnapper
+	file     *route.Scratch
+	capacity int // for more pages in memory
 
 	pages  []page
 	last   []byte // follows them
@@ -39,7 +39,7 @@ type page struct {
 func newTape(ctx context.Context, src io.Reader, file *route.Scratch, memory int) (*tape, error) {
 	u, err := newUnsnapper(src)
 	recent, _ := simplelru.NewLRU[int, []byte](max(2, memory/4/pageBytes), nil) // fails only for a size below 1
-	return &tape{ctx: ctx, src: u, file: file, room: memory / 2, last: make([]byte, 0, pageBytes), recent: recent}, err
+	return &tape{ctx: ctx, src: u, file: file, capacity: memory / 2, last: make([]byte, 0, pageBytes), recent: recent}, err
 }
 
 // view returns some bytes from an offset on, which must be within the body. They never change.
@@ -85,8 +85,8 @@ func (t *tape) readToEnd() error {
 func (t *tape) turnPage() error {
 	packed := s2.Encode(nil, t.last)
 	p := page{at: t.filed, size: int64(len(packed))}
-	if len(packed) <= t.room {
-		p.packed, t.room = append([]byte(nil), packed...), t.room-len(packed)
+	if len(packed) <= t.capacity {
+		p.packed, t.capacity = append([]byte(nil), packed...), t.capacity-len(packed)
 	} else {
 		p.lost, t.filed = t.file.Store(packed, p.at), t.filed+p.size
 	}

@@ -61,7 +61,7 @@ func (d *delay) some() bool { return d.out+d.in > lapseAfter }
 // clog leaves out what the end of a pause looks like for a moment.
 func (d *delay) clog() bool {
 	queued := d.in >= cloggedIn && d.lastWhole-d.firstWhole >= stallAfter
-	return d.lastAt-d.firstAt >= time.Second && (d.out >= cloggedOut || queued || d.in >= transferPatience)
+	return d.lastAt-d.firstAt >= time.Second && (d.out >= cloggedOut || queued || d.in >= transferTimeout)
 }
 
 // distant reports whether round trips stay so long that writes fail, or have long slowed them, however the two directions share that.

@@ -80,9 +80,9 @@ func (n *Node) abandonWrites(s *shard) {
 // expireWrites refuses writes that have waited too long. If they are in the log, the shard takes no more until
 // something commits, so that retries neither grow the log nor use up the room of healthy shards.
 func (n *Node) expireWrites(s *shard) {
-	count, limit := 0, patience
+	count, limit := 0, timeout
 	if len(s.writes) > 0 && n.transferring(s) { // a retry would only send it all again
-		limit = transferPatience
+		limit = transferTimeout
 	}
 	for count < len(s.writes) && n.awake-s.writes[count].at >= limit {
 		s.stalled = s.stalled || s.writes[count].index != 0

@@ -17,21 +17,21 @@ const LeaseTerm = 3 * time.Second
 
 // These periods are measured on Node.awake, so a node that was itself starved or paused accuses no one.
 const (
-	beatEvery        = 2 * TickEvery
-	suspectAfter     = 2500 * time.Millisecond // of silence, until a peer counts as dead
-	stuckAfter       = 5 * time.Second         // for a live member to learn of a view
-	stallAfter       = 3 * time.Second         // for a Work to make progress, until the node asks to be left out
-	unfitFor         = 5 * time.Second         // after a stall, so that a slow disk does not flap
-	catchUpGrace     = time.Second             // that writes wait for a restarted member before it is dropped
-	rankDelay        = 750 * time.Millisecond  // between the turns of rival proposers
-	patience         = 4 * time.Second         // that a write waits before it is refused
-	transferPatience = 12 * time.Second        // the same, while a member is still taking in a large frame
-	keepsUpWithin    = 3 * TickEvery           // that a peer may take over entries without counting as pressed
-	replayFor        = 15 * time.Second        // that a pressed learner is left out of commits
-	copyRetry        = time.Second
-	goneAfter        = 10 * time.Second // without a frame from a peer that the map has down, until it gets fewer heartbeats
-	goneBeatEvery    = 5 * time.Second
-	linger           = 30 * time.Second // after a start, when the map may be too old to delete anything on its word
+	beatEvery       = 2 * TickEvery
+	suspectAfter    = 2500 * time.Millisecond // of silence, until a peer counts as dead
+	stuckAfter      = 5 * time.Second         // for a live member to learn of a view
+	stallAfter      = 3 * time.Second         // for a Work to make progress, until the node asks to be left out
+	unfitFor        = 5 * time.Second         // after a stall, so that a slow disk does not flap
+	catchUpGrace    = time.Second             // that writes wait for a restarted member before it is dropped
+	rankDelay       = 750 * time.Millisecond  // between the turns of rival proposers
+	timeout         = 4 * time.Second         // that a write waits before it is refused
+	transferTimeout = 12 * time.Second        // the same, while a member is still taking in a large frame
+	keepsUpWithin   = 3 * TickEvery           // that a peer may take over entries without counting as pressed
+	replayFor       = 15 * time.Second        // that a pressed learner is left out of commits
+	copyRetry       = time.Second
+	goneAfter       = 10 * time.Second // without a frame from a peer that the map has down, until it gets fewer heartbeats
+	goneBeatEvery   = 5 * time.Second
+	linger          = 30 * time.Second // after a start, when the map may be too old to delete anything on its word
 )
 
 // Env is how a Node acts. Its methods must not block or call the Node.
@@ -229,8 +229,8 @@ func (n *Node) Commits() map[cluster.ShardID]cluster.Position {
 	return commits
 }
 
-// Census counts the shards that this node is meant to hold, and the views that it has proposed because a member failed.
-type Census struct {
+// ShardCounts counts the shards that this node is meant to hold, and the views that it has proposed because a member failed.
+type ShardCounts struct {
 	Leading, Backing, CatchingUp, WaitingBytes, Failovers int
 
 	Stranded int // restarted, in shards that wait for a better disk
@@ -242,8 +242,8 @@ type Census struct {
 func (n *Node) Replayed() int64 { return n.replayed }
 
 // Census takes one.
-func (n *Node) Census() Census {
-	c := Census{WaitingBytes: n.waiting, Failovers: n.failovers}
+func (n *Node) Census() ShardCounts {
+	c := ShardCounts{WaitingBytes: n.waiting, Failovers: n.failovers}
 	for _, s := range n.shards {
 		switch {
 		case s.lead != nil:

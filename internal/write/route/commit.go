@@ -17,7 +17,7 @@ var ErrSeriesLimit = errors.New("over the series limit")
 // errCrowded outranks that in turn, since a later try will.
 var errCrowded = fmt.Errorf("%w for now", ErrSeriesLimit)
 
-// Commit sends the request and waits until it is durable or out of patience. It
+// Commit sends the request and waits until it is durable or timed out. It
 // takes no context: a round cannot give back a request that it has merged.
 func (r *Request) Commit() (Written, error) {
 	var written Written

@@ -71,7 +71,7 @@ func (w *Writer) commitDeletion(ctx context.Context, e *erasure) error {
 			w.cfg.Source.Refresh()
 			pulse.Sleep(ctx, 250*time.Millisecond)
 		}
-		if len(e.left) > 0 && (e.overtaken || w.pausedAfter(e.began) || ctx.Err() != nil || time.Since(progressAt) >= w.cfg.Patience) {
+		if len(e.left) > 0 && (e.overtaken || w.pausedAfter(e.began) || ctx.Err() != nil || time.Since(progressAt) >= w.cfg.Timeout) {
 			pulse.Sleep(ctx, time.Until(e.openUntil))
 			return fault.Refused("%d shards have not taken the deletion, so send it again: %v", len(e.left), w.whyStopped(ctx, e, failure))
 		}
@@ -97,7 +97,7 @@ func (e *erasure) mayPass(age time.Duration) bool { return !cameAfter(age, atOnc
 
 // commitSome sends each primary one frame.
 func (w *Writer) commitSome(ctx context.Context, e *erasure) (failure error) {
-	ctx, cancel := context.WithTimeout(ctx, w.cfg.Patience/3) // a primary may be paused
+	ctx, cancel := context.WithTimeout(ctx, w.cfg.Timeout/3) // a primary may be paused
 	defer cancel()
 	m, frames, removals := w.cfg.Source.Map(), map[cluster.ID]batch.Frame{}, map[cluster.ID]int{}
 	for id, entry := range e.left { // in any order, so that shards which are stuck do not keep out the rest

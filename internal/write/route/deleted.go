@@ -27,8 +27,8 @@ import (
 // deletions until those samples have expired. See docs/internals/formats/member-state.md.
 const (
 	receiptMagic, receiptVersion, receiptSuffix = "TMDEL", 1, ".deletion"
-	// receiptPatience is how long a deletion waits for a disk that hangs.
-	receiptPatience = 5 * time.Second
+	// receiptTimeout is how long a deletion waits for a disk that hangs.
+	receiptTimeout = 5 * time.Second
 	// receiptSlack allows for samples from gateways whose clocks are ahead.
 	receiptSlack = 24 * time.Hour
 )
@@ -86,7 +86,7 @@ func (w *Writer) closeReceipt(r *receipt) {
 	}()
 	select {
 	case <-done:
-	case <-time.After(receiptPatience):
+	case <-time.After(receiptTimeout):
 	}
 }
 

@@ -65,7 +65,7 @@ type call struct {
 // delivery is the I/O of one round.
 type delivery struct {
 	*Writer
-	round   *round
+	round   *writeBatch
 	cancels []func() // of its calls
 	replied chan struct{}
 	fenced  bool // some parcel has, since the last send
@@ -77,7 +77,7 @@ type delivery struct {
 }
 
 // deliver sends a round's entries until every request has been given back.
-func (w *Writer) deliver(r *round, phased bool) {
+func (w *Writer) deliver(r *writeBatch, phased bool) {
 	defer r.end()
 	d := &delivery{Writer: w, round: r, replied: make(chan struct{}, 1), slow: r.anyOne}
 	defer func() {

@@ -12,8 +12,8 @@ import (
 	"harborline.example/tidemark/internal/write/batch"
 )
 
-// probePatience is how long a node has to answer an empty frame, and the time between two such probes.
-const probePatience = time.Second
+// probeTimeout is how long a node has to answer an empty frame, and the time between two such probes.
+const probeTimeout = time.Second
 
 // detours holds the ways round broken links. A primary that only this gateway cannot reach stays the primary, so its
 // frames go through another node. One that is slow, but answers an empty frame, gets no second copy of anything.
@@ -82,13 +82,13 @@ func (w *Writer) keepDetour(to cluster.Member, relays []string) {
 			w.cfg.Logger.Warn("a node answers only through another, so its writes go that way", "node", to.ID, "via", relays[0])
 			w.detours.set(to.Address, relays[0])
 		}
-		pulse.Sleep(w.ctx, probePatience)
+		pulse.Sleep(w.ctx, probeTimeout)
 	}
 }
 
 // answers reports whether a node replies to an empty frame in time.
 func (w *Writer) answers(ctx context.Context, to cluster.Member, via string) bool {
-	ctx, cancel := context.WithTimeout(ctx, probePatience)
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	failed := make(chan error, 1)
 	defer w.carry(to, via, false, batch.Frame{}.Append(nil), func(_ []byte, err error) { failed <- err })()

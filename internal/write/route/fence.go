@@ -74,7 +74,7 @@ const senderWaits = time.Second
 // refence makes a parcel due under the fence that its shard has answered with. It must never pass a deletion of its series if
 // it has samples of a request that is over, or whose sender may have given up unnoticed. Each request in it is then refused, or
 // if the round has others, tried by itself.
-func (r *round) refence(id cluster.ShardID, o *batch.Outcome, now time.Time) {
+func (r *writeBatch) refence(id cluster.ShardID, o *batch.Outcome, now time.Time) {
 	p := r.parcel(id)
 	if p.fence == o.Result.Fence { // an earlier attempt has been answered
 		return
@@ -102,7 +102,7 @@ func (r *round) refence(id cluster.ShardID, o *batch.Outcome, now time.Time) {
 }
 
 // mayPass reports whether all requests that have samples for a shard may go on past a deletion of some age.
-func (r *round) mayPass(id cluster.ShardID, age time.Duration, now time.Time) bool {
+func (r *writeBatch) mayPass(id cluster.ShardID, age time.Duration, now time.Time) bool {
 	for i := range r.parts {
 		if req := r.parts[i].Request; r.touchedBy(i).has(id) && (req == nil || !req.isOpen(now) || cameAfter(age, senderWaits, req.began)) {
 			return false

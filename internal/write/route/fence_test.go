@@ -16,12 +16,12 @@ func barredBy(fence uint64) *batch.Outcome {
 
 func TestSamplesOfARequestThatIsOverPassNoFence(t *testing.T) {
 	now, layout := time.Now(), &cluster.Map{Shards: make([]cluster.Shard, 2)}
-	request := func(shard cluster.ShardID, patience time.Duration) part {
-		r := &Request{layout: layout, began: now, deadline: now.Add(patience), parts: 1, done: make(chan error, 1), floats: []floatSample{{shard: shard}}}
+	request := func(shard cluster.ShardID, timeout time.Duration) part {
+		r := &Request{layout: layout, began: now, deadline: now.Add(timeout), parts: 1, done: make(chan error, 1), floats: []floatSample{{shard: shard}}}
 		return r.whole()
 	}
 	brief, patient, apart := request(0, time.Second), request(0, time.Hour), request(1, time.Hour)
-	var r round
+	var r writeBatch
 	r.build([]part{brief, patient, apart}, nil)
 
 	r.refence(0, barredBy(7), now)
@@ -48,7 +48,7 @@ func TestARequestWithASlowBodyPassesOnlyTheFencesOfItsStart(t *testing.T) {
 		return r.whole()
 	}
 	first, second := slow(), slow()
-	var r round
+	var r writeBatch
 	r.build(withoutExpired([]part{first}, now), nil)
 	w.fences.learn(0, 7)
 	r.refence(0, barredBy(7), now)

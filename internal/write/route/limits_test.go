@@ -14,7 +14,7 @@ import (
 
 func TestDecodingStopsAtTheMemoryThatIsFree(t *testing.T) {
 	const memory = 16 << 20
-	w := routetest.New(3).Writer(t, route.Config{Memory: memory, Patience: 100 * time.Millisecond})
+	w := routetest.New(3).Writer(t, route.Config{Memory: memory, Timeout: 100 * time.Millisecond})
 	decode := func() (samples int, kind fault.Kind) {
 		req, err := w.Begin(t.Context(), 1000)
 		require.NoError(t, err)

@@ -59,12 +59,12 @@ func (r *Request) announce() error {
 		b.deadline = r.deadline
 	}
 	n.mu.Unlock()
-	patience := time.NewTimer(time.Until(r.deadline))
-	defer patience.Stop()
+	timeout := time.NewTimer(time.Until(r.deadline))
+	defer timeout.Stop()
 	select {
 	case <-b.done:
 		return b.err
-	case <-patience.C:
+	case <-timeout.C:
 		return fault.Refused("neither of the shards %d took the news of the write's new series in time", placement.NewsShards[cluster.ShardID](r.layout.Layout))
 	}
 }
@@ -79,7 +79,7 @@ func (w *Writer) publish(b, before *bulletin) {
 	w.news.mu.Unlock()
 
 	carrier := &Request{layout: w.cfg.Source.Map(), began: time.Now(), deadline: b.deadline, parts: 1, done: make(chan error, 1)}
-	r := w.rounds.Get().(*round)
+	r := w.rounds.Get().(*writeBatch)
 	defer w.rounds.Put(r)
 	r.build([]part{{Request: carrier}}, nil)
 	r.anyOne = true

@@ -118,7 +118,7 @@ func (r *Request) judgeBacklog() {
 	}
 }
 
-// awaitOthers follows a round. If that found another replica missing, it waits a little or ends the request's patience.
+// awaitOthers follows a round. If that found another replica missing, it waits a little or ends the request's timeout.
 func (r *Request) awaitOthers(round time.Duration) {
 	g, waits := r.w.graces, false
 	if r.alone != 0 {

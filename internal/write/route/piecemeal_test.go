@@ -42,8 +42,8 @@ func TestADeletionFreesDisksThatAreNearlyFull(t *testing.T) {
 // crampedDisks have samples of the last ten days, and room to rewrite some length of one shard's.
 type crampedDisks struct {
 	slowDisks
-	now, room int64
-	next      int64 // the first time that shard 0 has not deleted
+	now, capacity int64
+	next          int64 // the first time that shard 0 has not deleted
 }
 
 func (c *crampedDisks) Start(node string, m rpc.Method, req []byte, offered func(rpc.Offer), done func([]byte, error)) (cancel func()) {
@@ -54,7 +54,7 @@ func (c *crampedDisks) Start(node string, m rpc.Method, req []byte, offered func
 	if m != batch.TicketMethod && frame.Decode(req) == nil && b.Decode(frame[0].Data) == nil {
 		d := b.Deletion
 		from, to := max(d.MinT, c.now-(240*time.Hour).Milliseconds()), min(d.MaxT, c.now)
-		if m == batch.PrepareMethod && from <= to && to-from > c.room {
+		if m == batch.PrepareMethod && from <= to && to-from > c.capacity {
 			go done(nil, fault.Limit("no space left on device"))
 			return func() {}
 		}
@@ -66,14 +66,14 @@ func (c *crampedDisks) Start(node string, m rpc.Method, req []byte, offered func
 }
 
 func TestADeletionGoesByHalvesOfItsRangeIfOneShardIsTooMuch(t *testing.T) {
-	for _, room := range []time.Duration{48 * time.Hour, -time.Hour} {
+	for _, capacity := range []time.Duration{48 * time.Hour, -time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
-			c := &crampedDisks{slowDisks: slowDisks{Cluster: routetest.New(3)}, now: time.Now().UnixMilli(), room: room.Milliseconds(), next: math.MinInt64}
+			c := &crampedDisks{slowDisks: slowDisks{Cluster: routetest.New(3)}, now: time.Now().UnixMilli(), capacity: capacity.Milliseconds(), next: math.MinInt64}
 			w := route.New(route.Config{Source: c, Pool: c})
 			defer w.Close()
 			job := labels.MustNewMatcher(labels.MatchEqual, "job", "load-test")
 			err := w.Delete(t.Context(), batch.Deletion{Selectors: [][]*labels.Matcher{{job}}, MinT: math.MinInt64, MaxT: math.MaxInt64 - 1})
-			if room < 0 {
+			if capacity < 0 {
 				require.ErrorContains(t, err, "no space left")
 				return
 			}

@@ -13,10 +13,10 @@ import (
 	"harborline.example/tidemark/internal/write/batch"
 )
 
-// round merges parts of requests into one entry for each shard, and gives each part
+// writeBatch merges parts of requests into one entry for each shard, and gives each part
 // back as soon as the entries that it touched have committed. It has no I/O and
 // belongs to one goroutine.
-type round struct {
+type writeBatch struct {
 	parts   []part    // with a nil Request once given back
 	touched shardSet  // one set after another, for each part
 	cursors []int     // for each part, how many words of its shardSet are known to be committed
@@ -70,7 +70,7 @@ func (w *Writer) runRound(parts []part, phased bool) {
 	if len(parts) == 0 {
 		return
 	}
-	r := w.rounds.Get().(*round)
+	r := w.rounds.Get().(*writeBatch)
 	// What the gateway has learned since may be of deletions that came after a sender had given up.
 	r.build(parts, slices.MinFunc(parts, func(a, b part) int { return a.began.Compare(b.began) }).fences)
 	w.deliver(r, phased)
@@ -80,23 +80,25 @@ func (w *Writer) runRound(parts []part, phased bool) {
 	w.metrics.roundTime.Observe(time.Since(start).Seconds())
 }
 
-func (r *round) touchedBy(part int) shardSet { return r.touched[part*len(r.pending):][:len(r.pending)] }
+func (r *writeBatch) touchedBy(part int) shardSet {
+	return r.touched[part*len(r.pending):][:len(r.pending)]
+}
 
-func (r *round) parcel(id cluster.ShardID) *parcel {
+func (r *writeBatch) parcel(id cluster.ShardID) *parcel {
 	if r.parcels[id] == nil {
 		r.open(id)
 	}
 	return r.parcels[id]
 }
 
-func (r *round) open(id cluster.ShardID) {
+func (r *writeBatch) open(id cluster.ShardID) {
 	if len(r.spare) == 0 {
 		r.spare = append(r.spare, new(parcel))
 	}
 	r.parcels[id], r.spare = r.spare[len(r.spare)-1], r.spare[:len(r.spare)-1]
 }
 
-func (r *round) build(parts []part, fences fenceList) {
+func (r *writeBatch) build(parts []part, fences fenceList) {
 	shards := len(parts[0].layout.Shards)
 	if len(r.parcels) != shards {
 		r.parcels = make([]*parcel, shards)
@@ -124,7 +126,7 @@ func (r *round) build(parts []part, fences fenceList) {
 	}
 }
 
-func (r *round) merge(n uint32, part *part, touched shardSet) {
+func (r *writeBatch) merge(n uint32, part *part, touched shardSet) {
 	req := part.Request
 	for _, d := range req.defines[part.defines.from:part.defines.to] {
 		s := &req.series[d.series]
@@ -175,7 +177,7 @@ func (p *parcel) origins(x batch.Reject) []origin {
 }
 
 // commit passes a shard's result on to the requests that are still waiting.
-func (r *round) commit(id cluster.ShardID, res *batch.Result) error {
+func (r *writeBatch) commit(id cluster.ShardID, res *batch.Result) error {
 	p := r.parcel(id)
 	if len(res.Refs) != len(p.defines) || slices.ContainsFunc(res.Rejects, func(x batch.Reject) bool { return x.Index >= len(p.origins(x)) }) {
 		return errors.New("its result does not fit the entry")
@@ -202,14 +204,14 @@ func (r *round) commit(id cluster.ShardID, res *batch.Result) error {
 	return nil
 }
 
-func (r *round) dropAll() {
+func (r *writeBatch) dropAll() {
 	for id := range r.pending.all() {
 		r.drop(id)
 	}
 }
 
 // drop takes a shard out of the round, leaving its parcel ready for the next.
-func (r *round) drop(id cluster.ShardID) {
+func (r *writeBatch) drop(id cluster.ShardID) {
 	p := r.parcel(id)
 	p.builder.Reset()
 	p.floats, p.histograms, p.defines = p.floats[:0], p.histograms[:0], p.defines[:0]
@@ -218,8 +220,8 @@ func (r *round) drop(id cluster.ShardID) {
 	r.pending.remove(id)
 }
 
-// giveBack returns the parts that are done or out of patience.
-func (r *round) giveBack(now time.Time) {
+// giveBack returns the parts that are done or timed out.
+func (r *writeBatch) giveBack(now time.Time) {
 	for i := range r.parts {
 		req, touched := r.parts[i].Request, r.touchedBy(i)
 		if req == nil {
@@ -239,14 +241,14 @@ func (r *round) giveBack(now time.Time) {
 	}
 }
 
-func (r *round) finish(i int, err error) {
+func (r *writeBatch) finish(i int, err error) {
 	r.parts[i].finishPart(err)
 	r.parts[i].Request = nil
 	r.left--
 }
 
 // end refuses the requests that are left and empties the round.
-func (r *round) end() {
+func (r *writeBatch) end() {
 	for i := range r.parts {
 		if r.parts[i].Request != nil {
 			r.finish(i, errClosed)

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// scratchPatience is how long a call to a Scratch may take. It is long, since its request fails with it.
-const scratchPatience = 5 * time.Second
+// scratchTimeout is how long a call to a Scratch may take. It is long, since its request fails with it.
+const scratchTimeout = 5 * time.Second
 
 // Scratch is a file that lasts as long as one request, for use by one goroutine. It is made at the first Store. No call waits
 // long for a disk that hangs, and after one has failed, all do.
@@ -56,7 +56,7 @@ func (s *Scratch) call(do func(spoolFile) error) error {
 	go func() {
 		defer close(done)
 		if file == nil {
-			file, err = s.w.lobby.spool.create()
+			file, err = s.w.uploadQueue.spool.create()
 		}
 		if err == nil {
 			err = do(file)
@@ -65,7 +65,7 @@ func (s *Scratch) call(do func(spoolFile) error) error {
 	select {
 	case <-done:
 		s.file, s.err = file, err
-	case <-time.After(scratchPatience):
+	case <-time.After(scratchTimeout):
 		s.err = errSpoolHung
 		s.w.hungCalls.Add(1)
 		go func() {

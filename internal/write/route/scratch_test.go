@@ -13,7 +13,7 @@ func TestAScratchFileOnAHungDiskHoldsUpOneCall(t *testing.T) {
 	dir := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		w, open, answers := new(Writer), new(atomic.Int32), make(chan struct{})
-		w.lobby.spool.create = func() (spoolFile, error) {
+		w.uploadQueue.spool.create = func() (spoolFile, error) {
 			f, err := unnamedFile(dir)
 			open.Add(1)
 			return faultyFile{f, func() error { <-answers; return nil }, open}, err
@@ -26,7 +26,7 @@ func TestAScratchFileOnAHungDiskHoldsUpOneCall(t *testing.T) {
 			require.ErrorIs(t, err, errSpoolHung)
 			s.Close()
 		}
-		require.Equal(t, scratchPatience, time.Since(began))
+		require.Equal(t, scratchTimeout, time.Since(began))
 
 		close(answers)
 		synctest.Wait()

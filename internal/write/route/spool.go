@@ -16,8 +16,8 @@ const (
 	spoolBytes = 1 << 30
 	// spoolChunks are written at a time.
 	spoolChunks = 16
-	// diskPatience is how long a body waits for the disk to make room, and how long a call may take before the disk counts as hung.
-	diskPatience = time.Second
+	// diskTimeout is how long a body waits for the disk to make room, and how long a call may take before the disk counts as hung.
+	diskTimeout = time.Second
 )
 
 var (
@@ -31,15 +31,15 @@ type spoolFile interface {
 	io.Closer
 }
 
-// spool keeps the beginnings of the lobby's slowest bodies in files. Requests leave all calls to the disk to other goroutines,
+// spool keeps the beginnings of the upload queue's slowest bodies in files. Requests leave all calls to the disk to other goroutines,
 // which hold next to no memory and which Close does not wait for, since the calls may never return.
 type spool struct {
 	create    func() (spoolFile, error)
-	room      int64
+	capacity  int64
 	logger    *slog.Logger
 	hungReads atomic.Int32
 
-	// Under the lobby's lock.
+	// Under the upload queue's lock.
 	used           int64
 	moved          chan struct{} // nil unless the mover runs; closed after each of its steps
 	began          time.Time     // the mover's step
@@ -59,18 +59,18 @@ func unnamedFile(dir string) (spoolFile, error) {
 }
 
 // spoolLocked starts the mover if it is needed.
-func (l *lobby) spoolLocked() {
-	if s := &l.spool; s.moved == nil && l.countedLocked() > l.room/2 && time.Since(s.failed) >= stallCheck {
+func (l *uploadQueue) spoolLocked() {
+	if s := &l.spool; s.moved == nil && l.countedLocked() > l.capacity/2 && time.Since(s.failed) >= stallCheck {
 		s.moved, s.began = make(chan struct{}), time.Now()
 		go l.move()
 	}
 }
 
-func (l *lobby) move() {
+func (l *uploadQueue) move() {
 	s, buffer := &l.spool, make([]byte, 0, spoolChunks*chunkBytes)
 	l.mu.Lock()
 	var err error
-	for err == nil && l.countedLocked() > l.room/2 {
+	for err == nil && l.countedLocked() > l.capacity/2 {
 		err = l.moveLocked(l.slowestLocked(1, func(a *arrival) bool { return a.held() > 0 }), buffer)
 		close(s.moved)
 		s.moved, s.began = make(chan struct{}), time.Now()
@@ -92,13 +92,13 @@ func (l *lobby) move() {
 }
 
 // moveLocked moves a body's first chunks to its file. It gives up the lock meanwhile, so the body may leave.
-func (l *lobby) moveLocked(a *arrival, buffer []byte) (err error) {
+func (l *uploadQueue) moveLocked(a *arrival, buffer []byte) (err error) {
 	s, n := &l.spool, min(len(a.chunks), spoolChunks)
 	for _, c := range a.chunks[:n] {
 		buffer = append(buffer, c[:]...)
 	}
 	size, file, at := int64(len(buffer)), a.file, a.filed
-	if s.used+size > s.room {
+	if s.used+size > s.capacity {
 		return errSpoolFull
 	}
 	isNew := file == nil
@@ -126,9 +126,9 @@ func (l *lobby) moveLocked(a *arrival, buffer []byte) (err error) {
 
 // awaitDiskLocked gives up the lock until the mover has made a step. It returns false if that is not worth waiting for.
 func (a *arrival) awaitDiskLocked() bool {
-	l, began := a.lobby, time.Now()
+	l, began := a.uploadQueue, time.Now()
 	l.spoolLocked()
-	moved, wait := l.spool.moved, min(a.patience, diskPatience-began.Sub(l.spool.began))
+	moved, wait := l.spool.moved, min(a.timeout, diskTimeout-began.Sub(l.spool.began))
 	if moved == nil || wait <= 0 {
 		return false
 	}
@@ -138,7 +138,7 @@ func (a *arrival) awaitDiskLocked() bool {
 	case <-moved:
 	case <-time.After(wait):
 	}
-	a.patience -= time.Since(began)
+	a.timeout -= time.Since(began)
 	return true
 }
 
@@ -153,7 +153,7 @@ func (s *spool) appendFile(dst []byte, file spoolFile, size int64) ([]byte, erro
 			_, err := io.Copy(to, io.NewSectionReader(file, 0, size))
 			to.CloseWithError(err)
 		}()
-		timer := time.AfterFunc(diskPatience+time.Duration(size)*time.Second/(16<<20), func() {
+		timer := time.AfterFunc(diskTimeout+time.Duration(size)*time.Second/(16<<20), func() {
 			s.hungReads.Add(1)
 			defer s.hungReads.Add(-1)
 			to.CloseWithError(errSpoolHung)
@@ -169,7 +169,7 @@ func (s *spool) appendFile(dst []byte, file spoolFile, size int64) ([]byte, erro
 	return dst, nil
 }
 
-// discard needs the lobby's lock.
+// discard needs the upload queue's lock.
 func (s *spool) discard(a *arrival) {
 	closeSoon(a.file)
 	a.file, a.filed, s.used = nil, 0, s.used-a.filed

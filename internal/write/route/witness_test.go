@@ -39,7 +39,7 @@ func TestAWitnessKeepsWholeSlotsOfItsOwnCluster(t *testing.T) {
 		w.keep()
 		data, _ = os.ReadFile(path)
 		return len(data) > 5*slotBytes && data[5*slotBytes] != 0
-	}, 20*syncEvery, keepPatience/10)
+	}, 20*syncEvery, keepTimeout/10)
 	data[2*slotBytes+6] ^= 1
 	require.NoError(t, os.WriteFile(path, data, 0o600))
 

@@ -18,8 +18,8 @@ import (
 )
 
 // A request is answered once the kernel has its positions, which then outlast the process. The file is synced a little later.
-// Writes go on without a disk that fails, or that has hung for keepPatience.
-const keepPatience, syncEvery = 250 * time.Millisecond, time.Second
+// Writes go on without a disk that fails, or that has hung for keepTimeout.
+const keepTimeout, syncEvery = 250 * time.Millisecond, time.Second
 
 // witnessFile keeps a witness's slots for its next start. See docs/internals/formats/member-state.md.
 type witnessFile struct {
@@ -85,7 +85,7 @@ func (w *witness) keep() {
 	select {
 	case <-done:
 	case <-f.stopped:
-	case <-time.After(keepPatience):
+	case <-time.After(keepTimeout):
 		w.mu.Lock()
 		f.hung = f.writing
 		w.mu.Unlock()

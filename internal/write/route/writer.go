@@ -33,8 +33,8 @@ const (
 	usefulMemory = 512 << 20
 	// minRequestLimit holds any sender's default batch.
 	minRequestLimit = 16 << 20
-	// defaultPatience outlasts a failover and is half of Prometheus' timeout.
-	defaultPatience = 15 * time.Second
+	// defaultTimeout outlasts a failover and is half of Prometheus' timeout.
+	defaultTimeout = 15 * time.Second
 )
 
 // Source supplies the cluster map. All its maps are of one cluster.
@@ -56,9 +56,9 @@ type Config struct {
 	// Memory, 1 GiB by default, bounds the bytes that requests in progress hold, as does usefulMemory.
 	// Small ones may have a quarter more. The table of known series may take twice Memory.
 	Memory int64
-	// Patience is how long a request waits for memory and for its shards before
+	// Timeout is how long a request waits for memory and for its shards before
 	// it is refused; 15 s by default.
-	Patience time.Duration
+	Timeout time.Duration
 	// AckedFile keeps how far writes were acknowledged, across restarts.
 	AckedFile string
 	// DeletionsDir keeps where deletions have committed, likewise.
@@ -73,21 +73,21 @@ type Config struct {
 
 // Writer is safe for concurrent use.
 type Writer struct {
-	cfg       Config
-	started   time.Time
-	metrics   metrics
-	hasher    Hasher
-	memory    *semaphore.Weighted
-	spare     *semaphore.Weighted // for small requests while memory is full; no one waits for it
-	overdraft *semaphore.Weighted // for requests that must grow and cannot step aside
-	aside     atomic.Int64        // bytes held by requests that have given back their shares
-	lobby     lobby
-	hungCalls atomic.Int32 // of Scratch files
-	detours   detours
-	fences    fences
-	pauses    pauses
-	witness   witness
-	receipts  receipts
+	cfg         Config
+	started     time.Time
+	metrics     metrics
+	hasher      Hasher
+	memory      *semaphore.Weighted
+	spare       *semaphore.Weighted // for small requests while memory is full; no one waits for it
+	overdraft   *semaphore.Weighted // for requests that must grow and cannot step aside
+	aside       atomic.Int64        // bytes held by requests that have given back their shares
+	uploadQueue uploadQueue
+	hungCalls   atomic.Int32 // of Scratch files
+	detours     detours
+	fences      fences
+	pauses      pauses
+	witness     witness
+	receipts    receipts
 
 	pacer pacer
 
@@ -108,7 +108,7 @@ type Writer struct {
 // New starts a Writer.
 func New(cfg Config) *Writer {
 	cfg.Memory = cmp.Or(cfg.Memory, defaultMemory)
-	cfg.Patience = cmp.Or(cfg.Patience, defaultPatience)
+	cfg.Timeout = cmp.Or(cfg.Timeout, defaultTimeout)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	if cfg.Now == nil {
 		cfg.Now = time.Now
@@ -117,12 +117,12 @@ func New(cfg Config) *Writer {
 	cfg.Memory = min(cfg.Memory, usefulMemory)
 	w := &Writer{cfg: cfg, started: cfg.Now(), hasher: newHasher(), graces: newGraces(), memory: semaphore.NewWeighted(cfg.Memory)}
 	w.spare, w.overdraft = semaphore.NewWeighted(cfg.Memory/4), semaphore.NewWeighted(w.overdraftLimit())
-	w.lobby = lobby{room: cfg.Memory / 2, bodies: map[*arrival]bool{}}
-	w.lobby.spool = spool{create: func() (spoolFile, error) { return unnamedFile(cfg.ScratchDir) }, room: spoolBytes, logger: cfg.Logger}
+	w.uploadQueue = uploadQueue{capacity: cfg.Memory / 2, bodies: map[*arrival]bool{}}
+	w.uploadQueue.spool = spool{create: func() (spoolFile, error) { return unnamedFile(cfg.ScratchDir) }, capacity: spoolBytes, logger: cfg.Logger}
 	w.series.limit, w.described.limit = keys+1, keys/16+1
 	w.metrics = newMetrics(cfg.Registerer, &w.series)
 	w.requests.New = func() any { return new(Request) }
-	w.rounds.New = func() any { return new(round) }
+	w.rounds.New = func() any { return new(writeBatch) }
 	w.floatBuffers.New = func() any { return new([]floatSample) }
 	w.pacer.phases.depart = func(parts []part, phased bool) { w.running.Go(func() { w.runRound(parts, phased) }) }
 	w.ctx, w.stop = context.WithCancel(context.Background())
@@ -165,7 +165,7 @@ func (w *Writer) Begin(ctx context.Context, size int64) (*Request, error) {
 
 // BeginSince is Begin for all or part of a write that arrived earlier. It passes no deletion that the write would not.
 func (w *Writer) BeginSince(ctx context.Context, size int64, since Moment) (*Request, error) {
-	deadline := time.Now().Add(w.cfg.Patience)
+	deadline := time.Now().Add(w.cfg.Timeout)
 	size = min(size, w.cfg.Memory, MaxRequestBytes)
 	m := w.cfg.Source.Map()
 	fits, borrowed := usable(m) && w.memory.TryAcquire(size), int64(0)

@@ -47,7 +47,7 @@ func (w *world) claim(m *cluster.Map) {
 	w.past.term.Claim(m, false, w.rng.Uint64())
 	for _, n := range w.nodes {
 		if w.bugs.skipFence {
-			w.past.term.Heard(n.id, m.Reign)
+			w.past.term.Heard(n.id, m.Ballot)
 		}
 	}
 }
@@ -111,7 +111,7 @@ func (p *process) beat() {
 }
 
 func (w *world) hear(id cluster.ID, theirs *cluster.Map) {
-	w.past.term.Heard(id, theirs.Reign)
+	w.past.term.Heard(id, theirs.Ballot)
 	if ours := w.current(); theirs != ours && !ours.Follows(theirs) {
 		w.note("adoption", id, theirs.Tag)
 		w.publish(func(m *cluster.Map) {

@@ -25,7 +25,7 @@ type bugs struct {
 	skipConfirming bool // a reader trusts its lease
 
 	skipFence bool // a term takes every node for fenced
-	skipLeap  bool // epochs do not rise with the reign
+	skipLeap  bool // epochs do not rise with the ballot
 	skipPrior bool // a view that may never have opened is taken at its word
 }
 

@@ -59,11 +59,11 @@ func groupSum(offset int64, size uint32) uint32 {
 
 // appendGroup appends records as one group that will lie at offset in the log, and appends each one's offset to at.
 func appendGroup(b []byte, at []int64, offset int64, records []Record) ([]byte, []int64) {
-	start, room := len(b), frameHeader
+	start, capacity := len(b), frameHeader
 	for i := range records {
-		room += frameHeader + usualNumbers + len(records[i].Data)
+		capacity += frameHeader + usualNumbers + len(records[i].Data)
 	}
-	b = binary.LittleEndian.AppendUint64(slices.Grow(b, room), 0)
+	b = binary.LittleEndian.AppendUint64(slices.Grow(b, capacity), 0)
 	for i := range records {
 		at = append(at, offset+int64(len(b)-start))
 		b = records[i].append(b)

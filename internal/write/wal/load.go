@@ -27,9 +27,9 @@ func (l *Log) load() error {
 	if err != nil {
 		return err
 	}
-	var room bytes.Buffer
+	var capacity bytes.Buffer
 	for i, start := range starts {
-		if err := l.loadSegment(start, i == len(starts)-1, &room); err != nil {
+		if err := l.loadSegment(start, i == len(starts)-1, &capacity); err != nil {
 			return fmt.Errorf("segment %s: %w", filepath.Base(l.path(start)), err)
 		}
 	}
@@ -47,8 +47,8 @@ func listSegments(dir string) (starts []int64, err error) {
 	return starts, err
 }
 
-func (l *Log) loadSegment(start int64, last bool, room *bytes.Buffer) error {
-	b, holes, err := readFile(l.path(start), room)
+func (l *Log) loadSegment(start int64, last bool, capacity *bytes.Buffer) error {
+	b, holes, err := readFile(l.path(start), capacity)
 	if err == nil {
 		err = checkVersion(b)
 	}
@@ -94,7 +94,7 @@ func (l *Log) removeTail(start int64, end int) error {
 }
 
 // readFile reuses memory, since getting that takes longer than filling it.
-func readFile(path string, room *bytes.Buffer) (b []byte, holes bool, err error) {
+func readFile(path string, capacity *bytes.Buffer) (b []byte, holes bool, err error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, false, err
@@ -104,9 +104,9 @@ func readFile(path string, room *bytes.Buffer) (b []byte, holes bool, err error)
 	if err != nil {
 		return nil, false, err
 	}
-	room.Reset()
-	room.Grow(int(info.Size()))
-	b = room.AvailableBuffer()[:info.Size()]
+	capacity.Reset()
+	capacity.Grow(int(info.Size()))
+	b = capacity.AvailableBuffer()[:info.Size()]
 	holes, err = readAround(f, b)
 	return b, holes, err
 }

@@ -54,7 +54,7 @@ func (e *Entry) Append(b []byte) []byte {
 	return b
 }
 
-func (c *column) append(b []byte, g leaf.Grid) []byte {
+func (c *cachedSeries) append(b []byte, g leaf.Grid) []byte {
 	b = binary.AppendUvarint(wire.AppendLabels(b, c.labels), uint64(len(c.v)))
 	if len(c.v) > 0 {
 		b = binary.AppendUvarint(b, uint64(g.Search(c.start)))
@@ -96,7 +96,7 @@ func ReadEntry(r *wire.Reader, key Key) *Entry {
 	return e
 }
 
-func readColumn(r *wire.Reader, g leaf.Grid) column {
+func readColumn(r *wire.Reader, g leaf.Grid) cachedSeries {
 	// step reads the number of a step, which must be from lo to hi.
 	step := func(lo, hi int) int {
 		i := r.Uvarint()
@@ -106,7 +106,7 @@ func readColumn(r *wire.Reader, g leaf.Grid) column {
 		}
 		return int(i)
 	}
-	c := column{labels: r.Labels(), start: g.Start}
+	c := cachedSeries{labels: r.Labels(), start: g.Start}
 	if n := r.Count(); n > 0 {
 		c.start = g.At(step(0, g.N-n))
 		raw := r.Take(8 * n)

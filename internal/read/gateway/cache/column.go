@@ -13,15 +13,15 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// A column is one series of a result, at half the size of promql.Series because its times are implied.
-type column struct {
+// A cachedSeries is one series of a result, at half the size of promql.Series because its times are implied.
+type cachedSeries struct {
 	labels     labels.Labels
 	start      int64     // the time of v[0]
 	v          []float64 // one for each step, or partial.Absent
 	histograms []promql.HPoint
 }
 
-func (c *column) bytes() int {
+func (c *cachedSeries) bytes() int {
 	n := 80 + int(c.labels.ByteSize()) + 8*cap(c.v)
 	for _, p := range c.histograms {
 		n += 16 + p.H.Size()
@@ -30,7 +30,7 @@ func (c *column) bytes() int {
 }
 
 // within returns the part of c that lies on g. It shares c's memory.
-func (c column) within(g leaf.Grid) column {
+func (c cachedSeries) within(g leaf.Grid) cachedSeries {
 	own := leaf.Grid{Start: c.start, Step: g.Step, N: len(c.v)}
 	i, j := own.Search(g.Start), own.Search(g.At(g.N))
 	for i < j && partial.IsAbsent(c.v[i]) {
@@ -51,7 +51,7 @@ func (c column) within(g leaf.Grid) column {
 
 // A seam is the kept part of a column and the later points of its series. Either may be empty.
 type seam struct {
-	column
+	cachedSeries
 	later *promql.Series
 }
 
@@ -69,15 +69,15 @@ func (s *seam) steps(step int64) (start int64, n int) {
 }
 
 // join returns the two parts as one column, and what is left of room after its floats.
-func (s *seam) join(step int64, room []float64) (column, []float64) {
+func (s *seam) join(step int64, capacity []float64) (cachedSeries, []float64) {
 	start, n := s.steps(step)
-	kept := copy(room, s.v)
-	spread(room[kept:n], start+int64(kept)*step, step, s.later.Floats)
-	return column{s.labels, start, room[:n:n], slices.Concat(s.histograms, s.later.Histograms)}, room[n:]
+	kept := copy(capacity, s.v)
+	spread(capacity[kept:n], start+int64(kept)*step, step, s.later.Floats)
+	return cachedSeries{s.labels, start, capacity[:n:n], slices.Concat(s.histograms, s.later.Histograms)}, capacity[n:]
 }
 
 // splice merges the steps of old that lie on head with the later ones in tail. Both are sorted by labels.
-func splice(old []column, head leaf.Grid, tail promql.Matrix) []column {
+func splice(old []cachedSeries, head leaf.Grid, tail promql.Matrix) []cachedSeries {
 	// The part of tail that goes with old[lo:hi] begins at from(lo).
 	from := func(i int) int {
 		if i == len(old) {
@@ -87,9 +87,9 @@ func splice(old []column, head leaf.Grid, tail promql.Matrix) []column {
 		return at
 	}
 	if len(old) == 0 && len(tail) > 0 {
-		return fan.Concat(len(tail), 100+4*len(tail[0].Floats), func(lo, hi int) []column { return spliceSome(nil, head, tail[lo:hi]) })
+		return fan.Concat(len(tail), 100+4*len(tail[0].Floats), func(lo, hi int) []cachedSeries { return spliceSome(nil, head, tail[lo:hi]) })
 	}
-	return fan.Concat(len(old), 200+2*head.N, func(lo, hi int) []column {
+	return fan.Concat(len(old), 200+2*head.N, func(lo, hi int) []cachedSeries {
 		if lo == 0 {
 			return spliceSome(old[:hi], head, tail[:from(hi)])
 		}
@@ -98,16 +98,16 @@ func splice(old []column, head leaf.Grid, tail promql.Matrix) []column {
 }
 
 // spliceSome puts all floats in one piece of memory and all labels in another, since the cache is most of a gateway's heap.
-func spliceSome(old []column, head leaf.Grid, tail promql.Matrix) []column {
+func spliceSome(old []cachedSeries, head leaf.Grid, tail promql.Matrix) []cachedSeries {
 	floats := 0
 	for s := range seams(old, head, tail) {
 		_, n := s.steps(head.Step)
 		floats += n
 	}
-	room, out := make([]float64, floats), make([]column, 0, max(len(old), len(tail)))
+	capacity, out := make([]float64, floats), make([]cachedSeries, 0, max(len(old), len(tail)))
 	for s := range seams(old, head, tail) {
-		var c column
-		c, room = s.join(head.Step, room)
+		var c cachedSeries
+		c, capacity = s.join(head.Step, capacity)
 		if len(c.v)+len(c.histograms) > 0 {
 			out = append(out, c)
 		}
@@ -116,14 +116,14 @@ func spliceSome(old []column, head leaf.Grid, tail promql.Matrix) []column {
 	return out
 }
 
-func packLabels(columns []column) {
+func packLabels(columns []cachedSeries) {
 	wire.PackLabels(len(columns), func(i int) *labels.Labels { return &columns[i].labels })
 }
 
 var noPoints promql.Series
 
 // seams pairs the columns of old with the series of tail.
-func seams(old []column, head leaf.Grid, tail promql.Matrix) iter.Seq[seam] {
+func seams(old []cachedSeries, head leaf.Grid, tail promql.Matrix) iter.Seq[seam] {
 	return func(yield func(seam) bool) {
 		for len(old) > 0 || len(tail) > 0 {
 			order := -1
@@ -137,7 +137,7 @@ func seams(old []column, head leaf.Grid, tail promql.Matrix) iter.Seq[seam] {
 				s.labels, s.later, tail = tail[0].Metric, &tail[0], tail[1:]
 			}
 			if order <= 0 {
-				s.column, old = old[0].within(head), old[1:]
+				s.cachedSeries, old = old[0].within(head), old[1:]
 			}
 			if !yield(s) {
 				return

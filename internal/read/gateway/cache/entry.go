@@ -88,9 +88,9 @@ type Entry struct {
 	// Shared is the grid of the last ancestor that came from another gateway or went to one, if any did.
 	Shared leaf.Grid
 
-	tailFrom  int64    // the first step that its windows serve
-	columns   []column // sorted by labels
-	notes     []string // includes those of every step
+	tailFrom  int64          // the first step that its windows serve
+	columns   []cachedSeries // sorted by labels
+	notes     []string       // includes those of every step
 	timedFrom int64
 }
 

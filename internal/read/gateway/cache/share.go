@@ -17,10 +17,10 @@ type Rounds[K comparable, V any] struct {
 type line[V any] struct {
 	turn    chan struct{} // holds a token while a round runs
 	callers int
-	next    *round[V] // has not begun; nil if nobody has arrived since the last one did
+	next    *sharedCall[V] // has not begun; nil if nobody has arrived since the last one did
 }
 
-type round[V any] struct {
+type sharedCall[V any] struct {
 	done  chan struct{}
 	ok    bool // false if the caller who ran it gave up
 	value V
@@ -53,7 +53,7 @@ func (r *Rounds[K, V]) Do(ctx context.Context, key K, work func(context.Context)
 	return mine.value, true, mine.err
 }
 
-func (r *Rounds[K, V]) join(key K) (*line[V], *round[V]) {
+func (r *Rounds[K, V]) join(key K) (*line[V], *sharedCall[V]) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	l := r.lines[key]
@@ -66,13 +66,13 @@ func (r *Rounds[K, V]) join(key K) (*line[V], *round[V]) {
 	}
 	l.callers++
 	if l.next == nil {
-		l.next = &round[V]{done: make(chan struct{})}
+		l.next = &sharedCall[V]{done: make(chan struct{})}
 	}
 	return l, l.next
 }
 
 // begin closes a round to newcomers. It reports false if that round had already begun.
-func (r *Rounds[K, V]) begin(l *line[V], rd *round[V]) bool {
+func (r *Rounds[K, V]) begin(l *line[V], rd *sharedCall[V]) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if l.next != rd {

@@ -11,39 +11,39 @@ import (
 	"harborline.example/tidemark/internal/read/shared/partial"
 )
 
-// View is a parser.Value that stands for Entry.Matrix, without the memory of its points.
-type View struct {
-	columns []column
+// LazyMatrix is a parser.Value that stands for Entry.Matrix, without the memory of its points.
+type LazyMatrix struct {
+	columns []cachedSeries
 	grid    leaf.Grid
 }
 
 // View returns the result on a part of e's grid.
-func (e *Entry) View(g leaf.Grid) View { return View{e.columns, g} }
+func (e *Entry) View(g leaf.Grid) LazyMatrix { return LazyMatrix{e.columns, g} }
 
 // Matrix returns the result on a part of e's grid.
 func (e *Entry) Matrix(g leaf.Grid) promql.Matrix { return e.View(g).Matrix() }
 
 // Type implements parser.Value.
-func (View) Type() parser.ValueType { return parser.ValueTypeMatrix }
+func (LazyMatrix) Type() parser.ValueType { return parser.ValueTypeMatrix }
 
-func (v View) String() string { return v.Matrix().String() }
+func (v LazyMatrix) String() string { return v.Matrix().String() }
 
 // Len returns the number of series, some of which may have no points.
-func (v View) Len() int { return len(v.columns) }
+func (v LazyMatrix) Len() int { return len(v.columns) }
 
 // Steps returns the most points that a series has.
-func (v View) Steps() int { return v.grid.N }
+func (v LazyMatrix) Steps() int { return v.grid.N }
 
 // HasHistograms reports whether any series may have one.
-func (v View) HasHistograms() bool {
-	return slices.ContainsFunc(v.columns, func(c column) bool { return len(c.histograms) > 0 })
+func (v LazyMatrix) HasHistograms() bool {
+	return slices.ContainsFunc(v.columns, func(c cachedSeries) bool { return len(c.histograms) > 0 })
 }
 
 // Each yields the series in order. Each is valid only until the next.
-func (v View) Each(yield func(*promql.Series) bool) { v.Some(0, len(v.columns), yield) }
+func (v LazyMatrix) Each(yield func(*promql.Series) bool) { v.Some(0, len(v.columns), yield) }
 
 // Some is Each for those in [lo, hi).
-func (v View) Some(lo, hi int, yield func(*promql.Series) bool) {
+func (v LazyMatrix) Some(lo, hi int, yield func(*promql.Series) bool) {
 	var s promql.Series
 	points := make([]promql.FPoint, 0, v.grid.N)
 	for _, c := range v.columns[lo:hi] {
@@ -55,16 +55,16 @@ func (v View) Some(lo, hi int, yield func(*promql.Series) bool) {
 }
 
 // Matrix returns all the series.
-func (v View) Matrix() promql.Matrix {
+func (v LazyMatrix) Matrix() promql.Matrix {
 	return fan.Concat(len(v.columns), 50+4*v.grid.N, func(lo, hi int) promql.Matrix {
 		most := 0
 		for _, c := range v.columns[lo:hi] {
 			most += min(len(c.v), v.grid.N)
 		}
-		room, m := make([]promql.FPoint, 0, most), make(promql.Matrix, 0, hi-lo)
+		capacity, m := make([]promql.FPoint, 0, most), make(promql.Matrix, 0, hi-lo)
 		for _, c := range v.columns[lo:hi] {
-			if s := c.series(v.grid, room); len(s.Floats)+len(s.Histograms) > 0 {
-				m, room = append(m, s), room[len(s.Floats):len(s.Floats)]
+			if s := c.series(v.grid, capacity); len(s.Floats)+len(s.Histograms) > 0 {
+				m, capacity = append(m, s), capacity[len(s.Floats):len(s.Floats)]
 			}
 		}
 		return m
@@ -72,16 +72,16 @@ func (v View) Matrix() promql.Matrix {
 }
 
 // series returns the part of c that lies on g. It puts the floats in the capacity of room, which is empty.
-func (c column) series(g leaf.Grid, room []promql.FPoint) promql.Series {
+func (c cachedSeries) series(g leaf.Grid, capacity []promql.FPoint) promql.Series {
 	c = c.within(g)
 	for i, v := range c.v {
 		if !partial.IsAbsent(v) {
-			room = append(room, promql.FPoint{T: c.start + int64(i)*g.Step, F: v})
+			capacity = append(capacity, promql.FPoint{T: c.start + int64(i)*g.Step, F: v})
 		}
 	}
 	s := promql.Series{Metric: c.labels}
-	if len(room) > 0 {
-		s.Floats = slices.Clip(room)
+	if len(capacity) > 0 {
+		s.Floats = slices.Clip(capacity)
 	}
 	if len(c.histograms) > 0 {
 		s.Histograms = c.histograms

@@ -156,12 +156,12 @@ func (ev *evaluator) load(l Leaf) (vector, bool) {
 	}
 	vec := make(vector, len(m))
 	ok := fan.All(len(m), 20+3*n, func(lo, hi int) bool {
-		room := ev.room(hi - lo)
+		capacity := ev.capacity(hi - lo)
 		for i, s := range m[lo:hi] {
 			if len(s.Histograms) > 0 {
 				return false
 			}
-			vec[lo+i] = series{s.Metric, ev.spread(room.next(), s.Floats)}
+			vec[lo+i] = series{s.Metric, ev.spread(capacity.next(), s.Floats)}
 		}
 		return true
 	})
@@ -179,7 +179,7 @@ func (ev *evaluator) loadWindow(w *partial.Window) (vector, bool) {
 	vec := all[:0]
 	for _, some := range fan.Map(len(all), w.GroupNanos(), func(lo, hi int) vector {
 		some := all[lo:lo]
-		w.Read(lo, hi, ev.room(hi-lo).next, func(lset labels.Labels, v []float64) { some = append(some, series{lset, v}) })
+		w.Read(lo, hi, ev.capacity(hi-lo).next, func(lset labels.Labels, v []float64) { some = append(some, series{lset, v}) })
 		return some
 	}) {
 		vec = append(vec, some...)

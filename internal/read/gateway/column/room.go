@@ -28,19 +28,19 @@ func (s *slabs) release() {
 	}
 }
 
-// A room gives one goroutine columns, which may hold anything.
-type room struct {
+// A capacity gives one goroutine columns, which may hold anything.
+type capacity struct {
 	slabs       *slabs
 	steps, left int
 	free        []float64
 }
 
-// room returns one for at most so many columns.
-func (ev *evaluator) room(columns int) *room {
-	return &room{slabs: &ev.slabs, steps: ev.grid.N, left: columns}
+// capacity returns one for at most so many columns.
+func (ev *evaluator) capacity(columns int) *capacity {
+	return &capacity{slabs: &ev.slabs, steps: ev.grid.N, left: columns}
 }
 
-func (r *room) next() []float64 {
+func (r *capacity) next() []float64 {
 	switch need := r.steps * r.left; {
 	case len(r.free) >= r.steps:
 	case need < len(slab{})/4 || r.steps > len(slab{})/4:

@@ -108,7 +108,7 @@ func (f *fleet) start(name string) {
 	id, skew := cluster.ID(name), map[string]time.Duration{"behind": -4 * time.Minute, "ahead": 3 * time.Minute}[name]
 	cfg := engine.Config{
 		Source: knowledge{f, name == "behind"}, Now: func() time.Time { return f.Now().Add(skew) },
-		HotReads: math.MaxInt, Exchange: exchange.Config{Self: id, Patience: time.Minute},
+		HotReads: math.MaxInt, Exchange: exchange.Config{Self: id, Timeout: time.Minute},
 	}
 	switch name {
 	case "hot":

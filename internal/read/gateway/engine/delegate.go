@@ -41,11 +41,11 @@ func (r *run) worthDelegating(e *cache.Entry) bool {
 func (r *run) delegate(ctx context.Context, key cache.Key, old *cache.Entry) *outcome {
 	req := binary.AppendUvarint(wire.AppendString(wire.AppendBool(key.Append(nil), r.req.Rule), r.dashboard), r.p.Version)
 	req = binary.AppendVarint(binary.AppendVarint(req, r.req.Start), r.req.End)
-	began, patience := time.Now(), mostHomeWait
+	began, timeout := time.Now(), mostHomeWait
 	if took := time.Duration(r.q.homeTook.Load()); took > 0 {
-		patience = min(max(homeSlack*took, leastHomeWait), mostHomeWait)
+		timeout = min(max(homeSlack*took, leastHomeWait), mostHomeWait)
 	}
-	reply := r.e.exchange.Delegate(ctx, r.m, key, req, patience)
+	reply := r.e.exchange.Delegate(ctx, r.m, key, req, timeout)
 	if len(reply) == 0 {
 		return nil
 	}

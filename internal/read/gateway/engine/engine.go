@@ -60,7 +60,7 @@ type Config struct {
 	// results a quarter. One query may hold a quarter at a time.
 	Memory   int64
 	NoCache  bool           // turns the result cache off, to measure what it earns
-	Patience time.Duration  // how long a query waits out a failover; 0 means gather.DefaultPatience
+	Timeout  time.Duration  // how long a query waits out a failover; 0 means gather.DefaultTimeout
 	HotReads int            // reads a second from which a summary's queries share rounds; 0 means gather.DefaultHotReads
 	Syntax   parser.Options // the zero value is Prometheus' default
 	// Exchange is how to share cached results with other gateways. New fills in what Config already says.
@@ -123,7 +123,7 @@ func New(cfg Config) *Engine {
 		cfg:     cfg,
 		parser:  parser.NewParser(cfg.Syntax),
 		gatherer: gather.New(gather.Config{
-			Source: cfg.Source, Pool: cfg.Pool, Patience: cfg.Patience, HotReads: cfg.HotReads, Contain: contained, Registerer: cfg.Registerer,
+			Source: cfg.Source, Pool: cfg.Pool, Timeout: cfg.Timeout, HotReads: cfg.HotReads, Contain: contained, Registerer: cfg.Registerer,
 		}),
 		splits:         cache.NewLRU[splitKey, *query](cfg.Memory / 16),
 		results:        cache.NewResults(cfg.Memory / 4),

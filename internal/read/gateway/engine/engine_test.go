@@ -195,7 +195,7 @@ func readSamplesFromANodeThatIsBehind(t *testing.T, query string) {
 }
 
 func TestPartialAnswersAreRefusedAndNotCached(t *testing.T) {
-	w, g := anHour(t, engine.Config{Patience: 50 * time.Millisecond})
+	w, g := anHour(t, engine.Config{Timeout: 50 * time.Millisecond})
 	req := lastHour(`sum(g)`, noon)
 	must(t, g.Ready(t.Context()))
 	for range 2 { // with an empty cache, then with a warm one

@@ -40,7 +40,7 @@ func (w *world) addMember(id cluster.ID, member cluster.Member) {
 func (w *world) gateways(builds ...string) (all []*gateway) {
 	for i, build := range builds {
 		id := cluster.ID(fmt.Sprint("g", i))
-		g := w.gateway(engine.Config{Exchange: exchange.Config{Self: id, Build: build, Patience: time.Minute}})
+		g := w.gateway(engine.Config{Exchange: exchange.Config{Self: id, Build: build, Timeout: time.Minute}})
 		g.Register(w.member(id))
 		g.ExchangeAll()
 		all = append(all, g)

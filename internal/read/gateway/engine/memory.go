@@ -98,7 +98,7 @@ func valueBytes(v parser.Value) (bytes int) {
 	switch v := v.(type) {
 	case promql.Matrix:
 		return answerBytes(v)
-	case cache.View: // It keeps its entry, which the cache may drop.
+	case cache.LazyMatrix: // It keeps its entry, which the cache may drop.
 		return v.Len() * v.Steps() * 8
 	case promql.Vector:
 		for _, s := range v {

@@ -269,7 +269,7 @@ func TestAViewIsEncodedAsItsMatrix(t *testing.T) {
 		req.TakesView = true
 		res, err := g.Query(t.Context(), req)
 		require.NoError(t, err)
-		require.IsType(t, cache.View{}, res.Value)
+		require.IsType(t, cache.LazyMatrix{}, res.Value)
 		viewed.Value(res.Value)
 		require.Equal(t, string(plain.Buf), string(viewed.Buf))
 	}

@@ -44,9 +44,9 @@ type run struct {
 	reads []gather.Read // with Cover set for want
 	tried int           // the steps of the last evaluation
 
-	lenient  bool  // the raw samples are not read, so the warning about conflicting counter resets is looked for apart
-	unjoined bool  // no join is sent to the shards
-	hope     *hope // for the next attempt, if the last took too much from the cache
+	lenient  bool        // the raw samples are not read, so the warning about conflicting counter resets is looked for apart
+	unjoined bool        // no join is sent to the shards
+	reuse    *cacheReuse // for the next attempt, if the last took too much from the cache
 
 	marks     []*markTable // if lenient, and single series do not tell whether marks collide
 	marksHeld account
@@ -151,10 +151,10 @@ func (r *run) begin(ctx context.Context) (err error) {
 // answerCached takes the first steps from the cache if it can. It guesses how many still hold, and learns from the
 // same replies that bring the other steps whether they do.
 func (r *run) answerCached(ctx context.Context) (*outcome, error) {
-	key, h := r.key(), r.hope
-	r.hope = nil
+	key, h := r.key(), r.reuse
+	r.reuse = nil
 	if h == nil {
-		h = &hope{entry: r.cached(ctx, key)}
+		h = &cacheReuse{entry: r.cached(ctx, key)}
 		if r.worthDelegating(h.entry) {
 			if out := r.delegate(ctx, key, h.entry); out != nil {
 				return out, nil
@@ -164,7 +164,7 @@ func (r *run) answerCached(ctx context.Context) (*outcome, error) {
 		timing.Of(ctx).Lap(timing.Cache)
 	}
 	old, keep, from := h.entry, max(h.keep, 0), h.entry
-	if h.dashed >= maxHopes || (keep == 0 && !r.mayPatchAll(old)) {
+	if h.retries >= maxReuseRetries || (keep == 0 && !r.mayPatchAll(old)) {
 		keep, from = 0, nil
 	}
 	p, err := r.evaluate(ctx, keep, from)
@@ -177,20 +177,20 @@ func (r *run) answerCached(ctx context.Context) (*outcome, error) {
 	}
 	if from == nil || (keep == 0 && (!p.patched() || old.Fits(&p.Tail))) {
 		entry := cache.New(&p.Tail)
-		r.store(key, old, entry, [...]string{"miss", "discarded"}[min(h.dashed, 1)])
+		r.store(key, old, entry, [...]string{"miss", "discarded"}[min(h.retries, 1)])
 		return r.reportCached(p, 0, entry), nil
 	}
 	if !old.Fits(&p.Tail) {
-		r.hope = &hope{entry: old, dashed: maxHopes}
+		r.reuse = &cacheReuse{entry: old, retries: maxReuseRetries}
 		return nil, newSources
 	}
 	if holds := old.Check(r.want, &p.Tail); holds < keep {
-		r.hope = &hope{entry: old, keep: holds - 1, dashed: h.dashed + 1} // One more step, since writes go on meanwhile.
+		r.reuse = &cacheReuse{entry: old, keep: holds - 1, retries: h.retries + 1} // One more step, since writes go on meanwhile.
 		return nil, newSources
 	}
 	entry := old.Extend(r.want, &p.Tail)
 	p.value, p.Sources, p.ErrorBound = r.valueOf(entry), entry.Sources, entry.ErrorBound
-	r.store(key, old, entry, [maxHopes]string{"hit", "longer_tail"}[h.dashed])
+	r.store(key, old, entry, [maxReuseRetries]string{"hit", "longer_tail"}[h.retries])
 	return r.reportCached(p, keep, entry), nil
 }
 
@@ -209,14 +209,14 @@ func (r *run) reportCached(p *pass, cachedSteps int, entry *cache.Entry) *outcom
 	return out
 }
 
-// A hope is how many steps an attempt takes from a cache entry, after so many earlier hopes were dashed.
-type hope struct {
-	entry        *cache.Entry
-	keep, dashed int
+// A cacheReuse is how many steps an attempt takes from a cache entry, after so many earlier hopes were dashed.
+type cacheReuse struct {
+	entry         *cache.Entry
+	keep, retries int
 }
 
-// maxHopes are tried before the whole range is evaluated.
-const maxHopes = 2
+// maxReuseRetries are tried before the whole range is evaluated.
+const maxReuseRetries = 2
 
 // mayPatchAll reports whether an entry, which may be nil, is of use although late samples reach the whole range.
 func (r *run) mayPatchAll(old *cache.Entry) bool {

@@ -73,7 +73,7 @@ func (r *run) narrow(failed int) {
 // widen notes what a slice took, and aims the next at half of a query's limit. Part of the cost is for each series and
 // not for each step, so this errs on the narrow side, and the more so the narrower the slice was.
 func (r *run) widen(steps int, bytes int64) {
-	within := func(room int64) int64 { return int64(steps) * room / max(bytes, 1) }
+	within := func(capacity int64) int64 { return int64(steps) * capacity / max(bytes, 1) }
 	fits := min(max(within(r.memory.limit()/2), min(within(r.memory.limit()/8*7), goodWidth)), 2*MaxPoints)
 	if r.ceiling > 0 {
 		fits = min(fits, int64(r.ceiling))

@@ -13,13 +13,13 @@ import (
 var answerMethod = rpc.Method{Name: "cache.answer", Lane: rpc.Read}
 
 // Delegate has key's home pass a request to its Config.Answer, and returns the reply. It returns nil if this gateway is the home, or
-// after any trouble, or once patience has run out. The caller then does the work itself.
-func (x *Exchange) Delegate(ctx context.Context, m *cluster.Map, key cache.Key, req []byte, patience time.Duration) []byte {
+// after any trouble, or after the timeout. The caller then does the work itself.
+func (x *Exchange) Delegate(ctx context.Context, m *cluster.Map, key cache.Key, req []byte, timeout time.Duration) []byte {
 	home := x.homeOf(m, key)
 	if home == nil {
 		return nil
 	}
-	reply, why := x.ask(ctx, home, answerMethod, wire.AppendBytes(x.header(), req), patience)
+	reply, why := x.ask(ctx, home, answerMethod, wire.AppendBytes(x.header(), req), timeout)
 	if len(reply) > 0 {
 		why = "answered"
 	}

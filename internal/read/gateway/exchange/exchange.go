@@ -26,9 +26,9 @@ import (
 )
 
 const (
-	// DefaultPatience is the default of Config.Patience.
-	DefaultPatience = 40 * time.Millisecond
-	// timePerByte extends the patience for a large entry, once its home has said that it is coming: 400 Mbit/s.
+	// DefaultTimeout is the default of Config.Timeout.
+	DefaultTimeout = 40 * time.Millisecond
+	// timePerByte extends the timeout for a large entry, once its home has said that it is coming: 400 Mbit/s.
 	timePerByte = 20 * time.Nanosecond
 	// callTimeout ends a probe, or a copy on its way home.
 	callTimeout = 3 * time.Second
@@ -52,7 +52,7 @@ type Config struct {
 	Results *cache.Results
 	// Answer is given what another gateway has delegated. It returns the reply, or nil.
 	Answer     func(ctx context.Context, req []byte) []byte
-	Patience   time.Duration // how long a query waits for a home
+	Timeout    time.Duration // how long a query waits for a home
 	Now        func() time.Time
 	Contain    func(work func()) error // as in gather.Config
 	Registerer prometheus.Registerer
@@ -71,7 +71,7 @@ type Exchange struct {
 
 // New returns an Exchange. It starts no lasting background work.
 func New(cfg Config) *Exchange {
-	cfg.Patience = cmp.Or(cfg.Patience, DefaultPatience)
+	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	if cfg.Contain == nil {
 		cfg.Contain = contain.NewGuard().With(nil)
 	}
@@ -108,7 +108,7 @@ func (x *Exchange) Fetch(ctx context.Context, m *cluster.Map, key cache.Key, wan
 	if home == nil {
 		return own
 	}
-	reply, result := x.ask(ctx, home, fetchMethod, fetchRequest{key, want, lacks}.append(x.header()), x.cfg.Patience)
+	reply, result := x.ask(ctx, home, fetchMethod, fetchRequest{key, want, lacks}.append(x.header()), x.cfg.Timeout)
 	defer func() { x.fetches.WithLabelValues(result).Inc() }()
 	if len(reply) == 0 {
 		return own
@@ -124,7 +124,7 @@ func (x *Exchange) Fetch(ctx context.Context, m *cluster.Map, key cache.Key, wan
 }
 
 // ask returns a home's reply. If that is empty, the second result says why.
-func (x *Exchange) ask(ctx context.Context, home *peer, method rpc.Method, req []byte, patience time.Duration) (_ []byte, why string) {
+func (x *Exchange) ask(ctx context.Context, home *peer, method rpc.Method, req []byte, timeout time.Duration) (_ []byte, why string) {
 	type result struct {
 		reply []byte
 		err   error
@@ -135,20 +135,20 @@ func (x *Exchange) ask(ctx context.Context, home *peer, method rpc.Method, req [
 		offered <- o.Size
 	}, func(reply []byte, err error) { done <- result{reply, err} })
 	defer cancel()
-	late := time.NewTimer(max(patience, x.cfg.Patience))
+	late := time.NewTimer(max(timeout, x.cfg.Timeout))
 	defer late.Stop()
 	for {
 		select {
 		case size := <-offered:
-			late.Reset(x.cfg.Patience + time.Duration(min(size, maxEntry))*timePerByte)
+			late.Reset(x.cfg.Timeout + time.Duration(min(size, maxEntry))*timePerByte)
 		case r := <-done:
 			if r.err != nil {
-				home.shun()
+				home.fence()
 				return nil, "failed"
 			}
 			return r.reply, "none"
 		case <-late.C:
-			home.shun()
+			home.fence()
 			return nil, "late"
 		case <-ctx.Done():
 			return nil, "late"
@@ -188,7 +188,7 @@ func (x *Exchange) send(home *peer, key cache.Key, e *cache.Entry) {
 	defer cancel()
 	req, result := e.Append(key.Append(x.header())), "sent"
 	if _, err := x.cfg.Pool.Call(ctx, home.addr, leaveMethod, req); err != nil {
-		home.shun()
+		home.fence()
 		result = "failed"
 	}
 	x.bytes.Add(float64(len(req)))

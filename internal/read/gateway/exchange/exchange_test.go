@@ -74,7 +74,7 @@ func TestHomesAreAgreedEvenAndStable(t *testing.T) {
 }
 
 func TestALateHomeIsWaitedForOnceAndUsedWhenItRecovers(t *testing.T) {
-	for _, delay := range []time.Duration{2 * DefaultPatience, time.Hour} {
+	for _, delay := range []time.Duration{2 * DefaultTimeout, time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
 			pool, m := new(slowPool), gateways(2)
 			x := newExchange("gateway-0", pool)
@@ -89,7 +89,7 @@ func TestALateHomeIsWaitedForOnceAndUsedWhenItRecovers(t *testing.T) {
 				}
 				return sum
 			}
-			require.Equal(t, DefaultPatience, waited(delay))
+			require.Equal(t, DefaultTimeout, waited(delay))
 			require.Greater(t, waited(time.Millisecond), 250*time.Millisecond, "about half the keys have that home again")
 		})
 	}

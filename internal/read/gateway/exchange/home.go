@@ -28,23 +28,23 @@ type peer struct {
 	addr string
 	hash uint64
 
-	shunned atomic.Bool
+	fenced  atomic.Bool
 	mu      sync.Mutex
 	probeAt time.Time
 }
 
-func (p *peer) shun() {
-	if !p.shunned.Load() {
+func (p *peer) fence() {
+	if !p.fenced.Load() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.probeAt = time.Now().Add(probeGap)
-		p.shunned.Store(true)
+		p.fenced.Store(true)
 	}
 }
 
 // usable reports whether p may be asked. If not, it sees to a probe, for which no query waits.
 func (x *Exchange) usable(p *peer) bool {
-	if !p.shunned.Load() {
+	if !p.fenced.Load() {
 		return true
 	}
 	p.mu.Lock()
@@ -64,7 +64,7 @@ func (x *Exchange) probe(p *peer) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.probeAt = time.Now().Add(probeGap)
-	p.shunned.Store(err != nil || time.Since(began) > x.cfg.Patience/2)
+	p.fenced.Store(err != nil || time.Since(began) > x.cfg.Timeout/2)
 }
 
 // homeOf returns the usable gateway with the highest score for key, or nil if that is this one.

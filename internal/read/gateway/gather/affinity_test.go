@@ -18,13 +18,13 @@ func TestChoicesWithOneSeedMeetOnOneReplica(t *testing.T) {
 	}
 	used := map[*peer]bool{}
 	for seed := uint64(1); seed < 50; seed++ {
-		alone := chosen(choice{loyal: true, seed: seed, options: []int{0, 1}})
-		require.Same(t, alone, chosen(choice{loyal: true, seed: seed, options: []int{1, 0}}, choice{loyal: true, seed: seed * 77, options: []int{2, 3}}))
-		require.Same(t, alone, chosen(choice{loyal: true, seed: seed, options: []int{0, 1}}, choice{options: []int{0, 2}}, choice{options: []int{0, 3}}))
+		alone := chosen(choice{sticky: true, seed: seed, options: []int{0, 1}})
+		require.Same(t, alone, chosen(choice{sticky: true, seed: seed, options: []int{1, 0}}, choice{sticky: true, seed: seed * 77, options: []int{2, 3}}))
+		require.Same(t, alone, chosen(choice{sticky: true, seed: seed, options: []int{0, 1}}, choice{options: []int{0, 2}}, choice{options: []int{0, 3}}))
 		alone.asked.Store(20)
-		require.Same(t, alone, chosen(choice{loyal: true, seed: seed, options: []int{0, 1}}), "during a dashboard's load")
+		require.Same(t, alone, chosen(choice{sticky: true, seed: seed, options: []int{0, 1}}), "during a dashboard's load")
 		alone.asked.Store(40)
-		require.NotSame(t, alone, chosen(choice{loyal: true, seed: seed, options: []int{0, 1}}))
+		require.NotSame(t, alone, chosen(choice{sticky: true, seed: seed, options: []int{0, 1}}))
 		alone.asked.Store(0)
 		used[alone] = true
 	}

@@ -13,7 +13,7 @@ import (
 type choice struct {
 	job, shard int // indexes into the round's jobs and the job's shards
 	wide       bool
-	loyal      bool // it keeps to the node that its seed prefers
+	sticky     bool // it keeps to the node that its seed prefers
 	seed       uint64
 	options    []int // indexes into the candidates
 	node       int   // the outcome, which is one of them
@@ -60,21 +60,21 @@ func candidatesOf(choices []choice, r *routes) []candidate {
 	return all
 }
 
-// loyalUntil is how busy a node may be before its loyal choices look elsewhere. A dashboard's first load stays under it.
-const loyalUntil = 8
+// stickyUntil is how busy a node may be before its sticky choices look elsewhere. A dashboard's first load stays under it.
+const stickyUntil = 8
 
 // assign picks a node for each choice. Wide choices are spread evenly, to use every replica's cores. The rest that are not
-// loyal take as few more nodes as a greedy cover finds, since for them the messages cost more than the work.
+// sticky take as few more nodes as a greedy cover finds, since for them the messages cost more than the work.
 func assign(choices []choice, nodes []candidate) {
 	var wide, open []*choice
 	for i := range choices {
 		switch c := &choices[i]; {
 		case c.wide:
 			wide = append(wide, c)
-		case c.loyal:
+		case c.sticky:
 			rank := func(n int) uint64 { return shardapi.Affinity(c.seed).Rank(nodes[n].peer.hash) }
 			c.node = slices.MinFunc(c.options, func(a, b int) int {
-				return cmp.Or(cmp.Compare(nodes[a].busy/loyalUntil, nodes[b].busy/loyalUntil), cmp.Compare(rank(b), rank(a)))
+				return cmp.Or(cmp.Compare(nodes[a].busy/stickyUntil, nodes[b].busy/stickyUntil), cmp.Compare(rank(b), rank(a)))
 			})
 			nodes[c.node].taken = true
 		default:

@@ -21,6 +21,6 @@ func TestASummaryReadThatIsLongOnManyNodesIsNeitherRepeatedNorGivenUp(t *testing
 		require.Equal(t, once, f.sent())
 
 		f.all(behaviour{delay: time.Minute})
-		require.Nil(t, f.mustRead(t, "a").answers[0].Summary, "patience must have an end")
+		require.Nil(t, f.mustRead(t, "a").answers[0].Summary, "the wait must have an end")
 	})
 }

@@ -26,8 +26,8 @@ import (
 	"harborline.example/tidemark/internal/sched"
 )
 
-// DefaultPatience is how long a read waits for a shard that no replica will answer for. A failover takes less.
-const DefaultPatience = 10 * time.Second
+// DefaultTimeout is how long a read waits for a shard that no replica will answer for. A failover takes less.
+const DefaultTimeout = 10 * time.Second
 
 // Source is a member's knowledge of the cluster. Map and Plan return nil until they are known.
 type Source interface {
@@ -46,7 +46,7 @@ type Caller interface {
 type Config struct {
 	Source   Source
 	Pool     Caller
-	Patience time.Duration // 0 means DefaultPatience
+	Timeout  time.Duration // 0 means DefaultTimeout
 	HotReads int           // 0 means DefaultHotReads
 	// LeastWhole is from how many values on the nodes are told of a leaf's use. 0 means DefaultLeastWhole.
 	LeastWhole int64
@@ -57,13 +57,13 @@ type Config struct {
 
 // Gatherer reads from shards and remembers how their nodes have behaved.
 type Gatherer struct {
-	gaveUp sync.Map // from a cluster.ShardID to when a round last ran out of patience with it
+	gaveUp sync.Map // from a cluster.ShardID to when a round last timed out on it
 
 	cfg    Config
 	epoch  time.Time // of the monotonic clock
 	routes atomic.Pointer[routes]
 	sizes  *lru.Cache[uint64, size] // by the shape of the selector
-	views  *lru.Cache[plan.ID, *view]
+	views  *lru.Cache[plan.ID, *sharedRead]
 	hints  hints
 
 	mu    sync.Mutex
@@ -85,15 +85,15 @@ type Gatherer struct {
 
 // New returns a Gatherer. It starts no lasting background work.
 func New(cfg Config) *Gatherer {
-	if cfg.Patience == 0 {
-		cfg.Patience = DefaultPatience
+	if cfg.Timeout == 0 {
+		cfg.Timeout = DefaultTimeout
 	}
 	if cfg.Contain == nil {
 		cfg.Contain = contain.NewGuard().With(nil)
 	}
 	cfg.HotReads = cmp.Or(cfg.HotReads, DefaultHotReads)
 	sizes, _ := lru.New[uint64, size](1 << 16) // It fails only for a size below 1.
-	views, _ := lru.New[plan.ID, *view](maxViews)
+	views, _ := lru.New[plan.ID, *sharedRead](maxViews)
 	f := promauto.With(cfg.Registerer)
 	g := &Gatherer{
 		cfg: cfg, epoch: time.Now().Add(-time.Hour), sizes: sizes, views: views, peers: map[string]*peer{},
@@ -136,7 +136,7 @@ func (g *Gatherer) Cluster(ctx context.Context) (*cluster.Map, *plan.Plan, error
 		if m, p := g.cfg.Source.Map(), g.cfg.Source.Plan(); m != nil && p != nil && len(m.Shards) > 0 {
 			return m, p, nil
 		}
-		if g.now()-began >= g.cfg.Patience {
+		if g.now()-began >= g.cfg.Timeout {
 			return nil, nil, fault.Refused("this gateway has not yet learned the shard map and the plan")
 		}
 		if !pulse.Sleep(ctx, retryPause) {

@@ -122,7 +122,7 @@ func TestWaitsOutAFailoverAndThenRefuses(t *testing.T) {
 		}
 		outage(time.Hour)
 		o := f.read(t, "a")
-		if fault.KindOf(o.err) != fault.KindRefused || !strings.Contains(o.err.Error(), "shard 5") || o.took < gather.DefaultPatience {
+		if fault.KindOf(o.err) != fault.KindRefused || !strings.Contains(o.err.Error(), "shard 5") || o.took < gather.DefaultTimeout {
 			t.Errorf("after %v: %v", o.took, o.err)
 		}
 		f.all(behaviour{paused: true})

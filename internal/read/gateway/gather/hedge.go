@@ -7,7 +7,7 @@ import (
 )
 
 // watch marks calls overdue, so that dispatch asks other replicas too, and ends a pause between attempts.
-func (r *round) watch(now time.Duration) {
+func (r *readRound) watch(now time.Duration) {
 	if r.retryAt != 0 && now >= r.retryAt {
 		r.retryAt = 0
 		for _, j := range r.jobs {
@@ -32,7 +32,7 @@ func (r *round) watch(now time.Duration) {
 	}
 }
 
-func (r *round) hungLimit() time.Duration {
+func (r *readRound) hungLimit() time.Duration {
 	return hungAfter*time.Duration(min(len(r.flying), mostHungWaits)) + 8*r.g.summaryTime.get() + 2*r.slowestSummary
 }
 
@@ -40,7 +40,7 @@ var errHung = errors.New("the node does not finish the read")
 
 // abandonIfHung stops hoping for a call of which only summary reads are left, although its node may answer probes.
 // When all nodes are slow the usual time rises, so overload does not send everything down the exact path.
-func (r *round) abandonIfHung(c *call, now time.Duration) {
+func (r *readRound) abandonIfHung(c *call, now time.Duration) {
 	if slices.ContainsFunc(c.items, func(it item) bool { return !it.job.summary && it.job.left > 0 }) {
 		return
 	}
@@ -52,7 +52,7 @@ func (r *round) abandonIfHung(c *call, now time.Duration) {
 	r.g.summaryTime.add(goneSilence)
 }
 
-func (r *round) whyOverdue(c *call, age, now time.Duration) string {
+func (r *readRound) whyOverdue(c *call, age, now time.Duration) string {
 	// A wide read can keep every core of its node busy, probes included, and is costly to repeat.
 	if c.overdue || (c.wide() && age < 4*minSilence) {
 		return ""
@@ -86,12 +86,12 @@ func (r *round) whyOverdue(c *call, age, now time.Duration) string {
 }
 
 // costly reports whether a call reads many members of a summary. The other replica stands by, and would first have to catch up.
-func (r *round) costly(c *call) bool {
-	return r.mostWork >= minUsual && slices.ContainsFunc(c.items, func(it item) bool { return it.job.loyal })
+func (r *readRound) costly(c *call) bool {
+	return r.mostWork >= minUsual && slices.ContainsFunc(c.items, func(it item) bool { return it.job.sticky })
 }
 
 // lateLimit returns the age at which a small call is late, given what this query and its other calls have taken.
-func (r *round) lateLimit() time.Duration {
+func (r *readRound) lateLimit() time.Duration {
 	return r.g.late.get() + 2*max(r.g.usual.of(r.seed), r.mostWork)
 }
 
@@ -100,7 +100,7 @@ const briefStall = 100 * time.Millisecond
 
 // dropNeedless ends the calls whose shards others have answered, so that two replicas do not both finish a scan. One that has been
 // offered has done its work.
-func (r *round) dropNeedless() {
+func (r *readRound) dropNeedless() {
 	r.flying = slices.DeleteFunc(r.flying, func(c *call) bool {
 		needed := slices.ContainsFunc(c.items, func(it item) bool {
 			return it.job.left > 0 && slices.ContainsFunc(it.shards, func(i int) bool { return it.job.state[i] != answered })
@@ -116,7 +116,7 @@ func (r *round) dropNeedless() {
 
 // noteLoser remembers a node that a hedge overtook. A small call that has its node avoided is left to run a little longer,
 // since its reply would undo that.
-func (r *round) noteLoser(c *call) {
+func (r *readRound) noteLoser(c *call) {
 	if c.overdue && c.peer.lose(c.sent, r.g.now()) && c.small && !c.hung {
 		c.pardons.Store(true)
 		time.AfterFunc(briefStall, c.cancel)

@@ -71,7 +71,7 @@ func (g *Gatherer) guess(m *cluster.Map, rd *Read, shards int) *hint.Guess {
 // list asks all of a metric's shards for their pods. If that fails, a later query tries again.
 func (g *Gatherer) list(m *cluster.Map, metric string, from int64) {
 	defer g.hints.listing.Add(-1)
-	ctx, cancel := context.WithTimeout(context.Background(), g.cfg.Patience)
+	ctx, cancel := context.WithTimeout(context.Background(), g.cfg.Timeout)
 	defer cancel()
 	if !g.askNews(m).heard(ctx) {
 		return
@@ -143,7 +143,7 @@ func (l *leaves) confirm(ctx context.Context) (again []*job) {
 	if l.news != nil {
 		l.confirmed, l.news = l.news.heard(ctx), nil
 		timing.Of(ctx).Lap(timing.Network)
-		timing.Of(ctx).Explain(timing.Round{Frames: int64(len(newsCalls{}))})
+		timing.Of(ctx).Explain(timing.RoundTiming{Frames: int64(len(newsCalls{}))})
 	}
 	for i := range l.reads {
 		state := &l.reads[i]

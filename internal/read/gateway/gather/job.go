@@ -18,7 +18,7 @@ type job struct {
 	wide    bool
 	spread  bool   // over all the holders
 	seed    uint64 // if not 0, it takes the place of the round's in choosing among replicas
-	loyal   bool   // it keeps to the one that the seed ranks highest
+	sticky  bool   // it keeps to the one that the seed ranks highest
 	bundled bool   // the shards of a bundle should go to one node
 
 	givenUp bool

@@ -33,9 +33,9 @@ type Query struct {
 	AnyOrder bool
 	// Charge is told of the memory that replies and their merging take. An error ends the query.
 	Charge func(bytes int) error
-	// Room, if set, is about how much Charge allows. Large replies are then charged before they are fetched.
-	Room  int
-	Class sched.Class
+	// Capacity, if set, is about how much Charge allows. Large replies are then charged before they are fetched.
+	Capacity int
+	Class    sched.Class
 	// Waited is how long ago the query arrived.
 	Waited time.Duration
 	// Fetched, if set, grows by the bytes of the large replies that are asked for, even if the query fails.
@@ -154,10 +154,10 @@ func (l *leaves) startAll() (jobs []*job) {
 func (l *leaves) run(ctx context.Context, jobs []*job) (err error) {
 	for {
 		if len(jobs) > 0 {
-			r := round{g: l.g, method: shardapi.ReadMethod, proto: l, seed: l.seed, jobs: jobs, arrived: l.arrived}
+			r := readRound{g: l.g, method: shardapi.ReadMethod, proto: l, seed: l.seed, jobs: jobs, arrived: l.arrived}
 			r.offers.transfer = l.g.link.Begin(l.q.Class)
-			if l.q.Room > 0 {
-				r.offers.charge, r.offers.room = l.q.Charge, l.q.Room
+			if l.q.Capacity > 0 {
+				r.offers.charge, r.offers.capacity = l.q.Charge, l.q.Capacity
 			}
 			err := r.run(ctx)
 			if l.q.Fetched != nil {
@@ -276,7 +276,7 @@ func (l *leaves) start(i int) *job {
 		// A replica prepares an expression's steps only while they are read there, and once for all its summaries.
 		j.summary, j.inUse = true, rd.HadSummary
 		if max(rd.Grid.N, rd.Cover.N) > 1 {
-			j.seed, j.loyal = uint64(shardapi.AffinityOf(rd.Leaf)), true
+			j.seed, j.sticky = uint64(shardapi.AffinityOf(rd.Leaf)), true
 		}
 	case l.q.AttestOnly || l.forView:
 		return nil

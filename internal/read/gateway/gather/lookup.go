@@ -80,9 +80,9 @@ const shardsWorthAFrame = 128
 func (g *Gatherer) single(ctx context.Context, m rpc.Method, shards []cluster.ShardID, proto single) error {
 	j := newJob(0, shards)
 	j.spread = len(shards) >= shardsWorthAFrame*g.currentRoutes().nodes
-	r := round{g: g, method: m, proto: proto, seed: xxhash.Sum64(proto.request(nil)), jobs: []*job{j}}
+	r := readRound{g: g, method: m, proto: proto, seed: xxhash.Sum64(proto.request(nil)), jobs: []*job{j}}
 	r.offers.transfer = g.link.Begin(sched.Fresh)
-	r.offers.charge, r.offers.room = proto.charge, math.MaxInt // Each is fetched as soon as it is known to fit.
+	r.offers.charge, r.offers.capacity = proto.charge, math.MaxInt // Each is fetched as soon as it is known to fit.
 	return r.run(ctx)
 }
 

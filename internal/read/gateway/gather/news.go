@@ -78,10 +78,10 @@ func (c *newsCall) askAnother() bool {
 }
 
 func (c *newsCall) heard(ctx context.Context) bool {
-	for patience, last := c.g.late.get(), false; c.waiting > 0; {
+	for timeout, last := c.g.late.get(), false; c.waiting > 0; {
 		var late <-chan time.Time
 		if len(c.done) == 0 {
-			late = time.After(c.sent + patience - c.g.now())
+			late = time.After(c.sent + timeout - c.g.now())
 		}
 		select {
 		case ok := <-c.done:
@@ -100,7 +100,7 @@ func (c *newsCall) heard(ctx context.Context) bool {
 			return false
 		}
 		if !last && !c.askAnother() {
-			patience, last = briefStall, true
+			timeout, last = briefStall, true
 		}
 	}
 	c.g.hints.awayUntil.Store(int64(c.g.now() + avoidFor))

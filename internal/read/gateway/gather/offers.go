@@ -15,14 +15,14 @@ const longestHold = time.Second
 // offers is a round's account of the large replies that nodes have announced.
 type offers struct {
 	charge   func(bytes int) error // nil if the round has no budget
-	room     int
+	capacity int
 	reserved int
 	transfer sched.Transfer
 	fetched  int // bytes, whether or not they have arrived
 }
 
 // offered runs on the connection's reader.
-func (r *round) offered(c *call, o rpc.Offer) {
+func (r *readRound) offered(c *call, o rpc.Offer) {
 	c.peer.record(true, r.g.now())
 	c.offer.Store(&o)
 	pulse.Wake(r.inbox.ready)
@@ -31,7 +31,7 @@ func (r *round) offered(c *call, o rpc.Offer) {
 // fetchOffers charges for the announced replies, so that a query which cannot hold them ends before they have moved.
 // While it looks as if they will not fit, they wait at their nodes for the other sizes. So a guess may delay a query,
 // but only the true sum refuses one. Calls that have been hedged bring the same as their hedges, so the larger sum counts.
-func (r *round) fetchOffers() error {
+func (r *readRound) fetchOffers() error {
 	var bytes, known, unknown int
 	for _, c := range r.flying {
 		switch o := c.offer.Load(); {
@@ -46,7 +46,7 @@ func (r *round) fetchOffers() error {
 		return err
 	}
 	whole := bytes / max(known, 1) * (known + unknown)
-	if r.offers.charge != nil && unknown > 0 && whole > r.offers.room && r.g.now()-r.began < longestHold {
+	if r.offers.charge != nil && unknown > 0 && whole > r.offers.capacity && r.g.now()-r.began < longestHold {
 		return nil
 	}
 	for _, c := range r.flying {
@@ -59,7 +59,7 @@ func (r *round) fetchOffers() error {
 }
 
 // overdueBytes sums the offers of calls that have been hedged, with no shard's data twice.
-func (r *round) overdueBytes() (bytes int) {
+func (r *readRound) overdueBytes() (bytes int) {
 	var late, counted []*call
 	for _, c := range r.flying {
 		if c.overdue && c.offer.Load() != nil && !c.wasteful() && !c.overtaken() {
@@ -99,7 +99,7 @@ func (c *call) wasteful() bool {
 
 // dropWasteful ends such calls once their replies prove large, since the query may have no room for two readings of a leaf.
 // Their other reads are asked for again. It reports whether it ended any.
-func (r *round) dropWasteful() bool {
+func (r *readRound) dropWasteful() bool {
 	had := len(r.flying)
 	r.flying = slices.DeleteFunc(r.flying, func(c *call) bool {
 		c.dropped = c.offer.Load() != nil && c.wasteful()

@@ -36,7 +36,7 @@ func (o *offering) Start(addr string, m rpc.Method, frame []byte, offered func(r
 }
 
 func TestRepliesThatCannotFitAreNeverFetched(t *testing.T) {
-	const mb, room = 1 << 20, 100 << 20
+	const mb, capacity = 1 << 20, 100 << 20
 	for name, c := range map[string]struct {
 		sizes []int
 		fits  bool
@@ -48,9 +48,9 @@ func TestRepliesThatCannotFitAreNeverFetched(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 3, func(t *testing.T, f *fleet) {
 				pool, charged, g := &offering{fleet: f, sizes: c.sizes}, 0, leaf.Instant(1000)
-				q := gather.Query{Reads: []gather.Read{{Leaf: sumOf("a"), Grid: g, Cover: g}}, Room: room, Charge: func(bytes int) error {
+				q := gather.Query{Reads: []gather.Read{{Leaf: sumOf("a"), Grid: g, Cover: g}}, Capacity: capacity, Charge: func(bytes int) error {
 					charged += bytes
-					if charged > room {
+					if charged > capacity {
 						return fault.Limit("too large")
 					}
 					return nil
@@ -97,7 +97,7 @@ func TestAReplyThatWaitsForTheLinkIsNotAskedForAgain(t *testing.T) {
 }
 
 func TestListsAndSamplesThatCannotFitAreNeverFetched(t *testing.T) {
-	const room = 100 << 20
+	const capacity = 100 << 20
 	for name, read := range map[string]func(*gather.Gatherer, []cluster.ShardID, func(int) error) error{
 		"samples": func(g *gather.Gatherer, shards []cluster.ShardID, charge func(int) error) error {
 			_, err := g.Samples(context.Background(), shardapi.SamplesRequest{Shards: shards}, charge)
@@ -110,10 +110,10 @@ func TestListsAndSamplesThatCannotFitAreNeverFetched(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 3, func(t *testing.T, f *fleet) {
-				pool, charged := &offering{fleet: f, sizes: []int{room * 0.6, room * 0.6, room * 0.6}}, 0 // None fits once it is decoded.
+				pool, charged := &offering{fleet: f, sizes: []int{capacity * 0.6, capacity * 0.6, capacity * 0.6}}, 0 // None fits once it is decoded.
 				err := read(gather.New(gather.Config{Source: f, Pool: pool}), f.Map().ShardsFor(nil), func(bytes int) error {
 					charged += bytes
-					if charged > room {
+					if charged > capacity {
 						return fault.Limit("too large")
 					}
 					return nil

@@ -16,7 +16,7 @@ import (
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
 
-func TestPatienceCountsTheWaitBehindARefusedQuery(t *testing.T) {
+func TestTimeoutCountsTheWaitBehindARefusedQuery(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, f *fleet) {
 		f.all(behaviour{dead: true})
 		refusedAfter := func(waited time.Duration) time.Duration {
@@ -45,7 +45,7 @@ func TestKnownPatienceBeginsOnlyOnceASurvivorHasGivenUp(t *testing.T) {
 		o := f.read(t, "a")
 		require.Equal(t, fault.KindRefused, fault.KindOf(o.err))
 		var broken error
-		if o.took.Round(time.Second) > gather.DefaultPatience {
+		if o.took.Round(time.Second) > gather.DefaultTimeout {
 			broken = fmt.Errorf("the refusal came after %v", o.took)
 		}
 		knownbug.Open(t, "refusal-after-13s", broken)

@@ -122,7 +122,7 @@ func (p *peer) avoid(now time.Duration) {
 	p.avoidUntil = now + avoidFor
 }
 
-// lose notes that a hedge has overtaken a call. That makes p second choice for the reads that cost the same anywhere. The loyal ones
+// lose notes that a hedge has overtaken a call. That makes p second choice for the reads that cost the same anywhere. The sticky ones
 // leave only if it is late with a later call too, since every node is late now and then. It reports whether they do.
 func (p *peer) lose(sent, now time.Duration) (avoided bool) {
 	last := time.Duration(p.lostAt.Load())

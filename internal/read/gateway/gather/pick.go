@@ -65,7 +65,7 @@ func (p *picker) best(j *job, i int, tier []int, worst standing) []int {
 			continue
 		}
 		s := p.standing(node)
-		if to := p.routes.peers[node]; (j.summary && int64(p.now) < to.coldUntil.Load()) || (!j.loyal && p.now < time.Duration(to.lostAt.Load())+avoidFor) {
+		if to := p.routes.peers[node]; (j.summary && int64(p.now) < to.coldUntil.Load()) || (!j.sticky && p.now < time.Duration(to.lostAt.Load())+avoidFor) {
 			s = max(s, avoided)
 		}
 		if s < worst {

@@ -17,10 +17,10 @@ import (
 )
 
 // readWithin reads sum(a) and sum(b), and returns what is charged in the end.
-func readWithin(t *testing.T, f *fleet, room int) (charged int) {
-	q := gather.Query{Room: room, Charge: func(bytes int) error {
+func readWithin(t *testing.T, f *fleet, capacity int) (charged int) {
+	q := gather.Query{Capacity: capacity, Charge: func(bytes int) error {
 		charged += bytes
-		if charged > room {
+		if charged > capacity {
 			return fault.Limit("too large")
 		}
 		return nil

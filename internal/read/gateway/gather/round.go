@@ -72,8 +72,8 @@ type call struct {
 	err      error
 }
 
-// A round runs jobs until all their shards have answered. Only its own goroutine touches it.
-type round struct {
+// A readRound runs jobs until all their shards have answered. Only its own goroutine touches it.
+type readRound struct {
 	g      *Gatherer
 	method rpc.Method
 	proto  protocol
@@ -92,14 +92,14 @@ type round struct {
 	stuckAt        time.Duration // since when some shard has had no replica to ask, or 0
 	retryAt        time.Duration
 	stuckOn        map[cluster.ShardID]bool // all that have had none
-	overdue        bool                     // its patience counts from its query's arrival
+	overdue        bool                     // its timeout counts from its query's arrival
 
 	arrived time.Duration // its query, or 0 if that is not known
 	began   time.Duration
-	timed   timing.Round
+	timed   timing.RoundTiming
 }
 
-func (r *round) run(ctx context.Context) error {
+func (r *readRound) run(ctx context.Context) error {
 	defer r.cancelFlying()
 	r.inbox.ready = make(chan struct{}, 1)
 	r.began = r.g.now()
@@ -152,7 +152,7 @@ func (r *round) run(ctx context.Context) error {
 }
 
 // nextTick grows with the round's age. Under overload there are thousands of old ones, whose ticks would fill the cores.
-func (r *round) nextTick(now time.Duration) time.Duration {
+func (r *readRound) nextTick(now time.Duration) time.Duration {
 	wait := max((now-r.began)/4, leastLate/2)
 	if r.stuckAt != 0 {
 		return min(wait, max(maxTick, wait/4))
@@ -161,7 +161,7 @@ func (r *round) nextTick(now time.Duration) time.Duration {
 }
 
 // dispatch asks for every shard that is wanted.
-func (r *round) dispatch() error {
+func (r *readRound) dispatch() error {
 	p := picker{g: r.g, now: r.g.now()}
 	var choices []choice
 	var stuck error
@@ -207,7 +207,7 @@ func unavailable(shard cluster.ShardID, why outcome) error {
 
 // noteStuck notes that a shard has no replica to ask. If another round has given up on it since this query arrived, the query
 // has been waiting for that shard all along, as behind an identical one.
-func (r *round) noteStuck(shard cluster.ShardID) {
+func (r *readRound) noteStuck(shard cluster.ShardID) {
 	if r.stuckOn == nil {
 		r.stuckOn = map[cluster.ShardID]bool{}
 	}
@@ -217,15 +217,15 @@ func (r *round) noteStuck(shard cluster.ShardID) {
 	}
 }
 
-// waitOut keeps trying a shard that has no replica to ask, until patience runs out.
-func (r *round) waitOut(stuck error, now time.Duration) error {
+// waitOut keeps trying a shard that has no replica to ask, until the timeout.
+func (r *readRound) waitOut(stuck error, now time.Duration) error {
 	switch {
 	case stuck == nil:
 	case r.stuckAt == 0:
 		r.stuckAt, r.retryAt = now, now+retryPause/4
 		r.g.retries.Inc()
 		r.g.cfg.Source.Refresh()
-	case now-r.stuckAt >= r.g.cfg.Patience || (r.overdue && now-r.arrived >= r.g.cfg.Patience):
+	case now-r.stuckAt >= r.g.cfg.Timeout || (r.overdue && now-r.arrived >= r.g.cfg.Timeout):
 		for shard := range r.stuckOn {
 			r.g.gaveUp.Store(shard, now)
 		}
@@ -237,7 +237,7 @@ func (r *round) waitOut(stuck error, now time.Duration) error {
 	return nil
 }
 
-func (r *round) send(routes *routes, choices []choice) {
+func (r *readRound) send(routes *routes, choices []choice) {
 	if len(choices) == 0 {
 		return
 	}
@@ -271,7 +271,7 @@ func (r *round) send(routes *routes, choices []choice) {
 	}
 }
 
-func (r *round) start(c *call) {
+func (r *readRound) start(c *call) {
 	c.weight, c.small = 1, r.method == shardapi.ReadMethod && !c.wide()
 	if !c.small {
 		c.weight = wideWeight
@@ -291,7 +291,7 @@ func (r *round) start(c *call) {
 	})
 }
 
-func (r *round) cancelFlying() {
+func (r *readRound) cancelFlying() {
 	for _, c := range r.flying {
 		c.end()
 	}
@@ -303,7 +303,7 @@ func (c *call) end() {
 	c.peer.asked.Add(-c.weight)
 }
 
-func (r *round) receive(ctx context.Context, c *call) error {
+func (r *readRound) receive(ctx context.Context, c *call) error {
 	if c.dropped {
 		return nil
 	}
@@ -335,7 +335,7 @@ func (r *round) receive(ctx context.Context, c *call) error {
 	return nil
 }
 
-func (r *round) take(c *call, it item, a answer) error {
+func (r *readRound) take(c *call, it item, a answer) error {
 	now := r.g.now()
 	if a.err != nil {
 		// A summary's trouble is no reason to fail: the exact path will meet the same error if it is the query's own.

@@ -26,11 +26,11 @@ const (
 	maxViews = 1 << 12
 )
 
-// A view lets the queries of a hot summary share rounds. Each round reads the groups that any of its queries wants,
+// A sharedRead lets the queries of a hot summary share rounds. Each round reads the groups that any of its queries wants,
 // merged over all shards, and each query picks out its own. So messages follow rounds, not queries.
 //
 // A query joins only a round that has not begun, so it sees every sample acknowledged before it arrived.
-type view struct {
+type sharedRead struct {
 	summary *plan.Summary
 
 	mu        sync.Mutex
@@ -55,7 +55,7 @@ type viewRound struct {
 
 // A ticket is one read's place in a round.
 type ticket struct {
-	view  *view
+	view  *sharedRead
 	round *viewRound
 	union *union
 	pick  selection
@@ -65,7 +65,7 @@ type ticket struct {
 func (g *Gatherer) join(m *cluster.Map, s *plan.Summary, rd *Read) *ticket {
 	v, ok := g.views.Get(s.ID)
 	if !ok {
-		v = &view{summary: s}
+		v = &sharedRead{summary: s}
 		g.views.Add(s.ID, v)
 	}
 	// Where the nodes would merge many groups into few, a view would bring all of them here.
@@ -99,7 +99,7 @@ func (g *Gatherer) join(m *cluster.Map, s *plan.Summary, rd *Read) *ticket {
 }
 
 // count notes one read, and reports whether the summary is hot.
-func (v *view) count(now time.Duration, hotReads int) bool {
+func (v *sharedRead) count(now time.Duration, hotReads int) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if second := now.Truncate(time.Second); second > v.second {
@@ -113,7 +113,7 @@ func (v *view) count(now time.Duration, hotReads int) bool {
 }
 
 // runView runs rounds, one at a time, until nobody waits for one.
-func (g *Gatherer) runView(v *view) {
+func (g *Gatherer) runView(v *sharedRead) {
 	for {
 		v.mu.Lock()
 		if g.now()-v.lastRound > maxViewGap {
@@ -135,7 +135,7 @@ func (g *Gatherer) runView(v *view) {
 	}
 }
 
-func (g *Gatherer) runRound(v *view, r *viewRound, since Read, began time.Time) error {
+func (g *Gatherer) runRound(v *sharedRead, r *viewRound, since Read, began time.Time) error {
 	if err := g.readUnions(v.summary, r, since); err != nil {
 		return err
 	}
@@ -163,7 +163,7 @@ func budget(bytes int) func(int) error {
 
 // readUnions reads all the unions of a round from the summary, with one frame to each node.
 func (g *Gatherer) readUnions(s *plan.Summary, r *viewRound, since Read) error {
-	ctx, cancel := context.WithTimeout(context.Background(), g.cfg.Patience)
+	ctx, cancel := context.WithTimeout(context.Background(), g.cfg.Timeout)
 	defer cancel()
 	q := Query{Charge: budget(maxViewBytes)}
 	for _, u := range r.unions {

@@ -66,11 +66,11 @@ func (b *bundles) add(reply []shardapi.Attest) {
 }
 
 // choiceOf returns the choice of a node for a job's i-th shard, but for its options.
-func (r *round) choiceOf(n, i int) choice {
+func (r *readRound) choiceOf(n, i int) choice {
 	j := r.jobs[n]
-	c := choice{job: n, shard: i, wide: j.spread, loyal: j.loyal, seed: cmp.Or(j.seed, r.seed)}
-	if j.bundled && !j.loyal { // A bundle's shards have the same replicas, and one seed then picks the same for all.
-		c.wide, c.loyal, c.seed = false, true, c.seed+uint64(j.shards[i]/partial.BundleShards)*0x9e3779b97f4a7c15
+	c := choice{job: n, shard: i, wide: j.spread, sticky: j.sticky, seed: cmp.Or(j.seed, r.seed)}
+	if j.bundled && !j.sticky { // A bundle's shards have the same replicas, and one seed then picks the same for all.
+		c.wide, c.sticky, c.seed = false, true, c.seed+uint64(j.shards[i]/partial.BundleShards)*0x9e3779b97f4a7c15
 	}
 	return c
 }

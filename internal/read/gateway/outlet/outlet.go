@@ -90,8 +90,8 @@ func (c *Client) cutIf(took time.Duration) time.Duration {
 // A Pool bounds the large answers that are being sent. The smaller ones have a quarter more, so that they pass the largest.
 // Those of slow clients step aside when another waits, into as much room again.
 type Pool struct {
-	size               int64
-	room, spare, aside *semaphore.Weighted
+	size                   int64
+	capacity, spare, aside *semaphore.Weighted
 
 	mu   sync.Mutex
 	held map[any]*hold
@@ -105,7 +105,7 @@ type hold struct {
 
 // NewPool returns a Pool of so many bytes. A larger answer takes all of it.
 func NewPool(size int64) *Pool {
-	return &Pool{size: size, room: semaphore.NewWeighted(size), spare: semaphore.NewWeighted(size / 4), aside: semaphore.NewWeighted(size), held: map[any]*hold{}}
+	return &Pool{size: size, capacity: semaphore.NewWeighted(size), spare: semaphore.NewWeighted(size / 4), aside: semaphore.NewWeighted(size), held: map[any]*hold{}}
 }
 
 // TryHold counts an answer until c ends, or returns false if there is no room. One that several clients get counts once.
@@ -115,8 +115,8 @@ func (p *Pool) TryHold(c *Client, answer any, bytes int64) bool {
 	defer p.mu.Unlock()
 	switch {
 	case p.held[answer] != nil:
-	case p.room.TryAcquire(bytes):
-		p.held[answer] = &hold{p.room, bytes, map[*Client]bool{}}
+	case p.capacity.TryAcquire(bytes):
+		p.held[answer] = &hold{p.capacity, bytes, map[*Client]bool{}}
 	case bytes <= p.size/16 && p.spare.TryAcquire(bytes):
 		p.held[answer] = &hold{p.spare, bytes, map[*Client]bool{}}
 	default:
@@ -133,15 +133,15 @@ func (p *Pool) Hold(ctx context.Context, c *Client, answer any, bytes int64) err
 	waiting, stop := context.WithCancel(ctx)
 	defer stop()
 	go p.cutStalled(waiting)
-	if err := p.room.Acquire(ctx, bytes); err != nil {
+	if err := p.capacity.Acquire(ctx, bytes); err != nil {
 		return err
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.held[answer] == nil {
-		p.held[answer] = &hold{p.room, bytes, map[*Client]bool{}}
+		p.held[answer] = &hold{p.capacity, bytes, map[*Client]bool{}}
 	} else {
-		p.room.Release(bytes)
+		p.capacity.Release(bytes)
 	}
 	p.joinLocked(c, answer)
 	return nil
@@ -184,14 +184,14 @@ func (p *Pool) cutStalled(ctx context.Context) {
 
 func (p *Pool) makeWayLocked(h *hold, waited time.Duration) {
 	allowed, took := time.Duration(math.MaxInt64), time.Duration(0)
-	if h.from == p.room && waited >= slowAfter {
+	if h.from == p.capacity && waited >= slowAfter {
 		allowed = slowAfter
 	}
 	for c := range h.clients {
 		took = max(took, c.cutIf(allowed))
 	}
-	if h.from == p.room && took >= stalledAfter/2 && p.aside.TryAcquire(h.bytes) {
-		p.room.Release(h.bytes)
+	if h.from == p.capacity && took >= stalledAfter/2 && p.aside.TryAcquire(h.bytes) {
+		p.capacity.Release(h.bytes)
 		h.from = p.aside
 	}
 }

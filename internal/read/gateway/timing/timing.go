@@ -125,8 +125,8 @@ func (w *Watch) Lap(s Stage) time.Duration {
 	return d
 }
 
-// Round is one round of reads. Node, Late, Wait and Work describe the last reply that it needed.
-type Round struct {
+// RoundTiming is one round of reads. Node, Late, Wait and Work describe the last reply that it needed.
+type RoundTiming struct {
 	Blocked       time.Duration // the sum of its laps of Network
 	Frames, Bytes int64
 
@@ -136,7 +136,7 @@ type Round struct {
 }
 
 // Explain moves what it can of a round's Network time to the stages that caused it.
-func (w *Watch) Explain(r Round) {
+func (w *Watch) Explain(r RoundTiming) {
 	if w == nil {
 		return
 	}

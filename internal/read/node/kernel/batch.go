@@ -81,15 +81,15 @@ func (b *batch) newest() error {
 	const size = 128
 	at, reach := b.grid.Start, b.program.reach
 	var (
-		ids  [size]store.ID
-		room [size]store.Pulse
+		ids      [size]store.ID
+		capacity [size]store.Pulse
 	)
 	for first := 0; first < len(b.series); first += size {
 		some := b.series[first:min(first+size, len(b.series))]
 		for i := range some {
 			ids[i] = some[i].ID
 		}
-		pulses := b.sh.Pulses(room[:0], ids[:len(some)])
+		pulses := b.sh.Pulses(capacity[:0], ids[:len(some)])
 		settles := func(i int) bool { return pulses[i].HasValue && at-reach < pulses[i].Newest && pulses[i].Newest <= at }
 		for i := 0; i < len(some); {
 			from := i

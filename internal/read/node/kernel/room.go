@@ -11,8 +11,8 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
-// room accounts for the native histograms that a Runner holds for one series, each of which may take megabytes.
-type room struct {
+// capacity accounts for the native histograms that a Runner holds for one series, each of which may take megabytes.
+type capacity struct {
 	charge  func(more int64) error // or nil
 	charged int64
 
@@ -26,13 +26,13 @@ var errDivide = errors.New("the load must be divided")
 
 // Charge makes r ask for the memory of native histograms as it needs it, and fail with the error of a refusal. r never
 // gives any back, and reuses it from series to series. charge must not block.
-func (r *Runner) Charge(charge func(more int64) error) { r.room = room{charge: charge} }
+func (r *Runner) Charge(charge func(more int64) error) { r.capacity = capacity{charge: charge} }
 
 // ChargeBesides makes r charge also for bytes that the caller holds, from the next series on.
-func (r *Runner) ChargeBesides(bytes int64) { r.room.besides = bytes }
+func (r *Runner) ChargeBesides(bytes int64) { r.capacity.besides = bytes }
 
 // add counts bytes toward one of m's sums, and reports whether there is room.
-func (m *room) add(to *int64, bytes int) bool {
+func (m *capacity) add(to *int64, bytes int) bool {
 	const grain = 32 << 10
 	*to += int64(bytes)
 	if m.err != nil || m.charge == nil {
@@ -48,7 +48,7 @@ func (m *room) add(to *int64, bytes int) bool {
 }
 
 // admit is a Samples.Admit.
-func (m *room) admit(bytes int) bool {
+func (m *capacity) admit(bytes int) bool {
 	if m.err == nil && m.divisible && m.loaded > store.SliceBytes {
 		m.err = errDivide
 	}
@@ -56,7 +56,7 @@ func (m *room) admit(bytes int) bool {
 }
 
 // addStep counts a histogram in the results twice, since a stage or the caller's table will copy it.
-func (m *room) addStep(h *histogram.FloatHistogram) bool {
+func (m *capacity) addStep(h *histogram.FloatHistogram) bool {
 	return h == nil || m.add(&m.steps, 2*h.Size())
 }
 
@@ -64,18 +64,18 @@ func (m *room) addStep(h *histogram.FloatHistogram) bool {
 func (r *Runner) beginSeries(g leaf.Grid) {
 	r.steps.Resize(g)
 	r.spare.Reclaim()
-	r.room.loaded, r.room.steps, r.room.err = 0, 0, nil
+	r.capacity.loaded, r.capacity.steps, r.capacity.err = 0, 0, nil
 }
 
 // read replaces r.samples with those in [mint, maxt]. If divisible, it may fail with errDivide.
 func (r *Runner) read(sh *store.Shard, s store.Series, mint, maxt int64, divisible bool) error {
-	m := &r.room
+	m := &r.capacity
 	m.loaded, m.divisible = 0, divisible
 	return m.takeErr(sh.Load(s, mint, maxt, &r.samples))
 }
 
 // takeErr returns the error that ends a piece of work, which is own unless that is nil.
-func (m *room) takeErr(own error) error {
+func (m *capacity) takeErr(own error) error {
 	err := cmp.Or(own, m.err)
 	m.err = nil
 	return err
@@ -88,7 +88,7 @@ func (w *window) thins() bool { return w.counter != nil || (w.needs == needsTime
 // windows, and lets the one before stand in for each of the others. That changes neither the ends nor the resets.
 func (r *Runner) loadThinned(sh *store.Shard, s store.Series, g leaf.Grid) error {
 	const sampleBytes = 48 // in r.samples and in r.stock
-	m, all, reach := &r.room, &r.samples, r.program.reach
+	m, all, reach := &r.capacity, &r.samples, r.program.reach
 	all.Reset()
 	m.loaded = 0
 	rose := func(h *histogram.FloatHistogram) bool {

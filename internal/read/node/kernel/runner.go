@@ -23,19 +23,19 @@ type Runner struct {
 	// Trim lets EvalEach give the steps of only that part of its grid which the series' samples reach.
 	Trim bool
 
-	program *Program
-	inner   *Runner // of a subquery, once it has been needed
-	steps   partial.Steps
-	reader  store.Reader
-	edge    store.EdgeReader
-	samples store.Samples
-	memo    store.Memo
-	spare   store.Spare
-	room    room
-	stats   store.Stats
-	frame   frame
-	stock   stock
-	tally   partial.Tally
+	program  *Program
+	inner    *Runner // of a subquery, once it has been needed
+	steps    partial.Steps
+	reader   store.Reader
+	edge     store.EdgeReader
+	samples  store.Samples
+	memo     store.Memo
+	spare    store.Spare
+	capacity capacity
+	stats    store.Stats
+	frame    frame
+	stock    stock
+	tally    partial.Tally
 
 	// For a leaf over several metrics: the last one's name, and what a rate of it raises.
 	metric, notCounter string
@@ -43,7 +43,7 @@ type Runner struct {
 
 var runners = sync.Pool{New: func() any {
 	r := new(Runner)
-	r.samples.Memo, r.samples.Spare, r.samples.Admit = &r.memo, &r.spare, r.room.admit
+	r.samples.Memo, r.samples.Spare, r.samples.Admit = &r.memo, &r.spare, r.capacity.admit
 	return r
 }}
 
@@ -64,10 +64,10 @@ func (r *Runner) Release() {
 		r.inner.Release()
 	}
 	r.program, r.inner, r.Trim, r.frame.ctx, r.frame.err = nil, nil, false, nil, nil
-	if r.room.charged > store.SliceBytes { // Its lists still point at histograms that nobody is charged for.
+	if r.capacity.charged > store.SliceBytes { // Its lists still point at histograms that nobody is charged for.
 		return
 	}
-	r.room = room{}
+	r.capacity = capacity{}
 	runners.Put(r)
 }
 
@@ -177,7 +177,7 @@ func (r *Runner) runKernel(sh *store.Shard, s *store.Series, first int) error {
 			return err
 		}
 	}
-	return r.room.takeErr(f.err)
+	return r.capacity.takeErr(f.err)
 }
 
 func (r *Runner) load(sh *store.Shard, s store.Series, g leaf.Grid, divisible bool) error {
@@ -225,7 +225,7 @@ func (r *Runner) keepSamples(first int) {
 				h = h[lo:hi]
 			}
 			for _, sample := range h {
-				if !r.room.addStep(sample) {
+				if !r.capacity.addStep(sample) {
 					return
 				}
 			}
@@ -242,7 +242,7 @@ func (r *Runner) selectHistograms(first int) {
 	for i, end := range r.frame.hi {
 		if end > 0 && r.samples.H[end-1] != nil && !partial.IsAbsent(r.frame.out[i]) {
 			r.steps.SetHistogram(first+i, r.samples.H[end-1])
-			r.room.addStep(r.samples.H[end-1])
+			r.capacity.addStep(r.samples.H[end-1])
 		}
 	}
 }

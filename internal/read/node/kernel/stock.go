@@ -105,7 +105,7 @@ func (r *Runner) evalStock(series labels.Labels, first int) (err error) {
 			continue
 		}
 		if lo, hi := histograms.lo, histograms.hi; counter != nil && floats.lo == floats.hi && hi-lo >= 2 && int(s.runs[hi-1]) <= lo {
-			if !r.room.addStep(s.histograms[hi-1].H) {
+			if !r.capacity.addStep(s.histograms[hi-1].H) {
 				break
 			}
 			h := r.spare.Next(s.histograms[hi-1].H)
@@ -124,7 +124,7 @@ func (r *Runner) evalStock(series labels.Labels, first int) (err error) {
 			Metric: series, Floats: s.floats[floats.lo:floats.hi], Histograms: s.histograms[histograms.lo:histograms.hi],
 		}
 		r.callStock(c, first+i, s.window[:])
-		if len(r.steps.H) > 0 && !r.room.addStep(r.steps.H[first+i]) {
+		if len(r.steps.H) > 0 && !r.capacity.addStep(r.steps.H[first+i]) {
 			break
 		}
 	}

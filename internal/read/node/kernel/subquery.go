@@ -36,7 +36,7 @@ func (e *expression) peelSubquery(c *call, sub *parser.SubqueryExpr) (err error)
 func (r *Runner) innerRunner() *Runner {
 	if r.inner == nil {
 		r.inner = r.program.inner.Runner()
-		r.inner.Charge(r.room.charge)
+		r.inner.Charge(r.capacity.charge)
 	}
 	r.inner.frame.ctx = r.frame.ctx
 	return r.inner

@@ -58,14 +58,14 @@ type sharedScan struct {
 
 // A part is the series of one batch that a sharer evaluates for the others too.
 type part struct {
-	owner   *Sharer
-	joins   int    // of the shared scan, before the evaluation began
-	last    uint64 // the place of its last series
-	done    bool   // after which it does not change
-	readers int
-	entries []entry
-	values  []float64 // which its owner fills without the lock
-	room    int       // their capacity
+	owner    *Sharer
+	joins    int    // of the shared scan, before the evaluation began
+	last     uint64 // the place of its last series
+	done     bool   // after which it does not change
+	readers  int
+	entries  []entry
+	values   []float64 // which its owner fills without the lock
+	capacity int       // their capacity
 }
 
 type entry struct {
@@ -259,7 +259,7 @@ func (r *Sharer) newPart(batch []store.Series) (p *part) {
 		c.index = map[uint64]*entry{}
 	}
 	*p = part{owner: r, joins: c.joins, last: last, entries: slices.Grow(p.entries[:0], len(batch)), values: slices.Grow(p.values[:0], len(batch)*c.grid.N)}
-	p.room, c.parts = cap(p.values), append(c.parts, p)
+	p.capacity, c.parts = cap(p.values), append(c.parts, p)
 	return p
 }
 
@@ -285,7 +285,7 @@ func (r *Sharer) Bytes() int64 {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		for _, p := range slices.Concat(c.parts, c.spare) {
-			n += int64(8 * p.room / len(c.sharers))
+			n += int64(8 * p.capacity / len(c.sharers))
 		}
 	}
 	return n

@@ -214,7 +214,7 @@ func (j *job) recruit(w *sched.Worker) {
 	if wanted <= 0 {
 		return
 	}
-	for range min(wanted, w.Room()) {
+	for range min(wanted, w.Capacity()) {
 		j.workers++
 		helper, do := w.Helper(), j.newWorker()
 		j.helpers.Go(func() {

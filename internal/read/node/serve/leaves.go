@@ -45,8 +45,8 @@ func (q *query) read(req *shardapi.Request) (*shardapi.Response, error) {
 		resp.CPU = q.cfg.CPU()
 	}
 	for class := range sched.Queries {
-		cores, room := q.cfg.Cores.PressureOf(class), q.memory.place.PressureOf(class)
-		resp.Pressure[class] = sched.Pressure{Backlog: max(cores.Backlog, room.Backlog), Stretch: max(cores.Stretch, room.Stretch)}
+		cores, capacity := q.cfg.Cores.PressureOf(class), q.memory.place.PressureOf(class)
+		resp.Pressure[class] = sched.Pressure{Backlog: max(cores.Backlog, capacity.Backlog), Stretch: max(cores.Stretch, capacity.Stretch)}
 	}
 	return resp, nil
 }

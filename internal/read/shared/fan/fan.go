@@ -152,9 +152,9 @@ func Deal[S ~[]T, T any](s S, of []int32, n int) []S {
 			sizes[part]++
 		}
 	}
-	parts, room := make([]S, n), make(S, len(s))
+	parts, capacity := make([]S, n), make(S, len(s))
 	for i, size := range sizes {
-		parts[i], room = room[:0:size], room[size:]
+		parts[i], capacity = capacity[:0:size], capacity[size:]
 	}
 	for i, part := range of {
 		if part >= 0 {

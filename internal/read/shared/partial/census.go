@@ -9,9 +9,9 @@ import (
 // censusSlices is into how many equal slices a census cuts its band.
 const censusSlices = 16
 
-// A census counts values by their place in a finite band: below it or NaN, at its lower end, in each of its slices,
+// A bandCounts counts values by their place in a finite band: below it or NaN, at its lower end, in each of its slices,
 // at its upper end, and above it. It tells where a quantile is at the price of a few bytes.
-type census [censusSlices + 4]uint32
+type bandCounts [censusSlices + 4]uint32
 
 const firstSlice, censusAtHi, censusAbove = 2, censusSlices + 2, censusSlices + 3
 
@@ -39,7 +39,7 @@ func censusBand(q float64, sample []float64) Band {
 }
 
 // countOutside is as a Tally's.
-func (c *census) countOutside(b Band, x float64) bool {
+func (c *bandCounts) countOutside(b Band, x float64) bool {
 	below, above := outside(b, x)
 	c[0] += uint32(below)
 	c[censusAbove] += uint32(above)
@@ -47,7 +47,7 @@ func (c *census) countOutside(b Band, x float64) bool {
 }
 
 // countWithin counts n times a value that is neither below the band nor above it.
-func (c *census) countWithin(b Band, x float64, n uint32) {
+func (c *bandCounts) countWithin(b Band, x float64, n uint32) {
 	switch {
 	case x > b.Lo && x < b.Hi:
 		c[firstSlice+min(uint((x-b.Lo)/(b.Hi-b.Lo)*censusSlices), censusSlices-1)] += n
@@ -60,7 +60,7 @@ func (c *census) countWithin(b Band, x float64, n uint32) {
 	}
 }
 
-func (c *census) addDistribution(b Band, d *distribution) {
+func (c *bandCounts) addDistribution(b Band, d *distribution) {
 	for _, x := range d.values {
 		if !c.countOutside(b, x) {
 			c.countWithin(b, x, 1)
@@ -76,25 +76,25 @@ func (c *census) addDistribution(b Band, d *distribution) {
 	}
 }
 
-func (c *census) merge(o *census) {
+func (c *bandCounts) merge(o *bandCounts) {
 	for i, n := range o {
 		c[i] += n
 	}
 }
 
 // narrow returns the part of the number line that has the q-quantile, with some room for writes that come meanwhile.
-func (c *census) narrow(b Band, q float64) Band {
+func (c *bandCounts) narrow(b Band, q float64) Band {
 	n := 0
 	for _, count := range c {
 		n += int(count)
 	}
 	rank, _ := rankOf(q, n)
-	room := 2 + int(math.Sqrt(float64(n))/4)
-	return Band{c.placeOf(b, rank-room).Lo, c.placeOf(b, rank+room).Hi}
+	capacity := 2 + int(math.Sqrt(float64(n))/4)
+	return Band{c.placeOf(b, rank-capacity).Lo, c.placeOf(b, rank+capacity).Hi}
 }
 
 // placeOf returns the band of the place that has a rank. Ranks that no value has are below or above all.
-func (c *census) placeOf(b Band, rank int) Band {
+func (c *bandCounts) placeOf(b Band, rank int) Band {
 	place := 0
 	for ; place < censusAbove && rank >= int(c[place]); place++ {
 		rank -= int(c[place])
@@ -116,15 +116,15 @@ func (c *census) placeOf(b Band, rank int) Band {
 	return Band{edge(float64(place-firstSlice) - rounding), edge(float64(place-firstSlice+1) + rounding)}
 }
 
-func (c *census) append(b []byte) []byte {
+func (c *bandCounts) append(b []byte) []byte {
 	for _, n := range c {
 		b = binary.AppendUvarint(b, uint64(n))
 	}
 	return b
 }
 
-func (d *decoder) census() *census {
-	c := new(census)
+func (d *decoder) census() *bandCounts {
+	c := new(bandCounts)
 	for i := range c {
 		c[i] = uint32(d.upTo(math.MaxUint32))
 	}

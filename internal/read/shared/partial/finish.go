@@ -122,11 +122,11 @@ type finisher struct {
 	values  []float64
 
 	// Only Replies sets these.
-	sieve   *Sieve
-	tally   Tally
-	room    []promql.FPoint // empty, with capacity for the next points
-	charge  func(bytes int) error
-	largest int // the bytes of the largest group of a quantile so far
+	sieve    *Sieve
+	tally    Tally
+	capacity []promql.FPoint // empty, with capacity for the next points
+	charge   func(bytes int) error
+	largest  int // the bytes of the largest group of a quantile so far
 }
 
 func (f *finisher) annotate(text string) {
@@ -215,7 +215,7 @@ func (f *finisher) rows(c *cells) []promql.FPoint {
 	if lo == hi {
 		return nil
 	}
-	points := slices.Grow(f.room, hi-lo)
+	points := slices.Grow(f.capacity, hi-lo)
 	switch t, rows := f.grid.At(c.rows.lo+lo), c.rows.v[lo*op.width:hi*op.width]; {
 	case len(c.objects.v) == 0 && op.width == 1:
 		points = appendPoints(points, t, f.grid.Step, rows, 1, firstNumber)
@@ -226,7 +226,7 @@ func (f *finisher) rows(c *cells) []promql.FPoint {
 			return len(c.objects.v) > 0 && c.histogramAt(f.grid.Search(p.T)) != nil
 		})
 	}
-	f.room = points[len(points):]
+	f.capacity = points[len(points):]
 	return slices.Clip(points)
 }
 

@@ -234,12 +234,12 @@ func (ks knots) append(b []byte) []byte {
 	return b
 }
 
-func (d *decoder) knots(room knots) knots {
+func (d *decoder) knots(capacity knots) knots {
 	n, cell := d.count(), keyNaN>>cellBits
 	if n == 0 {
-		return room
+		return capacity
 	}
-	ks := slices.Grow(room, n)[:n]
+	ks := slices.Grow(capacity, n)[:n]
 	for i := range ks {
 		head := d.upTo((keyInf>>cellBits-cell)<<1 | 1)
 		cell += head >> 1

@@ -20,9 +20,9 @@ const (
 
 // distribution is the values of one step of quantile. Merging loses nothing. Only settle makes a sketch.
 type distribution struct {
-	values []float64 // in any order
-	knots  knots     // the repeated values, or a sketch
-	census *census   // in place of both, in the replies to one round of a Sieve
+	values []float64   // in any order
+	knots  knots       // the repeated values, or a sketch
+	census *bandCounts // in place of both, in the replies to one round of a Sieve
 }
 
 // spareDistributions have room for up to mostSpareValues. A read meets one for each shard, group and step, often of a few values.
@@ -69,30 +69,30 @@ func (c *cells) addRunToDistributions(first int, values []float64) {
 
 // growDistributions gives room to each that is to get a value, and has none.
 func (c *cells) growDistributions(own []object, values []float64) {
-	const firstRoom, mostShared = 8, 4096
-	room := func(k int) int {
+	const firstCapacity, mostShared = 8, 4096
+	capacity := func(k int) int {
 		switch d, _ := own[k].(*distribution); {
 		case IsAbsent(values[k]) || (d != nil && len(d.values) < cap(d.values)):
 			return 0
 		case d == nil:
-			return firstRoom
+			return firstCapacity
 		default:
-			return max(2*len(d.values), firstRoom)
+			return max(2*len(d.values), firstCapacity)
 		}
 	}
-	if room(0) > mostShared { // Large ones fill up at different times, and each would keep all the others' old memory.
+	if capacity(0) > mostShared { // Large ones fill up at different times, and each would keep all the others' old memory.
 		own = own[:1]
 	}
 	missing, numbers := 0, 0
 	for k := range own {
-		numbers += room(k)
-		if own[k] == nil && room(k) > 0 {
+		numbers += capacity(k)
+		if own[k] == nil && capacity(k) > 0 {
 			missing++
 		}
 	}
 	fresh, floats := make([]distribution, missing), make([]float64, numbers)
 	for k := range own {
-		n := room(k)
+		n := capacity(k)
 		if n == 0 {
 			continue
 		}
@@ -113,7 +113,7 @@ func (c *cells) reserveDistributions(o overlap, src source) {
 		return
 	}
 	own, from := c.objects.cover(o.dst, o.dst+o.n, 1, nil), src.objects.v[o.src-src.objects.lo:]
-	room := func(k int) int {
+	capacity := func(k int) int {
 		if d, ok := from[k].(*distribution); ok && own[k] == nil && len(d.values) <= mostSpareValues {
 			return 3*len(d.values) + 4
 		}
@@ -121,11 +121,11 @@ func (c *cells) reserveDistributions(o overlap, src source) {
 	}
 	steps, values := 0, 0
 	for k := range own {
-		steps, values = steps+min(room(k), 1), values+room(k)
+		steps, values = steps+min(capacity(k), 1), values+capacity(k)
 	}
 	all, floats := make([]distribution, steps), make([]float64, values)
 	for k := range own {
-		if n := room(k); n > 0 {
+		if n := capacity(k); n > 0 {
 			all[0].values, floats = floats[:0:n], floats[n:]
 			own[k], c.objectBytes, all = &all[0], c.objectBytes+all[0].bytes(), all[1:]
 		}
@@ -176,7 +176,7 @@ func (d *distribution) merge(_ *leaf.Leaf, from object) {
 	}
 	if src.census != nil {
 		if d.census == nil {
-			d.census = new(census)
+			d.census = new(bandCounts)
 		}
 		d.census.merge(src.census)
 	}

@@ -122,10 +122,10 @@ func (r *Replies) Finish(anyOrder bool, charge func(bytes int) error) (Result, e
 		Result
 		err error
 	}
-	room := make(promql.Matrix, len(groups))
-	all.Matrix, all.Bands = room[:0], r.newBands()
+	capacity := make(promql.Matrix, len(groups))
+	all.Matrix, all.Bands = capacity[:0], r.newBands()
 	for _, c := range fan.Map(len(groups), r.nanosEach(), func(lo, hi int) chunk {
-		f := finisher{Result: Result{Matrix: room[lo:lo:hi], Bands: r.newBands()}, leaf: all.leaf, grid: all.grid, sieve: r.sieve, charge: chargeInTurn}
+		f := finisher{Result: Result{Matrix: capacity[lo:lo:hi], Bands: r.newBands()}, leaf: all.leaf, grid: all.grid, sieve: r.sieve, charge: chargeInTurn}
 		err := f.encoded(r, groups[lo:hi])
 		return chunk{f.Result, err}
 	}) {
@@ -205,7 +205,7 @@ func (f *finisher) reserve(c *cells, groups int) error {
 		bytes, f.largest = max(bytes-f.largest, 0), max(bytes, f.largest)
 	}
 	points := 0
-	if need := len(c.rows.v)/max(rowWidth(f.leaf.Op), 1) + c.sampleCount(); need > cap(f.room) {
+	if need := len(c.rows.v)/max(rowWidth(f.leaf.Op), 1) + c.sampleCount(); need > cap(f.capacity) {
 		points = need * min(groups, max(slabPoints/need, 1))
 	}
 	bytes += points * pointBytes
@@ -214,7 +214,7 @@ func (f *finisher) reserve(c *cells, groups int) error {
 	}
 	err := f.charge(bytes)
 	if err == nil && points > 0 {
-		f.room = make([]promql.FPoint, 0, points)
+		f.capacity = make([]promql.FPoint, 0, points)
 	}
 	return err
 }

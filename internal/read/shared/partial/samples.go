@@ -103,13 +103,13 @@ func (c *cells) sampleCount() (n int) {
 
 // samples returns a group's samples at their own times, stale markers included.
 func (f *finisher) samples(c *cells) (s promql.Series, err error) {
-	s.Floats = slices.Grow(f.room, c.sampleCount())
+	s.Floats = slices.Grow(f.capacity, c.sampleCount())
 	for i, obj := range c.objects.v {
 		if obj != nil && !obj.(*sampleRun).appendTo(&s, f.grid.At(c.objects.lo+i)) {
 			return s, errMalformed
 		}
 	}
-	f.room, s.Floats = s.Floats[len(s.Floats):], slices.Clip(s.Floats)
+	f.capacity, s.Floats = s.Floats[len(s.Floats):], slices.Clip(s.Floats)
 	return s, nil
 }
 

@@ -20,13 +20,13 @@ const (
 	maxBands = 1 << 20
 )
 
-// A round is what a Sieve asks for.
-type round uint8
+// A sievePhase is what a Sieve asks for.
+type sievePhase uint8
 
 const (
-	sampleRound round = iota // a random sample of the values
-	censusRound              // a census of each band
-	tallyRound               // a Tally of each band, and all the values of the steps that have none
+	sampleRound sievePhase = iota // a random sample of the values
+	censusRound                   // a census of each band
+	tallyRound                    // a Tally of each band, and all the values of the steps that have none
 )
 
 // ErrBand means that a quantile was outside its band. Read again with the Sieve's Retry.
@@ -41,7 +41,7 @@ var ErrBand = errors.New("a quantile is outside its band")
 //
 // A nil Sieve lets all values through.
 type Sieve struct {
-	round round
+	round sievePhase
 	// bands has the Lo and Hi of each step, by the hash of a group's labels. Two groups may safely share an entry.
 	bands   map[uint64][]float64
 	encoded []byte // the bands
@@ -130,7 +130,7 @@ func (s *Sieve) Append(b []byte) []byte {
 
 // ReadSieve decodes what Append wrote, for a leaf on g. The Sieve counts only if r has not failed.
 func ReadSieve(r *wire.Reader, l *leaf.Leaf, g leaf.Grid) *Sieve {
-	s, d := &Sieve{round: round(r.Byte()), bands: map[uint64][]float64{}}, decoder{b: r.Bytes()}
+	s, d := &Sieve{round: sievePhase(r.Byte()), bands: map[uint64][]float64{}}, decoder{b: r.Bytes()}
 	if l == nil || l.Op != leaf.Quantile || g.N == 0 {
 		r.Failf("a sieve for a read that is no quantile")
 		return nil

@@ -8,11 +8,11 @@ import (
 
 // A sifter applies a Sieve to the values that one group is given, as they come.
 type sifter struct {
-	round  round
+	round  sievePhase
 	picker picker
 	bands  []float64
 	// A group with bands has one of these for each step.
-	censuses []census
+	censuses []bandCounts
 	tallies  []Tally
 }
 
@@ -32,7 +32,7 @@ func (t *Table) siftGroup(c *cells, group labels.Labels) {
 	s := &sifter{round: t.extra.sieve.round, picker: newPicker(), bands: t.extra.sieve.bandsOf(group)}
 	switch {
 	case s.bands != nil && s.round == censusRound:
-		s.censuses = make([]census, t.grid.N)
+		s.censuses = make([]bandCounts, t.grid.N)
 	case s.bands != nil:
 		s.tallies = make([]Tally, t.grid.N)
 	case s.round == tallyRound:
@@ -59,7 +59,7 @@ func (t *Table) Sifted() *Table {
 			}
 		}
 		for step := range c.sifter.censuses {
-			if counts := &c.sifter.censuses[step]; *counts != (census{}) {
+			if counts := &c.sifter.censuses[step]; *counts != (bandCounts{}) {
 				c.objectAt(leaf.Quantile, step).(*distribution).census = counts
 			}
 		}

@@ -144,7 +144,7 @@ func (w *Window) GroupNanos() int { return 20 + w.bytes/max(w.groups, 1)/4 }
 
 // Read finishes the groups in [lo, hi). It writes each one's value at every step, or Absent, to what room returns, and then
 // calls f if there is any. room must return Grid.N floats.
-func (w *Window) Read(lo, hi int, room func() []float64, f func(lset labels.Labels, v []float64)) {
+func (w *Window) Read(lo, hi int, capacity func() []float64, f func(lset labels.Labels, v []float64)) {
 	d, op := w.dir, rowOpOf(w.dir.leaf.Op)
 	scratch := make([]float64, 2*op.width*w.Grid.N)
 	sum, more := scratch[:len(scratch)/2], scratch[len(scratch)/2:]
@@ -153,7 +153,7 @@ func (w *Window) Read(lo, hi int, room func() []float64, f func(lset labels.Labe
 	var v []float64
 	for g := lo; g < hi; g++ {
 		if v == nil {
-			v = room()
+			v = capacity()
 		}
 		rows, found := sum, false
 		if op.width == 1 {

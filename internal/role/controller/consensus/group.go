@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	// electionTimeout is Raft's unit of patience. A follower notices a dead leader in one to three of them.
+	// electionTimeout is Raft's unit of waiting. A follower notices a dead leader in one to three of them.
 	electionTimeout = 700 * time.Millisecond
 	changeTimeout   = 5 * time.Second
 	clusterKey      = "TidemarkCluster"
@@ -100,7 +100,7 @@ func start(cfg Config, wrap func(disk) disk) (*Group, error) {
 	}
 	ctx, stop := context.WithCancelCause(context.Background())
 	g := &Group{cfg: cfg, boot: rand.Uint64(), store: store, disk: &timedDisk{disk: wrap(store), written: make(chan struct{}, 1)}, ctx: ctx, stop: stop}
-	g.guard = &guardedDisk{disk: g.disk, ctx: ctx, logger: cfg.Logger, test: func(size int) error { return testRoom(filepath.Join(cfg.Dir, "room"), size) }}
+	g.guard = &guardedDisk{disk: g.disk, ctx: ctx, logger: cfg.Logger, test: func(size int) error { return testCapacity(filepath.Join(cfg.Dir, "room"), size) }}
 	if err = wire.SyncDir(cfg.Dir); err == nil { // bbolt syncs its file, but not the name
 		err = g.open(ctx)
 	}

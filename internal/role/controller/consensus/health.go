@@ -107,8 +107,8 @@ func (d *guardedDisk) retest() {
 	}
 }
 
-// testRoom writes and deletes a file of some size.
-func testRoom(path string, size int) error {
+// testCapacity writes and deletes a file of some size.
+func testCapacity(path string, size int) error {
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err

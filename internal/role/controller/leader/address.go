@@ -92,11 +92,11 @@ type knock struct {
 	refusal error
 }
 
-// shun marks the silent nodes that may still run, and whose ids others ask for. A heartbeat under that id ends the mark.
-func (l *Leader) shun(now time.Time, m *cluster.Map) {
+// fence marks the silent nodes that may still run, and whose ids others ask for. A heartbeat under that id ends the mark.
+func (l *Leader) fence(now time.Time, m *cluster.Map) {
 	for id, k := range l.knocks {
-		if mb := m.Members[id]; mb.Role == cluster.Node && mb.Shunned == 0 && l.knocking(id) && !k.ended && !l.sessions[id].fresh(now) {
-			mb.Shunned = uint32(l.cfg.Random()) | 1
+		if mb := m.Members[id]; mb.Role == cluster.Node && mb.Fenced == 0 && l.knocking(id) && !k.ended && !l.sessions[id].fresh(now) {
+			mb.Fenced = uint32(l.cfg.Random()) | 1
 			m.Members[id] = mb
 		}
 	}
@@ -118,7 +118,7 @@ func (l *Leader) cleared(other, id cluster.ID) bool {
 
 // silentPartner returns a node with which a former process of id could still be trading read leases. The new process would
 // count as a whole copy, so the view would drop that node as if it were the only one to be missing. One that is being replaced
-// too is no better, unless the whole view is, by copies: that is a cluster which moves. Nor is one that is heard, until it shuns the former
+// too is no better, unless the whole view is, by copies: that is a cluster which moves. Nor is one that is heard, until it fences the former
 // process: it may be cut off at any moment.
 func (l *Leader) silentPartner(now time.Time, id cluster.ID) cluster.ID {
 	m := l.state.Map
@@ -127,7 +127,7 @@ func (l *Leader) silentPartner(now time.Time, id cluster.ID) cluster.ID {
 	}
 	unheard := func(other cluster.ID) bool {
 		s := l.sessions[other]
-		heard := s != nil && now.Sub(s.heard) < 2*controlapi.BeatInterval && (l.knocks[id].ended || slices.Contains(s.shuns, m.Members[id].Shunned))
+		heard := s != nil && now.Sub(s.heard) < 2*controlapi.BeatInterval && (l.knocks[id].ended || slices.Contains(s.fences, m.Members[id].Fenced))
 		return !heard && !m.Members[other].WrittenOff && !l.cleared(other, id)
 	}
 	stays := func(other cluster.ID) bool {

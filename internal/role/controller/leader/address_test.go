@@ -26,7 +26,7 @@ func (f *fleet) insist(ask func() error) (err error) {
 }
 
 // n0001 is heard, but its cut may come before the next map does.
-func TestAReplacementWaitsUntilItsPeersShunTheOldProcess(t *testing.T) {
+func TestAReplacementWaitsUntilItsPeersFenceTheOldProcess(t *testing.T) {
 	f := cutOff(t, 3)
 	f.edits, f.down["n0000"] = nil, true
 	f.pass(time.Minute)
@@ -34,17 +34,17 @@ func TestAReplacementWaitsUntilItsPeersShunTheOldProcess(t *testing.T) {
 	f.tune = func(b *controlapi.Beat) {
 		tune(b)
 		if b.ID == "n0001" {
-			b.Shuns = nil
+			b.Fences = nil
 		}
 	}
 	require.ErrorContains(t, f.insist(replace), "cut off together with n0001")
-	require.NotZero(t, f.log.Map.Members["n0000"].Shunned)
+	require.NotZero(t, f.log.Map.Members["n0000"].Fenced)
 	f.tune = tune
 	require.NoError(t, f.insist(replace))
 
 	f.down["n0000"] = false
 	f.pass(2 * time.Second)
-	require.Zero(t, f.log.Map.Members["n0000"].Shunned)
+	require.Zero(t, f.log.Map.Members["n0000"].Fenced)
 }
 
 func TestTheOperatorsWordAdmitsTwoReplacementsThatWaitForEachOther(t *testing.T) {

@@ -84,7 +84,7 @@ func Decommission(id cluster.ID) Edit {
 func WriteOff(id cluster.ID) Edit {
 	return func(_ *Leader, m *cluster.Map) error {
 		mb := m.Members[id]
-		if mb.State != cluster.Down || mb.Shunned == 0 {
+		if mb.State != cluster.Down || mb.Fenced == 0 {
 			return fault.Invalid("no process waits to replace a node %q that is down", id)
 		}
 		mb.WrittenOff = true

@@ -15,8 +15,8 @@ import (
 	"harborline.example/tidemark/internal/plan/adopt"
 )
 
-// examinePatience is how long one member is asked for what it has before another is.
-const examinePatience = 10 * time.Second
+// examineTimeout is how long one member is asked for what it has before another is.
+const examineTimeout = 10 * time.Second
 
 // examination is the asking of one member for what it has. The request rides on the reply to its beat, and it calls back, so
 // the leader need not be able to dial it.
@@ -47,12 +47,12 @@ func (s *session) ahead(state *feed.State) bool {
 	case s.have.Cluster != state.Map.Cluster:
 		return false
 	}
-	return s.diverged || !state.Map.Reign.Follows(s.have.Reign) || (s.have.Map.Version >= ours.Version && s.have.Map != ours) || (s.have.Plan > state.Plan().Version && !s.forked)
+	return s.diverged || !state.Map.Ballot.Follows(s.have.Ballot) || (s.have.Map.Version >= ours.Version && s.have.Map != ours) || (s.have.Plan > state.Plan().Version && !s.forked)
 }
 
 // examine reports whether some member is ahead of the log, and has the furthest one asked for what it has.
 func (l *Leader) examine(now time.Time) (waiting bool) {
-	if e := &l.exam; e.of != nil && (now.Sub(e.since) > examinePatience || !e.of.fresh(now) || l.sessions[e.of.member.ID] != e.of) {
+	if e := &l.exam; e.of != nil && (now.Sub(e.since) > examineTimeout || !e.of.fresh(now) || l.sessions[e.of.member.ID] != e.of) {
 		l.Examined(now, e.of.member.ID, nil)
 	}
 	var ahead []*session

@@ -13,7 +13,7 @@ import (
 // reach it. So the leader also counts for how long a node has been behind, in shards that could feed it, and got no further.
 const (
 	stuckAfter = 30 * time.Second // until the moves to it are called off
-	shunFor    = time.Minute      // after that, until it is tried again
+	avoidFor   = time.Minute      // after that, until it is tried again
 	// provenAfter is how long a process runs before what it copies counts. One that keeps crashing copies a little each time.
 	provenAfter = 10 * time.Second
 )
@@ -76,7 +76,7 @@ func (l *Leader) followHeadway(now time.Time, m *cluster.Map, elapsed time.Durat
 		}
 		if h.idleUp >= stuckAfter {
 			h.stuckAt = now
-		} else if now.Sub(h.stuckAt) >= shunFor || (proven && s.first.After(h.stuckAt)) {
+		} else if now.Sub(h.stuckAt) >= avoidFor || (proven && s.first.After(h.stuckAt)) {
 			h.stuckAt = time.Time{}
 		}
 		h.standing = st

@@ -342,7 +342,7 @@ func (f *fleet) inherit() (call func(callers ...cluster.Member) error) {
 	f.elect()
 	served := map[cluster.ID]bool{}
 	beat := func(mb cluster.Member) error {
-		b := controlapi.Beat{From: controlapi.From{ID: mb.ID, Boot: 7, Have: f.have[mb.ID]}, Member: mb, Shuns: f.shuns[mb.ID]}
+		b := controlapi.Beat{From: controlapi.From{ID: mb.ID, Boot: 7, Have: f.have[mb.ID]}, Member: mb, Fences: f.fences[mb.ID]}
 		b.Diverged = !served[mb.ID] // so each new session is asked for its map, which must not begin another
 		known, err := f.Admit(b)
 		if known != nil {
@@ -357,7 +357,7 @@ func (f *fleet) inherit() (call func(callers ...cluster.Member) error) {
 			require.NoError(f, err)
 			f.Examined(f.now, mb.ID, found)
 		} else if reply.Admitted {
-			f.have[mb.ID], f.shuns[mb.ID], served[mb.ID] = f.log.Stamp(), f.log.Map.Shunned(), true
+			f.have[mb.ID], f.fences[mb.ID], served[mb.ID] = f.log.Stamp(), f.log.Map.Fenced(), true
 		}
 		return nil
 	}

@@ -208,7 +208,7 @@ func (l *Leader) Committed(state *feed.State) {
 		}
 	}
 	switch {
-	case state.Plan() != old.Plan(), state.Map != old.Map && (old.Map == nil || old.Map.Reign != state.Map.Reign):
+	case state.Plan() != old.Plan(), state.Map != old.Map && (old.Map == nil || old.Map.Ballot != state.Map.Ballot):
 		l.wakeAll()
 	case state.Map != old.Map:
 		concerned := concerned(old.Map, state.Map)

@@ -32,7 +32,7 @@ type world struct {
 	commits map[cluster.ShardID]cluster.Position // logged with it
 	ids     []cluster.ID
 	have    map[cluster.ID]feed.Stamp
-	shuns   map[cluster.ID][]uint32
+	fences  map[cluster.ID][]uint32
 	down    map[cluster.ID]bool
 
 	tune  func(*controlapi.Beat) // may be nil
@@ -71,7 +71,7 @@ func (w *world) beat(id cluster.ID) (controlapi.BeatReply, leader.Parcel) {
 		From: controlapi.From{ID: id, Have: w.have[id]}, Joined: true, Clock: 1e12, Applied: w.have[id].Plan,
 		Member: cluster.Member{ID: id, Role: cluster.Node, Address: string(id) + ":1"},
 	}
-	b.Shuns = w.shuns[id]
+	b.Fences = w.fences[id]
 	if w.tune != nil {
 		w.tune(&b)
 	}
@@ -87,10 +87,10 @@ func (w *world) pass(d time.Duration) {
 				continue
 			}
 			if reply, _ := w.beat(id); reply.Admitted {
-				if w.shuns == nil {
-					w.shuns = map[cluster.ID][]uint32{}
+				if w.fences == nil {
+					w.fences = map[cluster.ID][]uint32{}
 				}
-				w.have[id], w.shuns[id] = w.log.Stamp(), w.log.Map.Shunned()
+				w.have[id], w.fences[id] = w.log.Stamp(), w.log.Map.Fenced()
 			}
 		}
 		var edits []leader.Edit

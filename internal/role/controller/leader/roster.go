@@ -24,8 +24,8 @@ const (
 
 	// Processes that start together are slow together, and each that is marked down makes work for the others. So each
 	// that has started within startingFor adds to the silence that is put up with. Up to 80 change nothing.
-	startingFor      = 2 * time.Minute
-	patiencePerStart = 50 * time.Millisecond
+	startingFor     = 2 * time.Minute
+	timeoutPerStart = 50 * time.Millisecond
 )
 
 func (l *Leader) newcomers(now time.Time) (n int) {
@@ -56,15 +56,15 @@ func (l *Leader) silence(now time.Time, id cluster.ID) time.Duration {
 	return now.Sub(l.awake)
 }
 
-// patience returns the silence after which a member is marked down. Shards fail over without that.
-func (l *Leader) patience(now time.Time) time.Duration {
-	var patience time.Duration
+// timeout returns the silence after which a member is marked down. Shards fail over without that.
+func (l *Leader) timeout(now time.Time) time.Duration {
+	var timeout time.Duration
 	for _, s := range l.sessions {
 		if now.Sub(s.born) < startingFor {
-			patience += patiencePerStart
+			timeout += timeoutPerStart
 		}
 	}
-	return max(DownAfter, patience)
+	return max(DownAfter, timeout)
 }
 
 // cutOff reports, at most once in DownAfter, that every node has been silent for that long, though some
@@ -106,15 +106,15 @@ func (l *Leader) roster(now time.Time, m *cluster.Map, seats []cluster.ID) {
 			m.Members[id] = mb
 		}
 	}
-	l.shun(now, m)
-	patience := l.patience(now)
+	l.fence(now, m)
+	timeout := l.timeout(now)
 	for id, mb := range m.Members {
 		silence := l.silence(now, id)
 		seated := mb.Role != cluster.Controller || slices.Contains(seats, id)
 		switch {
-		case !seated, mb.Role == cluster.Gateway && silence > max(l.cfg.RebuildAfter, patience):
+		case !seated, mb.Role == cluster.Gateway && silence > max(l.cfg.RebuildAfter, timeout):
 			l.remove(m, id)
-		case silence >= patience && (mb.State != cluster.Down || mb.DownSince == 0):
+		case silence >= timeout && (mb.State != cluster.Down || mb.DownSince == 0):
 			mb.State, mb.DownSince = cluster.Down, max((l.clock-silence).Milliseconds(), 1)
 			m.Members[id] = mb
 		}

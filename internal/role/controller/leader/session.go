@@ -21,7 +21,7 @@ type session struct {
 	news   bool      // it has been woken since its last answer
 
 	have        feed.Stamp
-	shuns       []uint32
+	fences      []uint32
 	expiring    bool
 	clock       int64 // its wall clock, at heard
 	applied     uint64
@@ -149,9 +149,9 @@ func (l *Leader) Beat(now time.Time, b controlapi.Beat) (observe, hold bool) {
 	if ours := l.state.Stamp(); b.Have.Plan == ours.Plan {
 		s.forked = !bytes.Equal(b.Have.PlanHash, ours.PlanHash)
 	}
-	s.member, s.heard, s.have, s.clock, s.shuns = b.Member, now, b.Have, b.Clock, b.Shuns
+	s.member, s.heard, s.have, s.clock, s.fences = b.Member, now, b.Have, b.Clock, b.Fences
 	s.applied, s.witnessed, s.diverged, s.unversioned = b.Applied, b.Witnessed, b.Diverged, b.CatchingUp
-	l.term.Heard(b.ID, b.Have.Reign)
+	l.term.Heard(b.ID, b.Have.Ballot)
 	if wasForked && !s.forked { // the planner has not counted it meanwhile
 		s.hasFull = false
 	}

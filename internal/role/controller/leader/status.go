@@ -27,7 +27,7 @@ func (l *Leader) Status(now time.Time) controlapi.ClusterStatus {
 	warning, trouble := l.clockTrouble(now)
 	st.Leader, st.PlanVersion, st.Note = l.cfg.Self.ID, l.state.Plan().Version, cmp.Or(l.note(now), warning)
 	st.NoteWarming(m, l.warmth())
-	stuck, patience := now.Sub(l.lastRound), l.patience(now)
+	stuck, timeout := now.Sub(l.lastRound), l.timeout(now)
 	for i := range st.Members {
 		mb := &st.Members[i]
 		s := l.sessions[mb.ID]
@@ -43,7 +43,7 @@ func (l *Leader) Status(now time.Time) controlapi.ClusterStatus {
 		}
 		if stuck > stall && mb.ID == st.Leader {
 			mb.Troubles = []string{fmt.Sprintf("it leads, but has been waiting for %s to commit; check the controllers' disks", stuck.Round(time.Second))}
-		} else if stuck > stall && l.silence(now, mb.ID) >= patience {
+		} else if stuck > stall && l.silence(now, mb.ID) >= timeout {
 			mb.State = cluster.Down
 		}
 		if trouble != "" && mb.ID == st.Leader {

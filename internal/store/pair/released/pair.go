@@ -118,7 +118,7 @@ func (p *Series) Offer(from batch.Sender, s Sample, st Store) batch.Cause {
 	}
 	if me.id != p.writer {
 		switch vacant := p.writer == 0 || p.failed(p.newest) && !p.failed(s); {
-		case !vacant && s.T-p.newest.T <= p.patience() && len(me.held) < maxHeld:
+		case !vacant && s.T-p.newest.T <= p.timeout() && len(me.held) < maxHeld:
 			me.hold(s)
 			return batch.Standby
 		case !vacant && from.Patient:
@@ -187,13 +187,13 @@ func (p *Series) join(id uint32) (r *replica) {
 	return r
 }
 
-// patience is how far a standby can be ahead of the series while the writer is well.
-func (p *Series) patience() int64 { return p.interval + batchDelay }
+// timeout is how far a standby can be ahead of the series while the writer is well.
+func (p *Series) timeout() int64 { return p.interval + batchDelay }
 
 // successor returns a replica other than the writer that has the series and has kept up, or nil.
 func (p *Series) successor(writer *replica) *replica {
 	for i := range p.replicas {
-		if r := &p.replicas[i]; r != writer && r.id != 0 && !p.failed(r.last) && p.newest.T-r.last.T <= p.patience() {
+		if r := &p.replicas[i]; r != writer && r.id != 0 && !p.failed(r.last) && p.newest.T-r.last.T <= p.timeout() {
 			return r
 		}
 	}

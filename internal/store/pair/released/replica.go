@@ -22,9 +22,9 @@ func (p *Series) note(r *replica, s Sample) (resumes bool) {
 	if s.T <= r.last.T {
 		return false
 	}
-	gap, patience := s.T-r.last.T, cmp.Or(p.interval, assumedInterval)+batchDelay
-	resumes = r.last.T != None && gap > patience
-	if p.newest.T-r.last.T > patience {
+	gap, timeout := s.T-r.last.T, cmp.Or(p.interval, assumedInterval)+batchDelay
+	resumes = r.last.T != None && gap > timeout
+	if p.newest.T-r.last.T > timeout {
 		p.noteLate(r, cmp.Or(p.interval, min(gap, longestInterval)))
 	}
 	switch {

@@ -12,11 +12,11 @@ import (
 	"harborline.example/tidemark/internal/fault"
 )
 
-// A request takes its share of the Writer's memory only once its body is whole. Until then the body is in the lobby, in
-// chunks. From half of the lobby's room on, the slowest bodies move to files (spool.go). If the room fills all the same,
+// A request takes its share of the Writer's memory only once its body is whole. Until then the body is in the upload queue, in
+// chunks. From half of the upload queue's room on, the slowest bodies move to files (spool.go). If the room fills all the same,
 // because the disk is full, hung or too slow, the slowest are refused. So:
 //
-//  1. No body waits for another's sender. It may wait for the disk, for diskPatience in all.
+//  1. No body waits for another's sender. It may wait for the disk, for diskTimeout in all.
 //  2. While the disk keeps up no body is refused, however slow it is.
 //  3. The chunks in memory are at most the room and the largest body. Each body also has the chunk that it is filling.
 //  4. The largest body can always grow, so one that is larger than the room needs no disk.
@@ -25,7 +25,7 @@ const (
 	chunkBytes = 16 << 10
 	// A body is slow once its reads have waited for slowTime in all.
 	slowTime = 500 * time.Millisecond
-	// stallCheck is how often a lobby that is short of room looks for bodies that have stalled.
+	// stallCheck is how often a upload queue that is short of room looks for bodies that have stalled.
 	stallCheck = 100 * time.Millisecond
 )
 
@@ -33,9 +33,9 @@ var errCrowdedOut = fault.Refused("the body came too slowly while others needed 
 
 type chunk [chunkBytes]byte
 
-type lobby struct {
-	room   int64
-	chunks sync.Pool
+type uploadQueue struct {
+	capacity int64
+	chunks   sync.Pool
 
 	mu      sync.Mutex
 	bodies  map[*arrival]bool // those that have filled a chunk
@@ -45,13 +45,13 @@ type lobby struct {
 	spool   spool
 }
 
-// arrival is a body in the lobby: what its file has, then its chunks.
+// arrival is a body in the upload queue: what its file has, then its chunks.
 type arrival struct {
 	*Watched
-	lobby    *lobby
-	patience time.Duration // what is left of diskPatience
+	uploadQueue *uploadQueue
+	timeout     time.Duration // what is left of diskTimeout
 
-	// Under the lobby's lock, while it is among the bodies.
+	// Under the upload queue's lock, while it is among the bodies.
 	chunks []*chunk
 	file   spoolFile
 	filed  int64
@@ -61,10 +61,10 @@ type arrival struct {
 func (a *arrival) held() int64 { return int64(len(a.chunks)) * chunkBytes }
 
 // Receive reads src to its end or to limit bytes, waits for a share of at least size, and appends the bytes to dst.
-// The request must have begun with no share. The time that src takes is no part of its patience.
+// The request must have begun with no share. The time that src takes is no part of its timeout.
 func (r *Request) Receive(ctx context.Context, dst []byte, src io.Reader, limit, size int64) ([]byte, error) {
-	l := &r.w.lobby
-	a := &arrival{Watched: Watch(src), lobby: l, patience: diskPatience}
+	l := &r.w.uploadQueue
+	a := &arrival{Watched: Watch(src), uploadQueue: l, timeout: diskTimeout}
 	defer a.leave()
 	last, n, err := a.readAll(limit)
 	defer l.chunks.Put(last)
@@ -79,14 +79,14 @@ func (r *Request) Receive(ctx context.Context, dst []byte, src io.Reader, limit,
 	return append(dst, last[:n]...), err
 }
 
-// readAll leaves all but the last n bytes in the lobby.
+// readAll leaves all but the last n bytes in the upload queue.
 func (a *arrival) readAll(limit int64) (last *chunk, n int, _ error) {
-	for last = a.lobby.newChunk(); a.got < limit; {
+	for last = a.uploadQueue.newChunk(); a.got < limit; {
 		if n == chunkBytes {
 			if err := a.keep(last); err != nil {
 				return last, 0, err
 			}
-			last, n = a.lobby.newChunk(), 0
+			last, n = a.uploadQueue.newChunk(), 0
 		}
 		more, err := a.Read(last[n:min(chunkBytes, int64(n)+limit-a.got)])
 		n += more
@@ -99,7 +99,7 @@ func (a *arrival) readAll(limit int64) (last *chunk, n int, _ error) {
 	return last, n, nil
 }
 
-func (l *lobby) newChunk() *chunk {
+func (l *uploadQueue) newChunk() *chunk {
 	if c, ok := l.chunks.Get().(*chunk); ok {
 		return c
 	}
@@ -108,13 +108,13 @@ func (l *lobby) newChunk() *chunk {
 
 // keep adds a full chunk to the body.
 func (a *arrival) keep(c *chunk) error {
-	l := a.lobby
+	l := a.uploadQueue
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if a.err == nil {
 		l.bodies[a], l.largest = true, cmp.Or(l.largest, a)
 	}
-	for a.err == nil && a.held() < l.largest.held() && l.countedLocked()+chunkBytes > l.room {
+	for a.err == nil && a.held() < l.largest.held() && l.countedLocked()+chunkBytes > l.capacity {
 		if !a.awaitDiskLocked() && !l.cutStalledLocked() {
 			l.putOutLocked(l.slowestLocked(-1, func(b *arrival) bool { return b == a || (b != l.largest && b.held() > 0) }), errCrowdedOut)
 		}
@@ -131,7 +131,7 @@ func (a *arrival) keep(c *chunk) error {
 }
 
 // countedLocked is how much of the room is taken.
-func (l *lobby) countedLocked() int64 {
+func (l *uploadQueue) countedLocked() int64 {
 	if l.largest == nil {
 		return 0
 	}
@@ -140,7 +140,7 @@ func (l *lobby) countedLocked() int64 {
 
 // slowestLocked returns the eligible body that has waited longest for its sender. Of several that are slow it returns the
 // largest, or the smallest if bySize is -1.
-func (l *lobby) slowestLocked(bySize int64, eligible func(*arrival) bool) (slowest *arrival) {
+func (l *uploadQueue) slowestLocked(bySize int64, eligible func(*arrival) bool) (slowest *arrival) {
 	var longest time.Duration
 	now := time.Now()
 	for a := range l.bodies {
@@ -156,7 +156,7 @@ func (l *lobby) slowestLocked(bySize int64, eligible func(*arrival) bool) (slowe
 }
 
 // cutStalledLocked puts out the bodies that have stalled, and reports whether there were any.
-func (l *lobby) cutStalledLocked() (found bool) {
+func (l *uploadQueue) cutStalledLocked() (found bool) {
 	if time.Since(l.checked) < stallCheck {
 		return false
 	}
@@ -171,7 +171,7 @@ func (l *lobby) cutStalledLocked() (found bool) {
 }
 
 // putOutLocked frees what a body holds at once, whenever its request may learn of that.
-func (l *lobby) putOutLocked(a *arrival, why error) {
+func (l *uploadQueue) putOutLocked(a *arrival, why error) {
 	delete(l.bodies, a)
 	a.err = why
 	l.freeLocked(a, len(a.chunks))
@@ -179,7 +179,7 @@ func (l *lobby) putOutLocked(a *arrival, why error) {
 }
 
 // freeLocked frees a body's first n chunks.
-func (l *lobby) freeLocked(a *arrival, n int) {
+func (l *uploadQueue) freeLocked(a *arrival, n int) {
 	for _, c := range a.chunks[:n] {
 		l.chunks.Put(c)
 	}
@@ -189,7 +189,7 @@ func (l *lobby) freeLocked(a *arrival, n int) {
 	}
 }
 
-func (l *lobby) findLargestLocked() {
+func (l *uploadQueue) findLargestLocked() {
 	l.largest = nil
 	for a := range l.bodies {
 		if l.largest == nil || a.held() > l.largest.held() {
@@ -198,12 +198,12 @@ func (l *lobby) findLargestLocked() {
 	}
 }
 
-// appendTo takes the body out of the lobby, since its share now counts it.
+// appendTo takes the body out of the upload queue, since its share now counts it.
 func (a *arrival) appendTo(dst []byte) ([]byte, error) {
 	if a.got < chunkBytes {
 		return dst, nil
 	}
-	l := a.lobby
+	l := a.uploadQueue
 	l.mu.Lock()
 	chunks, err := a.chunks, a.err
 	delete(l.bodies, a)
@@ -222,8 +222,8 @@ func (a *arrival) appendTo(dst []byte) ([]byte, error) {
 
 func (a *arrival) leave() {
 	if a.got >= chunkBytes {
-		a.lobby.mu.Lock()
-		defer a.lobby.mu.Unlock()
-		a.lobby.putOutLocked(a, nil)
+		a.uploadQueue.mu.Lock()
+		defer a.uploadQueue.mu.Unlock()
+		a.uploadQueue.putOutLocked(a, nil)
 	}
 }

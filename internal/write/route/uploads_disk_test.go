@@ -11,22 +11,22 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const roomChunks = 8
+const capacityChunks = 8
 
-// fullLobby has no room left, and a disk that calls before ahead of each step.
-type fullLobby struct {
-	*lobby
+// fullUploadQueue has no room left, and a disk that calls before ahead of each step.
+type fullUploadQueue struct {
+	*uploadQueue
 	largest, other *arrival
 }
 
-func newFullLobby(t *testing.T, before func() error) fullLobby {
-	l, dir := &lobby{room: roomChunks * chunkBytes, bodies: map[*arrival]bool{}}, t.TempDir()
-	l.spool = spool{room: spoolBytes, logger: slog.New(slog.DiscardHandler), create: func() (spoolFile, error) {
+func newFullUploadQueue(t *testing.T, before func() error) fullUploadQueue {
+	l, dir := &uploadQueue{capacity: capacityChunks * chunkBytes, bodies: map[*arrival]bool{}}, t.TempDir()
+	l.spool = spool{capacity: spoolBytes, logger: slog.New(slog.DiscardHandler), create: func() (spoolFile, error) {
 		f, err := unnamedFile(dir)
 		return faultyFile{f, before, new(atomic.Int32)}, err
 	}}
 	holding := func(chunks int) *arrival {
-		a := &arrival{Watched: Watch(&sender{ended: make(chan struct{})}), lobby: l, patience: diskPatience}
+		a := &arrival{Watched: Watch(&sender{ended: make(chan struct{})}), uploadQueue: l, timeout: diskTimeout}
 		for range chunks {
 			a.chunks = append(a.chunks, new(chunk))
 		}
@@ -34,11 +34,11 @@ func newFullLobby(t *testing.T, before func() error) fullLobby {
 		t.Cleanup(a.leave)
 		return a
 	}
-	l.largest = holding(2 * roomChunks)
-	return fullLobby{l, l.largest, holding(roomChunks)}
+	l.largest = holding(2 * capacityChunks)
+	return fullUploadQueue{l, l.largest, holding(capacityChunks)}
 }
 
-func (l fullLobby) errOf(a *arrival) error {
+func (l fullUploadQueue) errOf(a *arrival) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return a.err
@@ -46,7 +46,7 @@ func (l fullLobby) errOf(a *arrival) error {
 
 func TestABodyWaitsForADiskThatMakesRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := newFullLobby(t, func() error { time.Sleep(diskPatience / 4); return nil })
+		l := newFullUploadQueue(t, func() error { time.Sleep(diskTimeout / 4); return nil })
 		require.NoError(t, l.other.keep(new(chunk)))
 		require.NoError(t, l.errOf(l.largest))
 		time.Sleep(time.Minute)
@@ -55,16 +55,16 @@ func TestABodyWaitsForADiskThatMakesRoom(t *testing.T) {
 
 func TestABodyWaitsOnlySoLongForADiskThatBeginsToHang(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, began := newFullLobby(t, func() error { time.Sleep(time.Hour); return syscall.EIO }), time.Now()
+		l, began := newFullUploadQueue(t, func() error { time.Sleep(time.Hour); return syscall.EIO }), time.Now()
 		require.ErrorIs(t, l.other.keep(new(chunk)), errCrowdedOut)
-		require.Equal(t, diskPatience, time.Since(began))
+		require.Equal(t, diskTimeout, time.Since(began))
 		time.Sleep(2 * time.Hour)
 	})
 }
 
 func TestTheLargestBodyGrowsAtNoOnesCost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := newFullLobby(t, func() error { return syscall.ENOSPC })
+		l := newFullUploadQueue(t, func() error { return syscall.ENOSPC })
 		l.other.inAll = slowTime
 		require.NoError(t, l.largest.keep(new(chunk)))
 		synctest.Wait()
@@ -74,7 +74,7 @@ func TestTheLargestBodyGrowsAtNoOnesCost(t *testing.T) {
 
 func TestAStalledBodyGivesWayBeforeASlowOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := newFullLobby(t, func() error { return syscall.ENOSPC })
+		l := newFullUploadQueue(t, func() error { return syscall.ENOSPC })
 		l.largest.reading, l.other.inAll = time.Now().Add(-stallTime), time.Minute
 		require.NoError(t, l.other.keep(new(chunk)))
 		require.ErrorIs(t, l.errOf(l.largest), errStalled)
@@ -83,7 +83,7 @@ func TestAStalledBodyGivesWayBeforeASlowOne(t *testing.T) {
 
 func TestOnlyOneBodyWaitsToBeReadFromAHungDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, began := newFullLobby(t, func() error { time.Sleep(time.Hour); return syscall.EIO }), time.Now()
+		l, began := newFullUploadQueue(t, func() error { time.Sleep(time.Hour); return syscall.EIO }), time.Now()
 		file, err := l.spool.create()
 		require.NoError(t, err)
 		defer file.Close()
@@ -91,7 +91,7 @@ func TestOnlyOneBodyWaitsToBeReadFromAHungDisk(t *testing.T) {
 			_, err := l.spool.appendFile(nil, file, 1)
 			require.ErrorContains(t, err, errSpoolHung.Error())
 		}
-		require.Less(t, time.Since(began), 2*diskPatience)
+		require.Less(t, time.Since(began), 2*diskTimeout)
 		time.Sleep(2 * time.Hour)
 	})
 }

@@ -16,9 +16,9 @@ import (
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
 
-func TestAShelfGivesBackWhatItTookAndReusesItsRoom(t *testing.T) {
-	const limit = 200 * shelfPage
-	s, err := openShelf(filepath.Join(t.TempDir(), "steps"), limit)
+func TestASpillFileGivesBackWhatItTookAndReusesItsRoom(t *testing.T) {
+	const limit = 200 * spillPage
+	s, err := openSpillFile(filepath.Join(t.TempDir(), "steps"), limit)
 	require.NoError(t, err)
 	defer s.close()
 	type item struct {
@@ -29,7 +29,7 @@ func TestAShelfGivesBackWhatItTookAndReusesItsRoom(t *testing.T) {
 	r, refused := rand.New(rand.NewPCG(1, 2)), 0
 	for i := 0; i < 2000 || len(held) > 0; i++ {
 		if i < 2000 && r.IntN(5) < 3 {
-			data := bytes.Repeat([]byte{byte(i)}, leastShelved+r.IntN(5*shelfPage))
+			data := bytes.Repeat([]byte{byte(i)}, leastSpilled+r.IntN(5*spillPage))
 			if e, ok := s.put(slices.Clone(data)); ok {
 				held = append(held, item{e, data})
 			} else {
@@ -63,27 +63,27 @@ func noisyPods(w *world) plan.ID {
 	return w.add(sumOf(false, "pod"), plan.Window{Step: step, Span: 6 * hour})
 }
 
-func TestOldStepsLeaveMemoryUnlessTheShelfIsFull(t *testing.T) {
-	roomy, full := newWorld(t, 1, Config{}), newWorld(t, 1, Config{ShelfBytes: 1})
+func TestOldStepsLeaveMemoryUnlessTheSpillFileIsFull(t *testing.T) {
+	roomy, full := newWorld(t, 1, Config{}), newWorld(t, 1, Config{SpillBytes: 1})
 	for _, w := range []*world{roomy, full} {
 		w.served(noisyPods(w), sumOf(false, "pod"), w.last(6*hour, step))
 	}
-	require.Zero(t, full.shelf.used.Load())
+	require.Zero(t, full.spillFile.used.Load())
 	require.Less(t, roomy.bytes.Load(), full.bytes.Load()/4)
 }
 
-func TestADamagedShelfCostsOnlyTime(t *testing.T) {
+func TestADamagedSpillFileCostsOnlyTime(t *testing.T) {
 	for name, damage := range map[string]func(b []byte) []byte{
 		"a changed bit":  func(b []byte) []byte { b[20] ^= 1; return b },
 		"a short file":   func(b []byte) []byte { return b[:len(b)/2] },
-		"another's page": func(b []byte) []byte { copy(b, b[len(b)/2&^(shelfPage-1):]); return b },
+		"another's page": func(b []byte) []byte { copy(b, b[len(b)/2&^(spillPage-1):]); return b },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, l := newWorld(t, 1, Config{}), sumOf(false, "pod")
 			id, g := noisyPods(w), w.last(6*hour, step)
-			b, err := os.ReadFile(w.cfg.Shelf)
+			b, err := os.ReadFile(w.cfg.SpillFile)
 			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(w.cfg.Shelf, damage(b), 0o600))
+			require.NoError(t, os.WriteFile(w.cfg.SpillFile, damage(b), 0o600))
 
 			_, err = w.Reader(&shardapi.Read{Leaf: l, Grid: g, Summary: id})(t.Context(), partial.New(l, g), w.shards[0].Shard, new(shardapi.Attest))
 			require.ErrorIs(t, err, serve.ErrSummaryLost)

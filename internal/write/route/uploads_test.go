@@ -87,8 +87,8 @@ type oneShard struct{ Source }
 func (oneShard) Map() *cluster.Map        { return &cluster.Map{Shards: make([]cluster.Shard, 1)} }
 func (oneShard) Changed() <-chan struct{} { return nil }
 
-// Prompt, steady and stalling senders share a lobby that holds a small part of their bodies. The disk fails after 4 s.
-func TestTheLobbyKeepsItsRulesAmongMixedSenders(t *testing.T) {
+// Prompt, steady and stalling senders share a upload queue that holds a small part of their bodies. The disk fails after 4 s.
+func TestTheUploadQueueKeepsItsRulesAmongMixedSenders(t *testing.T) {
 	for _, disk := range []string{"sound", "full", "hung", "slow", "at its limit"} {
 		for seed := range uint64(3) {
 			t.Run(fmt.Sprint(disk, ", seed ", seed), func(t *testing.T) {
@@ -102,7 +102,7 @@ func mixSenders(t *testing.T, disk string, seed uint64) {
 	const memory, largest = 8 << 20, 5 << 20
 	w := New(Config{Source: oneShard{}, Memory: memory, ScratchDir: t.TempDir()})
 	defer w.Close()
-	l, start, thaw, open := &w.lobby, time.Now(), make(chan struct{}), new(atomic.Int32)
+	l, start, thaw, open := &w.uploadQueue, time.Now(), make(chan struct{}), new(atomic.Int32)
 	create := l.spool.create
 	l.spool.create = func() (spoolFile, error) {
 		f, err := create()
@@ -121,7 +121,7 @@ func mixSenders(t *testing.T, disk string, seed uint64) {
 		}, open}, err
 	}
 	if disk == "at its limit" {
-		l.spool.room = memory
+		l.spool.capacity = memory
 	}
 
 	noise := make([]byte, 2*largest)
@@ -140,9 +140,9 @@ func mixSenders(t *testing.T, disk string, seed uint64) {
 		assert.True(t, err != nil || bytes.Equal(s.body, got), "a body has changed")
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		assert.LessOrEqual(t, l.used, l.room+largest)
-		assert.LessOrEqual(t, l.countedLocked(), l.room)
-		assert.LessOrEqual(t, l.spool.used, l.spool.room)
+		assert.LessOrEqual(t, l.used, l.capacity+largest)
+		assert.LessOrEqual(t, l.countedLocked(), l.capacity)
+		assert.LessOrEqual(t, l.spool.used, l.spool.capacity)
 		return err
 	}
 	var (
@@ -175,7 +175,7 @@ func mixSenders(t *testing.T, disk string, seed uint64) {
 			err := send(random, size, over, false)
 			assert.NoError(t, err, "a prompt sender of %d bytes", size)
 			if disk != "sound" {
-				over += 3 * diskPatience // for room, and behind a body that is being read back
+				over += 3 * diskTimeout // for room, and behind a body that is being read back
 			}
 			assert.LessOrEqual(t, time.Since(began), over)
 		})

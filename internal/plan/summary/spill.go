@@ -14,17 +14,17 @@ import (
 )
 
 const (
-	// shelfPage is the unit of the file. Writing only whole ones never makes the kernel read.
-	shelfPage = 4096
-	// leastShelved bytes are worth a page, and a system call for each read.
-	leastShelved = 1024
+	// spillPage is the unit of the file. Writing only whole ones never makes the kernel read.
+	spillPage = 4096
+	// leastSpilled bytes are worth a page, and a system call for each read.
+	leastSpilled = 1024
 )
 
-var errShelf = fmt.Errorf("%w, since its steps cannot be read back from their file", serve.ErrSummaryLost)
+var errSpillFile = fmt.Errorf("%w, since its steps cannot be read back from their file", serve.ErrSummaryLost)
 
-// shelf is a file for the stored steps that few reads want. It is a cache of what samples give, so it is never synced, and a
-// start empties it. It is safe for concurrent use. A nil shelf takes nothing.
-type shelf struct {
+// spillFile is a file for the stored steps that few reads want. It is a cache of what samples give, so it is never synced, and a
+// start empties it. It is safe for concurrent use. A nil spill file takes nothing.
+type spillFile struct {
 	file   *os.File
 	limit  int64
 	least  int
@@ -44,29 +44,29 @@ type shelf struct {
 // extent is whole pages of the file. The zero value is none.
 type extent struct{ at, size int64 }
 
-func openShelf(path string, limit int64) (*shelf, error) {
+func openSpillFile(path string, limit int64) (*spillFile, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	return &shelf{file: file, limit: limit, least: leastShelved}, nil
+	return &spillFile{file: file, limit: limit, least: leastSpilled}, nil
 }
 
-func (s *shelf) close() error {
+func (s *spillFile) close() error {
 	if s == nil {
 		return nil
 	}
 	return errors.Join(s.file.Close(), os.Remove(s.file.Name()))
 }
 
-func (s *shelf) takes(size int) bool { return s != nil && size >= s.least }
+func (s *spillFile) takes(size int) bool { return s != nil && size >= s.least }
 
 // put writes b, and returns false if there is no room for it. It may write to b's spare capacity.
-func (s *shelf) put(b []byte) (extent, bool) {
+func (s *spillFile) put(b []byte) (extent, bool) {
 	if !s.takes(len(b)) {
 		return extent{}, false
 	}
-	b = append(b, make([]byte, -len(b)&(shelfPage-1))...)
+	b = append(b, make([]byte, -len(b)&(spillPage-1))...)
 	s.writing.RLock()
 	defer s.writing.RUnlock()
 	e, ok := s.reserve(int64(len(b)))
@@ -80,15 +80,15 @@ func (s *shelf) put(b []byte) (extent, bool) {
 	return e, true
 }
 
-func (s *shelf) read(b []byte, at int64) error {
+func (s *spillFile) read(b []byte, at int64) error {
 	if _, err := s.file.ReadAt(b, at); err != nil {
-		return fmt.Errorf("%w: %w", errShelf, err)
+		return fmt.Errorf("%w: %w", errSpillFile, err)
 	}
 	return nil
 }
 
 // reserve takes the first gap that fits, so that the file's end is the first to fall free.
-func (s *shelf) reserve(size int64) (e extent, ok bool) {
+func (s *spillFile) reserve(size int64) (e extent, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch i := slices.IndexFunc(s.free, func(gap extent) bool { return gap.size >= size }); {
@@ -108,12 +108,12 @@ func (s *shelf) reserve(size int64) (e extent, ok bool) {
 }
 
 // mayReach keeps the file to its limit, and to a quarter of the disk's free space, which samples need more.
-func (s *shelf) mayReach(size int64) bool {
+func (s *spillFile) mayReach(size int64) bool {
 	var disk syscall.Statfs_t
 	return size <= s.limit && syscall.Statfs(s.file.Name(), &disk) == nil && 4*uint64(size) <= disk.Bavail*uint64(disk.Bsize)
 }
 
-func (s *shelf) release(e extent) {
+func (s *spillFile) release(e extent) {
 	if e.size == 0 {
 		return
 	}
@@ -137,7 +137,7 @@ func (s *shelf) release(e extent) {
 }
 
 // trim gives the disk back the file's end, if much of that is free.
-func (s *shelf) trim() {
+func (s *spillFile) trim() {
 	if s == nil || !s.writing.TryLock() {
 		return
 	}
