@@ -49,6 +49,8 @@ func retypeMarkers(s *frame.Series) {
 func (s *stitcher) flush() error {
 	retypeMarkers(&s.held)
 	err := s.Sink.Add(&s.held)
-	s.held.T, s.held.V, s.held.H = s.held.T[:0], s.held.V[:0], s.held.H[:0]
+	s.held.T = s.held.T[:0]
+	s.held.V = s.held.V[:0]
+	s.held.H = s.held.H[:0]
 	return err
 }

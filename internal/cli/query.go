@@ -59,7 +59,8 @@ type queryCmd struct {
 }
 
 func (cmd queryCmd) Run(c console) error {
-	form, path := cmd.form(), "/api/v1/query"
+	form := cmd.form()
+	path := "/api/v1/query"
 	if cmd.Range != 0 {
 		path += "_range"
 	}

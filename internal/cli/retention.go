@@ -63,9 +63,11 @@ func (cmd retentionCmd) change(c console, st *controlapi.ClusterStatus) error {
 		if cmd.Before.given {
 			today = max(st.Clock, cmd.Before.at.UnixMilli()+to)
 		}
-		loss, when := lossText(*st, cluster.Lowering{To: to, Due: today + cluster.UndoLowering.Milliseconds()}), "after a day, in which it can be undone"
+		loss := lossText(*st, cluster.Lowering{To: to, Due: today + cluster.UndoLowering.Milliseconds()})
+		when := "after a day, in which it can be undone"
 		if cmd.Now {
-			loss, when = samplesText(st.Floor, today-to), "within five minutes"
+			loss = samplesText(st.Floor, today-to)
+			when = "within five minutes"
 		}
 		return fault.Invalid("going from %s to %s would delete %s, %s; nothing has changed, so add --yes to go ahead",
 			lengthText(st.Retention), lengthText(to), loss, when)

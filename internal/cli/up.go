@@ -178,7 +178,8 @@ func (cmd *upCmd) savedMap(all []local.Slot) (*cluster.Map, error) {
 
 // command returns the command line of one member. Secrets go through the environment, and nothing else of ours does.
 func (cmd *upCmd) command(s local.Slot, all []local.Slot) *exec.Cmd {
-	nodes, gateways := local.OfRole(all, cluster.Node), local.OfRole(all, cluster.Gateway)
+	nodes := local.OfRole(all, cluster.Node)
+	gateways := local.OfRole(all, cluster.Gateway)
 	var controllers []string
 	for _, c := range local.OfRole(all, cluster.Controller) {
 		controllers = append(controllers, c.Address)

@@ -39,11 +39,14 @@ func (m *Map) Stamp() MapStamp {
 // Diff returns the delta from old, which may be nil, to next.
 func Diff(old, next *Map) MapDelta {
 	d := MapDelta{Parent: old.Stamp(), Head: *next, Shards: map[ShardID]Shard{}}
-	d.Head.Shards, d.Head.Members = nil, map[ID]Member{}
+	d.Head.Shards = nil
+	d.Head.Members = map[ID]Member{}
 	if old == nil {
 		old = &Map{}
 	} else if slices.Equal(old.Departed, next.Departed) && slices.Equal(old.Forgotten, next.Forgotten) {
-		d.Head.Departed, d.Head.Forgotten, d.SameDeparted = nil, nil, true
+		d.Head.Departed = nil
+		d.Head.Forgotten = nil
+		d.SameDeparted = true
 	}
 	for id, mb := range next.Members {
 		if old.Members[id] != mb {
@@ -78,12 +81,15 @@ func (m *Map) Apply(deltas ...MapDelta) (*Map, error) {
 			return nil, fmt.Errorf("map version %d: %w", d.Head.Version, ErrWrongParent)
 		}
 		next := d.Head
-		next.Members, next.Shards = m.Members, m.Shards
+		next.Members = m.Members
+		next.Shards = m.Shards
 		if d.SameDeparted {
-			next.Departed, next.Forgotten = m.Departed, m.Forgotten
+			next.Departed = m.Departed
+			next.Forgotten = m.Forgotten
 		}
 		if !ownMembers && len(d.Head.Members)+len(d.Removed) > 0 {
-			next.Members, ownMembers = make(map[ID]Member, len(m.Members)), true
+			next.Members = make(map[ID]Member, len(m.Members))
+			ownMembers = true
 			maps.Copy(next.Members, m.Members)
 		}
 		maps.Copy(next.Members, d.Head.Members)
@@ -91,7 +97,8 @@ func (m *Map) Apply(deltas ...MapDelta) (*Map, error) {
 			delete(next.Members, id)
 		}
 		if !ownShards && len(d.Shards) > 0 {
-			next.Shards, ownShards = slices.Clone(m.Shards), true
+			next.Shards = slices.Clone(m.Shards)
+			ownShards = true
 		}
 		for id, s := range d.Shards {
 			if int(id) >= len(next.Shards) {
@@ -141,11 +148,16 @@ func Merge(a, b *Map) *Map {
 		a, b = b, a
 	}
 	m := a.Clone()
-	m.Version, m.Floor, m.Clock = max(a.Version, b.Version), max(a.Floor, b.Floor), max(a.Clock, b.Clock)
+	m.Version = max(a.Version, b.Version)
+	m.Floor = max(a.Floor, b.Floor)
+	m.Clock = max(a.Clock, b.Clock)
 	m.Keeping, m.Led, m.Copies = laterKeeping(a.Keeping, b.Keeping), max(a.Led, b.Led), max(a.Copies, b.Copies)
 	for _, pair := range [...][2]*Map{{a, b}, {b, a}} {
 		if later := pair[0]; later.Rewinds > pair[1].Rewinds {
-			m.Floor, m.Clock, m.Founded, m.Rewinds = later.Floor, later.Clock, later.Founded, later.Rewinds
+			m.Floor = later.Floor
+			m.Clock = later.Clock
+			m.Founded = later.Founded
+			m.Rewinds = later.Rewinds
 		} else if later.Rewinds == pair[1].Rewinds && later.Clock != 0 && later.Founded == 0 {
 			m.Founded = 0
 		}

@@ -63,7 +63,9 @@ func formOf(h *histogram.FloatHistogram, compact bool) form {
 }
 
 func (f form) copyTo(dst, h *histogram.FloatHistogram) *histogram.FloatHistogram {
-	dst.CounterResetHint, dst.Schema, dst.CustomValues = h.CounterResetHint, h.Schema, h.CustomValues
+	dst.CounterResetHint = h.CounterResetHint
+	dst.Schema = h.Schema
+	dst.CustomValues = h.CustomValues
 	dst.Count, dst.Sum, dst.ZeroCount, dst.ZeroThreshold = h.Count, h.Sum, h.ZeroCount, threshold(h)
 	if i := negativeZero(h.CustomValues); i >= 0 {
 		dst.CustomValues = slices.Clone(h.CustomValues)

@@ -43,7 +43,8 @@ func makeRoom(sum, shed, h *histogram.FloatHistogram) (_ *histogram.FloatHistogr
 	}
 	sum.PositiveSpans = pad(sum.PositiveSpans, h.PositiveSpans, &sum.PositiveBuckets, &shed.PositiveBuckets)
 	sum.NegativeSpans = pad(sum.NegativeSpans, h.NegativeSpans, &sum.NegativeBuckets, &shed.NegativeBuckets)
-	shed.PositiveSpans, shed.NegativeSpans = sum.PositiveSpans, sum.NegativeSpans
+	shed.PositiveSpans = sum.PositiveSpans
+	shed.NegativeSpans = sum.NegativeSpans
 	return shed, nil
 }
 
@@ -127,6 +128,7 @@ func BucketInZero(h *histogram.FloatHistogram) bool {
 	if h.UsesCustomBuckets() {
 		return false
 	}
-	positive, negative := h.PositiveBucketIterator(), h.NegativeBucketIterator()
+	positive := h.PositiveBucketIterator()
+	negative := h.NegativeBucketIterator()
 	return (positive.Next() && positive.At().Upper <= h.ZeroThreshold) || (negative.Next() && math.Abs(negative.At().Lower) <= h.ZeroThreshold)
 }

@@ -76,7 +76,8 @@ type layers struct {
 func (p *Plan) buildIndex(parent *layers) {
 	p.listed.Store(true)
 	first, _, _ := locate(p.pages, parent.oldEnd)
-	size, recent := p.Len(), 0
+	size := p.Len()
+	recent := 0
 	for _, pg := range p.pages[first:] {
 		recent += len(pg.ids)
 	}

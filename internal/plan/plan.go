@@ -171,11 +171,16 @@ func (p *Plan) change(c Change, content *draft) error {
 	}
 	switch c.Kind {
 	case Drain:
-		m.state, m.changed, m.pinned, m.pinnedBy = Draining, p.Version, false, ""
+		m.state = Draining
+		m.changed = p.Version
+		m.pinned = false
+		m.pinnedBy = ""
 	case Revive:
-		m.state, m.changed = Active, p.Version
+		m.state = Active
+		m.changed = p.Version
 	case Pin, Unpin:
-		m.pinned, m.pinnedBy = c.Kind == Pin || c.PinnedBy != "", c.PinnedBy
+		m.pinned = c.Kind == Pin || c.PinnedBy != ""
+		m.pinnedBy = c.PinnedBy
 	case Delete:
 		if m.state != Draining || m.changed == p.Version {
 			return errors.New("an earlier version must drain it")

@@ -45,7 +45,8 @@ func (sub *Subset) Of(p *Plan) []*Summary {
 		}
 		next[pg.defs], all = picks{pg, was.list}, append(all, was.list...)
 	}
-	sub.picks, sub.last = next, all
+	sub.picks = next
+	sub.last = all
 	return all
 }
 

@@ -140,7 +140,8 @@ func (in *intake) pull() {
 
 // pullLocked asks for as many pieces as the bounds allow.
 func (in *intake) pullLocked() {
-	now, capacity := time.Now(), poolPieces
+	now := time.Now()
+	capacity := poolPieces
 	for _, t := range in.downloads {
 		if now.Sub(t.moved) < stalledAfter {
 			capacity -= t.asked - t.have
@@ -157,7 +158,9 @@ func (in *intake) pullLocked() {
 		if t.asked == t.have {
 			t.moved = now
 		}
-		t.asked, t.link.due, in.pulled = t.asked+1, t.link.due+1, in.pulled+1
+		t.asked = t.asked + 1
+		t.link.due = t.link.due + 1
+		in.pulled = in.pulled + 1
 	}
 	if in.recheck == nil {
 		in.recheck = time.AfterFunc(stalledAfter, in.pull)

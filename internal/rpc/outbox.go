@@ -64,7 +64,9 @@ func (o *outbox) post(f frame) bool {
 // attach starts writing to conn, which is on top of s.
 func (o *outbox) attach(s *socket, conn io.Writer) {
 	o.mu.Lock()
-	o.socket, o.conn, o.writing = s, conn, true
+	o.socket = s
+	o.conn = conn
+	o.writing = true
 	o.mu.Unlock()
 	go o.flush()
 }
@@ -76,7 +78,8 @@ func (o *outbox) take(limit int) (b *[]byte, done bool) {
 	if o.queued == nil {
 		o.writing = false
 	} else if len(*o.queued) <= limit {
-		b, o.queued = o.queued, nil
+		b = o.queued
+		o.queued = nil
 	}
 	return b, !o.writing
 }

@@ -257,7 +257,8 @@ func (l *link) settle(id uint64, reply []byte, err error) {
 func (l *link) fail(err error) {
 	l.mu.Lock()
 	waiting := l.waiting
-	l.err, l.waiting = err, nil
+	l.err = err
+	l.waiting = nil
 	l.mu.Unlock()
 	l.intake.prune(l)
 	for _, w := range waiting {

@@ -47,7 +47,8 @@ func (t *transit) try(call func(uintptr, []byte) (int, error), fd uintptr) bool 
 		switch {
 		case errors.Is(t.err, syscall.EINTR):
 		case errors.Is(t.err, syscall.EAGAIN):
-			t.n, t.err = 0, nil
+			t.n = 0
+			t.err = nil
 			return false
 		default:
 			return true
@@ -104,7 +105,8 @@ func (s *socket) sendLocked(b []byte) (int, error) {
 	if len(s.rest) == 0 {
 		s.out.b = b
 		err := s.raw.Write(s.out.call)
-		s.out.b, sent = nil, s.out.n
+		s.out.b = nil
+		sent = s.out.n
 		if err == nil && s.out.err != nil {
 			err = os.NewSyscallError("write", s.out.err)
 		}

@@ -151,7 +151,8 @@ func (a *Admission) Admit(ctx context.Context, q Query) (Ticket, error) {
 		cost = a.usualCost.Load()
 	}
 	t.Cost = max(time.Duration(cost), t.Class.Turn())
-	here, there := a.cores.PressureOf(t.Class).Delay(max(t.Cost, 2*t.Class.Turn())), q.Delay(t.Class, t.Cost)
+	here := a.cores.PressureOf(t.Class).Delay(max(t.Cost, 2*t.Class.Turn()))
+	there := q.Delay(t.Class, t.Cost)
 	if err := a.judge(q, t.Class, t.Cost, here, there, now); err != nil {
 		return t, err
 	}
@@ -254,7 +255,8 @@ func (a *Admission) establish(q Query, known []*History, now time.Duration) {
 // blame notes who is of the flood that has refused a query. In a cold start that is only what makes much of the demand. Where
 // others were established before, it is all that is new, since a flood may be spread over any number of dashboards.
 func (a *Admission) blame(q Query, class Class, demand sums, now time.Duration) {
-	first, calm := a.firstEstablished.Load(), a.calmAt.Load()
+	first := a.firstEstablished.Load()
+	calm := a.calmAt.Load()
 	intrudes := class == Fresh && first != 0 && first <= calm
 	if intrudes {
 		a.floodCalm.Store(calm)

@@ -91,9 +91,12 @@ func (q *queue) note(now time.Time, cores int) {
 	passed := now.Sub(q.noted).Seconds()
 	fade := math.Exp(-passed / paceSpan.Seconds())
 	gained := (1 - fade) * paceSpan.Seconds()
-	q.done, q.busy, q.noted = q.done*fade, q.busy*fade+gained, now
+	q.done = q.done * fade
+	q.busy = q.busy*fade + gained
+	q.noted = now
 	if q.jobs == 0 {
-		q.done, q.idle = q.done+gained*float64(cores), now
+		q.done = q.done + gained*float64(cores)
+		q.idle = now
 	}
 }
 
@@ -174,7 +177,8 @@ func (c *Cores) restLocked(gaveWay time.Duration) {
 		c.resting--
 		c.dispatchLocked(c.count())
 	})
-	c.resting, c.owed = c.resting+1, 0
+	c.resting = c.resting + 1
+	c.owed = 0
 }
 
 // chargeLocked counts one turn of a class.
@@ -189,7 +193,8 @@ func (c *Cores) chargeLocked(w *Worker, worked time.Duration) {
 			}
 		}
 	}
-	q.share, q.served = q.share+worked/weight, q.served+worked/time.Duration(max(q.jobs, 1))
+	q.share = q.share + worked/weight
+	q.served = q.served + worked/time.Duration(max(q.jobs, 1))
 	q.worked += worked
 	if q.noted.Sub(q.idle) > settle && 2*(w.end-w.job.start)*time.Duration(q.jobs) < q.left {
 		worked /= 2 // A small job passes the backlog and does not clear it, and by now more of its kind are likely to come.

@@ -29,7 +29,9 @@ func (t *demand) add(now time.Duration, amount float64, shape uint64, dashboard 
 	defer t.mu.Unlock()
 	if passed := now/time.Second - t.second; passed > 0 {
 		fade := math.Exp2(-float64(passed))
-		t.second, t.all, t.blamed = t.second+passed, t.all*fade, t.blamed*fade
+		t.second = t.second + passed
+		t.all = t.all * fade
+		t.blamed = t.blamed * fade
 		for i := range t.by {
 			t.by[i] *= fade
 		}

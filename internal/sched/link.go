@@ -57,7 +57,8 @@ func (t *Transfer) count(more, done time.Duration) {
 	defer t.link.mu.Unlock()
 	q := t.link.queueLocked(t.class)
 	if t.left == 0 {
-		q.jobs, t.start = q.jobs+1, q.served
+		q.jobs = q.jobs + 1
+		t.start = q.served
 	}
 	q.served, q.done = q.served+done/time.Duration(q.jobs), q.done+done.Seconds()
 	q.left, t.left = q.left+more, t.left+more

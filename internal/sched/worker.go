@@ -187,7 +187,8 @@ func (w *Worker) settleLocked(worked time.Duration, stays bool, cores int) {
 	case stays && !w.joined:
 		j.workers++
 		if j.workers == 1 {
-			q.jobs, j.start = q.jobs+1, q.served-all
+			q.jobs = q.jobs + 1
+			j.start = q.served - all
 		}
 	case !stays:
 		j.workers--
@@ -196,7 +197,8 @@ func (w *Worker) settleLocked(worked time.Duration, stays bool, cores int) {
 		}
 	}
 	left := max(time.Duration(j.expected.Load())-all, j.class.Turn())
-	w.joined, w.end = stays, j.start+all+left
+	w.joined = stays
+	w.end = j.start + all + left
 	if j.workers == 0 {
 		left = 0
 	}

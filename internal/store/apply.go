@@ -174,7 +174,8 @@ func (sh *Shard) noteAppend(s *series, slot uint32, t int64) {
 	if s.newest == noSamples {
 		s.oldest = t
 	}
-	s.gap, s.newest = gapBetween(s.newest, t), t
+	s.gap = gapBetween(s.newest, t)
+	s.newest = t
 	if s.returned {
 		sh.noteRewrite(slot, t)
 	}

@@ -87,7 +87,8 @@ func (sh *Shard) EachRetired(since int64, visit func(Vitals)) error {
 		if !ok {
 			v = Vitals{Labels: e.Labels, Oldest: e.MinT}
 		}
-		v.Oldest, v.Newest = min(v.Oldest, e.MinT), max(v.Newest, e.MaxT)
+		v.Oldest = min(v.Oldest, e.MinT)
+		v.Newest = max(v.Newest, e.MaxT)
 		lives[e.Key] = v
 	}
 	files, mint, err := sh.selectMemory(nil, since+1, math.MaxInt64, func(int64) {}, func(r *retiree) { note(r.entry()) })

@@ -114,7 +114,10 @@ func (sh *Shard) capture() (*capture, error) {
 	if c.empty() {
 		sh.arena.Thaw()
 	}
-	sh.frozen, sh.extras, sh.sourceKeys, sh.scattered = sh.extras, nil, nil, 0
+	sh.frozen = sh.extras
+	sh.extras = nil
+	sh.sourceKeys = nil
+	sh.scattered = 0
 	return c, nil
 }
 
@@ -182,7 +185,8 @@ func (sh *Shard) release(c *capture, f *file) {
 	if len(sh.files) > 0 {
 		f.after = max(f.after, sh.files[len(sh.files)-1].index)
 	}
-	sh.files, sh.frozen = append(slices.Clip(sh.files), f), nil
+	sh.files = append(slices.Clip(sh.files), f)
+	sh.frozen = nil
 	sh.unflushed -= c.unflushed
 	sh.arena.Thaw()
 	for key := range c.extras {

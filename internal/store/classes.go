@@ -111,7 +111,8 @@ func (c *classes) beginPage(p *segment.Page) bool {
 		c.onPage = new([512]pageClass)
 	}
 	if c.known == nil || c.bytes > maxClassBytes {
-		c.known, c.bytes = map[string]class{}, 0
+		c.known = map[string]class{}
+		c.bytes = 0
 	}
 	c.page++
 	return p.Keep(c.names) <= 8 && c.last < math.MaxUint32-uint32(len(c.onPage))

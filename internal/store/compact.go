@@ -91,7 +91,9 @@ func pickMerge(files []*file, floor int64, budget int) []*file {
 // mergeableRun returns the longest prefix that is of one level and within the limits. Files expire by their newest
 // time, so that is what may differ by maxSpan.
 func mergeableRun(files []*file, maxSpan float64) []*file {
-	first, last, size := files[0].newest(), files[0].newest(), int64(0)
+	first := files[0].newest()
+	last := files[0].newest()
+	size := int64(0)
 	for n, f := range files {
 		first, last, size = min(first, f.newest()), max(last, f.newest()), size+f.Size()
 		if n == maxFanIn || f.level != files[0].level || size > maxFileBytes || float64(last)-float64(first) > maxSpan {

@@ -282,7 +282,8 @@ func (sh *Shard) swapIn(pos cluster.Position, id, fence uint64, r *segment.Remov
 			files = append(files, f)
 		} else if out.seg.Samples > 0 || out.seg.Retired.MinT <= out.seg.Retired.MaxT {
 			f = &file{Segment: out.seg, number: sh.nextFile, level: f.level, after: f.after, index: f.index}
-			sh.nextFile, files = sh.nextFile+1, append(files, f)
+			sh.nextFile = sh.nextFile + 1
+			files = append(files, f)
 			if err == nil {
 				err = os.Link(out.path, filepath.Join(sh.dir, f.name()))
 			}
@@ -297,19 +298,26 @@ func (sh *Shard) swapIn(pos cluster.Position, id, fence uint64, r *segment.Remov
 	}
 	sh.mu.Lock()
 	sh.history.Add(pos)
-	sh.files, sh.generation, sh.fence = files, sh.generation+1, fence
+	sh.files = files
+	sh.generation = sh.generation + 1
+	sh.fence = fence
 	sh.deletions = sh.deletions.with(deletion{pos.Index, id, segment.Range{MinT: r.MinT, MaxT: min(r.MaxT, newest)}}, sh.floor)
 	for slot, span := range spans {
 		s := sh.live.at(slot)
 		if s.newest >= sh.floor && (s.newest < r.MinT || s.newest > r.MaxT) { // That of a tentative sample stays on every replica.
-			span.MinT, span.MaxT = min(span.MinT, s.newest), s.newest
+			span.MinT = min(span.MinT, s.newest)
+			span.MaxT = s.newest
 		}
-		s.oldest, s.newest, s.gap, s.buffer = span.MinT, span.MaxT, 0, head.Buffer{}
+		s.oldest = span.MinT
+		s.newest = span.MaxT
+		s.gap = 0
+		s.buffer = head.Buffer{}
 		delete(sh.earlier, s.key)
 		if p := sh.pairs.of(slot); p != nil {
 			p.Delete(r.MinT, r.MaxT)
 			for _, x := range p.Tentative() {
-				s.oldest, s.newest = min(s.oldest, x.T), max(s.newest, x.T)
+				s.oldest = min(s.oldest, x.T)
+				s.newest = max(s.newest, x.T)
 			}
 			sh.reviewExtra(slot)
 		}

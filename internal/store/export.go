@@ -93,7 +93,8 @@ func (e *Export) Serve(req []byte) ([]byte, error) {
 		return nil, nil
 	}
 	r := wire.NewReader(req)
-	kind, b := r.Byte(), readBlob(r)
+	kind := r.Byte()
+	b := readBlob(r)
 	if kind == askCut {
 		part := readExtent(r)
 		if r.Done() == nil && e.files[b] != nil {

@@ -33,7 +33,8 @@ func (im *Import) Fetch(ctx context.Context, listing []byte, peer Peer) error {
 
 func (im *Import) fetch(ctx context.Context, listing []byte, peer Peer) error {
 	r := wire.NewReader(listing)
-	stateBlob, theirs := readBlob(r), readHoldings(r)
+	stateBlob := readBlob(r)
+	theirs := readHoldings(r)
 	if err := r.Done(); err != nil {
 		return asDamage(err)
 	}
@@ -117,7 +118,8 @@ func (im *Import) aim(st *state) {
 	im.gaps = append(im.gaps, stretch{whole, goal.Index, segment.Extent{
 		Samples: segment.Range{MinT: since, MaxT: math.MaxInt64}, Retired: allTimes(),
 	}})
-	im.through, im.sure = goal, goal
+	im.through = goal
+	im.sure = goal
 }
 
 // miss gives up the files that a deletion may have changed on the peer. It may have moved the end of any life back too.
@@ -150,10 +152,12 @@ func (im *Import) wanted(h holding) (want stretch, ok bool) {
 	want = stretch{math.MaxUint64, 0, segment.Extent{Samples: segment.NoTimes(), Retired: segment.NoTimes()}}
 	for _, g := range im.gaps {
 		if g.meets(h.stretch) {
-			want, ok = want.hull(g), true
+			want = want.hull(g)
+			ok = true
 		}
 	}
-	want.after, want.index = max(want.after, h.after), min(want.index, h.index)
+	want.after = max(want.after, h.after)
+	want.index = min(want.index, h.index)
 	return want, ok
 }
 
@@ -194,7 +198,8 @@ func (im *Import) fetchFile(ctx context.Context, peer Peer, h holding, want stre
 	if err := os.Rename(path, im.path(f)); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
-	im.files, im.next = append(im.files, f), im.next+1
+	im.files = append(im.files, f)
+	im.next = im.next + 1
 	return nil
 }
 

@@ -171,7 +171,8 @@ func (sh *Shard) readManifest(dir string, r *wire.Reader) (err error) {
 		if f.Checksum != checksum || f.inMemory() {
 			return f.wrap(fmt.Errorf("%w: not the file that the checkpoint names", ErrCorrupt))
 		}
-		sh.files, sh.nextFile = append(sh.files, f), max(sh.nextFile, f.number+1)
+		sh.files = append(sh.files, f)
+		sh.nextFile = max(sh.nextFile, f.number+1)
 	}
 	packed := r.Bytes()
 	if err := r.Done(); err != nil || len(packed) == 0 {

@@ -152,9 +152,11 @@ func loadHoldings(dir string) holdings {
 // place tells the files of a checkpoint at an index which entries they stem from. One that is not listed may stem from any.
 func (h holdings) place(files []*file, index uint64) {
 	for _, f := range files {
-		f.after, f.index = 0, index
+		f.after = 0
+		f.index = index
 		if i := slices.IndexFunc(h.files, func(o holding) bool { return o.number == f.number && o.checksum == f.Checksum }); i >= 0 {
-			f.after, f.index = h.files[i].after, min(h.files[i].index, index)
+			f.after = h.files[i].after
+			f.index = min(h.files[i].index, index)
 		}
 	}
 }

@@ -133,7 +133,8 @@ func (im *Import) link(sh *Shard, listed holdings) (holdings, error) {
 
 // take opens the listed files in the import's folder. Each that is missing or damaged leaves a gap.
 func (im *Import) take(listed holdings, verify bool) error {
-	im.gaps, im.deleted = listed.gaps, listed.deleted
+	im.gaps = listed.gaps
+	im.deleted = listed.deleted
 	for _, h := range listed.files {
 		f := &file{number: h.number, level: h.level, after: h.after, index: h.index}
 		im.next = max(im.next, h.number+1)
@@ -166,7 +167,8 @@ func openBlob(path string, want blob, verify bool) (*segment.Segment, error) {
 
 func (im *Import) save() error {
 	h := holdingsOf(im.through, im.files)
-	h.gaps, h.deleted = im.gaps, im.deleted
+	h.gaps = im.gaps
+	h.deleted = im.deleted
 	return h.save(im.dir)
 }
 
@@ -241,7 +243,8 @@ func (im *Import) moveIn(staged *Shard) error {
 	}
 	for _, f := range im.files {
 		from := im.path(f)
-		f.number, staged.nextFile = staged.nextFile, staged.nextFile+1
+		f.number = staged.nextFile
+		staged.nextFile = staged.nextFile + 1
 		if err := os.Link(from, filepath.Join(staged.dir, f.name())); err != nil {
 			return err
 		}

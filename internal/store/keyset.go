@@ -41,7 +41,8 @@ func (s *keySet) has(key segment.Key) bool {
 	}
 	const keysPerWord = 4
 	if len(s.list) > keysPerWord*len(s.filter) {
-		s.filter, s.indexed = make([]uint64, 1<<bits.Len(uint(len(s.list)/2))), 0
+		s.filter = make([]uint64, 1<<bits.Len(uint(len(s.list)/2)))
+		s.indexed = 0
 	}
 	for ; s.indexed < len(s.list); s.indexed++ {
 		word, mask := s.word(s.list[s.indexed].key)
@@ -51,7 +52,8 @@ func (s *keySet) has(key segment.Key) bool {
 		return false
 	}
 	if 2*len(s.list) > len(s.table) {
-		s.table, s.tabled = make([]uint32, 2<<bits.Len(uint(len(s.list)))), 0
+		s.table = make([]uint32, 2<<bits.Len(uint(len(s.list))))
+		s.tabled = 0
 	}
 	for ; s.tabled < len(s.list); s.tabled++ {
 		*s.probe(s.list[s.tabled].key) = uint32(s.tabled + 1)
@@ -78,6 +80,8 @@ func (s *keySet) keepUpTo(t int64) {
 	if 3*n > len(s.list) {
 		clear(s.filter)
 		clear(s.table)
-		s.list, s.indexed, s.tabled = slices.DeleteFunc(s.list, gone), 0, 0
+		s.list = slices.DeleteFunc(s.list, gone)
+		s.indexed = 0
+		s.tabled = 0
 	}
 }

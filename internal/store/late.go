@@ -75,24 +75,29 @@ func (ws *windows) of(slot uint32) *window {
 
 // around returns a window of the series that holds t.
 func (sh *Shard) around(ws *windows, slot uint32, t int64) (*window, error) {
-	w, s := ws.of(slot), sh.live.at(slot)
+	w := ws.of(slot)
+	s := sh.live.at(slot)
 	if w.mint <= t && t <= w.maxt {
 		return w, nil
 	}
 	if backwards := t < w.mint; backwards != w.backwards {
-		w.backwards, w.reach = backwards, 0
+		w.backwards = backwards
+		w.reach = 0
 	}
 	if w.backwards {
-		w.mint, w.maxt = max(t, math.MinInt64+w.reach)-w.reach, t
+		w.mint = max(t, math.MinInt64+w.reach) - w.reach
+		w.maxt = t
 	} else { // It ends by the newest sample, so appends never fall into it.
-		w.mint, w.maxt = t, t+int64(min(uint64(s.newest-t), uint64(w.reach)))
+		w.mint = t
+		w.maxt = t + int64(min(uint64(s.newest-t), uint64(w.reach)))
 	}
 	w.reach = min(max(4*w.reach, minReach), maxReach)
 	files, err := sh.readMemory(s, w.mint, w.maxt, &w.Samples)
 	if err == nil && w.maxt >= s.oldest {
 		err = loadFiles(files, s.key, w.mint, w.maxt, &w.Samples)
 	}
-	ws.loaded, ws.total = ws.loaded+len(w.T), ws.total+len(w.T)
+	ws.loaded = ws.loaded + len(w.T)
+	ws.total = ws.total + len(w.T)
 	return w, err
 }
 
@@ -133,7 +138,10 @@ func (sh *Shard) insertLate(slot uint32, t int64, v float64, h *histogram.FloatH
 	case len(w.T)-i <= maxShift:
 		w.Insert(i, t, v, h)
 	case w.backwards:
-		w.T, w.V, w.H, w.maxt = w.T[:i], w.V[:i], w.H[:min(i, len(w.H))], t
+		w.T = w.T[:i]
+		w.V = w.V[:i]
+		w.H = w.H[:min(i, len(w.H))]
+		w.maxt = t
 		w.Insert(i, t, v, h)
 	default:
 		w.mint = t + 1
@@ -150,7 +158,8 @@ func (sh *Shard) insertLate(slot uint32, t int64, v float64, h *histogram.FloatH
 // until it gets there.
 func (sh *Shard) findVacancy(ws *windows, w *window, slot uint32, e *head.Extra, t int64) (err error) {
 	if w.maxt == t {
-		w.backwards, w.reach = false, max(w.reach, minReach)
+		w.backwards = false
+		w.reach = max(w.reach, minReach)
 		if w, err = sh.around(ws, slot, t+1); err != nil {
 			return err
 		}

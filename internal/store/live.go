@@ -233,7 +233,9 @@ func (l *liveSet) rehash() {
 func (l *liveSet) remove(slot uint32) *retiree {
 	s := l.at(slot)
 	r := &retiree{*s, l.labels(slot), l.identityAt(slot).birth}
-	l.weight, s.gen, l.places[slot] = l.weight-Weight(r.lset), 0, 0
+	l.weight = l.weight - Weight(r.lset)
+	s.gen = 0
+	l.places[slot] = 0
 	return r
 }
 
@@ -241,7 +243,8 @@ func (l *liveSet) remove(slot uint32) *retiree {
 func (l *liveSet) tidy() {
 	gone := func(slot uint32) bool { return l.places[slot] == 0 }
 	old := l.metrics
-	l.metrics, l.byName = nil, map[string]uint32{}
+	l.metrics = nil
+	l.byName = map[string]uint32{}
 	for _, m := range old {
 		m.Remove(gone)
 		if len(m.Slots) == 0 {
@@ -269,7 +272,8 @@ func (l *liveSet) tidy() {
 			n = slot + 1
 		}
 	}
-	l.places, l.taken = shrink(l.places, n), 0
+	l.places = shrink(l.places, n)
+	l.taken = 0
 	if 3*l.pool.Sets > 4*len(l.series) {
 		l.renewPool()
 	}

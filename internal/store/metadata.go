@@ -86,7 +86,8 @@ func (sh *Shard) describe(name string, md metadata.Metadata, capacity int64, rel
 
 // weighDescriptions cuts each family to its last so many, and counts what is left.
 func (sh *Shard) weighDescriptions(most int) {
-	sh.described, sh.surplus = 0, false
+	sh.described = 0
+	sh.surplus = false
 	for name, list := range sh.families {
 		if len(list) > most {
 			sh.families[name] = slices.Clone(list[len(list)-most:])

@@ -26,7 +26,8 @@ type newsItem struct {
 // add must be called for every entry that may have pods, with the index of the one before.
 func (n *news) add(before, index uint64, pods []placement.Pod) {
 	if !n.begun {
-		n.begun, n.after = true, before
+		n.begun = true
+		n.after = before
 	}
 	for _, p := range pods {
 		n.items = append(n.items, newsItem{p, index})

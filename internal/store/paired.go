@@ -36,7 +36,8 @@ func (to *pairTarget) Put(s pair.Sample) batch.Cause {
 // read returns the stored samples in [mint, maxt]. A failure stops the shard.
 func (to *pairTarget) read(mint, maxt int64) []pair.Sample {
 	sh := to.sh
-	s, near := sh.live.at(to.ref.Slot()), sh.store.samples.Get().(*Samples)
+	s := sh.live.at(to.ref.Slot())
+	near := sh.store.samples.Get().(*Samples)
 	near.Reduce = func(h *histogram.FloatHistogram) float64 { return h.Count }
 	defer func() {
 		near.Reduce = nil

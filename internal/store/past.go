@@ -127,7 +127,9 @@ func (p *Past) cut(l *pastLine, w Window, shape *Shape) (c pastCut) {
 			return c
 		}
 		if t > w.After {
-			c.count, c.first, shape.First = end-from, place, t
+			c.count = end - from
+			c.first = place
+			shape.First = t
 			t, c.last, _ = timeOf(end - 1)
 			if shape.Count == 0 {
 				shape.Last = t
@@ -166,7 +168,8 @@ type PastReader struct {
 func (sh *Shard) ReadPast(r *PastReader, ids []ID, from, to int64) (*Past, error) {
 	p := &r.past
 	*p = Past{from: from, to: to, lines: p.lines[:0], times: p.times[:0], small: p.small[:0], wide: p.wide[:0]}
-	r.series, r.places = r.series[:0], r.places[:0]
+	r.series = r.series[:0]
+	r.places = r.places[:0]
 	var before [PastLen]int64 // the samples before this time are not in the series' current run
 	sh.reading(func() {
 		p.generation = sh.generation
@@ -216,7 +219,8 @@ func (r *PastReader) addLine(ts []int64) {
 		p.times, e.First, e.End = append(p.times, uint32(ts[i]-p.from)), append(e.First, i), append(e.End, i+1)
 	}
 	l.listed = uint16(len(e.First))
-	e.First, e.End = append(e.First, l.count-1), append(e.End, l.count)
+	e.First = append(e.First, l.count-1)
+	e.End = append(e.End, l.count)
 	copy(l.last[max(2-len(ts), 0):], ts[max(len(ts)-2, 0):])
 	p.lines = append(p.lines, l)
 }
@@ -240,7 +244,8 @@ func (r *PastReader) addEntry(e *pastEntry, ref batch.Ref) error {
 	e.rises = !stale && !in.EndsStale && (len(in.Drops) == 0 || in.Drops[0] >= l.count)
 	copy(e.last[max(2-l.count, 0):], in.V[max(l.count-2, 0):l.count])
 	listed, at := in.V[:l.listed], len(p.small)
-	e.first, e.at = in.V[0], uint16(at)
+	e.first = in.V[0]
+	e.at = uint16(at)
 	var differs uint16
 	for _, v := range listed {
 		d := uint16(int64(v - e.first))
@@ -248,11 +253,13 @@ func (r *PastReader) addEntry(e *pastEntry, ref batch.Ref) error {
 			e.form, e.at, p.wide, p.small = inWide, uint16(len(p.wide)), append(p.wide, listed...), p.small[:at]
 			return nil
 		}
-		p.small, differs = append(p.small, d), differs|d
+		p.small = append(p.small, d)
+		differs = differs | d
 	}
 	e.form = inSmall
 	if differs == 0 {
-		e.form, p.small = allFirst, p.small[:at]
+		e.form = allFirst
+		p.small = p.small[:at]
 	}
 	return nil
 }

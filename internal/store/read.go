@@ -47,7 +47,8 @@ func (sh *Shard) beginRead(h *ID, mint, maxt int64, dst *Samples) ([]*file, int6
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	dst.Reset()
-	mint, dst.Newest = max(mint, sh.floor), Retired
+	mint = max(mint, sh.floor)
+	dst.Newest = Retired
 	s := sh.live.byHandle(h)
 	if s != nil {
 		dst.Newest = s.newest

@@ -129,7 +129,9 @@ func (r *Reader) dropFiles() {
 	for _, i := range r.inRange {
 		r.finders[i].Reset(nil, 0, 0)
 	}
-	r.files, r.inRange, r.seeking = nil, r.inRange[:0], r.seeking[:0]
+	r.files = nil
+	r.inRange = r.inRange[:0]
+	r.seeking = r.seeking[:0]
 }
 
 // reading runs f under the read lock, which a panic does not leave held.
@@ -142,8 +144,11 @@ func (sh *Shard) reading(f func()) {
 // takeView notes the state of some series at one instant.
 func (sh *Shard) takeView(r *Reader, series []Series, in Range) error {
 	r.view.Reset()
-	r.series, r.states, r.layout.valid = series, r.states[:0], false
-	r.found.from, r.found.to = r.found.from-r.found.to, 0
+	r.series = series
+	r.states = r.states[:0]
+	r.layout.valid = false
+	r.found.from = r.found.from - r.found.to
+	r.found.to = 0
 	var (
 		files []*file
 		err   error
@@ -184,12 +189,14 @@ func (sh *Shard) takeView(r *Reader, series []Series, in Range) error {
 	r.view.Warm(depth)
 	if r.in != in || !slices.Equal(r.files, files) {
 		r.dropFiles()
-		r.in, r.files = in, files
+		r.in = in
+		r.files = files
 		r.finders = slices.Grow(r.finders[:0], len(files))[:len(files)]
 		for i := range r.finders {
 			if files[i].Overlaps(in.MinT, in.MaxT) {
 				r.finders[i].Reset(files[i].Segment, in.MinT, in.MaxT)
-				r.inRange, r.seeking = append(r.inRange, i), append(r.seeking, &r.finders[i])
+				r.inRange = append(r.inRange, i)
+				r.seeking = append(r.seeking, &r.finders[i])
 			}
 		}
 	}
@@ -201,7 +208,12 @@ func (r *Reader) open(state readState) error {
 	if !r.Plain {
 		return nil
 	}
-	r.Newest, r.EndsStale, r.Rough, r.thin, r.blocks, r.sources = state.newest, false, false, r.Edges.N > 0, r.blocks[:0], r.sources[:0]
+	r.Newest = state.newest
+	r.EndsStale = false
+	r.Rough = false
+	r.thin = r.Edges.N > 0
+	r.blocks = r.blocks[:0]
+	r.sources = r.sources[:0]
 	l := &r.layout
 	var frozen, current head.Times
 	if state.buffer >= 0 && r.view.Current(state.buffer, &r.current) {
@@ -301,7 +313,8 @@ func (r *Reader) arrange(frozen head.Times) (err error) {
 	for i := 1; i < len(r.sources); i++ {
 		_, before := r.finders[r.sources[i-1].file].Timeline.Bounds()
 		if first, _ := r.finders[r.sources[i].file].Timeline.Bounds(); first <= before {
-			l.valid, l.ordered = true, false
+			l.valid = true
+			l.ordered = false
 			return nil
 		}
 	}

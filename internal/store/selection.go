@@ -129,14 +129,18 @@ func (sel *Selection) next(dst []Series, most int) (_ []Series, err error) {
 			some := sel.live[sel.taken:][:min(capacity, viewLen, len(sel.live)-sel.taken)]
 			dst, sel.taken = sel.appendLive(dst, some), sel.taken+len(some)
 			if sel.taken == len(sel.live) {
-				sel.live, sel.taken, sel.since = sel.live[:0], 0, nil
+				sel.live = sel.live[:0]
+				sel.taken = 0
+				sel.since = nil
 			}
 		case sel.taken < len(sel.ready):
 			n := min(capacity, len(sel.ready)-sel.taken)
-			dst, sel.taken = append(dst, sel.ready[sel.taken:][:n]...), sel.taken+n
+			dst = append(dst, sel.ready[sel.taken:][:n]...)
+			sel.taken = sel.taken + n
 		default:
 			clear(sel.ready)
-			sel.ready, sel.taken = sel.ready[:0], 0
+			sel.ready = sel.ready[:0]
+			sel.taken = 0
 			if len(sel.catalogs) > 0 {
 				if err = sel.readPage(); err == nil && len(dst)+len(sel.ready) == had && sel.sliceOver() {
 					return dst, ErrUnfinished
@@ -176,7 +180,9 @@ func (sel *Selection) begin() error {
 		maxt = math.MaxInt64
 	}
 	files, mint, err := sh.selectMemory(sel.ms, sel.mint, maxt, func(mint int64) {
-		sel.mint, sel.since, sel.listedUntil = mint, sh.departures, noSamples
+		sel.mint = mint
+		sel.since = sh.departures
+		sel.listedUntil = noSamples
 		sel.looseFrom = max(sh.deletions.looseFrom(mint), noSamples+1)
 		for _, f := range sh.files {
 			if f.Retired.Overlaps(mint, sel.maxt) {
@@ -198,7 +204,9 @@ func (sel *Selection) begin() error {
 		err = c.file.wrap(err)
 		if c.Left() > 0 {
 			until = max(until, c.file.Retired.MaxT)
-			c.until, c.doubtful, index = until, c.file.after < index, max(index, c.file.index)
+			c.until = until
+			c.doubtful = c.file.after < index
+			index = max(index, c.file.index)
 			sel.catalogs = append(sel.catalogs, c)
 		}
 	}
@@ -256,7 +264,10 @@ func (sel *Selection) appendLive(dst []Series, some []listed) []Series {
 				h.lset = sel.classes.labelsOf(l, x)
 			}
 		}
-		h.class, h.life, h.filed, h.place = x.class, (coarseRange{}), false, 0
+		h.class = x.class
+		h.life = (coarseRange{})
+		h.filed = false
+		h.place = 0
 		if sel.oneRead {
 			h.life = coarsen(segment.Range{MinT: s.oldest, MaxT: max(s.newest, lastCoarse)})
 			h.place = uint64(s.key.Scrape())<<47 | uint64(uint32(s.oldest))<<15 | uint64(uint16(s.key.Hi)>>1) // as compare has it
@@ -268,7 +279,8 @@ func (sel *Selection) appendLive(dst []Series, some []listed) []Series {
 
 // compare puts the series of one scrape together, and otherwise keeps to the order of files.
 func (l *liveSet) compare(a, b uint32) int {
-	x, y := l.at(a), l.at(b)
+	x := l.at(a)
+	y := l.at(b)
 	if order := cmp.Compare(x.key.Source(), y.key.Source()); order != 0 {
 		return order
 	}

@@ -27,7 +27,8 @@ type recentDeletion struct {
 
 // noteFence must follow the first entry, and each deletion, which it takes.
 func (sh *Shard) noteFence(deletion []byte) {
-	old, next := sh.recent.Load(), &recent{fence: sh.Fence(), at: time.Now()}
+	old := sh.recent.Load()
+	next := &recent{fence: sh.Fence(), at: time.Now()}
 	if old != nil && old.fence == next.fence {
 		return
 	}

@@ -128,7 +128,8 @@ func (l *liveSet) read(r *wire.Reader, pooled bool) (loaded map[uint32]int64) {
 	n := r.Count()
 	l.places = make([]uint32, n)
 	capacity := min(n, max(pool.Sets, 64))
-	l.series, l.identities = make([]series, 0, capacity), make([]identity, 0, capacity)
+	l.series = make([]series, 0, capacity)
+	l.identities = make([]identity, 0, capacity)
 	slots := make([]uint32, 0, capacity)
 	var (
 		s    series
@@ -164,7 +165,9 @@ func (l *liveSet) read(r *wire.Reader, pooled bool) (loaded map[uint32]int64) {
 		}
 		lset := pool.Labels(id.labels)
 		s.key, l.weight = segment.KeyOf(lset), l.weight+Weight(lset)
-		l.series, l.identities, slots = append(l.series, s), append(l.identities, id), append(slots, uint32(slot))
+		l.series = append(l.series, s)
+		l.identities = append(l.identities, id)
+		slots = append(slots, uint32(slot))
 		l.places[slot] = uint32(len(l.series))
 	}
 	l.pool = pool.Pool

@@ -73,7 +73,8 @@ func (to *pairTarget) seek(from batch.Sender, s pair.Sample) batch.Cause {
 	if s.T < x.mint || s.T > x.maxt { // A gateway asks in order of time.
 		var err error
 		near, files := Samples{Reduce: native.Digest}, sh.files
-		x.mint, x.maxt = s.T, min(s.T+minReach, x.span.MaxT)
+		x.mint = s.T
+		x.maxt = min(s.T+minReach, x.span.MaxT)
 		if x.series != nil {
 			files, err = sh.readMemory(x.series, x.mint, x.maxt, &near)
 		}

@@ -111,7 +111,8 @@ func (sh *Shard) upkeep(u *batch.Upkeep) {
 	if u.Rewind {
 		sh.floor = u.Floor
 	}
-	sh.floor, sh.nameless.index = max(sh.floor, u.Floor), nil
+	sh.floor = max(sh.floor, u.Floor)
+	sh.nameless.index = nil
 	sh.listing = max(sh.listing, u.Listing)
 	sh.releaseHeld(u.Releases)
 	if u.Sweep == sh.sweeps+1 {
@@ -181,7 +182,8 @@ func (sh *Shard) retireAll(slots []uint32) {
 }
 
 func (sh *Shard) retire(r *retiree) {
-	sh.retiredBirth, sh.retiredUntil = max(sh.retiredBirth, r.birth), max(sh.retiredUntil, r.newest)
+	sh.retiredBirth = max(sh.retiredBirth, r.birth)
+	sh.retiredUntil = max(sh.retiredUntil, r.newest)
 	delete(sh.earlier, r.key)
 	if r.newest == noSamples {
 		return

@@ -98,7 +98,8 @@ func (to *pairTarget) tighten() {
 	s, span := sh.live.at(to.ref.Slot()), segment.Range{MinT: math.MaxInt64, MaxT: noSamples}
 	_, err := sh.readMemory(s, math.MinInt64, math.MaxInt64, &near)
 	if n := len(near.T); n > 0 {
-		span.MinT, span.MaxT = near.T[0], near.T[n-1]
+		span.MinT = near.T[0]
+		span.MaxT = near.T[n-1]
 	}
 	for i := 0; i < len(sh.files) && err == nil; i++ {
 		err = sh.files[i].wrap(sh.files[i].Span(s.key, &span))
@@ -110,7 +111,8 @@ func (to *pairTarget) tighten() {
 	if span.MaxT < s.newest && s.newest >= sh.floor {
 		s.idle = retireAfter - 1
 	}
-	s.oldest, s.newest = span.MinT, span.MaxT
+	s.oldest = span.MinT
+	s.newest = span.MaxT
 }
 
 // reviewExtra makes a live series' hasExtra exact.
@@ -137,7 +139,8 @@ func (sh *Shard) readTentative(s *series, mint, maxt int64, dst *Samples) {
 
 // ending reports whether a live series' newest sample is known to be a stale marker, and returns its gap as in Pulse.
 func (sh *Shard) ending(slot uint32) (marked bool, gap int32) {
-	s, p := sh.live.at(slot), sh.pairs.of(slot)
+	s := sh.live.at(slot)
+	p := sh.pairs.of(slot)
 	if sh.revived(slot) {
 		return p.EndsWithMarker(s.newest), gapBetween(0, p.Interval())
 	}
@@ -152,6 +155,7 @@ func (sh *Shard) ending(slot uint32) (marked bool, gap int32) {
 // revived reports whether nothing has been added to the end of a pair's series since it was retired or this copy was opened, as
 // when a standby's backlog has made it live again. Only the pair's state then knows how it ended.
 func (sh *Shard) revived(slot uint32) bool {
-	s, p := sh.live.at(slot), sh.pairs.of(slot)
+	s := sh.live.at(slot)
+	p := sh.pairs.of(slot)
 	return s.gap == 0 && s.oldest < s.newest && p != nil && !p.Released() && !p.Owned() && len(p.Tentative()) == 0
 }

@@ -73,7 +73,8 @@ func LabelsOf(raw string, n int) (ls labels.Labels) {
 }
 
 func buildLabels(raw []byte, n int) labels.Labels {
-	in, scratch := NewReader(raw), labels.NewScratchBuilder(n)
+	in := NewReader(raw)
+	scratch := labels.NewScratchBuilder(n)
 	for range n {
 		scratch.Add(in.String(), in.String())
 	}

@@ -204,9 +204,11 @@ func (s *Server) samples(ctx context.Context, shard []cluster.ShardID, at span, 
 	// Repeat is the class that an overloaded node sheds first.
 	req := shardapi.SamplesRequest{Class: sched.Fresh, Start: at.start, Shards: shard, MaxBytes: s.pageBytes}
 	for {
-		req.End, req.Share = at.start+at.width-1, at.share
+		req.End = at.start + at.width - 1
+		req.Share = at.share
 		if req.End >= horizon && at.share.Count == 0 {
-			req.End, at.width = math.MaxInt64, horizon-at.start
+			req.End = math.MaxInt64
+			at.width = horizon - at.start
 		}
 		narrower, divisible := at.narrower()
 		if !divisible {

@@ -134,7 +134,8 @@ func (e *Encoder) add(s *Series) {
 			named = false
 		}
 		if !named {
-			e.items, named = wire.AppendLabels(append(e.items, itemLabels), s.Labels), true
+			e.items = wire.AppendLabels(append(e.items, itemLabels), s.Labels)
+			named = true
 		}
 		if s.Histogram(from) == nil {
 			e.floats(s.V[from:to])
@@ -142,7 +143,8 @@ func (e *Encoder) add(s *Series) {
 			e.histograms(s.H[from:to])
 		}
 		e.stamps(s.T[from:to])
-		e.samples, from = e.samples+to-from, to
+		e.samples = e.samples + to - from
+		from = to
 	}
 }
 
@@ -187,7 +189,8 @@ func (e *Encoder) flush() {
 	}
 	binary.LittleEndian.PutUint32(frame[1:], uint32(e.samples))
 	binary.LittleEndian.PutUint32(frame[5:], uint32(len(frame)-headerBytes))
-	e.out, e.samples = binary.LittleEndian.AppendUint32(e.out, wire.Checksum(frame)), 0
+	e.out = binary.LittleEndian.AppendUint32(e.out, wire.Checksum(frame))
+	e.samples = 0
 }
 
 // Frame is a whole frame whose checksum is right.

@@ -46,7 +46,8 @@ func placesFor(vs []float64) (places int) {
 
 func (e *Encoder) value(last *number, v, scale float64) {
 	if n, ok := scaled(v, scale); ok {
-		e.integers, last.integer = binary.AppendVarint(e.integers, (n-last.integer)*2), n
+		e.integers = binary.AppendVarint(e.integers, (n-last.integer)*2)
+		last.integer = n
 		return
 	}
 	e.integers = binary.AppendVarint(e.integers, escape)
@@ -89,7 +90,8 @@ func (e *Encoder) stamps(ts []int64) {
 }
 
 func (d *Decoder) stamps(dst []int64, n int) []int64 {
-	t, interval := d.times.Varint(), int64(0)
+	t := d.times.Varint()
+	interval := int64(0)
 	for dst = append(dst, t); len(dst) < n; dst = append(dst, t) {
 		interval += d.times.Varint()
 		t += interval

@@ -52,7 +52,8 @@ type Options struct {
 // Start starts an empty server.
 func Start(t testing.TB, options Options) *Server {
 	settings := tsdb.DefaultOptions()
-	settings.WALSegmentSize, settings.StripeSize = -1, 64
+	settings.WALSegmentSize = -1
+	settings.StripeSize = 64
 	settings.OutOfOrderTimeWindow = (24 * time.Hour).Milliseconds()
 	db, err := tsdb.Open(t.TempDir(), nil, nil, settings, nil)
 	require.NoError(t, err)

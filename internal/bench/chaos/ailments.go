@@ -44,7 +44,8 @@ func absent(periods time.Duration, away func(*scene, context.Context) error) fun
 		s.holdFor = max(s.holdFor, periods*s.cfg.CheckpointEvery)
 		s.whenWhole = func(ctx context.Context) error {
 			if s.victim.current.Load() != process {
-				before.received, before.copied = 0, 0
+				before.received = 0
+				before.copied = 0
 			}
 			after, err := s.intake(ctx)
 			s.episode.Note = fmt.Sprintf("received %.1f MiB, %.1f of them in copies; the others %.1f each",

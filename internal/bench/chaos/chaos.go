@@ -226,7 +226,8 @@ func (c *conductor) endure(ctx context.Context, f fault) error {
 	s.victim = candidates[s.rng.IntN(len(candidates))]
 	e := &Episode{Fault: f.name, Victims: []string{s.victim.id}, Began: time.Now(), harm: f.harm}
 	e.stopsPlanner = f.role == leader || (f.harm != timeOnly && (f.harm != oneGateway || f.role != gateway))
-	s.episode, c.result.Episodes = e, append(c.result.Episodes, e)
+	s.episode = e
+	c.result.Episodes = append(c.result.Episodes, e)
 	c.logf("%s %s", f.name, s.victim.id)
 
 	metering, stopMetering := context.WithCancel(ctx)

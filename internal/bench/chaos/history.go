@@ -57,7 +57,8 @@ func (s *scene) steer(ctx context.Context, op string, q client.Query, exprs ...s
 
 // longSummaries kills every node while it has two summaries of 15 days. The ledger's short ones must not wait for those.
 func (s *scene) longSummaries(ctx context.Context) error {
-	q, other := longQuery(1), longQuery(2).Expr
+	q := longQuery(1)
+	other := longQuery(2).Expr
 	if err := errors.Join(s.steer(ctx, "pin", q, q.Expr, other), s.hold(ctx)); err != nil {
 		return err
 	}

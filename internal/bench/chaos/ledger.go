@@ -68,7 +68,8 @@ func (r *record) write(ctx context.Context, gateways []*member, writer int) {
 				series = append(series, timeSeries(r.timeOf(batch), value(s, batch), ledgerLabels(m, writer, s)...))
 			}
 		}
-		body, w := encode(series), write{Writer: writer, Batch: batch, Sent: time.Now()}
+		body := encode(series)
+		w := write{Writer: writer, Batch: batch, Sent: time.Now()}
 		for w.Acked.IsZero() && ctx.Err() == nil {
 			turn++
 			err := gateways[turn%len(gateways)].client.Write(context.WithoutCancel(ctx), body, false) // so that none is in flight in the audit
@@ -111,7 +112,8 @@ func (r *record) ask(ctx context.Context, gateways []*member, rng *rand.Rand) {
 		if born := int(due.Sub(began) / panelEvery); born > 0 && rng.IntN(5) == 0 {
 			p = panel(firstPanels + born - 1 - rng.IntN(min(born, 6)))
 		}
-		q, g := p.query(due.UnixMilli()), gateways[rng.IntN(len(gateways))]
+		q := p.query(due.UnixMilli())
+		g := gateways[rng.IntN(len(gateways))]
 		q.Exact = rng.IntN(8) == 0
 		if q.Exact && q.Step > 0 {
 			q.Start = r.Origin - r.Origin%panelStep

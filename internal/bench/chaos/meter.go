@@ -32,7 +32,8 @@ func (f *fleet) rest(ctx context.Context, d time.Duration) float64 {
 		})
 		return seconds
 	}
-	before, began := used(), time.Now()
+	before := used()
+	began := time.Now()
 	client.SleepUntil(ctx, began.Add(d))
 	return (used() - before) / time.Since(began).Seconds()
 }

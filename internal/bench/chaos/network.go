@@ -85,7 +85,8 @@ func (p *proxy) address() string { return p.listener.Addr().String() }
 
 func (p *proxy) forward(ctx context.Context, from net.Conn) {
 	defer from.Close()
-	accepted, target := time.Now(), p.target.Load()
+	accepted := time.Now()
+	target := p.target.Load()
 	if target == nil {
 		return
 	}

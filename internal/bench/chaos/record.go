@@ -122,7 +122,9 @@ func (a *read) decode(answer client.Answer, err error) {
 	if err := json.Unmarshal(answer.Body, &body); err != nil {
 		a.Malformed = err.Error()
 	}
-	a.Path, a.Version, a.Trace = answer.Path, answer.PlanVersion, body.Tidemark
+	a.Path = answer.Path
+	a.Version = answer.PlanVersion
+	a.Trace = body.Tidemark
 	first, step, n := a.steps()
 	for w := range a.Sums {
 		a.Sums[w] = make([]float64, n)

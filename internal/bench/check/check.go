@@ -96,7 +96,9 @@ func (c Checker) Check(ctx context.Context, r Record) (Verdict, error) {
 		if err != nil {
 			return v, err
 		}
-		v.Steps, v.Points, v.Mismatch = v.Steps+g.steps, v.Points+points, mismatch
+		v.Steps = v.Steps + g.steps
+		v.Points = v.Points + points
+		v.Mismatch = mismatch
 		if mismatch != "" {
 			break
 		}

@@ -87,7 +87,8 @@ func (c *comparison) rankingDifference(t int64, got map[string]point) string {
 			return fmt.Sprintf("%v is %v, want %v", p.labels, p.values, want)
 		}
 	}
-	gotGroups, wantGroups := c.rankedValues(got), c.rankedValues(c.want[0][t])
+	gotGroups := c.rankedValues(got)
+	wantGroups := c.rankedValues(c.want[0][t])
 	if !maps.EqualFunc(gotGroups, wantGroups, c.equal) {
 		return fmt.Sprintf("the chosen values are %v, want %v", gotGroups, wantGroups)
 	}

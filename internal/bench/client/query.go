@@ -54,7 +54,8 @@ func (c *Client) Query(ctx context.Context, q Query, keep bool) (Answer, error) 
 	if q.Alert {
 		header.Set("FromAlert", "true")
 	}
-	method, target := http.MethodPost, next(c.cfg.QueryURLs, &c.queries)
+	method := http.MethodPost
+	target := next(c.cfg.QueryURLs, &c.queries)
 	path, form := q.form()
 	var request []byte
 	if q.Label != "" {
@@ -79,7 +80,8 @@ func (c *Client) Query(ctx context.Context, q Query, keep bool) (Answer, error) 
 		return Answer{}, err
 	}
 	a := Answer{Path: reply.Get("Tidemark-Path"), Timing: timing.ParseHeader(reply.Get("Server-Timing")), BodyTime: time.Since(began), Body: body.Bytes()}
-	a.BodyWait, a.BodyBytes = arrived.waited, arrived.bytes
+	a.BodyWait = arrived.waited
+	a.BodyBytes = arrived.bytes
 	a.PlanVersion, _ = strconv.ParseUint(reply.Get("Tidemark-Plan-Version"), 10, 64)
 	a.ErrorBound, _ = strconv.ParseFloat(reply.Get("Tidemark-Error-Bound"), 64)
 	return a, nil

@@ -106,7 +106,9 @@ func (n *narrator) sayTally() {
 	if n.failure != nil {
 		n.sayLocked("  %d failed, the last with %q", n.tally.Failed, n.failure)
 	}
-	n.tally, n.moved, n.failure = report.Latency{}, 0, nil
+	n.tally = report.Latency{}
+	n.moved = 0
+	n.failure = nil
 }
 
 // brief cuts an expression to fit a line.

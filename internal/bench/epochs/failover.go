@@ -59,7 +59,8 @@ func (b *bench) failover(ctx context.Context) (*Failover, error) {
 	}
 	client.SleepUntil(ctx, first.received.Add(aftermath))
 	end, err := next.read(ctx)
-	f.Elections, f.MarkedDown = end.values[term]-last.values[term], end.values[markedDown]-first.values[markedDown]
+	f.Elections = end.values[term] - last.values[term]
+	f.MarkedDown = end.values[markedDown] - first.values[markedDown]
 	b.say("It took %.0f elections. %.0f members were marked down, and %d do not answer.", f.Elections, f.MarkedDown, all-len(b.nodes)-len(b.gateways))
 	return f, err
 }

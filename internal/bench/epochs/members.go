@@ -127,6 +127,8 @@ func spreadOf(n int, value func(i int) float64) (s Spread) {
 		s.Sum += values[i]
 	}
 	slices.Sort(values)
-	s.Median, s.P99, s.Max = values[n/2], values[n*99/100], values[n-1]
+	s.Median = values[n/2]
+	s.P99 = values[n*99/100]
+	s.Max = values[n-1]
 	return s
 }

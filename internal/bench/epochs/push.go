@@ -68,7 +68,8 @@ func (b *bench) follow(ctx context.Context, lead member, before reading, version
 		}
 		took := latest.Sub(firstCommit).Seconds()
 		if took > slowest {
-			slowest, push.Last = took, members[i].id
+			slowest = took
+			push.Last = members[i].id
 		}
 		return took
 	})

@@ -78,7 +78,9 @@ type encoder struct {
 }
 
 func (e *encoder) reset() {
-	e.samples, e.body, e.table = 0, e.body[:0], e.table[:0]
+	e.samples = 0
+	e.body = e.body[:0]
+	e.table = e.table[:0]
 	if e.v2 {
 		clear(e.symbols)
 		e.symbol("")

@@ -42,7 +42,8 @@ func (f *Feed) Confer(ctx context.Context, store Querier) (hidden error) {
 		if loaded := f.Loaded(); f.announce(ctx, loaded) == nil {
 			told = append(told, announcement{loaded, time.Now()})
 		}
-		asked, due := time.Now(), int64(0)
+		asked := time.Now()
+		due := int64(0)
 		for ; len(told) > 0 && asked.Sub(told[0].acked) > visibleAfter; told = told[1:] {
 			if asked.Sub(told[0].acked) < lookback/2 {
 				due = told[0].loaded

@@ -99,7 +99,8 @@ func (s *System) spawn(ctx context.Context, role, address, readyPath string, arg
 		return err
 	}
 	defer log.Close()
-	c.cmd.Stdout, c.cmd.Stderr = log, log
+	c.cmd.Stdout = log
+	c.cmd.Stderr = log
 	if err := c.cmd.Start(); err != nil {
 		return err
 	}

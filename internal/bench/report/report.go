@@ -247,14 +247,22 @@ func (r *Report) Merge(o *Report) error {
 }
 
 func (w *Writes) merge(o Writes) {
-	w.History, w.Timed, w.Stored = w.History+o.History, w.Timed+o.Timed, w.Stored+o.Stored
+	w.History = w.History + o.History
+	w.Timed = w.Timed + o.Timed
+	w.Stored = w.Stored + o.Stored
 	w.HistorySeconds = max(w.HistorySeconds, o.HistorySeconds)
-	w.Loaded, w.WorstMillis = min(w.Loaded, o.Loaded), max(w.WorstMillis, o.WorstMillis)
+	w.Loaded = min(w.Loaded, o.Loaded)
+	w.WorstMillis = max(w.WorstMillis, o.WorstMillis)
 }
 
 func (c *Check) merge(o Check) {
-	c.Answers, c.Edge, c.Empty, c.Wrong = c.Answers+o.Answers, c.Edge+o.Edge, c.Empty+o.Empty, c.Wrong+o.Wrong
-	c.Points, c.Steps, c.Unsettled = c.Points+o.Points, c.Steps+o.Steps, c.Unsettled+o.Unsettled
+	c.Answers = c.Answers + o.Answers
+	c.Edge = c.Edge + o.Edge
+	c.Empty = c.Empty + o.Empty
+	c.Wrong = c.Wrong + o.Wrong
+	c.Points = c.Points + o.Points
+	c.Steps = c.Steps + o.Steps
+	c.Unsettled = c.Unsettled + o.Unsettled
 	addCounts(c.Paths, o.Paths)
 	for _, m := range o.Mismatches {
 		c.AddMismatch(m)
@@ -292,6 +300,8 @@ func decode(data []byte) (*Report, error) {
 		}
 	}
 	r := New(stored.Setup, 0)
-	r.System, r.Parts, r.Writes.Loaded = stored.System, nil, stored.Writes.Loaded
+	r.System = stored.System
+	r.Parts = nil
+	r.Writes.Loaded = stored.Writes.Loaded
 	return r, r.Merge(stored)
 }

@@ -61,7 +61,8 @@ func (r *Report) PrintTimeline(out io.Writer, every time.Duration) {
 		}
 		fmt.Fprintln(w, "\tfailed")
 		for start := time.Duration(0); start.Seconds() < r.Setup.Seconds(); start += every {
-			panels, failed := r.During(Panel, start, every), 0
+			panels := r.During(Panel, start, every)
+			failed := 0
 			fmt.Fprintf(w, "%s\t%d\t%.1f%%\t%s", time.UnixMilli(r.Setup.From).Add(start).UTC().Format(time.TimeOnly),
 				panels.Count, 100*panels.Share("summary"), panels.Percentile(0.5))
 			for _, class := range followed() {

@@ -74,7 +74,8 @@ func complete(step *report.Step, timed *report.Report) {
 // step tries one rate. It sends for a second after the timed stretch, and then gives up on what is still waiting, so
 // that an overload does not reach into the next step.
 func (s *Session) step(ctx context.Context, perMinute float64, rng *rand.Rand) report.Step {
-	roles, start := s.Processes(ctx), time.Now()
+	roles := s.Processes(ctx)
+	start := time.Now()
 	e := s.schedule.Next()
 	for e.At.Before(start) { // These fell due while nothing was being sent.
 		e = s.schedule.Next()

@@ -78,7 +78,8 @@ func (s *Session) askAtEdge(ctx context.Context, q client.Query) {
 	if q.Step > 0 {
 		end += q.Step - end%q.Step
 	}
-	q.Start, q.End = q.Start+end-q.End, end
+	q.Start = q.Start + end - q.End
+	q.End = end
 	if _, err := s.ask(ctx, q, true); err != nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -107,7 +108,9 @@ func (s *Session) recordVerdict(record check.Record, v check.Verdict) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c := &s.report.Check
-	c.Points, c.Steps, c.Unsettled = c.Points+v.Points, c.Steps+v.Steps, c.Unsettled+v.Unsettled
+	c.Points = c.Points + v.Points
+	c.Steps = c.Steps + v.Steps
+	c.Unsettled = c.Unsettled + v.Unsettled
 	if v.Steps == 0 && v.Mismatch == "" {
 		return
 	}

@@ -110,15 +110,19 @@ type planHistory struct {
 
 func (h *planHistory) add(plan client.Plan, now time.Time) {
 	if h.began.IsZero() {
-		h.last, h.began, h.gone = plan, now, map[string]bool{}
+		h.last = plan
+		h.began = now
+		h.gone = map[string]bool{}
 	}
 	if plan.Version < h.last.Version {
 		return // from a gateway that is behind
 	}
 	added, removed := plan.Changes(h.last)
 	h.churn.Versions += plan.Version - h.last.Version
-	h.churn.Added, h.churn.Removed = h.churn.Added+len(added), h.churn.Removed+len(removed)
-	h.churn.Summaries, h.last = len(plan.Summaries), plan
+	h.churn.Added = h.churn.Added + len(added)
+	h.churn.Removed = h.churn.Removed + len(removed)
+	h.churn.Summaries = len(plan.Summaries)
+	h.last = plan
 	if elapsed := now.Sub(h.began); elapsed > 0 {
 		h.churn.VersionsPerMinute = float64(h.churn.Versions) / elapsed.Minutes()
 	}

@@ -67,7 +67,8 @@ func (s *storm) flood(ctx context.Context, session *run.Session) {
 		}
 		for k, r := range e.Requests {
 			checked := (sent-len(e.Requests)+k)%checkEvery == 0 && r.Class != traffic.Lookup && (s.cfg.Kind != Wide || i == 0) // The checker is slow.
-			r.Class, r.Query.Apart = "storm", true
+			r.Class = "storm"
+			r.Query.Apart = true
 			select {
 			case capacity <- struct{}{}:
 				sending.Go(func() {

@@ -81,7 +81,8 @@ func (r *Result) summarize() {
 			r.To95 = i
 		}
 		if i >= 60 {
-			late.Due, late.Summary = late.Due+s.Due, late.Summary+s.Summary
+			late.Due = late.Due + s.Due
+			late.Summary = late.Summary + s.Summary
 		}
 	}
 	r.AfterMinute = float64(late.Summary) / float64(max(1, late.Due))

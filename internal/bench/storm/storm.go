@@ -68,7 +68,9 @@ func Run(ctx context.Context, base run.Config, cfg Config) (*Result, error) {
 	start := cmp.Or(base.Start, time.Now())           // all parts get the same salt
 	s := &storm{cfg: cfg, part: base.Part, salt: rand.New(rand.NewPCG(uint64(start.UnixNano()), 0)).IntN(1000), established: map[string]bool{}}
 	s.result = Result{Config: cfg, Seconds: make([]Second, cfg.Length/time.Second+1), Quiet: make([]Adaptation, cfg.Quiet)}
-	base.Duration, base.Beside, base.OnOutcome = cfg.Calm+cfg.Length, s.conduct, s.observe
+	base.Duration = cfg.Calm + cfg.Length
+	base.Beside = s.conduct
+	base.OnOutcome = s.observe
 	if cfg.After > 0 {
 		base.Duration += recovery + cfg.After
 	}

@@ -90,7 +90,8 @@ func (d *data) fill(text string) string {
 func (d *data) query(q question) client.Query {
 	query := client.Query{Expr: d.fill(q.expr), End: d.end, Exact: true}
 	if q.steps > 0 {
-		query.Start, query.Step = d.origin, max(1000, (d.end-d.origin)/q.steps/1000*1000)
+		query.Start = d.origin
+		query.Step = max(1000, (d.end-d.origin)/q.steps/1000*1000)
 		query.End -= (d.end - d.origin) % query.Step
 	}
 	return query

@@ -140,7 +140,8 @@ func (s *scene) measure(ctx context.Context, do func() error) (Result, error) {
 	go func() {
 		defer close(watched)
 		for _, p := range usage.Watch(watching, func() usage.Roles { return s.roles }) {
-			r.CPUSeconds, r.PeakRSS = r.CPUSeconds+p.CPUSeconds, r.PeakRSS+p.PeakRSS
+			r.CPUSeconds = r.CPUSeconds + p.CPUSeconds
+			r.PeakRSS = r.PeakRSS + p.PeakRSS
 		}
 	}()
 	client.SleepUntil(ctx, time.Now().Add(50*time.Millisecond)) // for the watch's first readings
@@ -157,7 +158,9 @@ func (s *scene) measure(ctx context.Context, do func() error) (Result, error) {
 var errWrong = errors.New("wrong answer")
 
 func (s *scene) record(name string, r Result, err error) {
-	r.System, r.Case, r.Large = s.system.Name, s.name+"/"+name, s.large
+	r.System = s.system.Name
+	r.Case = s.name + "/" + name
+	r.Large = s.large
 	if err != nil {
 		r.Failure, r.Wrong = err.Error(), errors.Is(err, errWrong)
 	}

@@ -43,7 +43,8 @@ func (s *scene) view(ctx context.Context, d *data) (Result, error) {
 				records, err := s.loadDashboard(ctx, d, due)
 				mu.Lock()
 				defer mu.Unlock()
-				waited, last = waited+time.Since(due), records
+				waited = waited + time.Since(due)
+				last = records
 				return err
 			})
 		}

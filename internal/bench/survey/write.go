@@ -123,7 +123,8 @@ func (d *data) requests(q int, behind bool, emit func([]world.Match)) {
 	samples := 0
 	for n := range (d.end-d.origin)/world.Interval + 2 {
 		for i, source := range d.world.Sources {
-			from, to := source.After(d.origin-1), source.After(acked.Of(source))
+			from := source.After(d.origin - 1)
+			to := source.After(acked.Of(source))
 			if n >= to-from {
 				continue
 			}
@@ -159,7 +160,8 @@ func (e exporter) Write(ctx context.Context, body []byte, _ bool) error {
 func encodeOTLP(request []world.Match) []byte {
 	all := pmetric.NewMetrics()
 	for _, m := range request {
-		source, scrape := m.Run.Source.Labels(m.Run.Generation), m.Run.Scrape(m.Run.From)
+		source := m.Run.Source.Labels(m.Run.Generation)
+		scrape := m.Run.Scrape(m.Run.From)
 		resource := all.ResourceMetrics().AppendEmpty()
 		resource.Resource().Attributes().PutStr("service.name", source.Get("job"))
 		resource.Resource().Attributes().PutStr("service.instance.id", source.Get("instance"))

@@ -92,7 +92,8 @@ func (v *viewer) load(now time.Time) Event {
 	d := v.dashboard
 	e := Event{At: now, Dashboard: true, First: !v.loaded}
 	for _, p := range d.panels {
-		text, step := v.variables.Replace(p.text), Step(v.span, int(v.pixels*p.width))
+		text := v.variables.Replace(p.text)
+		step := Step(v.span, int(v.pixels*p.width))
 		r := Request{Class: Panel, Form: p.form, Scope: p.scope, Query: Range(text, now, v.span, step)}
 		if p.instant {
 			r.Class, r.Query = InstantPanel, Instant(r.Query.Expr, now, 0)

@@ -39,9 +39,11 @@ func kind(kinds ...world.Kind) func(*world.Family) bool {
 // forms returns the grammar. Its weights follow the shares in public dashboards and rules, and give quantiles,
 // subqueries and offsets, which those lack, about one query in twenty.
 func forms() []form {
-	counter, gauge := kind(world.Counter, world.Seconds), kind(world.Level, world.Noisy, world.Constant)
+	counter := kind(world.Counter, world.Seconds)
+	gauge := kind(world.Level, world.Noisy, world.Constant)
 	moving := kind(world.Counter, world.Seconds, world.Level, world.Noisy)
-	classic, native := kind(world.Histogram), kind(world.Native)
+	classic := kind(world.Histogram)
+	native := kind(world.Native)
 	named := func(name string) func(*world.Family) bool {
 		return func(f *world.Family) bool { return f.Name == name }
 	}
@@ -127,7 +129,8 @@ func fill(rng *rand.Rand, text string, s scope, f *world.Family) string {
 		}
 		d = pick(rng, f.Dimensions)
 		if len(d.Values) > 1 && rng.IntN(100) < 45 {
-			one, other := pick(rng, d.Values), pick(rng, d.Values)
+			one := pick(rng, d.Values)
+			other := pick(rng, d.Values)
 			filter += "," + d.Name + oneOf(rng, `="`+one, `="`+one, `!="`+one, `=~"`+one+"|"+other, `!~"`+one+".*") + `"`
 		}
 	}

@@ -91,7 +91,10 @@ func Watch(ctx context.Context, find func() Roles) []report.Process {
 func (w *watched) begin(began time.Time) {
 	if created, err := w.handle().CreateTime(); err == nil && created <= began.UnixMilli() {
 		w.read()
-		w.cpuBefore, w.readBefore, w.CPUSeconds, w.ReadBytes = w.CPUSeconds, w.ReadBytes, 0, 0
+		w.cpuBefore = w.CPUSeconds
+		w.readBefore = w.ReadBytes
+		w.CPUSeconds = 0
+		w.ReadBytes = 0
 	}
 }
 

@@ -133,15 +133,22 @@ func tailFamily(rng *rand.Rand, rank, want int) *Family {
 	values := 1 + rng.IntN(min(8, 1+want/20))
 	switch p := rng.IntN(100); {
 	case p < 12 && want >= 100:
-		f.Kind, f.Name, values = Histogram, f.Name+"_duration_seconds", 1+values/5
+		f.Kind = Histogram
+		f.Name = f.Name + "_duration_seconds"
+		values = 1 + values/5
 	case p < 50:
-		f.Kind, f.Name = Counter, f.Name+"_total"
+		f.Kind = Counter
+		f.Name = f.Name + "_total"
 	case p < 57:
-		f.Kind, f.Name, f.Size = Seconds, f.Name+"_seconds_total", f.Size/300
+		f.Kind = Seconds
+		f.Name = f.Name + "_seconds_total"
+		f.Size = f.Size / 300
 	case p < 77:
-		f.Kind, f.Name = Level, f.Name+"_pending"
+		f.Kind = Level
+		f.Name = f.Name + "_pending"
 	case p < 90:
-		f.Kind, f.Name = Noisy, f.Name+"_score"
+		f.Kind = Noisy
+		f.Name = f.Name + "_score"
 	default:
 		f.Kind, f.Name, f.Size = Constant, f.Name+"_limit", math.Ceil(f.Size)
 	}

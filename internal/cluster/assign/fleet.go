@@ -92,7 +92,8 @@ func (f *fleet) listNodes(r Reports) {
 			sizes[zone]++
 			f.staying++
 		}
-		f.nodes, f.byID[mb.ID] = append(f.nodes, n), n
+		f.nodes = append(f.nodes, n)
+		f.byID[mb.ID] = n
 	}
 	byKey(f.nodes, func(n *node) int64 { return turn[n] })
 	for i, n := range f.nodes {

@@ -61,23 +61,32 @@ func rewind(m *cluster.Map, now int64) {
 	if m.Lowering.To > 0 {
 		m.Lowering.Due -= m.Clock - now
 	}
-	m.Clock, m.Founded, m.Floor, m.Doubt, m.Rewinds = now, now, math.MinInt64, 0, m.Rewinds+1
+	m.Clock = now
+	m.Founded = now
+	m.Floor = math.MinInt64
+	m.Doubt = 0
+	m.Rewinds = m.Rewinds + 1
 }
 
 // MoveFloor starts m's clock at the earliest reading, and then moves it toward the agreed time by what has elapsed. A
 // jump looks like time that passed while the cluster was off, so the clock makes up for lost time only as far as every
 // machine vouches for it, and at twice the rate. A retention of zero keeps everything.
 func (k *Timekeeper) MoveFloor(m *cluster.Map, r Readings, retention time.Duration) {
-	earliest, latest, elapsed := slices.Min(r.Machines), slices.Max(r.Machines), r.Elapsed.Milliseconds()
+	earliest := slices.Min(r.Machines)
+	latest := slices.Max(r.Machines)
+	elapsed := r.Elapsed.Milliseconds()
 	unanimous := latest-earliest <= ClocksAgree.Milliseconds()
 	if m.Clock == 0 {
-		m.Clock, m.Founded, m.Floor = earliest, earliest, math.MinInt64
+		m.Clock = earliest
+		m.Founded = earliest
+		m.Floor = math.MinInt64
 		if !unanimous {
 			m.Doubt = latest - earliest
 		}
 	}
 	drift := earliest - k.last - elapsed
-	k.last, k.steady = earliest, k.steady+r.Elapsed
+	k.last = earliest
+	k.steady = k.steady + r.Elapsed
 	if max(drift, -drift) > ClocksAgree.Milliseconds() {
 		k.steady = 0
 	}
@@ -92,7 +101,8 @@ func (k *Timekeeper) MoveFloor(m *cluster.Map, r Readings, retention time.Durati
 	case !r.All:
 	case m.Doubt > 0 && unanimous:
 		jump := min(lag, m.Doubt)
-		m.Clock, m.Doubt = m.Clock+jump, 0
+		m.Clock = m.Clock + jump
+		m.Doubt = 0
 		if m.Lowering.To > 0 {
 			m.Lowering.Due += jump
 		}

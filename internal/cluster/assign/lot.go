@@ -22,7 +22,8 @@ func (f *fleet) lotOf(s int, may func(s int) bool) lot {
 	l := f.alone(s)
 	for o, end := f.bundleOf(s); o < end; o++ {
 		if o != s && slices.Equal(f.placed[o], f.placed[s]) && may(o) {
-			l.shards, l.weight = append(l.shards, o), l.weight+f.weights[o]
+			l.shards = append(l.shards, o)
+			l.weight = l.weight + f.weights[o]
 		}
 	}
 	if l.weight > f.percent(wholeBelow) {

@@ -29,7 +29,10 @@ func finishStep(m *cluster.Map, id cluster.ShardID, r Reports) {
 	}
 	wanting := func(n cluster.ID) bool { return !serves(m, s, n) || slices.Contains(m.Leaving, n) }
 	if slices.ContainsFunc(s.Target, gone) || (s.Rebuilding && len(have) == len(s.Target) && !slices.ContainsFunc(have, wanting)) {
-		s.Replicas, s.Target, s.Joining, s.Rebuilding = have, nil, "", false
+		s.Replicas = have
+		s.Target = nil
+		s.Joining = ""
+		s.Rebuilding = false
 		return
 	}
 	if s.Joining == "" || !serves(m, s, s.Joining) {
@@ -50,7 +53,8 @@ func finishStep(m *cluster.Map, id cluster.ShardID, r Reports) {
 		s.Replicas[slot], s.Joining = s.Joining, ""
 	}
 	if s.Joining == "" && slices.Equal(s.Replicas, s.Target) {
-		s.Target, s.Rebuilding = nil, false
+		s.Target = nil
+		s.Rebuilding = false
 	}
 }
 
@@ -105,7 +109,8 @@ func chooseWarm(m *cluster.Map, id cluster.ShardID, r Reports) {
 			want = append(want, n)
 		}
 	}
-	s.Warm, s.Cold = want, nil
+	s.Warm = want
+	s.Cold = nil
 	for _, n := range want {
 		if (n == s.Joining || slices.Contains(s.Readers, n)) && !r.Warm(n, id) {
 			s.Cold = append(s.Cold, n)

@@ -38,7 +38,8 @@ func (f *fleet) partNews() {
 	l := f.lotOf(s, free)
 	best, least := choice{}, f.sharedWithNews(l, f.placed[s])
 	for _, t := range f.teams {
-		c, shared := f.rate(l, t.nodes, false), f.sharedWithNews(l, t.nodes)
+		c := f.rate(l, t.nodes, false)
+		shared := f.sharedWithNews(l, t.nodes)
 		if t.shards > 0 && c.team != nil && (shared < least || (shared == least && best.team != nil && c.score < best.score)) {
 			best, least = c, shared
 		}

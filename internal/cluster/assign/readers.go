@@ -129,7 +129,8 @@ func (h *heat) set(s int, readers []*node) {
 	if len(readers) > 0 {
 		sh.Readers = h.ids(readers)
 	} else {
-		sh.Readers, sh.ReadersUntil = nil, 0
+		sh.Readers = nil
+		sh.ReadersUntil = 0
 	}
 	h.count(s, +1)
 }
@@ -144,7 +145,8 @@ func (h *heat) survivesZones(s int, readers []*node) bool {
 // leavesRoomToMove is survivesZones for the steps of a move, each of which has a joiner beside the replica of its zone. With no
 // further holders those two are twins.
 func (h *heat) leavesRoomToMove(s int, readers []*node) bool {
-	extra, from := h.extra(s, readers), h.lookUp(settled(&h.m.Shards[s]))
+	extra := h.extra(s, readers)
+	from := h.lookUp(settled(&h.m.Shards[s]))
 	return len(extra) == 0 || !slices.ContainsFunc(h.placed[s], func(n *node) bool {
 		return !slices.Contains(from, n) && inZone(from, n.zone) == 1 && 2+inZone(extra, n.zone) > cluster.Minority(len(from)+len(extra)+1)
 	})
@@ -247,7 +249,8 @@ func (h *heat) steady(s int) bool {
 // coolest returns the fewest further readers for shard s that the zones allow, and that would each use less than a given CPU, or nil.
 // A replica needs no copy, so it comes first. Of the others they are the coolest, counting their zones too, which may be machines.
 func (h *heat) coolest(s int, below int64) []*node {
-	servers, extra := h.servers(s), h.extra(s, h.lookUp(h.m.Shards[s].Readers))
+	servers := h.servers(s)
+	extra := h.extra(s, h.lookUp(h.m.Shards[s].Readers))
 	gains := func(n *node, more int) bool {
 		return n.open() && !slices.Contains(servers, n) && h.cpu[n]+h.reads[s]/int64(len(servers)+more) < below
 	}

@@ -24,7 +24,8 @@ func (t *Trend) Smooth(loads []int64, now time.Time) {
 	share := -math.Expm1(-now.Sub(t.at).Seconds() / trendSpan.Seconds())
 	t.at = now
 	if t.loads == nil {
-		t.loads, share = make([]float64, len(loads)), 1
+		t.loads = make([]float64, len(loads))
+		share = 1
 	}
 	for s, series := range loads {
 		load := float64(series)

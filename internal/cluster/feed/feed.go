@@ -62,7 +62,8 @@ func (s *State) Stamp() Stamp {
 	hash := s.Plan().Hash()
 	stamp := Stamp{Map: s.Map.Stamp(), Plan: s.Plan().Version, PlanHash: hash[:]}
 	if s.Map != nil {
-		stamp.Cluster, stamp.Ballot = s.Map.Cluster, s.Map.Ballot
+		stamp.Cluster = s.Map.Cluster
+		stamp.Ballot = s.Map.Ballot
 	}
 	return stamp
 }

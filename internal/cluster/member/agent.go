@@ -245,7 +245,8 @@ func (a *Agent) isMe(m *cluster.Map) bool {
 func (a *Agent) await(ctx context.Context, done func() bool) error {
 	for {
 		a.mu.Lock()
-		next, ok := a.progress.wait(), done()
+		next := a.progress.wait()
+		ok := done()
 		a.mu.Unlock()
 		if ok {
 			return nil
@@ -303,7 +304,8 @@ func (a *Agent) receive(encoded []byte, from source) error {
 			a.head.history++
 		}
 		a.forked = err != nil || (a.forked && next.Plan() == old.Plan())
-		a.head.state, a.diverged = next, a.diverged && next.Map == old.Map
+		a.head.state = next
+		a.diverged = a.diverged && next.Map == old.Map
 	})
 	a.toSave.send()
 	return err

@@ -105,7 +105,9 @@ func (a *Agent) disconnect(h *heart, err error) {
 		h.link.drop()
 		a.update(func() { a.leader, a.admitted = nil, false })
 	}
-	h.link, h.nextReport, h.resting = nil, time.Time{}, false
+	h.link = nil
+	h.nextReport = time.Time{}
+	h.resting = false
 }
 
 // beat sends one heartbeat and acts on the reply.
@@ -122,7 +124,8 @@ func (a *Agent) beat(h *heart, to way) (controlapi.BeatReply, error) {
 			if h.unheard == nil {
 				h.unheard, h.telemetry = a.report(h)
 			}
-			b.Report, telemetry = h.unheard, h.telemetry
+			b.Report = h.unheard
+			telemetry = h.telemetry
 			h.nextReport = time.Now().Add(wait)
 		}
 		b.Hold = max(time.Until(h.nextReport), 0)
@@ -157,7 +160,8 @@ func (a *Agent) heed(h *heart, by way, b controlapi.Beat, reply controlapi.BeatR
 		h.link.behind.Store(&reply.Redirect)
 	}
 	if b.Report != nil || reply.WantFull {
-		h.unheard, h.telemetry = nil, nil
+		h.unheard = nil
+		h.telemetry = nil
 	}
 	if reply.WantFull {
 		h.reports = 0
@@ -171,7 +175,8 @@ func (a *Agent) heed(h *heart, by way, b controlapi.Beat, reply controlapi.BeatR
 		a.cfg.Logger.Debug("cannot use the controller's update", "err", err)
 	}
 	a.update(func() {
-		a.leader, a.admitted = h.link, reply.Admitted
+		a.leader = h.link
+		a.admitted = reply.Admitted
 		a.forked = a.forked || (reply.Forked && a.head.state.Plan().Version == b.Have.Plan)
 		a.joined = a.joined || reply.Admitted
 		if reply.Admitted && !reply.Fetch {
@@ -210,7 +215,8 @@ func (a *Agent) report(h *heart) (*controlapi.Report, []byte) {
 		warm := append([]cluster.ShardID{}, hooks.Warm()...)
 		slices.Sort(warm)
 		if r.Full || !slices.Equal(warm, h.warm) {
-			r.Warm, h.warm = &warm, warm
+			r.Warm = &warm
+			h.warm = warm
 		}
 	}
 	r.Troubles = a.troubles()

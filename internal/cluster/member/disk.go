@@ -132,7 +132,8 @@ func (d *disk) resume(log []byte) {
 // replay applies a log up to its first bad entry.
 func (r record) replay(log []byte) (record, error) {
 	for rd := wire.NewReader(log); rd.Len() > 0; {
-		entry, sum := rd.Bytes(), rd.Take(4)
+		entry := rd.Bytes()
+		sum := rd.Take(4)
 		if rd.Err() != nil || !bytes.Equal(sum, checksum(entry)) {
 			return r, fmt.Errorf("torn or damaged entry: %w", wire.ErrMalformed)
 		}
@@ -212,7 +213,8 @@ func (d *disk) rebase(r record) error {
 	if err := wire.SyncDir(filepath.Dir(d.logPath)); err != nil {
 		return errors.Join(err, log.Close())
 	}
-	d.log, d.logBytes = log, 0
+	d.log = log
+	d.logBytes = 0
 	d.noteBase(len(base), r)
 	return nil
 }

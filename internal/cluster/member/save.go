@@ -102,7 +102,8 @@ func (a *Agent) noteTried(r record, failure error) {
 		a.witnesses, a.circle = adopt.Witnesses(m, a.cfg.Self.ID), adopt.Circle(m, a.cfg.Self.ID)
 	}
 	a.update(func() {
-		a.tried, a.unsaved = r.state, failure
+		a.tried = r.state
+		a.unsaved = failure
 		if failure == nil {
 			a.saved = r
 		}

@@ -127,7 +127,9 @@ func (a *Agent) question(mb cluster.Member, msg []byte) *question {
 		there, _, err := controlapi.Call[controlapi.Presence](ctx, a.cfg.Pool, mb.Address, controlapi.RollMethod, msg)
 		q.ended = time.Now()
 		if err == nil && there.ID == mb.ID {
-			q.answered, q.applied, q.troubles = true, there.Applied, there.Troubles
+			q.answered = true
+			q.applied = there.Applied
+			q.troubles = there.Troubles
 		}
 	}()
 	return q
@@ -151,7 +153,8 @@ func (r *roll) remember(mapVersion uint64, members []controlapi.MemberStatus) {
 			shown[mb.ID] = mb.PlanVersion
 		}
 	}
-	r.versions, r.newestMap = shown, max(r.newestMap, mapVersion)
+	r.versions = shown
+	r.newestMap = max(r.newestMap, mapVersion)
 }
 
 func (a *Agent) serveRoll(_ context.Context, from controlapi.From, _ []byte) (controlapi.Presence, []byte, error) {

@@ -109,7 +109,8 @@ func (l Layout) ShardOf(ls labels.Labels) int {
 		}
 	})
 	name := ls.Get(model.MetricNameLabel)
-	metric, g := xxhash.Sum64String(name), l.gridOf(name)
+	metric := xxhash.Sum64String(name)
+	g := l.gridOf(name)
 	i := int(rest % uint64(g.size()))
 	band, row, column := i%g.bands, i/g.bands%g.rows, i/g.bands/g.rows
 	if job := ls.Get(model.JobLabel); job != "" {
@@ -132,9 +133,11 @@ func ShardsFor[S ~uint32](l Layout, ms []*labels.Matcher) []S {
 		return all
 	}
 	out := make([]S, 0, len(names)*l.Spread)
-	jobs, instances := possibleValues(ms, model.JobLabel), possibleValues(ms, model.InstanceLabel)
+	jobs := possibleValues(ms, model.JobLabel)
+	instances := possibleValues(ms, model.InstanceLabel)
 	for _, name := range names {
-		metric, g := xxhash.Sum64String(name), l.gridOf(name)
+		metric := xxhash.Sum64String(name)
+		g := l.gridOf(name)
 		rows := choices(metric, instances, g.rows)
 		for _, band := range choices(metric, jobs, g.bands) {
 			for _, row := range rows {

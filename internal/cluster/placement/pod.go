@@ -61,7 +61,8 @@ func PodsIn(ms []*labels.Matcher) (names []uint64) {
 
 // AppendShardsOf appends every shard that can hold a metric's series of p.
 func AppendShardsOf[S ~uint32](dst []S, l Layout, name string, p Pod) []S {
-	metric, g := xxhash.Sum64String(name), l.gridOf(name)
+	metric := xxhash.Sum64String(name)
+	g := l.gridOf(name)
 	for band := range g.bands {
 		for row := range g.rows {
 			if (p.Job != 0 && band != chooseBy(metric, p.Job, g.bands)) || (p.Instance != 0 && row != chooseBy(metric, p.Instance, g.rows)) {

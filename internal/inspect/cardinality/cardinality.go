@@ -126,7 +126,8 @@ func (c *Counter) add(l labels.Label, n Count) {
 	i, ok := c.places[l]
 	if !ok {
 		l = labels.Label{Name: strings.Clone(l.Name), Value: strings.Clone(l.Value)}
-		i, c.bytes = len(c.pairs), c.bytes+int64(bytesPerPair+len(l.Name)+len(l.Value))
+		i = len(c.pairs)
+		c.bytes = c.bytes + int64(bytesPerPair+len(l.Name)+len(l.Value))
 		c.places[l], c.pairs = i, append(c.pairs, pair{Label: l})
 	}
 	c.pairs[i].Count = c.pairs[i].plus(n)
@@ -150,7 +151,9 @@ func (c *Counter) Shrink() {
 	for _, p := range c.listed() {
 		kept[p.Label] = true
 	}
-	c.places, c.pairs, c.bytes = map[labels.Label]int{}, nil, 0
+	c.places = map[labels.Label]int{}
+	c.pairs = nil
+	c.bytes = 0
 	for _, p := range all {
 		if kept[p.Label] {
 			c.add(p.Label, p.Count)

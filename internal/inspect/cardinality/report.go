@@ -147,7 +147,8 @@ func (r Report) Top(n int) Report {
 		*list = (*list)[:min(len(*list), n)]
 	}
 	for _, k := range []*Ranking{&r.Tidemark.Metrics, &r.Tidemark.Jobs, &r.Tidemark.Labels} {
-		k.Largest, k.Growing = k.Largest[:min(len(k.Largest), n)], k.Growing[:min(len(k.Growing), n)]
+		k.Largest = k.Largest[:min(len(k.Largest), n)]
+		k.Growing = k.Growing[:min(len(k.Growing), n)]
 	}
 	return r
 }

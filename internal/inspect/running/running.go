@@ -119,7 +119,9 @@ func (t *Table) Begin(ctx context.Context, q Query) (context.Context, *Entry) {
 func (e *Entry) Evaluated(path string, series, samples int64) {
 	e.table.mu.Lock()
 	defer e.table.mu.Unlock()
-	e.query.Path, e.query.Series, e.query.Samples = path, series, samples
+	e.query.Path = path
+	e.query.Series = series
+	e.query.Samples = samples
 }
 
 // End takes the query off the list, and ends its context.
@@ -223,14 +225,17 @@ func (t *Table) List() (l List) {
 func Merge(lists []List, limit int) List {
 	all, places := List{Running: []Query{}, Recent: []Costly{}, Silent: []string{}}, map[key]int{}
 	for _, l := range lists {
-		all.Total, all.Running, all.Silent = all.Total+l.Total, append(all.Running, l.Running...), append(all.Silent, l.Silent...)
+		all.Total = all.Total + l.Total
+		all.Running = append(all.Running, l.Running...)
+		all.Silent = append(all.Silent, l.Silent...)
 		for _, c := range l.Recent {
 			i, seen := places[keyOf(&c.Query)]
 			if !seen {
 				i, places[keyOf(&c.Query)], all.Recent = len(all.Recent), len(all.Recent), append(all.Recent, Costly{Query: c.Query})
 			}
 			sum := &all.Recent[i]
-			sum.Runs, sum.TotalSeconds = sum.Runs+c.Runs, sum.TotalSeconds+c.TotalSeconds
+			sum.Runs = sum.Runs + c.Runs
+			sum.TotalSeconds = sum.TotalSeconds + c.TotalSeconds
 			if c.Began > sum.Began {
 				sum.Query = c.Query
 			}
@@ -238,6 +243,7 @@ func Merge(lists []List, limit int) List {
 	}
 	slices.SortFunc(all.Running, func(a, b Query) int { return cmp.Compare(b.Seconds, a.Seconds) })
 	slices.SortFunc(all.Recent, func(a, b Costly) int { return cmp.Compare(b.TotalSeconds, a.TotalSeconds) })
-	all.Running, all.Recent = all.Running[:min(len(all.Running), limit)], all.Recent[:min(len(all.Recent), limit)]
+	all.Running = all.Running[:min(len(all.Running), limit)]
+	all.Recent = all.Recent[:min(len(all.Recent), limit)]
 	return all
 }

@@ -72,9 +72,12 @@ func (m *Member) inCircle(ids []cluster.ID) []cluster.ID {
 // Saved reports that a plan is on this member's disk, or that the disk has refused it, with the map from which these witnesses were chosen.
 func (m *Member) Saved(p *plan.Plan, witnesses []cluster.ID) {
 	if m.answers == nil {
-		m.answers, m.failed, m.doubtful = map[cluster.ID]uint64{}, map[cluster.ID]bool{}, map[cluster.ID]bool{}
+		m.answers = map[cluster.ID]uint64{}
+		m.failed = map[cluster.ID]bool{}
+		m.doubtful = map[cluster.ID]bool{}
 	}
-	m.saved, m.witnesses = p, witnesses
+	m.saved = p
+	m.witnesses = witnesses
 	asked := m.asked()
 	maps.DeleteFunc(m.answers, func(id cluster.ID, _ uint64) bool { return !slices.Contains(asked, id) })
 	maps.DeleteFunc(m.failed, func(id cluster.ID, _ bool) bool { return !slices.Contains(asked, id) })
@@ -86,7 +89,8 @@ func (m *Member) Saved(p *plan.Plan, witnesses []cluster.ID) {
 // Vouched reports the newest version of a controller that has heard from the fleet.
 func (m *Member) Vouched(version uint64) {
 	if !m.vouched {
-		m.vouched, m.vouchedAt = true, version
+		m.vouched = true
+		m.vouchedAt = version
 	}
 	m.require(version)
 	m.advance(m.saved)
@@ -160,7 +164,8 @@ func (m *Member) advance(p *plan.Plan) {
 		return
 	}
 	lacks := func(id cluster.ID) bool { return !m.holds(id, p) }
-	holders, circle := slices.DeleteFunc(m.asked(), lacks), slices.DeleteFunc(slices.Clone(m.circle), lacks)
+	holders := slices.DeleteFunc(m.asked(), lacks)
+	circle := slices.DeleteFunc(slices.Clone(m.circle), lacks)
 	// Who the witnesses are depends on who is up, which a process with an old disk cannot know. Its circle it can.
 	recorded := 2*len(holders) >= len(m.witnesses) && len(circle) >= quorum(m.circle) && m.handover.done()
 	if recorded && (m.applied != nil || m.caughtUp()) {
@@ -175,7 +180,9 @@ func (m *Member) caughtUp() bool {
 	if m.vouched {
 		return true
 	}
-	asked, silent, doubtful := m.asked(), 0, 0
+	asked := m.asked()
+	silent := 0
+	doubtful := 0
 	for _, id := range asked {
 		if _, answered := m.answers[id]; !answered {
 			silent++

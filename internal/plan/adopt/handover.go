@@ -23,9 +23,11 @@ func quorum(circle []cluster.ID) int { return (min(len(circle), maxWitnesses) + 
 func (m *Member) Succeed(anchor []cluster.ID, mp *cluster.Map) {
 	h := &m.handover
 	if !sameNodes(h.circle, m.circle) {
-		h.circle, h.since = m.circle, mp.Version
+		h.circle = m.circle
+		h.since = mp.Version
 	}
-	h.former, h.needed = nil, 0
+	h.former = nil
+	h.needed = 0
 	if sameNodes(anchor, m.circle) {
 		h.maps = nil
 		return

@@ -47,7 +47,8 @@ func (c *Copies) Keep(b []byte, now time.Time) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.all, c.bytes = append(c.all, kept), c.bytes+len(kept.needs)
+	c.all = append(c.all, kept)
+	c.bytes = c.bytes + len(kept.needs)
 	c.trimLocked(now)
 	return nil
 }

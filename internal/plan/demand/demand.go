@@ -170,7 +170,8 @@ func (t *Table) hit(o Observation, answered *plan.Summary, now int64) {
 	}
 	hit.Add(use)
 	sum.Add(use)
-	hit.Work, sum.work = hit.Work+work, sum.work+work
+	hit.Work = hit.Work + work
+	sum.work = sum.work + work
 	hit.Widen(breadth)
 }
 
@@ -222,7 +223,9 @@ func (t *Table) count(u unmet) {
 	}
 	tm := t.template(o, sliding, now)
 	want := func(w plan.Window, proven, doubtful bool) {
-		n.Window, n.Proven, n.Doubtful = w, proven, doubtful
+		n.Window = w
+		n.Proven = proven
+		n.Doubtful = doubtful
 		n.Costly = w.Live() && o.Summary == 0 && o.Dashboard != "" && (o.Slow || o.Samples >= costlyMiss)
 		t.need(o.Leaf, tm, n, now)
 	}
@@ -271,7 +274,10 @@ func exactWork(o Observation) int64 {
 // need counts n for l, or for the lifted leaf that stands for l.
 func (t *Table) need(l *leaf.Leaf, tm *template, n Need, now int64) {
 	if tm.covers(l) {
-		l, n.Series, n.Groups, n.Lifted = tm.lifted, tm.size.Series, tm.size.Groups, true
+		l = tm.lifted
+		n.Series = tm.size.Series
+		n.Groups = tm.size.Groups
+		n.Lifted = true
 	}
 	n.Key, n.Leaf = shapeKey(l, n.Window), len(l.Key())
 	n.Seen = max(int64(t.seen.add(n.Key, now)), n.Seen)
@@ -309,7 +315,8 @@ func (t *Table) Digest() Digest {
 	t.catchUp(maxBacklog)
 	var d Digest
 	queue, size := t.queue, 0
-	t.queue, t.firsts = nil, 0
+	t.queue = nil
+	t.firsts = 0
 	for _, p := range queue {
 		if size >= MaxDigestBytes || p.template.holdsBack(now) {
 			t.queue = append(t.queue, p)
@@ -321,7 +328,8 @@ func (t *Table) Digest() Digest {
 			t.need(p.leaf, p.template, p.Need, now) // it was lifted while it waited
 			continue
 		}
-		d.Needs, size = append(d.Needs, &p.Need), size+len(p.Key)+100
+		d.Needs = append(d.Needs, &p.Need)
+		size = size + len(p.Key) + 100
 	}
 	t.sent.add(&d, now)
 	t.hitsMu.Lock()

@@ -48,11 +48,18 @@ type Need struct {
 // Add merges a later report of the same Key into n.
 func (n *Need) Add(o *Need) {
 	n.Use.Add(o.Use)
-	n.Costly, n.Proven, n.Doubtful = n.Costly || o.Costly, n.Proven || o.Proven, n.Doubtful && o.Doubtful
+	n.Costly = n.Costly || o.Costly
+	n.Proven = n.Proven || o.Proven
+	n.Doubtful = n.Doubtful && o.Doubtful
 	n.Window = Refine(n.Window, o.Window)
-	n.Misses, n.Work = n.Misses+o.Misses, n.Work+o.Work
-	n.Seen, n.First, n.Last = max(n.Seen, o.Seen), min(n.First, o.First), max(n.Last, o.Last)
-	n.Series, n.Groups, n.Lifted = max(n.Series, o.Series), max(n.Groups, o.Groups), n.Lifted || o.Lifted
+	n.Misses = n.Misses + o.Misses
+	n.Work = n.Work + o.Work
+	n.Seen = max(n.Seen, o.Seen)
+	n.First = min(n.First, o.First)
+	n.Last = max(n.Last, o.Last)
+	n.Series = max(n.Series, o.Series)
+	n.Groups = max(n.Groups, o.Groups)
+	n.Lifted = n.Lifted || o.Lifted
 }
 
 // Verbatim returns the need of a fixed window, for an n whose requests have all been for the same time, or nil unless
@@ -83,7 +90,8 @@ type Breadth struct {
 
 // Widen merges o into b.
 func (b *Breadth) Widen(o Breadth) {
-	b.Variants, b.Series = b.Variants|o.Variants, max(b.Series, o.Series)
+	b.Variants = b.Variants | o.Variants
+	b.Series = max(b.Series, o.Series)
 }
 
 // Digest is what one gateway tells the controller each second.

@@ -123,13 +123,15 @@ func (t *Table) propose(tm *template, now int64) {
 	}
 	select {
 	case t.toMeasure <- tm:
-		tm.proposed, tm.askedAt = l, now
+		tm.proposed = l
+		tm.askedAt = now
 	default: // the next variant asks again
 	}
 }
 
 func (tm *template) measured(size Size, ok, forbidden bool) {
-	tm.askedAt, tm.proposedSize = 0, size
+	tm.askedAt = 0
+	tm.proposedSize = size
 	if !ok {
 		tm.proposed = nil
 		return
@@ -140,7 +142,9 @@ func (tm *template) measured(size Size, ok, forbidden bool) {
 // decide lifts once the variants seen so far cost half as much as the lifted leaf, since more of them tend to follow.
 func (tm *template) decide(forbidden bool) {
 	if !forbidden && (2*tm.separate >= tm.cost(tm.proposed, tm.proposedSize) || len(tm.variants) >= maxVariants) {
-		tm.lifted, tm.size, tm.separate = tm.proposed, tm.proposedSize, 0
+		tm.lifted = tm.proposed
+		tm.size = tm.proposedSize
+		tm.separate = 0
 		clear(tm.variants)
 	}
 }

@@ -76,7 +76,9 @@ func (t *Table) Load(saved []byte) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, e := range all {
-		t.sent.all, t.sent.bytes, t.sent.last = append(t.sent.all, e), t.sent.bytes+len(e.needs), e.At
+		t.sent.all = append(t.sent.all, e)
+		t.sent.bytes = t.sent.bytes + len(e.needs)
+		t.sent.last = e.At
 	}
 	return nil
 }
@@ -110,10 +112,12 @@ func (s *sent) add(d *Digest, now int64) {
 	s.all, s.owed = slices.Delete(s.all, 0, old), max(s.owed-old, 0)
 	for size := 0; s.owed > 0 && size < recapBytes; s.owed-- {
 		e := s.all[s.owed-1]
-		d.Earlier, size = append(d.Earlier, e), size+len(e.needs)
+		d.Earlier = append(d.Earlier, e)
+		size = size + len(e.needs)
 	}
 	if len(d.Needs) > 0 {
 		e := Earlier{d.At, slices.Clone(appendNeeds(nil, d.Needs))}
-		s.all, s.bytes = append(s.all, e), s.bytes+len(e.needs)
+		s.all = append(s.all, e)
+		s.bytes = s.bytes + len(e.needs)
 	}
 }

@@ -36,7 +36,8 @@ func (r *planRound) admit() {
 		return
 	}
 	r.counted = len(r.delta.Changes)
-	rm, bids := r.newCapacity(), r.bids()
+	rm := r.newCapacity()
+	bids := r.bids()
 	full := len(bids) > MaxChanges && r.plan.Policy.BudgetFull
 	bids = bids[:min(len(bids), MaxChanges)]
 	for _, b := range bids {
@@ -66,7 +67,8 @@ func (r *planRound) admit() {
 		}
 	}
 	if full != r.plan.Policy.BudgetFull {
-		r.delta.Policy.BudgetFull, r.delta.Reason = full, "the summary budget has room again"
+		r.delta.Policy.BudgetFull = full
+		r.delta.Reason = "the summary budget has room again"
 		if full {
 			r.delta.Reason = "the summary budget is full"
 		}
@@ -131,7 +133,8 @@ func (r *planRound) bids() (bids []*bid) {
 		if !past.idleSince.IsZero() {
 			b.away = w.first.Sub(past.idleSince)
 		}
-		b.cost.Bytes, b.cost.Upkeep = max(b.cost.Bytes, past.cost.Bytes), max(b.cost.Upkeep, past.cost.Upkeep)
+		b.cost.Bytes = max(b.cost.Bytes, past.cost.Bytes)
+		b.cost.Upkeep = max(b.cost.Upkeep, past.cost.Upkeep)
 		b.removals = past.removals
 		b.worth = math.Ldexp(r.worth(w.work.perSecond(r.now, r.now.Sub(w.first)+max(w.gap(), Interval)), b.cost), -b.removals)
 		bids = append(bids, b)

@@ -31,7 +31,8 @@ func estimate(l *leaf.Leaf, size demand.Size, w plan.Window, m *cluster.Map) tel
 	const perValue = 100 * time.Nanosecond
 	// Old steps lie in a file, and memory holds only where they are.
 	const recent, openSteps, stepsPerPlace = 300_000, 108, 32
-	copies, resident := warmCopies(m), w
+	copies := warmCopies(m)
+	resident := w
 	resident.Span = min(w.Span, recent+openSteps*w.Step+w.Span/stepsPerPlace)
 	b := telemetry.Budget{Bytes: copies * size.Bytes(l, resident, m.Layout)}
 	if w.Step > 0 && w.Until == 0 {

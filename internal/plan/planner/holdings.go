@@ -50,7 +50,9 @@ func (t *tally) count(s share, sign int64) {
 	if s.overBudget {
 		t.overBudget += sign
 	}
-	t.sum.Bytes, t.sum.Series, t.sum.Groups = t.sum.Bytes+sign*int64(s.bytes), t.sum.Series+sign*int64(s.series), t.sum.Groups+sign*int64(s.groups)
+	t.sum.Bytes = t.sum.Bytes + sign*int64(s.bytes)
+	t.sum.Series = t.sum.Series + sign*int64(s.series)
+	t.sum.Groups = t.sum.Groups + sign*int64(s.groups)
 	t.sum.Upkeep += time.Duration(sign * int64(s.upkeep))
 }
 
@@ -67,7 +69,8 @@ func (t *tally) withdraw(node cluster.ID, s share) {
 // total returns the sums, with no From.
 func (t *tally) total() plan.Holding {
 	h := t.sum
-	h.Serving, h.OverBudget = t.nodes > 0 && len(t.warming) == 0, t.overBudget > 0
+	h.Serving = t.nodes > 0 && len(t.warming) == 0
+	h.OverBudget = t.overBudget > 0
 	return h
 }
 

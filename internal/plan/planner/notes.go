@@ -64,7 +64,8 @@ func (pl *Planner) readNotes(notes []byte) error {
 	seconds := func() time.Duration { return time.Duration(r.Uvarint()) * time.Second }
 	for id := plan.ID(0); r.Len() > 0 && r.Err() == nil; {
 		id += plan.ID(r.Uvarint())
-		age, idle := seconds(), seconds()
+		age := seconds()
+		idle := seconds()
 		u := &usage{born: written.Add(-age), used: now.Add(-idle), gap: seconds(), reviewed: now}
 		u.saved, u.removals = fading{math.Exp2(float64(r.Uvarint())/8) - 1, written}, int(r.Byte())
 		flags := r.Byte()

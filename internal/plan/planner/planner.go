@@ -147,7 +147,8 @@ func (pl *Planner) Round(wall time.Time, p *plan.Plan, f plan.Fleet) (plan.Delta
 	}
 	// Demand goes first when it is due, so that no stream of commands keeps it waiting.
 	if !now.Before(pl.listenUntil) && now.Sub(pl.published) >= Interval && (!now.Before(pl.due) || pl.wants.ripened) {
-		pl.due, pl.wants.ripened = now.Add(Interval), false
+		pl.due = now.Add(Interval)
+		pl.wants.ripened = false
 		r := begin()
 		r.follow()
 		if r.changesAnything() {
@@ -169,7 +170,8 @@ func (pl *Planner) Round(wall time.Time, p *plan.Plan, f plan.Fleet) (plan.Delta
 // noteStallLocked counts the time for which the leader stood still as no summary's idle time, since reports were lost or are still queued.
 func (pl *Planner) noteStallLocked(now time.Time) {
 	if pl.began.IsZero() {
-		pl.began, pl.asked = now, now
+		pl.began = now
+		pl.asked = now
 	}
 	if stalled := now.Sub(pl.asked); stalled > stalledAfter {
 		for _, u := range pl.usage {

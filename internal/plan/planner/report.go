@@ -118,15 +118,18 @@ func (pl *Planner) report(p *plan.Plan, f plan.Fleet, sel Selection, have uint64
 	now := pl.clock(wall)
 	pl.mu.Lock()
 	r := pl.newRound(now, p, f)
-	misses, all := r.topMisses(), sel.rank(p, func(id plan.ID) *usage { return pl.usage[id] }, now)
+	misses := r.topMisses()
+	all := sel.rank(p, func(id plan.ID) *usage { return pl.usage[id] }, now)
 	fullest, share := pl.fullestLocked()
 	pl.mu.Unlock()
 	page, found := sel.pick(p, all)
 	rep := describe(p, found)
-	rep.Measured, rep.Misses = true, misses
+	rep.Measured = true
+	rep.Misses = misses
 	rep.Budget.Bytes, rep.Budget.UsedBytes = r.budget.Bytes, r.used.Bytes
 	rep.Budget.Cores, rep.Budget.UsedCores = r.budget.Upkeep.Minutes(), r.used.Upkeep.Minutes()
-	rep.Budget.FullestNode, rep.Budget.FullestShare = fullest, share
+	rep.Budget.FullestNode = fullest
+	rep.Budget.FullestShare = share
 	head, err := json.Marshal(rep)
 	b := binary.AppendVarint(wire.AppendBytes(nil, head), wall.Add(f.Skew).UnixMilli())
 
@@ -164,16 +167,22 @@ func ReadReport(reply []byte, p *plan.Plan) (rep Report, _ error) {
 		if r.Bool() {
 			s.Since, s.Leaf, s.Window = r.Uvarint(), leaf.Read(r), plan.ReadWindow(r)
 		} else if own := p.Get(s.ID); own != nil {
-			s.Since, s.Leaf, s.Window = own.Since, own.Leaf, own.Window
+			s.Since = own.Since
+			s.Leaf = own.Leaf
+			s.Window = own.Window
 		}
 		t := plan.Holding{Serving: r.Bool(), OverBudget: r.Bool(), From: r.Varint(), Bytes: r.Varint(), Upkeep: time.Duration(r.Varint()), Series: r.Varint()}
-		hits, saves, dashboards := r.Varint(), r.Float(), r.Strings()
+		hits := r.Varint()
+		saves := r.Float()
+		dashboards := r.Strings()
 		if s.Leaf == nil { // p is newer than the report, and has deleted it
 			continue
 		}
 		row := describeSummary(&s)
 		row.Coverage, row.Bytes, row.Cores, row.Series = coverage(s.Window, t, now), t.Bytes, t.Upkeep.Minutes(), t.Series
-		row.Hits, row.Saves, row.Dashboards = hits, saves, append(row.Dashboards, dashboards...)
+		row.Hits = hits
+		row.Saves = saves
+		row.Dashboards = append(row.Dashboards, dashboards...)
 		rep.Summaries = append(rep.Summaries, row)
 	}
 	return rep, r.Done()

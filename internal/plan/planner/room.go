@@ -52,9 +52,11 @@ func (r *planRound) newCapacity() *capacity {
 	for node, a := range r.accounts {
 		index[node] = resource(len(rm.used))
 		rm.used, rm.limit = append(rm.used, a.used), append(rm.limit, usable(a.budget).Bytes)
-		rm.nodes, rm.accounts = append(rm.nodes, node), append(rm.accounts, a)
+		rm.nodes = append(rm.nodes, node)
+		rm.accounts = append(rm.accounts, a)
 	}
-	rm.slots, rm.warm = make([]int64, len(rm.used)), make([][]resource, len(rm.fleet.Shards))
+	rm.slots = make([]int64, len(rm.used))
+	rm.warm = make([][]resource, len(rm.fleet.Shards))
 	for i := range rm.fleet.Shards {
 		for _, node := range rm.fleet.Shards[i].Warm {
 			if res, ok := index[node]; ok {
@@ -126,7 +128,8 @@ func (pl *Planner) fullestLocked() (fullest cluster.ID, share float64) {
 // claims returns what a summary takes, with its nodes' memory from index firstNode on. A node that has not measured it gets
 // an even share of cost for each shard.
 func (rm *capacity) claims(l *leaf.Leaf, id plan.ID, cost telemetry.Budget) []claim {
-	shards, slots := rm.fleet.ShardsFor(l.Matchers), int64(0)
+	shards := rm.fleet.ShardsFor(l.Matchers)
+	slots := int64(0)
 	claims := append(make([]claim, 0, int(firstNode)+min(2*len(shards), len(rm.used))), claim{upkeepTime, int64(cost.Upkeep)}, claim{planPlaces, 1}, claim{definitions, heavyBytes(l)})
 	for _, shard := range shards {
 		slots += int64(len(rm.fleet.Shards[shard].Warm))

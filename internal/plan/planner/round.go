@@ -192,7 +192,8 @@ func (r *planRound) retire() {
 		case !s.Pinned && r.now.Sub(u.used) > u.idleLife(s.Window):
 			r.drain(s, fmt.Sprintf("unused for %s", model.Duration(u.idleLife(s.Window))))
 		case !u.succeeded && r.warmEverywhere(s, r.fleet.Map):
-			u.succeeded, warm = true, append(warm, s)
+			u.succeeded = true
+			warm = append(warm, s)
 		case !s.Pinned && r.now.Sub(u.reviewed) > u.timeout():
 			u.shrinking = u.oversized(warmCopies(r.fleet.Map))
 			if u.shrinking {

@@ -39,6 +39,8 @@ func (s *Survey) Report(sel Selection) (Report, error) {
 		return Report{}, err
 	}
 	rep, err := ReadReport(b, s.plan)
-	rep.Measured, rep.Surveyed, rep.Silent = false, true, s.silent
+	rep.Measured = false
+	rep.Surveyed = true
+	rep.Silent = s.silent
 	return rep, err
 }

@@ -133,7 +133,8 @@ func (ws *wants) add(n *demand.Need, at time.Time) {
 	}
 	ws.unripe.Remove(w.Key)
 	if l, err := leaf.Decode([]byte(w.Key[:w.Leaf])); err == nil {
-		w.leaf, ws.ripened = l, true
+		w.leaf = l
+		ws.ripened = true
 		ws.ripe.Add(w.Key, w, l.Bytes())
 	}
 }

@@ -112,7 +112,8 @@ func (p *part) beginRun(oldest int64, sc *scratch) *run {
 	if whole := p.paneOf(from).Start; from-whole <= max(p.stride, last-from)/2 && last-whole <= fits {
 		from = whole
 	}
-	p.lo, p.repairedLast = max(from, oldest), false
+	p.lo = max(from, oldest)
+	p.repairedLast = false
 	r := p.newRunLocked(span{p.lo, p.from - 1}, nil)
 	r.expected = stepBytes * int64(r.table.Grid().N)
 	return r
@@ -157,7 +158,8 @@ func (r *run) install(slabs []*slab) {
 	p.installLocked(slabs, r.table, r.to)
 	length := r.to - r.from + 1
 	p.stride = max(recent, length*min(maxRunEffort/max(p.summary.effort(r.series, r.from, r.to), 1), maxGrowth))
-	p.from, r.table = p.lo, nil
+	p.from = p.lo
+	r.table = nil
 	if p.floor > r.floor && p.usableLocked() { // The dead groups were not there to get dirty.
 		p.floor = r.floor
 		p.absorbLocked()

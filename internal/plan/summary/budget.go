@@ -47,13 +47,16 @@ func (k *Keeper) enforceBudget(st *state) bool {
 		urgent := now-k.fitted > plannerTimeout || k.bytes.Load() > k.Budget()-k.Budget()/12
 		return k.evict(st, k.bytes.Load()-k.limit()+k.limit()/32, urgent)
 	}
-	capacity, acted := k.limit()-k.bytes.Load(), false
+	capacity := k.limit() - k.bytes.Load()
+	acted := false
 	for id, e := range k.evictions {
 		switch need := e.bytes; {
 		case st.plan != nil && !st.plan.Has(id):
 			delete(k.evictions, id)
 		case e.out && e.retryAt <= st.clock.Load() && need <= capacity && !st.drains(id):
-			e.out, capacity, acted = false, capacity-need, true
+			e.out = false
+			capacity = capacity - need
+			acted = true
 			k.evictions[id] = e
 		}
 	}
@@ -127,7 +130,8 @@ func (k *Keeper) evict(st *state, excess int64, urgent bool) (acted bool) {
 
 // putOut stops keeping a summary, for twice as long as the last time.
 func (k *Keeper) putOut(st *state, id plan.ID, e eviction) {
-	e.out, e.wait = true, min(max(2*k.evictions[id].wait, firstRetry), lastRetry)
+	e.out = true
+	e.wait = min(max(2*k.evictions[id].wait, firstRetry), lastRetry)
 	e.retryAt = st.clock.Load() + e.wait
 	k.evictions[id] = e
 }

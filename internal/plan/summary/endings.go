@@ -31,7 +31,8 @@ type watchList struct {
 
 func (f *feed) watchLocked(id store.ID, seen int64) {
 	w := &f.watched
-	w.ids, w.seen = append(w.ids, id), append(w.seen, seen)
+	w.ids = append(w.ids, id)
+	w.seen = append(w.seen, seen)
 	w.unsure = !f.shard.store.Watch(id, seen) || w.unsure
 }
 
@@ -143,14 +144,16 @@ func (f *feed) retireLocked(n int32, id store.ID, from int64, sc *scratch) error
 	if r.ids[n] == id {
 		r.forgetLocked(n, e.seen+1)
 		r.version++
-		e.seen, e.traits = max(e.seen, last, from-1), ended|retired|revenant
+		e.seen = max(e.seen, last, from-1)
+		e.traits = ended | retired | revenant
 	}
 	return nil
 }
 
 // lastFrom returns the time of a series' last sample, or never if that is before from.
 func lastFrom(sh *store.Shard, id store.ID, from int64, sc *scratch) (int64, error) {
-	last, s := int64(never), id.With(labels.EmptyLabels())
+	last := int64(never)
+	s := id.With(labels.EmptyLabels())
 	stats, ok, err := sh.Stats(s, from, math.MaxInt64)
 	if err != nil {
 		return never, err
@@ -174,7 +177,8 @@ func (f *feed) checkWatchedLocked(sc *scratch) error {
 	if woken == w.woken && !w.unsure {
 		return nil
 	}
-	w.woken, w.unsure = woken, false
+	w.woken = woken
+	w.unsure = false
 	sc.pulses = f.shard.store.Pulses(sc.pulses[:0], w.ids)
 	changed := func(i int) bool {
 		return sc.pulses[i].Newest > w.seen[i] || sc.pulses[i].Newest == store.Retired
@@ -188,7 +192,8 @@ func (f *feed) checkWatchedLocked(sc *scratch) error {
 		}
 		last := len(w.ids) - 1
 		w.ids[i], w.seen[i] = w.ids[last], w.seen[last]
-		w.ids, w.seen = w.ids[:last], w.seen[:last]
+		w.ids = w.ids[:last]
+		w.seen = w.seen[:last]
 	}
 	if len(w.ids) < cap(w.ids)/4 {
 		w.ids, w.seen = shrink(w.ids), shrink(w.seen)
@@ -206,7 +211,8 @@ func (f *feed) wakeLocked(id store.ID, seen int64, now store.Pulse, sc *scratch)
 		}
 		first = seen + 1
 		if len(sc.samples.T) > 0 {
-			first, now.Newest = sc.samples.T[0], max(now.Newest, sc.samples.T[len(sc.samples.T)-1])
+			first = sc.samples.T[0]
+			now.Newest = max(now.Newest, sc.samples.T[len(sc.samples.T)-1])
 		}
 	}
 	var (

@@ -46,7 +46,8 @@ func (k *Keeper) holdings(full bool) []plan.Holding {
 		started := fam.started()
 		for _, s := range fam.summaries {
 			if h := s.holding(fam, started); full || differs(s.reported, h) {
-				s.reported, out = h, append(out, h)
+				s.reported = h
+				out = append(out, h)
 			}
 		}
 	}
@@ -87,7 +88,8 @@ func (s *summary) holding(fam *family, started uint64) plan.Holding {
 	for i := 0; s.cold.Load() > 0 && from < math.MaxInt64 && i < len(fam.feeds); i++ {
 		from = max(from, fam.feeds[i].coveredFrom(s))
 	}
-	h.From, h.Serving = max(h.From, from), from == never
+	h.From = max(h.From, from)
+	h.Serving = from == never
 	return h
 }
 

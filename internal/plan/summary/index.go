@@ -47,7 +47,8 @@ func extend[K hashable, L keyed[K]](x index, list L) index {
 	}
 	first := n - 1
 	if 3*len(x) < 4*n {
-		x, first = make(index, 1<<bits.Len(uint(n+n/3))), 0
+		x = make(index, 1<<bits.Len(uint(n+n/3)))
+		first = 0
 	}
 	for i := first; i < n; i++ {
 		x.insert(list.key(i).Hash(), i)

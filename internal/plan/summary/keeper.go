@@ -120,7 +120,8 @@ func newKeeper(cfg Config) *Keeper {
 	}
 	k := &Keeper{cfg: cfg, batch: batchSize, worthPast: worthPast, evictions: map[plan.ID]eviction{}, reported: &state{}}
 	k.guard = contain.NewGuard()
-	k.helpers.cores, k.helpers.each = cfg.Cores, membersPerHelper
+	k.helpers.cores = cfg.Cores
+	k.helpers.each = membersPerHelper
 	k.runs = semaphore.NewWeighted(4 * runBytesOf(cfg.Budget))
 	k.warmer.wake, k.slowWarmer.wake = make(chan struct{}, 1), make(chan struct{}, 1)
 	k.state.Store(newState(cfg.Now().UnixMilli()))

@@ -53,7 +53,10 @@ type knownHistogram struct {
 // that are left out in sc.unready. If the missing are worth trying at the edge, it gives each a hint. It returns the steps that any missing one lacks, and the version to give to remember.
 func (r *roster) lookUp(s *summary, numbers []int32, g leaf.Grid, w wish, sc *scratch) (lo, hi int, version uint64) {
 	sc.values, sc.columns = resize(sc.values, len(numbers)*g.N), sc.columns[:0]
-	sc.missing, sc.missingIDs, sc.unready, sc.histograms = sc.missing[:0], sc.missingIDs[:0], sc.unready[:0], sc.histograms[:0]
+	sc.missing = sc.missing[:0]
+	sc.missingIDs = sc.missingIDs[:0]
+	sc.unready = sc.unready[:0]
+	sc.histograms = sc.histograms[:0]
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if s.shares && g.N <= maxColumnSteps {
@@ -74,7 +77,8 @@ func (r *roster) lookUp(s *summary, numbers []int32, g leaf.Grid, w wish, sc *sc
 		if e.is(ended) {
 			reached = g.Search(e.seen + s.leaf.Reach)
 		} else if w.finalOnly && e.seen < g.End() {
-			sc.unready, reached = append(sc.unready, k), 0
+			sc.unready = append(sc.unready, k)
+			reached = 0
 		}
 		for j := reached; j < g.N; j++ {
 			out[j] = partial.Absent()
@@ -84,7 +88,8 @@ func (r *roster) lookUp(s *summary, numbers []int32, g leaf.Grid, w wish, sc *sc
 		}
 		if from, to := sc.takeKnown(out[:reached], k, n, e); from < to {
 			lo, hi = min(lo, from), max(hi, to)
-			sc.missing, sc.missingIDs = append(sc.missing, missing{place: k, number: n, seen: e.seen}), append(sc.missingIDs, r.ids[n])
+			sc.missing = append(sc.missing, missing{place: k, number: n, seen: e.seen})
+			sc.missingIDs = append(sc.missingIDs, r.ids[n])
 		}
 	}
 	sc.hints = sc.hints[:0]
@@ -130,7 +135,8 @@ func (sc *scratch) takeFinal(numbers []int32) {
 			out[j] = p.cell(n).value()
 		}
 	}
-	sc.rest, sc.places = rest, places
+	sc.rest = rest
+	sc.places = places
 }
 
 // takeKnown copies a series' known floats to out, lists its known histograms, and returns the smallest range that holds the others.

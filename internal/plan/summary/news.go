@@ -224,7 +224,8 @@ func (f *feed) tellLocked(s store.Series, n news, sc *scratch) {
 			})
 		}
 		p := f.parts[i]
-		p.inbox, told = append(p.inbox, &n), true
+		p.inbox = append(p.inbox, &n)
+		told = true
 		sum.chargeInbox(1)
 		p.hasNews.Store(true)
 	})

@@ -178,7 +178,9 @@ func (p *part) releaseLocked() {
 		p.feed.roster.letGo(numbers...)
 	}
 	p.dropSlabsLocked(func(*slab) bool { return true })
-	p.stage, p.members, p.laggards = released, members{}, nil
+	p.stage = released
+	p.members = members{}
+	p.laggards = nil
 	p.accountLocked()
 }
 

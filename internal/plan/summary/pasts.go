@@ -33,7 +33,8 @@ type pasts struct {
 func (r *roster) pastsLocked(reach, now int64) *pasts {
 	i := slices.IndexFunc(r.pasts, func(ps *pasts) bool { return ps.reach == reach })
 	if i < 0 {
-		i, r.pasts = len(r.pasts), append(r.pasts, &pasts{reach: reach, halved: now})
+		i = len(r.pasts)
+		r.pasts = append(r.pasts, &pasts{reach: reach, halved: now})
 	}
 	ps := r.pasts[i]
 	if more := (len(r.ids)+pageLen-1)/pageLen - len(ps.uses); more > 0 {
@@ -105,7 +106,8 @@ func (r *roster) duePasts(now int64, worth uint16) (due []duePast) {
 	if len(r.pasts) == 0 {
 		return nil
 	}
-	generation, of := r.store.Generation(), uint64(0)
+	generation := r.store.Generation()
+	of := uint64(0)
 	r.pasts = slices.DeleteFunc(r.pasts, func(ps *pasts) (unused bool) {
 		halves := now-ps.halved >= pastAhead
 		unused = halves

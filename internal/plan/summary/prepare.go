@@ -132,7 +132,9 @@ func (r *roster) prepareSome(c *stepValues, s *summary, pages span, sc *scratch)
 func (r *roster) pickPending(c *stepValues, s *summary, pages span, sc *scratch) (version uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	sc.missing, sc.missingIDs, sc.hints = sc.missing[:0], sc.missingIDs[:0], sc.hints[:0]
+	sc.missing = sc.missing[:0]
+	sc.missingIDs = sc.missingIDs[:0]
+	sc.hints = sc.hints[:0]
 	for page := int(pages.from); page < min(int(pages.to), len(c.pages)); page++ {
 		if c.pages[page] == nil {
 			continue

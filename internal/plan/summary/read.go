@@ -65,12 +65,16 @@ func (k *Keeper) Reader(rd *shardapi.Read) func(ctx context.Context, t *partial.
 }
 
 func attestOverBudget(_ context.Context, _ *partial.Table, _ *store.Shard, a *shardapi.Attest) (scan.Cost, error) {
-	a.Status, a.From, a.To = shardapi.OverBudget, 1, 0
+	a.Status = shardapi.OverBudget
+	a.From = 1
+	a.To = 0
 	return scan.Cost{}, nil
 }
 
 func (r *reader) read(ctx context.Context, t *partial.Table, sh *store.Shard, a *shardapi.Attest) (cost scan.Cost, err error) {
-	a.Status, a.From, a.To = shardapi.NoSummary, 1, 0
+	a.Status = shardapi.NoSummary
+	a.From = 1
+	a.To = 0
 	f := r.family.feed(a.ID)
 	if f == nil || f.shard.store != sh {
 		return cost, nil
@@ -119,16 +123,21 @@ func (r *reader) attest(a *shardapi.Attest, stored span, openTo int64) (useStore
 	isInstant := r.need.from == r.need.to && r.summary.window.Until == 0
 	switch {
 	case r.onGrid && covers(stored):
-		a.Status, useStored = shardapi.OK, true
+		a.Status = shardapi.OK
+		useStored = true
 	case isInstant && covers(open):
-		a.Status, covered = shardapi.OK, open
+		a.Status = shardapi.OK
+		covered = open
 	case r.onGrid:
 		a.Status = shardapi.NotCovered
 	case isInstant:
-		a.Status, covered = shardapi.NotCovered, open
+		a.Status = shardapi.NotCovered
+		covered = open
 	default:
-		a.Status, covered = shardapi.NotCovered, span{1, 0}
+		a.Status = shardapi.NotCovered
+		covered = span{1, 0}
 	}
-	a.From, a.To = covered.from, covered.to
+	a.From = covered.from
+	a.To = covered.to
 	return useStored
 }

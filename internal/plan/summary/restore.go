@@ -32,7 +32,8 @@ func (k *Keeper) awaitsReplay(id cluster.ShardID, held *store.Shard) bool {
 // goodUntilLocked returns the time up to which saved steps may join the panes. A laggard will add its own after its watermark.
 // If the shard has yet to reach the saved position, sure is false and the time is a guess.
 func (p *part) goodUntilLocked(sv *saving) (until int64, sure bool) {
-	sh, metric := p.store(), p.summary.leaf.Metric()
+	sh := p.store()
+	metric := p.summary.leaf.Metric()
 	until, reached := min(sv.to, p.completeLocked()), sh.Position().Index >= sv.last.Index
 	_, holds := sh.Oldest(metric, sv.last)
 	switch oldest, follows := sh.Oldest(metric, sv.since); {
@@ -126,7 +127,8 @@ func (k *Keeper) restore(p *part, oldest int64, sc *scratch) bool {
 	p.installLocked(slabs, groups, wanted.to)
 	slabs = nil
 	p.summary.kind.Note(sv.kind)
-	p.lo, p.from = wanted.from, wanted.from
+	p.lo = wanted.from
+	p.from = wanted.from
 	p.accountLocked()
 	k.metrics.restored.Inc()
 	return true
@@ -146,7 +148,8 @@ func (p *part) loadSlabs(saved []byte, wanted span, sc *scratch) (slabs []*slab,
 	}
 	for r.Len() > 0 && r.Err() == nil {
 		pane := p.paneOf(r.Varint())
-		b, from := s.newSlab(pane), partial.Packing{Leaf: s.leaf, Grid: pane, Texts: r.Strings()}
+		b := s.newSlab(pane)
+		from := partial.Packing{Leaf: s.leaf, Grid: pane, Texts: r.Strings()}
 		// Steps before the window do no harm, since coverage never reaches them.
 		whole := pane.End() <= wanted.to && (pane.Start >= wanted.from || wanted.from <= s.start())
 		b.Texts = slices.Clip(from.Texts)

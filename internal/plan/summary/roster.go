@@ -116,7 +116,8 @@ func (r *roster) holdLocked(n int32) {
 
 func (r *roster) addLocked(id store.ID, e entry) (n int32) {
 	if last := len(r.free) - 1; last >= 0 {
-		n, r.free = r.free[last], r.free[:last]
+		n = r.free[last]
+		r.free = r.free[:last]
 		r.ids[n], r.entries[n] = id, e
 	} else {
 		n, r.ids, r.entries = int32(len(r.ids)), appendTight(r.ids, id), appendTight(r.entries, e)
@@ -163,7 +164,8 @@ func (r *roster) tidyLocked() {
 	for end > 0 && r.entries[end-1].holds == 0 {
 		end--
 	}
-	r.free, r.unheld = nil, 0
+	r.free = nil
+	r.unheld = 0
 	for n := len(r.ids) - 1; n >= 0; n-- {
 		if r.entries[n].holds > 0 {
 			continue
@@ -232,10 +234,12 @@ func (r *roster) observe(numbers []int32, at int64, sc *scratch) []progress {
 
 // observeLocked leaves in sc.asked the places in numbers that it asked about, and in sc.pulses the answers.
 func (r *roster) observeLocked(numbers []int32, at int64, sc *scratch) {
-	sc.asked, sc.ids = sc.asked[:0], sc.ids[:0]
+	sc.asked = sc.asked[:0]
+	sc.ids = sc.ids[:0]
 	for k, n := range numbers {
 		if e := &r.entries[n]; e.seen < at && !e.is(ended) {
-			sc.asked, sc.ids = append(sc.asked, int32(k)), append(sc.ids, r.ids[n])
+			sc.asked = append(sc.asked, int32(k))
+			sc.ids = append(sc.ids, r.ids[n])
 		}
 	}
 	if len(sc.asked) == 0 {
@@ -248,7 +252,10 @@ func (r *roster) observeLocked(numbers []int32, at int64, sc *scratch) {
 		switch e := &r.entries[n]; {
 		case pulse.Newest > e.seen:
 			r.forgetLocked(n, firstUnseen(e.seen, pulse))
-			e.seen, e.interval, e.changed, e.traits = pulse.Newest, pulse.Gap, now, e.traits&^notStale
+			e.seen = pulse.Newest
+			e.interval = pulse.Gap
+			e.changed = now
+			e.traits = e.traits &^ notStale
 		case pulse.Newest == store.Retired: // it may have had more samples, which the next review finds
 			r.forgetLocked(n, e.seen+1)
 			r.version++

@@ -170,7 +170,8 @@ func newPass(runs []*run, sc *scratch) *pass {
 		}
 	}
 	ps.grid, ps.family = summaries[0].steps(all.from, all.to), newFamily("", nil, summaries)
-	ps.last, ps.takers = make([]int32, top+1), make([]taker, 0, total)
+	ps.last = make([]int32, top+1)
+	ps.takers = make([]taker, 0, total)
 	for i, r := range runs {
 		for _, m := range r.members {
 			ps.takers = append(ps.takers, taker{int32(i), m.row, ps.last[m.number]})

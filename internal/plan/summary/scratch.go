@@ -78,7 +78,8 @@ func newScratch(f *feed) *scratch {
 // pacedScratch is newScratch for background work.
 func pacedScratch(ctx context.Context, f *feed, w *sched.Worker) *scratch {
 	sc := newScratch(f)
-	sc.ctx, sc.worker = ctx, w
+	sc.ctx = ctx
+	sc.worker = w
 	return sc
 }
 
@@ -86,12 +87,16 @@ func (sc *scratch) releaseRunner() {
 	if sc.runner != nil {
 		sc.runner.Release()
 	}
-	sc.runner, sc.program = nil, nil
+	sc.runner = nil
+	sc.program = nil
 }
 
 func (sc *scratch) release() {
 	sc.releaseRunner()
-	sc.store, sc.worker, sc.ctx, sc.of = nil, nil, nil, nil
+	sc.store = nil
+	sc.worker = nil
+	sc.ctx = nil
+	sc.of = nil
 	clear(sc.columns[:cap(sc.columns)])
 	clear(sc.hints[:cap(sc.hints)])
 	sc.histograms = nil
@@ -163,7 +168,9 @@ func (sc *scratch) evalMissing(s *summary, sketches *kernel.Panes, g leaf.Grid, 
 			sc.read += r.SamplesRead
 		}
 	}
-	sc.series, sc.slow, sc.odd = sc.series[:0], sc.slow[:0], 0
+	sc.series = sc.series[:0]
+	sc.slow = sc.slow[:0]
+	sc.odd = 0
 	for i := range n {
 		if tried && !sc.unsettled[i] {
 			continue

@@ -143,7 +143,8 @@ func (f *folder) sealSome() error {
 		}
 	}
 	if end == p.members.len() {
-		p.sealed, p.cursor = p.sealing, 0
+		p.sealed = p.sealing
+		p.cursor = 0
 		p.openFrom.Store(p.sealed + 1)
 	}
 	return nil

@@ -123,7 +123,8 @@ func (s *spillFile) release(e extent) {
 	from, _ := slices.BinarySearchFunc(s.free, e.at, func(gap extent, at int64) int { return cmp.Compare(gap.at, at) })
 	to := from
 	if to < len(s.free) && s.free[to].at == e.at+e.size {
-		e.size, to = e.size+s.free[to].size, to+1
+		e.size = e.size + s.free[to].size
+		to = to + 1
 	}
 	if from > 0 && s.free[from-1].at+s.free[from-1].size == e.at {
 		from--
@@ -133,7 +134,8 @@ func (s *spillFile) release(e extent) {
 		s.free = slices.Replace(s.free, from, to, e)
 		return
 	}
-	s.free, s.end = s.free[:from], e.at
+	s.free = s.free[:from]
+	s.end = e.at
 }
 
 // trim gives the disk back the file's end, if much of that is free.

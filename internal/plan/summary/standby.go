@@ -82,7 +82,8 @@ func (k *Keeper) relieve() []cluster.ShardID {
 	const pause = 30_000 // between two peers' questions
 	k.reportMu.Lock()
 	defer k.reportMu.Unlock()
-	st, warm := k.state.Load(), k.Warm()
+	st := k.state.Load()
+	warm := k.Warm()
 	now := st.clock.Load()
 	begins := now-k.relieved > pause
 	k.relieved = now

@@ -50,7 +50,8 @@ func newState(now int64) *state {
 
 // reconcile advances the clock and, if anything that the state is built from has changed, replaces it.
 func (k *Keeper) reconcile() *state {
-	old, now := k.state.Load(), k.cfg.Now().UnixMilli()
+	old := k.state.Load()
+	now := k.cfg.Now().UnixMilli()
 	if moved := now - old.clock.Load(); moved < -maxClockFall || moved > maxClockLeap {
 		k.cfg.Logger.Warn("the clock jumped, so summaries are computed again", "ms", moved)
 		k.publish(old, newState(now))
@@ -58,7 +59,8 @@ func (k *Keeper) reconcile() *state {
 		old = k.state.Load()
 	}
 	old.clock.Store(max(old.clock.Load(), now))
-	p, m := k.cfg.Control.Plan(), k.cfg.Control.Map()
+	p := k.cfg.Control.Plan()
+	m := k.cfg.Control.Map()
 	if p == nil || m == nil {
 		return old
 	}
@@ -90,7 +92,8 @@ func (k *Keeper) reconcile() *state {
 func (k *Keeper) warmShards(old *state, m *cluster.Map) (shards []*shard) {
 	remapped := m != k.lastMap
 	if remapped {
-		k.lastMap, k.warmIDs = m, nil
+		k.lastMap = m
+		k.warmIDs = nil
 		for i := range m.Shards {
 			if slices.Contains(m.Shards[i].Warm, k.cfg.Self) {
 				k.warmIDs = append(k.warmIDs, cluster.ShardID(i))
@@ -98,9 +101,11 @@ func (k *Keeper) warmShards(old *state, m *cluster.Map) (shards []*shard) {
 		}
 	}
 	for _, id := range k.warmIDs {
-		sh, held := old.shard(id), k.cfg.Shards.Held(id)
+		sh := old.shard(id)
+		held := k.cfg.Shards.Held(id)
 		if k.awaitsReplay(id, held) {
-			held, k.replaying = nil, true
+			held = nil
+			k.replaying = true
 		}
 		if sh == nil || sh.store != held {
 			sh = &shard{id: id, store: held}
@@ -141,7 +146,8 @@ func (k *Keeper) fill(st, old *state) {
 	for _, def := range st.defs {
 		byMetric[def.Leaf.Metric()] = append(byMetric[def.Leaf.Metric()], def)
 	}
-	st.summaries, st.refused = make(map[plan.ID]*summary, len(old.summaries)), map[plan.ID]refusal{}
+	st.summaries = make(map[plan.ID]*summary, len(old.summaries))
+	st.refused = map[plan.ID]refusal{}
 	st.families = make(map[string]*family, len(byMetric))
 	for metric, defs := range byMetric {
 		was := old.families[metric]
@@ -201,7 +207,12 @@ func (k *Keeper) summariesOf(st, old *state, defs []*plan.Summary) (list []*summ
 			k.seq++
 			s = newSummary(def, program)
 			s.runBytes = runBytesOf(k.cfg.Budget)
-			s.seq, s.batch, s.clock, s.total, s.spillFile, s.slow = k.seq, k.batch, st.clock, &k.bytes, k.spillFile, &k.slowTime
+			s.seq = k.seq
+			s.batch = k.batch
+			s.clock = st.clock
+			s.total = &k.bytes
+			s.spillFile = k.spillFile
+			s.slow = &k.slowTime
 		}
 		st.summaries[def.ID], list = s, append(list, s)
 	}

@@ -17,7 +17,8 @@ const spillAfter = 300_000
 func (p *part) tidyPanesLocked(idle bool, sc *scratch) error {
 	s := p.summary
 	start := s.start()
-	p.lo, p.from = max(p.lo, start), max(p.from, start)
+	p.lo = max(p.lo, start)
+	p.from = max(p.from, start)
 	expired := func(t int64) bool { return t+s.window.Step*(paneSteps-1) < start }
 	p.panes = slices.DeleteFunc(p.panes, func(pn pane) bool { return expired(pn.start) || pn.table.Len() == 0 })
 	p.dropSlabsLocked(func(sl *slab) bool { return expired(sl.start) })

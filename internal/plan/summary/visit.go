@@ -107,7 +107,8 @@ func (v *visit) selectGroupsLocked() {
 	if len(v.filter) == 0 {
 		return
 	}
-	sc.groups, v.series = v.selectLocked(sc.groups[:0], p), 0
+	sc.groups = v.selectLocked(sc.groups[:0], p)
+	v.series = 0
 	for _, g := range sc.groups {
 		*v.resultLocked(g) = result{sc.stamp, -1}
 		v.series += int64(p.groups[g].size)
@@ -168,7 +169,8 @@ func (v *visit) cleanLocked(exclusive bool) (bool, error) {
 	}
 	// One step of every member is what any read may have to evaluate.
 	if effort > maxReadRepair+v.summary.effort(int(v.series), 0, v.summary.window.Step) {
-		v.statement.Status, v.statement.From = shardapi.NotCovered, newest+v.summary.window.Step
+		v.statement.Status = shardapi.NotCovered
+		v.statement.From = newest + v.summary.window.Step
 		return false, nil
 	}
 	err := p.repairLocked(groups, v.grid.Start, v.sc)

@@ -93,7 +93,8 @@ func (w *warmer) push(j job) {
 func (w *warmer) pop() (j job, ok bool) {
 	w.mu.Lock()
 	if len(w.jobs) == 0 || (w.jobs[0].urgency >= backfillOld && w.jobs[0].missed == 0) {
-		w.startsAhead, w.startsWait = 0, false
+		w.startsAhead = 0
+		w.startsWait = false
 	}
 	from := &w.starts
 	if len(w.starts) == 0 || w.startsWait {

@@ -22,7 +22,9 @@ func (p *part) start(sc *scratch) error {
 		return nil
 	}
 	s, sh := p.summary, p.store()
-	start, edge, horizon := s.start(), s.edge(), int64(forever)
+	start := s.start()
+	edge := s.edge()
+	horizon := int64(forever)
 	if s.window.Until != 0 {
 		horizon = edge
 	} else if s.window.Lag != 0 {
@@ -50,7 +52,9 @@ func (p *part) start(sc *scratch) error {
 			}
 			return
 		}
-		p.began, p.tended, p.horizon = edge, edge, horizon
+		p.began = edge
+		p.tended = edge
+		p.horizon = horizon
 		p.lo = forever
 		p.absorbLocked()
 		p.sealing = p.sealableLocked(sc)
@@ -58,7 +62,8 @@ func (p *part) start(sc *scratch) error {
 		if s.window.Step == 0 || (empty && len(p.groups) == 0) {
 			p.lo = start
 		}
-		p.from, p.stage = p.lo, ready
+		p.from = p.lo
+		p.stage = ready
 		p.mayPutOffLocked(sc.now)
 		started = true
 	})

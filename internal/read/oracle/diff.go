@@ -24,7 +24,8 @@ func (tol Tolerance) Same(a, b float64) bool {
 // Diff describes the first difference between two answers, in whatever order their series are.
 // It returns nil if there is none.
 func Diff(got, want Answer, tol Tolerance) error {
-	a, b := slices.SortedFunc(slices.Values(got.Matrix), byLabels), slices.SortedFunc(slices.Values(want.Matrix), byLabels)
+	a := slices.SortedFunc(slices.Values(got.Matrix), byLabels)
+	b := slices.SortedFunc(slices.Values(want.Matrix), byLabels)
 	if !slices.EqualFunc(a, b, func(x, y promql.Series) bool { return labels.Equal(x.Metric, y.Metric) }) {
 		return fmt.Errorf("got series\n%v\nwant\n%v", got.Matrix, want.Matrix)
 	}

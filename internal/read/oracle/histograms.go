@@ -9,7 +9,9 @@ import (
 
 // Respell returns a copy of h with the same buckets, among empty buckets, empty spans and spans that touch.
 func Respell(r *rand.Rand, h *histogram.FloatHistogram) *histogram.FloatHistogram {
-	out, least, most := h.Copy(), int64(math.MinInt32+1), int64(math.MaxInt32)
+	out := h.Copy()
+	least := int64(math.MinInt32 + 1)
+	most := int64(math.MaxInt32)
 	if h.UsesCustomBuckets() {
 		least, most = 0, int64(len(h.CustomValues))
 	} else {

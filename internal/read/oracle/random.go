@@ -81,13 +81,16 @@ func randomShape(r *rand.Rand, mix Mix) *histogram.FloatHistogram {
 	if mix.Custom && r.IntN(2) == 0 {
 		h.Schema, h.CustomValues = histogram.CustomBucketsSchema, []float64{1, 2, Pick[float64](r, 5, 5, 7), 10}
 	} else {
-		h.Schema, h.ZeroThreshold = int32(r.IntN(3)), 0.001
+		h.Schema = int32(r.IntN(3))
+		h.ZeroThreshold = 0.001
 	}
 	return h
 }
 
 func fillHistogram(shape *histogram.FloatHistogram, n float64) *histogram.FloatHistogram {
 	h := shape.Copy()
-	h.PositiveBuckets, h.Count, h.Sum = []float64{n, 2 * n, n + 1}, 4*n+1, 3.3*n
+	h.PositiveBuckets = []float64{n, 2 * n, n + 1}
+	h.Count = 4*n + 1
+	h.Sum = 3.3 * n
 	return h
 }

@@ -114,7 +114,8 @@ func Start(cfg Config) (*Controller, error) {
 		ID: cfg.ID, Role: cluster.Controller, Address: cmp.Or(cfg.Address, cfg.Server.Addr()), HTTP: cfg.HTTP, Zone: cfg.Zone, PID: os.Getpid(),
 		RetentionFlag: cfg.Retention.Milliseconds(),
 	}}
-	c.strangers, c.members = make(turnstile, handshakesAtOnce), make(turnstile, repliesAtOnce)
+	c.strangers = make(turnstile, handshakesAtOnce)
+	c.members = make(turnstile, repliesAtOnce)
 	var err error
 	c.group, err = consensus.Start(consensus.Config{
 		Self: c.self, Dir: cfg.Dir, Peers: cfg.Peers, Server: cfg.Server, Pool: cfg.Pool, Logger: cfg.Logger,

@@ -28,8 +28,14 @@ func run(ctx context.Context, shell process.Config, cfg Config) error {
 		return err
 	}
 	defer p.Close()
-	cfg.ID, cfg.Dir, cfg.Address, cfg.HTTP = p.Self.ID, p.Dir, p.Self.Address, p.Self.HTTP
-	cfg.Server, cfg.Pool, cfg.Logger, cfg.Registerer = p.Server, p.Pool, p.Logger, p.Registry
+	cfg.ID = p.Self.ID
+	cfg.Dir = p.Dir
+	cfg.Address = p.Self.Address
+	cfg.HTTP = p.Self.HTTP
+	cfg.Server = p.Server
+	cfg.Pool = p.Pool
+	cfg.Logger = p.Logger
+	cfg.Registerer = p.Registry
 	cfg.Archive = new(planner.Archive)
 	cfg.NewPlanner = func(clock func() time.Duration, notes []byte) Planner {
 		return planner.New(planner.Config{Now: time.Now, Clock: clock, Notes: notes, Archive: cfg.Archive, Memory: shell.Memory, Logger: p.Logger})

@@ -170,7 +170,8 @@ func (t *term) round(edits []edit) bool {
 	for _, e := range edits {
 		changes = append(changes, e.change)
 	}
-	old, group := t.Map(), leader.Group{Seats: t.group.Seats(), MayFound: !t.mayInherit(time.Now())}
+	old := t.Map()
+	group := leader.Group{Seats: t.group.Seats(), MayFound: !t.mayInherit(time.Now())}
 	t.do(func(l *leader.Leader, now time.Time) { draft, results = l.Round(now, group, changes) })
 	update, delta := draft.Finish()
 	if update.Size() > 0 {

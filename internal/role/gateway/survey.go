@@ -43,7 +43,8 @@ func (s *surveyor) survey(p *plan.Plan, m *cluster.Map) *planner.Survey {
 	defer s.mu.Unlock()
 	if s.last == nil || s.of < p.Version {
 		made := planner.NewSurvey(p, m, s.agent.Skew(), s.askAll(m), s.process.Logger)
-		s.last, s.of = made, p.Version
+		s.last = made
+		s.of = p.Version
 		time.AfterFunc(surveyKeeps, func() {
 			s.mu.Lock()
 			defer s.mu.Unlock()

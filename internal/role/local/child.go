@@ -82,7 +82,8 @@ func (c *child) runOnce(ctx context.Context) error {
 		return err
 	}
 	cmd := c.command()
-	cmd.Stdout, cmd.Stderr = log, log
+	cmd.Stdout = log
+	cmd.Stderr = log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // Ctrl-C reaches only the supervisor
 	lifeline, err := cmd.StdinPipe()
 	if err == nil {

@@ -19,7 +19,8 @@ type Ports struct {
 // Pick returns an address whose port, and the n-1 after it, are free now and among the count from first.
 func (p *Ports) Pick(first, count, n int) (string, error) {
 	for range count {
-		port, free := first+rand.IntN(count-n+1), 0
+		port := first + rand.IntN(count-n+1)
+		free := 0
 		for free < n && p.Claim(loopback(port+free)) {
 			free++
 		}

@@ -63,7 +63,8 @@ func (m *effortMeter) measure(now time.Time, cpu time.Duration) cluster.Effort {
 		}
 		m.reads[id] = worked * fade
 	}
-	m.passed, m.cpu = m.passed*fade, m.cpu*fade
+	m.passed = m.passed * fade
+	m.cpu = m.cpu * fade
 	return e
 }
 

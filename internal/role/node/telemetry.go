@@ -17,13 +17,17 @@ func reporter(p *process.Process, keeper *summary.Keeper, upkeep time.Duration) 
 	telemetry.ServeFigures(p.Server, string(p.Self.ID), func() telemetry.Report {
 		return telemetry.Report{Budget: telemetry.Budget{Bytes: keeper.Budget(), Upkeep: upkeep}, Used: keeper.Bytes(), Holdings: keeper.AllHoldings()}
 	})
-	budget, told := telemetry.Budget{Bytes: keeper.Budget(), Upkeep: upkeep}, int64(0)
+	budget := telemetry.Budget{Bytes: keeper.Budget(), Upkeep: upkeep}
+	told := int64(0)
 	return func(full bool) []byte {
-		holdings, used, owed := keeper.Holdings(full), keeper.Bytes(), copies.Recap(full, time.Now())
+		holdings := keeper.Holdings(full)
+		used := keeper.Bytes()
+		owed := copies.Recap(full, time.Now())
 		if !full && len(holdings)+len(owed) == 0 && keeper.Budget() == budget.Bytes && max(used-told, told-used) < budget.Bytes/200 {
 			return nil
 		}
-		budget.Bytes, told = keeper.Budget(), used
+		budget.Bytes = keeper.Budget()
+		told = used
 		return telemetry.Report{Budget: budget, Used: used, Holdings: holdings, Full: full, Copies: owed}.Encode()
 	}
 }

@@ -109,7 +109,8 @@ func (p *Process) scopes(token string) []api.Scope {
 
 // API returns the HTTP handler, given the part of its settings that is the role's own.
 func (p *Process) API(cfg api.Config) *api.Server {
-	cfg.Logger, cfg.Registerer = p.Logger, p.Registry
+	cfg.Logger = p.Logger
+	cfg.Registerer = p.Registry
 	if p.HTTP.guarded() {
 		cfg.Scopes = p.scopes
 	}

@@ -76,7 +76,8 @@ func (p *pacer) tick(now reading) (percent int, wait time.Duration) {
 	p.recent = average(p.recent, fallSpan)
 	p.rate = min(average(p.rate, riseSpan), p.recent)
 	if cycles := now.cycles - p.last.cycles; cycles > 0 {
-		p.cost, p.collected = (p.cost+(now.collecting-p.last.collecting)/float64(cycles))/2, now
+		p.cost = (p.cost + (now.collecting-p.last.collecting)/float64(cycles)) / 2
+		p.collected = now
 	}
 	p.last = now
 	if now.live == 0 {

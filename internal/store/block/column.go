@@ -158,7 +158,8 @@ func frameOf(group []int64) frame {
 			others += nonZero(x - base)
 		}
 		if size := overhead + int(f.width)*int(others); size < f.bits {
-			f.sparse, f.bits = true, size
+			f.sparse = true
+			f.bits = size
 		}
 	}
 	return f

@@ -59,13 +59,20 @@ func (c *Counts) Pick(out []float64, ends *Ends) {
 // Reset makes room for n numbers, which must then be added in order.
 func (c *Counts) Reset(n int) {
 	c.capacity = slices.Grow(c.capacity[:0], n+2*groupLen)[:n+2*groupLen]
-	c.Numbers, c.origin, c.last, c.places, c.begun = c.capacity[groupLen:][:n], 0, 0, 0, false
+	c.Numbers = c.capacity[groupLen:][:n]
+	c.origin = 0
+	c.last = 0
+	c.places = 0
+	c.begun = false
 }
 
 // begin reports whether numbers with so many places can go on from first.
 func (c *Counts) begin(first int64, places byte) bool {
 	if !c.begun {
-		c.origin, c.last, c.places, c.begun = first, first, places, true
+		c.origin = first
+		c.last = first
+		c.places = places
+		c.begun = true
 	}
 	return c.places == places && c.last <= first
 }
@@ -166,7 +173,8 @@ func (d *direct) unpackCounts(out []Count, from, to uint, origin int64) (last in
 		if first+n == to {
 			return g.number(d.data, n-1), true
 		}
-		g.base, g.at = g.base+g.rise, g.at+g.width*groupLen
+		g.base = g.base + g.rise
+		g.at = g.at + g.width*groupLen
 	}
 }
 

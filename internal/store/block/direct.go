@@ -39,7 +39,9 @@ func (g *lineOf) fit(group []int64, level bool) {
 	least, most := spread(group, g.rise)
 	if level && g.rise != 0 {
 		if lo, hi := spread(group, 0); bits.Len64(uint64(hi-lo)) <= bits.Len64(uint64(most-least)) {
-			g.rise, least, most = 0, lo, hi
+			g.rise = 0
+			least = lo
+			most = hi
 		}
 	}
 	g.base, g.width = least, uint(bits.Len64(uint64(most-least)))
@@ -194,7 +196,8 @@ func (d *direct) openTable(body []byte, n int) bool {
 		body = d.padded[:len(body)]
 	}
 	in, t := NewInput(body), &d.table
-	d.origin, d.factor = in.Varint(), 0
+	d.origin = in.Varint()
+	d.factor = 0
 	sizes := in.Byte()
 	if sizes == constantSizes {
 		return true
@@ -218,12 +221,15 @@ func (d *direct) openGroups(to int) bool {
 	t, data := &d.table, d.data
 	base, rise, at := int64(0), t.rise, 8*t.size
 	if d.factor == 1 {
-		base, d.origin = d.origin, 0
+		base = d.origin
+		d.origin = 0
 	}
 	groups := d.groups[:(to+groupLen-1)/groupLen]
 	for i := range groups {
 		g := &groups[i]
-		g.base, g.rise, g.at = base, rise, at
+		g.base = base
+		g.rise = rise
+		g.at = at
 		t.read(g, data, uint(i)*t.stride)
 		base, rise, at = g.base+g.rise, g.rise, at+g.width*groupLen
 	}
@@ -269,7 +275,8 @@ func unpackEights[N number](out []N, g *lineOf, src source) int {
 	line, rise, mask, width := g.base<<groupShift, g.rise, g.mask<<groupShift, int(g.width)
 	for i, at := 0, g.at/8; i+8 <= len(out); i, at = i+8, at+uint(width) {
 		o := (*[8]N)(unsafe.Pointer(&out[i]))
-		x, y := bits.RotateLeft64(src.bytes(at), groupShift), bits.RotateLeft64(src.bytes(at+uint(width)/2), groupShift-width&1*4)
+		x := bits.RotateLeft64(src.bytes(at), groupShift)
+		y := bits.RotateLeft64(src.bytes(at+uint(width)/2), groupShift-width&1*4)
 		o[0] = N((line + int64(x&mask)) >> groupShift)
 		x, line = bits.RotateLeft64(x, -width), line+rise
 		o[1] = N((line + int64(x&mask)) >> groupShift)

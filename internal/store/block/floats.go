@@ -80,7 +80,8 @@ func (d *decimals) split(vs []float64) byte {
 
 func (d *decimals) fill(vs []float64, places int) {
 	scale := math.Pow10(places)
-	d.fixed, d.odd = false, d.odd[:0]
+	d.fixed = false
+	d.odd = d.odd[:0]
 	var n, fix int64
 	for i, v := range vs {
 		if nextN, nextFix, ok := decimal(v, scale); ok {
@@ -97,7 +98,10 @@ func (d *decimals) fill(vs []float64, places int) {
 func (d *decimals) describe(ts []int64, vs []float64) (st Stats, ok, rises bool) {
 	st, rises, d.whole = d.describeWhole(vs)
 	if d.whole {
-		d.fixed, d.odd, st.FirstT, st.LastT = false, d.odd[:0], ts[0], ts[len(vs)-1]
+		d.fixed = false
+		d.odd = d.odd[:0]
+		st.FirstT = ts[0]
+		st.LastT = ts[len(vs)-1]
 		return st, true, rises
 	}
 	part := Samples{T: ts, V: vs}

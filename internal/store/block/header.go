@@ -59,7 +59,8 @@ func appendSummary(dst []byte, st Stats, kind byte) []byte {
 	for i, v := range [summaryLen]float64{float64(len(st.Drops)), st.First, st.Min, st.Last, st.Max, st.Sum} {
 		var slack int64
 		if i == atSum {
-			prev, slack = guessSum(&ints, st.Count), 1
+			prev = guessSum(&ints, st.Count)
+			slack = 1
 		}
 		switch n, fix, ok := decimal(v, scale); {
 		case math.Float64bits(v) == math.Float64bits(before):
@@ -93,7 +94,8 @@ func appendSummary(dst []byte, st Stats, kind byte) []byte {
 // Stats describes the whole block from its header. It returns false for one that holds anything but finite floats, and
 // if the header does not tell exactly what is wanted.
 func (b *Block) Stats(want Want) (Stats, bool) {
-	in, scale := NewInput(b.summary), math.Pow10(int(b.kind%kindBits))
+	in := NewInput(b.summary)
+	scale := math.Pow10(int(b.kind % kindBits))
 	var (
 		vs     [summaryLen]float64
 		ints   [summaryLen]int64

@@ -67,16 +67,19 @@ func (hs *Histograms) add(t int64, given *histogram.FloatHistogram) int {
 	if !compact {
 		h = native.CompactTo(new(histogram.FloatHistogram), given)
 	}
-	listed, n := native.Buckets(given), native.Buckets(h)
+	listed := native.Buckets(given)
+	n := native.Buckets(h)
 	// The chunk finds the resets by itself, among the neighbours that the sample has now.
 	doubtHint(h)
-	whole, kind := toWhole(h), byte(kindHistogram)
+	whole := toWhole(h)
+	kind := byte(kindHistogram)
 	if whole == nil {
 		kind = kindFloatHistogram
 	}
 	if !hs.fits(kind, listed, n) {
 		hs.chunk = must(chunkenc.NewEmptyChunk(encodingOf(kind)))
-		hs.appender, hs.blocks = nil, append(hs.blocks, Block{MinT: t, kind: kind})
+		hs.appender = nil
+		hs.blocks = append(hs.blocks, Block{MinT: t, kind: kind})
 	}
 	if hs.appender == nil {
 		hs.appender = must(hs.chunk.Appender())
@@ -101,11 +104,15 @@ func (hs *Histograms) add(t int64, given *histogram.FloatHistogram) int {
 	}
 	open := &hs.blocks[len(hs.blocks)-1]
 	if open.Count == 0 {
-		hs.given, hs.written, hs.listed = 0, 0, 0
+		hs.given = 0
+		hs.written = 0
+		hs.listed = 0
 	} else if recoded {
 		hs.written += open.Count * hs.width
 	}
-	hs.given, hs.written, hs.listed = hs.given+n+baseCells, hs.written+hs.width, max(hs.listed, listed)
+	hs.given = hs.given + n + baseCells
+	hs.written = hs.written + hs.width
+	hs.listed = max(hs.listed, listed)
 	before := len(open.body) + len(open.times)
 	hs.noteLayout(open, given, compact)
 	open.MaxT, open.Count, open.body = t, open.Count+1, hs.chunk.Bytes()
@@ -162,7 +169,8 @@ func (s *Samples) appendHistogram(t int64, h *histogram.FloatHistogram, padded b
 		copyTo = native.CompactTo
 	}
 	if s.Reduce != nil {
-		v, h = s.Reduce(copyTo(&x.normal, h)), reduced
+		v = s.Reduce(copyTo(&x.normal, h))
+		h = reduced
 	} else {
 		h = copyTo(s.Spare.Next(h), h)
 		if !s.admits(h.Size()) {
@@ -170,7 +178,9 @@ func (s *Samples) appendHistogram(t int64, h *histogram.FloatHistogram, padded b
 		}
 	}
 	s.padH()
-	s.T, s.V, s.H = append(s.T, t), append(s.V, v), append(s.H, h)
+	s.T = append(s.T, t)
+	s.V = append(s.V, v)
+	s.H = append(s.H, h)
 }
 
 func (b *Block) loadHistograms(mint, maxt int64, dst *Samples) error {

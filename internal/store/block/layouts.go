@@ -77,7 +77,8 @@ func (l *layouts) advance(sample int) error {
 	var positives, negatives int
 	l.positive, positives = readSpans(&l.in)
 	l.negative, negatives = readSpans(&l.in)
-	l.listed, l.compact = positives+negatives > 0, positives+negatives == 0
+	l.listed = positives+negatives > 0
+	l.compact = positives+negatives == 0
 	if positives+negatives > maxBuckets {
 		return ErrCorrupt
 	}
@@ -91,7 +92,9 @@ func (l *layouts) apply(padded *histogram.FloatHistogram, x *unpacker) *histogra
 	positives := len(x.cells)
 	x.cells = native.Relist(x.cells, l.negative, padded.NegativeSpans, padded.NegativeBuckets)
 	x.listed = *padded
-	x.listed.PositiveSpans, x.listed.PositiveBuckets = l.positive, x.cells[:positives]
-	x.listed.NegativeSpans, x.listed.NegativeBuckets = l.negative, x.cells[positives:]
+	x.listed.PositiveSpans = l.positive
+	x.listed.PositiveBuckets = x.cells[:positives]
+	x.listed.NegativeSpans = l.negative
+	x.listed.NegativeBuckets = x.cells[positives:]
 	return &x.listed
 }

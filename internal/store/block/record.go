@@ -59,8 +59,10 @@ type Record struct {
 func (r *Record) Open(file []byte, at int, seed uint32) error {
 	at = min(at, len(file))
 	r.bodies = NewInput(file[at:])
-	checksum, directory := r.bodies.Uint32(), r.bodies.Bytes()
-	r.directory, r.block.MaxT = NewInput(directory), 0
+	checksum := r.bodies.Uint32()
+	directory := r.bodies.Bytes()
+	r.directory = NewInput(directory)
+	r.block.MaxT = 0
 	back := r.directory.Uvarint()
 	if back > uint64(at) {
 		return ErrCorrupt

@@ -42,7 +42,10 @@ type Samples struct {
 
 // Reset empties s and keeps its memory.
 func (s *Samples) Reset() {
-	s.T, s.V, s.H, s.Rising = s.T[:0], s.V[:0], s.H[:0], 0
+	s.T = s.T[:0]
+	s.V = s.V[:0]
+	s.H = s.H[:0]
+	s.Rising = 0
 	s.Memo.rewind()
 }
 
@@ -64,7 +67,8 @@ func (s *Samples) Histogram(i int) *histogram.FloatHistogram {
 // Insert puts a sample at index i. h is nil for a float.
 func (s *Samples) Insert(i int, t int64, v float64, h *histogram.FloatHistogram) {
 	if h != nil && s.Reduce != nil {
-		v, h = s.Reduce(h), reduced
+		v = s.Reduce(h)
+		h = reduced
 	}
 	if h != nil || len(s.H) > 0 {
 		s.padH()
@@ -148,7 +152,8 @@ func (s *Samples) interleave(split int) {
 		last = src
 		*at--
 	}
-	s.Rising, run.H = min(s.Rising, i+1), nil
+	s.Rising = min(s.Rising, i+1)
+	run.H = nil
 }
 
 // interleaveFloats is the rest of interleave for floats alone.

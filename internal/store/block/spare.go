@@ -22,7 +22,8 @@ func (s *Spare) Next(like *histogram.FloatHistogram) *histogram.FloatHistogram {
 	if s.lent == len(s.all) {
 		s.all = append(s.all, new(histogram.FloatHistogram))
 	}
-	s.lent, s.bytes = s.lent+1, s.bytes+size
+	s.lent = s.lent + 1
+	s.bytes = s.bytes + size
 	return s.all[s.lent-1]
 }
 

@@ -53,7 +53,10 @@ func (s *Samples) Stats(want Want) (Stats, bool) {
 		}
 		st.Count++
 		if st.Count == 1 {
-			st.FirstT, st.First, st.Min, st.Max = s.T[i], v, v, v
+			st.FirstT = s.T[i]
+			st.First = v
+			st.Min = v
+			st.Max = v
 		} else if want&WantDrops != 0 && v < st.Last {
 			st.Drops = append(st.Drops, st.Last)
 		}
@@ -64,7 +67,8 @@ func (s *Samples) Stats(want Want) (Stats, bool) {
 			st.Max = v
 		}
 		st.add(v, 0)
-		st.LastT, st.Last = s.T[i], v
+		st.LastT = s.T[i]
+		st.Last = v
 	}
 	ok := st.round() && len(s.H) == 0
 	return st, ok
@@ -111,7 +115,10 @@ func (st *Stats) Extend(next Stats, want Want) bool {
 		st.Max = next.Max
 	}
 	st.add(next.Sum, next.Lost)
-	st.Count, st.Drops = st.Count+next.Count, append(st.Drops, next.Drops...)
-	st.LastT, st.Last, st.Skipped = next.LastT, next.Last, st.Skipped+next.Skipped
+	st.Count = st.Count + next.Count
+	st.Drops = append(st.Drops, next.Drops...)
+	st.LastT = next.LastT
+	st.Last = next.Last
+	st.Skipped = st.Skipped + next.Skipped
 	return st.round()
 }

@@ -103,7 +103,8 @@ func (b *Block) loadTable(mint, maxt int64, dst *Samples) error {
 	}
 
 	in = NewInput(b.body)
-	hint, traits := histogram.NotCounterReset, in.Byte()
+	hint := histogram.NotCounterReset
+	traits := in.Byte()
 	if traits&tableGauge != 0 {
 		hint = histogram.GaugeType
 	}
@@ -131,8 +132,11 @@ func (b *Block) loadTable(mint, maxt int64, dst *Samples) error {
 		}
 		for i := range rows {
 			row := x.cells[i*columns:][:columns]
-			h.Count, h.ZeroCount, h.Sum = row[columnCount], row[columnZero], row[columnSum]
-			h.PositiveBuckets, h.NegativeBuckets = row[columnBuckets:][:positives], row[columnBuckets+positives:]
+			h.Count = row[columnCount]
+			h.ZeroCount = row[columnZero]
+			h.Sum = row[columnSum]
+			h.PositiveBuckets = row[columnBuckets:][:positives]
+			h.NegativeBuckets = row[columnBuckets+positives:]
 			h.CounterResetHint = hint
 			if from+i == 0 {
 				doubtHint(&h)
@@ -148,7 +152,8 @@ func (b *Block) readRows(in Input, from, rows int, cells []float64, decoder *Dec
 	var capacity [MaxSamples]float64
 	values, columns := capacity[:rows], len(cells)/rows
 	for column := range columns {
-		kind, packed := in.Byte(), in.Bytes()
+		kind := in.Byte()
+		packed := in.Bytes()
 		body := Body{end: uint32(len(packed)), count: int32(b.Count), kind: kind & kindMask, flags: kind & flagDirect, checked: true}
 		if in.failed || !body.Floats() {
 			return ErrCorrupt

@@ -87,7 +87,8 @@ func (tl *Timeline) Open(dst []Body, file []byte, at int, seed uint32) ([]Body, 
 		return dst, ErrCorrupt
 	}
 	if timeline := at - int(back); timeline != tl.At {
-		tl.At, tl.file = timeline, file
+		tl.At = timeline
+		tl.file = file
 		if !tl.read(file, timeline) {
 			tl.At = 0
 			return dst, ErrCorrupt

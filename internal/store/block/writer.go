@@ -67,19 +67,26 @@ func (w *Writer) Finish(dst []byte, offset int64, seed uint32) (_ []byte, at int
 		timeline = offset + int64(start)
 		w.share(dst[start:], timeline)
 	}
-	at, w.lastAt = offset+int64(len(dst)), timeline
+	at = offset + int64(len(dst))
+	w.lastAt = timeline
 	w.body = append(binary.AppendUvarint(w.body[:0], uint64(at-timeline)), w.directory...)
 	dst = binary.LittleEndian.AppendUint32(dst, wire.Checksum(w.spans)^wire.Checksum(w.body)^seed)
 	dst = append(wire.AppendBytes(dst, w.body), w.bodies...)
-	w.MaxT, w.Samples, w.blockCount = 0, 0, 0
-	w.spans, w.times, w.directory, w.bodies = w.spans[:0], w.times[:0], w.directory[:0], w.bodies[:0]
+	w.MaxT = 0
+	w.Samples = 0
+	w.blockCount = 0
+	w.spans = w.spans[:0]
+	w.times = w.times[:0]
+	w.directory = w.directory[:0]
+	w.bodies = w.bodies[:0]
 	return dst, at
 }
 
 func (w *Writer) share(timeline []byte, at int64) {
 	w.sharedBytes += len(timeline)
 	if w.timelines == nil || w.sharedBytes > maxShared {
-		w.timelines, w.sharedBytes = map[string]int64{}, len(timeline)
+		w.timelines = map[string]int64{}
+		w.sharedBytes = len(timeline)
 	}
 	w.timelines[string(timeline)] = at
 }
@@ -182,8 +189,11 @@ func (w *Writer) put(b *Block) {
 	w.spans, w.times = binary.AppendUvarint(append(span, byte(b.Count-1)), uint64(len(b.times))), append(w.times, b.times...)
 	d := binary.LittleEndian.AppendUint32(append(w.directory, b.kind|b.flags), b.checksum)
 	d = append(binary.AppendUvarint(d, uint64(len(b.body))), byte(len(b.summary)))
-	w.directory, w.bodies = append(d, b.summary...), append(w.bodies, b.body...)
-	w.MaxT, w.Samples, w.blockCount = b.MaxT, w.Samples+b.Count, w.blockCount+1
+	w.directory = append(d, b.summary...)
+	w.bodies = append(w.bodies, b.body...)
+	w.MaxT = b.MaxT
+	w.Samples = w.Samples + b.Count
+	w.blockCount = w.blockCount + 1
 }
 
 // Merge adds the samples at or after floor from several records of one series. It copies the blocks that are half
@@ -205,7 +215,8 @@ func (w *Writer) Merge(records []Record, floor int64) error {
 
 	pending := &w.pending
 	held := 0 // bytes of histograms, since pending was last cut
-	pending.Memo, pending.Admit = &w.memo, func(bytes int) bool { held += bytes; return true }
+	pending.Memo = &w.memo
+	pending.Admit = func(bytes int) bool { held += bytes; return true }
 	pending.Reset()
 	for i := range w.blocks {
 		if held > SliceBytes {

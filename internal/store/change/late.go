@@ -31,13 +31,15 @@ func (w *Writes) list(m *metricWrites, series uint32) {
 	if w.late.lastIndex == w.index && w.late.lastSeries == series {
 		return
 	}
-	w.late.lastSeries, w.late.lastIndex = series, w.index
+	w.late.lastSeries = series
+	w.late.lastIndex = w.index
 	if m.series == nil {
 		m.series = map[uint32]uint64{}
 	}
 	before := len(m.series)
 	m.series[series] = w.index
-	w.late.count, w.late.highest = w.late.count+len(m.series)-before, max(w.late.highest, series)
+	w.late.count = w.late.count + len(m.series) - before
+	w.late.highest = max(w.late.highest, series)
 	if w.late.count > leastListed+int(w.late.highest)/listedShare {
 		for i := range w.metrics {
 			w.metrics[i].series = nil
@@ -52,7 +54,8 @@ func (w *Writes) Unlist(gone func(series uint32) bool) {
 		for series, index := range w.metrics[i].series {
 			if gone(series) {
 				delete(w.metrics[i].series, series)
-				w.late.count, w.late.from = w.late.count-1, max(w.late.from, index)
+				w.late.count = w.late.count - 1
+				w.late.from = max(w.late.from, index)
 			}
 		}
 	}

@@ -61,7 +61,8 @@ func (w *Writes) AddMetric() {
 // Keep forgets the metrics for which keep is false, and numbers the others afresh in the same order.
 func (w *Writes) Keep(keep func(metric int) bool) {
 	lastTimely, metrics := w.lastTimely, w.metrics
-	w.lastTimely, w.metrics = nil, nil
+	w.lastTimely = nil
+	w.metrics = nil
 	for i, m := range metrics {
 		if keep(i) {
 			w.lastTimely, w.metrics = append(w.lastTimely, lastTimely[i]), append(w.metrics, m)
@@ -73,7 +74,9 @@ func (w *Writes) Keep(keep func(metric int) bool) {
 
 // Begin starts the entry at index.
 func (w *Writes) Begin(index uint64) {
-	w.index, w.oldestTimely, w.oldestMoved = index, math.MaxInt64, math.MaxInt64
+	w.index = index
+	w.oldestTimely = math.MaxInt64
+	w.oldestMoved = math.MaxInt64
 }
 
 // Note adds a sample to the entry. Series are numbered from 0 within the shard.

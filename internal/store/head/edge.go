@@ -75,7 +75,9 @@ func (a *Arena) Cut(b *Buffer, after, until int64, tail uint32) Cut {
 	for ; i > 0 && c.To-i != tail && t-l.gap(i-1) > after; i-- {
 		t -= l.gap(i - 1)
 	}
-	c.From, c.First, c.Covered = i, t, i > 0 || c.To == tail
+	c.From = i
+	c.First = t
+	c.Covered = i > 0 || c.To == tail
 	return c
 }
 

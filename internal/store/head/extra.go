@@ -60,7 +60,9 @@ func (e *Extra) Insert(t int64, v float64, h *histogram.FloatHistogram) (size in
 	for n := len(e.late); n > 1 && len(e.late[n-2].T) < 2*len(e.late[n-1].T); n-- {
 		var joined block.Samples // which drops the scratch of merging
 		e.late[n-2].Take(&e.late[n-1])
-		joined.T, joined.V, joined.H = e.late[n-2].T, e.late[n-2].V, e.late[n-2].H
+		joined.T = e.late[n-2].T
+		joined.V = e.late[n-2].V
+		joined.H = e.late[n-2].H
 		e.late[n-2], e.late = joined, slices.Delete(e.late, n-1, n)
 	}
 	e.late = append(e.late, block.Samples{})

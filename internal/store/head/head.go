@@ -83,7 +83,8 @@ func (a *Arena) Append(b *Buffer, source uint64, t int64, v float64) int {
 				b.open[flagsAt] = byte(troubled)
 			}
 		}
-		size, a.last = a.lines.follow(b, source, t), step
+		size = a.lines.follow(b, source, t)
+		a.last = step
 		if b.line != step.line {
 			a.last = advance{}
 		}
@@ -91,7 +92,8 @@ func (a *Arena) Append(b *Buffer, source uint64, t int64, v float64) int {
 	if !b.open.add(v) {
 		a.addSlowly(&b.open, v)
 	}
-	b.t, b.n = t, b.n+1
+	b.t = t
+	b.n = b.n + 1
 	return max(size+int(b.open[widthAt]), 1)
 }
 

@@ -145,7 +145,11 @@ type Snapshot struct {
 // Reset empties v, and lets go of what it has kept alive.
 func (v *Snapshot) Reset() {
 	clear(v.lines)
-	v.buffers, v.lineOf, v.lines, v.pages, v.frozen = v.buffers[:0], v.lineOf[:0], v.lines[:0], nil, nil
+	v.buffers = v.buffers[:0]
+	v.lineOf = v.lineOf[:0]
+	v.lines = v.lines[:0]
+	v.pages = nil
+	v.frozen = nil
 }
 
 // Add copies a buffer, and returns its number.
@@ -170,7 +174,8 @@ func (v *Snapshot) complete(g *generation) {
 	}
 	for i := range v.buffers {
 		if b := &v.buffers[i]; b.n > 0 && b.line != last {
-			v.lines, last = append(v.lines, g.lines.all[b.line-1]), b.line
+			v.lines = append(v.lines, g.lines.all[b.line-1])
+			last = b.line
 		}
 		v.lineOf = append(v.lineOf, int32(len(v.lines)-1))
 	}
@@ -210,7 +215,9 @@ func (v *Snapshot) Current(i int32, r *Run) bool {
 	if b.n == 0 {
 		return false
 	}
-	r.buffer, r.line, r.pages = b, &v.lines[v.lineOf[i]], v.pages
+	r.buffer = b
+	r.line = &v.lines[v.lineOf[i]]
+	r.pages = v.pages
 	return true
 }
 

@@ -74,7 +74,8 @@ func (l *timeline) widen(width uint8) {
 	for i := range l.n - 1 {
 		wider = appendGap(wider, l.gap(i)-l.step, width)
 	}
-	l.gaps, l.width = wider, width
+	l.gaps = wider
+	l.width = width
 }
 
 // follow makes t the time after those of b, and returns the bytes that it took.
@@ -109,7 +110,10 @@ func (ls *timelines) branch(b *Buffer, source uint64, t int64) int {
 	}
 	if b.n > 0 {
 		parent := &ls.all[b.line-1]
-		next.last, next.n, next.step, next.width = b.t, b.n, parent.step, parent.width
+		next.last = b.t
+		next.n = b.n
+		next.step = parent.step
+		next.width = parent.width
 		next.gaps = slices.Clone(parent.gaps[:int(b.n-1)*int(parent.width)])
 		next.add(t)
 	}

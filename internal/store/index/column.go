@@ -87,7 +87,8 @@ func (c *labelIndex) extend(slots []uint32, src Source) {
 func (c *labelIndex) add(code int32) {
 	p := &c.values[code]
 	c.rows = append(c.rows, row{code, p.last})
-	p.last, p.count = int32(len(c.rows)-1), p.count+1
+	p.last = int32(len(c.rows) - 1)
+	p.count = p.count + 1
 }
 
 // thin drops the rows whose new number is negative. It returns false for a column that is no longer worth keeping,
@@ -98,7 +99,8 @@ func (c *labelIndex) thin(moved []int32) bool {
 		return false
 	}
 	for code := range c.values {
-		c.values[code].last, c.values[code].count = -1, 0
+		c.values[code].last = -1
+		c.values[code].count = 0
 	}
 	old, used := c.rows, 0
 	c.rows = old[:0]
@@ -118,7 +120,8 @@ func (c *labelIndex) intern(text string) (code int32) {
 	if *p != 0 {
 		return *p - 1
 	}
-	code, c.texts = int32(len(c.values)), append(c.texts, text...)
+	code = int32(len(c.values))
+	c.texts = append(c.texts, text...)
 	*p, c.values = code+1, append(c.values, posting{end: len(c.texts), last: -1})
 	if 4*len(c.values) > 3*len(c.codes) {
 		c.codes = make([]int32, 2*len(c.codes))

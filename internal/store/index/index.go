@@ -56,7 +56,8 @@ func (m *Metric) Remove(gone func(slot uint32) bool) {
 func (m *Metric) unlock() {
 	defer m.mu.Unlock()
 	if r := recover(); r != nil {
-		m.columns, m.order = nil, nil
+		m.columns = nil
+		m.order = nil
 		panic(r)
 	}
 }
@@ -115,7 +116,8 @@ type term struct {
 }
 
 func (t *term) accept(code int32) {
-	t.accepted, t.count = append(t.accepted, code), t.count+int(t.values[code].count)
+	t.accepted = append(t.accepted, code)
+	t.count = t.count + int(t.values[code].count)
 }
 
 // lookUp resolves a matcher that lists its values.

@@ -42,7 +42,8 @@ func (c *Cursor) Step(p *Page, visit func()) (err error) {
 	c.at++
 	defer s.guard(debug.SetPanicOnFault(true), &err)
 	in := block.NewInput(s.data[min(s.pages.offset(i), len(s.data)):])
-	checksum, body := in.Uint32(), in.Bytes()
+	checksum := in.Uint32()
+	body := in.Bytes()
 	if wire.Checksum(body)^s.pages.key(i).seed() != checksum {
 		return block.ErrCorrupt
 	}

@@ -71,7 +71,10 @@ func subtract(s *block.Samples, times []int64) {
 		}
 		n++
 	}
-	s.T, s.V, s.H, s.Rising = s.T[:n], s.V[:n], s.H[:min(n, len(s.H))], 0
+	s.T = s.T[:n]
+	s.V = s.V[:n]
+	s.H = s.H[:min(n, len(s.H))]
+	s.Rising = 0
 }
 
 // doubtHints is for histograms that may have other predecessors now.

@@ -24,7 +24,8 @@ type Finder struct {
 // Reset readies f for a segment and a range. With nil it lets go of the segment.
 func (f *Finder) Reset(s *Segment, mint, maxt int64) {
 	f.Timeline.Reset(mint, maxt)
-	f.s, f.verified = s, 0
+	f.s = s
+	f.verified = 0
 	if s != nil {
 		f.blocks = math.Ceil(float64(s.Samples+1) / float64(s.records.len()+1) / block.MaxSamples)
 		share := func(t int64, blocks float64) float64 {
@@ -143,7 +144,8 @@ func (s *Search) advance() {
 			p := &s.probes[i]
 			if half := p.left / 2; half > 0 {
 				_, less := bits.Sub64(p.table.key(p.at+half-1).Hi, p.hi, 0)
-				p.at, p.left = p.at+half&-int(less), p.left-half
+				p.at = p.at + half&-int(less)
+				p.left = p.left - half
 			}
 		}
 	}

@@ -99,7 +99,9 @@ func (s *Segment) readFooter() (err error) {
 	for _, field := range []*int64{&s.MinT, &s.MaxT, &s.Retired.MinT, &s.Retired.MaxT, &s.Samples} {
 		*field = int64(in.Uint64())
 	}
-	tablesAt, records, pages := in.Uint32(), in.Uint32(), in.Uint32()
+	tablesAt := in.Uint32()
+	records := in.Uint32()
+	pages := in.Uint32()
 	if in.Uint32() != wire.Checksum(header)^wire.Checksum(footer[:footerSize-8]) || string(header[:len(magic)]) != magic {
 		return block.ErrCorrupt
 	}

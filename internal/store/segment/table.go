@@ -95,7 +95,8 @@ func (t *table) search(k Key) int { return t.searchIn(0, t.len(), k) }
 
 // searchNear is search for a key that is probably near entry i.
 func (t *table) searchNear(i int, k Key) int {
-	lo, hi := 0, t.len()
+	lo := 0
+	hi := t.len()
 	for step := 1; lo <= i && i < hi; step *= 2 {
 		if t.key(i).less(k) {
 			lo, i = i+1, i+step

@@ -151,7 +151,9 @@ func walk(entry []byte, b *Batch) (defines int, err error) {
 	r := wire.NewReader(entry)
 	kind, stamp, stamped := readKind(r)
 	if b != nil {
-		b.Stamp, b.Stamped, b.Released = stamp, stamped, len(entry) > 0 && entry[0] == oldestVersion
+		b.Stamp = stamp
+		b.Stamped = stamped
+		b.Released = len(entry) > 0 && entry[0] == oldestVersion
 	}
 	switch kind {
 	case kindUpkeep:
@@ -162,7 +164,8 @@ func walk(entry []byte, b *Batch) (defines int, err error) {
 	case kindSweep:
 		floor := r.Varint()
 		if b != nil {
-			b.Sweep, b.Floor = true, floor
+			b.Sweep = true
+			b.Floor = floor
 		}
 	case kindDeletion:
 		d := readDeletion(r)
@@ -222,7 +225,10 @@ func readSamples(r *wire.Reader, defines int, b *Batch) (floats, histograms int,
 
 func readMetadata(r *wire.Reader, b *Batch) {
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		name, kind, unit, help := r.Bytes(), r.Bytes(), r.Bytes(), r.Bytes()
+		name := r.Bytes()
+		kind := r.Bytes()
+		unit := r.Bytes()
+		help := r.Bytes()
 		if b != nil {
 			md := metadata.Metadata{Type: model.MetricType(kind), Unit: string(unit), Help: string(help)}
 			b.Metadata = append(b.Metadata, Metadata{Name: string(name), Metadata: md})

@@ -56,7 +56,8 @@ type floatWriter struct {
 func (w *floatWriter) add(ref Ref, t int64, v float64) {
 	// Round values end in zero bytes, which come last once reversed.
 	raw, whole := math.Float64bits(v), int64(v)
-	value, head := bits.ReverseBytes64(raw), uint(0)
+	value := bits.ReverseBytes64(raw)
+	head := uint(0)
 	if math.Float64bits(float64(whole))^raw|uint64(whole-1)>>53|uint64(whole)>>53 == 0 {
 		value, head = uint64(whole), wholeFlag
 	}
@@ -77,7 +78,10 @@ func (w *floatWriter) add(ref Ref, t int64, v float64) {
 	}
 	length := rec.put(end, value)
 	rec[0] = byte(head | length<<valueShift)
-	w.data, w.ref, w.t, w.n = w.data[:start+int(end+length)], ref, t, w.n+1
+	w.data = w.data[:start+int(end+length)]
+	w.ref = ref
+	w.t = t
+	w.n = w.n + 1
 }
 
 // readFloats counts and validates the records in data and, unless b is nil, appends them to b.
@@ -113,9 +117,11 @@ func readFloats(data []byte, defines int, b *Batch) (n int, err error) {
 		if b == nil {
 			continue
 		}
-		dt, value := rec.get(timeAt, timeLen), rec.get(timeAt+timeLen, valueLen)
+		dt := rec.get(timeAt, timeLen)
+		value := rec.get(timeAt+timeLen, valueLen)
 		t += int64(dt>>1) ^ -int64(dt&1)
-		raw, whole := bits.ReverseBytes64(value), math.Float64bits(float64(int64(value)))
+		raw := bits.ReverseBytes64(value)
+		whole := math.Float64bits(float64(int64(value)))
 		if head&wholeFlag != 0 {
 			raw = whole
 		}

@@ -27,7 +27,8 @@ func AppendHistogram(dst []byte, s Histogram) []byte {
 // Prometheus' iterators panic on such a histogram.
 func ReadHistogram(r *wire.Reader) (Histogram, bool) {
 	s := Histogram{Ref: Ref(r.Uvarint()), T: r.Varint()}
-	whole, p := r.Bool(), readShape(r)
+	whole := r.Bool()
+	p := readShape(r)
 	if whole {
 		s.H = &histogram.Histogram{
 			CounterResetHint: p.hint, Schema: p.schema, ZeroThreshold: p.zeroThreshold, Sum: p.sum,

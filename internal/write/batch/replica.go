@@ -29,7 +29,8 @@ func CutReplica(list []labels.Label) (replica string) {
 		if l.Value == "" || !NamesReplica(l.Name) {
 			continue
 		}
-		replica, list[i].Value = replica+"\xff"+l.Value, ""
+		replica = replica + "\xff" + l.Value
+		list[i].Value = ""
 		if m := operatorShard.FindStringSubmatch(l.Value); m != nil && !shardIsNamed {
 			list[i], shardIsNamed = labels.Label{Name: "prometheus_shard", Value: m[1]}, true
 		}

@@ -105,7 +105,9 @@ func readRuns(r *wire.Reader, floats, histograms int, b *Batch) {
 			r.Failf("a run with flags %d", flags)
 		}
 		from := Sender{Replica: replica, Patient: flags&patientFlag != 0}
-		from.Replaying, from.Eager, from.Leads = flags&replayingFlag != 0, flags&eagerFlag != 0, flags&leadsFlag != 0
+		from.Replaying = flags&replayingFlag != 0
+		from.Eager = flags&eagerFlag != 0
+		from.Leads = flags&leadsFlag != 0
 		if from.Exclusive() {
 			from.Start = r.Varint()
 		}

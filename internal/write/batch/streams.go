@@ -75,7 +75,8 @@ func (s Sender) role() byte { return byte(s.Role) | byte(s.Past)<<4 }
 
 func (s *Sender) readRole(r *wire.Reader) {
 	b := r.Byte()
-	s.Role, s.Past = Role(b&15), Past(b>>4)
+	s.Role = Role(b & 15)
+	s.Past = Past(b >> 4)
 	if s.Role > Spans || !s.Exclusive() {
 		r.Failf("a run of sender %d with the role %d", s.Replica, s.Role)
 	}

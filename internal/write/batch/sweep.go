@@ -55,7 +55,8 @@ func (u *Upkeep) Append(dst []byte) []byte {
 func readUpkeep(r *wire.Reader) *Upkeep {
 	u := &Upkeep{Floor: r.Varint(), Sweep: r.Uvarint(), Ended: readList(r, readEnding), Releases: readList(r, readEnding)}
 	last := r.Byte()
-	u.Listing, u.Rewind = Listing(last&^rewindBit), last&rewindBit != 0
+	u.Listing = Listing(last &^ rewindBit)
+	u.Rewind = last&rewindBit != 0
 	return u
 }
 

@@ -92,7 +92,9 @@ func (es *exports) close() {
 func (h *Host) serveExport(_ context.Context, req []byte) ([]byte, error) {
 	r := wire.NewReader(req)
 	r.Version(copyVersion)
-	name, s, reached := r.String(), h.slots.find(cluster.ShardID(r.Uvarint())), r.Uvarint()
+	name := r.String()
+	s := h.slots.find(cluster.ShardID(r.Uvarint()))
+	reached := r.Uvarint()
 	if err := r.Done(); err != nil {
 		return nil, fault.Invalid("export request: %v", err)
 	}

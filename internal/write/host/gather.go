@@ -41,7 +41,8 @@ type gatherer struct {
 func (g *gatherer) offer(c *call, size int, m *cluster.Map) {
 	g.mu.Lock()
 	now := time.Now()
-	g.held, g.bytes = append(g.held, c), g.bytes+size
+	g.held = append(g.held, c)
+	g.bytes = g.bytes + size
 	due, wait := !g.busyLocked(m, now), gatherEvery-now.Sub(now.Truncate(gatherEvery))
 	if c.phased {
 		due, wait = len(g.held) >= g.gateways, phaseSlack
@@ -63,7 +64,8 @@ func (g *gatherer) busyLocked(m *cluster.Map, now time.Time) bool {
 		if second == g.second+1 {
 			g.prior = g.frames
 		}
-		g.second, g.frames = second, 0
+		g.second = second
+		g.frames = 0
 	}
 	g.frames++
 	if m != g.counted {
@@ -75,7 +77,8 @@ func (g *gatherer) busyLocked(m *cluster.Map, now time.Time) bool {
 func (g *gatherer) release() {
 	g.mu.Lock()
 	due := g.held
-	g.held, g.bytes = nil, 0
+	g.held = nil
+	g.bytes = 0
 	if g.armed {
 		g.armed = false
 		g.remind(0)

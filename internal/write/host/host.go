@@ -155,13 +155,16 @@ func Start(cfg Config) (*Host, error) {
 	}
 	h.node = replica.New(replica.Config{ID: cfg.ID, Env: env{h}, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Found: found})
 	h.metrics = newMetrics(h)
-	h.series.max, h.series.held, h.series.refused = cfg.MaxSeries, h.slots.held, h.metrics.refusedSeries
+	h.series.max = cfg.MaxSeries
+	h.series.held = h.slots.held
+	h.series.refused = h.metrics.refusedSeries
 	h.series.weigh = func() int64 { return cfg.Store.Stats().Weight }
 	h.ledger = ledgerFile{path: cfg.LedgerFile, log: cfg.Logger}
 	h.series.restored = h.ledger.load()
 	h.series.tick()
 
-	h.gatherer.submit, h.gatherer.remind = h.submit, h.reminder.set
+	h.gatherer.submit = h.submit
+	h.gatherer.remind = h.reminder.set
 	cfg.Server.Receive(frameMethod, h.receive)
 	cfg.Server.Watch(frameMethod, h.watch)
 	cfg.Server.Receive(shortMethod, func(id []byte) { h.capacity.noteShort(cluster.ID(id), h.now()) })

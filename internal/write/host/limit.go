@@ -62,7 +62,8 @@ func (l *seriesLimit) tick() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.max == 0 || weight <= l.max/2 {
-		l.ledger, l.restored = nil, nil
+		l.ledger = nil
+		l.restored = nil
 		l.counted.Store(weight)
 		l.cullEvery.Store(0)
 		return
@@ -109,7 +110,8 @@ func (l *seriesLimit) census() (c *quota.SeriesCounts, began time.Time, weight i
 
 func (l *seriesLimit) adoptLocked(c *quota.SeriesCounts, began time.Time, weight int64) {
 	if l.ledger == nil {
-		l.ledger, l.restored = quota.Restore(l.max, l.restored), nil
+		l.ledger = quota.Restore(l.max, l.restored)
+		l.restored = nil
 	}
 	l.ledger.Update(c)
 	l.countedAt, l.weight, l.confirmed, l.took = began, weight, false, time.Since(began)
@@ -128,7 +130,8 @@ func (l *seriesLimit) countAsideLocked() {
 			l.ledger.Admit(lset)
 		}
 	}
-	l.counting, l.meanwhile = false, nil
+	l.counting = false
+	l.meanwhile = nil
 }
 
 // vet returns a checked entry as it may be logged, and if anything was cut from it, how.
@@ -222,7 +225,8 @@ func (l *seriesLimit) admit(series []labels.Labels, fresh []int, spans []batch.S
 			l.refusal.Store(&refusal{began, series[i].Get(model.MetricNameLabel), series[i].Get(model.JobLabel)})
 		}
 		l.ledger.Refuse(series[i])
-		l.confirmed, count = true, count+1
+		l.confirmed = true
+		count = count + 1
 	}
 	l.refused.Add(float64(count))
 	return refused

@@ -137,7 +137,9 @@ func (h *Host) tickLocked(n *replica.Node) {
 		n.Progress()
 	}
 	// A peer is often ahead for a moment, so only what a tick finds is worth a request.
-	h.tickedAt, h.worked, h.outdated = h.now(), false, false
+	h.tickedAt = h.now()
+	h.worked = false
+	h.outdated = false
 	n.Tick()
 	if h.outdated {
 		h.cfg.Control.Refresh()
@@ -215,7 +217,8 @@ func (e env) Send(f *replica.Frame) {
 	if replaced := h.cfg.Self.Address != "" && h.cfg.Self.Displaces(h.m.Members[h.cfg.ID]); addr == "" || replaced {
 		return
 	}
-	f.Folder, f.Network = h.cfg.Self.Folder, h.cfg.Self.Network
+	f.Folder = h.cfg.Self.Folder
+	f.Network = h.cfg.Self.Network
 	b := f.Append(h.frame[:0])
 	if cap(b) <= maxKeptFrame {
 		h.frame = b

@@ -40,7 +40,9 @@ func (h *Host) forgiveFailures() {
 // reportStrain asks the peers to go on without this node if its log is out of hand. One whose checkpoints fail or hang does so by
 // the time that it refuses writes: the refusals hold the senders back, so its log would get no longer.
 func (h *Host) reportStrain() {
-	now, size, limit := h.now(), h.log.Size(), h.limit.Load()
+	now := h.now()
+	size := h.log.Size()
+	limit := h.limit.Load()
 	if len(h.capturing)+len(h.publishing) == 0 {
 		h.strain.movedAt.Store(int64(now))
 	}

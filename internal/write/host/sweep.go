@@ -42,9 +42,11 @@ func (s *sweeper) watch(sweeps uint64, now, every time.Duration, phase float64) 
 	case !s.watching: // the last may have been a moment ago
 		s.sweptAt = now + spread/4
 	case sweeps != s.sweeps:
-		s.sweptAt, s.flooredAt = now, now
+		s.sweptAt = now
+		s.flooredAt = now
 	}
-	s.watching, s.sweeps = true, sweeps
+	s.watching = true
+	s.sweeps = sweeps
 }
 
 // due returns the entry that the shard's primary should log now, or nil. Series that have ended are looked for every
@@ -66,7 +68,8 @@ func (s *sweeper) due(sh *store.Shard, floor int64, cullEvery, now, every time.D
 		u.Ended, s.ended = sh.Ended(time.Now(), s.ended)
 	}
 	// Time in which this node did not lead, or stood still, is none in which a writer could have been heard.
-	u.Releases, s.askedAt = sh.Overdue(min(now-s.askedAt, longestLook)), now
+	u.Releases = sh.Overdue(min(now-s.askedAt, longestLook))
+	s.askedAt = now
 	if !moves && u.Sweep == 0 && len(u.Ended) == 0 {
 		if len(u.Releases) == 0 {
 			return nil
@@ -107,7 +110,8 @@ func (h *Host) sweep() {
 			// No later primary can raise it again, since its view is in a map that has been rewound too.
 			if m.Rewinds > 0 && sh.Floor() > m.Clock {
 				u = cmp.Or(u, new(batch.Upkeep))
-				u.Floor, u.Rewind = m.Floor, true
+				u.Floor = m.Floor
+				u.Rewind = true
 			}
 			if stage := h.nextListing(s, sh, nodes); stage != batch.Unlisted {
 				u = cmp.Or(u, &batch.Upkeep{Floor: math.MinInt64})

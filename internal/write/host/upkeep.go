@@ -67,7 +67,8 @@ func (h *Host) reportBehind(before int) (behind int) {
 func (h *Host) checkpointDue(s *slot, b wal.Backlog) bool {
 	period, now := h.cfg.CheckpointEvery, h.now()
 	if durable := s.durable.Load(); b.Entries == 0 || durable != s.seenDurable {
-		s.seenDurable, s.cleanAt = durable, now
+		s.seenDurable = durable
+		s.cleanAt = now
 	}
 	offset := time.Duration(float64(uint32(s.id)*golden+h.salt) / (1 << 32) * float64(period))
 	share, sh := 1-s.phase()/2, s.held.Load()

@@ -33,7 +33,8 @@ func (h *Host) witnessed(m *cluster.Map, proposals []cluster.Proposal) []cluster
 	}
 	ctx, cancel := context.WithTimeout(h.ctx, timeout)
 	defer cancel()
-	gateways, req := m.WithRole(cluster.Gateway), shards.Append(nil)
+	gateways := m.WithRole(cluster.Gateway)
+	req := shards.Append(nil)
 	replies := make([]batch.Acked, len(gateways))
 	var calls sync.WaitGroup
 	for i, g := range gateways {
@@ -76,14 +77,17 @@ func (r *rollCall) waits(heard, gateways int, now time.Duration) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if heard == gateways {
-		r.until, r.last = 0, 0
+		r.until = 0
+		r.last = 0
 		return false
 	}
 	if r.last == 0 || now-r.last > otherWitnessesWait {
-		r.until, r.answered = now+firstWitnessWait, false
+		r.until = now + firstWitnessWait
+		r.answered = false
 	}
 	if heard > 0 && !r.answered {
-		r.until, r.answered = now+otherWitnessesWait, true
+		r.until = now + otherWitnessesWait
+		r.answered = true
 	}
 	r.last = now
 	return now < r.until
@@ -112,7 +116,8 @@ func (o *objection) note(by cluster.ID, now time.Duration) {
 	if o.by == "" || now-o.last > objectionLasts {
 		o.first = now
 	}
-	o.by, o.last = by, now
+	o.by = by
+	o.last = now
 }
 
 // standing returns the gateway that keeps objecting, or "".

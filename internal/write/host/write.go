@@ -36,7 +36,8 @@ type pending struct {
 }
 
 func (h *Host) resolveLocked(w *pending, status batch.Status, cause string) {
-	w.status, w.cause = status, cause
+	w.status = status
+	w.cause = cause
 	w.call.unresolved--
 	if w.call.unresolved == 0 {
 		h.resolved = append(h.resolved, w.call)
@@ -66,7 +67,8 @@ func (h *Host) write(req []byte, phased bool, answer func([]byte, error)) {
 const quickFrame = 128 << 10
 
 func (h *Host) admit(c *call, size int) {
-	c.writes, c.unresolved = make([]pending, len(c.frame)), len(c.frame)
+	c.writes = make([]pending, len(c.frame))
+	c.unresolved = len(c.frame)
 	logFull := h.log.Size() > refuseLimit*h.limit.Load()
 	stamped := make([]byte, 0, size+len(c.frame)*batch.MaxStampBytes)
 	for i, e := range c.frame {
@@ -75,7 +77,8 @@ func (h *Host) admit(c *call, size int) {
 			if w, sh := &c.writes[i], h.Held(e.Shard); sh != nil {
 				var spared bool
 				e.Fence, spared = sh.Spares(data, e.Fence)
-				w.fence, w.barred = e.Fence, !spared
+				w.fence = e.Fence
+				w.barred = !spared
 				if w.barred {
 					w.oldest, w.oldestAt = sh.OldestFence()
 				}
@@ -138,7 +141,8 @@ func (h *Host) reply(writes []pending) batch.Reply {
 		reply[i] = batch.Outcome{Status: w.status, Cause: w.cause}
 		switch w.status {
 		case batch.Committed:
-			reply[i].Fence, reply[i].Barred = w.fence, w.barred
+			reply[i].Fence = w.fence
+			reply[i].Barred = w.barred
 			if w.barred {
 				reply[i].Oldest, reply[i].OldestAge = w.oldest, time.Since(w.oldestAt)
 			}

@@ -70,12 +70,14 @@ func (a *appender) Append(_ storage.SeriesRef, lset labels.Labels, point, t int6
 	name := lset.Get(model.MetricNameLabel)
 	md := batch.Metadata{Name: cmp.Or(opts.MetricFamilyName, name), Metadata: opts.Metadata}
 	if point == 0 {
-		a.current.lset, a.current.md = lset, md
+		a.current.lset = lset
+		a.current.md = md
 		return 0, nil
 	}
 	s := &a.streams[point-1]
 	if !s.translated {
-		s.translated, s.t = true, t
+		s.translated = true
+		s.t = t
 		a.points++
 	}
 	a.describe(md)
@@ -233,7 +235,9 @@ func (a *appender) sender(it *item) batch.Sender {
 	from := s.sender()
 	from.Leads = s.several && !it.follows
 	if it.follows {
-		from.Role, from.Start, from.Kin = batch.Follows, 0, 0
+		from.Role = batch.Follows
+		from.Start = 0
+		from.Kin = 0
 	}
 	return from
 }

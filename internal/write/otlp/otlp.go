@@ -120,7 +120,8 @@ func translate(ctx context.Context, all pmetric.Metrics, app *appender) (first e
 		// The translator would fill the time between a resource's points with target_info. The appender picks the times.
 		LookbackDelta: math.MaxInt64,
 	}
-	converter, one := translator.NewPrometheusConverter(app), pmetric.NewMetrics()
+	converter := translator.NewPrometheusConverter(app)
+	one := pmetric.NewMetrics()
 	current := one.ResourceMetrics().AppendEmpty()
 	convert := func(resource pmetric.ResourceMetrics, o *origin) error {
 		invalid := app.prepare(resource, o)

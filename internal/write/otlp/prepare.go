@@ -70,7 +70,8 @@ func checkMetric(m pmetric.Metric) error {
 }
 
 func (a *appender) prepareMetric(m pmetric.Metric, o *origin) (err error) {
-	o.own, o.metric = "", m
+	o.own = ""
+	o.metric = m
 	switch m.Type() {
 	case pmetric.MetricTypeGauge:
 		err = preparePoints(m.Gauge().DataPoints().RemoveIf, o, a)

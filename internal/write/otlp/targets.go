@@ -74,11 +74,14 @@ func (ts *targets) originOf(resource pmetric.ResourceMetrics, withMarkers map[st
 	}
 	if failed {
 		t, failure = tried(known, t, at, markers), own.attributes
-		o.instance, o.process.mark = t.instance, t.mark
+		o.instance = t.instance
+		o.process.mark = t.mark
 		attributes.PutStr(serviceInstance, t.instance)
 	}
 	if up && t.failed != nil && len(t.failed) < len(t.attributes) && distance(at, t.last) < t.interval/2 {
-		t.twinned, t.failed, t.last = true, nil, at
+		t.twinned = true
+		t.failed = nil
+		t.last = at
 	}
 	t.scraped(at, failure)
 	known = append(slices.DeleteFunc(known, func(k *target) bool { return k == t }), t)
@@ -103,7 +106,9 @@ func (t *target) scraped(at int64, failed []uint32) {
 	} else {
 		t.interval = min(cmp.Or(t.interval, at-t.last), at-t.last)
 	}
-	t.last, t.failed, t.ended = at, failed, 0
+	t.last = at
+	t.failed = failed
+	t.ended = 0
 }
 
 // tried returns the target of a scrape that has failed at some time. bare is the one that has its attributes and no more.
@@ -151,7 +156,8 @@ func (t *target) hasOne(attribute uint32) bool {
 }
 
 func hashesOf(attributes pcommon.Map) (sorted, afterScheme []uint32) {
-	hashes, after := make([]uint32, 0, attributes.Len()), 0
+	hashes := make([]uint32, 0, attributes.Len())
+	after := 0
 	for name, value := range attributes.All() {
 		hashes = append(hashes, uint32(xxhash.Sum64String(name+"\x00"+value.AsString())))
 		if name == urlScheme || name == httpScheme {

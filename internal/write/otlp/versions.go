@@ -13,7 +13,8 @@ func dropOvertakenMarkers(all pmetric.Metrics) (dropped int) {
 	versions, several := map[string]string{}, map[string]bool{}
 	for _, resource := range all.ResourceMetrics().All() {
 		for _, metrics := range resource.ScopeMetrics().All() {
-			name, version := metrics.Scope().Name(), metrics.Scope().Version()
+			name := metrics.Scope().Name()
+			version := metrics.Scope().Version()
 			if before, ok := versions[name]; ok && before != version {
 				several[name] = true
 			}

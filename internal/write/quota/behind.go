@@ -26,7 +26,8 @@ func (c *SeriesCounts) countLate(asked map[group]int64) {
 		now := g.spans[0].newest
 		for _, s := range g.spans {
 			now = max(now, s.newest)
-			g.births, g.ends = append(g.births, moment{s.oldest, s.weight}), append(g.ends, moment{s.endsAt, s.weight})
+			g.births = append(g.births, moment{s.oldest, s.weight})
+			g.ends = append(g.ends, moment{s.endsAt, s.weight})
 		}
 		g.births.seal()
 		g.ends.seal()
@@ -74,7 +75,8 @@ func (c *SeriesCounts) noteEnded(g group, v store.Vitals) {
 
 // Judge returns why a new series, whose first sample is at t, cannot get in now, or 0 if it can.
 func (l *Ledger) Judge(lset labels.Labels, t int64) batch.Cause {
-	g, weight := groupOf(lset), store.Weight(lset)
+	g := groupOf(lset)
+	weight := store.Weight(lset)
 	l.countAt(g, t)
 	switch {
 	case l.fits(active, g, weight) && l.fits(resident, g, weight):
@@ -89,7 +91,8 @@ func (l *Ledger) Judge(lset labels.Labels, t int64) batch.Cause {
 func (l *Ledger) countAt(k group, t int64) {
 	if g := l.latest.late[k]; g != nil && g.aliveAt(t) > g.counted {
 		l.add(active, k, g.aliveAt(t)-g.counted)
-		g.counted, l.asked[k] = g.aliveAt(t), t
+		g.counted = g.aliveAt(t)
+		l.asked[k] = t
 	}
 }
 

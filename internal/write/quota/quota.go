@@ -130,7 +130,8 @@ func (l *Ledger) fits(m int, g group, weight int64) bool {
 
 // Admit counts a new series.
 func (l *Ledger) Admit(lset labels.Labels) {
-	g, weight := groupOf(lset), store.Weight(lset)
+	g := groupOf(lset)
+	weight := store.Weight(lset)
 	for m := range measures {
 		l.add(m, g, weight)
 	}

@@ -39,8 +39,10 @@ func (g group) compare(o group) int {
 
 // Restore is New with what Save returned. It ignores that if it is damaged, or for another limit.
 func Restore(limit int64, saved []byte) *Ledger {
-	r, l := wire.NewReader(saved), New(limit)
-	savedLimit, shards := r.Varint(), int(r.Uvarint())
+	r := wire.NewReader(saved)
+	l := New(limit)
+	savedLimit := r.Varint()
+	shards := int(r.Uvarint())
 	read := func() map[group]int64 {
 		numbers := map[group]int64{}
 		for n := r.Count(); n > 0 && r.Err() == nil; n-- {

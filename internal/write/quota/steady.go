@@ -45,7 +45,9 @@ func (l *Ledger) learnSteady(c *SeriesCounts) {
 		default:
 			tr.low = min(tr.low, size)
 			if !full && c.now.Sub(tr.grewAt) >= min(longestWait, 2*tr.grewAt.Sub(tr.seenAt)) && t.newborns <= t.size[resident]-size {
-				level, tr.high, tr.low = tr.low, size, size
+				level = tr.low
+				tr.high = size
+				tr.low = size
 			}
 		}
 		if _, refused := l.refused[g]; level > 0 && !refused {
@@ -54,5 +56,6 @@ func (l *Ledger) learnSteady(c *SeriesCounts) {
 		}
 		trends[g] = tr
 	}
-	l.trends, l.shards = trends, max(l.shards, c.shards)
+	l.trends = trends
+	l.shards = max(l.shards, c.shards)
 }

@@ -182,7 +182,8 @@ func (s *splitter) addSeries(ctx context.Context, series span) error {
 			if err := s.add(ctx, it); err != nil {
 				return err
 			}
-			it.rest, samples = nil, 0
+			it.rest = nil
+			samples = 0
 		}
 		samples++
 		it.rest, err = s.appendSmall(it.rest, f, !s.isExemplar(f))
@@ -195,12 +196,14 @@ func (s *splitter) addSeries(ctx context.Context, series span) error {
 }
 
 func (s *splitter) add(ctx context.Context, it item) error {
-	s.piece, s.size = append(s.piece, it), s.size+len(it.head)+len(it.rest)+int(unsafe.Sizeof(it))
+	s.piece = append(s.piece, it)
+	s.size = s.size + len(it.head) + len(it.rest) + int(unsafe.Sizeof(it))
 	if s.size < min(s.limit/8, maxPiece) {
 		return nil
 	}
 	piece := s.piece
-	s.piece, s.size = nil, 0
+	s.piece = nil
+	s.size = 0
 	return s.store(ctx, piece)
 }
 

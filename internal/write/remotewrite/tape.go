@@ -91,7 +91,8 @@ func (t *tape) turnPage() error {
 		p.lost, t.filed = t.file.Store(packed, p.at), t.filed+p.size
 	}
 	t.recent.Add(len(t.pages), t.last)
-	t.pages, t.last = append(t.pages, p), make([]byte, 0, pageBytes)
+	t.pages = append(t.pages, p)
+	t.last = make([]byte, 0, pageBytes)
 	return stopped(t.ctx)
 }
 

@@ -58,7 +58,8 @@ func (u *unsnapper) read(p []byte, past func(at int) ([]byte, error)) (n int, _ 
 			n += copy(p[n:], p[:n])
 		}
 	}
-	u.at, u.left = u.at+n, u.left-n
+	u.at = u.at + n
+	u.left = u.left - n
 	return n, nil
 }
 
@@ -88,6 +89,7 @@ func (u *unsnapper) nextElement() error {
 	case kind > 0 && back == 0, back > u.at, left > u.size-u.at:
 		return errNotSnappy
 	}
-	u.left, u.back = left, back
+	u.left = left
+	u.back = back
 	return nil
 }

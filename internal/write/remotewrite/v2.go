@@ -134,7 +134,8 @@ func (m *message) walkV2(req *route.Request, data []byte) (md description, err e
 		err = f.err()
 	}
 	if err == nil && (!valid || len(m.refs)%2 != 0) {
-		m.refs, err = m.refs[:0], route.ErrBadRefs
+		m.refs = m.refs[:0]
+		err = route.ErrBadRefs
 	}
 	return md, err
 }

@@ -26,10 +26,13 @@ func (n *Node) hear(p *peer, f *Frame) {
 		return
 	}
 	if f.Progress > p.out.progress && f.Want == p.out.stream {
-		p.out.progress, p.out.progressAt, p.hearsAt = f.Progress, n.awake, f.Sent
+		p.out.progress = f.Progress
+		p.out.progressAt = n.awake
+		p.hearsAt = f.Sent
 	}
 	if f.Echo > p.echoed {
-		p.echoed, p.hearsAt = f.Echo, f.Sent
+		p.echoed = f.Echo
+		p.hearsAt = f.Sent
 	}
 	was := n.alive(p)
 	if p.hearsAt != 0 && f.Sent >= p.hearsAt {

@@ -43,7 +43,8 @@ func (n *Node) Ask(id cluster.ShardID, since time.Duration, insist bool) {
 		switch a := &p.asking; {
 		case p.lease.asked() > since:
 		case insist || a.sent == 0 || a.sent <= p.lease.asked():
-			a.due, p.urgent = true, true
+			a.due = true
+			p.urgent = true
 		case a.sent <= since:
 			a.again = true
 		}
@@ -53,6 +54,7 @@ func (n *Node) Ask(id cluster.ShardID, since time.Duration, insist bool) {
 // askAgain follows the renewal of a peer's lease.
 func (p *peer) askAgain() {
 	if a := &p.asking; a.again && a.sent <= p.lease.asked() {
-		a.due, p.urgent = true, true
+		a.due = true
+		p.urgent = true
 	}
 }

@@ -36,7 +36,9 @@ func (n *Node) measure(p *peer, f *Frame, whole bool) {
 		*d = delay{sent: f.Sent, echo: f.Echo, at: n.now, lastAt: d.lastAt, cloggedAt: d.cloggedAt}
 		return
 	}
-	d.out, d.in, d.lastAt = f.Sent-d.sent-(f.Echo-d.echo), n.now-d.at-(f.Sent-d.sent), n.awake
+	d.out = f.Sent - d.sent - (f.Echo - d.echo)
+	d.in = n.now - d.at - (f.Sent - d.sent)
+	d.lastAt = n.awake
 	if d.firstAt == 0 {
 		d.firstAt = n.awake
 	}

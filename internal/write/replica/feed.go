@@ -67,7 +67,8 @@ func (l *link) sendEntries(entries []Entry) {
 	for i := range entries {
 		e := &entries[i]
 		l.send(Message{Kind: KindEntry, Pos: e.Pos, N: l.shard.commit, Data: e.Data})
-		l.feed.sent, l.feed.commit = e.Pos.Index, min(l.shard.commit, e.Pos.Index)
+		l.feed.sent = e.Pos.Index
+		l.feed.commit = min(l.shard.commit, e.Pos.Index)
 		l.peer.out.sent += cost(e.Data)
 	}
 }
@@ -77,7 +78,8 @@ func (n *Node) onAck(l *link, index uint64) {
 	if f.request == 0 || index > f.sent {
 		return
 	}
-	f.acked, f.heard = index, true
+	f.acked = index
+	f.heard = true
 	l.comeback.behind = l.comeback.behind && index < f.target
 	if s.lead == nil {
 		return
@@ -114,7 +116,8 @@ func (n *Node) gauge(p *peer) {
 	out := &p.out
 	p.pressed = p.behind || n.awake-out.markedAt > keepsUpWithin || slices.ContainsFunc(p.links, (*link).replaying)
 	if out.drained >= out.marked {
-		out.marked, out.markedAt = out.sent, n.awake
+		out.marked = out.sent
+		out.markedAt = n.awake
 	}
 }
 

@@ -65,7 +65,8 @@ func (n *Node) startCopy(s *shard, from *link) {
 		return
 	}
 	n.distrust(s)
-	s.copying, s.stored = true, true
+	s.copying = true
+	s.stored = true
 	n.publishPermit(s)
 	n.tell(s)
 	n.env.Copy(s.id, from.peer.id)
@@ -92,7 +93,8 @@ func (n *Node) onAnswer(l *link, m *Message) {
 	n.touch(s)
 	switch {
 	case m.Kind == KindStream:
-		s.pull.streaming, s.pull.target = true, m.Pos.Index
+		s.pull.streaming = true
+		s.pull.target = m.Pos.Index
 		if s.applied {
 			l.send(Message{Kind: KindAck, N: s.done})
 		} else {
@@ -105,7 +107,8 @@ func (n *Node) onAnswer(l *link, m *Message) {
 	case !s.trusted && s.precious() && ((m.Kind == KindCut && s.lacks(m.Pos)) || (m.Kind == KindCopy && s.contradicts(m.Pos))):
 		s.forked = true
 	default:
-		s.pull.streaming, s.pull.needsCopy = false, true
+		s.pull.streaming = false
+		s.pull.needsCopy = true
 	}
 }
 
@@ -117,7 +120,8 @@ func (n *Node) cut(s *shard, hint cluster.Position) bool {
 	}
 	n.enqueue(s)
 	if t := &s.task; keep.Index < t.After.Index {
-		t.After, t.Entries = keep, nil
+		t.After = keep
+		t.Entries = nil
 	} else {
 		t.Entries = t.Entries[:keep.Index-t.After.Index]
 	}

@@ -20,7 +20,8 @@ func (f *Found) Add(prev cluster.Position, epoch uint32, commit uint64) bool {
 	case f.Log.Contains(prev):
 		f.Log.Cut(prev.Index)
 	case prev.Index <= f.Checkpoint.Index: // older records were trimmed, or a copy replaced them
-		f.Log, f.Commit = HistoryAt(prev), 0
+		f.Log = HistoryAt(prev)
+		f.Commit = 0
 	default:
 		f.Doubtful = true
 		return false
@@ -34,7 +35,8 @@ func (f *Found) Add(prev cluster.Position, epoch uint32, commit uint64) bool {
 func (f *Found) Anchor() bool {
 	meets := f.Log.Contains(f.Checkpoint) && !f.Broken
 	if !meets {
-		f.Log, f.Commit = HistoryAt(f.Checkpoint), 0
+		f.Log = HistoryAt(f.Checkpoint)
+		f.Commit = 0
 	}
 	f.Commit = max(f.Commit, f.Checkpoint.Index)
 	return meets

@@ -120,7 +120,8 @@ func (n *Node) adoptLongest(s *shard) {
 	lead := s.lead
 	if l := lead.longer; l != nil {
 		if (s.pull.streaming && s.log.last.Index >= s.pull.target) || !n.offers(l) {
-			lead.longer, lead.serving = nil, true
+			lead.longer = nil
+			lead.serving = true
 		}
 		return
 	}
@@ -131,7 +132,8 @@ func (n *Node) adoptLongest(s *shard) {
 			return
 		}
 		if l.member && n.offers(l) && l.heard.last.Index > best.Index && l.heard.last.Epoch >= best.Epoch {
-			best, lead.longer = l.heard.last, l
+			best = l.heard.last
+			lead.longer = l
 		}
 	}
 	lead.serving = lead.longer == nil
@@ -163,7 +165,8 @@ func (n *Node) advanceCommit(s *shard) {
 	if s.commit < s.lead.opening && (len(s.view.Dropped) > 0 || s.baseless()) {
 		n.touch(s) // the next view can forget the dropped members, and name a commit
 	}
-	s.commit, s.stalled = index, false
+	s.commit = index
+	s.stalled = false
 	count := 0
 	for count < len(s.writes) && s.writes[count].index != 0 && s.writes[count].index <= index {
 		count++

@@ -31,7 +31,9 @@ func (n *Node) feel(p *peer, f *Frame) {
 	if !f.First && transit-r.transit >= lateBy && n.now-n.lastTick < TickEvery+lateBy {
 		r.lateUntil = n.awake + roughFor
 	}
-	r.transit, r.outward, r.misses = transit, f.Late, f.Misses
+	r.transit = transit
+	r.outward = f.Late
+	r.misses = f.Misses
 }
 
 func (n *Node) comesLate(p *peer) bool { return n.awake < p.rough.lateUntil }

@@ -107,7 +107,8 @@ func New(cfg Config) *Node {
 		noop: new(batch.Builder).Append(nil), now: cfg.Env.Now(),
 		byName: map[cluster.ID]*peer{}, givenUp: map[cluster.ID]time.Duration{},
 	}
-	n.started, n.lastTick = n.now, n.now
+	n.started = n.now
+	n.lastTick = n.now
 	for _, f := range cfg.Found {
 		s := n.shard(f.Shard)
 		s.log, s.commit, s.doubtful, s.broken, s.stored = f.Log, f.Commit, f.Doubtful, f.Broken, true
@@ -126,7 +127,8 @@ func (n *Node) SetMap(m *cluster.Map) {
 			n.touchAll(p)
 		}
 	}
-	n.now, n.m = n.env.Now(), m
+	n.now = n.env.Now()
+	n.m = m
 	n.noteWriteOffs()
 	large := m.Large()
 	for i := range m.Shards {
@@ -167,7 +169,8 @@ func (n *Node) Tick() {
 // Damaged says that a shard's files are partly unreadable. It is replaced as soon as another member can do without it.
 func (n *Node) Damaged(id cluster.ShardID) {
 	if s := n.find(id); s != nil && s.stored && !s.copying {
-		n.now, s.damaged = n.env.Now(), true
+		n.now = n.env.Now()
+		s.damaged = true
 		n.touch(s)
 		n.reviewDirty()
 	}

@@ -27,14 +27,16 @@ type pace struct {
 }
 
 func (p *pace) note(took, now time.Duration) {
-	p.usual, p.at = p.usual+(min(took, stallAfter)-p.usual)/8, now
+	p.usual = p.usual + (min(took, stallAfter)-p.usual)/8
+	p.at = now
 	p.long++
 	if took < stallAfter/2 {
 		p.long = 0
 	}
 	switch {
 	case p.usual < slowPace/2, p.usual < slowPace && !p.slow:
-		p.since, p.slow = 0, false
+		p.since = 0
+		p.slow = false
 	case p.long >= longRun, p.since != 0 && now-p.since >= slowFor:
 		p.slow = true
 	case p.since == 0:

@@ -80,7 +80,8 @@ func (n *Node) choosePeers() {
 			p.active = p.active || l.near
 		}
 		if p.active && !was {
-			p.heardAt, p.urgent = n.awake, true
+			p.heardAt = n.awake
+			p.urgent = true
 		}
 	}
 }
@@ -125,7 +126,9 @@ func (n *Node) Flush() {
 		if p.asking.due {
 			p.asking = asking{sent: p.lastSent}
 		}
-		p.urgent, p.out.first, p.out.messages = false, false, p.out.messages[:0]
+		p.urgent = false
+		p.out.first = false
+		p.out.messages = p.out.messages[:0]
 	}
 }
 
@@ -150,7 +153,10 @@ func (n *Node) Receive(f *Frame) {
 	if f.Unfit != p.unfit {
 		n.touchAll(p)
 	}
-	p.unfit, p.behind, p.pace, p.slow = f.Unfit, f.Behind, f.Pace, f.Slow
+	p.unfit = f.Unfit
+	p.behind = f.Behind
+	p.pace = f.Pace
+	p.slow = f.Slow
 	n.hear(p, f)
 	n.measure(p, f, true)
 	n.feel(p, f)
@@ -181,20 +187,27 @@ func (n *Node) touchAll(p *peer) {
 func (n *Node) greet(p *peer, f *Frame) {
 	n.note(&p.presence, f.Boot != p.boot, f.Leaving)
 	if f.Boot != p.boot {
-		p.boot, p.echo, p.grant, p.out.stream, p.out.messages = f.Boot, 0, 0, 0, nil
-		p.hearsAt, p.delay.echo = 0, 0
+		p.boot = f.Boot
+		p.echo = 0
+		p.grant = 0
+		p.out.stream = 0
+		p.out.messages = nil
+		p.hearsAt = 0
+		p.delay.echo = 0
 		n.reopen(p)
 		n.forget(p)
 	}
 	p.echo = max(p.echo, f.Sent)
 	if f.Sent > p.grant && n.mayGrant(p) {
 		p.urgent = p.urgent || f.Asks || p.grant == 0 || n.now-p.granted > lapseAfter // it has no lease, or soon will not
-		p.grant, p.granted = f.Sent, n.now
+		p.grant = f.Sent
+		p.granted = n.now
 	}
 	if f.ToBoot != n.boot {
 		p.urgent = true
 	} else if f.Want > p.out.stream {
-		p.out, p.urgent = outbound{stream: f.Want, first: true, seq: p.out.seq, markedAt: n.awake}, true
+		p.out = outbound{stream: f.Want, first: true, seq: p.out.seq, markedAt: n.awake}
+		p.urgent = true
 		for _, l := range p.links {
 			l.told = state{}
 			n.hangUp(l)
@@ -209,7 +222,8 @@ func (n *Node) inOrder(p *peer, f *Frame) bool {
 	case f.ToBoot != n.boot || f.Stream != in.want || (in.open && f.Seq < in.next):
 		return false
 	case !in.open && f.First, in.open && !f.First && f.Seq == in.next:
-		in.open, in.next = true, f.Seq+1
+		in.open = true
+		in.next = f.Seq + 1
 		return true
 	}
 	n.reopen(p)

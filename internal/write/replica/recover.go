@@ -24,7 +24,9 @@ func (s *shard) baseless() bool { return s.view.Fresh || s.view.Base == cluster.
 // data, so the best of two intact logs, or of all, holds everything that has committed. After a loss any one may be the best.
 func (n *Node) mayRecover(s *shard) bool {
 	// Entries that are still on their way to the store do not count: once trusted, we would answer without them.
-	intact, missing, best := 0, false, s.reachesBase() && !s.queued && !s.inWork
+	intact := 0
+	missing := false
+	best := s.reachesBase() && !s.queued && !s.inWork
 	if s.intact() {
 		intact++
 	}

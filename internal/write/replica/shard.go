@@ -171,13 +171,15 @@ func (n *Node) enter(s *shard, v cluster.View) {
 		s.ledSince = n.awake
 	}
 	s.view, s.member = v, v.Has(n.id)
-	s.adoptedAt, s.troubleSince = n.awake, n.awake
+	s.adoptedAt = n.awake
+	s.troubleSince = n.awake
 	s.trusted = v.Token(n.id) == s.token
 	s.forked = !s.trusted && (s.forked || (s.precious() && s.contradicts(v.Base)))
 	s.doubtful = s.doubtful || (v.Epoch > 0 && !s.reachesBase()) // part of a peer's log will not make it intact
 	s.lead = nil
 	for _, l := range s.links {
-		l.awaited, l.proposed = false, false
+		l.awaited = false
+		l.proposed = false
 		n.hangUp(l)
 	}
 	if s.trusted && v.Primary == n.id {
@@ -190,7 +192,8 @@ func (n *Node) enter(s *shard, v cluster.View) {
 // distrust gives up all that rested on our copy being whole.
 func (n *Node) distrust(s *shard) {
 	s.token++
-	s.trusted, s.lead = false, nil
+	s.trusted = false
+	s.lead = nil
 	for _, l := range s.links {
 		l.awaited = false
 		n.hangUp(l)
@@ -315,6 +318,8 @@ func flag(f Flags, on bool) Flags {
 func (n *Node) replaceLog(s *shard, pos cluster.Position) {
 	n.distrust(s)
 	s.log, s.commit, s.applied = HistoryAt(pos), pos.Index, false
-	s.damaged, s.broken, s.forked = false, false, false
+	s.damaged = false
+	s.broken = false
+	s.forked = false
 	s.edition++
 }

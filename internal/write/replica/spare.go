@@ -53,7 +53,8 @@ func (n *Node) Discard(id cluster.ShardID, whole uint32) {
 	if s := n.find(id); s.outside() && s.view.Epoch == whole && n.unwanted(s) {
 		n.replaceLog(s, cluster.Position{})
 		n.enqueue(s)
-		s.task.Drop, s.stored = true, false
+		s.task.Drop = true
+		s.stored = false
 	}
 }
 

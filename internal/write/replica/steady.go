@@ -35,14 +35,18 @@ func (n *Node) note(p *presence, restarted, leaving bool) {
 	case restarted && p.leaving:
 		p.began = n.now
 	case restarted:
-		p.began, p.heardAt, p.grantAt = n.now, n.now+steadyFor, n.now+grantAfterRestart
+		p.began = n.now
+		p.heardAt = n.now + steadyFor
+		p.grantAt = n.now + grantAfterRestart
 		copy(p.starts[1:], p.starts[:])
 		p.starts[0] = n.now
 	case n.awake-p.lastRun > lapseAfter:
 		p.heardAt = n.now + steadyFor
 		p.grantAt = max(p.grantAt, p.heardAt)
 	}
-	p.lastAt, p.lastRun, p.leaving = n.now, n.awake, leaving
+	p.lastAt = n.now
+	p.lastRun = n.awake
+	p.leaving = leaving
 }
 
 // mayGrant reports whether to renew a peer's lease. One that does not hear us could not use it, and we would have to outwait it.
@@ -80,7 +84,8 @@ func (n *Node) noteToken(c *comeback, token uint64) {
 		if !n.recent(c) {
 			c.first = n.awake
 		}
-		c.behind, c.last = true, n.awake
+		c.behind = true
+		c.last = n.awake
 	}
 	c.token = token
 }

@@ -14,7 +14,8 @@ func (n *Node) HasProposals() bool { return n.wishing }
 // Proposals returns the views that this node wants now. A proposal is safe however late it reaches the controller. It
 // is made again until the map changes, so the caller need not remember those that failed.
 func (n *Node) Proposals() []cluster.Proposal {
-	n.now, n.wishing = n.env.Now(), false
+	n.now = n.env.Now()
+	n.wishing = false
 	var out []cluster.Proposal
 	for _, s := range n.shards {
 		if !s.wishing {
@@ -73,7 +74,8 @@ func (n *Node) propose(s *shard, c change) cluster.View {
 	if s.view.Fresh {
 		v.LastFresh = s.view.Epoch
 	}
-	v.InSync, v.Tokens = []cluster.ID{n.id}, []uint64{s.token}
+	v.InSync = []cluster.ID{n.id}
+	v.Tokens = []uint64{s.token}
 	for _, l := range s.links {
 		founds := s.view.Epoch == 0 && l.wanted && n.offers(l)
 		if c.drop.Has(l.peer.id) || (!l.member && !founds && !l.joins()) {
@@ -84,7 +86,8 @@ func (n *Node) propose(s *shard, c change) cluster.View {
 			token = l.heard.token
 		}
 		l.proposed = l.proposed || l.joins()
-		v.InSync, v.Tokens = append(v.InSync, l.peer.id), append(v.Tokens, token)
+		v.InSync = append(v.InSync, l.peer.id)
+		v.Tokens = append(v.Tokens, token)
 	}
 	v.Dropped, v.Slack = append(n.unfenced(s), c.drop...), max(0, s.slack()-len(c.drop))
 	switch same := len(v.InSync) == len(s.view.InSync)-len(c.drop); {

@@ -67,7 +67,8 @@ type drain struct {
 // enqueue gives a shard a task in the next Work.
 func (n *Node) enqueue(s *shard) {
 	if !s.queued {
-		s.queued, s.task = true, Task{Shard: s.id, After: s.log.last}
+		s.queued = true
+		s.task = Task{Shard: s.id, After: s.log.last}
 		n.queued = append(n.queued, s)
 	}
 	s.stored = true
@@ -117,8 +118,12 @@ func (n *Node) TakeWork() *Work {
 	w := &Work{Tasks: make([]Task, 0, len(n.queued))}
 	for _, s := range n.queued {
 		if !s.heldBack() {
-			s.task.Commit, s.task.edition = s.commit, s.edition
-			w.Tasks, s.task, s.queued, s.inWork = append(w.Tasks, s.task), Task{}, false, true
+			s.task.Commit = s.commit
+			s.task.edition = s.edition
+			w.Tasks = append(w.Tasks, s.task)
+			s.task = Task{}
+			s.queued = false
+			s.inWork = true
 		}
 	}
 	n.queued = slices.DeleteFunc(n.queued, func(s *shard) bool { return !s.queued })
@@ -147,10 +152,12 @@ func (n *Node) Progress() { n.workSince = n.awake }
 
 // Finish says that a Work is done: what it appended is durable, and readers of the store see what it applied.
 func (n *Node) Finish(w *Work) {
-	n.now, n.working = n.env.Now(), false
+	n.now = n.env.Now()
+	n.working = false
 	for _, d := range w.drains {
 		if in := &d.peer.in; in.want == d.stream {
-			in.drained, d.peer.urgent = d.bytes, true
+			in.drained = d.bytes
+			d.peer.urgent = true
 		}
 	}
 	for i := range w.Tasks {
@@ -197,7 +204,8 @@ func (n *Node) finishTask(t *Task) {
 	if t.edition != s.edition || (t.Drop && len(t.Entries) == 0) {
 		return
 	}
-	s.applied, s.done = true, t.After.Index+uint64(len(t.Entries))
+	s.applied = true
+	s.done = t.After.Index + uint64(len(t.Entries))
 	if !s.member && !n.outpaced(s) { // a slow disk gets no nearer to joining
 		n.replayed += int64(len(t.Entries))
 	}
@@ -212,7 +220,9 @@ func (n *Node) finishTask(t *Task) {
 // breakShard forgets the log of a shard that has no task in progress, so that it waits for a copy.
 func (n *Node) breakShard(s *shard) {
 	n.replaceLog(s, cluster.Position{})
-	s.broken, s.queued, s.task = true, false, Task{}
+	s.broken = true
+	s.queued = false
+	s.task = Task{}
 	n.queued = slices.DeleteFunc(n.queued, func(q *shard) bool { return q == s })
 }
 

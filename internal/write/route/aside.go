@@ -57,7 +57,8 @@ func (r *Request) overdraw(size int64) error {
 	if w.overdraft.Acquire(ctx, more) != nil {
 		return errNoMemory
 	}
-	r.overdrawn, r.reserved = more, r.reserved+more
+	r.overdrawn = more
+	r.reserved = r.reserved + more
 	w.metrics.held.Add(float64(more))
 	return nil
 }

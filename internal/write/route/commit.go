@@ -79,7 +79,9 @@ func (r *Request) locate() {
 	for i := range r.floats {
 		f := &r.floats[i]
 		s := &r.series[f.series]
-		f.shard, f.ref, r.labelled = s.shard, s.ref, r.labelled || s.replica != 0
+		f.shard = s.shard
+		f.ref = s.ref
+		r.labelled = r.labelled || s.replica != 0
 	}
 }
 
@@ -111,7 +113,8 @@ func (r *Request) remember() {
 	for _, d := range r.descriptions {
 		r.w.noteDescribed(d)
 	}
-	r.defines, r.descriptions = nil, nil
+	r.defines = nil
+	r.descriptions = nil
 }
 
 // settle counts the samples that were stored or rejected, and leaves in the
@@ -127,7 +130,8 @@ func (r *Request) settle(written *Written) {
 		if x.Cause == batch.Standby || (x.Cause == batch.Overdue && r.leavesHeld) {
 			written.Standby++
 		} else if x.Cause == batch.Guessed {
-			written.Standby, written.Guessed = written.Standby+1, written.Guessed+1
+			written.Standby = written.Standby + 1
+			written.Guessed = written.Guessed + 1
 		} else if x.Cause == batch.MayRepeat {
 			written.MayRepeat++
 		} else if x.Histogram {
@@ -142,7 +146,9 @@ func (r *Request) settle(written *Written) {
 			}
 		}
 	}
-	r.floats, r.histograms, r.rejects = append(r.floats[:0], floats...), histograms, r.rejects[:0]
+	r.floats = append(r.floats[:0], floats...)
+	r.histograms = histograms
+	r.rejects = r.rejects[:0]
 }
 
 // again handles one sample that a shard did not store, and reports whether to

@@ -119,7 +119,8 @@ func (w *Writer) deliver(r *writeBatch, phased bool) {
 func (d *delivery) send(phased bool) <-chan struct{} {
 	d.fenced = false
 	changed := d.cfg.Source.Changed()
-	m, now := d.cfg.Source.Map(), time.Now()
+	m := d.cfg.Source.Map()
+	now := time.Now()
 	calls, detours := map[string]*call{}, d.detours.current()
 	for id := range d.round.pending.all() {
 		a, epoch := &d.round.parcel(id).attempt, m.Shards[id].View.Epoch
@@ -137,7 +138,8 @@ func (d *delivery) send(phased bool) <-chan struct{} {
 			c = &call{to: primary, via: via}
 			calls[primary.Address] = c
 		}
-		c.shards, c.attempts = append(c.shards, id), append(c.attempts, a.number)
+		c.shards = append(c.shards, id)
+		c.attempts = append(c.attempts, a.number)
 	}
 	d.mu.Lock()
 	d.inFlight += len(calls)
@@ -180,7 +182,8 @@ func (d *delivery) arrive(c *call, reply []byte, err error) {
 func (d *delivery) receiveAll(slow bool) {
 	d.mu.Lock()
 	replies := d.replies
-	d.replies, d.slow = nil, d.slow || slow
+	d.replies = nil
+	d.slow = d.slow || slow
 	d.mu.Unlock()
 	for _, c := range replies {
 		if c.err == nil {

@@ -34,7 +34,8 @@ func (d *detours) watch(addr string) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.watched == nil {
-		d.via, d.watched = map[string]string{}, map[string]bool{}
+		d.via = map[string]string{}
+		d.watched = map[string]bool{}
 	}
 	was := d.watched[addr]
 	d.watched[addr] = true

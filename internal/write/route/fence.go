@@ -116,7 +116,9 @@ var errBarredTogether = errors.New("a deletion bars one of the requests of a rou
 // exchangeAlone sends the request again in a round of its own, under the fences that it began with. So it is judged by its own
 // series and its own age.
 func (r *Request) exchangeAlone() error {
-	r.parts, r.failure, r.rejects = 1, nil, r.rejects[:0]
+	r.parts = 1
+	r.failure = nil
+	r.rejects = r.rejects[:0]
 	r.w.runRound([]part{r.whole()}, false)
 	return <-r.done
 }

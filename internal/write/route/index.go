@@ -56,7 +56,8 @@ func (s *stripe) seek(slot uint64) int {
 }
 
 func (x *keyIndex) add(k Key, pos uint32) {
-	s, slot := x.stripe(k), slotOf(k, pos)
+	s := x.stripe(k)
+	slot := slotOf(k, pos)
 	if s.used >= len(s.slots)*3/4 {
 		s.resize()
 	}

@@ -50,7 +50,8 @@ func (r *Request) announce() error {
 	if b == nil {
 		b = &bulletin{pods: map[placement.Pod]bool{}, done: make(chan struct{})}
 		go r.w.publish(b, n.last) // which ends when the Writer closes
-		n.next, n.last = b, b
+		n.next = b
+		n.last = b
 	}
 	for _, p := range pods {
 		b.pods[p] = true

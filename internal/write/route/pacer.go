@@ -71,7 +71,8 @@ func (p *pacer) submitWhole(r *Request, m *cluster.Map) {
 	p.bulk = p.bulk || r.size >= bulkRequest
 	p.expected = max(p.expected, p.traffic.active)
 
-	now, tick := time.Now(), maxTick
+	now := time.Now()
+	tick := maxTick
 	if p.bulk {
 		tick = bulkTick
 	}
@@ -119,6 +120,9 @@ func (p *pacer) departLocked(now time.Time) {
 	}
 	p.phases.depart(p.waiting, false)
 	p.traffic.rounds++
-	p.expected, p.departed = len(p.waiting), now
-	p.waiting, p.size, p.bulk = nil, 0, false
+	p.expected = len(p.waiting)
+	p.departed = now
+	p.waiting = nil
+	p.size = 0
+	p.bulk = false
 }

@@ -54,7 +54,9 @@ func oddID(hash uint32) uint32 { return max(hash|1, batch.History+2) }
 func (r *Request) From(o Origin) {
 	r.keepLabel = o.KeepLabel
 	if o.History {
-		r.replica, r.source, r.interval = batch.History, o.Source, o.Interval
+		r.replica = batch.History
+		r.source = o.Source
+		r.interval = o.Interval
 	} else if o.Replica != "" {
 		r.replica = replicaID(o.Pair, o.Replica)
 	}
@@ -72,7 +74,9 @@ func (r *Request) sender(s *series) batch.Sender {
 	if from.Exclusive() {
 		return r.exclusiveSender(s)
 	} else if replica != 0 {
-		from.Patient, from.Replaying, from.Eager = r.patient, r.replaying, r.eager
+		from.Patient = r.patient
+		from.Replaying = r.replaying
+		from.Eager = r.eager
 	}
 	return from
 }
@@ -140,7 +144,8 @@ func (r *Request) awaitOthers(round time.Duration) {
 	case r.waited != 0 && r.patient && !r.leavesHeld: // the writer came, and is worth a whole wait again
 		g.began.Remove(r.waited)
 	}
-	r.overdue, r.alone = 0, 0
+	r.overdue = 0
+	r.alone = 0
 	if waits {
 		pulse.Sleep(r.w.ctx, overdueRetry)
 	}

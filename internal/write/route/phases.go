@@ -34,7 +34,8 @@ func (p *phases) submit(r *Request, plan *phasePlan) bool {
 	now := time.Now()
 	current := now.UnixNano() / int64(phaseLength)
 	if tick := current / cluster.WritePhases; tick != p.tick {
-		p.tick, p.size = tick, 0
+		p.tick = tick
+		p.size = 0
 	}
 	p.size += r.size
 	if p.closed || p.size > largeTick {
@@ -95,7 +96,8 @@ func (p *phases) departLocked(phase int) {
 func (p *phases) close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.closed, p.due = true, 0
+	p.closed = true
+	p.due = 0
 	if p.timer != nil {
 		p.timer.Stop()
 	}

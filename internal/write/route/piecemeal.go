@@ -51,7 +51,8 @@ func (w *Writer) deletePiecemeal(ctx context.Context, d batch.Deletion, whole *e
 	waitUntil := time.Now().Add(roomReturns)
 	for misfits := 0; len(todo) > 0; {
 		p, m := todo[0], w.cfg.Source.Map()
-		d.MinT, d.MaxT = p.minT, p.maxT
+		d.MinT = p.minT
+		d.MaxT = p.maxT
 		entry, e := whole.left[p.shard], *whole
 		entry.Data, e.left, e.light = d.Append(nil), map[cluster.ShardID]*batch.Entry{p.shard: entry}, map[cluster.ShardID]bool{}
 		err := w.prepareDeletion(ctx, m, &e)
@@ -60,9 +61,11 @@ func (w *Writer) deletePiecemeal(ctx context.Context, d batch.Deletion, whole *e
 		}
 		switch halves := p.halves(m.Floor, w.cfg.Now().UnixMilli()); {
 		case err == nil:
-			todo, whole.openUntil = todo[1:], e.openUntil
+			todo = todo[1:]
+			whole.openUntil = e.openUntil
 			if !e.light[p.shard] {
-				waitUntil, misfits = time.Now().Add(roomReturns), 0
+				waitUntil = time.Now().Add(roomReturns)
+				misfits = 0
 			}
 		case !errors.Is(err, errNoRoom):
 			return err

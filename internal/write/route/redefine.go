@@ -27,7 +27,8 @@ func (r *Request) defineAgain() error {
 
 // resume takes the postponed samples back.
 func (r *Request) resume() {
-	r.floats, r.histograms = append(r.floats, r.postponed.floats...), append(r.histograms, r.postponed.histograms...)
+	r.floats = append(r.floats, r.postponed.floats...)
+	r.histograms = append(r.histograms, r.postponed.histograms...)
 	r.postponed = postponed{}
 }
 

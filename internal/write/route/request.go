@@ -185,8 +185,12 @@ var (
 )
 
 func (r *Request) begin(w *Writer, m *cluster.Map, reserved int64, since Moment, deadline time.Time) {
-	r.w, r.layout, r.reserved, r.deadline = w, m, reserved, deadline
-	r.fences, r.began = since.fences, since.at
+	r.w = w
+	r.layout = m
+	r.reserved = reserved
+	r.deadline = deadline
+	r.fences = since.fences
+	r.began = since.at
 	// The map's clock never runs ahead of the machines', so it corrects a gateway whose own is behind.
 	now := w.cfg.Now().UnixMilli()
 	r.newest, r.behind = max(now, m.Clock)+MaxAhead.Milliseconds(), now < m.Clock-time.Minute.Milliseconds()

@@ -16,7 +16,8 @@ func (r *Request) Resolve(body Body) error {
 		return errSlowClock
 	}
 	r.dropUnused()
-	r.body, r.decoded = body, len(r.floats)
+	r.body = body
+	r.decoded = len(r.floats)
 	r.streams.body, _ = body.(ExclusiveBody)
 	r.rejectOvertaking()
 	if r.keepLabel { // the same bytes then name another series

@@ -185,7 +185,8 @@ func (r *writeBatch) commit(id cluster.ShardID, res *batch.Result) error {
 	for i, from := range p.defines {
 		if req := r.parts[from.part].Request; req != nil {
 			s := &req.series[from.index]
-			s.ref, s.unlisted = res.Refs[i], res.Unlisted
+			s.ref = res.Refs[i]
+			s.unlisted = res.Unlisted
 		}
 	}
 	for _, x := range res.Rejects {
@@ -193,7 +194,8 @@ func (r *writeBatch) commit(id cluster.ShardID, res *batch.Result) error {
 		if req := r.parts[from.part].Request; req != nil {
 			x.Index = int(from.index)
 			req.mu.Lock()
-			req.rejects, req.limit = append(req.rejects, x), max(req.limit, res.Limit)
+			req.rejects = append(req.rejects, x)
+			req.limit = max(req.limit, res.Limit)
 			req.mu.Unlock()
 		}
 	}
@@ -214,8 +216,11 @@ func (r *writeBatch) dropAll() {
 func (r *writeBatch) drop(id cluster.ShardID) {
 	p := r.parcel(id)
 	p.builder.Reset()
-	p.floats, p.histograms, p.defines = p.floats[:0], p.histograms[:0], p.defines[:0]
-	p.entry, p.attempt = nil, attempt{}
+	p.floats = p.floats[:0]
+	p.histograms = p.histograms[:0]
+	p.defines = p.defines[:0]
+	p.entry = nil
+	p.attempt = attempt{}
 	r.parcels[id], r.spare = nil, append(r.spare, p)
 	r.pending.remove(id)
 }

@@ -64,7 +64,8 @@ func (s *Scratch) call(do func(spoolFile) error) error {
 	}()
 	select {
 	case <-done:
-		s.file, s.err = file, err
+		s.file = file
+		s.err = err
 	case <-time.After(scratchTimeout):
 		s.err = errSpoolHung
 		s.w.hungCalls.Add(1)

@@ -118,7 +118,8 @@ func (l *uploadQueue) moveLocked(a *arrival, buffer []byte) (err error) {
 	}
 	a.file = file
 	if err == nil {
-		a.filed, s.used = at+size, s.used+size
+		a.filed = at + size
+		s.used = s.used + size
 		l.freeLocked(a, n)
 	}
 	return err

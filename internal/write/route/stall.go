@@ -48,7 +48,8 @@ func (w *Watched) Read(p []byte) (int, error) {
 	took := time.Since(w.reading)
 	w.waited, w.inAll, w.reading, w.got = w.waited+took, w.inAll+took, time.Time{}, w.got+int64(n)
 	if w.got-w.mark > w.mark/stallPart {
-		w.waited, w.mark = 0, w.got
+		w.waited = 0
+		w.mark = w.got
 	}
 	if w.cut {
 		return 0, errStalled

@@ -100,7 +100,8 @@ func (r *Request) exclusiveSender(s *series) batch.Sender {
 	from := r.streams.body.Sender(s.token)
 	st := r.streams.standings[s.token]
 	// 0.2.0 gave each process of such a stream a series of its own, which it keeps.
-	from.Past, from.Leads = st.past, from.Leads || st.distance == OfStream
+	from.Past = st.past
+	from.Leads = from.Leads || st.distance == OfStream
 	return from
 }
 
@@ -143,7 +144,8 @@ func (r *Request) releaseFollowers() {
 		if lead.distance != Plain {
 			r.setApart(s, lead.distance)
 		}
-		s.unsent, r.floats = false, append(r.floats, f)
+		s.unsent = false
+		r.floats = append(r.floats, f)
 	}
 	r.streams.followers = nil
 }
@@ -152,9 +154,14 @@ func (r *Request) releaseFollowers() {
 // whether those that should follow it would.
 func (r *Request) seekPasts() error {
 	floats, histograms, known, body := r.floats, r.histograms, len(r.series), r.streams.body
-	r.floats, r.histograms, r.streams.seeks = nil, nil, nil
+	r.floats = nil
+	r.histograms = nil
+	r.streams.seeks = nil
 	defer func() {
-		r.floats, r.histograms, r.series, r.rejects = floats, histograms, r.series[:known], r.rejects[:0]
+		r.floats = floats
+		r.histograms = histograms
+		r.series = r.series[:known]
+		r.rejects = r.rejects[:0]
 	}()
 
 	leads := map[uint32]bool{}

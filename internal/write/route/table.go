@@ -176,7 +176,8 @@ func (t *table) put(list ...series) {
 func (t *table) take() uint32 {
 	if t.tail%pageLen == 0 {
 		if len(t.free) == 0 {
-			t.free, t.pages = append(t.free, uint32(len(t.pages))), append(t.pages, nil)
+			t.free = append(t.free, uint32(len(t.pages)))
+			t.pages = append(t.pages, nil)
 		}
 		n := t.free[len(t.free)-1]
 		t.free, t.pages[n], t.tail = t.free[:len(t.free)-1], new(page), n*pageLen
@@ -188,7 +189,8 @@ func (t *table) take() uint32 {
 // move takes an entry to the end.
 func (t *table) move(pos uint32) {
 	next := t.take()
-	from, to := t.at(pos), t.at(next)
+	from := t.at(pos)
+	to := t.at(next)
 	to.key, to.ref, to.replica = from.key, from.ref, from.replica
 	to.use.Store(from.use.Load())
 	t.index.move(from.key, pos, next)
@@ -210,7 +212,8 @@ func (t *table) reorder(list []series) {
 // age starts a new period, and frees the pages of which an eighth is idle.
 func (t *table) age() {
 	t.mu.Lock()
-	t.period, t.moved = t.period+1, 0
+	t.period = t.period + 1
+	t.moved = 0
 	pages := len(t.pages)
 	t.mu.Unlock()
 	for n := range uint32(pages) {

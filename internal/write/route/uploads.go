@@ -86,7 +86,8 @@ func (a *arrival) readAll(limit int64) (last *chunk, n int, _ error) {
 			if err := a.keep(last); err != nil {
 				return last, 0, err
 			}
-			last, n = a.uploadQueue.newChunk(), 0
+			last = a.uploadQueue.newChunk()
+			n = 0
 		}
 		more, err := a.Read(last[n:min(chunkBytes, int64(n)+limit-a.got)])
 		n += more
@@ -122,7 +123,8 @@ func (a *arrival) keep(c *chunk) error {
 	if a.err != nil {
 		return a.err
 	}
-	a.chunks, l.used = append(a.chunks, c), l.used+chunkBytes
+	a.chunks = append(a.chunks, c)
+	l.used = l.used + chunkBytes
 	if a.held() > l.largest.held() {
 		l.largest = a
 	}

@@ -44,7 +44,8 @@ func (w *witness) open(ctx context.Context, path string, logger *slog.Logger) {
 	if !errors.Is(err, fs.ErrNotExist) {
 		f.warn(err)
 	}
-	w.slots, w.file = slots, f
+	w.slots = slots
+	w.file = f
 	go func() {
 		defer close(f.stopped)
 		defer f.sync()
@@ -97,7 +98,10 @@ func (w *witness) write(buf []byte) []byte {
 	f := w.file
 	w.mu.Lock()
 	from, to, done := min(w.from, w.to), w.to, f.next
-	buf, w.to, f.writing, f.next = append(buf, w.slots[from:to]...), 0, done, make(chan struct{})
+	buf = append(buf, w.slots[from:to]...)
+	w.to = 0
+	f.writing = done
+	f.next = make(chan struct{})
 	w.mu.Unlock()
 
 	file, err := os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE, 0o600)

@@ -168,7 +168,8 @@ func (w *Writer) BeginSince(ctx context.Context, size int64, since Moment) (*Req
 	deadline := time.Now().Add(w.cfg.Timeout)
 	size = min(size, w.cfg.Memory, MaxRequestBytes)
 	m := w.cfg.Source.Map()
-	fits, borrowed := usable(m) && w.memory.TryAcquire(size), int64(0)
+	fits := usable(m) && w.memory.TryAcquire(size)
+	borrowed := int64(0)
 	if !fits && usable(m) && w.borrow(size, size) {
 		fits, borrowed = true, size
 	}

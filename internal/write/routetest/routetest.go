@@ -74,7 +74,8 @@ func New(nodes int) *Cluster {
 
 // Writer returns a Writer on c that closes when the test ends.
 func (c *Cluster) Writer(tb testing.TB, cfg route.Config) *route.Writer {
-	cfg.Source, cfg.Pool = c, c
+	cfg.Source = c
+	cfg.Pool = c
 	w := route.New(cfg)
 	tb.Cleanup(func() { _ = w.Close() })
 	return w
@@ -130,7 +131,8 @@ func (c *Cluster) FailOver(from, to cluster.ID) {
 		}
 	}
 	close(c.changed)
-	c.m, c.changed = &m, make(chan struct{})
+	c.m = &m
+	c.changed = make(chan struct{})
 }
 
 // Retire makes every ref unknown.

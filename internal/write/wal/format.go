@@ -114,7 +114,11 @@ func maybeRecord(b []byte) (Record, bool) {
 		return Record{}, false
 	}
 	r := wire.NewReader(b[frameHeader:size])
-	shard, epoch, index, epochGap, commitGap := r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()
+	shard := r.Uvarint()
+	epoch := r.Uvarint()
+	index := r.Uvarint()
+	epochGap := r.Uvarint()
+	commitGap := r.Uvarint()
 	if r.Err() != nil || max(shard, epoch) > math.MaxUint32 || index == 0 || epochGap > epoch || commitGap > index {
 		return Record{}, false
 	}

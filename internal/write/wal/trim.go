@@ -86,7 +86,8 @@ func (l *Log) Trim(needed func(cluster.ShardID) uint64, keepFor time.Duration, k
 func (l *Log) detachLocked(needed func(cluster.ShardID) uint64, keepFor time.Duration, keepBytes int64) []*segment {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	count, now := 0, l.opts.Now()
+	count := 0
+	now := l.opts.Now()
 	for _, seg := range l.segments {
 		if seg == l.active || (now.Sub(seg.born) < keepFor && l.end-seg.start <= keepBytes) {
 			break
@@ -108,7 +109,8 @@ func (l *Log) detachLocked(needed func(cluster.ShardID) uint64, keepFor time.Dur
 	l.segments = slices.Clone(l.segments[count:])
 	for _, x := range l.shards {
 		n, _ := slices.BinarySearch(x.offsets, spent[count-1].end)
-		x.first, x.offsets = x.first+uint64(n), x.offsets[n:]
+		x.first = x.first + uint64(n)
+		x.offsets = x.offsets[n:]
 	}
 	return spent
 }

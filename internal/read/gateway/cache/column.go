@@ -32,7 +32,8 @@ func (c *cachedSeries) bytes() int {
 // within returns the part of c that lies on g. It shares c's memory.
 func (c cachedSeries) within(g leaf.Grid) cachedSeries {
 	own := leaf.Grid{Start: c.start, Step: g.Step, N: len(c.v)}
-	i, j := own.Search(g.Start), own.Search(g.At(g.N))
+	i := own.Search(g.Start)
+	j := own.Search(g.At(g.N))
 	for i < j && partial.IsAbsent(c.v[i]) {
 		i++
 	}
@@ -134,7 +135,9 @@ func seams(old []cachedSeries, head leaf.Grid, tail promql.Matrix) iter.Seq[seam
 			}
 			s := seam{later: &noPoints}
 			if order >= 0 {
-				s.labels, s.later, tail = tail[0].Metric, &tail[0], tail[1:]
+				s.labels = tail[0].Metric
+				s.later = &tail[0]
+				tail = tail[1:]
 			}
 			if order <= 0 {
 				s.cachedSeries, old = old[0].within(head), old[1:]

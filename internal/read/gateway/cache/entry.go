@@ -152,10 +152,12 @@ func (e *Entry) Fits(t *Tail) bool {
 func (e *Entry) Extend(want leaf.Grid, t *Tail) *Entry {
 	start := max(e.Grid.Start, want.Start-HeadSteps*want.Step)
 	out := e.splice(leaf.Between(start, want.End(), want.Step), t)
-	out.ErrorBound, out.Shared = max(e.ErrorBound, t.ErrorBound), e.Shared
+	out.ErrorBound = max(e.ErrorBound, t.ErrorBound)
+	out.Shared = e.Shared
 	for i, old := range e.Sources {
 		s := &out.Sources[i]
-		s.Series, s.Groups = max(s.Series, old.Series), max(s.Groups, old.Groups)
+		s.Series = max(s.Series, old.Series)
+		s.Groups = max(s.Groups, old.Groups)
 	}
 	return out
 }
@@ -200,7 +202,8 @@ func (e *Entry) withoutWindows() *Entry {
 	plain := *e
 	plain.Sources = slices.Clone(e.Sources)
 	for i := range plain.Sources {
-		plain.Sources[i].Window, plain.Sources[i].Bands = nil, nil
+		plain.Sources[i].Window = nil
+		plain.Sources[i].Bands = nil
 	}
 	return &plain
 }

@@ -58,13 +58,15 @@ func (l *Lateness) Observe(metric string, read time.Time, oldest int64, now time
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	r, _ := l.metrics.Get(metric)
-	expected, stray := r.expected.decayed(seen.at), r.stray.decayed(seen.at)
+	expected := r.expected.decayed(seen.at)
+	stray := r.stray.decayed(seen.at)
 	if seen.late <= expected || oldest == r.strayAt {
 		return
 	}
 	r.expected = (peak{max(expected, min(stray, seen.late)), seen.at})
 	if seen.late > stray {
-		r.stray, r.strayAt = seen, oldest
+		r.stray = seen
+		r.strayAt = oldest
 	}
 	if r.expected.late > l.any.decayed(seen.at) {
 		l.any = r.expected

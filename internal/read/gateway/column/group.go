@@ -138,7 +138,8 @@ func (g grouping) sort(vec vector) *groups {
 	for i := 1; i < len(next); i++ {
 		next[i] += next[i-1]
 	}
-	out.members, out.starts = make(vector, len(vec)), next[:len(next)-1]
+	out.members = make(vector, len(vec))
+	out.starts = next[:len(next)-1]
 	for i, n := range out.of {
 		out.members[next[n+1]] = vec[i]
 		next[n+1]++

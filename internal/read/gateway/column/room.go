@@ -49,6 +49,7 @@ func (r *capacity) next() []float64 {
 		r.free = r.slabs.take()
 	}
 	v := r.free[:r.steps:r.steps]
-	r.free, r.left = r.free[r.steps:], r.left-1
+	r.free = r.free[r.steps:]
+	r.left = r.left - 1
 	return v
 }

@@ -26,7 +26,8 @@ func (ev *evaluator) countValues(n *parser.AggregateExpr) (vector, bool) {
 	if n.Without { // the value takes that label's place
 		names = append(slices.Clip(names), name.Val)
 	}
-	groups, scratch := newGrouping(names, n.Without).sort(vec), labels.NewScratchBuilder(8)
+	groups := newGrouping(names, n.Without).sort(vec)
+	scratch := labels.NewScratchBuilder(8)
 	const labelCells = 16 // take as much memory as a series' labels
 	var out vector
 	for i := range groups.len() {

@@ -44,7 +44,8 @@ func evalInWindows(ctx context.Context, q *split.Query, grid leaf.Grid, leaves [
 		if !ok {
 			return Result{}, false
 		}
-		all.Matrix, all.TimedFrom = append(all.Matrix, res.Matrix...), min(all.TimedFrom, res.TimedFrom)
+		all.Matrix = append(all.Matrix, res.Matrix...)
+		all.TimedFrom = min(all.TimedFrom, res.TimedFrom)
 		all.Notes.Append(res.Notes)
 		i++
 	}
@@ -73,7 +74,8 @@ func stitch(m promql.Matrix) promql.Matrix {
 		names[i].labels = s.Metric
 	}
 	equal := allBut().number(names, 0)
-	parts, out := fan.Deal(m, equal.of, equal.len()), make(promql.Matrix, equal.len())
+	parts := fan.Deal(m, equal.of, equal.len())
+	out := make(promql.Matrix, equal.len())
 	fan.Each(len(out), 8*windowSteps, func(lo, hi int) {
 		for i := lo; i < hi; i++ {
 			out[i] = parts[i][0]

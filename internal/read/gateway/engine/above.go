@@ -48,7 +48,8 @@ func (r *run) above(ctx context.Context, p *pass) error {
 		if res.Err != nil {
 			return engineError(ctx, res.Err)
 		}
-		evaluator, p.value = "prometheus", res.Value
+		evaluator = "prometheus"
+		p.value = res.Value
 		p.raised.Place(r.q.Query, res.Warnings)
 	}
 	r.e.evaluations.WithLabelValues(evaluator).Inc()
@@ -243,11 +244,14 @@ func withStaleMarkers(s promql.Series, g leaf.Grid) promql.Series {
 	for i, live := 0, false; i < g.N && (live || len(floats)+len(histograms) > 0); i++ {
 		switch t := g.At(i); {
 		case len(floats) > 0 && floats[0].T == t:
-			s.Floats, floats, live = append(s.Floats, floats[0]), floats[1:], true
+			s.Floats = append(s.Floats, floats[0])
+			floats = floats[1:]
+			live = true
 		case len(histograms) > 0 && histograms[0].T == t:
 			histograms, live = histograms[1:], true
 		case live:
-			s.Floats, live = append(s.Floats, promql.FPoint{T: t, F: partial.Absent()}), false
+			s.Floats = append(s.Floats, promql.FPoint{T: t, F: partial.Absent()})
+			live = false
 		}
 	}
 	return s

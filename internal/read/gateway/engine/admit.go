@@ -25,7 +25,8 @@ const (
 func (r *run) admit(ctx context.Context) (sched.Ticket, error) {
 	var displaced, bereft bool
 	for i := 0; i < len(r.reads) && !r.req.Exact; i++ {
-		lately, longAgo := r.displaced(i), r.bereft(i)
+		lately := r.displaced(i)
+		longAgo := r.bereft(i)
 		if (lately || longAgo) && r.wasServed(i) {
 			displaced, bereft = displaced || lately, bereft || longAgo
 		}

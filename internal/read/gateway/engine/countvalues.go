@@ -54,7 +54,8 @@ func (c *valueCounter) count(vec promql.Vector) error {
 	c.steps++
 	bytes := len(c.seen) * pointBytes
 	for _, s := range vec {
-		key, text := [2]uint64{0, math.Float64bits(s.F)}, 0
+		key := [2]uint64{0, math.Float64bits(s.F)}
+		text := 0
 		if c.without {
 			key[0], c.buf = s.Metric.HashWithoutLabels(c.buf, c.grouping...)
 		} else {

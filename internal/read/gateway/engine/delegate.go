@@ -41,7 +41,8 @@ func (r *run) worthDelegating(e *cache.Entry) bool {
 func (r *run) delegate(ctx context.Context, key cache.Key, old *cache.Entry) *outcome {
 	req := binary.AppendUvarint(wire.AppendString(wire.AppendBool(key.Append(nil), r.req.Rule), r.dashboard), r.p.Version)
 	req = binary.AppendVarint(binary.AppendVarint(req, r.req.Start), r.req.End)
-	began, timeout := time.Now(), mostHomeWait
+	began := time.Now()
+	timeout := mostHomeWait
 	if took := time.Duration(r.q.homeTook.Load()); took > 0 {
 		timeout = min(max(homeSlack*took, leastHomeWait), mostHomeWait)
 	}
@@ -51,7 +52,9 @@ func (r *run) delegate(ctx context.Context, key cache.Key, old *cache.Entry) *ou
 	}
 	r.q.homeTook.Store(int64(time.Since(began)))
 	in, out := wire.NewReader(reply), &outcome{q: r.q, delegated: true}
-	entry, spent, trace := cache.ReadEntry(in, key), in.String(), in.Bytes()
+	entry := cache.ReadEntry(in, key)
+	spent := in.String()
+	trace := in.Bytes()
 	out.Warnings, out.Infos = in.Strings(), in.Strings()
 	if in.Done() != nil || json.Unmarshal(trace, &out.Trace) != nil || len(out.Trace.Leaves) != len(r.q.Parts) {
 		return nil

@@ -27,7 +27,8 @@ func (e *Engine) drifts(req Request, stretches []stretch) (drifts, changed bool)
 	if last := e.drift.Get(key, now); last != nil {
 		next.changes = last.changes
 		if len(stretches) > maxStretches || slices.ContainsFunc(stretches, last.lacks) {
-			next.changes, changed = [2]time.Time{now, last.changes[0]}, true
+			next.changes = [2]time.Time{now, last.changes[0]}
+			changed = true
 		}
 	}
 	e.drift.Put(key, next, int64(1024+len(req.Query)), now)

@@ -145,7 +145,11 @@ func New(cfg Config) *Engine {
 		}),
 	}
 	x := cfg.Exchange
-	x.Pool, x.Results, x.Answer, x.Now, x.Registerer = cfg.Pool, e.results, e.answerFor, cfg.Now, cfg.Registerer
+	x.Pool = cfg.Pool
+	x.Results = e.results
+	x.Answer = e.answerFor
+	x.Now = cfg.Now
+	x.Registerer = cfg.Registerer
 	x.Contain = contained
 	e.exchange = exchange.New(x)
 	e.register(promauto.With(cfg.Registerer))
@@ -261,7 +265,10 @@ func (e *Engine) recordDemand(q *query, req Request, out *outcome, dashboard str
 			if out.unsketchable[i] && s.Summary == 0 {
 				o.Leaf = o.Leaf.Exact()
 			}
-			o.Summary, o.Series, o.Groups, o.Samples = s.Summary, s.Series, s.Groups, out.Trace.Leaves[i].Samples
+			o.Summary = s.Summary
+			o.Series = s.Series
+			o.Groups = s.Groups
+			o.Samples = out.Trace.Leaves[i].Samples
 		}
 		e.record(req, o)
 	}

@@ -74,13 +74,15 @@ func (r *run) volumeOf(p *pass, node parser.Expr, known map[parser.Node]volume) 
 			if b, _ := node.(*parser.BinaryExpr); b != nil && b.Op == parser.LOR {
 				c.most += v.most
 			}
-			v.most, v.histogram = max(v.most, c.most), max(v.histogram, c.histogram)
+			v.most = max(v.most, c.most)
+			v.histogram = max(v.histogram, c.histogram)
 			if v.sure < 0 || c.sure < v.sure {
 				v.sure = c.sure
 			}
 		}
 	}
-	v.most, v.sure = max(v.most, 1), max(v.sure, 0)
+	v.most = max(v.most, 1)
+	v.sure = max(v.sure, 0)
 	switch n := node.(type) {
 	case *parser.AggregateExpr:
 		ranks := n.Op == parser.TOPK || n.Op == parser.BOTTOMK
@@ -94,7 +96,8 @@ func (r *run) volumeOf(p *pass, node parser.Expr, known map[parser.Node]volume) 
 		}
 	case *parser.Call:
 		if strings.HasPrefix(n.Func.Name, "histogram_") || strings.HasPrefix(n.Func.Name, "absent") {
-			v.sure, v.histogram = 0, 0
+			v.sure = 0
+			v.histogram = 0
 		}
 	}
 	return v

@@ -117,7 +117,8 @@ func (r *run) send(p *pass, j split.Join) {
 		p.keys = map[int]int{}
 	}
 	for _, i := range j.Parts {
-		r.reads[i].Join, p.keys[i] = join, len(info.Matrix)
+		r.reads[i].Join = join
+		p.keys[i] = len(info.Matrix)
 	}
 	p.keys[j.Info], info.Matrix = len(info.Matrix), classes
 	r.e.sentJoins.Inc()

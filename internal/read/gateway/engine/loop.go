@@ -131,5 +131,9 @@ func (r *run) end() {
 	if r.loaded != nil {
 		r.loaded()
 	}
-	r.memory.inTurn, r.loaded, r.ceiling, r.fixed, r.misses = false, nil, 0, nil, nil
+	r.memory.inTurn = false
+	r.loaded = nil
+	r.ceiling = 0
+	r.fixed = nil
+	r.misses = nil
 }

@@ -38,7 +38,8 @@ func (a *account) limit() int64 { return a.e.cfg.Memory / 4 }
 func (a *account) charge(bytes int) error {
 	a.bytes += int64(bytes)
 	a.peak = max(a.peak, a.bytes)
-	all, limit := a.e.inUse.Add(int64(bytes)), a.limit()
+	all := a.e.inUse.Add(int64(bytes))
+	limit := a.limit()
 	if a.inTurn {
 		all -= limit
 	}
@@ -53,7 +54,8 @@ func (a *account) charge(bytes int) error {
 
 func (a *account) release() {
 	a.e.inUse.Add(-a.bytes)
-	a.bytes, a.peak = 0, 0
+	a.bytes = 0
+	a.peak = 0
 }
 
 // largeQueue is where queries wait that did not fit in memory, alone or beside others. They hold none while they wait,

@@ -131,7 +131,8 @@ func (it *pagedIterator) Seek(t millis) chunkenc.ValueType {
 	if kind := it.Iterator.Seek(t); kind != chunkenc.ValNone {
 		return kind
 	}
-	it.start, it.pages.from = max(it.start, t), max(it.pages.from, t-split.HintReach)
+	it.start = max(it.start, t)
+	it.pages.from = max(it.pages.from, t-split.HintReach)
 	return it.Next()
 }
 

@@ -32,7 +32,8 @@ type stretch struct {
 // that brings a new value as proven.
 func (e *Engine) answerSettled(ctx context.Context, q *query, asked *Request) (*Result, error) {
 	req := *asked
-	req.TakesView, req.Streamed = false, false
+	req.TakesView = false
+	req.Streamed = false
 	params, err := e.parametersOf(ctx, q, req)
 	if params == nil {
 		return nil, err
@@ -162,7 +163,8 @@ func joined(pieces, params []*Result) *Result {
 		if len(r.Trace.Leaves) > 0 && r.Trace.PlanVersion != out.Trace.PlanVersion {
 			return nil
 		}
-		out.Trace.Leaves, out.Trace.ErrorBound = append(out.Trace.Leaves, r.Trace.Leaves...), max(out.Trace.ErrorBound, r.Trace.ErrorBound)
+		out.Trace.Leaves = append(out.Trace.Leaves, r.Trace.Leaves...)
+		out.Trace.ErrorBound = max(out.Trace.ErrorBound, r.Trace.ErrorBound)
 		out.Warnings, out.Infos = appendNew(out.Warnings, r.Warnings), appendNew(out.Infos, r.Infos)
 	}
 	out.Trace.Path = out.Trace.path()

@@ -96,7 +96,8 @@ func (s *rawStorage) followedBy(next *rawStorage) *rawStorage {
 		if i := slices.IndexFunc(s.fetches, func(t LeafTrace) bool { return t.Expr == f.Expr }); i < 0 {
 			s.fetches = append(s.fetches, f)
 		} else {
-			s.fetches[i].Series, s.fetches[i].Samples = max(s.fetches[i].Series, f.Series), s.fetches[i].Samples+f.Samples
+			s.fetches[i].Series = max(s.fetches[i].Series, f.Series)
+			s.fetches[i].Samples = s.fetches[i].Samples + f.Samples
 		}
 	}
 	return s

@@ -26,7 +26,8 @@ func (r *readiness) stands(m *cluster.Map, now time.Time) bool {
 
 // Ready returns nil if every shard has a replica that answers.
 func (e *Engine) Ready(ctx context.Context) error {
-	m, now := e.cfg.Source.Map(), e.cfg.Now()
+	m := e.cfg.Source.Map()
+	now := e.cfg.Now()
 	if m != nil && e.ready.Load().stands(m, now) {
 		return nil
 	}

@@ -80,7 +80,8 @@ func (r *run) chargeRelabelling(p *pass) error {
 		if res.Window != nil {
 			m = res.Window.Names()
 		}
-		rl.leaves, rl.fetches = append(rl.leaves, m), rl.fetches || (r.reads[i].Cover.N == 0 && r.q.NeedsSamples)
+		rl.leaves = append(rl.leaves, m)
+		rl.fetches = rl.fetches || (r.reads[i].Cover.N == 0 && r.q.NeedsSamples)
 	}
 	rl.shapeOf(r.q.Above)
 	if !(rl.longest <= maxMadeLabel) {
@@ -142,7 +143,9 @@ func (rl *relabelling) shapeOf(node parser.Node) shape {
 	}
 	var bytes, widest float64
 	for e := range maps.Values(s.made) {
-		bytes, widest, rl.longest = bytes+e.sum, widest+e.longest, max(rl.longest, e.longest)
+		bytes = bytes + e.sum
+		widest = widest + e.longest
+		rl.longest = max(rl.longest, e.longest)
 	}
 	rl.bytes, rl.widest = max(rl.bytes, 2*bytes), max(rl.widest, 2*widest) // with its operand's
 	return s
@@ -171,7 +174,8 @@ func (rl *relabelling) extentAfter(c *parser.Call, s shape) (e extent) {
 		return e
 	}
 	add(literal, 1)
-	source, expr := rl.extentOf(textOf(c.Args[3]), s), textOf(c.Args[4])
+	source := rl.extentOf(textOf(c.Args[3]), s)
+	expr := textOf(c.Args[4])
 	add(source, float64(copies(text, expr)))
 	if cost := pattern.Of(expr); cost.Slow() {
 		rl.work += float64(cost.PerByte) * source.sum

@@ -40,7 +40,8 @@ func (r *run) report(p *pass, cachedSteps int) *outcome {
 		}
 	}
 	if p.raw != nil {
-		out.Trace.Leaves, floor = append(out.Trace.Leaves, p.raw.fetches...), max(floor, p.raw.floor)
+		out.Trace.Leaves = append(out.Trace.Leaves, p.raw.fetches...)
+		floor = max(floor, p.raw.floor)
 	}
 	out.Trace.Path = out.Trace.path()
 	// Grafana shows only the last notice of each kind, so ours go last.

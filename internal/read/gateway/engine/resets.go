@@ -76,7 +76,8 @@ func (r *run) searchOrTabulate(ctx context.Context, p *pass) ([]*marker, error) 
 
 // giveUpMarks lets the query go on without the warning.
 func (r *run) giveUpMarks() {
-	r.marks, r.unmarked = nil, true
+	r.marks = nil
+	r.unmarked = true
 	r.marksHeld.release()
 }
 
@@ -203,7 +204,8 @@ func (s *collisionSearch) read(ctx context.Context, series labels.Labels) error 
 	m, _, err := s.mark(ctx, series, shardapi.Share{})
 	s.done = s.blamed != nil && s.Group == nil
 	if s.Group != nil && slices.ContainsFunc(m, s.collides) {
-		s.blamed, s.done = s.Group.Expr, true
+		s.blamed = s.Group.Expr
+		s.done = true
 	}
 	return err
 }

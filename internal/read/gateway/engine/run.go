@@ -132,12 +132,14 @@ func (r *run) begin(ctx context.Context) (err error) {
 	}
 	r.now = r.e.cfg.Now()
 	if q := r.steeredEarlier(); q != nil {
-		r.q, r.lenient = q, true
+		r.q = q
+		r.lenient = true
 	}
 	r.reads = make([]gather.Read, len(r.q.Parts))
 	for i, part := range r.q.Parts {
 		rd := &r.reads[i]
-		rd.Leaf, rd.Use = part.Leaf, part.Use
+		rd.Leaf = part.Leaf
+		rd.Use = part.Use
 		rd.Cover, _ = part.Grids(r.want)
 		if r.req.Exact {
 			continue
@@ -204,7 +206,8 @@ func (r *run) valueOf(e *cache.Entry) parser.Value {
 func (r *run) reportCached(p *pass, cachedSteps int, entry *cache.Entry) *outcome {
 	out := r.report(p, cachedSteps)
 	if r.req.delegated {
-		out.entry, out.mode = entry, uint8(r.q.mode)
+		out.entry = entry
+		out.mode = uint8(r.q.mode)
 	}
 	return out
 }
@@ -314,9 +317,13 @@ func (r *run) evaluateOn(ctx context.Context, g leaf.Grid, old *cache.Entry) (*p
 			rd.Grid.N = 0
 		}
 		rd.Bands, rd.Remember = r.bandsOf(i, old), r.cacheable() && !r.memory.inTurn
-		rd.Since, rd.Mark, rd.Kept, rd.Window = nil, (gather.Mark{}), nil, nil
+		rd.Since = nil
+		rd.Mark = (gather.Mark{})
+		rd.Kept = nil
+		rd.Window = nil
 		if old != nil {
-			rd.Since, rd.SinceAt = old.Sources[i].Positions, old.Began
+			rd.Since = old.Sources[i].Positions
+			rd.SinceAt = old.Began
 			rd.Mark, _ = old.Sources[i].Mark.(gather.Mark)
 		}
 	}
@@ -349,7 +356,8 @@ func (r *run) evaluateOn(ctx context.Context, g leaf.Grid, old *cache.Entry) (*p
 
 // describe fills in what the cache needs to know of the leaves.
 func (r *run) describe(p *pass) {
-	p.Changed, p.Sources = math.MaxInt64, make([]cache.Source, len(p.answers))
+	p.Changed = math.MaxInt64
+	p.Sources = make([]cache.Source, len(p.answers))
 	for i := range p.answers {
 		a, part := &p.answers[i], r.q.Parts[i]
 		p.Sources[i] = cache.Source{Positions: a.Positions, Mark: a.Mark, FloorSum: a.FloorSum, Bands: a.Result.Bands, Series: a.Series, Groups: int64(a.Result.Len())}

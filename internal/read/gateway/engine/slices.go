@@ -208,7 +208,8 @@ func (r *run) judgeSlice(all, p *pass) (err error) {
 	}
 	_, broken := gather.Judge(min(all.version, p.version), evidence)
 	for _, i := range broken {
-		err, r.reads[i].Candidates = newSources, r.reads[i].Candidates[1:]
+		err = newSources
+		r.reads[i].Candidates = r.reads[i].Candidates[1:]
 	}
 	return err
 }
@@ -246,15 +247,23 @@ func (p *pass) followedBy(next *pass) *pass {
 		return next
 	}
 	p.Grid.N += next.Grid.N
-	p.version, p.ErrorBound, p.NearFloor = min(p.version, next.version), max(p.ErrorBound, next.ErrorBound), p.NearFloor || next.NearFloor
-	p.Changed, p.TimedFrom = min(p.Changed, next.Changed), min(p.TimedFrom, next.TimedFrom)
+	p.version = min(p.version, next.version)
+	p.ErrorBound = max(p.ErrorBound, next.ErrorBound)
+	p.NearFloor = p.NearFloor || next.NearFloor
+	p.Changed = min(p.Changed, next.Changed)
+	p.TimedFrom = min(p.TimedFrom, next.TimedFrom)
 	p.raised.Append(next.raised)
 	for i := range p.answers {
 		a, b, s := &p.answers[i], &next.answers[i], &p.Sources[i]
-		a.From, a.To, a.Oldest, a.Floor = max(a.From, b.From), min(a.To, b.To), min(a.Oldest, b.Oldest), max(a.Floor, b.Floor)
+		a.From = max(a.From, b.From)
+		a.To = min(a.To, b.To)
+		a.Oldest = min(a.Oldest, b.Oldest)
+		a.Floor = max(a.Floor, b.Floor)
 		a.Result.Notes.Merge(b.Result.Notes)
-		a.Series, a.Samples = max(a.Series, b.Series), a.Samples+b.Samples
-		s.Series, s.Groups = a.Series, max(s.Groups, next.Sources[i].Groups)
+		a.Series = max(a.Series, b.Series)
+		a.Samples = a.Samples + b.Samples
+		s.Series = a.Series
+		s.Groups = max(s.Groups, next.Sources[i].Groups)
 		if b.FloorSum != s.FloorSum {
 			s.FloorSum = math.MaxInt64 // The slices saw different floors, so it must equal neither.
 		}

@@ -62,7 +62,8 @@ func (e *Engine) keepStandby(q *query, req Request, pieces []Request, res *Resul
 	for _, l := range res.Trace.Leaves {
 		series = max(series, l.Series)
 	}
-	root, p := gridOf(req), cmp.Or(e.cfg.Source.Plan(), plan.Empty())
+	root := gridOf(req)
+	p := cmp.Or(e.cfg.Source.Plan(), plan.Empty())
 	var standby []demand.Observation
 	for i, part := range q.Parts {
 		if part.Leaf.Slow() || slices.ContainsFunc(res.Trace.Leaves, func(l LeafTrace) bool { return l.Expr == q.exprs[i] }) {

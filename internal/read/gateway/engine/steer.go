@@ -29,7 +29,10 @@ type Footprint struct {
 // Footprint splits a query as Query does. The data decides between the splits, and gives the values of parameters. So until look
 // ends it evaluates the parameters and the last step, as no demand. After that it goes by what this gateway remembers.
 func (e *Engine) Footprint(look context.Context, req Request) (f Footprint, err error) {
-	req.Exact, req.Streamed, req.TakesView, req.Dashboard = true, false, false, ""
+	req.Exact = true
+	req.Streamed = false
+	req.TakesView = false
+	req.Dashboard = ""
 	if err = e.addShapes(look, &f, req); err == nil {
 		f.Owner, err = e.ownerOf(req.Query)
 	}
@@ -99,7 +102,8 @@ func (e *Engine) settledTexts(look context.Context, q *query, req Request) (text
 }
 
 func (e *Engine) shapesOf(q *query, req Request) (shapes []Shape) {
-	root, now := gridOf(req), e.onNodes(e.cfg.Now())
+	root := gridOf(req)
+	now := e.onNodes(e.cfg.Now())
 	for _, part := range q.Parts {
 		grid, _ := part.Grids(root)
 		course := q.Course(part, root)

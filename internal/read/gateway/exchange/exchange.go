@@ -167,7 +167,8 @@ func (x *Exchange) Leave(m *cluster.Map, key cache.Key, e *cache.Entry) {
 	if !e.WorthMoving(unshared) || (unshared < e.Grid.N/8 && e.HasWindow(e.Grid)) {
 		return
 	}
-	home, size := x.homeOf(m, key), e.SentBytes()
+	home := x.homeOf(m, key)
+	size := e.SentBytes()
 	if home == nil || size > maxEntry {
 		return
 	}
@@ -186,7 +187,8 @@ func (x *Exchange) Leave(m *cluster.Map, key cache.Key, e *cache.Entry) {
 func (x *Exchange) send(home *peer, key cache.Key, e *cache.Entry) {
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
-	req, result := e.Append(key.Append(x.header())), "sent"
+	req := e.Append(key.Append(x.header()))
+	result := "sent"
 	if _, err := x.cfg.Pool.Call(ctx, home.addr, leaveMethod, req); err != nil {
 		home.fence()
 		result = "failed"

@@ -72,7 +72,8 @@ func (x *Exchange) homeOf(m *cluster.Map, key cache.Key) (home *peer) {
 	if x.cfg.Self == "" {
 		return nil
 	}
-	r, text := x.ringOf(m), xxhash.Sum64String(key.Query)
+	r := x.ringOf(m)
+	text := xxhash.Sum64String(key.Query)
 	best := score(r.self, text)
 	for _, p := range r.peers {
 		if s := score(p.hash, text); s > best && x.usable(p) {

@@ -42,7 +42,8 @@ func (c *writeChain) extend(unions []*union) Mark {
 	var furthest []cluster.Position
 	oldest := int64(math.MaxInt64)
 	if c.positions == nil {
-		c.id, oldest = new(chainID), math.MinInt64
+		c.id = new(chainID)
+		oldest = math.MinInt64
 	}
 	for _, u := range unions {
 		if u.answer.Summary == nil {

@@ -24,7 +24,8 @@ func (r *readRound) watch(now time.Duration) {
 			for _, it := range c.items {
 				it.missAll(c, outcome{pending: true})
 			}
-			c.overdue, r.hedged = true, true
+			c.overdue = true
+			r.hedged = true
 		}
 		if !c.hung && c.offer.Load() == nil && age >= r.hungLimit() {
 			r.abandonIfHung(c, now)
@@ -47,7 +48,8 @@ func (r *readRound) abandonIfHung(c *call, now time.Duration) {
 	for _, it := range c.items {
 		it.missAll(c, outcome{err: errHung})
 	}
-	c.overdue, c.hung = true, true
+	c.overdue = true
+	c.hung = true
 	c.peer.avoid(now)
 	r.g.summaryTime.add(goneSilence)
 }

@@ -76,7 +76,8 @@ func (g *Gatherer) list(m *cluster.Map, metric string, from int64) {
 	if !g.askNews(m).heard(ctx) {
 		return
 	}
-	keep, ms := g.hints.List(metric, from), []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, metric)}
+	keep := g.hints.List(metric, from)
+	ms := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, metric)}
 	req := shardapi.LookupRequest{Kind: shardapi.LookupPods, Matchers: [][]*labels.Matcher{ms}, Start: from, End: math.MaxInt64, Shards: m.ShardsFor(ms)}
 	replies, err := g.Lookup(ctx, req, budget(maxViewBytes))
 	if err != nil {
@@ -141,7 +142,8 @@ func toAsk(needed []bool, since []cluster.Position) (ask []bool, afresh bool) {
 // confirm returns jobs that ask all their shards, for the leaves whose guess the news does not bear out.
 func (l *leaves) confirm(ctx context.Context) (again []*job) {
 	if l.news != nil {
-		l.confirmed, l.news = l.news.heard(ctx), nil
+		l.confirmed = l.news.heard(ctx)
+		l.news = nil
 		timing.Of(ctx).Lap(timing.Network)
 		timing.Of(ctx).Explain(timing.RoundTiming{Frames: int64(len(newsCalls{}))})
 	}

@@ -137,7 +137,8 @@ func (g *Gatherer) Leaves(ctx context.Context, m *cluster.Map, p *plan.Plan, q Q
 func (g *Gatherer) newLeaves(m *cluster.Map, q Query) *leaves {
 	l := &leaves{g: g, m: m, q: q, arrived: max(g.now()-q.Waited, 1), answers: make([]Answer, len(q.Reads)), reads: make([]leafRead, len(q.Reads))}
 	for i, rd := range q.Reads {
-		l.reads[i].candidates, l.reads[i].kept = rd.Candidates[:min(len(rd.Candidates), maxCandidates)], rd.Kept
+		l.reads[i].candidates = rd.Candidates[:min(len(rd.Candidates), maxCandidates)]
+		l.reads[i].kept = rd.Kept
 		l.seed ^= xxhash.Sum64String(rd.Leaf.Key())
 	}
 	return l
@@ -157,7 +158,8 @@ func (l *leaves) run(ctx context.Context, jobs []*job) (err error) {
 			r := readRound{g: l.g, method: shardapi.ReadMethod, proto: l, seed: l.seed, jobs: jobs, arrived: l.arrived}
 			r.offers.transfer = l.g.link.Begin(l.q.Class)
 			if l.q.Capacity > 0 {
-				r.offers.charge, r.offers.capacity = l.q.Charge, l.q.Capacity
+				r.offers.charge = l.q.Charge
+				r.offers.capacity = l.q.Capacity
 			}
 			err := r.run(ctx)
 			if l.q.Fetched != nil {
@@ -243,7 +245,9 @@ func (l *leaves) start(i int) *job {
 		return nil
 	}
 	if len(state.candidates) > 0 {
-		a.Summary, state.candidates, state.leaf = state.candidates[0], state.candidates[1:], rd.Leaf
+		a.Summary = state.candidates[0]
+		state.candidates = state.candidates[1:]
+		state.leaf = rd.Leaf
 		// A summary of this aggregation with no sketch is there because a sketch would not do. One of the series has
 		// every value, and a node would sketch a quantile of them by the values of all its shards, and not of each.
 		if of := a.Summary.Leaf; !of.Sketch && (a.Unsketchable || of.Op == rd.Leaf.Op || rd.Leaf.Op == leaf.Quantile) {
@@ -252,7 +256,10 @@ func (l *leaves) start(i int) *job {
 	} else {
 		state.leaf = rd.Leaf.Exact()
 	}
-	state.replies, state.table, state.tableBytes, state.guess = nil, nil, 0, nil
+	state.replies = nil
+	state.table = nil
+	state.tableBytes = 0
+	state.guess = nil
 	state.bundles = (bundles{})
 	if a.Summary != nil && l.q.Share && !state.alone && rd.Kept == nil && rd.Join == nil {
 		state.ticket = l.g.join(l.m, a.Summary, rd)
@@ -270,13 +277,16 @@ func (l *leaves) start(i int) *job {
 		return nil
 	}
 	j := newJob(i, l.shardsOf(rd.Leaf, a.Summary))
-	a.Positions, j.bundled = make([]cluster.Position, len(j.shards)), state.use.By != leaf.ByAnything
+	a.Positions = make([]cluster.Position, len(j.shards))
+	j.bundled = state.use.By != leaf.ByAnything
 	switch {
 	case a.Summary != nil:
 		// A replica prepares an expression's steps only while they are read there, and once for all its summaries.
-		j.summary, j.inUse = true, rd.HadSummary
+		j.summary = true
+		j.inUse = rd.HadSummary
 		if max(rd.Grid.N, rd.Cover.N) > 1 {
-			j.seed, j.sticky = uint64(shardapi.AffinityOf(rd.Leaf)), true
+			j.seed = uint64(shardapi.AffinityOf(rd.Leaf))
+			j.sticky = true
 		}
 	case l.q.AttestOnly || l.forView:
 		return nil
@@ -334,7 +344,8 @@ func (l *leaves) finish() (again []*job, err error) {
 		default:
 			continue
 		}
-		state.replies, state.table = nil, nil
+		state.replies = nil
+		state.table = nil
 		switch {
 		case errors.Is(err, partial.ErrApart):
 			if !state.bundles.split { // Otherwise it tells nothing of the data.
@@ -369,7 +380,8 @@ func (l *leaves) encode(items []item) []byte {
 	for k, it := range items {
 		rd, out := &l.q.Reads[it.job.id], &req.Reads[k]
 		*out = shardapi.Read{Leaf: l.reads[it.job.id].leaf, Grid: rd.Grid, Cover: rd.Cover, Kept: l.reads[it.job.id].kept, Join: rd.Join, Shards: make([]shardapi.Ask, len(it.shards))}
-		out.Sieve, out.Use = l.reads[it.job.id].sieve, l.reads[it.job.id].use
+		out.Sieve = l.reads[it.job.id].sieve
+		out.Use = l.reads[it.job.id].use
 		if rd.Since != nil {
 			out.Age = time.Since(rd.SinceAt)
 		}
@@ -414,7 +426,9 @@ func (l *leaves) accept(it item, reply *shardapi.Answer, resp *shardapi.Response
 			a.Oldest, a.Floor, a.FloorSum = min(a.Oldest, at.Oldest), max(a.Floor, at.Floor), a.FloorSum+at.Floor/2
 		}
 	}
-	a.Series, a.Samples, a.Worked = a.Series+reply.Series, a.Samples+reply.Samples, max(a.Worked, resp.Worked)
+	a.Series = a.Series + reply.Series
+	a.Samples = a.Samples + reply.Samples
+	a.Worked = max(a.Worked, resp.Worked)
 	if state.use.By != leaf.ByAnything {
 		state.bundles.add(reply.Shards)
 	}

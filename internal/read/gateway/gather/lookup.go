@@ -33,7 +33,8 @@ func (g *Gatherer) Samples(ctx context.Context, req shardapi.SamplesRequest, cha
 			var resp shardapi.SamplesResponse
 			err := resp.Decode(b)
 			return answer{attests: resp.Shards, accept: func() error {
-				raw.Series, raw.Applied = append(raw.Series, resp.Series...), min(raw.Applied, resp.PlanVersion)
+				raw.Series = append(raw.Series, resp.Series...)
+				raw.Applied = min(raw.Applied, resp.PlanVersion)
 				for _, a := range resp.Shards {
 					if a.Status == shardapi.OK {
 						raw.Floor = max(raw.Floor, a.Floor)

@@ -61,7 +61,8 @@ func (c *newsCall) askAnother() bool {
 		return false
 	}
 	// A dashboard's queries keep to one replica, so that their frames share packets.
-	c.peer, c.waiting = p.routes.peers[nodes[int(c.sent/time.Second)%len(nodes)]], c.waiting+1
+	c.peer = p.routes.peers[nodes[int(c.sent/time.Second)%len(nodes)]]
+	c.waiting = c.waiting + 1
 	ask, sent := c.ask, c.sent
 	ask.Age = sent - ask.Confirmed
 	g.frames.Inc()

@@ -89,7 +89,8 @@ func (g *Gatherer) probeLocked(p *peer, now time.Duration) {
 	if p.probing {
 		return
 	}
-	p.probing, p.probed = true, now
+	p.probing = true
+	p.probed = now
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 		defer cancel()

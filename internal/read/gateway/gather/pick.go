@@ -69,7 +69,8 @@ func (p *picker) best(j *job, i int, tier []int, worst standing) []int {
 			s = max(s, avoided)
 		}
 		if s < worst {
-			worst, p.arena = s, p.arena[:from]
+			worst = s
+			p.arena = p.arena[:from]
 		}
 		if s == worst {
 			p.arena = append(p.arena, node)
@@ -83,7 +84,8 @@ func (p *picker) review(j *job, i int, tiers [2][]int) (hope bool, why outcome) 
 		for _, node := range tier {
 			o, tried := j.tried[attempt{i, p.routes.peers[node]}]
 			if o.pending {
-				hope, o.err = hope || p.standing(node) != gone, errSilent
+				hope = hope || p.standing(node) != gone
+				o.err = errSilent
 			}
 			if tried && o.weight() >= why.weight() {
 				why = o

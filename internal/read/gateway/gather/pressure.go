@@ -61,7 +61,8 @@ func (g *Gatherer) Delay(shards iter.Seq2[cluster.ShardID, bool], class sched.Cl
 	if g.Calm() {
 		return 0
 	}
-	now, routes := g.now(), g.currentRoutes()
+	now := g.now()
+	routes := g.currentRoutes()
 	for id, summary := range shards {
 		nodes := routes.shards[id].inSync
 		if summary && len(routes.shards[id].warm) > 0 {
@@ -70,7 +71,8 @@ func (g *Gatherer) Delay(shards iter.Seq2[cluster.ShardID, bool], class sched.Cl
 		best, delay := gone, time.Duration(0)
 		for _, node := range nodes {
 			p := routes.peers[node]
-			s, d := p.byBacklog(now), p.delay(class, work, now)
+			s := p.byBacklog(now)
+			d := p.delay(class, work, now)
 			if s > healthy || d > sched.Calm { // If all are refused, nothing else tells of its recovery.
 				g.probeIfQuiet(p, now-reportLife/8, now)
 			}

@@ -182,7 +182,9 @@ func (r *readRound) dispatch() error {
 				choices = append(choices, c)
 			case hope:
 			case j.summary:
-				j.left, j.givenUp, choices = 0, true, choices[:first]
+				j.left = 0
+				j.givenUp = true
+				choices = choices[:first]
 				if next := r.proto.giveUp(j, j.shards[i], why); next != nil {
 					r.jobs = append(r.jobs, next)
 				}
@@ -222,7 +224,8 @@ func (r *readRound) waitOut(stuck error, now time.Duration) error {
 	switch {
 	case stuck == nil:
 	case r.stuckAt == 0:
-		r.stuckAt, r.retryAt = now, now+retryPause/4
+		r.stuckAt = now
+		r.retryAt = now + retryPause/4
 		r.g.retries.Inc()
 		r.g.cfg.Source.Refresh()
 	case now-r.stuckAt >= r.g.cfg.Timeout || (r.overdue && now-r.arrived >= r.g.cfg.Timeout):
@@ -251,13 +254,15 @@ func (r *readRound) send(routes *routes, choices []choice) {
 			if r.sent > 0 {
 				c.late = now - r.began
 			}
-			nodes[ch.node].call, r.flying = c, append(r.flying, c)
+			nodes[ch.node].call = c
+			r.flying = append(r.flying, c)
 		}
 		if len(c.items) == 0 || c.items[len(c.items)-1].job != j {
 			c.items = append(c.items, item{job: j, shards: make([]int, 0, min(j.left, 4))})
 		}
 		it := &c.items[len(c.items)-1]
-		it.shards, j.state[ch.shard] = append(it.shards, ch.shard), asked
+		it.shards = append(it.shards, ch.shard)
+		j.state[ch.shard] = asked
 	}
 	sent := len(r.flying) - first
 	r.sent, r.timed.Frames = r.sent+sent, r.timed.Frames+int64(sent)
@@ -357,13 +362,18 @@ func (r *readRound) take(c *call, it item, a answer) error {
 	}
 	took := c.returned - c.sent
 	if c.small {
-		r.slowestSmall, r.mostWork = max(r.slowestSmall, took), max(r.mostWork, a.took-a.waited)
+		r.slowestSmall = max(r.slowestSmall, took)
+		r.mostWork = max(r.mostWork, a.took-a.waited)
 		if !c.overdue && it.job == c.items[0].job {
 			r.g.late.note(took > r.lateLimit())
 		}
 	}
-	r.slowest, r.stuckAt = max(r.slowest, now-c.sent), 0
-	r.timed.Node, r.timed.Late, r.timed.Wait, r.timed.Work = c.peer.name, c.late, a.waited, a.took-a.waited
+	r.slowest = max(r.slowest, now-c.sent)
+	r.stuckAt = 0
+	r.timed.Node = c.peer.name
+	r.timed.Late = c.late
+	r.timed.Wait = a.waited
+	r.timed.Work = a.took - a.waited
 	if c.summaryOnly() {
 		r.g.summaryTime.add(min(now-c.sent, goneSilence))
 		r.slowestSummary = max(r.slowestSummary, now-c.sent)

@@ -48,7 +48,8 @@ func (g *Gatherer) currentRoutes() *routes {
 			zones[member.Zone] = len(r.peers)
 		}
 		r.zones = append(r.zones, zones[member.Zone])
-		r.peers, r.down = append(r.peers, p), append(r.down, member.State == cluster.Down)
+		r.peers = append(r.peers, p)
+		r.down = append(r.down, member.State == cluster.Down)
 	}
 	for i, s := range m.Shards {
 		r.shards[i] = routeOf(s, nodes)

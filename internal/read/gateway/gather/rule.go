@@ -16,7 +16,9 @@ type Evidence struct {
 }
 
 func (e *Evidence) add(applied uint64, a shardapi.Attest) {
-	e.Applied, e.From, e.To = min(e.Applied, applied), max(e.From, a.From), min(e.To, a.To)
+	e.Applied = min(e.Applied, applied)
+	e.From = max(e.From, a.From)
+	e.To = min(e.To, a.To)
 }
 
 func (e *Evidence) covers() bool {

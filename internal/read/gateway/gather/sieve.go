@@ -35,7 +35,8 @@ func (l *leaves) finishSifted(i int) (again bool, err error) {
 	if state.sieve.Advises() {
 		state.sieve, err = state.replies.NextSieve()
 	} else if a.Result, err = l.finishReplies(i); errors.Is(err, partial.ErrBand) {
-		state.sieve, err = state.sieve.Retry(), nil
+		state.sieve = state.sieve.Retry()
+		err = nil
 	} else {
 		return false, err
 	}

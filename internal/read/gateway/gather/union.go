@@ -102,7 +102,9 @@ func (u *union) leaf(summary *leaf.Leaf) (*leaf.Leaf, error) {
 
 // fill keeps the outcome of the read. The table is nil if no steps were wanted.
 func (u *union) fill(a *Answer, t *partial.Table) {
-	u.answer, u.table, u.byValue = a, t, map[string][]int{}
+	u.answer = a
+	u.table = t
+	u.byValue = map[string][]int{}
 	for i := 0; t != nil && i < t.Len(); i++ {
 		value := ""
 		if u.widest >= 0 {

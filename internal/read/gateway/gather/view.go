@@ -103,7 +103,8 @@ func (v *sharedRead) count(now time.Duration, hotReads int) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if second := now.Truncate(time.Second); second > v.second {
-		v.second, v.reads = second, 0
+		v.second = second
+		v.reads = 0
 	}
 	v.reads++
 	if v.reads >= hotReads {
@@ -121,7 +122,8 @@ func (g *Gatherer) runView(v *sharedRead) {
 		}
 		v.lastRound = g.now()
 		r, since := v.next, Read{Since: v.writes.positions, SinceAt: v.writes.began}
-		v.next, v.running = nil, r != nil
+		v.next = nil
+		v.running = r != nil
 		v.mu.Unlock()
 		if r == nil {
 			return
@@ -174,7 +176,8 @@ func (g *Gatherer) readUnions(s *plan.Summary, r *viewRound, since Read) error {
 		q.Reads = append(q.Reads, Read{Leaf: l, Grid: u.grid, Cover: u.cover, Since: since.Since, SinceAt: since.SinceAt, Candidates: []*plan.Summary{s}})
 	}
 	l := g.newLeaves(r.m, q)
-	l.seed, l.forView = uint64(s.ID)*0x9e3779b97f4a7c15, true
+	l.seed = uint64(s.ID) * 0x9e3779b97f4a7c15
+	l.forView = true
 	if err := l.run(ctx, l.startAll()); err != nil {
 		return err
 	}
@@ -198,7 +201,8 @@ func (l *leaves) collect(ctx context.Context) (again []*job, err error) {
 		case <-t.round.done:
 		}
 		timing.Of(ctx).Lap(timing.Queue)
-		state.ticket, state.alone = nil, true
+		state.ticket = nil
+		state.alone = true
 		switch {
 		// It may be another query's trouble, such as groups that need repair.
 		case t.round.err != nil || (t.union.answer.Summary == nil && l.q.Reads[i].HadSummary):
@@ -218,15 +222,22 @@ func (l *leaves) collect(ctx context.Context) (again []*job, err error) {
 // takeShare answers leaf i from its union. Series and samples are counted for a union, and divided by its groups.
 func (l *leaves) takeShare(i int, t *ticket) error {
 	state, a, all := &l.reads[i], &l.answers[i], t.union.answer
-	a.Applied, a.From, a.To = all.Applied, all.From, all.To
-	a.Positions, a.Floor, a.FloorSum, a.Mark = all.Positions, all.Floor, all.FloorSum, t.round.mark
+	a.Applied = all.Applied
+	a.From = all.From
+	a.To = all.To
+	a.Positions = all.Positions
+	a.Floor = all.Floor
+	a.FloorSum = all.FloorSum
+	a.Mark = t.round.mark
 	t.view.mu.Lock()
 	a.Oldest = t.view.writes.oldestSince(l.q.Reads[i].Mark)
 	t.view.mu.Unlock()
 	if state.table == nil {
 		return nil
 	}
-	picked, of := t.union.foldInto(state.table, t.pick), int64(max(t.union.table.Len(), 1))
-	a.Series, a.Samples = (all.Series*picked+of-1)/of, all.Samples*picked/of
+	picked := t.union.foldInto(state.table, t.pick)
+	of := int64(max(t.union.table.Len(), 1))
+	a.Series = (all.Series*picked + of - 1) / of
+	a.Samples = all.Samples * picked / of
 	return l.charge(i, state.table.Bytes())
 }

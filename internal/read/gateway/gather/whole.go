@@ -70,7 +70,9 @@ func (r *readRound) choiceOf(n, i int) choice {
 	j := r.jobs[n]
 	c := choice{job: n, shard: i, wide: j.spread, sticky: j.sticky, seed: cmp.Or(j.seed, r.seed)}
 	if j.bundled && !j.sticky { // A bundle's shards have the same replicas, and one seed then picks the same for all.
-		c.wide, c.sticky, c.seed = false, true, c.seed+uint64(j.shards[i]/partial.BundleShards)*0x9e3779b97f4a7c15
+		c.wide = false
+		c.sticky = true
+		c.seed = c.seed + uint64(j.shards[i]/partial.BundleShards)*0x9e3779b97f4a7c15
 	}
 	return c
 }

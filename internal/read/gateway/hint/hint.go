@@ -97,7 +97,8 @@ func (x *Index) Hear(a Ask, n shardapi.News, now time.Duration) {
 	}
 	log.confirmed = max(log.confirmed, now)
 	if n.Gap {
-		log.gaps, log.position = log.gaps+1, n.Position
+		log.gaps = log.gaps + 1
+		log.position = n.Position
 		x.age(now)
 		x.age(now)
 		return
@@ -122,7 +123,9 @@ func (x *Index) Hear(a Ask, n shardapi.News, now time.Duration) {
 }
 
 func (x *Index) age(now time.Duration) {
-	x.generation, x.began, x.news = x.generation+1, now, [2]map[uint64][]item{{}, x.news[0]}
+	x.generation = x.generation + 1
+	x.began = now
+	x.news = [2]map[uint64][]item{{}, x.news[0]}
 	for metric, l := range x.lists {
 		if !x.keeps(l) {
 			x.sightings -= len(l.sightings)

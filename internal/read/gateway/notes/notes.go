@@ -65,7 +65,9 @@ func (l *Ledger) Raise(site int, t int64, raised annotations.Annotations) (timed
 	for text, note := range raised {
 		e := l.at(site)
 		if Timed(note) {
-			e.fixes, timed, l.bytes = append(e.fixes, fix{t, note}), true, l.bytes+fixBytes
+			e.fixes = append(e.fixes, fix{t, note})
+			timed = true
+			l.bytes = l.bytes + fixBytes
 		} else {
 			l.keep(e, text, note)
 		}
@@ -90,7 +92,8 @@ func (l *Ledger) Place(q *split.Query, raised annotations.Annotations) {
 		if errors.Is(note, annotations.SortInRangeQueryWarning) {
 			continue // It follows from the times alone.
 		}
-		pos, ofParam := positionOf(note), errors.Is(note, annotations.InvalidQuantileWarning)
+		pos := positionOf(note)
+		ofParam := errors.Is(note, annotations.InvalidQuantileWarning)
 		site := len(q.Sites) - 1
 		for i, s := range slices.Backward(q.Sites) {
 			if agg, _ := s.Node.(*parser.AggregateExpr); (ofParam && agg != nil && agg.Param != nil && agg.Param.PositionRange() == pos) ||
@@ -118,7 +121,8 @@ func (l *Ledger) Append(next Ledger) {
 		e.blamed.Merge(more.blamed)
 		for _, f := range more.fixes {
 			if n := len(e.fixes); n == 0 || f.t > e.fixes[n-1].t {
-				e.fixes, l.bytes = append(e.fixes, f), l.bytes+fixBytes
+				e.fixes = append(e.fixes, f)
+				l.bytes = l.bytes + fixBytes
 			}
 		}
 	}

@@ -142,9 +142,11 @@ func (w *Watch) Explain(r RoundTiming) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.b.Frames, w.b.Bytes = w.b.Frames+r.Frames, w.b.Bytes+r.Bytes
+	w.b.Frames = w.b.Frames + r.Frames
+	w.b.Bytes = w.b.Bytes + r.Bytes
 	if r.Blocked >= w.longest && r.Node != "" {
-		w.longest, w.b.Node = r.Blocked, r.Node
+		w.longest = r.Blocked
+		w.b.Node = r.Node
 	}
 	move := func(to Stage, d time.Duration) {
 		d = min(max(d, 0), r.Blocked)
@@ -163,7 +165,9 @@ func (w *Watch) Adopt(b Breakdown, s Stage) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.b.Node, w.b.Frames, w.b.Bytes = b.Node, w.b.Frames+b.Frames, w.b.Bytes+b.Bytes
+	w.b.Node = b.Node
+	w.b.Frames = w.b.Frames + b.Frames
+	w.b.Bytes = w.b.Bytes + b.Bytes
 	for to, d := range b.Spent {
 		d = min(d, left)
 		w.b.Spent[s] -= d

@@ -189,7 +189,8 @@ func (b *batch) subquery() (failed error) {
 			g = b.reached(g, steps.Grid.Start, steps.Grid.End())
 		}
 		b.steps.Resize(g)
-		b.Newest, b.SamplesRead = inner.Newest, inner.SamplesRead
+		b.Newest = inner.Newest
+		b.SamplesRead = inner.SamplesRead
 		if g.N > 0 {
 			failed = b.overSteps(b.sh, b.series[i], g, 0, steps)
 		}
@@ -213,7 +214,8 @@ func (r *Runner) evalOpen(sh *store.Shard, s *store.Series, g leaf.Grid) (ok boo
 	if in.EndsStale && w.call != nil { // a window holds no stale marker
 		n--
 	}
-	r.Newest, r.SamplesRead = in.Newest, int64(len(in.T))
+	r.Newest = in.Newest
+	r.SamplesRead = int64(len(in.T))
 	if !in.SameTimes || !f.found || n != len(f.t) {
 		r.frameTimes(in.T[:n], g)
 	}
@@ -234,7 +236,9 @@ func (r *Runner) evalOpen(sh *store.Shard, s *store.Series, g leaf.Grid) (ok boo
 	} else if stale && w.call != nil {
 		return r.evalWithStale(sh, s, g)
 	}
-	f.v, f.drops, r.samples.H = in.V[:n], in.Drops, r.samples.H[:0]
+	f.v = in.V[:n]
+	f.drops = in.Drops
+	r.samples.H = r.samples.H[:0]
 	err = r.runKernel(sh, s, 0)
 	return true, err
 }
@@ -246,12 +250,14 @@ func (r *Runner) evalWithStale(sh *store.Shard, s *store.Series, g leaf.Grid) (o
 		return false, err
 	}
 	own.Reset()
-	own.T, own.V = append(own.T, in.T...), append(own.V, in.V...)
+	own.T = append(own.T, in.T...)
+	own.V = append(own.V, in.V...)
 	if r.program.window.tail > 0 && !r.hasTail(g.Start) {
 		return false, nil
 	}
 	g = r.reached(g, own.T[0], own.T[len(own.T)-1])
-	r.Newest, r.SamplesRead = in.Newest, int64(len(own.T))
+	r.Newest = in.Newest
+	r.SamplesRead = int64(len(own.T))
 	r.steps.Resize(g)
 	if g.N == 0 {
 		r.frame.found = false
@@ -269,7 +275,9 @@ func (r *Runner) frameTimes(t []int64, g leaf.Grid) {
 		g.N = 0
 	}
 	f.grid, f.reach, f.window, f.t = g, p.reach, &p.window, t
-	f.timing.grid, f.timing.per, f.found = leaf.Grid{}, 0, true
+	f.timing.grid = leaf.Grid{}
+	f.timing.per = 0
+	f.found = true
 	if len(t) == 0 || g.N == 0 {
 		return
 	}
@@ -284,11 +292,14 @@ func (r *Runner) frameTimes(t []int64, g leaf.Grid) {
 	case needsAll:
 		picks = len(t)
 	case needsPair:
-		f.ends.Pairs, picks = true, 2*g.N
+		f.ends.Pairs = true
+		picks = 2 * g.N
 	case needsEnds:
-		f.ends.First, picks = f.lo, 2*g.N
+		f.ends.First = f.lo
+		picks = 2 * g.N
 	case needsTimes:
-		f.ends.End, picks = nil, 0
+		f.ends.End = nil
+		picks = 0
 	case needsLast:
 	}
 	// To read one value by itself costs about as much as so many in a row, as floats and as counts.

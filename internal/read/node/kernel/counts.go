@@ -20,7 +20,8 @@ func (r *Runner) evalCounts() (ok bool, err error) {
 	case c.Whole():
 		w.ofCounts(f, c)
 	default:
-		f.v, f.drops = in.V[:len(f.t)], nil
+		f.v = in.V[:len(f.t)]
+		f.drops = nil
 		c.Pick(f.v, &f.ends)
 		w.kernel(f)
 	}

@@ -71,7 +71,8 @@ func (f *frame) dropStale() {
 			kept++
 		}
 	}
-	f.t, f.v = f.t[:kept], f.v[:kept]
+	f.t = f.t[:kept]
+	f.v = f.v[:kept]
 }
 
 // nextAbsent returns the index of the first absent value from v[i] on, or the length of v.
@@ -111,7 +112,8 @@ func (f *frame) findWindows() {
 func (f *frame) cutWindows() {
 	g := f.grid
 	f.cuts = resize(f.cuts, 2*g.N)
-	f.lo, f.hi = f.cuts[:g.N], f.cuts[g.N:]
+	f.lo = f.cuts[:g.N]
+	f.hi = f.cuts[g.N:]
 	if g.N > 1 && f.reach%g.Step == 0 && f.reach/g.Step < int64(g.N) { // each window starts where another ends
 		cuts := f.cuts[:g.N+int(f.reach/g.Step)]
 		countUpTo(cuts, f.t, g.Start-f.reach, g.Step)

@@ -41,7 +41,8 @@ func (e extrapolation) ofRun(out *histogram.FloatHistogram, window []promql.HPoi
 	first, last := window[0], window[len(window)-1]
 	last.H.CopyTo(out)
 	out.CounterResetHint = histogram.GaugeType
-	out.Count, out.Sum = out.Count-first.H.Count, out.Sum-first.H.Sum
+	out.Count = out.Count - first.H.Count
+	out.Sum = out.Sum - first.H.Sum
 	if !out.UsesCustomBuckets() {
 		out.ZeroCount -= first.H.ZeroCount
 	}

@@ -66,7 +66,8 @@ func fit(t []int64, v []float64, origin int64) (slope, intercept float64) {
 		xxs = xxs.plus(float64(x * x))
 	}
 	n, x, xx := float64(len(t)), xs.a+xs.b, xxs.a+xxs.b
-	y, xy := partial.Settle(ys.a, ys.b), partial.Settle(xys.a, xys.b)
+	y := partial.Settle(ys.a, ys.b)
+	xy := partial.Settle(xys.a, xys.b)
 	slope = (xy - x*y/n) / (xx - x*x/n)
 	return slope, y/n - slope*x/n
 }

@@ -164,7 +164,8 @@ func (e *expression) peelCall(n *parser.Call) (parser.Expr, error) {
 		e.window = windowOf(c, operand.Range)
 		vs := operand.VectorSelector.(*parser.VectorSelector)
 		if n.Func.Name == "predict_linear" {
-			c.offset, vs.OriginalOffset = vs.OriginalOffset.Milliseconds(), 0
+			c.offset = vs.OriginalOffset.Milliseconds()
+			vs.OriginalOffset = 0
 		}
 		return nil, checkSelector(vs)
 	case *parser.SubqueryExpr:
@@ -204,7 +205,8 @@ func newCall(n *parser.Call) (*call, error) {
 		if v, ok := constant(arg); ok {
 			c.params = append(c.params, v)
 		} else if horizon := split.OfTime(arg); horizon != nil && n.Func.Name == "predict_linear" {
-			c.params, c.horizon = append(c.params, 0), horizon
+			c.params = append(c.params, 0)
+			c.horizon = horizon
 		} else {
 			c.operand = i
 		}

@@ -30,7 +30,9 @@ func quantileOverTime(f *frame) bool {
 		} else {
 			sorted = exchange(sorted, f.v[from:lo], f.v[to:hi])
 		}
-		f.numbers, from, to = sorted, lo, hi
+		f.numbers = sorted
+		from = lo
+		to = hi
 		return partial.SortedQuantile(q, sorted)
 	})
 }
@@ -38,7 +40,8 @@ func quantileOverTime(f *frame) bool {
 // exchange takes the leaving values out of sorted, and puts the entering ones in.
 func exchange(sorted, leaving, entering []float64) []float64 {
 	for ; len(leaving) > 0 && len(entering) > 0; leaving, entering = leaving[1:], entering[1:] {
-		out, in := below(sorted, leaving[0]), below(sorted, entering[0])
+		out := below(sorted, leaving[0])
+		in := below(sorted, entering[0])
 		if in > out {
 			in--
 			copy(sorted[out:in], sorted[out+1:])

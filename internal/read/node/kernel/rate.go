@@ -16,7 +16,8 @@ type extrapolation struct {
 func (e extrapolation) window() window {
 	w := window{kernel: e.kernel, ofCounts: e.ofCounts, fromStats: e.fromStats, needs: needsEnds}
 	if e.counter {
-		w.counter, w.wants = &e, store.WantDrops
+		w.counter = &e
+		w.wants = store.WantDrops
 	}
 	return w
 }
@@ -69,7 +70,8 @@ func (e extrapolation) ofWindow(f *frame, i int, change, start float64) float64 
 // findFactors works out each step's factor as it is for a change that is far from zero. That depends only on times.
 func (e extrapolation) findFactors(f *frame) {
 	factors := resize(f.timing.factors, len(f.out))
-	f.timing.factors, f.timing.per = factors, e.per
+	f.timing.factors = factors
+	f.timing.per = e.per
 	t, los, his := f.t, f.lo[:len(factors)], f.hi[:len(factors)]
 	start, step, reach := f.grid.Start-f.reach, f.grid.Step, f.reach
 	for i := 0; i < len(factors); i, start = i+1, start+step {
@@ -79,7 +81,9 @@ func (e extrapolation) findFactors(f *frame) {
 		}
 		head, span := t[first]-start, t[last]-t[first]
 		tail, gaps := reach-head-span, int64(last-first)
-		before, between, after := seconds(head), seconds(span), seconds(tail)
+		before := seconds(head)
+		between := seconds(span)
+		after := seconds(tail)
 		if !nearEdges(head, span, tail, gaps) {
 			before, after = limitEdges(before, between, after, gaps)
 		}
@@ -160,7 +164,9 @@ func risingRun(v []float64, i int, before float64) int {
 // Its arithmetic is Prometheus', in the same order, because a result that is one unit off in the
 // last place would change what floor or == make of it.
 func (e extrapolation) factor(change, first float64, head, span, tail, gaps int64) float64 {
-	before, between, after := seconds(head), seconds(span), seconds(tail)
+	before := seconds(head)
+	between := seconds(span)
+	after := seconds(tail)
 	before, after = limitEdges(before, between, after, gaps)
 	// A counter was not negative before its first sample.
 	if e.counter && change > 0 && first >= 0 {
@@ -267,7 +273,8 @@ func changes(f *frame) bool {
 // countPairs counts the neighbouring samples of each window for which counts is true.
 func countPairs(f *frame, counts func(before, after float64) bool) bool {
 	f.prepare()
-	upTo, n := resize(f.marks, len(f.v)), int32(0)
+	upTo := resize(f.marks, len(f.v))
+	n := int32(0)
 	f.marks = upTo
 	for i, x := range f.v {
 		if i > 0 && counts(f.v[i-1], x) {

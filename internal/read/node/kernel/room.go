@@ -64,13 +64,16 @@ func (m *capacity) addStep(h *histogram.FloatHistogram) bool {
 func (r *Runner) beginSeries(g leaf.Grid) {
 	r.steps.Resize(g)
 	r.spare.Reclaim()
-	r.capacity.loaded, r.capacity.steps, r.capacity.err = 0, 0, nil
+	r.capacity.loaded = 0
+	r.capacity.steps = 0
+	r.capacity.err = nil
 }
 
 // read replaces r.samples with those in [mint, maxt]. If divisible, it may fail with errDivide.
 func (r *Runner) read(sh *store.Shard, s store.Series, mint, maxt int64, divisible bool) error {
 	m := &r.capacity
-	m.loaded, m.divisible = 0, divisible
+	m.loaded = 0
+	m.divisible = divisible
 	return m.takeErr(sh.Load(s, mint, maxt, &r.samples))
 }
 
@@ -99,7 +102,8 @@ func (r *Runner) loadThinned(sh *store.Shard, s store.Series, g leaf.Grid) error
 	load := store.Loader(func(mint, maxt int64, dst *store.Samples) error { return sh.Load(s, mint, maxt, dst) })
 	return load.InSlices(g.Start-reach+1, g.End(), new(store.Samples), func(some *store.Samples) error {
 		n := len(some.T)
-		r.Newest, r.SamplesRead = min(r.Newest, some.Newest), r.SamplesRead+int64(n)
+		r.Newest = min(r.Newest, some.Newest)
+		r.SamplesRead = r.SamplesRead + int64(n)
 		all.T, all.V, all.H = append(all.T, some.T...), append(all.V, some.V...), slices.Grow(all.H, n)
 		m.add(&m.loaded, n*sampleBytes)
 		for i := range n {

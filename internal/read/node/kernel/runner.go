@@ -43,7 +43,9 @@ type Runner struct {
 
 var runners = sync.Pool{New: func() any {
 	r := new(Runner)
-	r.samples.Memo, r.samples.Spare, r.samples.Admit = &r.memo, &r.spare, r.capacity.admit
+	r.samples.Memo = &r.memo
+	r.samples.Spare = &r.spare
+	r.samples.Admit = r.capacity.admit
 	return r
 }}
 
@@ -63,7 +65,11 @@ func (r *Runner) Release() {
 	if r.inner != nil {
 		r.inner.Release()
 	}
-	r.program, r.inner, r.Trim, r.frame.ctx, r.frame.err = nil, nil, false, nil, nil
+	r.program = nil
+	r.inner = nil
+	r.Trim = false
+	r.frame.ctx = nil
+	r.frame.err = nil
 	if r.capacity.charged > store.SliceBytes { // Its lists still point at histograms that nobody is charged for.
 		return
 	}
@@ -85,7 +91,8 @@ const (
 // Eval returns the values of s on g. They are valid until the next call.
 func (r *Runner) Eval(sh *store.Shard, s store.Series, g leaf.Grid) (*partial.Steps, error) {
 	r.beginSeries(g)
-	r.SamplesRead, r.Newest = 0, math.MaxInt64
+	r.SamplesRead = 0
+	r.Newest = math.MaxInt64
 	if err := r.evalWindows(sh, s, g); err != nil {
 		return nil, err
 	}
@@ -155,8 +162,11 @@ func (r *Runner) evalSteps(sh *store.Shard, s store.Series, g leaf.Grid, first i
 func (r *Runner) runWindow(sh *store.Shard, s store.Series, g leaf.Grid, first int) error {
 	p, f := r.program, &r.frame
 	f.grid, f.reach, f.window = g, p.reach, &p.window
-	f.t, f.v, f.out = r.samples.T, r.samples.V, r.steps.V[first:first+g.N]
-	f.rising, f.found = r.samples.Rising, false
+	f.t = r.samples.T
+	f.v = r.samples.V
+	f.out = r.steps.V[first : first+g.N]
+	f.rising = r.samples.Rising
+	f.found = false
 	f.spend(len(f.t))
 	return r.runKernel(sh, &s, first)
 }

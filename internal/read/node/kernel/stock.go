@@ -26,7 +26,8 @@ type stock struct {
 // setArgs makes a one-sample vector for each of c's constants, and at operand, if that is not
 // negative, one for the caller to fill.
 func (s *stock) setArgs(c *call, operand int) {
-	s.args, s.samples = s.args[:0], s.samples[:0]
+	s.args = s.args[:0]
+	s.samples = s.samples[:0]
 	for _, v := range c.params {
 		s.samples = append(s.samples, promql.Sample{F: v})
 	}
@@ -82,7 +83,8 @@ func recoverStock(c *call, err *error) {
 func (r *Runner) evalStock(series labels.Labels, first int) (err error) {
 	f, s, c := &r.frame, &r.stock, r.program.window.call
 	defer recoverStock(c, &err)
-	s.floats, s.histograms = s.floats[:0], s.histograms[:0]
+	s.floats = s.floats[:0]
+	s.histograms = s.histograms[:0]
 	for i, t := range f.t {
 		if len(r.samples.H) > 0 && r.samples.H[i] != nil {
 			s.histograms = append(s.histograms, promql.HPoint{T: t, H: r.samples.H[i]})

@@ -26,7 +26,8 @@ func (e *expression) peelSubquery(c *call, sub *parser.SubqueryExpr) (err error)
 	}
 	// The engine too hands its functions a subquery as a range selector.
 	c.Args[c.operand] = &parser.MatrixSelector{VectorSelector: &parser.VectorSelector{}, Range: sub.Range}
-	e.window, e.every = windowOf(c, sub.Range), every
+	e.window = windowOf(c, sub.Range)
+	e.every = every
 	if e.inner, err = expressionOf(sub.Expr); err == nil && (e.inner.inner != nil || e.window.counter != nil) {
 		return errNotPerSeries
 	}
@@ -58,14 +59,16 @@ func (p *Program) innerGrid(g leaf.Grid) leaf.Grid {
 
 // evalSubquery is evalWindows for a window over a subquery.
 func (r *Runner) evalSubquery(sh *store.Shard, s store.Series, g leaf.Grid) error {
-	inner, n := r.innerRunner(), r.program.stepsAtOnce(g)
+	inner := r.innerRunner()
+	n := r.program.stepsAtOnce(g)
 	for first := 0; first < g.N; first += n {
 		part := g.Slice(first, min(first+n, g.N))
 		steps, err := inner.Eval(sh, s, r.program.innerGrid(part))
 		if err != nil {
 			return err
 		}
-		r.Newest, r.SamplesRead = min(r.Newest, inner.Newest), r.SamplesRead+inner.SamplesRead
+		r.Newest = min(r.Newest, inner.Newest)
+		r.SamplesRead = r.SamplesRead + inner.SamplesRead
 		if err := r.overSteps(sh, s, part, first, steps); err != nil {
 			return err
 		}
@@ -92,5 +95,6 @@ func (r *Runner) takeSamples(steps *partial.Steps) {
 			t, v = append(t, steps.Grid.At(i)), append(v, x)
 		}
 	}
-	r.samples.T, r.samples.V = t, v
+	r.samples.T = t
+	r.samples.V = v
 }

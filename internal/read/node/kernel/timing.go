@@ -26,7 +26,8 @@ func (m *timing) repeats(f *frame, reach int64) bool {
 	if m.grid == f.grid && m.reach == reach && m.grid.N > 0 && equalTimes(m.t, f.t) {
 		return true
 	}
-	m.grid, m.per = (leaf.Grid{}), 0
+	m.grid = (leaf.Grid{})
+	m.per = 0
 	if f.grid.N > 1 && len(f.t) <= maxRememberedTimes {
 		m.grid, m.reach, m.t = f.grid, reach, append(m.t[:0], f.t...)
 	}

@@ -74,7 +74,8 @@ func windowOf(c *call, length time.Duration) window {
 	case "quantile_over_time":
 		w = window{kernel: quantileOverTime}
 	}
-	w.call, w.length = c, length
+	w.call = c
+	w.length = length
 	return w
 }
 

@@ -65,14 +65,16 @@ func (r *Sharer) Series(ctx context.Context, t *partial.Table, sh *store.Shard, 
 		groups grouper
 		given  partial.Steps
 	)
-	runner, before := program.Runner(), t.Bytes()
+	runner := program.Runner()
+	before := t.Bytes()
 	if r != nil && r.Charge != nil {
 		var charged int64
 		runner.Charge(func(more int64) error { charged += more; return r.Charge(more) })
 		defer func() { _ = r.Charge(-charged) }()
 	}
 	add := func(s *store.Series, steps *partial.Steps, samples int64) {
-		cost.Series, cost.Samples = cost.Series+min(samples, 1), cost.Samples+samples
+		cost.Series = cost.Series + min(samples, 1)
+		cost.Samples = cost.Samples + samples
 		groups.add(t, l, s, steps)
 		if !steps.Plain() { // The caller charges for the table only afterwards.
 			runner.ChargeBesides(int64(t.Bytes() - before))
@@ -127,7 +129,8 @@ type grouper struct {
 }
 
 func (g *grouper) add(t *partial.Table, l *leaf.Leaf, s *store.Series, steps *partial.Steps) {
-	class, stored := s.Class(), s.Labels()
+	class := s.Class()
+	stored := s.Labels()
 	known := &g.recent[class*0x9e3779b1>>24]
 	if class == 0 || known.class != class {
 		if l.DropName {

@@ -128,7 +128,8 @@ func alike(a, b []*labels.Matcher) bool {
 			return slices.ContainsFunc(b, func(o *labels.Matcher) bool { return m.Name == o.Name && m.Type == o.Type && m.Value == o.Value })
 		})
 	}
-	x, y := own(a, b), own(b, a)
+	x := own(a, b)
+	y := own(b, a)
 	if len(x) != 1 || len(y) != 1 {
 		return len(x)+len(y) <= 1
 	}
@@ -169,7 +170,9 @@ func (r *Sharer) Start(sel *store.Selection) *Sharer {
 
 // giveUp drops what r has begun, none of which a worker may have. The caller holds the shared scan's lock.
 func (r *Sharer) giveUp() {
-	r.front, r.place, r.pending = 0, 0, nil
+	r.front = 0
+	r.place = 0
+	r.pending = nil
 	for _, p := range r.c.parts {
 		p.done = p.done || p.owner == r
 	}
@@ -198,9 +201,11 @@ func (r *Sharer) take(batch []store.Series, most int) []store.Series {
 	defer c.mu.Unlock()
 	if len(batch) == 0 {
 		n := min(most, len(r.pending))
-		batch, r.pending = append(batch, r.pending[:n]...), r.pending[n:]
+		batch = append(batch, r.pending[:n]...)
+		r.pending = r.pending[n:]
 		if n == 0 {
-			r.front, r.place = math.MaxUint64, math.MaxUint64
+			r.front = math.MaxUint64
+			r.place = math.MaxUint64
 		}
 		return batch
 	}
@@ -253,7 +258,8 @@ func (r *Sharer) newPart(batch []store.Series) (p *part) {
 	}
 	p = new(part)
 	if len(c.spare) > 0 {
-		p, c.spare = c.spare[len(c.spare)-1], c.spare[:len(c.spare)-1]
+		p = c.spare[len(c.spare)-1]
+		c.spare = c.spare[:len(c.spare)-1]
 	}
 	if c.index == nil {
 		c.index = map[uint64]*entry{}

@@ -152,7 +152,8 @@ func (j *job) take() *cursor {
 		return nil
 	case len(j.unread) > 0 && (best == nil || best.users > 0):
 		best = &cursor{src: &j.unread[0]}
-		j.unread, j.begun = j.unread[1:], j.begun+1
+		j.unread = j.unread[1:]
+		j.begun = j.begun + 1
 		if j.selectFrom == nil {
 			j.done++
 		} else {
@@ -179,7 +180,8 @@ func (j *job) next(c *cursor, dst []store.Series) ([]store.Series, error) {
 		bytes = 0
 	}
 	if err == nil {
-		err, c.bytes = j.query.held.grow(bytes-c.bytes), bytes
+		err = j.query.held.grow(bytes - c.bytes)
+		c.bytes = bytes
 	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
@@ -216,7 +218,8 @@ func (j *job) recruit(w *sched.Worker) {
 	}
 	for range min(wanted, w.Capacity()) {
 		j.workers++
-		helper, do := w.Helper(), j.newWorker()
+		helper := w.Helper()
+		do := j.newWorker()
 		j.helpers.Go(func() {
 			defer helper.End()
 			j.work(helper, do)

@@ -45,14 +45,16 @@ func (q *query) read(req *shardapi.Request) (*shardapi.Response, error) {
 		resp.CPU = q.cfg.CPU()
 	}
 	for class := range sched.Queries {
-		cores, capacity := q.cfg.Cores.PressureOf(class), q.memory.place.PressureOf(class)
+		cores := q.cfg.Cores.PressureOf(class)
+		capacity := q.memory.place.PressureOf(class)
 		resp.Pressure[class] = sched.Pressure{Backlog: max(cores.Backlog, capacity.Backlog), Stretch: max(cores.Stretch, capacity.Stretch)}
 	}
 	return resp, nil
 }
 
 func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
-	began, before := time.Now(), q.held.used.Load()
+	began := time.Now()
+	before := q.held.used.Load()
 	read, path := q.exact, &q.metrics.exact
 	q.held.urgent = rd.Summary != 0
 	if q.held.urgent {
@@ -88,7 +90,8 @@ func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
 		q.worker.End() // Merging it takes turns of its own.
 	}
 	for _, b := range builders {
-		a.Series, a.Samples = a.Series+b.cost.Series, a.Samples+b.cost.Samples
+		a.Series = a.Series + b.cost.Series
+		a.Samples = a.Samples + b.cost.Samples
 	}
 	if tables := tablesOf(builders, nil); len(tables) > 0 && rd.Use.By != leaf.ByAnything {
 		a.Table, a.Spans = partial.AppendWhole(tables, rd.Use)
@@ -98,7 +101,8 @@ func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
 	bytes := len(a.Table) + len(a.Spans)
 	for _, p := range pieces {
 		p.Fill(tablesOf(builders, p))
-		a.Pieces, bytes = append(a.Pieces, p.Piece), bytes+len(p.Known)+len(p.Table)
+		a.Pieces = append(a.Pieces, p.Piece)
+		bytes = bytes + len(p.Known) + len(p.Table)
 	}
 	q.held.shrink(min(before+int64(bytes), q.held.used.Load()))
 	path.observe(time.Since(began), a.Samples)
@@ -171,7 +175,8 @@ func (q *query) build(newJob func() *job, newTable func() *partial.Table, source
 	}
 	for before, alone := q.held.used.Load(), false; ; builders, alone = nil, true {
 		j := newJob()
-		j.newWorker, j.alone = newWorker, alone
+		j.newWorker = newWorker
+		j.alone = alone
 		if err = q.run(j, sources); err == nil {
 			return builders, nil
 		} else if alone || len(builders) == 1 || !errors.Is(err, errTooLarge) {

@@ -42,7 +42,8 @@ type allowance struct {
 // grow records n more bytes, and fails if that passes a limit.
 func (a *allowance) grow(n int64) error {
 	limit := a.memory.limit
-	own, all := a.used.Add(n), a.memory.used.Add(n)
+	own := a.used.Add(n)
+	all := a.memory.used.Add(n)
 	if own > limit/2 {
 		return fault.Limit("the query needs more than %d MiB on one node; %w", limit>>21, errTooLarge)
 	}

@@ -73,7 +73,9 @@ func (g Grid) Append(b []byte) []byte {
 
 // ReadGrid decodes what Grid.Append wrote.
 func ReadGrid(r *wire.Reader) Grid {
-	start, step, n := r.Varint(), r.Varint(), r.Uvarint()
+	start := r.Varint()
+	step := r.Varint()
+	n := r.Uvarint()
 	g := Grid{Start: start, Step: step, N: int(n)}
 	if n > MaxSteps || step < 0 || (n > 1 && (step == 0 || step > 1<<62/int64(n) || g.End() < start)) {
 		r.Failf("grid of %d steps of %d ms", n, step)

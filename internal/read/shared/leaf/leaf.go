@@ -88,9 +88,11 @@ func New(l Leaf) *Leaf {
 	l.Matchers = slices.CompactFunc(l.Matchers, sameMatcher)
 	l.Grouping, l.Of = sortedSet(l.Grouping), sortedSet(l.Of)
 	if l.Op.PerSeries() {
-		l.Grouping, l.Without = nil, false
+		l.Grouping = nil
+		l.Without = false
 	}
-	l.metric, l.slow = "", nil
+	l.metric = ""
+	l.slow = nil
 	for _, m := range l.Matchers {
 		if pattern.OfMatcher(m).Slow() {
 			l.slow = append(l.slow, m)

@@ -75,7 +75,8 @@ func (r *Replies) advise(groups []encodedGroup, of int) advice {
 		if a.malformed {
 			break
 		}
-		hash, counted := g.labels.Hash(), r.sieve.bandsOf(g.labels)
+		hash := g.labels.Hash()
+		counted := r.sieve.bandsOf(g.labels)
 		set := func(in map[uint64][]float64, step int, b Band) {
 			if in[hash] == nil {
 				in[hash] = openBands(steps)

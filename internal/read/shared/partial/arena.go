@@ -41,7 +41,8 @@ func (t *Table) newCells(group int) *cells {
 	a := t.extra.arena
 	if len(a.freeCells) == 0 {
 		slab := cellSlabs.Get().(*cellSlab)
-		a.cells, a.freeCells = append(a.cells, slab), slab[:]
+		a.cells = append(a.cells, slab)
+		a.freeCells = slab[:]
 	}
 	c, n := &a.freeCells[0], rowWidth(t.leaf.Op)*(t.grid.N-t.From(group))
 	a.freeCells = a.freeCells[1:]
@@ -50,9 +51,11 @@ func (t *Table) newCells(group int) *cells {
 	}
 	if len(a.freeRows) < n {
 		slab := rowSlabs.Get().(*rowSlab)
-		a.rows, a.freeRows = append(a.rows, slab), slab[:]
+		a.rows = append(a.rows, slab)
+		a.freeRows = slab[:]
 	}
-	c.rows.v, a.freeRows = a.freeRows[:0:n], a.freeRows[n:]
+	c.rows.v = a.freeRows[:0:n]
+	a.freeRows = a.freeRows[n:]
 	return c
 }
 
@@ -60,7 +63,8 @@ func (t *Table) newCells(group int) *cells {
 func (t *Table) release() {
 	if t.isReply() {
 		t.extra.arena.release()
-		t.groups, t.extra = nil, nil
+		t.groups = nil
+		t.extra = nil
 	}
 }
 

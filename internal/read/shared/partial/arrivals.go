@@ -132,9 +132,11 @@ func (a *arrivals) place(k keyed, t *encodedTable) bool {
 	a.pieces = append(a.pieces, where)
 	n := int32(len(a.pieces))
 	if g.first == 0 {
-		g.first, g.last = n, n
+		g.first = n
+		g.last = n
 	} else {
-		a.pieces[g.last-1].next, g.last = n, n
+		a.pieces[g.last-1].next = n
+		g.last = n
 	}
 	return true
 }

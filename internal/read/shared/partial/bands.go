@@ -77,7 +77,8 @@ func (b *Bands) Sieve(g leaf.Grid) (_ *Sieve, ok bool) {
 
 // note finds the band of one step, whose values came through old. It may use and grow *scratch.
 func (b *Bands) note(group labels.Labels, t int64, q float64, d *distribution, old Band, scratch *[]float64) {
-	step, n := b.grid.Search(t), len(d.values)+d.knots.count(roundedDown)
+	step := b.grid.Search(t)
+	n := len(d.values) + d.knots.count(roundedDown)
 	if t < b.grid.Start || !d.knots.exact() {
 		return
 	}

@@ -57,7 +57,8 @@ func (b *Bins) open(group, size int32) (end int32) {
 	for range size {
 		b.rows = append(b.rows, Absent())
 	}
-	b.Groups, b.places[group] = append(b.Groups, group), int32(len(b.rows))
+	b.Groups = append(b.Groups, group)
+	b.places[group] = int32(len(b.rows))
 	return b.places[group]
 }
 

@@ -156,7 +156,8 @@ func (s *span[T]) cover(lo, hi, w int, blank T) []T {
 		grown := make([]T, extra+len(s.v))
 		fill(grown[:extra], blank)
 		copy(grown[extra:], s.v)
-		s.lo, s.v = start, grown
+		s.lo = start
+		s.v = grown
 	}
 	if have, need := len(s.v), (hi-s.lo)*w; have < need {
 		s.v = slices.Grow(s.v, need-have)[:need]

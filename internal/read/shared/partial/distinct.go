@@ -55,7 +55,8 @@ func (c *cells) ensureMembers() *members {
 }
 
 func (c *cells) addMember(l *leaf.Leaf, o overlap, series labels.Labels, v span[float64]) {
-	m, hash := c.ensureMembers(), memberHash(l, series)
+	m := c.ensureMembers()
+	hash := memberHash(l, series)
 	w := stepWriter{m: m, write: func(b *memberBlock, steps uint64) { b.sketchFull(l, b.addHash(hash, steps)) }}
 	o = o.clip(v.lo, v.hi(1))
 	if !o.isRun() {
@@ -65,7 +66,8 @@ func (c *cells) addMember(l *leaf.Leaf, o overlap, series labels.Labels, v span[
 	for k := 0; k < o.n; { // A block at a time.
 		first := (o.dst + k) % blockSteps
 		values := v.v[o.src+k-v.lo:][:min(o.n-k, blockSteps-first)]
-		w.block, k = (o.dst+k)/blockSteps, k+len(values)
+		w.block = (o.dst + k) / blockSteps
+		k = k + len(values)
 		for i, x := range values {
 			if !IsAbsent(x) {
 				w.steps |= 1 << ((first + i) & 63)
@@ -92,7 +94,8 @@ func (c *cells) foldMembers(l *leaf.Leaf, o overlap, src source) {
 		m.block(shared.dst / blockSteps).reserve(len(from.keys))
 		m.eachShared(shared, from.sketched>>skip, (*memberBlock).toSketch)
 		if to := shared.dst % blockSteps; shared.isRun() && to+shared.n <= blockSteps { // All go to one block.
-			b, mask := m.block(shared.dst/blockSteps), lowBits(shared.n)
+			b := m.block(shared.dst / blockSteps)
+			mask := lowBits(shared.n)
 			for _, k := range from.keys {
 				b.set(k.key, k.steps&from.sketched>>skip&mask<<to)
 				b.addHash(k.key, k.steps&^from.sketched>>skip&mask<<to)
@@ -194,7 +197,8 @@ func (b *memberBlock) set(key, steps uint64) (added uint64) {
 		*s = int32(len(b.keys))
 	}
 	k := &b.keys[*s-1]
-	added, k.steps = steps&^k.steps, k.steps|steps
+	added = steps &^ k.steps
+	k.steps = k.steps | steps
 	return added
 }
 
@@ -236,7 +240,9 @@ func (b *memberBlock) toSketch(which uint64) {
 		return
 	}
 	old := b.keys
-	b.keys, b.slots, b.sketched = nil, nil, b.sketched|which
+	b.keys = nil
+	b.slots = nil
+	b.sketched = b.sketched | which
 	b.reserve(len(old))
 	for _, k := range old {
 		b.set(k.key, k.steps&^which)
@@ -312,8 +318,10 @@ func (m *members) clear(lo, hi int) {
 		for k := range b.keys {
 			b.keys[k].steps &^= mask
 		}
-		b.keys, b.slots = slices.DeleteFunc(b.keys, func(k member) bool { return k.steps == 0 }), nil
-		b.sketched, b.sizes = b.sketched&^mask, nil
+		b.keys = slices.DeleteFunc(b.keys, func(k member) bool { return k.steps == 0 })
+		b.slots = nil
+		b.sketched = b.sketched &^ mask
+		b.sizes = nil
 	}
 }
 

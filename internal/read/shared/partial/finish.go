@@ -70,7 +70,8 @@ func (r *Result) Floats(without []string, ones bool) bool {
 // Spread puts the series of r's Window, if it has one, in its Matrix, and returns that.
 func (r *Result) Spread() promql.Matrix {
 	if r.Window != nil {
-		r.Matrix, r.Window = r.Window.Matrix(r.Window.Grid.Start), nil
+		r.Matrix = r.Window.Matrix(r.Window.Grid.Start)
+		r.Window = nil
 	}
 	return r.Matrix
 }

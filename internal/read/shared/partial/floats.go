@@ -12,7 +12,8 @@ import (
 // unless that is negative. series is parallel to groups if NeedsSeries, and may otherwise be empty. Each value raises
 // note, unless that is "".
 func (t *Table) AddFloats(groups []int32, series []labels.Labels, g leaf.Grid, v []float64, note string) {
-	o, op := align(t.grid, g), rowOpOf(t.leaf.Op)
+	o := align(t.grid, g)
+	op := rowOpOf(t.leaf.Op)
 	if o.n == 0 {
 		return
 	}
@@ -32,7 +33,8 @@ func (t *Table) AddFloats(groups []int32, series []labels.Labels, g leaf.Grid, v
 		if len(series) > 0 {
 			lset = series[i]
 		}
-		steps.V, steps.notes = v[i*g.N:][:g.N], steps.notes[:0]
+		steps.V = v[i*g.N:][:g.N]
+		steps.notes = steps.notes[:0]
 		steps.AnnotateFloats(note)
 		t.Add(int(group), lset, &steps)
 	}

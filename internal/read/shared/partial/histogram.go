@@ -324,7 +324,8 @@ func (d *decoder) histogram() *histogram.FloatHistogram {
 
 	// Results may have negative counts, which Validate refuses, so it sees only the layout.
 	layout := *h
-	layout.Count, layout.ZeroCount = 0, 0
+	layout.Count = 0
+	layout.ZeroCount = 0
 	layout.PositiveBuckets = make([]float64, len(h.PositiveBuckets))
 	layout.NegativeBuckets = make([]float64, len(h.NegativeBuckets))
 	if layout.Validate() != nil || math.IsNaN(h.ZeroThreshold) {

@@ -256,7 +256,9 @@ func (j *Join) Append(b []byte) []byte {
 func ReadJoin(r *wire.Reader, l *leaf.Leaf, g leaf.Grid) *Join {
 	j := &Join{on: r.Strings(), spent: r.Strings()}
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		class, lo, more := r.Uvarint(), r.Uvarint(), r.Uvarint()
+		class := r.Uvarint()
+		lo := r.Uvarint()
+		more := r.Uvarint()
 		if class >= 1<<31 || lo >= uint64(g.N) || more >= uint64(g.N)-lo {
 			r.Failf("a join's class %d at %d steps after step %d", class, more, lo)
 		}
@@ -305,7 +307,9 @@ func (t *Table) Spill() {
 		j.merge(t)
 		t.extra.arena.release()
 		clear(t.groups)
-		t.groups, t.extra.index, t.held = t.groups[:0], nil, 0
+		t.groups = t.groups[:0]
+		t.extra.index = nil
+		t.held = 0
 	}
 }
 

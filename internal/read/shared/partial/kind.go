@@ -24,7 +24,8 @@ const (
 
 // KindOf returns the kind of one series.
 func KindOf(lset labels.Labels) Kind {
-	kind, unit := lset.Get(model.MetricTypeLabel), lset.Get(model.MetricUnitLabel)
+	kind := lset.Get(model.MetricTypeLabel)
+	unit := lset.Get(model.MetricUnitLabel)
 	if kind == "" && unit == "" {
 		return plainKind
 	}

@@ -79,7 +79,8 @@ func sortKeys(keys, scratch []int64) {
 		slices.Sort(keys)
 		return
 	}
-	least, most := slices.Min(keys), slices.Max(keys)
+	least := slices.Min(keys)
+	most := slices.Max(keys)
 	if least == most {
 		return
 	}
@@ -145,7 +146,8 @@ func (ks *knots) merge(src knots) {
 			all[out] = all[i]
 		}
 		if i >= 0 && all[i].key == k.key {
-			k.down, k.up = k.down+all[i].down, k.up+all[i].up
+			k.down = k.down + all[i].down
+			k.up = k.up + all[i].up
 			i--
 		}
 		all[out] = k
@@ -162,14 +164,18 @@ func (ks knots) thin() (out knots) {
 	var rising knot // the dropped values that have yet to be rounded up, and the edge that they may not pass
 	for i, k := range ks {
 		if rising.up > 0 && rising.key < k.key {
-			out, across, rising.up = append(out, rising), across-int(rising.up), 0
+			out = append(out, rising)
+			across = across - int(rising.up)
+			rising.up = 0
 		}
 		floor := k.key &^ (cellSize - 1)
 		extreme := i == 0 || i == len(ks)-1 || ks[i-1].key <= keyMinusInf || ks[i+1].key == keyInf
 		across += int(k.down)
 		if extreme || k.key == floor || across > limit {
 			k.up += rising.up
-			out, across, rising.up = append(out, k), across-int(k.up), 0
+			out = append(out, k)
+			across = across - int(k.up)
+			rising.up = 0
 			continue
 		}
 		if out[len(out)-1].key < floor {
@@ -235,7 +241,8 @@ func (ks knots) append(b []byte) []byte {
 }
 
 func (d *decoder) knots(capacity knots) knots {
-	n, cell := d.count(), keyNaN>>cellBits
+	n := d.count()
+	cell := keyNaN >> cellBits
 	if n == 0 {
 		return capacity
 	}

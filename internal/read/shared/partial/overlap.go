@@ -39,7 +39,8 @@ func align(dst, src leaf.Grid) overlap {
 	if dst.N == 0 || src.N == 0 {
 		return none
 	}
-	dstStep, srcStep := stepOf(dst), stepOf(src)
+	dstStep := stepOf(dst)
+	srcStep := stepOf(src)
 	if dstStep == srcStep || dst.N == 1 || src.N == 1 {
 		step := max(dstStep, srcStep)
 		ahead := (dst.Start - src.Start) / step

@@ -126,7 +126,8 @@ func (k *knownWriter) take(t *Table) {
 		}
 	}
 	t.groups, t.held = others, t.held/max(len(t.groups), 1)*len(others)
-	t.extra.patch, t.extra.next = nil, 0
+	t.extra.patch = nil
+	t.extra.next = 0
 	t.reindex()
 }
 

@@ -135,7 +135,8 @@ func (t *Table) takeQuantiles() {
 			for _, obj := range g.open.objects.v {
 				if d, ok := obj.(*distribution); ok && d.knots.exact() {
 					v, _, _ := d.quantile(t.leaf.Param, &scratch) // Only a sketch or a census can fail.
-					d.values, d.knots = append(d.values[:0], v), nil
+					d.values = append(d.values[:0], v)
+					d.knots = nil
 				}
 			}
 		}

@@ -101,7 +101,8 @@ func (c *cells) growDistributions(own []object, values []float64) {
 		}
 		d := own[k].(*distribution)
 		c.objectBytes += 8 * (n - cap(d.values))
-		d.values, floats = append(floats[:0:n], d.values...), floats[n:]
+		d.values = append(floats[:0:n], d.values...)
+		floats = floats[n:]
 	}
 }
 
@@ -126,7 +127,8 @@ func (c *cells) reserveDistributions(o overlap, src source) {
 	all, floats := make([]distribution, steps), make([]float64, values)
 	for k := range own {
 		if n := capacity(k); n > 0 {
-			all[0].values, floats = floats[:0:n], floats[n:]
+			all[0].values = floats[:0:n]
+			floats = floats[n:]
 			own[k], c.objectBytes, all = &all[0], c.objectBytes+all[0].bytes(), all[1:]
 		}
 	}
@@ -152,7 +154,8 @@ func (c *cells) settleDistributions(l *leaf.Leaf) {
 func (d *distribution) settle(l *leaf.Leaf) {
 	all := knotsOf(d.values)
 	all.merge(d.knots)
-	d.values, d.knots = d.values[:0], d.knots[:0]
+	d.values = d.values[:0]
+	d.knots = d.knots[:0]
 	if !all.exact() || (l.Sketch && len(all) > maxExactValues) {
 		d.values, d.knots = nil, all.thin()
 		return

@@ -27,7 +27,8 @@ func (c *cells) appendRaw(b []byte, w int) (_ []byte, ok bool) {
 		return b, false
 	}
 	var buf [1 + 2*binary.MaxVarintLen32 + maxRowWidth]byte
-	head, rowBytes := appendRange(append(buf[:0], partRaw), c.rows.lo+lo, c.rows.lo+hi), 0
+	head := appendRange(append(buf[:0], partRaw), c.rows.lo+lo, c.rows.lo+hi)
+	rowBytes := 0
 	for col := range w {
 		var used uint64
 		for i := 0; i < len(rows); i += w {
@@ -62,7 +63,8 @@ func isRaw(packed []byte) bool { return len(packed) > 0 && packed[0] == partRaw 
 func readRaw(rows *span[float64], packed []byte, w, n, lo, hi int) bool {
 	d := decoder{b: packed, at: 1}
 	first, end := d.stepRange(n)
-	sizes, rowBytes := d.take(w), 0
+	sizes := d.take(w)
+	rowBytes := 0
 	for _, size := range sizes {
 		rowBytes += int(size)
 		if size > 8 {

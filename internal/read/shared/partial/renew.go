@@ -32,7 +32,8 @@ func (r *Replies) AddPieces(pieces []Piece) (bytes int) {
 	for _, p := range pieces {
 		bytes += len(p.Known) + len(p.Table)
 	}
-	r.pieces, r.bytes = append(r.pieces, pieces...), r.bytes+bytes
+	r.pieces = append(r.pieces, pieces...)
+	r.bytes = r.bytes + bytes
 	return bytes
 }
 
@@ -193,13 +194,15 @@ func (j *renewal) begin(w *Window, r *Replies, p *Piece) error {
 	*j = renewal{Piece: p, dir: d, op: rowOpOf(d.leaf.Op), first: w.Grid.Search(p.Patch.From), time: w.Grid.Start / stepOf(w.Grid)}
 	j.number = slices.IndexFunc(d.rosters, func(r *roster) bool { return r.id == p.ID })
 	if j.number < 0 {
-		j.number, d.rosters = len(d.rosters), append(d.rosters, &roster{id: p.ID})
+		j.number = len(d.rosters)
+		d.rosters = append(d.rosters, &roster{id: p.ID})
 	}
 	w.pieces = append(w.pieces, make([]*keptPiece, len(d.rosters)-len(w.pieces))...)
 	if w.pieces[j.number] != nil {
 		return errMalformed
 	}
-	j.roster, j.out = d.rosters[j.number], &keptPiece{id: p.ID, steps: make([][]float64, w.Grid.N)}
+	j.roster = d.rosters[j.number]
+	j.out = &keptPiece{id: p.ID, steps: make([][]float64, w.Grid.N)}
 	w.pieces[j.number] = j.out
 	if j.first > 0 && !j.inherit(r.old, w.Grid) {
 		return errMalformed

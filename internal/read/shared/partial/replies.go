@@ -40,7 +40,9 @@ func NewReplies(l *leaf.Leaf, g leaf.Grid) *Replies {
 
 // Sift says with which Sieve the tables were asked for, and returns r.
 func (r *Replies) Sift(s *Sieve) *Replies {
-	r.sieve, r.censusCost, r.leastTables = s, censusCost, leastTables
+	r.sieve = s
+	r.censusCost = censusCost
+	r.leastTables = leastTables
 	return r
 }
 
@@ -71,7 +73,8 @@ func (r *Replies) Add(b []byte) (bytes int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	shared, before := align(r.head.grid, grid), r.Bytes()
+	shared := align(r.head.grid, grid)
+	before := r.Bytes()
 	if shared.n == 0 {
 		return 0, nil
 	}
@@ -112,7 +115,8 @@ func (r *Replies) Finish(anyOrder bool, charge func(bytes int) error) (Result, e
 		return charge(bytes)
 	}
 	if ranks(all.leaf) { // One finisher must number all the series.
-		all.Matrix, all.charge = promql.Matrix{}, charge
+		all.Matrix = promql.Matrix{}
+		all.charge = charge
 		if err := all.encoded(r, groups); err != nil {
 			return Result{}, err
 		}
@@ -132,7 +136,8 @@ func (r *Replies) Finish(anyOrder bool, charge func(bytes int) error) (Result, e
 		if c.err != nil {
 			return Result{}, c.err
 		}
-		all.Matrix, all.ErrorBound = append(all.Matrix, c.Matrix...), max(all.ErrorBound, c.ErrorBound)
+		all.Matrix = append(all.Matrix, c.Matrix...)
+		all.ErrorBound = max(all.ErrorBound, c.ErrorBound)
 		if c.Bands != nil {
 			all.Bands.merge(c.Bands)
 		}

@@ -37,7 +37,9 @@ const (
 // there does not renew this one.
 func (s *Steps) SetSamples(i int, t []int64, v []float64, h []*histogram.FloatHistogram) {
 	b, floats := s.encoded[:0], s.floats[:0]
-	last, gap, first := s.Grid.At(i), int64(0), true
+	last := s.Grid.At(i)
+	gap := int64(0)
+	first := true
 	for k := range t {
 		kind := int64(floatSample)
 		switch {
@@ -54,14 +56,16 @@ func (s *Steps) SetSamples(i int, t []int64, v []float64, h []*histogram.FloatHi
 			if first && sample.CounterResetHint != histogram.GaugeType {
 				sample.CounterResetHint = histogram.UnknownCounterReset
 			}
-			b, first = appendHistogram(b, &sample), false
+			b = appendHistogram(b, &sample)
+			first = false
 		}
 		if k > 0 {
 			gap = t[k] - last
 		}
 		last = t[k]
 	}
-	s.encoded, s.floats = appendList(b, floats), floats
+	s.encoded = appendList(b, floats)
+	s.floats = floats
 	s.V[i], s.runs = 0, append(s.runs, stepRun{i, sampleRun{len(t), slices.Clone(s.encoded)}})
 }
 
@@ -142,7 +146,8 @@ func (r *sampleRun) appendTo(s *promql.Series, last int64) bool {
 		if len(values) == 0 {
 			return false
 		}
-		s.Floats[i].F, values = values[0], values[1:]
+		s.Floats[i].F = values[0]
+		values = values[1:]
 	}
 	return !d.failed && d.left() == 0 && len(values) == 0
 }

@@ -154,7 +154,8 @@ func (t *Tally) moveTo(d *distribution, b Band) {
 
 // quantileInBand finishes a step whose values have been sifted. If the band has missed, it opens that for the Retry.
 func (f *finisher) quantileInBand(d *distribution, bands []float64, step int) (v float64) {
-	b, ok := bandAt(bands, step), d.knots.exact()
+	b := bandAt(bands, step)
+	ok := d.knots.exact()
 	f.tally.Reset()
 	if ok {
 		f.tally.addDistribution(b, d)

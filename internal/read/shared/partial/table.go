@@ -181,7 +181,8 @@ func (t *Table) Clear(group int, from, to int64) {
 	case lo >= hi, g.open == nil && g.packed == nil:
 	case lo == 0 && hi == t.grid.N:
 		t.held -= g.open.bytes() + cap(g.packed)
-		g.open, g.packed = nil, nil
+		g.open = nil
+		g.packed = nil
 	default:
 		c := t.open(group)
 		t.held -= c.bytes()

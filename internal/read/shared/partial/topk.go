@@ -50,7 +50,8 @@ func (c *cells) addToRankings(l *leaf.Leaf, o overlap, stored labels.Labels, v s
 			return
 		}
 		if !named {
-			series, named = l.SeriesLabels(stored), true
+			series = l.SeriesLabels(stored)
+			named = true
 		}
 		before := r.bytes()
 		r.offer(l, entry{x, series})

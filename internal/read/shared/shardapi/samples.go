@@ -126,7 +126,8 @@ func appendHistogram(b []byte, h *histogram.FloatHistogram) []byte {
 func (d decoder) series() Series {
 	s := Series{Labels: d.Labels()}
 	n := d.Count()
-	s.T, s.V = make([]int64, n), make([]float64, n)
+	s.T = make([]int64, n)
+	s.V = make([]float64, n)
 	if d.Bool() {
 		s.H = make([]*histogram.FloatHistogram, n)
 	}

@@ -35,7 +35,10 @@ func (s *splitter) overSubquery(name string, params []float64, i int, sub *parse
 	every := model.Duration(time.Duration(within.step) * time.Millisecond)
 	ch.Series = callText(name, params, i, ch.operand()+"["+model.Duration(sub.Range).String()+":"+every.String()+"]")
 	ch.Reach, ch.offset, ch.DropName = ch.Reach+within.span, within.offset, ch.DropName || !keepsName(name)
-	ch.nested, ch.assumed, ch.pointwise, ch.infix = true, true, false, false
+	ch.nested = true
+	ch.assumed = true
+	ch.pointwise = false
+	ch.infix = false
 	return ch, ok
 }
 
@@ -58,7 +61,9 @@ func (s *splitter) ofNativeHistograms(n *parser.Call, in *scope) (chain, bool) {
 	}
 	ch, ok := s.under(n.Args[last], in)
 	metric := leaf.New(ch.Leaf).Metric()
-	ch.Series, ch.infix, ch.DropName = callText(n.Func.Name, params, last, ch.Series), false, true
+	ch.Series = callText(n.Func.Name, params, last, ch.Series)
+	ch.infix = false
+	ch.DropName = true
 	ch.assumed, ch.filtered = true, true // it shrinks the answer as a filter does
 	return ch, ok && metric != "" && !strings.HasSuffix(metric, "_bucket")
 }

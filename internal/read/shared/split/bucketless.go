@@ -98,7 +98,8 @@ func (q *Query) MarkedLeaves() (all []MarkedLeaf) {
 				if !slices.Contains(path, adder) {
 					m.Opaque = true
 				} else if agg, _ := adder.(*parser.AggregateExpr); agg != nil {
-					m.Series, m.Group = agg.Expr, agg
+					m.Series = agg.Expr
+					m.Group = agg
 				} else {
 					m.Window, _ = adder.(*parser.Call)
 				}

@@ -62,7 +62,9 @@ func (s *splitter) perSeries(e parser.Expr, in *scope) (chain, bool) {
 			return s.perSeries(n.Expr, in)
 		}
 		ch, ok := s.under(n.Expr, in)
-		ch.Series, ch.infix, ch.DropName = "-"+ch.operand(), true, true
+		ch.Series = "-" + ch.operand()
+		ch.infix = true
+		ch.DropName = true
 		return ch, ok
 	case *parser.BinaryExpr:
 		return s.withConstant(n, in)
@@ -75,7 +77,8 @@ func (s *splitter) perSeries(e parser.Expr, in *scope) (chain, bool) {
 // under returns the chain of the operand of a pointwise operation.
 func (s *splitter) under(e parser.Expr, in *scope) (chain, bool) {
 	ch, ok := s.perSeries(e, in)
-	ch.pointwise, ch.filtered = true, false
+	ch.pointwise = true
+	ch.filtered = false
 	return ch, ok && !ch.mayCollide()
 }
 
@@ -110,7 +113,8 @@ func (s *splitter) withConstant(n *parser.BinaryExpr, in *scope) (chain, bool) {
 		return chain{}, false
 	}
 	ch, ok := s.under(operand, in)
-	op, constant := n.Op.String(), number(c)
+	op := n.Op.String()
+	constant := number(c)
 	if n.ReturnBool {
 		op += " bool"
 	}
@@ -137,7 +141,8 @@ func (s *splitter) call(n *parser.Call, in *scope) (chain, bool) {
 	if vs, ok := n.Args[0].(*parser.VectorSelector); ok && n.Func.Name == "timestamp" {
 		ch, ok := s.selector(vs, in)
 		ok = ok && (ch.at == nil || ch.offset == 0) // With both, the engine selects by the offset and then ignores it.
-		ch.Series, ch.DropName = "timestamp("+ch.Series+")", true
+		ch.Series = "timestamp(" + ch.Series + ")"
+		ch.DropName = true
 		return ch, ok
 	}
 	if n.Func.Name == "histogram_quantile" || n.Func.Name == "histogram_fraction" {
@@ -148,7 +153,9 @@ func (s *splitter) call(n *parser.Call, in *scope) (chain, bool) {
 		return chain{}, false
 	}
 	ch, ok := s.under(n.Args[0], in)
-	ch.Series, ch.infix, ch.DropName = callText(n.Func.Name, params, 0, ch.Series), false, true
+	ch.Series = callText(n.Func.Name, params, 0, ch.Series)
+	ch.infix = false
+	ch.DropName = true
 	return ch, ok && !ch.marked
 }
 

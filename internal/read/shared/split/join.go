@@ -68,7 +68,8 @@ func (s *splitter) push(e *parser.Expr, p pushed, in *scope) bool {
 	p.inner.Expr = *e
 	ch, ok := s.aggregate(&p.inner, in)
 	if p.joined && !ch.DropName { // The join drops the name, and the leaf must notice series that collide without it.
-		ch.Series, ch.DropName = ch.operand()+" * 1", true
+		ch.Series = ch.operand() + " * 1"
+		ch.DropName = true
 	}
 	if !ok || ch.mayCollide() || slices.ContainsFunc(p.inner.Grouping, schema.IsMetadataLabel) {
 		return false
@@ -97,7 +98,8 @@ func (s *splitter) pushUnderJoin(n *parser.BinaryExpr, p pushed, in *scope) bool
 	}
 	one.Sketch = false
 	vs := s.standIn(unparen(n.RHS), one, in)
-	n.RHS, s.q.assumptions = vs, append(s.q.assumptions, assumption{part: s.q.standIns[vs], allOnes: true})
+	n.RHS = vs
+	s.q.assumptions = append(s.q.assumptions, assumption{part: s.q.standIns[vs], allOnes: true})
 	if many, direct := s.q.PartOf(unparen(n.LHS)); direct && len(spent) > 0 {
 		s.joins = append(s.joins, Join{Info: s.q.standIns[vs], Parts: []int{many}, On: m.MatchingLabels, Spent: spent, Include: m.Include})
 	}

@@ -130,7 +130,10 @@ func (s *splitter) aggregate(n *parser.AggregateExpr, in *scope) (chain, bool) {
 	if !ok || ch.mayCollide() || (ch.marked && (op == leaf.Count || op == leaf.Group)) {
 		return chain{}, false
 	}
-	ch.Op, ch.Param, ch.Grouping, ch.Without = op, param, n.Grouping, n.Without
+	ch.Op = op
+	ch.Param = param
+	ch.Grouping = n.Grouping
+	ch.Without = n.Without
 	ch.Sketch = op == leaf.Quantile
 	return ch, true
 }
@@ -176,7 +179,9 @@ func (s *splitter) distinct(n *parser.AggregateExpr, in *scope) (chain, bool) {
 		return chain{}, false
 	}
 	ch, ok := s.aggregate(inner, in)
-	ch.Op, ch.Grouping, ch.Sketch = leaf.Distinct, nil, true
+	ch.Op = leaf.Distinct
+	ch.Grouping = nil
+	ch.Sketch = true
 	for _, name := range inner.Grouping {
 		if slices.Contains(n.Grouping, name) {
 			ch.Grouping = append(ch.Grouping, name)

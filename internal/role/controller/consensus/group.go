@@ -135,10 +135,15 @@ func (g *Group) open(ctx context.Context) error {
 		return err
 	}
 	c := raft.DefaultConfig()
-	c.LocalID, c.Logger = raft.ServerID(g.cfg.Self.ID), logger
-	c.HeartbeatTimeout, c.ElectionTimeout, c.LeaderLeaseTimeout = 2*electionTimeout, 2*electionTimeout, electionTimeout
+	c.LocalID = raft.ServerID(g.cfg.Self.ID)
+	c.Logger = logger
+	c.HeartbeatTimeout = 2 * electionTimeout
+	c.ElectionTimeout = 2 * electionTimeout
+	c.LeaderLeaseTimeout = electionTimeout
 	c.CommitTimeout = 100 * time.Millisecond
-	c.SnapshotInterval, c.SnapshotThreshold, c.TrailingLogs = 15*time.Second, 256, 256
+	c.SnapshotInterval = 15 * time.Second
+	c.SnapshotThreshold = 256
+	c.TrailingLogs = 256
 	g.net = newTransport(ctx, g)
 	return unlessDamaged(func() (err error) {
 		g.Raft, err = raft.NewRaft(c, g.cfg.Machine, logs, g.guard, snapshots, g.net)

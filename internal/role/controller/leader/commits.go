@@ -43,7 +43,8 @@ func (c *commits) record(m *cluster.Map, clock time.Duration) {
 	for id, pos := range c.due {
 		m.Shards[id].View.RaiseBase(pos)
 	}
-	c.minute, c.due = minute, map[cluster.ShardID]cluster.Position{}
+	c.minute = minute
+	c.due = map[cluster.ShardID]cluster.Position{}
 	for id := cluster.ShardID(minute % recordCommitsOver); int(id) < len(m.Shards); id += recordCommitsOver {
 		c.due[id] = c.latest[id]
 	}

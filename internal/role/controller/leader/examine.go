@@ -167,10 +167,14 @@ func (l *Leader) Examined(now time.Time, id cluster.ID, f *Finding) {
 	case e.found != nil:
 	case f == nil:
 		if e.of != nil && e.of.member.ID == id {
-			e.of.examineAt, e.of = now.Add(time.Second), nil
+			e.of.examineAt = now.Add(time.Second)
+			e.of = nil
 		}
 	case s != nil && ((f.instead && !l.hearing.upheld) || (!f.instead && (s == e.of || s.ahead(l.state)))): // perhaps later than it was waited for
-		e.of, e.found, s.forked, l.effects.Round = s, f, s.forked || f.Forked, true
+		e.of = s
+		e.found = f
+		s.forked = s.forked || f.Forked
+		l.effects.Round = true
 	}
 }
 
@@ -197,5 +201,6 @@ func (l *Leader) Adopted(committed bool) {
 		e.of.examined, l.hearing.upheld = e.found.stamp, l.hearing.upheld || e.found.instead
 		l.wakeAll()
 	}
-	l.exam, l.effects.Round = examination{}, true
+	l.exam = examination{}
+	l.effects.Round = true
 }

@@ -35,7 +35,8 @@ func (l *Leader) moveFloor(now time.Time, m *cluster.Map) {
 // settleDate finds the date from which a retention that applies at once counts back. Machines that are far ahead of the cluster's
 // clock have been off or have a wrong date, and only the operator knows which. To go by them unasked could delete every sample.
 func (l *Leader) settleDate(now time.Time, m *cluster.Map, req controlapi.Retain) error {
-	lag, asked := l.readings(m, l.clocks(now), 0).Lag(m), req.Retention.Milliseconds()
+	lag := l.readings(m, l.clocks(now), 0).Lag(m)
+	asked := req.Retention.Milliseconds()
 	today, named := m.Clock+lag.Milliseconds(), req.Before.UnixMilli()
 	text := func(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }
 	switch {

@@ -53,5 +53,6 @@ func (l *Leader) noteHalted() {
 			return
 		}
 	}
-	h.reached, l.effects.Halted = true, h.version
+	h.reached = true
+	l.effects.Halted = h.version
 }

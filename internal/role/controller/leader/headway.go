@@ -68,11 +68,13 @@ func (l *Leader) followHeadway(now time.Time, m *cluster.Map, elapsed time.Durat
 		case blind, st.inSync > h.inSync, proven && s.advanced:
 			h = headway{}
 		case st.missing+st.joining == 0:
-			h.idle, h.idleUp = 0, 0
+			h.idle = 0
+			h.idleUp = 0
 		case mb.State == cluster.Down:
 			h.idle += elapsed
 		default:
-			h.idle, h.idleUp = h.idle+elapsed, h.idleUp+elapsed
+			h.idle = h.idle + elapsed
+			h.idleUp = h.idleUp + elapsed
 		}
 		if h.idleUp >= stuckAfter {
 			h.stuckAt = now

@@ -163,7 +163,8 @@ func (l *Leader) Round(now time.Time, g Group, edits []Edit) (Draft, []error) {
 	if now.Sub(l.lastRound) > stall {
 		l.awake = now
 	}
-	l.clock, l.lastRound = l.Clock(now), now
+	l.clock = l.Clock(now)
+	l.lastRound = now
 	l.readNodesClock(now)
 	l.Controller(now, Colleague{Member: l.cfg.Self, Plan: l.state.Plan().Version})
 	d := Draft{old: l.state.Map, clock: l.clock, tag: l.cfg.Random()}
@@ -242,7 +243,8 @@ func concerned(old, next *cluster.Map) map[cluster.ID]bool {
 
 func (l *Leader) wake(s *session) {
 	if !s.news && s.member.Role != cluster.Controller {
-		s.news, l.effects.Wake = true, append(l.effects.Wake, s.member.ID)
+		s.news = true
+		l.effects.Wake = append(l.effects.Wake, s.member.ID)
 	}
 }
 

@@ -44,7 +44,10 @@ func (l *Leader) found(now time.Time, seats []cluster.ID) *cluster.Map {
 	if l.newcomers(now) < l.cfg.ExpectNodes || (unheard && now.Sub(l.began) < listenFirst) {
 		return nil
 	}
-	l.hearing.settled, l.hearing.heard, l.hearing.upheld, l.hearing.sure = true, true, true, true
+	l.hearing.settled = true
+	l.hearing.heard = true
+	l.hearing.upheld = true
+	l.hearing.sure = true
 	return &cluster.Map{Cluster: fmt.Sprintf("%016x", l.cfg.Random()), Layout: l.cfg.Layout, Members: map[cluster.ID]cluster.Member{}}
 }
 

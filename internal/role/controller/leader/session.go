@@ -76,7 +76,8 @@ func (l *Leader) Controller(now time.Time, c Colleague) {
 		next := &session{member: c.Member, heard: now, applied: c.Plan, troubles: c.Troubles}
 		next.unversioned = !l.hearing.settled || c.Plan < l.state.Plan().Version
 		if next.unversioned && s != nil {
-			next.applied, next.unversioned = s.applied, s.unversioned
+			next.applied = s.applied
+			next.unversioned = s.unversioned
 		}
 		l.sessions[c.Member.ID] = next
 	}
@@ -150,15 +151,23 @@ func (l *Leader) Beat(now time.Time, b controlapi.Beat) (observe, hold bool) {
 		s.forked = !bytes.Equal(b.Have.PlanHash, ours.PlanHash)
 	}
 	s.member, s.heard, s.have, s.clock, s.fences = b.Member, now, b.Have, b.Clock, b.Fences
-	s.applied, s.witnessed, s.diverged, s.unversioned = b.Applied, b.Witnessed, b.Diverged, b.CatchingUp
+	s.applied = b.Applied
+	s.witnessed = b.Witnessed
+	s.diverged = b.Diverged
+	s.unversioned = b.CatchingUp
 	l.term.Heard(b.ID, b.Have.Ballot)
 	if wasForked && !s.forked { // the planner has not counted it meanwhile
 		s.hasFull = false
 	}
 	if r := b.Report; r != nil && (r.Number > s.report || s.report == 0) {
-		s.hasFull, s.report = r.Full || (s.hasFull && r.Number == s.report+1), r.Number
-		observe, s.allWarm, s.troubles, s.stranded = s.hasFull, r.AllWarm, r.Troubles, r.Stranded
-		s.spares, s.reported = r.Spares, !r.Starting
+		s.hasFull = r.Full || (s.hasFull && r.Number == s.report+1)
+		s.report = r.Number
+		observe = s.hasFull
+		s.allWarm = r.AllWarm
+		s.troubles = r.Troubles
+		s.stranded = r.Stranded
+		s.spares = r.Spares
+		s.reported = !r.Starting
 		if r.Warm != nil {
 			s.warm = slices.Sorted(slices.Values(*r.Warm))
 		}
@@ -166,7 +175,8 @@ func (l *Leader) Beat(now time.Time, b controlapi.Beat) (observe, hold bool) {
 			s.effort = r.Effort
 		}
 		if r.CaughtUp > s.caughtUp {
-			s.caughtUp, s.advanced = r.CaughtUp, true
+			s.caughtUp = r.CaughtUp
+			s.advanced = true
 		}
 		s.expiring = r.Expiring
 		l.noteLoads(r.Loads)

@@ -27,7 +27,8 @@ func (l *Leader) Status(now time.Time) controlapi.ClusterStatus {
 	warning, trouble := l.clockTrouble(now)
 	st.Leader, st.PlanVersion, st.Note = l.cfg.Self.ID, l.state.Plan().Version, cmp.Or(l.note(now), warning)
 	st.NoteWarming(m, l.warmth())
-	stuck, timeout := now.Sub(l.lastRound), l.timeout(now)
+	stuck := now.Sub(l.lastRound)
+	timeout := l.timeout(now)
 	for i := range st.Members {
 		mb := &st.Members[i]
 		s := l.sessions[mb.ID]
