@@ -1,0 +1,70 @@
+package dedup
+
+import "slices"
+
+// interval estimates the scrape interval at sample i from the stream's own gaps. It returns 0 if the window has no gap.
+//
+// Each side of the sample gives an estimate, and the longer one counts. So missed scrapes, which have short gaps on both
+// sides, do not pass for a new interval, and a new interval does not pass for missed scrapes.
+func (tr *track) interval(i int, window span) int64 {
+	var earlier, later [Settled]int64
+	before := tr.appendGaps(earlier[:0], i, -1, window)
+	after := tr.appendGaps(later[:0], i+1, +1, window)
+	// One gap alone may be a hole.
+	switch {
+	case len(before) < 2 && len(after) < 2:
+		return typicalGap(append(before, after...))
+	case len(before) < 2:
+		return typicalGap(after)
+	case len(after) < 2:
+		return typicalGap(before)
+	}
+	return max(typicalGap(before), typicalGap(after))
+}
+
+// appendGaps appends the gaps that end at up to Settled samples, from sample i on in the direction of step.
+// The time after a stale marker is no gap, since the series did not exist.
+func (tr *track) appendGaps(gaps []int64, i, step int, window span) []int64 {
+	for range Settled {
+		if !tr.has(i-1, window) || !tr.has(i, window) {
+			break
+		}
+		if tr.kinds[i-1] != marker {
+			gaps = append(gaps, tr.T[i]-tr.T[i-1])
+		}
+		i += step
+	}
+	return gaps
+}
+
+// typicalGap returns the shortest gap of which the median is a multiple, or 0 if there are no gaps.
+// Of 15, 30, 30, 30 and 45, where scrapes were missed, that is 15. Of 4, 15, 15, 15 and 15, after a reload, it is 15 too.
+func typicalGap(gaps []int64) int64 {
+	slices.Sort(gaps)
+	for _, gap := range gaps {
+		rest := gaps[(len(gaps)-1)/2] % gap
+		if 50*min(rest, gap-rest) <= gap {
+			return gap
+		}
+	}
+	return 0
+}
+
+// isHole reports whether a gap lacks a scrape.
+func isHole(gap, interval int64) bool { return 2*gap > 3*interval }
+
+// succeededAt reports whether the stream has a success at t, or one on each side of t with no hole between them.
+func (tr *track) succeededAt(t int64, window span) bool {
+	next := tr.after(t)
+	last := next - 1
+	if !tr.is(last, success, window) {
+		return false
+	}
+	if tr.T[last] == t {
+		return true
+	}
+	if !tr.is(next, success, window) {
+		return false
+	}
+	return !isHole(tr.T[next]-tr.T[last], max(tr.interval(last, window), tr.interval(next, window)))
+}
