@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -26,6 +27,7 @@ type Pool struct {
 	security *Security
 	user     int // whose processes may be called, without security
 	realm    string
+	levels   levels
 	ctx      context.Context
 	stop     context.CancelFunc
 	running  sync.WaitGroup
@@ -64,7 +66,7 @@ type result struct {
 // NewPool returns a pool that uses TLS if sec is not nil.
 func NewPool(sec *Security) *Pool {
 	ctx, stop := context.WithCancel(context.Background())
-	return &Pool{security: sec, user: os.Geteuid(), ctx: ctx, stop: stop, links: map[route]*link{}}
+	return &Pool{security: sec, user: os.Geteuid(), levels: levels{oldestLevel, newestLevel}, ctx: ctx, stop: stop, links: map[route]*link{}}
 }
 
 // Close ends all connections and fails the calls on them.
@@ -129,9 +131,7 @@ func (p *Pool) link(to route) *link {
 		l.err = fault.Refused("shutting down")
 		return l
 	}
-	if p.realm != "" {
-		l.out.post(frame{kind: kindMessage, method: realmMethod, payload: []byte(p.realm)})
-	}
+	l.out.post(hello{p.levels, p.realm}.frame())
 	p.links[to] = l
 	p.running.Go(func() { p.run(to, l) })
 	return l
@@ -147,17 +147,28 @@ func (p *Pool) run(to route, l *link) {
 	}
 	ctx, stop := context.WithCancel(p.ctx)
 	defer stop()
-	s, conn, err := p.dial(ctx, to.addr)
+	replies, err := p.connect(ctx, to.addr, l)
 	if err != nil {
 		l.fail(fault.Refused("cannot reach %s: %w", to.addr, err))
 		pulse.Sleep(ctx, redialPause)
 		forget()
 		return
 	}
-	l.out.attach(s, conn)
-	err = l.readReplies(conn, &p.traffic)
+	err = l.readReplies(replies, &p.traffic)
 	forget()
 	l.fail(fault.Refused("lost the connection to %s: %w", to.addr, err))
+}
+
+// connect starts sending the link's frames to addr, and returns what follows the server's hello.
+func (p *Pool) connect(ctx context.Context, addr string, l *link) (*bufio.Reader, error) {
+	s, conn, err := p.dial(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	l.out.attach(s, conn)
+	r := newFrameReader(conn)
+	_, err = readHello(r, p.levels)
+	return r, err
 }
 
 // dial returns a socket and the connection on top of it, which close when ctx ends.
@@ -176,14 +187,14 @@ func (p *Pool) dial(ctx context.Context, addr string) (*socket, net.Conn, error)
 	return s, secured, handshake(ctx, secured)
 }
 
-func (l *link) readReplies(conn net.Conn, counts *traffic) error {
+func (l *link) readReplies(r *bufio.Reader, counts *traffic) error {
 	var placed bool // the last piece was one that a transfer waited for
 	place := func(id uint64) []byte {
 		b := l.intake.place(l, id)
 		placed = b != nil
 		return b
 	}
-	for r := newFrameReader(conn); ; {
+	for {
 		f, err := readFrameInto(r, place, nil)
 		if err != nil {
 			return err

@@ -1,12 +1,11 @@
 package rpc
 
+// JoinRealm puts a process's server and pool in a realm. It must be called before either is used.
+//
 // A realm keeps apart clusters that nothing else tells apart: one that runs from a copy of another's folder has the same
 // id and secret, and a member with an empty folder has neither, whatever holds the port that it calls. A pool names its
-// realm first on each connection, and a server of another realm hangs up. A side with no realm talks to one that has a
+// realm in its hello, and a server of another realm hangs up. A side with no realm talks to one that has a
 // realm only if both have proved the same secret. It guards against accidents, not attackers.
-const realmMethod = "rpc.realm"
-
-// JoinRealm puts a process's server and pool in a realm. It must be called before either is used.
 func JoinRealm(realm string, s *Server, p *Pool) {
 	if realm != "" {
 		s.realm.Store(&realm)
@@ -14,14 +13,11 @@ func JoinRealm(realm string, s *Server, p *Pool) {
 	}
 }
 
-// admits reports whether a connection may go on after a frame. theirs holds the realm that it has named so far.
-func (s *Server) admits(f frame, theirs *string) bool {
-	if f.method == realmMethod {
-		*theirs = string(f.payload)
-	}
+// admits reports whether the server talks to a caller of a realm.
+func (s *Server) admits(theirs string) bool {
 	own := ""
 	if realm := s.realm.Load(); realm != nil {
 		own = *realm
 	}
-	return own == *theirs || (s.security != nil && (own == "" || *theirs == ""))
+	return own == theirs || (s.security != nil && (own == "" || theirs == ""))
 }

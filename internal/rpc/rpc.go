@@ -4,6 +4,7 @@
 // On the Read lane a large reply is offered and then pulled in pieces, so that small ones pass it; see intake.go.
 // Each peer has one connection per Lane, so a bulk copy never delays a lease. A caller that gives up cancels the
 // handler. Errors keep their fault.Kind, and every transport error is a fault.Refused: the call may or may not have run.
+// So is a call to a member of a release that cannot understand this one; see hello.go.
 package rpc
 
 import (
@@ -40,7 +41,8 @@ type Method struct {
 const MaxPayload = 1 << 30
 
 const (
-	frameVersion = 5
+	// frameVersion tells these frames from those of releases up to 0.3.0. It stays as it is, since the hello carries what changes.
+	frameVersion = 6
 	headerSize   = 27 // version, kind, length of the method's name, id (8), length of the payload (4), checksum (4), cluster (8)
 
 	tlsHandshake = 22 // the first byte of a peer that has a secret
@@ -51,8 +53,6 @@ const (
 	// writeTimeout ends a connection whose peer has taken nothing for this long.
 	writeTimeout = 20 * time.Second
 )
-
-var errOtherBuild = fmt.Errorf("%w: a member of another build", wire.ErrMalformed)
 
 // allegiance is the cluster that a Pool or a Server belongs to, once that is known.
 type allegiance struct{ cluster atomic.Uint64 }
@@ -78,6 +78,7 @@ const (
 	kindPull  // asks for an offered reply's next piece
 	kindPiece
 	kindPing // asks the caller for another, to show that it is running
+	kindHello
 )
 
 type frame struct {
@@ -112,7 +113,7 @@ func readFrameInto(r *bufio.Reader, place func(id uint64) []byte, watch func(fra
 	if h[0] > 0 && h[0] < ' ' && h[0] != frameVersion && h[0] != tlsHandshake {
 		return frame{}, fmt.Errorf("%w: it speaks version %d, and this build %d", errOtherBuild, h[0], frameVersion)
 	}
-	if h[0] != frameVersion || f.kind > kindPing || size > MaxPayload {
+	if h[0] != frameVersion || f.kind > kindHello || size > MaxPayload {
 		return frame{}, fmt.Errorf("%w: not a Tidemark frame of version %d", wire.ErrMalformed, frameVersion)
 	}
 	if h, err = r.Peek(headerSize + nameLen); err != nil {

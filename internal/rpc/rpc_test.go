@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"io"
-	"net"
 	"strings"
 	"testing"
 
@@ -140,20 +138,4 @@ func TestAnotherClusterOnTheSamePortIsRefused(t *testing.T) {
 	p.SetCluster("ours")
 	p.Send(s.Addr(), echo, []byte("ours"))
 	require.Equal(t, "ours", <-got)
-}
-
-func TestACallerOfAnotherBuildIsToldTheVersion(t *testing.T) {
-	s, err := Listen("127.0.0.1:0", nil)
-	require.NoError(t, err)
-	defer s.Close()
-	conn, err := net.Dial("tcp", s.Addr())
-	require.NoError(t, err)
-	defer conn.Close()
-	old := frame{kind: kindPing}.append(nil)
-	old[0]--
-	_, err = conn.Write(old)
-	require.NoError(t, err)
-	reply, _ := io.ReadAll(conn)
-	require.Len(t, reply, headerSize)
-	require.EqualValues(t, frameVersion, reply[0])
 }

@@ -40,6 +40,7 @@ type Server struct {
 	traffic   traffic
 	listener  net.Listener
 	security  *Security
+	levels    levels
 	user      int // whose processes may call, without security
 	ctx       context.Context
 	stop      context.CancelFunc
@@ -72,6 +73,7 @@ func listenAs(addr string, sec *Security, user int) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{listener: l, security: sec, user: user, ctx: ctx, stop: stop, tasks: make(chan func()), complaints: rate.Sometimes{Interval: time.Minute}}
+	s.levels = levels{oldestLevel, newestLevel}
 	s.reads = contain.NewGuard()
 	s.SetLogger(slog.New(slog.DiscardHandler))
 	s.running.Go(s.accept)
@@ -144,21 +146,19 @@ func (s *Server) serve(raw *socket) {
 	}
 
 	peer := &session{out: outbox{socket: raw, conn: conn}, hangUp: stop}
-	realm := new(string)
+	r := newFrameReader(conn)
+	caller, ok := s.greet(r, peer, conn.RemoteAddr())
+	if !ok {
+		return
+	}
 	watch := func(f frame) {
-		if h, ok := s.watchers.Load(f.method); ok && f.kind == kindMessage && s.admits(f, realm) && !s.foreign(f) {
+		if h, ok := s.watchers.Load(f.method); ok && f.kind == kindMessage && s.admits(caller.realm) && !s.foreign(f) {
 			h.(func([]byte))(f.payload)
 		}
 	}
-	for r := newFrameReader(conn); ; {
+	for {
 		f, err := readFrameInto(r, nil, watch)
-		if errors.Is(err, errOtherBuild) {
-			s.complaints.Do(func() {
-				s.logger.Load().Error("refusing a member of another build: stop every member, then start the new build", "from", conn.RemoteAddr(), "err", err)
-			})
-			_, _ = conn.Write(frame{kind: kindPing}.append(nil)) // whose version tells the caller why
-		}
-		if err != nil || !s.admits(f, realm) {
+		if err != nil || !s.admits(caller.realm) {
 			return
 		}
 		s.traffic.received(f)

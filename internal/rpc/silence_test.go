@@ -22,7 +22,7 @@ func TestAPausedCallersReadsEnd(t *testing.T) {
 	paused, err := net.Dial("tcp", s.Addr())
 	require.NoError(t, err)
 	defer paused.Close()
-	_, err = paused.Write(frame{kind: kindCall, id: 1, method: giant.Name}.append(nil))
+	_, err = paused.Write(frame{kind: kindCall, id: 1, method: giant.Name}.append(hello{levels: s.levels}.frame().append(nil)))
 	require.NoError(t, err)
 	select {
 	case <-(<-calls).Done():
