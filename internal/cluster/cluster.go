@@ -2,6 +2,8 @@
 // who holds what. It has no I/O. A published Map is never changed; a change makes a new one.
 package cluster
 
+import "harborline.example/tidemark/internal/wire"
+
 // ID names a member for as long as its data folder lives.
 type ID string
 
@@ -30,6 +32,8 @@ const (
 
 // Member is one process of the cluster.
 type Member struct {
+	Unknown wire.Unknown `json:"-"` // see JSON
+
 	ID      ID     `json:"id"`
 	Role    Role   `json:"role"`
 	Address string `json:"address"`                // where other members reach it

@@ -9,10 +9,13 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/wire"
 )
 
 // Shard says where one shard should be and where it is.
 type Shard struct {
+	Unknown wire.Unknown `json:"-"` // see JSON
+
 	Replicas []ID `json:"replicas"` // where the controller wants it; the first is the preferred primary
 	Warm     []ID `json:"warm"`     // the holders that keep its summaries
 	View     View `json:"view"`
@@ -45,6 +48,8 @@ func (s *Shard) Holders() []ID {
 
 // Map is the cluster at one version. It is immutable.
 type Map struct {
+	Unknown wire.Unknown `json:"-"` // see JSON
+
 	Cluster string           `json:"cluster"`
 	Version uint64           `json:"version"`
 	Layout  placement.Layout `json:"layout"`

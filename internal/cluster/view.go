@@ -3,10 +3,14 @@ package cluster
 import (
 	"encoding/json"
 	"slices"
+
+	"harborline.example/tidemark/internal/wire"
 )
 
 // View says who serves a shard under one epoch. Nodes propose views, and the controller only compares and sets them.
 type View struct {
+	Unknown wire.Unknown `json:"-"` // see JSON
+
 	Epoch   uint32 `json:"epoch"` // 0: the shard has never been led, so nothing has been acknowledged
 	Primary ID     `json:"primary,omitempty"`
 	InSync  []ID   `json:"in_sync,omitempty"` // includes Primary; no write is acknowledged until each of them has it

@@ -1,148 +1,174 @@
 package plan
 
 import (
-	"encoding/binary"
-	"encoding/json"
-	"slices"
+	"crypto/sha256"
+	"fmt"
 
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/wire"
 )
 
-// A format of version 2 also has the owners of pins and forbids. What has no owners is written in version 1, so a delta that an earlier
-// release stored keeps its bytes, and with them its hash.
-type format byte
-
+// The fields of a delta.
 const (
-	unowned format = 1
-	owned   format = 2
+	deltaVersion wire.Field = 1
+	deltaParent  wire.Field = 2
+	deltaTime    wire.Field = 3
+	deltaReason  wire.Field = 4
+	deltaPolicy  wire.Field = 5
+	deltaChange  wire.Field = 6 // repeated
 )
 
-func (p Policy) format(hasOwnedPins bool) format {
-	if hasOwnedPins || slices.ContainsFunc(p.Forbidden, func(f Forbid) bool { return f.By != "" }) {
-		return owned
-	}
-	return unowned
-}
+// The fields of a whole plan.
+const (
+	planVersion wire.Field = 1
+	planHash    wire.Field = 2
+	planNextID  wire.Field = 3
+	planPolicy  wire.Field = 4
+	planHistory wire.Field = 5
+	planSummary wire.Field = 6 // repeated
+)
 
-func readFormat(r *wire.Reader) format {
-	f := format(r.Byte())
-	if f != unowned && f != owned {
-		r.Failf("format version %d, expected %d or %d", f, unowned, owned)
-	}
-	return f
-}
+// The fields of a summary and of a change. They share their numbers, since a summary inherits the unknown fields of its Add.
+const (
+	summaryID       wire.Field = 1
+	summaryLeaf     wire.Field = 2
+	summaryWindow   wire.Field = 3
+	summaryPinnedBy wire.Field = 4
+	summarySince    wire.Field = 5
+	summaryState    wire.Field = 6
+	summaryChanged  wire.Field = 7
+	summaryPinned   wire.Field = 8
+	changeKind      wire.Field = 9
+	changeReason    wire.Field = 10
+)
 
-func (f format) appendOwners(b []byte, set Owners) []byte {
-	if f == unowned {
-		return b
-	}
-	return wire.AppendString(b, string(set))
-}
+// The fields of a policy, and of a forbid in it.
+const (
+	policyFrozen     wire.Field = 1
+	policyBudgetFull wire.Field = 2
+	policyForbid     wire.Field = 3 // repeated
 
-func (f format) readOwners(r *wire.Reader) Owners {
-	if f == unowned {
-		return ""
-	}
-	set := Owners(r.String())
-	if len(set)%ownerSize != 0 {
-		r.Failf("owners of %d bytes", len(set))
-	}
-	return set
-}
+	forbidLeaf wire.Field = 1
+	forbidBy   wire.Field = 2
+)
 
-// Encode returns the bytes that travel to members, and whose hash is the new version's Hash.
+// Encode returns the bytes that travel to members, and whose hash is the new version's Hash. Only the delta's author calls it.
+// Everyone else passes those bytes on, since another release may encode the same delta differently.
 func (d Delta) Encode() []byte {
-	f := d.Policy.format(slices.ContainsFunc(d.Changes, func(c Change) bool { return c.PinnedBy != "" }))
-	b := append(binary.AppendUvarint([]byte{byte(f)}, d.Version), d.Parent[:]...)
-	b = d.Policy.append(wire.AppendString(binary.AppendVarint(b, d.Time), d.Reason), f)
-	b = binary.AppendUvarint(b, uint64(len(d.Changes)))
-	for _, c := range d.Changes {
-		b = wire.AppendString(binary.AppendUvarint(append(b, byte(c.Kind)), uint64(c.ID)), c.Reason)
-		switch c.Kind {
-		case Add:
-			b = c.Window.Append(c.Leaf.Append(b))
-		case Pin, Unpin:
-			b = f.appendOwners(b, c.PinnedBy)
-		}
+	b := deltaVersion.AppendUint(nil, d.Version)
+	b = deltaParent.AppendBytes(b, d.Parent[:])
+	b = deltaTime.AppendInt(b, d.Time)
+	b = deltaReason.AppendText(b, d.Reason)
+	b = deltaPolicy.Append(b, d.Policy.append)
+	for i := range d.Changes {
+		b = deltaChange.Append(b, d.Changes[i].append)
 	}
 	return b
 }
 
-// DecodeDelta reads what Delta.Encode wrote.
+// DecodeDelta reads what Delta.Encode wrote, in any release.
 func DecodeDelta(b []byte) (Delta, error) {
+	var d Delta
 	r := wire.NewReader(b)
-	f := readFormat(r)
-	d := Delta{Version: r.Uvarint(), Parent: readHash(r), Time: r.Varint(), Reason: r.String(), Policy: readPolicy(r, f)}
-	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		c := Change{Kind: Kind(r.Byte()), ID: ID(r.Uvarint()), Reason: r.String()}
-		switch c.Kind {
-		case Add:
-			c.Leaf, c.Window = leaf.Read(r), ReadWindow(r)
-		case Pin, Unpin:
-			c.PinnedBy = f.readOwners(r)
-		case Drain, Revive, Delete:
-		default:
-			r.Failf("change of kind %d", c.Kind)
-		}
-		d.Changes = append(d.Changes, c)
+	if wire.Untagged(b) {
+		d = newUntaggedReader(r).delta()
+	} else {
+		d = readDelta(r)
 	}
+	d.decodedFrom = sha256.Sum256(b)
 	return d, r.Done()
+}
+
+// hash returns that of the bytes which the delta's author wrote.
+func (d Delta) hash() Hash {
+	if d.decodedFrom != (Hash{}) {
+		return d.decodedFrom
+	}
+	return sha256.Sum256(d.Encode())
+}
+
+func readDelta(r *wire.Reader) (d Delta) {
+	for f := range r.Fields() {
+		switch f {
+		case deltaVersion:
+			d.Version = r.Uvarint()
+		case deltaParent:
+			d.Parent = readHash(r)
+		case deltaTime:
+			d.Time = r.Varint()
+		case deltaReason:
+			d.Reason = r.Text()
+		case deltaPolicy:
+			d.Policy = readPolicy(r)
+		case deltaChange:
+			d.Changes = append(d.Changes, readChange(r))
+		default:
+			r.Skip(f)
+		}
+	}
+	return d
+}
+
+func (c *Change) append(b []byte) []byte {
+	b = summaryID.AppendUint(b, uint64(c.ID))
+	if c.Kind == Add {
+		b = summaryLeaf.AppendText(b, c.Leaf.Key())
+		b = summaryWindow.Append(b, c.Window.Append)
+	}
+	b = summaryPinnedBy.AppendText(b, string(c.PinnedBy))
+	b = changeKind.AppendUint(b, uint64(c.Kind))
+	b = changeReason.AppendText(b, c.Reason)
+	return append(b, c.unknown...)
+}
+
+func readChange(r *wire.Reader) (c Change) {
+	for f := range r.Fields() {
+		switch f {
+		case summaryID:
+			c.ID = ID(r.Uvarint())
+		case summaryLeaf:
+			c.Leaf = readLeaf(r)
+		case summaryWindow:
+			c.Window = ReadWindow(r)
+		case summaryPinnedBy:
+			c.PinnedBy = checkOwners(r, r.Text())
+		case changeKind:
+			c.Kind = readKind(r)
+		case changeReason:
+			c.Reason = r.Text()
+		default:
+			c.unknown += r.Keep(f)
+		}
+	}
+	if c.Kind == Add && c.Leaf == nil {
+		r.Failf("summary %d is added with no leaf", c.ID)
+	}
+	return c
 }
 
 // Encode returns the whole version.
 func (p *Plan) Encode() []byte {
-	history, err := json.Marshal(p.History)
-	if err != nil {
-		panic(err) // it is only numbers and strings
-	}
-	f := p.Policy.format(slices.ContainsFunc(p.pages, func(pg *page) bool {
-		return slices.ContainsFunc(pg.marks, func(m mark) bool { return m.pinnedBy != "" })
-	}))
-	b := append(binary.AppendUvarint([]byte{byte(f)}, p.Version), p.hash[:]...)
-	b = wire.AppendBytes(p.Policy.append(binary.AppendUvarint(b, uint64(p.NextID)), f), history)
-	b = binary.AppendUvarint(b, uint64(p.Len()))
+	b := planVersion.AppendUint(nil, p.Version)
+	b = planHash.AppendBytes(b, p.hash[:])
+	b = planNextID.AppendUint(b, uint64(p.NextID))
+	b = planPolicy.Append(b, p.Policy.append)
+	b = planHistory.AppendBytes(b, wire.JSON{}.Encode(p.History))
 	for _, pg := range p.pages {
 		for _, rec := range pg.records() {
-			b = rec.append(b)
-			if rec.Pinned {
-				b = f.appendOwners(b, rec.PinnedBy)
-			}
+			b = planSummary.Append(b, rec.appendFields)
 		}
 	}
-	return b
+	return append(b, p.unknown...)
 }
 
-// Decode reads what Plan.Encode wrote.
+// Decode reads what Plan.Encode wrote, in any release.
 func Decode(b []byte) (*Plan, error) {
+	var p *Plan
 	r := wire.NewReader(b)
-	f := readFormat(r)
-	p := &Plan{Version: r.Uvarint(), hash: readHash(r), NextID: ID(r.Uvarint()), Policy: readPolicy(r, f)}
-	if err := json.Unmarshal(r.Bytes(), &p.History); err != nil {
-		r.Failf("plan history: %v", err)
-	}
-	var (
-		last ID
-		run  []record
-	)
-	for n := r.Count(); n > 0; n-- {
-		s := readRecord(r)
-		if s.Pinned {
-			s.PinnedBy = f.readOwners(r)
-		}
-		var err error
-		if s.Leaf, err = leaf.Decode([]byte(s.key)); err != nil {
-			r.Failf("summary %d: %v", s.ID, err)
-		} else if s.ID <= last || s.ID >= p.NextID || s.State > Draining {
-			r.Failf("summary %d in state %d", s.ID, s.State)
-		}
-		if r.Err() != nil {
-			break
-		}
-		run, last = append(run, recordOf(s.Summary)), s.ID
-		if len(run) == pageSize || n == 1 {
-			p.pages, run = pack(p.pages, run, false), run[:0]
-		}
+	if wire.Untagged(b) {
+		p = newUntaggedReader(r).plan()
+	} else {
+		p = readPlan(r)
 	}
 	if err := r.Done(); err != nil {
 		return nil, err
@@ -150,23 +176,165 @@ func Decode(b []byte) (*Plan, error) {
 	return p, nil
 }
 
+func readPlan(r *wire.Reader) *Plan {
+	p := new(Plan)
+	var pages pageBuilder
+	for f := range r.Fields() {
+		switch f {
+		case planVersion:
+			p.Version = r.Uvarint()
+		case planHash:
+			p.hash = readHash(r)
+		case planNextID:
+			p.NextID = ID(r.Uvarint())
+		case planPolicy:
+			p.Policy = readPolicy(r)
+		case planHistory:
+			r.Fail(wire.JSON{}.Decode(r.Rest(), &p.History))
+		case planSummary:
+			r.Fail(pages.add(readSummary(r)))
+		default:
+			p.unknown += r.Keep(f)
+		}
+	}
+	r.Fail(pages.finish(p))
+	return p
+}
+
+func (rec *record) appendFields(b []byte) []byte {
+	b = summaryID.AppendUint(b, uint64(rec.ID))
+	b = summaryLeaf.AppendText(b, rec.key)
+	b = summaryWindow.Append(b, rec.Window.Append)
+	b = summaryPinnedBy.AppendText(b, string(rec.PinnedBy))
+	b = summarySince.AppendUint(b, rec.Since)
+	b = summaryState.AppendUint(b, uint64(rec.State))
+	b = summaryChanged.AppendUint(b, rec.Changed)
+	b = summaryPinned.AppendBool(b, rec.Pinned)
+	return append(b, rec.unknown...)
+}
+
+func readSummary(r *wire.Reader) (rec record) {
+	for f := range r.Fields() {
+		switch f {
+		case summaryID:
+			rec.ID = ID(r.Uvarint())
+		case summaryLeaf:
+			rec.key = r.Text()
+		case summaryWindow:
+			rec.Window = ReadWindow(r)
+		case summaryPinnedBy:
+			rec.PinnedBy = checkOwners(r, r.Text())
+		case summarySince:
+			rec.Since = r.Uvarint()
+		case summaryState:
+			rec.State = wire.Enum(r, Draining)
+		case summaryChanged:
+			rec.Changed = r.Uvarint()
+		case summaryPinned:
+			rec.Pinned = r.Bool()
+		default:
+			rec.unknown += r.Keep(f)
+		}
+	}
+	return rec
+}
+
+// pageBuilder checks the summaries of a plan that is being decoded, and packs them a page at a time.
+type pageBuilder struct {
+	pages   []*page
+	pending []record
+	last    ID
+}
+
+func (b *pageBuilder) add(rec record) (err error) {
+	if rec.Leaf, err = leaf.Decode([]byte(rec.key)); err != nil {
+		return fmt.Errorf("summary %d: %w", rec.ID, err)
+	}
+	if rec.ID <= b.last || rec.State > Draining {
+		return fmt.Errorf("%w: summary %d in state %d", wire.ErrMalformed, rec.ID, rec.State)
+	}
+	b.last = rec.ID
+	b.pending = append(b.pending, recordOf(rec.Summary))
+	if len(b.pending) == pageSize {
+		b.pages = pack(b.pages, b.pending, false)
+		b.pending = b.pending[:0]
+	}
+	return nil
+}
+
+// finish gives p the pages.
+func (b *pageBuilder) finish(p *Plan) error {
+	if b.last >= p.NextID {
+		return fmt.Errorf("%w: summary %d, though the next is %d", wire.ErrMalformed, b.last, p.NextID)
+	}
+	p.pages = pack(b.pages, b.pending, false)
+	return nil
+}
+
+func (p Policy) append(b []byte) []byte {
+	b = policyFrozen.AppendBool(b, p.Frozen)
+	b = policyBudgetFull.AppendBool(b, p.BudgetFull)
+	for _, forbid := range p.Forbidden {
+		b = policyForbid.Append(b, forbid.append)
+	}
+	return append(b, p.unknown...)
+}
+
+func readPolicy(r *wire.Reader) (p Policy) {
+	for f := range r.Fields() {
+		switch f {
+		case policyFrozen:
+			p.Frozen = r.Bool()
+		case policyBudgetFull:
+			p.BudgetFull = r.Bool()
+		case policyForbid:
+			p.Forbidden = append(p.Forbidden, readForbid(r))
+		default:
+			p.unknown += r.Keep(f)
+		}
+	}
+	return p
+}
+
+func (f Forbid) append(b []byte) []byte {
+	b = forbidLeaf.AppendText(b, f.Leaf.Key())
+	b = forbidBy.AppendText(b, string(f.By))
+	return append(b, f.unknown...)
+}
+
+func readForbid(r *wire.Reader) (forbid Forbid) {
+	for f := range r.Fields() {
+		switch f {
+		case forbidLeaf:
+			forbid.Leaf = readLeaf(r)
+		case forbidBy:
+			forbid.By = checkOwners(r, r.Text())
+		default:
+			forbid.unknown += r.Keep(f)
+		}
+	}
+	if forbid.Leaf == nil {
+		r.Failf("a forbid with no leaf")
+	}
+	return forbid
+}
+
+func readLeaf(r *wire.Reader) *leaf.Leaf {
+	l, err := leaf.Decode(r.Rest())
+	r.Fail(err)
+	return l
+}
+
+func readKind(r *wire.Reader) Kind { return wire.Enum(r, Unpin) }
+
 func readHash(r *wire.Reader) (h Hash) {
 	copy(h[:], r.Take(len(h)))
 	return h
 }
 
-func (p Policy) append(b []byte, f format) []byte {
-	b = binary.AppendUvarint(wire.AppendBool(wire.AppendBool(b, p.Frozen), p.BudgetFull), uint64(len(p.Forbidden)))
-	for _, forbid := range p.Forbidden {
-		b = f.appendOwners(forbid.Leaf.Append(b), forbid.By)
+func checkOwners(r *wire.Reader, set string) Owners {
+	if len(set)%ownerSize != 0 {
+		r.Failf("owners of %d bytes", len(set))
 	}
-	return b
-}
-
-func readPolicy(r *wire.Reader, f format) Policy {
-	p := Policy{Frozen: r.Bool(), BudgetFull: r.Bool()}
-	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		p.Forbidden = append(p.Forbidden, Forbid{leaf.Read(r), f.readOwners(r)})
-	}
-	return p
+	return Owners(set)
 }

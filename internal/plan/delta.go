@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/wire"
 )
 
 // Kind is what a change does. The values are stored.
@@ -32,6 +33,8 @@ type Change struct {
 	// PinnedBy is for Pin and Unpin: the queries that have a pin on it afterwards.
 	PinnedBy Owners
 	Reason   string
+
+	unknown wire.Unknown // an Add hands them to its summary
 }
 
 // Delta makes one version from its parent.
@@ -42,6 +45,8 @@ type Delta struct {
 	Reason  string // for a change of Policy
 	Policy  Policy // whole, not a difference
 	Changes []Change
+
+	decodedFrom Hash // of the bytes that DecodeDelta read; such a delta must not be changed
 }
 
 // Next starts the delta that follows p.

@@ -97,7 +97,7 @@ func (rec *record) append(b []byte) []byte {
 	return wire.AppendBool(binary.AppendUvarint(b, rec.Changed), rec.Pinned)
 }
 
-// readRecord leaves the key unchecked, and the metric out.
+// readRecord leaves the key unchecked, and the metric out. Releases up to 0.3.0 stored summaries in this encoding.
 func readRecord(r *wire.Reader) (rec record) {
 	rec.ID, rec.key, rec.Window = ID(r.Uvarint()), r.String(), ReadWindow(r)
 	rec.Since, rec.State, rec.Changed, rec.Pinned = r.Uvarint(), State(r.Byte()), r.Uvarint(), r.Bool()
@@ -123,7 +123,9 @@ func pack(pages []*page, records []record, open bool) []*page {
 		pg := &page{ids: make([]ID, len(chunk))}
 		b = b[:0]
 		for i := range chunk {
-			pg.ids[i], b = chunk[i].ID, wire.AppendString(chunk[i].append(b), chunk[i].metric)
+			pg.ids[i] = chunk[i].ID
+			b = wire.AppendString(chunk[i].append(b), string(chunk[i].unknown))
+			b = wire.AppendString(b, chunk[i].metric)
 			if m := markOf(&chunk[i].Summary); !m.plain() {
 				pg.marks = append(pg.marks, m)
 			}
@@ -160,6 +162,7 @@ func (pg *page) records() []record {
 	}
 	for r := wire.NewReader(b); len(records) < len(pg.ids); {
 		rec := readRecord(r)
+		rec.unknown = wire.Unknown(r.String())
 		rec.metric = r.String()
 		if rec.ID == pg.ids[len(records)] {
 			pg.mark(rec.ID).onto(&rec.Summary)

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/wire"
 )
 
 // ID names a summary. It is never reused, and 0 is no summary.
@@ -39,6 +40,8 @@ type Summary struct {
 	Changed  uint64 // the version that last set State
 	Pinned   bool
 	PinnedBy Owners
+
+	unknown wire.Unknown
 }
 
 // Hash identifies a version together with all its ancestors.
@@ -51,8 +54,9 @@ type Plan struct {
 	Policy  Policy
 	History []Event // the latest versions, oldest first
 
-	hash  Hash
-	pages []*page // by ID
+	hash    Hash
+	pages   []*page      // by ID
+	unknown wire.Unknown // they describe this version, so the next has none
 
 	allOnce sync.Once
 	all     []*Summary
@@ -138,7 +142,7 @@ func (p *Plan) Apply(d Delta) (*Plan, error) {
 	case d.Parent != p.hash:
 		return nil, fmt.Errorf("%w: version %d", ErrFork, d.Version)
 	}
-	next := &Plan{Version: d.Version, NextID: p.NextID, Policy: d.Policy, hash: sha256.Sum256(d.Encode())}
+	next := &Plan{Version: d.Version, NextID: p.NextID, Policy: d.Policy, hash: d.hash()}
 	content := newDraft(p.pages)
 	for _, c := range d.Changes {
 		if err := next.change(c, content); err != nil {
@@ -161,7 +165,7 @@ func (p *Plan) change(c Change, content *draft) error {
 		if c.ID < p.NextID || c.Leaf == nil {
 			return errors.New("it needs a leaf and an unused id")
 		}
-		content.added = append(content.added, recordOf(Summary{ID: c.ID, Leaf: c.Leaf, Window: c.Window, Since: p.Version, Changed: p.Version}))
+		content.added = append(content.added, recordOf(Summary{ID: c.ID, Leaf: c.Leaf, Window: c.Window, Since: p.Version, Changed: p.Version, unknown: c.unknown}))
 		p.NextID = c.ID + 1
 		return nil
 	}

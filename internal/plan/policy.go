@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/wire"
 )
 
 // Policy is the part of a plan that says why it might not follow demand.
@@ -13,12 +14,16 @@ type Policy struct {
 	Frozen     bool // by an operator
 	BudgetFull bool // some repeated shapes have no summary for lack of room
 	Forbidden  []Forbid
+
+	unknown wire.Unknown
 }
 
 // Forbid is an operator's ban on summaries of a leaf, with a sketch or without.
 type Forbid struct {
 	Leaf *leaf.Leaf
 	By   Owners
+
+	unknown wire.Unknown
 }
 
 // Forbids reports whether an operator has ruled out a summary of l.

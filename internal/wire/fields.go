@@ -127,6 +127,7 @@ func (r *Reader) enterField(b []byte) (f Field, rest []byte) {
 		return 0, nil
 	}
 	b = b[n:]
+	r.wireType = typ
 	if typ == protowire.BytesType {
 		r.b, n = protowire.ConsumeBytes(b)
 	} else {
@@ -149,9 +150,31 @@ func (r *Reader) Text() string { return string(r.Rest()) }
 // Skip passes over the value of a field that the caller does not know. If the field is required, r fails with ErrVersion.
 func (r *Reader) Skip(f Field) {
 	if f <= Optional {
-		r.Fail(fmt.Errorf("%w: a later release wrote it, with a required field (%d) that this one does not know", ErrVersion, f))
+		r.Refuse(f)
 	}
 	r.b = nil
+}
+
+// Refuse fails r with ErrVersion, for a field that the caller neither knows nor can do without.
+func (r *Reader) Refuse(f Field) { r.Fail(unknownField(f)) }
+
+func unknownField(name any) error {
+	return fmt.Errorf("%w: a later release wrote it, with a required field (%v) that this one does not know", ErrVersion, name)
+}
+
+// Unknown holds optional fields that a later release wrote, in their encoding, so that this build can pass them on and store them.
+// It is a string so that the structs which hold it stay comparable.
+type Unknown string
+
+// Keep is Skip, and returns the whole field for the caller to append when it encodes the value again.
+func (r *Reader) Keep(f Field) Unknown {
+	b := f.appendTag(nil, r.wireType)
+	if r.wireType == protowire.BytesType {
+		b = binary.AppendUvarint(b, uint64(len(r.b)))
+	}
+	b = append(b, r.b...)
+	r.Skip(f)
+	return Unknown(b)
 }
 
 // SkipFields reads the rest of r as fields, none of which the caller knows. It lets a later release add to a value that is packed by hand.
@@ -159,6 +182,16 @@ func (r *Reader) SkipFields() {
 	for f := range r.Fields() {
 		r.Skip(f)
 	}
+}
+
+// Enum reads a byte that is at most last. A greater one is from a later release, so r fails with ErrVersion.
+func Enum[T ~uint8](r *Reader, last T) T {
+	v := r.Byte()
+	if T(v) > last {
+		r.Fail(fmt.Errorf("%w: a later release wrote it, with a %T (%d) that this one does not know", ErrVersion, last, v))
+		return 0
+	}
+	return T(v)
 }
 
 // Fail records the error of a nested decoder as it is, unless err is nil or r has failed already.

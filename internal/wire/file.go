@@ -16,11 +16,23 @@ func Checksum(p []byte) uint32 { return crc32.Checksum(p, castagnoli) }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli) // never changed
 
+// AppendChecksum ends b with the checksum of all of b.
+func AppendChecksum(b []byte) []byte { return binary.LittleEndian.AppendUint32(b, Checksum(b)) }
+
+// NewCheckedReader reads what AppendChecksum was given. It has failed already if the checksum is wrong.
+func NewCheckedReader(b []byte) *Reader {
+	end := len(b) - 4
+	if end < 0 || binary.LittleEndian.Uint32(b[end:]) != Checksum(b[:end]) {
+		return &Reader{err: fmt.Errorf("%w: wrong checksum", ErrMalformed)}
+	}
+	return NewReader(b[:end])
+}
+
 // Seal returns the bytes of a small file: magic, version, payload and a checksum of the three.
 func Seal(magic string, version byte, payload []byte) []byte {
 	b := make([]byte, 0, len(magic)+len(payload)+5)
 	b = append(append(append(b, magic...), version), payload...)
-	return binary.LittleEndian.AppendUint32(b, Checksum(b))
+	return AppendChecksum(b)
 }
 
 // WriteFile replaces path with what Seal returns. After a crash the file is the old one or the new one; once WriteFile
@@ -40,8 +52,8 @@ func WriteFile(path, magic string, version byte, payload []byte) error {
 	return SyncDir(filepath.Dir(path))
 }
 
-// ErrVersion means that a file is whole but of a format version that the caller does not read. It is not damage, and
-// the file must be left alone.
+// ErrVersion means that a file or a message is whole, but has a version or a required field that this build does not know. It is
+// neither damage nor bad input: the file must be left alone, and another member may understand the message.
 var ErrVersion = errors.New("unknown format version")
 
 // ReadFile returns the payload that WriteFile stored. A missing file gives fs.ErrNotExist, and a damaged one ErrMalformed.

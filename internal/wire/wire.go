@@ -3,6 +3,9 @@
 // Encoders append to a slice that the caller owns; integers use encoding/binary's Append functions. A Reader never
 // panics and never allocates more than its input could hold. Its first error sticks and later reads give zero values,
 // so a caller decodes a whole message and checks Err once.
+//
+// Whatever a later release may add to is made of fields: numbered ones (see Field), or named ones where speed matters less (see JSON).
+// The values of numbered fields are packed by hand.
 package wire
 
 import (
@@ -12,9 +15,10 @@ import (
 	"math"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
-// ErrMalformed is the cause of every decoding error.
+// ErrMalformed is the cause of every decoding error, except for those of ErrVersion.
 var ErrMalformed = errors.New("malformed data")
 
 // AppendString appends s after its length.
@@ -60,8 +64,9 @@ func AppendMatchers(b []byte, ms []*labels.Matcher) []byte {
 
 // Reader decodes one message.
 type Reader struct {
-	b   []byte
-	err error
+	b        []byte
+	err      error
+	wireType protowire.Type // of the field that Fields has last yielded
 }
 
 // NewReader reads from b, which it does not copy.
@@ -98,7 +103,11 @@ func (r *Reader) Version(want byte) {
 
 // Uvarint reads an unsigned integer.
 func (r *Reader) Uvarint() uint64 {
-	v, n := binary.Uvarint(r.b)
+	if b := r.b; len(b) > 0 && b[0] < 0x80 {
+		r.b = b[1:]
+		return uint64(b[0])
+	}
+	v, n := protowire.ConsumeVarint(r.b)
 	if n <= 0 {
 		r.Failf("bad integer")
 		return 0

@@ -1,41 +1,58 @@
-// Package controlapi holds the messages between members and controllers. Each is a version byte, a JSON header and a
-// binary body; see docs/internals/formats/control-messages.md.
+// Package controlapi holds the messages between members and controllers. Each is a JSON header and a binary body;
+// see docs/internals/formats/control-messages.md.
 package controlapi
 
 import (
 	"context"
-	"encoding/json"
-	"fmt"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/wire"
 )
 
-const version = 1
+// The fields of a message.
+const (
+	headerField wire.Field = 1
+	bodyField   wire.Field = 2
+)
 
 // Encode builds a message. The header must be a value that JSON can hold.
 func Encode(header any, body []byte) []byte {
-	text, err := json.Marshal(header)
-	if err != nil {
-		panic(fmt.Sprintf("controlapi: a %T cannot be encoded: %v", header, err))
-	}
-	b := append(make([]byte, 0, len(text)+len(body)+8), version)
-	return append(wire.AppendBytes(b, text), body...)
+	text := cluster.JSON.Encode(header)
+	b := make([]byte, 0, len(text)+len(body)+12)
+	b = headerField.AppendBytes(b, text)
+	return bodyField.AppendBytes(b, body)
 }
 
-// Decode fills header, and returns the body without copying it.
+// Decode fills header, and returns the body without copying it. Its errors are refusals, since a member exits when told that its
+// heartbeat is invalid.
 func Decode(msg []byte, header any) ([]byte, error) {
+	var text, body []byte
 	r := wire.NewReader(msg)
-	r.Version(version)
-	text := r.Bytes()
+	for f := range r.Fields() {
+		switch f {
+		case headerField:
+			text = r.Rest()
+		case bodyField:
+			body = r.Rest()
+		default:
+			r.Skip(f)
+		}
+	}
+	r.Fail(cluster.JSON.Decode(text, header))
 	if err := r.Err(); err != nil {
-		return nil, fault.Invalid("control message: %w", err)
+		return nil, fault.Refused("control message: %w", err)
 	}
-	if err := json.Unmarshal(text, header); err != nil {
-		return nil, fault.Invalid("control message: %w", err)
-	}
-	return r.Take(r.Len()), nil
+	return body, nil
+}
+
+// DecodeUntagged is Decode for the messages that releases up to 0.3.0 stored, in the controllers' log and in members' folders.
+func DecodeUntagged(msg []byte, header any) ([]byte, error) {
+	r := wire.NewReader(msg)
+	r.Version(1)
+	r.Fail(cluster.JSON.Decode(r.Bytes(), header))
+	return r.Rest(), r.Err()
 }
 
 // Call sends an encoded message, and returns the header and the body of the reply.

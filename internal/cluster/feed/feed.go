@@ -5,7 +5,6 @@ package feed
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"slices"
 	"sync"
@@ -162,11 +161,7 @@ func (s *State) Apply(encoded []byte) (*State, error) {
 
 // EncodeMap returns a delta as compressed JSON.
 func EncodeMap(d cluster.MapDelta) []byte {
-	text, err := json.Marshal(d)
-	if err != nil {
-		panic(err) // it is only numbers and strings
-	}
-	return snappy.Encode(nil, text)
+	return snappy.Encode(nil, cluster.JSON.Encode(&d))
 }
 
 func decodeMap(raw []byte) (cluster.MapDelta, error) {
@@ -177,7 +172,7 @@ func decodeMap(raw []byte) (cluster.MapDelta, error) {
 	}
 	text, err := snappy.Decode(nil, raw)
 	if err == nil {
-		err = json.Unmarshal(text, &d)
+		err = cluster.JSON.Decode(text, &d)
 	}
 	if err != nil {
 		return d, fmt.Errorf("decoding a map delta: %w", err)

@@ -1,14 +1,18 @@
 package feed
 
 import (
-	"encoding/binary"
 	"fmt"
 
 	"harborline.example/tidemark/internal/plan/adopt"
 	"harborline.example/tidemark/internal/wire"
 )
 
-const formatVersion = 1
+// The fields of an update. Each holder builds its own updates, so what must be passed on belongs in the map or the plan.
+const (
+	mapDeltaField  wire.Field = 1 // repeated
+	wholePlanField wire.Field = 2
+	planDeltaField wire.Field = 3 // repeated
+)
 
 // Update is what one holder has and another lacks.
 type Update struct {
@@ -33,30 +37,50 @@ func (u Update) Encode() []byte {
 	if size == 0 {
 		return nil
 	}
-	b := append(make([]byte, 0, size+16+4*(len(u.Maps)+len(u.Plan.Deltas))), formatVersion)
-	return appendList(wire.AppendBytes(appendList(b, u.Maps), u.Plan.Whole), u.Plan.Deltas)
+	b := make([]byte, 0, size+6*(1+len(u.Maps)+len(u.Plan.Deltas)))
+	for _, raw := range u.Maps {
+		b = mapDeltaField.AppendBytes(b, raw)
+	}
+	b = wholePlanField.AppendBytes(b, u.Plan.Whole)
+	for _, raw := range u.Plan.Deltas {
+		b = planDeltaField.AppendBytes(b, raw)
+	}
+	return b
 }
 
-// DecodeUpdate reads what Encode wrote. The result points into b.
+// DecodeUpdate reads what Encode wrote, in this release or an earlier one. The result points into b.
 func DecodeUpdate(b []byte) (Update, error) {
-	if len(b) == 0 {
-		return Update{}, nil
+	read := readUpdate
+	if wire.Untagged(b) {
+		read = readUntaggedUpdate
 	}
 	r := wire.NewReader(b)
-	r.Version(formatVersion)
-	u := Update{Maps: readList(r), Plan: adopt.Update{Whole: r.Bytes(), Deltas: readList(r)}}
+	u := read(r)
 	if err := r.Done(); err != nil {
 		return Update{}, fmt.Errorf("decoding an update: %w", err)
 	}
 	return u, nil
 }
 
-func appendList(b []byte, list [][]byte) []byte {
-	b = binary.AppendUvarint(b, uint64(len(list)))
-	for _, raw := range list {
-		b = wire.AppendBytes(b, raw)
+func readUpdate(r *wire.Reader) (u Update) {
+	for f := range r.Fields() {
+		switch f {
+		case mapDeltaField:
+			u.Maps = append(u.Maps, r.Rest())
+		case wholePlanField:
+			u.Plan.Whole = r.Rest()
+		case planDeltaField:
+			u.Plan.Deltas = append(u.Plan.Deltas, r.Rest())
+		default:
+			r.Skip(f)
+		}
 	}
-	return b
+	return u
+}
+
+func readUntaggedUpdate(r *wire.Reader) Update {
+	r.Version(1)
+	return Update{Maps: readList(r), Plan: adopt.Update{Whole: r.Bytes(), Deltas: readList(r)}}
 }
 
 func readList(r *wire.Reader) (list [][]byte) {

@@ -3,7 +3,6 @@ package member
 import (
 	"bytes"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,7 +12,6 @@ import (
 	"path/filepath"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/cluster/feed"
 	"harborline.example/tidemark/internal/plan/adopt"
 	"harborline.example/tidemark/internal/wire"
@@ -38,31 +36,6 @@ type record struct {
 	anchor []cluster.ID
 	// history counts the forks that this process has left. No delta leads from one history to the next.
 	history int
-}
-
-// header is the JSON of an entry.
-type header struct {
-	facts      adopt.Facts
-	anchor     []cluster.ID
-	mapVersion uint64 // with which anchor was saved
-	packed     bool   // the body is compressed
-}
-
-// entry returns what apply takes. Every member writes a plan version at the same moment, and a large one is fifteen times smaller packed.
-func (r record) entry(u feed.Update) []byte {
-	body := u.Encode()
-	packed := len(body) > feed.PackAbove
-	if packed {
-		body = feed.Pack(body)
-	}
-	return controlapi.Encode([]any{r.facts, r.anchor, r.state.Map.Stamp().Version, packed}, body)
-}
-
-func (h *header) UnmarshalJSON(text []byte) error {
-	if text[0] != '[' { // 0.1.0 wrote only the facts
-		return json.Unmarshal(text, &h.facts)
-	}
-	return json.Unmarshal(text, &[4]any{&h.facts, &h.anchor, &h.mapVersion, &h.packed})
 }
 
 // disk holds a record as a base file and a log of updates to it, so that a new version costs a write of its delta and
@@ -96,7 +69,7 @@ func openDisk(dir string, logger *slog.Logger) (*disk, record, error) {
 		logger.Warn("ignoring a damaged file; its content comes back from the cluster", "file", d.basePath, "err", err)
 		return d, r, nil
 	case err != nil:
-		return nil, r, err
+		return nil, r, fmt.Errorf("reading %s: %w", baseFile, err)
 	}
 	log, readErr := os.ReadFile(d.logPath)
 	if readErr != nil && !wire.IsDamage(readErr) {
@@ -107,7 +80,11 @@ func openDisk(dir string, logger *slog.Logger) (*disk, record, error) {
 		return nil, r, err
 	}
 	d.noteBase(len(base), r)
-	if r, err = r.replay(log); err != nil {
+	r, err = r.replay(log)
+	if errors.Is(err, wire.ErrVersion) {
+		return nil, r, fmt.Errorf("%s: %w", d.logPath, err)
+	}
+	if err != nil {
 		logger.Warn("ignoring the end of a file; its content comes back from the cluster", "file", d.logPath, "err", err)
 	} else if readErr == nil {
 		d.resume(log)
@@ -134,7 +111,8 @@ func (r record) replay(log []byte) (record, error) {
 	for rd := wire.NewReader(log); rd.Len() > 0; {
 		entry := rd.Bytes()
 		sum := rd.Take(4)
-		if rd.Err() != nil || !bytes.Equal(sum, checksum(entry)) {
+		// A crash can leave zeros, which would pass for an empty entry and its checksum.
+		if len(entry) == 0 || !bytes.Equal(sum, checksum(entry)) {
 			return r, fmt.Errorf("torn or damaged entry: %w", wire.ErrMalformed)
 		}
 		var err error
@@ -152,8 +130,7 @@ func checksum(entry []byte) []byte {
 // apply returns r after one entry, or r and an error. An entry older than r changes nothing, so a crash between the
 // writing of a base and the emptying of the log is harmless.
 func (r record) apply(entry []byte) (record, error) {
-	var head header
-	update, err := controlapi.Decode(entry, &head)
+	head, update, err := decodeEntry(entry)
 	if err == nil && head.packed {
 		update, err = feed.Unpack(update)
 	}

@@ -77,17 +77,13 @@ func (a *Archive) Encode() []byte {
 	for _, v := range a.all() {
 		b = wire.AppendBytes(binary.AppendVarint(binary.AppendUvarint(b, v.version), v.time), v.changes)
 	}
-	return binary.LittleEndian.AppendUint32(b, wire.Checksum(b))
+	return wire.AppendChecksum(b)
 }
 
 // Restore replaces all that a has, unless it fails.
 func (a *Archive) Restore(b []byte) error {
-	end := len(b) - 4
-	if end < 0 || binary.LittleEndian.Uint32(b[end:]) != wire.Checksum(b[:end]) {
-		return wire.ErrMalformed
-	}
 	var versions []archived
-	r := wire.NewReader(b[:end])
+	r := wire.NewCheckedReader(b)
 	for r.Len() > 0 && r.Err() == nil {
 		versions = append(versions, archived{r.Uvarint(), r.Varint(), slices.Clone(r.Bytes())})
 	}

@@ -159,7 +159,8 @@ func (st *steering) allow(q Query) {
 		if rest == f.By.OrEarlier() {
 			kept = append(kept, f) // as it is stored, so that a command which lifts nothing changes nothing
 		} else if rest != "" {
-			kept = append(kept, plan.Forbid{Leaf: f.Leaf, By: rest})
+			f.By = rest
+			kept = append(kept, f)
 		}
 	}
 	policy.Forbidden = kept

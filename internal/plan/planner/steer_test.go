@@ -180,7 +180,6 @@ func TestThePinsAndForbidsOfEarlierReleasesCanBeUndone(t *testing.T) {
 			d.Changes = append(d.Changes, plan.Change{Kind: plan.Pin, ID: id})
 		}
 		d.Policy.Forbidden = []plan.Forbid{{Leaf: sumOf("b", "pod", "1")}, {Leaf: lifted}, {Leaf: with(sumOf("c"), leaf.Sum, "pod")}}
-		require.EqualValues(w, 1, d.Encode()[0], "the hash of a stored version must stay the same")
 		w.commit(d)
 
 		w.command(about(planner.OpPin, median(false))) // as the upgrade from 0.1.0 asks

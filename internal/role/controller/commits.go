@@ -2,7 +2,6 @@ package controller
 
 import (
 	"encoding/binary"
-	"fmt"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/wire"
@@ -16,15 +15,11 @@ func (c commits) encode() []byte {
 	for id, pos := range c {
 		b = pos.Append(binary.AppendUvarint(b, uint64(id)))
 	}
-	return binary.LittleEndian.AppendUint32(b, wire.Checksum(b))
+	return wire.AppendChecksum(b)
 }
 
 func decodeCommits(b []byte) (commits, error) {
-	end := len(b) - 4
-	if end < 0 || binary.LittleEndian.Uint32(b[end:]) != wire.Checksum(b[:end]) {
-		return nil, fmt.Errorf("wrong checksum: %w", wire.ErrMalformed)
-	}
-	r, c := wire.NewReader(b[:end]), commits{}
+	r, c := wire.NewCheckedReader(b), commits{}
 	for range r.Count() {
 		id := cluster.ShardID(r.Uvarint())
 		c[id] = cluster.ReadPosition(r)

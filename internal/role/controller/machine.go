@@ -2,71 +2,34 @@ package controller
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
-	"slices"
+	"maps"
 	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/raft"
 
-	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/cluster/feed"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/planner"
 	"harborline.example/tidemark/internal/wire"
 )
 
-// entry is the header of a log entry or a snapshot. The body is a feed.Update.
-type entry struct {
-	// Whole, if set, names the state that the update makes from nothing, and that replaces the present one. Each term
-	// begins with such an entry, so members agree again even after old disks have made Raft forget a committed entry.
-	Whole *feed.Stamp `json:"whole,omitempty"`
-	// Clock is a reading of the cluster's clock.
-	Clock time.Duration `json:"clock,omitempty"`
-	// Planner, if set, replaces the planner's notes.
-	Planner []byte `json:"planner,omitempty"`
-	// Changes is in a snapshot, and replaces the archive of plan changes. It has its own checksum.
-	Changes []byte `json:"changes,omitempty"`
-	// Commits, if set, replaces the commits that the primaries have reported. It has its own checksum.
-	Commits []byte `json:"commits,omitempty"`
-	// Packed says that the body is compressed.
-	Packed bool `json:"packed,omitempty"`
-	// Sum is the checksum of the body and the notes, because Raft's store has none.
-	Sum uint32 `json:"sum"`
-}
-
-func (e entry) with(u feed.Update) []byte {
-	body := u.Encode()
-	e.Packed = len(body) > feed.PackAbove
-	if e.Packed {
-		body = feed.Pack(body)
-	}
-	e.Sum = e.checksum(body)
-	return controlapi.Encode(e, body)
-}
-
-func (e entry) checksum(body []byte) uint32 {
-	if e.Clock == 0 && e.Planner == nil {
-		return wire.Checksum(body)
-	}
-	return wire.Checksum(body) ^ wire.Checksum(binary.AppendVarint(slices.Clip(e.Planner), int64(e.Clock)))
-}
-
 // notes is what one leader leaves to the next besides the map and the plan.
 type notes struct {
 	Clock   time.Duration
 	Planner []byte
 	Commits commits
+	Unknown map[wire.Field]wire.Unknown // the notes of a later release
 }
 
 func restate(s *feed.State, n *notes) []byte { return headerOf(s, n).with(s.Whole()) }
 
 func headerOf(s *feed.State, n *notes) entry {
-	return entry{Whole: new(s.Stamp()), Clock: n.Clock, Planner: n.Planner, Commits: n.Commits.encode()}
+	return entry{Whole: new(s.Stamp()), Clock: n.Clock, Planner: n.Planner, Commits: n.Commits.encode(), Unknown: n.Unknown}
 }
 
 // machine is the state that Raft replicates. The leader makes every decision, so applying one is only a swap.
@@ -92,13 +55,9 @@ func (m *machine) progress() (string, uint64) {
 }
 
 func (m *machine) apply(data []byte) error {
-	var e entry
-	update, err := controlapi.Decode(data, &e)
+	e, update, err := decodeEntry(data)
 	if err != nil {
 		return err
-	}
-	if e.Sum != e.checksum(update) {
-		return fmt.Errorf("wrong checksum: %w", wire.ErrMalformed)
 	}
 	n := *m.notes.Load()
 	n.Clock = max(n.Clock, e.Clock)
@@ -111,6 +70,12 @@ func (m *machine) apply(data []byte) error {
 		} else {
 			n.Commits = reported
 		}
+	}
+	if e.Unknown != nil {
+		merged := map[wire.Field]wire.Unknown{}
+		maps.Copy(merged, n.Unknown)
+		maps.Copy(merged, e.Unknown)
+		n.Unknown = merged
 	}
 	m.notes.Store(&n)
 	if e.Changes != nil {

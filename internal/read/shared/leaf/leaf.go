@@ -168,9 +168,7 @@ func (l *Leaf) Append(b []byte) []byte { return wire.AppendString(b, l.key) }
 // Read decodes what Append wrote. It returns nil if r fails.
 func Read(r *wire.Reader) *Leaf {
 	l, err := Decode(r.Bytes())
-	if err != nil {
-		r.Failf("leaf: %v", err)
-	}
+	r.Fail(err)
 	return l
 }
 
@@ -179,11 +177,15 @@ func Decode(key []byte) (*Leaf, error) {
 	r := wire.NewReader(key)
 	matchers, tooLarge := readMatchers(r)
 	l := Leaf{
-		Matchers: matchers, tooLarge: tooLarge, Series: r.String(), Reach: r.Varint(), DropName: r.Bool(), Op: Op(r.Byte()), Param: r.Float(),
+		Matchers: matchers, tooLarge: tooLarge, Series: r.String(), Reach: r.Varint(), DropName: r.Bool(), Op: wire.Enum(r, Samples), Param: r.Float(),
 		Grouping: r.Strings(), Without: r.Bool(), Of: r.Strings(), Sketch: r.Bool(),
 	}
-	if l.Op > Samples || l.Reach < 0 {
-		r.Failf("aggregation %d, reach %d", l.Op, l.Reach)
+	// A later release may end the key with fields, such as a tenant. All of a key is its meaning, so none may be skipped.
+	for f := range r.Fields() {
+		r.Refuse(f)
+	}
+	if l.Reach < 0 {
+		r.Failf("reach %d", l.Reach)
 	}
 	if err := r.Done(); err != nil {
 		return nil, err
