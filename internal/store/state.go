@@ -53,21 +53,122 @@ func (st *state) snapshot(capacity []savedSeries) *snapshot {
 	return out
 }
 
-// A state begins with its version. One of 0.2.0 has no fence, culls or listing. One of 0.1.0 has no pool of labels either, and
-// begins with its position, which is never zero.
-const fencedState, pooledState = "\x00\x00\x04", "\x00\x00\x03"
+// taggedState begins a state, and tells it from those of releases up to 0.3.0. Its sections follow.
+const taggedState = "\x00\x00\x05"
+
+// The sections of a state. A build leaves out the optional ones that it does not know, since it cannot keep them up to date.
+const (
+	stateProgress  wire.Field = 1
+	stateFence     wire.Field = 2
+	stateWrites    wire.Field = 3
+	stateRewrites  wire.Field = 4
+	stateFamilies  wire.Field = 5
+	stateSeries    wire.Field = 6
+	stateDeletions wire.Field = 7
+	statePairs     wire.Field = 8 // after stateSeries
+)
 
 // append encodes the state as docs/internals/formats/checkpoint.md says.
 func (st *snapshot) append(dst []byte) []byte {
 	const usualSeries = 10 // bytes, without the labels
-	dst = append(slices.Grow(dst, len(st.live.pool.Text)+usualSeries*len(st.series)+st.slots), fencedState...)
-	dst = append(binary.AppendUvarint(binary.AppendUvarint(dst, st.fence), st.culls), byte(st.listing))
-	dst = binary.AppendVarint(binary.AppendVarint(st.history.Append(dst), st.floor), st.retiredUntil)
-	for _, n := range []uint64{st.sweeps, st.births, st.retiredBirth} {
-		dst = binary.AppendUvarint(dst, n)
-	}
-	dst = st.families.append(st.rewrites.Append(st.live.writes.All().Append(dst), appendHandle))
+	size := len(st.live.pool.Text) + usualSeries*len(st.series) + st.slots
+	dst = append(slices.Grow(dst, size), taggedState...)
+	dst = stateProgress.Append(dst, st.appendProgress)
+	dst = stateFence.Append(dst, st.appendFence)
+	dst = stateWrites.Append(dst, st.live.writes.All().Append)
+	dst = stateRewrites.Append(dst, func(dst []byte) []byte { return st.rewrites.Append(dst, appendHandle) })
+	dst = stateFamilies.Append(dst, st.families.append)
+	dst = stateSeries.AppendLarge(dst, size, st.appendSeries)
+	dst = stateDeletions.Append(dst, st.deletions.append)
+	dst = statePairs.Append(dst, st.pairs.append)
+	return dst
+}
 
+func decodeState(data []byte) (st state, err error) {
+	sections, tagged := bytes.CutPrefix(data, []byte(taggedState))
+	if !tagged {
+		return decodeUntaggedState(data)
+	}
+	r := wire.NewReader(sections)
+	for f := range r.Fields() {
+		switch f {
+		case stateProgress:
+			st.readProgress(r)
+		case stateFence:
+			st.readFence(r)
+		case stateWrites:
+			st.live.writes = change.RestoreWrites(change.ReadMarks(r))
+		case stateRewrites:
+			st.rewrites = change.ReadRewrites(r, readHandle)
+		case stateFamilies:
+			st.families = readFamilies(r)
+		case stateSeries:
+			st.loaded = st.live.read(r, true)
+		case stateDeletions:
+			st.deletions = readDeletions(r)
+		case statePairs:
+			st.pairs = readPairs(r, &st.live)
+		default:
+			r.Skip(f)
+		}
+	}
+	return st, r.Done()
+}
+
+// decodeUntaggedState reads a state of 0.3.0. One of 0.2.0 has no fence, culls or listing. One of 0.1.0 has no pool of labels
+// either, and no version: it begins with its position, which is never zero.
+func decodeUntaggedState(data []byte) (st state, err error) {
+	const fencedState, pooledState = "\x00\x00\x04", "\x00\x00\x03"
+	data, fenced := bytes.CutPrefix(data, []byte(fencedState))
+	pooled := fenced
+	if !fenced {
+		data, pooled = bytes.CutPrefix(data, []byte(pooledState))
+	}
+	r := wire.NewReader(data)
+	if fenced {
+		st.readFence(r)
+	}
+	st.readProgress(r)
+	st.live.writes = change.RestoreWrites(change.ReadMarks(r))
+	st.rewrites = change.ReadRewrites(r, readHandle)
+	st.families = readFamilies(r)
+	st.loaded = st.live.read(r, pooled)
+	st.deletions = readDeletions(r)
+	st.pairs = readPairs(r, &st.live)
+	return st, r.Done()
+}
+
+func (st *state) appendProgress(dst []byte) []byte {
+	dst = st.history.Append(dst)
+	dst = binary.AppendVarint(dst, st.floor)
+	dst = binary.AppendVarint(dst, st.retiredUntil)
+	dst = binary.AppendUvarint(dst, st.sweeps)
+	dst = binary.AppendUvarint(dst, st.births)
+	return binary.AppendUvarint(dst, st.retiredBirth)
+}
+
+func (st *state) readProgress(r *wire.Reader) {
+	st.history = change.ReadHistory(r)
+	st.floor = r.Varint()
+	st.retiredUntil = r.Varint()
+	st.sweeps = r.Uvarint()
+	st.births = r.Uvarint()
+	st.retiredBirth = r.Uvarint()
+}
+
+func (st *state) appendFence(dst []byte) []byte {
+	dst = binary.AppendUvarint(dst, st.fence)
+	dst = binary.AppendUvarint(dst, st.culls)
+	return append(dst, byte(st.listing))
+}
+
+func (st *state) readFence(r *wire.Reader) {
+	st.fence = r.Uvarint()
+	st.culls = r.Uvarint()
+	st.listing = batch.Listing(r.Byte())
+}
+
+func (st *snapshot) appendSeries(dst []byte) []byte {
 	dst = binary.AppendUvarint(wire.AppendBytes(dst, st.live.pool.Text), uint64(st.live.pool.Sets))
 	dst = binary.AppendUvarint(dst, uint64(st.slots))
 	prev, slot := new(savedSeries), uint32(0)
@@ -79,8 +180,7 @@ func (st *snapshot) append(dst []byte) []byte {
 		dst = binary.AppendVarint(binary.AppendVarint(dst, s.oldest-prev.oldest), s.newest-prev.newest)
 		dst, prev, slot = binary.AppendVarint(dst, int64(s.labels-prev.labels)), s, s.slot+1
 	}
-	dst = append(dst, make([]byte, st.slots-int(slot))...)
-	return st.pairs.append(st.deletions.append(dst))
+	return append(dst, make([]byte, st.slots-int(slot))...)
 }
 
 func appendHandle(dst []byte, s Series) []byte {
@@ -90,33 +190,6 @@ func appendHandle(dst []byte, s Series) []byte {
 func readHandle(r *wire.Reader) Series {
 	lset := r.Labels()
 	return ID{segment.KeyOf(lset), batch.Ref(r.Uvarint())}.With(lset)
-}
-
-func decodeState(data []byte) (state, error) {
-	data, fenced := bytes.CutPrefix(data, []byte(fencedState))
-	pooled := fenced
-	if !fenced {
-		data, pooled = bytes.CutPrefix(data, []byte(pooledState))
-	}
-	r := wire.NewReader(data)
-	var (
-		fence, culls uint64
-		listing      batch.Listing
-	)
-	if fenced {
-		fence, culls, listing = r.Uvarint(), r.Uvarint(), batch.Listing(r.Byte())
-	}
-	st := state{
-		fence: fence, culls: culls, listing: listing,
-		history: change.ReadHistory(r), floor: r.Varint(), retiredUntil: r.Varint(),
-		sweeps: r.Uvarint(), births: r.Uvarint(), retiredBirth: r.Uvarint(),
-		live:     liveSet{writes: change.RestoreWrites(change.ReadMarks(r))},
-		rewrites: change.ReadRewrites(r, readHandle), families: readFamilies(r),
-	}
-	st.loaded = st.live.read(r, pooled)
-	st.deletions = readDeletions(r)
-	st.pairs = readPairs(r, &st.live)
-	return st, r.Done()
 }
 
 // read returns what state.loaded holds.

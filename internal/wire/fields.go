@@ -71,11 +71,11 @@ func (f Field) Append(b []byte, appendValue func([]byte) []byte) []byte {
 	return f.AppendLarge(b, 0, appendValue)
 }
 
-// AppendLarge is Append for a value of at least minSize bytes. It leaves room for so long a length, and so seldom has to move the value.
-func (f Field) AppendLarge(b []byte, minSize int, appendValue func([]byte) []byte) []byte {
+// AppendLarge is Append for a value of about sizeHint bytes. It leaves room for such a length, and so seldom has to move the value.
+func (f Field) AppendLarge(b []byte, sizeHint int, appendValue func([]byte) []byte) []byte {
 	b = f.appendTag(b, protowire.BytesType)
 	lengthAt := len(b)
-	b = binary.AppendUvarint(b, uint64(minSize))
+	b = binary.AppendUvarint(b, uint64(sizeHint))
 	valueAt := len(b)
 	b = appendValue(b)
 
@@ -158,8 +158,11 @@ func (r *Reader) Skip(f Field) {
 // Refuse fails r with ErrVersion, for a field that the caller neither knows nor can do without.
 func (r *Reader) Refuse(f Field) { r.Fail(unknownField(f)) }
 
-func unknownField(name any) error {
-	return fmt.Errorf("%w: a later release wrote it, with a required field (%v) that this one does not know", ErrVersion, name)
+func unknownField(name any) error { return Unsupported("a required field (%v)", name) }
+
+// Unsupported returns the ErrVersion for something that this build cannot do without knowing, such as "an entry kind (9)".
+func Unsupported(format string, args ...any) error {
+	return fmt.Errorf("%w: a later release wrote it, with %s that this one does not know", ErrVersion, fmt.Sprintf(format, args...))
 }
 
 // Unknown holds optional fields that a later release wrote, in their encoding, so that this build can pass them on and store them.
@@ -188,7 +191,7 @@ func (r *Reader) SkipFields() {
 func Enum[T ~uint8](r *Reader, last T) T {
 	v := r.Byte()
 	if T(v) > last {
-		r.Fail(fmt.Errorf("%w: a later release wrote it, with a %T (%d) that this one does not know", ErrVersion, last, v))
+		r.Fail(Unsupported("a %T (%d)", last, v))
 		return 0
 	}
 	return T(v)

@@ -186,8 +186,9 @@ func walk(entry []byte, b *Batch) (defines int, err error) {
 			readRuns(r, floats, histograms, b)
 		}
 	default:
-		r.Failf("unknown kind %d", kind)
+		r.Fail(wire.Unsupported("an entry kind (%d)", kind))
 	}
+	r.SkipFields() // What is added to an entry from now on, such as exemplars, follows as tagged sections.
 	if err = errors.Join(err, r.Done()); err != nil {
 		return 0, fmt.Errorf("batch entry: %w", err)
 	}
