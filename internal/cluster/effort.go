@@ -1,14 +1,12 @@
 package cluster
 
-// Effort is what a node has lately spent its CPU on, and how much room it has. It only guides placement.
+// Effort is what a node has lately spent its CPU on. It only guides placement.
 type Effort struct {
 	// CPU is that of the whole process, and Reads the part of it that went to each shard's reads, in millionths of a core.
 	CPU   int64             `json:"cpu"`
 	Reads map[ShardID]int64 `json:"reads,omitempty"`
 	// Behind says that work has lately queued for the node's cores.
 	Behind bool `json:"behind,omitempty"`
-	// MaxSeries is the node's limit on live series.
-	MaxSeries int64 `json:"max_series"`
 }
 
 // ReadShare is a node's weight in the choice of a holder for exact reads, given its Effort.CPU. It falls so steeply that a shard's

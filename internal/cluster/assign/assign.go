@@ -5,6 +5,8 @@
 // It only says what is wanted. The nodes copy the data and change the views, and no replica is taken out of
 // Shard.Replicas before the one that replaces it is in sync. Shards go to teams, small sets of nodes that share many
 // shards, so that each node talks to few peers. Replicas are placed by series, and a hot shard's readers by measured CPU.
+//
+// No copy takes a node past a safe share of its disk or its series limit. capacity.go has that invariant.
 package assign
 
 import (
@@ -31,6 +33,8 @@ type Reports struct {
 	Loads []int64
 	// Efforts is what each node that has been heard from spends its CPU on.
 	Efforts map[cluster.ID]cluster.Effort
+	// Capacities is what each node that has reported holds, and has room for. A shard moves only once a holder has reported.
+	Capacities map[cluster.ID]cluster.Capacity
 	// Warm reports whether a node has all of a shard's summaries warm.
 	Warm func(cluster.ID, cluster.ShardID) bool
 	// Away holds the nodes that have been down, or of no use, for longer than a restart takes, and Lost those of them whose
@@ -62,7 +66,12 @@ func Next(m *cluster.Map, r Reports) {
 		finishStep(m, cluster.ShardID(s), r)
 	}
 	f := survey(m, r)
+	if f.callOffOverflows() {
+		f = survey(m, r)
+	}
+	f.rescue()
 	f.repair()
+	f.drainFull()
 	if r.Loads != nil {
 		f.partNews()
 		f.balance()

@@ -27,7 +27,6 @@ type choice struct {
 // bestTeam returns the best place for a lot that keeps the given nodes. If anywhere is set it may also be a team
 // that does not keep them. The team is nil if there is no such place.
 func (f *fleet) bestTeam(l lot, keep []*node, anywhere bool) choice {
-	s := l.shards[0]
 	var best choice
 	consider := func(nodes []*node, isNew bool) {
 		if c := f.rate(l, nodes, isNew); c.team != nil && (best.team == nil || c.score < best.score) {
@@ -39,9 +38,9 @@ func (f *fleet) bestTeam(l lot, keep []*node, anywhere bool) choice {
 			consider(t.nodes, false)
 		}
 	}
-	consider(f.fill(s, keep), true)
+	consider(f.fill(l, keep), true)
 	if anywhere && len(keep) > 0 {
-		consider(f.fill(s, nil), true)
+		consider(f.fill(l, nil), true)
 	}
 	return best
 }
@@ -53,41 +52,48 @@ func containsAll(set, sub []*node) bool {
 func (f *fleet) rate(l lot, nodes []*node, isNew bool) choice {
 	c, s := choice{team: nodes}, l.shards[0]
 	for i, n := range nodes {
-		if !n.staying || !f.fits(nodes[:i], n) {
+		if !n.staying || inZone(nodes[:i], n.zone) >= l.perZone {
 			return choice{}
 		}
 		c.load += n.load
 		switch {
 		case slices.Contains(f.placed[s], n):
 			c.load -= l.weight
-		case !n.open():
+		case !f.welcomes(n, f.arriving(l, n, nodes[:i])):
 			return choice{}
 		default:
 			c.copies++
 		}
-		for _, peer := range nodes[:i] {
-			if isNew && n.peers[peer] == 0 && len(n.shards)+len(peer.shards) > 0 {
-				c.score += f.percent(peerCost)
-			}
+		if isNew {
+			c.score += f.newPeersCost(n, nodes[:i])
 		}
 	}
 	c.score += c.load + c.copies*f.percent(copyCost)
 	return c
 }
 
-// fits reports whether n's zone has room beside these replicas.
-func (f *fleet) fits(nodes []*node, n *node) bool {
-	return inZone(nodes, n.zone) < f.perZone
+// newPeersCost is what it adds to a score that n would have to talk to some nodes.
+func (f *fleet) newPeersCost(n *node, peers []*node) (cost int64) {
+	for _, peer := range peers {
+		if n.peers[peer] == 0 && len(n.shards)+len(peer.shards) > 0 {
+			cost += f.percent(peerCost)
+		}
+	}
+	return cost
 }
 
-// fill completes a team with the lightest nodes that do not hold shard s, or returns nil if there are too few.
-func (f *fleet) fill(s int, keep []*node) []*node {
+// fill completes a team with the lightest nodes that welcome a lot and do not hold it, or returns nil if there are too few.
+func (f *fleet) fill(l lot, keep []*node) []*node {
 	nodes := slices.Clone(keep)
+	holders := f.placed[l.shards[0]]
 	for len(nodes) < f.copies {
 		var best *node
 		for _, n := range f.nodes {
-			if n.open() && (best == nil || n.load < best.load) &&
-				f.fits(nodes, n) && !slices.Contains(nodes, n) && !slices.Contains(f.placed[s], n) {
+			lighter := best == nil || n.load < best.load
+			if !lighter || inZone(nodes, n.zone) >= l.perZone || !f.welcomes(n, l.size) {
+				continue
+			}
+			if !slices.Contains(nodes, n) && !slices.Contains(holders, n) {
 				best = n
 			}
 		}
@@ -97,40 +103,6 @@ func (f *fleet) fill(s int, keep []*node) []*node {
 		nodes = append(nodes, best)
 	}
 	return nodes
-}
-
-// repair moves the shards that have too few replicas, one on a lost or leaving node, or too many in one zone. Those with
-// the fewest replicas in sync go first.
-func (f *fleet) repair() {
-	keeps := map[int][]*node{}
-	var broken []int
-	for s, nodes := range f.placed {
-		var keep []*node
-		for _, live := range []bool{true, false} { // of two in one zone, keep one that is up
-			for _, n := range nodes {
-				if n.live == live && n.staying && f.fits(keep, n) {
-					keep = append(keep, n)
-				}
-			}
-		}
-		if len(keep) < f.copies {
-			keeps[s], broken = keep, append(broken, s)
-		}
-	}
-	byKey(broken, func(s int) int64 { return int64(len(f.m.Shards[s].View.InSync)) })
-	for _, s := range broken {
-		if f.movable(s) {
-			// A shard that is short of a copy gets it by the shortest way.
-			whole := len(f.placed[s]) == f.copies && f.healthy(s)
-			l := f.lotOf(s, func(o int) bool { return f.movable(o) && f.healthy(o) == f.healthy(s) })
-			lost := slices.ContainsFunc(f.placed[s], func(n *node) bool { return !n.live && !n.staying })
-			if f.start(l, f.bestTeam(l, keeps[s], whole).team) {
-				for _, s := range l.shards {
-					f.m.Shards[s].Rebuilding = lost
-				}
-			}
-		}
-	}
 }
 
 // healthy reports whether every replica of shard s is up and in sync.

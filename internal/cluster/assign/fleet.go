@@ -14,9 +14,15 @@ type node struct {
 	id      cluster.ID
 	index   int
 	zone    int
-	live    bool
+	down    bool
+	away    bool // as in Reports
+	live    bool // neither down nor lost
 	staying bool // neither lost nor leaving
 	stuck   bool
+
+	measured bool // it has reported its capacity
+	series   budget
+	disk     *budget // shared by the nodes of one file system
 
 	load   int64
 	roles  [warmCopies]int64 // the load for which it is the first, and the second, replica
@@ -27,6 +33,9 @@ type node struct {
 
 // open reports whether the node can be given a replica.
 func (n *node) open() bool { return n.live && n.staying && !n.stuck }
+
+// lost reports whether the node's copies cannot be used, and are not waited for.
+func (n *node) lost() bool { return !n.live && !n.staying }
 
 type team struct {
 	nodes  []*node
@@ -39,6 +48,7 @@ type fleet struct {
 	nodes   []*node // zones take turns, so that equally loaded nodes are used up evenly across zones
 	byID    map[cluster.ID]*node
 	weights []int64
+	sizes   []cluster.Size
 	placed  [][]*node // for each shard, its Target if it has one, or else its Replicas
 	teams   []*team
 	teamOf  map[[MaxCopies]int]*team
@@ -46,14 +56,14 @@ type fleet struct {
 	bundle  int // the layout's, or 1 if a node would get under one and a half
 	staying int
 	copies  int   // wanted, for this many nodes
-	perZone int   // the most replicas of one shard that a zone has to hold
+	perZone int   // the most replicas of one shard that a zone has to hold, if every node has room
 	mean    int64 // load of a staying node
 }
 
 func survey(m *cluster.Map, r Reports) *fleet {
 	f := &fleet{
 		m: m, byID: map[cluster.ID]*node{}, teamOf: map[[MaxCopies]int]*team{},
-		weights: make([]int64, len(m.Shards)), placed: make([][]*node, len(m.Shards)),
+		weights: make([]int64, len(m.Shards)), sizes: make([]cluster.Size, len(m.Shards)), placed: make([][]*node, len(m.Shards)),
 	}
 	f.listNodes(r)
 	f.bundle = m.Layout.Bundle()
@@ -76,6 +86,7 @@ func survey(m *cluster.Map, r Reports) *fleet {
 		countMove(f.lookUp(sh.Replicas), f.placed[s])
 	}
 	f.mean = total * int64(f.copies) / int64(max(f.staying, 1))
+	f.measure(r.Capacities)
 	return f
 }
 
@@ -86,8 +97,11 @@ func (f *fleet) listNodes(r Reports) {
 		if !known || mb.Zone == "" { // a node with no zone is its own
 			zone, zones[mb.Zone], sizes = len(sizes), len(sizes), append(sizes, 0)
 		}
-		n := &node{id: mb.ID, zone: zone, live: mb.State != cluster.Down && !r.Lost[mb.ID], stuck: r.Stuck[mb.ID], peers: map[*node]int{}}
-		n.staying, turn[n] = !r.Lost[mb.ID] && !slices.Contains(f.m.Leaving, mb.ID), int64(sizes[zone])
+		n := &node{id: mb.ID, zone: zone, away: r.Away[mb.ID], stuck: r.Stuck[mb.ID], disk: &budget{}, peers: map[*node]int{}}
+		n.down = mb.State == cluster.Down
+		n.live = !n.down && !r.Lost[mb.ID]
+		n.staying = !r.Lost[mb.ID] && !slices.Contains(f.m.Leaving, mb.ID)
+		turn[n] = int64(sizes[zone])
 		if n.staying {
 			sizes[zone]++
 			f.staying++
@@ -115,7 +129,7 @@ func (f *fleet) lookUp(ids []cluster.ID) []*node {
 	out := make([]*node, len(ids))
 	for i, id := range ids {
 		if f.byID[id] == nil { // not a member any more: treated as lost
-			f.byID[id] = &node{id: id, index: -1 - len(f.byID), zone: -1, peers: map[*node]int{}}
+			f.byID[id] = &node{id: id, index: -1 - len(f.byID), zone: -1, disk: &budget{}, peers: map[*node]int{}}
 		}
 		out[i] = f.byID[id]
 	}
@@ -187,11 +201,18 @@ func (f *fleet) busy(n *node) bool {
 	return n.live && n.moves >= min(max(share/8, 2), maxMoves)
 }
 
+// hasSource reports whether shard s has a copy to move from, on a node that has reported its size.
+func (f *fleet) hasSource(s int) bool {
+	view := &f.m.Shards[s].View
+	return view.Epoch == 0 || slices.ContainsFunc(view.InSync, func(id cluster.ID) bool {
+		n := f.byID[id]
+		return n != nil && n.measured && !n.down
+	})
+}
+
 // movable reports whether a move of shard s could start now, as far as its present replicas go.
 func (f *fleet) movable(s int) bool {
-	sh := &f.m.Shards[s]
-	hasSource := sh.View.Epoch == 0 || slices.ContainsFunc(sh.View.InSync, f.m.Live)
-	return sh.Target == nil && hasSource && !slices.ContainsFunc(f.placed[s], f.busy)
+	return f.m.Shards[s].Target == nil && f.hasSource(s) && !slices.ContainsFunc(f.placed[s], f.busy)
 }
 
 // start begins to move a lot to a team, unless that must wait for the throttle.
@@ -199,7 +220,23 @@ func (f *fleet) start(l lot, to []*node) bool {
 	if to == nil || slices.ContainsFunc(to, f.busy) {
 		return false
 	}
+	f.move(l, to)
+	return true
+}
+
+// move makes a team the target of a lot. The caller has checked that the new nodes have room.
+func (f *fleet) move(l lot, to []*node) {
 	from := f.placed[l.shards[0]]
+	for _, n := range to {
+		if !slices.Contains(from, n) {
+			n.claim(l.size)
+		}
+	}
+	for _, n := range from {
+		if !slices.Contains(to, n) {
+			n.markLeaving(l.size)
+		}
+	}
 	for _, s := range l.shards {
 		f.place(s, nil)
 	}
@@ -209,7 +246,6 @@ func (f *fleet) start(l lot, to []*node) bool {
 		countMove(from, to)
 		f.m.Shards[s].Target = f.ids(to)
 	}
-	return true
 }
 
 // arrange orders a team. A node that stays keeps its slot, and one that replaces a node of its own zone takes that one's, so that

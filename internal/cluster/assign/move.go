@@ -18,6 +18,14 @@ func serves(m *cluster.Map, s *cluster.Shard, id cluster.ID) bool {
 	return m.Live(id) && slices.Contains(s.View.InSync, id)
 }
 
+// callOff ends a move where it stands.
+func callOff(s *cluster.Shard) {
+	s.Replicas = settled(s)
+	s.Target = nil
+	s.Joining = ""
+	s.Rebuilding = false
+}
+
 // finishStep lets the joining replica take its place once it is ready, and calls off a move to a node that has gone or is stuck.
 // It also calls off a rebuild whose lost node is back in sync, which would only be refilled for balance afterwards.
 func finishStep(m *cluster.Map, id cluster.ShardID, r Reports) {
@@ -29,10 +37,7 @@ func finishStep(m *cluster.Map, id cluster.ShardID, r Reports) {
 	}
 	wanting := func(n cluster.ID) bool { return !serves(m, s, n) || slices.Contains(m.Leaving, n) }
 	if slices.ContainsFunc(s.Target, gone) || (s.Rebuilding && len(have) == len(s.Target) && !slices.ContainsFunc(have, wanting)) {
-		s.Replicas = have
-		s.Target = nil
-		s.Joining = ""
-		s.Rebuilding = false
+		callOff(s)
 		return
 	}
 	if s.Joining == "" || !serves(m, s, s.Joining) {

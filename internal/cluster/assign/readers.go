@@ -34,7 +34,6 @@ type heat struct {
 	r      Reports
 	reads  []int64 // by shard
 	cpu    map[*node]int64
-	series map[*node]int64 // as a replica or a reader
 	median int64
 }
 
@@ -57,10 +56,10 @@ func (f *fleet) shareReads(r Reports) {
 }
 
 func newHeat(f *fleet, r Reports) *heat {
-	h := &heat{fleet: f, r: r, reads: make([]int64, len(f.placed)), cpu: map[*node]int64{}, series: map[*node]int64{}}
+	h := &heat{fleet: f, r: r, reads: make([]int64, len(f.placed)), cpu: map[*node]int64{}}
 	for _, n := range f.nodes {
 		e := r.Efforts[n.id]
-		h.cpu[n], h.series[n] = e.CPU, n.load
+		h.cpu[n] = e.CPU
 		for s, cpu := range e.Reads {
 			if int(s) < len(h.reads) {
 				h.reads[s] += cpu
@@ -118,9 +117,6 @@ func (h *heat) count(s int, sign int64) {
 	for _, n := range servers {
 		h.cpu[n] += sign * (h.reads[s] / int64(len(servers)))
 	}
-	for _, n := range h.extra(s, servers) {
-		h.series[n] += sign * h.weights[s]
-	}
 }
 
 func (h *heat) set(s int, readers []*node) {
@@ -172,9 +168,9 @@ func (h *heat) review(s int) {
 	sh := &h.m.Shards[s]
 	readers := slices.DeleteFunc(h.lookUp(sh.Readers), func(n *node) bool {
 		slot := slices.Index(h.placed[s], n)
-		limit := h.r.Efforts[n.id].MaxSeries
-		full := slot < 0 && limit > 0 && h.series[n] > limit*fullAbove/100
-		return !n.staying || h.r.Away[n.id] || (n.stuck && !sh.View.Has(n.id)) || full || (sh.Target == nil && slot >= 0 && slot < warmCopies)
+		unable := !n.staying || n.away || (n.stuck && !sh.View.Has(n.id))
+		warmAnyway := sh.Target == nil && slot >= 0 && slot < warmCopies
+		return unable || warmAnyway || (slot < 0 && n.tooFullToRead())
 	})
 	if len(readers) == len(sh.Readers) && h.known() {
 		if h.needsAll(s) {
@@ -189,6 +185,11 @@ func (h *heat) review(s int) {
 	if len(readers) < len(sh.Readers) {
 		h.set(s, readers)
 	}
+}
+
+// tooFullToRead reports whether a node needs the room that its copies as a reader take.
+func (n *node) tooFullToRead() bool {
+	return n.measured && (!n.series.allows(0, fullAbove) || !n.disk.allows(0, cluster.RescuePercent))
 }
 
 // renew puts off the end of a shard's readers. It changes the map once an hour at most.
@@ -233,6 +234,9 @@ func (h *heat) relieve(n *node) {
 			h.set(s, append(h.lookUp(h.m.Shards[s].Readers), more...))
 			h.renew(s)
 			countMove(more, nil)
+			for _, reader := range h.extra(s, more) {
+				reader.claim(h.sizes[s])
+			}
 			return
 		}
 	}
@@ -263,7 +267,8 @@ func (h *heat) coolest(s int, below int64) []*node {
 		zoneSize[n.zone]++
 	}
 	able := slices.DeleteFunc(slices.Clone(h.nodes), func(n *node) bool {
-		return slices.Contains(h.placed[s], n) || h.busy(n) || h.r.Efforts[n.id].Behind || h.series[n]+h.weights[s] > h.r.Efforts[n.id].MaxSeries*roomyBelow/100
+		roomy := n.hasRoom(h.sizes[s], cluster.SafePercent) && n.series.allows(h.sizes[s].Series, roomyBelow)
+		return !roomy || slices.Contains(h.placed[s], n) || h.busy(n) || h.r.Efforts[n.id].Behind
 	})
 	byKey(able, func(n *node) int64 { return h.cpu[n] + zoneCPU[n.zone]/zoneSize[n.zone] })
 	byKey(able, func(n *node) int64 { return int64(min(len(h.largeOn(s, n)), 1)) }) // What it would keep for both is not in the model.

@@ -16,7 +16,7 @@ import (
 func (w *world) measure() {
 	w.r.Efforts = map[cluster.ID]cluster.Effort{}
 	for _, id := range w.nodes() {
-		w.r.Efforts[id] = cluster.Effort{CPU: 5000, Reads: map[cluster.ShardID]int64{}, MaxSeries: w.maxSeries, Behind: w.behind}
+		w.r.Efforts[id] = cluster.Effort{CPU: 5000, Reads: map[cluster.ShardID]int64{}, Behind: w.behind}
 	}
 	for s, sh := range w.m.Shards {
 		serving := slices.DeleteFunc(slices.Clone(sh.Warm), func(id cluster.ID) bool { return !w.warm[replica{id, cluster.ShardID(s)}] })

@@ -1,24 +1,30 @@
 package assign
 
-import (
-	"slices"
-
-	"harborline.example/tidemark/internal/cluster"
-)
+import "harborline.example/tidemark/internal/cluster"
 
 // Refill replaces at once the replicas that are down, in shards that have no copy to move from. It reports whether there were
-// enough nodes for all of them.
-func Refill(m *cluster.Map, shards []cluster.ShardID) bool {
-	f := survey(m, Reports{})
+// enough nodes with room for all of them.
+func Refill(m *cluster.Map, capacities map[cluster.ID]cluster.Capacity, shards []cluster.ShardID) bool {
+	down := map[cluster.ID]bool{}
+	for id := range m.Members {
+		down[id] = !m.Live(id)
+	}
+	f := survey(m, Reports{Capacities: capacities, Lost: down})
 	for _, id := range shards {
 		s := &m.Shards[id]
-		keep := slices.DeleteFunc(f.lookUp(settled(s)), func(n *node) bool { return !n.live })
-		f.place(int(id), nil)
-		team := f.fill(int(id), keep)
-		if team == nil {
-			return false
-		}
+		team := f.lookUp(settled(s))
 		f.place(int(id), team)
+		for slot, old := range team {
+			if old.live {
+				continue
+			}
+			team = f.replacing(f.alone(int(id)), old, cluster.RescuePercent)
+			if team == nil {
+				return false
+			}
+			team[slot].claim(f.sizes[id])
+			f.place(int(id), team)
+		}
 		*s = cluster.Shard{Replicas: f.ids(team), Warm: f.ids(team[:min(warmCopies, len(team))]), View: s.View}
 	}
 	return true

@@ -28,7 +28,9 @@ type world struct {
 	exactCPU, keepCPU []int64
 	byHeat            bool // exact reads favour the cooler holders
 	behind            bool // every node has a backlog
-	maxSeries         int64
+
+	maxSeries int64                // of each node; ample if 0
+	disks     map[cluster.ID]int64 // sizes in bytes; ample if missing
 }
 
 type replica struct {
@@ -39,12 +41,13 @@ type replica struct {
 func newWorld(t testing.TB, seed uint64, layout placement.Layout, nodes, zones int) *world {
 	t.Logf("seed %d", seed)
 	w := &world{
-		t: t, rng: rand.New(rand.NewPCG(seed, 0)), zones: zones, warm: map[replica]bool{},
+		t: t, rng: rand.New(rand.NewPCG(seed, 0)), zones: zones, warm: map[replica]bool{}, disks: map[cluster.ID]int64{},
 		m: &cluster.Map{Layout: layout, Members: map[cluster.ID]cluster.Member{}},
 	}
 	w.r = Reports{
 		Loads: make([]int64, layout.Shards), Away: map[cluster.ID]bool{}, Lost: map[cluster.ID]bool{},
-		Warm: func(id cluster.ID, s cluster.ShardID) bool { return w.warm[replica{id, s}] },
+		Capacities: map[cluster.ID]cluster.Capacity{},
+		Warm:       func(id cluster.ID, s cluster.ShardID) bool { return w.warm[replica{id, s}] },
 	}
 	w.add(nodes)
 	First(w.m)
@@ -52,6 +55,7 @@ func newWorld(t testing.TB, seed uint64, layout placement.Layout, nodes, zones i
 		sh := &w.m.Shards[s]
 		sh.View = cluster.View{Epoch: 1, InSync: sh.Replicas}
 	}
+	w.reportCapacities()
 	return w
 }
 
@@ -64,6 +68,7 @@ func (w *world) add(n int) {
 		w.m.Members[mb.ID] = mb
 		w.nextID++
 	}
+	w.reportCapacities()
 }
 
 // fill gives the shards 12 million series of 3,000 metrics with Zipf sizes, the largest about a fifth of them all.
@@ -118,9 +123,11 @@ func (w *world) round() bool {
 	if w.readCPU != nil {
 		w.measure()
 	}
+	w.reportCapacities()
 	old := w.m
 	w.m = old.Clone()
 	Next(w.m, w.r)
+	w.checkCapacity(old)
 	for s := range w.m.Shards {
 		w.check(cluster.ShardID(s), &old.Shards[s], &w.m.Shards[s])
 	}
@@ -192,7 +199,8 @@ func (w *world) check(id cluster.ShardID, old, s *cluster.Shard) {
 		}
 		return len(distinct)
 	}
-	if w.zones >= MaxCopies && zones(s) < zones(old) && len(w.r.Lost)+len(w.m.Leaving) == 0 {
+	everyZoneHasRoom := len(w.r.Lost)+len(w.m.Leaving)+len(w.disks) == 0
+	if w.zones >= MaxCopies && zones(s) < zones(old) && everyZoneHasRoom {
 		fail("a step of a move has put two replicas in one zone")
 	}
 	if len(s.Holders()) > MaxHolders+1 {

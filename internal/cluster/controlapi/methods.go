@@ -124,6 +124,8 @@ type Report struct {
 	Warm     *[]cluster.ShardID        `json:"warm,omitempty"`     // if it has changed
 	AllWarm  bool                      `json:"all_warm,omitempty"` // the member keeps no summaries to wait for
 	Troubles []string                  `json:"troubles,omitempty"` // all that it has now
+	// Capacity comes with every full report, and then as often as Loads.
+	Capacity *cluster.Capacity `json:"capacity,omitempty"`
 	// Commits comes with Loads, for the same shards.
 	Commits map[cluster.ShardID]cluster.Position `json:"commits,omitempty"`
 	// Stranded has the epoch of each shard in which the node waits for a better disk.

@@ -22,6 +22,7 @@ type ClusterStatus struct {
 	Retention   int64            `json:"retention_ms"`
 	Lowering    cluster.Lowering `json:"lowering,omitzero"`
 	Counting    bool             `json:"counting,omitempty"` // some shard has not reported its series, so sums of those are too low
+	Headroom    cluster.Headroom `json:"headroom,omitzero"`  // only from a leader
 	Members     []MemberStatus   `json:"members"`
 	Missed      []cluster.Member `json:"missed,omitempty"` // taken out for being down, and not decommissioned
 	Shards      []ShardStatus    `json:"shards"`

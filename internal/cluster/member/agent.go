@@ -56,6 +56,8 @@ type Hooks struct {
 	Spares func() []cluster.ShardID
 	// DiskHangs reports whether the disk is known to hang, so that no save is worth waiting for. Any goroutine may call it.
 	DiskHangs func() bool
+	// Capacity returns what the node holds and has room for.
+	Capacity func() cluster.Capacity
 	// Effort returns what the node spends its CPU on.
 	Effort func() cluster.Effort
 	// Warm returns the shards whose summaries are all warm here.

@@ -211,6 +211,9 @@ func (a *Agent) report(h *heart) (*controlapi.Report, []byte) {
 			r.Commits = hooks.Commits()
 		}
 	}
+	if hooks.Capacity != nil && h.reports%loadsEvery == 0 {
+		r.Capacity = new(hooks.Capacity())
+	}
 	if hooks.Warm != nil {
 		warm := append([]cluster.ShardID{}, hooks.Warm()...)
 		slices.Sort(warm)

@@ -116,6 +116,7 @@ func (f *fleet) must(err error) {
 
 func (f *fleet) newProcess(id cluster.ID, role cluster.Role) *process {
 	p := &process{id: id, role: role, addr: "127.0.0.1:0", dir: filepath.Join(f.t.TempDir(), "data")}
+	p.hooks.Capacity = func() cluster.Capacity { return cluster.Capacity{} }
 	f.listen(p)
 	f.t.Cleanup(func() { f.kill(p) })
 	return p

@@ -16,8 +16,7 @@ const effortSpan = 2 * time.Minute
 
 // effortMeter averages the node's CPU, and that of each shard's reads. It is safe for concurrent use.
 type effortMeter struct {
-	maxSeries int64
-	lastCPU   atomic.Int64 // as measure returned it
+	lastCPU atomic.Int64 // as measure returned it
 
 	mu     sync.Mutex
 	at     time.Time
@@ -29,8 +28,8 @@ type effortMeter struct {
 	behindUntil time.Time
 }
 
-func newEffortMeter(maxSeries int64, now time.Time, cpu time.Duration) *effortMeter {
-	return &effortMeter{maxSeries: maxSeries, at: now, cpuAt: cpu, reads: map[cluster.ShardID]float64{}}
+func newEffortMeter(now time.Time, cpu time.Duration) *effortMeter {
+	return &effortMeter{at: now, cpuAt: cpu, reads: map[cluster.ShardID]float64{}}
 }
 
 func (m *effortMeter) read(id cluster.ShardID, worked time.Duration) {
@@ -47,7 +46,7 @@ func (m *effortMeter) measure(now time.Time, cpu time.Duration) cluster.Effort {
 	m.passed, m.cpu, m.at, m.cpuAt = m.passed+passed, m.cpu+(cpu-m.cpuAt).Seconds(), now, cpu
 	// A node that has just started counts as idle before then, so that its first seconds do not pass for its usual load.
 	millionths := 1e6 / max(m.passed, effortSpan.Seconds()/2)
-	e := cluster.Effort{CPU: int64(m.cpu * millionths), Reads: map[cluster.ShardID]int64{}, MaxSeries: m.maxSeries}
+	e := cluster.Effort{CPU: int64(m.cpu * millionths), Reads: map[cluster.ShardID]int64{}}
 
 	m.lastCPU.Store(e.CPU)
 

@@ -11,7 +11,7 @@ import (
 
 func TestEffortFollowsTheLoad(t *testing.T) {
 	now, cpu := time.Unix(0, 0), time.Duration(0)
-	m := newEffortMeter(1000, now, cpu)
+	m := newEffortMeter(now, cpu)
 	run := func(seconds int, used time.Duration, reads map[cluster.ShardID]time.Duration) (e cluster.Effort) {
 		for range seconds {
 			for id, worked := range reads {

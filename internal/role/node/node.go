@@ -23,8 +23,6 @@ import (
 )
 
 const (
-	// bytesPerSeries sets the series limit: live series may fill about half of a node's memory.
-	bytesPerSeries = 1500
 	// These bound a clean stop. What is not checkpointed by then is replayed, and what is not handed over fails over.
 	checkpointTimeout, handOverTimeout = 20 * time.Second, 5 * time.Second
 )
@@ -85,14 +83,15 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 		File: filepath.Join(p.Dir, "summaries"), Build: build, Logger: p.Logger, Registerer: p.Registry,
 	})
 	p.Defer(func() error { keeper.Close(); return nil })
-	effort := newEffortMeter(cfg.Memory/bytesPerSeries, time.Now(), processCPU())
+	effort := newEffortMeter(time.Now(), processCPU())
 	serve.New(serve.Config{
 		Shards: shards, Peers: shards, Plans: agent, Summaries: keeper, Memory: cfg.Memory / 4, OnRead: effort.read, CPU: effort.lastCPU.Load,
 		Logger: p.Logger, Registerer: p.Registry,
 	}).Register(p.Server)
 	agent.SetHooks(member.Hooks{
 		Loads: shards.Loads, Troubles: shards.Troubles, Expiring: shards.Expiring, Warm: keeper.Warm, Telemetry: reporter(p, keeper, budget.Upkeep),
-		Effort: effort.report, CaughtUp: shards.CaughtUp, Commits: shards.Commits, Stranded: shards.Stranded, Spares: shards.Spares, DiskHangs: shards.DiskHangs,
+		Capacity: shards.Capacity,
+		Effort:   effort.report, CaughtUp: shards.CaughtUp, Commits: shards.Commits, Stranded: shards.Stranded, Spares: shards.Spares, DiskHangs: shards.DiskHangs,
 	})
 
 	ready := readiness(p.Self.ID, agent, shards)
@@ -137,7 +136,7 @@ func openShards(p *process.Process, agent *member.Agent, checkpointEvery time.Du
 		ID: p.Self.ID, Self: p.Self, Dir: filepath.Join(p.Dir, logDir), Store: st, Control: agent, Server: p.Server, Pool: p.Pool,
 		LedgerFile:  filepath.Join(p.Dir, "series-limit"),
 		MaxLogBytes: p.Memory / 8, // what is logged stays in memory until its checkpoint
-		MaxSeries:   p.Memory / bytesPerSeries, CheckpointEvery: checkpointEvery, Logger: p.Logger, Registerer: p.Registry,
+		MaxSeries:   p.Memory / cluster.MemoryPerSeries, CheckpointEvery: checkpointEvery, Logger: p.Logger, Registerer: p.Registry,
 	})
 	if err != nil {
 		return nil, nil, err
@@ -151,5 +150,5 @@ func openShards(p *process.Process, agent *member.Agent, checkpointEvery time.Du
 // fifths. It moves in steps, so that the planner need not hear of each new series.
 func spareMemory(memory, weight int64) int64 {
 	unit := max(memory/100, 1)
-	return min(max(memory/2-weight*bytesPerSeries/2, 0)/unit, 15) * unit
+	return min(max(memory/2-weight*cluster.MemoryPerSeries/2, 0)/unit, 15) * unit
 }

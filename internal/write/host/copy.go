@@ -67,8 +67,8 @@ func (h *Host) copyShard(clusterName string, id cluster.ShardID, from cluster.Me
 }
 
 func (h *Host) download(clusterName string, s *slot, from cluster.Member) (err error) {
-	var fetched int64
 	defer func() {
+		fetched := s.arriving.Swap(0)
 		if err != nil {
 			h.copies.bytes.Add(-fetched)
 		}
@@ -91,12 +91,15 @@ func (h *Host) download(clusterName string, s *slot, from cluster.Member) (err e
 		return fmt.Errorf("node %s sent no listing", from.ID)
 	}
 	err = im.Fetch(h.ctx, reply[sessionBytes:], func(req []byte) ([]byte, error) {
+		if err := h.checkRoomForCopy(s.id); err != nil {
+			return nil, err
+		}
 		chunk, err := h.ask(from, chunkMethod, slices.Concat(reply[:sessionBytes], req))
 		if err != nil {
 			return nil, err
 		}
 		h.metrics.copiedBytes.Add(float64(len(chunk)))
-		fetched += int64(len(chunk))
+		s.arriving.Add(int64(len(chunk)))
 		h.copies.bytes.Add(int64(len(chunk)))
 		return chunk, h.copies.pace.WaitN(h.ctx, len(chunk))
 	})

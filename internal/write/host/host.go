@@ -99,6 +99,7 @@ type Host struct {
 	unmappedAt    atomic.Int64   // a time.Duration
 	appending     atomic.Int64   // since when the log has been busy, as a time.Duration, or 0
 	forfeited     int64          // the last floor by which the upkeep loop has deleted files
+	footprint     atomic.Pointer[cluster.Capacity]
 	diskFailure   atomic.Pointer[diskFailure]
 	redoFailure   atomic.Pointer[error]
 	damages       atomic.Int64
@@ -162,6 +163,7 @@ func Start(cfg Config) (*Host, error) {
 	h.ledger = ledgerFile{path: cfg.LedgerFile, log: cfg.Logger}
 	h.series.restored = h.ledger.load()
 	h.series.tick()
+	h.measureFootprint()
 
 	h.gatherer.submit = h.submit
 	h.gatherer.remind = h.reminder.set

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"runtime"
@@ -28,12 +29,22 @@ const (
 )
 
 // Space is a disk's size and what is free on it, in bytes.
-type Space struct{ Size, Free int64 }
+type Space struct {
+	Size, Free int64
+	Device     uint64 // tells the file systems of one machine apart
+}
 
 func spaceOf(dir string) (Space, error) {
-	var disk syscall.Statfs_t
-	err := syscall.Statfs(dir, &disk)
-	return Space{Size: int64(disk.Blocks) * blockBytes(&disk), Free: int64(disk.Bavail) * blockBytes(&disk)}, err
+	var (
+		disk   syscall.Statfs_t
+		folder syscall.Stat_t
+	)
+	err := cmp.Or(syscall.Statfs(dir, &disk), syscall.Stat(dir, &folder))
+	return Space{
+		Size:   int64(disk.Blocks) * blockBytes(&disk),
+		Free:   int64(disk.Bavail) * blockBytes(&disk),
+		Device: uint64(folder.Dev), //nolint:unconvert // It is an int32 on macOS.
+	}, err
 }
 
 // spare is what is free beyond the reserve.

@@ -18,6 +18,7 @@ type slot struct {
 	held     atomic.Pointer[store.Shard]
 	durable  atomic.Uint64               // the index of held's checkpoint, or of the last held's
 	copies   atomic.Uint32               // how often held has been replaced, which is the only way for a shard to go back
+	arriving atomic.Int64                // bytes that the copy in progress has fetched
 	reported atomic.Pointer[store.Shard] // the copy whose damage has been logged
 
 	importing     sync.Mutex // held from the start of a copy to its end, and to forfeit the files; taken before files

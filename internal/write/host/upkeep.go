@@ -42,6 +42,7 @@ func (h *Host) runUpkeep() {
 			h.pruneCopies()
 		}
 		h.followRoom()
+		h.measureFootprint()
 		h.forgiveFailures()
 		h.forfeitExpired()
 		h.series.tick()

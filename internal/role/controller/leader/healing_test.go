@@ -22,12 +22,13 @@ type fleet struct {
 	useless  map[cluster.ID]bool
 	caughtUp int64 // what the useless ones report
 	boots    uint64
+	disk     int64 // of each node, where a shard takes 100; unlimited if 0
 }
 
 func newFleet(t *testing.T, nodes, zones int) *fleet {
 	f := &fleet{world: newWorld(t, nodes), useless: map[cluster.ID]bool{}}
 	f.edits, f.tune = f.views, func(b *controlapi.Beat) {
-		b.Report = (&controlapi.Report{Full: true, AllWarm: true})
+		b.Report = (&controlapi.Report{Full: true, AllWarm: true, Capacity: f.capacity(b.ID)})
 		if f.useless[b.ID] {
 			b.Report.CaughtUp, b.Boot = f.caughtUp, f.boots
 		}

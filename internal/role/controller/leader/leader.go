@@ -69,6 +69,7 @@ type Leader struct {
 	commits   commits
 	loads     []int64
 	trend     assign.Trend
+	forecast  forecast
 	hearing   hearing
 	exam      examination
 	term      fence.Term

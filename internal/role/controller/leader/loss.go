@@ -32,8 +32,8 @@ func (l *Leader) hopeless(now time.Time, m *cluster.Map, id cluster.ShardID) boo
 func AcceptLoss(now time.Time, shards []cluster.ShardID) Edit {
 	return func(l *Leader, m *cluster.Map) error {
 		next := m.Clone()
-		if !assign.Refill(next, shards) {
-			return fault.Invalid("nothing was given up, because too few nodes are up for %d copies; add nodes first", m.Copies)
+		if !assign.Refill(next, l.capacities(), shards) {
+			return fault.Invalid("nothing was given up, because too few nodes are up and have room for %d copies; add nodes first", m.Copies)
 		}
 		spares, err := l.spares(now, m)
 		if err != nil {

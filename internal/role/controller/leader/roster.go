@@ -192,7 +192,10 @@ func (l *Leader) assignment(now time.Time, m *cluster.Map) func() {
 			}
 		}
 	}
-	return func() { assign.Next(m, r) }
+	return func() {
+		assign.Next(m, r)
+		l.forecast.update(now, m, r)
+	}
 }
 
 // keepEnough calls off the decommissions of live nodes whose shards have nowhere to go, the latest first.
@@ -244,6 +247,7 @@ func (l *Leader) reports(now time.Time, m *cluster.Map) assign.Reports {
 		}
 		l.trend.Smooth(r.Loads, now)
 	}
+	r.Capacities = l.capacities()
 	r.Efforts = map[cluster.ID]cluster.Effort{}
 	for id, s := range l.sessions {
 		if s.effort != nil {

@@ -33,6 +33,7 @@ type session struct {
 	hasFull  bool   // a full report has arrived, and every one since, so differences make sense
 	report   uint64 // the number of the last
 	effort   *cluster.Effort
+	capacity *cluster.Capacity
 	allWarm  bool
 	warm     []cluster.ShardID // sorted
 	troubles []string
@@ -170,6 +171,9 @@ func (l *Leader) Beat(now time.Time, b controlapi.Beat) (observe, hold bool) {
 		s.reported = !r.Starting
 		if r.Warm != nil {
 			s.warm = slices.Sorted(slices.Values(*r.Warm))
+		}
+		if r.Capacity != nil {
+			s.capacity = r.Capacity
 		}
 		if r.Effort != nil {
 			s.effort = r.Effort

@@ -1,0 +1,117 @@
+package assign
+
+import (
+	"cmp"
+	"slices"
+
+	"harborline.example/tidemark/internal/cluster"
+)
+
+// Shortage returns what the nodes lack to take over the copies on lost and leaving nodes.
+func Shortage(m *cluster.Map, r Reports) cluster.Shortage {
+	return survey(m, r).evacuateUnwanted().shortage()
+}
+
+// Headroom returns Shortage, and what it would be after the loss of one more node.
+func Headroom(m *cluster.Map, r Reports) cluster.Headroom {
+	f := survey(m, r)
+	h := cluster.Headroom{Nodes: map[cluster.ID]cluster.Fullness{}}
+	for _, n := range f.nodes {
+		if n.measured && !n.down {
+			h.Nodes[n.id] = cluster.Fullness{Disk: n.disk.percent(), Series: n.series.percent()}
+		}
+	}
+	now := f.evacuateUnwanted()
+	h.Now = now.shortage()
+	if f.staying <= f.copies { // every node has every shard, so no amount of room would help
+		return h
+	}
+	for _, n := range f.nodes {
+		if !n.staying {
+			continue
+		}
+		after := evacuation{copies: now.copies, size: now.size}
+		f.tryLoss(n, &after)
+		need := after.shortage()
+		worse := cmp.Or(cmp.Compare(need.DiskBytes, h.AfterLoss.DiskBytes), cmp.Compare(need.Copies, h.AfterLoss.Copies)) > 0
+		mostMemory := max(need.MemoryBytes, h.AfterLoss.MemoryBytes)
+		if worse {
+			h.AfterLoss = need
+			h.WorstLoss = n.id
+		}
+		h.AfterLoss.MemoryBytes = mostMemory
+	}
+	return h
+}
+
+// evacuation is a dry run of moving copies off nodes, with no throttle.
+type evacuation struct {
+	moved []movedCopy
+	// These are of the copies that found no place.
+	copies int
+	size   cluster.Size
+}
+
+type movedCopy struct {
+	shard, slot int
+	from        *node
+}
+
+func (e evacuation) shortage() cluster.Shortage {
+	withMargin := func(amount int64) int64 { return (amount*100 + cluster.SafePercent - 1) / cluster.SafePercent }
+	return cluster.Shortage{
+		Copies:      e.copies,
+		DiskBytes:   withMargin(e.size.Bytes),
+		MemoryBytes: withMargin(e.size.Series) * cluster.MemoryPerSeries,
+	}
+}
+
+// evacuateUnwanted lets the present moves end, and then empties the lost and leaving nodes. The fleet is of no use for a round afterwards.
+func (f *fleet) evacuateUnwanted() (e evacuation) {
+	for _, n := range f.nodes {
+		for _, b := range []*budget{n.disk, &n.series} {
+			b.used -= b.leaving
+			b.leaving = 0
+		}
+	}
+	for _, n := range f.nodes {
+		if !n.staying {
+			f.evacuate(n, &e)
+		}
+	}
+	return e
+}
+
+// tryLoss adds the loss of a node to an evacuation, and leaves the fleet as it was.
+func (f *fleet) tryLoss(n *node, e *evacuation) {
+	wasLive := n.live
+	n.live = false
+	f.evacuate(n, e)
+	n.live = wasLive
+	for _, c := range e.moved {
+		f.placed[c.shard][c.slot].unclaim(f.sizes[c.shard])
+		f.placed[c.shard][c.slot] = c.from
+	}
+}
+
+// evacuate gives each of old's copies to the first node with room. A node that has not reported gets the benefit of the doubt.
+func (f *fleet) evacuate(old *node, e *evacuation) {
+	for _, s := range old.shards {
+		team := f.placed[s]
+		others := stayingWithout(team, old)
+		size := f.sizes[s]
+		i := slices.IndexFunc(f.nodes, func(n *node) bool {
+			mayHaveRoom := !n.measured || n.hasRoom(size, cluster.SafePercent)
+			return n.staying && mayHaveRoom && f.mayReplace(team, others, old, n)
+		})
+		if i < 0 {
+			e.copies++
+			e.size = e.size.Plus(size)
+			continue
+		}
+		slot := slices.Index(team, old)
+		team[slot] = f.nodes[i]
+		team[slot].claim(size)
+		e.moved = append(e.moved, movedCopy{s, slot, old})
+	}
+}

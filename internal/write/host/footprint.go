@@ -1,0 +1,78 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+
+	"harborline.example/tidemark/internal/cluster"
+)
+
+// unknownFree is reported for a file system that gives no size. It is more than any node holds.
+const unknownFree = 1 << 50
+
+var errNoRoomForCopy = errors.New("the disk has too little room for a new copy")
+
+// Capacity returns what this node held and had room for about a second ago. It does not touch the disk, which may hang.
+func (h *Host) Capacity() cluster.Capacity { return *h.footprint.Load() }
+
+// measureFootprint renews what Capacity returns.
+func (h *Host) measureFootprint() {
+	c := cluster.Capacity{Shards: map[cluster.ShardID]cluster.Size{}, MaxSeries: h.cfg.MaxSeries}
+	for _, s := range h.slots.all() {
+		size := cluster.Size{Bytes: s.arriving.Load()}
+		if sh := s.held.Load(); sh != nil {
+			usage := sh.Usage()
+			size = size.Plus(cluster.Size{Bytes: usage.Bytes + usage.Unflushed, Series: usage.Weight})
+		}
+		if size != (cluster.Size{}) {
+			c.Shards[s.id] = size
+		}
+	}
+	// The disk is read last, so that bytes which arrive meanwhile make it seem smaller and never larger.
+	if disk, err := h.cfg.Space(h.cfg.Dir); err == nil {
+		c.FreeBytes = h.freeBytes(disk)
+		machine, _, err := net.SplitHostPort(h.cfg.Self.Address)
+		if err == nil {
+			c.Disk = fmt.Sprint(machine, "/", disk.Device)
+		}
+	}
+	h.footprint.Store(&c)
+}
+
+// freeBytes is what can be written before followRoom finds the node short of room. The log's size stands for the samples
+// that its checkpoints will write.
+func (h *Host) freeBytes(disk Space) int64 {
+	if disk.Size == 0 {
+		return unknownFree
+	}
+	return max(disk.spare()-h.log.Size(), 0)
+}
+
+// checkRoomForCopy stops a new holder's copy if the disk has filled since the controller chose this node, as when another
+// program writes there. The controller calls the move off once it hears of that. A replica that catches up is never stopped.
+func (h *Host) checkRoomForCopy(id cluster.ShardID) error {
+	m := h.cfg.Control.Map()
+	if m == nil || int(id) >= len(m.Shards) {
+		return nil
+	}
+	shard := &m.Shards[id]
+	isReplica := slices.Contains(shard.Replicas, h.cfg.ID) && shard.Joining != h.cfg.ID
+	if isReplica || shard.View.Has(h.cfg.ID) {
+		return nil
+	}
+	disk, err := h.cfg.Space(h.cfg.Dir)
+	if err != nil {
+		return err
+	}
+	last := h.Capacity()
+	total := last.FreeBytes
+	for _, size := range last.Shards {
+		total += size.Bytes
+	}
+	if h.freeBytes(disk)*100 <= total*(100-cluster.FullPercent) {
+		return errNoRoomForCopy
+	}
+	return nil
+}
