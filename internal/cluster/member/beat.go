@@ -26,6 +26,7 @@ type heart struct {
 	resting    bool // the last update could not be used, so asking again at once would only spin
 
 	// These outlast a link. A leader that was only busy must not be sent everything again, which would keep it so.
+	hooks     *Hooks // that made the last report
 	number    uint64 // of the last report
 	reports   int    // since the last full one
 	warm      []cluster.ShardID
@@ -200,6 +201,10 @@ func (a *Agent) heed(h *heart, by way, b controlapi.Beat, reply controlapi.BeatR
 
 func (a *Agent) report(h *heart) (*controlapi.Report, []byte) {
 	hooks := a.hooks.Load()
+	if hooks != h.hooks { // The leader may have had a full report already, but with nothing from these.
+		h.hooks = hooks
+		h.reports = 0
+	}
 	h.number++
 	r := &controlapi.Report{Number: h.number, Full: h.reports == 0, AllWarm: hooks.Warm == nil}
 	if hooks.Loads != nil && h.reports%loadsEvery == 0 {

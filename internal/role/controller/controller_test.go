@@ -92,6 +92,23 @@ func TestTelemetryIsFullForEachLeader(t *testing.T) {
 	}
 }
 
+// A node joins before it has opened its shards, and so before it has any telemetry. Only a full report states its budget, without
+// which the planner adds no summary.
+func TestTelemetryThatBeginsAfterTheFirstHeartbeatsBeginsInFull(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 1)
+	n := f.members[0]
+	var reports atomic.Int64
+	n.SetHooks(member.Hooks{Troubles: func() []string { reports.Add(1); return nil }})
+	f.until("three reports without telemetry", func() bool { return reports.Load() >= 3 })
+
+	n.SetHooks(member.Hooks{Telemetry: func(full bool) []byte { return fmt.Append(nil, full) }})
+	f.until("telemetry", func() bool { return len(f.reports(n.id)) > 0 })
+	if seen := f.reports(n.id); seen[0] != "true" {
+		t.Fatalf("reports were full: %v", seen)
+	}
+}
+
 // halfPush returns once the leader has given version 2 to some of the nodes and been killed.
 func halfPush(t testing.TB, nodes, reach int, tune ...func(*fleet)) *fleet {
 	reached := make(chan uint64, 1)

@@ -39,7 +39,6 @@ func reportDemand(p *process.Process, agent *member.Agent, table *demand.Table) 
 		p.Logger.Warn("ignoring the misses that the last process saved", "err", err)
 	}
 	telemetry.ServeFigures(p.Server, string(p.Self.ID), func() telemetry.Report { return telemetry.Report{Demand: demand.Digest{Hits: table.Totals()}} })
-	table.Recap()
 	agent.SetHooks(member.Hooks{Telemetry: func(full bool) []byte {
 		if full {
 			table.Recap()
