@@ -89,8 +89,7 @@ type Agent struct {
 
 	witnesses, circle []cluster.ID // of the saved map; only the saving goroutine uses them
 
-	roll  roll
-	wards wards
+	roll roll
 
 	receiving sync.Mutex // orders updates; taken before mu
 

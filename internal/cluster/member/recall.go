@@ -9,12 +9,6 @@ import (
 	"harborline.example/tidemark/internal/plan/adopt"
 )
 
-// wards caches adopt.Wards, which takes a good part of a second in the largest fleet. Only keepFresh uses it.
-type wards struct {
-	of  *cluster.Map
-	ids []cluster.ID
-}
-
 // recall restores a node's records as a witness while no controller has vouched for it, by asking each of its wards how
 // far it has got.
 func (a *Agent) recall() {
@@ -25,14 +19,12 @@ func (a *Agent) recall() {
 	if needless {
 		return
 	}
-	if a.wards.of == nil || !sameMembers(m, a.wards.of) {
-		a.wards = wards{m, adopt.Wards(m, a.cfg.Self.ID)}
-	}
+	wards := adopt.Wards(m, a.cfg.Self.ID)
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for _, id := range a.wards.ids {
+	for _, id := range wards {
 		if !a.rule.Knows(id, own) {
 			calls.Go(func() { a.recallOne(m.Members[id]) })
 		}

@@ -27,15 +27,8 @@ func Circle(m *cluster.Map, self cluster.ID) []cluster.ID {
 	return choose(m, self, circleSize, func(cluster.ID) bool { return true })
 }
 
-// Wards returns the members in whose Circle a node is.
-func Wards(m *cluster.Map, self cluster.ID) (wards []cluster.ID) {
-	for id := range m.Members {
-		if m.Members[id].Role != cluster.Controller && slices.Contains(Circle(m, id), self) {
-			wards = append(wards, id)
-		}
-	}
-	return wards
-}
+// score ranks a node for one member, from the hashes of their ids. Lower is better.
+func score(node, member uint64) uint64 { return (node ^ member) * 0x9e3779b97f4a7c15 }
 
 func choose(m *cluster.Map, self cluster.ID, n int, eligible func(cluster.ID) bool) []cluster.ID {
 	type candidate struct {
@@ -47,7 +40,7 @@ func choose(m *cluster.Map, self cluster.ID, n int, eligible func(cluster.ID) bo
 	rest := make([]candidate, 0, len(m.Members))
 	for id, mb := range m.Members {
 		if id != self && mb.Role == cluster.Node && eligible(id) {
-			rest = append(rest, candidate{id, mb.Zone, (xxhash.Sum64String(string(id)) ^ seed) * 0x9e3779b97f4a7c15})
+			rest = append(rest, candidate{id, mb.Zone, score(xxhash.Sum64String(string(id)), seed)})
 		}
 	}
 	var chosen []cluster.ID
