@@ -13,6 +13,7 @@ import (
 	"github.com/hashicorp/raft"
 	raftbolt "github.com/hashicorp/raft-boltdb/v2"
 	"go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
 
 	"harborline.example/tidemark/internal/wire"
 )
@@ -40,7 +41,7 @@ func unlessDamaged(step func() error) (err error) {
 
 // unreadable marks the error of a step that only reads, unless it says nothing of what the files hold.
 func unreadable(err error) error {
-	if errno, ok := errors.AsType[syscall.Errno](err); err == nil || errors.Is(err, bbolt.ErrTimeout) || (ok && errno != syscall.EIO) {
+	if errno, ok := errors.AsType[syscall.Errno](err); err == nil || errors.Is(err, bolterrors.ErrTimeout) || (ok && errno != syscall.EIO) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", errDamaged, err)
