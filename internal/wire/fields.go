@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -68,7 +69,14 @@ func (f Field) AppendText(b []byte, s string) []byte {
 // Append appends the field with the value that appendValue writes, even if that is empty. The value may be packed by hand,
 // or have fields of its own.
 func (f Field) Append(b []byte, appendValue func([]byte) []byte) []byte {
-	return f.AppendLarge(b, 0, appendValue)
+	b = append(f.appendTag(b, protowire.BytesType), 0)
+	valueAt := len(b)
+	b = appendValue(b)
+	if size := len(b) - valueAt; size < 0x80 {
+		b[valueAt-1] = byte(size)
+		return b
+	}
+	return setLength(b, valueAt-1, valueAt)
 }
 
 // AppendLarge is Append for a value of about sizeHint bytes. It leaves room for such a length, and so seldom has to move the value.
@@ -77,8 +85,11 @@ func (f Field) AppendLarge(b []byte, sizeHint int, appendValue func([]byte) []by
 	lengthAt := len(b)
 	b = binary.AppendUvarint(b, uint64(sizeHint))
 	valueAt := len(b)
-	b = appendValue(b)
+	return setLength(appendValue(b), lengthAt, valueAt)
+}
 
+// setLength writes the length of b[valueAt:] at lengthAt. It moves the value if the length does not just fill the room between them.
+func setLength(b []byte, lengthAt, valueAt int) []byte {
 	size := len(b) - valueAt
 	wantedAt := lengthAt + protowire.SizeVarint(uint64(size))
 	if wantedAt != valueAt {
@@ -104,45 +115,65 @@ func (f Field) AppendLarge(b []byte, sizeHint int, appendValue func([]byte) []by
 func (r *Reader) Fields() iter.Seq[Field] {
 	return func(yield func(Field) bool) {
 		for rest := r.b; len(rest) > 0; {
-			var f Field
-			f, rest = r.enterField(rest)
-			if r.err != nil || !yield(f) {
+			f, size := r.enterField(rest)
+			if size == 0 || !yield(f) {
 				return
 			}
-			if len(r.b) > 0 {
-				r.Failf("field %d is too long", f)
+			if len(r.b) > 0 || r.err != nil {
+				r.Failf("field %d is too long", f) // An earlier error stands.
+				return
 			}
+			rest = rest[size:]
 		}
 	}
 }
 
-// enterField narrows r to the value of the field that b begins with, and returns what follows that field.
-func (r *Reader) enterField(b []byte) (f Field, rest []byte) {
-	if r.err != nil {
-		return 0, nil
+// enterField narrows r to the value of the field that b begins with, and returns the size of the whole field, or 0 if r fails.
+func (r *Reader) enterField(b []byte) (f Field, size int) {
+	// Nearly every field is a tag of one byte, and then a number or a length of one or two.
+	if len(b) < 2 || b[0] < 8 || b[0] >= 0x80 {
+		return r.enterAnyField(b)
 	}
-	number, typ, n := protowire.ConsumeTag(b)
-	if n < 0 {
-		r.Failf("bad field tag")
-		return 0, nil
+	number, numberEnd := int(b[1]), 2
+	if number >= 0x80 {
+		if len(b) < 3 || b[2] >= 0x80 {
+			return r.enterAnyField(b)
+		}
+		number, numberEnd = number&0x7f|int(b[2])<<7, 3
 	}
-	b = b[n:]
+	r.wireType = protowire.Type(b[0] & 7)
+	switch end := numberEnd + number; {
+	case r.wireType == protowire.BytesType && end <= len(b):
+		r.b = b[numberEnd:end]
+		return Field(b[0] >> 3), end
+	case r.wireType == protowire.VarintType:
+		r.b = b[1:numberEnd]
+		return Field(b[0] >> 3), numberEnd
+	}
+	return r.enterAnyField(b)
+}
+
+func (r *Reader) enterAnyField(b []byte) (f Field, size int) {
+	number, typ, size := protowire.ConsumeField(b)
+	if size < 0 {
+		r.Failf("a field: %v", protowire.ParseError(size))
+		return 0, 0
+	}
+	_, _, tagSize := protowire.ConsumeTag(b)
 	r.wireType = typ
+	r.b = b[tagSize:size]
 	if typ == protowire.BytesType {
-		r.b, n = protowire.ConsumeBytes(b)
-	} else {
-		n = protowire.ConsumeFieldValue(number, typ, b)
-		r.b = b[:max(n, 0)]
+		r.b, _ = protowire.ConsumeBytes(r.b)
 	}
-	if n < 0 {
-		r.Failf("field %d is cut short", number)
-		return 0, nil
-	}
-	return Field(number), b[n:]
+	return Field(number), size
 }
 
 // Rest returns all the unread bytes, without copying.
-func (r *Reader) Rest() []byte { return r.Take(len(r.b)) }
+func (r *Reader) Rest() []byte {
+	rest := slices.Clip(r.b)
+	r.b = r.b[:0]
+	return rest
+}
 
 // Text returns a copy of all the unread bytes.
 func (r *Reader) Text() string { return string(r.Rest()) }
@@ -208,3 +239,32 @@ func (r *Reader) Fail(err error) {
 // Untagged reports whether b begins with a version byte, as records did up to release 0.3.0. Those bytes were all below 8, and no
 // field's tag is.
 func Untagged(b []byte) bool { return len(b) > 0 && b[0] < 8 }
+
+// Extend appends a zero item to the list of a repeated field, and returns the item for the caller to decode into.
+// Any spare capacity of the list must be unused.
+func Extend[T any](list *[]T) *T {
+	n := len(*list)
+	if *list == nil {
+		*list = make([]T, 1) // cheaper than growing, and many lists have one item
+	} else {
+		*list = slices.Grow(*list, 1)[:n+1]
+	}
+	return &(*list)[n]
+}
+
+// CountOf returns how often f is among the unread fields, up to a bound, for a caller that allocates their list ahead.
+func (r *Reader) CountOf(f Field) (n int) {
+	const most = 1024
+	ahead := *r
+	for rest := r.b; len(rest) > 0 && n < most; {
+		next, size := ahead.enterField(rest)
+		if size == 0 {
+			break
+		}
+		rest = rest[size:]
+		if next == f {
+			n++
+		}
+	}
+	return n
+}

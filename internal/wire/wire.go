@@ -103,16 +103,24 @@ func (r *Reader) Version(want byte) {
 
 // Uvarint reads an unsigned integer.
 func (r *Reader) Uvarint() uint64 {
-	if b := r.b; len(b) > 0 && b[0] < 0x80 {
+	b := r.b
+	switch {
+	case len(b) > 0 && b[0] < 0x80:
 		r.b = b[1:]
 		return uint64(b[0])
+	case len(b) > 1 && b[1] < 0x80:
+		r.b = b[2:]
+		return uint64(b[0]&0x7f) | uint64(b[1])<<7
+	case len(b) > 2 && b[2] < 0x80:
+		r.b = b[3:]
+		return uint64(b[0]&0x7f) | uint64(b[1]&0x7f)<<7 | uint64(b[2])<<14
 	}
-	v, n := protowire.ConsumeVarint(r.b)
+	v, n := protowire.ConsumeVarint(b)
 	if n <= 0 {
 		r.Failf("bad integer")
 		return 0
 	}
-	r.b = r.b[n:]
+	r.b = b[n:]
 	return v
 }
 
@@ -135,10 +143,13 @@ func (r *Reader) Take(n int) []byte {
 
 // Byte reads one byte.
 func (r *Reader) Byte() byte {
-	if p := r.Take(1); p != nil {
-		return p[0]
+	b := r.b
+	if len(b) == 0 {
+		r.Failf("cut short")
+		return 0
 	}
-	return 0
+	r.b = b[1:]
+	return b[0]
 }
 
 // Bool reads what AppendBool wrote.

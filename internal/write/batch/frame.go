@@ -3,7 +3,10 @@ package batch
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/rpc"
@@ -25,17 +28,33 @@ type Relay struct {
 	Frame []byte
 }
 
-// Append appends the encoding of r to dst.
-func (r Relay) Append(dst []byte) []byte {
-	return wire.AppendBytes(wire.AppendString(append(dst, version), string(r.To)), r.Frame)
+// The fields of a Relay.
+const (
+	relayTo    wire.Field = 1
+	relayFrame wire.Field = 2
+)
+
+// Append encodes the relay onto b.
+func (r Relay) Append(b []byte) []byte {
+	b = relayTo.AppendText(b, string(r.To))
+	return relayFrame.AppendBytes(b, r.Frame)
 }
 
-// Decode replaces r with what Append wrote. The frame points into data.
-func (r *Relay) Decode(data []byte) error {
-	in := wire.NewReader(data)
-	in.Version(version)
-	*r = Relay{To: cluster.ID(in.String()), Frame: in.Bytes()}
-	return in.Done()
+// Decode replaces r with the relay in b. The frame points into b.
+func (r *Relay) Decode(b []byte) error {
+	*r = Relay{}
+	in := wire.NewReader(b)
+	for f := range in.Fields() {
+		switch f {
+		case relayTo:
+			r.To = cluster.ID(in.Text())
+		case relayFrame:
+			r.Frame = in.Rest()
+		default:
+			in.Skip(f)
+		}
+	}
+	return finish(in, "relay")
 }
 
 // Entry is one shard's part of a frame.
@@ -51,21 +70,58 @@ type Entry struct {
 // appears at most once.
 type Frame []Entry
 
+// The field of a Frame, and those that follow the shard and the data of an Entry in it.
+const (
+	frameEntry wire.Field = 1 // repeated
+
+	entryFence  wire.Field = 1
+	entryTicket wire.Field = 2
+)
+
 // Append appends the encoding of f to dst.
 func (f Frame) Append(dst []byte) []byte {
-	return appendList(append(dst, version), f, func(dst []byte, e Entry) []byte {
-		dst = wire.AppendBytes(binary.AppendUvarint(dst, uint64(e.Shard)), e.Data)
-		return binary.AppendUvarint(binary.AppendUvarint(dst, e.Fence), e.Ticket)
-	})
+	for i := range f {
+		dst = frameEntry.AppendLarge(dst, len(f[i].Data), f[i].append)
+	}
+	return dst
 }
 
 // Decode replaces f with what Append wrote. The entries point into data and are
 // not yet checked.
-func (f *Frame) Decode(data []byte) (err error) {
-	*f, err = decodeMessage("write frame", data, func(r *wire.Reader) Entry {
-		return Entry{Shard: cluster.ShardID(r.Uvarint()), Data: r.Bytes(), Fence: r.Uvarint(), Ticket: r.Uvarint()}
-	})
-	return err
+func (f *Frame) Decode(data []byte) error {
+	in := wire.NewReader(data)
+	entries := make([]Entry, 0, in.CountOf(frameEntry))
+	for field := range in.Fields() {
+		if field == frameEntry {
+			wire.Extend(&entries).read(in)
+		} else {
+			in.Skip(field)
+		}
+	}
+	*f = entries
+	return finish(in, "write frame")
+}
+
+func (e *Entry) append(dst []byte) []byte {
+	dst = binary.AppendUvarint(dst, uint64(e.Shard))
+	dst = wire.AppendBytes(dst, e.Data)
+	dst = entryFence.AppendUint(dst, e.Fence)
+	return entryTicket.AppendUint(dst, e.Ticket)
+}
+
+func (e *Entry) read(in *wire.Reader) {
+	e.Shard = cluster.ShardID(in.Uvarint())
+	e.Data = in.Bytes()
+	for f := range in.Fields() {
+		switch f {
+		case entryFence:
+			e.Fence = in.Uvarint()
+		case entryTicket:
+			e.Ticket = in.Uvarint()
+		default:
+			in.Skip(f)
+		}
+	}
 }
 
 // Status says what became of an entry. After any but Committed the entry may or
@@ -102,49 +158,80 @@ type Outcome struct {
 // Reply has one Outcome for each entry of a Frame, in the same order.
 type Reply []Outcome
 
+// The field of a Reply, and those that follow the status, clock and position of an Outcome in it.
+const (
+	replyOutcome wire.Field = 1 // repeated
+
+	outcomeResult wire.Field = 1
+	outcomeFence  wire.Field = 2
+	outcomeBarred wire.Field = 3 // Oldest and OldestAge
+	outcomeCause  wire.Field = 4
+)
+
 // Append appends the encoding of r to dst.
 func (r Reply) Append(dst []byte) []byte {
-	return appendList(append(dst, version), r, func(dst []byte, o Outcome) []byte {
-		dst = binary.AppendVarint(append(dst, byte(o.Status)), o.Sent)
-		if o.Status == Committed {
-			dst = wire.AppendBool(binary.AppendUvarint(o.Position.Append(o.Result.Append(dst)), o.Fence), o.Barred)
-			if o.Barred {
-				dst = binary.AppendVarint(binary.AppendUvarint(dst, o.Oldest), int64(o.OldestAge))
-			}
-			return dst
-		}
-		return wire.AppendString(dst, o.Cause)
-	})
+	const usualOutcome = 24 // bytes
+	dst = slices.Grow(dst, usualOutcome*len(r))
+	for i := range r {
+		dst = replyOutcome.Append(dst, r[i].append)
+	}
+	return dst
 }
 
 // Decode replaces r with what Append wrote.
-func (r *Reply) Decode(data []byte) (err error) {
-	*r, err = decodeMessage("write reply", data, func(in *wire.Reader) Outcome {
-		o := Outcome{Status: Status(in.Byte()), Sent: in.Varint()}
-		if o.Status == Committed {
-			o.Result.read(in)
-			o.Position, o.Fence, o.Barred = cluster.ReadPosition(in), in.Uvarint(), in.Bool()
-			if o.Barred {
-				o.Oldest, o.OldestAge = in.Uvarint(), time.Duration(in.Varint())
-			}
+func (r *Reply) Decode(data []byte) error {
+	in := wire.NewReader(data)
+	outcomes := make([]Outcome, 0, in.CountOf(replyOutcome))
+	for f := range in.Fields() {
+		if f == replyOutcome {
+			wire.Extend(&outcomes).read(in)
 		} else {
-			o.Cause = in.String()
+			in.Skip(f)
 		}
-		return o
-	})
-	return err
+	}
+	*r = outcomes
+	return finish(in, "write reply")
 }
 
-func decodeMessage[T any](what string, data []byte, readOne func(*wire.Reader) T) ([]T, error) {
-	r := wire.NewReader(data)
-	r.Version(version)
-	n := r.Count()
-	list := make([]T, 0, min(n, 1024))
-	for ; n > 0 && r.Err() == nil; n-- {
-		list = append(list, readOne(r))
+func (o *Outcome) append(dst []byte) []byte {
+	dst = append(dst, byte(o.Status))
+	dst = protowire.AppendVarint(dst, protowire.EncodeZigZag(o.Sent))
+	dst = o.Position.Append(dst)
+	dst = outcomeResult.Append(dst, o.Result.Append)
+	dst = outcomeFence.AppendUint(dst, o.Fence)
+	if o.Barred {
+		dst = outcomeBarred.Append(dst, func(dst []byte) []byte {
+			return binary.AppendVarint(binary.AppendUvarint(dst, o.Oldest), int64(o.OldestAge))
+		})
 	}
-	if err := r.Done(); err != nil {
-		return nil, fmt.Errorf("%s: %w", what, err)
+	return outcomeCause.AppendText(dst, o.Cause)
+}
+
+func (o *Outcome) read(in *wire.Reader) {
+	o.Status = wire.Enum(in, Refused)
+	o.Sent = in.Varint()
+	o.Position = cluster.ReadPosition(in)
+	for f := range in.Fields() {
+		switch f {
+		case outcomeResult:
+			o.Result.read(in)
+		case outcomeFence:
+			o.Fence = in.Uvarint()
+		case outcomeBarred:
+			o.Barred = true
+			o.Oldest = in.Uvarint()
+			o.OldestAge = time.Duration(in.Varint())
+		case outcomeCause:
+			o.Cause = in.Text()
+		default:
+			in.Skip(f)
+		}
 	}
-	return list, nil
+}
+
+func finish(in *wire.Reader, what string) error {
+	if err := in.Done(); err != nil {
+		return fmt.Errorf("%s: %w", what, err)
+	}
+	return nil
 }

@@ -45,6 +45,8 @@ const (
 	// MayRepeat is the one cause of a sample that is stored. It is a History's, and repeats a scrape if its neighbour, whose
 	// source is not on record, is another replica's.
 	MayRepeat
+
+	causeEnd // stays last
 )
 
 // HistoryAge is how old a sample must be to count as history that is being loaded, rather than as a sender's backlog.
@@ -114,14 +116,40 @@ type Result struct {
 // Reset empties r and keeps its memory.
 func (r *Result) Reset() { *r = Result{Refs: r.Refs[:0], Rejects: r.Rejects[:0]} }
 
+// The fields of a Result.
+const (
+	resultRefs      wire.Field = 1
+	resultRejects   wire.Field = 2
+	resultLimit     wire.Field = 3
+	resultUnlisted  wire.Field = 4
+	resultFenced    wire.Field = 5 // Fence and FenceAge
+	resultTakeovers wire.Field = 6
+)
+
 // Append appends the encoding of r to dst.
 func (r *Result) Append(dst []byte) []byte {
-	dst = wire.AppendBool(dst, r.Fenced)
 	if r.Fenced {
-		return binary.AppendVarint(binary.AppendUvarint(dst, r.Fence), int64(r.FenceAge))
+		return resultFenced.Append(dst, func(dst []byte) []byte {
+			return binary.AppendVarint(binary.AppendUvarint(dst, r.Fence), int64(r.FenceAge))
+		})
 	}
-	dst = binary.AppendUvarint(binary.AppendVarint(wire.AppendBool(dst, r.Unlisted), r.Limit), uint64(r.Takeovers))
-	dst = appendList(dst, r.Refs, func(dst []byte, ref Ref) []byte { return binary.AppendUvarint(dst, uint64(ref)) })
+	if len(r.Refs) > 0 {
+		dst = resultRefs.Append(dst, r.appendRefs)
+	}
+	if len(r.Rejects) > 0 {
+		dst = resultRejects.Append(dst, r.appendRejects)
+	}
+	dst = resultLimit.AppendInt(dst, r.Limit)
+	dst = resultUnlisted.AppendBool(dst, r.Unlisted)
+	dst = resultTakeovers.AppendUint(dst, uint64(r.Takeovers))
+	return dst
+}
+
+func (r *Result) appendRefs(dst []byte) []byte {
+	return appendList(dst, r.Refs, func(dst []byte, ref Ref) []byte { return binary.AppendUvarint(dst, uint64(ref)) })
+}
+
+func (r *Result) appendRejects(dst []byte) []byte {
 	return appendList(dst, r.Rejects, func(dst []byte, x Reject) []byte {
 		return append(wire.AppendBool(binary.AppendUvarint(dst, uint64(x.Index)), x.Histogram), byte(x.Cause))
 	})
@@ -129,24 +157,33 @@ func (r *Result) Append(dst []byte) []byte {
 
 // Decode replaces r with what Append wrote.
 func (r *Result) Decode(data []byte) error {
+	*r = Result{}
 	in := wire.NewReader(data)
 	r.read(in)
-	if err := in.Done(); err != nil {
-		return fmt.Errorf("batch result: %w", err)
-	}
-	return nil
+	return finish(in, "batch result")
 }
 
 func (r *Result) read(in *wire.Reader) {
-	*r = (Result{Fenced: in.Bool()})
-	if r.Fenced {
-		r.Fence, r.FenceAge = in.Uvarint(), time.Duration(in.Varint())
-		return
+	for f := range in.Fields() {
+		switch f {
+		case resultRefs:
+			r.Refs = readList(in, func(in *wire.Reader) Ref { return Ref(in.Uvarint()) })
+		case resultRejects:
+			r.Rejects = readList(in, func(in *wire.Reader) Reject {
+				return Reject{Index: int(uint32(in.Uvarint())), Histogram: in.Bool(), Cause: wire.Enum(in, causeEnd-1)}
+			})
+		case resultLimit:
+			r.Limit = in.Varint()
+		case resultUnlisted:
+			r.Unlisted = in.Bool()
+		case resultFenced:
+			r.Fenced = true
+			r.Fence = in.Uvarint()
+			r.FenceAge = time.Duration(in.Varint())
+		case resultTakeovers:
+			r.Takeovers = int(uint32(in.Uvarint()))
+		default:
+			in.Skip(f)
+		}
 	}
-	r.Unlisted, r.Limit = in.Bool(), in.Varint()
-	r.Takeovers = int(uint32(in.Uvarint()))
-	r.Refs = readList(in, func(in *wire.Reader) Ref { return Ref(in.Uvarint()) })
-	r.Rejects = readList(in, func(in *wire.Reader) Reject {
-		return Reject{Index: int(uint32(in.Uvarint())), Histogram: in.Bool(), Cause: Cause(in.Byte())}
-	})
 }

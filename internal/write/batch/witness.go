@@ -14,15 +14,29 @@ var AckedMethod = rpc.Method{Name: "write.acked", Lane: rpc.Control}
 // Inquiry asks how far a gateway has seen some shards commit.
 type Inquiry []cluster.ShardID
 
-// Append appends the encoding of q to dst.
-func (q Inquiry) Append(dst []byte) []byte {
-	return appendList(append(dst, version), q, func(dst []byte, id cluster.ShardID) []byte { return binary.AppendUvarint(dst, uint64(id)) })
+// The field of an Inquiry.
+const inquiryShards wire.Field = 1
+
+// Append encodes the inquiry onto b.
+func (q Inquiry) Append(b []byte) []byte {
+	return inquiryShards.Append(b, func(b []byte) []byte {
+		return appendList(b, q, func(b []byte, id cluster.ShardID) []byte { return binary.AppendUvarint(b, uint64(id)) })
+	})
 }
 
-// Decode replaces q with what Append wrote.
-func (q *Inquiry) Decode(data []byte) (err error) {
-	*q, err = decodeMessage("inquiry", data, func(r *wire.Reader) cluster.ShardID { return cluster.ShardID(r.Uvarint()) })
-	return err
+// Decode replaces q with the inquiry in b.
+func (q *Inquiry) Decode(b []byte) error {
+	*q = Inquiry{}
+	in := wire.NewReader(b)
+	for f := range in.Fields() {
+		switch f {
+		case inquiryShards:
+			*q = readList(in, func(in *wire.Reader) cluster.ShardID { return cluster.ShardID(in.Uvarint()) })
+		default:
+			in.Skip(f)
+		}
+	}
+	return finish(in, "inquiry")
 }
 
 // Acked has the latest Outcome.Position of each shard of an Inquiry, or zero.
@@ -31,15 +45,33 @@ type Acked struct {
 	Positions []cluster.Position
 }
 
-// Append appends the encoding of a to dst.
-func (a Acked) Append(dst []byte) []byte {
-	return appendList(wire.AppendString(append(dst, version), a.Cluster), a.Positions, func(dst []byte, p cluster.Position) []byte { return p.Append(dst) })
+// The fields of Acked.
+const (
+	ackedCluster   wire.Field = 1
+	ackedPositions wire.Field = 2
+)
+
+// Append encodes the reply onto b.
+func (a Acked) Append(b []byte) []byte {
+	b = ackedCluster.AppendText(b, a.Cluster)
+	return ackedPositions.Append(b, func(b []byte) []byte {
+		return appendList(b, a.Positions, func(b []byte, p cluster.Position) []byte { return p.Append(b) })
+	})
 }
 
-// Decode replaces a with what Append wrote.
-func (a *Acked) Decode(data []byte) error {
-	r := wire.NewReader(data)
-	r.Version(version)
-	*a = Acked{r.String(), readList(r, cluster.ReadPosition)}
-	return r.Done()
+// Decode replaces a with the reply in b.
+func (a *Acked) Decode(b []byte) error {
+	*a = Acked{}
+	in := wire.NewReader(b)
+	for f := range in.Fields() {
+		switch f {
+		case ackedCluster:
+			a.Cluster = in.Text()
+		case ackedPositions:
+			a.Positions = readList(in, cluster.ReadPosition)
+		default:
+			in.Skip(f)
+		}
+	}
+	return finish(in, "acknowledged positions")
 }

@@ -17,7 +17,7 @@ const preparesAtOnce = 2
 func (h *Host) prepareDeletion(ctx context.Context, req []byte) ([]byte, error) {
 	var frame batch.Frame
 	if err := frame.Decode(req); err != nil {
-		return nil, fault.Invalid("frame of deletions: %v", err)
+		return nil, fault.Refused("frame of deletions: %w", err)
 	}
 	reply := make([]byte, len(frame))
 	var full atomic.Bool

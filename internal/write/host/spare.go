@@ -88,7 +88,7 @@ func (h *Host) askPrimaries(m *cluster.Map, copies []replica.Outside) map[cluste
 func (h *Host) serveWhole(_ context.Context, body []byte) ([]byte, error) {
 	var req wholeRequest
 	if err := json.Unmarshal(body, &req); err != nil {
-		return nil, fault.Invalid("a question about shards: %v", err)
+		return nil, fault.Refused("a question about shards: %w", err)
 	}
 	wholes := map[cluster.ShardID]whole{}
 	h.step(func(n *replica.Node) {

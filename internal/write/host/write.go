@@ -48,7 +48,7 @@ func (h *Host) resolveLocked(w *pending, status batch.Status, cause string) {
 func (h *Host) write(req []byte, phased bool, answer func([]byte, error)) {
 	c := &call{phased: phased, answer: answer}
 	if err := c.frame.Decode(req); err != nil {
-		answer(nil, fault.Invalid("write frame: %v", err))
+		answer(nil, fault.Refused("%w", err))
 		return
 	}
 	if len(c.frame) == 0 {
@@ -125,7 +125,7 @@ func (h *Host) submit(calls []*call) {
 func (h *Host) relay(ctx context.Context, req []byte) ([]byte, error) {
 	var r batch.Relay
 	if err := r.Decode(req); err != nil {
-		return nil, fault.Invalid("relayed frame: %v", err)
+		return nil, fault.Refused("relayed frame: %w", err)
 	}
 	m := h.cfg.Control.Map()
 	if m == nil || m.Members[r.To].Address == "" {

@@ -5,11 +5,11 @@ import (
 	"math"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/wire"
 )
-
-const frameVersion = 6
 
 // Frame is everything that one node has to say to another at one moment. An empty one is a heartbeat and renews leases.
 type Frame struct {
@@ -84,27 +84,74 @@ type Message struct {
 	Data  []byte
 }
 
+// The fields of a Frame, and of its header. What every frame has is packed into the header's first four.
+const (
+	frameHeader   wire.Field = 1
+	frameMessages wire.Field = 2
+
+	headerNames     wire.Field = 1
+	headerProcesses wire.Field = 2
+	headerStream    wire.Field = 3
+	headerClocks    wire.Field = 4
+	headerFirst     wire.Field = 5
+	headerUnfit     wire.Field = 6
+	headerLeaving   wire.Field = 7
+	headerBehind    wire.Field = 8
+	headerAsks      wire.Field = 9
+	headerSlow      wire.Field = 10
+	headerLate      wire.Field = 11
+	headerMiss      wire.Field = 12 // repeated
+)
+
 // Append appends the encoding of f to b.
 func (f *Frame) Append(b []byte) []byte {
-	b = append(b, frameVersion)
-	for _, s := range [...]string{f.Cluster, string(f.From), string(f.To), f.Network} {
-		b = wire.AppendString(b, s)
+	b = frameHeader.Append(b, f.appendHeader)
+	if len(f.Messages) == 0 {
+		return b
 	}
-	for _, u := range [...]uint64{f.Boot, f.ToBoot, f.Stream, f.Seq, f.Want, f.Drained, f.Progress, uint64(f.Sent), uint64(f.Echo), uint64(f.Echo - f.Grant), uint64(f.Pace / time.Millisecond), uint64(f.Folder)} {
-		b = binary.AppendUvarint(b, u)
-	}
-	for _, on := range [...]bool{f.First, f.Unfit, f.Leaving, f.Behind, f.Asks, f.Slow, f.Late} {
-		b = wire.AppendBool(b, on)
-	}
-	b = binary.AppendUvarint(b, uint64(len(f.Misses)))
-	for _, id := range f.Misses {
-		b = wire.AppendString(b, string(id))
-	}
-	b = binary.AppendUvarint(b, uint64(len(f.Messages)))
+	const usualMessage = 8 // bytes, without its data
+	size := 0
 	for i := range f.Messages {
-		b = f.Messages[i].append(b)
+		size += usualMessage + len(f.Messages[i].Data)
+	}
+	return frameMessages.AppendLarge(b, size, func(b []byte) []byte {
+		for i := range f.Messages {
+			b = f.Messages[i].append(b)
+		}
+		return b
+	})
+}
+
+func (f *Frame) appendHeader(b []byte) []byte {
+	b = headerNames.Append(b, func(b []byte) []byte {
+		for _, s := range [...]string{f.Cluster, string(f.From), string(f.To), f.Network} {
+			b = wire.AppendString(b, s)
+		}
+		return b
+	})
+	b = appendNumbers(b, headerProcesses, f.Boot, f.ToBoot, uint64(f.Folder))
+	b = appendNumbers(b, headerStream, f.Stream, f.Seq, f.Want, f.Drained, f.Progress)
+	b = appendNumbers(b, headerClocks, uint64(f.Sent), uint64(f.Echo), uint64(f.Echo-f.Grant), uint64(f.Pace/time.Millisecond))
+	b = headerFirst.AppendBool(b, f.First)
+	b = headerUnfit.AppendBool(b, f.Unfit)
+	b = headerLeaving.AppendBool(b, f.Leaving)
+	b = headerBehind.AppendBool(b, f.Behind)
+	b = headerAsks.AppendBool(b, f.Asks)
+	b = headerSlow.AppendBool(b, f.Slow)
+	b = headerLate.AppendBool(b, f.Late)
+	for _, id := range f.Misses {
+		b = headerMiss.Append(b, func(b []byte) []byte { return append(b, id...) })
 	}
 	return b
+}
+
+func appendNumbers(b []byte, field wire.Field, numbers ...uint64) []byte {
+	return field.Append(b, func(b []byte) []byte {
+		for _, n := range numbers {
+			b = protowire.AppendVarint(b, n)
+		}
+		return b
+	})
 }
 
 func (m *Message) append(b []byte) []byte {
@@ -121,51 +168,112 @@ func (m *Message) append(b []byte) []byte {
 
 // Decode replaces f with what Append wrote. Entries point into b.
 func (f *Frame) Decode(b []byte) error {
+	*f = Frame{Messages: f.Messages[:0]}
 	r := wire.NewReader(b)
-	f.readHeader(r)
-	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		f.Misses = append(f.Misses, cluster.ID(r.String()))
-	}
-	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		f.Messages = append(f.Messages, readMessage(r))
+	for field := range r.Fields() {
+		switch field {
+		case frameHeader:
+			f.readHeader(r)
+		case frameMessages:
+			for r.Len() > 0 {
+				f.Messages = append(f.Messages, Message{})
+				f.Messages[len(f.Messages)-1].read(r)
+			}
+		default:
+			r.Skip(field)
+		}
 	}
 	return r.Done()
 }
 
-// DecodeHeader replaces f with all but the lists of a frame, from its first bytes.
+// DecodeHeader replaces f with all but the messages of a frame, from its first bytes.
 func (f *Frame) DecodeHeader(start []byte) error {
+	*f = Frame{}
 	r := wire.NewReader(start)
-	f.readHeader(r)
+	for field := range r.Fields() {
+		if field == frameHeader {
+			f.readHeader(r)
+			break
+		}
+		r.Skip(field)
+	}
 	return r.Err()
 }
 
 func (f *Frame) readHeader(r *wire.Reader) {
-	r.Version(frameVersion)
-	*f = Frame{
-		Cluster: r.String(), From: cluster.ID(r.String()), To: cluster.ID(r.String()), Network: r.String(),
-		Boot: r.Uvarint(), ToBoot: r.Uvarint(), Stream: r.Uvarint(), Seq: r.Uvarint(), Want: r.Uvarint(), Drained: r.Uvarint(),
-		Progress: r.Uvarint(), Sent: time.Duration(r.Uvarint()), Echo: time.Duration(r.Uvarint()), Messages: f.Messages[:0],
+	for field := range r.Fields() {
+		switch field {
+		case headerNames:
+			f.readNames(r)
+		case headerProcesses:
+			f.Boot = r.Uvarint()
+			f.ToBoot = r.Uvarint()
+			f.Folder = int64(r.Uvarint())
+		case headerStream:
+			f.Stream = r.Uvarint()
+			f.Seq = r.Uvarint()
+			f.Want = r.Uvarint()
+			f.Drained = r.Uvarint()
+			f.Progress = r.Uvarint()
+		case headerClocks:
+			f.Sent = time.Duration(r.Uvarint())
+			f.Echo = time.Duration(r.Uvarint())
+			f.Grant = f.Echo - time.Duration(r.Uvarint())
+			f.Pace = time.Duration(read32(r)) * time.Millisecond
+		case headerFirst:
+			f.First = r.Bool()
+		case headerUnfit:
+			f.Unfit = r.Bool()
+		case headerLeaving:
+			f.Leaving = r.Bool()
+		case headerBehind:
+			f.Behind = r.Bool()
+		case headerAsks:
+			f.Asks = r.Bool()
+		case headerSlow:
+			f.Slow = r.Bool()
+		case headerLate:
+			f.Late = r.Bool()
+		case headerMiss:
+			f.Misses = append(f.Misses, cluster.ID(r.Text()))
+		default:
+			r.Skip(field)
+		}
 	}
-	f.Grant, f.Pace = f.Echo-time.Duration(r.Uvarint()), time.Duration(read32(r))*time.Millisecond
-	f.Folder = int64(r.Uvarint())
-	f.First, f.Unfit, f.Leaving, f.Behind, f.Asks, f.Slow, f.Late = r.Bool(), r.Bool(), r.Bool(), r.Bool(), r.Bool(), r.Bool(), r.Bool()
 }
 
-func readMessage(r *wire.Reader) Message {
-	m := Message{Kind: Kind(r.Byte()), Shard: cluster.ShardID(read32(r)), N: r.Uvarint()}
-	if m.Kind < KindState || m.Kind > KindCommit {
-		r.Failf("message of kind %d", m.Kind)
+// readNames cuts the four names from one copy, which saves three allocations a frame.
+func (f *Frame) readNames(r *wire.Reader) {
+	ahead := *r
+	all := ahead.Text()
+	next := func() string {
+		size := len(r.Bytes())
+		end := len(all) - r.Len()
+		return all[end-size : end]
 	}
+	f.Cluster = next()
+	f.From = cluster.ID(next())
+	f.To = cluster.ID(next())
+	f.Network = next()
+}
+
+func (m *Message) read(r *wire.Reader) {
+	m.Kind = Kind(r.Byte())
+	if m.Kind < KindState || m.Kind > KindCommit {
+		r.Fail(wire.Unsupported("a message kind (%d)", m.Kind))
+	}
+	m.Shard = cluster.ShardID(read32(r))
+	m.N = r.Uvarint()
 	if m.Kind >= KindAck {
-		return m
+		return
 	}
 	m.Pos = cluster.ReadPosition(r)
 	if m.Kind == KindEntry {
 		m.Data = r.Bytes()
-	} else {
-		m.Flags, m.Epoch = Flags(r.Byte()), read32(r)
+		return
 	}
-	return m
+	m.Flags = Flags(r.Byte())
+	m.Epoch = read32(r)
 }
 
 func read32(r *wire.Reader) uint32 {

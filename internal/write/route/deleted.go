@@ -136,7 +136,7 @@ func eachSavedReceipt(dir string, visit func(*receipt)) error {
 func (w *Writer) listMissed(_ context.Context, body []byte) ([]byte, error) {
 	var req batch.LogEnds
 	if err := json.Unmarshal(body, &req); err != nil {
-		return nil, fault.Invalid("a question about deletions: %v", err)
+		return nil, fault.Refused("a question about deletions: %w", err)
 	}
 	latest := map[string]map[cluster.ShardID]cluster.Position{} // by entry, of the shards that lack it
 	visit := func(r *receipt) {

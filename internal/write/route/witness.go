@@ -70,7 +70,7 @@ func (w *Writer) Register(srv *rpc.Server) {
 func (w *Writer) testify(_ context.Context, req []byte) ([]byte, error) {
 	var shards batch.Inquiry
 	if err := shards.Decode(req); err != nil {
-		return nil, fault.Invalid("%w", err)
+		return nil, fault.Refused("%w", err)
 	}
 	m := w.cfg.Source.Map()
 	if m == nil {

@@ -17,7 +17,7 @@ import (
 func (s *Service) news(ctx context.Context, b []byte) ([]byte, error) {
 	var req shardapi.NewsRequest
 	if err := req.Decode(b); err != nil {
-		return nil, fault.Invalid("%w", err)
+		return nil, fault.Refused("%w", err)
 	}
 	arrived := s.cfg.Peers.Now()
 	s.cfg.Peers.Ask(arrived, req.Shard)

@@ -137,7 +137,8 @@ func handler[Q any, A interface{ Append([]byte) []byte }](s *Service, decode fun
 	return func(ctx context.Context, b []byte) ([]byte, error) {
 		var req Q
 		if err := decode(&req, b); err != nil {
-			return nil, fault.Invalid("%w", err)
+			// Unless the request is over a limit, a replica of another release may understand it.
+			return nil, fault.New(cmp.Or(fault.KindOf(err), fault.KindRefused), "%w", err)
 		}
 		q := s.newQuery(ctx)
 		defer q.held.release()
@@ -156,7 +157,7 @@ func (s *Service) leafOf(key []byte) (*leaf.Leaf, error) {
 	}
 	l, err := leaf.Decode(key)
 	if err == nil && l.TooLarge() {
-		return nil, errors.New("the regular expressions of a leaf are too large")
+		return nil, fault.Invalid("the regular expressions of a leaf are too large")
 	}
 	// A shared round's leaf, like a query that never repeats, is seen once and would only push others out.
 	h := xxhash.Sum64(key)

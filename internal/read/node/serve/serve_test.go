@@ -169,7 +169,7 @@ func TestLargeReadOverTheNetworkEqualsPrometheus(t *testing.T) {
 		require.EqualValues(t, 900, resp.Answers[i].Series)
 	}
 	_, err = pool.Call(t.Context(), srv.Addr(), shardapi.ReadMethod, []byte("junk"))
-	require.Equal(t, fault.KindInvalid, fault.KindOf(err))
+	require.Equal(t, fault.KindRefused, fault.KindOf(err))
 }
 
 func TestNothingIsAnsweredBeforeThePlanHasCaughtUp(t *testing.T) {

@@ -59,70 +59,129 @@ type Metadata struct {
 	metadata.Metadata
 }
 
+// The fields of a LookupRequest.
+const (
+	lookupKind     wire.Field = 1
+	lookupName     wire.Field = 2
+	lookupSelector wire.Field = 3
+	lookupStart    wire.Field = 4
+	lookupEnd      wire.Field = 5
+	lookupLimit    wire.Field = 6
+	lookupShards   wire.Field = 7
+)
+
 // Append encodes the request onto b.
 func (r *LookupRequest) Append(b []byte) []byte {
-	b = wire.AppendString(append(b, version, byte(r.Kind)), r.Name)
-	b = binary.AppendUvarint(b, uint64(len(r.Matchers)))
+	b = lookupKind.AppendUint(b, uint64(r.Kind))
+	b = lookupName.AppendText(b, r.Name)
 	for _, ms := range r.Matchers {
-		b = wire.AppendMatchers(b, ms)
+		b = lookupSelector.Append(b, func(b []byte) []byte { return wire.AppendMatchers(b, ms) })
 	}
-	b = binary.AppendVarint(binary.AppendVarint(b, r.Start), r.End)
-	b = binary.AppendVarint(b, int64(r.Limit))
-	return appendShards(b, r.Shards)
+	b = lookupStart.AppendInt(b, r.Start)
+	b = lookupEnd.AppendInt(b, r.End)
+	b = lookupLimit.AppendInt(b, int64(r.Limit))
+	return lookupShards.Append(b, func(b []byte) []byte { return appendShards(b, r.Shards) })
 }
 
 // Decode replaces r with the request in b.
 func (r *LookupRequest) Decode(b []byte) error {
+	*r = LookupRequest{}
 	d := newDecoder(b)
-	*r = LookupRequest{
-		Kind:     enum(d, LookupPods),
-		Name:     d.String(),
-		Matchers: list(d, d.Matchers),
-		Start:    d.Varint(),
-		End:      d.Varint(),
-		Limit:    int(d.Varint()),
-		Shards:   list(d, d.shard),
+	for f := range d.Fields() {
+		switch f {
+		case lookupKind:
+			r.Kind = wire.Enum(d.Reader, LookupPods)
+		case lookupName:
+			r.Name = d.Text()
+		case lookupSelector:
+			r.Matchers = append(r.Matchers, d.Matchers())
+		case lookupStart:
+			r.Start = d.Varint()
+		case lookupEnd:
+			r.End = d.Varint()
+		case lookupLimit:
+			r.Limit = int(d.Varint())
+		case lookupShards:
+			r.Shards = list(d, d.shard)
+		default:
+			d.Skip(f)
+		}
 	}
 	return d.finish("look-up request")
 }
 
+// The fields of a LookupResponse.
+const (
+	foundPlanVersion wire.Field = 1
+	foundShards      wire.Field = 2
+	foundSeries      wire.Field = 3
+	foundStrings     wire.Field = 4
+	foundMetadata    wire.Field = 5
+	foundPods        wire.Field = 6
+	foundTally       wire.Field = 7
+)
+
 // Append encodes the response onto b.
 func (r *LookupResponse) Append(b []byte) []byte {
-	b = binary.AppendUvarint(append(b, version), r.PlanVersion)
-	b = appendAttests(b, r.Shards)
-	b = binary.AppendUvarint(b, uint64(len(r.Series)))
-	for _, s := range r.Series {
-		b = wire.AppendLabels(b, s)
+	b = foundPlanVersion.AppendUint(b, r.PlanVersion)
+	b = foundShards.Append(b, func(b []byte) []byte { return appendAttests(b, r.Shards) })
+	b = foundSeries.Append(b, r.appendSeries)
+	b = foundStrings.Append(b, func(b []byte) []byte { return wire.AppendStrings(b, r.Strings) })
+	for i := range r.Metadata {
+		b = foundMetadata.Append(b, r.Metadata[i].append)
 	}
-	b = wire.AppendStrings(b, r.Strings)
-	b = binary.AppendUvarint(b, uint64(len(r.Metadata)))
-	for _, m := range r.Metadata {
-		for _, s := range []string{m.Metric, string(m.Type), m.Unit, m.Help} {
-			b = wire.AppendString(b, s)
-		}
-	}
-	b = binary.AppendUvarint(b, uint64(len(r.Pods)))
-	for _, s := range r.Pods {
-		b = binary.LittleEndian.AppendUint64(b, uint64(s))
-	}
-	return wire.AppendBytes(b, r.Tally)
+	b = foundPods.Append(b, r.appendPods)
+	return foundTally.AppendBytes(b, r.Tally)
 }
 
 // Decode replaces r with the response in b.
 func (r *LookupResponse) Decode(b []byte) error {
+	*r = LookupResponse{}
 	d := newDecoder(b)
-	*r = LookupResponse{
-		PlanVersion: d.Uvarint(),
-		Shards:      d.attests(),
-		Series:      list(d, d.Labels),
-		Strings:     d.borrowStrings(),
-		Metadata:    list(d, d.metadata),
-		Pods:        list(d, func() Sighting { return Sighting(d.Uint64()) }),
-	}
-	if tally := d.Bytes(); len(tally) > 0 {
-		r.Tally = tally
+	for f := range d.Fields() {
+		switch f {
+		case foundPlanVersion:
+			r.PlanVersion = d.Uvarint()
+		case foundShards:
+			r.Shards = d.attests()
+		case foundSeries:
+			r.Series = list(d, d.Labels)
+		case foundStrings:
+			r.Strings = d.borrowStrings()
+		case foundMetadata:
+			r.Metadata = append(r.Metadata, d.metadata())
+		case foundPods:
+			r.Pods = list(d, func() Sighting { return Sighting(d.Uint64()) })
+		case foundTally:
+			r.Tally = d.Rest()
+		default:
+			d.Skip(f)
+		}
 	}
 	return d.finish("look-up response")
+}
+
+func (r *LookupResponse) appendSeries(b []byte) []byte {
+	b = binary.AppendUvarint(b, uint64(len(r.Series)))
+	for _, s := range r.Series {
+		b = wire.AppendLabels(b, s)
+	}
+	return b
+}
+
+func (r *LookupResponse) appendPods(b []byte) []byte {
+	b = binary.AppendUvarint(b, uint64(len(r.Pods)))
+	for _, s := range r.Pods {
+		b = binary.LittleEndian.AppendUint64(b, uint64(s))
+	}
+	return b
+}
+
+func (m *Metadata) append(b []byte) []byte {
+	for _, s := range []string{m.Metric, string(m.Type), m.Unit, m.Help} {
+		b = wire.AppendString(b, s)
+	}
+	return b
 }
 
 // borrowStrings is Strings without a copy of each.

@@ -1,7 +1,6 @@
 package shardapi
 
 import (
-	"encoding/binary"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -28,27 +27,69 @@ type News struct {
 	Pods []placement.Pod
 }
 
+// The fields of a NewsRequest.
+const (
+	newsShard wire.Field = 1
+	newsSince wire.Field = 2
+	newsAge   wire.Field = 3
+)
+
 // Append encodes the request onto b.
 func (r *NewsRequest) Append(b []byte) []byte {
-	return binary.AppendVarint(r.Since.Append(binary.AppendUvarint(append(b, version), uint64(r.Shard))), r.Age.Microseconds())
+	b = newsShard.AppendUint(b, uint64(r.Shard))
+	b = newsSince.Append(b, r.Since.Append)
+	return newsAge.AppendInt(b, r.Age.Microseconds())
 }
 
 // Decode replaces r with the request in b.
 func (r *NewsRequest) Decode(b []byte) error {
+	*r = NewsRequest{}
 	d := newDecoder(b)
-	*r = NewsRequest{cluster.ShardID(d.Uvarint()), cluster.ReadPosition(d.Reader), time.Duration(d.Varint()) * time.Microsecond}
+	for f := range d.Fields() {
+		switch f {
+		case newsShard:
+			r.Shard = d.shard()
+		case newsSince:
+			r.Since = cluster.ReadPosition(d.Reader)
+		case newsAge:
+			r.Age = d.microseconds()
+		default:
+			d.Skip(f)
+		}
+	}
 	return d.finish("request for news")
 }
 
+// The fields of News.
+const (
+	newsPosition wire.Field = 1
+	newsGap      wire.Field = 2
+	newsPods     wire.Field = 3
+)
+
 // Append encodes the news onto b.
 func (n *News) Append(b []byte) []byte {
-	return placement.AppendPods(wire.AppendBool(n.Position.Append(append(b, version)), n.Gap), n.Pods)
+	b = newsPosition.Append(b, n.Position.Append)
+	b = newsGap.AppendBool(b, n.Gap)
+	return newsPods.Append(b, func(b []byte) []byte { return placement.AppendPods(b, n.Pods) })
 }
 
 // Decode replaces n with the news in b.
 func (n *News) Decode(b []byte) error {
+	*n = News{}
 	d := newDecoder(b)
-	*n = News{cluster.ReadPosition(d.Reader), d.Bool(), placement.ReadPods(d.Reader)}
+	for f := range d.Fields() {
+		switch f {
+		case newsPosition:
+			n.Position = cluster.ReadPosition(d.Reader)
+		case newsGap:
+			n.Gap = d.Bool()
+		case newsPods:
+			n.Pods = placement.ReadPods(d.Reader)
+		default:
+			d.Skip(f)
+		}
+	}
 	return d.finish("news")
 }
 

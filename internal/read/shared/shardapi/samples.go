@@ -51,46 +51,98 @@ type Series struct {
 	H      []*histogram.FloatHistogram // empty, or parallel to T with nil for floats
 }
 
+// The fields of a SamplesRequest.
+const (
+	samplesClass      wire.Field = 1
+	samplesMatchers   wire.Field = 2
+	samplesStart      wire.Field = 3
+	samplesEnd        wire.Field = 4
+	samplesShards     wire.Field = 5
+	samplesMaxBytes   wire.Field = 6
+	samplesShareFirst wire.Field = 7
+	samplesShareCount wire.Field = 8
+	samplesSources    wire.Field = 9
+)
+
 // Append encodes the request onto b.
 func (r *SamplesRequest) Append(b []byte) []byte {
-	b = append(b, version, byte(r.Class))
-	b = wire.AppendMatchers(b, r.Matchers)
-	b = binary.AppendVarint(binary.AppendVarint(b, r.Start), r.End)
-	b = binary.AppendVarint(appendShards(b, r.Shards), r.MaxBytes)
-	return wire.AppendBool(binary.AppendUvarint(binary.AppendUvarint(b, r.Share.First), r.Share.Count), r.Sources)
+	b = samplesClass.AppendUint(b, uint64(r.Class))
+	b = samplesMatchers.Append(b, func(b []byte) []byte { return wire.AppendMatchers(b, r.Matchers) })
+	b = samplesStart.AppendInt(b, r.Start)
+	b = samplesEnd.AppendInt(b, r.End)
+	b = samplesShards.Append(b, func(b []byte) []byte { return appendShards(b, r.Shards) })
+	b = samplesMaxBytes.AppendInt(b, r.MaxBytes)
+	b = samplesShareFirst.AppendUint(b, r.Share.First)
+	b = samplesShareCount.AppendUint(b, r.Share.Count)
+	return samplesSources.AppendBool(b, r.Sources)
 }
 
 // Decode replaces r with the request in b.
 func (r *SamplesRequest) Decode(b []byte) error {
+	*r = SamplesRequest{}
 	d := newDecoder(b)
-	*r = SamplesRequest{
-		Class:    enum(d, sched.Queries-1),
-		Matchers: d.Matchers(),
-		Start:    d.Varint(),
-		End:      d.Varint(),
-		Shards:   list(d, d.shard),
-		MaxBytes: d.Varint(),
-		Share:    Share{d.Uvarint(), d.Uvarint()},
-		Sources:  d.Bool(),
+	for f := range d.Fields() {
+		switch f {
+		case samplesClass:
+			r.Class = d.class()
+		case samplesMatchers:
+			r.Matchers = d.Matchers()
+		case samplesStart:
+			r.Start = d.Varint()
+		case samplesEnd:
+			r.End = d.Varint()
+		case samplesShards:
+			r.Shards = list(d, d.shard)
+		case samplesMaxBytes:
+			r.MaxBytes = d.Varint()
+		case samplesShareFirst:
+			r.Share.First = d.Uvarint()
+		case samplesShareCount:
+			r.Share.Count = d.Uvarint()
+		case samplesSources:
+			r.Sources = d.Bool()
+		default:
+			d.Skip(f)
+		}
 	}
 	return d.finish("samples request")
 }
 
+// The fields of a SamplesResponse.
+const (
+	sampledPlanVersion wire.Field = 1
+	sampledShards      wire.Field = 2
+	sampledSeries      wire.Field = 3
+)
+
 // Append encodes the response onto b.
 func (r *SamplesResponse) Append(b []byte) []byte {
-	b = binary.AppendUvarint(append(b, version), r.PlanVersion)
-	b = appendAttests(b, r.Shards)
-	b = binary.AppendUvarint(b, uint64(len(r.Series)))
+	b = sampledPlanVersion.AppendUint(b, r.PlanVersion)
+	b = sampledShards.Append(b, func(b []byte) []byte { return appendAttests(b, r.Shards) })
 	for i := range r.Series {
-		b = r.Series[i].append(b)
+		const usualSample = 11 // bytes
+		s := &r.Series[i]
+		b = sampledSeries.AppendLarge(b, usualSample*len(s.T), s.append)
 	}
 	return b
 }
 
 // Decode replaces r with the response in b.
 func (r *SamplesResponse) Decode(b []byte) error {
+	*r = SamplesResponse{}
 	d := newDecoder(b)
-	*r = SamplesResponse{PlanVersion: d.Uvarint(), Shards: d.attests(), Series: list(d, d.series)}
+	for f := range d.Fields() {
+		switch f {
+		case sampledPlanVersion:
+			r.PlanVersion = d.Uvarint()
+		case sampledShards:
+			r.Shards = d.attests()
+		case sampledSeries:
+			r.Series = append(r.Series, d.series())
+		default:
+			d.Skip(f)
+		}
+	}
 	return d.finish("samples response")
 }
 

@@ -27,9 +27,6 @@ var (
 	LookupMethod = rpc.Method{Name: "read.lookup", Lane: rpc.Read}
 )
 
-// version is the first byte of every message.
-const version = 2
-
 // Status says whether a shard is in a reply's data, or why not.
 type Status uint8
 
@@ -95,11 +92,7 @@ func appendShards(b []byte, ids []cluster.ShardID) []byte {
 // decoder adds this package's parts to a wire.Reader.
 type decoder struct{ *wire.Reader }
 
-func newDecoder(b []byte) decoder {
-	d := decoder{wire.NewReader(b)}
-	d.Version(version)
-	return d
-}
+func newDecoder(b []byte) decoder { return decoder{wire.NewReader(b)} }
 
 func (d decoder) finish(what string) error {
 	if err := d.Done(); err != nil {
@@ -122,30 +115,24 @@ func list[T any](d decoder, item func() T) []T {
 	return out
 }
 
-// enum reads a byte that must not be above last.
-func enum[T ~uint8](d decoder, last T) T {
-	v := d.Byte()
-	if T(v) > last {
-		d.Failf("unknown %T %d", last, v)
-		return 0
-	}
-	return T(v)
-}
-
 func (d decoder) shard() cluster.ShardID { return cluster.ShardID(d.Uvarint()) }
 
 func (d decoder) attests() []Attest {
+	n := d.Count()
+	if n == 0 {
+		return nil
+	}
+	all := make([]Attest, 0, min(n, 64))
 	var a Attest
-	return list(d, func() Attest {
-		a = Attest{
-			ID:       d.shard(),
-			Status:   enum(d, OverBudget),
-			Position: cluster.ReadPosition(d.Reader),
-			Oldest:   a.Oldest + d.Varint(),
-			Floor:    a.Floor + d.Varint(),
-			From:     a.From + d.Varint(),
-			To:       a.To + d.Varint(),
-		}
-		return a
-	})
+	for ; n > 0 && d.Err() == nil; n-- {
+		a.ID = d.shard()
+		a.Status = wire.Enum(d.Reader, OverBudget)
+		a.Position = cluster.ReadPosition(d.Reader)
+		a.Oldest += d.Varint()
+		a.Floor += d.Varint()
+		a.From += d.Varint()
+		a.To += d.Varint()
+		all = append(all, a)
+	}
+	return all
 }

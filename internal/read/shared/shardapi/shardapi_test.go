@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
@@ -15,6 +16,7 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/sched"
+	"harborline.example/tidemark/internal/wire/wiretest"
 )
 
 type message interface {
@@ -23,7 +25,7 @@ type message interface {
 }
 
 func blanks() []message {
-	return []message{&Request{}, &Response{}, &SamplesRequest{}, &SamplesResponse{}, &LookupRequest{}, &LookupResponse{}}
+	return []message{&Request{}, &Response{}, &SamplesRequest{}, &SamplesResponse{}, &LookupRequest{}, &LookupResponse{}, &NewsRequest{}, &News{}}
 }
 
 // examples are in the order of blanks.
@@ -54,6 +56,8 @@ func examples() []message {
 		&LookupRequest{Kind: LookupLabelValues, Name: "job", Matchers: [][]*labels.Matcher{ms}, End: 5, Limit: 3, Shards: []cluster.ShardID{2}},
 		&LookupResponse{PlanVersion: 2, Shards: attests, Series: []labels.Labels{lset}, Strings: []string{"a"},
 			Metadata: []Metadata{{Metric: "up", Metadata: metadata.Metadata{Type: "gauge", Unit: "u", Help: "h"}}}},
+		&NewsRequest{Shard: 3, Since: pos, Age: time.Second},
+		&News{Position: pos, Gap: true},
 	}
 }
 
@@ -62,11 +66,30 @@ func TestMessagesSurviveEncoding(t *testing.T) {
 		enc, got := m.Append(nil), blanks()[i]
 		require.NoError(t, got.Decode(enc))
 		require.Equal(t, enc, got.Append(nil), "%T", m)
-		for cut := range enc {
-			require.Error(t, blanks()[i].Decode(enc[:cut]), "%T cut at %d", m, cut)
-		}
-		enc[0]++
-		require.ErrorContains(t, got.Decode(enc), "version")
+	}
+}
+
+func TestMessagesCanGrow(t *testing.T) {
+	nested := map[int][]wiretest.Path{0: {{requestRead}}, 1: {{responseAnswer}}}
+	for i, m := range examples() {
+		wiretest.RequireSkips(t, m.Append(nil), func(b []byte) ([]byte, error) {
+			got := blanks()[i]
+			if err := got.Decode(b); err != nil {
+				return nil, err
+			}
+			return got.Append(nil), nil
+		}, nested[i]...)
+	}
+}
+
+func TestTheLoadIsReadWithoutTheAnswers(t *testing.T) {
+	for _, want := range [][sched.Queries]sched.Pressure{{}, {sched.Rule: {Backlog: time.Second, Stretch: 2}}} {
+		resp := examples()[1].(*Response)
+		resp.Pressure = want
+		resp.CPU = 5000
+		pressure, cpu := LoadIn(resp.Append(nil))
+		require.Equal(t, want, pressure)
+		require.Equal(t, resp.CPU, cpu)
 	}
 }
 

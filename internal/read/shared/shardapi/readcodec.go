@@ -1,0 +1,258 @@
+package shardapi
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/sched"
+	"harborline.example/tidemark/internal/wire"
+)
+
+// The fields of a Request, and those that follow the leaf, grids, shards and age of a Read in it.
+const (
+	requestClass wire.Field = 1
+	requestRead  wire.Field = 2 // repeated
+
+	readSummary wire.Field = 1
+	readKept    wire.Field = 2
+	readJoin    wire.Field = 3
+	readSieve   wire.Field = 4
+	readUse     wire.Field = 5
+)
+
+// The fields of a Response, and of an Answer in it.
+const (
+	responsePressure    wire.Field = 1
+	responseEffort      wire.Field = 2
+	responsePlanVersion wire.Field = 3
+	responseAnswer      wire.Field = 4 // repeated
+
+	answerError  wire.Field = 1
+	answerShards wire.Field = 2
+	answerCounts wire.Field = 3
+	answerTable  wire.Field = 4
+	answerSpans  wire.Field = 5
+	answerPiece  wire.Field = 6 // repeated
+)
+
+// Append encodes the request onto b.
+func (r *Request) Append(b []byte) []byte {
+	b = requestClass.AppendUint(b, uint64(r.Class))
+	for i := range r.Reads {
+		b = requestRead.Append(b, r.Reads[i].append)
+	}
+	return b
+}
+
+// Decode replaces r with the request in b.
+func (r *Request) Decode(b []byte) error { return r.DecodeWith(b, leaf.Decode) }
+
+// DecodeWith is Decode with leafOf in the place of leaf.Decode, so that a node
+// need not compile the same matchers for every request.
+func (r *Request) DecodeWith(b []byte, leafOf func(key []byte) (*leaf.Leaf, error)) error {
+	*r = Request{}
+	d := newDecoder(b)
+	for f := range d.Fields() {
+		switch f {
+		case requestClass:
+			r.Class = d.class()
+		case requestRead:
+			wire.Extend(&r.Reads).decode(d, leafOf)
+		default:
+			d.Skip(f)
+		}
+	}
+	return d.finish("read request")
+}
+
+func (d decoder) class() sched.Class { return wire.Enum(d.Reader, sched.Queries-1) }
+
+func (rd *Read) append(b []byte) []byte {
+	b = rd.Leaf.Append(b)
+	b = rd.Grid.Append(b)
+	b = rd.Cover.Append(b)
+	b = binary.AppendUvarint(b, uint64(len(rd.Shards)))
+	for _, a := range rd.Shards {
+		b = a.Since.Append(binary.AppendUvarint(b, uint64(a.ID)))
+	}
+	b = binary.AppendVarint(b, rd.Age.Microseconds())
+	b = readSummary.AppendUint(b, uint64(rd.Summary))
+	if rd.Kept != nil {
+		b = readKept.Append(b, rd.Kept.Append)
+	}
+	if rd.Join != nil {
+		b = readJoin.Append(b, rd.Join.Append)
+	}
+	if rd.Sieve != nil {
+		b = readSieve.Append(b, rd.Sieve.Append)
+	}
+	if rd.Use.By != leaf.ByAnything {
+		b = readUse.Append(b, rd.Use.Append)
+	}
+	return b
+}
+
+func (rd *Read) decode(d decoder, leafOf func([]byte) (*leaf.Leaf, error)) {
+	var err error
+	rd.Leaf, err = leafOf(d.Bytes())
+	d.Fail(err)
+	rd.Grid = leaf.ReadGrid(d.Reader)
+	rd.Cover = leaf.ReadGrid(d.Reader)
+	rd.Shards = list(d, func() Ask { return Ask{ID: d.shard(), Since: cluster.ReadPosition(d.Reader)} })
+	rd.Age = d.microseconds()
+	for f := range d.Fields() {
+		switch f {
+		case readSummary:
+			rd.Summary = plan.ID(d.Uvarint())
+		case readKept:
+			rd.Kept = partial.ReadKept(d.Reader)
+		case readJoin:
+			rd.Join = partial.ReadJoin(d.Reader, rd.Leaf, rd.Grid)
+		case readSieve:
+			rd.Sieve = partial.ReadSieve(d.Reader, rd.Leaf, rd.Grid)
+		case readUse:
+			rd.Use = partial.ReadUse(d.Reader, rd.Leaf)
+		default:
+			d.Skip(f)
+		}
+	}
+	switch {
+	case rd.Kept != nil && rd.Join != nil:
+		d.Failf("a read in pieces has a join")
+	case rd.Use.By != leaf.ByAnything && (rd.Kept != nil || rd.Join != nil || rd.Sieve != nil):
+		d.Failf("a read with a use has more")
+	}
+}
+
+// Append encodes the response onto b.
+func (r *Response) Append(b []byte) []byte {
+	if r.Pressure != [sched.Queries]sched.Pressure{} {
+		b = responsePressure.Append(b, r.appendPressure)
+	}
+	b = responseEffort.Append(b, r.appendEffort)
+	b = responsePlanVersion.AppendUint(b, r.PlanVersion)
+	for i := range r.Answers {
+		a := &r.Answers[i]
+		b = responseAnswer.AppendLarge(b, a.tableBytes(), a.append)
+	}
+	return b
+}
+
+// Decode replaces r with the response in b.
+func (r *Response) Decode(b []byte) error {
+	*r = Response{}
+	d := newDecoder(b)
+	for f := range d.Fields() {
+		switch f {
+		case responsePressure:
+			r.Pressure = d.pressure()
+		case responseEffort:
+			r.CPU = d.cpu()
+			r.Worked = d.microseconds()
+			r.Took = d.microseconds()
+			r.Waited = d.microseconds()
+		case responsePlanVersion:
+			r.PlanVersion = d.Uvarint()
+		case responseAnswer:
+			wire.Extend(&r.Answers).decode(d)
+		default:
+			d.Skip(f)
+		}
+	}
+	return d.finish("read response")
+}
+
+// LoadIn returns the Pressure and the CPU that an encoded Response begins with, and none if that is malformed.
+func LoadIn(response []byte) (pressure [sched.Queries]sched.Pressure, cpu int64) {
+	d := newDecoder(response)
+	for f := range d.Fields() {
+		switch f {
+		case responsePressure:
+			pressure = d.pressure()
+		case responseEffort:
+			return pressure, d.cpu()
+		default:
+			d.Skip(f)
+		}
+	}
+	return pressure, 0
+}
+
+func (r *Response) appendEffort(b []byte) []byte {
+	b = binary.AppendVarint(b, r.CPU/1000)
+	b = binary.AppendVarint(b, r.Worked.Microseconds())
+	b = binary.AppendVarint(b, r.Took.Microseconds())
+	return binary.AppendVarint(b, r.Waited.Microseconds())
+}
+
+func (d decoder) cpu() int64 { return 1000 * int64(int32(d.Varint())) }
+
+func (d decoder) microseconds() time.Duration { return time.Duration(d.Varint()) * time.Microsecond }
+
+func (r *Response) appendPressure(b []byte) []byte {
+	for _, p := range r.Pressure {
+		b = binary.AppendVarint(b, p.Backlog.Milliseconds())
+		b = binary.AppendVarint(b, int64(math.Ceil(p.Stretch)))
+	}
+	return b
+}
+
+func (d decoder) pressure() (of [sched.Queries]sched.Pressure) {
+	for i := range of {
+		of[i] = sched.Pressure{Backlog: time.Duration(d.Varint()) * time.Millisecond, Stretch: float64(int32(d.Varint()))}
+	}
+	return of
+}
+
+func (a *Answer) tableBytes() int {
+	size := len(a.Table)
+	for i := range a.Pieces {
+		size += len(a.Pieces[i].Known) + len(a.Pieces[i].Table)
+	}
+	return size
+}
+
+func (a *Answer) append(b []byte) []byte {
+	if a.Err != nil {
+		return answerError.Append(b, func(b []byte) []byte {
+			return append(append(b, byte(fault.KindOf(a.Err))), a.Err.Error()...)
+		})
+	}
+	b = answerShards.Append(b, func(b []byte) []byte { return appendAttests(b, a.Shards) })
+	b = answerCounts.Append(b, func(b []byte) []byte { return binary.AppendVarint(binary.AppendVarint(b, a.Series), a.Samples) })
+	b = answerTable.AppendBytes(b, a.Table)
+	b = answerSpans.AppendBytes(b, a.Spans)
+	for i := range a.Pieces {
+		piece := &a.Pieces[i]
+		b = answerPiece.AppendLarge(b, len(piece.Known)+len(piece.Table), piece.Append)
+	}
+	return b
+}
+
+func (a *Answer) decode(d decoder) {
+	for f := range d.Fields() {
+		switch f {
+		case answerError:
+			a.Err = fault.New(wire.Enum(d.Reader, fault.KindLimit), "%s", d.Rest())
+		case answerShards:
+			a.Shards = d.attests()
+		case answerCounts:
+			a.Series = d.Varint()
+			a.Samples = d.Varint()
+		case answerTable:
+			a.Table = d.Rest()
+		case answerSpans:
+			a.Spans = d.Rest()
+		case answerPiece:
+			a.Pieces = append(a.Pieces, partial.ReadPiece(d.Reader))
+		default:
+			d.Skip(f)
+		}
+	}
+}
