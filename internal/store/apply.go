@@ -59,6 +59,8 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 	sh.arrivals.now = time.Now().UnixMilli()
 	switch {
 	case res.Fenced:
+	case b.Registers != nil:
+		sh.putRegisters(b.Registers, res)
 	case b.Upkeep != nil:
 		sh.upkeep(b.Upkeep)
 	case b.Sweep:

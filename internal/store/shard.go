@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/register"
 	"harborline.example/tidemark/internal/store/change"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/segment"
@@ -86,6 +87,7 @@ type state struct {
 	rewrites     change.Rewrites[Series]
 	deletions    deletions // changed under both disk and mu
 	families     families
+	registers    register.Table
 	live         liveSet
 	pairs        pairs
 	loaded       map[uint32]int64 // by slot: the newest time, if a restore or an import has given it

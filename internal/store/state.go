@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"harborline.example/tidemark/internal/register"
 	"harborline.example/tidemark/internal/store/change"
 	"harborline.example/tidemark/internal/store/labelpool"
 	"harborline.example/tidemark/internal/store/segment"
@@ -38,6 +39,7 @@ const isReturned, isLoaded = 1, 2
 func (st *state) snapshot(capacity []savedSeries) *snapshot {
 	out := &snapshot{*st, len(st.live.places), capacity[:0]}
 	out.rewrites, out.families, out.pairs = st.rewrites.Clone(), maps.Clone(st.families), st.pairs.clone()
+	out.registers = st.registers.Clone()
 	out.loaded, out.live = nil, liveSet{writes: change.RestoreWrites(slices.Clone(st.live.writes.All()))}
 	out.live.pool = labelpool.Pool{Text: st.live.pool.Text, Sets: st.live.pool.Sets}
 	for slot, s := range st.live.all {
@@ -66,6 +68,7 @@ const (
 	stateSeries    wire.Field = 6
 	stateDeletions wire.Field = 7
 	statePairs     wire.Field = 8 // after stateSeries
+	stateRegisters wire.Field = 9
 )
 
 // append encodes the state as docs/internals/formats/checkpoint.md says.
@@ -81,6 +84,7 @@ func (st *snapshot) append(dst []byte) []byte {
 	dst = stateSeries.AppendLarge(dst, size, st.appendSeries)
 	dst = stateDeletions.Append(dst, st.deletions.append)
 	dst = statePairs.Append(dst, st.pairs.append)
+	dst = stateRegisters.AppendBytes(dst, st.registers.Append(nil))
 	return dst
 }
 
@@ -106,6 +110,8 @@ func decodeState(data []byte) (st state, err error) {
 			st.loaded = st.live.read(r, true)
 		case stateDeletions:
 			st.deletions = readDeletions(r)
+		case stateRegisters:
+			st.registers = register.ReadTable(r)
 		case statePairs:
 			st.pairs = readPairs(r, &st.live)
 		default:

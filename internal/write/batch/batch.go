@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/prometheus/model/metadata"
 
 	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/register"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -106,6 +107,8 @@ type Batch struct {
 	Deletion *Deletion
 	// News, if set, is all that the entry holds.
 	News []placement.Pod
+	// Registers, if set, is all that the entry holds.
+	Registers []register.Put
 }
 
 // News returns the entry that tells one of placement.NewsShards of pods that have been given series.
@@ -176,6 +179,11 @@ func walk(entry []byte, b *Batch) (defines int, err error) {
 		pods := placement.ReadPods(r)
 		if b != nil {
 			b.News = pods
+		}
+	case kindRegisters:
+		puts := register.ReadPuts(r)
+		if b != nil {
+			b.Registers = puts
 		}
 	case kindSamples, kindPaired:
 		var floats, histograms int

@@ -156,7 +156,7 @@ func (r *Request) settle(written *Written) {
 func (r *Request) again(series uint32, t int64, cause batch.Cause) bool {
 	switch cause {
 	case batch.Conflict:
-		r.reject(int(series), t, cause.String(), errConflict)
+		r.reject(int(series), t, cause.String(), ErrConflict)
 	case batch.TooOld:
 		if m := r.layout; m.Rewinds > 0 && t > m.Floor+m.Retention/2 { // The shard has yet to set its floor back.
 			return true

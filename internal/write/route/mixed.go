@@ -42,7 +42,7 @@ func (r *Request) rejectOvertaking() {
 			h, found = first[instant{r.series[f.series].key, f.t}]
 		}
 		if found && int(h.after) <= i && (!value.IsStaleNaN(f.v) || !value.IsStaleNaN(h.sum())) { // two markers are one
-			r.reject(int(f.series), f.t, batch.Conflict.String(), errConflict)
+			r.reject(int(f.series), f.t, batch.Conflict.String(), ErrConflict)
 		} else {
 			kept = append(kept, f)
 		}

@@ -177,9 +177,10 @@ type rejection struct {
 }
 
 var (
-	errAhead    = errors.New("out of bounds: more than 10 minutes in the future")
-	errTooOld   = errors.New("too old sample: before the retention period")
-	errConflict = errors.New("duplicate sample for timestamp: another value is stored, and stays")
+	errAhead  = errors.New("out of bounds: more than 10 minutes in the future")
+	errTooOld = errors.New("too old sample: before the retention period")
+	// ErrConflict rejects a sample whose series has another value at that time.
+	ErrConflict = errors.New("duplicate sample for timestamp: another value is stored, and stays")
 
 	errSlowClock = fault.Refused("this gateway's clock is behind the cluster's, so it cannot tell whether a sample is in the future or too old")
 )

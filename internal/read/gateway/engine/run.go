@@ -139,6 +139,9 @@ func (r *run) begin(ctx context.Context) (err error) {
 	for i, part := range r.q.Parts {
 		rd := &r.reads[i]
 		rd.Leaf = part.Leaf
+		if r.req.NoSketch {
+			rd.Leaf = part.Leaf.Exact()
+		}
 		rd.Use = part.Use
 		rd.Cover, _ = part.Grids(r.want)
 		if r.req.Exact {

@@ -24,6 +24,10 @@ type Request struct {
 	Dashboard        string // Who asked, for the planner's reports. May be empty.
 	TakesView        bool   // The result may be a cache.View in the place of a promql.Matrix.
 	Rule             bool   // It is an alert or a recording rule.
+	// NoSketch asks for no approximation, but allows summaries. A recorded sample has no place for an error bound.
+	NoSketch bool
+	// Recurring says that the query is known to repeat, as a loaded rule does, so its leaves need not miss three times.
+	Recurring bool
 	// Crowded says that the gateway is short of file descriptors. Only a rule, or a query that has lost its summary, is admitted then.
 	Crowded bool
 	// LastFiles is positive if nearly none is left. Only queries that have lost their summary are admitted then, and at most so many.

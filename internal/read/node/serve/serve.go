@@ -130,6 +130,7 @@ func (s *Service) Register(srv *rpc.Server) {
 	srv.Handle(shardapi.SamplesMethod, handler(s, (*shardapi.SamplesRequest).Decode, (*query).samples))
 	srv.Handle(shardapi.LookupMethod, handler(s, (*shardapi.LookupRequest).Decode, (*query).lookup))
 	srv.Handle(shardapi.NewsMethod, s.news)
+	srv.Handle(shardapi.RegistersMethod, s.registers)
 }
 
 // handler keeps a query's memory until there is room for its reply.
