@@ -1,11 +1,14 @@
-# A query sent just after two nodes die is refused after 13 s, not 10
+# A query's 503 came after 13 s, or 40, and not 10
 
-**Found by** the model that checked the record of clients' requests last.
+**Found by** the model that checked the record of clients' requests, and by a later one that explained two refusals of 35 s in that record.
 
-**How it shows.** The 503 came after 12.9 and 13.3 s, and after up to 14 s under load. A query sent 5 s after the kill got it after 10.4 s. No answer is wrong.
+| how it showed | cause |
+|---|---|
+| 13 to 14 s, for a query sent just after two nodes died | The wait began when no replica was left to ask. The survivor holds a read for 3 s, until its lease ends. |
+| 40 s, while four nodes returned 7 s apart | A round had one clock for all its shards, and any reply set it back. |
 
-**Cause.** Read, not traced: the gateway's 10 s begin when no replica is left to ask, and the survivor holds the read for about 3 s while it waits for a peer to confirm it. 0.2.0 answered from its lease meanwhile.
+**Fix.** Each shard has its own clock. It starts with the round if the shard is found stuck within 5 s, and otherwise when it is found so.
 
-**Not fixed, and not tried.** It came after the code was frozen for the last check.
+**Options that lost.** One clock that is never set back, or clocks that always start with the round, would refuse a long read at once when a shard fails over late in it.
 
-**Test.** `TestKnownPatienceBeginsOnlyOnceASurvivorHasGivenUp`, on a simulated clock and with mock nodes.
+**Tests.** `TestPatienceCountsTheTimeThatASurvivorHoldsTheRead`, `TestShardsThatReturnDoNotProlongTheWaitForAnother` and `TestAShardThatFailsLateInALongReadGetsItsWholeWait`.

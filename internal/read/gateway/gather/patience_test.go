@@ -1,7 +1,6 @@
 package gather_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/gateway/gather"
 	"harborline.example/tidemark/internal/read/shared/leaf"
@@ -33,7 +31,7 @@ func TestTimeoutCountsTheWaitBehindARefusedQuery(t *testing.T) {
 	})
 }
 
-func TestKnownPatienceBeginsOnlyOnceASurvivorHasGivenUp(t *testing.T) {
+func TestPatienceCountsTheTimeThatASurvivorHoldsTheRead(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, f *fleet) {
 		givesUp := time.Now().Add(3 * time.Second)
 		f.set(func(node string) behaviour {
@@ -44,10 +42,46 @@ func TestKnownPatienceBeginsOnlyOnceASurvivorHasGivenUp(t *testing.T) {
 		})
 		o := f.read(t, "a")
 		require.Equal(t, fault.KindRefused, fault.KindOf(o.err))
-		var broken error
-		if o.took.Round(time.Second) > gather.DefaultTimeout {
-			broken = fmt.Errorf("the refusal came after %v", o.took)
+		require.Equal(t, gather.DefaultTimeout, o.took.Round(time.Second))
+	})
+}
+
+// unavailableWhile has every replica refuse the shards for which down holds, given the time since this call.
+func (f *fleet) unavailableWhile(delay time.Duration, down func(cluster.ShardID, time.Duration) bool) {
+	began := time.Now()
+	f.all(behaviour{delay: delay, status: func(shard cluster.ShardID, _ plan.ID) shardapi.Status {
+		if down(shard, time.Since(began)) {
+			return shardapi.Unavailable
 		}
-		knownbug.Open(t, "refusal-after-13s", broken)
+		return shardapi.OK
+	}})
+}
+
+func TestShardsThatReturnDoNotProlongTheWaitForAnother(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, f *fleet) {
+		f.unavailableWhile(0, func(shard cluster.ShardID, at time.Duration) bool {
+			return at < time.Duration(shard)*7*time.Second
+		})
+		o := f.read(t, "a")
+		require.Equal(t, fault.KindRefused, fault.KindOf(o.err))
+		require.Equal(t, gather.DefaultTimeout, o.took.Round(time.Second))
+	})
+}
+
+func TestAShardThatFailsLateInALongReadGetsItsWholeWait(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, f *fleet) {
+		always := func(cluster.ShardID, time.Duration) bool { return true }
+		f.unavailableWhile(20*time.Second, always)
+		time.AfterFunc(19*time.Second, func() { f.unavailableWhile(0, always) })
+		time.AfterFunc(28*time.Second, func() { f.all(behaviour{}) })
+		require.Greater(t, f.mustRead(t, "a").took, 27*time.Second)
+	})
+}
+
+func TestAProbeNamesTheShardsThatDoNotAnswer(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, f *fleet) {
+		require.Empty(t, f.Unreadable(t.Context(), f.Map()))
+		f.unavailableWhile(0, func(shard cluster.ShardID, _ time.Duration) bool { return shard%7 == 3 })
+		require.Equal(t, []cluster.ShardID{3, 10}, f.Unreadable(t.Context(), f.Map()))
 	})
 }

@@ -89,10 +89,8 @@ type readRound struct {
 	slowestSummary time.Duration // of those that read only summaries
 	slowestSmall   time.Duration // of the small ones
 	mostWork       time.Duration // that a node reported for one of those
-	stuckAt        time.Duration // since when some shard has had no replica to ask, or 0
-	retryAt        time.Duration
-	stuckOn        map[cluster.ShardID]bool // all that have had none
-	overdue        bool                     // its timeout counts from its query's arrival
+	waiting        bool          // for a stuck shard
+	retryAt        time.Duration // when the stuck shards are tried again, or 0
 
 	arrived time.Duration // its query, or 0 if that is not known
 	began   time.Duration
@@ -154,7 +152,7 @@ func (r *readRound) run(ctx context.Context) error {
 // nextTick grows with the round's age. Under overload there are thousands of old ones, whose ticks would fill the cores.
 func (r *readRound) nextTick(now time.Duration) time.Duration {
 	wait := max((now-r.began)/4, leastLate/2)
-	if r.stuckAt != 0 {
+	if r.waiting {
 		return min(wait, max(maxTick, wait/4))
 	}
 	return wait
@@ -164,7 +162,7 @@ func (r *readRound) nextTick(now time.Duration) time.Duration {
 func (r *readRound) dispatch() error {
 	p := picker{g: r.g, now: r.g.now()}
 	var choices []choice
-	var stuck error
+	var stuck []stuckShard
 	for n := 0; n < len(r.jobs); n++ { // Giving up adds jobs.
 		j, first := r.jobs[n], len(choices)
 		if r.sent == 0 {
@@ -189,55 +187,12 @@ func (r *readRound) dispatch() error {
 					r.jobs = append(r.jobs, next)
 				}
 			default:
-				r.noteStuck(j.shards[i])
-				if stuck == nil {
-					stuck = unavailable(j.shards[i], why)
-				}
+				stuck = append(stuck, stuckShard{id: j.shards[i], since: r.waitingSince(j, i, p.now), why: why})
 			}
 		}
 	}
 	r.send(p.routes, choices)
 	return r.waitOut(stuck, p.now)
-}
-
-func unavailable(shard cluster.ShardID, why outcome) error {
-	if why.err != nil {
-		return fmt.Errorf("no replica of shard %d answers (%w)", shard, why.err)
-	}
-	return fmt.Errorf("no replica of shard %d is in sync and holds a read lease", shard)
-}
-
-// noteStuck notes that a shard has no replica to ask. If another round has given up on it since this query arrived, the query
-// has been waiting for that shard all along, as behind an identical one.
-func (r *readRound) noteStuck(shard cluster.ShardID) {
-	if r.stuckOn == nil {
-		r.stuckOn = map[cluster.ShardID]bool{}
-	}
-	r.stuckOn[shard] = true
-	if at, ok := r.g.gaveUp.Load(shard); ok && r.arrived != 0 && at.(time.Duration) >= r.arrived {
-		r.overdue = true
-	}
-}
-
-// waitOut keeps trying a shard that has no replica to ask, until the timeout.
-func (r *readRound) waitOut(stuck error, now time.Duration) error {
-	switch {
-	case stuck == nil:
-	case r.stuckAt == 0:
-		r.stuckAt = now
-		r.retryAt = now + retryPause/4
-		r.g.retries.Inc()
-		r.g.cfg.Source.Refresh()
-	case now-r.stuckAt >= r.g.cfg.Timeout || (r.overdue && now-r.arrived >= r.g.cfg.Timeout):
-		for shard := range r.stuckOn {
-			r.g.gaveUp.Store(shard, now)
-		}
-		return fault.Refused("%w, and an answer without it would be partial", stuck)
-	case r.retryAt == 0:
-		r.retryAt = now + min(retryPause+(now-r.stuckAt)/8, 5*retryPause)
-		r.g.cfg.Source.Refresh()
-	}
-	return nil
 }
 
 func (r *readRound) send(routes *routes, choices []choice) {
@@ -369,7 +324,7 @@ func (r *readRound) take(c *call, it item, a answer) error {
 		}
 	}
 	r.slowest = max(r.slowest, now-c.sent)
-	r.stuckAt = 0
+	r.waiting = r.retryAt != 0
 	r.timed.Node = c.peer.name
 	r.timed.Late = c.late
 	r.timed.Wait = a.waited
