@@ -11,7 +11,7 @@ Where the marks pass a limit all the same, or take half of the time that the que
 
 **Test.** `TestASumOfLongSeriesHasTheWarningAboutResets`, which fails without the fix. The tester's script has 6 of 6 answers right.
 
-**Still open.** That missing warning: `TestKnownASumOfVeryManySumsLacksTheWarningAboutResets` and `TestKnownASumWhoseMarksAreSlowLacksTheWarningAboutResets`.
+**What is left.** Where the search is given up the warning may be missing, and [the answer says so](large-sum-lacks-reset-warning.md).
 
 **Attempts and guesses.** Pages of at least five minutes, each with the five before it, did not fit on the small gateway of crossing seed 8143607. A page now carries on from the last sample of the one before.
 The context's deadline alone was no bound, since the default timeout is a timer.

@@ -21,3 +21,5 @@ The query runs again with those marks on its leaves, so the engine itself warns 
 **Cost.** Such a query also scans its selector once on the exact path, whatever answers its values, and its trace does not show that. It then makes a read for each series that it looks at.
 Where many reset and none collide, that is all of them, in turn. Not timed.
 Where the search cannot decide, all the selector's raw samples pass through the gateway. What happens if they do not fit has [its own entry](histogram-sum-refused-after-one-reset.md).
+
+**Where the search is given up,** for memory or time, the answer was silent about it. It now has a line in `infos`: `TestASumOfVeryManySumsSaysThatResetsAreUnchecked`.

@@ -225,11 +225,19 @@ func (r *run) prometheus(ctx context.Context, p *pass) *promql.Result {
 	stmt := query.Statement().(*parser.EvalStmt)
 	end := r.req.End - (r.want.End() - p.Grid.End())
 	bound := hooked(ctx, r.q.Bind(series), &p.raised, r.memory.charge)
+	var sums []*parser.BinaryExpr
+	if r.marks != nil || r.q.NeedsSamples { // Nothing else has a mark of "reset".
+		sums = markedSums(r.q.Query, bound) // first, since the calls that are added next would shift the numbers of the sites
+	}
 	marking(bound, r.marks)
+	for _, sum := range sums {
+		guardCollisions(sum)
+	}
 	stmt.Expr = countingValues(bound, p.madeLabels, r.memory.charge)
 	if awkward(p.histograms) {
 		summing(stmt.Expr)
 	}
+	stmt.Expr = withLeanRanks(stmt.Expr)
 	stmt.End, stmt.Interval = time.UnixMilli(end), time.Duration(r.req.Step)*time.Millisecond
 	return query.Exec(ctx)
 }

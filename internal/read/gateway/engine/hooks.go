@@ -86,9 +86,3 @@ func (w *watch) count(points int) {
 		panic(w.ctx.Err())
 	}
 }
-
-// passedThrough returns a call of a function of our own on a vector, with its state past the end of the arguments.
-func passedThrough(name string, operand, state parser.Expr) parser.Expr {
-	f := &parser.Function{Name: name, ArgTypes: []parser.ValueType{parser.ValueTypeVector}, ReturnType: parser.ValueTypeVector}
-	return &parser.Call{Func: f, Args: parser.Expressions{operand, state}[:1], PosRange: operand.PositionRange()}
-}

@@ -154,32 +154,17 @@ func marking(expr parser.Expr, tables []*markTable) {
 	if len(tables) == 0 {
 		return
 	}
-	of := map[parser.Expr]*markTable{}
-	wrap := func(operand *parser.Expr) {
-		if t := of[*operand]; t != nil {
-			*operand = passedThrough(markedName, *operand, t)
-		}
-	}
+	tableOf := map[parser.Expr]*markTable{}
 	split.EachSite(expr, func(site int, node parser.Expr) { // A node comes after its operands.
-		switch n := node.(type) {
-		case *parser.VectorSelector:
-			if i := slices.IndexFunc(tables, func(t *markTable) bool { return t.Site == site && t.Opaque }); i >= 0 {
-				of[n] = tables[i]
-			}
-		case *parser.ParenExpr:
-			wrap(&n.Expr)
-		case *parser.UnaryExpr:
-			wrap(&n.Expr)
-		case *parser.StepInvariantExpr:
-			wrap(&n.Expr)
-		case *parser.AggregateExpr:
-			wrap(&n.Expr)
-		case *parser.BinaryExpr:
-			wrap(&n.LHS)
-			wrap(&n.RHS)
-		case *parser.Call:
-			for i := range n.Args {
-				wrap(&n.Args[i])
+		if i := slices.IndexFunc(tables, func(t *markTable) bool { return t.Site == site && t.Opaque }); i >= 0 {
+			tableOf[node] = tables[i]
+		}
+		if _, hasOwnSteps := node.(*parser.SubqueryExpr); hasOwnSteps {
+			return
+		}
+		for _, operand := range operandsOf(node) {
+			if t := tableOf[*operand]; t != nil {
+				*operand = passedThrough(markedName, *operand, t)
 			}
 		}
 	})

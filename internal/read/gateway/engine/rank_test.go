@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 )
 
@@ -49,10 +48,38 @@ func TestALargeKTakesNoRoomInSmallGroups(t *testing.T) {
 	}
 }
 
-func TestKnownALargeKThatIsComputedTakesRoomInEveryGroup(t *testing.T) {
-	var broken error
-	if bytes := allocatedBy(t, manyPods(t), `topk by (pod) (scalar(count(g)), g)`); bytes > rankedBytes {
-		broken = fmt.Errorf("%d series took %d MB", rankedPods, bytes/1e6)
+func TestALargeKThatIsComputedTakesNoRoomInSmallGroups(t *testing.T) {
+	g := manyPods(t)
+	for _, ranked := range []string{
+		`topk by (pod) (scalar(count(g)), g)`,
+		`bottomk without (pod) (time(), g)`,
+		`last_over_time(topk by (rack) (time(), g)[1m:1m])`,
+	} {
+		require.Less(t, allocatedBy(t, g, ranked), uint64(rankedBytes), ranked)
 	}
-	knownbug.Open(t, "topk-large-k-fills-gateway", broken)
+}
+
+func TestAComputedKRanksAsInPrometheus(t *testing.T) {
+	w := newWorld(t, small)
+	w.now.Store(noon)
+	for _, series := range []string{
+		`g{rack="a",pod="0"} 1+3x20`, `g{rack="a",pod="1"} 50.5-2x20`, `g{rack="a",pod="2"} NaN NaN 7.1x8 stale`, `g{rack="a",pod="3"} -Inf Inf 20.2x18`,
+		`g{rack="b",pod="4"} {{count:1 sum:1}}x9 3x9`, `g{rack="b",pod="5"} 4x20`, `g{rack="c",pod="6"} NaN`,
+	} {
+		w.load(noon-5*minute, series)
+	}
+	g := w.gateway(engine.Config{})
+	for _, k := range []string{
+		`time() / 15 % 5 - 0.5`, `scalar(count(g))`, `scalar(count(g)) - 4`, `scalar(none)`, `-time() * 1e10`, `time() * 1e10`, `2 - time() % 30 * 1e19`,
+	} {
+		for _, form := range []string{`topk by (rack) (%s, g)`, `bottomk without (pod) (%s, g)`, `sum(topk by (rack) (%s, g @ end()))`} {
+			query := fmt.Sprintf(form, k)
+			g.check(engine.Request{Query: query, Start: noon - 5*minute, End: noon, Step: 15 * second})
+
+			instant := engine.Request{Query: query, End: noon - 5*minute}
+			if got := g.check(instant); got != nil {
+				require.Equal(t, w.expect(instant).Value.String(), got.Value.String(), "the order of %s", query)
+			}
+		}
+	}
 }

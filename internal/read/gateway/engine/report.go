@@ -49,6 +49,9 @@ func (r *run) report(p *pass, cachedSteps int) *outcome {
 		text := time.UnixMilli(floor).UTC().Format(time.RFC3339)
 		out.Warnings = append(out.Warnings, "the query reaches past retention: samples before "+text+" have been deleted")
 	}
+	if r.unmarked {
+		out.Infos = append(out.Infos, resetsUnchecked)
+	}
 	if p.ErrorBound > 0 {
 		out.Infos = append(out.Infos, fmt.Sprintf("approximate: a sketch answered, with a relative error within %.2g%%; exact=true avoids sketches", 100*p.ErrorBound))
 	}

@@ -74,7 +74,10 @@ func (r *run) searchOrTabulate(ctx context.Context, p *pass) ([]*marker, error) 
 	return nil, nil
 }
 
-// giveUpMarks lets the query go on without the warning.
+// resetsUnchecked is the info of an answer whose search was given up.
+const resetsUnchecked = "the query is too large or too slow to be checked for conflicting counter resets, so that warning may be missing; the values are complete"
+
+// giveUpMarks lets the query go on without the warning. Its answer then says so.
 func (r *run) giveUpMarks() {
 	r.marks = nil
 	r.unmarked = true

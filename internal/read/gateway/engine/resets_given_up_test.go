@@ -2,21 +2,19 @@ package engine_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/rpc"
 )
 
 // The marks take a byte for each pod and step, which is more than the query's memory. The values must come all the same.
-func TestKnownASumOfVeryManySumsLacksTheWarningAboutResets(t *testing.T) {
+func TestASumOfVeryManySumsSaysThatResetsAreUnchecked(t *testing.T) {
 	w := newWorld(t, small)
 	w.now.Store(noon)
 	for pod := range 300 {
@@ -29,11 +27,8 @@ func TestKnownASumOfVeryManySumsLacksTheWarningAboutResets(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, differsInValue(got, err, want))
 	require.Equal(t, []int64{0, 0, 0}, g.Held())
-	var broken error
-	if differs(req.Query, got, err, want) != nil {
-		broken = errors.New("the warning about conflicting counter resets is missing where the marks do not fit on the gateway")
-	}
-	knownbug.Open(t, "k9-warnings-differ", broken)
+	require.Len(t, got.Infos, 1)
+	require.Contains(t, got.Infos[0], "that warning may be missing")
 }
 
 // hurried always has a little time left, however slow the machine is.
@@ -41,7 +36,7 @@ type hurried struct{ context.Context }
 
 func (hurried) Deadline() (time.Time, bool) { return time.Now().Add(time.Second), true }
 
-func TestKnownASumWhoseMarksAreSlowLacksTheWarningAboutResets(t *testing.T) {
+func TestASumWhoseMarksAreSlowSaysThatResetsAreUnchecked(t *testing.T) {
 	w := resettingPods(t)
 	e := engine.New(engine.Config{Source: w, Now: w.Now, Memory: 1 << 20, Pool: callFunc(func(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error) {
 		if m == shardapi.SamplesMethod {
@@ -55,5 +50,6 @@ func TestKnownASumWhoseMarksAreSlowLacksTheWarningAboutResets(t *testing.T) {
 	want := w.expect(req)
 	require.NoError(t, err)
 	require.False(t, differsInValue(got, err, want))
-	knownbug.Open(t, "k9-warnings-differ", differs(req.Query, got, err, want))
+	require.Len(t, got.Infos, 1)
+	require.Contains(t, got.Infos[0], "that warning may be missing")
 }

@@ -40,5 +40,6 @@ func TestASumIsEvaluatedAgainForItsWarningOnlyIfThereIsTime(t *testing.T) {
 		require.NoError(t, err)
 		require.False(t, differsInValue(got, err, w.expect(req)))
 		require.Equal(t, warns, len(got.Warnings) > 0, afterMarks)
+		require.Equal(t, !warns, len(got.Infos) > 0, "an answer that may lack the warning says so")
 	}
 }

@@ -3,9 +3,11 @@ package engine_test
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,6 +18,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/util/annotations"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
@@ -276,7 +279,28 @@ func stock(syntax parser.Options) *promql.Engine {
 	})
 }
 
+// execute returns Prometheus' answer. Where its engine warns of counter resets in `a + b` or `a - b`, it also drops the result
+// by mistake. The values are then those of a second run that reads whole histograms, on which the engine marks no resets.
 func execute(ng *promql.Engine, data storage.Queryable, req engine.Request) *promql.Result {
+	res := executeEdited(ng, data, req, func(parser.Node) {})
+	dropped := false
+	for text, note := range res.Warnings {
+		collided := errors.Is(note, annotations.HistogramCounterResetCollisionWarning)
+		dropped = dropped || (collided && !strings.Contains(text, annotations.HistogramAgg.String()))
+	}
+	if !dropped || res.Err != nil {
+		return res
+	}
+	whole := executeEdited(ng, data, req, func(node parser.Node) {
+		if selector, ok := node.(*parser.VectorSelector); ok {
+			selector.SkipHistogramBuckets = false
+		}
+	})
+	whole.Warnings = res.Warnings
+	return whole
+}
+
+func executeEdited(ng *promql.Engine, data storage.Queryable, req engine.Request, edit func(parser.Node)) *promql.Result {
 	ctx, opts := context.Background(), promql.NewPrometheusQueryOpts(false, time.Duration(req.Lookback)*time.Millisecond, nil)
 	var q promql.Query
 	var err error
@@ -289,6 +313,10 @@ func execute(ng *promql.Engine, data storage.Queryable, req engine.Request) *pro
 	if err != nil {
 		return &promql.Result{Err: err}
 	}
+	parser.Inspect(q.Statement(), func(node parser.Node, _ []parser.Node) error {
+		edit(node)
+		return nil
+	})
 	return q.Exec(ctx)
 }
 
