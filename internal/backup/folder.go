@@ -71,7 +71,7 @@ func readManifest(path string) (*Manifest, error) {
 		return nil, err
 	}
 	m := new(Manifest)
-	if err := json.Unmarshal(payload, m); err != nil {
+	if err := wire.DecodeJSON(payload, m); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return m, nil

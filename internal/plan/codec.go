@@ -152,7 +152,7 @@ func (p *Plan) Encode() []byte {
 	b = planHash.AppendBytes(b, p.hash[:])
 	b = planNextID.AppendUint(b, uint64(p.NextID))
 	b = planPolicy.Append(b, p.Policy.append)
-	b = planHistory.AppendBytes(b, wire.JSON{}.Encode(p.History))
+	b = planHistory.AppendBytes(b, wire.EncodeJSON(p.History))
 	for _, pg := range p.pages {
 		for _, rec := range pg.records() {
 			b = planSummary.Append(b, rec.appendFields)
@@ -190,7 +190,7 @@ func readPlan(r *wire.Reader) *Plan {
 		case planPolicy:
 			p.Policy = readPolicy(r)
 		case planHistory:
-			r.Fail(wire.JSON{}.Decode(r.Rest(), &p.History))
+			r.Fail(wire.DecodeJSON(r.Rest(), &p.History))
 		case planSummary:
 			r.Fail(pages.add(readSummary(r)))
 		default:

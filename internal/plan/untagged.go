@@ -38,7 +38,7 @@ func (r untaggedReader) delta() Delta {
 
 func (r untaggedReader) plan() *Plan {
 	p := &Plan{Version: r.Uvarint(), hash: readHash(r.Reader), NextID: ID(r.Uvarint()), Policy: r.policy()}
-	r.Fail(wire.JSON{}.Decode(r.Bytes(), &p.History))
+	r.Fail(wire.DecodeJSON(r.Bytes(), &p.History))
 	var pages pageBuilder
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		rec := readRecord(r.Reader)

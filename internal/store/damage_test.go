@@ -168,7 +168,7 @@ func TestAMissingFileIsDamageAndTheOthersStay(t *testing.T) {
 
 func TestANewerFormatIsNotDamage(t *testing.T) {
 	sh, seg := onDisk(t)
-	require.NoError(t, wire.WriteFile(filepath.Join(filepath.Dir(seg), "checkpoint"), "TMCKP", 3, []byte{1}))
+	require.NoError(t, wire.WriteFile(filepath.Join(filepath.Dir(seg), "checkpoint"), "TMCKP", 200, []byte{1}))
 	_, err := sh.Store.Open(7)
 	require.ErrorIs(t, err, wire.ErrVersion)
 	require.NotErrorIs(t, err, store.ErrCorrupt)

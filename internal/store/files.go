@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -19,10 +18,11 @@ import (
 )
 
 const (
-	manifestName    = "checkpoint"
-	manifestMagic   = "TMCKP"
-	manifestVersion = 2
-	segmentSuffix   = ".seg"
+	manifestName     = "checkpoint"
+	manifestMagic    = "TMCKP"
+	manifestVersion  = 3
+	untaggedManifest = 2 // of releases up to 0.3.0
+	segmentSuffix    = ".seg"
 )
 
 // file is one of a shard's segments. It never changes.
@@ -75,11 +75,11 @@ func (p *published) withState(dir string) (*published, error) {
 	if len(p.state) == p.size {
 		return &out, nil
 	}
-	payload, err := wire.ReadFile(filepath.Join(dir, manifestName), manifestMagic, manifestVersion)
+	m, err := readManifest(dir)
 	if err != nil {
 		return nil, asDamage(err)
 	}
-	out.state = payload[max(len(payload)-p.size, 0):]
+	out.state = m.state
 	if wire.Checksum(out.state) != p.checksum {
 		return nil, errors.New("the manifest is of a checkpoint that failed to publish, until the next succeeds")
 	}
@@ -92,15 +92,6 @@ func (p *published) covered(files []*file) []*file {
 		return files[:i:i]
 	}
 	return files
-}
-
-func (p *published) manifest(files []*file) []byte {
-	files = p.covered(files)
-	dst := binary.AppendUvarint(nil, uint64(len(files)))
-	for _, f := range files {
-		dst = binary.AppendUvarint(append(binary.AppendUvarint(dst, f.number), f.level), uint64(f.Checksum))
-	}
-	return wire.AppendBytes(dst, p.state)
 }
 
 // publish makes p the checkpoint in the shard's directory. The files must be there and synced. The caller holds disk.
@@ -147,9 +138,9 @@ func (sh *Shard) restore() error {
 
 // load reads the checkpoint in dir into sh, which is new.
 func (sh *Shard) load(dir string) error {
-	payload, err := wire.ReadFile(filepath.Join(dir, manifestName), manifestMagic, manifestVersion)
+	m, err := readManifest(dir)
 	if err == nil {
-		err = sh.readManifest(dir, wire.NewReader(payload))
+		err = sh.openManifest(dir, m)
 	}
 	return asDamage(err)
 }
@@ -162,21 +153,21 @@ func asDamage(err error) error {
 	return err
 }
 
-func (sh *Shard) readManifest(dir string, r *wire.Reader) (err error) {
-	for range r.Count() {
-		f, checksum := &file{number: r.Uvarint(), level: r.Byte()}, uint32(r.Uvarint())
+func (sh *Shard) openManifest(dir string, m manifest) (err error) {
+	for _, listed := range m.files {
+		f := &file{number: listed.number, level: listed.level}
 		if f.Segment, err = segment.Open(filepath.Join(dir, f.name())); err != nil {
 			return err
 		}
-		if f.Checksum != checksum || f.inMemory() {
+		if f.Checksum != listed.checksum || f.inMemory() {
 			return f.wrap(fmt.Errorf("%w: not the file that the checkpoint names", ErrCorrupt))
 		}
 		sh.files = append(sh.files, f)
 		sh.nextFile = max(sh.nextFile, f.number+1)
 	}
-	packed := r.Bytes()
-	if err := r.Done(); err != nil || len(packed) == 0 {
-		return err
+	packed := m.state
+	if len(packed) == 0 {
+		return nil
 	}
 	data, err := sh.store.decoder.DecodeAll(packed, nil)
 	if err != nil {
@@ -266,6 +257,6 @@ func (sh *Shard) verifyManifest() error {
 	if sh.Durable() == (cluster.Position{}) {
 		return nil
 	}
-	_, err := wire.ReadFile(filepath.Join(sh.dir, manifestName), manifestMagic, manifestVersion)
+	_, err := readManifest(sh.dir)
 	return asDamage(err)
 }

@@ -117,6 +117,7 @@ func (h holdings) append(dst []byte) []byte {
 	return dst
 }
 
+// readHoldings reads to the end of r.
 func readHoldings(r *wire.Reader) holdings {
 	h := holdings{through: cluster.ReadPosition(r), deleted: r.Uvarint()}
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
@@ -125,6 +126,7 @@ func readHoldings(r *wire.Reader) holdings {
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		h.gaps = append(h.gaps, readStretch(r))
 	}
+	r.SkipFields()
 	return h
 }
 

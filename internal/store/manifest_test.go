@@ -1,38 +1,49 @@
-package store_test
+package store
 
 import (
 	"os"
 	"path/filepath"
 	"testing"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/tidemark/internal/store"
-	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/wire"
+	"harborline.example/tidemark/internal/wire/wiretest"
 )
 
-// A publication that fails after its rename leaves a manifest that the shard does not count as its own.
-func TestTheStateOfAnotherCheckpointIsNeverReadBack(t *testing.T) {
-	dir := t.TempDir()
-	st, err := store.Open(dir, store.Options{})
+func TestACheckpointCanGrow(t *testing.T) {
+	sh, _ := seedShard(t)
+	cp, err := sh.Checkpoint()
 	require.NoError(t, err)
-	defer st.Close()
-	sh, path := storetest.Open(t, st, 0), filepath.Join(dir, "0000", "checkpoint")
-	write := func(at int64) {
-		sh.Append(labels.FromStrings("__name__", "m"), at, 1)
-		sh.Flush()
-	}
-	write(1)
-	other, err := os.ReadFile(path)
+	require.NoError(t, cp.Publish())
+	path := filepath.Join(sh.dir, manifestName)
+	payload, err := wire.ReadFile(path, manifestMagic, manifestVersion)
 	require.NoError(t, err)
-	write(2)
-	require.NoError(t, os.WriteFile(path, other, 0o600))
-	_, err = sh.Export()
-	require.ErrorContains(t, err, "failed to publish")
+	files, err := os.ReadDir(sh.dir)
+	require.NoError(t, err)
 
-	write(3)
-	e, err := sh.Export()
-	require.NoError(t, err)
-	require.Equal(t, sh.Position(), e.Position)
+	wiretest.RequireSkips(t, payload, func(payload []byte) ([]byte, error) {
+		require.NoError(t, wire.WriteFile(path, manifestMagic, manifestVersion, payload))
+		opened := sh.store.newShard(0)
+		defer opened.cancel()
+		if err := opened.restore(); err != nil {
+			require.NotErrorIs(t, err, ErrCorrupt, "a corrupt copy is dropped")
+			require.ErrorContains(t, err, path)
+			return nil, err
+		}
+		p, err := opened.published.withState(sh.dir)
+		require.NoError(t, err)
+		return p.manifest(opened.files), nil
+	}, wiretest.Path{manifestFile})
+	for _, f := range files {
+		require.FileExists(t, filepath.Join(sh.dir, f.Name()))
+	}
+}
+
+func TestAStateCanGrow(t *testing.T) {
+	sh, _ := seedShard(t)
+	wiretest.RequireSkips(t, sh.snapshot(nil).append(nil), func(data []byte) ([]byte, error) {
+		st, err := decodeState(data)
+		return st.snapshot(nil).append(nil), err
+	})
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"strconv"
 	"testing"
 	"unsafe"
@@ -54,7 +55,14 @@ func FuzzManifest(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		loaded := sh.store.newShard(0)
 		defer loaded.cancel()
-		if err := loaded.readManifest(sh.dir, wire.NewReader(data)); err != nil {
+		m, err := decodeManifest(data)
+		if err != nil {
+			m, err = decodeUntaggedManifest(data)
+		}
+		if err == nil {
+			err = loaded.openManifest(sh.dir, m)
+		}
+		if err != nil && !errors.Is(err, wire.ErrVersion) {
 			require.ErrorIs(t, asDamage(err), ErrCorrupt)
 		}
 	})

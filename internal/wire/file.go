@@ -58,18 +58,26 @@ var ErrVersion = errors.New("unknown format version")
 
 // ReadFile returns the payload that WriteFile stored. A missing file gives fs.ErrNotExist, and a damaged one ErrMalformed.
 func ReadFile(path, magic string, version byte) ([]byte, error) {
+	payload, _, err := ReadFileOfVersions(path, magic, version, version)
+	return payload, err
+}
+
+// ReadFileOfVersions is ReadFile for a caller that also reads earlier versions.
+func ReadFileOfVersions(path, magic string, oldest, newest byte) (payload []byte, version byte, err error) {
 	b, err := os.ReadFile(path)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	end := len(b) - 4
-	if end <= len(magic) || string(b[:len(magic)]) != magic || binary.LittleEndian.Uint32(b[end:]) != Checksum(b[:end]) {
-		return nil, fmt.Errorf("%s: %w: bad magic or checksum", path, ErrMalformed)
+	r := NewCheckedReader(b)
+	found := string(r.Take(len(magic)))
+	version = r.Byte()
+	if r.Err() != nil || found != magic {
+		return nil, 0, fmt.Errorf("%s: %w: bad magic or checksum", path, ErrMalformed)
 	}
-	if got := b[len(magic)]; got != version {
-		return nil, fmt.Errorf("%s: %w %d (this release reads %d)", path, ErrVersion, got, version)
+	if version < oldest || version > newest {
+		return nil, 0, fmt.Errorf("%s: %w %d (this release writes %d)", path, ErrVersion, version, newest)
 	}
-	return b[len(magic)+1 : end], nil
+	return r.Rest(), version, nil
 }
 
 // IsDamage reports whether an error of reading a file means that its contents are lost.

@@ -19,6 +19,12 @@ const requiredMark = "!"
 // ErrVersion.
 type JSON struct{ keeping json.Options }
 
+// EncodeJSON is Encode for a value that keeps no unknown fields.
+func EncodeJSON(v any) []byte { return JSON{}.Encode(v) }
+
+// DecodeJSON is Decode for such a value.
+func DecodeJSON(text []byte, v any) error { return JSON{}.Decode(text, v) }
+
 // A Keeper makes a JSON keep the unknown fields of one type.
 type Keeper struct {
 	encode *json.Marshalers
@@ -81,7 +87,7 @@ func (j JSON) Decode(text []byte, v any) error {
 		return nil
 	}
 	// A field is known if v gives it back with no help from a Keeper.
-	known := requiredFields(JSON{}.Encode(v))
+	known := requiredFields(EncodeJSON(v))
 	for path := range requiredFields(text) {
 		if !known[path] {
 			return unknownField(path)

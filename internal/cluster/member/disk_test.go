@@ -17,6 +17,8 @@ import (
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/adopt"
 	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/wire"
+	"harborline.example/tidemark/internal/wire/wiretest"
 )
 
 func must[T any](t testing.TB, v T, err error) T {
@@ -182,4 +184,19 @@ func TestALogThatIsHalfFullIsFoldedWhenNoSaveWaits(t *testing.T) {
 	if size, got := len(read(t, d.logPath)), versionOnDisk(t, dir); size != 0 || got != r.state.Plan().Version {
 		t.Fatalf("version %d, with %d bytes in the log", got, size)
 	}
+}
+
+func TestALogThatALaterReleaseWroteIsNotTakenForTorn(t *testing.T) {
+	dir := t.TempDir()
+	d, r := load(t, dir)
+	r = saveVersions(t, d, r, 2)
+	wiretest.RequireSkips(t, r.entry(r.state.Whole()), func(entry []byte) ([]byte, error) {
+		write(t, d.logPath, append(wire.AppendBytes(nil, entry), checksum(entry)...))
+		opened, got, err := openDisk(dir, slog.New(slog.DiscardHandler))
+		if err != nil {
+			return nil, err
+		}
+		opened.close()
+		return got.entry(got.state.Whole()), nil
+	})
 }

@@ -34,8 +34,8 @@ func (r record) entry(u feed.Update) []byte {
 	if packed {
 		update = feed.Pack(update)
 	}
-	b := entryFacts.AppendBytes(nil, wire.JSON{}.Encode(r.facts))
-	b = entryAnchor.AppendBytes(b, wire.JSON{}.Encode(r.anchor))
+	b := entryFacts.AppendBytes(nil, wire.EncodeJSON(r.facts))
+	b = entryAnchor.AppendBytes(b, wire.EncodeJSON(r.anchor))
 	b = entryMapVersion.AppendUint(b, r.state.Map.Stamp().Version)
 	b = entryPacked.AppendBool(b, packed)
 	return entryUpdate.AppendBytes(b, update)
@@ -51,9 +51,9 @@ func decodeEntry(entry []byte) (h header, update []byte, err error) {
 	for f := range r.Fields() {
 		switch f {
 		case entryFacts:
-			r.Fail(wire.JSON{}.Decode(r.Rest(), &h.facts))
+			r.Fail(wire.DecodeJSON(r.Rest(), &h.facts))
 		case entryAnchor:
-			r.Fail(wire.JSON{}.Decode(r.Rest(), &h.anchor))
+			r.Fail(wire.DecodeJSON(r.Rest(), &h.anchor))
 		case entryMapVersion:
 			h.mapVersion = r.Uvarint()
 		case entryPacked:

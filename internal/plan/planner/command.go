@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -10,6 +9,7 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/wire"
 )
 
 // Op is what an operator asks of the planner.
@@ -69,7 +69,7 @@ type Shape struct {
 // Ask answers OpReport and OpChanges, and queues any other command for the next round.
 func (pl *Planner) Ask(req []byte, p *plan.Plan, f plan.Fleet) ([]byte, error) {
 	var c Command
-	err := json.Unmarshal(req, &c)
+	err := wire.DecodeJSON(req, &c)
 	for _, q := range c.Queries {
 		for _, shapes := range [...][]Shape{q.Shapes, q.Others} {
 			for i := 0; i < len(shapes) && err == nil; i++ {
@@ -77,7 +77,10 @@ func (pl *Planner) Ask(req []byte, p *plan.Plan, f plan.Fleet) ([]byte, error) {
 			}
 		}
 	}
-	if err = cmp.Or(err, c.Check()); err != nil {
+	if err != nil {
+		return nil, fault.Refused("planner command: %w", err)
+	}
+	if err := c.Check(); err != nil {
 		return nil, fault.Invalid("planner command: %w", err)
 	}
 	switch c.Op {
@@ -108,7 +111,7 @@ func (pl *Planner) Ask(req []byte, p *plan.Plan, f plan.Fleet) ([]byte, error) {
 		}
 	case OpUnpin, OpForbid, OpAllow, OpFreeze, OpUnfreeze:
 	default:
-		return nil, fault.Invalid("unknown plan command %q", c.Op)
+		return nil, fault.Refused("the leading controller's release has no plan command %q", c.Op)
 	}
 	pl.mu.Lock()
 	defer pl.mu.Unlock()

@@ -159,7 +159,7 @@ func (pl *Planner) report(p *plan.Plan, f plan.Fleet, sel Selection, have uint64
 // ReadReport decodes the reply to an OpReport whose Version was that of p.
 func ReadReport(reply []byte, p *plan.Plan) (rep Report, _ error) {
 	r := wire.NewReader(reply)
-	if err := json.Unmarshal(r.Bytes(), &rep); err != nil {
+	if err := wire.DecodeJSON(r.Bytes(), &rep); err != nil {
 		return rep, fmt.Errorf("the plan's report: %w", err)
 	}
 	for now := r.Varint(); r.Len() > 0 && r.Err() == nil; {

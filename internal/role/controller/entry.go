@@ -53,7 +53,7 @@ func (e entry) with(u feed.Update) []byte {
 	b := entryUpdate.AppendLarge(nil, len(update), func(b []byte) []byte { return append(b, update...) })
 	b = entryPacked.AppendBool(b, packed)
 	if e.Whole != nil {
-		b = entryWhole.AppendBytes(b, wire.JSON{}.Encode(e.Whole))
+		b = entryWhole.AppendBytes(b, wire.EncodeJSON(e.Whole))
 	}
 	b = entryClock.AppendInt(b, int64(e.Clock))
 	b = entryPlanner.AppendBytes(b, e.Planner)
@@ -78,7 +78,7 @@ func decodeEntry(data []byte) (e entry, update []byte, err error) {
 		case entryPacked:
 			e.Packed = r.Bool()
 		case entryWhole:
-			r.Fail(wire.JSON{}.Decode(r.Rest(), &e.Whole))
+			r.Fail(wire.DecodeJSON(r.Rest(), &e.Whole))
 		case entryClock:
 			e.Clock = time.Duration(r.Varint())
 		case entryPlanner:

@@ -58,7 +58,7 @@ func arrange(cfg Config, ports *Ports) ([]Slot, error) {
 	var last []Slot
 	b, err := wire.ReadFile(filepath.Join(dir, layoutFile), layoutMagic, layoutVersion)
 	if err == nil {
-		err = json.Unmarshal(b, &last)
+		err = wire.DecodeJSON(b, &last)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err

@@ -3,6 +3,7 @@ package process
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/wire"
+	"harborline.example/tidemark/internal/wire/wiretest"
 )
 
 func TestADamagedIdentityIsTakenFromItsCopy(t *testing.T) {
@@ -37,17 +39,57 @@ func TestADamagedIdentityIsTakenFromItsCopy(t *testing.T) {
 }
 
 func TestTheReleasesRefuseAFolderThatThisBuildHasOpened(t *testing.T) {
-	p := &Process{Config: Config{Dir: t.TempDir()}, Self: cluster.Member{Role: cluster.Node, Address: "new:1"}}
-	path := filepath.Join(p.Dir, "identity")
-	require.NoError(t, wire.WriteFile(path, "TMID", 3, []byte("node old")))
-	for range 2 {
-		require.NoError(t, p.settleIdentity())
-		require.EqualValues(t, "old", p.Self.ID)
-		_, err := wire.ReadFile(path, "TMID", 3)
-		require.ErrorIs(t, err, wire.ErrVersion)
+	for _, released := range []byte{3, 4} {
+		p := &Process{Config: Config{Dir: t.TempDir()}, Self: cluster.Member{Role: cluster.Node, Address: "new:1"}}
+		path := filepath.Join(p.Dir, "identity")
+		require.NoError(t, wire.WriteFile(path, "TMID", released, []byte("node old")))
+		before, err := os.Stat(path)
+		require.NoError(t, err)
+		for range 2 {
+			require.NoError(t, p.settleIdentity())
+			require.EqualValues(t, "old", p.Self.ID)
+			_, err := wire.ReadFile(path, "TMID", released)
+			require.ErrorIs(t, err, wire.ErrVersion)
+		}
+		after, err := os.Stat(path)
+		require.NoError(t, err)
+		require.True(t, os.SameFile(before, after), "the controller would take the folder for a copy")
+
+		require.NoError(t, wire.WriteFile(path, "TMID", 200, []byte("node old")))
+		require.ErrorIs(t, p.settleIdentity(), wire.ErrVersion, "as this build refuses a later one's")
 	}
-	require.NoError(t, wire.WriteFile(path, "TMID", 200, []byte("node old")))
-	require.ErrorIs(t, p.settleIdentity(), wire.ErrVersion, "as this build refuses a later one's")
+}
+
+func TestAnIdentitySurvivesACrashAtEachStepOfItsUpgrade(t *testing.T) {
+	old := wire.Seal("TMID", 4, []byte("node old"))
+	upgraded := wire.Seal("TMID", 5, newIdentity(cluster.Node, "old").payload)
+	torn := slices.Concat(upgraded[:8], old[8:])
+	for _, left := range [][2][]byte{{old, old}, {old, upgraded}, {torn, upgraded}, {torn, old}, {upgraded, old}} {
+		p := &Process{Config: Config{Dir: t.TempDir()}, Self: cluster.Member{Role: cluster.Node, Address: "new:1"}}
+		paths := []string{filepath.Join(p.Dir, "identity"), filepath.Join(p.Dir, "identity.copy")}
+		for i, path := range paths {
+			require.NoError(t, os.WriteFile(path, left[i], 0o600))
+		}
+		require.NoError(t, p.settleIdentity())
+		for _, path := range paths {
+			got, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.Equal(t, upgraded, got)
+		}
+	}
+}
+
+func TestALaterReleaseKeepsThisOneOutWithARequiredField(t *testing.T) {
+	p := &Process{Config: Config{Dir: t.TempDir()}, Self: cluster.Member{Role: cluster.Node}}
+	path := filepath.Join(p.Dir, "identity")
+	wiretest.RequireKeeps(t, newIdentity(cluster.Node, "n").payload, func(payload []byte) ([]byte, error) {
+		require.NoError(t, wire.WriteFile(path, identityMagic, identityVersion, payload))
+		if err := p.settleIdentity(); err != nil {
+			require.ErrorContains(t, err, path)
+			return nil, err
+		}
+		return wire.ReadFile(path+".copy", identityMagic, identityVersion)
+	})
 }
 
 func TestNodesOfOneMachineNameOneNetwork(t *testing.T) {

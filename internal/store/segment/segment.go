@@ -102,18 +102,33 @@ func (s *Segment) readFooter() (err error) {
 	tablesAt := in.Uint32()
 	records := in.Uint32()
 	pages := in.Uint32()
-	if in.Uint32() != wire.Checksum(header)^wire.Checksum(footer[:footerSize-8]) || string(header[:len(magic)]) != magic {
+	sum := in.Uint32()
+	s.Checksum = in.Uint32()
+
+	in = block.NewInput(s.data[:len(s.data)-footerSize])
+	in.Take(int(tablesAt))
+	s.records = readTable(&in, records)
+	s.pages = readTable(&in, pages)
+	sections := in.Take(in.Len())
+	whole := sum == wire.Checksum(header)^wire.Checksum(sections)^wire.Checksum(footer[:footerSize-8])
+	if in.Err() != nil || !whole || string(header[:len(magic)]) != magic {
 		return block.ErrCorrupt
 	}
 	if got := header[len(magic)]; got < oldest || got > version {
 		return fmt.Errorf("%w %d (this release reads %d to %d)", wire.ErrVersion, got, oldest, version)
 	}
-	s.Checksum = in.Uint32()
+	return skipSections(sections)
+}
 
-	in = block.NewInput(s.data)
-	in.Take(int(tablesAt))
-	s.records, s.pages = readTable(&in, records), readTable(&in, pages)
-	return in.Err()
+// skipSections goes through the fields between the tables and the footer. A later release says there what else the file holds,
+// such as tiles or the labels of all series.
+func skipSections(sections []byte) error {
+	r := wire.NewReader(sections)
+	r.SkipFields()
+	if errors.Is(r.Err(), wire.ErrMalformed) {
+		return block.ErrCorrupt
+	}
+	return r.Err()
 }
 
 // guard is deferred around every use of the mapping, with the result of debug.SetPanicOnFault(true). It keeps the

@@ -2,15 +2,19 @@ package segment
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/store/block"
+	"harborline.example/tidemark/internal/wire"
+	"harborline.example/tidemark/internal/wire/wiretest"
 )
 
 func entries(n int) (rows []Entry) {
@@ -42,6 +46,37 @@ func TestACatalogOfManyPages(t *testing.T) {
 		require.NoError(t, s.Select(ms, mint, mint+600, func(e Entry) { got = append(got, e) }))
 		require.Equal(t, want, got)
 	}
+}
+
+// withSections returns a segment that has some sections before its footer.
+func withSections(plain, sections []byte) []byte {
+	footerAt, sumAt := len(plain)-footerSize, len(plain)-8
+	grown := slices.Concat(plain[:footerAt], sections, plain[footerAt:sumAt])
+	grown = binary.LittleEndian.AppendUint32(grown, binary.LittleEndian.Uint32(plain[sumAt:])^wire.Checksum(sections))
+	return wire.AppendChecksum(grown)
+}
+
+func TestASegmentCanGrow(t *testing.T) {
+	var out bytes.Buffer
+	w, k := NewWriter(&out), entries(1)[0].Key
+	w.Add(k, &block.Samples{T: []int64{1, 2}, V: []float64{3, 4}})
+	require.NoError(t, w.Finish(entries(3)))
+
+	grown := withSections(out.Bytes(), wiretest.With(t, nil, nil, wiretest.Optional))
+	s, err := FromBytes(grown)
+	require.NoError(t, err)
+	var got block.Samples
+	require.NoError(t, s.Load(k, 0, 9, &got))
+	require.Equal(t, []float64{3, 4}, got.V)
+
+	grown = withSections(out.Bytes(), wiretest.With(t, nil, nil, wiretest.Required))
+	_, err = FromBytes(grown)
+	require.ErrorIs(t, err, wire.ErrVersion)
+	require.NotErrorIs(t, err, block.ErrCorrupt)
+
+	grown[len(grown)-footerSize-1]++
+	_, err = FromBytes(grown)
+	require.ErrorIs(t, err, block.ErrCorrupt)
 }
 
 func FuzzSegment(f *testing.F) {

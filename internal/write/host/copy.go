@@ -2,10 +2,8 @@ package host
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -15,7 +13,6 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/store"
-	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/replica"
 )
 
@@ -82,19 +79,16 @@ func (h *Host) download(clusterName string, s *slot, from cluster.Member) (err e
 		return err
 	}
 	defer im.Close()
-	req := binary.AppendUvarint(wire.AppendString([]byte{copyVersion}, clusterName), uint64(s.id))
-	reply, err := h.ask(from, exportMethod, binary.AppendUvarint(req, im.Position().Index))
+	reply, err := h.ask(from, exportMethod, exportRequest{clusterName, s.id, im.Position().Index}.encode())
 	if err != nil {
 		return err
 	}
-	if len(reply) < sessionBytes {
-		return fmt.Errorf("node %s sent no listing", from.ID)
+	var listing copyMessage
+	if err := listing.decode(reply); err != nil {
+		return fmt.Errorf("the listing of node %s: %w", from.ID, err)
 	}
-	err = im.Fetch(h.ctx, reply[sessionBytes:], func(req []byte) ([]byte, error) {
-		if err := h.checkRoomForCopy(s.id); err != nil {
-			return nil, err
-		}
-		chunk, err := h.ask(from, chunkMethod, slices.Concat(reply[:sessionBytes], req))
+	err = im.Fetch(h.ctx, listing.body, func(req []byte) ([]byte, error) {
+		chunk, err := h.ask(from, chunkMethod, copyMessage{listing.session, req}.encode())
 		if err != nil {
 			return nil, err
 		}

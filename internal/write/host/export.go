@@ -2,7 +2,6 @@ package host
 
 import (
 	"context"
-	"encoding/binary"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/store"
-	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/replica"
 )
 
@@ -21,9 +19,6 @@ var (
 )
 
 const (
-	copyVersion = 2
-	// sessionBytes begin the reply to exportMethod, and each request of chunkMethod.
-	sessionBytes = 8
 	// exportLife is how long after its last use an export pins its files, and the log that the peer will want next.
 	exportLife = 30 * time.Second
 )
@@ -90,20 +85,17 @@ func (es *exports) close() {
 }
 
 func (h *Host) serveExport(_ context.Context, req []byte) ([]byte, error) {
-	r := wire.NewReader(req)
-	r.Version(copyVersion)
-	name := r.String()
-	s := h.slots.find(cluster.ShardID(r.Uvarint()))
-	reached := r.Uvarint()
-	if err := r.Done(); err != nil {
-		return nil, fault.Invalid("export request: %v", err)
+	var asked exportRequest
+	if err := asked.decode(req); err != nil {
+		return nil, fault.Refused("export request: %w", err)
 	}
+	s := h.slots.find(asked.shard)
 	m := h.cfg.Control.Map()
-	if m == nil || m.Cluster != name || s == nil || s.permit.Load() == nil || !h.step(func(*replica.Node) { h.running.Add(1) }) {
+	if m == nil || m.Cluster != asked.cluster || s == nil || s.permit.Load() == nil || !h.step(func(*replica.Node) { h.running.Add(1) }) {
 		return nil, fault.Refused("node %s has no whole copy of the shard", h.cfg.ID)
 	}
 	defer h.running.Done()
-	if h.lockForFreshCheckpoint(s, reached) {
+	if h.lockForFreshCheckpoint(s, asked.reached) {
 		defer s.checkpointing.Unlock()
 		_ = h.checkpointLocked(s)
 	}
@@ -115,7 +107,8 @@ func (h *Host) serveExport(_ context.Context, req []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return append(binary.LittleEndian.AppendUint64(nil, h.exports.add(&export{e, s.id, h.now()})), e.Listing...), nil
+	session := h.exports.add(&export{e, s.id, h.now()})
+	return copyMessage{session, e.Listing}.encode(), nil
 }
 
 // lockForFreshCheckpoint reports whether an export should begin with a checkpoint, and if so holds s.checkpointing. An
@@ -131,12 +124,13 @@ func (h *Host) lockForFreshCheckpoint(s *slot, reached uint64) bool {
 }
 
 func (h *Host) serveChunk(_ context.Context, req []byte) ([]byte, error) {
-	if len(req) < sessionBytes {
-		return nil, fault.Invalid("a chunk request without a session")
+	var asked copyMessage
+	if err := asked.decode(req); err != nil {
+		return nil, fault.Refused("chunk request: %w", err)
 	}
-	e := h.exports.use(binary.LittleEndian.Uint64(req), h.now())
+	e := h.exports.use(asked.session, h.now())
 	if e == nil {
 		return nil, fault.Refused("node %s has no such export", h.cfg.ID)
 	}
-	return e.Serve(req[sessionBytes:])
+	return e.Serve(asked.body)
 }

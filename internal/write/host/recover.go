@@ -10,6 +10,8 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/wire"
+	"harborline.example/tidemark/internal/write/batch"
 	"harborline.example/tidemark/internal/write/replica"
 	"harborline.example/tidemark/internal/write/wal"
 )
@@ -104,11 +106,34 @@ func (h *Host) replayCommitted(f *replica.Found) (err error) {
 			return fmt.Errorf("shard %d: %w", s.id, err)
 		}
 	}
-	if err := h.replay(s.id, sh, f.Log.At(f.Commit)); errors.Is(err, store.ErrDisk) {
+	err = h.replay(s.id, sh, f.Log.At(f.Commit))
+	switch {
+	case errors.Is(err, wire.ErrVersion):
+		return fmt.Errorf("the log of shard %d: %w", s.id, err)
+	case errors.Is(err, store.ErrDisk):
 		h.cfg.Logger.Warn("a deletion waits for the disk, and its shard with it", "shard", s.id, "err", err) // Its first task goes on from here.
-	} else if err != nil {
+	case err != nil:
 		*f = replica.Found{Shard: f.Shard, Broken: true}
 		h.giveUp(s, err)
+		return nil
+	}
+	return h.requireKnownEntries(s.id, sh.Position().Index+1, f.Log.Last().Index)
+}
+
+// requireKnownEntries fails if a later release wrote one of the entries that are still to be applied. The shard would otherwise
+// pass for damaged, and be replaced, once the node had started.
+func (h *Host) requireKnownEntries(id cluster.ShardID, first, last uint64) error {
+	if first > last {
+		return nil
+	}
+	var err error
+	// Damage is dealt with when the entry is applied.
+	_ = h.log.Read(id, first, last, func(r *wal.Record) bool {
+		_, err = batch.Check(r.Data)
+		return err == nil
+	})
+	if errors.Is(err, wire.ErrVersion) {
+		return fmt.Errorf("the log of shard %d: %w", id, err)
 	}
 	return nil
 }

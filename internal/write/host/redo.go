@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/batch"
 	"harborline.example/tidemark/internal/write/replica"
 )
@@ -63,7 +64,7 @@ func (h *Host) deletionsAfter(m *cluster.Map, ends map[cluster.ShardID]cluster.R
 		var missed []batch.Missed
 		reply, err := h.cfg.Pool.Call(ctx, g.Address, batch.MissedMethod, req)
 		if err == nil {
-			err = json.Unmarshal(reply, &missed)
+			err = wire.DecodeJSON(reply, &missed)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", g.ID, err)

@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"encoding/json"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/replica"
 )
 
@@ -73,12 +75,15 @@ func (h *Host) askPrimaries(m *cluster.Map, copies []replica.Outside) map[cluste
 	wholes := map[cluster.ShardID]whole{}
 	for primary, shards := range questions {
 		calls.Go(func() {
-			req, _ := json.Marshal(wholeRequest{m.Cluster, shards}) // It has only strings and numbers.
-			if reply, err := h.cfg.Pool.Call(ctx, m.Members[primary].Address, wholeMethod, req); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				_ = json.Unmarshal(reply, &wholes) // A shard without an answer keeps its copy.
+			req := wire.EncodeJSON(wholeRequest{m.Cluster, shards})
+			reply, err := h.cfg.Pool.Call(ctx, m.Members[primary].Address, wholeMethod, req)
+			var answers map[cluster.ShardID]whole
+			if err != nil || wire.DecodeJSON(reply, &answers) != nil {
+				return // A shard without an answer keeps its copy.
 			}
+			mu.Lock()
+			defer mu.Unlock()
+			maps.Copy(wholes, answers)
 		})
 	}
 	calls.Wait()
@@ -87,7 +92,7 @@ func (h *Host) askPrimaries(m *cluster.Map, copies []replica.Outside) map[cluste
 
 func (h *Host) serveWhole(_ context.Context, body []byte) ([]byte, error) {
 	var req wholeRequest
-	if err := json.Unmarshal(body, &req); err != nil {
+	if err := wire.DecodeJSON(body, &req); err != nil {
 		return nil, fault.Refused("a question about shards: %w", err)
 	}
 	wholes := map[cluster.ShardID]whole{}

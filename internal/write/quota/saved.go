@@ -55,7 +55,8 @@ func Restore(limit int64, saved []byte) *Ledger {
 	for g, at := range read() {
 		l.refused[g] = time.Unix(at, 0).Add(refusalGrain)
 	}
-	if r.Done() != nil || savedLimit != limit {
+	r.SkipFields()
+	if r.Err() != nil || savedLimit != limit {
 		return New(limit)
 	}
 	return l

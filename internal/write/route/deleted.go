@@ -122,7 +122,7 @@ func eachSavedReceipt(dir string, visit func(*receipt)) error {
 		var r receipt
 		payload, err := wire.ReadFile(filepath.Join(dir, f.Name()), receiptMagic, receiptVersion)
 		if err == nil {
-			err = json.Unmarshal(payload, &r)
+			err = wire.DecodeJSON(payload, &r)
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -135,7 +135,7 @@ func eachSavedReceipt(dir string, visit func(*receipt)) error {
 // listMissed serves batch.MissedMethod.
 func (w *Writer) listMissed(_ context.Context, body []byte) ([]byte, error) {
 	var req batch.LogEnds
-	if err := json.Unmarshal(body, &req); err != nil {
+	if err := wire.DecodeJSON(body, &req); err != nil {
 		return nil, fault.Refused("a question about deletions: %w", err)
 	}
 	latest := map[string]map[cluster.ShardID]cluster.Position{} // by entry, of the shards that lack it

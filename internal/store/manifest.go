@@ -1,0 +1,102 @@
+package store
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"harborline.example/tidemark/internal/wire"
+)
+
+// manifest is the content of a shard's checkpoint file.
+type manifest struct {
+	files []listedFile
+	state []byte // compressed, and empty for the empty log
+}
+
+// listedFile names one of a checkpoint's segments.
+type listedFile struct {
+	number   uint64
+	level    byte
+	checksum uint32
+}
+
+// The sections of a manifest, and the fields of a file in it.
+const (
+	manifestFile  wire.Field = 1 // repeated
+	manifestState wire.Field = 2
+
+	fileNumber   wire.Field = 1
+	fileLevel    wire.Field = 2
+	fileChecksum wire.Field = 3
+)
+
+// manifest returns the payload of the checkpoint file.
+func (p *published) manifest(files []*file) (dst []byte) {
+	for _, f := range p.covered(files) {
+		dst = manifestFile.Append(dst, f.appendListing)
+	}
+	return manifestState.AppendBytes(dst, p.state)
+}
+
+func (f *file) appendListing(dst []byte) []byte {
+	dst = fileNumber.AppendUint(dst, f.number)
+	dst = fileLevel.AppendUint(dst, uint64(f.level))
+	return fileChecksum.AppendUint(dst, uint64(f.Checksum))
+}
+
+func readManifest(dir string) (manifest, error) {
+	path := filepath.Join(dir, manifestName)
+	payload, version, err := wire.ReadFileOfVersions(path, manifestMagic, untaggedManifest, manifestVersion)
+	if err != nil {
+		return manifest{}, err
+	}
+	decode := decodeManifest
+	if version == untaggedManifest {
+		decode = decodeUntaggedManifest
+	}
+	m, err := decode(payload)
+	if err != nil {
+		return manifest{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return m, nil
+}
+
+func decodeManifest(payload []byte) (m manifest, err error) {
+	r := wire.NewReader(payload)
+	for f := range r.Fields() {
+		switch f {
+		case manifestFile:
+			m.files = append(m.files, readListedFile(r))
+		case manifestState:
+			m.state = r.Rest()
+		default:
+			r.Skip(f)
+		}
+	}
+	return m, r.Err()
+}
+
+func readListedFile(r *wire.Reader) (listed listedFile) {
+	for f := range r.Fields() {
+		switch f {
+		case fileNumber:
+			listed.number = r.Uvarint()
+		case fileLevel:
+			listed.level = byte(r.Uvarint())
+		case fileChecksum:
+			listed.checksum = uint32(r.Uvarint())
+		default:
+			r.Skip(f)
+		}
+	}
+	return listed
+}
+
+func decodeUntaggedManifest(payload []byte) (m manifest, err error) {
+	r := wire.NewReader(payload)
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		m.files = append(m.files, listedFile{number: r.Uvarint(), level: r.Byte(), checksum: uint32(r.Uvarint())})
+	}
+	m.state = r.Bytes()
+	return m, r.Done()
+}
