@@ -81,7 +81,7 @@ func TestAClusterGoesOnAfterEveryCopyHasBeenWrittenOff(t *testing.T) {
 	}
 	for _, n := range dead {
 		rig.Until(t, n.ID+" is written off", func() bool {
-			c.Post("/api/v1/admin/decommission", map[string][]string{"id": {n.ID}})
+			c.Post("/api/v1/admin/decommission", url.Values{"id": {n.ID}, "gone": {"true"}})
 			return strings.Count(c.Get("/api/v1/cluster").Body, `"written_off":true`) > slices.Index(dead, n)
 		})
 	}

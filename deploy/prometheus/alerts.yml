@@ -26,6 +26,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} shards have fewer copies in sync than the cluster keeps."
+      - alert: TidemarkNoRoomToRepair
+        expr: max by (resource) (tidemark_controller_shortage_bytes{when="now"}) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Some copies of shards have no place. Add nodes with {{ $value | humanize }}B of {{ $labels.resource }} in all."
+      - alert: TidemarkNoRoomForALoss
+        expr: max by (resource) (tidemark_controller_shortage_bytes{when="after_loss"}) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "A lost node could not be rebuilt. Add nodes with {{ $value | humanize }}B of {{ $labels.resource }} in all."
       - alert: TidemarkWritesRefused
         expr: >-
           sum(rate(tidemark_http_requests_total{handler=~"write|otlp",code=~"5.."}[5m]))

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -13,52 +14,71 @@ import (
 	"harborline.example/tidemark/internal/pulse"
 )
 
+// stalledPolls in a row, a second apart, must show that only an operator can help before the command stops waiting.
+// That outlasts two of the leader's forecasts.
+const stalledPolls = 12
+
 type decommissionCmd struct {
 	remote
 	Member   cluster.ID `arg:"" help:"The id that status shows."`
-	Replaced bool       `env:"-" help:"Keep the node, and only confirm that its old process has ended, so that the one which waits with its id may join. If the old one still runs, answers can be stale."`
+	Gone     bool       `env:"-" xor:"how" help:"Confirm that the node is gone for good, which writing off most of a shard's nodes needs. If they are only paused or cut off, answers can be stale and samples lost."`
+	Replaced bool       `env:"-" xor:"how" help:"Keep the node, and only confirm that its old process has ended, so that the one which waits with its id may join. If the old one still runs, answers can be stale."`
 }
 
 func (cmd decommissionCmd) Run(c console) error {
 	var st controlapi.ClusterStatus
-	form := url.Values{"id": {string(cmd.Member)}}
-	if cmd.Replaced {
-		form.Set("replaced", "true")
-	}
+	form := url.Values{"id": {string(cmd.Member)}, "gone": {strconv.FormatBool(cmd.Gone)}, "replaced": {strconv.FormatBool(cmd.Replaced)}}
 	if _, err := cmd.fetch(c, http.MethodPost, "/api/v1/admin/decommission", form, &st); err != nil {
 		return err
 	}
 	if cmd.Replaced {
 		return cmd.print(c, st, func(s *sheet) { s.line("The old process of %s is written off, and the new one may join.", cmd.Member) })
 	}
-	left := func(s *sheet) { s.line("%s has left the cluster.", cmd.Member) }
-	for first, shown := st, ""; ; {
+	st, err := cmd.watch(c, st)
+	if err != nil {
+		return err
+	}
+	return cmd.print(c, st, func(s *sheet) { s.line("%s has left the cluster.", cmd.Member) })
+}
+
+// watch shows the member's progress, and returns the fleet once it has left.
+func (cmd decommissionCmd) watch(c console, st controlapi.ClusterStatus) (controlapi.ClusterStatus, error) {
+	var (
+		first   = st
+		shown   string
+		stalled int
+	)
+	for {
 		i := slices.IndexFunc(st.Members, func(m controlapi.MemberStatus) bool { return m.ID == cmd.Member })
-		// A gateway is out once the request is taken. It may be the one at --url, which then answers no more.
-		if i >= 0 && st.Members[i].Role == cluster.Gateway {
-			st.Members = slices.Delete(st.Members, i, i+1)
-			return cmd.print(c, st, left)
-		}
 		// A gateway or a controller that has just started may have no map, or an old one.
-		current, line := st.Leader != "" && (first.Cluster == "" || st.Cluster == first.Cluster) && st.MapVersion >= max(first.MapVersion, 1), shown
+		sameCluster := first.Cluster == "" || st.Cluster == first.Cluster
+		current := st.Leader != "" && sameCluster && st.MapVersion >= max(first.MapVersion, 1)
 		switch {
-		case current && i < 0:
-			return cmd.print(c, st, left)
+		case i < 0 && current:
+			return st, nil
+		case i < 0:
+		case st.Members[i].Role == cluster.Gateway:
+			// A gateway is out once the request is taken. It may be the one at --url, which then answers no more.
+			st.Members = slices.Delete(st.Members, i, i+1)
+			return st, nil
 		case current && st.Members[i].Role == cluster.Node && st.Members[i].State == cluster.Up:
-			return fault.Refused("%s stays, because too few other nodes can take its shards; add a node, and give this command again", cmd.Member)
-		case i >= 0:
-			line = leavingText(st.Members[i], st.Members)
+			return st, fault.Refused("%s stays, because too few other nodes can take its shards; add a node, and give this command again", cmd.Member)
+		case leavingText(st.Members[i], st.Members) != shown:
+			shown = leavingText(st.Members[i], st.Members)
+			fmt.Fprintln(c.err, printable(shown))
 		}
-		if line != shown {
-			fmt.Fprintln(c.err, printable(line))
-			shown = line
+		stalled++
+		if cause := stallOf(cmd.Member, st); cause == "" {
+			stalled = 0
+		} else if stalled >= stalledPolls {
+			return st, fault.Refused("%s goes on leaving, but %s", cmd.Member, cause)
 		}
 		if !pulse.Sleep(c, time.Second) {
-			return fmt.Errorf("stopped watching; %s goes on leaving", cmd.Member)
+			return st, fmt.Errorf("stopped watching; %s goes on leaving", cmd.Member)
 		}
 		st = controlapi.ClusterStatus{}
 		if _, err := cmd.fetch(c, http.MethodGet, clusterPath, nil, &st); err != nil {
-			return err
+			return st, err
 		}
 	}
 }
@@ -73,9 +93,41 @@ func leavingText(leaving controlapi.MemberStatus, all []controlapi.MemberStatus)
 		return text + ", which has gone down; some may wait for it, so if it is gone for good, give this command again"
 	}
 	for _, m := range all {
-		if m.ID != leaving.ID && m.Role == cluster.Node && m.State == cluster.Down {
-			return fmt.Sprintf("%s; some may wait for %s, which is down, until it is back or --rebuild-after has passed", text, m.ID)
+		if m.Role == cluster.Node && m.State == cluster.Down && !m.WrittenOff {
+			return fmt.Sprintf("%s; some may wait for %s, which is down", text, m.ID)
 		}
 	}
 	return text
+}
+
+// stallOf says what an operator must do before a node can leave, or returns "" if that only takes time.
+func stallOf(leaving cluster.ID, st controlapi.ClusterStatus) string {
+	members := map[cluster.ID]cluster.Member{}
+	for _, m := range st.Members {
+		members[m.ID] = m.Member
+	}
+	up := func(id cluster.ID) bool { return members[id].State != cluster.Down }
+	awaited := func(id cluster.ID) bool { return !up(id) && !members[id].WrittenOff }
+	var held, moving int
+	for _, s := range st.Shards {
+		if !s.Has(leaving) && !s.Dropped.Has(leaving) && !slices.Contains(s.Replicas, leaving) {
+			continue
+		}
+		if nodes := slices.Concat(s.InSync, s.Dropped); !s.Quorate(nodes, up) {
+			if i := slices.IndexFunc(nodes, awaited); i >= 0 {
+				return fmt.Sprintf("shard %d waits for %s; start that node, or if it is gone for good, run `tidemark decommission %[2]s --gone`", s.ID, nodes[i])
+			}
+			if !slices.ContainsFunc(s.InSync, up) {
+				return fmt.Sprintf("shard %d has no copy left to move; see `tidemark accept-loss`", s.ID)
+			}
+		}
+		held++
+		if s.Target != nil || !slices.Contains(s.Replicas, leaving) {
+			moving++
+		}
+	}
+	if need := st.Headroom.Now; need.Copies > 0 && held > 0 && moving == 0 {
+		return fmt.Sprintf("no node has room for its last %d shards; %s", held, need.Advice())
+	}
+	return ""
 }

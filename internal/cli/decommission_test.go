@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -8,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster/controlapi"
 )
 
 func TestOnlyACurrentReplyEndsADecommission(t *testing.T) {
@@ -24,4 +27,29 @@ func TestOnlyACurrentReplyEndsADecommission(t *testing.T) {
 	code, out := run("decommission", "a", "--url", gateway.URL)
 	require.Equal(t, exitUnavailable, code, out)
 	require.Contains(t, out, "a stays")
+}
+
+func TestADecommissionNamesWhatOnlyAnOperatorCanMend(t *testing.T) {
+	const (
+		leaving = `{"id":"a","state":"leaving"}`
+		gone    = `{"id":"a","state":"down","written_off":true}`
+		shard   = `"replicas":["a","b","c"],"in_sync":["a","b","c"]`
+	)
+	for _, c := range []struct {
+		members, shard string
+		unplaced       int
+		want           string
+	}{
+		{leaving, shard, 0, `^$`},
+		{leaving + `,{"id":"b","state":"down"}`, shard, 0, `^$`},
+		{leaving, shard + `,"target":["d","b","c"]`, 1, `^$`},
+		{leaving, shard, 1, `no node has room for its last 1 shards; add nodes with 5.0 GB of disk`},
+		{gone + `,{"id":"b","state":"down"}`, shard, 0, `decommission b --gone`},
+		{gone, `"in_sync":["a"]`, 0, `accept-loss`},
+	} {
+		var st controlapi.ClusterStatus
+		reply := fmt.Sprintf(`{"members":[%s],"shards":[{%s}],"headroom":{"now":{"copies":%d,"add_disk_bytes":4910000000}}}`, c.members, c.shard, c.unplaced)
+		require.NoError(t, json.Unmarshal([]byte(reply), &st))
+		require.Regexp(t, c.want, stallOf("a", st))
+	}
 }

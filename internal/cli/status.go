@@ -77,6 +77,7 @@ func printStatus(s *sheet, st controlapi.ClusterStatus) {
 	if st.Copies > 0 && st.Copies < 3 {
 		s.line("With fewer than three nodes, the cluster does not survive the loss of one.")
 	}
+	printHeadroom(s, st.Headroom)
 	if st.Retention > 0 {
 		printRetention(s, st)
 	}
@@ -89,9 +90,10 @@ func printStatus(s *sheet, st controlapi.ClusterStatus) {
 	if st.Note != "" {
 		s.line("Note: %s", st.Note)
 	}
-	s.section("MEMBER", "ROLE", "STATE", "ADDRESS", "ZONE", "PID", "PLAN", "SHARDS", "WARMING", "SERIES")
+	s.section("MEMBER", "ROLE", "STATE", "ADDRESS", "ZONE", "PID", "PLAN", "SHARDS", "WARMING", "SERIES", "OF LIMIT", "DISK")
 	for _, m := range st.Members {
-		s.row(m.ID, m.Role, m.State, m.Address, cmp.Or(m.Zone, "-"), m.PID, versionOf(m), m.Shards, m.Warming, count(m.Series))
+		disk, limit := fullnessOf(st.Headroom, m.ID)
+		s.row(m.ID, m.Role, m.State, m.Address, cmp.Or(m.Zone, "-"), m.PID, versionOf(m), m.Shards, m.Warming, count(m.Series), limit, disk)
 	}
 }
 

@@ -1,5 +1,11 @@
 package cluster
 
+import (
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+)
+
 // MemoryPerSeries sets a node's series limit from its --memory, so that live series may fill about half of it.
 const MemoryPerSeries = 1500
 
@@ -57,6 +63,20 @@ type Shortage struct {
 	MemoryBytes int64 `json:"add_memory_bytes"`
 }
 
+// Advice tells an operator how to end the shortage.
+func (s Shortage) Advice() string {
+	return fmt.Sprintf("add nodes with %s of disk and %s of --memory in all, or more", roundUp(s.DiskBytes), roundUp(s.MemoryBytes))
+}
+
+// roundUp gives bytes with two digits, and never too few: 1,210,000 is "1.3 MB".
+func roundUp(bytes int64) string {
+	unit := int64(1)
+	for bytes/unit >= 100 {
+		unit *= 10
+	}
+	return humanize.Bytes(uint64((bytes + unit - 1) / unit * unit))
+}
+
 // Fullness is how much of a node its shards take, in percent.
 type Fullness struct {
 	Disk   int64 `json:"disk_percent"`
@@ -70,6 +90,8 @@ type Headroom struct {
 	// AfterLoss is for those and the copies on WorstLoss, the node whose loss would leave the most without a place.
 	AfterLoss Shortage `json:"after_loss,omitzero"`
 	WorstLoss ID       `json:"worst_loss,omitempty"`
+	// SharingZone counts the shards that have two copies in one zone, although another zone has none.
+	SharingZone int `json:"sharing_zone,omitempty"`
 	// Nodes lacks the nodes that have not reported.
 	Nodes map[ID]Fullness `json:"nodes,omitempty"`
 }

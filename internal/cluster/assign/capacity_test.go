@@ -173,6 +173,7 @@ func TestTheLastNodeOfAZoneIsNotGivenTheWholeCluster(t *testing.T) {
 			require.Equal(t, 256, w.shardsWith(3))
 			const mean, lot = 3 * 256 * 4000 / 21, 4000
 			require.Less(t, w.used()["n0002"].Series, min(maxSeries*cluster.SafePercent/100, 3*mean+lot))
+			require.Equal(t, w.figures().sharedZones, Headroom(w.m, w.r).SharingZone)
 
 			w.add(27)
 			w.settle()

@@ -21,6 +21,11 @@ func Headroom(m *cluster.Map, r Reports) cluster.Headroom {
 			h.Nodes[n.id] = cluster.Fullness{Disk: n.disk.percent(), Series: n.series.percent()}
 		}
 	}
+	for s := range f.placed {
+		if f.alone(s).perZone > f.perZone {
+			h.SharingZone++
+		}
+	}
 	now := f.evacuateUnwanted()
 	h.Now = now.shortage()
 	if f.staying <= f.copies { // every node has every shard, so no amount of room would help

@@ -182,6 +182,8 @@ type Remove struct {
 	From
 	Member     cluster.ID `json:"member"`
 	Controller bool       `json:"controller"`
+	// Gone is the operator's word that the node has ended for good, which writing off most of a shard's nodes needs.
+	Gone bool `json:"gone,omitempty"`
 	// Replaced keeps the node in the cluster, and only writes off its last process.
 	Replaced bool `json:"replaced,omitempty"`
 }

@@ -74,22 +74,11 @@ func (a *Agent) Ask(ctx context.Context, req []byte) ([]byte, error) {
 	return reply, err
 }
 
-// Decommission starts to move every replica off a node, and returns. The node is Leaving until it holds none, and then
-// it is taken out of the map and its agent stops. A gateway is taken out at once.
-func (a *Agent) Decommission(ctx context.Context, id cluster.ID) error {
-	_, _, err := call[struct{}](ctx, a, controlapi.RemoveMethod, controlapi.Remove{From: a.from(), Member: id}, nil)
-	return err
-}
-
-// WriteOff passes on the operator's word that the last process of a node has ended, so that another may take its place.
-func (a *Agent) WriteOff(ctx context.Context, id cluster.ID) error {
-	_, _, err := call[struct{}](ctx, a, controlapi.RemoveMethod, controlapi.Remove{From: a.from(), Member: id, Replaced: true}, nil)
-	return err
-}
-
-// RemoveController takes a controller out of the Raft group.
-func (a *Agent) RemoveController(ctx context.Context, id cluster.ID) error {
-	_, _, err := call[struct{}](ctx, a, controlapi.RemoveMethod, controlapi.Remove{From: a.from(), Member: id, Controller: true}, nil)
+// Remove starts to take a member out of the cluster, and fills in r.From. A node is Leaving until it holds no replica, and
+// then it is taken out of the map and its agent stops. A gateway or a controller is taken out at once.
+func (a *Agent) Remove(ctx context.Context, r controlapi.Remove) error {
+	r.From = a.from()
+	_, _, err := call[struct{}](ctx, a, controlapi.RemoveMethod, r, nil)
 	return err
 }
 

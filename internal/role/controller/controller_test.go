@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/cluster/member"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan"
@@ -215,11 +216,11 @@ func TestGrowLoseAndDecommission(t *testing.T) {
 
 	lost, leaving := f.members[0], f.members[1]
 	f.kill(lost)
-	f.must(f.members[2].Decommission(t.Context(), leaving.id))
+	f.must(f.members[2].Remove(t.Context(), controlapi.Remove{Member: leaving.id}))
 	f.until("the leaving node to be told to go", func() bool { return leaving.Err() != nil })
 	f.kill(leaving)
 	f.awaitMap("three copies on three nodes", settledOn(3))
-	if err := f.members[2].Decommission(t.Context(), "n3"); fault.KindOf(err) != fault.KindInvalid {
+	if err := f.members[2].Remove(t.Context(), controlapi.Remove{Member: "n3"}); fault.KindOf(err) != fault.KindInvalid {
 		t.Errorf("decommissioning one of the last three nodes: %v", err)
 	}
 

@@ -64,6 +64,7 @@ func newMetrics(c *Controller) *metrics {
 		}
 		return math.NaN()
 	})
+	registerShortages(c, with)
 	return &metrics{
 		terms:          counter("elections_won_total", "Times that this controller became the leader."),
 		markedDown:     counter("marked_down_total", "Times that it marked a node or a gateway as down."),
@@ -89,4 +90,28 @@ func membersDown(m *cluster.Map) (n int) {
 		}
 	}
 	return n
+}
+
+// registerShortages exports the leader's forecast. Other controllers export 0.
+func registerShortages(c *Controller, with promauto.Factory) {
+	headroom := func() (h cluster.Headroom) {
+		if t := c.term.Load(); t != nil {
+			t.do(func(l *leader.Leader, _ time.Time) { h = l.Headroom() })
+		}
+		return h
+	}
+	for when, shortage := range map[string]func() cluster.Shortage{
+		"now":        func() cluster.Shortage { return headroom().Now },
+		"after_loss": func() cluster.Shortage { return headroom().AfterLoss },
+	} {
+		gauge := func(resource string, bytes func() int64) {
+			with.NewGaugeFunc(prometheus.GaugeOpts{
+				Name:        "tidemark_controller_shortage_bytes",
+				Help:        "Disk or --memory that new nodes need in all, so that every copy has a place: now, or after the loss of any one node.",
+				ConstLabels: prometheus.Labels{"when": when, "resource": resource},
+			}, func() float64 { return float64(bytes()) })
+		}
+		gauge("disk", func() int64 { return shortage().DiskBytes })
+		gauge("memory", func() int64 { return shortage().MemoryBytes })
+	}
 }

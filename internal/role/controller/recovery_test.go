@@ -100,7 +100,9 @@ func TestControllerIsReplaced(t *testing.T) {
 	f.controllers = append(f.controllers, fresh)
 	f.start(fresh)
 	f.until("the new controller to catch up", func() bool { return fresh.control.Ready() })
-	f.until("the old one to be removed", func() bool { return f.members[0].RemoveController(t.Context(), old.id) == nil })
+	f.until("the old one to be removed", func() bool {
+		return f.members[0].Remove(t.Context(), controlapi.Remove{Member: old.id, Controller: true}) == nil
+	})
 	f.awaitMap("the new group", func(m *cluster.Map) bool { return m.Live("c3") && len(m.WithRole(cluster.Controller)) == 3 })
 
 	// Without the newcomer's vote there would be no majority now.

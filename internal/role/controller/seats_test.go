@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
 )
 
 func (f *fleet) follower() *process {
@@ -20,7 +21,7 @@ func (f *fleet) follower() *process {
 func (f *fleet) decommission(c *process) {
 	f.t.Helper()
 	f.until("the decommission", func() bool {
-		return f.members[0].RemoveController(f.t.Context(), c.id) == nil || (c.running && c.control.Err() != nil)
+		return f.members[0].Remove(f.t.Context(), controlapi.Remove{Member: c.id, Controller: true}) == nil || (c.running && c.control.Err() != nil)
 	})
 	f.awaitMap("its seat to go", func(m *cluster.Map) bool { return m.Members[c.id].ID == "" })
 }

@@ -16,6 +16,9 @@ import (
 
 const probeTimeout = 500 * time.Millisecond
 
+// anchorTimeout is how long a change of retention waits for the nodes to record it.
+const anchorTimeout = 10 * time.Second
+
 func (c *Controller) serve() {
 	c.cfg.Server.PaceHandshakes(func() { c.strangers.pass(context.Background()) })
 	controlapi.Handle(c.cfg.Server, controlapi.BeatMethod, c.serveBeat)
@@ -219,10 +222,14 @@ func (t *term) remove(ctx context.Context, req controlapi.Remove, _ []byte) (non
 		return none, nil, t.command(ctx, leader.WriteOff(req.Member))
 	}
 	if req.Member == req.ID { // it may be turned away at any moment after the commit, and would then miss the reply
-		return none, nil, t.edit(ctx, leader.Decommission(req.Member))
+		return none, nil, t.edit(ctx, leader.Decommission(time.Now(), req))
 	}
 	if !req.Controller {
-		return none, nil, t.command(ctx, leader.Decommission(req.Member))
+		asked := time.Now()
+		if err := t.await(ctx, func(l *leader.Leader, _ time.Time) bool { return l.UpOrDown(req.Member, asked) }); err != nil {
+			return none, nil, err
+		}
+		return none, nil, t.command(ctx, leader.Decommission(time.Now(), req))
 	}
 	seats := t.group.Seats()
 	t.do(func(l *leader.Leader, now time.Time) { err = l.MayUnseat(now, seats, req.Member) })
@@ -235,8 +242,22 @@ func (t *term) remove(ctx context.Context, req controlapi.Remove, _ []byte) (non
 	return none, nil, t.group.Remove(req.Member)
 }
 
-func (t *term) retain(ctx context.Context, req controlapi.Retain, _ []byte) (struct{}, []byte, error) {
-	return struct{}{}, nil, t.command(ctx, leader.Retain(time.Now(), req))
+func (t *term) retain(ctx context.Context, req controlapi.Retain, _ []byte) (none struct{}, _ []byte, _ error) {
+	old := t.Map()
+	if err := t.command(ctx, leader.Retain(time.Now(), req)); err != nil {
+		return none, nil, err
+	}
+	if req.Now && old != nil && req.Retention.Milliseconds() < old.Retention { // to forget that would lose nothing
+		return none, nil, nil
+	}
+	version := t.Map().Version
+	ctx, cancel := context.WithTimeout(ctx, anchorTimeout)
+	defer cancel()
+	if t.await(ctx, func(l *leader.Leader, _ time.Time) bool { return l.Anchored(version) }) != nil {
+		return none, nil, fault.Refused("the retention is set, but too few nodes have recorded it to outlast a controller's old disk; " +
+			"give this command again once the nodes that are down are back")
+	}
+	return none, nil, nil
 }
 
 func (t *term) acceptLoss(ctx context.Context, req controlapi.AcceptLoss, _ []byte) (controlapi.Loss, []byte, error) {

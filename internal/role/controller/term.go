@@ -148,9 +148,16 @@ func (t *term) command(ctx context.Context, change leader.Edit) error {
 	if err := t.edit(ctx, change); err != nil {
 		return err
 	}
-	for version, spread := t.Map().Version, false; ; {
-		t.do(func(l *leader.Leader, now time.Time) { spread = l.Spread(now, version) })
-		if spread {
+	version := t.Map().Version
+	return t.await(ctx, func(l *leader.Leader, now time.Time) bool { return l.Spread(now, version) })
+}
+
+// await polls the state machine until a condition holds.
+func (t *term) await(ctx context.Context, holds func(*leader.Leader, time.Time) bool) error {
+	for {
+		var done bool
+		t.do(func(l *leader.Leader, now time.Time) { done = holds(l, now) })
+		if done {
 			return nil
 		}
 		if !pulse.Sleep(ctx, spreadPoll) || t.ctx.Err() != nil {

@@ -150,13 +150,13 @@ func (a admin) decommission(w http.ResponseWriter, r *http.Request) (any, error)
 	if m == nil {
 		return nil, errNotJoined
 	}
-	remove := a.agent.Decommission
-	if r.FormValue("replaced") == "true" {
-		remove = a.agent.WriteOff
-	} else if m.Members[id].Role == cluster.Controller {
-		remove = a.agent.RemoveController
+	req := controlapi.Remove{
+		Member:     id,
+		Controller: m.Members[id].Role == cluster.Controller,
+		Gone:       r.FormValue("gone") == "true",
+		Replaced:   r.FormValue("replaced") == "true",
 	}
-	if err := remove(r.Context(), id); err != nil {
+	if err := a.agent.Remove(r.Context(), req); err != nil {
 		return nil, err
 	}
 	return a.cluster(w, r)

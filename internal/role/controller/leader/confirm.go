@@ -33,3 +33,15 @@ func (l *Leader) Spread(now time.Time, version uint64) bool {
 	}
 	return lacking == 0 || 2*lacking < members
 }
+
+// Anchored reports whether so many of some shard's members have a map version that every quorum of that view includes one.
+// A later leader that hears a quorum of every view then learns of the version, whatever its own log has lost.
+func (l *Leader) Anchored(version uint64) bool {
+	lacks := func(id cluster.ID) bool {
+		s := l.sessions[id]
+		return s == nil || s.have.Map.Version < version
+	}
+	return slices.ContainsFunc(l.state.Map.Shards, func(s cluster.Shard) bool {
+		return !s.View.Quorate(s.View.InSync, lacks) && !s.View.Quorate(s.View.PriorMembers(), lacks)
+	})
+}

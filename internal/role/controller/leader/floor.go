@@ -25,11 +25,16 @@ func (l *Leader) moveFloor(now time.Time, m *cluster.Map) {
 		return
 	}
 	machines := l.clocks(now)
-	if len(machines) == 0 || (l.missesMost(m) && !l.hearing.orders(m.Keeping)) {
+	if len(machines) == 0 || l.holdsFloor(m) {
 		return
 	}
 	l.keeper.MoveFloor(m, l.readings(m, machines, elapsed), retention)
 	l.lastFloor = now
+}
+
+// holdsFloor reports whether no sample may expire for now.
+func (l *Leader) holdsFloor(m *cluster.Map) bool {
+	return l.mayLackRetention(m) && !l.hearing.orders(m.Keeping)
 }
 
 // settleDate finds the date from which a retention that applies at once counts back. Machines that are far ahead of the cluster's

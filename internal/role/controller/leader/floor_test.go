@@ -1,7 +1,7 @@
 package leader_test
 
 import (
-	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -176,14 +176,37 @@ func TestRetentionNowMovesTheFloorWhileMostNodesAreUnheard(t *testing.T) {
 	require.Equal(t, floor, w.log.Map.Floor, "the next leader cannot know that the command is still the last")
 }
 
-// The same is seen if the controllers' disks have gone back, and only the silent nodes know of a longer retention.
-func TestKnownNothingExpiresWhileANewLeaderMissesMostNodes(t *testing.T) {
-	w := lostMost(t)
-	floor := w.log.Map.Floor
-	w.pass(10 * time.Minute)
-	var broken error
-	if w.log.Map.Floor == floor {
-		broken = errors.New("the floor has not moved in ten minutes")
+func TestSamplesExpireUnderANewLeaderWithoutAZoneThatHadMostNodes(t *testing.T) {
+	f := newFleet(t, 9, 0)
+	tune := f.tune
+	f.tune = func(b *controlapi.Beat) {
+		tune(b)
+		b.Clock += f.Clock(f.now).Milliseconds()
+		b.Member.Zone = string("aabbccccc"[slices.Index(f.ids, b.ID)])
 	}
-	knownbug.Open(t, "lost-zone-stops-retention", broken)
+	f.pass(2 * time.Minute)
+	for _, id := range f.ids[4:] {
+		f.down[id] = true
+	}
+	f.elect()
+	floor := f.log.Map.Floor
+	f.pass(2 * time.Minute)
+	require.Greater(t, f.log.Map.Floor, floor)
+}
+
+func TestARetentionThatOnlyMinoritiesHaveIsNotAnchored(t *testing.T) {
+	f := newFleet(t, 3, 0)
+	f.down["n0000"], f.down["n0001"] = true, true
+	require.NoError(t, f.round(leader.Retain(f.now, controlapi.Retain{Retention: 2 * cluster.DefaultRetention}))[0])
+	version := f.log.Map.Version
+	f.pass(10 * time.Second)
+	require.False(t, f.Anchored(version))
+	f.down["n0001"] = false
+	f.pass(10 * time.Second)
+	require.True(t, f.Anchored(version))
+}
+
+func TestStatusSaysWhyNothingExpires(t *testing.T) {
+	w := lostMost(t)
+	require.Contains(t, w.Status(w.now).Note, "no sample expires")
 }

@@ -34,11 +34,20 @@ type headway struct {
 	stuckAt time.Time     // when that was last over stuckAfter
 }
 
-func standings(m *cluster.Map) map[cluster.ID]standing {
+// feeds reports whether a shard can bring a node up to date. It cannot while it commits nothing, and that is no fault of the node.
+func (l *Leader) feeds(m *cluster.Map, id cluster.ShardID) bool {
+	view := &m.Shards[id].View
+	if primary := l.sessions[view.Primary]; primary == nil || primary.stranded[id] == view.Epoch {
+		return false
+	}
+	return !slices.ContainsFunc(view.InSync, func(member cluster.ID) bool { return !m.Live(member) })
+}
+
+func (l *Leader) standings(m *cluster.Map) map[cluster.ID]standing {
 	all := map[cluster.ID]standing{}
 	for i := range m.Shards {
 		s := &m.Shards[i]
-		feeds := m.Live(s.View.Primary)
+		feeds := l.feeds(m, cluster.ShardID(i))
 		for _, id := range s.Holders() {
 			st, replica := all[id], id != s.Joining && slices.Contains(s.Replicas, id)
 			switch {
@@ -60,7 +69,7 @@ func standings(m *cluster.Map) map[cluster.ID]standing {
 
 // followHeadway brings the record of each node up to date.
 func (l *Leader) followHeadway(now time.Time, m *cluster.Map, elapsed time.Duration) {
-	next, standings, blind := map[cluster.ID]headway{}, standings(m), mostDown(m)
+	next, standings, blind := map[cluster.ID]headway{}, l.standings(m), mostDown(m)
 	for _, mb := range m.WithRole(cluster.Node) {
 		h, st, s := l.headways[mb.ID], standings[mb.ID], l.sessions[mb.ID]
 		proven := s.fresh(now) && s.heard.Sub(s.first) >= provenAfter

@@ -66,8 +66,6 @@ func (f *fleet) troubles(id cluster.ID) []string {
 	return members[slices.IndexFunc(members, func(mb controlapi.MemberStatus) bool { return mb.ID == id })].Troubles
 }
 
-func (f *fleet) decommission(id cluster.ID) error { return f.round(leader.Decommission(id))[0] }
-
 func TestANodeThatBeatsButDoesNoWorkIsRebuilt(t *testing.T) {
 	for name, eachSecond := range map[string]func(*fleet){
 		"its disk is dead":               func(*fleet) {},

@@ -102,8 +102,8 @@ func (l *Leader) heardEnough(now time.Time, m *cluster.Map) bool {
 // heardEveryShard reports whether, for waitForRest, no shard can have gone on unknown to the nodes that have been heard. That is
 // all that the map needs, so a lost zone holds up no failover even if it had most of the nodes.
 func (l *Leader) heardEveryShard(now time.Time, m *cluster.Map) bool {
-	h, heard := &l.hearing, func(id cluster.ID) bool { return l.sessions[id] != nil }
-	if slices.ContainsFunc(m.Shards, func(s cluster.Shard) bool { return s.View.Epoch == 0 || !s.View.Quorate(s.View.InSync, heard) }) {
+	h := &l.hearing
+	if !l.heardQuorums(m) {
 		h.quorate = time.Time{}
 		return false
 	}
@@ -113,9 +113,16 @@ func (l *Leader) heardEveryShard(now time.Time, m *cluster.Map) bool {
 	return now.Sub(h.quorate) >= waitForRest
 }
 
-// missesMost reports whether this term has yet to hear from most of the nodes that it began with. They may have an operator's
-// command that the log lacks, so nothing should be deleted by its word.
-func (l *Leader) missesMost(m *cluster.Map) bool {
+// heardQuorums reports whether this term has heard from a quorum of each view.
+func (l *Leader) heardQuorums(m *cluster.Map) bool {
+	heard := func(id cluster.ID) bool { return l.sessions[id] != nil }
+	return !slices.ContainsFunc(m.Shards, func(s cluster.Shard) bool { return s.View.Epoch == 0 || !s.View.Quorate(s.View.InSync, heard) })
+}
+
+// mayLackRetention reports whether the nodes that this term has not heard may know of a longer retention than the log. Nothing
+// should be deleted by the log's word then. A change is confirmed once it is Spread and Anchored, so it is enough to have heard
+// half of the nodes, or a quorum of each view. While every shard can take writes, samples therefore expire.
+func (l *Leader) mayLackRetention(m *cluster.Map) bool {
 	if l.hearing.inherited == nil { // it founded the cluster
 		return false
 	}
@@ -128,7 +135,7 @@ func (l *Leader) missesMost(m *cluster.Map) bool {
 			}
 		}
 	}
-	return 2*unheard > nodes
+	return 2*unheard > nodes && !l.heardQuorums(m)
 }
 
 // orders reports whether k is an operator's word to this term, which is later than any command that the log may lack.

@@ -22,7 +22,7 @@ func TestALossIsAcceptedOnlyOnceEveryCopyIsWrittenOff(t *testing.T) {
 	for _, id := range dead {
 		require.Empty(t, f.Hopeless(f.now))
 		require.Error(t, f.round(leader.AcceptLoss(f.now, []cluster.ShardID{0}))[0])
-		require.NoError(t, f.decommission(id))
+		require.NoError(t, f.declareGone(id))
 	}
 	f.pass(time.Minute)
 	lost, old := f.Hopeless(f.now), f.log.Map
@@ -62,7 +62,7 @@ func TestALossIsAcceptedWithEveryNodeThatMayHaveACopy(t *testing.T) {
 			f.pass(10 * time.Second)
 			require.NoError(t, f.round(func(_ *leader.Leader, m *cluster.Map) error { hold(&m.Shards[0], holder); return nil })[0])
 			for _, id := range dead {
-				require.NoError(t, f.decommission(id))
+				require.NoError(t, f.declareGone(id))
 			}
 			f.pass(time.Minute)
 			require.NoError(t, f.round(leader.AcceptLoss(f.now, f.Hopeless(f.now)))[0])
@@ -101,7 +101,7 @@ func TestALossIsNotAcceptedWhileANodeIsOpeningItsShards(t *testing.T) {
 	}
 	f.pass(10 * time.Second)
 	for _, id := range dead {
-		require.NoError(t, f.decommission(id))
+		require.NoError(t, f.declareGone(id))
 	}
 	f.pass(time.Minute)
 	require.ErrorContains(t, f.round(leader.AcceptLoss(f.now, f.Hopeless(f.now)))[0], string(starting))

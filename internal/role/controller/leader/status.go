@@ -70,6 +70,8 @@ func (l *Leader) note(now time.Time) string {
 		return fmt.Sprintf("the cluster starts once %d nodes have joined, and %d have", l.cfg.ExpectNodes, l.newcomers(now))
 	case !l.hearing.heard:
 		return "the controller is waiting to hear from the nodes"
+	case l.holdsFloor(l.state.Map):
+		return "no sample expires, because the nodes that are down may know of a longer retention; start or decommission them, or run `tidemark retention LENGTH --yes --now`"
 	case !l.hearing.sure:
 		return "the controller is waiting for a member that has a newer map or plan than its own"
 	}
