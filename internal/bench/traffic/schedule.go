@@ -135,7 +135,7 @@ func (s *Schedule) Next() Event {
 
 // after does something once d has passed since t.
 func (s *Schedule) after(t time.Time, d time.Duration, do func(time.Time) Event) {
-	heap.Push(&s.agenda, task{t.Add((d / s.haste).Truncate(time.Millisecond)), do})
+	heap.Push(&s.agenda, task{t.Add(d / s.haste), do})
 }
 
 // atRandom repeats do as a Poisson process, until the rate changes.

@@ -112,3 +112,19 @@ func TestTheRateCanRiseAndFall(t *testing.T) {
 		require.InEpsilon(t, rate, sent, 0.08)
 	}
 }
+
+// At ten times full load the mean gap is 2 ms, so any rounding of gaps would change the rate.
+func TestAdHocQueriesKeepTheirShareAtTenTimesFullLoad(t *testing.T) {
+	w, err := world.New(world.Config{Seed: 1, Scale: 0.01})
+	require.NoError(t, err)
+	start := time.UnixMilli(1_800_000_000_000)
+	s := New(Config{World: w, Seed: 1, Start: start, PerMinute: 10 * FullRate})
+	const seconds = 20
+	sent := 0.0
+	for e := s.Next(); e.At.Sub(start) < seconds*time.Second; e = s.Next() {
+		if e.Requests[0].Class == AdHoc {
+			sent++
+		}
+	}
+	require.InEpsilon(t, 467, sent/seconds, 0.03)
+}
