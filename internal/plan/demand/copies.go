@@ -16,12 +16,21 @@ type Copy struct {
 	Earlier
 }
 
+// The fields of what a gateway leaves with a node.
+const (
+	copyFrom  wire.Field = 1
+	copyAt    wire.Field = 2
+	copyNeeds wire.Field = 3
+)
+
 // Copy returns what Copies.Keep takes, or nil if d has no needs.
 func (d Digest) Copy(from string) []byte {
 	if len(d.Needs) == 0 {
 		return nil
 	}
-	return appendNeeds(binary.AppendVarint(wire.AppendString(nil, from), d.At), d.Needs)
+	b := copyFrom.AppendText(nil, from)
+	b = copyAt.AppendInt(b, d.At)
+	return copyNeeds.Append(b, func(b []byte) []byte { return appendNeeds(b, d.Needs) })
 }
 
 // Copies is what a node keeps of gateways' digests. It repeats them to a new leader as the gateways do, so that misses still count
@@ -41,8 +50,23 @@ type keptCopy struct {
 // Keep takes what Digest.Copy returned.
 func (c *Copies) Keep(b []byte, now time.Time) error {
 	r := wire.NewReader(b)
-	kept := keptCopy{Copy{From: r.String(), Earlier: Earlier{r.Varint(), slices.Clone(r.Take(r.Len()))}}, now}
-	if err := r.Done(); err != nil {
+	kept := keptCopy{came: now}
+	for f := range r.Fields() {
+		switch f {
+		case copyFrom:
+			kept.From = r.Text()
+		case copyAt:
+			kept.At = r.Varint()
+		case copyNeeds:
+			kept.needs = slices.Clone(r.Rest())
+		default:
+			r.Skip(f)
+		}
+	}
+	if len(kept.needs) == 0 {
+		r.Failf("a copy with no needs")
+	}
+	if err := r.Err(); err != nil {
 		return err
 	}
 	c.mu.Lock()

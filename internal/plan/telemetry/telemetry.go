@@ -17,11 +17,7 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-const (
-	// Version changes with the encoding of a report, or of a digest in it.
-	Version    = 6
-	maxDecoded = 64 << 20
-)
+const maxDecoded = 64 << 20
 
 var (
 	// CopyMethod gives a node what demand.Copies keeps.
@@ -62,43 +58,79 @@ type Report struct {
 	Copies   []demand.Copy // that a node repeats
 }
 
+// The fields of a report.
+const (
+	reportDemand       wire.Field = 1
+	reportFull         wire.Field = 2
+	reportBudgetBytes  wire.Field = 3
+	reportBudgetUpkeep wire.Field = 4
+	reportUsed         wire.Field = 5
+	reportHolding      wire.Field = 6 // repeated
+	reportCopies       wire.Field = 7
+)
+
 // Encode returns the compressed report.
 func (rep Report) Encode() []byte {
-	b := wire.AppendBool(rep.Demand.Append(nil), rep.Full)
-	b = binary.AppendVarint(binary.AppendVarint(b, rep.Budget.Bytes), int64(rep.Budget.Upkeep))
-	b = binary.AppendUvarint(binary.AppendVarint(b, rep.Used), uint64(len(rep.Holdings)))
+	b := reportDemand.Append(nil, rep.Demand.Append)
+	b = reportFull.AppendBool(b, rep.Full)
+	b = reportBudgetBytes.AppendInt(b, rep.Budget.Bytes)
+	b = reportBudgetUpkeep.AppendInt(b, int64(rep.Budget.Upkeep))
+	b = reportUsed.AppendInt(b, rep.Used)
 	for _, h := range rep.Holdings {
-		b = wire.AppendBool(wire.AppendBool(binary.AppendUvarint(b, uint64(h.ID)), h.Serving), h.OverBudget)
-		for _, v := range [...]int64{h.From, h.Bytes, h.Series, h.Groups, int64(h.Upkeep)} {
-			b = binary.AppendVarint(b, v)
-		}
+		b = reportHolding.Append(b, func(b []byte) []byte { return appendHolding(b, h) })
 	}
-	return append([]byte{Version}, s2.Encode(nil, demand.AppendCopies(b, rep.Copies))...)
+	b = reportCopies.Append(b, func(b []byte) []byte { return demand.AppendCopies(b, rep.Copies) })
+	return s2.Encode(nil, b)
+}
+
+func appendHolding(b []byte, h plan.Holding) []byte {
+	b = binary.AppendUvarint(b, uint64(h.ID))
+	b = wire.AppendBool(b, h.Serving)
+	b = wire.AppendBool(b, h.OverBudget)
+	for _, v := range [...]int64{h.From, h.Bytes, h.Series, h.Groups, int64(h.Upkeep)} {
+		b = binary.AppendVarint(b, v)
+	}
+	return b
 }
 
 // Decode reads what Report.Encode wrote.
-func Decode(b []byte) (Report, error) {
-	r := wire.NewReader(b)
-	r.Version(Version)
-	packed := r.Take(r.Len())
+func Decode(packed []byte) (rep Report, _ error) {
 	if n, err := s2.DecodedLen(packed); err != nil || n > maxDecoded {
-		r.Failf("telemetry of %d bytes", n)
-	}
-	if r.Err() != nil {
-		return Report{}, r.Err()
+		return rep, fmt.Errorf("%w: telemetry of %d bytes", wire.ErrMalformed, n)
 	}
 	b, err := s2.Decode(nil, packed)
 	if err != nil {
-		return Report{}, fmt.Errorf("telemetry: %w", err)
+		return rep, fmt.Errorf("%w: telemetry: %w", wire.ErrMalformed, err)
 	}
-	r = wire.NewReader(b)
-	rep := Report{Demand: demand.ReadDigest(r), Full: r.Bool(), Budget: Budget{Bytes: r.Varint(), Upkeep: time.Duration(r.Varint())}, Used: r.Varint()}
-	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		rep.Holdings = append(rep.Holdings, plan.Holding{
-			ID: plan.ID(r.Uvarint()), Serving: r.Bool(), OverBudget: r.Bool(),
-			From: r.Varint(), Bytes: r.Varint(), Series: r.Varint(), Groups: r.Varint(), Upkeep: time.Duration(r.Varint()),
-		})
+	r := wire.NewReader(b)
+	for f := range r.Fields() {
+		switch f {
+		case reportDemand:
+			rep.Demand = demand.ReadDigest(r)
+		case reportFull:
+			rep.Full = r.Bool()
+		case reportBudgetBytes:
+			rep.Budget.Bytes = r.Varint()
+		case reportBudgetUpkeep:
+			rep.Budget.Upkeep = time.Duration(r.Varint())
+		case reportUsed:
+			rep.Used = r.Varint()
+		case reportHolding:
+			rep.Holdings = append(rep.Holdings, readHolding(r))
+		case reportCopies:
+			rep.Copies = demand.ReadCopies(r)
+		default:
+			r.Skip(f)
+		}
 	}
-	rep.Copies = demand.ReadCopies(r)
-	return rep, r.Done()
+	return rep, r.Err()
+}
+
+func readHolding(r *wire.Reader) plan.Holding {
+	h := plan.Holding{
+		ID: plan.ID(r.Uvarint()), Serving: r.Bool(), OverBudget: r.Bool(),
+		From: r.Varint(), Bytes: r.Varint(), Series: r.Varint(), Groups: r.Varint(), Upkeep: time.Duration(r.Varint()),
+	}
+	r.SkipFields()
+	return h
 }

@@ -3,10 +3,12 @@ package telemetry
 import (
 	"testing"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/demand"
+	"harborline.example/tidemark/internal/wire/wiretest"
 )
 
 func FuzzDecode(f *testing.F) {
@@ -28,5 +30,18 @@ func FuzzDecode(f *testing.F) {
 			require.NoError(t, err)
 			require.Equal(t, rep, again)
 		}
+	})
+}
+
+func TestAReportCanGrow(t *testing.T) {
+	fieldsOf := func(rep Report) []byte {
+		b, err := s2.Decode(nil, rep.Encode())
+		require.NoError(t, err)
+		return b
+	}
+	rep := Report{Used: 5, Holdings: []plan.Holding{{ID: 1, Bytes: 3}}}
+	wiretest.RequireSkips(t, fieldsOf(rep), func(b []byte) ([]byte, error) {
+		decoded, err := Decode(s2.Encode(nil, b))
+		return fieldsOf(decoded), err
 	})
 }

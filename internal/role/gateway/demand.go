@@ -22,6 +22,7 @@ import (
 
 const (
 	demandFile, demandMagic = "demand", "TMKQ"
+	demandVersion           = 6
 	// New misses are saved every saveEvery, but at no more than a megabyte a second.
 	saveEvery, savePerByte = time.Second, time.Microsecond
 	copyTimeout            = 5 * time.Second
@@ -31,7 +32,7 @@ const (
 // so that a count of misses outlasts the end of both this gateway and the leading controller.
 func reportDemand(p *process.Process, agent *member.Agent, table *demand.Table) (stop func()) {
 	path := filepath.Join(p.Dir, demandFile)
-	saved, err := wire.ReadFile(path, demandMagic, telemetry.Version)
+	saved, err := wire.ReadFile(path, demandMagic, demandVersion)
 	if err == nil {
 		err = table.Load(saved)
 	}
@@ -51,7 +52,7 @@ func reportDemand(p *process.Process, agent *member.Agent, table *demand.Table) 
 	}})
 	failing := false
 	save := func(b []byte) {
-		err := wire.WriteFile(path, demandMagic, telemetry.Version, b)
+		err := wire.WriteFile(path, demandMagic, demandVersion, b)
 		if err != nil && !failing {
 			p.Logger.Warn("cannot save the latest misses, so after a restart some queries may get their summaries later", "err", err)
 		}

@@ -11,7 +11,7 @@ import (
 func (s *Service) registers(ctx context.Context, b []byte) ([]byte, error) {
 	var req shardapi.RegistersRequest
 	if err := req.Decode(b); err != nil {
-		return nil, fault.Invalid("request for registers: %w", err)
+		return nil, fault.Refused("request for registers: %w", err)
 	}
 	arrived := s.cfg.Peers.Now()
 	s.cfg.Peers.Ask(arrived, req.Shard)

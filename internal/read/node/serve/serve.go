@@ -28,6 +28,7 @@ import (
 	"harborline.example/tidemark/internal/contain"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/read/node/kernel"
 	"harborline.example/tidemark/internal/read/node/scan"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
@@ -157,15 +158,22 @@ func (s *Service) leafOf(key []byte) (*leaf.Leaf, error) {
 		return l, nil
 	}
 	l, err := leaf.Decode(key)
-	if err == nil && l.TooLarge() {
+	if err != nil {
+		return nil, err
+	}
+	if l.TooLarge() {
 		return nil, fault.Invalid("the regular expressions of a leaf are too large")
+	}
+	// A gateway sends only what its own release can evaluate, so another replica may know the expression.
+	if _, err := kernel.Compile(l); err != nil {
+		return nil, fault.Refused("this node's release cannot evaluate the %w", err)
 	}
 	// A shared round's leaf, like a query that never repeats, is seen once and would only push others out.
 	h := xxhash.Sum64(key)
-	if err == nil && l.Bytes() <= maxCachedLeaf && s.sighted[h%cachedLeaves].Swap(h) == h {
+	if l.Bytes() <= maxCachedLeaf && s.sighted[h%cachedLeaves].Swap(h) == h {
 		s.leaves.Add(l.Key(), l)
 	}
-	return l, err
+	return l, nil
 }
 
 // query is one request while it is being answered.

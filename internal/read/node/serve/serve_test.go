@@ -31,6 +31,7 @@ import (
 	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/wire/wiretest"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
@@ -169,6 +170,17 @@ func TestLargeReadOverTheNetworkEqualsPrometheus(t *testing.T) {
 		require.EqualValues(t, 900, resp.Answers[i].Series)
 	}
 	_, err = pool.Call(t.Context(), srv.Addr(), shardapi.ReadMethod, []byte("junk"))
+	require.Equal(t, fault.KindRefused, fault.KindOf(err))
+}
+
+func TestWhatALaterReleaseAsksIsRefused(t *testing.T) {
+	n := newNode(t, 1, Config{})
+	later := *rateBy(leaf.Sum)
+	later.Series = "later_function(_[1m])"
+	_, err := n.leafOf([]byte(leaf.New(later).Key()))
+	require.Equal(t, fault.KindRefused, fault.KindOf(err))
+
+	_, err = n.registers(t.Context(), wiretest.With(t, nil, nil, wiretest.Required))
 	require.Equal(t, fault.KindRefused, fault.KindOf(err))
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -107,7 +108,7 @@ func (t *Table) MergeEncoded(b []byte) error {
 
 func (t *Table) readHeader(d *decoder) (g leaf.Grid, texts []string, err error) {
 	if version := d.byte(); version != formatVersion && !d.failed {
-		return g, nil, fmt.Errorf("partial result has format version %d, and this program reads %d", version, formatVersion)
+		return g, nil, fault.Refused("partial result has format version %d, and this program reads %d", version, formatVersion)
 	}
 	op := leaf.Op(d.byte())
 	g = leaf.Grid{Start: d.varint(), Step: int64(d.upTo(maxTime)), N: d.upTo(leaf.MaxSteps)}

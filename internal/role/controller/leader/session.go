@@ -88,8 +88,11 @@ func (l *Leader) Controller(now time.Time, c Colleague) {
 // If it displaces the last with its id, or may have forgotten a view, Admit returns that member, for the caller to call there and ask CheckGone.
 func (l *Leader) Admit(b controlapi.Beat) (*cluster.Member, error) {
 	mb, m := b.Member, l.state.Map
-	if mb.ID == "" || mb.ID != b.ID || mb.Address == "" || (mb.Role != cluster.Node && mb.Role != cluster.Gateway) {
+	if mb.ID == "" || mb.ID != b.ID || mb.Address == "" || mb.Role == "" || mb.Role == cluster.Controller {
 		return nil, fault.Invalid("a member needs an id, an address, and the role of a node or a gateway")
+	}
+	if mb.Role != cluster.Node && mb.Role != cluster.Gateway {
+		return nil, fault.Refused("the leading controller's release has no role %.40q", mb.Role)
 	}
 	if err := l.checkCluster(b.From); err != nil && b.Joined {
 		return nil, fault.Refused("%v", err) // this controller is the stranger, and must not stop a working member
