@@ -29,13 +29,14 @@ type workloadFlags struct {
 	NativeHistograms bool          `help:"Give every pod two native histograms."`
 	Shape            string        `enum:",huge,bare,onejob" default:"" placeholder:"NAME" help:"An unusual fleet: huge has one very large source, bare no job or instance labels, and onejob a single job."`
 	RemoteWrite      string        `default:"1.0" enum:"1.0,2.0" help:"Version of remote write: 1.0 or 2.0."`
+	Pairs            string        `enum:",both,a-down,b-down" default:"" placeholder:"STATE" help:"Send everything from two replicas, a and b. With both they stay up. With a-down or b-down, that one stops when the timed part begins."`
 	Checks           int           `default:"300" help:"About how many answers to compare with Prometheus' engine."`
 }
 
 func (f workloadFlags) config(duration time.Duration) run.Config {
 	return run.Config{
 		World: world.Config{Seed: f.Seed, Scale: f.Scale, Native: f.NativeHistograms, Shape: f.Shape},
-		V2:    f.RemoteWrite == "2.0", PerMinute: f.Queries, TrafficSeed: f.QuerySeed,
+		V2:    f.RemoteWrite == "2.0", Pairs: feed.Pairs(f.Pairs), PerMinute: f.Queries, TrafficSeed: f.QuerySeed,
 		History: f.History, Warmup: f.Warmup, Duration: duration, Checks: f.Checks, Progress: os.Stderr,
 		Past: f.Past, PastEvery: f.PastEvery, PastMetric: f.PastMetric,
 	}

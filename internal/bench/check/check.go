@@ -90,7 +90,7 @@ func (c Checker) Check(ctx context.Context, r Record) (Verdict, error) {
 		settled = settled.from(r.Answered.Add(-c.Retention).UnixMilli() + reach(expr))
 	}
 	v.Edge = settled.steps > 0 && in.series > 0 && settled.end() >= in.newest-world.Interval
-	data := oracle.Data{World: c.World, Origin: c.Origin, Past: c.Past, Until: r.Acked.Of}
+	data := oracle.Data{World: c.World, Origin: c.Origin, Past: c.Past, Until: r.Acked.Of, Shift: r.Acked.ShiftOf}
 	for _, g := range c.affordable(settled, in.series, len(r.Answer.Body)) {
 		points, mismatch, err := compare(ctx, data, expr, g, got, r.Answer.ErrorBound)
 		if err != nil {
@@ -127,7 +127,7 @@ func (c Checker) inputs(expr parser.Expr, r Record) inputs {
 		in.series += len(m.Templates)
 		in.newest = max(in.newest, acked)
 		if next := source.Time(source.After(acked)); next <= r.Sent.Of(source) {
-			in.inFlight = min(in.inFlight, next)
+			in.inFlight = min(in.inFlight, next-r.Sent.Lead)
 		}
 	}
 	return in

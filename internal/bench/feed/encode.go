@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/klauspost/compress/s2"
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -67,6 +68,9 @@ type encoder struct {
 	past    world.Past
 	layouts map[*world.Service][]layout
 
+	replica *label // nil unless the sender is one of a pair
+	skew    int64
+
 	samples int
 	body    []byte
 	series  []byte
@@ -78,6 +82,8 @@ type encoder struct {
 }
 
 func (e *encoder) reset() {
+	e.replica = nil
+	e.skew = 0
 	e.samples = 0
 	e.body = e.body[:0]
 	e.table = e.table[:0]
@@ -87,12 +93,22 @@ func (e *encoder) reset() {
 	}
 }
 
+// sendAs gives the request the replica label and the timestamps of a sender.
+func (e *encoder) sendAs(s *sender) {
+	e.skew = s.skew
+	if s.replica != "" {
+		e.replica = &encodeLabels(labels.FromStrings(replicaLabel, s.replica))[0]
+	}
+}
+
 // add appends a run's samples for some of its service's templates.
 func (e *encoder) add(run world.Run, templates []*world.Template) {
 	e.scrapes = e.scrapes[:0]
 	old := 0
 	for k := e.past.Next(run, run.From); k < run.To; k = e.past.Next(run, k+1) {
-		e.scrapes = append(e.scrapes, run.Scrape(k))
+		scrape := run.Scrape(k)
+		scrape.Time += e.skew
+		e.scrapes = append(e.scrapes, scrape)
 		if k < e.past.End {
 			old++
 		}
@@ -128,15 +144,23 @@ func (e *encoder) appendLabels(b []byte, places layout, source []label) []byte {
 		if l == nil {
 			l, source = &source[0], source[1:]
 		}
-		if e.v2 {
-			e.refs = binary.AppendUvarint(binary.AppendUvarint(e.refs, e.symbol(l.Name)), e.symbol(l.Value))
-		} else {
-			b = append(b, l.encoded...)
+		b = e.appendLabel(b, l)
+		if e.replica != nil && l.Name == model.MetricNameLabel { // replicaLabel sorts next
+			b = e.appendLabel(b, e.replica)
 		}
 	}
 	if e.v2 {
 		b = protowire.AppendBytes(append(b, tagLabels), e.refs)
 	}
+	return b
+}
+
+// appendLabel adds a label to b in 1.0, and to e.refs in 2.0.
+func (e *encoder) appendLabel(b []byte, l *label) []byte {
+	if !e.v2 {
+		return append(b, l.encoded...)
+	}
+	e.refs = binary.AppendUvarint(binary.AppendUvarint(e.refs, e.symbol(l.Name)), e.symbol(l.Value))
 	return b
 }
 

@@ -36,8 +36,9 @@ type Config struct {
 	World    *world.World
 	Receiver Receiver
 	// V2 chooses remote write 2.0.
-	V2   bool
-	Part Part
+	V2    bool
+	Pairs Pairs
+	Part  Part
 	// Origin is the time of the oldest sample to write.
 	Origin int64
 	Past   world.Past
@@ -62,6 +63,8 @@ type Feed struct {
 	cfg      Config
 	senders  []*sender // of all parts
 	senderOf []int     // by source
+	queues   []*sender // the senders of this part, and their standbys
+	outage   atomic.Pointer[time.Time]
 	encoders sync.Pool
 	written  atomic.Int64
 	holding  sync.Mutex // one Hold gathers turns at a time
@@ -77,6 +80,12 @@ type sender struct {
 	turn chan struct{}
 	// released is when the last hold ended. It is guarded by turn.
 	released time.Time
+
+	replica  string  // its name, if it is one of a pair
+	standby  *sender // of replica a
+	skew     int64   // added to the world's timestamps, but not to acked and sent
+	goesDown bool
+	down     atomic.Bool // all that it will ever send has been acknowledged
 }
 
 // New deals out the sources. It sends nothing.
@@ -90,16 +99,13 @@ func New(cfg Config) *Feed {
 		if !ok || len(f.senders[n].sources) == sourcesPerSender {
 			n = len(f.senders)
 			filling[source.Lag] = n
-			s := &sender{lag: source.Lag, own: cfg.Part.Owns(n), turn: make(chan struct{}, 1)}
-			s.acked.Store(cfg.Origin - 1)
-			if s.own {
-				s.acked.Store(max(cfg.Origin-1, cfg.Loaded-s.lag))
-			}
-			s.sent.Store(s.acked.Load())
-			f.senders = append(f.senders, s)
+			f.senders = append(f.senders, f.newSender(source.Lag, cfg.Part.Owns(n)))
 		}
 		f.senders[n].sources = append(f.senders[n].sources, source)
 		f.senderOf[i] = n
+	}
+	if cfg.Pairs != NoPairs {
+		f.addStandbys()
 	}
 	layouts := map[*world.Service][]layout{w.Hosts: newLayouts(w.Hosts)}
 	for _, svc := range w.Services {
@@ -109,6 +115,17 @@ func New(cfg Config) *Feed {
 		return &encoder{v2: cfg.V2, past: cfg.Past, layouts: layouts, symbols: map[string]uint64{}}
 	}
 	return f
+}
+
+func (f *Feed) newSender(lag int64, own bool) *sender {
+	s := &sender{lag: lag, own: own, turn: make(chan struct{}, 1)}
+	s.acked.Store(f.cfg.Origin - 1)
+	if own {
+		s.acked.Store(max(f.cfg.Origin-1, f.cfg.Loaded-lag))
+		f.queues = append(f.queues, s)
+	}
+	s.sent.Store(s.acked.Load())
+	return s
 }
 
 // Written returns the number of samples acknowledged so far.

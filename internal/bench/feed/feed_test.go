@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -224,4 +226,54 @@ func TestAPartCountsOnlyOnWhatAnotherHasAnnounced(t *testing.T) {
 		require.Equal(t, behind.Acked().Of(s), ahead.Acked().Of(s))
 		require.Greater(t, ahead.Sent().Of(s), time.Now().UnixMilli()-s.Lag)
 	}
+}
+
+func TestTheOracleHasReplicaAsSamplesAndThenReplicaBs(t *testing.T) {
+	w := newWorld(t, 0.0002, true)
+	for _, v2 := range []bool{false, true} {
+		var (
+			sent   recorder
+			acked  feed.Marks
+			origin int64
+		)
+		synctest.Test(t, func(t *testing.T) {
+			origin = time.Now().UnixMilli()
+			f, stop := startLive(t, feed.Config{World: w, Receiver: &sent, V2: v2, Pairs: feed.ADown})
+			f.ScheduleOutage(time.Now().Add(5 * time.Minute))
+			time.Sleep(6 * time.Minute)
+			require.NoError(t, stop())
+			require.Zero(t, f.Overdue(time.Now().UnixMilli()))
+			acked = f.Acked()
+		})
+		server := benchtest.Start(t, benchtest.Options{})
+		for _, body := range sent.bodies {
+			require.NoError(t, server.Client.Write(t.Context(), body, v2))
+		}
+		end := origin + time.Hour.Milliseconds()
+		streams, _ := dump(t, server.DB, end)
+		want, _ := dump(t, oracle.Data{World: w, Origin: origin, Until: acked.Of, Shift: acked.ShiftOf}, end)
+		takenOver := 0
+		for series, samples := range want {
+			a := streams[strings.Replace(series, ", ", `, __replica__="a", `, 1)]
+			b := streams[strings.Replace(series, ", ", `, __replica__="b", `, 1)]
+			require.Equal(t, samples, slices.Concat(a, b[len(a):]), series)
+			if len(a) > 0 && len(b) > len(a)+10 {
+				require.NotEqual(t, a[0], b[0], "the replicas scrape at different times")
+				takenOver++
+			}
+		}
+		require.Greater(t, takenOver, len(want)/2)
+	}
+}
+
+type recorder struct {
+	mu     sync.Mutex
+	bodies [][]byte
+}
+
+func (r *recorder) Write(_ context.Context, body []byte, _ bool) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.bodies = append(r.bodies, body)
+	return nil
 }

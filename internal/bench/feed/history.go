@@ -50,8 +50,8 @@ func (f *Feed) Load(ctx context.Context, progress func(reached int64)) error {
 func (f *Feed) LoadUntil(ctx context.Context, t int64) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(historyRequests)
-	for _, s := range f.senders {
-		if !s.own || t-s.lag <= s.sent.Load() {
+	for _, s := range f.queues {
+		if t-s.lag <= s.sent.Load() {
 			continue
 		}
 		s.sent.Store(t - s.lag)
@@ -60,13 +60,13 @@ func (f *Feed) LoadUntil(ctx context.Context, t int64) error {
 			runs = source.Runs(runs, source.After(s.acked.Load()), source.After(t-s.lag))
 		}
 		for _, request := range packRuns(runs, f.cfg.Past) {
-			group.Go(func() error { return f.loadRequest(ctx, request) })
+			group.Go(func() error { return f.loadRequest(ctx, s, request) })
 		}
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	for _, s := range f.senders {
+	for _, s := range f.queues {
 		s.acked.Store(s.sent.Load())
 	}
 	return nil
@@ -100,11 +100,12 @@ func packRuns(runs []world.Run, past world.Past) [][]piece {
 	return requests
 }
 
-func (f *Feed) loadRequest(ctx context.Context, pieces []piece) error {
+func (f *Feed) loadRequest(ctx context.Context, s *sender, pieces []piece) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	body, samples := f.encode(func(e *encoder) {
+		e.sendAs(s)
 		for _, p := range pieces {
 			e.add(p.run, p.templates)
 		}

@@ -21,10 +21,8 @@ const (
 // rejects samples for good, since the store then no longer holds the world.
 func (f *Feed) Live(ctx context.Context) error {
 	group, sending := errgroup.WithContext(ctx)
-	for _, s := range f.senders {
-		if s.own {
-			group.Go(func() error { return f.runSender(sending, s) })
-		}
+	for _, s := range f.queues {
+		group.Go(func() error { return f.runSender(sending, s) })
 	}
 	err := group.Wait()
 	if ctx.Err() == nil {
@@ -36,11 +34,16 @@ func (f *Feed) Live(ctx context.Context) error {
 func (f *Feed) runSender(ctx context.Context, s *sender) error {
 	for {
 		runs, through, full := s.nextRequest(s.acked.Load())
-		due := time.UnixMilli(full + s.lag)
+		due := time.UnixMilli(full + s.lag + s.skew)
 		if !client.SleepUntil(ctx, due) {
 			return ctx.Err()
 		}
+		if f.isDown(s, due) {
+			s.down.Store(true)
+			return nil
+		}
 		body, samples := f.encode(func(e *encoder) {
+			e.sendAs(s)
 			for _, run := range runs {
 				e.add(run, run.Source.Service.Templates)
 			}
@@ -98,8 +101,11 @@ func (s *sender) nextRequest(after int64) (runs []world.Run, through, full int64
 // Overdue returns how many live requests were due before t and have not been acknowledged.
 func (f *Feed) Overdue(t int64) int {
 	n := 0
-	for _, s := range f.senders {
-		for _, through, full := s.nextRequest(s.acked.Load()); s.own && full+s.lag < t; _, through, full = s.nextRequest(through) {
+	for _, s := range f.queues {
+		if s.down.Load() {
+			continue
+		}
+		for _, through, full := s.nextRequest(s.acked.Load()); full+s.lag+s.skew < t; _, through, full = s.nextRequest(through) {
 			n++
 		}
 	}

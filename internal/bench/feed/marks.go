@@ -16,32 +16,44 @@ const clockError = 30 * time.Second
 type Marks struct {
 	senderOf []int
 	times    []int64
+	shifts   []world.Shift
+	// Lead is how much earlier than the world's a sample's timestamp can be.
+	Lead int64
 }
 
 // Of returns the mark of a source.
 func (m Marks) Of(s *world.Source) int64 { return m.times[m.senderOf[s.ID]] }
 
+// ShiftOf says which of a source's marked samples are its standby's.
+func (m Marks) ShiftOf(s *world.Source) world.Shift { return m.shifts[m.senderOf[s.ID]] }
+
 // Acked marks the samples that have been acknowledged. Take it before sending a query: the answer must count them. Of
 // other parts it knows what Confer has learnt.
 func (f *Feed) Acked() Marks {
-	return f.marks(func(s *sender) int64 { return s.acked.Load() })
+	return f.marks((*sender).shown)
 }
 
 // Sent marks the samples that have left. Take it after reading an answer: that cannot have counted any others.
 func (f *Feed) Sent() Marks {
 	due := time.Now().Add(clockError).UnixMilli()
-	return f.marks(func(s *sender) int64 {
+	return f.marks(func(s *sender) (int64, world.Shift) {
+		sent := s.sent.Load()
 		if !s.own {
-			return due - s.lag
+			sent = due - s.lag
+		} else if s.standby != nil {
+			sent = max(sent, s.standby.sent.Load())
 		}
-		return s.sent.Load()
+		return sent, world.Shift{}
 	})
 }
 
-func (f *Feed) marks(of func(*sender) int64) Marks {
-	m := Marks{f.senderOf, make([]int64, len(f.senders))}
+func (f *Feed) marks(of func(*sender) (int64, world.Shift)) Marks {
+	m := Marks{senderOf: f.senderOf, times: make([]int64, len(f.senders)), shifts: make([]world.Shift, len(f.senders))}
+	if f.cfg.Pairs != NoPairs {
+		m.Lead = maxSkew
+	}
 	for i, s := range f.senders {
-		m.times[i] = of(s)
+		m.times[i], m.shifts[i] = of(s)
 	}
 	return m
 }
@@ -49,10 +61,8 @@ func (f *Feed) marks(of func(*sender) int64) Marks {
 // Loaded returns a time by which everything that was due from this part has been acknowledged.
 func (f *Feed) Loaded() int64 {
 	loaded := int64(math.MaxInt64)
-	for _, s := range f.senders {
-		if s.own {
-			loaded = min(loaded, s.acked.Load()+s.lag)
-		}
+	for _, s := range f.queues {
+		loaded = min(loaded, s.acked.Load()+s.lag)
 	}
 	return min(loaded, time.Now().UnixMilli())
 }
@@ -85,10 +95,10 @@ func (f *Feed) Hold(ctx context.Context, sources []*world.Source, during func())
 	for s := range f.sendersOf(sources) {
 		stopped.Add(1)
 		released.Go(func() {
-			taken := s.take(ctx)
+			held := s.hold(ctx)
 			stopped.Done()
-			if taken {
-				<-done
+			<-done
+			for _, s := range held {
 				s.released = time.Now()
 				<-s.turn
 			}

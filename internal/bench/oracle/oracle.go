@@ -29,6 +29,8 @@ type Data struct {
 	Past   world.Past
 	// Until gives the time of a source's newest sample.
 	Until func(*world.Source) int64
+	// Shift, if set, moves a source's timestamps. Origin and Until apply before it.
+	Shift func(*world.Source) world.Shift
 }
 
 // Parse parses a query.
@@ -81,6 +83,10 @@ func (q querier) Select(_ context.Context, sorted bool, hints *storage.SelectHin
 	if hints != nil {
 		mint, maxt = hints.Start, hints.End
 	}
+	if q.data.Shift != nil { // the engine ignores the samples that this adds
+		mint -= world.Interval
+		maxt += world.Interval
+	}
 	set := &seriesSet{}
 	for _, m := range q.data.World.Select(matchers, max(mint, q.data.Origin), maxt) {
 		source := m.Run.Source
@@ -88,13 +94,17 @@ func (q querier) Select(_ context.Context, sorted bool, hints *storage.SelectHin
 		if m.Run.From >= m.Run.To {
 			continue
 		}
+		var shift world.Shift
+		if q.data.Shift != nil {
+			shift = q.data.Shift(source)
+		}
 		for _, t := range m.Templates {
 			run, past := m.Run, q.data.Past
 			if run.From < past.End && !past.Has(t) {
 				run.From = past.End
 			}
 			if past.Next(run, run.From) < run.To {
-				set.rest = append(set.rest, &series{world.SeriesLabels(m.Labels, t), run, t, past})
+				set.rest = append(set.rest, &series{world.SeriesLabels(m.Labels, t), run, t, past, shift})
 			}
 		}
 	}

@@ -13,6 +13,7 @@ type series struct {
 	run      world.Run
 	template *world.Template
 	past     world.Past
+	shift    world.Shift
 }
 
 func (s *series) Labels() labels.Labels { return s.labels }
@@ -33,7 +34,12 @@ func (it *iterator) Next() chunkenc.ValueType { return it.moveTo(it.index + 1) }
 type millis = int64
 
 func (it *iterator) Seek(t millis) chunkenc.ValueType {
-	return it.moveTo(max(it.index, it.run.From, it.run.Source.After(t-1)))
+	source := it.run.Source
+	index := source.After(t - 1 - max(it.shift.By, 0))
+	for it.shift.Apply(source.Time(index)) < t {
+		index++
+	}
+	return it.moveTo(max(it.index, it.run.From, index))
 }
 
 func (it *iterator) moveTo(index int64) chunkenc.ValueType {
@@ -42,6 +48,7 @@ func (it *iterator) moveTo(index int64) chunkenc.ValueType {
 		return chunkenc.ValNone
 	}
 	it.scrape = it.run.Scrape(it.index)
+	it.scrape.Time = it.shift.Apply(it.scrape.Time)
 	if it.template.Family.Kind == world.Native {
 		return chunkenc.ValHistogram
 	}

@@ -46,7 +46,8 @@ type Setup struct {
 	To     int64 `json:"to"`
 	Of     int   `json:"of_parts"`
 
-	Past world.Past `json:"past,omitzero"`
+	Past  world.Past `json:"past,omitzero"`
+	Pairs string     `json:"pairs,omitempty"` // a feed.Pairs
 }
 
 // Seconds returns the length of the timed part.

@@ -18,6 +18,9 @@ const slowestPrinted = 10
 func (r *Report) Print(out io.Writer) {
 	s := r.Setup
 	fmt.Fprintf(out, "\nScale %g, seed %d: %d series, %.0f s timed, %d of %d parts\n", s.Scale, s.Seed, s.Series, s.Seconds(), len(r.Parts), s.Of)
+	if s.Pairs != "" {
+		fmt.Fprintf(out, "Pairs: %s\n", s.Pairs)
+	}
 	fmt.Fprintf(out, "History: %d samples in %.1f s\n", r.Writes.History, r.Writes.HistorySeconds)
 	if s.Seconds() == 0 {
 		return

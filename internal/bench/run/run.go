@@ -32,6 +32,8 @@ type Config struct {
 	Target client.Config
 	// V2 chooses remote write 2.0.
 	V2 bool
+	// Pairs gives every sender two replicas. One that goes down does so when the timed part begins.
+	Pairs feed.Pairs
 	// PerMinute is the rate of queries. 0 means the world's share of full load.
 	PerMinute float64
 	// TrafficSeed is added to the world's seed for the queries.
@@ -77,6 +79,12 @@ func (cfg *Config) validate() error {
 		return errors.New("a ramp needs a run of one part, a positive timed length and a settling time that is not negative")
 	case cfg.Part.Of > 1 && cfg.Start.IsZero():
 		return errors.New("the parts of a run need a shared start time")
+	case cfg.Pairs.HasOutage() && cfg.Part.Of > 1:
+		return errors.New("a replica can go down only in a run of one part")
+	case cfg.Resume != nil && feed.Pairs(cfg.Resume.Setup.Pairs).HasOutage():
+		return errors.New("a run in which a replica went down cannot be resumed")
+	case cfg.Resume != nil && (cfg.Resume.Setup.Pairs == "") != (cfg.Pairs == feed.NoPairs):
+		return errors.New("only one of this run and the one to resume has pairs")
 	case cfg.Resume != nil && cfg.Resume.Setup.Config != cfg.World:
 		return fmt.Errorf("the run to resume had other data: %+v", cfg.Resume.Setup.Config)
 	case cfg.Resume != nil && len(cfg.Resume.Parts) != cfg.Resume.Setup.Of && !cfg.resumesOwnPart():
@@ -151,7 +159,7 @@ func newSession(cfg Config) (*Session, error) {
 	}
 	s := &Session{World: w, Client: c, cfg: cfg}
 	setup := report.Setup{
-		Config: w.Config, Series: w.Series, PerMinute: cfg.PerMinute,
+		Config: w.Config, Series: w.Series, PerMinute: cfg.PerMinute, Pairs: string(cfg.Pairs),
 		Origin: start.Add(-cfg.History - cfg.Past).UnixMilli(), Of: max(1, cfg.Part.Of),
 	}
 	if cfg.Past > 0 {
@@ -169,7 +177,8 @@ func newSession(cfg Config) (*Session, error) {
 	}
 	s.Checker = check.Checker{World: w, Origin: setup.Origin, Past: setup.Past, Retention: cfg.Retention}
 	s.Feed = feed.New(feed.Config{
-		World: w, Receiver: c, V2: cfg.V2, Part: cfg.Part, Origin: setup.Origin, Past: setup.Past, Loaded: earlier.Loaded, OnAck: s.recordAck,
+		World: w, Receiver: c, V2: cfg.V2, Pairs: cfg.Pairs, Part: cfg.Part,
+		Origin: setup.Origin, Past: setup.Past, Loaded: earlier.Loaded, OnAck: s.recordAck,
 	})
 	return s, nil
 }
@@ -211,6 +220,7 @@ func (s *Session) measure(ctx context.Context) error {
 	}
 	from := start.Add(s.cfg.Warmup)
 	s.setTimed(from, from.Add(s.cfg.Duration))
+	s.Feed.ScheduleOutage(from)
 	s.logf("queries start at %s; warm-up %v, then %v timed", start.Format(time.TimeOnly), s.cfg.Warmup, s.cfg.Duration)
 
 	timed, stop := context.WithDeadline(ctx, from.Add(s.cfg.Duration))

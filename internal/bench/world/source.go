@@ -98,6 +98,17 @@ func (s *Source) After(t int64) int64 {
 	return k
 }
 
+// Shift moves the timestamps of the scrapes after some time, by less than an Interval. The zero value moves none.
+type Shift struct{ After, By int64 }
+
+// Apply returns the timestamp of a scrape that happens at t.
+func (s Shift) Apply(t int64) int64 {
+	if t > s.After {
+		return t + s.By
+	}
+	return t
+}
+
 // Generation returns the generation that scrape k reads.
 func (s *Source) Generation(k int64) int64 { return (k + s.lifePhase) / s.life }
 
