@@ -28,55 +28,45 @@ func sender(c *rig.Cluster, gateway int, query string) rig.Client {
 	return s
 }
 
-func TestOneReplicaOfAPairWritesASeriesAtATime(t *testing.T) {
+func TestEveryReplicaIsStoredAndOneIsShown(t *testing.T) {
 	rig.Parallel(t)
 	c, start := rig.Start(t, rig.Options{Gateways: 2}), rig.Now(minute)-hour
-	// scrape sends one sample, and reports whether it was stored for good. Only then does it enter the record by itself.
-	sample := func(metric string, at int64) promql.Series {
-		return promql.Series{Metric: rig.Labels(metric), Floats: []promql.FPoint{{T: start + at*second, F: float64(at)}}}
+	// scrape sends a sample every 15 s. Each value is its own time in seconds.
+	scrape := func(s rig.Client, metric string, from, to int64) (values []float64) {
+		for at := from; at <= to; at += 15 {
+			sample := promql.Series{Metric: rig.Labels(metric), Floats: []promql.FPoint{{T: start + at*second, F: float64(at)}}}
+			var r rig.Reply
+			rig.Until(t, "a write is answered", func() bool { r = s.TryWrite(sample); return r.Code/100 == 2 })
+			require.Equal(t, http.StatusNoContent, r.Code)
+			values = append(values, float64(at))
+		}
+		return values
 	}
-	scrape := func(s rig.Client, metric string, at int64) bool {
-		var r rig.Reply
-		rig.Until(t, "a write is answered", func() bool { r = s.TryWrite(sample(metric, at)); return r.Code/100 == 2 })
-		return r.Code == http.StatusNoContent
-	}
-	tentative := func(s rig.Client, metric string, at int64, why ...any) {
-		require.False(t, scrape(s, metric, at), why...)
-		c.Acked.Add(sample(metric, at))
+	read := func(from rig.Client, selector string) []float64 {
+		return from.Ask(rig.Query{Expr: selector + "[11m]", End: start + 10*minute}).Values()
 	}
 	a, b := sender(c, 0, "pair=main&replica=a"), sender(c, 1, "pair=main&replica=b")
-	for at := int64(0); at <= 60; at += 15 {
-		tentative(a, "m", at)
-		require.False(t, scrape(b, "m", at+7))
-		tentative(b, "n", at+7, "only the standby reaches this target")
-		tentative(sender(c, 0, "pair=main&replica=c"), "o", at, "another site has copied the pair's name")
-	}
-	require.True(t, scrape(a, "m", 75))
-	require.False(t, scrape(b, "m", 82))
+	ofB, ofA := scrape(b, "m", 7, 82), scrape(a, "m", 0, 75)
+	require.Equal(t, ofA, read(c.Client, "m"))
+	require.Equal(t, scrape(b, "n", 7, 82), read(c.Client, "n"), "only the standby reaches this target")
 
-	// The choice is in the shard's log, so it outlasts the gateways, a node, and a sender that changes its gateway.
 	c.Restart(c.Gateways...)
 	c.Nodes[0].Kill()
 	a, b = sender(c, 1, "pair=main&replica=a"), sender(c, 0, "pair=main&replica=b")
-	require.False(t, scrape(b, "m", 37), "a has that time")
-	require.True(t, scrape(a, "m", 45), "a resend")
+	scrape(b, "m", 37, 37)
+	scrape(a, "m", 45, 45)
+	require.Equal(t, ofA, read(c.Client, "m"), "resends")
 
-	// a last sent at 75 s. b stands in, and has the series for good after four scrapes.
-	for at := int64(97); at < 135; at += 15 {
-		tentative(b, "m", at)
-	}
-	require.Equal(t, 9, checkSamples(c.Client, "m", start, start+10*minute, second))
-	require.True(t, scrape(b, "m", 142))
-	for at := int64(90); at <= 135; at += 15 {
-		require.False(t, scrape(a, "m", at), "a is back, with its backlog")
-	}
-	for at := int64(150); at <= 225; at += 15 {
-		require.False(t, scrape(a, "m", at))
-		require.True(t, scrape(b, "m", at+7))
-	}
-	require.Equal(t, 16, checkSamples(c.Client, "m", start, start+10*minute, second))
-	require.Equal(t, 5, checkSamples(c.Client, "n", start, start+5*minute, second))
-	require.Equal(t, 5, checkSamples(c.Client, "o", start, start+5*minute, second))
+	standIns := scrape(b, "m", 97, 142)
+	require.Equal(t, slices.Concat(ofA, standIns), read(c.Client, "m"))
+	ofA = append(ofA, scrape(a, "m", 90, 135)...)
+	require.Equal(t, ofA, read(c.Client, "m"), "a is back, with its backlog")
+
+	everyReplica := sender(c, 0, "dedup=false")
+	require.Equal(t, ofA, read(everyReplica, `m{__replica__="main/a"}`))
+	require.Equal(t, slices.Concat(ofB, standIns), read(everyReplica, `m{__replica__="main/b"}`))
+	require.Contains(t, everyReplica.Get("/api/v1/label/__replica__/values").Body, `["main/a","main/b"]`)
+	require.NotContains(t, c.Get("/api/v1/labels").Body, "replica")
 
 	for _, gateway := range c.Gateways {
 		require.NotContains(t, c.At(gateway.HTTP).Get("/metrics").Body, `tidemark_write_rejected_samples_total{`, "standing by is no rejection")
@@ -90,7 +80,7 @@ const raceScrapes, raceQueues = 60, 3
 
 // Two replicas send every scrape, each from several queues and through both gateways, while a node dies. Nothing holds
 // them together.
-func TestRacingReplicasStoreEachScrapeOnce(t *testing.T) {
+func TestRacingReplicasShowEachScrapeOnce(t *testing.T) {
 	t.Parallel()
 	t.Run("from opposite ends", func(t *testing.T) {
 		race(t, func(replica, n int64) int64 { return []int64{n, raceScrapes - 1 - n}[replica] })
@@ -106,6 +96,7 @@ func race(t *testing.T, next func(replica, n int64) int64) {
 	for i := range 2 * raceQueues {
 		replica, queue := int64(i%2), i/2
 		s := sender(c, (i%2+queue)%2, fmt.Sprintf("pair=p&replica=%d", replica))
+		s.Acked = &rig.Record{}
 		senders.Go(func() {
 			for n := range int64(raceScrapes) {
 				at := start + next(replica, n)*10*second + replica
@@ -116,7 +107,7 @@ func race(t *testing.T, next func(replica, n int64) int64) {
 				for s.TryWrite(sample).Code == http.StatusServiceUnavailable && t.Context().Err() == nil {
 					continue
 				}
-				if replica == 0 { // the first to scrape, whose samples may have been tentative when they were answered
+				if replica == 0 { // the preferred one
 					c.Acked.Add(sample)
 				}
 			}

@@ -71,12 +71,13 @@ func checkRecords(c rig.Client) {
 			load(c, 0, "import", thanosBlock(t, t.TempDir(), labels, rig.Series(stamped(metric, at, ""), at-20*minute, at, 30*second, one)))
 		}
 		for metric, want := range map[string]float64{"deleted": 1, "named": 81, "unnamed": 81, "loaded": 21} {
-			require.Equal(t, []float64{want}, c.Ask(rig.Query{Expr: "count_over_time(" + stamped(metric, at, "") + "[1h])", End: at}).Values(), metric)
+			stored := rig.Query{Expr: "sum(count_over_time(" + stamped(metric, at, "") + "[1h]))", End: at, EveryReplica: true}
+			require.Equal(t, []float64{want}, c.Ask(stored).Values(), metric)
 		}
 	}
 }
 
-// checkStates looks for what only a cluster has: the pair's second 0 can still give way, and a load cannot bring back its first.
+// checkStates looks for what only a cluster has: the pair's second 0 can still give way.
 func checkStates(c rig.Client) {
 	t := c.T.(*testing.T)
 	for _, at := range []int64{fixtureTail, fixtureEnd} {
@@ -85,8 +86,5 @@ func checkStates(c rig.Client) {
 		r := c.TryWrite(rig.Series(stamped("up", at, `,__replica__="b"`), start+348*second, start+468*second, 15*second, one))
 		require.Equal(t, 2, r.Code/100, r.Body)
 		require.Equal(t, []float64{1}, leastUp(c, at), "after the backlog, at %d", at)
-		gaveWay := rig.Series(stamped("up", at, ""), start+300*second, start+300*second, 1, func(int) float64 { return 0 })
-		load(c, 0, "import", writeBlock(t, t.TempDir(), []promql.Series{gaveWay}, nil))
-		require.Equal(t, []float64{1}, leastUp(c, at), "after the load, at %d", at)
 	}
 }

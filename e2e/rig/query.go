@@ -37,6 +37,7 @@ type Query struct {
 	Expr             string
 	Start, End, Step int64
 	Exact            bool
+	EveryReplica     bool // dedup=false
 }
 
 // Exactly returns q with exact=true.
@@ -49,6 +50,9 @@ func (q Query) Exactly() Query {
 func (q Query) Form() url.Values {
 	seconds := func(ms int64) []string { return []string{strconv.FormatFloat(float64(ms)/1000, 'f', 3, 64)} }
 	form := url.Values{"query": {q.Expr}, "exact": {strconv.FormatBool(q.Exact)}}
+	if q.EveryReplica {
+		form.Set("dedup", "false")
+	}
 	if q.Step != 0 {
 		form["start"], form["end"], form["step"] = seconds(q.Start), seconds(q.End), seconds(q.Step)
 	} else if q.End != 0 {

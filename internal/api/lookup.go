@@ -16,6 +16,7 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/read/gateway/engine"
+	"harborline.example/tidemark/internal/write/batch"
 )
 
 // maxSelectors bounds the match[] parameters of one look-up.
@@ -45,6 +46,14 @@ func (s *Server) lookup(p *params) (l engine.Lookup, matchErr error) {
 			return l, errors.New("match[] must contain at least one non-empty matcher")
 		}
 		l.Matchers = append(l.Matchers, ms)
+	}
+	if p.everyReplica() {
+		if len(l.Matchers) == 0 {
+			l.Matchers = append(l.Matchers, nil)
+		}
+		for i := range l.Matchers {
+			l.Matchers[i] = append(l.Matchers[i], batch.EveryReplica())
+		}
 	}
 	return l, nil
 }

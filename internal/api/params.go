@@ -111,6 +111,9 @@ func (p *params) flag(name string) bool {
 	return on
 }
 
+// everyReplica reports whether the request has dedup=false.
+func (p *params) everyReplica() bool { return p.get("dedup") != "" && !p.flag("dedup") }
+
 func (p *params) time(name string) int64 {
 	t, err := parseTime(p.get(name))
 	p.check(name, err)

@@ -52,21 +52,12 @@ func (s *Server) remoteWrite(w http.ResponseWriter, r *http.Request) int {
 		w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(written.Histograms))
 		w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", "0")
 	}
-	if from.History {
-		w.Header().Set("Tidemark-Samples-Covered", strconv.Itoa(written.Standby))
-		w.Header().Set("Tidemark-Samples-Guessed", strconv.Itoa(written.Guessed))
-		w.Header().Set("Tidemark-Samples-May-Repeat", strconv.Itoa(written.MayRepeat))
-	}
 	if err != nil {
 		f := s.writeFailure(r, err, http.StatusBadRequest) // vmagent would send the request again for ever after a 413
 		return f.send(w, plainText, []byte(f.message+"\n"))
 	}
-	status := http.StatusNoContent
-	if written.Standby > 0 {
-		status = http.StatusAccepted
-	}
-	w.WriteHeader(status)
-	return status
+	w.WriteHeader(http.StatusNoContent)
+	return http.StatusNoContent
 }
 
 func (s *Server) otlpWrite(w http.ResponseWriter, r *http.Request) int {

@@ -56,6 +56,7 @@ type queryCmd struct {
 	remote
 	queryArgs
 	Exact bool `help:"Bypass summaries, sketches and caches."`
+	Dedup bool `default:"true" help:"Show one sample of each scrape of a Prometheus pair. With --dedup=false, show each replica under __replica__."`
 }
 
 func (cmd queryCmd) Run(c console) error {
@@ -65,6 +66,7 @@ func (cmd queryCmd) Run(c console) error {
 		path += "_range"
 	}
 	form.Set("exact", strconv.FormatBool(cmd.Exact))
+	form.Set("dedup", strconv.FormatBool(cmd.Dedup))
 	var reply struct {
 		Data            queryData
 		Warnings, Infos []string

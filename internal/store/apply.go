@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -57,6 +58,9 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 	sh.news.add(sh.history.Last.Index, pos.Index, b.News)
 	sh.history.Add(pos)
 	sh.arrivals.now = time.Now().UnixMilli()
+	if !b.Legacy && sh.legacyPairs {
+		sh.endLegacyPairs()
+	}
 	switch {
 	case res.Fenced:
 	case b.Registers != nil:
@@ -78,10 +82,11 @@ func (sh *Shard) write(x *scratch, res *batch.Result) {
 		sh.define(b, res)
 	}
 	sh.live.writes.Begin(sh.history.Last.Index)
-	if len(b.Runs) > 0 {
+	if slices.ContainsFunc(b.Runs, func(run batch.Run) bool { return b.Legacy || run.Exclusive() }) {
 		sh.writeRuns(x, res)
 	} else {
 		sh.writePlain(x, res)
+		sh.noteLoads(b, res)
 	}
 	capacity := b.Stamp.MetadataCapacity
 	if !b.Stamped {
@@ -90,6 +95,12 @@ func (sh *Shard) write(x *scratch, res *batch.Result) {
 	for _, m := range b.Metadata {
 		sh.describe(m.Name, m.Metadata, capacity, b.Released)
 	}
+	sh.endWrites()
+}
+
+// endWrites finishes an entry that may have stored samples.
+func (sh *Shard) endWrites() {
+	sh.rechoose()
 	for _, slot := range sh.returned {
 		sh.live.at(slot).returned = false
 	}
@@ -162,7 +173,13 @@ func (sh *Shard) put(ref batch.Ref, t int64, v float64, h *histogram.FloatHistog
 	if t <= s.newest {
 		return sh.putLate(ref.Slot(), t, v, h, stored)
 	}
-	sh.noteAppend(s, ref.Slot(), t)
+	s.advance(t)
+	sh.arrivals.note(ref.Slot(), t, s.gap)
+	if s.is(replicated | aStream) {
+		sh.noteStreamSample(ref.Slot(), t, v, h, true)
+	} else {
+		sh.tellAppend(s, ref.Slot(), t)
+	}
 	if h == nil {
 		sh.unflushed += int64(sh.arena.Append(&s.buffer, uint64(s.key.Scrape()), t, v))
 	} else {
@@ -171,19 +188,22 @@ func (sh *Shard) put(ref batch.Ref, t int64, v float64, h *histogram.FloatHistog
 	return 0
 }
 
-// noteAppend tells readers that a series has a new newest sample.
-func (sh *Shard) noteAppend(s *series, slot uint32, t int64) {
+// advance gives a series a new newest time.
+func (s *series) advance(t int64) {
 	if s.newest == noSamples {
 		s.oldest = t
 	}
 	s.gap = gapBetween(s.newest, t)
 	s.newest = t
+}
+
+// tellAppend tells readers that a series has a new newest sample.
+func (sh *Shard) tellAppend(s *series, slot uint32, t int64) {
 	if s.returned {
 		sh.noteRewrite(slot, t)
 	}
-	sh.arrivals.note(slot, t, s.gap)
-	if s.watched {
-		s.watched = false
+	if s.is(isWatched) {
+		s.traits &^= isWatched
 		sh.woken.Add(1)
 	}
 	sh.live.writes.Note(s.metric, slot, t)

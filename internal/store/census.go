@@ -53,22 +53,16 @@ func silenceOf(gap int32) time.Duration {
 	return min(max(missedSamples*time.Duration(gap)*time.Millisecond, minSilence), maxSilence)
 }
 
-// EachLive visits the live series. It lets writes in every so often, so it may miss those that are born meanwhile.
+// EachLive visits the live series, and their streams beyond freeStreams.
+// It lets writes in every so often, so it may miss those that are born meanwhile.
 func (sh *Shard) EachLive(visit func(Vitals)) {
 	const run = 1024
 	list := make([]Vitals, 0, run)
 	for slot, more := 0, true; more; {
 		sh.mu.RLock()
 		for list = list[:0]; slot < len(sh.live.places) && len(list) < run; slot++ {
-			if s := sh.live.inSlot(uint32(slot)); s != nil {
-				marked, gap := sh.ending(uint32(slot))
-				heard := sh.arrivals.of(uint32(slot))
-				at, loaded := sh.loaded[uint32(slot)]
-				loaded = loaded && at == s.newest
-				if loaded {
-					heard = 0
-				}
-				list = append(list, Vitals{sh.live.labels(uint32(slot)), s.oldest, s.newest, gap, marked, heard, sh.arrivals.since, loaded})
+			if sh.live.inSlot(uint32(slot)) != nil && sh.counts(uint32(slot)) {
+				list = append(list, sh.vitals(uint32(slot)))
 			}
 		}
 		more = slot < len(sh.live.places)
@@ -77,6 +71,28 @@ func (sh *Shard) EachLive(visit func(Vitals)) {
 			visit(v)
 		}
 	}
+}
+
+// counts reports whether a live slot counts against the series limit.
+func (sh *Shard) counts(slot uint32) bool {
+	if !sh.live.at(slot).is(aStream) {
+		return true
+	}
+	c := sh.replicas.choices[slot]
+	return c.liveStreamsBefore(c.rank(slot)) >= freeStreams
+}
+
+func (sh *Shard) vitals(slot uint32) Vitals {
+	s := sh.live.at(slot)
+	v := Vitals{Labels: sh.live.labels(slot), Oldest: s.oldest, Newest: s.newest, Opened: sh.arrivals.since}
+	latest := sh.latestStream(slot)
+	v.Stale, v.Gap = sh.ending(latest)
+	at, loaded := sh.loaded[latest]
+	v.Loaded = loaded && at == s.newest
+	if !v.Loaded {
+		v.Heard = sh.arrivals.of(latest)
+	}
+	return v
 }
 
 // EachRetired visits the series that have retired although they have a sample after since, each once.
@@ -103,11 +119,25 @@ func (sh *Shard) EachRetired(since int64, visit func(Vitals)) error {
 	return sh.wrap(err)
 }
 
-// IsLive reports whether a series is live.
+// IsLive reports whether a series or a stream is live.
 func (sh *Shard) IsLive(lset labels.Labels) bool {
-	key := segment.KeyOf(lset)
+	key := keyOf(lset)
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	_, ok := sh.live.find(key)
 	return ok
+}
+
+// NeedsRoom reports whether defining a series would add to Usage.Weight. One that is live would not, nor would one of its freeStreams.
+func (sh *Shard) NeedsRoom(lset labels.Labels) bool {
+	series, name := splitStream(lset)
+	key := segment.KeyOf(series)
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	slot, live := sh.live.find(key)
+	if !live || name == "" || !sh.live.at(slot).is(replicated) {
+		return !live
+	}
+	_, live = sh.live.find(streamKey(key, replicaOf(name)))
+	return !live && sh.replicas.choices[slot].liveStreams() >= freeStreams
 }

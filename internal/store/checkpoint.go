@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"maps"
 	"math"
 	"slices"
 
@@ -81,7 +82,8 @@ func (s *Store) compress(st *snapshot) []byte {
 
 func (sh *Shard) capture() (*capture, error) {
 	// Getting the memory takes longer than filling it, so that comes before the lock.
-	n := int(sh.Usage().Series)
+	usage := sh.Usage()
+	n := int(usage.Series + usage.Streams)
 	n += n / 16
 	frozen, saved, list := head.NewFrozen(n), make([]savedSeries, n), make([]written, n)
 	clear(saved)
@@ -93,7 +95,9 @@ func (sh *Shard) capture() (*capture, error) {
 		return nil, sh.err
 	}
 	c := &capture{frozen: frozen, written: list[:0], extras: sh.extras, unflushed: sh.unflushed}
-	sh.eachRetiree(nil, func(r *retiree) { c.retirees = append(c.retirees, r) })
+	for _, peers := range sh.limbo {
+		c.retirees = slices.AppendSeq(c.retirees, maps.Values(peers))
+	}
 	sh.arena.Freeze(frozen)
 	sh.generation++
 	take := func(s *series) {
@@ -127,7 +131,13 @@ func (c *capture) empty() bool { return c.unflushed == 0 && len(c.retirees) == 0
 func (c *capture) pack() (*segment.Segment, error) {
 	var retired []segment.Entry
 	for _, r := range c.retirees {
-		retired = append(retired, r.entry())
+		e := r.entry()
+		if r.choice != nil {
+			e.Note = string(appendNote(nil, r.retiredAt, r.choice.turns))
+		}
+		if !r.is(aStream) {
+			retired = append(retired, e)
+		}
 	}
 	slices.SortFunc(c.written, func(a, b written) int { return a.key.Compare(b.key) })
 

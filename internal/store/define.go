@@ -2,6 +2,8 @@ package store
 
 import (
 	"math"
+	"slices"
+	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -27,43 +29,87 @@ func generation(epoch uint32, rounds uint64, salt uint32) uint32 {
 
 // define appends the refs of an entry's series, and makes live those that are not.
 func (sh *Shard) define(b *batch.Batch, res *batch.Result) {
-	keys := make([]segment.Key, len(b.Defines))
+	// The series of the entry's streams follow its defines.
+	lsets := slices.Clip(b.Defines)
+	keys := make([]segment.Key, len(lsets))
 	for i, lset := range b.Defines {
-		keys[i] = segment.KeyOf(lset)
+		series, name := splitStream(lset)
+		keys[i] = segment.KeyOf(series)
+		if name != "" {
+			lsets = append(lsets, series)
+			keys = append(keys, keys[i])
+			keys[i] = streamKey(keys[i], replicaOf(name))
+		}
 	}
 	res.Unlisted = b.Stamped && sh.listing == batch.Unlisted
-	earlier := sh.recall(keys, b.Defines)
+	earlier := sh.recall(keys, lsets)
+	admit := func(i int, seriesSlot uint32) batch.Ref {
+		return sh.admit(keys[i], lsets[i], earlier[keys[i]], seriesSlot, b.Stamp.Salt)
+	}
+	nextSeries := len(b.Defines)
 	for i, lset := range b.Defines {
-		slot, live := sh.live.find(keys[i])
-		r := retiree{series: series{key: keys[i], newest: noSamples, oldest: math.MaxInt64}}
-		if known := earlier[keys[i]]; known != nil {
-			r = *known
-		}
-		// Replicas differ in what they still have of a series that is below the floor, and no read sees it.
-		retained := r.newest != noSamples && r.newest >= sh.floor
-		if (live && !labels.Equal(sh.live.labels(slot), lset)) || (!live && retained && !labels.Equal(r.lset, lset)) {
-			res.Refs = append(res.Refs, collided)
+		if len(lsets) == len(b.Defines) || lset.Get(batch.StreamLabel) == "" {
+			res.Refs = append(res.Refs, admit(i, noSlot))
 			continue
 		}
-		if !live {
-			r.lset = lset
-			slot = sh.enliven(&r, b.Stamp.Salt)
+		ref := admit(nextSeries, noSlot)
+		nextSeries++
+		if ref != collided {
+			ref = admit(i, ref.Slot())
 		}
-		s := sh.live.at(slot)
-		s.idle, res.Refs = 0, append(res.Refs, batch.MakeRef(slot, s.gen))
+		res.Refs = append(res.Refs, ref)
 	}
 }
 
-func (sh *Shard) enliven(r *retiree, salt uint32) (slot uint32) {
+// admit makes a series live unless it is, and returns its ref. known is what recall has found, or nil. seriesSlot is noSlot
+// except for a stream.
+func (sh *Shard) admit(key segment.Key, lset labels.Labels, known *retiree, seriesSlot, salt uint32) batch.Ref {
+	slot, live := sh.live.find(key)
+	if live && !labels.Equal(sh.live.labels(slot), lset) {
+		return collided
+	}
+	if !live {
+		r := retiree{series: series{key: key, newest: noSamples, oldest: math.MaxInt64}}
+		if known != nil {
+			r = *known
+		}
+		// Copies differ in what they still have of a series that is below the floor, and no read sees it.
+		retained := r.newest != noSamples && r.newest >= sh.floor
+		if retained && !labels.Equal(r.lset, lset) {
+			return collided
+		}
+		r.lset = lset
+		slot = sh.enliven(&r, seriesSlot, salt)
+	}
+	s := sh.live.at(slot)
+	s.idle = 0
+	return batch.MakeRef(slot, s.gen)
+}
+
+func (sh *Shard) enliven(r *retiree, seriesSlot, salt uint32) (slot uint32) {
 	delete(sh.limbo[r.key.Metric()], r.key)
+	r.gen = generation(sh.history.Last.Epoch, sh.sweeps+sh.culls, salt)
+	if seriesSlot != noSlot {
+		r.traits = aStream
+		r.birth = sh.births
+		slot = sh.live.add(r)
+		sh.beginStream(seriesSlot, slot)
+		return slot
+	}
 	sh.births++
-	r.gen, r.birth, r.returned = generation(sh.history.Last.Epoch, sh.sweeps+sh.culls, salt), sh.births, r.newest != noSamples
+	r.birth = sh.births
+	r.returned = r.newest != noSamples
 	slot = sh.live.add(r)
 	if sh.nameless.index != nil {
 		sh.nameless.index.Add(slot)
 	}
 	if r.returned {
 		sh.earlier.note(r.key, r.newest)
+	}
+	if r.choice != nil {
+		c := newChoice(&r.series, r.choice.turns.Forget(sh.replicas.outdated[r.key.Metric()]))
+		c.streams = slices.Clone(r.choice.streams)
+		sh.addChoice(slot, c)
 	}
 	return slot
 }
@@ -79,24 +125,40 @@ func (sh *Shard) recall(keys []segment.Key, lsets []labels.Labels) map[segment.K
 			found[key] = r
 			continue
 		}
+		isStream := len(sh.replicas.names) > 0 && lsets[i].Has(batch.StreamLabel)
 		span := sh.filedSpan(key)
+		if len(sh.replicas.names) > 0 && !isStream {
+			span = hull(span, sh.namedSpan(key, nil))
+		}
 		if span.MaxT == noSamples {
 			continue
 		}
-		found[key] = &retiree{series{key: key, newest: span.MaxT, oldest: span.MinT}, lsets[i], 0}
+		found[key] = &retiree{series: series{key: key, newest: span.MaxT, oldest: span.MinT}, lset: lsets[i]}
+		if isStream {
+			continue
+		}
 		name := lsets[i].Get(segment.NameLabel)
 		if since, seen := filedSince[name]; span.MaxT >= sh.floor && (!seen || span.MaxT < since) {
 			filedSince[name] = span.MaxT
 		}
 	}
 	// A catalog is not ordered by key, so it is read once for all the series of a metric.
+	notes := map[segment.Key]string{}
 	for name, since := range filedSince {
 		for _, f := range sh.files {
-			err := f.Identify(name, since, func(key segment.Key, newest int64) *labels.Labels {
-				if r := found[key]; r != nil && r.newest == newest && sh.limbo[key.Metric()][key] == nil {
-					return &r.lset
+			err := f.Identify(name, since, func(key segment.Key, newest int64, note string) *labels.Labels {
+				r := found[key]
+				if r == nil || sh.limbo[key.Metric()][key] != nil {
+					return nil
 				}
-				return nil
+				if note > notes[key] {
+					notes[key] = strings.Clone(note)
+					r.choice = &choice{turns: listedTurns(note)}
+				}
+				if r.newest != newest {
+					return nil
+				}
+				return &r.lset
 			})
 			if err != nil {
 				sh.err = err

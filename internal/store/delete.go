@@ -95,6 +95,13 @@ func (sh *Shard) removalOf(d *batch.Deletion) (*segment.Removal, error) {
 		r.Keys = append(append(r.Keys, stored...), held...)
 		for _, k := range stored {
 			r.Keys = append(r.Keys, sourcesOf(k), loadsOf(k))
+			replicas, err := sh.namedReplicas(k, allTimes())
+			if err != nil {
+				return nil, err
+			}
+			for _, replica := range replicas {
+				r.Keys = append(r.Keys, streamKey(k, replica))
+			}
 		}
 	}
 	slices.SortFunc(r.Keys, segment.Key.Compare)
@@ -145,8 +152,10 @@ func (sh *Shard) rewriteFiles(ctx context.Context, d batch.Deletion, r *segment.
 	var scratch Samples
 	left := func(e segment.Entry) (span segment.Range, err error) {
 		span = segment.NoTimes()
-		for i := 0; i < len(files) && err == nil; i++ {
-			err = files[i].SpanWithout(e.Key, r, e.Range, &span, &scratch)
+		for _, stream := range r.Variants(e.Key) {
+			for i := 0; i < len(files) && err == nil; i++ {
+				err = files[i].SpanWithout(stream, r, e.Range, &span, &scratch)
+			}
 		}
 		return span, err
 	}
@@ -254,7 +263,7 @@ func (sh *Shard) applyDeletion(pos cluster.Position, b *batch.Batch) error {
 		err = sh.rewriteFiles(sh.ctx, *d, r)
 	}
 	if err == nil {
-		err = sh.wrap(sh.swapIn(pos, d.ID, fence, r))
+		err = sh.wrap(sh.swapIn(pos, d, fence, r))
 	}
 	if sh.ctx.Err() != nil && err != nil {
 		err = sh.wrap(ErrClosed)
@@ -266,7 +275,7 @@ func (sh *Shard) applyDeletion(pos cluster.Position, b *batch.Batch) error {
 }
 
 // swapIn puts the rewritten files in the place of the shard's, which hold all its samples.
-func (sh *Shard) swapIn(pos cluster.Position, id, fence uint64, r *segment.Removal) error {
+func (sh *Shard) swapIn(pos cluster.Position, d *batch.Deletion, fence uint64, r *segment.Removal) error {
 	sh.disk.Lock()
 	defer sh.disk.Unlock()
 	old, p, err := sh.view()
@@ -301,7 +310,7 @@ func (sh *Shard) swapIn(pos cluster.Position, id, fence uint64, r *segment.Remov
 	sh.files = files
 	sh.generation = sh.generation + 1
 	sh.fence = fence
-	sh.deletions = sh.deletions.with(deletion{pos.Index, id, segment.Range{MinT: r.MinT, MaxT: min(r.MaxT, newest)}}, sh.floor)
+	sh.deletions = sh.deletions.with(deletion{pos.Index, d.ID, segment.Range{MinT: r.MinT, MaxT: min(r.MaxT, newest)}}, sh.floor)
 	for slot, span := range spans {
 		s := sh.live.at(slot)
 		if s.newest >= sh.floor && (s.newest < r.MinT || s.newest > r.MaxT) { // That of a tentative sample stays on every replica.
@@ -322,6 +331,7 @@ func (sh *Shard) swapIn(pos cluster.Position, id, fence uint64, r *segment.Remov
 			sh.reviewExtra(slot)
 		}
 	}
+	sh.forgetDeleted(d, r, newest)
 	sh.mu.Unlock()
 	if err := sh.removeFiles(old, slices.Concat(files, sh.superseded)); err != nil {
 		sh.store.log.Warn("cannot remove files that a deletion has replaced; the next start will", "shard", sh.id, "err", err)
@@ -337,9 +347,15 @@ func (sh *Shard) liveSpans(files []*file, r *segment.Removal) (map[uint32]segmen
 	for _, k := range r.Keys {
 		if slot, ok := sh.live.find(k); ok {
 			span := segment.Range{MinT: math.MaxInt64, MaxT: noSamples}
-			for _, f := range files {
-				if err := f.Span(k, &span); err != nil {
-					return nil, f.wrap(err)
+			streams := []segment.Key{k}
+			if sh.live.at(slot).is(replicated) {
+				streams = r.Variants(k)
+			}
+			for _, stream := range streams {
+				for _, f := range files {
+					if err := f.Span(stream, &span); err != nil {
+						return nil, f.wrap(err)
+					}
 				}
 			}
 			spans[slot] = span

@@ -20,5 +20,7 @@
 //	labelpool  the labels of live series
 //	index      matchers over live series
 //	change     what was written since a position
-//	pair       the choice among replicas that scrape one target
+//	dedup      the choice among replicas that scrape one target
+//	turn       its result, as a series keeps it
+//	pair       the rule of releases up to 0.3.0, which replays their logs
 package store

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 
 	"harborline.example/tidemark/internal/store/head"
+	"harborline.example/tidemark/internal/write/batch"
 )
 
 // Window is the samples in (After, Until]. If Tail is 1 or 2, it is only so many of their newest.
@@ -74,6 +75,11 @@ func (sh *Shard) readEdge(r *EdgeReader, out []WindowEnds, ids []ID, hints []Hin
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	found := sh.live.byHandles(capacity[:], ids)
+	if len(sh.replicas.choices) > 0 {
+		var leads edgeLeads
+		ids = leads.substitute(sh, found, ids, w)
+		defer leads.check(r, out, w)
+	}
 	for i, s := range found {
 		if s == nil || s.hasExtra || sh.err != nil || w.After+1 < sh.floor {
 			found[i] = nil
@@ -109,6 +115,45 @@ func (sh *Shard) readEdge(r *EdgeReader, out []WindowEnds, ids []ID, hints []Hin
 		out[i].Shape = Unsettled
 		if s != nil {
 			sh.readEnds(r, &out[i], s, past[i], hints[i].Past, w)
+		}
+	}
+}
+
+// edgeLeads lets readEdge read a series with replicas from the stream that has its last turn.
+type edgeLeads struct {
+	ids  [viewLen]ID
+	from [viewLen]int64 // when that turn began
+}
+
+// substitute puts the streams in found, and returns ids likewise.
+func (l *edgeLeads) substitute(sh *Shard, found []*series, ids []ID, w Window) []ID {
+	sh.warmLeads(len(ids), func(i int) uint32 { return ids[i].ref.Slot() })
+	for i, s := range found {
+		l.ids[i] = ids[i]
+		l.from[i] = math.MinInt64
+		if s == nil || !s.is(replicated) {
+			continue
+		}
+		c := sh.replicas.choices[ids[i].ref.Slot()]
+		if c.lead == noSlot || (w.Tail == 0 && c.leadFrom > w.After) {
+			found[i] = nil
+			continue
+		}
+		found[i] = sh.live.at(c.lead)
+		l.ids[i].ref = batch.MakeRef(c.lead, found[i].gen)
+		l.from[i] = c.leadFrom
+	}
+	return l.ids[:len(ids)]
+}
+
+// check takes back the tails that may have a sample from an earlier turn.
+func (l *edgeLeads) check(r *EdgeReader, out []WindowEnds, w Window) {
+	for i := range out {
+		if l.from[i] <= w.After || out[i].Shape == Unsettled {
+			continue
+		}
+		if shape := r.Shapes[out[i].Shape]; shape.Count < int32(w.Tail) || shape.First < l.from[i] {
+			out[i].Shape = Unsettled
 		}
 	}
 }

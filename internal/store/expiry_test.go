@@ -81,10 +81,11 @@ func TestReplicasAgreeWhateverTheyStillHoldBelowTheFloor(t *testing.T) {
 					entry = (&batch.Upkeep{Ended: ended}).Append(nil)
 				default:
 					var b batch.Builder
-					ref := b.Define(named(name))
+					sample := storetest.Sample{Labels: named(name)}
 					if name < "m2" {
-						b.From(batch.Sender{Replica: 3 + 2*rng.Uint32N(2)})
+						sample.Replica = []string{"", "a", "b"}[rng.IntN(3)]
 					}
+					ref := b.Define(sample.Stream())
 					b.Float(ref, now-rng.Int64N(2)*rng.Int64N(150_000), float64(step))
 					entry = b.Append(nil)
 				}

@@ -32,9 +32,9 @@ func (sh *Shard) Watch(id ID, newest int64) bool {
 	defer sh.mu.Unlock()
 	s := sh.live.byHandle(&id)
 	if s != nil {
-		s.watched = true
+		s.traits |= isWatched
 	}
-	return s != nil && s.newest <= newest
+	return s != nil && sh.shownNewest(s, id.ref.Slot()) <= newest
 }
 
 // Woken counts the appends to watched series.

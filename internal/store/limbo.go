@@ -21,7 +21,8 @@ type limboIndexes struct {
 // limboIndex is an index whose slots are places in all. Some of those may have come back to life since.
 type limboIndex struct {
 	index.Metric
-	all []*retiree
+	all  []*retiree // without the streams
+	size int        // with them
 }
 
 func (x *limboIndex) Value(slot uint32, name string) string { return x.all[slot].lset.Get(name) }
@@ -36,8 +37,9 @@ func (xs *limboIndexes) of(metric uint32, peers map[segment.Key]*retiree) *limbo
 	defer xs.build.Unlock()
 	x := xs.byMetric[metric]
 	if x == nil {
-		x = &limboIndex{all: slices.Collect(maps.Values(peers))}
-		for slot := range uint32(len(peers)) {
+		x = &limboIndex{size: len(peers)}
+		x.all = slices.DeleteFunc(slices.Collect(maps.Values(peers)), func(r *retiree) bool { return r.is(aStream) })
+		for slot := range uint32(len(x.all)) {
 			x.Add(slot)
 		}
 		if xs.byMetric == nil {
@@ -55,7 +57,7 @@ func (sh *Shard) eachRetiree(ms []*labels.Matcher, visit func(*retiree)) {
 		if peers := sh.limbo[metric]; len(peers) > 0 {
 			x := sh.limboIndexes.of(metric, peers)
 			x.Select(ms, x, func(slot uint32) {
-				if r := x.all[slot]; len(peers) == len(x.all) || peers[r.key] == r {
+				if r := x.all[slot]; len(peers) == x.size || peers[r.key] == r {
 					visit(r)
 				}
 			})
@@ -64,7 +66,7 @@ func (sh *Shard) eachRetiree(ms []*labels.Matcher, visit func(*retiree)) {
 	}
 	for _, peers := range sh.limbo {
 		for _, r := range peers {
-			if index.Matches(r.lset, ms) {
+			if !r.is(aStream) && index.Matches(r.lset, ms) {
 				visit(r)
 			}
 		}

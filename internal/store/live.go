@@ -27,11 +27,22 @@ type series struct {
 	metric   uint32 // indexes liveSet.metrics
 	idle     uint8  // sweeps since the last write
 	returned bool   // back from retirement, and no entry has stored a sample since
-	watched  bool   // its next append counts in Shard.woken
-	hasExtra bool   // may have samples in Shard.extras or Shard.frozen, or tentative ones
-	gap      int32  // see Pulse
+	traits   traits
+	hasExtra bool  // may have samples in Shard.extras or Shard.frozen, or tentative ones
+	gap      int32 // see Pulse
 	buffer   head.Buffer
 }
+
+type traits uint8
+
+const (
+	isWatched  traits = 1 << iota // its next append counts in Shard.woken
+	replicated                    // it has a choice among streams: see replicas.go
+	aStream                       // it is one of those
+)
+
+// is reports whether s has any of the traits.
+func (s *series) is(t traits) bool { return s.traits&t != 0 }
 
 // identity is the rest of a series, which queries read and writes do not.
 type identity struct {
@@ -53,7 +64,8 @@ type liveSet struct {
 	series     []series
 	identities []identity // parallel to series
 	pool       labelpool.Pool
-	weight     int64
+	weight     int64 // without the streams
+	streams    int
 	taken      int      // no slot below this is free
 	byKey      []uint32 // open addressing; holds slot+1; at most half full
 
@@ -107,10 +119,18 @@ func (l *liveSet) AppendNames(dst []byte, slot uint32) []byte {
 	return dst
 }
 
-// keep puts labels in the pool, and counts their weight.
+// count accounts for a series that comes (+1) or goes (-1).
+func (l *liveSet) count(s *series, lset labels.Labels, sign int) {
+	if s.is(aStream) {
+		l.streams += sign
+	} else {
+		l.weight += int64(sign) * Weight(lset)
+	}
+}
+
+// keep puts labels in the pool.
 func (l *liveSet) keep(lset labels.Labels) labelpool.Ref {
 	var capacity [512]byte
-	l.weight += Weight(lset)
 	return l.pool.Add(wire.AppendLabels(capacity[:0], lset))
 }
 
@@ -193,6 +213,7 @@ func (l *liveSet) add(r *retiree) (slot uint32) {
 		l.rehash()
 	}
 	*l.probe(s.key) = slot + 1
+	l.count(&s, r.lset, +1)
 	l.join(slot)
 	return slot
 }
@@ -205,8 +226,11 @@ func appendTight[T any](list []T, x T) []T {
 	return append(list, x)
 }
 
-// join adds a series to its metric.
+// join adds a series to its metric. A stream belongs to none.
 func (l *liveSet) join(slot uint32) {
+	if l.at(slot).is(aStream) {
+		return
+	}
 	name := l.Value(slot, segment.NameLabel)
 	i, ok := l.byName[name]
 	if !ok {
@@ -232,8 +256,8 @@ func (l *liveSet) rehash() {
 // remove frees a slot. The set is unusable until tidy.
 func (l *liveSet) remove(slot uint32) *retiree {
 	s := l.at(slot)
-	r := &retiree{*s, l.labels(slot), l.identityAt(slot).birth}
-	l.weight = l.weight - Weight(r.lset)
+	r := &retiree{series: *s, lset: l.labels(slot), birth: l.identityAt(slot).birth}
+	l.count(s, r.lset, -1)
 	s.gen = 0
 	l.places[slot] = 0
 	return r

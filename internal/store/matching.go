@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/write/batch"
 )
 
 // Writes wait while a selector is matched under the shard's lock, and a regular expression can take any time. So only those
@@ -30,8 +31,9 @@ var ErrUnfinished = errors.New("the selection is not finished")
 
 // divide returns the matchers that may run under the lock, and the rest.
 func (sh *Shard) divide(ms []*labels.Matcher) (quick, rest []*labels.Matcher) {
+	ms, rest = divideForStreams(ms)
 	if len(ms) <= quickMatchers && !slices.ContainsFunc(ms, func(m *labels.Matcher) bool { return pattern.IsRegexp(m.Type) }) {
-		return ms, nil
+		return ms, rest
 	}
 	type priced struct {
 		*labels.Matcher
@@ -142,9 +144,15 @@ func (sel *Selection) Next(dst []Series, most int) (_ []Series, err error) {
 			if errors.Is(err, ErrUnfinished) && len(dst) > had {
 				break
 			}
-			s.waiting = s.buffer
-			if err != nil || len(s.waiting) == 0 {
+			if err != nil || len(s.buffer) == 0 {
 				return dst, err
+			}
+			s.waiting = s.buffer
+			if label := batch.StreamsAs(s.ms); label != "" {
+				if s.waiting, err = sel.streamsOf(s.buffer, label); err != nil {
+					return dst, err
+				}
+				continue
 			}
 		}
 		if s.passes(s.waiting[0].lset) {

@@ -27,7 +27,7 @@ type pairTarget struct {
 	released bool
 }
 
-func (to *pairTarget) Now() int64 { return to.sh.waited.Load() }
+func (to *pairTarget) Now() int64 { return 0 }
 
 func (to *pairTarget) Put(s pair.Sample) batch.Cause {
 	return to.sh.put(to.ref, s.T, s.V, s.H, to.stored)
@@ -158,6 +158,8 @@ func (sh *Shard) writePaired(b *batch.Batch, stored *windows, res *batch.Result)
 			to.end(from, s)
 		} else if from.Replica == 0 || sh.live.byRef(to.ref) == nil || s.T < max(sh.floor, pair.None/2) || s.T > -pair.None/2 || (s.H != nil && s.H.Validate() != nil) {
 			x.Cause = to.Put(s) // What put must refuse has no part in the choice.
+		} else if !b.Legacy && !from.Exclusive() {
+			x.Cause = to.Put(s)
 		} else if from.Replica == batch.History {
 			next := offered{s, to.ref, x}
 			if len(history) > 0 && history[0].ref != next.ref {
@@ -168,6 +170,7 @@ func (sh *Shard) writePaired(b *batch.Batch, stored *windows, res *batch.Result)
 			x.Cause = to.claim(from, s)
 		} else {
 			p := sh.pairOf(to)
+			sh.legacyPairs = true
 			if s.H != nil && !to.released {
 				s.H, _ = native.Normal(s.H) // which is valid, and which storing then leaves as it is
 			}
@@ -175,7 +178,6 @@ func (sh *Shard) writePaired(b *batch.Batch, stored *windows, res *batch.Result)
 			if sh.revived(to.ref.Slot()) {
 				sh.arrivals.note(to.ref.Slot(), s.T, gapBetween(0, p.Interval()))
 			}
-			res.Takeovers, p.Takeovers = res.Takeovers+int(p.Takeovers), 0
 		}
 		if x.Cause != 0 {
 			res.Rejects = append(res.Rejects, x)
@@ -304,7 +306,9 @@ func (ps pairs) append(dst []byte) []byte {
 }
 
 // readPairs reads to the end of r.
-func readPairs(r *wire.Reader, live *liveSet) (ps pairs) {
+func (st *state) readPairs(r *wire.Reader) {
+	var ps pairs
+	live := &st.live
 	for r.Len() > 0 && r.Err() == nil {
 		var p *pair.Series
 		switch mark := r.Byte(); mark {
@@ -324,6 +328,7 @@ func readPairs(r *wire.Reader, live *liveSet) (ps pairs) {
 			live.at(uint32(slot)).hasExtra = true
 		}
 		ps = append(ps, p)
+		st.legacyPairs = st.legacyPairs || (p != nil && !p.Owned())
 	}
-	return ps
+	st.pairs = ps
 }

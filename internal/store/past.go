@@ -5,8 +5,6 @@ import (
 	"slices"
 	"unsafe"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/write/batch"
 )
@@ -164,17 +162,19 @@ type PastReader struct {
 }
 
 // ReadPast returns the past of up to PastLen series, for windows that begin in [from, to], which is at most a day long. It leaves
-// out those that are not live.
+// out those that are not live. Of a series with replicas it has the stream that leads.
 func (sh *Shard) ReadPast(r *PastReader, ids []ID, from, to int64) (*Past, error) {
 	p := &r.past
 	*p = Past{from: from, to: to, lines: p.lines[:0], times: p.times[:0], small: p.small[:0], wide: p.wide[:0]}
 	r.series = r.series[:0]
 	r.places = r.places[:0]
 	var before [PastLen]int64 // the samples before this time are not in the series' current run
+	var refs [PastLen]batch.Ref
 	sh.reading(func() {
 		p.generation = sh.generation
 		for i := range ids {
-			s := sh.live.byHandle(&ids[i])
+			s, ref := sh.leadOf(&ids[i])
+			refs[i] = ref
 			if s == nil || s.hasExtra || from+1 < sh.floor {
 				continue
 			}
@@ -183,7 +183,7 @@ func (sh *Shard) ReadPast(r *PastReader, ids []ID, from, to int64) (*Past, error
 				before[i] = sh.arena.Begins(&s.buffer)
 			}
 			if before[i] > from+1 {
-				r.series, r.places = append(r.series, ids[i].With(labels.EmptyLabels())), append(r.places, i)
+				r.series, r.places = append(r.series, s.ownSamples(ref)), append(r.places, i)
 			}
 		}
 	})
@@ -202,7 +202,7 @@ func (sh *Shard) ReadPast(r *PastReader, ids []ID, from, to int64) (*Past, error
 			r.addLine(in.T[:count])
 		}
 		last = i
-		return r.addEntry(&p.entries[i], ids[i].ref)
+		return r.addEntry(&p.entries[i], refs[i])
 	})
 	done := *p
 	done.lines, done.times, done.small, done.wide = slices.Clone(p.lines), slices.Clone(p.times), slices.Clone(p.small), slices.Clone(p.wide)

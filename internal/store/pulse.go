@@ -10,7 +10,9 @@ type Pulse struct {
 	Gap int32
 	// HasValue says that the sample at Newest is the float Value. It is false if that is not known.
 	HasValue bool
-	Value    float64
+	// Withdrawn says that there may be no sample at Newest, since another replica's has taken its place.
+	Withdrawn bool
+	Value     float64
 }
 
 // Pulses appends the pulse of each series.
@@ -19,11 +21,24 @@ func (sh *Shard) Pulses(dst []Pulse, ss []ID) []Pulse {
 	defer sh.mu.RUnlock()
 	var capacity [viewLen]*series
 	for some := range slices.Chunk(ss, viewLen) {
-		for _, s := range sh.live.byHandles(capacity[:], some) {
+		found := sh.live.byHandles(capacity[:], some)
+		sh.warmLeads(len(some), func(i int) uint32 { return some[i].ref.Slot() })
+		for i, s := range found {
 			p := Pulse{Newest: Retired}
+			if s != nil && s.is(replicated) {
+				c := sh.replicas.choices[some[i].ref.Slot()]
+				p = Pulse{Newest: c.newest, Gap: c.gap, Withdrawn: c.withdrawn}
+				s = nil
+				if c.lead != noSlot && c.leadFrom <= c.newest {
+					s = sh.live.at(c.lead)
+				}
+			} else if s != nil {
+				p = Pulse{Newest: s.newest, Gap: s.gap}
+			}
 			if s != nil {
 				t, v, ok := s.buffer.Last()
-				p = Pulse{s.newest, s.gap, ok && t == s.newest && t >= sh.floor && sh.err == nil, v}
+				p.HasValue = ok && t == p.Newest && t >= sh.floor && sh.err == nil
+				p.Value = v
 			}
 			dst = append(dst, p)
 		}

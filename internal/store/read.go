@@ -14,7 +14,7 @@ func (sh *Shard) Newest(dst []int64, ss []Series) []int64 {
 	for i := range ss {
 		t := int64(Retired)
 		if s := sh.live.byHandle(&ss[i].ID); s != nil {
-			t = s.newest
+			t = sh.shownNewest(s, ss[i].ref.Slot())
 		}
 		dst = append(dst, t)
 	}
@@ -25,8 +25,15 @@ func (sh *Shard) Newest(dst []int64, ss []Series) []int64 {
 // a stale histogram comes as the float marker. dst.Newest is what Newest would have given at that instant.
 func (sh *Shard) Load(s Series, mint, maxt int64, dst *Samples) error {
 	mint, maxt = s.life.clip(mint, maxt)
-	files, mint, err := sh.beginRead(&s.ID, mint, maxt, dst)
-	if err != nil || len(files) == 0 {
+	rd, err := sh.beginRead(&s, mint, maxt, dst)
+	for err == nil && rd.turns != nil {
+		held, failed := sh.eachShown(&s, &rd, func(stream Series, mint, maxt int64) error { return sh.appendStream(stream, mint, maxt, dst) })
+		if held || failed != nil {
+			return sh.wrap(failed)
+		}
+		rd, err = sh.beginRead(&s, mint, maxt, dst)
+	}
+	if err != nil || len(rd.files) == 0 {
 		return sh.wrap(err)
 	}
 	// Files hold the older samples, so setting the recent ones aside lets everything be appended in order.
@@ -35,34 +42,39 @@ func (sh *Shard) Load(s Series, mint, maxt int64, dst *Samples) error {
 	recent.Reset()
 	recent.Take(dst)
 	dst.Reset()
-	err = loadFiles(files, s.key, mint, maxt, dst)
+	err = loadFiles(rd.files, rd.key, rd.MinT, maxt, dst)
 	dst.Take(recent)
 	clear(recent.H)
 	return sh.wrap(err)
 }
 
-// beginRead replaces dst with the samples that are in memory. It returns the files that hold the others, which may be
-// read without a lock, and mint raised to the floor.
-func (sh *Shard) beginRead(h *ID, mint, maxt int64, dst *Samples) ([]*file, int64, error) {
-	sh.mu.RLock()
-	defer sh.mu.RUnlock()
-	dst.Reset()
-	mint = max(mint, sh.floor)
-	dst.Newest = Retired
-	s := sh.live.byHandle(h)
-	if s != nil {
-		dst.Newest = s.newest
-	} else {
-		s = sh.inMemory(h.key)
+// reading is a read of one series that has begun. Its range is raised to the floor.
+type reading struct {
+	location
+	segment.Range
+	files []*file // hold the samples that are not in memory, and may be read without a lock
+}
+
+// beginRead replaces dst with the samples that are in memory. If the result has turns, it leaves dst empty for eachShown.
+func (sh *Shard) beginRead(h *Series, mint, maxt int64, dst *Samples) (rd reading, err error) {
+	sh.reading(func() {
+		rd.Range = segment.Range{MinT: max(mint, sh.floor), MaxT: maxt}
+		rd.location = sh.locate(h, rd.MinT, maxt)
+		rd.files, err = sh.files, sh.err
+		dst.Reset()
+		dst.Newest = rd.newest
+		if err != nil || rd.series == nil || rd.turns != nil {
+			return
+		}
+		rd.files, err = sh.readMemory(rd.series, rd.MinT, maxt, dst)
+		if rd.series.hasExtra && sh.legacyPairs && err == nil {
+			sh.readTentative(rd.series, rd.MinT, maxt, dst)
+		}
+	})
+	if rd.unsure && err == nil {
+		rd.turns, err = sh.filedTurns(rd.files, h.key, rd.Range)
 	}
-	if sh.err != nil || s == nil {
-		return sh.files, mint, sh.err
-	}
-	files, err := sh.readMemory(s, mint, maxt, dst)
-	if s.hasExtra && len(sh.pairs) > 0 && err == nil {
-		sh.readTentative(s, mint, maxt, dst)
-	}
-	return files, mint, err
+	return rd, err
 }
 
 // inMemory returns a series that is live or in limbo, or else nil. The caller holds mu.
@@ -122,15 +134,19 @@ func (sh *Shard) StatsWith(want Want, s Series, mint, maxt int64) (Stats, bool, 
 		sh.store.samples.Put(buf)
 	}()
 	mint, maxt = s.life.clip(mint, maxt)
-	files, mint, err := sh.beginRead(&s.ID, mint, maxt, buf)
+	rd, err := sh.beginRead(&s, mint, maxt, buf)
+	if err == nil && rd.turns != nil {
+		return sh.shownStats(want, &s, &rd, buf)
+	}
+	mint = rd.MinT
 	recent, ok := buf.Stats(want)
 	if err != nil || !ok {
 		return Stats{}, false, sh.wrap(err)
 	}
 	var st Stats
-	for _, f := range files {
+	for _, f := range rd.files {
 		if ok && f.Overlaps(mint, maxt) {
-			if ok, err = f.Stats(s.key, want, mint, maxt, &st, buf); err != nil {
+			if ok, err = f.Stats(rd.key, want, mint, maxt, &st, buf); err != nil {
 				return Stats{}, false, sh.wrap(f.wrap(err))
 			}
 		}
@@ -139,10 +155,15 @@ func (sh *Shard) StatsWith(want Want, s Series, mint, maxt int64) (Stats, bool, 
 		return st, true, nil
 	}
 	// Late samples lie between those of another source, until compaction merges them.
+	return sh.loadStats(want, s, mint, maxt, buf)
+}
+
+// loadStats is StatsWith by way of every sample.
+func (sh *Shard) loadStats(want Want, s Series, mint, maxt int64, buf *Samples) (Stats, bool, error) {
 	if err := sh.Load(s, mint, maxt, buf); err != nil {
 		return Stats{}, false, err
 	}
-	st, ok = buf.Stats(want)
+	st, ok := buf.Stats(want)
 	return st, ok, nil
 }
 

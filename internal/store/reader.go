@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harborline.example/tidemark/internal/store/block"
+	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/segment"
 )
@@ -70,15 +71,30 @@ type Reader struct {
 
 // readState is what a Reader has noted of one series under the lock.
 type readState struct {
+	key    segment.Key // of the stream that is shown
 	newest int64
 	buffer int32 // in the view, or one of the following
 }
 
 const (
 	onlyFiles = -1 - iota
+	unsure    // as in location
 	noneInRange
 	notPlain
 )
+
+// readState also returns the series whose buffer is to be read, or nil.
+func (at location) readState() (*series, readState) {
+	state := readState{at.key, at.newest, onlyFiles}
+	if at.turns != nil {
+		state.buffer = notPlain
+		return nil, state
+	}
+	if at.unsure {
+		state.buffer = unsure
+	}
+	return at.series, state
+}
 
 type timelineIn struct{ file, at int }
 
@@ -159,13 +175,15 @@ func (sh *Shard) takeView(r *Reader, series []Series, in Range) error {
 		for i := range series {
 			r.warmed += sh.live.warm(series[i].ref.Slot())
 		}
+		sh.warmLeads(len(series), func(i int) uint32 { return series[i].ref.Slot() })
 		for i := range series {
-			h, state := &series[i], readState{Retired, onlyFiles}
+			h := &series[i]
+			state := readState{h.key, Retired, onlyFiles}
 			s := sh.live.byHandle(&h.ID)
-			if s != nil {
+			if s != nil && !s.is(replicated) {
 				state.newest = s.newest
-			} else if !h.filed {
-				s = sh.inMemory(h.key)
+			} else if !h.filed || h.turns != nil {
+				s, state = sh.locate(h, in.MinT, in.MaxT).readState()
 			}
 			switch {
 			case s == nil:
@@ -205,6 +223,14 @@ func (sh *Shard) takeView(r *Reader, series []Series, in Range) error {
 
 func (r *Reader) open(state readState) error {
 	r.Plain = state.buffer != notPlain
+	if state.buffer == unsure {
+		in := segment.Range{MinT: r.in.MinT, MaxT: r.in.MaxT}
+		replicas, err := appendFiledReplicas(nil, r.files, state.key, widened(in, dedup.Reach))
+		if err != nil {
+			return err
+		}
+		r.Plain = len(replicas) == 0
+	}
 	if !r.Plain {
 		return nil
 	}
@@ -260,7 +286,7 @@ func (r *Reader) openFiles() (err error) {
 			return err
 		}
 	}
-	at, key := r.at-r.found.from, r.series[r.at].key
+	at, key := r.at-r.found.from, r.states[r.at].key
 	for k, finder := range r.seeking {
 		if !finder.Has(at) {
 			continue
@@ -295,7 +321,7 @@ func (r *Reader) seek() error {
 	r.found.from, r.found.to, r.sought = r.at, r.at+n, slices.Grow(r.sought[:0], n)[:n]
 	for i := range r.sought {
 		x, s := &r.sought[i], &r.series[r.at+i]
-		x.Key, x.Range = s.key, segment.NoTimes()
+		x.Key, x.Range = r.states[r.at+i].key, segment.NoTimes()
 		if r.states[r.at+i].buffer >= onlyFiles {
 			x.MinT, x.MaxT = s.life.clip(r.in.MinT, r.in.MaxT)
 		}

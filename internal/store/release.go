@@ -1,29 +1,37 @@
 package store
 
 import (
-	"time"
-
 	"harborline.example/tidemark/internal/write/batch"
 )
 
-// Overdue lets some time pass, and returns the series in which a pair's standby holds samples for a writer that should
-// have been heard by now. The primary calls it, and logs them as batch.Upkeep.Releases.
-func (sh *Shard) Overdue(passed time.Duration) (due []batch.Ending) {
-	const run = 1024 // slots between which writes are let in
-	now := sh.waited.Add(passed.Milliseconds())
-	for slot, more := 0, true; more && len(due) < maxEnded; {
-		sh.mu.RLock()
-		for end := min(slot+run, len(sh.pairs)); slot < end; slot++ {
-			if p := sh.pairs[slot]; p != nil {
-				if through, ok := p.Due(now); ok {
-					due = append(due, batch.Ending{Ref: batch.MakeRef(uint32(slot), sh.live.at(uint32(slot)).gen), Newest: through})
-				}
-			}
+// HasLegacyPairs reports whether the shard may still hold samples by the rule of 0.3.0. The next entry that is not Legacy stores them.
+func (sh *Shard) HasLegacyPairs() bool {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	return sh.legacyPairs
+}
+
+// endLegacyPairs stores what is held or tentative, as 0.3.0 would have done if all replicas had stopped.
+func (sh *Shard) endLegacyPairs() {
+	var shortened []uint32
+	to, done := sh.storeHeld()
+	for slot, p := range sh.pairs {
+		if p == nil || p.Owned() {
+			continue
 		}
-		more = slot < len(sh.pairs)
-		sh.mu.RUnlock()
+		s := sh.live.at(uint32(slot))
+		newest := s.newest
+		to.settle(uint32(slot))
+		if s.newest < newest && newest >= sh.floor { // Readers count on that never happening within one life.
+			shortened = append(shortened, uint32(slot))
+		}
 	}
-	return due
+	done()
+	sh.legacyPairs = false
+	if len(shortened) > 0 {
+		sh.culls++
+		sh.retireAll(shortened)
+	}
 }
 
 func (sh *Shard) releaseHeld(due []batch.Ending) {
@@ -46,11 +54,5 @@ func (sh *Shard) releaseHeld(due []batch.Ending) {
 // storeHeld lets an entry without samples store some, until done is called.
 func (sh *Shard) storeHeld() (to *pairTarget, done func()) {
 	sh.live.writes.Begin(sh.history.Last.Index)
-	return &pairTarget{sh: sh, stored: new(windows)}, func() {
-		for _, slot := range sh.returned {
-			sh.live.at(slot).returned = false
-		}
-		sh.returned = nil
-		sh.live.writes.End()
-	}
+	return &pairTarget{sh: sh, stored: new(windows)}, sh.endWrites
 }

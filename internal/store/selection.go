@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 	"unsafe"
@@ -13,6 +14,7 @@ import (
 
 	"harborline.example/tidemark/internal/store/index"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/turn"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
@@ -43,6 +45,8 @@ type Selection struct {
 	page        *segment.Page
 	pages       uint64 // begun
 	warmed      uint64
+	lastNote    string
+	lastTurns   *turn.List
 	read        struct{ rows, found int } // in catalogs, so far
 
 	// A series that has come back is listed once for each life, and each listing covers the range of those before. given has
@@ -268,6 +272,7 @@ func (sel *Selection) appendLive(dst []Series, some []listed) []Series {
 		h.life = (coarseRange{})
 		h.filed = false
 		h.place = 0
+		h.turns = nil
 		if sel.oneRead {
 			h.life = coarsen(segment.Range{MinT: s.oldest, MaxT: max(s.newest, lastCoarse)})
 			h.place = uint64(s.key.Scrape())<<47 | uint64(uint32(s.oldest))<<15 | uint64(uint16(s.key.Hi)>>1) // as compare has it
@@ -323,6 +328,11 @@ func (sel *Selection) readPage() error {
 				continue
 			}
 			s := Series{ID: ID{key: key}, filed: sel.oneRead}
+			if c.doubtful { // A later life may have had replicas.
+				s.filed = false
+			} else if note := p.Note(row); note != "" && sel.oneRead {
+				s.turns = sel.turnsOf(note)
+			}
 			if classed {
 				s.class, s.lset = sel.classes.of(p, row)
 			} else {
@@ -342,6 +352,15 @@ func (sel *Selection) readPage() error {
 		}
 	}
 	return err
+}
+
+// turnsOf decodes a note. Neighbours in a catalog mostly have the same.
+func (sel *Selection) turnsOf(note string) *turn.List {
+	if note != sel.lastNote {
+		sel.lastNote = strings.Clone(note)
+		sel.lastTurns = new(listedTurns(note))
+	}
+	return sel.lastTurns
 }
 
 // coarseRange holds a range of times, in units of about a minute. The zero value holds all.

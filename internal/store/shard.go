@@ -64,10 +64,13 @@ type Shard struct {
 	limboIndexes limboIndexes
 	departures   *departures
 	woken        atomic.Uint64
-	waited       atomic.Int64 // milliseconds for which this copy has watched, as primary, for overdue writers of pairs
 	earlier      earlierLives
 	arrivals     arrivals
 	news         news
+
+	revision uint64 // changes whenever turns may
+	chosen   chosenParts
+	unchosen []unchosen
 
 	rewritten Series   // the last, whose labels need not be built again
 	returned  []uint32 // the slots that the entry being applied is the first to write since they came back
@@ -89,7 +92,9 @@ type state struct {
 	families     families
 	registers    register.Table
 	live         liveSet
+	replicas     replicaState
 	pairs        pairs
+	legacyPairs  bool             // some of those may be a pair's, and not an OTLP sender's
 	loaded       map[uint32]int64 // by slot: the newest time, if a restore or an import has given it
 }
 
@@ -100,6 +105,9 @@ type retiree struct {
 	series
 	lset  labels.Labels
 	birth uint64
+	// These are set if the series has replicas.
+	choice    *choice
+	retiredAt uint64 // the entry's index
 }
 
 func (r *retiree) entry() segment.Entry {
@@ -131,7 +139,10 @@ func (sh *Shard) Floor() int64 {
 func (sh *Shard) Usage() Usage {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	u := Usage{Series: int64(len(sh.live.series)), Weight: sh.live.weight, Bytes: int64(sh.published.size), Unflushed: sh.unflushed, Scattered: sh.scattered}
+	u := Usage{
+		Series: int64(len(sh.live.series) - sh.live.streams), Streams: int64(sh.live.streams), Weight: sh.live.weight + sh.replicas.weight,
+		Bytes: int64(sh.published.size), Unflushed: sh.unflushed, Scattered: sh.scattered,
+	}
 	for _, f := range sh.files {
 		if f.inMemory() {
 			u.Unflushed += f.Size()

@@ -19,8 +19,9 @@ import (
 // the text of the labels.
 type snapshot struct {
 	state
-	slots  int
-	series []savedSeries // in the order of their slots
+	slots           int
+	series          []savedSeries // in the order of their slots
+	encodedReplicas []byte
 }
 
 // savedSeries is what a checkpoint keeps of a live series.
@@ -33,11 +34,11 @@ type savedSeries struct {
 }
 
 // The marks of a savedSeries.
-const isReturned, isLoaded = 1, 2
+const isReturned, isLoaded, isStream = 1, 2, 4
 
 // snapshot copies the series into room, if they fit.
 func (st *state) snapshot(capacity []savedSeries) *snapshot {
-	out := &snapshot{*st, len(st.live.places), capacity[:0]}
+	out := &snapshot{*st, len(st.live.places), capacity[:0], st.appendReplicas(nil)}
 	out.rewrites, out.families, out.pairs = st.rewrites.Clone(), maps.Clone(st.families), st.pairs.clone()
 	out.registers = st.registers.Clone()
 	out.loaded, out.live = nil, liveSet{writes: change.RestoreWrites(slices.Clone(st.live.writes.All()))}
@@ -49,6 +50,9 @@ func (st *state) snapshot(capacity []savedSeries) *snapshot {
 		}
 		if at, ok := st.loaded[slot]; ok && at == s.newest {
 			marks |= isLoaded
+		}
+		if s.is(aStream) {
+			marks |= isStream
 		}
 		out.series = append(out.series, savedSeries{*st.live.identityAt(slot), s.oldest, s.newest, slot, s.gen, s.idle, marks})
 	}
@@ -67,7 +71,8 @@ const (
 	stateFamilies  wire.Field = 5
 	stateSeries    wire.Field = 6
 	stateDeletions wire.Field = 7
-	statePairs     wire.Field = 8 // after stateSeries
+	statePairs     wire.Field = 8  // after stateSeries
+	stateReplicas  wire.Field = 10 // after stateSeries
 	stateRegisters wire.Field = 9
 )
 
@@ -84,6 +89,7 @@ func (st *snapshot) append(dst []byte) []byte {
 	dst = stateSeries.AppendLarge(dst, size, st.appendSeries)
 	dst = stateDeletions.Append(dst, st.deletions.append)
 	dst = statePairs.Append(dst, st.pairs.append)
+	dst = stateReplicas.AppendBytes(dst, st.encodedReplicas)
 	dst = stateRegisters.AppendBytes(dst, st.registers.Append(nil))
 	return dst
 }
@@ -112,8 +118,10 @@ func decodeState(data []byte) (st state, err error) {
 			st.deletions = readDeletions(r)
 		case stateRegisters:
 			st.registers = register.ReadTable(r)
+		case stateReplicas:
+			st.readReplicas(r)
 		case statePairs:
-			st.pairs = readPairs(r, &st.live)
+			st.readPairs(r)
 		default:
 			r.Skip(f)
 		}
@@ -140,7 +148,7 @@ func decodeUntaggedState(data []byte) (st state, err error) {
 	st.families = readFamilies(r)
 	st.loaded = st.live.read(r, pooled)
 	st.deletions = readDeletions(r)
-	st.pairs = readPairs(r, &st.live)
+	st.readPairs(r)
 	return st, r.Done()
 }
 
@@ -243,7 +251,12 @@ func (l *liveSet) read(r *wire.Reader, pooled bool) (loaded map[uint32]int64) {
 			return nil
 		}
 		lset := pool.Labels(id.labels)
-		s.key, l.weight = segment.KeyOf(lset), l.weight+Weight(lset)
+		if marks&isStream != 0 {
+			s.key, s.traits = keyOf(lset), aStream
+		} else {
+			s.key, s.traits = segment.KeyOf(lset), 0
+		}
+		l.count(&s, lset, +1)
 		l.series = append(l.series, s)
 		l.identities = append(l.identities, id)
 		slots = append(slots, uint32(slot))

@@ -117,6 +117,7 @@ func (s *Store) register(with promauto.Factory) {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_store_" + name, Help: help}, func() float64 { return float64(pick(s.Stats())) })
 	}
 	gauge("live_series", "Series that have been written recently, in all shards held here.", func(u Usage) int64 { return u.Series })
+	gauge("live_streams", "Streams of live series: one for each replica of a pair that writes one.", func(u Usage) int64 { return u.Streams })
 	gauge("files", "Segment files in use.", func(u Usage) int64 { return u.Files })
 	gauge("file_bytes", "Size of the files in use.", func(u Usage) int64 { return u.Bytes })
 	gauge("file_samples", "Samples in the files in use.", func(u Usage) int64 { return u.Samples })
@@ -156,7 +157,7 @@ func (s *Store) Shards() (ids []cluster.ShardID, err error) {
 func (s *Store) Stats() (u Usage) {
 	for _, sh := range s.openShards() {
 		one := sh.Usage()
-		u = Usage{u.Series + one.Series, u.Weight + one.Weight, u.Files + one.Files, u.Bytes + one.Bytes, u.Samples + one.Samples, u.Unflushed + one.Unflushed, u.Scattered + one.Scattered}
+		u = Usage{u.Series + one.Series, u.Streams + one.Streams, u.Weight + one.Weight, u.Files + one.Files, u.Bytes + one.Bytes, u.Samples + one.Samples, u.Unflushed + one.Unflushed, u.Scattered + one.Scattered}
 	}
 	return u
 }

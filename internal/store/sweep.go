@@ -58,6 +58,7 @@ func (sh *Shard) Ended(now time.Time, before []batch.Ending) (confirmed, found [
 // over reports whether a series needs no place kept for it. Silence alone does not show that, since its sender may be
 // away, and at the series limit would find it refused as new.
 func (sh *Shard) over(slot uint32, now time.Time) bool {
+	slot = sh.latestStream(slot)
 	s := sh.live.at(slot)
 	marked, gap := sh.ending(slot)
 	silence := overAfter(marked, gap, sh.loaded[slot] == s.newest || s.oldest == s.newest)
@@ -138,7 +139,7 @@ func (sh *Shard) sweep() {
 	sh.settlePairs()
 	var slots []uint32
 	for slot, s := range sh.live.all {
-		s.idle++
+		s.idle = min(s.idle+1, retireAfter)
 		if s.idle >= retireAfter {
 			slots = append(slots, slot)
 		}
@@ -146,10 +147,12 @@ func (sh *Shard) sweep() {
 	sh.retireAll(slots)
 	sh.rewrites.Sweep(sh.history.Last.Index)
 	sh.families.expire(sh.sweeps)
+	sh.replicas.expire(sh.floor)
 	sh.described = 0
 }
 
 func (sh *Shard) retireAll(slots []uint32) {
+	slots = sh.endStreams(slots)
 	if len(slots) == 0 {
 		return
 	}
@@ -158,7 +161,13 @@ func (sh *Shard) retireAll(slots []uint32) {
 		if gone[slot] != nil {
 			continue
 		}
+		var c *choice
+		if sh.live.at(slot).is(replicated) {
+			c = sh.endChoice(slot)
+		}
 		gone[slot] = sh.live.remove(slot)
+		gone[slot].choice = c
+		gone[slot].retiredAt = sh.history.Last.Index
 		if int(slot) < len(sh.pairs) {
 			sh.pairs[slot] = nil
 		}
@@ -182,7 +191,9 @@ func (sh *Shard) retireAll(slots []uint32) {
 }
 
 func (sh *Shard) retire(r *retiree) {
-	sh.retiredBirth = max(sh.retiredBirth, r.birth)
+	if !r.is(aStream) {
+		sh.retiredBirth = max(sh.retiredBirth, r.birth)
+	}
 	sh.retiredUntil = max(sh.retiredUntil, r.newest)
 	delete(sh.earlier, r.key)
 	if r.newest == noSamples {

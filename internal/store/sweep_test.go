@@ -42,7 +42,6 @@ func TestOnlySeriesThatAreOverRetireEarly(t *testing.T) {
 	write("marked", true, plain, staleMarker, 115, 100)
 	write("history", true, plain, 1, 20015, 20000)
 	write("seen once", true, plain, 1, 400)
-	write("marked by a pair", true, batch.Sender{Replica: 3}, staleMarker, 115, 100)
 	write("restored", true, batch.Sender{Replica: batch.History}, 1, 415, 400)
 	write("restored and sent since", false, batch.Sender{Replica: batch.History}, 1, 445, 430)
 	write("restored and sent since", false, plain, 1, 400)

@@ -32,7 +32,8 @@ func (to *pairTarget) Show(t int64) bool {
 		return false
 	}
 	if t > s.newest {
-		sh.noteAppend(s, slot, t)
+		s.advance(t)
+		sh.tellAppend(s, slot, t)
 	} else {
 		w, err := sh.around(to.stored, slot, t)
 		if _, stored := slices.BinarySearch(w.T, t); stored || err != nil {

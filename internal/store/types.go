@@ -9,6 +9,7 @@ import (
 	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/store/change"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/turn"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
@@ -37,6 +38,7 @@ type Series struct {
 	life  coarseRange
 	filed bool // all its samples are in files
 	place uint64
+	turns *turn.List // from its catalog, if it is filed and has replicas
 }
 
 // Place mostly rises along a Selection for one read. Those of one metric and range give a series the same, whatever else they match.
@@ -118,6 +120,7 @@ func WithoutBuckets() Samples { return Samples{Reduce: block.Ignore} }
 // Usage is the size of a shard or of all open shards.
 type Usage struct {
 	Series    int64 // live
+	Streams   int64 // live: one for each replica of each series that has any
 	Weight    int64 // of the live series
 	Files     int64
 	Bytes     int64 // in files

@@ -95,6 +95,9 @@ func (l Layout) HomeOf(metric string) int {
 	return l.at(xxhash.Sum64String(metric), l.gridOf(metric), 0, 0, 0)
 }
 
+// StreamLabel names one replica's stream of a series. It has no part in placement, so all of them are on the series' shard.
+const StreamLabel = "__tidemark_replica__"
+
 // ShardOf returns the shard of a series. The labels that PromQL drops together with the name take no part, so that
 // series of one metric which collide once those are gone meet on one shard. Nor does le: a histogram's buckets have the
 // same timestamps, so a shard that holds them all decodes those and finds their windows once.
@@ -102,7 +105,7 @@ func (l Layout) ShardOf(ls labels.Labels) int {
 	var rest uint64
 	ls.Range(func(lb labels.Label) {
 		switch lb.Name {
-		case model.MetricNameLabel, model.MetricTypeLabel, model.MetricUnitLabel, model.BucketLabel:
+		case model.MetricNameLabel, model.MetricTypeLabel, model.MetricUnitLabel, model.BucketLabel, StreamLabel:
 		default:
 			rest = (rest ^ xxhash.Sum64String(lb.Name)*3 ^ xxhash.Sum64String(lb.Value)) * golden
 			rest = bits.RotateLeft64(rest, 29)

@@ -111,10 +111,15 @@ func (f *feed) endIfOverLocked(q quietSeries, sc *scratch) error {
 	sh, r := f.shard.store, &f.roster
 	over := q.silentTooLong(sc.now) || q.pulse.HasValue
 	if !over {
-		if err := sh.Load(q.id.With(labels.EmptyLabels()), q.seen, q.seen, &sc.samples); err != nil {
+		from := q.seen
+		if q.pulse.Withdrawn { // as when the standby's stale marker came before the preferred replica's
+			from -= endAfterStale
+		}
+		if err := sh.Load(q.id.With(labels.EmptyLabels()), from, q.seen, &sc.samples); err != nil {
 			return err
 		}
-		over = len(sc.samples.V) == 1 && value.IsStaleNaN(sc.samples.V[0])
+		n := len(sc.samples.V)
+		over = n > 0 && value.IsStaleNaN(sc.samples.V[n-1])
 	}
 	r.mu.Hold(func() {
 		e := &r.entries[q.number]

@@ -58,7 +58,7 @@ func (f *feed) followLocked() bool {
 		return false
 	}
 	for _, w := range rewrites {
-		f.roster.forgetSeries(w.Series.ID, w.MinT)
+		f.roster.forgetSeries(w.Series.ID, w.MinT, w.MaxT)
 		f.tellLocked(w.Series, news{kind: rewritten, from: w.MinT, to: w.MaxT}, sc)
 	}
 	if floor := sh.Floor(); floor > f.floor {
@@ -95,10 +95,15 @@ func (f *feed) tellCutLocked(floor int64, sc *scratch) bool {
 // reads reports whether the oldest step of s needs samples from before t.
 func (s *summary) reads(t int64) bool { return t+s.leaf.Reach > s.start() }
 
-func (r *roster) forgetSeries(id store.ID, from int64) {
+// forgetSeries drops a series' values from a time on. It may have got samples up to another, even if it has retired: a
+// histogram's bucket changes when a replica's backlog of the other buckets comes.
+func (r *roster) forgetSeries(id store.ID, from, gained int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if n, known := r.findLocked(id); known {
+		if e := &r.entries[n]; e.is(retired) {
+			e.seen = max(e.seen, gained)
+		}
 		r.forgetLocked(n, from)
 		r.version++
 	}
@@ -167,7 +172,7 @@ func (f *feed) tellMissedLocked(sc *scratch) bool {
 		if live && !life.Returned {
 			continue
 		}
-		f.roster.forgetSeries(s.ID, oldest)
+		f.roster.forgetSeries(s.ID, oldest, never)
 		f.tellLocked(s, news{kind: resumed, from: oldest}, sc)
 		// The roster may know it though no part has it now, and the next one would trust that entry.
 		if n, id, seen, known := f.roster.entryOf(s.ID); known && !live && f.retireLocked(n, id, max(seen+1, oldest), sc) != nil {

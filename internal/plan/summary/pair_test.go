@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
@@ -13,12 +12,13 @@ import (
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/storetest"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
 // Two replicas are cut off and lose targets at random, so the shard takes samples and stale markers back. The oracle is
 // shown what it has at each instant.
-func TestSummariesFollowAPairsTentativeSamples(t *testing.T) {
+func TestSummariesFollowWhatAPairShows(t *testing.T) {
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -50,9 +50,9 @@ func TestSummariesFollowAPairsTentativeSamples(t *testing.T) {
 					}
 					if w.now() >= cutUntil[replica] {
 						sh.Write(func(b *batch.Builder) {
-							b.From(batch.Sender{Replica: uint32(3 + 2*replica)})
 							for _, s := range unsent[replica] {
-								b.Float(b.Define(instance(s.target)), s.t, s.v)
+								stream := storetest.Sample{Labels: instance(s.target), Replica: fmt.Sprint(replica)}.Stream()
+								b.Float(b.Define(stream), s.t, s.v)
 							}
 						})
 						unsent[replica] = nil
@@ -61,7 +61,6 @@ func TestSummariesFollowAPairsTentativeSamples(t *testing.T) {
 						}
 					}
 				}
-				sh.Entry((&batch.Upkeep{Floor: math.MinInt64, Releases: sh.Overdue(5 * time.Second)}).Append(nil))
 				withdrawn += w.believe(sh.Shard)
 				last := w.now() - leaf.Mod(w.now(), 15*second)
 				if w.now() > epoch+minute {

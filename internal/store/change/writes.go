@@ -87,10 +87,7 @@ func (w *Writes) Note(metric, series uint32, t int64) {
 		w.lastTimely[metric], w.oldestTimely = w.index, min(w.oldestTimely, t)
 		return
 	}
-	m := &w.metrics[metric]
-	if min(m.listed.oldest, m.unlisted.oldest) == math.MaxInt64 {
-		w.lateMetrics = append(w.lateMetrics, metric)
-	}
+	m := w.lateMetric(metric)
 	marks := &m.unlisted
 	if uint64(newest-t) > listedAfter {
 		w.list(m, series)
@@ -99,7 +96,22 @@ func (w *Writes) Note(metric, series uint32, t int64) {
 	marks.oldest = min(marks.oldest, t)
 }
 
-// Move adds a sample that readers know already, and that files are to have from this entry on. It counts only in All, by which
+// NoteRetired adds to the entry a change of a series that has no number.
+func (w *Writes) NoteRetired(metric uint32, t int64) {
+	m := w.lateMetric(metric)
+	m.unlisted.oldest = min(m.unlisted.oldest, t)
+}
+
+// lateMetric returns a metric that is about to get a late sample.
+func (w *Writes) lateMetric(metric uint32) *metricWrites {
+	m := &w.metrics[metric]
+	if min(m.listed.oldest, m.unlisted.oldest) == math.MaxInt64 {
+		w.lateMetrics = append(w.lateMetrics, metric)
+	}
+	return m
+}
+
+// Move adds a sample that is no news to readers, and that files are to have from this entry on. It counts only in All, by which
 // a copy learns what its files lack.
 func (w *Writes) Move(t int64) { w.oldestMoved = min(w.oldestMoved, t) }
 

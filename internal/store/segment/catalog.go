@@ -22,7 +22,12 @@ type Entry struct {
 	Key Key
 	Range
 	Labels labels.Labels
+	// Note is any further bytes. Of two listings of one series, Merge keeps the greater.
+	Note string
 }
+
+// noteColumn holds the notes of a page. No label has that name, since it is not UTF-8.
+const noteColumn = "\xff"
 
 // pageKey orders pages by metric, then by the newest time in them.
 func pageKey(metric uint32, maxt int64, serial int) Key {
@@ -61,7 +66,7 @@ func appendPage(dst []byte, rows []Entry) []byte {
 	dst = append(dst, byte(len(rows)))
 	for i, row := range rows {
 		dst, mint[i], maxt[i] = row.Key.append(dst), row.MinT, row.MaxT
-		row.Labels.Range(func(l labels.Label) {
+		add := func(l labels.Label) {
 			d := columns[l.Name]
 			if d == nil {
 				d = &dictionary{codeOf: map[string]byte{}, codes: make([]byte, len(rows))}
@@ -71,7 +76,11 @@ func appendPage(dst []byte, rows []Entry) []byte {
 				d.codeOf[l.Value], d.values = byte(len(d.codeOf)+1), wire.AppendString(d.values, l.Value)
 			}
 			d.codes[i] = d.codeOf[l.Value]
-		})
+		}
+		row.Labels.Range(add)
+		if row.Note != "" {
+			add(labels.Label{Name: noteColumn, Value: row.Note})
+		}
 	}
 	dst = block.AppendWholeColumn(block.AppendWholeColumn(dst, mint[:len(rows)]), maxt[:len(rows)])
 	for _, name := range slices.Sorted(maps.Keys(columns)) {
@@ -86,8 +95,9 @@ type Page struct {
 	keys       []byte
 	mint, maxt block.Column
 	columns    []labelColumn
-	rows       []byte   // those that are selected
-	texts      []string // backs the columns' values
+	notes      labelColumn // without codes if no row has one
+	rows       []byte      // those that are selected
+	texts      []string    // backs the columns' values
 }
 
 type labelColumn struct {
@@ -107,6 +117,11 @@ func (p *Page) read(body []byte, mint, maxt int64) error {
 	p.maxt.ReadWhole(&in, n)
 	for in.Len() > 0 {
 		p.columns = append(p.columns, labelColumn{name: borrow(in.Bytes()), codes: in.Take(n), packed: in.Bytes()})
+	}
+	p.notes = labelColumn{}
+	if last := len(p.columns) - 1; last >= 0 && p.columns[last].name == noteColumn {
+		p.notes = p.columns[last]
+		p.columns = p.columns[:last]
 	}
 	for i := range n {
 		if p.mint[i] <= maxt && p.maxt[i] >= mint {

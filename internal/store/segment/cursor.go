@@ -4,6 +4,7 @@ import (
 	"math"
 	"runtime/debug"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -20,16 +21,23 @@ type Cursor struct {
 }
 
 // Retirees returns a cursor before the first page.
-func (s *Segment) Retirees(ms []*labels.Matcher, mint, maxt int64) (c Cursor, err error) {
+func (s *Segment) Retirees(ms []*labels.Matcher, mint, maxt int64) (Cursor, error) {
+	if name, ok := MetricOf(ms); ok {
+		return s.retireesOf(MetricHash(name), ms, mint, maxt)
+	}
+	return s.retireesBetween(Key{}, Key{math.MaxUint64, math.MaxUint64}, ms, mint, maxt)
+}
+
+func (s *Segment) retireesOf(metric uint32, ms []*labels.Matcher, mint, maxt int64) (Cursor, error) {
+	return s.retireesBetween(pageKey(metric, mint, 0), pageKey(metric, math.MaxInt64, -1), ms, mint, maxt)
+}
+
+func (s *Segment) retireesBetween(firstPage, endPage Key, ms []*labels.Matcher, mint, maxt int64) (c Cursor, err error) {
 	if !s.Retired.Overlaps(mint, maxt) {
 		return c, nil
 	}
 	defer s.guard(debug.SetPanicOnFault(true), &err)
-	c = Cursor{s, ms, mint, maxt, 0, s.pages.len()}
-	if name, ok := MetricOf(ms); ok {
-		c.at = s.pages.search(pageKey(MetricHash(name), mint, 0))
-		c.end = s.pages.search(pageKey(MetricHash(name), math.MaxInt64, -1))
-	}
+	c = Cursor{s, ms, mint, maxt, s.pages.search(firstPage), s.pages.search(endPage)}
 	return c, s.pages.verify(min(c.at, c.end)-1, max(c.at, c.end))
 }
 
@@ -68,6 +76,19 @@ func (p *Page) Rows() []byte { return p.rows }
 // Life returns a row's key and the range of its samples.
 func (p *Page) Life(row byte) (Key, Range) {
 	return readKey(p.keys[int(row)*keySize:]), Range{p.mint[row], p.maxt[row]}
+}
+
+// Note returns a row's Entry.Note, which may not be kept.
+func (p *Page) Note(row byte) string {
+	if p.notes.codes == nil {
+		return ""
+	}
+	return p.value(&p.notes, row)
+}
+
+func (p *Page) entry(row byte) Entry {
+	key, life := p.Life(row)
+	return Entry{key, life, p.Labels(row), strings.Clone(p.Note(row))}
 }
 
 // Keep drops the labels that are not named, and returns how many columns are left.
@@ -125,8 +146,7 @@ func (s *Segment) scan(ms []*labels.Matcher, mint, maxt int64, visit func(*Page)
 func (s *Segment) Select(ms []*labels.Matcher, mint, maxt int64, visit func(Entry)) error {
 	return s.scan(ms, mint, maxt, func(p *Page) {
 		for _, row := range p.rows {
-			k, life := p.Life(row)
-			visit(Entry{k, life, p.Labels(row)})
+			visit(p.entry(row))
 		}
 	})
 }

@@ -18,6 +18,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -50,6 +51,7 @@ type Segment struct {
 
 	data           []byte
 	records, pages table
+	sourcePages    sync.Map // by metric: what pagesBySource has returned
 }
 
 // Open maps a file and checks its footer.

@@ -23,6 +23,16 @@ func (r *Removal) Has(k Key) bool {
 	return found
 }
 
+// Variants returns those of Keys that are a Variant of k, which includes k itself.
+func (r *Removal) Variants(k Key) []Key {
+	first, _ := slices.BinarySearchFunc(r.Keys, k.firstVariant(), Key.Compare)
+	end := first
+	for end < len(r.Keys) && r.Keys[end].firstVariant() == k.firstVariant() {
+		end++
+	}
+	return r.Keys[first:end]
+}
+
 func (r *Removal) holds(t int64) bool { return r.MinT <= t && t <= r.MaxT }
 
 // Touches reports whether s may have any of the samples, or list one of the series with a life that they are part of.

@@ -120,6 +120,7 @@ func Merge(ctx context.Context, out io.Writer, inputs []*Segment, floor int64) (
 		err := s.Select(nil, floor, math.MaxInt64, func(e Entry) {
 			if i, seen := at[e.Key]; seen {
 				retired[i].widen(e.MinT, e.MaxT)
+				retired[i].Note = max(retired[i].Note, e.Note)
 			} else {
 				at[e.Key], retired = len(retired), append(retired, e)
 			}

@@ -23,8 +23,8 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// version is written. Entries of oldestVersion, which lacks the last two kinds, are read too.
-const version, oldestVersion = 3, 2
+// version is written. Entries of 0.3.0 have version 3. Those of oldestVersion, which lacks the last two kinds, are read too.
+const version, oldestVersion = 4, 2
 
 // The second byte of an entry.
 const (
@@ -94,6 +94,8 @@ type Batch struct {
 
 	// Released says that 0.2.0 wrote the entry, and has applied it by its own rules on some copies.
 	Released bool
+	// Legacy says that a release up to 0.3.0 did. Those chose among the replicas of a pair as they wrote.
+	Legacy bool
 	// Stamped is false for a primary's own entries, and in the logs of 0.2.0.
 	Stamped bool
 	Stamp   Stamp
@@ -157,6 +159,7 @@ func walk(entry []byte, b *Batch) (defines int, err error) {
 		b.Stamp = stamp
 		b.Stamped = stamped
 		b.Released = len(entry) > 0 && entry[0] == oldestVersion
+		b.Legacy = len(entry) > 0 && entry[0] < version
 	}
 	switch kind {
 	case kindUpkeep:

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/cluster/placement"
 )
 
 // operatorShard matches the name of a pod that scrapes a share of the targets other than the first.
@@ -21,6 +23,7 @@ var ReplicaLabels = [...]string{"__replica__", "prometheus_replica", "thanos_rul
 // CutReplica empties the labels that name a replica, and returns their values. Where such a label alone tells the
 // Operator's shards apart, whose rules give the same series different values, prometheus_shard takes its place.
 func CutReplica(list []labels.Label) (replica string) {
+	var names [len(ReplicaLabels)]string
 	shardIsNamed := false
 	for _, l := range list {
 		shardIsNamed = shardIsNamed || l.Name == "prometheus_shard"
@@ -29,11 +32,52 @@ func CutReplica(list []labels.Label) (replica string) {
 		if l.Value == "" || !NamesReplica(l.Name) {
 			continue
 		}
-		replica = replica + "\xff" + l.Value
+		names[slices.Index(ReplicaLabels[:], l.Name)] = l.Value
 		list[i].Value = ""
 		if m := operatorShard.FindStringSubmatch(l.Value); m != nil && !shardIsNamed {
 			list[i], shardIsNamed = labels.Label{Name: "prometheus_shard", Value: m[1]}, true
 		}
 	}
+	for _, name := range names {
+		replica = JoinNames(replica, name)
+	}
 	return replica
+}
+
+// JoinNames names a replica that has two names, such as "prom-0/main/a". Either may be empty.
+func JoinNames(first, second string) string {
+	if first == "" || second == "" {
+		return first + second
+	}
+	return first + "/" + second
+}
+
+// StreamLabel holds the name of a replica. A series' labels plus this one define that replica's stream of the series.
+const StreamLabel = placement.StreamLabel
+
+// StreamsMatcher is the name in a matcher that asks for streams. Its value is the label that is to name their replicas.
+const StreamsMatcher = "__tidemark_streams__"
+
+// EveryReplica returns the matcher by which a selector says dedup=false. It matches every series, and makes a shard give
+// each of their streams, with the replica's name in __replica__. Summaries and caches must not answer such a selector.
+func EveryReplica() *labels.Matcher {
+	return labels.MustNewMatcher(labels.MatchNotEqual, StreamsMatcher, ReplicaLabels[0])
+}
+
+// EveryStream is EveryReplica with the name in StreamLabel, so that a write of those labels goes to the same stream.
+func EveryStream() *labels.Matcher {
+	return labels.MustNewMatcher(labels.MatchNotEqual, StreamsMatcher, StreamLabel)
+}
+
+// AsksForStreams reports whether m is EveryReplica or EveryStream.
+func AsksForStreams(m *labels.Matcher) bool {
+	return m.Name == StreamsMatcher && m.Type == labels.MatchNotEqual && (m.Value == ReplicaLabels[0] || m.Value == StreamLabel)
+}
+
+// StreamsAs returns the label under which a selector wants the names of replicas, or "" if it selects series.
+func StreamsAs(ms []*labels.Matcher) string {
+	if i := slices.IndexFunc(ms, AsksForStreams); i >= 0 {
+		return ms[i].Value
+	}
+	return ""
 }

@@ -102,8 +102,6 @@ type Result struct {
 	Refs    []Ref    // one for each of Batch.Defines
 	Rejects []Reject // every sample that is not listed is stored
 	Limit   int64    // the primary's series limit, if it refused any series
-	// Takeovers counts the series whose writer changed to another replica of a pair.
-	Takeovers int
 	// Unlisted means that the series which the entry defines need no news.
 	Unlisted bool
 	// Fenced means that the entry changed nothing, because it did not name Fence, the index of the shard's last deletion.
@@ -118,12 +116,11 @@ func (r *Result) Reset() { *r = Result{Refs: r.Refs[:0], Rejects: r.Rejects[:0]}
 
 // The fields of a Result.
 const (
-	resultRefs      wire.Field = 1
-	resultRejects   wire.Field = 2
-	resultLimit     wire.Field = 3
-	resultUnlisted  wire.Field = 4
-	resultFenced    wire.Field = 5 // Fence and FenceAge
-	resultTakeovers wire.Field = 6
+	resultRefs     wire.Field = 1
+	resultRejects  wire.Field = 2
+	resultLimit    wire.Field = 3
+	resultUnlisted wire.Field = 4
+	resultFenced   wire.Field = 5 // Fence and FenceAge
 )
 
 // Append appends the encoding of r to dst.
@@ -141,7 +138,6 @@ func (r *Result) Append(dst []byte) []byte {
 	}
 	dst = resultLimit.AppendInt(dst, r.Limit)
 	dst = resultUnlisted.AppendBool(dst, r.Unlisted)
-	dst = resultTakeovers.AppendUint(dst, uint64(r.Takeovers))
 	return dst
 }
 
@@ -180,8 +176,6 @@ func (r *Result) read(in *wire.Reader) {
 			r.Fenced = true
 			r.Fence = in.Uvarint()
 			r.FenceAge = time.Duration(in.Varint())
-		case resultTakeovers:
-			r.Takeovers = int(uint32(in.Uvarint()))
 		default:
 			in.Skip(f)
 		}

@@ -108,7 +108,7 @@ func (c *Cut) Restore(part Result, limit int64) Result {
 	if part.Fenced {
 		return part
 	}
-	whole := Result{Refs: slices.Repeat([]Ref{NoRef}, c.wholeDefines), Rejects: c.rejects, Limit: limit, Takeovers: part.Takeovers}
+	whole := Result{Refs: slices.Repeat([]Ref{NoRef}, c.wholeDefines), Rejects: c.rejects, Limit: limit}
 	whole.Unlisted = part.Unlisted
 	for i, ref := range part.Refs {
 		whole.Refs[c.defines[i]] = ref

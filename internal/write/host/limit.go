@@ -148,7 +148,7 @@ func (l *seriesLimit) vet(sh *store.Shard, entry []byte, defines int) ([]byte, *
 	firsts, sameAs := map[string]int{}, map[int]int{}
 	var fresh []int
 	for i, lset := range b.Defines {
-		if sh != nil && sh.IsLive(lset) {
+		if sh != nil && !sh.NeedsRoom(lset) {
 			continue
 		}
 		name := string(lset.Bytes(nil))

@@ -14,8 +14,6 @@ import (
 const (
 	minSweepEvery = 5 * time.Second
 	maxSweepEvery = store.MaxSweepEvery
-	// longestLook is a little more than the time between two looks at a shard.
-	longestLook = 2 * time.Second
 )
 
 // sweeper says when one shard's upkeep entries are due. Series, their owners and descriptions age by sweeps, so two must
@@ -28,7 +26,6 @@ type sweeper struct {
 
 	flooredAt time.Duration // when the floor was last logged; 0 if that is not known
 	loggedAt  time.Duration // when this node last offered an entry
-	askedAt   time.Duration // when due was last called
 
 	searchedAt time.Duration
 	ended      []batch.Ending // what that search found
@@ -67,14 +64,11 @@ func (s *sweeper) due(sh *store.Shard, floor int64, cullEvery, now, every time.D
 		s.searchedAt = now
 		u.Ended, s.ended = sh.Ended(time.Now(), s.ended)
 	}
-	// Time in which this node did not lead, or stood still, is none in which a writer could have been heard.
-	u.Releases = sh.Overdue(min(now-s.askedAt, longestLook))
-	s.askedAt = now
 	if !moves && u.Sweep == 0 && len(u.Ended) == 0 {
-		if len(u.Releases) == 0 {
-			return nil
+		if sh.HasLegacyPairs() {
+			return &batch.Upkeep{Floor: math.MinInt64}
 		}
-		return &batch.Upkeep{Floor: math.MinInt64, Releases: u.Releases}
+		return nil
 	}
 	s.loggedAt = now
 	return &u

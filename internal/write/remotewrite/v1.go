@@ -90,7 +90,7 @@ func skipShortLabels(data []byte) (at int) {
 }
 
 func labelsV1(dst []labels.Label, series []byte) ([]labels.Label, error) {
-	for f := (fields{data: series}); len(dst) <= route.MaxLabels && f.next(); {
+	for f := (fields{data: series}); len(dst) < route.MaxLabels+2 && f.next(); {
 		if f.tag != v1Label {
 			continue
 		}

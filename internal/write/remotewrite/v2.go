@@ -34,7 +34,7 @@ const (
 const (
 	maxSymbols = 4 << 20
 	// maxRefs is enough refs to show that a series has too many labels.
-	maxRefs = 2 * (route.MaxLabels + 1)
+	maxRefs = 2 * (route.MaxLabels + 2)
 )
 
 type symbol struct {

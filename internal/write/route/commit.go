@@ -21,16 +21,13 @@ var errCrowded = fmt.Errorf("%w for now", ErrSeriesLimit)
 // takes no context: a round cannot give back a request that it has merged.
 func (r *Request) Commit() (Written, error) {
 	var written Written
-	r.judgeBacklog()
 	r.holdFollowers()
 	for {
-		began := time.Now()
 		if err := r.exchange(); err != nil {
 			return Written{}, err
 		}
 		r.remember()
 		r.settle(&written)
-		r.awaitOthers(time.Since(began))
 		r.resume()
 		if len(r.floats)+len(r.histograms) == 0 {
 			r.releaseFollowers()
@@ -53,7 +50,6 @@ func (r *Request) Commit() (Written, error) {
 	r.w.witness.keep()
 	r.w.metrics.floats.Add(float64(written.Floats))
 	r.w.metrics.histograms.Add(float64(written.Histograms))
-	r.w.metrics.standby.Add(float64(written.Standby))
 	return written, r.firstRejection()
 }
 
@@ -127,14 +123,7 @@ func (r *Request) settle(written *Written) {
 		histograms []histogramSample
 	)
 	for _, x := range r.rejects {
-		if x.Cause == batch.Standby || (x.Cause == batch.Overdue && r.leavesHeld) {
-			written.Standby++
-		} else if x.Cause == batch.Guessed {
-			written.Standby = written.Standby + 1
-			written.Guessed = written.Guessed + 1
-		} else if x.Cause == batch.MayRepeat {
-			written.MayRepeat++
-		} else if x.Histogram {
+		if x.Histogram {
 			written.Histograms--
 			if s := r.histograms[x.Index]; r.again(s.series, s.t, x.Cause) {
 				histograms = append(histograms, s)
@@ -174,12 +163,6 @@ func (r *Request) again(series uint32, t int64, cause batch.Cause) bool {
 		return true
 	case batch.Unsure:
 		r.streams.unsure = append(r.streams.unsure, question{series, t})
-		return true
-	case batch.Alone:
-		r.alone = r.sender(&r.series[series]).Replica
-		return true
-	case batch.Overdue:
-		r.overdue = r.sender(&r.series[series]).Replica
 		return true
 	default:
 		if s := &r.series[series]; s.ref != noRef {

@@ -238,9 +238,6 @@ func (d *delivery) settle(id cluster.ShardID, o *batch.Outcome) error {
 		if o.Fence > d.round.parcel(id).fence {
 			d.fences.learn(id, o.Fence)
 		}
-		if o.Result.Takeovers > 0 {
-			d.metrics.takeovers.Add(float64(o.Result.Takeovers))
-		}
 		return d.round.commit(id, &o.Result)
 	case batch.NotPrimary:
 		return fmt.Errorf("it does not lead shard %d", id)

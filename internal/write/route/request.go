@@ -39,7 +39,7 @@ const (
 // own name for an item, and tokens grow in the order of the body. The strings
 // need to last only until the Request method that asked for them returns.
 type Body interface {
-	// Labels appends a series' labels as they were sent, or MaxLabels+1 of them, but for those with no value other than the name.
+	// Labels appends a series' labels as they were sent, or MaxLabels+2 of them, but for those with no value other than the name.
 	Labels(dst []labels.Label, token uint32) ([]labels.Label, error)
 	// Metadata returns what Describe announced. The result is kept.
 	Metadata(token uint32) (batch.Metadata, error)
@@ -51,15 +51,11 @@ var ErrBadRefs = errors.New("an odd number of label references, or a reference o
 // Written counts what a request stored.
 type Written struct {
 	Floats, Histograms int
-	// Standby is how many of them were left to another replica of a pair. They count, or the sender would report them as lost.
-	Standby int
-	// Guessed and MayRepeat count a history's samples that got those causes. The first are among Standby.
-	Guessed, MayRepeat int
 }
 
 // Plus returns the sum of two counts.
 func (w Written) Plus(x Written) Written {
-	return Written{w.Floats + x.Floats, w.Histograms + x.Histograms, w.Standby + x.Standby, w.Guessed + x.Guessed, w.MayRepeat + x.MayRepeat}
+	return Written{w.Floats + x.Floats, w.Histograms + x.Histograms}
 }
 
 // Request is one sender's batch, for use by one goroutine: Series and the samples
@@ -85,16 +81,10 @@ type Request struct {
 	held        int64 // what the decoder keeps
 	full        error // why it may hold no more
 
-	replica                   uint32 // of the series that name none
-	source                    uint32 // as in Origin
-	interval                  uint16
-	keepLabel                 bool
-	labelled                  bool   // some series names its replica
-	patient, replaying, eager bool   // as in batch.Sender
-	alone                     uint32 // a replica that got batch.Alone in the last round
-	overdue, waited           uint32 // a replica whose writer was overdue in the last round, and in any
-	waitsUntil                time.Time
-	leavesHeld                bool // it has waited long enough for a writer that is still coming, so batch.Overdue counts as batch.Standby
+	replicaName string // from the URL
+	keepLabel   bool
+	history     bool
+	labelled    bool // some series has an exclusive sender
 
 	streams   streams
 	postponed postponed
@@ -272,7 +262,7 @@ func (r *Request) Histogram(t int64, h *histogram.Histogram, fh *histogram.Float
 }
 
 // IsHistory reports whether the request is a restore or an import.
-func (r *Request) IsHistory() bool { return r.replica == batch.History }
+func (r *Request) IsHistory() bool { return r.history }
 
 // BadHistogram rejects a sample of the current series.
 func (r *Request) BadHistogram(t int64, why error) {

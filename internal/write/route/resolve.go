@@ -20,11 +20,7 @@ func (r *Request) Resolve(body Body) error {
 	r.decoded = len(r.floats)
 	r.streams.body, _ = body.(ExclusiveBody)
 	r.rejectOvertaking()
-	if r.keepLabel { // the same bytes then name another series
-		for i := range r.series {
-			r.series[i].key = r.series[i].key.With(2)
-		}
-	}
+	r.keyByOrigin()
 	r.w.series.lookUp(r.series)
 	_, err := r.defineUntil(r.Full)
 	if err := errors.Join(err, r.resolveMetadata()); err != nil {

@@ -144,9 +144,6 @@ func (r *writeBatch) merge(n uint32, part *part, touched shardSet) {
 			ref, from = s.ref, req.sender(s)
 		}
 		p.builder.From(from)
-		if from.Replica == batch.History && (i == part.floats.from || req.floats[i-1].series != f.series) {
-			p.builder.EndRun()
-		}
 		p.builder.Float(ref, f.t, f.v)
 		p.floats = append(p.floats, origin{n, i})
 		touched.add(f.shard)
@@ -156,9 +153,6 @@ func (r *writeBatch) merge(n uint32, part *part, touched shardSet) {
 		s := &req.series[h.series]
 		p := r.parcel(s.shard)
 		p.builder.From(req.sender(s))
-		if req.replica == batch.History && (i == part.histograms.from || req.histograms[i-1].series != h.series) {
-			p.builder.EndRun()
-		}
 		p.builder.Histogram(s.ref, h.t, h.h, h.fh)
 		p.histograms = append(p.histograms, origin{n, i})
 		touched.add(s.shard)

@@ -81,7 +81,7 @@ func (r *Request) labelsOf(s *series) (err error) {
 	body := r.streams.body
 	if body == nil {
 		if r.list, err = r.body.Labels(r.list[:0], s.token); err == nil {
-			s.replica = r.cutReplica()
+			r.nameStream()
 		}
 		return err
 	}

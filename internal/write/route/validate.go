@@ -24,7 +24,8 @@ const (
 // canonical returns the label set that list stands for: sorted, and without
 // empty values. It sorts list, and the result shares no memory with it.
 func canonical(list []labels.Label, b *labels.ScratchBuilder) (labels.Labels, error) {
-	if len(list) > MaxLabels {
+	fitsWithoutStream := len(list) == MaxLabels+1 && slices.ContainsFunc(list, isStreamLabel)
+	if len(list) > MaxLabels && !fitsWithoutStream {
 		return labels.EmptyLabels(), fmt.Errorf("more than %d labels", MaxLabels)
 	}
 	slices.SortFunc(list, func(x, y labels.Label) int { return strings.Compare(x.Name, y.Name) })

@@ -95,8 +95,7 @@ type Writer struct {
 	described table // the metadata that the shards have
 	families  families
 
-	graces graces
-	news   newsroom
+	news newsroom
 
 	requests, rounds, floatBuffers sync.Pool
 
@@ -115,7 +114,7 @@ func New(cfg Config) *Writer {
 	}
 	keys := int(2 * cfg.Memory / keyBytes)
 	cfg.Memory = min(cfg.Memory, usefulMemory)
-	w := &Writer{cfg: cfg, started: cfg.Now(), hasher: newHasher(), graces: newGraces(), memory: semaphore.NewWeighted(cfg.Memory)}
+	w := &Writer{cfg: cfg, started: cfg.Now(), hasher: newHasher(), memory: semaphore.NewWeighted(cfg.Memory)}
 	w.spare, w.overdraft = semaphore.NewWeighted(cfg.Memory/4), semaphore.NewWeighted(w.overdraftLimit())
 	w.uploadQueue = uploadQueue{capacity: cfg.Memory / 2, bodies: map[*arrival]bool{}}
 	w.uploadQueue.spool = spool{create: func() (spoolFile, error) { return unnamedFile(cfg.ScratchDir) }, capacity: spoolBytes, logger: cfg.Logger}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"strings"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -11,15 +12,17 @@ import (
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/read/shared/split"
 	"harborline.example/tidemark/internal/sched"
+	"harborline.example/tidemark/internal/write/batch"
 )
 
 type splitKey struct {
-	mode     split.Mode
-	text     string
-	lookback int64
-	step     int64 // only if the text has been split for another, and that is ByStep
-	scale    int
-	instant  bool
+	everyReplica bool
+	mode         split.Mode
+	text         string
+	lookback     int64
+	step         int64 // only if the text has been split for another, and that is ByStep
+	scale        int
+	instant      bool
 }
 
 // A query is a split, with what this gateway has learned about its leaves.
@@ -50,6 +53,7 @@ func (e *Engine) prepare(req Request) (*query, Request, error) {
 	if req.Step == 0 {
 		req.Start = req.End
 	}
+	req.Exact = req.Exact || req.EveryReplica || strings.Contains(req.Query, batch.StreamsMatcher)
 	if req.Lookback <= 0 {
 		req.Lookback = DefaultLookback
 	}
@@ -73,7 +77,7 @@ func (e *Engine) prepare(req Request) (*query, Request, error) {
 
 func (e *Engine) split(req Request, mode split.Mode) (*query, error) {
 	times := split.Times{Start: req.Start, End: req.End, Step: req.Step, Lookback: req.Lookback}
-	key, now := splitKey{mode: mode, text: req.Query, lookback: req.Lookback, scale: times.Scale(), instant: req.Step == 0}, e.cfg.Now()
+	key, now := splitKey{mode: mode, text: req.Query, lookback: req.Lookback, scale: times.Scale(), instant: req.Step == 0, everyReplica: req.EveryReplica}, e.cfg.Now()
 	q := e.splits.Get(key, now)
 	if q != nil && q.ByStep && q.step != req.Step {
 		key.step = req.Step
@@ -82,7 +86,11 @@ func (e *Engine) split(req Request, mode split.Mode) (*query, error) {
 	if q != nil {
 		return q, nil
 	}
-	s, err := mode.Split(e.parser, req.Query, times)
+	p := e.parser
+	if req.EveryReplica {
+		p = everyReplicaParser{p}
+	}
+	s, err := mode.Split(p, req.Query, times)
 	if err != nil {
 		return nil, err
 	}

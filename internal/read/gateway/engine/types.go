@@ -21,6 +21,7 @@ type Request struct {
 	Start, End, Step int64  // Step 0 asks for an instant, at End.
 	Lookback         int64  // 0 means five minutes.
 	Exact            bool   // Bypasses summaries, sketches and caches.
+	EveryReplica     bool   // Selectors give each replica's samples, under __replica__. It implies Exact.
 	Dashboard        string // Who asked, for the planner's reports. May be empty.
 	TakesView        bool   // The result may be a cache.View in the place of a promql.Matrix.
 	Rule             bool   // It is an alert or a recording rule.

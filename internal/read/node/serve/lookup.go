@@ -102,8 +102,12 @@ func (q *query) listSeries(req *shardapi.LookupRequest) ([]labels.Labels, []shar
 		return &job{selectFrom: func(src *source) selection { return (&anyOf{src: src, req: req, selectors: selectorsOf(req)}).open() }}
 	}, func(_ context.Context, dst []labels.Labels, src *source, series []store.Series) ([]labels.Labels, error) {
 		scratch := store.WithoutBuckets()
-		for i, newest := range src.Newest(nil, series) {
-			ok, err := hasSample(src.Shard, series[i], newest, req.Start, req.End, &scratch)
+		ids := make([]store.ID, len(series))
+		for i := range series {
+			ids[i] = series[i].ID
+		}
+		for i, pulse := range src.Pulses(nil, ids) {
+			ok, err := hasSample(src.Shard, series[i], pulse, req.Start, req.End, &scratch)
 			if ok && err == nil {
 				dst = append(dst, src.Labels(series[i]))
 				if err = q.held.grow(bytesPerResult + int64(dst[len(dst)-1].ByteSize())); found.Add(1) == int64(req.Limit) && err == nil {
@@ -129,7 +133,7 @@ type anyOf struct {
 }
 
 func (a *anyOf) open() *anyOf {
-	a.selection = a.src.Selection(a.selectors[a.at], a.req.Start, a.req.End).InSlices()
+	a.selection = a.src.Selection(a.selectors[a.at], a.req.Start, a.req.End).ForOneRead(nil).InSlices()
 	return a
 }
 
@@ -155,8 +159,9 @@ func (a *anyOf) listedBefore(s store.Series) bool {
 }
 
 // hasSample reports whether s has a sample in [mint, maxt]. It decodes samples only if nothing cheaper tells.
-func hasSample(sh *store.Shard, s store.Series, newest, mint, maxt int64, scratch *store.Samples) (bool, error) {
-	if newest > store.Retired+1 && max(mint, sh.Floor()) <= newest && newest <= maxt {
+func hasSample(sh *store.Shard, s store.Series, pulse store.Pulse, mint, maxt int64, scratch *store.Samples) (bool, error) {
+	hasNewest := pulse.Newest > store.Retired+1 && !pulse.Withdrawn
+	if hasNewest && max(mint, sh.Floor()) <= pulse.Newest && pulse.Newest <= maxt {
 		return true, nil
 	}
 	if stats, ok, err := sh.Stats(s, mint, maxt); err != nil || (ok && stats.Count > 0) {

@@ -22,7 +22,9 @@ func (q *query) samples(req *shardapi.SamplesRequest) (_ *shardapi.SamplesRespon
 	defer q.worker.End()
 	resp := &shardapi.SamplesResponse{PlanVersion: q.plan.Version}
 	resp.Series, resp.Shards, err = collect(q, asksOf(req.Shards), func() *job {
-		return &job{selectFrom: func(src *source) selection { return src.Selection(req.Matchers, req.Start, req.End).InSlices() }}
+		return &job{selectFrom: func(src *source) selection {
+			return src.Selection(req.Matchers, req.Start, req.End).ForOneRead(nil).InSlices()
+		}}
 	}, func(_ context.Context, dst []shardapi.Series, src *source, series []store.Series) ([]shardapi.Series, error) {
 		return q.load(dst, src, series, req)
 	})

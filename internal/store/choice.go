@@ -1,0 +1,351 @@
+package store
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+
+	"harborline.example/tidemark/internal/store/dedup"
+	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/turn"
+	"harborline.example/tidemark/internal/wire"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+const (
+	noSlot = math.MaxUint32
+	// maxTurns bounds a series' memory. Reads choose again where older turns have been dropped.
+	maxTurns = 64
+)
+
+// choice is what a series with replicas shows. Copies of a shard may differ in it, since it is only a cache. It does not
+// change once the series has retired.
+type choice struct {
+	newest int64 // as in Pulse. It stays when the sample at that time is withdrawn
+	gap    int32
+	slot   uint32 // of the series
+	// lead is the slot of the stream that has the last turn, since leadFrom. It is noSlot unless that stream is live.
+	lead uint32
+	// settled is as in package dedup. The sample at newest is then the lead's last, and from hiddenFrom on the lead hides
+	// what the worse streams append.
+	settled    bool
+	zeroFails  bool
+	withdrawn  bool // as in Pulse
+	hiddenFrom int64
+	leadFrom   int64
+
+	streams []stream // by rank: all that are in memory, and perhaps some that have left it
+	turns   turn.List
+	// othersUntil is a time after which only the live streams have samples, and none of them turn.Unnamed.
+	othersUntil int64
+	histogram   *histogramState // nil unless the series is a bucket
+}
+
+type stream struct {
+	replica turn.Replica
+	slot    uint32 // or noSlot
+}
+
+// histogramState joins the buckets of a classic histogram, which are chosen together. Those without replicas have no part in that.
+type histogramState struct {
+	key          segment.Key
+	buckets      []*choice // the live ones
+	retiredUntil int64     // no other has a later sample
+}
+
+// bucketsKey is equal for the series that differ only in le.
+func bucketsKey(bucket labels.Labels) segment.Key {
+	return segment.KeyOf(labels.NewBuilder(bucket).Del(model.BucketLabel).Labels())
+}
+
+// family visits the live series that are chosen together with c, and c itself.
+func (c *choice) family(visit func(*choice) bool) {
+	if c.histogram == nil {
+		visit(c)
+		return
+	}
+	slices.Values(c.histogram.buckets)(visit)
+}
+
+func (c *choice) unsettle() {
+	for member := range c.family {
+		member.settled = false
+	}
+}
+
+// rank orders the slots of the series' streams. Its own comes first.
+func (c *choice) rank(slot uint32) int {
+	return slices.IndexFunc(c.streams, func(s stream) bool { return s.slot == slot })
+}
+
+// liveStreamsBefore counts the live streams of a better rank.
+func (c *choice) liveStreamsBefore(rank int) (n int) {
+	for _, s := range c.streams[:rank] {
+		if s.slot != noSlot {
+			n++
+		}
+	}
+	return n
+}
+
+func (c *choice) liveStreams() int { return c.liveStreamsBefore(len(c.streams)) }
+
+// appendReplicas appends those of c.streams. c may be nil.
+func (c *choice) appendReplicas(dst []turn.Replica) []turn.Replica {
+	for i := 0; c != nil && i < len(c.streams); i++ {
+		dst = append(dst, c.streams[i].replica)
+	}
+	return dst
+}
+
+// findLead must follow any change of the turns or the streams.
+func (c *choice) findLead() {
+	last := c.turns.Last()
+	c.lead = noSlot
+	c.leadFrom = last.From
+	if last.Replica == turn.Unnamed {
+		c.lead = c.slot
+	}
+	for _, s := range c.streams {
+		if s.replica == last.Replica {
+			c.lead = s.slot
+		}
+	}
+}
+
+func (st *replicaState) setChoice(slot uint32, c *choice) {
+	for int(slot) >= len(st.choices) {
+		st.choices = appendTight(st.choices, nil)
+	}
+	st.choices[slot] = c
+}
+
+// choiceInMemory returns that of a series which is live or in limbo, or else nil. The caller holds mu.
+func (sh *Shard) choiceInMemory(key segment.Key) *choice {
+	if slot, live := sh.live.find(key); live && sh.live.at(slot).is(replicated) {
+		return sh.replicas.choices[slot]
+	}
+	if r := sh.limbo[key.Metric()][key]; r != nil {
+		return r.choice
+	}
+	return nil
+}
+
+// newChoice returns the choice of a series that has no live stream.
+func newChoice(s *series, turns turn.List) *choice {
+	return &choice{newest: s.newest, gap: s.gap, withdrawn: true, turns: turns, othersUntil: s.newest}
+}
+
+// addChoice makes a live series one with replicas.
+func (st *state) addChoice(slot uint32, c *choice) {
+	st.live.at(slot).traits |= replicated
+	st.replicas.setChoice(slot, c)
+	c.slot = slot
+	c.zeroFails = dedup.ZeroFails(st.live.Value(slot, segment.NameLabel))
+	c.findLead()
+	if st.live.Value(slot, model.BucketLabel) == "" {
+		return
+	}
+	key := bucketsKey(st.live.labels(slot))
+	if st.replicas.histograms == nil {
+		st.replicas.histograms = map[segment.Key]*histogramState{}
+	}
+	if st.replicas.histograms[key] == nil {
+		st.replicas.histograms[key] = &histogramState{key: key, retiredUntil: st.retiredUntil}
+	}
+	c.histogram = st.replicas.histograms[key]
+	c.histogram.buckets = append(c.histogram.buckets, c)
+}
+
+// addStream joins a stream that has become live to its series. It returns false unless that is live and has a choice.
+func (st *state) addStream(slot uint32) bool {
+	replica := st.replicas.names.addStream(st.live.Value(slot, batch.StreamLabel))
+	seriesSlot, live := st.live.find(streamKey(st.live.at(slot).key, replica)) // streamKey is its own inverse
+	if !live || !st.live.at(seriesSlot).is(replicated) {
+		return false
+	}
+	c := st.replicas.choices[seriesSlot]
+	if c.liveStreams() >= freeStreams {
+		st.replicas.weight++
+	}
+	rank, known := slices.BinarySearchFunc(c.streams, replica, func(s stream, r turn.Replica) int {
+		return st.replicas.names.compare(s.replica, r)
+	})
+	if !known {
+		c.streams = slices.Insert(c.streams, rank, stream{replica: replica})
+	}
+	c.streams[rank].slot = slot
+	c.findLead()
+	st.replicas.setChoice(slot, c)
+	return true
+}
+
+// beginStream is addStream for a stream that an entry defines.
+func (sh *Shard) beginStream(seriesSlot, slot uint32) {
+	s := sh.live.at(seriesSlot)
+	if !s.is(replicated) {
+		sh.addChoice(seriesSlot, newChoice(s, turn.Always(turn.Unnamed)))
+		sh.joinHistogram(sh.replicas.choices[seriesSlot])
+	}
+	c := sh.replicas.choices[seriesSlot]
+	c.streams = slices.DeleteFunc(c.streams, func(old stream) bool { return sh.inMemory(streamKey(s.key, old.replica)) == nil })
+	sh.addStream(slot)
+}
+
+// endStream takes a stream that retires out of its series' choice.
+func (sh *Shard) endStream(slot uint32) {
+	c := sh.replicas.choices[slot]
+	ending := &c.streams[c.rank(slot)]
+	newest := sh.live.at(slot).newest
+	sh.replicas.names.retireStream(ending.replica, newest)
+	if c.liveStreams() > freeStreams {
+		sh.replicas.weight--
+	}
+	if c.lead == slot {
+		c.unsettle()
+	}
+	ending.slot = noSlot
+	c.othersUntil = max(c.othersUntil, newest)
+	c.findLead()
+	sh.replicas.choices[slot] = nil
+}
+
+// endChoice takes the choice from a series that retires, and returns it.
+func (sh *Shard) endChoice(slot uint32) *choice {
+	c := sh.replicas.choices[slot]
+	sh.replicas.choices[slot] = nil
+	if h := c.histogram; h != nil {
+		h.buckets = slices.DeleteFunc(h.buckets, func(bucket *choice) bool { return bucket == c })
+		h.retiredUntil = max(h.retiredUntil, sh.live.at(slot).newest)
+		if len(h.buckets) == 0 {
+			delete(sh.replicas.histograms, h.key)
+		}
+		c.histogram = nil
+	}
+	return c
+}
+
+// endStreams ends the streams among some slots that are due to retire. It returns the slots that may do so: a series
+// outlives its streams.
+func (sh *Shard) endStreams(slots []uint32) []uint32 {
+	for _, slot := range slots {
+		if sh.live.at(slot).is(aStream) && sh.replicas.choices[slot] != nil {
+			sh.endStream(slot)
+		}
+	}
+	return slices.DeleteFunc(slots, func(slot uint32) bool {
+		return sh.live.at(slot).is(replicated) && sh.replicas.choices[slot].liveStreams() > 0
+	})
+}
+
+// latestStream returns the slot whose samples tell whether a series has ended. That is its own, unless a live stream has its newest.
+func (sh *Shard) latestStream(slot uint32) uint32 {
+	series := sh.live.at(slot)
+	if !series.is(replicated) {
+		return slot
+	}
+	for _, s := range sh.replicas.choices[slot].streams {
+		if s.slot != noSlot && sh.live.at(s.slot).newest == series.newest {
+			return s.slot
+		}
+	}
+	return slot
+}
+
+// noteStreamSample follows each sample that is stored in a stream. In a settled series most need no look at any other.
+// The rest wait for rechoose, at the end of the entry.
+func (sh *Shard) noteStreamSample(slot uint32, t int64, v float64, h *histogram.FloatHistogram, appended bool) {
+	c := sh.replicas.choices[slot]
+	s := sh.live.at(c.slot)
+	s.oldest = min(s.oldest, t)
+	s.newest = max(s.newest, t)
+	if slot == c.slot {
+		c.othersUntil = max(c.othersUntil, t)
+	}
+	sh.live.writes.Move(t)
+	if h != nil {
+		v = h.Count
+	}
+	failed := value.IsStaleNaN(v) || (c.zeroFails && v == 0)
+	if c.settled && appended && !failed {
+		ahead := t - c.newest
+		if slot == c.lead && dedup.Steady(int64(c.gap), ahead) {
+			c.newest = t
+			c.gap = int32(ahead)
+			sh.tellAppend(s, c.slot, t)
+			return
+		}
+		covered := c.hiddenFrom <= t && ahead <= dedup.Patience(int64(c.gap))
+		if covered && c.rank(slot) > c.rank(c.lead) {
+			return
+		}
+	}
+	sh.noteUnchosen(c, turn.Replica(sh.live.at(slot).key.Lo^s.key.Lo), segment.Range{MinT: t, MaxT: t})
+}
+
+// forgetDeleted drops the turns that a deletion may have changed. They lie beyond its ends, or if it has taken only some of a
+// histogram's buckets, in its range too.
+func (sh *Shard) forgetDeleted(d *batch.Deletion, r *segment.Removal, shardNewest int64) {
+	if len(sh.replicas.names) == 0 && len(sh.replicas.choices) == 0 {
+		return
+	}
+	deleted := segment.Range{MinT: d.MinT, MaxT: min(d.MaxT, shardNewest)}
+	around := widened(deleted, dedup.Reach)
+	around.MaxT = min(around.MaxT, shardNewest)
+	zones := []segment.Range{{MinT: around.MinT, MaxT: deleted.MinT}, {MinT: deleted.MaxT, MaxT: around.MaxT}}
+	if slices.ContainsFunc(slices.Concat(d.Selectors...), func(m *labels.Matcher) bool { return m.Name == model.BucketLabel }) {
+		zones = []segment.Range{around}
+	}
+	zones = slices.DeleteFunc(zones, func(z segment.Range) bool { return z.MinT >= z.MaxT })
+	sh.revision++
+	done := map[uint32]bool{}
+	for _, key := range r.Keys {
+		if hasStreams := len(r.Variants(key)) > 1; hasStreams && !done[key.Metric()] {
+			done[key.Metric()] = true
+			for _, z := range zones {
+				sh.replicas.outdate(key.Metric(), z)
+			}
+		}
+		if c := sh.choiceInMemory(key); c != nil { // A deletion empties limbo first, so the series is live.
+			c.newest = min(c.newest, sh.live.at(c.slot).newest)
+			sh.forgetTurns(c, zones)
+		}
+	}
+}
+
+// forgetTurns makes the turns of a live family Unknown in some ranges. It tells no reader.
+func (sh *Shard) forgetTurns(c *choice, zones []segment.Range) {
+	for member := range c.family {
+		for _, z := range zones {
+			member.turns = member.turns.Replace(z.MinT, z.MaxT, turn.Always(turn.Unknown)).Trim(maxTurns)
+			member.newest = max(member.newest, min(z.MaxT, sh.live.at(member.slot).newest))
+		}
+		member.gap = 0
+		member.settled = false
+		member.withdrawn = true
+		member.findLead()
+	}
+}
+
+func (c *choice) append(dst []byte) []byte {
+	dst = binary.AppendUvarint(dst, uint64(c.slot))
+	dst = binary.AppendVarint(dst, c.newest)
+	dst = binary.AppendUvarint(dst, uint64(c.gap))
+	dst = wire.AppendBool(dst, c.withdrawn)
+	dst = wire.AppendBool(dst, c.settled)
+	dst = binary.AppendVarint(dst, c.hiddenFrom)
+	dst = binary.AppendVarint(dst, c.othersUntil)
+	return c.turns.Append(dst)
+}
+
+func readChoice(r *wire.Reader) *choice {
+	return &choice{
+		slot: uint32(r.Uvarint()), newest: r.Varint(), gap: int32(r.Uvarint()), withdrawn: r.Bool(),
+		settled: r.Bool(), hiddenFrom: r.Varint(), othersUntil: r.Varint(), turns: turn.Read(r),
+	}
+}

@@ -1,0 +1,62 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/turn"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// A selector with batch.EveryReplica or batch.EveryStream selects streams, each with its replica's name in one more label.
+// Their handles count as retired, and no list of changes tells of them.
+
+// divideForStreams sets apart the matchers that only a stream's labels can answer, and the one that asks for streams.
+func divideForStreams(ms []*labels.Matcher) (ofSeries, ofStreams []*labels.Matcher) {
+	label := batch.StreamsAs(ms)
+	if label == "" {
+		return ms, nil
+	}
+	for _, m := range ms {
+		if m.Name == label || batch.AsksForStreams(m) {
+			ofStreams = append(ofStreams, m)
+		} else {
+			ofSeries = append(ofSeries, m)
+		}
+	}
+	return ofSeries, ofStreams
+}
+
+// streamsOf replaces some series, which have all their labels, by their streams.
+func (sel *Selection) streamsOf(series []Series, label string) ([]Series, error) {
+	sh := sel.sh
+	streams := make([]Series, 0, 2*len(series))
+	for _, s := range series {
+		replicas, err := sh.namedReplicas(s.key, segment.Range{MinT: sel.mint, MaxT: sel.maxt})
+		if err != nil {
+			return nil, err
+		}
+		sh.reading(func() {
+			for _, r := range slices.Insert(replicas, 0, turn.Unnamed) {
+				stream := streamHandle(s.key, r)
+				if state := sh.inMemory(stream.key); state != nil && !state.overlaps(sel.mint, sel.maxt) {
+					continue
+				}
+				stream.lset = withReplica(s.lset, label, sh.replicas.names[r].name)
+				stream.life, stream.place = s.life, s.place
+				streams = append(streams, stream)
+			}
+		})
+	}
+	return streams, nil
+}
+
+// withReplica puts a replica's name in a label, after any value that the series has there itself.
+func withReplica(lset labels.Labels, label, name string) labels.Labels {
+	if name == "" {
+		return lset
+	}
+	return labels.NewBuilder(lset).Set(label, batch.JoinNames(lset.Get(label), name)).Labels()
+}

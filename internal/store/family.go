@@ -1,0 +1,295 @@
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/store/dedup"
+	"harborline.example/tidemark/internal/store/index"
+	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/turn"
+	"harborline.example/tidemark/internal/wire"
+)
+
+// family gathers what dedup.Choose needs: the streams of one series, or of all the buckets of a histogram, over a range.
+type family struct {
+	sh      *Shard
+	locked  bool // the caller holds the shard's mu
+	members []member
+
+	// choose sets these.
+	replicas []turn.Replica   // by rank
+	streams  [][]dedup.Stream // by member and rank
+	runs     [][]dedup.Run    // by member
+
+	chooser dedup.Chooser
+	buffers []Samples
+	turns   turn.List
+}
+
+// member is one series of a family.
+type member struct {
+	key   segment.Key
+	life  segment.Range
+	turns turn.List // from the last choice
+	// choice is nil for a series that only files know, and lset is empty for a live one.
+	choice *choice
+	lset   labels.Labels
+	note   string
+}
+
+func (m *member) live() bool { return m.lset.IsEmpty() }
+
+var spareFamilies = sync.Pool{New: func() any { return new(family) }}
+
+func (sh *Shard) newFamily(locked bool) *family {
+	f := spareFamilies.Get().(*family)
+	f.sh = sh
+	f.locked = locked
+	return f
+}
+
+func (f *family) release() {
+	clear(f.members)
+	f.members = f.members[:0]
+	f.sh = nil
+	spareFamilies.Put(f)
+}
+
+// inMemory runs look under the shard's lock.
+func (f *family) inMemory(look func()) {
+	if f.locked {
+		look()
+	} else {
+		f.sh.reading(look)
+	}
+}
+
+// liveMember needs mu.
+func (sh *Shard) liveMember(c *choice) member {
+	s := sh.live.at(c.slot)
+	return member{key: s.key, life: segment.Range{MinT: s.oldest, MaxT: s.newest}, turns: c.turns, choice: c}
+}
+
+// limboMember needs mu.
+func (sh *Shard) limboMember(r *retiree) member {
+	turns := r.choice.turns.Forget(sh.replicas.outdated[r.key.Metric()])
+	return member{key: r.key, life: r.entry().Range, turns: turns, choice: r.choice, lset: r.lset}
+}
+
+// A series with replicas has a note in the catalog: the index of the entry that retired it, and then its turns. The index is
+// big-endian, so that the latest note is the greatest.
+const noteIndexBytes = 8
+
+func appendNote(dst []byte, index uint64, turns turn.List) []byte {
+	return turns.Append(binary.BigEndian.AppendUint64(dst, index))
+}
+
+func listedTurns(note string) turn.List {
+	r := wire.NewReader([]byte(note))
+	r.Take(noteIndexBytes)
+	return turn.Read(r)
+}
+
+// addListing takes in one of a retired series' listings, which may come in any order.
+func (m *member) addListing(e segment.Entry, outdated turn.List) {
+	if e.Note > m.note {
+		*m = member{key: e.Key, life: e.Range, turns: listedTurns(e.Note).Forget(outdated), lset: e.Labels, note: e.Note}
+	}
+}
+
+// filedMember looks in the catalogs for a series whose life overlaps a range. Its turns are nil if it has no replicas.
+func filedMember(files []*file, key segment.Key, in segment.Range, outdated turn.List) (m member, err error) {
+	wanted := func(k segment.Key) bool { return k == key }
+	for _, f := range files {
+		if err := f.Siblings(key, nil, in, wanted, func(e segment.Entry) { m.addListing(e, outdated) }); err != nil {
+			return m, f.wrap(err)
+		}
+	}
+	return m, nil
+}
+
+func (f *family) has(key segment.Key) bool {
+	return slices.ContainsFunc(f.members, func(m member) bool { return m.key == key })
+}
+
+// addBuckets makes f the histogram that a bucket belongs to: its live buckets, and the retired ones whose lives overlap a range.
+func (f *family) addBuckets(bucket labels.Labels, in segment.Range) error {
+	key := bucketsKey(bucket)
+	var all, ofSource []*labels.Matcher
+	bucket.Range(func(l labels.Label) {
+		m := labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value)
+		switch l.Name {
+		case model.BucketLabel:
+			return
+		case segment.NameLabel, model.InstanceLabel:
+			ofSource = append(ofSource, m)
+		}
+		all = append(all, m)
+	})
+	belongs := func(lset labels.Labels) bool {
+		return lset.Has(model.BucketLabel) && lset.Len() == bucket.Len() && index.Matches(lset, all)
+	}
+	var (
+		files    []*file
+		outdated turn.List
+	)
+	f.inMemory(func() {
+		sh := f.sh
+		files = sh.files
+		outdated = sh.replicas.outdated[key.Metric()]
+		if h := sh.replicas.histograms[key]; h != nil {
+			for _, c := range h.buckets {
+				f.members = append(f.members, sh.liveMember(c))
+			}
+		}
+		sh.eachRetiree(ofSource, func(r *retiree) {
+			if r.choice != nil && r.overlaps(in.MinT, in.MaxT) && belongs(r.lset) {
+				f.members = append(f.members, sh.limboMember(r))
+			}
+		})
+	})
+	filed := map[segment.Key]member{}
+	for _, file := range files {
+		err := file.Siblings(key, all, in, func(k segment.Key) bool { return !f.has(k) }, func(e segment.Entry) {
+			if e.Note != "" && belongs(e.Labels) {
+				m := filed[e.Key]
+				m.addListing(e, outdated)
+				filed[e.Key] = m
+			}
+		})
+		if err != nil {
+			return file.wrap(err)
+		}
+	}
+	for _, m := range filed {
+		f.members = append(f.members, m)
+	}
+	return nil
+}
+
+// addLive makes f the family of a live series, with the members that have samples from a time on. The caller holds mu for writing.
+func (f *family) addLive(c *choice, from int64) error {
+	h := c.histogram
+	if h == nil || h.retiredUntil < from {
+		for member := range c.family {
+			f.members = append(f.members, f.sh.liveMember(member))
+		}
+		return nil
+	}
+	err := f.addBuckets(f.sh.live.labels(c.slot), segment.Range{MinT: from, MaxT: math.MaxInt64})
+	h.retiredUntil = max(from, noSamples) - 1
+	for i := range f.members {
+		if m := &f.members[i]; !m.live() {
+			h.retiredUntil = max(h.retiredUntil, m.life.MaxT)
+		}
+	}
+	return err
+}
+
+// findReplicas lists those that may have samples in a range.
+func (f *family) findReplicas(in segment.Range) (err error) {
+	var (
+		files  []*file
+		others []segment.Key
+	)
+	list := f.replicas[:0]
+	f.inMemory(func() {
+		files = f.sh.files
+		for i := range f.members {
+			m := &f.members[i]
+			if m.choice == nil || m.choice.othersUntil >= in.MinT {
+				others = append(others, m.key)
+			}
+			list = m.choice.appendReplicas(list)
+		}
+	})
+	for i := 0; i < len(others) && err == nil; i++ {
+		list, err = appendFiledReplicas(list, files, others[i], in)
+	}
+	slices.Sort(list)
+	f.inMemory(func() { list = f.sh.replicas.names.keepNamed(slices.Compact(list)) })
+	if len(others) > 0 {
+		list = slices.Insert(list, 0, turn.Unnamed)
+	}
+	f.replicas = list
+	return err
+}
+
+func histogramCount(h *histogram.FloatHistogram) float64 { return h.Count }
+
+// load reads every stream's samples in a range.
+func (f *family) load(in segment.Range) error {
+	if err := f.findReplicas(in); err != nil {
+		return err
+	}
+	for len(f.buffers) < len(f.members)*len(f.replicas) {
+		f.buffers = append(f.buffers, Samples{Reduce: histogramCount})
+	}
+	f.streams = slices.Grow(f.streams[:0], len(f.members))[:len(f.members)]
+	for i := range f.members {
+		f.streams[i] = f.streams[i][:0]
+		for rank, replica := range f.replicas {
+			dst := &f.buffers[i*len(f.replicas)+rank]
+			if err := f.loadStream(streamKey(f.members[i].key, replica), in, dst); err != nil {
+				return err
+			}
+			f.streams[i] = append(f.streams[i], dedup.Stream{T: dst.T, V: dst.V})
+		}
+	}
+	return nil
+}
+
+func (f *family) loadStream(key segment.Key, in segment.Range, dst *Samples) (err error) {
+	var files []*file
+	dst.Reset()
+	f.inMemory(func() {
+		in.MinT = max(in.MinT, f.sh.floor)
+		files = f.sh.files
+		if s := f.sh.inMemory(key); s != nil {
+			files, err = f.sh.readMemory(s, max(in.MinT, s.oldest), in.MaxT, dst)
+		}
+	})
+	return cmp.Or(err, loadFiles(files, key, in.MinT, in.MaxT, dst))
+}
+
+// choose applies the function to what has been loaded.
+func (f *family) choose(zeroFails bool) { f.runs = f.chooser.Choose(f.streams, zeroFails) }
+
+// turnsOf returns what choose has found for member i. It is valid until the next call.
+func (f *family) turnsOf(i int) turn.List {
+	f.turns = turn.FromRuns(f.turns, f.runs[i], f.streams[i], f.replicas)
+	return f.turns
+}
+
+// timesIn returns the span of the loaded samples that a piece shows of member i, or may show if it is Unknown.
+func (f *family) timesIn(i int, p turn.Piece) segment.Range {
+	span := segment.NoTimes()
+	for rank, replica := range f.replicas {
+		if p.Replica != replica && p.Replica != turn.Unknown {
+			continue
+		}
+		if times := timesWithin(f.streams[i][rank].T, p.MinT, p.MaxT); len(times) > 0 {
+			span = hull(span, segment.Range{MinT: times[0], MaxT: times[len(times)-1]})
+		}
+	}
+	return span
+}
+
+// timesWithin returns the part of some ascending times that lies in [mint, maxt].
+func timesWithin(times []int64, mint, maxt int64) []int64 {
+	from, _ := slices.BinarySearch(times, mint)
+	times = times[from:]
+	to, found := slices.BinarySearch(times, maxt)
+	if found {
+		to++
+	}
+	return times[:to]
+}

@@ -1,0 +1,313 @@
+package store
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/value"
+
+	"harborline.example/tidemark/internal/store/dedup"
+	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/turn"
+)
+
+// unchosen is a range in which the entry being applied has added samples to a stream, and of which the turns know nothing yet.
+type unchosen struct {
+	segment.Range
+	choice  *choice
+	replica turn.Replica
+}
+
+// familySlot is the same for all of a family.
+func (u unchosen) familySlot() uint32 {
+	if h := u.choice.histogram; h != nil {
+		return h.buckets[0].slot
+	}
+	return u.choice.slot
+}
+
+func (sh *Shard) noteUnchosen(c *choice, replica turn.Replica, in segment.Range) {
+	if n := len(sh.unchosen); n > 0 {
+		last := &sh.unchosen[n-1]
+		if last.choice == c && last.replica == replica && widened(last.Range, dedup.Reach).Overlaps(in.MinT, in.MaxT) {
+			last.Range = hull(last.Range, in)
+			return
+		}
+	}
+	c.unsettle()
+	sh.unchosen = append(sh.unchosen, unchosen{in, c, replica})
+}
+
+// joinHistogram is for a series that has just got its first replica. If it is a bucket, its samples so far now bear on
+// the other buckets, wherever those have replicas.
+func (sh *Shard) joinHistogram(c *choice) {
+	s := sh.live.at(c.slot)
+	if c.histogram == nil || s.newest == noSamples {
+		return
+	}
+	f := sh.newFamily(true)
+	defer f.release()
+	own := segment.Range{MinT: s.oldest, MaxT: s.newest}
+	sh.err = cmp.Or(sh.err, f.addLive(c, widened(own, dedup.Reach).MinT))
+	named := segment.NoTimes()
+	for _, m := range f.members {
+		if m.key != s.key {
+			named = hull(named, sh.namedSpan(m.key, m.choice))
+		}
+	}
+	if near := widened(named, dedup.Reach); near.Overlaps(own.MinT, own.MaxT) {
+		sh.noteUnchosen(c, turn.Unnamed, segment.Range{MinT: max(own.MinT, near.MinT), MaxT: min(own.MaxT, near.MaxT)})
+	}
+}
+
+// namedSpan returns the times of the samples that replicas have sent of a series. c is nil unless the series is in memory.
+// The caller holds mu for writing, and a failure stops the shard.
+func (sh *Shard) namedSpan(key segment.Key, c *choice) segment.Range {
+	span := segment.NoTimes()
+	replicas, err := appendFiledReplicas(c.appendReplicas(nil), sh.files, key, segment.Range{MinT: math.MinInt64, MaxT: sh.retiredUntil})
+	sh.err = cmp.Or(sh.err, err)
+	for _, r := range sh.replicas.names.keepNamed(replicas) {
+		if s := sh.inMemory(streamKey(key, r)); s != nil {
+			span = hull(span, segment.Range{MinT: s.oldest, MaxT: s.newest})
+		} else {
+			span = hull(span, sh.filedSpan(streamKey(key, r)))
+		}
+	}
+	return span
+}
+
+// rechoose ends an entry. It chooses again around the unchosen samples, and tells readers what that has changed.
+func (sh *Shard) rechoose() {
+	list := sh.unchosen
+	if len(list) == 0 {
+		return
+	}
+	sh.unchosen = nil
+	sh.revision++
+	slices.SortFunc(list, func(a, b unchosen) int {
+		return cmp.Or(cmp.Compare(a.familySlot(), b.familySlot()), cmp.Compare(a.MinT, b.MinT))
+	})
+	for len(list) > 0 && sh.err == nil {
+		written := list[0].Range
+		n := 1
+		for n < len(list) && list[n].familySlot() == list[0].familySlot() && list[n].MinT <= widened(written, dedup.Reach).MaxT {
+			written = hull(written, list[n].Range)
+			n++
+		}
+		sh.err = sh.rechooseFamily(list[:n], written)
+		list = list[n:]
+	}
+}
+
+// rechooseFamily deals with some writes to one family, all within the range written.
+func (sh *Shard) rechooseFamily(writes []unchosen, written segment.Range) error {
+	c := writes[0].choice
+	f := sh.newFamily(true)
+	defer f.release()
+	if err := f.addLive(c, widened(written, 2*dedup.Reach).MinT); err != nil {
+		return err
+	}
+	affected, err := f.loadAround(written)
+	if err != nil {
+		return err
+	}
+	f.choose(c.zeroFails)
+	for i := range f.members {
+		m := &f.members[i]
+		turns := m.revise(affected, f.turnsOf(i), sh.floor)
+		changed := f.changes(i, turns, affected, writes)
+		if m.live() {
+			m.choice.turns = turns.Trim(maxTurns)
+			m.choice.findLead()
+			sh.tellChanges(m.choice, changed, f.lastShown(i, affected))
+		} else if changed.MinT <= changed.MaxT {
+			sh.tellRetired(m, sh.live.at(c.slot).metric, changed)
+		}
+	}
+	f.settle(affected, c.zeroFails)
+	return nil
+}
+
+// loadAround loads what the choice depends on, wherever samples in a range can affect it. It returns those times.
+func (f *family) loadAround(written segment.Range) (affected segment.Range, _ error) {
+	return widened(written, dedup.Reach), f.load(widened(written, 2*dedup.Reach))
+}
+
+// revise returns the member's turns with new ones for a range. Where no sample lies beyond the range, the new ones go on for ever.
+func (m *member) revise(in segment.Range, chosen turn.List, floor int64) turn.List {
+	if in.MinT <= max(m.life.MinT, floor) {
+		in.MinT = math.MinInt64
+	}
+	if in.MaxT >= m.life.MaxT {
+		in.MaxT = math.MaxInt64
+	}
+	return m.turns.Replace(in.MinT, in.MaxT, chosen)
+}
+
+// changes returns the span of the samples that member i has begun or ceased to show, given its new turns.
+func (f *family) changes(i int, turns turn.List, affected segment.Range, writes []unchosen) segment.Range {
+	m := &f.members[i]
+	changed := segment.NoTimes()
+	for now := range turns.Within(affected.MinT, affected.MaxT) {
+		for before := range m.turns.Within(now.MinT, now.MaxT) {
+			if before.Replica != now.Replica {
+				changed = hull(changed, f.timesIn(i, before))
+				changed = hull(changed, f.timesIn(i, turn.Piece{MinT: before.MinT, MaxT: before.MaxT, Replica: now.Replica}))
+			}
+		}
+	}
+	for _, w := range writes {
+		if w.choice != m.choice {
+			continue
+		}
+		for now := range turns.Within(w.MinT, w.MaxT) {
+			if now.Replica == w.replica {
+				changed = hull(changed, f.timesIn(i, now))
+			}
+		}
+	}
+	return changed
+}
+
+// shownEnd describes the end of what a series shows within a range.
+type shownEnd struct {
+	within         segment.Range
+	last, previous int64 // the times of the last two samples, or noSamples
+}
+
+func (f *family) lastShown(i int, within segment.Range) shownEnd {
+	end := shownEnd{within, noSamples, noSamples}
+	for _, run := range f.runs[i] {
+		times := timesWithin(f.streams[i][run.Stream].T[run.From:run.To], within.MinT, within.MaxT)
+		for _, t := range times[max(len(times)-2, 0):] {
+			end.previous = end.last
+			end.last = t
+		}
+	}
+	return end
+}
+
+// tellChanges tells readers that a live series has changed within a range, which may be empty. Up to its newest time that
+// is a rewrite, and beyond it an append.
+func (sh *Shard) tellChanges(c *choice, changed segment.Range, end shownEnd) {
+	s := sh.live.at(c.slot)
+	if changed.MinT <= changed.MaxT {
+		sh.live.writes.Note(s.metric, c.slot, changed.MinT)
+		if changed.MinT <= c.newest || s.returned {
+			sh.noteRewrite(c.slot, changed.MinT)
+			sh.noteRewrite(c.slot, changed.MaxT)
+		}
+	}
+	// A reader that has heard of the series' birth expects no append before its oldest sample, even if that is hidden.
+	if newest := max(end.last, min(s.oldest, s.newest)); newest > c.newest {
+		c.gap = gapBetween(max(c.newest, end.previous), newest)
+		c.newest = newest
+		sh.tellAppend(s, c.slot, newest)
+	}
+	if end.within.Overlaps(c.newest, c.newest) {
+		c.withdrawn = end.last != c.newest
+	}
+}
+
+// tellRetired tells readers that a retired bucket has changed, because of a write to another.
+func (sh *Shard) tellRetired(m *member, metric uint32, changed segment.Range) {
+	sh.replicas.outdate(m.key.Metric(), changed)
+	sh.live.writes.NoteRetired(metric, changed.MinT)
+	w := Rewrite{Series: ID{key: m.key}.With(m.lset), MinT: changed.MinT, MaxT: changed.MaxT}
+	sh.rewrites.Add(sh.live.metrics[metric].name, sh.history.Last.Index, w)
+}
+
+// settle finds out whether the family is settled, as package dedup defines that. The choice is known within a range.
+func (f *family) settle(known segment.Range, zeroFails bool) {
+	lead, ok := f.findLead(known)
+	if !ok {
+		return
+	}
+	since := known.MinT
+	for i := range f.members {
+		since = max(since, f.steadySince(i, lead, zeroFails))
+	}
+	hiddenFrom := since
+	for i := range f.members {
+		if f.members[i].life.MaxT < since {
+			continue
+		}
+		from, ok := f.hiddenFrom(i, lead, since)
+		if !ok {
+			return
+		}
+		hiddenFrom = max(hiddenFrom, from)
+	}
+	for i := range f.members {
+		m := &f.members[i]
+		times := f.streams[i][lead].T
+		if !m.live() || m.life.MaxT < since || m.choice.lead == noSlot || m.choice.withdrawn {
+			continue
+		}
+		m.choice.gap = int32(times[len(times)-1] - times[len(times)-2])
+		m.choice.hiddenFrom = hiddenFrom
+		m.choice.settled = true
+	}
+}
+
+// findLead returns the rank of the family's newest shown sample, unless there are samples after the known range.
+func (f *family) findLead(known segment.Range) (rank int, ok bool) {
+	newest := int64(noSamples)
+	for i, runs := range f.runs {
+		if f.members[i].life.MaxT > known.MaxT {
+			return 0, false
+		}
+		if len(runs) == 0 {
+			continue
+		}
+		last := runs[len(runs)-1]
+		if t := f.streams[i][last.Stream].T[last.To-1]; t > newest {
+			newest, rank = t, last.Stream
+		}
+	}
+	return rank, newest != noSamples
+}
+
+// steadySince returns the time from which member i shows exactly the lead's samples, those are steady successes, and no
+// better stream has any. It may be after all the member's samples.
+func (f *family) steadySince(i, lead int, zeroFails bool) int64 {
+	s := f.streams[i][lead]
+	runs := f.runs[i]
+	succeeded := func(k int) bool { return !value.IsStaleNaN(s.V[k]) && (!zeroFails || s.V[k] != 0) }
+	last := len(s.T) - 1
+	if len(runs) == 0 || runs[len(runs)-1].Stream != lead || runs[len(runs)-1].To <= last || !succeeded(last) {
+		return f.members[i].life.MaxT + 1
+	}
+	first := last
+	for first > runs[len(runs)-1].From && succeeded(first-1) {
+		if first < last && !dedup.Steady(s.T[first]-s.T[first-1], s.T[first+1]-s.T[first]) {
+			break
+		}
+		first--
+	}
+	since := s.T[first]
+	for _, better := range f.streams[i][:lead] {
+		if n := len(better.T); n > 0 {
+			since = max(since, better.T[n-1]+1)
+		}
+	}
+	return since
+}
+
+// hiddenFrom checks the rest of what makes member i settled since a time, and returns its choice.hiddenFrom.
+func (f *family) hiddenFrom(i, lead int, since int64) (from int64, settled bool) {
+	times := timesWithin(f.streams[i][lead].T, since, math.MaxInt64)
+	last := len(times) - 1
+	if last < dedup.Settled || f.members[i].life.MaxT-times[last] > dedup.Patience(times[last]-times[last-1]) {
+		return 0, false
+	}
+	from = times[dedup.Settled]
+	for _, worse := range f.streams[i][lead+1:] {
+		earlier, _ := slices.BinarySearch(worse.T, since)
+		if earlier > 0 && len(worse.T)-earlier <= dedup.Settled { // Its next samples may change how its earlier ones are judged.
+			from = max(from, worse.T[earlier-1]+dedup.Reach+1)
+		}
+	}
+	return from, true
+}

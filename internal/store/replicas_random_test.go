@@ -1,0 +1,264 @@
+package store_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// point is a sample with the bits of its value, or of a histogram's count.
+type point struct {
+	t    int64
+	bits uint64
+}
+
+func pointsOf(s *store.Samples) (list []point) {
+	for i, t := range s.T {
+		v := s.V[i]
+		if h := s.Histogram(i); h != nil {
+			v = h.Count
+		}
+		list = append(list, point{t, math.Float64bits(v)})
+	}
+	return list
+}
+
+func pointsWithin(list []point, mint, maxt int64) (within []point) {
+	for _, p := range list {
+		if mint <= p.t && p.t <= maxt {
+			within = append(within, p)
+		}
+	}
+	return within
+}
+
+// pairModel is a shard beside all that it was sent, and what dedup.Choose makes of that as a whole.
+type pairModel struct {
+	*storetest.Shard
+	t     *testing.T
+	rng   *rand.Rand
+	sent  []storetest.Sample
+	shown map[string][]point
+}
+
+func (m *pairModel) choose() {
+	m.shown = map[string][]point{}
+	for name, list := range storetest.Shown(m.sent) {
+		for _, s := range list {
+			m.shown[name] = append(m.shown[name], point{s.T, math.Float64bits(s.V)})
+		}
+	}
+}
+
+func (m *pairModel) selectAll(ms ...*labels.Matcher) []store.Series {
+	found, err := m.Select(nil, ms, math.MinInt64, math.MaxInt64)
+	require.NoError(m.t, err)
+	return found
+}
+
+// The store chooses a little at a time, as samples come, and keeps the result through retirement and restarts. At every
+// point that must equal one choice over everything, and readers must have been told of each difference.
+func TestReplicasShowWhatTheFunctionChoosesAndTellEveryChange(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		m := &pairModel{Shard: storetest.New(t), t: t, rng: rand.New(rand.NewPCG(seed, 0))}
+		sc := storetest.Scrapes{
+			Replicas: [][]string{{"a", "b"}, {"a", "b"}, {"", "b"}, {"", "a", "b"}, {"a", "b", "c"}}[m.rng.IntN(5)],
+			Interval: []int64{2000, 15_000, 60_000, 120_000}[m.rng.IntN(4)], FaultOneIn: []int{15, 60, 150}[m.rng.IntN(3)],
+			Targets: 1, Start: 1e9, Count: 90,
+		}
+		requests := storetest.RandomReplicas(m.rng, sc)
+		for range m.rng.IntN(3) * m.rng.IntN(20) {
+			i, j := m.rng.IntN(len(requests)), m.rng.IntN(len(requests))
+			requests[i], requests[j] = requests[j], requests[i]
+		}
+		for len(requests) > 0 {
+			var merged storetest.Request
+			for more := true; more && len(requests) > 0; more = m.rng.IntN(3) == 0 {
+				merged.Samples = append(merged.Samples, requests[0].Samples...)
+				requests = requests[1:]
+			}
+			m.sendAndCheckNews(merged)
+			m.disturb(sc)
+			m.checkReads(sc)
+		}
+		m.checkStreams()
+	})
+}
+
+func (m *pairModel) sendAndCheckNews(r storetest.Request) {
+	position, before := m.Position(), m.shown
+	newestBefore := map[string]int64{}
+	found := m.selectAll()
+	for i, newest := range m.Newest(nil, found) {
+		newestBefore[found[i].Labels().String()] = newest
+	}
+	m.Send(r)
+	m.sent = append(m.sent, r.Samples...)
+	m.choose()
+	for _, s := range m.selectAll() {
+		name := s.Labels().String()
+		newest, known := newestBefore[name]
+		if known && newest == store.Retired {
+			newest = math.MaxInt64
+		}
+		m.checkNews(s, position, before[name], newest)
+	}
+}
+
+// checkNews checks what the shard tells of a series since a position. Changes up to final must be rewrites.
+func (m *pairModel) checkNews(s store.Series, since cluster.Position, before []point, final int64) {
+	now, metric := m.shown[s.Labels().String()], s.Labels().Get("__name__")
+	oldest, _ := m.Oldest(metric, since)
+	rewrites, _ := m.Rewrites(nil, metric, since)
+	listed, others := m.Late(nil, metric, nil, since)
+	pulse := m.Pulses(nil, []store.ID{s.ID})[0]
+	for _, p := range slices.Concat(before, now) {
+		if slices.Contains(before, p) && slices.Contains(now, p) {
+			continue
+		}
+		require.LessOrEqual(m.t, oldest, p.t, s.Labels())
+		isListed := slices.ContainsFunc(listed, func(l labels.Labels) bool { return labels.Equal(l, s.Labels()) })
+		require.True(m.t, isListed || others <= p.t, s.Labels())
+		rewritten := slices.ContainsFunc(rewrites, func(w store.Rewrite) bool { return w.Series.Same(s.ID) && w.MinT <= p.t && p.t <= w.MaxT })
+		appended := p.t > final && (p.t == pulse.Newest || p.t <= pulse.Newest-int64(pulse.Gap))
+		require.True(m.t, rewritten || appended, "%v at %d", s.Labels(), p.t)
+	}
+	if pulse.Newest == store.Retired || len(now) == 0 {
+		return
+	}
+	last := now[len(now)-1]
+	require.True(m.t, final == math.MaxInt64 || final <= pulse.Newest)
+	require.True(m.t, last.t == pulse.Newest || (pulse.Withdrawn && last.t < pulse.Newest), "%v: %+v", s.Labels(), pulse)
+	if pulse.HasValue {
+		require.Equal(m.t, last, point{pulse.Newest, math.Float64bits(pulse.Value)})
+	}
+}
+
+func (m *pairModel) randomRange(sc storetest.Scrapes) (mint, maxt int64) {
+	length := m.rng.Int64N(int64(sc.Count) * sc.Interval >> m.rng.IntN(5))
+	maxt = m.sent[len(m.sent)-1].T + m.rng.Int64N(2*sc.Interval)
+	if m.rng.IntN(2) == 0 {
+		maxt = sc.Start + m.rng.Int64N(int64(sc.Count)*sc.Interval)
+	}
+	return maxt - length, maxt
+}
+
+func (m *pairModel) disturb(sc storetest.Scrapes) {
+	switch n := m.rng.IntN(300); {
+	case n < 30:
+		m.Sweep(math.MinInt64)
+	case n < 34:
+		m.RetireAll()
+	case n < 38:
+		m.RetireAll()
+		m.Flush()
+	case n < 44:
+		m.Flush()
+		require.NoError(m.t, m.Compact())
+	case n < 48:
+		m.Reopen()
+	case n < 49:
+		mint, maxt := m.randomRange(sc)
+		matcher := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "le", "2"), labels.MustNewMatcher(labels.MatchEqual, "instance", "0")}[m.rng.IntN(2)]
+		m.Entry((&batch.Deletion{MinT: mint, MaxT: maxt, Selectors: [][]*labels.Matcher{{matcher}}}).Append(nil))
+		last := m.sent[len(m.sent)-1]
+		m.sent = slices.DeleteFunc(m.sent, func(s storetest.Sample) bool {
+			return mint <= s.T && s.T <= maxt && matcher.Matches(s.Labels.Get(matcher.Name))
+		})
+		m.Send(storetest.Request{Samples: []storetest.Sample{last}})
+		m.sent = append(m.sent, last)
+		m.choose()
+	}
+}
+
+// checkReads tries every way of reading, over a random range.
+func (m *pairModel) checkReads(sc storetest.Scrapes) {
+	var got store.Samples
+	found, shown := m.selectAll(), 0
+	for _, s := range found {
+		require.NoError(m.t, m.Load(s, math.MinInt64, math.MaxInt64, &got))
+		require.Equal(m.t, m.shown[s.Labels().String()], pointsOf(&got), s.Labels())
+		shown += min(len(got.T), 1)
+	}
+	require.Len(m.t, m.shown, shown)
+
+	mint, maxt := m.randomRange(sc)
+	m.checkEdge(found, store.Window{After: mint - 1, Until: maxt, Tail: m.rng.Uint32N(3)})
+	if m.rng.IntN(2) == 0 {
+		var err error
+		found, err = m.Selection(nil, mint, maxt).ForOneRead(nil).Next(nil, math.MaxInt)
+		require.NoError(m.t, err)
+	}
+	var r store.Reader
+	require.NoError(m.t, m.Each(&r, found, store.Range{MinT: mint, MaxT: maxt}, func(i int) error {
+		want := pointsWithin(m.shown[found[i].Labels().String()], mint, maxt)
+		require.NoError(m.t, m.Load(found[i], mint, maxt, &got))
+		require.Equal(m.t, want, pointsOf(&got), found[i].Labels())
+		wantStats, wantOK := got.Stats(store.WantSum | store.WantDrops)
+		stats, ok, err := m.StatsWith(store.WantSum|store.WantDrops, found[i], mint, maxt)
+		require.Equal(m.t, wantOK, ok)
+		stats.Skipped = 0 // a cost, which depends on where the samples lie
+		require.True(m.t, !ok || fmt.Sprint(stats) == fmt.Sprint(wantStats), "%+v, not %+v", stats, wantStats)
+		if r.Plain && err == nil {
+			_, err = r.Read(nil, false)
+			require.Equal(m.t, want, pointsOf(&store.Samples{T: r.T, V: r.V}), found[i].Labels())
+		}
+		return err
+	}))
+}
+
+func (m *pairModel) checkEdge(found []store.Series, w store.Window) {
+	ids, hints := make([]store.ID, len(found)), make([]store.Hint, len(found))
+	for i, s := range found {
+		ids[i] = s.ID
+	}
+	past, err := m.ReadPast(new(store.PastReader), ids, w.After, w.After+1)
+	require.NoError(m.t, err)
+	for i := range hints {
+		hints[i] = store.Hint{Past: past, Place: i}
+	}
+	var r store.EdgeReader
+	m.ReadEdge(&r, ids, hints, w)
+	for i, ends := range r.Ends {
+		if ends.Shape == store.Unsettled {
+			continue
+		}
+		want := pointsWithin(m.shown[found[i].Labels().String()], w.After+1, w.Until)
+		if w.Tail > 0 {
+			want = want[max(len(want)-int(w.Tail), 0):]
+		}
+		shape, where := r.Shapes[ends.Shape], fmt.Sprint(found[i].Labels(), w)
+		require.Len(m.t, want, int(shape.Count), where)
+		if len(want) > 0 {
+			require.Equal(m.t, want[0], point{shape.First, math.Float64bits(ends.First)}, where)
+			require.Equal(m.t, want[len(want)-1], point{shape.Last, math.Float64bits(ends.Last)}, where)
+		}
+	}
+}
+
+// checkStreams looks for every sample that was sent.
+func (m *pairModel) checkStreams() {
+	want, got := map[string]bool{}, map[string]bool{}
+	for _, s := range m.sent {
+		want[fmt.Sprint(s.Stream(), point{s.T, math.Float64bits(s.V)})] = true
+	}
+	for _, s := range m.selectAll(batch.EveryStream()) {
+		var samples store.Samples
+		require.NoError(m.t, m.Load(s, math.MinInt64, math.MaxInt64, &samples))
+		for _, p := range pointsOf(&samples) {
+			require.False(m.t, got[fmt.Sprint(s.Labels(), p)], "a sample is given twice")
+			got[fmt.Sprint(s.Labels(), p)] = true
+		}
+	}
+	require.Equal(m.t, want, got)
+}

@@ -1,0 +1,306 @@
+package store
+
+import (
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/store/dedup"
+	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/turn"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// asStored is the ref of a handle that reads the samples under its key, whether they are shown or not.
+const asStored = batch.Ref(math.MaxUint32 - 1)
+
+// streamHandle reads one stream of a series.
+func streamHandle(series segment.Key, r turn.Replica) Series {
+	return Series{ID: ID{streamKey(series, r), asStored}}
+}
+
+// location says where the samples of a series in some range are.
+type location struct {
+	newest int64 // as Shard.Newest gives it
+	// If turns is nil they are all under key, and series has those in memory or is nil.
+	key    segment.Key
+	series *series
+	turns  turn.List
+	// unsure says that only the files can tell whether the series has replicas. The rest is as if it had none.
+	unsure bool
+}
+
+// locate finds what a series shows in [mint, maxt]. The caller holds mu.
+func (sh *Shard) locate(h *Series, mint, maxt int64) location {
+	at := location{newest: Retired, key: h.key, series: sh.live.byHandle(&h.ID)}
+	live := at.series != nil
+	if live {
+		at.newest = at.series.newest
+	} else if !h.filed {
+		at.series = sh.inMemory(h.key)
+	}
+	switch {
+	case h.ref == asStored, at.series != nil && !at.series.is(replicated):
+		return at
+	case live:
+		c := sh.replicas.choices[h.ref.Slot()]
+		if c.lead != noSlot && c.leadFrom <= mint {
+			lead := sh.live.at(c.lead)
+			return location{newest: c.newest, key: lead.key, series: lead}
+		}
+		at.newest = c.newest
+		at.turns = c.turns
+	case at.series != nil:
+		at.turns = sh.choiceInMemory(h.key).turns.Forget(sh.replicas.outdated[h.key.Metric()])
+	case h.turns != nil:
+		at.turns = h.turns.Forget(sh.replicas.outdated[h.key.Metric()])
+	default:
+		at.unsure = !h.filed && len(sh.replicas.names) > 0
+		return at
+	}
+	if r, ok := at.turns.Only(h.life.clip(mint, maxt)); ok {
+		at = location{newest: at.newest, key: streamKey(h.key, r)}
+		if !h.filed {
+			at.series = sh.inMemory(at.key)
+		}
+	}
+	return at
+}
+
+// shownNewest is Shard.Newest for a live series. The caller holds mu.
+func (sh *Shard) shownNewest(s *series, slot uint32) int64 {
+	if s.is(replicated) {
+		return sh.replicas.choices[slot].newest
+	}
+	return s.newest
+}
+
+// leadOf returns a live series or, if it has replicas, the stream with its last turn. That may be nil. The caller holds mu.
+func (sh *Shard) leadOf(id *ID) (*series, batch.Ref) {
+	s := sh.live.byHandle(id)
+	if s == nil || !s.is(replicated) {
+		return s, id.ref
+	}
+	lead := sh.replicas.choices[id.ref.Slot()].lead
+	if lead == noSlot {
+		return nil, 0
+	}
+	s = sh.live.at(lead)
+	return s, batch.MakeRef(lead, s.gen)
+}
+
+// ownSamples returns a handle for the samples under the key of a live series or stream.
+func (s *series) ownSamples(ref batch.Ref) Series {
+	if s.is(replicated) {
+		ref = asStored
+	}
+	return Series{ID: ID{s.key, ref}}
+}
+
+// warmLeads brings into the processor's cache the streams that lead n series, of which slot gives each. Each loop takes one
+// step of the way, so that its misses overlap. The caller holds mu.
+func (sh *Shard) warmLeads(n int, slot func(i int) uint32) {
+	choices := sh.replicas.choices
+	if len(choices) == 0 {
+		return
+	}
+	var (
+		found  [viewLen]*choice
+		leads  [viewLen]uint32
+		warmed uint64
+	)
+	for i := range n {
+		if s := slot(i); int(s) < len(choices) {
+			found[i] = choices[s]
+		}
+	}
+	for i, c := range found[:n] {
+		if c != nil {
+			leads[i] = c.lead
+		}
+	}
+	for _, lead := range leads[:n] {
+		warmed += sh.live.warm(lead)
+	}
+	runtime.KeepAlive(warmed)
+}
+
+// filedTurns returns the turns of a series that is not in memory, or nil if it shows only its own samples in a range.
+func (sh *Shard) filedTurns(files []*file, key segment.Key, in segment.Range) (turn.List, error) {
+	replicas, err := appendFiledReplicas(nil, files, key, widened(in, dedup.Reach))
+	if err != nil || len(replicas) == 0 {
+		return nil, err
+	}
+	var outdated turn.List
+	sh.reading(func() { outdated = sh.replicas.outdated[key.Metric()] })
+	m, err := filedMember(files, key, in, outdated)
+	return m.turns, err
+}
+
+// eachShown visits, in order, the parts of streams that a series shows in a range. It reports whether the turns have held
+// meanwhile. If not, a visit may have met a new sample that is hidden.
+func (sh *Shard) eachShown(h *Series, rd *reading, visit func(stream Series, mint, maxt int64) error) (held bool, err error) {
+	turns := rd.turns
+	maxt := rd.MaxT
+	if rd.newest != Retired {
+		maxt = min(maxt, rd.newest)
+	}
+	for p := range rd.turns.Within(rd.MinT, maxt) {
+		if p.Replica == turn.Unknown && err == nil {
+			turns, err = sh.chooseUnknown(h.key, turns, segment.Range{MinT: p.MinT, MaxT: p.MaxT})
+		}
+	}
+	for p := range turns.Within(rd.MinT, maxt) {
+		if p.Replica != turn.Nobody && p.Replica != turn.Unknown && err == nil {
+			stream := streamHandle(h.key, p.Replica)
+			stream.filed = h.filed
+			err = visit(stream, p.MinT, p.MaxT)
+		}
+	}
+	sh.reading(func() {
+		now := sh.locate(h, rd.MinT, rd.MaxT)
+		held = (rd.unsure && now.unsure) || slices.Equal(now.turns, rd.turns)
+	})
+	return held, err
+}
+
+// appendStream appends a stream's samples in [mint, maxt] to dst, which has only earlier ones.
+func (sh *Shard) appendStream(stream Series, mint, maxt int64, dst *Samples) error {
+	recent := sh.store.samples.Get().(*Samples)
+	recent.Reduce, recent.Admit, recent.Spare = dst.Reduce, dst.Admit, dst.Spare
+	rd, err := sh.beginRead(&stream, mint, maxt, recent)
+	if err == nil {
+		err = loadFiles(rd.files, rd.key, rd.MinT, maxt, dst)
+	}
+	dst.Take(recent)
+	clear(recent.H)
+	recent.Reduce, recent.Admit, recent.Spare = nil, nil, nil
+	sh.store.samples.Put(recent)
+	return err
+}
+
+// shownStats is StatsWith for a read that has turns.
+func (sh *Shard) shownStats(want Want, h *Series, rd *reading, buf *Samples) (Stats, bool, error) {
+	var all Stats
+	ok := true
+	held, err := sh.eachShown(h, rd, func(stream Series, mint, maxt int64) error {
+		part, described, err := sh.StatsWith(want, stream, mint, maxt)
+		ok = ok && described && all.Extend(part, want)
+		return err
+	})
+	switch {
+	case err == nil && !held:
+		return sh.loadStats(want, *h, rd.MinT, rd.MaxT, buf)
+	case err != nil || !ok:
+		return Stats{}, false, err
+	}
+	return all, true, nil
+}
+
+// chosenAtOnce bounds the memory of choosing for a read.
+const chosenAtOnce = 6 * 3600_000
+
+// chooseUnknown returns a series' turns with those of a range filled in, as far as its life goes.
+func (sh *Shard) chooseUnknown(key segment.Key, turns turn.List, in segment.Range) (turn.List, error) {
+	var (
+		m        member
+		lset     labels.Labels
+		files    []*file
+		revision uint64
+	)
+	sh.reading(func() {
+		files, revision = sh.files, sh.revision
+		if r := sh.limbo[key.Metric()][key]; r != nil && r.choice != nil {
+			m, lset = sh.limboMember(r), r.lset
+		} else if c := sh.choiceInMemory(key); c != nil {
+			m, lset = sh.liveMember(c), sh.live.labels(c.slot)
+		}
+	})
+	if m.turns == nil {
+		var err error
+		if m, err = filedMember(files, key, in, nil); err != nil || m.turns == nil {
+			return turns, err
+		}
+		lset = m.lset
+	}
+	// The buckets of a histogram mostly have one life, and so ask for the same parts.
+	last := min(in.MaxT, m.life.MaxT)
+	for from := max(in.MinT, m.life.MinT); from <= last; {
+		part := segment.Range{MinT: from, MaxT: from + int64(min(uint64(last-from), chosenAtOnce))}
+		chosen := sh.chosen.get(revision, key, part)
+		if chosen == nil {
+			var err error
+			if chosen, err = sh.choosePart(m, lset, part, revision); err != nil {
+				return turns, err
+			}
+		}
+		turns = turns.Replace(part.MinT, part.MaxT, chosen)
+		from = part.MaxT + 1
+	}
+	return turns, nil
+}
+
+// choosePart returns the turns of a series in a range, and leaves those of the histogram's other buckets in sh.chosen.
+func (sh *Shard) choosePart(m member, lset labels.Labels, in segment.Range, revision uint64) (turn.List, error) {
+	f := sh.newFamily(false)
+	defer f.release()
+	around := widened(in, dedup.Reach)
+	if lset.Has(model.BucketLabel) {
+		if err := f.addBuckets(lset, around); err != nil {
+			return nil, err
+		}
+	}
+	if !f.has(m.key) {
+		f.members = append(f.members, m)
+	}
+	if err := f.load(around); err != nil {
+		return nil, err
+	}
+	f.choose(dedup.ZeroFails(lset.Get(segment.NameLabel)))
+	var own turn.List
+	for i := range f.members {
+		turns := slices.Clone(f.turnsOf(i))
+		if f.members[i].key == m.key {
+			own = turns
+		} else {
+			sh.chosen.put(revision, f.members[i].key, in, turns)
+		}
+	}
+	return own, nil
+}
+
+// chosenParts keeps what a read has chosen for a histogram's other buckets, until it comes to them. The zero value is empty.
+type chosenParts struct {
+	mu    sync.Mutex
+	turns map[chosenPart]turn.List
+}
+
+type chosenPart struct {
+	revision uint64
+	key      segment.Key
+	segment.Range
+}
+
+func (c *chosenParts) put(revision uint64, key segment.Key, in segment.Range, turns turn.List) {
+	const most = 4096
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.turns == nil || len(c.turns) >= most {
+		c.turns = map[chosenPart]turn.List{}
+	}
+	c.turns[chosenPart{revision, key, in}] = turns
+}
+
+// get takes an entry out, or returns nil.
+func (c *chosenParts) get(revision uint64, key segment.Key, in segment.Range) turn.List {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	part := chosenPart{revision, key, in}
+	turns := c.turns[part]
+	delete(c.turns, part)
+	return turns
+}
