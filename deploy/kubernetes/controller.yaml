@@ -1,4 +1,5 @@
 # Three controllers. Each passes /-/ready while it waits for the next to start.
+# A new cluster needs `tidemark init` once: see docs/kubernetes.md.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:

@@ -36,6 +36,8 @@ spec:
           env:
             - name: TIDEMARK_ID
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            - name: TIDEMARK_TOKEN # for commands that are run in the pod, such as init
+              valueFrom: {secretKeyRef: {name: tidemark, key: TIDEMARK_ADMIN_TOKEN, optional: true}}
             - {name: TIDEMARK_DATA, value: /data/gateway}
             - {name: TIDEMARK_LISTEN, value: "0.0.0.0:9290"}
             - {name: TIDEMARK_CLUSTER_LISTEN, value: "0.0.0.0:9289"}

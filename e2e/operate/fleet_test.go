@@ -45,6 +45,7 @@ func TestTheFleetScriptStartsRestartsAndStopsMembers(t *testing.T) {
 		t.Cleanup(func() { script("stop", role) })
 	}
 	c := rig.NewClient(t, "http://"+at(2))
+	require.Contains(t, c.Run("init").Out, "is founded")
 	c.AwaitHealthy()
 	pids := func() (list []int) {
 		for _, m := range c.Status().Members {

@@ -85,6 +85,7 @@ type Options struct {
 	Shards, Spread               int
 	Flags                        map[string][]string // as in fleet.Config
 	Env                          []string
+	ByInit                       bool // found it with `tidemark init`, and give the controllers no --init-until
 }
 
 // Start starts a cluster role by role, and waits until it is whole.
@@ -98,12 +99,16 @@ func Start(t testing.TB, o Options) *Cluster {
 	}
 	dir := t.TempDir()
 	f, err := fleet.Start(fleet.Config{
-		Program: Program(), Dir: dir, Ports: Ports(), Flags: flags, Env: o.Env,
+		Program: Program(), Dir: dir, Ports: Ports(), Flags: flags, Env: o.Env, AwaitInit: o.ByInit,
 		Controllers: cmp.Or(o.Controllers, 1), Nodes: cmp.Or(o.Nodes, 3), Gateways: cmp.Or(o.Gateways, 1),
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { f.Close(); showLogs(t, dir) })
 	c := &Cluster{Client: NewClient(t, "http://"+f.Gateways[0].HTTP), Fleet: f}
+	if o.ByInit {
+		founded := c.Run("init")
+		require.Zero(t, founded.Code, founded.Err)
+	}
 	c.AwaitWhole()
 	return c
 }

@@ -65,21 +65,33 @@ func (t Tokens) Scopes(token string) (scopes []Scope) {
 
 // guard decides who may use a route.
 type guard struct {
-	scopes  func(token string) []Scope
-	origins http.CrossOriginProtection
+	scopes        func(token string) []Scope
+	defaultTenant func() string
+	origins       http.CrossOriginProtection
 }
 
 // admit reports whether r may go on. If not, it has answered.
 func (g *guard) admit(w http.ResponseWriter, r *http.Request, scope Scope) bool {
-	deny := func(f failure) bool {
-		if r.URL.Path == otlpPath {
-			sendOTLPFailure(w, r, f)
-		} else {
-			sendFailure(w, f)
-		}
+	if !g.authorize(w, r, scope) {
 		return false
 	}
-	forbid := func(why string) bool { return deny(failure{http.StatusForbidden, "forbidden", why}) }
+	f, ok := g.checkTenant(r)
+	return ok || deny(w, r, f)
+}
+
+// deny answers in the form of the route's own errors, and returns false.
+func deny(w http.ResponseWriter, r *http.Request, f failure) bool {
+	if r.URL.Path == otlpPath {
+		sendOTLPFailure(w, r, f)
+	} else {
+		sendFailure(w, f)
+	}
+	return false
+}
+
+// authorize is admit for the request's origin and token.
+func (g *guard) authorize(w http.ResponseWriter, r *http.Request, scope Scope) bool {
+	forbid := func(why string) bool { return deny(w, r, failure{http.StatusForbidden, "forbidden", why}) }
 	// The check lets every GET pass, but that of an admin route starts work too.
 	if scope >= Write && g.origins.Check(&http.Request{Method: http.MethodPost, Host: r.Host, Header: r.Header, URL: r.URL}) != nil {
 		return forbid("cross-site requests may not use this route")
@@ -93,7 +105,7 @@ func (g *guard) admit(w http.ResponseWriter, r *http.Request, scope Scope) bool 
 	held := g.scopes(tokenOf(r))
 	if len(held) == 0 {
 		w.Header().Set("WWW-Authenticate", `Basic realm="Tidemark", charset="UTF-8"`)
-		return deny(failure{http.StatusUnauthorized, "unauthorized", "send the " + scope.String() + " token, as a bearer token or as the password of basic auth"})
+		return deny(w, r, failure{http.StatusUnauthorized, "unauthorized", "send the " + scope.String() + " token, as a bearer token or as the password of basic auth"})
 	}
 	return slices.Contains(held, scope) || slices.Contains(held, Admin) || forbid("this route needs the "+scope.String()+" token")
 }

@@ -61,6 +61,8 @@ type Config struct {
 	Ready func(context.Context) error
 	// Scopes returns those that a token opens. If it is nil, every route is open.
 	Scopes func(token string) []Scope
+	// DefaultTenant returns the one tenant that a request may name, or "" while that is not known. By default it never is.
+	DefaultTenant func() string
 	// Version and Revision are Tidemark's own, for the build information.
 	Version, Revision string
 	// SlowQuery is the duration from which a query is logged; 1 s by default.
@@ -101,12 +103,15 @@ func New(cfg Config) *Server {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
+	if cfg.DefaultTenant == nil {
+		cfg.DefaultTenant = func() string { return "" }
+	}
 	cfg.Running = cmp.Or(cfg.Running, running.NewTable("", time.Now))
 	if cfg.Gatherer == nil {
 		cfg.Gatherer, _ = cfg.Registerer.(prometheus.Gatherer)
 	}
 	s := &Server{
-		cfg: cfg, mux: http.NewServeMux(), guard: &guard{scopes: cfg.Scopes}, parser: parser.NewParser(parser.Options{}),
+		cfg: cfg, mux: http.NewServeMux(), guard: &guard{scopes: cfg.Scopes, defaultTenant: cfg.DefaultTenant}, parser: parser.NewParser(parser.Options{}),
 		slowLog: newSampledLog(cfg.Logger), writeLog: newSampledLog(cfg.Logger),
 		requests: promauto.With(cfg.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "tidemark_http_requests_total", Help: "Reads and writes answered.",

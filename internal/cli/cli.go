@@ -40,6 +40,7 @@ type commands struct {
 	Node       nodeCmd       `cmd:"" set:"data=tidemark-node" set:"listen=127.0.0.1:9390" set:"cluster_listen=127.0.0.1:9391" group:"Run" help:"Run a node, which stores samples and keeps summaries."`
 	Gateway    gatewayCmd    `cmd:"" set:"data=tidemark-gateway" set:"listen=127.0.0.1:9290" set:"cluster_listen=127.0.0.1:9289" group:"Run" help:"Run a gateway, which takes writes and queries."`
 
+	Init         initCmd         `cmd:"" group:"Operate" help:"Found a new cluster from the members that have been started. Run it once; up does not need it."`
 	Status       statusCmd       `cmd:"" group:"Operate" help:"Show the members and the health of the shards."`
 	Plan         planCmd         `cmd:"" group:"Operate" help:"Show the summaries, what they cost and save, and why the plan changed; or steer it."`
 	Query        queryCmd        `cmd:"" group:"Operate" help:"Run a PromQL query."`

@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"time"
 
 	"github.com/alecthomas/kong"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/role/controller"
@@ -16,14 +18,18 @@ import (
 
 // clusterFlags are the settings of the whole cluster, which its controllers hold.
 type clusterFlags struct {
-	Retention    *duration `placeholder:"15d" help:"How long a new cluster keeps samples (default 15d; m is minutes). It can raise the retention of an existing cluster. Only the retention command lowers it."`
-	RebuildAfter duration  `default:"3m" help:"How long a node is down before its shards are copied elsewhere. Too low copies at every reboot."`
-	Shards       int       `default:"1024" help:"Shards of a new cluster, a power of two. It cannot change later, and should be at least the most nodes that there will be."`
-	Spread       int       `default:"24" help:"Shards per metric in a new cluster, doubled for a histogram's buckets. Too few make a large metric a hot spot; too many make every query ask many nodes."`
+	Retention     *duration `placeholder:"15d" help:"How long a new cluster keeps samples (default 15d; m is minutes). It can raise the retention of an existing cluster. Only the retention command lowers it."`
+	RebuildAfter  duration  `default:"3m" help:"How long a node is down before its shards are copied elsewhere. Too low copies at every reboot."`
+	Shards        count     `placeholder:"1024" help:"Shards of a new cluster, a power of two (default 1024). It cannot change later, and should be at least the most nodes that there will be."`
+	Spread        count     `placeholder:"24" help:"Shards per metric in a new cluster (default 24), doubled for a histogram's buckets. Too few make a large metric a hot spot; too many make every query ask many nodes."`
+	DefaultTenant string    `placeholder:"NAME" help:"The name of the cluster's one tenant: as last time, or anonymous. A request whose X-Scope-OrgID names another is refused."`
 }
 
 func (f clusterFlags) layout() placement.Layout {
-	return placement.Layout{Shards: f.Shards, Spread: min(f.Spread, f.Shards), Bundled: true}
+	layout := placement.Default()
+	layout.Shards = cmp.Or(int(f.Shards), layout.Shards)
+	layout.Spread = min(cmp.Or(int(f.Spread), layout.Spread), layout.Shards)
+	return layout
 }
 
 // retention returns 0 if none was given.
@@ -32,6 +38,12 @@ func (f clusterFlags) retention() time.Duration {
 		return 0
 	}
 	return time.Duration(*f.Retention)
+}
+
+// areFlagsOf reports whether the map's entry for a controller is that of a process with these flags.
+func (f clusterFlags) areFlagsOf(c cluster.Member) bool {
+	sameLayout := c.ShardsFlag == int(f.Shards) && c.SpreadFlag == int(f.Spread)
+	return sameLayout && c.RetentionFlag == f.retention().Milliseconds()
 }
 
 // flagGiven reports whether a flag stands on the command line itself.
@@ -43,6 +55,9 @@ func (f clusterFlags) check() error {
 	if f.Retention != nil && *f.Retention == 0 {
 		return fault.Invalid("--retention must be above 0")
 	}
+	if err := cluster.CheckTenant(cmp.Or(f.DefaultTenant, cluster.AnonymousTenant)); err != nil {
+		return fault.Invalid("--default-tenant: %w", err)
+	}
 	if err := f.layout().Validate(); err != nil {
 		return fault.Invalid("%w", err)
 	}
@@ -50,7 +65,13 @@ func (f clusterFlags) check() error {
 }
 
 func (f clusterFlags) args() []string {
-	args := []string{"--rebuild-after", f.RebuildAfter.String(), "--shards", strconv.Itoa(f.Shards), "--spread", strconv.Itoa(f.Spread)}
+	args := []string{"--rebuild-after", f.RebuildAfter.String(), "--default-tenant=" + f.DefaultTenant}
+	if f.Shards != 0 {
+		args = append(args, "--shards", strconv.Itoa(int(f.Shards)))
+	}
+	if f.Spread != 0 {
+		args = append(args, "--spread", strconv.Itoa(int(f.Spread)))
+	}
 	if f.Retention != nil {
 		args = append(args, "--retention", f.Retention.String())
 	}
@@ -58,8 +79,9 @@ func (f clusterFlags) args() []string {
 }
 
 type controllerCmd struct {
-	Peers []address `placeholder:"HOST:PORT" help:"The --cluster-listen addresses of all three controllers. Leave it out for a single one."`
-	Nodes int       `default:"3" help:"How many nodes a new cluster waits for before it forms."`
+	Peers     []address `placeholder:"HOST:PORT" help:"The --cluster-listen addresses of all three controllers. Leave it out for a single one."`
+	Nodes     int       `default:"3" help:"How many nodes a new cluster waits for before it is founded."`
+	InitUntil time.Time `placeholder:"TIME" help:"Until this time, found a new cluster without waiting for tidemark init. Give it like 2027-01-31T15:04:05Z, at most a day ahead, so that a flag left in place expires."`
 	clusterFlags
 	memberFlags
 	haltFlags
@@ -78,6 +100,7 @@ func (cmd controllerCmd) Run(c console) error {
 	}
 	return controller.Run(ctx, shell, controller.Config{
 		Peers: addressTexts(cmd.Peers), ExpectNodes: cmd.Nodes, Layout: cmd.layout(), Halt: cmd.halt(shell.Logger),
+		InitUntil: cmd.InitUntil, ShardsFlag: int(cmd.Shards), SpreadFlag: int(cmd.Spread), DefaultTenant: cmd.DefaultTenant,
 		Retention: cmd.retention(), RebuildAfter: time.Duration(cmd.RebuildAfter),
 	})
 }

@@ -81,6 +81,9 @@ func printStatus(s *sheet, st controlapi.ClusterStatus) {
 	if st.Retention > 0 {
 		printRetention(s, st)
 	}
+	for _, sentence := range st.IgnoredFlags {
+		s.line("%s", sentence)
+	}
 	for _, text := range h.troubles {
 		s.line("Trouble at %s", text)
 	}

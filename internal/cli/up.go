@@ -18,6 +18,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidemark/internal/bench/demo"
@@ -45,6 +46,7 @@ type upCmd struct {
 	program, host, realm string
 	port                 int
 	memory               int64
+	wasReady             atomic.Bool // from then on, empty folders are no reason for a new cluster
 }
 
 // prepare checks the flags and works out what follows from them.
@@ -99,7 +101,11 @@ func (cmd *upCmd) Run(c console) (err error) {
 			if err != nil {
 				return err
 			}
+			cmd.wasReady.Store(true)
 			cmd.greet(c.out, all, m.Retention)
+			for _, sentence := range m.IgnoredFlags() {
+				fmt.Fprintln(c.out, sentence)
+			}
 			if cmd.Demo {
 				return demo.Run(ctx, cmd.url(0), c.out)
 			}
@@ -164,11 +170,11 @@ func (cmd *upCmd) ready(ctx context.Context, all []local.Slot) error {
 		return err
 	}
 	for _, c := range local.OfRole(all, cluster.Controller) {
-		if m.Members[c.ID].RetentionFlag == cmd.retention().Milliseconds() {
+		if cmd.areFlagsOf(m.Members[c.ID]) && cmp.Or(cmd.DefaultTenant, m.Tenant()) == m.Tenant() {
 			return nil
 		}
 	}
-	return errors.New("the gateway has not yet heard what --retention has done")
+	return errors.New("the gateway has not yet heard what the controllers' flags have done")
 }
 
 // savedMap returns the map as the first gateway knows it.
@@ -190,6 +196,9 @@ func (cmd *upCmd) command(s local.Slot, all []local.Slot) *exec.Cmd {
 	switch s.Role {
 	case cluster.Controller:
 		args = append(append(args, "--peers", strings.Join(controllers, ","), "--nodes", strconv.Itoa(len(nodes))), cmd.args()...)
+		if !cmd.wasReady.Load() {
+			args = append(args, "--init-until", time.Now().Add(time.Hour).Format(time.RFC3339))
+		}
 	case cluster.Node:
 		args = append(args, "--controllers", strings.Join(controllers, ","))
 		memory, cores = cmd.memory/4*3/int64(len(nodes)), min(cores, max(2, 3*cores/len(nodes)))

@@ -50,6 +50,10 @@ type Member struct {
 	Fenced uint32 `json:"shunned,omitempty"`
 	// RetentionFlag is the retention that a controller was started with, in milliseconds, if any.
 	RetentionFlag int64 `json:"retention_flag_ms,omitempty"`
+	// ShardsFlag, SpreadFlag and TenantFlag are likewise its --shards, --spread and --default-tenant.
+	ShardsFlag int    `json:"shards_flag,omitempty"`
+	SpreadFlag int    `json:"spread_flag,omitempty"`
+	TenantFlag string `json:"tenant_flag,omitempty"`
 	// DownSince is when a member that is down was last heard, by the clock of Map.Led.
 	DownSince int64 `json:"down_since_ms,omitempty"`
 	// WrittenOff says that the operator decommissioned it while it was down, and that it has not been heard since. Shards

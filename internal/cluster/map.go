@@ -71,6 +71,8 @@ type Map struct {
 	// Led is for how many milliseconds leaders had listened to the fleet when they made this map.
 	Led int64 `json:"led,omitempty"`
 	Keeping
+	// DefaultTenant is the one tenant that a request may name.
+	DefaultTenant string `json:"default_tenant,omitempty"`
 	// Leaving lists the members being decommissioned, up or not. Departed lists the latest of those that are gone,
 	// so that one which is started again on its old data folder does not rejoin.
 	Leaving  []ID `json:"leaving,omitempty"`

@@ -1,4 +1,4 @@
-# An emptied controller could found a second cluster (one case is open)
+# An emptied controller could found a second cluster
 
 **Found by** an earlier model, by argument. Three cases showed in tests with real sockets.
 
@@ -18,15 +18,7 @@ A controller whose seat's address answers under its own id exits.
 **A fourth case** showed as a rare failure of the first of those tests. A controller that had thrown its group of one away remembered nothing of why. If the real group was electing for its next first second,
 it founded another, and then a cluster. It now leaves a file that forbids founding alone. `TestAControllerThatItsGroupHasClaimedFoundsNoOtherWhileThatIsSilent`.
 
-**Open, and why no fix is possible.** If every member with data is silent until the controller has `--nodes` empty nodes, it founds a cluster: `TestAnEmptiedControllerWaitsForASilentCluster`, expected to fail.
-Take that run, and one in which the old cluster never existed. Every running process has the same flags, disk and messages in both, so it acts the same, and in the second it must found: the manual says to start the roles and nothing else.
-More evidence only moves the line:
+**The last case.** If every member with data was silent until the controller had `--nodes` empty nodes, it founded a cluster. No evidence can close that case,
+so a cluster is now [founded only when told](../founding.md): `TestAnEmptiedControllerWaitsForASilentCluster`.
 
-| evidence | why it does not close the case |
-|---|---|
-| a longer wait | the silence can be longer |
-| an empty gateway too | gateways are often without a lasting disk, and nodes would not become ready without one |
-| a flag for the first start | it stays in the unit file, and the emptied controller has it too |
-| a command, given once | it would close it, but every documented installation would wait for ever |
-
-With three controllers in `--peers`, all three must answer with empty folders. The old members are turned away with their data whole. A copy that cannot reach its original still leads; the fence keeps their views apart.
+A copy that cannot reach its original still leads; the fence keeps their views apart.

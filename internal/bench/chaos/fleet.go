@@ -157,6 +157,9 @@ func (f *fleet) start(m *member) error {
 	}
 	p := &process{cmd: exec.Command(f.cfg.Program, f.arguments(m)...), ended: make(chan struct{})}
 	p.cmd.Env = plain.Environ()
+	if m.current.Load() == nil { // its first start
+		p.cmd.Env = append(p.cmd.Env, plain.MayFound())
+	}
 	p.cmd.Stderr = &tap{m, p, log} // through a pipe, so that a full disk spares the log
 	// The member stops when this pipe closes, so it does not outlive a benchmark that is killed.
 	if _, err = p.cmd.StdinPipe(); err == nil {

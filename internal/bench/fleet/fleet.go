@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"harborline.example/tidemark/internal/role/local"
 )
@@ -30,6 +31,8 @@ type Config struct {
 	// Flags holds further flags by role, or by a member's id such as node-2. Those under "" go to all.
 	Flags map[string][]string
 	Env   []string
+	// AwaitInit leaves it to the caller to found the cluster.
+	AwaitInit bool
 }
 
 // Fleet is a cluster's processes.
@@ -49,6 +52,9 @@ func Start(cfg Config) (_ *Fleet, err error) {
 	}
 	for _, c := range f.Controllers {
 		c.Args = append(c.Args, "--peers", f.peers(), "--nodes", strconv.Itoa(cfg.Nodes))
+		if !cfg.AwaitInit {
+			c.Env = append(slices.Clone(c.Env), MayFound())
+		}
 	}
 	for _, p := range f.All() {
 		if err := p.Start(); err != nil {
@@ -57,6 +63,12 @@ func Start(cfg Config) (_ *Fleet, err error) {
 		}
 	}
 	return f, nil
+}
+
+// MayFound returns the setting that lets a controller found a cluster within the hour. It is a variable and no flag, so that
+// releases which found a cluster unasked can be started too.
+func MayFound() string {
+	return "TIDEMARK_INIT_UNTIL=" + time.Now().Add(time.Hour).Format(time.RFC3339)
 }
 
 // Add describes one more member of a role, for the caller to start.

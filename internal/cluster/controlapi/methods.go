@@ -17,6 +17,7 @@ var (
 	ProposeMethod = rpc.Method{Name: "control.propose", Lane: rpc.Control} // Propose; Offer and an update
 	AskMethod     = rpc.Method{Name: "control.ask", Lane: rpc.Bulk}        // From and a request; the planner's reply
 	StatusMethod  = rpc.Method{Name: "control.status", Lane: rpc.Control}  // From; ClusterStatus
+	InitMethod    = rpc.Method{Name: "control.init", Lane: rpc.Control}    // From; Founding
 	RemoveMethod  = rpc.Method{Name: "control.remove", Lane: rpc.Control}  // Remove; nothing
 	RetainMethod  = rpc.Method{Name: "control.retain", Lane: rpc.Control}  // Retain; nothing
 	LossMethod    = rpc.Method{Name: "control.loss", Lane: rpc.Control}    // AcceptLoss; Loss
@@ -175,6 +176,12 @@ type Show struct {
 type Propose struct {
 	From
 	Views []cluster.Proposal `json:"views"`
+}
+
+// Founding answers InitMethod.
+type Founding struct {
+	Cluster string `json:"cluster"`
+	New     bool   `json:"new"` // this request has founded it
 }
 
 // Remove asks that a member leave the cluster.

@@ -10,22 +10,24 @@ import (
 
 // ClusterStatus is the fleet as GET /api/v1/cluster shows it.
 type ClusterStatus struct {
-	Cluster     string           `json:"cluster"`
-	Leader      cluster.ID       `json:"leader"` // empty if no controller answered, and the rest is from the last map and the members
-	Note        string           `json:"note,omitempty"`
-	MapVersion  uint64           `json:"map_version"`
-	PlanVersion uint64           `json:"plan_version"`
-	Layout      placement.Layout `json:"layout"`
-	Copies      int              `json:"copies"`
-	Floor       int64            `json:"floor"`
-	Clock       int64            `json:"clock"`
-	Retention   int64            `json:"retention_ms"`
-	Lowering    cluster.Lowering `json:"lowering,omitzero"`
-	Counting    bool             `json:"counting,omitempty"` // some shard has not reported its series, so sums of those are too low
-	Headroom    cluster.Headroom `json:"headroom,omitzero"`  // only from a leader
-	Members     []MemberStatus   `json:"members"`
-	Missed      []cluster.Member `json:"missed,omitempty"` // taken out for being down, and not decommissioned
-	Shards      []ShardStatus    `json:"shards"`
+	Cluster       string           `json:"cluster"`
+	Leader        cluster.ID       `json:"leader"` // empty if no controller answered, and the rest is from the last map and the members
+	Note          string           `json:"note,omitempty"`
+	MapVersion    uint64           `json:"map_version"`
+	PlanVersion   uint64           `json:"plan_version"`
+	Layout        placement.Layout `json:"layout"`
+	Copies        int              `json:"copies"`
+	Floor         int64            `json:"floor"`
+	Clock         int64            `json:"clock"`
+	Retention     int64            `json:"retention_ms"`
+	Lowering      cluster.Lowering `json:"lowering,omitzero"`
+	DefaultTenant string           `json:"default_tenant,omitempty"`
+	IgnoredFlags  []string         `json:"ignored_flags,omitempty"` // one sentence each
+	Counting      bool             `json:"counting,omitempty"`      // some shard has not reported its series, so sums of those are too low
+	Headroom      cluster.Headroom `json:"headroom,omitzero"`       // only from a leader
+	Members       []MemberStatus   `json:"members"`
+	Missed        []cluster.Member `json:"missed,omitempty"` // taken out for being down, and not decommissioned
+	Shards        []ShardStatus    `json:"shards"`
 }
 
 // Short counts the shards that have fewer live replicas in sync than the cluster keeps.
@@ -112,6 +114,10 @@ func StatusOf(m *cluster.Map, loads []int64) ClusterStatus {
 	}
 	st.Cluster, st.MapVersion, st.Layout, st.Copies, st.Floor = m.Cluster, m.Version, m.Layout, m.Copies, m.Floor
 	st.Clock, st.Retention, st.Lowering, st.Missed = m.Clock, m.Retention, m.Lowering, m.Missed()
+	if m.Cluster != "" { // and not only a list of those who wait for one
+		st.DefaultTenant = m.Tenant()
+		st.IgnoredFlags = m.IgnoredFlags()
+	}
 	held, series := map[cluster.ID]int{}, map[cluster.ID]int64{}
 	for i, s := range m.Shards {
 		line := ShardStatus{ID: cluster.ShardID(i), View: s.View, Replicas: s.Replicas, Warm: s.Warm, Target: s.Target, Readers: s.Readers}

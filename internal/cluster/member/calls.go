@@ -74,6 +74,12 @@ func (a *Agent) Ask(ctx context.Context, req []byte) ([]byte, error) {
 	return reply, err
 }
 
+// Init founds the cluster, unless there is one.
+func (a *Agent) Init(ctx context.Context) (controlapi.Founding, error) {
+	founding, _, err := call[controlapi.Founding](ctx, a, controlapi.InitMethod, a.from(), nil)
+	return founding, err
+}
+
 // Remove starts to take a member out of the cluster, and fills in r.From. A node is Leaving until it holds no replica, and
 // then it is taken out of the map and its agent stops. A gateway or a controller is taken out at once.
 func (a *Agent) Remove(ctx context.Context, r controlapi.Remove) error {

@@ -58,9 +58,15 @@ type Config struct {
 	// forms once all of them have answered. A new member of an existing group needs to reach only the leader.
 	Peers []string
 
-	// ExpectNodes and Layout matter only to a new cluster, which is founded once that many nodes have joined.
+	// InitUntil stands for `tidemark init` until that time.
+	InitUntil time.Time
+	// ExpectNodes and Layout matter only to a new cluster, which is not founded before that many nodes have joined.
 	ExpectNodes int
 	Layout      placement.Layout // defaults to placement.Default()
+	// ShardsFlag and SpreadFlag are the parts of Layout that the operator has asked for, or 0.
+	ShardsFlag, SpreadFlag int
+	// DefaultTenant, unless it is empty, names the cluster's tenant.
+	DefaultTenant string
 	// Retention, unless it is zero, is that of a new cluster, and raises that of an old one.
 	Retention time.Duration
 	// RebuildAfter is how long a node is down before its replicas are rebuilt elsewhere.
@@ -91,7 +97,6 @@ type Controller struct {
 	planned  atomic.Pointer[time.Time]     // when it last began to commit a plan version
 	elected  atomic.Pointer[chan struct{}] // closed and replaced at each change of leader
 	sought   atomic.Pointer[time.Time]     // when a node last looked here for another leader
-	started  time.Time
 	warnOnce sync.Once
 	stop     context.CancelFunc
 	running  sync.WaitGroup
@@ -110,9 +115,9 @@ func Start(cfg Config) (*Controller, error) {
 	if err := cfg.Layout.Validate(); err != nil {
 		return nil, err
 	}
-	c := &Controller{cfg: cfg, started: time.Now(), machine: newMachine(cfg.Logger, cfg.Archive), self: cluster.Member{
+	c := &Controller{cfg: cfg, machine: newMachine(cfg.Logger, cfg.Archive), self: cluster.Member{
 		ID: cfg.ID, Role: cluster.Controller, Address: cmp.Or(cfg.Address, cfg.Server.Addr()), HTTP: cfg.HTTP, Zone: cfg.Zone, PID: os.Getpid(),
-		RetentionFlag: cfg.Retention.Milliseconds(),
+		RetentionFlag: cfg.Retention.Milliseconds(), ShardsFlag: cfg.ShardsFlag, SpreadFlag: cfg.SpreadFlag, TenantFlag: cfg.DefaultTenant,
 	}}
 	c.strangers = make(turnstile, handshakesAtOnce)
 	c.members = make(turnstile, repliesAtOnce)
@@ -131,6 +136,9 @@ func Start(cfg Config) (*Controller, error) {
 	})
 	if err != nil {
 		return nil, err
+	}
+	if err := c.checkInitUntil(time.Now()); err != nil {
+		return nil, errors.Join(err, c.group.Close())
 	}
 	c.metrics = newMetrics(c)
 	c.elected.Store(new(make(chan struct{})))
@@ -205,6 +213,9 @@ func (c *Controller) beginTerm(ctx context.Context) (end func()) {
 			return
 		}
 		c.cfg.Logger.Info("leading the controllers", "map", c.Map().Stamp().Version, "plan", c.Plan().Version)
+		if c.Map() == nil && !c.toldToFound(time.Now()) {
+			c.cfg.Logger.Warn(notFoundedNote)
+		}
 		c.metrics.terms.Inc()
 		t := newTerm(ctx, c)
 		c.term.Store(t)

@@ -69,6 +69,7 @@ func runChild(id cluster.ID) error {
 		ID: id, Dir: os.Args[1], Server: server, Pool: rpc.NewPool(f.security), Peers: make([]string, 3),
 		NewPlanner: func(func() time.Duration, []byte) controller.Planner { return remotePlanner{f} },
 	}
+	cfg.InitUntil = time.Now().Add(time.Hour)
 	if _, err := fmt.Scan(&cfg.ExpectNodes, &cfg.Peers[0], &cfg.Peers[1], &cfg.Peers[2]); err != nil {
 		return err
 	}

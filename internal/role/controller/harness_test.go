@@ -63,7 +63,7 @@ func newFleet(t testing.TB, controllers, nodes int, tune ...func(*fleet)) *fleet
 	f := &fleet{t: t, seen: map[cluster.ID][]string{}}
 	f.adds.Store(1)
 	f.config = controller.Config{
-		ExpectNodes: nodes, Layout: placement.Layout{Shards: 16, Spread: 4},
+		InitUntil: time.Now().Add(time.Hour), ExpectNodes: nodes, Layout: placement.Layout{Shards: 16, Spread: 4},
 		NewPlanner: func(func() time.Duration, []byte) controller.Planner { return f },
 	}
 	for _, change := range tune {

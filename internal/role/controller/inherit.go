@@ -8,7 +8,6 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/role/controller/consensus"
 	"harborline.example/tidemark/internal/role/controller/leader"
 )
 
@@ -52,10 +51,4 @@ func (c *Controller) recentVeteran(now time.Time) *veteran {
 		return v
 	}
 	return nil
-}
-
-// mayInherit reports whether there is a sign of an earlier cluster, or it is too early to tell. A new one beside it would
-// answer without its samples.
-func (c *Controller) mayInherit(now time.Time) bool {
-	return now.Sub(c.started) < consensus.ListenFirst || c.recentVeteran(now) != nil || c.group.SuspectsGroup()
 }

@@ -34,21 +34,3 @@ func TestAMemberWhoseWitnessesGoBackWithItKeepsItsPlanVersion(t *testing.T) {
 	}
 	knownbug.Open(t, "k24-older-plan-version", broken)
 }
-
-// Every process that runs has an empty folder, and every other is silent.
-func TestAnEmptiedControllerWaitsForASilentCluster(t *testing.T) {
-	t.Parallel()
-	f := newFleet(t, 1, 1)
-	c, old := f.controllers[0], f.members[0]
-	name := old.Map().Cluster
-	f.kill(c, old)
-	f.wipe(c)
-	f.start(c)
-	fresh := f.add("fresh", cluster.Node)
-	f.until("a map", func() bool { return fresh.Map() != nil })
-	var broken error
-	if got := fresh.Map().Cluster; got != name {
-		broken = fmt.Errorf("the controller founded %s beside %s", got, name)
-	}
-	knownbug.Open(t, "k3-emptied-controller-founds-a-cluster", broken)
-}

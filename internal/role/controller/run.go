@@ -45,5 +45,9 @@ func run(ctx context.Context, shell process.Config, cfg Config) error {
 		return err
 	}
 	p.Defer(c.Close)
-	return p.Serve(ctx, p.API(api.Config{Ready: func(context.Context) error { return c.Fit() }}), c)
+	handler := p.API(api.Config{
+		Ready:         func(context.Context) error { return c.Fit() },
+		DefaultTenant: func() string { return c.Map().Tenant() },
+	})
+	return p.Serve(ctx, handler, c)
 }

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -32,6 +33,7 @@ func (c *Controller) serve() {
 	serveAsLeader(c, controlapi.PlanMethod, (*term).fetchPlan)
 	serveAsLeader(c, controlapi.AskMethod, (*term).ask)
 	serveAsLeader(c, controlapi.StatusMethod, (*term).status)
+	serveAsLeader(c, controlapi.InitMethod, (*term).found)
 	serveAsLeader(c, controlapi.RemoveMethod, (*term).remove)
 	serveAsLeader(c, controlapi.RetainMethod, (*term).retain)
 	serveAsLeader(c, controlapi.LossMethod, (*term).acceptLoss)
@@ -211,8 +213,8 @@ func (t *term) ask(_ context.Context, from controlapi.From, req []byte) (struct{
 
 func (t *term) status(context.Context, controlapi.From, []byte) (st controlapi.ClusterStatus, _ []byte, _ error) {
 	t.do(func(l *leader.Leader, now time.Time) { st = l.Status(now) })
-	if v := t.recentVeteran(time.Now()); v != nil && t.Map() == nil {
-		st.Note = v.String()
+	if t.Map() == nil {
+		st.Note = cmp.Or(t.whyNotFound(time.Now(), false), st.Note)
 	}
 	return st, nil, nil
 }

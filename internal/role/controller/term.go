@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -48,6 +49,7 @@ type term struct {
 // edit is a change to the map that a caller waits for.
 type edit struct {
 	change leader.Edit
+	founds bool // it is an operator's word that a cluster may be founded
 	done   chan error
 }
 
@@ -128,7 +130,11 @@ func (t *term) run() {
 
 // edit returns once a change is committed.
 func (t *term) edit(ctx context.Context, change leader.Edit) error {
-	e := edit{change, make(chan error, 1)}
+	return t.submit(ctx, edit{change: change})
+}
+
+func (t *term) submit(ctx context.Context, e edit) error {
+	e.done = make(chan error, 1)
 	for queue := t.edits; ; {
 		select {
 		case queue <- e:
@@ -178,7 +184,8 @@ func (t *term) round(edits []edit) bool {
 		changes = append(changes, e.change)
 	}
 	old := t.Map()
-	group := leader.Group{Seats: t.group.Seats(), MayFound: !t.mayInherit(time.Now())}
+	asked := slices.ContainsFunc(edits, func(e edit) bool { return e.founds })
+	group := leader.Group{Seats: t.group.Seats(), MayFound: t.whyNotFound(time.Now(), asked) == ""}
 	t.do(func(l *leader.Leader, now time.Time) { draft, results = l.Round(now, group, changes) })
 	update, delta := draft.Finish()
 	if update.Size() > 0 {
@@ -228,6 +235,11 @@ func (t *term) commitOtherPlan(u feed.Update) error {
 func (t *term) logChanges(old *cluster.Map, d cluster.MapDelta) {
 	if k := d.Head.Keeping; old == nil || old.Keeping != k {
 		t.cfg.Logger.Warn("the cluster's retention is set", "retention", time.Duration(k.Retention)*time.Millisecond, "lowering_to", time.Duration(k.Lowering.To)*time.Millisecond)
+	}
+	for _, sentence := range t.Map().IgnoredFlags() {
+		if old == nil || !slices.Contains(old.IgnoredFlags(), sentence) {
+			t.cfg.Logger.Warn(sentence)
+		}
 	}
 	if old == nil {
 		t.cfg.Logger.Info("the cluster has a map", "cluster", d.Head.Cluster, "members", len(d.Head.Members), "copies", d.Head.Copies)

@@ -41,6 +41,7 @@ func (a admin) mount(s *api.Server, writer *route.Writer) {
 	s.Mount("GET /api/v1/cluster", api.Read, jsonRoute(a.cluster))
 	s.Mount("GET /api/v1/discovery", api.Read, jsonRoute(a.discovery))
 	s.Mount("POST /api/v1/admin/plan/{op}", api.Admin, jsonRoute(a.steer))
+	s.Mount("POST /api/v1/admin/init", api.Admin, unlessPaused(writer, a.found))
 	s.Mount("POST /api/v1/admin/decommission", api.Admin, unlessPaused(writer, a.decommission))
 	s.Mount("POST /api/v1/admin/retention", api.Admin, unlessPaused(writer, a.retention))
 	s.Mount("POST /api/v1/admin/accept_loss", api.Admin, unlessPaused(writer, a.acceptLoss))
@@ -143,6 +144,10 @@ func (a admin) changes(_ http.ResponseWriter, r *http.Request) (any, error) {
 	return a.report(r, planner.Command{Op: planner.OpChanges, Version: version}, read, func(p *plan.Plan, sel planner.Selection) (any, error) {
 		return planner.DescribeChanges(p, version, sel)
 	})
+}
+
+func (a admin) found(_ http.ResponseWriter, r *http.Request) (any, error) {
+	return a.agent.Init(r.Context())
 }
 
 func (a admin) decommission(w http.ResponseWriter, r *http.Request) (any, error) {

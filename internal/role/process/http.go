@@ -114,6 +114,9 @@ func (p *Process) API(cfg api.Config) *api.Server {
 	if p.HTTP.guarded() {
 		cfg.Scopes = p.scopes
 	}
+	if p.agent != nil {
+		cfg.DefaultTenant = func() string { return p.agent.Map().Tenant() }
+	}
 	cfg.Version, cfg.Revision = Build()
 	var files syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // It fails only for an unknown resource.

@@ -53,6 +53,7 @@ type Process struct {
 	listener net.Listener
 	tokens   *watched[api.Tokens]
 	cert     *watched[tls.Certificate]
+	agent    *member.Agent // nil until Join, and on a controller
 	closers  []func() error
 }
 
@@ -162,6 +163,7 @@ func (p *Process) Join(controllers []string) (*member.Agent, error) {
 		Self: p.Self, Dir: p.Dir, Controllers: controllers, Server: p.Server, Pool: p.Pool, Logger: p.Logger, Registerer: p.Registry,
 	})
 	if err == nil {
+		p.agent = agent
 		p.Defer(agent.Close)
 	}
 	return agent, err

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// ListenFirst is how long a controller with an empty disk listens before it founds anything. Its disk may have been
+	// ListenFirst is how long a controller with an empty disk listens before it forms a group of one. Its disk may have been
 	// emptied, and then its group or its members call within that time.
 	ListenFirst = time.Second
 	rumourLife  = 5 * time.Second

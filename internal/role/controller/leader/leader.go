@@ -36,7 +36,7 @@ const (
 // Config is what stays the same throughout a term.
 type Config struct {
 	Self cluster.Member
-	// ExpectNodes and Layout matter only to a new cluster, which is founded once that many nodes have joined.
+	// ExpectNodes and Layout matter only to a new cluster, which is not founded before that many nodes have joined.
 	ExpectNodes int
 	Layout      placement.Layout
 	// RebuildAfter is how long a node is down before its replicas are rebuilt elsewhere.
@@ -125,7 +125,7 @@ func (l *Leader) LogClockEvery() time.Duration {
 // Group is what the caller knows of the controllers.
 type Group struct {
 	Seats []cluster.ID
-	// MayFound is unset while it is too early to tell that there is no cluster to take over.
+	// MayFound says that an operator has asked for a new cluster, and that there is no sign of an earlier one.
 	MayFound bool
 }
 
@@ -189,6 +189,7 @@ func (l *Leader) Round(now time.Time, g Group, edits []Edit) (Draft, []error) {
 		results[i] = edit(l, d.next)
 	}
 	l.roster(now, d.next, g.Seats)
+	d.next.SettleTenant()
 	l.moveFloor(now, d.next)
 	l.commits.record(d.next, l.clock)
 	d.assign = l.assignment(now, d.next)

@@ -1,0 +1,62 @@
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+)
+
+// AnonymousTenant is the default tenant until a controller names another.
+const AnonymousTenant = "anonymous"
+
+var tenantName = regexp.MustCompile(`^[A-Za-z0-9!_.*'()-]{1,150}$`)
+
+// CheckTenant returns why a name cannot be a tenant's.
+func CheckTenant(name string) error {
+	if !tenantName.MatchString(name) || name == "." || name == ".." {
+		return fmt.Errorf("%q is not a tenant's name: use up to 150 letters, digits and the characters -_.!*'()", name)
+	}
+	return nil
+}
+
+// Tenant returns the default tenant, or "" if m is nil or was last written by release 0.3.0.
+func (m *Map) Tenant() string {
+	if m == nil {
+		return ""
+	}
+	return m.DefaultTenant
+}
+
+// SettleTenant takes the default tenant from the controllers' flags. It changes nothing while two of them disagree, up or down,
+// so that no election or crash decides whose writes are refused.
+func (m *Map) SettleTenant() {
+	var asked string
+	for _, mb := range m.Members {
+		if mb.TenantFlag == "" {
+			continue
+		}
+		if asked != "" && asked != mb.TenantFlag {
+			return
+		}
+		asked = mb.TenantFlag
+	}
+	m.DefaultTenant = cmp.Or(asked, m.DefaultTenant, AnonymousTenant)
+}
+
+// IgnoredFlags returns a sentence for each --shards, --spread and --default-tenant of a controller that the cluster does not follow.
+func (m *Map) IgnoredFlags() []string {
+	const fixed = "The %s of %s, %d, has no effect: the cluster was founded with %d. To change that, back up and restore into a new cluster."
+	var sentences []string
+	for _, c := range m.WithRole(Controller) {
+		if c.ShardsFlag != 0 && c.ShardsFlag != m.Layout.Shards {
+			sentences = append(sentences, fmt.Sprintf(fixed, "--shards", c.ID, c.ShardsFlag, m.Layout.Shards))
+		}
+		if c.SpreadFlag != 0 && min(c.SpreadFlag, m.Layout.Shards) != m.Layout.Spread {
+			sentences = append(sentences, fmt.Sprintf(fixed, "--spread", c.ID, c.SpreadFlag, m.Layout.Spread))
+		}
+		if c.TenantFlag != "" && c.TenantFlag != m.Tenant() {
+			sentences = append(sentences, fmt.Sprintf("The --default-tenant of %s, %s, has no effect while another controller's differs.", c.ID, c.TenantFlag))
+		}
+	}
+	return sentences
+}

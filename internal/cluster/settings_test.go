@@ -1,0 +1,43 @@
+package cluster
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster/placement"
+)
+
+func TestTheDefaultTenantChangesOnlyWhenTheControllersAgree(t *testing.T) {
+	m := &Map{}
+	for _, step := range []struct {
+		a, b, want string
+		ignored    int
+	}{
+		{"", "", "anonymous", 0},
+		{"ops", "", "ops", 0},
+		{"prod", "ops", "ops", 1},
+		{"prod", "prod", "prod", 0},
+		{"", "", "prod", 0},
+	} {
+		m.Members = map[ID]Member{
+			"a": {ID: "a", Role: Controller, TenantFlag: step.a},
+			"b": {ID: "b", Role: Controller, TenantFlag: step.b, State: Down},
+		}
+		m.SettleTenant()
+		require.Equal(t, step.want, m.Tenant(), "%+v", step)
+		require.Len(t, m.IgnoredFlags(), step.ignored, "%+v", step)
+	}
+}
+
+func TestALayoutFlagThatComesTooLateIsNamed(t *testing.T) {
+	m := &Map{Layout: placement.Layout{Shards: 16, Spread: 16}, Members: map[ID]Member{
+		"same":  {ID: "same", Role: Controller, ShardsFlag: 16, SpreadFlag: 24},
+		"unset": {ID: "unset", Role: Controller},
+		"other": {ID: "other", Role: Controller, ShardsFlag: 64, SpreadFlag: 8},
+	}}
+	ignored := m.IgnoredFlags()
+	require.Len(t, ignored, 2)
+	require.Contains(t, ignored[0], "--shards of other, 64, has no effect: the cluster was founded with 16")
+	require.Contains(t, ignored[1], "--spread of other, 8, has no effect")
+}
