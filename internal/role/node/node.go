@@ -118,6 +118,7 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 	if alone {
 		within(handOverTimeout, shards.Leave)
 	}
+	shards.Seal()
 	return nil
 }
 
@@ -134,7 +135,7 @@ func openShards(p *process.Process, agent *member.Agent, checkpointEvery time.Du
 	p.Defer(st.Close)
 	h, err := host.Start(host.Config{
 		ID: p.Self.ID, Self: p.Self, Dir: filepath.Join(p.Dir, logDir), Store: st, Control: agent, Server: p.Server, Pool: p.Pool,
-		LedgerFile:  filepath.Join(p.Dir, "series-limit"),
+		LedgerFile: filepath.Join(p.Dir, "series-limit"), SealFile: filepath.Join(p.Dir, "seals"),
 		MaxLogBytes: p.Memory / 8, // what is logged stays in memory until its checkpoint
 		MaxSeries:   p.Memory / cluster.MemoryPerSeries, CheckpointEvery: checkpointEvery, Logger: p.Logger, Registerer: p.Registry,
 	})

@@ -51,6 +51,7 @@ type Config struct {
 	Self       cluster.Member // if set, the host is silent while the map has another process in its place
 	Dir        string         // for the write-ahead log alone
 	LedgerFile string         // for what the series limit has learned; empty for none
+	SealFile   string         // for Seal
 	Store      *store.Store
 	Control    Control
 	Server     *rpc.Server
@@ -154,7 +155,7 @@ func Start(cfg Config) (*Host, error) {
 		}
 		context.AfterFunc(h.ctx, (*a).close)
 	}
-	h.node = replica.New(replica.Config{ID: cfg.ID, Env: env{h}, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Found: found})
+	h.node = replica.New(replica.Config{ID: cfg.ID, Env: env{h}, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Found: found, Seals: h.loadSeals()})
 	h.metrics = newMetrics(h)
 	h.series.max = cfg.MaxSeries
 	h.series.held = h.slots.held

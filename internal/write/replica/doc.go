@@ -31,4 +31,6 @@
 //     up and at least two other members, which must be all of them, confirm that the epoch is current.
 //  7. No write is logged under a view that is Fresh, and no empty log leads from one that is not. Only an operator
 //     who accepts a loss makes a shard Fresh again.
+//  8. If every member has restarted, the best of two intact logs leads, or the best of all. In a view of two, one log does if
+//     it reaches the Seal of the very process that the view names.
 package replica

@@ -56,6 +56,7 @@ type Config struct {
 	Env   Env
 	Rand  *rand.Rand // must differ at each start
 	Found []Found
+	Seals map[cluster.ShardID]Seal // of the last clean stop, however long ago; may be nil
 }
 
 // Node is one process's part in the protocol.
@@ -111,6 +112,7 @@ func New(cfg Config) *Node {
 	n.lastTick = n.now
 	for _, f := range cfg.Found {
 		s := n.shard(f.Shard)
+		s.seal = cfg.Seals[f.Shard]
 		s.log, s.commit, s.doubtful, s.broken, s.stored = f.Log, f.Commit, f.Doubtful, f.Broken, true
 	}
 	return n

@@ -21,7 +21,8 @@ func (s *shard) intact() bool { return !s.doubtful && s.log.last.Index > 0 && s.
 func (s *shard) baseless() bool { return s.view.Fresh || s.view.Base == cluster.Position{} }
 
 // mayRecover reports whether we should lead a shard whose members have all restarted. At most one of them has lost
-// data, so the best of two intact logs, or of all, holds everything that has committed. After a loss any one may be the best.
+// data, so the best of two intact logs, or of all, holds everything that has committed. So does one sealed log.
+// After a loss any one may be the best.
 func (n *Node) mayRecover(s *shard) bool {
 	// Entries that are still on their way to the store do not count: once trusted, we would answer without them.
 	intact := 0
@@ -41,7 +42,8 @@ func (n *Node) mayRecover(s *shard) bool {
 			intact++
 		}
 	}
-	if !best || (missing && (intact < 2 || s.view.GivesUp())) {
+	enoughLogs := (intact >= 2 || n.sealed(s)) && !s.view.GivesUp()
+	if !best || (missing && !enoughLogs) {
 		s.troubleSince = n.awake
 		return false
 	}

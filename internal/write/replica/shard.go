@@ -35,6 +35,7 @@ type shard struct {
 	broken   bool // all of it is
 	copying  bool
 	copyAt   time.Duration // no copy starts before this
+	seal     Seal          // of an earlier process, or zero
 
 	// forked says that the shard has gone on without entries that we know to have committed, as it can after several disks have gone
 	// back at once. Ours may be their only copy, so it is neither cut, replaced nor deleted.

@@ -79,12 +79,13 @@ type disk struct {
 	unsynced    []wal.Record
 	checkpoints []*state
 	mapVersion  uint64
+	seals       map[cluster.ShardID]replica.Seal // never modified
 }
 
 func newDisk(shards int) disk { return disk{checkpoints: make([]*state, shards)} }
 
 func (d *disk) snapshot() disk {
-	return disk{records: slices.Clone(d.records), checkpoints: slices.Clone(d.checkpoints), mapVersion: d.mapVersion}
+	return disk{records: slices.Clone(d.records), checkpoints: slices.Clone(d.checkpoints), mapVersion: d.mapVersion, seals: d.seals}
 }
 
 // shardLog is one shard's part of the records, as package wal indexes it.

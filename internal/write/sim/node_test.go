@@ -94,7 +94,7 @@ func (n *node) start() {
 	if w.bugs.trustRestarted {
 		source = &sameTokens{source, uint64(n.index+1) << 40}
 	}
-	p.core = replica.New(replica.Config{ID: n.id, Env: p, Rand: rand.New(source), Found: found})
+	p.core = replica.New(replica.Config{ID: n.id, Env: p, Rand: rand.New(source), Found: found, Seals: n.disk.seals})
 	m := w.maps[n.disk.mapVersion]
 	p.after(0, func() { p.setMap(m) })
 	p.after(w.between(0, replica.TickEvery), p.tick)
