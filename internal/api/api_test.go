@@ -72,7 +72,7 @@ func (e *scripted) Metadata(context.Context, string) (map[string][]metadata.Meta
 	return map[string][]metadata.Metadata{"a": {{Type: "gauge", Help: "1"}, {Type: "gauge", Help: "2"}}, "b": {{}}}, e.err
 }
 
-func (e *scripted) Ready(context.Context) error { return e.err }
+func (*scripted) LookupWarnings(engine.Lookup) []string { return nil }
 
 func newServer(cfg Config) (*Server, *scripted) {
 	e := &scripted{result: engine.Result{
@@ -206,7 +206,8 @@ func TestBadParameters(t *testing.T) {
 
 func TestEngineErrors(t *testing.T) {
 	var log bytes.Buffer
-	s, e := newServer(Config{SlowQuery: -1, Logger: slog.New(slog.NewTextHandler(&log, nil))})
+	notReady := func(context.Context) error { return errors.New("shard 3 is down") }
+	s, e := newServer(Config{Ready: notReady, SlowQuery: -1, Logger: slog.New(slog.NewTextHandler(&log, nil))})
 	for want, err := range map[string]error{
 		`503 1 "unavailable","error":"shard 3 is down; retry after 1s"`: fault.Refused("shard 3 is down"),
 		`503 1 "timeout","error":"query timed out; retry after 1s"`:     context.DeadlineExceeded,

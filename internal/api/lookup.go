@@ -72,7 +72,7 @@ func (s *Server) series(ctx context.Context, w http.ResponseWriter, p *params) e
 		return err
 	}
 	out := s.succeed(w, p.r)
-	endList(out, list, l.Limit, out.LabelSets)
+	endList(out, list, l.Limit, s.cfg.Engine.LookupWarnings(l), out.LabelSets)
 	return nil
 }
 
@@ -104,16 +104,17 @@ func (s *Server) names(w http.ResponseWriter, p *params, find func(engine.Lookup
 		return err
 	}
 	out := s.succeed(w, p.r)
-	endList(out, list, l.Limit, out.Strings)
+	endList(out, list, l.Limit, s.cfg.Engine.LookupWarnings(l), out.Strings)
 	return nil
 }
 
-func endList[T any](out *reply, list []T, limit int, encode func([]T)) {
+func endList[T any](out *reply, list []T, limit int, warnings []string, encode func([]T)) {
 	list, cut := truncate(list, limit)
 	encode(list)
 	if cut {
-		out.notes("warnings", []string{truncated})
+		warnings = append(warnings, truncated)
 	}
+	out.notes("warnings", warnings)
 	out.end()
 }
 

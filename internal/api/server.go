@@ -47,7 +47,7 @@ type Engine interface {
 	LabelNames(context.Context, engine.Lookup) ([]string, error)
 	LabelValues(ctx context.Context, name string, l engine.Lookup) ([]string, error)
 	Metadata(ctx context.Context, metric string) (map[string][]metadata.Metadata, error)
-	Ready(context.Context) error
+	LookupWarnings(engine.Lookup) []string
 }
 
 // Config says what a Server serves. With neither Writer nor Engine it has only the
@@ -57,7 +57,7 @@ type Config struct {
 	Engine Engine
 	// Running is where queries are listed while they run. By default nobody can see it.
 	Running *running.Table
-	// Ready is a condition for /-/ready, besides those of Writer and Engine.
+	// Ready decides /-/ready. If it is nil, that always passes.
 	Ready func(context.Context) error
 	// Scopes returns those that a token opens. If it is nil, every route is open.
 	Scopes func(token string) []Scope
@@ -210,12 +210,6 @@ func (s *Server) serveReady(w http.ResponseWriter, r *http.Request) {
 	var err error
 	if s.cfg.Ready != nil {
 		err = s.cfg.Ready(ctx)
-	}
-	if err == nil && s.cfg.Writer != nil {
-		err = s.cfg.Writer.Ready(ctx)
-	}
-	if err == nil && s.cfg.Engine != nil {
-		err = s.cfg.Engine.Ready(ctx)
 	}
 	if err != nil {
 		w.Header().Set("Retry-After", retryAfter)

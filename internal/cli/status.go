@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"net/url"
 
 	"github.com/dustin/go-humanize"
 
@@ -17,20 +18,23 @@ type statusCmd struct{ remote }
 
 func (cmd statusCmd) Run(c console) error {
 	var st controlapi.ClusterStatus
-	if err := cmd.show(c, http.MethodGet, clusterPath, nil, &st, func(s *sheet) { printStatus(s, st) }); err != nil {
+	if err := cmd.show(c, http.MethodGet, clusterPath, url.Values{"probe": {"true"}}, &st, func(s *sheet) { printStatus(s, st) }); err != nil {
 		return err
 	}
 	switch h := healthOf(st); {
 	case len(st.Shards) == 0:
 		return fault.Refused("the cluster has not formed yet")
+	case st.Outage != nil:
+		return fault.Refused("degraded: %s", describeOutage(st))
 	case st.Leader == "":
 		return fault.Refused("degraded: no controller leads")
+	case len(st.Waits) > 0:
+		return fault.Refused("degraded: %s", st.Waits[0])
 	case h.short > 0:
 		return fault.Refused("degraded: %d shards have fewer than %d live copies in sync", h.short, st.Copies)
 	case len(h.troubles) > 0:
 		return fault.Refused("degraded: %s", h.troubles[0])
 	}
-	// The rest is what the controllers believe. This is whether the shards answer.
 	ready, err := cmd.do(c, http.MethodGet, "/-/ready", nil)
 	if err != nil {
 		return fault.Refused("degraded: %w", err)
@@ -41,7 +45,7 @@ func (cmd statusCmd) Run(c console) error {
 type health struct {
 	short, moving, warming int
 	series                 int64
-	troubles               []string
+	troubles, notices      []string
 }
 
 func healthOf(st controlapi.ClusterStatus) (h health) {
@@ -49,6 +53,9 @@ func healthOf(st controlapi.ClusterStatus) (h health) {
 	for _, m := range st.Members {
 		for _, text := range m.Troubles {
 			h.troubles = append(h.troubles, fmt.Sprintf("%s: %s", m.ID, text))
+		}
+		for _, text := range m.Notices {
+			h.notices = append(h.notices, fmt.Sprintf("%s: %s", m.ID, text))
 		}
 	}
 	for _, s := range st.Shards {
@@ -74,6 +81,7 @@ func printStatus(s *sheet, st controlapi.ClusterStatus) {
 		s.line("Cluster %s: plan version %d, %s live series, led by %s", st.Cluster, st.PlanVersion, count(h.series), st.Leader)
 	}
 	s.line("%d shards in %d copies: %d short of a copy, %d moving, %d warming summaries", len(st.Shards), st.Copies, h.short, h.moving, h.warming)
+	printOutage(s, st)
 	if st.Copies > 0 && st.Copies < 3 {
 		s.line("With fewer than three nodes, the cluster does not survive the loss of one.")
 	}
@@ -86,6 +94,9 @@ func printStatus(s *sheet, st controlapi.ClusterStatus) {
 	}
 	for _, text := range h.troubles {
 		s.line("Trouble at %s", text)
+	}
+	for _, text := range h.notices {
+		s.line("Notice from %s", text)
 	}
 	for _, m := range st.Missed {
 		s.line("The %s %s was taken out for being down. Start it again, or decommission it.", m.Role, m.ID)

@@ -1,4 +1,4 @@
-# A gateway is ready while its writes fail (open)
+# A gateway is ready while its writes fail (by design)
 
 **Found by** the models that tested the operator's tools and kept the record of requests. With no controller and one node down, writes get 503 and `/-/ready` stays 200.
 
@@ -16,4 +16,4 @@ A second probe for queries would not help those who have followed the manual, si
 a, c and the controllers have the same bytes in both, and each history has at most one lost disk. A gateway could tell them apart only while it lives. The controllers' record of the drop is what separates them today.
 Nor would it end the conflict: with full disks, too, writes get 503 on every gateway and queries must go on.
 
-**Test.** `TestAGatewayWhoseWritesFailIsNotReady`, expected to fail.
+**Settled.** Readiness now means that [no other gateway could do better](../outages.md). `TestAGatewayStepsAsideOnlyForABetterOne`.

@@ -4,6 +4,8 @@ package controlapi
 
 import (
 	"context"
+	"sync"
+	"time"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
@@ -80,4 +82,27 @@ func Handle[Request, Reply any](s *rpc.Server, m rpc.Method, h func(context.Cont
 		}
 		return Encode(reply, body), nil
 	})
+}
+
+// CallAll calls some members side by side, and returns the replies that come in time.
+func CallAll[Reply any](ctx context.Context, pool *rpc.Pool, members []cluster.Member, method rpc.Method, request any, timeout time.Duration) map[cluster.ID]Reply {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	msg := Encode(request, nil)
+	replies := map[cluster.ID]Reply{}
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for _, mb := range members {
+		calls.Go(func() {
+			reply, _, err := Call[Reply](ctx, pool, mb.Address, method, msg)
+			if err != nil {
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			replies[mb.ID] = reply
+		})
+	}
+	calls.Wait()
+	return replies
 }

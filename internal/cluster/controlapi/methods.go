@@ -59,6 +59,21 @@ type Fitness struct {
 	Stopping bool              `json:"stopping,omitempty"`
 	CaughtUp bool              `json:"caught_up,omitempty"` // it has been ready since its start
 	Warm     []cluster.ShardID `json:"warm,omitempty"`      // in order; none until it has caught up
+	// Outstays are the stopping peers that a stopping node lets go first.
+	Outstays []cluster.ID `json:"outstays,omitempty"`
+}
+
+// MetricsMethod asks a node which of the metrics that it knows use some shards: their sorted ids; sorted names.
+var MetricsMethod = rpc.Method{Name: "node.metrics", Lane: rpc.Bulk}
+
+// ReachMethod is what a gateway that cannot read every shard asks of the others: nothing; Reach.
+var ReachMethod = rpc.Method{Name: "gateway.reach", Lane: rpc.Control}
+
+// Reach says how much of the cluster a gateway can read.
+type Reach struct {
+	ID         cluster.ID `json:"id"`
+	InService  bool       `json:"in_service,omitempty"` // it has been ready, and is not stopping
+	Unreadable int        `json:"unreadable,omitempty"` // shards, if it is in service
 }
 
 // RollMethod is served by every role. It takes a From and returns a Presence.
@@ -127,6 +142,9 @@ type Report struct {
 	Troubles []string                  `json:"troubles,omitempty"` // all that it has now
 	// Capacity comes with every full report, and then as often as Loads.
 	Capacity *cluster.Capacity `json:"capacity,omitempty"`
+	// Notices are as in MemberStatus, and Waits as in ClusterStatus. A report has all that the member has now.
+	Notices []string `json:"notices,omitempty"`
+	Waits   []string `json:"waits,omitempty"`
 	// Commits comes with Loads, for the same shards.
 	Commits map[cluster.ShardID]cluster.Position `json:"commits,omitempty"`
 	// Stranded has the epoch of each shard in which the node waits for a better disk.

@@ -28,6 +28,18 @@ type ClusterStatus struct {
 	Members       []MemberStatus   `json:"members"`
 	Missed        []cluster.Member `json:"missed,omitempty"` // taken out for being down, and not decommissioned
 	Shards        []ShardStatus    `json:"shards"`
+	// Waits say why some shards wait, where that is no member's own trouble and no node is missing.
+	Waits []string `json:"waits,omitempty"`
+	// Outage is looked for only with probe=true.
+	Outage *Outage `json:"outage,omitempty"`
+}
+
+// Outage is the shards that fail, as one gateway finds by asking them.
+type Outage struct {
+	Shards     []cluster.ShardID `json:"shards"`               // that take no writes
+	Unreadable []cluster.ShardID `json:"unreadable,omitempty"` // those of them that answer no reads either
+	Missing    []cluster.ID      `json:"missing,omitempty"`    // their nodes that neither the leader nor the gateway hears
+	Metrics    []string          `json:"metrics,omitempty"`    // that use the shards, as far as the other nodes know; none if all shards fail
 }
 
 // Short counts the shards that have fewer live replicas in sync than the cluster keeps.
@@ -56,6 +68,7 @@ type MemberStatus struct {
 	Warming        int      `json:"warming"`                           // shards whose summaries it is still computing, after a start or a move
 	DownFor        int64    `json:"down_for_ms,omitempty"`             // for which leaders have listened for it in vain
 	Troubles       []string `json:"troubles,omitempty"`                // in its own words, for an operator to act on
+	Notices        []string `json:"notices,omitempty"`                 // likewise, but no fault of its own, such as a sender at the series limit
 }
 
 // SetPlanVersion records a version that is known.

@@ -68,6 +68,8 @@ type Hooks struct {
 	Expiring func() bool
 	// Troubles returns what an operator should act on, one sentence each. The cluster's status shows them.
 	Troubles func() []string
+	// Notices and Waits return those of controlapi.Report.
+	Notices, Waits func() []string
 }
 
 // Agent is one process's membership.

@@ -231,6 +231,12 @@ func (a *Agent) report(h *heart) (*controlapi.Report, []byte) {
 	if hooks.Troubles != nil {
 		r.Troubles = append(r.Troubles, hooks.Troubles()...)
 	}
+	if hooks.Notices != nil {
+		r.Notices = hooks.Notices()
+	}
+	if hooks.Waits != nil {
+		r.Waits = hooks.Waits()
+	}
 	if hooks.Stranded != nil {
 		r.Stranded = hooks.Stranded()
 	}

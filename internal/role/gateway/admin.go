@@ -33,6 +33,7 @@ type admin struct {
 	agent   *member.Agent
 	engine  *engine.Engine
 	members *surveyor
+	health  *health
 }
 
 func (a admin) mount(s *api.Server, writer *route.Writer) {
@@ -74,7 +75,11 @@ func (answer jsonRoute) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (a admin) cluster(_ http.ResponseWriter, r *http.Request) (any, error) {
-	return a.agent.Cluster(r.Context()), nil
+	st := a.agent.Cluster(r.Context())
+	if r.FormValue("probe") == "true" {
+		st.Outage = a.health.outage(r.Context(), &st)
+	}
+	return st, nil
 }
 
 func (a admin) ask(ctx context.Context, c planner.Command) (json.RawMessage, error) {

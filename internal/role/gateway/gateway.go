@@ -51,21 +51,25 @@ func Run(ctx context.Context, cfg Config) error {
 
 	table := demand.New(demand.Config{Plan: agent.Plan, Skew: agent.Skew, Memory: cfg.Memory / 16})
 	version, revision := process.Build()
+	reach := &health{process: p, agent: agent}
+	doubted := &doubts{currentMap: agent.Map, hasLeader: agent.Connected, silentAmong: reach.silentAmong}
 	reader := engine.New(engine.Config{
 		Source: agent, Pool: p.Pool, Demand: table, Skew: agent.Skew, Memory: cfg.Memory / 2, NoCache: cfg.NoCache, Logger: p.Logger, Registerer: p.Registry,
-		Exchange: exchange.Config{Self: p.Self.ID, Build: version + " " + revision},
+		InDoubt: doubted.current, Exchange: exchange.Config{Self: p.Self.ID, Build: version + " " + revision},
 	})
 	reader.Register(p.Server)
+	reach.engine = reader
 	defer reportDemand(p, agent, table)()
 	var measuring sync.WaitGroup
 	defer measuring.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	measuring.Go(func() { table.Run(ctx, reader.Measure) })
+	measuring.Go(func() { doubted.run(ctx) })
 
 	listed := running.NewTable(string(p.Self.ID), time.Now)
-	handler := p.API(api.Config{Running: listed, Writer: writer, Engine: reader})
-	operator := admin{agent, reader, &surveyor{process: p, agent: agent}}
+	handler := p.API(api.Config{Running: listed, Writer: writer, Engine: reader, Ready: reach.newReadiness(ctx, writer).ready})
+	operator := admin{agent, reader, &surveyor{process: p, agent: agent}, reach}
 	operator.mount(handler, writer)
 	queries{operator, p, listed}.mount(handler)
 	shards := gather.New(gather.Config{Source: agent, Pool: p.Pool})

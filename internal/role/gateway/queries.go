@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"harborline.example/tidemark/internal/api"
@@ -66,23 +65,17 @@ func (q queries) askAll(ctx context.Context, req queriesRequest) running.List {
 	if m := q.agent.Map(); m != nil {
 		peers = m.WithRole(cluster.Gateway)
 	}
-	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
-	defer cancel()
-	lists := make([]running.List, len(peers))
-	var calls sync.WaitGroup
-	for i, peer := range peers {
-		if peer.ID != q.process.Self.ID {
-			calls.Go(func() {
-				var err error
-				if lists[i], _, err = controlapi.Call[running.List](ctx, q.process.Pool, peer.Address, queriesMethod, controlapi.Encode(req, nil)); err != nil {
-					lists[i] = running.List{Silent: []string{string(peer.ID)}}
-				}
-			})
+	peers = slices.DeleteFunc(peers, func(g cluster.Member) bool { return g.ID == q.process.Self.ID })
+	replies := controlapi.CallAll[running.List](ctx, q.process.Pool, peers, queriesMethod, req, peerTimeout)
+	var lists []running.List
+	for _, peer := range peers {
+		list, answered := replies[peer.ID]
+		if !answered {
+			list.Silent = []string{string(peer.ID)}
 		}
+		lists = append(lists, list)
 	}
-	own := q.own(req)
-	calls.Wait()
-	return running.Merge(append(lists, own), req.Limit)
+	return running.Merge(append(lists, q.own(req)), req.Limit)
 }
 
 func (q queries) list(_ http.ResponseWriter, r *http.Request) (any, error) {

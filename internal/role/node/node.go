@@ -88,16 +88,18 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 		Shards: shards, Peers: shards, Plans: agent, Summaries: keeper, Memory: cfg.Memory / 4, OnRead: effort.read, CPU: effort.lastCPU.Load,
 		Logger: p.Logger, Registerer: p.Registry,
 	}).Register(p.Server)
+	serveMetricNames(p.Server, agent.Map, shards)
 	agent.SetHooks(member.Hooks{
 		Loads: shards.Loads, Troubles: shards.Troubles, Expiring: shards.Expiring, Warm: keeper.Warm, Telemetry: reporter(p, keeper, budget.Upkeep),
-		Capacity: shards.Capacity,
-		Effort:   effort.report, CaughtUp: shards.CaughtUp, Commits: shards.Commits, Stranded: shards.Stranded, Spares: shards.Spares, DiskHangs: shards.DiskHangs,
+		Capacity: shards.Capacity, Waits: shards.Waits,
+		Notices: func() []string { return append(shards.Notices(), relief.notices()...) },
+		Effort:  effort.report, CaughtUp: shards.CaughtUp, Commits: shards.Commits, Stranded: shards.Stranded, Spares: shards.Spares, DiskHangs: shards.DiskHangs,
 	})
 
 	ready := readiness(p.Self.ID, agent, shards)
 	go watchFolder(ctx, p, stop)
 	go relief.watchStart(ready, keeper)
-	p.Farewell.Stay = func(ctx context.Context) { relief.await(ctx, agent.Map) }
+	p.Farewell.Stay = func(ctx context.Context) { relief.await(ctx, agent) }
 	err = p.Serve(ctx, p.API(api.Config{Ready: ready}), agent)
 	if err != nil {
 		return err

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -11,6 +10,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/cluster/member"
 	"harborline.example/tidemark/internal/plan/summary"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/role/process"
@@ -25,17 +25,21 @@ const (
 	slowTimeout  = 15 * time.Second
 	askEvery     = 200 * time.Millisecond
 	logWaitEvery = 10 * time.Second
+	// electionTimeout is how long there can be no leader before the controllers count as stopped.
+	electionTimeout = 5 * time.Second
 )
 
-// relief keeps a node that is told to stop at its post while a peer that shares shards with it recovers from a start.
-// It asks the peers themselves, so it needs no controller and is never misled by a report from before a restart.
-// A node that is stopping, or gone, is not waited for, so no two nodes wait for each other.
+// relief keeps a node that is told to stop serving while some shard would go down without it, or while a peer that shares
+// shards with it recovers from a start. It asks the peers themselves, so a report from before a restart never misleads it.
+// A node stays only for peers that are not stopping, so a set of nodes that are all told to stop never wait for each other.
 type relief struct {
 	p    *process.Process
 	stop context.Context // ends when the node is told to stop
 	// keeper is nil until the node has caught up for the first time. It is not taken back when leases lapse, as they do
 	// while a cluster stops.
 	keeper atomic.Pointer[summary.Keeper]
+	// stay is nil unless the node is stopping, and has last decided to stay.
+	stay atomic.Pointer[stay]
 }
 
 // newRelief answers peers at once, since opening the store can take longer than they put up with silence.
@@ -62,32 +66,51 @@ func (r *relief) fitness(warm func(*summary.Keeper) []cluster.ShardID) controlap
 	if keeper := r.keeper.Load(); keeper != nil {
 		f.CaughtUp, f.Warm = true, warm(keeper)
 	}
+	if s := r.stay.Load(); s != nil {
+		f.Outstays = s.outstays
+	}
 	return f
 }
 
+// notices says, for the cluster's status, why the node has not stopped yet.
+func (r *relief) notices() []string {
+	if s := r.stay.Load(); s != nil {
+		return []string{"it has been told to stop, but " + s.String()}
+	}
+	return nil
+}
+
 // await returns once the node can go without leaving a shard worse off than it need be, or after reliefTimeout.
-func (r *relief) await(ctx context.Context, current func() *cluster.Map) {
+func (r *relief) await(ctx context.Context, agent *member.Agent) {
 	if r.keeper.Load() == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, reliefTimeout)
 	defer cancel()
-	began, logged := time.Now(), time.Time{}
+	defer r.stay.Store(nil)
+	began := time.Now()
+	ledAt := began
+	var logged time.Time
 	peers := map[cluster.ID]heard{}
 	for {
-		m := current()
+		m := agent.Map()
 		r.ask(ctx, m, peers, began)
-		awaited := awaitedPeers(m, r.fitness((*summary.Keeper).Warm), present(peers, time.Now()))
-		if len(awaited) == 0 {
+		if agent.Connected() {
+			ledAt = time.Now()
+		}
+		inService := time.Since(ledAt) < electionTimeout && m.CountLive(cluster.Gateway) > 0
+		s := decideStay(m, r.fitness((*summary.Keeper).Warm), peers, time.Now(), inService)
+		r.stay.Store(s)
+		if s == nil {
 			r.p.Logger.Info("no peer needs this node to stay", "waited", time.Since(began).Round(time.Millisecond))
 			return
 		}
 		if time.Since(logged) > logWaitEvery {
-			r.p.Logger.Info("serving on until these peers have caught up and warmed their summaries; a second signal stops at once", "peers", fmt.Sprint(awaited))
+			r.p.Logger.Info("serving on until the peers can do without this node; a second signal stops at once", "why", s.String())
 			logged = time.Now()
 		}
 		if !pulse.Sleep(ctx, askEvery) {
-			r.p.Logger.Warn("stopping although peers are not ready", "peers", fmt.Sprint(awaited), "waited", time.Since(began).Round(time.Second))
+			r.p.Logger.Warn("stopping although peers are not ready", "why", s.String(), "waited", time.Since(began).Round(time.Second))
 			return
 		}
 	}
@@ -96,8 +119,9 @@ func (r *relief) await(ctx context.Context, current func() *cluster.Map) {
 // heard is a peer's last answer. One that has not answered counts as having just started.
 type heard struct {
 	controlapi.Fitness
-	at   time.Time
-	slow bool // the last call timed out, though the map has it up
+	at     time.Time
+	slow   bool // the last call timed out, though the map has it up
+	silent bool // the last call failed
 }
 
 // ask brings up to date the entries of the nodes that share a shard with this one.
@@ -121,7 +145,8 @@ func (r *relief) ask(ctx context.Context, m *cluster.Map, peers map[cluster.ID]h
 			mu.Lock()
 			defer mu.Unlock()
 			h := peers[id]
-			if err == nil && f.ID == id {
+			h.silent = err != nil || f.ID != id
+			if !h.silent {
 				h.Fitness, h.at = f, time.Now()
 			}
 			h.slow = err != nil && ctx.Err() != nil && m.Live(id)

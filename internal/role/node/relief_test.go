@@ -14,13 +14,13 @@ func TestWhomAStoppingNodeWaitsFor(t *testing.T) {
 	type ids = []cluster.ID
 	now := time.Now()
 	var (
-		warm     = heard{controlapi.Fitness{CaughtUp: true, Warm: []cluster.ShardID{0}}, now, false}
-		cold     = heard{controlapi.Fitness{CaughtUp: true}, now, false}
+		warm     = heard{Fitness: controlapi.Fitness{CaughtUp: true, Warm: []cluster.ShardID{0}}, at: now}
+		cold     = heard{Fitness: controlapi.Fitness{CaughtUp: true}, at: now}
 		starting = heard{at: now.Add(-silenceTimeout / 2)}
-		gone     = heard{warm.Fitness, now.Add(-silenceTimeout), false}
-		slow     = heard{cold.Fitness, now.Add(-silenceTimeout), true}
-		hung     = heard{cold.Fitness, now.Add(-slowTimeout), true}
-		stopping = heard{controlapi.Fitness{Stopping: true}, now, false}
+		gone     = heard{Fitness: warm.Fitness, at: now.Add(-silenceTimeout)}
+		slow     = heard{Fitness: cold.Fitness, at: now.Add(-silenceTimeout), slow: true}
+		hung     = heard{Fitness: cold.Fitness, at: now.Add(-slowTimeout), slow: true}
+		stopping = heard{Fitness: controlapi.Fitness{Stopping: true}, at: now}
 
 		usual   = cluster.Shard{Replicas: ids{"a", "b", "c"}, Warm: ids{"a", "b"}}
 		standIn = cluster.Shard{Replicas: ids{"a", "b", "c"}, Warm: ids{"a", "b", "c"}}

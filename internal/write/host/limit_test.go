@@ -42,10 +42,11 @@ func TestAFullNodeStoresKnownSeriesAndAllReplicasAgree(t *testing.T) {
 		}
 		return commit(&b)
 	}
-	require.Empty(t, r.host(0).Troubles())
+	require.Empty(t, r.host(0).Notices())
 	first := scrape("noisy", 0, 500, 1)
 	require.Len(t, first.Rejects, 500-160)
-	require.Contains(t, r.host(0).Troubles()[0], `limit of 160 series, and refuses new ones of metric "x" from job "noisy"`)
+	require.Empty(t, r.host(0).Troubles(), "the sender is at fault")
+	require.Contains(t, r.host(0).Notices()[0], `limit of 160 series, and refuses new ones of metric "x" from job "noisy"`)
 
 	var b batch.Builder
 	b.Float(b.Define(series("noisy", 900)), now, 1)

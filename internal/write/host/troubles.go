@@ -25,7 +25,7 @@ func (h *Host) noteDamage(what string, attrs ...any) {
 	h.cfg.Logger.Error(what, attrs...)
 }
 
-// Troubles says what an operator should know is wrong with this node.
+// Troubles says what an operator should know is wrong with this node itself.
 func (h *Host) Troubles() (troubles []string) {
 	if f := h.diskFailure.Load(); f != nil && h.now() < f.until {
 		troubles = append(troubles, fmt.Sprintf("it cannot write to its disk, and will go on by itself once it can: %v", f.err))
@@ -35,18 +35,6 @@ func (h *Host) Troubles() (troubles []string) {
 	}
 	var census replica.ShardCounts
 	h.step(func(n *replica.Node) { census = n.Census() })
-	if h.rollCall.open(h.now()) {
-		troubles = append(troubles, "some of its shards wait a little for the gateways, which know how far their disks must reach; start those that are down")
-	} else if census.Stranded > 0 {
-		troubles = append(troubles, fmt.Sprintf("%d of its shards wait for a replica that has all their samples; start the nodes that are down, and check that each has its data volume. If those samples are gone for good, see `tidemark accept-loss`", census.Stranded))
-	}
-	if g := h.objection.standing(h.now()); g != "" {
-		troubles = append(troubles, fmt.Sprintf("some of its shards wait, because gateway %s saw writes acknowledged that their disks lack; start the nodes "+
-			"that are down, and check that each has its latest data volume. If those writes are gone for good, see `tidemark accept-loss`", g))
-	}
-	if err := h.redoFailure.Load(); err != nil && *err != nil {
-		troubles = append(troubles, fmt.Sprintf("some of its shards wait after a loss to hear from every gateway what it has deleted (%v); start or mend that gateway, or decommission it and repeat its deletions", *err))
-	}
 	if census.Outpaced > 0 {
 		troubles = append(troubles, fmt.Sprintf("it takes far longer over writes than its peers, so %d of its shards go on without it; check its disk and its load", census.Outpaced))
 	}
@@ -56,8 +44,35 @@ func (h *Host) Troubles() (troubles []string) {
 	if err := h.cfg.Store.Cramped(); err != nil {
 		troubles = append(troubles, err.Error())
 	}
-	if t := h.series.trouble(); t != "" {
-		troubles = append(troubles, t)
-	}
 	return troubles
+}
+
+// Notices says what senders do that this node refuses.
+func (h *Host) Notices() []string {
+	if text := h.series.trouble(); text != "" {
+		return []string{text}
+	}
+	return nil
+}
+
+// Waits says why some of this node's shards cannot go on, unless they wait for a node that is down. The texts do not name
+// this node, which may be sound, so those of all nodes can be shown as one.
+func (h *Host) Waits() (waits []string) {
+	var counts replica.ShardCounts
+	h.step(func(n *replica.Node) { counts = n.Census() })
+	if h.rollCall.open(h.now()) {
+		waits = append(waits, "some shards wait a little for the gateways, which know how far their disks must reach; start those that are down")
+	} else if counts.Lacking > 0 {
+		waits = append(waits, "some shards wait for a replica that has all their samples; check that each node has its data volume. "+
+			"If those samples are gone for good, see `tidemark accept-loss`")
+	}
+	if g := h.objection.standing(h.now()); g != "" {
+		waits = append(waits, fmt.Sprintf("some shards wait, because gateway %s saw writes acknowledged that their disks lack; start the nodes "+
+			"that are down, and check that each has its latest data volume. If those writes are gone for good, see `tidemark accept-loss`", g))
+	}
+	if err := h.redoFailure.Load(); err != nil && *err != nil {
+		waits = append(waits, fmt.Sprintf("some shards wait after a loss to hear from every gateway what it has deleted (%v); "+
+			"start or mend that gateway, or decommission it and repeat its deletions", *err))
+	}
+	return waits
 }

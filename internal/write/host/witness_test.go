@@ -56,7 +56,7 @@ func testWitness(t *testing.T, restart bool) {
 	awaitTrouble := func(text string) {
 		r.eventually("a node says why the shard waits", func() bool {
 			require.False(t, r.read(0, shard))
-			return slices.ContainsFunc(slices.Concat(r.host(0).Troubles(), r.host(1).Troubles(), r.host(2).Troubles()), func(t string) bool { return strings.Contains(t, text) })
+			return slices.ContainsFunc(slices.Concat(r.host(0).Waits(), r.host(1).Waits(), r.host(2).Waits()), func(t string) bool { return strings.Contains(t, text) })
 		})
 	}
 	if restart {

@@ -239,6 +239,7 @@ type ShardCounts struct {
 	Leading, Backing, CatchingUp, WaitingBytes, Failovers int
 
 	Stranded int // restarted, in shards that wait for a better disk
+	Lacking  int // those of them that have no silent member to wait for
 	Forked   int // with committed entries that their shards have gone on without
 	Outpaced int // that it is left out of, since its disk is slow
 }
@@ -265,6 +266,9 @@ func (n *Node) Census() ShardCounts {
 			c.Forked++
 		} else if n.stranded(s) {
 			c.Stranded++
+			if !n.missesAMember(s) {
+				c.Lacking++
+			}
 		}
 	}
 	return c

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -53,6 +54,11 @@ func (n *Node) mayRecover(s *shard) bool {
 // stranded reports whether we are a restarted member of a shard that cannot go on.
 func (n *Node) stranded(s *shard) bool {
 	return s.member && !s.trusted && !s.copying && s.pull.from == nil && n.awake-s.adoptedAt >= strandedAfter
+}
+
+// missesAMember reports whether a member is silent that may yet come back.
+func (n *Node) missesAMember(s *shard) bool {
+	return slices.ContainsFunc(s.links, func(l *link) bool { return l.member && n.unresponsive(l) && !n.writtenOff(l) })
 }
 
 // Stranded returns the epoch of each shard in which this node waits for a better disk.

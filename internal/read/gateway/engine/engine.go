@@ -56,6 +56,8 @@ type Config struct {
 	Now    func() time.Time
 	// Skew is how far the nodes' clocks, with which the windows of summaries move, are ahead of Now. It may be nil.
 	Skew func() time.Duration
+	// InDoubt returns, in order, the shards whose answers get a warning that they may be stale. It may be nil.
+	InDoubt func() []cluster.ShardID
 	// Memory is in bytes. Running queries may take half of it, those that have queued a quarter more, and cached
 	// results a quarter. One query may hold a quarter at a time.
 	Memory   int64
@@ -72,7 +74,6 @@ type Config struct {
 
 // Engine answers queries and look-ups. It has no background work.
 type Engine struct {
-	ready    atomic.Pointer[readiness] // the last probe that passed
 	cfg      Config
 	parser   parser.Parser
 	promql   *promql.Engine
@@ -108,6 +109,9 @@ type Engine struct {
 func New(cfg Config) *Engine {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
+	}
+	if cfg.InDoubt == nil {
+		cfg.InDoubt = func() []cluster.ShardID { return nil }
 	}
 	if cfg.Memory == 0 {
 		cfg.Memory = DefaultMemory
@@ -200,6 +204,7 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Result, error) {
 		if res, err := e.answerSettled(ctx, q, &req); err != nil {
 			return nil, err
 		} else if res != nil {
+			e.warnIfInDoubt(q, res)
 			return res, e.holdAnswer(ctx, req, res)
 		}
 	}
@@ -228,6 +233,7 @@ func (e *Engine) answer(ctx context.Context, q *query, req Request) (*Result, er
 		e.answers.WithLabelValues(out.Trace.Path).Inc()
 	}
 	res := out.Result
+	e.warnIfInDoubt(q, &res)
 	return &res, nil
 }
 

@@ -197,7 +197,9 @@ func readSamplesFromANodeThatIsBehind(t *testing.T, query string) {
 func TestPartialAnswersAreRefusedAndNotCached(t *testing.T) {
 	w, g := anHour(t, engine.Config{Timeout: 50 * time.Millisecond})
 	req := lastHour(`sum(g)`, noon)
-	must(t, g.Ready(t.Context()))
+	if down := g.Unreadable(t.Context(), w.m); len(down) > 0 {
+		t.Fatalf("unreadable before the fault: %v", down)
+	}
 	for range 2 { // with an empty cache, then with a warm one
 		for _, n := range w.nodes {
 			n.noLease.Store(1 << w.m.ShardOf(labels.FromStrings("__name__", "g", "i", "1")))
@@ -205,7 +207,10 @@ func TestPartialAnswersAreRefusedAndNotCached(t *testing.T) {
 		_, err := g.Query(t.Context(), req)
 		_, rawErr := g.Query(t.Context(), engine.Request{Query: `g[1m]`, End: noon})
 		_, lookupErr := g.LabelValues(t.Context(), "i", engine.Lookup{End: noon})
-		for _, err := range []error{err, rawErr, lookupErr, g.Ready(t.Context())} {
+		if down := g.Unreadable(t.Context(), w.m); len(down) != 1 {
+			t.Errorf("unreadable with one shard down: %v", down)
+		}
+		for _, err := range []error{err, rawErr, lookupErr} {
 			if fault.KindOf(err) != fault.KindRefused {
 				t.Errorf("with a shard down: %v", err)
 			}

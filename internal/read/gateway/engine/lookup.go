@@ -21,9 +21,6 @@ import (
 	"harborline.example/tidemark/internal/sched"
 )
 
-// readyTimeout is how long Ready gives the shards. Whoever polls it will ask again.
-const readyTimeout = time.Second
-
 // Series returns, sorted, the label sets of the series that have a sample in the range.
 func (e *Engine) Series(ctx context.Context, l Lookup) ([]labels.Labels, error) {
 	replies, err := e.lookup(ctx, shardapi.LookupSeries, "", l)

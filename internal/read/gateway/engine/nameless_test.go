@@ -40,3 +40,15 @@ func TestASharedRoundAsksOnlyTheShardsOfItsSummary(t *testing.T) {
 		require.Less(t, hot.gathered("shard_reads")-shards, 8*(hot.gathered("leaf_reads")-reads))
 	}
 }
+
+// gathered returns one of the counters of a gateway's gatherer.
+func (g *gateway) gathered(name string) (n int) {
+	families, err := g.registry.Gather()
+	must(g.w.tb, err)
+	for _, f := range families {
+		if f.GetName() == "tidemark_gather_"+name+"_total" {
+			n = int(f.Metric[0].Counter.GetValue())
+		}
+	}
+	return n
+}

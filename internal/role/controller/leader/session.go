@@ -37,6 +37,8 @@ type session struct {
 	allWarm  bool
 	warm     []cluster.ShardID // sorted
 	troubles []string
+	notices  []string
+	waits    []string
 	stranded map[cluster.ShardID]uint32
 	spares   []cluster.ShardID
 	reported bool  // its spares
@@ -169,6 +171,8 @@ func (l *Leader) Beat(now time.Time, b controlapi.Beat) (observe, hold bool) {
 		observe = s.hasFull
 		s.allWarm = r.AllWarm
 		s.troubles = r.Troubles
+		s.notices = r.Notices
+		s.waits = r.Waits
 		s.stranded = r.Stranded
 		s.spares = r.Spares
 		s.reported = !r.Starting

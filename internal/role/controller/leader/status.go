@@ -38,6 +38,8 @@ func (l *Leader) Status(now time.Time) controlapi.ClusterStatus {
 		}
 		if s.fresh(now) {
 			mb.Troubles = s.troubles
+			mb.Notices = s.notices
+			st.Waits = append(st.Waits, s.waits...)
 		}
 		mb.Troubles = slices.Concat(mb.Troubles, l.headways[mb.ID].trouble(mb.Member))
 		if k := l.knocks[mb.ID]; l.knocking(mb.ID) && k.refusal != nil {
@@ -58,6 +60,8 @@ func (l *Leader) Status(now time.Time) controlapi.ClusterStatus {
 			}
 		}
 	}
+	slices.Sort(st.Waits)
+	st.Waits = slices.Compact(st.Waits)
 	return st
 }
 

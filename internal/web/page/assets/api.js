@@ -2,8 +2,8 @@
 
 /**
  * @typedef {{id: string, role: string, state: string, address: string, zone?: string, plan_version: number | null,
- *   plan_version_remembered?: boolean, shards: number, series: number, troubles?: string[]}} Member
- * @typedef {{leader: string, note?: string, plan_version: number, copies: number, members: Member[],
+ *   plan_version_remembered?: boolean, shards: number, series: number, troubles?: string[], notices?: string[]}} Member
+ * @typedef {{leader: string, note?: string, waits?: string[], plan_version: number, copies: number, members: Member[],
  *   counting?: boolean, shards: {in_sync?: string[], series: number}[]}} Cluster
  * @typedef {{id: number, expr: string, state: string, pinned: boolean, since_version: number, window_text: string,
  *   coverage: {state: string, fraction: number, from_ms: number, to_ms: number}, bytes: number, cores: number, hits: number,

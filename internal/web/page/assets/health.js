@@ -33,7 +33,8 @@ export function showHealth(cluster, plan) {
   const warnings = [
     failing.length === 0 && [names, short > 0 ? `${short} of ${shards.length} shards have fewer than ${copies} live copies in sync. Writes and queries go on.` : ""].join(" ").trim(),
     cluster.note,
-    ...some(members.flatMap((m) => (m.troubles ?? []).map((text) => `${m.id}: ${text}`))),
+    ...(cluster.waits ?? []),
+    ...some(members.flatMap((m) => [...(m.troubles ?? []), ...(m.notices ?? [])].map((text) => `${m.id}: ${text}`))),
     copies > 0 && copies < 3 && "With fewer than three nodes, the cluster does not survive the loss of one.",
     plan?.budget.full && "The summary budget is full, so some repeated queries stay on the exact path. Raise the nodes' --memory, or add nodes.",
     plan?.frozen && "An operator has frozen the plan.",

@@ -1,0 +1,90 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+)
+
+func TestTwoDeadNodesCostOnlyTheMetricsOfTheirShards(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{Nodes: 6, Gateways: 2, Shards: 64, Spread: 1})
+	var metrics []string
+	for i := range 40 {
+		metrics = append(metrics, fmt.Sprint("metric_", i))
+		c.Write(counters(metrics[i], 40, rig.Now(1)-minute, rig.Now(1))...)
+	}
+	dead := c.Status().Shards[0].Replicas[:2]
+	for _, n := range c.Nodes {
+		if slices.Contains(dead, cluster.ID(n.ID)) {
+			n.Kill()
+		}
+	}
+	var outage *controlapi.Outage
+	rig.Until(t, "both nodes are missed", func() bool {
+		outage = rig.Decode[controlapi.ClusterStatus](t, c.Get("/api/v1/cluster?probe=true")).Outage
+		return outage != nil && len(outage.Missing) == 2
+	})
+	require.ElementsMatch(t, dead, outage.Missing)
+	require.NotEmpty(t, outage.Metrics)
+	require.Less(t, len(outage.Metrics), len(metrics))
+	for _, g := range slices.Repeat(c.Gateways, 8) { // for longer than one check takes
+		require.Equal(t, http.StatusOK, c.At(g.HTTP).Get("/-/ready").Code)
+	}
+
+	status := c.Run("status")
+	require.NotZero(t, status.Code)
+	require.Contains(t, status.Out, "Metrics that are hit")
+	require.NotContains(t, status.Out, "Trouble at")
+	require.NotContains(t, status.Out, "accept-loss")
+	for _, id := range dead {
+		require.Contains(t, status.Out, fmt.Sprintf("tidemark decommission %s --gone", id))
+		c.Send(http.MethodPost, fmt.Sprintf("/api/v1/admin/decommission?id=%s&gone=true", id), "")
+	}
+	c.AwaitHealthy()
+	c.Check(rig.Query{Expr: `count({__name__=~"metric_.*"})`})
+}
+
+func TestAStoppingNodeWaitsWhileItsShardsNeedIt(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{})
+	dead, stopping := c.Nodes[0], c.Nodes[1]
+	dead.Kill()
+	stopping.Signal(syscall.SIGTERM)
+	rig.Until(t, "it has gone on waiting, or has ended", func() bool {
+		return stopping.Exited() || strings.Count(stopping.Log(), "serving on until") > 1
+	})
+	require.Contains(t, c.Run("status").Out, fmt.Sprintf("16 shards would be down without it, until [%s]", dead.ID))
+	c.Write(tick("kept", rig.Now(1))...)
+
+	require.NoError(t, dead.Start())
+	rig.Until(t, "it has been relieved", stopping.Exited)
+	c.Write(tick("kept", rig.Now(1))...)
+	c.Check(rig.Query{Expr: `sum(count_over_time(kept[1h]))`})
+}
+
+func TestAClusterThatWasStoppedNodeByNodeStartsWithoutTheLast(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{})
+	c.Nodes[0].Signal(syscall.SIGTERM)
+	require.Zero(t, c.Nodes[0].ExitCode())
+	c.Write(tick("kept", rig.Now(1))...)
+	for _, p := range slices.Concat(c.Controllers, c.Nodes[1:]) {
+		p.Signal(syscall.SIGTERM)
+		rig.Until(t, p.ID+" has ended", p.Exited)
+	}
+	for _, p := range slices.Concat(c.Controllers, c.Nodes[:2]) {
+		require.NoError(t, p.Start())
+	}
+	c.Write(tick("kept", rig.Now(1))...)
+	c.Check(rig.Query{Expr: `sum(count_over_time(kept[1h]))`})
+}

@@ -1,0 +1,43 @@
+# A fault costs only its shards, and a stop costs nothing
+
+Each problem was shown by a script of another model's, with real processes on one machine.
+
+## Readiness
+
+Two of 42 nodes died that shared 72 of 1,024 shards. All 60 probes of `/-/ready` failed, on both gateways, which still answered 44% of the queries.
+A load balancer can only choose among gateways, so the useful question is whether another would do better.
+
+| option | why not, or why |
+|---|---|
+| stay ready for good | A gateway that is cut off keeps its share of the traffic. |
+| leave out the shards that the map shows down | The map lags a fault by seconds, and with no controller it never changes. |
+| **count the shards that answer, and compare with the other gateways** | It needs no controller, and the best gateway always stays. A gateway that reaches no other steps aside if it lacks most shards, since a shard answers on one side only. |
+
+Only the last was built. A check takes seconds while shards are down, and probes often time out after one, so a probe repeats the last verdict after 0.5 s.
+
+`status` had blamed the survivors, because a waiting shard was a "trouble" of whichever node reported it. Reports now have three kinds: a node's own troubles, waits of shards,
+and notices about senders. Notices do not fail `status`, which had kept a rolling restart from ending at the series limit. A node is named as missing only if neither the leader nor the gateway hears it.
+
+## Starting after a careful stop
+
+Six nodes got SIGTERM a second apart, and five came back. Half of the shards stayed down, where a kill of everything cost 5 s. The first node of each shard had handed over, which
+leaves a view of two, and a restarted replica cannot tell its disk from an older copy.
+
+| option | why not, or why |
+|---|---|
+| tell operators to stop the controllers first | It works, but supervisors stop things in any order. |
+| never hand over | Every restart of a node would hold writes for 3 s, and a slow stop still ends in views of two. |
+| **seal the log at a clean stop** | Only a disk from after a process' end has its seal. If the view still names that process, this one log has all that committed. |
+
+A seal proves nothing in a view of three, where peers can confirm a later process under the old token (`TestASealProvesNothingInAViewOfThree`).
+A new leader must also rule out that the missing node went on with a third under a view that the controllers have lost, so it first hears every other node.
+That assumes that it knows every node. The simulation mixes such stops with old disks and lost controllers' logs.
+
+## A stop that waits
+
+A stopping node stays while fewer than two sound copies would be left. The hard part is to let a whole cluster stop all the same. It stays only for a peer that is not stopping,
+so nodes that are all signalled never wait for each other. It also goes once no gateway is up, or no controller has led for 5 s, which is what stopping three machines in turn comes to.
+The price is that a stop during an outage of the controllers is not held back.
+
+Two nodes that are signalled together must not both go, or both stay. "The lower id goes" is wrong, since the higher may have decided to go a moment earlier.
+So the lower goes only once the higher has said that it stays. `TestOfNodesThatStopTogetherOneGoesOrAllDo` plays 500 orders.
