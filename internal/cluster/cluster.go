@@ -41,6 +41,7 @@ type Member struct {
 	Zone    string `json:"zone,omitempty"`
 	PID     int    `json:"pid"`
 	State   State  `json:"state"`
+	Build
 	// Folder tells a node's data folder from any copy of its files, and stays the same across restarts.
 	Folder int64 `json:"folder,omitempty"`
 	// Network tells a node's network stack from any other, and changes when its machine or container restarts. Only within one does

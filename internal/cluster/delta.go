@@ -122,7 +122,7 @@ func (d *MapDelta) checkWhole() error {
 }
 
 // Follows reports whether a member that holds old, which may be nil, can take m in its place: m is of the same
-// cluster, is later, and takes back neither a ballot, a view nor the retention floor, except by a rewind.
+// cluster, is later, and takes back neither a ballot, a level, a view nor the retention floor, except by a rewind.
 func (m *Map) Follows(old *Map) bool {
 	if old == nil {
 		return true
@@ -131,6 +131,9 @@ func (m *Map) Follows(old *Map) bool {
 		return false
 	}
 	if cmp.Or(cmp.Compare(m.Rewinds, old.Rewinds), cmp.Compare(m.Floor, old.Floor)) < 0 {
+		return false
+	}
+	if m.Reached < old.Reached || m.Target < old.Target {
 		return false
 	}
 	for i := range m.Shards {
@@ -151,6 +154,7 @@ func Merge(a, b *Map) *Map {
 	m.Version = max(a.Version, b.Version)
 	m.Floor = max(a.Floor, b.Floor)
 	m.Clock = max(a.Clock, b.Clock)
+	m.Levels = laterLevels(a.Levels, b.Levels)
 	m.Keeping, m.Led, m.Copies = laterKeeping(a.Keeping, b.Keeping), max(a.Led, b.Led), max(a.Copies, b.Copies)
 	for _, pair := range [...][2]*Map{{a, b}, {b, a}} {
 		if later := pair[0]; later.Rewinds > pair[1].Rewinds {

@@ -73,6 +73,7 @@ type Map struct {
 	Keeping
 	// DefaultTenant is the one tenant that a request may name.
 	DefaultTenant string `json:"default_tenant,omitempty"`
+	Levels
 	// Leaving lists the members being decommissioned, up or not. Departed lists the latest of those that are gone,
 	// so that one which is started again on its old data folder does not rejoin.
 	Leaving  []ID `json:"leaving,omitempty"`

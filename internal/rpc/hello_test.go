@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bytes"
 	"context"
 	"net"
 	"sync/atomic"
@@ -9,17 +10,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/level"
 )
 
 func TestMembersTalkOnlyIfTheyShareALevel(t *testing.T) {
 	for _, sec := range []*Security{nil, secret(t, "a")} {
 		s, next := pair(t, sec, sec)
-		next.levels = levels{newestLevel, newestLevel + 1}
+		next.levels = levels{oldest: level.Newest, newest: level.Newest + 1}
 		_, err := next.Call(t.Context(), s.Addr(), echo, nil)
 		require.NoError(t, err)
 
 		s, later := pair(t, sec, sec)
-		later.levels = levels{newestLevel + 1, newestLevel + 2}
+		later.levels = levels{oldest: level.Newest + 1, newest: level.Newest + 2}
 		var heard atomic.Bool
 		s.Receive(echo, func([]byte) { heard.Store(true) })
 		s.Handle(echo, func(context.Context, []byte) ([]byte, error) {
@@ -28,7 +30,7 @@ func TestMembersTalkOnlyIfTheyShareALevel(t *testing.T) {
 		})
 		later.Send(s.Addr(), echo, nil)
 		_, err = later.Call(t.Context(), s.Addr(), echo, make([]byte, 1<<20))
-		require.ErrorContains(t, err, "a member of another release: it speaks levels")
+		require.ErrorContains(t, err, "a member of another release: it has feature levels")
 		require.Equal(t, fault.KindRefused, fault.KindOf(err))
 		require.NoError(t, s.Close())
 		require.False(t, heard.Load())
@@ -47,4 +49,23 @@ func TestACallerFromBeforeTheHelloIsToldTheVersion(t *testing.T) {
 	reply, err := readFrame(newFrameReader(conn))
 	require.NoError(t, err)
 	require.Equal(t, kindHello, reply.kind)
+}
+
+func TestEachSideMustHaveTheLevelThatTheOtherIsAt(t *testing.T) {
+	for name, c := range map[string]struct {
+		a, b levels
+		talk bool
+	}{
+		"during an upgrade":                  {levels{1, 1, 1}, levels{1, 2, 1}, true},
+		"a member that has missed finalize":  {levels{1, 2, 1}, levels{1, 2, 2}, true},
+		"the old release after finalize":     {levels{1, 1, 1}, levels{1, 2, 2}, false},
+		"likewise, with an empty folder":     {levels{1, 1, 0}, levels{1, 2, 2}, false},
+		"the release after, before finalize": {levels{2, 3, 2}, levels{1, 2, 1}, false},
+	} {
+		for _, sides := range [][2]levels{{c.a, c.b}, {c.b, c.a}} {
+			sent := hello{levels: sides[0]}.frame().append(nil)
+			_, err := readHello(newFrameReader(bytes.NewReader(sent)), sides[1])
+			require.Equal(t, c.talk, err == nil, "%s: %v", name, err)
+		}
+	}
 }

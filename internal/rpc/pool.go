@@ -66,7 +66,7 @@ type result struct {
 // NewPool returns a pool that uses TLS if sec is not nil.
 func NewPool(sec *Security) *Pool {
 	ctx, stop := context.WithCancel(context.Background())
-	return &Pool{security: sec, user: os.Geteuid(), levels: levels{oldestLevel, newestLevel}, ctx: ctx, stop: stop, links: map[route]*link{}}
+	return &Pool{security: sec, user: os.Geteuid(), levels: ownLevels(), ctx: ctx, stop: stop, links: map[route]*link{}}
 }
 
 // Close ends all connections and fails the calls on them.
@@ -131,7 +131,7 @@ func (p *Pool) link(to route) *link {
 		l.err = fault.Refused("shutting down")
 		return l
 	}
-	l.out.post(hello{p.levels, p.realm}.frame())
+	l.out.post(hello{p.withCurrent(p.levels), p.realm}.frame())
 	p.links[to] = l
 	p.running.Go(func() { p.run(to, l) })
 	return l
@@ -167,7 +167,7 @@ func (p *Pool) connect(ctx context.Context, addr string, l *link) (*bufio.Reader
 	}
 	l.out.attach(s, conn)
 	r := newFrameReader(conn)
-	_, err = readHello(r, p.levels)
+	_, err = readHello(r, p.withCurrent(p.levels))
 	return r, err
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -55,7 +56,10 @@ const (
 )
 
 // allegiance is the cluster that a Pool or a Server belongs to, once that is known.
-type allegiance struct{ cluster atomic.Uint64 }
+type allegiance struct {
+	cluster atomic.Uint64
+	level   atomic.Pointer[level.Tracker]
+}
 
 // SetCluster names the cluster. A Server that has a name takes nothing from a Pool that has another, which it would
 // otherwise do after taking over the port of a member of that cluster.

@@ -73,7 +73,7 @@ func listenAs(addr string, sec *Security, user int) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{listener: l, security: sec, user: user, ctx: ctx, stop: stop, tasks: make(chan func()), complaints: rate.Sometimes{Interval: time.Minute}}
-	s.levels = levels{oldestLevel, newestLevel}
+	s.levels = ownLevels()
 	s.reads = contain.NewGuard()
 	s.SetLogger(slog.New(slog.DiscardHandler))
 	s.running.Go(s.accept)

@@ -25,6 +25,9 @@ var (
 	FetchMethod   = rpc.Method{Name: "control.fetch", Lane: rpc.Bulk}      // From; Offer and an update
 )
 
+// FinalizeMethod asks the leader to raise the feature level: From; nothing.
+var FinalizeMethod = rpc.Method{Name: "control.finalize", Lane: rpc.Control}
+
 // Relayed returns the method by which any other controller passes a call of m on to the leader.
 func Relayed(m rpc.Method) rpc.Method { return rpc.Method{Name: "relay." + m.Name, Lane: m.Lane} }
 

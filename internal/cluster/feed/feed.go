@@ -174,6 +174,9 @@ func decodeMap(raw []byte) (cluster.MapDelta, error) {
 	if err == nil {
 		err = cluster.JSON.Decode(text, &d)
 	}
+	if err == nil {
+		err = d.Head.Reached.Check()
+	}
 	if err != nil {
 		return d, fmt.Errorf("decoding a map delta: %w", err)
 	}

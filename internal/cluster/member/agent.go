@@ -22,6 +22,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/cluster/feed"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/adopt"
 	"harborline.example/tidemark/internal/rpc"
@@ -37,6 +38,7 @@ type Config struct {
 	Server      *rpc.Server
 	Pool        *rpc.Pool
 	Hooks       Hooks
+	Level       *level.Tracker   // may be nil
 	Now         func() time.Time // the wall clock; defaults to time.Now
 	Logger      *slog.Logger
 	Registerer  prometheus.Registerer
@@ -127,6 +129,8 @@ func Start(cfg Config) (*Agent, error) {
 	if err != nil {
 		return nil, fmt.Errorf("loading the map and the plan: %w", err)
 	}
+	cfg.Self.NewestLevel = level.Newest
+	_ = loaded.state.Map.ShowLevels(cfg.Level) // A full disk must not stop a start, and the next save tries again.
 	a := &Agent{cfg: cfg, boot: rand.Uint64(), head: loaded, toSave: newKick(), toClaim: newKick(), stale: newKick()}
 	a.ctx, a.stop = context.WithCancelCause(context.Background())
 	a.SetHooks(cfg.Hooks)

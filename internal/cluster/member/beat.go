@@ -65,7 +65,7 @@ func (a *Agent) keepBeating() {
 			a.Refresh()
 		}
 		if failures%200 == 20 && err != nil {
-			a.cfg.Logger.Warn("no controller answers; if one runs, check its address and that it has the same secret and build", "controller", addr, "err", err)
+			a.cfg.Logger.Warn("no controller answers; if one runs, check its address and that it has the same secret and feature level", "controller", addr, "err", err)
 		}
 		switch {
 		case reply.Redirect != "" && reply.Redirect == h.failed && !detoured: // so the leader lives, and the link to it is at fault
@@ -142,6 +142,7 @@ func (a *Agent) beat(h *heart, to way) (controlapi.BeatReply, error) {
 	b.Joined, b.Diverged, b.Forked, b.Clock = a.joined, a.diverged, a.forked, a.cfg.Now().UnixMilli()
 	a.mu.Unlock()
 	b.Fences = a.Map().Fenced()
+	b.Member.FolderLevel = a.cfg.Level.Folder()
 
 	ctx, cancel := context.WithTimeout(a.ctx, b.Hold+replyTimeout)
 	defer cancel()

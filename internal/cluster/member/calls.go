@@ -95,6 +95,12 @@ func (a *Agent) Retain(ctx context.Context, r controlapi.Retain) error {
 	return err
 }
 
+// Finalize returns once the cluster is at the newest feature level that its members have.
+func (a *Agent) Finalize(ctx context.Context) error {
+	_, _, err := call[struct{}](ctx, a, controlapi.FinalizeMethod, a.from(), nil)
+	return err
+}
+
 // AcceptLoss returns the shards that wait for writes which no node is left to bring, and with confirm gives those writes up.
 func (a *Agent) AcceptLoss(ctx context.Context, confirm bool) (controlapi.Loss, error) {
 	loss, _, err := call[controlapi.Loss](ctx, a, controlapi.LossMethod, controlapi.AcceptLoss{From: a.from(), Confirm: confirm}, nil)

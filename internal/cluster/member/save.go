@@ -31,7 +31,12 @@ func (a *Agent) keepSaving(d *disk) {
 		next, last := a.head, a.saved
 		a.mu.Unlock()
 		if next.state != last.state || !maps.Equal(next.facts, last.facts) || !slices.Equal(next.anchor, last.anchor) {
-			err := a.write(next, func() error { return d.save(last, next) })
+			err := a.write(next, func() error {
+				if err := next.state.Map.ShowLevels(a.cfg.Level); err != nil {
+					return err
+				}
+				return d.save(last, next)
+			})
 			if err != nil && !failing {
 				a.cfg.Logger.Error("cannot save the map and the plan; going on with them in memory", "err", err)
 			} else if err == nil && failing {

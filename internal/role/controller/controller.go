@@ -20,6 +20,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/planner"
 	"harborline.example/tidemark/internal/role/controller/consensus"
@@ -79,6 +80,9 @@ type Config struct {
 	// Halt is nil except in fault tests.
 	Halt *Halt
 
+	Release string
+	Level   *level.Tracker // may be nil
+
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -119,12 +123,14 @@ func Start(cfg Config) (*Controller, error) {
 		ID: cfg.ID, Role: cluster.Controller, Address: cmp.Or(cfg.Address, cfg.Server.Addr()), HTTP: cfg.HTTP, Zone: cfg.Zone, PID: os.Getpid(),
 		RetentionFlag: cfg.Retention.Milliseconds(), ShardsFlag: cfg.ShardsFlag, SpreadFlag: cfg.SpreadFlag, TenantFlag: cfg.DefaultTenant,
 	}}
+	c.self.Build = cluster.Build{Release: cfg.Release, NewestLevel: level.Newest}
+	c.machine.level = cfg.Level
 	c.strangers = make(turnstile, handshakesAtOnce)
 	c.members = make(turnstile, repliesAtOnce)
 	var err error
 	c.group, err = consensus.Start(consensus.Config{
 		Self: c.self, Dir: cfg.Dir, Peers: cfg.Peers, Server: cfg.Server, Pool: cfg.Pool, Logger: cfg.Logger,
-		Machine: c.machine, Progress: c.machine.progress, Sought: c.isSought,
+		Machine: c.machine, Progress: c.machine.progress, Sought: c.isSought, Level: cfg.Level,
 		Departed: func(id cluster.ID) bool { m := c.Map(); return m != nil && slices.Contains(m.Departed, id) },
 		OnHello: func(h consensus.Hello) {
 			if t := c.term.Load(); t != nil {

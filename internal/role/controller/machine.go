@@ -13,6 +13,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"harborline.example/tidemark/internal/cluster/feed"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/planner"
 	"harborline.example/tidemark/internal/wire"
@@ -38,6 +39,7 @@ type machine struct {
 	current atomic.Pointer[feed.State]
 	notes   atomic.Pointer[notes]
 	archive *planner.Archive
+	level   *level.Tracker
 }
 
 func newMachine(logger *slog.Logger, archive *planner.Archive) *machine {
@@ -54,7 +56,15 @@ func (m *machine) progress() (string, uint64) {
 	return stamp.Cluster, stamp.Plan
 }
 
+// recordLevel follows every entry. The leader logs its clock every few seconds, so a failure is soon tried again.
+func (m *machine) recordLevel() {
+	if err := m.state().Map.ShowLevels(m.level); err != nil {
+		m.logger.Error("the upgrade waits for this controller's disk", "err", err)
+	}
+}
+
 func (m *machine) apply(data []byte) error {
+	defer m.recordLevel()
 	e, update, err := decodeEntry(data)
 	if err != nil {
 		return err

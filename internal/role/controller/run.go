@@ -32,6 +32,8 @@ func run(ctx context.Context, shell process.Config, cfg Config) error {
 	cfg.Dir = p.Dir
 	cfg.Address = p.Self.Address
 	cfg.HTTP = p.Self.HTTP
+	cfg.Release = p.Self.Release
+	cfg.Level = p.Level
 	cfg.Server = p.Server
 	cfg.Pool = p.Pool
 	cfg.Logger = p.Logger

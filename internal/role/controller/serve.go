@@ -34,6 +34,7 @@ func (c *Controller) serve() {
 	serveAsLeader(c, controlapi.AskMethod, (*term).ask)
 	serveAsLeader(c, controlapi.StatusMethod, (*term).status)
 	serveAsLeader(c, controlapi.InitMethod, (*term).found)
+	serveAsLeader(c, controlapi.FinalizeMethod, (*term).finalize)
 	serveAsLeader(c, controlapi.RemoveMethod, (*term).remove)
 	serveAsLeader(c, controlapi.RetainMethod, (*term).retain)
 	serveAsLeader(c, controlapi.LossMethod, (*term).acceptLoss)

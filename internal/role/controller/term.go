@@ -186,6 +186,7 @@ func (t *term) round(edits []edit) bool {
 	old := t.Map()
 	asked := slices.ContainsFunc(edits, func(e edit) bool { return e.founds })
 	group := leader.Group{Seats: t.group.Seats(), MayFound: t.whyNotFound(time.Now(), asked) == ""}
+	group.FolderLevel = t.cfg.Level.Folder()
 	t.do(func(l *leader.Leader, now time.Time) { draft, results = l.Round(now, group, changes) })
 	update, delta := draft.Finish()
 	if update.Size() > 0 {
@@ -244,6 +245,9 @@ func (t *term) logChanges(old *cluster.Map, d cluster.MapDelta) {
 	if old == nil {
 		t.cfg.Logger.Info("the cluster has a map", "cluster", d.Head.Cluster, "members", len(d.Head.Members), "copies", d.Head.Copies)
 		return
+	}
+	if old.Levels != d.Head.Levels {
+		t.cfg.Logger.Info("the feature level is set", "reached", d.Head.Reached, "target", d.Head.Target)
 	}
 	for id, s := range d.Shards {
 		if s.Target != nil && old.Shards[id].Target == nil {

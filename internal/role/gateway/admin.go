@@ -44,6 +44,7 @@ func (a admin) mount(s *api.Server, writer *route.Writer) {
 	s.Mount("POST /api/v1/admin/plan/{op}", api.Admin, jsonRoute(a.steer))
 	s.Mount("POST /api/v1/admin/init", api.Admin, unlessPaused(writer, a.found))
 	s.Mount("POST /api/v1/admin/decommission", api.Admin, unlessPaused(writer, a.decommission))
+	s.Mount("POST /api/v1/admin/upgrade/finalize", api.Admin, unlessPaused(writer, a.finalize))
 	s.Mount("POST /api/v1/admin/retention", api.Admin, unlessPaused(writer, a.retention))
 	s.Mount("POST /api/v1/admin/accept_loss", api.Admin, unlessPaused(writer, a.acceptLoss))
 }
@@ -167,6 +168,13 @@ func (a admin) decommission(w http.ResponseWriter, r *http.Request) (any, error)
 		Replaced:   r.FormValue("replaced") == "true",
 	}
 	if err := a.agent.Remove(r.Context(), req); err != nil {
+		return nil, err
+	}
+	return a.cluster(w, r)
+}
+
+func (a admin) finalize(w http.ResponseWriter, r *http.Request) (any, error) {
+	if err := a.agent.Finalize(r.Context()); err != nil {
 		return nil, err
 	}
 	return a.cluster(w, r)

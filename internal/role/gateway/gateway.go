@@ -4,6 +4,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"path/filepath"
 	"sync"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"harborline.example/tidemark/internal/backup/export"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/inspect/running"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/read/gateway/exchange"
@@ -55,7 +57,7 @@ func Run(ctx context.Context, cfg Config) error {
 	doubted := &doubts{currentMap: agent.Map, hasLeader: agent.Connected, silentAmong: reach.silentAmong}
 	reader := engine.New(engine.Config{
 		Source: agent, Pool: p.Pool, Demand: table, Skew: agent.Skew, Memory: cfg.Memory / 2, NoCache: cfg.NoCache, Logger: p.Logger, Registerer: p.Registry,
-		InDoubt: doubted.current, Exchange: exchange.Config{Self: p.Self.ID, Build: version + " " + revision},
+		InDoubt: doubted.current, Exchange: exchange.Config{Self: p.Self.ID, Build: fmt.Sprint(version, " ", revision, " ", level.Newest)},
 	})
 	reader.Register(p.Server)
 	reach.engine = reader

@@ -21,6 +21,7 @@ import (
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/member"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/sched"
 )
@@ -46,6 +47,7 @@ type Process struct {
 	Security *rpc.Security
 	Server   *rpc.Server
 	Pool     *rpc.Pool
+	Level    *level.Tracker
 	Registry *prometheus.Registry
 	Farewell Farewell
 
@@ -121,6 +123,7 @@ func Open(role cluster.Role, cfg Config) (_ *Process, err error) {
 	}
 	p.Self = cluster.Member{Role: role, Zone: cfg.Zone, PID: os.Getpid(), Address: cmp.Or(cfg.Advertise, reachable(p.Server.Addr(), name))}
 	p.Self.HTTP = reachable(p.listener.Addr().String(), name)
+	p.Self.Release = Release()
 	if err := p.claimFolder(); err != nil {
 		return nil, err
 	}
@@ -154,13 +157,18 @@ func (p *Process) claimFolder() error {
 		return fmt.Errorf("%s is in use by another process: %w", p.Dir, err)
 	}
 	p.closers = slices.Insert(p.closers, 0, lock.Release)
+	if p.Level, err = level.Open(p.Dir); err != nil {
+		return err
+	}
+	p.Server.SetLevel(p.Level)
+	p.Pool.SetLevel(p.Level)
 	return p.settleIdentity()
 }
 
 // Join starts the membership of a node or a gateway.
 func (p *Process) Join(controllers []string) (*member.Agent, error) {
 	agent, err := member.Start(member.Config{
-		Self: p.Self, Dir: p.Dir, Controllers: controllers, Server: p.Server, Pool: p.Pool, Logger: p.Logger, Registerer: p.Registry,
+		Self: p.Self, Dir: p.Dir, Controllers: controllers, Server: p.Server, Pool: p.Pool, Level: p.Level, Logger: p.Logger, Registerer: p.Registry,
 	})
 	if err == nil {
 		p.agent = agent
@@ -191,4 +199,10 @@ func Build() (version, revision string) {
 		}
 	}
 	return version, revision
+}
+
+// Release names the program for an operator. An untagged commit's version has its revision in it.
+func Release() string {
+	version, _ := Build()
+	return version
 }

@@ -21,6 +21,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -34,6 +35,8 @@ const (
 
 // Config describes one member of the group.
 type Config struct {
+	Level *level.Tracker // may be nil
+
 	Self   cluster.Member
 	Dir    string
 	Peers  []string // addresses of the group's members, with or without this one

@@ -57,8 +57,10 @@ func (g *Group) hello() Hello {
 		end = snapshot
 	}
 	_, version := g.cfg.Progress()
+	self := g.cfg.Self
+	self.FolderLevel = g.cfg.Level.Folder()
 	return Hello{
-		Member: g.cfg.Self, Boot: g.boot, Cluster: g.Cluster(), Plan: version, Sought: g.cfg.Sought(), Troubles: g.Troubles(),
+		Member: self, Boot: g.boot, Cluster: g.Cluster(), Plan: version, Sought: g.cfg.Sought(), Troubles: g.Troubles(),
 		Term: number("term"), End: end, Servers: g.Servers(), Leads: g.State() == raft.Leader && g.guard.trouble() == nil, Voting: g.Voting(),
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/fence"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/plan/adopt"
 )
 
@@ -125,6 +126,8 @@ func (l *Leader) LogClockEvery() time.Duration {
 // Group is what the caller knows of the controllers.
 type Group struct {
 	Seats []cluster.ID
+	// FolderLevel is that of the leader itself.
+	FolderLevel level.Level
 	// MayFound says that an operator has asked for a new cluster, and that there is no sign of an earlier one.
 	MayFound bool
 }
@@ -167,7 +170,9 @@ func (l *Leader) Round(now time.Time, g Group, edits []Edit) (Draft, []error) {
 	l.clock = l.Clock(now)
 	l.lastRound = now
 	l.readNodesClock(now)
-	l.Controller(now, Colleague{Member: l.cfg.Self, Plan: l.state.Plan().Version})
+	self := l.cfg.Self
+	self.FolderLevel = g.FolderLevel
+	l.Controller(now, Colleague{Member: self, Plan: l.state.Plan().Version})
 	d := Draft{old: l.state.Map, clock: l.clock, tag: l.cfg.Random()}
 	l.effects.HandOver = len(g.Seats) > 1 && l.cutOff(now)
 	switch {
@@ -190,6 +195,7 @@ func (l *Leader) Round(now time.Time, g Group, edits []Edit) (Draft, []error) {
 	}
 	l.roster(now, d.next, g.Seats)
 	d.next.SettleTenant()
+	raiseLevel(d.next, d.old == nil)
 	l.moveFloor(now, d.next)
 	l.commits.record(d.next, l.clock)
 	d.assign = l.assignment(now, d.next)

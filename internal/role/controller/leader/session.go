@@ -104,6 +104,9 @@ func (l *Leader) Admit(b controlapi.Beat) (*cluster.Member, error) {
 	var known cluster.Member
 	if m != nil {
 		known = m.Members[mb.ID]
+		if mb.NewestLevel < m.Reached { // It connected just before the level rose.
+			return nil, fault.Refused("the cluster is at feature level %d, which needs a later release than that of %s", m.Reached, mb.ID)
+		}
 		if b.Have.Cluster != "" && b.Have.Map.Version <= m.Version && slices.Contains(m.Departed, mb.ID) {
 			return nil, fault.Invalid("%s; to use it again, empty its data folder", cluster.Decommissioned(mb.ID))
 		}

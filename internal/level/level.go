@@ -1,0 +1,33 @@
+// Package level numbers the formats that members share, so that consecutive releases can run together.
+//
+// A cluster is at one level, which its map states. A member sends and stores only what that level has, even if its release knows
+// more. Two invariants make an upgrade safe at every moment:
+//
+//  1. The cluster's level rises only once every member's folder records the new level.
+//  2. A release opens no folder, takes no map and talks to no peer that is at a level above Newest.
+//
+// So a member whose folder opens under the previous release holds nothing that this release cannot read.
+// CONTRIBUTING.md says how to add a level.
+package level
+
+import "harborline.example/tidemark/internal/wire"
+
+// A Level names a set of methods, required fields, kinds of log entries and file sections.
+type Level uint32
+
+// Tagged is the first level. Releases up to 0.3.0 have none.
+const Tagged Level = 1
+
+// This release can work in a cluster at any level from Oldest to Newest. It reads the stored data of all earlier levels too.
+const (
+	Oldest = Tagged
+	Newest = Tagged
+)
+
+// Check fails with wire.ErrVersion if only a later release can work at l.
+func (l Level) Check() error {
+	if l > Newest {
+		return wire.Unsupported("a feature level (%d)", l)
+	}
+	return nil
+}

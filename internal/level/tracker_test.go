@@ -1,0 +1,41 @@
+package level
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAFinalizedFolderIsRefusedAndLeftAlone(t *testing.T) {
+	dir := t.TempDir()
+	tracker, err := Open(dir)
+	require.NoError(t, err)
+	require.NoError(t, tracker.record(Newest+1))
+	for range 2 {
+		_, err = Open(dir)
+		require.ErrorContains(t, err, "start the later release again")
+	}
+}
+
+func TestATargetBeyondThisReleaseIsNotRecorded(t *testing.T) {
+	dir := t.TempDir()
+	tracker, err := Open(dir)
+	require.NoError(t, err)
+	require.Zero(t, tracker.Cluster())
+	require.NoError(t, tracker.Follow(Newest, Newest+1))
+	require.Equal(t, Newest, tracker.Cluster())
+
+	tracker, err = Open(dir)
+	require.NoError(t, err)
+	require.Equal(t, Newest, tracker.Folder())
+}
+
+func TestADamagedRecordStopsNoStart(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(dir, fileName), []byte("junk"), 0o600))
+	tracker, err := Open(dir)
+	require.NoError(t, err)
+	require.Equal(t, Oldest, tracker.Folder())
+}
