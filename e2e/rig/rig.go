@@ -85,7 +85,8 @@ type Options struct {
 	Shards, Spread               int
 	Flags                        map[string][]string // as in fleet.Config
 	Env                          []string
-	ByInit                       bool // found it with `tidemark init`, and give the controllers no --init-until
+	Program                      string // by default this checkout's
+	ByInit                       bool   // found it with `tidemark init`, and give the controllers no --init-until
 }
 
 // Start starts a cluster role by role, and waits until it is whole.
@@ -99,7 +100,7 @@ func Start(t testing.TB, o Options) *Cluster {
 	}
 	dir := t.TempDir()
 	f, err := fleet.Start(fleet.Config{
-		Program: Program(), Dir: dir, Ports: Ports(), Flags: flags, Env: o.Env, AwaitInit: o.ByInit,
+		Program: cmp.Or(o.Program, Program()), Dir: dir, Ports: Ports(), Flags: flags, Env: o.Env, AwaitInit: o.ByInit,
 		Controllers: cmp.Or(o.Controllers, 1), Nodes: cmp.Or(o.Nodes, 3), Gateways: cmp.Or(o.Gateways, 1),
 	})
 	require.NoError(t, err)

@@ -1,0 +1,189 @@
+// Package upgrade rolls a loaded cluster between two releases.
+package upgrade
+
+import (
+	"encoding/json"
+	"flag"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/bench/fleet"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+)
+
+var previous = flag.String("previous", "", "upgrade from this program to the checkout, and not from the checkout to a made-up next release")
+
+func TestMain(m *testing.M) { rig.Main(m) }
+
+func TestALoadedClusterRollsForwardAndBackAndFinalizes(t *testing.T) {
+	older, newer := *previous, rig.Program()
+	if older == "" {
+		older, newer = rig.Program(), buildNextRelease(t)
+	}
+	l := startLoad(rig.Start(t, rig.Options{
+		Program: older, Controllers: 3, Nodes: 3, Gateways: 2, Shards: 8, Spread: 4,
+		Flags: map[string][]string{"node": {"--test-checkpoint-every", "1s"}},
+	}))
+	l.awaitWarm()
+	first := l.upgrade()
+	require.Equal(t, "done", first.State)
+
+	l.replace(0, newer, syscall.SIGTERM)
+	mixed := l.upgrade()
+	addsLevel := mixed.NewestLevel > first.Level
+	require.True(t, addsLevel || *previous != "")
+	if addsLevel {
+		require.Equal(t, "rolling", mixed.State)
+		early := l.Run("upgrade", "finalize")
+		require.Equal(t, 2, early.Code)
+		require.Contains(t, early.Err, "needs a later release on controller-2, controller-3, gateway-2, node-2, node-3")
+	}
+	l.replace(1, newer, syscall.SIGTERM)
+	l.replace(2, newer, syscall.SIGTERM)
+	require.Equal(t, first.Level, l.upgrade().Level)
+
+	// A kill leaves each release the other's log to replay.
+	for _, program := range []string{older, newer} {
+		l.replace(0, program, syscall.SIGTERM)
+		l.replace(1, program, syscall.SIGKILL)
+		l.replace(2, program, syscall.SIGTERM)
+	}
+
+	last := l.upgrade("finalize")
+	require.Equal(t, report{State: "done", Level: mixed.NewestLevel, NewestLevel: mixed.NewestLevel}, last)
+	require.Equal(t, last, l.upgrade("finalize"))
+	l.requireProgress()
+	if addsLevel {
+		l.requireNoWayBack(older)
+	}
+	t.Logf("%d requests", l.turn.Load())
+}
+
+type report struct {
+	State       string
+	Level       int
+	NewestLevel int `json:"newest_level"`
+}
+
+func (l *load) upgrade(args ...string) (r report) {
+	l.T.Helper()
+	out := l.Run(slices.Concat([]string{"upgrade"}, args, []string{"--json"})...)
+	require.Zero(l.T, out.Code, out.Err)
+	require.NoError(l.T, json.Unmarshal([]byte(out.Out), &r))
+	return r
+}
+
+// stop ends the i-th member of each role together, as if they shared a machine.
+func (l *load) stop(i int, signal syscall.Signal) []*fleet.Process {
+	machine := []*fleet.Process{l.Controllers[i], l.Nodes[i]}
+	for _, p := range machine {
+		p.Signal(signal)
+	}
+	if i < len(l.Gateways) {
+		g := l.Gateways[i]
+		l.drained.Store(g)
+		g.Signal(syscall.SIGTERM) // A kill would cut the connections of clients that do not retry.
+		machine = append(machine, g)
+	}
+	for _, p := range machine {
+		rig.Until(l.T, p.ID+" has ended", p.Exited)
+	}
+	return machine
+}
+
+func (l *load) start(machine []*fleet.Process) {
+	l.T.Helper()
+	for _, p := range machine {
+		require.NoError(l.T, p.Start())
+	}
+	l.awaitWarm()
+	l.drained.Store(nil)
+	l.requireProgress()
+}
+
+func (l *load) replace(i int, program string, signal syscall.Signal) {
+	l.T.Helper()
+	machine := l.stop(i, signal)
+	for _, p := range machine {
+		p.Args[0] = program
+	}
+	l.start(machine)
+}
+
+// awaitWarm waits as docs/operations.md says to before a node is killed.
+func (l *load) awaitWarm() {
+	l.T.Helper()
+	l.AwaitWhole()
+	rig.Until(l.T, "no shard is warming", func() bool {
+		st := l.Status()
+		return st.Leader != "" && !slices.ContainsFunc(st.Members, func(m controlapi.MemberStatus) bool { return m.Warming > 0 })
+	})
+}
+
+// requireNoWayBack tries the older release on a finalized cluster: on each role's folder, and on an empty one.
+func (l *load) requireNoWayBack(older string) {
+	machine := l.stop(0, syscall.SIGTERM)
+	for _, p := range machine {
+		before := readFolder(l.T, p.Dir)
+		require.Contains(l.T, failureOf(l.T, older, p), "`tidemark upgrade finalize` has raised "+p.Dir)
+		require.Equal(l.T, before, readFolder(l.T, p.Dir))
+	}
+	// A folder that has lost its record is still refused, by what is in it.
+	node := l.Nodes[0]
+	record := filepath.Join(node.Dir, "level")
+	require.NoError(l.T, os.Remove(record))
+	require.Contains(l.T, failureOf(l.T, older, node), "a later release wrote it, with a feature level")
+	if *previous == "" {
+		requireCountedWrites(l.T, node)
+	}
+	l.start(machine)
+	require.FileExists(l.T, record)
+
+	late, err := l.Add("node")
+	require.NoError(l.T, err)
+	late.Args[0] = older
+	require.NoError(l.T, late.Start())
+	rig.Until(l.T, "it says why it cannot join", func() bool { return late.Exited() || strings.Contains(late.Log(), "a member of another release") })
+	require.False(l.T, late.Exited())
+	require.Equal(l.T, "done", l.upgrade().State)
+	l.requireProgress()
+}
+
+// requireCountedWrites finds the section of nextRelease in a stopped node's checkpoints, which shows that all three of its formats were used.
+func requireCountedWrites(t testing.TB, node *fleet.Process) {
+	bare := *node
+	bare.Dir = t.TempDir()
+	bare.Args = append(slices.Clone(node.Args), "--data", bare.Dir)
+	require.NoError(t, os.CopyFS(filepath.Join(bare.Dir, "shards"), os.DirFS(filepath.Join(node.Dir, "shards"))))
+	require.Contains(t, failureOf(t, rig.Program(), &bare), "a required field (901)")
+}
+
+// failureOf runs another program in a stopped member's place, and returns its log once it has failed.
+func failureOf(t testing.TB, program string, member *fleet.Process) string {
+	t.Helper()
+	p := &fleet.Process{Args: slices.Concat([]string{program}, member.Args[1:]), LogPath: filepath.Join(t.TempDir(), "log")}
+	require.NoError(t, p.Start())
+	defer p.Kill()
+	rig.Until(t, "the older release has refused the folder of "+member.ID, p.Exited)
+	require.Equal(t, 1, p.ExitCode())
+	return p.Log()
+}
+
+func readFolder(t testing.TB, dir string) map[string][]byte {
+	files := map[string][]byte{}
+	require.NoError(t, filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
+		if err == nil && !d.IsDir() {
+			files[path], err = os.ReadFile(path)
+		}
+		return err
+	}))
+	return files
+}
