@@ -1,7 +1,6 @@
 package operate
 
 import (
-	"encoding/json"
 	"flag"
 	"fmt"
 	"maps"
@@ -15,11 +14,9 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
-	"harborline.example/tidemark/internal/backup"
 )
 
 // The model of an import draws series at random, loads their blocks with the program, and checks that
@@ -203,7 +200,6 @@ func TestImportModelOnePrometheusLosesNothing(t *testing.T) {
 			for _, path := range paths {
 				out := w.Run(append(args, path)...)
 				require.Zero(t, out.Code, out.Err)
-				assert.Contains(t, out.Out, `"covered":0,`, name)
 			}
 			for i, got := range w.stored(t, name) {
 				list := targets[i].scrapes[0]
@@ -239,34 +235,26 @@ func TestImportModelTwoReplicasGiveEachScrapeOnce(t *testing.T) {
 					commands = append(commands, []string{"import", path, "--label", label})
 				}
 			}
-			var reported, repeated int64
 			for _, args := range commands {
-				var l backup.Loaded
-				out := w.Run(append(args, "--json")...)
-				require.NoError(t, json.Unmarshal([]byte(out.Out), &l), out.Err)
-				require.Zero(t, l.Guessed+l.Rejected, out.Err)
-				require.EqualValues(t, min(l.MayRepeat, 1), out.Code, out.Err)
-				reported += l.MayRepeat
+				load(w.Client, 0, args...)
 			}
 			got := w.stored(t, name)
 			for _, args := range commands {
 				load(w.Client, 0, args...)
 			}
 			for i, again := range w.stored(t, name) {
-				if err := targets[i].check(got[i], until, &repeated); err != nil {
+				if err := targets[i].check(got[i], until); err != nil {
 					t.Errorf("%s %d, every %d: %v", name, i, targets[i].interval, err)
 				} else if !slices.Equal(got[i], again) {
 					t.Errorf("%s %d: importing again added %v", name, i, slices.DeleteFunc(again, func(at int64) bool { return slices.Contains(got[i], at) }))
 				}
 			}
-			assert.Equal(t, repeated, reported, "%s: the scrapes that are stored twice, and those that a command reported", name)
 		}
 	})
 }
 
 // check says what is wrong with the stored times of a target whose replicas were both imported until some time.
-// It adds to repeated the scrapes that a known bug has stored twice.
-func (g target) check(got []int64, until int64, repeated *int64) error {
+func (g target) check(got []int64, until int64) error {
 	scrapes := map[int64]reading{}
 	for _, s := range slices.Concat(g.scrapes[:]...) {
 		if !s.stale {
@@ -280,31 +268,25 @@ func (g target) check(got []int64, until int64, repeated *int64) error {
 	}
 	for i := 1; i < len(got); i++ {
 		gap := got[i] - got[i-1]
-		// Beside remote write of one replica alone, it is the known bug import-source-not-on-record.
-		known := until != math.MaxInt64 && got[i] >= 2*modelBlock && gap >= 10*second && (g.alone(got[i-1], until) || g.alone(got[i], until))
-		if (gap < g.interval/2-3 && !known) || scrapes[got[i]].level < scrapes[got[i-1]].level {
+		if gap < g.interval/2-3 || scrapes[got[i]].level < scrapes[got[i-1]].level {
 			return fmt.Errorf("the scrape at %d is stored twice: %s", got[i], around(got[i]))
-		} else if gap < g.interval/2-3 {
-			*repeated++
 		}
 	}
 	for _, at := range slices.Sorted(maps.Keys(scrapes)) {
-		if i, _ := slices.BinarySearch(got, at-g.interval-3); at < until && (i == len(got) || got[i] > at+g.interval+3) {
+		if i, _ := slices.BinarySearch(got, at-g.interval-3); at < until && !g.isAwaited(at) && (i == len(got) || got[i] > at+g.interval+3) {
 			return fmt.Errorf("the scrape at %d is missing: %s", at, around(at))
 		}
 	}
 	return nil
 }
 
-// alone reports whether a sample is all that its replica has of that type in its block.
-func (g target) alone(at, until int64) bool {
-	for _, list := range g.scrapes {
-		if i := slices.IndexFunc(list, func(s reading) bool { return s.at == at }); i >= 0 {
-			joins := func(k int) bool {
-				return k >= 0 && k < len(list) && list[k].at < until && list[k].at/modelBlock == at/modelBlock && list[k].histogram == list[i].histogram
-			}
-			return !joins(i-1) && !joins(i+1)
-		}
+// isAwaited reports whether a scrape follows a's last, and b ended too before a's next was overdue. No sample then tells a's
+// end from a delay in its queue.
+func (g target) isAwaited(at int64) bool {
+	a, b := g.scrapes[0], g.scrapes[1]
+	if len(a) == 0 || len(b) == 0 {
+		return false
 	}
-	return false
+	last := a[len(a)-1]
+	return !last.stale && at > last.at && b[len(b)-1].at-last.at <= g.interval+5*second+3
 }

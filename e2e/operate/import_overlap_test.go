@@ -49,7 +49,7 @@ func TestImportNoticesMissingExternalLabels(t *testing.T) {
 	}
 }
 
-func TestImportOfBothReplicasStoresEachScrapeOnceAtAnyLength(t *testing.T) {
+func TestImportOfBothReplicasShowsEachScrapeOnceAtAnyLength(t *testing.T) {
 	rig.Parallel(t)
 	c, now := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute)
 	for _, named := range []bool{true, false} {
@@ -61,7 +61,7 @@ func TestImportOfBothReplicasStoresEachScrapeOnceAtAnyLength(t *testing.T) {
 				histograms.Histograms = append(histograms.Histograms, promql.HPoint{T: start + k*second, H: tsdbutil.GenerateTestFloatHistogram(k)})
 			}
 			args := []string{"import", writeBlock(t, t.TempDir(), []promql.Series{floats, histograms}, nil)}
-			if named {
+			if named || replica == "b" { // one with no name is a stream like any other
 				args = append(args, "--label", "__replica__="+replica)
 			}
 			load(c.Client, 0, args...)
@@ -72,7 +72,7 @@ func TestImportOfBothReplicasStoresEachScrapeOnceAtAnyLength(t *testing.T) {
 	require.Equal(t, []float64{17, 17}, ask("count_over_time(h[2h])"))
 
 	last := now - hour + (pieceLength-1)*second + 100
-	load(c.Client, 0, "import", writeBlock(t, t.TempDir(), []promql.Series{rig.Series(`f{named="true"}`, last, last, 1, func(int) float64 { return 0 })}, nil), "--label", "__replica__=b")
+	load(c.Client, 0, "import", writeBlock(t, t.TempDir(), []promql.Series{rig.Series(`f{named="true"}`, last, last, 1, func(int) float64 { return pieceLength - 1 })}, nil), "--label", "__replica__=b")
 	require.Equal(t, []float64{pieceLength + 1}, ask(`count_over_time(f{named="true"}[2h])`), "a block with one sample of the series")
 }
 
@@ -166,13 +166,13 @@ func TestImportOfABucketKeepsToOneReplicaAcrossBlocks(t *testing.T) {
 }
 
 // The replicas evaluate a rule at the same times, over their own scrapes.
-func TestImportOfASecondReplicaLeavesOutItsRulesResults(t *testing.T) {
+func TestASecondReplicasRuleResultsAreImportedAndNotShown(t *testing.T) {
 	rig.Parallel(t)
 	c, now := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute)
 	for i, replica := range []string{"a", "b"} {
 		rule := rig.Series("rule", now-hour, now, minute, func(int) float64 { return float64(i) })
 		loaded, _ := load(c.Client, 0, "import", writeBlock(t, t.TempDir(), []promql.Series{rule}, nil), "--label", "__replica__="+replica)
-		require.EqualValues(t, 61*i, loaded.Covered)
+		require.EqualValues(t, 61, loaded.Stored)
 	}
 	require.Equal(t, []float64{0}, c.Ask(rig.Query{Expr: "max_over_time(rule[2h])", End: now}).Values())
 }

@@ -236,7 +236,7 @@ func TestImportOfAPairGivesOneReplicaAtATime(t *testing.T) {
 	bucket := t.TempDir()
 	thanosBlock(t, bucket, `{"labels":{"prometheus_replica":"prometheus-k8s-0"}}`, scrapes("", now-hour, now-10*minute, 0)...)
 	loaded, _ := load(c.Client, 0, "import", bucket)
-	require.Equal(t, []int64{2 * 120, 2 * 81}, []int64{loaded.Stored, loaded.Covered})
+	require.EqualValues(t, 2*201, loaded.Stored)
 	require.Equal(t, []float64{237}, ask("count_over_time(m[2h])"))
 
 	thanosBlock(t, bucket, `{"labels":{"prometheus_replica":"prometheus-k8s-1"}}`, scrapes("", now-70*minute, now-10*minute, 4*second)...)

@@ -172,61 +172,16 @@ func (j *Job) Import(ctx context.Context, paths []string, given map[string]strin
 		}
 		return !b.overlaps(span)
 	})
-	replicas, err := replicasIn(ctx, blocks)
-	if err != nil {
-		return Loaded{}, err
-	}
-	var passes []pass
-	for _, r := range replicas { // each in whole before the next, which then only fills its holes
-		for _, group := range overlapping(blocks) {
-			passes = append(passes, pass{group: group, replica: r, path: pathFor(group, keepsReplica[group[0].source()]), extra: group[0].external(given)})
+	for _, group := range overlapping(blocks) {
+		l.path = writePath
+		if keepsReplica[group[0].source()] {
+			l.path += keepReplica
 		}
-	}
-	err = l.importAll(ctx, passes)
-	var doubtful []Block
-	for _, p := range passes {
-		l.result.add(p.result)
-		if p.result.Covered > 0 && onlyLate(blocks, p.group[0].source()) {
-			doubtful = append(doubtful, p.group...)
+		if err := l.importBlocks(ctx, group, group[0].external(given)); err != nil {
+			return l.result, fmt.Errorf("the import is unfinished, and safe to run again: %s: %w", names(group), err)
 		}
-	}
-	if err != nil {
-		return l.result, fmt.Errorf("the import is unfinished, and safe to run again: %w", err)
-	}
-	if len(doubtful) > 0 {
-		return l.result, fmt.Errorf("%s has late samples that were left out for another replica's, but those may be its own Prometheus': "+
-			"import it in one command with that one's other blocks of the same times", names(doubtful))
 	}
 	return l.result, nil
-}
-
-// pass is what one replica has in a group of blocks, and what became of that.
-type pass struct {
-	group   []Block
-	replica replica
-	path    string
-	extra   labels.Labels
-	result  Loaded
-}
-
-// importAll makes each pass, and then once more those that left samples out by a guess: all of them have by then put on
-// record which of the stored samples are theirs.
-func (l *loader) importAll(ctx context.Context, passes []pass) error {
-	for _, again := range []bool{false, true} {
-		for i := range passes {
-			p := &passes[i]
-			if again && p.result.Guessed == 0 {
-				continue
-			}
-			one := &loader{Job: l.Job, span: l.span, path: p.path, quiet: again, result: Loaded{Floor: l.result.Floor, MayRepeat: p.result.MayRepeat}}
-			err := one.importBlocks(ctx, p.group, p.extra, p.replica)
-			p.result, l.result.Floor = one.result, one.result.Floor
-			if err != nil {
-				return fmt.Errorf("%s: %w", names(p.group), err)
-			}
-		}
-	}
-	return nil
 }
 
 // checkLabels fails if the blocks of any Prometheus lack its external labels. It says for each whether the label that names
@@ -249,20 +204,15 @@ func (j *Job) checkLabels(ctx context.Context, blocks []Block, given map[string]
 	return keepsReplica, nil
 }
 
-// overlapping groups the blocks of one Prometheus that share times, as those of its late samples do. Sent one after the
-// other, they would pass for two replicas. The blocks are oldest first, and so are each Prometheus' groups.
-// All of those come before the next one's, so that of two replicas the second only fills the first's holes.
+// overlapping groups the blocks of one Prometheus that share times, as those of its late samples do. A group is merged as
+// Prometheus' queries merge it, so that it has one value at each time. The blocks are oldest first, and so are the groups.
 func overlapping(blocks []Block) (groups [][]Block) {
 	type open struct {
 		group int
 		until int64
 	}
 	last := map[[2]string]open{}
-	first := map[[2]string]int{}
-	for i, b := range slices.Backward(blocks) {
-		first[b.source()] = i
-	}
-	for _, b := range slices.SortedStableFunc(slices.Values(blocks), func(a, b Block) int { return first[a.source()] - first[b.source()] }) {
+	for _, b := range blocks {
 		source := b.source()
 		o, ok := last[source]
 		if !ok || o.until <= b.MinTime {
@@ -296,10 +246,10 @@ func (e *excess) addBlock(ctx context.Context, b Block) error {
 		return nil
 	}
 	// To the end, since the library panics if it cuts a series off before any deletion but its first.
-	return readShare(ctx, []*tsdb.Block{block}, &storage.SelectHints{Start: e.span.From, End: math.MaxInt64}, []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "", "")}, labels.EmptyLabels(), e)
+	return readShare(ctx, []*tsdb.Block{block}, &storage.SelectHints{Start: e.span.From, End: math.MaxInt64}, labels.EmptyLabels(), e)
 }
 
-func (l *loader) importBlocks(ctx context.Context, group []Block, extra labels.Labels, ms []*labels.Matcher) error {
+func (l *loader) importBlocks(ctx context.Context, group []Block, extra labels.Labels) error {
 	var blocks []*tsdb.Block
 	for _, b := range group {
 		block, err := tsdb.OpenBlock(nil, b.Dir, nil, nil)
@@ -309,16 +259,12 @@ func (l *loader) importBlocks(ctx context.Context, group []Block, extra labels.L
 		defer block.Close()
 		blocks = append(blocks, block)
 	}
-	var err error
-	if l.intervals, err = readIntervals(ctx, blocks, ms, extra); err != nil {
-		return err
-	}
 	return l.run(ctx, func(ctx context.Context, lane int, sink frame.Sink) error {
-		return readShare(ctx, blocks, &storage.SelectHints{Start: math.MinInt64, End: math.MaxInt64, ShardIndex: uint64(lane), ShardCount: lanes}, ms, extra, sink)
+		return readShare(ctx, blocks, &storage.SelectHints{Start: math.MinInt64, End: math.MaxInt64, ShardIndex: uint64(lane), ShardCount: lanes}, extra, sink)
 	})
 }
 
-func readShare(ctx context.Context, blocks []*tsdb.Block, share *storage.SelectHints, ms []*labels.Matcher, extra labels.Labels, sink frame.Sink) error {
+func readShare(ctx context.Context, blocks []*tsdb.Block, share *storage.SelectHints, extra labels.Labels, sink frame.Sink) error {
 	var sets []storage.SeriesSet
 	for _, block := range blocks {
 		q, err := tsdb.NewBlockQuerier(block, share.Start, share.End)
@@ -326,7 +272,7 @@ func readShare(ctx context.Context, blocks []*tsdb.Block, share *storage.SelectH
 			return err
 		}
 		defer q.Close()
-		sets = append(sets, q.Select(ctx, true, share, slices.Clone(ms)...))
+		sets = append(sets, q.Select(ctx, true, share, labels.MustNewMatcher(labels.MatchEqual, "", "")))
 	}
 	return copySeries(storage.NewMergeSeriesSet(sets, 0, storage.ChainedSeriesMerge), extra, sink)
 }

@@ -17,8 +17,12 @@ import (
 	"harborline.example/tidemark/internal/write/batch"
 )
 
-// targetMetric has one series for each target.
-const targetMetric = "up"
+const (
+	// targetMetric has one series for each target.
+	targetMetric = "up"
+	// replicaLabel names a stream's replica in a look-up with dedup=false.
+	replicaLabel = "__replica__"
+)
 
 // labelCheck finds out whether the cluster has a Prometheus' series under further labels. Those are the external labels
 // of its remote write, and without them its history would count beside that.
@@ -80,7 +84,10 @@ func (c *labelCheck) sight(ctx context.Context, b Block, metrics []string) (seen
 		}
 		probes = slices.DeleteFunc(probes, func(probe labels.Labels) bool { return c.absent[probe.String()] })
 		for some := range slices.Chunk(probes, probesAtOnce) {
-			stored, err := c.fetch(ctx, some)
+			if err := c.checkNamed(ctx, some); err != nil {
+				return seen, err
+			}
+			stored, err := c.fetch(ctx, some, url.Values{})
 			if err != nil {
 				return seen, err
 			}
@@ -92,6 +99,32 @@ func (c *labelCheck) sight(ctx context.Context, b Block, metrics []string) (seen
 		}
 	}
 	return seen, nil
+}
+
+// checkNamed fails if a probe names no replica, although the cluster has that series from a pair. All samples with no
+// replica's name are one stream, in which the scrapes of two replicas would both count.
+func (c *labelCheck) checkNamed(ctx context.Context, probes []labels.Labels) error {
+	for name := range c.given {
+		if batch.NamesReplica(name) {
+			return nil
+		}
+	}
+	unnamed := slices.DeleteFunc(slices.Clone(probes), func(probe labels.Labels) bool {
+		return slices.ContainsFunc(batch.ReplicaLabels[:], probe.Has)
+	})
+	if len(unnamed) == 0 {
+		return nil
+	}
+	streams, err := c.fetch(ctx, unnamed, url.Values{"dedup": {"false"}})
+	for _, stream := range streams {
+		series := labels.NewBuilder(stream).Del(replicaLabel).Labels()
+		isProbed := slices.ContainsFunc(unnamed, func(probe labels.Labels) bool { return labels.Equal(probe, series) })
+		if isProbed && stream.Has(replicaLabel) {
+			return fault.Invalid("the blocks name no replica, and the cluster has %s from replica %q. Say which replica wrote them, "+
+				"as in --label %s=%[2]s. If their Prometheus was not one of a pair, give --label %[3]s=", series, stream.Get(replicaLabel), replicaLabel)
+		}
+	}
+	return err
 }
 
 // judge takes the cluster's series that have all of probe's labels.
@@ -166,8 +199,7 @@ func probesOf(ctx context.Context, block *tsdb.Block, metric string, extra label
 const probesAtOnce = 50
 
 // fetch returns the cluster's series that have all the labels of any of the probes.
-func (c *labelCheck) fetch(ctx context.Context, probes []labels.Labels) (found []labels.Labels, _ error) {
-	form := url.Values{}
+func (c *labelCheck) fetch(ctx context.Context, probes []labels.Labels, form url.Values) (found []labels.Labels, _ error) {
 	for _, probe := range probes {
 		form.Add("match[]", withoutReplica(probe).String())
 	}

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"net/http"
 	"slices"
@@ -35,10 +34,6 @@ const (
 
 	writePath      = "/api/v1/write?history=true"
 	keepReplica    = "&replica_label=keep"
-	allLate        = "&source=late"
-	ownBackup      = "&source=own"
-	asRecords      = "&source=records"
-	countHeaders   = "Tidemark-Samples-%s"
 	writeV1        = "application/x-protobuf"
 	writeV2        = writeV1 + ";proto=io.prometheus.write.v2.Request"
 	writtenHeaders = "X-Prometheus-Remote-Write-%s-Written"
@@ -47,41 +42,31 @@ const (
 // Loaded says what became of the samples of a restore or an import.
 type Loaded struct {
 	Stored  int64 `json:"stored"`  // or there already
-	Covered int64 `json:"covered"` // left out, since another replica's scrapes of that time are stored
 	Skipped int64 `json:"skipped"` // outside the Span
 	Expired int64 `json:"expired"` // left out, since Floor passed them during the load
 	Floor   int64 `json:"floor"`
 	// Rejected are those that the cluster will never take, and Rejection is why, for one of them.
 	Rejected  int64  `json:"rejected"`
 	Rejection string `json:"rejection,omitempty"`
-	// Guessed are those of Covered for which nothing shows that the stored scrapes are another replica's. MayRepeat are those
-	// of Stored that count twice if their neighbours, whose source is not on record, are.
-	Guessed   int64 `json:"guessed,omitempty"`
-	MayRepeat int64 `json:"may_repeat,omitempty"`
 }
 
-func (l *Loaded) samples() int64 { return l.Stored + l.Covered + l.Skipped + l.Expired + l.Rejected }
+func (l *Loaded) samples() int64 { return l.Stored + l.Skipped + l.Expired + l.Rejected }
 
 func (l *Loaded) add(more Loaded) {
-	l.Stored = l.Stored + more.Stored
-	l.Covered = l.Covered + more.Covered
-	l.Skipped = l.Skipped + more.Skipped
-	l.Expired = l.Expired + more.Expired
+	l.Stored += more.Stored
+	l.Skipped += more.Skipped
+	l.Expired += more.Expired
 	l.Floor = max(l.Floor, more.Floor)
-	l.Rejected, l.Rejection = l.Rejected+more.Rejected, cmp.Or(l.Rejection, more.Rejection)
-	l.Guessed = l.Guessed + more.Guessed
-	l.MayRepeat = l.MayRepeat + more.MayRepeat
+	l.Rejected += more.Rejected
+	l.Rejection = cmp.Or(l.Rejection, more.Rejection)
 }
 
 // loader writes samples to a cluster.
 type loader struct {
 	*Job
-	cluster   string
-	span      Span
-	path      string    // of its writes
-	began     time.Time // by the gateway's clock
-	intervals intervals // of the blocks that it is loading
-	quiet     bool      // what it writes is no part of the job's progress
+	span  Span
+	path  string    // of its writes
+	began time.Time // by the gateway's clock
 
 	mu     sync.Mutex
 	result Loaded
@@ -92,12 +77,8 @@ func (l *loader) run(ctx context.Context, fill func(ctx context.Context, lane in
 	group, ctx := errgroup.WithContext(ctx)
 	for i := range lanes {
 		group.Go(func() error {
-			w := &lane{loader: l, ctx: ctx, symbols: writev2.NewSymbolTable(), requests: map[uint16]*request{}, floor: l.note(Loaded{Floor: math.MinInt64})}
-			stitched := &stitcher{Sink: w}
-			if err := fill(ctx, i, stitched); err != nil {
-				return err
-			}
-			if err := stitched.flush(); err != nil {
+			w := &lane{loader: l, ctx: ctx, symbols: writev2.NewSymbolTable(), floor: l.note(Loaded{Floor: math.MinInt64})}
+			if err := fill(ctx, i, w); err != nil {
 				return err
 			}
 			if err := w.sendSamples(); err != nil {
@@ -111,10 +92,8 @@ func (l *loader) run(ctx context.Context, fill func(ctx context.Context, lane in
 
 // note adds to the result, and returns the highest floor that any lane has seen.
 func (l *loader) note(more Loaded) int64 {
-	if !l.quiet {
-		l.Progress.Samples.Add(more.Stored)
-		l.Progress.Done.Add(more.samples())
-	}
+	l.Progress.Samples.Add(more.Stored)
+	l.Progress.Done.Add(more.samples())
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.result.add(more)
@@ -128,33 +107,15 @@ type lane struct {
 	floor int64
 
 	symbols  writev2.SymbolsTable
-	requests map[uint16]*request // by the interval that they tell, or 0
+	encoded  []byte  // the series of the next request
+	times    []int64 // of their samples
+	marks    []mark  // where each series begins
 	metadata []prompb.MetricMetadata
 
 	weight, metadataWeight int
 
 	refs         []uint32
 	one, scratch []byte
-}
-
-// request is the series of one write.
-type request struct {
-	path    string
-	encoded []byte
-	times   []int64 // of its samples
-	marks   []mark  // where each series begins
-}
-
-func (w *lane) request(interval uint16) *request {
-	q := w.requests[interval]
-	if q == nil {
-		q = (&request{path: w.path})
-		if interval > 0 {
-			q.path += fmt.Sprint("&interval=", interval)
-		}
-		w.requests[interval] = q
-	}
-	return q
 }
 
 // mark is a place in a request's encoded series, and in their times.
@@ -181,9 +142,6 @@ func (w *lane) Add(s *frame.Series) error {
 	}
 	for from < end {
 		to := min(s.Run(from), end)
-		if to+1 == end && (s.Histogram(from) == nil) == (s.Histogram(to) == nil) {
-			to++ // see stitcher
-		}
 		if err := w.encode(s, from, to); err != nil {
 			return err
 		}
@@ -223,45 +181,49 @@ func (w *lane) encode(s *frame.Series, from, to int) error {
 		w.scratch = protowire.AppendVarint(protowire.AppendTag(w.scratch, sampleTime, protowire.VarintType), uint64(s.T[i]))
 		w.one = appendField(w.one, seriesSamples, w.scratch)
 	}
-	q := w.request(w.intervals.of(s.Labels, to-from))
-	q.marks = append(q.marks, mark{len(q.encoded), len(q.times)})
-	q.encoded, q.times = appendField(q.encoded, requestSeries, w.one), append(q.times, s.T[from:to]...)
+	w.marks = append(w.marks, w.end())
+	w.encoded = appendField(w.encoded, requestSeries, w.one)
+	w.times = append(w.times, s.T[from:to]...)
 	return nil
 }
 
+func (w *lane) end() mark { return mark{len(w.encoded), len(w.times)} }
+
 func (w *lane) sendSamples() error {
-	for _, interval := range slices.Sorted(maps.Keys(w.requests)) {
-		q := w.requests[interval]
-		if err := w.send(q, append(q.marks, mark{len(q.encoded), len(q.times)})); err != nil {
-			return err
-		}
+	if len(w.marks) == 0 {
+		return nil
+	}
+	if err := w.send(append(w.marks, w.end())); err != nil {
+		return err
 	}
 	w.symbols.Reset()
-	clear(w.requests)
+	w.encoded = w.encoded[:0]
+	w.times = w.times[:0]
+	w.marks = w.marks[:0]
 	w.weight = 0
 	return nil
 }
 
 // send writes the series between the first of marks and the last. At the series limit it sends them in halves, down to
 // one that waits for room: a request that is sent again keeps its stored series from retiring, so it may never fit.
-func (w *lane) send(q *request, marks []mark) error {
+func (w *lane) send(marks []mark) error {
 	from, to := marks[0], marks[len(marks)-1]
 	w.one = w.one[:0]
 	for _, symbol := range w.symbols.Symbols() {
 		w.one = appendField(w.one, requestSymbols, []byte(symbol))
 	}
-	w.one = append(w.one, q.encoded[from.encoded:to.encoded]...)
+	w.one = append(w.one, w.encoded[from.encoded:to.encoded]...)
 	divide := func(err error) bool { return len(marks) > 2 && errors.Is(err, route.ErrSeriesLimit) }
-	r, err := w.callUnless(w.ctx, divide, q.path, writeV2, s2.EncodeSnappy(nil, w.one))
+	r, err := w.callUnless(w.ctx, divide, w.path, writeV2, s2.EncodeSnappy(nil, w.one))
 	if divide(err) {
-		if err := w.send(q, marks[:len(marks)/2+1]); err != nil {
+		if err := w.send(marks[:len(marks)/2+1]); err != nil {
 			return err
 		}
-		return w.send(q, marks[len(marks)/2:])
+		return w.send(marks[len(marks)/2:])
 	} else if err != nil {
 		return err
 	}
-	outcome, err := w.account(r, q.times[from.times:to.times])
+	outcome, err := w.account(r, w.times[from.times:to.times])
 	if err == nil {
 		w.floor = w.note(outcome)
 	}
@@ -282,10 +244,6 @@ func (w *lane) account(r reply, times []int64) (Loaded, error) {
 		out.Stored += n
 	}
 	missing := int64(len(times)) - out.Stored
-	for name, count := range map[string]*int64{"Covered": &out.Covered, "Guessed": &out.Guessed, "May-Repeat": &out.MayRepeat} {
-		*count, _ = strconv.ParseInt(r.header.Get(fmt.Sprintf(countHeaders, name)), 10, 64)
-	}
-	out.Stored -= out.Covered
 	if missing == 0 {
 		return out, nil
 	}

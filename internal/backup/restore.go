@@ -32,30 +32,17 @@ func (j *Job) Restore(ctx context.Context, dir string, span Span) (Loaded, error
 	if err = cmp.Or(err, l.refuse(old)); err != nil {
 		return Loaded{}, err
 	}
-	if m.Cluster == l.cluster {
-		l.path += ownBackup
-	}
 	r := newReading(dir, m)
-	if err = l.run(ctx, func(ctx context.Context, lane int, sink frame.Sink) error {
+	err = l.run(ctx, func(ctx context.Context, lane int, sink frame.Sink) error {
 		if !m.Listed {
 			sink = unpadder{sink}
 		}
 		return r.fill(ctx, lane, sink)
-	}); err == nil {
-		err = l.restoreSources(ctx, r)
-	}
+	})
 	if err != nil {
 		return l.result, fmt.Errorf("the restore is unfinished, and safe to run again: %w", err)
 	}
 	return l.result, errors.Join(m.lost, r.damage())
-}
-
-// restoreSources follows the samples, since a cluster records a source only for a sample that it has.
-func (l *loader) restoreSources(ctx context.Context, r *reading) error {
-	r.taken.Store(0)
-	r.sources = true
-	uncounted := &loader{Job: l.Job, span: l.span, path: writePath + keepReplica + asRecords, result: Loaded{Floor: l.result.Floor}, quiet: true}
-	return uncounted.run(ctx, r.fill)
 }
 
 // Read checks the backup in dir and hands all that it holds to sink. It needs no cluster.
@@ -73,30 +60,18 @@ type reading struct {
 	m       *Manifest
 	taken   atomic.Int64
 	damaged []error // by part
-	// sources makes it deal out those instead of samples, from the parts in which it has met some.
-	sources    bool
-	hasSources []bool
 }
 
 func newReading(dir string, m *Manifest) *reading {
-	return &reading{dir: dir, m: m, damaged: make([]error, len(m.Parts)), hasSources: make([]bool, len(m.Parts))}
+	return &reading{dir: dir, m: m, damaged: make([]error, len(m.Parts))}
 }
 
 // fill reads parts into sink until none is left. A whole part is checked before any of it is used.
 func (r *reading) fill(ctx context.Context, _ int, sink frame.Sink) error {
 	decoder := frame.NewDecoder()
+	decode := func(f frame.Frame) error { return decoder.Decode(f, sink) }
 	for i := int(r.taken.Add(1) - 1); i < len(r.m.Parts); i = int(r.taken.Add(1) - 1) {
-		if r.sources && !r.hasSources[i] {
-			continue
-		}
 		path := partPath(r.dir, i)
-		decode := func(f frame.Frame) error {
-			r.hasSources[i] = r.hasSources[i] || f.Sources()
-			if f.Sources() != r.sources {
-				return nil
-			}
-			return decoder.Decode(f, sink)
-		}
 		found, err := scan(ctx, path, nil)
 		if err == nil && found != r.m.Parts[i] {
 			err = errors.New("it is not the file that the manifest describes")

@@ -137,7 +137,7 @@ func (j *Job) savePart(ctx context.Context, cluster string, i int, path string) 
 }
 
 func (j *Job) page(ctx context.Context, cluster string, part int, cursor string) (page []byte, next string, err error) {
-	r, err := j.call(ctx, fmt.Sprintf("%s/%d?%s", export.Path, part, url.Values{"cluster": {cluster}, "cursor": {cursor}, "sources": {"true"}}.Encode()), "", nil)
+	r, err := j.call(ctx, fmt.Sprintf("%s/%d?%s", export.Path, part, url.Values{"cluster": {cluster}, "cursor": {cursor}}.Encode()), "", nil)
 	if err == nil {
 		err = r.err()
 	}

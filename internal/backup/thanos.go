@@ -36,11 +36,6 @@ func (b Block) external(given map[string]string) labels.Labels {
 // Labels of Cortex's and Mimir's blocks that their queries do not show.
 const tenantLabel, lateLabel = "__org_id__", "__out_of_order__"
 
-// late reports whether b holds only samples that arrived out of order.
-func (b Block) late() bool {
-	return b.Compaction.FromOutOfOrder() || b.Thanos.Labels[lateLabel] == "true"
-}
-
 // oneTenant fails if the series of several tenants would be merged unasked.
 func oneTenant(blocks []Block, given map[string]string) error {
 	if _, said := given[tenantLabel]; said {

@@ -73,29 +73,18 @@ func (r remote) load(c console, work func(*backup.Job) (backup.Loaded, error)) e
 		l, err = work(job)
 		return err
 	})
-	if err != nil && l.Stored+l.Covered+l.Expired+l.Rejected == 0 {
+	if err != nil && l.Stored+l.Expired+l.Rejected == 0 {
 		return err
-	}
-	if l.Guessed > 0 {
-		err = errors.Join(err, fmt.Errorf("%s samples were left out for stored ones that may be their own Prometheus', so keep the original. To settle it, "+
-			"import all blocks of those times, of every replica and each with its label, and then run this again", humanize.Comma(l.Guessed)))
-	}
-	if l.MayRepeat > 0 {
-		err = errors.Join(err, fmt.Errorf("%s samples were stored within half an interval of ones whose source is not on record. "+
-			"If those are another replica's, these scrapes now count twice", humanize.Comma(l.MayRepeat)))
 	}
 	if l.Rejected > 0 {
 		err = errors.Join(err, fmt.Errorf("%s samples were rejected; for one batch, %s", humanize.Comma(l.Rejected), l.Rejection))
-	} else if err == nil && l.Stored+l.Covered == 0 && l.Expired > 0 {
+	} else if err == nil && l.Stored == 0 && l.Expired > 0 {
 		err = errors.New("every sample is older than the cluster's retention")
-	} else if err == nil && l.Stored+l.Covered == 0 && l.Skipped > 0 {
+	} else if err == nil && l.Stored == 0 && l.Skipped > 0 {
 		err = errors.New("no sample lies between --from and --to")
 	}
 	return errors.Join(err, r.print(c, l, func(s *sheet) {
 		s.line("Stored %s samples.", humanize.Comma(l.Stored))
-		if l.Covered > 0 {
-			s.line("Left out %s samples, for whose times the cluster has another replica's scrapes.", humanize.Comma(l.Covered))
-		}
 		if l.Skipped > 0 {
 			s.line("Left out %s samples before --from or after --to.", humanize.Comma(l.Skipped))
 		}

@@ -30,21 +30,6 @@ func (to *pairTarget) Sources(mint, maxt int64) []pair.Sample {
 	return slices.CompactFunc(both, sameTime)
 }
 
-// LoadSources is Load for the sources that are on record of a series' samples.
-func (sh *Shard) LoadSources(s Series, mint, maxt int64, dst *Samples) error {
-	mint, maxt = s.life.clip(mint, maxt)
-	key := sourcesOf(s.key)
-	dst.Reset()
-	sh.mu.RLock()
-	files, mint := sh.files, max(mint, sh.floor)
-	err := sh.err
-	if err == nil {
-		err = cmp.Or(sh.frozen[key].Load(mint, maxt, dst), sh.extras[key].Load(mint, maxt, dst))
-	}
-	sh.mu.RUnlock()
-	return sh.wrap(cmp.Or(err, loadFiles(files, key, mint, maxt, dst)))
-}
-
 // readRecord returns the floats of a key that is no series'. A failure stops the shard.
 func (sh *Shard) readRecord(key segment.Key, mint, maxt int64) []pair.Sample {
 	found := sh.store.samples.Get().(*Samples)

@@ -3,7 +3,7 @@
 //
 // A page is read as a query is, from one replica under its lease, so it holds every sample in its span of time that
 // was acknowledged before it was asked for. A part is a shard. Nothing is assumed about which series a shard holds,
-// only that a stored sample stays in its shard.
+// only that a stored sample stays in its shard. A page has every replica's stream, whether or not queries show it.
 package export
 
 import (
@@ -26,10 +26,11 @@ import (
 	"harborline.example/tidemark/internal/read/gateway/gather"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/sched"
+	"harborline.example/tidemark/internal/write/batch"
 )
 
 const (
-	// Path answers with a Description, and Path/N?cluster=C&cursor=K with a page of part N, to which sources=true adds those.
+	// Path answers with a Description, and Path/N?cluster=C&cursor=K with a page of part N.
 	Path = "/api/v1/admin/backup"
 	// NextHeader is on every page. It holds the cursor of the next one, or Done.
 	NextHeader = "Tidemark-Next"
@@ -53,6 +54,8 @@ type Description struct {
 	Time    time.Time `json:"time"`
 	// Listed says that no histogram is native.MostlyPadding unless its sender made it so. 0.2.0 leaves it out.
 	Listed bool `json:"listed"`
+	// Streams says that the cluster stores every replica. 0.3.0 and earlier leave it out.
+	Streams bool `json:"streams"`
 }
 
 // Reader is the part of gather.Gatherer that a Server uses.
@@ -106,7 +109,7 @@ func (s *Server) route(answer func(http.Header, *http.Request, *cluster.Map) ([]
 
 func (s *Server) describe(h http.Header, _ *http.Request, m *cluster.Map) ([]byte, error) {
 	h.Set("Content-Type", "application/json")
-	return json.Marshal(Description{Cluster: m.Cluster, Parts: len(m.Shards), Floor: m.Floor, Time: s.cfg.Now().UTC(), Listed: true})
+	return json.Marshal(Description{Cluster: m.Cluster, Parts: len(m.Shards), Floor: m.Floor, Time: s.cfg.Now().UTC(), Listed: true, Streams: true})
 }
 
 func (s *Server) page(h http.Header, r *http.Request, m *cluster.Map) ([]byte, error) {
@@ -136,7 +139,7 @@ func (s *Server) page(h http.Header, r *http.Request, m *cluster.Map) ([]byte, e
 			return nil, err
 		}
 	}
-	next, err := s.samples(r.Context(), shard, at, r.FormValue("sources") == "true", enc)
+	next, err := s.samples(r.Context(), shard, at, enc)
 	if err != nil {
 		return nil, err
 	}
@@ -198,11 +201,12 @@ func (s *Server) metadata(ctx context.Context, shard []cluster.ShardID, enc *fra
 }
 
 // samples encodes as much of the span as fits in a page, and returns the next cursor.
-func (s *Server) samples(ctx context.Context, shard []cluster.ShardID, at span, withSources bool, enc *frame.Encoder) (string, error) {
+func (s *Server) samples(ctx context.Context, shard []cluster.ShardID, at span, enc *frame.Encoder) (string, error) {
 	// A span that reaches the horizon is the last, and has no end, so that a slow clock here loses nothing.
 	horizon := max(s.cfg.Now().UnixMilli(), at.start) + time.Hour.Milliseconds()
 	// Repeat is the class that an overloaded node sheds first.
 	req := shardapi.SamplesRequest{Class: sched.Fresh, Start: at.start, Shards: shard, MaxBytes: s.pageBytes}
+	req.Matchers = []*labels.Matcher{batch.EveryStream()}
 	for {
 		req.End = at.start + at.width - 1
 		req.Share = at.share
@@ -215,19 +219,13 @@ func (s *Server) samples(ctx context.Context, shard []cluster.ShardID, at span, 
 			req.MaxBytes = 0 // only the node's own limit holds
 		}
 		raw, err := s.cfg.Reader.Samples(ctx, req, unlimited)
-		var sources gather.Raw
-		second := req
-		if err == nil && withSources && len(raw.Series) > 0 {
-			second.Sources = true
-			sources, err = s.cfg.Reader.Samples(ctx, second, unlimited)
-		}
 		if fault.KindOf(err) == fault.KindLimit && divisible {
 			at = narrower
 			continue
 		} else if err != nil {
 			return "", err
 		}
-		bytes := max(encode(raw.Series, enc.Add), encode(sources.Series, enc.AddSources))
+		bytes := encode(raw.Series, enc)
 		if req.End == math.MaxInt64 {
 			return Done, nil
 		} else if bytes < s.pageBytes/3 {
@@ -238,10 +236,10 @@ func (s *Server) samples(ctx context.Context, shard []cluster.ShardID, at span, 
 }
 
 // encode returns about how large the node took the series to be.
-func encode(all []shardapi.Series, add func(*frame.Series)) (bytes int64) {
+func encode(all []shardapi.Series, enc *frame.Encoder) (bytes int64) {
 	slices.SortFunc(all, func(a, b shardapi.Series) int { return labels.Compare(a.Labels, b.Labels) })
 	for _, s := range all {
-		add(&frame.Series{Labels: s.Labels, T: s.T, V: s.V, H: s.H})
+		enc.Add(&frame.Series{Labels: s.Labels, T: s.T, V: s.V, H: s.H})
 		bytes += int64(len(s.T)*sampleBytes) + int64(s.Labels.ByteSize())
 		for _, h := range s.H {
 			if h != nil {

@@ -18,13 +18,16 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/wire"
+	"harborline.example/tidemark/internal/write/batch"
 )
 
 const (
 	// Version is that of a frame of samples and metadata.
 	Version = 1
-	// sourcesVersion is that of a frame whose floats are the sources of the samples at their times.
+	// sourcesVersion is that of a frame in which 0.3.0 noted where imported samples came from. It is checked, and not decoded.
 	sourcesVersion = 2
+	// streamsVersion is Version for a frame that has a replica's stream. Earlier releases would store that as another series.
+	streamsVersion = 3
 	// MaxSamples is the most that one frame holds.
 	MaxSamples = 1 << 18
 
@@ -91,7 +94,7 @@ type Encoder struct {
 	// The columns of the open frame. Like values lie together, which is what makes them compress.
 	items, times, integers, bits []byte
 	samples                      int
-	sources                      bool // it is of sourcesVersion
+	hasStreams                   bool
 
 	previous []number // of the histogram before
 	body     []byte
@@ -106,27 +109,8 @@ func NewEncoder() *Encoder {
 	return &Encoder{zstd: z}
 }
 
-// Add encodes a series.
+// Add encodes a series, or with batch.StreamLabel one replica's stream of it.
 func (e *Encoder) Add(s *Series) {
-	e.hold(false)
-	e.add(s)
-}
-
-// AddSources encodes a series whose values are the sources of its samples.
-func (e *Encoder) AddSources(s *Series) {
-	e.hold(true)
-	e.add(s)
-}
-
-// hold ends the open frame if it is of the other kind.
-func (e *Encoder) hold(sources bool) {
-	if sources != e.sources {
-		e.flush()
-		e.sources = sources
-	}
-}
-
-func (e *Encoder) add(s *Series) {
 	for from, named := 0, false; from < len(s.T); {
 		to := s.Run(from)
 		if e.full(to - from) {
@@ -135,6 +119,7 @@ func (e *Encoder) add(s *Series) {
 		}
 		if !named {
 			e.items = wire.AppendLabels(append(e.items, itemLabels), s.Labels)
+			e.hasStreams = e.hasStreams || s.Labels.Has(batch.StreamLabel)
 			named = true
 		}
 		if s.Histogram(from) == nil {
@@ -150,7 +135,6 @@ func (e *Encoder) add(s *Series) {
 
 // Describe encodes metadata.
 func (e *Encoder) Describe(m Metadata) {
-	e.hold(false)
 	if e.full(0) {
 		e.flush()
 	}
@@ -184,24 +168,24 @@ func (e *Encoder) flush() {
 	}
 	frame := e.out[start:]
 	frame[0] = Version
-	if e.sources {
-		frame[0] = sourcesVersion
+	if e.hasStreams {
+		frame[0] = streamsVersion
 	}
 	binary.LittleEndian.PutUint32(frame[1:], uint32(e.samples))
 	binary.LittleEndian.PutUint32(frame[5:], uint32(len(frame)-headerBytes))
 	e.out = binary.LittleEndian.AppendUint32(e.out, wire.Checksum(frame))
 	e.samples = 0
+	e.hasStreams = false
 }
 
 // Frame is a whole frame whose checksum is right.
 type Frame []byte
 
-// Sources reports whether the frame holds what AddSources was given. Its values are then no samples.
-func (f Frame) Sources() bool { return f[0] == sourcesVersion }
+func (f Frame) holdsSources() bool { return f[0] == sourcesVersion }
 
 // Samples is how many the frame holds.
 func (f Frame) Samples() int {
-	if f.Sources() {
+	if f.holdsSources() {
 		return 0
 	}
 	return f.values()
@@ -217,7 +201,7 @@ func Each(r io.Reader, do func(Frame) error) error {
 		} else if err != nil {
 			return err
 		}
-		if f[0] != Version && !f.Sources() {
+		if f[0] < Version || f[0] > streamsVersion {
 			return fmt.Errorf("%w %d in a frame", wire.ErrVersion, f[0])
 		}
 		length := binary.LittleEndian.Uint32(f[5:])
@@ -265,6 +249,9 @@ func NewDecoder() *Decoder {
 
 // Decode hands the contents of f to sink.
 func (d *Decoder) Decode(f Frame, sink Sink) (err error) {
+	if f.holdsSources() {
+		return nil
+	}
 	body := wire.NewReader(f[headerBytes : len(f)-4])
 	for i, column := range []**wire.Reader{&d.items, &d.times, &d.integers, &d.bits} {
 		if d.columns[i], err = d.zstd.DecodeAll(body.Bytes(), d.columns[i][:0]); err != nil {

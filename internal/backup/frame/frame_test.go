@@ -116,3 +116,32 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyAFrameWithAReplicasStreamIsRefusedByEarlierReleases(t *testing.T) {
+	e := NewEncoder()
+	for _, c := range []struct {
+		label   string
+		version byte
+	}{{"__tidemark_replica__", streamsVersion}, {"job", Version}} {
+		s := &Series{Labels: labels.FromStrings("__name__", "m", c.label, "a"), T: []int64{1}, V: []float64{2}}
+		var want transcript
+		require.NoError(t, want.Add(s))
+		e.Add(s)
+		data := e.Finish()
+		require.Equal(t, c.version, data[0])
+		got, err := decode(data)
+		require.NoError(t, err)
+		require.Equal(t, want, got)
+	}
+}
+
+func TestAFrameOfSourcesHoldsNoSamples(t *testing.T) {
+	samples, want := example(1, 5)
+	sources := bytes.Clone(samples[:len(samples)-4])
+	sources[0] = sourcesVersion
+	sources = binary.LittleEndian.AppendUint32(sources, wire.Checksum(sources))
+	require.Zero(t, Frame(sources).Samples())
+	got, err := decode(append(sources, samples...))
+	require.NoError(t, err)
+	require.Equal(t, want, got)
+}

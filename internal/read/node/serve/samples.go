@@ -40,10 +40,6 @@ func (q *query) samples(req *shardapi.SamplesRequest) (_ *shardapi.SamplesRespon
 }
 
 func (q *query) load(dst []shardapi.Series, src *source, series []store.Series, req *shardapi.SamplesRequest) ([]shardapi.Series, error) {
-	load := src.Load
-	if req.Sources {
-		load = src.LoadSources
-	}
 	for _, s := range series {
 		if req.Share.Count > 0 && !req.Share.Has(src.Labels(s)) {
 			continue
@@ -59,7 +55,7 @@ func (q *query) load(dst []shardapi.Series, src *source, series []store.Series, 
 			return refused == nil
 		}
 		got := store.Samples{Admit: func(bytes int) bool { return charge(2 * bytes) }} // A histogram is held, and encoded.
-		if err := load(s, req.Start, req.End, &got); err != nil || refused != nil {
+		if err := src.Load(s, req.Start, req.End, &got); err != nil || refused != nil {
 			return nil, cmp.Or(err, refused)
 		}
 		if len(got.T) == 0 {

@@ -21,7 +21,6 @@ type SamplesRequest struct {
 	Shards     []cluster.ShardID
 	MaxBytes   int64 // if positive, a reply that takes more memory fails with fault.KindLimit
 	Share      Share
-	Sources    bool // in place of each value, its sample's batch.Sender.Source; samples that have none on record are left out
 }
 
 // Shares is how many parts a Share can tell apart.
@@ -61,7 +60,6 @@ const (
 	samplesMaxBytes   wire.Field = 6
 	samplesShareFirst wire.Field = 7
 	samplesShareCount wire.Field = 8
-	samplesSources    wire.Field = 9
 )
 
 // Append encodes the request onto b.
@@ -73,8 +71,7 @@ func (r *SamplesRequest) Append(b []byte) []byte {
 	b = samplesShards.Append(b, func(b []byte) []byte { return appendShards(b, r.Shards) })
 	b = samplesMaxBytes.AppendInt(b, r.MaxBytes)
 	b = samplesShareFirst.AppendUint(b, r.Share.First)
-	b = samplesShareCount.AppendUint(b, r.Share.Count)
-	return samplesSources.AppendBool(b, r.Sources)
+	return samplesShareCount.AppendUint(b, r.Share.Count)
 }
 
 // Decode replaces r with the request in b.
@@ -99,8 +96,6 @@ func (r *SamplesRequest) Decode(b []byte) error {
 			r.Share.First = d.Uvarint()
 		case samplesShareCount:
 			r.Share.Count = d.Uvarint()
-		case samplesSources:
-			r.Sources = d.Bool()
 		default:
 			d.Skip(f)
 		}

@@ -48,7 +48,7 @@ func examples() []message {
 			{Shards: attests, Table: []byte{1, 2}, Series: 3, Samples: 4},
 			{Err: fault.Refused("busy")},
 		}},
-		&SamplesRequest{Class: sched.Rule, Matchers: ms, Start: -1, End: 5, Shards: []cluster.ShardID{1, 900}, Sources: true},
+		&SamplesRequest{Class: sched.Rule, Matchers: ms, Start: -1, End: 5, Shards: []cluster.ShardID{1, 900}},
 		&SamplesResponse{PlanVersion: 2, Shards: attests, Series: []Series{
 			{Labels: lset, T: []int64{1, 5}, V: []float64{1, math.Float64frombits(value.StaleNaN)}},
 			{Labels: lset, T: []int64{1, 5}, V: []float64{1, 0}, H: []*histogram.FloatHistogram{nil, h}},

@@ -21,17 +21,6 @@ func lateAndOther(t *testing.T, end int64) (dir, late, other string) {
 	return dir, late, other
 }
 
-func TestALateBlockThatPassesForAnotherReplicasFailsUntilItComesWithTheOthers(t *testing.T) {
-	rig.Parallel(t)
-	c, end := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute)
-	dir, late, other := lateAndOther(t, end)
-	load(c.Client, 0, "import", other, "--label", "__replica__=") // so whose those are is not on record
-	_, said := load(c.Client, 1, "import", late)
-	require.Contains(t, said, "in one command")
-	load(c.Client, 0, "import", dir)
-	require.Equal(t, []float64{151}, c.Ask(rig.Query{Expr: "count_over_time(m[1h])", End: end}).Values())
-}
-
 func TestAReplicasLateBlockAndItsOthersComeInAnyOrder(t *testing.T) {
 	rig.Parallel(t)
 	c, end := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute)
@@ -45,7 +34,7 @@ func TestAReplicasLateBlockAndItsOthersComeInAnyOrder(t *testing.T) {
 	require.Equal(t, []float64{2}, c.Ask(rig.Query{Expr: `count({__name__=~".+"})`, End: end}).Values())
 }
 
-func TestSourcesOutlastTheLossOfEachDiskInTurn(t *testing.T) {
+func TestImportedStreamsOutlastTheLossOfEachDiskInTurn(t *testing.T) {
 	rig.Parallel(t)
 	c, end := rig.Start(t, rig.Options{Shards: 4, Flags: map[string][]string{"node": {"--test-checkpoint-every", "1s"}}}), rig.Now(minute)
 	_, late, other := lateAndOther(t, end)
@@ -69,22 +58,6 @@ func TestEverySecondSampleMayBeLateAndComeFirstWithNoLabel(t *testing.T) {
 	require.Equal(t, []float64{121}, c.Ask(rig.Query{Expr: "count_over_time(m[1h])", End: end}).Values())
 }
 
-// Each replica has one sample of a series, and only up shows that 40 s is less than half an interval.
-func TestLoneSamplesOfTwoReplicasGoByTheirTargetsInterval(t *testing.T) {
-	rig.Parallel(t)
-	c, end, one := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute), func(int) float64 { return 1 }
-	for i, replica := range []string{"a", "b"} {
-		var all []promql.Series
-		for job, interval := range map[string]int64{"slow": 2 * minute, "fast": 15 * second} {
-			at := end - minute + int64(i)*40*second
-			all = append(all, rig.Series(`up{job="`+job+`"}`, at-20*minute, at, interval, one), rig.Series(`m{job="`+job+`"}`, at, at, 1, one))
-		}
-		load(c.Client, 0, "import", writeBlock(t, t.TempDir(), all, nil), "--label", "__replica__="+replica)
-	}
-	require.Equal(t, []float64{1}, c.Ask(rig.Query{Expr: `count_over_time(m{job="slow"}[1h])`, End: end}).Values())
-	require.Equal(t, []float64{2}, c.Ask(rig.Query{Expr: `count_over_time(m{job="fast"}[1h])`, End: end}).Values())
-}
-
 // The writer changes at the sample that is deleted, so its neighbours are only one and a half intervals apart.
 func TestARestoreBringsBackOneDeletedSampleOfAPair(t *testing.T) {
 	rig.Parallel(t)
@@ -103,7 +76,7 @@ func TestARestoreBringsBackOneDeletedSampleOfAPair(t *testing.T) {
 	require.Equal(t, []float64{21}, count())
 }
 
-func TestARestoreKeepsItsSamplesSources(t *testing.T) {
+func TestARestoreKeepsEachSampleInItsStream(t *testing.T) {
 	rig.Parallel(t)
 	start := func() rig.Client { return rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4").Client }
 	from, to, end, saved := start(), start(), rig.Now(minute), filepath.Join(t.TempDir(), "backup")
@@ -118,24 +91,35 @@ func TestARestoreKeepsItsSamplesSources(t *testing.T) {
 	require.Equal(t, []float64{151}, to.Ask(rig.Query{Expr: "count_over_time(m[1h])", End: end}).Values())
 }
 
-func TestAnImportThatLeavesSamplesOutByAGuessFailsUntilThatIsSettled(t *testing.T) {
+func TestAnImportJoinsTheRemoteWriteOfItsReplica(t *testing.T) {
 	rig.Parallel(t)
 	c, end := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute)
-	_, late, other := lateAndOther(t, end)
-	c.Write(rig.Series("m", end-30*minute+5*second, end, minute, func(int) float64 { return 1 }))
-	for range 2 {
-		loaded, said := load(c.Client, 1, "import", other)
-		require.Positive(t, loaded.Guessed)
-		require.Equal(t, loaded.Covered, loaded.Guessed)
-		require.Contains(t, said, "keep the original")
-	}
-	c.Run("import", late)
-	load(c.Client, 0, "import", other)
+	_, _, other := lateAndOther(t, end)
+	c.Write(rig.Series(`m{__replica__="a"}`, end-30*minute+5*second, end, minute, func(int) float64 { return 1 }))
+	loaded, _ := load(c.Client, 0, "import", other)
+	require.EqualValues(t, 121, loaded.Stored)
 	require.Equal(t, []float64{151}, c.Ask(rig.Query{Expr: "count_over_time(m[1h])", End: end}).Values())
 }
 
-// The later block's samples are there with no source, and the earlier block ends 9 s before them, at another interval.
-func TestOneCommandSettlesTheEdgeBetweenItsBlocks(t *testing.T) {
+func TestAnImportMustNameItsReplicaIfAPairWritesItsSeries(t *testing.T) {
+	rig.Parallel(t)
+	c, end, one := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute), func(int) float64 { return 1 }
+	c.Write(rig.Series(`up{job="j",prometheus_replica="p-0"}`, end-10*minute, end, minute, one))
+	block := writeBlock(t, t.TempDir(), []promql.Series{rig.Series(`up{job="j"}`, end-30*minute, end, minute, one)}, nil)
+	count := func() []float64 { return c.Ask(rig.Query{Expr: "count_over_time(up[1h])", End: end}).Values() }
+
+	out := c.Run("import", block)
+	require.Equal(t, 2, out.Code)
+	require.Contains(t, out.Err, "--label __replica__=p-0")
+	require.Equal(t, []float64{11}, count())
+	for _, label := range []string{"__replica__=p-0", "__replica__="} {
+		load(c.Client, 0, "import", block, "--label", label)
+		require.Equal(t, []float64{31}, count())
+	}
+}
+
+// The later block's samples are there with no replica's name, and the earlier block ends 9 s before them, at another interval.
+func TestANamedImportAdjoinsAnUnnamedOne(t *testing.T) {
 	rig.Parallel(t)
 	c, end, one := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute), func(int) float64 { return 1 }
 	dir, edge := t.TempDir(), end-20*minute
@@ -143,69 +127,37 @@ func TestOneCommandSettlesTheEdgeBetweenItsBlocks(t *testing.T) {
 	load(c.Client, 0, "import", writeBlock(t, dir, []promql.Series{rig.Series("m", edge+9*second, end, 30*second, one)}, nil))
 	loaded, _ := load(c.Client, 0, "import", dir, "--label", "__replica__=a")
 	require.EqualValues(t, 61, loaded.Stored)
-	require.Equal(t, []float64{61}, c.Ask(rig.Query{Expr: "count_over_time(m[1h])", End: end}).Values())
+	require.Equal(t, []float64{60}, c.Ask(rig.Query{Expr: "count_over_time(m[1h])", End: end}).Values(), "two streams' samples stay half an interval apart")
 }
 
-func TestAnImportThatMayHaveStoredAScrapeTwiceSaysSo(t *testing.T) {
-	rig.Parallel(t)
-	c, end, one := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute), func(int) float64 { return 1 }
-	c.Write(rig.Series("m", end-10*minute+20*second, end, minute, one))
-	args := []string{"import", writeBlock(t, t.TempDir(), []promql.Series{rig.Series("m", end-10*minute, end-10*minute, 1, one)}, nil), "--label", "__replica__=a"}
-	loaded, said := load(c.Client, 1, args...)
-	require.EqualValues(t, 1, loaded.MayRepeat)
-	require.Contains(t, said, "count twice")
-}
-
-// The twin is a sample of its own replica, which must be stored.
-func TestKnownALoneScrapeBesideUnrecordedSamplesCountsTwice(t *testing.T) {
-	rig.Parallel(t)
-	c, end, one := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute), func(int) float64 { return 1 }
-	c.Write(rig.Series("m", end-10*minute+20*second, end, minute, one))
-	args := []string{"import", writeBlock(t, t.TempDir(), []promql.Series{rig.Series("m", end-10*minute, end-10*minute, 1, one)}, nil), "--label", "__replica__=a"}
-	c.Run(args...)
-	var err error
-	if again, got := c.Run(args...), c.Ask(rig.Query{Expr: "count_over_time(m[1h])", End: end}).Values(); again.Code == 0 && got[0] > 10 {
-		err = fmt.Errorf("10 scrapes have %v samples, and a second run says nothing", got[0])
-	}
-	knownbug.Open(t, "import-source-not-on-record", err)
-}
-
-// Replica b wrote two scrapes of a series, and a's first is the only float of its block.
-func TestKnownALoneScrapeBesideAShortRemoteWriteCountsTwice(t *testing.T) {
+func TestALoneScrapeBesideAnotherStreamsCountsOnce(t *testing.T) {
 	rig.Parallel(t)
 	c, end, one := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute), func(int) float64 { return 1 }
 	first := end - 10*minute
-	require.Equal(t, 2, c.TryWrite(rig.Series(`m{__replica__="b"}`, first+64, first+64+15*second, 15*second, one)).Code/100)
-	out := c.Run("import", writeBlock(t, t.TempDir(), []promql.Series{rig.Series("m", first, first, 1, one)}, nil), "--label", "__replica__=a")
-	var err error
-	if got := c.Ask(rig.Query{Expr: "count_over_time(m[1h])", End: end}).Values(); got[0] > 2 {
-		require.Equal(t, 1, out.Code)
-		require.Contains(t, out.Err, "count twice")
-		err = fmt.Errorf("2 scrapes have %v samples", got[0])
+	c.Write(rig.Series("unnamed", first+20*second, end, minute, one))
+	c.Write(rig.Series(`short{__replica__="b"}`, first+64, first+64+30*second, 15*second, one))
+	c.Write(rig.Series(`lone{__replica__="b"}`, first+40*second, first+40*second, 1, one))
+	for name, scrapes := range map[string]float64{"unnamed": 10, "short": 3, "lone": 1} {
+		load(c.Client, 0, "import", writeBlock(t, t.TempDir(), []promql.Series{rig.Series(name, first, first, 1, one)}, nil), "--label", "__replica__=a")
+		require.Equal(t, []float64{scrapes}, c.Ask(rig.Query{Expr: "count_over_time(" + name + "[1h])", End: end}).Values(), name)
 	}
-	knownbug.Open(t, "import-source-not-on-record", err)
 }
 
 // Both replicas evaluate a rule at the same times, and the cluster has b's results when a's are restored.
-func TestKnownARestoreRecordsTheSourceOfARejectedSample(t *testing.T) {
+func TestOneReplicasValuesNeverConflictWithAnothers(t *testing.T) {
 	rig.Parallel(t)
 	start := func() rig.Client { return rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4").Client }
 	from, to, end, saved := start(), start(), rig.Now(minute), filepath.Join(t.TempDir(), "backup")
-	results := func(v float64) promql.Series {
-		return rig.Series("rule", end-10*minute, end, minute, func(int) float64 { return v })
+	results := func(series string, v float64) promql.Series {
+		return rig.Series(series, end-10*minute, end, minute, func(int) float64 { return v })
 	}
-	args := []string{"import", writeBlock(t, t.TempDir(), []promql.Series{results(1)}, nil), "--label", "__replica__=a"}
+	args := []string{"import", writeBlock(t, t.TempDir(), []promql.Series{results("rule", 1)}, nil), "--label", "__replica__=a"}
 	load(from, 0, args...)
 	require.Zero(t, from.Run("backup", saved).Code)
-	to.Write(results(2))
+	to.Write(results(`rule{__replica__="b"}`, 2))
+	load(to, 0, "restore", saved)
 	load(to, 0, args...)
-	load(to, 1, "restore", saved)
-	var err error
-	if out := to.Run(args...); out.Code != 0 {
-		err = fmt.Errorf("the import now fails: %s", out.Err)
-	}
-	require.Equal(t, []float64{22}, to.Ask(rig.Query{Expr: "sum_over_time(rule[1h])", End: end}).Values())
-	knownbug.Open(t, "restore-records-source-of-rejected", err)
+	require.Equal(t, []float64{11}, to.Ask(rig.Query{Expr: "sum_over_time(rule[1h])", End: end}).Values())
 }
 
 func TestAnotherValueOfTheSameReplicaIsAConflict(t *testing.T) {
@@ -216,4 +168,18 @@ func TestAnotherValueOfTheSameReplicaIsAConflict(t *testing.T) {
 		loaded, _ := load(c.Client, code, "import", block, "--label", "__replica__=a")
 		require.EqualValues(t, 11*code, loaded.Rejected)
 	}
+}
+
+// The same two blocks could be one Prometheus' samples and its late ones, which must all count.
+func TestKnownTwoReplicasLoadedWithNoNameBothCount(t *testing.T) {
+	rig.Parallel(t)
+	c, end := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute)
+	for _, offset := range []int64{second, 8 * second} {
+		load(c.Client, 0, "import", writeBlock(t, t.TempDir(), []promql.Series{rig.Series("m", end-10*minute+offset, end, minute, one)}, nil))
+	}
+	var err error
+	if got := c.Ask(rig.Query{Expr: "count_over_time(m[1h])", End: end}).Values(); got[0] > 10 {
+		err = fmt.Errorf("10 scrapes have %v samples", got[0])
+	}
+	knownbug.Open(t, "unnamed-replicas-share-a-stream", err)
 }
