@@ -73,18 +73,33 @@ func TestAStoppingNodeWaitsWhileItsShardsNeedIt(t *testing.T) {
 }
 
 func TestAClusterThatWasStoppedNodeByNodeStartsWithoutTheLast(t *testing.T) {
-	rig.Parallel(t)
-	c := rig.Start(t, rig.Options{})
-	c.Nodes[0].Signal(syscall.SIGTERM)
-	require.Zero(t, c.Nodes[0].ExitCode())
-	c.Write(tick("kept", rig.Now(1))...)
-	for _, p := range slices.Concat(c.Controllers, c.Nodes[1:]) {
-		p.Signal(syscall.SIGTERM)
-		rig.Until(t, p.ID+" has ended", p.Exited)
+	for name, endTheWait := range map[string]func(*rig.Cluster){
+		"ByStoppingTheController": func(c *rig.Cluster) { c.Controllers[0].Signal(syscall.SIGTERM) },
+		"ByStoppingTheLastNode":   func(c *rig.Cluster) { c.Nodes[2].Signal(syscall.SIGTERM) },
+		"ByStoppingTheGateway":    func(c *rig.Cluster) { c.Gateways[0].Signal(syscall.SIGTERM) },
+		"ByASecondSignal":         func(c *rig.Cluster) { c.Nodes[1].Signal(syscall.SIGTERM) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			rig.Parallel(t)
+			c := rig.Start(t, rig.Options{})
+			c.Nodes[0].Signal(syscall.SIGTERM)
+			require.Zero(t, c.Nodes[0].ExitCode())
+			second := c.Nodes[1]
+			second.Signal(syscall.SIGTERM)
+			rig.Until(t, "the second node waits", func() bool { return strings.Contains(second.Log(), "serving on until") })
+			c.Write(tick("kept", rig.Now(1))...)
+			endTheWait(c)
+			rig.Until(t, "it has ended", second.Exited)
+
+			for _, p := range c.All() {
+				p.Kill()
+			}
+			for _, p := range slices.Concat(c.Controllers, c.Nodes[:2], c.Gateways) {
+				require.NoError(t, p.Start())
+			}
+			rig.Until(t, "the gateway is ready", func() bool { return c.Get("/-/ready").Code == http.StatusOK })
+			c.Write(tick("kept", rig.Now(1))...)
+			c.Check(rig.Query{Expr: `sum(count_over_time(kept[1h]))`})
+		})
 	}
-	for _, p := range slices.Concat(c.Controllers, c.Nodes[:2]) {
-		require.NoError(t, p.Start())
-	}
-	c.Write(tick("kept", rig.Now(1))...)
-	c.Check(rig.Query{Expr: `sum(count_over_time(kept[1h]))`})
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"time"
 
 	"harborline.example/tidemark/internal/api"
@@ -100,6 +101,8 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 	go watchFolder(ctx, p, stop)
 	go relief.watchStart(ready, keeper)
 	p.Farewell.Stay = func(ctx context.Context) { relief.await(ctx, agent) }
+	seal := sync.OnceFunc(shards.Seal)
+	process.BeforeKill(ctx, seal)
 	err = p.Serve(ctx, p.API(api.Config{Ready: ready}), agent)
 	if err != nil {
 		return err
@@ -120,7 +123,7 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 	if alone {
 		within(handOverTimeout, shards.Leave)
 	}
-	shards.Seal()
+	seal()
 	return nil
 }
 
