@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -57,6 +58,9 @@ func TestALoadedClusterRollsForwardAndBackAndFinalizes(t *testing.T) {
 		l.replace(2, program, syscall.SIGTERM)
 	}
 
+	if addsLevel {
+		l.interruptFinalize(older, newer)
+	}
 	last := l.upgrade("finalize")
 	require.Equal(t, report{State: "done", Level: mixed.NewestLevel, NewestLevel: mixed.NewestLevel}, last)
 	require.Equal(t, last, l.upgrade("finalize"))
@@ -84,14 +88,13 @@ func (l *load) upgrade(args ...string) (r report) {
 // stop ends the i-th member of each role together, as if they shared a machine.
 func (l *load) stop(i int, signal syscall.Signal) []*fleet.Process {
 	machine := []*fleet.Process{l.Controllers[i], l.Nodes[i]}
+	if i < len(l.Gateways) {
+		machine = append(machine, l.Gateways[i])
+		l.drained.Store(l.Gateways[i])
+		l.requireProgress() // so that no request is left on that gateway
+	}
 	for _, p := range machine {
 		p.Signal(signal)
-	}
-	if i < len(l.Gateways) {
-		g := l.Gateways[i]
-		l.drained.Store(g)
-		g.Signal(syscall.SIGTERM) // A kill would cut the connections of clients that do not retry.
-		machine = append(machine, g)
 	}
 	for _, p := range machine {
 		rig.Until(l.T, p.ID+" has ended", p.Exited)
@@ -111,6 +114,7 @@ func (l *load) start(machine []*fleet.Process) {
 
 func (l *load) replace(i int, program string, signal syscall.Signal) {
 	l.T.Helper()
+	l.T.Logf("%s: machine %d is %v, and gets %s", time.Now().Format(time.StampMilli), i+1, signal, program)
 	machine := l.stop(i, signal)
 	for _, p := range machine {
 		p.Args[0] = program
@@ -126,6 +130,29 @@ func (l *load) awaitWarm() {
 		st := l.Status()
 		return st.Leader != "" && !slices.ContainsFunc(st.Members, func(m controlapi.MemberStatus) bool { return m.Warming > 0 })
 	})
+}
+
+// interruptFinalize kills a node before it has recorded the new level, and takes it back to the older release for a while.
+func (l *load) interruptFinalize(older, newer string) {
+	node := l.Nodes[2]
+	obstacle := filepath.Join(node.Dir, "level.tmp")
+	require.NoError(l.T, os.Mkdir(obstacle, 0o700))
+	before := l.upgrade()
+	require.Equal(l.T, "ready", before.State)
+	go l.Post("/api/v1/admin/upgrade/finalize", nil)
+	rig.Until(l.T, "the node has failed to record the level", func() bool { return strings.Contains(node.Log(), "recording feature level") })
+
+	node.Kill()
+	require.NoError(l.T, os.Remove(obstacle))
+	node.Args[0] = older
+	l.start([]*fleet.Process{node})
+	require.Equal(l.T, report{State: "finalizing", Level: before.Level, NewestLevel: before.NewestLevel}, l.upgrade())
+
+	node.Signal(syscall.SIGTERM)
+	require.Zero(l.T, node.ExitCode())
+	node.Args[0] = newer
+	l.start([]*fleet.Process{node})
+	rig.Until(l.T, "the level has risen by itself", func() bool { return l.upgrade().Level == before.NewestLevel })
 }
 
 // requireNoWayBack tries the older release on a finalized cluster: on each role's folder, and on an empty one.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -58,6 +59,9 @@ func (cmd upgradeCmd) report(c console, method, path string) error {
 	}
 	if st.Cluster == "" {
 		return fault.Refused("this gateway has not joined a cluster yet; see `tidemark status`")
+	}
+	if st.Reached == 0 {
+		return errors.New("this cluster runs 0.3.0 or earlier; stop every member, and then start them all with the new release")
 	}
 	rep := upgradeOf(st)
 	return cmd.print(c, rep, rep.print)
