@@ -142,5 +142,5 @@ func TestKnownALossUndoesADeletionThatNoGatewayRemembers(t *testing.T) {
 		a = c.Ask(both)
 		return a.Code == http.StatusOK
 	})
-	knownbug.Open(t, "accept-loss-undoes-delete", c.Acked.Verify(a))
+	knownbug.Limit(t, "accept-loss-undoes-delete", c.Acked.Verify(a))
 }

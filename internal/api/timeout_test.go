@@ -68,6 +68,6 @@ func TestKnownAQueryThatHasLostItsSummaryOutlastsTheLimitOnARead(t *testing.T) {
 		if time.Since(began) > sched.MaxTimeout {
 			broken = fmt.Errorf("it got %d after %v of a fake clock", w.Code, time.Since(began))
 		}
-		knownbug.Open(t, "displaced-query-has-no-time-limit", broken)
+		knownbug.Limit(t, "displaced-query-has-no-time-limit", broken)
 	})
 }

@@ -1,4 +1,5 @@
-// Package knownbug marks a test as expected to fail, for a bug that docs/known-issues.md lists.
+// Package knownbug marks a test as expected to fail, for a bug that docs/known-issues.md lists, or a limit that
+// docs/guarantees.md does.
 package knownbug
 
 import "testing"
@@ -12,4 +13,14 @@ func Open(t testing.TB, name string, broken error) {
 		return
 	}
 	t.Logf("expected failure, the known bug %s: %v", name, broken)
+}
+
+// Limit is Open for a case that the promises allow, or that lies outside their fault model. It keeps the manual true.
+func Limit(t testing.TB, name string, effect error) {
+	t.Helper()
+	if effect == nil {
+		t.Errorf("the limit %s is gone: assert the better behaviour here, and remove it from docs/guarantees.md", name)
+		return
+	}
+	t.Logf("as documented, the limit %s: %v", name, effect)
 }

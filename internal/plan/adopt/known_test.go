@@ -37,5 +37,5 @@ func TestAMemberAppliesAVersionWhileSevenOfItsCircleAreDown(t *testing.T) {
 	if member.Applied() == nil {
 		broken = errors.New("the version is not applied, although the controller and 93 of 100 nodes are up")
 	}
-	knownbug.Open(t, "k24-older-plan-version", broken)
+	knownbug.Limit(t, "k24-older-plan-version", broken)
 }

@@ -32,5 +32,5 @@ func TestAMemberWhoseWitnessesGoBackWithItKeepsItsPlanVersion(t *testing.T) {
 	if version := g.Plan().Version; version < 2 {
 		broken = fmt.Errorf("the gateway went from version 2 to %d", version)
 	}
-	knownbug.Open(t, "k24-older-plan-version", broken)
+	knownbug.Limit(t, "k24-older-plan-version", broken)
 }

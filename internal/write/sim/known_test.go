@@ -9,8 +9,8 @@ import (
 )
 
 func TestDisksMayGoBackWhileNoGatewayRemembers(t *testing.T) {
-	knownbug.Open(t, "k3-controllers-and-a-node-go-back", nodeAndControllersGoBack(t, 1, false).err)
-	knownbug.Open(t, "all-disks-go-back-a-little", everyDiskGoesBack(t, 1, false).err)
+	knownbug.Limit(t, "k3-controllers-and-a-node-go-back", nodeAndControllersGoBack(t, 1, false).err)
+	knownbug.Limit(t, "all-disks-go-back-a-little", everyDiskGoesBack(t, 1, false).err)
 }
 
 func TestKnownTwoCutOffNodesThatAreDecommissionedAnswerOn(t *testing.T) {
@@ -30,5 +30,5 @@ func TestKnownTwoCutOffNodesThatAreDecommissionedAnswerOn(t *testing.T) {
 	})
 	s.run(15 * time.Second)
 	s.write(0, 15*time.Second)
-	knownbug.Open(t, "decommission-of-cut-off-nodes", s.err)
+	knownbug.Limit(t, "decommission-of-cut-off-nodes", s.err)
 }

@@ -37,5 +37,5 @@ func TestKnownASumOverAJoinIsRoundedTwice(t *testing.T) {
 	if summary := sums(false); !slices.Equal(summary, sums(true)) {
 		broken = fmt.Errorf("the paths differ in the last digit of some of %d sums", len(summary))
 	}
-	knownbug.Open(t, "joined-sum-rounded-twice", broken)
+	knownbug.Limit(t, "joined-sum-rounded-twice", broken)
 }

@@ -131,7 +131,7 @@ func TestANewLeaderTakesTheOperatorsWordThoughItHasAdmittedNoNode(t *testing.T) 
 // The same is seen if the two old processes run on, cut off together.
 func TestKnownTwoNodesWithNewDisksNeedTheOperatorsWord(t *testing.T) {
 	f := cutOff(t, 3, "n0000", "n0001")
-	knownbug.Open(t, "two-nodes-wait-for-each-other", f.insist(func() error { return errors.Join(f.replace("n0000"), f.replace("n0001")) }))
+	knownbug.Limit(t, "two-nodes-wait-for-each-other", f.insist(func() error { return errors.Join(f.replace("n0000"), f.replace("n0001")) }))
 }
 
 // No machine has restarted. The same is seen if the copies were taken from nodes that run on, cut off together.
@@ -145,13 +145,13 @@ func TestKnownTwoCopiedNodesAtNewPortsNeedTheOperatorsWord(t *testing.T) {
 		require.NotNil(t, known)
 		return f.CheckGone(f.now, *known, from, leader.Probe{})
 	}
-	knownbug.Open(t, "new-port-replacements-wait", f.insist(func() error { return errors.Join(ask("n0000"), ask("n0001")) }))
+	knownbug.Limit(t, "new-port-replacements-wait", f.insist(func() error { return errors.Join(ask("n0000"), ask("n0001")) }))
 }
 
 // Its files were copied, or its disk is new. The same is seen if its old process runs on, cut off together with n0001.
 func TestKnownANodeWithoutItsFolderWaitsForASilentOne(t *testing.T) {
 	f := cutOff(t, 3, "n0000", "n0001")
-	knownbug.Open(t, "two-nodes-wait-for-each-other", f.insist(func() error { return f.replace("n0000") }))
+	knownbug.Limit(t, "two-nodes-wait-for-each-other", f.insist(func() error { return f.replace("n0000") }))
 }
 
 // The same is seen if the cluster has moved, and its old machines are off.
@@ -163,7 +163,7 @@ func TestKnownCopiesOfAllRunningNodesPassForAMove(t *testing.T) {
 			broken = errors.New("a copy is admitted, although the old processes may still confirm each other's reads")
 		}
 	}
-	knownbug.Open(t, "replaced-node-keeps-granting-leases", broken)
+	knownbug.Limit(t, "replaced-node-keeps-granting-leases", broken)
 }
 
 func TestARequestForANewPlaceVouchesForNoLog(t *testing.T) {

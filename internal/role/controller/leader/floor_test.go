@@ -105,7 +105,7 @@ func TestKnownRetentionNowNeedsTheOperatorsWordAfterDowntime(t *testing.T) {
 	w := newWorld(t, 3)
 	w.tune = func(b *controlapi.Beat) { b.Clock = 1e12 + 48*time.Hour.Milliseconds() }
 	w.pass(2 * time.Second)
-	knownbug.Open(t, "retention-after-downtime", w.round(leader.Retain(w.now, controlapi.Retain{Retention: time.Hour, Lower: true, Now: true}))[0])
+	knownbug.Limit(t, "retention-after-downtime", w.round(leader.Retain(w.now, controlapi.Retain{Retention: time.Hour, Lower: true, Now: true}))[0])
 }
 
 func TestALowerRetentionUnderAWrongDateKeepsWhatItShould(t *testing.T) {

@@ -290,7 +290,7 @@ func TestKnownASnapshotOfARunningNodePassesForItsRestart(t *testing.T) {
 	if known, err := f.Admit(controlapi.Beat{From: controlapi.From{ID: mb.ID, Boot: 7, Have: f.log.Stamp()}, Member: mb}); known == nil && err == nil {
 		broken = errors.New("it is admitted, although n0000 and n0001 may still confirm each other's reads")
 	}
-	knownbug.Open(t, "replaced-node-keeps-granting-leases", broken)
+	knownbug.Limit(t, "replaced-node-keeps-granting-leases", broken)
 }
 
 // reportedCommit has the nodes report a shard's commit at index 100. It returns whether, after between, the shard may resume from an index.
@@ -331,7 +331,7 @@ func TestKnownANewLeaderLacksTheCommitsOfTheLastSeconds(t *testing.T) {
 	if reportedCommit(t, func(f *fleet) { f.beat("n0000"); f.tune = nil; f.elect(); f.pass(5 * time.Second) })(99) {
 		broken = errors.New("a shard resumes from before a commit that was reported just before the election")
 	}
-	knownbug.Open(t, "all-disks-go-back-a-little", broken)
+	knownbug.Limit(t, "all-disks-go-back-a-little", broken)
 }
 
 // inherit empties the log. Nodes that have its map then call, and show it when they are asked. call returns the last refusal of its first caller.
