@@ -3,7 +3,6 @@ package store
 import (
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -82,7 +81,7 @@ func (sh *Shard) write(x *scratch, res *batch.Result) {
 		sh.define(b, res)
 	}
 	sh.live.writes.Begin(sh.history.Last.Index)
-	if slices.ContainsFunc(b.Runs, func(run batch.Run) bool { return b.Legacy || run.Exclusive() }) {
+	if b.HasClaims() || (b.Legacy && len(b.Runs) > 0) {
 		sh.writeRuns(x, res)
 	} else {
 		sh.writePlain(x, res)

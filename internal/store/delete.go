@@ -311,8 +311,14 @@ func (sh *Shard) swapIn(pos cluster.Position, d *batch.Deletion, fence uint64, r
 	sh.generation = sh.generation + 1
 	sh.fence = fence
 	sh.deletions = sh.deletions.with(deletion{pos.Index, d.ID, segment.Range{MinT: r.MinT, MaxT: min(r.MaxT, newest)}}, sh.floor)
+	for _, selector := range d.Selectors {
+		sh.suspects.Delete(selector, d.MinT, d.MaxT)
+	}
 	for slot, span := range spans {
 		s := sh.live.at(slot)
+		if max(sh.floor, r.MinT) <= s.newest && s.newest <= r.MaxT { // Copies agree on that, but not on a series' oldest time.
+			sh.writers.forget(slot)
+		}
 		if s.newest >= sh.floor && (s.newest < r.MinT || s.newest > r.MaxT) { // That of a tentative sample stays on every replica.
 			span.MinT = min(span.MinT, s.newest)
 			span.MaxT = s.newest

@@ -22,7 +22,6 @@ type pairTarget struct {
 	sh     *Shard
 	ref    batch.Ref
 	stored *windows
-	sought map[segment.Key]*sought
 	// released says that 0.2.0 wrote the entry.
 	released bool
 }
@@ -153,7 +152,7 @@ func (sh *Shard) writePaired(b *batch.Batch, stored *windows, res *batch.Result)
 			to.ref = res.Refs[ref.Slot()]
 		}
 		if from.Role == batch.Seeks {
-			x.Cause = to.seek(from, s)
+			return // It asked a question, and changed nothing.
 		} else if from.Role == batch.Ends {
 			to.end(from, s)
 		} else if from.Replica == 0 || sh.live.byRef(to.ref) == nil || s.T < max(sh.floor, pair.None/2) || s.T > -pair.None/2 || (s.H != nil && s.H.Validate() != nil) {

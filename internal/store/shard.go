@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidemark/internal/store/change"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/suspect"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
@@ -94,7 +95,9 @@ type state struct {
 	live         liveSet
 	replicas     replicaState
 	pairs        pairs
-	legacyPairs  bool             // some of those may be a pair's, and not an OTLP sender's
+	legacyPairs  bool // some of those may be a pair's, and not an OTLP sender's
+	writers      writerStates
+	suspects     suspect.Table
 	loaded       map[uint32]int64 // by slot: the newest time, if a restore or an import has given it
 }
 

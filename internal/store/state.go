@@ -11,6 +11,7 @@ import (
 	"harborline.example/tidemark/internal/store/change"
 	"harborline.example/tidemark/internal/store/labelpool"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/suspect"
 	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/batch"
 )
@@ -22,6 +23,7 @@ type snapshot struct {
 	slots           int
 	series          []savedSeries // in the order of their slots
 	encodedReplicas []byte
+	encodedWriters  []byte // in the place of state.writers
 }
 
 // savedSeries is what a checkpoint keeps of a live series.
@@ -38,9 +40,12 @@ const isReturned, isLoaded, isStream = 1, 2, 4
 
 // snapshot copies the series into room, if they fit.
 func (st *state) snapshot(capacity []savedSeries) *snapshot {
-	out := &snapshot{*st, len(st.live.places), capacity[:0], st.appendReplicas(nil)}
+	out := &snapshot{state: *st, slots: len(st.live.places), series: capacity[:0], encodedReplicas: st.appendReplicas(nil)}
 	out.rewrites, out.families, out.pairs = st.rewrites.Clone(), maps.Clone(st.families), st.pairs.clone()
 	out.registers = st.registers.Clone()
+	out.writers = nil
+	out.encodedWriters = st.writers.append(nil)
+	out.suspects = st.suspects.Clone()
 	out.loaded, out.live = nil, liveSet{writes: change.RestoreWrites(slices.Clone(st.live.writes.All()))}
 	out.live.pool = labelpool.Pool{Text: st.live.pool.Text, Sets: st.live.pool.Sets}
 	for slot, s := range st.live.all {
@@ -74,6 +79,8 @@ const (
 	statePairs     wire.Field = 8  // after stateSeries
 	stateReplicas  wire.Field = 10 // after stateSeries
 	stateRegisters wire.Field = 9
+	stateWriters   wire.Field = 14 // after stateSeries
+	stateSuspects  wire.Field = 15
 )
 
 // append encodes the state as docs/internals/formats/checkpoint.md says.
@@ -90,6 +97,8 @@ func (st *snapshot) append(dst []byte) []byte {
 	dst = stateDeletions.Append(dst, st.deletions.append)
 	dst = statePairs.Append(dst, st.pairs.append)
 	dst = stateReplicas.AppendBytes(dst, st.encodedReplicas)
+	dst = stateWriters.AppendBytes(dst, st.encodedWriters)
+	dst = stateSuspects.AppendBytes(dst, st.suspects.Append(nil))
 	dst = stateRegisters.AppendBytes(dst, st.registers.Append(nil))
 	return dst
 }
@@ -120,6 +129,10 @@ func decodeState(data []byte) (st state, err error) {
 			st.registers = register.ReadTable(r)
 		case stateReplicas:
 			st.readReplicas(r)
+		case stateWriters:
+			st.writers = readWriterStates(r, &st.live)
+		case stateSuspects:
+			st.suspects = suspect.ReadTable(r)
 		case statePairs:
 			st.readPairs(r)
 		default:

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -12,6 +11,8 @@ import (
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/write/batch"
 )
+
+// This file replays the OTLP samples in the logs of releases up to 0.3.0. Those of today have claims (claims.go).
 
 // Has makes a pairTarget a pair.Stream. A failure stops the shard.
 func (to *pairTarget) Has(s pair.Sample) bool {
@@ -45,51 +46,7 @@ func (to *pairTarget) claim(from batch.Sender, s pair.Sample) (cause batch.Cause
 	return cause
 }
 
-// sought is what a series that has been asked for has: samples within span, and between mint and maxt at these times.
-type sought struct {
-	*series    // nil if only files know it
-	span       segment.Range
-	mint, maxt int64
-	times      []int64
-}
-
-// seek answers a sample made by batch.Seek. It changes nothing, so copies need not agree on the answer.
-func (to *pairTarget) seek(from batch.Sender, s pair.Sample) batch.Cause {
-	var key segment.Key
-	key.Hi, key.Lo = batch.SoughtKey(from, s.V)
-	sh := to.sh
-	if from.Leads {
-		if slot, live := sh.live.find(key); live && int(slot) < len(sh.pairs) && sh.pairs[slot] != nil && !sh.pairs[slot].MayFollow(from.Replica) {
-			return batch.Taken
-		}
-		return 0
-	}
-	x := to.find(key)
-	if x.span.MaxT == noSamples || x.span.MaxT < sh.floor {
-		return 0
-	} else if s.T < x.span.MinT || s.T > x.span.MaxT {
-		return batch.Exists
-	}
-	if s.T < x.mint || s.T > x.maxt { // A gateway asks in order of time.
-		var err error
-		near, files := Samples{Reduce: native.Digest}, sh.files
-		x.mint = s.T
-		x.maxt = min(s.T+minReach, x.span.MaxT)
-		if x.series != nil {
-			files, err = sh.readMemory(x.series, x.mint, x.maxt, &near)
-		}
-		if err == nil {
-			err = loadFiles(files, key, x.mint, x.maxt, &near)
-		}
-		x.times, sh.err = near.T, cmp.Or(sh.err, err)
-	}
-	if _, found := slices.BinarySearch(x.times, s.T); found {
-		return batch.Found
-	}
-	return batch.Exists
-}
-
-// end carries out a sample made by batch.End.
+// end carries out a sample with the role batch.Ends.
 func (to *pairTarget) end(from batch.Sender, s pair.Sample) {
 	var key segment.Key
 	key.Hi, key.Lo = batch.SoughtKey(from, s.V)
@@ -106,27 +63,4 @@ func (to *pairTarget) end(from batch.Sender, s pair.Sample) {
 			to.Put(pair.Sample{T: s.T, V: math.Float64frombits(value.StaleNaN)})
 		}
 	}
-}
-
-func (to *pairTarget) find(key segment.Key) *sought {
-	sh, x := to.sh, to.sought[key]
-	if x != nil {
-		return x
-	}
-	x = &sought{mint: math.MaxInt64}
-	if slot, live := sh.live.find(key); live {
-		x.series = sh.live.at(slot)
-	} else if r := sh.limbo[key.Metric()][key]; r != nil {
-		x.series = &r.series
-	}
-	if x.series != nil {
-		x.span = segment.Range{MinT: x.oldest, MaxT: x.newest}
-	} else {
-		x.span = sh.filedSpan(key)
-	}
-	if to.sought == nil {
-		to.sought = map[segment.Key]*sought{}
-	}
-	to.sought[key] = x
-	return x
 }

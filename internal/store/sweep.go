@@ -104,7 +104,7 @@ func (sh *Shard) noteLoads(b *batch.Batch, res *batch.Result) {
 // awaitsSender reports whether retiring a series would take it from its owner, or store samples that are held for its writer.
 func (sh *Shard) awaitsSender(slot uint32) bool {
 	p := sh.pairs.of(slot)
-	return p != nil && (p.Owned() || p.Withholds())
+	return sh.writers.has(slot) || (p != nil && (p.Owned() || p.Withholds()))
 }
 
 // upkeep moves the floor, and retires the series that have ended or, in a sweep, are idle.
@@ -148,6 +148,7 @@ func (sh *Shard) sweep() {
 	sh.rewrites.Sweep(sh.history.Last.Index)
 	sh.families.expire(sh.sweeps)
 	sh.replicas.expire(sh.floor)
+	sh.suspects.Expire(sh.floor)
 	sh.described = 0
 }
 
@@ -176,6 +177,7 @@ func (sh *Shard) retireAll(slots []uint32) {
 			sh.loaded = nil
 		}
 		sh.arrivals.forget(slot)
+		sh.writers.forget(slot)
 		sh.retire(gone[slot])
 		erased = erased || gone[slot].newest == noSamples
 	}

@@ -49,7 +49,7 @@ func TestOnlySeriesThatAreOverRetireEarly(t *testing.T) {
 	write("new and slow", false, plain, 1, 115)
 	write("sender away", false, plain, 1, 415, 400)
 	write("one failed scrape", false, plain, staleMarker, 220, 100)
-	write("owned", false, batch.Sender{Replica: 2}, 1, 400)
+	write("owned", false, processOf(1), 1, 400)
 	write("back after the first search", false, plain, staleMarker, 115, 100)
 	write("back after the second", false, plain, staleMarker, 115, 100)
 

@@ -107,6 +107,9 @@ func (l Layout) ShardOf(ls labels.Labels) int {
 		switch lb.Name {
 		case model.MetricNameLabel, model.MetricTypeLabel, model.MetricUnitLabel, model.BucketLabel, StreamLabel:
 		default:
+			if namesProcess(lb) {
+				return
+			}
 			rest = (rest ^ xxhash.Sum64String(lb.Name)*3 ^ xxhash.Sum64String(lb.Value)) * golden
 			rest = bits.RotateLeft64(rest, 29)
 		}
@@ -123,6 +126,15 @@ func (l Layout) ShardOf(ls labels.Labels) int {
 		row = choose(metric, instance, g.rows)
 	}
 	return l.at(metric, g, band, row, column)
+}
+
+// ProcessLabel tells apart OTLP processes with equal resources, by a start time in RFC 3339.
+const ProcessLabel = "otel_stream"
+
+// namesProcess reports whether a label sets a process apart from a series, whose shard it must share. Releases up to 0.3.0
+// put a hash in that label, and their series stay where they are.
+func namesProcess(l labels.Label) bool {
+	return l.Name == ProcessLabel && strings.HasSuffix(l.Value, "Z")
 }
 
 // ShardsFor returns, in order, every shard that can hold a series which the matchers select.

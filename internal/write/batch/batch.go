@@ -90,7 +90,8 @@ type Batch struct {
 	Histograms []Histogram
 	Metadata   []Metadata
 	// Runs is empty unless some sample is from a replica of a pair. Then it covers all the samples.
-	Runs []Run
+	Runs   []Run
+	claims []Claim // those of Runs point here
 
 	// Released says that 0.2.0 wrote the entry, and has applied it by its own rules on some copies.
 	Released bool
@@ -118,7 +119,7 @@ func News(pods []placement.Pod) []byte { return placement.AppendPods([]byte{vers
 
 // Decode replaces b with the contents of entry, reusing b's slices.
 func (b *Batch) Decode(entry []byte) error {
-	*b = Batch{Defines: b.Defines[:0], Floats: b.Floats[:0], Histograms: b.Histograms[:0], Metadata: b.Metadata[:0], Runs: b.Runs[:0]}
+	*b = Batch{Defines: b.Defines[:0], Floats: b.Floats[:0], Histograms: b.Histograms[:0], Metadata: b.Metadata[:0], Runs: b.Runs[:0], claims: b.claims[:0]}
 	_, err := walk(entry, b)
 	return err
 }

@@ -30,11 +30,12 @@ const (
 	Taken
 	// Alone answers a Sender that is Replaying, and the first to offer a series. The gateway sends the sample again.
 	Alone
-	// Beside is Taken where the series is the sender's, but another of its processes has it.
+	// Beside answers a Claim whose process runs beside the one that has the series. The gateway sends the sample again,
+	// with its ProcessLabel.
 	Beside
 	// Unsure answers an exclusive Sender. The gateway sends the sample again, with the sender's Past.
 	Unsure
-	// Found answers Seek if the series has a sample at that time.
+	// Found answers EndFormer if the series is live.
 	Found
 	// Exists does if it has only others.
 	Exists
@@ -45,6 +46,10 @@ const (
 	// MayRepeat is the one cause of a sample that is stored. It is a History's, and repeats a scrape if its neighbour, whose
 	// source is not on record, is another replica's.
 	MayRepeat
+	// Suspected answers a Claim. The sample is stored, but its series seems to have a second writer.
+	Suspected
+	// Contested is Conflict in a series that seems to have a second writer.
+	Contested
 
 	causeEnd // stays last
 )
@@ -58,7 +63,7 @@ const NoRef = ^Ref(0)
 
 func (c Cause) String() string {
 	switch c {
-	case Conflict:
+	case Conflict, Contested:
 		return "conflict"
 	case TooOld:
 		return "too_old"
@@ -86,6 +91,8 @@ func (c Cause) String() string {
 		return "guessed"
 	case MayRepeat:
 		return "may_repeat"
+	case Suspected:
+		return "suspected"
 	}
 	return fmt.Sprintf("cause_%d", uint8(c))
 }

@@ -30,6 +30,8 @@ type Sender struct {
 	Kin Kin
 	// Start tells apart its processes: it is when the count began, in Unix nanoseconds, unless Role says otherwise, or 0.
 	Start int64
+	// Claim is set for the samples of an OTLP request, and then nothing else is.
+	Claim *Claim
 }
 
 // History is the Replica of a restore or an import. The floats of a run, and its histograms, are all that it has of one
@@ -75,7 +77,7 @@ func (b *Builder) EndRun() { b.runs.add(b.appendRun(b.runs.data)) }
 
 func (b *Builder) appendRun(dst []byte) []byte {
 	var flags byte
-	for i, set := range [...]bool{b.sender.Patient, b.sender.Source != 0, b.sender.Replaying, b.sender.Eager, b.sender.role() != 0, b.sender.Leads, b.sender.Kin != 0} {
+	for i, set := range [...]bool{b.sender.Patient, b.sender.Source != 0, b.sender.Replaying, b.sender.Eager, b.sender.role() != 0, b.sender.Leads, b.sender.Kin != 0, b.sender.Claim != nil} {
 		if set {
 			flags |= 1 << i
 		}
@@ -93,6 +95,9 @@ func (b *Builder) appendRun(dst []byte) []byte {
 	if flags&kinFlag != 0 {
 		dst = binary.AppendUvarint(dst, uint64(b.sender.Kin))
 	}
+	if flags&claimFlag != 0 {
+		dst = b.sender.Claim.append(dst)
+	}
 	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(b.floats.n)), uint64(b.histograms.n))
 }
 
@@ -101,9 +106,6 @@ func readRuns(r *wire.Reader, floats, histograms int, b *Batch) {
 	var last Run
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		replica, flags := uint32(r.Uvarint()), r.Byte()
-		if flags > patientFlag|sourceFlag|replayingFlag|eagerFlag|roleFlag|leadsFlag|kinFlag {
-			r.Failf("a run with flags %d", flags)
-		}
 		from := Sender{Replica: replica, Patient: flags&patientFlag != 0}
 		from.Replaying = flags&replayingFlag != 0
 		from.Eager = flags&eagerFlag != 0
@@ -119,6 +121,9 @@ func readRuns(r *wire.Reader, floats, histograms int, b *Batch) {
 		}
 		if flags&kinFlag != 0 {
 			from.Kin = Kin(r.Uvarint())
+		}
+		if flags&claimFlag != 0 {
+			from.Claim = readClaim(r, b)
 		}
 		run := Run{from, int(r.Uvarint()), int(r.Uvarint())}
 		if run.Floats < last.Floats || run.Histograms < last.Histograms {

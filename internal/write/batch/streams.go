@@ -6,6 +6,8 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// This file describes OTLP senders in the logs of releases up to 0.3.0. Those of today have a Claim.
+
 // Role says what an exclusive Sender's Start is worth, or what else it wants of a series. Package store/pair has the rules.
 type Role uint8
 
@@ -22,9 +24,9 @@ const (
 	Fails
 	// Follows is for a series of a point whose place another of its series has settled.
 	Follows
-	// Seeks stores nothing. See Seek.
+	// Seeks stores nothing.
 	Seeks
-	// Ends puts a stale marker in a series that has been renamed. See End.
+	// Ends puts a stale marker in a series that has been renamed. See SoughtKey.
 	Ends
 	// Spans is Repeats for an SDK's sum, histogram or summary, whose start is that of its process.
 	Spans
@@ -50,20 +52,8 @@ const (
 	Then
 )
 
-// Seek makes a float by which an exclusive sender asks about the series with a key. Its ref is 0. It gets Found or Exists
-// if the series has samples. If the sender Leads, it gets Taken instead, and only if the series would not follow it.
-func Seek(from Sender, hi, lo uint64) (Sender, float64) {
-	return Sender{Replica: from.Replica, Role: Seeks, Leads: from.Leads, Start: int64(hi)}, math.Float64frombits(lo)
-}
-
-// End makes a float that ends the series with a key at its time, if a query would find a sample of that series then. Its ref is 0.
-// A series whose name is still in use, and so may be another sender's, is ended only if 0.2.0 was the last to write it.
-func End(hi, lo uint64, inUse bool) (Sender, float64) {
-	const anyExclusive = 2
-	return Sender{Replica: anyExclusive, Role: Ends, Leads: inUse, Start: int64(hi)}, math.Float64frombits(lo)
-}
-
-// SoughtKey is the inverse of Seek and of End.
+// SoughtKey returns the key of the series that a float with the role Ends is for. If its sender Leads, the series is ended
+// only if 0.2.0 was the last to write it.
 func SoughtKey(from Sender, v float64) (hi, lo uint64) {
 	return uint64(from.Start), math.Float64bits(v)
 }

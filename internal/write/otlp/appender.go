@@ -5,86 +5,105 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
+	"harborline.example/tidemark/internal/suspect"
 	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/batch"
 	"harborline.example/tidemark/internal/write/route"
 )
 
-// appender takes the translator's output. It is the storage.AppenderV2 of the translator and the route.ExclusiveBody of the
+// appender takes the translator's output. It is the storage.AppenderV2 of the translator and the route.ClaimingBody of the
 // request. A series' token indexes items, and a description's indexes described.
 type appender struct {
-	writer    *route.Writer
 	req       *route.Request
 	hasher    route.Hasher
-	targets   *targets
-	scratch   []byte
+	stop      func() // ends the translation
 	items     []item
 	described []batch.Metadata
-	streams   []stream // of each data point
+	points    []point                // has room for all from the start, so pointers into it stay valid
+	senders   map[suspect.Sender]int // numbers them
 	infos     []info
 	current   info // of the resource that is being translated
 
-	own      int          // how many of streams are the sender's
-	points   int          // data points translated
-	rejected map[int]bool // those of them that lost a sample
+	translated, rejected int // data points, and those of them that lost a sample
+
+	// bareClaim is that of a point's series other than its lead.
+	bareClaim    batch.Claim
+	scratch      []byte
+	formerLabels labels.Builder
+}
+
+// point is a data point that has been handed to the translator.
+type point struct {
+	*metric
+	claim         batch.Claim
+	spelling      uint64  // from hashSpelling
+	zeroThreshold float64 // of an exponential histogram, which the translator drops
+
+	t                    int64  // once it is translated
+	lead                 uint32 // the token of the series that has the claim
+	translated, rejected bool
 }
 
 // item is one sample.
 type item struct {
-	lset    labels.Labels
-	key     route.Key
-	point   int  // which data point it came from, counting from 1; 0 for target_info
-	follows bool // another of the point's items decides where they all go
-	t       int64
-	v       float64
-	h       *histogram.Histogram
-	fh      *histogram.FloatHistogram
+	lset     labels.Labels
+	key      route.Key
+	resource *resource
+	point    *point // nil for target_info
+	follows  bool   // another of the point's items is its lead
+	t        int64
+	v        float64
+	h        *histogram.Histogram
+	fh       *histogram.FloatHistogram
 }
 
-// info is the target_info of a resource whose points are streams[from:to].
+// info is the target_info of a resource whose points are points[from:to].
 type info struct {
+	resource *resource
 	lset     labels.Labels
 	md       batch.Metadata
-	former   formerName
 	from, to int
 }
 
 func (a *appender) reject(token uint32) {
-	if point := a.items[token].point; point > 0 && point <= a.own {
-		a.rejected[point] = true
+	if p := a.items[token].point; p != nil && !p.rejected {
+		p.rejected = true
+		a.rejected++
 	}
 }
 
 var errFull = errors.New("the request is too large")
 
-func (a *appender) Append(_ storage.SeriesRef, lset labels.Labels, point, t int64, v float64,
+// Append takes a sample. In the place of its start time is its point's number, counting from 1, or 0 for target_info.
+func (a *appender) Append(_ storage.SeriesRef, lset labels.Labels, number, t int64, v float64,
 	h *histogram.Histogram, fh *histogram.FloatHistogram, opts storage.AOptions,
 ) (storage.SeriesRef, error) {
 	name := lset.Get(model.MetricNameLabel)
 	md := batch.Metadata{Name: cmp.Or(opts.MetricFamilyName, name), Metadata: opts.Metadata}
-	if point == 0 {
+	if number == 0 {
 		a.current.lset = lset
 		a.current.md = md
 		return 0, nil
 	}
-	s := &a.streams[point-1]
-	if !s.translated {
-		s.translated = true
-		s.t = t
-		a.points++
+	p := &a.points[number-1]
+	if !p.translated {
+		p.translated = true
+		p.t = t
+		a.translated++
+	}
+	if h != nil && p.zeroThreshold != 0 {
+		h.ZeroThreshold = p.zeroThreshold
 	}
 	a.describe(md)
-	a.endFormer(a.current.former, lset, t)
 	// Every histogram and summary has a _count, whatever its bounds.
-	follows := s.several && strings.TrimPrefix(name, md.Name) != "_count"
-	return 0, a.add(item{lset: lset, point: int(point), follows: follows, t: t, v: v, h: h, fh: fh})
+	follows := p.ownLabel != "" && strings.TrimPrefix(name, md.Name) != "_count"
+	return 0, a.add(item{lset: p.addLabels(lset), resource: p.resource, point: p, follows: follows, t: t, v: v, h: h, fh: fh})
 }
 
 func (a *appender) describe(md batch.Metadata) {
@@ -101,10 +120,14 @@ const itemBytes = 128
 func (a *appender) add(it item) error {
 	a.req.Hold(itemBytes + int64(it.lset.ByteSize()))
 	if a.req.Full() {
+		a.stop()
 		return errFull
 	}
 	a.scratch = it.lset.Bytes(a.scratch)
-	it.key = a.hasher.Sum(a.scratch).With(keySpace).With(uint64(a.sender(&it).Replica))
+	it.key = a.hasher.Sum(a.scratch).With(keySpace)
+	if p := it.point; p != nil && p.mayBeUpgraded(p.countStart, it.t) {
+		it.key = it.key.With(uint64(p.countStart)) // so that the series is new to this gateway after a rollback too
+	}
 	a.items = append(a.items, it)
 	return nil
 }
@@ -112,12 +135,21 @@ func (a *appender) add(it item) error {
 // keySpace keeps these keys apart from those of equal bytes in another encoding.
 const keySpace = 'o'
 
+func (a *appender) beginResource(r *resource) {
+	number, known := a.senders[r.Sender]
+	if !known {
+		number = len(a.senders)
+		a.senders[r.Sender] = number
+	}
+	r.number = number
+	a.current = info{resource: r, from: len(a.points)}
+}
+
 func (a *appender) endResource() {
-	a.current.to = len(a.streams)
+	a.current.to = len(a.points)
 	if !a.current.lset.IsEmpty() {
 		a.infos = append(a.infos, a.current)
 	}
-	a.current = info{from: len(a.streams)}
 }
 
 // finish gives the request every sample.
@@ -167,8 +199,8 @@ func inOrderOfTime(items []item) {
 func (a *appender) send(from int) {
 	for token := from; token < len(a.items) && !a.req.Full(); token++ {
 		it := &a.items[token]
-		if it.point > 0 && !it.follows {
-			a.streams[it.point-1].lead = uint32(token)
+		if it.point != nil && !it.follows {
+			it.point.lead = uint32(token)
 		}
 		a.req.Series(it.key, uint32(token))
 		if it.h != nil || it.fh != nil {
@@ -179,16 +211,17 @@ func (a *appender) send(from int) {
 	}
 }
 
-// infoPeriod is half of a query's lookback.
-const infoPeriod = 150 * time.Second
+const infoPeriod = lookback / 2
 
 // addInfo gives target_info samples only at times of the resource's points: the first, the last, and enough between
 // them that a query finds one from every point.
 func (a *appender) addInfo(in info) {
 	var times []int64
 	for i := in.from; i < in.to; i++ {
-		if s := &a.streams[i]; s.translated && !a.rejected[i+1] && (times == nil || times[len(times)-1] != s.t) {
-			times = append(times, s.t)
+		p := &a.points[i]
+		isRepeat := len(times) > 0 && times[len(times)-1] == p.t
+		if p.translated && !p.rejected && !isRepeat {
+			times = append(times, p.t)
 		}
 	}
 	if times == nil {
@@ -199,10 +232,9 @@ func (a *appender) addInfo(in info) {
 	times = slices.Compact(times)
 	for i, due := 0, times[0]; i < len(times); i++ {
 		if times[i] >= due || i == len(times)-1 {
-			if a.add(item{lset: in.lset, t: times[i], v: 1}) != nil {
+			if a.add(item{lset: in.lset, resource: in.resource, t: times[i], v: 1}) != nil {
 				return
 			}
-			a.endFormer(formerName{instance: in.former.instance}, in.lset, times[i]) // Its labels name its host.
 			due = times[i] + infoPeriod.Milliseconds()
 		}
 	}
@@ -213,35 +245,31 @@ func (*appender) Commit() error   { return nil }
 func (*appender) Rollback() error { return nil }
 
 func (a *appender) Labels(dst []labels.Label, token uint32) ([]labels.Label, error) {
-	return a.LabelsAt(dst, token, route.Plain), nil
+	a.items[token].lset.Range(func(l labels.Label) { dst = append(dst, l) })
+	return dst, nil
 }
 
-func (a *appender) LabelsAt(dst []labels.Label, token uint32, d route.Distance) []labels.Label {
-	it := &a.items[token]
-	it.lset.Range(func(l labels.Label) { dst = append(dst, l) })
-	if d == route.Plain {
-		return dst
+func (a *appender) Claim(token uint32) *batch.Claim {
+	switch it := &a.items[token]; {
+	case it.point == nil:
+		return nil
+	case it.follows:
+		return &a.bareClaim
+	default:
+		return &it.point.claim
 	}
-	return a.streams[it.point-1].setApart(dst, d)
 }
 
-func (a *appender) Sender(token uint32) batch.Sender { return a.sender(&a.items[token]) }
-
-func (a *appender) sender(it *item) batch.Sender {
-	if it.point == 0 {
-		return batch.Sender{}
+// Lead makes a point's series wait for one of them only if the point may be set apart.
+func (a *appender) Lead(token uint32) uint32 {
+	if it := &a.items[token]; it.follows && it.point.claim.MaySetApart() {
+		return it.point.lead
 	}
-	s := &a.streams[it.point-1]
-	from := s.sender()
-	from.Leads = s.several && !it.follows
-	if it.follows {
-		from.Role = batch.Follows
-		from.Start = 0
-		from.Kin = 0
-	}
-	return from
+	return token
 }
 
-func (a *appender) Lead(token uint32) uint32 { return a.streams[a.items[token].point-1].lead }
+func (a *appender) Sender(token uint32) (sender int, t int64) {
+	return a.items[token].resource.number, a.items[token].t
+}
 
 func (a *appender) Metadata(token uint32) (batch.Metadata, error) { return a.described[token], nil }

@@ -8,64 +8,142 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/prometheus/common/model"
+	"github.com/cespare/xxhash/v2"
 	"go.opentelemetry.io/collector/pdata/pcommon"
-	"go.opentelemetry.io/collector/pdata/pmetric"
 
+	"harborline.example/tidemark/internal/suspect"
 	"harborline.example/tidemark/internal/wire"
+	"harborline.example/tidemark/internal/write/batch"
 )
 
 const (
-	serviceName, serviceNamespace, serviceInstance = "service.name", "service.namespace", "service.instance.id"
+	serviceName      = "service.name"
+	serviceNamespace = "service.namespace"
+	serviceInstance  = "service.instance.id"
 
 	// digestBytes makes a clash among a million resources of one job and host name unlikely: 3 in 100 million.
 	digestBytes = 8
 )
 
-// identify gives a resource an instance id, unless it has a usable one or nothing but its job to tell it by. It returns
-// the job and instance labels that the translator will set. The id names stored series, so it must never change.
-func identify(resource pcommon.Map) (job, instance string) {
-	job, instance = text(resource, serviceName), text(resource, serviceInstance)
-	others := resource.Len()
-	if _, ok := resource.Get(serviceName); ok {
-		others--
-		if has(resource, serviceNamespace) {
-			job, others = text(resource, serviceNamespace)+"/"+job, others-1
+// These lists name stored series, so they must never change. A collector spells its own attributes with dots. Those that it
+// copies from a target's target_info have underscores, and are not listed, since a failed scrape lacks them.
+var (
+	// placeAttributes name a pod, container or host. The first that a resource has begins its derived instance.
+	placeAttributes = [...]string{"k8s.pod.name", "container.name", "host.name", "k8s.node.name", "container.id", "host.id"}
+	// locationAttributes tell apart the machines that have one loopback address.
+	locationAttributes = [...]string{
+		"cloud.provider", "cloud.account.id", "cloud.region", "cloud.availability_zone", "aws.ecs.task.arn", "faas.instance",
+		"k8s.cluster.name", "k8s.cluster.uid", "k8s.namespace.name", "k8s.node.name", "k8s.pod.name", "container.name", "host.name",
+	}
+)
+
+// resource is what the points of one OTLP resource share.
+type resource struct {
+	suspect.Sender // the job and instance labels that the translator will set
+	traits         batch.Traits
+	// variant is a hash of the attributes, where two targets may differ only in some that the instance leaves out. Otherwise it is 0.
+	variant uint64
+	// formerInstances are those that earlier releases gave it.
+	formerInstances []formerInstance
+
+	number int // of its Sender within the request
+	// These are the earliest start times of its points, and of those that are no gauges, in Unix nanoseconds. 0 is none.
+	start, countStart int64
+}
+
+// identify describes a resource, and gives its attributes the instance id that the translator is to use. The result is a
+// function of the attributes alone.
+func identify(attributes pcommon.Map) *resource {
+	id := text(attributes, serviceInstance)
+	r := &resource{traits: traitsOf(attributes)}
+	r.Job = jobOf(attributes)
+	r.Instance = instanceOf(attributes)
+	r.formerInstances = formerInstancesOf(attributes, r.Instance)
+	if isScraped(attributes) || isLoopback(id) {
+		r.variant = xxhash.Sum64String(digest(attributes))
+	}
+	if r.Instance != id {
+		attributes.PutStr(serviceInstance, r.Instance)
+	}
+	return r
+}
+
+func jobOf(attributes pcommon.Map) string {
+	if has(attributes, serviceName) && has(attributes, serviceNamespace) {
+		return text(attributes, serviceNamespace) + "/" + text(attributes, serviceName)
+	}
+	return text(attributes, serviceName)
+}
+
+// instanceOf trusts a real id. Otherwise it derives one, such as web1-22dfaf0d0e7cbff4, if any attribute can tell the resource
+// from others of its job.
+func instanceOf(attributes pcommon.Map) string {
+	id := text(attributes, serviceInstance)
+	switch {
+	case isLoopback(id):
+		return loopbackInstance(id, attributes)
+	case id != "" || namesOnlyService(attributes):
+		return id
+	}
+	return prefixed(placeOf(attributes), digest(attributes)) // Two processes of one host may differ only in process.pid.
+}
+
+// loopbackInstance hashes only where the address is. The port tells a machine's processes apart, and any other attribute
+// may change at a deploy.
+func loopbackInstance(id string, attributes pcommon.Map) string {
+	place := placeOf(attributes)
+	var location []string
+	for _, name := range locationAttributes {
+		if value := text(attributes, name); value != "" {
+			location = append(location, name, value)
 		}
 	}
-	if has(resource, serviceInstance) {
-		others--
+	if place == "" && location == nil {
+		return id
 	}
-	if others == 0 || (instance != "" && !isLoopback(instance)) {
-		return job, instance
-	}
-	place := placeOf(resource)
-	if instance != "" && place == "" {
-		return job, instance
-	}
-	naming := resource
-	if instance != "" && isScraped(resource) { // A target stays the same through its restarts, and a failed scrape has none of these.
-		naming = pcommon.NewMap()
-		resource.CopyTo(naming)
-		naming.RemoveIf(isSDKs)
-	}
-	instance = digest(naming)
-	if place != "" {
-		instance = place + "-" + instance
-	}
-	resource.PutStr(serviceInstance, instance)
-	return job, instance
+	return prefixed(cmp.Or(place, id), digestOf(append(location, place, id)))
 }
 
-func placeOf(resource pcommon.Map) string {
-	return cmp.Or(text(resource, "k8s.pod.name"), text(resource, "container.name"), text(resource, "host.name"),
-		text(resource, "k8s.node.name"), text(resource, "container.id"), text(resource, "host.id"))
+func prefixed(place, hash string) string {
+	if place == "" {
+		return hash
+	}
+	return place + "-" + hash
 }
 
-func keepOnlyService(resource pcommon.Map) {
-	resource.RemoveIf(func(name string, _ pcommon.Value) bool {
-		return name != serviceName && name != serviceNamespace && name != serviceInstance
-	})
+func placeOf(attributes pcommon.Map) string {
+	for _, name := range placeAttributes {
+		if place := text(attributes, name); place != "" {
+			return place
+		}
+	}
+	return ""
+}
+
+// traitsOf returns the traits of a resource's counts. Its gauges lack batch.TrueStart.
+func traitsOf(attributes pcommon.Map) (traits batch.Traits) {
+	id := text(attributes, serviceInstance)
+	located := placeOf(attributes) != ""
+	if located {
+		traits |= batch.Located
+	}
+	// A host's name alone is not enough, since the workers of a forking server share it.
+	if id == "" || (isLoopback(id) && !located) {
+		traits |= batch.Anonymous
+	}
+	// A collector that watches a named host works its start times out anew whenever it restarts.
+	switch {
+	case isScraped(attributes):
+		traits |= batch.Scraped
+	case !located || has(attributes, "telemetry.sdk.name"):
+		traits |= batch.TrueStart
+	}
+	return traits
+}
+
+// isScraped reports whether a resource has the attribute that a collector's Prometheus receiver, new or old, gives every target.
+func isScraped(attributes pcommon.Map) bool {
+	return has(attributes, "url.scheme") || has(attributes, "http.scheme")
 }
 
 // isLoopback reports whether id is an address that every machine has. A collector that scrapes its own machine sends one.
@@ -78,6 +156,20 @@ func isLoopback(id string) bool {
 	return strings.EqualFold(host, "localhost") || ip.IsLoopback() || ip.IsUnspecified()
 }
 
+func namesService(attribute string) bool {
+	return attribute == serviceName || attribute == serviceNamespace || attribute == serviceInstance
+}
+
+// namesOnlyService reports whether job and instance hold all the attributes. A namespace with no name is no part of job.
+func namesOnlyService(attributes pcommon.Map) bool {
+	for name := range attributes.All() {
+		if !namesService(name) {
+			return false
+		}
+	}
+	return has(attributes, serviceName) || !has(attributes, serviceNamespace)
+}
+
 // digest depends on every attribute, and not on their order.
 func digest(attributes pcommon.Map) string {
 	pairs := make([]string, 0, attributes.Len())
@@ -85,7 +177,11 @@ func digest(attributes pcommon.Map) string {
 		pairs = append(pairs, name+"\x00"+value.AsString())
 	}
 	slices.Sort(pairs)
-	sum := sha256.Sum256(wire.AppendStrings(nil, pairs))
+	return digestOf(pairs)
+}
+
+func digestOf(texts []string) string {
+	sum := sha256.Sum256(wire.AppendStrings(nil, texts))
 	return hex.EncodeToString(sum[:digestBytes])
 }
 
@@ -99,37 +195,4 @@ func text(attributes pcommon.Map, name string) string {
 		return value.AsString()
 	}
 	return ""
-}
-
-// origin is what a metric's points take from their surroundings.
-type origin struct {
-	job, instance string
-	own           string // the label that the translator sets for this type of metric, if any
-	process       process
-	metric        pmetric.Metric
-	stream        stream // with the id of the metric
-}
-
-// distinguish changes a point's attributes so that the translator drops nothing that tells it from another.
-func (o *origin) distinguish(attributes pcommon.Map) {
-	for _, l := range [...][2]string{{model.JobLabel, o.job}, {model.InstanceLabel, o.instance}} {
-		if name, set := l[0], l[1]; set != "" && text(attributes, name) != set {
-			setAside(attributes, name)
-		}
-	}
-	setAside(attributes, model.MetricNameLabel)
-	if o.own != "" {
-		setAside(attributes, o.own)
-	}
-}
-
-// setAside renames an attribute as Prometheus renames a scraped label that clashes with its target's.
-func setAside(attributes pcommon.Map, name string) {
-	if value := text(attributes, name); value != "" {
-		attributes.Remove(name)
-		for name = model.ExportedLabelPrefix + name; has(attributes, name); {
-			name = model.ExportedLabelPrefix + name
-		}
-		attributes.PutStr(name, value)
-	}
 }

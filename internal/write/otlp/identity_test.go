@@ -76,55 +76,33 @@ func TestADerivedInstanceNeverChanges(t *testing.T) {
 	require.Equal(t, map[string][]int64{`host_name="a", instance="a-22dfaf0d0e7cbff4", job="api", os="linux"`: {1, 2}}, stored(c, "target_info"))
 }
 
+// These name stored series.
+func TestALoopbackIDIsHashedOnlyWithItsLocation(t *testing.T) {
+	const id = "service.name=app service.instance.id=localhost:80 "
+	for resource, want := range map[string]string{
+		id:                 "localhost:80",
+		id + "cluster=a":   "localhost:80",
+		id + "host.name=a": "a-7bf222252aeb58d1",
+		id + "vcs_revision=9c2e host.name=a process.pid=7 container.id=f3": "a-7bf222252aeb58d1",
+		id + "host.name=a k8s.cluster.name=eu":                             "a-0aa376b13fd5269a",
+		id + "cloud.region=eu":                                             "localhost:80-d1da3f663db28475",
+		"service.instance.id=web1:80 host.name=a":                          "web1:80",
+	} {
+		require.Equal(t, want, instanceOf(with(resource)), resource)
+	}
+}
+
 func TestStreamsOfOneResourceStayApart(t *testing.T) {
 	const resource = "service.name=api service.instance.id=i"
 	for want, scopes := range map[[2]string][]string{
-		{`exported_instance="db", instance="i", job="api"`, `instance="i", job="api"`}:                              {gauge("", at(1, "instance=db"), at(2, "instance=i"))},
-		{`exported_job="a", instance="i", job="api"`, `exported_job="b", instance="i", job="api"`}:                  {gauge("", at(1, "job=a"), at(2, "job=b"))},
-		{`instance="i", job="api"`, `instance="i", job="api", otel_scope_name="b", otel_stream="228ed448a5fb4773"`}: {gauge("a", at(1, "")), gauge("b", at(2, ""))},
-		{`instance="i", job="api", k="1"`, `instance="i", job="api", k="2"`}:                                        {gauge("a", at(1, "k=1")), gauge("a", at(2, "k=2"))},
+		{`exported_instance="db", instance="i", job="api"`, `instance="i", job="api"`}:                       {gauge("", at(1, "instance=db"), at(2, "instance=i"))},
+		{`exported_job="a", instance="i", job="api"`, `exported_job="b", instance="i", job="api"`}:           {gauge("", at(1, "job=a"), at(2, "job=b"))},
+		{`exported___name__="x", instance="i", job="api"`, `exported___name__="y", instance="i", job="api"`}: {gauge("", at(1, "__name__=x"), at(2, "__name__=y"))},
+		{`instance="i", job="api", k="1"`, `instance="i", job="api", k="2"`}:                                 {gauge("", at(1, "k=1")), gauge("", at(2, "k=2"))},
 	} {
 		c, w := newCluster(t)
 		require.NoError(t, writeAll(t, w, Format{JSON: true}, request(resource, scopes...)))
 		require.Equal(t, want[:], slices.Sorted(maps.Keys(stored(c, "m"))))
-	}
-}
-
-func TestScopesStayApartHoweverTheyAreCutIntoRequests(t *testing.T) {
-	const resource = "service.name=api service.instance.id=i"
-	c, w := newCluster(t)
-	gateways := []*Receiver{w, NewReceiver(c.Writer(t, route.Config{}))}
-	beside := strings.Replace(gauge("a", at(5, ""), at(7, "")), `"name":"a"`, `"name":"a","version":"2"`, 1)
-	for i, scopes := range [][]string{
-		{gauge("a", at(1, ""))}, {gauge("b", at(2, ""))}, {gauge("b", at(3, "")), gauge("a", at(4, ""))},
-		{gauge("a", at(5, ""))}, {gauge("b", at(5, ""), at(6, ""))}, {beside}, {gauge("", at(8, ""))},
-	} {
-		require.NoError(t, writeAll(t, gateways[i%2], Format{JSON: true}, request(resource, scopes...)))
-	}
-	require.Equal(t, map[string][]int64{
-		`instance="i", job="api"`: {1, 4, 5},
-		`instance="i", job="api", otel_scope_name="a", otel_scope_version="2", otel_stream="65da9a48c9d47b88"`: {5, 7},
-		`instance="i", job="api", otel_scope_name="b", otel_stream="228ed448a5fb4773"`:                         {2, 3, 5, 6},
-		`instance="i", job="api", otel_stream="ba374de29906b5fa"`:                                              {8},
-	}, stored(c, "m"))
-}
-
-func TestStreamsThatTranslateAlikeStayApart(t *testing.T) {
-	metric := func(name, unit, point string) string {
-		return fmt.Sprintf(`{"metrics":[{"name":%q,"unit":%q,"gauge":{"dataPoints":[%s]}}]}`, name, unit, point)
-	}
-	for _, scopes := range [][]string{
-		{metric("a.bytes", "", at(1, "")), metric("a_bytes", "", at(2, "")), metric("a", "By", at(3, ""))},
-		{metric("a_bytes", "", at(1, "k.k=1")), metric("a_bytes", "", at(2, "k_k=1")), metric("a_bytes", "", at(3, "k-k=1"))},
-		{metric("a_bytes", "", at(1, "k=1")), metric("a_bytes", "", strings.Replace(at(2, "k=1"), "stringValue", "intValue", 1))},
-		{metric("a_bytes", "", at(1, "")), metric("a_bytes", "", at(2, "k="))},
-		{metric("a_bytes", "", at(1, "__name__=x")), metric("a_bytes", "", at(2, "__name__=y"))},
-	} {
-		c, w := newCluster(t)
-		for _, scope := range scopes {
-			require.NoError(t, writeAll(t, w, Format{JSON: true}, request("service.name=api", scope)))
-		}
-		require.Len(t, stored(c, "a_bytes"), len(scopes), scopes)
 	}
 }
 
@@ -140,25 +118,25 @@ func TestStartTimesTellEqualResourcesApart(t *testing.T) {
 	for name, test := range map[string]struct {
 		id     string
 		points []point
-		want   [][]int64
+		want   [][]float64
 	}{
-		"side by side":               {"", []point{{1, 61, 2}, {8, 68, 1}, {3, 63, 9}, {1, 121, 2}, {8, 128, 2}, {3, 123, 9}}, [][]int64{{61, 121}, {63, 123}, {68, 128}}},
-		"for long":                   {"", []point{{1, 301, 1}, {8, 308, 1e6}, {1, 361, 2}, {8, 368, 1e6}}, [][]int64{{301, 361}, {308, 368}}},
-		"begun in one millisecond":   {"", []point{{1, 61, 5}, {1.0001, 62, 1}, {1, 121, 6}}, [][]int64{{61, 121}, {62}}},
-		"a second joins":             {"", []point{{1, 10, 1}, {1, 20, 2}, {21, 25, 1}, {1, 30, 3}, {21, 35, 2}, {1, 40, 4}}, [][]int64{{10, 20, 25, 35}, {30, 40}}},
-		"restarts":                   {"", []point{{1, 10, 5}, {1, 20, 6}, {21, 30, 1}, {31, 40, 1}}, [][]int64{{10, 20, 30, 40}}},
-		"late, from before":          {"", []point{{1, 10, 5}, {21, 30, 1}, {1, 20, 6}, {1, 10, 5}, {21, 40, 2}}, [][]int64{{10, 20, 30, 40}}},
-		"a start that slides":        {"", []point{{1, 61, 1}, {16, 76, 2}, {31, 91, 3}}, [][]int64{{61, 76, 91}}},
-		"a start that says nothing":  {"", []point{{30, 30, 3}, {10, 10, 1}, {20, 20, 2}, {0, 5, 0}, {40, 40, 4}}, [][]int64{{5, 10, 20, 30, 40}}},
-		"an id is taken at its word": {"i", []point{{1, 301, 1}, {8, 308, 2}, {2, 361, 3}}, [][]int64{{301, 308, 361}}},
+		"side by side":               {"", []point{{1, 61, 2}, {8, 68, 1}, {3, 63, 9}, {1, 121, 2}, {8, 128, 2}, {3, 123, 9}}, [][]float64{{61, 121}, {63, 123}, {68, 128}}},
+		"for long":                   {"", []point{{1, 301, 1}, {8, 308, 1e6}, {1, 361, 2}, {8, 368, 1e6}}, [][]float64{{301, 361}, {308, 368}}},
+		"begun in one millisecond":   {"", []point{{1, 61, 5}, {1.0001, 62, 1}, {1, 121, 6}}, [][]float64{{61, 121}, {62}}},
+		"a second joins":             {"", []point{{1, 10, 1}, {1, 20, 2}, {21, 25, 1}, {1, 30, 3}, {21, 35, 2}, {1, 40, 4}}, [][]float64{{10, 20, 25, 35}, {30, 40}}},
+		"restarts":                   {"", []point{{1, 10, 5}, {1, 20, 6}, {21, 30, 1}, {31, 40, 1}}, [][]float64{{10, 20, 30, 40}}},
+		"late, from before":          {"", []point{{1, 10, 5}, {21, 30, 1}, {1, 20, 6}, {1, 10, 5}, {21, 40, 2}}, [][]float64{{10, 20, 30, 40}}},
+		"a start that slides":        {"", []point{{1, 61, 1}, {16, 76, 2}, {31, 91, 3}}, [][]float64{{61, 76, 91}}},
+		"a start that says nothing":  {"", []point{{30, 30, 3}, {10, 10, 1}, {20, 20, 2}, {0, 5, 0}, {40, 40, 4}}, [][]float64{{5, 10, 20, 30, 40}}},
+		"an id is taken at its word": {"i", []point{{1, 301, 1}, {8, 308, 2}, {2, 361, 3}}, [][]float64{{301, 308, 361}}},
 	} {
-		c, w := newCluster(t)
+		r := newRig(t)
 		for _, p := range test.points {
-			require.NoError(t, writeAll(t, w, Format{JSON: true}, request("service.name=api service.instance.id="+test.id, fmt.Sprintf(
+			require.NoError(t, writeAll(t, r.gateways[0], Format{JSON: true}, request("service.name=api service.instance.id="+test.id, fmt.Sprintf(
 				`{"metrics":[{"name":"m","sum":{"aggregationTemporality":2,"dataPoints":[{"startTimeUnixNano":"%.0f","timeUnixNano":"%.0f","asDouble":%g}]}}]}`,
 				p.start*1e9, p.at*1e9, p.value))))
 		}
-		require.Equal(t, test.want, slices.SortedFunc(maps.Values(stored(c, "m")), slices.Compare), name)
+		require.Equal(t, test.want, r.times(), name)
 	}
 }
 

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"io"
 	"sort"
-	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,12 +40,11 @@ func TestARequestThatFitsStillDoesWhenItIsSetApart(t *testing.T) {
 	const points, seriesOfEach = 300, 13
 	r := newRig(t)
 	r.gateways[0] = NewReceiver(r.cluster.Writer(t, route.Config{Memory: 1 << 20, Now: func() time.Time { return time.Unix(1e6, 0) }}))
-	r.oneGateway()
-	// The second library's name is in each of its series.
-	for i, scope := range []string{"a", strings.Repeat("b", 2<<10)} {
+	r.gateways[1] = r.gateways[0]
+	for i := range 2 {
 		var readings []reading
 		for pod := range points {
-			readings = append(readings, reading{with(fmt.Sprint("service.instance.id=", pod)), scope, "h", isHistogram, []float64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}, 1, float64(10 + i), 1})
+			readings = append(readings, reading{with(fmt.Sprint("service.name=", pod)), "", "h", isHistogram, []float64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}, float64(1 + i), 100, 1})
 		}
 		r.send(readings...)
 		require.Len(t, r.stored(), (i+1)*points*seriesOfEach)
@@ -53,19 +52,22 @@ func TestARequestThatFitsStillDoesWhenItIsSetApart(t *testing.T) {
 }
 
 func TestARequestThatFitsStillDoesWhenItEndsItsFormerSeries(t *testing.T) {
-	// write sends so many histograms, of resources that the upgrade renames if their attribute is an SDK's.
-	write := func(attribute string, n int) error {
+	// write sends n histograms to a gateway of some age. Only a young one asks for the ends of former series.
+	write := func(age time.Duration, n int) error {
 		readings, bounds := make([]reading, n), make([]float64, 100)
 		for i := range bounds {
 			bounds[i] = float64(i)
 		}
 		for i := range readings {
-			readings[i] = reading{with(fmt.Sprint(scraped, attribute, "=go pod=", i)), "", "h", isHistogram, bounds, 1, 5, 1}
+			readings[i] = reading{with(fmt.Sprint(received, "host.name=", i)), "lib", "h", isHistogram, bounds, 1, 1e6, 1}
 		}
-		w := NewReceiver(routetest.New(3).Writer(t, route.Config{Memory: 1 << 20, Now: func() time.Time { return time.Unix(10, 0) }}))
+		var now atomic.Int64
+		now.Store(1e6 - int64(age.Seconds()))
+		w := NewReceiver(routetest.New(3).Writer(t, route.Config{Memory: 1 << 20, Now: func() time.Time { return time.Unix(now.Load(), 0) }}))
+		now.Store(1e6)
 		return writeAll(t, w, Format{}, encode(t, readings...))
 	}
-	most := sort.Search(512, func(n int) bool { return write("telemetrx_sdk_language", n+1) != nil })
-	require.Equal(t, fault.KindLimit, fault.KindOf(write("telemetrx_sdk_language", most+1)))
-	require.NoError(t, write("telemetry_sdk_language", most))
+	most := sort.Search(512, func(n int) bool { return write(time.Hour, n+1) != nil })
+	require.Equal(t, fault.KindLimit, fault.KindOf(write(time.Hour, most+1)))
+	require.NoError(t, write(0, most))
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
-	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/store/storetest"
 )
 
@@ -43,10 +42,6 @@ func newWorld(seed uint64) *world {
 	if w.named {
 		resource.PutStr("service.instance.id", "i")
 		w.lines = 1
-		if w.IntN(2) == 0 {
-			resource.PutStr("telemetry.sdk.name", "go")
-			w.lines = 1 + w.IntN(2)
-		}
 	}
 	process := 0
 	for scope := range w.scopes {
@@ -77,7 +72,7 @@ func newWorld(seed uint64) *world {
 func (w *world) deliver(r *rig, readings, earlier []reading) {
 	queue := slices.Clone(readings)
 	reach := 2 + w.IntN(40)
-	if (w.kind == pmetric.MetricTypeGauge || w.named) && w.lines > 1 {
+	if w.kind == pmetric.MetricTypeGauge && w.lines > 1 {
 		reach = 3 // A shard keeps few of such starts until one repeats, and cannot place a point from before those.
 	}
 	if w.shuffled {
@@ -125,7 +120,7 @@ func (w *world) play(t *testing.T) *rig {
 	return r
 }
 
-// TestSendersKeepTheInvariants checks those of pair.Series.Claim, on real shards.
+// TestSendersKeepTheInvariants checks those of package store/writers, on real shards.
 func TestSendersKeepTheInvariants(t *testing.T) {
 	for seed := range uint64(*worlds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -137,29 +132,23 @@ func TestSendersKeepTheInvariants(t *testing.T) {
 				w.check(t, stored)
 				w.deliver(r, w.readings, nil)
 				require.Equal(t, stored, r.stored(), "sending again changes nothing")
+				require.Equal(t, len(r.times("otel_stream")) > 0, r.warns(anySeries))
 			})
 		})
 	}
 }
 
-func TestKnownARetryAmongTwinsIsSeldomStoredTwice(t *testing.T) {
+func TestARetryAmongTwinsIsStoredOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(3599)
 		w.repeatable = true
 		r := w.play(t)
-		var broken error
-		if stored := len(slices.Concat(r.times()...)); stored != len(w.readings) {
-			broken = fmt.Errorf("%d points made %d samples", len(w.readings), stored)
-		}
 		w.deliver(r, w.readings, nil)
-		if stored := len(slices.Concat(r.times()...)); stored != len(w.readings) {
-			broken = fmt.Errorf("%d points, sent again, made %d samples", len(w.readings), stored)
-		}
-		knownbug.Open(t, "otlp-retry-among-twins", broken)
+		require.Len(t, slices.Concat(r.times()...), len(w.readings))
 	})
 }
 
-var apartLabels = regexp.MustCompile(`otel_stream="\w+"`)
+var apartLabels = regexp.MustCompile(`otel_scope_name="\w+"(, otel_stream="[^"]+")?`)
 
 func (w *world) check(t *testing.T, stored map[string][]sample) {
 	sent, places, streams := map[sample]reading{}, map[sample][]string{}, map[string]bool{}

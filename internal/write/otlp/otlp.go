@@ -1,10 +1,11 @@
 // Package otlp decodes OTLP/HTTP metrics into a route.Request.
 //
-// Prometheus' own translator names the series, with Prometheus' default settings:
-// underscores and unit suffixes, job and instance from the resource, and the rest
-// of it in target_info. Delta temporality is rejected, as it is there. Unlike there,
-// streams that would become one series are kept apart (identity.go, stream.go), and no sample is
-// made up. What can be translated is stored, whatever else the request holds.
+// Prometheus' own translator names the series, as with its defaults and promote_scope_metadata: underscores and unit
+// suffixes, job and instance from the resource, the rest of the resource in target_info, and labels for the scope. A
+// point's labels are a function of the point, its scope (scope.go) and its resource (identity.go). The one exception is the
+// label that a shard gives one of two anonymous processes (package store/writers).
+//
+// Delta temporality is rejected. No sample is made up, and what can be translated is stored, whatever else the request holds.
 package otlp
 
 import (
@@ -22,6 +23,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/suspect"
 	"harborline.example/tidemark/internal/write/route"
 )
 
@@ -59,12 +61,15 @@ func (f Format) ContentType() string {
 
 // Receiver stores a gateway's OTLP requests.
 type Receiver struct {
-	writer  *route.Writer
-	targets *targets
+	writer   *route.Writer
+	suspects *Suspects
 }
 
 // NewReceiver returns a Receiver that writes through w.
-func NewReceiver(w *route.Writer) *Receiver { return &Receiver{w, newTargets()} }
+func NewReceiver(w *route.Writer) *Receiver { return &Receiver{w, newSuspects()} }
+
+// Suspects returns the senders that seem to be several.
+func (r *Receiver) Suspects() *Suspects { return r.suspects }
 
 // Write stores the request that src holds. Its errors are those of route, but
 // rejected data points are an error only if no other is stored.
@@ -79,9 +84,9 @@ func (r *Receiver) Write(ctx context.Context, f Format, src io.Reader) (Partial,
 		return Partial{}, err
 	}
 
-	app := &appender{writer: r.writer, req: req, hasher: r.writer.Hasher(), targets: r.targets, rejected: map[int]bool{}}
-	req.OnReject = app.reject
 	sent := export.Metrics().DataPointCount()
+	app := &appender{req: req, hasher: r.writer.Hasher(), points: make([]point, 0, sent), senders: map[suspect.Sender]int{}}
+	req.OnReject = app.reject
 	untranslated := translate(ctx, export.Metrics(), app)
 	if ctx.Err() != nil {
 		return Partial{}, fault.Refused("translating the request: %w", ctx.Err())
@@ -89,19 +94,21 @@ func (r *Receiver) Write(ctx context.Context, f Format, src io.Reader) (Partial,
 	if err := req.Resolve(app); err != nil {
 		return Partial{}, err
 	}
+	if err := app.endRenamed(); err != nil {
+		return Partial{}, err
+	}
+	r.suspects.presume(req, app.senders)
 	_, err = req.Commit()
 	if err != nil && fault.KindOf(err) != fault.KindInvalid {
 		return Partial{}, err
 	}
-	if err := req.CommitEnds(); err != nil {
-		return Partial{}, err
-	}
+	r.suspects.learn(req, app.senders)
 	if err = errors.Join(untranslated, err); err == nil {
 		return Partial{}, nil
 	}
-	skipped := max(0, sent-app.points)
+	skipped := max(0, sent-app.translated)
 	req.Untranslated(skipped)
-	p := Partial{Rejected: skipped + len(app.rejected), Why: fmt.Sprintf("%.2000s", err)}
+	p := Partial{Rejected: skipped + app.rejected, Why: fmt.Sprintf("%.2000s", err)}
 	if p.Rejected >= sent {
 		return Partial{}, fault.Invalid("%s", p.Why)
 	}
@@ -117,41 +124,25 @@ func translate(ctx context.Context, all pmetric.Metrics, app *appender) (first e
 		PromoteResourceAttributes:            translator.NewPromoteResourceAttributes(defaults),
 		LabelNameUnderscoreSanitization:      defaults.LabelNameUnderscoreSanitization,
 		LabelNamePreserveMultipleUnderscores: defaults.LabelNamePreserveMultipleUnderscores,
+		PromoteScopeMetadata:                 true,
 		// The translator would fill the time between a resource's points with target_info. The appender picks the times.
 		LookbackDelta: math.MaxInt64,
 	}
 	converter := translator.NewPrometheusConverter(app)
 	one := pmetric.NewMetrics()
 	current := one.ResourceMetrics().AppendEmpty()
-	convert := func(resource pmetric.ResourceMetrics, o *origin) error {
-		invalid := app.prepare(resource, o)
+	ctx, app.stop = context.WithCancel(ctx)
+	defer app.stop()
+	for _, resource := range all.ResourceMetrics().All() {
+		if ctx.Err() != nil {
+			break
+		}
+		invalid := app.prepare(resource)
 		resource.MoveTo(current)
 		_, err := converter.FromMetrics(ctx, one, settings)
 		app.endResource()
-		return cmp.Or(invalid, err)
+		first = cmp.Or(first, invalid, err)
 	}
-	marked := withMarkers(all)
-	app.points += dropOvertakenMarkers(all)
-	var ends []pmetric.ResourceMetrics
-	for _, resource := range all.ResourceMetrics().All() {
-		if ctx.Err() != nil || app.req.Full() {
-			break
-		}
-		app.current.former = formerNameOf(resource.Resource().Attributes())
-		o, former := app.targets.originOf(resource, marked)
-		if former != "" {
-			ends = append(ends, endOfReport(resource, former))
-		}
-		first = cmp.Or(first, convert(resource, o))
-	}
-	// What follows is not the sender's, and counts in no reply.
-	points := app.points
-	app.own = len(app.streams)
-	for _, end := range ends {
-		o, _ := app.targets.originOf(end, nil)
-		_ = convert(end, o) // The resource that it was copied from has had any error.
-	}
-	app.points = points
 	app.finish()
 	return first
 }

@@ -5,15 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/otlptranslator"
 	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
 	translator "github.com/prometheus/prometheus/storage/remote/otlptranslator/prometheusremotewrite"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
+	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/write/batch"
 	"harborline.example/tidemark/internal/write/route"
 )
 
@@ -21,31 +25,38 @@ import (
 // since several attributes may become one label.
 const maxAttributes = 2 * route.MaxLabels
 
-// prepare readies a resource for the translator. That would merge streams that differ, make up a time or a value for a
+// prepare readies a resource for the translator. That would overwrite some attributes, make up a time or a value for a
 // point that lacks one, and give up a metric at the first point that it cannot translate. So prepare removes whatever cannot
 // be stored, and describes the first of it.
-func (a *appender) prepare(resource pmetric.ResourceMetrics, o *origin) (invalid error) {
-	attributes := resource.Resource().Attributes()
+func (a *appender) prepare(from pmetric.ResourceMetrics) (invalid error) {
+	attributes := from.Resource().Attributes()
+	r := identify(attributes)
+	a.beginResource(r)
 	if err := checkAttributes(attributes); err != nil {
 		invalid = fmt.Errorf("a resource gets no target_info: %w", err)
-		keepOnlyService(attributes)
+		attributes.RemoveIf(func(name string, _ pcommon.Value) bool { return !namesService(name) })
 	}
-	for _, metrics := range resource.ScopeMetrics().All() {
-		o.stream.scope = takeScope(metrics.Scope())
-		within, kin := o.stream.scope.ids()
-		metrics.Metrics().RemoveIf(func(metric pmetric.Metric) bool {
-			err := checkMetric(metric)
-			unusable := err != nil
-			if !unusable {
-				o.stream.id, o.stream.kin = metricID(within, metric), metricID(kin, metric)
-				err = a.prepareMetric(metric, o)
-			}
-			if err != nil && invalid == nil {
-				invalid = err
-			}
-			return unusable
-		})
-	}
+	from.ScopeMetrics().RemoveIf(func(metrics pmetric.ScopeMetrics) bool {
+		s, err := describeScope(metrics, r)
+		if err != nil {
+			invalid = cmp.Or(invalid, err)
+			return true
+		}
+		invalid = cmp.Or(invalid, a.prepareScope(metrics, s))
+		return false
+	})
+	return invalid
+}
+
+func (a *appender) prepareScope(metrics pmetric.ScopeMetrics, s *scope) (invalid error) {
+	metrics.Metrics().RemoveIf(func(from pmetric.Metric) bool {
+		if err := checkMetric(from); err != nil {
+			invalid = cmp.Or(invalid, err)
+			return true
+		}
+		invalid = cmp.Or(invalid, a.prepareMetric(from, describeMetric(from, s)))
+		return false
+	})
 	return invalid
 }
 
@@ -69,31 +80,28 @@ func checkMetric(m pmetric.Metric) error {
 	return err
 }
 
-func (a *appender) prepareMetric(m pmetric.Metric, o *origin) (err error) {
-	o.own = ""
-	o.metric = m
-	switch m.Type() {
+func (a *appender) prepareMetric(from pmetric.Metric, m *metric) (err error) {
+	switch from.Type() {
 	case pmetric.MetricTypeGauge:
-		err = preparePoints(m.Gauge().DataPoints().RemoveIf, o, a)
+		err = preparePoints(from.Gauge().DataPoints().RemoveIf, m, a)
 	case pmetric.MetricTypeSum:
-		err = preparePoints(m.Sum().DataPoints().RemoveIf, o, a)
+		err = preparePoints(from.Sum().DataPoints().RemoveIf, m, a)
 	case pmetric.MetricTypeExponentialHistogram:
-		err = preparePoints(m.ExponentialHistogram().DataPoints().RemoveIf, o, a)
+		err = preparePoints(from.ExponentialHistogram().DataPoints().RemoveIf, m, a)
 	case pmetric.MetricTypeHistogram:
-		o.own = model.BucketLabel
-		err = preparePoints(m.Histogram().DataPoints().RemoveIf, o, a)
+		err = preparePoints(from.Histogram().DataPoints().RemoveIf, m, a)
 	case pmetric.MetricTypeSummary:
-		o.own = model.QuantileLabel
-		err = preparePoints(m.Summary().DataPoints().RemoveIf, o, a)
+		err = preparePoints(from.Summary().DataPoints().RemoveIf, m, a)
 	case pmetric.MetricTypeEmpty:
 	}
 	if err != nil {
-		return fmt.Errorf("a data point of metric %.200q %w", m.Name(), err)
+		return fmt.Errorf("a data point of metric %.200q %w", from.Name(), err)
 	}
 	return nil
 }
 
-type point interface {
+// dataPoint is what the points of every type of metric have.
+type dataPoint interface {
 	Timestamp() pcommon.Timestamp
 	StartTimestamp() pcommon.Timestamp
 	SetStartTimestamp(pcommon.Timestamp)
@@ -102,30 +110,78 @@ type point interface {
 }
 
 // preparePoints returns what was wrong with the first point that it removed.
-func preparePoints[P point](removeIf func(func(P) bool), o *origin, a *appender) (first error) {
-	removeIf(func(p P) bool {
-		s := o.stream
-		s.addAttributes(p.Attributes())
-		if err := checkPoint(p); err != nil {
-			first = cmp.Or(first, err)
-			return true
-		}
-		if with, ok := any(p).(interface{ Exemplars() pmetric.ExemplarSlice }); ok && with.Exemplars().Len() > 0 {
-			a.req.Exemplars(with.Exemplars().Len())
-			with.Exemplars().RemoveIf(func(pmetric.Exemplar) bool { return true })
-		}
-		s.several = o.own != ""
-		s.role, s.start = o.process.startOf(o.metric, p)
-		// The start time is all that the translator passes on from a point, in milliseconds. So it carries the point's number.
-		a.streams = append(a.streams, s)
-		p.SetStartTimestamp(pcommon.Timestamp(len(a.streams)) * pcommon.Timestamp(time.Millisecond))
-		o.distinguish(p.Attributes())
-		return false
+func preparePoints[P dataPoint](removeIf func(func(P) bool), m *metric, a *appender) (first error) {
+	removeIf(func(from P) bool {
+		err := a.preparePoint(from, m)
+		first = cmp.Or(first, err)
+		return err != nil
 	})
 	return first
 }
 
-func checkPoint(p point) error {
+func (a *appender) preparePoint(from dataPoint, m *metric) error {
+	p := point{metric: m, spelling: hashSpelling(from.Attributes())}
+	if err := checkPoint(from); err != nil {
+		return err
+	}
+	if with, ok := from.(interface{ Exemplars() pmetric.ExemplarSlice }); ok && with.Exemplars().Len() > 0 {
+		a.req.Exemplars(with.Exemplars().Len())
+		with.Exemplars().RemoveIf(func(pmetric.Exemplar) bool { return true })
+	}
+	if h, ok := from.(pmetric.ExponentialHistogramDataPoint); ok {
+		p.zeroThreshold = h.ZeroThreshold()
+	}
+	p.claim = m.claimOf(from, p.spelling)
+	m.noteStart(p.claim.Start)
+	m.protect(from.Attributes())
+	// The start time is all that the translator passes on from a point, in milliseconds. So it carries the point's number.
+	a.points = append(a.points, p)
+	from.SetStartTimestamp(pcommon.Timestamp(len(a.points)) * pcommon.Timestamp(time.Millisecond))
+	return nil
+}
+
+// protect renames each of a point's attributes that another label would overwrite.
+func (m *metric) protect(attributes pcommon.Map) {
+	var clashing []string
+	for name, value := range attributes.All() {
+		if m.wouldOverwrite(name, value) {
+			clashing = append(clashing, name)
+		}
+	}
+	for _, name := range clashing {
+		setAside(attributes, name)
+	}
+}
+
+func (m *metric) wouldOverwrite(name string, value pcommon.Value) bool {
+	switch {
+	case name == model.JobLabel:
+		return m.Job != "" && value.AsString() != m.Job
+	case name == model.InstanceLabel:
+		return m.Instance != "" && value.AsString() != m.Instance
+	case strings.HasPrefix(name, "otel"):
+		own := labels.Label{Name: labelName(name), Value: value.AsString()}
+		maySetApart := m.traits&batch.Anonymous != 0
+		return m.overwrites(own) || (maySetApart && own.Name == placement.ProcessLabel)
+	}
+	return name == model.MetricNameLabel || name == m.ownLabel
+}
+
+// setAside renames an attribute as Prometheus renames a scraped label that clashes with its target's: job becomes exported_job.
+func setAside(attributes pcommon.Map, name string) {
+	value := text(attributes, name)
+	if value == "" {
+		return
+	}
+	attributes.Remove(name)
+	name = model.ExportedLabelPrefix + name
+	for has(attributes, name) {
+		name = model.ExportedLabelPrefix + name
+	}
+	attributes.PutStr(name, value)
+}
+
+func checkPoint(p dataPoint) error {
 	if t := p.Timestamp(); t == 0 || t > math.MaxInt64 {
 		return errors.New("has no valid timestamp")
 	}
@@ -137,6 +193,9 @@ func checkPoint(p point) error {
 	case pmetric.ExponentialHistogramDataPoint:
 		if p.Scale() < histogram.ExponentialSchemaMin {
 			return fmt.Errorf("has a scale of %d, and the least is %d", p.Scale(), histogram.ExponentialSchemaMin)
+		}
+		if z := p.ZeroThreshold(); z < 0 || math.IsNaN(z) || math.IsInf(z, 0) {
+			return fmt.Errorf("has a zero threshold of %g", z)
 		}
 	}
 	if err := checkAttributes(p.Attributes()); err != nil {

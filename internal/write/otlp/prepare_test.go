@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/write/routetest"
 )
 
 func numbered(n int, format string) string {
@@ -29,6 +31,7 @@ func TestABadPointCostsNoOther(t *testing.T) {
 		"many attributes":       {"sum", at(1, numbered(maxAttributes+1, "a%d=v")), "257 are more than", 1},
 		"many empty attributes": {"sum", at(1, numbered(10*maxAttributes, "a%d=")), "", 2},
 		"a coarse scale":        {"exponentialHistogram", `{"scale":-5,` + when + `}`, "scale of -5", 1},
+		"a negative threshold":  {"exponentialHistogram", `{"zeroThreshold":-1,` + when + `}`, "zero threshold of -1", 1},
 		"an empty exemplar":     {"histogram", `{"exemplars":[{}],` + when + `}`, "", 4},
 	} {
 		c, w := newCluster(t)
@@ -61,7 +64,7 @@ func TestOnlyTheFirstUnusableMetricIsDescribed(t *testing.T) {
 }
 
 func TestAnAttributeNamesNoReplica(t *testing.T) {
-	for _, name := range []string{"prometheus_replica", "thanos_ruler_replica", "__replica__"} {
+	for _, name := range []string{"prometheus_replica", "thanos_ruler_replica", "__replica__", "__tidemark_replica__"} {
 		c, w := newCluster(t)
 		require.NoError(t, writeAll(t, w, Format{JSON: true}, request("", gauge("", at(1, name+"=a"), at(1, name+"=b")))))
 		require.Len(t, stored(c, "m"), 2, name)
@@ -77,5 +80,14 @@ func TestALoopbackIDNeedsNoPort(t *testing.T) {
 		got := slices.Sorted(maps.Keys(stored(c, "m")))
 		require.Len(t, got, 2, id)
 		require.Contains(t, got[1], `instance="b-`)
+	}
+}
+
+func TestAZeroThresholdIsKept(t *testing.T) {
+	for sent, want := range map[string]string{"0.125": "0.125", "0": "1e-128"} {
+		c, w := newCluster(t)
+		body := strings.Replace(export, `"scale"`, `"zeroThreshold":`+sent+`,"scale"`, 1)
+		require.NoError(t, writeAll(t, w, Format{JSON: true}, strings.NewReader(body)))
+		require.Contains(t, c.Samples()[routetest.Sample{Series: `{__name__="wait", instance="i", job="api"}`, T: 5000}], "ZeroThreshold:"+want)
 	}
 }

@@ -1,39 +1,31 @@
 package otlp
 
 import (
-	"net"
+	"time"
 
-	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/labels"
-	"go.opentelemetry.io/collector/pdata/pcommon"
+	"harborline.example/tidemark/internal/write/batch"
 )
 
-// Some resources had another instance in 0.2.0. Their points end those series, which queries would find for five more minutes.
+// lookback is for how long a query finds a series after its last sample.
+const lookback = 5 * time.Minute
 
-// formerName is the zero value for a resource that has kept its instance.
-type formerName struct {
-	instance string
-	inUse    bool // other resources still get that instance
+// mayBeUpgraded reports whether a query at t could still find what another version of the scope wrote before the start
+// of this process, in Unix nanoseconds. A collector ends the series of a target that it scrapes by itself.
+func (s *scope) mayBeUpgraded(start, t int64) bool {
+	isYoung := start != 0 && time.UnixMilli(t).Sub(time.Unix(0, start)) < lookback
+	return s.hasVersion && isYoung && s.Job != "" && s.traits&batch.Scraped == 0
 }
 
-// formerNameOf must come before identify.
-func formerNameOf(resource pcommon.Map) formerName {
-	id := text(resource, serviceInstance)
-	if !isLoopback(id) || placeOf(resource) == "" {
-		return formerName{}
+// endRenamed asks for stale markers in the series that the request's series take the place of.
+func (a *appender) endRenamed() error {
+	for token, isNew := range a.req.Resolved() {
+		it := &a.items[token]
+		if a.req.MayFollowRelease(it.t, isNew) {
+			a.endFormer(it)
+		}
+		if p := it.point; isNew && p != nil && p.mayBeUpgraded(p.start, it.t) {
+			a.req.EndOtherVersions(it.lset, p.start, it.t)
+		}
 	}
-	if host, _, err := net.SplitHostPort(id); err != nil || (host != "localhost" && net.ParseIP(host) == nil) { // 0.2.0 did not know it for a loopback address
-		return formerName{id, true}
-	}
-	if isScraped(resource) && hasSDKs(resource) {
-		return formerName{instance: placeOf(resource) + "-" + digest(resource)}
-	}
-	return formerName{}
-}
-
-// endFormer ends the series that a sample would have been in.
-func (a *appender) endFormer(name formerName, lset labels.Labels, t int64) {
-	if name.instance != "" && a.writer.FollowsRelease(t) {
-		a.req.End(labels.NewBuilder(lset).Set(model.InstanceLabel, name.instance).Labels(), t, name.inUse)
-	}
+	return a.req.ReserveEnds()
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
@@ -17,6 +18,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/suspect"
 	"harborline.example/tidemark/internal/write/batch"
 	"harborline.example/tidemark/internal/write/route"
 	"harborline.example/tidemark/internal/write/routetest"
@@ -83,6 +85,21 @@ func (r *rig) read(visit func(labels.Labels, *store.Samples)) {
 			visit(sh.Labels(series), &s)
 		}
 	})
+}
+
+const anySeries = `{__name__=~".+"}`
+
+// warns reports whether an answer that reads a selector, at any time, would have a warning.
+func (r *rig) warns(selector string) bool {
+	return r.warnsBetween(selector, math.MinInt64, math.MaxInt64)
+}
+
+func (r *rig) warnsBetween(selector string, mint, maxt int64) bool {
+	matchers, err := parser.NewParser(parser.Options{}).ParseMetricSelector(selector)
+	require.NoError(r.t, err)
+	var found []suspect.Finding
+	r.each(func(sh *storetest.Shard) { found = sh.Suspects(found, matchers, mint, maxt) })
+	return len(found) > 0
 }
 
 // ended stands for a stale marker among values.

@@ -49,7 +49,6 @@ func (r *rig) times(parts ...string) (all [][]float64) {
 func TestWhichProcessesShareASeries(t *testing.T) {
 	type point struct{ start, at, value float64 }
 	threeRuns := []point{{1, 10, 1}, {1, 20, 2}, {21, 30, 1}, {21, 40, 2}, {41, 50, 1}}
-	reset := []point{{1, 10, 8}, {1, 20, 9}, {29.999, 30, 1}, {29.999, 40, 2}} // as a collector reports one
 	var manyRuns []point
 	var manyTimes []float64
 	for i := range 40 {
@@ -57,77 +56,30 @@ func TestWhichProcessesShareASeries(t *testing.T) {
 		manyRuns, manyTimes = append(manyRuns, point{at - 5, at, 1}), append(manyTimes, at)
 	}
 	for name, test := range map[string]struct {
-		id     string
 		kind   pmetric.MetricType
 		points []point
 		want   [][]float64
 	}{
-		"sent again after two restarts":   {"", isSum, append(threeRuns, threeRuns[1]), [][]float64{{10, 20, 30, 40, 50}}},
-		"sent again after many":           {"", isSum, slices.Concat(manyRuns, manyRuns), [][]float64{manyTimes}},
-		"late by many restarts":           {"", isSum, slices.Concat(manyRuns[2:], manyRuns[:2]), [][]float64{manyTimes}},
-		"a whole run is late":             {"", isSum, []point{{1, 10, 5}, {41, 50, 5}, {21, 30, 5}, {21, 40, 5}}, [][]float64{{10, 30, 40, 50}}},
-		"a sliding start, out of order":   {"", isSum, []point{{16, 76, 2}, {1, 61, 1}, {31, 91, 3}}, [][]float64{{61, 76, 91}}},
-		"a marker with an old start":      {"", isSum, []point{{5, 10, 1}, {5, 20, 2}, {2, 30, ended}}, [][]float64{{10, 20, 30}}},
-		"begun before a marker":           {"", isSum, []point{{1, 10, 1}, {1, 20, 2}, {1, 30, ended}, {25, 40, 1}}, [][]float64{{10, 20, 30, 40}}},
-		"the marker of a second process":  {"", isSum, []point{{1, 110, 1}, {5, 115, 1}, {5, 125, ended}, {1, 130, 2}}, [][]float64{{110, 130}, {115, 125}}},
-		"gauges side by side":             {"", isGauge, []point{{1, 10, 1}, {2, 11, 1}, {1, 20, 1}, {2, 21, 1}}, [][]float64{{10, 11, 21}, {20}}},
-		"gauges at one instant":           {"", isGauge, []point{{1, 10, 1}, {2, 10, 2}, {1, 20, 1}, {2, 20, 2}}, [][]float64{{10, 20}, {10, 20}}},
-		"a gauge whose start moves":       {"", isGauge, []point{{1, 310, 9}, {1, 320, 8}, {2, 330, 7}, {40, 340, 6}, {50, 350, 5}}, [][]float64{{310, 320, 330, 340, 350}}},
-		"counts that share an id":         {"i", isSum, []point{{1, 10, 100}, {2, 11, 1}, {1, 20, 110}, {2, 21, 200}, {1, 30, 210}}, [][]float64{{10, 11, 21}, {20, 30}}},
-		"SDKs that share an id":           {"i telemetry.sdk.name=go", isGauge, []point{{1, 10, 1}, {2, 11, 1}, {1, 20, 1}, {2, 21, 1}}, [][]float64{{10, 11, 21}, {20}}},
-		"SDKs' counts that overlap":       {"i telemetry.sdk.name=go", isSum, []point{{1, 110, 1}, {2, 115, 1e6}}, [][]float64{{110}, {115}}},
-		"and whose first is late":         {"i telemetry.sdk.name=go", isSum, []point{{2, 115, 1e6}, {1, 110, 1}}, [][]float64{{110}, {115}}},
-		"an SDK's start that wobbles":     {"i telemetry.sdk.name=go", isSum, []point{{5, 110, 1}, {5.00002, 125, 2}, {4.7, 140, 1}, {9, 155, 4}, {5.1, 170, 5}}, [][]float64{{110, 125, 140, 155, 170}}},
-		"and that repeats":                {"i telemetry.sdk.name=go", isSum, []point{{5, 110, 1}, {5.001, 125, 2}, {5, 140, 3}, {5.001, 155, 3}, {5, 170, 5}}, [][]float64{{110, 125, 140, 155, 170}}},
-		"SDKs that start at one instant":  {"i telemetry.sdk.name=go", isSum, []point{{5, 110, 9}, {5.001, 115, 1}, {5, 170, 10}, {5.001, 175, 2}}, [][]float64{{110, 115, 175}, {170}}},
-		"SDKs that start together":        {"i telemetry.sdk.name=go", isSum, []point{{5, 110, 1}, {5.1, 115, 9}, {5, 170, 2}, {5.1, 175, 9}}, [][]float64{{110, 115, 175}, {170}}},
-		"an SDK's handover":               {"i telemetry.sdk.name=go", isSum, []point{{1, 110, 9}, {80, 140, 1}, {80, 200, 2}}, [][]float64{{110, 140, 200}}},
-		"a reset's true start comes late": {"", isSum, append(reset, point{25, 50, 3}, point{25, 60, 4}, reset[3]), [][]float64{{10, 20, 30, 40, 50, 60}}},
-		"but not with a lower count":      {"", isSum, append(reset, point{25, 50, 1}), [][]float64{{10, 20, 30, 40}, {50}}},
-		"nor from before the reset":       {"", isSum, append(reset, point{15, 50, 3}), [][]float64{{10, 20, 30, 40}, {50}}},
-		"nor if the other goes on":        {"", isSum, append(reset, point{25, 45, 3}, point{29.999, 50, 3}), [][]float64{{10, 20, 30, 40, 45}, {50}}},
-		"two observers of one count":      {"i", isSum, []point{{1, 10, 1}, {2, 11, 2}, {2, 21, 4}, {1, 20, 3}, {1, 30, 0}, {2, 31, 1}}, [][]float64{{10, 11, 20, 21, 30, 31}}},
-		"an id's restart that overlaps":   {"i", isSum, []point{{1, 10, 5}, {15, 30, 1}, {1, 20, 6}, {15, 40, 2}}, [][]float64{{10, 20, 30, 40}}},
+		"sent again after two restarts":  {isSum, append(threeRuns, threeRuns[1]), [][]float64{{10, 20, 30, 40, 50}}},
+		"sent again after many":          {isSum, slices.Concat(manyRuns, manyRuns), [][]float64{manyTimes}},
+		"late by many restarts":          {isSum, slices.Concat(manyRuns[2:], manyRuns[:2]), [][]float64{manyTimes}},
+		"a whole run is late":            {isSum, []point{{1, 10, 5}, {41, 50, 5}, {21, 30, 5}, {21, 40, 5}}, [][]float64{{10, 30, 40, 50}}},
+		"a sliding start, out of order":  {isSum, []point{{16, 76, 2}, {1, 61, 1}, {31, 91, 3}}, [][]float64{{61, 76, 91}}},
+		"a marker with an old start":     {isSum, []point{{5, 10, 1}, {5, 20, 2}, {2, 30, ended}}, [][]float64{{10, 20, 30}}},
+		"begun before a marker":          {isSum, []point{{1, 10, 1}, {1, 20, 2}, {1, 30, ended}, {25, 40, 1}}, [][]float64{{10, 20, 30, 40}}},
+		"the marker of a second process": {isSum, []point{{1, 110, 1}, {5, 115, 1}, {5, 125, ended}, {1, 130, 2}}, [][]float64{{110, 130}, {115, 125}}},
+		"gauges side by side":            {isGauge, []point{{1, 10, 1}, {2, 11, 1}, {1, 20, 1}, {2, 21, 1}}, [][]float64{{10, 11, 21}, {20}}},
+		"gauges at one instant":          {isGauge, []point{{1, 10, 1}, {2, 10, 2}, {1, 20, 1}, {2, 20, 2}}, [][]float64{{10, 20}, {10, 20}}},
+		"a gauge whose start moves":      {isGauge, []point{{1, 310, 9}, {1, 320, 8}, {2, 330, 7}, {40, 340, 6}, {50, 350, 5}}, [][]float64{{310, 320, 330, 340, 350}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := newRig(t)
 			for _, p := range test.points {
-				r.send(reading{with("service.name=api service.instance.id=" + test.id), "", "m", test.kind, nil, p.start, p.at, p.value})
+				r.send(reading{with("service.name=api"), "", "m", test.kind, nil, p.start, p.at, p.value})
 			}
 			require.Equal(t, test.want, r.times())
-		})
-	}
-}
-
-// The starts are those that a collector gives with the strategy start_time_metric. It learns the target's anew only when it starts itself.
-func TestACollectorsRestartKeepsATargetsCounts(t *testing.T) {
-	type point struct{ start, at, value float64 }
-	constant := []point{{1, 10, 7}, {1, 20, 7}, {1, 30, 7}}
-	blips := []point{{1, 10, 7}, {19.999, 20, ended}, {19.999, 30, 8}, {39.999, 40, ended}, {39.999, 50, 9}}
-	failed := []point{{1, 10, 9}, {19.999, 20, 1}, {29.999, 30, ended}, {29.999, 40, 2}}
-	for name, test := range map[string]struct {
-		resource string
-		points   []point
-		want     [][]float64
-	}{
-		"a reset, and a failed scrape": {received, append(failed, point{15, 50, 3}, point{15, 60, 4}), [][]float64{{10, 20, 30, 40, 50, 60}}},
-		"a restart while scrapes fail": {received, append(failed, point{35, 50, 3}), [][]float64{{10, 20, 30, 40, 50}}},
-		"failed scrapes alone":         {received, append(blips, point{1, 60, 9}, point{1, 70, 9}), [][]float64{{10, 20, 30, 40, 50, 60, 70}}},
-		"a twin behind a failure":      {received, append(blips, point{1, 60, 7}), [][]float64{{10, 20, 30, 40, 50}, {60}}},
-		"a twin with another count":    {received, append(constant, point{15, 40, 8}), [][]float64{{10, 20, 30}, {40}}},
-		"a twin with the same count":   {received, append(constant, point{15, 35, 7}, point{1, 40, 7}, point{15, 45, 7}), [][]float64{{10, 20, 30, 40}, {35, 45}}},
-		"a twin whose count draws up":  {received, append(constant, point{15, 35, 6}, point{15, 45, 7}), [][]float64{{10, 20, 30}, {35, 45}}},
-		"or overtakes after a reset":   {received, []point{{19.999, 20, 5}, {15, 25, 1}, {15, 35, 9}}, [][]float64{{20}, {25, 35}}},
-		"equal counts of no collector": {"service.name=app", append(constant, point{15, 40, 7}), [][]float64{{10, 20, 30}, {40}}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r := newRig(t)
-			for _, p := range test.points {
-				r.send(reading{with(test.resource), "", "m", isSum, nil, p.start, p.at, p.value})
-			}
-			require.Equal(t, test.want, r.times())
+			require.Equal(t, len(test.want) > 1, r.warns(anySeries))
 		})
 	}
 }
@@ -141,33 +93,6 @@ func TestManyGaugesOfEqualResourcesStayApart(t *testing.T) {
 		}
 	}
 	require.Len(t, r.times(), processes)
-}
-
-func TestAHistogramWithNewBoundsIsSetApartWhole(t *testing.T) {
-	for _, kind := range []pmetric.MetricType{isHistogram, pmetric.MetricTypeSummary} {
-		r := newRig(t)
-		r.send(reading{with("service.instance.id=i"), "old", "m", kind, []float64{0.1, 0.5}, 1, 10, 1})
-		before := len(r.times())
-		r.send(reading{with("service.instance.id=i"), "new", "m", kind, []float64{0.5, 0.9}, 11, 20, 1})
-		require.Equal(t, slices.Repeat([][]float64{{20}}, before), r.times("otel_stream"))
-		require.Len(t, r.times(), 2*before)
-	}
-}
-
-func TestAMetricNamedLikeAPartOfAHistogramSplitsNone(t *testing.T) {
-	for _, name := range []string{"m_sum", "m_count"} {
-		for first := range 2 {
-			r := newRig(t)
-			both := []reading{{with("service.name=api"), "", name, isGauge, nil, 0, 0, 1}, {with("service.name=api"), "", "m", isHistogram, nil, 1, 0, 1}}
-			for i := range 4 {
-				x := both[(first+i)%2]
-				x.at = float64(10 + i)
-				r.send(x)
-			}
-			require.Equal(t, slices.Repeat([][]float64{{11, 13}}, []int{3, 1}[first]), r.times("otel_stream"), name)
-			require.Len(t, r.times(), 4)
-		}
-	}
 }
 
 // Two processes' first exports cross: each shard but that of _count hears of the second one first.
@@ -212,47 +137,6 @@ func TestAStreamKeepsItsSeriesWhenTheShardsForget(t *testing.T) {
 	}
 }
 
-// A collector's receiver puts the labels of a target's target_info after its own attributes, and processors add theirs after those.
-const (
-	received = "service.name=app service.instance.id=127.0.0.1:80 url.scheme=http "
-	scraped  = received + "host.name=web1 "
-)
-
-// scrape sends what a collector does. If the target is down, the resource lacks the labels of its target_info.
-func (r *rig) scrape(collectors, targets string, at float64, up bool) {
-	if up {
-		resource := with(received + targets + " host.name=web1 " + collectors)
-		r.send(reading{resource, "", "up", isGauge, nil, 0, at, 1}, reading{resource, "", "m", isSum, nil, 0, at, at})
-	} else {
-		resource := with(scraped + collectors)
-		r.send(reading{resource, "", "up", isGauge, nil, 0, at, 0}, reading{resource, "", "m", isSum, nil, 0, at, ended})
-	}
-}
-
-func TestAScrapedTargetKeepsItsSeries(t *testing.T) {
-	const one, two = "service_version=1", "service_version=2 telemetry.sdk.name=go"
-	r := newRig(t)
-	var want []float64
-	for i, info := range []string{one, one, "", one, "", "", two, two, one, one} {
-		want = append(want, float64(10+i))
-		r.scrape("", info, want[i], info != "")
-	}
-	require.Equal(t, [][]float64{want, want}, r.times())
-}
-
-func TestScrapedTargetsThatDifferInAnyAttributeStayApart(t *testing.T) {
-	want := [][]float64{{10, 20, 30, 40}, {11, 21, 31, 41}}
-	for _, attribute := range []string{"k8s.cluster.name", "cluster"} {
-		r := newRig(t)
-		for at := 10.0; at <= 40; at += 10 {
-			r.scrape(attribute+"=a", "", at, at != 30)
-			r.scrape(attribute+"=b", "", at+1, at != 30)
-		}
-		require.Equal(t, want, r.times(`"up"`))
-		require.Equal(t, want, r.times(`"m_total"`))
-	}
-}
-
 // The store reads the samples around a late one, which is cheap only if the next is near.
 func TestShuffledPointsReachTheirShardInOrder(t *testing.T) {
 	r := newRig(t)
@@ -264,7 +148,9 @@ func TestShuffledPointsReachTheirShardInOrder(t *testing.T) {
 	apply, sorted := r.cluster.Apply, true
 	r.cluster.Apply = func(id cluster.ShardID, entry []byte) batch.Result {
 		var b batch.Batch
-		sorted = sorted && b.Decode(entry) == nil && slices.IsSortedFunc(b.Floats, func(x, y batch.Float) int { return int(x.T - y.T) })
+		sorted = sorted && b.Decode(entry) == nil
+		points := slices.DeleteFunc(b.Floats, func(f batch.Float) bool { return f.V != 1 }) // The others ask for stale markers.
+		sorted = sorted && slices.IsSortedFunc(points, func(x, y batch.Float) int { return int(x.T - y.T) })
 		return apply(id, entry)
 	}
 	r.send(readings...)
@@ -304,16 +190,6 @@ func TestOneProcessesGaugeKeepsItsSeriesWhateverItsAge(t *testing.T) {
 		r.send(reading{with("service.instance.id=127.0.0.1:80"), "", "m", isGauge, nil, p[0], p[1], 7})
 	}
 	require.Len(t, r.times(), 1)
-}
-
-func TestAScrapedTargetWithAnAttributeOfItsOwnKeepsItsSeries(t *testing.T) {
-	r := newRig(t)
-	var want []float64
-	for i, info := range []string{"version=1", "version=1", "", "version=1", "", "", "version=1", "version=1"} {
-		want = append(want, float64(10+i))
-		r.scrape("", info, want[i], info != "")
-	}
-	require.Equal(t, [][]float64{want, want}, r.times())
 }
 
 // A process's first request has a point from a forgotten time, which is set apart, and a later one, which is not.

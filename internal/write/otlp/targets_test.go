@@ -1,7 +1,6 @@
 package otlp
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -10,68 +9,29 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// oneGateway makes the rig send as a collector that keeps its connection does.
-func (r *rig) oneGateway() *rig {
-	r.gateways[1] = r.gateways[0]
-	return r
-}
+// A collector's receiver puts the labels of a target's target_info after its own attributes, and processors add theirs after those.
+const (
+	received = "service.name=app service.instance.id=127.0.0.1:80 url.scheme=http "
+	scraped  = received + "host.name=web1 "
+	receiver = "github.com/open-telemetry/opentelemetry-collector-contrib/receiver/prometheusreceiver"
+)
 
-func TestAFailedScrapeReachesItsTargetWhateverThatServes(t *testing.T) {
-	r := newRig(t).oneGateway()
-	for at := 10.0; at <= 40; at += 10 {
-		r.scrape("", "os.type=linux container.id=1", at, at != 30)
-	}
-	// Its next version has more attributes, and so other series.
-	for at := 50.0; at <= 70; at += 10 {
-		r.scrape("", "os.type=linux container.id=2 host.arch=arm64", at, at != 70)
-	}
-	want := [][]float64{{10, 20, 30, 40}, {50, 60, 70}}
-	require.Equal(t, want, r.times(`"up"`))
-	require.Equal(t, want, r.times(`"m_total"`))
-}
-
-func TestAFailedScrapeLeavesItsTargetsTwinAlone(t *testing.T) {
-	for _, twins := range [][2]string{{"cluster=a", "cluster=b"}, {"k8s.cluster.name=a", "k8s.cluster.name=b"}, {"", "k8s.cluster.name=b"}} {
-		for failing := range twins {
-			r := newRig(t).oneGateway()
-			for at := 10.0; at <= 40; at += 10 {
-				for i, twin := range twins {
-					r.scrape(twin, "version=1 os.type=linux", at+float64(i), at < 40 || i != failing)
-				}
-			}
-			require.Len(t, r.times(`"up"`), 2, twins)
-			for series, samples := range r.stored() {
-				last := samples[len(samples)-1]
-				require.Equal(t, samples[len(samples)-2].at+10, last.at, series)
-				require.Equal(t, last.at == 40+float64(failing), last.value <= 0, series)
-			}
-		}
+// scrape sends what a collector does. If the target is down, the resource lacks the labels of its target_info.
+func (r *rig) scrape(collectors, targets string, at float64, up bool) {
+	if up {
+		resource := with(received + targets + " " + collectors)
+		r.send(reading{resource, receiver, "up", isGauge, nil, 0, at, 1}, reading{resource, receiver, "m", isSum, nil, 0, at, at})
+	} else {
+		resource := with(received + collectors)
+		r.send(reading{resource, receiver, "up", isGauge, nil, 0, at, 0}, reading{resource, receiver, "m", isSum, nil, 0, at, ended})
 	}
 }
 
-func TestAFailedScrapeInPiecesReachesItsTarget(t *testing.T) {
-	r := newRig(t).oneGateway()
-	r.scrape("", "os.type=linux", 10, true)
-	r.send(reading{with(scraped), "", "m", isSum, nil, 0, 20, ended})
-	r.send(reading{with(scraped), "", "up", isGauge, nil, 0, 20, 0})
-	require.Equal(t, [][]float64{{10, 20}, {10, 20}}, r.times())
-}
-
-func TestTwinsThatAreScrapedInOneMillisecondStayApart(t *testing.T) {
-	r := newRig(t)
-	for at := 10.0; at <= 30; at += 10 {
-		for _, cluster := range []string{"cluster=a", "cluster=b"} {
-			r.scrape(cluster, "", at, true)
-			r.scrape(cluster+" host.name=", "", at, true)
-		}
-	}
-	require.Equal(t, slices.Repeat([][]float64{{10, 20, 30}}, 4), r.times(`"up"`))
-}
-
-// ups returns what an instant query of up finds after the last sample.
-func (r *rig) ups() (values []float64) {
+// latest returns what an instant query of a metric finds after the last sample.
+func (r *rig) latest(metric string) (values []float64) {
 	for series, samples := range r.stored() {
-		if last := samples[len(samples)-1]; strings.Contains(series, `"up"`) && last.value != ended {
+		last := samples[len(samples)-1]
+		if strings.Contains(series, `"`+metric+`"`) && last.value != ended {
 			values = append(values, last.value)
 		}
 	}
@@ -79,172 +39,80 @@ func (r *rig) ups() (values []float64) {
 	return values
 }
 
-func TestATargetThatComesBackAsAnotherIsNotDown(t *testing.T) {
-	r := newRig(t).oneGateway()
-	for i, info := range []string{"", "", "pid=1", "pid=1", "", "pid=2", "", "", "pid=3 os.type=linux", "", "pid=3 os.type=linux", "", "pid=2"} {
-		for range 2 {
-			r.scrape("", info, float64(10+i), info != "")
-			require.Equal(t, []float64{float64(min(1, len(info)))}, r.ups(), i)
-		}
+func TestATargetKeepsItsSeriesThroughDeploysAndFailuresInAnyOrder(t *testing.T) {
+	const down, one, two = "down", "build=1 process_pid=7", "build=2 os.type=linux"
+	infos := []string{"", one, one, down, one, two, one, one, down, down, two, two}
+	var want []float64
+	for i := range infos {
+		want = append(want, float64(10+10*i))
 	}
-}
-
-func TestATargetThatWasNeverUpLeavesItsTwinAlone(t *testing.T) {
-	for _, twins := range [][2]string{{"cluster=a", "cluster=b"}, {"cluster=a", ""}, {"service_tier=a", "service_tier=b"}} {
-		for _, info := range []string{"", "process_pid=1"} {
-			for _, offset := range []float64{-0.5, 0, 0.5, 5} {
-				r := newRig(t).oneGateway()
-				r.scrape(twins[0], info, 10, true)
-				r.scrape(twins[0], info, 20, true)
-				for at := 30.0; at <= 60; at += 10 {
-					r.send(reading{with(scraped + twins[1]), "", "up", isGauge, nil, 0, at + offset, 0})
-					require.Equal(t, []float64{0, 1}, r.ups())
-					r.scrape(twins[0], info, at, true)
-					require.Equal(t, []float64{0, 1}, r.ups())
-				}
-			}
-		}
-	}
-}
-
-func TestATargetKeepsItsSeriesThroughRestartsInAnyOrder(t *testing.T) {
-	const bare, down = "", "down"
-	infos := []string{bare, "process_pid=1", "process_pid=1", down, bare, "process_pid=2", "process_pid=3", "process_pid=3", down, down}
-	for seed := range uint64(50) {
+	for seed := range uint64(40) {
 		r := newRig(t)
-		for _, i := range rand.New(rand.NewPCG(seed, 1)).Perm(len(infos)) {
-			r.scrape("", infos[i], float64(10+i), infos[i] != down)
+		order := rand.New(rand.NewPCG(seed, 1)).Perm(len(infos))
+		if seed < 2 {
+			slices.Sort(order)
 		}
-		require.Len(t, r.times(), 2, seed)
+		collector := []string{"host.name=web1", ""}[seed%2]
+		for _, i := range order {
+			r.scrape(collector, infos[i], want[i], infos[i] != down)
+		}
+		require.Equal(t, [][]float64{want, want}, r.times(), seed)
+		if slices.IsSorted(order) {
+			require.False(t, r.warns(anySeries))
+		}
 	}
 }
 
-func TestATargetThatWasNeverUpLeavesAloneATwinThatIsJustAsNew(t *testing.T) {
-	r := newRig(t).oneGateway()
-	for at := 10.0; at <= 40; at += 10 {
-		r.scrape("cluster=a", "", at, true)
-		r.scrape("cluster=b", "", at+1, false)
-		require.Equal(t, []float64{0, 1}, r.ups())
-	}
-}
-
-func TestATargetThatWasNeverUpLeavesAloneATwinWhoseBeatItDriftsTo(t *testing.T) {
-	for _, dead := range []string{"cluster=b", ""} {
-		for _, info := range []string{"", "process_pid=1"} {
-			r := newRig(t).oneGateway()
-			r.scrape("cluster=a", info, 10, true)
-			for at := 20.0; at <= 60; at += 10 {
-				r.scrape("cluster=a", info, at, true)
-				r.scrape(dead, "", at+at/6.25, false) // It drifts up to the other's beat.
-				require.Equal(t, []float64{0, 1}, r.ups())
+func TestTargetsInDifferentPlacesKeepTheirFailuresApart(t *testing.T) {
+	for _, attribute := range locationAttributes {
+		for _, offset := range []float64{0, 1} {
+			r := newRig(t)
+			for at := 10.0; at <= 40; at += 10 {
+				r.scrape(attribute+"=a", "build=1", at, true)
+				r.scrape(attribute+"=b", "build=1", at+offset, at == 20)
 			}
+			require.Equal(t, []float64{0, 1}, r.latest("up"), attribute)
+			require.Equal(t, []float64{40}, r.latest("m_total"), attribute)
+			require.False(t, r.warns(anySeries))
 		}
 	}
 }
 
-// Only a target's first failure has stale markers, in one of its requests, and none has if its samples have their own times.
-func TestAFailedScrapeNeedsNoMarkersToReachItsTarget(t *testing.T) {
-	for _, info := range []string{"deployment_environment=prod telemetry_sdk_name=go", "build=1"} {
-		for name, r := range map[string]*rig{"round robin": newRig(t), "one gateway": newRig(t).oneGateway()} {
-			var want []float64
-			for at := 10.0; at <= 140; at += 10 {
-				want = append(want, at)
-				if at <= 40 || at > 100 {
-					r.scrape("cluster=a", info, at, true)
-				} else {
-					r.send(reading{with(scraped + "cluster=a"), "", "up", isGauge, nil, 0, at, 0})
+// The starts are those that a collector gives with the strategy start_time_metric. It learns the target's anew only when it starts itself.
+func TestACollectorsRestartKeepsATargetsCounts(t *testing.T) {
+	type point struct{ start, at, value float64 }
+	blips := []point{{1, 10, 7}, {19.999, 20, ended}, {19.999, 30, 8}, {39.999, 40, ended}, {39.999, 50, 9}}
+	failed := []point{{1, 10, 9}, {19.999, 20, 1}, {29.999, 30, ended}, {29.999, 40, 2}}
+	for name, points := range map[string][]point{
+		"a reset, and a failed scrape":    append(failed, point{15, 50, 3}, point{15, 60, 4}),
+		"a restart while scrapes fail":    append(failed, point{35, 50, 3}),
+		"failed scrapes alone":            append(blips, point{1, 60, 9}, point{1, 70, 9}),
+		"a reset's true start comes late": {{1, 10, 8}, {1, 20, 9}, {29.999, 30, 1}, {29.999, 40, 2}, {25, 50, 3}, {25, 60, 4}},
+		"a count that never fell":         {{1, 10, 0}, {1, 20, 1}, {1, 30, 2}, {15, 40, 3}},
+		"a constant":                      {{1, 10, 7}, {1, 20, 7}, {1, 30, 7}, {15, 40, 7}},
+		"a rollback":                      {{1, 10, 3}, {1, 20, 3}, {25, 30, 3}, {25, 40, 3}, {1, 50, 3}, {1, 60, 3}},
+	} {
+		for _, resource := range []string{scraped, received} {
+			t.Run(name, func(t *testing.T) {
+				r := newRig(t)
+				for _, p := range points {
+					r.send(reading{with(resource), receiver, "m", isSum, nil, p.start, p.at, p.value})
 				}
-			}
-			require.Equal(t, [][]float64{want}, r.times(`"up"`), name)
+				require.Len(t, r.times(), 1)
+				require.False(t, r.warns(anySeries))
+			})
 		}
 	}
 }
 
-// deadTwinInInfosPlace returns up at some time, for a healthy target whose collector's first attribute looks like its
-// target_info, and a dead one that lacks it. That begins at 30, on the same beat, and is heard first.
-func deadTwinInInfosPlace(t *testing.T, until float64) []float64 {
-	r := newRig(t).oneGateway()
-	for at := 10.0; at <= until; at += 10 {
-		if at >= 30 {
-			r.send(reading{with(scraped), "", "up", isGauge, nil, 0, at, 0})
+func TestScrapedTwinsWithTheirOwnStartsStayApart(t *testing.T) {
+	for _, second := range []float64{7, 9} {
+		r := newRig(t)
+		for at := 100.0; at <= 140; at += 10 {
+			r.send(reading{with(received), receiver, "m", isSum, nil, 1, at, 7})
+			r.send(reading{with(received), receiver, "m", isSum, nil, 2, at + 5, second})
 		}
-		r.scrape("", "cluster=a", at+0.001, true)
-	}
-	return r.ups()
-}
-
-func TestAGoodScrapeBesideAFailedOneShowsATwin(t *testing.T) {
-	for until := 40.0; until <= 70; until += 10 {
-		require.Equal(t, []float64{0, 1}, deadTwinInInfosPlace(t, until))
-	}
-}
-
-// deadTwinWithNoHostName returns up for a healthy target of cluster a, and a dead one with some attributes.
-func deadTwinWithNoHostName(t *testing.T, dead string) []float64 {
-	r := newRig(t).oneGateway()
-	for at := 10.0; at <= 30; at += 10 {
-		r.send(reading{with(received + "cluster=a"), "", "up", isGauge, nil, 0, at, 1})
-		r.send(reading{with(received + dead), "", "up", isGauge, nil, 0, at + 1, 0})
-	}
-	return r.ups()
-}
-
-// A gateway may have forgotten the target that fails, or never have heard of it.
-func TestAFailureThatNoKnownTargetHasMovesNoSeries(t *testing.T) {
-	for hosts, r := range map[int]*rig{targetsAtAnAddress + 1: newRig(t).oneGateway(), 2 * targetsAtAnAddress: newRig(t).oneGateway()} {
-		for round := range 8 {
-			for host := range hosts {
-				attributes, up := fmt.Sprint("telemetry_sdk_language=go node=", host), 1.0
-				if round == 4 && host == 0 {
-					attributes, up = "node=0", 0
-				}
-				r.send(reading{with(received + attributes), "", "up", isGauge, nil, 0, float64(100*(round+1) + host), up})
-			}
-		}
-		require.Equal(t, slices.Repeat([]float64{1}, hosts), r.ups())
-	}
-}
-
-func TestATargetWhoseCollectorIsChangedWhileItIsDownKeepsItsSeries(t *testing.T) {
-	r := newRig(t).oneGateway()
-	for i, attributes := range []string{"process_pid=1 cluster=a", "cluster=a", "cluster=b", "cluster=b", "process_pid=2 cluster=b", "cluster=b", "process_pid=3 cluster=b"} {
-		r.send(reading{with(received + attributes), "", "up", isGauge, nil, 0, float64(10 + i), float64(strings.Count(attributes, "pid"))})
-	}
-	require.Len(t, r.times(), 1)
-}
-
-func TestAFailureWithNoMarkersIsNotTakenForATargetWhoseBeatIsUnknown(t *testing.T) {
-	r := newRig(t).oneGateway()
-	for at := 10.0; at <= 40; at += 10 {
-		r.scrape("", "cluster=a", at, true)
-		r.send(reading{with(scraped), "", "up", isGauge, nil, 0, at + 1, 0})
-		require.Equal(t, []float64{0, 1}, r.ups())
-	}
-}
-
-// Both have gaps, after which the healthy one is the nearer to being due.
-func TestADeadTwinKeepsItsFailuresWhileTheOtherIsNotHeard(t *testing.T) {
-	r := newRig(t).oneGateway()
-	for _, at := range [][2]float64{{10, 11}, {20, 21}, {30, 31}, {40, 60}} {
-		r.scrape("cluster=a", "", at[0], true)
-		r.send(reading{with(scraped), "", "up", isGauge, nil, 0, at[1], 0})
-		require.Equal(t, []float64{0, 1}, r.ups())
-	}
-}
-
-func TestTwinsThatDifferOnlyInWhatSDKsSupplyKeepTheirFailuresApart(t *testing.T) {
-	for failing := range 2 {
-		r := newRig(t).oneGateway()
-		for at := 10.0; at <= 40; at += 10 {
-			for i, info := range []string{"process_pid=1", "process_pid=2"} {
-				r.scrape("", info, at+float64(i), at < 40 || i != failing)
-			}
-		}
-		require.Equal(t, []float64{0, 1}, r.ups())
-		for series, samples := range r.stored() {
-			last := samples[len(samples)-1]
-			require.Equal(t, samples[len(samples)-2].at+10, last.at, series)
-			require.Equal(t, last.at == 40+float64(failing), last.value <= 0, series)
-		}
+		require.Equal(t, []float64{7, second}, r.latest("m_total"))
+		require.True(t, r.warns("m_total"))
 	}
 }

@@ -38,14 +38,12 @@ func (r *Request) Commit() (Written, error) {
 		if time.Now().After(r.deadline) {
 			return Written{}, errTooLate
 		}
-		if len(r.streams.unsure) > 0 {
-			if err := r.seekPasts(); err != nil {
-				return Written{}, err
-			}
-		}
 		if err := r.defineAgain(); err != nil {
 			return Written{}, fault.Refused("could not send series again with their labels: %v", err)
 		}
+	}
+	if err := r.reportSuspects(); err != nil {
+		return Written{}, err
 	}
 	r.w.witness.keep()
 	r.w.metrics.floats.Add(float64(written.Floats))
@@ -77,7 +75,6 @@ func (r *Request) locate() {
 		s := &r.series[f.series]
 		f.shard = s.shard
 		f.ref = s.ref
-		r.labelled = r.labelled || s.replica != 0
 	}
 }
 
@@ -116,7 +113,7 @@ func (r *Request) remember() {
 // settle counts the samples that were stored or rejected, and leaves in the
 // request only those that must be sent again.
 func (r *Request) settle(written *Written) {
-	written.Floats += len(r.floats)
+	written.Floats += len(r.floats) - r.settleClaims()
 	written.Histograms += len(r.histograms)
 	var (
 		floats     []floatSample
@@ -155,14 +152,8 @@ func (r *Request) again(series uint32, t int64, cause batch.Cause) bool {
 		r.reject(int(series), t, cause.String(), ErrSeriesLimit)
 	case batch.Crowded:
 		r.reject(int(series), t, cause.String(), errCrowded)
-	case batch.Taken:
-		r.setApart(&r.series[series], OfStream)
-		return true
 	case batch.Beside:
-		r.setApart(&r.series[series], OfProcess)
-		return true
-	case batch.Unsure:
-		r.streams.unsure = append(r.streams.unsure, question{series, t})
+		r.setApart(&r.series[series])
 		return true
 	default:
 		if s := &r.series[series]; s.ref != noRef {

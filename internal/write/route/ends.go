@@ -1,58 +1,70 @@
 package route
 
 import (
+	"iter"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/batch"
 )
+
+// When an OTLP series is renamed, a query would find it under both names for five minutes. So between Resolve and Commit
+// a ClaimingBody may ask for stale markers in the old series. A shard adds one only to a series that exists.
 
 // lookback is for how long a query finds a series after its last sample.
 const lookback = 5 * time.Minute
 
-// end is a stale marker for a series that may exist.
-type end struct {
-	from  batch.Sender
-	shard cluster.ShardID
-	t     int64
-	v     float64
+// Resolved visits the token of each valid series, and whether the series is new to this gateway.
+func (r *Request) Resolved() iter.Seq2[uint32, bool] {
+	return func(yield func(uint32, bool) bool) {
+		for _, s := range r.series {
+			if !s.bad && !yield(s.token, s.ref == noRef) {
+				return
+			}
+		}
+	}
 }
 
-// FollowsRelease reports whether a query at some time could find a sample that an earlier release stored. None of those
-// runs beside this gateway.
-func (w *Writer) FollowsRelease(t int64) bool {
-	return t <= w.started.Add(MaxAhead+lookback).UnixMilli()
+// MayFollowRelease reports whether a query at t could find a sample that an earlier release stored in a series' place.
+// No such release runs beside this gateway, so that ends soon after its start. Only new series need to ask, until one
+// has shown that the start was an upgrade.
+func (r *Request) MayFollowRelease(t int64, isNew bool) bool {
+	return t <= r.w.started.Add(MaxAhead+lookback).UnixMilli() && (isNew || r.w.foundFormer.Load())
 }
 
-// End says that a sample of an ExclusiveBody had other labels in an earlier release. inUse is as for batch.End.
-func (r *Request) End(former labels.Labels, t int64, inUse bool) {
-	if t < r.oldest || t > r.newest {
+// EndFormer ends, at t, the series that an earlier release gave some labels. traits is batch.NameInUse or 0.
+func (r *Request) EndFormer(former labels.Labels, traits batch.Traits, t int64) {
+	claim, v := batch.EndOfFormer(former, traits)
+	r.addEnd(claim, r.layout.ShardOf(former), t, v)
+}
+
+// EndOtherVersions ends, at t, the series that other versions of lset's scope wrote before a process began. start is in
+// Unix nanoseconds.
+func (r *Request) EndOtherVersions(lset labels.Labels, start, t int64) {
+	claim := &batch.Claim{Act: batch.EndOtherVersions, Start: start, Labels: lset}
+	var selector []*labels.Matcher
+	for _, name := range [...]string{model.MetricNameLabel, model.JobLabel, model.InstanceLabel} {
+		selector = append(selector, &labels.Matcher{Name: name, Value: lset.Get(name)})
+	}
+	for _, shard := range r.layout.ShardsFor(selector) {
+		r.addEnd(claim, shard, t, 0)
+	}
+}
+
+// addEnd leaves out the ends that would take the request past its limit, since the sender cannot know of them.
+func (r *Request) addEnd(claim *batch.Claim, shard cluster.ShardID, t int64, v float64) {
+	bytes := seriesBytes + 2*floatBytes + int64(claim.Labels.ByteSize())
+	if r.size+r.held+bytes > r.w.MaxRequest() {
 		return
 	}
-	hi, lo := wire.SeriesKey(former)
-	from, v := batch.End(hi, lo, inUse)
-	r.streams.ends = append(r.streams.ends, end{from, r.layout.ShardOf(former), t, v})
+	r.size += bytes
+	r.floats = append(r.floats, floatSample{series: uint32(len(r.series)), t: t, v: v})
+	r.series = append(r.series, series{place: place{shard: shard}, token: uint32(len(r.claims.ends)), isEnd: true})
+	r.claims.ends = append(r.claims.ends, claim)
 }
 
-// CommitEnds follows a Commit that has stored the valid samples. It ends their former series, so that a query does not find both.
-func (r *Request) CommitEnds() error {
-	if len(r.streams.ends) == 0 {
-		return nil
-	}
-	// The limit is for what the sender can know of, so these only wait for their memory.
-	if err := r.Reserve(min(r.size+r.held+int64(len(r.streams.ends))*(seriesBytes+2*floatBytes), r.w.MaxRequest())); err != nil {
-		return err
-	}
-	r.streams.seeks = nil
-	for _, e := range r.streams.ends {
-		r.addSeek(seek{from: e.from}, e.shard, e.t, e.v)
-	}
-	if err := r.exchange(); err != nil {
-		return err
-	}
-	r.w.witness.keep()
-	return nil
-}
+// ReserveEnds waits for the memory of the ends that have been added.
+func (r *Request) ReserveEnds() error { return r.Reserve(r.size + r.held) }

@@ -32,8 +32,8 @@ func (r *Request) sender(s *series) batch.Sender {
 	if r.history {
 		return batch.Sender{Replica: batch.History}
 	}
-	if s.replica != 0 {
-		return r.exclusiveSender(s)
+	if r.claims.body != nil {
+		return batch.Sender{Claim: r.claims.of(s)}
 	}
 	return batch.Sender{}
 }

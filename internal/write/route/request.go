@@ -84,9 +84,8 @@ type Request struct {
 	replicaName string // from the URL
 	keepLabel   bool
 	history     bool
-	labelled    bool // some series has an exclusive sender
 
-	streams   streams
+	claims    claims
 	postponed postponed
 
 	series       []series
@@ -123,7 +122,8 @@ type series struct {
 	bad      bool // its labels are invalid
 	unlisted bool // its shard needs no news of it
 	unsent   bool // its one sample waits for its lead, or has been rejected
-	sought   bool // it is no series of the body, but stands for a seek
+	apart    bool // it has the label of its process
+	isEnd    bool // it is no series of the body, and its token indexes claims.ends
 }
 
 // floatSample has a copy of its series' place from Request.locate on, so that a round need not visit the series.
@@ -300,11 +300,7 @@ func (r *Request) reject(series int, t int64, reason string, why error) {
 		r.first = rejection{token, t, why}
 	}
 	r.rejected++
-	s := &r.series[series]
-	if r.streams.body != nil {
-		s.unsent = true
-		r.update(s.token, func(st *standing) { st.reason, st.why = reason, why })
-	}
+	r.claims.noteRejection(&r.series[series], reason, why)
 	if r.OnReject != nil {
 		r.OnReject(r.series[series].token)
 	}

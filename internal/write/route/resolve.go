@@ -18,7 +18,7 @@ func (r *Request) Resolve(body Body) error {
 	r.dropUnused()
 	r.body = body
 	r.decoded = len(r.floats)
-	r.streams.body, _ = body.(ExclusiveBody)
+	r.claims.body, _ = body.(ClaimingBody)
 	r.rejectOvertaking()
 	r.keyByOrigin()
 	r.w.series.lookUp(r.series)

@@ -139,7 +139,7 @@ func (r *writeBatch) merge(n uint32, part *part, touched shardSet) {
 	for i := part.floats.from; i < part.floats.to; i++ {
 		f := &req.floats[i]
 		p, ref := r.parcel(f.shard), f.ref
-		if ref == noRef || req.labelled {
+		if ref == noRef || req.claims.body != nil {
 			s := &req.series[f.series]
 			ref, from = s.ref, req.sender(s)
 		}

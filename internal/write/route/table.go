@@ -50,17 +50,15 @@ type page [pageLen]entry
 
 // entry is half a cache line.
 type entry struct {
-	key     Key // with the low bit of a set, or zero if the entry is unused
-	ref     batch.Ref
-	replica uint32
-	use     atomic.Uint32 // the shard, and in the low 16 bits the period of the last use
+	key Key // with the low bit of a set, or zero if the entry is unused
+	ref batch.Ref
+	use atomic.Uint32 // the shard, and in the low 16 bits the period of the last use
 }
 
 // place is where a series is stored.
 type place struct {
-	ref     batch.Ref
-	shard   cluster.ShardID
-	replica uint32 // that the series' ReplicaLabel names, or 0
+	ref   batch.Ref
+	shard cluster.ShardID
 }
 
 func (k Key) stored() Key { return Key{k.a | 1, k.b} }
@@ -84,7 +82,7 @@ func (t *table) use(e *entry) place {
 		}
 		e.use.Store(use&^0xffff | uint32(t.period))
 	}
-	return place{e.ref, cluster.ShardID(use >> 16), e.replica}
+	return place{e.ref, cluster.ShardID(use >> 16)}
 }
 
 // get returns noRef for an unknown key.
@@ -167,7 +165,7 @@ func (t *table) put(list ...series) {
 			t.keys++
 		}
 		e := t.at(pos)
-		e.key, e.ref, e.replica = k, p.ref, p.replica
+		e.key, e.ref = k, p.ref
 		e.use.Store(uint32(p.shard)<<16 | uint32(t.period))
 	}
 }
@@ -191,7 +189,7 @@ func (t *table) move(pos uint32) {
 	next := t.take()
 	from := t.at(pos)
 	to := t.at(next)
-	to.key, to.ref, to.replica = from.key, from.ref, from.replica
+	to.key, to.ref = from.key, from.ref
 	to.use.Store(from.use.Load())
 	t.index.move(from.key, pos, next)
 	from.key = Key{}

@@ -22,7 +22,7 @@ import (
 func numbered(n int) []series {
 	h, list := newHasher(), make([]series, n)
 	for i := range list {
-		list[i] = series{key: h.Sum(binary.AppendUvarint(nil, uint64(i))), place: place{batch.Ref(i), cluster.ShardID(i % 1024), uint32(i % 3)}}
+		list[i] = series{key: h.Sum(binary.AppendUvarint(nil, uint64(i))), place: place{batch.Ref(i), cluster.ShardID(i % 1024)}}
 	}
 	return list
 }

@@ -75,6 +75,7 @@ type Config struct {
 type Writer struct {
 	cfg         Config
 	started     time.Time
+	foundFormer atomic.Bool // a shard has had an OTLP series under the name that an earlier release gave it
 	metrics     metrics
 	hasher      Hasher
 	memory      *semaphore.Weighted

@@ -17,7 +17,6 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/rpc"
-	"harborline.example/tidemark/internal/store/pair"
 	"harborline.example/tidemark/internal/write/batch"
 	"harborline.example/tidemark/internal/write/route"
 )
@@ -43,7 +42,6 @@ type Cluster struct {
 	changed  chan struct{}
 	refs     map[string]batch.Ref
 	series   map[batch.Ref]string
-	owners   map[string]*pair.Series
 	samples  map[Sample]string
 	metadata []batch.Metadata
 	counts   Counts
@@ -61,7 +59,6 @@ type Counts struct{ Frames, Bytes, Defines int }
 // New returns a cluster whose shards are dealt out to the given number of nodes.
 func New(nodes int) *Cluster {
 	c := &Cluster{changed: make(chan struct{}), refs: map[string]batch.Ref{}, series: map[batch.Ref]string{}, samples: map[Sample]string{}}
-	c.owners = map[string]*pair.Series{}
 	c.m = &cluster.Map{Layout: placement.Default(), Members: map[cluster.ID]cluster.Member{}}
 	for i := range c.m.Layout.Shards {
 		id := cluster.ID(fmt.Sprint("n", i%nodes))
@@ -208,12 +205,6 @@ func (c *Cluster) call(ctx context.Context, node string, m rpc.Method, req []byt
 	return reply.Append(nil), nil
 }
 
-// stream lets a pair.Series decide, and stores nothing.
-type stream struct{ has bool }
-
-func (stream) Put(pair.Sample) batch.Cause { return 0 }
-func (s stream) Has(pair.Sample) bool      { return s.has }
-
 // applyLocked panics if the gateway sent anything to the wrong shard.
 func (c *Cluster) applyLocked(shard cluster.ShardID, b *batch.Batch) (res batch.Result) {
 	belongs := func(id cluster.ShardID) {
@@ -245,17 +236,12 @@ func (c *Cluster) applyLocked(shard cluster.ShardID, b *batch.Batch) (res batch.
 		}); i >= 0 {
 			from = b.Runs[i].Sender
 		}
-		if from.Role == batch.Seeks || from.Role == batch.Ends { // It finds nothing. A test in which a stream's past matters needs Apply.
+		if from.Claim != nil && from.Claim.Act != batch.Offer { // A test in which claims matter needs Apply.
 			return
 		}
 		belongs(cluster.ShardID(ref.Gen()))
 		s := Sample{c.series[ref], t}
 		old := c.samples[s]
-		if from.Exclusive() && s.Series != "" {
-			level, _ := v.(float64)
-			c.owners[s.Series] = cmp.Or(c.owners[s.Series], pair.New("", nil))
-			x.Cause = c.owners[s.Series].Claim(from, pair.Sample{T: t, V: level}, stream{old == Value(v)})
-		}
 		switch {
 		case s.Series == "":
 			x.Cause = batch.UnknownRef

@@ -1,0 +1,358 @@
+package store
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+
+	"harborline.example/tidemark/internal/native"
+	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/writers"
+	"harborline.example/tidemark/internal/suspect"
+	"harborline.example/tidemark/internal/wire"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// Suspects appends what a selector may match, between two times, of the series that seemed to have a second writer.
+func (sh *Shard) Suspects(dst []suspect.Finding, selector []*labels.Matcher, mint, maxt int64) []suspect.Finding {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	return sh.suspects.Find(dst, selector, max(mint, sh.floor), maxt)
+}
+
+// writeClaims stores the samples of an entry in which some have a claim.
+func (sh *Shard) writeClaims(b *batch.Batch, stored *windows, res *batch.Result) {
+	c := &claimant{sh: sh, stored: stored}
+	var done batch.Run
+	for _, run := range b.Runs {
+		for i := done.Floats; i < run.Floats; i++ {
+			f := b.Floats[i]
+			if cause := c.apply(run.Claim, resolve(f.Ref, res), f.T, f.V, nil); cause != 0 {
+				res.Rejects = append(res.Rejects, batch.Reject{Index: i, Cause: cause})
+			}
+		}
+		for i := done.Histograms; i < run.Histograms; i++ {
+			h := b.Histograms[i]
+			v, fh := floatOrHistogram(h)
+			if cause := c.apply(run.Claim, resolve(h.Ref, res), h.T, v, fh); cause != 0 {
+				res.Rejects = append(res.Rejects, batch.Reject{Index: i, Histogram: true, Cause: cause})
+			}
+		}
+		done = run
+	}
+}
+
+// claimant applies the samples of one entry that have a batch.Claim. It is the writers.Store of the current sample.
+type claimant struct {
+	sh       *Shard
+	stored   *windows
+	apart    map[segment.Key]*apartSeries
+	versions map[metricOfInstance][]scopeVersion
+
+	claim *batch.Claim
+	ref   batch.Ref
+	t     int64
+	v     float64
+	h     *histogram.FloatHistogram // nil for a float
+}
+
+// apply carries out a claim for one sample. claim may be nil, and ref is not provisional.
+func (c *claimant) apply(claim *batch.Claim, ref batch.Ref, t int64, v float64, h *histogram.FloatHistogram) batch.Cause {
+	sh := c.sh
+	if claim == nil {
+		return sh.put(ref, t, v, h, c.stored)
+	}
+	if t < max(sh.floor, writers.None/2) || t > -writers.None/2 {
+		return batch.TooOld
+	}
+	c.claim, c.ref, c.t, c.v, c.h = claim, ref, t, v, h
+	switch claim.Act {
+	case batch.Offer:
+		return c.offer()
+	case batch.Doubt:
+		if sh.live.byRef(ref) != nil {
+			sh.suspects.Add(sh.live.labels(ref.Slot()), t)
+		}
+	case batch.EndFormer:
+		return c.endFormer()
+	case batch.EndOtherVersions:
+		c.endOtherVersions()
+	}
+	return 0
+}
+
+func (c *claimant) offer() batch.Cause {
+	s := c.sh.live.byRef(c.ref)
+	if s == nil {
+		return c.Put() // which says why
+	}
+	slot := c.ref.Slot()
+	defer c.sh.dropFormerOwner(slot)
+	if c.claim.IsBare() && !c.claim.Has(batch.Report) {
+		return c.Put()
+	}
+	s.idle = 0 // The series decides for those that are set apart from it, so it stays live for them.
+	p := writers.Point{T: c.t, Level: c.v}
+	if c.h != nil {
+		p.Level = c.h.Count
+	}
+	return c.sh.writersOf(slot).Offer(c.claim, p, c)
+}
+
+// writersOf returns the state of a live series, and begins it if there is none.
+func (sh *Shard) writersOf(slot uint32) *writers.Series {
+	if missing := int(slot) + 1 - len(sh.writers); missing > 0 {
+		sh.writers = append(sh.writers, make(writerStates, missing)...)
+	}
+	if sh.writers[slot] != nil {
+		return sh.writers[slot]
+	}
+	newest := sh.live.at(slot).newest
+	if newest < max(sh.floor, writers.None/2) { // Below the floor, copies differ in what they still have.
+		newest = writers.None
+	}
+	state := writers.New(newest)
+	if sh.hasFormerOwner(slot) {
+		if start, hasRivals := sh.pairs[slot].Process(); start > 0 && newest != writers.None {
+			state = writers.Inherited(newest, start, hasRivals)
+		}
+	}
+	sh.writers[slot] = state
+	return state
+}
+
+// hasFormerOwner reports whether a series' last OTLP sample came through a release up to 0.3.0.
+func (sh *Shard) hasFormerOwner(slot uint32) bool {
+	p := sh.pairs.of(slot)
+	return p != nil && p.Owned()
+}
+
+func (sh *Shard) dropFormerOwner(slot uint32) {
+	if sh.hasFormerOwner(slot) {
+		sh.pairs[slot] = nil
+	}
+}
+
+func (c *claimant) Put() batch.Cause { return c.sh.put(c.ref, c.t, c.v, c.h, c.stored) }
+
+// Has stops the shard if it fails, as do the other methods that read.
+func (c *claimant) Has() bool {
+	sh, slot := c.sh, c.ref.Slot()
+	if sh.err != nil || c.t > sh.live.at(slot).newest {
+		return false
+	}
+	w, err := sh.around(c.stored, slot, c.t)
+	if err != nil {
+		sh.err = err
+		return false
+	}
+	i, found := slices.BinarySearch(w.T, c.t)
+	h := c.h
+	if found && h != nil {
+		h, err = native.Normal(h)
+	}
+	return found && err == nil && compare(w.V[i], w.Histogram(i) != nil, c.v, h) == 0
+}
+
+// apartSeries is what has been read of the series of a process that may have been set apart.
+type apartSeries struct {
+	inMemory *series // nil if only files know it
+	span     segment.Range
+	read     segment.Range
+	times    []int64 // all that it has within read
+}
+
+func (c *claimant) Apart() (exists, hasTime bool) {
+	sh := c.sh
+	process := batch.ProcessLabel(c.claim.Start)
+	key := segment.KeyOf(labels.NewBuilder(sh.live.labels(c.ref.Slot())).Set(process.Name, process.Value).Labels())
+	a := c.apart[key]
+	if a == nil {
+		a = sh.findApart(key)
+	}
+	if a.span.MaxT == noSamples || a.span.MaxT < sh.floor {
+		return false, false
+	}
+	if c.t < a.span.MinT || c.t > a.span.MaxT {
+		return true, false
+	}
+	if c.t < a.read.MinT || c.t > a.read.MaxT { // A gateway sends each series in order of time.
+		a.read = segment.Range{MinT: c.t, MaxT: min(c.t+minReach, a.span.MaxT)}
+		a.times = sh.readUnderLock(a.inMemory, key, a.read.MinT, a.read.MaxT).T
+		if c.apart == nil {
+			c.apart = map[segment.Key]*apartSeries{}
+		}
+		c.apart[key] = a
+	}
+	_, hasTime = slices.BinarySearch(a.times, c.t)
+	return true, hasTime
+}
+
+func (sh *Shard) findApart(key segment.Key) *apartSeries {
+	a := &apartSeries{read: segment.NoTimes()}
+	if slot, live := sh.live.find(key); live {
+		a.inMemory = sh.live.at(slot)
+	} else if r := sh.limbo[key.Metric()][key]; r != nil {
+		a.inMemory = &r.series
+	}
+	if a.inMemory != nil {
+		a.span = segment.Range{MinT: a.inMemory.oldest, MaxT: a.inMemory.newest}
+	} else {
+		a.span = sh.filedSpan(key)
+	}
+	return a
+}
+
+func (c *claimant) Neighbours() (before, after writers.Point) {
+	s := c.sh.live.at(c.ref.Slot())
+	near := c.sh.readUnderLock(s, s.key, c.t-minReach, c.t+minReach)
+	before.T, after.T = writers.None, writers.None
+	for i, t := range near.T {
+		switch {
+		case t < c.t:
+			before = writers.Point{T: t, Level: near.V[i]}
+		case t > c.t:
+			return before, writers.Point{T: t, Level: near.V[i]}
+		}
+	}
+	return before, after
+}
+
+// readUnderLock returns a series' samples in [mint, maxt], with counts for histograms. s is nil if only files know the series.
+func (sh *Shard) readUnderLock(s *series, key segment.Key, mint, maxt int64) *Samples {
+	found := &Samples{Reduce: func(h *histogram.FloatHistogram) float64 { return h.Count }}
+	mint = max(mint, sh.floor)
+	files := sh.files
+	var err error
+	if s != nil {
+		files, err = sh.readMemory(s, mint, maxt, found)
+	}
+	if err == nil {
+		err = loadFiles(files, key, mint, maxt, found)
+	}
+	if err != nil {
+		sh.err = cmp.Or(sh.err, err)
+		return new(Samples)
+	}
+	return found
+}
+
+// endFormer carries out batch.EndFormer.
+func (c *claimant) endFormer() batch.Cause {
+	var key segment.Key
+	key.Hi, key.Lo = c.claim.FormerKey(c.v)
+	slot, live := c.sh.live.find(key)
+	if !live {
+		return 0
+	}
+	if c.claim.Has(batch.NameInUse) && !c.sh.hasFormerOwner(slot) {
+		return 0
+	}
+	c.markStale(slot)
+	return batch.Found
+}
+
+// scopeVersion is the values of the labels that a scope's upgrade changes.
+type scopeVersion struct{ version, schema string }
+
+// metricOfInstance is a metric's name, job and instance.
+type metricOfInstance [3]string
+
+// endOtherVersions carries out batch.EndOtherVersions.
+func (c *claimant) endOtherVersions() {
+	live, lset := &c.sh.live, c.claim.Labels
+	own := scopeVersion{lset.Get(batch.ScopeVersionLabel), lset.Get(batch.ScopeSchemaLabel)}
+	began := time.Unix(0, c.claim.Start).UnixMilli()
+	for _, v := range c.versionsOf(lset) {
+		if v == own {
+			continue
+		}
+		other := labels.NewBuilder(lset).Set(batch.ScopeVersionLabel, v.version).Set(batch.ScopeSchemaLabel, v.schema)
+		slot, found := live.find(segment.KeyOf(other.Labels()))
+		if found && live.at(slot).newest < began {
+			c.markStale(slot)
+		}
+	}
+}
+
+// versionsOf returns the newest few scope versions among the live series with the name, job and instance of lset.
+func (c *claimant) versionsOf(lset labels.Labels) []scopeVersion {
+	const maxVersions = 8
+	key := metricOfInstance{lset.Get(segment.NameLabel), lset.Get(model.JobLabel), lset.Get(model.InstanceLabel)}
+	live := &c.sh.live
+	versions, known := c.versions[key]
+	metric, isLive := live.byName[key[0]]
+	if known || !isLive {
+		return versions
+	}
+	selector := []*labels.Matcher{{Name: model.JobLabel, Value: key[1]}, {Name: model.InstanceLabel, Value: key[2]}}
+	live.metrics[metric].Select(selector, live, func(slot uint32) { // in order of birth
+		v := scopeVersion{live.Value(slot, batch.ScopeVersionLabel), live.Value(slot, batch.ScopeSchemaLabel)}
+		if !slices.Contains(versions, v) {
+			versions = append(versions, v)
+			versions = versions[max(0, len(versions)-maxVersions):]
+		}
+	})
+	if c.versions == nil {
+		c.versions = map[metricOfInstance][]scopeVersion{}
+	}
+	c.versions[key] = versions
+	return versions
+}
+
+// markStale ends a live series at the current sample's time, if a query would find the series then.
+func (c *claimant) markStale(slot uint32) {
+	s := c.sh.live.at(slot)
+	seen := c.sh.readUnderLock(s, s.key, c.t-maxSilence.Milliseconds(), c.t)
+	last := len(seen.T) - 1
+	if last >= 0 && seen.T[last] < c.t && !value.IsStaleNaN(seen.V[last]) {
+		c.sh.put(batch.MakeRef(slot, s.gen), c.t, math.Float64frombits(value.StaleNaN), nil, c.stored)
+	}
+}
+
+// writerStates holds, by slot, the state of each live series that OTLP senders write. Others have nil, or are past its end.
+type writerStates []*writers.Series
+
+func (ws writerStates) has(slot uint32) bool { return int(slot) < len(ws) && ws[slot] != nil }
+
+// forget drops the state of a series that retires, or whose newest sample is deleted.
+func (ws *writerStates) forget(slot uint32) {
+	if int(slot) >= len(*ws) {
+		return
+	}
+	(*ws)[slot] = nil
+	for n := len(*ws); n > 0 && (*ws)[n-1] == nil; n-- {
+		*ws = (*ws)[:n-1]
+	}
+}
+
+func (ws writerStates) append(dst []byte) []byte {
+	for _, state := range ws {
+		dst = wire.AppendBool(dst, state != nil)
+		if state != nil {
+			dst = state.Append(dst)
+		}
+	}
+	return dst
+}
+
+// readWriterStates reads to the end of r.
+func readWriterStates(r *wire.Reader, live *liveSet) (ws writerStates) {
+	for r.Len() > 0 && r.Err() == nil {
+		var state *writers.Series
+		if r.Bool() {
+			state = writers.Read(r)
+		}
+		if state != nil && live.inSlot(uint32(len(ws))) == nil {
+			r.Failf("an OTLP state for slot %d, which is free", len(ws))
+		}
+		ws = append(ws, state)
+	}
+	return ws
+}

@@ -1,0 +1,85 @@
+package otlp
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/otlptranslator"
+	"github.com/prometheus/prometheus/model/labels"
+	"go.opentelemetry.io/collector/pdata/pmetric"
+
+	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/write/route"
+)
+
+const scopePrefix, scopeNameLabel = "otel_scope_", "otel_scope_name"
+
+// collectorScopes begin the names of a collector's own parts. Those only observe the data, and their version is the
+// collector's, so a label of either would rename every series when the collector is upgraded.
+var collectorScopes = [...]string{"github.com/open-telemetry/opentelemetry-collector-contrib/", "go.opentelemetry.io/collector/", "otelcol/"}
+
+// scope is what the points of one instrumentation scope share.
+type scope struct {
+	*resource
+	// labels are added to each series. One with no value is removed.
+	labels []labels.Label
+	// isNamed says that the translator adds them. It does so only for a scope that has a name.
+	isNamed    bool
+	hasVersion bool   // or a schema, among its labels
+	hash       uint64 // of its name and attributes
+	former     formerScope
+}
+
+// describeScope takes its name from a collector's own scope, so that the translator gives it no labels.
+func describeScope(metrics pmetric.ScopeMetrics, r *resource) (*scope, error) {
+	from := metrics.Scope()
+	attributes := from.Attributes()
+	if attributes.Len() > maxAttributes {
+		return nil, fmt.Errorf("scope %.200q has %d attributes, more than the %d labels that a series may have", from.Name(), attributes.Len(), route.MaxLabels)
+	}
+	attributesDigest := digest(attributes)
+	s := &scope{resource: r, hash: xxhash.Sum64String(from.Name() + "\xff" + attributesDigest), former: formerScopeOf(from, attributesDigest)}
+	for name, value := range attributes.All() {
+		s.labels = append(s.labels, labels.Label{Name: labelName(scopePrefix + name), Value: value.AsString()})
+	}
+	if slices.ContainsFunc(collectorScopes[:], func(prefix string) bool { return strings.HasPrefix(from.Name(), prefix) }) {
+		from.SetName("")
+		return s, nil
+	}
+	s.isNamed = from.Name() != ""
+	s.hasVersion = from.Version() != "" || metrics.SchemaUrl() != ""
+	if s.isNamed || s.hasVersion {
+		s.labels = append(s.labels,
+			labels.Label{Name: scopeNameLabel, Value: from.Name()},
+			labels.Label{Name: batch.ScopeVersionLabel, Value: from.Version()},
+			labels.Label{Name: batch.ScopeSchemaLabel, Value: metrics.SchemaUrl()},
+		)
+	}
+	return s, nil
+}
+
+// labelName returns the label that an attribute becomes, or "" if it can become none.
+func labelName(attribute string) string {
+	namer := otlptranslator.LabelNamer{PreserveMultipleUnderscores: true}
+	name, _ := namer.Build(attribute)
+	return name
+}
+
+// overwrites reports whether one of the scope's labels would replace a point's own.
+func (s *scope) overwrites(own labels.Label) bool {
+	return slices.ContainsFunc(s.labels, func(l labels.Label) bool { return l.Name == own.Name && l.Value != own.Value })
+}
+
+// addLabels adds the labels that the translator has not.
+func (s *scope) addLabels(lset labels.Labels) labels.Labels {
+	if s.isNamed || len(s.labels) == 0 {
+		return lset
+	}
+	b := labels.NewBuilder(lset)
+	for _, l := range s.labels {
+		b.Set(l.Name, l.Value)
+	}
+	return b.Labels()
+}

@@ -1,0 +1,93 @@
+package otlp
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/pmetric"
+)
+
+const withID = "service.name=api service.instance.id=i telemetry.sdk.name=go"
+
+func TestScopeLabels(t *testing.T) {
+	for _, test := range []struct{ scope, point, want string }{
+		{`"name":"a"`, "", `, otel_scope_name="a"`},
+		{`"name":"a","version":"2",` + attributes("db.pool=x"), "", `, otel_scope_db_pool="x", otel_scope_name="a", otel_scope_version="2"`},
+		{`"version":"2"`, "", `, otel_scope_version="2"`},
+		{attributes("k=1"), "", `, otel_scope_k="1"`},
+		{`"name":"` + receiver + `","version":"0.1"`, "", ``},
+		{`"name":"otelcol/hostmetricsreceiver/cpu","version":"0.1"`, "", ``},
+		{`"name":"` + receiver + `"`, "otel_scope_name=a", `, otel_scope_name="a"`},
+	} {
+		c, w := newCluster(t)
+		scope := strings.Replace(gauge("", at(1, test.point)), `"name":""`, test.scope, 1)
+		require.NoError(t, writeAll(t, w, Format{JSON: true}, request("service.name=api", scope)))
+		require.Equal(t, map[string][]int64{`job="api"` + test.want: {1}}, stored(c, "m"))
+	}
+}
+
+func TestAScopeOverwritesNoAttribute(t *testing.T) {
+	c, w := newCluster(t)
+	require.NoError(t, writeAll(t, w, Format{JSON: true}, request("", gauge("a", at(1, "otel.scope.name=b"), at(1, "otel_stream=c")))))
+	require.Equal(t, []string{`exported_otel_scope_name="b", otel_scope_name="a"`, `exported_otel_stream="c", otel_scope_name="a"`},
+		slices.Sorted(maps.Keys(stored(c, "m"))))
+}
+
+func TestTheMetricsOfAScopeHaveEqualLabels(t *testing.T) {
+	r := newRig(t)
+	want := map[string][]sample{}
+	for _, scope := range []string{"a@1", "b@1", "a@2"} {
+		for _, metric := range []string{"errors", "requests"} {
+			r.send(reading{with(withID), scope, metric, isSum, nil, 1, 10, 1})
+			name, version, _ := strings.Cut(scope, "@")
+			want[fmt.Sprintf(`{__name__="%s_total", instance="i", job="api", otel_scope_name=%q, otel_scope_version=%q}`, metric, name, version)] = []sample{{10, 1}}
+		}
+	}
+	require.Equal(t, want, r.stored())
+	require.False(t, r.warns(anySeries))
+}
+
+func TestALibrarysUpgradeEndsTheOldVersionsSeries(t *testing.T) {
+	for kind, name := range map[pmetric.MetricType]string{
+		isGauge: "m", isSum: "m_total", isHistogram: "m_bucket", pmetric.MetricTypeExponentialHistogram: "m",
+	} {
+		r := newRig(t)
+		versions := []string{"1", "2"}
+		if kind != isGauge {
+			versions = append(versions, "1")
+		}
+		for run, version := range versions {
+			start := float64(100 + 50*run)
+			for at := start + 10; at < start+50; at += 10 {
+				r.send(reading{with(withID), "lib@" + version, "m", kind, nil, start, at, at})
+				require.Equal(t, []float64{at}, r.latest(name), kind)
+			}
+		}
+		require.False(t, r.warns(anySeries))
+	}
+}
+
+func TestACollectorsUpgradeKeepsItsSeries(t *testing.T) {
+	r := newRig(t)
+	for i := range 2 {
+		r.send(reading{with(scraped), fmt.Sprint(receiver, "@", i), "m", isGauge, nil, 0, float64(10 + i), 1})
+	}
+	require.Equal(t, [][]float64{{10, 11}}, r.times())
+}
+
+// A collector ends the old version's series in the scrape that has the new one's first points.
+func TestAScrapedTargetsUpgradeCountsOnce(t *testing.T) {
+	r := newRig(t)
+	point := func(scope string, start, at, value float64) reading {
+		return reading{with(received), scope, "m", isSum, nil, start, at, value}
+	}
+	r.send(point("lib@1", 1, 10, 120))
+	r.send(point("lib@2", 11, 20, 4), point("lib@1", 19.999, 20, ended))
+	r.send(point("lib@2", 19.999, 30, 8))
+	require.Equal(t, []float64{8}, r.latest("m_total"))
+	require.False(t, r.warns(anySeries))
+}

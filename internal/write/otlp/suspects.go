@@ -1,0 +1,101 @@
+package otlp
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborline.example/tidemark/internal/suspect"
+	"harborline.example/tidemark/internal/write/route"
+)
+
+const (
+	// suspectFor is how long a gateway names a sender after the last sign of a second writer.
+	suspectFor = 10 * time.Minute
+	// presumeFor is how long its other requests stay suspect. It is two of an SDK's usual intervals.
+	presumeFor = 2 * time.Minute
+	// maxSuspects bounds the series of the metric, and maxNamed the senders in a notice.
+	maxSuspects, maxNamed = 100, 3
+)
+
+// Suspects is the senders behind which a gateway has lately seen several writers. It is a prometheus.Collector.
+type Suspects struct {
+	lastSeen *lru.Cache[suspect.Sender, time.Time]
+	desc     *prometheus.Desc
+}
+
+func newSuspects() *Suspects {
+	lastSeen, _ := lru.New[suspect.Sender, time.Time](maxSuspects) // fails only for a size below 1
+	desc := prometheus.NewDesc("tidemark_otlp_suspect_sender",
+		"1 for each job and instance that several OTLP senders seemed to share in the last 10 minutes.",
+		[]string{"sender_job", "sender_instance"}, nil)
+	return &Suspects{lastSeen, desc}
+}
+
+// presume comes before a request's Commit. A collector cuts its batches anywhere, so a suspect's gauges may come
+// without the counts that show the second writer.
+func (s *Suspects) presume(req *route.Request, senders map[suspect.Sender]int) {
+	for sender, number := range senders {
+		seen, known := s.lastSeen.Peek(printable(sender))
+		if known && time.Since(seen) < presumeFor {
+			req.Presume(number)
+		}
+	}
+}
+
+// learn follows a request's Commit.
+func (s *Suspects) learn(req *route.Request, senders map[suspect.Sender]int) {
+	for sender, number := range senders {
+		if req.Suspects(number) {
+			s.add(sender)
+		}
+	}
+}
+
+func (s *Suspects) add(sender suspect.Sender) { s.lastSeen.Add(printable(sender), time.Now()) }
+
+// printable makes a sender fit for the labels of a metric.
+func printable(sender suspect.Sender) suspect.Sender {
+	const maxBytes = 256
+	cut := func(text string) string { return strings.ToValidUTF8(text[:min(len(text), maxBytes)], "?") }
+	return suspect.Sender{Job: cut(sender.Job), Instance: cut(sender.Instance)}
+}
+
+func (s *Suspects) recent() []suspect.Sender {
+	senders := slices.DeleteFunc(s.lastSeen.Keys(), func(sender suspect.Sender) bool {
+		seen, _ := s.lastSeen.Peek(sender)
+		return time.Since(seen) > suspectFor
+	})
+	slices.SortFunc(senders, suspect.Sender.Compare)
+	return senders
+}
+
+// Notices returns a sentence for the cluster's status, or nothing.
+func (s *Suspects) Notices() []string {
+	senders := s.recent()
+	if len(senders) == 0 {
+		return nil
+	}
+	var names []string
+	for _, sender := range senders[:min(len(senders), maxNamed)] {
+		names = append(names, sender.String())
+	}
+	if len(senders) > maxNamed {
+		names = append(names, "and more that tidemark_otlp_suspect_sender lists")
+	}
+	return []string{fmt.Sprintf("several OTLP senders seem to write as %s: %s", strings.Join(names, ", "), suspect.Advice)}
+}
+
+// Describe implements prometheus.Collector.
+func (s *Suspects) Describe(out chan<- *prometheus.Desc) { out <- s.desc }
+
+// Collect implements prometheus.Collector.
+func (s *Suspects) Collect(out chan<- prometheus.Metric) {
+	for _, sender := range s.recent() {
+		out <- prometheus.MustNewConstMetric(s.desc, prometheus.GaugeValue, 1, sender.Job, sender.Instance)
+	}
+}
