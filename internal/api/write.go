@@ -21,9 +21,15 @@ func (s *Server) mountWrites() {
 	s.mountDeletion()
 	s.receiver = remotewrite.New(s.cfg.Writer)
 	s.otlp = otlp.NewReceiver(s.cfg.Writer)
+	if s.cfg.Registerer != nil {
+		s.cfg.Registerer.MustRegister(s.otlp.Suspects())
+	}
 	s.Mount("POST /api/v1/write", Write, s.measured("write", s.remoteWrite))
 	s.Mount("POST "+otlpPath, Write, s.measured("otlp", s.otlpWrite))
 }
+
+// Notices says what senders do wrong, for the cluster's status. The Server must have a Writer.
+func (s *Server) Notices() []string { return s.otlp.Suspects().Notices() }
 
 // remoteBody is a route.Remote.
 type remoteBody struct {

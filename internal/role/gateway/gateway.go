@@ -61,16 +61,16 @@ func Run(ctx context.Context, cfg Config) error {
 	})
 	reader.Register(p.Server)
 	reach.engine = reader
-	defer reportDemand(p, agent, table)()
+	listed := running.NewTable(string(p.Self.ID), time.Now)
+	ctx, stop := context.WithCancel(ctx)
+	handler := p.API(api.Config{Running: listed, Writer: writer, Engine: reader, Ready: reach.newReadiness(ctx, writer).ready})
+	defer reportDemand(p, agent, table, handler.Notices)()
 	var measuring sync.WaitGroup
 	defer measuring.Wait()
-	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	measuring.Go(func() { table.Run(ctx, reader.Measure) })
 	measuring.Go(func() { doubted.run(ctx) })
 
-	listed := running.NewTable(string(p.Self.ID), time.Now)
-	handler := p.API(api.Config{Running: listed, Writer: writer, Engine: reader, Ready: reach.newReadiness(ctx, writer).ready})
 	operator := admin{agent, reader, &surveyor{process: p, agent: agent}, reach}
 	operator.mount(handler, writer)
 	queries{operator, p, listed}.mount(handler)

@@ -18,6 +18,7 @@ import (
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/read/shared/split"
+	"harborline.example/tidemark/internal/suspect"
 )
 
 // rawStorage gives Prometheus' engine samples: those of a leaf if one holds them, and otherwise fetched ones, of which
@@ -26,10 +27,11 @@ type rawStorage struct {
 	storage.Querier // for the label look-ups, which the engine does not use
 	r               *run
 
-	held    []heldSamples
-	applied uint64
-	floor   int64 // the retention floor that a fetch reached past, or MinInt64
-	fetches []LeafTrace
+	held     []heldSamples
+	applied  uint64
+	floor    int64 // the retention floor that a fetch reached past, or MinInt64
+	fetches  []LeafTrace
+	suspects suspect.List // among the fetched series
 }
 
 // heldSamples is the result of a leaf of samples: all that its selector has in [from, to].
@@ -92,6 +94,7 @@ func (s *rawStorage) followedBy(next *rawStorage) *rawStorage {
 		return cmp.Or(s, next)
 	}
 	s.floor = max(s.floor, next.floor)
+	s.suspects = s.suspects.With(next.suspects...)
 	for _, f := range next.fetches {
 		if i := slices.IndexFunc(s.fetches, func(t LeafTrace) bool { return t.Expr == f.Expr }); i < 0 {
 			s.fetches = append(s.fetches, f)
@@ -141,6 +144,7 @@ func (s *rawStorage) fetch(ctx context.Context, ms []*labels.Matcher, start, end
 	if start < raw.Floor {
 		s.floor = max(s.floor, raw.Floor)
 	}
+	s.suspects = s.suspects.With(raw.Suspects...)
 	trace := LeafTrace{
 		Expr: (&leaf.Leaf{Matchers: ms}).Selector(), Path: PathExact, Shards: len(req.Shards), Series: int64(len(raw.Series)),
 		Reason: "the gateway needs this selector's raw samples",

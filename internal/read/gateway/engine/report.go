@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/tidemark/internal/read/gateway/gather"
 	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/suspect"
 )
 
 // report makes the answer from a pass whose value is the whole result, of which the cache gave the first steps.
@@ -22,6 +23,7 @@ func (r *run) report(p *pass, cachedSteps int) *outcome {
 		out.Warnings, out.Infos = p.raised.List(p.notes, r.req.Query)
 	}
 	floor := int64(math.MinInt64)
+	var suspects suspect.List
 	for i := range p.answers {
 		a := &p.answers[i]
 		out.unsketchable = append(out.unsketchable, a.Unsketchable)
@@ -35,6 +37,7 @@ func (r *run) report(p *pass, cachedSteps int) *outcome {
 		}
 		r.q.lastSource[i].Store(t.Summary)
 		out.Trace.Leaves[i] = t
+		suspects = suspects.With(a.Suspects...)
 		if r.reads[i].Leaf.Op != leaf.Samples && a.Cover.Start-r.reads[i].Leaf.Reach+1 < a.Floor {
 			floor = max(floor, a.Floor)
 		}
@@ -42,6 +45,7 @@ func (r *run) report(p *pass, cachedSteps int) *outcome {
 	if p.raw != nil {
 		out.Trace.Leaves = append(out.Trace.Leaves, p.raw.fetches...)
 		floor = max(floor, p.raw.floor)
+		suspects = suspects.With(p.raw.suspects...)
 	}
 	out.Trace.Path = out.Trace.path()
 	// Grafana shows only the last notice of each kind, so ours go last.
@@ -51,6 +55,9 @@ func (r *run) report(p *pass, cachedSteps int) *outcome {
 	}
 	if r.unmarked {
 		out.Infos = append(out.Infos, resetsUnchecked)
+	}
+	if len(suspects) > 0 {
+		out.Warnings = append(out.Warnings, suspects.Warning())
 	}
 	if p.ErrorBound > 0 {
 		out.Infos = append(out.Infos, fmt.Sprintf("approximate: a sketch answered, with a relative error within %.2g%%; exact=true avoids sketches", 100*p.ErrorBound))

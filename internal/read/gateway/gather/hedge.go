@@ -63,7 +63,7 @@ func (r *readRound) whyOverdue(c *call, age, now time.Duration) string {
 	switch s := r.g.standing(c.peer, now); {
 	case s == gone:
 		return "silent"
-	case s == suspect && (!c.wide() || (straggles && age >= 2*r.slowest)) && r.g.hedgeCredit.Load() > -maxHedgeCredit:
+	case s == overdue && (!c.wide() || (straggles && age >= 2*r.slowest)) && r.g.hedgeCredit.Load() > -maxHedgeCredit:
 		r.g.hedgeCredit.Add(-hedgeCost / 2)
 		return "silent"
 	}

@@ -19,6 +19,7 @@ import (
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/sched"
+	"harborline.example/tidemark/internal/suspect"
 )
 
 // maxCandidates bounds the summaries that one leaf tries.
@@ -77,9 +78,10 @@ type Answer struct {
 
 	Positions []cluster.Position // one for each shard, taken before it was read
 	Mark      Mark
-	Oldest    int64 // no later than any sample written after Read.Since
-	Floor     int64 // the highest retention floor
-	FloorSum  int64 // changes when any shard's floor does
+	Oldest    int64        // no later than any sample written after Read.Since
+	Floor     int64        // the highest retention floor
+	FloorSum  int64        // changes when any shard's floor does
+	Suspects  suspect.List // of the series in Read.Cover
 
 	Series, Samples int64
 	Worked          time.Duration // the most that a node worked for one of the frames
@@ -429,6 +431,7 @@ func (l *leaves) accept(it item, reply *shardapi.Answer, resp *shardapi.Response
 	a.Series = a.Series + reply.Series
 	a.Samples = a.Samples + reply.Samples
 	a.Worked = max(a.Worked, resp.Worked)
+	a.Suspects = a.Suspects.With(reply.Suspects...)
 	if state.use.By != leaf.ByAnything {
 		state.bundles.add(reply.Shards)
 	}

@@ -11,13 +11,15 @@ import (
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/sched"
+	"harborline.example/tidemark/internal/suspect"
 )
 
 // Raw is the samples of a selector over all its shards.
 type Raw struct {
-	Series  []shardapi.Series // in no order
-	Applied uint64            // the oldest plan version among the replies
-	Floor   int64             // the highest retention floor
+	Series   []shardapi.Series // in no order
+	Applied  uint64            // the oldest plan version among the replies
+	Floor    int64             // the highest retention floor
+	Suspects suspect.List
 }
 
 // Samples fetches raw samples from the shards in req. charge is as in Query.
@@ -35,6 +37,7 @@ func (g *Gatherer) Samples(ctx context.Context, req shardapi.SamplesRequest, cha
 			return answer{attests: resp.Shards, accept: func() error {
 				raw.Series = append(raw.Series, resp.Series...)
 				raw.Applied = min(raw.Applied, resp.PlanVersion)
+				raw.Suspects = raw.Suspects.With(resp.Suspects...)
 				for _, a := range resp.Shards {
 					if a.Status == shardapi.OK {
 						raw.Floor = max(raw.Floor, a.Floor)

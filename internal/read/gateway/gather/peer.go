@@ -32,8 +32,8 @@ type standing uint8
 const (
 	healthy standing = iota
 	avoided                         // it answers, but lately late or with nothing, or it has a backlog; one more for each doubling of that
-	suspect standing = avoided + 10 // a probe is overdue
-	gone             = suspect + 1  // its last call failed, or it has long been silent
+	overdue standing = avoided + 10 // a probe is overdue
+	gone             = overdue + 1  // its last call failed, or it has long been silent
 )
 
 // A peer is what we remember of one node. A read that takes long says little, since it may be large. So a waiting read
@@ -69,7 +69,7 @@ func (g *Gatherer) standing(p *peer, now time.Duration) standing {
 	case silent && now-p.probed >= goneSilence+4*g.probeTime.get():
 		return gone
 	case silent && now-p.probed >= minSilence+4*g.probeTime.get():
-		return suspect
+		return overdue
 	case now < p.avoidUntil:
 		return max(p.byBacklog(now), avoided)
 	}

@@ -49,7 +49,7 @@ func (p *peer) delay(class sched.Class, work, now time.Duration) time.Duration {
 
 // byBacklog returns the standing that p has for its backlog alone.
 func (p *peer) byBacklog(now time.Duration) standing {
-	return min(standing(bits.Len64(uint64(p.delay(sched.Fresh, time.Hour, now)/sched.Calm))), suspect-1)
+	return min(standing(bits.Len64(uint64(p.delay(sched.Fresh, time.Hour, now)/sched.Calm))), overdue-1)
 }
 
 // Calm reports whether no node has lately told of a backlog.

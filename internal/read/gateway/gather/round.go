@@ -27,7 +27,7 @@ const (
 	// retryPause is the time between attempts while a shard has no replica that will answer.
 	retryPause = 50 * time.Millisecond
 	// Each frame earns one credit, and each hedge of a node that is merely slow spends hedgeCost. So when all nodes
-	// are slow, hedging adds at most a twentieth to their load. A hedge of a suspect node spends half as much, and may
+	// are slow, hedging adds at most a twentieth to their load. A hedge of an overdue node spends half as much, and may
 	// overdraw by maxHedgeCredit, since busy nodes are late with probes too.
 	hedgeCost      = 20
 	maxHedgeCredit = 32 * hedgeCost

@@ -228,6 +228,7 @@ func (l *leaves) takeShare(i int, t *ticket) error {
 	a.Positions = all.Positions
 	a.Floor = all.Floor
 	a.FloorSum = all.FloorSum
+	a.Suspects = all.Suspects.Matching(l.q.Reads[i].Leaf.Matchers)
 	a.Mark = t.round.mark
 	t.view.mu.Lock()
 	a.Oldest = t.view.writes.oldestSince(l.q.Reads[i].Mark)

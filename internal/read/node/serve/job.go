@@ -38,6 +38,8 @@ type job struct {
 	newWorker func() work
 	alone     bool // it takes no helpers
 	unlocked  bool // its work holds no lock when it asks its context, and so may wait for a turn there
+	// afterRead, if set, is called by collect with the shards that it has read.
+	afterRead func([]source)
 
 	query   *query
 	helpers sync.WaitGroup

@@ -74,6 +74,7 @@ func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
 			return err
 		}
 		// After the read, so that it tells of every write that the data reflects.
+		a.Suspects = suspectsOf(sources, rd.Leaf.Matchers, rd.Cover.Start-rd.Leaf.Reach+1, rd.Cover.End())
 		for _, src := range sources {
 			oldest, ok := src.Oldest(rd.Leaf.Metric(), src.since)
 			src.attest.Oldest = oldest

@@ -22,9 +22,12 @@ func (q *query) samples(req *shardapi.SamplesRequest) (_ *shardapi.SamplesRespon
 	defer q.worker.End()
 	resp := &shardapi.SamplesResponse{PlanVersion: q.plan.Version}
 	resp.Series, resp.Shards, err = collect(q, asksOf(req.Shards), func() *job {
-		return &job{selectFrom: func(src *source) selection {
-			return src.Selection(req.Matchers, req.Start, req.End).ForOneRead(nil).InSlices()
-		}}
+		return &job{
+			selectFrom: func(src *source) selection {
+				return src.Selection(req.Matchers, req.Start, req.End).ForOneRead(nil).InSlices()
+			},
+			afterRead: func(sources []source) { resp.Suspects = suspectsOf(sources, req.Matchers, req.Start, req.End) },
+		}
 	}, func(_ context.Context, dst []shardapi.Series, src *source, series []store.Series) ([]shardapi.Series, error) {
 		return q.load(dst, src, series, req)
 	})
@@ -88,6 +91,9 @@ func collect[T any](q *query, asks []shardapi.Ask, newJob func() *job,
 		}
 		if err := q.run(j, sources); err != nil {
 			return err
+		}
+		if j.afterRead != nil {
+			j.afterRead(sources)
 		}
 		all = *lists[0]
 		for _, list := range lists[1:] {

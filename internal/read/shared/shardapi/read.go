@@ -8,6 +8,7 @@ import (
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/sched"
+	"harborline.example/tidemark/internal/suspect"
 )
 
 // Request carries all the leaves that a gateway wants from one node.
@@ -60,4 +61,5 @@ type Answer struct {
 	Series, Samples int64
 	Spans           []byte          // of the groups, for a read with a Use
 	Pieces          []partial.Piece // in the place of Table, for a read with Kept
+	Suspects        suspect.List    // among the series of the shards whose status is OK, in the read's Cover
 }

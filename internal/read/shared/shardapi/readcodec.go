@@ -11,6 +11,7 @@ import (
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/sched"
+	"harborline.example/tidemark/internal/suspect"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -33,12 +34,13 @@ const (
 	responsePlanVersion wire.Field = 3
 	responseAnswer      wire.Field = 4 // repeated
 
-	answerError  wire.Field = 1
-	answerShards wire.Field = 2
-	answerCounts wire.Field = 3
-	answerTable  wire.Field = 4
-	answerSpans  wire.Field = 5
-	answerPiece  wire.Field = 6 // repeated
+	answerError    wire.Field = 1
+	answerShards   wire.Field = 2
+	answerCounts   wire.Field = 3
+	answerTable    wire.Field = 4
+	answerSpans    wire.Field = 5
+	answerPiece    wire.Field = 6 // repeated
+	answerSuspects wire.Field = 7
 )
 
 // Append encodes the request onto b.
@@ -228,6 +230,7 @@ func (a *Answer) append(b []byte) []byte {
 	b = answerCounts.Append(b, func(b []byte) []byte { return binary.AppendVarint(binary.AppendVarint(b, a.Series), a.Samples) })
 	b = answerTable.AppendBytes(b, a.Table)
 	b = answerSpans.AppendBytes(b, a.Spans)
+	b = answerSuspects.AppendBytes(b, a.Suspects.Append(nil))
 	for i := range a.Pieces {
 		piece := &a.Pieces[i]
 		b = answerPiece.AppendLarge(b, len(piece.Known)+len(piece.Table), piece.Append)
@@ -247,6 +250,8 @@ func (a *Answer) decode(d decoder) {
 			a.Samples = d.Varint()
 		case answerTable:
 			a.Table = d.Rest()
+		case answerSuspects:
+			a.Suspects = suspect.ReadList(d.Reader)
 		case answerSpans:
 			a.Spans = d.Rest()
 		case answerPiece:

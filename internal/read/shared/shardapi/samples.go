@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/native"
 	"harborline.example/tidemark/internal/sched"
+	"harborline.example/tidemark/internal/suspect"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -40,6 +41,7 @@ type SamplesResponse struct {
 	PlanVersion uint64
 	Shards      []Attest // in the request's order
 	Series      []Series
+	Suspects    suspect.List // as in Answer
 }
 
 // Series is one series' samples in time order, stale markers included.
@@ -108,11 +110,13 @@ const (
 	sampledPlanVersion wire.Field = 1
 	sampledShards      wire.Field = 2
 	sampledSeries      wire.Field = 3
+	sampledSuspects    wire.Field = 4
 )
 
 // Append encodes the response onto b.
 func (r *SamplesResponse) Append(b []byte) []byte {
 	b = sampledPlanVersion.AppendUint(b, r.PlanVersion)
+	b = sampledSuspects.AppendBytes(b, r.Suspects.Append(nil))
 	b = sampledShards.Append(b, func(b []byte) []byte { return appendAttests(b, r.Shards) })
 	for i := range r.Series {
 		const usualSample = 11 // bytes
@@ -132,6 +136,8 @@ func (r *SamplesResponse) Decode(b []byte) error {
 			r.PlanVersion = d.Uvarint()
 		case sampledShards:
 			r.Shards = d.attests()
+		case sampledSuspects:
+			r.Suspects = suspect.ReadList(d.Reader)
 		case sampledSeries:
 			r.Series = append(r.Series, d.series())
 		default:
