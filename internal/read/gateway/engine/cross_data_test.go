@@ -207,11 +207,11 @@ func (c *crossing) deliver() {
 }
 
 // disturb does to one shard something that must change no answer.
-func (c *crossing) disturb() {
-	switch sh := oracle.Pick(c.r, c.shards...); c.r.IntN(12) {
+func (w *world) disturb(r *rand.Rand) {
+	switch sh := oracle.Pick(r, w.shards...); r.IntN(12) {
 	case 0, 1, 2, 3, 4:
 		sh.Flush()
-		must(c.tb, sh.Compact())
+		must(w.tb, sh.Compact())
 	case 5, 6, 7:
 		sh.Sweep(sh.Floor())
 	case 8:
@@ -219,8 +219,8 @@ func (c *crossing) disturb() {
 	case 9:
 		sh.Epoch++
 	case 10:
-		c.reopen.Lock()
-		defer c.reopen.Unlock()
+		w.reopen.Lock()
+		defer w.reopen.Unlock()
 		sh.Reopen()
 	}
 }

@@ -223,7 +223,7 @@ func (f *fleet) jostle() {
 		f.now.Add(f.r.Int64N(4 * second))
 		f.deliver()
 		if f.r.IntN(3) == 0 {
-			f.disturb()
+			f.disturb(f.r)
 		}
 		lapsed.noLease.Store(oracle.Pick(f.r, 0, 0, f.r.Int64()))
 		for range len(cancels) / 12 {

@@ -172,7 +172,7 @@ func (s scale) crossing(t *testing.T, seed uint64) *crossing {
 	for at := noon - s.past; at < noon; at += s.past / 5 {
 		c.now.Store(at)
 		c.deliver()
-		c.disturb()
+		c.disturb(c.r)
 	}
 	c.now.Store(noon)
 	c.grammar = newGrammar(r, s.windows, s.pods > 100)
@@ -208,7 +208,7 @@ func (c *crossing) advance() {
 		}
 		c.deliver()
 		if c.r.IntN(2) == 0 {
-			c.disturb()
+			c.disturb(c.r)
 		}
 		if c.r.IntN(5) > 0 {
 			c.upkeep()
@@ -332,7 +332,7 @@ func (c *crossing) askAll() {
 		}
 	}
 	if c.r.IntN(3) == 0 {
-		c.disturb()
+		c.disturb(c.r)
 		c.upkeep()
 	}
 	for i, req := range reqs {
