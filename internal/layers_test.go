@@ -43,6 +43,7 @@ func TestImportsRunOneWay(t *testing.T) {
 		{"./inspect", "os net ./rpc ./store ./api ./role ./cli", "nodes and gateways both use it, and bring their own I/O"},
 		{"./api ./web ./backup", "./role", "roles assemble the parts, never the reverse"},
 		{"./api ./web ./backup ./role", "./cli ./bench", "flags belong to the command line"},
+		{"./rules", "./store ./write ./cluster ./rpc ./read/gateway ./read/node ./role ./cli ./bench", "rules reach the cluster through interfaces"},
 		{"./store", "./read ./plan ./write/host ./write/replica ./write/wal", "the store knows log entries, and not who reads or replicates them"},
 		{"./write", "./read ./plan", "a write does no work per summary or query"},
 		{"./read", "./write/host ./write/replica ./write/wal ./write/route ./plan/planner ./cluster/member", "reads get leases and plans through interfaces"},
@@ -51,7 +52,7 @@ func TestImportsRunOneWay(t *testing.T) {
 		{nodeReads, gatewayReads, "a gateway and a node share only what they send each other"},
 		{sharedReads, gatewayReads + " " + nodeReads, "what both sides share belongs to neither"},
 		{"./bench/check ./bench/oracle ./bench/world", "./store ./read ./write ./plan", "the checker shares no code with what it checks"},
-		{"./write/replica ./plan/adopt ./plan/planner ./cluster/assign ./cluster/fence ./role/controller/leader ./read/shared/split ./sched", "os net syscall ./rpc", "protocol logic has no I/O"},
+		{"./write/replica ./plan/adopt ./plan/planner ./cluster/assign ./cluster/fence ./role/controller/leader ./read/shared/split ./sched ./rules/alert ./rules/schedule", "os net syscall ./rpc", "protocol logic has no I/O"},
 	} {
 		checked := 0
 		for pkg, imported := range all {

@@ -3,11 +3,7 @@ package operate
 import (
 	"encoding/json"
 	"fmt"
-	"net/http"
 	"net/url"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -64,28 +60,9 @@ label/pod/values limit=x
 metadata limit=x
 `
 
-func startPrometheus(t *testing.T) rig.Client {
-	program, err := exec.LookPath("prometheus")
-	if err != nil {
-		t.Skip("prometheus is not on PATH")
-	}
-	address, err := rig.Ports().Next(1)
-	require.NoError(t, err)
-	dir := t.TempDir()
-	config := filepath.Join(dir, "prometheus.yml")
-	require.NoError(t, os.WriteFile(config, nil, 0o600))
-	cmd := exec.CommandContext(t.Context(), program, "--config.file", config, "--storage.tsdb.path", dir,
-		"--web.listen-address", address, "--web.enable-remote-write-receiver")
-	require.NoError(t, cmd.Start())
-	t.Cleanup(func() { _ = cmd.Wait() }) // the context's end has killed it
-	c := rig.NewClient(t, "http://"+address)
-	rig.Until(t, "Prometheus is ready", func() bool { return c.Get("/-/ready").Code == http.StatusOK })
-	return c
-}
-
 func TestRepliesAreThoseOfARealPrometheus(t *testing.T) {
 	rig.Parallel(t)
-	theirs, ours, end := startPrometheus(t), rig.Start(t, rig.Options{}).Client, rig.Now(minute)
+	theirs, ours, end := rig.Prometheus(t, ""), rig.Start(t, rig.Options{}).Client, rig.Now(minute)
 	start := end - 10*minute
 	theirs.Write(variety(start, end)...)
 	ours.Write(variety(start, end)...)

@@ -168,8 +168,6 @@ func TestPrometheusClientReadsEveryReply(t *testing.T) {
 	info, err := c.Buildinfo(ctx)
 	require.NoError(t, err)
 	require.Equal(t, prometheusVersion, info.Version)
-	_, err = c.Alerts(ctx)
-	require.NoError(t, err)
 	_, err = c.QueryExemplars(ctx, "m", time.Time{}, time.Time{})
 	require.NoError(t, err)
 }

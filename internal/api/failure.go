@@ -31,6 +31,9 @@ func shortened(text string) string {
 	return strings.ToValidUTF8(fmt.Sprintf("%s[%d bytes left out]%s", text[:maxMessage/2], len(text)-maxMessage, text[len(text)-maxMessage/2:]), "")
 }
 
+// ErrNotFound marks the error of a request for something that does not exist.
+var ErrNotFound = errors.New("not found")
+
 // failure is an error as a client sees it.
 type failure struct {
 	status  int
@@ -46,6 +49,8 @@ func classify(err error) failure {
 		return failure{http.StatusBadRequest, "bad_data", err.Error()}
 	case kind == fault.KindRefused:
 		return refusal("unavailable", err.Error())
+	case errors.Is(err, ErrNotFound):
+		return failure{http.StatusNotFound, "not_found", err.Error()}
 	case timedOut:
 		return refusal("timeout", err.Error())
 	case errors.Is(err, context.DeadlineExceeded):

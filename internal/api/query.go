@@ -177,7 +177,7 @@ func (s *Server) logSlow(req engine.Request, res *engine.Result, err error, took
 	if err != nil {
 		args = append(args, "err", err)
 	} else {
-		series, samples := readBy(res.Trace)
+		series, samples := res.Trace.Read()
 		args = append(args, "path", res.Trace.Path, "plan_version", res.Trace.PlanVersion, "series", series, "samples", samples)
 	}
 	s.slowLog.warn("slow query", args...)

@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"runtime"
 	"runtime/debug"
 	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/read/gateway/outlet"
 	"harborline.example/tidemark/internal/read/gateway/timing"
@@ -32,23 +35,44 @@ func (s *Server) mountReads() {
 		"labels":              s.listedLookup(s.labelNames),
 		"label/{name}/values": s.listedLookup(s.labelValues),
 		"metadata":            s.metadata,
-		// Tidemark stores no exemplars, scrapes nothing and evaluates no rules.
+		// Tidemark stores no exemplars and scrapes nothing.
 		"query_exemplars": s.constant(json.RawMessage(`[]`)),
-		"rules":           s.constant(json.RawMessage(`{"groups":[]}`)),
-		"alerts":          s.constant(json.RawMessage(`{"alerts":[]}`)),
-		"alertmanagers":   s.constant(json.RawMessage(`{"activeAlertmanagers":[],"droppedAlertmanagers":[]}`)),
 		"targets":         s.constant(json.RawMessage(`{"activeTargets":[],"droppedTargets":[]}`)),
-		// A features member would make Grafana take us for Mimir.
-		"status/buildinfo": s.constant(map[string]string{
+		"status/buildinfo": s.constant(map[string]any{
+			"features":    map[string]string{"ruler_config_api": "true"}, // Grafana offers its editor of rules by this.
 			"application": "Tidemark", "tidemarkVersion": s.cfg.Version, "version": prometheusVersion,
 			"revision": s.cfg.Revision, "branch": "", "buildUser": "", "buildDate": "", "goVersion": runtime.Version(),
 		}),
 	} {
-		isQuery := name == "query" || name == "query_range"
-		handler := s.measured(name, s.leavingFiles(isQuery, func(w http.ResponseWriter, r *http.Request) int { return s.serveRead(h, isQuery, w, r) }))
-		s.Mount("GET /api/v1/"+name, Read, handler)
-		s.Mount("POST /api/v1/"+name, Read, handler)
+		s.mountRead(name, h)
 	}
+}
+
+func (s *Server) mountRead(name string, h readHandler) {
+	isQuery := name == "query" || name == "query_range"
+	handler := s.measured(name, s.leavingFiles(isQuery, func(w http.ResponseWriter, r *http.Request) int { return s.serveRead(h, isQuery, w, r) }))
+	s.Mount("GET /api/v1/"+name, Read, handler)
+	s.Mount("POST /api/v1/"+name, Read, handler)
+}
+
+// MountList adds a read under /api/v1/, whose data goes in Prometheus' envelope.
+func (s *Server) MountList(name string, list func(context.Context, url.Values) (data any, _ error)) {
+	s.mountRead(name, func(ctx context.Context, w http.ResponseWriter, p *params) error {
+		data, err := list(ctx, p.r.Form)
+		if err != nil {
+			return err
+		}
+		return s.sendData(w, p.r, data)
+	})
+}
+
+// Selectors returns the match[] parameters of a form, within the limits of a look-up.
+func (s *Server) Selectors(form url.Values) ([][]*labels.Matcher, error) {
+	l, err := s.lookup(&params{r: &http.Request{Form: form}})
+	if err != nil {
+		return nil, invalid("match[]", err)
+	}
+	return l.Matchers, nil
 }
 
 func (s *Server) serveRead(h readHandler, isQuery bool, w http.ResponseWriter, r *http.Request) (status int) {

@@ -37,13 +37,6 @@ func (s *Server) listedLookup(h readHandler) readHandler {
 }
 
 func (p *params) evaluated(t engine.Trace) {
-	series, samples := readBy(t)
+	series, samples := t.Read()
 	p.listed.Evaluated(t.Path, series, samples)
-}
-
-func readBy(t engine.Trace) (series, samples int64) {
-	for _, l := range t.Leaves {
-		series, samples = series+l.Series, samples+l.Samples
-	}
-	return series, samples
 }

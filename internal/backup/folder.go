@@ -34,6 +34,8 @@ type Manifest struct {
 	Began   time.Time `json:"began"` // by the gateway's clock
 	Parts   []Part    `json:"parts"`
 	Listed  bool      `json:"listed,omitempty"` // as in export.Description
+	// Namespaces is how many namespaces of rules it holds.
+	Namespaces int `json:"namespaces,omitempty"`
 
 	lost error // why this only stands in for the real one
 }

@@ -45,6 +45,9 @@ type Loaded struct {
 	Skipped int64 `json:"skipped"` // outside the Span
 	Expired int64 `json:"expired"` // left out, since Floor passed them during the load
 	Floor   int64 `json:"floor"`
+	// Namespaces of rules were loaded. KeptNamespaces were not, since the cluster has them already.
+	Namespaces     int `json:"namespaces,omitempty"`
+	KeptNamespaces int `json:"kept_namespaces,omitempty"`
 	// Rejected are those that the cluster will never take, and Rejection is why, for one of them.
 	Rejected  int64  `json:"rejected"`
 	Rejection string `json:"rejection,omitempty"`

@@ -42,7 +42,7 @@ func (j *Job) Restore(ctx context.Context, dir string, span Span) (Loaded, error
 	if err != nil {
 		return l.result, fmt.Errorf("the restore is unfinished, and safe to run again: %w", err)
 	}
-	return l.result, errors.Join(m.lost, r.damage())
+	return l.result, errors.Join(m.lost, r.damage(), l.restoreRules(ctx, dir, m))
 }
 
 // Read checks the backup in dir and hands all that it holds to sink. It needs no cluster.
@@ -51,7 +51,8 @@ func Read(ctx context.Context, dir string, m *Manifest, sink frame.Sink) error {
 	if err := r.fill(ctx, 0, sink); err != nil {
 		return err
 	}
-	return r.damage()
+	_, err := readRules(dir, m)
+	return errors.Join(r.damage(), err)
 }
 
 // reading deals out the parts of a backup.

@@ -34,17 +34,20 @@ func (j *Job) Save(ctx context.Context, dir string) (*Manifest, error) {
 	}
 	defer release()
 	j.Progress.Total.Store(int64(len(m.Parts)))
-	group, ctx := errgroup.WithContext(ctx)
+	group, partsCtx := errgroup.WithContext(ctx)
 	group.SetLimit(2 * export.Pages) // the gateway has work while we sync
 	for i := range m.Parts {
 		group.Go(func() (err error) {
-			if m.Parts[i], err = j.savePart(ctx, m.Cluster, i, partPath(dir, i)); err == nil {
+			if m.Parts[i], err = j.savePart(partsCtx, m.Cluster, i, partPath(dir, i)); err == nil {
 				j.Progress.Done.Add(1)
 			}
 			return err
 		})
 	}
 	if err = group.Wait(); err == nil {
+		m.Namespaces, err = j.saveRules(ctx, dir)
+	}
+	if err == nil {
 		err = wire.SyncDir(dir)
 	}
 	if err == nil {

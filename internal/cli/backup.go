@@ -63,6 +63,9 @@ func (r remote) printBackup(c console, dir string, m *backup.Manifest) error {
 	return r.print(c, map[string]any{"cluster": m.Cluster, "began": m.Began, "samples": samples, "bytes": bytes}, func(s *sheet) {
 		s.line("%s is a whole backup of cluster %s: %s samples in %s.", dir, m.Cluster, humanize.Comma(samples), bytesText(bytes))
 		s.line("It holds every sample acknowledged before %s.", m.Began.Format(time.RFC3339))
+		if m.Namespaces > 0 {
+			s.line("It also holds %d namespaces of rules.", m.Namespaces)
+		}
 	})
 }
 
@@ -85,6 +88,9 @@ func (r remote) load(c console, work func(*backup.Job) (backup.Loaded, error)) e
 	}
 	return errors.Join(err, r.print(c, l, func(s *sheet) {
 		s.line("Stored %s samples.", humanize.Comma(l.Stored))
+		if l.Namespaces+l.KeptNamespaces > 0 {
+			s.line("Loaded %d namespaces of rules, and left %d alone that the cluster has already.", l.Namespaces, l.KeptNamespaces)
+		}
 		if l.Skipped > 0 {
 			s.line("Left out %s samples before --from or after --to.", humanize.Comma(l.Skipped))
 		}

@@ -27,6 +27,7 @@ type remote struct {
 	JSON  bool                 `help:"Print JSON instead of text."`
 
 	onHeader func(http.Header) // if set, fetch shows it the reply's
+	timeout  time.Duration     // requestTimeout by default
 }
 
 const requestTimeout = 3 * time.Minute
@@ -47,20 +48,25 @@ func (r remote) client() (*http.Client, error) {
 			return nil, fault.Invalid("--tls-ca holds no PEM certificate")
 		}
 	}
-	return &http.Client{Timeout: requestTimeout, Transport: transport}, nil
+	return &http.Client{Timeout: cmp.Or(r.timeout, requestTimeout), Transport: transport}, nil
 }
 
 // do sends a form and returns a 2xx reply for the caller to close. Any other becomes an error of a fitting kind.
 func (r remote) do(c console, method, path string, form url.Values) (*http.Response, error) {
-	target, body := r.base()+path, form.Encode()
+	const formType = "application/x-www-form-urlencoded"
 	if method == http.MethodGet {
-		target, body = target+"?"+body, ""
+		return r.send(c, method, path+"?"+form.Encode(), formType, "")
 	}
-	req, err := http.NewRequestWithContext(c, method, target, strings.NewReader(body))
+	return r.send(c, method, path, formType, form.Encode())
+}
+
+// send is do for any body.
+func (r remote) send(c console, method, path, contentType, body string) (*http.Response, error) {
+	req, err := http.NewRequestWithContext(c, method, r.base()+path, strings.NewReader(body))
 	if err != nil {
 		return nil, fault.Invalid("--url: %w", err)
 	}
-	req.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	req.Header.Set("Content-Type", contentType)
 	if r.Token != "" {
 		req.Header.Set("Authorization", "Bearer "+r.Token)
 	}
@@ -80,11 +86,14 @@ func (r remote) do(c console, method, path string, form url.Values) (*http.Respo
 	}
 	defer resp.Body.Close()
 	text, _ := io.ReadAll(io.LimitReader(resp.Body, 64<<10))
-	var failure struct{ Error string }
+	var failure struct{ Error, ErrorType string }
 	_ = json.Unmarshal(text, &failure) // a proxy's reply is not JSON, and is shown as it is
 	kind := fault.KindOther
 	switch resp.StatusCode {
 	case http.StatusNotFound:
+		if failure.ErrorType == "not_found" {
+			return nil, fault.Invalid("%s", failure.Error)
+		}
 		return nil, fault.Invalid("%s was not found (is --url a Tidemark gateway, without /api/v1?)", req.URL.Path)
 	case http.StatusUnauthorized:
 		if r.Token != "" {

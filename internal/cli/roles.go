@@ -135,6 +135,7 @@ func (cmd nodeCmd) Run(c console) error {
 // gatewayFlags are those that `up` passes on to its gateways.
 type gatewayFlags struct {
 	NoCache bool `hidden:"" help:"For measuring what the result cache earns: keep no results."`
+	ruleFlags
 }
 
 type gatewayCmd struct {
@@ -148,5 +149,5 @@ func (cmd gatewayCmd) Run(c console) error {
 	if err != nil {
 		return err
 	}
-	return gateway.Run(ctx, gateway.Config{Config: shell, Controllers: addressTexts(cmd.Controllers), NoCache: cmd.NoCache})
+	return gateway.Run(ctx, gateway.Config{Config: shell, Controllers: addressTexts(cmd.Controllers), NoCache: cmd.NoCache, Rules: cmd.rules()})
 }

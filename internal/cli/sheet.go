@@ -34,6 +34,16 @@ func (s *sheet) section(headings ...any) {
 	s.row(headings...)
 }
 
+// table is a section that is left out if it has no rows.
+func (s *sheet) table(rows [][]any, headings ...any) {
+	if len(rows) > 0 {
+		s.section(headings...)
+	}
+	for _, cells := range rows {
+		s.row(cells...)
+	}
+}
+
 func printable(text string) string {
 	return strings.Map(func(r rune) rune {
 		if unicode.IsControl(r) {

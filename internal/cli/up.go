@@ -214,5 +214,8 @@ func (cmd *upCmd) command(s local.Slot, all []local.Slot) *exec.Cmd {
 	child.Env = append(slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "TIDEMARK_") }),
 		"GOMAXPROCS="+strconv.Itoa(cores), "TIDEMARK_SECRET="+cmd.Secret, "TIDEMARK_TOKEN_FILE="+cmd.TokenFile,
 		"TIDEMARK_READ_TOKEN="+cmd.ReadToken, "TIDEMARK_WRITE_TOKEN="+cmd.WriteToken, "TIDEMARK_ADMIN_TOKEN="+cmd.AdminToken)
+	if s.Role == cluster.Gateway {
+		child.Env = append(child.Env, cmd.ruleEnvironment(cmd.url(0))...)
+	}
 	return child
 }

@@ -29,6 +29,7 @@ type Config struct {
 	process.Config
 	Controllers []string
 	NoCache     bool // for measuring what the result cache earns
+	Rules       RulesConfig
 }
 
 // Run serves until ctx ends or the cluster turns the gateway away.
@@ -77,6 +78,7 @@ func Run(ctx context.Context, cfg Config) error {
 	shards := gather.New(gather.Config{Source: agent, Pool: p.Pool})
 	(&cardinalityReader{reader: shards}).mount(handler)
 	export.Mount(handler, export.Config{Map: agent.Map, Reader: shards, Memory: cfg.Memory / 8, Now: time.Now})
+	defer runRules(cfg.Rules, ruleCluster{p, agent, writer, reader, shards, listed}, handler)()
 	handler.Mount("GET /{$}", api.Read, web.Handler())
 	handler.Mount("GET /assets/", api.Read, web.Handler())
 	registerPlanMetrics(p.Registry, agent.Plan)

@@ -64,6 +64,15 @@ type Trace struct {
 	Leaves      []LeafTrace `json:"leaves"`
 }
 
+// Read returns how many series and raw samples all leaves have read.
+func (t Trace) Read() (series, samples int64) {
+	for _, l := range t.Leaves {
+		series += l.Series
+		samples += l.Samples
+	}
+	return series, samples
+}
+
 // LeafTrace says where one leaf of a query came from.
 type LeafTrace struct {
 	Expr        string    `json:"expr"`

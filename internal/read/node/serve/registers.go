@@ -2,6 +2,8 @@ package serve
 
 import (
 	"context"
+	"encoding/binary"
+	"time"
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
@@ -24,4 +26,8 @@ func (s *Service) registers(ctx context.Context, b []byte) ([]byte, error) {
 		}
 	}
 	return nil, fault.Refused("this replica is not in sync, or has no read lease")
+}
+
+func tellTime(context.Context, []byte) ([]byte, error) {
+	return binary.AppendVarint(nil, time.Now().UnixMicro()), nil
 }

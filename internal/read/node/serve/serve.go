@@ -132,6 +132,7 @@ func (s *Service) Register(srv *rpc.Server) {
 	srv.Handle(shardapi.LookupMethod, handler(s, (*shardapi.LookupRequest).Decode, (*query).lookup))
 	srv.Handle(shardapi.NewsMethod, s.news)
 	srv.Handle(shardapi.RegistersMethod, s.registers)
+	srv.Handle(shardapi.ClockMethod, tellTime)
 }
 
 // handler keeps a query's memory until there is room for its reply.

@@ -10,6 +10,9 @@ import (
 // committed when the request was sent.
 var RegistersMethod = rpc.Method{Name: "read.registers", Lane: rpc.Read}
 
+// ClockMethod takes nothing, and returns the node's time as a varint of Unix microseconds.
+var ClockMethod = rpc.Method{Name: "read.clock", Lane: rpc.Read}
+
 // RegistersRequest asks for the registers that a shard has written after a revision.
 type RegistersRequest struct {
 	Shard cluster.ShardID

@@ -1,0 +1,93 @@
+package rules
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/rules/history"
+)
+
+const pastRules = `
+groups:
+  - name: a
+    interval: 5s
+    rules:
+      - {record: other_group, expr: "doubled + 1"}
+  - name: b
+    interval: 2s
+    query_offset: 1s
+    rules:
+      - {record: previous, expr: clock}
+      - {record: clock, expr: "vector(time())"}
+      - {record: doubled, expr: "2 * clock"}
+      - {record: high, expr: "level > 1"}
+      - {alert: High, expr: high, for: 5m, keep_firing_for: 2m}
+`
+
+// startWithSurges stores three hours of a level that is high for 2 minutes after one hour, and for 10 minutes after two.
+func startWithSurges(t *testing.T) (c rig.Client, surge int64) {
+	rig.Parallel(t)
+	c = rig.Start(t, rig.Options{}).Client
+	start := rig.Now(minute) - 3*hour
+	c.Write(rig.Series(`level{tank="a"}`, start, start+3*hour, minute, func(i int) float64 {
+		if (60 <= i && i < 62) || (120 <= i && i < 130) {
+			return 2
+		}
+		return 0
+	}))
+	return c, start + 2*hour
+}
+
+func TestABackfillJoinsTheLiveEvaluations(t *testing.T) {
+	c, surge := startWithSurges(t)
+	load(c, "past", pastRules)
+	awaitSample(c, "doubled")
+	for range 2 {
+		require.Contains(t, run(c, "rules", "backfill", "past", "--range", "3h"), "Evaluated 5 recording rules")
+	}
+
+	doubled := awaitSample(c, "doubled")
+	requireEvenlySpaced(t, doubled, 2*second)
+	require.GreaterOrEqual(t, len(doubled), 5400)
+	for _, p := range doubled {
+		require.InDelta(t, float64(2*p.T)/1000, p.F, 0.0001)
+	}
+	for _, p := range samplesOf(c, "previous") {
+		require.InDelta(t, float64(p.T-2*second)/1000, p.F, 0.0001)
+	}
+	require.Greater(t, len(samplesOf(c, "other_group")), 2150)
+	require.Len(t, c.Ask(rig.Query{Expr: "high", End: surge + 9*minute}).Matrix, 1)
+	require.Len(t, c.Ask(rig.Query{Expr: "absent(high)", End: surge + 10*minute + 2*second}).Matrix, 1)
+
+	load(c, "cycle", "groups: [{name: g, rules: [{record: total, expr: (total or vector(0)) + 1}]}]")
+	out := c.Run("rules", "backfill", "cycle")
+	require.Equal(t, 1, out.Code)
+	require.Contains(t, out.Out, "reads its own results")
+}
+
+func TestABacktestListsFiringsAndChangesNothing(t *testing.T) {
+	c, surge := startWithSurges(t)
+	file := rig.File(t, "past.yml", pastRules+`      - {alert: Direct, expr: "level > 1"}`)
+	backtest := func() (b history.Backtested) {
+		require.NoError(t, json.Unmarshal([]byte(run(c, "rules", "backtest", file, "--range", "3h", "--json")), &b))
+		return b
+	}
+	b := backtest()
+	require.Contains(t, b.Rules[0].Warning, "backfill")
+	require.Equal(t, 2, b.Rules[1].Fired)
+	require.Contains(t, run(c, "rules", "list"), "no rules")
+	require.Contains(t, c.Get("/api/v1/label/__name__/values").Body, `["level"]`)
+
+	load(c, "past", pastRules)
+	run(c, "rules", "backfill", "past", "--range", "3h")
+	firings := backtest().Rules[0].Firings
+	require.Len(t, firings, 1)
+	require.Equal(t, rig.Labels(`{alertname="High",tank="a"}`), firings[0].Labels)
+	require.InDelta(t, surge+2*second, firings[0].ActiveAt, float64(second))
+	require.Equal(t, firings[0].ActiveAt+5*minute, firings[0].FiredAt)
+	require.Equal(t, firings[0].ActiveAt+12*minute, firings[0].ResolvedAt)
+	require.Contains(t, run(c, "rules", "backtest", file, "--range", "3h"), `7m   {alertname="High", tank="a"}`)
+}

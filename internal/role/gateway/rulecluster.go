@@ -1,0 +1,152 @@
+package gateway
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/cluster/member"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/inspect/running"
+	"harborline.example/tidemark/internal/read/gateway/engine"
+	"harborline.example/tidemark/internal/read/gateway/gather"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/register"
+	"harborline.example/tidemark/internal/role/process"
+	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/rules/eval"
+	"harborline.example/tidemark/internal/rules/ruler"
+	"harborline.example/tidemark/internal/sched"
+	"harborline.example/tidemark/internal/write/route"
+)
+
+const (
+	// rulesShard has the registers of the rules.
+	rulesShard cluster.ShardID = 0
+	// clockNodes are asked for the time. A reply that takes longer than clockTimeout says too little.
+	clockNodes, clockTimeout = 4, time.Second
+)
+
+var rulesMethod = rpc.Method{Name: "gateway.rules", Lane: rpc.Control}
+
+// ruleCluster is the ruler.Cluster of a gateway.
+type ruleCluster struct {
+	process *process.Process
+	agent   *member.Agent
+	writer  *route.Writer
+	engine  *engine.Engine
+	shards  *gather.Gatherer
+	listed  *running.Table
+}
+
+// query lets only a rule's evaluation of the present use summaries, and earn them. Any other query is asked once.
+func (c ruleCluster) query(ctx context.Context, q eval.Query) (_ parser.Value, err error) {
+	req := engine.Request{Query: q.Text, Start: q.Start, End: q.End, Step: q.Step, Rule: !q.Background, Exact: !q.Live, NoSketch: true, Recurring: q.Live}
+	req.Dashboard = "rules: " + q.Group.Namespace.Name
+	ctx, cancel := context.WithTimeout(ctx, sched.MaxTimeout)
+	defer cancel()
+	listing := running.Query{Route: "query", Text: q.Text, Dashboard: req.Dashboard, Rule: true, Range: q.End - q.Start, Step: q.Step}
+	ctx, entry := c.listed.Begin(ctx, listing)
+	defer func() { entry.End(err) }()
+	res, err := c.engine.Query(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	series, samples := res.Trace.Read()
+	entry.Evaluated(res.Trace.Path, series, samples)
+	return res.Value, nil
+}
+
+func (c ruleCluster) Write(ctx context.Context, _ string, series []promql.Series) (rejected []int, _ error) {
+	rejected, err := c.writer.WriteSeries(ctx, series)
+	if errors.Is(err, route.ErrConflict) {
+		err = fmt.Errorf("%w: %w", eval.ErrConflict, err)
+	}
+	return rejected, err
+}
+
+func (c ruleCluster) Changes(ctx context.Context, since uint64) (register.Changes, error) {
+	return c.shards.Registers(ctx, rulesShard, since)
+}
+
+func (c ruleCluster) Put(puts []register.Put, deadline time.Time) (lost []int, _ error) {
+	return c.writer.PutRegisters(rulesShard, puts, deadline)
+}
+
+func (c ruleCluster) floor() int64 {
+	if m := c.agent.Map(); m != nil {
+		return m.Floor
+	}
+	return 0
+}
+
+func (c ruleCluster) checkFresh() error {
+	if c.writer.WasPaused() {
+		return fault.Refused("%v: send it again", route.ErrPaused)
+	}
+	return nil
+}
+
+func (c ruleCluster) Membership() ruler.Membership {
+	known := ruler.Membership{Controller: c.agent.Connected()}
+	m := c.agent.Map()
+	if m == nil {
+		return known
+	}
+	for _, g := range m.WithRole(cluster.Gateway) {
+		if g.ID != c.process.Self.ID {
+			known.Peers = append(known.Peers, string(g.ID))
+		}
+		if m.Live(g.ID) {
+			known.LiveGateways++
+		}
+	}
+	return known
+}
+
+func (c ruleCluster) Ask(ctx context.Context, gateway string, req ruler.PeerRequest) (ruler.PeerReply, error) {
+	address := c.agent.Map().Members[cluster.ID(gateway)].Address
+	reply, _, err := controlapi.Call[ruler.PeerReply](ctx, c.process.Pool, address, rulesMethod, controlapi.Encode(req, nil))
+	return reply, err
+}
+
+func (c ruleCluster) Clocks(ctx context.Context) (times []time.Time) {
+	m := c.agent.Map()
+	if m == nil {
+		return nil
+	}
+	nodes := slices.Clone(m.WithRole(cluster.Node))
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	nodes = nodes[:min(len(nodes), clockNodes)]
+	ctx, cancel := context.WithTimeout(ctx, clockTimeout)
+	defer cancel()
+	began := time.Now()
+	shown := make([]time.Time, len(nodes)) // at began
+	var calls sync.WaitGroup
+	for i, node := range nodes {
+		calls.Go(func() {
+			reply, err := c.process.Pool.Call(ctx, node.Address, shardapi.ClockMethod, nil)
+			took := time.Since(began)
+			if micros, n := binary.Varint(reply); err == nil && n > 0 && took < clockTimeout {
+				shown[i] = time.UnixMicro(micros).Add(-took / 2)
+			}
+		})
+	}
+	calls.Wait()
+	for _, t := range shown {
+		if !t.IsZero() {
+			times = append(times, t.Add(time.Since(began)))
+		}
+	}
+	return times
+}

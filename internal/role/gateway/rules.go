@@ -1,0 +1,96 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"harborline.example/tidemark/internal/api"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/role/process"
+	"harborline.example/tidemark/internal/rules/eval"
+	"harborline.example/tidemark/internal/rules/history"
+	"harborline.example/tidemark/internal/rules/mirror"
+	"harborline.example/tidemark/internal/rules/ruleapi"
+	"harborline.example/tidemark/internal/rules/ruler"
+	"harborline.example/tidemark/internal/wire"
+)
+
+const (
+	rulesFile, rulesMagic, rulesVersion = "rules", "TMKU", 1
+	// The copy of the rules is saved every copyEvery, but at no more than 100 kB a second.
+	copyEvery, copyPerByte = 2 * time.Second, 10 * time.Microsecond
+)
+
+// RulesConfig is a gateway's settings for alerts. All gateways should have the same.
+type RulesConfig struct {
+	Alertmanagers  []*url.URL
+	ExternalURL    *url.URL // by default the gateway's own
+	ExternalLabels map[string]string
+}
+
+// runRules starts the evaluation of this gateway's share of the rules, and mounts their routes.
+func runRules(cfg RulesConfig, c ruleCluster, handler *api.Server) (stop func()) {
+	p := c.process
+	own := &url.URL{Scheme: "http", Host: p.Self.HTTP}
+	if p.HTTP.TLSCert != "" {
+		own.Scheme = "https"
+	}
+	evaluator := eval.Evaluator{Query: c.query, ExternalLabels: cfg.ExternalLabels, ExternalURL: cmp.Or(cfg.ExternalURL, own)}
+	r := ruler.New(ruler.Config{
+		Self: string(p.Self.ID), Cluster: c, Evaluator: evaluator, Alertmanagers: cfg.Alertmanagers,
+		Client: &http.Client{}, Now: time.Now, Logger: p.Logger, Registerer: p.Registry,
+	})
+	controlapi.Handle(p.Server, rulesMethod, func(_ context.Context, req ruler.PeerRequest, _ []byte) (ruler.PeerReply, []byte, error) {
+		return r.Answer(req), nil, nil
+	})
+	past := history.Past{Evaluator: evaluator, Writer: c, Floor: c.floor, Contain: r.Contain}
+	ruleapi.Routes{Ruler: r, Past: past, CheckFresh: c.checkFresh}.Mount(handler)
+
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	loadRulesCopy(p, r.Mirror())
+	running.Go(func() { r.Run(ctx) })
+	running.Go(func() { keepRulesCopy(ctx, p, r.Mirror()) })
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+func loadRulesCopy(p *process.Process, m *mirror.Mirror) {
+	saved, err := wire.ReadFile(filepath.Join(p.Dir, rulesFile), rulesMagic, rulesVersion)
+	if err == nil {
+		err = m.Load(saved)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		p.Logger.Warn("ignoring the spare copy of the rules that the last process saved", "err", err)
+	}
+}
+
+// keepRulesCopy saves the mirror, from which the rules come back if their shard loses all its disks.
+func keepRulesCopy(ctx context.Context, p *process.Process, m *mirror.Mirror) {
+	var savedMark uint64
+	failing := false
+	for pause := copyEvery; pulse.Sleep(ctx, pulse.Until(pause)); {
+		b, mark := m.Save(savedMark)
+		if b == nil {
+			continue
+		}
+		err := wire.WriteFile(filepath.Join(p.Dir, rulesFile), rulesMagic, rulesVersion, b)
+		if err == nil {
+			savedMark = mark
+		} else if !failing {
+			p.Logger.Warn("cannot save a spare copy of the rules", "err", err)
+		}
+		failing = err != nil
+		pause = max(copyEvery, time.Duration(len(b))*copyPerByte)
+	}
+}

@@ -1,0 +1,154 @@
+package eval
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"harborline.example/tidemark/internal/rules/alert"
+	"harborline.example/tidemark/internal/rules/ruleset"
+)
+
+// MaxAlerts is the most alerts that one rule may have. An evaluation with more fails, and the earlier alerts stay.
+const MaxAlerts = 100_000
+
+var errDuplicateAlerts = errors.New("vector contains metrics with the same labelset after applying alert labels")
+
+// Alerted is the outcome of Alert.
+type Alerted struct {
+	Tally
+	Output           Output // of ALERTS and ALERTS_FOR_STATE
+	Active, Resolved []alert.Alert
+}
+
+// Excuse reports whether an alert may be absent at a time only for lack of samples.
+type Excuse func(a alert.Alert, at int64) bool
+
+// Alert evaluates an alerting rule. Its errors are Transient. A failed evaluation changes no alert, except that passing the
+// group's limit clears them all, as in Prometheus. excuse may be nil.
+func (e *Evaluator) Alert(ctx context.Context, task Task, before []alert.Alert, excuse Excuse) (Alerted, error) {
+	a := alerter{expander: expander{Evaluator: e, ctx: ctx, rule: task.Rule}, excuse: excuse, out: newAppender(SeriesOf(before))}
+	if err := a.run(task, before); err != nil {
+		return Alerted{}, err
+	}
+	a.annotate(a.Active)
+	a.Output = a.out.out
+	return a.Alerted, nil
+}
+
+// Replay is Alert for a backtest. It makes no samples and no annotations.
+func (e *Evaluator) Replay(ctx context.Context, task Task, before []alert.Alert) (Alerted, error) {
+	a := alerter{expander: expander{Evaluator: e, ctx: ctx, rule: task.Rule}}
+	err := a.run(task, before)
+	return a.Alerted, err
+}
+
+// alerter is one task of an alerting rule.
+type alerter struct {
+	Alerted
+	expander
+	excuse Excuse
+	out    *appender // nil in a backtest, which needs neither samples nor annotations
+	// latest has the last sample of each alert. Annotations are expanded from that alone, since templates are costly.
+	latest map[uint64]promql.Sample
+}
+
+func (a *alerter) run(task Task, before []alert.Alert) error {
+	a.Active = before
+	a.latest = map[uint64]promql.Sample{}
+	err := a.eachTable(a.ctx, task, func(t table) {
+		a.Series = max(a.Series, len(t.series))
+		cached := make([]labels.Labels, len(t.series))
+		for i := range t.steps {
+			a.note(a.step(t, i, cached))
+		}
+	})
+	return cmp.Or(err, a.refusal)
+}
+
+func (a *alerter) step(t table, i int, cached []labels.Labels) error {
+	points, at := t.steps[i], t.span.At(i)
+	if t.err != nil {
+		return t.err
+	}
+	if len(points) > MaxAlerts {
+		return fmt.Errorf("exceeded limit of %d with %d alerts", MaxAlerts, len(points))
+	}
+	present := make(map[uint64]alert.Alert, len(points))
+	varying := labelsVary(a.rule)
+	sampleOf := func(p point) promql.Sample { return promql.Sample{Metric: t.series[p.series], T: at, F: p.f, H: p.h} }
+	for _, p := range points {
+		if varying || cached[p.series].IsEmpty() {
+			cached[p.series] = a.labels(sampleOf(p))
+		}
+		present[cached[p.series].Hash()] = alert.Alert{Labels: cached[p.series], Value: model.SampleValue(p.f)}
+	}
+	if len(present) < len(points) {
+		return errDuplicateAlerts
+	}
+	for _, p := range points {
+		a.latest[cached[p.series].Hash()] = sampleOf(p)
+	}
+	return a.apply(at, present)
+}
+
+func (a *alerter) apply(at int64, present map[uint64]alert.Alert) error {
+	evaluation := alert.Evaluation{Time: at, For: a.rule.For, KeepFiringFor: a.rule.KeepFiringFor, Present: present}
+	if a.excuse != nil {
+		evaluation.Excused = func(x alert.Alert) bool { return a.excuse(x, at) }
+	}
+	active, resolved := evaluation.Apply(a.Active)
+	a.annotate(resolved)
+	a.Resolved = append(a.Resolved, resolved...)
+	if limit := a.rule.Group.Spec.Limit; limit > 0 && len(active) > limit {
+		a.Active = nil
+		return fmt.Errorf("exceeded limit of %d with %d alerts", limit, len(active))
+	}
+	a.Active = active
+	if a.out == nil {
+		return nil
+	}
+	sampleTime := at - a.rule.Group.Offset
+	for _, x := range active {
+		state, forState := seriesOfAlert(x)
+		a.out.add(state.Hash(), state, sampleTime, point{f: 1})
+		a.out.add(forState.Hash(), forState, sampleTime, point{f: float64(x.ActiveAt / 1000)})
+	}
+	a.out.endStep(sampleTime)
+	return nil
+}
+
+// annotate fills in the annotations of the alerts that the task has seen.
+func (a *alerter) annotate(alerts []alert.Alert) {
+	if a.out == nil {
+		return
+	}
+	for i := range alerts {
+		if sample, ok := a.latest[alerts[i].Labels.Hash()]; ok {
+			alerts[i].Annotations = a.annotations(sample)
+		}
+	}
+}
+
+func seriesOfAlert(a alert.Alert) (state, forState labels.Labels) {
+	b := labels.NewBuilder(a.Labels)
+	forState = b.Set(model.MetricNameLabel, ruleset.ForStateMetric).Labels()
+	state = b.Set(model.MetricNameLabel, ruleset.AlertsMetric).Set("alertstate", a.State()).Labels()
+	return state, forState
+}
+
+// SeriesOf returns the series of ALERTS and ALERTS_FOR_STATE that some alerts have.
+func SeriesOf(alerts []alert.Alert) SeriesSet {
+	set := make(SeriesSet, 2*len(alerts))
+	for _, a := range alerts {
+		state, forState := seriesOfAlert(a)
+		set[state.Hash()] = state
+		set[forState.Hash()] = forState
+	}
+	return set
+}

@@ -1,0 +1,123 @@
+package eval
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/rules/ruleset"
+)
+
+var errDuplicateSeries = errors.New("vector contains metrics with the same labelset after applying rule labels")
+
+// Recording is what a recording rule carries from one evaluation to the next.
+type Recording struct {
+	Series SeriesSet
+	At     int64 // the time of their latest samples
+}
+
+// Recorded is the outcome of Record.
+type Recorded struct {
+	Tally
+	Output Output
+	After  Recording
+}
+
+// Record evaluates a recording rule. Its errors are Transient. A failed evaluation writes nothing and ends no series.
+func (e *Evaluator) Record(ctx context.Context, task Task, before Recording) (Recorded, error) {
+	g := task.Rule.Group
+	res := Recorded{After: before}
+	out := newAppender(before.Series)
+	err := e.eachTable(ctx, task, func(t table) {
+		res.Series = max(res.Series, len(t.series))
+		series, hashes := relabel(task.Rule, t.series)
+		for i, points := range t.steps {
+			err := t.err
+			if err == nil {
+				err = checkRecorded(points, hashes, g.Spec.Limit)
+			}
+			res.note(err)
+			if err != nil {
+				continue
+			}
+			res.After.At = t.span.At(i) - g.Offset
+			for _, p := range points {
+				out.add(hashes[p.series], series[p.series], res.After.At, p)
+			}
+			out.endStep(res.After.At)
+		}
+	})
+	if err != nil {
+		return res, err
+	}
+	err = e.markUnnamed(ctx, g, task.Rule.Name, before.At, out)
+	res.Output = out.out
+	res.After.Series = out.live
+	return res, err
+}
+
+// markUnnamed looks up the labels of the ended series that are known only by hash.
+func (e *Evaluator) markUnnamed(ctx context.Context, g *ruleset.Group, metric string, writtenAt int64, out *appender) error {
+	if len(out.unnamed) == 0 {
+		return nil
+	}
+	stored, err := e.Vector(ctx, Instant(g, selectorOf(metric), writtenAt))
+	if Transient(err) {
+		return err
+	}
+	for _, s := range stored { // After any other error the series end as unmarked ones do, in five minutes.
+		if endedAt, ok := out.unnamed[s.Metric.Hash()]; ok {
+			out.out.MarkStale(s.Metric, endedAt)
+		}
+	}
+	return nil
+}
+
+// End returns stale markers at the time endAt for the last series of a rule that has been removed. It leaves out those that
+// have had a sample since, up to the time now, because a renamed rule or group has taken them over.
+func (e *Evaluator) End(ctx context.Context, g *ruleset.Group, metric string, last Recording, endAt, now int64) (out Output, _ error) {
+	text := fmt.Sprintf("%[1]s offset %[2]dms unless last_over_time(%[1]s[%[2]dms])", selectorOf(metric), max(now-last.At, 1))
+	abandoned, err := e.Vector(ctx, Instant(g, text, now))
+	if Transient(err) {
+		return out, err
+	}
+	for _, s := range abandoned {
+		if _, ok := last.Series[s.Metric.Hash()]; ok {
+			out.MarkStale(s.Metric, endAt)
+		}
+	}
+	return out, nil
+}
+
+func selectorOf(metric string) string { return fmt.Sprintf("{%s=%q}", model.MetricNameLabel, metric) }
+
+func relabel(r *ruleset.Rule, results []labels.Labels) (series []labels.Labels, hashes []uint64) {
+	series = make([]labels.Labels, len(results))
+	hashes = make([]uint64, len(results))
+	b := labels.NewBuilder(labels.EmptyLabels())
+	for i, result := range results {
+		b.Reset(result)
+		b.Set(model.MetricNameLabel, r.Name)
+		r.Labels.Range(func(l labels.Label) { b.Set(l.Name, l.Value) })
+		series[i] = b.Labels()
+		hashes[i] = series[i].Hash()
+	}
+	return series, hashes
+}
+
+func checkRecorded(points []point, hashes []uint64, limit int) error {
+	seen := make(map[uint64]bool, len(points))
+	for _, p := range points {
+		if seen[hashes[p.series]] {
+			return errDuplicateSeries
+		}
+		seen[hashes[p.series]] = true
+	}
+	if limit > 0 && len(points) > limit {
+		return fmt.Errorf("exceeded limit of %d with %d series", limit, len(points))
+	}
+	return nil
+}

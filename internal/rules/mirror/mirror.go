@@ -1,0 +1,295 @@
+// Package mirror is a gateway's copy of a shard's registers.
+//
+// For each key the copy keeps the highest version that it has seen, from the shard or from the gateway's own disk. If the shard
+// has gone back, as after an accepted loss, the copy writes the newer versions again. So rules outlast the loss of every
+// controller, of every gateway, or of all the shard's nodes.
+package mirror
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/register"
+	"harborline.example/tidemark/internal/wire"
+)
+
+const (
+	// Puts that wait together share a log entry. The pause bounds the fsyncs that one gateway's rules cost.
+	putPause   = 100 * time.Millisecond
+	putTimeout = 10 * time.Second
+	entryBytes = 4 << 20
+)
+
+// ErrLost means that another writer has changed the register first.
+var ErrLost = errors.New("another writer was first")
+
+// Shard is where the registers live.
+type Shard interface {
+	// Changes includes every put that had committed when it was called.
+	Changes(ctx context.Context, since uint64) (register.Changes, error)
+	// Put returns the indexes of the puts that lost.
+	Put(puts []register.Put, deadline time.Time) (lost []int, err error)
+}
+
+// Mirror is safe for concurrent use. Put needs Run.
+type Mirror struct {
+	shard  Shard
+	queued chan queuedPut
+
+	syncing  chan struct{} // held by one Sync, which owns the next four fields
+	syncedAt time.Time     // when the last successful one began
+	revision uint64
+	listed   map[string]register.Version // what the shard had at revision
+	sum      register.Sum                // of listed
+
+	mu      sync.RWMutex
+	newest  map[string]register.Register
+	ahead   map[string]bool // keys that may be newer here than in listed
+	changes uint64          // counts the changes of newest
+	watch   func(key string)
+}
+
+type queuedPut struct {
+	register.Put
+	done chan error
+}
+
+// New returns an empty mirror. It tells watch of each key that changes. watch must be quick, and must not call the mirror.
+func New(shard Shard, watch func(key string)) *Mirror {
+	return &Mirror{
+		shard: shard, queued: make(chan queuedPut), syncing: make(chan struct{}, 1), watch: watch,
+		listed: map[string]register.Version{}, newest: map[string]register.Register{}, ahead: map[string]bool{},
+	}
+}
+
+// Get returns a register. One that is not known has version 0.
+func (m *Mirror) Get(key string) register.Register {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.newest[key]
+}
+
+// List returns the registers whose keys have a prefix, but for deleted ones, in no order.
+func (m *Mirror) List(prefix string) (found []register.Register) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	for key, r := range m.newest {
+		if len(r.Value) > 0 && strings.HasPrefix(key, prefix) {
+			found = append(found, r)
+		}
+	}
+	return found
+}
+
+// Sync returns once the copy has every put that had committed when Sync was called. Concurrent calls share a read.
+func (m *Mirror) Sync(ctx context.Context) error {
+	called := time.Now()
+	select {
+	case m.syncing <- struct{}{}:
+		defer func() { <-m.syncing }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if m.syncedAt.After(called) {
+		return nil
+	}
+	began := time.Now()
+	expected := m.aheadOfShard()
+	if err := m.fetch(ctx); err != nil {
+		return err
+	}
+	m.syncedAt = began
+	for _, r := range expected {
+		if m.listed[r.Key] < r.Version {
+			m.restore(register.Put{Register: r, Previous: m.listed[r.Key]})
+		}
+	}
+	return nil
+}
+
+func (m *Mirror) fetch(ctx context.Context) error {
+	for {
+		since := m.revision
+		changes, err := m.shard.Changes(ctx, since)
+		if err != nil {
+			return err
+		}
+		if m.take(changes) {
+			return nil
+		}
+		m.forgetShard()
+		if since == 0 {
+			return fault.Refused("the shard's registers do not match their checksum")
+		}
+	}
+}
+
+// take reports whether listed is the shard's table afterwards.
+func (m *Mirror) take(changes register.Changes) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, r := range changes.Registers {
+		m.sum.Toggle(r.Key, m.listed[r.Key])
+		m.sum.Toggle(r.Key, r.Version)
+		m.listed[r.Key] = r.Version
+		m.learnLocked(r)
+	}
+	m.revision = changes.Revision
+	return m.sum == changes.Sum
+}
+
+func (m *Mirror) forgetShard() {
+	m.revision = 0
+	m.sum = 0
+	clear(m.listed)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for key := range m.newest {
+		m.ahead[key] = true
+	}
+}
+
+func (m *Mirror) learnLocked(r register.Register) {
+	m.ahead[r.Key] = true
+	if r.Version > m.newest[r.Key].Version {
+		m.newest[r.Key] = r
+		m.changes++
+		m.watch(r.Key)
+	}
+}
+
+// aheadOfShard returns the registers that the last read did not show. It forgets the tombstones that the shard has dropped.
+func (m *Mirror) aheadOfShard() (found []register.Register) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for key := range m.ahead {
+		r := m.newest[key]
+		expired := len(r.Value) == 0 && m.listed[key] == 0 && time.Since(r.Version.Time()) > register.TombstoneLife
+		if expired {
+			delete(m.newest, key)
+		}
+		if expired || r.Version <= m.listed[key] {
+			delete(m.ahead, key)
+		} else {
+			found = append(found, r)
+		}
+	}
+	return found
+}
+
+// restore does not wait. If it fails, the next Sync tries again.
+func (m *Mirror) restore(p register.Put) {
+	go func() {
+		select {
+		case m.queued <- queuedPut{p, make(chan error, 1)}:
+		case <-time.After(5 * putPause):
+		}
+	}()
+}
+
+// Put replaces the version previous of a register. An empty value deletes it. After an error other than ErrLost, the put may
+// still take effect.
+func (m *Mirror) Put(ctx context.Context, key string, previous register.Version, value []byte, now time.Time) (register.Version, error) {
+	if len(value) > register.MaxValueBytes {
+		return 0, fault.Limit("it takes over %d MiB when compressed", register.MaxValueBytes>>20)
+	}
+	r := register.Register{Key: key, Version: previous.Next(now, rand.Uint32()), Value: value}
+	p := queuedPut{register.Put{Register: r, Previous: previous}, make(chan error, 1)}
+	for queue := m.queued; ; queue = nil {
+		select {
+		case queue <- p:
+		case err := <-p.done:
+			return r.Version, err
+		case <-ctx.Done():
+			return 0, fault.Refused("the shard that holds the rules did not take the write in time")
+		}
+	}
+}
+
+// Run sends puts, one log entry at a time, until ctx ends.
+func (m *Mirror) Run(ctx context.Context) {
+	for {
+		select {
+		case first := <-m.queued:
+			m.send(m.gather(first))
+			pulse.Sleep(ctx, putPause)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (m *Mirror) gather(first queuedPut) []queuedPut {
+	batch := []queuedPut{first}
+	for size := len(first.Value); size < entryBytes; {
+		select {
+		case p := <-m.queued:
+			batch = append(batch, p)
+			size += len(p.Key) + len(p.Value)
+		default:
+			return batch
+		}
+	}
+	return batch
+}
+
+func (m *Mirror) send(batch []queuedPut) {
+	puts := make([]register.Put, len(batch))
+	for i, p := range batch {
+		puts[i] = p.Put
+	}
+	lost, err := m.shard.Put(puts, time.Now().Add(putTimeout))
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for i, p := range batch {
+		switch {
+		case err != nil:
+			p.done <- err
+		case slices.Contains(lost, i):
+			p.done <- ErrLost
+		default:
+			m.learnLocked(p.Register)
+			p.done <- nil
+		}
+	}
+}
+
+// Save encodes the copy, unless it is as it was at mark. It returns the mark for the next call.
+func (m *Mirror) Save(mark uint64) (saved []byte, nextMark uint64) {
+	m.mu.RLock()
+	nextMark = m.changes
+	all := slices.Collect(maps.Values(m.newest))
+	m.mu.RUnlock()
+	if nextMark == mark {
+		return nil, mark
+	}
+	return register.Changes{Registers: all}.Append(nil), nextMark
+}
+
+// Load takes what Save returned in an earlier process. A copy that is older than tombstones live is refused, because
+// it could bring deleted rules back.
+func (m *Mirror) Load(saved []byte) error {
+	in := wire.NewReader(saved)
+	all := register.ReadChanges(in).Registers
+	if err := in.Err(); err != nil {
+		return err
+	}
+	recent := func(r register.Register) bool { return time.Since(r.Version.Time()) < register.TombstoneLife }
+	if !slices.ContainsFunc(all, recent) {
+		return errors.New("it is over 30 days old")
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, r := range all {
+		m.learnLocked(r)
+	}
+	return nil
+}

@@ -1,0 +1,102 @@
+package ruleapi
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/common/model"
+
+	"harborline.example/tidemark/internal/rules/ruler"
+	"harborline.example/tidemark/internal/rules/ruleset"
+)
+
+// These take the parameters namespace and range in the URL. A backtest's body is a rule file.
+const (
+	BackfillPath = "/api/v1/admin/rules/backfill"
+	BacktestPath = "/api/v1/admin/rules/backtest"
+)
+
+// pastRequest is a namespace and a stretch of Unix milliseconds that ends now.
+type pastRequest struct {
+	namespace ruleset.Namespace
+	from, to  int64
+}
+
+func (x Routes) parsePast(r *http.Request) (pastRequest, error) {
+	form := r.URL.Query()
+	length, err := model.ParseDuration(form.Get("range"))
+	if err != nil || length <= 0 {
+		return pastRequest{}, invalid("range", "it must be a duration like 7d")
+	}
+	now := x.Ruler.Now().UnixMilli()
+	return pastRequest{ruleset.Namespace{Tenant: tenant, Name: form.Get("namespace")}, now - time.Duration(length).Milliseconds(), now}, nil
+}
+
+func (x Routes) backfill(w http.ResponseWriter, r *http.Request) error {
+	req, err := x.parsePast(r)
+	if err != nil {
+		return err
+	}
+	all, err := x.Ruler.Status(r.Context(), tenant)
+	if err != nil {
+		return err
+	}
+	var groups []*ruleset.Group
+	states := map[*ruleset.Group]*ruler.State{}
+	for _, g := range all {
+		if g.Key.Namespace == req.namespace {
+			groups = append(groups, g.Group)
+			states[g.Group] = g.State
+		}
+	}
+	if len(groups) == 0 {
+		return noNamespace(req.namespace.Name)
+	}
+	liftDeadlines(w)
+	filled, err := x.Past.Backfill(r.Context(), groups, req.from, func(rule *ruleset.Rule) int64 { return states[rule.Group].Of(rule).Done })
+	if err != nil {
+		return fmt.Errorf("the backfill is unfinished, and safe to run again: %w", err)
+	}
+	return sendJSON(w, filled)
+}
+
+func (x Routes) backtest(w http.ResponseWriter, r *http.Request) error {
+	req, err := x.parsePast(r)
+	if err != nil {
+		return err
+	}
+	file, err := readFile(r)
+	if err != nil {
+		return err
+	}
+	var groups []*ruleset.Group
+	for _, spec := range file {
+		groups = append(groups, ruleset.Compile(req.namespace, spec, req.from))
+	}
+	liftDeadlines(w)
+	tested, err := x.Past.Backtest(r.Context(), groups, req.from, req.to)
+	if err != nil {
+		return err
+	}
+	return sendJSON(w, tested)
+}
+
+// liftDeadlines lets a request run for as long as its client waits.
+func liftDeadlines(w http.ResponseWriter) {
+	// Either fails only if the connection is closed.
+	_ = http.NewResponseController(w).SetReadDeadline(time.Time{})
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Time{})
+}
+
+func sendJSON(w http.ResponseWriter, v any) error {
+	text, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(time.Minute))
+	_, _ = w.Write(text)
+	return nil
+}

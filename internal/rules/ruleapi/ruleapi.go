@@ -1,0 +1,53 @@
+// Package ruleapi serves rules over HTTP: Prometheus' routes that list them, Cortex's routes that edit them, and
+// backfill and backtest. docs/rules.md is the manual.
+package ruleapi
+
+import (
+	"net/http"
+
+	"harborline.example/tidemark/internal/api"
+	"harborline.example/tidemark/internal/rules/history"
+	"harborline.example/tidemark/internal/rules/ruler"
+)
+
+// tenant owns every rule. The API turns away requests that name another.
+const tenant = ""
+
+// Routes is what the routes need.
+type Routes struct {
+	Ruler *ruler.Ruler
+	// CheckFresh fails if the request may have waited through a pause of the gateway. An old edit could undo a later one.
+	CheckFresh func() error
+	Past       history.Past
+
+	server *api.Server
+}
+
+// Mount adds the routes to a server.
+func (x Routes) Mount(s *api.Server) {
+	x.server = s
+	s.Mount("POST "+BackfillPath, api.Admin, handler(x.backfill))
+	s.Mount("POST "+BacktestPath, api.Admin, handler(x.backtest))
+	s.Mount("POST "+RestorePath+"/{namespace}", api.Admin, handler(x.restoreNamespace))
+	s.MountList("rules", x.rules)
+	s.MountList("alerts", x.alerts)
+	s.MountList("alertmanagers", x.alertmanagers)
+	for _, path := range []string{ConfigPath, "/prometheus" + ConfigPath} { // mimirtool uses the second
+		s.Mount("GET "+path, api.Read, handler(x.getAll))
+		s.Mount("GET "+path+"/{namespace}", api.Read, handler(x.getNamespace))
+		s.Mount("GET "+path+"/{namespace}/{group}", api.Read, handler(x.getGroup))
+		s.Mount("PUT "+path+"/{namespace}", api.Admin, handler(x.putNamespace))
+		s.Mount("POST "+path+"/{namespace}", api.Admin, handler(x.postGroup))
+		s.Mount("DELETE "+path+"/{namespace}", api.Admin, handler(x.deleteNamespace))
+		s.Mount("DELETE "+path+"/{namespace}/{group}", api.Admin, handler(x.deleteGroup))
+	}
+}
+
+// handler sends a reply, or returns an error before it has sent anything.
+type handler func(http.ResponseWriter, *http.Request) error
+
+func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if err := h(w, r); err != nil {
+		api.SendError(w, err)
+	}
+}

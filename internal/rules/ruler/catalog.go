@@ -1,0 +1,185 @@
+package ruler
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/register"
+	"harborline.example/tidemark/internal/rules/mirror"
+	"harborline.example/tidemark/internal/rules/ruleset"
+)
+
+const editTimeout = 15 * time.Second
+
+// storedGroup is an item of a namespace's register.
+type storedGroup struct {
+	ruleset.GroupSpec
+	Since int64 `json:"since"`
+}
+
+// catalog is every tenant's compiled rules. It is immutable.
+type catalog struct {
+	namespaces map[string]compiledNamespace // by register key
+	groups     map[ruleset.Key]*ruleset.Group
+	tenants    map[string]tenantRules
+	oldest     int64 // the least Since
+}
+
+type compiledNamespace struct {
+	version    register.Version
+	groups     []*ruleset.Group
+	unreadable bool
+}
+
+type tenantRules struct {
+	groups []*ruleset.Group // by namespace and name
+	index  ruleset.Index
+	alerts map[string][]*ruleset.Rule // by name
+}
+
+// catalog returns the rules that the mirror has.
+func (r *Ruler) catalog() *catalog {
+	r.compiling.Lock()
+	defer r.compiling.Unlock()
+	if r.edited.Swap(false) || r.compiled == nil {
+		r.compiled = r.compile(cmp.Or(r.compiled, &catalog{}))
+	}
+	return r.compiled
+}
+
+func (r *Ruler) compile(old *catalog) *catalog {
+	c := &catalog{namespaces: map[string]compiledNamespace{}, groups: map[ruleset.Key]*ruleset.Group{}, tenants: map[string]tenantRules{}}
+	byTenant := map[string][]*ruleset.Group{}
+	for _, reg := range r.mirror.List(namespacePrefix) {
+		compiled := old.namespaces[reg.Key]
+		if compiled.version != reg.Version {
+			compiled = r.compileNamespace(reg, old)
+		}
+		c.namespaces[reg.Key] = compiled
+		for _, g := range compiled.groups {
+			c.groups[g.Key] = g
+			c.oldest = min(cmp.Or(c.oldest, g.Since), g.Since)
+			byTenant[g.Key.Namespace.Tenant] = append(byTenant[g.Key.Namespace.Tenant], g)
+		}
+	}
+	for tenant, groups := range byTenant {
+		c.tenants[tenant] = newTenantRules(groups)
+	}
+	return c
+}
+
+func (r *Ruler) compileNamespace(reg register.Register, old *catalog) compiledNamespace {
+	compiled := compiledNamespace{version: reg.Version}
+	ns := ruleset.ParseKey(strings.TrimPrefix(reg.Key, namespacePrefix)).Namespace
+	var stored []storedGroup
+	if err := decode(reg.Value, &stored); err != nil {
+		r.cfg.Logger.Error("cannot read a namespace of rules; load it again", "namespace", ns.Name, "err", err)
+		compiled.unreadable = true
+		return compiled
+	}
+	for _, s := range stored {
+		g := old.groups[ruleset.Key{Namespace: ns, Name: s.Name}]
+		if g == nil || g.Since != s.Since || !sameSpec(g.Spec, s.GroupSpec) {
+			g = ruleset.Compile(ns, s.GroupSpec, s.Since)
+		}
+		compiled.groups = append(compiled.groups, g)
+	}
+	return compiled
+}
+
+func newTenantRules(groups []*ruleset.Group) tenantRules {
+	slices.SortFunc(groups, func(a, b *ruleset.Group) int {
+		return cmp.Or(cmp.Compare(a.Key.Namespace.Name, b.Key.Namespace.Name), cmp.Compare(a.Key.Name, b.Key.Name))
+	})
+	t := tenantRules{groups: groups, index: ruleset.NewIndex(groups), alerts: map[string][]*ruleset.Rule{}}
+	for _, rule := range t.index[ruleset.AlertsMetric] {
+		t.alerts[rule.Name] = append(t.alerts[rule.Name], rule)
+	}
+	return t
+}
+
+func sameSpec(a, b ruleset.GroupSpec) bool { return bytes.Equal(encode(a), encode(b)) }
+
+// Namespaces returns a tenant's groups by namespace, in the order of their files. It has every edit that was
+// acknowledged before the call.
+func (r *Ruler) Namespaces(ctx context.Context, tenant string) (map[string][]ruleset.GroupSpec, error) {
+	if err := r.sync(ctx); err != nil {
+		return nil, err
+	}
+	found := map[string][]ruleset.GroupSpec{}
+	for _, compiled := range r.catalog().namespaces {
+		for _, g := range compiled.groups {
+			if ns := g.Key.Namespace; ns.Tenant == tenant {
+				found[ns.Name] = append(found[ns.Name], g.Spec)
+			}
+		}
+	}
+	return found, nil
+}
+
+// Edit replaces a namespace's groups with what change makes of them, and returns once that is durable. No groups delete the
+// namespace. If another edit comes between, change is called again.
+func (r *Ruler) Edit(ctx context.Context, ns ruleset.Namespace, change func([]ruleset.GroupSpec) ([]ruleset.GroupSpec, error)) error {
+	ctx, cancel := context.WithTimeout(ctx, editTimeout)
+	defer cancel()
+	for {
+		err := r.tryEdit(ctx, namespacePrefix+ns.String(), change)
+		if !errors.Is(err, mirror.ErrLost) {
+			return err
+		}
+	}
+}
+
+func (r *Ruler) tryEdit(ctx context.Context, key string, change func([]ruleset.GroupSpec) ([]ruleset.GroupSpec, error)) error {
+	if err := r.sync(ctx); err != nil {
+		return err
+	}
+	reg := r.mirror.Get(key)
+	var old []storedGroup
+	if err := decode(reg.Value, &old); err != nil { // It has been logged, and a new load is the cure.
+		old = nil
+	}
+	specs := make([]ruleset.GroupSpec, len(old))
+	for i, g := range old {
+		specs[i] = g.GroupSpec
+	}
+	specs, err := change(specs)
+	if err != nil {
+		return err
+	}
+	now := r.clock.now()
+	// An edit that changes nothing is written too, since what the mirror has read may not have committed.
+	_, err = r.mirror.Put(ctx, key, reg.Version, encodeGroups(old, specs, now.UnixMilli()), now)
+	if fault.KindOf(err) == fault.KindLimit {
+		return fault.Invalid("split the namespace: %v", err)
+	}
+	if err != nil {
+		return fmt.Errorf("storing the rules: %w", err)
+	}
+	return nil
+}
+
+func encodeGroups(old []storedGroup, specs []ruleset.GroupSpec, now int64) []byte {
+	if len(specs) == 0 {
+		return nil
+	}
+	byName := map[string]storedGroup{}
+	for _, g := range old {
+		byName[g.Name] = g
+	}
+	stored := make([]storedGroup, len(specs))
+	for i, spec := range specs {
+		stored[i] = byName[spec.Name]
+		if !sameSpec(stored[i].GroupSpec, spec) {
+			stored[i] = storedGroup{spec, now}
+		}
+	}
+	return encode(stored)
+}

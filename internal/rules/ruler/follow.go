@@ -1,0 +1,135 @@
+package ruler
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/register"
+	"harborline.example/tidemark/internal/rules/mirror"
+	"harborline.example/tidemark/internal/rules/ruleset"
+	"harborline.example/tidemark/internal/rules/schedule"
+)
+
+const (
+	syncEvery  = time.Second
+	clockEvery = 10 * time.Second
+)
+
+// sync brings the mirror up to date.
+func (r *Ruler) sync(ctx context.Context) error {
+	began := r.elapsed()
+	if err := r.mirror.Sync(ctx); err != nil {
+		return fmt.Errorf("reading the rules: %w", err)
+	}
+	if !r.clock.checked() {
+		r.clock.set(r.cfg.Cluster.Clocks(ctx))
+	}
+	if !r.clock.checked() {
+		return fault.Refused("too few nodes have told this gateway the time")
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.fleet.Read(began)
+	return nil
+}
+
+// syncBriefly is sync for a caller that can do with the copy. It does not wait at all while the shard is known to be out of reach.
+func (r *Ruler) syncBriefly(ctx context.Context) error {
+	if s := r.standing(); s == schedule.Unsynced || s == schedule.Isolated {
+		return fault.Refused("the shard that holds the rules does not answer")
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*syncEvery)
+	defer cancel()
+	return r.sync(ctx)
+}
+
+func (r *Ruler) keepSynced(ctx context.Context) {
+	for ctx.Err() == nil {
+		pause := syncEvery
+		if err := r.sync(ctx); err != nil {
+			r.cfg.Logger.Debug("going on with the gateway's copy of the rules", "err", err)
+			pause = schedule.Tick
+		}
+		select {
+		case <-time.After(pulse.Until(pause)):
+		case <-r.syncNow:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (r *Ruler) keepTime(ctx context.Context) {
+	for pulse.Sleep(ctx, pulse.Until(clockEvery)) {
+		r.clock.set(r.cfg.Cluster.Clocks(ctx))
+	}
+}
+
+func (r *Ruler) keepBeating(ctx context.Context) {
+	for pulse.Sleep(ctx, pulse.Until(schedule.Tick)) {
+		if len(r.catalog().groups) > 0 && r.standing() == schedule.Synced {
+			_ = r.beat(ctx) // A failure shows as an outage.
+		}
+	}
+}
+
+// beat notes that the cluster takes writes, unless another gateway has just done so.
+func (r *Ruler) beat(ctx context.Context) error {
+	uptime, version := r.savedUptime()
+	now := r.clock.now()
+	if age := now.UnixMilli() - uptime.LastBeat; -clockSlack <= age && age < schedule.BeatEvery {
+		return nil
+	}
+	_, err := r.mirror.Put(ctx, uptimeKey, version, encode(uptime.Beat(now.UnixMilli())), now)
+	return err
+}
+
+// probeOutage leaves the end of an outage in the mirror, if the cluster takes writes again.
+func (r *Ruler) probeOutage(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
+	defer cancel()
+	if errors.Is(r.beat(ctx), mirror.ErrLost) {
+		_ = r.sync(ctx) // After a failure the outage still counts as under way.
+	}
+}
+
+type decodedUptime struct {
+	version register.Version
+	schedule.Uptime
+}
+
+func (r *Ruler) savedUptime() (schedule.Uptime, register.Version) {
+	reg := r.mirror.Get(uptimeKey)
+	d := r.uptimes.Load()
+	if d == nil || d.version != reg.Version {
+		d = &decodedUptime{version: reg.Version}
+		_ = decode(reg.Value, &d.Uptime) // The next beat replaces a record that cannot be read.
+		r.uptimes.Store(d)
+	}
+	uptime := d.Uptime
+	uptime.LastBeat = max(uptime.LastBeat, r.catalog().oldest) // Nobody beats while there are no rules.
+	return uptime, reg.Version
+}
+
+type decodedState struct {
+	version register.Version
+	*State
+}
+
+// savedState returns a group's State as the mirror has it. Only the States that this gateway needs are ever decoded.
+func (r *Ruler) savedState(key ruleset.Key) *decodedState {
+	reg := r.mirror.Get(statePrefix + key.String())
+	if cached, ok := r.states.Load(key); ok && cached.(*decodedState).version == reg.Version {
+		return cached.(*decodedState)
+	}
+	d := &decodedState{reg.Version, &State{}}
+	if err := decode(reg.Value, d.State); err != nil {
+		r.cfg.Logger.Error("cannot read the state of a group of rules, so it starts afresh", "namespace", key.Namespace.Name, "group", key.Name, "err", err)
+		d.State = &State{}
+	}
+	r.states.Store(key, d)
+	return d
+}

@@ -1,0 +1,263 @@
+package ruler
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"harborline.example/tidemark/internal/rules/eval"
+	"harborline.example/tidemark/internal/rules/ruleset"
+	"harborline.example/tidemark/internal/rules/schedule"
+)
+
+const (
+	// foreignSlack is how long another group's evaluation may take, and the news of it, before its readers wait. In milliseconds.
+	foreignSlack = 2000
+	// liveAge is how old a time may be, in milliseconds, and still count as the present for the planner.
+	liveAge = 30_000
+	// concurrentRules is how many rules of one group are evaluated at a time.
+	concurrentRules = 16
+	// writePoints is how many samples a round collects before it writes them.
+	writePoints = 100_000
+)
+
+// round is one pass over a group's rules. Each rule goes as far as it can: one evaluation if it is on time, many if it is behind.
+type round struct {
+	*worker
+	rules  *catalog
+	group  *ruleset.Group
+	now    int64
+	uptime schedule.Uptime
+	next   *State
+
+	changed    bool  // next must be saved
+	progressed bool  // some rule has finished an evaluation
+	refused    bool  // some rule must try again
+	writeErr   error // of the first write that was refused. No other is tried, since each could wait as long.
+	probed     bool  // it has tried whether an outage is over
+	counts     counts
+}
+
+func (w *worker) newRound(c *catalog, g *ruleset.Group) *round {
+	r := &round{worker: w, rules: c, group: g, now: w.clock.now().UnixMilli()}
+	r.uptime, _ = w.savedUptime()
+	r.next, r.changed = w.state.fittedTo(g, r.now)
+	r.next.Writer = w.id
+	r.next.Gateway = w.cfg.Self
+	for id := range w.memory {
+		if _, ok := r.next.Rules[id]; !ok {
+			delete(w.memory, id)
+		}
+	}
+	return r
+}
+
+// run returns false if the round is void, as finish decides.
+func (r *round) run(ctx context.Context) bool {
+	began := time.Now()
+	for _, stage := range r.group.Stages {
+		if !r.runStage(ctx, r.tasksOf(stage)) {
+			return false
+		}
+	}
+	if r.progressed || r.refused {
+		r.next.Timing = Timing{r.now, time.Since(began).Seconds()}
+	}
+	r.next.Removed = slices.DeleteFunc(r.next.Removed, func(s removedSeries) bool { return r.endSeries(ctx, s) })
+	return ctx.Err() == nil
+}
+
+func (r *round) tasksOf(stage []*ruleset.Rule) (tasks []*task) {
+	for _, rule := range stage {
+		state := r.next.Rules[rule.ID]
+		due := r.group.Grid.After(state.Done)
+		if due > r.now {
+			continue
+		}
+		memory := r.memoryOf(rule)
+		allowed, stalled := r.inputsAllow(memory.inputs, due)
+		span, missed := memory.pace.Next(schedule.Situation{
+			Grid: r.group.Grid, Done: state.Done, Inputs: allowed, Series: len(memory.series) + len(state.Alerts), Now: r.now, Uptime: r.uptime,
+		})
+		if span.N > 0 {
+			live := r.now-span.First < liveAge
+			tasks = append(tasks, &task{Task: eval.Task{Rule: rule, Span: span, Live: live}, state: state, memory: memory, missed: missed})
+		} else if stalled != nil {
+			r.stall(rule, fmt.Errorf("waiting for rule %q of group %q, which cannot be evaluated", stalled.Name, stalled.Group.Key.Name))
+		}
+	}
+	return tasks
+}
+
+func (r *round) memoryOf(rule *ruleset.Rule) *ruleMemory {
+	memory := r.memory[rule.ID]
+	if memory == nil {
+		memory = &ruleMemory{series: eval.SetOf(r.next.Rules[rule.ID].Series)}
+		r.memory[rule.ID] = memory
+	}
+	if memory.catalog != r.rules {
+		memory.catalog = r.rules
+		memory.inputs = r.index().Inputs(rule)
+	}
+	return memory
+}
+
+func (r *round) index() ruleset.Index { return r.rules.tenants[r.key.Namespace.Tenant].index }
+
+// inputsAllow returns the latest time that a rule's inputs are ready for. If one that is stalled bars the time due, it returns that too.
+func (r *round) inputsAllow(inputs []ruleset.Input, due int64) (allowed int64, stalled *ruleset.Rule) {
+	allowed = math.MaxInt64
+	for _, in := range inputs {
+		of := r.next
+		if in.Kind == ruleset.Foreign {
+			of = r.savedState(in.Rule.Group.Key).State
+		}
+		state := of.Of(in.Rule)
+		done := state.stored(in.Rule)
+		if in.Kind == ruleset.Reader {
+			if state.Stalled { // Its view of one result is not worth a second stalled rule.
+				continue
+			}
+			done = state.Done
+		}
+		limit := in.Allows(done, foreignSlack)
+		allowed = min(allowed, limit)
+		if limit < due && state.Stalled {
+			stalled = in.Rule
+		}
+	}
+	return allowed, stalled
+}
+
+// stall shows why a rule cannot go on. Its alerts stay as they are.
+func (r *round) stall(rule *ruleset.Rule, why error) {
+	state := r.next.Rules[rule.ID]
+	text := errorText(why)
+	if state.Stalled && state.Error == text {
+		return
+	}
+	state.Stalled = true
+	state.Error = text
+	state.LastEvaluation = r.now
+	r.next.Rules[rule.ID] = state
+	r.changed = true
+}
+
+// runStage evaluates tasks concurrently, and writes their samples together.
+func (r *round) runStage(ctx context.Context, tasks []*task) bool {
+	if len(tasks) == 0 {
+		return true
+	}
+	if points := backlogOf(tasks); points > 0 {
+		if r.backlog.Acquire(ctx, points) != nil {
+			return false
+		}
+		defer r.backlog.Release(points)
+	}
+	evaluated := make(chan *task)
+	go func() {
+		var running errgroup.Group
+		running.SetLimit(concurrentRules)
+		for _, t := range tasks {
+			running.Go(func() error {
+				r.evaluate(ctx, t)
+				evaluated <- t
+				return nil
+			})
+		}
+		_ = running.Wait() // Each task has its own error.
+		close(evaluated)
+	}()
+
+	owned := true
+	var unwritten []*task
+	points := 0
+	for t := range evaluated {
+		unwritten = append(unwritten, t)
+		points += t.output.Len()
+		if points >= writePoints {
+			owned = owned && r.finish(ctx, unwritten)
+			unwritten = nil
+			points = 0
+		}
+	}
+	return owned && r.finish(ctx, unwritten)
+}
+
+// backlogOf estimates the samples of the tasks that make up for lost time. It is 0 if they are too few to matter.
+func backlogOf(tasks []*task) (points int64) {
+	for _, t := range tasks {
+		points += int64(t.Span.N-1) * int64(len(t.memory.series))
+	}
+	if points < backlogPoints/256 {
+		return 0
+	}
+	return min(points, backlogPoints/2)
+}
+
+// finish writes the samples of some tasks, and takes their outcomes into the next State. It returns false if the group has
+// another owner by now, as after a pause, or if the tasks have run ahead of the senders.
+func (r *round) finish(ctx context.Context, tasks []*task) bool {
+	if !r.awaitOwnership(ctx, r.group) || r.overtaken() {
+		return false
+	}
+	horizon := r.horizon(ctx)
+	if slices.ContainsFunc(tasks, func(t *task) bool { return t.Span.Last() > horizon }) {
+		return false
+	}
+	r.write(ctx, tasks)
+	for _, t := range tasks {
+		r.settle(t)
+		t.output = eval.Output{}
+	}
+	return true
+}
+
+// horizon returns the latest time whose result may count. A query that waits out an outage is answered the moment that it
+// ends, before any beat has recorded the end. So during an outage each round tries a beat of its own.
+func (r *round) horizon(ctx context.Context) int64 {
+	uptime, _ := r.savedUptime()
+	if !r.probed && uptime.Down(r.clock.now().UnixMilli()) {
+		r.probed = true
+		r.probeOutage(ctx)
+		uptime, _ = r.savedUptime()
+	}
+	return uptime.Horizon(max(r.now, r.clock.now().UnixMilli()))
+}
+
+// endSeries reports whether the series of a removed rule have got their stale markers.
+func (r *round) endSeries(ctx context.Context, s removedSeries) bool {
+	if r.now < s.CheckAt || r.refused {
+		return false
+	}
+	out, err := r.cfg.End(ctx, r.group, s.Metric, eval.Recording{Series: eval.SetOf(s.Series), At: s.SampledAt}, s.EndAt, r.now)
+	if err == nil && out.Len() > 0 {
+		_, err = r.cfg.Cluster.Write(ctx, r.key.Namespace.Tenant, out.Stale)
+	}
+	if eval.Transient(err) {
+		r.refused = true
+		return false
+	}
+	r.changed = true
+	return true
+}
+
+// pause returns how long to wait before the next round.
+func (r *round) pause() time.Duration {
+	now := r.clock.now()
+	untilNext := time.UnixMilli(r.group.Grid.After(r.now)).Sub(now)
+	behind := slices.ContainsFunc(r.group.Rules, func(rule *ruleset.Rule) bool { return r.group.Grid.After(r.next.Rules[rule.ID].Done) <= r.now })
+	switch {
+	case !behind:
+		return untilNext
+	case r.refused:
+		return min(retryPause, max(untilNext, schedule.Tick))
+	case r.progressed:
+		return 0
+	}
+	return schedule.Tick
+}

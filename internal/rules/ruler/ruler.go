@@ -1,0 +1,216 @@
+// Package ruler runs recording and alerting rules on a gateway. It needs no controller.
+//
+// Rules, and each group's State, are registers in a shard's log, which every gateway mirrors. Gateways share the groups as
+// schedule.Fleet says. A group's owner repeats one step: evaluate what is due, write the samples, save the State by
+// compare-and-set, and notify. These invariants follow:
+//
+//  1. No evaluation is skipped by a failure. The State says how far each rule is done, and only moves after the samples are stored.
+//  2. One evaluation counts for each time. Of two owners one saves, and the other takes the saved State. Both write to the same
+//     timestamps, where the first value stays.
+//  3. Alerts change only by an evaluation that succeeded, or by an edit. Sending them needs no evaluation.
+//
+// If the State cannot be saved, the owner goes on from memory, since a late alert is worse than repeated work.
+package ruler
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/common/model"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"harborline.example/tidemark/internal/contain"
+	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/rules/eval"
+	"harborline.example/tidemark/internal/rules/mirror"
+	"harborline.example/tidemark/internal/rules/notify"
+	"harborline.example/tidemark/internal/rules/ruleset"
+	"harborline.example/tidemark/internal/rules/schedule"
+)
+
+// backlogPoints bounds the samples that all groups together hold while they make up evaluations.
+const backlogPoints = 2 << 20
+
+// Cluster is the rest of the cluster, as a Ruler needs it.
+type Cluster interface {
+	mirror.Shard
+	eval.Writer
+	// Membership returns what the gateway knows of the other members.
+	Membership() Membership
+	// Ask passes a request to another gateway's Answer.
+	Ask(ctx context.Context, gateway string, req PeerRequest) (PeerReply, error)
+	// Clocks returns what the clocks of a few nodes show.
+	Clocks(ctx context.Context) []time.Time
+}
+
+// Membership is a gateway's knowledge of the other members.
+type Membership struct {
+	Peers        []string // the other gateways, up or not
+	LiveGateways int      // with this one
+	Controller   bool     // one answers
+}
+
+// Config is what a Ruler needs.
+type Config struct {
+	Self    string
+	Cluster Cluster
+	eval.Evaluator
+	Alertmanagers []*url.URL
+	Client        *http.Client
+	Now           func() time.Time // the gateway's own wall clock
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
+}
+
+// Ruler is safe for concurrent use. Edits need Run.
+type Ruler struct {
+	cfg      Config
+	started  time.Time
+	clock    *clock
+	mirror   *mirror.Mirror
+	notifier *notify.Notifier
+	metrics  metrics
+	backlog  *semaphore.Weighted
+	contain  func(func()) error
+	logs     *rate.Limiter // of failing rules
+	states   sync.Map      // of *decodedState, by ruleset.Key
+	uptimes  atomic.Pointer[decodedUptime]
+	wanted   atomic.Bool // there are groups to share
+	greeted  atomic.Bool // the other gateways have been asked at least once
+	syncNow  chan struct{}
+
+	edited    atomic.Bool // a namespace has changed since compiled was made
+	compiling sync.Mutex
+	compiled  *catalog
+
+	mu      sync.Mutex
+	fleet   *schedule.Fleet
+	workers map[ruleset.Key]*worker
+}
+
+// New returns a Ruler that is not running yet.
+func New(cfg Config) *Ruler {
+	r := &Ruler{
+		cfg: cfg, started: time.Now(), clock: newClock(cfg.Now), backlog: semaphore.NewWeighted(backlogPoints),
+		logs:    rate.NewLimiter(1, 20),
+		syncNow: make(chan struct{}, 1), fleet: schedule.NewFleet(cfg.Self), workers: map[ruleset.Key]*worker{},
+	}
+	guard := contain.NewGuard()
+	guard.Register(cfg.Registerer, "rules")
+	r.contain = guard.With(cfg.Logger)
+	r.mirror = mirror.New(cfg.Cluster, func(key string) {
+		if strings.HasPrefix(key, namespacePrefix) {
+			r.edited.Store(true)
+		}
+	})
+	r.notifier = notify.New(notify.Config{URLs: cfg.Alertmanagers, Batches: r.batches, Client: cfg.Client, Logger: cfg.Logger, Registerer: cfg.Registerer})
+	r.metrics = r.newMetrics()
+	return r
+}
+
+// Mirror returns the gateway's copy of the registers, so that it can be kept on disk.
+func (r *Ruler) Mirror() *mirror.Mirror { return r.mirror }
+
+// Contain runs some work on rules, and returns its panic as an error.
+func (r *Ruler) Contain(work func()) error { return r.contain(work) }
+
+// Now returns the time by which rules are evaluated.
+func (r *Ruler) Now() time.Time { return r.clock.now() }
+
+// Alertmanagers returns the URLs that alerts are sent to.
+func (r *Ruler) Alertmanagers() []string { return r.notifier.URLs() }
+
+// Run evaluates and notifies until ctx ends.
+func (r *Ruler) Run(ctx context.Context) {
+	var loops sync.WaitGroup
+	for _, loop := range []func(context.Context){
+		r.mirror.Run, r.notifier.Run, r.keepTicking, r.keepSynced, r.keepBeating, r.keepTime, r.keepGreeting, r.keepWorkers,
+	} {
+		loops.Go(func() { loop(ctx) })
+	}
+	loops.Wait()
+}
+
+// keepWorkers starts a worker for each group that this gateway owns. A worker ends by itself.
+func (r *Ruler) keepWorkers(ctx context.Context) {
+	const ticksPerSweep = 20
+	var (
+		running sync.WaitGroup
+		known   *catalog
+		deleted []*ruleset.Group
+	)
+	defer running.Wait()
+	for tick := 0; pulse.Sleep(ctx, schedule.Tick); tick++ {
+		c := r.catalog()
+		edited := c != known
+		known = c
+		if edited || tick%ticksPerSweep == 0 {
+			deleted = r.deletedGroups(c)
+		}
+		r.wanted.Store(len(c.groups)+len(deleted) > 0)
+		attend := func(g *ruleset.Group) {
+			if w := r.workerToStart(g, edited); w != nil {
+				running.Go(func() { w.run(ctx) })
+			}
+		}
+		for _, g := range c.groups {
+			attend(g)
+		}
+		for _, g := range deleted {
+			attend(g)
+		}
+	}
+}
+
+// workerToStart returns a new worker if the group needs one here. After an edit it wakes the one that the group has.
+func (r *Ruler) workerToStart(g *ruleset.Group, edited bool) *worker {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if w := r.workers[g.Key]; w != nil {
+		if edited {
+			pulse.Wake(w.wake)
+		}
+		return nil
+	}
+	if !r.greeted.Load() || !r.fleet.Owns(r.elapsed(), g.Hash, g.Grid.Interval) {
+		return nil
+	}
+	r.workers[g.Key] = newWorker(r, g.Key)
+	return r.workers[g.Key]
+}
+
+// deletedGroups returns the groups that are gone but still have a State, with alerts to resolve or series to end.
+func (r *Ruler) deletedGroups(c *catalog) (deleted []*ruleset.Group) {
+	for _, reg := range r.mirror.List(statePrefix) {
+		key := ruleset.ParseKey(strings.TrimPrefix(reg.Key, statePrefix))
+		if c.groups[key] == nil && !c.unreadable(key.Namespace) {
+			deleted = append(deleted, c.groupOrEmpty(key))
+		}
+	}
+	for key := range r.states.Range {
+		if c.groups[key.(ruleset.Key)] == nil {
+			r.states.Delete(key)
+		}
+	}
+	return deleted
+}
+
+// groupOrEmpty returns a deleted group as one that has no rules.
+func (c *catalog) groupOrEmpty(key ruleset.Key) *ruleset.Group {
+	if g := c.groups[key]; g != nil {
+		return g
+	}
+	return ruleset.Compile(key.Namespace, ruleset.GroupSpec{Name: key.Name, Interval: model.Duration(2 * time.Second)}, 0)
+}
+
+func (c *catalog) unreadable(ns ruleset.Namespace) bool {
+	return c.namespaces[namespacePrefix+ns.String()].unreadable
+}

@@ -1,0 +1,222 @@
+package ruler
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"harborline.example/tidemark/internal/rules/alert"
+	"harborline.example/tidemark/internal/rules/eval"
+	"harborline.example/tidemark/internal/rules/ruleset"
+)
+
+// The registers. Each holds JSON in an S2 block.
+const (
+	namespacePrefix = "rules/" // and a ruleset.Namespace: a list of storedGroup
+	statePrefix     = "state/" // and a ruleset.Key: a State
+	uptimeKey       = "uptime" // a schedule.Uptime
+
+	maxDecodedBytes = 512 << 20
+)
+
+const (
+	// resolvedFor is how long a resolution is repeated, in milliseconds, as in Prometheus.
+	resolvedFor = 15 * 60_000
+	// maxUnwritten bounds the samples of ALERTS that one rule keeps while writes fail. The oldest go first.
+	maxUnwritten = 10_000
+)
+
+// State is all that a group's next owner needs. Times are Unix milliseconds. A State that has been shared is never changed.
+type State struct {
+	// Writer is random for each worker. A worker whose save timed out knows its own state by it.
+	Writer   uint64               `json:"writer"`
+	Gateway  string               `json:"gateway"`
+	Interval int64                `json:"interval"`
+	Rules    map[uint64]RuleState `json:"rules,omitempty"` // by ruleset.Rule.ID
+	Resolved []Notice             `json:"resolved,omitempty"`
+	Removed  []removedSeries      `json:"removed,omitempty"`
+	Timing
+}
+
+// Timing is when something was last evaluated, and how many seconds that took.
+type Timing struct {
+	LastEvaluation int64   `json:"last_evaluation,omitempty"`
+	Seconds        float64 `json:"seconds,omitempty"`
+}
+
+// RuleState is one rule's part of a State.
+type RuleState struct {
+	// Done is the time of the last finished evaluation. The samples of all up to it are stored, or are in Unwritten.
+	Done  int64  `json:"done"`
+	Error string `json:"error,omitempty"`
+	// Stalled says that the next evaluation was refused, or waits for a rule whose evaluation was.
+	Stalled bool `json:"stalled,omitempty"`
+	Timing
+	SampledAt int64 `json:"sampled_at,omitempty"` // the time of its latest samples
+
+	Metric string `json:"metric,omitempty"` // of a recording rule
+	Series []byte `json:"series,omitempty"` // its eval.SeriesSet
+
+	Alerts []alert.Alert `json:"alerts,omitempty"`
+	// Unwritten lets an alerting rule go on while the cluster takes no samples, as when its disks are full.
+	Unwritten []sample `json:"unwritten,omitempty"`
+}
+
+// Notice is an alert that Alertmanagers are told of: one that fires, or has stopped firing.
+type Notice struct {
+	alert.Alert
+	Rule uint64 `json:"rule"`
+	// Since is when its resolution was found, which after a failure is later than ResolvedAt.
+	Since int64 `json:"since"`
+}
+
+// removedSeries are the last series of a rule that is gone. At CheckAt they get stale markers, dated EndAt.
+type removedSeries struct {
+	Metric    string `json:"metric"`
+	Series    []byte `json:"series"`
+	SampledAt int64  `json:"sampled_at"`
+	EndAt     int64  `json:"end_at"`
+	CheckAt   int64  `json:"check_at"`
+}
+
+type sample struct {
+	Labels labels.Labels `json:"labels"`
+	Time   int64         `json:"time"`
+	Bits   uint64        `json:"bits"`
+}
+
+// Of returns the state of a rule. One that has none yet begins after its group was loaded.
+func (s *State) Of(r *ruleset.Rule) RuleState {
+	if state, ok := s.Rules[r.ID]; ok {
+		return state
+	}
+	return RuleState{Done: r.Group.Since}
+}
+
+// stored returns the time up to which a rule's readers find its samples.
+func (s RuleState) stored(r *ruleset.Rule) int64 {
+	if len(s.Unwritten) > 0 {
+		return min(s.Done, s.Unwritten[0].Time+r.Group.Offset-1)
+	}
+	return s.Done
+}
+
+func (s *State) empty() bool { return len(s.Rules)+len(s.Resolved)+len(s.Removed) == 0 }
+
+// fittedTo returns a copy that has exactly the rules of g, and reports whether that must be saved.
+// The alerts of a removed rule are resolved at once, and its series end at what would have been its next evaluation.
+func (s *State) fittedTo(g *ruleset.Group, now int64) (next *State, changed bool) {
+	next = &State{Interval: g.Grid.Interval, Timing: s.Timing, Rules: make(map[uint64]RuleState, len(g.Rules)), Removed: slices.Clone(s.Removed)}
+	next.Resolved = slices.DeleteFunc(slices.Clone(s.Resolved), func(r Notice) bool { return now-r.Since > resolvedFor })
+	changed = len(next.Resolved) != len(s.Resolved)
+	for _, r := range g.Rules {
+		state := s.Of(r)
+		if state.Done > now+clockSlack {
+			state.Done = now
+			changed = true
+		}
+		next.Rules[r.ID] = state
+	}
+	for _, id := range slices.Sorted(maps.Keys(s.Rules)) {
+		if _, kept := next.Rules[id]; !kept {
+			next.remove(id, s.Rules[id], s.Interval, now)
+			changed = true
+		}
+	}
+	return next, changed
+}
+
+func (s *State) remove(id uint64, rule RuleState, interval, now int64) {
+	ending := removedSeries{SampledAt: rule.SampledAt, EndAt: rule.SampledAt + interval, CheckAt: rule.Done + interval}
+	if len(s.Rules) == 0 { // The group may have been renamed, and its successor has other times.
+		ending.CheckAt += interval
+	}
+	end := func(metric string, series []byte) {
+		if len(series) > 0 {
+			ending.Metric = metric
+			ending.Series = series
+			s.Removed = append(s.Removed, ending)
+		}
+	}
+	end(rule.Metric, rule.Series)
+	end(ruleset.AlertsMetric, eval.SeriesOf(rule.Alerts).Hashes())
+	end(ruleset.ForStateMetric, eval.SeriesOf(rule.Alerts).Hashes())
+	for _, a := range rule.Alerts {
+		if a.State() == alert.Firing {
+			a.ResolvedAt = now
+			s.Resolved = append(s.Resolved, Notice{a, id, now})
+		}
+	}
+}
+
+// resolve adds the resolutions of one rule. It keeps the latest for each label set, and none for an alert that fires again.
+func (s *State) resolve(id uint64, resolved []alert.Alert, now int64) {
+	for _, a := range resolved {
+		s.Resolved = append(s.Resolved, Notice{a, id, now})
+	}
+	if len(s.Resolved) == 0 {
+		return
+	}
+	superseded := map[uint64]bool{}
+	for _, a := range s.Rules[id].Alerts {
+		superseded[a.Labels.Hash()] = a.State() == alert.Firing
+	}
+	var kept []Notice
+	for _, r := range slices.Backward(s.Resolved) {
+		if r.Rule != id {
+			kept = append(kept, r)
+		} else if hash := r.Labels.Hash(); !superseded[hash] {
+			superseded[hash] = true
+			kept = append(kept, r)
+		}
+	}
+	slices.Reverse(kept)
+	s.Resolved = kept
+}
+
+// unwrittenOf returns the newest samples of an alerting rule's output, oldest first.
+func unwrittenOf(out eval.Output) (all []sample) {
+	for _, s := range slices.Concat(out.Samples, out.Stale) {
+		for _, p := range s.Floats {
+			all = append(all, sample{s.Metric, p.T, math.Float64bits(p.F)})
+		}
+	}
+	slices.SortStableFunc(all, func(a, b sample) int { return int(a.Time - b.Time) })
+	return all[max(0, len(all)-maxUnwritten):]
+}
+
+func outputOf(unwritten []sample) (out eval.Output) {
+	for _, s := range unwritten {
+		out.Samples = append(out.Samples, promql.Series{Metric: s.Labels, Floats: []promql.FPoint{{T: s.Time, F: math.Float64frombits(s.Bits)}}})
+	}
+	return out
+}
+
+func encode(v any) []byte {
+	text, err := json.Marshal(v)
+	if err != nil {
+		panic(err) // The stored types always encode.
+	}
+	return s2.Encode(nil, text)
+}
+
+// decode leaves v alone if the register is empty.
+func decode(value []byte, v any) error {
+	if len(value) == 0 {
+		return nil
+	}
+	if size, _ := s2.DecodedLen(value); size > maxDecodedBytes {
+		return fmt.Errorf("it would take %d bytes", size)
+	}
+	text, err := s2.Decode(nil, value)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, v)
+}

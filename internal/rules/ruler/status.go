@@ -1,0 +1,67 @@
+package ruler
+
+import (
+	"context"
+	"sync"
+
+	"harborline.example/tidemark/internal/rules/ruleset"
+)
+
+// GroupStatus is a group with its latest State.
+type GroupStatus struct {
+	*ruleset.Group
+	State *State
+}
+
+// Status returns a tenant's groups, by namespace and name. While States cannot be saved, it takes them from their owners.
+// A gateway that is cut off refuses, since the others may have gone on.
+func (r *Ruler) Status(ctx context.Context, tenant string) (groups []GroupStatus, _ error) {
+	if !r.allUnsynced() {
+		if err := r.sync(ctx); err != nil && !r.allUnsynced() {
+			return nil, err
+		}
+	}
+	all := r.catalog().tenants[tenant].groups
+	uptime, _ := r.savedUptime()
+	var unsaved map[ruleset.Key]*State
+	if len(all) > 0 && uptime.Down(r.clock.now().UnixMilli()) {
+		unsaved = r.ownersStates(ctx, tenant)
+	}
+	for _, g := range all {
+		groups = append(groups, GroupStatus{g, laterOf(r.savedState(g.Key).State, unsaved[g.Key])})
+	}
+	return groups, nil
+}
+
+func (r *Ruler) allUnsynced() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.fleet.AllUnsynced(r.elapsed())
+}
+
+func (r *Ruler) ownersStates(ctx context.Context, tenant string) map[ruleset.Key]*State {
+	var mu sync.Mutex
+	states := map[ruleset.Key]*State{}
+	take := func(_ string, reply PeerReply) {
+		mu.Lock()
+		defer mu.Unlock()
+		for name, encoded := range reply.States {
+			key, state := ruleset.ParseKey(name), &State{}
+			if decode(encoded, state) == nil {
+				states[key] = laterOf(state, states[key])
+			}
+		}
+	}
+	req := PeerRequest{States: true, Tenant: tenant}
+	take(r.cfg.Self, r.Answer(req))
+	r.askPeers(ctx, req, take)
+	return states
+}
+
+// laterOf takes nil for b.
+func laterOf(a, b *State) *State {
+	if b != nil && b.LastEvaluation > a.LastEvaluation {
+		return b
+	}
+	return a
+}

@@ -1,0 +1,168 @@
+package ruler
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/rules/alert"
+	"harborline.example/tidemark/internal/rules/eval"
+)
+
+// task is one rule's part of a round.
+type task struct {
+	eval.Task
+	state  RuleState // before the task
+	memory *ruleMemory
+	missed int
+
+	// evaluate sets these.
+	err      error // If set, the task must be repeated.
+	tally    eval.Tally
+	output   eval.Output
+	took     time.Duration
+	recorded eval.Recording
+	active   []alert.Alert
+	resolved []alert.Alert
+
+	// write sets these.
+	unwritten error // why the output is not stored yet
+	rejected  error // why some of it never will be
+}
+
+// evaluate runs beside the round's other tasks, and changes only t.
+func (r *round) evaluate(ctx context.Context, t *task) {
+	began := time.Now()
+	panicked := r.contain(func() {
+		if t.Rule.Alerting {
+			r.evaluateAlerts(ctx, t)
+		} else {
+			r.evaluateRecording(ctx, t)
+		}
+	})
+	t.err = cmp.Or(panicked, t.err)
+	t.took = time.Since(began)
+	if t.err != nil {
+		t.output = eval.Output{}
+	}
+}
+
+func (r *round) evaluateRecording(ctx context.Context, t *task) {
+	res, err := r.cfg.Record(ctx, t.Task, eval.Recording{Series: t.memory.series, At: t.state.SampledAt})
+	t.err = err
+	t.tally = res.Tally
+	t.output = res.Output
+	t.recorded = res.After
+}
+
+func (r *round) evaluateAlerts(ctx context.Context, t *task) {
+	excuse := r.cfg.ExcuseOutages(ctx, t.Rule, r.index(), r.uptime, r.now)
+	res, err := r.cfg.Alert(ctx, t.Task, t.state.Alerts, excuse)
+	t.err = err
+	t.tally = res.Tally
+	t.output = outputOf(t.state.Unwritten)
+	t.output.Add(res.Output)
+	t.active = res.Active
+	t.resolved = res.Resolved
+}
+
+// write stores the outputs of some tasks in one request.
+func (r *round) write(ctx context.Context, tasks []*task) {
+	var all eval.Output
+	var writers []*task // for each of all.Samples
+	for _, t := range tasks {
+		all.Add(t.output)
+		writers = append(writers, slices.Repeat([]*task{t}, len(t.output.Samples))...)
+	}
+	if all.Len() == 0 {
+		return
+	}
+	if r.writeErr == nil {
+		rejected, err := r.cfg.Cluster.Write(ctx, r.key.Namespace.Tenant, slices.Concat(all.Samples, all.Stale))
+		if fault.KindOf(err) != fault.KindInvalid {
+			r.writeErr = err
+		}
+		// An evaluation that is repeated finds the samples of the first attempt.
+		repeated := errors.Is(err, eval.ErrConflict) && r.undisturbed < 2
+		for _, i := range rejected {
+			if i < len(writers) && !repeated {
+				writers[i].rejected = err
+			}
+		}
+	}
+	for _, t := range tasks {
+		if t.output.Len() > 0 {
+			t.unwritten = r.writeErr
+		}
+	}
+}
+
+// settle takes a task's outcome into the next State. A recording rule moves on only once its samples are stored.
+func (r *round) settle(t *task) {
+	err := t.err
+	if err == nil && t.unwritten != nil && !t.Rule.Alerting {
+		err = fmt.Errorf("writing the result: %w", t.unwritten)
+	}
+	if err != nil {
+		r.retryLater(t, err)
+		return
+	}
+	t.memory.pace.Succeeded(t.Span, t.took.Milliseconds())
+	state := RuleState{Done: t.Span.Last(), Error: errorText(cmp.Or(t.tally.LastErr, t.rejected)), Timing: Timing{r.now, t.took.Seconds()}}
+	if t.Rule.Alerting {
+		state.SampledAt = state.Done - r.group.Offset
+		state.Alerts = t.active
+		now := r.clock.now().UnixMilli()
+		alert.MarkNoticed(t.active, now)
+		alert.MarkNoticed(t.resolved, now)
+	} else {
+		t.memory.series = t.recorded.Series
+		state.SampledAt = t.recorded.At
+		state.Metric = t.Rule.Name
+		state.Series = t.recorded.Series.Hashes()
+	}
+	if t.unwritten != nil {
+		state.Unwritten = unwrittenOf(t.output)
+		state.Error = errorText(fmt.Errorf("writing ALERTS: %w", t.unwritten))
+	}
+	r.next.Rules[t.Rule.ID] = state
+	if len(t.active)+len(t.resolved) > 0 {
+		r.next.resolve(t.Rule.ID, t.resolved, r.now)
+	}
+	r.changed = true
+	r.progressed = true
+	r.counts.add(t)
+	r.logFailure(t, state.Error)
+}
+
+func (r *round) retryLater(t *task, why error) {
+	if eval.TimedOut(t.err) {
+		t.memory.pace.TimedOut()
+	} else {
+		t.memory.pace.Refused()
+	}
+	r.stall(t.Rule, why)
+	r.refused = true
+	r.counts.retries++
+	r.logFailure(t, errorText(why))
+}
+
+// logFailure logs only the first of a run of failures.
+func (r *round) logFailure(t *task, text string) {
+	if text != "" && t.state.Error == "" && r.logs.Allow() {
+		r.cfg.Logger.Warn("a rule has failed", "namespace", r.key.Namespace.Name, "group", r.key.Name, "rule", t.Rule.Name, "err", text)
+	}
+}
+
+// errorText is bounded, since an error can quote any labels and is saved with every evaluation.
+func errorText(err error) string {
+	if err == nil {
+		return ""
+	}
+	return strings.ToValidUTF8(fmt.Sprintf("%.2000s", err), "")
+}

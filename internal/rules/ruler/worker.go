@@ -1,0 +1,190 @@
+package ruler
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/register"
+	"harborline.example/tidemark/internal/rules/eval"
+	"harborline.example/tidemark/internal/rules/mirror"
+	"harborline.example/tidemark/internal/rules/notify"
+	"harborline.example/tidemark/internal/rules/ruleset"
+	"harborline.example/tidemark/internal/rules/schedule"
+)
+
+const (
+	// saveTimeout is how long notifications wait for the State to be saved.
+	saveTimeout = 3 * time.Second
+	// unsyncedRound is how much longer a round takes while the shard of the registers is down: one probe and one save time out.
+	unsyncedRound = 2 * saveTimeout
+	// retryPause follows a refusal.
+	retryPause = time.Second
+)
+
+// worker evaluates one group for as long as this gateway owns it.
+type worker struct {
+	*Ruler
+	key       ruleset.Key
+	id        uint64 // its State.Writer
+	wake      chan struct{}
+	published atomic.Pointer[published]
+
+	// Only run uses the rest.
+	state   *State
+	base    register.Version // the saved version that state is, or comes from
+	unsaved bool
+	// undisturbed counts the latest rounds that nobody else can have evaluated, and that were not retried.
+	undisturbed int
+	memory      map[uint64]*ruleMemory
+}
+
+// ruleMemory is what a worker keeps of a rule besides its saved state.
+type ruleMemory struct {
+	pace    schedule.Pace
+	series  eval.SeriesSet // RuleState.Series, with labels
+	inputs  []ruleset.Input
+	catalog *catalog // that inputs come from
+}
+
+// published is a worker's state as other goroutines see it. It is immutable.
+type published struct {
+	worker  *worker
+	group   *ruleset.Group
+	state   *State
+	base    register.Version
+	unsaved bool
+	firing  []notify.Batch
+	// The round that made it ran from began until at.
+	began, at time.Time
+}
+
+func newWorker(r *Ruler, key ruleset.Key) *worker {
+	return &worker{Ruler: r, key: key, id: rand.Uint64(), wake: make(chan struct{}, 1)}
+}
+
+func (w *worker) run(ctx context.Context) {
+	defer w.retire()
+	_ = w.syncBriefly(ctx) // for the last owner's final save
+	for {
+		if !w.awaitOwnership(ctx, w.catalog().groupOrEmpty(w.key)) {
+			return
+		}
+		c := w.catalog()
+		g := c.groupOrEmpty(w.key)
+		if w.followSaved() {
+			w.publish(g, w.clock.now())
+		}
+		deleted := c.groups[w.key] == nil
+		if c.unreadable(w.key.Namespace) || (deleted && w.state.empty() && w.erase(ctx)) {
+			return
+		}
+		pause := w.step(ctx, c, g)
+		select {
+		case <-time.After(pause):
+		case <-w.wake:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (w *worker) retire() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	delete(w.workers, w.key)
+}
+
+// followSaved takes the saved State if another worker wrote it. It reports whether the saved version has changed.
+func (w *worker) followSaved() bool {
+	saved := w.savedState(w.key)
+	if w.state != nil && saved.version == w.base {
+		return false
+	}
+	w.base = saved.version
+	if saved.Writer != w.id {
+		w.state = saved.State
+		w.unsaved = false
+		w.undisturbed = 0
+		w.memory = map[uint64]*ruleMemory{}
+	}
+	return true
+}
+
+// overtaken reports whether another worker has saved a State since this one last looked.
+func (w *worker) overtaken() bool {
+	saved := w.savedState(w.key)
+	return saved.version != w.base && saved.Writer != w.id
+}
+
+// step evaluates what is due, and returns how long to wait before the next step.
+func (w *worker) step(ctx context.Context, c *catalog, g *ruleset.Group) time.Duration {
+	r := w.newRound(c, g)
+	if !r.run(ctx) {
+		w.memory = map[uint64]*ruleMemory{} // It has gone past the state.
+		return 0
+	}
+	if !r.changed && !w.unsaved {
+		return r.pause()
+	}
+	w.state = r.next
+	w.undisturbed++
+	if r.refused {
+		w.undisturbed = 0
+	}
+	err := w.save(ctx)
+	if errors.Is(err, mirror.ErrLost) {
+		_ = w.syncBriefly(ctx)
+	}
+	if !w.awaitOwnership(ctx, g) && err != nil {
+		return 0
+	}
+	if w.overtaken() {
+		return 0
+	}
+	w.publish(g, time.UnixMilli(r.now))
+	w.metrics.count(r.counts, w.clock.now())
+	if w.unsaved {
+		return min(r.pause(), retryPause)
+	}
+	return r.pause()
+}
+
+func (w *worker) save(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
+	defer cancel()
+	version, err := w.mirror.Put(ctx, statePrefix+w.key.String(), w.base, encode(w.state), w.clock.now())
+	if fault.KindOf(err) == fault.KindLimit && !w.unsaved {
+		w.cfg.Logger.Error("a group has too many alerts or series to save its state", "namespace", w.key.Namespace.Name, "group", w.key.Name, "err", err)
+	}
+	w.unsaved = err != nil
+	if err == nil {
+		w.base = version
+		w.states.Store(w.key, &decodedState{version, w.state})
+	}
+	return err
+}
+
+// erase deletes the State of a group that is gone, and reports whether that is done.
+func (w *worker) erase(ctx context.Context) bool {
+	key := statePrefix + w.key.String()
+	if len(w.mirror.Get(key).Value) == 0 {
+		return true
+	}
+	_, err := w.mirror.Put(ctx, key, w.base, nil, w.clock.now())
+	return err == nil
+}
+
+func (w *worker) publish(g *ruleset.Group, began time.Time) {
+	p := &published{worker: w, group: g, state: w.state, base: w.base, unsaved: w.unsaved, began: began, at: w.clock.now()}
+	p.firing = w.batchesOf(p, firingOf(g, p.state))
+	last := cmp.Or(w.published.Swap(p), &published{})
+	same := slices.EqualFunc(last.firing, p.firing, func(a, b notify.Batch) bool { return a.Digest == b.Digest })
+	if !same || len(p.state.Resolved) > 0 {
+		w.notifier.Wake()
+	}
+}

@@ -1,0 +1,328 @@
+package ruler
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"log/slog"
+	"maps"
+	"math"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/read/oracle"
+	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/register"
+	"harborline.example/tidemark/internal/rules/eval"
+	"harborline.example/tidemark/internal/rules/notify"
+	"harborline.example/tidemark/internal/rules/ruleset"
+)
+
+var errDown = fault.Refused("no node answers")
+
+// world is the nodes and the Alertmanager of some gateways, on the clock of synctest. Its queries run in Prometheus' engine.
+type world struct {
+	t *testing.T
+
+	mu        sync.Mutex
+	registers register.Table
+	series    map[string]promql.Series
+	sent      []sentAlert
+	gateways  map[string]*gateway
+	faults
+}
+
+type faults struct {
+	nodesDown, registersDown, disksFull, alertmanagerDown bool
+	refused, slow                                         string // queries with this text are refused, or take 40 s a step
+}
+
+type sentAlert struct {
+	notify.Alert
+	at time.Time
+}
+
+func (a sentAlert) resolved() bool { return !a.EndsAt.After(a.at) }
+
+// gateway is one process, and the Cluster of its Ruler.
+type gateway struct {
+	*world
+	ruler *Ruler
+	alive context.Context
+	kill  func()
+
+	cut    bool          // from the other members, but not from Alertmanager
+	resume chan struct{} // if it is paused
+}
+
+func newWorld(t *testing.T, gateways ...string) *world {
+	w := &world{t: t, series: map[string]promql.Series{}, gateways: map[string]*gateway{}}
+	for _, id := range gateways {
+		w.start(id, 0, nil)
+	}
+	return w
+}
+
+func (w *world) start(id string, clockError time.Duration, disk []byte) *gateway {
+	g := &gateway{world: w}
+	g.ruler = New(Config{
+		Self: id, Cluster: g, Evaluator: eval.Evaluator{Query: g.query, ExternalURL: &url.URL{}},
+		Alertmanagers: []*url.URL{{Scheme: "http", Host: "alertmanager.invalid"}}, Client: &http.Client{Transport: g},
+		Now: func() time.Time { return time.Now().Add(clockError) }, Logger: slog.New(slog.DiscardHandler),
+	})
+	if disk != nil {
+		require.NoError(w.t, g.ruler.Mirror().Load(disk))
+	}
+	var running sync.WaitGroup
+	var cancel func()
+	g.alive, cancel = context.WithCancel(w.t.Context())
+	g.kill = func() {
+		cancel()
+		running.Wait()
+	}
+	w.t.Cleanup(g.kill)
+	w.locked(func() { w.gateways[id] = g })
+	running.Go(func() { g.ruler.Run(g.alive) })
+	return g
+}
+
+func (w *world) locked(do func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	do()
+}
+
+func (w *world) inflict(f faults, length time.Duration) {
+	w.locked(func() { w.faults = f })
+	time.Sleep(length)
+}
+
+func (w *world) heal(length time.Duration) { w.inflict(faults{}, length) }
+
+func (g *gateway) load(file string) {
+	groups, err := ruleset.ParseFile([]byte(file))
+	require.NoError(g.t, err)
+	require.NoError(g.t, g.ruler.Edit(g.alive, ruleset.Namespace{Name: "test"}, func([]ruleset.GroupSpec) ([]ruleset.GroupSpec, error) { return groups, nil }))
+}
+
+// rule returns the first rule of a name, and its state.
+func (g *gateway) rule(name string) (*ruleset.Rule, RuleState) {
+	groups, err := g.ruler.Status(g.alive, "")
+	require.NoError(g.t, err)
+	for _, group := range groups {
+		for _, r := range group.Rules {
+			if r.Name == name {
+				return r, group.State.Of(r)
+			}
+		}
+	}
+	panic("no rule " + name)
+}
+
+func (g *gateway) state(rule string) RuleState {
+	_, state := g.rule(rule)
+	return state
+}
+
+// samples returns those of one series, without stale markers.
+func (w *world) samples(series string) (points []promql.FPoint) {
+	w.locked(func() { points = slices.Clone(w.series[series].Floats) })
+	return slices.DeleteFunc(points, func(p promql.FPoint) bool { return value.IsStaleNaN(p.F) })
+}
+
+func (w *world) notices(alert string) (found []sentAlert) {
+	w.locked(func() { found = slices.Clone(w.sent) })
+	return slices.DeleteFunc(found, func(a sentAlert) bool { return a.Labels.Get("alertname") != alert })
+}
+
+func nameOf(series labels.Labels) string {
+	return series.Get("__name__") + labels.NewBuilder(series).Del("__name__").Labels().String()
+}
+
+// store keeps the first value of each time.
+func (w *world) store(all ...promql.Series) (rejected []int, err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for i, s := range all {
+		key := nameOf(s.Metric)
+		stored := slices.Clone(w.series[key].Floats)
+		for _, p := range s.Floats {
+			at, found := slices.BinarySearchFunc(stored, p, func(a, b promql.FPoint) int { return cmp.Compare(a.T, b.T) })
+			if !found {
+				stored = slices.Insert(stored, at, p)
+			} else if math.Float64bits(stored[at].F) != math.Float64bits(p.F) {
+				rejected = append(rejected, i)
+				err = fault.Invalid("%w", eval.ErrConflict)
+			}
+		}
+		w.series[key] = promql.Series{Metric: s.Metric, Floats: stored}
+	}
+	return rejected, err
+}
+
+// awake waits out a pause, and returns the faults that the gateway has then.
+func (g *gateway) awake() (f faults, cut bool) {
+	var resume chan struct{}
+	g.locked(func() { resume = g.resume })
+	if resume != nil {
+		select {
+		case <-resume:
+		case <-g.alive.Done():
+		}
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.faults, g.cut || g.alive.Err() != nil
+}
+
+// call has the nodes do some work. Either the request or the reply may be lost.
+func (g *gateway) call(work func(faults) error) error {
+	const oneWay = 20 * time.Millisecond
+	time.Sleep(oneWay)
+	f, cut := g.awake()
+	if cut || f.nodesDown {
+		return errDown
+	}
+	err := work(f)
+	time.Sleep(oneWay)
+	if _, cut := g.awake(); cut {
+		return errDown
+	}
+	return err
+}
+
+func (g *gateway) onRegisters(work func()) error {
+	return g.call(func(f faults) error {
+		if f.registersDown {
+			return errDown
+		}
+		g.locked(work)
+		return nil
+	})
+}
+
+func (g *gateway) Changes(_ context.Context, since uint64) (c register.Changes, _ error) {
+	err := g.onRegisters(func() { c = g.registers.Since(since) })
+	return c, err
+}
+
+func (g *gateway) Put(puts []register.Put, _ time.Time) (lost []int, _ error) {
+	if f, _ := g.awake(); f.disksFull {
+		return nil, errDown
+	}
+	err := g.onRegisters(func() {
+		for i, p := range puts {
+			if !g.registers.Apply(p) {
+				lost = append(lost, i)
+			}
+		}
+	})
+	return lost, err
+}
+
+func (g *gateway) Write(_ context.Context, _ string, all []promql.Series) (rejected []int, _ error) {
+	err := g.call(func(f faults) (err error) {
+		if f.disksFull {
+			return errDown
+		}
+		rejected, err = g.store(all...)
+		return err
+	})
+	return rejected, err
+}
+
+func (g *gateway) query(ctx context.Context, q eval.Query) (result parser.Value, _ error) {
+	grid := leaf.Grid{Start: q.Start, Step: q.Step, N: int((q.End-q.Start)/max(q.Step, 1)) + 1}
+	err := g.call(func(f faults) (err error) {
+		if f.refused != "" && strings.Contains(q.Text, f.refused) {
+			return errDown
+		}
+		if f.slow == q.Text && !pulse.Sleep(ctx, time.Duration(grid.N)*40*time.Second) {
+			return ctx.Err()
+		}
+		result, err = g.evaluate(q.Text, grid)
+		return err
+	})
+	return result, err
+}
+
+func (w *world) evaluate(text string, grid leaf.Grid) (parser.Value, error) {
+	var all []promql.Series
+	w.locked(func() { all = slices.Collect(maps.Values(w.series)) })
+	all = slices.DeleteFunc(all, func(s promql.Series) bool { // only for speed
+		return !strings.Contains(text, "{") && !strings.Contains(text, s.Metric.Get("__name__"))
+	})
+	answer, err := oracle.Query(all, text, grid, 5*60_000)
+	if grid.Step > 0 {
+		return answer.Matrix, err
+	}
+	var vector promql.Vector
+	for _, s := range answer.Matrix {
+		vector = append(vector, promql.Sample{Metric: s.Metric, T: grid.Start, F: s.Floats[0].F})
+	}
+	return vector, err
+}
+
+func (g *gateway) Membership() (m Membership) {
+	_, cut := g.awake()
+	m.Controller = !cut
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for id, other := range g.gateways {
+		if id != g.ruler.cfg.Self {
+			m.Peers = append(m.Peers, id)
+		}
+		if other.alive.Err() == nil || cut {
+			m.LiveGateways++
+		}
+	}
+	return m
+}
+
+func (g *gateway) Ask(_ context.Context, id string, req PeerRequest) (PeerReply, error) {
+	_, cut := g.awake()
+	g.mu.Lock()
+	other := g.gateways[id]
+	silent := other.cut || other.resume != nil || other.alive.Err() != nil
+	g.mu.Unlock()
+	if cut || silent {
+		return PeerReply{}, errDown
+	}
+	return other.ruler.Answer(req), nil
+}
+
+func (g *gateway) Clocks(context.Context) []time.Time {
+	if g.call(func(faults) error { return nil }) != nil {
+		return nil
+	}
+	return slices.Repeat([]time.Time{time.Now()}, 3)
+}
+
+func (g *gateway) RoundTrip(r *http.Request) (*http.Response, error) {
+	var alerts []notify.Alert
+	if err := json.NewDecoder(r.Body).Decode(&alerts); err != nil {
+		return nil, err
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.alertmanagerDown || g.resume != nil || g.alive.Err() != nil {
+		return nil, errDown
+	}
+	for _, a := range alerts {
+		g.sent = append(g.sent, sentAlert{a, time.Now()})
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+}

@@ -1,0 +1,144 @@
+package ruleset
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"harborline.example/tidemark/internal/rules/schedule"
+)
+
+// DefaultInterval is that of a group which names none, as in Prometheus.
+const DefaultInterval = model.Duration(time.Minute)
+
+// Namespace names the groups of one file.
+type Namespace struct {
+	Tenant string // empty for the default tenant
+	Name   string
+}
+
+func (n Namespace) String() string { return url.PathEscape(n.Tenant) + "/" + url.PathEscape(n.Name) }
+
+// Key names a group.
+type Key struct {
+	Namespace Namespace
+	Name      string
+}
+
+func (k Key) String() string { return k.Namespace.String() + "/" + url.PathEscape(k.Name) }
+
+// ParseKey reverses Key.String. Given the String of a Namespace, it leaves Name empty.
+func ParseKey(text string) Key {
+	var parts [3]string
+	for i, part := range strings.SplitN(text, "/", len(parts)) {
+		parts[i], _ = url.PathUnescape(part) // String has escaped it.
+	}
+	return Key{Namespace{parts[0], parts[1]}, parts[2]}
+}
+
+// Group is a compiled group. It is immutable, and its times are milliseconds.
+type Group struct {
+	Key    Key
+	Hash   uint64 // of Key
+	Spec   GroupSpec
+	Since  int64 // when Spec was loaded; a new rule begins after that
+	Grid   schedule.Grid
+	Offset int64 // how long before each time of Grid the queries are evaluated, and the samples dated
+	Rules  []*Rule
+	// Stages holds each rule once. A rule's inputs from the same evaluation are in earlier stages.
+	Stages [][]*Rule
+}
+
+// Rule is a compiled rule.
+type Rule struct {
+	Group *Group
+	// ID tells the rule from the others of its group. As in Prometheus, it outlasts any edit but of the name or the labels.
+	ID                  uint64
+	Name                string
+	Alerting            bool
+	Query               string
+	Labels, Annotations labels.Labels // Labels has the group's too
+	For, KeepFiringFor  int64
+	Selectors           []Selector
+	// Stepwise says that a range query gives what instant queries at its steps would. `@ start()` and `@ end()` break that.
+	Stepwise bool
+
+	local []Input // those in its own group
+}
+
+// Selector is one selector of a rule's query.
+type Selector struct {
+	Matchers []*labels.Matcher
+	Range    int64 // how far back its windows and subqueries reach
+}
+
+func (s Selector) String() string {
+	return (&parser.VectorSelector{LabelMatchers: s.Matchers}).String()
+}
+
+// Compile prepares a group that ParseFile or ParseGroup has accepted.
+func Compile(ns Namespace, spec GroupSpec, since int64) *Group {
+	g := &Group{Key: Key{ns, spec.Name}, Spec: spec, Since: since, Offset: millis(spec.QueryOffset)}
+	g.Hash = xxhash.Sum64String(g.Key.String())
+	g.Grid.Interval = millis(cmp.Or(spec.Interval, DefaultInterval))
+	g.Grid.Phase = int64(g.Hash % uint64(g.Grid.Interval))
+	namesakes := map[string]int{}
+	for _, s := range spec.Rules {
+		r := compileRule(g, s)
+		identity := fmt.Sprintf("%t %q %s", r.Alerting, r.Name, r.Labels)
+		r.ID = xxhash.Sum64String(identity) + uint64(namesakes[identity])
+		namesakes[identity]++
+		g.Rules = append(g.Rules, r)
+	}
+	g.linkRules()
+	return g
+}
+
+func compileRule(g *Group, s RuleSpec) *Rule {
+	merged := map[string]string{}
+	maps.Copy(merged, g.Spec.Labels)
+	maps.Copy(merged, s.Labels)
+	r := &Rule{
+		Group: g, Name: cmp.Or(s.Record, s.Alert), Alerting: s.Alert != "", Query: s.Expr,
+		Labels: labels.FromMap(merged), Annotations: labels.FromMap(s.Annotations),
+		For: millis(s.For), KeepFiringFor: millis(s.KeepFiringFor), Stepwise: true,
+	}
+	expr, err := parseExpr(s.Expr)
+	if err != nil { // Another release has accepted it. Each evaluation will show the error.
+		return r
+	}
+	r.Query = expr.String()
+	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
+		switch n := node.(type) {
+		case *parser.VectorSelector:
+			r.Selectors = append(r.Selectors, Selector{n.LabelMatchers, rangeOf(path)})
+			r.Stepwise = r.Stepwise && n.StartOrEnd == 0
+		case *parser.SubqueryExpr:
+			r.Stepwise = r.Stepwise && n.StartOrEnd == 0
+		}
+		return nil
+	})
+	return r
+}
+
+func rangeOf(path []parser.Node) (total int64) {
+	for _, node := range path {
+		switch n := node.(type) {
+		case *parser.MatrixSelector:
+			total += n.Range.Milliseconds()
+		case *parser.SubqueryExpr:
+			total += n.Range.Milliseconds()
+		}
+	}
+	return total
+}
+
+func millis(d model.Duration) int64 { return time.Duration(d).Milliseconds() }

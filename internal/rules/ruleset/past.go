@@ -1,0 +1,72 @@
+package ruleset
+
+import (
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/promql/parser"
+)
+
+// RecordingOrder returns the recording rules of some groups in stages, each after all that it reads. Rules that read their
+// own results, or depend on one that does, have no such place.
+func RecordingOrder(groups []*Group) (stages [][]*Rule, cyclic []*Rule) {
+	index := NewIndex(groups)
+	var waiting []*Rule
+	for _, g := range groups {
+		waiting = append(waiting, g.Rules...)
+	}
+	waiting = slices.DeleteFunc(waiting, func(r *Rule) bool { return r.Alerting })
+	placed := map[*Rule]bool{}
+	unplaced := func(r *Rule) bool { return !r.Alerting && !placed[r] }
+	for {
+		var stage []*Rule
+		for _, r := range waiting {
+			if !slices.ContainsFunc(index.sources(r, false), unplaced) {
+				stage = append(stage, r)
+			}
+		}
+		if len(stage) == 0 {
+			return stages, waiting
+		}
+		for _, r := range stage {
+			placed[r] = true
+		}
+		stages = append(stages, stage)
+		waiting = slices.DeleteFunc(waiting, func(r *Rule) bool { return placed[r] })
+	}
+}
+
+// InHindsight returns the rule as it must be evaluated once later results are stored. Live, it runs before the rules after it
+// in its group, so a selector of their series is made to end a millisecond early.
+func (r *Rule) InHindsight() *Rule {
+	later := &Group{}
+	for _, in := range r.local {
+		if in.Kind == Later {
+			later.Rules = append(later.Rules, in.Rule)
+		}
+	}
+	expr, err := parseExpr(r.Query)
+	if len(later.Rules) == 0 || err != nil {
+		return r
+	}
+	index := NewIndex([]*Group{later})
+	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
+		s, ok := node.(*parser.VectorSelector)
+		if ok && s.OriginalOffset == 0 && len(index.Writers(s.Name, s.LabelMatchers)) > 0 {
+			endEarly(s, path)
+		}
+		return nil
+	})
+	changed := *r
+	changed.Query = expr.String()
+	return &changed
+}
+
+func endEarly(s *parser.VectorSelector, path []parser.Node) {
+	s.OriginalOffset = time.Millisecond
+	for _, node := range path {
+		if window, ok := node.(*parser.MatrixSelector); ok {
+			window.Range = max(window.Range-time.Millisecond, time.Millisecond)
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package schedule
+
+import (
+	"math"
+	"slices"
+)
+
+const (
+	second = int64(1000)
+	minute = 60 * second
+
+	// BeatEvery is how often some gateway notes that the cluster takes writes.
+	BeatEvery = second
+	// minOutage is the shortest gap between beats that counts. A node's failover is shorter.
+	minOutage  = 5 * second
+	maxOutages = 32
+)
+
+// Uptime records when the cluster took no writes. Senders bring the samples of such a time late, or never.
+// A rule that ran ahead of them would record a dip, or resolve an alert that still holds.
+type Uptime struct {
+	LastBeat int64    `json:"last_beat"`
+	Outages  []Outage `json:"outages,omitempty"` // oldest first
+}
+
+// Outage is the time between two beats. End is 0 while the outage lasts.
+type Outage struct {
+	Start int64 `json:"start"`
+	End   int64 `json:"end"`
+	// Extended says that the beat which seemed to end it had itself waited for seconds. That counts only once, so that a
+	// cluster whose writes are always slow still evaluates its rules.
+	Extended bool `json:"extended,omitempty"`
+}
+
+// backlogBy returns when senders should have brought their backlog. They get half of the outage's length, but at least 5 s
+// and at most 2 minutes.
+func (o Outage) backlogBy() int64 { return o.End + min(max((o.End-o.Start)/2, 5*second), 2*minute) }
+
+// Beat returns the record after a write at the time now.
+func (u Uptime) Beat(now int64) Uptime {
+	if !u.Down(now) {
+		return Uptime{LastBeat: now, Outages: u.Outages}
+	}
+	kept := slices.Clone(u.Outages[max(0, len(u.Outages)+1-maxOutages):])
+	if last := len(kept) - 1; last >= 0 && kept[last].End == u.LastBeat && !kept[last].Extended {
+		kept[last].End = now
+		kept[last].Extended = true
+	} else {
+		kept = append(kept, Outage{Start: u.LastBeat, End: now})
+	}
+	return Uptime{LastBeat: now, Outages: kept}
+}
+
+// Down reports whether an outage is under way.
+func (u Uptime) Down(now int64) bool { return now-u.LastBeat > minOutage }
+
+// Horizon returns the latest time that rules may evaluate. That is now, except while senders bring the backlog of an outage.
+func (u Uptime) Horizon(now int64) int64 {
+	for _, o := range u.Outages {
+		if o.End-minute <= now && now < o.backlogBy() { // An outage that ends far ahead comes from clocks that were wrong.
+			return min(now, o.Start)
+		}
+	}
+	return now
+}
+
+// Shadow returns the outage that may have left an evaluation at the time t short of samples. An outage casts its shadow
+// for twice its length after its end, up to 5 minutes, since windows such as [1m] still reach into it.
+// Outages whose shadows touch count as one.
+func (u Uptime) Shadow(t, now int64) (_ Outage, ok bool) {
+	outages := u.Outages
+	if u.Down(now) {
+		outages = append(slices.Clone(outages), Outage{Start: u.LastBeat})
+	}
+	var joined Outage
+	until := int64(math.MinInt64)
+	for _, o := range outages {
+		if o.Start > until {
+			joined.Start = o.Start
+		}
+		joined.End = o.End
+		until = max(until, o.End+min(2*(o.End-o.Start), 5*minute))
+		if t > joined.Start && (o.End == 0 || t <= until) {
+			return joined, true
+		}
+	}
+	return Outage{}, false
+}
