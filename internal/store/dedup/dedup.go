@@ -24,8 +24,8 @@
 //
 // A family is settled on a leading rank since time s if the following holds in each series that has samples from s on.
 // From s on, exactly the leading stream is shown, and no better stream has a sample. Those samples are successes, with at
-// least Settled gaps, each Steady after the one before. No worse stream has a sample beyond Patience. Each worse stream has
-// either more than Settled samples from s on, or none before s.
+// least Settled gaps, each Steady after the one before. No worse stream has a sample beyond Patience. A worse stream that has
+// a sample before the first of them has more than Settled from that one on.
 package dedup
 
 import (
@@ -36,16 +36,18 @@ import (
 // Times and durations are in milliseconds.
 const (
 	// Version rises with every change to what is shown.
-	Version = 1
+	Version = 2
 	// Reach is how far from a sample another can lie and still affect whether it is shown.
 	Reach = sampleReach + histogramReach
-	// Settled is how many Steady gaps in a row make a beat, in which a stream is taken to have missed no scrape.
-	Settled = 5
+	// Settled is how many gaps on each side of a sample tell its interval. So that many Steady ones settle what came before.
+	Settled = 10
 
-	// sampleReach is the part of Reach for one series. It holds two gaps at a scrape interval of five minutes.
-	sampleReach = 630_000
-	// histogramReach is the part of Reach for finding torn scrapes of a histogram.
-	histogramReach = 270_000
+	// beatGaps is how many Steady gaps in a row make a beat, in which a stream is taken to have missed no scrape.
+	beatGaps = 5
+	// sampleReach is the part of Reach for one series. It holds three gaps of five minutes, or one of fifteen.
+	sampleReach = 910_000
+	// histogramReach is the part of Reach for finding torn scrapes of a histogram. It holds two gaps of a beat.
+	histogramReach = 2*longestBeat + 2*batchDelay
 	// longestBeat keeps a replica that crashes every few minutes, after one scrape each time, from passing for healthy.
 	longestBeat = 125_000
 	// batchDelay is how long Prometheus may hold a sample before sending it.
@@ -87,6 +89,7 @@ type Chooser struct {
 	runs    [][]Run
 	torn    []scrape
 	cursors []int
+	judged  map[sampleID]bool // whether samples are shown, within one window
 }
 
 // Choose returns what is shown of each series, as runs that ascend strictly in time. They are valid until the next call.
@@ -108,6 +111,9 @@ func (c *Chooser) Choose(family [][]Stream, zeroFails bool) [][]Run {
 
 // load gives every series the same number of tracks.
 func (c *Chooser) load(family [][]Stream, zeroFails bool) {
+	if c.judged == nil {
+		c.judged = map[sampleID]bool{}
+	}
 	ranks := 0
 	for _, streams := range family {
 		ranks = max(ranks, len(streams))

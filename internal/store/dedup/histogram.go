@@ -83,7 +83,7 @@ func (c *Chooser) hasMoreBuckets(rank int, sc scrape) bool {
 	for _, s := range c.family {
 		own, other := &s[sc.rank], &s[rank]
 		i, found := slices.BinarySearch(own.T, sc.t)
-		otherHas := other.succeededAt(sc.t, window)
+		otherHas := other.scrapedAt(sc.t, window)
 		if found && own.kinds[i] == success && !otherHas {
 			return false
 		}
@@ -94,15 +94,25 @@ func (c *Chooser) hasMoreBuckets(rank int, sc scrape) bool {
 	return more
 }
 
-// hasMissed reports whether a scrape that the stream lacks just before sample i will not come: the stream has gone on after
-// a longer gap than before, or the other has run ahead by more than Patience.
+// scrapedAt reports whether the stream succeeded at t, or did so within half an interval before t and then lost the series.
+func (tr *track) scrapedAt(t int64, window span) bool {
+	last := tr.after(t) - 1
+	if tr.is(last, success, window) && tr.is(last+1, marker, window) {
+		return t-tr.T[last] < tr.T[last+1]-t
+	}
+	return tr.succeededAt(t, window)
+}
+
+// hasMissed reports whether a scrape that the stream lacks just before sample i will not come. Either the stream has gone on
+// after a gap that is out of step, or it has ended and the other no longer waits for it.
 func (tr *track) hasMissed(i int, other *track, window span) bool {
-	if !tr.has(i-2, window) {
-		return true
-	}
-	gap := tr.T[i-1] - tr.T[i-2]
+	hasGap := func(i int) bool { return tr.has(i-1, window) && tr.has(i, window) }
+	keepsStep := func(i int) bool { return hasGap(i-1) && hasGap(i) && Steady(tr.gapBefore(i-1), tr.gapBefore(i)) }
 	if tr.has(i, window) {
-		return !Steady(gap, tr.T[i]-tr.T[i-1])
+		return hasGap(i) && !keepsStep(i) && !keepsStep(i+1)
 	}
-	return other.T[other.after(window.to)-1]-tr.T[i-1] > Patience(gap)
+	if hasGap(i - 1) {
+		return !other.waitsFor(tr.T[i-1], tr.gapBefore(i-1), window)
+	}
+	return !tr.has(i-1, window) || !other.waitsFor(tr.T[i-1], other.interval(other.newest(window), window), window)
 }

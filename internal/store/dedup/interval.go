@@ -7,19 +7,27 @@ import "slices"
 // Each side of the sample gives an estimate, and the longer one counts. So missed scrapes, which have short gaps on both
 // sides, do not pass for a new interval, and a new interval does not pass for missed scrapes.
 func (tr *track) interval(i int, window span) int64 {
-	var earlier, later [Settled]int64
-	before := tr.appendGaps(earlier[:0], i, -1, window)
-	after := tr.appendGaps(later[:0], i+1, +1, window)
+	before := tr.appendGaps(make([]int64, 0, Settled), i, -1, window)
+	after := tr.appendGaps(make([]int64, 0, Settled), i+1, +1, window)
 	// One gap alone may be a hole.
 	switch {
 	case len(before) < 2 && len(after) < 2:
 		return typicalGap(append(before, after...))
 	case len(before) < 2:
-		return typicalGap(after)
+		return intervalAtStart(append(before, after[0])[0], after)
 	case len(after) < 2:
 		return typicalGap(before)
 	}
 	return max(typicalGap(before), typicalGap(after))
+}
+
+// intervalAtStart lets a stream's first gap stand for the side that is missing, unless it looks like missed scrapes.
+func intervalAtStart(first int64, after []int64) int64 {
+	typical := typicalGap(after)
+	if isMultiple(first, typical) {
+		return typical
+	}
+	return max(first, typical)
 }
 
 // appendGaps appends the gaps that end at up to Settled samples, from sample i on in the direction of step.
@@ -30,7 +38,7 @@ func (tr *track) appendGaps(gaps []int64, i, step int, window span) []int64 {
 			break
 		}
 		if tr.kinds[i-1] != marker {
-			gaps = append(gaps, tr.T[i]-tr.T[i-1])
+			gaps = append(gaps, tr.gapBefore(i))
 		}
 		i += step
 	}
@@ -42,12 +50,18 @@ func (tr *track) appendGaps(gaps []int64, i, step int, window span) []int64 {
 func typicalGap(gaps []int64) int64 {
 	slices.Sort(gaps)
 	for _, gap := range gaps {
-		rest := gaps[(len(gaps)-1)/2] % gap
-		if 50*min(rest, gap-rest) <= gap {
+		median := gaps[(len(gaps)-1)/2]
+		if isMultiple(median, gap) {
 			return gap
 		}
 	}
 	return 0
+}
+
+// isMultiple reports whether a gap is a whole number of intervals, to within 2% of one.
+func isMultiple(gap, interval int64) bool {
+	rest := gap % interval
+	return 50*min(rest, interval-rest) <= interval
 }
 
 // isHole reports whether a gap lacks a scrape.
@@ -66,5 +80,6 @@ func (tr *track) succeededAt(t int64, window span) bool {
 	if !tr.is(next, success, window) {
 		return false
 	}
-	return !isHole(tr.T[next]-tr.T[last], max(tr.interval(last, window), tr.interval(next, window)))
+	interval := max(tr.interval(last, window), tr.interval(next, window))
+	return !isHole(tr.T[next]-tr.T[last], min(interval, longestInterval))
 }

@@ -25,7 +25,7 @@ type track struct {
 	Stream
 	kinds []kind
 	shown []bool
-	beats []span // ascending; each has only successes, and at least Settled gaps that are Steady
+	beats []span // ascending; each has only successes, and at least beatGaps gaps that are Steady
 }
 
 // span is a range of time that includes both ends.
@@ -52,7 +52,7 @@ func (tr *track) load(stream Stream, zeroFails bool) {
 func (tr *track) findBeats() {
 	tr.beats = tr.beats[:0]
 	times, kinds := tr.T, tr.kinds
-	for first := 0; first+Settled < len(times); {
+	for first := 0; first+beatGaps < len(times); {
 		if kinds[first] != success || kinds[first+1] != success {
 			first++
 			continue
@@ -61,7 +61,7 @@ func (tr *track) findBeats() {
 		for last+1 < len(times) && kinds[last+1] == success && Steady(times[last]-times[last-1], times[last+1]-times[last]) {
 			last++
 		}
-		if last-first >= Settled {
+		if last-first >= beatGaps {
 			tr.beats = append(tr.beats, span{times[first], times[last]})
 		}
 		first = last
@@ -86,6 +86,16 @@ func (tr *track) after(t int64) int {
 	return i
 }
 
+// newest returns the index of the last sample that is not beyond the window, or -1.
+func (tr *track) newest(window span) int { return tr.after(window.to) - 1 }
+
+// waitsFor reports whether another stream's next sample may still be on its way, when that stream's last was at time last.
+// This stream's newest sample is the clock. If that is a stale marker the clock has stopped, so nothing waits.
+func (tr *track) waitsFor(last, interval int64, window span) bool {
+	newest := tr.newest(window)
+	return tr.kinds[newest] != marker && tr.T[newest]-last <= Patience(interval)
+}
+
 // has reports whether sample i exists and lies in the window. Every look at a neighbour asks this, which makes the choice local.
 func (tr *track) has(i int, window span) bool {
 	if i < 0 || i >= len(tr.T) {
@@ -96,3 +106,5 @@ func (tr *track) has(i int, window span) bool {
 
 // is reports whether sample i exists, lies in the window and is of that kind.
 func (tr *track) is(i int, k kind, window span) bool { return tr.has(i, window) && tr.kinds[i] == k }
+
+func (tr *track) gapBefore(i int) int64 { return tr.T[i] - tr.T[i-1] }

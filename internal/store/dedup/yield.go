@@ -5,13 +5,13 @@ import "slices"
 const (
 	// clockSkew is how far timestamps may misstate the order of two replicas' scrapes, unless the interval is longer.
 	clockSkew = 10_000
-	// unknownInterval makes any two lone samples within reach of each other one scrape.
-	unknownInterval = 2*sampleReach + 1
+	// longestInterval in common use is Prometheus' lookback. A lone sample is taken to have it.
+	longestInterval = 300_000
 )
 
 // candidate is a sample that is being judged. Nothing outside its window is looked at.
 type candidate struct {
-	family   []series
+	chooser  *Chooser
 	series   series
 	own      *track
 	rank     int
@@ -21,20 +21,36 @@ type candidate struct {
 	interval int64
 }
 
+// sampleID is a sample within a series.
+type sampleID struct{ rank, index int }
+
 // shows reports whether sample i of a stream is shown.
 func (c *Chooser) shows(s series, rank, i int) bool {
-	t := s[rank].T[i]
-	x := candidate{family: c.family, series: s, own: &s[rank], rank: rank, index: i, t: t, window: spanAround(t, sampleReach)}
-	if !s.stands(rank, i, x.window) {
+	clear(c.judged)
+	return c.showsWithin(s, rank, i, spanAround(s[rank].T[i], sampleReach))
+}
+
+// showsWithin reports whether a sample would be shown if the series had only the samples in a window.
+// A candidate's neighbours are judged in the candidate's window, so that a chain of replicas cannot lengthen the reach.
+func (c *Chooser) showsWithin(s series, rank, i int, window span) bool {
+	if !s.stands(rank, i, window) {
 		return false
 	}
-	x.interval = x.findInterval()
-	for better := range rank {
-		if x.yieldsTo(better) {
-			return false
-		}
+	if rank == 0 {
+		return true
 	}
-	return true
+	id := sampleID{rank, i}
+	if shown, ok := c.judged[id]; ok {
+		return shown
+	}
+	x := candidate{chooser: c, series: s, own: &s[rank], rank: rank, index: i, t: s[rank].T[i], window: window}
+	x.interval = x.findInterval()
+	shown := true
+	for better := 0; better < rank && shown; better++ {
+		shown = !x.yieldsTo(better)
+	}
+	c.judged[id] = shown
+	return shown
 }
 
 // findInterval returns the interval of the candidate's stream, or else that of the best stream that has one.
@@ -52,7 +68,7 @@ func (x *candidate) findInterval() int64 {
 			return interval
 		}
 	}
-	return unknownInterval
+	return longestInterval
 }
 
 // yieldsTo reports whether a better stream leaves no room for the candidate.
@@ -83,7 +99,7 @@ func (x *candidate) yieldsTo(rank int) bool {
 	if begins && beginsInTurn {
 		return true
 	}
-	if better.isAwaited(x.t, x.own, x.interval, x.window) {
+	if x.awaits(rank) {
 		return true
 	}
 	// Range functions skip stale markers, so the samples on both sides of one are neighbours.
@@ -93,34 +109,40 @@ func (x *candidate) yieldsTo(rank int) bool {
 	return x.clashes(rank, before) || x.clashes(rank, after)
 }
 
-// neighbour returns the first sample of a stream that stands, from sample i on in the direction of step.
+// neighbour returns the first sample of a stream that is shown, from sample i on in the direction of step.
 // It returns -1 if none is near enough to matter.
 func (x *candidate) neighbour(rank, i, step int) int {
-	near := spanAround(x.t, min(max(x.interval*3/2, clockSkew), sampleReach))
-	for ; x.series[rank].has(i, near); i += step {
-		if x.series.stands(rank, i, x.window) {
+	near := spanAround(x.t, max(x.interval*3/2, clockSkew))
+	for ; x.series[rank].has(i, near) && x.series[rank].has(i, x.window); i += step {
+		if x.chooser.showsWithin(x.series, rank, i, x.window) {
 			return i
 		}
 	}
 	return -1
 }
 
-// isAwaited reports whether the stream ends before t, but so recently that its next sample may be on its way. The standby's
-// newest sample is the clock. If that is a stale marker the clock has stopped, so nothing waits.
-// interval is for a stream that does not end in a beat.
-func (tr *track) isAwaited(t int64, standby *track, interval int64, window span) bool {
-	last := tr.after(window.to) - 1
-	if !tr.has(last, window) || tr.T[last] > t || tr.kinds[last] == marker {
+// awaits reports whether a better stream ends before the candidate, but so recently that its next sample may be on its way.
+func (x *candidate) awaits(rank int) bool {
+	better := &x.series[rank]
+	last := better.newest(x.window)
+	if !better.has(last, x.window) || better.T[last] > x.t || better.kinds[last] == marker {
 		return false
 	}
-	for tr.kinds[last] == torn && tr.has(last-1, window) {
+	for better.kinds[last] == torn && better.has(last-1, x.window) {
 		last--
 	}
-	if b, ok := tr.beatAt(tr.T[last] - 1); ok && tr.has(last-Settled, window) && b.from <= tr.T[last-Settled] {
-		interval = tr.T[last] - tr.T[last-1]
+	interval := x.interval
+	if better.has(last-2, x.window) && Steady(better.gapBefore(last-1), better.gapBefore(last)) {
+		interval = better.gapBefore(last)
 	}
-	newest := standby.after(window.to) - 1
-	return standby.kinds[newest] != marker && standby.T[newest]-tr.T[last] <= Patience(interval)
+	// Once a stream in between has stopped waiting, so has the candidate's.
+	for between := rank + 1; between < x.rank; between++ {
+		other := &x.series[between]
+		if other.has(other.after(better.T[last]+Patience(interval)), x.window) {
+			return false
+		}
+	}
+	return x.own.waitsFor(better.T[last], interval, x.window)
 }
 
 // clashes reports whether showing the candidate beside sample i of a better stream would count one scrape twice, or make a
@@ -138,7 +160,7 @@ func (x *candidate) clashes(rank, i int) bool {
 	if max(ahead, -ahead) > max(x.interval, clockSkew) {
 		return false
 	}
-	for _, sibling := range x.family {
+	for _, sibling := range x.chooser.family {
 		if fallsFalsely(&sibling[x.rank], x.t, &sibling[rank], better.T[i], x.window) {
 			return true
 		}
@@ -162,7 +184,7 @@ func fallsFalsely(own *track, ownTime int64, other *track, otherTime int64, wind
 		earlier, later = later, earlier
 	}
 	last := own.after(max(ownTime, otherTime) - 1)
-	for k := i - Settled; k < last; k++ {
+	for k := i - beatGaps; k < last; k++ {
 		if own.has(k, window) && own.has(k+1, window) && own.V[k+1] < own.V[k] {
 			return false
 		}

@@ -1,0 +1,268 @@
+package dedup
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// hostile is a family that no real senders would write: replicas differ in interval, and change it, stop and fail at random.
+type hostile struct {
+	*rand.Rand
+	family    [][]Stream
+	zeroFails bool
+	every     int64
+}
+
+func newHostile(seed uint64) *hostile {
+	h := &hostile{Rand: rand.New(rand.NewPCG(seed, 5))}
+	h.every = oneOf[int64](h, 200, 1000, 4000, 15_000, 60_000, 110_000, 300_000)
+	h.zeroFails = h.IntN(3) == 0
+	h.family = make([][]Stream, oneOf(h, 1, 1, 2, 3))
+	ranks := oneOf(h, 2, 2, 2, 3, 8)
+	for i := range h.family {
+		h.family[i] = make([]Stream, ranks)
+	}
+	return h
+}
+
+func oneOf[E any](h *hostile, list ...E) E { return list[h.IntN(len(list))] }
+
+// scribble appends to one rank's streams between two times.
+func (h *hostile) scribble(rank int, from, to int64) {
+	rarity := oneOf(h, 3, 10, 40, 1000)
+	seldom := func() bool { return h.IntN(rarity) == 0 }
+	gap := h.every
+	for t := from + h.Int64N(h.every)*h.Int64N(2); t < to; {
+		failed := seldom()
+		for _, streams := range h.family {
+			v := float64(t + 1e9 + h.Int64N(2*h.every))
+			if failed || seldom() {
+				v = oneOf(h, staleMarker, 0)
+			}
+			if !seldom() {
+				streams[rank].add(t, v)
+			}
+		}
+		if seldom() {
+			gap = h.every * oneOf[int64](h, 1, 4, 4, 4, 8, 20) / 4
+		}
+		t += gap
+		if seldom() {
+			t += oneOf(h, gap, 3*gap, -h.Int64N(gap), h.Int64N(10*gap))
+		}
+	}
+}
+
+// pick is a sample that is shown.
+type pick struct {
+	t    int64
+	rank int
+}
+
+// shown returns the picks of each series within a span, and requires that they ascend strictly.
+func (h *hostile) shown(t *testing.T, family [][]Stream, within span) [][]pick {
+	picks := make([][]pick, len(family))
+	for i, runs := range new(Chooser).Choose(family, h.zeroFails) {
+		last := int64(-never)
+		for _, run := range runs {
+			for _, at := range family[i][run.Stream].T[run.From:run.To] {
+				if at <= last {
+					t.Fatalf("%d is shown after %d", at, last)
+				}
+				last = at
+				if within.from <= at && at <= within.to {
+					picks[i] = append(picks[i], pick{at, run.Stream})
+				}
+			}
+		}
+	}
+	return picks
+}
+
+var always = span{-never, never}
+
+// clip returns a copy of the samples within a span.
+func clip(family [][]Stream, within span) [][]Stream {
+	clipped := make([][]Stream, len(family))
+	for i, streams := range family {
+		clipped[i] = make([]Stream, len(streams))
+		for rank, s := range streams {
+			for k, t := range s.T {
+				if within.from <= t && t <= within.to {
+					clipped[i][rank].add(t, s.V[k])
+				}
+			}
+		}
+	}
+	return clipped
+}
+
+func scribbled(seed uint64) *hostile {
+	h := newHostile(seed)
+	h.every = max(h.every, 30_000)
+	for rank := range h.family[0] {
+		h.scribble(rank, h.Int64N(20*h.every), (30+h.Int64N(50))*h.every)
+	}
+	return h
+}
+
+func TestOneReplicaIsShownWhole(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds {
+		h := newHostile(seed)
+		rank := h.IntN(len(h.family[0]))
+		h.scribble(rank, 0, 40*h.every)
+		for i, picks := range h.shown(t, h.family, always) {
+			require.Len(t, picks, len(h.family[i][rank].T), "seed %d", seed)
+		}
+	}
+}
+
+func TestNothingBeyondReachMatters(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds {
+		h := scribbled(seed)
+		inner := spanAround(h.Int64N(70*h.every), h.Int64N(3*h.every))
+		clipped := clip(h.family, span{inner.from - Reach, inner.to + Reach})
+		require.Equal(t, h.shown(t, h.family, inner), h.shown(t, clipped, inner), "seed %d", seed)
+	}
+}
+
+func TestOrderOfSeriesAndEmptyStreamsDoNotMatter(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds {
+		h := scribbled(seed)
+		empty := h.IntN(len(h.family[0]) + 1)
+		padded := [][]Stream{nil}
+		for _, streams := range slices.Backward(h.family) {
+			padded = append(padded, slices.Insert(slices.Clone(streams), empty, Stream{}))
+		}
+		got := h.shown(t, padded, always)[1:]
+		slices.Reverse(got)
+		for _, picks := range got {
+			for i := range picks {
+				if picks[i].rank > empty {
+					picks[i].rank--
+				}
+			}
+		}
+		require.Equal(t, h.shown(t, h.family, always), got, "seed %d", seed)
+	}
+}
+
+func TestTheScanAgreesWithJudgingEverySample(t *testing.T) {
+	t.Parallel()
+	var c Chooser
+	for seed := range seeds {
+		h := scribbled(seed)
+		c.Choose(h.family, h.zeroFails)
+		for _, s := range c.family {
+			for rank := range s {
+				for i, shown := range s[rank].shown {
+					if shown != c.shows(s, rank, i) {
+						t.Fatalf("seed %d: sample %d of rank %d", seed, i, rank)
+					}
+				}
+			}
+		}
+	}
+}
+
+func (s Stream) last() int64    { return s.T[len(s.T)-1] }
+func (s Stream) lastGap() int64 { return s.last() - s.T[len(s.T)-2] }
+
+// steadyGap returns a random gap that is Steady after another.
+func (h *hostile) steadyGap(before int64) int64 {
+	for {
+		jitter := min(before/10, 1000)
+		gap := before + oneOf(h, 0, 0, jitter, -jitter, h.Int64N(jitter))
+		if Steady(before, gap) {
+			return gap
+		}
+	}
+}
+
+// settle makes a family in which the leading rank keeps a beat from time 0 on. It reports whether the family is settled.
+func (h *hostile) settle(t *testing.T, leading int) bool {
+	h.every = min(h.every, 110_000)
+	gaps := Settled + h.IntN(6)
+	for rank := range h.family[0] {
+		from := oneOf(h, -30*h.every, -h.Int64N(6*h.every), h.Int64N(4*h.every))
+		to := -h.Int64N(3 * h.every)
+		if rank > leading {
+			to = (int64(gaps) + 2 - h.Int64N(5)) * h.every
+		}
+		h.scribble(rank, from, to)
+	}
+	times, gap := []int64{0}, h.every
+	for range gaps + 1 {
+		times = append(times, times[len(times)-1]+gap)
+		gap = h.steadyGap(gap)
+	}
+	for _, streams := range h.family {
+		phase := oneOf(h, 0, 0, 0, h.Int64N(h.every))
+		for _, at := range times[:gaps+1+h.IntN(2)] {
+			streams[leading].add(at+phase, float64(at+1e9+h.every))
+		}
+	}
+	for i, picks := range h.shown(t, h.family, span{0, never}) {
+		leader := h.family[i][leading]
+		start, _ := slices.BinarySearch(leader.T, 0)
+		if len(picks) != len(leader.T)-start || slices.ContainsFunc(picks, func(p pick) bool { return p.rank != leading }) {
+			return false
+		}
+		for _, worse := range h.family[i][leading+1:] {
+			early, _ := slices.BinarySearch(worse.T, leader.T[start])
+			if early > 0 && len(worse.T)-early <= Settled {
+				return false
+			}
+			if len(worse.T) > 0 && worse.last() > leader.last()+Patience(leader.lastGap()) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func TestASettledFamilyShowsItsLeadersAppendsAndNoOthers(t *testing.T) {
+	t.Parallel()
+	settled := uint64(0)
+	for seed := range seeds {
+		h := newHostile(seed)
+		leading := h.IntN(2)
+		if !h.settle(t, leading) {
+			continue
+		}
+		settled++
+		want := h.shown(t, h.family, always)
+		for range 12 {
+			i := h.IntN(len(h.family))
+			leader := &h.family[i][leading]
+			rank := leading + h.IntN(len(h.family[i])-leading)
+			v := float64(1 + h.Int64N(2e9))
+			if rank == leading {
+				leader.add(leader.last()+h.steadyGap(leader.lastGap()), v)
+				want[i] = append(want[i], pick{leader.last(), rank})
+			} else {
+				h.appendHidden(&h.family[i][rank], *leader, v)
+			}
+			require.Equal(t, want, h.shown(t, h.family, always), "seed %d, leading %d, appended to rank %d", seed, leading, rank)
+		}
+	}
+	require.Greater(t, settled, *worlds/10)
+}
+
+// appendHidden appends a success to a worse stream where it must change nothing, if there is such a time.
+func (h *hostile) appendHidden(worse *Stream, leader Stream, v float64) {
+	start, _ := slices.BinarySearch(leader.T, 0)
+	from, to := leader.T[start+Settled], leader.last()+Patience(leader.lastGap())
+	if len(worse.T) > 0 {
+		from = max(from, worse.last()+1)
+	}
+	if from <= to {
+		worse.add(oneOf(h, from, to, from+h.Int64N(to-from+1)), v)
+	}
+}
