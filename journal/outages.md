@@ -41,3 +41,12 @@ The price is that a stop during an outage of the controllers is not held back.
 
 Two nodes that are signalled together must not both go, or both stay. "The lower id goes" is wrong, since the higher may have decided to go a moment earlier.
 So the lower goes only once the higher has said that it stays. `TestOfNodesThatStopTogetherOneGoesOrAllDo` plays 500 orders.
+
+With seals and this wait in place, the script still failed: it signals everything a second time, which killed a waiting node unsealed. Operators will do the same, so a second signal now seals first.
+Writes then went on 4.9 s after the start, as after a kill. A supervisor's SIGKILL during the wait still leaves no seal.
+
+## Two zones that cannot reach each other
+
+Six nodes and three gateways stood in three zones, with packets between a and b dropped. No request failed, but only 68% of panels came from summaries: none at b's gateway.
+It could ask only c's nodes, which are the cold third replica of some shards. A third replica stood in only for a node that was down, and b's were up, though out of sync.
+Now it also stands in for one that has got no further for 30 s. In one run each, the three periods of 20 s after the cut had 68, 67 and 68% before, and 70, 80 and 100% after.

@@ -104,7 +104,8 @@ func chooseWarm(m *cluster.Map, id cluster.ShardID, r Reports) {
 			break
 		}
 		want = append(want, n)
-		if !r.Away[n] {
+		isShutOut := r.Stuck[n] && !s.View.Has(n) // as when it cannot reach the primary
+		if !r.Away[n] && !isShutOut {
 			present++
 			ready = ready && m.Live(n) && r.Warm(n, id)
 		}
