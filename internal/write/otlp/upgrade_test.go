@@ -1,11 +1,18 @@
 package otlp
 
 import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"fmt"
+	"os"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/pmetric"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store/storetest"
 	"harborline.example/tidemark/internal/write/batch"
 )
@@ -86,4 +93,60 @@ func TestAnIDWithNoPortEndsItsOldSeriesUnlessAnotherHasItNow(t *testing.T) {
 		r.send(reading{with(id + "host.name=web1"), "", "m", isSum, nil, 0, 20, 3})
 		require.Equal(t, want, r.stored()[lset.String()])
 	}
+}
+
+// exportAll is one export of each kind of sender. Each stream has its own value.
+func (r *rig) exportAll(at float64) {
+	for i, x := range []reading{
+		{resource: with(withID), scope: "a@1", start: 1},
+		{resource: with(withID), scope: "b@1", start: 1},
+		{resource: with(withID), scope: "a@2", start: 1},
+		{resource: with("service.name=twins"), scope: "a@1", start: 1},
+		{resource: with("service.name=twins"), scope: "a@1", start: 2},
+		{resource: with("service.name=twins"), scope: "b@1", start: 1},
+		{resource: with("service.name=twins"), scope: "b@1", start: 2},
+		{resource: with(""), scope: receiver, start: 1},
+		{resource: with(""), scope: receiver, start: 2},
+	} {
+		for _, kind := range []pmetric.MetricType{isGauge, isSum, isHistogram} {
+			r.send(reading{x.resource, x.scope, "n", kind, nil, x.start, at + float64(i), float64(i)})
+		}
+	}
+	if at == 120 {
+		r.send(reading{with(scraped), receiver, "up", isGauge, nil, 0, at, 0})
+	} else {
+		r.send(reading{with(received + "build=1 process_pid=7 host.name=web1"), receiver, "up", isGauge, nil, 0, at, 1})
+	}
+}
+
+// The file has the entries that 0.3.0 logged in this rig, for exportAll at every 10 s from 100 to 140, and what it then stored.
+func TestTheLogOfTheLastReleaseReplaysAndItsSendersCountOnce(t *testing.T) {
+	var file struct {
+		Log []struct {
+			Shard cluster.ShardID
+			Entry []byte
+		}
+		Stored string
+	}
+	zipped, err := os.ReadFile("testdata/log-0.3.0.json.gz")
+	require.NoError(t, err)
+	text, err := gzip.NewReader(bytes.NewReader(zipped))
+	require.NoError(t, err)
+	require.NoError(t, json.NewDecoder(text).Decode(&file))
+
+	r := newRig(t)
+	for _, e := range file.Log {
+		r.shard(e.Shard).Entry(e.Entry)
+	}
+	require.Equal(t, file.Stored, fmt.Sprint(r.stored()))
+	r.each((*storetest.Shard).Reopen)
+
+	for at := 150.0; at <= 170; at += 10 {
+		r.exportAll(at)
+	}
+	for _, metric := range []string{"n", "n_total", "n_sum", "n_count", "n_bucket"} {
+		require.Equal(t, []float64{0, 1, 2, 3, 4, 5, 6, 7, 8}, r.latest(metric), metric)
+	}
+	require.Equal(t, []float64{1}, r.latest("up"))
+	require.False(t, r.warns(`{job=~"api|app"}`))
 }
