@@ -12,8 +12,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/segment"
@@ -118,22 +116,6 @@ func keysOf(sel *Selection) (keys []segment.Key, err error) {
 		}
 	}
 	return keys, err
-}
-
-// keysPaired returns the matching series whose pair's state a deletion changes. That must not depend on when a series
-// begins, in which replicas differ once its first samples have expired. A deletion of 0.2.0 is replayed as it was.
-func (sh *Shard) keysPaired(ms []*labels.Matcher, d *batch.Deletion) ([]segment.Key, error) {
-	keys, err := keysOf(sh.Selection(ms, math.MaxInt64, math.MaxInt64).AllLive())
-	sh.mu.RLock()
-	defer sh.mu.RUnlock()
-	return slices.DeleteFunc(keys, func(k segment.Key) bool {
-		slot, ok := sh.live.find(k)
-		if !ok || int(slot) >= len(sh.pairs) || sh.pairs[slot] == nil {
-			return true
-		}
-		reaches := d.ID == 0 && min(d.MaxT, sh.live.at(slot).newest) >= max(d.MinT, sh.floor)
-		return !reaches && !sh.pairs[slot].Holds(d.MinT, d.MaxT)
-	}), err
 }
 
 // rewriteFiles completes sh.rewrite for the present files. The caller holds compacting.

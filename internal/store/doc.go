@@ -22,5 +22,5 @@
 //	change     what was written since a position
 //	dedup      the choice among replicas that scrape one target
 //	turn       its result, as a series keeps it
-//	pair       the rule of releases up to 0.3.0, which replays their logs
+//	legacy     the rule of releases up to 0.3.0, which replays their logs
 package store

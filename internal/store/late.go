@@ -8,7 +8,7 @@ import (
 
 	"harborline.example/tidemark/internal/native"
 	"harborline.example/tidemark/internal/store/head"
-	"harborline.example/tidemark/internal/store/pair"
+	"harborline.example/tidemark/internal/store/legacy"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
@@ -103,7 +103,7 @@ func (sh *Shard) around(ws *windows, slot uint32, t int64) (*window, error) {
 
 // putLate is put for a sample that is not later than its series' newest.
 func (sh *Shard) putLate(slot uint32, t int64, v float64, h *histogram.FloatHistogram, ws *windows) batch.Cause {
-	if sh.pairs.of(slot).Contradicts(pair.Sample{T: t, V: v, H: h}) {
+	if sh.pairs.of(slot).Contradicts(legacy.Sample{T: t, V: v, H: h}) {
 		return batch.Conflict
 	}
 	inserted, cause := sh.insertLate(slot, t, v, h, ws)

@@ -74,7 +74,7 @@ func sortRun[T any](list []T, from int, key func(*T) (batch.Ref, int64), res *ba
 	}
 }
 
-// writeRuns is writeClaims or writePaired, with each long run in order. The choice among senders depends on the order, so an entry of 0.2.0
+// writeRuns is writeClaims or replayLegacy, with each long run in order. The choice among senders depends on the order, so an entry of 0.2.0
 // is left as it is.
 func (sh *Shard) writeRuns(x *scratch, res *batch.Result) {
 	b, origins := &x.batch, map[bool]map[int]int{false: {}, true: {}} // by Reject.Histogram
@@ -88,7 +88,7 @@ func (sh *Shard) writeRuns(x *scratch, res *batch.Result) {
 	if b.HasClaims() {
 		sh.writeClaims(b, &x.stored, res)
 	} else {
-		sh.writePaired(b, &x.stored, res)
+		sh.replayLegacy(b, &x.stored, res)
 	}
 	sh.noteLoads(b, res)
 	for i, reject := range res.Rejects {

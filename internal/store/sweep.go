@@ -3,6 +3,8 @@ package store
 import (
 	"time"
 
+	"github.com/prometheus/prometheus/model/value"
+
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/write/batch"
 )
@@ -63,6 +65,13 @@ func (sh *Shard) over(slot uint32, now time.Time) bool {
 	marked, gap := sh.ending(slot)
 	silence := overAfter(marked, gap, sh.loaded[slot] == s.newest || s.oldest == s.newest)
 	return s.newest < now.Add(-silence).UnixMilli()
+}
+
+// ending reports whether a live series' newest sample is known to be a stale marker, and returns its gap as in Pulse.
+func (sh *Shard) ending(slot uint32) (marked bool, gap int32) {
+	s := sh.live.at(slot)
+	t, v, ok := s.buffer.Last()
+	return ok && t == s.newest && value.IsStaleNaN(v), s.gap
 }
 
 // overAfter is the silence after which a series is over. One that is lone has a single sample, or was loaded.

@@ -21,31 +21,25 @@ const (
 	UnknownRef
 	// SeriesLimit means that the series is new, and the primary had no room for it.
 	SeriesLimit
-	// Standby means that another replica of a pair has the series at that time.
-	// Should that one turn out not to, the shard stores the sample later.
+	// Standby answers a Legacy entry: another replica of a pair has the series at that time.
 	Standby
-	// Overdue answers a patient Sender. The sample is held as after Standby, and the gateway sends it again while it waits.
-	Overdue
-	// Taken answers an exclusive Sender. The gateway sends the sample again, with labels that keep it apart.
+	_
+	// Taken answers the exclusive Sender of a Legacy entry.
 	Taken
-	// Alone answers a Sender that is Replaying, and the first to offer a series. The gateway sends the sample again.
+	// Alone answers a Legacy entry whose Sender is Replaying, and the first to offer a series.
 	Alone
 	// Beside answers a Claim whose process runs beside the one that has the series. The gateway sends the sample again,
 	// with its ProcessLabel.
 	Beside
-	// Unsure answers an exclusive Sender. The gateway sends the sample again, with the sender's Past.
+	// Unsure answers the exclusive Sender of a Legacy entry.
 	Unsure
 	// Found answers EndFormer if the series is live.
 	Found
-	// Exists does if it has only others.
-	Exists
+	_
 	// Crowded is SeriesLimit where room will come as other series of a backlog, or of a load of history, retire.
 	Crowded
-	// Guessed is Standby for a History, where nothing shows that the stored samples are another replica's.
-	Guessed
-	// MayRepeat is the one cause of a sample that is stored. It is a History's, and repeats a scrape if its neighbour, whose
-	// source is not on record, is another replica's.
-	MayRepeat
+	_
+	_
 	// Suspected answers a Claim. The sample is stored, but its series seems to have a second writer.
 	Suspected
 	// Contested is Conflict in a series that seems to have a second writer.
@@ -73,8 +67,6 @@ func (c Cause) String() string {
 		return "series_limit"
 	case Standby:
 		return "standby"
-	case Overdue:
-		return "overdue"
 	case Taken:
 		return "taken"
 	case Alone:
@@ -85,12 +77,6 @@ func (c Cause) String() string {
 		return "unsure"
 	case Found:
 		return "found"
-	case Exists:
-		return "exists"
-	case Guessed:
-		return "guessed"
-	case MayRepeat:
-		return "may_repeat"
 	case Suspected:
 		return "suspected"
 	}

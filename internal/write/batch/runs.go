@@ -6,11 +6,12 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// Sender says whose samples follow. The zero value is a sender that is no part of a pair.
+// Sender says whose samples follow. A new entry has the zero value, History or a Claim. The other fields are for
+// the replay of Legacy entries.
 type Sender struct {
 	// Replica is odd for a replica of a pair, and even for a sender that is Exclusive. It is a hash of either's name.
 	Replica uint32
-	// Patient makes a shard answer Overdue where this replica would take over from a silent one.
+	// Patient keeps this replica from taking over from a silent one.
 	Patient bool
 	// Replaying says that a replica's samples are a long backlog, so that the others' may come in any order with them.
 	Replaying bool
@@ -34,8 +35,7 @@ type Sender struct {
 	Claim *Claim
 }
 
-// History is the Replica of a restore or an import. The floats of a run, and its histograms, are all that it has of one
-// series between their times. Those for which another replica's scrapes are stored get Standby.
+// History is the Replica of a restore or an import.
 const History = 1
 
 // Sources that are no replica.

@@ -8,7 +8,7 @@ import (
 
 // This file describes OTLP senders in the logs of releases up to 0.3.0. Those of today have a Claim.
 
-// Role says what an exclusive Sender's Start is worth, or what else it wants of a series. Package store/pair has the rules.
+// Role says what an exclusive Sender's Start is worth, or what else it wants of a series. Package store/legacy has the rules.
 type Role uint8
 
 const (

@@ -79,9 +79,6 @@ func (b *Batch) Without(refused []Cause) ([]byte, *Cut) {
 	}
 	var done Run
 	for _, run := range b.allRuns() {
-		if run.Replica == History && run.Sender == done.Sender {
-			out.EndRun() // Two pieces of a series are not all that it has between them.
-		}
 		out.From(run.Sender)
 		for i := done.Floats; i < run.Floats; i++ {
 			f := b.Floats[i]

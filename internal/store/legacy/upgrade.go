@@ -1,9 +1,9 @@
-package pair
+package legacy
 
 import (
 	"math"
 
-	"harborline.example/tidemark/internal/store/pair/released"
+	"harborline.example/tidemark/internal/store/legacy/released"
 	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/batch"
 )
@@ -55,18 +55,12 @@ func (st oldStore) Around(t, reach int64) (before, after released.Sample) {
 	return released.Sample(a), released.Sample(b)
 }
 
-func (p *Series) replay(from batch.Sender, s Sample, st Store) batch.Cause {
-	cause := p.old.Offer(from, released.Sample(s), oldStore{st})
-	p.old.Takeovers = 0
-	return cause
-}
-
 // Upgrade makes a series for which Released holds follow this package's rule. It keeps its writer and what is held.
 func (p *Series) Upgrade(metric string) {
 	h := p.old.Handover()
 	*p = Series{
 		report: reportsFailure(metric), trend: h.Trend, writer: h.Writer, newest: Sample(h.Newest), whole: h.Newest.T, erased: h.Newest.T,
-		undone: None, overtaken: None, lives: releasedLives(h.Start, h.Steady, Sample(h.Newest)),
+		overtaken: None, lives: releasedLives(h.Start, h.Steady, Sample(h.Newest)),
 	}
 	p.turns.give(h.Writer, h.Since, math.MaxInt64)
 	for _, old := range h.Replicas {

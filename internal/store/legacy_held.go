@@ -1,6 +1,12 @@
 package store
 
 import (
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
@@ -55,4 +61,20 @@ func (sh *Shard) releaseHeld(due []batch.Ending) {
 func (sh *Shard) storeHeld() (to *pairTarget, done func()) {
 	sh.live.writes.Begin(sh.history.Last.Index)
 	return &pairTarget{sh: sh, stored: new(windows)}, sh.endWrites
+}
+
+// keysPaired returns the matching series whose pair's state a deletion changes. That must not depend on when a series
+// begins, in which replicas differ once its first samples have expired. A deletion of 0.2.0 is replayed as it was.
+func (sh *Shard) keysPaired(ms []*labels.Matcher, d *batch.Deletion) ([]segment.Key, error) {
+	keys, err := keysOf(sh.Selection(ms, math.MaxInt64, math.MaxInt64).AllLive())
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	return slices.DeleteFunc(keys, func(k segment.Key) bool {
+		slot, ok := sh.live.find(k)
+		if !ok || int(slot) >= len(sh.pairs) || sh.pairs[slot] == nil {
+			return true
+		}
+		reaches := d.ID == 0 && min(d.MaxT, sh.live.at(slot).newest) >= max(d.MinT, sh.floor)
+		return !reaches && !sh.pairs[slot].Holds(d.MinT, d.MaxT)
+	}), err
 }

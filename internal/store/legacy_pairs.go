@@ -7,17 +7,19 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 
 	"harborline.example/tidemark/internal/native"
-	"harborline.example/tidemark/internal/store/pair"
+	"harborline.example/tidemark/internal/store/legacy"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
+// The legacy_*.go files connect package legacy to a shard. Only the entries and checkpoints of releases up to 0.3.0 reach them.
+
 // pairs holds, by slot, the choice among the replicas of each live series that a pair writes. Others have nil, or are
 // past its end.
-type pairs []*pair.Series
+type pairs []*legacy.Series
 
-// pairTarget is a pair.Store.
+// pairTarget is a legacy.Store.
 type pairTarget struct {
 	sh     *Shard
 	ref    batch.Ref
@@ -26,14 +28,12 @@ type pairTarget struct {
 	released bool
 }
 
-func (to *pairTarget) Now() int64 { return 0 }
-
-func (to *pairTarget) Put(s pair.Sample) batch.Cause {
+func (to *pairTarget) Put(s legacy.Sample) batch.Cause {
 	return to.sh.put(to.ref, s.T, s.V, s.H, to.stored)
 }
 
 // read returns the stored samples in [mint, maxt]. A failure stops the shard.
-func (to *pairTarget) read(mint, maxt int64) []pair.Sample {
+func (to *pairTarget) read(mint, maxt int64) []legacy.Sample {
 	sh := to.sh
 	s := sh.live.at(to.ref.Slot())
 	near := sh.store.samples.Get().(*Samples)
@@ -54,16 +54,16 @@ func (to *pairTarget) read(mint, maxt int64) []pair.Sample {
 	return pairSamples(near)
 }
 
-func pairSamples(from *Samples) []pair.Sample {
-	list := make([]pair.Sample, len(from.T))
+func pairSamples(from *Samples) []legacy.Sample {
+	list := make([]legacy.Sample, len(from.T))
 	for i, t := range from.T {
-		list[i] = pair.Sample{T: t, V: from.V[i]}
+		list[i] = legacy.Sample{T: t, V: from.V[i]}
 	}
 	return list
 }
 
-func (to *pairTarget) Around(t, reach int64) (before, after pair.Sample) {
-	before.T, after.T = pair.None, pair.None
+func (to *pairTarget) Around(t, reach int64) (before, after legacy.Sample) {
+	before.T, after.T = legacy.None, legacy.None
 	for _, s := range to.read(t-reach, t+reach) {
 		if s.T > t {
 			return before, s
@@ -73,21 +73,20 @@ func (to *pairTarget) Around(t, reach int64) (before, after pair.Sample) {
 	return before, after
 }
 
-// offered is a sample, and its place in an entry.
+// offered is a sample of a series.
 type offered struct {
-	pair.Sample
+	legacy.Sample
 	ref batch.Ref
-	as  batch.Reject
 }
 
 // putHistory stores samples of one series from a run of batch.History.
-func (to *pairTarget) putHistory(from batch.Sender, list []offered, res *batch.Result) {
+func (to *pairTarget) putHistory(from batch.Sender, list []offered) {
 	if len(list) == 0 {
 		return
 	}
 	to.ref = list[0].ref
 	slices.SortStableFunc(list, func(a, b offered) int { return cmp.Compare(a.T, b.T) })
-	history, covered, unsure := make([]pair.Sample, len(list)), make([]bool, len(list)), make([]bool, len(list))
+	history, covered := make([]legacy.Sample, len(list)), make([]bool, len(list))
 	for i := range list {
 		history[i] = list[i].Sample
 	}
@@ -99,54 +98,38 @@ func (to *pairTarget) putHistory(from batch.Sender, list []offered, res *batch.R
 	if live != nil && live.Meets(list[len(list)-1].T) {
 		live.Conclude(to)
 	}
-	if newest := to.sh.live.at(to.ref.Slot()).newest; list[0].T <= newest || (!to.released && pair.Adjoins(newest, list[0].T, from.Named(), live)) {
+	if newest := to.sh.live.at(to.ref.Slot()).newest; list[0].T <= newest || (!to.released && legacy.Adjoins(newest, list[0].T, from.Named(), live)) {
 		if to.released {
-			covered = pair.CoveredAsReleased(history, to.read, live)
+			covered = legacy.CoveredAsReleased(history, to.read, live)
 		} else {
-			covered, unsure = pair.Covered(history, from, to, live)
+			covered = legacy.Covered(history, from, to, live)
 		}
 	}
 	if !to.released {
-		to.coverWithdrawn(history, covered, unsure)
+		to.coverWithdrawn(history, covered)
 	}
 	var stored []int64
-	isOwn := to.recordedAs(from.Source, history)
 	for i, s := range list {
-		if covered[i] && unsure[i] {
-			s.as.Cause = batch.Guessed
-		} else if covered[i] {
-			s.as.Cause = batch.Standby
-		} else {
-			s.as.Cause = to.Put(s.Sample)
-			if s.as.Cause == batch.Conflict && from.Named() && !isOwn(s.T) {
-				s.as.Cause = batch.Standby // replicas evaluate a rule at the same times
-			}
+		if covered[i] || to.Put(s.Sample) != 0 {
+			continue
 		}
-		if s.as.Cause == 0 {
-			stored = append(stored, s.T)
-			if live != nil {
-				live.Adopt(s.Sample)
-			}
-			if unsure[i] {
-				s.as.Cause = batch.MayRepeat
-			}
-		}
-		if s.as.Cause != 0 {
-			res.Rejects = append(res.Rejects, s.as)
+		stored = append(stored, s.T)
+		if live != nil {
+			live.Adopt(s.Sample)
 		}
 	}
 	to.noteSource(from.Source, stored)
 }
 
-// writePaired stores the samples of an entry in which some are from replicas of pairs.
-func (sh *Shard) writePaired(b *batch.Batch, stored *windows, res *batch.Result) {
+// replayLegacy stores the samples of a Legacy entry that names senders.
+func (sh *Shard) replayLegacy(b *batch.Batch, stored *windows, res *batch.Result) {
 	to := &pairTarget{sh: sh, stored: stored, released: b.Released}
 	var history []offered
 	endHistory := func(from batch.Sender) {
-		to.putHistory(from, history, res)
+		to.putHistory(from, history)
 		history = history[:0]
 	}
-	offer := func(x batch.Reject, from batch.Sender, ref batch.Ref, s pair.Sample) {
+	offer := func(x batch.Reject, from batch.Sender, ref batch.Ref, s legacy.Sample) {
 		to.ref = ref
 		if ref.Provisional() {
 			to.ref = res.Refs[ref.Slot()]
@@ -155,12 +138,10 @@ func (sh *Shard) writePaired(b *batch.Batch, stored *windows, res *batch.Result)
 			return // It asked a question, and changed nothing.
 		} else if from.Role == batch.Ends {
 			to.end(from, s)
-		} else if from.Replica == 0 || sh.live.byRef(to.ref) == nil || s.T < max(sh.floor, pair.None/2) || s.T > -pair.None/2 || (s.H != nil && s.H.Validate() != nil) {
+		} else if from.Replica == 0 || sh.live.byRef(to.ref) == nil || s.T < max(sh.floor, legacy.None/2) || s.T > -legacy.None/2 || (s.H != nil && s.H.Validate() != nil) {
 			x.Cause = to.Put(s) // What put must refuse has no part in the choice.
-		} else if !b.Legacy && !from.Exclusive() {
-			x.Cause = to.Put(s)
 		} else if from.Replica == batch.History {
-			next := offered{s, to.ref, x}
+			next := offered{s, to.ref}
 			if len(history) > 0 && history[0].ref != next.ref {
 				endHistory(from)
 			}
@@ -174,9 +155,6 @@ func (sh *Shard) writePaired(b *batch.Batch, stored *windows, res *batch.Result)
 				s.H, _ = native.Normal(s.H) // which is valid, and which storing then leaves as it is
 			}
 			x.Cause = p.Offer(from, s, to)
-			if sh.revived(to.ref.Slot()) {
-				sh.arrivals.note(to.ref.Slot(), s.T, gapBetween(0, p.Interval()))
-			}
 		}
 		if x.Cause != 0 {
 			res.Rejects = append(res.Rejects, x)
@@ -186,20 +164,20 @@ func (sh *Shard) writePaired(b *batch.Batch, stored *windows, res *batch.Result)
 	for _, run := range b.Runs {
 		for ; floats < run.Floats; floats++ {
 			f := b.Floats[floats]
-			offer(batch.Reject{Index: floats}, run.Sender, f.Ref, pair.Sample{T: f.T, V: f.V})
+			offer(batch.Reject{Index: floats}, run.Sender, f.Ref, legacy.Sample{T: f.T, V: f.V})
 		}
 		endHistory(run.Sender)
 		for ; histograms < run.Histograms; histograms++ {
 			h := b.Histograms[histograms]
 			v, fh := floatOrHistogram(h)
-			offer(batch.Reject{Index: histograms, Histogram: true}, run.Sender, h.Ref, pair.Sample{T: h.T, V: v, H: fh})
+			offer(batch.Reject{Index: histograms, Histogram: true}, run.Sender, h.Ref, legacy.Sample{T: h.T, V: v, H: fh})
 		}
 		endHistory(run.Sender)
 	}
 }
 
 // choice returns the series' state, or nil. The first entry that 0.2.0 did not write ends that release's rule for it.
-func (to *pairTarget) choice() *pair.Series {
+func (to *pairTarget) choice() *legacy.Series {
 	slot := to.ref.Slot()
 	if int(slot) >= len(to.sh.pairs) {
 		return nil
@@ -211,7 +189,7 @@ func (to *pairTarget) choice() *pair.Series {
 	return p
 }
 
-func (sh *Shard) pairOf(to *pairTarget) *pair.Series {
+func (sh *Shard) pairOf(to *pairTarget) *legacy.Series {
 	if p := to.choice(); p != nil {
 		return p
 	}
@@ -219,13 +197,13 @@ func (sh *Shard) pairOf(to *pairTarget) *pair.Series {
 	if int(slot) >= len(sh.pairs) {
 		sh.pairs = append(sh.pairs, make(pairs, int(slot)+1-len(sh.pairs))...)
 	}
-	var stored []pair.Sample
-	if t := sh.live.at(slot).newest; t >= max(sh.floor, pair.None/2) {
-		stored = to.read(t-pair.Memory, t)
+	var stored []legacy.Sample
+	if t := sh.live.at(slot).newest; t >= max(sh.floor, legacy.None/2) {
+		stored = to.read(t-legacy.Memory, t)
 	}
-	begin := pair.New
+	begin := legacy.New
 	if to.released {
-		begin = pair.NewReleased
+		begin = legacy.NewReleased
 	}
 	sh.pairs[slot] = begin(sh.live.Value(slot, segment.NameLabel), stored)
 	return sh.pairs[slot]
@@ -309,15 +287,15 @@ func (st *state) readPairs(r *wire.Reader) {
 	var ps pairs
 	live := &st.live
 	for r.Len() > 0 && r.Err() == nil {
-		var p *pair.Series
+		var p *legacy.Series
 		switch mark := r.Byte(); mark {
 		case 0:
 		case releasedMark:
-			p = pair.ReadReleased(r)
+			p = legacy.ReadReleased(r)
 		case ruleMark:
-			p = pair.ReadRule(r)
+			p = legacy.ReadRule(r)
 		case pairMark:
-			p = pair.Read(r)
+			p = legacy.Read(r)
 		default:
 			r.Failf("a pair's state of kind %d", mark)
 		}

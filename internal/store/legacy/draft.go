@@ -1,10 +1,11 @@
-package pair
+package legacy
 
 import (
 	"cmp"
 	"math"
 	"slices"
 
+	"harborline.example/tidemark/internal/store/legacy/released"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
@@ -59,11 +60,10 @@ type queued struct {
 }
 
 // Offer stores a replica's sample for good and returns 0, or says why it did not. After batch.Standby it may be stored
-// tentatively, or later. If the sender is patient, a sample that would take over from a silent writer may get
-// batch.Overdue. Then, and after batch.Alone, it must be offered again. A histogram is shared from here on.
+// tentatively, or later. A histogram is shared from here on.
 func (p *Series) Offer(from batch.Sender, s Sample, st Store) batch.Cause {
 	if p.old != nil {
-		return p.replay(from, s, st)
+		return p.old.Offer(from, released.Sample(s), oldStore{st})
 	}
 	if from.Replica == p.writer {
 		p.watchWriter(s.T, st)
@@ -94,7 +94,6 @@ func (p *Series) Offer(from batch.Sender, s Sample, st Store) batch.Cause {
 			cause = fate
 		}
 	}
-	p.countTakeovers()
 	p.trim(was, st)
 	switch tip := p.tip(); {
 	case len(d.queue) > 0:
@@ -102,7 +101,7 @@ func (p *Series) Offer(from batch.Sender, s Sample, st Store) batch.Cause {
 		p.close(st)
 	case d.ahead.writer != p.writer && p.newest.T > was.stored && !slices.ContainsFunc(tip, p.failed):
 		// The writer is back. What queries have seen of a standby's samples stays until the writer passes it.
-		d.ahead.writer, p.undone = p.writer, p.newest.T
+		d.ahead.writer = p.writer
 		d.ahead.drain(0, nil, tentative{st, p})
 	}
 	return cause
@@ -315,9 +314,8 @@ func (p *Series) latest() int64 {
 	return t
 }
 
-// take gives the rule a sample. Any takeover is ahead's to count.
+// take gives the rule a sample.
 func (p *Series) take(q queued, ordered bool, st Store) batch.Cause {
-	counted := p.Takeovers
 	if p.draft != nil && q.replaying && q.T <= p.newest.T {
 		p.hint.most = p.draft.ahead.knownInterval()
 	} else if r := p.find(q.from); p.draft != nil && (p.finest != 0 || r != nil && r.young()) && q.T > p.newest.T {
@@ -330,7 +328,7 @@ func (p *Series) take(q queued, ordered bool, st Store) batch.Cause {
 	p.hint.waited = max(p.newest.T-q.came, 0)
 	p.refute(p, q.from, q.Sample, st)
 	cause := p.offer(batch.Sender{Replica: q.from, Replaying: q.replaying, Eager: true}, q.Sample, q.replaying && !ordered, final{st, p})
-	p.Takeovers, p.hint = counted, hint{}
+	p.hint = hint{}
 	p.keepThrough(p.newest.T-longestBacklog, st)
 	if _, doubted := p.shownAt(q.T); doubted && cause == 0 {
 		return batch.Standby
@@ -338,19 +336,11 @@ func (p *Series) take(q queued, ordered bool, st Store) batch.Cause {
 	return cause
 }
 
-// countTakeovers counts ahead's, unless one has lately been undone, as happens at every scrape if a clock is ahead.
-func (p *Series) countTakeovers() {
-	ahead := p.draft.ahead
-	if ahead.newest.T-p.undone > calm {
-		p.Takeovers += ahead.Takeovers
-	}
-	ahead.Takeovers = 0
-}
-
 func (p *Series) open() *draft {
 	if p.draft == nil {
 		ahead := p.Clone()
-		ahead.hasty, ahead.Takeovers, ahead.shown = true, 0, nil
+		ahead.hasty = true
+		ahead.shown = nil
 		p.draft = &draft{ahead: ahead}
 	}
 	return p.draft
@@ -389,16 +379,8 @@ func (p *Series) trim(was seam, st Store) {
 }
 
 func (p *Series) close(st Store) {
-	d := p.draft
 	p.withdraw(p.newest.T+1, math.MaxInt64, st)
-	if p.draft = nil; d.ahead.writer != p.writer {
-		p.undone = p.newest.T
-	}
-	for i := range p.replicas {
-		if r := d.ahead.find(p.replicas[i].id); r != nil {
-			p.replicas[i].watch = r.watch
-		}
-	}
+	p.draft = nil
 }
 
 // Conclude waits no longer, and leaves no sample tentative.
@@ -415,9 +397,7 @@ func (p *Series) adopt(st Store) {
 		p.take(q, false, st)
 	}
 	if tip := p.tip(); len(tip) > 0 {
-		counted := p.Takeovers
 		p.release(tip[len(tip)-1].T, final{st, p})
-		p.Takeovers = counted
 	}
 	p.close(st)
 }

@@ -5,9 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/value"
-
-	"harborline.example/tidemark/internal/store/pair"
+	"harborline.example/tidemark/internal/store/legacy"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/write/batch"
 )
@@ -17,7 +15,7 @@ import (
 // a rewrite, so nobody who has read up to there misses it.
 
 // of returns a slot's state, or nil.
-func (ps pairs) of(slot uint32) *pair.Series {
+func (ps pairs) of(slot uint32) *legacy.Series {
 	if int(slot) >= len(ps) {
 		return nil
 	}
@@ -66,19 +64,19 @@ func withdrawalsOf(k segment.Key) segment.Key { return segment.Key{Hi: ^k.Hi, Lo
 
 // coverWithdrawn marks the samples of a history that have given way here to others, which are still stored.
 // A failure that was refuted is false whatever is stored.
-func (to *pairTarget) coverWithdrawn(history []pair.Sample, covered, unsure []bool) {
+func (to *pairTarget) coverWithdrawn(history []legacy.Sample, covered []bool) {
 	key := withdrawalsOf(to.sh.live.at(to.ref.Slot()).key)
 	for _, w := range to.sh.readRecord(key, history[0].T, history[len(history)-1].T) {
 		i, found := slices.BinarySearchFunc(history, w.T, atTime)
-		if found && ((w.V < 0 && history[i].MayBeFailure()) || pair.Replaced(w.T, int64(max(w.V, -w.V)), to)) {
-			covered[i], unsure[i] = true, false
+		if found && ((w.V < 0 && history[i].MayBeFailure()) || legacy.Replaced(w.T, int64(max(w.V, -w.V)), to)) {
+			covered[i] = true
 		}
 	}
 }
 
-func atTime(s pair.Sample, t int64) int { return cmp.Compare(s.T, t) }
+func atTime(s legacy.Sample, t int64) int { return cmp.Compare(s.T, t) }
 
-func (to *pairTarget) Keep(s pair.Sample) batch.Cause {
+func (to *pairTarget) Keep(s legacy.Sample) batch.Cause {
 	defer to.sh.reviewExtra(to.ref.Slot())
 	if s.T < to.sh.floor {
 		return batch.TooOld
@@ -136,27 +134,4 @@ func (sh *Shard) readTentative(s *series, mint, maxt int64, dst *Samples) {
 		}
 	}
 	dst.Merge(&run, mint, maxt)
-}
-
-// ending reports whether a live series' newest sample is known to be a stale marker, and returns its gap as in Pulse.
-func (sh *Shard) ending(slot uint32) (marked bool, gap int32) {
-	s := sh.live.at(slot)
-	p := sh.pairs.of(slot)
-	if sh.revived(slot) {
-		return p.EndsWithMarker(s.newest), gapBetween(0, p.Interval())
-	}
-	t, v, ok := s.buffer.Last()
-	if list := p.Tentative(); len(list) > 0 {
-		last := list[len(list)-1]
-		t, v, ok = last.T, last.V, last.H == nil
-	}
-	return ok && t == s.newest && value.IsStaleNaN(v), s.gap
-}
-
-// revived reports whether nothing has been added to the end of a pair's series since it was retired or this copy was opened, as
-// when a standby's backlog has made it live again. Only the pair's state then knows how it ended.
-func (sh *Shard) revived(slot uint32) bool {
-	s := sh.live.at(slot)
-	p := sh.pairs.of(slot)
-	return s.gap == 0 && s.oldest < s.newest && p != nil && !p.Released() && !p.Owned() && len(p.Tentative()) == 0
 }

@@ -1,23 +1,14 @@
-package pair
+package legacy
 
 import (
 	"cmp"
 	"slices"
-
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // timeout is how far a standby can be ahead of the writer while that is well.
 func (p *Series) timeout() int64 { return p.interval + batchDelay }
 
 func (p *Series) keptUp(r *replica, t int64) bool { return t-r.last.T <= p.timeout() }
-
-func (p *Series) takeOver(r *replica) {
-	if p.writer != 0 {
-		p.Takeovers++
-	}
-	p.writer = r.id
-}
 
 // senior returns the replica that should write from t on in place of the writer, or nil.
 //
@@ -52,20 +43,6 @@ func (r *replica) outranks(o *replica, horizon int64) bool {
 func (p *Series) firstToScrape() *replica {
 	first := slices.MinFunc(p.replicas, func(a, b replica) int { return cmp.Or(cmp.Compare(a.began, b.began), cmp.Compare(a.id, b.id)) })
 	return p.find(first.id)
-}
-
-// putOff answers a patient replica that would overtake the writer. Its sample is held either way, and only the answer
-// differs. The sender is made to wait unless it keeps to real time, as one with slow targets does, or the writer has
-// moved on meanwhile. So what is held grows no faster than a release or the writer takes it.
-func (p *Series) putOff(r *replica, s Sample) batch.Cause {
-	at := p.find(p.writer).last.T
-	moved := r.asked != None && at > r.asked
-	if len(r.held) <= maxHeld && (moved || r.paced && s.T == r.last.T) {
-		r.asked = None
-		return batch.Standby
-	}
-	r.asked = at
-	return batch.Overdue
 }
 
 // A claim is what a standby's sample that is newer than the series entitles it to.

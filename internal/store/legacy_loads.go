@@ -4,10 +4,9 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"sync"
 
 	"harborline.example/tidemark/internal/store/head"
-	"harborline.example/tidemark/internal/store/pair"
+	"harborline.example/tidemark/internal/store/legacy"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/write/batch"
 )
@@ -23,15 +22,15 @@ func loadsOf(k segment.Key) segment.Key { return segment.Key{Hi: ^k.Hi, Lo: ^k.L
 
 func (to *pairTarget) key() segment.Key { return to.sh.live.at(to.ref.Slot()).key }
 
-// Sources makes a pairTarget a pair.Past. A failure stops the shard.
-func (to *pairTarget) Sources(mint, maxt int64) []pair.Sample {
+// Sources makes a pairTarget a legacy.Past. A failure stops the shard.
+func (to *pairTarget) Sources(mint, maxt int64) []legacy.Sample {
 	both := append(to.sh.readRecord(sourcesOf(to.key()), mint, maxt), to.sh.readRecord(loadsOf(to.key()), mint, maxt)...)
-	slices.SortStableFunc(both, func(a, b pair.Sample) int { return atTime(a, b.T) })
+	slices.SortStableFunc(both, func(a, b legacy.Sample) int { return atTime(a, b.T) })
 	return slices.CompactFunc(both, sameTime)
 }
 
 // readRecord returns the floats of a key that is no series'. A failure stops the shard.
-func (sh *Shard) readRecord(key segment.Key, mint, maxt int64) []pair.Sample {
+func (sh *Shard) readRecord(key segment.Key, mint, maxt int64) []legacy.Sample {
 	found := sh.store.samples.Get().(*Samples)
 	defer sh.store.samples.Put(found)
 	found.Reset()
@@ -43,8 +42,8 @@ func (sh *Shard) readRecord(key segment.Key, mint, maxt int64) []pair.Sample {
 	return pairSamples(found)
 }
 
-// Samples is the other half of pair.Past.
-func (to *pairTarget) Samples(mint, maxt int64) []pair.Sample { return to.read(mint, maxt) }
+// Samples is the other half of legacy.Past.
+func (to *pairTarget) Samples(mint, maxt int64) []legacy.Sample { return to.read(mint, maxt) }
 
 // noteSource records the source of the stored samples at some times, which ascend. A load of no known source is only marked,
 // and only at its ends, where its next piece may adjoin it.
@@ -56,24 +55,24 @@ func (to *pairTarget) noteSource(source uint32, times []int64) {
 	if source == 0 {
 		key, times = loadsOf(to.key()), []int64{times[0], times[len(times)-1]}
 	}
-	list := make([]pair.Sample, len(times))
+	list := make([]legacy.Sample, len(times))
 	for i, t := range times {
-		list[i] = pair.Sample{T: t, V: float64(source)}
+		list[i] = legacy.Sample{T: t, V: float64(source)}
 	}
 	to.note(key, list)
 }
 
 // restoreSources records the sources that a backup has, for those of their samples that are stored.
-func (to *pairTarget) restoreSources(list []pair.Sample) {
+func (to *pairTarget) restoreSources(list []legacy.Sample) {
 	stored := to.read(list[0].T, list[len(list)-1].T)
-	to.note(sourcesOf(to.key()), slices.DeleteFunc(list, func(s pair.Sample) bool {
+	to.note(sourcesOf(to.key()), slices.DeleteFunc(list, func(s legacy.Sample) bool {
 		return !hasTime(stored, s.T) || s.H != nil || !(1 <= s.V && s.V <= math.MaxUint32)
 	}))
 }
 
 // note adds a list, which ascends, to a record of the series. A time that the record has keeps its value, and a tentative
 // sample gets none, since that would outlast it.
-func (to *pairTarget) note(key segment.Key, list []pair.Sample) {
+func (to *pairTarget) note(key segment.Key, list []legacy.Sample) {
 	if len(list) == 0 {
 		return
 	}
@@ -85,23 +84,12 @@ func (to *pairTarget) note(key segment.Key, list []pair.Sample) {
 	}
 }
 
-// recordedAs returns whether the stored sample at one of a history's times has a source. It reads when it is first asked.
-func (to *pairTarget) recordedAs(source uint32, history []pair.Sample) func(t int64) bool {
-	sources := sync.OnceValue(func() []pair.Sample {
-		return to.sh.readRecord(sourcesOf(to.key()), history[0].T, history[len(history)-1].T)
-	})
-	return func(t int64) bool {
-		i, found := slices.BinarySearchFunc(sources(), t, atTime)
-		return found && sources()[i].V == float64(source)
-	}
-}
-
-func hasTime(list []pair.Sample, t int64) bool {
+func hasTime(list []legacy.Sample, t int64) bool {
 	_, found := slices.BinarySearchFunc(list, t, atTime)
 	return found
 }
 
-func sameTime(a, b pair.Sample) bool { return a.T == b.T }
+func sameTime(a, b legacy.Sample) bool { return a.T == b.T }
 
 // record adds a float to a key that is no series', and has none at that time.
 func (sh *Shard) record(key segment.Key, t int64, v float64) {

@@ -1,4 +1,4 @@
-package pair
+package legacy
 
 import (
 	"cmp"
@@ -30,15 +30,6 @@ type replica struct {
 	wait     int64    // how long after that it may not outrank the writer
 	last     Sample   // its newest, flat
 	held     []Sample // ascending, and all later than Series.newest. Between calls the writer has none
-	watch
-}
-
-// The copies differ in a replica's watch, which is not saved. It bears on answers and on when a release is logged.
-type watch struct {
-	heard   int64 // when last came, by Store.Now
-	holding int64 // since when the first of held has been the first
-	paced   bool  // last came about an interval after the sample before
-	asked   int64 // the time of the writer's newest sample when it was last told to wait, or None
 }
 
 func (p *Series) find(id uint32) *replica {
@@ -66,16 +57,15 @@ func (p *Series) join(id uint32) *replica {
 			}
 		}
 	}
-	*r = replica{id: id, pace: noPace, last: Sample{T: None}, late: None, watch: watch{asked: None}}
+	*r = replica{id: id, pace: noPace, last: Sample{T: None}, late: None}
 	return r
 }
 
-// note learns from a replica's own samples, which no other clock has a part in. It reports whether s ends a hole in them.
-func (p *Series) note(r *replica, s Sample, now int64) (broke bool) {
+// note learns from a replica's own samples, which no other clock has a part in.
+func (p *Series) note(r *replica, s Sample) {
 	resumes := s.T > r.last.T && r.last.stale()
 	if s.T > r.last.T {
 		known := p.knownInterval()
-		p.hear(r, s, now, known)
 		// Only a draft has had to choose without a replica that is less late.
 		behind, interval, barred := p.newest.T-p.hint.waited-r.last.T, cmp.Or(known, assumedInterval), r.last.T-r.late <= r.wait && r.last.T != None
 		if behind > interval+batchDelay && (p.hasty || barred || behind > draftWindow(interval)) {
@@ -90,7 +80,7 @@ func (p *Series) note(r *replica, s Sample, now int64) (broke bool) {
 	}
 	// A marker need not keep the beat. One that does is all that a single scrape shows of the interval.
 	if s.stale() && r.interval > 0 && (r.began != r.pace[0] || !r.lacked || !alike(s.T-r.began, r.interval)) {
-		return false
+		return
 	}
 	before := r.pace
 	r.keepPace(s.T, resumes)
@@ -107,10 +97,9 @@ func (p *Series) note(r *replica, s Sample, now int64) (broke bool) {
 	for i := 0; i < r.pace.gaps() && r.pace[i] > r.began; i++ {
 		if r.pace.gap(i) > r.interval+batchDelay {
 			p.begin(r, r.pace[i], false)
-			return i == 0
+			return
 		}
 	}
-	return false
 }
 
 // noteLate keeps r from writing for a while. A short stall moves only some of a target's series, so they soon go back.
@@ -149,18 +138,16 @@ func (r *replica) holds(t int64) bool {
 
 func byTime(s Sample, t int64) int { return cmp.Compare(s.T, t) }
 
-func (r *replica) hold(s Sample, now int64) {
-	if len(r.held) == 0 {
-		r.holding = now
-	}
+func (r *replica) hold(s Sample) {
 	if i, found := slices.BinarySearchFunc(r.held, s.T, byTime); !found {
 		r.held = slices.Insert(r.held, i, s)
 	}
 }
 
-func (r *replica) pop(now int64) Sample {
+func (r *replica) pop() Sample {
 	s := r.held[0]
-	if r.holding, r.held[0] = now, (Sample{}); len(r.held) == 1 {
+	r.held[0] = Sample{}
+	if len(r.held) == 1 {
 		r.held = r.held[:0]
 	} else {
 		r.held = r.held[1:]

@@ -77,9 +77,6 @@ type Series struct {
 	replicas []replica // in the order in which they came
 	interval int64     // between scrapes, for the call in progress
 	counting counting  // if the writer is exclusive
-
-	// Takeovers counts the failures of a writer that another replica has made up for. The caller may reset it.
-	Takeovers uint32
 }
 
 // New returns the state of a series whose last two stored samples are given. They have time None if there are none.
@@ -93,7 +90,7 @@ func New(up bool, previous, newest Sample) *Series {
 }
 
 // Offer stores a replica's sample and returns 0, or says why it did not. If the sender is patient, a sample that would
-// take over from a silent writer gets batch.Overdue, and must be offered again.
+// take over from a silent writer gets batch.Standby, and must be offered again.
 func (p *Series) Offer(from batch.Sender, s Sample, st Store) batch.Cause {
 	if from.Exclusive() {
 		return p.offerExclusive(from, s, st)
@@ -122,7 +119,7 @@ func (p *Series) Offer(from batch.Sender, s Sample, st Store) batch.Cause {
 			me.hold(s)
 			return batch.Standby
 		case !vacant && from.Patient:
-			return batch.Overdue
+			return batch.Standby
 		}
 		if p.takeOver(me, st); s.T <= p.newest.T {
 			return p.offerOld(me, s, st)
@@ -210,9 +207,7 @@ func (p *Series) outranksWriter(r *replica) bool {
 }
 
 func (p *Series) takeOver(r *replica, st Store) {
-	if p.writer != 0 {
-		p.Takeovers++
-	} else if len(p.replicas) > 0 && p.replicas[0].interval == 0 {
+	if p.writer == 0 && len(p.replicas) > 0 && p.replicas[0].interval == 0 {
 		p.source = r.id // one sample of unknown origin says nothing about how near is too near
 	}
 	p.handTo(r, st)

@@ -1,4 +1,4 @@
-package pair
+package legacy
 
 const (
 	// skew is how far two replicas' timestamps may misstate the order of their scrapes, unless the interval is longer.

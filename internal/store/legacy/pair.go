@@ -1,24 +1,12 @@
-// Package pair chooses, for one series, among replicas that scrape the same target.
+// Package legacy replays the log entries of releases up to 0.3.0. Those releases chose one writer for each series as samples
+// arrived: a replica of a pair, an OTLP sender, or a load. No new entry comes here.
 //
-// One replica is the writer, and its samples are stored. The others' are held while they are newer than the series.
-// Every sample enters the series by one of two doors, advance and offerOld, and both ask the same of it (seam.go).
-// These hold whatever the order of the requests, and model_test.go checks them:
+// The copies of a shard replay from different checkpoints, and entries name series by slot. Copies agree only if an entry stores
+// the same samples and frees the same slots in every build. So no decision here may change, wrong as some are.
 //
-//  1. Once: samples of two replicas are at least half an interval apart, and one between two others fills a hole.
-//  2. No false reset: a counter does not fall from one replica's sample to another's.
-//  3. No loss: a sample is left out only for a stored one near it.
-//  4. Sending again changes nothing.
-//  5. A failure, which is a stale marker or an up of 0, waits for the other replicas' word on that time, and gives way
-//     to a success.
-//  6. Nothing waits for a replica that is silent for longer than one scrape can take (release.go).
-//  7. The writer follows in the end from the last minutes of the replicas' own samples, so a target's series agree on
-//     it whatever happened to each before (writer.go).
-//  8. What is stored for good follows from the replicas' samples and not from when they came, unless one is several
-//     scrapes late. Until that is known, samples are tentative (draft.go).
-//
-// Every decision follows from the log, with no clock, so all copies of a shard agree. The primary's clock only prompts
-// it to log a release.
-package pair
+// One replica is the writer, and its samples are stored. The others' are held while they are newer than the series. Samples
+// that a late request could displace are tentative (draft.go). Package released has the rule of 0.2.0.
+package legacy
 
 import (
 	"cmp"
@@ -28,7 +16,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/value"
 
-	"harborline.example/tidemark/internal/store/pair/released"
+	"harborline.example/tidemark/internal/store/legacy/released"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
@@ -82,8 +70,6 @@ type Store interface {
 	// Around returns the last sample at or before t and the first after it, within reach. A missing one has time None.
 	// It knows of no tentative ones.
 	Around(t, reach int64) (before, after Sample)
-	// Now is this copy's own clock, as Due is given it. No decision depends on it.
-	Now() int64
 }
 
 // Series is the state of the choice for one series.
@@ -107,12 +93,8 @@ type Series struct {
 	sweeps    uint8    // that it has outlasted for their sake
 	draft     *draft   // or nil
 	overtaken int64    // since when ahead has been past the writer at each of its samples, or None
-	undone    int64    // newest, when a draft last ended that had another writer
 
 	old *released.Series // if set, it is all of the state
-
-	// Takeovers counts the failures of a writer that another replica has made up for. The caller may reset it.
-	Takeovers uint32
 }
 
 // reportsFailure reports whether Prometheus gives a metric the value 0 when a scrape fails, and seldom otherwise.
@@ -122,7 +104,7 @@ func reportsFailure(metric string) bool {
 
 // New returns the state of a series. stored ascends, and is what it has within Memory of its newest sample.
 func New(metric string, stored []Sample) *Series {
-	p := &Series{report: reportsFailure(metric), newest: Sample{T: None}, whole: None, erased: None, undone: None, overtaken: None}
+	p := &Series{report: reportsFailure(metric), newest: Sample{T: None}, whole: None, erased: None, overtaken: None}
 	for _, s := range stored {
 		if p.newest.T != None {
 			p.follow(p.newest, s)
@@ -150,7 +132,7 @@ func (p *Series) offer(from batch.Sender, s Sample, racing bool, st Store) batch
 	if fresh && (from.Replaying || me.patchy > 0) {
 		me.patchy = max(me.patchy, 2) - 1
 	}
-	broke := p.note(me, s, st.Now())
+	p.note(me, s)
 	known := p.hint.mend(p.intervalAt(me, s.T, s.T == me.last.T))
 	if known == 0 && p.writer == 0 && p.newest.stale() && s.T < p.newest.T {
 		// A marker mostly has the time of the next scrape. One may come sooner, so that tells only of the time before it.
@@ -166,7 +148,7 @@ func (p *Series) offer(from batch.Sender, s Sample, racing bool, st Store) batch
 		p.turns = turns{{None, me.id}} // one sample of unknown origin says no more about how near is too near
 	}
 	if p.writer == 0 && from.Replaying && s.T > p.newest.T {
-		if me.hold(s, st.Now()); len(p.replicas) == 1 && !from.Eager {
+		if me.hold(s); len(p.replicas) == 1 && !from.Eager {
 			return batch.Alone
 		}
 		p.writer = p.firstToScrape().id
@@ -175,16 +157,13 @@ func (p *Series) offer(from batch.Sender, s Sample, racing bool, st Store) batch
 		}
 	}
 	if next := p.senior(s.T, racing); fresh && next != nil {
-		if broke && me.id == p.writer {
-			p.Takeovers++
-		}
 		p.writer = next.id
 		p.drain(0, nil, st)
 	}
 	if s.T <= p.newest.T {
 		return p.offerOld(me, s, st)
 	}
-	me.hold(s, st.Now())
+	me.hold(s)
 	if me.id != p.writer {
 		switch p.claim(me, s, cmp.Or(known, longestInterval)) {
 		case wait:
@@ -192,10 +171,10 @@ func (p *Series) offer(from batch.Sender, s Sample, racing bool, st Store) batch
 			return batch.Standby
 		case overtake:
 			if from.Patient {
-				return p.putOff(me, s)
+				return batch.Standby
 			}
 		}
-		p.takeOver(me)
+		p.writer = me.id
 	}
 	return p.drain(s.T, me, st)
 }
@@ -211,16 +190,13 @@ func (p *Series) drainThrough(through, t int64, r *replica, st Store) batch.Caus
 		s := w.held[0]
 		if p.failed(s) {
 			if next, refutes := p.successor(w, s); next != nil {
-				if p.keptUp(next, p.newest.T) {
-					p.Takeovers++
-				}
 				if p.writer = next.id; refutes {
-					w.pop(st.Now())
+					w.pop()
 				}
 				continue
 			}
 		}
-		w.pop(st.Now())
+		w.pop()
 		if cause := p.advance(w, s, st); w == r && s.T == t {
 			fate = cause
 		}
@@ -235,7 +211,7 @@ func (p *Series) advance(w *replica, s Sample, st Store) batch.Cause {
 		return batch.Standby
 	}
 	for r := p.filler(s.T); r != nil; r = p.filler(s.T) {
-		h := r.pop(st.Now())
+		h := r.pop()
 		ends := p.owns(r, p.newest) && !p.newest.stale() && p.precedes(h, w, s)
 		if h.T <= p.newest.T || h.T == s.T || !ends && !p.fills(r, p.newest, h, s, false, st) {
 			continue
@@ -260,7 +236,7 @@ func (p *Series) dropCrowded(st Store) {
 			if r.held[0].stale() || p.failed(p.newest) || p.owns(r, p.newest) {
 				break
 			}
-			r.pop(st.Now())
+			r.pop()
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package pair
+package legacy
 
 import (
 	"cmp"
@@ -58,9 +58,6 @@ func (p *Series) Interval() int64 {
 	}
 	return cmp.Or(p.knownInterval(), assumedInterval)
 }
-
-// EndsWithMarker reports whether the newest sample that is stored for good is a stale marker at t.
-func (p *Series) EndsWithMarker(t int64) bool { return p.newest.T == t && p.newest.stale() }
 
 // MayBeFailure reports whether s is a stale marker or a 0.
 func (s Sample) MayBeFailure() bool { return s.stale() || s.H == nil && s.V == 0 }

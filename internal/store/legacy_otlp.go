@@ -7,15 +7,15 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 
 	"harborline.example/tidemark/internal/native"
-	"harborline.example/tidemark/internal/store/pair"
+	"harborline.example/tidemark/internal/store/legacy"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
 // This file replays the OTLP samples in the logs of releases up to 0.3.0. Those of today have claims (claims.go).
 
-// Has makes a pairTarget a pair.Stream. A failure stops the shard.
-func (to *pairTarget) Has(s pair.Sample) bool {
+// Has makes a pairTarget a legacy.Stream. A failure stops the shard.
+func (to *pairTarget) Has(s legacy.Sample) bool {
 	sh, slot := to.sh, to.ref.Slot()
 	if sh.err != nil || s.T > sh.live.at(slot).newest {
 		return false
@@ -33,7 +33,7 @@ func (to *pairTarget) Has(s pair.Sample) bool {
 }
 
 // claim offers the sample of an exclusive sender.
-func (to *pairTarget) claim(from batch.Sender, s pair.Sample) (cause batch.Cause) {
+func (to *pairTarget) claim(from batch.Sender, s legacy.Sample) (cause batch.Cause) {
 	if p := to.sh.pairOf(to); p.Released() {
 		cause = p.Offer(from, s, to)
 	} else {
@@ -47,11 +47,11 @@ func (to *pairTarget) claim(from batch.Sender, s pair.Sample) (cause batch.Cause
 }
 
 // end carries out a sample with the role batch.Ends.
-func (to *pairTarget) end(from batch.Sender, s pair.Sample) {
+func (to *pairTarget) end(from batch.Sender, s legacy.Sample) {
 	var key segment.Key
 	key.Hi, key.Lo = batch.SoughtKey(from, s.V)
 	slot, live := to.sh.live.find(key)
-	if !live || s.T < max(to.sh.floor, pair.None/2) || s.T > -pair.None/2 {
+	if !live || s.T < max(to.sh.floor, legacy.None/2) || s.T > -legacy.None/2 {
 		return
 	}
 	if p := to.sh.pairs.of(slot); from.Leads && (p == nil || !p.Released()) {
@@ -60,7 +60,7 @@ func (to *pairTarget) end(from batch.Sender, s pair.Sample) {
 	to.ref = batch.MakeRef(slot, to.sh.live.at(slot).gen)
 	if seen := to.read(s.T-maxSilence.Milliseconds(), s.T); len(seen) > 0 {
 		if last := seen[len(seen)-1]; last.T < s.T && !value.IsStaleNaN(last.V) {
-			to.Put(pair.Sample{T: s.T, V: math.Float64frombits(value.StaleNaN)})
+			to.Put(legacy.Sample{T: s.T, V: math.Float64frombits(value.StaleNaN)})
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package pair
+package legacy
 
 import (
 	"encoding/binary"
@@ -31,7 +31,7 @@ func (p *Series) Append(dst []byte) []byte {
 		return p.old.Append(dst)
 	}
 	d, base := p.draft, p.newest.T
-	dst = binary.AppendUvarint(append(appendVarints(p.appendRule(dst), p.finest, p.overtaken-base, p.undone-base), p.sweeps), uint64(len(p.shown)))
+	dst = binary.AppendUvarint(append(appendVarints(p.appendRule(dst), p.finest, p.overtaken-base, 0), p.sweeps), uint64(len(p.shown)))
 	for _, s := range p.shown {
 		dst = appendSample(dst, s, base)
 	}
@@ -91,7 +91,9 @@ func (r *replica) flags() (flags byte) {
 func Read(in *wire.Reader) *Series {
 	p := readFinest(in)
 	base := p.newest.T
-	p.overtaken, p.undone, p.sweeps = base+in.Varint(), base+in.Varint(), in.Byte()
+	p.overtaken = base + in.Varint()
+	in.Varint() // served only a metric
+	p.sweeps = in.Byte()
 	for range in.Count() {
 		p.shown = append(p.shown, readSample(in, base))
 	}
@@ -116,7 +118,7 @@ func readFinest(in *wire.Reader) *Series {
 
 // ReadRule decodes a state that ends after the replicas.
 func ReadRule(in *wire.Reader) *Series {
-	p := &Series{undone: None, overtaken: None, report: in.Bool(), trend: int8(in.Byte()), newest: Sample{T: in.Varint(), V: in.Float()}, writer: uint32(in.Uvarint())}
+	p := &Series{overtaken: None, report: in.Bool(), trend: int8(in.Byte()), newest: Sample{T: in.Varint(), V: in.Float()}, writer: uint32(in.Uvarint())}
 	if (batch.Sender{Replica: p.writer}).Exclusive() {
 		p.lives = readLives(in, p.newest.T)
 	}
@@ -127,7 +129,7 @@ func ReadRule(in *wire.Reader) *Series {
 	}
 	for range in.Count() {
 		id, flags := uint32(in.Uvarint()), in.Byte()
-		r := replica{id: id, silent: flags&isSilent != 0, lacked: flags&hasLacked != 0, patchy: in.Byte(), pace: noPace, watch: watch{asked: None}}
+		r := replica{id: id, silent: flags&isSilent != 0, lacked: flags&hasLacked != 0, patchy: in.Byte(), pace: noPace}
 		r.absent = absences(flags>>absentShift) & allAbsences
 		r.began, r.late, r.wait = base+in.Varint(), base+in.Varint(), in.Varint()
 		t := base

@@ -1,4 +1,4 @@
-package pair
+package legacy
 
 import "slices"
 
@@ -44,28 +44,6 @@ func rivalry(history, stored, others []Sample, replicas bool, telling func(besid
 		return interval
 	}
 	return 0
-}
-
-// takeTurns reports whether two lists mingle as the samples of two senders do that scrape equally often: one of each in turn,
-// or about as many of each. One sender's do so only if every second sample of it came late.
-func takeTurns(a, b []Sample) bool {
-	var streaks, single, samples [2]int // of each list, where the other has a sample on both sides
-	for side, lists := range [2][2][]Sample{{a, b}, {b, a}} {
-		list, other := lists[0], lists[1]
-		for i := 1; i < len(other); i++ {
-			from, _ := slices.BinarySearchFunc(list, other[i-1].T+1, atTime)
-			to, _ := slices.BinarySearchFunc(list, other[i].T, atTime)
-			if to > from {
-				streaks[side]++
-			}
-			if samples[side] += max(to-from, 0); to-from == 1 {
-				single[side]++
-			}
-		}
-	}
-	fewer, more := min(samples[0], samples[1]), max(samples[0], samples[1])
-	return single[0]+single[1] >= 3 && 2*single[0] > streaks[0] && 2*single[1] > streaks[1] ||
-		2*streaks[0] >= more && fewer >= max(neighbours, more*3/4)
 }
 
 // brokenBeat returns the interval of a history that has no other sample within it, if it comes too near those on either

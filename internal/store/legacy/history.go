@@ -1,4 +1,4 @@
-package pair
+package legacy
 
 import (
 	"cmp"
@@ -49,17 +49,15 @@ type Past interface {
 //
 // A sample is never left out for one of its own source, and is always judged against those of another replica. Against
 // samples of no known source it is judged only if their times are evidence of a second replica.
-//
-// unsure marks the samples, left out or not, whose fate is a guess at whose their neighbours are.
-func Covered(history []Sample, from batch.Sender, past Past, live *Series) (covered, unsure []bool) {
-	covered, unsure = make([]bool, len(history)), make([]bool, len(history))
+func Covered(history []Sample, from batch.Sender, past Past, live *Series) []bool {
+	covered := make([]bool, len(history))
 	if from.Source == batch.LateSource { // Its times look like a second replica's, whether or not there is one.
-		return covered, unsure
+		return covered
 	}
 	paired := live != nil && live.knownInterval() > 0
 	stored := bearing(history, past.Samples, from.Named() || paired)
 	if len(stored) == 0 {
-		return covered, unsure
+		return covered
 	}
 	sources := past.Sources(stored[0].T, stored[len(stored)-1].T)
 	by := sortOut(history, from, stored, sources, live)
@@ -74,13 +72,12 @@ func Covered(history []Sample, from batch.Sender, past Past, live *Series) (cove
 		guessed = rivalry(history, stored, by.suspects, from.Named() || paired, telling)
 	}
 	if guessed == 0 && (len(by.suspects) == 0 || !from.Named()) {
-		return covered, unsure
+		return covered
 	} else if paired && len(history) == 1 {
 		judge.trend = live.trend
 	}
 	// In its own cluster, with no pair writing and nothing loaded, samples midway between a backup's may be its sender's late ones.
 	alone := from.Source == batch.OwnBackup && !paired && len(sources) == 0
-	twoSenders := guessed > 0 && takeTurns(by.own, by.suspects)
 	for i, s := range history {
 		if i+1 < len(history) {
 			judge.follow(s, history[i+1])
@@ -98,16 +95,9 @@ func Covered(history []Sample, from batch.Sender, past Past, live *Series) (cove
 			midway := alone && completesBeat(before, s, after, guessed/2)
 			ownScrape := completesBeat(before, s, after, guessed) || midway && showsBeat(near(history, s.T, neighbours), stored, guessed/2)
 			covered[i] = !ownScrape && !judge.fits(before, s, after)
-			unsure[i] = covered[i] && (midway || !twoSenders) && !live.rivalSent(before, from) && !live.rivalSent(after, from)
-		}
-		if guessed == 0 && !covered[i] && len(by.suspects) > len(by.rivals) {
-			half := sorted{own: by.own, rivals: by.suspects}.intervalAt(s.T, int64(from.Interval)*1000) / 2
-			before, after := flanks(by.suspects, s.T)
-			repeats := func(x Sample) bool { return x.T != None && !x.stale() && max(x.T-s.T, s.T-x.T) < half }
-			unsure[i] = !s.stale() && (repeats(before) || repeats(after))
 		}
 	}
-	return covered, unsure
+	return covered
 }
 
 // completesBeat reports whether s is a scrape that its neighbours lack, exactly on their beat. It is then the same sender's,
@@ -176,16 +166,6 @@ func (p *Series) senderAt(t int64, comparedWith uint32) uint32 {
 		return r.id
 	}
 	return 0
-}
-
-// rivalSent reports whether a stored sample came by remote write from a replica that goes by another name than a history,
-// or if that has none, from one of several.
-func (p *Series) rivalSent(s Sample, from batch.Sender) bool {
-	if p == nil || s.T == None {
-		return false
-	}
-	id := p.turns.at(s.T)
-	return id%2 == 1 && id != from.Source && (from.Named() || len(p.replicas) > 1)
 }
 
 // intervalAt returns how often the replicas scraped at t. told is what the sender says of the target, or 0. It counts only
