@@ -40,7 +40,7 @@ func (sel *Selection) streamsOf(series []Series, label string) ([]Series, error)
 		}
 		sh.reading(func() {
 			for _, r := range slices.Insert(replicas, 0, turn.Unnamed) {
-				stream := streamHandle(s.key, r)
+				stream := s.stream(r)
 				if state := sh.inMemory(stream.key); state != nil && !state.overlaps(sel.mint, sel.maxt) {
 					continue
 				}

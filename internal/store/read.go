@@ -27,9 +27,8 @@ func (sh *Shard) Load(s Series, mint, maxt int64, dst *Samples) error {
 	mint, maxt = s.life.clip(mint, maxt)
 	rd, err := sh.beginRead(&s, mint, maxt, dst)
 	for err == nil && rd.turns != nil {
-		held, failed := sh.eachShown(&s, &rd, func(stream Series, mint, maxt int64) error { return sh.appendStream(stream, mint, maxt, dst) })
-		if held || failed != nil {
-			return sh.wrap(failed)
+		if err := sh.loadShown(&s, &rd, dst); err != nil || sh.turnsHeld(&s, &rd) {
+			return err
 		}
 		rd, err = sh.beginRead(&s, mint, maxt, dst)
 	}
@@ -55,7 +54,7 @@ type reading struct {
 	files []*file // hold the samples that are not in memory, and may be read without a lock
 }
 
-// beginRead replaces dst with the samples that are in memory. If the result has turns, it leaves dst empty for eachShown.
+// beginRead replaces dst with the samples that are in memory. If the result has turns, it leaves dst empty for loadShown.
 func (sh *Shard) beginRead(h *Series, mint, maxt int64, dst *Samples) (rd reading, err error) {
 	sh.reading(func() {
 		rd.Range = segment.Range{MinT: max(mint, sh.floor), MaxT: maxt}

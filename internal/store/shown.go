@@ -18,9 +18,9 @@ import (
 // asStored is the ref of a handle that reads the samples under its key, whether they are shown or not.
 const asStored = batch.Ref(math.MaxUint32 - 1)
 
-// streamHandle reads one stream of a series.
-func streamHandle(series segment.Key, r turn.Replica) Series {
-	return Series{ID: ID{streamKey(series, r), asStored}}
+// stream returns a handle that reads one stream of the series.
+func (s Series) stream(r turn.Replica) Series {
+	return Series{ID: ID{streamKey(s.key, r), asStored}, filed: s.filed}
 }
 
 // location says where the samples of a series in some range are.
@@ -141,9 +141,8 @@ func (sh *Shard) filedTurns(files []*file, key segment.Key, in segment.Range) (t
 	return m.turns, err
 }
 
-// eachShown visits, in order, the parts of streams that a series shows in a range. It reports whether the turns have held
-// meanwhile. If not, a visit may have met a new sample that is hidden.
-func (sh *Shard) eachShown(h *Series, rd *reading, visit func(stream Series, mint, maxt int64) error) (held bool, err error) {
+// shownPieces returns, in order, the parts of streams that a series shows in the range of a read.
+func (sh *Shard) shownPieces(key segment.Key, rd *reading) (pieces []turn.Piece, err error) {
 	turns := rd.turns
 	maxt := rd.MaxT
 	if rd.newest != Retired {
@@ -151,49 +150,88 @@ func (sh *Shard) eachShown(h *Series, rd *reading, visit func(stream Series, min
 	}
 	for p := range rd.turns.Within(rd.MinT, maxt) {
 		if p.Replica == turn.Unknown && err == nil {
-			turns, err = sh.chooseUnknown(h.key, turns, segment.Range{MinT: p.MinT, MaxT: p.MaxT})
+			turns, err = sh.chooseUnknown(key, turns, segment.Range{MinT: p.MinT, MaxT: p.MaxT})
 		}
 	}
+	pieces = make([]turn.Piece, 0, len(turns))
 	for p := range turns.Within(rd.MinT, maxt) {
-		if p.Replica != turn.Nobody && p.Replica != turn.Unknown && err == nil {
-			stream := streamHandle(h.key, p.Replica)
-			stream.filed = h.filed
-			err = visit(stream, p.MinT, p.MaxT)
+		if p.Replica != turn.Nobody && p.Replica != turn.Unknown {
+			pieces = append(pieces, p)
 		}
 	}
-	sh.reading(func() {
-		now := sh.locate(h, rd.MinT, rd.MaxT)
-		held = (rd.unsure && now.unsure) || slices.Equal(now.turns, rd.turns)
-	})
-	return held, err
+	return pieces, sh.wrap(err)
 }
 
-// appendStream appends a stream's samples in [mint, maxt] to dst, which has only earlier ones.
-func (sh *Shard) appendStream(stream Series, mint, maxt int64, dst *Samples) error {
-	recent := sh.store.samples.Get().(*Samples)
-	recent.Reduce, recent.Admit, recent.Spare = dst.Reduce, dst.Admit, dst.Spare
-	rd, err := sh.beginRead(&stream, mint, maxt, recent)
-	if err == nil {
-		err = loadFiles(rd.files, rd.key, rd.MinT, maxt, dst)
+// turnsHeld reports whether a series' turns are still those of a read. If not, the read may have met a new sample that is hidden.
+func (sh *Shard) turnsHeld(h *Series, rd *reading) bool {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	now := sh.locate(h, rd.MinT, rd.MaxT)
+	return (rd.unsure && now.unsure) || slices.Equal(now.turns, rd.turns)
+}
+
+// loadedStream is a stream's samples up to a time.
+type loadedStream struct {
+	*Samples
+	replica turn.Replica
+	maxt    int64
+}
+
+// loadShown is Load for a read that has turns.
+func (sh *Shard) loadShown(h *Series, rd *reading, dst *Samples) error {
+	pieces, err := sh.shownPieces(h.key, rd)
+	loaded := make([]loadedStream, 0, 4)
+	for i := 0; i < len(pieces) && err == nil; i++ {
+		p := pieces[i]
+		k := slices.IndexFunc(loaded, func(s loadedStream) bool { return s.replica == p.Replica })
+		if k < 0 {
+			k = len(loaded)
+			loaded = append(loaded, loadedStream{sh.store.samples.Get().(*Samples), p.Replica, math.MinInt64})
+		}
+		s := &loaded[k]
+		if s.maxt < p.MaxT {
+			s.maxt = endOfNearbyTurns(pieces[i:])
+			s.Reduce, s.Admit, s.Spare = dst.Reduce, dst.Admit, dst.Spare
+			err = sh.Load(h.stream(p.Replica), p.MinT, s.maxt, s.Samples)
+		}
+		dst.TakeWithin(s.Samples, p.MinT, p.MaxT)
 	}
-	dst.Take(recent)
-	clear(recent.H)
-	recent.Reduce, recent.Admit, recent.Spare = nil, nil, nil
-	sh.store.samples.Put(recent)
+	for _, s := range loaded {
+		clear(s.H)
+		s.Reduce, s.Admit, s.Spare = nil, nil, nil
+		sh.store.samples.Put(s.Samples)
+	}
 	return err
+}
+
+// endOfNearbyTurns returns how far to load the stream of the first piece. Decoding a short stretch that is hidden costs less
+// than finding the stream's blocks again.
+func endOfNearbyTurns(pieces []turn.Piece) int64 {
+	const shortStretch = 30 * 60_000
+	end := pieces[0].MaxT
+	for _, p := range pieces[1:] {
+		if p.MinT-end > shortStretch {
+			break
+		}
+		if p.Replica == pieces[0].Replica {
+			end = p.MaxT
+		}
+	}
+	return end
 }
 
 // shownStats is StatsWith for a read that has turns.
 func (sh *Shard) shownStats(want Want, h *Series, rd *reading, buf *Samples) (Stats, bool, error) {
-	var all Stats
+	var all, part Stats
+	pieces, err := sh.shownPieces(h.key, rd)
 	ok := true
-	held, err := sh.eachShown(h, rd, func(stream Series, mint, maxt int64) error {
-		part, described, err := sh.StatsWith(want, stream, mint, maxt)
-		ok = ok && described && all.Extend(part, want)
-		return err
-	})
+	for i := 0; i < len(pieces) && ok && err == nil; i++ {
+		p := pieces[i]
+		part, ok, err = sh.StatsWith(want, h.stream(p.Replica), p.MinT, p.MaxT)
+		ok = ok && all.Extend(part, want)
+	}
 	switch {
-	case err == nil && !held:
+	case err == nil && !sh.turnsHeld(h, rd):
 		return sh.loadStats(want, *h, rd.MinT, rd.MaxT, buf)
 	case err != nil || !ok:
 		return Stats{}, false, err

@@ -90,6 +90,12 @@ func (s *Samples) Merge(o *Samples, mint, maxt int64) {
 // Take is Merge of all of o, whose histograms become s's own.
 func (s *Samples) Take(o *Samples) { s.merge(o, 0, len(o.T), false) }
 
+// TakeWithin is Take of the samples in [mint, maxt].
+func (s *Samples) TakeWithin(o *Samples, mint, maxt int64) {
+	from, to := within(o.T, mint, maxt)
+	s.merge(o, from, to, false)
+}
+
 func (s *Samples) merge(o *Samples, from, to int, copied bool) {
 	if from >= to {
 		return

@@ -67,13 +67,13 @@ const patientFlag, sourceFlag, replayingFlag, eagerFlag = 1, 2, 4, 8
 // From names the sender of the samples that are added next.
 func (b *Builder) From(s Sender) {
 	if s != b.sender {
-		b.EndRun()
+		b.endRun()
 		b.sender = s
 	}
 }
 
-// EndRun puts the next samples in a run of their own.
-func (b *Builder) EndRun() { b.runs.add(b.appendRun(b.runs.data)) }
+// endRun puts the next samples in a run of their own.
+func (b *Builder) endRun() { b.runs.add(b.appendRun(b.runs.data)) }
 
 func (b *Builder) appendRun(dst []byte) []byte {
 	var flags byte

@@ -28,19 +28,3 @@ func TestSamplesKeepTheirSendersWhenOthersAreCut(t *testing.T) {
 	require.NoError(t, got.Decode(entry))
 	require.Equal(t, []batch.Run{{Floats: 1}, {Sender: one, Floats: 1, Histograms: 1}, {Sender: two, Floats: 2, Histograms: 1}}, got.Runs)
 }
-
-func TestPiecesOfAHistoryStayApartWhenOthersAreCut(t *testing.T) {
-	var (
-		b          batch.Builder
-		whole, cut batch.Batch
-	)
-	b.From(batch.Sender{Replica: batch.History, Source: 7, Interval: 15})
-	ref := b.Define(labels.FromStrings("__name__", "m"))
-	b.Float(ref, 1, 1)
-	b.EndRun()
-	b.Float(ref, 9, 1)
-	require.NoError(t, whole.Decode(b.Append(nil)))
-	entry, _ := whole.Without([]batch.Cause{0})
-	require.NoError(t, cut.Decode(entry))
-	require.Contains(t, cut.Runs, batch.Run{Sender: batch.Sender{Replica: batch.History, Source: 7, Interval: 15}, Floats: 1})
-}
