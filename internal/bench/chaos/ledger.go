@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -18,11 +19,15 @@ import (
 // batches, with one sample of each of its series, which lie on most shards of each metric.
 const (
 	metrics         = 4
-	writers         = 4
+	writers         = 5
 	seriesPerWriter = 32  // of each metric
 	batchMillis     = 250 // between a writer's samples
-	// The last writer sends each run of this many batches backwards, so its samples are up to 20 s late.
-	lateRun = 40
+	// lateWriter sends each run of lateRun batches backwards, so its samples are up to 20 s late.
+	lateWriter, lateRun = 3, 40
+	// pairWriter has two replicas. In each run of pairRun batches the preferred one misses missedBatch. The standby then sends
+	// its backlog, which must fill that hole and show nowhere else.
+	pairWriter, pairRun, missedBatch = 4, 10, 4
+	standbySkew                      = 20 // milliseconds
 
 	panelStep   = 5000 // milliseconds
 	panelRange  = 5 * 60_000
@@ -52,12 +57,35 @@ func encode(series []prompb.TimeSeries) []byte {
 	return snappy.Encode(nil, body)
 }
 
+// samples returns what a writer sends of one series in a batch.
+func (r *record) samples(metric, writer, series, batch int) []prompb.TimeSeries {
+	sample := func(batch int, skew int64, replica ...string) prompb.TimeSeries {
+		return timeSeries(r.timeOf(batch)+skew, value(series, batch), slices.Insert(ledgerLabels(metric, writer, series), 2, replica...)...)
+	}
+	if writer != pairWriter {
+		return []prompb.TimeSeries{sample(batch, 0)}
+	}
+	if batch%pairRun != missedBatch {
+		return []prompb.TimeSeries{sample(batch, 0, "__replica__", "a")}
+	}
+	var backlog []prompb.TimeSeries
+	for hidden := max(batch-pairRun+1, 0); hidden < batch; hidden++ {
+		backlog = append(backlog, sample(hidden, standbySkew, "__replica__", "b"))
+	}
+	return append(backlog, sample(batch, 0, "__replica__", "b"))
+}
+
 // write sends one writer's batches as they fall due, each until it is acknowledged, to the gateways in turn.
 func (r *record) write(ctx context.Context, gateways []*member, writer int) {
 	for i, turn := 0, writer; ; i++ {
 		batch, due := i, r.timeOf(i)
-		if writer == writers-1 {
+		switch {
+		case writer == lateWriter:
 			batch, due = i-i%lateRun+lateRun-1-i%lateRun, r.timeOf(i+lateRun)
+		case writer == pairWriter && i%pairRun == missedBatch:
+			batch, due = i+1, r.timeOf(i+1)
+		case writer == pairWriter && i%pairRun == missedBatch+1:
+			batch = i - 1
 		}
 		if !client.SleepUntil(ctx, time.UnixMilli(due)) {
 			return
@@ -65,7 +93,7 @@ func (r *record) write(ctx context.Context, gateways []*member, writer int) {
 		var series []prompb.TimeSeries
 		for m := range metrics {
 			for s := range seriesPerWriter {
-				series = append(series, timeSeries(r.timeOf(batch), value(s, batch), ledgerLabels(m, writer, s)...))
+				series = append(series, r.samples(m, writer, s, batch)...)
 			}
 		}
 		body := encode(series)
