@@ -3,6 +3,7 @@ package operate
 import (
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"sync"
 	"testing"
@@ -67,6 +68,13 @@ func TestEveryReplicaIsStoredAndOneIsShown(t *testing.T) {
 	require.Equal(t, slices.Concat(ofB, standIns), read(everyReplica, `m{__replica__="main/b"}`))
 	require.Contains(t, everyReplica.Get("/api/v1/label/__replica__/values").Body, `["main/a","main/b"]`)
 	require.NotContains(t, c.Get("/api/v1/labels").Body, "replica")
+
+	const deletion = "/api/v1/admin/tsdb/delete_series"
+	require.Equal(t, http.StatusBadRequest, everyReplica.Post(deletion, nil).Code)
+	require.Equal(t, http.StatusBadRequest, everyReplica.Post(deletion, url.Values{"match[]": {`m{__replica__="main/b"}`}}).Code)
+	require.Equal(t, http.StatusNoContent, c.Post(deletion, url.Values{"match[]": {"m"}}).Code)
+	require.Empty(t, read(everyReplica, "m"))
+	require.NotEmpty(t, read(everyReplica, "n"))
 
 	for _, gateway := range c.Gateways {
 		require.NotContains(t, c.At(gateway.HTTP).Get("/metrics").Body, `tidemark_write_rejected_samples_total{`, "standing by is no rejection")

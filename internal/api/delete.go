@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"slices"
 
 	"harborline.example/tidemark/internal/api/intake"
 	"harborline.example/tidemark/internal/fault"
@@ -27,6 +28,8 @@ func (s *Server) deleteSeries(w http.ResponseWriter, r *http.Request) int {
 		err = p.err
 	case len(l.Matchers) == 0:
 		err = fault.Invalid("no match[] parameter provided")
+	case p.everyReplica() || slices.ContainsFunc(slices.Concat(l.Matchers...), batch.AsksForStreams):
+		err = fault.Invalid("a deletion takes the samples of every replica, so it cannot have dedup=false")
 	case l.End < l.Start:
 		err = fault.Invalid("end is before start")
 	default:

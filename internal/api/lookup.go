@@ -47,22 +47,29 @@ func (s *Server) lookup(p *params) (l engine.Lookup, matchErr error) {
 		}
 		l.Matchers = append(l.Matchers, ms)
 	}
-	if p.everyReplica() {
-		if len(l.Matchers) == 0 {
-			l.Matchers = append(l.Matchers, nil)
-		}
-		for i := range l.Matchers {
-			l.Matchers[i] = append(l.Matchers[i], batch.EveryReplica())
-		}
-	}
 	return l, nil
+}
+
+// lookupOfReplicas is lookup for a route that takes dedup=false.
+func (s *Server) lookupOfReplicas(p *params) (l engine.Lookup, matchErr error) {
+	l, matchErr = s.lookup(p)
+	if !p.everyReplica() {
+		return l, matchErr
+	}
+	if len(l.Matchers) == 0 {
+		l.Matchers = append(l.Matchers, nil)
+	}
+	for i := range l.Matchers {
+		l.Matchers[i] = append(l.Matchers[i], batch.EveryReplica())
+	}
+	return l, matchErr
 }
 
 func (s *Server) series(ctx context.Context, w http.ResponseWriter, p *params) error {
 	if len(p.r.Form["match[]"]) == 0 {
 		return fault.Invalid("no match[] parameter provided")
 	}
-	l, err := s.lookup(p)
+	l, err := s.lookupOfReplicas(p)
 	p.check("match[]", err)
 	if p.err != nil {
 		return p.err
@@ -92,7 +99,7 @@ func (s *Server) labelValues(ctx context.Context, w http.ResponseWriter, p *para
 }
 
 func (s *Server) names(w http.ResponseWriter, p *params, find func(engine.Lookup) ([]string, error)) error {
-	l, err := s.lookup(p)
+	l, err := s.lookupOfReplicas(p)
 	if err != nil {
 		p.fail(fault.Invalid("%w", err))
 	}
