@@ -1,5 +1,7 @@
 # Keeping OTLP streams apart
 
+Most of this was replaced by [identity from the point itself](otlp-from-the-point.md), and so were the tests that it and the OTLP bugs name.
+
 Prometheus' translator keeps only `service.name`, `service.namespace` and `service.instance.id` of a resource on a series. Two hosts
 without the id became one series with status 200, and a `sum(rate())` of 2 read 60,421. Reading the translator for more of the kind
 found that it also drops the scope, overwrites a point's own `job`, `instance`, `le` and `quantile`, stores a point with no value as 0,

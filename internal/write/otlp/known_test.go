@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/knownbug"
+	"harborline.example/tidemark/internal/write/batch"
 )
 
 // One process that exports twice as often sends the same.
@@ -75,4 +77,16 @@ func TestKnownALibrarysOldVersionCanOutlastItsProcess(t *testing.T) {
 		}
 		knownbug.Open(t, "otlp-old-version-lingers", broken)
 	}
+}
+
+// 0.2.0 took that label off.
+func TestKnownAReplicasLabelThatTheUpgradeKeepsCountsTwice(t *testing.T) {
+	r := newRig(t)
+	r.released(batch.Sender{Replica: 3}, labels.FromStrings("__name__", "m", "instance", "i", "job", "api"), 10)
+	require.NoError(t, writeAll(t, r.gateways[0], Format{JSON: true}, request("service.name=api service.instance.id=i", gauge("", at(20, "prometheus_replica=a")))))
+	var broken error
+	if got := r.latest("m"); len(got) != 1 {
+		broken = fmt.Errorf("one gauge reads %v", got)
+	}
+	knownbug.Open(t, "otlp-upgrade-renames-targets", broken)
 }

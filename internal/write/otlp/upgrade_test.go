@@ -150,3 +150,13 @@ func TestTheLogOfTheLastReleaseReplaysAndItsSendersCountOnce(t *testing.T) {
 	require.Equal(t, []float64{1}, r.latest("up"))
 	require.False(t, r.warns(`{job=~"api|app"}`))
 }
+
+// 0.2.0 set apart only those series of a histogram that another stream had.
+func TestTheUpgradeEndsABucketThatWasNotSetApart(t *testing.T) {
+	r := newRig(t)
+	bucket := labels.FromStrings("__name__", "m_bucket", "job", "api", "le", "0.9")
+	r.released(batch.Sender{Replica: 2}, labels.FromStrings("__name__", "m_count", "job", "api"), 10)
+	r.released(batch.Sender{Replica: 4}, bucket, 10)
+	r.send(reading{with("service.name=api"), "b", "m", isHistogram, []float64{0.9}, 1, 20, 1})
+	require.Equal(t, []sample{{10, 1}, {20, ended}}, r.stored()[bucket.String()])
+}
