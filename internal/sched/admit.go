@@ -18,6 +18,9 @@ const (
 	hopeless, floodWait = 15 * time.Second, time.Second / 2
 	// Calm is the backlog below which no query is refused.
 	Calm = time.Second / 4
+	// coldStart is how long the first overload of a gateway with nothing established is expected to pass by itself. Most
+	// dashboards have refreshed by then, and cost little from then on.
+	coldStart = 30 * time.Second
 	// settle is also how long after its first sight a query can become established. It is Grafana's shortest refresh.
 	settle = 5 * time.Second
 	// MaxTimeout is the longest that a read may take, unless it has lost its summary.
@@ -81,6 +84,7 @@ type Admission struct {
 	// The latest flood that had established queries to harm came after floodCalm, and last refused one at floodRefused.
 	floodCalm, floodRefused atomic.Int64
 	firstEstablished        atomic.Int64
+	firstOverloaded         atomic.Int64
 	demand                  demand // the work that a flood asks for
 }
 
@@ -280,6 +284,7 @@ func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Dura
 	full := class == Fresh && (open >= a.maxOpen || (open >= max(a.maxOpen/stormShare, manyPanels) && a.OfStorm(q.History)))
 	if delay > hopeless || full {
 		until.Store(int64(now + settle))
+		a.firstOverloaded.CompareAndSwap(0, int64(now))
 	}
 	flood := int64(now) < until.Load()
 	if !flood && delay <= Calm {
@@ -289,6 +294,9 @@ func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Dura
 	limit := max(time.Duration(min(float64(floodWait)/demand.blame, float64(3*floodWait))), Calm)
 	if class != Fresh && here <= limit { // Their floods are a few nodes' trouble, and a late answer is better than none.
 		limit *= traits[class].weight / traits[Fresh].weight
+	}
+	if a.ofColdStart(q, demand, now) {
+		limit = hopeless
 	}
 	if !flood || spared || (delay <= limit && !full) {
 		return nil
@@ -302,6 +310,17 @@ func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Dura
 		cause = "this gateway is overloaded"
 	}
 	return fault.Refused("%s, and rules and established dashboards go first", cause)
+}
+
+// ofColdStart reports whether a query is one of many different ones in the gateway's first overload, while that is still
+// young and has no established query to harm. A short queue would protect nobody then.
+func (a *Admission) ofColdStart(q Query, demand sums, now time.Duration) bool {
+	if a.firstEstablished.Load() != 0 || now >= time.Duration(a.firstOverloaded.Load())+coldStart {
+		return false
+	}
+	shapeFloods := demand.shape >= floodShare*demand.all
+	dashboardFloods := q.Dashboard != "" && demand.dashboard >= floodShare*demand.all
+	return !shapeFloods && !dashboardFloods && !a.OfStorm(q.History)
 }
 
 // Done takes the work that the query cost its busiest node, or 0 if that is not known.

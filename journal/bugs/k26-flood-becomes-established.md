@@ -18,7 +18,19 @@ Until it has lasted, a burst that will clear looks like one that will not. The t
 **A flood that was spread over many dashboards** was not marked. What tells it from a cold start is known for certain: whether anything was established before. If so, all that came with it or
 was refused stays fresh. `TestASpreadFloodThatPausesStaysFresh`, in which the older panels' p99 was 6.2 s before, and `TestAColdStartThatWasRefusedIsEstablishedOnceItIsOver`.
 
-**Still open: the cold start.** `TestKnownAColdStartIsRefusedWithNoFlood` sends 250 queries of 200 ms a second for 2 s. Take another history, in which they go on for a minute. The two are the same for 2 s.
+**A cold start keeps its long queue.** Most of its refusals had another cause: the first one cut the queue from 15 s to 0.5 s, to protect established queries of which there were none.
+Now that waits for 30 s. In the scheduler's simulation, 30 dashboards make first loads and then refresh, with 3,800 to 4,900 queries in all. These are refused queries, and in brackets those that outwaited their clients' 30 s:
+
+| first loads, as a multiple of the cores | 1.6 for 30 s | 2 for 20 s | 2 for 30 s | 3 for 10 s | 3 for 30 s | tests of floods |
+|---|---|---|---|---|---|---|
+| before | 577 | 713 | 703 | 941 | 1,338 | pass |
+| 25 s for every query | 0 | 16 (24) | 142 (64) | 11 (3) | 1,314 (76) | two fail |
+| 15 s for every query | 97 | 146 | 276 | 87 | 852 (13) | one fails |
+| **15 s, but not for a tenth of the demand** | 107 | 180 | 294 | 105 | 1,273 (9) | pass |
+
+`TestAColdStartLosesOnlyWhatWouldWaitTooLong` is the second column. It was not measured on real processes.
+
+**Still open: a cold start's excess.** `TestKnownAColdStartIsRefusedWithNoFlood` sends 250 queries of 200 ms a second for 2 s. Take another history, in which they go on for a minute. The two are the same for 2 s.
 The flood's tests demand that each of its queries is answered within 30 s or refused at once, so at most 160 of the first 500 may be admitted. This test demands all 500. No rule does both.
 
 **Still open: a saturated gateway** [slows established dashboards too](saturated-gateway.md).
