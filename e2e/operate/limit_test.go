@@ -53,7 +53,7 @@ func TestANoisySenderAtTheSeriesLimitHarmsNoOneElse(t *testing.T) {
 
 	rig.Until(t, "status names the metric", func() bool {
 		out := c.Run("status")
-		return out.Code != 0 && strings.Contains(out.Out+out.Err, `metric "noisy_total" from job "noisy"`)
+		return out.Code == 0 && strings.Contains(out.Out, `metric "noisy_total" from job "noisy"`)
 	})
 	refused := 0.0
 	for _, n := range c.Nodes {

@@ -63,7 +63,7 @@ func (h *Host) Waits() (waits []string) {
 	if h.rollCall.open(h.now()) {
 		waits = append(waits, "some shards wait a little for the gateways, which know how far their disks must reach; start those that are down")
 	} else if counts.Lacking > 0 {
-		waits = append(waits, "some shards wait for a replica that has all their samples; check that each node has its data volume. "+
+		waits = append(waits, "some shards wait for a replica that has all their samples; their nodes are up, so check that each has its data volume. "+
 			"If those samples are gone for good, see `tidemark accept-loss`")
 	}
 	if g := h.objection.standing(h.now()); g != "" {
