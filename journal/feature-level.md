@@ -32,3 +32,15 @@ choice among a pair's, which is made when they are read.
 
 There is only one release with levels, so the test makes the next. Build tags would have left hooks in the write path and the store. `go build -overlay` edits eight files as the compiler reads them,
 and the edits double as the example of how to change a format. The price is that renaming one of their anchors fails the test, with a message that says so.
+
+Three mistakes were planted in the made-up release, and the test caught each.
+
+| used before finalize | what failed |
+|---|---|
+| the message's field | a write got 503 once the first machine was upgraded |
+| the log entry's section | an old replica never became ready again |
+| the checkpoint's section | the first node that went back did not start |
+
+With no mistake it passed 8 runs of 8, two at a time on two cores, in 84 to 94 s and with about 17,000 requests each. No request is retried.
+
+Release 0.3.0 was also started on a cluster that this build had opened, in each role and through `up`. It stopped at the identity's version, and all 103 files kept their bytes.

@@ -73,7 +73,7 @@ func describeOutcome(t *testing.T, sh *storetest.Shard, res batch.Result) string
 	changes, err := sh.Registers(0)
 	require.NoError(t, err)
 	for _, r := range changes.Registers {
-		facts = append(facts, fmt.Sprintln(r.Key, r.Version, r.Value))
+		facts = append(facts, fmt.Sprintf("%s %d %d\n", r.Key, r.Version, r.Value))
 	}
 	slices.Sort(facts)
 	digest := sha256.Sum256(fmt.Appendln(nil, facts, sh.Metadata(""), sh.Floor(), sh.Sweeps()))
