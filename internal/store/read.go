@@ -51,7 +51,8 @@ func (sh *Shard) Load(s Series, mint, maxt int64, dst *Samples) error {
 type reading struct {
 	location
 	segment.Range
-	files []*file // hold the samples that are not in memory, and may be read without a lock
+	files       []*file // hold the samples that are not in memory, and may be read without a lock
+	turnChanges uint32  // at the start
 }
 
 // beginRead replaces dst with the samples that are in memory. If the result has turns, it leaves dst empty for loadShown.
@@ -59,6 +60,7 @@ func (sh *Shard) beginRead(h *Series, mint, maxt int64, dst *Samples) (rd readin
 	sh.reading(func() {
 		rd.Range = segment.Range{MinT: max(mint, sh.floor), MaxT: maxt}
 		rd.location = sh.locate(h, rd.MinT, maxt)
+		rd.turnChanges = *sh.turnChanges.of(h.key)
 		rd.files, err = sh.files, sh.err
 		dst.Reset()
 		dst.Newest = rd.newest

@@ -116,6 +116,9 @@ func (sh *Shard) rechooseFamily(writes []unchosen, written segment.Range) error 
 	for i := range f.members {
 		m := &f.members[i]
 		turns := m.revise(affected, f.turnsOf(i), sh.floor)
+		if !slices.Equal(turns, m.turns) {
+			*sh.turnChanges.of(m.key)++
+		}
 		changed := f.changes(i, turns, affected, writes)
 		if m.live() {
 			m.choice.turns = turns.Trim(maxTurns)

@@ -45,6 +45,7 @@ func pointsWithin(list []point, mint, maxt int64) (within []point) {
 // pairModel is a shard beside all that it was sent, and what dedup.Choose makes of that as a whole.
 type pairModel struct {
 	*storetest.Shard
+	peer  *store.Store // has an older copy of the shard, or none
 	t     *testing.T
 	rng   *rand.Rand
 	sent  []storetest.Sample
@@ -66,11 +67,11 @@ func (m *pairModel) selectAll(ms ...*labels.Matcher) []store.Series {
 	return found
 }
 
-// The store chooses a little at a time, as samples come, and keeps the result through retirement and restarts. At every
+// The store chooses a little at a time, as samples come, and keeps the result through retirement, restarts and copies. At every
 // point that must equal one choice over everything, and readers must have been told of each difference.
 func TestReplicasShowWhatTheFunctionChoosesAndTellEveryChange(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
-		m := &pairModel{Shard: storetest.New(t), t: t, rng: rand.New(rand.NewPCG(seed, 0))}
+		m := &pairModel{Shard: storetest.Open(t, storetest.NewStore(t), 7), peer: storetest.NewStore(t), t: t, rng: rand.New(rand.NewPCG(seed, 0))}
 		sc := storetest.Scrapes{
 			Replicas: [][]string{{"a", "b"}, {"a", "b"}, {"", "b"}, {"", "a", "b"}, {"a", "b", "c"}}[m.rng.IntN(5)],
 			Interval: []int64{2000, 15_000, 60_000, 120_000}[m.rng.IntN(4)], FaultOneIn: []int{15, 60, 150}[m.rng.IntN(3)],
@@ -178,6 +179,13 @@ func (m *pairModel) disturb(sc storetest.Scrapes) {
 		m.Send(storetest.Request{Samples: []storetest.Sample{last}})
 		m.sent = append(m.sent, last)
 		m.choose()
+	case n < 53:
+		m.Flush()
+		export, err := m.Export()
+		require.NoError(m.t, err)
+		m.Shard.Shard, err = copyShard(m.t, export, m.peer, nil)
+		require.NoError(m.t, err)
+		m.Store, m.peer = m.peer, m.Store
 	}
 }
 

@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/knownbug"
@@ -162,6 +165,63 @@ func TestStreamsCanBeSelectedAndListedByReplica(t *testing.T) {
 		require.Equal(t, []string{"__name__", "__replica__"}, list(store.ListNames(), batch.EveryReplica()))
 		require.Equal(t, []string{"b"}, list(store.ListValues("__replica__"), notA...))
 	}
+}
+
+func TestEveryReplicasSamplesExpire(t *testing.T) {
+	sh := storetest.New(t)
+	offer(sh, "m", inTimeOrder(scrapes('a', 0, 150, 15), scrapes('b', 8, 308, 15))...)
+	sh.RetireAll()
+	sh.Sweep(270_000)
+	sh.Reopen()
+	require.Equal(t, []float64{278, 293, 308}, storedOf(t, sh, "m").V)
+	offer(sh, "m", scrapes('a', 270, 315, 15)...)
+	require.Equal(t, []float64{270, 285, 300, 315}, storedOf(t, sh, "m").V, "a replica whose name has expired comes back")
+
+	sh.RetireAll()
+	sh.Flush()
+	sh.Sweep(400_000)
+	sh.Flush()
+	require.NoError(t, sh.Compact())
+	require.Zero(t, sh.Usage().Samples)
+}
+
+// Each hole of a is filled by b, and later by a itself.
+func TestAReadThatMeetsWritesShowsEachScrapeOnce(t *testing.T) {
+	sh := storetest.New(t)
+	offer(sh, "m", scrapes('b', 1, 6001, 15)...)
+	var holes []scraped
+	for i, s := range scrapes('a', 0, 6000, 15) {
+		if i%4 == 2 {
+			holes = append(holes, s)
+		} else {
+			offer(sh, "m", s)
+		}
+	}
+	series := seriesOf(t, sh, "m")
+	var (
+		done    atomic.Bool
+		readers sync.WaitGroup
+	)
+	for range 2 {
+		readers.Go(func() {
+			var got store.Samples
+			for !done.Load() && !t.Failed() {
+				assert.NoError(t, sh.Load(series, 0, math.MaxInt64, &got))
+				stats, _, err := sh.Stats(series, 0, math.MaxInt64)
+				assert.NoError(t, err)
+				assert.Equal(t, []int{401, 401}, []int{len(got.T), stats.Count})
+			}
+		})
+	}
+	for i, s := range holes {
+		offer(sh, "m", s)
+		if i%10 == 0 {
+			sh.RetireAll()
+			sh.Flush()
+		}
+	}
+	done.Store(true)
+	readers.Wait()
 }
 
 // Targets take 8 s to answer and a batch waits 5 s, so a sample arrives 13 s after its time.

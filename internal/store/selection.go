@@ -14,7 +14,6 @@ import (
 
 	"harborline.example/tidemark/internal/store/index"
 	"harborline.example/tidemark/internal/store/segment"
-	"harborline.example/tidemark/internal/store/turn"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
@@ -46,7 +45,8 @@ type Selection struct {
 	pages       uint64 // begun
 	warmed      uint64
 	lastNote    string
-	lastTurns   *turn.List
+	lastTurns   *catalogTurns
+	generation  uint64                    // of the shard, at the first Next
 	read        struct{ rows, found int } // in catalogs, so far
 
 	// A series that has come back is listed once for each life, and each listing covers the range of those before. given has
@@ -186,6 +186,7 @@ func (sel *Selection) begin() error {
 	files, mint, err := sh.selectMemory(sel.ms, sel.mint, maxt, func(mint int64) {
 		sel.mint = mint
 		sel.since = sh.departures
+		sel.generation = sh.generation
 		sel.listedUntil = noSamples
 		sel.looseFrom = max(sh.deletions.looseFrom(mint), noSamples+1)
 		for _, f := range sh.files {
@@ -355,10 +356,10 @@ func (sel *Selection) readPage() error {
 }
 
 // turnsOf decodes a note. Neighbours in a catalog mostly have the same.
-func (sel *Selection) turnsOf(note string) *turn.List {
+func (sel *Selection) turnsOf(note string) *catalogTurns {
 	if note != sel.lastNote {
 		sel.lastNote = strings.Clone(note)
-		sel.lastTurns = new(listedTurns(note))
+		sel.lastTurns = &catalogTurns{listedTurns(note), sel.generation}
 	}
 	return sel.lastTurns
 }

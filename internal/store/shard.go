@@ -69,9 +69,10 @@ type Shard struct {
 	arrivals     arrivals
 	news         news
 
-	revision uint64 // changes whenever turns may
-	chosen   chosenParts
-	unchosen []unchosen
+	revision    uint64 // changes whenever turns may
+	turnChanges turnChanges
+	chosen      chosenParts
+	unchosen    []unchosen
 
 	rewritten Series   // the last, whose labels need not be built again
 	returned  []uint32 // the slots that the entry being applied is the first to write since they came back

@@ -20,7 +20,7 @@ const asStored = batch.Ref(math.MaxUint32 - 1)
 
 // stream returns a handle that reads one stream of the series.
 func (s Series) stream(r turn.Replica) Series {
-	return Series{ID: ID{streamKey(s.key, r), asStored}, filed: s.filed}
+	return Series{ID: ID{streamKey(s.key, r), asStored}}
 }
 
 // location says where the samples of a series in some range are.
@@ -38,9 +38,10 @@ type location struct {
 func (sh *Shard) locate(h *Series, mint, maxt int64) location {
 	at := location{newest: Retired, key: h.key, series: sh.live.byHandle(&h.ID)}
 	live := at.series != nil
+	onlyFiles := h.filed && h.turns == nil
 	if live {
 		at.newest = at.series.newest
-	} else if !h.filed {
+	} else if !onlyFiles {
 		at.series = sh.inMemory(h.key)
 	}
 	switch {
@@ -56,15 +57,16 @@ func (sh *Shard) locate(h *Series, mint, maxt int64) location {
 		at.turns = c.turns
 	case at.series != nil:
 		at.turns = sh.choiceInMemory(h.key).turns.Forget(sh.replicas.outdated[h.key.Metric()])
-	case h.turns != nil:
+	case h.turns != nil && h.turns.generation == sh.generation:
 		at.turns = h.turns.Forget(sh.replicas.outdated[h.key.Metric()])
 	default:
-		at.unsure = !h.filed && len(sh.replicas.names) > 0
+		at.unsure = !onlyFiles && len(sh.replicas.names) > 0
 		return at
 	}
 	if r, ok := at.turns.Only(h.life.clip(mint, maxt)); ok {
-		at = location{newest: at.newest, key: streamKey(h.key, r)}
-		if !h.filed {
+		at.key = streamKey(h.key, r)
+		at.turns = nil
+		if at.series != nil { // No stream stays in memory without its series.
 			at.series = sh.inMemory(at.key)
 		}
 	}
@@ -129,6 +131,12 @@ func (sh *Shard) warmLeads(n int, slot func(i int) uint32) {
 	runtime.KeepAlive(warmed)
 }
 
+// catalogTurns is what a selection found in a catalog. A later checkpoint may add samples that these turns do not account for.
+type catalogTurns struct {
+	turn.List
+	generation uint64 // of the shard
+}
+
 // filedTurns returns the turns of a series that is not in memory, or nil if it shows only its own samples in a range.
 func (sh *Shard) filedTurns(files []*file, key segment.Key, in segment.Range) (turn.List, error) {
 	replicas, err := appendFiledReplicas(nil, files, key, widened(in, dedup.Reach))
@@ -162,12 +170,17 @@ func (sh *Shard) shownPieces(key segment.Key, rd *reading) (pieces []turn.Piece,
 	return pieces, sh.wrap(err)
 }
 
-// turnsHeld reports whether a series' turns are still those of a read. If not, the read may have met a new sample that is hidden.
+// turnChanges counts the changes of series' turns. Many series share each count.
+type turnChanges [256]uint32
+
+func (c *turnChanges) of(series segment.Key) *uint32 { return &c[uint8(series.Lo)] }
+
+// turnsHeld reports whether a series' turns are still those of a read. If not, the read may have met a new sample that is hidden,
+// or one that hides another.
 func (sh *Shard) turnsHeld(h *Series, rd *reading) bool {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	now := sh.locate(h, rd.MinT, rd.MaxT)
-	return (rd.unsure && now.unsure) || slices.Equal(now.turns, rd.turns)
+	return *sh.turnChanges.of(h.key) == rd.turnChanges
 }
 
 // loadedStream is a stream's samples up to a time.

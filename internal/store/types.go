@@ -9,7 +9,6 @@ import (
 	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/store/change"
 	"harborline.example/tidemark/internal/store/segment"
-	"harborline.example/tidemark/internal/store/turn"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
@@ -38,7 +37,7 @@ type Series struct {
 	life  coarseRange
 	filed bool // all its samples are in files
 	place uint64
-	turns *turn.List // from its catalog, if it is filed and has replicas
+	turns *catalogTurns // if it is filed and has replicas
 }
 
 // Place mostly rises along a Selection for one read. Those of one metric and range give a series the same, whatever else they match.
