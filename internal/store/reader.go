@@ -322,7 +322,7 @@ func (r *Reader) seek() error {
 	for i := range r.sought {
 		x, s := &r.sought[i], &r.series[r.at+i]
 		x.Key, x.Range = r.states[r.at+i].key, segment.NoTimes()
-		if r.states[r.at+i].buffer >= onlyFiles {
+		if buffer := r.states[r.at+i].buffer; buffer != noneInRange && buffer != notPlain {
 			x.MinT, x.MaxT = s.life.clip(r.in.MinT, r.in.MaxT)
 		}
 	}

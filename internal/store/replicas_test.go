@@ -185,6 +185,20 @@ func TestEveryReplicasSamplesExpire(t *testing.T) {
 	require.Zero(t, sh.Usage().Samples)
 }
 
+func TestARetiredSeriesWithOneSenderIsReadAfterAPairs(t *testing.T) {
+	sh := storetest.New(t)
+	sh.Append(named("retired"), 1000, 1)
+	sh.RetireAll()
+	offer(sh, "m", scraped{'a', 1000, 1})
+	sh.Reopen()
+	var r store.Reader
+	require.NoError(t, sh.Each(&r, []store.Series{seriesOf(t, sh, "m"), seriesOf(t, sh, "retired")}, store.Range{MaxT: 2000}, func(int) error {
+		require.True(t, r.Plain)
+		require.Equal(t, []int64{1000}, r.T)
+		return nil
+	}))
+}
+
 // Each hole of a is filled by b, and later by a itself.
 func TestAReadThatMeetsWritesShowsEachScrapeOnce(t *testing.T) {
 	sh := storetest.New(t)
