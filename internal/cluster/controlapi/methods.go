@@ -13,7 +13,7 @@ const BeatInterval = time.Second
 
 // Methods of the leading controller.
 var (
-	BeatMethod    = rpc.Method{Name: "control.beat", Lane: rpc.Control}    // Beat and telemetry; BeatReply and an update
+	BeatMethod    = rpc.Method{Name: "control.beat", Lane: rpc.Control}    // Beat; BeatReply and an update
 	ProposeMethod = rpc.Method{Name: "control.propose", Lane: rpc.Control} // Propose; Offer and an update
 	AskMethod     = rpc.Method{Name: "control.ask", Lane: rpc.Bulk}        // From and a request; the planner's reply
 	StatusMethod  = rpc.Method{Name: "control.status", Lane: rpc.Control}  // From; ClusterStatus
@@ -27,6 +27,23 @@ var (
 
 // FinalizeMethod asks the leader to raise the feature level: From; nothing.
 var FinalizeMethod = rpc.Method{Name: "control.finalize", Lane: rpc.Control}
+
+// TelemetryMethod takes a Telemetry and a report for the planner. It returns a TelemetryReply and the planner's question, if any.
+var TelemetryMethod = rpc.Method{Name: "control.telemetry", Lane: rpc.Bulk}
+
+// Telemetry heads a report for the planner.
+type Telemetry struct {
+	From
+	// Number counts the process's telemetry. A report whose reply was lost is sent again under its number.
+	Number uint64 `json:"number"`
+	// Full says that the member begins to repeat what earlier leaders were told.
+	Full bool `json:"full,omitempty"`
+}
+
+// TelemetryReply answers TelemetryMethod.
+type TelemetryReply struct {
+	WantFull bool `json:"want_full,omitempty"` // as in BeatReply
+}
 
 // Relayed returns the method by which any other controller passes a call of m on to the leader.
 func Relayed(m rpc.Method) rpc.Method { return rpc.Method{Name: "relay." + m.Name, Lane: m.Lane} }
@@ -129,7 +146,7 @@ type Beat struct {
 	// Relayed says that the beat comes by way of another controller.
 	Relayed bool `json:"relayed,omitempty"`
 
-	Report *Report `json:"report,omitempty"` // once each BeatInterval, with telemetry as the body
+	Report *Report `json:"report,omitempty"` // once each BeatInterval
 }
 
 // Report is the part of a beat that may be a difference from the one before.

@@ -46,8 +46,9 @@ type Config struct {
 
 // Hooks supply what rides on the heartbeat. Each may be nil. They are called from one goroutine, and should be quick.
 type Hooks struct {
-	// Telemetry goes to the planner once a second. full is set if the leader lacks an earlier report, as a new one does.
-	Telemetry func(full bool) []byte
+	// Telemetry goes to the planner once a second, in a message and from a goroutine of its own. full is set if the leader lacks
+	// an earlier report, as a new one does. question is the planner's reply to the last report.
+	Telemetry func(full bool, question []byte) []byte
 	// Loads returns the live series of the shards that this node leads.
 	Loads func() map[cluster.ShardID]int64
 	// Commits returns what has committed in those shards.
@@ -144,6 +145,7 @@ func Start(cfg Config) (*Agent, error) {
 	controlapi.Handle(cfg.Server, controlapi.PlanMethod, a.servePlan)
 	a.running.Go(func() { a.keepSaving(disk) })
 	a.running.Go(a.keepBeating)
+	a.running.Go(a.keepReporting)
 	a.running.Go(a.keepClaiming)
 	a.running.Go(a.keepFresh)
 	return a, nil
@@ -201,7 +203,10 @@ func (a *Agent) Refresh() {
 }
 
 // SetHooks replaces the hooks.
-func (a *Agent) SetHooks(h Hooks) { a.hooks.Store(&h) }
+func (a *Agent) SetHooks(h Hooks) {
+	a.hooks.Store(&h)
+	a.progress.fire()
+}
 
 // from returns this process's introduction.
 func (a *Agent) from() controlapi.From { return a.fromState(a.state()) }

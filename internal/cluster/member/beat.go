@@ -26,12 +26,11 @@ type heart struct {
 	resting    bool // the last update could not be used, so asking again at once would only spin
 
 	// These outlast a link. A leader that was only busy must not be sent everything again, which would keep it so.
-	hooks     *Hooks // that made the last report
-	number    uint64 // of the last report
-	reports   int    // since the last full one
-	warm      []cluster.ShardID
-	unheard   *controlapi.Report // the last, until the leader has replied to it
-	telemetry []byte             // with unheard
+	hooks   *Hooks // that made the last report
+	number  uint64 // of the last report
+	reports int    // since the last full one
+	warm    []cluster.ShardID
+	unheard *controlapi.Report // the last, until the leader has replied to it
 }
 
 func (a *Agent) keepBeating() {
@@ -114,7 +113,6 @@ func (a *Agent) disconnect(h *heart, err error) {
 // beat sends one heartbeat and acts on the reply.
 func (a *Agent) beat(h *heart, to way) (controlapi.BeatReply, error) {
 	b := controlapi.Beat{Member: a.cfg.Self, Relayed: to.relayed, Fetching: h.resting || a.fetching.Load(), FetchingPlan: a.fetchingPlan.Load()}
-	var telemetry []byte
 	// A search for the leader carries no report, so a long outage does not build a full one several times a second.
 	if h.link != nil {
 		if !time.Now().Before(h.nextReport) {
@@ -123,10 +121,9 @@ func (a *Agent) beat(h *heart, to way) (controlapi.BeatReply, error) {
 				wait = rand.N(wait)
 			}
 			if h.unheard == nil {
-				h.unheard, h.telemetry = a.report(h)
+				h.unheard = a.report(h)
 			}
 			b.Report = h.unheard
-			telemetry = h.telemetry
 			h.nextReport = time.Now().Add(wait)
 		}
 		b.Hold = max(time.Until(h.nextReport), 0)
@@ -146,7 +143,7 @@ func (a *Agent) beat(h *heart, to way) (controlapi.BeatReply, error) {
 
 	ctx, cancel := context.WithTimeout(a.ctx, b.Hold+replyTimeout)
 	defer cancel()
-	reply, update, err := callBy[controlapi.BeatReply](ctx, a, to, controlapi.BeatMethod, b, telemetry)
+	reply, update, err := callBy[controlapi.BeatReply](ctx, a, to, controlapi.BeatMethod, b, nil)
 	if err == nil && reply.Leads {
 		a.heed(h, to, b, reply, update)
 	}
@@ -163,7 +160,6 @@ func (a *Agent) heed(h *heart, by way, b controlapi.Beat, reply controlapi.BeatR
 	}
 	if b.Report != nil || reply.WantFull {
 		h.unheard = nil
-		h.telemetry = nil
 	}
 	if reply.WantFull {
 		h.reports = 0
@@ -200,7 +196,7 @@ func (a *Agent) heed(h *heart, by way, b controlapi.Beat, reply controlapi.BeatR
 	}
 }
 
-func (a *Agent) report(h *heart) (*controlapi.Report, []byte) {
+func (a *Agent) report(h *heart) *controlapi.Report {
 	hooks := a.hooks.Load()
 	if hooks != h.hooks { // The leader may have had a full report already, but with nothing from these.
 		h.hooks = hooks
@@ -251,8 +247,5 @@ func (a *Agent) report(h *heart) (*controlapi.Report, []byte) {
 	}
 	r.Expiring = hooks.Expiring != nil && hooks.Expiring()
 	h.reports++
-	if hooks.Telemetry == nil {
-		return r, nil
-	}
-	return r, hooks.Telemetry(r.Full)
+	return r
 }

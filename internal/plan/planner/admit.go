@@ -30,9 +30,11 @@ type bid struct {
 
 // admit gives every shape that keeps missing a summary, and the most useful ones if there is not room for all.
 func (r *planRound) admit() {
-	// Until the nodes have reported to a new leader, it knows neither the budget nor the costs.
-	mostReported := 10*len(r.accounts) >= 9*r.fleet.Map.CountLive(cluster.Node)
-	if len(r.accounts) == 0 || (!mostReported && r.plan.Policy.BudgetFull && r.now.Sub(r.began) < grace) {
+	if len(r.accounts) == 0 { // A new leader hears the first budget within a second or two.
+		r.due = r.now.Add(time.Second)
+		return
+	}
+	if r.awaitsCosts() {
 		return
 	}
 	r.counted = len(r.delta.Changes)
@@ -41,7 +43,7 @@ func (r *planRound) admit() {
 	full := len(bids) > MaxChanges && r.plan.Policy.BudgetFull
 	bids = bids[:min(len(bids), MaxChanges)]
 	for _, b := range bids {
-		b.claims = rm.claims(b.leaf, 0, b.cost)
+		b.claims = rm.claims(b.leaf, &tally{}, b.cost)
 		rm.charge(b.claims, 1)
 	}
 	if rm.short > 0 {
@@ -73,6 +75,21 @@ func (r *planRound) admit() {
 			r.delta.Reason = "the summary budget is full"
 		}
 	}
+}
+
+// awaitsCosts reports whether a new leader knows too little of a full budget to choose what to evict.
+func (r *planRound) awaitsCosts() bool {
+	if !r.plan.Policy.BudgetFull || r.now.Sub(r.began) >= grace {
+		return false
+	}
+	counted := 0
+	for _, u := range r.usage {
+		if !u.counted.IsZero() {
+			counted++
+		}
+	}
+	most := func(some, all int) bool { return 10*some >= 9*all }
+	return !most(len(r.accounts), r.fleet.Map.CountLive(cluster.Node)) || !most(counted, len(r.usage))
 }
 
 // credit settles a want if an active summary, perhaps still warming, stands for it.

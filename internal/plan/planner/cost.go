@@ -12,9 +12,6 @@ import (
 	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
-// measured reports whether every node that has reported it holds all of it.
-func (u *usage) measured() bool { t := u.total(); return t.Serving && !t.OverBudget }
-
 // cost is measured once the summary serves, and at least the estimate until then.
 func (u *usage) cost() telemetry.Budget {
 	t := u.total()

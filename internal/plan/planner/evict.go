@@ -52,7 +52,8 @@ func (r *planRound) contest(rm *capacity, bids []*bid) {
 			break
 		}
 		if s := c.summary; s != nil && evictions < MaxChanges/2 {
-			c.claims = rm.claims(s.Leaf, s.ID, r.usage[s.ID].cost())
+			u := r.usage[s.ID]
+			c.claims = rm.claims(s.Leaf, &u.tally, u.cost())
 		}
 		if rm.eases(c.claims) {
 			rm.charge(c.claims, -1)

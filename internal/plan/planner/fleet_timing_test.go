@@ -40,10 +40,7 @@ func BenchmarkLargeFleet(b *testing.B) {
 	}
 	p, err := plan.Empty().Apply(d)
 	require.NoError(b, err)
-	reports := map[cluster.ID][]byte{}
-	for node, holdings := range held {
-		reports[node] = telemetry.Report{Budget: telemetry.Budget{Bytes: 1 << 30, Upkeep: time.Minute}, Holdings: holdings, Full: true}.Encode()
-	}
+	totals := telemetry.Report{Budget: telemetry.Budget{Bytes: 1 << 30, Upkeep: time.Minute}}
 	var digests [gateways][]byte
 	for g := range digests {
 		var rep telemetry.Report
@@ -57,8 +54,12 @@ func BenchmarkLargeFleet(b *testing.B) {
 	var pl *Planner
 	takeOver := func() {
 		pl = New(Config{Now: func() time.Time { return now }, Logger: slog.New(slog.DiscardHandler)})
-		for node, report := range reports {
-			pl.Observe(cluster.Member{ID: node, Role: cluster.Node}, report)
+		for pl.usageOf(1, now).counted.IsZero() { // The oldest summary is counted last.
+			now = now.Add(censusEvery)
+			pl.Round(now, p, f)
+			for node, holdings := range held {
+				Tell(b, pl, node, totals, holdings)
+			}
 		}
 	}
 	timed := func(name string, step func()) {
@@ -73,7 +74,7 @@ func BenchmarkLargeFleet(b *testing.B) {
 		})
 	}
 	takeOver()
-	timed("full reports", takeOver)
+	timed("censuses of all, with the nodes' part", takeOver)
 	timed("first round", func() {
 		for _, u := range pl.usage {
 			u.succeeded = false
@@ -92,7 +93,7 @@ func BenchmarkLargeFleet(b *testing.B) {
 	})
 	timed("round with a tenth of the nodes full", func() {
 		for i := range nodes / 10 {
-			pl.accounts[cluster.ID(fmt.Sprint(i))].used = 9 << 30 / 10
+			pl.accounts[cluster.ID(fmt.Sprint(i))] = account{totals.Budget, 9 << 30 / 10}
 		}
 		r := pl.newRound(now, p, f)
 		r.admit()

@@ -1,173 +1,94 @@
 package planner
 
 import (
-	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/telemetry"
-	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
-// account is what one node has reported. A fleet has millions of holdings, so they are kept small and without pointers,
-// and no round walks them: each summary has a running tally.
+// A holding is large if it takes 1/largeShares of its node's budget, so about that many are kept for a node, whatever the plan's size.
+const largeShares = 1024
+
+// account is a node's totals, as it last reported them.
 type account struct {
-	budget   telemetry.Budget
-	used     int64   // bytes
-	holdings []share // by id
+	budget telemetry.Budget
+	used   int64 // bytes
 }
 
-func (a *account) share(id plan.ID) (share, bool) {
-	if i, ok := findShare(a.holdings, id); ok {
-		return a.holdings[i], true
-	}
-	return share{}, false
+// footprint is the memory of some holdings.
+type footprint struct {
+	bytes int64
+	held  int64 // without those that their nodes had no room for
 }
 
-// share is a holding without its coverage, and to seven digits.
+// share is a large holding.
 type share struct {
-	id                            plan.ID
-	bytes, series, groups, upkeep float32
-	serving, overBudget           bool
+	footprint
+	node  cluster.ID
+	whole bool // the node holds all of its part
 }
 
-func findShare(shares []share, id plan.ID) (int, bool) {
-	return slices.BinarySearchFunc(shares, id, func(s share, id plan.ID) int { return cmp.Compare(s.id, id) })
-}
-
-// tally sums the holdings of one summary over all nodes, and so counts each warm copy.
+// tally is what one census found of a summary. It counts each warm copy.
 type tally struct {
-	sum               plan.Holding // only its amounts
-	nodes, overBudget int64
-	warming           map[cluster.ID]int64 // the coverage of each node that does not serve yet
+	counted time.Time    // zero until this leader knows what the nodes hold of it
+	sum     plan.Holding // only its amounts
+	large   []share
+	small   footprint // of all other holdings together
+
+	nodes, warming, overBudget int32
+	// awaited counts the warming nodes that gateways ask first, and awaitedFrom is the latest start of their coverage.
+	awaited     int32
+	awaitedFrom int64
+	// warmEverywhere says that no node is warming, and that each shard has a warm replica which covers the whole window.
+	warmEverywhere bool
 }
 
-func (t *tally) count(s share, sign int64) {
-	t.nodes += sign
-	if s.overBudget {
-		t.overBudget += sign
+// add counts a node's holding. A node is awaited unless it is only becoming a further holder of the summary's shards.
+func (t *tally) add(node cluster.ID, budget int64, h plan.Holding, awaited bool) {
+	t.nodes++
+	t.sum.Bytes += h.Bytes
+	t.sum.Series += h.Series
+	t.sum.Groups += h.Groups
+	t.sum.Upkeep += h.Upkeep
+	if !h.Serving {
+		t.warming++
 	}
-	t.sum.Bytes = t.sum.Bytes + sign*int64(s.bytes)
-	t.sum.Series = t.sum.Series + sign*int64(s.series)
-	t.sum.Groups = t.sum.Groups + sign*int64(s.groups)
-	t.sum.Upkeep += time.Duration(sign * int64(s.upkeep))
-}
-
-func (t *tally) withdraw(node cluster.ID, s share) {
-	t.count(s, -1)
-	if !s.serving {
-		delete(t.warming, node)
-		if len(t.warming) == 0 {
-			t.warming = nil
-		}
+	if awaited {
+		from, _ := t.coveredFrom()
+		t.awaitedFrom = max(from, h.From)
+		t.awaited++
+	}
+	size := footprint{bytes: h.Bytes, held: h.Bytes}
+	if h.OverBudget {
+		t.overBudget++
+		size.held = 0
+	}
+	if h.Bytes > budget/largeShares {
+		t.large = append(t.large, share{size, node, h.Serving && !h.OverBudget})
+	} else {
+		t.small.bytes += size.bytes
+		t.small.held += size.held
 	}
 }
 
 // total returns the sums, with no From.
 func (t *tally) total() plan.Holding {
 	h := t.sum
-	h.Serving = t.nodes > 0 && len(t.warming) == 0
+	h.Serving = t.nodes > 0 && t.warming == 0
 	h.OverBudget = t.overBudget > 0
 	return h
 }
 
-// coveredFrom returns the latest start of coverage among the nodes that do not serve l yet, and whether there are any. A node that is
-// only becoming a further holder of l's shards does not count, since gateways ask it last.
-func (t *tally) coveredFrom(l *leaf.Leaf, m *cluster.Map) (latest int64, warming bool) {
-	latest = math.MinInt64
-	if len(t.warming) == 0 {
-		return latest, false
-	}
-	for _, id := range m.ShardsFor(l.Equalities()) {
-		for _, node := range m.Shards[id].Warm {
-			if from, ok := t.warming[node]; ok && !slices.Contains(m.Shards[id].Cold, node) {
-				latest, warming = max(latest, from), true
-			}
-		}
-	}
-	return latest, warming
-}
+// measured reports whether every node that has the summary holds all of its part.
+func (t *tally) measured() bool { return t.nodes > 0 && t.warming == 0 && t.overBudget == 0 }
 
-// book enters a node's report.
-func (pl *Planner) book(node cluster.ID, rep telemetry.Report, now time.Time) {
-	if rep.Full {
-		pl.forget(node)
+// coveredFrom returns the latest start of coverage among the nodes that queries wait for, and whether there are any.
+func (t *tally) coveredFrom() (latest int64, warming bool) {
+	if t.awaited == 0 {
+		return math.MinInt64, false
 	}
-	a := pl.accounts[node]
-	if a == nil {
-		a = &account{holdings: make([]share, 0, len(rep.Holdings))}
-		pl.accounts[node] = a
-	}
-	a.budget, a.used = rep.Budget, rep.Used
-	slices.SortStableFunc(rep.Holdings, func(a, b plan.Holding) int { return cmp.Compare(a.ID, b.ID) }) // so that most are appended
-	for _, h := range rep.Holdings {
-		t := &pl.usageOf(h.ID, now).tally
-		s := share{h.ID, float32(h.Bytes), float32(h.Series), float32(h.Groups), float32(h.Upkeep), h.Serving, h.OverBudget}
-		if n := len(a.holdings); n == 0 || a.holdings[n-1].id < h.ID {
-			a.holdings = append(a.holdings, s)
-		} else if i, ok := findShare(a.holdings, h.ID); ok {
-			t.withdraw(node, a.holdings[i])
-			a.holdings[i] = s
-		} else {
-			a.holdings = slices.Insert(a.holdings, i, s)
-		}
-		t.count(s, +1)
-		if !h.Serving {
-			if t.warming == nil {
-				t.warming = map[cluster.ID]int64{}
-			}
-			t.warming[node] = h.From
-		}
-	}
-}
-
-func (pl *Planner) forget(node cluster.ID) {
-	if a := pl.accounts[node]; a != nil {
-		for _, s := range a.holdings {
-			pl.usage[s.id].withdraw(node, s)
-		}
-		delete(pl.accounts, node)
-	}
-}
-
-// forgetDeleted drops all that is known of the summaries that p lacks. No account holds one that has no usage.
-func (pl *Planner) forgetDeleted(p *plan.Plan) {
-	var gone []plan.ID
-	for id := range pl.usage {
-		if !p.Has(id) {
-			gone = append(gone, id)
-			delete(pl.usage, id)
-		}
-	}
-	if len(gone) == 0 {
-		return
-	}
-	slices.Sort(gone)
-	for _, a := range pl.accounts {
-		rest := gone
-		a.holdings = slices.DeleteFunc(a.holdings, func(s share) bool {
-			for len(rest) > 0 && rest[0] < s.id {
-				rest = rest[1:]
-			}
-			return len(rest) > 0 && rest[0] == s.id
-		})
-	}
-}
-
-// warmEverywhere reports whether each of a summary's shards has a live warm replica that covers its whole window.
-func (pl *Planner) warmEverywhere(s *plan.Summary, m *cluster.Map) bool {
-	serves := func(node cluster.ID) bool {
-		a := pl.accounts[node]
-		if a == nil {
-			return false
-		}
-		held, _ := a.share(s.ID)
-		return held.serving
-	}
-	return pl.usage[s.ID].total().Serving && !slices.ContainsFunc(m.ShardsFor(s.Leaf.Matchers), func(id cluster.ShardID) bool {
-		return !slices.ContainsFunc(m.Shards[id].Warm, serves)
-	})
+	return t.awaitedFrom, true
 }

@@ -59,7 +59,8 @@ type Planner struct {
 	mu       sync.Mutex
 	wants    *wants
 	usage    map[plan.ID]*usage
-	accounts map[cluster.ID]*account
+	accounts map[cluster.ID]account
+	census   censusTaker
 	removed  *simplelru.LRU[string, memory] // by shape
 	commands []Command
 	made     plan.Delta // its latest version
@@ -78,7 +79,7 @@ type memory struct {
 
 // New returns a planner that knows only its notes.
 func New(cfg Config) *Planner {
-	pl := &Planner{cfg: cfg, wants: newWants(cfg.Memory / 16), usage: map[plan.ID]*usage{}, accounts: map[cluster.ID]*account{}, removed: newLRU[memory](MaxSummaries)}
+	pl := &Planner{cfg: cfg, wants: newWants(cfg.Memory / 16), usage: map[plan.ID]*usage{}, accounts: map[cluster.ID]account{}, removed: newLRU[memory](MaxSummaries)}
 	if cfg.Notes != nil {
 		if err := pl.readNotes(cfg.Notes); err != nil {
 			cfg.Logger.Warn("ignoring the last leader's notes", "err", err)
@@ -100,20 +101,24 @@ func newLRU[V any](size int) *simplelru.LRU[string, V] {
 	return c
 }
 
-// Observe takes in one heartbeat's telemetry.
-func (pl *Planner) Observe(from cluster.Member, encoded []byte) {
+// Observe takes in a member's telemetry. It returns the encoded telemetry.Census that the member should answer now, or nil.
+func (pl *Planner) Observe(from cluster.Member, encoded []byte) (question []byte) {
 	if len(encoded) == 0 {
-		return
+		return nil
 	}
 	rep, err := telemetry.Decode(encoded)
 	if err != nil {
 		pl.cfg.Logger.Warn("ignoring telemetry", "member", from.ID, "err", err)
-		return
+		return nil
 	}
+	return pl.observe(from, rep)
+}
+
+func (pl *Planner) observe(from cluster.Member, rep telemetry.Report) (question []byte) {
 	now := pl.clock(pl.cfg.Now())
 	pl.mu.Lock()
 	defer pl.mu.Unlock()
-	err = pl.wants.hear(from.ID, rep.Demand, now)
+	err := pl.wants.hear(from.ID, rep.Demand, now)
 	for _, c := range rep.Copies {
 		err = errors.Join(err, pl.wants.hear(cluster.ID(c.From), c.Digest(), now))
 	}
@@ -126,9 +131,16 @@ func (pl *Planner) Observe(from cluster.Member, encoded []byte) {
 		u.breadth.Widen(h.Breadth)
 		u.use(h.Dashboards, h.Work, now)
 	}
-	if from.Role == cluster.Node {
-		pl.book(from.ID, rep, now)
+	if from.Role != cluster.Node {
+		return nil
 	}
+	pl.accounts[from.ID] = account{rep.Budget, rep.Used}
+	for _, id := range rep.Changed {
+		if u := pl.usage[id]; u != nil {
+			u.changed = true
+		}
+	}
+	return pl.census.hear(from.ID, rep, now)
 }
 
 // Round returns the next version, if there should be one now. It is cheap to call often.
@@ -140,6 +152,7 @@ func (pl *Planner) Round(wall time.Time, p *plan.Plan, f plan.Fleet) (plan.Delta
 		pl.published = now.Add(-max(wall.Sub(time.UnixMilli(p.History[len(p.History)-1].Time)), 0))
 	}
 	pl.noteStallLocked(now)
+	pl.advanceCensusLocked(now, p, f)
 	begin := func() *planRound {
 		r := pl.newRound(now, p, f)
 		r.delta.Time = wall.UnixMilli()
@@ -180,6 +193,9 @@ func (pl *Planner) noteStallLocked(now time.Time) {
 			}
 		}
 		pl.listenUntil = now.Add(listenFor)
+	}
+	if now.Sub(pl.asked) > censusTimeout/2 { // Answers may be queued too.
+		pl.census.heard = now
 	}
 	pl.asked = now
 }

@@ -210,12 +210,12 @@ func (rp *replay) planned(b *testing.B, budget int64) (total bill) {
 	go table.Run(ctx, func(_ context.Context, l *leaf.Leaf) (demand.Size, error) { return rp.size(l, rp.start), nil })
 	node := telemetry.Report{Budget: telemetry.Budget{Bytes: budget * 5 / 4, Upkeep: time.Hour}} // the planner leaves a fifth free
 	var perSecond float64
+	var holdings []plan.Holding
 	for _, r := range rp.requests {
 		for ; now.Before(r.at); now = now.Add(time.Second) {
 			total.seconds += perSecond
 			pl.Observe(cluster.Member{ID: "g", Role: cluster.Gateway}, telemetry.Report{Demand: table.Digest()}.Encode())
-			pl.Observe(cluster.Member{ID: "n", Role: cluster.Node}, node.Encode())
-			node.Holdings = nil
+			planner.Tell(b, pl, "n", node, holdings)
 			d, ok := pl.Round(now, p, plan.Fleet{Map: rp.layout, Applied: map[cluster.ID]uint64{"n": p.Version}})
 			if !ok {
 				continue
@@ -233,7 +233,7 @@ func (rp *replay) planned(b *testing.B, budget int64) (total bill) {
 					held[c.ID], perSecond = s, perSecond+s.upkeep(time.Second)
 					total.build(s)
 					node.Used += s.cost.Bytes
-					node.Holdings = append(node.Holdings, plan.Holding{
+					holdings = append(holdings, plan.Holding{
 						ID: c.ID, Serving: true, Bytes: s.cost.Bytes, Upkeep: s.cost.Upkeep, Series: warmCopies * s.size.Series, Groups: warmCopies * s.size.Groups,
 					})
 				}

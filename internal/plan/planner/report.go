@@ -146,7 +146,7 @@ func (pl *Planner) report(p *plan.Plan, f plan.Fleet, sel Selection, have uint64
 			u = new(usage)
 		}
 		t := u.total()
-		from, warming := u.coveredFrom(s.Leaf, f.Map)
+		from, warming := u.coveredFrom()
 		b = wire.AppendBool(wire.AppendBool(b, u.nodes > 0 && !warming), t.OverBudget)
 		for _, v := range [...]int64{from, t.Bytes, int64(t.Upkeep), t.Series / warmCopies(f.Map), u.hits} {
 			b = binary.AppendVarint(b, v)

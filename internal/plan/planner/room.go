@@ -29,6 +29,7 @@ const (
 type claim struct {
 	resource
 	amount int64
+	held   int64 // of a node's memory, the part that is in the node's total already
 }
 
 // capacity is what the active summaries take of each resource, or will once they are warm.
@@ -36,30 +37,30 @@ type capacity struct {
 	used, limit []int64
 	short       int // how many resources are over their limits
 
-	fleet    *cluster.Map
-	nodes    []cluster.ID // by resource, as are accounts and slots
-	accounts []*account
-	warm     [][]resource // by shard; only nodes that have reported
-	slots    []int64      // all 0 between calls
+	fleet *cluster.Map
+	nodes []cluster.ID // by resource, as are slots and large
+	index map[cluster.ID]resource
+	warm  [][]resource // by shard; only nodes that have reported
+	slots []int64      // all 0 between calls
+	large []*share     // all nil between calls
 }
 
 func (r *planRound) newCapacity() *capacity {
 	rm := &capacity{
 		used: make([]int64, firstNode), limit: []int64{upkeepTime: int64(r.budget.Upkeep), planPlaces: MaxSummaries, definitions: r.roomForDefinitions()},
-		fleet: r.fleet.Map, nodes: make([]cluster.ID, firstNode), accounts: make([]*account, firstNode),
+		fleet: r.fleet.Map, nodes: make([]cluster.ID, firstNode), index: make(map[cluster.ID]resource, len(r.accounts)),
 	}
-	index := make(map[cluster.ID]resource, len(r.accounts))
 	for node, a := range r.accounts {
-		index[node] = resource(len(rm.used))
+		rm.index[node] = resource(len(rm.used))
 		rm.used, rm.limit = append(rm.used, a.used), append(rm.limit, usable(a.budget).Bytes)
 		rm.nodes = append(rm.nodes, node)
-		rm.accounts = append(rm.accounts, a)
 	}
 	rm.slots = make([]int64, len(rm.used))
+	rm.large = make([]*share, len(rm.used))
 	rm.warm = make([][]resource, len(rm.fleet.Shards))
 	for i := range rm.fleet.Shards {
 		for _, node := range rm.fleet.Shards[i].Warm {
-			if res, ok := index[node]; ok {
+			if res, ok := rm.index[node]; ok {
 				rm.warm[i] = append(rm.warm[i], res)
 			}
 		}
@@ -71,13 +72,15 @@ func (r *planRound) newCapacity() *capacity {
 			rm.used[upkeepTime], rm.used[planPlaces] = rm.used[upkeepTime]+int64(u.cost().Upkeep), rm.used[planPlaces]+1
 			rm.used[definitions] += heavyBytes(s.Leaf)
 		}
-		if active && u.measured() {
+		// By old figures it may seem to lack what it has since gained, and counting that twice would evict others.
+		if active && (u.measured() || r.now.Sub(u.counted) > 2*Interval) {
 			continue
 		}
-		for _, c := range rm.claims(s.Leaf, s.ID, u.cost())[firstNode:] {
-			if held, _ := rm.accounts[c.resource].share(s.ID); !held.overBudget {
-				rm.used[c.resource] -= int64(held.bytes)
+		for _, c := range rm.claims(s.Leaf, &u.tally, u.cost())[firstNode:] {
+			if u.counted.IsZero() { // Only the last leader's notes tell its size.
+				c.held = c.amount
 			}
+			rm.used[c.resource] -= c.held
 			if active {
 				rm.used[c.resource] += c.amount
 			}
@@ -125,12 +128,13 @@ func (pl *Planner) fullestLocked() (fullest cluster.ID, share float64) {
 	return fullest, share
 }
 
-// claims returns what a summary takes, with its nodes' memory from index firstNode on. A node that has not measured it gets
-// an even share of cost for each shard.
-func (rm *capacity) claims(l *leaf.Leaf, id plan.ID, cost telemetry.Budget) []claim {
+// claims returns what a summary takes, with its nodes' memory from index firstNode on. Bytes that are in no large share
+// are taken to lie evenly on the other warm replicas. A node that may not hold all of its part yet claims at least an even part of cost.
+func (rm *capacity) claims(l *leaf.Leaf, t *tally, cost telemetry.Budget) []claim {
 	shards := rm.fleet.ShardsFor(l.Matchers)
 	slots := int64(0)
-	claims := append(make([]claim, 0, int(firstNode)+min(2*len(shards), len(rm.used))), claim{upkeepTime, int64(cost.Upkeep)}, claim{planPlaces, 1}, claim{definitions, heavyBytes(l)})
+	claims := append(make([]claim, 0, int(firstNode)+min(2*len(shards), len(rm.used))),
+		claim{resource: upkeepTime, amount: int64(cost.Upkeep)}, claim{resource: planPlaces, amount: 1}, claim{resource: definitions, amount: heavyBytes(l)})
 	for _, shard := range shards {
 		slots += int64(len(rm.fleet.Shards[shard].Warm))
 		for _, res := range rm.warm[shard] {
@@ -140,14 +144,30 @@ func (rm *capacity) claims(l *leaf.Leaf, id plan.ID, cost telemetry.Budget) []cl
 			}
 		}
 	}
+	smallSlots := slots
+	for i := range t.large {
+		if res, ok := rm.index[t.large[i].node]; ok && rm.slots[res] > 0 {
+			rm.large[res] = &t.large[i]
+			smallSlots -= rm.slots[res]
+		}
+	}
 	for i := int(firstNode); i < len(claims); i++ {
 		c := &claims[i]
-		held, ok := rm.accounts[c.resource].share(id)
-		c.amount = int64(held.bytes)
-		if !ok || !held.serving || held.overBudget {
-			c.amount = max(c.amount, cost.Bytes*rm.slots[c.resource]/slots)
+		own := rm.slots[c.resource]
+		whole := t.measured()
+		if large := rm.large[c.resource]; large != nil {
+			c.amount = large.bytes
+			c.held = large.held
+			whole = large.whole
+		} else {
+			c.amount = t.small.bytes * own / smallSlots
+			c.held = t.small.held * own / smallSlots
+		}
+		if !whole {
+			c.amount = max(c.amount, cost.Bytes*own/slots)
 		}
 		rm.slots[c.resource] = 0
+		rm.large[c.resource] = nil
 	}
 	return claims
 }

@@ -117,10 +117,13 @@ func TestAReaderThatIsStillColdLeavesASummaryServing(t *testing.T) {
 		w.pass(time.Minute, every(10, func() { w.ask(sumOf("m"), panel()) }))
 		shard := &w.fleet.Map.Shards[0]
 		shard.Warm, w.fleet.Applied["reader"] = append(shard.Warm, "reader"), w.plan.Version
-		cold := telemetry.Report{Budget: telemetry.Budget{Bytes: w.budget}, Holdings: []plan.Holding{{ID: 1, From: math.MaxInt64}}}
-		w.planner.Observe(cluster.Member{ID: "reader", Role: cluster.Node}, cold.Encode())
+		cold := func(int) {
+			planner.Tell(w, w.planner, "reader", telemetry.Report{Budget: telemetry.Budget{Bytes: w.budget}}, []plan.Holding{{ID: 1, From: math.MaxInt64}})
+		}
+		w.pass(2*time.Second, cold)
 		require.Equal(w, "warming", w.report().Summaries[0].Coverage.State)
 		shard.Cold = []cluster.ID{"reader"}
+		w.pass(2*time.Second, cold)
 		require.Equal(w, "serving", w.report().Summaries[0].Coverage.State)
 	})
 }

@@ -3,6 +3,7 @@ package planner
 import (
 	"fmt"
 	"iter"
+	"maps"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -40,12 +41,13 @@ func (pl *Planner) newRound(now time.Time, p *plan.Plan, f plan.Fleet) *planRoun
 	}
 	for node, a := range pl.accounts {
 		if _, live := f.Applied[node]; !live {
-			pl.forget(node)
+			delete(pl.accounts, node)
+			pl.census.nodeLost = now
 			continue
 		}
 		r.budget = r.budget.Plus(usable(a.budget))
 	}
-	pl.forgetDeleted(p)
+	maps.DeleteFunc(pl.usage, func(id plan.ID, _ *usage) bool { return id < p.NextID && !p.Has(id) })
 	for _, s := range p.All() {
 		u := pl.usageOf(s.ID, now)
 		if s.State == plan.Active {
@@ -101,7 +103,10 @@ func (r *planRound) change(kind plan.Kind, s *plan.Summary, reason string) {
 func (r *planRound) add(l *leaf.Leaf, w plan.Window, cost telemetry.Budget, reason string) *plan.Summary {
 	s := &plan.Summary{ID: r.delta.Add(r.plan, l, w, reason), Leaf: l, Window: w}
 	r.added.Add(s)
-	r.usageOf(s.ID, r.now).estimate = cost
+	delete(r.usage, s.ID) // of a version that failed to commit
+	u := r.usageOf(s.ID, r.now)
+	u.estimate = cost
+	u.counted = r.now // No node holds any of it yet.
 	return s
 }
 
@@ -191,7 +196,7 @@ func (r *planRound) retire() {
 		case r.state(s) != plan.Active:
 		case !s.Pinned && r.now.Sub(u.used) > u.idleLife(s.Window):
 			r.drain(s, fmt.Sprintf("unused for %s", model.Duration(u.idleLife(s.Window))))
-		case !u.succeeded && r.warmEverywhere(s, r.fleet.Map):
+		case !u.succeeded && u.warmEverywhere:
 			u.succeeded = true
 			warm = append(warm, s)
 		case !s.Pinned && r.now.Sub(u.reviewed) > u.timeout():

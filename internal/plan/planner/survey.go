@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/telemetry"
 )
 
 // A Survey adds up what the members say of a plan's summaries, for a gateway that no leader answers. It is safe for concurrent use.
@@ -20,14 +21,25 @@ type Survey struct {
 // NewSurvey takes the telemetry with which each member has answered telemetry.FiguresMethod. skew is as in plan.Fleet.
 func NewSurvey(p *plan.Plan, m *cluster.Map, skew time.Duration, figures map[cluster.ID][]byte, logger *slog.Logger) *Survey {
 	s := &Survey{books: New(Config{Now: time.Now, Logger: logger}), plan: p, fleet: plan.Fleet{Map: m, Applied: map[cluster.ID]uint64{}, Skew: skew}}
-	for id, mb := range m.Members {
-		if b, answered := figures[id]; answered {
-			s.books.Observe(mb, b)
-			s.fleet.Applied[id] = p.Version
-		} else if mb.Role != cluster.Controller {
-			s.silent = append(s.silent, id)
-		}
+	now := time.Now()
+	whole := newCensus(m)
+	for _, summary := range p.All() {
+		whole.add(summary, s.books.usageOf(summary.ID, now))
 	}
+	for id, mb := range m.Members {
+		if mb.Role == cluster.Controller {
+			continue
+		}
+		rep, err := telemetry.Decode(figures[id])
+		if err != nil {
+			s.silent = append(s.silent, id)
+			continue
+		}
+		s.books.observe(mb, rep)
+		s.fleet.Applied[id] = p.Version
+		whole.enter(id, rep)
+	}
+	whole.close(now)
 	slices.Sort(s.silent)
 	return s
 }

@@ -12,6 +12,8 @@ import (
 // usage is what this leader knows of one summary.
 type usage struct {
 	tally
+	changed bool // a node has said so since the last census asked
+
 	born, used, drained time.Time     // born is when it became active
 	gap                 time.Duration // the longest recent pause between two uses
 	gapGuessed          bool          // it was admitted on too few requests to show one, and no pause has been as long since

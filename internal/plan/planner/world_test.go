@@ -159,6 +159,7 @@ func (w *world) pass(d time.Duration, each func(second int)) {
 func (w *world) reportNode(shard cluster.ShardID) {
 	rep := telemetry.Report{Budget: telemetry.Budget{Bytes: w.budget, Upkeep: time.Hour}}
 	rep.Copies, w.unheard = w.copies.Recap(w.unheard, time.Now()), false
+	var held []plan.Holding
 	for _, s := range w.plan.All() {
 		if w.fleet.Map.ShardsFor(s.Leaf.Matchers)[0] == shard {
 			h := plan.Holding{ID: s.ID, Serving: time.Since(w.born[s.ID]) >= w.warmUp, Bytes: cmp.Or(w.bytes[s.Leaf.Metric()], summaryBytes), Series: seriesOf(s.Leaf), Groups: 1}
@@ -166,10 +167,11 @@ func (w *world) reportNode(shard cluster.ShardID) {
 			if !h.OverBudget {
 				rep.Used += h.Bytes
 			}
-			rep.Holdings = append(rep.Holdings, h)
+			held = append(held, h)
 		}
 	}
-	w.planner.Observe(cluster.Member{ID: w.fleet.Map.Shards[shard].Warm[0], Role: cluster.Node}, rep.Encode())
+	rep.NameChanged(held)
+	planner.Tell(w, w.planner, w.fleet.Map.Shards[shard].Warm[0], rep, held)
 }
 
 func (w *world) commit(d plan.Delta) {

@@ -8,15 +8,14 @@ import (
 	"harborline.example/tidemark/internal/plan"
 )
 
-// Holdings accounts for the summaries that have a warm shard here. Unless full is set, it lists
-// only those that differ notably from what it last said. From is as of that time: once a summary
-// is serving, its coverage slides with its window, which is not a change.
-func (k *Keeper) Holdings(full bool) (out []plan.Holding) {
-	k.workOnAll(func() { out = k.holdings(full) })
+// ChangedHoldings returns the holdings that differ notably from what it last returned. Once a summary is serving, its coverage
+// slides with its window, which is not a change.
+func (k *Keeper) ChangedHoldings() (out []plan.Holding) {
+	k.workOnAll(func() { out = k.changedHoldings() })
 	return out
 }
 
-// AllHoldings is a full report for somebody other than the leader, so it leaves alone what that has been told.
+// AllHoldings accounts for the summaries that have a warm shard here.
 func (k *Keeper) AllHoldings() (out []plan.Holding) {
 	k.workOnAll(func() {
 		st := k.state.Load()
@@ -37,7 +36,7 @@ func (r refusal) holding(id plan.ID) plan.Holding {
 	return plan.Holding{ID: id, OverBudget: r.overBudget, From: math.MaxInt64, Bytes: r.bytes}
 }
 
-func (k *Keeper) holdings(full bool) []plan.Holding {
+func (k *Keeper) changedHoldings() []plan.Holding {
 	k.reportMu.Lock()
 	defer k.reportMu.Unlock()
 	st := k.state.Load()
@@ -45,7 +44,7 @@ func (k *Keeper) holdings(full bool) []plan.Holding {
 	for _, fam := range st.families {
 		started := fam.started()
 		for _, s := range fam.summaries {
-			if h := s.holding(fam, started); full || differs(s.reported, h) {
+			if h := s.holding(fam, started); differs(s.reported, h) {
 				s.reported = h
 				out = append(out, h)
 			}
@@ -53,12 +52,12 @@ func (k *Keeper) holdings(full bool) []plan.Holding {
 	}
 	old := k.reported
 	for id, r := range st.refused {
-		if was, ok := old.refused[id]; full || !ok || was != r {
+		if was, ok := old.refused[id]; !ok || was != r {
 			out = append(out, r.holding(id))
 		}
 	}
 	k.reported = st
-	if full || old == st || st.plan == nil {
+	if old == st || st.plan == nil {
 		return out
 	}
 	if st.own == old.own {

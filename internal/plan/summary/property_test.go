@@ -337,7 +337,7 @@ func TestConcurrentWritesUpkeepAndReads(t *testing.T) {
 			}
 		})
 	}
-	repeat(func() { h.tick(ctx); h.Holdings(false); h.Warm() })
+	repeat(func() { h.tick(ctx); h.ChangedHoldings(); h.Warm() })
 	h.startWarmers(ctx)
 	at, least := leaf.Instant(h.last(minute, 15*second).End()), 0.0
 	repeat(func() {

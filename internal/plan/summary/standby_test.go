@@ -56,7 +56,7 @@ func TestAStandbyPutsBackfillOffUntilItIsNeeded(t *testing.T) {
 			w.pass(10*second, pollEvery, nil)
 			require.False(t, w.read(id, l, w.last(20*minute, step)).whole(), "one stray read started the backfill")
 			require.True(t, w.parts()[0].idle(w.now()))
-			require.True(t, w.Holdings(true)[0].Serving, "the planner would wait for it")
+			require.True(t, w.AllHoldings()[0].Serving, "the planner would wait for it")
 
 			need(w, id)
 			w.served(id, l, w.last(20*minute, step))

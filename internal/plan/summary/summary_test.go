@@ -59,7 +59,7 @@ func TestYoungSummaryNeverAnswersAnHour(t *testing.T) {
 		require.Equal(t, shardapi.NotCovered, a.attests[0].Status)
 		require.Equal(t, from, a.attests[0].From)
 		require.Zero(t, a.table.Len())
-		require.False(t, w.Holdings(true)[0].Serving)
+		require.False(t, w.AllHoldings()[0].Serving)
 		require.Empty(t, w.Warm())
 	}
 	w.served(id, l, w.last(5*minute-1, step))
@@ -75,7 +75,7 @@ func TestYoungSummaryNeverAnswersAnHour(t *testing.T) {
 	limit = 2 * time.Hour
 	w.pass(step, step, scrape)
 	w.served(id, l, w.last(hour, step))
-	require.True(t, w.Holdings(false)[0].Serving)
+	require.True(t, w.ChangedHoldings()[0].Serving)
 	require.Equal(t, []cluster.ShardID{0}, w.Warm())
 }
 
@@ -262,10 +262,10 @@ func TestShardsFollowTheMapAndReloads(t *testing.T) {
 	require.Equal(t, []cluster.ShardID{0}, w.Warm())
 	require.Equal(t, shardapi.NoSummary, w.read(id, l, w.last(hour, step)).attests[1].Status)
 
-	w.Holdings(false)
+	w.ChangedHoldings()
 	w.cluster.Store(&cluster.Map{Layout: m.Layout, Shards: make([]cluster.Shard, 2)})
 	w.settle()
-	require.Equal(t, []plan.Holding{{ID: id, Serving: true, From: math.MinInt64}}, w.Holdings(false))
+	require.Equal(t, []plan.Holding{{ID: id, Serving: true, From: math.MinInt64}}, w.ChangedHoldings())
 	require.Zero(t, w.bytes.Load())
 }
 
@@ -276,7 +276,7 @@ func TestSummaryWithNoSeriesHasNoState(t *testing.T) {
 	id := w.add(l, anHour())
 	w.settle()
 	require.Empty(t, w.parts())
-	require.True(t, w.Holdings(false)[0].Serving)
+	require.True(t, w.ChangedHoldings()[0].Serving)
 	w.served(id, l, w.last(hour, step))
 
 	w.fill(pod(77), epoch-30*minute, counter)
@@ -363,7 +363,7 @@ func TestBudgetCostsCoverage(t *testing.T) {
 	require.LessOrEqual(t, w.bytes.Load(), w.cfg.Budget)
 	w.served(smallID, small, w.last(hour, step))
 	require.False(t, w.read(largeID, large, w.last(hour, step)).whole())
-	holdings := w.Holdings(true)
+	holdings := w.AllHoldings()
 	h := holdings[slices.IndexFunc(holdings, func(h plan.Holding) bool { return h.ID == largeID })]
 	require.Equal(t, plan.Holding{ID: largeID, OverBudget: true, From: math.MaxInt64, Bytes: h.Bytes}, h)
 
@@ -391,16 +391,16 @@ func TestHoldingsAreChangesOnly(t *testing.T) {
 	scrape := w.fleet(20, hour)
 	id := w.add(sumOf(true, "service"), anHour())
 	w.tick(t.Context())
-	require.Equal(t, []plan.Holding{{ID: id, From: math.MaxInt64}}, w.Holdings(false))
-	require.Empty(t, w.Holdings(false))
+	require.Equal(t, []plan.Holding{{ID: id, From: math.MaxInt64}}, w.ChangedHoldings())
+	require.Empty(t, w.ChangedHoldings())
 	w.settle()
-	h := w.Holdings(false)[0]
+	h := w.ChangedHoldings()[0]
 	require.True(t, h.Serving)
 	require.EqualValues(t, 20, h.Series)
 	require.Equal(t, w.bytes.Load(), h.Bytes)
 	w.pass(45*second, step, scrape)
-	require.Empty(t, w.Holdings(false))
-	require.Len(t, w.Holdings(true), 1)
+	require.Empty(t, w.ChangedHoldings())
+	require.Len(t, w.AllHoldings(), 1)
 }
 
 func TestKeeperWarmsByItselfAndLeavesNothingRunning(t *testing.T) {

@@ -183,12 +183,12 @@ func BenchmarkManySummaries(b *testing.B) {
 	before := heapInUse()
 	timed(&warm, w.settle)
 	heap, charged, seconds := heapInUse()-before, w.bytes.Load(), 0
-	w.Holdings(true)
+	w.AllHoldings()
 	for b.Loop() {
 		for range 120 {
 			f.writeUntil(w.clock.Add(second))
 			timed(&upkeep, func() { w.tick(b.Context()) })
-			timed(&holdings, func() { w.Holdings(false); w.Warm() })
+			timed(&holdings, func() { w.ChangedHoldings(); w.Warm() })
 			seconds++
 		}
 	}

@@ -1,11 +1,10 @@
-// Package telemetry encodes what a member's heartbeat tells the planner: a gateway's demand, or a node's budget and
-// holdings. Losing a report delays a plan and nothing else.
+// Package telemetry encodes what members tell the planner: a gateway's demand, or a node's totals and its answer to a census.
+// Losing a report delays a plan and nothing else.
 package telemetry
 
 import (
 	"context"
 	"encoding/binary"
-	"fmt"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -48,31 +47,35 @@ func (b Budget) Plus(o Budget) Budget { return Budget{b.Bytes + o.Bytes, b.Upkee
 // Minus returns the difference, which may be negative.
 func (b Budget) Minus(o Budget) Budget { return Budget{b.Bytes - o.Bytes, b.Upkeep - o.Upkeep} }
 
-// Report is one heartbeat's worth.
+// Report is one second's worth. Only a census makes it grow with the plan.
 type Report struct {
-	Demand   demand.Digest
-	Budget   Budget
-	Used     int64 // the bytes that the node's summaries take now, of which Holdings tells only the larger changes
+	Demand demand.Digest
+	Budget Budget
+	Used   int64         // the bytes that the node's summaries take now
+	Copies []demand.Copy // that a node repeats
+	// Changed names some summaries whose holdings have changed notably, so that the next census asks for them.
+	Changed []plan.ID
+	// Census, unless it is 0, is the number of the census that Holdings answers.
+	Census   uint64
 	Holdings []plan.Holding
-	Full     bool          // Holdings is all that the node has, not only what changed
-	Copies   []demand.Copy // that a node repeats
 }
 
 // The fields of a report.
 const (
 	reportDemand       wire.Field = 1
-	reportFull         wire.Field = 2
+	reportCensus       wire.Field = 2
 	reportBudgetBytes  wire.Field = 3
 	reportBudgetUpkeep wire.Field = 4
 	reportUsed         wire.Field = 5
 	reportHolding      wire.Field = 6 // repeated
 	reportCopies       wire.Field = 7
+	reportChanged      wire.Field = 8
 )
 
 // Encode returns the compressed report.
 func (rep Report) Encode() []byte {
 	b := reportDemand.Append(nil, rep.Demand.Append)
-	b = reportFull.AppendBool(b, rep.Full)
+	b = reportCensus.AppendUint(b, rep.Census)
 	b = reportBudgetBytes.AppendInt(b, rep.Budget.Bytes)
 	b = reportBudgetUpkeep.AppendInt(b, int64(rep.Budget.Upkeep))
 	b = reportUsed.AppendInt(b, rep.Used)
@@ -80,7 +83,24 @@ func (rep Report) Encode() []byte {
 		b = reportHolding.Append(b, func(b []byte) []byte { return appendHolding(b, h) })
 	}
 	b = reportCopies.Append(b, func(b []byte) []byte { return demand.AppendCopies(b, rep.Copies) })
-	return s2.Encode(nil, b)
+	b = reportChanged.AppendBytes(b, appendIDs(nil, rep.Changed))
+	return pack(b)
+}
+
+func pack(fields []byte) []byte { return s2.Encode(nil, fields) }
+
+// unpack returns a reader of what pack took, which has failed if packed is malformed.
+func unpack(packed []byte) *wire.Reader {
+	size, err := s2.DecodedLen(packed)
+	var fields []byte
+	if err == nil && size <= maxDecoded {
+		fields, err = s2.Decode(nil, packed)
+	}
+	r := wire.NewReader(fields)
+	if err != nil || size > maxDecoded {
+		r.Failf("telemetry that cannot be unpacked to %d bytes", size)
+	}
+	return r
 }
 
 func appendHolding(b []byte, h plan.Holding) []byte {
@@ -95,20 +115,13 @@ func appendHolding(b []byte, h plan.Holding) []byte {
 
 // Decode reads what Report.Encode wrote.
 func Decode(packed []byte) (rep Report, _ error) {
-	if n, err := s2.DecodedLen(packed); err != nil || n > maxDecoded {
-		return rep, fmt.Errorf("%w: telemetry of %d bytes", wire.ErrMalformed, n)
-	}
-	b, err := s2.Decode(nil, packed)
-	if err != nil {
-		return rep, fmt.Errorf("%w: telemetry: %w", wire.ErrMalformed, err)
-	}
-	r := wire.NewReader(b)
+	r := unpack(packed)
 	for f := range r.Fields() {
 		switch f {
 		case reportDemand:
 			rep.Demand = demand.ReadDigest(r)
-		case reportFull:
-			rep.Full = r.Bool()
+		case reportCensus:
+			rep.Census = r.Uvarint()
 		case reportBudgetBytes:
 			rep.Budget.Bytes = r.Varint()
 		case reportBudgetUpkeep:
@@ -119,6 +132,8 @@ func Decode(packed []byte) (rep Report, _ error) {
 			rep.Holdings = append(rep.Holdings, readHolding(r))
 		case reportCopies:
 			rep.Copies = demand.ReadCopies(r)
+		case reportChanged:
+			rep.Changed = readIDs(r)
 		default:
 			r.Skip(f)
 		}

@@ -34,7 +34,8 @@ const DefaultRebuildAfter = 3 * time.Minute
 // Planner writes plan versions. Each term of leadership has its own, which must be safe for concurrent use.
 type Planner interface {
 	// Observe takes a member's telemetry. The first from each process is a full one, and so is the first after a gap.
-	Observe(from cluster.Member, telemetry []byte)
+	// Its result goes to that member's next call of member.Hooks.Telemetry.
+	Observe(from cluster.Member, telemetry []byte) (question []byte)
 	// Round is called every 250 ms. The controller commits and pushes the delta that it returns.
 	Round(now time.Time, p *plan.Plan, f plan.Fleet) (plan.Delta, bool)
 	// Notes returns what the next term's planner should start from. The controller logs it every few seconds.

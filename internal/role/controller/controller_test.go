@@ -75,7 +75,7 @@ func TestOneOfRivalProposalsWins(t *testing.T) {
 func TestTelemetryIsFullForEachLeader(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1, 1)
-	f.members[0].SetHooks(member.Hooks{Telemetry: func(full bool) []byte { return fmt.Append(nil, full) }})
+	f.members[0].SetHooks(member.Hooks{Telemetry: func(full bool, _ []byte) []byte { return fmt.Append(nil, full) }})
 	f.kill(f.controllers...)
 	f.mu.Lock()
 	clear(f.seen)
@@ -103,7 +103,7 @@ func TestTelemetryThatBeginsAfterTheFirstHeartbeatsBeginsInFull(t *testing.T) {
 	n.SetHooks(member.Hooks{Troubles: func() []string { reports.Add(1); return nil }})
 	f.until("three reports without telemetry", func() bool { return reports.Load() >= 3 })
 
-	n.SetHooks(member.Hooks{Telemetry: func(full bool) []byte { return fmt.Append(nil, full) }})
+	n.SetHooks(member.Hooks{Telemetry: func(full bool, _ []byte) []byte { return fmt.Append(nil, full) }})
 	f.until("telemetry", func() bool { return len(f.reports(n.id)) > 0 })
 	if seen := f.reports(n.id); seen[0] != "true" {
 		t.Fatalf("reports were full: %v", seen)

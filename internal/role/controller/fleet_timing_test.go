@@ -40,7 +40,7 @@ func TestMain(m *testing.M) {
 // remotePlanner lets the parent ask for a version, and for the CPU time of the process.
 type remotePlanner struct{ *fleet }
 
-func (remotePlanner) Observe(cluster.Member, []byte) {}
+func (remotePlanner) Observe(cluster.Member, []byte) []byte { return nil }
 
 func (r remotePlanner) Ask(req []byte, p *plan.Plan, _ plan.Fleet) ([]byte, error) {
 	if adds, err := strconv.ParseInt(string(req), 10, 64); err == nil {
@@ -150,7 +150,7 @@ func BenchmarkFleet(b *testing.B) {
 			began := time.Now()
 			var starting sync.WaitGroup
 			for _, p := range f.members {
-				p.hooks = member.Hooks{Telemetry: func(bool) []byte { return make([]byte, 200) }}
+				p.hooks = member.Hooks{Telemetry: func(bool, []byte) []byte { return make([]byte, 200) }}
 				starting.Go(func() { f.start(p); f.replicate(p) })
 			}
 			starting.Wait()

@@ -56,6 +56,7 @@ type fleet struct {
 	adds      atomic.Int64               // in each version
 	lastFleet atomic.Pointer[plan.Fleet] // that the planner was shown
 	mu        sync.Mutex
+	question  []byte                  // to every report
 	seen      map[cluster.ID][]string // telemetry
 }
 
@@ -81,10 +82,11 @@ func newFleet(t testing.TB, controllers, nodes int, tune ...func(*fleet)) *fleet
 	return f
 }
 
-func (f *fleet) Observe(from cluster.Member, telemetry []byte) {
+func (f *fleet) Observe(from cluster.Member, telemetry []byte) []byte {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.seen[from.ID] = append(f.seen[from.ID], string(telemetry))
+	return f.question
 }
 
 func (f *fleet) Round(now time.Time, p *plan.Plan, fl plan.Fleet) (plan.Delta, bool) {

@@ -43,7 +43,7 @@ func TestAMemberThatCannotReachTheLeaderGoesThroughAnotherController(t *testing.
 	f.listen(n)
 	rpc.JoinRealm("one side", leader.server, &rpc.Pool{})
 	rpc.JoinRealm("the other", &rpc.Server{}, n.pool)
-	n.hooks.Telemetry = func(bool) []byte { return []byte("demand") }
+	n.hooks.Telemetry = func(bool, []byte) []byte { return []byte("demand") }
 	f.start(n)
 
 	f.adds.Store(4000) // too large for a beat's reply
@@ -106,7 +106,7 @@ func TestALostReplyCostsNoFullReport(t *testing.T) {
 	)
 	f.peers = []string{lossy(t, f.controllers[0].addr, &dropping)}
 	g := f.newProcess("g0", cluster.Gateway)
-	g.hooks = member.Hooks{Telemetry: func(full bool) []byte {
+	g.hooks = member.Hooks{Telemetry: func(full bool, _ []byte) []byte {
 		made.Add(1)
 		if !full && armed.Swap(false) {
 			lostAt.Store(made.Load())

@@ -1,9 +1,11 @@
 package controller
 
 import (
+	"context"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/cluster/feed"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/adopt"
@@ -11,39 +13,28 @@ import (
 )
 
 const (
-	// maxObservations is a few seconds' worth from the largest fleet.
-	maxObservations = 4096
 	// The planner's notes are logged every noteEvery, or at noteRate bytes a second if that is less.
 	noteEvery = 5 * time.Second
 	noteRate  = 16 << 10
 )
 
-// observation is telemetry on its way to the planner. A round of a large plan can hold the planner for longer than a
-// member waits for its heartbeat's reply, and a member that gives up comes back with a full report.
-type observation struct {
-	from      cluster.Member
-	telemetry []byte
-}
-
-// enqueue never waits, and reports whether there was room.
-func (t *term) enqueue(o observation) bool {
+// observe gives the planner one report at a time. The others wait parked, and so stand before no heartbeat in the queue for the core.
+func (t *term) observe(ctx context.Context, header controlapi.Telemetry, report []byte) (reply controlapi.TelemetryReply, question []byte, _ error) {
+	t.metrics.telemetryBytes.Add(float64(len(report)))
 	select {
-	case t.observations <- o:
-		return true
-	default:
-		return false
+	case t.observing <- struct{}{}:
+		defer func() { <-t.observing }()
+	case <-ctx.Done():
+		return reply, nil, ctx.Err()
+	case <-t.ctx.Done():
+		return reply, nil, errNotLeading
 	}
-}
-
-func (t *term) keepObserving() {
-	for {
-		select {
-		case <-t.ctx.Done():
-			return
-		case o := <-t.observations:
-			t.planner.Observe(o.from, o.telemetry)
-		}
+	var from *cluster.Member
+	t.do(func(l *leader.Leader, _ time.Time) { from, reply = l.Telemetry(header) })
+	if from != nil {
+		question = t.planner.Observe(*from, report)
 	}
+	return reply, question, nil
 }
 
 func (t *term) keepPlanning() {

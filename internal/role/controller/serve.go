@@ -31,6 +31,7 @@ func (c *Controller) serve() {
 	serveAsLeader(c, controlapi.FetchMethod, (*term).fetch)
 	serveAsLeader(c, controlapi.ShowMethod, (*term).show)
 	serveAsLeader(c, controlapi.PlanMethod, (*term).fetchPlan)
+	serveAsLeader(c, controlapi.TelemetryMethod, (*term).observe)
 	serveAsLeader(c, controlapi.AskMethod, (*term).ask)
 	serveAsLeader(c, controlapi.StatusMethod, (*term).status)
 	serveAsLeader(c, controlapi.InitMethod, (*term).found)
@@ -40,9 +41,8 @@ func (c *Controller) serve() {
 	serveAsLeader(c, controlapi.LossMethod, (*term).acceptLoss)
 }
 
-func (c *Controller) serveBeat(ctx context.Context, b controlapi.Beat, telemetry []byte) (controlapi.BeatReply, []byte, error) {
+func (c *Controller) serveBeat(ctx context.Context, b controlapi.Beat, _ []byte) (controlapi.BeatReply, []byte, error) {
 	c.metrics.beats.Inc()
-	c.metrics.telemetryBytes.Add(float64(len(telemetry)))
 	refusal := c.checkInheritance(b)
 	t, redirect := c.findLeader(ctx, b.Failed)
 	switch {
@@ -54,18 +54,14 @@ func (c *Controller) serveBeat(ctx context.Context, b controlapi.Beat, telemetry
 	case refusal != nil:
 		return controlapi.BeatReply{}, nil, refusal
 	}
-	return t.beat(ctx, b, telemetry)
+	return t.beat(ctx, b)
 }
 
 // beat records a heartbeat, and answers it when there is news or it has been held long enough.
-func (t *term) beat(ctx context.Context, b controlapi.Beat, telemetry []byte) (reply controlapi.BeatReply, _ []byte, _ error) {
+func (t *term) beat(ctx context.Context, b controlapi.Beat) (reply controlapi.BeatReply, _ []byte, _ error) {
 	var news chan struct{}
 	err := t.admit(ctx, b, func(l *leader.Leader, now time.Time) {
-		observe, hold := l.Beat(now, b)
-		if observe && len(telemetry) > 0 && !t.enqueue(observation{b.Member, telemetry}) {
-			l.LostReport(b.ID)
-		}
-		if hold {
+		if l.Beat(now, b) {
 			news = make(chan struct{}, 1)
 			t.held[b.ID] = news
 		}

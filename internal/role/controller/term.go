@@ -32,14 +32,14 @@ var errNotLeading = fault.Refused("this controller does not lead; try again in a
 // term drives a leader.Leader: it has the clock, the log and the network. One goroutine writes the map, and another the plan.
 type term struct {
 	*Controller
-	ctx          context.Context
-	planner      Planner
-	observations chan observation
-	edits        chan edit
-	nudge        chan struct{} // a round is wanted before the next tick
-	fetches      *rate.Limiter
-	packer       feed.Packer
-	tasks        sync.WaitGroup
+	ctx       context.Context
+	planner   Planner
+	observing chan struct{} // holds a token while the planner takes a report
+	edits     chan edit
+	nudge     chan struct{} // a round is wanted before the next tick
+	fetches   *rate.Limiter
+	packer    feed.Packer
+	tasks     sync.WaitGroup
 
 	mu   sync.Mutex
 	lead *leader.Leader
@@ -57,7 +57,7 @@ func newTerm(ctx context.Context, c *Controller) *term {
 	notes := c.machine.notes.Load()
 	t := &term{
 		Controller: c, ctx: ctx, edits: make(chan edit, 4096), nudge: make(chan struct{}, 1),
-		observations: make(chan observation, maxObservations), fetches: rate.NewLimiter(fetchRate, fetchRate/8), held: map[cluster.ID]chan struct{}{},
+		observing: make(chan struct{}, 1), fetches: rate.NewLimiter(fetchRate, fetchRate/8), held: map[cluster.ID]chan struct{}{},
 		lead: leader.New(leader.Config{
 			Self: c.self, ExpectNodes: c.cfg.ExpectNodes, Layout: c.cfg.Layout, RebuildAfter: c.cfg.RebuildAfter, Halt: c.cfg.Halt, Random: rand.Uint64,
 		}, time.Now(), c.machine.state(), notes.Clock, notes.Commits),
@@ -99,7 +99,6 @@ func (t *term) clock() (reading time.Duration) {
 func (t *term) run() {
 	defer t.tasks.Wait()
 	t.tasks.Go(t.keepPlanning)
-	t.tasks.Go(t.keepObserving)
 	ticker := time.NewTicker(leader.Tick)
 	defer ticker.Stop()
 	for noteAt := time.Now(); ; {

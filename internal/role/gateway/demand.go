@@ -28,7 +28,7 @@ const (
 	copyTimeout            = 5 * time.Second
 )
 
-// reportDemand has the heartbeat carry notices and a table's digests. It keeps the latest digest on disk for the next process and on two nodes,
+// reportDemand sends the leader notices and a table's digests. It keeps the latest digest on disk for the next process and on two nodes,
 // so that a count of misses outlasts the end of both this gateway and the leading controller.
 func reportDemand(p *process.Process, agent *member.Agent, table *demand.Table, notices func() []string) (stop func()) {
 	path := filepath.Join(p.Dir, demandFile)
@@ -40,7 +40,7 @@ func reportDemand(p *process.Process, agent *member.Agent, table *demand.Table, 
 		p.Logger.Warn("ignoring the misses that the last process saved", "err", err)
 	}
 	telemetry.ServeFigures(p.Server, string(p.Self.ID), func() telemetry.Report { return telemetry.Report{Demand: demand.Digest{Hits: table.Totals()}} })
-	agent.SetHooks(member.Hooks{Notices: notices, Telemetry: func(full bool) []byte {
+	agent.SetHooks(member.Hooks{Notices: notices, Telemetry: func(full bool, _ []byte) []byte {
 		if full {
 			table.Recap()
 		}

@@ -182,7 +182,13 @@ func (c *crossing) follow(pl *planner.Planner, g *gateway) {
 	for _, n := range c.nodes {
 		fleet.Applied[n.id] = n.Plan().Version
 		budget := telemetry.Budget{Bytes: 1 << 40, Upkeep: 1000 * time.Hour}
-		pl.Observe(c.m.Members[n.id], telemetry.Report{Budget: budget, Holdings: n.keeper.Holdings(true), Full: true}.Encode())
+		rep := telemetry.Report{Budget: budget}
+		if question := pl.Observe(c.m.Members[n.id], rep.Encode()); question != nil {
+			census, err := telemetry.DecodeCensus(question)
+			require.NoError(c.tb, err)
+			rep.Answer(census, n.keeper.AllHoldings())
+			pl.Observe(c.m.Members[n.id], rep.Encode())
+		}
 	}
 	if next, ok := pl.Round(c.Now(), c.Plan(), fleet); ok {
 		c.publish(c.nodes, func(_ *plan.Plan, d *plan.Delta) { *d = next })

@@ -345,5 +345,5 @@ func (c *crossing) askAll() {
 }
 
 func (n *node) warming() bool {
-	return slices.ContainsFunc(n.keeper.Holdings(true), func(h plan.Holding) bool { return !h.Serving })
+	return slices.ContainsFunc(n.keeper.AllHoldings(), func(h plan.Holding) bool { return !h.Serving })
 }

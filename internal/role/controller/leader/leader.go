@@ -209,13 +209,6 @@ func (l *Leader) Committed(state *feed.State) {
 	if state.Map != nil {
 		l.clock = max(l.clock, time.Duration(state.Map.Led)*time.Millisecond)
 	}
-	if old.Map != nil && state.Map != old.Map {
-		for id, s := range l.sessions {
-			if state.Map.Live(id) && !old.Map.Live(id) { // the planner forgets what a member that is down holds
-				s.hasFull = false
-			}
-		}
-	}
 	switch {
 	case state.Plan() != old.Plan(), state.Map != old.Map && (old.Map == nil || old.Map.Ballot != state.Map.Ballot):
 		l.wakeAll()

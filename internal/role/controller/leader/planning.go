@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/plan"
 )
 
@@ -19,6 +20,18 @@ func (l *Leader) MayPlan(now time.Time) (p *plan.Plan, owed bool) {
 		owed = owed || (s.fresh(now) && (s.witnessed > p.Version || (s.forked && s.have.Plan >= p.Version)))
 	}
 	return p, owed
+}
+
+// Telemetry notes a report for the planner. It returns the sender, or nil if the report is a repeat, or a full one must come first.
+func (l *Leader) Telemetry(t controlapi.Telemetry) (from *cluster.Member, reply controlapi.TelemetryReply) {
+	s := l.sessions[t.ID]
+	if s == nil || s.boot != t.Boot {
+		return nil, controlapi.TelemetryReply{WantFull: true}
+	}
+	if s.telemetry.accept(t.Number, t.Full) && s.telemetry.unbroken {
+		from = new(s.member)
+	}
+	return from, controlapi.TelemetryReply{WantFull: !s.telemetry.unbroken}
 }
 
 // Fleet counts a live member that this term has not heard from as being at version 0, so nothing is deleted under it.

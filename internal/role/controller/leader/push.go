@@ -37,7 +37,7 @@ func (l *Leader) Answer(now time.Time, b controlapi.Beat) (controlapi.BeatReply,
 		return controlapi.BeatReply{Leads: true, WantFull: true}, Parcel{}
 	}
 	s.news = false
-	reply := controlapi.BeatReply{Leads: true, WantFull: !s.hasFull, Forked: s.forked, Admitted: l.serves(s), Wanted: l.wanted(s)}
+	reply := controlapi.BeatReply{Leads: true, WantFull: !s.reports.unbroken, Forked: s.forked, Admitted: l.serves(s), Wanted: l.wanted(s)}
 	reply.Skew = l.nodesClock.skew(s.clock, s.heard)
 	if reply.Admitted && l.hearing.sure {
 		reply.Newest = new(l.state.Plan().Version)

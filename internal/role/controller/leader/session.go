@@ -30,8 +30,8 @@ type session struct {
 	forked      bool
 	unversioned bool // applied is not known, since the process is catching up
 
-	hasFull  bool   // a full report has arrived, and every one since, so differences make sense
-	report   uint64 // the number of the last
+	reports, telemetry sequence
+
 	effort   *cluster.Effort
 	capacity *cluster.Capacity
 	allWarm  bool
@@ -142,9 +142,8 @@ func (l *Leader) checkCluster(from controlapi.From) error {
 	return nil
 }
 
-// Beat records a heartbeat that was admitted. It reports whether the planner can use its telemetry, and whether its
-// answer should wait for news.
-func (l *Leader) Beat(now time.Time, b controlapi.Beat) (observe, hold bool) {
+// Beat records a heartbeat that was admitted. It reports whether its answer should wait for news.
+func (l *Leader) Beat(now time.Time, b controlapi.Beat) (hold bool) {
 	s := l.sessions[b.ID]
 	if s == nil || s.boot != b.Boot {
 		s = &session{boot: b.Boot, first: now}
@@ -153,7 +152,6 @@ func (l *Leader) Beat(now time.Time, b controlapi.Beat) (observe, hold bool) {
 			s.born = now
 		}
 	}
-	wasForked := s.forked
 	// A fork is a property of one plan, so a member that has moved on is judged afresh.
 	s.forked = (s.forked && bytes.Equal(s.have.PlanHash, b.Have.PlanHash)) || (b.Forked && b.Have.Plan < l.state.Plan().Version)
 	if ours := l.state.Stamp(); b.Have.Plan == ours.Plan {
@@ -165,13 +163,7 @@ func (l *Leader) Beat(now time.Time, b controlapi.Beat) (observe, hold bool) {
 	s.diverged = b.Diverged
 	s.unversioned = b.CatchingUp
 	l.term.Heard(b.ID, b.Have.Ballot)
-	if wasForked && !s.forked { // the planner has not counted it meanwhile
-		s.hasFull = false
-	}
-	if r := b.Report; r != nil && (r.Number > s.report || s.report == 0) {
-		s.hasFull = r.Full || (s.hasFull && r.Number == s.report+1)
-		s.report = r.Number
-		observe = s.hasFull
+	if r := b.Report; r != nil && s.reports.accept(r.Number, r.Full) {
 		s.allWarm = r.AllWarm
 		s.troubles = r.Troubles
 		s.notices = r.Notices
@@ -201,14 +193,7 @@ func (l *Leader) Beat(now time.Time, b controlapi.Beat) (observe, hold bool) {
 	}
 	l.noteHalted()
 	behind := !b.Fetching && !b.FetchingPlan && !s.forked && l.serves(s) && b.Have.Plan < l.offered(s)
-	return observe, b.Hold > 0 && !behind && !s.news
-}
-
-// LostReport has a member asked for a full report, after one that the caller had no room for.
-func (l *Leader) LostReport(id cluster.ID) {
-	if s := l.sessions[id]; s != nil {
-		s.hasFull = false
-	}
+	return b.Hold > 0 && !behind && !s.news
 }
 
 func (l *Leader) noteLoads(loads map[cluster.ShardID]int64) {
