@@ -81,17 +81,19 @@ func (a *Archive) Encode() []byte {
 }
 
 // Restore replaces all that a has, unless it fails.
+// If b is empty or malformed, the archive is left empty.
 func (a *Archive) Restore(b []byte) error {
 	var versions []archived
 	r := wire.NewCheckedReader(b)
 	for r.Len() > 0 && r.Err() == nil {
 		versions = append(versions, archived{r.Uvarint(), r.Varint(), slices.Clone(r.Bytes())})
 	}
-	if err := r.Done(); err != nil {
-		return err
-	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.versions = nil
+	if err := r.Done(); err != nil && len(b) > 0 {
+		return err
+	}
 	a.versions = versions
 	return nil
 }

@@ -131,7 +131,7 @@ func Start(cfg Config) (*Controller, error) {
 	var err error
 	c.group, err = consensus.Start(consensus.Config{
 		Self: c.self, Dir: cfg.Dir, Peers: cfg.Peers, Server: cfg.Server, Pool: cfg.Pool, Logger: cfg.Logger,
-		Machine: c.machine, Progress: c.machine.progress, Sought: c.isSought, Level: cfg.Level,
+		Machine: c.machine, Verify: verifyEntry, Progress: c.machine.progress, Sought: c.isSought, Level: cfg.Level,
 		Departed: func(id cluster.ID) bool { m := c.Map(); return m != nil && slices.Contains(m.Departed, id) },
 		OnHello: func(h consensus.Hello) {
 			if t := c.term.Load(); t != nil {

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -63,6 +64,14 @@ func (e entry) with(u feed.Update) []byte {
 		b = append(b, e.Unknown[f]...)
 	}
 	return wire.AppendChecksum(b)
+}
+
+// verifyEntry returns an error if an entry's bytes are not those that were written. One of a later release is sound.
+func verifyEntry(data []byte) error {
+	if _, _, err := decodeEntry(data); !errors.Is(err, wire.ErrVersion) {
+		return err
+	}
+	return nil
 }
 
 // decodeEntry returns an entry and its encoded update, which points into data.

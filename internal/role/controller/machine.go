@@ -63,13 +63,26 @@ func (m *machine) recordLevel() {
 	}
 }
 
+// apply changes nothing if it fails.
 func (m *machine) apply(data []byte) error {
 	defer m.recordLevel()
 	e, update, err := decodeEntry(data)
 	if err != nil {
 		return err
 	}
-	n := *m.notes.Load()
+	next, err := m.stateAfter(e, update)
+	if err != nil {
+		return err
+	}
+	if old := m.state().Plan(); e.Whole == nil && next.Plan() != old {
+		m.archiveVersions(old, next.Plans.Since(old.Version).Deltas)
+	}
+	m.notes.Store(m.notesAfter(*m.notes.Load(), e))
+	m.current.Store(next)
+	return nil
+}
+
+func (m *machine) notesAfter(n notes, e entry) *notes {
 	n.Clock = max(n.Clock, e.Clock)
 	if e.Planner != nil {
 		n.Planner = e.Planner
@@ -87,33 +100,23 @@ func (m *machine) apply(data []byte) error {
 		maps.Copy(merged, e.Unknown)
 		n.Unknown = merged
 	}
-	m.notes.Store(&n)
-	if e.Changes != nil {
-		if err := m.archive.Restore(e.Changes); err != nil {
-			m.logger.Warn("ignoring a snapshot's list of plan changes", "err", err)
-		}
-	}
+	return &n
+}
+
+func (m *machine) stateAfter(e entry, update []byte) (_ *feed.State, err error) {
 	state := m.state()
 	if e.Whole != nil {
 		if e.Whole.Equal(state.Stamp()) {
-			return nil // and keep the history, which members that are a little behind need
+			return state, nil // with its history, which members that are a little behind need
 		}
 		state = feed.Empty()
 	}
 	if e.Packed {
 		if update, err = feed.Unpack(update); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	next, err := state.Apply(update)
-	if err != nil {
-		return err
-	}
-	if next.Plan() != state.Plan() {
-		m.archiveVersions(state.Plan(), next.Plans.Since(state.Plan().Version).Deltas)
-	}
-	m.current.Store(next)
-	return nil
+	return state.Apply(update)
 }
 
 // archiveVersions takes the deltas that have been applied to p.
@@ -132,12 +135,12 @@ func (m *machine) archiveVersions(p *plan.Plan, deltas [][]byte) {
 	}
 }
 
-// Apply passes over an entry that is damaged or does not fit. That leaves this member with an old state, which the next
-// term replaces, or makes up for from the fleet if this member leads it.
+// Apply is given no damaged entry: see consensus.Config.Verify. It rejects one that does not follow from the state, such as a plan
+// version whose parent has just been replaced. Every member rejects the same ones, and the leader is told.
 func (m *machine) Apply(l *raft.Log) any {
 	err := m.apply(l.Data)
 	if err != nil {
-		m.logger.Warn("passing over a log entry", "index", l.Index, "err", err)
+		m.logger.Warn("rejecting a log entry", "index", l.Index, "err", err)
 	}
 	return err
 }
@@ -146,12 +149,27 @@ func (m *machine) Snapshot() (raft.FSMSnapshot, error) {
 	return snapshot{m.state(), m.notes.Load(), m.archive}, nil
 }
 
+// Restore replaces all that the machine has, as Raft requires.
 func (m *machine) Restore(r io.ReadCloser) error {
 	data, err := io.ReadAll(r)
 	if err != nil {
 		return fmt.Errorf("reading a snapshot: %w", err)
 	}
-	return m.apply(data)
+	defer m.recordLevel()
+	e, update, err := decodeEntry(data)
+	if err != nil {
+		return err
+	}
+	state, err := m.stateAfter(e, update)
+	if err != nil {
+		return err
+	}
+	if err := m.archive.Restore(e.Changes); err != nil {
+		m.logger.Warn("ignoring a snapshot's list of plan changes", "err", err)
+	}
+	m.notes.Store(m.notesAfter(notes{}, e))
+	m.current.Store(state)
+	return nil
 }
 
 type snapshot struct {

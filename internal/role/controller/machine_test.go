@@ -79,6 +79,17 @@ func TestASnapshotHasTheReportedCommits(t *testing.T) {
 	require.Equal(t, reported, restarted.notes.Load().Commits)
 }
 
+func TestASnapshotLeavesNothingOfTheStateBeforeIt(t *testing.T) {
+	logger := slog.New(slog.DiscardHandler)
+	leader, follower := newMachine(logger, nil), newMachine(logger, nil)
+	require.NoError(t, leader.apply(entry{Clock: time.Second}.with(feed.Update{})))
+	other := entry{Clock: time.Hour, Planner: []byte{1}, Commits: commits{3: {Epoch: 2, Index: 100}}.encode()}
+	require.NoError(t, follower.apply(other.with(feed.Update{Plan: adopt.Update{Deltas: [][]byte{plan.Empty().Next(1).Encode()}}})))
+	restoreSnapshot(t, leader, follower)
+	require.Equal(t, restate(leader.state(), leader.notes.Load()), restate(follower.state(), follower.notes.Load()))
+	require.Equal(t, leader.archive.Encode(), follower.archive.Encode())
+}
+
 func restoreSnapshot(t *testing.T, from, to *machine) {
 	store := raft.NewInmemSnapshotStore()
 	sink, err := store.Create(raft.SnapshotVersionMax, 1, 1, raft.Configuration{}, 1, nil)

@@ -15,10 +15,11 @@ import (
 // Run serves as a controller with the real planner until ctx ends. It fills in the fields of cfg that come from the process.
 func Run(ctx context.Context, shell process.Config, cfg Config) error {
 	for {
-		if err := run(ctx, shell, cfg); !errors.Is(err, consensus.ErrStartAgain) {
+		err := run(ctx, shell, cfg)
+		if !errors.Is(err, consensus.ErrStartAgain) {
 			return err
 		}
-		shell.Logger.Warn("starting again with an empty log", "reason", consensus.ErrStartAgain)
+		shell.Logger.Warn("starting again with an empty log", "reason", err)
 	}
 }
 

@@ -47,8 +47,33 @@ func unreadable(err error) error {
 	return fmt.Errorf("%w: %w", errDamaged, err)
 }
 
+// checkedLog verifies each command that is read from a store. Raft takes whatever it reads for what it wrote.
+type checkedLog struct {
+	raft.LogStore
+	verify func(command []byte) error
+}
+
+func (c checkedLog) GetLog(index uint64, l *raft.Log) error {
+	if err := c.LogStore.GetLog(index, l); err != nil || l.Type != raft.LogCommand {
+		return err
+	}
+	if err := c.verify(l.Data); err != nil {
+		return fmt.Errorf("entry %d: %w", index, err)
+	}
+	return nil
+}
+
+// checkEntry stops a running member whose disk has damaged a command. Its next start sets the log aside.
+func (g *Group) checkEntry(command []byte) error {
+	err := g.cfg.Verify(command)
+	if err != nil {
+		g.stop(fmt.Errorf("%w: %w", ErrStartAgain, errDamaged))
+	}
+	return err
+}
+
 // openStore opens the log, once all of it has been read without a write, which a full disk could fail.
-func openStore(dir string) (store *raftbolt.BoltStore, err error) {
+func openStore(dir string, verify func([]byte) error) (store *raftbolt.BoltStore, err error) {
 	path := filepath.Join(dir, logFile)
 	open := func(readOnly bool) (err error) {
 		store, err = raftbolt.New(raftbolt.Options{Path: path, BoltOptions: &bbolt.Options{Timeout: time.Second, ReadOnly: readOnly}})
@@ -57,7 +82,7 @@ func openStore(dir string) (store *raftbolt.BoltStore, err error) {
 	err = unlessDamaged(func() error {
 		if info, err := os.Stat(path); err == nil && info.Size() > 0 {
 			if err = open(true); err == nil {
-				err = errors.Join(readThrough(store), store.Close())
+				err = errors.Join(readThrough(store, verify), store.Close())
 			}
 			if err != nil {
 				return unreadable(err)
@@ -71,7 +96,7 @@ func openStore(dir string) (store *raftbolt.BoltStore, err error) {
 	return store, nil
 }
 
-func readThrough(store *raftbolt.BoltStore) error {
+func readThrough(store *raftbolt.BoltStore, verify func([]byte) error) error {
 	if _, err := store.Get([]byte(clusterKey)); err != nil && !errors.Is(err, raftbolt.ErrKeyNotFound) {
 		return err
 	}
@@ -79,10 +104,11 @@ func readThrough(store *raftbolt.BoltStore) error {
 	if err != nil {
 		return err
 	}
+	log := checkedLog{store, verify}
 	last, err := store.LastIndex()
 	for i := last; err == nil && i >= max(first, 1); i-- {
 		var l raft.Log
-		if err = store.GetLog(i, &l); errors.Is(err, raft.ErrLogNotFound) {
+		if err = log.GetLog(i, &l); errors.Is(err, raft.ErrLogNotFound) {
 			return nil // a snapshot from the leader leaves a gap
 		} else if err == nil && l.Type == raft.LogConfiguration {
 			raft.DecodeConfiguration(l.Data)

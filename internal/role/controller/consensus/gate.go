@@ -20,6 +20,34 @@ func (e logEnd) before(o logEnd) bool {
 	return e.Term < o.Term || (e.Term == o.Term && e.Index < o.Index)
 }
 
+// logEnd returns the last entry that this member has stored, in its log or else in a snapshot. Others' votes depend on it,
+// so if the disk cannot be read it errs upward: no entry is of a later term than the member's own.
+func (g *Group) logEnd() logEnd {
+	for range 3 { // Raft may cut the log between two reads.
+		if end, err := g.readLogEnd(); err == nil {
+			return end
+		}
+	}
+	index := g.LastIndex()
+	return logEnd{g.CurrentTerm(), index}
+}
+
+func (g *Group) readLogEnd() (logEnd, error) {
+	var last raft.Log
+	index, err := g.logs.LastIndex()
+	if err == nil && index > 0 {
+		err = g.logs.GetLog(index, &last)
+	}
+	if err != nil || index >= g.LastIndex() {
+		return logEnd{last.Term, index}, err
+	}
+	snapshots, err := g.snapshots.List() // newest first
+	if len(snapshots) > 0 && snapshots[0].Index > index {
+		return logEnd{snapshots[0].Term, snapshots[0].Index}, nil
+	}
+	return logEnd{last.Term, index}, err
+}
+
 // gate stands in for what a restarted member may have forgotten: the terms in which it voted and the entries that it
 // acknowledged. Both are bounded by what the others showed it after it started.
 type gate struct {

@@ -30,6 +30,7 @@ const (
 	// electionTimeout is Raft's unit of waiting. A follower notices a dead leader in one to three of them.
 	electionTimeout = 700 * time.Millisecond
 	changeTimeout   = 5 * time.Second
+	cachedEntries   = 128
 	clusterKey      = "TidemarkCluster"
 )
 
@@ -45,6 +46,8 @@ type Config struct {
 	Logger *slog.Logger
 
 	Machine raft.FSM
+	// Verify, if set, returns an error for a command whose bytes are damaged. No such command is applied or sent to another member.
+	Verify func(command []byte) error
 	// Progress returns the cluster's name, if it has one yet, and the plan version that Machine has reached.
 	Progress func() (string, uint64)
 	// Sought reports whether a node has lately looked for the leader here.
@@ -59,20 +62,22 @@ type Config struct {
 type Group struct {
 	*raft.Raft
 
-	cfg     Config
-	boot    uint64
-	store   *raftbolt.BoltStore
-	disk    *timedDisk   // over store
-	guard   *guardedDisk // over disk, and what Raft sees
-	alone   atomic.Bool  // see aloneKey
-	lonely  atomic.Bool  // see AwaitsPeers
-	net     *transport
-	name    atomic.Pointer[string]    // of the cluster, as the disk has it
-	refusal atomic.Pointer[error]     // why another controller last turned this one away
-	rumour  atomic.Pointer[time.Time] // when there was last word of an existing group
-	ctx     context.Context
-	stop    context.CancelCauseFunc
-	running sync.WaitGroup
+	cfg       Config
+	boot      uint64
+	store     *raftbolt.BoltStore
+	disk      *timedDisk    // over store
+	guard     *guardedDisk  // over disk, and what Raft sees
+	logs      raft.LogStore // over guard
+	snapshots raft.SnapshotStore
+	alone     atomic.Bool // see aloneKey
+	lonely    atomic.Bool // see AwaitsPeers
+	net       *transport
+	name      atomic.Pointer[string]    // of the cluster, as the disk has it
+	refusal   atomic.Pointer[error]     // why another controller last turned this one away
+	rumour    atomic.Pointer[time.Time] // when there was last word of an existing group
+	ctx       context.Context
+	stop      context.CancelCauseFunc
+	running   sync.WaitGroup
 
 	retiming, moving sync.Mutex
 }
@@ -94,10 +99,13 @@ func Start(cfg Config) (*Group, error) {
 
 // start lets a test come between Raft and its disk.
 func start(cfg Config, wrap func(disk) disk) (*Group, error) {
+	if cfg.Verify == nil {
+		cfg.Verify = func([]byte) error { return nil }
+	}
 	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
 		return nil, fmt.Errorf("creating the controller's folder: %w", err)
 	}
-	store, err := openStore(cfg.Dir)
+	store, err := openStore(cfg.Dir, cfg.Verify)
 	if err != nil {
 		return nil, err
 	}
@@ -129,11 +137,11 @@ func (g *Group) open(ctx context.Context) error {
 	g.alone.Store(err == nil)
 	// Raft repeats its complaints about a dead peer several times a second, so they are for debugging only.
 	logger := hclog.FromStandardLogger(slog.NewLogLogger(g.cfg.Logger.Handler(), slog.LevelDebug), &hclog.LoggerOptions{Name: "raft"})
-	snapshots, err := raft.NewFileSnapshotStoreWithLogger(g.cfg.Dir, 2, logger)
+	g.snapshots, err = raft.NewFileSnapshotStoreWithLogger(g.cfg.Dir, 2, logger)
 	if err != nil {
 		return err
 	}
-	logs, err := raft.NewLogCache(128, g.guard)
+	g.logs, err = raft.NewLogCache(cachedEntries, checkedLog{g.guard, g.checkEntry})
 	if err != nil {
 		return err
 	}
@@ -149,7 +157,7 @@ func (g *Group) open(ctx context.Context) error {
 	c.TrailingLogs = 256
 	g.net = newTransport(ctx, g)
 	return unlessDamaged(func() (err error) {
-		g.Raft, err = raft.NewRaft(c, g.cfg.Machine, logs, g.guard, snapshots, g.net)
+		g.Raft, err = raft.NewRaft(c, g.cfg.Machine, g.logs, g.guard, g.snapshots, g.net)
 		return unreadable(err)
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -47,21 +46,13 @@ type Hello struct {
 }
 
 func (g *Group) hello() Hello {
-	stats := g.Stats()
-	number := func(key string) uint64 {
-		n, _ := strconv.ParseUint(stats[key], 10, 64)
-		return n
-	}
-	end := logEnd{number("last_log_term"), number("last_log_index")}
-	if snapshot := (logEnd{number("last_snapshot_term"), number("last_snapshot_index")}); end.Index < snapshot.Index {
-		end = snapshot
-	}
+	end := g.logEnd() // before the term, which is then no earlier
 	_, version := g.cfg.Progress()
 	self := g.cfg.Self
 	self.FolderLevel = g.cfg.Level.Folder()
 	return Hello{
 		Member: self, Boot: g.boot, Cluster: g.Cluster(), Plan: version, Sought: g.cfg.Sought(), Troubles: g.Troubles(),
-		Term: number("term"), End: end, Servers: g.Servers(), Leads: g.State() == raft.Leader && g.guard.trouble() == nil, Voting: g.Voting(),
+		Term: g.CurrentTerm(), End: end, Servers: g.Servers(), Leads: g.State() == raft.Leader && g.guard.trouble() == nil, Voting: g.Voting(),
 	}
 }
 
