@@ -85,7 +85,7 @@ func (c *Copies) trimLocked(now time.Time) {
 	c.all, c.owed = slices.Delete(c.all, 0, old), max(c.owed-old, 0)
 }
 
-// Recap returns one heartbeat's share of the copies that are owed, newest first. With anew, that is all of them.
+// Recap returns one report's share of the copies that are owed, newest first. With anew, that is all of them.
 func (c *Copies) Recap(anew bool, now time.Time) (some []Copy) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -21,6 +21,10 @@ const (
 	censusEvery, censusTimeout = time.Second, 3 * time.Second
 	// recountAfter is the age at which a tally is renewed although no node has named a change.
 	recountAfter = time.Minute
+	// recountShare is the part of a census that is for warm summaries. It bounds what a settled plan costs.
+	recountShare = 0.25
+	// censusScan is how many summaries are looked at to fill either part.
+	censusScan = 8 * censusSummaries
 )
 
 // census adds up the nodes' answers about some summaries.
@@ -104,7 +108,7 @@ type censusTaker struct {
 
 	nodeLost time.Time // tallies from before may count a node that is gone
 	// Each census goes on below these ids, so that every summary has its turn.
-	urgentBelow, otherBelow plan.ID
+	warmingBelow, recountBelow plan.ID
 }
 
 // hear takes the answer in a node's report, if it has one. It returns the question that the node has yet to answer, or nil.
@@ -144,13 +148,12 @@ func (pl *Planner) advanceCensusLocked(now time.Time, p *plan.Plan, f plan.Fleet
 	t.began = now
 	t.heard = now
 
-	// Summaries that are still warming get up to half of a census, so that neither they nor the others can crowd the rest out.
+	// Summaries that are not known to be warm have their own part of a census, so that neither kind can crowd the other out.
 	c := newCensus(f.Map)
-	due := func(u *usage) bool {
-		return u.changed || !u.warmEverywhere || u.counted.Before(t.nodeLost) || now.Sub(u.counted) >= recountAfter
-	}
-	pl.fillCensusLocked(c, 0.5, p, &t.urgentBelow, func(u *usage) bool { return !u.succeeded && due(u) })
-	pl.fillCensusLocked(c, 1, p, &t.otherBelow, due)
+	pl.fillCensusLocked(c, 1-recountShare, p, &t.warmingBelow, func(u *usage) bool { return !u.warmEverywhere })
+	pl.fillCensusLocked(c, c.filled()+recountShare, p, &t.recountBelow, func(u *usage) bool {
+		return u.warmEverywhere && (u.changed || u.counted.Before(t.nodeLost) || now.Sub(u.counted) >= recountAfter)
+	})
 	if len(c.counts) == 0 {
 		return
 	}
@@ -173,15 +176,11 @@ func (pl *Planner) advanceCensusLocked(now time.Time, p *plan.Plan, f plan.Fleet
 func (pl *Planner) fillCensusLocked(c *census, upTo float64, p *plan.Plan, below *plan.ID, wanted func(*usage) bool) {
 	all := p.All()
 	first, _ := slices.BinarySearchFunc(all, *below, func(s *plan.Summary, id plan.ID) int { return cmp.Compare(s.ID, id) })
-	for _, part := range [...][]*plan.Summary{all[:first], all[first:]} {
-		for _, s := range slices.Backward(part) {
-			if c.filled() >= upTo {
-				return
-			}
-			if u := pl.usageOf(s.ID, pl.census.began); wanted(u) && c.counts[s.ID] == nil {
-				c.add(s, u)
-				*below = s.ID
-			}
+	for step := 1; step <= min(len(all), censusScan) && c.filled() < upTo; step++ {
+		s := all[(first-step+len(all))%len(all)]
+		if u := pl.usageOf(s.ID, pl.census.began); wanted(u) {
+			c.add(s, u)
 		}
+		*below = s.ID
 	}
 }

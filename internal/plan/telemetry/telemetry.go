@@ -5,6 +5,7 @@ package telemetry
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -116,6 +117,7 @@ func appendHolding(b []byte, h plan.Holding) []byte {
 // Decode reads what Report.Encode wrote.
 func Decode(packed []byte) (rep Report, _ error) {
 	r := unpack(packed)
+	rep.Holdings = slices.Grow(rep.Holdings, r.CountOf(reportHolding))
 	for f := range r.Fields() {
 		switch f {
 		case reportDemand:

@@ -154,6 +154,7 @@ func Start(cfg Config) (*Controller, error) {
 	ctx, c.stop = context.WithCancel(context.Background())
 	c.running.Go(func() { c.followLeadership(ctx) })
 	c.running.Go(func() { c.watchElections(ctx) })
+	c.running.Go(func() { c.Plan().All() }) // Decoding a large plan takes a second, which a new leader should not have to spend.
 	return c, nil
 }
 
