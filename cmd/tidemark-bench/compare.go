@@ -33,6 +33,7 @@ type compareCommand struct {
 	Ramp     rampFlags     `embed:""`
 	Output   outputFlags   `embed:""`
 
+	VMAlert  string        `name:"vmalert" type:"existingfile" placeholder:"PROGRAM" help:"VictoriaMetrics' vmalert, for --rules."`
 	Duration time.Duration `default:"5m" help:"Length of the timed part."`
 	Rounds   int           `default:"1" help:"How many times to run each system, in alternation."`
 }
@@ -73,6 +74,10 @@ func (c *compareCommand) Run(ctx context.Context) error {
 	if len(contenders) == 0 || c.Nodes < 1 || c.Rounds < 1 {
 		return errors.New("give at least one system, one node and one round")
 	}
+	lacksVMAlert := c.VMStorage != "" && c.VMAlert == ""
+	if c.Workload.Rules > 0 && (lacksVMAlert || c.Prometheus != "") {
+		return errors.New("--rules works with Tidemark, and with VictoriaMetrics if --vmalert is given")
+	}
 	var reports []*report.Report
 	var failures []error
 	for i := 0; i < c.Rounds*len(contenders) && ctx.Err() == nil; i++ {
@@ -101,6 +106,10 @@ func (c *compareCommand) runOne(ctx context.Context, one contender) (r *report.R
 	cfg := c.Workload.config(c.Duration)
 	cfg.Target, cfg.Processes, cfg.DataDir = system.Target, system.Processes, system.DataDir
 	cfg.Ramp, cfg.Settle = c.Ramp.config(), system.Settle
+	if system.Name == "victoriametrics" {
+		system.UseVMAlert(c.VMAlert)
+	}
+	cfg.LoadRules = system.LoadRules
 	r, err = run.Run(ctx, cfg)
 	system.Stop()
 	if err == nil {

@@ -21,6 +21,7 @@ type workloadFlags struct {
 	Seed             uint64        `default:"1" help:"Chooses the fleet, its samples and the queries."`
 	QuerySeed        uint64        `help:"Chooses other dashboards and queries over the same samples."`
 	Queries          float64       `placeholder:"N" help:"Queries a minute, in place of 40,000 times the scale."`
+	Rules            int           `placeholder:"N" help:"Load this many rules into the system, at 30 s, in place of sending alerts as queries. Full load has 2,600."`
 	History          time.Duration `default:"1h" help:"How much history to load first."`
 	Past             time.Duration `placeholder:"336h" help:"Load this much thinner history before that: all its series, and few of their samples."`
 	PastEvery        time.Duration `default:"2m" help:"The time between the scrapes of --past, a multiple of 4 s."`
@@ -38,7 +39,7 @@ func (f workloadFlags) config(duration time.Duration) run.Config {
 		World: world.Config{Seed: f.Seed, Scale: f.Scale, Native: f.NativeHistograms, Shape: f.Shape},
 		V2:    f.RemoteWrite == "2.0", Pairs: feed.Pairs(f.Pairs), PerMinute: f.Queries, TrafficSeed: f.QuerySeed,
 		History: f.History, Warmup: f.Warmup, Duration: duration, Checks: f.Checks, Progress: os.Stderr,
-		Past: f.Past, PastEvery: f.PastEvery, PastMetric: f.PastMetric,
+		Past: f.Past, PastEvery: f.PastEvery, PastMetric: f.PastMetric, Rules: f.Rules,
 	}
 }
 

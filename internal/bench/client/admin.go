@@ -19,6 +19,15 @@ func (c *Client) Post(ctx context.Context, path string, form url.Values, into an
 	return json.Unmarshal(body.Bytes(), into)
 }
 
+// PutRules replaces a namespace of Tidemark's rules with those of a file.
+func (c *Client) PutRules(ctx context.Context, namespace string, file []byte) error {
+	target := next(c.cfg.QueryURLs, &c.queries) + "/config/v1/rules/" + namespace
+	if _, err := c.exchange(ctx, http.MethodPut, target, http.Header{}, file, new(bytes.Buffer)); err != nil {
+		return fmt.Errorf("load rules: %w", err)
+	}
+	return nil
+}
+
 // PlanSize returns the number of summaries in Tidemark's plan.
 func (c *Client) PlanSize(ctx context.Context) (int, error) {
 	var p struct {

@@ -45,6 +45,8 @@ type System struct {
 	OTLPURL string
 	// Settle, if set, waits until the system has digested a bulk load.
 	Settle func(context.Context) error
+	// LoadRules is as in run.Config.
+	LoadRules func(ctx context.Context, file []byte) ([]string, error)
 
 	options  Options
 	children []*child

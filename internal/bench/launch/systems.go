@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
@@ -57,6 +58,25 @@ func VictoriaMetrics(ctx context.Context, o Options, vmstorage, vminsert, vmsele
 			"-search.maxConcurrentRequests=64", "-search.maxSamplesPerQuery=0", "-search.maxSeries=100000000",
 			"-search.logSlowQueryDuration=0")
 	})
+}
+
+// UseVMAlert makes a VictoriaMetrics cluster take rules, by starting vmalert. As in Tidemark, it evaluates the present, runs a
+// group's rules at once, and stores ALERTS.
+func (s *System) UseVMAlert(program string) {
+	s.LoadRules = func(ctx context.Context, file []byte) ([]string, error) {
+		free, err := addresses(1)
+		if err != nil {
+			return nil, err
+		}
+		path := filepath.Join(s.options.Dir, "rules.yml")
+		file = bytes.ReplaceAll(file, []byte("\n  rules:"), []byte("\n  concurrency: 10\n  eval_alignment: false\n  rules:"))
+		if err := os.WriteFile(path, file, 0o600); err != nil {
+			return nil, err
+		}
+		return []string{"http://" + free[0]}, s.spawn(ctx, "vmalert", free[0], "/health", program, "-httpListenAddr="+free[0], "-rule="+path,
+			"-datasource.url="+s.Target.QueryURLs[0], "-remoteWrite.url="+s.Target.WriteURLs[0], "-remoteWrite.disablePathAppend",
+			"-rule.evalDelay=0", "-notifier.blackhole")
+	}
 }
 
 // Prometheus runs one server that receives remote write, late samples and history included.

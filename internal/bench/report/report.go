@@ -73,6 +73,7 @@ type Report struct {
 	Errors  map[string]int `json:"errors,omitempty"`
 	Check   Check          `json:"check"`
 	Ramp    Ramp           `json:"ramp,omitempty"`
+	Rules   *Rules         `json:"rules,omitempty"`
 
 	Processes []Process `json:"processes"`
 	DiskBytes int64     `json:"disk_bytes,omitempty"`
@@ -243,6 +244,7 @@ func (r *Report) Merge(o *Report) error {
 		}
 	}
 	r.DiskBytes += o.DiskBytes
+	r.Rules = cmp.Or(r.Rules, o.Rules)
 	r.Ramp = append(r.Ramp, o.Ramp...)
 	return nil
 }

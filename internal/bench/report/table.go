@@ -25,6 +25,9 @@ func (r *Report) Print(out io.Writer) {
 	if s.Seconds() == 0 {
 		return
 	}
+	if r.Rules != nil {
+		fmt.Fprintln(out, r.Rules)
+	}
 	fmt.Fprintf(out, "Live: %.0f samples a second\n\n", float64(r.Writes.Timed)/s.Seconds())
 	r.printClasses(out)
 	r.printUsage(out)

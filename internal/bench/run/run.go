@@ -38,6 +38,10 @@ type Config struct {
 	PerMinute float64
 	// TrafficSeed is added to the world's seed for the queries.
 	TrafficSeed uint64
+	// Rules, if positive, is how many rules the system evaluates itself. No alert is sent as a query then.
+	Rules int
+	// LoadRules is for a system that does not take rules as Tidemark does. It returns the base URLs of their evaluators.
+	LoadRules func(ctx context.Context, file []byte) ([]string, error)
 	// History is loaded first. Queries then run for Warmup, untimed, and for Duration. With no Duration there are none.
 	History, Warmup, Duration time.Duration
 	// Past is loaded before the history, with a scrape every PastEvery, and only for PastMetric if that is set.
@@ -73,8 +77,8 @@ func (cfg *Config) validate() error {
 	switch {
 	case cfg.Duration < 0 || cfg.History < 0 || cfg.Past < 0 || cfg.Warmup < 0:
 		return errors.New("the duration, history, past and warm-up must not be negative")
-	case !(cfg.PerMinute >= 0 && cfg.PerMinute <= 1e8) || cfg.Checks < 0:
-		return errors.New("the query rate or the number of checks is out of range")
+	case !(cfg.PerMinute >= 0 && cfg.PerMinute <= 1e8) || cfg.Checks < 0 || cfg.Rules < 0:
+		return errors.New("the query rate, or the number of checks or rules, is out of range")
 	case cfg.Ramp.Steps > 0 && (cfg.Part.Of > 1 || cfg.Ramp.Settle < 0 || cfg.Ramp.Timed <= 0):
 		return errors.New("a ramp needs a run of one part, a positive timed length and a settling time that is not negative")
 	case cfg.Part.Of > 1 && cfg.Start.IsZero():
@@ -212,6 +216,10 @@ func (s *Session) measure(ctx context.Context) error {
 			return err
 		}
 	}
+	evaluators, err := s.loadRules(ctx)
+	if err != nil {
+		return err
+	}
 	start := s.cfg.Start
 	if start.IsZero() {
 		start = time.Now().Truncate(time.Millisecond)
@@ -235,12 +243,14 @@ func (s *Session) measure(ctx context.Context) error {
 				return s.cfg.Beside(timed, s)
 			})
 		}
-		s.report.Processes = usage.Watch(timed, func() usage.Roles { return s.Processes(timed) })
+		err = s.countRules(ctx, evaluators, func() {
+			s.report.Processes = usage.Watch(timed, func() usage.Roles { return s.Processes(timed) })
+		})
 		if now := time.Now(); now.Before(from.Add(s.cfg.Duration)) {
 			s.setTimed(from, now)
 		}
 	}
-	if err := group.Wait(); err != nil {
+	if err := errors.Join(err, group.Wait()); err != nil {
 		return err
 	}
 	s.awaitWrites(ctx)

@@ -163,7 +163,7 @@ func (s *Session) awaitWrites(ctx context.Context) {
 // play sends this part's share of the schedule until timed ends, and waits for the answers.
 func (s *Session) play(ctx, timed context.Context, start time.Time) {
 	s.schedule = traffic.New(traffic.Config{
-		World: s.World, Seed: s.World.Seed + s.cfg.TrafficSeed, Start: start, PerMinute: s.cfg.PerMinute,
+		World: s.World, Seed: s.World.Seed + s.cfg.TrafficSeed, Start: start, PerMinute: s.cfg.PerMinute, NoAlerts: s.cfg.Rules > 0,
 	})
 	rng := rand.New(rand.NewPCG(s.World.Seed, 4))
 	// Probes make a third of the checks.

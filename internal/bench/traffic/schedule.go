@@ -57,11 +57,12 @@ type Event struct {
 
 // Schedule is an endless sequence of events. It is not safe for concurrent use.
 type Schedule struct {
-	world   *world.World
-	rng     *rand.Rand
-	grammar []form
-	agenda  agenda
-	haste   time.Duration
+	world    *world.World
+	rng      *rand.Rand
+	grammar  []form
+	agenda   agenda
+	haste    time.Duration
+	noAlerts bool
 
 	dashboards []*dashboard // by popularity
 	born       int
@@ -83,13 +84,15 @@ type Config struct {
 	PerMinute float64
 	// Haste, if above 1, makes everything happen so many times sooner: refreshes, visits and births.
 	Haste int
+	// NoAlerts leaves out the alerts, for a system that evaluates a RuleFile. All other requests stay the same.
+	NoAlerts bool
 }
 
 // New returns a schedule.
 func New(cfg Config) *Schedule {
 	s := &Schedule{
 		world: cfg.World, rng: rand.New(rand.NewPCG(cfg.Seed, 3)), grammar: forms(), asked: map[string]bool{},
-		haste: time.Duration(max(1, cfg.Haste)),
+		haste: time.Duration(max(1, cfg.Haste)), noAlerts: cfg.NoAlerts,
 	}
 	s.SetRate(cfg.Start, cfg.PerMinute)
 	return s
@@ -209,11 +212,7 @@ type rule struct {
 }
 
 func (s *Schedule) addRule(start time.Time) {
-	l := oneService
-	if s.rng.IntN(100) < 15 {
-		l = oneOf(s.rng, oneNamespace, oneNamespace, oneNamespace, allHosts, allPods)
-	}
-	r := &rule{expression: compose(s.rng, s.grammar, newScope(s.rng, s.world, l), true), every: oneOf(s.rng, 30*time.Second, time.Minute)}
+	r := &rule{expression: compose(s.rng, s.grammar, ruleScope(s.rng, s.world), true), every: oneOf(s.rng, 30*time.Second, time.Minute)}
 	s.rules, s.ruleRate = append(s.rules, r), s.ruleRate+1/r.every.Minutes()
 	var evaluate func(time.Time) Event
 	evaluate = func(now time.Time) Event {
@@ -221,6 +220,9 @@ func (s *Schedule) addRule(start time.Time) {
 			return Event{}
 		}
 		s.after(now, r.every, evaluate)
+		if s.noAlerts {
+			return Event{}
+		}
 		q := Instant(r.text, now, 5*time.Minute)
 		q.Alert = true
 		return Event{At: now, Requests: []Request{{Alert, r.form, r.scope, q}}}
