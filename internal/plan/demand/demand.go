@@ -253,7 +253,11 @@ func (t *Table) count(u unmet) {
 		want(fixed, false, false)
 		want(sliding, true, false)
 	case u.fitted() && fixed.Until <= now: // it is about to slide out of that one
-		want(fixed, true, false)
+		if o.Grid.N == 1 && t.movesOn(o.Leaf, fixed, sliding, now) {
+			remember()
+		} else {
+			want(fixed, true, false)
+		}
 		want(sliding, false, true)
 	case sliding.Live():
 		want(sliding, o.Proven || u.fitted(), false)
@@ -261,6 +265,15 @@ func (t *Table) count(u unmet) {
 		want(fixed, o.Proven, false)
 		want(sliding, false, true)
 	}
+}
+
+// movesOn notes an instant that is about to slide out of its summary. It reports whether the askers are likely to go on to a
+// later time instead, as delayed rules do: the leaf has had other times of this age, and this time was not asked for two minutes ago.
+func (t *Table) movesOn(l *leaf.Leaf, fixed, sliding plan.Window, now int64) bool {
+	key := func(lag, at int64) string { return "aged " + shapeKey(l, plan.Window{Lag: lag, Until: at}) }
+	ofThisAge := t.seen.add(key(sliding.Lag, 0), now)
+	ofThisTime := t.seen.add(key(sliding.Lag, fixed.Until), now)
+	return ofThisAge > ofThisTime && t.seen.count(key(sliding.Lag-2*minute, fixed.Until), now) == 0
 }
 
 func exactWork(o Observation) int64 {

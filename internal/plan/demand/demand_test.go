@@ -2,6 +2,7 @@ package demand
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -96,4 +98,32 @@ func TestARecapRepeatsOnlyWhatIsKnownToBeRecent(t *testing.T) {
 		table.Recap()
 		require.Len(t, table.Digest().Earlier, repeated, jump)
 	}
+}
+
+func TestDelayedRulesEarnNoSummaryOfOneTime(t *testing.T) {
+	o := missOf("pallets")
+	delta := plan.Empty().Next(noon)
+	o.Summary = delta.Add(plan.Empty(), o.Leaf, plan.Window{}, "")
+	p, err := plan.Empty().Apply(delta)
+	require.NoError(t, err)
+	var now int64
+	table := New(Config{Plan: func() *plan.Plan { return p }, Now: func() time.Time { return time.UnixMilli(now) }})
+	wantsItsTime := func(at, delay int64) bool {
+		now = at + delay
+		o.Grid = leaf.Instant(at)
+		o.Request = o.Grid
+		table.Record(o)
+		return slices.ContainsFunc(table.Digest().Needs, func(n *Need) bool { return n.Window.Until != 0 })
+	}
+
+	require.True(t, wantsItsTime(noon, 55*second), "the first may be a query that is repeated verbatim")
+	at := int64(noon)
+	for range 20 {
+		at += 30 * second
+		for range 4 {
+			require.False(t, wantsItsTime(at, 55*second))
+		}
+	}
+	wantsItsTime(at-30*second, 3*minute)
+	require.True(t, wantsItsTime(at, 3*minute), "a time that is still asked for two minutes later stays, beside any other")
 }

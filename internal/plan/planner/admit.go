@@ -112,7 +112,7 @@ func (r *planRound) grant(b *bid) {
 		reason += ", costly for a dashboard"
 	}
 	if b.Proven {
-		reason += ", which their last summary is ceasing to serve"
+		reason += ", of a loaded rule or a query whose last summary is ceasing to serve"
 	}
 	if b.Lifted {
 		reason += ", in many texts that differ in their label filters"
