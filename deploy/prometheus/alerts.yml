@@ -111,3 +111,26 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot use its new {{ $labels.file }}, and would not start again."
+      - alert: TidemarkRulesFailing
+        expr: increase(tidemark_rule_evaluation_failures_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some rules on {{ $labels.instance }} fail, so they record nothing and their alerts stand still."
+      - alert: TidemarkRulesBehind
+        expr: tidemark_rule_lag_seconds > 10
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "A rule on {{ $labels.instance }} is {{ $value | humanizeDuration }} overdue."
+      - alert: TidemarkRuleEvaluationsMissed
+        expr: increase(tidemark_rule_evaluations_missed_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has given up some evaluations."
+      - alert: TidemarkAlertsNotSent
+        expr: increase(tidemark_alertmanager_errors_total[2m]) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot send alerts to {{ $labels.alertmanager }}."

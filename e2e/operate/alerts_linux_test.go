@@ -139,6 +139,18 @@ func TestAlertsOfSenders(t *testing.T) {
 	}, "TidemarkSeriesNearLimit", "TidemarkSeriesRefused")
 }
 
+func TestAlertsOfRules(t *testing.T) {
+	m := watch(t, withDeadAlertmanager(t))
+	m.Write(m.sample(`m{i="1"}`), m.sample(`m{i="2"}`))
+	const file = "groups: [{name: g, interval: 1s, limit: 1, rules: [{record: many, expr: m}, {alert: Always, expr: vector(1)}]}]"
+	require.Zero(t, m.Run("rules", "load", rig.File(t, "rules.yml", file)).Code)
+	m.await(nil, "TidemarkRulesFailing", "TidemarkAlertsNotSent")
+	for _, node := range m.Nodes {
+		node.Kill()
+	}
+	m.await(nil, "TidemarkRulesBehind")
+}
+
 func TestTheAlertOfAFullBudget(t *testing.T) {
 	m := watch(t, rig.Options{Flags: map[string][]string{"node": {"--memory", "48MiB"}}})
 	end := rig.Now(second)

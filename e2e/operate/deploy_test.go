@@ -87,9 +87,16 @@ func alertRules(t testing.TB) []rulefmt.Rule {
 	return rules.Groups[0].Rules
 }
 
+func withDeadAlertmanager(t *testing.T) rig.Options {
+	unused, err := rig.Ports().Next(1)
+	require.NoError(t, err)
+	return rig.Options{Flags: map[string][]string{"gateway": {"--alertmanager-url", "http://" + unused}}}
+}
+
 func TestDashboardAndAlertsWorkOnWhatMembersExport(t *testing.T) {
 	rig.Parallel(t)
-	c, end := rig.Start(t, rig.Options{}), rig.Now(second)
+	c := rig.Start(t, withDeadAlertmanager(t))
+	end := rig.Now(second)
 	c.Write(variety(end-10*minute, end)...)
 	c.Pin(rig.Query{Expr: pinnedExpr})
 	rig.Until(t, "a sample is rejected", func() bool { return c.TryWrite(variety(end+hour, end+hour)...).Code == http.StatusBadRequest })

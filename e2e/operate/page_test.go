@@ -149,3 +149,26 @@ func TestThePageCancelsOnlyWithTheAdminToken(t *testing.T) {
 	b.await("#costly", "an operator has stopped this query")
 	b.picture("costly")
 }
+
+func TestTheStatusPageShowsRulesAndAlerts(t *testing.T) {
+	rig.Parallel(t)
+	b := newBrowser(t)
+	c, now := rig.Start(t, rig.Options{}), rig.Now(second)
+	c.Write(manySeries(2, `m{i="%d"}`, now, now, second)...)
+	require.Zero(t, c.Run("rules", "load", rig.File(t, "docks.yml", `
+groups:
+- name: g
+  interval: 1s
+  rules:
+  - {alert: CraneStuck, expr: m, annotations: {summary: "<b>crane {{ $labels.i }}</b>"}}
+  - {record: collision, expr: m, labels: {i: same}}`)).Code)
+	act(b, chromedp.Navigate(c.URL))
+	b.await("#alerts", "<b>crane 1</b>")
+	b.await("#alerts", "2 firing")
+	b.await("#rules tr:nth-child(2)", "same labelset")
+	b.picture("rules")
+	b.enter("#rule-filter", "stuck")
+	b.await("#rules tr:nth-child(2)", "CraneStuck")
+	b.click("#rules button")
+	require.Equal(t, "m", b.text("#query"))
+}

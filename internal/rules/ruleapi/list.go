@@ -108,14 +108,15 @@ func groupOf(g ruler.GroupStatus, f filter) Group {
 			continue
 		}
 		rule := ruleOf(r, g.State.Of(r))
-		if r.Alerting && f.excludeAlerts {
-			rule.Alerts = nil
+		if r.Alerting && !f.excludeAlerts {
+			rule.Alerts = appendAlerts([]Alert{}, g.State.Of(r).Alerts)
 		}
 		listed.Rules = append(listed.Rules, rule)
 	}
 	return listed
 }
 
+// ruleOf leaves out the alerts.
 func ruleOf(r *ruleset.Rule, state ruler.RuleState) Rule {
 	rule := Rule{Name: r.Name, Query: r.Query, Labels: r.Labels, Health: "ok", LastError: state.Error, Type: "recording", Timing: timingOf(state.Timing)}
 	if state.Error != "" {
@@ -128,15 +129,14 @@ func ruleOf(r *ruleset.Rule, state ruler.RuleState) Rule {
 	}
 	rule.Type = "alerting"
 	rule.Alerting = &Alerting{
-		State: alert.Inactive, Duration: seconds(r.For), KeepFiringFor: seconds(r.KeepFiringFor),
-		Annotations: r.Annotations, Alerts: appendAlerts([]Alert{}, state.Alerts),
+		State: alert.Inactive, Duration: seconds(r.For), KeepFiringFor: seconds(r.KeepFiringFor), Annotations: r.Annotations,
 	}
 	if rule.Health == unknown {
 		rule.State = unknown
 	}
-	for _, a := range rule.Alerts {
+	for _, a := range state.Alerts {
 		if rule.State != alert.Firing {
-			rule.State = a.State
+			rule.State = a.State()
 		}
 	}
 	return rule

@@ -30,6 +30,7 @@ func (x Routes) Mount(s *api.Server) {
 	s.Mount("POST "+BacktestPath, api.Admin, handler(x.backtest))
 	s.Mount("POST "+RestorePath+"/{namespace}", api.Admin, handler(x.restoreNamespace))
 	s.MountList("rules", x.rules)
+	s.MountList("status/rules", x.overview)
 	s.MountList("alerts", x.alerts)
 	s.MountList("alertmanagers", x.alertmanagers)
 	for _, path := range []string{ConfigPath, "/prometheus" + ConfigPath} { // mimirtool uses the second

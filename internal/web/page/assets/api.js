@@ -25,6 +25,10 @@
  * @typedef {{id: string, gateway: string, route: string, query: string, dashboard: string, rule: boolean, client: string, range_ms: number,
  *   step_ms: number, began_ms: number, seconds: number, bytes: number, path?: string, series: number, samples: number, error?: string}} Query
  * @typedef {{total_running: number, running: Query[], recent: (Query & {runs: number, total_seconds: number})[], silent_gateways: string[]}} Queries
+ * @typedef {{labels: Record<string, string>, annotations: Record<string, string>, state: string, activeAt: string, value: string}} Alert
+ * @typedef {{namespace: string, group: string, name: string, query: string, health: string, state?: string, lastError?: string,
+ *   lastEvaluation: string, evaluationTime: number}} Rule
+ * @typedef {{total_rules: number, failing: number, firing: number, pending: number, rules: Rule[], alerts: Alert[]}} Rules
  */
 
 /**
@@ -55,6 +59,9 @@ export const getGrowth = async (signal) => /** @type {{data: {tidemark: Growth}}
 
 /** @param {AbortSignal} signal */
 export const getQueries = async (signal) => /** @type {Queries} */ (await call("queries", { signal }));
+
+/** @param {string} search @param {AbortSignal} signal */
+export const getRules = async (search, signal) => /** @type {{data: Rules}} */ (await call(`status/rules?${new URLSearchParams({ search })}`, { signal })).data;
 
 /** A token replaces the one that the browser holds, and a wrong one then opens no dialog. @param {string} id @param {string} token */
 export const cancelQuery = (id, token) => call("admin/queries/cancel", {

@@ -1,5 +1,5 @@
 // Puts the page together.
-import { getCluster, getGrowth, getPlan, getQueries } from "./api.js";
+import { getCluster, getGrowth, getPlan, getQueries, getRules } from "./api.js";
 import { bytes, compact, el, update } from "./dom.js";
 import { showFleet } from "./fleet.js";
 import { showHealth } from "./health.js";
@@ -7,6 +7,7 @@ import { showMisses, showVersions } from "./plan.js";
 import { poll } from "./poll.js";
 import { showQueries } from "./queries.js";
 import { startQueryBox } from "./query.js";
+import { ruleSearch, showRules, startRules } from "./rules.js";
 import { showGrowth } from "./series.js";
 import { selection, showSummaries, startSummaries } from "./summaries.js";
 
@@ -40,5 +41,7 @@ startSummaries(poll(planPart, (signal) => getPlan(selection(), signal), (data) =
   showOverview();
 }));
 poll({ name: "the queries", panels: ["running", "costly"], everyMs: 2000, patienceMs: 3000 }, getQueries, showQueries);
+const rulesPart = { name: "the rules", panels: ["alerts", "rules"], everyMs: 5000, patienceMs: 5000 };
+startRules(poll(rulesPart, (signal) => getRules(ruleSearch(), signal), showRules));
 poll({ name: "the series", panels: ["series"], everyMs: 60_000, patienceMs: 15_000 }, getGrowth, showGrowth);
 startQueryBox();
