@@ -64,7 +64,8 @@ func Run(ctx context.Context, cfg Config) error {
 	reach.engine = reader
 	listed := running.NewTable(string(p.Self.ID), time.Now)
 	ctx, stop := context.WithCancel(ctx)
-	handler := p.API(api.Config{Running: listed, Writer: writer, Engine: reader, Ready: reach.newReadiness(ctx, writer).ready})
+	inService := reach.newReadiness(ctx, writer)
+	handler := p.API(api.Config{Running: listed, Writer: writer, Engine: reader, Ready: inService.ready})
 	defer reportDemand(p, agent, table, handler.Notices)()
 	var measuring sync.WaitGroup
 	defer measuring.Wait()
@@ -78,7 +79,7 @@ func Run(ctx context.Context, cfg Config) error {
 	shards := gather.New(gather.Config{Source: agent, Pool: p.Pool})
 	(&cardinalityReader{reader: shards}).mount(handler)
 	export.Mount(handler, export.Config{Map: agent.Map, Reader: shards, Memory: cfg.Memory / 8, Now: time.Now})
-	defer runRules(cfg.Rules, ruleCluster{p, agent, writer, reader, shards, listed}, handler)()
+	defer runRules(cfg.Rules, ruleCluster{p, agent, writer, reader, shards, listed, inService}, handler)()
 	handler.Mount("GET /{$}", api.Read, web.Handler())
 	handler.Mount("GET /assets/", api.Read, web.Handler())
 	registerPlanMetrics(p.Registry, agent.Plan)

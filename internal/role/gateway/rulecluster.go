@@ -41,12 +41,13 @@ var rulesMethod = rpc.Method{Name: "gateway.rules", Lane: rpc.Control}
 
 // ruleCluster is the ruler.Cluster of a gateway.
 type ruleCluster struct {
-	process *process.Process
-	agent   *member.Agent
-	writer  *route.Writer
-	engine  *engine.Engine
-	shards  *gather.Gatherer
-	listed  *running.Table
+	process   *process.Process
+	agent     *member.Agent
+	writer    *route.Writer
+	engine    *engine.Engine
+	shards    *gather.Gatherer
+	listed    *running.Table
+	readiness *readiness
 }
 
 // query lets only a rule's evaluation of the present use summaries, and earn them. Any other query is asked once.
@@ -82,6 +83,8 @@ func (c ruleCluster) Changes(ctx context.Context, since uint64) (register.Change
 func (c ruleCluster) Put(puts []register.Put, deadline time.Time) (lost []int, _ error) {
 	return c.writer.PutRegisters(rulesShard, puts, deadline)
 }
+
+func (c ruleCluster) Hampered(ctx context.Context) bool { return c.readiness.ready(ctx) != nil }
 
 func (c ruleCluster) floor() int64 {
 	if m := c.agent.Map(); m != nil {

@@ -128,9 +128,17 @@ func (a *alerter) annotate(alerts []alert.Alert) {
 	if a.out == nil {
 		return
 	}
+	samples := map[int64][]promql.Sample{} // by time
+	places := map[int64][]int{}
 	for i := range alerts {
 		if sample, ok := a.latest[alerts[i].Labels.Hash()]; ok {
-			alerts[i].Annotations = a.annotations(sample)
+			samples[sample.T] = append(samples[sample.T], sample)
+			places[sample.T] = append(places[sample.T], i)
+		}
+	}
+	for at := range samples {
+		for i, annotations := range a.annotations(samples[at]) {
+			alerts[places[at][i]].Annotations = annotations
 		}
 	}
 }

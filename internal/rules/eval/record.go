@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -17,6 +18,24 @@ var errDuplicateSeries = errors.New("vector contains metrics with the same label
 type Recording struct {
 	Series SeriesSet
 	At     int64 // the time of their latest samples
+	// Unlisted says that Series is not known. They are then all of the metric that have a sample at exactly that time.
+	Unlisted bool
+}
+
+// listed returns a Recording whose series are known. Its errors are Transient.
+func (e *Evaluator) listed(ctx context.Context, g *ruleset.Group, metric string, r Recording) (Recording, error) {
+	if !r.Unlisted {
+		return r, nil
+	}
+	stored, err := e.Vector(ctx, Instant(g, fmt.Sprintf("last_over_time(%s[1ms])", selectorOf(metric)), r.At))
+	if Transient(err) {
+		return r, err
+	}
+	set := make(SeriesSet, len(stored))
+	for _, s := range stored {
+		set[s.Metric.Hash()] = s.Metric
+	}
+	return Recording{Series: set, At: r.At}, nil
 }
 
 // Recorded is the outcome of Record.
@@ -29,9 +48,16 @@ type Recorded struct {
 // Record evaluates a recording rule. Its errors are Transient. A failed evaluation writes nothing and ends no series.
 func (e *Evaluator) Record(ctx context.Context, task Task, before Recording) (Recorded, error) {
 	g := task.Rule.Group
-	res := Recorded{After: before}
-	out := newAppender(before.Series)
-	err := e.eachTable(ctx, task, func(t table) {
+	known, err := e.listed(ctx, g, task.Rule.Name, before)
+	if err != nil {
+		return Recorded{}, err
+	}
+	if before.Unlisted {
+		maps.DeleteFunc(known.Series, func(_ uint64, series labels.Labels) bool { return !task.Rule.MayWrite(series) })
+	}
+	res := Recorded{After: known}
+	out := newAppender(known.Series)
+	err = e.eachTable(ctx, task, func(t table) {
 		res.Series = max(res.Series, len(t.series))
 		series, hashes := relabel(task.Rule, t.series)
 		for i, points := range t.steps {
@@ -79,6 +105,10 @@ func (e *Evaluator) markUnnamed(ctx context.Context, g *ruleset.Group, metric st
 // End returns stale markers at the time endAt for the last series of a rule that has been removed. It leaves out those that
 // have had a sample since, up to the time now, because a renamed rule or group has taken them over.
 func (e *Evaluator) End(ctx context.Context, g *ruleset.Group, metric string, last Recording, endAt, now int64) (out Output, _ error) {
+	last, err := e.listed(ctx, g, metric, last)
+	if err != nil {
+		return out, err
+	}
 	text := fmt.Sprintf("%[1]s offset %[2]dms unless last_over_time(%[1]s[%[2]dms])", selectorOf(metric), max(now-last.At, 1))
 	abandoned, err := e.Vector(ctx, Instant(g, text, now))
 	if Transient(err) {

@@ -2,6 +2,7 @@ package eval
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"strings"
@@ -41,27 +42,65 @@ func (x *expander) labels(sample promql.Sample) labels.Labels {
 	return b.Set(labels.AlertName, x.rule.Name).Labels()
 }
 
-func (x *expander) annotations(sample promql.Sample) labels.Labels {
-	b := labels.NewScratchBuilder(x.rule.Annotations.Len())
+// annotations returns those of each sample.
+func (x *expander) annotations(samples []promql.Sample) []labels.Labels {
+	pairs := make([][]string, len(samples))
 	x.rule.Annotations.Range(func(l labels.Label) {
-		text, _ := x.expand(l.Value, sample)
-		b.Add(l.Name, text)
+		for i, text := range x.expandAll(l.Value, samples) {
+			pairs[i] = append(pairs[i], l.Name, text)
+		}
 	})
-	return b.Labels()
+	all := make([]labels.Labels, len(samples))
+	for i := range all {
+		all[i] = labels.FromStrings(pairs[i]...)
+	}
+	return all
+}
+
+// expandAll is expand for many samples. Prometheus' expander parses its template at each call, which is most of the cost.
+// So this tries a single call that loops over the samples.
+func (x *expander) expandAll(text string, samples []promql.Sample) []string {
+	if len(samples) > 1 && isTemplate(text) {
+		data := make([]any, len(samples))
+		for i, sample := range samples {
+			data[i] = x.dataOf(sample)
+		}
+		mark := rand.Text()
+		loop := fmt.Sprintf(`{{define %[1]q}}%[2]s{{end}}{{range .}}{{template %[1]q .}}%[1]s{{end}}`, "/"+mark, variables+text)
+		if result, err := x.execute(loop, data, samples[0].T); err == nil {
+			return strings.Split(result, "/"+mark)[:len(samples)]
+		}
+	}
+	results := make([]string, len(samples))
+	for i, sample := range samples {
+		results[i], _ = x.expand(text, sample)
+	}
+	return results
 }
 
 // expand returns the text of the error if the template fails, as Prometheus does.
 func (x *expander) expand(text string, sample promql.Sample) (_ string, ok bool) {
-	if !strings.Contains(text, "{{") {
+	if !isTemplate(text) {
 		return text, true
 	}
-	data := template.AlertTemplateData(sample.Metric.Map(), x.ExternalLabels, x.ExternalURL.String(), sample)
-	t := template.NewTemplateExpander(x.ctx, variables+text, "__alert_"+x.rule.Name, data, model.Time(sample.T), x.query, x.ExternalURL, nil)
-	result, err := t.Expand()
+	result, err := x.execute(variables+text, x.dataOf(sample), sample.T)
 	if err != nil {
-		result = fmt.Sprintf("<error expanding template: %s>", err)
+		return validText(fmt.Sprintf("<error expanding template: %s>", err)), false
 	}
-	return strings.ToValidUTF8(result, "\uFFFD"), err == nil
+	return result, true
+}
+
+func isTemplate(text string) bool { return strings.Contains(text, "{{") }
+
+func validText(text string) string { return strings.ToValidUTF8(text, "\uFFFD") }
+
+func (x *expander) dataOf(sample promql.Sample) any {
+	return template.AlertTemplateData(sample.Metric.Map(), x.ExternalLabels, x.ExternalURL.String(), sample)
+}
+
+func (x *expander) execute(text string, data any, at int64) (string, error) {
+	result, err := template.NewTemplateExpander(x.ctx, text, "__alert_"+x.rule.Name, data, model.Time(at), x.query, x.ExternalURL, nil).Expand()
+	return validText(result), err
 }
 
 func (x *expander) query(ctx context.Context, text string, at time.Time) (promql.Vector, error) {
@@ -79,7 +118,7 @@ func (x *expander) query(ctx context.Context, text string, at time.Time) (promql
 func labelsVary(r *ruleset.Rule) (vary bool) {
 	r.Labels.Range(func(l labels.Label) {
 		mentions := func(word string) bool { return strings.Contains(l.Value, word) }
-		if mentions("{{") && slices.ContainsFunc([]string{"value", "Value", "query", "now"}, mentions) {
+		if isTemplate(l.Value) && slices.ContainsFunc([]string{"value", "Value", "query", "now"}, mentions) {
 			vary = true
 		}
 	})

@@ -23,12 +23,13 @@ type PeerRequest struct {
 type PeerReply struct {
 	Gateway  string            `json:"gateway"` // It may have taken over the address of one that is gone.
 	Standing schedule.Standing `json:"standing"`
+	Hampered bool              `json:"hampered,omitempty"`
 	States   map[string][]byte `json:"states,omitempty"` // encoded, by ruleset.Key
 }
 
 // Answer serves another gateway.
 func (r *Ruler) Answer(req PeerRequest) PeerReply {
-	reply := PeerReply{Gateway: r.cfg.Self, Standing: r.standing()}
+	reply := PeerReply{Gateway: r.cfg.Self, Standing: r.standing(), Hampered: r.hampered()}
 	if !req.States {
 		return reply
 	}
@@ -47,6 +48,25 @@ func (r *Ruler) standing() schedule.Standing {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.fleet.Standing(r.elapsed())
+}
+
+func (r *Ruler) hampered() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.fleet.Hampered()
+}
+
+// keepComparing asks after a refusal whether the fault is this gateway's own, and then goes on asking until it is mended.
+func (r *Ruler) keepComparing(ctx context.Context) {
+	for pulse.Sleep(ctx, pulse.Until(syncEvery)) {
+		if !r.anyRefused.Swap(false) && !r.hampered() {
+			continue
+		}
+		hampered := r.cfg.Cluster.Hampered(ctx)
+		r.mu.Lock()
+		r.fleet.Hamper(hampered)
+		r.mu.Unlock()
+	}
 }
 
 // keepTicking does nothing that could block, since a late tick counts as a pause.
@@ -75,7 +95,7 @@ func (r *Ruler) keepGreeting(ctx context.Context) {
 			r.askPeers(ctx, PeerRequest{}, func(id string, reply PeerReply) {
 				r.mu.Lock()
 				defer r.mu.Unlock()
-				r.fleet.Heard(r.elapsed(), id, reply.Standing)
+				r.fleet.Heard(r.elapsed(), id, reply.Standing, reply.Hampered)
 			})
 			r.greeted.Store(true)
 		})

@@ -19,6 +19,8 @@ const (
 	foreignSlack = 2000
 	// liveAge is how old a time may be, in milliseconds, and still count as the present for the planner.
 	liveAge = 30_000
+	// liveInterval is the longest interval at which rules use summaries. The planner would drop one between rarer evaluations.
+	liveInterval = 5 * 60_000
 	// concurrentRules is how many rules of one group are evaluated at a time.
 	concurrentRules = 16
 	// writePoints is how many samples a round collects before it writes them.
@@ -80,11 +82,12 @@ func (r *round) tasksOf(stage []*ruleset.Rule) (tasks []*task) {
 		}
 		memory := r.memoryOf(rule)
 		allowed, stalled := r.inputsAllow(memory.inputs, due)
+		series := max(len(memory.series), state.Unlisted, len(state.Alerts))
 		span, missed := memory.pace.Next(schedule.Situation{
-			Grid: r.group.Grid, Done: state.Done, Inputs: allowed, Series: len(memory.series) + len(state.Alerts), Now: r.now, Uptime: r.uptime,
+			Grid: r.group.Grid, Done: state.Done, Inputs: allowed, Series: series, Now: r.now, Uptime: r.uptime,
 		})
 		if span.N > 0 {
-			live := r.now-span.First < liveAge
+			live := r.now-span.First < liveAge && span.Step <= liveInterval
 			tasks = append(tasks, &task{Task: eval.Task{Rule: rule, Span: span, Live: live}, state: state, memory: memory, missed: missed})
 		} else if stalled != nil {
 			r.stall(rule, fmt.Errorf("waiting for rule %q of group %q, which cannot be evaluated", stalled.Name, stalled.Group.Key.Name))
@@ -136,12 +139,11 @@ func (r *round) inputsAllow(inputs []ruleset.Input, due int64) (allowed int64, s
 // stall shows why a rule cannot go on. Its alerts stay as they are.
 func (r *round) stall(rule *ruleset.Rule, why error) {
 	state := r.next.Rules[rule.ID]
-	text := errorText(why)
-	if state.Stalled && state.Error == text {
+	if state.Stalled && r.now-state.LastEvaluation < r.group.Grid.Interval { // Saving each retry would add to an overload.
 		return
 	}
 	state.Stalled = true
-	state.Error = text
+	state.Error = errorText(why)
 	state.LastEvaluation = r.now
 	r.next.Rules[rule.ID] = state
 	r.changed = true
@@ -191,7 +193,7 @@ func (r *round) runStage(ctx context.Context, tasks []*task) bool {
 // backlogOf estimates the samples of the tasks that make up for lost time. It is 0 if they are too few to matter.
 func backlogOf(tasks []*task) (points int64) {
 	for _, t := range tasks {
-		points += int64(t.Span.N-1) * int64(len(t.memory.series))
+		points += int64(t.Span.N-1) * int64(max(len(t.memory.series), t.state.Unlisted))
 	}
 	if points < backlogPoints/256 {
 		return 0
@@ -234,7 +236,7 @@ func (r *round) endSeries(ctx context.Context, s removedSeries) bool {
 	if r.now < s.CheckAt || r.refused {
 		return false
 	}
-	out, err := r.cfg.End(ctx, r.group, s.Metric, eval.Recording{Series: eval.SetOf(s.Series), At: s.SampledAt}, s.EndAt, r.now)
+	out, err := r.cfg.End(ctx, r.group, s.Metric, eval.Recording{Series: eval.SetOf(s.Series), At: s.SampledAt, Unlisted: s.Unlisted > 0}, s.EndAt, r.now)
 	if err == nil && out.Len() > 0 {
 		_, err = r.cfg.Cluster.Write(ctx, r.key.Namespace.Tenant, out.Stale)
 	}
@@ -255,7 +257,7 @@ func (r *round) pause() time.Duration {
 	case !behind:
 		return untilNext
 	case r.refused:
-		return min(retryPause, max(untilNext, schedule.Tick))
+		return min(retryPause<<min(r.refusals-1, maxDoublings), max(untilNext, schedule.Tick))
 	case r.progressed:
 		return 0
 	}

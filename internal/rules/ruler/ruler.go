@@ -47,6 +47,8 @@ type Cluster interface {
 	Membership() Membership
 	// Ask passes a request to another gateway's Answer.
 	Ask(ctx context.Context, gateway string, req PeerRequest) (PeerReply, error)
+	// Hampered reports whether the gateway lacks some shards that others may reach. It asks all of them.
+	Hampered(ctx context.Context) bool
 	// Clocks returns what the clocks of a few nodes show.
 	Clocks(ctx context.Context) []time.Time
 }
@@ -86,6 +88,8 @@ type Ruler struct {
 	wanted   atomic.Bool // there are groups to share
 	greeted  atomic.Bool // the other gateways have been asked at least once
 	syncNow  chan struct{}
+	// anyRefused says that some rule has been refused lately.
+	anyRefused atomic.Bool
 
 	edited    atomic.Bool // a namespace has changed since compiled was made
 	compiling sync.Mutex
@@ -132,7 +136,7 @@ func (r *Ruler) Alertmanagers() []string { return r.notifier.URLs() }
 func (r *Ruler) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	for _, loop := range []func(context.Context){
-		r.mirror.Run, r.notifier.Run, r.keepTicking, r.keepSynced, r.keepBeating, r.keepTime, r.keepGreeting, r.keepWorkers,
+		r.mirror.Run, r.notifier.Run, r.keepTicking, r.keepSynced, r.keepBeating, r.keepTime, r.keepGreeting, r.keepComparing, r.keepWorkers,
 	} {
 		loops.Go(func() { loop(ctx) })
 	}

@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,6 +38,13 @@ func (w *world) send(metric string, v float64, from, to time.Duration) {
 	}
 	_, err := w.store(s)
 	require.NoError(w.t, err)
+}
+
+// owner returns the gateway that has last evaluated the group.
+func (g *gateway) owner() *gateway {
+	groups, err := g.ruler.Status(g.alive, "")
+	require.NoError(g.t, err)
+	return g.gateways[groups[0].State.Gateway]
 }
 
 func (w *world) hasResolved(alert string) bool {
@@ -176,13 +184,11 @@ func TestAnotherGatewayGoesOnWithinTwoIntervals(t *testing.T) {
 	scenario(t, `{record: one, expr: vector(1)}`, func(t *testing.T, g *gateway) {
 		g.start("b", 0, nil)
 		time.Sleep(time.Minute)
-		groups, err := g.ruler.Status(t.Context(), "")
-		require.NoError(t, err)
-		owner := g.gateways[groups[0].State.Gateway]
+		owner := g.owner()
 		g.locked(func() { owner.cut = true })
 		time.Sleep(20 * time.Second)
 		require.Len(t, g.samples("one{}"), 8)
-		_, err = owner.ruler.Status(t.Context(), "")
+		_, err := owner.ruler.Status(t.Context(), "")
 		require.ErrorIs(t, err, errDown)
 	})
 }
@@ -258,5 +264,61 @@ func TestAnOldDiskBringsNothingBack(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, groups)
 		require.Len(t, g.notices("Old"), sent)
+	})
+}
+
+func TestMakingUpGivesWhatKeepingUpWould(t *testing.T) {
+	const rules = `{record: sent, expr: "last_over_time(errors[5s])"}, {record: ended, expr: "last_over_time(brief[5s])"},
+		{record: pinned, expr: "timestamp(errors @ end()) > time() - 5"}, {record: clash, expr: '{__name__=~"errors|twin"}'}`
+	scenario(t, rules, func(t *testing.T, g *gateway) {
+		g.send("errors", 1, 0, 20*time.Minute)
+		g.send("brief", 1, 0, time.Minute)
+		g.send("twin", 1, 2*time.Minute, 2*time.Minute+time.Second)
+		time.Sleep(time.Minute)
+		g.kill()
+		time.Sleep(3 * time.Minute)
+		g.start("b", 0, nil)
+		time.Sleep(100 * time.Second)
+		require.Len(t, g.samples(`sent{owner="docks"}`), 34)
+		require.Len(t, g.samples(`pinned{owner="docks"}`), 34)
+		require.Len(t, g.samples(`clash{owner="docks"}`), 12, "only the times at which two series collide fail")
+		require.False(t, g.isLive("ended"), "the next owner marks a series stale that it has never seen")
+	})
+}
+
+func TestAGatewayThatLacksSomeShardsLeavesItsGroupsToOthers(t *testing.T) {
+	scenario(t, `{record: one, expr: vector(1)}`, func(t *testing.T, g *gateway) {
+		g.start("b", 0, nil)
+		time.Sleep(time.Minute)
+		owner := g.owner()
+		g.locked(func() { owner.blind = true })
+		time.Sleep(30 * time.Second)
+		require.Len(t, g.samples("one{}"), 9)
+		g.locked(func() { owner.blind = false })
+		time.Sleep(20 * time.Second)
+		require.Same(t, owner, g.owner())
+	})
+}
+
+func TestALargeRuleHasASmallStateAndStillEndsItsSeries(t *testing.T) {
+	scenario(t, `{record: copy, expr: "last_over_time(many[1m])"}`, func(t *testing.T, g *gateway) {
+		now := time.Now().UnixMilli()
+		for i := range maxListed + 2 {
+			points := []promql.FPoint{{T: now}, {T: now + 60_000}, {T: now + 120_000}}
+			if i == 0 {
+				points = points[:1]
+			}
+			_, err := g.store(promql.Series{Metric: labels.FromStrings("__name__", "many", "i", strconv.Itoa(i)), Floats: points})
+			require.NoError(t, err)
+		}
+		time.Sleep(time.Minute)
+		require.Less(t, len(g.ruler.mirror.List(statePrefix)[0].Value), 1000)
+		g.kill()
+		g = g.start("b", 0, nil)
+		time.Sleep(20 * time.Second)
+		require.True(t, g.isLive(`count(copy) == 1001`))
+		g.load("groups: []")
+		time.Sleep(30 * time.Second)
+		require.False(t, g.isLive("copy"))
 	})
 }

@@ -30,6 +30,7 @@ const (
 	resolvedFor = 15 * 60_000
 	// maxUnwritten bounds the samples of ALERTS that one rule keeps while writes fail. The oldest go first.
 	maxUnwritten = 10_000
+	maxListed    = 1000
 )
 
 // State is all that a group's next owner needs. Times are Unix milliseconds. A State that has been shared is never changed.
@@ -61,11 +62,26 @@ type RuleState struct {
 	SampledAt int64 `json:"sampled_at,omitempty"` // the time of its latest samples
 
 	Metric string `json:"metric,omitempty"` // of a recording rule
-	Series []byte `json:"series,omitempty"` // its eval.SeriesSet
+	savedSeries
 
 	Alerts []alert.Alert `json:"alerts,omitempty"`
 	// Unwritten lets an alerting rule go on while the cluster takes no samples, as when its disks are full.
 	Unwritten []sample `json:"unwritten,omitempty"`
+}
+
+// savedSeries is an eval.SeriesSet as a State holds it.
+type savedSeries struct {
+	Series []byte `json:"series,omitempty"`
+	// Unlisted is their number, if they are too many to save at every evaluation. The next owner then reads them from the store.
+	Unlisted int `json:"unlisted,omitempty"`
+}
+
+// saveSeries lists any number of series if the store could not tell them from those of a twin.
+func saveSeries(set eval.SeriesSet, hasTwin bool) savedSeries {
+	if len(set) > maxListed && !hasTwin {
+		return savedSeries{Unlisted: len(set)}
+	}
+	return savedSeries{Series: set.Hashes()}
 }
 
 // Notice is an alert that Alertmanagers are told of: one that fires, or has stopped firing.
@@ -78,11 +94,11 @@ type Notice struct {
 
 // removedSeries are the last series of a rule that is gone. At CheckAt they get stale markers, dated EndAt.
 type removedSeries struct {
-	Metric    string `json:"metric"`
-	Series    []byte `json:"series"`
-	SampledAt int64  `json:"sampled_at"`
-	EndAt     int64  `json:"end_at"`
-	CheckAt   int64  `json:"check_at"`
+	Metric string `json:"metric"`
+	savedSeries
+	SampledAt int64 `json:"sampled_at"`
+	EndAt     int64 `json:"end_at"`
+	CheckAt   int64 `json:"check_at"`
 }
 
 type sample struct {
@@ -137,16 +153,17 @@ func (s *State) remove(id uint64, rule RuleState, interval, now int64) {
 	if len(s.Rules) == 0 { // The group may have been renamed, and its successor has other times.
 		ending.CheckAt += interval
 	}
-	end := func(metric string, series []byte) {
-		if len(series) > 0 {
+	end := func(metric string, series savedSeries) {
+		if len(series.Series)+series.Unlisted > 0 {
 			ending.Metric = metric
-			ending.Series = series
+			ending.savedSeries = series
 			s.Removed = append(s.Removed, ending)
 		}
 	}
-	end(rule.Metric, rule.Series)
-	end(ruleset.AlertsMetric, eval.SeriesOf(rule.Alerts).Hashes())
-	end(ruleset.ForStateMetric, eval.SeriesOf(rule.Alerts).Hashes())
+	ofAlerts := savedSeries{Series: eval.SeriesOf(rule.Alerts).Hashes()}
+	end(rule.Metric, rule.savedSeries)
+	end(ruleset.AlertsMetric, ofAlerts)
+	end(ruleset.ForStateMetric, ofAlerts)
 	for _, a := range rule.Alerts {
 		if a.State() == alert.Firing {
 			a.ResolvedAt = now

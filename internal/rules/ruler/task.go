@@ -53,7 +53,7 @@ func (r *round) evaluate(ctx context.Context, t *task) {
 }
 
 func (r *round) evaluateRecording(ctx context.Context, t *task) {
-	res, err := r.cfg.Record(ctx, t.Task, eval.Recording{Series: t.memory.series, At: t.state.SampledAt})
+	res, err := r.cfg.Record(ctx, t.Task, eval.Recording{Series: t.memory.series, At: t.state.SampledAt, Unlisted: t.state.Unlisted > 0 && len(t.memory.series) == 0})
 	t.err = err
 	t.tally = res.Tally
 	t.output = res.Output
@@ -124,7 +124,7 @@ func (r *round) settle(t *task) {
 		t.memory.series = t.recorded.Series
 		state.SampledAt = t.recorded.At
 		state.Metric = t.Rule.Name
-		state.Series = t.recorded.Series.Hashes()
+		state.savedSeries = saveSeries(t.recorded.Series, t.Rule.HasTwin)
 	}
 	if t.unwritten != nil {
 		state.Unwritten = unwrittenOf(t.output)
@@ -148,6 +148,7 @@ func (r *round) retryLater(t *task, why error) {
 	}
 	r.stall(t.Rule, why)
 	r.refused = true
+	r.anyRefused.Store(true)
 	r.counts.retries++
 	r.logFailure(t, errorText(why))
 }

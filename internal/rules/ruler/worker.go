@@ -23,8 +23,8 @@ const (
 	saveTimeout = 3 * time.Second
 	// unsyncedRound is how much longer a round takes while the shard of the registers is down: one probe and one save time out.
 	unsyncedRound = 2 * saveTimeout
-	// retryPause follows a refusal.
-	retryPause = time.Second
+	// retryPause follows a refusal, and doubles with each further one.
+	retryPause, maxDoublings = time.Second, 3
 )
 
 // worker evaluates one group for as long as this gateway owns it.
@@ -41,6 +41,7 @@ type worker struct {
 	unsaved bool
 	// undisturbed counts the latest rounds that nobody else can have evaluated, and that were not retried.
 	undisturbed int
+	refusals    int // rounds in a row in which some rule was refused
 	memory      map[uint64]*ruleMemory
 }
 
@@ -127,6 +128,11 @@ func (w *worker) step(ctx context.Context, c *catalog, g *ruleset.Group) time.Du
 	if !r.run(ctx) {
 		w.memory = map[uint64]*ruleMemory{} // It has gone past the state.
 		return 0
+	}
+	if r.refused {
+		w.refusals++
+	} else {
+		w.refusals = 0
 	}
 	if !r.changed && !w.unsaved {
 		return r.pause()

@@ -65,6 +65,7 @@ type gateway struct {
 	kill  func()
 
 	cut    bool          // from the other members, but not from Alertmanager
+	blind  bool          // it reaches only the shard of the registers
 	resume chan struct{} // if it is paused
 }
 
@@ -247,7 +248,7 @@ func (g *gateway) Write(_ context.Context, _ string, all []promql.Series) (rejec
 func (g *gateway) query(ctx context.Context, q eval.Query) (result parser.Value, _ error) {
 	grid := leaf.Grid{Start: q.Start, Step: q.Step, N: int((q.End-q.Start)/max(q.Step, 1)) + 1}
 	err := g.call(func(f faults) (err error) {
-		if f.refused != "" && strings.Contains(q.Text, f.refused) {
+		if g.Hampered(ctx) || (f.refused != "" && strings.Contains(q.Text, f.refused)) {
 			return errDown
 		}
 		if f.slow == q.Text && !pulse.Sleep(ctx, time.Duration(grid.N)*40*time.Second) {
@@ -302,6 +303,11 @@ func (g *gateway) Ask(_ context.Context, id string, req PeerRequest) (PeerReply,
 		return PeerReply{}, errDown
 	}
 	return other.ruler.Answer(req), nil
+}
+
+func (g *gateway) Hampered(context.Context) (blind bool) {
+	g.locked(func() { blind = g.blind })
+	return blind
 }
 
 func (g *gateway) Clocks(context.Context) []time.Time {

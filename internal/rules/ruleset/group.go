@@ -70,6 +70,8 @@ type Rule struct {
 	Selectors           []Selector
 	// Stepwise says that a range query gives what instant queries at its steps would. `@ start()` and `@ end()` break that.
 	Stepwise bool
+	// HasTwin says that another rule of the group records the same metric, and that no fixed label tells their series apart.
+	HasTwin bool
 
 	local []Input // those in its own group
 }

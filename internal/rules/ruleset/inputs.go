@@ -54,6 +54,7 @@ func (g *Group) linkRules() {
 	position := map[*Rule]int{}
 	for i, r := range g.Rules {
 		position[r] = i
+		r.HasTwin = !r.Alerting && slices.ContainsFunc(index[r.Name], r.isTwinOf)
 	}
 	stages := map[*Rule]int{}
 	for i, r := range g.Rules {
@@ -187,4 +188,12 @@ func (r *Rule) MayWrite(lset labels.Labels) bool {
 		agrees = agrees && !r.contradicts(&labels.Matcher{Type: labels.MatchEqual, Name: l.Name, Value: lset.Get(l.Name)})
 	})
 	return agrees
+}
+
+func (r *Rule) isTwinOf(other *Rule) bool {
+	twins := r != other
+	r.Labels.Range(func(l labels.Label) {
+		twins = twins && (l.Value == "" || !other.contradicts(&labels.Matcher{Type: labels.MatchEqual, Name: l.Name, Value: l.Value}))
+	})
+	return twins
 }

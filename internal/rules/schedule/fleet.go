@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -38,6 +39,7 @@ type Fleet struct {
 	peers      map[string]*peer
 	expected   int // gateways that should be running, with this one
 	controller bool
+	hampered   bool
 
 	lastTick  time.Duration
 	resumedAt time.Duration // the end of the last pause, or 0
@@ -47,9 +49,10 @@ type Fleet struct {
 }
 
 type peer struct {
-	hash    uint64
-	heardAt time.Duration
-	synced  bool
+	hash     uint64
+	heardAt  time.Duration
+	synced   bool
+	hampered bool
 }
 
 // NewFleet returns the view of a gateway that has just started.
@@ -86,11 +89,17 @@ func (f *Fleet) Read(began time.Duration) {
 }
 
 // Heard notes an answer from another gateway.
-func (f *Fleet) Heard(now time.Duration, id string, s Standing) {
+func (f *Fleet) Heard(now time.Duration, id string, s Standing, hampered bool) {
 	if s == Synced || s == Unsynced {
-		f.peers[id] = &peer{hash: xxhash.Sum64String(id), heardAt: now, synced: s == Synced}
+		f.peers[id] = &peer{hash: xxhash.Sum64String(id), heardAt: now, synced: s == Synced, hampered: hampered}
 	}
 }
+
+// Hamper says whether this gateway lacks some shards that others may reach.
+func (f *Fleet) Hamper(hampered bool) { f.hampered = hampered }
+
+// Hampered returns what Hamper said last.
+func (f *Fleet) Hampered() bool { return f.hampered }
 
 // Standing returns this gateway's standing.
 func (f *Fleet) Standing(now time.Duration) Standing {
@@ -132,24 +141,32 @@ func Timeout(interval int64) time.Duration {
 	return min(max(time.Duration(interval/2)*time.Millisecond, time.Second), 5*time.Second)
 }
 
-// Owns reports whether this gateway should evaluate a group. Of the gateways that it hears, the Synced ones come first.
-// Among equals the owner is chosen by rendezvous hash, so a failure moves only the failed gateway's groups.
+// Owns reports whether this gateway should evaluate a group. Of the gateways that it hears, the Synced ones come first,
+// and then those that are not hampered. Among equals the owner is chosen by rendezvous hash, so a failure moves only the
+// failed gateway's groups.
 func (f *Fleet) Owns(now time.Duration, group uint64, interval int64) bool {
 	standing := f.Standing(now)
 	if standing == Unsure || standing == Isolated {
 		return false
 	}
-	synced := standing == Synced
+	own := rank(standing == Synced, f.hampered)
 	for _, p := range f.peers {
-		switch {
-		case now-p.heardAt > Timeout(interval):
-		case p.synced && !synced:
-			return false
-		case p.synced == synced && weight(p.hash, group) > weight(f.self, group):
+		order := cmp.Or(cmp.Compare(rank(p.synced, p.hampered), own), cmp.Compare(weight(p.hash, group), weight(f.self, group)))
+		if order > 0 && now-p.heardAt <= Timeout(interval) {
 			return false
 		}
 	}
 	return true
+}
+
+func rank(synced, hampered bool) (n int) {
+	if synced {
+		n += 2
+	}
+	if !hampered {
+		n++
+	}
+	return n
 }
 
 // weight mixes two hashes with SplitMix64's finalizer.

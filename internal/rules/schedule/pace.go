@@ -1,6 +1,9 @@
 package schedule
 
-import "math"
+import (
+	"cmp"
+	"math"
+)
 
 const (
 	// MaxBacklog is how far back missed evaluations are made up.
@@ -9,6 +12,8 @@ const (
 	// One query makes up at most maxBatch evaluations, and should return at most batchPoints values.
 	maxBatch    = 1000
 	batchPoints = 200_000
+	// refusedBatch evaluations cost little more than one, so an overloaded cluster gains ground with each query that it admits.
+	refusedBatch = 4
 
 	// A rule gives its backlog up once slowQueries in a row have lost ground, and it is more than slowBacklog behind.
 	slowQueries = 3
@@ -17,8 +22,8 @@ const (
 
 // Pace is what an owner remembers of one rule's latest attempts. The zero value is a rule that it has just taken over.
 type Pace struct {
-	refused bool
-	slow    int // queries in a row that took longer than the time that they covered
+	limit int // on the next batch, after an attempt that failed; 0 is none
+	slow  int // queries in a row that took longer than the time that they covered
 }
 
 // Situation is what decides a rule's next attempt.
@@ -38,18 +43,11 @@ func (p *Pace) Next(s Situation) (span Span, missed int) {
 	if p.slow >= slowQueries && until-s.Done > slowBacklog {
 		after = max(after, until-s.Grid.Interval)
 	}
-	span = s.Grid.Span(after, until, p.batch(s))
+	span = s.Grid.Span(after, until, BatchFor(s.Series, cmp.Or(p.limit, maxBatch)))
 	if span.N == 0 {
 		return span, 0
 	}
 	return span, s.Grid.Span(s.Done, after, math.MaxInt).N
-}
-
-func (p *Pace) batch(s Situation) int {
-	if p.refused {
-		return 1
-	}
-	return BatchFor(s.Series, maxBatch)
 }
 
 // BatchFor returns how many evaluations of a rule with so many series suit one query, up to limit.
@@ -57,19 +55,19 @@ func BatchFor(series, limit int) int { return min(max(batchPoints/max(series, 1)
 
 // Refused notes an attempt that must be repeated, because the cluster refused its query or its write.
 func (p *Pace) Refused() {
-	p.refused = true
+	p.limit = refusedBatch
 	p.slow = 0
 }
 
 // TimedOut notes an attempt that must be repeated, because its query took too long.
 func (p *Pace) TimedOut() {
-	p.refused = true
+	p.limit = 1
 	p.slow++
 }
 
 // Succeeded notes an attempt whose query took so many milliseconds.
 func (p *Pace) Succeeded(span Span, took int64) {
-	p.refused = false
+	p.limit = 0
 	if took > int64(span.N)*span.Step {
 		p.slow++
 	} else {

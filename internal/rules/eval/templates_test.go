@@ -1,0 +1,46 @@
+package eval
+
+import (
+	"net/url"
+	"strconv"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/rules/ruleset"
+)
+
+func expanderOf(t testing.TB, n int) (x *expander, samples []promql.Sample) {
+	for i := range n {
+		samples = append(samples, promql.Sample{Metric: labels.FromStrings("pod", strconv.Itoa(i)), F: float64(i)})
+	}
+	return &expander{Evaluator: &Evaluator{ExternalURL: &url.URL{}}, ctx: t.Context(), rule: &ruleset.Rule{}}, samples
+}
+
+func TestExpandingTogetherGivesWhatExpandingAloneDoes(t *testing.T) {
+	x, samples := expanderOf(t, 3)
+	for _, text := range []string{
+		"plain", "{{ $labels.pod }} at {{ $value | humanize }}%", " {{- $.Labels.pod -}} ", `{{ if $value }}{{ .Value }}{{ end }}`,
+		`{{ define "own" }}{{ . }}{{ end }}{{ template "own" $value }}`, `{{ if eq $labels.pod "1" }}{{ humanize "x" }}{{ end }}`, `{{ "\xff" }}`,
+	} {
+		together := x.expandAll(text, samples)
+		require.Len(t, together, len(samples))
+		for i, sample := range samples {
+			alone, _ := x.expand(text, sample)
+			require.Equal(t, alone, together[i], text)
+		}
+	}
+}
+
+func BenchmarkExpandAll(b *testing.B) {
+	for _, n := range []int{1, 100} {
+		b.Run(strconv.Itoa(n), func(b *testing.B) {
+			x, samples := expanderOf(b, n)
+			for b.Loop() {
+				x.expandAll("{{ $labels.pod }} is at {{ $value | humanize }}", samples)
+			}
+		})
+	}
+}

@@ -1,0 +1,56 @@
+package ruleset
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func compile(t *testing.T, rules string) *Group {
+	spec, err := ParseGroup([]byte("{name: g, rules: [" + rules + "]}"))
+	require.NoError(t, err)
+	return Compile(Namespace{}, spec, 0)
+}
+
+func describe(stages [][]*Rule) string {
+	var text strings.Builder
+	for _, stage := range stages {
+		for _, r := range stage {
+			text.WriteString(r.Name)
+		}
+		text.WriteString(" ")
+	}
+	return strings.TrimSpace(text.String())
+}
+
+func TestRulesRunTogetherOnlyWhereOrderCannotMatter(t *testing.T) {
+	for rules, want := range map[string]string{
+		`{record: a, expr: x}, {record: b, expr: y}`:                              "ab",
+		`{record: a, expr: x}, {record: b, expr: a}, {record: c, expr: y}`:        "ac b",
+		`{record: a, expr: b}, {record: b, expr: x}`:                              "a b",
+		`{record: a, expr: x}, {record: b, expr: '{job="j"}'}`:                    "a b",
+		`{record: a, expr: x}, {record: b, expr: '{__name__=~"a|z"}'}`:            "a b",
+		`{record: a, expr: x, labels: {k: one}}, {record: b, expr: 'a{k="two"}'}`: "ab",
+		`{alert: A, expr: x}, {record: b, expr: ALERTS}`:                          "A b",
+		`{alert: A, expr: x}, {record: b, expr: 'ALERTS{alertname="B"}'}`:         "Ab",
+	} {
+		require.Equal(t, want, describe(compile(t, rules).Stages), rules)
+	}
+}
+
+func TestABackfillFillsInputsFirst(t *testing.T) {
+	g := compile(t, `{record: a, expr: "rate(b[1m]) + b offset 1h + x"}, {record: b, expr: x}, {record: c, expr: c}, {record: d, expr: c}, {alert: E, expr: a}`)
+	stages, cyclic := RecordingOrder([]*Group{g})
+	require.Equal(t, "b a", describe(stages))
+	require.Equal(t, "cd", describe([][]*Rule{cyclic}))
+	require.Equal(t, "rate(b[59s999ms] offset 1ms) + b offset 1h + x", g.Rules[0].InHindsight().Query)
+}
+
+func TestARuleKeepsItsIDThroughEdits(t *testing.T) {
+	before := compile(t, `{alert: A, expr: x, labels: {k: one}}, {alert: A, expr: y, labels: {k: one}}`).Rules
+	after := compile(t, `{alert: A, expr: x, labels: {k: two}}, {alert: A, expr: z, for: 1m, labels: {k: one}}`).Rules
+	require.Equal(t, before[0].ID, after[1].ID)
+	require.NotEqual(t, before[0].ID, after[0].ID)
+	require.NotEqual(t, before[0].ID, before[1].ID)
+}
