@@ -29,6 +29,14 @@ type Alert struct {
 	ResolvedAt      int64             `json:"resolved_at,omitempty"`
 	// NoticedAt is when the evaluation of FiredAt was carried out. After a failure that is much later.
 	NoticedAt int64 `json:"noticed_at,omitempty"`
+	LapsesAt  int64 `json:"lapses_at,omitempty"` // if it was cleared
+}
+
+// Cleared returns a firing alert that a limit has ended. Its resolution is sent when Prometheus' alert would lapse in Alertmanager.
+func (a Alert) Cleared(at int64) Alert {
+	a.ResolvedAt = at
+	a.LapsesAt = at + 4*60_000
+	return a
 }
 
 // MarkNoticed sets NoticedAt in the alerts that have just been found to fire.
@@ -44,7 +52,7 @@ func MarkNoticed(alerts []Alert, now int64) {
 // is announced late, for as long as it had fired, up to a minute. Alertmanager would pass over a resolution alone.
 func (a Alert) AnnouncedUntil() int64 {
 	const longest = 60_000 // twice Alertmanager's default group_wait
-	return a.NoticedAt + min(a.ResolvedAt-a.FiredAt, longest)
+	return max(a.NoticedAt+min(a.ResolvedAt-a.FiredAt, longest), a.LapsesAt)
 }
 
 // State returns Pending or Firing, for an alert that is not resolved.

@@ -106,7 +106,7 @@ func (a *alerter) apply(at int64, present map[uint64]alert.Alert) error {
 	a.annotate(resolved)
 	a.Resolved = append(a.Resolved, resolved...)
 	if limit := a.rule.Group.Spec.Limit; limit > 0 && len(active) > limit {
-		a.Active = nil
+		a.clear(at, active)
 		return fmt.Errorf("exceeded limit of %d with %d alerts", limit, len(active))
 	}
 	a.Active = active
@@ -121,6 +121,21 @@ func (a *alerter) apply(at int64, present map[uint64]alert.Alert) error {
 	}
 	a.out.endStep(sampleTime)
 	return nil
+}
+
+// clear drops the alerts of a rule that has passed its limit.
+func (a *alerter) clear(at int64, active []alert.Alert) {
+	first := len(a.Resolved)
+	for _, x := range active {
+		if x.FiredAt != 0 && x.FiredAt < at {
+			a.Resolved = append(a.Resolved, x.Cleared(at))
+		}
+	}
+	a.annotate(a.Resolved[first:])
+	a.Active = nil
+	if a.out != nil {
+		a.out.endStep(at - a.rule.Group.Offset)
+	}
 }
 
 // annotate fills in the annotations of the alerts that the task has seen.

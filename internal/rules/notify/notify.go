@@ -16,6 +16,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -75,6 +76,7 @@ type target struct {
 	wake         chan struct{}
 	confirmed    map[uint64]time.Time // by digest
 	failing      bool
+	unreachable  atomic.Bool // the last request got neither a 2xx nor a 400
 	sent, failed prometheus.Counter
 }
 
@@ -110,6 +112,16 @@ func (n *Notifier) URLs() (urls []string) {
 	return urls
 }
 
+// Reachable returns how many Alertmanagers are not known to be out of reach.
+func (n *Notifier) Reachable() (count int) {
+	for _, t := range n.targets {
+		if !t.unreachable.Load() {
+			count++
+		}
+	}
+	return count
+}
+
 // Wake says that the batches have changed.
 func (n *Notifier) Wake() {
 	for _, t := range n.targets {
@@ -129,7 +141,7 @@ func (n *Notifier) Run(ctx context.Context) {
 func (n *Notifier) serve(ctx context.Context, t *target) {
 	for ctx.Err() == nil {
 		due := t.due(n.cfg.Batches())
-		if len(due) == 0 {
+		if len(due) == 0 && !t.unreachable.Load() { // An empty request finds out when it is back.
 			select {
 			case <-t.wake:
 				pulse.Sleep(ctx, gatherFor)
@@ -165,7 +177,7 @@ func (t *target) due(all []Batch) (due []Batch) {
 
 // deliver reports whether the batches are done with for now.
 func (n *Notifier) deliver(ctx context.Context, t *target, batches []Batch) bool {
-	var alerts []Alert
+	alerts := []Alert{}
 	for _, b := range batches {
 		alerts = append(alerts, b.Alerts()...)
 	}
@@ -180,7 +192,8 @@ func (n *Notifier) deliver(ctx context.Context, t *target, batches []Batch) bool
 	}
 	t.failing = err != nil
 	// With a 400, Alertmanager has taken the valid alerts. Repeating the others at once would hold up all that follow.
-	if err != nil && status != http.StatusBadRequest {
+	t.unreachable.Store(err != nil && status != http.StatusBadRequest)
+	if t.unreachable.Load() {
 		return false
 	}
 	for _, b := range batches {
@@ -190,9 +203,6 @@ func (n *Notifier) deliver(ctx context.Context, t *target, batches []Batch) bool
 }
 
 func (n *Notifier) post(ctx context.Context, to *url.URL, alerts []Alert) (status int, _ error) {
-	if len(alerts) == 0 {
-		return 0, nil
-	}
 	body, err := json.Marshal(alerts)
 	if err != nil {
 		return 0, err

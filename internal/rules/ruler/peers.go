@@ -23,13 +23,13 @@ type PeerRequest struct {
 type PeerReply struct {
 	Gateway  string            `json:"gateway"` // It may have taken over the address of one that is gone.
 	Standing schedule.Standing `json:"standing"`
-	Hampered bool              `json:"hampered,omitempty"`
+	Reach    schedule.Reach    `json:"reach"`
 	States   map[string][]byte `json:"states,omitempty"` // encoded, by ruleset.Key
 }
 
 // Answer serves another gateway.
 func (r *Ruler) Answer(req PeerRequest) PeerReply {
-	reply := PeerReply{Gateway: r.cfg.Self, Standing: r.standing(), Hampered: r.hampered()}
+	reply := PeerReply{Gateway: r.cfg.Self, Standing: r.standing(), Reach: r.reach()}
 	if !req.States {
 		return reply
 	}
@@ -50,21 +50,21 @@ func (r *Ruler) standing() schedule.Standing {
 	return r.fleet.Standing(r.elapsed())
 }
 
-func (r *Ruler) hampered() bool {
+func (r *Ruler) reach() schedule.Reach {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.fleet.Hampered()
+	return r.fleet.Reach
 }
 
 // keepComparing asks after a refusal whether the fault is this gateway's own, and then goes on asking until it is mended.
 func (r *Ruler) keepComparing(ctx context.Context) {
 	for pulse.Sleep(ctx, pulse.Until(syncEvery)) {
-		if !r.anyRefused.Swap(false) && !r.hampered() {
+		if !r.anyRefused.Swap(false) && !r.reach().Hampered {
 			continue
 		}
 		hampered := r.cfg.Cluster.Hampered(ctx)
 		r.mu.Lock()
-		r.fleet.Hamper(hampered)
+		r.fleet.Reach.Hampered = hampered
 		r.mu.Unlock()
 	}
 }
@@ -75,6 +75,7 @@ func (r *Ruler) keepTicking(ctx context.Context) {
 		members := r.cfg.Cluster.Membership()
 		r.mu.Lock()
 		r.fleet.Tick(r.elapsed(), members.LiveGateways, members.Controller)
+		r.fleet.Reach.Alertmanagers = r.notifier.Reachable()
 		r.mu.Unlock()
 		if r.standing() == schedule.Unsure {
 			pulse.Wake(r.syncNow)
@@ -95,7 +96,7 @@ func (r *Ruler) keepGreeting(ctx context.Context) {
 			r.askPeers(ctx, PeerRequest{}, func(id string, reply PeerReply) {
 				r.mu.Lock()
 				defer r.mu.Unlock()
-				r.fleet.Heard(r.elapsed(), id, reply.Standing, reply.Hampered)
+				r.fleet.Heard(r.elapsed(), id, reply.Standing, reply.Reach)
 			})
 			r.greeted.Store(true)
 		})

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/rules/schedule"
@@ -149,7 +147,8 @@ func (r *round) stall(rule *ruleset.Rule, why error) {
 	r.changed = true
 }
 
-// runStage evaluates tasks concurrently, and writes their samples together.
+// runStage evaluates tasks concurrently, and writes their samples together, in the group's order. So of two rules that write
+// one series, the first wins.
 func (r *round) runStage(ctx context.Context, tasks []*task) bool {
 	if len(tasks) == 0 {
 		return true
@@ -160,25 +159,24 @@ func (r *round) runStage(ctx context.Context, tasks []*task) bool {
 		}
 		defer r.backlog.Release(points)
 	}
-	evaluated := make(chan *task)
+	begun := make(chan *task, concurrentRules-1)
 	go func() {
-		var running errgroup.Group
-		running.SetLimit(concurrentRules)
+		defer close(begun)
 		for _, t := range tasks {
-			running.Go(func() error {
+			t.done = make(chan struct{})
+			begun <- t
+			go func() {
+				defer close(t.done)
 				r.evaluate(ctx, t)
-				evaluated <- t
-				return nil
-			})
+			}()
 		}
-		_ = running.Wait() // Each task has its own error.
-		close(evaluated)
 	}()
 
 	owned := true
 	var unwritten []*task
 	points := 0
-	for t := range evaluated {
+	for t := range begun {
+		<-t.done
 		unwritten = append(unwritten, t)
 		points += t.output.Len()
 		if points >= writePoints {

@@ -227,7 +227,7 @@ func TestEditsKeepStateAndRemovalsEndIt(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		require.True(t, g.hasResolved("Kept"))
 		require.False(t, g.isLive(`kept or ALERTS`))
-		time.Sleep(15 * time.Minute)
+		time.Sleep(resolvedFor)
 		require.Empty(t, g.ruler.mirror.List(statePrefix))
 	})
 }
@@ -250,7 +250,7 @@ func TestAnOldDiskBringsNothingBack(t *testing.T) {
 		time.Sleep(time.Minute)
 		disk, _ := g.ruler.Mirror().Save(0)
 		g.load("groups: []")
-		time.Sleep(20 * time.Minute)
+		time.Sleep(resolvedFor + time.Minute)
 		g.kill()
 		sent := len(g.notices("Old"))
 
@@ -269,7 +269,8 @@ func TestAnOldDiskBringsNothingBack(t *testing.T) {
 
 func TestMakingUpGivesWhatKeepingUpWould(t *testing.T) {
 	const rules = `{record: sent, expr: "last_over_time(errors[5s])"}, {record: ended, expr: "last_over_time(brief[5s])"},
-		{record: pinned, expr: "timestamp(errors @ end()) > time() - 5"}, {record: clash, expr: '{__name__=~"errors|twin"}'}`
+		{record: pinned, expr: "timestamp(errors @ end()) < time() + 1"}, {record: ranged, expr: "count_over_time(errors[range()+5s]) == 1"},
+		 {record: clash, expr: '{__name__=~"errors|twin"}'}`
 	scenario(t, rules, func(t *testing.T, g *gateway) {
 		g.send("errors", 1, 0, 20*time.Minute)
 		g.send("brief", 1, 0, time.Minute)
@@ -281,6 +282,7 @@ func TestMakingUpGivesWhatKeepingUpWould(t *testing.T) {
 		time.Sleep(100 * time.Second)
 		require.Len(t, g.samples(`sent{owner="docks"}`), 34)
 		require.Len(t, g.samples(`pinned{owner="docks"}`), 34)
+		require.Len(t, g.samples(`ranged{owner="docks"}`), 34)
 		require.Len(t, g.samples(`clash{owner="docks"}`), 12, "only the times at which two series collide fail")
 		require.False(t, g.isLive("ended"), "the next owner marks a series stale that it has never seen")
 	})
@@ -320,5 +322,68 @@ func TestALargeRuleHasASmallStateAndStillEndsItsSeries(t *testing.T) {
 		g.load("groups: []")
 		time.Sleep(30 * time.Second)
 		require.False(t, g.isLive("copy"))
+	})
+}
+
+func TestAGatewayThatReachesNoAlertmanagerLeavesItsGroupsToOthers(t *testing.T) {
+	scenario(t, `{alert: High, expr: errors > 1}`, func(t *testing.T, g *gateway) {
+		g.start("b", 0, nil)
+		time.Sleep(time.Minute)
+		owner := g.owner()
+		g.locked(func() { owner.mute = true })
+		g.send("errors", 2, 0, time.Minute)
+		time.Sleep(20 * time.Second)
+		require.NotEmpty(t, g.notices("High"))
+		g.locked(func() { owner.mute = false })
+		time.Sleep(20 * time.Second)
+		require.Same(t, owner, g.owner())
+	})
+}
+
+func TestAResolutionOutlastsTheAlertInAnAlertmanagerThatMissedIt(t *testing.T) {
+	scenario(t, `{alert: High, expr: errors > 1}`, func(t *testing.T, g *gateway) {
+		g.send("errors", 2, 0, time.Second)
+		time.Sleep(time.Minute)
+		g.inflict(faults{alertmanagerDown: true}, validFor)
+		g.heal(5 * time.Second)
+		require.True(t, g.hasResolved("High"))
+	})
+}
+
+func TestAlertsThatALimitClearsLapseAsInPrometheus(t *testing.T) {
+	scenario(t, "", func(t *testing.T, g *gateway) {
+		g.load(groupOf("g, limit: 1", `{alert: High, expr: 'errors or label_replace(more, "owner", "x", "", "")'}`))
+		g.send("errors", 1, 0, 10*time.Minute)
+		g.send("more", 1, time.Minute, 10*time.Minute)
+		time.Sleep(4 * time.Minute)
+		require.Empty(t, g.state("High").Alerts)
+		require.False(t, g.isLive("ALERTS"))
+		require.False(t, g.hasResolved("High"))
+		time.Sleep(2 * time.Minute)
+		require.True(t, g.hasResolved("High"))
+	})
+}
+
+func TestOfTwoRulesThatWriteOneSeriesTheFirstWins(t *testing.T) {
+	const rules = `{record: x, expr: vector(1)}, {record: x, expr: vector(2)}, {record: y, expr: x}, {record: y, expr: vector(2)}`
+	scenario(t, rules, func(t *testing.T, g *gateway) {
+		time.Sleep(5 * time.Minute)
+		require.True(t, g.isLive("sum_over_time(x[5m]) == 30 and sum_over_time(y[5m]) == 30"))
+	})
+}
+
+func TestANewQueryOffsetNeitherRepeatsNorSkipsSamples(t *testing.T) {
+	const rules = `{record: one, expr: vector(1)}`
+	scenario(t, rules, func(t *testing.T, g *gateway) {
+		time.Sleep(5 * time.Minute)
+		g.load(groupOf("g, query_offset: 125s", rules))
+		time.Sleep(5 * time.Minute)
+		g.load(groupOf("g", rules))
+		time.Sleep(5 * time.Minute)
+		samples := g.samples("one{}")
+		require.InDelta(t, 90, len(samples), 1)
+		for i := range samples[1:] {
+			require.LessOrEqual(t, samples[i+1].T-samples[i].T, int64(10_000))
+		}
 	})
 }

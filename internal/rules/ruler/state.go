@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/klauspost/compress/s2"
 	"github.com/prometheus/prometheus/model/labels"
@@ -14,6 +15,7 @@ import (
 	"harborline.example/tidemark/internal/rules/alert"
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/ruleset"
+	"harborline.example/tidemark/internal/wire"
 )
 
 // The registers. Each holds JSON in an S2 block.
@@ -26,8 +28,9 @@ const (
 )
 
 const (
-	// resolvedFor is how long a resolution is repeated, in milliseconds, as in Prometheus.
-	resolvedFor = 15 * 60_000
+	// A resolution is repeated for as long as an Alertmanager that has missed it holds the alert. If a group has more than
+	// manyResolved, that is cut to Prometheus' term.
+	resolvedFor, manyResolved, brieflyResolvedFor = validFor, 1000, 15 * time.Minute
 	// maxUnwritten bounds the samples of ALERTS that one rule keeps while writes fail. The oldest go first.
 	maxUnwritten = 10_000
 	maxListed    = 1000
@@ -39,6 +42,7 @@ type State struct {
 	Writer   uint64               `json:"writer"`
 	Gateway  string               `json:"gateway"`
 	Interval int64                `json:"interval"`
+	Offset   int64                `json:"offset,omitempty"`
 	Rules    map[uint64]RuleState `json:"rules,omitempty"` // by ruleset.Rule.ID
 	Resolved []Notice             `json:"resolved,omitempty"`
 	Removed  []removedSeries      `json:"removed,omitempty"`
@@ -128,12 +132,20 @@ func (s *State) empty() bool { return len(s.Rules)+len(s.Resolved)+len(s.Removed
 // fittedTo returns a copy that has exactly the rules of g, and reports whether that must be saved.
 // The alerts of a removed rule are resolved at once, and its series end at what would have been its next evaluation.
 func (s *State) fittedTo(g *ruleset.Group, now int64) (next *State, changed bool) {
-	next = &State{Interval: g.Grid.Interval, Timing: s.Timing, Rules: make(map[uint64]RuleState, len(g.Rules)), Removed: slices.Clone(s.Removed)}
-	next.Resolved = slices.DeleteFunc(slices.Clone(s.Resolved), func(r Notice) bool { return now-r.Since > resolvedFor })
-	changed = len(next.Resolved) != len(s.Resolved)
+	next = &State{Interval: g.Grid.Interval, Offset: g.Offset, Timing: s.Timing, Rules: make(map[uint64]RuleState, len(g.Rules)), Removed: slices.Clone(s.Removed)}
+	term := resolvedFor
+	if len(s.Resolved) > manyResolved {
+		term = brieflyResolvedFor
+	}
+	next.Resolved = slices.DeleteFunc(slices.Clone(s.Resolved), func(r Notice) bool { return now-r.Since > term.Milliseconds() })
+	changed = len(next.Resolved) != len(s.Resolved) || next.Offset != s.Offset
 	for _, r := range g.Rules {
 		state := s.Of(r)
-		if state.Done > now+clockSlack {
+		// A new query_offset neither repeats nor skips a stretch of samples. But an alert's clock never runs backwards.
+		if shift := g.Offset - s.Offset; state.SampledAt != 0 && (shift > 0 || !r.Alerting) {
+			state.Done += shift
+		}
+		if state.Done-g.Offset > now+clockSlack {
 			state.Done = now
 			changed = true
 		}
@@ -235,5 +247,5 @@ func decode(value []byte, v any) error {
 	if err != nil {
 		return err
 	}
-	return json.Unmarshal(text, v)
+	return wire.DecodeJSON(text, v)
 }

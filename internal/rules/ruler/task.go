@@ -21,8 +21,8 @@ type task struct {
 	memory *ruleMemory
 	missed int
 
-	// evaluate sets these.
-	err      error // If set, the task must be repeated.
+	done     chan struct{} // is closed once evaluate has set the next fields
+	err      error         // If set, the task must be repeated.
 	tally    eval.Tally
 	output   eval.Output
 	took     time.Duration
@@ -89,15 +89,27 @@ func (r *round) write(ctx context.Context, tasks []*task) {
 		}
 		// An evaluation that is repeated finds the samples of the first attempt.
 		repeated := errors.Is(err, eval.ErrConflict) && r.undisturbed < 2
+		culprits := map[*task]bool{}
 		for _, i := range rejected {
 			if i < len(writers) && !repeated {
-				writers[i].rejected = err
+				culprits[writers[i]] = true
 			}
 		}
+		r.blame(ctx, culprits, err)
 	}
 	for _, t := range tasks {
 		if t.output.Len() > 0 {
 			t.unwritten = r.writeErr
+		}
+	}
+}
+
+// blame gives each task the reason why its samples were rejected. A write's error names only one, so several are written again alone.
+func (r *round) blame(ctx context.Context, culprits map[*task]bool, err error) {
+	for t := range culprits {
+		t.rejected = err
+		if len(culprits) > 1 {
+			_, t.rejected = r.cfg.Cluster.Write(ctx, r.key.Namespace.Tenant, t.output.Samples)
 		}
 	}
 }

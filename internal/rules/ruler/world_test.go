@@ -66,6 +66,7 @@ type gateway struct {
 
 	cut    bool          // from the other members, but not from Alertmanager
 	blind  bool          // it reaches only the shard of the registers
+	mute   bool          // it cannot reach Alertmanager
 	resume chan struct{} // if it is paused
 }
 
@@ -324,7 +325,8 @@ func (g *gateway) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.alertmanagerDown || g.resume != nil || g.alive.Err() != nil {
+	stopped := g.resume != nil || g.alive.Err() != nil
+	if g.alertmanagerDown || g.mute || stopped {
 		return nil, errDown
 	}
 	for _, a := range alerts {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -68,7 +69,7 @@ type Rule struct {
 	Labels, Annotations labels.Labels // Labels has the group's too
 	For, KeepFiringFor  int64
 	Selectors           []Selector
-	// Stepwise says that a range query gives what instant queries at its steps would. `@ start()` and `@ end()` break that.
+	// Stepwise says that a range query gives what instant queries at its steps would. `@ end()`, `[step()]` and the like break that.
 	Stepwise bool
 	// HasTwin says that another rule of the group records the same metric, and that no fixed label tells their series apart.
 	HasTwin bool
@@ -118,13 +119,10 @@ func compileRule(g *Group, s RuleSpec) *Rule {
 		return r
 	}
 	r.Query = expr.String()
+	r.Stepwise = !slices.ContainsFunc([]string{"start()", "end()", "range()", "step()"}, func(call string) bool { return strings.Contains(r.Query, call) })
 	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
-		switch n := node.(type) {
-		case *parser.VectorSelector:
+		if n, ok := node.(*parser.VectorSelector); ok {
 			r.Selectors = append(r.Selectors, Selector{n.LabelMatchers, rangeOf(path)})
-			r.Stepwise = r.Stepwise && n.StartOrEnd == 0
-		case *parser.SubqueryExpr:
-			r.Stepwise = r.Stepwise && n.StartOrEnd == 0
 		}
 		return nil
 	})

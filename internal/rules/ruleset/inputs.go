@@ -74,6 +74,9 @@ func (g *Group) linkRules() {
 				stage = max(stage, stages[in.Rule]+1)
 			}
 		}
+		for _, namesake := range index[r.Name] { // An earlier one must write first.
+			stage = max(stage, stages[namesake])
+		}
 		stages[r] = stage
 		if stage == len(g.Stages) {
 			g.Stages = append(g.Stages, nil)

@@ -32,14 +32,21 @@ const (
 	Isolated
 )
 
+// Reach is what a gateway can reach, besides the saved state.
+type Reach struct {
+	Hampered      bool `json:"hampered,omitempty"` // it lacks some shards that others may reach
+	Alertmanagers int  `json:"alertmanagers,omitempty"`
+}
+
 // Fleet is one gateway's view of which gateway owns each group. Views need not agree: two owners cost only work, since
 // saving an evaluation is a compare-and-set. Times are readings of a monotonic clock that starts at 0.
 type Fleet struct {
+	Reach Reach // this gateway's, which the caller keeps current
+
 	self       uint64
 	peers      map[string]*peer
 	expected   int // gateways that should be running, with this one
 	controller bool
-	hampered   bool
 
 	lastTick  time.Duration
 	resumedAt time.Duration // the end of the last pause, or 0
@@ -49,10 +56,10 @@ type Fleet struct {
 }
 
 type peer struct {
-	hash     uint64
-	heardAt  time.Duration
-	synced   bool
-	hampered bool
+	hash    uint64
+	heardAt time.Duration
+	synced  bool
+	reach   Reach
 }
 
 // NewFleet returns the view of a gateway that has just started.
@@ -89,17 +96,11 @@ func (f *Fleet) Read(began time.Duration) {
 }
 
 // Heard notes an answer from another gateway.
-func (f *Fleet) Heard(now time.Duration, id string, s Standing, hampered bool) {
+func (f *Fleet) Heard(now time.Duration, id string, s Standing, reach Reach) {
 	if s == Synced || s == Unsynced {
-		f.peers[id] = &peer{hash: xxhash.Sum64String(id), heardAt: now, synced: s == Synced, hampered: hampered}
+		f.peers[id] = &peer{hash: xxhash.Sum64String(id), heardAt: now, synced: s == Synced, reach: reach}
 	}
 }
-
-// Hamper says whether this gateway lacks some shards that others may reach.
-func (f *Fleet) Hamper(hampered bool) { f.hampered = hampered }
-
-// Hampered returns what Hamper said last.
-func (f *Fleet) Hampered() bool { return f.hampered }
 
 // Standing returns this gateway's standing.
 func (f *Fleet) Standing(now time.Duration) Standing {
@@ -142,16 +143,16 @@ func Timeout(interval int64) time.Duration {
 }
 
 // Owns reports whether this gateway should evaluate a group. Of the gateways that it hears, the Synced ones come first,
-// and then those that are not hampered. Among equals the owner is chosen by rendezvous hash, so a failure moves only the
+// and then those that reach the most. Among equals the owner is chosen by rendezvous hash, so a failure moves only the
 // failed gateway's groups.
 func (f *Fleet) Owns(now time.Duration, group uint64, interval int64) bool {
 	standing := f.Standing(now)
 	if standing == Unsure || standing == Isolated {
 		return false
 	}
-	own := rank(standing == Synced, f.hampered)
+	own := rank(standing == Synced, f.Reach)
 	for _, p := range f.peers {
-		order := cmp.Or(cmp.Compare(rank(p.synced, p.hampered), own), cmp.Compare(weight(p.hash, group), weight(f.self, group)))
+		order := cmp.Or(cmp.Compare(rank(p.synced, p.reach), own), cmp.Compare(weight(p.hash, group), weight(f.self, group)))
 		if order > 0 && now-p.heardAt <= Timeout(interval) {
 			return false
 		}
@@ -159,12 +160,14 @@ func (f *Fleet) Owns(now time.Duration, group uint64, interval int64) bool {
 	return true
 }
 
-func rank(synced, hampered bool) (n int) {
-	if synced {
-		n += 2
+// rank puts the saved state before the other shards, and those before any number of Alertmanagers.
+func rank(synced bool, reach Reach) int {
+	n := reach.Alertmanagers
+	if !reach.Hampered {
+		n += 1 << 16
 	}
-	if !hampered {
-		n++
+	if synced {
+		n += 1 << 17
 	}
 	return n
 }

@@ -15,7 +15,7 @@ func ownersAmong(t *testing.T, ids ...string) map[uint64]string {
 		f.Read(0)
 		for _, other := range ids {
 			if other != id {
-				f.Heard(0, other, Synced, false)
+				f.Heard(0, other, Synced, Reach{})
 			}
 		}
 		for group := range uint64(3000) {
