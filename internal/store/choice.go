@@ -243,18 +243,22 @@ func (sh *Shard) endStreams(slots []uint32) []uint32 {
 	})
 }
 
-// latestStream returns the slot whose samples tell whether a series has ended. That is its own, unless a live stream has its newest.
+// latestStream returns the slot whose samples tell whether a series has ended: that of its newest live stream, or else its own.
 func (sh *Shard) latestStream(slot uint32) uint32 {
 	series := sh.live.at(slot)
 	if !series.is(replicated) {
 		return slot
 	}
+	latest, newest := slot, int64(noSamples)
+	if hasOwnSender := series.gap > 0; hasOwnSender {
+		newest = series.newest - 1
+	}
 	for _, s := range sh.replicas.choices[slot].streams {
-		if s.slot != noSlot && sh.live.at(s.slot).newest == series.newest {
-			return s.slot
+		if s.slot != noSlot && sh.live.at(s.slot).newest > newest {
+			latest, newest = s.slot, sh.live.at(s.slot).newest
 		}
 	}
-	return slot
+	return latest
 }
 
 // noteStreamSample follows each sample that is stored in a stream. In a settled series most need no look at any other.

@@ -146,6 +146,20 @@ func TestAPairsSeriesRetiresEarlyOnceBothHaveEndedIt(t *testing.T) {
 	require.EqualValues(t, 1, sh.Usage().Streams)
 }
 
+func TestASeriesThatAStandbysBacklogRevivesHasEnded(t *testing.T) {
+	sh, now := storetest.New(t), time.UnixMilli(100_000)
+	offer(sh, "m", scraped{'a', 1000, 1}, scraped{'a', 3000, staleMarker})
+	sh.RetireAll()
+	sh.Flush()
+	offer(sh, "m", scraped{'b', 0, 1}, scraped{'b', 2000, staleMarker})
+	var ended []bool
+	sh.EachLive(func(v store.Vitals) { ended = append(ended, v.Ended(now)) })
+	require.Equal(t, []bool{true}, ended)
+	_, found := sh.Ended(now, nil)
+	sh.Entry((&batch.Upkeep{Ended: found}).Append(nil))
+	require.Zero(t, sh.Usage().Series)
+}
+
 func TestStreamsCanBeSelectedAndListedByReplica(t *testing.T) {
 	sh := storetest.New(t)
 	sh.Append(named("m"), 0, 1)
