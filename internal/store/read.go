@@ -25,12 +25,13 @@ func (sh *Shard) Newest(dst []int64, ss []Series) []int64 {
 // a stale histogram comes as the float marker. dst.Newest is what Newest would have given at that instant.
 func (sh *Shard) Load(s Series, mint, maxt int64, dst *Samples) error {
 	mint, maxt = s.life.clip(mint, maxt)
-	rd, err := sh.beginRead(&s, mint, maxt, dst)
+	var rd reading
+	err := sh.beginRead(&rd, &s, mint, maxt, dst)
 	for err == nil && rd.turns != nil {
 		if err := sh.loadShown(&s, &rd, dst); err != nil || sh.turnsHeld(&s, &rd) {
 			return err
 		}
-		rd, err = sh.beginRead(&s, mint, maxt, dst)
+		err = sh.beginRead(&rd, &s, mint, maxt, dst)
 	}
 	if err != nil || len(rd.files) == 0 {
 		return sh.wrap(err)
@@ -55,27 +56,36 @@ type reading struct {
 	turnChanges uint32  // at the start
 }
 
-// beginRead replaces dst with the samples that are in memory. If the result has turns, it leaves dst empty for loadShown.
-func (sh *Shard) beginRead(h *Series, mint, maxt int64, dst *Samples) (rd reading, err error) {
-	sh.reading(func() {
-		rd.Range = segment.Range{MinT: max(mint, sh.floor), MaxT: maxt}
-		rd.location = sh.locate(h, rd.MinT, maxt)
-		rd.turnChanges = *sh.turnChanges.of(h.key)
-		rd.files, err = sh.files, sh.err
-		dst.Reset()
-		dst.Newest = rd.newest
-		if err != nil || rd.series == nil || rd.turns != nil {
-			return
-		}
-		rd.files, err = sh.readMemory(rd.series, rd.MinT, maxt, dst)
-		if rd.series.hasExtra && sh.legacyPairs && err == nil {
-			sh.readTentative(rd.series, rd.MinT, maxt, dst)
-		}
-	})
+// beginRead fills rd, and replaces dst with the samples that are in memory. If rd then has turns, loadShown must do the rest.
+func (sh *Shard) beginRead(rd *reading, h *Series, mint, maxt int64, dst *Samples) error {
+	err := sh.beginInMemory(rd, h, mint, maxt, dst)
 	if rd.unsure && err == nil {
 		rd.turns, err = sh.filedTurns(rd.files, h.key, rd.Range)
 	}
-	return rd, err
+	return err
+}
+
+func (sh *Shard) beginInMemory(rd *reading, h *Series, mint, maxt int64, dst *Samples) (err error) {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	rd.Range = segment.Range{MinT: max(mint, sh.floor), MaxT: maxt}
+	if s := sh.live.byHandle(&h.ID); s != nil && !s.is(replicated) {
+		rd.location = location{newest: s.newest, key: h.key, series: s}
+	} else {
+		rd.location = sh.locate(h, rd.MinT, maxt)
+		rd.turnChanges = *sh.turnChanges.of(h.key)
+	}
+	dst.Reset()
+	dst.Newest = rd.newest
+	if sh.err != nil || rd.series == nil || rd.turns != nil {
+		rd.files = sh.files
+		return sh.err
+	}
+	rd.files, err = sh.readMemory(rd.series, rd.MinT, maxt, dst)
+	if rd.series.hasExtra && sh.legacyPairs && err == nil {
+		sh.readTentative(rd.series, rd.MinT, maxt, dst)
+	}
+	return err
 }
 
 // inMemory returns a series that is live or in limbo, or else nil. The caller holds mu.
@@ -135,7 +145,8 @@ func (sh *Shard) StatsWith(want Want, s Series, mint, maxt int64) (Stats, bool, 
 		sh.store.samples.Put(buf)
 	}()
 	mint, maxt = s.life.clip(mint, maxt)
-	rd, err := sh.beginRead(&s, mint, maxt, buf)
+	var rd reading
+	err := sh.beginRead(&rd, &s, mint, maxt, buf)
 	if err == nil && rd.turns != nil {
 		return sh.shownStats(want, &s, &rd, buf)
 	}
