@@ -1,5 +1,7 @@
 # Choosing among the replicas of a pair
 
+This was the design of 0.2.0 and 0.3.0. [Storing every replica](replica-streams.md) has replaced it.
+
 ## The problem
 
 0.1.0 cut time into turns of 10 s, with one writer a turn for a whole `pair`. Two sites that copied `pair=main` shut each other out, and a

@@ -13,3 +13,5 @@
 **Attempts and guesses.** With the release alone, real Prometheus gave 48.1 s: each request that waited held up the standby's whole queue. The model has a queue for each series, and had not shown that. Without the wait it was 36.8 s.
 
 **Cost.** That of the release.
+
+**Open again** since replicas are [chosen when reading](../replica-streams.md#slow-targets), by a function that has no clock.
