@@ -28,6 +28,7 @@ type family struct {
 	replicas []turn.Replica   // by rank
 	streams  [][]dedup.Stream // by member and rank
 	runs     [][]dedup.Run    // by member
+	from     int64            // the runs say nothing of earlier times
 
 	chooser dedup.Chooser
 	buffers []Samples
@@ -230,6 +231,11 @@ func (f *family) load(in segment.Range) error {
 	if err := f.findReplicas(in); err != nil {
 		return err
 	}
+	return f.loadFrom(in.MinT, in)
+}
+
+// loadFrom reads the samples in a range from a time on. Of a stream that has none of those, it reads the whole range.
+func (f *family) loadFrom(from int64, in segment.Range) error {
 	for len(f.buffers) < len(f.members)*len(f.replicas) {
 		f.buffers = append(f.buffers, Samples{Reduce: histogramCount})
 	}
@@ -238,7 +244,12 @@ func (f *family) load(in segment.Range) error {
 		f.streams[i] = f.streams[i][:0]
 		for rank, replica := range f.replicas {
 			dst := &f.buffers[i*len(f.replicas)+rank]
-			if err := f.loadStream(streamKey(f.members[i].key, replica), in, dst); err != nil {
+			key := streamKey(f.members[i].key, replica)
+			err := f.loadStream(key, segment.Range{MinT: from, MaxT: in.MaxT}, dst)
+			if err == nil && len(dst.T) == 0 && from > in.MinT {
+				err = f.loadStream(key, in, dst)
+			}
+			if err != nil {
 				return err
 			}
 			f.streams[i] = append(f.streams[i], dedup.Stream{T: dst.T, V: dst.V})
@@ -260,12 +271,15 @@ func (f *family) loadStream(key segment.Key, in segment.Range, dst *Samples) (er
 	return cmp.Or(err, loadFiles(files, key, in.MinT, in.MaxT, dst))
 }
 
-// choose applies the function to what has been loaded.
-func (f *family) choose(zeroFails bool) { f.runs = f.chooser.Choose(f.streams, zeroFails) }
+// choose applies the function to what has been loaded, from a time on.
+func (f *family) choose(zeroFails bool, from int64) {
+	f.from = from
+	f.runs = f.chooser.ChooseFrom(f.streams, zeroFails, from)
+}
 
 // turnsOf returns what choose has found for member i. It is valid until the next call.
 func (f *family) turnsOf(i int) turn.List {
-	f.turns = turn.FromRuns(f.turns, f.runs[i], f.streams[i], f.replicas)
+	f.turns = turn.FromRuns(f.turns, f.runs[i], f.streams[i], f.replicas, f.from)
 	return f.turns
 }
 

@@ -108,13 +108,16 @@ func (sh *Shard) rechooseFamily(writes []unchosen, written segment.Range) error 
 	if err := f.addLive(c, widened(written, 2*dedup.Reach).MinT); err != nil {
 		return err
 	}
-	affected, err := f.loadAround(written)
+	affected, err := f.loadAround(written, int64(c.gap))
 	if err != nil {
 		return err
 	}
-	f.choose(c.zeroFails)
+	f.choose(c.zeroFails, affected.MinT)
 	for i := range f.members {
 		m := &f.members[i]
+		if m.life.MaxT < affected.MinT {
+			continue
+		}
 		turns := m.revise(affected, f.turnsOf(i), sh.floor)
 		if !slices.Equal(turns, m.turns) {
 			*sh.turnChanges.of(m.key)++
@@ -133,8 +136,25 @@ func (sh *Shard) rechooseFamily(writes []unchosen, written segment.Range) error 
 }
 
 // loadAround loads what the choice depends on, wherever samples in a range can affect it. It returns those times.
-func (f *family) loadAround(written segment.Range) (affected segment.Range, _ error) {
-	return widened(written, dedup.Reach), f.load(widened(written, 2*dedup.Reach))
+// Mostly that takes only a few dozen samples of each stream, so it begins with so many times a recent gap.
+func (f *family) loadAround(written segment.Range, gap int64) (affected segment.Range, _ error) {
+	const usualGaps, leastLookback = 4 * dedup.Settled, 120_000
+	affected = widened(written, dedup.Reach)
+	widest := widened(affected, dedup.Reach)
+	if err := f.findReplicas(widest); err != nil {
+		return affected, err
+	}
+	for lookback := max(usualGaps*gap, leastLookback); ; lookback *= 2 {
+		from := max(widened(written, lookback).MinT, widest.MinT)
+		if err := f.loadFrom(from, widest); err != nil {
+			return affected, err
+		}
+		var needed int64
+		affected.MinT, needed = dedup.Affected(f.streams, written.MinT)
+		if needed >= from || from == widest.MinT {
+			return affected, nil
+		}
+	}
 }
 
 // revise returns the member's turns with new ones for a range. Where no sample lies beyond the range, the new ones go on for ever.

@@ -311,7 +311,7 @@ func (sh *Shard) choosePart(m member, lset labels.Labels, in segment.Range, revi
 	if err := f.load(around); err != nil {
 		return nil, err
 	}
-	f.choose(dedup.ZeroFails(lset.Get(segment.NameLabel)))
+	f.choose(dedup.ZeroFails(lset.Get(segment.NameLabel)), around.MinT)
 	var own turn.List
 	for i := range f.members {
 		turns := slices.Clone(f.turnsOf(i))

@@ -17,7 +17,8 @@
 // The store's caches rely on these properties, which properties_test.go checks on random input:
 //
 //  0. If only one rank has samples, all are shown.
-//  1. Whether a sample at t is shown depends only on the family's samples in [t-Reach, t+Reach].
+//  1. Whether a sample at t is shown depends only on the family's samples in [t-Reach, t+Reach], and
+//     mostly on far fewer: see Affected (window.go).
 //  2. In a settled family, appending a success to the leading stream after a Steady gap shows it, and changes nothing else.
 //  3. In a settled family, appending a success to a worse stream changes nothing, if it lies between the leading stream's
 //     first Settled gaps and Patience after its last sample.
@@ -36,18 +37,12 @@ import (
 // Times and durations are in milliseconds.
 const (
 	// Version rises with every change to what is shown.
-	Version = 2
-	// Reach is how far from a sample another can lie and still affect whether it is shown.
-	Reach = sampleReach + histogramReach
+	Version = 3
 	// Settled is how many gaps on each side of a sample tell its interval. So that many Steady ones settle what came before.
 	Settled = 10
 
 	// beatGaps is how many Steady gaps in a row make a beat, in which a stream is taken to have missed no scrape.
 	beatGaps = 5
-	// sampleReach is the part of Reach for one series. It holds three gaps of five minutes, or one of fifteen.
-	sampleReach = 910_000
-	// histogramReach is the part of Reach for finding torn scrapes of a histogram. It holds two gaps of a beat.
-	histogramReach = 2*longestBeat + 2*batchDelay
 	// longestBeat keeps a replica that crashes every few minutes, after one scrape each time, from passing for healthy.
 	longestBeat = 125_000
 	// batchDelay is how long Prometheus may hold a sample before sending it.
@@ -97,12 +92,17 @@ type Chooser struct {
 // A family is all the series that differ only in le, or else one series. family[i][rank] is a stream, which may be empty.
 // Rank 0 is the best, and a rank is the same replica in each series. zeroFails is ZeroFails of the family's metric.
 func (c *Chooser) Choose(family [][]Stream, zeroFails bool) [][]Run {
+	return c.ChooseFrom(family, zeroFails, math.MinInt64)
+}
+
+// ChooseFrom is Choose for only the samples from a time on.
+func (c *Chooser) ChooseFrom(family [][]Stream, zeroFails bool, from int64) [][]Run {
 	c.load(family, zeroFails)
 	c.markTorn()
 	c.runs = resize(c.runs, len(family))
 	for i, s := range c.family {
 		for rank := range s {
-			c.markShown(s, rank)
+			c.markShown(s, rank, from)
 		}
 		c.runs[i] = c.appendRuns(c.runs[i][:0], s)
 	}
@@ -114,10 +114,7 @@ func (c *Chooser) load(family [][]Stream, zeroFails bool) {
 	if c.judged == nil {
 		c.judged = map[sampleID]bool{}
 	}
-	ranks := 0
-	for _, streams := range family {
-		ranks = max(ranks, len(streams))
-	}
+	ranks := countRanks(family)
 	c.family = resize(c.family, len(family))
 	for i, streams := range family {
 		c.family[i] = resize(c.family[i], ranks)
@@ -132,9 +129,10 @@ func (c *Chooser) load(family [][]Stream, zeroFails bool) {
 }
 
 // markShown asks shows about each sample of a stream, except in stretches where the answer is plain.
-func (c *Chooser) markShown(s series, rank int) {
+func (c *Chooser) markShown(s series, rank int, from int64) {
 	own := &s[rank]
-	for i := 0; i < len(own.T); {
+	first, _ := slices.BinarySearch(own.T, from)
+	for i := first; i < len(own.T); {
 		hiddenUntil, aloneUntil := s[:rank].plainAfter(own.T[i])
 		switch {
 		case own.T[i] <= hiddenUntil:

@@ -19,7 +19,7 @@ func (s series) stands(rank, i int, window span) bool {
 		if other == rank {
 			continue
 		}
-		if s[other].succeededAt(own.T[i], window) {
+		if s[other].succeededAt(own.T[i], own.interval(i, window), window) {
 			return false
 		}
 		if mayWait && own.zeroAwaits(i, &s[other], window) {

@@ -78,12 +78,12 @@ func (c *Chooser) isTorn(sc scrape) bool {
 
 // hasMoreBuckets reports whether a replica had, at the time of a scrape, all of its buckets and also one that it has missed.
 func (c *Chooser) hasMoreBuckets(rank int, sc scrape) bool {
-	window := spanAround(sc.t, histogramReach)
 	more := false
 	for _, s := range c.family {
 		own, other := &s[sc.rank], &s[rank]
+		window := histogramExtent().around(own.T, sc.t)
 		i, found := slices.BinarySearch(own.T, sc.t)
-		otherHas := other.scrapedAt(sc.t, window)
+		otherHas := other.scrapedAt(sc.t, own.interval(i-1, window), window)
 		if found && own.kinds[i] == success && !otherHas {
 			return false
 		}
@@ -95,12 +95,12 @@ func (c *Chooser) hasMoreBuckets(rank int, sc scrape) bool {
 }
 
 // scrapedAt reports whether the stream succeeded at t, or did so within half an interval before t and then lost the series.
-func (tr *track) scrapedAt(t int64, window span) bool {
+func (tr *track) scrapedAt(t, interval int64, window span) bool {
 	last := tr.after(t) - 1
 	if tr.is(last, success, window) && tr.is(last+1, marker, window) {
 		return t-tr.T[last] < tr.T[last+1]-t
 	}
-	return tr.succeededAt(t, window)
+	return tr.succeededAt(t, interval, window)
 }
 
 // hasMissed reports whether a scrape that the stream lacks just before sample i will not come. Either the stream has gone on

@@ -68,7 +68,8 @@ func isMultiple(gap, interval int64) bool {
 func isHole(gap, interval int64) bool { return 2*gap > 3*interval }
 
 // succeededAt reports whether the stream has a success at t, or one on each side of t with no hole between them.
-func (tr *track) succeededAt(t int64, window span) bool {
+// interval is for a stream that has no other gap to tell a hole by.
+func (tr *track) succeededAt(t, interval int64, window span) bool {
 	next := tr.after(t)
 	last := next - 1
 	if !tr.is(last, success, window) {
@@ -80,6 +81,8 @@ func (tr *track) succeededAt(t int64, window span) bool {
 	if !tr.is(next, success, window) {
 		return false
 	}
-	interval := max(tr.interval(last, window), tr.interval(next, window))
-	return !isHole(tr.T[next]-tr.T[last], min(interval, longestInterval))
+	if tr.has(last-1, window) || tr.has(next+1, window) {
+		interval = max(tr.interval(last, window), tr.interval(next, window))
+	}
+	return !isHole(tr.T[next]-tr.T[last], interval)
 }

@@ -131,6 +131,21 @@ func TestNothingBeyondReachMatters(t *testing.T) {
 	}
 }
 
+func TestAffectedBoundsWhatAWriteChangesAndWhatThatDependsOn(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds {
+		h := newHostile(seed)
+		for rank := range h.family[0] {
+			h.scribble(rank, h.Int64N(40*h.every), (60+h.Int64N(100))*h.every)
+		}
+		written := (50 + h.Int64N(100)) * h.every
+		from, needed := Affected(h.family, written)
+		earlier, later := span{-never, from - 1}, span{from, never}
+		require.Equal(t, h.shown(t, h.family, earlier), h.shown(t, clip(h.family, span{-never, written - 1}), earlier), "seed %d", seed)
+		require.Equal(t, h.shown(t, h.family, later), h.shown(t, clip(h.family, span{needed, never}), later), "seed %d", seed)
+	}
+}
+
 func TestOrderOfSeriesAndEmptyStreamsDoNotMatter(t *testing.T) {
 	t.Parallel()
 	for seed := range seeds {

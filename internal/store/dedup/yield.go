@@ -27,7 +27,7 @@ type sampleID struct{ rank, index int }
 // shows reports whether sample i of a stream is shown.
 func (c *Chooser) shows(s series, rank, i int) bool {
 	clear(c.judged)
-	return c.showsWithin(s, rank, i, spanAround(s[rank].T[i], sampleReach))
+	return c.showsWithin(s, rank, i, sampleExtent().around(s[rank].T, s[rank].T[i]))
 }
 
 // showsWithin reports whether a sample would be shown if the series had only the samples in a window.
@@ -39,17 +39,27 @@ func (c *Chooser) showsWithin(s series, rank, i int, window span) bool {
 	if rank == 0 {
 		return true
 	}
-	id := sampleID{rank, i}
-	if shown, ok := c.judged[id]; ok {
-		return shown
-	}
 	x := candidate{chooser: c, series: s, own: &s[rank], rank: rank, index: i, t: s[rank].T[i], window: window}
 	x.interval = x.findInterval()
-	shown := true
-	for better := 0; better < rank && shown; better++ {
-		shown = !x.yieldsTo(better)
+	for better := range rank {
+		if x.yieldsTo(better) {
+			return false
+		}
 	}
-	c.judged[id] = shown
+	return true
+}
+
+// showsNeighbour is showsWithin for a sample of a better stream. It remembers the answer, which many replicas may ask for.
+func (x *candidate) showsNeighbour(rank, i int) bool {
+	if rank == 0 {
+		return x.series.stands(rank, i, x.window)
+	}
+	id := sampleID{rank, i}
+	shown, known := x.chooser.judged[id]
+	if !known {
+		shown = x.chooser.showsWithin(x.series, rank, i, x.window)
+		x.chooser.judged[id] = shown
+	}
 	return shown
 }
 
@@ -114,7 +124,7 @@ func (x *candidate) yieldsTo(rank int) bool {
 func (x *candidate) neighbour(rank, i, step int) int {
 	near := spanAround(x.t, max(x.interval*3/2, clockSkew))
 	for ; x.series[rank].has(i, near) && x.series[rank].has(i, x.window); i += step {
-		if x.chooser.showsWithin(x.series, rank, i, x.window) {
+		if x.showsNeighbour(rank, i) {
 			return i
 		}
 	}

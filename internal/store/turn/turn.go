@@ -131,11 +131,14 @@ func (l List) Trim(n int) List {
 	return l.Replace(math.MinInt64, l[len(l)-n+1].From-1, Always(Unknown))
 }
 
-// FromRuns describes what dedup.Choose has returned for one series, in the memory of scratch. replicas is parallel to streams.
-func FromRuns(scratch List, runs []dedup.Run, streams []dedup.Stream, replicas []Replica) List {
+// FromRuns describes what dedup.ChooseFrom has returned for one series, in the memory of scratch. replicas is parallel to streams.
+func FromRuns(scratch List, runs []dedup.Run, streams []dedup.Stream, replicas []Replica, from int64) List {
 	first := Nobody
-	if len(runs) > 0 && runs[0].From == 0 {
-		first = replicas[runs[0].Stream]
+	if len(runs) > 0 {
+		run := runs[0]
+		if run.From == 0 || streams[run.Stream].T[run.From-1] < from {
+			first = replicas[run.Stream]
+		}
 	}
 	l := append(scratch[:0], Turn{math.MinInt64, first})
 	for i, run := range runs {

@@ -1,0 +1,88 @@
+package dedup
+
+import "slices"
+
+// Times and durations are in milliseconds.
+const (
+	// Reach is how far from a sample another can lie and still affect whether it is shown.
+	Reach = sampleReach + histogramReach
+	// sampleReach is the part of Reach for one series. It holds three gaps of five minutes, or one of fifteen.
+	sampleReach = 910_000
+	// histogramReach is the part of Reach for finding torn scrapes of a histogram. It holds two gaps of a beat.
+	histogramReach = 2*longestBeat + 2*batchDelay
+	// leastReach lets every wait for another replica end within a window, however short the interval.
+	leastReach = 20_000
+)
+
+// extent is the size of a window on each side of a time: so many samples of one stream, and from leastReach to reach.
+type extent struct {
+	samples int
+	reach   int64
+}
+
+// sampleExtent is that of the window in which a sample is judged.
+func sampleExtent() extent { return extent{Settled, sampleReach} }
+
+// histogramExtent is that of the window in which one bucket is compared with another replica's.
+func histogramExtent() extent { return extent{3, histogramReach} }
+
+// around returns the window of a stream at t.
+func (e extent) around(times []int64, t int64) span {
+	window := spanAround(t, e.reach)
+	next, found := slices.BinarySearch(times, t)
+	if first := next - e.samples; first >= 0 {
+		window.from = max(window.from, min(times[first], t-leastReach))
+	}
+	if found {
+		next++
+	}
+	if last := next + e.samples - 1; last < len(times) {
+		window.to = min(window.to, max(times[last], t+leastReach))
+	}
+	return window
+}
+
+// Affected is for a family to which samples have been added from time t on. No sample before from is judged differently for
+// that, and no sample before needed bears on those from then on. The streams may be cut off before some time, as long as none
+// becomes empty. If needed is before that time, the caller must load more and ask again.
+func Affected(family [][]Stream, t int64) (from, needed int64) {
+	isHistogram := len(family) > 1
+	if isHistogram {
+		t = histogramExtent().back(family, t)
+	}
+	// The extra samples let a caller see, from the affected ones alone, that the family is settled.
+	from = extent{Settled + 3, sampleReach}.back(family, t)
+	needed = sampleExtent().back(family, from)
+	if isHistogram {
+		needed = histogramExtent().back(family, needed)
+	}
+	return from, needed
+}
+
+// back returns the earliest start of a window at t. No earlier sample has t in its window, and no window after t starts earlier.
+// A replica that has no sample from the reach before t on has no such windows.
+func (e extent) back(family [][]Stream, t int64) int64 {
+	start := t
+	for rank := range countRanks(family) {
+		rankStart, present := t, false
+		for _, streams := range family {
+			var times []int64
+			if rank < len(streams) {
+				times = streams[rank].T
+			}
+			rankStart = min(rankStart, e.around(times, t).from)
+			present = present || (len(times) > 0 && times[len(times)-1] >= t-e.reach)
+		}
+		if present {
+			start = min(start, rankStart)
+		}
+	}
+	return start
+}
+
+func countRanks(family [][]Stream) (ranks int) {
+	for _, streams := range family {
+		ranks = max(ranks, len(streams))
+	}
+	return ranks
+}
