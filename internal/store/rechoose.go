@@ -292,8 +292,8 @@ func (f *family) findLead(known segment.Range) (rank int, ok bool) {
 	return rank, newest != noSamples
 }
 
-// steadySince returns the time from which member i shows exactly the lead's samples, those are steady successes, and no
-// better stream has any. It may be after all the member's samples.
+// steadySince returns the time from which the lead's samples of member i are steady successes. Unless the last of those is
+// shown, and has outlasted the better streams, it returns a time after all the member's samples.
 func (f *family) steadySince(i, lead int, zeroFails bool) int64 {
 	s := f.streams[i][lead]
 	runs := f.runs[i]
@@ -302,20 +302,19 @@ func (f *family) steadySince(i, lead int, zeroFails bool) int64 {
 	if len(runs) == 0 || runs[len(runs)-1].Stream != lead || runs[len(runs)-1].To <= last || !succeeded(last) {
 		return f.members[i].life.MaxT + 1
 	}
+	for _, better := range f.streams[i][:lead] {
+		if !dedup.Outlasted(better, s.T[last]) {
+			return f.members[i].life.MaxT + 1
+		}
+	}
 	first := last
-	for first > runs[len(runs)-1].From && succeeded(first-1) {
+	for first > 0 && succeeded(first-1) {
 		if first < last && !dedup.Steady(s.T[first]-s.T[first-1], s.T[first+1]-s.T[first]) {
 			break
 		}
 		first--
 	}
-	since := s.T[first]
-	for _, better := range f.streams[i][:lead] {
-		if n := len(better.T); n > 0 {
-			since = max(since, better.T[n-1]+1)
-		}
-	}
-	return since
+	return s.T[first]
 }
 
 // hiddenFrom checks the rest of what makes member i settled since a time, and returns its choice.hiddenFrom.

@@ -24,9 +24,9 @@
 //     first Settled gaps and Patience after its last sample.
 //
 // A family is settled on a leading rank since time s if the following holds in each series that has samples from s on.
-// From s on, exactly the leading stream is shown, and no better stream has a sample. Those samples are successes, with at
-// least Settled gaps, each Steady after the one before. No worse stream has a sample beyond Patience. A worse stream that has
-// a sample before the first of them has more than Settled from that one on.
+// From s on, the leading stream has only successes, with at least Settled gaps, each Steady after the one before. Its last sample
+// is the last shown, and has Outlasted every better stream. No worse stream has a sample beyond Patience. A worse stream that has
+// a sample before the first of those successes has more than Settled from that one on.
 package dedup
 
 import (
@@ -69,6 +69,16 @@ func Steady(before, gap int64) bool {
 
 // Patience is how far another replica may run past a stream's last sample before the stream's next one counts as missed.
 func Patience(gap int64) int64 { return gap + batchDelay }
+
+// Outlasted reports whether a time is so long after a stream's last sample that nothing waits for its next, or clashes with it.
+func Outlasted(s Stream, t int64) bool {
+	last := len(s.T) - 1
+	if last < 0 {
+		return true
+	}
+	gap := min(s.T[last]-s.T[max(last-1, 0)], histogramReach)
+	return t-s.T[last] > max(Patience(gap), clockSkew)
+}
 
 // ZeroFailing lists the metrics that Prometheus sets to 0 when a scrape fails, and seldom otherwise.
 func ZeroFailing() []string {

@@ -7,6 +7,9 @@ import "slices"
 // Each side of the sample gives an estimate, and the longer one counts. So missed scrapes, which have short gaps on both
 // sides, do not pass for a new interval, and a new interval does not pass for missed scrapes.
 func (tr *track) interval(i int, window span) int64 {
+	if tr.keepsStepFrom(i, window) {
+		return tr.gapBefore(i)
+	}
 	before := tr.appendGaps(make([]int64, 0, Settled), i, -1, window)
 	after := tr.appendGaps(make([]int64, 0, Settled), i+1, +1, window)
 	// One gap alone may be a hole.
@@ -19,6 +22,22 @@ func (tr *track) interval(i int, window span) int64 {
 		return typicalGap(before)
 	}
 	return max(typicalGap(before), typicalGap(after))
+}
+
+// keepsStepFrom reports whether the window ends in a beat's worth of Steady gaps, which include the one before sample i.
+// More such gaps then leave that sample's interval as it is, so a family is settled as soon as a standby has taken over.
+func (tr *track) keepsStepFrom(i int, window span) bool {
+	last := tr.newest(window)
+	first := min(i-1, last-beatGaps)
+	if i > last || !tr.has(first, window) {
+		return false
+	}
+	for k := last; k > first+1; k-- {
+		if !Steady(tr.gapBefore(k-1), tr.gapBefore(k)) {
+			return false
+		}
+	}
+	return true
 }
 
 // intervalAtStart lets a stream's first gap stand for the side that is missing, unless it looks like missed scrapes.

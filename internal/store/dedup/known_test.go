@@ -35,3 +35,14 @@ func TestKnownTheLastScrapeOfAPairThatHasStoppedCanStayHidden(t *testing.T) {
 	}
 	knownbug.Open(t, "pair-last-scrape-hidden", err)
 }
+
+// If the marker waited, a series would never end whose first replica died with its target.
+func TestKnownAStandbysStaleMarkerShowsUntilTheNextScrape(t *testing.T) {
+	a := Stream{T: []int64{0, 15_000, 30_000}, V: []float64{1, 2, 3}}
+	b := Stream{T: []int64{5000, 20_000, 35_000}, V: []float64{1, 2, staleMarker}}
+	var err error
+	if runs := new(Chooser).Choose([][]Stream{{a, b}}, false)[0]; len(runs) > 1 {
+		err = errors.New("the marker at 35 s is shown")
+	}
+	knownbug.Open(t, "pair-standbys-marker-shows", err)
+}

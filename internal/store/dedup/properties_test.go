@@ -207,8 +207,8 @@ func (h *hostile) settle(t *testing.T, leading int) bool {
 	for rank := range h.family[0] {
 		from := oneOf(h, -30*h.every, -h.Int64N(6*h.every), h.Int64N(4*h.every))
 		to := -h.Int64N(3 * h.every)
-		if rank > leading {
-			to = (int64(gaps) + 2 - h.Int64N(5)) * h.every
+		if rank > leading || (rank < leading && h.IntN(2) == 0) {
+			to = (int64(gaps) + 2 - h.Int64N(oneOf[int64](h, 5, 12))) * h.every
 		}
 		h.scribble(rank, from, to)
 	}
@@ -226,8 +226,13 @@ func (h *hostile) settle(t *testing.T, leading int) bool {
 	for i, picks := range h.shown(t, h.family, span{0, never}) {
 		leader := h.family[i][leading]
 		start, _ := slices.BinarySearch(leader.T, 0)
-		if len(picks) != len(leader.T)-start || slices.ContainsFunc(picks, func(p pick) bool { return p.rank != leading }) {
+		if len(picks) == 0 || picks[len(picks)-1] != (pick{leader.last(), leading}) {
 			return false
+		}
+		for _, better := range h.family[i][:leading] {
+			if !Outlasted(better, leader.last()) {
+				return false
+			}
 		}
 		for _, worse := range h.family[i][leading+1:] {
 			early, _ := slices.BinarySearch(worse.T, leader.T[start])

@@ -42,6 +42,21 @@ func (e extent) around(times []int64, t int64) span {
 	return window
 }
 
+// windowAt returns the window in which a stream's sample at t is judged. It also has the last two gaps of each better stream,
+// which tell when that one's next sample is due.
+func (s series) windowAt(rank int, t int64) span {
+	window := sampleExtent().around(s[rank].T, t)
+	for better := range rank {
+		next := s[better].after(t)
+		for _, earlier := range s[better].T[max(next-3, 0):next] {
+			if earlier >= t-sampleReach {
+				window.from = min(window.from, earlier)
+			}
+		}
+	}
+	return window
+}
+
 // Affected is for a family to which samples have been added from time t on. No sample before from is judged differently for
 // that, and no sample before needed bears on those from then on. The streams may be cut off before some time, as long as none
 // becomes empty. If needed is before that time, the caller must load more and ask again.

@@ -24,10 +24,15 @@ type candidate struct {
 // sampleID is a sample within a series.
 type sampleID struct{ rank, index int }
 
-// shows reports whether sample i of a stream is shown.
+// shows reports whether sample i of a stream is shown. The better streams have been marked.
 func (c *Chooser) shows(s series, rank, i int) bool {
+	for better := range rank {
+		if twin, found := slices.BinarySearch(s[better].T, s[rank].T[i]); found && s[better].shown[twin] {
+			return false
+		}
+	}
 	clear(c.judged)
-	return c.showsWithin(s, rank, i, sampleExtent().around(s[rank].T, s[rank].T[i]))
+	return c.showsWithin(s, rank, i, s.windowAt(rank, s[rank].T[i]))
 }
 
 // showsWithin reports whether a sample would be shown if the series had only the samples in a window.
