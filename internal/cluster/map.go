@@ -142,6 +142,16 @@ func (m *Map) Live(id ID) bool {
 	return ok && mb.State != Down
 }
 
+// LiveCopies counts the members of a shard's view that are Live.
+func (m *Map) LiveCopies(id ShardID) (count int) {
+	for _, member := range m.Shards[id].View.InSync {
+		if m.Live(member) {
+			count++
+		}
+	}
+	return count
+}
+
 // CountLive returns how many members of a role are Live.
 func (m *Map) CountLive(r Role) (n int) {
 	for _, mb := range m.Members {

@@ -215,7 +215,7 @@ func (im *Import) download(peer Peer, b blob) (string, *segment.Segment, error) 
 	}
 	offset, err := out.Seek(0, io.SeekEnd)
 	if err == nil {
-		err = peer.download(b, offset, out)
+		err = peer.download(b, offset, &syncingWriter{file: out})
 	}
 	var seg *segment.Segment
 	if err = errors.Join(err, out.Close()); err == nil {
@@ -225,6 +225,26 @@ func (im *Import) download(peer Peer, b blob) (string, *segment.Segment, error) 
 		err = errors.Join(err, os.Remove(out.Name()))
 	}
 	return out.Name(), seg, err
+}
+
+// syncBytes is how much of a download may wait in the page cache. A gigabyte that was flushed at once would hold up the log's
+// fsyncs for seconds, and only after the copy had run at the speed of memory.
+const syncBytes = 2 * ChunkBytes
+
+// syncingWriter syncs its file after every syncBytes.
+type syncingWriter struct {
+	file     *os.File
+	unsynced int
+}
+
+func (w *syncingWriter) Write(chunk []byte) (int, error) {
+	n, err := w.file.Write(chunk)
+	w.unsynced += n
+	if err != nil || w.unsynced < syncBytes {
+		return n, err
+	}
+	w.unsynced = 0
+	return n, w.file.Sync()
 }
 
 // removeParts deletes the downloads, except for the named one.

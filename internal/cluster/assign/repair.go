@@ -6,16 +6,6 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
-// liveCopies counts the members of shard s's view that are up.
-func (f *fleet) liveCopies(s int) (count int) {
-	for _, id := range f.m.Shards[s].View.InSync {
-		if f.m.Live(id) {
-			count++
-		}
-	}
-	return count
-}
-
 // rescue starts a second copy of each shard that has only one left, and so is down. A rescue waits neither for the throttle nor
 // for the missing node to be lost, and may use room that other moves may not. The third copy is an ordinary repair.
 func (f *fleet) rescue() {
@@ -35,7 +25,7 @@ func (f *fleet) rescue() {
 			}
 		}
 		sh := &f.m.Shards[s]
-		needsCopy := missing != nil && live < 2 && f.liveCopies(s) < 2
+		needsCopy := missing != nil && live < 2 && f.m.LiveCopies(cluster.ShardID(s)) < 2
 		if !needsCopy || sh.Target != nil || !f.hasSource(s) {
 			continue
 		}
@@ -53,7 +43,7 @@ func (f *fleet) repair() {
 	var broken [MaxCopies + 1][]int // by live copies
 	for s := range f.placed {
 		if len(f.keepers(s)) < f.copies {
-			copies := min(f.liveCopies(s), MaxCopies)
+			copies := min(f.m.LiveCopies(cluster.ShardID(s)), MaxCopies)
 			broken[copies] = append(broken[copies], s)
 		}
 	}

@@ -18,20 +18,19 @@ import (
 
 const (
 	copiesAtOnce    = 16
-	copyBytesPerSec = 64 << 20 // for all of a node's copies, so that rebuilding leaves the disk to live writes
 	copyCallTimeout = 20 * time.Second
 )
 
 // copier throttles the copies that a node takes.
 type copier struct {
 	turns chan struct{}
-	pace  *rate.Limiter
+	pace  *copyPace // also of those that it sends
 	warn  *rate.Limiter
 	bytes *atomic.Int64 // of those that have not failed
 }
 
 func newCopier() copier {
-	return copier{make(chan struct{}, copiesAtOnce), rate.NewLimiter(copyBytesPerSec, store.ChunkBytes), rate.NewLimiter(rate.Every(time.Second), 1), new(atomic.Int64)}
+	return copier{make(chan struct{}, copiesAtOnce), newCopyPace(time.Now()), rate.NewLimiter(rate.Every(time.Second), 1), new(atomic.Int64)}
 }
 
 // CaughtUp returns a number that reaches new heights while this node gets further with shards that it is not in sync for.
@@ -95,7 +94,7 @@ func (h *Host) download(clusterName string, s *slot, from cluster.Member) (err e
 		h.metrics.copiedBytes.Add(float64(len(chunk)))
 		s.arriving.Add(int64(len(chunk)))
 		h.copies.bytes.Add(int64(len(chunk)))
-		return chunk, h.copies.pace.WaitN(h.ctx, len(chunk))
+		return chunk, h.paceCopy(h.ctx, s.id, len(chunk))
 	})
 	if err != nil {
 		return err
@@ -109,6 +108,14 @@ func (h *Host) download(clusterName string, s *slot, from cluster.Member) (err e
 	h.log.Forget(s.id)
 	s.holdLocked(sh)
 	return nil
+}
+
+// paceCopy waits after a chunk of a shard, unless the shard is down until that copy is made.
+func (h *Host) paceCopy(ctx context.Context, id cluster.ShardID, bytes int) error {
+	if m := h.cfg.Control.Map(); m != nil && int(id) < len(m.Shards) && m.LiveCopies(id) < min(m.Copies, 2) {
+		return nil
+	}
+	return h.copies.pace.wait(ctx, bytes)
 }
 
 // requireAlive gives up early on a source that has gone silent, since many copies may be queued for it.

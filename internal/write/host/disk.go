@@ -135,7 +135,9 @@ func (h *Host) appendDurably(records []wal.Record) {
 		h.appending.Store(int64(h.now()))
 		h.persist(func() error { return h.log.Append(records) })
 		h.appending.Store(0)
-		h.metrics.appendSeconds.Observe(time.Since(start).Seconds())
+		took := time.Since(start)
+		h.metrics.appendSeconds.Observe(took.Seconds())
+		h.copies.pace.appends.observe(took)
 	}
 }
 

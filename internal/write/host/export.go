@@ -123,7 +123,7 @@ func (h *Host) lockForFreshCheckpoint(s *slot, reached uint64) bool {
 	return len(h.capturing) < cap(h.capturing) && len(h.publishing) < cap(h.publishing) && s.checkpointing.TryLock()
 }
 
-func (h *Host) serveChunk(_ context.Context, req []byte) ([]byte, error) {
+func (h *Host) serveChunk(ctx context.Context, req []byte) ([]byte, error) {
 	var asked copyMessage
 	if err := asked.decode(req); err != nil {
 		return nil, fault.Refused("chunk request: %w", err)
@@ -132,5 +132,9 @@ func (h *Host) serveChunk(_ context.Context, req []byte) ([]byte, error) {
 	if e == nil {
 		return nil, fault.Refused("node %s has no such export", h.cfg.ID)
 	}
-	return e.Serve(asked.body)
+	chunk, err := e.Serve(asked.body)
+	if err != nil {
+		return nil, err
+	}
+	return chunk, h.paceCopy(ctx, e.shard, len(chunk))
 }

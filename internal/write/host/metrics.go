@@ -43,6 +43,8 @@ func newMetrics(h *Host) *metrics {
 		func() float64 { return float64(h.cfg.MaxSeries) })
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_series_counted", Help: "Series that count against the limit."},
 		func() float64 { return float64(h.series.counted.Load()) })
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_replication_copy_limit_bytes_per_second", Help: "The rate that live writes leave to copies of shards."},
+		func() float64 { return float64(h.copies.pace.limiter.Limit()) })
 	return &metrics{
 		refusedSeries: with.NewCounter(prometheus.CounterOpts{Name: "tidemark_series_refused_total", Help: "Times that a new series was refused at the limit."}),
 		views:         counter("views_proposed", "Views that this node has sent to the controller."),

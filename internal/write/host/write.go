@@ -18,6 +18,7 @@ type call struct {
 	phased     bool
 	writes     []pending
 	unresolved int // under Host.mu
+	submitted  time.Time
 	answer     func([]byte, error)
 }
 
@@ -103,8 +104,10 @@ func (h *Host) stamp(e batch.Entry) batch.Stamp {
 }
 
 func (h *Host) submit(calls []*call) {
+	now := time.Now()
 	open := h.step(func(n *replica.Node) {
 		for _, c := range calls {
+			c.submitted = now
 			for i, e := range c.frame {
 				if w := &c.writes[i]; w.cause != "" {
 					h.resolveLocked(w, batch.Refused, w.cause)
