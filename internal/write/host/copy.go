@@ -87,6 +87,9 @@ func (h *Host) download(clusterName string, s *slot, from cluster.Member) (err e
 		return fmt.Errorf("the listing of node %s: %w", from.ID, err)
 	}
 	err = im.Fetch(h.ctx, listing.body, func(req []byte) ([]byte, error) {
+		if err := h.checkRoomForCopy(s.id); err != nil {
+			return nil, err
+		}
 		chunk, err := h.ask(from, chunkMethod, copyMessage{listing.session, req}.encode())
 		if err != nil {
 			return nil, err

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -89,4 +90,40 @@ func TestTheLogShrinksWithTheFreeSpace(t *testing.T) {
 		cfg.Space = func(string) (Space, error) { return Space{Size: 1 << 30, Free: 192 << 20}, nil }
 	})
 	r.eventually("a checkpoint of the longest log fits", func() bool { return refuseLimit*r.host(0).limit.Load() < 128<<20 })
+}
+
+func TestANewHolderCopiesNothingOntoAFullDisk(t *testing.T) {
+	t.Parallel()
+	var full atomic.Bool
+	full.Store(true)
+	r := newRig(t, 4, 1, func(cfg *Config) {
+		cfg.Space = func(string) (Space, error) {
+			if cfg.ID == "n3" && full.Load() {
+				return Space{Size: 1 << 30, Free: 1 << 20}, nil
+			}
+			return Space{Size: 1 << 30, Free: 1 << 29}, nil
+		}
+	})
+	r.write()
+	r.heal()
+	source := r.host(0).slots.get(0)
+	source.checkpointing.Lock()
+	err := r.host(0).checkpointLocked(source)
+	source.checkpointing.Unlock()
+	require.NoError(t, err)
+	r.control.down.Store(true) // so that the new holder stays outside the view
+	r.control.edit(func(m *cluster.Map) {
+		m.Shards[0].Replicas = append(slices.Clone(m.Shards[0].Replicas), "n3")
+		m.Shards[0].Joining = "n3"
+	})
+	download := func() error {
+		m, s := r.control.Map(), r.host(3).slots.get(0)
+		s.importing.Lock()
+		defer s.importing.Unlock()
+		return r.host(3).download(m.Cluster, s, m.Members["n0"])
+	}
+	r.eventually("the copy is refused", func() bool { return errors.Is(download(), errNoRoomForCopy) })
+	require.Zero(t, r.sampleFiles(3))
+	full.Store(false)
+	require.NoError(t, r.host(3).checkRoomForCopy(0))
 }
