@@ -17,6 +17,7 @@ import (
 
 	"harborline.example/tidemark/e2e/rig"
 	"harborline.example/tidemark/internal/bench/fleet"
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/read/oracle"
 	"harborline.example/tidemark/internal/read/shared/leaf"
 )
@@ -149,6 +150,28 @@ func TestAlertsOfRules(t *testing.T) {
 		node.Kill()
 	}
 	m.await(nil, "TidemarkRulesBehind")
+}
+
+func TestAlertsOfTooLittleRoom(t *testing.T) {
+	m := watch(t, rig.Options{Nodes: 4, Flags: map[string][]string{"node": {"--memory", "48MiB"}, "controller": {"--rebuild-after", "5s"}}})
+	require.False(t, m.firing("TidemarkNoRoomForALoss"))
+	// Four nodes have about 70% of their series limit each, so three would have 93%.
+	const perMetric = (48 << 20) / cluster.MemoryPerSeries * 93 / 100 / 30
+	for metric := range 30 {
+		var series []promql.Series
+		for id := range perMetric {
+			series = append(series, m.sample(fmt.Sprintf(`m%d{id="%d"}`, metric, id)))
+		}
+		m.Write(series...)
+	}
+	m.await(nil, "TidemarkNoRoomForALoss")
+	require.False(t, m.firing("TidemarkNoRoomToRepair"))
+	require.Contains(t, m.Run("status").Out, "could not be rebuilt: add nodes with")
+
+	m.Nodes[0].Kill()
+	m.await(nil, "TidemarkNoRoomToRepair")
+	require.Contains(t, m.Run("status").Out, "No node has room for")
+	m.Write(m.sample("afterwards"))
 }
 
 func TestTheAlertOfAFullBudget(t *testing.T) {

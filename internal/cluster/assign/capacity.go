@@ -164,7 +164,9 @@ func (f *fleet) drainFull() {
 		for _, s := range slices.Clone(n.shards) {
 			freesDisk := n.disk.staysFull() && f.sizes[s].Bytes > 0
 			freesSeries := n.series.staysFull() && f.sizes[s].Series > 0
-			if (freesDisk || freesSeries) && f.movable(s) {
+			// A view that lacks a copy keeps the replaced node in its stead, so that move would free nothing.
+			short := slices.ContainsFunc(f.placed[s], (*node).lost)
+			if (freesDisk || freesSeries) && !short && f.movable(s) {
 				l := f.alone(s)
 				f.start(l, f.replacing(l, n, cluster.SafePercent))
 			}

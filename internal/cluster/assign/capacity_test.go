@@ -231,6 +231,20 @@ func TestAFullNodeGivesShardsAwayAndGetsNoneBack(t *testing.T) {
 	require.EqualValues(t, 93, Headroom(w.m, w.r).Nodes["n0000"].Disk)
 }
 
+func TestAFullNodeGivesAwayNoShardThatLacksACopy(t *testing.T) {
+	w := filledWorld(t, 6, 0, 50)
+	team := w.m.Shards[0].Replicas
+	w.disks[team[0]] = w.used()[team[0]].Bytes
+	w.lose(team[1])
+	w.reportCapacities()
+	survey(w.m, w.r).drainFull()
+	for _, s := range w.m.Shards {
+		if slices.Contains(s.Replicas, team[1]) {
+			require.Nil(t, s.Target)
+		}
+	}
+}
+
 func TestAMoveToADiskThatFillsIsCalledOff(t *testing.T) {
 	w := filledWorld(t, 3, 0, 50)
 	w.add(1)

@@ -62,8 +62,12 @@ type movedCopy struct {
 	from        *node
 }
 
+// advisedPercent is how full the copies would make the nodes that an operator is told to add. It is well below
+// cluster.SafePercent, because a disk also holds the log and a reserve, and shards never fill a node exactly.
+const advisedPercent = 65
+
 func (e evacuation) shortage() cluster.Shortage {
-	withMargin := func(amount int64) int64 { return (amount*100 + cluster.SafePercent - 1) / cluster.SafePercent }
+	withMargin := func(amount int64) int64 { return (amount*100 + advisedPercent - 1) / advisedPercent }
 	return cluster.Shortage{
 		Copies:      e.copies,
 		DiskBytes:   withMargin(e.size.Bytes),

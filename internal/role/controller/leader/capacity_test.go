@@ -27,7 +27,7 @@ func TestStatusWarnsOfALossThatWouldNotFitAndThenSaysWhatToAdd(t *testing.T) {
 	require.Zero(t, f.Status(f.now).Headroom.AfterLoss)
 	f.disk = 1600
 	f.pass(10 * time.Second)
-	want := cluster.Shortage{Copies: 9, DiskBytes: 1059}
+	want := cluster.Shortage{Copies: 9, DiskBytes: 1385}
 	require.Equal(t, want, f.Status(f.now).Headroom.AfterLoss)
 	require.Zero(t, f.Status(f.now).Headroom.Now)
 

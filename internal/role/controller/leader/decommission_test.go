@@ -66,7 +66,7 @@ func TestADecommissionIsRefusedIfTheOtherNodesLackRoom(t *testing.T) {
 	f := newFleet(t, 4, 0)
 	f.disk = 1600
 	f.pass(time.Second)
-	require.ErrorContains(t, f.decommission("n0000"), "no room for 9 copies of shards; first add nodes with 1.1 kB of disk")
+	require.ErrorContains(t, f.decommission("n0000"), "no room for 9 copies of shards; first add nodes with 1.4 kB of disk")
 	require.Empty(t, f.log.Map.Leaving)
 	f.add("new")
 	f.pass(2 * time.Second)
