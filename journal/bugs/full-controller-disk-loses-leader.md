@@ -7,7 +7,7 @@ Writes, queries and `delete` go on, and the controllers return once there is roo
 
 **Cause.** The clock's entry, every 5 s, carries every shard's commit, so the log's file soon needs new pages.
 
-**Open.** No fix was built; these were weighed by reading.
+**Open,** but the log now has [a reserve](../capacity.md#three-known-issues). At first no fix was built; these were weighed by reading.
 - To log only the commits that have changed saves nothing while every shard takes writes.
 - To log them less often, or not at all, lets a new leader resume a shard without acknowledged writes, which is worse.
 - Room that the log reserves ahead would help, for as long as it lasts. That changes how the Raft store allocates, and there was no time left to test it under faults.

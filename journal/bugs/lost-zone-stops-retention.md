@@ -11,5 +11,4 @@ Other commands lift nothing: what is a raise against an old log may be a lowerin
 
 **Test.** `TestRetentionNowMovesTheFloorWhileMostNodesAreUnheard` in internal/role/controller/leader. On real processes the 100 samples are gone after 283 s, and the earlier bug's case still loses none.
 
-**Open.** Without that command nothing expires, and the cluster's clock stands too, so after ten minutes the command needs `--before`. `status` does not name the cause. `TestKnownNothingExpiresWhileANewLeaderMissesMostNodes`.
-The leader sees the same in two histories. In one its log is whole. In the other the retention was raised while the nodes that it hears were down, and then the controllers' disks went back. Expiry would lose samples in the second, so the earlier fix stays.
+**Later.** Samples now expire without that command while every shard has a quorum up: see [capacity](../capacity.md#three-known-issues).
