@@ -86,6 +86,8 @@ func (c ruleCluster) Put(puts []register.Put, deadline time.Time) (lost []int, _
 
 func (c ruleCluster) Hampered(ctx context.Context) bool { return c.readiness.ready(ctx) != nil }
 
+func (c ruleCluster) ProbeWrites(deadline time.Time) error { return c.writer.ProbeSlowShards(deadline) }
+
 func (c ruleCluster) floor() int64 {
 	if m := c.agent.Map(); m != nil {
 		return m.Floor

@@ -76,8 +76,11 @@ func (r *Ruler) keepBeating(ctx context.Context) {
 	}
 }
 
-// beat notes that the cluster takes writes, unless another gateway has just done so.
+// beat notes that all shards take writes, unless another gateway has just done so.
 func (r *Ruler) beat(ctx context.Context) error {
+	if r.anyStuck() {
+		return fault.Refused("some shard takes no writes")
+	}
 	uptime, version := r.savedUptime()
 	now := r.clock.now()
 	if age := now.UnixMilli() - uptime.LastBeat; -clockSlack <= age && age < schedule.BeatEvery {

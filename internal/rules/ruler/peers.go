@@ -24,12 +24,14 @@ type PeerReply struct {
 	Gateway  string            `json:"gateway"` // It may have taken over the address of one that is gone.
 	Standing schedule.Standing `json:"standing"`
 	Reach    schedule.Reach    `json:"reach"`
+	Stuck    bool              `json:"stuck,omitempty"`  // some shard takes no writes from it
 	States   map[string][]byte `json:"states,omitempty"` // encoded, by ruleset.Key
 }
 
 // Answer serves another gateway.
 func (r *Ruler) Answer(req PeerRequest) PeerReply {
 	reply := PeerReply{Gateway: r.cfg.Self, Standing: r.standing(), Reach: r.reach()}
+	reply.Stuck = r.stuck()
 	if !req.States {
 		return reply
 	}
@@ -94,6 +96,7 @@ func (r *Ruler) keepGreeting(ctx context.Context) {
 		}
 		rounds.Go(func() {
 			r.askPeers(ctx, PeerRequest{}, func(id string, reply PeerReply) {
+				r.noteStuck(reply)
 				r.mu.Lock()
 				defer r.mu.Unlock()
 				r.fleet.Heard(r.elapsed(), id, reply.Standing, reply.Reach)

@@ -49,6 +49,8 @@ type Cluster interface {
 	Ask(ctx context.Context, gateway string, req PeerRequest) (PeerReply, error)
 	// Hampered reports whether the gateway lacks some shards that others may reach. It asks all of them.
 	Hampered(ctx context.Context) bool
+	// ProbeWrites returns nil once the shards that have held up a write take writes again.
+	ProbeWrites(deadline time.Time) error
 	// Clocks returns what the clocks of a few nodes show.
 	Clocks(ctx context.Context) []time.Time
 }
@@ -88,6 +90,7 @@ type Ruler struct {
 	wanted   atomic.Bool // there are groups to share
 	greeted  atomic.Bool // the other gateways have been asked at least once
 	syncNow  chan struct{}
+	writes   writeHealth
 	// anyRefused says that some rule has been refused lately.
 	anyRefused atomic.Bool
 
@@ -136,7 +139,7 @@ func (r *Ruler) Alertmanagers() []string { return r.notifier.URLs() }
 func (r *Ruler) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	for _, loop := range []func(context.Context){
-		r.mirror.Run, r.notifier.Run, r.keepTicking, r.keepSynced, r.keepBeating, r.keepTime, r.keepGreeting, r.keepComparing, r.keepWorkers,
+		r.mirror.Run, r.notifier.Run, r.keepTicking, r.keepSynced, r.keepProbing, r.keepBeating, r.keepTime, r.keepGreeting, r.keepComparing, r.keepWorkers,
 	} {
 		loops.Go(func() { loop(ctx) })
 	}

@@ -39,6 +39,10 @@ type task struct {
 func (r *round) evaluate(ctx context.Context, t *task) {
 	began := time.Now()
 	panicked := r.contain(func() {
+		t.err = r.cfg.CheckSenders(ctx, t.Task, r.index(), r.uptime, r.now)
+		if t.err != nil {
+			return
+		}
 		if t.Rule.Alerting {
 			r.evaluateAlerts(ctx, t)
 		} else {

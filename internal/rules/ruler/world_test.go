@@ -47,6 +47,7 @@ type world struct {
 
 type faults struct {
 	nodesDown, registersDown, disksFull, alertmanagerDown bool
+	otherShardDown                                        bool   // one that holds nothing of the rules
 	refused, slow                                         string // queries with this text are refused, or take 40 s a step
 }
 
@@ -244,6 +245,13 @@ func (g *gateway) Write(_ context.Context, _ string, all []promql.Series) (rejec
 		return err
 	})
 	return rejected, err
+}
+
+func (g *gateway) ProbeWrites(time.Time) error {
+	if f, _ := g.awake(); f.otherShardDown && g.ruler.cfg.Self == "a" { // Senders use only that gateway.
+		return errDown
+	}
+	return nil
 }
 
 func (g *gateway) query(ctx context.Context, q eval.Query) (result parser.Value, _ error) {

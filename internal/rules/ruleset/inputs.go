@@ -133,6 +133,15 @@ func (x Index) Upstream(r *Rule, limit int) (selectors []Selector, ok bool) {
 	return selectors, true
 }
 
+// Unrecorded returns the selectors of r whose samples come from senders, and not from rules.
+func (x Index) Unrecorded(r *Rule) []Selector {
+	return slices.DeleteFunc(slices.Clone(r.Selectors), func(s Selector) bool { return x.writes(s.Matchers) })
+}
+
+func (x Index) writes(matchers []*labels.Matcher) bool {
+	return slices.ContainsFunc(x.metricsOf(matchers, false), func(metric string) bool { return len(x.Writers(metric, matchers)) > 0 })
+}
+
 // sources returns the rules whose series r may select. A selector with no metric name, like {job="api"}, counts only if unnamed is set.
 func (x Index) sources(r *Rule, unnamed bool) (found []*Rule) {
 	seen := map[*Rule]bool{}

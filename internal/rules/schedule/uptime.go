@@ -16,7 +16,7 @@ const (
 	maxOutages = 32
 )
 
-// Uptime records when the cluster took no writes. Senders bring the samples of such a time late, or never.
+// Uptime records when some shard took no writes. Senders bring the samples of such a time late, or never.
 // A rule that ran ahead of them would record a dip, or resolve an alert that still holds.
 type Uptime struct {
 	LastBeat int64    `json:"last_beat"`

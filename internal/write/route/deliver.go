@@ -106,6 +106,7 @@ func (w *Writer) deliver(r *writeBatch, phased bool) {
 				suspectAt = now.Add(suspectAfter)
 				w.cfg.Source.Refresh()
 				d.suspectLinks()
+				w.slowShards.note(r.pending)
 			}
 			changed = d.send(false)
 		case <-w.ctx.Done():

@@ -85,6 +85,7 @@ type Writer struct {
 	uploadQueue uploadQueue
 	hungCalls   atomic.Int32 // of Scratch files
 	detours     detours
+	slowShards  slowShards
 	fences      fences
 	pauses      pauses
 	witness     witness

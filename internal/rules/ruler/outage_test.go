@@ -1,0 +1,46 @@
+package ruler
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRulesWaitForSendersThatAnotherShardHoldsUp(t *testing.T) {
+	const rules = `{record: n, expr: "count_over_time(errors[20s])"}, {alert: Steady, expr: "count_over_time(errors[20s])"},
+		{alert: Brief, expr: errors > 1}, {alert: Silent, expr: "absent_over_time(errors[20s])"}, {alert: Unaffected, expr: load > 1}`
+	scenario(t, rules, func(t *testing.T, g *gateway) {
+		g.start("b", 0, nil)
+		g.send("errors", 1, -time.Minute, time.Minute)
+		g.send("load", 1, 0, 2*time.Minute)
+		g.send("load", 2, 2*time.Minute, 10*time.Minute)
+		time.Sleep(time.Minute)
+		activeAt := g.state("Steady").Alerts[0].ActiveAt
+
+		g.inflict(faults{otherShardDown: true}, 2*time.Minute)
+		require.Contains(t, g.state("n").Error, "some shard takes no writes")
+		require.NotEmpty(t, g.notices("Unaffected"))
+
+		g.heal(30 * time.Second)
+		g.send("errors", 1, -150*time.Second, -90*time.Second)
+		g.send("errors", 2, -90*time.Second, -time.Minute)
+		g.send("errors", 1, -time.Minute, 2*time.Minute)
+		time.Sleep(90 * time.Second)
+		require.Len(t, g.samples(`n{owner="docks"}`), 30)
+		require.Equal(t, activeAt, g.state("Steady").Alerts[0].ActiveAt)
+		require.False(t, g.hasResolved("Steady"))
+		require.NotEmpty(t, g.notices("Brief"))
+		require.Empty(t, g.notices("Silent"))
+	})
+}
+
+func TestAnAlertOnSilenceFiresInALongOutage(t *testing.T) {
+	scenario(t, `{alert: Steady, expr: errors}, {alert: Silent, expr: "absent(errors)"}`, func(t *testing.T, g *gateway) {
+		g.send("errors", 1, -time.Minute, time.Minute)
+		time.Sleep(time.Minute)
+		g.inflict(faults{otherShardDown: true}, 6*time.Minute)
+		require.NotEmpty(t, g.notices("Silent"))
+		require.False(t, g.hasResolved("Steady"))
+	})
+}

@@ -1,0 +1,36 @@
+package route_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/write/route"
+	"harborline.example/tidemark/internal/write/routetest"
+)
+
+func TestAShardThatHasHeldUpAWriteIsProbedUntilItTakesOne(t *testing.T) {
+	simulate(t, func(t *testing.T, c *routetest.Cluster, w *route.Writer) {
+		var paused atomic.Bool
+		c.Before = func(ctx context.Context, node string) error {
+			if paused.Load() {
+				return pause("n1")(ctx, node)
+			}
+			return nil
+		}
+		probe := func() error { return w.ProbeSlowShards(time.Now().Add(time.Second)) }
+		paused.Store(true)
+		require.NoError(t, probe(), "no sender has noticed")
+		require.Error(t, write(w, 1, span(0, 40)))
+		time.Sleep(time.Minute)
+		require.ErrorContains(t, probe(), "n1, has not answered")
+
+		paused.Store(false)
+		require.NoError(t, probe())
+		paused.Store(true)
+		require.NoError(t, probe(), "a shard that has passed is not asked again")
+	})
+}
