@@ -68,6 +68,15 @@ func TestABackfillJoinsTheLiveEvaluations(t *testing.T) {
 	require.Contains(t, out.Out, "reads its own results")
 }
 
+func TestABackfillDoesNotDoubleWhatPrometheusHasRecorded(t *testing.T) {
+	c, surge := startWithSurges(t)
+	c.Write(rig.Series(`one{team="a"}`, surge-hour, surge, minute, func(int) float64 { return 1 }))
+	load(c, "moved", "groups: [{name: g, rules: [{record: one, expr: vector(1), labels: {team: a}}]}]")
+	run(c, "rules", "backfill", "moved", "--range", "3h")
+	total := c.Ask(rig.Query{Expr: "sum_over_time(one[2h])", End: surge + 30*minute}).Matrix
+	require.EqualValues(t, 120, total[0].Floats[0].F)
+}
+
 func TestABacktestListsFiringsAndChangesNothing(t *testing.T) {
 	c, surge := startWithSurges(t)
 	file := rig.File(t, "past.yml", pastRules+`      - {alert: Direct, expr: "level > 1"}`)

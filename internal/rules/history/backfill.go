@@ -59,7 +59,12 @@ func (p Past) fill(ctx context.Context, rule *ruleset.Rule, after, until int64) 
 		if err != nil {
 			return res.Tally, err
 		}
-		_, err = p.Writer.Write(ctx, rule.Group.Key.Namespace.Tenant, slices.Concat(res.Output.Samples, res.Output.Stale))
+		filled, err := findFilledSlots(ctx, e, task)
+		if err != nil {
+			return res.Tally, err
+		}
+		missing := filled.missing(slices.Concat(res.Output.Samples, res.Output.Stale))
+		_, err = p.Writer.Write(ctx, rule.Group.Key.Namespace.Tenant, missing)
 		if err != nil && fault.KindOf(err) != fault.KindInvalid {
 			return res.Tally, err
 		}

@@ -47,6 +47,11 @@ func TestABackfillFillsInputsFirst(t *testing.T) {
 	require.Equal(t, "rate(b[59s999ms] offset 1ms) + b offset 1h + x", g.Rules[0].InHindsight().Query)
 }
 
+func TestHindsightFindsALaterRuleByARegularExpression(t *testing.T) {
+	g := compile(t, `{record: a, expr: "{__name__=~'b.*'}"}, {record: b, expr: x}`)
+	require.Equal(t, `{__name__=~"b.*"} offset 1ms`, g.Rules[0].InHindsight().Query)
+}
+
 func TestARuleKeepsItsIDThroughEdits(t *testing.T) {
 	before := compile(t, `{alert: A, expr: x, labels: {k: one}}, {alert: A, expr: y, labels: {k: one}}`).Rules
 	after := compile(t, `{alert: A, expr: x, labels: {k: two}}, {alert: A, expr: z, for: 1m, labels: {k: one}}`).Rules

@@ -52,7 +52,7 @@ func (r *Rule) InHindsight() *Rule {
 	index := NewIndex([]*Group{later})
 	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
 		s, ok := node.(*parser.VectorSelector)
-		if ok && s.OriginalOffset == 0 && len(index.Writers(s.Name, s.LabelMatchers)) > 0 {
+		if ok && s.OriginalOffset == 0 && index.writes(s.LabelMatchers) {
 			endEarly(s, path)
 		}
 		return nil
