@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
+	"slices"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
@@ -102,7 +103,11 @@ func (rep upgradeReport) print(s *sheet) {
 	case upgradeFinalizing:
 		s.line("It goes to level %d once every folder has that level. Start, upgrade or decommission the members that lack it.", rep.NewestLevel)
 	case upgradeRolling:
-		s.line("Its members run different releases. Upgrade the rest, or take the upgraded ones back.")
+		if slices.ContainsFunc(rep.Members, func(mb upgradeMember) bool { return mb.NewestLevel == 0 }) {
+			s.line("Members of 0.3.0 or earlier cannot join, and the others cannot go back. Start them with the new release.")
+		} else {
+			s.line("Its members run different releases. Upgrade the rest, or take the upgraded ones back.")
+		}
 	case upgradeReady:
 		s.line("Any member can still go back. `tidemark upgrade finalize` ends that, and turns level %d on.", rep.NewestLevel)
 	default:
