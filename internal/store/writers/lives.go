@@ -38,6 +38,15 @@ func (l *life) isOf(c *batch.Claim) bool {
 	return distance(l.start, c.Start) <= int64(time.Millisecond) // A sender may round its start anew for each export.
 }
 
+// differsFrom reports whether a life that is not the claim's own is known to be another writer's. A missing start or
+// variant tells nothing.
+func (l *life) differsFrom(c *batch.Claim) bool {
+	if l.variant != c.Variant {
+		return l.variant != 0
+	}
+	return l.start != 0 && c.Start != 0
+}
+
 // spans reports whether t is within the life's samples. l may be nil.
 func (l *life) spans(t int64) bool { return l != nil && l.first <= t && t <= l.last }
 

@@ -40,7 +40,7 @@ func noSigns() signs {
 func (s *Series) watchStored(c *batch.Claim, p Point, st Store) bool {
 	own := s.lifeOf(c)
 	suspect := own == nil && p.T < s.horizon && misfitsThePast(c, p, st)
-	if c.Has(batch.Monotonic) && s.signs.watchCount(p, own == nil) {
+	if c.Has(batch.Monotonic) && s.signs.watchCount(p, own) {
 		suspect = true
 	}
 	if c.Has(batch.Report) && s.signs.watchBeat(p.T) {
@@ -79,7 +79,7 @@ func (s *Series) watchTurns(own *life, c *batch.Claim, p Point) bool {
 	tookTurn := false
 	for i := range s.lives {
 		other := &s.lives[i]
-		tookTurn = tookTurn || (other != own && other.variant != 0 && other.comesBetween(own, p.T))
+		tookTurn = tookTurn || (other != own && other.differsFrom(c) && other.comesBetween(own, p.T))
 	}
 	own = s.extend(own, c, p)
 	if !tookTurn {
@@ -117,16 +117,26 @@ func (s *signs) clash() bool {
 	return s.clashes == clashesNeeded
 }
 
-// watchCount reports whether a count behaves like several. isFirst says that p is the first point of its writer.
-func (s *signs) watchCount(p Point, isFirst bool) bool {
+// watchCount reports whether a count behaves like several. own is nil for the first point of a writer.
+func (s *signs) watchCount(p Point, own *life) bool {
 	switch {
-	case p.T <= s.newest.T: // One of two writers may always come late.
-		return !isFirst && misfits(s.previous, p, s.newest) && s.clash()
-	case isFirst:
+	case p.T <= s.newest.T: // If another start has the newest sample, a restart explains a fall.
+		return own.spans(s.newest.T) && s.watchLateCount(p)
+	case own == nil:
 		s.zigzag = zigzag{peak: p}
 		return false
 	}
 	return s.zigzag.add(p)
+}
+
+// watchLateCount is for a point that the newest has overtaken. One of two writers may always come late, and workers that
+// export within milliseconds of each other come in any order.
+func (s *signs) watchLateCount(p Point) bool {
+	if misfits(s.previous, p, s.newest) && s.clash() {
+		return true
+	}
+	falls := contradicts(s.previous, p) || contradicts(p, s.newest)
+	return falls && s.zigzag.add(p)
 }
 
 func (s *signs) watchBeat(t int64) bool {
@@ -153,7 +163,7 @@ type zigzag struct {
 	score  uint8 // of the rebounds in a row that kept the period
 }
 
-// add takes the newest sample, and reports whether it is a suspect rebound.
+// add takes a sample, and reports whether it is a suspect rebound.
 func (z *zigzag) add(p Point) bool {
 	since := p.T - z.peak.T
 	peakHasGone := z.score == suspectScore && since > 3*int64(z.period)
@@ -165,6 +175,14 @@ func (z *zigzag) add(p Point) bool {
 		z.fell = true
 		return false
 	}
+	if since <= 0 {
+		return false
+	}
+	keepsBeat := alike(since, int64(z.period))
+	if !z.fell && keepsBeat { // The others' samples of this interval may come just after it.
+		z.peak = p
+		return false
+	}
 	if !z.fell {
 		*z = zigzag{peak: p}
 		return false
@@ -173,7 +191,7 @@ func (z *zigzag) add(p Point) bool {
 	if p.Level > z.peak.Level {
 		score = higherScore
 	}
-	if alike(since, int64(z.period)) {
+	if keepsBeat {
 		score += z.score
 	}
 	*z = zigzag{peak: p, period: int32(since), score: min(score, suspectScore)}

@@ -26,6 +26,34 @@ func TestKnownTwinsWithOnlyGaugesAreMergedInSilence(t *testing.T) {
 	knownbug.Open(t, "k6-otlp-merges-streams", broken)
 }
 
+func TestKnownTwinsWithOneStartThatSeldomExportAreMergedInSilence(t *testing.T) {
+	r := newRig(t)
+	for at := 600.0; at < 12_000; at += 600 {
+		r.send(reading{with(withID), "", "m", isSum, nil, 1, at, 9 * at})
+		r.send(reading{with(withID), "", "m", isSum, nil, 1, at + 200, at})
+	}
+	var broken error
+	if !r.warns("m_total") {
+		broken = errors.New("two counts take turns in one series, and no answer says so")
+	}
+	knownbug.Open(t, "k6-otlp-merges-streams", broken)
+}
+
+// Two processes with equal counts send the same.
+func TestKnownAStartThatWobblesPassesForASecondWriter(t *testing.T) {
+	for _, resource := range []string{withID, "service.name=api"} {
+		r := newRig(t)
+		for i, start := range []float64{5, 6, 5, 6} {
+			r.send(reading{with(resource), "", "m", isSum, nil, start, float64(100 + 10*i), float64(i)})
+		}
+		var broken error
+		if r.warns("m_total") {
+			broken = fmt.Errorf("one process has a warning and %d series", len(r.times()))
+		}
+		knownbug.Open(t, "otlp-start-wobbles", broken)
+	}
+}
+
 // The Go SDK gives each instrument a start time of its own.
 func TestKnownTheMetricsOfAProcessThatIsSetApartDoNotMatch(t *testing.T) {
 	r := newRig(t)

@@ -47,6 +47,33 @@ func TestASecondWriterIsSuspected(t *testing.T) {
 	}
 }
 
+// Forked workers have one start time, and timers that began together.
+func TestWorkersThatExportInStepAreSuspected(t *testing.T) {
+	for seed := range uint64(20) {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			rng := rand.New(rand.NewPCG(seed, 4))
+			workers := 2 + int(seed%3)
+			for at := 100.0; at < 1000; at += 60 {
+				delays := rng.Perm(workers)
+				for _, w := range rng.Perm(workers) {
+					r.send(reading{with(withID), "", "m", isSum, nil, 1, at + float64(delays[w])/1000, at * float64(1+w)})
+				}
+			}
+			require.True(t, r.warnsBetween("m_total", 700_000, 1_000_000), "seed %d", seed)
+		})
+	}
+}
+
+func TestACrashLoopWhoseLastPointsComeLateIsNotSuspected(t *testing.T) {
+	r := newRig(t)
+	for start := 100.0; start < 400; start += 30 {
+		r.send(reading{with(withID), "", "m", isSum, nil, start, start + 10, 1})
+		r.send(reading{with(withID), "", "m", isSum, nil, start - 30, start - 10, 9})
+	}
+	require.False(t, r.warns(anySeries))
+}
+
 func TestASoundSenderIsNotSuspected(t *testing.T) {
 	for name, point := range map[string]func(at float64, rng *rand.Rand) reading{
 		"restarts": func(at float64, _ *rand.Rand) reading {
@@ -61,6 +88,9 @@ func TestASoundSenderIsNotSuspected(t *testing.T) {
 		},
 		"a gauge whose start moves": func(at float64, rng *rand.Rand) reading {
 			return reading{with("service.name=api"), "", "m", isGauge, nil, at - 10, at, rng.Float64()}
+		},
+		"a gauge whose start is its time, or one tick before": func(at float64, rng *rand.Rand) reading {
+			return reading{with(withID), "", "m", isGauge, nil, at - float64(rng.IntN(2))/1000, at, rng.Float64()}
 		},
 		"a target that flaps": func(at float64, rng *rand.Rand) reading {
 			return reading{with(received), "", "up", isGauge, nil, 0, at + float64(rng.IntN(50))/1000, float64(rng.IntN(2))}
