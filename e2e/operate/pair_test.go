@@ -72,6 +72,10 @@ func TestEveryReplicaIsStoredAndOneIsShown(t *testing.T) {
 	const deletion = "/api/v1/admin/tsdb/delete_series"
 	require.Equal(t, http.StatusBadRequest, everyReplica.Post(deletion, nil).Code)
 	require.Equal(t, http.StatusBadRequest, everyReplica.Post(deletion, url.Values{"match[]": {`m{__replica__="main/b"}`}}).Code)
+	for _, sparesOne := range []string{`n{__replica__!="main/b"}`, `n{__replica__=""}`} {
+		require.Equal(t, http.StatusBadRequest, c.Post(deletion, url.Values{"match[]": {sparesOne}}).Code)
+	}
+	require.Equal(t, http.StatusNoContent, c.Post(deletion, url.Values{"match[]": {`n{__replica__!="main/b",__replica__!=""}`}}).Code)
 	require.Equal(t, http.StatusNoContent, c.Post(deletion, url.Values{"match[]": {"m"}}).Code)
 	require.Empty(t, read(everyReplica, "m"))
 	require.NotEmpty(t, read(everyReplica, "n"))

@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"harborline.example/tidemark/internal/api/intake"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/write/batch"
@@ -30,6 +32,9 @@ func (s *Server) deleteSeries(w http.ResponseWriter, r *http.Request) int {
 		err = fault.Invalid("no match[] parameter provided")
 	case p.everyReplica() || slices.ContainsFunc(slices.Concat(l.Matchers...), batch.AsksForStreams):
 		err = fault.Invalid("a deletion takes the samples of every replica, so it cannot have dedup=false")
+	case slices.ContainsFunc(l.Matchers, seemsToSpareAReplica):
+		err = fault.Invalid(`a deletion takes the samples of every replica, so a matcher on __replica__ would spare none: ` +
+			`leave it out, or add __replica__!="" for series that were written with replica_label=keep`)
 	case l.End < l.Start:
 		err = fault.Invalid("end is before start")
 	default:
@@ -42,4 +47,20 @@ func (s *Server) deleteSeries(w http.ResponseWriter, r *http.Request) int {
 	}
 	w.WriteHeader(http.StatusNoContent)
 	return http.StatusNoContent
+}
+
+// seemsToSpareAReplica reports whether a selector is like up{__replica__!="a"}. With dedup=false that selects some of a
+// pair's streams, but here it would match the series itself, which lacks the label.
+func seemsToSpareAReplica(selector []*labels.Matcher) bool {
+	namesReplica := false
+	for _, m := range selector {
+		if m.Name != batch.ReplicaLabels[0] {
+			continue
+		}
+		if !m.Matches("") {
+			return false
+		}
+		namesReplica = true
+	}
+	return namesReplica
 }
