@@ -23,6 +23,7 @@ type delivery struct {
 	v          float64
 	h          *histogram.FloatHistogram
 	resent     bool
+	replica    string
 }
 
 // A scrape is a time at which a pod gives a sample of each of its series, or else stale markers.
@@ -165,6 +166,9 @@ func (c *crossing) populate(start, end int64) {
 			add("h_bucket", counterSource(r, 2*math.Pow(4, float64(j))), "le", le)
 		}
 	}
+	if c.paired {
+		c.sendFromReplicas()
+	}
 	slices.SortFunc(c.series, func(a, b *promql.Series) int { return labels.Compare(a.Metric, b.Metric) })
 	slices.SortStableFunc(c.pending, func(a, b delivery) int { return cmp.Compare(a.arrives, b.arrives) })
 }
@@ -172,24 +176,27 @@ func (c *crossing) populate(start, end int64) {
 // deliver writes what has arrived, as one log entry for each shard.
 func (c *crossing) deliver() {
 	n, _ := slices.BinarySearchFunc(c.pending, c.now.Load()+1, func(d delivery, t int64) int { return cmp.Compare(d.arrives, t) })
-	entries, refs := make([]batch.Builder, len(c.shards)), map[*promql.Series]batch.Ref{}
+	entries, refs := make([]batch.Builder, len(c.shards)), map[crossStream]batch.Ref{}
 	for _, d := range c.pending[:n] {
 		s := d.series
 		if d.t < c.floor {
 			continue
 		}
 		b := &entries[c.m.ShardOf(s.Metric)]
-		if _, defined := refs[s]; !defined {
-			refs[s] = b.Define(s.Metric)
+		stream := crossStream{s, d.replica}
+		if _, defined := refs[stream]; !defined {
+			refs[stream] = b.Define(d.sample().Stream())
 		}
 		if d.h != nil {
 			d.h = oracle.Respell(rand.New(rand.NewPCG(uint64(d.t), 0)), d.h)
-			b.Histogram(refs[s], d.t, nil, d.h)
+			b.Histogram(refs[stream], d.t, nil, d.h)
 		} else {
-			b.Float(refs[s], d.t, d.v)
+			b.Float(refs[stream], d.t, d.v)
 		}
 		switch {
 		case d.resent:
+		case c.paired:
+			c.arrived = append(c.arrived, d)
 		case d.h != nil:
 			i, _ := slices.BinarySearchFunc(s.Histograms, d.t, func(p promql.HPoint, t int64) int { return cmp.Compare(p.T, t) })
 			s.Histograms = slices.Insert(s.Histograms, i, promql.HPoint{T: d.t, H: d.h})

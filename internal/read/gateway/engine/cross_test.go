@@ -66,6 +66,8 @@ type crossing struct {
 	r        *rand.Rand
 	series   []*promql.Series // the oracle's, in the order of labels
 	pending  []delivery
+	paired   bool       // replicas send the samples
+	arrived  []delivery // only if paired
 	floor    int64
 	board    []*crossPanel
 	gateways map[string]*gateway
@@ -156,9 +158,12 @@ func (c *crossing) tally() {
 
 func newCrossing(t *testing.T, seed uint64) *crossing { return scaleOf(seed).crossing(t, seed) }
 
-func (s scale) crossing(t *testing.T, seed uint64) *crossing {
+func (s scale) crossing(t *testing.T, seed uint64, options ...func(*crossing)) *crossing {
 	r := rand.New(rand.NewPCG(seed, 2))
 	c := &crossing{world: newWorld(t, s.layout), scale: s, r: r, floor: math.MinInt64, zipper: pointzip.New(), seen: map[string]int{}}
+	for _, option := range options {
+		option(c)
+	}
 	c.gateways = map[string]*gateway{
 		"cached": c.gateway(engine.Config{HotReads: math.MaxInt}), "uncached": c.gateway(engine.Config{NoCache: true, HotReads: math.MaxInt}),
 		"hot": c.gateway(engine.Config{HotReads: 1}), "sliced": c.gateway(engine.Config{}),
@@ -214,7 +219,7 @@ func (c *crossing) advance() {
 			c.upkeep()
 		}
 	}
-	if c.r.IntN(15) == 0 {
+	if c.r.IntN(15) == 0 && !c.paired {
 		c.expire(c.now.Load() - c.span/2 - c.r.Int64N(c.past))
 	}
 	c.replan()

@@ -70,8 +70,13 @@ func (w *pairWorld) advance(by int64) {
 			sh.Send(part)
 		}
 	}
+	w.believe(storetest.Shown(w.arrived))
+}
+
+// believe gives the oracle the samples that each series shows.
+func (w *pairWorld) believe(all map[string][]storetest.Sample) {
 	clear(w.data)
-	for name, shown := range storetest.Shown(w.arrived) {
+	for name, shown := range all {
 		series := &promql.Series{Metric: shown[0].Labels}
 		for _, s := range shown {
 			if s.Native {
@@ -139,21 +144,12 @@ func TestAThousandOrdersOfAPairsRequestsGiveEqualAnswers(t *testing.T) {
 			}
 			w := newPairWorld(t, r, sc, all)
 			w.play(length / 4)
-			uncached := w.gateway(engine.Config{NoCache: true})
-			for _, req := range w.panels() {
-				uncached.awaitSummary(req)
-				exact := req
-				exact.Exact = true
-				for _, answer := range []*engine.Result{w.cached.check(req), uncached.check(req), uncached.check(exact)} {
-					requireEqualOrders(t, answer.Value.(promql.Matrix), ordersInEach)
-				}
-			}
-			require.Positive(t, w.cached.count("cache_requests", "hit"))
+			w.requireReference(ordersInEach)
 		})
 	}
 }
 
-func requireEqualOrders(t *testing.T, answer promql.Matrix, orders int) {
+func requireEqualOrders(t testing.TB, answer promql.Matrix, orders int) {
 	require.NotEmpty(t, answer)
 	counts := map[string]int{}
 	for _, s := range answer {
