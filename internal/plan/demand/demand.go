@@ -49,6 +49,7 @@ type Observation struct {
 	Dashboard      string
 	Slow           bool // it is still running, so its size is not known
 	Proven         bool // the query has been repeating, and a new value of its parameter has made this leaf
+	Recurring      bool // it is a loaded rule, whose times are known to follow the clock
 	// Standby is set if the query did not read the leaf, but will if its parameter takes a new value. Summary is the one that would
 	// answer. It is neither a hit nor a miss, and saves next to nothing.
 	Standby bool
@@ -233,6 +234,10 @@ func (t *Table) count(u unmet) {
 	remember := func() { t.seen.add(shapeKey(o.Leaf, fixed), now) }
 
 	switch follows := followsClock(o.Request, o.Course, now); {
+	case o.Recurring && !o.Course.Pinned:
+		if sliding.Until == 0 && !u.fitted() {
+			want(sliding, true, false)
+		}
 	case sliding.Until != 0: // it is too long to slide
 		want(fixed, o.Proven, false)
 	case o.Course.Pinned:

@@ -127,3 +127,17 @@ func TestDelayedRulesEarnNoSummaryOfOneTime(t *testing.T) {
 	wantsItsTime(at-30*second, 3*minute)
 	require.True(t, wantsItsTime(at, 3*minute), "a time that is still asked for two minutes later stays, beside any other")
 }
+
+func TestALoadedRuleEarnsOneSlidingSummaryAtOnce(t *testing.T) {
+	for _, offset := range []int64{0, minute, 10 * minute} {
+		table, o := newTable(), missOf("pallets")
+		o.Recurring = true
+		o.Grid = leaf.Instant(noon - offset)
+		o.Request = o.Grid
+		table.Record(o)
+		needs := table.Digest().Needs
+		require.Len(t, needs, 1)
+		require.True(t, needs[0].Proven)
+		require.Equal(t, plan.Window{Lag: offset}, needs[0].Window)
+	}
+}

@@ -41,7 +41,7 @@ type Need struct {
 	Work           int64 // what the requests would cost on the exact path, in samples
 	Lifted         bool  // it stands for many texts that differ in their matchers
 	Costly         bool  // one miss is enough
-	Proven         bool  // so is one request, since it has had a summary that is ceasing to serve it
+	Proven         bool  // so is one request, since it is a loaded rule or its summary is ceasing to serve it
 	Doubtful       bool  // the window slides, and is wanted only if the requests do
 }
 

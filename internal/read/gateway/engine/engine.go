@@ -264,7 +264,7 @@ func (e *Engine) recordDemand(q *query, req Request, out *outcome, dashboard str
 		if tooLarge && part.Leaf.Op.PerSeries() { // A summary would return as much.
 			continue
 		}
-		o := demand.Observation{Leaf: part.Leaf, Request: root, Course: q.Course(part, root), Dashboard: dashboard, Proven: req.proven || req.Recurring}
+		o := demand.Observation{Leaf: part.Leaf, Request: root, Course: q.Course(part, root), Dashboard: dashboard, Proven: req.proven, Recurring: req.Recurring}
 		if req.NoSketch {
 			o.Leaf = o.Leaf.Exact()
 		}
