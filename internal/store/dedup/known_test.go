@@ -46,3 +46,11 @@ func TestKnownAStandbysStaleMarkerShowsUntilTheNextScrape(t *testing.T) {
 	}
 	knownbug.Open(t, "pair-standbys-marker-shows", err)
 }
+
+// Three replicas write a histogram, and the first gives its buckets different timestamps.
+func TestKnownAStandbysAppendChangesASettledHistogram(t *testing.T) {
+	for _, seed := range []uint64{53725, 75347} {
+		_, err := appendToSettled(t, seed)
+		knownbug.Open(t, "pair-settled-histogram-changes", err)
+	}
+}

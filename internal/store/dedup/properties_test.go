@@ -1,6 +1,7 @@
 package dedup
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -251,28 +252,39 @@ func TestASettledFamilyShowsItsLeadersAppendsAndNoOthers(t *testing.T) {
 	t.Parallel()
 	settled := uint64(0)
 	for seed := range seeds {
-		h := newHostile(seed)
-		leading := h.IntN(2)
-		if !h.settle(t, leading) {
-			continue
-		}
-		settled++
-		want := h.shown(t, h.family, always)
-		for range 12 {
-			i := h.IntN(len(h.family))
-			leader := &h.family[i][leading]
-			rank := leading + h.IntN(len(h.family[i])-leading)
-			v := float64(1 + h.Int64N(2e9))
-			if rank == leading {
-				leader.add(leader.last()+h.steadyGap(leader.lastGap()), v)
-				want[i] = append(want[i], pick{leader.last(), rank})
-			} else {
-				h.appendHidden(&h.family[i][rank], *leader, v)
-			}
-			require.Equal(t, want, h.shown(t, h.family, always), "seed %d, leading %d, appended to rank %d", seed, leading, rank)
+		isSettled, err := appendToSettled(t, seed)
+		require.NoError(t, err, "seed %d", seed)
+		if isSettled {
+			settled++
 		}
 	}
 	require.Greater(t, settled, *worlds/10)
+}
+
+// appendToSettled draws a family. If that is settled, it checks what a dozen appends change.
+func appendToSettled(t *testing.T, seed uint64) (settled bool, _ error) {
+	h := newHostile(seed)
+	leading := h.IntN(2)
+	if !h.settle(t, leading) {
+		return false, nil
+	}
+	want := h.shown(t, h.family, always)
+	for range 12 {
+		i := h.IntN(len(h.family))
+		leader := &h.family[i][leading]
+		rank := leading + h.IntN(len(h.family[i])-leading)
+		v := float64(1 + h.Int64N(2e9))
+		if rank == leading {
+			leader.add(leader.last()+h.steadyGap(leader.lastGap()), v)
+			want[i] = append(want[i], pick{leader.last(), rank})
+		} else {
+			h.appendHidden(&h.family[i][rank], *leader, v)
+		}
+		if got := h.shown(t, h.family, always); !slices.EqualFunc(want, got, slices.Equal) {
+			return true, fmt.Errorf("rank %d leads, and after an append to rank %d, %v is shown in place of %v", leading, rank, got, want)
+		}
+	}
+	return true, nil
 }
 
 // appendHidden appends a success to a worse stream where it must change nothing, if there is such a time.
