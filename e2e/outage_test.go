@@ -3,6 +3,8 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"syscall"
@@ -11,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/bench/fleet"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 )
@@ -102,4 +105,25 @@ func TestAClusterThatWasStoppedNodeByNodeStartsWithoutTheLast(t *testing.T) {
 			c.Check(rig.Query{Expr: `sum(count_over_time(kept[1h]))`})
 		})
 	}
+}
+
+func TestAMemberOutlivesTheReaderOfItsLog(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{Nodes: 1})
+	node := c.Nodes[0]
+	node.Kill()
+	reader, log, err := os.Pipe()
+	require.NoError(t, err)
+	defer log.Close()
+	require.NoError(t, reader.Close())
+
+	cmd := exec.CommandContext(t.Context(), node.Args[0], node.Args[1:]...)
+	cmd.Env = append(fleet.Environ(), node.Env...)
+	cmd.Stderr = log
+	_, err = cmd.StdinPipe() // The node runs for as long as this is open.
+	require.NoError(t, err)
+	require.NoError(t, cmd.Start())
+	t.Cleanup(func() { _ = cmd.Wait() }) // The end of the test kills it.
+	c.Write(tick("kept", rig.Now(1))...)
+	c.Check(rig.Query{Expr: `count(kept)`})
 }
