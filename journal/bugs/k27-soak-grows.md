@@ -51,4 +51,21 @@ A soak at 66e5088 had eight cores to itself, on a virtual machine whose other co
 
 The rise is one step, when the plan was largest and everything ran slower. I have not shown that memory stays flat on a quiet machine, so the known issue stands. A fixed room would end it, at the cost in CPU that the pacer was built to save; I did not try that.
 
+**The rest of the gateway's rise is the same room.** A later model ran `chaos --soak 36m --retention 12m --scale 0.005` at cd32367c, on four cores of a busy machine, and read the spared gateway every 5 s from the 14th minute.
+Room is the bytes allocated between two collections. The cost of one is worked back from the pacer's formula, and was not measured.
+
+| three minutes | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| anonymous memory, MB | 94 | 96 | 99 | 102 | 105 | 129 | 111 | 109 |
+| live heap, MB | 59 | 59 | 60 | 60 | 60 | 63 | 61 | 60 |
+| room, MB | 41 | 41 | 45 | 54 | 48 | 70 | 50 | 48 |
+| allocated, MB a second | 6.0 | 6.2 | 6.1 | 6.5 | 6.2 | 9.5 | 6.2 | 6.3 |
+| a collection, ms | 18 | 17 | 21 | 28 | 23 | 32 | 26 | 23 |
+
+Over the first five periods memory rose by 11 MB, of which 7 were room and 1 live heap. It never passed their sum by more than about 1 MB. Mapped files, stacks and the collector's own tables stood still.
+So I see no leak over this span. The pacer was left alone, since a fixed room would spend CPU just when the machine is short of it.
+
+The last three periods are not steady. In the sixth, another program filled the machine's disk, the harness stopped reading the logs, and five nodes died of SIGPIPE at their next line.
+Members now ignore that signal (`TestAMemberOutlivesTheReaderOfItsLog`). The run was not repeated.
+
 **Tests.** `TestAShortRetentionKeepsLittleExpiredData` for the disk. `TestKnownResidentMemoryRisesWithoutTheLiveHeap` shows the pacer's part, with costs that I chose.
