@@ -1,12 +1,16 @@
 package engine_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 
@@ -28,6 +32,8 @@ func TestFeaturesCrossedWithReplicas(t *testing.T) {
 				c.chooseReplicas()
 				c.askAll()
 			}
+			c.showEveryReplica()
+			c.askAll()
 		})
 	}
 }
@@ -124,11 +130,32 @@ func (c *crossing) chooseReplicas() {
 	for _, series := range c.series {
 		*series = promql.Series{Metric: series.Metric}
 		for _, s := range shown[series.Metric.String()] {
-			if d := deliveries[sampleID{crossStream{series, s.Replica}, s.T}]; d.h != nil {
-				series.Histograms = append(series.Histograms, promql.HPoint{T: d.t, H: d.h})
-			} else {
-				series.Floats = append(series.Floats, promql.FPoint{T: d.t, F: d.v})
-			}
+			deliveries[sampleID{crossStream{series, s.Replica}, s.T}].appendTo(series)
 		}
+	}
+}
+
+// showEveryReplica gives all panels dedup=false, and the oracle a series for each stream.
+func (c *crossing) showEveryReplica() {
+	for _, p := range c.board {
+		p.everyReplica = true
+	}
+	streams := map[crossStream]*promql.Series{}
+	slices.SortFunc(c.arrived, func(a, b delivery) int { return cmp.Compare(a.t, b.t) })
+	for _, d := range c.arrived {
+		stream := crossStream{d.series, d.replica}
+		if streams[stream] == nil {
+			streams[stream] = &promql.Series{Metric: labels.NewBuilder(d.series.Metric).Set("__replica__", d.replica).Labels()}
+		}
+		d.appendTo(streams[stream])
+	}
+	c.series = slices.SortedFunc(maps.Values(streams), func(a, b *promql.Series) int { return labels.Compare(a.Metric, b.Metric) })
+}
+
+func (d delivery) appendTo(s *promql.Series) {
+	if d.h != nil {
+		s.Histograms = append(s.Histograms, promql.HPoint{T: d.t, H: d.h})
+	} else {
+		s.Floats = append(s.Floats, promql.FPoint{T: d.t, F: d.v})
 	}
 }

@@ -79,6 +79,7 @@ type crossing struct {
 type crossPanel struct {
 	panel
 	lookback, ago int64
+	everyReplica  bool
 }
 
 // requests returns the panel for each value of its variable.
@@ -86,6 +87,7 @@ func (p *crossPanel) requests(now int64) (all []engine.Request) {
 	for _, job := range []string{"j0", "j1", ""} {
 		req := p.request(now - p.ago)
 		req.Query, req.Lookback = strings.ReplaceAll(p.query, "$job", job), p.lookback
+		req.EveryReplica = p.everyReplica
 		if req.Step == 0 {
 			req.Start = req.End
 		}
