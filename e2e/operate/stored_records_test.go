@@ -73,6 +73,10 @@ func checkRecords(c rig.Client) {
 		for metric, want := range map[string]float64{"deleted": 1, "named": 81, "unnamed": 81, "loaded": 21} {
 			stored := rig.Query{Expr: "sum(count_over_time(" + stamped(metric, at, "") + "[1h]))", End: at, EveryReplica: true}
 			require.Equal(t, []float64{want}, c.Ask(stored).Values(), metric)
+			if metric != "named" { // A named import only fills the holes in what a release stored.
+				stored.EveryReplica = false
+				require.Equal(t, []float64{want}, c.Ask(stored).Values(), metric)
+			}
 		}
 	}
 }
