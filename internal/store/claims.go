@@ -254,7 +254,7 @@ func (c *claimant) endFormer() batch.Cause {
 	if c.claim.Has(batch.NameInUse) && !c.sh.hasFormerOwner(slot) {
 		return 0
 	}
-	c.markStale(slot)
+	c.markStale(slot, c.t)
 	return batch.Found
 }
 
@@ -263,6 +263,10 @@ type scopeVersion struct{ version, schema string }
 
 // metricOfInstance is a metric's name, job and instance.
 type metricOfInstance [3]string
+
+// longestExport is how many milliseconds the times within one export may differ by. Another version's marker goes before
+// them all, since the process may have that version too, and a marker would take the place of its point.
+const longestExport = 1000
 
 // endOtherVersions carries out batch.EndOtherVersions.
 func (c *claimant) endOtherVersions() {
@@ -276,7 +280,7 @@ func (c *claimant) endOtherVersions() {
 		other := labels.NewBuilder(lset).Set(batch.ScopeVersionLabel, v.version).Set(batch.ScopeSchemaLabel, v.schema)
 		slot, found := live.find(segment.KeyOf(other.Labels()))
 		if found && live.at(slot).newest < began {
-			c.markStale(slot)
+			c.markStale(slot, max(c.t-longestExport, live.at(slot).newest+1))
 		}
 	}
 }
@@ -306,13 +310,13 @@ func (c *claimant) versionsOf(lset labels.Labels) []scopeVersion {
 	return versions
 }
 
-// markStale ends a live series at the current sample's time, if a query would find the series then.
-func (c *claimant) markStale(slot uint32) {
+// markStale ends a live series at t, if a query would find the series then.
+func (c *claimant) markStale(slot uint32, t int64) {
 	s := c.sh.live.at(slot)
-	seen := c.sh.readUnderLock(s, s.key, c.t-maxSilence.Milliseconds(), c.t)
+	seen := c.sh.readUnderLock(s, s.key, t-maxSilence.Milliseconds(), t)
 	last := len(seen.T) - 1
-	if last >= 0 && seen.T[last] < c.t && !value.IsStaleNaN(seen.V[last]) {
-		c.sh.put(batch.MakeRef(slot, s.gen), c.t, math.Float64frombits(value.StaleNaN), nil, c.stored)
+	if last >= 0 && seen.T[last] < t && !value.IsStaleNaN(seen.V[last]) {
+		c.sh.put(batch.MakeRef(slot, s.gen), t, math.Float64frombits(value.StaleNaN), nil, c.stored)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"regexp"
 	"slices"
@@ -182,4 +183,43 @@ func (w *world) check(t *testing.T, stored map[string][]sample) {
 	if w.lines == 1 {
 		require.Len(t, streams, w.scopes, "each scope has its series: %v", slices.Collect(maps.Keys(stored)))
 	}
+}
+
+// Every second process of the model's worlds has a new version of its libraries.
+func TestUpgradesStoreEachPointOnce(t *testing.T) {
+	for seed := range uint64(*worlds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				w, r := newWorld(seed), newRig(t)
+				w.readings = slices.DeleteFunc(w.readings, func(x reading) bool { return x.value == ended })
+				for i, x := range w.readings {
+					process := int(x.value) / perProcess
+					w.readings[i].scope = fmt.Sprint(x.scope, "@", process/2)
+				}
+				w.deliver(r, w.readings, nil)
+				places := placesOfPoints(r)
+				for _, x := range w.readings {
+					s := sample{math.Round(x.at*1e3) / 1e3, x.value}
+					require.Len(t, places[s], max(1, map[pmetric.MetricType]int{isHistogram: 5, pmetric.MetricTypeSummary: 4}[w.kind]), s)
+					require.Len(t, slices.Compact(slices.Clone(places[s])), 1, s)
+				}
+				w.deliver(r, w.readings, nil)
+				require.Equal(t, places, placesOfPoints(r), "sending again moves no point")
+			})
+		})
+	}
+}
+
+// placesOfPoints returns the scope and process of each series that has a sample, stale markers aside.
+func placesOfPoints(r *rig) map[sample][]string {
+	places := map[sample][]string{}
+	for series, samples := range r.stored() {
+		for _, s := range samples {
+			if s.value != ended {
+				places[s] = append(places[s], apartLabels.FindString(series))
+			}
+		}
+	}
+	return places
 }

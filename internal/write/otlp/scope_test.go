@@ -91,3 +91,25 @@ func TestAScrapedTargetsUpgradeCountsOnce(t *testing.T) {
 	require.Equal(t, []float64{8}, r.latest("m_total"))
 	require.False(t, r.warns(anySeries))
 }
+
+// A process may have two versions of a library. After its restart, the first one's export looks like an upgrade from the second.
+func TestARestartWithTwoVersionsOfALibraryLosesNoPoint(t *testing.T) {
+	for _, resource := range []string{withID, "service.name=api"} {
+		for _, perRequest := range []int{1, 2} {
+			t.Run(fmt.Sprint(resource, perRequest), func(t *testing.T) {
+				r := newRig(t)
+				for _, start := range []float64{100, 150} {
+					at := start + 10
+					export := []reading{
+						{with(resource), "lib@1", "m", isHistogram, nil, start, at, at},
+						{with(resource), "lib@2", "m", isHistogram, nil, start, at, at},
+					}
+					for some := range slices.Chunk(export, perRequest) {
+						r.send(some...)
+					}
+					require.Equal(t, []float64{at, at}, r.latest("m_bucket"))
+				}
+			})
+		}
+	}
+}
