@@ -21,7 +21,8 @@ const editTimeout = 15 * time.Second
 // storedGroup is an item of a namespace's register.
 type storedGroup struct {
 	ruleset.GroupSpec
-	Since int64 `json:"since"`
+	Since int64 `json:"since"` // its last edit
+	Added int64 `json:"added"` // its first
 }
 
 // catalog is every tenant's compiled rules. It is immutable.
@@ -29,12 +30,13 @@ type catalog struct {
 	namespaces map[string]compiledNamespace // by register key
 	groups     map[ruleset.Key]*ruleset.Group
 	tenants    map[string]tenantRules
-	oldest     int64 // the least Since
+	oldest     int64 // the least storedGroup.Added
 }
 
 type compiledNamespace struct {
 	version    register.Version
 	groups     []*ruleset.Group
+	oldest     int64
 	unreadable bool
 }
 
@@ -65,7 +67,7 @@ func (r *Ruler) compile(old *catalog) *catalog {
 		c.namespaces[reg.Key] = compiled
 		for _, g := range compiled.groups {
 			c.groups[g.Key] = g
-			c.oldest = min(cmp.Or(c.oldest, g.Since), g.Since)
+			c.oldest = min(cmp.Or(c.oldest, compiled.oldest), compiled.oldest)
 			byTenant[g.Key.Namespace.Tenant] = append(byTenant[g.Key.Namespace.Tenant], g)
 		}
 	}
@@ -90,6 +92,7 @@ func (r *Ruler) compileNamespace(reg register.Register, old *catalog) compiledNa
 			g = ruleset.Compile(ns, s.GroupSpec, s.Since)
 		}
 		compiled.groups = append(compiled.groups, g)
+		compiled.oldest = min(cmp.Or(compiled.oldest, s.Added), s.Added)
 	}
 	return compiled
 }
@@ -178,7 +181,7 @@ func encodeGroups(old []storedGroup, specs []ruleset.GroupSpec, now int64) []byt
 	for i, spec := range specs {
 		stored[i] = byName[spec.Name]
 		if !sameSpec(stored[i].GroupSpec, spec) {
-			stored[i] = storedGroup{spec, now}
+			stored[i] = storedGroup{GroupSpec: spec, Since: now, Added: cmp.Or(stored[i].Added, now)}
 		}
 	}
 	return encode(stored)

@@ -19,7 +19,7 @@ func TestRulesWaitForSendersThatAnotherShardHoldsUp(t *testing.T) {
 		activeAt := g.state("Steady").Alerts[0].ActiveAt
 
 		g.inflict(faults{otherShardDown: true}, 2*time.Minute)
-		require.Contains(t, g.state("n").Error, "some shard takes no writes")
+		require.Contains(t, g.state("n").Error, "which an outage has held up")
 		require.NotEmpty(t, g.notices("Unaffected"))
 
 		g.heal(30 * time.Second)
@@ -41,6 +41,38 @@ func TestAnAlertOnSilenceFiresInALongOutage(t *testing.T) {
 		time.Sleep(time.Minute)
 		g.inflict(faults{otherShardDown: true}, 6*time.Minute)
 		require.NotEmpty(t, g.notices("Silent"))
+		require.False(t, g.hasResolved("Steady"))
+	})
+}
+
+func TestRulesWaitForASenderThatCatchesUpSlowly(t *testing.T) {
+	for name, f := range map[string]faults{"all nodes": {nodesDown: true}, "another shard": {otherShardDown: true}} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, `{record: n, expr: "count_over_time(errors[20s])"}, {alert: Steady, expr: errors}`, func(t *testing.T, g *gateway) {
+				g.send("errors", 1, -time.Minute, time.Minute)
+				time.Sleep(time.Minute)
+				g.inflict(f, 20*time.Minute)
+				for lag := 20 * time.Minute; lag > 0; lag -= 2 * time.Minute { // It sends at three times its usual rate.
+					g.heal(time.Minute)
+					g.send("errors", 1, -lag-time.Minute, -lag+2*time.Minute)
+				}
+				g.send("errors", 1, 0, time.Minute)
+				time.Sleep(time.Minute)
+				require.False(t, g.hasResolved("Steady"))
+				require.Len(t, g.samples(`n{owner="docks"}`), 32*6)
+			})
+		})
+	}
+}
+
+func TestAnEditDuringAnOutageResolvesNothing(t *testing.T) {
+	const steady = `{alert: Steady, expr: "count_over_time(errors[20s])"}`
+	scenario(t, steady, func(t *testing.T, g *gateway) {
+		g.send("errors", 1, -time.Minute, time.Minute)
+		time.Sleep(time.Minute)
+		g.inflict(faults{otherShardDown: true}, time.Minute)
+		g.load(groupOf("g", steady+", {record: one, expr: vector(1)}"))
+		time.Sleep(time.Minute)
 		require.False(t, g.hasResolved("Steady"))
 	})
 }

@@ -387,3 +387,17 @@ func TestANewQueryOffsetNeitherRepeatsNorSkipsSamples(t *testing.T) {
 		}
 	})
 }
+
+func TestAShorterIntervalBeginsAtItsEdit(t *testing.T) {
+	scenario(t, "", func(t *testing.T, g *gateway) {
+		g.load("groups: [{name: g, interval: 10m, rules: [{alert: High, expr: errors > 5}]}]")
+		rule, _ := g.rule("High")
+		time.Sleep(time.Until(time.UnixMilli(rule.Group.Grid.After(rule.Group.Since))))
+		g.send("errors", 2, time.Minute, 2*time.Minute)
+		g.send("errors", 0, 2*time.Minute, 10*time.Minute)
+		time.Sleep(8 * time.Minute)
+		g.load(groupOf("g", "{alert: High, expr: errors > 1}"))
+		time.Sleep(time.Minute)
+		require.Empty(t, g.notices("High"))
+	})
+}

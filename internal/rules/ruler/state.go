@@ -141,6 +141,10 @@ func (s *State) fittedTo(g *ruleset.Group, now int64) (next *State, changed bool
 	changed = len(next.Resolved) != len(s.Resolved) || next.Offset != s.Offset
 	for _, r := range g.Rules {
 		state := s.Of(r)
+		// A new interval begins at its edit, unless the old one has evaluations to make up.
+		if g.Grid.Interval != s.Interval && state.Done+s.Interval > g.Since {
+			state.Done = max(state.Done, g.Since)
+		}
 		// A new query_offset neither repeats nor skips a stretch of samples. But an alert's clock never runs backwards.
 		if shift := g.Offset - s.Offset; state.SampledAt != 0 && (shift > 0 || !r.Alerting) {
 			state.Done += shift

@@ -39,7 +39,7 @@ type task struct {
 func (r *round) evaluate(ctx context.Context, t *task) {
 	began := time.Now()
 	panicked := r.contain(func() {
-		t.err = r.cfg.CheckSenders(ctx, t.Task, r.index(), r.uptime, r.now)
+		t.err = r.cfg.CheckSenders(ctx, t.Task, eval.Senders{Index: r.index(), Uptime: r.uptime, Now: r.now, HasAlerts: len(t.state.Alerts) > 0})
 		if t.err != nil {
 			return
 		}

@@ -36,6 +36,9 @@ type Outage struct {
 // and at most 2 minutes.
 func (o Outage) backlogBy() int64 { return o.End + min(max((o.End-o.Start)/2, 5*second), 2*minute) }
 
+// Overdue reports whether senders have had half of the outage's length since its end, so that their backlog should have begun to come.
+func (o Outage) Overdue(now int64) bool { return o.End != 0 && now >= o.End+(o.End-o.Start)/2 }
+
 // Beat returns the record after a write at the time now.
 func (u Uptime) Beat(now int64) Uptime {
 	if !u.Down(now) {
@@ -62,6 +65,18 @@ func (u Uptime) Horizon(now int64) int64 {
 		}
 	}
 	return now
+}
+
+// Unsettled returns the outage whose samples may still come, if a rule that is done up to some time has not got past it.
+// Senders get twice the outage's length to bring them, up to the two hours that Prometheus can buffer.
+func (u Uptime) Unsettled(done, now int64) (_ Outage, ok bool) {
+	for _, o := range u.Outages {
+		due := o.End + min(2*(o.End-o.Start), 120*minute)
+		if done <= o.End+2*BeatEvery && now < due {
+			return o, true
+		}
+	}
+	return Outage{Start: u.LastBeat}, u.Down(now)
 }
 
 // Shadow returns the outage that may have left an evaluation at the time t short of samples. An outage casts its shadow
