@@ -1,10 +1,14 @@
 package ruler
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/knownbug"
 )
 
 func TestRulesWaitForSendersThatAnotherShardHoldsUp(t *testing.T) {
@@ -74,5 +78,39 @@ func TestAnEditDuringAnOutageResolvesNothing(t *testing.T) {
 		g.load(groupOf("g", steady+", {record: one, expr: vector(1)}"))
 		time.Sleep(time.Minute)
 		require.False(t, g.hasResolved("Steady"))
+	})
+}
+
+func TestKnownAFewSendersThatAnOutageHoldsUpLeaveADip(t *testing.T) {
+	scenario(t, `{record: n, expr: 'count(last_over_time({__name__=~"errors|load"}[20s]))'}`, func(t *testing.T, g *gateway) {
+		g.send("errors", 1, -time.Minute, time.Minute)
+		g.send("load", 1, -time.Minute, 10*time.Minute)
+		time.Sleep(time.Minute)
+		g.inflict(faults{otherShardDown: true}, time.Minute)
+		g.send("errors", 1, -time.Minute, 5*time.Minute)
+		g.heal(time.Minute)
+		var broken error
+		for _, p := range g.samples("n{}") {
+			if p.F != 2 {
+				broken = fmt.Errorf("it recorded %v of 2 series", p.F)
+			}
+		}
+		knownbug.Open(t, "a dip from few senders", broken)
+	})
+}
+
+func TestKnownABriefAlertInALongOutageOfSomeShardsIsMissed(t *testing.T) {
+	scenario(t, `{alert: Brief, expr: errors > 1}`, func(t *testing.T, g *gateway) {
+		g.send("errors", 1, -time.Minute, time.Minute)
+		time.Sleep(time.Minute)
+		g.inflict(faults{otherShardDown: true}, 8*time.Minute)
+		g.send("errors", 2, -2*time.Minute, -time.Minute)
+		g.send("errors", 1, -time.Minute, 5*time.Minute)
+		g.heal(3 * time.Minute)
+		var broken error
+		if len(g.notices("Brief")) == 0 {
+			broken = errors.New("it was never sent")
+		}
+		knownbug.Open(t, "an alert in a long backlog", broken)
 	})
 }
