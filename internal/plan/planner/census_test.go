@@ -147,3 +147,21 @@ func TestALargeShareIsChargedToTheNodeThatHasIt(t *testing.T) {
 	}
 	require.Equal(t, map[cluster.ID]int64{"a": 3_000_000, "b": 1000}, amounts)
 }
+
+func TestAWiderSummaryStandsForAShapeBeforeANewLeaderHasCountedIt(t *testing.T) {
+	w := newTwoNodes(t, 0)
+	total := leaf.New(leaf.Leaf{Series: "_", Op: leaf.Sum, Matchers: ofMetric("m")})
+	window := plan.Window{Step: 15_000, Span: 3600_000}
+	d := w.plan.Next(0)
+	id := d.Add(w.plan, total.Lift([]string{"job"}), window, "")
+	var err error
+	w.plan, err = w.plan.Apply(d)
+	require.NoError(t, err)
+	require.False(t, w.plan.Get(id).Leaf.Fits(total))
+	for node := range w.fleet.Applied {
+		w.held[node] = []plan.Holding{{ID: id, Serving: true, Groups: 3}}
+	}
+	w.pass(15)
+	w.lead(w.Notes(w.plan))
+	require.NotNil(t, w.newRound(w.now, w.plan, w.fleet).find(total, window, plan.Active))
+}

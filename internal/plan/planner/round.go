@@ -148,7 +148,11 @@ func (r *planRound) standsFor(s *plan.Summary, l *leaf.Leaf, w plan.Window) bool
 	if s.Leaf.Fits(l) {
 		return true
 	}
-	t := r.usage[s.ID].total()
+	u := r.usage[s.ID]
+	if u.counted.IsZero() { // A new leader hears old misses again, and must not add what the last one found needless.
+		return u.succeeded
+	}
+	t := u.total()
 	return t.Serving && t.Groups <= fewGroups
 }
 
