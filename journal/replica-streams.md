@@ -43,6 +43,7 @@ A load of the last minute was 22% slower, from copying a larger result. Filling 
 
 - Forty seeds of the store's model passed. Five of 1,500 did not: a reader left a retired series with one sender out of its search of the files, if a pair's series came before it.
 - A read checked that the turns had not changed under it by comparing them. Turns that were unknown before and after compared equal, and a scrape showed twice. It now compares a count of changes.
+- Replicas that restarted under new names were refused at the series limit, since the dead names kept the two free places. A live series' streams are now let in, and the least recent count and retire first.
 - `dedup=false` added a selector in the parser that deletions share, so a deletion with no `match[]` matched everything.
 
 ## Slow targets

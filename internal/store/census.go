@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -73,14 +74,23 @@ func (sh *Shard) EachLive(visit func(Vitals)) {
 	}
 }
 
-// counts reports whether a live slot counts against the series limit.
-func (sh *Shard) counts(slot uint32) bool {
-	if !sh.live.at(slot).is(aStream) {
-		return true
+// isSurplus reports whether a slot is a stream other than the freeStreams of its series that have the newest samples.
+func (sh *Shard) isSurplus(slot uint32) bool {
+	own := sh.live.at(slot)
+	if !own.is(aStream) {
+		return false
 	}
-	c := sh.replicas.choices[slot]
-	return c.liveStreamsBefore(c.rank(slot)) >= freeStreams
+	newer := 0
+	for _, s := range sh.replicas.choices[slot].streams {
+		if s.slot != noSlot && cmp.Or(cmp.Compare(sh.live.at(s.slot).newest, own.newest), cmp.Compare(slot, s.slot)) > 0 {
+			newer++
+		}
+	}
+	return newer >= freeStreams
 }
+
+// counts reports whether a live slot counts against the series limit.
+func (sh *Shard) counts(slot uint32) bool { return !sh.live.at(slot).is(aStream) || sh.isSurplus(slot) }
 
 func (sh *Shard) vitals(slot uint32) Vitals {
 	s := sh.live.at(slot)
@@ -128,7 +138,8 @@ func (sh *Shard) IsLive(lset labels.Labels) bool {
 	return ok
 }
 
-// NeedsRoom reports whether defining a series would add to Usage.Weight. One that is live would not, nor would one of its freeStreams.
+// NeedsRoom reports whether the series limit may refuse a series or a stream. It refuses none that is live, nor a live
+// series' sureStreams.
 func (sh *Shard) NeedsRoom(lset labels.Labels) bool {
 	series, name := splitStream(lset)
 	key := segment.KeyOf(series)
@@ -139,5 +150,5 @@ func (sh *Shard) NeedsRoom(lset labels.Labels) bool {
 		return !live
 	}
 	_, live = sh.live.find(streamKey(key, replicaOf(name)))
-	return !live && sh.replicas.choices[slot].liveStreams() >= freeStreams
+	return !live && sh.replicas.choices[slot].liveStreams() >= sureStreams
 }

@@ -83,17 +83,14 @@ func (c *choice) rank(slot uint32) int {
 	return slices.IndexFunc(c.streams, func(s stream) bool { return s.slot == slot })
 }
 
-// liveStreamsBefore counts the live streams of a better rank.
-func (c *choice) liveStreamsBefore(rank int) (n int) {
-	for _, s := range c.streams[:rank] {
+func (c *choice) liveStreams() (n int) {
+	for _, s := range c.streams {
 		if s.slot != noSlot {
 			n++
 		}
 	}
 	return n
 }
-
-func (c *choice) liveStreams() int { return c.liveStreamsBefore(len(c.streams)) }
 
 // appendReplicas appends those of c.streams. c may be nil.
 func (c *choice) appendReplicas(dst []turn.Replica) []turn.Replica {

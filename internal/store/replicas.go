@@ -41,6 +41,9 @@ type replicaState struct {
 // freeStreams of a series do not count against the series limit, so that a pair's series counts once.
 const freeStreams = 2
 
+// sureStreams of a live series are never refused. That is room for eight replicas that have each come back under a new name.
+const sureStreams = 16
+
 // replicaNames has every replica that has a live stream, or a sample at or above the floor.
 type replicaNames map[turn.Replica]replicaName
 

@@ -2,8 +2,10 @@ package store_test
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -117,7 +119,7 @@ func TestAPairsSeriesCountsOnceAndFurtherReplicasEach(t *testing.T) {
 	sh := storetest.New(t)
 	for i, weight := range []int{1, 1, 2, 3} {
 		replica := byte('a' + i)
-		require.Equal(t, i != 1, sh.NeedsRoom(storetest.Sample{Labels: named("m"), Replica: string(replica)}.Stream()))
+		require.Equal(t, i == 0, sh.NeedsRoom(storetest.Sample{Labels: named("m"), Replica: string(replica)}.Stream()))
 		offer(sh, "m", scraped{replica, 1000, 1})
 		sh.Reopen()
 		visits := 0
@@ -133,6 +135,26 @@ func TestAPairsSeriesCountsOnceAndFurtherReplicasEach(t *testing.T) {
 	require.EqualValues(t, 1, sh.Usage().Weight)
 	sh.RetireAll()
 	require.Zero(t, sh.Usage().Weight+sh.Usage().Streams)
+}
+
+func TestReplicasWithNewNamesNeedNoRoomAndTheirFormerStreamsEnd(t *testing.T) {
+	sh, now := storetest.New(t), time.UnixMilli(200_000)
+	offer(sh, "m", inTimeOrder(scrapes('a', 0, 60, 15), scrapes('b', 1, 61, 15))...)
+	for _, replica := range []byte("cd") {
+		require.False(t, sh.NeedsRoom(storetest.Sample{Labels: named("m"), Replica: string(replica)}.Stream()))
+		offer(sh, "m", scrapes(replica, 75, 195, 15)...)
+	}
+	var ended []bool
+	sh.EachLive(func(v store.Vitals) { ended = append(ended, v.Ended(now)) })
+	require.Equal(t, []bool{false, true, true}, ended, "the series, a and b")
+	_, found := sh.Ended(now, nil)
+	sh.Entry((&batch.Upkeep{Ended: found}).Append(nil))
+	require.EqualValues(t, 1, sh.Usage().Weight)
+
+	for replica := byte('e'); sh.Usage().Streams < 16; replica++ {
+		offer(sh, "m", scraped{replica, 200_000, 1})
+	}
+	require.True(t, sh.NeedsRoom(storetest.Sample{Labels: named("m"), Replica: "z"}.Stream()))
 }
 
 func TestAPairsSeriesRetiresEarlyOnceBothHaveEndedIt(t *testing.T) {
@@ -267,4 +289,25 @@ func TestKnownATakeoverOfSlowTargetsTakesOverTwoIntervalsAndTenSeconds(t *testin
 		err = fmt.Errorf("the newest sample that queries see is up to %d ms old", oldest)
 	}
 	knownbug.Open(t, "pair-slow-takeover", err)
+}
+
+// The target measures every 10 to 20 s, and both replicas take its latest measurement every 15 s.
+func TestKnownATargetsOwnTimestampsPassForMissedScrapes(t *testing.T) {
+	sh, rng := storetest.New(t), rand.New(rand.NewPCG(1, 0))
+	var measured, next int64
+	for now := int64(0); now < 3600_000; now += 7500 {
+		for ; next <= now; next += 10_000 + rng.Int64N(10_000) {
+			measured = next
+		}
+		rank := now / 7500 % 2
+		offer(sh, "m", scraped{byte('a' + rank), measured, float64(measured + rank)})
+	}
+	var err error
+	shown := storedOf(t, sh, "m")
+	for i, at := range shown.T {
+		if shown.V[i] != float64(at) {
+			err = errors.Join(err, fmt.Errorf("b's sample at %d is shown, although a missed no scrape", at))
+		}
+	}
+	knownbug.Open(t, "pair-uneven-timestamps", err)
 }

@@ -64,6 +64,9 @@ func (sh *Shard) over(slot uint32, now time.Time) bool {
 	s := sh.live.at(slot)
 	marked, gap := sh.ending(slot)
 	silence := overAfter(marked, gap, sh.loaded[slot] == s.newest || s.oldest == s.newest)
+	if sh.isSurplus(slot) { // such as that of a replica's former name
+		silence = min(silence, silenceOf(gap))
+	}
 	return s.newest < now.Add(-silence).UnixMilli()
 }
 
