@@ -50,3 +50,15 @@ Writes then went on 4.9 s after the start, as after a kill. A supervisor's SIGKI
 Six nodes and three gateways stood in three zones, with packets between a and b dropped. No request failed, but only 68% of panels came from summaries: none at b's gateway.
 It could ask only c's nodes, which are the cold third replica of some shards. A third replica stood in only for a node that was down, and b's were up, though out of sync.
 Now it also stands in for one that has got no further for 30 s. In one run each, the three periods of 20 s after the cut had 68, 67 and 68% before, and 70, 80 and 100% after.
+
+## A backlog after a restart of everything
+
+This is open. Six nodes, two gateways and three controllers were killed for two minutes, under 15 panels a second and a scrape every 2 s. Each line is one run, and no answer was wrong.
+
+| cores for all processes, and series | senders caught up after | slowest query | refused |
+|---|---|---|---|
+| four, 48,000 | about 11 s | 2.6 s | none |
+| one, 144,000 | 40 s | 28 s | 263 of 435 |
+
+In the second run no panel came from a summary in those 40 s. My reading is that writes go first and a backlog takes whatever they are given, so summaries cannot warm and panels stay costly.
+A share of the cores that writes cannot take would test that. I did not build it. Only the second run had the [long queue of a cold start](bugs/k26-flood-becomes-established.md), and I did not measure its part.

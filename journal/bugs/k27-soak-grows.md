@@ -66,6 +66,6 @@ Over the first five periods memory rose by 11 MB, of which 7 were room and 1 liv
 So I see no leak over this span. The pacer was left alone, since a fixed room would spend CPU just when the machine is short of it.
 
 The last three periods are not steady. In the sixth, another program filled the machine's disk, the harness stopped reading the logs, and five nodes died of SIGPIPE at their next line.
-Members now ignore that signal (`TestAMemberOutlivesTheReaderOfItsLog`). The run was not repeated.
+Members now ignore that signal (`TestAMemberOutlivesTheReaderOfItsLog`). The soak failed on those deaths and the refusals that followed, with no sample lost and no wrong answer. It was not repeated.
 
 **Tests.** `TestAShortRetentionKeepsLittleExpiredData` for the disk. `TestKnownResidentMemoryRisesWithoutTheLiveHeap` shows the pacer's part, with costs that I chose.
