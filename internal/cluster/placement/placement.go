@@ -98,10 +98,10 @@ func (l Layout) HomeOf(metric string) int {
 // StreamLabel names one replica's stream of a series. It has no part in placement, so all of them are on the series' shard.
 const StreamLabel = "__tidemark_replica__"
 
-// ShardOf returns the shard of a series. The labels that PromQL drops together with the name take no part, so that
+// seriesHash mixes the labels of a series. The labels that PromQL drops together with the name take no part, so that
 // series of one metric which collide once those are gone meet on one shard. Nor does le: a histogram's buckets have the
 // same timestamps, so a shard that holds them all decodes those and finds their windows once.
-func (l Layout) ShardOf(ls labels.Labels) int {
+func seriesHash(ls labels.Labels) uint64 {
 	var rest uint64
 	ls.Range(func(lb labels.Label) {
 		switch lb.Name {
@@ -114,6 +114,12 @@ func (l Layout) ShardOf(ls labels.Labels) int {
 			rest = bits.RotateLeft64(rest, 29)
 		}
 	})
+	return rest
+}
+
+// ShardOf returns the shard of a series.
+func (l Layout) ShardOf(ls labels.Labels) int {
+	rest := seriesHash(ls)
 	name := ls.Get(model.MetricNameLabel)
 	metric := xxhash.Sum64String(name)
 	g := l.gridOf(name)
@@ -139,6 +145,11 @@ func namesProcess(l labels.Label) bool {
 
 // ShardsFor returns, in order, every shard that can hold a series which the matchers select.
 func ShardsFor[S ~uint32](l Layout, ms []*labels.Matcher) []S {
+	return ShardsExcept[S](l, ms, func(string) bool { return false })
+}
+
+// ShardsExcept is ShardsFor without the metrics that have left the layout.
+func ShardsExcept[S ~uint32](l Layout, ms []*labels.Matcher, left func(metric string) bool) []S {
 	names := possibleValues(ms, model.MetricNameLabel)
 	if names == nil {
 		all := make([]S, l.Shards)
@@ -151,6 +162,9 @@ func ShardsFor[S ~uint32](l Layout, ms []*labels.Matcher) []S {
 	jobs := possibleValues(ms, model.JobLabel)
 	instances := possibleValues(ms, model.InstanceLabel)
 	for _, name := range names {
+		if left(name) {
+			continue
+		}
 		metric := xxhash.Sum64String(name)
 		g := l.gridOf(name)
 		rows := choices(metric, instances, g.rows)
