@@ -1,0 +1,349 @@
+package widen
+
+import (
+	"encoding/binary"
+	"math"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/wire"
+)
+
+// Everything here is made of tagged fields. Each Read function takes the rest of its reader, and fails the reader
+// for any value that the protocol could not safely use. Versions, cursors, splits and lists of shards are packed by hand.
+
+func (v Version) append(b []byte) []byte { return v.Plan.Append(binary.AppendUvarint(b, v.Generation)) }
+
+func readVersion(r *wire.Reader) Version {
+	return Version{Generation: r.Uvarint(), Plan: cluster.ReadPosition(r)}
+}
+
+func (c Cursor) append(b []byte) []byte {
+	b = binary.AppendUvarint(b, c.Index)
+	b = binary.AppendVarint(b, c.Before)
+	return wire.AppendBool(b, c.Final)
+}
+
+func readCursor(r *wire.Reader) Cursor {
+	return Cursor{Index: r.Uvarint(), Before: r.Varint(), Final: r.Bool()}
+}
+
+func appendShards(b []byte, f wire.Field, shards []cluster.ShardID) []byte {
+	return f.Append(b, func(b []byte) []byte {
+		b = binary.AppendUvarint(b, uint64(len(shards)))
+		for _, id := range shards {
+			b = binary.AppendUvarint(b, uint64(id))
+		}
+		return b
+	})
+}
+
+func readShards(r *wire.Reader) (shards []cluster.ShardID) {
+	for range r.Count() {
+		shards = append(shards, cluster.ShardID(readInt(r)))
+	}
+	return shards
+}
+
+func readInt(r *wire.Reader) int {
+	n := r.Uvarint()
+	if n > math.MaxInt32 {
+		r.Failf("the number %d is too large", n)
+		return 0
+	}
+	return int(n)
+}
+
+const (
+	gridMetric wire.Field = iota + 1
+	gridVersion
+	gridBands
+	gridRows
+	gridSplit // repeated
+	gridShards
+)
+
+// Append encodes g.
+func (g *Grid) Append(b []byte) []byte {
+	b = gridMetric.AppendText(b, g.Metric)
+	b = gridVersion.Append(b, g.Version.append)
+	b = gridBands.AppendUint(b, uint64(g.Shape.Bands))
+	b = gridRows.AppendUint(b, uint64(g.Shape.Rows))
+	for _, split := range g.Shape.Splits {
+		b = gridSplit.Append(b, func(b []byte) []byte {
+			b = binary.LittleEndian.AppendUint64(b, split.Job)
+			b = binary.LittleEndian.AppendUint64(b, split.Instance)
+			return binary.AppendUvarint(b, uint64(split.Cells))
+		})
+	}
+	return appendShards(b, gridShards, g.Shards)
+}
+
+// ReadGrid decodes what Grid.Append wrote.
+func ReadGrid(r *wire.Reader) *Grid {
+	g := &Grid{}
+	for f := range r.Fields() {
+		switch f {
+		case gridMetric:
+			g.Metric = r.Text()
+		case gridVersion:
+			g.Version = readVersion(r)
+		case gridBands:
+			g.Shape.Bands = readInt(r)
+		case gridRows:
+			g.Shape.Rows = readInt(r)
+		case gridSplit:
+			g.Shape.Splits = append(g.Shape.Splits, placement.Split{Job: r.Uint64(), Instance: r.Uint64(), Cells: readInt(r)})
+		case gridShards:
+			g.Shards = readShards(r)
+		default:
+			r.Skip(f)
+		}
+	}
+	if err := g.validate(); err != nil {
+		r.Failf("%v", err)
+	}
+	return g
+}
+
+const (
+	moveFrom wire.Field = iota + 1
+	moveSources
+	moveTo
+)
+
+// Append encodes m.
+func (m *Move) Append(b []byte) []byte {
+	b = moveFrom.Append(b, m.From.append)
+	b = appendShards(b, moveSources, m.Sources)
+	return moveTo.Append(b, m.To.Append)
+}
+
+// ReadMove decodes what Move.Append wrote.
+func ReadMove(r *wire.Reader) *Move {
+	m := &Move{}
+	for f := range r.Fields() {
+		switch f {
+		case moveFrom:
+			m.From = readVersion(r)
+		case moveSources:
+			m.Sources = readShards(r)
+		case moveTo:
+			m.To = ReadGrid(r)
+		default:
+			r.Skip(f)
+		}
+	}
+	if err := m.validate(); err != nil {
+		r.Failf("%v", err)
+	}
+	return m
+}
+
+const (
+	entryStep wire.Field = iota + 1
+	entryMetric
+	entryVersion
+	entryMove
+	entrySource
+	entryFrom
+	entryTo
+	entrySamples
+)
+
+// Append encodes e.
+func (e Entry) Append(b []byte) []byte {
+	b = entryStep.AppendUint(b, uint64(e.Step))
+	b = entryMetric.AppendText(b, e.Metric)
+	b = entryVersion.Append(b, e.Version.append)
+	if e.Move != nil {
+		b = entryMove.Append(b, e.Move.Append)
+	}
+	if e.Step == Load {
+		b = entrySource.AppendUint(b, uint64(e.Source))
+		b = entryFrom.Append(b, e.From.append)
+		b = entryTo.Append(b, e.To.append)
+		b = entrySamples.AppendBytes(b, e.Samples)
+	}
+	return b
+}
+
+// ReadEntry decodes what Entry.Append wrote. The Samples share memory with the input.
+func ReadEntry(r *wire.Reader) (e Entry) {
+	for f := range r.Fields() {
+		switch f {
+		case entryStep:
+			e.Step = wire.Enum(r, Rollback)
+		case entryMetric:
+			e.Metric = r.Text()
+		case entryVersion:
+			e.Version = readVersion(r)
+		case entryMove:
+			e.Move = ReadMove(r)
+		case entrySource:
+			e.Source = readInt(r)
+		case entryFrom:
+			e.From = readCursor(r)
+		case entryTo:
+			e.To = readCursor(r)
+		case entrySamples:
+			e.Samples = r.Rest()
+		default:
+			r.Skip(f)
+		}
+	}
+	if r.Err() == nil && !e.consistent() {
+		r.Failf("step %d of a move of %q is incomplete", e.Step, e.Metric)
+	}
+	return e
+}
+
+func (e Entry) consistent() bool {
+	if e.Step.carriesMove() {
+		return leadsTo(e.Move, e.Version) && e.Move.To.Metric == e.Metric
+	}
+	return e.Step != 0 && e.Metric != ""
+}
+
+const (
+	resultOK     wire.Field = iota + 1
+	resultCursor            // repeated
+)
+
+// Append encodes res.
+func (res Result) Append(b []byte) []byte {
+	b = resultOK.AppendBool(b, res.OK)
+	for _, c := range res.Cursors {
+		b = resultCursor.Append(b, c.append)
+	}
+	return b
+}
+
+// ReadResult decodes what Result.Append wrote.
+func ReadResult(r *wire.Reader) (res Result) {
+	for f := range r.Fields() {
+		switch f {
+		case resultOK:
+			res.OK = r.Bool()
+		case resultCursor:
+			res.Cursors = append(res.Cursors, readCursor(r))
+		default:
+			r.Skip(f)
+		}
+	}
+	return res
+}
+
+const (
+	pinMetric wire.Field = iota + 1
+	pinVersion
+	pinMember
+)
+
+// Append encodes p.
+func (p Pin) Append(b []byte) []byte {
+	b = pinMetric.AppendText(b, p.Metric)
+	b = pinVersion.Append(b, p.Version.append)
+	return pinMember.AppendBool(b, p.Member)
+}
+
+// ReadPin decodes what Pin.Append wrote.
+func ReadPin(r *wire.Reader) (p Pin) {
+	for f := range r.Fields() {
+		switch f {
+		case pinMetric:
+			p.Metric = r.Text()
+		case pinVersion:
+			p.Version = readVersion(r)
+		case pinMember:
+			p.Member = r.Bool()
+		default:
+			r.Skip(f)
+		}
+	}
+	return p
+}
+
+const stateMetric wire.Field = 1 // repeated
+
+// Append encodes s. The zero State takes no bytes.
+func (s State) Append(b []byte) []byte {
+	for _, m := range s.metrics {
+		b = stateMetric.Append(b, m.append)
+	}
+	return b
+}
+
+// ReadState decodes what State.Append wrote.
+func ReadState(r *wire.Reader) (s State) {
+	previous := ""
+	for f := range r.Fields() {
+		if f != stateMetric {
+			r.Skip(f)
+			continue
+		}
+		m := readMetricState(r)
+		if m.name <= previous {
+			r.Failf("the state of %q is out of order", m.name)
+		}
+		previous = m.name
+		s.metrics = append(s.metrics, m)
+	}
+	return s
+}
+
+const (
+	metricName wire.Field = iota + 1
+	metricStage
+	metricGrid
+	metricMove
+	metricCursor // repeated
+	metricCoordinated
+	metricDecided
+)
+
+func (m *metricState) append(b []byte) []byte {
+	b = metricName.AppendText(b, m.name)
+	b = metricStage.AppendUint(b, uint64(m.stage))
+	if m.grid != nil {
+		b = metricGrid.Append(b, m.grid.Append)
+	}
+	if m.move != nil {
+		b = metricMove.Append(b, m.move.Append)
+	}
+	for _, c := range m.cursors {
+		b = metricCursor.Append(b, c.append)
+	}
+	if m.coordinated != nil {
+		b = metricCoordinated.Append(b, m.coordinated.Append)
+	}
+	return metricDecided.AppendBool(b, m.decided)
+}
+
+func readMetricState(r *wire.Reader) (m metricState) {
+	for f := range r.Fields() {
+		switch f {
+		case metricName:
+			m.name = r.Text()
+		case metricStage:
+			m.stage = wire.Enum(r, ready)
+		case metricGrid:
+			m.grid = ReadGrid(r)
+		case metricMove:
+			m.move = ReadMove(r)
+		case metricCursor:
+			m.cursors = append(m.cursors, readCursor(r))
+		case metricCoordinated:
+			m.coordinated = ReadMove(r)
+		case metricDecided:
+			m.decided = r.Bool()
+		default:
+			r.Skip(f)
+		}
+	}
+	settled := m.stage == serving || m.stage == released
+	if settled != (m.move == nil) {
+		r.Failf("stage %d of %q does not fit its move", m.stage, m.name)
+	}
+	return m
+}

@@ -1,0 +1,48 @@
+package widen
+
+import "math"
+
+// EndOfTime is the Before of a Cursor that has passed all history.
+const EndOfTime = math.MaxInt64
+
+// A Cursor says how much of one source a target has. The zero value covers nothing.
+type Cursor struct {
+	Index  uint64 // in the source's log, inclusive. It has committed, so it needs no epoch.
+	Before int64  // a sample time, exclusive
+	Final  bool   // the source was frozen at Index, and there is no more
+}
+
+// Covers reports whether the target has a sample of time t that the source stored at an index of its log.
+func (c Cursor) Covers(index uint64, t int64) bool { return index <= c.Index && t < c.Before }
+
+// A Snapshot is a source as its primary reads it for a copy.
+type Snapshot struct {
+	State   State
+	Index   uint64 // of the last entry applied
+	Deleted uint64 // the index of the last deletion that may have selected the metric
+}
+
+// NextLoad completes the cursors of a Copy call's entry. The source chooses before, to bound the slice of history. The caller
+// adds the Samples, and must not send the entry until all that it has read has committed: a failover could reuse the indexes.
+//
+// NextLoad returns false if the copy cannot go on. The call's Result is then the zero value.
+func (s Snapshot) NextLoad(c Call, before int64) (Entry, bool) {
+	load := c.Entry
+	m := s.State.get(load.Metric)
+	if !m.holds(c.Move.From) {
+		return Entry{}, false
+	}
+	if load.From.Index > 0 && s.Deleted > load.From.Index { // The target may have samples that are now deleted.
+		return Entry{}, false
+	}
+	if s.Index < load.From.Index || load.From.Final { // A deposed primary, or a repeated call, has nothing to add.
+		load.To = load.From
+		return load, true
+	}
+	load.To = Cursor{Index: s.Index, Before: before}
+	if load.From.Index > 0 {
+		load.To.Before = max(before, load.From.Before)
+	}
+	load.To.Final = load.To.Before == EndOfTime && leadsTo(m.move, load.Version)
+	return load, true
+}

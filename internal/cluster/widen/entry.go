@@ -1,0 +1,62 @@
+package widen
+
+// A Step is the kind of an Entry. The numbers are in logs.
+type Step uint8
+
+// The steps of the coordinator's log. A Result is OK if the move is still on afterwards.
+const (
+	Plan    Step = 1 // starts a move, and gives it its Version
+	Decide  Step = 2 // commits the move, unless Cancel came first
+	Cancel  Step = 3 // forgets the move, unless Decide came first
+	Inquire Step = 4 // changes nothing
+	Finish  Step = 5 // forgets a move whose targets are all open
+)
+
+// The steps of the sources' and targets' logs. A Result is OK if the shard takes part in the move afterwards.
+const (
+	Begin    Step = 6  // reserves a target
+	Load     Step = 7  // brings a target samples from one source
+	Freeze   Step = 8  // stops a source's writes and deletions
+	Release  Step = 9  // replaces a source's series by a redirect
+	Open     Step = 10 // lets a target take writes
+	Rollback Step = 11 // undoes Begin or Freeze
+)
+
+// An Entry is one step of a move, in one shard's log.
+type Entry struct {
+	Step    Step
+	Metric  string
+	Version Version // that the move leads to
+	Move    *Move   // only in Plan, Begin and Freeze
+
+	// The rest is only in Load.
+	Source   int // an index into Move.Sources
+	From, To Cursor
+	Samples  []byte // in the store's encoding: those of the target's cell that To covers and From does not
+}
+
+func (s Step) carriesMove() bool { return s == Plan || s == Begin || s == Freeze }
+
+func (m *Move) entry(step Step) Entry {
+	e := Entry{Step: step, Metric: m.To.Metric, Version: m.To.Version}
+	if step.carriesMove() {
+		e.Move = m
+	}
+	return e
+}
+
+// A Result is a shard's reply to an entry. It must not be sent before the entry has committed.
+type Result struct {
+	OK      bool
+	Cursors []Cursor // a target's, by source
+}
+
+// An Effect is what the store must do, atomically with the change of State.
+type Effect uint8
+
+// The effects.
+const (
+	NoEffect     Effect = iota
+	StoreSamples        // add Entry.Samples
+	DropMetric          // remove the metric's series, and never accept their refs again
+)

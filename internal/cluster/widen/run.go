@@ -1,0 +1,168 @@
+package widen
+
+import (
+	"slices"
+
+	"harborline.example/tidemark/internal/cluster"
+)
+
+// A phase is one or more rounds of calls. A round ends when all of its calls have results.
+type phase uint8
+
+const (
+	beginning phase = iota
+	copyingHistory
+	warming
+	catchingUp // on what was written while the targets warmed, so that writes wait only for a small copy
+	freezing
+	copyingLast
+	deciding
+	releasing
+	opening
+	finishing
+	ended
+
+	cancelling
+	inquiring
+	rollingBack
+)
+
+// A run is one driver's pass through one move. Without failures, the coordinator's run takes the phases up to ended in order.
+type run struct {
+	move        *Move
+	coordinates bool              // otherwise the run only asks the coordinator, on behalf of a shard that waits
+	rollsBack   []cluster.ShardID // if the move is cancelled
+
+	phase    phase
+	round    int
+	unsent   []Call
+	answered []bool     // by call of this round
+	cursors  [][]Cursor // by target's cell and then by source, as last heard
+}
+
+func (r *run) done(c Call, result Result) {
+	if c.round != r.round || r.answered[c.index] {
+		return
+	}
+	r.answered[c.index] = true
+	switch {
+	case r.phase == deciding, r.phase == cancelling, r.phase == inquiring:
+		r.obey(result.OK)
+	case r.phase < deciding && !r.accept(c, result):
+		r.enter(cancelling)
+	case slices.Contains(r.answered, false):
+		// The round goes on.
+	case r.phase == copyingHistory, r.phase == copyingLast:
+		r.enter(r.phase) // until nothing is left to copy
+	case r.phase == rollingBack:
+		r.enter(ended)
+	default:
+		r.enter(r.phase + 1)
+	}
+}
+
+// obey follows the coordinator's word on whether the move is on.
+func (r *run) obey(on bool) {
+	switch {
+	case !on:
+		r.enter(rollingBack)
+	case r.coordinates: // The move has outlived a Decide or a Cancel, so it is decided.
+		r.enter(releasing)
+	default:
+		r.enter(ended)
+	}
+}
+
+// accept notes a result from before the decision, and reports whether the move can go on.
+func (r *run) accept(c Call, result Result) bool {
+	if c.Entry.Step != Begin && c.Entry.Step != Load {
+		return result.OK
+	}
+	if !result.OK || len(result.Cursors) != len(r.move.Sources) {
+		return false
+	}
+	if c.Entry.Step == Begin {
+		r.cursors[c.cell] = slices.Clone(result.Cursors)
+	} else {
+		r.cursors[c.cell][c.Entry.Source] = result.Cursors[c.Entry.Source]
+	}
+	return true
+}
+
+// enter starts a round of a phase, or of the next phase that has anything to do.
+func (r *run) enter(p phase) {
+	r.phase = p
+	r.round++
+	r.unsent = r.calls()
+	r.answered = make([]bool, len(r.unsent))
+	for i := range r.unsent {
+		c := &r.unsent[i]
+		c.Move = r.move
+		c.run = r
+		c.round = r.round
+		c.index = i
+	}
+	if len(r.unsent) == 0 && p != ended {
+		r.enter(p + 1)
+	}
+}
+
+func (r *run) calls() []Call {
+	sources := r.move.Sources
+	targets := r.move.To.Shards
+	switch r.phase {
+	case beginning:
+		return r.appends(Begin, targets...)
+	case copyingHistory:
+		return r.copies(func(c Cursor) bool { return c.Before != EndOfTime })
+	case warming:
+		return callEach(Call{Action: Warm}, targets)
+	case catchingUp, copyingLast:
+		return r.copies(func(c Cursor) bool { return !c.Final })
+	case freezing:
+		return r.appends(Freeze, sources...)
+	case deciding:
+		return r.appends(Decide, r.move.Coordinator())
+	case releasing:
+		return r.appends(Release, sources...)
+	case opening:
+		return r.appends(Open, targets...)
+	case finishing:
+		return r.appends(Finish, r.move.Coordinator())
+	case cancelling:
+		return r.appends(Cancel, r.move.Coordinator())
+	case inquiring:
+		return r.appends(Inquire, r.move.Coordinator())
+	case rollingBack:
+		return r.appends(Rollback, r.rollsBack...)
+	}
+	return nil
+}
+
+func (r *run) appends(step Step, shards ...cluster.ShardID) []Call {
+	return callEach(Call{Action: Append, Entry: r.move.entry(step)}, shards)
+}
+
+func callEach(c Call, shards []cluster.ShardID) (calls []Call) {
+	for i, shard := range shards {
+		c.Shard = shard
+		c.cell = i
+		calls = append(calls, c)
+	}
+	return calls
+}
+
+// copies returns a call for each source and target whose cursor is behind. A source's calls are adjacent, so that one read can serve them.
+func (r *run) copies(behind func(Cursor) bool) (calls []Call) {
+	load := r.move.entry(Load)
+	for i, source := range r.move.Sources {
+		for cell, target := range r.move.To.Shards {
+			load.Source = i
+			load.From = r.cursors[cell][i]
+			if behind(load.From) {
+				calls = append(calls, Call{Action: Copy, Shard: source, Entry: load, Target: target, cell: cell})
+			}
+		}
+	}
+	return calls
+}

@@ -1,0 +1,201 @@
+package widen
+
+import (
+	"slices"
+	"strings"
+
+	"harborline.example/tidemark/internal/cluster"
+)
+
+// State is what one shard's log says about moves. It is immutable, and belongs in the shard's checkpoint.
+// The zero value holds what the cluster's layout gives the shard.
+type State struct {
+	metrics []metricState // by name; only those that differ from the zero value
+}
+
+// A stage is what a shard does with one metric. The numbers are in checkpoints.
+type stage uint8
+
+const (
+	serving  stage = iota // takes reads and writes, if the grid or layout gives the shard any series
+	frozen                // a source that takes only reads
+	released              // has no series
+	loading               // a target that takes nothing
+	ready                 // a complete target, which takes reads that pin its move's Version
+)
+
+type metricState struct {
+	name  string
+	stage stage
+	grid  *Grid // the newest that the shard has released to or opened under; nil for the layout
+
+	move    *Move    // set exactly while frozen, loading or ready
+	cursors []Cursor // by source, while loading or ready
+
+	coordinated *Move // from Plan until Cancel or Finish
+	decided     bool
+}
+
+func (s State) search(metric string) (int, bool) {
+	return slices.BinarySearchFunc(s.metrics, metric, func(m metricState, name string) int { return strings.Compare(m.name, name) })
+}
+
+func (s State) get(metric string) metricState {
+	if i, found := s.search(metric); found {
+		return s.metrics[i]
+	}
+	return metricState{name: metric}
+}
+
+func (s State) with(m metricState) State {
+	metrics := slices.Clone(s.metrics)
+	i, found := s.search(m.name)
+	if found {
+		metrics = slices.Delete(metrics, i, i+1)
+	}
+	if m.grid != nil || m.move != nil || m.coordinated != nil {
+		metrics = slices.Insert(metrics, i, m)
+	}
+	return State{metrics}
+}
+
+// Grids returns the newest grid that the shard knows of each metric, for heartbeats. Each is decided, even if the entry that
+// brought it never commits.
+func (s State) Grids() (grids []*Grid) {
+	for _, m := range s.metrics {
+		if m.grid != nil {
+			grids = append(grids, m.grid)
+		}
+	}
+	return grids
+}
+
+// Moves returns the moves in which the shard has a part. A coordinator that is frozen lists its move twice.
+func (s State) Moves() (moves []*Move) {
+	for _, m := range s.metrics {
+		if m.coordinated != nil {
+			moves = append(moves, m.coordinated)
+		}
+		if m.move != nil {
+			moves = append(moves, m.move)
+		}
+	}
+	return moves
+}
+
+// Apply returns the state after the entry at pos. Entries may come late or twice. One that does not fit changes nothing.
+func (s State) Apply(pos cluster.Position, e Entry) (State, Result, Effect) {
+	m := s.get(e.Metric)
+	switch e.Step {
+	case Plan, Decide, Cancel, Inquire, Finish:
+		on := m.coordinate(pos, e)
+		return s.with(m), Result{OK: on}, NoEffect
+	}
+	effect := m.participate(e)
+	if !leadsTo(m.move, e.Version) {
+		return s.with(m), Result{}, effect
+	}
+	return s.with(m), Result{OK: true, Cursors: m.cursors}, effect
+}
+
+func leadsTo(m *Move, v Version) bool { return m != nil && m.To.Version == v }
+
+// coordinate applies a step of the coordinator's log, and reports whether the move is on. An unknown move counts as
+// cancelled. If it has in fact finished, no shard is left that a Rollback could change.
+func (m *metricState) coordinate(pos cluster.Position, e Entry) bool {
+	if e.Step == Plan {
+		return m.plan(pos, e.Move)
+	}
+	if !leadsTo(m.coordinated, e.Version) {
+		return false
+	}
+	switch {
+	case e.Step == Decide:
+		m.decided = true
+	case e.Step == Cancel && !m.decided, e.Step == Finish:
+		m.coordinated = nil
+		m.decided = false
+	}
+	return m.coordinated != nil
+}
+
+// plan names the move by its position. So a Plan that is repeated after a Cancel starts another move, and cannot revive the first.
+func (m *metricState) plan(pos cluster.Position, proposed *Move) bool {
+	if m.coordinated != nil || !m.serves(proposed.From) {
+		return false
+	}
+	grid := *proposed.To
+	grid.Version = Version{Generation: proposed.From.Generation + 1, Plan: pos}
+	m.coordinated = &Move{From: proposed.From, Sources: proposed.Sources, To: &grid}
+	return true
+}
+
+func (m *metricState) serves(v Version) bool { return m.stage == serving && versionOf(m.grid) == v }
+
+// participate applies a step of a source's or a target's log.
+func (m *metricState) participate(e Entry) Effect {
+	switch {
+	case e.Step == Begin && m.vacantFor(e.Version):
+		m.stage = loading
+		m.move = e.Move
+		m.cursors = make([]Cursor, len(e.Move.Sources))
+	case e.Step == Freeze && m.serves(e.Move.From):
+		m.stage = frozen
+		m.move = e.Move
+	case !leadsTo(m.move, e.Version):
+		// The other steps need a Begin or Freeze of the same move.
+	case e.Step == Load && m.stage == loading:
+		return m.load(e)
+	case e.Step == Release && m.stage == frozen:
+		m.grid = m.move.To
+		m.leaveMove(released)
+		return DropMetric
+	case e.Step == Open && m.stage == ready:
+		m.grid = m.move.To
+		m.leaveMove(serving)
+	case e.Step == Rollback:
+		return m.rollBack()
+	}
+	return NoEffect
+}
+
+// vacantFor reports whether a target has none of the metric's series, and knows of nothing as new as the move.
+// A target with no grid has none: the layout's shards are sources of the first move, and have a grid before a second is planned.
+func (m *metricState) vacantFor(v Version) bool {
+	if m.grid == nil {
+		return m.stage == serving
+	}
+	return m.stage == released && m.grid.Version.Generation < v.Generation
+}
+
+// load takes samples only at the present cursor, so that no slice is skipped. The last source's final Load makes the target ready.
+func (m *metricState) load(e Entry) Effect {
+	if e.Source >= len(m.cursors) || m.cursors[e.Source] != e.From {
+		return NoEffect
+	}
+	m.cursors = slices.Clone(m.cursors)
+	m.cursors[e.Source] = e.To
+	if !slices.ContainsFunc(m.cursors, func(c Cursor) bool { return !c.Final }) {
+		m.stage = ready
+	}
+	return StoreSamples
+}
+
+func (m *metricState) rollBack() Effect {
+	if m.stage == frozen {
+		m.leaveMove(serving)
+		return NoEffect
+	}
+	if m.grid == nil {
+		m.leaveMove(serving)
+	} else {
+		m.leaveMove(released)
+	}
+	return DropMetric
+}
+
+func (m *metricState) leaveMove(next stage) {
+	m.stage = next
+	m.move = nil
+	m.cursors = nil
+}

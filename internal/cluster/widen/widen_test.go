@@ -1,0 +1,267 @@
+package widen
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/placement"
+)
+
+// logs is a cluster without faults or samples, in which entries commit at once.
+type logs struct {
+	t       testing.TB
+	layout  placement.Layout
+	states  [8]State
+	index   uint64
+	entries []logged
+}
+
+type logged struct {
+	shard  cluster.ShardID
+	entry  Entry
+	state  State
+	result Result
+}
+
+func newLogs(t testing.TB) *logs { return &logs{t: t, layout: placement.Layout{Shards: 8, Spread: 2}} }
+
+func named(pattern string) []*labels.Matcher {
+	return []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "__name__", pattern)}
+}
+
+func (l *logs) directory() Directory {
+	d := NewDirectory(l.layout)
+	for _, s := range l.states {
+		d = d.Learn(s.Grids())
+	}
+	return d
+}
+
+func (l *logs) append(shard cluster.ShardID, e Entry) Result {
+	l.index++
+	state, result, _ := l.states[shard].Apply(cluster.Position{Epoch: 1, Index: l.index}, e)
+	l.states[shard] = state
+	l.entries = append(l.entries, logged{shard, e, state, result})
+	return result
+}
+
+// plan starts a move of the metric m to the first three shards that do not hold it.
+func (l *logs) plan() *Move {
+	d := l.directory()
+	sources := d.Route(named("m")).Shards
+	free := slices.DeleteFunc(d.Route(nil).Shards, func(id cluster.ShardID) bool { return slices.Contains(sources, id) })
+	e, err := d.Plan("m", placement.Shape{Bands: 1, Rows: 1, Splits: []placement.Split{placement.SplitOf("j", "i", 2)}}, free[:3])
+	require.NoError(l.t, err)
+	require.True(l.t, l.append(e.Move.Coordinator(), e).OK)
+	return l.states[e.Move.Coordinator()].Moves()[0]
+}
+
+// drive runs a new driver until it is idle, or is about to send a step. The driver's clock starts at 0 and jumps to waited.
+func (l *logs) drive(shard cluster.ShardID, waited time.Duration, stopAt Step) {
+	d := NewDriver(shard)
+	calls := d.Calls(l.states[shard], 0)
+	for {
+		calls = append(calls, d.Calls(l.states[shard], waited)...)
+		if len(calls) == 0 || calls[0].Entry.Step == stopAt {
+			return
+		}
+		d.Done(calls[0], l.serve(calls[0]))
+		calls = calls[1:]
+	}
+}
+
+const noStop = Rollback + 1
+
+func (l *logs) serve(c Call) Result {
+	switch c.Action {
+	case Warm:
+		return Result{OK: true}
+	case Copy:
+		load, ok := Snapshot{State: l.states[c.Shard], Index: l.index}.NextLoad(c, EndOfTime)
+		require.True(l.t, ok)
+		load.Samples = []byte("samples")
+		return l.append(c.Target, load)
+	}
+	return l.append(c.Shard, c.Entry)
+}
+
+func (l *logs) move() *Move {
+	m := l.plan()
+	l.drive(m.Coordinator(), 0, noStop)
+	return m
+}
+
+func (l *logs) requireNoMoves() {
+	for _, s := range l.states {
+		require.Empty(l.t, s.Moves())
+	}
+}
+
+func TestAMoveTakesItsStepsInOrder(t *testing.T) {
+	l := newLogs(t)
+	l.move()
+	var steps []Step
+	for _, e := range l.entries {
+		steps = append(steps, e.entry.Step)
+	}
+	require.Equal(t, []Step{Plan, Begin, Load, Freeze, Load, Decide, Release, Open, Finish}, slices.Compact(steps))
+	l.requireNoMoves()
+}
+
+func TestWhatRequestsGetBeforeEachStep(t *testing.T) {
+	for step, want := range map[Step][4]Verdict{ // a source's read and write, and a target's
+		Freeze:  {Proceed, Proceed, Missing, Missing},
+		Decide:  {Proceed, Wait, Proceed, Wait},
+		Release: {Proceed, Wait, Proceed, Wait},
+		Open:    {Redirect, Redirect, Proceed, Wait},
+		Finish:  {Redirect, Redirect, Proceed, Proceed},
+	} {
+		l := newLogs(t)
+		m := l.plan()
+		l.drive(m.Coordinator(), 0, step)
+		source, target := l.states[m.Sources[1]], l.states[m.To.Shards[0]]
+		pins := []Pin{{Metric: "m", Version: m.To.Version, Member: true}}
+		require.Equal(t, want, [4]Verdict{
+			source.AdmitRead(named("m"), nil).Verdict, source.AdmitDefine("m", nil).Verdict,
+			target.AdmitRead(named("m"), pins).Verdict, target.AdmitDefine("m", pins).Verdict,
+		}, "before step %d", step)
+		require.Equal(t, Admission{}, source.AdmitDeletion(named("other"), nil))
+		require.Equal(t, step == Open || step == Finish, len(l.directory().Grids()) > 0)
+
+		l.drive(m.Coordinator(), 0, noStop) // a successor
+		require.Equal(t, []*Grid{m.To}, l.directory().Grids())
+		l.requireNoMoves()
+	}
+}
+
+func TestAShardThatHasLostItsLogRefusesAPinnedRead(t *testing.T) {
+	l := newLogs(t)
+	m := l.move()
+	pins := l.directory().Route(named(".+")).Pins(m.To.Shards[0])
+	require.Equal(t, Missing, State{}.AdmitRead(named(".+"), pins).Verdict)
+}
+
+func TestAMoveWhoseDriverHasGoneIsCancelledAndLeavesNothing(t *testing.T) {
+	l := newLogs(t)
+	m := l.plan()
+	l.drive(m.Coordinator(), 0, Decide)
+	for _, shard := range m.To.Shards {
+		l.drive(shard, InquireEvery, noStop)
+	}
+	l.drive(m.Sources[1], FreezeTimeout-1, noStop)
+	require.Len(t, l.states[m.Coordinator()].Moves(), 2, "neither a target nor a short wait cancels")
+
+	l.drive(m.Sources[1], FreezeTimeout, noStop)
+	require.False(t, l.append(m.Coordinator(), m.entry(Decide)).OK)
+	for _, shard := range m.participants() {
+		l.drive(shard, InquireEvery, noStop)
+		require.Empty(t, l.states[shard].Append(nil))
+	}
+}
+
+func TestASourceStaysFrozenOnceTheMoveIsDecided(t *testing.T) {
+	l := newLogs(t)
+	m := l.plan()
+	l.drive(m.Coordinator(), 0, Release)
+	l.drive(m.Sources[1], FreezeTimeout, noStop)
+	require.Equal(t, Cancel, l.entries[len(l.entries)-1].entry.Step)
+	require.Equal(t, Wait, l.states[m.Sources[1]].AdmitRef("m"))
+}
+
+func TestTheDriverStopsCopyingOnceASourceHasCancelled(t *testing.T) {
+	l := newLogs(t)
+	m := l.plan()
+	d := NewDriver(m.Coordinator())
+	for range 20 {
+		for _, c := range d.Calls(l.states[m.Coordinator()], 0) {
+			d.Done(c, l.serve(c))
+			if c.Entry.Step == Freeze && c.Shard == m.Sources[1] {
+				l.drive(c.Shard, FreezeTimeout, noStop)
+			}
+		}
+	}
+	l.requireNoMoves()
+	require.Empty(t, l.directory().Grids())
+}
+
+func TestEntriesOfFinishedMovesChangeNothing(t *testing.T) {
+	l := newLogs(t)
+	for range 4 {
+		l.move()
+		for _, e := range l.entries {
+			after, _, effect := l.states[e.shard].Apply(cluster.Position{Epoch: 2, Index: 1000}, e.entry)
+			require.Equal(t, l.states[e.shard], after)
+			require.Equal(t, NoEffect, effect)
+		}
+	}
+}
+
+func TestALoadAppliesOnlyAtThePresentCursor(t *testing.T) {
+	l := newLogs(t)
+	m := l.plan()
+	l.drive(m.Coordinator(), 0, Load)
+	load := func(source int, from, to Cursor) []Cursor {
+		e := m.entry(Load)
+		e.Source, e.From, e.To = source, from, to
+		return l.append(m.To.Shards[0], e).Cursors
+	}
+	first, second := Cursor{Index: 5, Before: 100}, Cursor{Index: 9, Before: 200}
+	require.Equal(t, []Cursor{{}, {}}, load(0, first, second))
+	require.Equal(t, []Cursor{first, {}}, load(0, Cursor{}, first))
+	require.Equal(t, []Cursor{second, {}}, load(0, first, second))
+	require.Equal(t, []Cursor{second, {}}, load(0, Cursor{}, first))
+	require.Equal(t, []Cursor{second, {}}, load(2, Cursor{}, first))
+}
+
+func TestADirectoryKeepsTheHighestGeneration(t *testing.T) {
+	l := newLogs(t)
+	older, newer := l.move().To, l.move().To
+	stale := NewDirectory(l.layout).Learn([]*Grid{older})
+	fresh := stale.Learn([]*Grid{newer, older})
+	require.Equal(t, older.Shards, stale.Route(named("m")).Shards)
+	require.Equal(t, newer.Shards, fresh.Route(named("m")).Shards)
+	require.False(t, stale.Route(named(".+")).Equal(fresh.Route(named(".+"))), "though the shards are the same")
+	require.True(t, stale.Route(named("other")).Equal(fresh.Route(named("other"))))
+
+	plan, err := stale.Plan("m", newer.Shape, newer.Shards)
+	require.NoError(t, err)
+	require.False(t, l.append(plan.Move.Coordinator(), plan).OK)
+}
+
+func TestOtherMetricsKeepTheLayoutOfAnyRelease(t *testing.T) {
+	grid := newLogs(t).move().To
+	for _, layout := range []placement.Layout{placement.Default(), {Shards: 1024, Spread: 24}} {
+		d := NewDirectory(layout).Learn([]*Grid{grid})
+		require.Equal(t, placement.ShardsFor[cluster.ShardID](layout, named("a|b")), d.Route(named("a|b")).Shards)
+		for i := range 50 {
+			for _, metric := range []string{"a", "m"} {
+				ls := labels.FromStrings("__name__", metric, "job", "j", "instance", "i", "pod", fmt.Sprint(i))
+				shard, pins := d.ShardOf(ls)
+				require.Contains(t, d.AppendShardsOf(nil, metric, placement.NewsOf(ls)[0]), shard)
+				require.Equal(t, d.Route(named(metric)).Pins(shard), pins)
+				if metric == "a" {
+					require.EqualValues(t, layout.ShardOf(ls), shard)
+				}
+			}
+		}
+	}
+}
+
+func TestUnusablePlansAreRefused(t *testing.T) {
+	d := newLogs(t).directory()
+	source := d.Route(named("m")).Shards[0]
+	for want, targets := range map[string][]cluster.ShardID{
+		"cannot lie on 1 shards": {100},
+		"a shard twice":          {100, 100},
+		"holds it now":           {100, source},
+	} {
+		_, err := d.Plan("m", placement.Shape{Bands: 1, Rows: 2}, targets)
+		require.ErrorContains(t, err, want)
+	}
+}
