@@ -16,6 +16,7 @@ type client struct {
 	copies int // that the map promised when it was sent
 	result *state
 	status batch.Status // 0 until it is resolved
+	done   func()       // if set, runs once the write is acknowledged
 }
 
 // submit offers a new value to a node, whether or not it leads the shard.
@@ -87,6 +88,9 @@ func (w *world) resolve(c *client, status batch.Status) {
 	}
 	if copies < c.copies {
 		w.failf("shard %d: %v was acknowledged while durable on %d disks", c.shard, c.result.pos, copies)
+	}
+	if c.done != nil {
+		c.done()
 	}
 }
 

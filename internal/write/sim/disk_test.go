@@ -67,6 +67,9 @@ func (w *world) apply(shard cluster.ShardID, prev *state, pos cluster.Position, 
 	}
 	if l.states[pos] == nil {
 		l.states[pos] = &next
+		if w.onNewState != nil {
+			w.onNewState(shard, &next)
+		}
 	} else if *l.states[pos] != next {
 		w.failf("shard %d: position %v was reused", shard, pos)
 	}
