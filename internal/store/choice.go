@@ -295,10 +295,11 @@ func (sh *Shard) forgetDeleted(d *batch.Deletion, r *segment.Removal, shardNewes
 	if len(sh.replicas.names) == 0 && len(sh.replicas.choices) == 0 {
 		return
 	}
+	shardNewest = min(shardNewest, math.MaxInt64-2*dedup.LongestDelay) + dedup.LongestDelay
 	deleted := segment.Range{MinT: d.MinT, MaxT: min(d.MaxT, shardNewest)}
 	around := widened(deleted, dedup.Reach)
 	around.MaxT = min(around.MaxT, shardNewest)
-	zones := []segment.Range{{MinT: around.MinT, MaxT: deleted.MinT}, {MinT: deleted.MaxT, MaxT: around.MaxT}}
+	zones := []segment.Range{{MinT: around.MinT, MaxT: min(deleted.MinT, shardNewest) + dedup.LongestDelay}, {MinT: deleted.MaxT, MaxT: around.MaxT}}
 	if slices.ContainsFunc(slices.Concat(d.Selectors...), func(m *labels.Matcher) bool { return m.Name == model.BucketLabel }) {
 		zones = []segment.Range{around}
 	}
@@ -322,6 +323,7 @@ func (sh *Shard) forgetDeleted(d *batch.Deletion, r *segment.Removal, shardNewes
 // forgetTurns makes the turns of a live family Unknown in some ranges. It tells no reader.
 func (sh *Shard) forgetTurns(c *choice, zones []segment.Range) {
 	for member := range c.family {
+		member.turns = member.turns.ForgetEnds()
 		for _, z := range zones {
 			member.turns = member.turns.Replace(z.MinT, z.MaxT, turn.Always(turn.Unknown)).Trim(maxTurns)
 			member.newest = max(member.newest, min(z.MaxT, sh.live.at(member.slot).newest))

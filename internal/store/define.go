@@ -154,6 +154,7 @@ func (sh *Shard) recall(keys []segment.Key, lsets []labels.Labels) map[segment.K
 				if note > notes[key] {
 					notes[key] = strings.Clone(note)
 					r.choice = &choice{turns: listedTurns(note)}
+					r.newest = max(r.newest, newest) // A delayed marker is in no file.
 				}
 				if r.newest != newest {
 					return nil

@@ -12,7 +12,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/prometheus/model/value"
+
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/wire"
@@ -139,7 +142,10 @@ func (sh *Shard) rewriteFiles(ctx context.Context, d batch.Deletion, r *segment.
 				err = files[i].SpanWithout(stream, r, e.Range, &span, &scratch)
 			}
 		}
-		return span, err
+		if err != nil {
+			return span, err
+		}
+		return withDelay(span, files, r.Variants(e.Key))
 	}
 	for _, f := range files {
 		if _, done := sh.rewrite.files[f]; done || err != nil {
@@ -301,7 +307,8 @@ func (sh *Shard) swapIn(pos cluster.Position, d *batch.Deletion, fence uint64, r
 		if max(sh.floor, r.MinT) <= s.newest && s.newest <= r.MaxT { // Copies agree on that, but not on a series' oldest time.
 			sh.writers.forget(slot)
 		}
-		if s.newest >= sh.floor && (s.newest < r.MinT || s.newest > r.MaxT) { // That of a tentative sample stays on every replica.
+		keepsNewest := s.newest >= sh.floor && (s.newest < r.MinT || s.newest > r.MaxT)
+		if keepsNewest && !s.is(replicated) { // That of a tentative sample stays on every replica.
 			span.MinT = min(span.MinT, s.newest)
 			span.MaxT = s.newest
 		}
@@ -346,10 +353,32 @@ func (sh *Shard) liveSpans(files []*file, r *segment.Removal) (map[uint32]segmen
 					}
 				}
 			}
+			span, err := withDelay(span, files, streams)
+			if err != nil {
+				return nil, err
+			}
 			spans[slot] = span
 		}
 	}
 	return spans, nil
+}
+
+// withDelay returns a series' life, given the span of its streams' samples. If a replica's stale marker ends that, it may be shown later.
+func withDelay(span segment.Range, files []*file, streams []segment.Key) (segment.Range, error) {
+	if len(streams) < 2 || span.MinT > span.MaxT {
+		return span, nil
+	}
+	for _, stream := range streams {
+		last := Samples{Reduce: histogramCount}
+		if err := loadFiles(files, stream, span.MaxT, span.MaxT, &last); err != nil {
+			return span, err
+		}
+		if slices.ContainsFunc(last.V, value.IsStaleNaN) {
+			span.MaxT = widened(span, dedup.LongestDelay).MaxT
+			break
+		}
+	}
+	return span, nil
 }
 
 // removeFiles deletes files from the shard's folder, unless they are kept. The caller holds disk.

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 
 	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/index"
@@ -285,13 +286,32 @@ func (f *family) turnsOf(i int) turn.List {
 
 // timesIn returns the span of the loaded samples that a piece shows of member i, or may show if it is Unknown.
 func (f *family) timesIn(i int, p turn.Piece) segment.Range {
+	if p.Replica == turn.Ended {
+		return segment.Range{MinT: p.MinT, MaxT: p.MaxT}
+	}
 	span := segment.NoTimes()
+	if p.Replica == turn.Unknown {
+		span = f.delaysIn(i, p)
+	}
 	for rank, replica := range f.replicas {
 		if p.Replica != replica && p.Replica != turn.Unknown {
 			continue
 		}
 		if times := timesWithin(f.streams[i][rank].T, p.MinT, p.MaxT); len(times) > 0 {
 			span = hull(span, segment.Range{MinT: times[0], MaxT: times[len(times)-1]})
+		}
+	}
+	return span
+}
+
+// delaysIn returns the part of a piece in which member i may show a delayed marker.
+func (f *family) delaysIn(i int, p turn.Piece) segment.Range {
+	span := segment.NoTimes()
+	for _, s := range f.streams[i] {
+		for k, t := range s.T {
+			if value.IsStaleNaN(s.V[k]) && t < p.MaxT && t+dedup.LongestDelay >= p.MinT {
+				span = hull(span, segment.Range{MinT: max(t, p.MinT), MaxT: min(t+dedup.LongestDelay, p.MaxT)})
+			}
 		}
 	}
 	return span

@@ -5,8 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/value"
-
 	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/turn"
@@ -115,6 +113,11 @@ func (sh *Shard) rechooseFamily(writes []unchosen, written segment.Range) error 
 	f.choose(c.zeroFails, affected.MinT)
 	for i := range f.members {
 		m := &f.members[i]
+		end := f.lastShown(i, affected)
+		if m.live() && end.last > m.life.MaxT { // a delayed marker
+			m.life.MaxT = end.last
+			sh.live.at(m.choice.slot).newest = end.last
+		}
 		if m.life.MaxT < affected.MinT {
 			continue
 		}
@@ -126,12 +129,12 @@ func (sh *Shard) rechooseFamily(writes []unchosen, written segment.Range) error 
 		if m.live() {
 			m.choice.turns = turns.Trim(maxTurns)
 			m.choice.findLead()
-			sh.tellChanges(m.choice, changed, f.lastShown(i, affected))
+			sh.tellChanges(m.choice, changed, end)
 		} else if changed.MinT <= changed.MaxT {
 			sh.tellRetired(m, sh.live.at(c.slot).metric, changed)
 		}
 	}
-	f.settle(affected, c.zeroFails)
+	f.settle(affected)
 	return nil
 }
 
@@ -202,10 +205,10 @@ type shownEnd struct {
 func (f *family) lastShown(i int, within segment.Range) shownEnd {
 	end := shownEnd{within, noSamples, noSamples}
 	for _, run := range f.runs[i] {
-		times := timesWithin(f.streams[i][run.Stream].T[run.From:run.To], within.MinT, within.MaxT)
+		times := timesWithin(f.streams[i][run.Stream].T[run.From:run.To], within.MinT-run.Delay, within.MaxT-run.Delay)
 		for _, t := range times[max(len(times)-2, 0):] {
 			end.previous = end.last
-			end.last = t
+			end.last = t + run.Delay
 		}
 	}
 	return end
@@ -241,95 +244,23 @@ func (sh *Shard) tellRetired(m *member, metric uint32, changed segment.Range) {
 	sh.rewrites.Add(sh.live.metrics[metric].name, sh.history.Last.Index, w)
 }
 
-// settle finds out whether the family is settled, as package dedup defines that. The choice is known within a range.
-func (f *family) settle(known segment.Range, zeroFails bool) {
-	lead, ok := f.findLead(known)
+// settle marks the members that dedup.Lead covers. The choice is known within a range.
+func (f *family) settle(known segment.Range) {
+	if slices.ContainsFunc(f.members, func(m member) bool { return m.life.MaxT > known.MaxT }) {
+		return
+	}
+	lead, ok := f.chooser.Lead()
 	if !ok {
 		return
 	}
-	since := known.MinT
-	for i := range f.members {
-		since = max(since, f.steadySince(i, lead, zeroFails))
-	}
-	hiddenFrom := since
-	for i := range f.members {
-		if f.members[i].life.MaxT < since {
-			continue
-		}
-		from, ok := f.hiddenFrom(i, lead, since)
-		if !ok {
-			return
-		}
-		hiddenFrom = max(hiddenFrom, from)
-	}
 	for i := range f.members {
 		m := &f.members[i]
-		times := f.streams[i][lead].T
-		if !m.live() || m.life.MaxT < since || m.choice.lead == noSlot || m.choice.withdrawn {
+		times := timesWithin(f.streams[i][lead.Rank].T, lead.Since, math.MaxInt64)
+		if !m.live() || len(times) == 0 || m.choice.lead == noSlot || m.choice.withdrawn {
 			continue
 		}
 		m.choice.gap = int32(times[len(times)-1] - times[len(times)-2])
-		m.choice.hiddenFrom = hiddenFrom
+		m.choice.hiddenFrom = lead.HiddenFrom
 		m.choice.settled = true
 	}
-}
-
-// findLead returns the rank of the family's newest shown sample, unless there are samples after the known range.
-func (f *family) findLead(known segment.Range) (rank int, ok bool) {
-	newest := int64(noSamples)
-	for i, runs := range f.runs {
-		if f.members[i].life.MaxT > known.MaxT {
-			return 0, false
-		}
-		if len(runs) == 0 {
-			continue
-		}
-		last := runs[len(runs)-1]
-		if t := f.streams[i][last.Stream].T[last.To-1]; t > newest {
-			newest, rank = t, last.Stream
-		}
-	}
-	return rank, newest != noSamples
-}
-
-// steadySince returns the time from which the lead's samples of member i are steady successes. Unless the last of those is
-// shown, and has outlasted the better streams, it returns a time after all the member's samples.
-func (f *family) steadySince(i, lead int, zeroFails bool) int64 {
-	s := f.streams[i][lead]
-	runs := f.runs[i]
-	succeeded := func(k int) bool { return !value.IsStaleNaN(s.V[k]) && (!zeroFails || s.V[k] != 0) }
-	last := len(s.T) - 1
-	if len(runs) == 0 || runs[len(runs)-1].Stream != lead || runs[len(runs)-1].To <= last || !succeeded(last) {
-		return f.members[i].life.MaxT + 1
-	}
-	for _, better := range f.streams[i][:lead] {
-		if !dedup.Outlasted(better, s.T[last]) {
-			return f.members[i].life.MaxT + 1
-		}
-	}
-	first := last
-	for first > 0 && succeeded(first-1) {
-		if first < last && !dedup.Steady(s.T[first]-s.T[first-1], s.T[first+1]-s.T[first]) {
-			break
-		}
-		first--
-	}
-	return s.T[first]
-}
-
-// hiddenFrom checks the rest of what makes member i settled since a time, and returns its choice.hiddenFrom.
-func (f *family) hiddenFrom(i, lead int, since int64) (from int64, settled bool) {
-	times := timesWithin(f.streams[i][lead].T, since, math.MaxInt64)
-	last := len(times) - 1
-	if last < dedup.Settled || f.members[i].life.MaxT-times[last] > dedup.Patience(times[last]-times[last-1]) {
-		return 0, false
-	}
-	from = times[dedup.Settled]
-	for _, worse := range f.streams[i][lead+1:] {
-		earlier, _ := slices.BinarySearch(worse.T, since)
-		if earlier > 0 && len(worse.T)-earlier <= dedup.Settled { // Its next samples may change how its earlier ones are judged.
-			from = max(from, worse.T[earlier-1]+dedup.Reach+1)
-		}
-	}
-	return from, true
 }

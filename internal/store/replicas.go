@@ -22,7 +22,7 @@ import (
 //
 // These hold for such a series:
 //
-//   - Its oldest and newest times span all its streams, and it is live while any of them is.
+//   - Its oldest and newest times span all its streams and delayed markers, and it is live while any of them is.
 //   - Reads give what dedup.Choose shows of its streams. The series' turns are a cache of that.
 //   - Newest, Pulses, Oldest and Rewrites tell only of what is shown. A sample that stays hidden is news to no reader.
 //

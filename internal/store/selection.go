@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/schema"
 
+	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/index"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/write/batch"
@@ -189,6 +190,9 @@ func (sel *Selection) begin() error {
 		sel.generation = sh.generation
 		sel.listedUntil = noSamples
 		sel.looseFrom = max(sh.deletions.looseFrom(mint), noSamples+1)
+		if len(sh.replicas.names) > 0 && mint <= sh.floor+dedup.LongestDelay { // A listing may end at a delayed marker that has expired.
+			sel.looseFrom = noSamples + 1
+		}
 		for _, f := range sh.files {
 			if f.Retired.Overlaps(mint, sel.maxt) {
 				sel.listedUntil = max(sel.listedUntil, f.Retired.MaxT)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 
 	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/segment"
@@ -196,6 +197,12 @@ func (sh *Shard) loadShown(h *Series, rd *reading, dst *Samples) error {
 	loaded := make([]loadedStream, 0, 4)
 	for i := 0; i < len(pieces) && err == nil; i++ {
 		p := pieces[i]
+		if p.Replica == turn.Ended {
+			for t := p.MinT; t <= p.MaxT; t++ {
+				dst.Insert(len(dst.T), t, math.Float64frombits(value.StaleNaN), nil)
+			}
+			continue
+		}
 		k := slices.IndexFunc(loaded, func(s loadedStream) bool { return s.replica == p.Replica })
 		if k < 0 {
 			k = len(loaded)
@@ -237,6 +244,9 @@ func endOfNearbyTurns(pieces []turn.Piece) int64 {
 func (sh *Shard) shownStats(want Want, h *Series, rd *reading, buf *Samples) (Stats, bool, error) {
 	var all, part Stats
 	pieces, err := sh.shownPieces(h.key, rd)
+	if err == nil && slices.ContainsFunc(pieces, func(p turn.Piece) bool { return p.Replica == turn.Ended }) {
+		return sh.loadStats(want, *h, rd.MinT, rd.MaxT, buf)
+	}
 	ok := true
 	for i := 0; i < len(pieces) && ok && err == nil; i++ {
 		p := pieces[i]

@@ -47,6 +47,7 @@ func shownOf(zeroFails bool, a, b []point) (shown []point) {
 	}
 	for _, run := range new(dedup.Chooser).Choose([][]dedup.Stream{streams}, zeroFails)[0] {
 		shown = append(shown, lists[run.Stream][run.From:run.To]...)
+		shown[len(shown)-1].t += float64(run.Delay) / 1000
 	}
 	return shown
 }
@@ -71,7 +72,9 @@ func TestFixedCases(t *testing.T) {
 		"a hole after the first scrape": {a: parts{ok(0, 0), ok(105, 150)}, b: parts{ok(8, 158)}, shown: parts{ok(0, 0), ok(8, 83), ok(105, 150)}},
 		"15 minutes between scrapes":    {a: parts{counter(0, 5400, 900)}, b: parts{counter(100, 5500, 900)}, shown: parts{counter(0, 5400, 900)}},
 		"a stops, and the series ends":  {a: parts{ok(0, 30)}, b: parts{ok(2, 62), markerAt(77)}, shown: parts{ok(0, 30), ok(47, 77)}},
-		"b stops, and the series ends":  {a: parts{ok(0, 60), markerAt(75)}, b: parts{ok(2, 62)}, shown: parts{ok(0, 75)}},
+		"b stops, and the series ends":  {a: parts{ok(0, 60), markerAt(75)}, b: parts{ok(2, 62)}, shown: parts{ok(0, 60), markerAt(92)}},
+		"a dies with the target":        {a: parts{ok(0, 30)}, b: parts{ok(5, 20), markerAt(35)}, shown: parts{ok(0, 30), markerAt(60)}},
+		"both see the series end":       {a: parts{ok(0, 30), markerAt(45)}, b: parts{ok(5, 35), markerAt(50)}, shown: parts{ok(0, 45)}},
 		"b's clock is ahead": {
 			a: parts{ok(0, 60)}, b: parts{{{69, 58}, {84, 73}, {99, 88}, {114, 103}}}, shown: parts{ok(0, 60), ok(84, 114)},
 		},

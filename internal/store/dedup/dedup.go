@@ -4,7 +4,8 @@
 // Each replica's samples are a stream, and streams are ranked. A sample is shown if it stands and yields to no better stream.
 //
 //   - A sample stands unless another replica did better at that time. A stale marker or an up of 0 is refuted by successes
-//     on both sides of it (failure.go), and part of a histogram by the whole (histogram.go).
+//     on both sides of it, and is not believed while those may be on their way (failure.go). Part of a histogram is refuted by
+//     the whole (histogram.go).
 //   - A sample yields to a stream that has missed no scrape there, or beside which it would count a scrape twice or
 //     make a counter fall (yield.go).
 //
@@ -19,14 +20,7 @@
 //  0. If only one rank has samples, all are shown.
 //  1. Whether a sample at t is shown depends only on the family's samples in [t-Reach, t+Reach], and
 //     mostly on far fewer: see Affected (window.go).
-//  2. In a settled family, appending a success to the leading stream after a Steady gap shows it, and changes nothing else.
-//  3. In a settled family, appending a success to a worse stream changes nothing, if it lies between the leading stream's
-//     first Settled gaps and Patience after its last sample.
-//
-// A family is settled on a leading rank since time s if the following holds in each series that has samples from s on.
-// From s on, the leading stream has only successes, with at least Settled gaps, each Steady after the one before. Its last sample
-// is the last shown, and has Outlasted every better stream. No worse stream has a sample beyond Patience. A worse stream that has
-// a sample before the first of those successes has more than Settled from that one on.
+//  2. Most appends to a settled family have a known effect: see Lead (lead.go).
 package dedup
 
 import (
@@ -37,7 +31,7 @@ import (
 // Times and durations are in milliseconds.
 const (
 	// Version rises with every change to what is shown.
-	Version = 3
+	Version = 4
 	// Settled is how many gaps on each side of a sample tell its interval. So that many Steady ones settle what came before.
 	Settled = 10
 
@@ -56,7 +50,11 @@ type Stream struct {
 }
 
 // Run says that samples [From, To) of the stream with rank Stream are shown.
-type Run struct{ Stream, From, To int }
+type Run struct {
+	Stream, From, To int
+	// Delay is 0, unless the run is one stale marker that is shown so long after its time. No stream has a sample there.
+	Delay int64
+}
 
 // Steady reports whether a gap between two samples keeps the beat of the gap before: to within a tenth, and a second.
 func Steady(before, gap int64) bool {
@@ -70,16 +68,6 @@ func Steady(before, gap int64) bool {
 // Patience is how far another replica may run past a stream's last sample before the stream's next one counts as missed.
 func Patience(gap int64) int64 { return gap + batchDelay }
 
-// Outlasted reports whether a time is so long after a stream's last sample that nothing waits for its next, or clashes with it.
-func Outlasted(s Stream, t int64) bool {
-	last := len(s.T) - 1
-	if last < 0 {
-		return true
-	}
-	gap := min(s.T[last]-s.T[max(last-1, 0)], histogramReach)
-	return t-s.T[last] > max(Patience(gap), clockSkew)
-}
-
 // ZeroFailing lists the metrics that Prometheus sets to 0 when a scrape fails, and seldom otherwise.
 func ZeroFailing() []string {
 	return []string{"up", "scrape_samples_scraped", "scrape_samples_post_metric_relabeling"}
@@ -92,6 +80,7 @@ func ZeroFails(metric string) bool { return slices.Contains(ZeroFailing(), metri
 type Chooser struct {
 	family  []series
 	runs    [][]Run
+	from    int64 // the runs say nothing of earlier times
 	torn    []scrape
 	cursors []int
 	judged  map[sampleID]bool // whether samples are shown, within one window
@@ -109,12 +98,13 @@ func (c *Chooser) Choose(family [][]Stream, zeroFails bool) [][]Run {
 func (c *Chooser) ChooseFrom(family [][]Stream, zeroFails bool, from int64) [][]Run {
 	c.load(family, zeroFails)
 	c.markTorn()
+	c.from = from
 	c.runs = resize(c.runs, len(family))
 	for i, s := range c.family {
 		for rank := range s {
 			c.markShown(s, rank, from)
 		}
-		c.runs[i] = c.appendRuns(c.runs[i][:0], s)
+		c.runs[i] = s.insertDelayed(c.appendRuns(c.runs[i][:0], s), from)
 	}
 	return c.runs
 }

@@ -1,9 +1,17 @@
 package dedup
 
-import "cmp"
+import (
+	"cmp"
+	"math"
+	"slices"
+)
 
-// longestScrape is Prometheus' default timeout. A success can be sent that much later than a failure with the same timestamp.
-const longestScrape = 10_000
+const (
+	// LongestDelay is how long after its own time a stale marker can be shown.
+	LongestDelay = histogramReach
+	// longestScrape is Prometheus' default timeout. A success can be sent that much later than a failure with the same timestamp.
+	longestScrape = 10_000
+)
 
 // stands reports whether sample i of a stream is neither torn, nor a failure that another replica refutes or may yet refute.
 func (s series) stands(rank, i int, window span) bool {
@@ -14,39 +22,112 @@ func (s series) stands(rank, i int, window span) bool {
 	case torn:
 		return false
 	}
-	mayWait := own.kinds[i] == zero && own.kinds[own.newest(window)] != marker && !s.hasRecovered(own.T[i], window)
 	for other := range s {
-		if other == rank {
-			continue
-		}
-		if s[other].succeededAt(own.T[i], own.interval(i, window), window) {
-			return false
-		}
-		if mayWait && own.zeroAwaits(i, &s[other], window) {
+		if other != rank && s[other].succeededAt(own.T[i], own.interval(i, window), window) {
 			return false
 		}
 	}
-	return true
+	return s.clock(window) >= s.due(rank, i, window)
 }
 
-// hasRecovered reports whether some stream has more than beatGaps samples after t, and ends with a success.
+// due returns when a failure is believed: once the next sample is overdue of every replica that did better in its last.
+// It is the failure's own time if there is no such replica.
+func (s series) due(rank, i int, window span) int64 {
+	own := &s[rank]
+	t := own.T[i]
+	hasEnded := own.kinds[i] == zero && own.kinds[own.newest(window)] == marker
+	if hasEnded || s.hasRecovered(t, window) {
+		return t
+	}
+	due := t
+	for k := range s {
+		other := &s[k]
+		last := other.newest(window)
+		if !other.has(last, window) || other.T[last] >= t || other.kinds[last] >= own.kinds[i] {
+			continue
+		}
+		interval := cmp.Or(other.interval(last, window), own.interval(i, window))
+		due = max(due, other.T[last]+Patience(interval)+longestScrape)
+	}
+	if own.kinds[i] == marker {
+		return min(due, t+LongestDelay)
+	}
+	return due
+}
+
+// clock returns the time of the series' newest sample that is not beyond the window.
+func (s series) clock(window span) int64 {
+	now := int64(math.MinInt64)
+	for rank := range s {
+		if newest := s[rank].newest(window); newest >= 0 {
+			now = max(now, s[rank].T[newest])
+		}
+	}
+	return now
+}
+
+// hasRecovered reports whether some stream has more than beatGaps samples after t, and does not end with a failure.
 func (s series) hasRecovered(t int64, window span) bool {
 	for rank := range s {
 		newest := s[rank].newest(window)
-		if newest-s[rank].after(t) >= beatGaps && s[rank].kinds[newest] == success {
+		if newest-s[rank].after(t) >= beatGaps && s[rank].kinds[newest] < zero {
 			return true
 		}
 	}
 	return false
 }
 
-// zeroAwaits reports whether the other replica's next scrape may refute the 0 that is sample i: its last one succeeded, and the
-// next is not overdue. The stream's own newest sample is the clock. A stale marker has no successors, so it cannot wait like this.
-func (tr *track) zeroAwaits(i int, other *track, window span) bool {
-	last := other.newest(window)
-	if !other.is(last, success, window) || other.T[last] > tr.T[i] {
-		return false
+// insertDelayed adds to a series' runs the stale markers that are shown late, from a time on.
+//
+// If no sample follows a marker, the clock has stopped. Such a marker is shown at the time when it is due,
+// which makes the query's time the clock. So if a has scraped at 0, 15 and 30 s, b's marker at 35 s ends the series at 60 s,
+// and by then a's sample of 45 s has refuted it, unless a is dead.
+func (s series) insertDelayed(runs []Run, from int64) []Run {
+	start := func(r Run, t int64) int { return cmp.Compare(s[r.Stream].T[r.From]+r.Delay, t) }
+	for rank := range s {
+		own := &s[rank]
+		for _, i := range own.markers {
+			t := own.T[i]
+			if t+LongestDelay < from || !s.allEndAt(t) {
+				continue
+			}
+			window := s.windowAt(rank, t)
+			if s.clock(window) > t {
+				continue
+			}
+			due := s.due(rank, i, window)
+			if due == t || due < from {
+				continue
+			}
+			if at, found := slices.BinarySearchFunc(runs, due, start); !found {
+				runs = s.insertRun(runs, at, Run{Stream: rank, From: i, To: i + 1, Delay: due - t})
+			}
+		}
 	}
-	interval := cmp.Or(other.interval(last, window), tr.interval(i, window))
-	return tr.T[tr.newest(window)]-other.T[last] <= Patience(interval)+longestScrape
+	return runs
+}
+
+// allEndAt reports whether every sample at t is a stale marker.
+func (s series) allEndAt(t int64) bool {
+	for rank := range s {
+		if i, found := slices.BinarySearch(s[rank].T, t); found && s[rank].kinds[i] != marker {
+			return false
+		}
+	}
+	return true
+}
+
+// insertRun puts a delayed marker at an index, and splits the run before it if that goes on past the marker.
+func (s series) insertRun(runs []Run, at int, delayed Run) []Run {
+	runs = slices.Insert(runs, at, delayed)
+	if at == 0 {
+		return runs
+	}
+	rest := runs[at-1]
+	rest.From = s[rest.Stream].after(s[delayed.Stream].T[delayed.From] + delayed.Delay)
+	if rest.From >= rest.To {
+		return runs
+	}
+	runs[at-1].To = rest.From
+	return slices.Insert(runs, at+1, rest)
 }

@@ -24,10 +24,10 @@ func (tr *track) interval(i int, window span) int64 {
 	return max(typicalGap(before), typicalGap(after))
 }
 
-// keepsStepFrom reports whether the window ends in a beat's worth of Steady gaps, which include the one before sample i.
+// keepsStepFrom reports whether the gap before sample i, and all that tell its interval after it, are among a beat's worth of Steady ones.
 // More such gaps then leave that sample's interval as it is, so a family is settled as soon as a standby has taken over.
 func (tr *track) keepsStepFrom(i int, window span) bool {
-	last := tr.newest(window)
+	last := min(tr.newest(window), i+Settled)
 	first := min(i-1, last-beatGaps)
 	if i > last || !tr.has(first, window) {
 		return false

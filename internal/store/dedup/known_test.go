@@ -35,22 +35,3 @@ func TestKnownTheLastScrapeOfAPairThatHasStoppedCanStayHidden(t *testing.T) {
 	}
 	knownbug.Open(t, "pair-last-scrape-hidden", err)
 }
-
-// If the marker waited, a series would never end whose first replica died with its target.
-func TestKnownAStandbysStaleMarkerShowsUntilTheNextScrape(t *testing.T) {
-	a := Stream{T: []int64{0, 15_000, 30_000}, V: []float64{1, 2, 3}}
-	b := Stream{T: []int64{5000, 20_000, 35_000}, V: []float64{1, 2, staleMarker}}
-	var err error
-	if runs := new(Chooser).Choose([][]Stream{{a, b}}, false)[0]; len(runs) > 1 {
-		err = errors.New("the marker at 35 s is shown")
-	}
-	knownbug.Open(t, "pair-standbys-marker-shows", err)
-}
-
-// Three replicas write a histogram, and the first gives its buckets different timestamps.
-func TestKnownAStandbysAppendChangesASettledHistogram(t *testing.T) {
-	for _, seed := range []uint64{53725, 75347} {
-		_, err := appendToSettled(t, seed)
-		knownbug.Open(t, "pair-settled-histogram-changes", err)
-	}
-}

@@ -217,6 +217,24 @@ func TestAHealthyStandbyNeverShowsOnceBothHaveBegun(t *testing.T) {
 	}
 }
 
+// A query at the present sees the newest sample that is not later. While one replica scrapes the target, that is never a failure.
+func TestOneReplicasFailureNeverBlanksASeries(t *testing.T) {
+	t.Parallel()
+	for seed := range *worlds / 20 {
+		r := rand.New(rand.NewPCG(seed, 8))
+		w := newWorld(r, losesTarget|trouble(r.Uint64())&(slowScrapes|manyReplicas))
+		for _, failure := range w.sent {
+			if !failure.failed || w.first > LongestDelay { // At five minutes the lookback ends a series between any two scrapes.
+				continue
+			}
+			now := failure.arrives + r.Int64N(w.first)*r.Int64N(2)
+			for _, shown := range append(w.shown(now, 0), w.shown(now, 1, 2, 3)...) {
+				require.False(t, shown[search(shown, now+1)-1].failed, "seed %d at %d", seed, now)
+			}
+		}
+	}
+}
+
 func TestQueriesLackAtMostTwoIntervalsAndTenSeconds(t *testing.T) {
 	t.Parallel()
 	for seed := range *worlds / 20 {

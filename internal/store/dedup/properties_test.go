@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -70,6 +71,7 @@ func (h *hostile) shown(t *testing.T, family [][]Stream, within span) [][]pick {
 		last := int64(-never)
 		for _, run := range runs {
 			for _, at := range family[i][run.Stream].T[run.From:run.To] {
+				at += run.Delay
 				if at <= last {
 					t.Fatalf("%d is shown after %d", at, last)
 				}
@@ -201,8 +203,8 @@ func (h *hostile) steadyGap(before int64) int64 {
 	}
 }
 
-// settle makes a family in which the leading rank keeps a beat from time 0 on. It reports whether the family is settled.
-func (h *hostile) settle(t *testing.T, leading int) bool {
+// settle makes a family in which the leading rank keeps a beat from time 0 on.
+func (h *hostile) settle(leading int) {
 	h.every = min(h.every, 110_000)
 	gaps := Settled + h.IntN(6)
 	for rank := range h.family[0] {
@@ -224,28 +226,6 @@ func (h *hostile) settle(t *testing.T, leading int) bool {
 			streams[leading].add(at+phase, float64(at+1e9+h.every))
 		}
 	}
-	for i, picks := range h.shown(t, h.family, span{0, never}) {
-		leader := h.family[i][leading]
-		start, _ := slices.BinarySearch(leader.T, 0)
-		if len(picks) == 0 || picks[len(picks)-1] != (pick{leader.last(), leading}) {
-			return false
-		}
-		for _, better := range h.family[i][:leading] {
-			if !Outlasted(better, leader.last()) {
-				return false
-			}
-		}
-		for _, worse := range h.family[i][leading+1:] {
-			early, _ := slices.BinarySearch(worse.T, leader.T[start])
-			if early > 0 && len(worse.T)-early <= Settled {
-				return false
-			}
-			if len(worse.T) > 0 && worse.last() > leader.last()+Patience(leader.lastGap()) {
-				return false
-			}
-		}
-	}
-	return true
 }
 
 func TestASettledFamilyShowsItsLeadersAppendsAndNoOthers(t *testing.T) {
@@ -253,7 +233,7 @@ func TestASettledFamilyShowsItsLeadersAppendsAndNoOthers(t *testing.T) {
 	settled := uint64(0)
 	for seed := range seeds {
 		isSettled, err := appendToSettled(t, seed)
-		require.NoError(t, err, "seed %d", seed)
+		assert.NoError(t, err, "seed %d", seed)
 		if isSettled {
 			settled++
 		}
@@ -261,40 +241,61 @@ func TestASettledFamilyShowsItsLeadersAppendsAndNoOthers(t *testing.T) {
 	require.Greater(t, settled, *worlds/10)
 }
 
+// Three replicas write a histogram, and the first gives its buckets different timestamps.
+func TestAStandbysAppendLeavesASettledHistogramAlone(t *testing.T) {
+	for _, seed := range []uint64{53725, 75347} {
+		_, err := appendToSettled(t, seed)
+		require.NoError(t, err)
+	}
+}
+
 // appendToSettled draws a family. If that is settled, it checks what a dozen appends change.
 func appendToSettled(t *testing.T, seed uint64) (settled bool, _ error) {
 	h := newHostile(seed)
-	leading := h.IntN(2)
-	if !h.settle(t, leading) {
+	h.settle(h.IntN(2))
+	var c Chooser
+	c.Choose(h.family, h.zeroFails)
+	lead, settled := c.Lead()
+	if !settled {
 		return false, nil
 	}
+	leading := lead.Rank
 	want := h.shown(t, h.family, always)
 	for range 12 {
 		i := h.IntN(len(h.family))
 		leader := &h.family[i][leading]
 		rank := leading + h.IntN(len(h.family[i])-leading)
 		v := float64(1 + h.Int64N(2e9))
+		if len(leader.T) == 0 || leader.last() < lead.Since {
+			continue
+		}
 		if rank == leading {
 			leader.add(leader.last()+h.steadyGap(leader.lastGap()), v)
 			want[i] = append(want[i], pick{leader.last(), rank})
 		} else {
-			h.appendHidden(&h.family[i][rank], *leader, v)
+			h.appendHidden(&h.family[i][rank], *leader, lead.HiddenFrom, v)
 		}
-		if got := h.shown(t, h.family, always); !slices.EqualFunc(want, got, slices.Equal) {
-			return true, fmt.Errorf("rank %d leads, and after an append to rank %d, %v is shown in place of %v", leading, rank, got, want)
+		for k, got := range h.shown(t, h.family, always) {
+			if !slices.Equal(want[k], got) {
+				return true, fmt.Errorf("with %+v, an append to rank %d of series %d makes series %d show %v in place of %v",
+					lead, rank, i, k, without(got, want[k]), without(want[k], got))
+			}
 		}
 	}
 	return true, nil
 }
 
 // appendHidden appends a success to a worse stream where it must change nothing, if there is such a time.
-func (h *hostile) appendHidden(worse *Stream, leader Stream, v float64) {
-	start, _ := slices.BinarySearch(leader.T, 0)
-	from, to := leader.T[start+Settled], leader.last()+Patience(leader.lastGap())
+func (h *hostile) appendHidden(worse *Stream, leader Stream, from int64, v float64) {
+	to := leader.last() + Patience(leader.lastGap())
 	if len(worse.T) > 0 {
 		from = max(from, worse.last()+1)
 	}
 	if from <= to {
 		worse.add(oneOf(h, from, to, from+h.Int64N(to-from+1)), v)
 	}
+}
+
+func without(list, others []pick) []pick {
+	return slices.DeleteFunc(slices.Clone(list), func(p pick) bool { return slices.Contains(others, p) })
 }

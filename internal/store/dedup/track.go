@@ -7,14 +7,14 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 )
 
-// kind is what a sample says about its scrape.
+// kind is what a sample says about its scrape. Better news comes first.
 type kind uint8
 
 const (
 	success kind = iota
-	marker       // a stale marker
-	zero         // a 0 in a metric that ZeroFails
 	torn         // a success in a histogram's scrape that lacks buckets, which another replica has
+	zero         // a 0 in a metric that ZeroFails
+	marker       // a stale marker
 )
 
 // series has a track for each rank.
@@ -23,9 +23,10 @@ type series []track
 // track is a stream, and what has been worked out about its samples.
 type track struct {
 	Stream
-	kinds []kind
-	shown []bool
-	beats []span // ascending; each has only successes, and at least beatGaps gaps that are Steady
+	kinds   []kind
+	shown   []bool
+	markers []int  // ascending
+	beats   []span // ascending; each has only successes, and at least beatGaps gaps that are Steady
 }
 
 // span is a range of time that includes both ends.
@@ -39,9 +40,11 @@ func (tr *track) load(stream Stream, zeroFails bool) {
 	tr.kinds = resize(tr.kinds, len(tr.T))
 	clear(tr.shown)
 	clear(tr.kinds)
+	tr.markers = tr.markers[:0]
 	for i, v := range tr.V {
 		if value.IsStaleNaN(v) {
 			tr.kinds[i] = marker
+			tr.markers = append(tr.markers, i)
 		} else if zeroFails && v == 0 {
 			tr.kinds[i] = zero
 		}

@@ -1,10 +1,15 @@
 package dedup
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/value"
+)
 
 // Times and durations are in milliseconds.
 const (
 	// Reach is how far from a sample another can lie and still affect whether it is shown.
+	// Torn scrapes have no bearing on a delayed marker, so LongestDelay adds nothing.
 	Reach = sampleReach + histogramReach
 	// sampleReach is the part of Reach for one series. It holds three gaps of five minutes, or one of fifteen.
 	sampleReach = 910_000
@@ -67,11 +72,25 @@ func Affected(family [][]Stream, t int64) (from, needed int64) {
 	}
 	// The extra samples let a caller see, from the affected ones alone, that the family is settled.
 	from = extent{Settled + 3, sampleReach}.back(family, t)
-	needed = sampleExtent().back(family, from)
+	needed = sampleExtent().back(family, earliestDelayed(family, from))
 	if isHistogram {
 		needed = histogramExtent().back(family, needed)
 	}
 	return from, needed
+}
+
+// earliestDelayed returns the time of the first stale marker that may be shown from t on, or t if none is earlier.
+func earliestDelayed(family [][]Stream, t int64) int64 {
+	earliest := t
+	for _, streams := range family {
+		for _, s := range streams {
+			next, _ := slices.BinarySearch(s.T, t)
+			if next > 0 && value.IsStaleNaN(s.V[next-1]) && t-s.T[next-1] <= LongestDelay {
+				earliest = min(earliest, s.T[next-1])
+			}
+		}
+	}
+	return earliest
 }
 
 // back returns the earliest start of a window at t. No earlier sample has t in its window, and no window after t starts earlier.

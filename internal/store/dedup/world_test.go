@@ -316,7 +316,10 @@ func (w *world) shown(by int64, members ...int) [][]sent {
 	shown := make([][]sent, len(members))
 	for i, runs := range new(Chooser).Choose(family, members[0] == 0) {
 		for _, run := range runs {
-			shown[i] = append(shown[i], samples[i][run.Stream][run.From:run.To]...)
+			for _, s := range samples[i][run.Stream][run.From:run.To] {
+				s.t += run.Delay
+				shown[i] = append(shown[i], s)
+			}
 		}
 	}
 	return shown

@@ -216,7 +216,10 @@ func chooseFamily(shown map[string][]Sample, family map[string]map[string][]Samp
 	}
 	for i, runs := range new(dedup.Chooser).Choose(streams, dedup.ZeroFails(metric)) {
 		for _, run := range runs {
-			shown[names[i]] = append(shown[names[i]], family[names[i]][replicas[run.Stream]][run.From:run.To]...)
+			for _, s := range family[names[i]][replicas[run.Stream]][run.From:run.To] {
+				s.T += run.Delay
+				shown[names[i]] = append(shown[names[i]], s)
+			}
 		}
 	}
 }

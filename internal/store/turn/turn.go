@@ -22,6 +22,8 @@ const (
 	Nobody
 	// Unknown has the turn where the choice must be made again.
 	Unknown
+	// Ended has the turn for each millisecond at which a delayed stale marker is shown. No stream holds that.
+	Ended
 	// FirstNamed is the least hash of a name.
 	FirstNamed
 )
@@ -53,7 +55,7 @@ func (l List) index(t int64) int {
 // Only returns the replica whose turn includes all of [mint, maxt], if there is one and it has a stream.
 func (l List) Only(mint, maxt int64) (Replica, bool) {
 	t := l[l.index(maxt)]
-	hasStream := t.Replica != Nobody && t.Replica != Unknown
+	hasStream := t.Replica == Unnamed || t.Replica >= FirstNamed
 	return t.Replica, hasStream && t.From <= mint
 }
 
@@ -81,8 +83,11 @@ func (l List) Within(mint, maxt int64) iter.Seq[Piece] {
 	}
 }
 
-// then appends a turn to a list that is being built.
+// then appends a turn to a list that is being built. It replaces a turn that begins at the same time.
 func (l List) then(from int64, r Replica) List {
+	if len(l) > 0 && l.Last().From == from {
+		l = l[:len(l)-1]
+	}
 	if len(l) > 0 && l.Last().Replica == r {
 		return l
 	}
@@ -110,7 +115,7 @@ func (l List) Replace(mint, maxt int64, other List) List {
 	return append(List(nil), out...)
 }
 
-// Forget returns l with Unknown wherever mask has it. A nil mask has it nowhere.
+// Forget returns l with Unknown wherever mask has it, and as ForgetEnds does. A nil mask changes nothing.
 func (l List) Forget(mask List) List {
 	if mask == nil {
 		return l
@@ -118,6 +123,16 @@ func (l List) Forget(mask List) List {
 	for p := range mask.Within(math.MinInt64, math.MaxInt64) {
 		if p.Replica == Unknown {
 			l = l.Replace(p.MinT, p.MaxT, mask)
+		}
+	}
+	return l.ForgetEnds()
+}
+
+// ForgetEnds returns l with Unknown for Ended. Any other turn shows nothing once its samples are deleted, but that one would.
+func (l List) ForgetEnds() List {
+	for p := range l.Within(math.MinInt64, math.MaxInt64) {
+		if p.Replica == Ended {
+			l = l.Replace(p.MinT, p.MaxT, Always(Unknown))
 		}
 	}
 	return l
@@ -134,7 +149,7 @@ func (l List) Trim(n int) List {
 // FromRuns describes what dedup.ChooseFrom has returned for one series, in the memory of scratch. replicas is parallel to streams.
 func FromRuns(scratch List, runs []dedup.Run, streams []dedup.Stream, replicas []Replica, from int64) List {
 	first := Nobody
-	if len(runs) > 0 {
+	if len(runs) > 0 && runs[0].Delay == 0 {
 		run := runs[0]
 		if run.From == 0 || streams[run.Stream].T[run.From-1] < from {
 			first = replicas[run.Stream]
@@ -143,10 +158,15 @@ func FromRuns(scratch List, runs []dedup.Run, streams []dedup.Stream, replicas [
 	l := append(scratch[:0], Turn{math.MinInt64, first})
 	for i, run := range runs {
 		times := streams[run.Stream].T
+		if run.Delay > 0 {
+			at := times[run.From] + run.Delay
+			l = l.then(at, Ended).then(at+1, Nobody)
+			continue
+		}
 		l = l.then(times[run.From], replicas[run.Stream])
 		nextTurn := int64(math.MaxInt64)
 		if i+1 < len(runs) {
-			nextTurn = streams[runs[i+1].Stream].T[runs[i+1].From]
+			nextTurn = streams[runs[i+1].Stream].T[runs[i+1].From] + runs[i+1].Delay
 		}
 		if run.To < len(times) && times[run.To] < nextTurn {
 			l = l.then(times[run.To], Nobody)

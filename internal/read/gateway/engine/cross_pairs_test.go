@@ -130,7 +130,11 @@ func (c *crossing) chooseReplicas() {
 	for _, series := range c.series {
 		*series = promql.Series{Metric: series.Metric}
 		for _, s := range shown[series.Metric.String()] {
-			deliveries[sampleID{crossStream{series, s.Replica}, s.T}].appendTo(series)
+			d, wasSent := deliveries[sampleID{crossStream{series, s.Replica}, s.T}]
+			if !wasSent { // a delayed marker
+				d = delivery{t: s.T, v: s.V}
+			}
+			d.appendTo(series)
 		}
 	}
 }
