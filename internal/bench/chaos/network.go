@@ -26,34 +26,38 @@ type cut struct {
 	latest listing
 }
 
-// listing holds the ports from which the side's processes had dialled at some time. Taking one is slow.
+// portPair identifies a connection on loopback. The dialler's port alone does not: the kernel gives the same one to
+// several processes if they dial different addresses.
+type portPair struct{ from, to int }
+
+// listing holds the connections that the side's processes had at some time. Taking one is slow.
 type listing struct {
-	ports map[int]bool
+	conns map[portPair]bool
 	taken time.Time
 }
 
 func (c *cut) list() listing {
-	l := listing{map[int]bool{}, time.Now()}
+	l := listing{map[portPair]bool{}, time.Now()}
 	for _, m := range c.side {
 		conns, _ := psnet.ConnectionsPid("tcp4", int32(m.pid())) // a process that has gone has none
 		for _, conn := range conns {
-			l.ports[int(conn.Laddr.Port)] = true
+			l.conns[portPair{int(conn.Laddr.Port), int(conn.Raddr.Port)}] = true
 		}
 	}
 	return l
 }
 
 // dialled reports whether a connection, accepted at a given time, comes from the side.
-func (c *cut) dialled(port int, accepted time.Time) bool {
+func (c *cut) dialled(ports portPair, accepted time.Time) bool {
 	if c.first.taken.After(accepted) {
-		return c.first.ports[port]
+		return c.first.conns[ports]
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.latest.taken.After(accepted) {
 		c.latest = c.list()
 	}
-	return c.latest.ports[port]
+	return c.latest.conns[ports]
 }
 
 // proxy is an address that outlives a member's processes, and forwards to the current one.
@@ -95,12 +99,13 @@ func (p *proxy) forward(ctx context.Context, from net.Conn) {
 		return
 	}
 	defer to.Close()
+	ports := portPair{from.RemoteAddr().(*net.TCPAddr).Port, from.LocalAddr().(*net.TCPAddr).Port}
 	done := make(chan struct{}, 2)
 	pump := func(dst, src net.Conn, toOwner bool) {
 		defer func() { done <- struct{}{} }()
 		for buf := make([]byte, 32<<10); ; {
 			n, err := src.Read(buf)
-			p.obey(ctx, from.RemoteAddr().(*net.TCPAddr).Port, accepted, toOwner)
+			p.obey(ctx, ports, accepted, toOwner)
 			if _, failed := dst.Write(buf[:n]); err != nil || failed != nil {
 				return
 			}
@@ -112,16 +117,16 @@ func (p *proxy) forward(ctx context.Context, from net.Conn) {
 }
 
 // obey waits for as long as the current cut holds bytes that go one way on a connection.
-func (p *proxy) obey(ctx context.Context, port int, accepted time.Time, toOwner bool) {
+func (p *proxy) obey(ctx context.Context, ports portPair, accepted time.Time, toOwner bool) {
 	c := p.cut.Load()
 	if c == nil {
 		return
 	}
 	ownerInside := slices.Contains(c.side, p.owner)
-	if ownerInside == c.dialled(port, accepted) {
+	if ownerInside == c.dialled(ports, accepted) {
 		return
 	}
-	if f := c.from; f != nil && !slices.Contains(f.side, p.owner) && !f.dialled(port, accepted) {
+	if f := c.from; f != nil && !slices.Contains(f.side, p.owner) && !f.dialled(ports, accepted) {
 		return
 	}
 	if inward := ownerInside == toOwner; (inward && c.deaf) || (!inward && c.mute) {
