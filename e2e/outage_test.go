@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"net/url"
 	"os"
 	"os/exec"
 	"slices"
@@ -55,6 +56,30 @@ func TestTwoDeadNodesCostOnlyTheMetricsOfTheirShards(t *testing.T) {
 	}
 	c.AwaitHealthy()
 	c.Check(rig.Query{Expr: `count({__name__=~"metric_.*"})`})
+}
+
+func TestNodesThatAreDecommissionedJustAfterTheirDeathAreWrittenOff(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{Nodes: 5})
+	c.Write(tick("kept", rig.Now(1))...)
+	dead := c.Status().Shards[0].Replicas[1:]
+	for _, n := range c.Nodes {
+		if slices.Contains(dead, cluster.ID(n.ID)) {
+			n.Kill()
+		}
+	}
+	// Each command is given only once, and the first comes while the leader still has its node as up.
+	plain := c.Post("/api/v1/admin/decommission", url.Values{"id": {string(dead[0])}})
+	require.Contains(t, plain.Body, `"written_off":true`)
+	refused := c.Run("decommission", string(dead[1]))
+	require.NotZero(t, refused.Code)
+	require.Contains(t, refused.Err, "--gone")
+	gone := c.Run("decommission", string(dead[1]), "--gone")
+	require.Zero(t, gone.Code, gone.Err)
+
+	c.AwaitHealthy()
+	c.Write(tick("kept", rig.Now(1))...)
+	c.Check(rig.Query{Expr: `sum(count_over_time(kept[1h]))`})
 }
 
 func TestAStoppingNodeWaitsWhileItsShardsNeedIt(t *testing.T) {

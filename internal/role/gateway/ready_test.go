@@ -79,6 +79,16 @@ func TestASlowCheckDoesNotFailALoadBalancersProbe(t *testing.T) {
 	})
 }
 
+func TestASmallFleetIsAskedAtEveryProbe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s surroundings
+		r := s.readiness()
+		require.NoError(t, r.ready(t.Context()))
+		s = surroundings{unreadable: 10, silent: 1}
+		require.Error(t, r.ready(t.Context()))
+	})
+}
+
 func TestALargeFleetIsNotAskedAtEveryProbe(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var s surroundings

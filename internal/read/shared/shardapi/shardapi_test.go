@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/metadata"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
@@ -66,6 +67,16 @@ func TestMessagesSurviveEncoding(t *testing.T) {
 		enc, got := m.Append(nil), blanks()[i]
 		require.NoError(t, got.Decode(enc))
 		require.Equal(t, enc, got.Append(nil), "%T", m)
+		// A cut between two fields is left to the frame's length and checksum.
+		nextField := 0
+		for cut := range enc {
+			if cut == nextField {
+				_, _, size := protowire.ConsumeField(enc[cut:])
+				nextField += size
+				continue
+			}
+			require.Error(t, blanks()[i].Decode(enc[:cut]), "%T cut at %d", m, cut)
+		}
 	}
 }
 

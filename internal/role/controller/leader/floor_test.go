@@ -206,7 +206,11 @@ func TestARetentionThatOnlyMinoritiesHaveIsNotAnchored(t *testing.T) {
 	require.True(t, f.Anchored(version))
 }
 
-func TestStatusSaysWhyNothingExpires(t *testing.T) {
+// The same is seen if the controllers' disks have gone back, and only the silent nodes know of a longer retention.
+func TestNothingExpiresWhileANewLeaderMissesMostOfAShard(t *testing.T) {
 	w := lostMost(t)
+	floor := w.log.Map.Floor
+	w.pass(10 * time.Minute)
+	require.Equal(t, floor, w.log.Map.Floor)
 	require.Contains(t, w.Status(w.now).Note, "no sample expires")
 }
