@@ -42,6 +42,9 @@ type Reports struct {
 	Away, Lost map[cluster.ID]bool
 	// Stuck holds the nodes that get no further with their copies. They keep their replicas, and are given no more.
 	Stuck map[cluster.ID]bool
+	// Steady says that this leader has heard most nodes for longer than a restart takes. Until then the cluster may be starting,
+	// and a node that is down may only be late.
+	Steady bool
 }
 
 // First gives out the shards of a new map, which must have a live node and a valid layout.
@@ -69,7 +72,7 @@ func Next(m *cluster.Map, r Reports) {
 	if f.callOffOverflows() {
 		f = survey(m, r)
 	}
-	f.rescue()
+	f.rescue(r.Steady)
 	f.repair()
 	f.drainFull()
 	if r.Loads != nil {

@@ -8,20 +8,32 @@ import (
 
 // rescue starts a second copy of each shard that has only one left, and so is down. A rescue waits neither for the throttle nor
 // for the missing node to be lost, and may use room that other moves may not. The third copy is an ordinary repair.
-func (f *fleet) rescue() {
+func (f *fleet) rescue(steady bool) {
 	// With most nodes down, more likely the leader is cut off, or the cluster is starting.
 	mostDown := 2*f.m.CountLive(cluster.Node) < len(f.nodes)
+	// hopeless ranks the nodes that are not live by how unlikely they are to return. One with 0 is not replaced.
+	hopeless := func(n *node) int {
+		switch {
+		case !n.staying:
+			return 3
+		case mostDown:
+			return 0
+		case n.away:
+			return 2
+		case steady:
+			return 1
+		}
+		return 0
+	}
 	for s, nodes := range f.placed {
 		var missing *node
-		live := 0
+		live, worst := 0, 0
 		for _, n := range nodes {
-			switch {
-			case n.live:
+			if n.live {
 				live++
-			case !n.staying:
+			} else if hopeless(n) > worst {
 				missing = n
-			case missing == nil && n.away && !mostDown:
-				missing = n
+				worst = hopeless(n)
 			}
 		}
 		sh := &f.m.Shards[s]

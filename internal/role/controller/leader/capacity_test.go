@@ -43,3 +43,41 @@ func TestStatusWarnsOfALossThatWouldNotFitAndThenSaysWhatToAdd(t *testing.T) {
 	require.True(t, f.whole())
 	require.Zero(t, f.Status(f.now).Headroom.Now)
 }
+
+func TestAShardThatIsDownIsCopiedAsSoonAsItsNodesAreMissed(t *testing.T) {
+	f := newFleet(t, 6, 0)
+	f.edits = nil // so that no move ends
+	for _, id := range f.log.Map.Shards[0].Replicas[1:] {
+		f.down[id] = true
+	}
+	f.pass(leader.DownAfter + 2*time.Second)
+	require.NotEmpty(t, f.log.Map.Shards[0].Joining)
+
+	clear(f.down)
+	f.pass(2 * time.Second)
+	require.Zero(t, leader.Moves(f.log.Map), "their return calls the copies off")
+}
+
+func TestNodesThatAreLateInAStartAreNotReplacedAtOnce(t *testing.T) {
+	for name, restart := range map[string]func(*fleet){
+		"with the controllers": func(f *fleet) { f.elect() },
+		"under the same leader": func(f *fleet) {
+			for _, id := range f.ids {
+				f.down[id] = true
+			}
+			f.pass(time.Minute)
+			clear(f.down)
+		},
+	} {
+		f := newFleet(t, 6, 0)
+		f.edits = nil
+		restart(f)
+		for _, id := range f.log.Map.Shards[0].Replicas[1:] {
+			f.down[id] = true
+		}
+		f.pass(15 * time.Second)
+		require.Zero(t, leader.Moves(f.log.Map), name)
+		f.pass(15 * time.Second)
+		require.NotEmpty(t, f.log.Map.Shards[0].Joining, name)
+	}
+}

@@ -90,6 +90,9 @@ func (l *Leader) cutOff(now time.Time) bool {
 // roster brings the map's members into line with the heartbeats and the Raft group.
 func (l *Leader) roster(now time.Time, m *cluster.Map, seats []cluster.ID) {
 	wasCutOff := mostDown(m)
+	if wasCutOff {
+		l.mostDownAt = now
+	}
 	for id, s := range l.sessions {
 		departed := slices.Contains(m.Departed, id)
 		switch {
@@ -236,6 +239,7 @@ func (l *Leader) reports(now time.Time, m *cluster.Map) assign.Reports {
 			}
 		}
 	}
+	r.Steady = min(now.Sub(l.began), now.Sub(l.mostDownAt)) > awayAfter
 	l.reportHeadway(&r)
 	if mostDown(m) {
 		clear(r.Lost)
