@@ -58,28 +58,31 @@ func TestTwoDeadNodesCostOnlyTheMetricsOfTheirShards(t *testing.T) {
 	c.Check(rig.Query{Expr: `count({__name__=~"metric_.*"})`})
 }
 
+// The commands come while the leader still has the nodes as up.
 func TestNodesThatAreDecommissionedJustAfterTheirDeathAreWrittenOff(t *testing.T) {
-	rig.Parallel(t)
-	c := rig.Start(t, rig.Options{Nodes: 5})
-	c.Write(tick("kept", rig.Now(1))...)
-	dead := c.Status().Shards[0].Replicas[1:]
-	for _, n := range c.Nodes {
-		if slices.Contains(dead, cluster.ID(n.ID)) {
-			n.Kill()
-		}
+	for name, deaths := range map[string]int{"OneNode": 1, "MostOfAShard": 2} {
+		t.Run(name, func(t *testing.T) {
+			rig.Parallel(t)
+			c := rig.Start(t, rig.Options{Nodes: 5})
+			c.Write(tick("kept", rig.Now(1))...)
+			dead := c.Status().Shards[0].Replicas[1:][:deaths]
+			for _, n := range c.Nodes {
+				if slices.Contains(dead, cluster.ID(n.ID)) {
+					n.Kill()
+				}
+			}
+			for _, id := range dead {
+				reply := c.Post("/api/v1/admin/decommission", url.Values{"id": {string(id)}, "gone": {fmt.Sprint(len(dead) > 1)}})
+				require.Equal(t, http.StatusOK, reply.Code, reply.Body)
+				rig.Until(t, "it is written off", func() bool {
+					return !slices.ContainsFunc(c.Status().Members, func(m controlapi.MemberStatus) bool { return m.ID == id && !m.WrittenOff })
+				})
+			}
+			c.AwaitHealthy()
+			c.Write(tick("kept", rig.Now(1))...)
+			c.Check(rig.Query{Expr: `sum(count_over_time(kept[1h]))`})
+		})
 	}
-	// Each command is given only once, and the first comes while the leader still has its node as up.
-	plain := c.Post("/api/v1/admin/decommission", url.Values{"id": {string(dead[0])}})
-	require.Contains(t, plain.Body, `"written_off":true`)
-	refused := c.Run("decommission", string(dead[1]))
-	require.NotZero(t, refused.Code)
-	require.Contains(t, refused.Err, "--gone")
-	gone := c.Run("decommission", string(dead[1]), "--gone")
-	require.Zero(t, gone.Code, gone.Err)
-
-	c.AwaitHealthy()
-	c.Write(tick("kept", rig.Now(1))...)
-	c.Check(rig.Query{Expr: `sum(count_over_time(kept[1h]))`})
 }
 
 func TestAStoppingNodeWaitsWhileItsShardsNeedIt(t *testing.T) {

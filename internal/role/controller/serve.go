@@ -225,7 +225,10 @@ func (t *term) remove(ctx context.Context, req controlapi.Remove, _ []byte) (non
 	}
 	if !req.Controller {
 		asked := time.Now()
-		if err := t.await(ctx, func(l *leader.Leader, _ time.Time) bool { return l.UpOrDown(req.Member, asked) }); err != nil {
+		statesKnown := func(l *leader.Leader, _ time.Time) bool {
+			return l.UpOrDown(req.Member, asked) && (req.Gone || l.PeersUpOrDown(req.Member, asked))
+		}
+		if err := t.await(ctx, statesKnown); err != nil {
 			return none, nil, err
 		}
 		return none, nil, t.command(ctx, leader.Decommission(time.Now(), req))

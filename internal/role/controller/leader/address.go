@@ -48,7 +48,7 @@ func (l *Leader) CheckGone(now time.Time, known cluster.Member, caller controlap
 	if other == "" {
 		return nil
 	}
-	advice := fmt.Sprintf("start %s, or decommission it if it is gone for good, or bring this node back with its own volume", other)
+	advice := fmt.Sprintf("start %s, or decommission it with --gone if it is gone for good, or bring this node back with its own volume", other)
 	if l.knocking(other) {
 		doubted := other
 		if l.knocks[other].here {

@@ -10,13 +10,35 @@ import (
 	"harborline.example/tidemark/internal/fault"
 )
 
-// UpOrDown reports whether a node has been heard since some time, or is marked down. If neither, it asks the node for a heartbeat.
-// A Decommission must wait for that: a node that died a second ago still shows as up, and would never be written off.
+// UpOrDown reports whether a node has been heard since some time, or is marked down. A Decommission must wait for that: a node that
+// died a second ago still shows as up, and would never be written off.
 func (l *Leader) UpOrDown(id cluster.ID, since time.Time) bool {
 	m := l.state.Map
-	if m == nil || m.Members[id].Role != cluster.Node || !m.Live(id) {
+	if m == nil || m.Members[id].Role != cluster.Node {
 		return true
 	}
+	return !m.Live(id) || l.heardSince(id, since)
+}
+
+// PeersUpOrDown is UpOrDown for all that share a shard with a node that is down. They may have been cut off with it.
+func (l *Leader) PeersUpOrDown(id cluster.ID, since time.Time) bool {
+	m := l.state.Map
+	if m == nil || m.Live(id) {
+		return true
+	}
+	known := true
+	for i := range m.Shards {
+		for _, peer := range slices.Concat(viewsWith(&m.Shards[i].View, id)...) {
+			if !l.UpOrDown(peer, since) {
+				known = false
+			}
+		}
+	}
+	return known
+}
+
+// heardSince asks a node for a heartbeat, unless it has sent one since some time.
+func (l *Leader) heardSince(id cluster.ID, since time.Time) bool {
 	s := l.sessions[id]
 	if s == nil {
 		return false
@@ -26,6 +48,12 @@ func (l *Leader) UpOrDown(id cluster.ID, since time.Time) bool {
 		return false
 	}
 	return true
+}
+
+// viewsWith returns the members of v and of the earlier views that a node may still believe itself in.
+func viewsWith(v *cluster.View, id cluster.ID) [][]cluster.ID {
+	views := [][]cluster.ID{v.InSync, slices.Concat(v.InSync, v.Dropped), v.Prior}
+	return slices.DeleteFunc(views, func(nodes []cluster.ID) bool { return !slices.Contains(nodes, id) })
 }
 
 // Decommission starts to empty a node that is up, writes off one that is down, or takes a gateway out at once.
@@ -82,23 +110,40 @@ func (l *Leader) checkRoomWithout(now time.Time, m *cluster.Map, id cluster.ID) 
 	return nil
 }
 
-// checkMinority refuses to write off a node if most of some shard's nodes would then be written off. If those were only
-// cut off, they would go on answering reads among themselves, while the shard took writes without them.
+// checkMinority refuses to write off a node while most of some shard's nodes are down. If those were only cut off, they would go on
+// answering reads among themselves. Writing off even one of them lets the shard drop the rest, and take writes that they miss.
 func checkMinority(m *cluster.Map, id cluster.ID) error {
 	if m.Members[id].WrittenOff {
 		return nil
 	}
+	down := func(n cluster.ID) bool { return !m.Live(n) }
+	writtenOff := func(n cluster.ID) bool { return n == id || m.Members[n].WrittenOff }
 	for i := range m.Shards {
 		s := &m.Shards[i]
-		for _, nodes := range [][]cluster.ID{s.View.InSync, slices.Concat(s.View.InSync, s.View.Dropped), s.View.Prior, s.Replicas} {
-			others := slices.DeleteFunc(slices.Clone(nodes), func(n cluster.ID) bool { return !m.Members[n].WrittenOff })
-			if slices.Contains(nodes, id) && len(others)+1 > cluster.Minority(len(nodes)) {
-				return fault.Invalid("nothing has changed: %s is written off already, so with %s most of shard %d's nodes would be. "+
-					"If they are only paused or cut off, answers could be stale and samples lost. Make sure that both are gone for good, and add --gone", others[0], id, i)
+		var most []cluster.ID
+		if slices.Contains(s.Replicas, id) {
+			most = majorityOf(s.Replicas, writtenOff)
+		}
+		for _, nodes := range viewsWith(&s.View, id) {
+			if most == nil {
+				most = majorityOf(nodes, down)
 			}
+		}
+		if most != nil {
+			return fault.Invalid("nothing has changed: %v are down, and are most of shard %d's nodes. If they are only paused or cut off, "+
+				"answers could be stale and samples lost. Make sure that %s is gone for good, and add --gone", most, i, id)
 		}
 	}
 	return nil
+}
+
+// majorityOf returns the nodes that pass a test, or nil if they are no more than a cluster.Minority.
+func majorityOf(nodes []cluster.ID, test func(cluster.ID) bool) []cluster.ID {
+	passed := slices.DeleteFunc(slices.Clone(nodes), func(n cluster.ID) bool { return !test(n) })
+	if len(passed) <= cluster.Minority(len(nodes)) {
+		return nil
+	}
+	return passed
 }
 
 // WriteOff takes the operator's word that the last process of a node has ended, and keeps the node for the one that waits to replace it.

@@ -33,17 +33,49 @@ func (f *fleet) loseBackups() []cluster.ID {
 func TestWritingOffMostOfAShardTakesGone(t *testing.T) {
 	f := newFleet(t, 5, 0)
 	require.ErrorContains(t, f.declareGone("n0000"), "is running")
+	f.edits = nil // a view cannot drop two members at once
 	dead := f.loseBackups()
-	require.NoError(t, f.decommission(dead[0]))
+	require.ErrorContains(t, f.decommission(dead[0]), "--gone", "with one written off, the shard could drop both")
+	require.Empty(t, f.log.Map.Leaving)
+	require.NoError(t, f.declareGone(dead[0]))
 	require.ErrorContains(t, f.decommission(dead[1]), "--gone")
 	require.Equal(t, dead[:1], f.log.Map.Leaving)
 	require.False(t, f.log.Map.Members[dead[1]].WrittenOff)
 
 	require.NoError(t, f.declareGone(dead[1]))
 	require.NoError(t, f.decommission(dead[1]), "to watch it leave needs no second word")
+	f.edits = f.views
 	f.pass(time.Minute)
 	require.True(t, f.whole())
 	require.ElementsMatch(t, dead, f.log.Map.Departed)
+}
+
+func TestWritingOffMostOfAShardOneByOneTakesGone(t *testing.T) {
+	f := newFleet(t, 5, 0)
+	backups := f.log.Map.Shards[0].View.InSync[1:]
+	f.disk = 1 // so that nothing is rebuilt
+	f.down[backups[0]] = true
+	f.pass(10 * time.Second)
+	require.NoError(t, f.decommission(backups[0]))
+	f.down[backups[1]] = true
+	f.pass(10 * time.Second)
+	require.ErrorContains(t, f.decommission(backups[1]), "--gone")
+}
+
+func TestAWriteOffWaitsToLearnWhetherTheNodesPeersRun(t *testing.T) {
+	f := newFleet(t, 5, 0)
+	f.edits = nil
+	backups := f.log.Map.Shards[0].View.InSync[1:]
+	f.down[backups[0]] = true
+	f.pass(leader.DownAfter)
+	f.down[backups[1]] = true
+	f.pass(time.Second)
+	asked := f.now
+	f.pass(time.Second)
+	require.True(t, f.UpOrDown(backups[0], asked))
+	require.False(t, f.PeersUpOrDown(backups[0], asked))
+	f.pass(leader.DownAfter)
+	require.True(t, f.PeersUpOrDown(backups[0], asked))
 }
 
 func TestADecommissionWaitsToLearnWhetherItsNodeRuns(t *testing.T) {

@@ -240,7 +240,8 @@ func TestTwoNodesThatMayBeCutOffTogetherAreNotBothReplaced(t *testing.T) {
 	}
 	f.add("n0003")
 	f.pass(2 * time.Second)
-	require.NoError(t, f.decommission("n0001"))
+	require.ErrorContains(t, f.decommission("n0001"), "--gone")
+	require.NoError(t, f.declareGone("n0001"))
 	require.NoError(t, f.insist(func() error { return f.replace("n0000") }), "the operator says that the other is gone")
 }
 
