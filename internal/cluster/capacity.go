@@ -55,6 +55,14 @@ type Capacity struct {
 	Disk string `json:"disk,omitempty"`
 }
 
+// HeldBytes returns what all of Shards take.
+func (c Capacity) HeldBytes() (bytes int64) {
+	for _, size := range c.Shards {
+		bytes += size.Bytes
+	}
+	return bytes
+}
+
 // Shortage describes copies that no node has room for.
 type Shortage struct {
 	Copies int `json:"copies"`

@@ -219,7 +219,7 @@ func (im *Import) download(peer Peer, b blob) (string, *segment.Segment, error) 
 	}
 	var seg *segment.Segment
 	if err = errors.Join(err, out.Close()); err == nil {
-		seg, err = openBlob(out.Name(), b, true)
+		seg, err = im.openBlob(out.Name(), b, true)
 	}
 	if errors.Is(err, ErrCorrupt) {
 		err = errors.Join(err, os.Remove(out.Name()))

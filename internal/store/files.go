@@ -156,7 +156,7 @@ func asDamage(err error) error {
 func (sh *Shard) openManifest(dir string, m manifest) (err error) {
 	for _, listed := range m.files {
 		f := &file{number: listed.number, level: listed.level}
-		if f.Segment, err = segment.Open(filepath.Join(dir, f.name())); err != nil {
+		if f.Segment, err = sh.store.openSegment(filepath.Join(dir, f.name())); err != nil {
 			return err
 		}
 		if f.Checksum != listed.checksum || f.inMemory() {
@@ -197,7 +197,7 @@ func (s *Store) spool(fill func(io.Writer) error) (path string, seg *segment.Seg
 		return "", nil, err
 	}
 	if err = errors.Join(fill(f), f.Sync(), f.Close()); err == nil {
-		seg, err = segment.Open(f.Name())
+		seg, err = s.openSegment(f.Name())
 	}
 	if err != nil {
 		return "", nil, errors.Join(err, os.Remove(f.Name()))

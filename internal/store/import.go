@@ -139,7 +139,7 @@ func (im *Import) take(listed holdings, verify bool) error {
 		f := &file{number: h.number, level: h.level, after: h.after, index: h.index}
 		im.next = max(im.next, h.number+1)
 		var err error
-		f.Segment, err = openBlob(im.path(f), h.blob, verify)
+		f.Segment, err = im.openBlob(im.path(f), h.blob, verify)
 		switch {
 		case err == nil:
 			im.files = append(im.files, f)
@@ -154,8 +154,8 @@ func (im *Import) take(listed holdings, verify bool) error {
 
 func (im *Import) path(f *file) string { return filepath.Join(im.dir, f.name()) }
 
-func openBlob(path string, want blob, verify bool) (*segment.Segment, error) {
-	seg, err := segment.Open(path)
+func (im *Import) openBlob(path string, want blob, verify bool) (*segment.Segment, error) {
+	seg, err := im.store.openSegment(path)
 	if err == nil && (blob{seg.Size(), seg.Checksum}) != want {
 		err = fmt.Errorf("%w: %s is not the file that was listed", ErrCorrupt, path)
 	}

@@ -50,7 +50,8 @@ type Store struct {
 	onDamage func(cluster.ShardID, error)
 	syncDir  func(string) error
 	spare    func() int64
-	merging  atomic.Int64 // bytes of the files that are being merged
+	merging  atomic.Int64  // bytes of the files that are being merged
+	mapped   *atomic.Int64 // see MappedBytes
 	encoder  *zstd.Encoder
 	decoder  *zstd.Decoder
 
@@ -77,6 +78,7 @@ func Open(dir string, opts Options) (*Store, error) {
 	s := &Store{
 		dir: dir, tmp: filepath.Join(dir, "tmp"), log: cmp.Or(opts.Logger, slog.New(slog.DiscardHandler)),
 		onDamage: opts.OnDamage, spare: opts.Spare, syncDir: wire.SyncDir,
+		mapped:      new(atomic.Int64),
 		scratch:     sync.Pool{New: func() any { return new(scratch) }},
 		samples:     sync.Pool{New: func() any { return new(Samples) }},
 		buffers:     sync.Pool{New: func() any { return new([2][]byte) }},

@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"time"
 
 	"harborline.example/tidemark/internal/cluster"
 )
 
 // unknownFree is reported for a file system that gives no size. It is more than any node holds.
 const unknownFree = 1 << 50
+
+// unmapEvery bounds the collections that free deleted files, since a long read may keep those mapped all the same.
+const unmapEvery = 5 * time.Second
 
 var errNoRoomForCopy = errors.New("the disk has too little room for a new copy")
 
@@ -39,6 +43,15 @@ func (h *Host) measureFootprint() {
 		}
 	}
 	h.footprint.Store(&c)
+	if deletedFilesMatter(c, h.cfg.Store.MappedBytes()) {
+		h.unmapFiles(unmapEvery)
+	}
+}
+
+// deletedFilesMatter reports whether files that are mapped, but are no shard's, take over a hundredth of the disk. After merges or moves
+// they can take a fifth, and the controller would then move shards off a node that has room.
+func deletedFilesMatter(c cluster.Capacity, mappedBytes int64) bool {
+	return (mappedBytes-c.HeldBytes())*100 > c.HeldBytes()+c.FreeBytes
 }
 
 // freeBytes is what can be written before followRoom finds the node short of room. The log's size stands for the samples
@@ -67,10 +80,7 @@ func (h *Host) checkRoomForCopy(id cluster.ShardID) error {
 		return err
 	}
 	last := h.Capacity()
-	total := last.FreeBytes
-	for _, size := range last.Shards {
-		total += size.Bytes
-	}
+	total := last.HeldBytes() + last.FreeBytes
 	if h.freeBytes(disk)*100 <= total*(100-cluster.FullPercent) {
 		return errNoRoomForCopy
 	}

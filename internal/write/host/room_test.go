@@ -2,15 +2,19 @@ package host
 
 import (
 	"errors"
+	"math"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store/storetest"
 	"harborline.example/tidemark/internal/write/batch"
 )
 
@@ -70,6 +74,25 @@ func TestFullDisksTakeNoSamplesAndStillExpireTheOldOnes(t *testing.T) {
 	})
 	full.Store(0)
 	r.write()
+}
+
+// It is not parallel, since it stops the process's own collections.
+func TestDeletedFilesGiveTheirRoomBackBeforeTheDiskIsFull(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	r := newRig(t, 1, 1, func(cfg *Config) {
+		cfg.Space = func(string) (Space, error) { return Space{Size: 1 << 20, Free: 1 << 20}, nil }
+	})
+	h := r.host(0)
+	const moved = 9
+	shard := storetest.Open(t, h.cfg.Store, moved)
+	for at := range int64(10_000) {
+		shard.Append(labels.FromStrings("__name__", "m"), at, math.Sqrt(float64(at)))
+	}
+	shard.Flush()
+	require.Positive(t, h.cfg.Store.MappedBytes())
+	require.NoError(t, h.cfg.Store.Drop(moved))
+	r.eventually("it is unmapped", func() bool { return h.cfg.Store.MappedBytes() == 0 })
+	require.Empty(t, h.Troubles())
 }
 
 func TestADiskThatGivesNoSizeIsNotFull(t *testing.T) {
