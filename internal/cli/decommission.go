@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -20,25 +21,49 @@ const stalledPolls = 12
 
 type decommissionCmd struct {
 	remote
-	Member   cluster.ID `arg:"" help:"The id that status shows."`
-	Gone     bool       `env:"-" xor:"how" help:"Confirm that the node is gone for good, which writing off most of a shard's nodes needs. If they are only paused or cut off, answers can be stale and samples lost."`
-	Replaced bool       `env:"-" xor:"how" help:"Keep the node, and only confirm that its old process has ended, so that the one which waits with its id may join. If the old one still runs, answers can be stale."`
+	Member     cluster.ID `arg:"" help:"The id that status shows."`
+	Gone       bool       `env:"-" xor:"how" help:"Confirm that the node is gone for good, which writing off most of a shard's nodes needs. If they are only paused or cut off, answers can be stale and samples lost."`
+	ShareZones bool       `env:"-" xor:"how" help:"Go on although the node's zone has no room for its shards. They then have two copies in another zone, and are down without it."`
+	Replaced   bool       `env:"-" xor:"how" help:"Keep the node, and only confirm that its old process has ended, so that the one which waits with its id may join. If the old one still runs, answers can be stale."`
 }
 
 func (cmd decommissionCmd) Run(c console) error {
 	var st controlapi.ClusterStatus
-	form := url.Values{"id": {string(cmd.Member)}, "gone": {strconv.FormatBool(cmd.Gone)}, "replaced": {strconv.FormatBool(cmd.Replaced)}}
+	form := url.Values{
+		"id":          {string(cmd.Member)},
+		"gone":        {strconv.FormatBool(cmd.Gone)},
+		"share_zones": {strconv.FormatBool(cmd.ShareZones)},
+		"replaced":    {strconv.FormatBool(cmd.Replaced)},
+	}
 	if _, err := cmd.fetch(c, http.MethodPost, "/api/v1/admin/decommission", form, &st); err != nil {
 		return err
 	}
 	if cmd.Replaced {
 		return cmd.print(c, st, func(s *sheet) { s.line("The old process of %s is written off, and the new one may join.", cmd.Member) })
 	}
+	if endsThirdZone(cmd.Member, st.Members) {
+		fmt.Fprintln(c.err, "only two zones will be left, so each shard gets two copies in one, until a third zone has nodes again")
+	}
 	st, err := cmd.watch(c, st)
 	if err != nil {
 		return err
 	}
 	return cmd.print(c, st, func(s *sheet) { s.line("%s has left the cluster.", cmd.Member) })
+}
+
+// endsThirdZone reports whether the nodes that stay are in two zones, and the leaving one is in another.
+func endsThirdZone(leaving cluster.ID, members []controlapi.MemberStatus) bool {
+	var ending string
+	staying := map[string]bool{}
+	for _, m := range members {
+		switch {
+		case m.ID == leaving:
+			ending = m.Zone
+		case m.Role == cluster.Node && m.State != cluster.Leaving && !m.WrittenOff:
+			staying[cmp.Or(m.Zone, string(m.ID))] = true // a node with no zone is its own
+		}
+	}
+	return ending != "" && !staying[ending] && len(staying) == 2
 }
 
 // watch shows the member's progress, and returns the fleet once it has left.

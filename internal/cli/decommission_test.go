@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 )
 
@@ -52,4 +53,13 @@ func TestADecommissionNamesWhatOnlyAnOperatorCanMend(t *testing.T) {
 		require.NoError(t, json.Unmarshal([]byte(reply), &st))
 		require.Regexp(t, c.want, stallOf("a", st))
 	}
+}
+
+func TestTheLastNodeOfAThirdZoneIsNoticed(t *testing.T) {
+	var members []controlapi.MemberStatus
+	for _, id := range []cluster.ID{"a1", "a2", "b1", "c1"} {
+		members = append(members, controlapi.MemberStatus{Member: cluster.Member{ID: id, Role: cluster.Node, Zone: string(id[:1])}})
+	}
+	require.True(t, endsThirdZone("c1", members))
+	require.False(t, endsThirdZone("a1", members))
 }

@@ -364,3 +364,14 @@ func BenchmarkLargeFleet(b *testing.B) {
 		})
 	}
 }
+
+func TestADecommissionThatEndsInSharedZonesWasForecast(t *testing.T) {
+	for percent := int64(30); percent <= 62; percent += 4 {
+		w := filledWorld(t, 6, 3, percent)
+		w.m.Leaving = []cluster.ID{"n0000"}
+		forecast := ZoneShortage(w.m, w.r).Copies
+		require.Equal(t, percent > 42, forecast > 0, "at %d%%, where its zone's other node gets twice that", percent)
+		w.settle()
+		require.Equal(t, forecast, w.figures().sharedZones, "at %d%%", percent)
+	}
+}

@@ -12,6 +12,44 @@ func Shortage(m *cluster.Map, r Reports) cluster.Shortage {
 	return survey(m, r).evacuateUnwanted().shortage()
 }
 
+// ZoneShortage is Shortage if no shard may get more copies in one zone than the number of zones makes necessary.
+func ZoneShortage(m *cluster.Map, r Reports) cluster.Shortage {
+	f := survey(m, r)
+	f.endMoves()
+	var e evacuation
+	for _, old := range f.nodes {
+		if old.staying {
+			continue
+		}
+		for _, s := range old.shards {
+			if to := f.lightestApart(s, old); to != nil {
+				to.claim(f.sizes[s])
+				to.load += f.weights[s]
+			} else {
+				e.copies++
+				e.size = e.size.Plus(f.sizes[s])
+			}
+		}
+	}
+	return e.shortage()
+}
+
+// lightestApart returns the node that would take old's copy of shard s in a zone that is due one, or nil. A node that is restarting
+// or has not reported gets the benefit of the doubt.
+func (f *fleet) lightestApart(s int, old *node) (best *node) {
+	others := stayingWithout(f.placed[s], old)
+	for _, n := range f.nodes {
+		if !n.staying || inZone(others, n.zone) >= f.perZone || slices.Contains(others, n) {
+			continue
+		}
+		mayHaveRoom := !n.measured || (n.hasRoom(f.sizes[s], cluster.SafePercent) && !f.crowded(n))
+		if mayHaveRoom && (best == nil || n.load < best.load) {
+			best = n
+		}
+	}
+	return best
+}
+
 // Headroom returns Shortage, and what it would be after the loss of one more node.
 func Headroom(m *cluster.Map, r Reports) cluster.Headroom {
 	f := survey(m, r)
@@ -75,14 +113,19 @@ func (e evacuation) shortage() cluster.Shortage {
 	}
 }
 
-// evacuateUnwanted lets the present moves end, and then empties the lost and leaving nodes. The fleet is of no use for a round afterwards.
-func (f *fleet) evacuateUnwanted() (e evacuation) {
+// endMoves frees the room that the present moves will. The fleet is of no use for a round afterwards.
+func (f *fleet) endMoves() {
 	for _, n := range f.nodes {
 		for _, b := range []*budget{n.disk, &n.series} {
 			b.used -= b.leaving
 			b.leaving = 0
 		}
 	}
+}
+
+// evacuateUnwanted lets the present moves end, and then empties the lost and leaving nodes.
+func (f *fleet) evacuateUnwanted() (e evacuation) {
+	f.endMoves()
 	for _, n := range f.nodes {
 		if !n.staying {
 			f.evacuate(n, &e)

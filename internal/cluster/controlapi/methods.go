@@ -229,6 +229,8 @@ type Remove struct {
 	Controller bool       `json:"controller"`
 	// Gone is the operator's word that the node has ended for good, which writing off most of a shard's nodes needs.
 	Gone bool `json:"gone,omitempty"`
+	// ShareZones lets a node leave although its zone has no room for its shards.
+	ShareZones bool `json:"share_zones,omitempty"`
 	// Replaced keeps the node in the cluster, and only writes off its last process.
 	Replaced bool `json:"replaced,omitempty"`
 }

@@ -165,6 +165,7 @@ func (a admin) decommission(w http.ResponseWriter, r *http.Request) (any, error)
 		Member:     id,
 		Controller: m.Members[id].Role == cluster.Controller,
 		Gone:       r.FormValue("gone") == "true",
+		ShareZones: r.FormValue("share_zones") == "true",
 		Replaced:   r.FormValue("replaced") == "true",
 	}
 	if err := a.agent.Remove(r.Context(), req); err != nil {

@@ -77,7 +77,7 @@ func Decommission(now time.Time, req controlapi.Remove) Edit {
 		case !slices.Contains(m.Leaving, id) && remaining(m, id) < m.Copies:
 			return fault.Invalid("without %s, too few nodes would be left for %d copies; add a node first", id, m.Copies)
 		case m.Live(id):
-			err = l.checkRoomWithout(now, m, id)
+			err = l.checkRoomWithout(now, m, id, req.ShareZones)
 		case !req.Gone:
 			err = checkMinority(m, id)
 		}
@@ -98,14 +98,22 @@ func (l *Leader) removeGateway(m *cluster.Map, id cluster.ID) error {
 	return nil
 }
 
-// checkRoomWithout refuses to empty a node whose shards the others have no room for.
-func (l *Leader) checkRoomWithout(now time.Time, m *cluster.Map, id cluster.ID) error {
+// checkRoomWithout refuses to empty a node whose shards the others have no room for. Unless shareZones is set, that room must be in the right zones.
+func (l *Leader) checkRoomWithout(now time.Time, m *cluster.Map, id cluster.ID, shareZones bool) error {
 	reports := l.reports(now, m)
 	trial := m.Clone()
 	trial.Decommission(id)
 	need := assign.Shortage(trial, reports)
 	if need.Copies > assign.Shortage(m, reports).Copies {
 		return fault.Invalid("without %s, the other nodes would have no room for %d copies of shards; first %s", id, need.Copies, need.Advice())
+	}
+	if shareZones || m.Members[id].Zone == "" {
+		return nil
+	}
+	need = assign.ZoneShortage(trial, reports)
+	if need.Copies > assign.ZoneShortage(m, reports).Copies {
+		return fault.Invalid("without %s, %d shards would get another copy in one zone, and be down without that zone; "+
+			"first %s, in zone %q, or accept that with --share-zones", id, need.Copies, need.Advice(), m.Members[id].Zone)
 	}
 	return nil
 }

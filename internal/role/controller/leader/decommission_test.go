@@ -107,6 +107,18 @@ func TestADecommissionIsRefusedIfTheOtherNodesLackRoom(t *testing.T) {
 	require.Contains(t, f.log.Map.Departed, cluster.ID("n0000"))
 }
 
+func TestADecommissionIsRefusedIfOnlyOtherZonesHaveRoom(t *testing.T) {
+	f := newFleet(t, 6, 3) // with eight shards each
+	f.disk = 1500
+	f.pass(time.Second)
+	require.ErrorContains(t, f.decommission("n0000"), "4 shards would get another copy in one zone")
+	require.Empty(t, f.log.Map.Leaving)
+	require.NoError(t, f.round(leader.Decommission(f.now, controlapi.Remove{Member: "n0000", ShareZones: true}))[0])
+	require.NoError(t, f.decommission("n0000"), "to watch it leave needs no second word")
+	f.pass(time.Minute)
+	require.Contains(t, f.log.Map.Departed, cluster.ID("n0000"))
+}
+
 func TestANodeIsNotBlamedForAShardThatCannotFeedIt(t *testing.T) {
 	f := newFleet(t, 3, 0)
 	f.edits = nil // a view cannot drop two members at once
