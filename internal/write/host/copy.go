@@ -23,14 +23,21 @@ const (
 
 // copier throttles the copies that a node takes.
 type copier struct {
-	turns chan struct{}
-	pace  *copyPace // also of those that it sends
-	warn  *rate.Limiter
-	bytes *atomic.Int64 // of those that have not failed
+	turns  chan struct{}
+	pace   *copyPace // also of those that it sends
+	window copyWindow
+	warn   *rate.Limiter
+	bytes  *atomic.Int64 // of those that have not failed
 }
 
 func newCopier() copier {
-	return copier{make(chan struct{}, copiesAtOnce), newCopyPace(time.Now()), rate.NewLimiter(rate.Every(time.Second), 1), new(atomic.Int64)}
+	return copier{
+		turns:  make(chan struct{}, copiesAtOnce),
+		pace:   newCopyPace(time.Now()),
+		window: newCopyWindow(),
+		warn:   rate.NewLimiter(rate.Every(time.Second), 1),
+		bytes:  new(atomic.Int64),
+	}
 }
 
 // CaughtUp returns a number that reaches new heights while this node gets further with shards that it is not in sync for.
@@ -90,7 +97,7 @@ func (h *Host) download(clusterName string, s *slot, from cluster.Member) (err e
 		if err := h.checkRoomForCopy(s.id); err != nil {
 			return nil, err
 		}
-		chunk, err := h.ask(from, chunkMethod, copyMessage{listing.session, req}.encode())
+		chunk, err := h.askForChunk(from, s.id, copyMessage{listing.session, req})
 		if err != nil {
 			return nil, err
 		}
@@ -113,9 +120,23 @@ func (h *Host) download(clusterName string, s *slot, from cluster.Member) (err e
 	return nil
 }
 
-// paceCopy waits after a chunk of a shard, unless the shard is down until that copy is made.
+// isRescue reports whether a shard is down until it has another copy. Nothing holds that copy back.
+func (h *Host) isRescue(id cluster.ShardID) bool {
+	m := h.cfg.Control.Map()
+	return m != nil && int(id) < len(m.Shards) && m.LiveCopies(id) < min(m.Copies, 2)
+}
+
+func (h *Host) askForChunk(from cluster.Member, id cluster.ShardID, req copyMessage) ([]byte, error) {
+	if !h.isRescue(id) {
+		leave := h.copies.window.enter()
+		defer leave()
+	}
+	return h.ask(from, chunkMethod, req.encode())
+}
+
+// paceCopy waits after a chunk of a shard.
 func (h *Host) paceCopy(ctx context.Context, id cluster.ShardID, bytes int) error {
-	if m := h.cfg.Control.Map(); m != nil && int(id) < len(m.Shards) && m.LiveCopies(id) < min(m.Copies, 2) {
+	if h.isRescue(id) {
 		return nil
 	}
 	return h.copies.pace.wait(ctx, bytes)
