@@ -23,6 +23,9 @@ const (
 	// Writes are slowed if they take half as long again as usual, and slowedBy more.
 	slowedBy = 2 * time.Millisecond
 
+	// The first writes after a start can wait seconds for the peers. So at first the quickest of these periods counts as usual.
+	startPeriods = 10
+
 	speedUp, slowDown = 1.2, 0.7
 )
 
@@ -84,6 +87,7 @@ func (p *copyPace) judge(now time.Time) {
 type latency struct {
 	total, count atomic.Int64 // since the last call of slowed
 	usual        time.Duration
+	periods      int // that have had some work
 }
 
 func (l *latency) observe(took time.Duration) {
@@ -99,9 +103,12 @@ func (l *latency) slowed(learn bool) bool {
 		return false
 	}
 	mean := time.Duration(l.total.Swap(0) / count)
+	l.periods++
 	switch {
 	case l.usual == 0:
 		l.usual = mean
+	case l.periods <= startPeriods:
+		l.usual = min(l.usual, mean)
 	case mean < l.usual/2, learn && mean < l.usual: // the first may have been learnt beside a copy
 		l.usual -= l.usual / 20
 	case learn:

@@ -62,3 +62,14 @@ func TestCopiesRecoverWhenWritesAreSlowForAnotherReason(t *testing.T) {
 	rate, _ := b.run(time.Minute, true)
 	require.Greater(t, rate, 0.7*b.perSec)
 }
+
+func TestASlowFirstWriteIsNotTakenForUsual(t *testing.T) {
+	b := &bottleneck{now: time.Unix(0, 0), perSec: 48 * mib, usual: 2 * time.Second} // as while the peers start
+	b.pace = newCopyPace(b.now)
+	b.run(paceEvery, false)
+	b.usual = 4 * time.Millisecond
+	b.run(5*paceEvery, false)
+	b.run(2*time.Second, true)
+	_, write := b.run(10*time.Second, true)
+	require.Less(t, write, 3*b.usual)
+}
