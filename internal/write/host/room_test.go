@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
@@ -146,7 +147,7 @@ func TestANewHolderCopiesNothingOntoAFullDisk(t *testing.T) {
 		return r.host(3).download(m.Cluster, s, m.Members["n0"])
 	}
 	r.eventually("the copy is refused", func() bool { return errors.Is(download(), errNoRoomForCopy) })
-	require.Zero(t, r.sampleFiles(3))
+	require.Zero(t, testutil.ToFloat64(r.host(3).metrics.copiedBytes))
 	full.Store(false)
 	require.NoError(t, r.host(3).checkRoomForCopy(0))
 }
