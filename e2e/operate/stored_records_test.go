@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/knownbug"
 )
 
 // What a fixture has besides samples. Each series has a label with the time at which it was written, so that one of them
@@ -70,21 +71,38 @@ func checkRecords(c rig.Client) {
 		for metric, labels := range map[string]string{"named": `{"labels":{"__replica__":"a"}}`, "unnamed": "{}"} {
 			load(c, 0, "import", thanosBlock(t, t.TempDir(), labels, rig.Series(stamped(metric, at, ""), at-20*minute, at, 30*second, one)))
 		}
-		for metric, want := range map[string]float64{"deleted": 1, "named": 81, "unnamed": 81, "loaded": 21} {
-			stored := rig.Query{Expr: "sum(count_over_time(" + stamped(metric, at, "") + "[1h]))", End: at, EveryReplica: true}
-			require.Equal(t, []float64{want}, c.Ask(stored).Values(), metric)
-			if metric != "named" { // A named import only fills the holes in what a release stored.
-				stored.EveryReplica = false
-				require.Equal(t, []float64{want}, c.Ask(stored).Values(), metric)
-			}
+		for metric, want := range map[string]float64{"deleted": 1, "unnamed": 81, "loaded": 21} {
+			require.Equal(t, []float64{want}, countOf(c, metric, at, false), metric)
+			require.Equal(t, []float64{want}, countOf(c, metric, at, true), metric)
 		}
 	}
 }
 
-// checkStates looks for what only a cluster has: the pair's second 0 can still give way.
+func countOf(c rig.Client, metric string, at int64, everyReplica bool) []float64 {
+	return c.Ask(rig.Query{Expr: "sum(count_over_time(" + stamped(metric, at, "") + "[1h]))", End: at, EveryReplica: everyReplica}).Values()
+}
+
+// checkRestoredImport follows checkRecords in a cluster that has restored a fixture's backup.
+func checkRestoredImport(c rig.Client, fixture string) {
+	for _, at := range []int64{fixtureTail, fixtureEnd} {
+		require.Equal(c.T, []float64{81}, countOf(c, "named", at, true))
+		var err error
+		if shown := countOf(c, "named", at, false)[0]; shown != 81 {
+			err = fmt.Errorf("%g of 81 samples are shown", shown)
+		}
+		if fixture == "v3.zip" {
+			knownbug.Open(c.T.(*testing.T), "restore-drops-sources", err)
+		} else {
+			require.NoError(c.T, err)
+		}
+	}
+}
+
+// checkStates looks for what only a cluster has: an import has joined its replica's earlier one, and the pair's second 0 can still give way.
 func checkStates(c rig.Client) {
 	t := c.T.(*testing.T)
 	for _, at := range []int64{fixtureTail, fixtureEnd} {
+		require.Equal(t, []float64{81}, countOf(c, "named", at, false))
 		start := at - 20*minute
 		require.Equal(t, []float64{0}, leastUp(c, at))
 		r := c.TryWrite(rig.Series(stamped("up", at, `,__replica__="b"`), start+348*second, start+468*second, 15*second, one))

@@ -79,6 +79,7 @@ func TestStoredFolders(t *testing.T) {
 			facts.check(c.Client)
 			if facts.Records {
 				checkRecords(c.Client)
+				checkRestoredImport(c.Client, filepath.Base(path))
 			}
 		})
 	}

@@ -85,6 +85,7 @@ func (sh *Shard) write(x *scratch, res *batch.Result) {
 		sh.writeRuns(x, res)
 	} else {
 		sh.writePlain(x, res)
+		sh.joinLegacyImports(x, res)
 		sh.noteLoads(b, res)
 	}
 	capacity := b.Stamp.MetadataCapacity

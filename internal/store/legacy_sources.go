@@ -1,0 +1,93 @@
+package store
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/write/batch"
+)
+
+// 0.3.0 stored a replica's imported samples with no name, and recorded their source. Where all unnamed samples are one replica's,
+// the unnamed stream is that replica's. A further import of it must go there too, or its samples would pass for a rival's.
+
+// sourceReach is how far from a sample its recorded source counts: the longest scrape interval in common use.
+const sourceReach = 300_000
+
+// legacySource returns the source that 0.3.0 recorded for a replica, given its labels' values joined by 0xff.
+func legacySource(values string) uint32 {
+	return max(uint32(xxhash.Sum64String("\xff\xff"+values))|1, batch.History+2)
+}
+
+// joinLegacyImports follows the writes of an entry.
+func (sh *Shard) joinLegacyImports(x *scratch, res *batch.Result) {
+	isLoad := slices.ContainsFunc(x.batch.Runs, func(run batch.Run) bool { return run.Replica == batch.History })
+	if !isLoad || len(sh.replicas.names) == 0 {
+		return
+	}
+	written := map[batch.Ref]segment.Range{}
+	note := func(ref batch.Ref, t int64) {
+		span, ok := written[ref]
+		if !ok {
+			span = segment.NoTimes()
+		}
+		written[ref] = hull(span, segment.Range{MinT: t, MaxT: t})
+	}
+	for _, f := range x.batch.Floats {
+		note(f.Ref, f.T)
+	}
+	for _, h := range x.batch.Histograms {
+		note(h.Ref, h.T)
+	}
+	for _, ref := range slices.Sorted(maps.Keys(written)) {
+		resolved := resolve(ref, res)
+		if s := sh.live.byRef(resolved); s != nil && s.is(aStream) && sh.err == nil {
+			sh.joinLegacyImport(resolved.Slot(), written[ref], &x.stored)
+		}
+	}
+}
+
+// joinLegacyImport copies a stream's samples in a range to the unnamed stream, where that is the same replica's.
+func (sh *Shard) joinLegacyImport(slot uint32, written segment.Range, stored *windows) {
+	seriesSlot := sh.replicas.choices[slot].slot
+	s := sh.live.at(seriesSlot)
+	around := widened(written, sourceReach)
+	name := sh.live.Value(slot, batch.StreamLabel)
+	// A slash may be part of one label's value, or join two.
+	sources := []uint32{legacySource(name), legacySource(strings.ReplaceAll(name, "/", "\xff"))}
+	var recorded []int64
+	for _, record := range sh.readRecord(sourcesOf(s.key), around.MinT, around.MaxT) {
+		if slices.Contains(sources, uint32(record.V)) {
+			recorded = append(recorded, record.T)
+		}
+	}
+	if len(recorded) == 0 {
+		return
+	}
+
+	f := sh.newFamily(true)
+	defer f.release()
+	var unnamed, named Samples
+	sh.err = cmp.Or(f.loadStream(s.key, around, &unnamed), f.loadStream(sh.live.at(slot).key, around, &named))
+	has := func(times []int64, t, reach int64) bool {
+		near := widened(segment.Range{MinT: t, MaxT: t}, reach)
+		return len(timesWithin(times, near.MinT, near.MaxT)) > 0
+	}
+	rivals := slices.DeleteFunc(slices.Clone(unnamed.T), func(t int64) bool { return has(recorded, t, 0) || has(named.T, t, 0) })
+	for i, t := range named.T {
+		isNew := written.Overlaps(t, t) && !has(unnamed.T, t, 0)
+		isOwn := has(recorded, t, sourceReach) && !has(rivals, t, sourceReach)
+		if sh.err != nil || !isNew || !isOwn {
+			continue
+		}
+		v, h := named.V[i], named.Histogram(i)
+		if h != nil {
+			v, h = floatOrHistogram(batch.Histogram{FH: h.Copy()})
+		}
+		sh.put(batch.MakeRef(seriesSlot, s.gen), t, v, h, stored)
+	}
+}
