@@ -38,6 +38,7 @@ type choice struct {
 	withdrawn  bool // as in Pulse
 	hiddenFrom int64
 	leadFrom   int64
+	pace       *dedup.Pace // as in dedup.Lead
 
 	streams []stream // by rank: all that are in memory, and perhaps some that have left it
 	turns   turn.List
@@ -275,18 +276,34 @@ func (sh *Shard) noteStreamSample(slot uint32, t int64, v float64, h *histogram.
 	failed := value.IsStaleNaN(v) || (c.zeroFails && v == 0)
 	if c.settled && appended && !failed {
 		ahead := t - c.newest
-		if slot == c.lead && dedup.Steady(int64(c.gap), ahead) {
+		if slot == c.lead && c.takeGap(ahead) {
 			c.newest = t
 			c.gap = int32(ahead)
 			sh.tellAppend(s, c.slot, t)
 			return
 		}
-		covered := c.hiddenFrom <= t && ahead <= dedup.Patience(int64(c.gap))
+		covered := c.hiddenFrom <= t && ahead <= c.patience()
 		if covered && c.rank(slot) > c.rank(c.lead) {
 			return
 		}
 	}
 	sh.noteUnchosen(c, turn.Replica(sh.live.at(slot).key.Lo^s.key.Lo), segment.Range{MinT: t, MaxT: t})
+}
+
+// takeGap reports whether a settled series stays so when its lead appends after a gap.
+func (c *choice) takeGap(gap int64) bool {
+	if c.pace != nil {
+		return c.pace.Append(gap)
+	}
+	return dedup.Steady(int64(c.gap), gap)
+}
+
+// patience returns how far ahead of a settled series' lead the other streams stay hidden.
+func (c *choice) patience() int64 {
+	if c.pace != nil {
+		return c.pace.Allowance
+	}
+	return dedup.Patience(int64(c.gap))
 }
 
 // forgetDeleted drops the turns that a deletion may have changed. They lie beyond its ends, or if it has taken only some of a
@@ -340,7 +357,7 @@ func (c *choice) append(dst []byte) []byte {
 	dst = binary.AppendVarint(dst, c.newest)
 	dst = binary.AppendUvarint(dst, uint64(c.gap))
 	dst = wire.AppendBool(dst, c.withdrawn)
-	dst = wire.AppendBool(dst, c.settled)
+	dst = wire.AppendBool(dst, c.settled && c.pace == nil)
 	dst = binary.AppendVarint(dst, c.hiddenFrom)
 	dst = binary.AppendVarint(dst, c.othersUntil)
 	return c.turns.Append(dst)

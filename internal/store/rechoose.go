@@ -261,6 +261,7 @@ func (f *family) settle(known segment.Range) {
 		}
 		m.choice.gap = int32(times[len(times)-1] - times[len(times)-2])
 		m.choice.hiddenFrom = lead.HiddenFrom
+		m.choice.pace = lead.Pace
 		m.choice.settled = true
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -93,6 +94,35 @@ func TestReplicasShowWhatTheFunctionChoosesAndTellEveryChange(t *testing.T) {
 			m.checkReads(sc)
 		}
 		m.checkStreams()
+	})
+}
+
+// The target measures every 10 to 20 s. Each replica takes its latest measurement, and at times loses it or is away.
+func TestUnevenTimestampsShowWhatTheFunctionChooses(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		m := &pairModel{Shard: storetest.Open(t, storetest.NewStore(t), 7), peer: storetest.NewStore(t), t: t, rng: rand.New(rand.NewPCG(seed, 1))}
+		sc := storetest.Scrapes{Replicas: []string{"a", "b"}, Interval: 15_000 << (seed % 2), Start: 1e9, Count: 200}
+		measured, next := sc.Start, sc.Start
+		awayUntil := map[string]int{}
+		for i := range 2 * sc.Count {
+			now := sc.Start + int64(i)*sc.Interval/2
+			for ; next <= now; next += 10_000 + 2*m.rng.Int64N(5000) {
+				measured = next
+			}
+			s := storetest.Sample{Labels: labels.FromStrings("__name__", "m", "instance", "0"), Replica: sc.Replicas[i%2], T: measured, V: float64(measured + int64(i%2))}
+			if i < awayUntil[s.Replica] {
+				continue
+			}
+			switch m.rng.IntN(150) {
+			case 0:
+				s.T, s.V = now+1, math.Float64frombits(value.StaleNaN)
+			case 1:
+				awayUntil[s.Replica] = i + 4<<m.rng.IntN(7)
+			}
+			m.sendAndCheckNews(storetest.Request{Samples: []storetest.Sample{s}})
+			m.disturb(sc)
+			m.checkReads(sc)
+		}
 	})
 }
 

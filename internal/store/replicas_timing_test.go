@@ -26,6 +26,7 @@ type pairLoad struct {
 const (
 	pairSeries, pairScrapes = 1000, 480
 	pairInterval            = 15_000
+	noBuckets               = "uneven pair with no histograms" // cAdvisor has none
 )
 
 func pairLoads() []pairLoad {
@@ -43,6 +44,7 @@ func pairLoads() []pairLoad {
 		{"a misses 1 in 20", pair, func(replica string, scrape int) bool { return replica == "a" && scrape%20 == 9 }, false},
 		{"uneven one sender", []string{""}, never, true},
 		{"uneven pair", pair, never, true},
+		{noBuckets, pair, never, true},
 	}
 }
 
@@ -50,6 +52,10 @@ func pairLoads() []pairLoad {
 func (l pairLoad) write(sh *storetest.Shard) (mean, worst time.Duration) {
 	refs, last, samples := map[string][]batch.Ref{}, map[string]int64{}, 0
 	rng, measured, next := rand.New(rand.NewPCG(1, 0)), int64(0), int64(0)
+	names := []string{"le", "code"}
+	if l.name == noBuckets {
+		names[0] = "cpu"
+	}
 	for scrape := range pairScrapes {
 		for rank, replica := range l.replicas {
 			if l.misses(replica, scrape) {
@@ -69,7 +75,7 @@ func (l pairLoad) write(sh *storetest.Shard) (mean, worst time.Duration) {
 			defines := refs[replica] == nil
 			for i := range pairSeries {
 				if defines {
-					lset := labels.FromStrings("__name__", "m", "instance", strconv.Itoa(i/20), []string{"le", "code"}[i/10%2], strconv.Itoa(i%10))
+					lset := labels.FromStrings("__name__", "m", "instance", strconv.Itoa(i/20), names[i/10%2], strconv.Itoa(i%10))
 					refs[replica] = append(refs[replica], w.Define(storetest.Sample{Labels: lset, Replica: replica}.Stream()))
 				}
 				w.Float(refs[replica][i], t, float64(t/100*int64(i%7)+t*int64(i)%97))

@@ -7,7 +7,7 @@
 //     on both sides of it, and is not believed while those may be on their way (failure.go). Part of a histogram is refuted by
 //     the whole (histogram.go).
 //   - A sample yields to a stream that has missed no scrape there, or beside which it would count a scrape twice or
-//     make a counter fall (yield.go).
+//     make a counter fall (yield.go). A gap that the stream's jitter explains is no missed scrape (pace.go).
 //
 // For example, with scrapes every 15 s, where a misses two:
 //
@@ -31,7 +31,7 @@ import (
 // Times and durations are in milliseconds.
 const (
 	// Version rises with every change to what is shown.
-	Version = 4
+	Version = 5
 	// Settled is how many gaps on each side of a sample tell its interval. So that many Steady ones settle what came before.
 	Settled = 10
 

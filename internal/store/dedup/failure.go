@@ -47,7 +47,8 @@ func (s series) due(rank, i int, window span) int64 {
 			continue
 		}
 		interval := cmp.Or(other.interval(last, window), own.interval(i, window))
-		due = max(due, other.T[last]+Patience(interval)+longestScrape)
+		patience := max(Patience(interval), other.paceAt(last, window).Allowance)
+		due = max(due, other.T[last]+patience+longestScrape)
 	}
 	if own.kinds[i] == marker {
 		return min(due, t+LongestDelay)

@@ -13,6 +13,8 @@ import (
 type Lead struct {
 	Rank              int
 	Since, HiddenFrom int64
+	// Pace is nil unless the leading stream has uneven timestamps. Its Append then stands for Steady, and its Allowance for Patience.
+	Pace *Pace
 }
 
 func allTimes() span { return span{math.MinInt64, math.MaxInt64} }
@@ -23,6 +25,35 @@ func (c *Chooser) Lead() (Lead, bool) {
 	if !ok {
 		return Lead{}, false
 	}
+	if lead, ok := c.steadyLead(rank); ok {
+		return lead, true
+	}
+	return c.unevenLead(rank)
+}
+
+// unevenLead is Lead for a stream that keeps its pace. A histogram's does not settle, since any uneven gap may tear a scrape.
+func (c *Chooser) unevenLead(rank int) (Lead, bool) {
+	if len(c.family) > 1 {
+		return Lead{}, false
+	}
+	s := c.family[0]
+	own := &s[rank]
+	last := len(own.T) - 1
+	first := last
+	for first > last-2*Settled && own.keepsPace(first-1, allTimes()) {
+		first--
+	}
+	since := max(c.from, own.T[first])
+	if s[:rank].clock(allTimes()) >= since-sampleReach { // Uneven gaps change the interval by which the stream yields to better ones.
+		return Lead{}, false
+	}
+	pace := own.paceAt(last, allTimes())
+	from, ok := s.hiddenFrom(rank, since, pace.Allowance)
+	return Lead{Rank: rank, Since: since, HiddenFrom: from, Pace: &pace}, ok
+}
+
+// steadyLead is Lead for a rank that keeps a beat.
+func (c *Chooser) steadyLead(rank int) (Lead, bool) {
 	since := c.from
 	for i, s := range c.family {
 		since = max(since, s.steadySince(rank, c.runs[i]))
@@ -32,7 +63,7 @@ func (c *Chooser) Lead() (Lead, bool) {
 		if s.clock(allTimes()) < since {
 			continue
 		}
-		from, ok := s.hiddenFrom(rank, since)
+		from, ok := s.hiddenFrom(rank, since, Patience(s[rank].newestGap()))
 		if !ok {
 			return Lead{}, false
 		}
@@ -89,16 +120,16 @@ func (tr *track) isOutlastedAt(t int64) bool {
 	if last < 0 {
 		return true
 	}
-	gap := min(tr.T[last]-tr.T[max(last-1, 0)], histogramReach)
-	return t-tr.T[last] > max(Patience(gap), clockSkew)
+	gap := min(tr.newestGap(), histogramReach)
+	return t-tr.T[last] > max(Patience(gap), tr.paceAt(last, allTimes()).Allowance, clockSkew)
 }
 
 // hiddenFrom returns Lead.HiddenFrom for one series, unless that is not settled since a time.
-func (s series) hiddenFrom(lead int, since int64) (from int64, settled bool) {
+func (s series) hiddenFrom(lead int, since, patience int64) (from int64, settled bool) {
 	own := &s[lead]
 	first, _ := slices.BinarySearch(own.T, since)
 	last := len(own.T) - 1
-	if last-first < Settled || s.clock(allTimes())-own.T[last] > Patience(own.gapBefore(last)) {
+	if last-first < Settled || s.clock(allTimes())-own.T[last] > patience {
 		return 0, false
 	}
 	from = own.T[first+Settled]

@@ -16,10 +16,22 @@ type hostile struct {
 	family    [][]Stream
 	zeroFails bool
 	every     int64
+	uneven    bool // scribble gives most gaps much jitter
+}
+
+const unevenSeed = 1 << 63
+
+// evenAndUnevenSeeds adds to seeds a quarter as many that are uneven.
+func evenAndUnevenSeeds(yield func(uint64) bool) {
+	for seed := range seeds {
+		if !yield(seed) || (seed%4 == 0 && !yield(seed|unevenSeed)) {
+			return
+		}
+	}
 }
 
 func newHostile(seed uint64) *hostile {
-	h := &hostile{Rand: rand.New(rand.NewPCG(seed, 5))}
+	h := &hostile{Rand: rand.New(rand.NewPCG(seed, 5)), uneven: seed >= unevenSeed}
 	h.every = oneOf[int64](h, 200, 1000, 4000, 15_000, 60_000, 110_000, 300_000)
 	h.zeroFails = h.IntN(3) == 0
 	h.family = make([][]Stream, oneOf(h, 1, 1, 2, 3))
@@ -54,6 +66,8 @@ func (h *hostile) scribble(rank int, from, to int64) {
 		t += gap
 		if seldom() {
 			t += oneOf(h, gap, 3*gap, -h.Int64N(gap), h.Int64N(10*gap))
+		} else if h.uneven {
+			t += h.Int64N(gap) - gap/2
 		}
 	}
 }
@@ -126,7 +140,7 @@ func TestOneReplicaIsShownWhole(t *testing.T) {
 
 func TestNothingBeyondReachMatters(t *testing.T) {
 	t.Parallel()
-	for seed := range seeds {
+	for seed := range evenAndUnevenSeeds {
 		h := scribbled(seed)
 		inner := spanAround(h.Int64N(70*h.every), h.Int64N(3*h.every))
 		clipped := clip(h.family, span{inner.from - Reach, inner.to + Reach})
@@ -136,7 +150,7 @@ func TestNothingBeyondReachMatters(t *testing.T) {
 
 func TestAffectedBoundsWhatAWriteChangesAndWhatThatDependsOn(t *testing.T) {
 	t.Parallel()
-	for seed := range seeds {
+	for seed := range evenAndUnevenSeeds {
 		h := newHostile(seed)
 		for rank := range h.family[0] {
 			h.scribble(rank, h.Int64N(40*h.every), (60+h.Int64N(100))*h.every)
@@ -174,7 +188,7 @@ func TestOrderOfSeriesAndEmptyStreamsDoNotMatter(t *testing.T) {
 func TestTheScanAgreesWithJudgingEverySample(t *testing.T) {
 	t.Parallel()
 	var c Chooser
-	for seed := range seeds {
+	for seed := range evenAndUnevenSeeds {
 		h := scribbled(seed)
 		c.Choose(h.family, h.zeroFails)
 		for _, s := range c.family {
@@ -203,10 +217,14 @@ func (h *hostile) steadyGap(before int64) int64 {
 	}
 }
 
-// settle makes a family in which the leading rank keeps a beat from time 0 on.
-func (h *hostile) settle(leading int) {
+// settle makes a family in which the leading rank keeps a beat, or else a pace, from time 0 on.
+func (h *hostile) settle(leading int, uneven bool) {
 	h.every = min(h.every, 110_000)
 	gaps := Settled + h.IntN(6)
+	if uneven {
+		gaps += paceGaps
+		h.family = h.family[:1]
+	}
 	for rank := range h.family[0] {
 		from := oneOf(h, -30*h.every, -h.Int64N(6*h.every), h.Int64N(4*h.every))
 		to := -h.Int64N(3 * h.every)
@@ -218,7 +236,11 @@ func (h *hostile) settle(leading int) {
 	times, gap := []int64{0}, h.every
 	for range gaps + 1 {
 		times = append(times, times[len(times)-1]+gap)
-		gap = h.steadyGap(gap)
+		if uneven {
+			gap = h.every/2 + h.Int64N(h.every)
+		} else {
+			gap = h.steadyGap(gap)
+		}
 	}
 	for _, streams := range h.family {
 		phase := oneOf(h, 0, 0, 0, h.Int64N(h.every))
@@ -230,29 +252,31 @@ func (h *hostile) settle(leading int) {
 
 func TestASettledFamilyShowsItsLeadersAppendsAndNoOthers(t *testing.T) {
 	t.Parallel()
-	settled := uint64(0)
-	for seed := range seeds {
-		isSettled, err := appendToSettled(t, seed)
-		assert.NoError(t, err, "seed %d", seed)
-		if isSettled {
-			settled++
+	for _, uneven := range []bool{false, true} {
+		settled := uint64(0)
+		for seed := range evenAndUnevenSeeds {
+			isSettled, err := appendToSettled(t, seed, uneven)
+			assert.NoError(t, err, "seed %d, uneven %t", seed, uneven)
+			if isSettled {
+				settled++
+			}
 		}
+		require.Greater(t, settled, *worlds/10)
 	}
-	require.Greater(t, settled, *worlds/10)
 }
 
 // Three replicas write a histogram, and the first gives its buckets different timestamps.
 func TestAStandbysAppendLeavesASettledHistogramAlone(t *testing.T) {
 	for _, seed := range []uint64{53725, 75347} {
-		_, err := appendToSettled(t, seed)
+		_, err := appendToSettled(t, seed, false)
 		require.NoError(t, err)
 	}
 }
 
 // appendToSettled draws a family. If that is settled, it checks what a dozen appends change.
-func appendToSettled(t *testing.T, seed uint64) (settled bool, _ error) {
+func appendToSettled(t *testing.T, seed uint64, uneven bool) (settled bool, _ error) {
 	h := newHostile(seed)
-	h.settle(h.IntN(2))
+	h.settle(h.IntN(2), uneven)
 	var c Chooser
 	c.Choose(h.family, h.zeroFails)
 	lead, settled := c.Lead()
@@ -270,10 +294,14 @@ func appendToSettled(t *testing.T, seed uint64) (settled bool, _ error) {
 			continue
 		}
 		if rank == leading {
-			leader.add(leader.last()+h.steadyGap(leader.lastGap()), v)
+			gap, ok := h.nextGap(*leader, lead.Pace)
+			if !ok {
+				break
+			}
+			leader.add(leader.last()+gap, v)
 			want[i] = append(want[i], pick{leader.last(), rank})
 		} else {
-			h.appendHidden(&h.family[i][rank], *leader, lead.HiddenFrom, v)
+			h.appendHidden(&h.family[i][rank], *leader, lead, v)
 		}
 		for k, got := range h.shown(t, h.family, always) {
 			if !slices.Equal(want[k], got) {
@@ -285,9 +313,21 @@ func appendToSettled(t *testing.T, seed uint64) (settled bool, _ error) {
 	return true, nil
 }
 
+// nextGap draws a gap for the leader, and reports whether the family stays settled with it.
+func (h *hostile) nextGap(leader Stream, pace *Pace) (int64, bool) {
+	if pace == nil {
+		return h.steadyGap(leader.lastGap()), true
+	}
+	gap := 1 + h.Int64N(pace.Allowance+1)
+	return gap, pace.Append(gap)
+}
+
 // appendHidden appends a success to a worse stream where it must change nothing, if there is such a time.
-func (h *hostile) appendHidden(worse *Stream, leader Stream, from int64, v float64) {
-	to := leader.last() + Patience(leader.lastGap())
+func (h *hostile) appendHidden(worse *Stream, leader Stream, lead Lead, v float64) {
+	from, to := lead.HiddenFrom, leader.last()+Patience(leader.lastGap())
+	if lead.Pace != nil {
+		to = leader.last() + lead.Pace.Allowance
+	}
 	if len(worse.T) > 0 {
 		from = max(from, worse.last()+1)
 	}

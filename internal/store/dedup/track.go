@@ -111,3 +111,11 @@ func (tr *track) has(i int, window span) bool {
 func (tr *track) is(i int, k kind, window span) bool { return tr.has(i, window) && tr.kinds[i] == k }
 
 func (tr *track) gapBefore(i int) int64 { return tr.T[i] - tr.T[i-1] }
+
+// newestGap returns 0 if there is none.
+func (tr *track) newestGap() int64 {
+	if len(tr.T) < 2 {
+		return 0
+	}
+	return tr.gapBefore(len(tr.T) - 1)
+}

@@ -47,13 +47,13 @@ func (e extent) around(times []int64, t int64) span {
 	return window
 }
 
-// windowAt returns the window in which a stream's sample at t is judged. It also has the last two gaps of each better stream,
+// windowAt returns the window in which a stream's sample at t is judged. It also has the last paceGaps of each better stream,
 // which tell when that one's next sample is due.
 func (s series) windowAt(rank int, t int64) span {
 	window := sampleExtent().around(s[rank].T, t)
 	for better := range rank {
 		next := s[better].after(t)
-		for _, earlier := range s[better].T[max(next-3, 0):next] {
+		for _, earlier := range s[better].T[max(next-1-paceGaps, 0):next] {
 			if earlier >= t-sampleReach {
 				window.from = min(window.from, earlier)
 			}

@@ -93,6 +93,9 @@ func (x *candidate) yieldsTo(rank int) bool {
 		return true
 	}
 	next := better.after(x.t)
+	if better.keepsPace(next-1, x.window) {
+		return true
+	}
 	before := x.neighbour(rank, next-1, -1)
 	after := x.neighbour(rank, next, +1)
 	if before >= 0 && better.T[before] == x.t {
@@ -150,6 +153,7 @@ func (x *candidate) awaits(rank int) bool {
 	if better.has(last-2, x.window) && Steady(better.gapBefore(last-1), better.gapBefore(last)) {
 		interval = better.gapBefore(last)
 	}
+	interval = max(interval, better.paceAt(last, x.window).Allowance-batchDelay)
 	// Once a stream in between has stopped waiting, so has the candidate's.
 	for between := rank + 1; between < x.rank; between++ {
 		other := &x.series[between]
