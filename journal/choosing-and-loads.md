@@ -78,4 +78,4 @@ which it is 226 ms:
    takeover itself. This was not timed by itself.
 
 A pair whose target sets uneven timestamps still never settles. A rule that takes such a stream to have missed nothing was considered and
-not built: it would also hide real holes of a sender with much jitter.
+not built: it would also hide real holes of a sender with much jitter. [delayed-markers.md](delayed-markers.md) takes up this, the standby's marker, the two seeds and 0.3.0's sources.
