@@ -265,3 +265,43 @@ func TestUnusablePlansAreRefused(t *testing.T) {
 		require.ErrorContains(t, err, want)
 	}
 }
+
+func TestAMetricHasOneMoveAtATime(t *testing.T) {
+	l := newLogs(t)
+	m := l.plan()
+	require.False(t, l.append(m.Coordinator(), l.entries[0].entry).OK)
+	require.Equal(t, []*Move{m}, l.states[m.Coordinator()].Moves())
+}
+
+func TestNextLoad(t *testing.T) {
+	l := newLogs(t)
+	m := l.plan()
+	before := func(step Step) State {
+		l.drive(m.Coordinator(), 0, step)
+		return l.states[m.Coordinator()]
+	}
+	serving, frozen, released := before(Freeze), before(Decide), before(Open)
+	from := Cursor{Index: 5, Before: 100}
+	for name, c := range map[string]struct {
+		source Snapshot
+		from   Cursor
+		before int64
+		want   Cursor // zero if the copy cannot go on
+	}{
+		"the first slice follows any deletion": {Snapshot{serving, 9, 8}, Cursor{}, -50, Cursor{9, -50, false}},
+		"a deletion that the cursor has seen":  {Snapshot{serving, 9, 5}, from, 200, Cursor{9, 200, false}},
+		"a later deletion":                     {Snapshot{serving, 9, 6}, from, 200, Cursor{}},
+		"time does not go back":                {Snapshot{serving, 9, 0}, from, 50, Cursor{9, 100, false}},
+		"nor does the index":                   {Snapshot{serving, 4, 0}, from, 200, from},
+		"not frozen":                           {Snapshot{serving, 9, 0}, from, EndOfTime, Cursor{9, EndOfTime, false}},
+		"frozen, with history left":            {Snapshot{frozen, 9, 0}, from, 200, Cursor{9, 200, false}},
+		"the last":                             {Snapshot{frozen, 9, 0}, from, EndOfTime, Cursor{9, EndOfTime, true}},
+		"released":                             {Snapshot{released, 9, 0}, from, EndOfTime, Cursor{}},
+	} {
+		call := Call{Action: Copy, Move: m, Entry: m.entry(Load)}
+		call.Entry.From = c.from
+		load, ok := c.source.NextLoad(call, c.before)
+		require.Equal(t, c.want != Cursor{}, ok, name)
+		require.Equal(t, c.want, load.To, name)
+	}
+}

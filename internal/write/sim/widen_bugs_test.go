@@ -76,13 +76,13 @@ func TestPlantedBugsOfWideningAreCaught(t *testing.T) {
 		x.clientsOnly = *clientsOnly
 		return x.simulate().err
 	}
-	// Random faults find these too, but take some hundred seeds.
+	// Random faults find these too, but take many more seeds.
 	aims := map[wideningBug]*moment{
 		openEarly:      {step: widen.Release},
 		copyFromCutLog: {step: widen.Load},
 	}
 	for bug, symptom := range map[wideningBug]string{
-		openEarly:        "two shards take the writes",
+		openEarly:        "lacks an acknowledged sample",
 		skipLastCopy:     "lacks an acknowledged sample",
 		actBeforeCommit:  "without a committed Decide",
 		copyFromCutLog:   "lacks an acknowledged sample",

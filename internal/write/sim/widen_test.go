@@ -211,7 +211,7 @@ func (x *widening) simulate() *world {
 	return x.world
 }
 
-func TestMetricsWidenUnderRandomFaults(t *testing.T) {
+func TestMetricsWidenUnderFaults(t *testing.T) {
 	run := func(seed uint64, tell func(string, ...any)) *world { return newWidening(seed, tell).simulate() }
 	runWorlds(t, run,
 		"finished move", "move resumed before Decide", "move resumed after Decide", "cancel by a source", "inquiry by a target",
