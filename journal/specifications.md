@@ -20,7 +20,7 @@ Rules for senders are left out. Tidemark accepts more than they allow: any order
 | MUST answer 5xx if the write should be retried, and then be idempotent | both | yes |
 | MUST give a readable error; SHOULD count the rejected samples and say why | 2.0 (1.0: SHOULD) | yes, with the first reason |
 | MUST send the three `Written` headers, precise, on success and failure | 2.0 | **fixed** for a bad `pair`. With a 503 they say 0, though a part may be stored |
-| MUST NOT answer 2xx if any piece was not written | 2.0 | **not for exemplars**. A 400 would fail every batch of a sender that has `send_exemplars` on |
+| MUST NOT answer 2xx if any piece was not written | 2.0 | yes, since [exemplars are stored](exemplars.md) |
 | MAY keep the valid samples of a bad request | both | we promise it. **Fixed**: one bad symbol reference lost the whole request |
 | MUST read every later minor version | both | yes: unknown fields are skipped |
 | MUST take a start timestamp of 0 as unset | 2.0 | all are ignored |

@@ -3,11 +3,15 @@ package operate
 import (
 	"encoding/json"
 	"fmt"
+	"math"
+	"net/http"
 	"net/url"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -58,7 +62,31 @@ series match[]={a=""}
 labels match[]=sum(x)
 label/pod/values limit=x
 metadata limit=x
+query_exemplars query=requests_total
+query_exemplars query=sum(rate(requests_total{pod="p1"}[1m] offset 1h))/{pod=~"p[12]"}&start=START&end=END
+query_exemplars query=requests_total&start=START.25&end=START.5
+query_exemplars query=requests_total&start=END&end=START
+query_exemplars query=requests_total&start=soon
+query_exemplars query=sum(
+query_exemplars start=START
 `
+
+// writeExemplars gives some of variety's series an exemplar each quarter of a second.
+func writeExemplars(c rig.Client, start int64) {
+	var req prompb.WriteRequest
+	for pod := range 4 {
+		s := prompb.TimeSeries{Labels: prompb.FromLabels(rig.Labels(fmt.Sprintf(`requests_total{pod="p%d",job="j%d"}`, pod, pod%2)), nil)}
+		for i, v := range []float64{0.1, 1e-9, 1e300, math.Inf(1), math.NaN()} {
+			lset := []prompb.Label{{Name: "größe", Value: `"<ü>`}, {Name: "trace_id", Value: fmt.Sprint(pod, i)}}
+			s.Exemplars = append(s.Exemplars, prompb.Exemplar{Labels: lset[i%3:], Value: v, Timestamp: start + 250*int64(i)})
+		}
+		req.Timeseries = append(req.Timeseries, s)
+	}
+	body, err := req.Marshal()
+	require.NoError(c.T, err)
+	reply := c.Send(http.MethodPost, "/api/v1/write", string(snappy.Encode(nil, body)), "Content-Type", "application/x-protobuf")
+	require.Equal(c.T, http.StatusNoContent, reply.Code, reply.Body)
+}
 
 func TestRepliesAreThoseOfARealPrometheus(t *testing.T) {
 	rig.Parallel(t)
@@ -66,6 +94,8 @@ func TestRepliesAreThoseOfARealPrometheus(t *testing.T) {
 	start := end - 10*minute
 	theirs.Write(variety(start, end)...)
 	ours.Write(variety(start, end)...)
+	writeExemplars(theirs, start)
+	writeExemplars(ours, start)
 
 	times := strings.NewReplacer("START", fmt.Sprint(start/second), "END", fmt.Sprint(end/second), "RFC3339", time.UnixMilli(end).Format(time.RFC3339))
 	for line := range strings.Lines(times.Replace(requestForms)) {

@@ -21,7 +21,7 @@ func File(t testing.TB, name, text string) string {
 
 // Prometheus starts a real one that takes remote write, or skips the test if there is none.
 func Prometheus(t testing.TB, config string) Client {
-	c, _ := startServer(t, "prometheus", config, "--storage.tsdb.path", t.TempDir(), "--web.enable-remote-write-receiver")
+	c, _ := startServer(t, "prometheus", config, "--storage.tsdb.path", t.TempDir(), "--web.enable-remote-write-receiver", "--enable-feature=exemplar-storage")
 	return c
 }
 

@@ -29,6 +29,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/exemplar"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/write/route"
@@ -66,6 +67,10 @@ func (e *scripted) LabelNames(_ context.Context, l engine.Lookup) ([]string, err
 func (e *scripted) LabelValues(_ context.Context, name string, l engine.Lookup) ([]string, error) {
 	e.lookup = l
 	return []string{name, "z"}, e.err
+}
+
+func (*scripted) Exemplars(context.Context, engine.Lookup) ([]exemplar.Series, error) {
+	return nil, nil
 }
 
 func (e *scripted) Metadata(context.Context, string) (map[string][]metadata.Metadata, error) {

@@ -35,9 +35,9 @@ func (s *Server) mountReads() {
 		"labels":              s.listedLookup(s.labelNames),
 		"label/{name}/values": s.listedLookup(s.labelValues),
 		"metadata":            s.metadata,
-		// Tidemark stores no exemplars and scrapes nothing.
-		"query_exemplars": s.constant(json.RawMessage(`[]`)),
-		"targets":         s.constant(json.RawMessage(`{"activeTargets":[],"droppedTargets":[]}`)),
+		"query_exemplars":     s.exemplars,
+		// Tidemark scrapes nothing.
+		"targets": s.constant(json.RawMessage(`{"activeTargets":[],"droppedTargets":[]}`)),
 		"status/buildinfo": s.constant(map[string]any{
 			"features":    map[string]string{"ruler_config_api": "true"}, // Grafana offers its editor of rules by this.
 			"application": "Tidemark", "tidemarkVersion": s.cfg.Version, "version": prometheusVersion,

@@ -26,6 +26,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"harborline.example/tidemark/internal/api/intake"
+	"harborline.example/tidemark/internal/exemplar"
 	"harborline.example/tidemark/internal/inspect/running"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/write/otlp"
@@ -47,6 +48,7 @@ type Engine interface {
 	LabelNames(context.Context, engine.Lookup) ([]string, error)
 	LabelValues(ctx context.Context, name string, l engine.Lookup) ([]string, error)
 	Metadata(ctx context.Context, metric string) (map[string][]metadata.Metadata, error)
+	Exemplars(context.Context, engine.Lookup) ([]exemplar.Series, error)
 	LookupWarnings(engine.Lookup) []string
 }
 

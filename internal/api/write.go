@@ -56,7 +56,7 @@ func (s *Server) remoteWrite(w http.ResponseWriter, r *http.Request) int {
 	if version == remotewrite.V2 {
 		w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(written.Floats))
 		w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(written.Histograms))
-		w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", "0")
+		w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", strconv.Itoa(written.Exemplars))
 	}
 	if err != nil {
 		f := s.writeFailure(r, err, http.StatusBadRequest) // vmagent would send the request again for ever after a 413

@@ -71,6 +71,9 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 	default:
 		sh.write(x, res)
 	}
+	if !res.Fenced {
+		sh.applyExemplars(b)
+	}
 	return sh.wrap(sh.err)
 }
 

@@ -242,6 +242,9 @@ func (sh *Shard) applyDeletion(pos cluster.Position, b *batch.Batch) error {
 		defer sh.mu.Unlock()
 		sh.history.Add(pos)
 		sh.fence = fence
+		if !sh.deletions.has(d.ID) {
+			sh.deleteExemplars(d)
+		}
 		return sh.wrap(sh.err)
 	}
 	sh.mu.Unlock()
@@ -299,6 +302,7 @@ func (sh *Shard) swapIn(pos cluster.Position, d *batch.Deletion, fence uint64, r
 	sh.generation = sh.generation + 1
 	sh.fence = fence
 	sh.deletions = sh.deletions.with(deletion{pos.Index, d.ID, segment.Range{MinT: r.MinT, MaxT: min(r.MaxT, newest)}}, sh.floor)
+	sh.deleteExemplars(d)
 	for _, selector := range d.Selectors {
 		sh.suspects.Delete(selector, d.MinT, d.MaxT)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/exemplar"
 	"harborline.example/tidemark/internal/register"
 	"harborline.example/tidemark/internal/store/change"
 	"harborline.example/tidemark/internal/store/head"
@@ -30,6 +31,7 @@ type Shard struct {
 	cancel context.CancelFunc
 
 	wantsCompaction, wantsScrub atomic.Bool
+	exemplarBytes               atomic.Int64 // of state.exemplars, for readers without mu
 
 	fencedAt time.Time // not before the last deletion began to be applied; only Apply uses it
 	recent   atomic.Pointer[recent]
@@ -93,6 +95,7 @@ type state struct {
 	deletions    deletions // changed under both disk and mu
 	families     families
 	registers    register.Table
+	exemplars    exemplar.Table
 	live         liveSet
 	replicas     replicaState
 	pairs        pairs

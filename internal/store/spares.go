@@ -89,6 +89,9 @@ func (sh *Shard) seriesOf(b *batch.Batch) (series []labels.Labels, ok bool) {
 		refs[h.Ref] = true
 	}
 	series = slices.Clone(b.Defines)
+	for _, s := range b.Exemplars {
+		series = append(series, s.Labels)
+	}
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	for ref := range refs {

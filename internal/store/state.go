@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"harborline.example/tidemark/internal/exemplar"
 	"harborline.example/tidemark/internal/register"
 	"harborline.example/tidemark/internal/store/change"
 	"harborline.example/tidemark/internal/store/labelpool"
@@ -23,7 +24,8 @@ type snapshot struct {
 	slots           int
 	series          []savedSeries // in the order of their slots
 	encodedReplicas []byte
-	encodedWriters  []byte // in the place of state.writers
+	savedExemplars  exemplar.Snapshot // in the place of state.exemplars
+	encodedWriters  []byte            // in the place of state.writers
 }
 
 // savedSeries is what a checkpoint keeps of a live series.
@@ -43,6 +45,8 @@ func (st *state) snapshot(capacity []savedSeries) *snapshot {
 	out := &snapshot{state: *st, slots: len(st.live.places), series: capacity[:0], encodedReplicas: st.appendReplicas(nil)}
 	out.rewrites, out.families, out.pairs = st.rewrites.Clone(), maps.Clone(st.families), st.pairs.clone()
 	out.registers = st.registers.Clone()
+	out.exemplars = exemplar.Table{}
+	out.savedExemplars = st.exemplars.Snapshot()
 	out.writers = nil
 	out.encodedWriters = st.writers.append(nil)
 	out.suspects = st.suspects.Clone()
@@ -81,6 +85,7 @@ const (
 	stateRegisters wire.Field = 9
 	stateWriters   wire.Field = 14 // after stateSeries
 	stateSuspects  wire.Field = 15
+	stateExemplars wire.Field = 22
 )
 
 // append encodes the state as docs/internals/formats/checkpoint.md says.
@@ -100,6 +105,9 @@ func (st *snapshot) append(dst []byte) []byte {
 	dst = stateWriters.AppendBytes(dst, st.encodedWriters)
 	dst = stateSuspects.AppendBytes(dst, st.suspects.Append(nil))
 	dst = stateRegisters.AppendBytes(dst, st.registers.Append(nil))
+	if len(st.savedExemplars) > 0 {
+		dst = stateExemplars.Append(dst, st.savedExemplars.Append)
+	}
 	return dst
 }
 
@@ -127,6 +135,8 @@ func decodeState(data []byte) (st state, err error) {
 			st.deletions = readDeletions(r)
 		case stateRegisters:
 			st.registers = register.ReadTable(r)
+		case stateExemplars:
+			st.exemplars = exemplar.ReadTable(r)
 		case stateReplicas:
 			st.readReplicas(r)
 		case stateWriters:

@@ -33,6 +33,8 @@ type Options struct {
 	// MaxMetadataBytes is shared equally by the open shards, and 0 is no limit. Descriptions beyond a primary's share
 	// are dropped by all replicas.
 	MaxMetadataBytes int64
+	// MaxExemplarBytes is shared by the open shards, as exemplar.Share says. 0 is no limit.
+	MaxExemplarBytes int64
 	// MaxMappings is the kernel's limit for the process, and 0 is none.
 	MaxMappings int64
 	// Spare returns the bytes of the disk that merges may use. By default there is no limit.
@@ -56,7 +58,7 @@ type Store struct {
 	decoder  *zstd.Decoder
 
 	scratch, samples, buffers sync.Pool
-	merged                    prometheus.Counter
+	merged, evictedExemplars  prometheus.Counter
 
 	ctx                 context.Context // ends at Close
 	cancel              context.CancelFunc
@@ -65,6 +67,7 @@ type Store struct {
 
 	maxMetadata, maxMappings int64
 	shards                   atomic.Int64 // len(open)
+	exemplarShare            exemplarShare
 
 	mu   sync.Mutex
 	open map[cluster.ShardID]*Shard
@@ -86,6 +89,7 @@ func Open(dir string, opts Options) (*Store, error) {
 		open: map[cluster.ShardID]*Shard{}, imports: map[cluster.ShardID]bool{}, maxMetadata: cmp.Or(opts.MaxMetadataBytes, math.MaxInt64),
 		maxMappings: cmp.Or(opts.MaxMappings, math.MaxInt64),
 	}
+	s.exemplarShare.budget = cmp.Or(opts.MaxExemplarBytes, math.MaxInt64)
 	if opts.SyncDir != nil {
 		s.syncDir = opts.SyncDir
 	}
@@ -124,6 +128,7 @@ func (s *Store) register(with promauto.Factory) {
 	gauge("file_bytes", "Size of the files in use.", func(u Usage) int64 { return u.Bytes })
 	gauge("file_samples", "Samples in the files in use.", func(u Usage) int64 { return u.Samples })
 	gauge("unflushed_bytes", "Memory held by samples that are in no file yet.", func(u Usage) int64 { return u.Unflushed })
+	s.registerExemplars(with)
 	s.merged = with.NewCounter(prometheus.CounterOpts{Name: "tidemark_store_compacted_bytes_total", Help: "Bytes written by compaction."})
 }
 
@@ -191,6 +196,7 @@ func (s *Store) Open(id cluster.ShardID) (*Shard, error) {
 	if s.ctx.Err() != nil {
 		return nil, sh.wrap(ErrClosed)
 	}
+	sh.weighExemplars()
 	s.open[id] = sh
 	if len(sh.files) > 0 {
 		s.compactions.request(&sh.wantsCompaction)

@@ -161,6 +161,7 @@ func (sh *Shard) sweep() {
 	sh.families.expire(sh.sweeps)
 	sh.replicas.expire(sh.floor)
 	sh.suspects.Expire(sh.floor)
+	sh.expireExemplars()
 	sh.described = 0
 }
 

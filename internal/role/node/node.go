@@ -130,7 +130,7 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 func openShards(p *process.Process, agent *member.Agent, checkpointEvery time.Duration) (*host.Host, *store.Store, error) {
 	damage := newDamages()
 	st, err := store.Open(filepath.Join(p.Dir, shardsDir), store.Options{
-		MaxMetadataBytes: p.Memory / 16, MaxMappings: maxMappings(),
+		MaxMetadataBytes: p.Memory / 16, MaxExemplarBytes: p.Memory / 32, MaxMappings: maxMappings(),
 		Logger: p.Logger, Registerer: p.Registry,
 		OnDamage: damage.report, Spare: func() int64 { return host.Spare(p.Dir) },
 	})

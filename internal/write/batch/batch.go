@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/prometheus/model/metadata"
 
 	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/exemplar"
 	"harborline.example/tidemark/internal/register"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -89,6 +90,9 @@ type Batch struct {
 	Floats     []Float
 	Histograms []Histogram
 	Metadata   []Metadata
+	Exemplars  []exemplar.Series
+	// ExemplarCapacity, unless it is 0, is how many bytes of exemplars the shard keeps after the entry. The primary adds it.
+	ExemplarCapacity int64
 	// Runs is empty unless some sample is from a replica of a pair. Then it covers all the samples.
 	Runs   []Run
 	claims []Claim // those of Runs point here
@@ -119,14 +123,26 @@ func News(pods []placement.Pod) []byte { return placement.AppendPods([]byte{vers
 
 // Decode replaces b with the contents of entry, reusing b's slices.
 func (b *Batch) Decode(entry []byte) error {
-	*b = Batch{Defines: b.Defines[:0], Floats: b.Floats[:0], Histograms: b.Histograms[:0], Metadata: b.Metadata[:0], Runs: b.Runs[:0], claims: b.claims[:0]}
+	*b = Batch{Defines: b.Defines[:0], Floats: b.Floats[:0], Histograms: b.Histograms[:0], Metadata: b.Metadata[:0], Exemplars: b.Exemplars[:0], Runs: b.Runs[:0], claims: b.claims[:0]}
 	_, err := walk(entry, b)
 	return err
 }
 
 // Check returns the number of series that entry defines, and an error exactly
 // when Decode would. It allocates nothing for known series' floats.
-func Check(entry []byte) (defines int, err error) { return walk(entry, nil) }
+func Check(entry []byte) (defines int, err error) {
+	outline, err := Inspect(entry)
+	return outline.Defines, err
+}
+
+// Outline is what a primary must know of an entry before it logs it.
+type Outline struct {
+	Defines      int
+	HasExemplars bool
+}
+
+// Inspect is Check with a fuller result.
+func Inspect(entry []byte) (Outline, error) { return walk(entry, nil) }
 
 // MayDefine reports whether entry, which need not be checked, may define a series.
 func MayDefine(entry []byte) bool { return len(entry) > 2 && entry[1] != kindNews && entry[2] != 0 }
@@ -153,7 +169,8 @@ func readKind(r *wire.Reader) (kind byte, s Stamp, stamped bool) {
 }
 
 // walk validates entry and, unless b is nil, appends its contents to b.
-func walk(entry []byte, b *Batch) (defines int, err error) {
+func walk(entry []byte, b *Batch) (_ Outline, err error) {
+	var defines int
 	r := wire.NewReader(entry)
 	kind, stamp, stamped := readKind(r)
 	if b != nil {
@@ -200,11 +217,11 @@ func walk(entry []byte, b *Batch) (defines int, err error) {
 	default:
 		r.Fail(wire.Unsupported("an entry kind (%d)", kind))
 	}
-	r.SkipFields() // What is added to an entry from now on, such as exemplars, follows as tagged sections.
+	hasExemplars := readSections(r, b)
 	if err = errors.Join(err, r.Done()); err != nil {
-		return 0, fmt.Errorf("batch entry: %w", err)
+		return Outline{}, fmt.Errorf("batch entry: %w", err)
 	}
-	return defines, nil
+	return Outline{defines, hasExemplars}, nil
 }
 
 func readDefines(r *wire.Reader, b *Batch) int {

@@ -17,6 +17,7 @@ type Builder struct {
 	defines, histograms, metadata section
 	runs                          section // that have ended
 	sender                        Sender  // of the run that has not
+	sections                      []byte  // the tagged ones
 }
 
 // section is a count followed by that many records.
@@ -58,7 +59,7 @@ func (b *Builder) Metadata(name string, md metadata.Metadata) {
 
 // Size is the length of the entry less its few header bytes; 0 if nothing was added.
 func (b *Builder) Size() int {
-	return len(b.floats.data) + len(b.defines.data) + len(b.histograms.data) + len(b.metadata.data) + len(b.runs.data)
+	return len(b.floats.data) + len(b.defines.data) + len(b.histograms.data) + len(b.metadata.data) + len(b.runs.data) + len(b.sections)
 }
 
 // Append appends the entry to dst.
@@ -73,7 +74,7 @@ func (b *Builder) Append(dst []byte) []byte {
 	if kind == kindPaired {
 		dst = b.appendRun(append(binary.AppendUvarint(dst, uint64(b.runs.n+1)), b.runs.data...))
 	}
-	return dst
+	return append(dst, b.sections...)
 }
 
 // Reset empties b and keeps its memory.
@@ -83,5 +84,6 @@ func (b *Builder) Reset() {
 	b.histograms.reset()
 	b.metadata.reset()
 	b.runs.reset()
+	b.sections = b.sections[:0]
 	b.sender = Sender{}
 }

@@ -97,6 +97,9 @@ func (b *Batch) Without(refused []Cause) ([]byte, *Cut) {
 	for _, m := range b.Metadata {
 		out.Metadata(m.Name, m.Metadata)
 	}
+	for _, s := range b.Exemplars {
+		out.Exemplars(s)
+	}
 	return out.Append(nil), c
 }
 

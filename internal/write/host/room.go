@@ -113,7 +113,7 @@ func (h *Host) cramped(id cluster.ShardID) bool {
 // hasSamples is for a checked entry.
 func hasSamples(entry []byte) bool {
 	var b batch.Batch
-	return b.Decode(entry) == nil && len(b.Floats)+len(b.Histograms) > 0
+	return b.Decode(entry) == nil && len(b.Floats)+len(b.Histograms)+len(b.Exemplars) > 0
 }
 
 // followRoom sets the log's limit for the live series and for the disk, and tells the peers if that is short of room.

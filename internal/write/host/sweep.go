@@ -112,7 +112,7 @@ func (h *Host) sweep() {
 				u.Listing = stage
 			}
 			if u != nil {
-				entries = append(entries, batch.Entry{Shard: s.id, Data: u.Append(nil)})
+				entries = append(entries, batch.Entry{Shard: s.id, Data: h.upkeepEntry(sh, u)})
 			}
 		}
 	}
@@ -123,6 +123,15 @@ func (h *Host) sweep() {
 			}
 		})
 	}
+}
+
+// upkeepEntry adds the capacity for exemplars, so that a shard which gets none any more gives up room to the others.
+func (h *Host) upkeepEntry(sh *store.Shard, u *batch.Upkeep) []byte {
+	entry := u.Append(nil)
+	if sh.ExemplarBytes() == 0 {
+		return entry
+	}
+	return batch.AppendExemplarCapacity(entry, h.cfg.Store.ExemplarCapacity())
 }
 
 // sweepEvery is a tenth of the retention, within bounds.

@@ -74,7 +74,7 @@ func (h *Host) admit(c *call, size int) {
 	stamped := make([]byte, 0, size+len(c.frame)*batch.MaxStampBytes)
 	for i, e := range c.frame {
 		c.writes[i].call = c
-		if data := h.vet(e, &c.writes[i], logFull); data != nil {
+		if data, hasExemplars := h.vet(e, &c.writes[i], logFull); data != nil {
 			if w, sh := &c.writes[i], h.Held(e.Shard); sh != nil {
 				var spared bool
 				e.Fence, spared = sh.Spares(data, e.Fence)
@@ -86,6 +86,9 @@ func (h *Host) admit(c *call, size int) {
 			}
 			start := len(stamped)
 			stamped = h.stamp(e).Append(stamped, data)
+			if hasExemplars {
+				stamped = batch.AppendExemplarCapacity(stamped, h.cfg.Store.ExemplarCapacity())
+			}
 			c.frame[i].Data = slices.Clip(stamped[start:])
 		}
 	}
@@ -163,8 +166,8 @@ func (h *Host) reply(writes []pending) batch.Reply {
 
 // vet returns an entry as it may be logged, or sets the cause of its refusal. Whatever it lets into the log, every
 // replica must be able to apply.
-func (h *Host) vet(e batch.Entry, w *pending, logFull bool) (data []byte) {
-	defines, err := batch.Check(e.Data)
+func (h *Host) vet(e batch.Entry, w *pending, logFull bool) (data []byte, hasExemplars bool) {
+	outline, err := batch.Inspect(e.Data)
 	switch {
 	case err != nil:
 		w.cause = fmt.Sprintf("malformed entry: %v", err)
@@ -175,7 +178,7 @@ func (h *Host) vet(e batch.Entry, w *pending, logFull bool) (data []byte) {
 	case logFull:
 		w.cause = fmt.Sprintf("node %s is behind with its checkpoints; retry shortly", h.cfg.ID)
 	default:
-		data, w.cut = h.series.vet(h.Held(e.Shard), e.Data, defines)
+		data, w.cut = h.series.vet(h.Held(e.Shard), e.Data, outline.Defines)
 	}
-	return data
+	return data, outline.HasExemplars
 }

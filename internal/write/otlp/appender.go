@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
+	"go.opentelemetry.io/collector/pdata/pmetric"
 
 	"harborline.example/tidemark/internal/suspect"
 	"harborline.example/tidemark/internal/wire"
@@ -27,6 +28,7 @@ type appender struct {
 	described []batch.Metadata
 	points    []point                // has room for all from the start, so pointers into it stay valid
 	senders   map[suspect.Sender]int // numbers them
+	exemplars [][]pmetric.Exemplar   // of each item that has any
 	infos     []info
 	current   info // of the resource that is being translated
 
@@ -45,6 +47,8 @@ type point struct {
 	spelling      uint64  // from hashSpelling
 	zeroThreshold float64 // of an exponential histogram, which the translator drops
 
+	exemplars []pmetric.Exemplar // that no item has yet, by value
+
 	t                    int64  // once it is translated
 	lead                 uint32 // the token of the series that has the claim
 	translated, rejected bool
@@ -52,15 +56,16 @@ type point struct {
 
 // item is one sample.
 type item struct {
-	lset     labels.Labels
-	key      route.Key
-	resource *resource
-	point    *point // nil for target_info
-	follows  bool   // another of the point's items is its lead
-	t        int64
-	v        float64
-	h        *histogram.Histogram
-	fh       *histogram.FloatHistogram
+	lset      labels.Labels
+	key       route.Key
+	resource  *resource
+	point     *point // nil for target_info
+	follows   bool   // another of the point's items is its lead
+	exemplars uint32 // 1 + an index into appender.exemplars, or 0
+	t         int64
+	v         float64
+	h         *histogram.Histogram
+	fh        *histogram.FloatHistogram
 }
 
 // info is the target_info of a resource whose points are points[from:to].
@@ -103,7 +108,8 @@ func (a *appender) Append(_ storage.SeriesRef, lset labels.Labels, number, t int
 	a.describe(md)
 	// Every histogram and summary has a _count, whatever its bounds.
 	follows := p.ownLabel != "" && strings.TrimPrefix(name, md.Name) != "_count"
-	return 0, a.add(item{lset: p.addLabels(lset), resource: p.resource, point: p, follows: follows, t: t, v: v, h: h, fh: fh})
+	exemplars := a.assignExemplars(p, lset)
+	return 0, a.add(item{lset: p.addLabels(lset), resource: p.resource, point: p, follows: follows, exemplars: exemplars, t: t, v: v, h: h, fh: fh})
 }
 
 func (a *appender) describe(md batch.Metadata) {
@@ -203,6 +209,9 @@ func (a *appender) send(from int) {
 			it.point.lead = uint32(token)
 		}
 		a.req.Series(it.key, uint32(token))
+		if it.exemplars != 0 {
+			a.req.HasExemplars()
+		}
 		if it.h != nil || it.fh != nil {
 			a.req.Histogram(it.t, it.h, it.fh)
 		} else {

@@ -103,7 +103,7 @@ func (r *Receiver) Write(ctx context.Context, f Format, src io.Reader) (Partial,
 		return Partial{}, err
 	}
 	r.suspects.learn(req, app.senders)
-	if err = errors.Join(untranslated, err); err == nil {
+	if err = errors.Join(untranslated, err, req.DroppedExemplars()); err == nil {
 		return Partial{}, nil
 	}
 	skipped := max(0, sent-app.translated)

@@ -124,10 +124,7 @@ func (a *appender) preparePoint(from dataPoint, m *metric) error {
 	if err := checkPoint(from); err != nil {
 		return err
 	}
-	if with, ok := from.(interface{ Exemplars() pmetric.ExemplarSlice }); ok && with.Exemplars().Len() > 0 {
-		a.req.Exemplars(with.Exemplars().Len())
-		with.Exemplars().RemoveIf(func(pmetric.Exemplar) bool { return true })
-	}
+	p.exemplars = takeExemplars(from)
 	if h, ok := from.(pmetric.ExponentialHistogramDataPoint); ok {
 		p.zeroThreshold = h.ZeroThreshold()
 	}

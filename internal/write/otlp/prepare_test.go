@@ -32,7 +32,6 @@ func TestABadPointCostsNoOther(t *testing.T) {
 		"many empty attributes": {"sum", at(1, numbered(10*maxAttributes, "a%d=")), "", 2},
 		"a coarse scale":        {"exponentialHistogram", `{"scale":-5,` + when + `}`, "scale of -5", 1},
 		"a negative threshold":  {"exponentialHistogram", `{"zeroThreshold":-1,` + when + `}`, "zero threshold of -1", 1},
-		"an empty exemplar":     {"histogram", `{"exemplars":[{}],` + when + `}`, "", 4},
 	} {
 		c, w := newCluster(t)
 		p, err := w.Write(t.Context(), Format{JSON: true}, request("service.name=api", fmt.Sprintf(

@@ -249,11 +249,12 @@ func (s *splitter) encode(piece []item) (data []byte, err error) {
 			continue
 		}
 		if symbols == nil {
-			series = append(series[:0], it.head...)
+			series = append(append(series[:0], it.head...), it.rest...)
 		} else if series, err = symbols.appendHead(series[:0], it.head); err != nil {
 			return nil, err
+		} else {
+			series = symbols.appendRest(series, it.rest)
 		}
-		series = append(series, it.rest...)
 		data = appendField(data, it.tag, series)
 	}
 	if symbols == nil {
@@ -284,5 +285,5 @@ func (s *splitter) commit(ctx context.Context, piece []item) (route.Written, err
 	if err != nil {
 		return route.Written{}, err
 	}
-	return req.Commit()
+	return commit(req, s.version)
 }

@@ -167,7 +167,7 @@ func TestCompressionMayReferBackAnyDistance(t *testing.T) {
 // The slow twin of a write in pieces is the same write within the limits.
 func TestPiecesStoreWhatTheWholeWould(t *testing.T) {
 	texts := rapid.SampledFrom([]string{"", "a", "b", "\xff", strings.Repeat("y", route.MaxValueBytes), strings.Repeat("y", 5*route.MaxValueBytes)})
-	values := rapid.SampledFrom([]any{1.0, 2.0, nil, tsdbutil.GenerateTestHistogram(2)})
+	values := rapid.SampledFrom([]any{1.0, 2.0, nil, []string{"trace_id", "abc"}, []string{"b", "a"}, tsdbutil.GenerateTestHistogram(2)})
 	bothVersions(t, func(t *testing.T, v Version, _ rig) {
 		rapid.Check(t, func(rt *rapid.T) {
 			var points []point
@@ -181,6 +181,7 @@ func TestPiecesStoreWhatTheWholeWould(t *testing.T) {
 			require.Equal(rt, want, s.written)
 			require.True(rt, rejected == nil || s.lost != nil)
 			require.Equal(rt, whole.Samples(), cut.Samples())
+			require.Equal(rt, whole.Exemplars(), cut.Exemplars())
 			require.Subset(rt, whole.Metadata(), cut.Metadata())
 			require.True(rt, rejected != nil || s.lost != nil || len(whole.Metadata()) == len(cut.Metadata()))
 		})

@@ -4,8 +4,7 @@
 // It walks the protobuf in place and names each series by a hash of its encoded
 // labels, so a series that the gateway knows costs no allocation. A body that is
 // not well formed is rejected whole, and one that is too large is stored in pieces.
-// Exemplars are counted and start timestamps
-// are ignored.
+// Start timestamps are ignored.
 package remotewrite
 
 import (
@@ -126,7 +125,7 @@ func (r *Receiver) storeWhole(ctx context.Context, b *body, src io.Reader, from 
 	// The next request reuses the decompressed buffer while it is still in the
 	// CPU's cache. Should Commit need labels, the body is decompressed again.
 	b.close()
-	return req.Commit()
+	return commit(req, b.version)
 }
 
 // body is a compressed request. It implements route.Body.
@@ -139,8 +138,9 @@ type body struct {
 
 // message is a decompressed request.
 type message struct {
-	hasher route.Hasher
-	data   []byte
+	hasher         route.Hasher
+	data           []byte
+	exemplarLabels []labels.Label
 	// 2.0 only.
 	symbols []symbol
 	refs    []uint32

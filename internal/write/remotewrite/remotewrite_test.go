@@ -32,7 +32,7 @@ import (
 	"harborline.example/tidemark/internal/write/routetest"
 )
 
-// point is one series with one sample: a float64 or a histogram of either kind.
+// point is one series with one sample: a float64 or a histogram of either kind. With nil or a list of names and values, it has an exemplar instead.
 type point struct {
 	labels []string // names and values, as sent
 	t      int64
@@ -65,7 +65,13 @@ func encode(v Version, points ...point) []byte {
 			s1.Histograms = []prompb.Histogram{prompb.FromFloatHistogram(p.t, x)}
 			s2.Histograms = []writev2.Histogram{writev2.FromFloatHistogram(0, p.t, x)}
 		default:
-			s1.Exemplars, s2.Exemplars = []prompb.Exemplar{{Value: 1}}, []writev2.Exemplar{{Value: 1}}
+			e1, e2 := prompb.Exemplar{Value: 1, Timestamp: p.t}, writev2.Exemplar{Value: 1, Timestamp: p.t}
+			pairs, _ := x.([]string)
+			for pair := range slices.Chunk(pairs, 2) {
+				e1.Labels = append(e1.Labels, prompb.Label{Name: pair[0], Value: pair[1]})
+				e2.LabelsRefs = append(e2.LabelsRefs, symbols.Symbolize(pair[0]), symbols.Symbolize(pair[1]))
+			}
+			s1.Exemplars, s2.Exemplars = []prompb.Exemplar{e1}, []writev2.Exemplar{e2}
 		}
 		r1.Timeseries, r2.Timeseries = append(r1.Timeseries, s1), append(r2.Timeseries, s2)
 	}
@@ -127,6 +133,7 @@ func TestStoresWhatPrometheusEncodes(t *testing.T) {
 				if _, ok := p.v.(float64); ok {
 					written.Floats++
 				} else if p.v == nil {
+					written.Exemplars++
 					continue
 				} else {
 					written.Histograms++

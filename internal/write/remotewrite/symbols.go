@@ -89,18 +89,50 @@ func (n *numbering) appendHead(dst, head []byte) ([]byte, error) {
 			}
 			continue
 		}
-		for p := f.bytes(); len(p) > 0; {
-			ref, size := binary.Uvarint(p)
-			if size <= 0 {
-				ref, size = noSymbol, len(p)
-			}
-			refs, p = binary.AppendUvarint(refs, n.of(ref)), p[size:]
-		}
+		refs = n.appendRefs(refs, f.bytes())
 	}
 	described := binary.AppendUvarint([]byte{v2Type}, md.kind)
 	described = binary.AppendUvarint(append(described, v2Help), n.of(md.help))
 	described = binary.AppendUvarint(append(described, v2Unit), n.of(md.unit))
 	return appendField(appendField(dst, v2Refs, refs), v2Metadata, described), nil
+}
+
+// appendRefs appends packed refs under the new numbers.
+func (n *numbering) appendRefs(dst, refs []byte) []byte {
+	for len(refs) > 0 {
+		ref, size := binary.Uvarint(refs)
+		if size <= 0 {
+			ref, size = noSymbol, len(refs)
+		}
+		dst = binary.AppendUvarint(dst, n.of(ref))
+		refs = refs[size:]
+	}
+	return dst
+}
+
+// appendRest appends a series' samples as they are, and its exemplars under the new numbers. What is malformed stays so.
+func (n *numbering) appendRest(dst, rest []byte) []byte {
+	f := fields{data: rest}
+	for f.next() {
+		if f.tag == v2Exemplar {
+			dst = appendField(dst, v2Exemplar, n.renumberExemplar(f.bytes()))
+		} else {
+			dst = append(dst, rest[f.start:f.at]...)
+		}
+	}
+	return append(dst, rest[f.at:]...)
+}
+
+func (n *numbering) renumberExemplar(data []byte) (out []byte) {
+	f := fields{data: data}
+	for f.next() {
+		if f.tag == v2Refs || f.tag == v2Ref {
+			out = appendField(out, v2Refs, n.appendRefs(nil, f.bytes()))
+		} else {
+			out = append(out, data[f.start:f.at]...)
+		}
+	}
+	return append(out, data[f.at:]...)
 }
 
 // appendTable appends the symbols. One that is too long for any use is cut, and stays too long.

@@ -66,7 +66,7 @@ func (m *message) seriesV1(req *route.Request, data []byte, token uint32) error 
 				return err
 			}
 		case v1Exemplar:
-			req.Exemplars(1)
+			req.HasExemplars()
 		case v1Label:
 			key = key.With(1).Then(m.hasher.Sum(f.bytes()))
 			req.Rekey(key)

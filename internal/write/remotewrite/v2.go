@@ -125,7 +125,7 @@ func (m *message) walkV2(req *route.Request, data []byte) (md description, err e
 		case tag == v2Histogram:
 			err = addHistogram(req, f.bytes())
 		case tag == v2Exemplar:
-			req.Exemplars(1)
+			req.HasExemplars()
 		default:
 			f.unknown(1, 5)
 		}
@@ -205,10 +205,7 @@ func (m *message) metricName() (ref uint32, ok bool) {
 
 func (m *message) labelsV2(dst []labels.Label, series []byte) ([]labels.Label, error) {
 	_, err := m.walkV2(nil, series)
-	for i := 0; i+1 < len(m.refs); i += 2 {
-		dst = append(dst, labels.Label{Name: m.text(m.refs[i]), Value: m.text(m.refs[i+1])})
-	}
-	return dst, err
+	return m.appendLabels(dst), err
 }
 
 func (m *message) metadataV2(series []byte) (batch.Metadata, error) {

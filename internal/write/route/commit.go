@@ -31,8 +31,9 @@ func (r *Request) Commit() (Written, error) {
 		r.resume()
 		if len(r.floats)+len(r.histograms) == 0 {
 			r.releaseFollowers()
+			r.releaseExemplars()
 		}
-		if len(r.floats)+len(r.histograms) == 0 {
+		if len(r.floats)+len(r.histograms)+len(r.exemplars.ready) == 0 {
 			break
 		}
 		if time.Now().After(r.deadline) {
@@ -48,12 +49,13 @@ func (r *Request) Commit() (Written, error) {
 	r.w.witness.keep()
 	r.w.metrics.floats.Add(float64(written.Floats))
 	r.w.metrics.histograms.Add(float64(written.Histograms))
+	r.w.metrics.exemplars.Add(float64(written.Exemplars))
 	return written, r.firstRejection()
 }
 
 // exchange sends what the request holds, and leaves the shards' rejects in it.
 func (r *Request) exchange() error {
-	if len(r.floats)+len(r.histograms)+len(r.descriptions) == 0 {
+	if len(r.floats)+len(r.histograms)+len(r.descriptions)+len(r.exemplars.ready) == 0 {
 		return nil
 	}
 	r.locate()
@@ -115,6 +117,7 @@ func (r *Request) remember() {
 func (r *Request) settle(written *Written) {
 	written.Floats += len(r.floats) - r.settleClaims()
 	written.Histograms += len(r.histograms)
+	written.Exemplars += r.settleExemplars()
 	var (
 		floats     []floatSample
 		histograms []histogramSample

@@ -9,7 +9,7 @@ type metrics struct {
 	floats, histograms, exemplars prometheus.Counter
 	defines, frames, frameBytes   prometheus.Counter
 	resends                       prometheus.Counter
-	rejected                      *prometheus.CounterVec
+	rejected, droppedExemplars    *prometheus.CounterVec
 	held                          prometheus.Gauge
 	roundTime                     prometheus.Histogram
 }
@@ -25,7 +25,7 @@ func newMetrics(reg prometheus.Registerer, series *table) metrics {
 	return metrics{
 		floats:     samples.WithLabelValues("float"),
 		histograms: samples.WithLabelValues("histogram"),
-		exemplars:  f.NewCounter(opts("dropped_exemplars_total", "Exemplars received. None is stored.")),
+		exemplars:  f.NewCounter(opts("exemplars_total", "Exemplars acknowledged.")),
 		defines:    f.NewCounter(opts("defined_series_total", "Series sent to a shard with their labels.")),
 		frames:     f.NewCounter(opts("frames_total", "Frames sent to nodes.")),
 		frameBytes: f.NewCounter(opts("frame_bytes_total", "Bytes in the frames sent to nodes.")),
@@ -36,5 +36,6 @@ func newMetrics(reg prometheus.Registerer, series *table) metrics {
 			Name: "tidemark_write_round_seconds", Help: "Time from building a round's frames until all have committed or failed.",
 			Buckets: prometheus.ExponentialBuckets(0.002, 2, 14),
 		}),
+		droppedExemplars: f.NewCounterVec(opts("dropped_exemplars_total", "Exemplars that can never be stored."), []string{"reason"}),
 	}
 }

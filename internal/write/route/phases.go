@@ -109,7 +109,7 @@ func (p *phases) close() {
 // A part is the items of a request that one round sends.
 type part struct {
 	*Request
-	floats, histograms, defines, descriptions extent
+	floats, histograms, defines, descriptions, exemplars extent
 }
 
 // extent is a range of indexes, without its end.
@@ -118,13 +118,13 @@ type extent struct{ from, to uint32 }
 func (e extent) len() int { return int(e.to - e.from) }
 
 func (p *part) empty() bool {
-	return p.floats.len()+p.histograms.len()+p.defines.len()+p.descriptions.len() == 0
+	return p.floats.len()+p.histograms.len()+p.defines.len()+p.descriptions.len()+p.exemplars.len() == 0
 }
 
 // whole returns all of a request as one part.
 func (r *Request) whole() part {
 	all := func(n int) extent { return extent{0, uint32(n)} }
-	return part{r, all(len(r.floats)), all(len(r.histograms)), all(len(r.defines)), all(len(r.descriptions))}
+	return part{r, all(len(r.floats)), all(len(r.histograms)), all(len(r.defines)), all(len(r.descriptions)), all(len(r.exemplars.ready))}
 }
 
 // split orders the request's items by phase, keeping the order of each series' samples.
@@ -153,6 +153,7 @@ func (r *Request) split(byShard []uint8) (parts [cluster.WritePhases]part) {
 	group(r.histograms, func(h histogramSample) uint8 { return ofSeries(h.series) }, func(phase uint8) *extent { return &parts[phase].histograms })
 	group(r.defines, func(d define) uint8 { return ofSeries(d.series) }, func(phase uint8) *extent { return &parts[phase].defines })
 	group(r.descriptions, func(d description) uint8 { return byShard[d.shard] }, func(phase uint8) *extent { return &parts[phase].descriptions })
+	group(r.exemplars.ready, func(s seriesExemplars) uint8 { return byShard[s.shard] }, func(phase uint8) *extent { return &parts[phase].exemplars })
 	return parts
 }
 

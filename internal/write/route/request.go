@@ -50,12 +50,12 @@ var ErrBadRefs = errors.New("an odd number of label references, or a reference o
 
 // Written counts what a request stored.
 type Written struct {
-	Floats, Histograms int
+	Floats, Histograms, Exemplars int
 }
 
 // Plus returns the sum of two counts.
 func (w Written) Plus(x Written) Written {
-	return Written{w.Floats + x.Floats, w.Histograms + x.Histograms}
+	return Written{w.Floats + x.Floats, w.Histograms + x.Histograms, w.Exemplars + x.Exemplars}
 }
 
 // Request is one sender's batch, for use by one goroutine: Series and the samples
@@ -87,6 +87,7 @@ type Request struct {
 
 	claims    claims
 	postponed postponed
+	exemplars exemplars
 
 	series       []series
 	floats       []floatSample
@@ -273,9 +274,6 @@ func (r *Request) BadHistogram(t int64, why error) {
 func (r *Request) Untranslated(n int) {
 	r.w.metrics.rejected.WithLabelValues("untranslated").Add(float64(n))
 }
-
-// Exemplars counts exemplars, which are not stored.
-func (r *Request) Exemplars(n int) { r.w.metrics.exemplars.Add(float64(n)) }
 
 // Describe announces metadata. Its key must cover the name, type, unit and help.
 func (r *Request) Describe(key Key, token uint32) {

@@ -26,6 +26,7 @@ func (r *Request) Resolve(body Body) error {
 	if err := errors.Join(err, r.resolveMetadata()); err != nil {
 		return err
 	}
+	r.resolveExemplars()
 	if r.Full() {
 		return r.full
 	}

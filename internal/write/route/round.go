@@ -161,6 +161,10 @@ func (r *writeBatch) merge(n uint32, part *part, touched shardSet) {
 		r.parcel(d.shard).builder.Metadata(d.Name, d.Metadata.Metadata)
 		touched.add(d.shard)
 	}
+	for _, s := range req.exemplars.ready[part.exemplars.from:part.exemplars.to] {
+		r.parcel(s.shard).builder.Exemplars(s.Series)
+		touched.add(s.shard)
+	}
 }
 
 func (p *parcel) origins(x batch.Reject) []origin {

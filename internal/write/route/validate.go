@@ -24,13 +24,22 @@ const (
 // canonical returns the label set that list stands for: sorted, and without
 // empty values. It sorts list, and the result shares no memory with it.
 func canonical(list []labels.Label, b *labels.ScratchBuilder) (labels.Labels, error) {
+	lset, named, err := validLabels(list, b)
+	if err == nil && !named {
+		return labels.EmptyLabels(), errors.New("no metric name")
+	}
+	return lset, err
+}
+
+// validLabels is canonical for labels that need no metric name.
+func validLabels(list []labels.Label, b *labels.ScratchBuilder) (_ labels.Labels, named bool, _ error) {
 	fitsWithoutStream := len(list) == MaxLabels+1 && slices.ContainsFunc(list, isStreamLabel)
 	if len(list) > MaxLabels && !fitsWithoutStream {
-		return labels.EmptyLabels(), fmt.Errorf("more than %d labels", MaxLabels)
+		return labels.EmptyLabels(), false, fmt.Errorf("more than %d labels", MaxLabels)
 	}
 	slices.SortFunc(list, func(x, y labels.Label) int { return strings.Compare(x.Name, y.Name) })
 	b.Reset()
-	size, named := 0, false
+	size := 0
 	for i, l := range list {
 		var err error
 		size += len(l.Name) + len(l.Value)
@@ -52,13 +61,10 @@ func canonical(list []labels.Label, b *labels.ScratchBuilder) (labels.Labels, er
 			named = named || l.Name == model.MetricNameLabel
 		}
 		if err != nil {
-			return labels.EmptyLabels(), err
+			return labels.EmptyLabels(), false, err
 		}
 	}
-	if !named {
-		return labels.EmptyLabels(), errors.New("no metric name")
-	}
-	return b.Labels(), nil
+	return b.Labels(), named, nil
 }
 
 // show quotes labels that may be invalid or huge, for an error message.

@@ -37,14 +37,15 @@ type Cluster struct {
 	// Apply, if set, takes the place of the model's shards. It is called for one entry at a time, but for news, which may outlast its write.
 	Apply func(shard cluster.ShardID, entry []byte) batch.Result
 
-	mu       sync.Mutex
-	m        *cluster.Map
-	changed  chan struct{}
-	refs     map[string]batch.Ref
-	series   map[batch.Ref]string
-	samples  map[Sample]string
-	metadata []batch.Metadata
-	counts   Counts
+	mu        sync.Mutex
+	m         *cluster.Map
+	changed   chan struct{}
+	refs      map[string]batch.Ref
+	series    map[batch.Ref]string
+	samples   map[Sample]string
+	metadata  []batch.Metadata
+	exemplars []string
+	counts    Counts
 }
 
 // Sample names a sample by its series, as labels.Labels prints it, and its time.
@@ -106,6 +107,11 @@ func (c *Cluster) Samples() map[Sample]string {
 // Metadata returns every metadata record received.
 func (c *Cluster) Metadata() []batch.Metadata {
 	return locked(c, func() []batch.Metadata { return slices.Clone(c.metadata) })
+}
+
+// Exemplars returns, sorted, every exemplar received, as in `{__name__="m"} # {trace_id="a"} 1.5 1000`.
+func (c *Cluster) Exemplars() []string {
+	return locked(c, func() []string { return slices.Sorted(slices.Values(c.exemplars)) })
 }
 
 // Value prints a float with its bits, or a histogram with all its fields.
@@ -263,6 +269,12 @@ func (c *Cluster) applyLocked(shard cluster.ShardID, b *batch.Batch) (res batch.
 			store(x, s.Ref, s.T, s.H)
 		} else {
 			store(x, s.Ref, s.T, s.FH)
+		}
+	}
+	for _, s := range b.Exemplars {
+		belongs(c.m.ShardOf(s.Labels))
+		for e := range s.Records.All() {
+			c.exemplars = append(c.exemplars, fmt.Sprintf("%s # %s %g %d", s.Labels, e.Labels, e.V, e.T))
 		}
 	}
 	for _, md := range b.Metadata {

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/metadata"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/exemplar"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/read/gateway/gather"
 	"harborline.example/tidemark/internal/read/gateway/outlet"
@@ -49,6 +50,15 @@ func (e *Engine) Metadata(ctx context.Context, metric string) (map[string][]meta
 		}
 	}
 	return out, err
+}
+
+// Exemplars returns the exemplars in the range, sorted by series and then by time. With no selector there are none.
+func (e *Engine) Exemplars(ctx context.Context, l Lookup) ([]exemplar.Series, error) {
+	if len(l.Matchers) == 0 {
+		return nil, nil
+	}
+	replies, err := e.lookup(ctx, shardapi.LookupExemplars, "", l)
+	return mergeSorted(replies, 0, exemplar.Series.Compare, func(r *shardapi.LookupResponse) []exemplar.Series { return r.Exemplars }), err
 }
 
 func (e *Engine) lookupStrings(ctx context.Context, kind shardapi.LookupKind, name string, l Lookup) ([]string, error) {

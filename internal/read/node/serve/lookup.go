@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/exemplar"
 	"harborline.example/tidemark/internal/read/shared/fan"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/sched"
@@ -19,7 +20,7 @@ import (
 // bytesPerResult is what a look-up's result takes besides its text.
 const bytesPerResult = 32
 
-// lookup lists series, label names, label values or metadata, or counts series.
+// lookup lists series, label names, label values, metadata or exemplars, or counts series.
 func (q *query) lookup(req *shardapi.LookupRequest) (_ *shardapi.LookupResponse, err error) {
 	began := time.Now()
 	if err := q.begin(sched.Fresh); err != nil {
@@ -32,6 +33,8 @@ func (q *query) lookup(req *shardapi.LookupRequest) (_ *shardapi.LookupResponse,
 		resp.Series, resp.Shards, err = q.listSeries(req)
 	case shardapi.LookupMetadata:
 		resp.Metadata, resp.Shards, err = q.listMetadata(req)
+	case shardapi.LookupExemplars:
+		resp.Exemplars, resp.Shards, err = q.listExemplars(req)
 	case shardapi.LookupPods:
 		resp.Pods, resp.Shards, err = q.listPods(req)
 	case shardapi.LookupCardinality:
@@ -169,6 +172,20 @@ func hasSample(sh *store.Shard, s store.Series, pulse store.Pulse, mint, maxt in
 	}
 	err := sh.Load(s, mint, maxt, scratch)
 	return len(scratch.T) > 0, err
+}
+
+func (q *query) listExemplars(req *shardapi.LookupRequest) ([]exemplar.Series, []shardapi.Attest, error) {
+	all, attests, err := collect(q, asksOf(req.Shards), func() *job { return &job{} },
+		func(ctx context.Context, dst []exemplar.Series, src *source, _ []store.Series) ([]exemplar.Series, error) {
+			for s := range src.Exemplars(req.Matchers, req.Start, req.End) {
+				if err := cmp.Or(ctx.Err(), q.held.grow(int64(bytesPerResult+s.Size()))); err != nil {
+					return dst, err
+				}
+				dst = append(dst, s)
+			}
+			return dst, nil
+		})
+	return distinct(all, 0, exemplar.Series.Compare), attests, err
 }
 
 func (q *query) listMetadata(req *shardapi.LookupRequest) ([]shardapi.Metadata, []shardapi.Attest, error) {

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/metadata"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/exemplar"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -29,6 +30,8 @@ const (
 	LookupCardinality
 	// LookupPods tells, shard by shard, the pods and the outlines of the instances of the series that are live or have a sample in the range.
 	LookupPods
+	// LookupExemplars lists the exemplars in the range, by series.
+	LookupExemplars
 )
 
 // LookupRequest asks about series, not their samples.
@@ -49,6 +52,7 @@ type LookupResponse struct {
 	Series      []labels.Labels
 	Strings     []string // label names or values
 	Metadata    []Metadata
+	Exemplars   []exemplar.Series
 	Tally       []byte     // of package cardinality
 	Pods        []Sighting // in no order
 }
@@ -90,7 +94,7 @@ func (r *LookupRequest) Decode(b []byte) error {
 	for f := range d.Fields() {
 		switch f {
 		case lookupKind:
-			r.Kind = wire.Enum(d.Reader, LookupPods)
+			r.Kind = wire.Enum(d.Reader, LookupExemplars)
 		case lookupName:
 			r.Name = d.Text()
 		case lookupSelector:
@@ -119,6 +123,7 @@ const (
 	foundMetadata    wire.Field = 5
 	foundPods        wire.Field = 6
 	foundTally       wire.Field = 7
+	foundExemplars   wire.Field = 8
 )
 
 // Append encodes the response onto b.
@@ -129,6 +134,9 @@ func (r *LookupResponse) Append(b []byte) []byte {
 	b = foundStrings.Append(b, func(b []byte) []byte { return wire.AppendStrings(b, r.Strings) })
 	for i := range r.Metadata {
 		b = foundMetadata.Append(b, r.Metadata[i].append)
+	}
+	for _, s := range r.Exemplars {
+		b = foundExemplars.AppendLarge(b, len(s.Records), s.Append)
 	}
 	b = foundPods.Append(b, r.appendPods)
 	return foundTally.AppendBytes(b, r.Tally)
@@ -150,6 +158,8 @@ func (r *LookupResponse) Decode(b []byte) error {
 			r.Strings = d.borrowStrings()
 		case foundMetadata:
 			r.Metadata = append(r.Metadata, d.metadata())
+		case foundExemplars:
+			r.Exemplars = append(r.Exemplars, exemplar.ReadSeries(d.Reader))
 		case foundPods:
 			r.Pods = list(d, func() Sighting { return Sighting(d.Uint64()) })
 		case foundTally:

@@ -1,0 +1,219 @@
+package exemplar
+
+import (
+	"container/heap"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/wire"
+)
+
+// seriesBytes is what a series takes in a Table besides its labels and records. Replicas must agree on what fits, so this
+// is part of the log's meaning.
+const seriesBytes = 192
+
+// Table holds a shard's exemplars. Its content and Bytes depend only on the calls that changed it, so the replicas of a shard
+// agree, whichever checkpoints they began from. The zero value is empty. The caller does the locking.
+type Table struct {
+	metrics map[string]map[string]*series // by name, and then by the bytes of the labels
+	byAge   ageHeap
+	count   int64
+	bytes   int64
+}
+
+// series has at least one exemplar while it is in a Table.
+type series struct {
+	labels labels.Labels // never changes
+	list   list
+	oldest int64 // the time of the first record
+	place  int   // in Table.byAge
+}
+
+// overhead counts the labels twice, since they are also a key.
+func (s *series) overhead() int64 { return seriesBytes + 2*int64(s.labels.ByteSize()) }
+
+// Len is the number of exemplars.
+func (t *Table) Len() int64 { return t.count }
+
+// Bytes estimates the table's memory.
+func (t *Table) Bytes() int64 { return t.bytes }
+
+// Add copies the exemplars that the table lacks. They may come in any order.
+func (t *Table) Add(from Series) {
+	if len(from.Records) == 0 {
+		return
+	}
+	s := t.findOrCreate(from.Labels, from.Records.head().time())
+	for rest := from.Records; len(rest) > 0; rest = rest.tail() {
+		t.insert(s, rest.head())
+	}
+	t.review(s)
+}
+
+func (t *Table) insert(s *series, r record) {
+	if s.list.insert(r) {
+		t.count++
+		t.bytes += int64(len(r))
+	}
+}
+
+func (t *Table) findOrCreate(lset labels.Labels, oldest int64) *series {
+	name := lset.Get(model.MetricNameLabel)
+	key := wire.LabelBytes(lset)
+	if s := t.metrics[name][string(key)]; s != nil {
+		return s
+	}
+	if t.metrics == nil {
+		t.metrics = map[string]map[string]*series{}
+	}
+	if t.metrics[name] == nil {
+		t.metrics[strings.Clone(name)] = map[string]*series{}
+	}
+	s := &series{labels: lset, oldest: oldest}
+	t.metrics[name][string(key)] = s
+	heap.Push(&t.byAge, s)
+	t.bytes += s.overhead()
+	return s
+}
+
+// review must follow a change to a series' list.
+func (t *Table) review(s *series) {
+	if len(s.list) == 0 {
+		t.remove(s)
+	} else if oldest := s.list[0].head().time(); oldest != s.oldest {
+		s.oldest = oldest
+		heap.Fix(&t.byAge, s.place)
+	}
+}
+
+func (t *Table) remove(s *series) {
+	name := s.labels.Get(model.MetricNameLabel)
+	delete(t.metrics[name], string(wire.LabelBytes(s.labels)))
+	if len(t.metrics[name]) == 0 {
+		delete(t.metrics, name)
+	}
+	heap.Remove(&t.byAge, s.place)
+	t.bytes -= s.overhead()
+}
+
+// Trim drops the oldest exemplars until Bytes is within capacity, and returns how many it dropped.
+func (t *Table) Trim(capacity int64) (dropped int) {
+	for ; t.count > 0 && t.bytes > capacity; dropped++ {
+		t.dropOldest()
+	}
+	return dropped
+}
+
+// Expire drops the exemplars before floor.
+func (t *Table) Expire(floor int64) {
+	for t.count > 0 && t.byAge[0].oldest < floor {
+		t.dropOldest()
+	}
+}
+
+func (t *Table) dropOldest() {
+	s := t.byAge[0]
+	t.bytes -= int64(s.list.dropOldest())
+	t.count--
+	t.review(s)
+}
+
+// Delete drops the exemplars from mint to maxt, both inclusive, of the series that match any selector.
+func (t *Table) Delete(selectors [][]*labels.Matcher, mint, maxt int64) {
+	for _, s := range matching(t.candidates(selectors), selectors) {
+		var kept list
+		for r := range s.list.all {
+			if r.time() < mint || r.time() > maxt {
+				kept = kept.append(r)
+				continue
+			}
+			t.count--
+			t.bytes -= int64(len(r))
+		}
+		s.list = kept
+		t.review(s)
+	}
+}
+
+// Select visits the series that match any selector, with copies of their exemplars from mint to maxt, both inclusive.
+// Select takes the table's lock itself, and holds it only to copy pointers, so that a slow query holds up no write.
+func (t *Table) Select(lock sync.Locker, selectors [][]*labels.Matcher, mint, maxt int64) iter.Seq[Series] {
+	return func(yield func(Series) bool) {
+		lock.Lock()
+		candidates := t.candidates(selectors)
+		lock.Unlock()
+		var chunks list
+		for _, s := range matching(candidates, selectors) {
+			lock.Lock()
+			chunks = append(chunks[:0], s.list.around(mint, maxt)...)
+			lock.Unlock()
+			records := chunks.between(mint, maxt)
+			if len(records) > 0 && !yield(Series{Labels: s.labels, Records: records}) {
+				return
+			}
+		}
+	}
+}
+
+// candidates returns the series of the metrics that the selectors name, or all series if a selector names none.
+func (t *Table) candidates(selectors [][]*labels.Matcher) (found []*series) {
+	namesMetric := func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual }
+	names := map[string]bool{}
+	for _, ms := range selectors {
+		i := slices.IndexFunc(ms, namesMetric)
+		if i < 0 {
+			return slices.Clone(t.byAge)
+		}
+		names[ms[i].Value] = true
+	}
+	for name := range names {
+		found = slices.AppendSeq(found, maps.Values(t.metrics[name]))
+	}
+	return found
+}
+
+// matching filters candidates in place.
+func matching(candidates []*series, selectors [][]*labels.Matcher) []*series {
+	return slices.DeleteFunc(candidates, func(s *series) bool { return !slices.ContainsFunc(selectors, s.matches) })
+}
+
+func (s *series) matches(ms []*labels.Matcher) bool {
+	return !slices.ContainsFunc(ms, func(m *labels.Matcher) bool { return !m.Matches(s.labels.Get(m.Name)) })
+}
+
+// ageHeap has the series with the oldest exemplar first. Labels break ties, so that every replica drops the same one.
+type ageHeap []*series
+
+func (h ageHeap) Len() int { return len(h) }
+
+func (h ageHeap) Less(i, j int) bool {
+	if h[i].oldest != h[j].oldest {
+		return h[i].oldest < h[j].oldest
+	}
+	return labels.Compare(h[i].labels, h[j].labels) < 0
+}
+
+func (h ageHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].place = i
+	h[j].place = j
+}
+
+func (h *ageHeap) Push(x any) {
+	s := x.(*series)
+	s.place = len(*h)
+	*h = append(*h, s)
+}
+
+func (h *ageHeap) Pop() any {
+	last := len(*h) - 1
+	s := (*h)[last]
+	*h = slices.Delete(*h, last, last+1)
+	return s
+}

@@ -1,0 +1,189 @@
+package exemplar
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/wire"
+)
+
+type fact struct {
+	metric string
+	t      int64
+	trace  string
+}
+
+func (f fact) from(replica string) Series {
+	e := Exemplar{T: f.t, V: 1, Labels: labels.FromStrings("trace_id", f.trace).WithoutEmpty()}
+	return Series{labels.FromStrings("__name__", f.metric), Records{}.Append(e, ReplicaOf(replica))}
+}
+
+func named(kind labels.MatchType, name string) [][]*labels.Matcher {
+	return [][]*labels.Matcher{{labels.MustNewMatcher(kind, "__name__", name)}}
+}
+
+// facts sorts by metric, and keeps the table's order within one.
+func facts(t *Table, mint, maxt int64) (all []fact) {
+	for _, s := range slices.SortedFunc(t.Select(new(sync.Mutex), named(labels.MatchNotEqual, ""), mint, maxt), Series.Compare) {
+		for e := range s.Records.All() {
+			all = append(all, fact{s.Labels.Get("__name__"), e.T, e.Labels.Get("trace_id")})
+		}
+	}
+	return all
+}
+
+func restore(t *testing.T, sn Snapshot) Table {
+	r := wire.NewReader(sn.Append(nil))
+	table := ReadTable(r)
+	require.NoError(t, r.Done())
+	return table
+}
+
+func TestATableAgreesWithASet(t *testing.T) {
+	seed := rand.Uint64()
+	t.Log("seed", seed)
+	rng := rand.New(rand.NewPCG(seed, 0))
+	var table Table
+	set := map[fact]bool{}
+	sorted := func(format string) []fact {
+		byKey := map[string]fact{}
+		for f := range set {
+			byKey[fmt.Sprintf(format, f.metric, f.t, len(f.trace), f.trace)] = f
+		}
+		var all []fact
+		for _, key := range slices.Sorted(maps.Keys(byKey)) {
+			all = append(all, byKey[key])
+		}
+		return all
+	}
+	const bySeries, byAge = "%s %04d %03d %s", "%04[2]d %[1]s %03[3]d %[4]s"
+	for round := range int64(100) {
+		snapshot, saved := table.Snapshot(), sorted(bySeries)
+		for range 50 {
+			f := fact{fmt.Sprint("m", rng.IntN(4)), 5*round + rng.Int64N(60), strings.Repeat("x", 1+50*rng.IntN(3))}
+			table.Add(f.from(""))
+			set[f] = true
+		}
+		mint := rng.Int64N(5*round + 60)
+		maxt := mint + rng.Int64N(100)
+		switch rng.IntN(10) {
+		case 0:
+			table.Delete(named(labels.MatchEqual, "m1"), mint, maxt)
+			maps.DeleteFunc(set, func(f fact, _ bool) bool { return f.metric == "m1" && mint <= f.t && f.t <= maxt })
+		case 1:
+			table.Expire(mint)
+			maps.DeleteFunc(set, func(f fact, _ bool) bool { return f.t < mint })
+		case 2:
+			capacity := rng.Int64N(table.Bytes())
+			for _, f := range sorted(byAge)[:table.Trim(capacity)] {
+				delete(set, f)
+			}
+			require.LessOrEqual(t, table.Bytes(), capacity)
+			require.Greater(t, table.Bytes(), capacity-400)
+		case 3:
+			restored := restore(t, table.Snapshot())
+			require.Equal(t, table.Bytes(), restored.Bytes())
+			table = restored
+		}
+		var want []fact
+		for _, f := range sorted(bySeries) {
+			if mint <= f.t && f.t <= maxt {
+				want = append(want, f)
+			}
+		}
+		require.Equal(t, want, facts(&table, mint, maxt))
+		require.Len(t, set, int(table.Len()))
+		before := restore(t, snapshot)
+		require.Equal(t, saved, facts(&before, 0, math.MaxInt64), "a snapshot never changes")
+	}
+	table.Expire(math.MaxInt64)
+	require.Zero(t, table.Bytes())
+	require.Empty(t, table.metrics)
+}
+
+func TestAPairDoublesNothing(t *testing.T) {
+	for name, test := range map[string]struct {
+		second  fact
+		replica string
+		want    int64
+	}{
+		"the target's time":      {fact{"m", 10, "x"}, "b", 1},
+		"a later scrape":         {fact{"m", 17, "x"}, "b", 1},
+		"an earlier scrape":      {fact{"m", 3, "x"}, "b", 1},
+		"another trace":          {fact{"m", 10, "y"}, "b", 2},
+		"the same replica":       {fact{"m", 17, "x"}, "a", 2},
+		"no replica":             {fact{"m", 17, "x"}, "", 2},
+		"no replica at one time": {fact{"m", 10, "x"}, "", 1},
+	} {
+		var table Table
+		for range 2 {
+			table.Add(fact{"m", 10, "x"}.from("a"))
+			table.Add(test.second.from(test.replica))
+		}
+		require.Equal(t, test.want, table.Len(), name)
+	}
+}
+
+func TestShare(t *testing.T) {
+	require.EqualValues(t, 100, Share(nil, 100))
+	require.EqualValues(t, 99, Share([]int64{0, 10, 0, 1}, 100), "a table may take what the others leave")
+	require.EqualValues(t, 50, Share([]int64{70, 1, 50}, 101))
+	require.EqualValues(t, 25, Share([]int64{300, 0, 0, 0}, 100), "far over the budget, the parts are equal")
+	require.EqualValues(t, MaxTableBytes, Share([]int64{1}, math.MaxInt64))
+}
+
+func FuzzReadTable(f *testing.F) {
+	var seed Table
+	seed.Add(fact{"m", 2, "x"}.from("a"))
+	seed.Add(fact{"m", 1, ""}.from(""))
+	f.Add(seed.Snapshot().Append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		table := ReadTable(wire.NewReader(data))
+		table.Add(fact{"m", 1, "y"}.from("b"))
+		facts(&table, math.MinInt64, math.MaxInt64)
+		table.Trim(0)
+		require.Zero(t, table.Bytes())
+	})
+}
+
+// BenchmarkAdd writes to a full table, so each exemplar evicts another.
+func BenchmarkAdd(b *testing.B) {
+	series := make([]labels.Labels, 2000)
+	for i := range series {
+		series[i] = labels.FromStrings("__name__", "request_seconds_bucket", "job", "api", "le", "0.5", "pod", fmt.Sprint("api-", i))
+	}
+	var (
+		table         Table
+		records       Records
+		before, after runtime.MemStats
+	)
+	e := Exemplar{Labels: labels.FromStrings("trace_id", strings.Repeat("f", 32))}
+	add := func() (evicted int) {
+		e.T++
+		records = records[:0].Append(e, 0)
+		table.Add(Series{series[e.T%int64(len(series))], records})
+		return table.Trim(MaxTableBytes)
+	}
+	runtime.GC()
+	runtime.ReadMemStats(&before)
+	for evicted := 0; evicted < 1e5; {
+		evicted += add()
+	}
+	runtime.GC()
+	runtime.ReadMemStats(&after)
+	for b.Loop() {
+		add()
+	}
+	b.ReportMetric(float64(after.HeapAlloc-before.HeapAlloc)/float64(table.Len()), "heap-B/exemplar")
+	b.ReportMetric(float64(table.Bytes())/float64(table.Len()), "counted-B/exemplar")
+}

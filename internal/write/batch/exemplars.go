@@ -1,0 +1,47 @@
+package batch
+
+import (
+	"slices"
+
+	"harborline.example/tidemark/internal/exemplar"
+	"harborline.example/tidemark/internal/wire"
+)
+
+// The sections that may end an entry.
+const (
+	sectionExemplars        wire.Field = 22 // once for each series
+	sectionExemplarCapacity wire.Field = 23
+)
+
+// AppendExemplarCapacity extends an entry with Batch.ExemplarCapacity.
+func AppendExemplarCapacity(entry []byte, capacity int64) []byte {
+	return sectionExemplarCapacity.AppendInt(entry, capacity)
+}
+
+// Exemplars adds some exemplars of one series.
+func (b *Builder) Exemplars(s exemplar.Series) {
+	b.sections = sectionExemplars.Append(b.sections, s.Append)
+}
+
+// readSections reads the end of an entry.
+func readSections(r *wire.Reader, b *Batch) (hasExemplars bool) {
+	for f := range r.Fields() {
+		hasExemplars = hasExemplars || f == sectionExemplars
+		switch {
+		case f == sectionExemplarCapacity:
+			capacity := r.Varint()
+			if b != nil {
+				b.ExemplarCapacity = capacity
+			}
+		case f != sectionExemplars:
+			r.Skip(f)
+		case b == nil:
+			exemplar.SkipSeries(r)
+		default:
+			s := exemplar.ReadSeries(r)
+			s.Records = slices.Clone(s.Records)
+			b.Exemplars = append(b.Exemplars, s)
+		}
+	}
+	return hasExemplars
+}
