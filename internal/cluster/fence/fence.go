@@ -10,13 +10,13 @@
 //     successor that the log lacks has done anything, or ever will. If the view may never have opened, it could be a lost
 //     one itself, and the same goes for the members of the last view that did. The two members beside
 //     a pair of twins count as a majority, since the twins cannot go on without them.
-//     It is also enough that all of the cluster's nodes but one are fenced, since a write needs two. That lets a view of two
-//     go on without one of its members, as it must after a stop of the whole cluster.
+//     To resume a view of two after a stop, it is also enough that all of the cluster's nodes but one are fenced, since a write needs two.
 //  3. An epoch rises by Leap for each ballot that has begun since the view before. So of two rivals the later ballot's
 //     has the higher epoch, and replaces the other wherever they meet.
 //
 // This holds while no node takes back its map as well, and while fewer than Leap views in a row go unaccepted.
 // The count of all nodes also assumes that a node takes no write before some fenced member has heard that it joined.
+// An old log can break that assumption, so the count serves for nothing else.
 package fence
 
 import (
@@ -63,7 +63,8 @@ func (t *Term) Accept(m *cluster.Map, p cluster.Proposal) bool {
 	}
 	ours := t.founded || s.View.Ballot == count
 	viewIsFenced := t.fences(m, &s.View, members) && t.fences(m, &s.View, p.View.PriorMembers())
-	if !ours && !viewIsFenced && !t.fencesAllButOne(m) {
+	mayResumeAlone := p.Resumes != nil && len(members) == 2 && t.fencesAllButOne(m)
+	if !ours && !viewIsFenced && !mayResumeAlone {
 		return false
 	}
 	p.View.Epoch += Leap * (count - max(s.View.Ballot, 1))

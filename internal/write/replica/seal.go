@@ -32,9 +32,10 @@ func (n *Node) Seals() map[cluster.ShardID]Seal {
 // sealed reports whether our log is known to have all that has committed, with no other log to compare it with.
 //
 // It holds only in a view of two. In a larger one a later process may have been confirmed by its peers, and may have
-// acknowledged writes while the view still named the sealed token.
+// acknowledged writes while the view still named the sealed token. The view of two must also have opened in our log,
+// since the larger view before it can go on until then.
 func (n *Node) sealed(s *shard) bool {
 	isNamed := s.seal.Token != 0 && s.seal.Token == s.view.Token(n.id)
 	isComplete := s.intact() && s.log.last.Compare(s.seal.End) >= 0
-	return len(s.view.InSync) == 2 && isNamed && isComplete
+	return len(s.view.InSync) == 2 && s.opened() && isNamed && isComplete
 }

@@ -1,12 +1,16 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/knownbug"
 )
 
 // seal ends the process as a clean stop does. What it has not synced may still be lost.
@@ -166,4 +170,72 @@ func TestASealedCopyWaitsWhileTwoNodesAreUnheard(t *testing.T) {
 		s.comeBack(old, s.a, s.c)
 		require.NoError(t, s.err, "seed %d", seed)
 	}
+}
+
+// The controller commits a view without c, and goes down before any node hears of that view. So the view of three goes on, and
+// confirms a's next process. The view of two still names the sealed token when the controller returns.
+func TestASealProvesNothingInAViewOfTwoThatNeverOpened(t *testing.T) {
+	play(t, func(s scene) {
+		s.want("b", "a", "c")
+		s.await("b leads", s.healthy)
+		s.commit()
+		s.run(time.Second)
+		for _, n := range s.nodes {
+			s.blocked[[2]int{s.controller(), n.index}] = true
+		}
+		s.c.pausedUntil = s.now + 4*time.Second
+		s.await("c is dropped", func() bool { return !s.view(0).Has("c") })
+		s.down = true
+		clear(s.blocked)
+		s.commit()
+
+		s.a.seal()
+		old := s.a.disk.snapshot()
+		s.a.start()
+		s.commit()
+
+		s.a.kill(true)
+		s.isolate(s.b)
+		s.isolate(s.c)
+		s.run(time.Second)
+		s.down = false
+		s.requireAloneOn(old)
+	})
+}
+
+// logForgetsANode has b go on with the new node d, while a is away and c is cut off. Then the log goes back to before d joined,
+// and only a and c hear it. Of the nodes that the log knows, all but b are fenced.
+func logForgetsANode(t *testing.T, seed uint64, stopsCleanly bool) scene {
+	s := sceneWithAPast(t, seed, bugs{})
+	s.d.kill(true)
+	s.publish(func(m *cluster.Map) { delete(m.Members, "d") })
+	s.pair()
+	s.run(time.Second)
+	old := s.current()
+	if stopsCleanly {
+		s.a.seal()
+	}
+	s.isolate(s.a)
+	s.isolate(s.c)
+	s.publish(func(m *cluster.Map) { m.Members["d"] = s.d.member() })
+	s.d.start()
+	s.want("b", "d")
+	s.commit()
+	s.a.start()
+	s.comeBack(old, s.a, s.c)
+	return s
+}
+
+func TestARunningCopyWaitsThoughAllKnownNodesButOneAreFenced(t *testing.T) {
+	for seed := range uint64(20) {
+		require.NoError(t, logForgetsANode(t, seed, false).err, "seed %d", seed)
+	}
+}
+
+func TestASealedCopyMayResumeOnALogThatHasForgottenANode(t *testing.T) {
+	var effect error
+	for seed := range uint64(20) {
+		effect = cmp.Or(effect, logForgetsANode(t, seed, true).err)
+	}
+	knownbug.Limit(t, "controllers-forget-a-node", effect)
 }
