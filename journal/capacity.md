@@ -48,6 +48,7 @@ With no copy, writes mostly had a p50 of 4 ms, but once 105 ms, and panels 3 to 
 
 Pacing won for its rate and the writes' tail. It costs panels 3 to 5 ms at the p99. On the slow link it does far worse than in its model: the medians improve,
 writes stay slow, and the panels' p99 is worse. An untested guess is that nodes which have just started have not learnt how long a write usually takes.
+[A later check](independent-check-of-repairs.md) takes this up, and the 92%.
 
 ## `--gone`, and the early decommission
 
