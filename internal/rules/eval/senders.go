@@ -17,41 +17,119 @@ const (
 	lookback = 5 * 60_000
 )
 
-// Senders is what CheckSenders needs besides the task.
+// Senders is what a check of a rule's senders needs besides the task.
 type Senders struct {
-	Index     ruleset.Index
-	Uptime    schedule.Uptime
-	Now       int64
-	HasAlerts bool // the rule has pending or firing ones
+	Index        ruleset.Index
+	Uptime       schedule.Uptime
+	Now          int64
+	HasAlerts    bool // the rule has pending or firing ones
+	ReadByAlerts func() map[*ruleset.Rule]bool
+	Backlog      *Backlog // the rule's own
 }
 
-// CheckSenders returns a Transient error if a task would run ahead of the samples that an outage has held up. That is so
-// while most series of one of its selectors have no recent sample. Senders go in order, so a recent sample means that their
-// backlog has come, or never will.
-//
-// For example, one dead shard makes a Prometheus retry the same request until the shard is back. `rate(requests[1m])` on the
-// other shards is then empty, and recording that would leave a gap for good.
-func (e *Evaluator) CheckSenders(ctx context.Context, task Task, s Senders) error {
+// senderProbe asks which of a rule's series an outage has held up. Senders go in order, so a recent sample means that the
+// backlog of its series has come, or never will.
+type senderProbe struct {
+	*Evaluator
+	Senders
+	group     *ruleset.Group
+	selectors []ruleset.Selector
+	outage    schedule.Outage
+	before    int64 // the last time at which no outage had held up any sender
+	present   int64 // Now, less the group's query_offset
+}
+
+// probeFor returns false if no outage can have held up a task's samples.
+func (e *Evaluator) probeFor(task Task, s Senders) (_ senderProbe, ok bool) {
 	g := task.Rule.Group
 	outage, ok := s.Uptime.Unsettled(task.Span.At(-1)-g.Offset, s.Now)
 	if !ok || task.Span.Last()-g.Offset <= outage.Start {
-		return nil
-	}
-	// While the outage lasts, ExcuseOutages keeps a rule's alerts. A long backlog outlasts that excuse.
-	guardsAlerts := s.HasAlerts && outage.End != 0
-	if task.Rule.Alerting && !guardsAlerts && s.Now-cmp.Or(outage.End, outage.Start) > alertsWait {
-		return nil
+		return senderProbe{}, false
 	}
 	joined, _ := s.Uptime.Shadow(outage.Start+1, s.Now)
-	present := s.Now - g.Offset
-	for _, selector := range s.Index.Unrecorded(task.Rule) {
-		const mostAreSilent = "count(%[1]s offset %[2]dms) > 2 * (count(last_over_time(%[1]s[%[3]dms])) or vector(0))"
-		text := fmt.Sprintf(mostAreSilent, selector, present-joined.Start, recentFor(selector, outage, present))
-		if outage.Overdue(s.Now) {
-			text += " and " + backlogHasBegun(selector, outage)
+	p := senderProbe{Evaluator: e, Senders: s, group: g, selectors: s.Index.Unrecorded(task.Rule), outage: outage, before: joined.Start, present: s.Now - g.Offset}
+	return p, len(p.selectors) > 0
+}
+
+// CheckSenders returns a Transient error if a task must wait for samples that an outage has held up.
+//
+// The invariant is that no result is final while CheckAllSenders fails. A recorded sample is final, so a recording rule waits.
+// An alerting rule waits only while most series of a selector are silent, and for a limited time. Its result is provisional,
+// and the caller must evaluate those times again. The exception is a recording rule that an alert reads: once an outage
+// has lasted for alertsWait, most series are enough, or one dead sender would blind that alert. They are enough for any
+// rule once the outage has lasted longer than senders can buffer.
+//
+// For example, one dead shard makes a Prometheus retry the same request until the shard is back. `rate(requests[1m])` on the
+// other shards then lacks its series, and recording that would leave a dip for good.
+func (e *Evaluator) CheckSenders(ctx context.Context, task Task, s Senders) (provisional bool, _ error) {
+	p, ok := e.probeFor(task, s)
+	if !ok {
+		return false, nil
+	}
+	ongoing := p.outage.End == 0
+	alertsAreDue := s.Now-cmp.Or(p.outage.End, p.outage.Start) > alertsWait
+	if task.Rule.Alerting {
+		// While the outage lasts, ExcuseOutages keeps a rule's alerts. A long backlog outlasts that excuse.
+		if alertsAreDue && (ongoing || !s.HasAlerts) {
+			return true, nil
 		}
-		silent, err := e.Vector(ctx, Instant(g, text, present))
-		if Transient(err) {
+		return true, p.checkMost(ctx)
+	}
+	blindsAlerts := alertsAreDue && s.ReadByAlerts()[task.Rule]
+	backlogIsLost := s.Now-p.outage.Start > schedule.MaxBuffered
+	if ongoing && (blindsAlerts || backlogIsLost) {
+		return false, p.checkMost(ctx)
+	}
+	return false, p.checkAll(ctx)
+}
+
+// CheckAllSenders returns a Transient error while any series of a task has been silent since an outage, and may yet get its backlog.
+func (e *Evaluator) CheckAllSenders(ctx context.Context, task Task, s Senders) error {
+	p, ok := e.probeFor(task, s)
+	if !ok {
+		return nil
+	}
+	return p.checkAll(ctx)
+}
+
+// checkMost fails while most series of some selector are silent. It only counts, which shards do without sending any series.
+func (p senderProbe) checkMost(ctx context.Context) error {
+	return p.check(ctx, func(s ruleset.Selector) string {
+		text := fmt.Sprintf("count(%s) > 2 * (count(%s) or vector(0))", p.liveBefore(s), p.keepingUp(s))
+		if p.outage.Overdue(p.Now) {
+			text += fmt.Sprintf(" and count(%s)", p.backlogBegun(s))
+		}
+		return text
+	})
+}
+
+// checkAll also fails for a single silent series, unless a stale marker has ended it or late samples have stopped coming.
+func (p senderProbe) checkAll(ctx context.Context) error {
+	if err := p.checkMost(ctx); err != nil {
+		return err
+	}
+	waiting := p.check(ctx, func(s ruleset.Selector) string {
+		silent := byName(p.liveBefore(s)) + " unless " + byName(p.keepingUp(s))
+		if p.outage.Overdue(p.Now) {
+			silent += " and " + byName(p.backlogBegun(s))
+		}
+		markedStale := byName(sampledWithin(s, lookback)) + " unless " + byName(s.String())
+		return fmt.Sprintf("count(%s unless (%s))", silent, markedStale)
+	})
+	if waiting == nil || p.outage.End == 0 {
+		return waiting
+	}
+	if stopped, err := p.Backlog.hasStopped(ctx, p); stopped || err != nil {
+		return err
+	}
+	return waiting
+}
+
+// check fails if the query for some selector has a result.
+func (p senderProbe) check(ctx context.Context, query func(ruleset.Selector) string) error {
+	for _, selector := range p.selectors {
+		silent, err := p.Vector(ctx, Instant(p.group, query(selector), p.present))
+		if err := probeError(err); err != nil {
 			return err
 		}
 		if len(silent) > 0 {
@@ -61,10 +139,35 @@ func (e *Evaluator) CheckSenders(ctx context.Context, task Task, s Senders) erro
 	return nil
 }
 
-// backlogHasBegun returns a query for samples from the outage's first minute. Series that ended with the outage have none.
-func backlogHasBegun(s ruleset.Selector, outage schedule.Outage) string {
-	end := outage.Start + 2*schedule.BeatEvery + maxScrapeInterval
-	return fmt.Sprintf("count(last_over_time(%s[%dms] @ %.3f))", s, maxScrapeInterval, float64(end)/1000)
+// probeError drops an error that would come again. It turns a timeout into a refusal, since a rule that times out skips evaluations.
+func probeError(err error) error {
+	if !Transient(err) {
+		return nil
+	}
+	return fault.Refused("%v", err)
+}
+
+func (p senderProbe) liveBefore(s ruleset.Selector) string {
+	return fmt.Sprintf("%s offset %dms", s, p.present-p.before)
+}
+
+func (p senderProbe) keepingUp(s ruleset.Selector) string {
+	return sampledWithin(s, recentFor(s, p.outage, p.present))
+}
+
+// backlogBegun returns a query for samples from the outage's first minute. Series that ended with the outage have none.
+func (p senderProbe) backlogBegun(s ruleset.Selector) string {
+	end := p.outage.Start + 2*schedule.BeatEvery + maxScrapeInterval
+	return fmt.Sprintf("last_over_time(%s[%dms] @ %.3f)", s, maxScrapeInterval, float64(end)/1000)
+}
+
+func sampledWithin(s ruleset.Selector, window int64) string {
+	return fmt.Sprintf("last_over_time(%s[%dms])", s, window)
+}
+
+// byName copies the metric's name to another label, since `and` and `unless` ignore __name__.
+func byName(query string) string {
+	return fmt.Sprintf(`label_replace(%s, "__metric__", "$1", "__name__", "(.*)")`, query)
 }
 
 // recentFor returns how old a sample may be and still show that its sender keeps up. After the outage a sender may be

@@ -1,11 +1,12 @@
 package ruler
 
 import (
-	"errors"
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/knownbug"
@@ -81,36 +82,114 @@ func TestAnEditDuringAnOutageResolvesNothing(t *testing.T) {
 	})
 }
 
-func TestKnownAFewSendersThatAnOutageHoldsUpLeaveADip(t *testing.T) {
-	scenario(t, `{record: n, expr: 'count(last_over_time({__name__=~"errors|load"}[20s]))'}`, func(t *testing.T, g *gateway) {
-		g.send("errors", 1, -time.Minute, time.Minute)
-		g.send("load", 1, -time.Minute, 10*time.Minute)
-		time.Sleep(time.Minute)
-		g.inflict(faults{otherShardDown: true}, time.Minute)
+const countOfBoth = `{record: n, expr: 'count(last_over_time({__name__=~"errors|load"}[20s]))'}`
+
+// dip returns an error if countOfBoth has ever lacked a series.
+func (w *world) dip() error {
+	for _, p := range w.samples("n{}") {
+		if p.F != 2 {
+			return fmt.Errorf("it recorded %v of 2 series", p.F)
+		}
+	}
+	return nil
+}
+
+// holdUpErrors has an outage stop the sender of errors, and not that of load.
+func (w *world) holdUpErrors(length time.Duration) {
+	w.send("errors", 1, -time.Minute, time.Minute)
+	w.send("load", 1, -time.Minute, time.Hour)
+	time.Sleep(time.Minute)
+	w.inflict(faults{otherShardDown: true}, length)
+}
+
+func TestAFewSendersThatAnOutageHoldsUpLeaveNoDip(t *testing.T) {
+	scenario(t, countOfBoth+`, {alert: Few, expr: n < 2}`, func(t *testing.T, g *gateway) {
+		g.holdUpErrors(time.Minute)
 		g.send("errors", 1, -time.Minute, 5*time.Minute)
 		g.heal(time.Minute)
-		var broken error
-		for _, p := range g.samples("n{}") {
-			if p.F != 2 {
-				broken = fmt.Errorf("it recorded %v of 2 series", p.F)
-			}
-		}
-		knownbug.Open(t, "a dip from few senders", broken)
+		require.NoError(t, g.dip())
+		require.Len(t, g.samples("n{}"), 3*6)
+		require.Empty(t, g.notices("Few"))
 	})
 }
 
-func TestKnownABriefAlertInALongOutageOfSomeShardsIsMissed(t *testing.T) {
-	scenario(t, `{alert: Brief, expr: errors > 1}`, func(t *testing.T, g *gateway) {
-		g.send("errors", 1, -time.Minute, time.Minute)
+func TestOneSenderThatCatchesUpSlowlyLeavesNoDip(t *testing.T) {
+	scenario(t, countOfBoth, func(t *testing.T, g *gateway) {
+		g.holdUpErrors(20 * time.Minute)
+		for lag := 20 * time.Minute; lag > 0; lag -= 2 * time.Minute {
+			g.heal(time.Minute)
+			g.send("errors", 1, -lag-time.Minute, -lag+2*time.Minute)
+		}
+		g.send("errors", 1, 0, time.Minute)
 		time.Sleep(time.Minute)
-		g.inflict(faults{otherShardDown: true}, 8*time.Minute)
+		require.NoError(t, g.dip())
+		require.Len(t, g.samples("n{}"), 32*6)
+	})
+}
+
+func TestADeadSenderHoldsAlertsBackOnlyBriefly(t *testing.T) {
+	const alerts = `, {alert: Chained, expr: n < 2}, {alert: Direct, expr: 'count(last_over_time({__name__=~"errors|load"}[20s])) < 2'}`
+	scenario(t, countOfBoth+alerts, func(t *testing.T, g *gateway) {
+		g.holdUpErrors(40 * time.Second)
+		require.NotEmpty(t, g.notices("Direct"))
+		time.Sleep(280 * time.Second)
+		require.NotEmpty(t, g.notices("Chained"))
+		time.Sleep(20 * time.Minute)
+
+		g.heal(270 * time.Second)
+		require.WithinDuration(t, time.Now(), time.UnixMilli(g.state("Chained").Done), 11*time.Second)
+		require.Nil(t, g.state("Direct").Replay)
+	})
+}
+
+func TestASeriesThatIsMarkedStaleHoldsNothingUp(t *testing.T) {
+	scenario(t, countOfBoth, func(t *testing.T, g *gateway) {
+		g.send("errors", math.Float64frombits(value.StaleNaN), time.Minute, 61*time.Second)
+		g.holdUpErrors(2 * time.Minute)
+		require.Len(t, g.samples("n{}"), 3*6)
+	})
+}
+
+func TestKnownARuleThatAnAlertReadsDipsInALongOutage(t *testing.T) {
+	scenario(t, countOfBoth+`, {alert: Many, expr: n > 2}`, func(t *testing.T, g *gateway) {
+		g.holdUpErrors(6 * time.Minute)
+		g.send("errors", 1, -6*time.Minute, 5*time.Minute)
+		g.heal(3 * time.Minute)
+		knownbug.Open(t, "a dip from few senders", g.dip())
+	})
+}
+
+func TestABriefAlertInALongOutageOfSomeShardsIsSent(t *testing.T) {
+	scenario(t, `{alert: Brief, expr: errors > 1}`, func(t *testing.T, g *gateway) {
+		g.holdUpErrors(8 * time.Minute)
 		g.send("errors", 2, -2*time.Minute, -time.Minute)
 		g.send("errors", 1, -time.Minute, 5*time.Minute)
 		g.heal(3 * time.Minute)
-		var broken error
-		if len(g.notices("Brief")) == 0 {
-			broken = errors.New("it was never sent")
+		require.NotEmpty(t, g.notices("Brief"))
+		require.False(t, g.notices("Brief")[0].resolved())
+		time.Sleep(time.Minute)
+		require.True(t, g.hasResolved("Brief"))
+	})
+}
+
+func TestTheNextOwnerSendsOnlyTheFiringsThatWereMissed(t *testing.T) {
+	scenario(t, `{alert: Sent, expr: spike > 1}, {alert: Missed, expr: errors > 1, for: 5m}`, func(t *testing.T, g *gateway) {
+		g.send("spike", 2, 2*time.Minute, 3*time.Minute)
+		g.send("spike", 1, 3*time.Minute, 4*time.Minute)
+		g.holdUpErrors(resolvedFor + 10*time.Minute)
+		require.True(t, g.hasResolved("Sent"))
+		sent := len(g.notices("Sent"))
+		g.kill()
+		g = g.start("b", 0, nil)
+
+		g.send("errors", 2, -2*time.Minute, 4*time.Minute) // The first evaluation sees only four minutes of it.
+		g.send("errors", 1, 4*time.Minute, 10*time.Minute)
+		g.heal(6 * time.Minute)
+		require.True(t, g.hasResolved("Missed"))
+		require.False(t, g.notices("Missed")[0].resolved())
+		require.Nil(t, g.state("Missed").Replay)
+		for _, n := range g.notices("Sent")[sent:] {
+			require.True(t, n.resolved())
 		}
-		knownbug.Open(t, "an alert in a long backlog", broken)
 	})
 }

@@ -69,6 +69,7 @@ type RuleState struct {
 	savedSeries
 
 	Alerts []alert.Alert `json:"alerts,omitempty"`
+	Replay *Replay       `json:"replay,omitempty"`
 	// Unwritten lets an alerting rule go on while the cluster takes no samples, as when its disks are full.
 	Unwritten []sample `json:"unwritten,omitempty"`
 }
@@ -137,7 +138,9 @@ func (s *State) fittedTo(g *ruleset.Group, now int64) (next *State, changed bool
 	if len(s.Resolved) > manyResolved {
 		term = brieflyResolvedFor
 	}
-	next.Resolved = slices.DeleteFunc(slices.Clone(s.Resolved), func(r Notice) bool { return now-r.Since > term.Milliseconds() })
+	next.Resolved = slices.DeleteFunc(slices.Clone(s.Resolved), func(r Notice) bool {
+		return now-r.Since > term.Milliseconds() && s.Rules[r.Rule].Replay == nil // A Replay must know what has been sent.
+	})
 	changed = len(next.Resolved) != len(s.Resolved) || next.Offset != s.Offset
 	for _, r := range g.Rules {
 		state := s.Of(r)

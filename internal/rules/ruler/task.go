@@ -29,6 +29,8 @@ type task struct {
 	recorded eval.Recording
 	active   []alert.Alert
 	resolved []alert.Alert
+	replay   *Replay
+	replayed []alert.Alert // the firings that have ended in the replay
 
 	// write sets these.
 	unwritten error // why the output is not stored yet
@@ -39,12 +41,13 @@ type task struct {
 func (r *round) evaluate(ctx context.Context, t *task) {
 	began := time.Now()
 	panicked := r.contain(func() {
-		t.err = r.cfg.CheckSenders(ctx, t.Task, eval.Senders{Index: r.index(), Uptime: r.uptime, Now: r.now, HasAlerts: len(t.state.Alerts) > 0})
+		var provisional bool
+		provisional, t.err = r.cfg.CheckSenders(ctx, t.Task, r.senders(t))
 		if t.err != nil {
 			return
 		}
 		if t.Rule.Alerting {
-			r.evaluateAlerts(ctx, t)
+			r.evaluateAlerts(ctx, t, provisional)
 		} else {
 			r.evaluateRecording(ctx, t)
 		}
@@ -56,6 +59,13 @@ func (r *round) evaluate(ctx context.Context, t *task) {
 	}
 }
 
+func (r *round) senders(t *task) eval.Senders {
+	return eval.Senders{
+		Index: r.index(), Uptime: r.uptime, Now: r.now, HasAlerts: len(t.state.Alerts) > 0,
+		ReadByAlerts: r.rules.tenants[r.key.Namespace.Tenant].readByAlerts, Backlog: &t.memory.backlog,
+	}
+}
+
 func (r *round) evaluateRecording(ctx context.Context, t *task) {
 	res, err := r.cfg.Record(ctx, t.Task, eval.Recording{Series: t.memory.series, At: t.state.SampledAt, Unlisted: t.state.Unlisted > 0 && len(t.memory.series) == 0})
 	t.err = err
@@ -64,7 +74,7 @@ func (r *round) evaluateRecording(ctx context.Context, t *task) {
 	t.recorded = res.After
 }
 
-func (r *round) evaluateAlerts(ctx context.Context, t *task) {
+func (r *round) evaluateAlerts(ctx context.Context, t *task, provisional bool) {
 	excuse := r.cfg.ExcuseOutages(ctx, t.Rule, r.index(), r.uptime, r.now)
 	res, err := r.cfg.Alert(ctx, t.Task, t.state.Alerts, excuse)
 	t.err = err
@@ -73,6 +83,14 @@ func (r *round) evaluateAlerts(ctx context.Context, t *task) {
 	t.output.Add(res.Output)
 	t.active = res.Active
 	t.resolved = res.Resolved
+	if err != nil {
+		return
+	}
+	t.replay = t.state.Replay
+	if provisional && t.replay == nil {
+		t.replay = &Replay{Done: t.Span.At(-1), Alerts: t.state.Alerts}
+	}
+	r.replay(ctx, t)
 }
 
 // write stores the outputs of some tasks in one request.
@@ -133,6 +151,7 @@ func (r *round) settle(t *task) {
 	if t.Rule.Alerting {
 		state.SampledAt = state.Done - r.group.Offset
 		state.Alerts = t.active
+		state.Replay = t.replay
 		now := r.clock.now().UnixMilli()
 		alert.MarkNoticed(t.active, now)
 		alert.MarkNoticed(t.resolved, now)
@@ -149,6 +168,9 @@ func (r *round) settle(t *task) {
 	r.next.Rules[t.Rule.ID] = state
 	if len(t.active)+len(t.resolved) > 0 {
 		r.next.resolve(t.Rule.ID, t.resolved, r.now)
+	}
+	if len(t.replayed) > 0 {
+		r.next.announceMissed(t.Rule.ID, t.replayed, r.clock.now().UnixMilli())
 	}
 	r.changed = true
 	r.progressed = true

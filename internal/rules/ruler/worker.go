@@ -51,6 +51,9 @@ type ruleMemory struct {
 	series  eval.SeriesSet // RuleState.Series, with labels
 	inputs  []ruleset.Input
 	catalog *catalog // that inputs come from
+
+	backlog    eval.Backlog
+	replayPace schedule.Pace
 }
 
 // published is a worker's state as other goroutines see it. It is immutable.

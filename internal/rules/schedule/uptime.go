@@ -11,6 +11,8 @@ const (
 
 	// BeatEvery is how often some gateway notes that the cluster takes writes.
 	BeatEvery = second
+	// MaxBuffered is how much of a backlog Prometheus keeps.
+	MaxBuffered = 120 * minute
 	// minOutage is the shortest gap between beats that counts. A node's failover is shorter.
 	minOutage  = 5 * second
 	maxOutages = 32
@@ -32,9 +34,8 @@ type Outage struct {
 	Extended bool `json:"extended,omitempty"`
 }
 
-// backlogBy returns when senders should have brought their backlog. They get half of the outage's length, but at least 5 s
-// and at most 2 minutes.
-func (o Outage) backlogBy() int64 { return o.End + min(max((o.End-o.Start)/2, 5*second), 2*minute) }
+// Grace is how long senders may back off after an outage: half of its length, but at least 5 s and at most 2 minutes.
+func (o Outage) Grace() int64 { return min(max((o.End-o.Start)/2, 5*second), 2*minute) }
 
 // Overdue reports whether senders have had half of the outage's length since its end, so that their backlog should have begun to come.
 func (o Outage) Overdue(now int64) bool { return o.End != 0 && now >= o.End+(o.End-o.Start)/2 }
@@ -60,7 +61,7 @@ func (u Uptime) Down(now int64) bool { return now-u.LastBeat > minOutage }
 // Horizon returns the latest time that rules may evaluate. That is now, except while senders bring the backlog of an outage.
 func (u Uptime) Horizon(now int64) int64 {
 	for _, o := range u.Outages {
-		if o.End-minute <= now && now < o.backlogBy() { // An outage that ends far ahead comes from clocks that were wrong.
+		if o.End-minute <= now && now < o.End+o.Grace() { // An outage that ends far ahead comes from clocks that were wrong.
 			return min(now, o.Start)
 		}
 	}
@@ -68,10 +69,10 @@ func (u Uptime) Horizon(now int64) int64 {
 }
 
 // Unsettled returns the outage whose samples may still come, if a rule that is done up to some time has not got past it.
-// Senders get twice the outage's length to bring them, up to the two hours that Prometheus can buffer.
+// Senders get twice the outage's length to bring them, up to MaxBuffered.
 func (u Uptime) Unsettled(done, now int64) (_ Outage, ok bool) {
 	for _, o := range u.Outages {
-		due := o.End + min(2*(o.End-o.Start), 120*minute)
+		due := o.End + min(2*(o.End-o.Start), MaxBuffered)
 		if done <= o.End+2*BeatEvery && now < due {
 			return o, true
 		}
