@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidemark/internal/register"
 	"harborline.example/tidemark/internal/rules/mirror"
 	"harborline.example/tidemark/internal/rules/ruleset"
+	"harborline.example/tidemark/internal/wire"
 )
 
 const editTimeout = 15 * time.Second
@@ -150,14 +151,18 @@ func (r *Ruler) tryEdit(ctx context.Context, key string, change func([]ruleset.G
 	}
 	reg := r.mirror.Get(key)
 	var old []storedGroup
-	if err := decode(reg.Value, &old); err != nil { // It has been logged, and a new load is the cure.
+	err := decode(reg.Value, &old)
+	if errors.Is(err, wire.ErrVersion) {
+		return fault.Refused("this gateway must be upgraded before it can edit the namespace: %w", err)
+	}
+	if err != nil { // It has been logged, and a new load is the cure.
 		old = nil
 	}
 	specs := make([]ruleset.GroupSpec, len(old))
 	for i, g := range old {
 		specs[i] = g.GroupSpec
 	}
-	specs, err := change(specs)
+	specs, err = change(specs)
 	if err != nil {
 		return err
 	}

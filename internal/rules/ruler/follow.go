@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidemark/internal/rules/mirror"
 	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/rules/schedule"
+	"harborline.example/tidemark/internal/wire"
 )
 
 const (
@@ -120,6 +121,8 @@ func (r *Ruler) savedUptime() (schedule.Uptime, register.Version) {
 type decodedState struct {
 	version register.Version
 	*State
+	// tooNew says that a later release wrote it. State is empty then, and must not replace the saved one.
+	tooNew bool
 }
 
 // savedState returns a group's State as the mirror has it. Only the States that this gateway needs are ever decoded.
@@ -128,10 +131,17 @@ func (r *Ruler) savedState(key ruleset.Key) *decodedState {
 	if cached, ok := r.states.Load(key); ok && cached.(*decodedState).version == reg.Version {
 		return cached.(*decodedState)
 	}
-	d := &decodedState{reg.Version, &State{}}
-	if err := decode(reg.Value, d.State); err != nil {
+	d := &decodedState{version: reg.Version, State: &State{}}
+	var state State
+	err := decode(reg.Value, &state)
+	switch {
+	case err == nil:
+		d.State = &state
+	case errors.Is(err, wire.ErrVersion):
+		r.cfg.Logger.Error("cannot evaluate a group of rules until this gateway is upgraded", "namespace", key.Namespace.Name, "group", key.Name, "err", err)
+		d.tooNew = true
+	default:
 		r.cfg.Logger.Error("cannot read the state of a group of rules, so it starts afresh", "namespace", key.Namespace.Name, "group", key.Name, "err", err)
-		d.State = &State{}
 	}
 	r.states.Store(key, d)
 	return d

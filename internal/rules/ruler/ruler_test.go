@@ -14,6 +14,8 @@ import (
 
 	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/register"
+	"harborline.example/tidemark/internal/rules/ruleset"
+	"harborline.example/tidemark/internal/wire"
 )
 
 // scenario runs a test on one gateway, which has one group of some rules.
@@ -399,5 +401,41 @@ func TestAShorterIntervalBeginsAtItsEdit(t *testing.T) {
 		g.load(groupOf("g", "{alert: High, expr: errors > 1}"))
 		time.Sleep(time.Minute)
 		require.Empty(t, g.notices("High"))
+	})
+}
+
+func TestWhatALaterReleaseRequiresIsNeverOverwritten(t *testing.T) {
+	scenario(t, `{alert: Always, expr: vector(1)}`, func(t *testing.T, g *gateway) {
+		time.Sleep(time.Minute)
+		put := func(prefix string, value any) register.Version {
+			reg := g.ruler.mirror.List(prefix)[0]
+			version, err := g.ruler.mirror.Put(t.Context(), reg.Key, reg.Version, encode(value), time.Now())
+			require.NoError(t, err)
+			return version
+		}
+		later := map[string]any{"name": "g", "later!": true}
+		version := put(statePrefix, later)
+		time.Sleep(time.Minute)
+		require.Equal(t, version, g.ruler.mirror.List(statePrefix)[0].Version)
+		require.Greater(t, g.ruler.lag(), 10.0)
+		require.False(t, g.hasResolved("Always"))
+
+		put(namespacePrefix, []any{later})
+		keep := func(groups []ruleset.GroupSpec) ([]ruleset.GroupSpec, error) { return groups, nil }
+		require.ErrorIs(t, g.ruler.Edit(t.Context(), ruleset.Namespace{Name: "test"}, keep), wire.ErrVersion)
+	})
+}
+
+func TestEachRuleShowsWhyItsOwnSamplesWereRejected(t *testing.T) {
+	const rules = `{record: x, expr: vector(1)}, {record: y, expr: vector(1)}, {record: x, expr: vector(2)}, {record: y, expr: vector(2)}`
+	scenario(t, rules, func(t *testing.T, g *gateway) {
+		time.Sleep(time.Minute)
+		groups, err := g.ruler.Status(t.Context(), "")
+		require.NoError(t, err)
+		errorOf := func(i int) string { return groups[0].State.Of(groups[0].Rules[i]).Error }
+		require.Empty(t, errorOf(0))
+		require.Empty(t, errorOf(1))
+		require.Contains(t, errorOf(2), "x{}")
+		require.Contains(t, errorOf(3), "y{}")
 	})
 }

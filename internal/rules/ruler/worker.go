@@ -84,11 +84,15 @@ func (w *worker) run(ctx context.Context) {
 		if w.followSaved() {
 			w.publish(g, w.clock.now())
 		}
-		deleted := c.groups[w.key] == nil
+		tooNew := w.savedState(w.key).tooNew
+		deleted := c.groups[w.key] == nil && !tooNew
 		if c.unreadable(w.key.Namespace) || (deleted && w.state.empty() && w.erase(ctx)) {
 			return
 		}
-		pause := w.step(ctx, c, g)
+		pause := retryPause
+		if !tooNew {
+			pause = w.step(ctx, c, g)
+		}
 		select {
 		case <-time.After(pause):
 		case <-w.wake:
@@ -173,7 +177,7 @@ func (w *worker) save(ctx context.Context) error {
 	w.unsaved = err != nil
 	if err == nil {
 		w.base = version
-		w.states.Store(w.key, &decodedState{version, w.state})
+		w.states.Store(w.key, &decodedState{version: version, State: w.state})
 	}
 	return err
 }

@@ -168,7 +168,7 @@ func (w *world) store(all ...promql.Series) (rejected []int, err error) {
 				stored = slices.Insert(stored, at, p)
 			} else if math.Float64bits(stored[at].F) != math.Float64bits(p.F) {
 				rejected = append(rejected, i)
-				err = fault.Invalid("%w", eval.ErrConflict)
+				err = fault.Invalid("%s: %w", key, eval.ErrConflict)
 			}
 		}
 		w.series[key] = promql.Series{Metric: s.Metric, Floats: stored}
