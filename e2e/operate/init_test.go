@@ -29,6 +29,7 @@ func TestMembersWithoutTheirVolumesFoundNoCluster(t *testing.T) {
 		return strings.Contains(c.Run("status").Out, "tidemark init") && len(c.Status().Members) == len(c.All())
 	})
 	require.Equal(t, http.StatusServiceUnavailable, c.Ask(kept).Code)
+	require.Contains(t, c.Run("rules", "load", rig.File(t, "rules.yml", "groups: [{name: g}]")).Err, "tidemark init")
 
 	c.Close()
 	for _, p := range c.All() {

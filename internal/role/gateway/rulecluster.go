@@ -35,6 +35,8 @@ const (
 	rulesShard cluster.ShardID = 0
 	// clockNodes are asked for the time. A reply that takes longer than clockTimeout says too little.
 	clockNodes, clockTimeout = 4, time.Second
+	// joinTimeout is how long a read of the rules waits for the first map.
+	joinTimeout = 2 * time.Second
 )
 
 var rulesMethod = rpc.Method{Name: "gateway.rules", Lane: rpc.Control}
@@ -77,6 +79,11 @@ func (c ruleCluster) Write(ctx context.Context, _ string, series []promql.Series
 }
 
 func (c ruleCluster) Changes(ctx context.Context, since uint64) (register.Changes, error) {
+	joining, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	if _, _, err := c.shards.Cluster(joining); err != nil {
+		return register.Changes{}, fault.Refused("%v: a new one needs `tidemark init`, and `tidemark status` says more", errNotJoined)
+	}
 	return c.shards.Registers(ctx, rulesShard, since)
 }
 
