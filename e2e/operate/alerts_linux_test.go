@@ -152,6 +152,21 @@ func TestAlertsOfRules(t *testing.T) {
 	m.await(nil, "TidemarkRulesBehind")
 }
 
+func TestAlertOfARuleThatIsOverADayBehind(t *testing.T) {
+	m := watch(t, rig.Options{})
+	load := func(timing string) {
+		file := "groups: [{name: g, " + timing + ", rules: [{record: one, expr: vector(1)}]}]"
+		require.Zero(t, m.Run("rules", "load", rig.File(t, "rules.yml", file)).Code)
+	}
+	load("interval: 1s, query_offset: 2d")
+	rig.Until(t, "the rule has run", func() bool {
+		return len(m.Ask(rig.Query{Expr: "count_over_time(one[1m] offset 2d) > 1", End: rig.Now(1)}).Values()) > 0
+	})
+	require.False(t, m.firing("TidemarkRuleEvaluationsMissed"))
+	load("interval: 1h") // It now owes two days, and makes up one.
+	m.await(nil, "TidemarkRuleEvaluationsMissed")
+}
+
 func TestAlertsOfTooLittleRoom(t *testing.T) {
 	m := watch(t, rig.Options{Nodes: 4, Flags: map[string][]string{"node": {"--memory", "48MiB"}, "controller": {"--rebuild-after", "5s"}}})
 	require.False(t, m.firing("TidemarkNoRoomForALoss"))
