@@ -83,3 +83,24 @@ func TestRulesArePartOfABackup(t *testing.T) {
 	require.NoError(t, os.Remove(filepath.Join(dir, "rules")))
 	require.Contains(t, to.Run("restore", "--check", dir).Err, "rules are damaged or missing")
 }
+
+func TestAnEmptyFileHasNoRules(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{})
+	for _, empty := range []string{"", "# none yet\n"} {
+		load(c.Client, "docks", oneRecord)
+		require.Equal(t, http.StatusBadRequest, c.Send(http.MethodPut, config+"/docks", "").Code)
+		require.Equal(t, http.StatusOK, c.Get(config+"/docks").Code)
+		load(c.Client, "docks", empty)
+		require.YAMLEq(t, "{}", c.Get(config).Body)
+	}
+}
+
+func TestARuleKeepsALabelThatWouldNameAReplica(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{})
+	load(c.Client, "docks", `groups: [{name: g, interval: 1s, rules: [
+  {record: r, expr: vector(1), labels: {prometheus_replica: a}}, {record: r, expr: vector(2), labels: {prometheus_replica: b}}]}]`)
+	require.EqualValues(t, 1, awaitSample(c.Client, `r{prometheus_replica="a"}`)[0].F)
+	require.EqualValues(t, 2, awaitSample(c.Client, `r{prometheus_replica="b"}`)[0].F)
+}

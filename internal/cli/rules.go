@@ -50,7 +50,7 @@ func readRuleFile(path string) (ruleFile, error) {
 	if err = cmp.Or(err, ruleset.CheckName(f.Namespace)); err != nil {
 		return f, fmt.Errorf("%s: %w", path, err)
 	}
-	f.content = string(content)
+	f.content = cmp.Or(string(content), "groups: []") // A gateway refuses an empty body.
 	f.Groups = len(groups)
 	for _, g := range groups {
 		f.Rules += len(g.Rules)

@@ -85,6 +85,9 @@ func readBody(r *http.Request) ([]byte, error) {
 	if err != nil {
 		return nil, fault.Refused("reading the request: %w", err)
 	}
+	if len(content) == 0 { // A request that has lost its body must not delete a namespace.
+		return nil, fault.Invalid("the request has no body")
+	}
 	return content, nil
 }
 

@@ -75,9 +75,6 @@ func CheckName(name string) error {
 }
 
 func readDocuments(content []byte) (documents []*yaml.Node, _ error) {
-	if len(content) == 0 {
-		return nil, errors.New("it is empty")
-	}
 	if len(content) > MaxFileBytes {
 		return nil, fmt.Errorf("it is larger than %d MiB; split it", MaxFileBytes>>20)
 	}
@@ -159,7 +156,25 @@ func (f *file) addManifest(n *yaml.Node) error {
 	if err := onlyKnown(fields, "spec", "groups"); err != nil {
 		return err
 	}
+	unsetEmptyDurations(fields["groups"])
 	return f.addGroups(fields["groups"], cmp.Or(manifest.Metadata.Namespace, "default")+"/"+manifest.Metadata.Name+"/")
+}
+
+// unsetEmptyDurations treats `interval: ""` and `for: ""` as absent, as the Operator does. Prometheus refuses them.
+func unsetEmptyDurations(list yaml.Node) {
+	for _, item := range list.Content {
+		for i := 0; i+1 < len(item.Content); i += 2 {
+			value := item.Content[i+1]
+			switch item.Content[i].Value {
+			case "rules":
+				unsetEmptyDurations(*value)
+			case "interval", "for":
+				if value.Kind == yaml.ScalarNode && value.Value == "" {
+					value.Tag = "!!null"
+				}
+			}
+		}
+	}
 }
 
 // addGroups puts prefix before a name that an earlier manifest has taken, since the Operator keeps manifests apart.

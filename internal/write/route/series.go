@@ -49,6 +49,7 @@ func (w *Writer) writePiece(ctx context.Context, piece computed, size int64, sin
 	}
 	defer req.Release()
 	req.OnReject = onReject
+	req.From(Origin{KeepLabel: true}) // A rule is no replica of a pair, whatever its labels are.
 	var encoded []byte
 	for i, s := range piece {
 		encoded = s.Metric.Bytes(encoded)
