@@ -103,11 +103,27 @@ func (p senderProbe) checkMost(ctx context.Context) error {
 	})
 }
 
-// checkAll also fails for a single silent series, unless a stale marker has ended it or late samples have stopped coming.
+// checkAll also fails for a single silent series, until late samples have stopped coming.
 func (p senderProbe) checkAll(ctx context.Context) error {
-	if err := p.checkMost(ctx); err != nil {
-		return err
+	waiting := p.checkMost(ctx)
+	if waiting == nil {
+		waiting = p.checkEach(ctx)
 	}
+	if p.outage.End == 0 {
+		return waiting
+	}
+	if waiting != nil {
+		p.Backlog.noteSilence(p.outage)
+		return waiting
+	}
+	if p.Backlog.isClosing(p) {
+		return fault.Refused("waiting for the last samples that an outage has held up")
+	}
+	return nil
+}
+
+// checkEach passes over the series that a stale marker has ended.
+func (p senderProbe) checkEach(ctx context.Context) error {
 	waiting := p.check(ctx, func(s ruleset.Selector) string {
 		silent := byName(p.liveBefore(s)) + " unless " + byName(p.keepingUp(s))
 		if p.outage.Overdue(p.Now) {
@@ -119,7 +135,7 @@ func (p senderProbe) checkAll(ctx context.Context) error {
 	if waiting == nil || p.outage.End == 0 {
 		return waiting
 	}
-	if stopped, err := p.Backlog.hasStopped(ctx, p); stopped || err != nil {
+	if stopped, err := p.Backlog.counted.hasStopped(ctx, p); stopped || err != nil {
 		return err
 	}
 	return waiting

@@ -84,11 +84,11 @@ func TestAnEditDuringAnOutageResolvesNothing(t *testing.T) {
 
 const countOfBoth = `{record: n, expr: 'count(last_over_time({__name__=~"errors|load"}[20s]))'}`
 
-// dip returns an error if countOfBoth has ever lacked a series.
+// dip returns an error if n has ever been anything but 2.
 func (w *world) dip() error {
 	for _, p := range w.samples("n{}") {
 		if p.F != 2 {
-			return fmt.Errorf("it recorded %v of 2 series", p.F)
+			return fmt.Errorf("it recorded %v for 2", p.F)
 		}
 	}
 	return nil
@@ -124,6 +124,35 @@ func TestOneSenderThatCatchesUpSlowlyLeavesNoDip(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.NoError(t, g.dip())
 		require.Len(t, g.samples("n{}"), 32*6)
+	})
+}
+
+func TestTheLastSecondsOfABacklogLeaveNoDip(t *testing.T) {
+	scenario(t, `{record: n, expr: "count_over_time(errors[2m])"}`, func(t *testing.T, g *gateway) {
+		g.send("errors", 1, -2*time.Minute, time.Minute)
+		time.Sleep(time.Minute)
+		g.inflict(faults{nodesDown: true}, 5*time.Minute)
+		for lag := 5 * time.Minute; lag > -5*time.Second; lag -= 5 * time.Second { // It sends at twice its usual rate.
+			g.send("errors", 1, -lag, -lag+10*time.Second)
+			g.heal(5 * time.Second)
+		}
+		g.send("errors", 1, 0, 3*time.Minute)
+		time.Sleep(115 * time.Second)
+		recorded := g.samples(`n{owner="docks"}`)
+		require.Len(t, recorded, 13*6)
+		for _, p := range recorded {
+			require.EqualValues(t, 24, p.F)
+		}
+	})
+}
+
+func TestKnownTheFirstSecondsOfAnOutageLeaveADip(t *testing.T) {
+	scenario(t, "", func(t *testing.T, g *gateway) {
+		g.load(`groups: [{name: g, interval: 1s, rules: [{record: n, expr: "sum(count_over_time(errors[10s]))"}]}]`)
+		g.holdUpErrors(time.Minute)
+		g.send("errors", 1, -time.Minute, 5*time.Minute)
+		g.heal(time.Minute)
+		knownbug.Open(t, "a dip before the outage is noticed", g.dip())
 	})
 }
 
