@@ -92,7 +92,7 @@ func (s series) insertDelayed(runs []Run, from int64) []Run {
 			if t+LongestDelay < from || !s.allEndAt(t) {
 				continue
 			}
-			window := s.windowAt(rank, t)
+			window := s.windowOf(rank, i)
 			if s.clock(window) > t {
 				continue
 			}

@@ -103,5 +103,5 @@ func (tr *track) succeededAt(t, interval int64, window span) bool {
 	if tr.has(last-1, window) || tr.has(next+1, window) {
 		interval = max(tr.interval(last, window), tr.interval(next, window))
 	}
-	return !isHole(tr.T[next]-tr.T[last], interval)
+	return !isHole(tr.T[next]-tr.T[last], interval) || tr.keepsPace(last, window)
 }

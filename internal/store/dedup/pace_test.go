@@ -2,8 +2,11 @@ package dedup
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -54,4 +57,47 @@ func TestAHoleInUnevenTimestampsIsFilled(t *testing.T) {
 			require.True(t, filled, "every %d ms, seed %d", every, seed)
 		}
 	}
+}
+
+// a fails one scrape. b's gap around that is over one and a half of its usual ones, but within its jitter.
+func TestUnevenTimestampsRefuteAStaleMarker(t *testing.T) {
+	var a, b Stream
+	for _, at := range []int64{0, 27, 58, 82, 115, 141, 173, 196, 230, 255, 284, 332, 357, 388} {
+		b.add(at*1000, 1)
+		if at == 332 {
+			a.add(320_000, staleMarker)
+		} else {
+			a.add(at*1000, 1)
+		}
+	}
+	require.Zero(t, countShownMarkers([]Stream{a, b}))
+}
+
+// As for the standby's samples, the longest gaps cannot be told from a missed scrape.
+func TestOneReplicasFailureSeldomBlanksUnevenTimestamps(t *testing.T) {
+	const trials = 1000
+	for _, every := range []int64{10_000, 15_000, 30_000, 60_000} {
+		shown := 0
+		for seed := range uint64(trials) {
+			streams := cadvisor(seed, every, period{1800_000, 1800_001})
+			at, found := slices.BinarySearch(streams[0].T, 1800_000)
+			if !found {
+				streams[0].T = slices.Insert(streams[0].T, at, 1800_000)
+				streams[0].V = slices.Insert(streams[0].V, at, staleMarker)
+			}
+			shown += countShownMarkers(streams)
+		}
+		assert.Less(t, shown, trials/200, "every %d ms", every)
+	}
+}
+
+func countShownMarkers(streams []Stream) (n int) {
+	for _, run := range new(Chooser).Choose([][]Stream{streams}, false)[0] {
+		for _, v := range streams[run.Stream].V[run.From:run.To] {
+			if value.IsStaleNaN(v) {
+				n++
+			}
+		}
+	}
+	return n
 }

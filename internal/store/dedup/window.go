@@ -47,13 +47,18 @@ func (e extent) around(times []int64, t int64) span {
 	return window
 }
 
-// windowAt returns the window in which a stream's sample at t is judged. It also has the last paceGaps of each better stream,
-// which tell when that one's next sample is due.
-func (s series) windowAt(rank int, t int64) span {
+// windowOf returns the window in which sample i of a stream is judged. It also has the last paceGaps of each stream that can
+// hide the sample, which tell when that one's next sample is due. Any stream can hide a failure.
+func (s series) windowOf(rank, i int) span {
+	t := s[rank].T[i]
 	window := sampleExtent().around(s[rank].T, t)
-	for better := range rank {
-		next := s[better].after(t)
-		for _, earlier := range s[better].T[max(next-1-paceGaps, 0):next] {
+	rivals := s[:rank]
+	if s[rank].kinds[i] >= zero {
+		rivals = s
+	}
+	for k := range rivals {
+		next := rivals[k].after(t)
+		for _, earlier := range rivals[k].T[max(next-1-paceGaps, 0):next] {
 			if earlier >= t-sampleReach {
 				window.from = min(window.from, earlier)
 			}

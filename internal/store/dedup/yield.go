@@ -32,7 +32,7 @@ func (c *Chooser) shows(s series, rank, i int) bool {
 		}
 	}
 	clear(c.judged)
-	return c.showsWithin(s, rank, i, s.windowAt(rank, s[rank].T[i]))
+	return c.showsWithin(s, rank, i, s.windowOf(rank, i))
 }
 
 // showsWithin reports whether a sample would be shown if the series had only the samples in a window.
