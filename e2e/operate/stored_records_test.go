@@ -99,10 +99,15 @@ func checkRestoredImport(c rig.Client, fixture string) {
 }
 
 // checkStates looks for what only a cluster has: an import has joined its replica's earlier one, and the pair's second 0 can still give way.
-func checkStates(c rig.Client) {
+func checkStates(c rig.Client, fixture string) {
 	t := c.T.(*testing.T)
+	stored := 81.0
+	if fixture == "v3.zip" { // The import is both in its own stream and in the unnamed one.
+		stored += 41
+	}
 	for _, at := range []int64{fixtureTail, fixtureEnd} {
 		require.Equal(t, []float64{81}, countOf(c, "named", at, false))
+		require.Equal(t, []float64{stored}, countOf(c, "named", at, true))
 		start := at - 20*minute
 		require.Equal(t, []float64{0}, leastUp(c, at))
 		r := c.TryWrite(rig.Series(stamped("up", at, `,__replica__="b"`), start+348*second, start+468*second, 15*second, one))

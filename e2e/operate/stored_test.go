@@ -68,7 +68,7 @@ func TestStoredFolders(t *testing.T) {
 			facts.check(c.Client)
 			if facts.Records {
 				checkRecords(c.Client)
-				checkStates(c.Client)
+				checkStates(c.Client, filepath.Base(path))
 			}
 		})
 		t.Run(filepath.Base(path)+"/backup", func(t *testing.T) {

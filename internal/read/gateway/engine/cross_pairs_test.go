@@ -131,7 +131,7 @@ func (c *crossing) chooseReplicas() {
 		*series = promql.Series{Metric: series.Metric}
 		for _, s := range shown[series.Metric.String()] {
 			d, wasSent := deliveries[sampleID{crossStream{series, s.Replica}, s.T}]
-			if !wasSent { // a delayed marker
+			if !wasSent && value.IsStaleNaN(s.V) { // a delayed marker
 				d = delivery{t: s.T, v: s.V}
 			}
 			d.appendTo(series)
