@@ -119,13 +119,18 @@ func (r record) compareContent(o record) int {
 	return cmp.Or(cmp.Compare(r.value(), o.value()), bytes.Compare(r.labels(), o.labels()))
 }
 
+// twinReach is how far apart two replicas' scrapes of one exemplar can be, in milliseconds: the longest interval in common use.
+// Beyond that, equal labels and values are two events, such as two increments of a counter in one long trace.
+const twinReach = 300_000
+
 // isTwinOf reports whether two replicas have scraped one exemplar. If its target gives no time, each replica adds its own.
 func (r record) isTwinOf(o record) bool {
 	if r.replica() == 0 || o.replica() == 0 || r.replica() == o.replica() {
 		return false
 	}
 	hasLabels := len(r.labels()) > 1
-	return hasLabels && r.compareContent(o) == 0
+	isNear := max(r.time()-o.time(), o.time()-r.time()) <= twinReach
+	return hasLabels && isNear && r.compareContent(o) == 0
 }
 
 // Series is some exemplars of one series.

@@ -121,6 +121,8 @@ func TestAPairDoublesNothing(t *testing.T) {
 		"a later scrape":         {fact{"m", 17, "x"}, "b", 1},
 		"an earlier scrape":      {fact{"m", 3, "x"}, "b", 1},
 		"another trace":          {fact{"m", 10, "y"}, "b", 2},
+		"an hour later":          {fact{"m", 3600_000, "x"}, "b", 2},
+		"an hour earlier":        {fact{"m", -3600_000, "x"}, "b", 2},
 		"the same replica":       {fact{"m", 17, "x"}, "a", 2},
 		"no replica":             {fact{"m", 17, "x"}, "", 2},
 		"no replica at one time": {fact{"m", 10, "x"}, "", 1},
