@@ -35,3 +35,9 @@ func TestKnownTheLastScrapeOfAPairThatHasStoppedCanStayHidden(t *testing.T) {
 	}
 	knownbug.Open(t, "pair-last-scrape-hidden", err)
 }
+
+// a's last 0 is refuted, and each of b's 1s beside it is within half an interval of another sample of a.
+func TestKnownAScrapeHalfAnIntervalFromARefutedFailureStaysHidden(t *testing.T) {
+	w := outages(18100, 0)
+	knownbug.Open(t, "pair-half-interval-hidden", w.checkOutages(w.shown(never, 0)[0]))
+}

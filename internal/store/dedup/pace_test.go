@@ -59,16 +59,40 @@ func TestAHoleInUnevenTimestampsIsFilled(t *testing.T) {
 	}
 }
 
+// unevenStream has gaps of about 29 s, and ends at 284 s.
+func unevenStream() (s Stream) {
+	for _, at := range []int64{0, 27, 58, 82, 115, 141, 173, 196, 230, 255, 284} {
+		s.add(at*1000, 1)
+	}
+	return s
+}
+
+func TestAGapOfOverTwentySecondsMoreThanUsualIsAHole(t *testing.T) {
+	for gap, wantRuns := range map[int64]int{49_000: 1, 50_000: 3} {
+		a, b := unevenStream(), unevenStream()
+		a.add(284_000+gap, 1)
+		b.add(309_000, 1)
+		require.Len(t, new(Chooser).Choose([][]Stream{{a, b}}, false)[0], wantRuns)
+	}
+}
+
+func TestAStaleMarkerWaitsLongerForUnevenTimestamps(t *testing.T) {
+	for rank := range 2 {
+		streams := []Stream{unevenStream(), unevenStream()}
+		streams[rank].add(320_000, staleMarker)
+		runs := new(Chooser).Choose([][]Stream{streams}, false)[0]
+		require.EqualValues(t, 284_000+29_000+30_000, 320_000+runs[len(runs)-1].Delay)
+	}
+}
+
 // a fails one scrape. b's gap around that is over one and a half of its usual ones, but within its jitter.
 func TestUnevenTimestampsRefuteAStaleMarker(t *testing.T) {
-	var a, b Stream
-	for _, at := range []int64{0, 27, 58, 82, 115, 141, 173, 196, 230, 255, 284, 332, 357, 388} {
-		b.add(at*1000, 1)
-		if at == 332 {
-			a.add(320_000, staleMarker)
-		} else {
-			a.add(at*1000, 1)
-		}
+	a, b := unevenStream(), unevenStream()
+	a.add(320_000, staleMarker)
+	b.add(332_000, 1)
+	for _, at := range []int64{357_000, 388_000} {
+		a.add(at, 1)
+		b.add(at, 1)
 	}
 	require.Zero(t, countShownMarkers([]Stream{a, b}))
 }
