@@ -25,6 +25,8 @@ A sender wrote 450 series each second, in order, and retried as remote write doe
 - After a gateway's kill, pause or stop, the oldest evaluation was at most 3.5 s old. It was 5.0 s if the gateway was cut from the nodes alone, and up to 6.3 s if a node failed over.
 - The three firings fell in a pause of everything, and Alertmanager showed those alerts as firing. By their times, each had fired again when it was made up, and only the latest firing of a label set is sent.
 - Alertmanager merges a late firing with one that it still holds. The first checker counted each of those as missed. It now asks that the firing was sent, and that Alertmanager then showed it.
+  A second reader found that fair, but the new checker also accepts a firing if only the next one was sent. In a repeat of the third row, 18 of 99 passed that way.
+  So "not sent" counts only the firings for which no later one stood in. Also, the checker prints the lowest rate of one group and asserts none, which hid dips.
 - One run is void: the test's shell sent SIGHUP to the paused members.
 - A sender that waited 2 s for a paused gateway made `rate(c[20s])` dip from 50 to 44. That is no outage, and only `query_offset` covers it.
 
@@ -48,7 +50,7 @@ But the sender got 503 and held back all its samples. Alerts resolved in 6 of 9 
 | **probe the shards that have held up a write, until they take an empty entry** | It costs nothing without a fault. Gateways pass the result on in their greetings. |
 
 Holding all rules for the whole outage would blind those whose samples still come. So each rule waits only while most series of one of its selectors are silent.
-"Any series" would always be true under churn. The price is a dip where only a few senders are held up, which is a known issue.
+"Any series" would always be true under churn. The price was a dip where only a few senders are held up: see [when a result is final](rules-and-late-senders.md).
 
 The fixed wait of at most 2 minutes after an outage was too short as well. After 20 minutes down, a sender at three times its usual rate needs 10 more, and alerts resolved after 5.
 The first fix waited for twice the outage on any silence. An existing test failed, rightly: a series that had ended with the outage held its rule up.

@@ -156,6 +156,17 @@ func TestKnownTheFirstSecondsOfAnOutageLeaveADip(t *testing.T) {
 	})
 }
 
+func TestKnownASenderThatIsOnlyALittleBehindLeavesADip(t *testing.T) {
+	scenario(t, `{record: n, expr: "sum(count_over_time(errors[1m])) / 6"}`, func(t *testing.T, g *gateway) {
+		g.holdUpErrors(time.Minute)
+		g.send("errors", 1, -time.Minute, 20*time.Second)
+		g.heal(45 * time.Second)
+		g.send("errors", 1, -25*time.Second, 5*time.Minute)
+		time.Sleep(2 * time.Minute)
+		knownbug.Open(t, "a dip from a short backlog", g.dip())
+	})
+}
+
 func TestADeadSenderHoldsAlertsBackOnlyBriefly(t *testing.T) {
 	const alerts = `, {alert: Chained, expr: n < 2}, {alert: Direct, expr: 'count(last_over_time({__name__=~"errors|load"}[20s])) < 2'}`
 	scenario(t, countOfBoth+alerts, func(t *testing.T, g *gateway) {
