@@ -103,7 +103,8 @@ func TestAStoppingNodeWaitsWhileItsShardsNeedIt(t *testing.T) {
 	c.Check(rig.Query{Expr: `sum(count_over_time(kept[1h]))`})
 }
 
-func TestAClusterThatWasStoppedNodeByNodeStartsWithoutTheLast(t *testing.T) {
+// The last node is needed only if the controller has restarted too.
+func TestNodesThatWereStoppedInTurnStartAgain(t *testing.T) {
 	for name, endTheWait := range map[string]func(*rig.Cluster){
 		"ByStoppingTheController": func(c *rig.Cluster) { c.Controllers[0].Signal(syscall.SIGTERM) },
 		"ByStoppingTheLastNode":   func(c *rig.Cluster) { c.Nodes[2].Signal(syscall.SIGTERM) },
@@ -122,10 +123,15 @@ func TestAClusterThatWasStoppedNodeByNodeStartsWithoutTheLast(t *testing.T) {
 			endTheWait(c)
 			rig.Until(t, "it has ended", second.Exited)
 
-			for _, p := range c.All() {
+			returning := slices.Concat(c.Nodes[:2], c.Gateways)
+			if name == "ByStoppingTheController" {
+				returning = c.All()
+			}
+			c.Nodes[2].Kill()
+			for _, p := range returning {
 				p.Kill()
 			}
-			for _, p := range slices.Concat(c.Controllers, c.Nodes[:2], c.Gateways) {
+			for _, p := range returning {
 				require.NoError(t, p.Start())
 			}
 			rig.Until(t, "the gateway is ready", func() bool { return c.Get("/-/ready").Code == http.StatusOK })

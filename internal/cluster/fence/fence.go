@@ -10,13 +10,10 @@
 //     successor that the log lacks has done anything, or ever will. If the view may never have opened, it could be a lost
 //     one itself, and the same goes for the members of the last view that did. The two members beside
 //     a pair of twins count as a majority, since the twins cannot go on without them.
-//     To resume a view of two after a stop, it is also enough that all of the cluster's nodes but one are fenced, since a write needs two.
 //  3. An epoch rises by Leap for each ballot that has begun since the view before. So of two rivals the later ballot's
 //     has the higher epoch, and replaces the other wherever they meet.
 //
 // This holds while no node takes back its map as well, and while fewer than Leap views in a row go unaccepted.
-// The count of all nodes also assumes that a node takes no write before some fenced member has heard that it joined.
-// An old log can break that assumption, so the count serves for nothing else.
 package fence
 
 import (
@@ -58,13 +55,8 @@ func (t *Term) Accept(m *cluster.Map, p cluster.Proposal) bool {
 	if s.View.Epoch == 0 {
 		members = s.Replicas
 	}
-	if p.View.Epoch != s.View.Epoch+1 || m.Thins(p) || m.Loses(p) {
-		return false
-	}
 	ours := t.founded || s.View.Ballot == count
-	viewIsFenced := t.fences(m, &s.View, members) && t.fences(m, &s.View, p.View.PriorMembers())
-	mayResumeAlone := p.Resumes != nil && len(members) == 2 && t.fencesAllButOne(m)
-	if !ours && !viewIsFenced && !mayResumeAlone {
+	if p.View.Epoch != s.View.Epoch+1 || m.Thins(p) || m.Loses(p) || (!ours && (!t.fences(m, &s.View, members) || !t.fences(m, &s.View, p.View.PriorMembers()))) {
 		return false
 	}
 	p.View.Epoch += Leap * (count - max(s.View.Ballot, 1))
@@ -76,25 +68,7 @@ func (t *Term) Accept(m *cluster.Map, p cluster.Proposal) bool {
 
 // fences reports whether enough of some members of a view are fenced, or gone.
 func (t *Term) fences(m *cluster.Map, v *cluster.View, members []cluster.ID) bool {
-	return v.Quorate(members, func(id cluster.ID) bool { return t.isFencedOrGone(m, id) })
-}
-
-// fencesAllButOne reports whether no two nodes are left that could have taken a write together, unknown to this term.
-func (t *Term) fencesAllButOne(m *cluster.Map) bool {
-	var nodes, unfenced int
-	for id, mb := range m.Members {
-		if mb.Role != cluster.Node {
-			continue
-		}
-		nodes++
-		if !t.isFencedOrGone(m, id) {
-			unfenced++
-		}
-	}
-	return m.Copies >= 2 && nodes >= 3 && unfenced <= 1
-}
-
-func (t *Term) isFencedOrGone(m *cluster.Map, id cluster.ID) bool {
-	hasDeparted := !m.Live(id) && slices.Contains(m.Departed, id)
-	return t.fenced[id] || m.Members[id].WrittenOff || hasDeparted
+	return v.Quorate(members, func(id cluster.ID) bool {
+		return t.fenced[id] || m.Members[id].WrittenOff || (!m.Live(id) && slices.Contains(m.Departed, id))
+	})
 }

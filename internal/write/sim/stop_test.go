@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -74,7 +74,7 @@ func TestRandomStopsAndLossesOfTheControllersLog(t *testing.T) {
 	runSeeds(t, withStops((*world).logFaults), "stop of all", "log lost")
 }
 
-func TestAClusterThatWasStoppedNodeByNodeStartsWithoutAnyOneNode(t *testing.T) {
+func TestNodesThatWereStoppedInTurnStartWithoutAnyOneUnderTheSameLeader(t *testing.T) {
 	for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
 		for missing := range 3 {
 			t.Run(fmt.Sprint(order, " without ", missing), func(t *testing.T) {
@@ -84,7 +84,6 @@ func TestAClusterThatWasStoppedNodeByNodeStartsWithoutAnyOneNode(t *testing.T) {
 					s.commit()
 					s.stop(s.nodes[order[1]])
 					s.stop(s.nodes[order[2]])
-					s.elect(nil)
 					for _, n := range slices.Delete(slices.Clone(s.nodes), missing, missing+1) {
 						n.start()
 					}
@@ -154,7 +153,7 @@ func (s scene) requireAloneOn(old disk) {
 	s.refuses("the shard waits")
 }
 
-// A new leader must hear every other node before it lets one of two go on, since b may have gone on with any of them.
+// A new leader must not let one of two go on, since b may have gone on with another node.
 func TestASealedCopyWaitsWhileTwoNodesAreUnheard(t *testing.T) {
 	for seed := range uint64(20) {
 		s := sceneWithAPast(t, seed, bugs{})
@@ -226,16 +225,28 @@ func logForgetsANode(t *testing.T, seed uint64, stopsCleanly bool) scene {
 	return s
 }
 
-func TestARunningCopyWaitsThoughAllKnownNodesButOneAreFenced(t *testing.T) {
+func TestACopyWaitsThoughAllKnownNodesButOneAreFenced(t *testing.T) {
 	for seed := range uint64(20) {
-		require.NoError(t, logForgetsANode(t, seed, false).err, "seed %d", seed)
+		require.NoError(t, logForgetsANode(t, seed, false).err, "seed %d, running", seed)
+		require.NoError(t, logForgetsANode(t, seed, true).err, "seed %d, sealed", seed)
 	}
 }
 
-func TestASealedCopyMayResumeOnALogThatHasForgottenANode(t *testing.T) {
-	var effect error
-	for seed := range uint64(20) {
-		effect = cmp.Or(effect, logForgetsANode(t, seed, true).err)
+// A new leader cannot tell this from logForgetsANode.
+func TestKnownAClusterThatWasStoppedNodeByNodeNeedsBothLastCopies(t *testing.T) {
+	s := sceneWithAPast(t, 1, bugs{})
+	s.stop(s.c)
+	s.commit()
+	s.stop(s.a)
+	s.stop(s.b)
+	s.elect(nil)
+	s.a.start()
+	s.c.start()
+	var broken error
+	if !s.write(0, 20*time.Second) {
+		broken = errors.New("the shard waits for b")
 	}
-	knownbug.Limit(t, "controllers-forget-a-node", effect)
+	s.heal()
+	require.NoError(t, s.err)
+	knownbug.Open(t, "clean-stop-needs-every-node", broken)
 }
