@@ -27,7 +27,7 @@ Five nodes, of which two were killed, with 9 groups at 2 s and a real Alertmanag
 |---|---|---|---|
 | 35 s down, and a fifth of the series catch up at twice their rate: rules that dip after the outage | 9 of 9 | at least 6 | 0 |
 | their lowest `sum(rate(c[20s]))`, of 50 | 42 | 46 | 50 |
-| 345 s down: brief alerts near its end that were sent | 4 of 9 | 9 of 9 | |
+| 345 s down: brief alerts near its end that were sent | 4 of 9 | 9 of 9 | 9 of 9 |
 
 The first version passed every simulated test. It took a sender within half a window of the present for caught up. A sender that was seen late now gets twice that stretch more.
 

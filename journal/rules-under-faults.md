@@ -25,7 +25,7 @@ A sender wrote 450 series each second, in order, and retried as remote write doe
 - After a gateway's kill, pause or stop, the oldest evaluation was at most 3.5 s old. It was 5.0 s if the gateway was cut from the nodes alone, and up to 6.3 s if a node failed over.
 - The three firings fell in a pause of everything, and Alertmanager showed those alerts as firing. By their times, each had fired again when it was made up, and only the latest firing of a label set is sent.
 - Alertmanager merges a late firing with one that it still holds. The first checker counted each of those as missed. It now asks that the firing was sent, and that Alertmanager then showed it.
-  A second reader found that fair, but the new checker also accepts a firing if only the next one was sent. In a repeat of the third row, 18 of 99 passed that way.
+  A second reader found that fair, but the new checker also accepts a firing if only the next one was sent. In a repeat of the third row, 18 of 99 passed that way. In one of the second, 53 of 153 had no sending of their own, and it reported 2 firings.
   So "not sent" counts only the firings for which no later one stood in. Also, the checker prints the lowest rate of one group and asserts none, which hid dips.
 - One run is void: the test's shell sent SIGHUP to the paused members.
 - A sender that waited 2 s for a paused gateway made `rate(c[20s])` dip from 50 to 44. That is no outage, and only `query_offset` covers it.
