@@ -14,7 +14,7 @@ const (
 
 	gatewayReads = "./read/gateway"
 	sharedReads  = "./read/shared"
-	nodeReads    = "./read/node ./plan/summary"
+	nodeReads    = "./read/node"
 	forTests     = "./wire/wiretest ./store/storetest ./write/routetest ./write/sim ./read/corpus ./read/oracle ./bench/benchtest ./knownbug"
 )
 
@@ -44,7 +44,9 @@ func TestImportsRunOneWay(t *testing.T) {
 		{"./api ./web ./backup", "./role", "roles assemble the parts, never the reverse"},
 		{"./api ./web ./backup ./role", "./cli ./bench", "flags belong to the command line"},
 		{"./rules", "./store ./write ./cluster ./rpc ./read/gateway ./read/node ./role ./cli ./bench", "rules reach the cluster through interfaces"},
-		{"./store", "./read ./plan ./write/host ./write/replica ./write/wal", "the store knows log entries, and not who reads or replicates them"},
+		{"./batch", "./store ./read ./write ./plan", "a log entry lies below those who write and apply it"},
+		{"./plan", "./read", "reads follow the plan, never the reverse"},
+		{"./store", "./read ./plan ./write", "the store knows log entries, and not who reads or replicates them"},
 		{"./write", "./read ./plan", "a write does no work per summary or query"},
 		{"./read", "./write/host ./write/replica ./write/wal ./write/route ./plan/planner ./cluster/member", "reads get leases and plans through interfaces"},
 		{gatewayReads + " ./write/route ./backup ./role/gateway ./role/controller", "./store", "only nodes hold samples"},

@@ -18,8 +18,8 @@ import (
 	"harborline.example/tidemark/e2e/rig"
 	"harborline.example/tidemark/internal/bench/fleet"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/oracle"
-	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 // monitor is a Prometheus outside the cluster, which evaluates the shipped alerts without their `for`.

@@ -17,9 +17,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/bench/client"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/read/oracle"
-	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 // Times are Unix milliseconds.

@@ -30,7 +30,7 @@ func nextRelease() map[string][]edit {
 			{imports, importLevel},
 			{`frame\[i\] = batch.Entry\{.*\}`, `$0; frame[i].Counted = d.cfg.Source.Map().Level() >= nextlevel.Newest`},
 		},
-		"write/batch/frame.go": {
+		"batch/frame.go": {
 			{`type Entry struct \{`, `$0 Counted bool;`},
 			{`dst = entryFence.Append`, `dst = entryCounted.AppendBool(dst, e.Counted); dst = entryNote.AppendText(dst, "at any level"); $0`},
 			{`case entryFence:`, `case entryCounted: e.Counted = in.Bool(); $0`},
@@ -39,7 +39,7 @@ func nextRelease() map[string][]edit {
 		"write/host/write.go": {
 			{`c.frame\[i\].Data = `, `if e.Counted { stamped = batch.AppendCounted(stamped, data) }; $0`},
 		},
-		"write/batch/batch.go": {
+		"batch/batch.go": {
 			{`type Batch struct \{`, `$0 Counted bool;`},
 			{`(?s)(func walk\(.*?)(r := wire.NewReader\(entry\))`, `$1 entry = cutCounted(entry, b); $2`},
 			{imports, `$0 nextbytes "bytes";`},

@@ -7,8 +7,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/api/intake"
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 func (s *Server) mountDeletion() {

@@ -13,10 +13,10 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/metadata"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/read/gateway/engine"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // maxSelectors bounds the match[] parameters of one look-up.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/plan/leaf"
 )
 
 // Candidates returns the summaries that would answer l on g if they were warm, best first.

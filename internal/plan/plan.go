@@ -11,7 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/wire"
 )
 

@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/wire"
 )
 

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/plan/leaf"
 )
 
 // Subset follows the summaries that pass a test from one version to the next, at a cost in proportion to what changed.

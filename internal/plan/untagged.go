@@ -1,7 +1,7 @@
 package plan
 
 import (
-	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/wire"
 )
 

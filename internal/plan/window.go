@@ -7,7 +7,7 @@ import (
 
 	"github.com/prometheus/common/model"
 
-	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/wire"
 )
 

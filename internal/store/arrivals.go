@@ -3,7 +3,7 @@ package store
 import (
 	"time"
 
-	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/batch"
 )
 
 // arrivals remembers when this copy last heard of the series whose senders are behind. By the times of their samples they

@@ -10,11 +10,11 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/turn"
 	"harborline.example/tidemark/internal/wire"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 const (

@@ -11,12 +11,12 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/native"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/writers"
 	"harborline.example/tidemark/internal/suspect"
 	"harborline.example/tidemark/internal/wire"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // Suspects appends what a selector may match, between two times, of the series that seemed to have a second writer.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/storetest"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 func processOf(start int64) batch.Sender {

@@ -6,8 +6,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // A real collision takes 2^40 hashes to find, so the labels of a live series are changed under its key.

@@ -14,12 +14,12 @@ import (
 
 	"github.com/prometheus/prometheus/model/value"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/wire"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // A deletion takes its samples out of the files, so reads know nothing of it. It moves what is in memory to a file, rewrites

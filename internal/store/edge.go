@@ -7,8 +7,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/value"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/head"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // Window is the samples in (After, Until]. If Tail is 1 or 2, it is only so many of their newest.

@@ -5,9 +5,9 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/turn"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // A selector with batch.EveryReplica or batch.EveryStream selects streams, each with its replica's name in one more label.

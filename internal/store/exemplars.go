@@ -10,8 +10,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/exemplar"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // exemplarShare caches Store.ExemplarCapacity.

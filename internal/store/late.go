@@ -6,10 +6,10 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/native"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/legacy"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/segment"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // HasLegacyPairs reports whether the shard may still hold samples by the rule of 0.3.0. The next entry that is not Legacy stores them.

@@ -5,10 +5,10 @@ import (
 	"math"
 	"slices"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/legacy"
 	"harborline.example/tidemark/internal/store/segment"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // The source of an imported sample is on record, as a float at the same time under a second key. That key has no labels,

@@ -6,10 +6,10 @@ import (
 
 	"github.com/prometheus/prometheus/model/value"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/native"
 	"harborline.example/tidemark/internal/store/legacy"
 	"harborline.example/tidemark/internal/store/segment"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // This file replays the OTLP samples in the logs of releases up to 0.3.0. Those of today have claims (claims.go).

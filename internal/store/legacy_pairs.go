@@ -6,11 +6,11 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/native"
 	"harborline.example/tidemark/internal/store/legacy"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/wire"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // The legacy_*.go files connect package legacy to a shard. Only the entries and checkpoints of releases up to 0.3.0 reach them.

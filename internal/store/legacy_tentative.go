@@ -5,9 +5,9 @@ import (
 	"math"
 	"slices"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/legacy"
 	"harborline.example/tidemark/internal/store/segment"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // A pair's tentative samples are in its state and never in a file, so they can be taken back. Reads find them as they do

@@ -8,9 +8,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store/segment"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // prepareLoosely makes the files of a deletion with their listings uncut, as 0.2.0 could leave them.

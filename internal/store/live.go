@@ -9,13 +9,13 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/change"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/index"
 	"harborline.example/tidemark/internal/store/labelpool"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/wire"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // series is all that a write touches: two cache lines, and no pointers.

@@ -3,9 +3,9 @@ package store
 import (
 	"slices"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // maxNews pods take 1 MiB. At full load they are about an hour's.

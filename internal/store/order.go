@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/batch"
 )
 
 // A late sample is checked against the stored ones around it. In order of series and time each stretch of those is read

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"unsafe"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/head"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // PastLen is the most series that a Past holds, and maxListed the most samples that it lists of each.

@@ -14,10 +14,10 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/index"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 var seeds = flag.Uint64("seeds", 2, "number of seeds for each random test")

@@ -10,9 +10,9 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // A Reader works on copies, with no lock, while timelines grow, widen and branch, and while checkpoints, compaction and

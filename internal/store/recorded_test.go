@@ -18,11 +18,11 @@ import (
 	"github.com/prometheus/prometheus/tsdb/tsdbutil"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/register"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 var recordLog = flag.Bool("record-log", false, "record the log of the newest feature level, which no release may have yet")

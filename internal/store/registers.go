@@ -1,8 +1,8 @@
 package store
 
 import (
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/register"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 func (sh *Shard) putRegisters(puts []register.Put, res *batch.Result) {

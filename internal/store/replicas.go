@@ -9,10 +9,10 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/turn"
 	"harborline.example/tidemark/internal/wire"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // A series that replicas write, such as a Prometheus pair, has a stream for each of them. An entry defines a stream as the

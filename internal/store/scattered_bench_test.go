@@ -7,9 +7,9 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store/storetest"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // BenchmarkScatteredApply writes as a cluster's ticks do: a sixteenth of a shard's series at a time, a few neighbours

@@ -12,10 +12,10 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/schema"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/index"
 	"harborline.example/tidemark/internal/store/segment"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // Selection gives the series that Select would, some at a time, with those of one scrape together. Its memory follows

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/exemplar"
 	"harborline.example/tidemark/internal/register"
@@ -17,7 +18,6 @@ import (
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/suspect"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // Shard is one replica of one shard.

@@ -10,10 +10,10 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/turn"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // asStored is the ref of a handle that reads the samples under its key, whether they are shown or not.

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/exemplar"
 	"harborline.example/tidemark/internal/register"
 	"harborline.example/tidemark/internal/store/change"
@@ -14,7 +15,6 @@ import (
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/suspect"
 	"harborline.example/tidemark/internal/wire"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // snapshot is a state that later entries do not touch. Of its live set it has only the marks of writes, and

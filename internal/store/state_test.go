@@ -11,9 +11,9 @@ import (
 	"github.com/prometheus/prometheus/tsdb/tsdbutil"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/wire"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 func TestASeriesIsTwoCacheLines(t *testing.T) { require.EqualValues(t, 128, unsafe.Sizeof(series{})) }

@@ -6,10 +6,10 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/store/change"
 	"harborline.example/tidemark/internal/store/segment"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 var (

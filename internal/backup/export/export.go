@@ -21,12 +21,12 @@ import (
 
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/backup/frame"
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/gateway/gather"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/sched"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 const (

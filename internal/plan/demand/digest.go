@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"harborline.example/tidemark/internal/plan"
-	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/wire"
 )
 

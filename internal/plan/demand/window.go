@@ -2,7 +2,7 @@ package demand
 
 import (
 	"harborline.example/tidemark/internal/plan"
-	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/plan/leaf"
 )
 
 const (

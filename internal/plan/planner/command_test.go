@@ -11,8 +11,8 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/plan/planner"
-	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 // Whatever command is accepted must make a version that members can read.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/prometheus/common/model"
 
-	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/plan/leaf"
 )
 
 var offsetForecast = regexp.MustCompile(`(predict_linear\(_\[\w+\]) offset (-?\w+), ([^(),]+)\)`)

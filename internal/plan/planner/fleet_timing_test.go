@@ -15,8 +15,8 @@ import (
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/demand"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/plan/telemetry"
-	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 // BenchmarkLargeFleet times a planner with 1,000 nodes and 150,000 summaries that are each on 64 of them.

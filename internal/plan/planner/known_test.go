@@ -7,8 +7,8 @@ import (
 
 	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/plan/planner"
-	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 // A gateway tells others of its misses once a second.

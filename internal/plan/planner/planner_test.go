@@ -10,8 +10,8 @@ import (
 
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/demand"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/plan/planner"
-	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 func TestThreeMissesOverThreeGatewaysEarnASummary(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/bounded"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/plan/telemetry"
-	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 // A resource is something that summaries can run out of. Memory runs out node by node: a metric lives on few nodes, and a

@@ -10,8 +10,8 @@ import (
 
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/demand"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/plan/telemetry"
-	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 // fewGroups is how many stored groups a query may merge before a summary of its own is worth having.

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/plan/planner"
-	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 func TestASearchBringsTheLeaderNoExpressionToCompile(t *testing.T) {

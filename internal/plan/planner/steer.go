@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/plan/telemetry"
-	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 // steering carries out one pin, unpin, forbid or allow. Several queries can have the same leaf, so the plan says whose each

@@ -10,8 +10,8 @@ import (
 
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/demand"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/plan/planner"
-	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 func panelWindow() plan.Window { return demand.Windows(panel(), time.Now().UnixMilli())[0] }

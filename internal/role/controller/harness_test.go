@@ -19,7 +19,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/member"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/plan"
-	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/role/controller"
 	"harborline.example/tidemark/internal/rpc"
 )

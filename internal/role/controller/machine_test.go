@@ -14,8 +14,8 @@ import (
 	"harborline.example/tidemark/internal/cluster/feed"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/adopt"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/plan/planner"
-	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 func FuzzLogEntry(f *testing.F) {

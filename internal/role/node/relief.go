@@ -11,8 +11,8 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/cluster/member"
-	"harborline.example/tidemark/internal/plan/summary"
 	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/read/node/summary"
 	"harborline.example/tidemark/internal/role/process"
 )
 

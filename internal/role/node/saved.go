@@ -10,7 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"harborline.example/tidemark/internal/plan/summary"
+	"harborline.example/tidemark/internal/read/node/summary"
 	"harborline.example/tidemark/internal/role/process"
 )
 

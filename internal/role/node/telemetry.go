@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/plan/demand"
-	"harborline.example/tidemark/internal/plan/summary"
 	"harborline.example/tidemark/internal/plan/telemetry"
+	"harborline.example/tidemark/internal/read/node/summary"
 	"harborline.example/tidemark/internal/role/process"
 )
 

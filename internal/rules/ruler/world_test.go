@@ -22,9 +22,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/read/oracle"
-	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/register"
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/notify"

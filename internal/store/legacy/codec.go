@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/wire"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // Clone returns a copy that later offers do not touch.

@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/legacy/released"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // Which request comes first differs among the series of a target, so what is stored for good must not depend on it. A

@@ -1,7 +1,7 @@
 package legacy
 
 import (
-	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/batch"
 )
 
 // An OTLP stream has its series to itself, and one of its processes at a time. A sample that is turned away goes to a series

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/batch"
 )
 
 // neighbours on either side of a history are enough to tell the stored samples' interval.

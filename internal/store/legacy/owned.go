@@ -1,6 +1,6 @@
 package legacy
 
-import "harborline.example/tidemark/internal/write/batch"
+import "harborline.example/tidemark/internal/batch"
 
 // Owned reports whether an exclusive sender has the series.
 func (p *Series) Owned() bool {

@@ -16,8 +16,8 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/value"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/legacy/released"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // Times are in milliseconds.

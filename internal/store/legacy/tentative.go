@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/batch"
 )
 
 // Two kinds of sample are tentative. The tip is what a draft has stored past the series' newest. A doubted failure is one

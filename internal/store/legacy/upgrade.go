@@ -3,9 +3,9 @@ package legacy
 import (
 	"math"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/legacy/released"
 	"harborline.example/tidemark/internal/wire"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // A series that only log entries of 0.2.0 have written follows package released, until Upgrade.

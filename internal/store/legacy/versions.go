@@ -1,6 +1,6 @@
 package legacy
 
-import "harborline.example/tidemark/internal/write/batch"
+import "harborline.example/tidemark/internal/batch"
 
 // A stream's identity has its scope's version, since one process can run two. But an upgrade must not rename a series. So another
 // version of the writer's stream inherits the series, unless the two run side by side or it has been set apart before.

@@ -12,8 +12,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/dedup"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // Sample is what one replica has scraped of a series.

@@ -7,9 +7,9 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // Shard writes to the embedded shard as a primary would. Each write is one log entry. It is for one goroutine.

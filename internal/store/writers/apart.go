@@ -1,6 +1,6 @@
 package writers
 
-import "harborline.example/tidemark/internal/write/batch"
+import "harborline.example/tidemark/internal/batch"
 
 // Both are in milliseconds.
 const (

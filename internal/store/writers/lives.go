@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/batch"
 )
 
 const (

@@ -3,7 +3,7 @@ package writers
 import (
 	"slices"
 
-	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/batch"
 )
 
 // There are four signs of a second writer. A lone sender shows each of them once at a restart, a rollback or a backlog,

@@ -18,7 +18,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/value"
 
-	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/batch"
 )
 
 // None is the time of a point that does not exist. All other times must be within ±2^61 milliseconds.

@@ -12,9 +12,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/knownbug"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // restartFull has the only node resume its shard on a disk that fails, and returns whether it answers before there is room again.

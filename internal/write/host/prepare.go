@@ -5,9 +5,9 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/store"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // preparesAtOnce leaves most of a node to its other work.

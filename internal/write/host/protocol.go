@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rpc"
-	"harborline.example/tidemark/internal/write/batch"
 	"harborline.example/tidemark/internal/write/replica"
 )
 

@@ -11,9 +11,9 @@ import (
 	"syscall"
 	"time"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/rpc"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // shortMethod tells a peer that the node whose id it carries is short of room.

@@ -14,9 +14,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store/storetest"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // sampleFiles returns how many files of samples a node has.

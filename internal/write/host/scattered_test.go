@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/batch"
 )
 
 func TestALateSampleOfEachOfManySeriesBringsACheckpoint(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"math"
 	"time"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store"
-	"harborline.example/tidemark/internal/write/batch"
 	"harborline.example/tidemark/internal/write/replica"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 
-	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/batch"
 )
 
 // A ticket is a reading of this process's clock, plus a random number that no other process has.

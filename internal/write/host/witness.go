@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // How long a gateway is waited for. A failover proposes its view half a second before leases have lapsed, so the shorter

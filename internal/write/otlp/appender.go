@@ -12,9 +12,9 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/suspect"
 	"harborline.example/tidemark/internal/wire"
-	"harborline.example/tidemark/internal/write/batch"
 	"harborline.example/tidemark/internal/write/route"
 )
 

@@ -12,8 +12,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster/placement"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // This file works out the labels that 0.2.0 and 0.3.0 gave a point, so that the upgrade can end those series. A series had

@@ -11,9 +11,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/suspect"
 	"harborline.example/tidemark/internal/wire"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/knownbug"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // One process that exports twice as often sends the same.

@@ -16,8 +16,8 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster/placement"
-	"harborline.example/tidemark/internal/write/batch"
 	"harborline.example/tidemark/internal/write/route"
 )
 

@@ -3,7 +3,7 @@ package otlp
 import (
 	"time"
 
-	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/batch"
 )
 
 // lookback is for how long a query finds a series after its last sample.

@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
-	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/write/route"
 )
 

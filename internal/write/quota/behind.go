@@ -3,8 +3,8 @@ package quota
 import (
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // A sender that is behind is judged as it would have been at the times of its samples. So being late neither gets it more

@@ -6,8 +6,8 @@ import (
 	"github.com/prometheus/prometheus/model/metadata"
 	"github.com/prometheus/prometheus/prompb"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/write/batch"
 	"harborline.example/tidemark/internal/write/route"
 )
 

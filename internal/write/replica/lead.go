@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // maxWaiting bounds the bytes of unresolved writes on a node.

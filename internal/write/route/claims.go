@@ -5,7 +5,7 @@ import (
 
 	"github.com/prometheus/common/model"
 
-	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/batch"
 )
 
 // Shards judge the claims of OTLP samples (see package store/writers). A gateway sends a sample again as it is told, keeps

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // ErrSeriesLimit rejects the samples of a new series. It outranks other rejections, since a later try may succeed.

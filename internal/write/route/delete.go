@@ -11,11 +11,11 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rpc"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // removalsAtOnce bounds the shards of one primary that apply a deletion together. Each waits for the disk, and the node's

@@ -17,10 +17,10 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/wire"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // A shard that goes on from an old copy after a loss would have deleted samples again. So a gateway keeps a receipt for each of its

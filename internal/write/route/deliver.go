@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/pulse"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 const (

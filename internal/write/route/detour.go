@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/pulse"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // probeTimeout is how long a node has to answer an empty frame, and the time between two such probes.

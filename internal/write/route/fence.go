@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // A frame cannot be called back, and may arrive at any time after its request was answered. So each entry names the last

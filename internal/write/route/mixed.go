@@ -5,7 +5,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/value"
 
-	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/batch"
 )
 
 // rejectOvertaking rejects each float that follows a histogram of its series and time. A shard takes an entry's floats

@@ -5,7 +5,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/batch"
 )
 
 // Each replica of a pair has its own stream of a series, among which shards choose (see package store/dedup). A gateway only

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/pulse"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // A deletion writes its new files before the old ones go. If a disk has no room for all of them, it goes shard by shard, and

@@ -3,10 +3,10 @@ package route
 import (
 	"time"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/register"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // PutRegisters logs some puts on a shard, and returns the indexes of those that lost their compare-and-set.

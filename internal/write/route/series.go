@@ -7,8 +7,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // WriteSeries stores series that the gateway has computed itself, in as many requests as they need. After an error of

@@ -5,11 +5,11 @@ import (
 	"encoding/binary"
 	"sync"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/wire"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // slotBytes holds one shard's epoch, index and checksum. No slot straddles two sectors, so a power cut tears none.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // client is one write.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/batch"
 )
 
 // longestWait offers a write every 100 ms for a while, and returns the longest time without an acknowledgement, and the

@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/gateway/cache"
-	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 func TestABoundIsKeptOnlyWhileAFreshStepHasOne(t *testing.T) {

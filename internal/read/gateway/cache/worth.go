@@ -3,7 +3,7 @@ package cache
 import (
 	"time"
 
-	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/plan/leaf"
 )
 
 const (

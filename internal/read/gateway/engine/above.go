@@ -13,10 +13,10 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/gateway/column"
 	"harborline.example/tidemark/internal/read/gateway/notes"
 	"harborline.example/tidemark/internal/read/shared/fan"
-	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
 )
 

@@ -10,9 +10,9 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
-	"harborline.example/tidemark/internal/plan/summary"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/read/node/serve"
+	"harborline.example/tidemark/internal/read/node/summary"
 	"harborline.example/tidemark/internal/rpc"
 )
 

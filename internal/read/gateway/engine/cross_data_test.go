@@ -12,8 +12,8 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/read/oracle"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // A delivery is a sample, with the time at which it reaches the store.

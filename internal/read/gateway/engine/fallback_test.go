@@ -6,8 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/gateway/engine"
-	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 func TestSeriesThatDifferOnlyInTypeCollideAsInPrometheus(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/plan/demand"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/gateway/engine"
-	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 func sumOf(metric string, without bool, grouping ...string) *leaf.Leaf {

@@ -7,12 +7,12 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/gateway/gather"
-	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/read/shared/split"
 	"harborline.example/tidemark/internal/sched"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 type splitKey struct {

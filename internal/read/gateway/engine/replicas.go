@@ -3,7 +3,7 @@ package engine
 import (
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"harborline.example/tidemark/internal/write/batch"
+	"harborline.example/tidemark/internal/batch"
 )
 
 // everyReplicaParser adds batch.EveryReplica to each selector. Annotations so keep their positions in the user's text.

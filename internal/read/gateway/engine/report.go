@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/gateway/gather"
-	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/suspect"
 )
 

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 
 	"harborline.example/tidemark/internal/plan"
-	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/plan/leaf"
 )
 
 // keptWindows is more than the ranges and grids on which one text is usually shown.

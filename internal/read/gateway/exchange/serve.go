@@ -6,8 +6,8 @@ import (
 	"encoding/binary"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/gateway/cache"
-	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/wire"
 )

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/plan/leaf"
 )
 
 // Unreadable asks every shard for an empty read. It returns those that have not answered by the time that ctx ends.

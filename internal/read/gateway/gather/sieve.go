@@ -4,7 +4,7 @@ import (
 	"errors"
 
 	"harborline.example/tidemark/internal/plan"
-	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
 )
 

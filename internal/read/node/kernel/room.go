@@ -7,7 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 
-	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/store"
 )
 

@@ -3,7 +3,7 @@ package kernel
 import (
 	"slices"
 
-	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/plan/leaf"
 )
 
 // timing is what a frame's windows were last found for. The series of one scrape have the same times, so all but the

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/oracle"
-	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 // A window of hours comes from block headers as an instant, and from samples in a range. Neither that, nor where the

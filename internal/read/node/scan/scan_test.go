@@ -20,9 +20,9 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/node/scan"
 	"harborline.example/tidemark/internal/read/oracle"
-	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/store/storetest"
 )

@@ -12,9 +12,9 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/node/scan"
 	"harborline.example/tidemark/internal/read/oracle"
-	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
 )
 

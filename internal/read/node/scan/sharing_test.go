@@ -11,14 +11,14 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/node/scan"
 	"harborline.example/tidemark/internal/read/oracle"
-	"harborline.example/tidemark/internal/read/shared/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 const sharedSeries = 300

@@ -11,8 +11,8 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/oracle"
-	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 // ofHistograms is per-series expressions that reach each call into Prometheus' histogram code.

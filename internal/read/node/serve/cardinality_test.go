@@ -7,9 +7,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/inspect/cardinality"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 func TestARolloutIsNotGrowthThoughItsOldSeriesRetireEarly(t *testing.T) {

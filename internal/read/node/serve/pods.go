@@ -6,11 +6,11 @@ import (
 
 	"github.com/prometheus/common/model"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/store"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // news answers shardapi.NewsMethod. It is too little work to take a turn.

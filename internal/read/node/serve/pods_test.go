@@ -8,9 +8,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 func TestNoPodsAreListedUntilNewOnesAreSureToBeInTheNews(t *testing.T) {

@@ -3,7 +3,7 @@ package partial
 import (
 	"math"
 
-	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/plan/leaf"
 )
 
 // Bins aggregates floats on a short grid, with the rows of its groups side by side. A series then costs a few nanoseconds, and

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"unsafe"
 
-	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/plan/leaf"
 )
 
 // cells is the unpacked state of one group. An op uses only the parts that it needs.

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/wire"
 )
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/plan/leaf"
 )
 
 // AddFloats is Add for many series that have only floats. Series i has the values v[i*g.N:][:g.N], and goes to groups[i]

@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
-	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/plan/leaf"
 )
 
 // Kind stands for the __type__ and __unit__ that some series share. Series of one metric and one kind stay apart when

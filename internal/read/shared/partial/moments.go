@@ -3,7 +3,7 @@ package partial
 import (
 	"math"
 
-	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/plan/leaf"
 )
 
 // A row of stddev or stdvar is the mean and the sum of squared distances from it, both wide, and then the count.

@@ -1,6 +1,6 @@
 package partial
 
-import "harborline.example/tidemark/internal/read/shared/leaf"
+import "harborline.example/tidemark/internal/plan/leaf"
 
 // overlap lists the n times that two grids share. The kth is step dst+k*stride.dst of the
 // destination, and step src+k*stride.src of the source. It is small enough to live in registers.

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/plan/leaf"
 )
 
 // The first byte of a packed group says which parts follow, in this order.

@@ -3,7 +3,7 @@ package partial
 import (
 	"github.com/prometheus/prometheus/model/labels"
 
-	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/plan/leaf"
 )
 
 // Packing describes packed groups that are kept apart from any table, and so from their labels.

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"unsafe"
 
-	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/plan/leaf"
 )
 
 const (

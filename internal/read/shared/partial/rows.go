@@ -1,6 +1,6 @@
 package partial
 
-import "harborline.example/tidemark/internal/read/shared/leaf"
+import "harborline.example/tidemark/internal/plan/leaf"
 
 // rowOp is an aggregate whose state for floats is a fixed row of numbers a step.
 type rowOp struct {

@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/plan/leaf"
 )
 
 // someSamples returns a table of two runs with a gap between, and the times and values in it. The last is a histogram.

@@ -3,7 +3,7 @@ package partial
 import (
 	"github.com/prometheus/prometheus/model/labels"
 
-	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/plan/leaf"
 )
 
 // A sifter applies a Sieve to the values that one group is given, as they come.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/oracle"
-	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 func sketching(l *leaf.Leaf, param float64) *leaf.Leaf {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/plan/leaf"
 )
 
 // ranking is the best k series of one step of topk or bottomk, as a heap with the worst on top.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/plan/leaf"
 )
 
 // widePanes returns a summary's open pane on each of 48 shards. Each has the buckets of 100 jobs, or of 100 pods of its own.

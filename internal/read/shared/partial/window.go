@@ -7,8 +7,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/shared/fan"
-	"harborline.example/tidemark/internal/read/shared/leaf"
 )
 
 // Window is a leaf's result on the steps that late samples still reach, kept Piece by Piece and not merged. So each node can

@@ -6,7 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/read/shared/leaf"
+	"harborline.example/tidemark/internal/plan/leaf"
 )
 
 // An Affinity orders nodes, alike on every member. A replica prepares an expression's steps only while they are read there, and

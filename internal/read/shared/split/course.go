@@ -1,6 +1,6 @@
 package split
 
-import "harborline.example/tidemark/internal/read/shared/leaf"
+import "harborline.example/tidemark/internal/plan/leaf"
 
 // Course says how the times at which p is read move when root slides.
 func (q *Query) Course(p *Part, root leaf.Grid) leaf.Course {

@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 	"time"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/wire"
-	"harborline.example/tidemark/internal/write/batch"
 )
 
 // slidingSpan is the longest time for which a start that moves with every sample is recognised, in milliseconds.

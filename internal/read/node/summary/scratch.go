@@ -1,0 +1,217 @@
+package summary
+
+import (
+	"context"
+	"sync"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/read/node/kernel"
+	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/sched"
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/yield"
+)
+
+// scratch is one goroutine's buffers while it works on one feed.
+type scratch struct {
+	store *store.Shard
+	now   int64
+	read  int64 // raw samples
+	// of is the summary that the work at hand is for, or nil. A panic is blamed on it.
+	of *summary
+
+	// Background work has a worker, which waits for its turns. A read only gives way.
+	worker *sched.Worker
+	ctx    context.Context
+	clock  yield.Clock
+
+	runner  *kernel.Runner // nil until needed
+	program *kernel.Program
+	builder labels.ScratchBuilder
+	group   labels.Labels // in the builder's memory
+	samples store.Samples
+	pasts   store.PastReader
+	bins    partial.Bins
+
+	// These are for one batch.
+	batch, numbers, asked, rows []int32
+	rest, places, unready       []int32
+	ids                         []store.ID
+	pulses                      []store.Pulse
+	progress                    []progress
+	columns                     []*stepValues
+	histograms                  []knownHistogram
+	one                         partial.Steps
+	missing                     []missing
+	missingIDs                  []store.ID // parallel to missing, as are hints and unsettled unless they are empty
+	hints                       []store.Hint
+	unsettled                   []bool
+	slow                        []int32
+	odd                         int // of the missing
+	series                      []store.Series
+	labels                      []labels.Labels
+	values, evaluated, atEdge   []float64
+
+	// These are for one read.
+	groups, picked, late []int32
+	// results maps the part's groups to those of the read's table. Entries with another stamp are void.
+	results []result
+	stamp   uint64
+}
+
+type result struct {
+	stamp uint64
+	group int32 // or -1 if the filter has selected it, and it has no row yet
+}
+
+var scratches = sync.Pool{New: func() any { return &scratch{samples: store.WithoutBuckets()} }}
+
+func newScratch(f *feed) *scratch {
+	sc := scratches.Get().(*scratch)
+	sc.store, sc.now, sc.read, sc.clock = f.shard.store, f.clock.Load(), 0, yield.Clock{}
+	sc.stamp++
+	return sc
+}
+
+// pacedScratch is newScratch for background work.
+func pacedScratch(ctx context.Context, f *feed, w *sched.Worker) *scratch {
+	sc := newScratch(f)
+	sc.ctx = ctx
+	sc.worker = w
+	return sc
+}
+
+func (sc *scratch) releaseRunner() {
+	if sc.runner != nil {
+		sc.runner.Release()
+	}
+	sc.runner = nil
+	sc.program = nil
+}
+
+func (sc *scratch) release() {
+	sc.releaseRunner()
+	sc.store = nil
+	sc.worker = nil
+	sc.ctx = nil
+	sc.of = nil
+	clear(sc.columns[:cap(sc.columns)])
+	clear(sc.hints[:cap(sc.hints)])
+	sc.histograms = nil
+	scratches.Put(sc)
+}
+
+// pause lets other work have the core. Background work must hold no lock that a read needs.
+func (sc *scratch) pause() {
+	if sc.worker == nil {
+		sc.clock.Tick()
+		return
+	}
+	_ = sc.worker.Pause(sc.ctx) // It fails only once the keeper closes, which ends the work soon.
+}
+
+// whileWanted returns what a slow selection calls between its slices. It ends that once wanted is false or the keeper closes.
+func (sc *scratch) whileWanted(wanted func() bool) func() error {
+	return func() error {
+		if !wanted() || (sc.ctx != nil && sc.ctx.Err() != nil) {
+			return errFeedLost
+		}
+		return nil
+	}
+}
+
+func (sc *scratch) runnerOf(s *summary) *kernel.Runner {
+	if sc.program != s.program {
+		sc.releaseRunner()
+		sc.runner, sc.program = s.program.Runner(), s.program
+		sc.runner.Charge(s.limitRunner())
+	}
+	return sc.runner
+}
+
+// evalEach visits the values of some series, in order, on a part of g outside which they have none. sketches may be nil.
+func (sc *scratch) evalEach(s *summary, sketches *kernel.Panes, series []store.Series, g leaf.Grid, visit func(i int, steps *partial.Steps)) error {
+	r := sc.runnerOf(s)
+	if sketches == nil {
+		r.Trim = true
+		defer func() { r.Trim = false }()
+		return r.EvalEach(sc.store, series, g, func(i int, steps *partial.Steps) {
+			sc.read += r.SamplesRead
+			visit(i, steps)
+		})
+	}
+	for i := range series {
+		steps, err := r.EvalWith(sketches, sc.store, series[i], g)
+		if err != nil {
+			return err
+		}
+		sc.read += r.SamplesRead
+		visit(i, steps)
+	}
+	return nil
+}
+
+// maxEdgeSteps are quicker to evaluate one after another at the edge than together from their samples.
+const maxEdgeSteps = 4
+
+// evalMissing is evalFloats for sc.missing. labelsOf is nil if the summary's name can stand for their labels.
+func (sc *scratch) evalMissing(s *summary, sketches *kernel.Panes, g leaf.Grid, labelsOf func(i int) labels.Labels, odd func(i int, steps *partial.Steps)) ([]float64, error) {
+	n, tried := len(sc.missing), len(sc.hints) > 0
+	if tried {
+		r := sc.runnerOf(s)
+		sc.atEdge, sc.unsettled = resize(sc.atEdge, n*g.N), resize(sc.unsettled, n)
+		clear(sc.unsettled)
+		for j := range g.N {
+			r.EvalEdge(sc.store, sc.missingIDs, sc.hints, g.At(j), sc.atEdge[j:], g.N, sc.unsettled)
+			sc.read += r.SamplesRead
+		}
+	}
+	sc.series = sc.series[:0]
+	sc.slow = sc.slow[:0]
+	sc.odd = 0
+	for i := range n {
+		if tried && !sc.unsettled[i] {
+			continue
+		}
+		lset := s.name
+		if labelsOf != nil {
+			lset = labelsOf(i)
+		}
+		sc.series, sc.slow = append(sc.series, sc.missingIDs[i].With(lset)), append(sc.slow, int32(i))
+	}
+	if len(sc.slow) == 0 {
+		return sc.atEdge, nil
+	}
+	values, err := sc.evalFloats(s, sketches, sc.series, g, func(k int, steps *partial.Steps) {
+		sc.odd++
+		odd(int(sc.slow[k]), steps)
+	})
+	if !tried {
+		return values, err
+	}
+	for k, i := range sc.slow {
+		copy(sc.atEdge[int(i)*g.N:], values[k*g.N:][:g.N])
+	}
+	return sc.atEdge, err
+}
+
+// evalFloats returns the values of some series on g, one series after another, until the next call. Those that are not plain
+// floats go to odd instead.
+func (sc *scratch) evalFloats(s *summary, sketches *kernel.Panes, series []store.Series, g leaf.Grid, odd func(i int, steps *partial.Steps)) ([]float64, error) {
+	sc.evaluated = resize(sc.evaluated, len(series)*g.N)
+	if sketches == nil {
+		r := sc.runnerOf(s)
+		err := r.EvalInto(sc.store, series, g, sc.evaluated, nil, odd)
+		sc.read += r.SamplesRead
+		return sc.evaluated, err
+	}
+	return sc.evaluated, sc.evalEach(s, sketches, series, g, func(i int, steps *partial.Steps) {
+		if steps.Plain() {
+			copy(sc.evaluated[i*g.N:], steps.V)
+		} else {
+			odd(i, steps)
+		}
+	})
+}

@@ -1,0 +1,75 @@
+package summary
+
+import (
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
+)
+
+// outranked gives every shard another warm replica, which gateways prefer for a leaf.
+func (w *world) outranked(l *leaf.Leaf, state cluster.State) {
+	rank := func(id cluster.ID) uint64 { return shardapi.AffinityOf(l).Rank(shardapi.NodeHash(id)) }
+	other := cluster.ID("other")
+	for i := 0; rank(other) < rank("self"); i++ {
+		other = cluster.ID("other" + strconv.Itoa(i))
+	}
+	m, both := *w.Map(), []cluster.ID{"self", other}
+	m.Members, m.Shards = map[cluster.ID]cluster.Member{other: {State: state}}, nil
+	for range w.shards {
+		m.Shards = append(m.Shards, cluster.Shard{Warm: both, View: cluster.View{InSync: both}})
+	}
+	w.cluster.Store(&m)
+}
+
+func TestAStandbyPutsBackfillOffUntilItIsNeeded(t *testing.T) {
+	l, window := sumOf(true, "service"), plan.Window{Step: step, Span: 20 * minute}
+	for name, need := range map[string]func(w *world, id plan.ID){
+		"the beat": func(w *world, _ plan.ID) { w.pass(standbyBeat, minute, nil) },
+		"the other is down": func(w *world, _ plan.ID) {
+			w.outranked(l, cluster.Down)
+			w.pass(pollEvery, pollEvery, nil)
+		},
+		"the other is about to stop": func(w *world, _ plan.ID) {
+			require.Empty(w, w.Relieve())
+			w.settle()
+			require.Equal(w, []cluster.ShardID{0}, w.Relieve())
+		},
+		"reads keep coming": func(w *world, id plan.ID) {
+			w.pass(callsInARow*10*second, 10*second, func() { w.read(id, l, w.last(minute, step)) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1, Config{})
+			w.fleet(eagerMembers, 2*minute)
+			w.outranked(l, cluster.Up)
+			w.settle()
+			id := w.add(l, window)
+			w.settle()
+			require.False(t, w.read(id, l, w.last(20*minute, step)).whole())
+			w.pass(10*second, pollEvery, nil)
+			require.False(t, w.read(id, l, w.last(20*minute, step)).whole(), "one stray read started the backfill")
+			require.True(t, w.parts()[0].idle(w.now()))
+			require.True(t, w.AllHoldings()[0].Serving, "the planner would wait for it")
+
+			need(w, id)
+			w.served(id, l, w.last(20*minute, step))
+		})
+	}
+}
+
+func TestAShardThatOpensPutsNothingOff(t *testing.T) {
+	w, l := newWorld(t, 1, Config{}), sumOf(true)
+	w.fleet(eagerMembers, 2*minute)
+	w.outranked(l, cluster.Up)
+	id := w.add(l, anHour())
+	w.settle()
+	require.Equal(t, []cluster.ShardID{0}, w.Warm())
+	w.served(id, l, w.last(hour, step))
+}

@@ -1,0 +1,250 @@
+package summary
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/read/node/kernel"
+)
+
+// Everything is started again if the clock moves further than this between two ticks.
+const (
+	// maxClockFall is measured from the highest reading, since windows never move back. It is less than margin.
+	maxClockFall = 60_000
+	// maxClockLeap bounds the steps that upkeep must make up for. Unlike warm-up, it works on every step that
+	// was passed over, inside the window or not, and meanwhile holds up reads and the next plan version.
+	maxClockLeap = 600_000
+)
+
+// state is what the keeper holds under one plan and one map. It is immutable, and a tick replaces it.
+type state struct {
+	clock      *atomic.Int64
+	plan       *plan.Plan
+	clusterMap *cluster.Map
+	own        *plan.Subset         // of the summaries that can have series on the warm shards; only a tick may use it
+	defs       []*plan.Summary      // what own makes of plan
+	summaries  map[plan.ID]*summary // those with a warm shard here, unless refused
+	refused    map[plan.ID]refusal
+	families   map[string]*family // by metric; for every metric of defs
+	shards     []*shard           // the warm ones, in order
+	feeds      []*feed            // by shard
+}
+
+// refusal is why a summary of the plan is not kept.
+type refusal struct {
+	overBudget bool
+	bytes      int64 // that it had reached
+}
+
+func newState(now int64) *state {
+	st := &state{clock: new(atomic.Int64)}
+	st.clock.Store(now)
+	return st
+}
+
+// reconcile advances the clock and, if anything that the state is built from has changed, replaces it.
+func (k *Keeper) reconcile() *state {
+	old := k.state.Load()
+	now := k.cfg.Now().UnixMilli()
+	if moved := now - old.clock.Load(); moved < -maxClockFall || moved > maxClockLeap {
+		k.cfg.Logger.Warn("the clock jumped, so summaries are computed again", "ms", moved)
+		k.publish(old, newState(now))
+		clear(k.evictions)
+		old = k.state.Load()
+	}
+	old.clock.Store(max(old.clock.Load(), now))
+	p := k.cfg.Control.Plan()
+	m := k.cfg.Control.Map()
+	if p == nil || m == nil {
+		return old
+	}
+	k.replaying = false
+	shards := k.warmShards(old, m)
+	budgetActed := k.enforceBudget(old)
+	k.dropSpoiled(old)
+	lost := slices.ContainsFunc(old.feeds, func(f *feed) bool { return f.lost.Load() })
+	if p == old.plan && slices.Equal(shards, old.shards) && !budgetActed && !lost {
+		return old
+	}
+	st := &state{clock: old.clock, plan: p, clusterMap: m, shards: shards, own: old.own}
+	if st.own == nil || !slices.EqualFunc(shards, old.shards, func(a, b *shard) bool { return a.id == b.id }) {
+		st.own = subsetOn(m, shards)
+		st.own.Inherit(old.own)
+	}
+	st.defs = st.own.Of(p)
+	k.fill(st, old)
+	for _, sh := range shards {
+		if old.shard(sh.id) != sh {
+			sh.owed = k.seq
+		}
+	}
+	k.publish(old, st)
+	return st
+}
+
+// warmShards lists the shards that this node should keep warm, reusing those of old that are still open.
+func (k *Keeper) warmShards(old *state, m *cluster.Map) (shards []*shard) {
+	remapped := m != k.lastMap
+	if remapped {
+		k.lastMap = m
+		k.warmIDs = nil
+		for i := range m.Shards {
+			if slices.Contains(m.Shards[i].Warm, k.cfg.Self) {
+				k.warmIDs = append(k.warmIDs, cluster.ShardID(i))
+			}
+		}
+	}
+	for _, id := range k.warmIDs {
+		sh := old.shard(id)
+		held := k.cfg.Shards.Held(id)
+		if k.awaitsReplay(id, held) {
+			held = nil
+			k.replaying = true
+		}
+		if sh == nil || sh.store != held {
+			sh = &shard{id: id, store: held}
+		}
+		if remapped || sh.rivals.Load() == nil {
+			sh.rivals.Store(rivalsOf(m, id, k.cfg.Self))
+		}
+		shards = append(shards, sh)
+	}
+	return shards
+}
+
+func (st *state) shard(id cluster.ShardID) *shard {
+	if i, ok := slices.BinarySearchFunc(st.shards, id, func(sh *shard, id cluster.ShardID) int { return cmp.Compare(sh.id, id) }); ok {
+		return st.shards[i]
+	}
+	return nil
+}
+
+// subsetOn picks the summaries that concern some shards.
+func subsetOn(m *cluster.Map, shards []*shard) *plan.Subset {
+	warm, geometry := map[cluster.ShardID]bool{}, &cluster.Map{Layout: m.Layout}
+	for _, sh := range shards {
+		warm[sh.id] = true
+	}
+	reaches := func(ms []*labels.Matcher) bool {
+		return slices.ContainsFunc(geometry.ShardsFor(ms), func(id cluster.ShardID) bool { return warm[id] })
+	}
+	return &plan.Subset{
+		Metric: func(metric string) bool { return reaches(selector(metric)) },
+		Leaf:   func(l *leaf.Leaf) bool { return reaches(l.Equalities()) },
+	}
+}
+
+// fill gives st its summaries, families and feeds. Whatever it can take from old keeps its coverage.
+func (k *Keeper) fill(st, old *state) {
+	byMetric := map[string][]*plan.Summary{}
+	for _, def := range st.defs {
+		byMetric[def.Leaf.Metric()] = append(byMetric[def.Leaf.Metric()], def)
+	}
+	st.summaries = make(map[plan.ID]*summary, len(old.summaries))
+	st.refused = map[plan.ID]refusal{}
+	st.families = make(map[string]*family, len(byMetric))
+	for metric, defs := range byMetric {
+		was := old.families[metric]
+		if was == nil {
+			was = newFamily(metric, st.clusterMap.ShardsFor(selector(metric)), nil)
+		}
+		feeds := st.feedsOf(was)
+		var summaries []*summary
+		if len(feeds) > 0 {
+			summaries = k.summariesOf(st, old, defs)
+		}
+		if slices.Equal(summaries, was.summaries) && slices.Equal(feeds, was.feeds) {
+			st.families[metric] = was
+		} else {
+			st.families[metric] = newFamily(metric, was.shards, summaries)
+			st.families[metric].feeds = feeds
+		}
+		st.feeds = append(st.feeds, feeds...)
+	}
+	slices.SortFunc(st.feeds, func(a, b *feed) int { return cmp.Compare(a.shard.id, b.shard.id) })
+}
+
+func (st *state) feedsOf(was *family) (feeds []*feed) {
+	sel := selector(was.metric)
+	for _, id := range was.shards {
+		sh := st.shard(id)
+		if sh == nil {
+			continue
+		}
+		f := was.feed(id)
+		if f == nil || f.shard != sh || f.lost.Load() {
+			f = newFeed(sh, sel, st.clock)
+		}
+		feeds = append(feeds, f)
+	}
+	return feeds
+}
+
+// summariesOf returns the summaries to keep for defs, by seq, and enters them in st.
+func (k *Keeper) summariesOf(st, old *state, defs []*plan.Summary) (list []*summary) {
+	for _, def := range defs {
+		if e := k.evictions[def.ID]; e.out {
+			st.refused[def.ID] = refusal{overBudget: !e.broken, bytes: e.bytes}
+			continue
+		}
+		s := old.summaries[def.ID]
+		// An ID is never reused, but the price of being wrong about that would be a wrong answer.
+		if s == nil || s.leaf.Key() != def.Leaf.Key() || s.window != def.Window {
+			program, err := kernel.Compile(def.Leaf)
+			if err != nil {
+				if _, known := old.refused[def.ID]; !known {
+					k.cfg.Logger.Error("cannot keep a summary", "summary", def.ID, "err", err)
+				}
+				st.refused[def.ID] = refusal{}
+				continue
+			}
+			k.seq++
+			s = newSummary(def, program)
+			s.runBytes = runBytesOf(k.cfg.Budget)
+			s.seq = k.seq
+			s.batch = k.batch
+			s.clock = st.clock
+			s.total = &k.bytes
+			s.spillFile = k.spillFile
+			s.slow = &k.slowTime
+		}
+		st.summaries[def.ID], list = s, append(list, s)
+	}
+	slices.SortFunc(list, func(a, b *summary) int { return cmp.Compare(a.seq, b.seq) })
+	return list
+}
+
+// publish makes st current, lets go of what only old held, and queues the warm-up of what is new.
+func (k *Keeper) publish(old, st *state) {
+	k.state.Store(st)
+	for id, s := range old.summaries {
+		if st.summaries[id] != s {
+			s.gone.Store(true)
+		}
+	}
+	k.warmer.forgetGone()
+	k.slowWarmer.forgetGone()
+	for metric, was := range old.families {
+		if fam := st.families[metric]; fam != was {
+			for _, f := range was.feeds {
+				if fam.feed(f.shard.id) != f {
+					f.setFamily(nil)
+				}
+			}
+		}
+	}
+	for metric, fam := range st.families {
+		if fam != old.families[metric] {
+			for _, f := range fam.feeds {
+				f.setFamily(fam)
+				k.queueFeed(f)
+			}
+		}
+	}
+}
