@@ -8,7 +8,7 @@
 
 **First fix.** It was judged, if two replicas were writing the series. That missed a series that had retired, and it was a guess: the model that mended imports found that it kept out a deleted stale marker in 3 of 150 worlds.
 
-**Fix.** The shard records the time of each tentative sample that it takes back, as it records [an import's sources](../../docs/internals/store.md#sources). A load leaves out a sample with such a time while a scrape is stored in its place.
+**Fix.** The shard records the time of each tentative sample that it takes back, as it records an import's sources. A load leaves out a sample with such a time while a scrape is stored in its place.
 The guess is gone. Leaving tentative samples out of backups was rejected: most become final, and a restore into a new cluster would lack them.
 
 **Tests.** `TestARestoreBringsBackNoSampleThatGaveWay` now takes its backups from the shard, and also retires the series. Its old ones were made up, with samples that had never been tentative.
