@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/prometheus/model/metadata"
 
 	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/exemplar"
 	"harborline.example/tidemark/internal/register"
 	"harborline.example/tidemark/internal/wire"
@@ -96,6 +97,8 @@ type Batch struct {
 	// Runs is empty unless some sample is from a replica of a pair. Then it covers all the samples.
 	Runs   []Run
 	claims []Claim // those of Runs point here
+	// Pins are for the widened metrics that the entry names. A deletion has them in Deletion.Pins as well.
+	Pins []widen.Pin
 
 	// Released says that 0.2.0 wrote the entry, and has applied it by its own rules on some copies.
 	Released bool
@@ -116,6 +119,8 @@ type Batch struct {
 	News []placement.Pod
 	// Registers, if set, is all that the entry holds.
 	Registers []register.Put
+	// Step, if set, is all that the entry holds.
+	Step *widen.Entry
 }
 
 // News returns the entry that tells one of placement.NewsShards of pods that have been given series.
@@ -205,6 +210,11 @@ func walk(entry []byte, b *Batch) (_ Outline, err error) {
 		puts := register.ReadPuts(r)
 		if b != nil {
 			b.Registers = puts
+		}
+	case kindStep:
+		step := readStep(r)
+		if b != nil {
+			b.Step = step
 		}
 	case kindSamples, kindPaired:
 		var floats, histograms int

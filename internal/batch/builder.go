@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/metadata"
 
+	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -15,9 +16,10 @@ import (
 type Builder struct {
 	floats                        floatWriter
 	defines, histograms, metadata section
-	runs                          section // that have ended
-	sender                        Sender  // of the run that has not
-	sections                      []byte  // the tagged ones
+	runs                          section     // that have ended
+	sender                        Sender      // of the run that has not
+	sections                      []byte      // the tagged ones
+	pins                          []widen.Pin // among those
 }
 
 // section is a count followed by that many records.
@@ -85,5 +87,6 @@ func (b *Builder) Reset() {
 	b.metadata.reset()
 	b.runs.reset()
 	b.sections = b.sections[:0]
+	b.pins = b.pins[:0]
 	b.sender = Sender{}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -43,13 +44,19 @@ type Deletion struct {
 	ID         uint64
 	Selectors  [][]*labels.Matcher
 	MinT, MaxT int64
+	// Pins are those of all the selectors' routes, which come from one directory.
+	Pins []widen.Pin
 }
 
 // Append appends the entry that holds only d.
 func (d *Deletion) Append(dst []byte) []byte {
 	dst = binary.AppendVarint(binary.AppendVarint(append(dst, version, kindDeletion), d.MinT), d.MaxT)
 	dst = binary.AppendUvarint(dst, d.ID)
-	return appendList(dst, d.Selectors, wire.AppendMatchers)
+	dst = appendList(dst, d.Selectors, wire.AppendMatchers)
+	for _, pin := range d.Pins {
+		dst = sectionPin.Append(dst, pin.Append)
+	}
+	return dst
 }
 
 // Removes reports whether entry, which has been checked, is a deletion with selectors.

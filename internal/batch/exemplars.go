@@ -3,6 +3,7 @@ package batch
 import (
 	"slices"
 
+	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/exemplar"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -33,6 +34,11 @@ func readSections(r *wire.Reader, b *Batch) (hasExemplars bool) {
 			if b != nil {
 				b.ExemplarCapacity = capacity
 			}
+		case f == sectionPin:
+			pin := widen.ReadPin(r)
+			if b != nil {
+				b.Pins = append(b.Pins, pin)
+			}
 		case f != sectionExemplars:
 			r.Skip(f)
 		case b == nil:
@@ -42,6 +48,9 @@ func readSections(r *wire.Reader, b *Batch) (hasExemplars bool) {
 			s.Records = slices.Clone(s.Records)
 			b.Exemplars = append(b.Exemplars, s)
 		}
+	}
+	if b != nil && b.Deletion != nil {
+		b.Deletion.Pins = b.Pins
 	}
 	return hasExemplars
 }

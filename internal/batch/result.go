@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -44,6 +45,10 @@ const (
 	Suspected
 	// Contested is Conflict in a series that seems to have a second writer.
 	Contested
+	// Moving means that the series' metric is switching to other shards. The gateway sends the sample again shortly.
+	Moving
+	// Moved means that the define named an old grid. The gateway learns Result.Grids, and sends the sample by them.
+	Moved
 
 	causeEnd // stays last
 )
@@ -79,6 +84,10 @@ func (c Cause) String() string {
 		return "found"
 	case Suspected:
 		return "suspected"
+	case Moving:
+		return "moving"
+	case Moved:
+		return "moved"
 	}
 	return fmt.Sprintf("cause_%d", uint8(c))
 }
@@ -102,6 +111,13 @@ type Result struct {
 	Fence  uint64
 	// FenceAge is at most how long ago that deletion was applied.
 	FenceAge time.Duration
+
+	// Verdict is the greatest that any part of the entry got. Unless it is Proceed, a deletion has changed nothing. Of other
+	// entries, such defines have NoRef, such samples are among Rejects, and such exemplars are not stored.
+	Verdict widen.Verdict
+	Grids   []*widen.Grid // newer than the entry's pins
+	// Step is the reply to a step of a move.
+	Step widen.Result
 }
 
 // Reset empties r and keeps its memory.
@@ -114,6 +130,9 @@ const (
 	resultLimit    wire.Field = 3
 	resultUnlisted wire.Field = 4
 	resultFenced   wire.Field = 5 // Fence and FenceAge
+	resultVerdict  wire.Field = 6
+	resultGrid     wire.Field = 7 // repeated
+	resultStep     wire.Field = 8
 )
 
 // Append appends the encoding of r to dst.
@@ -131,6 +150,13 @@ func (r *Result) Append(dst []byte) []byte {
 	}
 	dst = resultLimit.AppendInt(dst, r.Limit)
 	dst = resultUnlisted.AppendBool(dst, r.Unlisted)
+	dst = resultVerdict.AppendUint(dst, uint64(r.Verdict))
+	for _, g := range r.Grids {
+		dst = resultGrid.Append(dst, g.Append)
+	}
+	if r.Step.OK {
+		dst = resultStep.Append(dst, r.Step.Append)
+	}
 	return dst
 }
 
@@ -169,6 +195,12 @@ func (r *Result) read(in *wire.Reader) {
 			r.Fenced = true
 			r.Fence = in.Uvarint()
 			r.FenceAge = time.Duration(in.Varint())
+		case resultVerdict:
+			r.Verdict = wire.Enum(in, widen.Redirect)
+		case resultGrid:
+			r.Grids = append(r.Grids, widen.ReadGrid(in))
+		case resultStep:
+			r.Step = widen.ReadResult(in)
 		default:
 			in.Skip(f)
 		}

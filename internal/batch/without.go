@@ -100,6 +100,9 @@ func (b *Batch) Without(refused []Cause) ([]byte, *Cut) {
 	for _, s := range b.Exemplars {
 		out.Exemplars(s)
 	}
+	for _, pin := range b.Pins {
+		out.Pin(pin)
+	}
 	return out.Append(nil), c
 }
 
@@ -110,6 +113,8 @@ func (c *Cut) Restore(part Result, limit int64) Result {
 	}
 	whole := Result{Refs: slices.Repeat([]Ref{NoRef}, c.wholeDefines), Rejects: c.rejects, Limit: limit}
 	whole.Unlisted = part.Unlisted
+	whole.Verdict = part.Verdict
+	whole.Grids = part.Grids
 	for i, ref := range part.Refs {
 		whole.Refs[c.defines[i]] = ref
 	}

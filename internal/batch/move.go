@@ -1,0 +1,46 @@
+package batch
+
+import (
+	"slices"
+
+	"harborline.example/tidemark/internal/cluster/widen"
+	"harborline.example/tidemark/internal/wire"
+)
+
+// kindStep is an entry that holds only one step of a metric's move. It passes any fence.
+const kindStep = 20
+
+// sectionPin says by which grid the gateway has placed one widened metric. It is repeated.
+const sectionPin wire.Field = 24
+
+// Step returns the entry that holds e. It is sent as any other entry, and Result.Step has the reply.
+func Step(e widen.Entry) []byte {
+	return wire.AppendBytes([]byte{version, kindStep}, e.Append(nil))
+}
+
+// IsStep reports whether entry, which has no stamp and need not be checked, is a step of a move.
+func IsStep(entry []byte) bool { return len(entry) > 2 && entry[1] == kindStep }
+
+// readStep returns a step that shares no memory with the entry.
+func readStep(r *wire.Reader) *widen.Entry {
+	in := wire.NewReader(r.Bytes())
+	e := widen.ReadEntry(in)
+	e.Samples = slices.Clone(e.Samples)
+	if err := in.Done(); err != nil {
+		r.Fail(err)
+	}
+	return &e
+}
+
+// Pin adds the pin of a series that the entry names by labels or key: in a define, an exemplar or a claim that ends it.
+// An entry has one pin for a metric. Pin reports false, and adds nothing, if the entry has another version of that metric.
+func (b *Builder) Pin(pin widen.Pin) bool {
+	for _, p := range b.pins {
+		if p.Metric == pin.Metric {
+			return p == pin
+		}
+	}
+	b.pins = append(b.pins, pin)
+	b.sections = sectionPin.Append(b.sections, pin.Append)
+	return true
+}
