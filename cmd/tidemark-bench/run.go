@@ -28,7 +28,7 @@ type workloadFlags struct {
 	PastMetric       string        `placeholder:"NAME" help:"Give only this metric a past."`
 	Warmup           time.Duration `default:"3m" help:"How long queries run before the timed part."`
 	NativeHistograms bool          `help:"Give every pod two native histograms."`
-	Shape            string        `enum:",huge,bare,onejob" default:"" placeholder:"NAME" help:"An unusual fleet: huge has one very large source, bare no job or instance labels, and onejob a single job."`
+	Shape            string        `enum:",huge,bare,onejob,federated" default:"" placeholder:"NAME" help:"An unusual fleet: huge has one very large source, bare no job or instance labels, onejob a single job, and federated a third of its series under one instance."`
 	RemoteWrite      string        `default:"1.0" enum:"1.0,2.0" help:"Version of remote write: 1.0 or 2.0."`
 	Pairs            string        `enum:",both,a-down,b-down" default:"" placeholder:"STATE" help:"Send everything from two replicas, a and b. With both they stay up. With a-down or b-down, that one stops when the timed part begins."`
 	Checks           int           `default:"300" help:"About how many answers to compare with Prometheus' engine."`

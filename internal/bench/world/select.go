@@ -53,8 +53,13 @@ func (w *World) candidates(matchers []*labels.Matcher) []Export {
 // mayRun rules out a service before the labels of its sources are built.
 func mayRun(svc *Service, matchers []*labels.Matcher) bool {
 	return !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool {
-		return (m.Name == "app" && !m.Matches(svc.Name)) || (m.Name == "job" && !m.Matches(svc.Name)) || (m.Name == "namespace" && !m.Matches(svc.Namespace))
+		return isServiceLabel(m.Name) && !m.Matches(svc.first.Get(m.Name))
 	})
+}
+
+// isServiceLabel reports whether a label has one value for all sources of a service.
+func isServiceLabel(name string) bool {
+	return name == "app" || name == "exported_job" || name == "job" || name == "namespace"
 }
 
 // satisfies applies either the matchers on source labels or all the others.

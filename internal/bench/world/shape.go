@@ -2,6 +2,7 @@ package world
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"regexp"
 	"slices"
@@ -18,6 +19,8 @@ const (
 	Bare = "bare"
 	// OneJob calls job app, and gives all series one job.
 	OneJob = "onejob"
+	// Federated has about a third of all series behind one Prometheus. They have its job and instance, and keep their pods.
+	Federated = "federated"
 )
 
 func (w *World) addHugeSource(rng *rand.Rand) {
@@ -35,20 +38,58 @@ func (w *World) addHugeSource(rng *rand.Rand) {
 	}
 }
 
+// federate puts whole namespaces behind one Prometheus, each of which brings it nearer to a third of the series.
+func (w *World) federate() {
+	series := map[string]int{}
+	for _, svc := range w.Services {
+		series[svc.Namespace] += len(svc.Sources) * len(svc.Templates)
+	}
+	room := w.Series / 3
+	w.federated = map[string]bool{}
+	for _, namespace := range slices.Sorted(maps.Keys(series)) {
+		isFirst := len(w.federated) == 0
+		if isFirst || series[namespace] <= 2*room {
+			room -= series[namespace]
+			w.federated[fmt.Sprintf("namespace=%q", namespace)] = true
+		}
+	}
+	for _, svc := range w.Services {
+		if !w.federated[fmt.Sprintf("namespace=%q", svc.Namespace)] {
+			continue
+		}
+		w.federated[fmt.Sprintf("job=%q", svc.Name)] = true
+		for _, s := range svc.Sources {
+			s.shape = behindFederation
+		}
+	}
+}
+
+// behindFederation is the shape of those sources of a Federated fleet that are not scraped directly.
+const behindFederation = "behind"
+
 func reshape(shape string, ls labels.Labels) labels.Labels {
 	switch shape {
 	case Bare:
 		return labels.NewBuilder(ls).Set("app", ls.Get("job")).Set("host", ls.Get("instance")).Del("job", "instance").Labels()
 	case OneJob:
 		return labels.NewBuilder(ls).Set("app", ls.Get("job")).Set("job", "pods").Labels()
+	case behindFederation:
+		b := labels.NewBuilder(ls).Set("exported_job", ls.Get("job")).Set("exported_instance", ls.Get("instance"))
+		return b.Set("job", "federate").Set("instance", "prometheus:9090").Labels()
 	}
 	return ls
 }
 
 var jobWord, instanceWord = regexp.MustCompile(`\bjob\b`), regexp.MustCompile(`\binstance\b`)
 
+var scopeMatcher = regexp.MustCompile(`\b(job|namespace)="[^"]*"`)
+
 // Reword turns a query about the usual fleet into one about this.
 func (w *World) Reword(text string) string {
+	if w.Shape == Federated && w.federated[scopeMatcher.FindString(text)] {
+		text = instanceWord.ReplaceAllString(text, "exported_instance")
+		return jobWord.ReplaceAllString(text, "exported_job")
+	}
 	if w.Shape == Bare {
 		text = instanceWord.ReplaceAllString(text, "host")
 	}

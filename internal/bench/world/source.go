@@ -55,7 +55,7 @@ func (w *World) addSource(rng *rand.Rand, svc *Service, host int) *Source {
 // IsSourceLabel reports whether a label comes from the source. All others come from the template.
 func IsSourceLabel(name string) bool {
 	switch name {
-	case "app", "host", "cluster", "instance", "job", "namespace", "node", "pod":
+	case "app", "host", "cluster", "exported_instance", "exported_job", "instance", "job", "namespace", "node", "pod":
 		return true
 	}
 	return false

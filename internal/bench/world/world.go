@@ -10,6 +10,9 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
 )
 
 // Interval is the time between two scrapes of a source, in milliseconds.
@@ -48,6 +51,8 @@ type World struct {
 	Series int
 
 	byName map[string][]Export
+	// federated has the matchers, as text, that name a job or a namespace behind the federation.
+	federated map[string]bool
 }
 
 // Service is a job: a set of sources that all export the same templates.
@@ -56,6 +61,8 @@ type Service struct {
 	Sources         []*Source
 	Families        []*Family
 	Templates       []*Template
+
+	first labels.Labels // of its first source
 }
 
 // Export is what one service exports under one metric name.
@@ -76,6 +83,12 @@ func New(cfg Config) (*World, error) {
 		w.addHugeSource(rng)
 	}
 	w.addCatalog(rng)
+	if cfg.Shape == Federated {
+		w.federate()
+	}
+	for _, svc := range append(slices.Clip(w.Services), w.Hosts) {
+		svc.first = svc.Sources[0].Labels(0)
+	}
 	return w, nil
 }
 

@@ -1,12 +1,14 @@
 package world
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 )
 
@@ -95,5 +97,23 @@ func requireGrowth(t *testing.T, templates []*Template, before, now *Scrape) {
 			t.Fatalf("%v grew by %v, less than %v", template.Labels, growth, below)
 		}
 		below = growth
+	}
+}
+
+func TestAFederatedFleetHasAThirdUnderOneInstance(t *testing.T) {
+	w, usual := build(t, Config{Seed: 1, Scale: 0.1, Shape: Federated}), build(t, Config{Seed: 1, Scale: 0.1})
+	count := func(w *World, selector string) (series int) {
+		matchers, err := parser.NewParser(parser.Options{}).ParseMetricSelector(selector)
+		require.NoError(t, err)
+		for _, m := range w.Select(matchers, someTime-Interval, someTime) {
+			series += len(m.Templates)
+		}
+		return series
+	}
+	require.InDelta(t, 1.0/3, float64(count(w, `{instance="prometheus:9090",pod!=""}`))/float64(w.Series), 0.04)
+	for _, svc := range usual.Services {
+		selector := fmt.Sprintf(`up{job=%q,instance=~"10.+"}`, svc.Name)
+		require.Positive(t, count(usual, selector))
+		require.Equal(t, count(usual, selector), count(w, w.Reword(selector)), selector)
 	}
 }
