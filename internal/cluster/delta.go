@@ -17,6 +17,8 @@ type MapDelta struct {
 	Shards  map[ShardID]Shard `json:"shards,omitempty"`
 	// SameDeparted stands for the parent's Departed and Forgotten, which are long and seldom change.
 	SameDeparted bool `json:"same_departed,omitempty"`
+	// AddsGrids says that Head has only the grids that the parent lacks.
+	AddsGrids bool `json:"adds_grids,omitempty"`
 }
 
 // MapStamp identifies one map. The zero value is no map.
@@ -47,6 +49,11 @@ func Diff(old, next *Map) MapDelta {
 		d.Head.Departed = nil
 		d.Head.Forgotten = nil
 		d.SameDeparted = true
+	}
+	if len(old.Grids) > 0 && !slices.ContainsFunc(old.Grids, next.Directory().Lacks) {
+		known := old.Directory()
+		d.Head.Grids = slices.DeleteFunc(slices.Clone(next.Grids), func(g *Grid) bool { return !known.Lacks(g) })
+		d.AddsGrids = true
 	}
 	for id, mb := range next.Members {
 		if old.Members[id] != mb {
@@ -83,6 +90,11 @@ func (m *Map) Apply(deltas ...MapDelta) (*Map, error) {
 		next := d.Head
 		next.Members = m.Members
 		next.Shards = m.Shards
+		known := NewDirectory(m.Layout)
+		if d.AddsGrids {
+			known = m.Directory()
+		}
+		next.Grids = known.Learn(d.Head.Grids).grids
 		if d.SameDeparted {
 			next.Departed = m.Departed
 			next.Forgotten = m.Forgotten
@@ -154,6 +166,7 @@ func Merge(a, b *Map) *Map {
 	m.Version = max(a.Version, b.Version)
 	m.Floor = max(a.Floor, b.Floor)
 	m.Clock = max(a.Clock, b.Clock)
+	m.Grids = a.Directory().Learn(b.Grids).grids
 	m.Levels = laterLevels(a.Levels, b.Levels)
 	m.Keeping, m.Led, m.Copies = laterKeeping(a.Keeping, b.Keeping), max(a.Led, b.Led), max(a.Copies, b.Copies)
 	for _, pair := range [...][2]*Map{{a, b}, {b, a}} {

@@ -67,3 +67,35 @@ func TestAMergeFollowsBothRivals(t *testing.T) {
 		require.Contains(t, merged.Members, ID("c"))
 	}
 }
+
+func gridOf(metric string, generation uint64, shard ShardID) *Grid {
+	return &Grid{Metric: metric, Version: GridVersion{Generation: generation}, Shape: placement.Shape{Bands: 1, Rows: 1}, Shards: []ShardID{shard}}
+}
+
+func TestADeltaHasOnlyTheGridsThatChanged(t *testing.T) {
+	a1, a2, b1 := gridOf("a", 1, 0), gridOf("a", 2, 1), gridOf("b", 1, 1)
+	m := firstMap()
+	for _, step := range []struct{ has, sent []*Grid }{
+		{has: []*Grid{a1, b1}, sent: []*Grid{a1, b1}},
+		{has: []*Grid{a1, b1}},
+		{has: []*Grid{a2, b1}, sent: []*Grid{a2}},
+		{has: []*Grid{a1}, sent: []*Grid{a1}}, // from a controller whose disk went back
+		{},
+	} {
+		next := after(m, func(m *Map) { m.Grids = step.has })
+		var delta MapDelta
+		require.NoError(t, JSON.Decode(JSON.Encode(Diff(m, next)), &delta))
+		require.Equal(t, step.sent, delta.Head.Grids)
+		got, err := m.Apply(delta)
+		require.NoError(t, err)
+		require.Equal(t, next, got)
+		m = next
+	}
+}
+
+func TestAMapLearnsOnlyLaterGridsOnItsOwnShards(t *testing.T) {
+	a1, a2, b1 := gridOf("a", 1, 0), gridOf("a", 2, 1), gridOf("b", 1, 1)
+	m := firstMap().Learn([]*Grid{a2})
+	require.Same(t, m, m.Learn([]*Grid{a1, a2, gridOf("c", 1, 2), nil}))
+	require.Equal(t, []*Grid{a2, b1}, Merge(firstMap().Learn([]*Grid{b1, a1}), m).Grids)
+}

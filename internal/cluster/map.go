@@ -57,6 +57,8 @@ type Map struct {
 	Floor   int64            `json:"floor"` // samples before this time are past retention
 	Members map[ID]Member    `json:"members"`
 	Shards  []Shard          `json:"shards"`
+	// Grids are those of the widened metrics, by metric. They are only a cache, so a later map may know fewer.
+	Grids []*Grid `json:"grids,omitempty"`
 
 	// Tag is random, and tells apart two maps that controllers with different pasts gave the same Version.
 	Tag uint64 `json:"tag"`
@@ -105,16 +107,32 @@ func (m *Map) Unforget(id ID) bool {
 	return i >= 0
 }
 
-// ShardOf returns the shard that holds a series.
-func (m *Map) ShardOf(ls labels.Labels) ShardID { return ShardID(m.Layout.ShardOf(ls)) }
+// Directory returns what places series, as far as the map knows.
+func (m *Map) Directory() Directory { return Directory{layout: m.Layout, grids: m.Grids} }
+
+// Learn returns the map with further grids. It returns m itself if none is new.
+func (m *Map) Learn(grids []*Grid) *Map {
+	d := m.Directory()
+	if !slices.ContainsFunc(grids, d.Lacks) {
+		return m
+	}
+	next := *m
+	next.Grids = d.Learn(grids).grids
+	return &next
+}
+
+// ShardOf returns the shard that holds a series. A request to that shard needs the pins of Directory.ShardOf.
+func (m *Map) ShardOf(ls labels.Labels) ShardID {
+	id, _ := m.Directory().ShardOf(ls)
+	return id
+}
 
 // HomeOf returns the shard that holds a metric's metadata.
 func (m *Map) HomeOf(metric string) ShardID { return ShardID(m.Layout.HomeOf(metric)) }
 
-// ShardsFor returns, in order, every shard that can hold a series which the matchers select.
-func (m *Map) ShardsFor(ms []*labels.Matcher) []ShardID {
-	return placement.ShardsFor[ShardID](m.Layout, ms)
-}
+// ShardsFor returns, in order, every shard that can hold a series which the matchers select. It is for estimates:
+// a request needs the whole Route.
+func (m *Map) ShardsFor(ms []*labels.Matcher) []ShardID { return m.Directory().Route(ms).Shards }
 
 // Clone returns a copy whose fields, members and shards may be replaced before it is published. The lists of ids
 // inside it are still shared.

@@ -3,17 +3,10 @@ package widen
 import (
 	"slices"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
-)
 
-// A Pin tells a shard by which Version a gateway has routed one metric. A metric with no pin was routed by the layout,
-// so requests that concern no widened metric carry nothing.
-type Pin struct {
-	Metric  string
-	Version Version
-	Member  bool // the grid includes this shard. A selector without a name also asks shards outside it.
-}
+	"harborline.example/tidemark/internal/cluster"
+)
 
 // A Verdict says what becomes of a request. Where metrics differ, the greatest counts.
 type Verdict uint8
@@ -59,13 +52,13 @@ func (s State) AdmitRef(metric string) Verdict {
 
 func (s State) admit(ms []*labels.Matcher, pins []Pin, modifies bool) (a Admission) {
 	for _, m := range s.metrics {
-		if selects(ms, m.name) {
+		if cluster.AllowsMetric(ms, m.name) {
 			a.add(m, pinOf(pins, m.name), modifies)
 		}
 	}
 	for _, pin := range pins {
 		_, judged := s.search(pin.Metric)
-		if !judged && selects(ms, pin.Metric) {
+		if !judged && cluster.AllowsMetric(ms, pin.Metric) {
 			a.add(metricState{name: pin.Metric}, pin, modifies)
 		}
 	}
@@ -106,14 +99,4 @@ func pinOf(pins []Pin, metric string) Pin {
 		return pins[i]
 	}
 	return Pin{Metric: metric}
-}
-
-// selects reports whether the matchers allow a metric's name.
-func selects(ms []*labels.Matcher, metric string) bool {
-	for _, m := range ms {
-		if m.Name == model.MetricNameLabel && !m.Matches(metric) {
-			return false
-		}
-	}
-	return true
 }

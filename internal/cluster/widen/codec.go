@@ -2,21 +2,13 @@ package widen
 
 import (
 	"encoding/binary"
-	"math"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/wire"
 )
 
 // Everything here is made of tagged fields. Each Read function takes the rest of its reader, and fails the reader
 // for any value that the protocol could not safely use. Versions, cursors, splits and lists of shards are packed by hand.
-
-func (v Version) append(b []byte) []byte { return v.Plan.Append(binary.AppendUvarint(b, v.Generation)) }
-
-func readVersion(r *wire.Reader) Version {
-	return Version{Generation: r.Uvarint(), Plan: cluster.ReadPosition(r)}
-}
 
 func (c Cursor) append(b []byte) []byte {
 	b = binary.AppendUvarint(b, c.Index)
@@ -28,83 +20,11 @@ func readCursor(r *wire.Reader) Cursor {
 	return Cursor{Index: r.Uvarint(), Before: r.Varint(), Final: r.Bool()}
 }
 
-func appendShards(b []byte, f wire.Field, shards []cluster.ShardID) []byte {
-	return f.Append(b, func(b []byte) []byte {
-		b = binary.AppendUvarint(b, uint64(len(shards)))
-		for _, id := range shards {
-			b = binary.AppendUvarint(b, uint64(id))
-		}
-		return b
-	})
-}
-
-func readShards(r *wire.Reader) (shards []cluster.ShardID) {
-	for range r.Count() {
-		shards = append(shards, cluster.ShardID(readInt(r)))
-	}
-	return shards
-}
-
-func readInt(r *wire.Reader) int {
-	n := r.Uvarint()
-	if n > math.MaxInt32 {
-		r.Failf("the number %d is too large", n)
-		return 0
-	}
-	return int(n)
-}
-
-const (
-	gridMetric wire.Field = iota + 1
-	gridVersion
-	gridBands
-	gridRows
-	gridSplit // repeated
-	gridShards
-)
-
-// Append encodes g.
-func (g *Grid) Append(b []byte) []byte {
-	b = gridMetric.AppendText(b, g.Metric)
-	b = gridVersion.Append(b, g.Version.append)
-	b = gridBands.AppendUint(b, uint64(g.Shape.Bands))
-	b = gridRows.AppendUint(b, uint64(g.Shape.Rows))
-	for _, split := range g.Shape.Splits {
-		b = gridSplit.Append(b, func(b []byte) []byte {
-			b = binary.LittleEndian.AppendUint64(b, split.Job)
-			b = binary.LittleEndian.AppendUint64(b, split.Instance)
-			return binary.AppendUvarint(b, uint64(split.Cells))
-		})
-	}
-	return appendShards(b, gridShards, g.Shards)
-}
-
 // ReadGrid decodes what Grid.Append wrote.
-func ReadGrid(r *wire.Reader) *Grid {
-	g := &Grid{}
-	for f := range r.Fields() {
-		switch f {
-		case gridMetric:
-			g.Metric = r.Text()
-		case gridVersion:
-			g.Version = readVersion(r)
-		case gridBands:
-			g.Shape.Bands = readInt(r)
-		case gridRows:
-			g.Shape.Rows = readInt(r)
-		case gridSplit:
-			g.Shape.Splits = append(g.Shape.Splits, placement.Split{Job: r.Uint64(), Instance: r.Uint64(), Cells: readInt(r)})
-		case gridShards:
-			g.Shards = readShards(r)
-		default:
-			r.Skip(f)
-		}
-	}
-	if err := g.validate(); err != nil {
-		r.Failf("%v", err)
-	}
-	return g
-}
+func ReadGrid(r *wire.Reader) *Grid { return cluster.ReadGrid(r) }
+
+// ReadPin decodes what Pin.Append wrote.
+func ReadPin(r *wire.Reader) Pin { return cluster.ReadPin(r) }
 
 const (
 	moveFrom wire.Field = iota + 1
@@ -114,8 +34,8 @@ const (
 
 // Append encodes m.
 func (m *Move) Append(b []byte) []byte {
-	b = moveFrom.Append(b, m.From.append)
-	b = appendShards(b, moveSources, m.Sources)
+	b = moveFrom.Append(b, m.From.Append)
+	b = moveSources.Append(b, func(b []byte) []byte { return cluster.AppendShards(b, m.Sources) })
 	return moveTo.Append(b, m.To.Append)
 }
 
@@ -125,9 +45,9 @@ func ReadMove(r *wire.Reader) *Move {
 	for f := range r.Fields() {
 		switch f {
 		case moveFrom:
-			m.From = readVersion(r)
+			m.From = cluster.ReadGridVersion(r)
 		case moveSources:
-			m.Sources = readShards(r)
+			m.Sources = cluster.ReadShards(r)
 		case moveTo:
 			m.To = ReadGrid(r)
 		default:
@@ -155,7 +75,7 @@ const (
 func (e Entry) Append(b []byte) []byte {
 	b = entryStep.AppendUint(b, uint64(e.Step))
 	b = entryMetric.AppendText(b, e.Metric)
-	b = entryVersion.Append(b, e.Version.append)
+	b = entryVersion.Append(b, e.Version.Append)
 	if e.Move != nil {
 		b = entryMove.Append(b, e.Move.Append)
 	}
@@ -177,11 +97,11 @@ func ReadEntry(r *wire.Reader) (e Entry) {
 		case entryMetric:
 			e.Metric = r.Text()
 		case entryVersion:
-			e.Version = readVersion(r)
+			e.Version = cluster.ReadGridVersion(r)
 		case entryMove:
 			e.Move = ReadMove(r)
 		case entrySource:
-			e.Source = readInt(r)
+			e.Source = cluster.ReadCount(r)
 		case entryFrom:
 			e.From = readCursor(r)
 		case entryTo:
@@ -232,36 +152,6 @@ func ReadResult(r *wire.Reader) (res Result) {
 		}
 	}
 	return res
-}
-
-const (
-	pinMetric wire.Field = iota + 1
-	pinVersion
-	pinMember
-)
-
-// Append encodes p.
-func (p Pin) Append(b []byte) []byte {
-	b = pinMetric.AppendText(b, p.Metric)
-	b = pinVersion.Append(b, p.Version.append)
-	return pinMember.AppendBool(b, p.Member)
-}
-
-// ReadPin decodes what Pin.Append wrote.
-func ReadPin(r *wire.Reader) (p Pin) {
-	for f := range r.Fields() {
-		switch f {
-		case pinMetric:
-			p.Metric = r.Text()
-		case pinVersion:
-			p.Version = readVersion(r)
-		case pinMember:
-			p.Member = r.Bool()
-		default:
-			r.Skip(f)
-		}
-	}
-	return p
 }
 
 const stateMetric wire.Field = 1 // repeated

@@ -61,7 +61,7 @@ func FuzzEntry(f *testing.F) {
 			ReadState(r)
 			require.NoError(t, r.Done())
 			NewDriver(e.shard).Calls(state, 0)
-			NewDirectory(l.layout).Learn(state.Grids()).ShardOf(labels.FromStrings("__name__", entry.Metric))
+			cluster.NewDirectory(l.layout).Learn(state.Grids()).ShardOf(labels.FromStrings("__name__", entry.Metric))
 		}
 	})
 }

@@ -9,42 +9,15 @@ import (
 	"harborline.example/tidemark/internal/cluster/placement"
 )
 
-// A Version names one placement of a metric, and the move that leads to it. The zero value is the cluster's layout.
-type Version struct {
-	Generation uint64           // counts the metric's moves. At most one move to each generation is decided.
-	Plan       cluster.Position // in the coordinator's log. It tells the decided move from cancelled ones.
-}
-
-// A Grid says where a widened metric's series lie. It is never modified.
-type Grid struct {
-	Metric  string
-	Version Version
-	Shape   placement.Shape
-	Shards  []cluster.ShardID // by cell
-}
-
-func (g *Grid) validate() error {
-	if g.Metric == "" {
-		return errors.New("a grid must name its metric")
-	}
-	if err := g.Shape.Validate(); err != nil {
-		return err
-	}
-	if len(g.Shards) != g.Shape.Cells() {
-		return fmt.Errorf("a grid of %d cells cannot lie on %d shards", g.Shape.Cells(), len(g.Shards))
-	}
-	if hasDuplicates(g.Shards) {
-		return errors.New("a grid has a shard twice")
-	}
-	return nil
-}
-
-func (g *Grid) appendShards(dst []cluster.ShardID, cells []int) []cluster.ShardID {
-	for _, cell := range cells {
-		dst = append(dst, g.Shards[cell])
-	}
-	return dst
-}
+// Package cluster has these types, since the map holds grids too.
+type (
+	// Version names one placement of a metric.
+	Version = cluster.GridVersion
+	// Grid says where a widened metric's series lie.
+	Grid = cluster.Grid
+	// Pin tells a shard by which Version a gateway has routed one metric.
+	Pin = cluster.Pin
+)
 
 // versionOf takes nil for the cluster's layout.
 func versionOf(g *Grid) Version {
@@ -70,16 +43,25 @@ func (m *Move) validate() error {
 	if len(m.Sources) == 0 || m.To == nil {
 		return errors.New("a move must have sources and targets")
 	}
-	if err := m.To.validate(); err != nil {
+	if err := m.To.Validate(); err != nil {
 		return err
 	}
-	if hasDuplicates(m.participants()) {
+	if cluster.HasDuplicates(m.participants()) {
 		return fmt.Errorf("%q cannot move to a shard that holds it now", m.To.Metric)
 	}
 	return nil
 }
 
-func hasDuplicates(shards []cluster.ShardID) bool {
-	sorted := slices.Sorted(slices.Values(shards))
-	return len(slices.Compact(sorted)) < len(shards)
+// PlanOf returns the entry that starts a move, for the log of its Move.Coordinator. The targets, one for each cell, may be any
+// shards that do not hold the metric now. The coordinator refuses the plan of a directory that is out of date.
+func PlanOf(d cluster.Directory, metric string, shape placement.Shape, targets []cluster.ShardID) (Entry, error) {
+	move := &Move{
+		From:    versionOf(d.GridOf(metric)),
+		Sources: d.Route(cluster.Whole(metric)).Shards,
+		To:      &Grid{Metric: metric, Shape: shape, Shards: targets},
+	}
+	if err := move.validate(); err != nil {
+		return Entry{}, err
+	}
+	return move.entry(Plan), nil
 }

@@ -35,8 +35,8 @@ func named(pattern string) []*labels.Matcher {
 	return []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "__name__", pattern)}
 }
 
-func (l *logs) directory() Directory {
-	d := NewDirectory(l.layout)
+func (l *logs) directory() cluster.Directory {
+	d := cluster.NewDirectory(l.layout)
 	for _, s := range l.states {
 		d = d.Learn(s.Grids())
 	}
@@ -56,7 +56,7 @@ func (l *logs) plan() *Move {
 	d := l.directory()
 	sources := d.Route(named("m")).Shards
 	free := slices.DeleteFunc(d.Route(nil).Shards, func(id cluster.ShardID) bool { return slices.Contains(sources, id) })
-	e, err := d.Plan("m", placement.Shape{Bands: 1, Rows: 1, Splits: []placement.Split{placement.SplitOf("j", "i", 2)}}, free[:3])
+	e, err := PlanOf(d, "m", placement.Shape{Bands: 1, Rows: 1, Splits: []placement.Split{placement.SplitOf("j", "i", 2)}}, free[:3])
 	require.NoError(l.t, err)
 	require.True(l.t, l.append(e.Move.Coordinator(), e).OK)
 	return l.states[e.Move.Coordinator()].Moves()[0]
@@ -222,14 +222,14 @@ func TestALoadAppliesOnlyAtThePresentCursor(t *testing.T) {
 func TestADirectoryKeepsTheHighestGeneration(t *testing.T) {
 	l := newLogs(t)
 	older, newer := l.move().To, l.move().To
-	stale := NewDirectory(l.layout).Learn([]*Grid{older})
+	stale := cluster.NewDirectory(l.layout).Learn([]*Grid{older})
 	fresh := stale.Learn([]*Grid{newer, older})
 	require.Equal(t, older.Shards, stale.Route(named("m")).Shards)
 	require.Equal(t, newer.Shards, fresh.Route(named("m")).Shards)
-	require.False(t, stale.Route(named(".+")).Equal(fresh.Route(named(".+"))), "though the shards are the same")
-	require.True(t, stale.Route(named("other")).Equal(fresh.Route(named("other"))))
+	require.NotEqual(t, stale.Route(named(".+")).Stamp(), fresh.Route(named(".+")).Stamp(), "though the shards are the same")
+	require.Equal(t, stale.Route(named("other")), fresh.Route(named("other")))
 
-	plan, err := stale.Plan("m", newer.Shape, newer.Shards)
+	plan, err := PlanOf(stale, "m", newer.Shape, newer.Shards)
 	require.NoError(t, err)
 	require.False(t, l.append(plan.Move.Coordinator(), plan).OK)
 }
@@ -237,7 +237,7 @@ func TestADirectoryKeepsTheHighestGeneration(t *testing.T) {
 func TestOtherMetricsKeepTheLayoutOfAnyRelease(t *testing.T) {
 	grid := newLogs(t).move().To
 	for _, layout := range []placement.Layout{placement.Default(), {Shards: 1024, Spread: 24}} {
-		d := NewDirectory(layout).Learn([]*Grid{grid})
+		d := cluster.NewDirectory(layout).Learn([]*Grid{grid})
 		require.Equal(t, placement.ShardsFor[cluster.ShardID](layout, named("a|b")), d.Route(named("a|b")).Shards)
 		for i := range 50 {
 			for _, metric := range []string{"a", "m"} {
@@ -261,7 +261,7 @@ func TestUnusablePlansAreRefused(t *testing.T) {
 		"a shard twice":          {100, 100},
 		"holds it now":           {100, source},
 	} {
-		_, err := d.Plan("m", placement.Shape{Bands: 1, Rows: 2}, targets)
+		_, err := PlanOf(d, "m", placement.Shape{Bands: 1, Rows: 2}, targets)
 		require.ErrorContains(t, err, want)
 	}
 }

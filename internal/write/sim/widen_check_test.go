@@ -50,7 +50,7 @@ type placing struct {
 }
 
 func (x *widening) newPlacing(metric int, grids ...*widen.Grid) *placing {
-	directory := widen.NewDirectory(x.layout).Learn(grids)
+	directory := cluster.NewDirectory(x.layout).Learn(grids)
 	route := directory.Route(x.selectors[metric].matchers)
 	p := &placing{shards: route.Shards}
 	for _, shard := range route.Shards {
@@ -249,7 +249,7 @@ func (x *widening) checkEnd() {
 		x.failf("a query fails after the faults")
 	}
 
-	x.planner = widen.NewDirectory(x.layout)
+	x.planner = cluster.NewDirectory(x.layout)
 	for _, n := range x.nodes {
 		x.reportGrids(n)
 	}

@@ -122,7 +122,7 @@ func (x *widening) acknowledge(op *operation, kind string) {
 type gateway struct {
 	*widening
 	endpoint  int
-	directory widen.Directory
+	directory cluster.Directory
 	fences    [wideningShards]uint64
 	refs      [seriesCount]shardRef
 	cache     map[*selector]cachedAnswer
@@ -134,7 +134,7 @@ type shardRef struct {
 }
 
 type cachedAnswer struct {
-	route   widen.Route
+	route   cluster.Route
 	replies []reply // one for each of the route's shards
 }
 
@@ -241,7 +241,7 @@ func (g *gateway) query(sel *selector) *operation {
 func (g *gateway) sendQuery(op *operation, sel *selector, kept []sample) {
 	route := g.directory.Route(sel.matchers)
 	cached := make([]reply, len(route.Shards))
-	if c := g.cache[sel]; c.route.Equal(route) || g.bug == cacheByIndex {
+	if c := g.cache[sel]; c.route.Stamp() == route.Stamp() || g.bug == cacheByIndex {
 		copy(cached, c.replies)
 	}
 	replies := make([]reply, len(route.Shards))
@@ -294,7 +294,7 @@ func (x *widening) propose() {
 	if x.down || len(free) < shape.Cells() {
 		return
 	}
-	plan, err := x.planner.Plan(metrics[metric], shape, free[:shape.Cells()])
+	plan, err := widen.PlanOf(x.planner, metrics[metric], shape, free[:shape.Cells()])
 	if err != nil {
 		x.failf("plan: %v", err)
 		return

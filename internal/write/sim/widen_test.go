@@ -30,8 +30,8 @@ type widening struct {
 	drivers   [][wideningShards]*driver // by node
 	gateways  []*gateway
 
-	planner     widen.Directory   // the controller's
-	directories []widen.Directory // all that the controller has had
+	planner     cluster.Directory   // the controller's
+	directories []cluster.Directory // all that the controller has had
 
 	writes    []*writeOp
 	deletions []*deleteOp
@@ -78,8 +78,8 @@ func newWidening(seed uint64, story func(string, ...any)) *widening {
 		records:   map[moveID]*moveRecord{},
 	}
 	w.onNewState = x.applied
-	x.planner = widen.NewDirectory(x.layout)
-	x.directories = []widen.Directory{x.planner}
+	x.planner = cluster.NewDirectory(x.layout)
+	x.directories = []cluster.Directory{x.planner}
 	for metric := range metrics {
 		x.placings[metric] = []*placing{x.newPlacing(metric)}
 	}

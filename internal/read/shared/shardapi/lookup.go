@@ -42,6 +42,7 @@ type LookupRequest struct {
 	Start, End int64
 	Limit      int // if positive, only this many results, the first in order
 	Shards     []cluster.ShardID
+	Pins       Pins // for all the selectors. Metadata needs none, since it does not move.
 }
 
 // LookupResponse holds the results from the shards whose status is OK, sorted
@@ -53,8 +54,9 @@ type LookupResponse struct {
 	Strings     []string // label names or values
 	Metadata    []Metadata
 	Exemplars   []exemplar.Series
-	Tally       []byte     // of package cardinality
-	Pods        []Sighting // in no order
+	Tally       []byte          // of package cardinality
+	Pods        []Sighting      // in no order
+	Grids       []*cluster.Grid // as in Answer
 }
 
 // Metadata is one description of a metric. A metric may have several.
@@ -72,6 +74,7 @@ const (
 	lookupEnd      wire.Field = 5
 	lookupLimit    wire.Field = 6
 	lookupShards   wire.Field = 7
+	lookupPin      wire.Field = 8 // repeated
 )
 
 // Append encodes the request onto b.
@@ -84,7 +87,8 @@ func (r *LookupRequest) Append(b []byte) []byte {
 	b = lookupStart.AppendInt(b, r.Start)
 	b = lookupEnd.AppendInt(b, r.End)
 	b = lookupLimit.AppendInt(b, int64(r.Limit))
-	return lookupShards.Append(b, func(b []byte) []byte { return appendShards(b, r.Shards) })
+	b = r.Pins.append(b, lookupPin)
+	return lookupShards.Append(b, func(b []byte) []byte { return cluster.AppendShards(b, r.Shards) })
 }
 
 // Decode replaces r with the request in b.
@@ -105,6 +109,8 @@ func (r *LookupRequest) Decode(b []byte) error {
 			r.End = d.Varint()
 		case lookupLimit:
 			r.Limit = int(d.Varint())
+		case lookupPin:
+			r.Pins = append(r.Pins, d.pin())
 		case lookupShards:
 			r.Shards = list(d, d.shard)
 		default:
@@ -124,6 +130,7 @@ const (
 	foundPods        wire.Field = 6
 	foundTally       wire.Field = 7
 	foundExemplars   wire.Field = 8
+	foundGrid        wire.Field = 9 // repeated
 )
 
 // Append encodes the response onto b.
@@ -139,6 +146,7 @@ func (r *LookupResponse) Append(b []byte) []byte {
 		b = foundExemplars.AppendLarge(b, len(s.Records), s.Append)
 	}
 	b = foundPods.Append(b, r.appendPods)
+	b = appendGrids(b, foundGrid, r.Grids)
 	return foundTally.AppendBytes(b, r.Tally)
 }
 
@@ -162,6 +170,8 @@ func (r *LookupResponse) Decode(b []byte) error {
 			r.Exemplars = append(r.Exemplars, exemplar.ReadSeries(d.Reader))
 		case foundPods:
 			r.Pods = list(d, func() Sighting { return Sighting(d.Uint64()) })
+		case foundGrid:
+			r.Grids = append(r.Grids, cluster.ReadGrid(d.Reader))
 		case foundTally:
 			r.Tally = d.Rest()
 		default:

@@ -24,6 +24,7 @@ type Read struct {
 	Summary plan.ID   // the summary to read, or 0 for the exact path
 	Cover   leaf.Grid // the whole range that the summary must cover, besides Grid
 	Shards  []Ask
+	Pins    Pins
 	Age     time.Duration  // since the read that gave their positions began, in whole microseconds
 	Kept    *partial.Kept  // nil, or what the asker has of Grid; never with a Join
 	Join    *partial.Join  // nil, or what to apply to the leaf's groups
@@ -62,4 +63,5 @@ type Answer struct {
 	Spans           []byte          // of the groups, for a read with a Use
 	Pieces          []partial.Piece // in the place of Table, for a read with Kept
 	Suspects        suspect.List    // among the series of the shards whose status is OK, in the read's Cover
+	Grids           []*cluster.Grid // from the shards whose status is Moved
 }

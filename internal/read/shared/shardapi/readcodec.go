@@ -25,6 +25,7 @@ const (
 	readJoin    wire.Field = 3
 	readSieve   wire.Field = 4
 	readUse     wire.Field = 5
+	readPin     wire.Field = 6 // repeated
 )
 
 // The fields of a Response, and of an Answer in it.
@@ -41,6 +42,7 @@ const (
 	answerSpans    wire.Field = 5
 	answerPiece    wire.Field = 6 // repeated
 	answerSuspects wire.Field = 7
+	answerGrid     wire.Field = 8 // repeated
 )
 
 // Append encodes the request onto b.
@@ -97,7 +99,7 @@ func (rd *Read) append(b []byte) []byte {
 	if rd.Use.By != leaf.ByAnything {
 		b = readUse.Append(b, rd.Use.Append)
 	}
-	return b
+	return rd.Pins.append(b, readPin)
 }
 
 func (rd *Read) decode(d decoder, leafOf func([]byte) (*leaf.Leaf, error)) {
@@ -118,6 +120,8 @@ func (rd *Read) decode(d decoder, leafOf func([]byte) (*leaf.Leaf, error)) {
 			rd.Join = partial.ReadJoin(d.Reader, rd.Leaf, rd.Grid)
 		case readSieve:
 			rd.Sieve = partial.ReadSieve(d.Reader, rd.Leaf, rd.Grid)
+		case readPin:
+			rd.Pins = append(rd.Pins, d.pin())
 		case readUse:
 			rd.Use = partial.ReadUse(d.Reader, rd.Leaf)
 		default:
@@ -235,7 +239,7 @@ func (a *Answer) append(b []byte) []byte {
 		piece := &a.Pieces[i]
 		b = answerPiece.AppendLarge(b, len(piece.Known)+len(piece.Table), piece.Append)
 	}
-	return b
+	return appendGrids(b, answerGrid, a.Grids)
 }
 
 func (a *Answer) decode(d decoder) {
@@ -252,6 +256,8 @@ func (a *Answer) decode(d decoder) {
 			a.Table = d.Rest()
 		case answerSuspects:
 			a.Suspects = suspect.ReadList(d.Reader)
+		case answerGrid:
+			a.Grids = append(a.Grids, cluster.ReadGrid(d.Reader))
 		case answerSpans:
 			a.Spans = d.Rest()
 		case answerPiece:

@@ -20,6 +20,7 @@ type SamplesRequest struct {
 	Matchers   []*labels.Matcher
 	Start, End int64
 	Shards     []cluster.ShardID
+	Pins       Pins
 	MaxBytes   int64 // if positive, a reply that takes more memory fails with fault.KindLimit
 	Share      Share
 }
@@ -41,7 +42,8 @@ type SamplesResponse struct {
 	PlanVersion uint64
 	Shards      []Attest // in the request's order
 	Series      []Series
-	Suspects    suspect.List // as in Answer
+	Suspects    suspect.List    // as in Answer
+	Grids       []*cluster.Grid // as in Answer
 }
 
 // Series is one series' samples in time order, stale markers included.
@@ -62,6 +64,7 @@ const (
 	samplesMaxBytes   wire.Field = 6
 	samplesShareFirst wire.Field = 7
 	samplesShareCount wire.Field = 8
+	samplesPin        wire.Field = 9 // repeated
 )
 
 // Append encodes the request onto b.
@@ -70,9 +73,10 @@ func (r *SamplesRequest) Append(b []byte) []byte {
 	b = samplesMatchers.Append(b, func(b []byte) []byte { return wire.AppendMatchers(b, r.Matchers) })
 	b = samplesStart.AppendInt(b, r.Start)
 	b = samplesEnd.AppendInt(b, r.End)
-	b = samplesShards.Append(b, func(b []byte) []byte { return appendShards(b, r.Shards) })
+	b = samplesShards.Append(b, func(b []byte) []byte { return cluster.AppendShards(b, r.Shards) })
 	b = samplesMaxBytes.AppendInt(b, r.MaxBytes)
 	b = samplesShareFirst.AppendUint(b, r.Share.First)
+	b = r.Pins.append(b, samplesPin)
 	return samplesShareCount.AppendUint(b, r.Share.Count)
 }
 
@@ -92,6 +96,8 @@ func (r *SamplesRequest) Decode(b []byte) error {
 			r.End = d.Varint()
 		case samplesShards:
 			r.Shards = list(d, d.shard)
+		case samplesPin:
+			r.Pins = append(r.Pins, d.pin())
 		case samplesMaxBytes:
 			r.MaxBytes = d.Varint()
 		case samplesShareFirst:
@@ -111,6 +117,7 @@ const (
 	sampledShards      wire.Field = 2
 	sampledSeries      wire.Field = 3
 	sampledSuspects    wire.Field = 4
+	sampledGrid        wire.Field = 5 // repeated
 )
 
 // Append encodes the response onto b.
@@ -123,7 +130,7 @@ func (r *SamplesResponse) Append(b []byte) []byte {
 		s := &r.Series[i]
 		b = sampledSeries.AppendLarge(b, usualSample*len(s.T), s.append)
 	}
-	return b
+	return appendGrids(b, sampledGrid, r.Grids)
 }
 
 // Decode replaces r with the response in b.
@@ -138,6 +145,8 @@ func (r *SamplesResponse) Decode(b []byte) error {
 			r.Shards = d.attests()
 		case sampledSuspects:
 			r.Suspects = suspect.ReadList(d.Reader)
+		case sampledGrid:
+			r.Grids = append(r.Grids, cluster.ReadGrid(d.Reader))
 		case sampledSeries:
 			r.Series = append(r.Series, d.series())
 		default:

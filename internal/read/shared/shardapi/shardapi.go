@@ -42,10 +42,13 @@ const (
 	NotCovered
 	// OverBudget means that it has given the summary up, because its budget for summaries is full.
 	OverBudget
+	// Moved means that the shard knows a newer grid than the request's Pins, which is among the reply's Grids.
+	// The caller must discard all replies to the read, and route it again.
+	Moved
 )
 
 func (s Status) String() string {
-	return [...]string{"unavailable", "ok", "no summary", "not covered", "over budget"}[s]
+	return [...]string{"unavailable", "ok", "no summary", "not covered", "over budget", "moved"}[s]
 }
 
 // Attest is one shard's statement about a read.
@@ -77,14 +80,6 @@ func appendAttests(b []byte, as []Attest) []byte {
 		b = binary.AppendVarint(b, a.From-prev.From)
 		b = binary.AppendVarint(b, a.To-prev.To)
 		prev = a
-	}
-	return b
-}
-
-func appendShards(b []byte, ids []cluster.ShardID) []byte {
-	b = binary.AppendUvarint(b, uint64(len(ids)))
-	for _, id := range ids {
-		b = binary.AppendUvarint(b, uint64(id))
 	}
 	return b
 }
@@ -126,7 +121,7 @@ func (d decoder) attests() []Attest {
 	var a Attest
 	for ; n > 0 && d.Err() == nil; n-- {
 		a.ID = d.shard()
-		a.Status = wire.Enum(d.Reader, OverBudget)
+		a.Status = wire.Enum(d.Reader, Moved)
 		a.Position = cluster.ReadPosition(d.Reader)
 		a.Oldest += d.Varint()
 		a.Floor += d.Varint()

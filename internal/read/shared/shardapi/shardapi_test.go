@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/sched"
@@ -39,23 +40,25 @@ func examples() []message {
 		{ID: 1000, Status: NotCovered, Oldest: math.MinInt64, From: math.MaxInt64, To: math.MinInt64},
 	}
 	h := &histogram.FloatHistogram{Count: 2, Sum: 3, PositiveSpans: []histogram.Span{{Length: 1}}, PositiveBuckets: []float64{2}}
+	grids := []*cluster.Grid{{Metric: "up", Version: cluster.GridVersion{Generation: 2, Plan: pos}, Shape: placement.Shape{Bands: 1, Rows: 2}, Shards: []cluster.ShardID{9, 7}}}
+	pins := PinsFor(grids, []cluster.ShardID{7, 8})
 	return []message{
 		&Request{Class: sched.Fresh, Reads: []Read{{
 			Leaf: leaf.New(leaf.Leaf{Matchers: ms, Series: "_", Reach: 300_000, Op: leaf.Sum}),
 			Grid: leaf.Grid{Start: 60, Step: 15, N: 2}, Cover: leaf.Grid{Step: 15, N: 6},
-			Summary: 4, Shards: []Ask{{ID: 7, Since: pos}},
+			Summary: 4, Shards: []Ask{{ID: 7, Since: pos}}, Pins: pins,
 		}}},
 		&Response{PlanVersion: 9, Answers: []Answer{
-			{Shards: attests, Table: []byte{1, 2}, Series: 3, Samples: 4},
+			{Shards: attests, Table: []byte{1, 2}, Series: 3, Samples: 4, Grids: grids},
 			{Err: fault.Refused("busy")},
 		}},
-		&SamplesRequest{Class: sched.Rule, Matchers: ms, Start: -1, End: 5, Shards: []cluster.ShardID{1, 900}},
-		&SamplesResponse{PlanVersion: 2, Shards: attests, Series: []Series{
+		&SamplesRequest{Class: sched.Rule, Matchers: ms, Start: -1, End: 5, Shards: []cluster.ShardID{1, 900}, Pins: pins},
+		&SamplesResponse{PlanVersion: 2, Shards: attests, Grids: grids, Series: []Series{
 			{Labels: lset, T: []int64{1, 5}, V: []float64{1, math.Float64frombits(value.StaleNaN)}},
 			{Labels: lset, T: []int64{1, 5}, V: []float64{1, 0}, H: []*histogram.FloatHistogram{nil, h}},
 		}},
-		&LookupRequest{Kind: LookupLabelValues, Name: "job", Matchers: [][]*labels.Matcher{ms}, End: 5, Limit: 3, Shards: []cluster.ShardID{2}},
-		&LookupResponse{PlanVersion: 2, Shards: attests, Series: []labels.Labels{lset}, Strings: []string{"a"},
+		&LookupRequest{Kind: LookupLabelValues, Name: "job", Matchers: [][]*labels.Matcher{ms}, End: 5, Limit: 3, Shards: []cluster.ShardID{2}, Pins: pins},
+		&LookupResponse{PlanVersion: 2, Shards: attests, Grids: grids, Series: []labels.Labels{lset}, Strings: []string{"a"},
 			Metadata: []Metadata{{Metric: "up", Metadata: metadata.Metadata{Type: "gauge", Unit: "u", Help: "h"}}}},
 		&NewsRequest{Shard: 3, Since: pos, Age: time.Second},
 		&News{Position: pos, Gap: true},
@@ -110,6 +113,16 @@ func TestAnswerKeepsItsAttestationsAndFaultKind(t *testing.T) {
 	require.NoError(t, got.Decode(want.Append(nil)))
 	require.Equal(t, want.Answers[0], got.Answers[0])
 	require.Equal(t, fault.KindOf(want.Answers[1].Err), fault.KindOf(got.Answers[1].Err))
+}
+
+func TestEachShardGetsItsOwnPins(t *testing.T) {
+	var got Request
+	require.NoError(t, got.Decode(examples()[0].Append(nil)))
+	route := cluster.Route{Grids: examples()[1].(*Response).Answers[0].Grids}
+	for _, shard := range []cluster.ShardID{7, 8} {
+		require.Equal(t, route.Pins(shard), got.Reads[0].Pins.Of(shard))
+	}
+	require.Nil(t, PinsFor(nil, []cluster.ShardID{7}).Of(7))
 }
 
 func FuzzDecode(f *testing.F) {
