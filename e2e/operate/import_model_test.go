@@ -213,7 +213,7 @@ func TestImportModelOnePrometheusLosesNothing(t *testing.T) {
 
 func TestImportModelTwoReplicasGiveEachScrapeOnce(t *testing.T) {
 	eachWorld(t, func(t *testing.T, w world) {
-		for _, name := range []string{"folders", "blocks", "written"} {
+		for _, name := range []string{"folders", "blocks", "written", "unnamed"} {
 			targets, until := make([]target, modelSeries), int64(math.MaxInt64)
 			for i := range targets {
 				targets[i] = drawTarget(w.Rand)
@@ -232,7 +232,11 @@ func TestImportModelTwoReplicasGiveEachScrapeOnce(t *testing.T) {
 				}
 				w.Shuffle(len(paths), func(i, j int) { paths[i], paths[j] = paths[j], paths[i] })
 				for _, path := range paths {
-					commands = append(commands, []string{"import", path, "--label", label})
+					args := []string{"import", path}
+					if name != "unnamed" {
+						args = append(args, "--label", label)
+					}
+					commands = append(commands, args)
 				}
 			}
 			for _, args := range commands {

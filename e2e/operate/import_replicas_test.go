@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
-	"harborline.example/tidemark/internal/knownbug"
 )
 
 // lateAndOther returns a folder with two blocks of one replica, which has 121 samples on time and 30 late ones among them.
@@ -101,19 +100,15 @@ func TestAnImportJoinsTheRemoteWriteOfItsReplica(t *testing.T) {
 	require.Equal(t, []float64{151}, c.Ask(rig.Query{Expr: "count_over_time(m[1h])", End: end}).Values())
 }
 
-func TestAnImportMustNameItsReplicaIfAPairWritesItsSeries(t *testing.T) {
+func TestAnImportNeedNotNameItsReplicaIfAPairWritesItsSeries(t *testing.T) {
 	rig.Parallel(t)
 	c, end, one := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute), func(int) float64 { return 1 }
 	c.Write(rig.Series(`up{job="j",prometheus_replica="p-0"}`, end-10*minute, end, minute, one))
 	block := writeBlock(t, t.TempDir(), []promql.Series{rig.Series(`up{job="j"}`, end-30*minute, end, minute, one)}, nil)
 	count := func() []float64 { return c.Ask(rig.Query{Expr: "count_over_time(up[1h])", End: end}).Values() }
 
-	out := c.Run("import", block)
-	require.Equal(t, 2, out.Code)
-	require.Contains(t, out.Err, "--label __replica__=p-0")
-	require.Equal(t, []float64{11}, count())
-	for _, label := range []string{"__replica__=p-0", "__replica__="} {
-		load(c.Client, 0, "import", block, "--label", label)
+	for _, label := range [][]string{nil, {"--label", "__replica__=p-0"}, {"--label", "__replica__="}} {
+		load(c.Client, 0, append([]string{"import", block}, label...)...)
 		require.Equal(t, []float64{31}, count())
 	}
 }
@@ -168,18 +163,4 @@ func TestAnotherValueOfTheSameReplicaIsAConflict(t *testing.T) {
 		loaded, _ := load(c.Client, code, "import", block, "--label", "__replica__=a")
 		require.EqualValues(t, 11*code, loaded.Rejected)
 	}
-}
-
-// The same two blocks could be one Prometheus' samples and its late ones, which must all count.
-func TestKnownTwoReplicasLoadedWithNoNameBothCount(t *testing.T) {
-	rig.Parallel(t)
-	c, end := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute)
-	for _, offset := range []int64{second, 8 * second} {
-		load(c.Client, 0, "import", writeBlock(t, t.TempDir(), []promql.Series{rig.Series("m", end-10*minute+offset, end, minute, one)}, nil))
-	}
-	var err error
-	if got := c.Ask(rig.Query{Expr: "count_over_time(m[1h])", End: end}).Values(); got[0] > 10 {
-		err = fmt.Errorf("10 scrapes have %v samples", got[0])
-	}
-	knownbug.Open(t, "unnamed-replicas-share-a-stream", err)
 }

@@ -172,16 +172,31 @@ func (j *Job) Import(ctx context.Context, paths []string, given map[string]strin
 		}
 		return !b.overlaps(span)
 	})
-	for _, group := range overlapping(blocks) {
+	for _, own := range bySource(blocks) {
 		l.path = writePath
-		if keepsReplica[group[0].source()] {
+		if keepsReplica[own[0].source()] {
 			l.path += keepReplica
 		}
-		if err := l.importBlocks(ctx, group, group[0].external(given)); err != nil {
-			return l.result, fmt.Errorf("the import is unfinished, and safe to run again: %s: %w", names(group), err)
+		if err := l.importSource(ctx, own, own[0].external(given)); err != nil {
+			return l.result, fmt.Errorf("the import is unfinished, and safe to run again: %w", err)
 		}
 	}
 	return l.result, nil
+}
+
+// bySource returns the blocks of each Prometheus, in their order.
+func bySource(blocks []Block) (sources [][]Block) {
+	index := map[[2]string]int{}
+	for _, b := range blocks {
+		i, known := index[b.source()]
+		if !known {
+			i = len(sources)
+			index[b.source()] = i
+			sources = append(sources, nil)
+		}
+		sources[i] = append(sources[i], b)
+	}
+	return sources
 }
 
 // checkLabels fails if the blocks of any Prometheus lack its external labels. It says for each whether the label that names
@@ -192,12 +207,8 @@ func (j *Job) checkLabels(ctx context.Context, blocks []Block, given map[string]
 		return nil, fmt.Errorf("nothing was written: %w", err)
 	}
 	keepsReplica := map[[2]string]bool{}
-	for _, b := range blocks {
-		if _, checked := keepsReplica[b.source()]; checked {
-			continue
-		}
-		own := slices.DeleteFunc(slices.Clone(blocks), func(other Block) bool { return other.source() != b.source() })
-		if keepsReplica[b.source()], err = c.check(ctx, own); err != nil {
+	for _, own := range bySource(blocks) {
+		if keepsReplica[own[0].source()], err = c.check(ctx, own); err != nil {
 			return nil, err
 		}
 	}
@@ -207,18 +218,13 @@ func (j *Job) checkLabels(ctx context.Context, blocks []Block, given map[string]
 // overlapping groups the blocks of one Prometheus that share times, as those of its late samples do. A group is merged as
 // Prometheus' queries merge it, so that it has one value at each time. The blocks are oldest first, and so are the groups.
 func overlapping(blocks []Block) (groups [][]Block) {
-	type open struct {
-		group int
-		until int64
-	}
-	last := map[[2]string]open{}
+	until := int64(math.MinInt64)
 	for _, b := range blocks {
-		source := b.source()
-		o, ok := last[source]
-		if !ok || o.until <= b.MinTime {
-			o, groups = open{len(groups), b.MaxTime}, append(groups, nil)
+		if until <= b.MinTime {
+			groups = append(groups, nil)
 		}
-		groups[o.group], last[source] = append(groups[o.group], b), open{o.group, max(o.until, b.MaxTime)}
+		groups[len(groups)-1] = append(groups[len(groups)-1], b)
+		until = max(until, b.MaxTime)
 	}
 	return groups
 }
@@ -249,7 +255,23 @@ func (e *excess) addBlock(ctx context.Context, b Block) error {
 	return readShare(ctx, []*tsdb.Block{block}, &storage.SelectHints{Start: e.span.From, End: math.MaxInt64}, labels.EmptyLabels(), e)
 }
 
-func (l *loader) importBlocks(ctx context.Context, group []Block, extra labels.Labels) error {
+// importSource loads the blocks of one Prometheus.
+func (l *loader) importSource(ctx context.Context, blocks []Block, extra labels.Labels) error {
+	from := func(read func(filler) error) error {
+		for _, group := range overlapping(blocks) {
+			if err := readGroup(group, extra, read); err != nil {
+				return fmt.Errorf("%s: %w", names(group), err)
+			}
+		}
+		return nil
+	}
+	if _, isUnnamed := streamOf(extra); !isUnnamed {
+		return from(func(fill filler) error { return l.run(ctx, fill) })
+	}
+	return l.load(ctx, from)
+}
+
+func readGroup(group []Block, extra labels.Labels, read func(filler) error) error {
 	var blocks []*tsdb.Block
 	for _, b := range group {
 		block, err := tsdb.OpenBlock(nil, b.Dir, nil, nil)
@@ -259,7 +281,7 @@ func (l *loader) importBlocks(ctx context.Context, group []Block, extra labels.L
 		defer block.Close()
 		blocks = append(blocks, block)
 	}
-	return l.run(ctx, func(ctx context.Context, lane int, sink frame.Sink) error {
+	return read(func(ctx context.Context, lane int, sink frame.Sink) error {
 		return readShare(ctx, blocks, &storage.SelectHints{Start: math.MinInt64, End: math.MaxInt64, ShardIndex: uint64(lane), ShardCount: lanes}, extra, sink)
 	})
 }

@@ -3,7 +3,8 @@
 //
 // A finished backup holds every sample that was acknowledged before Save was first run on its folder, and that has not
 // passed retention since. Restore and Import send remote write, so a repeated sample counts once and both are safe to
-// run again. Each replica's stream is saved and loaded as it is, so the order of loads cannot matter. docs/backup.md is the manual.
+// run again. Each replica's stream is saved and loaded as it is, so the order of such loads cannot matter.
+// unnamed.go chooses the stream of samples with no replica's name. docs/backup.md is the manual.
 package backup
 
 import (

@@ -42,10 +42,15 @@ type sighting struct {
 func (s sighting) any() bool { return s.plain || s.named || s.refusal != nil }
 
 func (j *Job) newLabelCheck(ctx context.Context, given map[string]string) (*labelCheck, error) {
-	c := &labelCheck{Job: j, given: given, absent: map[string]bool{}}
-	err := j.look(ctx, "/api/v1/label/__name__/values", &c.metrics)
-	slices.Sort(c.metrics)
-	return c, err
+	metrics, err := j.metricNames(ctx)
+	return &labelCheck{Job: j, given: given, metrics: metrics, absent: map[string]bool{}}, err
+}
+
+// metricNames returns the cluster's metrics, sorted.
+func (j *Job) metricNames(ctx context.Context) (metrics []string, _ error) {
+	err := j.look(ctx, "/api/v1/label/__name__/values", &metrics)
+	slices.Sort(metrics)
+	return metrics, err
 }
 
 // check fails if the blocks, which are those of one Prometheus, lack its external labels. It reports whether the cluster
@@ -84,10 +89,7 @@ func (c *labelCheck) sight(ctx context.Context, b Block, metrics []string) (seen
 		}
 		probes = slices.DeleteFunc(probes, func(probe labels.Labels) bool { return c.absent[probe.String()] })
 		for some := range slices.Chunk(probes, probesAtOnce) {
-			if err := c.checkNamed(ctx, some); err != nil {
-				return seen, err
-			}
-			stored, err := c.fetch(ctx, some, url.Values{})
+			stored, err := c.fetch(ctx, some)
 			if err != nil {
 				return seen, err
 			}
@@ -99,32 +101,6 @@ func (c *labelCheck) sight(ctx context.Context, b Block, metrics []string) (seen
 		}
 	}
 	return seen, nil
-}
-
-// checkNamed fails if a probe names no replica, although the cluster has that series from a pair. All samples with no
-// replica's name are one stream, in which the scrapes of two replicas would both count.
-func (c *labelCheck) checkNamed(ctx context.Context, probes []labels.Labels) error {
-	for name := range c.given {
-		if batch.NamesReplica(name) {
-			return nil
-		}
-	}
-	unnamed := slices.DeleteFunc(slices.Clone(probes), func(probe labels.Labels) bool {
-		return slices.ContainsFunc(batch.ReplicaLabels[:], probe.Has)
-	})
-	if len(unnamed) == 0 {
-		return nil
-	}
-	streams, err := c.fetch(ctx, unnamed, url.Values{"dedup": {"false"}})
-	for _, stream := range streams {
-		series := labels.NewBuilder(stream).Del(replicaLabel).Labels()
-		isProbed := slices.ContainsFunc(unnamed, func(probe labels.Labels) bool { return labels.Equal(probe, series) })
-		if isProbed && stream.Has(replicaLabel) {
-			return fault.Invalid("the blocks name no replica, and the cluster has %s from replica %q. Say which replica wrote them, "+
-				"as in --label %s=%[2]s. If their Prometheus was not one of a pair, give --label %[3]s=", series, stream.Get(replicaLabel), replicaLabel)
-		}
-	}
-	return err
 }
 
 // judge takes the cluster's series that have all of probe's labels.
@@ -199,7 +175,8 @@ func probesOf(ctx context.Context, block *tsdb.Block, metric string, extra label
 const probesAtOnce = 50
 
 // fetch returns the cluster's series that have all the labels of any of the probes.
-func (c *labelCheck) fetch(ctx context.Context, probes []labels.Labels, form url.Values) (found []labels.Labels, _ error) {
+func (c *labelCheck) fetch(ctx context.Context, probes []labels.Labels) (found []labels.Labels, _ error) {
+	form := url.Values{}
 	for _, probe := range probes {
 		form.Add("match[]", withoutReplica(probe).String())
 	}

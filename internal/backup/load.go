@@ -51,6 +51,15 @@ type Loaded struct {
 	// Rejected are those that the cluster will never take, and Rejection is why, for one of them.
 	Rejected  int64  `json:"rejected"`
 	Rejection string `json:"rejection,omitempty"`
+
+	// Streams were given to samples with no replica's name, since the cluster has another replica's scrapes with none.
+	Streams []string `json:"streams,omitempty"`
+	// Doubtful is a series whose samples were put among others that may be a second replica's.
+	Doubtful string `json:"doubtful,omitempty"`
+	// Uncompared is why some series could not be compared with the cluster's.
+	Uncompared string `json:"uncompared,omitempty"`
+	// Doubled is a series whose stream got another replica's scrapes during the load.
+	Doubled string `json:"doubled,omitempty"`
 }
 
 func (l *Loaded) samples() int64 { return l.Stored + l.Skipped + l.Expired + l.Rejected }
@@ -76,7 +85,7 @@ type loader struct {
 }
 
 // run calls fill once for each lane, all at once, and returns when what they added is stored.
-func (l *loader) run(ctx context.Context, fill func(ctx context.Context, lane int, sink frame.Sink) error) error {
+func (l *loader) run(ctx context.Context, fill filler) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for i := range lanes {
 		group.Go(func() error {

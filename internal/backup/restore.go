@@ -32,12 +32,15 @@ func (j *Job) Restore(ctx context.Context, dir string, span Span) (Loaded, error
 	if err = cmp.Or(err, l.refuse(old)); err != nil {
 		return Loaded{}, err
 	}
-	r := newReading(dir, m)
-	err = l.run(ctx, func(ctx context.Context, lane int, sink frame.Sink) error {
-		if !m.Listed {
-			sink = unpadder{sink}
-		}
-		return r.fill(ctx, lane, sink)
+	var r *reading
+	err = l.load(ctx, func(read func(filler) error) error {
+		r = newReading(dir, m)
+		return read(func(ctx context.Context, lane int, sink frame.Sink) error {
+			if !m.Listed {
+				sink = unpadder{sink}
+			}
+			return r.fill(ctx, lane, sink)
+		})
 	})
 	if err != nil {
 		return l.result, fmt.Errorf("the restore is unfinished, and safe to run again: %w", err)

@@ -86,8 +86,15 @@ func (r remote) load(c console, work func(*backup.Job) (backup.Loaded, error)) e
 	} else if err == nil && l.Stored == 0 && l.Skipped > 0 {
 		err = errors.New("no sample lies between --from and --to")
 	}
+	warnOfReplicas(c, l)
+	if l.Doubled != "" {
+		err = errors.Join(err, fmt.Errorf("another replica's scrapes of %s were stored with no name during this load, so both now count. %s", l.Doubled, undoDoubling))
+	}
 	return errors.Join(err, r.print(c, l, func(s *sheet) {
 		s.line("Stored %s samples.", humanize.Comma(l.Stored))
+		for _, name := range l.Streams {
+			s.line("The cluster has another replica's scrapes with no name, so these are kept apart as replica %s. Queries count each scrape once.", name)
+		}
 		if l.Namespaces+l.KeptNamespaces > 0 {
 			s.line("Loaded %d namespaces of rules, and left %d alone that the cluster has already.", l.Namespaces, l.KeptNamespaces)
 		}
@@ -99,6 +106,19 @@ func (r remote) load(c console, work func(*backup.Job) (backup.Loaded, error)) e
 				humanize.Comma(l.Expired), time.UnixMilli(l.Floor).UTC().Format(time.RFC3339))
 		}
 	}))
+}
+
+const undoDoubling = "To undo that, delete those times and load the replicas one after the other, giving each import --label __replica__=NAME"
+
+// warnOfReplicas says where a load could not tell whether the cluster has a second replica's scrapes.
+func warnOfReplicas(c console, l backup.Loaded) {
+	if l.Doubtful != "" {
+		fmt.Fprintln(c.err, printable(fmt.Sprintf("Warning: samples of %s lie between others that the cluster had, and were taken for the same sender's. "+
+			"If they are a second replica's, both now count. %s.", l.Doubtful, undoDoubling)))
+	}
+	if l.Uncompared != "" {
+		fmt.Fprintln(c.err, printable("Warning: some series were not checked for a second replica's scrapes, such as "+l.Uncompared))
+	}
 }
 
 type backupCmd struct {

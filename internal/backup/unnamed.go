@@ -1,0 +1,152 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/backup/frame"
+	"harborline.example/tidemark/internal/batch"
+)
+
+// Queries show all of a stream's samples, so two replicas must never share one. Samples with no replica's name therefore have
+// several streams: the plain one, and spare ones. All that one source has with no name goes to one of them, the first that
+// holds no other replica's scrapes. A source is a backup, or the blocks of one Prometheus.
+//
+// The verdict ignores the source's own samples (see interleave), so a load that is run again goes to the same stream.
+
+// unnamedStream numbers the streams of samples with no replica's name.
+type unnamedStream int
+
+const (
+	plainStream unnamedStream = 1
+	// sparePrefix begins the names of the other streams. It sorts after the usual names of replicas, which queries thus prefer.
+	sparePrefix = "~unnamed-"
+)
+
+func (s unnamedStream) name() string {
+	if s == plainStream {
+		return ""
+	}
+	return sparePrefix + strconv.Itoa(int(s))
+}
+
+// parseStream is the inverse of name. It returns false for a replica's name.
+func parseStream(name string) (unnamedStream, bool) {
+	if name == "" {
+		return plainStream, true
+	}
+	number, isSpare := strings.CutPrefix(name, sparePrefix)
+	n, err := strconv.Atoi(number)
+	return unnamedStream(n), isSpare && err == nil && unnamedStream(n) > plainStream
+}
+
+// streamOf returns false if the labels name a replica. Only a backup has spare streams.
+func streamOf(lset labels.Labels) (unnamedStream, bool) {
+	if slices.ContainsFunc(batch.ReplicaLabels[:], lset.Has) {
+		return 0, false
+	}
+	return parseStream(lset.Get(batch.StreamLabel))
+}
+
+// filler hands one lane's share of some samples to a sink.
+type filler func(ctx context.Context, lane int, sink frame.Sink) error
+
+// source calls read with a filler for each of its parts in turn. It may be called again.
+type source func(read func(filler) error) error
+
+// load stores all that a source has.
+func (l *loader) load(ctx context.Context, from source) error {
+	before, err := l.compare(ctx, from)
+	if err != nil {
+		return err
+	}
+	moves := before.chooseStreams()
+	l.report(before, moves)
+	err = from(func(fill filler) error {
+		return l.run(ctx, func(ctx context.Context, lane int, sink frame.Sink) error {
+			return fill(ctx, lane, mover{sink, moves})
+		})
+	})
+	if err != nil {
+		return err
+	}
+
+	// Two loads that begin together both find the stream free. The one that ends last sees that here.
+	after, err := l.compare(ctx, from)
+	if err != nil {
+		return err
+	}
+	for own := range after.streams {
+		found := after.found[meeting{own, cmp.Or(moves[own], own)}]
+		if found.rivals > 0 {
+			l.result.Doubled = cmp.Or(l.result.Doubled, found.rival)
+		}
+	}
+	return nil
+}
+
+// chooseStreams returns the cluster's stream for each of the source's. No two get the same.
+func (c *comparison) chooseStreams() map[unnamedStream]unnamedStream {
+	moves := map[unnamedStream]unnamedStream{}
+	taken := maps.Clone(c.streams)
+	for _, own := range slices.Sorted(maps.Keys(c.streams)) {
+		best := own
+		for other := plainStream; other <= c.lastStream || c.found[meeting{own, best}].rivals > 0; other++ {
+			if !taken[other] && c.fitsBetter(own, other, best) {
+				best = other
+			}
+		}
+		moves[own] = best
+		taken[best] = true
+	}
+	return moves
+}
+
+// fitsBetter reports whether the source's stream own should go to the cluster's stream a rather than b.
+// A doubt is no reason for a new stream, where late samples would be hidden. But those of a second replica join its others.
+func (c *comparison) fitsBetter(own, a, b unnamedStream) bool {
+	inA, exists := c.found[meeting{own, a}]
+	inB := c.found[meeting{own, b}]
+	if inA.rivals > 0 {
+		return false
+	}
+	return inB.rivals > 0 || (exists && inA.doubts < inB.doubts)
+}
+
+// report notes for the operator what was guessed.
+func (l *loader) report(c *comparison, moves map[unnamedStream]unnamedStream) {
+	for _, own := range slices.Sorted(maps.Keys(moves)) {
+		to := moves[own]
+		if to != own && to != plainStream && !slices.Contains(l.result.Streams, to.name()) {
+			l.result.Streams = append(l.result.Streams, to.name())
+		}
+		l.result.Doubtful = cmp.Or(l.result.Doubtful, c.found[meeting{own, to}].doubt)
+	}
+	if c.failure != nil {
+		l.result.Uncompared = fmt.Sprint(c.failure)
+	}
+}
+
+// mover is a frame.Sink that passes samples on in the streams that chooseStreams gave them.
+type mover struct {
+	frame.Sink
+	moves map[unnamedStream]unnamedStream
+}
+
+func (m mover) Add(s *frame.Series) error {
+	own, isUnnamed := streamOf(s.Labels)
+	to, isChosen := m.moves[own]
+	if !isUnnamed || !isChosen || to == own {
+		return m.Sink.Add(s)
+	}
+	moved := *s
+	moved.Labels = labels.NewBuilder(s.Labels).Set(batch.StreamLabel, to.name()).Labels()
+	return m.Sink.Add(&moved)
+}
