@@ -3,6 +3,7 @@ package eval
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"harborline.example/tidemark/internal/fault"
@@ -11,20 +12,22 @@ import (
 )
 
 const (
-	// alertsWait is how long a new alert may be held back, in milliseconds. Then one such as `absent(up)` must fire.
-	alertsWait = 5 * 60_000
+	// AlertsWait is how long a new alert may be held back, in milliseconds. Then one such as `absent(up)` must fire.
+	AlertsWait = 5 * 60_000
 	// lookback is how long Prometheus takes a series without samples for live.
 	lookback = 5 * 60_000
 )
 
+// ErrHeld marks the error of a task that waits for its senders.
+var ErrHeld = errors.New("an outage has held up")
+
 // Senders is what a check of a rule's senders needs besides the task.
 type Senders struct {
-	Index        ruleset.Index
-	Uptime       schedule.Uptime
-	Now          int64
-	HasAlerts    bool // the rule has pending or firing ones
-	ReadByAlerts func() map[*ruleset.Rule]bool
-	Backlog      *Backlog // the rule's own
+	Index     ruleset.Index
+	Uptime    schedule.Uptime
+	Now       int64
+	HasAlerts bool     // the rule has pending or firing ones
+	Backlog   *Backlog // the rule's own
 }
 
 // senderProbe asks which of a rule's series an outage has held up. Senders go in order, so a recent sample means that the
@@ -55,9 +58,7 @@ func (e *Evaluator) probeFor(task Task, s Senders) (_ senderProbe, ok bool) {
 //
 // The invariant is that no result is final while CheckAllSenders fails. A recorded sample is final, so a recording rule waits.
 // An alerting rule waits only while most series of a selector are silent, and for a limited time. Its result is provisional,
-// and the caller must evaluate those times again. The exception is a recording rule that an alert reads: once an outage
-// has lasted for alertsWait, most series are enough, or one dead sender would blind that alert. They are enough for any
-// rule once the outage has lasted longer than senders can buffer.
+// and the caller must evaluate those times again.
 //
 // For example, one dead shard makes a Prometheus retry the same request until the shard is back. `rate(requests[1m])` on the
 // other shards then lacks its series, and recording that would leave a dip for good.
@@ -66,21 +67,16 @@ func (e *Evaluator) CheckSenders(ctx context.Context, task Task, s Senders) (pro
 	if !ok {
 		return false, nil
 	}
+	if !task.Rule.Alerting {
+		return false, p.checkAll(ctx)
+	}
 	ongoing := p.outage.End == 0
-	alertsAreDue := s.Now-cmp.Or(p.outage.End, p.outage.Start) > alertsWait
-	if task.Rule.Alerting {
-		// While the outage lasts, ExcuseOutages keeps a rule's alerts. A long backlog outlasts that excuse.
-		if alertsAreDue && (ongoing || !s.HasAlerts) {
-			return true, nil
-		}
-		return true, p.checkMost(ctx)
+	alertsAreDue := s.Now-cmp.Or(p.outage.End, p.outage.Start) > AlertsWait
+	// While the outage lasts, ExcuseOutages keeps a rule's alerts. A long backlog outlasts that excuse.
+	if alertsAreDue && (ongoing || !s.HasAlerts) {
+		return true, nil
 	}
-	blindsAlerts := alertsAreDue && s.ReadByAlerts()[task.Rule]
-	backlogIsLost := s.Now-p.outage.Start > schedule.MaxBuffered
-	if ongoing && (blindsAlerts || backlogIsLost) {
-		return false, p.checkMost(ctx)
-	}
-	return false, p.checkAll(ctx)
+	return true, p.checkMost(ctx)
 }
 
 // CheckAllSenders returns a Transient error while any series of a task has been silent since an outage, and may yet get its backlog.
@@ -117,7 +113,7 @@ func (p senderProbe) checkAll(ctx context.Context) error {
 		return waiting
 	}
 	if p.Backlog.isClosing(p) {
-		return fault.Refused("waiting for the last samples that an outage has held up")
+		return fault.Refused("waiting for the last samples that %w", ErrHeld)
 	}
 	return nil
 }
@@ -125,11 +121,11 @@ func (p senderProbe) checkAll(ctx context.Context) error {
 // checkEach passes over the series that a stale marker has ended.
 func (p senderProbe) checkEach(ctx context.Context) error {
 	waiting := p.check(ctx, func(s ruleset.Selector) string {
-		silent := byName(p.liveBefore(s)) + " unless " + byName(p.keepingUp(s))
+		silent := ruleset.ByName(p.liveBefore(s)) + " unless " + ruleset.ByName(p.keepingUp(s))
 		if p.outage.Overdue(p.Now) {
-			silent += " and " + byName(p.backlogBegun(s))
+			silent += " and " + ruleset.ByName(p.backlogBegun(s))
 		}
-		markedStale := byName(sampledWithin(s, lookback)) + " unless " + byName(s.String())
+		markedStale := ruleset.ByName(sampledWithin(s, lookback)) + " unless " + ruleset.ByName(s.String())
 		return fmt.Sprintf("count(%s unless (%s))", silent, markedStale)
 	})
 	if waiting == nil || p.outage.End == 0 {
@@ -149,7 +145,7 @@ func (p senderProbe) check(ctx context.Context, query func(ruleset.Selector) str
 			return err
 		}
 		if len(silent) > 0 {
-			return fault.Refused("waiting for the samples of %.200s, which an outage has held up", selector)
+			return fault.Refused("waiting for the samples of %.200s, which %w", selector, ErrHeld)
 		}
 	}
 	return nil
@@ -179,11 +175,6 @@ func (p senderProbe) backlogBegun(s ruleset.Selector) string {
 
 func sampledWithin(s ruleset.Selector, window int64) string {
 	return fmt.Sprintf("last_over_time(%s[%dms])", s, window)
-}
-
-// byName copies the metric's name to another label, since `and` and `unless` ignore __name__.
-func byName(query string) string {
-	return fmt.Sprintf(`label_replace(%s, "__metric__", "$1", "__name__", "(.*)")`, query)
 }
 
 // recentFor returns how old a sample may be and still show that its sender keeps up. After the outage a sender may be

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"harborline.example/tidemark/internal/fault"
@@ -46,8 +45,6 @@ type tenantRules struct {
 	groups []*ruleset.Group // by namespace and name
 	index  ruleset.Index
 	alerts map[string][]*ruleset.Rule // by name
-
-	readByAlerts func() map[*ruleset.Rule]bool // computed at the first long outage
 }
 
 // catalog returns the rules that the mirror has.
@@ -106,7 +103,6 @@ func newTenantRules(groups []*ruleset.Group) tenantRules {
 		return cmp.Or(cmp.Compare(a.Key.Namespace.Name, b.Key.Namespace.Name), cmp.Compare(a.Key.Name, b.Key.Name))
 	})
 	t := tenantRules{groups: groups, index: ruleset.NewIndex(groups), alerts: map[string][]*ruleset.Rule{}}
-	t.readByAlerts = sync.OnceValue(t.index.ReadByAlerts)
 	for _, rule := range t.index[ruleset.AlertsMetric] {
 		t.alerts[rule.Name] = append(t.alerts[rule.Name], rule)
 	}

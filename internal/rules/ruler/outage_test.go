@@ -3,6 +3,7 @@ package ruler
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -190,12 +191,92 @@ func TestASeriesThatIsMarkedStaleHoldsNothingUp(t *testing.T) {
 	})
 }
 
-func TestKnownARuleThatAnAlertReadsDipsInALongOutage(t *testing.T) {
+func TestARuleThatAnAlertReadsLeavesNoDipInALongOutage(t *testing.T) {
 	scenario(t, countOfBoth+`, {alert: Many, expr: n > 2}`, func(t *testing.T, g *gateway) {
 		g.holdUpErrors(6 * time.Minute)
 		g.send("errors", 1, -6*time.Minute, 5*time.Minute)
 		g.heal(3 * time.Minute)
-		knownbug.Open(t, "a dip from few senders", g.dip())
+		require.NoError(t, g.dip())
+		require.Len(t, g.samples("n{}"), 10*6)
+	})
+}
+
+func TestARuleWaitsOutAnOutageOfHours(t *testing.T) {
+	scenario(t, countOfBoth, func(t *testing.T, g *gateway) {
+		g.send("load", 1, 0, 3*time.Hour)
+		g.holdUpErrors(125 * time.Minute)
+		g.send("errors", 1, -125*time.Minute, 5*time.Minute)
+		g.heal(3 * time.Minute)
+		require.NoError(t, g.dip())
+		require.Len(t, g.samples("n{}"), 129*6)
+	})
+}
+
+func TestAlertsGoAheadOfTheRulesThatWaitForSenders(t *testing.T) {
+	const alerts = `{alert: Steady, expr: m > 0}, {alert: High, expr: "min_over_time(m[30s]) > 40", for: 20s},
+		{alert: Hidden, expr: m == 21, for: 20s}, {alert: Gone, expr: absent(m)}`
+	const sum = `{record: n, expr: 'sum(last_over_time({__name__=~"errors|load"}[20s]))'}`
+	for name, file := range map[string]string{
+		"one group":    groupOf("g", sum+", {record: m, expr: n}, "+alerts),
+		"alerts first": groupOf("g", alerts+", "+sum+", {record: m, expr: n}"),
+		"three groups": fmt.Sprintf(`groups: [{name: g, interval: 10s, rules: [%s]}, {name: h, interval: 10s, rules: [{record: m, expr: n}]},
+			{name: i, interval: 5s, rules: [%s]}]`, sum, alerts),
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, "", func(t *testing.T, g *gateway) {
+				g.send("errors", 1, -time.Minute, time.Minute)
+				g.send("load", 1, -time.Minute, 8*time.Minute)
+				g.send("load", 50, 8*time.Minute, 10*time.Minute)
+				g.send("load", 1, 10*time.Minute, time.Hour)
+				g.load(file)
+				time.Sleep(time.Minute)
+				gone := len(g.notices("Gone")) // It fires until m has its first result.
+				g.inflict(faults{otherShardDown: true}, 8*time.Minute+10*time.Second)
+				require.NotEmpty(t, g.notices("High"))
+				require.False(t, g.hasResolved("High"))
+				require.LessOrEqual(t, len(g.samples("n{}")), 7)
+				time.Sleep(110 * time.Second)
+				require.True(t, g.hasResolved("High"))
+				high := len(g.notices("High"))
+
+				g.send("errors", 20, -10*time.Minute, -9*time.Minute)
+				g.send("errors", 1, -9*time.Minute, 10*time.Minute)
+				g.heal(5 * time.Minute)
+				require.Len(t, g.samples("n{}"), 16*6)
+				for _, p := range g.samples("m{}") {
+					require.Contains(t, []float64{2, 21, 51}, p.F)
+				}
+				require.False(t, g.notices("Hidden")[0].resolved())
+				require.True(t, g.hasResolved("Hidden"))
+				require.False(t, g.hasResolved("Steady"))
+				for _, n := range slices.Concat(g.notices("High")[high:], g.notices("Gone")[gone:]) {
+					require.True(t, n.resolved(), n.Labels)
+				}
+				require.Nil(t, g.state("High").Replay)
+			})
+		})
+	}
+}
+
+func TestAnAlertGoesAheadOfARuleWhoseSendersCannotBeChecked(t *testing.T) {
+	scenario(t, countOfBoth+`, {alert: Few, expr: n < 2}`, func(t *testing.T, g *gateway) {
+		g.holdUpErrors(time.Minute)
+		g.inflict(faults{otherShardDown: true, refused: "__metric__"}, 5*time.Minute)
+		require.NoError(t, g.dip())
+		require.NotEmpty(t, g.notices("Few"))
+	})
+}
+
+func TestASlowSenderHoldsUpNoAlertThatReadsARule(t *testing.T) {
+	scenario(t, countOfBoth+`, {alert: Spike, expr: "spike > on() n"}`, func(t *testing.T, g *gateway) {
+		g.holdUpErrors(20 * time.Minute)
+		g.send("spike", 5, 4*time.Minute, time.Hour)
+		for lag := 20 * time.Minute; lag > 10*time.Minute; lag -= 2 * time.Minute {
+			g.heal(time.Minute)
+			g.send("errors", 1, -lag-time.Minute, -lag+2*time.Minute)
+		}
+		require.True(t, g.state("n").Held)
+		require.NotEmpty(t, g.notices("Spike"))
 	})
 }
 

@@ -13,8 +13,9 @@ import (
 // replayTimeout is how long one step of a Replay may hold up its group.
 const replayTimeout = 10 * time.Second
 
-// Replay is a second evaluation of an alerting rule that may have run ahead of its senders. It waits for the senders as a
-// recording rule does, and announces the firings that the first evaluation missed. It changes no active alert, and writes no samples.
+// Replay is a second evaluation of an alerting rule that may have run ahead of its senders, or of the rules that it reads.
+// It waits for both as a recording rule does, and announces the firings that the first evaluation missed. It changes no active alert,
+// and writes no samples.
 type Replay struct {
 	Done   int64         `json:"done"`
 	Alerts []alert.Alert `json:"alerts,omitempty"` // as of Done
@@ -27,14 +28,15 @@ func (r *round) replay(ctx context.Context, t *task) {
 	}
 	pace := &t.memory.replayPace
 	span, _ := pace.Next(schedule.Situation{
-		Grid: r.group.Grid, Done: t.replay.Done, Inputs: t.Span.Last(), Series: max(len(t.replay.Alerts), len(t.active)), Now: r.now, Uptime: r.uptime,
+		Grid: r.group.Grid, Done: t.replay.Done, Inputs: min(t.Span.Last(), t.inputsUntil),
+		Series: max(len(t.replay.Alerts), len(t.active)), Now: r.now, Uptime: r.uptime,
 	})
 	if span.N == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, replayTimeout)
 	defer cancel()
-	step := eval.Task{Rule: t.Rule, Span: span}
+	step := eval.Task{Rule: t.Rule.InHindsight(), Span: span}
 	if r.cfg.CheckAllSenders(ctx, step, r.senders(t)) != nil {
 		return
 	}

@@ -3,7 +3,6 @@ package ruler
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -79,16 +78,21 @@ func (r *round) tasksOf(stage []*ruleset.Rule) (tasks []*task) {
 			continue
 		}
 		memory := r.memoryOf(rule)
-		allowed, stalled := r.inputsAllow(memory.inputs, due)
+		ready := r.readinessOf(rule, memory.inputs, due)
 		series := max(len(memory.series), state.Unlisted, len(state.Alerts))
 		span, missed := memory.pace.Next(schedule.Situation{
-			Grid: r.group.Grid, Done: state.Done, Inputs: allowed, Series: series, Now: r.now, Uptime: r.uptime,
+			Grid: r.group.Grid, Done: state.Done, Inputs: ready.allowed, Series: series, Now: r.now, Uptime: r.uptime,
 		})
 		if span.N > 0 {
 			live := r.now-span.First < liveAge && span.Step <= liveInterval
-			tasks = append(tasks, &task{Task: eval.Task{Rule: rule, Span: span, Live: live}, state: state, memory: memory, missed: missed})
-		} else if stalled != nil {
-			r.stall(rule, fmt.Errorf("waiting for rule %q of group %q, which cannot be evaluated", stalled.Name, stalled.Group.Key.Name))
+			t := &task{Task: eval.Task{Rule: rule, Span: span, Live: live}, state: state, memory: memory, missed: missed, inputsUntil: ready.stored}
+			t.first = t.Task
+			if t.isAhead() {
+				t.first = r.ahead(t.Task)
+			}
+			tasks = append(tasks, t)
+		} else if ready.stalled != nil {
+			r.stall(rule, ready.held, fmt.Errorf("waiting for rule %q of group %q, which cannot be evaluated", ready.stalled.Name, ready.stalled.Group.Key.Name))
 		}
 	}
 	return tasks
@@ -109,38 +113,15 @@ func (r *round) memoryOf(rule *ruleset.Rule) *ruleMemory {
 
 func (r *round) index() ruleset.Index { return r.rules.tenants[r.key.Namespace.Tenant].index }
 
-// inputsAllow returns the latest time that a rule's inputs are ready for. If one that is stalled bars the time due, it returns that too.
-func (r *round) inputsAllow(inputs []ruleset.Input, due int64) (allowed int64, stalled *ruleset.Rule) {
-	allowed = math.MaxInt64
-	for _, in := range inputs {
-		of := r.next
-		if in.Kind == ruleset.Foreign {
-			of = r.savedState(in.Rule.Group.Key).State
-		}
-		state := of.Of(in.Rule)
-		done := state.stored(in.Rule)
-		if in.Kind == ruleset.Reader {
-			if state.Stalled { // Its view of one result is not worth a second stalled rule.
-				continue
-			}
-			done = state.Done
-		}
-		limit := in.Allows(done, foreignSlack)
-		allowed = min(allowed, limit)
-		if limit < due && state.Stalled {
-			stalled = in.Rule
-		}
-	}
-	return allowed, stalled
-}
-
 // stall shows why a rule cannot go on. Its alerts stay as they are.
-func (r *round) stall(rule *ruleset.Rule, why error) {
+func (r *round) stall(rule *ruleset.Rule, held bool, why error) {
 	state := r.next.Rules[rule.ID]
-	if state.Stalled && r.now-state.LastEvaluation < r.group.Grid.Interval { // Saving each retry would add to an overload.
+	held = held && !rule.Alerting
+	if state.Stalled && state.Held == held && r.now-state.LastEvaluation < r.group.Grid.Interval { // Saving each retry would add to an overload.
 		return
 	}
 	state.Stalled = true
+	state.Held = held
 	state.Error = errorText(why)
 	state.LastEvaluation = r.now
 	r.next.Rules[rule.ID] = state

@@ -62,6 +62,8 @@ type RuleState struct {
 	Error string `json:"error,omitempty"`
 	// Stalled says that the next evaluation was refused, or waits for a rule whose evaluation was.
 	Stalled bool `json:"stalled,omitempty"`
+	// Held says that a recording rule is Stalled for the samples that an outage has held up, or for a rule that is Held.
+	Held bool `json:"held,omitempty"`
 	Timing
 	SampledAt int64 `json:"sampled_at,omitempty"` // the time of its latest samples
 

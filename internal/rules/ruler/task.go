@@ -21,6 +21,9 @@ type task struct {
 	memory *ruleMemory
 	missed int
 
+	inputsUntil int64     // the latest time for which the rules that it reads have stored their results
+	first       eval.Task // what is evaluated now. It is Task, unless that is ahead of its inputs.
+
 	done     chan struct{} // is closed once evaluate has set the next fields
 	err      error         // If set, the task must be repeated.
 	tally    eval.Tally
@@ -37,17 +40,19 @@ type task struct {
 	rejected  error // why some of it never will be
 }
 
+func (t *task) isAhead() bool { return t.Span.Last() > t.inputsUntil }
+
 // evaluate runs beside the round's other tasks, and changes only t.
 func (r *round) evaluate(ctx context.Context, t *task) {
 	began := time.Now()
 	panicked := r.contain(func() {
 		var provisional bool
-		provisional, t.err = r.cfg.CheckSenders(ctx, t.Task, r.senders(t))
+		provisional, t.err = r.cfg.CheckSenders(ctx, t.first, r.senders(t))
 		if t.err != nil {
 			return
 		}
 		if t.Rule.Alerting {
-			r.evaluateAlerts(ctx, t, provisional)
+			r.evaluateAlerts(ctx, t, provisional || t.isAhead())
 		} else {
 			r.evaluateRecording(ctx, t)
 		}
@@ -60,10 +65,7 @@ func (r *round) evaluate(ctx context.Context, t *task) {
 }
 
 func (r *round) senders(t *task) eval.Senders {
-	return eval.Senders{
-		Index: r.index(), Uptime: r.uptime, Now: r.now, HasAlerts: len(t.state.Alerts) > 0,
-		ReadByAlerts: r.rules.tenants[r.key.Namespace.Tenant].readByAlerts, Backlog: &t.memory.backlog,
-	}
+	return eval.Senders{Index: r.index(), Uptime: r.uptime, Now: r.now, HasAlerts: len(t.state.Alerts) > 0, Backlog: &t.memory.backlog}
 }
 
 func (r *round) evaluateRecording(ctx context.Context, t *task) {
@@ -75,8 +77,8 @@ func (r *round) evaluateRecording(ctx context.Context, t *task) {
 }
 
 func (r *round) evaluateAlerts(ctx context.Context, t *task, provisional bool) {
-	excuse := r.cfg.ExcuseOutages(ctx, t.Rule, r.index(), r.uptime, r.now)
-	res, err := r.cfg.Alert(ctx, t.Task, t.state.Alerts, excuse)
+	excuse := r.cfg.ExcuseOutages(ctx, t.first.Rule, r.index(), r.uptime, r.now)
+	res, err := r.cfg.Alert(ctx, t.first, t.state.Alerts, excuse)
 	t.err = err
 	t.tally = res.Tally
 	t.output = outputOf(t.state.Unwritten)
@@ -184,7 +186,7 @@ func (r *round) retryLater(t *task, why error) {
 	} else {
 		t.memory.pace.Refused()
 	}
-	r.stall(t.Rule, why)
+	r.stall(t.Rule, errors.Is(why, eval.ErrHeld), why)
 	r.refused = true
 	r.anyRefused.Store(true)
 	r.counts.retries++

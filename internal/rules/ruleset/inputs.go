@@ -133,21 +133,6 @@ func (x Index) Upstream(r *Rule, limit int) (selectors []Selector, ok bool) {
 	return selectors, true
 }
 
-// ReadByAlerts returns the rules whose series some alerting rule reads, directly or not.
-func (x Index) ReadByAlerts() map[*Rule]bool {
-	read := map[*Rule]bool{}
-	queue := slices.Clone(x[AlertsMetric])
-	for i := 0; i < len(queue); i++ {
-		for _, in := range x.Inputs(queue[i]) {
-			if in.Kind != Reader && !read[in.Rule] {
-				read[in.Rule] = true
-				queue = append(queue, in.Rule)
-			}
-		}
-	}
-	return read
-}
-
 // Unrecorded returns the selectors of r whose samples come from senders, and not from rules.
 func (x Index) Unrecorded(r *Rule) []Selector {
 	return slices.DeleteFunc(slices.Clone(r.Selectors), func(s Selector) bool { return x.writes(s.Matchers) })
