@@ -43,7 +43,7 @@ type candidate struct {
 // appendColumn appends 1 to MaxSamples integers, but for the first, which the caller must store. All arithmetic
 // wraps, so any integers come back.
 func (p *packer) appendColumn(dst []byte, xs []int64) []byte {
-	n, factor := len(xs), commonFactor(xs)
+	n, factor := len(xs), CommonFactor(xs)
 	plain, line, delta := p.plain.rest[:n], p.line.rest[:n], p.delta.rest[:n]
 	for i, x := range xs {
 		plain[i] = x - xs[0]
@@ -102,7 +102,8 @@ func (p *packer) appendTimes(dst []byte, ts []int64) []byte {
 	return p.line.appendGroups(binary.AppendVarint(append(dst, modeLine), slope), n)
 }
 
-func commonFactor(xs []int64) int64 {
+// CommonFactor returns the greatest number that divides every difference between the integers, or 1 if they are all equal.
+func CommonFactor(xs []int64) int64 {
 	var g uint64
 	for _, x := range xs {
 		for d := uint64(abs(x - xs[0])); d != 0; {

@@ -36,9 +36,9 @@ func (g *lineOf) fit(group []int64, level bool) {
 	} else if n > 1 {
 		g.rise = (group[n-1] - group[0]) << groupShift / int64(n-1)
 	}
-	least, most := spread(group, g.rise)
+	least, most := Spread(group, g.rise)
 	if level && g.rise != 0 {
-		if lo, hi := spread(group, 0); bits.Len64(uint64(hi-lo)) <= bits.Len64(uint64(most-least)) {
+		if lo, hi := Spread(group, 0); bits.Len64(uint64(hi-lo)) <= bits.Len64(uint64(most-least)) {
 			g.rise = 0
 			least = lo
 			most = hi
@@ -50,7 +50,8 @@ func (g *lineOf) fit(group []int64, level bool) {
 	}
 }
 
-func spread(group []int64, rise int64) (least, most int64) {
+// Spread returns how far below and above a line some integers reach. The line starts at 0, and gains rise in 32 steps.
+func Spread(group []int64, rise int64) (least, most int64) {
 	least, most = math.MaxInt64, math.MinInt64
 	var climbed int64
 	for _, x := range group {
@@ -79,7 +80,7 @@ func (p *packer) appendDirect(dst []byte, xs []int64, rises bool) []byte {
 	if rises && xs[0] == xs[len(xs)-1] {
 		return append(dst, constantSizes)
 	}
-	origin, factor := xs[0], commonFactor(xs)
+	origin, factor := xs[0], CommonFactor(xs)
 	if factor > 1 {
 		for i, x := range xs {
 			p.plain.rest[i] = (x - origin) / factor

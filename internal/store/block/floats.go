@@ -47,7 +47,6 @@ func placesOf(v float64, least int) (int, bool) {
 type decimals struct {
 	ints, fixes Column
 	fixed       bool   // some fix is not zero
-	whole       bool   // describe has filled ints, with no places
 	odd         []byte // indexes of the values that are stored whole: stale markers, NaNs, outliers
 	packer
 }
@@ -93,23 +92,7 @@ func (d *decimals) fill(vs []float64, places int) {
 	}
 }
 
-// describe is Samples.Stats, and also reports whether the values are finite and none is below the one before. For whole
-// numbers, which most are, it fills d on the way.
-func (d *decimals) describe(ts []int64, vs []float64) (st Stats, ok, rises bool) {
-	st, rises, d.whole = d.describeWhole(vs)
-	if d.whole {
-		d.fixed = false
-		d.odd = d.odd[:0]
-		st.FirstT = ts[0]
-		st.LastT = ts[len(vs)-1]
-		return st, true, rises
-	}
-	part := Samples{T: ts, V: vs}
-	st, ok = part.Stats(WantSum)
-	ok = ok && st.Count == len(vs)
-	return st, ok, ok && st.First == st.Min && slices.IsSorted(vs)
-}
-
+// describeWhole is Samples.Stats for whole numbers, which most values are. It fills d.ints on the way.
 func (d *decimals) describeWhole(vs []float64) (st Stats, rises, whole bool) {
 	first, last := vs[0], vs[len(vs)-1]
 	if first != math.Trunc(first) || last != math.Trunc(last) {
@@ -160,36 +143,6 @@ func (d *decimals) appendChained(dst []byte, vs []float64, kind byte) []byte {
 		dst = binary.LittleEndian.AppendUint64(append(dst, i), math.Float64bits(vs[i]))
 	}
 	return dst
-}
-
-// appendBody appends the body of a block of floats, and returns its kind and flags. rises is flagRises for vs.
-func (d *decimals) appendBody(dst []byte, vs []float64, rises, hasStale bool) (_ []byte, kind, flags byte) {
-	if rises {
-		flags = flagRises
-	}
-	if !d.whole {
-		kind = d.split(vs)
-	}
-	ints := d.ints[:len(vs)]
-	if kind == kindBits {
-		for i, v := range vs {
-			ints[i] = int64(math.Float64bits(v))
-		}
-	}
-	if hasStale || (kind != kindBits && (d.fixed || len(d.odd) > 0)) {
-		return d.appendChained(dst, vs, kind), kind, flags
-	}
-	start := len(dst)
-	dst = d.appendDirect(dst, ints, rises && kind != kindBits)
-	// A line suits badly what moves seldom and then far.
-	if size := len(dst) - start; size > len(vs)/3+16 && mostlyStill(ints) {
-		dst = d.appendChained(dst, vs, kind)
-		if 3*(len(dst)-start-size) < 2*size {
-			return append(dst[:start], dst[start+size:]...), kind, flags
-		}
-		dst = dst[:start+size]
-	}
-	return dst, kind, flags | flagDirect
 }
 
 // mostlyStill reports whether over half of some pairs of neighbours are equal.

@@ -79,10 +79,10 @@ func (w *Writer) addTable(ts []int64, hs []*histogram.FloatHistogram) {
 		for i, h := range hs {
 			values[i] = cell(h, column)
 		}
-		var kind, flags byte
-		_, _, rises := w.decimals.describe(ts, values)
-		w.summary, kind, flags = w.decimals.appendBody(w.summary[:0], values, rises, false)
-		body = wire.AppendBytes(append(body, kind|flags&flagDirect), w.summary)
+		var form Form
+		w.values.Scan(values)
+		w.summary, form = w.values.AppendBody(w.summary[:0])
+		body = wire.AppendBytes(append(body, byte(form)&^flagRises), w.summary)
 	}
 	times := w.packTimes(ts)
 	w.body = body
@@ -152,13 +152,11 @@ func (b *Block) readRows(in Input, from, rows int, cells []float64, decoder *Dec
 	var capacity [MaxSamples]float64
 	values, columns := capacity[:rows], len(cells)/rows
 	for column := range columns {
-		kind := in.Byte()
-		packed := in.Bytes()
-		body := Body{end: uint32(len(packed)), count: int32(b.Count), kind: kind & kindMask, flags: kind & flagDirect, checked: true}
-		if in.failed || !body.Floats() {
+		packed := Floats{Form: Form(in.Byte()), Body: in.Bytes(), Count: b.Count}
+		if in.failed {
 			return ErrCorrupt
 		}
-		if err := decoder.Read(values, packed, &body, Place{Start: int32(-from), To: int32(rows)}, nil); err != nil {
+		if err := decoder.Unpack(values, &packed, from); err != nil {
 			return err
 		}
 		for i, v := range values {

@@ -34,8 +34,7 @@ type Writer struct {
 
 	// Scratch.
 	body, summary []byte
-	drops         []float64
-	decimals      decimals
+	values        FloatPacker
 	blocks        []Block
 	pending       Samples
 	memo          Memo
@@ -98,7 +97,7 @@ func (w *Writer) packTimes(ts []int64) *packedTimes {
 	}
 	last := &w.packed[w.blockCount]
 	if !slices.Equal(last.times, ts) {
-		last.times, last.column = append(last.times[:0], ts...), w.decimals.appendTimes(last.column[:0], ts)
+		last.times, last.column = append(last.times[:0], ts...), w.values.appendTimes(last.column[:0], ts)
 		last.checksum = wire.Checksum(last.column)
 	}
 	return last
@@ -163,18 +162,16 @@ func (w *Writer) addFloats(ts []int64, vs []float64) {
 		if endsStale {
 			values = values[:n-1]
 		}
-		st, described, rises := w.decimals.describe(ts, values)
-		w.body, b.kind, b.flags = w.decimals.appendBody(w.body[:0], values, rises, !described && slices.ContainsFunc(values, value.IsStaleNaN))
+		w.values.Scan(values)
+		var form Form
+		w.body, form = w.values.AppendBody(w.body[:0])
+		b.kind, b.flags = form.split()
 		times := w.packTimes(ts[:n])
 		b.times, b.body, b.checksum = times.column, w.body, times.checksum^wire.Checksum(w.body)
 		if endsStale {
 			b.flags |= flagEndsStale
-		} else if described {
-			if !rises {
-				w.drops = listDrops(w.drops[:0], values)
-				st.Drops = w.drops
-			}
-			w.summary = appendSummary(w.summary[:0], st, b.kind)
+		} else {
+			w.summary = w.values.AppendSummary(w.summary[:0])
 			b.summary = w.summary
 		}
 		w.put(&b)
