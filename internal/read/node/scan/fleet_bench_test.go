@@ -5,11 +5,11 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/bench/world"
-	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/store/storetest"
 )
@@ -26,24 +26,29 @@ func largest(w *world.World, kind world.Kind) (name string) {
 }
 
 // oneShard writes span milliseconds of one shard of a metric of the benchmark's world, under the name m_total. It keeps
-// one scrape in every so many, and those that end a series.
+// one scrape in every so many, and those that end a series. A source's series are on one of spread shards.
 func oneShard(b *testing.B, w *world.World, name string, spread int, span, every int64) *storetest.Shard {
+	matches := w.Select([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", name)}, epoch, epoch+span)
+	matches = slices.DeleteFunc(matches, func(m world.Match) bool { return xxhash.Sum64String(m.Labels.Get("instance"))%uint64(spread) != 0 })
+	return writeWorld(b, matches, span, every, func(lset labels.Labels) labels.Labels {
+		return labels.NewBuilder(lset).Set("__name__", "m_total").Labels()
+	})
+}
+
+func writeWorld(b *testing.B, matches []world.Match, span, every int64, relabel func(labels.Labels) labels.Labels) *storetest.Shard {
 	type series struct {
 		template *world.Template
 		lset     labels.Labels
 		ref      batch.Ref
 	}
-	sh, layout := storetest.New(b), placement.Layout{Shards: 1024, Spread: spread}
-	matches := w.Select([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", name)}, epoch, epoch+span)
+	sh := storetest.New(b)
 	slices.SortStableFunc(matches, func(a, b world.Match) int { return cmp.Compare(a.Run.From, b.Run.From) })
 	own, running, begun := make([][]series, len(matches)), []int(nil), 0
 	for k := epoch / world.Interval; k < (epoch+span)/world.Interval; k += every {
 		for ; begun < len(matches) && matches[begun].Run.From <= k; begun++ {
 			m := matches[begun]
 			for _, t := range m.Templates {
-				if lset := world.SeriesLabels(m.Labels, t); layout.ShardOf(lset) == layout.HomeOf(name) {
-					own[begun] = append(own[begun], series{template: t, lset: labels.NewBuilder(lset).Set("__name__", "m_total").Labels()})
-				}
+				own[begun] = append(own[begun], series{template: t, lset: relabel(world.SeriesLabels(m.Labels, t))})
 			}
 			running = append(running, begun)
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
@@ -25,9 +26,18 @@ import (
 // target is a source whose series are scraped together, but for the mishaps of each.
 type target struct {
 	interval, next, until int64
-	mishaps               int // one sample in so many
-	lsets                 []labels.Labels
-	values                []float64
+	mishaps               int  // one sample in so many
+	kind                  int  // of all its values, or -1 if each series has its own
+	splits                bool // its sender spreads a scrape over requests, as Prometheus does
+	series                []scraped
+}
+
+// scraped is a series of a target.
+type scraped struct {
+	lset        labels.Labels
+	from, until int64
+	value       float64
+	queued      []promql.FPoint // scraped, and not yet sent
 }
 
 func nextValue(r *rand.Rand, kind int, v float64) float64 {
@@ -51,19 +61,27 @@ func nextValue(r *rand.Rand, kind int, v float64) float64 {
 }
 
 func (g *target) scrape(r *rand.Rand, b *batch.Builder) {
-	at, restart := g.next+int64(r.IntN(3)/2*r.IntN(40)), r.IntN(300) == 0
+	at := g.next + int64(r.IntN(3)/2*r.IntN(40))
+	restart := r.IntN(300) == 0
+	failed := r.IntN(400) == 0
 	g.next += g.interval
-	if at > g.until+g.interval {
-		return
-	}
-	for i, lset := range g.lsets {
-		if restart {
-			g.values[i] = 0
+	for i := range g.series {
+		s := &g.series[i]
+		until := min(g.until, s.until)
+		if at < s.from || at > until+g.interval {
+			continue
 		}
-		g.values[i] = nextValue(r, i, g.values[i])
-		t, v := at, g.values[i]
+		if restart {
+			s.value = 0
+		}
+		kind := g.kind
+		if kind < 0 {
+			kind = i
+		}
+		s.value = nextValue(r, kind, s.value)
+		t, v := at, s.value
 		switch mishap := r.IntN(6 * g.mishaps); {
-		case at > g.until, mishap == 0:
+		case at > until, failed, mishap == 0:
 			v = partial.Absent()
 		case mishap == 1:
 			continue
@@ -74,25 +92,58 @@ func (g *target) scrape(r *rand.Rand, b *batch.Builder) {
 		case mishap == 4:
 			v = oracle.Pick(r, math.NaN(), math.Inf(1), math.Copysign(0, -1), -3, 1e300)
 		case mishap == 5 && i%5 == 0:
-			b.Histogram(b.Define(lset), t, nil, &histogram.FloatHistogram{Count: 2, ZeroCount: 2})
+			b.Histogram(b.Define(s.lset), t, nil, &histogram.FloatHistogram{Count: 2, ZeroCount: 2})
 			continue
 		}
-		b.Float(b.Define(lset), t, v)
+		s.queued = append(s.queued, promql.FPoint{T: t, F: v})
 	}
+}
+
+// send writes what is queued, scrape by scrape. A sender that splits keeps back up to two samples of each series.
+func (g *target) send(r *rand.Rand, b *batch.Builder) {
+	due := make([][]promql.FPoint, len(g.series))
+	most := 0
+	for i := range g.series {
+		s := &g.series[i]
+		n := len(s.queued)
+		if g.splits {
+			n = max(n-r.IntN(3), 0)
+		}
+		due[i], s.queued = s.queued[:n], s.queued[n:]
+		most = max(most, n)
+	}
+	for k := range most {
+		for i, points := range due {
+			if k < len(points) {
+				b.Float(b.Define(g.series[i].lset), points[k].T, points[k].F)
+			}
+		}
+	}
+}
+
+func newTarget(r *rand.Rand, number int) *target {
+	g := &target{
+		interval: oracle.Pick[int64](r, 4000, 4000, 15_000, 120_000), next: epoch + r.Int64N(2)*r.Int64N(60*minute),
+		until: epoch + r.Int64N(200*minute), mishaps: oracle.Pick(r, 50, 2000, 1<<40, 1<<40),
+		kind: oracle.Pick(r, -1, -1, 2, 7, 8), splits: r.IntN(3) == 0,
+	}
+	churns := r.IntN(3) == 0
+	for k := range oracle.Pick(r, 1, 3, 9, 20) {
+		s := scraped{lset: labels.FromStrings("__name__", "m", "instance", strconv.Itoa(number/2), "id", fmt.Sprint(number, "/", k)), until: g.until}
+		if churns && r.IntN(3) == 0 {
+			s.from = epoch + r.Int64N(60*minute)
+			s.until = s.from + r.Int64N(90*minute)
+		}
+		g.series = append(g.series, s)
+	}
+	return g
 }
 
 // writeTargets writes an hour and a half, and calls between after each minute.
 func writeTargets(r *rand.Rand, sh *storetest.Shard, between func(now int64)) {
 	var targets []*target
 	for i := range 8 {
-		g := &target{
-			interval: oracle.Pick[int64](r, 4000, 4000, 15_000, 120_000), next: epoch + r.Int64N(2)*r.Int64N(60*minute),
-			until: epoch + r.Int64N(200*minute), mishaps: oracle.Pick(r, 50, 2000, 1<<40, 1<<40),
-		}
-		for k := range oracle.Pick(r, 1, 9, 20) {
-			g.lsets = append(g.lsets, labels.FromStrings("__name__", "m", "instance", strconv.Itoa(i/2), "id", fmt.Sprint(i, "/", k)))
-		}
-		g.values, targets = make([]float64, len(g.lsets)), append(targets, g)
+		targets = append(targets, newTarget(r, i))
 	}
 	for now := epoch; now < epoch+90*minute; now += minute {
 		sh.Write(func(b *batch.Builder) {
@@ -100,6 +151,7 @@ func writeTargets(r *rand.Rand, sh *storetest.Shard, between func(now int64)) {
 				for g.next < now {
 					g.scrape(r, b)
 				}
+				g.send(r, b)
 			}
 		})
 		between(now)
@@ -118,11 +170,12 @@ func bitsOf(steps *partial.Steps, g leaf.Grid) []uint64 {
 }
 
 // compareWithEachAlone checks EvalEach against Eval, which is checked against Prometheus.
-func compareWithEachAlone(t *testing.T, r *rand.Rand, sh *store.Shard, now int64) {
+func compareWithEachAlone(t *testing.T, r *rand.Rand, sh *store.Shard, metric string, now int64) {
 	l := leafOf(leaf.Leaf{Reach: oracle.Pick(r, 10_000, minute, 5*minute, 30*minute), Series: oracle.Pick(r,
 		"rate(_[W])", "rate(_[W])", "increase(_[W])", "delta(_[W])", "irate(_[W])", "idelta(_[W])", "_", "_", "timestamp(_)", "changes(_[W])",
 		"last_over_time(_[W])", "first_over_time(_[W])", "count_over_time(_[W])", "present_over_time(_[W])", "max_over_time(_[W])",
 		"quantile_over_time(0.5, _[W])", "deriv(_[W])", "rate(_[W]) > 1", "mad_over_time(_[W])",
+		"min_over_time(_[W])", "irate(_[W]) * 8", "5 - _", "abs(_ / 3) <= bool 2", "sin(_)",
 	)})
 	switch r.IntN(12) {
 	case 0:
@@ -134,7 +187,7 @@ func compareWithEachAlone(t *testing.T, r *rand.Rand, sh *store.Shard, now int64
 	g.Start = now - int64(g.N-1)*g.Step - r.Int64N(2)*r.Int64N(now-epoch+1) + r.Int64N(5000)
 	program, err := kernel.Compile(l)
 	require.NoError(t, err)
-	sel := sh.Selection(l.Matchers, g.Start-l.Reach+1, g.End())
+	sel := sh.Selection([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", metric)}, g.Start-l.Reach+1, g.End())
 	if r.IntN(2) == 0 {
 		sel.ForOneRead(nil)
 	}
@@ -165,6 +218,9 @@ func TestSeriesReadTogetherGiveWhatEachDoesAlone(t *testing.T) {
 			if r.IntN(4) == 0 {
 				sh.Sweep(oracle.Pick(r, 0, 0, now-70*minute))
 			}
+			if r.IntN(20) == 0 {
+				require.NoError(t, sh.Compact())
+			}
 			if r.IntN(5) == 0 {
 				flushing.Go(func() {
 					if cp, err := sh.Checkpoint(); err != nil || cp.Publish() != nil {
@@ -173,9 +229,25 @@ func TestSeriesReadTogetherGiveWhatEachDoesAlone(t *testing.T) {
 				})
 			}
 			for range 6 {
-				compareWithEachAlone(t, r, sh.Shard, now)
+				compareWithEachAlone(t, r, sh.Shard, "m", now)
 			}
 		})
+	})
+}
+
+func TestPairsReadTogetherGiveWhatEachDoesAlone(t *testing.T) {
+	seeds(t, seedCount(6), func(t *testing.T, r *rand.Rand) {
+		sh := storetest.New(t)
+		scrapes := storetest.Scrapes{Replicas: []string{"a", "b"}, Targets: 3, Start: epoch, Interval: 15_000, Count: 200, FaultOneIn: oracle.Pick(r, 0, 60, 500)}
+		for _, request := range storetest.RandomReplicas(r, scrapes) {
+			sh.Send(request)
+			if r.IntN(150) == 0 {
+				sh.Flush()
+			}
+			if r.IntN(10) == 0 {
+				compareWithEachAlone(t, r, sh.Shard, "wait_bucket", request.Arrives)
+			}
+		}
 	})
 }
 
