@@ -40,6 +40,9 @@ func (m Mask) Len() int { return bits.OnesCount16(uint16(m)) }
 // First returns the lowest lane in m, which must not be empty.
 func (m Mask) First() int { return bits.TrailingZeros16(uint16(m)) & (Count - 1) }
 
+// End returns one more than the highest lane in m, or 0.
+func (m Mask) End() int { return bits.Len16(uint16(m)) }
+
 // All visits the lanes of m, lowest first.
 func (m Mask) All() iter.Seq[int] {
 	return func(visit func(int) bool) {

@@ -20,3 +20,25 @@ func TestMask(t *testing.T) {
 	require.Equal(t, lane.Full, lane.Below(lane.Count))
 	require.Zero(t, lane.Below(0))
 }
+
+func TestTranspose(t *testing.T) {
+	for n := range 14 {
+		rows := make([]lane.Row, n)
+		for i := range rows {
+			for l := range lane.Count {
+				rows[i][l] = float64(100*l + i)
+			}
+		}
+		for _, m := range []lane.Mask{lane.Full, 0x2006, 0x8000} {
+			const spare = 4
+			columns := make([]float64, lane.Count*n+spare)
+			lane.Transpose(columns, rows, m)
+			for l := range m.All() {
+				for i := range n {
+					require.Equal(t, rows[i][l], columns[l*n+i])
+				}
+			}
+			require.Equal(t, make([]float64, spare), columns[lane.Count*n:])
+		}
+	}
+}

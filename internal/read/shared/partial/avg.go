@@ -12,8 +12,12 @@ const (
 
 func addAvg(rows, v []float64) {
 	for i, x := range v {
-		if !IsAbsent(x) {
-			avgInto((*[avgWidth]float64)(rows[i*avgWidth:]), x, 0, 1)
+		row := (*[avgWidth]float64)(rows[i*avgWidth:])
+		// Absent is a NaN, so a finite sum clears both the row and the value.
+		if sum, shed := TwoSum(row[0], x); sum*0 == 0 && row[2] > 0 {
+			row[0], row[1], row[2] = sum, row[1]+shed, row[2]+1
+		} else if !IsAbsent(x) {
+			avgInto(row, x, 0, 1)
 		}
 	}
 }

@@ -17,6 +17,7 @@ type Bins struct {
 	rows   []float64
 	places []int32 // by group: where its rows end, or 0
 	view   cells
+	lanes  Rows // scratch
 }
 
 // CanBin reports whether Bins can aggregate for a leaf.

@@ -1,6 +1,10 @@
 package partial
 
 func addCount(rows, v []float64) {
+	if n := vectorLen(len(v)); n > 0 {
+		addCountVector(&rows[:n][0], &v[0], n)
+		rows, v = rows[n:], v[n:]
+	}
 	for i, x := range v {
 		if !IsAbsent(x) {
 			countInto(&rows[i], 1)

@@ -29,6 +29,10 @@ func pairsOf(rows []float64) [][sumWidth]float64 {
 }
 
 func addSum(rows, v []float64) {
+	if n := vectorLen(len(v)); n > 0 {
+		addSumVector(&rows[:n*sumWidth][0], &v[0], n)
+		rows, v = rows[n*sumWidth:], v[n:]
+	}
 	pairs := pairsOf(rows)[:len(v)]
 	for i, x := range v {
 		row := &pairs[i]

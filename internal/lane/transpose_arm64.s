@@ -1,0 +1,39 @@
+#include "textflag.h"
+
+// func transposeQuad(dst, src *float64, n int)
+TEXT ·transposeQuad(SB), NOSPLIT, $0-24
+	MOVD dst+0(FP), R0
+	MOVD src+8(FP), R4
+	MOVD n+16(FP), R5
+	ADD  R5<<3, R0, R1
+	ADD  R5<<3, R1, R2
+	ADD  R5<<3, R2, R3
+	MOVD $128, R6
+
+block:
+	VLD1.P (R4)(R6), [V0.D2, V1.D2]
+	VLD1.P (R4)(R6), [V2.D2, V3.D2]
+	VZIP1  V2.D2, V0.D2, V4.D2
+	VZIP2  V2.D2, V0.D2, V5.D2
+	VZIP1  V3.D2, V1.D2, V6.D2
+	VZIP2  V3.D2, V1.D2, V7.D2
+	VST1.P [V4.D2], 16(R0)
+	VST1.P [V5.D2], 16(R1)
+	VST1.P [V6.D2], 16(R2)
+	VST1.P [V7.D2], 16(R3)
+	SUB    $2, R5
+	CMP    $2, R5
+	BGE    block
+	CBZ    R5, done
+
+	// The last block overlaps the one before.
+	SUB  $8, R0
+	SUB  $8, R1
+	SUB  $8, R2
+	SUB  $8, R3
+	SUB  $128, R4
+	MOVD $2, R5
+	B    block
+
+done:
+	RET

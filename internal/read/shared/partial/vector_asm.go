@@ -1,0 +1,17 @@
+//go:build amd64 || arm64
+
+package partial
+
+// Each of these is the function of that name without "Vector", for n values. n is a positive multiple of 4.
+
+//go:noescape
+func addSumVector(rows, v *float64, n int)
+
+//go:noescape
+func addCountVector(rows, v *float64, n int)
+
+//go:noescape
+func addMinVector(rows, v *float64, n int)
+
+//go:noescape
+func addMaxVector(rows, v *float64, n int)
