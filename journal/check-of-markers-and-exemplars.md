@@ -45,5 +45,14 @@ Nothing was added for `leastJitter` or `earliestDelayed`.
 over two hours, 1 was stored. Twins must now lie within five minutes, and all 13 are. Within that, two such events still count once, since
 remote write does not say whether a target gave the time.
 
-**Not fixed.** Requests with 480,000 exemplars of one series, newest first, held up plain writes for up to 5 s, against 0.5 s for oldest first.
-The likely cause is that each split of the first chunk moves the whole list.
+**A backlog.** Requests with 480,000 exemplars of one series, newest first, held up plain writes for up to 5 s, against 0.5 s for oldest first.
+Each insertion copied a chunk, and each split of the first chunk moved the whole list. Now an entry's late exemplars are sorted, and merged
+in one pass, which rewrites only the chunks that they fall in.
+
+| `BenchmarkBacklog`, ms for 480,000; three alternating runs on a busy machine | oldest first | newest first | shuffled |
+|---|---|---|---|
+| one by one | 75; 92; 81 | 1,439; 1,312; 1,266 | 1,054; 1,060; 1,017 |
+| a stable sort, and insertion into a growing copy (an earlier set of runs) | 89, 102, 74 | 368, 383, 371 | 1,062; 1,047; 1,037 |
+| an unstable sort with no ties, and a merge | 75; 79; 71 | 112; 108; 98 | 406; 434; 370 |
+
+The wait of other writes was not measured again.

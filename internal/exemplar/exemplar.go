@@ -115,6 +115,14 @@ func (r record) compare(o record) int {
 	return r.compareContent(o)
 }
 
+// compareFully is compare with no ties between different records, so that every replica of a shard sorts alike.
+func (r record) compareFully(o record) int {
+	if order := r.compare(o); order != 0 {
+		return order
+	}
+	return bytes.Compare(r, o)
+}
+
 func (r record) compareContent(o record) int {
 	return cmp.Or(cmp.Compare(r.value(), o.value()), bytes.Compare(r.labels(), o.labels()))
 }
@@ -131,6 +139,14 @@ func (r record) isTwinOf(o record) bool {
 	hasLabels := len(r.labels()) > 1
 	isNear := max(r.time()-o.time(), o.time()-r.time()) <= twinReach
 	return hasLabels && isNear && r.compareContent(o) == 0
+}
+
+// repeats reports whether r equals the record before its place in a list, or is the twin of a neighbour. Either may be nil.
+func (r record) repeats(before, after record) bool {
+	if before != nil && (before.compare(r) == 0 || before.isTwinOf(r)) {
+		return true
+	}
+	return after != nil && after.isTwinOf(r)
 }
 
 // Series is some exemplars of one series.

@@ -12,33 +12,84 @@ const chunkBytes = 1 << 10
 // shallow copy of a list is a snapshot.
 type list []Records
 
-// insert adds a record, unless the list has that record, or its twin right before or after it.
-func (l *list) insert(r record) (added bool) {
-	chunks := *l
-	if len(chunks) == 0 {
-		*l = chunks.append(r)
-		return true
+// last returns the newest record, or nil if there is none.
+func (l list) last() record {
+	if len(l) == 0 {
+		return nil
 	}
-	i := chunks.chunkFor(r)
-	var before, after record
-	rest := chunks[i]
-	for len(rest) > 0 && rest.head().compare(r) <= 0 {
-		before = rest.head()
+	rest := l[len(l)-1]
+	for len(rest.tail()) > 0 {
 		rest = rest.tail()
 	}
-	if len(rest) > 0 {
-		after = rest.head()
-	} else if i+1 < len(chunks) {
-		after = chunks[i+1].head()
+	return rest.head()
+}
+
+// merge adds sorted records to a list that is not empty, in one pass. It rewrites only the chunks that they fall in.
+// It leaves out each record that repeats a neighbour, and calls added for the others.
+func (l *list) merge(sorted []record, added func(record)) {
+	chunks := *l
+	first := chunks.chunkFor(sorted[0])
+	end := first
+	var merged list
+	for ; len(sorted) > 0; end++ {
+		var next record
+		count := len(sorted)
+		if end+1 < len(chunks) {
+			next = chunks[end+1].head()
+			count, _ = slices.BinarySearchFunc(sorted, next, record.compare)
+		}
+		if count == 0 {
+			merged = append(merged, chunks[end])
+		} else {
+			merged = append(merged, mergeChunk(chunks[end], sorted[:count], next, added)...)
+		}
+		sorted = sorted[count:]
 	}
-	if before != nil && (before.compare(r) == 0 || before.isTwinOf(r)) {
-		return false
+	*l = slices.Replace(chunks, first, end, merged...)
+}
+
+// mergeChunk returns what takes the place of a chunk. next is the record after the chunk, or nil.
+func mergeChunk(old Records, sorted []record, next record, added func(record)) (merged list) {
+	var before record
+	for len(old) > 0 || len(sorted) > 0 {
+		after := next
+		if len(old) > 0 {
+			after = old.head()
+		}
+		isOldFirst := len(old) > 0 && (len(sorted) == 0 || after.compare(sorted[0]) <= 0)
+		if isOldFirst {
+			merged = merged.append(after)
+			before = after
+			old = old.tail()
+			continue
+		}
+		if r := sorted[0]; !r.repeats(before, after) {
+			merged = merged.append(r)
+			before = r
+			added(r)
+		}
+		sorted = sorted[1:]
 	}
-	if after != nil && after.isTwinOf(r) {
-		return false
+	merged.evenOutEnd()
+	return merged
+}
+
+// evenOutEnd moves records to the last chunk from the one before, until both are about as long.
+// Otherwise every late record would split a chunk of one record off a full one.
+func (l list) evenOutEnd() {
+	last := len(l) - 1
+	if last == 0 {
+		return
 	}
-	*l = chunks.with(r, i, len(chunks[i])-len(rest))
-	return true
+	both := slices.Concat(l[last-1], l[last])
+	second := both[len(l[last-1]):]
+	for rest := both.tail(); len(rest) > len(second); rest = rest.tail() {
+		if len(rest) <= len(both)/2 {
+			second = rest
+		}
+	}
+	l[last-1] = slices.Clone(both[:len(both)-len(second)])
+	l[last] = slices.Clone(second)
 }
 
 // append adds a record at the end.
@@ -47,7 +98,12 @@ func (l list) append(r record) list {
 		return list{slices.Clone(Records(r))}
 	}
 	last := len(l) - 1
-	return l.with(r, last, len(l[last]))
+	if len(l[last])+len(r) <= chunkBytes {
+		l[last] = append(l[last], r...)
+		return l
+	}
+	l[last] = slices.Clone(l[last]) // without the spare capacity
+	return append(l, slices.Clone(Records(r)))
 }
 
 // chunkFor returns the last chunk that does not begin after r, or else the first.
@@ -58,31 +114,6 @@ func (l list) chunkFor(r record) int {
 	}
 	next := sort.Search(last, func(i int) bool { return l[i].head().compare(r) > 0 })
 	return max(next-1, 0)
-}
-
-// with puts r at an offset of chunk i.
-func (l list) with(r record, i, offset int) list {
-	chunk := l[i]
-	fits := len(chunk)+len(r) <= chunkBytes
-	if offset == len(chunk) && fits {
-		l[i] = append(l[i], r...)
-		return l
-	}
-	if offset == len(chunk) && i == len(l)-1 {
-		l[i] = slices.Clone(chunk) // without the spare capacity
-		return append(l, slices.Clone(Records(r)))
-	}
-	chunk = slices.Concat(chunk[:offset], Records(r), chunk[offset:])
-	if fits {
-		l[i] = chunk
-		return l
-	}
-	second := chunk.tail()
-	for len(second.tail()) > len(chunk)/2 {
-		second = second.tail()
-	}
-	first := chunk[:len(chunk)-len(second)]
-	return slices.Replace(l, i, i+1, slices.Clone(first), slices.Clone(second))
 }
 
 // dropOldest removes the first record, and returns its size.

@@ -45,22 +45,36 @@ func (t *Table) Len() int64 { return t.count }
 func (t *Table) Bytes() int64 { return t.bytes }
 
 // Add copies the exemplars that the table lacks. They may come in any order.
-func (t *Table) Add(from Series) {
-	if len(from.Records) == 0 {
-		return
+// Those that are older than their series' newest are sorted first, and then merged into it in one pass.
+func (t *Table) Add(all ...Series) {
+	backlogs := map[*series][]record{}
+	for _, from := range all {
+		if len(from.Records) == 0 {
+			continue
+		}
+		s := t.findOrCreate(from.Labels, from.Records.head().time())
+		for rest := from.Records; len(rest) > 0; rest = rest.tail() {
+			r := rest.head()
+			last := s.list.last()
+			if last != nil && r.compare(last) < 0 {
+				backlogs[s] = append(backlogs[s], r)
+			} else if !r.repeats(last, nil) {
+				s.list = s.list.append(r)
+				t.weigh(r)
+			}
+		}
 	}
-	s := t.findOrCreate(from.Labels, from.Records.head().time())
-	for rest := from.Records; len(rest) > 0; rest = rest.tail() {
-		t.insert(s, rest.head())
+	for s, backlog := range backlogs {
+		slices.SortFunc(backlog, record.compareFully)
+		s.list.merge(backlog, t.weigh)
+		t.review(s)
 	}
-	t.review(s)
 }
 
-func (t *Table) insert(s *series, r record) {
-	if s.list.insert(r) {
-		t.count++
-		t.bytes += int64(len(r))
-	}
+// weigh counts a record that has been added.
+func (t *Table) weigh(r record) {
+	t.count++
+	t.bytes += int64(len(r))
 }
 
 func (t *Table) findOrCreate(lset labels.Labels, oldest int64) *series {

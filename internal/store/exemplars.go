@@ -50,9 +50,7 @@ func (sh *Shard) applyExemplars(b *batch.Batch) {
 	if len(b.Exemplars) == 0 && b.ExemplarCapacity == 0 {
 		return
 	}
-	for _, s := range b.Exemplars {
-		sh.exemplars.Add(s)
-	}
+	sh.exemplars.Add(b.Exemplars...)
 	evicted := sh.exemplars.Trim(cmp.Or(b.ExemplarCapacity, exemplar.MaxTableBytes))
 	sh.store.evictedExemplars.Add(float64(evicted))
 	sh.weighExemplars()
