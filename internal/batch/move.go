@@ -44,3 +44,13 @@ func (b *Builder) Pin(pin widen.Pin) bool {
 	b.sections = sectionPin.Append(b.sections, pin.Append)
 	return true
 }
+
+// IsSlowStep reports whether entry, which has been checked, is a step that may retire many series or rewrite files.
+func IsSlowStep(entry []byte) bool {
+	r := wire.NewReader(entry)
+	if kind, _, _ := readKind(r); kind != kindStep {
+		return false
+	}
+	step := widen.ReadEntry(wire.NewReader(r.Bytes())).Step
+	return step == widen.Begin || step == widen.Shed || step == widen.Adopt
+}

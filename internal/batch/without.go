@@ -57,6 +57,12 @@ func (b *Batch) allRuns() []Run {
 
 // Without returns an entry that is b without the defines for which refused has a cause, and their samples.
 func (b *Batch) Without(refused []Cause) ([]byte, *Cut) {
+	return b.WithoutSamples(refused, func(Ref, *Claim, float64) Cause { return 0 })
+}
+
+// WithoutSamples is Without that also takes out the samples whose refs are not provisional, and for which refuse has a cause.
+// refuse gets a sample's claim or nil, and its value if it is a float.
+func (b *Batch) WithoutSamples(refused []Cause, refuse func(Ref, *Claim, float64) Cause) ([]byte, *Cut) {
 	var out Builder
 	c := &Cut{wholeDefines: len(b.Defines)}
 	refs := make([]Ref, len(b.Defines))
@@ -65,14 +71,16 @@ func (b *Batch) Without(refused []Cause) ([]byte, *Cut) {
 			refs[i], c.defines = out.Define(lset), append(c.defines, i)
 		}
 	}
-	keep := func(ref Ref, x Reject, kept *[]int) (Ref, bool) {
+	keep := func(ref Ref, claim *Claim, v float64, x Reject, kept *[]int) (Ref, bool) {
 		if ref.Provisional() {
 			x.Cause = refused[ref.Slot()]
-			if x.Cause != 0 {
-				c.rejects = append(c.rejects, x)
-				return 0, false
-			}
 			ref = refs[ref.Slot()]
+		} else {
+			x.Cause = refuse(ref, claim, v)
+		}
+		if x.Cause != 0 {
+			c.rejects = append(c.rejects, x)
+			return 0, false
 		}
 		*kept = append(*kept, x.Index)
 		return ref, true
@@ -82,13 +90,13 @@ func (b *Batch) Without(refused []Cause) ([]byte, *Cut) {
 		out.From(run.Sender)
 		for i := done.Floats; i < run.Floats; i++ {
 			f := b.Floats[i]
-			if ref, ok := keep(f.Ref, Reject{Index: i}, &c.floats); ok {
+			if ref, ok := keep(f.Ref, run.Claim, f.V, Reject{Index: i}, &c.floats); ok {
 				out.Float(ref, f.T, f.V)
 			}
 		}
 		for i := done.Histograms; i < run.Histograms; i++ {
 			h := b.Histograms[i]
-			if ref, ok := keep(h.Ref, Reject{Index: i, Histogram: true}, &c.histograms); ok {
+			if ref, ok := keep(h.Ref, run.Claim, 0, Reject{Index: i, Histogram: true}, &c.histograms); ok {
 				out.Histogram(ref, h.T, h.H, h.FH)
 			}
 		}

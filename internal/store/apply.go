@@ -39,11 +39,13 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 	if b.Deletion != nil || sh.recent.Load() == nil {
 		defer sh.noteFence(entry)
 	}
-	if fence := sh.Fence(); b.Stamped && b.Stamp.Fence != fence {
+	if fence := sh.Fence(); b.Stamped && b.Step == nil && b.Stamp.Fence != fence {
 		res.Fenced, res.Fence, res.FenceAge = true, fence, time.Since(sh.fencedAt)
 		b.News = nil
 	} else if b.Deletion != nil {
-		return sh.applyDeletion(pos, b)
+		return sh.applyDeletion(pos, b, res)
+	} else if b.Step != nil && sh.clears(pos, b.Step) {
+		return sh.applyClearing(pos, b.Step, res)
 	}
 
 	sh.mu.Lock()
@@ -68,6 +70,10 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 		sh.upkeep(b.Upkeep)
 	case b.Sweep:
 		sh.upkeep(&batch.Upkeep{Floor: b.Floor, Sweep: sh.sweeps + 1})
+	case b.Step != nil:
+		sh.applyStep(b, res)
+	case sh.concernsMoves(b):
+		sh.writeBesideMoves(x, res)
 	default:
 		sh.write(x, res)
 	}

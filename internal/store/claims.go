@@ -107,12 +107,14 @@ func (c *claimant) offer() batch.Cause {
 
 // writersOf returns the state of a live series, and begins it if there is none.
 func (sh *Shard) writersOf(slot uint32) *writers.Series {
-	if missing := int(slot) + 1 - len(sh.writers); missing > 0 {
-		sh.writers = append(sh.writers, make(writerStates, missing)...)
+	if !sh.writers.has(slot) {
+		sh.writers.set(slot, sh.firstWriters(slot))
 	}
-	if sh.writers[slot] != nil {
-		return sh.writers[slot]
-	}
+	return sh.writers[slot]
+}
+
+// firstWriters returns the state with which a live series begins.
+func (sh *Shard) firstWriters(slot uint32) *writers.Series {
 	newest := sh.live.at(slot).newest
 	if newest < max(sh.floor, writers.None/2) { // Below the floor, copies differ in what they still have.
 		newest = writers.None
@@ -123,7 +125,6 @@ func (sh *Shard) writersOf(slot uint32) *writers.Series {
 			state = writers.Inherited(newest, start, hasRivals)
 		}
 	}
-	sh.writers[slot] = state
 	return state
 }
 
@@ -317,6 +318,7 @@ func (c *claimant) markStale(slot uint32, t int64) {
 	last := len(seen.T) - 1
 	if last >= 0 && seen.T[last] < t && !value.IsStaleNaN(seen.V[last]) {
 		c.sh.put(batch.MakeRef(slot, s.gen), t, math.Float64frombits(value.StaleNaN), nil, c.stored)
+		c.sh.tapSample(batch.MakeRef(slot, s.gen), t)
 	}
 }
 
@@ -324,6 +326,13 @@ func (c *claimant) markStale(slot uint32, t int64) {
 type writerStates []*writers.Series
 
 func (ws writerStates) has(slot uint32) bool { return int(slot) < len(ws) && ws[slot] != nil }
+
+func (ws *writerStates) set(slot uint32, state *writers.Series) {
+	if missing := int(slot) + 1 - len(*ws); missing > 0 {
+		*ws = append(*ws, make(writerStates, missing)...)
+	}
+	(*ws)[slot] = state
+}
 
 // forget drops the state of a series that retires, or whose newest sample is deleted.
 func (ws *writerStates) forget(slot uint32) {

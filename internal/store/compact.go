@@ -42,7 +42,7 @@ func (sh *Shard) Compact() error {
 			err = sh.merge(inputs, p.floor)
 			release()
 		} else {
-			return nil
+			return sh.wrap(sh.purge())
 		}
 		if err != nil {
 			return sh.wrap(err)

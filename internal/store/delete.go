@@ -16,6 +16,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/segment"
@@ -54,7 +55,17 @@ func (sh *Shard) PrepareDeletion(ctx context.Context, entry []byte) (found bool,
 	if err := b.Decode(entry); err != nil || b.Deletion == nil {
 		return false, sh.wrap(errors.Join(err, errors.New("the entry is no deletion")))
 	}
+	// While a metric moves, other shards may have its samples, so only the entry's verdict can tell.
+	proceeds := func(d *batch.Deletion) bool { return sh.admitDeletion(d).Verdict == widen.Proceed }
+	asSent := *b.Deletion
+	asSent.Selectors = slices.Clone(asSent.Selectors)
+	if !proceeds(b.Deletion) {
+		return true, nil
+	}
 	r, err := sh.removalOf(b.Deletion)
+	if !proceeds(&asSent) {
+		return true, nil
+	}
 	if err != nil || len(r.Keys) == 0 {
 		return sh.Deleting(), err // a deletion that has not committed can be undone
 	}
@@ -214,7 +225,14 @@ func (sh *Shard) Deleting() bool {
 func (sh *Shard) LastDeletion() uint64 {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	return sh.deletions.last()
+	return sh.deletions.lastSeen()
+}
+
+// lastRemoval returns the index of the last entry that may have led to samples leaving the files. The caller holds disk.
+func (sh *Shard) lastRemoval() uint64 {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	return max(sh.deletions.last(), sh.moves.droppedAt)
 }
 
 // Fence is what an entry's stamp must name for it to take effect.
@@ -225,13 +243,19 @@ func (sh *Shard) Fence() uint64 {
 }
 
 // applyDeletion is Apply for a deletion.
-func (sh *Shard) applyDeletion(pos cluster.Position, b *batch.Batch) error {
-	d, fence := b.Deletion, sh.Fence()
-	if b.Stamped {
-		fence, sh.fencedAt = pos.Index, time.Now()
-	}
+func (sh *Shard) applyDeletion(pos cluster.Position, b *batch.Batch, res *batch.Result) error {
 	if last := sh.Position(); pos.Index <= last.Index {
 		return sh.wrap(fmt.Errorf("entry %v does not follow %v", pos, last))
+	}
+	d, fence := b.Deletion, sh.Fence()
+	if b.Stamped { // Otherwise it has been acknowledged, and is being redone after a loss.
+		a := sh.admitDeletion(d)
+		res.Verdict = a.Verdict
+		res.Grids = a.Grids
+		if a.Verdict != widen.Proceed {
+			return sh.passOver(pos)
+		}
+		fence, sh.fencedAt = pos.Index, time.Now()
 	}
 	r, err := sh.removalOf(d)
 	if err != nil {
@@ -244,17 +268,41 @@ func (sh *Shard) applyDeletion(pos cluster.Position, b *batch.Batch) error {
 		sh.fence = fence
 		if !sh.deletions.has(d.ID) {
 			sh.deleteExemplars(d)
+			sh.tapDeletion(d)
 		}
 		return sh.wrap(sh.err)
 	}
 	sh.mu.Unlock()
+	return sh.remove(pos, *d, r, func(newest int64) {
+		sh.fence = fence
+		sh.deletions = sh.deletions.with(deletion{index: pos.Index, id: d.ID, Range: segment.Range{MinT: r.MinT, MaxT: min(r.MaxT, newest)}}, sh.floor)
+		sh.deleteExemplars(d)
+		sh.tapDeletion(d)
+		for _, selector := range d.Selectors {
+			sh.suspects.Delete(selector, d.MinT, d.MaxT)
+		}
+	})
+}
+
+// passOver applies an entry that changes nothing.
+func (sh *Shard) passOver(pos cluster.Position) error {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	sh.history.Add(pos)
+	return sh.wrap(sh.err)
+}
+
+// remove applies the entry at pos, which takes r out of the shard. record must add to sh.deletions. It runs under mu, and gets
+// the newest time in the files.
+func (sh *Shard) remove(pos cluster.Position, d batch.Deletion, r *segment.Removal, record func(newest int64)) error {
 	sh.compacting.Lock()
 	defer sh.compacting.Unlock()
-	if _, err = sh.Checkpoint(); err == nil {
-		err = sh.rewriteFiles(sh.ctx, *d, r)
+	_, err := sh.Checkpoint()
+	if err == nil {
+		err = sh.rewriteFiles(sh.ctx, d, r)
 	}
 	if err == nil {
-		err = sh.wrap(sh.swapIn(pos, d, fence, r))
+		err = sh.wrap(sh.swapIn(pos, &d, r, record))
 	}
 	if sh.ctx.Err() != nil && err != nil {
 		err = sh.wrap(ErrClosed)
@@ -266,7 +314,7 @@ func (sh *Shard) applyDeletion(pos cluster.Position, b *batch.Batch) error {
 }
 
 // swapIn puts the rewritten files in the place of the shard's, which hold all its samples.
-func (sh *Shard) swapIn(pos cluster.Position, d *batch.Deletion, fence uint64, r *segment.Removal) error {
+func (sh *Shard) swapIn(pos cluster.Position, d *batch.Deletion, r *segment.Removal, record func(newest int64)) error {
 	sh.disk.Lock()
 	defer sh.disk.Unlock()
 	old, p, err := sh.view()
@@ -300,12 +348,7 @@ func (sh *Shard) swapIn(pos cluster.Position, d *batch.Deletion, fence uint64, r
 	sh.history.Add(pos)
 	sh.files = files
 	sh.generation = sh.generation + 1
-	sh.fence = fence
-	sh.deletions = sh.deletions.with(deletion{pos.Index, d.ID, segment.Range{MinT: r.MinT, MaxT: min(r.MaxT, newest)}}, sh.floor)
-	sh.deleteExemplars(d)
-	for _, selector := range d.Selectors {
-		sh.suspects.Delete(selector, d.MinT, d.MaxT)
-	}
+	record(newest)
 	for slot, span := range spans {
 		s := sh.live.at(slot)
 		if max(sh.floor, r.MinT) <= s.newest && s.newest <= r.MaxT { // Copies agree on that, but not on a series' oldest time.
@@ -405,13 +448,14 @@ func (sh *Shard) publishedFiles(p *published, files []*file) []*file {
 
 // follows reports whether the changes since a position are on record. Those of a deletion are not. The caller holds mu.
 func (sh *Shard) follows(since cluster.Position) bool {
-	return sh.err == nil && sh.history.Holds(since) && since.Index >= sh.deletions.last()
+	return sh.err == nil && sh.history.Holds(since) && since.Index >= sh.deletions.lastSeen()
 }
 
 // deletion says that an entry removed samples from a range. A replica that has missed it cannot keep its files of that range.
 type deletion struct {
 	index, id uint64
 	segment.Range
+	unseen bool // it cleared the hidden remains of a metric, so no answer has changed
 }
 
 // deletions are in the order of the log. The list is replaced, never changed.
@@ -422,6 +466,16 @@ func (ds deletions) last() uint64 {
 		return 0
 	}
 	return ds[len(ds)-1].index
+}
+
+// lastSeen is last for the deletions that readers can notice.
+func (ds deletions) lastSeen() uint64 {
+	for _, d := range slices.Backward(ds) {
+		if !d.unseen {
+			return d.index
+		}
+	}
+	return 0
 }
 
 // looseFrom returns the earliest time, from mint on, at which a listing in a catalog may end without a sample. Only the
@@ -448,21 +502,25 @@ func (ds deletions) with(d deletion, floor int64) deletions {
 	return slices.Concat(slices.DeleteFunc(slices.Clone(ds[:old]), func(d deletion) bool { return d.MaxT < floor }), ds[old:], deletions{d})
 }
 
-// deletionMark begins each deletion in a checkpoint's state. What may follow them begins with 0 or 1.
-const deletionMark = 2
+// One of these begins each deletion in a checkpoint's state. What may follow them begins with 0 or 1.
+const deletionMark, unseenMark = 2, 3
 
 func (ds deletions) append(dst []byte) []byte {
 	for _, d := range ds {
-		dst = binary.AppendUvarint(binary.AppendUvarint(append(dst, deletionMark), d.index), d.id)
+		mark := byte(deletionMark)
+		if d.unseen {
+			mark = unseenMark
+		}
+		dst = binary.AppendUvarint(binary.AppendUvarint(append(dst, mark), d.index), d.id)
 		dst = binary.AppendVarint(binary.AppendVarint(dst, d.MinT), d.MaxT)
 	}
 	return dst
 }
 
 func readDeletions(r *wire.Reader) (ds deletions) {
-	for ahead := *r; ahead.Byte() == deletionMark; ahead = *r {
-		r.Byte()
-		ds = append(ds, deletion{r.Uvarint(), r.Uvarint(), segment.Range{MinT: r.Varint(), MaxT: r.Varint()}})
+	for ahead := *r; ahead.Byte() >= deletionMark; ahead = *r {
+		unseen := wire.Enum[byte](r, unseenMark) == unseenMark
+		ds = append(ds, deletion{r.Uvarint(), r.Uvarint(), segment.Range{MinT: r.Varint(), MaxT: r.Varint()}, unseen})
 	}
 	return ds
 }

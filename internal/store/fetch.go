@@ -109,7 +109,7 @@ func (im *Import) aim(st *state) {
 			im.miss(d)
 		}
 	}
-	im.deleted, im.deletions = st.deletions.last(), st.deletions
+	im.deleted, im.deletions = max(st.deletions.last(), st.moves.droppedAt), st.deletions
 	for i := range im.gaps {
 		im.gaps[i].index = min(im.gaps[i].index, agreed)
 	}

@@ -120,7 +120,7 @@ func (im *Import) link(sh *Shard, listed holdings) (holdings, error) {
 			listed = holdingsOf(p.position, sh.publishedFiles(&p, files))
 			im.sure = p.position
 		}
-		im.through, listed.deleted = listed.through, min(sh.deletions.last(), listed.through.Index)
+		im.through, listed.deleted = listed.through, min(sh.lastRemoval(), listed.through.Index)
 	}
 	for _, h := range listed.files {
 		name := (&file{number: h.number}).name()
@@ -250,6 +250,7 @@ func (im *Import) moveIn(staged *Shard) error {
 		}
 	}
 	staged.deletions = im.deletions
+	staged.moves.droppedAt = im.deleted
 	if err := staged.publish(im.state, im.files); err != nil {
 		return err
 	}

@@ -70,6 +70,8 @@ type Shard struct {
 	earlier      earlierLives
 	arrivals     arrivals
 	news         news
+	taps         map[string]*tap // by metric
+	remains      remains
 
 	revision    uint64 // changes whenever turns may
 	turnChanges turnChanges
@@ -102,6 +104,7 @@ type state struct {
 	legacyPairs  bool // some of those may be a pair's, and not an OTLP sender's
 	writers      writerStates
 	suspects     suspect.Table
+	moves        moves
 	loaded       map[uint32]int64 // by slot: the newest time, if a restore or an import has given it
 }
 

@@ -86,6 +86,7 @@ const (
 	stateWriters   wire.Field = 14 // after stateSeries
 	stateSuspects  wire.Field = 15
 	stateExemplars wire.Field = 22
+	stateMoves     wire.Field = 24
 )
 
 // append encodes the state as docs/internals/formats/checkpoint.md says.
@@ -105,6 +106,7 @@ func (st *snapshot) append(dst []byte) []byte {
 	dst = stateWriters.AppendBytes(dst, st.encodedWriters)
 	dst = stateSuspects.AppendBytes(dst, st.suspects.Append(nil))
 	dst = stateRegisters.AppendBytes(dst, st.registers.Append(nil))
+	dst = stateMoves.AppendBytes(dst, st.moves.append(nil))
 	if len(st.savedExemplars) > 0 {
 		dst = stateExemplars.Append(dst, st.savedExemplars.Append)
 	}
@@ -137,6 +139,8 @@ func decodeState(data []byte) (st state, err error) {
 			st.registers = register.ReadTable(r)
 		case stateExemplars:
 			st.exemplars = exemplar.ReadTable(r)
+		case stateMoves:
+			st.moves = readMoves(r)
 		case stateReplicas:
 			st.readReplicas(r)
 		case stateWriters:

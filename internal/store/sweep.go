@@ -93,10 +93,7 @@ func (sh *Shard) noteLoads(b *batch.Batch, res *batch.Result) {
 	note := func(ref batch.Ref, t int64) {
 		ref = resolve(ref, res)
 		if s := sh.live.byRef(ref); s != nil && s.newest == t {
-			if sh.loaded == nil {
-				sh.loaded = map[uint32]int64{}
-			}
-			sh.loaded[ref.Slot()] = t
+			sh.markLoaded(ref.Slot(), t)
 		}
 	}
 	var done batch.Run
@@ -111,6 +108,13 @@ func (sh *Shard) noteLoads(b *batch.Batch, res *batch.Result) {
 		}
 		done = run
 	}
+}
+
+func (sh *Shard) markLoaded(slot uint32, newest int64) {
+	if sh.loaded == nil {
+		sh.loaded = map[uint32]int64{}
+	}
+	sh.loaded[slot] = newest
 }
 
 // awaitsSender reports whether retiring a series would take it from its owner, or store samples that are held for its writer.

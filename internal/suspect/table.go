@@ -41,21 +41,28 @@ func (t *Table) Clone() Table { return Table{slices.Clone(t.records)} }
 // Add records that a series was suspect at a time, and for Hindsight before.
 func (t *Table) Add(lset labels.Labels, at int64) {
 	f := findingOf(lset)
-	i, found := slices.BinarySearchFunc(t.records, f, record.compare)
-	if !found {
-		from, to := t.rangeOf(f.Metric)
-		if to-from < maxSenders {
-			f.Series = GroupOf(lset)
-			t.records = slices.Insert(t.records, i, record{Finding: f})
-		} else {
-			i = min(i, to-1)
-		}
+	if _, found := slices.BinarySearchFunc(t.records, f, record.compare); !found {
+		f.Series = GroupOf(lset)
 	}
-	r := &t.records[i]
+	r := t.recordFor(f)
 	if !r.Series.has(lset) {
 		r.Series = r.Series.union(GroupOf(lset))
 	}
 	r.spans = withSpan(r.spans, span{at - Hindsight.Milliseconds(), at})
+}
+
+// recordFor returns the record of a finding's sender. If there is none it adds the finding, or returns a neighbour's record.
+func (t *Table) recordFor(f Finding) *record {
+	i, found := slices.BinarySearchFunc(t.records, f, record.compare)
+	if found {
+		return &t.records[i]
+	}
+	from, to := t.rangeOf(f.Metric)
+	if to-from >= maxSenders {
+		return &t.records[min(i, to-1)]
+	}
+	t.records = slices.Insert(t.records, i, record{Finding: f})
+	return &t.records[i]
 }
 
 // rangeOf returns the bounds of a metric's records.
@@ -172,4 +179,21 @@ func ReadTable(r *wire.Reader) (t Table) {
 		t.records = append(t.records, next)
 	}
 	return t
+}
+
+// Of returns a table with the records of one metric.
+func (t *Table) Of(metric string) Table {
+	from, to := t.rangeOf(metric)
+	return Table{slices.Clone(t.records[from:to])}
+}
+
+// Absorb adds the records of another table. Doing so twice changes nothing.
+func (t *Table) Absorb(other Table) {
+	for _, added := range other.records {
+		r := t.recordFor(added.Finding)
+		r.Series = r.Series.union(added.Series)
+		for _, s := range added.spans {
+			r.spans = withSpan(r.spans, s)
+		}
+	}
 }

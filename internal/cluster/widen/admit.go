@@ -44,8 +44,11 @@ func (s State) AdmitDefine(metric string, pins []Pin) (a Admission) {
 
 // AdmitRef judges a write by a ref that the store knows. It needs no pin, since a ref comes from a define and ends with DropMetric.
 func (s State) AdmitRef(metric string) Verdict {
-	if s.get(metric).stage == serving {
+	switch s.get(metric).stage {
+	case serving:
 		return Proceed
+	case released: // The ref counts as unknown, and the define that follows gets the grid.
+		return Redirect
 	}
 	return Wait
 }

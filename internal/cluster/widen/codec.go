@@ -12,12 +12,14 @@ import (
 
 func (c Cursor) append(b []byte) []byte {
 	b = binary.AppendUvarint(b, c.Index)
+	b = binary.AppendUvarint(b, uint64(c.Epoch))
 	b = binary.AppendVarint(b, c.Before)
+	b = binary.AppendUvarint(b, c.Part)
 	return wire.AppendBool(b, c.Final)
 }
 
 func readCursor(r *wire.Reader) Cursor {
-	return Cursor{Index: r.Uvarint(), Before: r.Varint(), Final: r.Bool()}
+	return Cursor{Index: r.Uvarint(), Epoch: uint32(r.Uvarint()), Before: r.Varint(), Part: r.Uvarint(), Final: r.Bool()}
 }
 
 // ReadGrid decodes what Grid.Append wrote.
@@ -69,6 +71,8 @@ const (
 	entryFrom
 	entryTo
 	entrySamples
+	entryGrid
+	entryMember
 )
 
 // Append encodes e.
@@ -78,6 +82,10 @@ func (e Entry) Append(b []byte) []byte {
 	b = entryVersion.Append(b, e.Version.Append)
 	if e.Move != nil {
 		b = entryMove.Append(b, e.Move.Append)
+	}
+	if e.Grid != nil {
+		b = entryGrid.Append(b, e.Grid.Append)
+		b = entryMember.AppendBool(b, e.Member)
 	}
 	if e.Step == Load {
 		b = entrySource.AppendUint(b, uint64(e.Source))
@@ -93,7 +101,7 @@ func ReadEntry(r *wire.Reader) (e Entry) {
 	for f := range r.Fields() {
 		switch f {
 		case entryStep:
-			e.Step = wire.Enum(r, Rollback)
+			e.Step = wire.Enum(r, Adopt)
 		case entryMetric:
 			e.Metric = r.Text()
 		case entryVersion:
@@ -108,6 +116,10 @@ func ReadEntry(r *wire.Reader) (e Entry) {
 			e.To = readCursor(r)
 		case entrySamples:
 			e.Samples = r.Rest()
+		case entryGrid:
+			e.Grid = ReadGrid(r)
+		case entryMember:
+			e.Member = r.Bool()
 		default:
 			r.Skip(f)
 		}
@@ -122,17 +134,22 @@ func (e Entry) consistent() bool {
 	if e.Step.carriesMove() {
 		return leadsTo(e.Move, e.Version) && e.Move.To.Metric == e.Metric
 	}
+	if e.Step == Adopt {
+		return e.Grid != nil && e.Grid.Metric == e.Metric
+	}
 	return e.Step != 0 && e.Metric != ""
 }
 
 const (
 	resultOK     wire.Field = iota + 1
 	resultCursor            // repeated
+	resultPending
 )
 
 // Append encodes res.
 func (res Result) Append(b []byte) []byte {
 	b = resultOK.AppendBool(b, res.OK)
+	b = resultPending.AppendBool(b, res.Pending)
 	for _, c := range res.Cursors {
 		b = resultCursor.Append(b, c.append)
 	}
@@ -145,6 +162,8 @@ func ReadResult(r *wire.Reader) (res Result) {
 		switch f {
 		case resultOK:
 			res.OK = r.Bool()
+		case resultPending:
+			res.Pending = r.Bool()
 		case resultCursor:
 			res.Cursors = append(res.Cursors, readCursor(r))
 		default:

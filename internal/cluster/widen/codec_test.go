@@ -37,7 +37,7 @@ func TestEncodingsRoundTripAndCanGrow(t *testing.T) {
 }
 
 func TestAStepOfALaterReleaseIsRefused(t *testing.T) {
-	r := wire.NewReader(Entry{Step: Rollback + 1, Metric: "m"}.Append(nil))
+	r := wire.NewReader(Entry{Step: Adopt + 1, Metric: "m"}.Append(nil))
 	ReadEntry(r)
 	require.ErrorIs(t, r.Err(), wire.ErrVersion)
 }
@@ -60,7 +60,7 @@ func FuzzEntry(f *testing.F) {
 			r := wire.NewReader(state.Append(nil))
 			ReadState(r)
 			require.NoError(t, r.Done())
-			NewDriver(e.shard).Calls(state, 0)
+			NewDriver(e.shard).Calls(state, cluster.Directory{}, 0)
 			cluster.NewDirectory(l.layout).Learn(state.Grids()).ShardOf(labels.FromStrings("__name__", entry.Metric))
 		}
 	})

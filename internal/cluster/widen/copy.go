@@ -7,9 +7,13 @@ const EndOfTime = math.MaxInt64
 
 // A Cursor says how much of one source a target has. The zero value covers nothing.
 type Cursor struct {
-	Index  uint64 // in the source's log, inclusive. It has committed, so it needs no epoch.
+	Index  uint64 // in the source's log, inclusive. It has committed.
+	Epoch  uint32 // of that entry, by which a source can tell that it has lost it
 	Before int64  // a sample time, exclusive
-	Final  bool   // the source was frozen at Index, and there is no more
+	// Part is random after a Load that brought only some of the next slice, and otherwise 0. So the Load that ends a slice
+	// applies only after all the parts from its own sender.
+	Part  uint64
+	Final bool // the source was frozen at Index, and there is no more
 }
 
 // Covers reports whether the target has a sample of time t that the source stored at an index of its log.
@@ -19,6 +23,7 @@ func (c Cursor) Covers(index uint64, t int64) bool { return index <= c.Index && 
 type Snapshot struct {
 	State   State
 	Index   uint64 // of the last entry applied
+	Epoch   uint32
 	Deleted uint64 // the index of the last deletion that may have selected the metric
 }
 
@@ -39,7 +44,7 @@ func (s Snapshot) NextLoad(c Call, before int64) (Entry, bool) {
 		load.To = load.From
 		return load, true
 	}
-	load.To = Cursor{Index: s.Index, Before: before}
+	load.To = Cursor{Index: s.Index, Epoch: s.Epoch, Before: before}
 	if load.From.Index > 0 {
 		load.To.Before = max(before, load.From.Before)
 	}

@@ -23,7 +23,7 @@ const (
 	Append Action = iota
 	// Copy completes the Entry with Snapshot.NextLoad, has the Target append it, and replies with the Target's Result.
 	Copy
-	// Warm replies OK once a target has computed the metric's summaries. Any other Result cancels the move.
+	// Warm replies OK, and also Pending until the target has computed the metric's summaries. Any other Result cancels the move.
 	Warm
 )
 
@@ -62,8 +62,9 @@ func NewDriver(shard cluster.ShardID) *Driver { return &Driver{shard: shard, wai
 // Calls returns the calls that have become due, each once. They may run in parallel. The caller repeats each until it has
 // a Result for Done, or drops the whole Driver.
 //
-// Call it at each tick, and after Done. s is the shard's latest state, which need not have committed. now is any monotonic clock.
-func (d *Driver) Calls(s State, now time.Duration) (calls []Call) {
+// Call it at each tick, and after Done. s is the shard's latest state, which need not have committed. dir may be of any age.
+// now is any monotonic clock.
+func (d *Driver) Calls(s State, dir cluster.Directory, now time.Duration) (calls []Call) {
 	d.runs = slices.DeleteFunc(d.runs, func(r *run) bool { return r.phase == ended })
 	for _, m := range s.metrics {
 		d.resume(m)
@@ -72,6 +73,9 @@ func (d *Driver) Calls(s State, now time.Duration) (calls []Call) {
 	for _, r := range d.runs {
 		if r.phase < deciding && !leadsTo(s.get(r.move.To.Metric).coordinated, r.move.To.Version) {
 			r.enter(cancelling) // A source has given up, so no copy would ever be the last.
+		}
+		if r.phase == rollingBack && versionOf(dir.GridOf(r.move.To.Metric)) == r.move.To.Version {
+			r.enter(releasing) // It was decided, and some shard has lost a step. A Rollback would drop the only copy.
 		}
 		calls = append(calls, r.unsent...)
 		r.unsent = nil

@@ -22,12 +22,22 @@ const (
 	Rollback Step = 11 // undoes Begin or Freeze
 )
 
+// The steps that a shard's own primary logs, outside any move.
+const (
+	Shed  Step = 12 // retires some of the live series of a metric that the shard has given up
+	Adopt Step = 13 // catches up with a published grid, after a loss of committed entries
+)
+
 // An Entry is one step of a move, in one shard's log.
 type Entry struct {
 	Step    Step
 	Metric  string
 	Version Version // that the move leads to
 	Move    *Move   // only in Plan, Begin and Freeze
+
+	// These are only in Adopt.
+	Grid   *Grid
+	Member bool // the grid includes this shard
 
 	// The rest is only in Load.
 	Source   int // an index into Move.Sources
@@ -48,6 +58,7 @@ func (m *Move) entry(step Step) Entry {
 // A Result is a shard's reply to an entry. It must not be sent before the entry has committed.
 type Result struct {
 	OK      bool
+	Pending bool     // the move is on, but the call must be repeated: a target is not yet empty, or not yet warm
 	Cursors []Cursor // a target's, by source
 }
 
@@ -58,5 +69,9 @@ type Effect uint8
 const (
 	NoEffect     Effect = iota
 	StoreSamples        // add Entry.Samples
-	DropMetric          // remove the metric's series, and never accept their refs again
+	DropMetric          // never accept the metric's refs again. Its series are hidden, and may be removed at leisure.
+	ShedSeries          // remove some more of those series
+	// ClearMetric removes all that is left of them, since the metric is coming back. A store that cannot do that yet keeps its
+	// old State, and replies Pending.
+	ClearMetric
 )

@@ -12,8 +12,8 @@ type phase uint8
 const (
 	beginning phase = iota
 	copyingHistory
-	warming
-	catchingUp // on what was written while the targets warmed, so that writes wait only for a small copy
+	warming    // and copying on, or the targets' summaries would take every series to have ended
+	catchingUp // on what was written during the last round, so that writes wait only for a small copy
 	freezing
 	copyingLast
 	deciding
@@ -37,6 +37,7 @@ type run struct {
 	round    int
 	unsent   []Call
 	answered []bool     // by call of this round
+	pending  bool       // some call of this round must be repeated
 	cursors  [][]Cursor // by target's cell and then by source, as last heard
 }
 
@@ -45,6 +46,7 @@ func (r *run) done(c Call, result Result) {
 		return
 	}
 	r.answered[c.index] = true
+	r.pending = r.pending || result.Pending
 	switch {
 	case r.phase == deciding, r.phase == cancelling, r.phase == inquiring:
 		r.obey(result.OK)
@@ -52,7 +54,7 @@ func (r *run) done(c Call, result Result) {
 		r.enter(cancelling)
 	case slices.Contains(r.answered, false):
 		// The round goes on.
-	case r.phase == copyingHistory, r.phase == copyingLast:
+	case r.pending, r.phase == copyingHistory, r.phase == copyingLast:
 		r.enter(r.phase) // until nothing is left to copy
 	case r.phase == rollingBack:
 		r.enter(ended)
@@ -75,7 +77,8 @@ func (r *run) obey(on bool) {
 
 // accept notes a result from before the decision, and reports whether the move can go on.
 func (r *run) accept(c Call, result Result) bool {
-	if c.Entry.Step != Begin && c.Entry.Step != Load {
+	hasCursors := c.Entry.Step == Begin || c.Entry.Step == Load
+	if result.Pending || !hasCursors {
 		return result.OK
 	}
 	if !result.OK || len(result.Cursors) != len(r.move.Sources) {
@@ -93,6 +96,7 @@ func (r *run) accept(c Call, result Result) bool {
 func (r *run) enter(p phase) {
 	r.phase = p
 	r.round++
+	r.pending = false
 	r.unsent = r.calls()
 	r.answered = make([]bool, len(r.unsent))
 	for i := range r.unsent {
@@ -116,9 +120,9 @@ func (r *run) calls() []Call {
 	case copyingHistory:
 		return r.copies(func(c Cursor) bool { return c.Before != EndOfTime })
 	case warming:
-		return callEach(Call{Action: Warm}, targets)
+		return append(callEach(Call{Action: Warm}, targets), r.copies(unfinished)...)
 	case catchingUp, copyingLast:
-		return r.copies(func(c Cursor) bool { return !c.Final })
+		return r.copies(unfinished)
 	case freezing:
 		return r.appends(Freeze, sources...)
 	case deciding:
@@ -138,6 +142,8 @@ func (r *run) calls() []Call {
 	}
 	return nil
 }
+
+func unfinished(c Cursor) bool { return !c.Final }
 
 func (r *run) appends(step Step, shards ...cluster.ShardID) []Call {
 	return callEach(Call{Action: Append, Entry: r.move.entry(step)}, shards)

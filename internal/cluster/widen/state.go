@@ -19,7 +19,7 @@ type stage uint8
 const (
 	serving  stage = iota // takes reads and writes, if the grid or layout gives the shard any series
 	frozen                // a source that takes only reads
-	released              // has no series
+	released              // has given up its series, or a copy. What is left of them is hidden.
 	loading               // a target that takes nothing
 	ready                 // a complete target, which takes reads that pin its move's Version
 )
@@ -53,7 +53,7 @@ func (s State) with(m metricState) State {
 	if found {
 		metrics = slices.Delete(metrics, i, i+1)
 	}
-	if m.grid != nil || m.move != nil || m.coordinated != nil {
+	if m.grid != nil || m.stage != serving || m.coordinated != nil {
 		metrics = slices.Insert(metrics, i, m)
 	}
 	return State{metrics}
@@ -81,6 +81,33 @@ func (s State) Moves() (moves []*Move) {
 		}
 	}
 	return moves
+}
+
+// IsZero reports whether the shard has never had a part in a move.
+func (s State) IsZero() bool { return len(s.metrics) == 0 }
+
+// Metrics returns, in order, the metrics that have come to the shard or left it, or are about to.
+func (s State) Metrics() (names []string) {
+	for _, m := range s.metrics {
+		names = append(names, m.name)
+	}
+	return names
+}
+
+// Released reports whether the shard has given up a metric, or a copy of it.
+func (s State) Released(metric string) bool { return s.get(metric).stage == released }
+
+// Summarizes reports whether the shard should keep a metric's summaries, given whether the layout places the metric there.
+// A target begins once it has all history, since a summary would have to repair its steps after each slice.
+func (s State) Summarizes(metric string, byLayout bool) bool {
+	m := s.get(metric)
+	switch m.stage {
+	case serving, frozen:
+		return m.grid != nil || byLayout
+	case loading, ready:
+		return !slices.ContainsFunc(m.cursors, func(c Cursor) bool { return c.Before != EndOfTime })
+	}
+	return false
 }
 
 // Apply returns the state after the entry at pos. Entries may come late or twice. One that does not fit changes nothing.
@@ -136,9 +163,11 @@ func (m *metricState) serves(v Version) bool { return m.stage == serving && vers
 func (m *metricState) participate(e Entry) Effect {
 	switch {
 	case e.Step == Begin && m.vacantFor(e.Version):
-		m.stage = loading
-		m.move = e.Move
-		m.cursors = make([]Cursor, len(e.Move.Sources))
+		return m.begin(e.Move)
+	case e.Step == Shed && m.stage == released:
+		return ShedSeries
+	case e.Step == Adopt && m.lags(e.Grid):
+		return m.adopt(e.Grid, e.Member)
 	case e.Step == Freeze && m.serves(e.Move.From):
 		m.stage = frozen
 		m.move = e.Move
@@ -163,9 +192,20 @@ func (m *metricState) participate(e Entry) Effect {
 // A target with no grid has none: the layout's shards are sources of the first move, and have a grid before a second is planned.
 func (m *metricState) vacantFor(v Version) bool {
 	if m.grid == nil {
-		return m.stage == serving
+		return m.move == nil
 	}
 	return m.stage == released && m.grid.Version.Generation < v.Generation
+}
+
+func (m *metricState) begin(move *Move) Effect {
+	isBack := m.stage == released
+	m.stage = loading
+	m.move = move
+	m.cursors = make([]Cursor, len(move.Sources))
+	if isBack {
+		return ClearMetric
+	}
+	return NoEffect
 }
 
 // load takes samples only at the present cursor, so that no slice is skipped. The last source's final Load makes the target ready.
@@ -186,11 +226,7 @@ func (m *metricState) rollBack() Effect {
 		m.leaveMove(serving)
 		return NoEffect
 	}
-	if m.grid == nil {
-		m.leaveMove(serving)
-	} else {
-		m.leaveMove(released)
-	}
+	m.leaveMove(released)
 	return DropMetric
 }
 

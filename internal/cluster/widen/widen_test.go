@@ -65,9 +65,9 @@ func (l *logs) plan() *Move {
 // drive runs a new driver until it is idle, or is about to send a step. The driver's clock starts at 0 and jumps to waited.
 func (l *logs) drive(shard cluster.ShardID, waited time.Duration, stopAt Step) {
 	d := NewDriver(shard)
-	calls := d.Calls(l.states[shard], 0)
+	calls := d.Calls(l.states[shard], cluster.Directory{}, 0)
 	for {
-		calls = append(calls, d.Calls(l.states[shard], waited)...)
+		calls = append(calls, d.Calls(l.states[shard], cluster.Directory{}, waited)...)
 		if len(calls) == 0 || calls[0].Entry.Step == stopAt {
 			return
 		}
@@ -76,7 +76,7 @@ func (l *logs) drive(shard cluster.ShardID, waited time.Duration, stopAt Step) {
 	}
 }
 
-const noStop = Rollback + 1
+const noStop = Adopt + 1
 
 func (l *logs) serve(c Call) Result {
 	switch c.Action {
@@ -147,7 +147,7 @@ func TestAShardThatHasLostItsLogRefusesAPinnedRead(t *testing.T) {
 	require.Equal(t, Missing, State{}.AdmitRead(named(".+"), pins).Verdict)
 }
 
-func TestAMoveWhoseDriverHasGoneIsCancelledAndLeavesNothing(t *testing.T) {
+func TestAMoveWhoseDriverHasGoneIsCancelledAndLeavesOnlyHiddenCopies(t *testing.T) {
 	l := newLogs(t)
 	m := l.plan()
 	l.drive(m.Coordinator(), 0, Decide)
@@ -161,8 +161,12 @@ func TestAMoveWhoseDriverHasGoneIsCancelledAndLeavesNothing(t *testing.T) {
 	require.False(t, l.append(m.Coordinator(), m.entry(Decide)).OK)
 	for _, shard := range m.participants() {
 		l.drive(shard, InquireEvery, noStop)
-		require.Empty(t, l.states[shard].Append(nil))
+		isTarget := slices.Contains(m.To.Shards, shard)
+		require.Equal(t, isTarget, l.states[shard].Released("m"))
+		require.Equal(t, !isTarget, l.states[shard].IsZero())
 	}
+	l.requireNoMoves()
+	require.Empty(t, l.directory().Grids())
 }
 
 func TestASourceStaysFrozenOnceTheMoveIsDecided(t *testing.T) {
@@ -179,7 +183,7 @@ func TestTheDriverStopsCopyingOnceASourceHasCancelled(t *testing.T) {
 	m := l.plan()
 	d := NewDriver(m.Coordinator())
 	for range 20 {
-		for _, c := range d.Calls(l.states[m.Coordinator()], 0) {
+		for _, c := range d.Calls(l.states[m.Coordinator()], cluster.Directory{}, 0) {
 			d.Done(c, l.serve(c))
 			if c.Entry.Step == Freeze && c.Shard == m.Sources[1] {
 				l.drive(c.Shard, FreezeTimeout, noStop)
@@ -288,15 +292,15 @@ func TestNextLoad(t *testing.T) {
 		before int64
 		want   Cursor // zero if the copy cannot go on
 	}{
-		"the first slice follows any deletion": {Snapshot{serving, 9, 8}, Cursor{}, -50, Cursor{9, -50, false}},
-		"a deletion that the cursor has seen":  {Snapshot{serving, 9, 5}, from, 200, Cursor{9, 200, false}},
-		"a later deletion":                     {Snapshot{serving, 9, 6}, from, 200, Cursor{}},
-		"time does not go back":                {Snapshot{serving, 9, 0}, from, 50, Cursor{9, 100, false}},
-		"nor does the index":                   {Snapshot{serving, 4, 0}, from, 200, from},
-		"not frozen":                           {Snapshot{serving, 9, 0}, from, EndOfTime, Cursor{9, EndOfTime, false}},
-		"frozen, with history left":            {Snapshot{frozen, 9, 0}, from, 200, Cursor{9, 200, false}},
-		"the last":                             {Snapshot{frozen, 9, 0}, from, EndOfTime, Cursor{9, EndOfTime, true}},
-		"released":                             {Snapshot{released, 9, 0}, from, EndOfTime, Cursor{}},
+		"the first slice follows any deletion": {Snapshot{State: serving, Index: 9, Deleted: 8}, Cursor{}, -50, Cursor{Index: 9, Before: -50}},
+		"a deletion that the cursor has seen":  {Snapshot{State: serving, Index: 9, Deleted: 5}, from, 200, Cursor{Index: 9, Before: 200}},
+		"a later deletion":                     {Snapshot{State: serving, Index: 9, Deleted: 6}, from, 200, Cursor{}},
+		"time does not go back":                {Snapshot{State: serving, Index: 9, Deleted: 0}, from, 50, Cursor{Index: 9, Before: 100}},
+		"nor does the index":                   {Snapshot{State: serving, Index: 4, Deleted: 0}, from, 200, from},
+		"not frozen":                           {Snapshot{State: serving, Index: 9, Deleted: 0}, from, EndOfTime, Cursor{Index: 9, Before: EndOfTime}},
+		"frozen, with history left":            {Snapshot{State: frozen, Index: 9, Deleted: 0}, from, 200, Cursor{Index: 9, Before: 200}},
+		"the last":                             {Snapshot{State: frozen, Index: 9, Deleted: 0}, from, EndOfTime, Cursor{Index: 9, Before: EndOfTime, Final: true}},
+		"released":                             {Snapshot{State: released, Index: 9, Deleted: 0}, from, EndOfTime, Cursor{}},
 	} {
 		call := Call{Action: Copy, Move: m, Entry: m.entry(Load)}
 		call.Entry.From = c.from

@@ -152,7 +152,7 @@ func (x *widening) stepEntry(e widen.Entry) entry {
 			for r := wire.NewReader(e.Samples); r.Len() > 0; {
 				c.store(x.writes[r.Uvarint()])
 			}
-		case widen.DropMetric:
+		case widen.DropMetric, widen.ClearMetric:
 			x.drop(c, slices.Index(metrics[:], e.Metric))
 		}
 		x.stepApplied(shard, c, e, effect)
@@ -299,7 +299,7 @@ func (x *widening) tickDrivers() {
 }
 
 func (x *widening) drive(d *driver) {
-	for _, call := range d.Calls(x.contents[d.p.stores[d.shard]].moves, d.p.Now()) {
+	for _, call := range d.Calls(x.contents[d.p.stores[d.shard]].moves, x.planner, d.p.Now()) {
 		x.noteCall(d, call)
 		done := func(r reply) {
 			d.p.enter(func() {

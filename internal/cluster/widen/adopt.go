@@ -1,0 +1,65 @@
+package widen
+
+import (
+	"slices"
+
+	"harborline.example/tidemark/internal/cluster"
+)
+
+// After accept-loss a shard may have forgotten steps that had committed. A source would then serve a metric that has left it,
+// and a target would lack its grid. The directory has only decided grids, so such a shard can go by it.
+
+// Adoptions returns the entries that bring a shard up to a directory. The shard must take no write before them. Without a loss
+// there are none, except for a source whose Release or a target whose Rollback is on its way.
+func (s State) Adoptions(shard cluster.ShardID, d cluster.Directory) (entries []Entry) {
+	for _, g := range d.Grids() {
+		m := s.get(g.Metric)
+		if !m.lags(g) {
+			continue
+		}
+		e := Entry{Step: Adopt, Metric: g.Metric, Version: g.Version, Grid: g, Member: slices.Contains(g.Shards, shard)}
+		if e.Member || m.mayHaveSeries(shard, d) {
+			entries = append(entries, e)
+		}
+	}
+	return entries
+}
+
+func (m *metricState) mayHaveSeries(shard cluster.ShardID, d cluster.Directory) bool {
+	if m.stage != serving || m.grid != nil {
+		return m.stage != released
+	}
+	byLayout := cluster.NewDirectory(d.Layout()).Route(cluster.Whole(m.name))
+	return slices.Contains(byLayout.Shards, shard)
+}
+
+// lags reports whether a decided grid is news to the shard. A target that is ready for it must wait for Open.
+func (m *metricState) lags(g *Grid) bool {
+	switch {
+	case versionOf(m.grid).Generation >= g.Version.Generation:
+		return false
+	case m.move != nil && m.move.To.Version.Generation > g.Version.Generation:
+		return false
+	}
+	return m.stage != ready || !leadsTo(m.move, g.Version)
+}
+
+// adopt takes two entries for a member that has lost its Begin: one gives up the series of any other grid, and one clears them.
+func (m *metricState) adopt(g *Grid, member bool) Effect {
+	switch {
+	case !member:
+		m.grid = g
+		m.leaveMove(released)
+		return DropMetric
+	case leadsTo(m.move, g.Version):
+		m.grid = g
+		m.leaveMove(serving)
+		return NoEffect
+	case m.stage != released:
+		m.leaveMove(released)
+		return DropMetric
+	}
+	m.grid = g
+	m.leaveMove(serving)
+	return ClearMetric
+}

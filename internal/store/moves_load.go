@@ -1,0 +1,203 @@
+package store
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/writers"
+	"harborline.example/tidemark/internal/suspect"
+	"harborline.example/tidemark/internal/wire"
+)
+
+// The fields of a widen.Load's Samples.
+const (
+	loadEntry    wire.Field = 1 // of package batch, with defines, samples and exemplars
+	loadSeries   wire.Field = 2 // repeated
+	loadSuspects wire.Field = 3
+)
+
+// movedSeries is what moves with a series or a stream besides its samples.
+type movedSeries struct {
+	define  int              // the index of its labels in the entry
+	ended   bool             // it has retired, and no later slice has samples of it
+	loaded  bool             // its newest sample came from a restore or an import
+	writers []byte           // its writers.Series, or empty
+	sources []sourceOfSample // as in sourcesOf
+}
+
+type sourceOfSample struct {
+	t      int64
+	source float64
+}
+
+// The fields of a movedSeries.
+const (
+	movedDefine  wire.Field = 1
+	movedEnded   wire.Field = 2
+	movedLoaded  wire.Field = 3
+	movedWriters wire.Field = 4
+	movedSource  wire.Field = 5 // repeated
+)
+
+func (m *movedSeries) isEmpty() bool {
+	return !m.ended && !m.loaded && len(m.writers) == 0 && len(m.sources) == 0
+}
+
+func (m *movedSeries) append(dst []byte) []byte {
+	dst = movedDefine.AppendUint(dst, uint64(m.define))
+	dst = movedEnded.AppendBool(dst, m.ended)
+	dst = movedLoaded.AppendBool(dst, m.loaded)
+	dst = movedWriters.AppendBytes(dst, m.writers)
+	for _, s := range m.sources {
+		dst = movedSource.Append(dst, func(dst []byte) []byte {
+			return binary.LittleEndian.AppendUint64(binary.AppendVarint(dst, s.t), math.Float64bits(s.source))
+		})
+	}
+	return dst
+}
+
+func readMovedSeries(r *wire.Reader) (m movedSeries) {
+	for f := range r.Fields() {
+		switch f {
+		case movedDefine:
+			m.define = int(r.Uvarint() & math.MaxInt32)
+		case movedEnded:
+			m.ended = r.Bool()
+		case movedLoaded:
+			m.loaded = r.Bool()
+		case movedWriters:
+			m.writers = r.Rest()
+		case movedSource:
+			m.sources = append(m.sources, sourceOfSample{r.Varint(), r.Float()})
+		default:
+			r.Skip(f)
+		}
+	}
+	return m
+}
+
+// load is the decoded Samples of a widen.Load.
+type load struct {
+	entry    []byte
+	series   []movedSeries
+	suspects suspect.Table
+}
+
+func decodeLoad(data []byte) (l load, _ error) {
+	r := wire.NewReader(data)
+	for f := range r.Fields() {
+		switch f {
+		case loadEntry:
+			l.entry = r.Rest()
+		case loadSeries:
+			l.series = append(l.series, readMovedSeries(r))
+		case loadSuspects:
+			l.suspects = suspect.ReadTable(r)
+		default:
+			r.Skip(f)
+		}
+	}
+	return l, r.Done()
+}
+
+// NewInLoad returns the weight of the series that the Samples of a widen.Load would add to the live ones.
+func (sh *Shard) NewInLoad(samples []byte) (weight int64) {
+	var b batch.Batch
+	if l, err := decodeLoad(samples); err != nil || b.Decode(l.entry) != nil {
+		return 0
+	}
+	for _, lset := range b.Defines {
+		if sh.NeedsRoom(lset) {
+			weight += Weight(lset)
+		}
+	}
+	return weight
+}
+
+// storeLoad carries out widen.StoreSamples for the step in outer. It returns false if anything could not be stored as the source
+// has it. The caller holds mu.
+func (sh *Shard) storeLoad(samples []byte, outer *batch.Batch) bool {
+	l, err := decodeLoad(samples)
+	if err != nil {
+		return false
+	}
+	sh.suspects.Absorb(l.suspects)
+	if len(l.entry) == 0 {
+		return true
+	}
+	x := sh.store.scratch.Get().(*scratch)
+	defer sh.store.scratch.Put(x)
+	b, res := &x.batch, &x.result
+	if b.Decode(l.entry) != nil || !holdsOnly(b, outer.Step.Metric) {
+		return false
+	}
+	b.Stamped = outer.Stamped
+	b.Stamp = outer.Stamp
+	b.ExemplarCapacity = outer.ExemplarCapacity
+	res.Reset()
+	sh.write(x, res)
+	sh.applyExemplars(b)
+	if slices.ContainsFunc(res.Rejects, func(x batch.Reject) bool { return x.Cause != batch.TooOld }) {
+		return false
+	}
+	return sh.adoptSeries(l.series, res.Refs)
+}
+
+// holdsOnly reports whether an entry can change no metric but the given one.
+func holdsOnly(b *batch.Batch, metric string) bool {
+	foreign := func(lset labels.Labels) bool { return lset.Get(segment.NameLabel) != metric }
+	byRef := slices.ContainsFunc(b.Floats, func(f batch.Float) bool { return !f.Ref.Provisional() }) ||
+		slices.ContainsFunc(b.Histograms, func(h batch.Histogram) bool { return !h.Ref.Provisional() })
+	return !byRef && len(b.Runs) == 0 && !slices.ContainsFunc(b.Defines, foreign)
+}
+
+// adoptSeries follows the samples of a Load, whose defines have got refs.
+func (sh *Shard) adoptSeries(list []movedSeries, refs []batch.Ref) bool {
+	var ended []uint32
+	for _, m := range list {
+		if m.define >= len(refs) || sh.live.byRef(refs[m.define]) == nil {
+			return false
+		}
+		slot := refs[m.define].Slot()
+		s := sh.live.at(slot)
+		if len(m.writers) > 0 {
+			r := wire.NewReader(m.writers)
+			state := writers.Read(r)
+			if r.Done() != nil {
+				return false
+			}
+			sh.writers.set(slot, state)
+		}
+		if m.loaded {
+			sh.markLoaded(slot, s.newest)
+		}
+		sh.recordSources(s.key, m.sources)
+		if m.ended && !s.is(aStream) {
+			ended = append(ended, slot)
+		}
+	}
+	if len(ended) > 0 {
+		slices.Sort(ended)
+		sh.cull(slices.Compact(ended))
+	}
+	return true
+}
+
+// recordSources adds those of a series' sources that are not on record. They ascend in time.
+func (sh *Shard) recordSources(series segment.Key, sources []sourceOfSample) {
+	if len(sources) == 0 {
+		return
+	}
+	key := sourcesOf(series)
+	noted := sh.readRecord(key, sources[0].t, sources[len(sources)-1].t)
+	for _, s := range sources {
+		if s.t >= sh.floor && !hasTime(noted, s.t) {
+			sh.record(key, s.t, s.source)
+		}
+	}
+}
