@@ -231,7 +231,6 @@ func (m *pairModel) checkReads(sc storetest.Scrapes) {
 	require.Len(m.t, m.shown, shown)
 
 	mint, maxt := m.randomRange(sc)
-	m.checkEdge(found, store.Window{After: mint - 1, Until: maxt, Tail: m.rng.Uint32N(3)})
 	if m.rng.IntN(2) == 0 {
 		var err error
 		found, err = m.Selection(nil, mint, maxt).ForOneRead(nil).Next(nil, math.MaxInt)
@@ -253,35 +252,6 @@ func (m *pairModel) checkReads(sc storetest.Scrapes) {
 		}
 		return err
 	}))
-}
-
-func (m *pairModel) checkEdge(found []store.Series, w store.Window) {
-	ids, hints := make([]store.ID, len(found)), make([]store.Hint, len(found))
-	for i, s := range found {
-		ids[i] = s.ID
-	}
-	past, err := m.ReadPast(new(store.PastReader), ids, w.After, w.After+1)
-	require.NoError(m.t, err)
-	for i := range hints {
-		hints[i] = store.Hint{Past: past, Place: i}
-	}
-	var r store.EdgeReader
-	m.ReadEdge(&r, ids, hints, w)
-	for i, ends := range r.Ends {
-		if ends.Shape == store.Unsettled {
-			continue
-		}
-		want := pointsWithin(m.shown[found[i].Labels().String()], w.After+1, w.Until)
-		if w.Tail > 0 {
-			want = want[max(len(want)-int(w.Tail), 0):]
-		}
-		shape, where := r.Shapes[ends.Shape], fmt.Sprint(found[i].Labels(), w)
-		require.Len(m.t, want, int(shape.Count), where)
-		if len(want) > 0 {
-			require.Equal(m.t, want[0], point{shape.First, math.Float64bits(ends.First)}, where)
-			require.Equal(m.t, want[len(want)-1], point{shape.Last, math.Float64bits(ends.Last)}, where)
-		}
-	}
 }
 
 // checkStreams looks for every sample that was sent.

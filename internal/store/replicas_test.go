@@ -95,9 +95,6 @@ func TestEitherReplicaTakesTheFastPaths(t *testing.T) {
 			offer(sh, "m", c.sent...)
 			id := []store.ID{seriesOf(t, sh, "m").ID}
 			require.Equal(t, store.Pulse{Newest: int64(c.last) * 1000, Gap: 15_000, HasValue: true, Value: c.last}, sh.Pulses(nil, id)[0])
-			var edge store.EdgeReader
-			sh.ReadEdge(&edge, id, []store.Hint{{}}, store.Window{After: 610_000, Until: 910_000})
-			require.Equal(t, store.WindowEnds{First: c.last - 285, Last: c.last}, edge.Ends[0])
 
 			for _, step := range []func(){func() {}, sh.RetireAll, sh.Reopen} {
 				step()

@@ -82,28 +82,6 @@ func (sh *Shard) shownNewest(s *series, slot uint32) int64 {
 	return s.newest
 }
 
-// leadOf returns a live series or, if it has replicas, the stream with its last turn. That may be nil. The caller holds mu.
-func (sh *Shard) leadOf(id *ID) (*series, batch.Ref) {
-	s := sh.live.byHandle(id)
-	if s == nil || !s.is(replicated) {
-		return s, id.ref
-	}
-	lead := sh.replicas.choices[id.ref.Slot()].lead
-	if lead == noSlot {
-		return nil, 0
-	}
-	s = sh.live.at(lead)
-	return s, batch.MakeRef(lead, s.gen)
-}
-
-// ownSamples returns a handle for the samples under the key of a live series or stream.
-func (s *series) ownSamples(ref batch.Ref) Series {
-	if s.is(replicated) {
-		ref = asStored
-	}
-	return Series{ID: ID{s.key, ref}}
-}
-
 // warmLeads brings into the processor's cache the streams that lead n series, of which slot gives each. Each loop takes one
 // step of the way, so that its misses overlap. The caller holds mu.
 func (sh *Shard) warmLeads(n int, slot func(i int) uint32) {

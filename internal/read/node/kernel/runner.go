@@ -27,7 +27,6 @@ type Runner struct {
 	inner    *Runner // of a subquery, once it has been needed
 	steps    partial.Steps
 	reader   store.Reader
-	edge     store.EdgeReader
 	samples  store.Samples
 	memo     store.Memo
 	spare    store.Spare

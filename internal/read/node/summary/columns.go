@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 
 	"harborline.example/tidemark/internal/plan/leaf"
-	"harborline.example/tidemark/internal/store"
 )
 
 // A series is a member of many summaries that differ only in filters, grouping, aggregation, step and span. Whoever first
@@ -23,7 +22,7 @@ import (
 const (
 	// maxColumnSteps is the longest grid that uses columns. Upkeep folds more only for a series that arrives with its history.
 	maxColumnSteps = 64
-	pageLen        = store.PastLen // also the bits of a word
+	pageLen        = 64 // the bits of a word
 )
 
 // expression is all that decides a series' value at a time, among the summaries of one metric.

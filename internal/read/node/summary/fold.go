@@ -107,7 +107,6 @@ func (f *folder) fetch(members []int32, g leaf.Grid) error {
 		}
 		f.addSteps(members[sc.missing[i].place], steps)
 	})
-	r.noteOdd(sc)
 	if err != nil {
 		return err
 	}

@@ -66,7 +66,6 @@ type Keeper struct {
 	bytes      atomic.Int64
 	spare      atomic.Int64
 	batch      int
-	worthPast  uint16
 	helpers    helpers
 	warmer     warmer
 	slowWarmer warmer
@@ -118,7 +117,7 @@ func newKeeper(cfg Config) *Keeper {
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
-	k := &Keeper{cfg: cfg, batch: batchSize, worthPast: worthPast, evictions: map[plan.ID]eviction{}, reported: &state{}}
+	k := &Keeper{cfg: cfg, batch: batchSize, evictions: map[plan.ID]eviction{}, reported: &state{}}
 	k.guard = contain.NewGuard()
 	k.helpers.cores = cfg.Cores
 	k.helpers.each = membersPerHelper

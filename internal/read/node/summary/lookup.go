@@ -15,8 +15,6 @@ type wish struct {
 	keep bool
 	// finalOnly leaves out the series whose values are not all final.
 	finalOnly bool
-	// wide says that a large read is waiting.
-	wide bool
 }
 
 // missing is a series that must be evaluated.
@@ -50,7 +48,7 @@ type knownHistogram struct {
 }
 
 // lookUp fills sc.values with what is known of some series on g. It lists the others in sc.missing, and the places of those
-// that are left out in sc.unready. If the missing are worth trying at the edge, it gives each a hint. It returns the steps that any missing one lacks, and the version to give to remember.
+// that are left out in sc.unready. It returns the steps that any missing one lacks, and the version to give to remember.
 func (r *roster) lookUp(s *summary, numbers []int32, g leaf.Grid, w wish, sc *scratch) (lo, hi int, version uint64) {
 	sc.values, sc.columns = resize(sc.values, len(numbers)*g.N), sc.columns[:0]
 	sc.missing = sc.missing[:0]
@@ -91,16 +89,6 @@ func (r *roster) lookUp(s *summary, numbers []int32, g leaf.Grid, w wish, sc *sc
 			sc.missing = append(sc.missing, missing{place: k, number: n, seen: e.seen})
 			sc.missingIDs = append(sc.missingIDs, r.ids[n])
 		}
-	}
-	sc.hints = sc.hints[:0]
-	if s.atEdge && hi-lo <= maxEdgeSteps && lo < hi {
-		uses := hi - lo
-		if g.At(lo) < sc.now-pastBehind {
-			uses = 0
-		} else if w.wide {
-			uses *= wideUses
-		}
-		r.hintLocked(s, uses, sc)
 	}
 	return lo, hi, r.version
 }

@@ -11,8 +11,7 @@ import (
 // A step is final only once a series' next sample has come, a whole scrape interval later, and a dashboard asks for it at once.
 // But a series' interval tells which of its samples is the last before the step. So a wide part that is being read marks its
 // members' cells in the step's column as pending, and upkeep fills each as soon as that sample is there. A wrong guess
-// costs only a second evaluation. What the ends of windows settle is not prepared, since evaluating that costs little more than
-// checking it.
+// costs only a second evaluation.
 const (
 	// lead is how long before its time a step is prepared.
 	lead = 3_000
@@ -20,20 +19,8 @@ const (
 	linger = 6_000
 )
 
-// noteOdd remembers if most of the missing series of a batch were not plain floats.
-func (r *roster) noteOdd(sc *scratch) {
-	if sc.odd >= pageLen/2 && sc.odd > len(sc.missing)/2 {
-		r.oddAt.Store(sc.now)
-	}
-}
-
-// quick reports whether the ends of windows settle most of the part's new values.
-func (p *part) quick(now int64) bool {
-	return p.summary.atEdge && now-p.feed.roster.oddAt.Load() >= attentiveFor
-}
-
 // preparesLocked reports whether an eager part's values are worth evaluating ahead.
-func (p *part) preparesLocked(now int64) bool { return p.summary.shares && !p.private && !p.quick(now) }
+func (p *part) preparesLocked(now int64) bool { return p.summary.shares && !p.private }
 
 // want marks some series' cells in a summary's column for the time given.
 func (r *roster) want(s *summary, numbers []int32, at int64, sc *scratch) {
@@ -121,7 +108,6 @@ func (r *roster) prepareSome(c *stepValues, s *summary, pages span, sc *scratch)
 		return nil
 	}
 	values, err := sc.evalMissing(s, nil, leaf.Instant(c.at), nil, func(i int, steps *partial.Steps) { sc.missing[i].noteOdd(steps, true) })
-	r.noteOdd(sc)
 	if err == nil {
 		r.remember(sc.missing, []*stepValues{c}, values, version)
 	}
@@ -134,7 +120,6 @@ func (r *roster) pickPending(c *stepValues, s *summary, pages span, sc *scratch)
 	defer r.mu.Unlock()
 	sc.missing = sc.missing[:0]
 	sc.missingIDs = sc.missingIDs[:0]
-	sc.hints = sc.hints[:0]
 	for page := int(pages.from); page < min(int(pages.to), len(c.pages)); page++ {
 		if c.pages[page] == nil {
 			continue

@@ -106,29 +106,6 @@ func TestAReadJustAfterAStepEvaluatesFewSteadyMembers(t *testing.T) {
 	}
 }
 
-func TestAReadOfARateOpensNoFileAfterACheckpoint(t *testing.T) {
-	f := newFleet(t, 1, 4*second)
-	f.worthPast = worthPast
-	l := overTime("rate(_[5m])", 5*minute, leaf.Sum)
-	id := f.add(l, plan.Window{Step: 15 * second, Span: 10 * minute})
-	for i := range 240 {
-		if i%100 == 90 {
-			f.shards[0].Flush()
-		}
-		f.pass(second, second, f.scrape)
-		f.read(id, l, f.last(minute, 15*second))
-
-		p, sc := f.parts()[0], newScratch(f.parts()[0].feed)
-		members := p.members.numbers.appendTo(nil, 0, eagerMembers)
-		p.feed.roster.lookUp(p.summary, members, leaf.Instant(f.now()+1), wish{}, sc)
-		_, err := sc.evalMissing(p.summary, nil, leaf.Instant(f.now()+1), nil, nil)
-		require.NoError(t, err)
-		require.Len(t, sc.missing, eagerMembers)
-		require.Empty(t, sc.slow, "second %d", i)
-	}
-	f.served(id, l, leaf.Instant(f.now()+1))
-}
-
 // knownCells counts the values in a feed's columns of later times.
 func knownCells(f *feed, after int64) (n int) {
 	for _, c := range f.roster.columns {

@@ -18,8 +18,6 @@ type roster struct {
 	store *store.Shard
 	// perHold is its memory for each hold, in 1024ths of a byte, at the last account.
 	perHold atomic.Int64
-	pastsOf atomic.Uint64 // the store's generation when pasts were last renewed, plus one; 0 if there are none
-	oddAt   atomic.Int64  // when most of a batch last had values that are not plain floats
 
 	mu      contain.Mutex
 	ids     []store.ID // by number; zero where that is free
@@ -31,7 +29,6 @@ type roster struct {
 	births  uint32     // of new series, as told by the feed
 
 	columns  []*stepValues // the latest first
-	pasts    []*pasts
 	instants map[unique.Handle[expression]]instantUse
 	// version changes whenever a value may change though its series' seen does not.
 	version uint64
@@ -186,9 +183,6 @@ func (r *roster) accountLocked() {
 	n := sizeOf(r.ids) + sizeOf(r.entries) + sizeOf(r.index) + sizeOf(r.free)
 	for _, c := range r.columns {
 		n += c.bytes()
-	}
-	for _, ps := range r.pasts {
-		n += ps.bytes()
 	}
 	r.perHold.Store(int64(n) << 10 / int64(max(r.holds, 1)))
 }

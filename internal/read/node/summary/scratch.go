@@ -32,7 +32,6 @@ type scratch struct {
 	builder labels.ScratchBuilder
 	group   labels.Labels // in the builder's memory
 	samples store.Samples
-	pasts   store.PastReader
 	bins    partial.Bins
 
 	// These are for one batch.
@@ -45,14 +44,10 @@ type scratch struct {
 	histograms                  []knownHistogram
 	one                         partial.Steps
 	missing                     []missing
-	missingIDs                  []store.ID // parallel to missing, as are hints and unsettled unless they are empty
-	hints                       []store.Hint
-	unsettled                   []bool
-	slow                        []int32
-	odd                         int // of the missing
+	missingIDs                  []store.ID // parallel to missing
 	series                      []store.Series
 	labels                      []labels.Labels
-	values, evaluated, atEdge   []float64
+	values, evaluated           []float64
 
 	// These are for one read.
 	groups, picked, late []int32
@@ -98,7 +93,6 @@ func (sc *scratch) release() {
 	sc.ctx = nil
 	sc.of = nil
 	clear(sc.columns[:cap(sc.columns)])
-	clear(sc.hints[:cap(sc.hints)])
 	sc.histograms = nil
 	scratches.Put(sc)
 }
@@ -153,48 +147,17 @@ func (sc *scratch) evalEach(s *summary, sketches *kernel.Panes, series []store.S
 	return nil
 }
 
-// maxEdgeSteps are quicker to evaluate one after another at the edge than together from their samples.
-const maxEdgeSteps = 4
-
 // evalMissing is evalFloats for sc.missing. labelsOf is nil if the summary's name can stand for their labels.
 func (sc *scratch) evalMissing(s *summary, sketches *kernel.Panes, g leaf.Grid, labelsOf func(i int) labels.Labels, odd func(i int, steps *partial.Steps)) ([]float64, error) {
-	n, tried := len(sc.missing), len(sc.hints) > 0
-	if tried {
-		r := sc.runnerOf(s)
-		sc.atEdge, sc.unsettled = resize(sc.atEdge, n*g.N), resize(sc.unsettled, n)
-		clear(sc.unsettled)
-		for j := range g.N {
-			r.EvalEdge(sc.store, sc.missingIDs, sc.hints, g.At(j), sc.atEdge[j:], g.N, sc.unsettled)
-			sc.read += r.SamplesRead
-		}
-	}
 	sc.series = sc.series[:0]
-	sc.slow = sc.slow[:0]
-	sc.odd = 0
-	for i := range n {
-		if tried && !sc.unsettled[i] {
-			continue
-		}
+	for i, id := range sc.missingIDs {
 		lset := s.name
 		if labelsOf != nil {
 			lset = labelsOf(i)
 		}
-		sc.series, sc.slow = append(sc.series, sc.missingIDs[i].With(lset)), append(sc.slow, int32(i))
+		sc.series = append(sc.series, id.With(lset))
 	}
-	if len(sc.slow) == 0 {
-		return sc.atEdge, nil
-	}
-	values, err := sc.evalFloats(s, sketches, sc.series, g, func(k int, steps *partial.Steps) {
-		sc.odd++
-		odd(int(sc.slow[k]), steps)
-	})
-	if !tried {
-		return values, err
-	}
-	for k, i := range sc.slow {
-		copy(sc.atEdge[int(i)*g.N:], values[k*g.N:][:g.N])
-	}
-	return sc.atEdge, err
+	return sc.evalFloats(s, sketches, sc.series, g, odd)
 }
 
 // evalFloats returns the values of some series on g, one series after another, until the next call. Those that are not plain

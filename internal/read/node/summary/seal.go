@@ -130,7 +130,7 @@ func (f *folder) sealSome() error {
 	p, sc := f.part, f.sc
 	end := p.members.len()
 	if s := p.summary; s.window.Step > 0 {
-		end, sc.batch = min(p.cursor+s.batchFor(s.steps(max(p.sealed+1, p.lo), p.sealing).N), end), sc.batch[:0]
+		end, sc.batch = min(p.cursor+s.batch, end), sc.batch[:0]
 		for i := int32(p.cursor); i < int32(end); i++ {
 			if !p.members.lagging.has(i) {
 				sc.batch = append(sc.batch, i)

@@ -31,11 +31,11 @@ func (h *helpers) hire() bool {
 // spreadLocked adds some members' values on g to the result. If they are many, it shares them with helpers, each with a visit
 // and a table of its own, which work under the caller's lock.
 func (v *visit) spreadLocked(members []int32, g leaf.Grid, keep bool) error {
-	n, size := len(members), min(v.summary.batchFor(g.N), v.helpers.each)
+	n, size := len(members), min(v.summary.batch, v.helpers.each)
 	if n == 0 || g.N == 0 {
 		return nil
 	}
-	wish := wish{keep: keep, wide: n >= v.summary.weigh(membersPerHelper)}
+	wish := wish{keep: keep}
 	var next atomic.Int64
 	work := func(w *visit) (err error) {
 		f := w.folder(wish)

@@ -40,7 +40,6 @@ type summary struct {
 	expression unique.Handle[expression]
 	shares     bool
 	affinity   shardapi.Affinity
-	atEdge     bool // its newest steps mostly need only the ends of their windows
 	// Unless evaluating a series needs its labels, parts do not keep them, and name stands in for them in annotations.
 	needsLabels bool
 	name        labels.Labels
@@ -78,7 +77,7 @@ func newSummary(def *plan.Summary, program *kernel.Program) *summary {
 	return &summary{
 		id: def.ID, leaf: l, window: def.Window, program: program, doubt: doubt, name: labels.FromStrings(model.MetricNameLabel, l.Metric()),
 		expression: unique.Make(expression{l.Series, l.Reach}), shares: shares, needsLabels: !shares || partial.NeedsSeries(l),
-		affinity: shardapi.AffinityOf(l), atEdge: shares && def.Window.Live() && program.AtEdge(),
+		affinity: shardapi.AffinityOf(l),
 	}
 }
 
@@ -88,14 +87,6 @@ func (s *summary) groupNames() []string {
 		return nil
 	}
 	return append(append([]string{}, s.leaf.Grouping...), s.leaf.Of...)
-}
-
-// batchFor returns how many members to take between two chances for other work to run.
-func (s *summary) batchFor(steps int) int {
-	if s.atEdge && steps <= maxEdgeSteps {
-		return 8 * s.batch
-	}
-	return s.batch
 }
 
 func (s *summary) edge() int64 { return s.window.Edge(s.clock.Load()) }

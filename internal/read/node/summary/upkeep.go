@@ -33,7 +33,7 @@ func (k *Keeper) visitDue(ctx context.Context, st *state) {
 		defer w.End()
 		var parts []*part
 		for i := int(next.Add(1)) - 1; i < len(st.feeds) && ctx.Err() == nil; i = int(next.Add(1)) - 1 {
-			if f := st.feeds[(k.resumeAt+i)%len(st.feeds)]; f.due.Load() <= now || f.roster.pastsVoid() {
+			if f := st.feeds[(k.resumeAt+i)%len(st.feeds)]; f.due.Load() <= now {
 				k.workOn(f, pacedScratch(ctx, f, w), func(sc *scratch) {
 					parts = f.snapshot(parts[:0])
 					k.visit(f, parts, sc)
@@ -82,12 +82,9 @@ func (k *Keeper) visit(f *feed, parts []*part, sc *scratch) {
 		f.reviewed = now
 		k.checkAll(parts, f.review(sc))
 	}
-	began := sc.worker.Worked()
-	k.checkAll(parts, f.roster.renewPasts(k.worthPast, sc))
-	chargeByMembers(parts, sc.worker.Worked()-began)
 	k.sealAll(f, due, attentive, sc)
 
-	began = sc.worker.Worked()
+	began := sc.worker.Worked()
 	preparing, err := f.roster.prepare(sc)
 	k.checkAll(attentive, err)
 	chargeByMembers(attentive, sc.worker.Worked()-began)

@@ -141,9 +141,9 @@ func (v *visit) pickLocked(from, to int, laggards bool) []int32 {
 }
 
 // repeatsLocked reports whether other reads are likely to want an instant's values, as the rules of one group and the panels of
-// one dashboard do. At the edge, checking a value that was kept costs as much as evaluating it.
+// one dashboard do.
 func (v *visit) repeatsLocked() bool {
-	return !v.part.quick(v.now) && v.series >= int64(v.summary.weigh(eagerMembers)) && v.part.feed.roster.noteInstant(v.summary, v.grid.Start, v.now)
+	return v.series >= int64(v.summary.weigh(eagerMembers)) && v.part.feed.roster.noteInstant(v.summary, v.grid.Start, v.now)
 }
 
 // noteUseLocked asks for prompt upkeep, unless the read picked so few members that it is cheaper to evaluate those.

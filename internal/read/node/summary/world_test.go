@@ -70,12 +70,12 @@ func newWorld(tb testing.TB, shards int, cfg Config) *world {
 	return w
 }
 
-// open starts a keeper that spills even small slabs, and reads the pasts of a few series.
+// open starts a keeper that spills even small slabs.
 func (w *world) open(cfg Config) {
 	w.Keeper = newKeeper(cfg)
 	spillFile := w.spillFile
 	if _, isTest := w.TB.(*testing.T); isTest {
-		spillFile.least, w.worthPast = 100, 2
+		spillFile.least = 100
 	}
 	w.Cleanup(func() { _ = spillFile.close() })
 }
