@@ -158,7 +158,7 @@ func TestBackupResumesAndNeverPassesForWholeWhenItIsNot(t *testing.T) {
 
 	var requests atomic.Int64
 	require.Zero(t, through(c.Client, atRequest(&requests, nil)).Run("backup", dir).Code)
-	require.EqualValues(t, 2+16-len(kept)+1, requests.Load(), "besides the description and the rules, only the missing parts and the damaged one are fetched")
+	require.EqualValues(t, 3+16-len(kept)+1, requests.Load(), "besides the descriptions at both ends and the rules, only the missing parts and the damaged one are fetched")
 	require.Zero(t, rig.Run(t, "restore", "--check", dir).Code)
 	fails(c.Run("backup", dir), "already holds a finished backup")
 	fails(c.Run("backup", filepath.Dir(dir)), "is not empty")

@@ -126,8 +126,19 @@ func (j *Job) callUnless(ctx context.Context, dealsWith func(error) bool, path, 
 }
 
 // describe asks what the cluster holds, by once or call.
-func describe(ctx context.Context, by func(context.Context, string, string, []byte) (reply, error)) (d export.Description, err error) {
-	r, err := by(ctx, export.Path, "", nil)
+func describe(ctx context.Context, by caller) (export.Description, error) {
+	return describeAt(ctx, by, export.Path)
+}
+
+// describeGrids is describe with Generations that are up to date. It needs every shard.
+func describeGrids(ctx context.Context, by caller) (export.Description, error) {
+	return describeAt(ctx, by, export.Path+"?follows=true")
+}
+
+type caller = func(ctx context.Context, path, contentType string, body []byte) (reply, error)
+
+func describeAt(ctx context.Context, by caller, path string) (d export.Description, err error) {
+	r, err := by(ctx, path, "", nil)
 	if err == nil {
 		err = r.err()
 	}

@@ -34,6 +34,8 @@ type Manifest struct {
 	Began   time.Time `json:"began"` // by the gateway's clock
 	Parts   []Part    `json:"parts"`
 	Listed  bool      `json:"listed,omitempty"` // as in export.Description
+	// Generations are those at its beginning. A metric that has moved since has a part of its own, after those of the shards.
+	Generations map[string]uint64 `json:"generations,omitempty"`
 	// Namespaces is how many namespaces of rules it holds.
 	Namespaces int `json:"namespaces,omitempty"`
 

@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/prometheus/prometheus/tsdb/fileutil"
@@ -24,7 +27,7 @@ const lockFile, lostAndFound = "lock", "lost+found"
 
 // Save makes a backup in dir, which must be new, empty, or an unfinished backup of the same cluster.
 func (j *Job) Save(ctx context.Context, dir string) (*Manifest, error) {
-	d, err := describe(ctx, j.once)
+	d, err := describeGrids(ctx, j.once)
 	if err != nil {
 		return nil, err
 	}
@@ -38,13 +41,16 @@ func (j *Job) Save(ctx context.Context, dir string) (*Manifest, error) {
 	group.SetLimit(2 * export.Pages) // the gateway has work while we sync
 	for i := range m.Parts {
 		group.Go(func() (err error) {
-			if m.Parts[i], err = j.savePart(partsCtx, m.Cluster, i, partPath(dir, i)); err == nil {
+			if m.Parts[i], err = j.savePart(partsCtx, pagesOf(d, strconv.Itoa(i), ""), partPath(dir, i)); err == nil {
 				j.Progress.Done.Add(1)
 			}
 			return err
 		})
 	}
 	if err = group.Wait(); err == nil {
+		err = j.saveMoved(ctx, dir, m)
+	}
+	if err == nil {
 		m.Namespaces, err = j.saveRules(ctx, dir)
 	}
 	if err == nil {
@@ -57,6 +63,40 @@ func (j *Job) Save(ctx context.Context, dir string) (*Manifest, error) {
 		return nil, fmt.Errorf("the backup is unfinished, and the same command resumes it: %w", err)
 	}
 	return m, os.Remove(filepath.Join(dir, unfinishedFile))
+}
+
+// saveMoved adds a part for each metric that has been widened since the backup began. The shards' parts may lack some of that.
+func (j *Job) saveMoved(ctx context.Context, dir string, m *Manifest) error {
+	d, err := describeGrids(ctx, j.call)
+	if err != nil {
+		return err
+	}
+	for _, metric := range slices.Sorted(maps.Keys(d.Generations)) {
+		if d.Generations[metric] == m.Generations[metric] {
+			continue
+		}
+		path := partPath(dir, len(m.Parts))
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) { // An earlier attempt's may be of another metric.
+			return err
+		}
+		j.Progress.Total.Add(1)
+		part, err := j.savePart(ctx, pagesOf(d, export.ByName, metric), path)
+		if err != nil {
+			return err
+		}
+		m.Parts = append(m.Parts, part)
+		j.Progress.Done.Add(1)
+	}
+	return nil
+}
+
+// pagesOf returns the path of a part's pages, but for the cursor's value.
+func pagesOf(d export.Description, part, metric string) string {
+	query := url.Values{"cluster": {d.Cluster}, "follows": {"true"}}
+	if metric != "" {
+		query.Set("metric", metric)
+	}
+	return fmt.Sprintf("%s/%s?%s&cursor=", export.Path, part, query.Encode())
 }
 
 // claim locks dir and returns the manifest to fill in.
@@ -76,11 +116,11 @@ func claim(dir string, d export.Description) (_ *Manifest, release func(), err e
 	path := filepath.Join(dir, unfinishedFile)
 	m, err := readManifest(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		m = &Manifest{Cluster: d.Cluster, Began: d.Time, Parts: make([]Part, d.Parts), Listed: d.Listed}
+		m = &Manifest{Cluster: d.ID(), Began: d.Time, Parts: make([]Part, d.Parts), Listed: d.Listed, Generations: d.Generations}
 		if err = checkFree(dir); err == nil { // again, now that no other backup can finish
 			err = errors.Join(m.write(path), wire.SyncDir(filepath.Dir(filepath.Clean(dir))))
 		}
-	} else if err == nil && (m.Cluster != d.Cluster || len(m.Parts) != d.Parts) {
+	} else if err == nil && (m.Cluster != d.ID() || len(m.Parts) != d.Parts) {
 		err = fault.Invalid("%s holds an unfinished backup of another cluster; choose a new folder", dir)
 	}
 	if err != nil {
@@ -111,7 +151,7 @@ func checkFree(dir string) error {
 }
 
 // savePart downloads a part, unless an earlier attempt has. What it returns is read back from the file.
-func (j *Job) savePart(ctx context.Context, cluster string, i int, path string) (Part, error) {
+func (j *Job) savePart(ctx context.Context, pages, path string) (Part, error) {
 	if p, err := scan(ctx, path, nil); err == nil || ctx.Err() != nil {
 		j.Progress.Samples.Add(p.Samples)
 		return p, err
@@ -123,7 +163,7 @@ func (j *Job) savePart(ctx context.Context, cluster string, i int, path string) 
 	defer file.Close()
 	for cursor := ""; cursor != export.Done; {
 		var page []byte
-		if page, cursor, err = j.page(ctx, cluster, i, cursor); err != nil {
+		if page, cursor, err = j.page(ctx, pages+url.QueryEscape(cursor)); err != nil {
 			return Part{}, err
 		}
 		if _, err := file.Write(page); err != nil {
@@ -139,8 +179,8 @@ func (j *Job) savePart(ctx context.Context, cluster string, i int, path string) 
 	return scan(ctx, path, nil)
 }
 
-func (j *Job) page(ctx context.Context, cluster string, part int, cursor string) (page []byte, next string, err error) {
-	r, err := j.call(ctx, fmt.Sprintf("%s/%d?%s", export.Path, part, url.Values{"cluster": {cluster}, "cursor": {cursor}}.Encode()), "", nil)
+func (j *Job) page(ctx context.Context, path string) (page []byte, next string, err error) {
+	r, err := j.call(ctx, path, "", nil)
 	if err == nil {
 		err = r.err()
 	}

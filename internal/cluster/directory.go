@@ -184,6 +184,22 @@ func (r Route) Stamp() RouteStamp {
 	return RouteStamp(xxhash.Sum64(versions) | 1)
 }
 
+// StampOf returns the Stamp of a selector's route, without the work of listing its shards.
+func (d Directory) StampOf(ms []*labels.Matcher) RouteStamp {
+	return Route{Grids: d.gridsFor(ms)}.Stamp()
+}
+
+// StampOfMetric is StampOf for any selector of one metric.
+func (d Directory) StampOfMetric(metric string) RouteStamp {
+	if g := d.GridOf(metric); g != nil {
+		return Route{Grids: []*Grid{g}}.Stamp()
+	}
+	return 0
+}
+
+// With returns the stamp of a list of routes: those that s stands for, and one more.
+func (s RouteStamp) With(next RouteStamp) RouteStamp { return s*0x9e3779b97f4a7c15 + next }
+
 // AllowsMetric reports whether the matchers allow a metric's name.
 func AllowsMetric(ms []*labels.Matcher, metric string) bool {
 	for _, m := range ms {

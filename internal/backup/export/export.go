@@ -3,18 +3,20 @@
 //
 // A page is read as a query is, from one replica under its lease, so it holds every sample in its span of time that
 // was acknowledged before it was asked for. A part is a shard. Nothing is assumed about which series a shard holds,
-// only that a stored sample stays in its shard. A page has every replica's stream, whether or not queries show it.
+// only that a stored sample stays in its shard until its metric is widened, which moves.go deals with. A page has every replica's stream, whether or not queries show it.
 package export
 
 import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -24,6 +26,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/gateway/gather"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/sched"
@@ -31,7 +34,10 @@ import (
 
 const (
 	// Path answers with a Description, and Path/N?cluster=C&cursor=K with a page of part N.
+	// A client that reads widened metrics again adds follows=true, and asks for those as the part ByName with metric=M.
 	Path = "/api/v1/admin/backup"
+	// ByName is the part that has one metric, wherever it lies.
+	ByName = "metric"
 	// NextHeader is on every page. It holds the cursor of the next one, or Done.
 	NextHeader = "Tidemark-Next"
 	// Done is the cursor after a part's last page. The cursor of its first is empty.
@@ -48,7 +54,7 @@ const (
 
 // Description says what there is to back up.
 type Description struct {
-	Cluster string    `json:"cluster"`
+	Cluster string    `json:"cluster"` // for the pages' requests; see ID
 	Parts   int       `json:"parts"`
 	Floor   int64     `json:"floor"` // samples before it are past retention
 	Time    time.Time `json:"time"`
@@ -56,10 +62,14 @@ type Description struct {
 	Listed bool `json:"listed"`
 	// Streams says that the cluster stores every replica. 0.3.0 and earlier leave it out.
 	Streams bool `json:"streams"`
+	// Generations counts the moves of each widened metric.
+	Generations map[string]uint64 `json:"generations,omitempty"`
 }
 
 // Reader is the part of gather.Gatherer that a Server uses.
 type Reader interface {
+	Cluster(context.Context) (*cluster.Map, *plan.Plan, error)
+	SamplesOn(context.Context, *cluster.Map, shardapi.SamplesRequest, func(int) error) (gather.Raw, error)
 	Samples(context.Context, shardapi.SamplesRequest, func(int) error) (gather.Raw, error)
 	Lookup(context.Context, shardapi.LookupRequest, func(int) error) ([]*shardapi.LookupResponse, error)
 }
@@ -77,6 +87,8 @@ type Server struct {
 	cfg       Config
 	pageBytes int64
 	encoders  chan *frame.Encoder // holding one is the right to read a page
+	// checkedFor is the last Description.Cluster for which the shards were asked for their grids.
+	checkedFor atomic.Pointer[string]
 }
 
 // Mount adds the routes to s.
@@ -107,17 +119,74 @@ func (s *Server) route(answer func(http.Header, *http.Request, *cluster.Map) ([]
 	}
 }
 
-func (s *Server) describe(h http.Header, _ *http.Request, m *cluster.Map) ([]byte, error) {
+func (s *Server) describe(h http.Header, r *http.Request, _ *cluster.Map) (_ []byte, err error) {
+	var m *cluster.Map
+	if r.FormValue("follows") != "" {
+		m, err = s.currentMap(r.Context())
+	} else {
+		m, _, err = s.cfg.Reader.Cluster(r.Context())
+	}
+	if err != nil {
+		return nil, err
+	}
 	h.Set("Content-Type", "application/json")
-	return json.Marshal(Description{Cluster: m.Cluster, Parts: len(m.Shards), Floor: m.Floor, Time: s.cfg.Now().UTC(), Listed: true, Streams: true})
+	return json.Marshal(Description{
+		Cluster: stampedID(m), Parts: len(m.Shards), Floor: m.Floor, Time: s.cfg.Now().UTC(), Listed: true, Streams: true, Generations: generationsOf(m),
+	})
+}
+
+// A fetcher reads samples of one part. It fills in the request's selector.
+type fetcher func(context.Context, shardapi.SamplesRequest) (gather.Raw, error)
+
+func (s *Server) fetcherOfShard(shard []cluster.ShardID, described string, follows bool) fetcher {
+	return func(ctx context.Context, req shardapi.SamplesRequest) (gather.Raw, error) {
+		req.Shards = shard
+		req.Matchers = []*labels.Matcher{batch.EveryStream()}
+		for {
+			m, err := s.mapForPage(ctx, described, follows)
+			if err != nil {
+				return gather.Raw{}, err
+			}
+			if raw, err := s.cfg.Reader.SamplesOn(ctx, m, req, unlimited); !errors.Is(err, gather.ErrMoved) {
+				return raw, err
+			}
+		}
+	}
+}
+
+func (s *Server) fetcherOfMetric(metric string) fetcher {
+	return func(ctx context.Context, req shardapi.SamplesRequest) (gather.Raw, error) {
+		req.Matchers = append(cluster.Whole(metric), batch.EveryStream())
+		charged := int64(0)
+		return s.cfg.Reader.Samples(ctx, req, func(bytes int) error { // MaxBytes bounds each node, but not their sum.
+			charged += int64(bytes)
+			if req.MaxBytes > 0 && charged > 2*req.MaxBytes {
+				return fault.Limit("the samples do not fit in a page")
+			}
+			return nil
+		})
+	}
+}
+
+// partOf returns the part that a request names. One by name has no shard.
+func (s *Server) partOf(r *http.Request, m *cluster.Map) (shard []cluster.ShardID, _ fetcher, _ error) {
+	if metric := r.FormValue("metric"); r.PathValue("part") == ByName && metric != "" {
+		return nil, s.fetcherOfMetric(metric), nil
+	}
+	part, err := strconv.Atoi(r.PathValue("part"))
+	if err != nil || part < 0 || part >= len(m.Shards) {
+		return nil, nil, fault.Invalid("there are parts 0 to %d", len(m.Shards)-1)
+	}
+	shard = []cluster.ShardID{cluster.ShardID(part)}
+	return shard, s.fetcherOfShard(shard, r.FormValue("cluster"), r.FormValue("follows") != ""), nil
 }
 
 func (s *Server) page(h http.Header, r *http.Request, m *cluster.Map) ([]byte, error) {
-	part, err := strconv.Atoi(r.PathValue("part"))
-	if err != nil || part < 0 || part >= len(m.Shards) {
-		return nil, fault.Invalid("there are parts 0 to %d", len(m.Shards)-1)
+	shard, fetch, err := s.partOf(r, m)
+	if err != nil {
+		return nil, err
 	}
-	if r.FormValue("cluster") != m.Cluster {
+	if (Description{Cluster: r.FormValue("cluster")}).ID() != m.Cluster {
 		return nil, fault.Invalid("this gateway belongs to cluster %s, which is not the one being backed up", m.Cluster)
 	}
 	at, first := span{start: max(m.Floor, earliest), width: -2 * earliest}, r.FormValue("cursor") == ""
@@ -133,13 +202,12 @@ func (s *Server) page(h http.Header, r *http.Request, m *cluster.Map) ([]byte, e
 	case <-r.Context().Done():
 		return nil, r.Context().Err()
 	}
-	shard := []cluster.ShardID{cluster.ShardID(part)}
-	if first {
+	if first && shard != nil {
 		if err := s.metadata(r.Context(), shard, enc); err != nil {
 			return nil, err
 		}
 	}
-	next, err := s.samples(r.Context(), shard, at, enc)
+	next, err := s.samples(r.Context(), fetch, at, enc)
 	if err != nil {
 		return nil, err
 	}
@@ -201,12 +269,11 @@ func (s *Server) metadata(ctx context.Context, shard []cluster.ShardID, enc *fra
 }
 
 // samples encodes as much of the span as fits in a page, and returns the next cursor.
-func (s *Server) samples(ctx context.Context, shard []cluster.ShardID, at span, enc *frame.Encoder) (string, error) {
+func (s *Server) samples(ctx context.Context, fetch fetcher, at span, enc *frame.Encoder) (string, error) {
 	// A span that reaches the horizon is the last, and has no end, so that a slow clock here loses nothing.
 	horizon := max(s.cfg.Now().UnixMilli(), at.start) + time.Hour.Milliseconds()
 	// Repeat is the class that an overloaded node sheds first.
-	req := shardapi.SamplesRequest{Class: sched.Fresh, Start: at.start, Shards: shard, MaxBytes: s.pageBytes}
-	req.Matchers = []*labels.Matcher{batch.EveryStream()}
+	req := shardapi.SamplesRequest{Class: sched.Fresh, Start: at.start, MaxBytes: s.pageBytes}
 	for {
 		req.End = at.start + at.width - 1
 		req.Share = at.share
@@ -218,7 +285,7 @@ func (s *Server) samples(ctx context.Context, shard []cluster.ShardID, at span, 
 		if !divisible {
 			req.MaxBytes = 0 // only the node's own limit holds
 		}
-		raw, err := s.cfg.Reader.Samples(ctx, req, unlimited)
+		raw, err := fetch(ctx, req)
 		if fault.KindOf(err) == fault.KindLimit && divisible {
 			at = narrower
 			continue

@@ -18,6 +18,7 @@ import (
 	"harborline.example/tidemark/internal/backup/frame"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/gateway/gather"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
@@ -46,10 +47,27 @@ func (*times) Describe(frame.Metadata) error { return nil }
 
 const samplesAPage = 10
 
-func serve(shard Reader, now time.Time) func(path string) *httptest.ResponseRecorder {
+type shardReader interface {
+	Samples(context.Context, shardapi.SamplesRequest, func(int) error) (gather.Raw, error)
+	Lookup(context.Context, shardapi.LookupRequest, func(int) error) ([]*shardapi.LookupResponse, error)
+}
+
+// oneShard is a cluster in which no metric moves.
+type oneShard struct {
+	shardReader
+	m *cluster.Map
+}
+
+func (c oneShard) Cluster(context.Context) (*cluster.Map, *plan.Plan, error) { return c.m, nil, nil }
+
+func (c oneShard) SamplesOn(ctx context.Context, _ *cluster.Map, req shardapi.SamplesRequest, charge func(int) error) (gather.Raw, error) {
+	return c.Samples(ctx, req, charge)
+}
+
+func serve(shard shardReader, now time.Time) func(path string) *httptest.ResponseRecorder {
 	server, m := api.New(api.Config{}), &cluster.Map{Cluster: "c", Shards: make([]cluster.Shard, 1)}
 	Mount(server, Config{
-		Map: func() *cluster.Map { return m }, Now: func() time.Time { return now }, Reader: shard, Memory: 2 * Pages * samplesAPage * sampleBytes,
+		Map: func() *cluster.Map { return m }, Now: func() time.Time { return now }, Reader: oneShard{shard, m}, Memory: 2 * Pages * samplesAPage * sampleBytes,
 	})
 	return func(path string) *httptest.ResponseRecorder {
 		w := httptest.NewRecorder()

@@ -53,11 +53,10 @@ func (c *cardinalityReader) status(_ http.ResponseWriter, r *http.Request) (any,
 func (c *cardinalityReader) count(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, countTimeout)
 	defer cancel()
-	m, _, err := c.reader.Cluster(ctx)
-	if err != nil {
+	if _, _, err := c.reader.Cluster(ctx); err != nil {
 		return err
 	}
-	req := shardapi.LookupRequest{Kind: shardapi.LookupCardinality, End: time.Now().UnixMilli(), Shards: m.ShardsFor(nil)}
+	req := shardapi.LookupRequest{Kind: shardapi.LookupCardinality, End: time.Now().UnixMilli()}
 	replies, err := c.reader.Lookup(ctx, req, func(int) error { return nil }) // A tally's size is bounded.
 	if err != nil {
 		return err

@@ -30,7 +30,7 @@ type claims struct {
 	rejections map[uint32]leadRejection // by token
 	suspects   map[int]bool             // by sender
 	presumed   map[int]bool             // likewise, for those that an earlier request has made suspect
-	ends       []*batch.Claim           // which go with the first round
+	ends       []*seriesEnd             // for each shard that one goes to in the next round
 	doubt      *batch.Claim             // the claim of every sample in the last round, if there are suspects
 }
 
@@ -43,7 +43,7 @@ type leadRejection struct {
 func (c *claims) of(s *series) *batch.Claim {
 	switch {
 	case s.isEnd:
-		return c.ends[s.token]
+		return c.ends[s.token].claim
 	case c.doubt != nil:
 		return c.doubt
 	case s.apart: // No other process has those labels.
@@ -105,10 +105,10 @@ func (r *Request) setApart(s *series) {
 }
 
 // settleClaims follows a round. It takes the answers that only claims get out of r.rejects, and returns how many of the
-// round's floats were ends.
-func (r *Request) settleClaims() (ends int) {
+// round's floats were ends, and the ends that a move has turned away.
+func (r *Request) settleClaims() (ends int, again []*seriesEnd) {
 	if r.claims.body == nil {
-		return 0
+		return 0, nil
 	}
 	rejects := r.rejects[:0]
 	for _, x := range r.rejects {
@@ -116,6 +116,11 @@ func (r *Request) settleClaims() (ends int) {
 		switch {
 		case s.isEnd && x.Cause == batch.Found:
 			r.w.foundFormer.Store(true)
+		case s.isEnd && (x.Cause == batch.Moving || x.Cause == batch.Moved):
+			if e := r.claims.ends[s.token]; !e.turnedAway {
+				e.turnedAway = true
+				again = append(again, e)
+			}
 		case s.isEnd:
 		case x.Cause == batch.Suspected:
 			r.claims.suspect(s)
@@ -131,7 +136,7 @@ func (r *Request) settleClaims() (ends int) {
 	ends = len(r.claims.ends)
 	r.series = r.series[:len(r.series)-ends]
 	r.claims.ends = nil
-	return ends
+	return ends, again
 }
 
 func (r *Request) seriesOf(x batch.Reject) *series {
@@ -192,7 +197,37 @@ func (r *Request) reportSuspects() error {
 		}
 	}
 	r.claims.doubt = &batch.Claim{Act: batch.Doubt}
-	return r.exchange()
+	for {
+		if err := r.exchange(); err != nil {
+			return err
+		}
+		r.remember()
+		r.followMoves()
+		r.settleDoubts()
+		r.resume()
+		if len(r.floats) == 0 {
+			return nil
+		}
+		if err := r.prepareNextRound(); err != nil {
+			return err
+		}
+	}
+}
+
+// settleDoubts leaves in the request only the doubts that did not reach their series.
+func (r *Request) settleDoubts() {
+	var again []floatSample
+	for _, x := range r.rejects {
+		switch x.Cause {
+		case batch.Moving:
+			again = append(again, r.floats[x.Index])
+		case batch.Moved, batch.UnknownRef:
+			r.forgetRef(r.seriesOf(x))
+			again = append(again, r.floats[x.Index])
+		}
+	}
+	r.floats = append(r.floats[:0], again...)
+	r.rejects = r.rejects[:0]
 }
 
 // Presume makes Commit tell the shards that a sender is suspect, even if this request shows no sign of it.

@@ -27,6 +27,7 @@ func (r *Request) Commit() (Written, error) {
 			return Written{}, err
 		}
 		r.remember()
+		r.followMoves()
 		r.settle(&written)
 		r.resume()
 		if len(r.floats)+len(r.histograms) == 0 {
@@ -36,11 +37,8 @@ func (r *Request) Commit() (Written, error) {
 		if len(r.floats)+len(r.histograms)+len(r.exemplars.ready) == 0 {
 			break
 		}
-		if time.Now().After(r.deadline) {
-			return Written{}, errTooLate
-		}
-		if err := r.defineAgain(); err != nil {
-			return Written{}, fault.Refused("could not send series again with their labels: %v", err)
+		if err := r.prepareNextRound(); err != nil {
+			return Written{}, err
 		}
 	}
 	if err := r.reportSuspects(); err != nil {
@@ -51,6 +49,16 @@ func (r *Request) Commit() (Written, error) {
 	r.w.metrics.histograms.Add(float64(written.Histograms))
 	r.w.metrics.exemplars.Add(float64(written.Exemplars))
 	return written, r.firstRejection()
+}
+
+func (r *Request) prepareNextRound() error {
+	if time.Now().After(r.deadline) {
+		return errTooLate
+	}
+	if err := r.defineAgain(); err != nil {
+		return fault.Refused("could not send series again with their labels: %v", err)
+	}
+	return nil
 }
 
 // exchange sends what the request holds, and leaves the shards' rejects in it.
@@ -115,7 +123,8 @@ func (r *Request) remember() {
 // settle counts the samples that were stored or rejected, and leaves in the
 // request only those that must be sent again.
 func (r *Request) settle(written *Written) {
-	written.Floats += len(r.floats) - r.settleClaims()
+	ends, endsAgain := r.settleClaims()
+	written.Floats += len(r.floats) - ends
 	written.Histograms += len(r.histograms)
 	written.Exemplars += r.settleExemplars()
 	var (
@@ -138,6 +147,9 @@ func (r *Request) settle(written *Written) {
 	r.floats = append(r.floats[:0], floats...)
 	r.histograms = histograms
 	r.rejects = r.rejects[:0]
+	for _, e := range endsAgain {
+		r.routeEnd(e)
+	}
 }
 
 // again handles one sample that a shard did not store, and reports whether to
@@ -158,14 +170,20 @@ func (r *Request) again(series uint32, t int64, cause batch.Cause) bool {
 	case batch.Beside:
 		r.setApart(&r.series[series])
 		return true
+	case batch.Moving: // The switch may yet be cancelled, so the ref is kept.
+		return true
 	default:
-		if s := &r.series[series]; s.ref != noRef {
-			s.ref = noRef
-			r.w.series.put(*s)
-		}
+		r.forgetRef(&r.series[series])
 		return true
 	}
 	return false
+}
+
+func (r *Request) forgetRef(s *series) {
+	if s.ref != noRef {
+		s.ref = noRef
+		r.w.series.put(*s)
+	}
 }
 
 // rank orders the reasons for a rejection. A request reports one of the highest.

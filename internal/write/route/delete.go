@@ -13,6 +13,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rpc"
@@ -24,7 +25,10 @@ const removalsAtOnce = 16
 
 // erasure is a deletion on its way to the shards.
 type erasure struct {
-	entry     []byte
+	route     cluster.Route
+	directory cluster.Directory                // that gave the route, and the grids of redirects since
+	moved     bool                             // so the route is out of date
+	entries   map[cluster.ShardID]*batch.Entry // of all routes so far, with their fences
 	left      map[cluster.ShardID]*batch.Entry // for each shard that has not committed it
 	light     map[cluster.ShardID]bool         // where it will probably find nothing
 	began     time.Time
@@ -43,28 +47,63 @@ func (w *Writer) Delete(ctx context.Context, d batch.Deletion) error {
 		return errNoMap
 	}
 	since, _ := w.sinceWhen()
-	e, fences := erasure{entry: d.Append(nil), left: map[cluster.ShardID]*batch.Entry{}, light: map[cluster.ShardID]bool{}, began: since.at}, since.fences
-	for _, ms := range d.Selectors {
-		for _, id := range m.ShardsFor(ms) {
-			e.left[id] = &batch.Entry{Shard: id, Data: e.entry, Fence: fences.of(id)}
-		}
-	}
+	e := erasure{directory: mapAt(m, since).Directory(), entries: map[cluster.ShardID]*batch.Entry{}, began: since.at}
 	e.receipt = w.openReceipt(m, d)
 	defer w.closeReceipt(e.receipt)
 	defer w.witness.keep()
-	switch err := w.prepareDeletion(ctx, m, &e); {
+	for {
+		e.routeAll(d, since.fences)
+		if err := w.deleteOnRoute(ctx, d, &e); !errors.Is(err, errMoved) {
+			return err
+		}
+	}
+}
+
+// errMoved ends a try at a deletion. The next begins again with all shards, since one that has taken the deletion may have
+// passed over its copy of the metric that moved.
+var errMoved = errors.New("a metric has moved to other shards")
+
+// routeAll gives every shard of the selectors' route an entry.
+func (e *erasure) routeAll(d batch.Deletion, fences fenceList) {
+	e.route = e.directory.RouteAll(d.Selectors)
+	e.moved = false
+	e.left = map[cluster.ShardID]*batch.Entry{}
+	e.light = map[cluster.ShardID]bool{}
+	unpinned := d.Append(nil)
+	for _, id := range e.route.Shards {
+		if e.entries[id] == nil {
+			e.entries[id] = &batch.Entry{Shard: id, Fence: fences.of(id)}
+		}
+		e.left[id] = e.entries[id]
+		e.left[id].Data = unpinned
+		if len(e.route.Grids) > 0 {
+			e.left[id].Data = e.encode(d, id)
+		}
+	}
+}
+
+func (e *erasure) encode(d batch.Deletion, shard cluster.ShardID) []byte {
+	d.Pins = e.route.Pins(shard)
+	return d.Append(nil)
+}
+
+func (w *Writer) deleteOnRoute(ctx context.Context, d batch.Deletion, e *erasure) error {
+	switch err := w.prepareDeletion(ctx, w.cfg.Source.Map(), e); {
 	case errors.Is(err, errNoRoom):
-		return w.deletePiecemeal(ctx, d, &e)
+		return w.deletePiecemeal(ctx, d, e)
 	case err != nil:
 		return err
 	}
-	return w.commitDeletion(ctx, &e)
+	return w.commitDeletion(ctx, e)
 }
 
 func (w *Writer) commitDeletion(ctx context.Context, e *erasure) error {
 	for progressAt := time.Now(); len(e.left) > 0; {
 		before := len(e.left)
 		failure := w.commitSome(ctx, e)
+		if e.moved && !e.overtaken {
+			return errMoved
+		}
 		if len(e.left) < before {
 			progressAt = time.Now()
 		} else if failure != nil {
@@ -128,6 +167,9 @@ func (w *Writer) commitSome(ctx context.Context, e *erasure) (failure error) {
 				e.overtaken = e.overtaken || !e.mayPass(reply[i].Result.FenceAge)
 				e.left[id].Fence = reply[i].Result.Fence
 				w.fences.learn(id, e.left[id].Fence)
+			case reply[i].Result.Verdict != widen.Proceed:
+				failure = fmt.Errorf("shard %d is moving a metric", id)
+				w.followRedirect(e, reply[i].Result.Grids)
 			default:
 				w.receipts.note(e.receipt, f[i], reply[i].Position)
 				e.left[id].Fence = reply[i].Position.Index // for its next piece
@@ -136,6 +178,14 @@ func (w *Writer) commitSome(ctx context.Context, e *erasure) (failure error) {
 		}
 	})
 	return failure
+}
+
+func (w *Writer) followRedirect(e *erasure, grids []*cluster.Grid) {
+	if slices.ContainsFunc(grids, e.directory.Lacks) {
+		e.directory = e.directory.Learn(grids)
+		e.moved = true
+		w.atlas.Learn(w.cfg.Source.Map(), grids)
+	}
 }
 
 // prepareDeletion has every replica rewrite its files, so that writes need not wait for that behind the entry. A replica

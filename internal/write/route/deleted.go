@@ -62,10 +62,15 @@ func (w *Writer) openReceipt(m *cluster.Map, d batch.Deletion) *receipt {
 func (rs *receipts) note(r *receipt, e batch.Entry, pos cluster.Position) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	if last := len(r.Pieces) - 1; last < 0 || !slices.Equal(r.Pieces[last].Entry, e.Data) {
+	i := len(r.Pieces) - 1
+	for i >= 0 && !slices.Equal(r.Pieces[i].Entry, e.Data) { // Shards' entries differ if they pin a grid.
+		i--
+	}
+	if i < 0 {
+		i = len(r.Pieces)
 		r.Pieces = append(r.Pieces, receiptPiece{e.Data, map[cluster.ShardID]cluster.Position{}})
 	}
-	r.Pieces[len(r.Pieces)-1].At[e.Shard] = pos
+	r.Pieces[i].At[e.Shard] = pos
 }
 
 // closeReceipt moves a receipt to the disk. A deletion succeeds without that, since it may be what frees the disk.

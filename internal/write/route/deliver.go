@@ -239,6 +239,9 @@ func (d *delivery) settle(id cluster.ShardID, o *batch.Outcome) error {
 		if o.Fence > d.round.parcel(id).fence {
 			d.fences.learn(id, o.Fence)
 		}
+		if len(o.Result.Grids) > 0 {
+			d.atlas.Learn(d.cfg.Source.Map(), o.Result.Grids)
+		}
 		return d.round.commit(id, &o.Result)
 	case batch.NotPrimary:
 		return fmt.Errorf("it does not lead shard %d", id)

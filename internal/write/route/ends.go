@@ -38,32 +38,55 @@ func (r *Request) MayFollowRelease(t int64, isNew bool) bool {
 // EndFormer ends, at t, the series that an earlier release gave some labels. traits is batch.NameInUse or 0.
 func (r *Request) EndFormer(former labels.Labels, traits batch.Traits, t int64) {
 	claim, v := batch.EndOfFormer(former, traits)
-	r.addEnd(claim, r.layout.ShardOf(former), t, v)
+	r.routeEnd(&seriesEnd{claim: claim, series: former, t: t, v: v})
 }
 
 // EndOtherVersions ends, at t, the series that other versions of lset's scope wrote before a process began. start is in
 // Unix nanoseconds.
 func (r *Request) EndOtherVersions(lset labels.Labels, start, t int64) {
 	claim := &batch.Claim{Act: batch.EndOtherVersions, Start: start, Labels: lset}
-	var selector []*labels.Matcher
-	for _, name := range [...]string{model.MetricNameLabel, model.JobLabel, model.InstanceLabel} {
-		selector = append(selector, &labels.Matcher{Name: name, Value: lset.Get(name)})
+	r.routeEnd(&seriesEnd{claim: claim, series: lset, t: t})
+}
+
+// A seriesEnd is one call of EndFormer or EndOtherVersions.
+type seriesEnd struct {
+	claim      *batch.Claim
+	series     labels.Labels
+	t          int64
+	v          float64
+	turnedAway bool // in the last round, by a shard whose metric was moving
+	counted    bool // in the request's size
+}
+
+// routeEnd adds an end for each shard that can hold a series which it concerns.
+func (r *Request) routeEnd(e *seriesEnd) {
+	if e.claim.Act == batch.EndFormer {
+		r.addEnd(e, r.layout.ShardOf(e.series))
+	} else {
+		var selector []*labels.Matcher
+		for _, name := range [...]string{model.MetricNameLabel, model.JobLabel, model.InstanceLabel} {
+			selector = append(selector, &labels.Matcher{Name: name, Value: e.series.Get(name)})
+		}
+		for _, shard := range r.layout.ShardsFor(selector) {
+			r.addEnd(e, shard)
+		}
 	}
-	for _, shard := range r.layout.ShardsFor(selector) {
-		r.addEnd(claim, shard, t, 0)
-	}
+	e.turnedAway = false
+	e.counted = true
 }
 
 // addEnd leaves out the ends that would take the request past its limit, since the sender cannot know of them.
-func (r *Request) addEnd(claim *batch.Claim, shard cluster.ShardID, t int64, v float64) {
-	bytes := seriesBytes + 2*floatBytes + int64(claim.Labels.ByteSize())
-	if r.size+r.held+bytes > r.w.MaxRequest() {
-		return
+func (r *Request) addEnd(e *seriesEnd, shard cluster.ShardID) {
+	if !e.counted {
+		bytes := seriesBytes + 2*floatBytes + int64(e.series.ByteSize())
+		if r.size+r.held+bytes > r.w.MaxRequest() {
+			return
+		}
+		r.size += bytes
 	}
-	r.size += bytes
-	r.floats = append(r.floats, floatSample{series: uint32(len(r.series)), t: t, v: v})
+	r.floats = append(r.floats, floatSample{series: uint32(len(r.series)), t: e.t, v: e.v})
 	r.series = append(r.series, series{place: place{shard: shard}, token: uint32(len(r.claims.ends)), isEnd: true})
-	r.claims.ends = append(r.claims.ends, claim)
+	r.claims.ends = append(r.claims.ends, e)
 }
 
 // ReserveEnds waits for the memory of the ends that have been added.

@@ -43,6 +43,8 @@ type seriesExemplars struct {
 	token uint32
 	shard cluster.ShardID
 	count int
+	// turnedAway says that its shard may not have stored it, because a metric was moving.
+	turnedAway bool
 }
 
 var (
@@ -167,12 +169,19 @@ func (r *Request) dropExemplars(token uint32, n int, reason string, why error) {
 	r.w.metrics.droppedExemplars.WithLabelValues(reason).Add(float64(n))
 }
 
-// settleExemplars follows a round, and returns how many exemplars the round stored.
+// settleExemplars follows a round, and returns how many exemplars the round stored. The others stay ready.
 func (r *Request) settleExemplars() (stored int) {
+	var again []seriesExemplars
 	for _, s := range r.exemplars.ready {
-		stored += s.count
+		if !s.turnedAway {
+			stored += s.count
+			continue
+		}
+		s.turnedAway = false
+		s.shard = r.layout.ShardOf(s.Labels)
+		again = append(again, s)
 	}
-	r.exemplars.ready = nil
+	r.exemplars.ready = again
 	return stored
 }
 

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/pulse"
 )
@@ -20,10 +21,11 @@ const (
 // ErrPaused refuses a command that destroys data, which must not strike long after its operator has given up on it.
 var ErrPaused = fault.Refused("this gateway has just been paused, and the command may be from before that")
 
-// Moment is a time, and the fences that were known then.
+// Moment is a time, and the fences and grids that were known then.
 type Moment struct {
 	at     time.Time
 	fences fenceList
+	grids  []*cluster.Grid
 }
 
 type pauses struct {
@@ -58,8 +60,12 @@ func elapsed(from, to time.Time) time.Duration {
 }
 
 func (w *Writer) sinceWhen() (_ Moment, paused bool) {
-	fences := w.fences.current()
-	return w.pauses.earliest(Moment{time.Now(), fences})
+	now := Moment{fences: w.fences.current()}
+	if m := w.knownMap(); m != nil {
+		now.grids = m.Grids
+	}
+	now.at = time.Now()
+	return w.pauses.earliest(now)
 }
 
 // Arrived returns the earliest moment at which a request that is read now may have arrived.

@@ -54,15 +54,18 @@ func (w *Writer) deletePiecemeal(ctx context.Context, d batch.Deletion, whole *e
 		d.MinT = p.minT
 		d.MaxT = p.maxT
 		entry, e := whole.left[p.shard], *whole
-		entry.Data, e.left, e.light = d.Append(nil), map[cluster.ShardID]*batch.Entry{p.shard: entry}, map[cluster.ShardID]bool{}
+		entry.Data = e.encode(d, p.shard)
+		e.left = map[cluster.ShardID]*batch.Entry{p.shard: entry}
+		e.light = map[cluster.ShardID]bool{}
 		err := w.prepareDeletion(ctx, m, &e)
 		if err == nil {
 			err = w.commitDeletion(ctx, &e)
 		}
+		whole.directory = e.directory
+		whole.openUntil = e.openUntil
 		switch halves := p.halves(m.Floor, w.cfg.Now().UnixMilli()); {
 		case err == nil:
 			todo = todo[1:]
-			whole.openUntil = e.openUntil
 			if !e.light[p.shard] {
 				waitUntil = time.Now().Add(roomReturns)
 				misfits = 0

@@ -62,7 +62,7 @@ func (w Written) Plus(x Written) Written {
 // of each, then Resolve, Commit and Release.
 type Request struct {
 	w        *Writer
-	layout   *cluster.Map // only for placement, which never changes
+	layout   *cluster.Map // only for placement
 	body     Body
 	began    time.Time
 	deadline time.Time
@@ -108,12 +108,13 @@ type Request struct {
 	scratch labels.ScratchBuilder
 
 	// Rounds own the request from submit until the last of them sends on done. They share these fields under mu.
-	mu      sync.Mutex
-	parts   int            // that are still in rounds, or waiting for one
-	failure error          // of the first part that failed
-	rejects []batch.Reject // indexed into floats and histograms
-	limit   int64          // of a node that refused new series
-	done    chan error
+	mu        sync.Mutex
+	parts     int            // that are still in rounds, or waiting for one
+	failure   error          // of the first part that failed
+	rejects   []batch.Reject // indexed into floats and histograms
+	limit     int64          // of a node that refused new series
+	redirects redirects
+	done      chan error
 }
 
 type series struct {

@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -33,10 +34,10 @@ type writeBatch struct {
 type parcel struct {
 	builder batch.Builder
 	// Where each item of the entry came from. For a define it is a series.
-	floats, histograms, defines []origin
-	entry                       []byte
-	fence                       uint64
-	attempt                     attempt
+	floats, histograms, defines, exemplars []origin
+	entry                                  []byte
+	fence                                  uint64
+	attempt                                attempt
 }
 
 type origin struct{ part, index uint32 }
@@ -69,6 +70,10 @@ func (w *Writer) runRound(parts []part, phased bool) {
 	parts = withoutExpired(parts, start)
 	if len(parts) == 0 {
 		return
+	}
+	parts, others := takeOtherGrids(parts)
+	if len(others) > 0 {
+		w.running.Go(func() { w.runRound(others, phased) })
 	}
 	r := w.rounds.Get().(*writeBatch)
 	// What the gateway has learned since may be of deletions that came after a sender had given up.
@@ -132,6 +137,7 @@ func (r *writeBatch) merge(n uint32, part *part, touched shardSet) {
 		s := &req.series[d.series]
 		p := r.parcel(s.shard)
 		s.ref = p.builder.Define(d.lset)
+		p.pin(req.layout, d.lset)
 		p.defines = append(p.defines, origin{n, d.series})
 		touched.add(s.shard)
 	}
@@ -142,6 +148,9 @@ func (r *writeBatch) merge(n uint32, part *part, touched shardSet) {
 		if ref == noRef || req.claims.body != nil {
 			s := &req.series[f.series]
 			ref, from = s.ref, req.sender(s)
+			if s.isEnd {
+				p.pin(req.layout, req.claims.ends[s.token].series)
+			}
 		}
 		p.builder.From(from)
 		p.builder.Float(ref, f.t, f.v)
@@ -161,8 +170,12 @@ func (r *writeBatch) merge(n uint32, part *part, touched shardSet) {
 		r.parcel(d.shard).builder.Metadata(d.Name, d.Metadata.Metadata)
 		touched.add(d.shard)
 	}
-	for _, s := range req.exemplars.ready[part.exemplars.from:part.exemplars.to] {
-		r.parcel(s.shard).builder.Exemplars(s.Series)
+	for i := part.exemplars.from; i < part.exemplars.to; i++ {
+		s := &req.exemplars.ready[i]
+		p := r.parcel(s.shard)
+		p.builder.Exemplars(s.Series)
+		p.pin(req.layout, s.Labels)
+		p.exemplars = append(p.exemplars, origin{n, i})
 		touched.add(s.shard)
 	}
 }
@@ -194,14 +207,32 @@ func (r *writeBatch) commit(id cluster.ShardID, res *batch.Result) error {
 			req.mu.Lock()
 			req.rejects = append(req.rejects, x)
 			req.limit = max(req.limit, res.Limit)
+			if x.Cause == batch.Moving || x.Cause == batch.Moved {
+				req.redirects.add(res.Grids)
+			}
 			req.mu.Unlock()
 		}
+	}
+	if res.Verdict != widen.Proceed {
+		r.turnExemplarsAway(p, res.Grids)
 	}
 	r.drop(id)
 	if r.anyOne {
 		r.dropAll()
 	}
 	return nil
+}
+
+// turnExemplarsAway has all the exemplars of a parcel sent again, since a shard does not tell which it has stored. It keeps no repeats.
+func (r *writeBatch) turnExemplarsAway(p *parcel, grids []*cluster.Grid) {
+	for _, from := range p.exemplars {
+		if req := r.parts[from.part].Request; req != nil {
+			req.mu.Lock()
+			req.exemplars.ready[from.index].turnedAway = true
+			req.redirects.add(grids)
+			req.mu.Unlock()
+		}
+	}
 }
 
 func (r *writeBatch) dropAll() {
@@ -217,6 +248,7 @@ func (r *writeBatch) drop(id cluster.ShardID) {
 	p.floats = p.floats[:0]
 	p.histograms = p.histograms[:0]
 	p.defines = p.defines[:0]
+	p.exemplars = p.exemplars[:0]
 	p.entry = nil
 	p.attempt = attempt{}
 	r.parcels[id], r.spare = nil, append(r.spare, p)

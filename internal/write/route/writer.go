@@ -87,6 +87,7 @@ type Writer struct {
 	detours     detours
 	slowShards  slowShards
 	fences      fences
+	atlas       cluster.Atlas
 	pauses      pauses
 	witness     witness
 	receipts    receipts
@@ -168,7 +169,7 @@ func (w *Writer) Begin(ctx context.Context, size int64) (*Request, error) {
 func (w *Writer) BeginSince(ctx context.Context, size int64, since Moment) (*Request, error) {
 	deadline := time.Now().Add(w.cfg.Timeout)
 	size = min(size, w.cfg.Memory, MaxRequestBytes)
-	m := w.cfg.Source.Map()
+	m := w.knownMap()
 	fits := usable(m) && w.memory.TryAcquire(size)
 	borrowed := int64(0)
 	if !fits && usable(m) && w.borrow(size, size) {
@@ -187,7 +188,7 @@ func (w *Writer) BeginSince(ctx context.Context, size int64, since Moment) (*Req
 	}
 	w.metrics.held.Add(float64(size))
 	r := w.requests.Get().(*Request)
-	r.begin(w, m, size, since, deadline)
+	r.begin(w, mapAt(m, since), size, since, deadline)
 	r.borrowed = borrowed
 	return r, nil
 }

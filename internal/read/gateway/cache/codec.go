@@ -26,12 +26,13 @@ func appendInts(b []byte, vs ...int64) []byte {
 // Append encodes k.
 func (k Key) Append(b []byte) []byte {
 	b = wire.AppendString(wire.AppendString(b, k.Cluster), k.Query)
-	return append(appendInts(b, k.Step, k.Phase, k.Lookback, int64(k.Size)), k.Mode)
+	b = append(appendInts(b, k.Step, k.Phase, k.Lookback, int64(k.Size)), k.Mode)
+	return binary.AppendUvarint(b, uint64(k.Route))
 }
 
 // ReadKey decodes what Key.Append wrote.
 func ReadKey(r *wire.Reader) Key {
-	return Key{Cluster: r.String(), Query: r.String(), Step: r.Varint(), Phase: r.Varint(), Lookback: r.Varint(), Size: int(r.Varint()), Mode: r.Byte()}
+	return Key{Cluster: r.String(), Query: r.String(), Step: r.Varint(), Phase: r.Varint(), Lookback: r.Varint(), Size: int(r.Varint()), Mode: r.Byte(), Route: cluster.RouteStamp(r.Uvarint())}
 }
 
 // Append encodes e for another gateway. It leaves out the marks of shared rounds, which mean nothing there, and the

@@ -35,6 +35,8 @@ type Key struct {
 	Size int
 	// Mode tells apart the ways to split one text, which have different leaves.
 	Mode uint8
+	// Route is of all the leaves. Positions, windows and marks hold only while their metrics stay where they are.
+	Route cluster.RouteStamp
 }
 
 // KeyOf returns the key of a query on a grid.

@@ -88,7 +88,7 @@ func (e *Engine) answerFor(ctx context.Context, req []byte) []byte {
 	}
 	ctx = timing.Start(ctx)
 	res, err := e.Query(ctx, asked)
-	if err != nil || res.entry == nil || res.mode != key.Mode {
+	if err != nil || res.entry == nil || res.key.Mode != key.Mode || res.key.Route != key.Route {
 		return nil
 	}
 	trace, err := json.Marshal(res.Trace)

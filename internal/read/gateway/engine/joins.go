@@ -81,7 +81,7 @@ func (r *run) readSome(ctx context.Context, p *pass, parts []int, old *cache.Ent
 }
 
 func (r *run) gather(ctx context.Context, reads []gather.Read) ([]gather.Answer, uint64, error) {
-	q := gather.Query{Reads: reads, AnyOrder: r.sortsLast(), Charge: r.memory.charge, Capacity: int(r.memory.limit()), Share: r.mayShare(), Hints: !r.req.Exact && r.want.N <= r.width(), OnWide: r.onWide, Class: r.ticket.Class, Fetched: &r.fetched, Waited: time.Since(r.arrived)}
+	q := gather.Query{Reads: reads, AnyOrder: r.sortsLast(), Charge: r.memory.charge, Capacity: int(r.memory.limit()), Share: r.mayShare(), Hints: !r.req.Exact && r.want.N <= r.width(), OnWide: r.onWide, Class: r.ticket.Class, Fetched: &r.fetched, Waited: time.Since(r.arrived), KeepMap: true}
 	answers, version, err := r.e.gatherer.Leaves(ctx, r.m, r.p, q)
 	if errors.Is(err, partial.ErrSameLabelset) && r.q.Assumes() {
 		err = wrongSplit
@@ -134,7 +134,7 @@ func (r *run) pays(j split.Join, steps int) bool {
 	gain := int64(0)
 	for _, i := range j.Parts {
 		series, seen := r.sizeOf(i)
-		nodes := min(len(r.m.Members), r.m.Layout.SpreadOf(r.reads[i].Leaf.Metric()))
+		nodes := min(len(r.m.Members), r.m.Directory().SpreadOf(r.reads[i].Leaf.Metric()))
 		gain, known = gain+series*int64(seriesCost+stepCost*steps)-keys*int64(keyCost*nodes), known && seen
 	}
 	return (known && gain > r.e.leastGain) || (!known && !r.e.admission.OfStorm(r.q.history))

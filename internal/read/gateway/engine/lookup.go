@@ -75,19 +75,9 @@ func (e *Engine) lookup(ctx context.Context, kind shardapi.LookupKind, name stri
 	if l.Limit > 0 {
 		req.Limit = l.Limit + 1
 	}
-	switch {
-	case kind == shardapi.LookupMetadata && name != "":
-		req.Shards = []cluster.ShardID{m.HomeOf(name)}
-	case len(l.Matchers) == 0:
-		req.Shards = m.ShardsFor(nil)
-	}
-	for _, ms := range l.Matchers {
-		req.Shards = append(req.Shards, m.ShardsFor(ms)...)
-		slices.Sort(req.Shards)
-		req.Shards = slices.Compact(req.Shards)
-	}
+	route := gather.RouteOfLookup(m, &req)
 	shards := func(yield func(cluster.ShardID, bool) bool) {
-		for i := 0; i < len(req.Shards) && yield(req.Shards[i], false); i++ {
+		for i := 0; i < len(route.Shards) && yield(route.Shards[i], false); i++ {
 		}
 	}
 	ticket, err := e.admit(ctx, sched.Query{

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/read/gateway/gather"
 	"harborline.example/tidemark/internal/read/gateway/timing"
 	"harborline.example/tidemark/internal/read/shared/split"
 	"harborline.example/tidemark/internal/sched"
@@ -91,6 +92,7 @@ func (r *run) revise(ctx context.Context, cause error) (err error) {
 	switch {
 	case errors.Is(cause, newSources):
 		return nil
+	case errors.Is(cause, gather.ErrMoved): // Nothing that was read under the old map holds.
 	case errors.Is(cause, overtaken):
 		r.e.overtaken.Inc()
 	case errors.Is(cause, wrongSplit) && r.q.mode != split.Cautious:

@@ -135,7 +135,7 @@ func (s *rawStorage) queryable() storage.Queryable {
 }
 
 func (s *rawStorage) fetch(ctx context.Context, ms []*labels.Matcher, start, end int64) (promql.Matrix, error) {
-	req := shardapi.SamplesRequest{Class: s.r.ticket.Class, Matchers: ms, Start: start, End: end, Shards: s.r.m.ShardsFor(ms)}
+	req := shardapi.SamplesRequest{Class: s.r.ticket.Class, Matchers: ms, Start: start, End: end}
 	raw, err := s.r.e.gatherer.Samples(ctx, req, s.r.memory.charge)
 	if err != nil {
 		return nil, err
@@ -146,7 +146,7 @@ func (s *rawStorage) fetch(ctx context.Context, ms []*labels.Matcher, start, end
 	}
 	s.suspects = s.suspects.With(raw.Suspects...)
 	trace := LeafTrace{
-		Expr: (&leaf.Leaf{Matchers: ms}).Selector(), Path: PathExact, Shards: len(req.Shards), Series: int64(len(raw.Series)),
+		Expr: (&leaf.Leaf{Matchers: ms}).Selector(), Path: PathExact, Shards: raw.Shards, Series: int64(len(raw.Series)),
 		Reason: "the gateway needs this selector's raw samples",
 	}
 	m := make(promql.Matrix, len(raw.Series))

@@ -295,8 +295,8 @@ func narrowed(ms []*labels.Matcher, to labels.Labels) []*labels.Matcher {
 }
 
 func (s someSeries) fetch(ctx context.Context, ms []*labels.Matcher, start, end int64) (promql.Matrix, error) {
-	req := shardapi.SamplesRequest{Class: s.ticket.Class, Matchers: ms, Start: start, End: end, Shards: s.m.ShardsFor(ms), Share: s.share}
-	req.MaxBytes = s.bytesPerNode(len(req.Shards))
+	req := shardapi.SamplesRequest{Class: s.ticket.Class, Matchers: ms, Start: start, End: end, Share: s.share}
+	req.MaxBytes = s.bytesPerNode(len(s.m.ShardsFor(ms)))
 	raw, err := s.e.gatherer.Samples(ctx, req, s.held.charge)
 	if err != nil {
 		return nil, err

@@ -98,6 +98,9 @@ func (r *run) cacheable() bool {
 func (r *run) key() cache.Key {
 	key := cache.KeyOf(r.m.Cluster, r.req.Query, r.want, r.req.Lookback)
 	key.Mode = uint8(r.q.mode)
+	for _, part := range r.q.Parts {
+		key.Route = key.Route.With(r.m.Directory().StampOf(part.Leaf.Matchers))
+	}
 	return key
 }
 
@@ -158,7 +161,7 @@ func (r *run) begin(ctx context.Context) (err error) {
 func (r *run) answerCached(ctx context.Context) (*outcome, error) {
 	key, h := r.key(), r.reuse
 	r.reuse = nil
-	if h == nil {
+	if h == nil || h.route != key.Route {
 		h = &cacheReuse{entry: r.cached(ctx, key)}
 		if r.worthDelegating(h.entry) {
 			if out := r.delegate(ctx, key, h.entry); out != nil {
@@ -186,11 +189,11 @@ func (r *run) answerCached(ctx context.Context) (*outcome, error) {
 		return r.reportCached(p, 0, entry), nil
 	}
 	if !old.Fits(&p.Tail) {
-		r.reuse = &cacheReuse{entry: old, retries: maxReuseRetries}
+		r.reuse = &cacheReuse{entry: old, route: key.Route, retries: maxReuseRetries}
 		return nil, newSources
 	}
 	if holds := old.Check(r.want, &p.Tail); holds < keep {
-		r.reuse = &cacheReuse{entry: old, keep: holds - 1, retries: h.retries + 1} // One more step, since writes go on meanwhile.
+		r.reuse = &cacheReuse{entry: old, route: key.Route, keep: holds - 1, retries: h.retries + 1} // One more step, since writes go on meanwhile.
 		return nil, newSources
 	}
 	entry := old.Extend(r.want, &p.Tail)
@@ -210,7 +213,7 @@ func (r *run) reportCached(p *pass, cachedSteps int, entry *cache.Entry) *outcom
 	out := r.report(p, cachedSteps)
 	if r.req.delegated {
 		out.entry = entry
-		out.mode = uint8(r.q.mode)
+		out.key = r.key()
 	}
 	return out
 }
@@ -218,6 +221,7 @@ func (r *run) reportCached(p *pass, cachedSteps int, entry *cache.Entry) *outcom
 // A cacheReuse is how many steps an attempt takes from a cache entry, after so many earlier hopes were dashed.
 type cacheReuse struct {
 	entry         *cache.Entry
+	route         cluster.RouteStamp // of its key
 	keep, retries int
 }
 

@@ -53,7 +53,7 @@ type Result struct {
 
 	// For a delegated request: what was cached, if anything, and for which split.
 	entry *cache.Entry
-	mode  uint8
+	key   cache.Key // of the entry
 }
 
 // Trace says where an answer came from. It is the `tidemark` member of the HTTP answer.

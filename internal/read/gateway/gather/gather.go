@@ -63,8 +63,9 @@ type Gatherer struct {
 	epoch  time.Time // of the monotonic clock
 	routes atomic.Pointer[routes]
 	sizes  *lru.Cache[uint64, size] // by the shape of the selector
-	views  *lru.Cache[plan.ID, *sharedRead]
+	views  *lru.Cache[viewKey, *sharedRead]
 	hints  hints
+	atlas  cluster.Atlas
 
 	mu    sync.Mutex
 	peers map[string]*peer // by address
@@ -79,7 +80,7 @@ type Gatherer struct {
 
 	frames, retries, sharedReads prometheus.Counter
 	leafReads, shardReads        prometheus.Counter
-	hintLists                    prometheus.Counter
+	hintLists, redirects         prometheus.Counter
 	hedges, hinted               *prometheus.CounterVec
 }
 
@@ -93,7 +94,7 @@ func New(cfg Config) *Gatherer {
 	}
 	cfg.HotReads = cmp.Or(cfg.HotReads, DefaultHotReads)
 	sizes, _ := lru.New[uint64, size](1 << 16) // It fails only for a size below 1.
-	views, _ := lru.New[plan.ID, *sharedRead](maxViews)
+	views, _ := lru.New[viewKey, *sharedRead](maxViews)
 	f := promauto.With(cfg.Registerer)
 	g := &Gatherer{
 		cfg: cfg, epoch: time.Now().Add(-time.Hour), sizes: sizes, views: views, peers: map[string]*peer{},
@@ -111,6 +112,9 @@ func New(cfg Config) *Gatherer {
 		}),
 		retries: f.NewCounter(prometheus.CounterOpts{
 			Name: "tidemark_gather_failover_waits_total", Help: "Times that a read waited because no replica of a shard would answer.",
+		}),
+		redirects: f.NewCounter(prometheus.CounterOpts{
+			Name: "tidemark_gather_redirects_total", Help: "Reads that began again because a metric had moved to other shards.",
 		}),
 		hintLists: f.NewCounter(prometheus.CounterOpts{
 			Name: "tidemark_gather_pod_lists_total", Help: "Times that a metric's shards were asked for their pods.",
@@ -133,7 +137,7 @@ func (g *Gatherer) now() time.Duration { return time.Since(g.epoch) }
 // Cluster returns the map and the plan. A gateway that has only just started waits for them.
 func (g *Gatherer) Cluster(ctx context.Context) (*cluster.Map, *plan.Plan, error) {
 	for began := g.now(); ; {
-		if m, p := g.cfg.Source.Map(), g.cfg.Source.Plan(); m != nil && p != nil && len(m.Shards) > 0 {
+		if m, p := g.knownMap(), g.cfg.Source.Plan(); m != nil && p != nil && len(m.Shards) > 0 {
 			return m, p, nil
 		}
 		if g.now()-began >= g.cfg.Timeout {

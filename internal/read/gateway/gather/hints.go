@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -39,7 +38,7 @@ func (g *Gatherer) guess(m *cluster.Map, rd *Read, shards int) *hint.Guess {
 	if shards <= fewShards || rd.Leaf.Metric() == "" || g.currentRoutes().nodes < placement.HintNodes || int64(g.now()) < g.hints.awayUntil.Load() {
 		return nil
 	}
-	s := hint.Selector{Layout: m.Layout, Metric: rd.Leaf.Metric(), Names: placement.PodsIn(rd.Leaf.Matchers), From: rd.Cover.Start}
+	s := hint.Selector{Directory: m.Directory(), Metric: rd.Leaf.Metric(), Names: placement.PodsIn(rd.Leaf.Matchers), From: rd.Cover.Start}
 	if len(s.Names) == 0 || len(s.Names) > maxPods {
 		var literal []*labels.Matcher
 		literal, s.Names = placement.AddressIn(rd.Leaf.Matchers)
@@ -76,10 +75,9 @@ func (g *Gatherer) list(m *cluster.Map, metric string, from int64) {
 	if !g.askNews(m).heard(ctx) {
 		return
 	}
-	keep := g.hints.List(metric, from)
-	ms := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, metric)}
-	req := shardapi.LookupRequest{Kind: shardapi.LookupPods, Matchers: [][]*labels.Matcher{ms}, Start: from, End: math.MaxInt64, Shards: m.ShardsFor(ms)}
-	replies, err := g.Lookup(ctx, req, budget(maxViewBytes))
+	keep := g.hints.List(m.Directory(), metric, from)
+	req := shardapi.LookupRequest{Kind: shardapi.LookupPods, Matchers: [][]*labels.Matcher{cluster.Whole(metric)}, Start: from, End: math.MaxInt64}
+	replies, err := g.LookupOn(ctx, m, req, budget(maxViewBytes))
 	if err != nil {
 		return
 	}

@@ -47,6 +47,9 @@ type Query struct {
 	Share bool
 	// Hints lets a read that names its pods skip the shards that have none of their series. Their positions are zero.
 	Hints bool
+	// KeepMap makes a redirect end the read with ErrMoved. A query needs that if it has anything from an earlier Answer, or will
+	// combine this one's Positions with another's: those hold only for one cluster.RouteStamp.
+	KeepMap bool
 }
 
 // Read is one leaf.
@@ -94,7 +97,19 @@ type Miss struct {
 }
 
 // Leaves reads all the leaves of a query under one plan version, which it returns. m and p come from Cluster.
-func (g *Gatherer) Leaves(ctx context.Context, m *cluster.Map, p *plan.Plan, q Query) ([]Answer, uint64, error) {
+func (g *Gatherer) Leaves(ctx context.Context, m *cluster.Map, p *plan.Plan, q Query) (answers []Answer, version uint64, err error) {
+	if q.KeepMap {
+		return g.leavesOn(ctx, m, p, q)
+	}
+	err = g.followMoves(m, q.Charge, func(m *cluster.Map, charge func(int) error) (err error) {
+		q.Charge = charge
+		answers, version, err = g.leavesOn(ctx, m, p, q)
+		return err
+	})
+	return answers, version, err
+}
+
+func (g *Gatherer) leavesOn(ctx context.Context, m *cluster.Map, p *plan.Plan, q Query) ([]Answer, uint64, error) {
 	timing.Of(ctx).Lap(timing.Evaluate)
 	l := g.newLeaves(m, q)
 	for i := range l.reads {
@@ -157,7 +172,7 @@ func (l *leaves) startAll() (jobs []*job) {
 func (l *leaves) run(ctx context.Context, jobs []*job) (err error) {
 	for {
 		if len(jobs) > 0 {
-			r := readRound{g: l.g, method: shardapi.ReadMethod, proto: l, seed: l.seed, jobs: jobs, arrived: l.arrived}
+			r := readRound{g: l.g, method: shardapi.ReadMethod, proto: l, seed: l.seed, jobs: jobs, directory: l.m.Directory(), arrived: l.arrived}
 			r.offers.transfer = l.g.link.Begin(l.q.Class)
 			if l.q.Capacity > 0 {
 				r.offers.charge = l.q.Charge
@@ -205,6 +220,7 @@ type leaves struct {
 // leafRead is the state of one leaf's current source.
 type leafRead struct {
 	leaf       *leaf.Leaf
+	grids      []*cluster.Grid // of its route
 	candidates []*plan.Summary // still to try
 	// Until it is finished, a leaf with steps has one of these: the table if it is part of a shared round.
 	replies    *partial.Replies
@@ -278,7 +294,9 @@ func (l *leaves) start(i int) *job {
 	if state.ticket != nil {
 		return nil
 	}
-	j := newJob(i, l.shardsOf(rd.Leaf, a.Summary))
+	route := l.routeOf(rd.Leaf, a.Summary)
+	state.grids = route.Grids
+	j := newJob(i, route.Shards)
 	a.Positions = make([]cluster.Position, len(j.shards))
 	j.bundled = state.use.By != leaf.ByAnything
 	switch {
@@ -308,13 +326,13 @@ func (l *leaves) start(i int) *job {
 	return j
 }
 
-// shardsOf returns the shards to ask. A shared round asks all that keep its summary, because its unions and the rounds after
+// routeOf returns the shards to ask. A shared round asks all that keep its summary, because its unions and the rounds after
 // it use one list of positions. A query's own shards are among those, so a list of the same length is of the same shards.
-func (l *leaves) shardsOf(of *leaf.Leaf, from *plan.Summary) []cluster.ShardID {
+func (l *leaves) routeOf(of *leaf.Leaf, from *plan.Summary) cluster.Route {
 	if l.forView && from != nil {
-		return l.m.ShardsFor(from.Leaf.Equalities())
+		return l.m.Directory().Route(from.Leaf.Equalities())
 	}
-	return l.m.ShardsFor(of.Matchers)
+	return l.m.Directory().Route(of.Matchers)
 }
 
 func (l *leaves) restart(i int, why Miss) *job {
@@ -384,6 +402,9 @@ func (l *leaves) encode(items []item) []byte {
 		*out = shardapi.Read{Leaf: l.reads[it.job.id].leaf, Grid: rd.Grid, Cover: rd.Cover, Kept: l.reads[it.job.id].kept, Join: rd.Join, Shards: make([]shardapi.Ask, len(it.shards))}
 		out.Sieve = l.reads[it.job.id].sieve
 		out.Use = l.reads[it.job.id].use
+		if grids := l.reads[it.job.id].grids; grids != nil {
+			out.Pins = shardapi.PinsFor(grids, it.ids())
+		}
 		if rd.Since != nil {
 			out.Age = time.Since(rd.SinceAt)
 		}
@@ -412,7 +433,7 @@ func (l *leaves) decode(reply []byte, items []item) ([]answer, error) {
 	for k := range answers {
 		a := &resp.Answers[k]
 		answers[k] = answer{
-			attests: a.Shards, err: a.Err, took: resp.Took, waited: resp.Waited,
+			attests: a.Shards, grids: a.Grids, err: a.Err, took: resp.Took, waited: resp.Waited,
 			accept: func() error { return l.accept(items[k], a, &resp) },
 		}
 	}

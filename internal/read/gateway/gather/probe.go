@@ -2,6 +2,7 @@ package gather
 
 import (
 	"context"
+	"errors"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan/leaf"
@@ -12,8 +13,11 @@ func (g *Gatherer) Unreadable(ctx context.Context, m *cluster.Map) (shards []clu
 	nothing := Read{Leaf: leaf.New(leaf.Leaf{Series: leaf.Placeholder, Reach: 1}), Cover: leaf.Instant(0)}
 	l := g.newLeaves(m, Query{Reads: []Read{nothing}, Charge: func(int) error { return nil }})
 	j := l.start(0)
-	if l.run(ctx, []*job{j}) == nil {
+	switch err := l.run(ctx, []*job{j}); {
+	case err == nil:
 		return nil
+	case errors.Is(err, ErrMoved):
+		return g.Unreadable(ctx, g.knownMap())
 	}
 	for i, state := range j.state {
 		if state != answered {

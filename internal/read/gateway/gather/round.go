@@ -45,6 +45,7 @@ type protocol interface {
 // An answer is the reply to one item.
 type answer struct {
 	attests []shardapi.Attest
+	grids   []*cluster.Grid
 	err     error
 	accept  func() error // adds the data to the result
 	// took and waited are the node's times for the whole frame, if it tells them.
@@ -74,12 +75,13 @@ type call struct {
 
 // A readRound runs jobs until all their shards have answered. Only its own goroutine touches it.
 type readRound struct {
-	g      *Gatherer
-	method rpc.Method
-	proto  protocol
-	seed   uint64 // makes the choice among equal replicas repeatable
-	jobs   []*job
-	offers offers
+	g         *Gatherer
+	method    rpc.Method
+	proto     protocol
+	seed      uint64 // makes the choice among equal replicas repeatable
+	jobs      []*job
+	directory cluster.Directory // that has routed all the jobs
+	offers    offers
 
 	flying         []*call
 	sent           int
@@ -296,6 +298,9 @@ func (r *readRound) receive(ctx context.Context, c *call) error {
 }
 
 func (r *readRound) take(c *call, it item, a answer) error {
+	if err := r.checkRedirect(a.grids); err != nil {
+		return err
+	}
 	now := r.g.now()
 	if a.err != nil {
 		// A summary's trouble is no reason to fail: the exact path will meet the same error if it is the query's own.

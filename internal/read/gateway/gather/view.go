@@ -43,6 +43,12 @@ type sharedRead struct {
 	writes    writeChain
 }
 
+// A viewKey has the summary's route, since a view's chain of positions holds only for one.
+type viewKey struct {
+	summary plan.ID
+	route   cluster.RouteStamp
+}
+
 type viewRound struct {
 	m      *cluster.Map
 	unions []*union
@@ -63,10 +69,14 @@ type ticket struct {
 
 // join puts a read of a summary into its view's next round. It returns nil if the read should go alone.
 func (g *Gatherer) join(m *cluster.Map, s *plan.Summary, rd *Read) *ticket {
-	v, ok := g.views.Get(s.ID)
+	view := viewKey{summary: s.ID}
+	if len(m.Grids) > 0 {
+		view.route = m.Directory().StampOf(s.Leaf.Equalities())
+	}
+	v, ok := g.views.Get(view)
 	if !ok {
 		v = &sharedRead{summary: s}
-		g.views.Add(s.ID, v)
+		g.views.Add(view, v)
 	}
 	// Where the nodes would merge many groups into few, a view would bring all of them here.
 	if !v.count(g.now(), g.cfg.HotReads) || !s.Leaf.Fits(rd.Leaf) {

@@ -16,6 +16,7 @@
 //
 // So a Guess names every shard that a query needs, if it Holds after both logs' news that was asked for once the query had arrived.
 // The same goes for the outlines of instances (see placement.AddressIn), which count as pods here.
+// A list holds for one placement of its metric. After a move, the new shards are listed.
 // No clock has a part in that, unless data folders are put back. An Index is safe for concurrent use.
 package hint
 
@@ -64,8 +65,9 @@ type item struct {
 }
 
 type list struct {
-	generation, heard uint64 // when it was asked for
-	from              int64  // it has every series with a sample at or after this time
+	generation, heard uint64             // when it was asked for
+	route             cluster.RouteStamp // of the metric, when its shards were asked
+	from              int64              // it has every series with a sample at or after this time
 	sightings         []shardapi.Sighting
 }
 
@@ -158,10 +160,10 @@ func (x *Index) Claim(metric string, now time.Duration) bool {
 
 // List must be called after a Claim and after news has been heard from both logs, and before the shards are asked for a metric's pods
 // from a time on. The function that it returns takes all their sightings.
-func (x *Index) List(metric string, from int64) func([]shardapi.Sighting) {
+func (x *Index) List(d cluster.Directory, metric string, from int64) func([]shardapi.Sighting) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	l := &list{generation: x.generation, heard: x.heard, from: from}
+	l := &list{generation: x.generation, heard: x.heard, route: d.StampOfMetric(metric), from: from}
 	return func(sightings []shardapi.Sighting) {
 		slices.Sort(sightings)
 		l.sightings = sightings
@@ -179,11 +181,11 @@ func (x *Index) List(metric string, from int64) func([]shardapi.Sighting) {
 
 // A Selector is some series of one metric, as far as they have samples at or after From. Each is on one of Shards, or has one of Names.
 type Selector struct {
-	Layout placement.Layout
-	Metric string
-	Names  []uint64 // as in placement.Pod
-	Shards []cluster.ShardID
-	From   int64
+	Directory cluster.Directory // of the read
+	Metric    string
+	Names     []uint64 // as in placement.Pod
+	Shards    []cluster.ShardID
+	From      int64
 }
 
 // A Guess is the shards that a Selector needs, by the news so far.
@@ -198,7 +200,7 @@ func (x *Index) Guess(s Selector) (g *Guess, stale bool) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	l := x.lists[s.Metric]
-	if l == nil || l.from > s.From {
+	if l == nil || l.from > s.From || l.route != s.Directory.StampOfMetric(s.Metric) {
 		return nil, true
 	}
 	return &Guess{x.shardsOf(s, l), s, l}, l.generation < x.generation
@@ -223,7 +225,7 @@ func (x *Index) shardsOf(s Selector, l *list) []cluster.ShardID {
 		for _, news := range x.news {
 			for _, it := range news[pod] {
 				if it.heard > l.heard {
-					shards = placement.AppendShardsOf(shards, s.Layout, s.Metric, it.Pod)
+					shards = s.Directory.AppendShardsOf(shards, s.Metric, it.Pod)
 				}
 			}
 		}

@@ -93,7 +93,7 @@ func (s *sim) list(metric string, from int64) []func() {
 	var keep func([]shardapi.Sighting)
 	var seen []shardapi.Sighting
 	ms := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", metric)}
-	steps := append(s.news(), func() { keep = s.index.List(metric, from) })
+	steps := append(s.news(), func() { keep = s.index.List(s.m.Directory(), metric, from) })
 	for some := range slices.Chunk(s.m.ShardsFor(ms), 12) {
 		steps = append(steps, func() {
 			for _, id := range some {
@@ -109,7 +109,7 @@ func (s *sim) list(metric string, from int64) []func() {
 }
 
 func (s *sim) query() []func() {
-	sel, before := hint.Selector{Layout: s.m.Layout, Metric: s.metric(), From: s.time()}, s.acked
+	sel, before := hint.Selector{Directory: s.m.Directory(), Metric: s.metric(), From: s.time()}, s.acked
 	pods := []string{s.pod(), s.pod()}[s.IntN(2):]
 	for _, pod := range pods {
 		sel.Names = append(sel.Names, placement.NameOf(pod))
