@@ -122,25 +122,20 @@ const warmRun = 128
 
 // warm brings what the samples will touch into the cache. Each loop takes one step of the way, so that its misses overlap.
 func (sh *Shard) warm(floats []batch.Float) (sum uint64) {
-	for _, f := range floats {
-		if slot := int(f.Ref.Slot()); slot < len(sh.live.places) {
+	for i := range floats {
+		if slot := int(floats[i].Ref.Slot()); slot < len(sh.live.places) {
 			sum += uint64(sh.live.places[slot])
 		}
 	}
-	var capacity [warmRun]*series
-	found := capacity[:0]
-	for _, f := range floats {
-		if s := sh.live.inSlot(f.Ref.Slot()); s != nil {
-			found = append(found, s)
+	var places [warmRun]head.Place
+	n := 0
+	for i := range floats {
+		if s := sh.live.inSlot(floats[i].Ref.Slot()); s != nil {
+			places[n] = s.buffer.Place()
+			n++
 		}
 	}
-	for _, s := range found {
-		sum += uint64(s.gen) + s.buffer.Warm()
-	}
-	for _, s := range found {
-		sum += sh.arena.WarmTimes(&s.buffer)
-	}
-	return sum
+	return sum + sh.arena.WarmAppends(places[:n])
 }
 
 // floatOrHistogram gives a sample as it is stored: a stale histogram is the float marker, and a hint says only whether
@@ -190,7 +185,7 @@ func (sh *Shard) put(ref batch.Ref, t int64, v float64, h *histogram.FloatHistog
 		sh.tellAppend(s, ref.Slot(), t)
 	}
 	if h == nil {
-		sh.unflushed += int64(sh.arena.Append(&s.buffer, uint64(s.key.Scrape()), t, v))
+		sh.unflushed += int64(sh.arena.Append(&s.buffer, t, v))
 	} else {
 		sh.unflushed += int64(sh.extra(s).Histograms.Append(t, h))
 	}
@@ -203,7 +198,21 @@ func (s *series) advance(t int64) {
 		s.oldest = t
 	}
 	s.gap = gapBetween(s.newest, t)
-	s.newest = t
+	s.setNewest(t)
+}
+
+// setNewest is the only way to change the newest time of a series that may have had an append, since last depends on it.
+func (s *series) setNewest(t int64) {
+	if t != s.newest {
+		s.newest = t
+		s.buffer.Forget()
+	}
+}
+
+// last returns the sample at a series' newest time, if that is known and is a float of its own.
+func (s *series) last() (t int64, v float64, ok bool) {
+	v, ok = s.buffer.Last()
+	return s.newest, v, ok
 }
 
 // tellAppend tells readers that a series has a new newest sample.
@@ -225,7 +234,8 @@ func (sh *Shard) extra(s *series) *head.Extra {
 			sh.extras = map[segment.Key]*head.Extra{}
 		}
 		e = new(head.Extra)
-		sh.extras[s.key], s.hasExtra = e, true
+		sh.extras[s.key] = e
+		sh.setHasExtra(s, true)
 	}
 	return e
 }

@@ -33,12 +33,12 @@ type capture struct {
 
 // written is a series that may have samples in a capture.
 type written struct {
-	key    segment.Key
-	buffer int // in frozen, or -1
+	key   segment.Key
+	place head.Place // or zero
 }
 
 // Checkpoint captures the shard's state and writes the samples that are in no file yet. Apply waits only for the
-// capture, which copies 160 bytes a series. After a failed write the samples stay in memory, packed, for the next try.
+// capture, which copies 80 bytes a series. After a failed write the samples stay in memory, packed, for the next try.
 func (sh *Shard) Checkpoint() (*Checkpoint, error) {
 	sh.disk.Lock()
 	defer sh.disk.Unlock()
@@ -85,7 +85,7 @@ func (sh *Shard) capture() (*capture, error) {
 	usage := sh.Usage()
 	n := int(usage.Series + usage.Streams)
 	n += n / 16
-	frozen, saved, list := head.NewFrozen(n), make([]savedSeries, n), make([]written, n)
+	saved, list := make([]savedSeries, n), make([]written, n)
 	clear(saved)
 	clear(list)
 
@@ -94,17 +94,12 @@ func (sh *Shard) capture() (*capture, error) {
 	if sh.err != nil {
 		return nil, sh.err
 	}
-	c := &capture{frozen: frozen, written: list[:0], extras: sh.extras, unflushed: sh.unflushed}
+	c := &capture{frozen: sh.arena.Freeze(), written: list[:0], extras: sh.extras, unflushed: sh.unflushed}
 	for _, peers := range sh.limbo {
 		c.retirees = slices.AppendSeq(c.retirees, maps.Values(peers))
 	}
-	sh.arena.Freeze(frozen)
 	sh.generation++
-	take := func(s *series) {
-		if buffer := c.frozen.Take(&s.buffer); buffer >= 0 || s.hasExtra {
-			c.written = append(c.written, written{s.key, buffer})
-		}
-	}
+	take := func(s *series) { c.written = append(c.written, written{s.key, s.buffer.Place()}) }
 	for i := range sh.live.series {
 		take(&sh.live.series[i])
 	}
@@ -112,7 +107,7 @@ func (sh *Shard) capture() (*capture, error) {
 		take(&r.series)
 	}
 	for _, key := range sh.sourceKeys {
-		c.written = append(c.written, written{key, -1})
+		c.written = append(c.written, written{key: key})
 	}
 	c.snapshot = sh.snapshot(saved)
 	if c.empty() {
@@ -144,23 +139,17 @@ func (c *capture) pack() (*segment.Segment, error) {
 	var (
 		out     bytes.Buffer
 		samples Samples
-		times   head.Times // those in samples
 		clock   yield.Clock
 	)
-	const perRecord, warmLen = 48, 64
+	const perRecord, tickLen = 48, 64
 	out.Grow(int(c.unflushed) + perRecord*len(c.written)) // which is seldom too little
 	w := segment.NewWriter(&out)
 	for i, s := range c.written {
-		if i%warmLen == 0 {
-			c.warm(c.written[i:min(i+warmLen, len(c.written))])
+		if i%tickLen == 0 {
 			clock.Tick()
 		}
-		if s.buffer >= 0 {
-			c.frozen.Load(s.buffer, &samples, &times)
-		} else {
-			samples.Reset()
-			times = head.Times{}
-		}
+		samples.Reset()
+		c.frozen.Load(s.place, &samples)
 		if extra := c.extras[s.key]; extra == nil {
 			w.Add(s.key, &samples)
 		} else if err := w.AddFrom(s.key, math.MinInt64, math.MaxInt64, func(mint, maxt int64, dst *Samples) error {
@@ -174,17 +163,6 @@ func (c *capture) pack() (*segment.Segment, error) {
 		return nil, err
 	}
 	return segment.FromBytes(out.Bytes())
-}
-
-func (c *capture) warm(some []written) {
-	var capacity [64]int
-	numbers := capacity[:0]
-	for _, s := range some {
-		if s.buffer >= 0 {
-			numbers = append(numbers, s.buffer)
-		}
-	}
-	c.frozen.Warm(numbers)
 }
 
 // release swaps what c captured for the file that now holds it.

@@ -142,6 +142,7 @@ func newChoice(s *series, turns turn.List) *choice {
 // addChoice makes a live series one with replicas.
 func (st *state) addChoice(slot uint32, c *choice) {
 	st.live.at(slot).traits |= replicated
+	st.reviewOdd(st.live.at(slot))
 	st.replicas.setChoice(slot, c)
 	c.slot = slot
 	c.zeroFails = dedup.ZeroFails(st.live.Value(slot, segment.NameLabel))
@@ -265,7 +266,7 @@ func (sh *Shard) noteStreamSample(slot uint32, t int64, v float64, h *histogram.
 	c := sh.replicas.choices[slot]
 	s := sh.live.at(c.slot)
 	s.oldest = min(s.oldest, t)
-	s.newest = max(s.newest, t)
+	s.setNewest(max(s.newest, t))
 	if slot == c.slot {
 		c.othersUntil = max(c.othersUntil, t)
 	}

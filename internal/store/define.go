@@ -43,11 +43,12 @@ func (sh *Shard) define(b *batch.Batch, res *batch.Result) {
 	}
 	res.Unlisted = b.Stamped && sh.listing == batch.Unlisted
 	earlier := sh.recall(keys, lsets)
-	admit := func(i int, seriesSlot uint32) batch.Ref {
-		return sh.admit(keys[i], lsets[i], earlier[keys[i]], seriesSlot, b.Stamp.Salt)
-	}
+	firsts := firstTimes(b)
 	nextSeries := len(b.Defines)
 	for i, lset := range b.Defines {
+		admit := func(k int, seriesSlot uint32) batch.Ref {
+			return sh.admit(keys[k], lsets[k], earlier[keys[k]], seriesSlot, b.Stamp.Salt, firsts[i])
+		}
 		if len(lsets) == len(b.Defines) || lset.Get(batch.StreamLabel) == "" {
 			res.Refs = append(res.Refs, admit(i, noSlot))
 			continue
@@ -62,8 +63,8 @@ func (sh *Shard) define(b *batch.Batch, res *batch.Result) {
 }
 
 // admit makes a series live unless it is, and returns its ref. known is what recall has found, or nil. seriesSlot is noSlot
-// except for a stream.
-func (sh *Shard) admit(key segment.Key, lset labels.Labels, known *retiree, seriesSlot, salt uint32) batch.Ref {
+// except for a stream. first is as in place.
+func (sh *Shard) admit(key segment.Key, lset labels.Labels, known *retiree, seriesSlot, salt uint32, first int64) batch.Ref {
 	slot, live := sh.live.find(key)
 	if live && !labels.Equal(sh.live.labels(slot), lset) {
 		return collided
@@ -80,6 +81,7 @@ func (sh *Shard) admit(key segment.Key, lset labels.Labels, known *retiree, seri
 		}
 		r.lset = lset
 		slot = sh.enliven(&r, seriesSlot, salt)
+		sh.place(slot, lset, first)
 	}
 	s := sh.live.at(slot)
 	s.idle = 0

@@ -18,7 +18,6 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/store/dedup"
-	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -362,7 +361,7 @@ func (sh *Shard) swapIn(pos cluster.Position, d *batch.Deletion, r *segment.Remo
 		s.oldest = span.MinT
 		s.newest = span.MaxT
 		s.gap = 0
-		s.buffer = head.Buffer{}
+		s.buffer.Forget()
 		delete(sh.earlier, s.key)
 		if p := sh.pairs.of(slot); p != nil {
 			p.Delete(r.MinT, r.MaxT)

@@ -40,7 +40,7 @@ func (to *pairTarget) Show(t int64) bool {
 		}
 		sh.noteLate(slot, t)
 	}
-	s.hasExtra = true
+	sh.setHasExtra(s, true)
 	return true
 }
 
@@ -111,13 +111,13 @@ func (to *pairTarget) tighten() {
 		s.idle = retireAfter - 1
 	}
 	s.oldest = span.MinT
-	s.newest = span.MaxT
+	s.setNewest(span.MaxT)
 }
 
 // reviewExtra makes a live series' hasExtra exact.
 func (sh *Shard) reviewExtra(slot uint32) {
 	s := sh.live.at(slot)
-	s.hasExtra = sh.extras[s.key] != nil || sh.frozen[s.key] != nil || len(sh.pairs.of(slot).Tentative()) > 0
+	sh.setHasExtra(s, sh.extras[s.key] != nil || sh.frozen[s.key] != nil || len(sh.pairs.of(slot).Tentative()) > 0)
 }
 
 // readTentative merges a series' tentative samples in [mint, maxt] into dst. The caller holds mu.

@@ -18,7 +18,7 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// series is all that a write touches: two cache lines, and no pointers.
+// series is all that a write touches besides its strip: one cache line, and no pointers.
 type series struct {
 	key      segment.Key
 	newest   int64  // over all its lives, or noSamples
@@ -90,7 +90,7 @@ func (l *liveSet) inSlot(slot uint32) *series {
 // loads overlap, which those of the branchy code that follows would not.
 func (l *liveSet) warm(slot uint32) uint64 {
 	if s := l.inSlot(slot); s != nil {
-		return uint64(s.gen) + s.buffer.Warm()
+		return uint64(s.gen)
 	}
 	return 0
 }
@@ -169,7 +169,7 @@ func (l *liveSet) byHandles(capacity []*series, ids []ID) []*series {
 	}
 	for _, s := range found {
 		if s != nil {
-			warmed += uint64(s.gen) + s.buffer.Warm()
+			warmed += uint64(s.gen)
 		}
 	}
 	runtime.KeepAlive(warmed)

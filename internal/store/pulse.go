@@ -36,7 +36,7 @@ func (sh *Shard) Pulses(dst []Pulse, ss []ID) []Pulse {
 				p = Pulse{Newest: s.newest, Gap: s.gap}
 			}
 			if s != nil {
-				t, v, ok := s.buffer.Last()
+				t, v, ok := s.last()
 				p.HasValue = ok && t == p.Newest && t >= sh.floor && sh.err == nil
 				p.Value = v
 			}

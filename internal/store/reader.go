@@ -61,12 +61,12 @@ type Reader struct {
 	decoder block.Decoder
 	warmed  uint64
 
-	// The series that is open is its blocks, then its frozen run and its current one.
-	thin            bool // Edges applies, since no block has a stale marker
-	blocks          []block.Body
-	frozen, current head.Run
-	sources         []timelineIn
-	layout          layout
+	// The series that is open is its blocks, and then its run.
+	thin    bool // Edges applies, since no block has a stale marker
+	blocks  []block.Body
+	run     *head.Run
+	sources []timelineIn
+	layout  layout
 }
 
 // readState is what a Reader has noted of one series under the lock.
@@ -100,16 +100,13 @@ type timelineIn struct{ file, at int }
 
 // layout is where T came from.
 type layout struct {
-	valid           bool
-	sources         []timelineIn
-	frozen, current head.Times // zero if there is no such run
-	thin            bool
-	covered         bool // by the current run alone
-	ordered         bool // no source has a sample between those of another
-	places          []block.Placed
-	ofFrozen        block.Place
-	ofCurrent       block.Place
-	recent          []int64 // scratch
+	valid   bool
+	sources []timelineIn
+	run     int32 // its Times
+	thin    bool
+	ordered bool // no source has a sample between those of another
+	places  []block.Placed
+	ofRun   block.Place
 }
 
 // Each opens each series in turn in r, and calls visit. It holds no lock meanwhile.
@@ -138,7 +135,8 @@ func (sh *Shard) Each(r *Reader, series []Series, in Range, visit func(i int) er
 func (r *Reader) release() {
 	r.view.Reset()
 	r.dropFiles()
-	r.frozen, r.current, r.series = head.Run{}, head.Run{}, nil
+	r.run = nil
+	r.series = nil
 }
 
 func (r *Reader) dropFiles() {
@@ -176,6 +174,7 @@ func (sh *Shard) takeView(r *Reader, series []Series, in Range) error {
 			r.warmed += sh.live.warm(series[i].ref.Slot())
 		}
 		sh.warmLeads(len(series), func(i int) uint32 { return series[i].ref.Slot() })
+		sh.warmRange(r, series, in)
 		for i := range series {
 			h := &series[i]
 			state := readState{h.key, Retired, onlyFiles}
@@ -192,19 +191,12 @@ func (sh *Shard) takeView(r *Reader, series []Series, in Range) error {
 			case s.hasExtra:
 				state.buffer = notPlain
 			default:
-				state.buffer = r.view.Add(&s.buffer)
+				state.buffer = r.view.Add(&sh.arena, &s.buffer, in)
 			}
 			r.states = append(r.states, state)
 		}
-		r.view.Complete(&sh.arena)
 	})
 
-	const chunkSpan, usualChunks = 100_000, 4
-	depth := int(min(uint64(in.MaxT-in.MinT)/chunkSpan+1, usualChunks))
-	if in.Tail > 0 && in.From == in.MaxT {
-		depth = 0
-	}
-	r.view.Warm(depth)
 	if r.in != in || !slices.Equal(r.files, files) {
 		r.dropFiles()
 		r.in = in
@@ -220,6 +212,20 @@ func (sh *Shard) takeView(r *Reader, series []Series, in Range) error {
 	}
 	return err
 }
+
+// warmRange brings the rows of some live series into the cache.
+func (sh *Shard) warmRange(r *Reader, series []Series, in Range) {
+	var places [viewLen]head.Place
+	for i := range series {
+		if s := sh.live.inSlot(series[i].ref.Slot()); s != nil {
+			places[i] = s.buffer.Place()
+		}
+	}
+	r.warmed += sh.arena.WarmRange(places[:len(series)], in)
+}
+
+// noRun is a constant.
+var noRun head.Run
 
 func (r *Reader) open(state readState) error {
 	r.Plain = state.buffer != notPlain
@@ -241,29 +247,19 @@ func (r *Reader) open(state readState) error {
 	r.blocks = r.blocks[:0]
 	r.sources = r.sources[:0]
 	l := &r.layout
-	var frozen, current head.Times
-	if state.buffer >= 0 && r.view.Current(state.buffer, &r.current) {
-		current = r.current.Times()
+	r.run = &noRun
+	if state.buffer >= 0 {
+		r.run = r.view.Run(state.buffer)
 	}
-	r.SameTimes = l.valid && l.current == current
-	if !r.SameTimes {
-		l.valid, l.current, l.covered, l.recent, l.ofCurrent = false, current, false, l.recent[:0], block.Place{}
-		if current != (head.Times{}) {
-			l.recent, l.ofCurrent, l.covered = r.current.AppendTimes(l.recent, r.in)
-		}
-	}
-	if !l.covered && state.buffer != noneInRange {
-		if state.buffer >= 0 && r.view.Frozen(state.buffer, &r.frozen) {
-			frozen = r.frozen.Times()
-		}
+	if !r.run.Covered && state.buffer != noneInRange {
 		if err := r.openFiles(); err != nil || !r.Plain {
 			l.valid = false
 			return err
 		}
 	}
-	r.SameTimes = r.SameTimes && l.frozen == frozen && (r.thin || !l.thin) && slices.Equal(l.sources, r.sources)
+	r.SameTimes = l.valid && l.run == r.run.Times && (r.thin || !l.thin) && slices.Equal(l.sources, r.sources)
 	if !r.SameTimes {
-		if err := r.arrange(frozen); err != nil {
+		if err := r.arrange(); err != nil {
 			return err
 		}
 	}
@@ -331,9 +327,9 @@ func (r *Reader) seek() error {
 }
 
 // arrange works out the times of a series that has others than the last.
-func (r *Reader) arrange(frozen head.Times) (err error) {
+func (r *Reader) arrange() (err error) {
 	l, ts := &r.layout, r.T[:0]
-	l.valid, l.ordered, l.frozen, l.places, l.ofFrozen = false, true, frozen, l.places[:0], block.Place{}
+	l.valid, l.ordered, l.run, l.places = false, true, r.run.Times, l.places[:0]
 	l.sources = append(l.sources[:0], r.sources...)
 	follows := func(at int) { l.ordered = l.ordered && (at == 0 || at == len(ts) || ts[at-1] < ts[at]) }
 	for i := 1; i < len(r.sources); i++ {
@@ -354,12 +350,9 @@ func (r *Reader) arrange(frozen head.Times) (err error) {
 			return r.files[s.file].wrap(err)
 		}
 	}
-	if frozen != (head.Times{}) {
-		ts, l.ofFrozen, _ = r.frozen.AppendTimes(ts, Range{MinT: r.in.MinT, MaxT: r.in.MaxT})
-		follows(int(l.ofFrozen.From))
-	}
-	p, at := l.ofCurrent, int32(len(ts))
-	l.ofCurrent, ts = block.Place{Start: at + p.Start - p.From, From: at, To: at + p.To - p.From}, append(ts, l.recent...)
+	at := int32(len(ts))
+	ts = append(ts, r.run.T...)
+	l.ofRun = block.Place{Start: at, From: at, To: int32(len(ts))}
 	follows(int(at))
 	r.T, r.V, l.valid = ts, slices.Grow(r.V[:0], len(ts))[:len(ts)], true
 	return nil

@@ -116,7 +116,7 @@ func (sh *Shard) rechooseFamily(writes []unchosen, written segment.Range) error 
 		end := f.lastShown(i, affected)
 		if m.live() && end.last > m.life.MaxT { // a delayed marker
 			m.life.MaxT = end.last
-			sh.live.at(m.choice.slot).newest = end.last
+			sh.live.at(m.choice.slot).setNewest(end.last)
 		}
 		if m.life.MaxT < affected.MinT {
 			continue

@@ -50,7 +50,6 @@ type Shard struct {
 
 	// Each sample is in exactly one of arena, extras, frozen and files. Those in a series' buffer are newer than all
 	// that it has in files.
-	arena      head.Arena
 	extras     map[segment.Key]*head.Extra
 	frozen     map[segment.Key]*head.Extra // the extras that a checkpoint is packing
 	sourceKeys []segment.Key               // those of extras that are no series' but sourcesOf or withdrawalsOf one
@@ -99,6 +98,7 @@ type state struct {
 	registers    register.Table
 	exemplars    exemplar.Table
 	live         liveSet
+	arena        head.Arena // of which a checkpoint's state has only the places
 	replicas     replicaState
 	pairs        pairs
 	legacyPairs  bool // some of those may be a pair's, and not an OTLP sender's
@@ -115,6 +115,7 @@ type retiree struct {
 	series
 	lset  labels.Labels
 	birth uint64
+	strip head.StripID // in which it had the lane of buffer.Place
 	// These are set if the series has replicas.
 	choice    *choice
 	retiredAt uint64 // the entry's index

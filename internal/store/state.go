@@ -11,6 +11,7 @@ import (
 	"harborline.example/tidemark/internal/exemplar"
 	"harborline.example/tidemark/internal/register"
 	"harborline.example/tidemark/internal/store/change"
+	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/labelpool"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/suspect"
@@ -33,6 +34,7 @@ type savedSeries struct {
 	identity
 	oldest, newest int64
 	slot, gen      uint32
+	place          head.Place
 	idle           uint8
 	marks          byte
 }
@@ -48,6 +50,7 @@ func (st *state) snapshot(capacity []savedSeries) *snapshot {
 	out.exemplars = exemplar.Table{}
 	out.savedExemplars = st.exemplars.Snapshot()
 	out.writers = nil
+	out.arena = head.Arena{}
 	out.encodedWriters = st.writers.append(nil)
 	out.suspects = st.suspects.Clone()
 	out.loaded, out.live = nil, liveSet{writes: change.RestoreWrites(slices.Clone(st.live.writes.All()))}
@@ -63,7 +66,7 @@ func (st *state) snapshot(capacity []savedSeries) *snapshot {
 		if s.is(aStream) {
 			marks |= isStream
 		}
-		out.series = append(out.series, savedSeries{*st.live.identityAt(slot), s.oldest, s.newest, slot, s.gen, s.idle, marks})
+		out.series = append(out.series, savedSeries{*st.live.identityAt(slot), s.oldest, s.newest, slot, s.gen, s.buffer.Place(), s.idle, marks})
 	}
 	return out
 }
@@ -87,6 +90,7 @@ const (
 	stateSuspects  wire.Field = 15
 	stateExemplars wire.Field = 22
 	stateMoves     wire.Field = 24
+	statePlaces    wire.Field = 1001 // after stateSeries
 )
 
 // append encodes the state as docs/internals/formats/checkpoint.md says.
@@ -100,6 +104,7 @@ func (st *snapshot) append(dst []byte) []byte {
 	dst = stateRewrites.Append(dst, func(dst []byte) []byte { return st.rewrites.Append(dst, appendHandle) })
 	dst = stateFamilies.Append(dst, st.families.append)
 	dst = stateSeries.AppendLarge(dst, size, st.appendSeries)
+	dst = statePlaces.AppendLarge(dst, len(st.series), st.appendPlaces)
 	dst = stateDeletions.Append(dst, st.deletions.append)
 	dst = statePairs.Append(dst, st.pairs.append)
 	dst = stateReplicas.AppendBytes(dst, st.encodedReplicas)
@@ -114,10 +119,19 @@ func (st *snapshot) append(dst []byte) []byte {
 }
 
 func decodeState(data []byte) (st state, err error) {
-	sections, tagged := bytes.CutPrefix(data, []byte(taggedState))
-	if !tagged {
-		return decodeUntaggedState(data)
+	var places []head.Place
+	if sections, tagged := bytes.CutPrefix(data, []byte(taggedState)); tagged {
+		st, places, err = decodeSections(sections)
+	} else {
+		st, err = decodeUntaggedState(data)
 	}
+	if err != nil {
+		return st, err
+	}
+	return st, st.placeAll(places)
+}
+
+func decodeSections(sections []byte) (st state, places []head.Place, err error) {
 	r := wire.NewReader(sections)
 	for f := range r.Fields() {
 		switch f {
@@ -133,6 +147,8 @@ func decodeState(data []byte) (st state, err error) {
 			st.families = readFamilies(r)
 		case stateSeries:
 			st.loaded = st.live.read(r, true)
+		case statePlaces:
+			places = st.readPlaces(r)
 		case stateDeletions:
 			st.deletions = readDeletions(r)
 		case stateRegisters:
@@ -153,7 +169,7 @@ func decodeState(data []byte) (st state, err error) {
 			r.Skip(f)
 		}
 	}
-	return st, r.Done()
+	return st, places, r.Done()
 }
 
 // decodeUntaggedState reads a state of 0.3.0. One of 0.2.0 has no fence, culls or listing. One of 0.1.0 has no pool of labels

@@ -16,7 +16,7 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-func TestASeriesIsTwoCacheLines(t *testing.T) { require.EqualValues(t, 128, unsafe.Sizeof(series{})) }
+func TestASeriesIsOneCacheLine(t *testing.T) { require.EqualValues(t, 64, unsafe.Sizeof(series{})) }
 
 func seedShard(f testing.TB) (*Shard, []byte) {
 	s, err := Open(f.TempDir(), Options{})

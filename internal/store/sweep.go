@@ -73,8 +73,8 @@ func (sh *Shard) over(slot uint32, now time.Time) bool {
 // ending reports whether a live series' newest sample is known to be a stale marker, and returns its gap as in Pulse.
 func (sh *Shard) ending(slot uint32) (marked bool, gap int32) {
 	s := sh.live.at(slot)
-	t, v, ok := s.buffer.Last()
-	return ok && t == s.newest && value.IsStaleNaN(v), s.gap
+	_, v, ok := s.last()
+	return ok && value.IsStaleNaN(v), s.gap
 }
 
 // overAfter is the silence after which a series is over. One that is lone has a single sample, or was loaded.
@@ -184,6 +184,7 @@ func (sh *Shard) retireAll(slots []uint32) {
 			c = sh.endChoice(slot)
 		}
 		gone[slot] = sh.live.remove(slot)
+		gone[slot].strip = sh.arena.Leave(gone[slot].buffer.Place())
 		gone[slot].choice = c
 		gone[slot].retiredAt = sh.history.Last.Index
 		if int(slot) < len(sh.pairs) {

@@ -20,11 +20,8 @@ func (r *Reader) Read(ends *Ends, drops bool) (stale bool, err error) {
 			return false, err
 		}
 	}
-	if l.ofFrozen.From < l.ofFrozen.To {
-		stale = r.readRun(&r.frozen, l.ofFrozen, ends, drops) || stale
-	}
-	if l.ofCurrent.From < l.ofCurrent.To {
-		stale = r.readRun(&r.current, l.ofCurrent, ends, drops) || stale
+	if l.ofRun.From < l.ofRun.To {
+		stale = r.readRun(l.ofRun, drops) || stale
 	}
 	return stale, nil
 }
@@ -61,15 +58,12 @@ func hasStale(vs []float64, butLast bool) bool {
 	return slices.ContainsFunc(vs, func(v float64) bool { return math.Float64bits(v) == value.StaleNaN })
 }
 
-func (r *Reader) readRun(run *head.Run, p block.Place, ends *Ends, drops bool) (stale bool) {
-	flags := run.Read(r.V, p, ends)
+func (r *Reader) readRun(p block.Place, drops bool) (stale bool) {
+	copy(r.V[p.From:], r.run.V)
 	if drops {
-		if flags&head.Falls != 0 && ends != nil {
-			run.Read(r.V, p, nil)
-		}
-		r.findDrops(p, flags&head.Falls == 0)
+		r.findDrops(p, r.run.Flags&head.Falls == 0)
 	}
-	return flags&head.Stale != 0
+	return r.run.Flags&head.Stale != 0
 }
 
 // findDrops looks at the samples of a place, or if they rise, only at the first.
@@ -99,9 +93,5 @@ func (r *Reader) ReadCounts() (ok bool, err error) {
 			return false, err
 		}
 	}
-	return r.countRun(&r.frozen, l.ofFrozen) && r.countRun(&r.current, l.ofCurrent), nil
-}
-
-func (r *Reader) countRun(run *head.Run, p block.Place) bool {
-	return p.From == p.To || (run.Read(r.V, p, nil) == 0 && r.Counts.Add(p.From, r.V[p.From:p.To]))
+	return len(r.run.V) == 0 || (r.run.Flags == 0 && r.Counts.Add(l.ofRun.From, r.run.V)), nil
 }

@@ -1,209 +1,264 @@
 // Package head holds the samples that are not yet in a file.
 //
-// A series' in-order floats go to its Buffer. Their values are in a chain of 64-byte chunks, at a fixed width in each, so
-// any one can be read without the others. Their times are in a timeline, which the series of one scrape share. Both are
-// read from the newest end, so the last minute costs the same however many there are. Native histograms and
-// out-of-order samples go to an Extra. Nothing here locks: callers keep writers apart from readers.
+// Up to 16 series of one metric and source make a strip, in which each has a lane for life. The floats that they get in order
+// go to the strip's Table, which has a row for each scrape. Lanes may lag behind each other and miss rows. Those whose times
+// keep differing go on in another table, so each lane is in one table of each generation. A checkpoint ends a generation.
+// Native histograms and out-of-order samples go to an Extra.
+//
+// Nothing here locks, and the current generation's tables change in place: callers keep writers apart from readers.
 package head
 
 import (
 	"math"
-	"slices"
 
+	"github.com/prometheus/prometheus/model/value"
+
+	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/block"
 )
 
-// Buffer is the newest end of one series. It has no pointers, and the zero value is empty.
+// Buffer is a series' way to its samples. It has no pointers, and the zero value has no place yet.
 type Buffer struct {
-	t    int64  // of the newest sample
-	line uint32 // its times are the first n of this timeline
-	n    uint32 // since the last Freeze
-	open chunk
+	last  float64
+	strip uint32 // with lane a Place, which would take four more bytes
+	lane  uint8
+	known bool
 }
 
-// Warm reads b's open chunk.
-func (b *Buffer) Warm() uint64 { return uint64(b.open[countAt]) }
+// Place returns the series' place.
+func (b *Buffer) Place() Place { return Place{b.strip, b.lane} }
 
-// Last returns the sample that was appended last, even if it has been frozen since. It cannot tell one at time 0 from none.
-func (b *Buffer) Last() (t int64, v float64, ok bool) {
-	if b.n == 0 {
-		return b.t, toFloat(b.open.base(), b.open[kindAt]), b.t != 0
-	}
-	return b.t, b.open.at(b.open.count() - 1), true
-}
+// Last returns the value that was appended last, even if a file has it by now. It returns false if there has been no
+// Append since Forget.
+func (b *Buffer) Last() (float64, bool) { return b.last, b.known }
 
-const (
-	pageLen = 64
-	// frozenLink is set in the link of a chain's oldest chunk if the rest of the link indexes Frozen.buffers.
-	frozenLink = 1 << 31
-)
+// Forget makes Last return false until the next Append.
+func (b *Buffer) Forget() { b.known = false }
 
-// generation is what a shard's buffers have written between two checkpoints. Chunks and timelines are numbered from 1.
+// generation is what a shard's series have been given between two checkpoints.
 type generation struct {
-	pages  []*[pageLen]chunk
-	chunks uint32
-	lines  timelines
-	mint   bound
-	last   advance
+	tables []Table // the first of each strip, by its number; those that are missing are empty
+	splits []Table // see Table.next
 }
 
-// advance says that time n of a timeline is t. Siblings come in a row, and all but the first need not look there.
-type advance struct {
-	line, n uint32
-	t       int64
-}
-
-// Arena holds the full chunks and the timelines of a shard's buffers. The zero value is empty.
+// Arena holds a shard's strips and their samples. The zero value is empty.
 type Arena struct {
-	generation
-	frozen *Frozen
+	strips
+	current generation
+	frozen  *Frozen
+	moved   map[Place]*Table // the frozen samples of series that have got a new place since
 }
 
-// Frozen is the samples that a checkpoint is writing. It does not change once they are all in it.
+// Frozen is the samples that a checkpoint is writing. It never changes.
 type Frozen struct {
 	generation
-	buffers []Buffer
-	view    Snapshot // scratch for Warm
+	dead []uint32 // strips that only this generation needs
 }
 
-// bound is a time that no sample precedes, stored so that zero is math.MaxInt64.
-type bound int64
+// noSamples is a constant: the table of lanes that have none.
+var noSamples Table
 
-func (b bound) time() int64    { return int64(b) ^ math.MaxInt64 }
-func (b *bound) admit(t int64) { *b = bound(min(b.time(), t) ^ math.MaxInt64) }
-
-// Append adds a sample that is later than the others in b, and returns about how many bytes it takes, at least one.
-// Only series with the same source, which may be any hash, will share their times.
-func (a *Arena) Append(b *Buffer, source uint64, t int64, v float64) int {
-	size := 0
-	if step := (advance{b.line, b.n, t}); step != a.last || b.n == 0 {
-		if b.n == 0 {
-			a.mint.admit(t)
-			if _, before, known := b.Last(); !known || v < before {
-				b.open[flagsAt] = byte(troubled)
-			}
+// Table returns the table of the lowest lane of want, and those of want that have no other table. It may be empty.
+func (g *generation) Table(strip uint32, want lane.Mask) (*Table, lane.Mask) {
+	if int(strip) >= len(g.tables) {
+		return &noSamples, want
+	}
+	lowest := want & -want
+	for t := &g.tables[strip]; ; t = &g.splits[t.next-1] {
+		if t.lanes&lowest != 0 {
+			return t, want & t.lanes
 		}
-		size = a.lines.follow(b, source, t)
-		a.last = step
-		if b.line != step.line {
-			a.last = advance{}
+		want &^= t.lanes
+		if t.next == 0 {
+			return &noSamples, want
 		}
 	}
-	if !b.open.add(v) {
-		a.addSlowly(&b.open, v)
-	}
-	b.t = t
-	b.n = b.n + 1
-	return max(size+int(b.open[widthAt]), 1)
 }
 
-// WarmTimes reads the timeline that b's next Append will.
-func (a *Arena) WarmTimes(b *Buffer) uint64 {
-	if b.n == 0 {
+// Current returns the table that the lowest lane of want has had since the last Freeze, and the lanes of want that share it.
+// It may be empty.
+func (a *Arena) Current(strip uint32, want lane.Mask) (*Table, lane.Mask) {
+	return a.current.Table(strip, want)
+}
+
+// Frozen is Current for the samples between Freeze and Thaw.
+func (a *Arena) Frozen(strip uint32, want lane.Mask) (*Table, lane.Mask) {
+	if a.frozen == nil {
+		return &noSamples, want
+	}
+	if len(a.moved) == 0 {
+		return a.frozen.Table(strip, want)
+	}
+	lowest := want & -want
+	for i := range want.All() {
+		t := a.moved[Place{strip, uint8(i)}]
+		if t != nil && lowest.Has(i) {
+			return t, lowest
+		}
+		if t != nil {
+			want &^= lane.Only(i)
+		}
+	}
+	return a.frozen.Table(strip, want)
+}
+
+// WarmAppends reads what appends to some places will touch, and overwrites the list. Each loop takes one step of the way, so
+// that its cache misses overlap.
+func (a *Arena) WarmAppends(places []Place) (sum uint64) {
+	tables := a.current.tables
+	n := 0
+	for _, p := range places {
+		if int(p.Strip) < len(tables) {
+			sum += uint64(tables[p.Strip].rows)
+			places[n] = p
+			n++
+		}
+	}
+	for _, p := range places[:n] {
+		if t := &tables[p.Strip]; t.lanes&p.mask() != 0 {
+			sum += uint64(t.track(int(p.Lane)).to) + uint64(t.data[t.rowAt(t.Len())])
+		}
+	}
+	return sum
+}
+
+// Warm reads the head of a strip's first table, and returns it. Nothing need depend on the sum, so the cache misses of
+// many calls overlap.
+func (a *Arena) Warm(strip uint32) (first *Table, sum uint64) {
+	if int(strip) >= len(a.current.tables) {
+		return &noSamples, 0
+	}
+	first = &a.current.tables[strip]
+	return first, uint64(first.rows)
+}
+
+// Append adds a sample that is later than the others of a live series, and returns about how many bytes that took. The first
+// in a generation takes at least one.
+func (a *Arena) Append(b *Buffer, time int64, v float64) (size int) {
+	previous := b.last
+	b.last = v
+	b.known = true
+	t := a.tableOf(b.Place())
+	i := int(b.lane)
+	// Most samples are of a scrape whose first sample has added the row.
+	tr := t.track(i)
+	inLastRow := tr.to+1 == t.rows && time == t.newest && tr.to > 0
+	if inLastRow && !value.IsStaleNaN(v) && tr.add(t, int(tr.to), v, previous) {
 		return 0
 	}
-	return uint64(a.lines.all[b.line-1].n)
+
+	size = -t.size()
+	row, ok := t.rowFor(i, time)
+	for !ok {
+		t = a.split(t, t.inStepWith(i))
+		size = -t.size()
+		row, ok = t.rowFor(i, time)
+	}
+	t.put(i, row, v, previous)
+	return size + t.size()
 }
 
-// seal copies a chunk into the arena, and returns its number.
-func (a *Arena) seal(c *chunk) uint32 {
-	if a.chunks%pageLen == 0 {
-		a.pages = append(a.pages, new([pageLen]chunk))
+// size counts a byte even for a row that takes none.
+func (t *Table) size() int { return t.Len() * max(int(t.stride), 1) }
+
+// tableOf returns the table to which a live series' samples go.
+func (a *Arena) tableOf(p Place) *Table {
+	if int(p.Strip) < len(a.current.tables) {
+		if t := &a.current.tables[p.Strip]; t.lanes&p.mask() != 0 {
+			return t
+		}
 	}
-	a.pages[a.chunks/pageLen][a.chunks%pageLen] = *c
-	a.chunks++
-	return a.chunks
+	return a.findTable(p)
 }
 
-// NewFrozen has room for so many buffers, in memory that the kernel has mapped already.
-func NewFrozen(buffers int) *Frozen {
-	f := &Frozen{buffers: make([]Buffer, buffers)}
-	clear(f.buffers)
-	f.buffers = f.buffers[:0]
-	return f
+func (a *Arena) findTable(p Place) *Table {
+	g := &a.current
+	g.tables = extend(g.tables, len(a.all))
+	first := &g.tables[p.Strip]
+	missing := a.all[p.Strip].live &^ first.lanes
+	for t := first; t.next != 0; {
+		t = &g.splits[t.next-1]
+		if t.lanes&p.mask() != 0 {
+			return t
+		}
+		missing &^= t.lanes
+	}
+	first.addTracks(missing)
+	return first
 }
 
-// Freeze starts a new generation, and keeps the last in f, which is new. The caller must then pass every buffer to
-// f.Take, before any is used again. Reads see the frozen samples until Thaw.
-func (a *Arena) Freeze(f *Frozen) {
-	f.generation, a.frozen = a.generation, f
-	a.generation, f.lines.recent = generation{lines: timelines{expected: len(f.lines.all)}}, nil
+// split moves some of a table's lanes to a new one, and returns that.
+func (a *Arena) split(t *Table, lanes lane.Mask) *Table {
+	g := &a.current
+	parted := t.only(lanes)
+	parted.next = t.next
+	*t = t.only(t.lanes &^ lanes)
+	t.next = uint32(len(g.splits) + 1)
+	g.splits = append(g.splits, parted)
+	return &g.splits[len(g.splits)-1]
 }
 
-// Take moves b's samples to f, and returns their number for Load, or -1 if there are none.
-func (f *Frozen) Take(b *Buffer) int {
-	if b.n == 0 {
-		b.open.setLink(0)
-		return -1
+// Settle gives a series the place that it has joined. If it had another before it retired, its samples come along.
+func (a *Arena) Settle(b *Buffer, p Place) {
+	old := b.Place()
+	b.strip = p.Strip
+	b.lane = p.Lane
+	if old == (Place{}) {
+		return
 	}
-	f.buffers = append(f.buffers, *b)
-	b.open.setBase(b.open.number(b.open.count() - 1))
-	b.open.setLink(frozenLink | uint32(len(f.buffers)-1))
-	b.n, b.open[countAt], b.open[widthAt], b.open[flagsAt] = 0, 0, 0, 0
-	return len(f.buffers) - 1
+	var samples block.Samples
+	frozen, _ := a.Frozen(old.Strip, old.mask())
+	frozen.appendAll(&samples, int(old.Lane))
+	if len(samples.T) > 0 {
+		if a.moved == nil {
+			a.moved = map[Place]*Table{}
+		}
+		a.moved[p] = tableOfOne(int(p.Lane), &samples)
+	}
+	samples.Reset()
+	current, _ := a.Current(old.Strip, old.mask())
+	current.appendAll(&samples, int(old.Lane))
+	known := b.known
+	for k, time := range samples.T {
+		a.Append(b, time, samples.V[k])
+	}
+	b.known = known
 }
 
-// Thaw forgets the frozen samples.
-func (a *Arena) Thaw() { a.frozen = nil }
-
-// Warm brings the samples that Take gave some numbers into the processor's cache, side by side.
-func (f *Frozen) Warm(numbers []int) {
-	f.view.Reset()
-	for _, i := range numbers {
-		f.view.Add(&f.buffers[i])
+func tableOfOne(i int, samples *block.Samples) *Table {
+	t := new(Table)
+	t.addTracks(lane.Only(i))
+	for row, time := range samples.T {
+		t.appendRow(time)
+		t.put(i, row, samples.V[row], samples.V[max(row-1, 0)])
 	}
-	f.view.complete(&f.generation)
-	f.view.Warm(math.MaxInt)
+	return t
 }
 
-// Load replaces dst with the samples that Take numbered i. It keeps the times if dst has those already, as *line tells.
-func (f *Frozen) Load(i int, dst *block.Samples, line *Times) {
-	r := f.run(&f.buffers[i])
-	if r.Times() != *line {
-		dst.T, _, _ = r.AppendTimes(dst.T[:0], Range{MinT: math.MinInt64, MaxT: math.MaxInt64})
-		*line = r.Times()
-	}
-	dst.V = slices.Grow(dst.V[:0], len(dst.T))[:len(dst.T)]
-	r.Read(dst.V, block.Place{To: int32(len(dst.T))}, nil)
+// Freeze starts a new generation, and returns the last. Reads see its samples until Thaw.
+func (a *Arena) Freeze() *Frozen {
+	a.frozen = &Frozen{a.current, a.dead()}
+	a.current = generation{}
+	return a.frozen
 }
 
-func (g *generation) run(b *Buffer) Run { return Run{b, &g.lines.all[b.line-1], g.pages} }
-
-// Load puts b's samples in [mint, maxt] into dst, which must be empty. It reports whether b has all that its series
-// has from mint on.
-func (a *Arena) Load(b *Buffer, mint, maxt int64, dst *block.Samples) (covered bool) {
-	load := func(r Run) {
-		var p block.Place
-		dst.T, p, covered = r.AppendTimes(dst.T, Range{MinT: mint, MaxT: maxt})
-		dst.V = append(dst.V, make([]float64, p.To-p.From)...)
-		r.Read(dst.V, p, nil)
+// Thaw forgets the frozen samples, and the strips whose series had all retired by Freeze.
+func (a *Arena) Thaw() {
+	if a.frozen == nil {
+		return
 	}
-	if r, ok := a.frozen.before(b, a.pages); ok && maxt >= a.frozen.mint.time() {
-		load(r)
-	}
-	wasCovered := covered
-	if b.n > 0 && maxt >= a.mint.time() {
-		load(a.run(b))
-		covered = covered || wasCovered
-	}
-	return covered
+	a.free(a.frozen.dead)
+	a.frozen = nil
+	a.moved = nil
 }
 
-// before returns the frozen samples of a buffer whose later chunks are in pages. f may be nil.
-func (f *Frozen) before(b *Buffer, pages []*[pageLen]chunk) (Run, bool) {
-	if f == nil {
-		return Run{}, false
-	}
-	link := b.open.link()
-	for link != 0 && link&frozenLink == 0 {
-		link = chunkIn(pages, link).link()
-	}
-	if link == 0 {
-		return Run{}, false
-	}
-	return f.run(&f.buffers[link&^frozenLink]), true
+// Load appends the samples that a place has in f.
+func (f *Frozen) Load(p Place, dst *block.Samples) {
+	t, _ := f.Table(p.Strip, p.mask())
+	t.appendAll(dst, int(p.Lane))
 }
 
-func chunkIn(pages []*[pageLen]chunk, number uint32) *chunk {
-	return &pages[(number-1)/pageLen][(number-1)%pageLen]
+func (t *Table) appendAll(dst *block.Samples, i int) {
+	from, to, _ := t.rowsIn(i, Range{MinT: math.MinInt64, MaxT: math.MaxInt64})
+	dst.T, dst.V, _ = t.appendLane(dst.T, dst.V, i, from, to)
 }

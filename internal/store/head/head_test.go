@@ -5,21 +5,193 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"unsafe"
 
 	"github.com/prometheus/prometheus/model/value"
+	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/block"
 )
 
-func TestABufferGivesBackWhatCameAfterTheLastCut(t *testing.T) {
+func TestATableIsOneCacheLine(t *testing.T) { require.EqualValues(t, 64, unsafe.Sizeof(Table{})) }
+
+// siblings is one strip, and plain lists of what its lanes have been given since the last Thaw.
+type siblings struct {
+	Arena
+	strip   uint32
+	buffers []Buffer
+	want    []block.Samples
+	frozen  []int // how many of want were there at Freeze
+}
+
+func newSiblings(n int) *siblings {
+	s := new(siblings)
+	s.strip = s.NewStrip(Origin{})
+	for range n {
+		s.join()
+	}
+	return s
+}
+
+func (s *siblings) join() {
+	p, _ := s.Next(s.strip)
+	s.Join(p, uint32(len(s.buffers)))
+	s.buffers = append(s.buffers, Buffer{})
+	s.want = append(s.want, block.Samples{})
+	s.frozen = append(s.frozen, 0)
+	s.Settle(&s.buffers[p.Lane], p)
+}
+
+func (s *siblings) add(i int, t int64, v float64) {
+	s.Append(&s.buffers[i], t, v)
+	s.want[i].Insert(len(s.want[i].T), t, v, nil)
+}
+
+// turn freezes or thaws.
+func (s *siblings) turn() {
+	if s.Arena.frozen == nil {
+		s.Freeze()
+		for i := range s.want {
+			s.frozen[i] = len(s.want[i].T)
+		}
+		return
+	}
+	s.Thaw()
+	for i := range s.want {
+		s.want[i].T = s.want[i].T[s.frozen[i]:]
+		s.want[i].V = s.want[i].V[s.frozen[i]:]
+		s.frozen[i] = 0
+	}
+}
+
+func (s *siblings) tables() (n int) {
+	for rest := lane.Below(len(s.buffers)); rest != 0; n++ {
+		_, lanes := s.Current(s.strip, rest)
+		rest &^= lanes
+	}
+	return n
+}
+
+func sameBits(a, b float64) bool { return math.Float64bits(a) == math.Float64bits(b) }
+
+func requireSamples(t *testing.T, wantT []int64, wantV []float64, gotT []int64, gotV []float64) {
+	t.Helper()
+	if !slices.Equal(wantT, gotT) || !slices.EqualFunc(wantV, gotV, sameBits) {
+		t.Fatalf("%v, %v came back as %v, %v", wantT, wantV, gotT, gotV)
+	}
+}
+
+// check compares every way to read with the lists.
+func (s *siblings) check(t *testing.T, r *rand.Rand) {
+	for i := range s.buffers {
+		s.checkSeries(t, r, i)
+	}
+	for rest := lane.Below(len(s.buffers)) & lane.Mask(r.Uint32()|r.Uint32()); rest != 0; {
+		table, lanes := s.Current(s.strip, rest)
+		require.True(t, lanes.Has(rest.First()))
+		rest &^= lanes
+		s.checkLoad(t, table, lanes)
+		from := r.IntN(table.Len() + 1)
+		to := from + r.IntN(table.Len()-from+1)
+		s.checkRows(t, table, lanes, from, to)
+		var copied Table
+		table.Copy(&copied, from, to)
+		require.Equal(t, table.AppendTimes(nil, from, to), copied.AppendTimes(nil, 0, to-from))
+		s.checkRows(t, &copied, lanes, 0, to-from)
+	}
+}
+
+func (s *siblings) checkSeries(t *testing.T, r *rand.Rand, i int) {
+	want := &s.want[i]
+	near := func() int64 {
+		if len(want.T) == 0 {
+			return 0
+		}
+		return want.T[r.IntN(len(want.T))] + int64(r.IntN(3)-1)
+	}
+	in := Range{MinT: min(near(), near()), MaxT: max(near(), near()), Tail: r.IntN(3)}
+	in.From = min(near(), in.MaxT)
+	from, _ := slices.BinarySearch(want.T, in.MinT)
+	to, _ := slices.BinarySearch(want.T, in.MaxT+1)
+	to = max(from, to)
+	var got block.Samples
+	if s.Load(&s.buffers[i], in.MinT, in.MaxT, &got) {
+		require.LessOrEqual(t, want.T[0], in.MinT)
+	}
+	requireSamples(t, want.T[from:to], want.V[from:to], got.T, got.V)
+
+	var view Snapshot
+	sibling := view.Run(view.Add(&s.Arena, &s.buffers[max(i-1, 0)], in))
+	run := view.Run(view.Add(&s.Arena, &s.buffers[i], in))
+	if left := to - from - len(run.T); left > 0 {
+		require.True(t, run.Covered && in.Tail > 0)
+		require.LessOrEqual(t, run.T[in.Tail-1], in.From)
+		from += left
+	}
+	requireSamples(t, want.T[from:to], want.V[from:to], run.T, run.V)
+	require.Equal(t, slices.Equal(sibling.T, run.T) && sibling.Covered == run.Covered, sibling.Times == run.Times)
+	require.Equal(t, slices.ContainsFunc(run.V, value.IsStaleNaN), run.Flags&Stale != 0)
+	for k := 1; k < len(run.V); k++ {
+		require.False(t, run.V[k] < run.V[k-1] && run.Flags&Falls == 0)
+	}
+}
+
+func (s *siblings) checkLoad(t *testing.T, table *Table, lanes lane.Mask) {
+	var rows Rows
+	table.Load(&rows, lanes)
+	require.NotContains(t, rows.Absent, rows.Used)
+	for i := range lanes.All() {
+		var got block.Samples
+		for k, time := range rows.T {
+			if rows.Used.Has(i) && (len(rows.Absent) == 0 || !rows.Absent[k].Has(i)) {
+				got.Insert(len(got.T), time, rows.V[k][i], nil)
+			}
+		}
+		requireSamples(t, s.want[i].T[s.frozen[i]:], s.want[i].V[s.frozen[i]:], got.T, got.V)
+	}
+}
+
+func (s *siblings) checkRows(t *testing.T, table *Table, lanes lane.Mask, from, to int) {
+	if from == to {
+		return
+	}
+	all := make([]lane.Row, to-from)
+	table.Unpack(all, from, to, lanes)
+	for i := range lanes.All() {
+		whole, previous := true, math.Inf(-1)
+		for row := from; row < to; row++ {
+			time := table.Time(row)
+			if table.After(time) != row+1 || table.After(time-1) != row {
+				t.Fatalf("row %d is not found by its time", row)
+			}
+			want := staleMarker()
+			at, present := slices.BinarySearch(s.want[i].T[s.frozen[i]:], time)
+			if present {
+				want = s.want[i].V[s.frozen[i]+at]
+			}
+			var one [1]lane.Row
+			table.Pick(one[:], []int32{int32(row + 7)}, 7, lanes)
+			if table.Present(row).Has(i) != present || !sameBits(want, one[0][i]) || !sameBits(want, all[row-from][i]) {
+				t.Fatalf("lane %d of row %d is %v, and came back as %v and %v", i, row, want, one[0][i], all[row-from][i])
+			}
+			if want < previous && !table.Falls(from).Has(i) {
+				t.Fatalf("lane %d falls in row %d", i, row)
+			}
+			if present {
+				previous = want
+			}
+			whole = whole && !value.IsStaleNaN(want)
+		}
+		require.Equal(t, whole, table.Whole(from, to).Has(i))
+	}
+}
+
+func TestALoneSeriesTakesAnyFloatAtAnyTime(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 7))
-	var (
-		a         Arena
-		b         Buffer
-		want, got block.Samples
-	)
-	at, scale := int64(math.MinInt64+2), 1.0
-	for i := range 100_000 {
+	s := newSiblings(1)
+	at, scale := int64(math.MinInt64+3), 1.0
+	for range 100_000 {
 		if r.IntN(30) == 0 {
 			scale = math.Pow10(r.IntN(9))
 		}
@@ -28,83 +200,146 @@ func TestABufferGivesBackWhatCameAfterTheLastCut(t *testing.T) {
 			v = math.Float64frombits(r.Uint64() << r.IntN(65))
 		}
 		at += 1 + r.Int64N(1<<r.IntN(45))
-		a.Append(&b, 0, at, v)
-		want.Insert(len(want.T), at, v, nil)
-		if r.IntN(200) > 0 {
-			continue
+		s.add(0, at, v)
+		if r.IntN(100) == 0 {
+			s.check(t, r)
+			s.turn()
 		}
-		from := r.IntN(2) * r.IntN(len(want.T))
-		got.Reset()
-		a.Load(&b, want.T[from]-int64(r.IntN(2)*(1-min(from, 1))), math.MaxInt64, &got)
-		if !slices.Equal(want.T[from:], got.T) || !slices.EqualFunc(want.V[from:], got.V, func(x, y float64) bool { return math.Float64bits(x) == math.Float64bits(y) }) {
-			t.Fatalf("at sample %d, %v came back as %v", i, want, got)
-		}
-		f := NewFrozen(1)
-		a.Freeze(f)
-		f.Take(&b)
-		a.Thaw()
-		want.Reset()
 	}
 }
 
-// FuzzSiblings takes two bytes for each sample of four series that mostly share their times. It reads each at the ends of
-// some windows, and checks what the flags rule out.
+// FuzzSiblings feeds a strip whose lanes join late, lag, miss scrapes and have times of their own, each as often as the seed says.
 func FuzzSiblings(f *testing.F) {
-	seed := make([]byte, 3000)
-	for i, r := 0, rand.New(rand.NewPCG(1, 8)); i < len(seed); i++ {
-		seed[i] = byte(r.IntN(256) >> r.IntN(8))
+	for seed := range uint64(300) {
+		f.Add(seed)
 	}
-	f.Add(seed)
-	f.Fuzz(func(t *testing.T, data []byte) {
-		var (
-			a       Arena
-			buffers [4]Buffer
-			want    [4]block.Samples
-			last    [4]float64
-		)
-		for i := 0; i+1 < len(data); i += 2 {
-			k, how, x := i/2%4, data[i], float64(data[i+1])
-			at := int64(i/8)<<20 + int64(how>>7)<<(how>>4&7*2)
-			if how&15 == 15 {
-				continue
-			}
-			v := []float64{last[k] + x, last[k], last[k] + x*x*x, last[k] + x/100, x, -x, x / 3, math.Float64frombits(value.StaleNaN), math.NaN(), x * 1e17}[how&15%10]
-			if !math.IsNaN(v) {
-				last[k] = v
-			}
-			a.Append(&buffers[k], 0, at, v)
-			want[k].Insert(len(want[k].T), at, v, nil)
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		r := rand.New(rand.NewPCG(seed, 8))
+		sometimes := func() func() bool {
+			p := []float64{0, 0, 0.002, 0.03, 0.3}[r.IntN(5)]
+			return func() bool { return r.Float64() < p }
 		}
-		for k := range buffers {
-			if n := len(want[k].T); n > 0 {
-				from, to := int(data[0])*n/512, n-int(data[1])*n/512
-				checkRun(t, a.run(&buffers[k]), want[k].T[from:to], want[k].V[from:to], 1+int32(data[k%len(data)]%9))
+		joins, misses, strays, leaps, odd, turns := sometimes(), sometimes(), sometimes(), sometimes(), sometimes(), sometimes()
+		s := newSiblings(1 + r.IntN(lane.Count))
+		var scrape [lane.Count]int64
+		var last [lane.Count]float64
+		for step := range 3000 {
+			if joins() && len(s.buffers) < lane.Count {
+				scrape[len(s.buffers)] = scrape[0]
+				s.join()
+			}
+			i := step % len(s.buffers)
+			if leaps() {
+				i = r.IntN(len(s.buffers))
+			}
+			scrape[i]++
+			at := scrape[i]*15_000 + scrape[i]*scrape[i]%7
+			if strays() {
+				at += r.Int64N(5000)
+			}
+			x := float64(r.IntN(1 << r.IntN(12)))
+			v := last[i] + x*float64(i%3)
+			if odd() {
+				v = []float64{v + x*x*x, v + x/100, x, -x, x / 3, staleMarker(), math.NaN(), x * 1e17, math.Inf(1), math.Copysign(0, -1)}[r.IntN(10)]
+			} else {
+				last[i] = v
+			}
+			if !misses() {
+				s.add(i, at, v)
+			}
+			if turns() && r.IntN(10) == 0 {
+				s.turn()
+			}
+			if r.IntN(300) == 0 {
+				s.check(t, r)
 			}
 		}
+		s.check(t, r)
 	})
 }
 
-func checkRun(t *testing.T, r Run, ts []int64, vs []float64, stride int32) {
-	times, p, _ := r.AppendTimes(nil, Range{MinT: ts[0], MaxT: ts[len(ts)-1]})
-	if !slices.Equal(ts, times) {
-		t.Fatalf("%v came back as %v", ts, times)
-	}
-	ends := block.Ends{Pairs: true}
-	for i := int32(0); int(i+stride) <= len(ts); i += 3 * stride {
-		ends.First, ends.End = append(ends.First, i), append(ends.End, i+stride)
-	}
-	got := make([]float64, len(ts))
-	flags := r.Read(got, p, &ends)
-	for k, end := range ends.End {
-		for _, i := range []int32{ends.First[k], end - 1, max(end-2, 0)} {
-			if math.Float64bits(got[i]) != math.Float64bits(vs[i]) {
-				t.Fatalf("value %d of %v came back as %v", i, vs, got[i])
+func TestLanesOfOneScrapeShareATableHoweverTheyArrive(t *testing.T) {
+	const scrapes = 200
+	r := rand.New(rand.NewPCG(1, 9))
+	for name, feed := range map[string]func(send func(i, scrape int)){
+		"series by series": func(send func(i, scrape int)) {
+			for k := range lane.Count * scrapes {
+				send(k/scrapes, k%scrapes)
 			}
+		},
+		"out of step": func(send func(i, scrape int)) {
+			var next [lane.Count]int
+			for slices.Min(next[:]) < scrapes {
+				if i := r.IntN(lane.Count); next[i] < scrapes {
+					send(i, next[i])
+					next[i]++
+				}
+			}
+		},
+		"one sample in twenty missing": func(send func(i, scrape int)) {
+			for k := range lane.Count * scrapes {
+				if r.IntN(20) > 0 {
+					send(k%lane.Count, k/lane.Count)
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSiblings(lane.Count)
+			feed(func(i, scrape int) { s.add(i, int64(scrape)*15_000, float64(i*scrape)) })
+			s.check(t, r)
+			require.Equal(t, 1, s.tables())
+		})
+	}
+}
+
+func TestLanesWithOtherTimesPartTogether(t *testing.T) {
+	s := newSiblings(12)
+	for scrape := range int64(100) {
+		for i := range s.buffers {
+			s.add(i, scrape*15_000+int64(i%3)*1234, 1)
 		}
 	}
-	for i, v := range vs {
-		if (flags&Stale == 0 && value.IsStaleNaN(v)) || (flags&Falls == 0 && i > 0 && v < vs[i-1]) {
-			t.Fatalf("value %d of %v belies the flags %d", i, vs, flags)
-		}
-	}
+	require.Equal(t, 3, s.tables())
+	table, lanes := s.Current(s.strip, lane.Below(12))
+	require.Equal(t, 100, table.Len())
+	require.Equal(t, lane.Mask(0b001_001_001_001), lanes)
+	require.Equal(t, lanes, table.Whole(0, 100))
+}
+
+func TestASeriesThatComesBackBringsItsSamplesToItsNewLane(t *testing.T) {
+	s := newSiblings(2)
+	s.add(1, 10, 1)
+	s.turn()
+	s.add(1, 20, 2)
+	id := s.ID(s.strip)
+	s.Leave(s.buffers[1].Place())
+	p, _ := s.Next(s.strip)
+	s.Join(p, 77)
+	s.Settle(&s.buffers[1], p)
+	s.add(1, 30, 3)
+
+	require.Equal(t, lane.Mask(0b101), s.Live(id))
+	require.Equal(t, []uint32{0, 77}, []uint32{s.Slot(s.strip, 0), s.Slot(s.strip, 2)})
+	var got block.Samples
+	s.Load(&s.buffers[1], 0, 100, &got)
+	require.Equal(t, []float64{1, 2, 3}, got.V)
+}
+
+func TestTheNumberOfADeadStripIsReusedOnlyAfterACheckpoint(t *testing.T) {
+	s := newSiblings(1)
+	id := s.ID(s.strip)
+	s.Freeze()
+	s.add(0, 10, 1)
+	s.Leave(s.buffers[0].Place())
+	s.Thaw()
+	second := s.NewStrip(Origin{})
+	s.Join(Place{Strip: second}, 1)
+	require.NotEqual(t, id.Number, second)
+
+	s.Freeze()
+	s.Thaw()
+	require.Equal(t, id.Number, s.NewStrip(Origin{}))
+	s.Join(Place{Strip: id.Number}, 2)
+	require.Zero(t, s.Live(id))
 }

@@ -1,0 +1,234 @@
+package head
+
+import (
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/value"
+
+	"harborline.example/tidemark/internal/lane"
+)
+
+const (
+	// A lane leaps when it adds a row and lacks the table's last. That is rare among the series of one scrape, and the rule
+	// among series with times of their own, whose rows would be mostly holes. So each leap adds leapCost to the table's
+	// strain, every other new row takes 1 off, and a table with more than maxStrain allows no leap.
+	leapCost, maxStrain = 4, 20
+	// maxRowShift bounds the rows that a new one may be put before.
+	maxRowShift = 64
+)
+
+// rowFor returns the row for the next sample of a lane, which it adds if there is none. It returns false if the lane's times
+// are too unlike the others'.
+func (t *Table) rowFor(i int, time int64) (row int, ok bool) {
+	row = int(t.track(i).to)
+	if row == t.Len() {
+		t.strain -= min(t.strain, 1)
+		t.appendRow(time)
+		return row, true
+	}
+	if t.Time(row) == time {
+		return row, true
+	}
+	row = t.After(time - 1)
+	if row < t.Len() && t.Time(row) == time {
+		return row, true
+	}
+	if t.strain > maxStrain || t.Len()-row > maxRowShift {
+		return 0, false
+	}
+	t.strain += leapCost
+	t.insertRow(row, time)
+	return row, true
+}
+
+// appendRow adds an empty row after the last.
+func (t *Table) appendRow(time int64) {
+	row := t.Len()
+	switch row {
+	case 0:
+		t.origin = time
+	case 1:
+		t.step = intervalOf(uint64(time - t.origin))
+	}
+	t.reserve(int(t.start), row+1, int(t.stride))
+	t.rows++
+	t.newest = time
+	t.setTime(row, time)
+}
+
+// intervalOf guesses a scrape interval from one gap. A gap as it is would make its own jitter add up over the rows.
+func intervalOf(gap uint64) uint32 {
+	const round = 500
+	switch {
+	case gap > math.MaxInt32:
+		return 0
+	case gap < round:
+		return uint32(gap)
+	}
+	return uint32((gap + round/2) / round * round)
+}
+
+func (t *Table) setTime(row int, time int64) {
+	x := time - t.origin - int64(t.step)*int64(row)
+	if cut(x, t.time.width) != x {
+		narrow := t.time.width
+		t.widen(&t.time, widthOf(x))
+		for r := range t.Len() {
+			t.setCell(r, t.time, t.cell(r, column{t.time.offset, narrow}))
+		}
+	}
+	t.setCell(row, t.time, x)
+}
+
+// insertRow adds an empty row at any place.
+func (t *Table) insertRow(row int, time int64) {
+	last := t.Len()
+	if row == last {
+		t.appendRow(time)
+		return
+	}
+	var capacity [maxRowShift + 1]int64
+	times := t.AppendTimes(append(capacity[:0], time), row, last)
+	t.reserve(int(t.start), last+1, int(t.stride))
+	copy(t.data[t.rowAt(row+1):], t.data[t.rowAt(row):t.rowAt(last)])
+	clear(t.data[t.rowAt(row):t.rowAt(row+1)])
+	t.rows++
+	if last == 1 {
+		t.step = intervalOf(uint64(t.origin - time))
+		t.origin = time
+	}
+	for k, time := range times {
+		t.setTime(row+k, time)
+	}
+	for i := range t.lanes.All() {
+		tr := t.track(i)
+		if int(tr.to) <= row {
+			continue
+		}
+		tr.to++
+		if tr.fell > 0 && int(tr.fell) >= row {
+			tr.fell++
+		}
+		if int(tr.from) >= row {
+			tr.from++
+		} else {
+			t.mark(row, &t.holes, i)
+		}
+	}
+}
+
+// put makes v a lane's newest sample, in a row that is later than its others. previous is the value of the one before, if any.
+func (t *Table) put(i, row int, v, previous float64) {
+	tr := t.track(i)
+	if tr.to == 0 {
+		tr.begin(row, v)
+		previous = v
+	}
+	for skipped := int(tr.to); skipped < row; skipped++ {
+		t.mark(skipped, &t.holes, i)
+		tr = t.track(i)
+	}
+	if value.IsStaleNaN(v) {
+		tr.to = uint32(row + 1)
+		t.mark(row, &t.stales, i)
+		return
+	}
+	if !tr.add(t, row, v, previous) {
+		t.refit(i, row, v)
+		t.track(i).add(t, row, v, previous)
+	}
+}
+
+// begin prepares a track for its first sample.
+func (tr *track) begin(row int, v float64) {
+	tr.from = uint32(row)
+	tr.to = uint32(row)
+	for exact := value.IsStaleNaN(v); !exact; {
+		if tr.base, exact = tr.kind.toNumber(v); !exact {
+			tr.kind++
+		}
+	}
+}
+
+// add stores the lane's next row, if the track's kind and width hold v, which is no stale marker.
+func (tr *track) add(t *Table, row int, v, previous float64) bool {
+	x, exact := tr.kind.toNumber(v)
+	distance := x - tr.base
+	if !exact || cut(distance, tr.width) != distance {
+		return false
+	}
+	t.setCell(row, tr.column, distance)
+	fell := uint32(row)
+	if v >= previous {
+		fell = tr.fell
+	}
+	tr.fell = fell
+	tr.to = uint32(row + 1)
+	return true
+}
+
+// refit gives a lane a kind and a width that hold its values before a row, and v. Neither ever shrinks, so a lane is
+// refitted at most 15 times in a table.
+func (t *Table) refit(i, row int, v float64) {
+	tr := t.track(i)
+	from := int(tr.from)
+	var capacity [256]float64
+	values := slices.Grow(capacity[:0], row-from+1)[:row-from+1]
+	t.Column(values, i, from, row)
+	values[row-from] = v
+
+	k := tr.kind
+	for !k.holdsAll(values) {
+		k++
+	}
+	first := slices.IndexFunc(values, func(v float64) bool { return !value.IsStaleNaN(v) })
+	base, _ := k.toNumber(values[first])
+	distanceOf := func(v float64) int64 {
+		if value.IsStaleNaN(v) {
+			return 0
+		}
+		x, _ := k.toNumber(v)
+		return x - base
+	}
+	var width uint8
+	for _, v := range values {
+		width = max(width, widthOf(distanceOf(v)))
+	}
+	tr.kind = k
+	tr.base = base
+	t.widen(&tr.column, width)
+	c := t.track(i).column
+	for r, v := range values[:row-from] {
+		t.setCell(from+r, c, distanceOf(v))
+	}
+}
+
+// inStepWith returns the lanes whose newest sample is in the same row as that of lane i, or that have none, like lane i.
+func (t *Table) inStepWith(i int) (lanes lane.Mask) {
+	for other := range t.lanes.All() {
+		if t.track(other).to == t.track(i).to {
+			lanes |= lane.Only(other)
+		}
+	}
+	return lanes
+}
+
+// only returns a new table with some of t's lanes, and the rows that they have.
+func (t *Table) only(lanes lane.Mask) (part Table) {
+	part.addTracks(lanes)
+	var values, previous lane.Row
+	for row := range t.Len() {
+		present := t.Present(row) & lanes
+		if present == 0 {
+			continue
+		}
+		part.appendRow(t.Time(row))
+		t.Row(&values, row, present)
+		for i := range present.All() {
+			part.put(i, part.Len()-1, values[i], previous[i])
+			previous[i] = values[i]
+		}
+	}
+	return part
+}

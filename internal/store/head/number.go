@@ -1,0 +1,66 @@
+package head
+
+import (
+	"math"
+	"math/bits"
+
+	"github.com/prometheus/prometheus/model/value"
+)
+
+// A kind says how a lane's floats become integers. Kinds 0 to 6 are numbers of decimal places.
+type kind uint8
+
+// kindBits takes the bits of a float, and so holds any.
+const kindBits kind = 7
+
+// scales is a constant: ten to the power of each number of places.
+var scales = [8]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6}
+
+func (k kind) toFloat(x int64) float64 {
+	switch k {
+	case 0:
+		return float64(x)
+	case kindBits:
+		return math.Float64frombits(uint64(x))
+	}
+	return float64(x) / scales[k&7]
+}
+
+// toNumber returns v as an integer, and whether toFloat gives it back bit for bit.
+func (k kind) toNumber(v float64) (int64, bool) {
+	raw := math.Float64bits(v)
+	switch k {
+	case 0:
+		return int64(v), math.Float64bits(float64(int64(v))) == raw
+	case kindBits:
+		return int64(raw), true
+	}
+	x := int64(math.RoundToEven(v * scales[k&7]))
+	return x, math.Float64bits(float64(x)/scales[k&7]) == raw
+}
+
+// holdsAll reports whether each value is exact in kind k, or else a stale marker.
+func (k kind) holdsAll(values []float64) bool {
+	for i := len(values) - 1; i >= 0; i-- { // The newest is the likeliest to fail.
+		if _, ok := k.toNumber(values[i]); !ok && !value.IsStaleNaN(values[i]) {
+			return false
+		}
+	}
+	return true
+}
+
+func staleMarker() float64 { return math.Float64frombits(value.StaleNaN) }
+
+// cut keeps so many low bytes of x, as a signed number.
+func cut(x int64, width uint8) int64 {
+	unused := -(8 * uint(width)) & 63
+	return x << unused >> unused & (-int64(width) >> 63)
+}
+
+// widthOf returns the fewest bytes that hold x as a signed number.
+func widthOf(x int64) uint8 {
+	if x == 0 {
+		return 0
+	}
+	return uint8(bits.Len64(uint64(x^x>>63))/8 + 1)
+}

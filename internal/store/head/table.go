@@ -1,0 +1,156 @@
+package head
+
+import (
+	"encoding/binary"
+	"slices"
+	"unsafe"
+
+	"harborline.example/tidemark/internal/lane"
+)
+
+// Table is the samples that some lanes of a strip have in one generation. It takes one cache line, and the zero value is empty.
+//
+// Its data is a track for each lane, and then rows of equal size in the order of their times. Every row has a sample of some
+// lane. A row is made of columns, each as wide as its largest cell has needed so far:
+//
+//	time    the distance from a line through the first time; 0 bytes if scrapes are exactly regular
+//	holes   the lanes that have missed this row, but have an earlier and a later one
+//	stales  the lanes whose sample is a stale marker
+//	values  one for each lane: the distance from its track's base; 0 bytes for a constant
+//
+// A cell that holds no value is zero.
+type Table struct {
+	data   []byte // its length is its capacity, and it has padding after the last row
+	origin int64  // the line gives origin + step*row
+	newest int64  // the time of the last row
+	step   uint32
+	rows   uint32
+	next   uint32    // the strip's next table: 1 more than an index in generation.splits, or 0
+	lanes  lane.Mask // those with a track
+	start  uint16    // of the rows in data
+	stride uint8     // the size of a row
+	strain uint8     // see leapCost
+
+	time, holes, stales column
+}
+
+// column is the same bytes of every row.
+type column struct{ offset, width uint8 }
+
+// track describes one lane of a table. The lane has the rows [from, to), but for holes. It always has the first and the last.
+type track struct {
+	base     int64
+	from, to uint32
+	fell     uint32 // the last row whose value may be below the one before, or NaN; 0 if none
+	column
+	kind kind
+}
+
+const (
+	trackSize = int(unsafe.Sizeof(track{}))
+	// padding lets any cell be accessed as eight bytes.
+	padding = 8
+	// A table that is full grows by so many rows, or by a quarter if that is more.
+	growthRows = 24
+)
+
+// track returns the track of a lane in t.lanes. It is valid until t changes.
+func (t *Table) track(i int) *track {
+	rank := (t.lanes & (lane.Only(i) - 1)).Len()
+	return (*track)(unsafe.Pointer(&t.data[rank*trackSize]))
+}
+
+// tracks returns those of t.lanes, lowest first.
+func (t *Table) tracks() []track {
+	return unsafe.Slice((*track)(unsafe.Pointer(unsafe.SliceData(t.data))), t.lanes.Len())
+}
+
+// rowAt returns the place of a row in data.
+func (t *Table) rowAt(row int) int { return int(t.start) + row*int(t.stride) }
+
+func (t *Table) cell(row int, c column) int64 { return t.cellAt(t.rowAt(row)+int(c.offset), c.width) }
+
+func (t *Table) cellAt(at int, width uint8) int64 {
+	return cut(int64(binary.LittleEndian.Uint64(t.data[at:])), width)
+}
+
+func (t *Table) setCell(row int, c column, x int64) {
+	word := t.data[t.rowAt(row)+int(c.offset):]
+	mask := uint64(1)<<(8*uint(c.width)) - 1
+	binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)&^mask|uint64(x)&mask)
+}
+
+// mask reads a cell of the holes or the stales.
+func (t *Table) mask(row int, c column) lane.Mask {
+	return lane.Mask(t.cell(row, c)) & lane.Below(8*int(c.width))
+}
+
+// mark adds a lane to a cell of the holes or the stales.
+func (t *Table) mark(row int, c *column, i int) {
+	t.widen(c, uint8(i/8+1))
+	t.setCell(row, *c, int64(t.mask(row, *c)|lane.Only(i)))
+}
+
+// reserve makes room for rows of some size that begin at start.
+func (t *Table) reserve(start, rows, stride int) {
+	if start+rows*stride+padding <= len(t.data) {
+		return
+	}
+	rows += max(growthRows, rows/4)
+	larger := slices.Grow([]byte(nil), start+rows*stride+padding)
+	larger = larger[:cap(larger)]
+	copy(larger, t.data)
+	t.data = larger
+}
+
+// addTracks gives a track to each of some lanes that has none.
+func (t *Table) addTracks(lanes lane.Mask) {
+	lanes &^= t.lanes
+	t.reserve(int(t.start)+lanes.Len()*trackSize, int(t.rows), int(t.stride))
+	for i := range lanes.All() {
+		at := (t.lanes & (lane.Only(i) - 1)).Len() * trackSize
+		copy(t.data[at+trackSize:], t.data[at:t.rowAt(int(t.rows))])
+		t.lanes |= lane.Only(i)
+		t.start += uint16(trackSize)
+		*t.track(i) = track{}
+	}
+}
+
+// widen makes a column at least so wide, with zeros for its new bytes. Tracks may move, and c with them.
+func (t *Table) widen(c *column, width uint8) {
+	if width <= c.width {
+		return
+	}
+	extra := width - c.width
+	gap := c.offset + c.width
+	widened := column{c.offset, width}
+	shift := func(other *column) {
+		if other.offset >= gap {
+			other.offset += extra
+		}
+	}
+	shift(&t.time)
+	shift(&t.holes)
+	shift(&t.stales)
+	tracks := t.tracks()
+	for k := range tracks {
+		shift(&tracks[k].column)
+	}
+	*c = widened
+	t.spread(int(gap), int(extra))
+}
+
+// spread opens so many bytes at the same place in every row.
+func (t *Table) spread(gap, extra int) {
+	narrow, wide := int(t.stride), int(t.stride)+extra
+	t.reserve(int(t.start), int(t.rows), wide)
+	rows := t.data[t.start:]
+	end := int(t.rows) * narrow
+	for row := int(t.rows) - 1; row >= 0; row-- {
+		from, to := row*narrow+gap, row*wide+gap
+		copy(rows[to+extra:], rows[from:end])
+		clear(rows[to : to+extra])
+		end = from
+	}
+	t.stride = uint8(wide)
+}
