@@ -1,17 +1,14 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"maps"
-	"math"
 	"slices"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/segment"
-	"harborline.example/tidemark/internal/yield"
 )
 
 // Checkpoint is a shard's state at Position, with its samples on disk.
@@ -121,49 +118,6 @@ func (sh *Shard) capture() (*capture, error) {
 }
 
 func (c *capture) empty() bool { return c.unflushed == 0 && len(c.retirees) == 0 }
-
-// pack builds a segment in memory from the captured samples and retirees.
-func (c *capture) pack() (*segment.Segment, error) {
-	var retired []segment.Entry
-	for _, r := range c.retirees {
-		e := r.entry()
-		if r.choice != nil {
-			e.Note = string(appendNote(nil, r.retiredAt, r.choice.turns))
-		}
-		if !r.is(aStream) {
-			retired = append(retired, e)
-		}
-	}
-	slices.SortFunc(c.written, func(a, b written) int { return a.key.Compare(b.key) })
-
-	var (
-		out     bytes.Buffer
-		samples Samples
-		clock   yield.Clock
-	)
-	const perRecord, tickLen = 48, 64
-	out.Grow(int(c.unflushed) + perRecord*len(c.written)) // which is seldom too little
-	w := segment.NewWriter(&out)
-	for i, s := range c.written {
-		if i%tickLen == 0 {
-			clock.Tick()
-		}
-		samples.Reset()
-		c.frozen.Load(s.place, &samples)
-		if extra := c.extras[s.key]; extra == nil {
-			w.Add(s.key, &samples)
-		} else if err := w.AddFrom(s.key, math.MinInt64, math.MaxInt64, func(mint, maxt int64, dst *Samples) error {
-			dst.Merge(&samples, mint, maxt)
-			return extra.Load(mint, maxt, dst)
-		}); err != nil {
-			return nil, err
-		}
-	}
-	if err := w.Finish(retired); err != nil {
-		return nil, err
-	}
-	return segment.FromBytes(out.Bytes())
-}
 
 // release swaps what c captured for the file that now holds it.
 func (sh *Shard) release(c *capture, f *file) {

@@ -64,6 +64,7 @@ type Reader struct {
 	// The series that is open is its blocks, and then its run.
 	thin    bool // Edges applies, since no block has a stale marker
 	blocks  []block.Body
+	loaded  Samples // in the place of blocks, if the series is in a strip
 	run     *head.Run
 	sources []timelineIn
 	layout  layout
@@ -244,6 +245,10 @@ func (r *Reader) open(state readState) error {
 	r.EndsStale = false
 	r.Rough = false
 	r.thin = r.Edges.N > 0
+	if len(r.loaded.T) > 0 {
+		r.layout.valid = false
+	}
+	r.loaded.Reset()
 	r.blocks = r.blocks[:0]
 	r.sources = r.sources[:0]
 	l := &r.layout
@@ -287,6 +292,9 @@ func (r *Reader) openFiles() (err error) {
 		if !finder.Has(at) {
 			continue
 		}
+		if finder.InStrip(at) {
+			return r.loadStrips(key)
+		}
 		had := len(r.blocks)
 		if r.blocks, err = finder.Open(r.blocks, at, key); err != nil {
 			return r.files[r.inRange[k]].wrap(err)
@@ -301,6 +309,18 @@ func (r *Reader) openFiles() (err error) {
 		}
 	}
 	return nil
+}
+
+// loadStrips loads all that the files have of a series that some of them have in a strip.
+func (r *Reader) loadStrips(key segment.Key) error {
+	r.blocks = r.blocks[:0]
+	r.sources = r.sources[:0]
+	r.layout.valid = false
+	r.loaded.Reduce = block.Ignore
+	err := loadFiles(r.files, key, r.in.MinT, r.in.MaxT, &r.loaded)
+	r.Plain = len(r.loaded.H) == 0
+	r.Rough = hasStale(r.loaded.V, false)
+	return err
 }
 
 // seek finds the open series in the files, and with it those after it that are likely to need them too.
@@ -328,7 +348,7 @@ func (r *Reader) seek() error {
 
 // arrange works out the times of a series that has others than the last.
 func (r *Reader) arrange() (err error) {
-	l, ts := &r.layout, r.T[:0]
+	l, ts := &r.layout, append(r.T[:0], r.loaded.T...)
 	l.valid, l.ordered, l.run, l.places = false, true, r.run.Times, l.places[:0]
 	l.sources = append(l.sources[:0], r.sources...)
 	follows := func(at int) { l.ordered = l.ordered && (at == 0 || at == len(ts) || ts[at-1] < ts[at]) }

@@ -15,6 +15,12 @@ import (
 func (r *Reader) Read(ends *Ends, drops bool) (stale bool, err error) {
 	l := &r.layout
 	r.Drops = r.Drops[:0]
+	if n := copy(r.V, r.loaded.V); n > 0 {
+		stale = r.Rough
+		if drops {
+			r.findDrops(block.Place{To: int32(n)}, false)
+		}
+	}
 	if len(r.blocks) > 0 {
 		if stale, err = r.readBlocks(ends, drops); err != nil {
 			return false, err
@@ -82,6 +88,9 @@ func (r *Reader) findDrops(p block.Place, rises bool) {
 // before it has done any work, unless the values are such numbers.
 func (r *Reader) ReadCounts() (ok bool, err error) {
 	l := &r.layout
+	if len(r.loaded.T) > 0 {
+		return false, nil
+	}
 	for i := range r.blocks {
 		if b, p := &r.blocks[i], l.places[i].Place; !b.Counts() || (b.EndsStale(p) && int(p.To) < len(r.T)) {
 			return false, nil

@@ -171,7 +171,7 @@ func (b *Block) loadFloats(mint, maxt int64, known *rememberedTimes, dst *Sample
 		}
 		dst.Memo.remember(b, times)
 	}
-	from, to := within(times[:b.Count], mint, maxt)
+	from, to := Within(times[:b.Count], mint, maxt)
 	if from >= to {
 		return nil
 	}

@@ -31,7 +31,7 @@ func (l *Loose) Merge(run *Samples, mint, maxt int64, dst *Samples) error {
 		return nil
 	}
 	split := len(dst.T)
-	for i, to := within(run.T, mint, maxt); i < to; i++ {
+	for i, to := Within(run.T, mint, maxt); i < to; i++ {
 		if run.H[i] == nil {
 			dst.T, dst.V = append(dst.T, run.T[i]), append(dst.V, run.V[i])
 			continue

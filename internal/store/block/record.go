@@ -101,6 +101,16 @@ func (r *Record) Span(mint, maxt *int64) error {
 	return r.directory.Err()
 }
 
+// Floats reports whether the record has no histogram. It uses up the cursor.
+func (r *Record) Floats() (bool, error) {
+	for r.next() {
+		if r.block.kind > kindBits {
+			return false, nil
+		}
+	}
+	return true, r.directory.Err()
+}
+
 // Load merges the samples in [mint, maxt] into dst. It uses up the cursor.
 func (r *Record) Load(mint, maxt int64, dst *Samples) error {
 	split := len(dst.T)

@@ -83,7 +83,7 @@ func (s *Samples) padH() {
 
 // Merge adds the samples of o in [mint, maxt], none of whose times may be in s. It copies the histograms.
 func (s *Samples) Merge(o *Samples, mint, maxt int64) {
-	from, to := within(o.T, mint, maxt)
+	from, to := Within(o.T, mint, maxt)
 	s.merge(o, from, to, true)
 }
 
@@ -92,7 +92,7 @@ func (s *Samples) Take(o *Samples) { s.merge(o, 0, len(o.T), false) }
 
 // TakeWithin is Take of the samples in [mint, maxt].
 func (s *Samples) TakeWithin(o *Samples, mint, maxt int64) {
-	from, to := within(o.T, mint, maxt)
+	from, to := Within(o.T, mint, maxt)
 	s.merge(o, from, to, false)
 }
 
@@ -117,6 +117,21 @@ func (s *Samples) merge(o *Samples, from, to int, copied bool) {
 	} else {
 		s.T, s.V = append(s.T, o.T[from:to]...), append(s.V, o.V[from:to]...)
 	}
+	s.settle(split)
+}
+
+// MergeFloats adds floats that are in time order, none of whose times may be in s. rises says that they are known to be finite
+// and never to fall.
+func (s *Samples) MergeFloats(ts []int64, vs []float64, rises bool) {
+	if len(ts) == 0 {
+		return
+	}
+	split := len(s.T)
+	if rises && s.Rising == split && (split == 0 || s.V[split-1] <= vs[0]) {
+		s.Rising += len(ts)
+	}
+	s.T = append(s.T, ts...)
+	s.V = append(s.V, vs...)
 	s.settle(split)
 }
 
@@ -183,8 +198,8 @@ func doubtHint(h *histogram.FloatHistogram) {
 	}
 }
 
-// within returns the half-open range of the ordered ts that lies in [mint, maxt].
-func within(ts []int64, mint, maxt int64) (from, to int) {
+// Within returns the half-open range of the ordered ts that lies in [mint, maxt].
+func Within(ts []int64, mint, maxt int64) (from, to int) {
 	to = len(ts)
 	if to > 0 && ts[0] < mint {
 		from, _ = slices.BinarySearch(ts, mint)

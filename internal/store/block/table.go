@@ -97,7 +97,7 @@ func (b *Block) loadTable(mint, maxt int64, dst *Samples) error {
 	var times Column
 	in := NewInput(b.times)
 	times.read(&in, b.MinT, b.Count, 0, b.Count)
-	from, to := within(times[:b.Count], mint, maxt)
+	from, to := Within(times[:b.Count], mint, maxt)
 	if in.failed || from >= to {
 		return in.Err()
 	}

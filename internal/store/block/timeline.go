@@ -2,6 +2,7 @@ package block
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"harborline.example/tidemark/internal/wire"
 )
@@ -55,6 +56,25 @@ func (tl *Timeline) Bounds() (mint, maxt int64) {
 	return tl.spans[0].minT, tl.spans[len(tl.spans)-1].maxT
 }
 
+// Len returns the number of blocks in range.
+func (tl *Timeline) Len() int { return len(tl.spans) }
+
+// Span returns the first and the last time of block k of those in range, and how many times it has.
+func (tl *Timeline) Span(k int) (mint, maxt int64, count int) {
+	s := &tl.spans[k]
+	return s.minT, s.maxT, s.count
+}
+
+// AppendTimesOf appends all the times of block k of those in range. Their checksum is part of that of the block's body or tile,
+// so they are sure only once that has been checked.
+func (tl *Timeline) AppendTimesOf(ts []int64, k int) ([]int64, error) {
+	s, start := &tl.spans[k], len(ts)
+	ts = slices.Grow(ts, MaxSamples)
+	in := NewInput(s.times)
+	(*Column)(ts[start:start+MaxSamples]).read(&in, s.minT, s.count, 0, s.count)
+	return ts[:start+s.count], in.Err()
+}
+
 // uvarintAt reads a number of up to 32 bits, and returns the offset after it. Past the end of p it gives zeros.
 func uvarintAt(p []byte, at uint) (x, next uint) {
 	for shift := uint(0); at < uint(len(p)) && shift < 35; shift += 7 {
@@ -67,37 +87,55 @@ func uvarintAt(p []byte, at uint) (x, next uint) {
 	return 0, uint(len(p)) + 1
 }
 
-// TimelineOf returns where the timeline of the record at an offset lies, if the record is undamaged.
+// directoryOf returns where the directory of the record or strip at an offset lies.
+func directoryOf(file []byte, at int) (start, end uint) {
+	length := uint(at) + 4
+	if IsStrip(file, at) {
+		length++
+	}
+	size, start := uvarintAt(file, length)
+	return start, start + size
+}
+
+// TimelineOf returns where the timeline of the record or strip at an offset lies, if that is undamaged.
 func TimelineOf(file []byte, at int) int {
-	_, start := uvarintAt(file, uint(at)+4)
+	start, _ := directoryOf(file, at)
 	back, _ := uvarintAt(file, start)
 	return max(at-int(back), 0)
 }
 
-// Open checks the directory of the record at an offset in file, and appends its blocks that are in range.
-func (tl *Timeline) Open(dst []Body, file []byte, at int, seed uint32) ([]Body, error) {
-	size, start := uvarintAt(file, uint(at)+4)
-	bodies := start + size
-	if bodies > uint(len(file)) {
-		return dst, ErrCorrupt
+// follow moves tl to the timeline of the record or strip at an offset, and checks both directories. It returns where the
+// directory lies in the file, and the index in it of what follows the distance to the timeline.
+func (tl *Timeline) follow(file []byte, at int, seed uint32) (start, end, next uint, ok bool) {
+	start, end = directoryOf(file, at)
+	if end > uint(len(file)) {
+		return 0, 0, 0, false
 	}
-	directory := file[start:bodies]
-	back, i := uvarintAt(directory, 0)
-	if back >= uint(at) || i >= size {
-		return dst, ErrCorrupt
+	directory := file[start:end]
+	back, next := uvarintAt(directory, 0)
+	if back >= uint(at) || next >= uint(len(directory)) {
+		return 0, 0, 0, false
 	}
+	ok = true
 	if timeline := at - int(back); timeline != tl.At {
 		tl.At = timeline
 		tl.file = file
-		if !tl.read(file, timeline) {
-			tl.At = 0
-			return dst, ErrCorrupt
-		}
+		ok = tl.read(file, timeline)
 	}
-	if tl.checksum^wire.Checksum(directory)^seed != binary.LittleEndian.Uint32(file[at:]) {
+	if !ok || tl.checksum^wire.Checksum(directory)^seed != binary.LittleEndian.Uint32(file[at:]) {
 		tl.At = 0
+		return 0, 0, 0, false
+	}
+	return start, end, next, true
+}
+
+// Open checks the directory of the record at an offset in file, and appends its blocks that are in range.
+func (tl *Timeline) Open(dst []Body, file []byte, at int, seed uint32) ([]Body, error) {
+	start, bodies, i, ok := tl.follow(file, at, seed)
+	if !ok || IsStrip(file, at) {
 		return dst, ErrCorrupt
 	}
+	directory, size := file[start:bodies], bodies-start
 	for k := -tl.before; k < len(tl.spans); k++ {
 		length, summary := uvarintAt(directory, i+5)
 		if summary >= size || bodies+length > uint(len(file)) {
@@ -172,7 +210,7 @@ func (tl *Timeline) AppendTimes(ts []int64, places []Placed, bodies []Body, edge
 		if in.failed {
 			return ts[:start], places, ErrCorrupt
 		}
-		from, to := within(times[:s.count], tl.mint, tl.maxt)
+		from, to := Within(times[:s.count], tl.mint, tl.maxt)
 		to = max(from, to)
 		if from > 0 {
 			copy(times[:], times[from:to])

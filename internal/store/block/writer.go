@@ -17,10 +17,10 @@ import (
 // little is lost by forgetting.
 const maxShared = 256 << 10
 
-// Writer builds the records of one file, one after another. The zero value is ready.
+// Writer builds the records and strips of one file, one after another. The zero value is ready.
 type Writer struct {
 	MinT, MaxT int64 // of the record so far, unless it is Empty
-	Samples    int
+	Samples    int   // or for a strip, rows
 	blockCount int
 
 	spans, times      []byte // of the timeline
@@ -53,6 +53,11 @@ func (w *Writer) Empty() bool { return w.Samples == 0 }
 // Finish appends the record to dst, after its timeline unless the file has that already, and starts the next. offset is
 // where dst begins in the file, and at is where the record does. seed ties the record to its series.
 func (w *Writer) Finish(dst []byte, offset int64, seed uint32) (_ []byte, at int64) {
+	return w.finish(dst, offset, seed, nil)
+}
+
+// finish ends a record, or with keys a strip.
+func (w *Writer) finish(dst []byte, offset int64, seed uint32, keys []byte) (_ []byte, at int64) {
 	start := len(dst)
 	dst = append(wire.AppendBytes(dst, w.spans), w.times...)
 	timeline, shared := w.lastAt, bytes.Equal(w.last, dst[start:])
@@ -68,8 +73,15 @@ func (w *Writer) Finish(dst []byte, offset int64, seed uint32) (_ []byte, at int
 	}
 	at = offset + int64(len(dst))
 	w.lastAt = timeline
-	w.body = append(binary.AppendUvarint(w.body[:0], uint64(at-timeline)), w.directory...)
+	w.body = binary.AppendUvarint(w.body[:0], uint64(at-timeline))
+	if keys != nil {
+		w.body = wire.AppendBytes(w.body, keys)
+	}
+	w.body = append(w.body, w.directory...)
 	dst = binary.LittleEndian.AppendUint32(dst, wire.Checksum(w.spans)^wire.Checksum(w.body)^seed)
+	if keys != nil {
+		dst = append(dst, stripMark)
+	}
 	dst = append(wire.AppendBytes(dst, w.body), w.bodies...)
 	w.MaxT = 0
 	w.Samples = 0
@@ -128,7 +140,7 @@ func (w *Writer) Add(s *Samples) {
 			to += tableLen(s.H[from:])
 			if to-from >= minTable {
 				flush()
-				for at, n := range cuts(to - from) {
+				for at, n := range Cuts(to - from) {
 					w.addTable(s.T[from+at:][:n], s.H[from+at:][:n])
 				}
 			} else {
@@ -141,8 +153,8 @@ func (w *Writer) Add(s *Samples) {
 	flush()
 }
 
-// cuts cuts samples into the fewest blocks, of equal length. It gives the start and the length of each.
-func cuts(samples int) iter.Seq2[int, int] {
+// Cuts cuts samples into the fewest blocks, of equal length. It gives the start and the length of each.
+func Cuts(samples int) iter.Seq2[int, int] {
 	return func(yield func(at, n int) bool) {
 		for at, left := 0, (samples+MaxSamples-1)/MaxSamples; left > 0; left-- {
 			n := (samples - at) / left
@@ -155,7 +167,7 @@ func cuts(samples int) iter.Seq2[int, int] {
 }
 
 func (w *Writer) addFloats(ts []int64, vs []float64) {
-	for at, n := range cuts(len(ts)) {
+	for at, n := range Cuts(len(ts)) {
 		ts, vs := ts[at:], vs[at:]
 		b, values := Block{MinT: ts[0], MaxT: ts[n-1], Count: n}, vs[:n]
 		endsStale := n > 1 && value.IsStaleNaN(vs[n-1])
@@ -179,18 +191,25 @@ func (w *Writer) addFloats(ts []int64, vs []float64) {
 }
 
 func (w *Writer) put(b *Block) {
-	if w.Empty() {
-		w.MinT = b.MinT
-	}
-	span := binary.AppendUvarint(binary.AppendVarint(w.spans, b.MinT-w.MaxT), uint64(b.MaxT-b.MinT))
-	w.spans, w.times = binary.AppendUvarint(append(span, byte(b.Count-1)), uint64(len(b.times))), append(w.times, b.times...)
+	w.putSpan(b.MinT, b.MaxT, b.Count, b.times)
 	d := binary.LittleEndian.AppendUint32(append(w.directory, b.kind|b.flags), b.checksum)
 	d = append(binary.AppendUvarint(d, uint64(len(b.body))), byte(len(b.summary)))
 	w.directory = append(d, b.summary...)
 	w.bodies = append(w.bodies, b.body...)
-	w.MaxT = b.MaxT
-	w.Samples = w.Samples + b.Count
-	w.blockCount = w.blockCount + 1
+}
+
+// putSpan adds a block's times to the timeline.
+func (w *Writer) putSpan(minT, maxT int64, count int, times []byte) {
+	if w.Empty() {
+		w.MinT = minT
+	}
+	w.spans = binary.AppendVarint(w.spans, minT-w.MaxT)
+	w.spans = binary.AppendUvarint(w.spans, uint64(maxT-minT))
+	w.spans = binary.AppendUvarint(append(w.spans, byte(count-1)), uint64(len(times)))
+	w.times = append(w.times, times...)
+	w.MaxT = maxT
+	w.Samples += count
+	w.blockCount++
 }
 
 // Merge adds the samples at or after floor from several records of one series. It copies the blocks that are half

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"runtime/debug"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
 
@@ -20,30 +21,10 @@ func (s *Segment) Extent() Extent { return Extent{s.Range, s.Retired} }
 // Extract writes a segment that holds a part of s, less the samples that any of the others has.
 func (s *Segment) Extract(ctx context.Context, out io.Writer, part Extent, others []*Segment) (err error) {
 	defer s.guard(debug.SetPanicOnFault(true), &err)
-	if err := s.records.verify(0, s.records.len()); err != nil {
-		return err
-	}
 	w := NewWriter(out)
-	known := block.Samples{Reduce: block.Ignore}
-	for i := 0; i < s.records.len() && s.Overlaps(part.Samples.MinT, part.Samples.MaxT) && w.err == nil && ctx.Err() == nil; i++ {
-		k := s.records.key(i)
-		load := block.Loader(func(mint, maxt int64, dst *block.Samples) error { return s.Load(k, mint, maxt, dst) })
-		err := load.InSlices(part.Samples.MinT, part.Samples.MaxT, &w.slice, func(samples *block.Samples) error {
-			for _, o := range others {
-				if n := len(samples.T); n > 0 && o.Overlaps(samples.T[0], samples.T[n-1]) {
-					known.Reset()
-					if err := o.Load(k, samples.T[0], samples.T[n-1], &known); err != nil {
-						return err
-					}
-					subtract(samples, known.T)
-				}
-			}
-			doubtHints(samples)
-			w.record.Add(samples)
-			return nil
-		})
-		w.endRecord(k)
-		if err != nil {
+	x := extraction{s: s, w: w, times: part.Samples, others: others, known: block.Samples{Reduce: block.Ignore}}
+	if s.Overlaps(part.Samples.MinT, part.Samples.MaxT) {
+		if err := s.each(ctx, w, x.record, x.strip); err != nil {
 			return err
 		}
 	}
@@ -53,6 +34,61 @@ func (s *Segment) Extract(ctx context.Context, out io.Writer, part Extent, other
 		return err
 	}
 	return w.Finish(retired)
+}
+
+// extraction is the work of Extract on samples.
+type extraction struct {
+	s      *Segment
+	w      *Writer
+	times  Range
+	others []*Segment
+	known  block.Samples // scratch
+}
+
+// knownTimes visits the times that each of the other segments has of a series, from the first of ts to the last.
+func (x *extraction) knownTimes(k Key, ts []int64, visit func(times []int64)) error {
+	if len(ts) == 0 {
+		return nil
+	}
+	mint, maxt := ts[0], ts[len(ts)-1]
+	for _, o := range x.others {
+		if o.Overlaps(mint, maxt) {
+			x.known.Reset()
+			if err := o.Load(k, mint, maxt, &x.known); err != nil {
+				return err
+			}
+			visit(x.known.T)
+		}
+	}
+	return nil
+}
+
+func (x *extraction) record(k Key, _ int) error {
+	defer x.w.endRecord(k)
+	load := block.Loader(func(mint, maxt int64, dst *block.Samples) error { return x.s.Load(k, mint, maxt, dst) })
+	return load.InSlices(x.times.MinT, x.times.MaxT, &x.w.slice, func(samples *block.Samples) error {
+		if err := x.knownTimes(k, samples.T, func(times []int64) { subtract(samples, times) }); err != nil {
+			return err
+		}
+		doubtHints(samples)
+		x.w.record.Add(samples)
+		return nil
+	})
+}
+
+func (x *extraction) strip(from *Strip) error {
+	spared := func(span Range) bool {
+		overlaps := func(o *Segment) bool { return o.Overlaps(span.MinT, span.MaxT) }
+		return x.times.contains(span) && !slices.ContainsFunc(x.others, overlaps)
+	}
+	return x.w.filterStrip(from, x.times, spared, func(r *Rows) error {
+		for l := range r.Used.All() {
+			if err := x.knownTimes(r.Keys[l], r.T, func(times []int64) { r.removeAt(l, times) }); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // subtract removes the samples at the given times, which ascend.

@@ -9,7 +9,7 @@ import (
 	"harborline.example/tidemark/internal/store/block"
 )
 
-// Finder opens the records of one segment that a Search has found.
+// Finder opens the records and strips of one segment that a Search has found.
 type Finder struct {
 	Timeline block.Timeline // of the record that was opened last
 
@@ -44,7 +44,16 @@ func Guarded(read func() error) (err error) {
 // Has reports whether the segment has series i of the last search.
 func (f *Finder) Has(i int) bool { return f.found[i] != 0 }
 
-// Open appends the blocks in f's range of that series, whose key is k.
+// InStrip reports whether that series is in a strip, and not in a record.
+func (f *Finder) InStrip(i int) bool { return block.IsStrip(f.s.data, int(f.found[i])) }
+
+// OpenStrip opens the strip of that series, whose key is k, with its tiles in f's range. The strip uses f.Timeline, so it can be
+// read until f opens anything that has another Timeline.At.
+func (f *Finder) OpenStrip(s *Strip, i int, k Key) (lane int, err error) {
+	return s.open(&f.Timeline, f.s.data, int(f.found[i]), k)
+}
+
+// Open appends the blocks in f's range of that series' record. Its key is k.
 func (f *Finder) Open(dst []block.Body, i int, k Key) ([]block.Body, error) {
 	return f.Timeline.Open(dst, f.s.data, int(f.found[i]), k.seed())
 }

@@ -1,7 +1,7 @@
 // Package segment reads and writes the store's immutable files.
 //
-// A segment holds one record of samples for each series, and a catalog with the labels of series that have retired. It
-// is read in place through a memory mapping, and costs no heap however much it holds. Each read checks the checksums
+// A segment holds each series' samples, in a strip with its siblings' or in a record of its own, and a catalog with the
+// labels of series that have retired. It is read in place through a memory mapping, and costs no heap however much it holds. Each read checks the checksums
 // of the bytes that it depends on, so damage gives block.ErrCorrupt and never a wrong or missing sample. A mapping
 // lasts until its Segment is garbage: readers need no lock, and may go on after the file is deleted.
 // docs/internals/formats/segment.md gives the layout.
@@ -15,6 +15,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -28,8 +29,8 @@ import (
 
 const (
 	magic      = "TMSEG"
-	version    = 6
-	oldest     = 5 // whose blocks are those of version 6 that have no flags and are no tables
+	version    = 7
+	oldest     = 5 // Version 6 has no strips, and in version 5 no block has a flag or is a table.
 	headerSize = len(magic) + 1
 	footerSize = 5*8 + 5*4
 )
@@ -40,7 +41,11 @@ type Range struct{ MinT, MaxT int64 }
 // Overlaps reports whether r shares a time with [mint, maxt].
 func (r Range) Overlaps(mint, maxt int64) bool { return max(r.MinT, mint) <= min(r.MaxT, maxt) }
 
+func (r Range) contains(o Range) bool { return r.MinT <= o.MinT && o.MaxT <= r.MaxT }
+
 func (r *Range) widen(mint, maxt int64) { r.MinT, r.MaxT = min(r.MinT, mint), max(r.MaxT, maxt) }
+
+func allTimes() Range { return Range{math.MinInt64, math.MaxInt64} }
 
 // Segment is one open file. It is safe for concurrent use.
 type Segment struct {
@@ -123,7 +128,7 @@ func (s *Segment) readFooter() (err error) {
 }
 
 // skipSections goes through the fields between the tables and the footer. A later release says there what else the file holds,
-// such as tiles or the labels of all series.
+// such as the labels of all series.
 func skipSections(sections []byte) error {
 	r := wire.NewReader(sections)
 	r.SkipFields()
@@ -159,35 +164,52 @@ func (s *Segment) ReadAt(p []byte, off int64) (n int, err error) {
 	return bytes.NewReader(s.data).ReadAt(p, off)
 }
 
-// withRecord calls use with the record of a series, if the segment has one.
-func (s *Segment) withRecord(k Key, use func(block.Record) error) (err error) {
+// withSeries calls one of two functions, with the record of a series or with its lane, if the segment has the series. The lane
+// has the tiles that overlap a range.
+func (s *Segment) withSeries(k Key, in Range, inRecord func(block.Record) error, inStrip func(*laneReader) error) (err error) {
 	defer s.guard(debug.SetPanicOnFault(true), &err)
 	i := s.records.search(k)
 	if i == s.records.len() || s.records.key(i) != k {
 		return s.records.verify(i-1, i)
 	}
+	at := s.records.offset(i)
+	if block.IsStrip(s.data, at) {
+		r := laneReaders.Get().(*laneReader)
+		defer laneReaders.Put(r)
+		if err := r.open(s.data, at, k, in); err != nil {
+			return err
+		}
+		return inStrip(r)
+	}
 	var r block.Record
-	if err := r.Open(s.data, s.records.offset(i), k.seed()); err != nil {
+	if err := r.Open(s.data, at, k.seed()); err != nil {
 		return err
 	}
-	return use(r)
+	return inRecord(r)
 }
 
 // Load merges a series' samples in [mint, maxt] into dst.
 func (s *Segment) Load(k Key, mint, maxt int64, dst *block.Samples) error {
-	return s.withRecord(k, func(r block.Record) error { return r.Load(mint, maxt, dst) })
+	return s.withSeries(k, Range{mint, maxt},
+		func(r block.Record) error { return r.Load(mint, maxt, dst) },
+		func(r *laneReader) error { return r.load(dst) })
 }
 
 // Span widens span to hold all of a series' samples.
 func (s *Segment) Span(k Key, span *Range) error {
-	return s.withRecord(k, func(r block.Record) error { return r.Span(&span.MinT, &span.MaxT) })
+	return s.withSeries(k, allTimes(),
+		func(r block.Record) error { return r.Span(&span.MinT, &span.MaxT) },
+		func(r *laneReader) error { return r.span(span) })
 }
 
 // Stats extends st as block.Record.Stats does.
 func (s *Segment) Stats(k Key, want block.Want, mint, maxt int64, st *block.Stats, scratch *block.Samples) (bool, error) {
 	ok := true
-	err := s.withRecord(k, func(r block.Record) (err error) {
+	err := s.withSeries(k, Range{mint, maxt}, func(r block.Record) (err error) {
 		ok, err = r.Stats(want, mint, maxt, st, scratch)
+		return err
+	}, func(r *laneReader) (err error) {
+		ok, err = r.stats(want, st)
 		return err
 	})
 	return ok, err

@@ -8,6 +8,7 @@ import (
 	"runtime/debug"
 	"slices"
 
+	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/block"
 )
 
@@ -81,22 +82,10 @@ func (s *Segment) loadWithout(k Key, r *Removal, mint, maxt int64, dst *block.Sa
 // a listing, in all of the shard's files. So each listing ends at a sample, which the series' later lives cover.
 func (s *Segment) Without(ctx context.Context, out io.Writer, r *Removal, left func(Entry) (Range, error)) (err error) {
 	defer s.guard(debug.SetPanicOnFault(true), &err)
-	if err := s.records.verify(0, s.records.len()); err != nil {
-		return err
-	}
 	w := NewWriter(out)
-	record := make([]block.Record, 1)
-	for i := 0; i < s.records.len() && err == nil && w.err == nil && ctx.Err() == nil; i++ {
-		k := s.records.key(i)
-		if r.Has(k) {
-			err = w.AddFrom(k, math.MinInt64, math.MaxInt64, func(mint, maxt int64, dst *block.Samples) error {
-				return s.loadWithout(k, r, mint, maxt, dst)
-			})
-		} else if err = record[0].Open(s.data, s.records.offset(i), k.seed()); err == nil {
-			err = w.record.Merge(record, math.MinInt64)
-			w.endRecord(k)
-		}
-	}
+	err = s.each(ctx, w,
+		func(k Key, at int) error { return w.recordWithout(s, k, at, r) },
+		func(from *Strip) error { return w.stripWithout(from, r) })
 	var retired []Entry
 	failed := s.Select(nil, math.MinInt64, math.MaxInt64, func(e Entry) {
 		if err == nil && e.Overlaps(r.MinT, r.MaxT) && r.Has(e.Key) {
@@ -110,4 +99,36 @@ func (s *Segment) Without(ctx context.Context, out io.Writer, r *Removal, left f
 		return err
 	}
 	return w.Finish(retired)
+}
+
+func (w *Writer) recordWithout(s *Segment, k Key, at int, r *Removal) error {
+	if r.Has(k) {
+		return w.AddFrom(k, math.MinInt64, math.MaxInt64, func(mint, maxt int64, dst *block.Samples) error {
+			return s.loadWithout(k, r, mint, maxt, dst)
+		})
+	}
+	var record [1]block.Record
+	if err := record[0].Open(s.data, at, k.seed()); err != nil {
+		return err
+	}
+	defer w.endRecord(k)
+	return w.record.Merge(record[:], math.MinInt64)
+}
+
+func (w *Writer) stripWithout(from *Strip, r *Removal) error {
+	var removed lane.Mask
+	for l := range from.Used.All() {
+		if r.Has(from.Key(l)) {
+			removed |= lane.Only(l)
+		}
+	}
+	spared := func(span Range) bool { return removed == 0 || !span.Overlaps(r.MinT, r.MaxT) }
+	return w.filterStrip(from, allTimes(), spared, func(rows *Rows) error {
+		for j, t := range rows.T {
+			if r.holds(t) {
+				rows.Absent[j] |= removed
+			}
+		}
+		return nil
+	})
 }

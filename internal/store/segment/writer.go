@@ -1,17 +1,14 @@
 package segment
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"io"
 	"math"
-	"runtime"
-	"runtime/debug"
+	"slices"
 
 	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/wire"
-	"harborline.example/tidemark/internal/yield"
 )
 
 // flushSize is how much a Writer gathers for one write.
@@ -30,18 +27,26 @@ type Writer struct {
 	checksum uint32
 
 	record         block.Writer
-	records, pages []byte // table entries
+	strip          stripWriter
+	source         []entry // of the source in hand, in any order
+	records, pages []byte  // table entries
 	span, retired  Range
 	samples        int64
 }
 
-// NewWriter writes to out.
+// entry says where a series' record or strip lies.
+type entry struct {
+	key Key
+	at  int64
+}
+
+// NewWriter writes to out. Series must come in the order of their Key.Source, and each only once.
 func NewWriter(out io.Writer) *Writer {
 	buf := append(make([]byte, 0, flushSize+flushSize/4), magic...)
 	return &Writer{out: out, buf: append(buf, version), span: NoTimes(), retired: NoTimes()}
 }
 
-// Add writes the samples of one series, if there are any. Keys must ascend.
+// Add writes the samples of one series, if there are any.
 func (w *Writer) Add(k Key, s *block.Samples) {
 	w.record.Add(s)
 	w.endRecord(k)
@@ -65,10 +70,30 @@ func (w *Writer) endRecord(k Key) {
 	w.samples += int64(w.record.Samples)
 	var at int64
 	w.buf, at = w.record.Finish(w.buf, w.flushed, k.seed())
-	w.records = w.appendOffset(k.append(w.records), at)
+	w.list(k, at)
+}
+
+// list enters a series in the table.
+func (w *Writer) list(k Key, at int64) {
+	if len(w.source) > 0 && w.source[0].key.Source() != k.Source() {
+		w.endSource()
+	}
+	w.source = append(w.source, entry{k, at})
 	if len(w.buf) >= flushSize {
 		w.flush()
 	}
+}
+
+func (w *Writer) endSource() {
+	slices.SortFunc(w.source, func(a, b entry) int { return a.key.Compare(b.key) })
+	for _, e := range w.source {
+		ascends := len(w.records) == 0 || readKey(w.records[len(w.records)-entrySize:]).less(e.key)
+		if !ascends && w.err == nil {
+			w.err = errors.New("the series of a segment are out of order")
+		}
+		w.records = w.appendOffset(e.key.append(w.records), e.at)
+	}
+	w.source = w.source[:0]
 }
 
 func (w *Writer) size() int64 { return w.flushed + int64(len(w.buf)) }
@@ -89,6 +114,7 @@ func (w *Writer) flush() {
 
 // Finish writes the catalog of the given series, which it reorders, and ends the file.
 func (w *Writer) Finish(retired []Entry) error {
+	w.endSource()
 	w.addCatalog(retired)
 	var footer []byte
 	for _, field := range []int64{w.span.MinT, w.span.MaxT, w.retired.MinT, w.retired.MaxT, w.samples} {
@@ -104,74 +130,4 @@ func (w *Writer) Finish(retired []Entry) error {
 	w.buf = binary.LittleEndian.AppendUint32(w.buf, extendChecksum(w.checksum, w.buf))
 	w.flush()
 	return w.err
-}
-
-// Merge writes one segment that holds all of the inputs' samples and retired series from floor on.
-func Merge(ctx context.Context, out io.Writer, inputs []*Segment, floor int64) (err error) {
-	defer inputs[0].guard(debug.SetPanicOnFault(true), &err)
-	defer runtime.KeepAlive(inputs)
-	w := NewWriter(out)
-	if err := w.mergeRecords(ctx, inputs, floor); err != nil {
-		return err
-	}
-	var retired []Entry
-	at := map[Key]int{}
-	for _, s := range inputs {
-		err := s.Select(nil, floor, math.MaxInt64, func(e Entry) {
-			if i, seen := at[e.Key]; seen {
-				retired[i].widen(e.MinT, e.MaxT)
-				retired[i].Note = max(retired[i].Note, e.Note)
-			} else {
-				at[e.Key], retired = len(retired), append(retired, e)
-			}
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return w.Finish(retired)
-}
-
-func (w *Writer) mergeRecords(ctx context.Context, inputs []*Segment, floor int64) error {
-	for _, s := range inputs {
-		if err := s.records.verify(0, s.records.len()); err != nil {
-			return err
-		}
-	}
-	next, records := make([]int, len(inputs)), make([]block.Record, len(inputs))
-	var clock yield.Clock
-	for done := 0; w.err == nil && ctx.Err() == nil; done++ {
-		if done%8 == 0 {
-			clock.Tick()
-		}
-		k, more := leastKey(inputs, next)
-		if !more {
-			return nil
-		}
-		n := 0
-		for i, s := range inputs {
-			if next[i] < s.records.len() && s.records.key(next[i]) == k {
-				if err := records[n].Open(s.data, s.records.offset(next[i]), k.seed()); err != nil {
-					return err
-				}
-				next[i], n = next[i]+1, n+1
-			}
-		}
-		if err := w.record.Merge(records[:n], floor); err != nil {
-			return err
-		}
-		w.endRecord(k)
-	}
-	return errors.Join(w.err, ctx.Err())
-}
-
-func leastKey(inputs []*Segment, next []int) (least Key, found bool) {
-	for i, s := range inputs {
-		if next[i] < s.records.len() {
-			if k := s.records.key(next[i]); !found || k.Compare(least) < 0 {
-				least, found = k, true
-			}
-		}
-	}
-	return least, found
 }

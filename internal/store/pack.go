@@ -1,0 +1,107 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+
+	"harborline.example/tidemark/internal/lane"
+	"harborline.example/tidemark/internal/store/head"
+	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/yield"
+)
+
+// packer writes the samples of a capture.
+type packer struct {
+	*capture
+	w *segment.Writer
+
+	// Scratch.
+	samples Samples
+	loaded  head.Rows
+	rows    segment.Rows
+}
+
+// pack builds a segment in memory from the captured samples and retirees.
+func (c *capture) pack() (*segment.Segment, error) {
+	slices.SortFunc(c.written, func(a, b written) int {
+		if a.key.Source() != b.key.Source() {
+			return cmp.Compare(a.key.Source(), b.key.Source())
+		}
+		return cmp.Compare(a.place.Strip, b.place.Strip)
+	})
+	const perSeries = 48
+	var out bytes.Buffer
+	out.Grow(int(c.unflushed) + perSeries*len(c.written)) // which is seldom too little
+	p := &packer{capture: c, w: segment.NewWriter(&out)}
+	var clock yield.Clock
+	for rest := c.written; len(rest) > 0; {
+		n := 1
+		for n < len(rest) && rest[n].place.Strip == rest[0].place.Strip && rest[n].key.Source() == rest[0].key.Source() {
+			n++
+		}
+		if err := p.addSiblings(rest[:n]); err != nil {
+			return nil, err
+		}
+		rest = rest[n:]
+		clock.Tick()
+	}
+	if err := p.w.Finish(c.catalog()); err != nil {
+		return nil, err
+	}
+	return segment.FromBytes(out.Bytes())
+}
+
+// catalog returns the entries of the captured retirees.
+func (c *capture) catalog() (retired []segment.Entry) {
+	for _, r := range c.retirees {
+		e := r.entry()
+		if r.choice != nil {
+			e.Note = string(appendNote(nil, r.retiredAt, r.choice.turns))
+		}
+		if !r.is(aStream) {
+			retired = append(retired, e)
+		}
+	}
+	return retired
+}
+
+// addSiblings writes the series of one strip. Those that share a table in memory share a strip in the file, in the same lanes.
+func (p *packer) addSiblings(siblings []written) error {
+	var plain lane.Mask
+	for _, s := range siblings {
+		if len(siblings) > 1 && s.place.Strip != 0 && p.extras[s.key] == nil {
+			plain |= lane.Only(int(s.place.Lane))
+			p.rows.Keys[s.place.Lane] = s.key
+		} else if err := p.addAlone(s); err != nil {
+			return err
+		}
+	}
+	for plain != 0 {
+		table, lanes := p.frozen.Table(siblings[0].place.Strip, plain)
+		table.Load(&p.loaded, lanes)
+		p.rows.Used = p.loaded.Used
+		p.rows.T = p.loaded.T
+		p.rows.V = p.loaded.V
+		p.rows.Absent = append(p.rows.Absent[:0], p.loaded.Absent...)
+		p.w.AddRows(&p.rows)
+		plain &^= lanes
+	}
+	return nil
+}
+
+// addAlone writes a series as a record, with any late samples and native histograms.
+func (p *packer) addAlone(s written) error {
+	p.samples.Reset()
+	p.frozen.Load(s.place, &p.samples)
+	extra := p.extras[s.key]
+	if extra == nil {
+		p.w.Add(s.key, &p.samples)
+		return nil
+	}
+	return p.w.AddFrom(s.key, math.MinInt64, math.MaxInt64, func(mint, maxt int64, dst *Samples) error {
+		dst.Merge(&p.samples, mint, maxt)
+		return extra.Load(mint, maxt, dst)
+	})
+}
