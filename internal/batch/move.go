@@ -45,12 +45,17 @@ func (b *Builder) Pin(pin widen.Pin) bool {
 	return true
 }
 
-// IsSlowStep reports whether entry, which has been checked, is a step that may retire many series or rewrite files.
-func IsSlowStep(entry []byte) bool {
+// StepOf returns the step in an entry that has been checked, or the zero value. It shares memory with the entry.
+func StepOf(entry []byte) widen.Entry {
 	r := wire.NewReader(entry)
 	if kind, _, _ := readKind(r); kind != kindStep {
-		return false
+		return widen.Entry{}
 	}
-	step := widen.ReadEntry(wire.NewReader(r.Bytes())).Step
+	return widen.ReadEntry(wire.NewReader(r.Bytes()))
+}
+
+// IsSlowStep reports whether entry, which has been checked, is a step that may retire many series or rewrite files.
+func IsSlowStep(entry []byte) bool {
+	step := StepOf(entry).Step
 	return step == widen.Begin || step == widen.Shed || step == widen.Adopt
 }

@@ -75,15 +75,18 @@ func (sh *Shard) applyStep(b *batch.Batch, res *batch.Result) {
 	res.Step = result
 }
 
-// A ReadAdmission says how a shard may answer one selector. Its Hidden has only the metrics of which anything is left.
+// A ReadAdmission says how a shard may answer a read. Its Hidden has only the metrics of which anything is left.
 type ReadAdmission struct {
 	widen.Admission
-	clearings uint64 // of the shard, if the selector allows any hidden metric
+	clearings uint64 // of the shard, if the read allows any hidden metric
 }
 
-// AdmitRead judges a read. Ask again after the read, and use its result only if the two are Equal.
-func (sh *Shard) AdmitRead(ms []*labels.Matcher, pins []widen.Pin) ReadAdmission {
-	a := ReadAdmission{Admission: sh.Moves().AdmitRead(ms, pins)} // The matchers may be slow, so this holds no lock.
+// AdmitRead judges a read of some selectors. Ask again after the read, and use its result only if the two are Equal.
+func (sh *Shard) AdmitRead(pins []widen.Pin, selectors ...[]*labels.Matcher) (a ReadAdmission) {
+	state := sh.Moves() // The matchers may be slow, so they run with no lock.
+	for _, ms := range selectors {
+		a.Add(state.AdmitRead(ms, pins))
+	}
 	if len(a.Hidden) == 0 {
 		return a
 	}
@@ -113,20 +116,10 @@ func (sh *Shard) admitDeletion(d *batch.Deletion) (all widen.Admission) {
 	state := sh.Moves()
 	for i, ms := range d.Selectors {
 		a := state.AdmitDeletion(ms, d.Pins)
-		all.Verdict = max(all.Verdict, a.Verdict)
-		all.Grids = appendNewGrids(all.Grids, a.Grids)
+		all.Add(a)
 		d.Selectors[i] = Hiding(ms, a.Hidden)
 	}
 	return all
-}
-
-func appendNewGrids(dst, grids []*widen.Grid) []*widen.Grid {
-	for _, g := range grids {
-		if !slices.Contains(dst, g) {
-			dst = append(dst, g)
-		}
-	}
-	return dst
 }
 
 // concernsMoves reports whether an entry of samples needs writeBesideMoves. The caller holds mu.

@@ -45,8 +45,7 @@ func newGate(sh *Shard, pins []widen.Pin) *gate {
 // refuseName judges a part that names its series by labels or by key.
 func (g *gate) refuseName(metric string) batch.Cause {
 	a := g.sh.moves.AdmitDefine(metric, g.pins)
-	g.Verdict = max(g.Verdict, a.Verdict)
-	g.Grids = appendNewGrids(g.Grids, a.Grids)
+	g.Add(a)
 	switch a.Verdict {
 	case widen.Proceed:
 		return 0

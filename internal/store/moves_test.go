@@ -173,7 +173,7 @@ func (c *moving) requireSame() {
 		addContents(c.t, want, c.twin, ms)
 		route := c.directory.Route(ms)
 		for _, id := range route.Shards {
-			a := c.shards[id].AdmitRead(ms, route.Pins(id))
+			a := c.shards[id].AdmitRead(route.Pins(id), ms)
 			require.Equal(c.t, widen.Proceed, a.Verdict)
 			addContents(c.t, got, c.shards[id], store.Hiding(ms, a.Hidden))
 		}
@@ -397,7 +397,7 @@ func TestASourceFreesTheMetricAndNothingElse(t *testing.T) {
 	addContents(t, namesakes, source, cluster.Whole(namesake))
 	before := source.Position()
 	require.True(t, c.drive(m))
-	require.Equal(t, []string{metric}, source.AdmitRead(nil, c.directory.Route(nil).Pins(source.ID)).Hidden)
+	require.Equal(t, []string{metric}, source.AdmitRead(c.directory.Route(nil).Pins(source.ID), nil).Hidden)
 
 	c.free()
 	usage := source.Usage()
@@ -405,7 +405,7 @@ func TestASourceFreesTheMetricAndNothingElse(t *testing.T) {
 	left := map[string]string{}
 	addContents(t, left, source, nil)
 	require.Equal(t, namesakes, left)
-	require.Empty(t, source.AdmitRead(nil, c.directory.Route(nil).Pins(source.ID)).Hidden)
+	require.Empty(t, source.AdmitRead(c.directory.Route(nil).Pins(source.ID), nil).Hidden)
 	removed, _ := source.Removed(0)
 	require.Equal(t, []string{metric}, removed)
 	_, follows := source.Oldest(namesake, before)

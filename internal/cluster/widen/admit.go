@@ -26,6 +26,22 @@ type Admission struct {
 	Hidden  []string // metrics that the request must pass over here, because other shards answer for them
 }
 
+// Add makes a the admission of a request that has a further part.
+func (a *Admission) Add(part Admission) {
+	a.Verdict = max(a.Verdict, part.Verdict)
+	a.Grids = appendNew(a.Grids, part.Grids)
+	a.Hidden = appendNew(a.Hidden, part.Hidden)
+}
+
+func appendNew[T comparable](dst, items []T) []T {
+	for _, x := range items {
+		if !slices.Contains(dst, x) {
+			dst = append(dst, x)
+		}
+	}
+	return dst
+}
+
 // AdmitRead judges a read. The caller must read the samples that belong to this very State, or ask again afterwards.
 func (s State) AdmitRead(ms []*labels.Matcher, pins []Pin) Admission { return s.admit(ms, pins, false) }
 

@@ -3,6 +3,8 @@ package widen
 import (
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"harborline.example/tidemark/internal/cluster"
 )
 
@@ -62,4 +64,16 @@ func (m *metricState) adopt(g *Grid, member bool) Effect {
 	m.grid = g
 	m.leaveMove(serving)
 	return ClearMetric
+}
+
+// Outdated returns the grids of a directory that are newer than a read's pins. A node redirects such a read whatever its
+// shards say, since one may not have logged its Adoptions yet.
+func Outdated(d cluster.Directory, pins []Pin, selectors ...[]*labels.Matcher) (grids []*Grid) {
+	for _, g := range d.Grids() {
+		selects := func(ms []*labels.Matcher) bool { return cluster.AllowsMetric(ms, g.Metric) }
+		if g.Version.Generation > pinOf(pins, g.Metric).Version.Generation && slices.ContainsFunc(selectors, selects) {
+			grids = append(grids, g)
+		}
+	}
+	return grids
 }

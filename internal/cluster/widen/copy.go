@@ -16,6 +16,12 @@ type Cursor struct {
 	Final bool // the source was frozen at Index, and there is no more
 }
 
+// Whole returns the cursor as it was before any part of the next slice.
+func (c Cursor) Whole() Cursor {
+	c.Part = 0
+	return c
+}
+
 // Covers reports whether the target has a sample of time t that the source stored at an index of its log.
 func (c Cursor) Covers(index uint64, t int64) bool { return index <= c.Index && t < c.Before }
 

@@ -41,6 +41,9 @@ type Call struct {
 	cell  int // the target's, if the Result has cursors
 }
 
+// SameRound reports whether two calls are due together, for one move.
+func (c Call) SameRound(o Call) bool { return c.run == o.run && c.round == o.round }
+
 // A Driver does the work of one shard's primary: it takes the moves that the shard coordinates to their end, and asks about
 // those for which the shard has waited too long. It needs nothing but the State, so a successor just makes a new one.
 // Several may run at once, as when a deposed primary has not noticed yet. It is not safe for concurrent use.
@@ -85,6 +88,9 @@ func (d *Driver) Calls(s State, dir cluster.Directory, now time.Duration) (calls
 
 // Done takes the Result of a call. Further results of the same call are ignored.
 func (d *Driver) Done(c Call, result Result) { c.run.done(c, result) }
+
+// Wants reports whether a call's Result could still matter.
+func (d *Driver) Wants(c Call) bool { return c.round == c.run.round }
 
 func (d *Driver) resume(m metricState) {
 	if m.coordinated == nil || d.running(m.coordinated, true) {

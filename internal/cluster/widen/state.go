@@ -97,17 +97,32 @@ func (s State) Metrics() (names []string) {
 // Released reports whether the shard has given up a metric, or a copy of it.
 func (s State) Released(metric string) bool { return s.get(metric).stage == released }
 
-// Summarizes reports whether the shard should keep a metric's summaries, given whether the layout places the metric there.
-// A target begins once it has all history, since a summary would have to repair its steps after each slice.
-func (s State) Summarizes(metric string, byLayout bool) bool {
-	m := s.get(metric)
-	switch m.stage {
-	case serving, frozen:
-		return m.grid != nil || byLayout
-	case loading, ready:
-		return !slices.ContainsFunc(m.cursors, func(c Cursor) bool { return c.Before != EndOfTime })
+// A Holding says which of a metric's series a shard has.
+type Holding struct {
+	Metric string
+	Grid   *Grid // that gives the shard its series, or nil if it has none worth summarizing
+	Hidden bool  // they are a copy that is still being loaded
+}
+
+// Holdings lists the metrics for which the layout no longer says what the shard has. A target has a Grid only once it has all
+// history, since a summary would have to repair its steps after each slice.
+func (s State) Holdings() (list []Holding) {
+	for _, m := range s.metrics {
+		h := Holding{Metric: m.name, Hidden: m.stage == loading}
+		switch m.stage {
+		case serving, frozen:
+			if m.grid == nil {
+				continue
+			}
+			h.Grid = m.grid
+		case loading, ready:
+			if !slices.ContainsFunc(m.cursors, func(c Cursor) bool { return c.Before != EndOfTime }) {
+				h.Grid = m.move.To
+			}
+		}
+		list = append(list, h)
 	}
-	return false
+	return list
 }
 
 // Apply returns the state after the entry at pos. Entries may come late or twice. One that does not fit changes nothing.

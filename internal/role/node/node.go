@@ -84,9 +84,10 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 		File: filepath.Join(p.Dir, "summaries"), Build: build, Logger: p.Logger, Registerer: p.Registry,
 	})
 	p.Defer(func() error { keeper.Close(); return nil })
+	shards.SetWarmth(keeper.CoversCopies)
 	effort := newEffortMeter(time.Now(), processCPU())
 	serve.New(serve.Config{
-		Shards: shards, Peers: shards, Plans: agent, Summaries: keeper, Memory: cfg.Memory / 4, OnRead: effort.read, CPU: effort.lastCPU.Load,
+		Shards: shards, Peers: shards, Plans: agent, Summaries: keeper, Map: agent.Map, Memory: cfg.Memory / 4, OnRead: effort.read, CPU: effort.lastCPU.Load,
 		Logger: p.Logger, Registerer: p.Registry,
 	}).Register(p.Server)
 	serveMetricNames(p.Server, agent.Map, shards)

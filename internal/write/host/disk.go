@@ -56,13 +56,14 @@ func (h *Host) runDisk() {
 	}
 }
 
-// applyRemovals starts the tasks that delete samples, and marks them Late. One that was not prepared rewrites its shard's files,
-// which the other shards must not wait for. Call finished once their Work is.
+// applyRemovals starts the tasks that delete samples or clear a moved metric away, and marks them Late. One that was not
+// prepared rewrites its shard's files, which the other shards must not wait for.
+// Call finished once their Work is.
 func (h *Host) applyRemovals(tasks []replica.Task) (finished func()) {
 	var work sync.WaitGroup
 	work.Add(1)
 	for i := range tasks {
-		if !slices.ContainsFunc(tasks[i].Entries, func(e replica.Entry) bool { return batch.Removes(e.Data) }) {
+		if !slices.ContainsFunc(tasks[i].Entries, func(e replica.Entry) bool { return batch.Removes(e.Data) || batch.IsSlowStep(e.Data) }) {
 			continue
 		}
 		tasks[i].Late = true

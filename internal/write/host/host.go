@@ -89,6 +89,7 @@ type Host struct {
 	copies     copier
 	gatherer   gatherer
 	arrivals   arrivals
+	mover      mover
 	objection  objection
 	ticketBase uint64
 	clock      *alarm      // for ticks
@@ -137,7 +138,7 @@ func Start(cfg Config) (*Host, error) {
 		cfg.Clock = uptime
 	}
 	h := &Host{
-		cfg: cfg, origin: cfg.Clock() - time.Second, salt: rand.Uint32(), ticketBase: rand.Uint64() >> 1, copies: newCopier(),
+		cfg: cfg, origin: cfg.Clock() - time.Second, salt: rand.Uint32(), ticketBase: rand.Uint64() >> 1, copies: newCopier(), mover: newMover(),
 		workReady: make(chan struct{}, 1), viewsReady: make(chan struct{}, 1),
 		capturing: make(chan struct{}, max(4, runtime.GOMAXPROCS(0)/2)), publishing: make(chan struct{}, 16),
 		removing: make(chan struct{}, opensAtOnce),
@@ -171,16 +172,18 @@ func Start(cfg Config) (*Host, error) {
 	cfg.Server.Receive(frameMethod, h.receive)
 	cfg.Server.Watch(frameMethod, h.watch)
 	cfg.Server.Receive(shortMethod, func(id []byte) { h.capacity.noteShort(cluster.ID(id), h.now()) })
-	for _, m := range []rpc.Method{batch.WriteMethod, batch.PhasedMethod} {
+	for _, m := range []rpc.Method{batch.WriteMethod, batch.PhasedMethod, loadMethod} {
 		cfg.Server.Accept(m, func(req []byte, answer func([]byte, error)) { h.write(req, m == batch.PhasedMethod, answer) })
 	}
 	cfg.Server.Handle(batch.RelayMethod, h.relay)
 	cfg.Server.Handle(batch.PrepareMethod, h.prepareDeletion)
 	cfg.Server.Handle(batch.TicketMethod, h.giveTicket)
+	cfg.Server.Handle(sliceMethod, h.serveSlice)
+	cfg.Server.Handle(warmMethod, h.serveWarm)
 	cfg.Server.Handle(wholeMethod, h.serveWhole)
 	cfg.Server.Handle(exportMethod, h.serveExport)
 	cfg.Server.Handle(chunkMethod, h.serveChunk)
-	for _, loop := range []func(){h.runMaps, h.runClock, h.runGatherer, h.runDisk, h.runProposals, h.runUpkeep, h.runSpares, h.runRedos} {
+	for _, loop := range []func(){h.runMaps, h.runClock, h.runGatherer, h.runDisk, h.runProposals, h.runUpkeep, h.runSpares, h.runRedos, h.runMoves} {
 		h.running.Go(loop)
 	}
 	return h, nil

@@ -9,8 +9,8 @@ import (
 
 type metrics struct {
 	views, refused, reloads, checkpoints, copies, copiedBytes, diskErrors prometheus.Counter
-	refusedSeries                                                         prometheus.Counter
-	appendSeconds                                                         prometheus.Histogram
+	refusedSeries, movedBytes                                             prometheus.Counter
+	appendSeconds, movePause                                              prometheus.Histogram
 }
 
 func newMetrics(h *Host) *metrics {
@@ -54,6 +54,11 @@ func newMetrics(h *Host) *metrics {
 		copies:        counter("copies", "Shards copied from a peer."),
 		copiedBytes:   counter("copied_bytes", "Bytes of checkpoints copied from peers."),
 		diskErrors:    counter("disk_errors", "Failed writes to the log or of checkpoints."),
+		movedBytes:    counter("moved_bytes", "Bytes of samples sent to the new shards of metrics that are being widened."),
+		movePause: with.NewHistogram(prometheus.HistogramOpts{
+			Name: "tidemark_widen_pause_seconds", Help: "Time for which a metric's writes waited while it switched to other shards.",
+			Buckets: prometheus.ExponentialBuckets(0.016, 2, 8),
+		}),
 		appendSeconds: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "tidemark_wal_append_seconds", Help: "Time to write and fsync one group of log entries.",
 			Buckets: prometheus.ExponentialBuckets(0.00025, 4, 9),

@@ -39,7 +39,11 @@ func (h *Host) step(f func(*replica.Node)) bool {
 	h.resolved = nil
 	h.mu.Unlock()
 	for _, c := range resolved {
-		h.copies.pace.commits.observe(time.Since(c.submitted))
+		if c.isSteps {
+			pulse.Wake(h.mover.stepped)
+		} else {
+			h.copies.pace.commits.observe(time.Since(c.submitted))
+		}
 		c.answer(h.reply(c.writes).Append(nil), nil)
 	}
 	return true

@@ -20,6 +20,7 @@ type slot struct {
 	copies   atomic.Uint32               // how often held has been replaced, which is the only way for a shard to go back
 	arriving atomic.Int64                // bytes that the copy in progress has fetched
 	reported atomic.Pointer[store.Shard] // the copy whose damage has been logged
+	adopted  atomic.Pointer[adopted]
 
 	importing     sync.Mutex // held from the start of a copy to its end, and to forfeit the files; taken before files
 	checkpointing sync.Mutex // held from the start of a checkpoint to its end; taken before files

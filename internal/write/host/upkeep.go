@@ -88,7 +88,7 @@ func (h *Host) checkpointDue(s *slot, b wal.Backlog) bool {
 			return true
 		}
 	}
-	return sh.Deleting()
+	return sh.Deleting() || sh.AwaitsPurge()
 }
 
 // scattered returns the shards that should checkpoint because late samples take too much memory. One for each series
@@ -204,10 +204,15 @@ func (s *slot) publish(sh *store.Shard, cp *store.Checkpoint) error {
 // awaitCommit reports whether a position commits soon. The store applies entries before they do, and a checkpoint of
 // one that a later epoch drops could never be undone.
 func (h *Host) awaitCommit(id cluster.ShardID, pos cluster.Position) bool {
-	for deadline := h.now() + commitWait; h.now() < deadline; {
+	return h.pollCommit(id, pos, commitPoll)
+}
+
+// pollCommit is awaitCommit with a first pause, which doubles.
+func (h *Host) pollCommit(id cluster.ShardID, pos cluster.Position, pause time.Duration) bool {
+	for deadline := h.now() + commitWait; h.now() < deadline; pause = min(2*pause, commitPoll) {
 		var done, possible bool
 		h.step(func(n *replica.Node) { done, possible = n.Committed(id, pos) })
-		if done || !possible || !pulse.Sleep(h.ctx, commitPoll) {
+		if done || !possible || !pulse.Sleep(h.ctx, pause) {
 			return done
 		}
 	}

@@ -16,6 +16,8 @@ import (
 type call struct {
 	frame      batch.Frame
 	phased     bool
+	isSteps    bool        // its entries are steps of moves
+	adoptions  batch.Frame // to log before its entries
 	writes     []pending
 	unresolved int // under Host.mu
 	submitted  time.Time
@@ -70,12 +72,14 @@ const quickFrame = 128 << 10
 func (h *Host) admit(c *call, size int) {
 	c.writes = make([]pending, len(c.frame))
 	c.unresolved = len(c.frame)
+	c.isSteps = batch.IsStep(c.frame[0].Data)
 	logFull := h.log.Size() > refuseLimit*h.limit.Load()
 	stamped := make([]byte, 0, size+len(c.frame)*batch.MaxStampBytes)
 	for i, e := range c.frame {
 		c.writes[i].call = c
+		c.adoptions = h.appendAdoptions(c.adoptions, e.Shard)
 		if data, hasExemplars := h.vet(e, &c.writes[i], logFull); data != nil {
-			if w, sh := &c.writes[i], h.Held(e.Shard); sh != nil {
+			if w, sh := &c.writes[i], h.Held(e.Shard); sh != nil && !batch.IsStep(data) {
 				var spared bool
 				e.Fence, spared = sh.Spares(data, e.Fence)
 				w.fence = e.Fence
@@ -91,6 +95,10 @@ func (h *Host) admit(c *call, size int) {
 			}
 			c.frame[i].Data = slices.Clip(stamped[start:])
 		}
+	}
+	if c.isSteps { // Writes wait for several of these in a row.
+		h.submit([]*call{c})
+		return
 	}
 	h.gatherer.offer(c, size, h.cfg.Control.Map())
 }
@@ -111,6 +119,9 @@ func (h *Host) submit(calls []*call) {
 	open := h.step(func(n *replica.Node) {
 		for _, c := range calls {
 			c.submitted = now
+			for _, e := range c.adoptions {
+				n.Submit(e.Shard, e.Data, nil)
+			}
 			for i, e := range c.frame {
 				if w := &c.writes[i]; w.cause != "" {
 					h.resolveLocked(w, batch.Refused, w.cause)
@@ -173,12 +184,18 @@ func (h *Host) vet(e batch.Entry, w *pending, logFull bool) (data []byte, hasExe
 		w.cause = fmt.Sprintf("malformed entry: %v", err)
 	case batch.PrimaryOnly(e.Data):
 		w.cause = "only a shard's primary may stamp an entry or move its retention floor"
+	case batch.IsStep(e.Data):
+		return h.vetStep(e, w, logFull)
 	case h.cramped(e.Shard) && hasSamples(e.Data):
 		w.cause = noRoom
 	case logFull:
-		w.cause = fmt.Sprintf("node %s is behind with its checkpoints; retry shortly", h.cfg.ID)
+		w.cause = h.causeLogFull()
 	default:
 		data, w.cut = h.series.vet(h.Held(e.Shard), e.Data, outline.Defines)
 	}
 	return data, outline.HasExemplars
+}
+
+func (h *Host) causeLogFull() string {
+	return fmt.Sprintf("node %s is behind with its checkpoints; retry shortly", h.cfg.ID)
 }

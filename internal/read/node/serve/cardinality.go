@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/prometheus/common/model"
+
 	"harborline.example/tidemark/internal/inspect/cardinality"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/store"
@@ -11,22 +13,27 @@ import (
 )
 
 // countSeries gives each worker one counter for all its shards. The request's End is the gateway's time.
-func (q *query) countSeries(req *shardapi.LookupRequest) ([]byte, []shardapi.Attest, error) {
+func (q *query) countSeries(req *shardapi.LookupRequest, route *routing) ([]byte, []shardapi.Attest, error) {
 	now := time.UnixMilli(req.End)
-	counters, attests, err := collect(q, asksOf(req.Shards), func() *job { return &job{} },
+	counters, attests, err := collect(q, asksOf(req.Shards), route, func() *job { return &job{} },
 		func(_ context.Context, own []*cardinality.Counter, src *source, _ []store.Series) ([]*cardinality.Counter, error) {
 			if own == nil {
 				own = append(own, cardinality.NewCounter(req.End))
 			}
 			var clock yield.Clock
+			counts := func(v store.Vitals) bool { return !src.hidesAny() || !src.hides(v.Labels.Get(model.MetricNameLabel)) }
 			had := own[0].Bytes()
 			src.EachLive(func(v store.Vitals) {
 				clock.Tick()
-				own[0].Add(v.Labels, v.Oldest, v.Newest, v.Ended(now))
+				if counts(v) {
+					own[0].Add(v.Labels, v.Oldest, v.Newest, v.Ended(now))
+				}
 			})
 			err := src.EachRetired(req.End-cardinality.Window.Milliseconds(), func(v store.Vitals) {
 				clock.Tick()
-				own[0].AddRetired(v.Labels, v.Oldest)
+				if counts(v) {
+					own[0].AddRetired(v.Labels, v.Oldest)
+				}
 			})
 			if err != nil {
 				return own, err

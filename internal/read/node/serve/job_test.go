@@ -19,7 +19,7 @@ func TestAReadOfManyStepsIsStoppedNearItsLimit(t *testing.T) {
 	require.NoError(t, q.begin(sched.Established))
 	defer q.worker.End()
 	var held int64
-	_, err := q.attested(rd.Shards, func(sources []source) error {
+	_, err := q.attested(rd.Shards, new(routing), func(sources []source) error {
 		_, err := q.exact(&rd, sources)
 		held = q.held.used.Load()
 		return err

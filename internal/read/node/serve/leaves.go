@@ -65,7 +65,8 @@ func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
 	}
 	var builders []*builder
 	var pieces []*piece
-	a.Shards, err = q.attested(rd.Shards, func(sources []source) (err error) {
+	route := routingOf(rd.Pins, rd.Leaf.Matchers)
+	a.Shards, err = q.attested(rd.Shards, route, func(sources []source) (err error) {
 		if pieces, err = inPieces(rd, sources, func() (err error) {
 			q.held.shrink(before)
 			builders, err = read(rd, sources)
@@ -87,6 +88,7 @@ func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
 	if err != nil {
 		return a, err
 	}
+	a.Grids = route.newer
 	if q.held.used.Load()-before > largeResult {
 		q.worker.End() // Merging it takes turns of its own.
 	}
@@ -200,12 +202,14 @@ func (q *query) exact(rd *shardapi.Read, sources []source) ([]*builder, error) {
 		sharing = nil
 	}
 	for i := range sources {
-		sources[i].sharer = sharing.Join(sources[i].Shard, l, g, q.class, q.worker)
+		sources[i].sharer = sharing.Join(sources[i].Shard, sources[i].visibleLeaf(l), g, q.class, q.worker)
 		sources[i].sharer.Charge = q.held.grow
 		defer sources[i].sharer.Leave()
 	}
 	newJob := func() *job {
-		return &job{steps: g.N, selectFrom: func(src *source) selection { return src.sharer.Start(scan.Selection(src.Shard, l, g).InSlices()) }}
+		return &job{steps: g.N, selectFrom: func(src *source) selection {
+			return src.sharer.Start(scan.Selection(src.Shard, src.visibleLeaf(l), g).InSlices())
+		}}
 	}
 	return q.build(newJob, func() *partial.Table {
 		return partial.New(l, g).ForReply().Join(rd.Join).Sift(rd.Sieve.AfterSample())
@@ -234,6 +238,10 @@ func (q *query) summary(rd *shardapi.Read, sources []source) ([]*builder, error)
 		return partial.New(rd.Leaf, rd.Grid).ForReply().Join(rd.Join).Sift(rd.Sieve)
 	}, sources,
 		func(ctx context.Context, t *partial.Table, src *source, _ []store.Series) (scan.Cost, error) {
+			if src.hidesAny() { // A summary with no metric's name holds all that the shard has.
+				src.attest.Status = shardapi.NoSummary
+				return scan.Cost{}, nil
+			}
 			return read(ctx, t, src.Shard, src.attest)
 		})
 }

@@ -28,23 +28,28 @@ func (q *query) lookup(req *shardapi.LookupRequest) (_ *shardapi.LookupResponse,
 	}
 	defer q.worker.End()
 	resp := &shardapi.LookupResponse{PlanVersion: q.plan.Version}
+	route := routingOf(req.Pins, selectorsOf(req)...)
+	if req.Kind == shardapi.LookupMetadata { // which stays where the layout puts it
+		route = new(routing)
+	}
 	switch req.Kind {
 	case shardapi.LookupSeries:
-		resp.Series, resp.Shards, err = q.listSeries(req)
+		resp.Series, resp.Shards, err = q.listSeries(req, route)
 	case shardapi.LookupMetadata:
-		resp.Metadata, resp.Shards, err = q.listMetadata(req)
+		resp.Metadata, resp.Shards, err = q.listMetadata(req, route)
 	case shardapi.LookupExemplars:
-		resp.Exemplars, resp.Shards, err = q.listExemplars(req)
+		resp.Exemplars, resp.Shards, err = q.listExemplars(req, route)
 	case shardapi.LookupPods:
-		resp.Pods, resp.Shards, err = q.listPods(req)
+		resp.Pods, resp.Shards, err = q.listPods(req, route)
 	case shardapi.LookupCardinality:
-		resp.Tally, resp.Shards, err = q.countSeries(req)
+		resp.Tally, resp.Shards, err = q.countSeries(req, route)
 	default:
-		resp.Strings, resp.Shards, err = q.listLabels(req)
+		resp.Strings, resp.Shards, err = q.listLabels(req, route)
 	}
 	if err != nil {
 		return nil, err
 	}
+	resp.Grids = route.newer
 	q.metrics.lookup.observe(time.Since(began), 0)
 	return resp, nil
 }
@@ -67,8 +72,8 @@ func selectorsOf(req *shardapi.LookupRequest) [][]*labels.Matcher {
 }
 
 // listLabels gives each worker one Listing for all its shards.
-func (q *query) listLabels(req *shardapi.LookupRequest) (all []string, attests []shardapi.Attest, err error) {
-	listings, attests, err := collect(q, asksOf(req.Shards), func() *job { return &job{} },
+func (q *query) listLabels(req *shardapi.LookupRequest, route *routing) (all []string, attests []shardapi.Attest, err error) {
+	listings, attests, err := collect(q, asksOf(req.Shards), route, func() *job { return &job{} },
 		func(ctx context.Context, own []*store.Listing, src *source, _ []store.Series) ([]*store.Listing, error) {
 			if own == nil && req.Kind == shardapi.LookupLabelNames {
 				own = append(own, store.ListNames())
@@ -76,7 +81,7 @@ func (q *query) listLabels(req *shardapi.LookupRequest) (all []string, attests [
 				own = append(own, store.ListValues(req.Name))
 			}
 			hadTexts, hadBytes := own[0].Size()
-			for _, ms := range selectorsOf(req) {
+			for _, ms := range src.allVisible(selectorsOf(req)) {
 				if err := src.List(own[0].Pausing(ctx.Err), ms, req.Start, req.End); err != nil {
 					return nil, err
 				}
@@ -98,11 +103,13 @@ func (q *query) listLabels(req *shardapi.LookupRequest) (all []string, attests [
 }
 
 // listSeries stops once it has as many as the limit, so which it lists is then not defined.
-func (q *query) listSeries(req *shardapi.LookupRequest) ([]labels.Labels, []shardapi.Attest, error) {
+func (q *query) listSeries(req *shardapi.LookupRequest, route *routing) ([]labels.Labels, []shardapi.Attest, error) {
 	var found *atomic.Int64
-	all, attests, err := collect(q, asksOf(req.Shards), func() *job {
+	all, attests, err := collect(q, asksOf(req.Shards), route, func() *job {
 		found = new(atomic.Int64)
-		return &job{selectFrom: func(src *source) selection { return (&anyOf{src: src, req: req, selectors: selectorsOf(req)}).open() }}
+		return &job{selectFrom: func(src *source) selection {
+			return (&anyOf{src: src, req: req, selectors: src.allVisible(selectorsOf(req))}).open()
+		}}
 	}, func(_ context.Context, dst []labels.Labels, src *source, series []store.Series) ([]labels.Labels, error) {
 		scratch := store.WithoutBuckets()
 		ids := make([]store.ID, len(series))
@@ -174,10 +181,10 @@ func hasSample(sh *store.Shard, s store.Series, pulse store.Pulse, mint, maxt in
 	return len(scratch.T) > 0, err
 }
 
-func (q *query) listExemplars(req *shardapi.LookupRequest) ([]exemplar.Series, []shardapi.Attest, error) {
-	all, attests, err := collect(q, asksOf(req.Shards), func() *job { return &job{} },
+func (q *query) listExemplars(req *shardapi.LookupRequest, route *routing) ([]exemplar.Series, []shardapi.Attest, error) {
+	all, attests, err := collect(q, asksOf(req.Shards), route, func() *job { return &job{} },
 		func(ctx context.Context, dst []exemplar.Series, src *source, _ []store.Series) ([]exemplar.Series, error) {
-			for s := range src.Exemplars(req.Matchers, req.Start, req.End) {
+			for s := range src.Exemplars(src.allVisible(req.Matchers), req.Start, req.End) {
 				if err := cmp.Or(ctx.Err(), q.held.grow(int64(bytesPerResult+s.Size()))); err != nil {
 					return dst, err
 				}
@@ -188,8 +195,8 @@ func (q *query) listExemplars(req *shardapi.LookupRequest) ([]exemplar.Series, [
 	return distinct(all, 0, exemplar.Series.Compare), attests, err
 }
 
-func (q *query) listMetadata(req *shardapi.LookupRequest) ([]shardapi.Metadata, []shardapi.Attest, error) {
-	all, attests, err := collect(q, asksOf(req.Shards), func() *job { return &job{} },
+func (q *query) listMetadata(req *shardapi.LookupRequest, route *routing) ([]shardapi.Metadata, []shardapi.Attest, error) {
+	all, attests, err := collect(q, asksOf(req.Shards), route, func() *job { return &job{} },
 		func(_ context.Context, dst []shardapi.Metadata, src *source, _ []store.Series) ([]shardapi.Metadata, error) {
 			bytes := 0
 			for metric, all := range src.Metadata(req.Name) {

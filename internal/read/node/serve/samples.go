@@ -21,10 +21,11 @@ func (q *query) samples(req *shardapi.SamplesRequest) (_ *shardapi.SamplesRespon
 	}
 	defer q.worker.End()
 	resp := &shardapi.SamplesResponse{PlanVersion: q.plan.Version}
-	resp.Series, resp.Shards, err = collect(q, asksOf(req.Shards), func() *job {
+	route := routingOf(req.Pins, req.Matchers)
+	resp.Series, resp.Shards, err = collect(q, asksOf(req.Shards), route, func() *job {
 		return &job{
 			selectFrom: func(src *source) selection {
-				return src.Selection(req.Matchers, req.Start, req.End).ForOneRead(nil).InSlices()
+				return src.Selection(src.visible(req.Matchers), req.Start, req.End).ForOneRead(nil).InSlices()
 			},
 			afterRead: func(sources []source) { resp.Suspects = suspectsOf(sources, req.Matchers, req.Start, req.End) },
 		}
@@ -34,6 +35,7 @@ func (q *query) samples(req *shardapi.SamplesRequest) (_ *shardapi.SamplesRespon
 	if err != nil {
 		return nil, err
 	}
+	resp.Grids = route.newer
 	var samples int64
 	for _, s := range resp.Series {
 		samples += int64(len(s.T))
@@ -74,10 +76,10 @@ func (q *query) load(dst []shardapi.Series, src *source, series []store.Series, 
 }
 
 // collect runs a job on the exact path whose result is a list, in no particular order.
-func collect[T any](q *query, asks []shardapi.Ask, newJob func() *job,
+func collect[T any](q *query, asks []shardapi.Ask, route *routing, newJob func() *job,
 	add func(ctx context.Context, dst []T, src *source, series []store.Series) ([]T, error),
 ) (all []T, attests []shardapi.Attest, err error) {
-	attests, err = q.attested(asks, func(sources []source) error {
+	attests, err = q.attested(asks, route, func(sources []source) error {
 		var lists []*[]T
 		j := newJob()
 		j.unlocked = true

@@ -72,6 +72,8 @@ type Config struct {
 	Peers     Peers // nil if the shards have no other copy
 	Plans     Plans
 	Summaries Summaries // nil if the node keeps none
+	// Map, if set, gives the cluster's map, or nil.
+	Map func() *cluster.Map
 	// Memory bounds the results of all running queries, in bytes; one query may have half. The default is 1 GiB.
 	Memory int64
 	Cores  *sched.Cores // by default the process'
@@ -107,6 +109,9 @@ func New(cfg Config) *Service {
 	}
 	cfg.Peers = cmp.Or[Peers](cfg.Peers, noPeers{})
 	cfg.Cores = cmp.Or(cfg.Cores, sched.Process())
+	if cfg.Map == nil {
+		cfg.Map = func() *cluster.Map { return nil }
+	}
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -208,18 +213,19 @@ func (q *query) begin(class sched.Class) error {
 // source is one shard that is open for a read.
 type source struct {
 	*store.Shard
-	ticket uint64
-	attest *shardapi.Attest
-	since  cluster.Position
-	piece  *piece       // or nil
-	sharer *scan.Sharer // during an exact read
-	failed error        // guarded by the job's lock while one runs
+	ticket    uint64
+	attest    *shardapi.Attest
+	since     cluster.Position
+	admission store.ReadAdmission
+	piece     *piece       // or nil
+	sharer    *scan.Sharer // during an exact read
+	failed    error        // guarded by the job's lock while one runs
 }
 
 // attested runs read over those of the shards that can be read, and says which
 // they were. Their data is merged, so if one is lost on the way, read is run
 // again without it, and must then start afresh.
-func (q *query) attested(asks []shardapi.Ask, read func([]source) error) ([]shardapi.Attest, error) {
+func (q *query) attested(asks []shardapi.Ask, route *routing, read func([]source) error) ([]shardapi.Attest, error) {
 	defer q.tellCost(asks, q.worker.Worked())
 	attests := make([]shardapi.Attest, len(asks))
 	sources, ids := make([]source, 0, len(asks)), make([]cluster.ShardID, 0, len(asks))
@@ -227,8 +233,11 @@ func (q *query) attested(asks []shardapi.Ask, read func([]source) error) ([]shar
 		attests[i].ID = ask.ID
 		if sh, ticket, ok := q.cfg.Shards.BeginRead(ask.ID); ok {
 			attests[i] = shardapi.Attest{ID: ask.ID, Status: shardapi.OK, Position: sh.Position(), Floor: sh.Floor()}
-			sources = append(sources, source{Shard: sh, ticket: ticket, attest: &attests[i], since: ask.Since})
-			ids = append(ids, ask.ID)
+			src := source{Shard: sh, ticket: ticket, attest: &attests[i], since: ask.Since}
+			if q.admit(&src, route) {
+				sources = append(sources, src)
+				ids = append(ids, ask.ID)
+			}
 		}
 	}
 	q.cfg.Peers.Ask(q.arrived, ids...)
@@ -236,13 +245,15 @@ func (q *query) attested(asks []shardapi.Ask, read func([]source) error) ([]shar
 		err := read(sources)
 		n := len(sources)
 		q.awaitPeers(ids)
+		var holds bool
+		sources, holds = q.readmit(sources, route)
 		sources = q.stillValid(sources)
 		mustWait := errors.Is(err, errNodeFull)
 		if err != nil && !isShardFault(err) && !mustWait {
 			q.held.shrink(before)
 			return nil, err
 		}
-		if len(sources) == n && !mustWait {
+		if len(sources) == n && holds && !mustWait {
 			return attests, err
 		}
 		q.held.shrink(before)

@@ -1,6 +1,8 @@
 package serve
 
 import (
+	"slices"
+
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/suspect"
@@ -11,7 +13,9 @@ import (
 func suspectsOf(sources []source, selector []*labels.Matcher, mint, maxt int64) suspect.List {
 	var found []suspect.Finding
 	for i := range sources {
-		found = sources[i].Suspects(found, selector, mint, maxt)
+		src := &sources[i]
+		own := src.Suspects(nil, selector, mint, maxt)
+		found = append(found, slices.DeleteFunc(own, func(f suspect.Finding) bool { return src.hides(f.Metric) })...)
 	}
 	return suspect.List(nil).With(found...)
 }

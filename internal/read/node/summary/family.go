@@ -13,7 +13,7 @@ import (
 // family is the summaries of one metric, or of none in particular, and their feeds. It is immutable.
 type family struct {
 	metric    string
-	shards    []cluster.ShardID // that can hold the metric, on any node
+	shards    []cluster.ShardID // that can hold the metric; complete for those that are warm here
 	summaries []*summary        // by seq
 	feeds     []*feed           // one for each such shard that is warm here, by shard
 
@@ -105,7 +105,9 @@ func (f *family) after(seq uint64) *summary {
 func (f *family) started() uint64 {
 	least := ^uint64(0)
 	for _, feed := range f.feeds {
-		least = min(least, feed.started.Load())
+		if !feed.followsCopy() {
+			least = min(least, feed.started.Load())
+		}
 	}
 	return least
 }

@@ -37,6 +37,8 @@ type feed struct {
 	queued  atomic.Bool  // a job to start summaries is waiting or running
 	lost    atomic.Bool  // the store no longer tells what changed, so the feed must be replaced
 	due     atomic.Int64 // the time of the next visit
+	// copyOwes is 0 unless the shard is being loaded with the metric. It is then the seq up to which the move waits for summaries.
+	copyOwes atomic.Uint64
 	// spoiled says that work on it has panicked, so that it, its roster and its parts may be in any state. culprit is the
 	// summary that the work was for, if that is known.
 	spoiled atomic.Bool
@@ -51,6 +53,8 @@ type feed struct {
 	mark   uint64           // the same, for store.Born
 	floor  int64            // the same
 	parts  []*part          // by seq
+	// removals is the mark for store.Removed.
+	removals uint64
 	// watched may also list series whose numbers have been freed since, and some twice.
 	watched watchList
 }

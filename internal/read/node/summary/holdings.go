@@ -85,7 +85,9 @@ func (s *summary) holding(fam *family, started uint64) plan.Holding {
 		from = math.MaxInt64
 	}
 	for i := 0; s.cold.Load() > 0 && from < math.MaxInt64 && i < len(fam.feeds); i++ {
-		from = max(from, fam.feeds[i].coveredFrom(s))
+		if f := fam.feeds[i]; !f.followsCopy() {
+			from = max(from, f.coveredFrom(s))
+		}
 	}
 	h.From = max(h.From, from)
 	h.Serving = from == never

@@ -41,6 +41,10 @@ func (f *feed) followLocked() bool {
 		return false
 	}
 	sh := f.shard.store
+	if f.outlivedLocked() {
+		f.lost.Store(true)
+		return false
+	}
 	pos := sh.Position()
 	if f.started.Load() == 0 {
 		f.pos, f.floor = pos, sh.Floor()

@@ -34,6 +34,7 @@ type state struct {
 	families   map[string]*family // by metric; for every metric of defs
 	shards     []*shard           // the warm ones, in order
 	feeds      []*feed            // by shard
+	holders    holders
 }
 
 // refusal is why a summary of the plan is not kept.
@@ -69,16 +70,20 @@ func (k *Keeper) reconcile() *state {
 	budgetActed := k.enforceBudget(old)
 	k.dropSpoiled(old)
 	lost := slices.ContainsFunc(old.feeds, func(f *feed) bool { return f.lost.Load() })
-	if p == old.plan && slices.Equal(shards, old.shards) && !budgetActed && !lost {
+	holders := holdersAmong(shards)
+	moved := !holders.equal(old.holders)
+	shardsStay := slices.Equal(shards, old.shards) && !moved
+	if p == old.plan && shardsStay && !budgetActed && !lost {
 		return old
 	}
-	st := &state{clock: old.clock, plan: p, clusterMap: m, shards: shards, own: old.own}
-	if st.own == nil || !slices.EqualFunc(shards, old.shards, func(a, b *shard) bool { return a.id == b.id }) {
-		st.own = subsetOn(m, shards)
+	st := &state{clock: old.clock, plan: p, clusterMap: m, shards: shards, own: old.own, holders: holders}
+	if st.own == nil || moved || !slices.EqualFunc(shards, old.shards, func(a, b *shard) bool { return a.id == b.id }) {
+		st.own = st.subset()
 		st.own.Inherit(old.own)
 	}
 	st.defs = st.own.Of(p)
 	k.fill(st, old)
+	st.noteCopies(k.seq)
 	for _, sh := range shards {
 		if old.shard(sh.id) != sh {
 			sh.owed = k.seq
@@ -125,18 +130,19 @@ func (st *state) shard(id cluster.ShardID) *shard {
 	return nil
 }
 
-// subsetOn picks the summaries that concern some shards.
-func subsetOn(m *cluster.Map, shards []*shard) *plan.Subset {
-	warm, geometry := map[cluster.ShardID]bool{}, &cluster.Map{Layout: m.Layout}
-	for _, sh := range shards {
+// subset picks the summaries that concern the warm shards.
+func (st *state) subset() *plan.Subset {
+	warm := map[cluster.ShardID]bool{}
+	for _, sh := range st.shards {
 		warm[sh.id] = true
 	}
-	reaches := func(ms []*labels.Matcher) bool {
-		return slices.ContainsFunc(geometry.ShardsFor(ms), func(id cluster.ShardID) bool { return warm[id] })
+	layout, holders := st.clusterMap.Layout, st.holders
+	reaches := func(metric string, ms []*labels.Matcher) bool {
+		return slices.ContainsFunc(holders.shardsFor(layout, metric, ms), func(id cluster.ShardID) bool { return warm[id] })
 	}
 	return &plan.Subset{
-		Metric: func(metric string) bool { return reaches(selector(metric)) },
-		Leaf:   func(l *leaf.Leaf) bool { return reaches(l.Equalities()) },
+		Metric: func(metric string) bool { return reaches(metric, selector(metric)) },
+		Leaf:   func(l *leaf.Leaf) bool { return reaches(l.Metric(), l.Equalities()) },
 	}
 }
 
@@ -152,17 +158,21 @@ func (k *Keeper) fill(st, old *state) {
 	for metric, defs := range byMetric {
 		was := old.families[metric]
 		if was == nil {
-			was = newFamily(metric, st.clusterMap.ShardsFor(selector(metric)), nil)
+			was = newFamily(metric, nil, nil)
 		}
-		feeds := st.feedsOf(was)
+		shards := was.shards
+		if shards == nil || st.holders[metric] != nil || old.holders[metric] != nil {
+			shards = st.holders.shardsFor(st.clusterMap.Layout, metric, selector(metric))
+		}
+		feeds := st.feedsOf(was, shards)
 		var summaries []*summary
 		if len(feeds) > 0 {
 			summaries = k.summariesOf(st, old, defs)
 		}
-		if slices.Equal(summaries, was.summaries) && slices.Equal(feeds, was.feeds) {
+		if slices.Equal(summaries, was.summaries) && slices.Equal(feeds, was.feeds) && slices.Equal(shards, was.shards) {
 			st.families[metric] = was
 		} else {
-			st.families[metric] = newFamily(metric, was.shards, summaries)
+			st.families[metric] = newFamily(metric, shards, summaries)
 			st.families[metric].feeds = feeds
 		}
 		st.feeds = append(st.feeds, feeds...)
@@ -170,9 +180,9 @@ func (k *Keeper) fill(st, old *state) {
 	slices.SortFunc(st.feeds, func(a, b *feed) int { return cmp.Compare(a.shard.id, b.shard.id) })
 }
 
-func (st *state) feedsOf(was *family) (feeds []*feed) {
+func (st *state) feedsOf(was *family, shards []cluster.ShardID) (feeds []*feed) {
 	sel := selector(was.metric)
-	for _, id := range was.shards {
+	for _, id := range shards {
 		sh := st.shard(id)
 		if sh == nil {
 			continue

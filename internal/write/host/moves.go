@@ -1,0 +1,228 @@
+package host
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/widen"
+	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/write/replica"
+)
+
+// The moves*.go files run package widen. This one keeps a driver for each shard that the node leads and that has a part in
+// a move. moves_calls.go carries out the drivers' calls, moves_copy.go is a source's side of a copy, and moves_vet.go a primary's
+// checks of a step.
+
+// moveTick is how often drivers look at the clock, and a released metric's series are shed, while there is any such work.
+const moveTick = 100 * time.Millisecond
+
+// mover is the state of runMoves.
+type mover struct {
+	stepped chan struct{} // a step has committed here
+	results chan func()   // to run on the loop
+	warmth  atomic.Pointer[Warmth]
+	drivers map[cluster.ShardID]*driver // only the loop uses it
+}
+
+func newMover() mover {
+	return mover{stepped: make(chan struct{}, 1), results: make(chan func()), drivers: map[cluster.ShardID]*driver{}}
+}
+
+// driver is a widen.Driver for one term of one copy of a shard.
+type driver struct {
+	*widen.Driver
+	id       cluster.ShardID
+	shard    *store.Shard
+	errands  []*errand
+	progress map[widen.Version]*moveProgress
+}
+
+// An errand is some calls of one round that are under way together.
+type errand struct {
+	calls  []widen.Call
+	cancel context.CancelFunc
+}
+
+// moveProgress is when a move that is driven from here reached some of its steps.
+type moveProgress struct{ began, warming, frozen time.Time }
+
+func (h *Host) runMoves() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-h.ctx.Done():
+			return
+		case done := <-h.mover.results:
+			done()
+		case <-h.mover.stepped:
+			if h.driveAll() {
+				continue
+			}
+			timer.Reset(moveTick)
+		case <-timer.C:
+			busy := h.settleShards()
+			h.driveAll()
+			if busy || len(h.mover.drivers) > 0 {
+				timer.Reset(moveTick)
+			} else {
+				timer.Reset(pulse.Until(time.Second))
+			}
+		}
+	}
+}
+
+// settleShards logs the steps that shards need outside any move, and reports whether there were any.
+func (h *Host) settleShards() bool {
+	var entries batch.Frame
+	for _, s := range h.led() {
+		sh := s.held.Load()
+		if sh == nil {
+			continue
+		}
+		entries = h.appendAdoptions(entries, s.id)
+		for _, metric := range sh.Shedding() {
+			entries = append(entries, batch.Entry{Shard: s.id, Data: batch.Step(widen.Entry{Step: widen.Shed, Metric: metric})})
+		}
+	}
+	if len(entries) > 0 {
+		h.step(func(n *replica.Node) {
+			for _, e := range entries {
+				n.Submit(e.Shard, e.Data, nil)
+			}
+		})
+	}
+	return len(entries) > 0
+}
+
+// driveAll starts and drops drivers, and runs each. It reports whether there were any before.
+func (h *Host) driveAll() (wasDriving bool) {
+	old := h.mover.drivers
+	wasDriving = len(old) > 0
+	h.mover.drivers = map[cluster.ShardID]*driver{}
+	for _, s := range h.led() {
+		sh, d := s.held.Load(), old[s.id]
+		if sh == nil {
+			continue
+		}
+		if d == nil || d.shard != sh {
+			if len(sh.Moves().Moves()) == 0 {
+				continue
+			}
+			d = &driver{Driver: widen.NewDriver(s.id), id: s.id, shard: sh, progress: map[widen.Version]*moveProgress{}}
+		}
+		h.drive(d)
+		if len(d.errands) > 0 || len(sh.Moves().Moves()) > 0 {
+			h.mover.drivers[s.id] = d
+		}
+	}
+	for id, d := range old {
+		if h.mover.drivers[id] != d {
+			d.cancelErrands(func(*errand) bool { return true })
+		}
+	}
+	return wasDriving
+}
+
+func (d *driver) cancelErrands(picks func(*errand) bool) {
+	d.errands = slices.DeleteFunc(d.errands, func(e *errand) bool {
+		if !picks(e) {
+			return false
+		}
+		e.cancel()
+		return true
+	})
+}
+
+// drive starts the calls that have become due.
+func (h *Host) drive(d *driver) {
+	m := h.cfg.Control.Map()
+	if m == nil {
+		return
+	}
+	calls := d.Calls(d.shard.Moves(), m.Directory(), h.now())
+	d.cancelErrands(func(e *errand) bool { return !d.Wants(e.calls[0]) })
+	for len(calls) > 0 {
+		n := 1
+		for n < len(calls) && goTogether(calls[0], calls[n]) {
+			n++
+		}
+		h.startErrand(d, calls[:n])
+		calls = calls[n:]
+	}
+}
+
+func goTogether(a, b widen.Call) bool {
+	sameKind := a.SameRound(b) && a.Action == b.Action
+	return sameKind && (a.Action != widen.Copy || a.Shard == b.Shard)
+}
+
+func (h *Host) startErrand(d *driver, calls []widen.Call) {
+	ctx, cancel := context.WithCancel(h.ctx)
+	e := &errand{calls, cancel}
+	d.errands = append(d.errands, e)
+	progress := *h.noteProgress(d, calls[0])
+	h.running.Go(func() {
+		results := h.carryOut(ctx, calls, progress)
+		done := func() {
+			if !slices.Contains(d.errands, e) {
+				return
+			}
+			d.cancelErrands(func(other *errand) bool { return other == e })
+			for i, c := range calls {
+				d.Done(c, results[i])
+			}
+			h.drive(d)
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		select {
+		case h.mover.results <- done:
+		case <-ctx.Done():
+		}
+	})
+}
+
+// noteProgress times a move's steps, and logs its start and its end.
+func (h *Host) noteProgress(d *driver, c widen.Call) *moveProgress {
+	to := c.Move.To
+	p := d.progress[to.Version]
+	if p == nil {
+		p = &moveProgress{began: time.Now()}
+		d.progress[to.Version] = p
+	}
+	switch step := c.Entry.Step; {
+	case c.Action == widen.Warm && p.warming.IsZero():
+		p.warming = time.Now()
+	case step == widen.Freeze:
+		p.frozen = time.Now()
+	case step == widen.Finish && !p.frozen.IsZero():
+		paused := time.Since(p.frozen)
+		h.metrics.movePause.Observe(paused.Seconds())
+		h.cfg.Logger.Info("a metric has moved to other shards", "metric", to.Metric, "from", len(c.Move.Sources), "to", len(to.Shards),
+			"copy", p.warming.Sub(p.began).Round(time.Millisecond), "warm", p.frozen.Sub(p.warming).Round(time.Millisecond),
+			"pause", paused.Round(time.Millisecond))
+	case step == widen.Rollback && d.id == c.Move.Coordinator():
+		h.cfg.Logger.Warn("a metric's move was cancelled, so it stays where it is", "metric", to.Metric)
+	}
+	return p
+}
+
+// Moves returns the grids that the shards which this node leads know of, and the moves in which they have a part.
+func (h *Host) Moves() (grids []*widen.Grid, moves []*widen.Move) {
+	var known cluster.Directory
+	for _, s := range h.led() {
+		if sh := s.held.Load(); sh != nil {
+			state := sh.Moves()
+			known = known.Learn(state.Grids())
+			moves = append(moves, state.Moves()...)
+		}
+	}
+	return known.Grids(), moves
+}

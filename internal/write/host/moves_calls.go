@@ -1,0 +1,237 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/widen"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/wire"
+)
+
+var (
+	// loadMethod is batch.WriteMethod for the Loads that no write waits for.
+	loadMethod = rpc.Method{Name: "move.load", Lane: rpc.Bulk}
+	// sliceMethod carries a widen.CopyRequest to a source's primary, and returns a widen.CopyReply.
+	sliceMethod = rpc.Method{Name: "move.copy", Lane: rpc.Write}
+	// warmMethod carries a metric and some targets to a node that keeps their summaries. It returns whether those are covered.
+	warmMethod = rpc.Method{Name: "move.warm", Lane: rpc.Write}
+)
+
+const (
+	// A call is repeated after firstRetry, and then ever later.
+	firstRetry, lastRetry = 10 * time.Millisecond, 250 * time.Millisecond
+	// A call ends at once when its shard gets another primary, so these only guard against a reply that is lost.
+	stepTimeout, sliceTimeout = 10 * time.Second, 30 * time.Minute
+
+	// warmWait is how long a node waits for its summaries before it replies, and so how often the targets catch up meanwhile.
+	warmWait, warmPoll = time.Second, 20 * time.Millisecond
+	// maxWarming is how long a move waits for summaries. Panels then read raw samples until those are covered.
+	maxWarming = 15 * time.Minute
+)
+
+// carryOut returns the results of an errand's calls, unless ctx ends first.
+func (h *Host) carryOut(ctx context.Context, calls []widen.Call, progress moveProgress) []widen.Result {
+	switch calls[0].Action {
+	case widen.Copy:
+		return h.askToCopy(ctx, widen.CopyRequestOf(calls))
+	case widen.Warm:
+		isCold := time.Since(progress.warming) < maxWarming && !h.areWarm(ctx, calls[0].Move.To)
+		return slices.Repeat([]widen.Result{{OK: true, Pending: isCold}}, len(calls))
+	}
+	frame := make(batch.Frame, len(calls))
+	for i, c := range calls {
+		frame[i] = batch.Entry{Shard: c.Shard, Data: batch.Step(c.Entry)}
+	}
+	results := h.logSteps(ctx, batch.WriteMethod, frame)
+	if slices.ContainsFunc(results, func(r widen.Result) bool { return r.Pending }) {
+		pulse.Sleep(ctx, moveTick)
+	}
+	return results
+}
+
+// logSteps has the primaries of some shards log a step each, and returns the results once all have committed or ctx has ended.
+func (h *Host) logSteps(ctx context.Context, method rpc.Method, steps batch.Frame) []widen.Result {
+	s := &stepSender{h: h, ctx: ctx, method: method, steps: steps, results: make([]widen.Result, len(steps))}
+	all := make([]int, len(steps))
+	for i := range all {
+		all[i] = i
+	}
+	s.send(all, firstRetry)
+	s.sending.Wait()
+	return s.results
+}
+
+// stepSender gives each node one frame at a time, so that a slow node holds up only its own shards.
+type stepSender struct {
+	h       *Host
+	ctx     context.Context
+	method  rpc.Method
+	steps   batch.Frame
+	results []widen.Result
+	sending sync.WaitGroup
+}
+
+// send takes indexes into steps, and the pause after a failure.
+func (s *stepSender) send(some []int, pause time.Duration) {
+	m := s.h.cfg.Control.Map()
+	byNode := map[cluster.ID][]int{}
+	for _, i := range some {
+		node := primaryOf(m, s.steps[i].Shard)
+		byNode[node] = append(byNode[node], i)
+	}
+	for node, own := range byNode {
+		s.sending.Go(func() {
+			if failed := s.try(node, own); len(failed) > 0 && s.h.pauseToRetry(s.ctx, pause) {
+				s.send(failed, min(2*pause, lastRetry))
+			}
+		})
+	}
+}
+
+// try returns the steps that must be sent again.
+func (s *stepSender) try(node cluster.ID, some []int) (failed []int) {
+	var frame batch.Frame
+	var shards []cluster.ShardID
+	for _, i := range some {
+		frame = append(frame, s.steps[i])
+		shards = append(shards, s.steps[i].Shard)
+	}
+	var reply batch.Reply
+	data, err := s.h.callPrimary(s.ctx, node, shards, s.method, frame.Append(nil), stepTimeout)
+	if err != nil || reply.Decode(data) != nil || len(reply) != len(some) {
+		return some
+	}
+	for k, i := range some {
+		switch o := &reply[k]; {
+		case o.Status == batch.Committed:
+			s.results[i] = o.Result.Step
+		case o.Cause == causeNoRoomForSeries, o.Cause == causeNoRoomForFiles:
+			s.h.cfg.Logger.Warn("a metric cannot move", "target", shards[k], "node", node, "cause", o.Cause)
+		default:
+			failed = append(failed, i)
+		}
+	}
+	return failed
+}
+
+// pauseToRetry returns false if ctx ends first.
+func (h *Host) pauseToRetry(ctx context.Context, pause time.Duration) bool {
+	if pause < lastRetry {
+		h.cfg.Control.Refresh()
+	}
+	return pulse.Sleep(ctx, pause)
+}
+
+func primaryOf(m *cluster.Map, id cluster.ShardID) cluster.ID {
+	if m == nil || int(id) >= len(m.Shards) {
+		return ""
+	}
+	return m.Shards[id].View.Primary
+}
+
+var errNoPrimary = errors.New("the shard has no primary")
+
+// callPrimary calls a node for as long as the map has it as the primary of all the shards.
+func (h *Host) callPrimary(ctx context.Context, node cluster.ID, shards []cluster.ShardID, method rpc.Method, req []byte, timeout time.Duration) ([]byte, error) {
+	if node == "" {
+		return nil, errNoPrimary
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for ctx.Err() == nil {
+			changed, m := h.cfg.Control.Changed(), h.cfg.Control.Map()
+			if slices.ContainsFunc(shards, func(id cluster.ShardID) bool { return primaryOf(m, id) != node }) {
+				return
+			}
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	return h.cfg.Pool.Call(ctx, h.cfg.Control.Map().Members[node].Address, method, req)
+}
+
+func (h *Host) askToCopy(ctx context.Context, req widen.CopyRequest) []widen.Result {
+	source, encoded := req.Shard(), req.Append(nil)
+	results := make([]widen.Result, len(req.Targets))
+	for pause := firstRetry; ; pause = min(2*pause, lastRetry) {
+		data, err := h.callPrimary(ctx, primaryOf(h.cfg.Control.Map(), source), []cluster.ShardID{source}, sliceMethod, encoded, sliceTimeout)
+		r := wire.NewReader(data)
+		reply := widen.ReadCopyReply(r)
+		if err == nil && r.Done() == nil && len(reply) == len(results) {
+			for i, p := range reply {
+				results[i] = req.Result(p)
+			}
+			return results
+		}
+		if !h.pauseToRetry(ctx, pause) {
+			return results
+		}
+	}
+}
+
+// Warmth reports whether this node's summaries of a metric are covered on some targets of its move.
+type Warmth func(metric string, targets []cluster.ShardID) bool
+
+// SetWarmth makes moves wait for this node's summaries.
+func (h *Host) SetWarmth(w Warmth) { h.mover.warmth.Store(&w) }
+
+// areWarm asks every node to which gateways would send a target's reads from summaries.
+func (h *Host) areWarm(ctx context.Context, to *widen.Grid) bool {
+	m := h.cfg.Control.Map()
+	byNode := map[cluster.ID][]cluster.ShardID{}
+	for _, id := range to.Shards {
+		sh := &m.Shards[id]
+		for _, node := range sh.Warm {
+			if m.Live(node) && sh.View.Has(node) && !slices.Contains(sh.Cold, node) {
+				byNode[node] = append(byNode[node], id)
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*warmWait)
+	defer cancel()
+	var asking sync.WaitGroup
+	var isCold atomic.Bool
+	for node, targets := range byNode {
+		asking.Go(func() {
+			reply, err := h.cfg.Pool.Call(ctx, m.Members[node].Address, warmMethod, cluster.AppendShards(wire.AppendString(nil, to.Metric), targets))
+			if err != nil {
+				pulse.Sleep(ctx, lastRetry)
+			}
+			if !wire.NewReader(reply).Bool() {
+				isCold.Store(true)
+			}
+		})
+	}
+	asking.Wait()
+	return !isCold.Load()
+}
+
+// serveWarm serves warmMethod.
+func (h *Host) serveWarm(ctx context.Context, req []byte) ([]byte, error) {
+	r := wire.NewReader(req)
+	metric, targets := r.String(), cluster.ReadShards(r)
+	if err := r.Done(); err != nil {
+		return nil, fault.Refused("question about summaries: %w", err)
+	}
+	rpc.Busy()
+	for deadline := time.Now().Add(warmWait); ; {
+		covers := h.mover.warmth.Load()
+		isWarm := covers == nil || (*covers)(metric, targets)
+		if isWarm || time.Now().After(deadline) || !pulse.Sleep(ctx, warmPoll) {
+			return wire.AppendBool(nil, isWarm), nil
+		}
+	}
+}
