@@ -29,14 +29,19 @@ type Admission struct {
 // Add makes a the admission of a request that has a further part.
 func (a *Admission) Add(part Admission) {
 	a.Verdict = max(a.Verdict, part.Verdict)
-	a.Grids = appendNew(a.Grids, part.Grids)
-	a.Hidden = appendNew(a.Hidden, part.Hidden)
+	a.Grids = AppendGrids(a.Grids, part.Grids)
+	for _, metric := range part.Hidden {
+		if !slices.Contains(a.Hidden, metric) {
+			a.Hidden = append(a.Hidden, metric)
+		}
+	}
 }
 
-func appendNew[T comparable](dst, items []T) []T {
-	for _, x := range items {
-		if !slices.Contains(dst, x) {
-			dst = append(dst, x)
+// AppendGrids appends the grids that dst lacks.
+func AppendGrids(dst, grids []*Grid) []*Grid {
+	for _, g := range grids {
+		if !slices.ContainsFunc(dst, func(known *Grid) bool { return known.Metric == g.Metric && known.Version == g.Version }) {
+			dst = append(dst, g)
 		}
 	}
 	return dst

@@ -28,6 +28,14 @@ const (
 	Adopt Step = 13 // catches up with a published grid, after a loss of committed entries
 )
 
+func (s Step) String() string {
+	names := [...]string{"none", "plan", "decide", "cancel", "inquire", "finish", "begin", "load", "freeze", "release", "open", "rollback", "shed", "adopt"}
+	if int(s) < len(names) {
+		return names[s]
+	}
+	return "unknown"
+}
+
 // An Entry is one step of a move, in one shard's log.
 type Entry struct {
 	Step    Step

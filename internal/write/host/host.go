@@ -66,6 +66,8 @@ type Config struct {
 	Sync            func(*os.File) error            // makes the log durable; default fdatasync
 	Space           func(dir string) (Space, error) // of the disk, for tests
 	Clock           func() time.Duration            // of leases, for tests
+	// Breakpoint, for tests, is called at moments of a move such as "sending-freeze" and "committed-last-load".
+	Breakpoint func(moment string)
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

@@ -216,13 +216,25 @@ func (h *Host) noteProgress(d *driver, c widen.Call) *moveProgress {
 
 // Moves returns the grids that the shards which this node leads know of, and the moves in which they have a part.
 func (h *Host) Moves() (grids []*widen.Grid, moves []*widen.Move) {
-	var known cluster.Directory
 	for _, s := range h.led() {
 		if sh := s.held.Load(); sh != nil {
 			state := sh.Moves()
-			known = known.Learn(state.Grids())
+			grids = widen.AppendGrids(grids, state.Grids())
 			moves = append(moves, state.Moves()...)
 		}
 	}
-	return known.Grids(), moves
+	return grids, moves
+}
+
+// reach calls Config.Breakpoint. step may be zero.
+func (h *Host) reach(event string, step widen.Entry) {
+	switch {
+	case h.cfg.Breakpoint == nil:
+	case step.Step == 0:
+		h.cfg.Breakpoint(event)
+	case step.To.Final:
+		h.cfg.Breakpoint(event + "-last-load")
+	default:
+		h.cfg.Breakpoint(event + "-" + step.Step.String())
+	}
 }

@@ -60,6 +60,7 @@ func (h *Host) carryOut(ctx context.Context, calls []widen.Call, progress movePr
 
 // logSteps has the primaries of some shards log a step each, and returns the results once all have committed or ctx has ended.
 func (h *Host) logSteps(ctx context.Context, method rpc.Method, steps batch.Frame) []widen.Result {
+	h.reach("sending", batch.StepOf(steps[0].Data))
 	s := &stepSender{h: h, ctx: ctx, method: method, steps: steps, results: make([]widen.Result, len(steps))}
 	all := make([]int, len(steps))
 	for i := range all {
@@ -227,6 +228,7 @@ func (h *Host) serveWarm(ctx context.Context, req []byte) ([]byte, error) {
 		return nil, fault.Refused("question about summaries: %w", err)
 	}
 	rpc.Busy()
+	h.reach("warming", widen.Entry{})
 	for deadline := time.Now().Add(warmWait); ; {
 		covers := h.mover.warmth.Load()
 		isWarm := covers == nil || (*covers)(metric, targets)

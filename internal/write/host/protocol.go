@@ -40,6 +40,7 @@ func (h *Host) step(f func(*replica.Node)) bool {
 	h.mu.Unlock()
 	for _, c := range resolved {
 		if c.isSteps {
+			h.reach("committed", batch.StepOf(c.frame[0].Data))
 			pulse.Wake(h.mover.stepped)
 		} else {
 			h.copies.pace.commits.observe(time.Since(c.submitted))

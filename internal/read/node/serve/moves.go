@@ -37,7 +37,7 @@ func (q *query) admit(src *source, route *routing) bool {
 	case widen.Proceed:
 		return true
 	case widen.Redirect:
-		route.newer = cluster.Directory{}.Learn(slices.Concat(route.newer, src.admission.Grids)).Grids()
+		route.newer = widen.AppendGrids(route.newer, src.admission.Grids)
 		*src.attest = shardapi.Attest{ID: id, Status: shardapi.Moved}
 	default:
 		*src.attest = shardapi.Attest{ID: id, Status: shardapi.Unavailable}
