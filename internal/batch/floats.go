@@ -104,22 +104,25 @@ func readFloats(data []byte, defines int, b *Batch) (n int, err error) {
 			copy(tail[:], data[at:])
 		}
 		head := uint(binary.LittleEndian.Uint16(rec[:]))
-		next := head >> nextShift & 1
-		long := head & (next - 1)
-		slotLen, genLen, timeLen, valueLen := long>>slotShift&7, long>>genShift&7, long>>timeShift, head>>valueShift&15
-		slotAt := 2 - next
-		timeAt := slotAt + slotLen + genLen
-		at += int(timeAt + timeLen + valueLen)
-		ref = (ref ^ MakeRef(uint32(rec.get(slotAt, slotLen)), uint32(rec.get(slotAt+slotLen, genLen)))) + Ref(next)
+		valueAt, valueLen := uint(1), head>>valueShift&15
+		if head&(1<<nextShift) != 0 {
+			ref++
+		} else {
+			slotLen, genLen, timeLen := head>>slotShift&7, head>>genShift&7, head>>timeShift
+			timeAt := 2 + slotLen + genLen
+			ref ^= MakeRef(uint32(rec.get(2, slotLen)), uint32(rec.get(2+slotLen, genLen)))
+			dt := rec.get(timeAt, timeLen)
+			t += int64(dt>>1) ^ -int64(dt&1)
+			valueAt = timeAt + timeLen
+		}
+		at += int(valueAt + valueLen)
 		if ref.Provisional() && int(ref.Slot()) >= defines {
 			return 0, wire.ErrMalformed
 		}
 		if b == nil {
 			continue
 		}
-		dt := rec.get(timeAt, timeLen)
-		value := rec.get(timeAt+timeLen, valueLen)
-		t += int64(dt>>1) ^ -int64(dt&1)
+		value := rec.get(valueAt, valueLen)
 		raw := bits.ReverseBytes64(value)
 		whole := math.Float64bits(float64(int64(value)))
 		if head&wholeFlag != 0 {

@@ -20,7 +20,7 @@ type scratch struct {
 	batch  batch.Batch
 	result batch.Result
 	stored windows
-	warmed uint64 // keeps the loads in warm from being optimized away
+	scrape head.Scrape
 }
 
 // Apply applies the log entry at pos, which must be past the last. res may be nil. An entry that does not decode
@@ -117,27 +117,6 @@ func (sh *Shard) endWrites() {
 	sh.live.writes.End()
 }
 
-// warmRun samples' series fit the first-level cache.
-const warmRun = 128
-
-// warm brings what the samples will touch into the cache. Each loop takes one step of the way, so that its misses overlap.
-func (sh *Shard) warm(floats []batch.Float) (sum uint64) {
-	for i := range floats {
-		if slot := int(floats[i].Ref.Slot()); slot < len(sh.live.places) {
-			sum += uint64(sh.live.places[slot])
-		}
-	}
-	var places [warmRun]head.Place
-	n := 0
-	for i := range floats {
-		if s := sh.live.inSlot(floats[i].Ref.Slot()); s != nil {
-			places[n] = s.buffer.Place()
-			n++
-		}
-	}
-	return sum + sh.arena.WarmAppends(places[:n])
-}
-
 // floatOrHistogram gives a sample as it is stored: a stale histogram is the float marker, and a hint says only whether
 // it is a gauge, because a sender's idea of the sample before it may not be ours.
 func floatOrHistogram(s batch.Histogram) (float64, *histogram.FloatHistogram) {
@@ -162,9 +141,8 @@ func (sh *Shard) put(ref batch.Ref, t int64, v float64, h *histogram.FloatHistog
 	} else if s == nil {
 		return batch.UnknownRef
 	}
-	// The three times at the ends of int64 stand for "none".
 	s.idle = 0
-	if t < sh.floor || t <= noSamples || t == math.MaxInt64 {
+	if !sh.retains(t) {
 		return batch.TooOld
 	}
 	if h != nil {
@@ -177,19 +155,27 @@ func (sh *Shard) put(ref batch.Ref, t int64, v float64, h *histogram.FloatHistog
 	if t <= s.newest {
 		return sh.putLate(ref.Slot(), t, v, h, stored)
 	}
-	s.advance(t)
-	sh.arrivals.note(ref.Slot(), t, s.gap)
-	if s.is(replicated | aStream) {
-		sh.noteStreamSample(ref.Slot(), t, v, h, true)
-	} else {
-		sh.tellAppend(s, ref.Slot(), t)
-	}
+	sh.noteAppend(s, ref.Slot(), t, v, h)
 	if h == nil {
 		sh.unflushed += int64(sh.arena.Append(&s.buffer, t, v))
 	} else {
 		sh.unflushed += int64(sh.extra(s).Histograms.Append(t, h))
 	}
 	return 0
+}
+
+// retains reports whether a sample may have some time. The three at the ends of int64 stand for "none".
+func (sh *Shard) retains(t int64) bool { return t >= sh.floor && t > noSamples && t != math.MaxInt64 }
+
+// noteAppend does all that a sample after its series' newest needs, but to store it.
+func (sh *Shard) noteAppend(s *series, slot uint32, t int64, v float64, h *histogram.FloatHistogram) {
+	s.advance(t)
+	sh.arrivals.note(slot, t, s.gap)
+	if s.is(replicated | aStream) {
+		sh.noteStreamSample(slot, t, v, h, true)
+	} else {
+		sh.tellAppend(s, slot, t)
+	}
 }
 
 // advance gives a series a new newest time.

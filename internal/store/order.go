@@ -130,11 +130,16 @@ func (sh *Shard) writePlain(x *scratch, res *batch.Result) {
 		slices.SortFunc(res.Rejects[earlier:], func(a, b batch.Reject) int { return a.Index - b.Index })
 	}
 	i := 0
-	for ; i < len(b.Floats) && !x.stored.used(); i++ {
-		if i%warmRun == 0 {
-			x.warmed = sh.warm(b.Floats[i:min(i+warmRun, len(b.Floats))])
+	for warmed := 0; i < len(b.Floats) && !x.stored.used(); {
+		if i == warmed {
+			warmed = min(i+warmRun, len(b.Floats))
+			sh.warm(b.Floats[i:warmed])
 		}
-		putFloat(i)
+		i += sh.putScrapes(b.Floats[i:warmed], res, &x.scrape)
+		if i < warmed {
+			putFloat(i)
+			i++
+		}
 	}
 	if i < len(b.Floats) {
 		putRest(placesOf(b.Floats, i, floatKey, res), putFloat)

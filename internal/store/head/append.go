@@ -23,8 +23,10 @@ const (
 func (t *Table) rowFor(i int, time int64) (row int, ok bool) {
 	row = int(t.track(i).to)
 	if row == t.Len() {
-		t.strain -= min(t.strain, 1)
-		t.appendRow(time)
+		t.addRow(time)
+		return row, true
+	}
+	if row == t.Len()-1 && time == t.newest {
 		return row, true
 	}
 	if t.Time(row) == time {
@@ -40,6 +42,12 @@ func (t *Table) rowFor(i int, time int64) (row int, ok bool) {
 	t.strain += leapCost
 	t.insertRow(row, time)
 	return row, true
+}
+
+// addRow is appendRow for a lane that has the last row.
+func (t *Table) addRow(time int64) {
+	t.strain -= min(t.strain, 1)
+	t.appendRow(time)
 }
 
 // appendRow adds an empty row after the last.
@@ -134,10 +142,14 @@ func (t *Table) put(i, row int, v, previous float64) {
 		t.mark(row, &t.stales, i)
 		return
 	}
-	if !tr.add(t, row, v, previous) {
+	distance, fits := tr.distanceOf(v)
+	if !fits {
 		t.refit(i, row, v)
-		t.track(i).add(t, row, v, previous)
+		tr = t.track(i)
+		distance, _ = tr.distanceOf(v)
 	}
+	t.setCell(row, tr.column, distance)
+	tr.advance(uint32(row), v, previous)
 }
 
 // begin prepares a track for its first sample.
@@ -151,21 +163,21 @@ func (tr *track) begin(row int, v float64) {
 	}
 }
 
-// add stores the lane's next row, if the track's kind and width hold v, which is no stale marker.
-func (tr *track) add(t *Table, row int, v, previous float64) bool {
+// distanceOf returns the cell for v, and whether the track's kind and width hold it.
+func (tr *track) distanceOf(v float64) (int64, bool) {
 	x, exact := tr.kind.toNumber(v)
 	distance := x - tr.base
-	if !exact || cut(distance, tr.width) != distance {
-		return false
-	}
-	t.setCell(row, tr.column, distance)
-	fell := uint32(row)
+	return distance, exact && cut(distance, tr.width) == distance
+}
+
+// advance notes a value that has been stored.
+func (tr *track) advance(row uint32, v, previous float64) {
+	fell := row
 	if v >= previous {
 		fell = tr.fell
 	}
 	tr.fell = fell
-	tr.to = uint32(row + 1)
-	return true
+	tr.to = row + 1
 }
 
 // refit gives a lane a kind and a width that hold its values before a row, and v. Neither ever shrinks, so a lane is

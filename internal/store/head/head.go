@@ -10,8 +10,7 @@ package head
 
 import (
 	"math"
-
-	"github.com/prometheus/prometheus/model/value"
+	"unsafe"
 
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/block"
@@ -102,24 +101,31 @@ func (a *Arena) Frozen(strip uint32, want lane.Mask) (*Table, lane.Mask) {
 	return a.frozen.Table(strip, want)
 }
 
-// WarmAppends reads what appends to some places will touch, and overwrites the list. Each loop takes one step of the way, so
-// that its cache misses overlap.
-func (a *Arena) WarmAppends(places []Place) (sum uint64) {
-	tables := a.current.tables
-	n := 0
-	for _, p := range places {
-		if int(p.Strip) < len(tables) {
-			sum += uint64(tables[p.Strip].rows)
-			places[n] = p
-			n++
-		}
+// PrefetchTable asks for the head of a strip's first table to be brought into the processor's cache.
+func (a *Arena) PrefetchTable(strip uint32) {
+	if int(strip) < len(a.current.tables) {
+		lane.Prefetch(unsafe.Pointer(&a.current.tables[strip]))
 	}
-	for _, p := range places[:n] {
-		if t := &tables[p.Strip]; t.lanes&p.mask() != 0 {
-			sum += uint64(t.track(int(p.Lane)).to) + uint64(t.data[t.rowAt(t.Len())])
-		}
+}
+
+// PrefetchEnd asks likewise for what an append to that table touches. It reads the head.
+func (a *Arena) PrefetchEnd(strip uint32) {
+	const cacheLine = 64
+	if int(strip) >= len(a.current.tables) {
+		return
 	}
-	return sum
+	t := &a.current.tables[strip]
+	if t.data == nil {
+		return
+	}
+	for at := 0; at < int(t.start); at += cacheLine {
+		lane.Prefetch(unsafe.Pointer(&t.data[at]))
+	}
+	end := min(t.rowAt(t.Len()+1)+padding, len(t.data)) - 1
+	for at := t.rowAt(t.Len()); at < end; at += cacheLine {
+		lane.Prefetch(unsafe.Pointer(&t.data[at]))
+	}
+	lane.Prefetch(unsafe.Pointer(&t.data[end]))
 }
 
 // Warm reads the head of a strip's first table, and returns it. Nothing need depend on the sum, so the cache misses of
@@ -138,15 +144,11 @@ func (a *Arena) Append(b *Buffer, time int64, v float64) (size int) {
 	previous := b.last
 	b.last = v
 	b.known = true
-	t := a.tableOf(b.Place())
-	i := int(b.lane)
-	// Most samples are of a scrape whose first sample has added the row.
-	tr := t.track(i)
-	inLastRow := tr.to+1 == t.rows && time == t.newest && tr.to > 0
-	if inLastRow && !value.IsStaleNaN(v) && tr.add(t, int(tr.to), v, previous) {
-		return 0
-	}
+	return a.append(b.Place(), time, v, previous)
+}
 
+func (a *Arena) append(p Place, time int64, v, previous float64) (size int) {
+	t, i := a.tableOf(p), int(p.Lane)
 	size = -t.size()
 	row, ok := t.rowFor(i, time)
 	for !ok {

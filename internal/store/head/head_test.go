@@ -22,7 +22,8 @@ type siblings struct {
 	strip   uint32
 	buffers []Buffer
 	want    []block.Samples
-	frozen  []int // how many of want were there at Freeze
+	scrape  *Scrape // if set, samples go through it
+	frozen  []int   // how many of want were there at Freeze
 }
 
 func newSiblings(n int) *siblings {
@@ -44,12 +45,26 @@ func (s *siblings) join() {
 }
 
 func (s *siblings) add(i int, t int64, v float64) {
-	s.Append(&s.buffers[i], t, v)
+	if s.scrape == nil {
+		s.Append(&s.buffers[i], t, v)
+	} else {
+		if !s.scrape.Takes(&s.buffers[i], t) {
+			s.flush()
+		}
+		s.scrape.Add(&s.buffers[i], t, v)
+	}
 	s.want[i].Insert(len(s.want[i].T), t, v, nil)
+}
+
+func (s *siblings) flush() {
+	if s.scrape != nil {
+		s.Flush(s.scrape)
+	}
 }
 
 // turn freezes or thaws.
 func (s *siblings) turn() {
+	s.flush()
 	if s.Arena.frozen == nil {
 		s.Freeze()
 		for i := range s.want {
@@ -84,6 +99,7 @@ func requireSamples(t *testing.T, wantT []int64, wantV []float64, gotT []int64, 
 
 // check compares every way to read with the lists.
 func (s *siblings) check(t *testing.T, r *rand.Rand) {
+	s.flush()
 	for i := range s.buffers {
 		s.checkSeries(t, r, i)
 	}
@@ -210,7 +226,7 @@ func TestALoneSeriesTakesAnyFloatAtAnyTime(t *testing.T) {
 
 // FuzzSiblings feeds a strip whose lanes join late, lag, miss scrapes and have times of their own, each as often as the seed says.
 func FuzzSiblings(f *testing.F) {
-	for seed := range uint64(300) {
+	for seed := range uint64(450) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
@@ -221,6 +237,9 @@ func FuzzSiblings(f *testing.F) {
 		}
 		joins, misses, strays, leaps, odd, turns := sometimes(), sometimes(), sometimes(), sometimes(), sometimes(), sometimes()
 		s := newSiblings(1 + r.IntN(lane.Count))
+		if seed%3 > 0 {
+			s.scrape = new(Scrape)
+		}
 		var scrape [lane.Count]int64
 		var last [lane.Count]float64
 		for step := range 3000 {

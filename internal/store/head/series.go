@@ -181,7 +181,7 @@ func sameTimes(a, b []int64) bool {
 	return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0] || slices.Equal(a, b))
 }
 
-// WarmRange is WarmAppends for reads of a range. It leaves the list as it is.
+// WarmRange reads what reads of a range will touch. Each loop takes one step of the way, so that its cache misses overlap.
 func (a *Arena) WarmRange(places []Place, in Range) (sum uint64) {
 	for _, p := range places {
 		_, head := a.Warm(p.Strip)

@@ -18,7 +18,8 @@ import (
 //	stales  the lanes whose sample is a stale marker
 //	values  one for each lane: the distance from its track's base; 0 bytes for a constant
 //
-// A cell that holds no value is zero.
+// The columns are in that order, and the values in the order of their lanes. A cell that holds no value is zero, as are
+// all bytes after the last row.
 type Table struct {
 	data   []byte // its length is its capacity, and it has padding after the last row
 	origin int64  // the line gives origin + step*row
@@ -36,6 +37,9 @@ type Table struct {
 
 // column is the same bytes of every row.
 type column struct{ offset, width uint8 }
+
+// bits returns the mask of a cell in the eight bytes from its start.
+func (c column) bits() uint64 { return 1<<(8*uint(c.width)) - 1 }
 
 // track describes one lane of a table. The lane has the rows [from, to), but for holes. It always has the first and the last.
 type track struct {
@@ -76,7 +80,7 @@ func (t *Table) cellAt(at int, width uint8) int64 {
 
 func (t *Table) setCell(row int, c column, x int64) {
 	word := t.data[t.rowAt(row)+int(c.offset):]
-	mask := uint64(1)<<(8*uint(c.width)) - 1
+	mask := c.bits()
 	binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)&^mask|uint64(x)&mask)
 }
 
@@ -114,6 +118,7 @@ func (t *Table) addTracks(lanes lane.Mask) {
 		t.start += uint16(trackSize)
 		*t.track(i) = track{}
 	}
+	t.lineUp()
 }
 
 // widen makes a column at least so wide, with zeros for its new bytes. Tracks may move, and c with them.
@@ -121,23 +126,22 @@ func (t *Table) widen(c *column, width uint8) {
 	if width <= c.width {
 		return
 	}
-	extra := width - c.width
-	gap := c.offset + c.width
-	widened := column{c.offset, width}
-	shift := func(other *column) {
-		if other.offset >= gap {
-			other.offset += extra
-		}
-	}
-	shift(&t.time)
-	shift(&t.holes)
-	shift(&t.stales)
+	gap, extra := c.offset+c.width, width-c.width
+	c.width = width
+	t.lineUp()
+	t.spread(int(gap), int(extra))
+}
+
+// lineUp derives the columns' offsets from their widths.
+func (t *Table) lineUp() {
+	t.holes.offset = t.time.width
+	t.stales.offset = t.holes.offset + t.holes.width
+	offset := t.stales.offset + t.stales.width
 	tracks := t.tracks()
 	for k := range tracks {
-		shift(&tracks[k].column)
+		tracks[k].offset = offset
+		offset += tracks[k].width
 	}
-	*c = widened
-	t.spread(int(gap), int(extra))
 }
 
 // spread opens so many bytes at the same place in every row.
