@@ -61,15 +61,16 @@ func Spread(group []int64, rise int64) (least, most int64) {
 	return least, most
 }
 
-// signedLen is how many bytes hold x.
-func signedLen(x int64) int {
+// SignedLen is how many bytes hold x.
+func SignedLen(x int64) int {
 	if x == 0 {
 		return 0
 	}
 	return bits.Len64(uint64(x^x>>63))/8 + 1
 }
 
-func appendSigned(dst []byte, x int64, size int) []byte {
+// AppendSigned appends the low bytes of x.
+func AppendSigned(dst []byte, x int64, size int) []byte {
 	return binary.LittleEndian.AppendUint64(dst, uint64(x))[:len(dst)+size]
 }
 
@@ -95,7 +96,7 @@ func (p *packer) appendDirect(dst []byte, xs []int64, rises bool) []byte {
 	baseSize, riseSize := 0, 0
 	base, rise := origin, groups[0].rise
 	for _, g := range groups {
-		baseSize, riseSize = max(baseSize, signedLen(g.base-base)), max(riseSize, signedLen(g.rise-rise))
+		baseSize, riseSize = max(baseSize, SignedLen(g.base-base)), max(riseSize, SignedLen(g.rise-rise))
 		base, rise = g.base+g.rise, g.rise
 	}
 	if sizes := baseSize<<4 | riseSize; factor == 1 && sizes+noFactor < constantSizes {
@@ -106,7 +107,7 @@ func (p *packer) appendDirect(dst []byte, xs []int64, rises bool) []byte {
 	base, rise = origin, groups[0].rise
 	dst = binary.AppendVarint(dst, rise)
 	for _, g := range groups {
-		dst = appendSigned(appendSigned(append(dst, byte(g.width)), g.base-base, baseSize), g.rise-rise, riseSize)
+		dst = AppendSigned(AppendSigned(append(dst, byte(g.width)), g.base-base, baseSize), g.rise-rise, riseSize)
 		base, rise = g.base+g.rise, g.rise
 	}
 	for i := range groups {

@@ -2,7 +2,7 @@ package tile
 
 import (
 	"encoding/binary"
-	"math"
+	"unsafe"
 
 	"harborline.example/tidemark/internal/lane"
 )
@@ -24,9 +24,12 @@ const (
 	widthMask = 1<<widthBits - 1
 	// maxRise keeps a line within 32 bits.
 	maxRise = 1 << (31 - groupShift)
-	// overrun is how far the assembly may read beyond a row's start, whatever the widths.
+	// overrun is how far any of this code may read beyond a row's start, whatever the widths.
 	overrun = 96
 )
+
+// wide says that the assembly may use AVX-512 too. Only tests change it after the start.
+var wide bool
 
 // ints has an integer for each lane.
 type ints [lane.Count]int32
@@ -52,10 +55,14 @@ type group struct {
 // scaling turns integer y of a lane into its value, (y*factor + first) / scale. Only the division rounds.
 type scaling struct{ factor, first, scale lane.Row }
 
-// riseOf returns the average rise of a group, in a lane that changes by so much from its first row to its last.
-func riseOf(change int64, rows int) int32 {
-	return int32(change << groupShift / int64(max(rows-1, 1)))
-}
+// slope turns the change over some rows into the rise over a group's, without a division.
+type slope int64
+
+const slopeShift = 27
+
+func slopeOf(rows int) slope { return slope(groupLen << slopeShift / int64(max(rows-1, 1))) }
+
+func (s slope) riseOf(change int64) int32 { return int32(change * int64(s) >> slopeShift) }
 
 // bias is what is added to a signed number of some width to make it unsigned.
 func bias(width int32) int32 { return int32(uint32(1) << (width & widthMask) >> 1) }
@@ -73,17 +80,9 @@ func pitchOf(widths *ints, lanes lane.Mask) int {
 	return int(sum)
 }
 
-// number returns the bits from an offset on that a mask keeps. Beyond the data they are 0.
+// number returns the bits from an offset on that a mask keeps. They must begin within overrun-4 bytes of the data's end.
 func number(data []byte, bit uint, mask uint32) int32 {
-	if at := bit / 8; at+4 <= uint(len(data)) {
-		return int32(binary.LittleEndian.Uint32(data[at:]) >> (bit % 8) & mask)
-	}
-	return numberAtEnd(data, bit, mask)
-}
-
-func numberAtEnd(data []byte, bit uint, mask uint32) int32 {
-	var word [4]byte
-	copy(word[:], data[min(bit/8, uint(len(data))):])
+	word := (*[4]byte)(unsafe.Add(unsafe.Pointer(unsafe.SliceData(data)), bit/8))
 	return int32(binary.LittleEndian.Uint32(word[:]) >> (bit % 8) & mask)
 }
 
@@ -101,48 +100,37 @@ func unpackTablePortable(groups []group, column int, t *table, data []byte, pitc
 	}
 }
 
-// laneOf is one lane of one group.
-type laneOf struct {
-	data          []byte
-	offset, pitch uint
-	mask          uint32
-	base, rise    int32
-}
-
-func (g *group) lane(data []byte, l int) laneOf {
+// pickLane sets out[k*stride] to a lane's value in row rows[k]-start of a group, while that is in the group. It returns how many
+// rows it read.
+func pickLane(out []float64, stride int, rows []int32, start int32, l int, g *group, s *scaling, data []byte) int {
 	widths := &g.columns[widthTable]
-	offset := uint(0)
+	offset := uint(8 * g.at)
 	for _, width := range widths[:l] {
 		offset += uint(width & widthMask)
 	}
-	return laneOf{data[g.at:], offset, uint(g.pitch), maskOf(widths[l]), g.columns[baseTable][l], g.columns[riseTable][l]}
-}
-
-// at returns the integer of a row.
-func (l *laneOf) at(row int32) int32 {
-	return l.base + l.rise*row>>groupShift + number(l.data, l.offset+uint(row)*l.pitch, l.mask)
-}
-
-// value is the arithmetic of scaling for one lane.
-func (s *scaling) value(l int, y int32) float64 {
-	v := float64(float64(y)*s.factor[l]) + s.first[l]
-	if math.Float64bits(s.scale[l]) == math.Float64bits(1) {
-		return v
-	}
-	return v / s.scale[l]
-}
-
-// pickPortable sets some lanes of out[k] to row rows[k]-start of a group, while that is in the group. It returns how many rows it read.
-func pickPortable(out []lane.Row, rows []int32, start int32, lanes lane.Mask, g *group, s *scaling, data []byte) int {
+	pitch, mask, base, rise := uint(g.pitch), maskOf(widths[l]), g.columns[baseTable][l], g.columns[riseTable][l]
+	factor, first := s.factor[l], s.first[l]
 	n := 0
-	for n < len(rows) && uint32(rows[n]-start) < groupLen {
-		n++
+	for ; n < len(rows) && uint32(rows[n]-start) < groupLen; n++ {
+		row := rows[n] - start
+		y := base + rise*row>>groupShift + number(data, offset+uint(row)*pitch, mask)
+		out[n*stride] = float64(y)*factor + first
 	}
-	for l := range lanes.All() {
-		source := g.lane(data, l)
-		for k, row := range rows[:n] {
-			out[k][l] = s.value(l, source.at(row-start))
+	if scale := s.scale[l]; scale != 1 {
+		for k := range n {
+			out[k*stride] /= scale
 		}
+	}
+	return n
+}
+
+// cellsOf returns the values of some rows as one list.
+func cellsOf(rows []lane.Row) []float64 { return unsafe.Slice(&rows[0][0], len(rows)*lane.Count) }
+
+// pickPortable is pickLane for some lanes, of which there must be one.
+func pickPortable(out []lane.Row, rows []int32, start int32, lanes lane.Mask, g *group, s *scaling, data []byte) (n int) {
+	for l := range lanes.All() {
+		n = pickLane(cellsOf(out)[l:], lane.Count, rows, start, l, g, s, data)
 	}
 	return n
 }

@@ -163,7 +163,8 @@ func exact(x int64) bool { return uint64(x+1<<52) < 1<<53 }
 func (p *Packer) addConstant(one []float64) {
 	p.floats.Scan(one)
 	if xs, places := p.floats.Decimals(); xs != nil {
-		p.lanes = binary.AppendVarint(append(p.lanes, p.head(formConstant, places)), xs[0])
+		size := block.SignedLen(xs[0])
+		p.lanes = block.AppendSigned(append(p.lanes, p.head(formConstant, places), byte(size)), xs[0], size)
 		return
 	}
 	p.lanes = wire.AppendFloat(append(p.lanes, p.head(formRaw, 0)), one[0])
@@ -203,13 +204,12 @@ func (p *Packer) addPacked(l int) bool {
 	}
 
 	p.packed |= lane.Only(l)
-	head := p.head(formPacked, places)
-	if factor > 1 {
-		p.lanes = binary.AppendUvarint(binary.AppendVarint(append(p.lanes, head|hasFactor), xs[0]), uint64(factor))
-	} else {
-		p.lanes = binary.AppendVarint(append(p.lanes, head), xs[0])
-	}
-	p.lanes = append(binary.AppendVarint(p.lanes, change), byte(widths), byte(widths>>8), byte(widths>>16))
+	firstSize, changeSize, factorSize := block.SignedLen(xs[0]), block.SignedLen(change), block.SignedLen(factor-1)
+	widths |= uint32(factorSize) << factorSizeAt
+	p.lanes = append(p.lanes, p.head(formPacked, places), byte(firstSize|changeSize<<4), byte(widths), byte(widths>>8), byte(widths>>16))
+	p.lanes = block.AppendSigned(p.lanes, xs[0], firstSize)
+	p.lanes = block.AppendSigned(p.lanes, change, changeSize)
+	p.lanes = block.AppendSigned(p.lanes, factor-1, factorSize)
 	if p.WithStats && !p.holed.Has(l) {
 		p.appendStats(xs, places)
 	}
@@ -242,12 +242,12 @@ func (p *Packer) fit(l int, ys []int64) (widths uint32, size int, ok bool) {
 	if average := change / int64(len(ys)-1); max(average, -average) >= maxRise/groupLen {
 		return 0, 0, false
 	}
-	usual := int64(riseOf(change, len(ys)))
+	usual := int64(slopeOf(len(ys)).riseOf(change))
 	var entries [tableCount][maxGroups]int64
 	groups := (len(ys) + groupLen - 1) / groupLen
 	for g := range groups {
 		some := ys[g*groupLen : min((g+1)*groupLen, len(ys))]
-		base, rise, width := fitLine(some, usual, !p.floats.Rises)
+		base, rise, width := fitLine(some, usual, groups == 1, !p.floats.Rises)
 		if width > maxWidth || max(rise, -rise) >= maxRise {
 			return 0, 0, false
 		}
@@ -295,12 +295,12 @@ func signedWidth(xs []int64) int {
 }
 
 // fitLine returns the line through a group's ends, moved down to its lowest integer, and the width of the highest above it. If
-// level is set, it tries a level line too. A group of one row gets the usual rise, which costs nothing to store.
-func fitLine(ys []int64, usual int64, level bool) (base, rise int64, width int) {
-	switch change := ys[len(ys)-1] - ys[0]; len(ys) {
-	case 1:
+// level is set, it tries a level line too. A tile's only group, or one of a single row, gets the usual rise, which costs nothing to store.
+func fitLine(ys []int64, usual int64, only, level bool) (base, rise int64, width int) {
+	switch change := ys[len(ys)-1] - ys[0]; {
+	case only || len(ys) == 1:
 		rise = usual
-	case groupLen:
+	case len(ys) == groupLen:
 		rise = change << groupShift / (groupLen - 1)
 	default:
 		rise = change << groupShift / int64(len(ys)-1)

@@ -2,7 +2,6 @@ package tile
 
 import (
 	"slices"
-	"unsafe"
 
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/block"
@@ -30,12 +29,7 @@ func (t *Tile) prepare() error {
 	if err := t.Verify(); err != nil {
 		return err
 	}
-	body := t.body
-	if cap(body)-len(body) < overrun {
-		t.padded = append(slices.Grow(t.padded[:0], len(body)+overrun), body...)
-		body = t.padded
-	}
-	in := block.NewInput(body)
+	in := block.NewInput(t.body)
 	for m := t.columns; m != 0; m &= m - 1 {
 		c := &t.column[m.First()]
 		c.Body = in.Take(c.size)
@@ -102,9 +96,8 @@ func (t *Tile) Pick(out []lane.Row, rows []int32, start int32, want lane.Mask) e
 
 // pickOthers is the rest of Pick: the lanes that are not in the groups, and the holes.
 func (t *Tile) pickOthers(out []lane.Row, rows []int32, start int32, want lane.Mask) error {
-	cells := unsafe.Slice(&out[0][0], len(out)*lane.Count)
 	for l := range (want & t.columns).All() {
-		if err := t.decoder.Pick(cells[l:], lane.Count, &t.column[l].Floats, rows, start); err != nil {
+		if err := t.decoder.Pick(cellsOf(out)[l:], lane.Count, &t.column[l].Floats, rows, start); err != nil {
 			return err
 		}
 	}
@@ -151,7 +144,7 @@ func (t *Tile) PickLane(out []float64, rows []int32, start int32, l int) error {
 	default:
 		for k := 0; k < len(rows); {
 			g := (rows[k] - start) >> groupShift
-			k += t.pickPacked(out[k:], rows[k:], start+g<<groupShift, l, &t.groups[g])
+			k += pickLane(out[k:], 1, rows[k:], start+g<<groupShift, l, &t.groups[g], &t.scaling, t.bits)
 		}
 	}
 	if !t.Holed.Has(l) {
@@ -166,16 +159,4 @@ func (t *Tile) PickLane(out []float64, rows []int32, start int32, l int) error {
 		}
 	}
 	return nil
-}
-
-// pickPacked reads a lane's values while the rows are in one group, and returns how many.
-func (t *Tile) pickPacked(out []float64, rows []int32, start int32, l int, g *group) int {
-	source := g.lane(t.bits, l)
-	for k, row := range rows {
-		if uint32(row-start) >= groupLen {
-			return k
-		}
-		out[k] = t.scaling.value(l, source.at(row-start))
-	}
-	return len(rows)
 }

@@ -8,6 +8,7 @@ package tile
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/value"
 
@@ -18,7 +19,7 @@ import (
 // MaxRows is the most that a tile holds.
 const MaxRows = block.MaxSamples
 
-// A lane's first byte in the header is its decimal places, its form and these flags.
+// A lane's first byte in the header is its decimal places, its form and a flag.
 const (
 	placesMask = 0x0f
 
@@ -28,8 +29,14 @@ const (
 	formColumn   = 0x20
 	formRaw      = 0x30 // a constant that is no decimal
 
-	hasFactor = 0x40
-	risesFlag = 0x80
+	risesFlag = 0x40
+)
+
+const (
+	// A packed lane has four widths in three bytes, and after them the size of its factor.
+	factorSizeAt = 4 * widthBits
+	// maxLaneSize is more than a constant or a packed lane takes of the header.
+	maxLaneSize = 32 + 8
 )
 
 // Hole says that in the rows [From, To) the lanes in Absent have no sample, and that those in Stale have a stale marker.
@@ -61,12 +68,12 @@ type Tile struct {
 	stats    []byte
 	body     []byte
 	checksum uint32 // of body
+	padded   []byte // a copy of the tile, if that needed more capacity
 
 	// The first read fills these.
 	ready   bool
 	groups  [maxGroups]group
 	bits    []byte // of the groups, with room to read beyond their end
-	padded  []byte
 	decoder *block.Decoder
 }
 
@@ -88,8 +95,12 @@ func Header(data []byte) []byte {
 	return data[:n+int(size)]
 }
 
-// Open reads the header of a tile that is the whole of data. Reading is quickest if data has capacity for 96 further bytes.
+// Open reads the header of a tile that is the whole of data. It copies data unless that has capacity for 96 further bytes.
 func (t *Tile) Open(data []byte) error {
+	if cap(data)-len(data) < overrun {
+		t.padded = append(slices.Grow(t.padded[:0], len(data)+overrun), data...)
+		data = t.padded
+	}
 	in := block.NewInput(data)
 	header := in.Bytes()
 	t.body = in.Take(in.Len())
@@ -99,17 +110,11 @@ func (t *Tile) Open(data []byte) error {
 	t.Used = readMask(&in)
 	t.checksum = in.Uint32()
 	t.readHoles(&in)
-
-	t.Rises, t.packed, t.columns, t.raw, t.decimal = 0, 0, 0, 0, 0
-	t.tables = [tableCount]table{}
-	for m := t.Used; m != 0; m &= m - 1 {
-		t.readLane(&in, m.First())
-	}
-	t.stats = in.Take(in.Len())
-	if in.Err() != nil {
+	if in.Err() != nil || !t.readLanes(in.Take(in.Len())) {
 		t.Used, t.Rows = 0, 0
+		return block.ErrCorrupt
 	}
-	return in.Err()
+	return nil
 }
 
 func readMask(in *block.Input) lane.Mask { return lane.Mask(in.Byte()) | lane.Mask(in.Byte())<<8 }
@@ -132,51 +137,70 @@ func (t *Tile) readHoles(in *block.Input) {
 	}
 }
 
-func (t *Tile) readLane(in *block.Input, l int) {
-	head, bit := in.Byte(), lane.Only(l)
-	if head&risesFlag != 0 {
-		t.Rises |= bit
-	}
-	switch head & formMask {
-	case formRaw:
-		t.raw |= bit
-		t.First[l] = math.Float64frombits(in.Uint64())
-		t.Last[l] = t.First[l]
-		return
-	case formColumn:
-		t.columns |= bit
-		t.readColumn(in, l)
-		return
-	}
-
-	first, factor := in.Varint(), int64(1)
-	last := first
-	if head&formMask == formPacked {
-		t.packed |= bit
-		if head&hasFactor != 0 {
-			factor = int64(in.Uvarint())
+// readLanes reads the rest of the header, and reports whether it makes sense.
+func (t *Tile) readLanes(header []byte) bool {
+	t.columns, t.raw = 0, 0
+	t.tables = [tableCount]table{}
+	var rises, packed, decimal lane.Mask
+	slope := slopeOf(t.Rows)
+	at := uint(0)
+	for m := t.Used; m != 0; m &= m - 1 {
+		if at >= uint(len(header)) {
+			return false
 		}
-		change := in.Varint()
-		last += factor * change
-		t.readWidths(in, l, riseOf(change, t.Rows))
+		l, bit := m.First(), m&-m
+		p := (*[maxLaneSize]byte)(header[at : at+maxLaneSize]) // which may reach into the capacity
+		head, sizes := p[0], uint(p[1])
+		if head&risesFlag != 0 {
+			rises |= bit
+		}
+		var first, change int64
+		factor := int64(1)
+		switch head & formMask {
+		case formConstant:
+			first = signedAt(p, 2, sizes)
+			at += 2 + sizes&15
+		case formPacked:
+			packed |= bit
+			widths := binary.LittleEndian.Uint32(p[2:])
+			changeAt := 5 + sizes&15
+			factorAt := changeAt + sizes>>4
+			first = signedAt(p, 5, sizes)
+			change = signedAt(p, changeAt, sizes>>4)
+			factor += signedAt(p, factorAt, uint(widths>>factorSizeAt))
+			at += factorAt + uint(widths>>factorSizeAt&15)
+			t.setWidths(l, widths, slope.riseOf(change))
+		default:
+			at += t.readOther(header[at:], l)
+			continue
+		}
+		places := head & placesMask
+		scale := block.Scale(places)
+		t.places[l] = places
+		t.scaling.factor[l] = float64(factor)
+		t.scaling.first[l] = float64(first)
+		t.scaling.scale[l] = scale
+		t.First[l], t.Last[l] = float64(first), float64(first+factor*change)
+		if places > 0 {
+			decimal |= bit
+			t.First[l] /= scale
+			t.Last[l] /= scale
+		}
 	}
-	places := head & placesMask
-	scale := block.Scale(places)
-	t.places[l] = places
-	t.scaling.factor[l] = float64(factor)
-	t.scaling.first[l] = float64(first)
-	t.scaling.scale[l] = scale
-	t.First[l], t.Last[l] = float64(first), float64(last)
-	if places > 0 {
-		t.decimal |= bit
-		t.First[l] /= scale
-		t.Last[l] /= scale
-	}
+	t.Rises, t.packed, t.decimal = rises, packed, decimal
+	t.stats = header[min(at, uint(len(header))):]
+	return at <= uint(len(header))
 }
 
-// readWidths reads how a packed lane lies in the tables. rise is that of its average group.
-func (t *Tile) readWidths(in *block.Input, l int, rise int32) {
-	widths := uint32(in.Byte()) | uint32(in.Byte())<<8 | uint32(in.Byte())<<16
+// signedAt reads a number of as many bytes as the low four bits of size say.
+func signedAt(p *[maxLaneSize]byte, at, size uint) int64 {
+	word := int64(binary.LittleEndian.Uint64(p[at%(maxLaneSize-8):]))
+	unused := -(8 * size) & 63
+	return word << unused >> unused & (-int64(size&15) >> 63)
+}
+
+// setWidths notes how a packed lane lies in the tables. rise is that of its average group.
+func (t *Tile) setWidths(l int, widths uint32, rise int32) {
 	ofWidths, ofBases, ofRises := &t.tables[widthTable], &t.tables[baseTable], &t.tables[riseTable]
 	ofWidths.add[l] = int32(widths & widthMask)
 	ofWidths.width[l] = int32(widths >> widthBits & widthMask)
@@ -185,6 +209,23 @@ func (t *Tile) readWidths(in *block.Input, l int, rise int32) {
 	ofBases.step[l] = rise
 	ofRises.width[l] = int32(widths >> (3 * widthBits) & widthMask)
 	ofRises.add[l] = rise - bias(ofRises.width[l])
+}
+
+// readOther reads a column or a raw constant, and returns its size. That is beyond the header if the lane is cut short.
+func (t *Tile) readOther(header []byte, l int) uint {
+	in := block.NewInput(header)
+	if in.Byte()&formMask == formColumn {
+		t.columns |= lane.Only(l)
+		t.readColumn(&in, l)
+	} else {
+		t.raw |= lane.Only(l)
+		t.First[l] = math.Float64frombits(in.Uint64())
+		t.Last[l] = t.First[l]
+	}
+	if in.Err() != nil {
+		return uint(len(header)) + 1
+	}
+	return uint(len(header) - in.Len())
 }
 
 func (t *Tile) readColumn(in *block.Input, l int) {

@@ -17,9 +17,13 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// eachWay runs f with the portable code, and with the assembly if this processor has it.
+// eachWay runs f with the portable code, and with each kind of assembly that this processor can run.
 func eachWay(f func()) {
-	defer func(vector bool) { lane.Vector = vector }(lane.Vector)
+	defer func(vector, wasWide bool) { lane.Vector, wide = vector, wasWide }(lane.Vector, wide)
+	if wide {
+		f()
+	}
+	wide = false
 	if lane.Vector {
 		f()
 	}
@@ -275,6 +279,10 @@ func BenchmarkTile(b *testing.B) {
 		run("open", func() error { return nil })
 		run("two", func() error { return t.Pick(out, ends[100:102], 0, used) })
 		run("ends", func() error { return t.Pick(out, ends, 0, used) })
+		wasWide := wide
+		wide = false
+		run("ends_narrow", func() error { return t.Pick(out, ends, 0, used) })
+		wide = wasWide
 		run("all", func() error { return t.Read(out, 0, used) })
 		run("lane", func() error { return t.ReadLane(column, 0, 3) })
 		run("pack", func() error { data = p.Append(data[:0], rows, used, nil); return nil })

@@ -211,3 +211,91 @@ done:
 	MOVQ CX, ret+72(FP)
 	VZEROUPPER
 	RET
+
+// With AVX-512 one permutation of bytes does for the whole row.
+
+// WIDE_VALUES sets Z12 and Z13 to the values of a row, but for the division.
+#define WIDE_VALUES \
+	MOVL           (SI)(CX*4), AX;         \
+	SUBL           R12, AX;                \
+	CMPL           AX, $const_groupLen;    \
+	JAE            done;                   \
+	VPMULLD.BCST   (R14)(AX*4), Z4, Z13;   \
+	IMULL          R13, AX;                \
+	MOVL           AX, BX;                 \
+	SHRL           $3, AX;                 \
+	ANDL           $7, BX;                 \
+	VPERMB         (DX)(AX*1), Z0, Z12;    \
+	VPADDD.BCST    (R14)(BX*4), Z1, Z11;   \
+	VPSRLVD        Z11, Z12, Z12;          \
+	VPANDD         Z2, Z12, Z12;           \
+	VPSRAD         $const_groupShift, Z13, Z13; \
+	VPADDD         Z3, Z13, Z13;           \
+	VPADDD         Z13, Z12, Z12;          \
+	VEXTRACTI64X4  $1, Z12, Y13;           \
+	VCVTDQ2PD      Y12, Z12;               \
+	VCVTDQ2PD      Y13, Z13;               \
+	VFMADD213PD    Z7, Z5, Z12;            \
+	VFMADD213PD    Z8, Z6, Z13
+
+#define WIDE_STORE \
+	VMOVUPD Z12, (DI); \
+	VMOVUPD Z13, 64(DI)
+
+// func pickWide(out *lane.Row, rows []int32, start int32, from *group, s *scaling, data *byte, decimal lane.Mask) int
+TEXT ·pickWide(SB), NOSPLIT, $0-80
+	MOVQ         from+40(FP), SI
+	MOVQ         data+56(FP), DX
+	ADDQ         group_at(SI), DX
+	MOVQ         group_pitch(SI), R13
+	LEAQ         ·counting(SB), R14
+	VPBROADCASTD constants<>+16(SB), Z2
+	VPANDD       (const_widthTable*64)(SI), Z2, Z2
+	VPXORD       Z14, Z14, Z14
+	VALIGND      $15, Z14, Z2, Z1 // the running sum of the widths before each lane
+	VALIGND      $15, Z14, Z1, Z0
+	VPADDD       Z0, Z1, Z1
+	VALIGND      $14, Z14, Z1, Z0
+	VPADDD       Z0, Z1, Z1
+	VALIGND      $12, Z14, Z1, Z0
+	VPADDD       Z0, Z1, Z1
+	VALIGND      $8, Z14, Z1, Z0
+	VPADDD       Z0, Z1, Z1
+	VPSRLD       $3, Z1, Z0
+	VPMULLD.BCST constants<>+8(SB), Z0, Z0
+	VPADDD.BCST  constants<>+12(SB), Z0, Z0
+	VPANDD.BCST  constants<>+0(SB), Z1, Z1
+	VPBROADCASTD constants<>+4(SB), Z14
+	VPSLLVD      Z2, Z14, Z2
+	VPSUBD       Z14, Z2, Z2
+	VMOVDQU32    (const_baseTable*64)(SI), Z3
+	VMOVDQU32    (const_riseTable*64)(SI), Z4
+	MOVQ         s+48(FP), R8
+	VMOVUPD      scaling_factor(R8), Z5
+	VMOVUPD      (scaling_factor+64)(R8), Z6
+	VMOVUPD      scaling_first(R8), Z7
+	VMOVUPD      (scaling_first+64)(R8), Z8
+	MOVQ         out+0(FP), DI
+	MOVQ         rows_base+8(FP), SI
+	MOVQ         rows_len+16(FP), R15
+	MOVL         start+32(FP), R12
+	XORL         CX, CX
+	CMPW         decimal+64(FP), $0
+	JNE          divided
+
+whole:
+	WIDE_VALUES
+	WIDE_STORE
+	REPEAT(whole)
+
+divided:
+	WIDE_VALUES
+	VDIVPD scaling_scale(R8), Z12, Z12
+	VDIVPD (scaling_scale+64)(R8), Z13, Z13
+	WIDE_STORE
+	REPEAT(divided)
+
+done:
+	MOVQ CX, ret+72(FP)
+	VZEROUPPER
+	RET
