@@ -22,6 +22,7 @@ type clusterFlags struct {
 	RebuildAfter  duration  `default:"3m" help:"How long a node is down before its shards are copied elsewhere. Too low copies at every reboot."`
 	Shards        count     `placeholder:"1024" help:"Shards of a new cluster, a power of two (default 1024). It cannot change later, and should be at least the most nodes that there will be."`
 	Spread        count     `placeholder:"24" help:"Shards per metric in a new cluster (default 24), doubled for a histogram's buckets. Too few make a large metric a hot spot; too many make every query ask many nodes."`
+	AutoWiden     bool      `help:"Move a metric to more shards by itself once it is too large or too hot for its own. Without it, status names such metrics, and the widen command moves them."`
 	DefaultTenant string    `placeholder:"NAME" help:"The name of the cluster's one tenant: as last time, or anonymous. A request whose X-Scope-OrgID names another is refused."`
 }
 
@@ -72,6 +73,9 @@ func (f clusterFlags) args() []string {
 	if f.Spread != 0 {
 		args = append(args, "--spread", strconv.Itoa(int(f.Spread)))
 	}
+	if f.AutoWiden {
+		args = append(args, "--auto-widen")
+	}
 	if f.Retention != nil {
 		args = append(args, "--retention", f.Retention.String())
 	}
@@ -101,7 +105,7 @@ func (cmd controllerCmd) Run(c console) error {
 	return controller.Run(ctx, shell, controller.Config{
 		Peers: addressTexts(cmd.Peers), ExpectNodes: cmd.Nodes, Layout: cmd.layout(), Halt: cmd.halt(shell.Logger),
 		InitUntil: cmd.InitUntil, ShardsFlag: int(cmd.Shards), SpreadFlag: int(cmd.Spread), DefaultTenant: cmd.DefaultTenant,
-		Retention: cmd.retention(), RebuildAfter: time.Duration(cmd.RebuildAfter),
+		Retention: cmd.retention(), RebuildAfter: time.Duration(cmd.RebuildAfter), AutoWiden: cmd.AutoWiden,
 	})
 }
 

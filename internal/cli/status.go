@@ -86,6 +86,7 @@ func printStatus(s *sheet, st controlapi.ClusterStatus) {
 		s.line("With fewer than three nodes, the cluster does not survive the loss of one.")
 	}
 	printHeadroom(s, st.Headroom)
+	printWidening(s, st.Widening)
 	if st.Retention > 0 {
 		printRetention(s, st)
 	}

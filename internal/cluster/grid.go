@@ -85,7 +85,8 @@ func (g *Grid) Append(b []byte) []byte {
 		b = gridSplit.Append(b, func(b []byte) []byte {
 			b = binary.LittleEndian.AppendUint64(b, split.Job)
 			b = binary.LittleEndian.AppendUint64(b, split.Instance)
-			return binary.AppendUvarint(b, uint64(split.Cells))
+			b = binary.AppendUvarint(b, uint64(split.Cells))
+			return wire.AppendBool(b, split.ByLabels)
 		})
 	}
 	return gridShards.Append(b, func(b []byte) []byte { return AppendShards(b, g.Shards) })
@@ -105,7 +106,7 @@ func ReadGrid(r *wire.Reader) *Grid {
 		case gridRows:
 			g.Shape.Rows = ReadCount(r)
 		case gridSplit:
-			g.Shape.Splits = append(g.Shape.Splits, placement.Split{Job: r.Uint64(), Instance: r.Uint64(), Cells: ReadCount(r)})
+			g.Shape.Splits = append(g.Shape.Splits, placement.Split{Job: r.Uint64(), Instance: r.Uint64(), Cells: ReadCount(r), ByLabels: r.Bool()})
 		case gridShards:
 			g.Shards = ReadShards(r)
 		default:

@@ -21,13 +21,14 @@ type choice struct {
 	team   []*node
 	load   int64 // of its nodes, not counting the lot. A move changes the sum of squared loads in proportion to this
 	copies int64
-	score  int64 // load, plus the cost of the copies and of nodes that become peers
+	score  int64 // load, plus the cost of the copies, of kin and of nodes that become peers
 }
 
 // bestTeam returns the best place for a lot that keeps the given nodes. If anywhere is set it may also be a team
 // that does not keep them. The team is nil if there is no such place.
 func (f *fleet) bestTeam(l lot, keep []*node, anywhere bool) choice {
 	var best choice
+	l.kin = f.kinOn(l)
 	consider := func(nodes []*node, isNew bool) {
 		if c := f.rate(l, nodes, isNew); c.team != nil && (best.team == nil || c.score < best.score) {
 			best = c
@@ -56,6 +57,7 @@ func (f *fleet) rate(l lot, nodes []*node, isNew bool) choice {
 			return choice{}
 		}
 		c.load += n.load
+		c.score += l.kin[n]
 		switch {
 		case slices.Contains(f.placed[s], n):
 			c.load -= l.weight
@@ -89,7 +91,7 @@ func (f *fleet) fill(l lot, keep []*node) []*node {
 	for len(nodes) < f.copies {
 		var best *node
 		for _, n := range f.nodes {
-			lighter := best == nil || n.load < best.load
+			lighter := best == nil || n.load+l.kin[n] < best.load+l.kin[best]
 			if !lighter || inZone(nodes, n.zone) >= l.perZone || !f.welcomes(n, l.size) {
 				continue
 			}
@@ -156,7 +158,10 @@ func (f *fleet) shed(n *node, split bool) bool {
 		keep := slices.DeleteFunc(slices.Clone(from), func(o *node) bool { return o == n })
 		to := f.bestTeam(l, keep, true)
 		gain := f.rate(l, from, false).load - to.load
-		if to.team == nil || to.copies == 0 || gain < to.copies*f.percent(worthwhile) || f.pairsLarge(l, to.team) || f.joinsNews(l, to.team) {
+		if to.team == nil || to.copies == 0 || gain < to.copies*f.percent(worthwhile) {
+			continue
+		}
+		if f.pairsLarge(l, to.team) || f.joinsNews(l, to.team) || f.crowds(l, to.team) {
 			continue
 		}
 		if g := float64(gain) * float64(l.weight); g > bestGain {

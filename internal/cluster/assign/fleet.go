@@ -50,6 +50,7 @@ type fleet struct {
 	weights []int64
 	sizes   []cluster.Size
 	placed  [][]*node // for each shard, its Target if it has one, or else its Replicas
+	grids   [][]int   // for each shard, indexes into Map.Grids; nil if there are none
 	teams   []*team
 	teamOf  map[[MaxCopies]int]*team
 
@@ -87,6 +88,7 @@ func survey(m *cluster.Map, r Reports) *fleet {
 	}
 	f.mean = total * int64(f.copies) / int64(max(f.staying, 1))
 	f.measure(r.Capacities)
+	f.noteGrids()
 	return f
 }
 

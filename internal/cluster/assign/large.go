@@ -44,3 +44,20 @@ func (f *fleet) pairsLarge(l lot, to []*node) bool {
 		return f.weights[s] > f.percent(largeAbove) && len(f.largeOn(s, to...)) > len(f.largeOn(s, f.placed[s]...))
 	})
 }
+
+// crowds reports whether a move would take many series to nodes that have more than those they leave. The move then only makes up
+// for a number of nearly empty shards, and some of those should go instead.
+func (f *fleet) crowds(l lot, to []*node) bool {
+	moved := l.weight - emptyWeight*int64(len(l.shards))
+	from := f.placed[l.shards[0]]
+	othersOn := func(nodes []*node) (series int64) {
+		for _, n := range nodes {
+			series += n.load - emptyWeight*int64(len(n.shards))
+			if slices.Contains(from, n) {
+				series -= moved
+			}
+		}
+		return series
+	}
+	return moved > f.percent(worthwhile) && othersOn(to) > othersOn(from)
+}

@@ -5,6 +5,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/feed"
+	"harborline.example/tidemark/internal/cluster/widen/policy"
 	"harborline.example/tidemark/internal/rpc"
 )
 
@@ -162,6 +163,11 @@ type Report struct {
 	Troubles []string                  `json:"troubles,omitempty"` // all that it has now
 	// Capacity comes with every full report, and then as often as Loads.
 	Capacity *cluster.Capacity `json:"capacity,omitempty"`
+	// Parts comes with Loads. It has the node's largest and hottest.
+	Parts []policy.Part `json:"parts,omitempty"`
+	// Grids are those of the node's shards that its map lacks, and Moves those in which the shards have a part now.
+	Grids []*cluster.Grid `json:"grids,omitempty"`
+	Moves []MetricMove    `json:"moves,omitempty"`
 	// Notices are as in MemberStatus, and Waits as in ClusterStatus. A report has all that the member has now.
 	Notices []string `json:"notices,omitempty"`
 	Waits   []string `json:"waits,omitempty"`

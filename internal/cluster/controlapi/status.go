@@ -29,6 +29,7 @@ type ClusterStatus struct {
 	Missed        []cluster.Member `json:"missed,omitempty"` // taken out for being down, and not decommissioned
 	Shards        []ShardStatus    `json:"shards"`
 	cluster.Levels
+	Widening
 	// Waits say why some shards wait, where that is no member's own trouble and no node is missing.
 	Waits []string `json:"waits,omitempty"`
 	// Outage is looked for only with probe=true.
@@ -133,6 +134,7 @@ func StatusOf(m *cluster.Map, loads []int64) ClusterStatus {
 		st.IgnoredFlags = m.IgnoredFlags()
 	}
 	st.Levels = cluster.Levels{Reached: m.Level(), Target: max(m.Target, m.Level())}
+	st.Widened = widenedOf(m)
 	held, series := map[cluster.ID]int{}, map[cluster.ID]int64{}
 	for i, s := range m.Shards {
 		line := ShardStatus{ID: cluster.ShardID(i), View: s.View, Replicas: s.Replicas, Warm: s.Warm, Target: s.Target, Readers: s.Readers}

@@ -22,6 +22,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/cluster/feed"
+	"harborline.example/tidemark/internal/cluster/widen/policy"
 	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/adopt"
@@ -63,6 +64,10 @@ type Hooks struct {
 	Capacity func() cluster.Capacity
 	// Effort returns what the node spends its CPU on.
 	Effort func() cluster.Effort
+	// Parts returns controlapi.Report.Parts, given what Loads has just returned.
+	Parts func(loads map[cluster.ShardID]int64) []policy.Part
+	// Moves returns the Grids and the Moves of controlapi.Report.
+	Moves func() ([]*cluster.Grid, []controlapi.MetricMove)
 	// Warm returns the shards whose summaries are all warm here.
 	Warm func() []cluster.ShardID
 	// CaughtUp returns controlapi.Report.CaughtUp.

@@ -209,6 +209,9 @@ func (a *Agent) report(h *heart) *controlapi.Report {
 		if hooks.Effort != nil {
 			r.Effort = new(hooks.Effort())
 		}
+		if hooks.Parts != nil {
+			r.Parts = hooks.Parts(r.Loads)
+		}
 		if hooks.Commits != nil {
 			r.Commits = hooks.Commits()
 		}
@@ -223,6 +226,9 @@ func (a *Agent) report(h *heart) *controlapi.Report {
 			r.Warm = &warm
 			h.warm = warm
 		}
+	}
+	if hooks.Moves != nil {
+		r.Grids, r.Moves = hooks.Moves()
 	}
 	r.Troubles = a.troubles()
 	if hooks.Troubles != nil {

@@ -95,6 +95,13 @@ func (a *Agent) Retain(ctx context.Context, r controlapi.Retain) error {
 	return err
 }
 
+// Widen starts to move a metric to more shards, or cancels that. It fills in r.From.
+func (a *Agent) Widen(ctx context.Context, r controlapi.Widen) (controlapi.MetricMove, error) {
+	r.From = a.from()
+	move, _, err := call[controlapi.MetricMove](ctx, a, controlapi.WidenMethod, r, nil)
+	return move, err
+}
+
 // Finalize returns once the cluster is at the newest feature level that its members have.
 func (a *Agent) Finalize(ctx context.Context) error {
 	_, _, err := call[struct{}](ctx, a, controlapi.FinalizeMethod, a.from(), nil)

@@ -27,6 +27,17 @@ type Shape struct {
 type Split struct {
 	Job, Instance uint64 // hashes, as in a Pod
 	Cells         int
+	// ByLabels lets all labels pick instead, for a source whose series are mostly of one pod. A filter on pod then asks all its cells.
+	ByLabels bool
+}
+
+// PodOf returns the hashes that place a series, given a way to get its labels' values.
+func PodOf(value func(name string) string) Pod {
+	p := Pod{Job: hashOf(value(model.JobLabel)), Instance: hashOf(value(model.InstanceLabel))}
+	if pod := value(PodLabel); pod != "" {
+		p.Name = NameOf(pod)
+	}
+	return p
 }
 
 // SplitOf returns the Split of a source. The job may be empty.
@@ -101,7 +112,7 @@ func (s Shape) CellOf(ls labels.Labels) int {
 	first := s.Bands * s.Rows
 	for _, split := range s.Splits {
 		if split.Job == job && split.Instance == instance {
-			return first + split.pods(metric).pick(podOrSeriesHash(ls))
+			return first + split.pods(metric).pick(split.hashOf(ls))
 		}
 		first += split.Cells
 	}
@@ -112,6 +123,21 @@ func (s Shape) CellOf(ls labels.Labels) int {
 		job = instance
 	}
 	return s.bands(metric).pick(job)*s.Rows + s.rows(metric).pick(instance)
+}
+
+func (s Split) hashOf(ls labels.Labels) uint64 {
+	if s.ByLabels {
+		return seriesHash(ls)
+	}
+	return podOrSeriesHash(ls)
+}
+
+// cellsWith takes the hashes of the pods, or nil for any.
+func (s Split) cellsWith(metric uint64, pods []uint64) []int {
+	if s.ByLabels {
+		pods = nil
+	}
+	return s.pods(metric).pickAll(pods)
 }
 
 func podOrSeriesHash(ls labels.Labels) uint64 {
@@ -153,7 +179,7 @@ func (s Shape) cellsWith(metric uint64, jobs, instances, pods []uint64) (cells [
 	first := s.Bands * s.Rows
 	for _, split := range s.Splits {
 		if allows(jobs, split.Job) && allows(instances, split.Instance) {
-			for _, cell := range split.pods(metric).pickAll(pods) {
+			for _, cell := range split.cellsWith(metric, pods) {
 				cells = append(cells, first+cell)
 			}
 		}

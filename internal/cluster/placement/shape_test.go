@@ -11,7 +11,9 @@ import (
 )
 
 func splitShape() Shape {
-	return Shape{Bands: 4, Rows: 8, Splits: []Split{SplitOf("job0", "instance0", 16), SplitOf("", "instance1", 3)}}
+	byLabels := SplitOf("job2", "instance2", 5)
+	byLabels.ByLabels = true
+	return Shape{Bands: 4, Rows: 8, Splits: []Split{SplitOf("job0", "instance0", 16), SplitOf("", "instance1", 3), byLabels}}
 }
 
 func seriesOfM(pairs ...string) labels.Labels {
@@ -95,6 +97,9 @@ func TestAShapeSpreadsEvenly(t *testing.T) {
 		"no source":       {32, func(id string) labels.Labels { return seriesOfM("code", id) }},
 		"one huge source": {16, func(id string) labels.Labels { return seriesOfM("job", "job0", "instance", "instance0", "pod", id) }},
 		"and no pods":     {16, func(id string) labels.Labels { return seriesOfM("job", "job0", "instance", "instance0", "code", id) }},
+		"or one pod": {5, func(id string) labels.Labels {
+			return seriesOfM("job", "job2", "instance", "instance2", "pod", "p", "code", id)
+		}},
 	} {
 		const perCell = 1000
 		counts := map[int]int{}

@@ -14,7 +14,7 @@ import (
 
 type metrics struct {
 	beats, telemetryBytes, sentBytes, views, adoptions prometheus.Counter
-	terms, markedDown, moves                           prometheus.Counter
+	terms, markedDown, moves, widenings                prometheus.Counter
 	commitSeconds                                      prometheus.Histogram
 }
 
@@ -68,6 +68,7 @@ func newMetrics(c *Controller) *metrics {
 	return &metrics{
 		terms:          counter("elections_won_total", "Times that this controller became the leader."),
 		markedDown:     counter("marked_down_total", "Times that it marked a node or a gateway as down."),
+		widenings:      counter("widenings_total", "Moves of a metric to more shards that it began."),
 		moves:          counter("moves_total", "Shard moves that it began."),
 		beats:          counter("heartbeats_total", "Heartbeats received."),
 		telemetryBytes: counter("telemetry_bytes_total", "Bytes of demand digests and summary reports received."),

@@ -38,6 +38,7 @@ func (c *Controller) serve() {
 	serveAsLeader(c, controlapi.FinalizeMethod, (*term).finalize)
 	serveAsLeader(c, controlapi.RemoveMethod, (*term).remove)
 	serveAsLeader(c, controlapi.RetainMethod, (*term).retain)
+	serveAsLeader(c, controlapi.WidenMethod, (*term).widen)
 	serveAsLeader(c, controlapi.LossMethod, (*term).acceptLoss)
 }
 

@@ -60,6 +60,7 @@ func newTerm(ctx context.Context, c *Controller) *term {
 		observing: make(chan struct{}, 1), fetches: rate.NewLimiter(fetchRate, fetchRate/8), held: map[cluster.ID]chan struct{}{},
 		lead: leader.New(leader.Config{
 			Self: c.self, ExpectNodes: c.cfg.ExpectNodes, Layout: c.cfg.Layout, RebuildAfter: c.cfg.RebuildAfter, Halt: c.cfg.Halt, Random: rand.Uint64,
+			AutoWiden: c.cfg.AutoWiden,
 		}, time.Now(), c.machine.state(), notes.Clock, notes.Commits),
 	}
 	t.planner = c.cfg.NewPlanner(t.clock, notes.Planner)
@@ -99,6 +100,7 @@ func (t *term) clock() (reading time.Duration) {
 func (t *term) run() {
 	defer t.tasks.Wait()
 	t.tasks.Go(t.keepPlanning)
+	t.tasks.Go(t.keepWidening)
 	ticker := time.NewTicker(leader.Tick)
 	defer ticker.Stop()
 	for noteAt := time.Now(); ; {
@@ -247,6 +249,9 @@ func (t *term) logChanges(old *cluster.Map, d cluster.MapDelta) {
 	}
 	if old.Levels != d.Head.Levels {
 		t.cfg.Logger.Info("the feature level is set", "reached", d.Head.Reached, "target", d.Head.Target)
+	}
+	for _, g := range d.Head.Grids {
+		t.cfg.Logger.Info("a metric has moved", "metric", g.Metric, "generation", g.Version.Generation, "shards", len(g.Shards))
 	}
 	for id, s := range d.Shards {
 		if s.Target != nil && old.Shards[id].Target == nil {

@@ -46,6 +46,7 @@ func (a admin) mount(s *api.Server, writer *route.Writer) {
 	s.Mount("POST /api/v1/admin/decommission", api.Admin, unlessPaused(writer, a.decommission))
 	s.Mount("POST /api/v1/admin/upgrade/finalize", api.Admin, unlessPaused(writer, a.finalize))
 	s.Mount("POST /api/v1/admin/retention", api.Admin, unlessPaused(writer, a.retention))
+	s.Mount("POST /api/v1/admin/widen", api.Admin, unlessPaused(writer, a.widen))
 	s.Mount("POST /api/v1/admin/accept_loss", api.Admin, unlessPaused(writer, a.acceptLoss))
 }
 
@@ -196,6 +197,18 @@ func (a admin) retention(w http.ResponseWriter, r *http.Request) (any, error) {
 		return nil, err
 	}
 	return a.cluster(w, r)
+}
+
+func (a admin) widen(_ http.ResponseWriter, r *http.Request) (any, error) {
+	req := controlapi.Widen{Metric: r.FormValue("metric"), Cancel: r.FormValue("cancel") == "true"}
+	if !model.UTF8Validation.IsValidMetricName(req.Metric) {
+		return nil, fault.Invalid("metric must be the name of a metric")
+	}
+	var err error
+	if req.Shards, err = numberOf(r, "shards", 0, math.MaxInt32, 0); err != nil {
+		return nil, err
+	}
+	return a.agent.Widen(r.Context(), req)
 }
 
 func (a admin) acceptLoss(_ http.ResponseWriter, r *http.Request) (any, error) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/widen/policy"
 	"harborline.example/tidemark/internal/sched"
 )
 
@@ -23,19 +24,30 @@ type effortMeter struct {
 	cpuAt  time.Duration
 	passed float64 // these three are in seconds, and fade
 	cpu    float64
-	reads  map[cluster.ShardID]float64
+	reads  map[part]float64
+
+	hot []policy.Part // as of the last measure
 
 	behindUntil time.Time
 }
 
-func newEffortMeter(now time.Time, cpu time.Duration) *effortMeter {
-	return &effortMeter{at: now, cpuAt: cpu, reads: map[cluster.ShardID]float64{}}
+// A part is one metric on one shard. Reads of no one metric have the empty name.
+type part struct {
+	shard  cluster.ShardID
+	metric string
 }
 
-func (m *effortMeter) read(id cluster.ShardID, worked time.Duration) {
+// A part is hot from a twentieth of the node's reads. One with under a ten-thousandth is forgotten.
+const hotShare, leastShare = 20, 10_000
+
+func newEffortMeter(now time.Time, cpu time.Duration) *effortMeter {
+	return &effortMeter{at: now, cpuAt: cpu, reads: map[part]float64{}}
+}
+
+func (m *effortMeter) read(id cluster.ShardID, metric string, worked time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.reads[id] += worked.Seconds()
+	m.reads[part{id, metric}] += worked.Seconds()
 }
 
 // measure returns the averages, given the process' CPU time so far.
@@ -56,15 +68,36 @@ func (m *effortMeter) measure(now time.Time, cpu time.Duration) cluster.Effort {
 	}
 	onCore := min(1, m.cpu/all) // a read's time includes its waits in the kernel's queue
 	fade := math.Exp(-passed / effortSpan.Seconds())
-	for id, worked := range m.reads {
+	byShard := map[cluster.ShardID]float64{}
+	m.hot = nil
+	for p, worked := range m.reads {
+		byShard[p.shard] += worked
+		if p.metric != "" && worked > all/hotShare {
+			m.hot = append(m.hot, policy.Part{Metric: p.metric, Shard: p.shard, CPU: int64(worked * onCore * millionths)})
+		}
+		m.reads[p] = worked * fade
+	}
+	for p, worked := range m.reads {
+		if p.metric != "" && worked < all/leastShare { // so that queries of endless names take no memory
+			delete(m.reads, p)
+			m.reads[part{shard: p.shard}] += worked
+		}
+	}
+	for id, worked := range byShard {
 		if worked > all/100 { // only a large part of a node's reads is worth sharing out
 			e.Reads[id] = int64(worked * onCore * millionths)
 		}
-		m.reads[id] = worked * fade
 	}
 	m.passed = m.passed * fade
 	m.cpu = m.cpu * fade
 	return e
+}
+
+// hottest returns the parts that took most of the reads, without their series.
+func (m *effortMeter) hottest() []policy.Part {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.hot
 }
 
 // behindFor is how long one sight of a backlog counts. Under overload it comes and goes.

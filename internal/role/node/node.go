@@ -91,9 +91,11 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 		Logger: p.Logger, Registerer: p.Registry,
 	}).Register(p.Server)
 	serveMetricNames(p.Server, agent.Map, shards)
+	widening := wideningReporter{shards, effort, agent.Map}
+	widening.serveCensus(p.Server)
 	agent.SetHooks(member.Hooks{
 		Loads: shards.Loads, Troubles: shards.Troubles, Expiring: shards.Expiring, Warm: keeper.Warm, Telemetry: reporter(p, keeper, budget.Upkeep),
-		Capacity: shards.Capacity, Waits: shards.Waits,
+		Capacity: shards.Capacity, Waits: shards.Waits, Parts: widening.parts, Moves: widening.moves,
 		Notices: func() []string { return append(shards.Notices(), relief.notices()...) },
 		Effort:  effort.report, CaughtUp: shards.CaughtUp, Commits: shards.Commits, Stranded: shards.Stranded, Spares: shards.Spares, DiskHangs: shards.DiskHangs,
 	})

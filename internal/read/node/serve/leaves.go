@@ -56,6 +56,7 @@ func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
 	began := time.Now()
 	before := q.held.used.Load()
 	read, path := q.exact, &q.metrics.exact
+	q.metric = rd.Leaf.Metric()
 	q.held.urgent = rd.Summary != 0
 	if q.held.urgent {
 		read, path = q.summary, &q.metrics.summary

@@ -77,8 +77,8 @@ type Config struct {
 	// Memory bounds the results of all running queries, in bytes; one query may have half. The default is 1 GiB.
 	Memory int64
 	Cores  *sched.Cores // by default the process'
-	// OnRead, if set, is told what each shard's part of a read has cost.
-	OnRead func(cluster.ShardID, time.Duration)
+	// OnRead, if set, is told what each shard's part of a read has cost. The metric is empty unless the read is a leaf of one.
+	OnRead func(shard cluster.ShardID, metric string, worked time.Duration)
 	// CPU, if set, returns the node's cluster.Effort.CPU.
 	CPU        func() int64
 	Logger     *slog.Logger
@@ -189,6 +189,7 @@ type query struct {
 	arrived time.Duration // by Peers.Now
 	held    allowance
 	class   sched.Class
+	metric  string // of the leaf that is being read
 	plan    *plan.Plan
 	worker  *sched.Worker // of the goroutine that received it
 }
@@ -272,7 +273,7 @@ func (q *query) tellCost(asks []shardapi.Ask, before time.Duration) {
 	}
 	worked := q.worker.Worked() - before
 	for _, ask := range asks {
-		q.cfg.OnRead(ask.ID, worked/time.Duration(len(asks)))
+		q.cfg.OnRead(ask.ID, q.metric, worked/time.Duration(len(asks)))
 	}
 }
 

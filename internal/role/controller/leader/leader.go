@@ -42,8 +42,10 @@ type Config struct {
 	Layout      placement.Layout
 	// RebuildAfter is how long a node is down before its replicas are rebuilt elsewhere.
 	RebuildAfter time.Duration
-	Halt         *Halt // nil except in fault tests
-	Random       func() uint64
+	// AutoWiden lets the leader widen the metrics that have outgrown their shards.
+	AutoWiden bool
+	Halt      *Halt // nil except in fault tests
+	Random    func() uint64
 }
 
 // Leader is not safe for concurrent use.
@@ -72,6 +74,7 @@ type Leader struct {
 	loads     []int64
 	trend     assign.Trend
 	forecast  forecast
+	widening  widening
 	hearing   hearing
 	exam      examination
 	term      fence.Term
@@ -196,6 +199,7 @@ func (l *Leader) Round(now time.Time, g Group, edits []Edit) (Draft, []error) {
 	}
 	l.roster(now, d.next, g.Seats)
 	d.next.SettleTenant()
+	l.publishGrids(d.next)
 	raiseLevel(d.next, d.old == nil)
 	l.moveFloor(now, d.next)
 	l.commits.record(d.next, l.clock)

@@ -8,6 +8,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/cluster/feed"
+	"harborline.example/tidemark/internal/cluster/widen/policy"
 	"harborline.example/tidemark/internal/fault"
 )
 
@@ -34,6 +35,8 @@ type session struct {
 
 	effort   *cluster.Effort
 	capacity *cluster.Capacity
+	parts    []policy.Part
+	moves    []controlapi.MetricMove
 	allWarm  bool
 	warm     []cluster.ShardID // sorted
 	troubles []string
@@ -179,7 +182,10 @@ func (l *Leader) Beat(now time.Time, b controlapi.Beat) (hold bool) {
 		}
 		if r.Effort != nil {
 			s.effort = r.Effort
+			s.parts = r.Parts
 		}
+		s.moves = r.Moves
+		l.noteGrids(r.Grids)
 		if r.CaughtUp > s.caughtUp {
 			s.caughtUp = r.CaughtUp
 			s.advanced = true

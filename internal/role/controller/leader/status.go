@@ -27,6 +27,7 @@ func (l *Leader) Status(now time.Time) controlapi.ClusterStatus {
 	warning, trouble := l.clockTrouble(now)
 	st.Leader, st.PlanVersion, st.Note = l.cfg.Self.ID, l.state.Plan().Version, cmp.Or(l.note(now), warning)
 	st.Headroom = l.Headroom()
+	l.describeWidening(now, &st.Widening)
 	st.NoteWarming(m, l.warmth())
 	stuck := now.Sub(l.lastRound)
 	timeout := l.timeout(now)

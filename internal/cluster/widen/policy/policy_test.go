@@ -1,0 +1,212 @@
+package policy_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/cluster/widen/policy"
+	"harborline.example/tidemark/internal/fault"
+)
+
+// layouts are today's, and those of clusters that earlier releases made.
+var layouts = map[string]placement.Layout{
+	"default": placement.Default(), "0.3.0": {Shards: 1024, Spread: 24, Bundled: true}, "0.1.0": {Shards: 1024, Spread: 24},
+}
+
+func TestOneGrowingSourceLeavesTheNodesEven(t *testing.T) {
+	for name, layout := range layouts {
+		for _, pods := range []int{0, 1, 1000} {
+			t.Run(fmt.Sprint(name, " with pods: ", pods), func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(t, layout, 24)
+				w.addFleet(30_000, 50)
+				for range 20 {
+					w.addSource("huge", "state", "exporter", 30_000, pods)
+					w.settle()
+				}
+				t.Logf("the fullest node has %.2f times the median, after %d moves to %d shards", w.skew(), w.moves, w.m.Directory().SpreadOf("huge"))
+				require.Less(t, w.skew(), 1.5)
+				require.LessOrEqual(t, w.moves, 5)
+				require.Len(t, w.m.Grids, 1, "a small metric has moved")
+			})
+		}
+	}
+}
+
+func TestAClusterThatHasGrownIsAsGoodAsOneMadeAtItsSize(t *testing.T) {
+	for name, layout := range layouts {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const nodes, seriesPerNode = 400, 30_000
+			made, grown := newWorld(t, layout, nodes), newWorld(t, layout, 3)
+			made.addFleet(nodes*seriesPerNode, 500)
+			made.balance()
+			unwidened := made.skew()
+			made.settle()
+			for _, size := range []int{3, 6, 12, 25, 50, 100, 200, nodes} {
+				grown.growTo(size)
+				grown.series, grown.parts = map[string][]labels.Labels{}, map[string]map[cluster.ShardID]int64{}
+				grown.addFleet(size*seriesPerNode, 500)
+				grown.settle()
+			}
+			t.Logf("fullest over median: %.2f unwidened, %.2f made, %.2f grown; shards asked: %.1f, %.1f; moves: %d, %d",
+				unwidened, made.skew(), grown.skew(), made.shardsAsked(), grown.shardsAsked(), made.moves, grown.moves)
+			require.Less(t, grown.skew(), min(1.2*made.skew(), 1.5))
+			require.Less(t, grown.shardsAsked(), 1.2*made.shardsAsked())
+		})
+	}
+}
+
+func TestNothingMovesWhereEveryNodeHoldsEverything(t *testing.T) {
+	w := newWorld(t, placement.Default(), 3)
+	w.addSource("huge", "state", "exporter", 600_000, 0)
+	require.Empty(t, policy.Outgrown(w.fleet()))
+}
+
+func TestARunawayMetricIsNotSpreadOverTheFleet(t *testing.T) {
+	w := newWorld(t, placement.Default(), 24)
+	w.maxSeries = 200_000
+	w.addSource("runaway", "api", "one", 500_000, 0)
+	w.settle()
+	require.Zero(t, w.moves)
+	require.ErrorContains(t, w.refusals[0], "of all nodes' series limits")
+}
+
+func TestNoCellGoesToANodeWithoutRoomOrAShardThatIsShort(t *testing.T) {
+	w := newWorld(t, placement.Default(), 12)
+	w.addSource("huge", "state", "exporter", 100_000, 0)
+	down := w.m.Members["n0000"]
+	down.State = cluster.Down
+	w.m.Members[down.ID] = down
+	f := w.fleet()
+	f.Capacities["n0003"] = cluster.Capacity{MaxSeries: 1000, Shards: map[cluster.ShardID]cluster.Size{0: {Series: 601}}, FreeBytes: 1 << 40}
+	f.Capacities["n0006"] = cluster.Capacity{MaxSeries: 1 << 30, Shards: map[cluster.ShardID]cluster.Size{0: {Bytes: 90}}, FreeBytes: 10}
+	require.NoError(t, w.widen(f, policy.Ordered(f, "huge", 0)))
+	for _, shard := range w.m.Grids[0].Shards {
+		for _, unfit := range []cluster.ID{"n0000", "n0003", "n0006"} {
+			require.NotContains(t, w.m.Shards[shard].Replicas, unfit)
+		}
+	}
+	f = w.fleet()
+	for id := range f.Capacities {
+		f.Capacities[id] = cluster.Capacity{MaxSeries: 1000}
+	}
+	require.ErrorContains(t, w.widen(f, policy.Ordered(f, "huge", 0)), "nodes with room")
+}
+
+func TestAnOperatorGetsTheShardsAskedFor(t *testing.T) {
+	w := newWorld(t, placement.Layout{Shards: 64, Spread: 8, Bundled: true}, 6)
+	w.addFleet(50_000, 0)
+	w.addSource("m0", "state", "exporter", 20_000, 50)
+	require.NoError(t, w.widen(w.fleet(), policy.Ordered(w.fleet(), "m0", 0)))
+	require.GreaterOrEqual(t, w.m.Directory().SpreadOf("m0"), 16)
+	for _, cells := range []int{1, 2, 7, 13, 32, 32} {
+		require.NoError(t, w.widen(w.fleet(), policy.Ordered(w.fleet(), "m0", cells)))
+		require.Equal(t, cells, w.m.Directory().SpreadOf("m0"))
+	}
+	require.Equal(t, fault.KindInvalid, fault.KindOf(w.widen(w.fleet(), policy.Ordered(w.fleet(), "m0", 33))))
+	require.Equal(t, fault.KindInvalid, fault.KindOf(w.widen(w.fleet(), policy.Ordered(w.fleet(), "typo", 0))))
+}
+
+func TestAHotMetricIsWidenedUnlessTheFleetIsOverloaded(t *testing.T) {
+	w := newWorld(t, placement.Default(), 100)
+	w.addFleet(100_000, 0)
+	withHeat := func(times int64, behind int) *policy.Fleet {
+		f := w.fleet()
+		f.Parts = nil
+		f.Loads[0] += 100_000_000 // so that the metric is small among the rest
+		f.Efforts = map[cluster.ID]cluster.Effort{}
+		for i, id := range slices.Sorted(maps.Keys(w.m.Members)) {
+			f.Efforts[id] = cluster.Effort{CPU: 200_000, Behind: i < behind}
+		}
+		for shard, series := range w.partsOf("m0") {
+			half := policy.Part{Metric: "m0", Shard: shard, Series: series, CPU: times * 100_000}
+			f.Parts = append(f.Parts, half, half)
+		}
+		return f
+	}
+	require.Empty(t, policy.Outgrown(withHeat(2, 0)), "further readers are enough")
+	require.Empty(t, policy.Outgrown(withHeat(8, 50)))
+	largest := w.census("m0").LargestPart
+	needs := policy.Outgrown(withHeat(8, 0))
+	require.Len(t, needs, 1)
+	require.True(t, needs[0].Hot)
+	require.NoError(t, w.widen(withHeat(8, 0), needs[0]))
+	require.Less(t, w.census("m0").LargestPart, largest/2)
+}
+
+func TestPartsThatAMoveHasLeftBehindDoNotCount(t *testing.T) {
+	w := newWorld(t, placement.Default(), 24)
+	w.addSource("huge", "state", "exporter", 600_000, 0)
+	old := w.fleet().Parts
+	w.settle()
+	f := w.fleet()
+	f.Parts = append(f.Parts, old...)
+	require.Empty(t, policy.Outgrown(f))
+}
+
+func TestACensusKeepsEverySeriesAndItsLargestSources(t *testing.T) {
+	var a, b policy.Counter
+	for i := range uint64(20_000) {
+		a.Add(placement.Pod{Job: i%3000 + 1, Instance: i + 2})
+		b.Add(placement.Pod{Job: 1, Instance: 1, Name: i%2 + 1})
+	}
+	census := a.Census().Plus(b.Census())
+	require.EqualValues(t, 40_000, census.Series())
+	require.Contains(t, census.Sources, policy.Source{Job: 1, Instance: 1, Series: 20_000, LargestPod: 10_000})
+	require.Less(t, len(census.Sources), 3000)
+}
+
+// nextAt asks a pacer every second, and returns when it first lets a move begin.
+func nextAt(p *policy.Pacer, from time.Duration, d cluster.Directory, needs ...policy.Need) (time.Duration, string) {
+	for now := from; ; now += time.Second {
+		p.Observe(now, d)
+		if need, ok := p.Next(now, needs); ok {
+			return now, need.Metric
+		}
+	}
+}
+
+func TestThePacerRunsOneMoveAtATimeAndBacksOff(t *testing.T) {
+	var p policy.Pacer
+	a, b := policy.Need{Metric: "a"}, policy.Need{Metric: "b"}
+	d := cluster.NewDirectory(placement.Default())
+	now, metric := nextAt(&p, 0, d, a, b)
+	require.Equal(t, "a", metric)
+	for range 100 { // while the nodes report the move
+		now += time.Second
+		p.Began(now, "a", 1)
+		p.Observe(now, d)
+		_, ok := p.Next(now, []policy.Need{a, b})
+		require.False(t, ok)
+	}
+	ended := now
+	now, metric = nextAt(&p, now, d, a, b)
+	require.Equal(t, "b", metric, "a was cancelled")
+	require.Greater(t, now-ended, time.Second)
+	require.NotEmpty(t, p.Failure("a"))
+
+	var waits []time.Duration
+	for range 10 {
+		next, _ := nextAt(&p, now, d, a)
+		waits = append(waits, next-now)
+		now = next
+		p.Began(now, "a", 1)
+	}
+	require.IsNonDecreasing(t, waits)
+	require.InDelta(t, time.Hour, waits[9], float64(time.Minute))
+
+	d = d.Learn([]*cluster.Grid{{Metric: "a", Version: cluster.GridVersion{Generation: 1}, Shards: []cluster.ShardID{1}}})
+	a.Hot = true
+	next, _ := nextAt(&p, now, d, a)
+	require.Empty(t, p.Failure("a"))
+	require.InDelta(t, 10*time.Minute, next-now, float64(time.Minute), "the averages of CPU need time")
+}

@@ -1,0 +1,192 @@
+package policy
+
+import (
+	"cmp"
+	"slices"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/cluster/widen"
+	"harborline.example/tidemark/internal/fault"
+)
+
+const (
+	// No node is given a cell that takes it past roomyPercent of its series limit. So a metric that grows without end is stopped
+	// by the limit of the nodes that it has, and does not fill all the others.
+	roomyPercent = 60
+	// Nor is a metric widened by itself once it takes over mostFleetPercent of all nodes' limits.
+	mostFleetPercent = 30
+	// An automatic move must take the metric's largest part down to gainPercent of what it is.
+	gainPercent = 75
+	// mostCells bounds a grid, and so the messages of a switch.
+	mostCells = 512
+)
+
+// Propose returns the Plan that meets a need, or says why there is none. census is of all the metric's shards.
+func Propose(f *Fleet, need Need, census Census) (widen.Entry, error) {
+	total := census.Series()
+	if total == 0 {
+		return widen.Entry{}, fault.Invalid("there is no live series of %q", need.Metric)
+	}
+	if !need.ordered && f.isRunaway(total) {
+		return widen.Entry{}, fault.Refused("it takes over %d%% of all nodes' series limits; add nodes, or send fewer series", mostFleetPercent)
+	}
+	sources := f.Map.ShardsFor(cluster.Whole(need.Metric))
+	free := len(f.Map.Shards) - len(sources)
+	if free < max(need.cells, 1) {
+		return widen.Entry{}, fault.Invalid("a metric moves to shards that do not hold it yet, and only %d of the cluster's %d are such", free, len(f.Map.Shards))
+	}
+	if need.cells > mostCells {
+		return widen.Entry{}, fault.Invalid("a metric can have at most %d shards", mostCells)
+	}
+	cellSeries, most := need.cellSeries, min(free, mostCells)
+	switch {
+	case need.cells > 0:
+		most = need.cells
+		cellSeries = int64(ceilDiv(total, int64(most)))
+	case need.ordered:
+		cellSeries = min(cellSeries, int64(ceilDiv(total, 2*int64(len(sources)))))
+	case need.Hot: // More cells than nodes would share the same cores.
+		most = min(most, max(f.nodes(), ceilDiv(total, f.cellSeries())*mostSurplus))
+	}
+	d := designFor(need.Metric, census.Sources, cellSeries, most)
+	if need.cells > 0 {
+		d = withCells(need.Metric, census.Sources, d, need.cells)
+	}
+	if !need.ordered && 100*d.fullest() > gainPercent*census.LargestPart {
+		return widen.Entry{}, fault.Refused("no shape divides it better: its labels, or the number of free shards, leave %d series on one", d.fullest())
+	}
+	targets, err := newPlacer(f, sources, census).place(d.cells)
+	if err != nil {
+		return widen.Entry{}, err
+	}
+	return widen.PlanOf(f.Map.Directory(), need.Metric, d.shape, targets)
+}
+
+// withCells gives a design just as many cells as an operator has asked for. It has no more than that.
+func withCells(metric string, sources []Source, d design, cells int) design {
+	lacking := cells - len(d.cells)
+	if lacking == 0 {
+		return d
+	}
+	isSplit := func(s Source) bool {
+		return slices.ContainsFunc(d.shape.Splits, func(split placement.Split) bool { return split.Job == s.Job && split.Instance == s.Instance })
+	}
+	rest := slices.DeleteFunc(slices.Clone(sources), isSplit)
+	had := d.shape.Bands * d.shape.Rows
+	grid := bestGrid(metric, rest, d.fullest(), had+lacking, had+lacking)
+	grid.shape.Splits = d.shape.Splits
+	grid.cells = append(grid.cells, d.cells[had:]...)
+	return grid
+}
+
+func (f *Fleet) isRunaway(series int64) bool {
+	var limits int64
+	for _, c := range f.Capacities {
+		limits += c.MaxSeries
+	}
+	return limits > 0 && 100*series*int64(f.Map.Copies) > mostFleetPercent*limits
+}
+
+// A placer finds a shard for each cell, the fullest cell first.
+type placer struct {
+	*Fleet
+	free           []cluster.ShardID
+	nodes          map[cluster.ID]*holder
+	bytesPerSeries float64
+}
+
+// A holder is a node as it will be after the move.
+type holder struct {
+	load  int64 // in series
+	cells int64 // the part of load that is the metric's
+	// held has the old copy too, which stays until the switch.
+	held, limit cluster.Size
+}
+
+func newHolder(c cluster.Capacity) *holder {
+	n := &holder{}
+	for _, size := range c.Shards {
+		n.held = n.held.Plus(size)
+	}
+	n.limit = cluster.Size{Series: c.MaxSeries, Bytes: n.held.Bytes + c.FreeBytes}
+	return n
+}
+
+func newPlacer(f *Fleet, sources []cluster.ShardID, census Census) *placer {
+	p := &placer{Fleet: f, nodes: map[cluster.ID]*holder{}, bytesPerSeries: float64(census.Bytes) / float64(census.Series())}
+	for i := range f.Map.Shards {
+		id, shard := cluster.ShardID(i), &f.Map.Shards[i]
+		isSource := slices.Contains(sources, id)
+		load := f.Loads[i]
+		if isSource {
+			load = max(load-census.LargestPart, 0)
+		}
+		for _, node := range shard.Replicas {
+			if p.nodes[node] == nil {
+				p.nodes[node] = newHolder(f.Capacities[node])
+			}
+			p.nodes[node].load += load
+		}
+		if !isSource && isSettled(f.Map, shard) {
+			p.free = append(p.free, id)
+		}
+	}
+	return p
+}
+
+// isSettled reports whether a shard is where it should be, with all its replicas up and in sync.
+func isSettled(m *cluster.Map, s *cluster.Shard) bool {
+	lags := func(id cluster.ID) bool { return m.Members[id].State != cluster.Up || !s.View.Has(id) }
+	return s.Target == nil && !slices.ContainsFunc(s.Replicas, lags)
+}
+
+func (p *placer) place(cells []int64) ([]cluster.ShardID, error) {
+	order := make([]int, len(cells))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(cells[b], cells[a]) })
+	targets := make([]cluster.ShardID, len(cells))
+	for placed, cell := range order {
+		size := cluster.Size{Series: cells[cell], Bytes: int64(p.bytesPerSeries * float64(cells[cell]))}
+		i := p.best(size)
+		if i < 0 {
+			return nil, fault.Refused("only %d of the %d shards that it needs are in sync on nodes with room, which is under %d%% of the series limit and %d%% of the disk",
+				placed, len(cells), roomyPercent, cluster.SafePercent)
+		}
+		targets[cell] = p.free[i]
+		p.free = slices.Delete(p.free, i, i+1)
+		for _, id := range p.Map.Shards[targets[cell]].Replicas {
+			n := p.nodes[id]
+			n.load += size.Series + 1
+			n.cells += size.Series + 1
+			n.held = n.held.Plus(size)
+		}
+	}
+	return targets, nil
+}
+
+// best returns the index of the free shard that takes a cell with the least imbalance, or -1. The metric's own series count
+// twice, since its reads come to all its cells at once. So do the shard's, since they will not be parted from the cell.
+func (p *placer) best(size cluster.Size) int {
+	best, bestCost := -1, int64(0)
+	for i, id := range p.free {
+		replicas := p.Map.Shards[id].Replicas
+		cost, hasRoom := int64(len(replicas))*p.Loads[id], true
+		for _, node := range replicas {
+			n := p.nodes[node]
+			cost += n.load + n.cells
+			hasRoom = hasRoom && n.hasRoom(size)
+		}
+		if hasRoom && (best < 0 || cost < bestCost) {
+			best, bestCost = i, cost
+		}
+	}
+	return best
+}
+
+func (n *holder) hasRoom(size cluster.Size) bool {
+	after := n.held.Plus(size)
+	return 100*after.Series <= roomyPercent*n.limit.Series && 100*after.Bytes <= cluster.SafePercent*n.limit.Bytes
+}

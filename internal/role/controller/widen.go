@@ -1,0 +1,149 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/cluster/widen"
+	"harborline.example/tidemark/internal/cluster/widen/policy"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/role/controller/leader"
+)
+
+const (
+	// censusTimeout allows for a shard with millions of series.
+	censusTimeout = 30 * time.Second
+	stepTimeout   = 5 * time.Second
+)
+
+// keepWidening starts the moves that the policy asks for.
+func (t *term) keepWidening() {
+	for pulse.Sleep(t.ctx, time.Second) {
+		var (
+			fleet *policy.Fleet
+			need  policy.Need
+			due   bool
+		)
+		t.do(func(l *leader.Leader, now time.Time) { fleet, need, due = l.ReviewMetrics(now) })
+		if !due {
+			continue
+		}
+		if _, err := t.startMove(t.ctx, fleet, need); err != nil {
+			t.cfg.Logger.Warn("cannot widen a metric", "metric", need.Metric, "why", need.Why, "err", err)
+		}
+	}
+}
+
+// widen serves an operator's command. It returns once the move has begun.
+func (t *term) widen(ctx context.Context, req controlapi.Widen, _ []byte) (move controlapi.MetricMove, _ []byte, err error) {
+	if req.Cancel {
+		move, err = t.cancelMove(ctx, req.Metric)
+		return move, nil, err
+	}
+	var fleet *policy.Fleet
+	t.do(func(l *leader.Leader, now time.Time) { fleet, err = l.ClaimWidening(now) })
+	if err != nil {
+		return move, nil, err
+	}
+	move, err = t.startMove(ctx, fleet, policy.Ordered(fleet, req.Metric, req.Shards))
+	return move, nil, err
+}
+
+// startMove ends the leader's claim.
+func (t *term) startMove(ctx context.Context, fleet *policy.Fleet, need policy.Need) (_ controlapi.MetricMove, err error) {
+	var begun *controlapi.MetricMove
+	defer func() { t.do(func(l *leader.Leader, now time.Time) { l.Widened(now, need.Metric, begun, err) }) }()
+	census, err := t.takeCensus(ctx, fleet.Map, need.Metric)
+	if err != nil {
+		return controlapi.MetricMove{}, err
+	}
+	plan, err := policy.Propose(fleet, need, census)
+	if err != nil {
+		return controlapi.MetricMove{}, err
+	}
+	move := controlapi.MetricMove{
+		Metric: need.Metric, Generation: plan.Move.From.Generation + 1, Coordinator: plan.Move.Coordinator(),
+		FromShards: len(plan.Move.Sources), ToShards: len(plan.Move.To.Shards),
+	}
+	on, err := t.sendStep(ctx, move.Coordinator, plan)
+	if err == nil && !on {
+		return move, fault.Refused("the shards of %q are in another move, or have just ended one; try again in a few seconds", need.Metric)
+	}
+	begun = &move // also after an error, since the entry may commit all the same
+	if err == nil {
+		t.metrics.widenings.Inc()
+		t.cfg.Logger.Info("widening a metric", "metric", need.Metric, "why", need.Why, "from_shards", move.FromShards, "to_shards", move.ToShards)
+	}
+	return move, err
+}
+
+func (t *term) cancelMove(ctx context.Context, metric string) (move controlapi.MetricMove, _ error) {
+	var found bool
+	t.do(func(l *leader.Leader, now time.Time) { move, found = l.MoveOf(now, metric) })
+	if !found {
+		return move, fault.Invalid("no node reports a move of %q", metric)
+	}
+	version := widen.Version{Generation: move.Generation, Plan: move.Plan}
+	on, err := t.sendStep(ctx, move.Coordinator, widen.Entry{Step: widen.Cancel, Metric: metric, Version: version})
+	if g := t.Map().Directory().GridOf(metric); on || (g != nil && g.Version == version) {
+		return move, fault.Invalid("it is too late to cancel: %q is switching to its new shards", metric)
+	}
+	return move, err
+}
+
+// takeCensus asks the primaries of a metric's shards.
+func (t *term) takeCensus(ctx context.Context, m *cluster.Map, metric string) (total policy.Census, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, censusTimeout)
+	defer cancel()
+	byNode := map[cluster.ID][]cluster.ShardID{}
+	for _, id := range m.ShardsFor(cluster.Whole(metric)) {
+		primary := m.Shards[id].View.Primary
+		byNode[primary] = append(byNode[primary], id)
+	}
+	var mu sync.Mutex
+	calls, ctx := errgroup.WithContext(ctx)
+	for node, shards := range byNode {
+		calls.Go(func() error {
+			msg := controlapi.Encode(controlapi.WantCensus{Metric: metric, Shards: shards}, nil)
+			census, _, err := controlapi.Call[policy.Census](ctx, t.cfg.Pool, m.Members[node].Address, controlapi.CensusMethod, msg)
+			if err != nil {
+				return fault.Refused("node %q did not count the metric's series: %v", node, err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			total = total.Plus(census)
+			return nil
+		})
+	}
+	err := calls.Wait()
+	return total, err
+}
+
+// sendStep logs a step on a move's coordinator, and reports whether the move is on afterwards.
+func (t *term) sendStep(ctx context.Context, coordinator cluster.ShardID, step widen.Entry) (on bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	m := t.Map()
+	primary := m.Members[m.Shards[coordinator].View.Primary]
+	frame := batch.Frame{{Shard: coordinator, Data: batch.Step(step)}}
+	var reply batch.Reply
+	data, err := t.cfg.Pool.Call(ctx, primary.Address, batch.WriteMethod, frame.Append(nil))
+	if err == nil {
+		err = reply.Decode(data)
+	}
+	if err == nil && (len(reply) != 1 || reply[0].Status != batch.Committed) {
+		err = fmt.Errorf("node %q has not committed it", primary.ID)
+	}
+	if err != nil {
+		return false, fault.Refused("shard %d may not have taken the step: %v; see `tidemark status`, and try again", coordinator, err)
+	}
+	return reply[0].Result.Step.OK, nil
+}

@@ -1,0 +1,49 @@
+package store
+
+import "harborline.example/tidemark/internal/cluster/placement"
+
+// EachLargeMetric visits the metrics that have at least so many live series. A pair's streams count as series.
+func (sh *Shard) EachLargeMetric(least int, visit func(name string, series int)) {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	if len(sh.live.series) < least {
+		return
+	}
+	for _, m := range sh.live.metrics {
+		if m != nil && len(m.Slots) >= least {
+			visit(m.name, len(m.Slots))
+		}
+	}
+}
+
+// LiveOf returns how many live series a metric has.
+func (sh *Shard) LiveOf(metric string) int {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	return len(sh.live.slotsOf(metric))
+}
+
+func (l *liveSet) slotsOf(metric string) []uint32 {
+	if i, ok := l.byName[metric]; ok {
+		return l.metrics[i].Slots
+	}
+	return nil
+}
+
+// EachPodOf visits the pod of each live series of a metric. It lets writes in every so often, so it may miss a few.
+func (sh *Shard) EachPodOf(metric string, visit func(placement.Pod)) {
+	const run = 1024
+	pods := make([]placement.Pod, 0, run)
+	for from := 0; from == 0 || len(pods) == run; from += run {
+		pods = pods[:0]
+		sh.mu.RLock()
+		slots := sh.live.slotsOf(metric)
+		for _, slot := range slots[min(from, len(slots)):min(from+run, len(slots))] {
+			pods = append(pods, placement.PodOf(func(name string) string { return sh.live.Value(slot, name) }))
+		}
+		sh.mu.RUnlock()
+		for _, p := range pods {
+			visit(p)
+		}
+	}
+}
