@@ -57,3 +57,8 @@ func (m Mask) Quads() Mask {
 	m |= m >> 2
 	return m & 0x1111
 }
+
+// QuadRange returns the lanes [from, to) of the fewest neighbouring quads that hold m, which must not be empty.
+func (m Mask) QuadRange() (from, to int) {
+	return m.First() &^ (QuadLen - 1), (m.End() + QuadLen - 1) &^ (QuadLen - 1)
+}

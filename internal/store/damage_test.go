@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -14,6 +15,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
 	"harborline.example/tidemark/internal/wire"
@@ -55,31 +57,38 @@ func dump(sh *store.Shard) (map[string][]any, error) {
 	return out, nil
 }
 
-// dumpTogether is dump through a Reader, which takes the series that dump found.
-func dumpTogether(sh *store.Shard, series []store.Series) (out [][]any, err error) {
-	var r store.Reader
-	err = sh.Each(&r, series, store.Range{MinT: math.MinInt64, MaxT: math.MaxInt64}, func(int) error {
-		_, err := r.Read(nil, false)
-		out = append(out, []any{r.Plain, slices.Clone(r.T), slices.Clone(r.V)})
-		return err
+// dumpStrips reads the series that dump found through a StripReader: the times and the values of every row.
+func dumpStrips(sh *store.Shard, series []store.Series, edges store.Edges) (out [][]any, err error) {
+	all := store.Range{MinT: math.MinInt64, MaxT: math.MaxInt64}
+	var list store.StripList
+	sh.Strips(&list, series, 0, all)
+	r := store.StripReader{Edges: edges, WantFalls: true}
+	err = sh.EachStrip(&r, list.Strips, all, func(int) error {
+		out = append(out, []any{r.Mask, slices.Clone(r.T), fmt.Sprint(r.Absent, r.Falls)})
+		for row := range int32(len(r.T)) {
+			var values [1]lane.Row
+			if err := r.Pick(values[:], []int32{row}, r.Mask); err != nil {
+				return err
+			}
+			for l := range r.Mask.All() {
+				if len(r.Absent) == 0 || !r.Absent[row].Has(l) {
+					out = append(out, []any{values[0][l]})
+				}
+			}
+		}
+		return nil
 	})
 	return out, err
 }
 
-// dumpCounts is dumpTogether for counts, and for a window that spares every block.
-func dumpCounts(sh *store.Shard, series []store.Series) (out [][]any, err error) {
-	r := store.Reader{Edges: store.Edges{Start: math.MaxInt64, N: 1}}
-	err = sh.Each(&r, series, store.Range{MinT: math.MinInt64, MaxT: math.MaxInt64}, func(int) error {
-		if !r.Plain {
-			return nil
-		}
-		ok, err := r.ReadCounts()
-		for i := 0; ok && i < len(r.T) && (i+1 < len(r.T) || !r.EndsStale); i++ {
-			out = append(out, []any{r.T[i], r.Counts.Value(int32(i))})
-		}
-		return err
-	})
-	return out, err
+// dumpTogether reads every time.
+func dumpTogether(sh *store.Shard, series []store.Series) ([][]any, error) {
+	return dumpStrips(sh, series, store.Edges{})
+}
+
+// dumpSpared is dumpTogether for a window that spares the times of every block.
+func dumpSpared(sh *store.Shard, series []store.Series) ([][]any, error) {
+	return dumpStrips(sh, series, store.Edges{Start: math.MaxInt64, N: 1})
 }
 
 // flip changes one bit in place, as a disk would under a running process.
@@ -108,14 +117,14 @@ func TestAFlippedBitIsNeverServed(t *testing.T) {
 	series, _ := sh.Select(nil, nil, math.MinInt64, math.MaxInt64)
 	together, err := dumpTogether(sh.Shard, series)
 	require.NoError(t, err)
-	counts, err := dumpCounts(sh.Shard, series)
+	spared, err := dumpSpared(sh.Shard, series)
 	require.NoError(t, err)
-	require.NotEmpty(t, counts)
+	require.NotEmpty(t, spared)
 	rightOrRefused := func(s *store.Shard) {
-		if got, err := dumpCounts(s, series); err != nil {
+		if got, err := dumpSpared(s, series); err != nil {
 			require.ErrorIs(t, err, store.ErrCorrupt)
 		} else {
-			require.Equal(t, counts, got)
+			require.Equal(t, spared, got)
 		}
 		if got, err := dumpTogether(s, series); err != nil {
 			require.ErrorIs(t, err, store.ErrCorrupt)

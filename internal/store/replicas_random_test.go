@@ -236,8 +236,7 @@ func (m *pairModel) checkReads(sc storetest.Scrapes) {
 		found, err = m.Selection(nil, mint, maxt).ForOneRead(nil).Next(nil, math.MaxInt)
 		require.NoError(m.t, err)
 	}
-	var r store.Reader
-	require.NoError(m.t, m.Each(&r, found, store.Range{MinT: mint, MaxT: maxt}, func(i int) error {
+	require.NoError(m.t, readTogether(m.Shard.Shard, found, store.Range{MinT: mint, MaxT: maxt}, func(i int, together *store.Samples, _ bool) error {
 		want := pointsWithin(m.shown[found[i].Labels().String()], mint, maxt)
 		require.NoError(m.t, m.Load(found[i], mint, maxt, &got))
 		require.Equal(m.t, want, pointsOf(&got), found[i].Labels())
@@ -246,10 +245,7 @@ func (m *pairModel) checkReads(sc storetest.Scrapes) {
 		require.Equal(m.t, wantOK, ok)
 		stats.Skipped = 0 // a cost, which depends on where the samples lie
 		require.True(m.t, !ok || fmt.Sprint(stats) == fmt.Sprint(wantStats), "%+v, not %+v", stats, wantStats)
-		if r.Plain && err == nil {
-			_, err = r.Read(nil, false)
-			require.Equal(m.t, want, pointsOf(&store.Samples{T: r.T, V: r.V}), found[i].Labels())
-		}
+		require.Equal(m.t, want, pointsOf(together), found[i].Labels())
 		return err
 	}))
 }

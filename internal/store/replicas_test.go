@@ -96,15 +96,14 @@ func TestEitherReplicaTakesTheFastPaths(t *testing.T) {
 			id := []store.ID{seriesOf(t, sh, "m").ID}
 			require.Equal(t, store.Pulse{Newest: int64(c.last) * 1000, Gap: 15_000, HasValue: true, Value: c.last}, sh.Pulses(nil, id)[0])
 
-			for _, step := range []func(){func() {}, sh.RetireAll, sh.Reopen} {
+			for _, step := range []func(){func() {}, sh.Flush, sh.RetireAll, sh.Reopen} {
 				step()
 				found, err := sh.Selection(nil, 400_000, 910_000).ForOneRead([]string{}).Next(nil, 10)
 				require.NoError(t, err)
 				require.Len(t, found, 1)
-				var r store.Reader
-				require.NoError(t, sh.Each(&r, found, store.Range{MinT: 400_000, MaxT: 910_000}, func(int) error {
-					require.True(t, r.Plain)
-					require.Len(t, r.T, 34)
+				require.NoError(t, readTogether(sh.Shard, found, store.Range{MinT: 400_000, MaxT: 910_000}, func(_ int, got *store.Samples, inStrip bool) error {
+					require.True(t, inStrip)
+					require.Len(t, got.T, 34)
 					return nil
 				}))
 			}
@@ -224,10 +223,13 @@ func TestARetiredSeriesWithOneSenderIsReadAfterAPairs(t *testing.T) {
 	sh.RetireAll()
 	offer(sh, "m", scraped{'a', 1000, 1})
 	sh.Reopen()
-	var r store.Reader
-	require.NoError(t, sh.Each(&r, []store.Series{seriesOf(t, sh, "m"), seriesOf(t, sh, "retired")}, store.Range{MaxT: 2000}, func(int) error {
-		require.True(t, r.Plain)
-		require.Equal(t, []int64{1000}, r.T)
+	found, err := sh.Selection(nil, 0, 2000).ForOneRead(nil).Next(nil, math.MaxInt)
+	require.NoError(t, err)
+	require.Len(t, found, 2)
+	found = append(found, seriesOf(t, sh, "m"), seriesOf(t, sh, "retired"))
+	require.NoError(t, readTogether(sh.Shard, found, store.Range{MaxT: 2000}, func(i int, got *store.Samples, inStrip bool) error {
+		require.True(t, inStrip || i == 3) // That handle does not tell whether its series has had replicas.
+		require.Equal(t, []int64{1000}, got.T)
 		return nil
 	}))
 }

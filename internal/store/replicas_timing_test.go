@@ -107,21 +107,11 @@ func BenchmarkPairs(b *testing.B) {
 			sh, before := storetest.New(b), liveHeap()
 			mean, worst := load.write(sh)
 			heap := liveHeap() - before
-			var (
-				r       store.Reader
-				samples store.Samples
-			)
 			hour := store.Range{MinT: pairScrapes * pairInterval / 2, MaxT: pairScrapes * pairInterval}
 			for b.Loop() {
 				found, err := sh.Selection(nil, hour.MinT, hour.MaxT).ForOneRead([]string{}).Next(nil, math.MaxInt)
 				require.NoError(b, err)
-				require.NoError(b, sh.Each(&r, found, hour, func(i int) error {
-					if !r.Plain {
-						return sh.Load(found[i], hour.MinT, hour.MaxT, &samples)
-					}
-					_, err := r.Read(nil, false)
-					return err
-				}))
+				require.NoError(b, readTogether(sh.Shard, found, hour, func(int, *store.Samples, bool) error { return nil }))
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/pairSeries, "read-ns/series")
 			b.ReportMetric(float64(mean), "apply-ns/sample")

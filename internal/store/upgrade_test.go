@@ -66,8 +66,7 @@ func requireRounds(t *testing.T, sh *storetest.Shard, rounds int) {
 	series, err := sh.Select(nil, nil, 0, math.MaxInt64)
 	require.NoError(t, err)
 	require.Len(t, series, upgradedSeries)
-	var r store.Reader
-	require.NoError(t, sh.Each(&r, series, store.Range{MaxT: math.MaxInt64}, func(i int) error {
+	require.NoError(t, readTogether(sh.Shard, series, store.Range{MaxT: math.MaxInt64}, func(i int, r *store.Samples, inStrip bool) error {
 		var want, got store.Samples
 		id, _ := strconv.Atoi(sh.Labels(series[i]).Get("id"))
 		for k := range rounds * roundLen {
@@ -76,14 +75,13 @@ func requireRounds(t *testing.T, sh *storetest.Shard, rounds int) {
 			}
 		}
 		require.NoError(t, sh.Load(series[i], 0, math.MaxInt64, &got))
-		require.True(t, r.Plain)
-		_, err := r.Read(nil, false)
+		require.True(t, inStrip)
 		for k, v := range want.V {
 			require.True(t, math.Float64bits(v) == math.Float64bits(got.V[k]) && math.Float64bits(v) == math.Float64bits(r.V[k]), "series %d, sample %d", id, k)
 		}
 		require.Equal(t, want.T, got.T)
 		require.Equal(t, want.T, r.T)
-		return err
+		return nil
 	}))
 }
 

@@ -26,7 +26,8 @@ type Body struct {
 	checked          bool
 }
 
-func (v *Body) check(file []byte) bool {
+// Check reports whether v and its times are undamaged.
+func (v *Body) Check(file []byte) bool {
 	v.checked = v.checked || wire.Checksum(file[v.at:v.end]) == v.checksum
 	return v.checked
 }
@@ -45,31 +46,33 @@ func (v *Body) Floats() bool { return v.kind <= kindBits }
 // Rises reports whether it is known that no value is below the one before.
 func (v *Body) Rises() bool { return v.flags&flagRises != 0 }
 
-// MayHideStale reports whether v can have a stale marker that EndsStale does not tell of.
-func (v *Body) MayHideStale() bool { return v.flags&(flagDirect|flagRises) == 0 }
+// Chained reports whether v can only be read from its start.
+func (v *Body) Chained() bool { return v.flags&flagDirect == 0 }
 
-// MayHaveStale reports whether v can have any stale marker.
-func (v *Body) MayHaveStale() bool { return v.flags&flagEndsStale != 0 || v.MayHideStale() }
-
-// EndsStale reports whether the part of v at a place is known to end with a stale marker.
-func (v *Body) EndsStale(p Place) bool {
-	return v.flags&flagEndsStale != 0 && p.To-p.Start == v.count && p.From < p.To
+// MayHaveStale reports whether v can have a stale marker. Unless v is Chained, that can only be its last sample.
+func (v *Body) MayHaveStale() bool {
+	return v.flags&flagEndsStale != 0 || v.flags&(flagDirect|flagRises) == 0
 }
 
-// Ends names the samples at the ends of some windows, by their indexes in a list. Window k is [First[k], End[k]), and
-// both lists rise. First may be empty.
-type Ends struct {
-	First, End []int32
-	Pairs      bool // the last but one of each window is wanted too
-	Seams      bool // so are the first and the last sample of each block or run
-}
+// EndsStale reports whether the first n samples of v are known to end with a stale marker.
+func (v *Body) EndsStale(n int) bool { return v.flags&flagEndsStale != 0 && n == int(v.count) }
 
-// before reports whether a sample before an index may be wanted, other than for Seams.
-func (e *Ends) before(i int32) bool {
-	if len(e.First) > 0 && e.First[0] < i {
-		return true
+// Ends takes the first and last value of a block of decimals from its summary, if that is simple. A stale marker does not count.
+func (v *Body) Ends(file []byte) (first, last float64, ok bool) {
+	const simple = 1<<atResets | 1<<atMin // the first is the least
+	summary := file[v.summary+1:][:file[v.summary]]
+	if len(summary) == 0 || summary[0]&(simple|allFloats) != simple {
+		return 0, 0, false
 	}
-	return len(e.End) > 0 && (e.End[0] <= i || (e.Pairs && e.End[0] == i+1))
+	in := NewInput(summary[1:])
+	var start, rise int64
+	if summary[0]&(1<<atFirst) == 0 {
+		start = in.Varint()
+	}
+	if summary[0]&(1<<atLast) == 0 && start&1 == 0 {
+		rise = in.Varint()
+	}
+	return toFloat(start/2, v.kind), toFloat(start/2+rise/2, v.kind), (start|rise)&1 == 0 && !in.failed
 }
 
 // Decoder reads Body. The zero value is ready.
@@ -78,111 +81,43 @@ type Decoder struct {
 	whole  [MaxSamples]float64
 }
 
-// Read puts v's values at their place in out. If ends is not nil, it may leave out all but those, and it drops from ends
-// the windows that no later place needs. It does not touch a body that the block's header makes needless.
-func (d *Decoder) Read(out []float64, file []byte, v *Body, p Place, ends *Ends) error {
-	if ends != nil && !v.MayHideStale() && !ends.before(p.To) && (!ends.Seams || v.seams(out, file, p)) {
-		return nil
-	}
-	if !v.check(file) {
+// Read sets out to v's samples from an index on.
+func (d *Decoder) Read(out []float64, file []byte, v *Body, from int) error {
+	if !v.Check(file) {
 		return ErrCorrupt
 	}
 	body, n := file[v.at:v.end], v.values()
-	if v.EndsStale(p) {
-		p.To--
-		out[p.To] = math.Float64frombits(value.StaleNaN)
+	if len(out) > 0 && v.EndsStale(from+len(out)) {
+		out[len(out)-1] = math.Float64frombits(value.StaleNaN)
+		out = out[:len(out)-1]
 	}
-	from, to := int(p.From-p.Start), int(p.To-p.Start)
+	to := from + len(out)
 	switch {
-	case from >= to:
-	case v.flags&flagDirect == 0:
+	case len(out) == 0:
+	case v.Chained():
 		in := NewInput(body)
 		readValues(&d.whole, &in, v.kind, n, from, to)
-		copy(out[p.From:p.To], d.whole[from:to])
+		copy(out, d.whole[from:to])
 		return in.Err()
 	case !d.direct.open(body, n, to):
 		return ErrCorrupt
-	case ends == nil:
-		d.direct.floats(out[p.From:p.To], from, v.kind)
 	default:
-		d.direct.pick(out[:p.To], v.kind, p, ends)
+		d.direct.floats(out, from, v.kind)
 	}
 	return nil
 }
 
-// seams takes the first and last value of a whole block of decimals from its summary, if that is simple.
-func (v *Body) seams(out []float64, file []byte, p Place) bool {
-	const simple = 1<<atResets | 1<<atMin // the first is the least
-	summary := file[v.summary+1:][:file[v.summary]]
-	if len(summary) == 0 || summary[0]&(simple|allFloats) != simple || p.From != p.Start || p.To-p.Start != v.count {
-		return false
+// PickBody is Pick for a block of a record.
+func (d *Decoder) PickBody(out []float64, stride int, file []byte, v *Body, indexes []int32, start int32) error {
+	if !v.Check(file) {
+		return ErrCorrupt
 	}
-	in := NewInput(summary[1:])
-	var first, rise int64
-	if summary[0]&(1<<atFirst) == 0 {
-		first = in.Varint()
+	n := len(indexes)
+	for ; n > 0 && v.EndsStale(int(indexes[n-1]-start)+1); n-- {
+		out[(n-1)*stride] = math.Float64frombits(value.StaleNaN)
 	}
-	if summary[0]&(1<<atLast) == 0 && first&1 == 0 {
-		rise = in.Varint()
+	if n == 0 {
+		return nil
 	}
-	out[p.From], out[p.To-1] = toFloat(first/2, v.kind), toFloat(first/2+rise/2, v.kind)
-	return (first|rise)&1 == 0 && !in.failed
-}
-
-func (d *direct) pick(out []float64, kind byte, p Place, ends *Ends) {
-	if d.factor == 0 {
-		pickConstant(out, toFloat(d.origin, kind), p, ends)
-		return
-	}
-	if ends.Seams {
-		out[p.From], out[p.To-1] = toFloat(d.at(uint(p.From-p.Start)), kind), toFloat(d.at(uint(p.To-1-p.Start)), kind)
-	}
-	ends.First = d.pickEach(out, kind, p, ends.First, 0)
-	if ends.Pairs {
-		d.pickEach(out, kind, p, ends.End, 2)
-	}
-	ends.End = d.pickEach(out, kind, p, ends.End, 1)
-}
-
-// pickEach reads the values so far back from each index of a list, and returns the rest of the list.
-func (d *direct) pickEach(out []float64, kind byte, p Place, list []int32, back int32) []int32 {
-	for len(list) > 0 && list[0]-back < p.From {
-		list = list[1:]
-	}
-	if kind == 0 && d.factor == 1 {
-		return list[d.pickWhole(out, list, int(back), int(p.Start)):]
-	}
-	for ; len(list) > 0 && list[0]-back < p.To; list = list[1:] {
-		at := list[0] - back
-		out[at] = toFloat(d.at(uint(at-p.Start)), kind)
-	}
-	return list
-}
-
-// pickWhole is pickEach for whole numbers with no factor, up to the end of out. It returns how many it read.
-func (d *direct) pickWhole(out []float64, list []int32, back, start int) int {
-	groups, data := &d.groups, d.data
-	for k, index := range list {
-		at := int(index) - back
-		if uint(at) >= uint(len(out)) {
-			return k
-		}
-		out[at] = float64(groups[uint(at-start)/groupLen%uint(len(groups))].number(data, uint(at-start)%groupLen))
-	}
-	return len(list)
-}
-
-// pickConstant is pick for a block of one value.
-func pickConstant(out []float64, v float64, p Place, ends *Ends) {
-	each := func(list []int32, back int32) []int32 {
-		for ; len(list) > 0 && list[0]-back < p.To; list = list[1:] {
-			out[max(list[0]-back, p.From)] = v
-		}
-		return list
-	}
-	out[p.From], out[p.To-1] = v, v
-	if ends.Pairs {
-		each(ends.End, 2)
-	}
-	ends.First, ends.End = each(ends.First, 0), each(ends.End, 1)
+	return d.Pick(out, stride, &Floats{Form(v.kind | v.flags), v.values(), file[v.at:v.end]}, indexes[:n], start)
 }

@@ -192,7 +192,7 @@ func (d *direct) open(body []byte, n, to int) bool {
 
 // openTable is the first half of open, after which origin is the first number.
 func (d *direct) openTable(body []byte, n int) bool {
-	const overrun = groupLen*maxPaired/8 + 8
+	const overrun = groupLen*8 + 8
 	if cap(body)-len(body) < overrun {
 		d.padded = append(append(d.padded[:0], body...), make([]byte, overrun)...)
 		body = d.padded[:len(body)]
@@ -338,5 +338,11 @@ func (d *direct) floats(out []float64, from int, kind byte) {
 				out[i] = float64(origin+factor*x) / scale
 			}
 		}
+	}
+}
+
+func fill[T any](out []T, x T) {
+	for i := range out {
+		out[i] = x
 	}
 }

@@ -180,11 +180,11 @@ func (b *Block) loadFloats(mint, maxt int64, known *rememberedTimes, dst *Sample
 	if from > 0 {
 		copy(times[:], times[from:to])
 	}
-	v, p := Body{end: uint32(len(b.body)), count: int32(b.Count), kind: b.kind, flags: b.flags, checked: true}, Place{int32(start - from), int32(start), int32(end)}
-	err := dst.ensureDecoder().Read(dst.V, b.body, &v, p, nil)
+	v := Body{end: uint32(len(b.body)), count: int32(b.Count), kind: b.kind, flags: b.flags, checked: true}
+	err := dst.ensureDecoder().Read(dst.V[start:], b.body, &v, from)
 	if dst.Rising == start && v.Rises() && (start == 0 || dst.V[start-1] <= dst.V[start]) {
 		dst.Rising = end
-		if v.EndsStale(p) {
+		if v.EndsStale(to) {
 			dst.Rising--
 		}
 	}

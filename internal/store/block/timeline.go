@@ -56,6 +56,9 @@ func (tl *Timeline) Bounds() (mint, maxt int64) {
 	return tl.spans[0].minT, tl.spans[len(tl.spans)-1].maxT
 }
 
+// File returns the bytes that the last record was opened in.
+func (tl *Timeline) File() []byte { return tl.file }
+
 // Len returns the number of blocks in range.
 func (tl *Timeline) Len() int { return len(tl.spans) }
 
@@ -156,23 +159,14 @@ func (tl *Timeline) Open(dst []Body, file []byte, at int, seed uint32) ([]Body, 
 	return dst, nil
 }
 
-// Place says where a run of samples lies in a list of a series' samples: its sample i at index Start+i, if that is in [From, To).
-type Place struct{ Start, From, To int32 }
-
-// Placed is the place of a block, and the file that it is in.
-type Placed struct {
-	Place
-	File []byte
-}
-
 // Edges is the times at which some windows begin and end: N ends, Step apart from Start on, and Reach before each.
 type Edges struct {
 	Start, Step, Reach int64
 	N                  int
 }
 
-// spare reports whether no window begins or ends between two samples at these times. The zero value spares nothing.
-func (e *Edges) spare(first, last int64) bool {
+// Spare reports whether no window begins or ends between two samples at these times. The zero value spares nothing.
+func (e *Edges) Spare(first, last int64) bool {
 	among := func(start int64) bool {
 		if start >= first {
 			return start < last
@@ -184,38 +178,4 @@ func (e *Edges) spare(first, last int64) bool {
 		return k < int64(e.N) && start+k*e.Step < last
 	}
 	return e.N > 0 && !among(e.Start) && !among(e.Start-e.Reach)
-}
-
-// AppendTimes appends the times in range, and where each block lies. bodies begins with what Open last appended, which
-// must all hold floats. Their checksums are those of the times too. A block that the edges spare is not read: all its
-// times but the last are given as its first.
-func (tl *Timeline) AppendTimes(ts []int64, places []Placed, bodies []Body, edges *Edges) ([]int64, []Placed, error) {
-	for i := range tl.spans {
-		s, start := &tl.spans[i], len(ts)
-		if cap(ts)-start < MaxSamples {
-			ts = append(ts, make([]int64, MaxSamples)...)
-		}
-		end := start + s.count
-		if s.minT >= tl.mint && s.maxT <= tl.maxt && edges.spare(s.minT, s.maxT) {
-			ts, places = ts[:end], append(places, Placed{Place{int32(start), int32(start), int32(end)}, tl.file})
-			fill(ts[start:], s.minT)
-			ts[end-1] = s.maxT
-			continue
-		}
-		if !bodies[i].check(tl.file) {
-			return ts[:start], places, ErrCorrupt
-		}
-		times, in := (*Column)(ts[start:start+MaxSamples]), NewInput(s.times)
-		times.read(&in, s.minT, s.count, 0, s.count)
-		if in.failed {
-			return ts[:start], places, ErrCorrupt
-		}
-		from, to := Within(times[:s.count], tl.mint, tl.maxt)
-		to = max(from, to)
-		if from > 0 {
-			copy(times[:], times[from:to])
-		}
-		ts, places = ts[:start+to-from], append(places, Placed{Place{int32(start - from), int32(start), int32(start + to - from)}, tl.file})
-	}
-	return ts, places, nil
 }

@@ -131,7 +131,7 @@ func (d *Decoder) Unpack(out []float64, f *Floats, from int) error {
 	if !body.Floats() {
 		return ErrCorrupt
 	}
-	return d.Read(out, f.Body, &body, Place{Start: int32(-from), To: int32(len(out))}, nil)
+	return d.Read(out, f.Body, &body, from)
 }
 
 // Pick sets out[k*stride] to value indexes[k]-start of f. The indexes must not fall, and there must be one.
@@ -153,6 +153,14 @@ func (d *Decoder) Pick(out []float64, stride int, f *Floats, indexes []int32, st
 		v := toFloat(column.origin, kind)
 		for k := range indexes {
 			out[k*stride] = v
+		}
+		return nil
+	}
+	if kind == 0 && column.factor == 1 { // most counters
+		groups, data := &column.groups, column.data
+		for k, index := range indexes {
+			i := uint(index - start)
+			out[k*stride] = float64(groups[i/groupLen%uint(len(groups))].number(data, i%groupLen))
 		}
 		return nil
 	}

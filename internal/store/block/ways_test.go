@@ -24,64 +24,62 @@ func counter(r *rand.Rand, n int) *Samples {
 	return s
 }
 
-// requireEveryWayAgrees reads a range of a record as a whole, at some ends, and as counts. It reports whether those took it.
-func requireEveryWayAgrees(t *testing.T, r *rand.Rand, in *Samples) (counted bool) {
+// requireEveryWayAgrees reads a range of a record as a whole, and at some indexes. It returns how many blocks told their ends by their summaries.
+func requireEveryWayAgrees(t *testing.T, r *rand.Rand, in *Samples) (summarized int) {
 	from := r.IntN(2) * r.IntN(len(in.T))
 	to := len(in.T) - r.IntN(2)*r.IntN(len(in.T)-from)
-	f, want := encode(in), in.V[from:to]
+	f := encode(in)
 	f.data, f.at = append([]byte{0}, f.data...), f.at+1 // as after a file's header
 	var (
-		tl     Timeline
-		d      Decoder
-		counts Counts
+		tl Timeline
+		d  Decoder
 	)
 	tl.Reset(in.T[from], in.T[to-1])
 	bodies, err := tl.Open(nil, f.data, int(f.at), 0)
 	require.NoError(t, err)
-	ts, places, err := tl.AppendTimes(nil, nil, bodies, &Edges{})
-	require.NoError(t, err)
-	require.True(t, slices.Equal(in.T[from:to], ts))
+	same := func(way string, want, got float64) {
+		if !sameBits(want, got) {
+			t.Fatalf("%v of %v came back as %v %s", want, in.V, got, way)
+		}
+	}
+	read := 0
+	for k := range bodies {
+		body := &bodies[k]
+		ts, err := tl.AppendTimesOf(nil, k)
+		require.NoError(t, err)
+		start := slices.Index(in.T, ts[0])
+		require.Equal(t, in.T[start:start+len(ts)], ts)
+		want := in.V[start : start+len(ts)]
+		require.True(t, body.MayHaveStale() || !slices.ContainsFunc(want, value.IsStaleNaN))
 
-	ends := Ends{Pairs: r.IntN(2) == 0, Seams: r.IntN(2) == 0}
-	for range r.IntN(1 << r.IntN(9)) {
-		ends.First, ends.End = append(ends.First, r.Int32N(int32(len(ts)))), append(ends.End, 1+r.Int32N(int32(len(ts))))
-	}
-	slices.Sort(ends.First)
-	slices.Sort(ends.End)
-	whole, some, left := make([]float64, len(ts)), make([]float64, len(ts)), ends
-	counts.Reset(len(ts))
-	counted = !slices.ContainsFunc(want[:len(want)-1], value.IsStaleNaN)
-	for i, p := range places {
-		require.NoError(t, d.Read(whole, f.data, &bodies[i], p.Place, nil))
-		require.NoError(t, d.Read(some, f.data, &bodies[i], p.Place, &left))
-		counted = counted && bodies[i].Counts()
-		if counted {
-			counted, err = d.ReadCounts(&counts, f.data, &bodies[i], p.Place)
-			require.NoError(t, err)
+		first, end := Within(ts, in.T[from], in.T[to-1])
+		read += end - first
+		whole := make([]float64, end-first)
+		require.NoError(t, d.Read(whole, f.data, body, first))
+		for i, v := range whole {
+			same("in a row", want[first+i], v)
+		}
+
+		const shift, stride = 1000, 2
+		indexes := make([]int32, 1+r.IntN(1<<r.IntN(9)))
+		for i := range indexes {
+			indexes[i] = shift + int32(first+r.IntN(end-first))
+		}
+		slices.Sort(indexes)
+		picked := make([]float64, stride*len(indexes))
+		require.NoError(t, d.PickBody(picked, stride, f.data, body, indexes, shift))
+		for i, index := range indexes {
+			same("by itself", want[index-shift], picked[i*stride])
+		}
+
+		if first, last, ok := body.Ends(f.data); ok {
+			values := slices.DeleteFunc(slices.Clone(want), value.IsStaleNaN)
+			require.Equal(t, [2]float64{values[0], values[len(values)-1]}, [2]float64{first, last})
+			summarized++
 		}
 	}
-	same := func(way string, i int32, got float64) {
-		if !sameBits(want[i], got) {
-			t.Fatalf("sample %d of %v came back as %v %s", i, want, got, way)
-		}
-	}
-	for i, v := range want {
-		same("in a row", int32(i), whole[i])
-		if counted && !value.IsStaleNaN(v) {
-			same("as a count", int32(i), counts.Value(int32(i)))
-		}
-		if counted && counts.Whole() && !counts.Flat() && !value.IsStaleNaN(v) {
-			same("as a change", int32(i), want[i/2]+float64(counts.Numbers[i].Since(counts.Numbers[i/2])))
-		}
-	}
-	for k, end := range ends.End {
-		same("as a first", ends.First[k], some[ends.First[k]])
-		same("as a last", end-1, some[end-1])
-		if ends.Pairs && end > 1 {
-			same("as a last but one", end-2, some[end-2])
-		}
-	}
-	return counted
+	require.Equal(t, to-from, read)
+	return summarized
 }
 
 func mishap(r *rand.Rand, s *Samples) *Samples {
@@ -93,14 +91,12 @@ func mishap(r *rand.Rand, s *Samples) *Samples {
 }
 
 func TestEveryWayOfReadingABlockAgrees(t *testing.T) {
-	r, counted := rand.New(rand.NewPCG(1, 7)), 0
+	r, summarized := rand.New(rand.NewPCG(1, 7)), 0
 	for range 3000 {
 		requireEveryWayAgrees(t, r, mishap(r, shapes()[r.IntN(len(shapes()))].generate(r.Uint64(), 1+r.IntN(700), 8)))
-		if requireEveryWayAgrees(t, r, mishap(r, counter(r, 1+r.IntN(700)))) {
-			counted++
-		}
+		summarized += requireEveryWayAgrees(t, r, mishap(r, counter(r, 1+r.IntN(700))))
 	}
-	require.Greater(t, counted, 1000)
+	require.Greater(t, summarized, 1000)
 }
 
 func FuzzEveryWayOfReading(f *testing.F) {

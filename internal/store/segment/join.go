@@ -225,7 +225,7 @@ func (j *joiner) load(r *Rows, p piece) (err error) {
 		return err
 	}
 	r.resize(len(r.T))
-	err = j.decoder.Read(j.values[:], h.segment.data, &h.blocks[p.k], block.Place{To: int32(len(r.T))}, nil)
+	err = j.decoder.Read(j.values[:len(r.T)], h.segment.data, &h.blocks[p.k], 0)
 	for i := range r.T {
 		r.V[i][0] = j.values[i]
 		r.Absent[i] = ^lane.Only(0)

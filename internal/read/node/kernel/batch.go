@@ -3,23 +3,13 @@ package kernel
 import (
 	"errors"
 
+	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/store"
 )
 
-// needs is the samples of each window that a kernel looks at. It may also use how many there are, and all their times.
-type needs uint8
-
-const (
-	needsAll   needs = iota
-	needsLast        // the last
-	needsPair        // the last two
-	needsEnds        // the first and the last, and for a counter its drops
-	needsTimes       // none
-)
-
-// Past these lengths of window, block headers settle a step sooner than a store.Reader does.
+// Past these lengths of window, block headers settle a step sooner than a store.StripReader does.
 const (
 	maxReadReach = 2 * 3600_000
 	maxEndsReach = 6 * 3600_000
@@ -34,7 +24,7 @@ const minSpared = 10 * 60_000
 // shortLife is the longest that a series can have lived, for one read of it all to beat a read for each step.
 const shortLife = 12 * 3600_000
 
-// readsTogether reports whether a store.Reader is the quickest way to the samples that g needs of a series with a long life.
+// readsTogether reports whether a store.StripReader is the quickest way to the samples that g needs of a series with a long life.
 func (p *Program) readsTogether(g leaf.Grid) bool {
 	reach, gap := int64(maxReadReach), int64(loadCost)
 	if p.window.needs != needsAll {
@@ -43,17 +33,28 @@ func (p *Program) readsTogether(g leaf.Grid) bool {
 	return (p.reach <= reach || !p.prefersStats(g)) && (g.N == 1 || g.Step-p.reach < gap)
 }
 
-// EvalEach is Eval for each series in turn. The steps, r.Newest and r.SamplesRead are valid during the visit. It is
-// quickest if the series of one scrape are neighbours, and if there are a few dozen or more.
+// Visitor takes the values of the series in a list, in any order. Each series goes to one of its functions, once. The values,
+// Runner.SeriesRead and Runner.SamplesRead are valid during the call.
+type Visitor struct {
+	// Rows takes siblings that have only floats. Lane l is series places[l] of the list. If it is nil, all go to Steps.
+	Rows func(places *[lane.Count]int32, rows *partial.Rows)
+	// Steps takes series i.
+	Steps func(i int, steps *partial.Steps)
+}
+
+// EvalEach is Eval for each series, in any order. It is quickest if the series of one scrape are neighbours.
 func (r *Runner) EvalEach(sh *store.Shard, series []store.Series, g leaf.Grid, visit func(i int, steps *partial.Steps)) error {
-	b, p := batch{r, sh, series, g, visit}, r.program
+	return r.EvalSeries(sh, series, g, Visitor{Steps: visit})
+}
+
+// EvalSeries is EvalEach for a caller that can take up to 16 series at once.
+func (r *Runner) EvalSeries(sh *store.Shard, series []store.Series, g leaf.Grid, v Visitor) error {
+	b, p := batch{r, sh, series, g, v}, r.program
 	switch {
 	case p.inner != nil && g.N > 0 && p.stepsAtOnce(g) >= g.N:
 		return b.subquery()
 	case p.inner != nil || g.N == 0:
 		return b.eachAlone(0, len(series))
-	case p.window.selects && g.N == 1:
-		return b.newest()
 	case p.readsTogether(g):
 		return b.together(0, len(series))
 	}
@@ -76,50 +77,13 @@ func (r *Runner) EvalEach(sh *store.Shard, series []store.Series, g leaf.Grid, v
 	return nil
 }
 
-// newest evaluates a selector at one time. At the live edge that is mostly a series' newest sample, which needs no decoding.
-func (b *batch) newest() error {
-	const size = 128
-	at, reach := b.grid.Start, b.program.reach
-	var (
-		ids      [size]store.ID
-		capacity [size]store.Pulse
-	)
-	for first := 0; first < len(b.series); first += size {
-		some := b.series[first:min(first+size, len(b.series))]
-		for i := range some {
-			ids[i] = some[i].ID
-		}
-		pulses := b.sh.Pulses(capacity[:0], ids[:len(some)])
-		settles := func(i int) bool { return pulses[i].HasValue && at-reach < pulses[i].Newest && pulses[i].Newest <= at }
-		for i := 0; i < len(some); {
-			from := i
-			for i < len(some) && !settles(i) {
-				i++
-			}
-			var err error
-			if from < i {
-				err = b.together(first+from, first+i)
-			} else {
-				b.steps.Resize(b.grid)
-				b.steps.V[0], b.Newest, b.SamplesRead = pulses[i].Value, pulses[i].Newest, 1 // A stale marker means absent.
-				err = b.complete(first + i)
-				i++
-			}
-			if err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// batch is one call of EvalEach.
+// batch is one call of EvalSeries.
 type batch struct {
 	*Runner
 	sh     *store.Shard
 	series []store.Series
 	grid   leaf.Grid
-	visit  func(i int, steps *partial.Steps)
+	visit  Visitor
 }
 
 // reached returns the part of g that samples in [mint, maxt] reach, if r may trim it.
@@ -137,32 +101,98 @@ func (r *Runner) reached(g leaf.Grid, mint, maxt int64) leaf.Grid {
 func (b *batch) eachAlone(from, to int) error {
 	for i := from; i < to; i++ {
 		mint, maxt := b.series[i].Bounds()
-		steps, err := b.Eval(b.sh, b.series[i], b.reached(b.grid, mint, maxt))
-		b.frame.found = false
-		if err != nil {
+		if _, err := b.Eval(b.sh, b.series[i], b.reached(b.grid, mint, maxt)); err != nil {
 			return err
 		}
-		b.visit(i, steps)
+		b.visitSteps(i)
 	}
 	return nil
 }
 
+func (b *batch) visitSteps(i int) {
+	b.SeriesRead = min(b.SamplesRead, 1)
+	b.visit.Steps(i, &b.steps)
+}
+
+// together evaluates the series in [from, to) strip by strip, as far as the store can read them so.
 func (b *batch) together(from, to int) error {
-	r, p, g := b.Runner, b.program, b.grid
-	in := store.Range{MinT: g.Start - p.reach + 1, MaxT: g.End(), From: g.Start, Tail: p.window.tail}
-	r.reader.Edges = (store.Edges{})
-	if p.window.needs != needsAll && p.window.needs != needsPair && (g.N == 1 || g.Step > minSpared) {
-		r.reader.Edges = store.Edges{Start: g.Start, Step: g.Step, Reach: p.reach, N: g.N}
+	list := &b.strips
+	b.sh.Strips(list, b.series[:to], from, b.program.rangeOf(b.grid))
+	var err error
+	if b.program.window.ofRows != nil {
+		err = b.byRows()
+	} else {
+		err = b.byColumns()
 	}
-	return b.sh.Each(&r.reader, b.series[from:to], in, func(i int) error {
-		i += from
-		if ok, err := r.evalOpen(b.sh, &b.series[i], g); err != nil {
-			return err
-		} else if !ok {
-			return b.eachAlone(i, i+1)
+	for k := 0; k < len(list.Alone) && err == nil; k++ {
+		i := int(list.Alone[k])
+		err = b.eachAlone(i, i+1)
+	}
+	return err
+}
+
+// byRows runs the window function on all the lanes of a strip at once.
+func (b *batch) byRows() error {
+	list := &b.strips
+	inRows := b.visit.Rows != nil && b.program.InRows()
+	return b.eachWindowRows(b.sh, list.Strips, b.grid, func(strip int, g leaf.Grid, m lane.Mask, v []lane.Row) error {
+		list.LeaveAlone(strip, m)
+		if m == 0 {
+			return nil
 		}
-		return b.complete(i)
+		if inRows {
+			b.visit.Rows(&list.Places[strip], b.finishRows(g, m, v))
+			return nil
+		}
+		b.rows.Reset(g, m, v, "")
+		series, samples := b.SeriesRead, b.SamplesRead
+		for l := range m.All() {
+			b.steps.Resize(g)
+			copy(b.steps.V, b.rows.Column(l))
+			b.SamplesRead = samples / max(series, 1) // an even share, which keeps the totals
+			samples -= b.SamplesRead
+			series--
+			if err := b.complete(int(list.Places[strip][l])); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
+}
+
+// byColumns runs the window function on one lane after another.
+func (b *batch) byColumns() error {
+	list, in := &b.strips, &b.reader
+	return b.eachStrip(b.sh, list.Strips, b.grid, func(strip int) error {
+		list.LeaveAlone(strip, in.Mask)
+		for l := range in.Mask.All() {
+			if err := in.Lane(l, &b.samples); err != nil {
+				return err
+			}
+			if err := b.ofSamples(int(list.Places[strip][l])); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// ofSamples evaluates series i from the floats in b.samples.
+func (b *batch) ofSamples(i int) error {
+	g, times := b.grid, b.samples.T
+	if len(times) > 0 {
+		g = b.reached(g, times[0], times[len(times)-1])
+	} else if b.Trim {
+		g.N = 0
+	}
+	b.beginSeries(g)
+	b.SamplesRead = int64(len(times))
+	if g.N > 0 {
+		if err := b.runWindow(b.sh, b.series[i], g, 0); err != nil {
+			return err
+		}
+	}
+	return b.complete(i)
 }
 
 // complete applies the stages to the window function's values, and passes them on.
@@ -171,7 +201,7 @@ func (b *batch) complete(i int) (err error) {
 		_, err = b.finish(b.sh, &b.series[i])
 	}
 	if err == nil {
-		b.visit(i, &b.steps)
+		b.visitSteps(i)
 	}
 	return err
 }
@@ -189,7 +219,6 @@ func (b *batch) subquery() (failed error) {
 			g = b.reached(g, steps.Grid.Start, steps.Grid.End())
 		}
 		b.steps.Resize(g)
-		b.Newest = inner.Newest
 		b.SamplesRead = inner.SamplesRead
 		if g.N > 0 {
 			failed = b.overSteps(b.sh, b.series[i], g, 0, steps)
@@ -201,125 +230,12 @@ func (b *batch) subquery() (failed error) {
 	return errors.Join(err, failed)
 }
 
-// evalOpen writes the window function's values for the series that is open in the reader, or else returns false.
-func (r *Runner) evalOpen(sh *store.Shard, s *store.Series, g leaf.Grid) (ok bool, err error) {
-	in, f, w := &r.reader, &r.frame, &r.program.window
-	if !in.Plain {
-		return false, nil
-	}
-	n := len(in.T)
-	if in.Rough && w.call != nil && n > 0 {
-		return r.evalWithStale(sh, s, g)
-	}
-	if in.EndsStale && w.call != nil { // a window holds no stale marker
-		n--
-	}
-	r.Newest = in.Newest
-	r.SamplesRead = int64(len(in.T))
-	if !in.SameTimes || !f.found || n != len(f.t) {
-		r.frameTimes(in.T[:n], g)
-	}
-	r.steps.Resize(f.grid)
-	f.out = r.steps.V
-	if n == 0 || f.grid.N == 0 {
-		f.fillAbsent()
-		return true, nil
-	}
-	if f.counted {
-		if ok, err := r.evalCounts(); ok || err != nil {
-			return ok, err
-		}
-	}
-	stale, err := in.Read(f.wanted, w.counter != nil)
-	if err != nil {
-		return false, err
-	} else if stale && w.call != nil {
-		return r.evalWithStale(sh, s, g)
-	}
-	f.v = in.V[:n]
-	f.drops = in.Drops
-	r.samples.H = r.samples.H[:0]
-	err = r.runKernel(sh, s, 0)
-	return true, err
-}
-
-// evalWithStale is evalOpen for a series that may have stale markers, whose windows are not those of its siblings.
-func (r *Runner) evalWithStale(sh *store.Shard, s *store.Series, g leaf.Grid) (ok bool, err error) {
-	in, own := &r.reader, &r.samples
-	if _, err := in.Read(nil, false); err != nil {
-		return false, err
-	}
-	own.Reset()
-	own.T = append(own.T, in.T...)
-	own.V = append(own.V, in.V...)
-	if r.program.window.tail > 0 && !r.hasTail(g.Start) {
-		return false, nil
-	}
-	g = r.reached(g, own.T[0], own.T[len(own.T)-1])
-	r.Newest = in.Newest
-	r.SamplesRead = int64(len(own.T))
-	r.steps.Resize(g)
-	if g.N == 0 {
-		r.frame.found = false
-		return true, nil
-	}
-	return true, r.runWindow(sh, *s, g, 0)
-}
-
-// frameTimes does all that follows from a series' times.
-func (r *Runner) frameTimes(t []int64, g leaf.Grid) {
-	f, p := &r.frame, r.program
-	if len(t) > 0 {
-		g = r.reached(g, t[0], t[len(t)-1])
-	} else if r.Trim {
-		g.N = 0
-	}
-	f.grid, f.reach, f.window, f.t = g, p.reach, &p.window, t
-	f.timing.grid = leaf.Grid{}
-	f.timing.per = 0
-	f.found = true
-	if len(t) == 0 || g.N == 0 {
-		return
-	}
-	if p.window.call == nil && !p.window.keeps {
-		f.cutEnds()
-	} else {
-		f.cutWindows()
-	}
-	f.ends, f.wanted = store.Ends{End: f.hi, Seams: p.window.counter != nil}, &f.ends
-	picks := g.N
-	switch p.window.needs {
-	case needsAll:
-		picks = len(t)
-	case needsPair:
-		f.ends.Pairs = true
-		picks = 2 * g.N
-	case needsEnds:
-		f.ends.First = f.lo
-		picks = 2 * g.N
-	case needsTimes:
-		f.ends.End = nil
-		picks = 0
-	case needsLast:
-	}
-	// To read one value by itself costs about as much as so many in a row, as floats and as counts.
-	const pickCost, pickCostInCounts = 3, 8
-	f.counted = p.window.ofCounts != nil && g.N >= minTrimmed && picks*pickCostInCounts >= len(t)
-	if picks*pickCost >= len(t) {
-		f.wanted = nil
-	}
-}
-
-// EvalInto is EvalEach into a buffer. Series i gets the g.N values from out[i*g.N] on, and its r.Newest in newest[i]
-// unless that list is nil. odd is called too for a series whose steps are not Plain. r.SamplesRead is the total.
-// r.Trim must not be set.
-func (r *Runner) EvalInto(sh *store.Shard, series []store.Series, g leaf.Grid, out []float64, newest []int64, odd func(i int, steps *partial.Steps)) error {
+// EvalInto is EvalEach into a buffer. Series i gets the g.N values from out[i*g.N] on. odd is called too for a series
+// whose steps are not Plain. r.SamplesRead is the total. r.Trim must not be set.
+func (r *Runner) EvalInto(sh *store.Shard, series []store.Series, g leaf.Grid, out []float64, odd func(i int, steps *partial.Steps)) error {
 	var read int64
 	err := r.EvalEach(sh, series, g, func(i int, steps *partial.Steps) {
 		copy(out[i*g.N:], steps.V)
-		if newest != nil {
-			newest[i] = r.Newest
-		}
 		read += r.SamplesRead
 		if !steps.Plain() {
 			odd(i, steps)

@@ -7,7 +7,6 @@ import (
 
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
-	"harborline.example/tidemark/internal/store"
 )
 
 // frame is what a kernel works on: one series' samples, a grid, and room for the results.
@@ -24,14 +23,6 @@ type frame struct {
 	lo, hi []int32
 	cuts   []int32
 	timing timing
-
-	// found says that the samples come from a store.Reader. They then have no stale marker, their windows are cut, a
-	// counter's drops are listed, and v may have only those that are wanted.
-	found   bool
-	drops   []int32
-	ends    store.Ends
-	wanted  *store.Ends // ends, or nil for all
-	counted bool        // so many are wanted that it is best to try for counts
 
 	// A kernel whose work grows with steps times window stops if ctx has ended, and sets err.
 	ctx   context.Context
@@ -61,9 +52,6 @@ func (f *frame) prepare() {
 
 // dropStale moves the loaded samples in place.
 func (f *frame) dropStale() {
-	if f.found {
-		return
-	}
 	kept := nextAbsent(f.v, f.rising)
 	for i := kept + 1; i < len(f.v); i++ {
 		if !partial.IsAbsent(f.v[i]) {
@@ -92,7 +80,7 @@ func nextAbsent(v []float64, i int) int {
 
 // findEnds sets hi only.
 func (f *frame) findEnds() {
-	if !f.found && !f.timing.repeats(f, 0) {
+	if !f.timing.repeats(f, 0) {
 		f.cutEnds()
 	}
 }
@@ -104,7 +92,7 @@ func (f *frame) cutEnds() {
 }
 
 func (f *frame) findWindows() {
-	if !f.found && !f.timing.repeats(f, f.reach) {
+	if !f.timing.repeats(f, f.reach) {
 		f.cutWindows()
 	}
 }

@@ -56,7 +56,7 @@ func oneSeries(tb testing.TB, ts []int64, vs []float64) (*storetest.Shard, store
 	return sh, series[0]
 }
 
-func TestEveryWayOfReadingReportsTheNewestSample(t *testing.T) {
+func TestEveryWayOfReadingGivesTheValues(t *testing.T) {
 	sh, s := oneSeries(t, []int64{hour, 2 * hour, 9 * hour}, []float64{1, 2, 3})
 	for _, c := range []struct {
 		series string
@@ -76,8 +76,8 @@ func TestEveryWayOfReadingReportsTheNewestSample(t *testing.T) {
 		}
 		r := p.Runner()
 		steps, err := r.Eval(sh.Shard, s, c.grid)
-		if err != nil || !slices.Equal(steps.V, c.want) || r.Newest != 9*hour {
-			t.Errorf("%+v: got %v and newest %d, %v", c, steps, r.Newest, err)
+		if err != nil || !slices.Equal(steps.V, c.want) {
+			t.Errorf("%+v: got %v, %v", c, steps, err)
 		}
 		r.Release()
 	}

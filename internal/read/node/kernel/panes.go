@@ -91,10 +91,10 @@ func (r *Runner) EvalWith(p *Panes, sh *store.Shard, s store.Series, g leaf.Grid
 
 	r.beginSeries(g)
 	r.SamplesRead = 0
-	r.readNewest(sh, s)
+	newest := sh.Newest(nil, []store.Series{s})[0] // first, so that no window misses a sample up to it
 	ps := p.seriesLocked(sh.Labels(s))
 	defer p.chargeLocked(ps)
-	ps.seen = max(ps.seen, r.Newest)
+	ps.seen = max(ps.seen, newest)
 	maps.DeleteFunc(ps.panes, func(i int64, _ *partial.Tally) bool { return i < p.paneOf(oldest)-1 })
 	for i := range g.N {
 		ok, err := r.tallyWindow(p, ps, s, g.At(i))

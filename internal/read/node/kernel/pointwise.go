@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser/posrange"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/read/shared/split"
 )
@@ -52,6 +53,17 @@ func (r *Runner) apply(s *stage) error {
 		}
 	}
 	return nil
+}
+
+// applyToRows is apply for the lanes of m. The stage must have a float function.
+func (s *stage) applyToRows(rows []lane.Row, m lane.Mask) {
+	for l := range m.All() {
+		for i := range rows {
+			if x := rows[i][l]; !partial.IsAbsent(x) {
+				rows[i][l] = s.float(x)
+			}
+		}
+	}
 }
 
 func negation() stage {

@@ -125,7 +125,7 @@ func (e *expression) peel(node parser.Expr) (parser.Expr, error) {
 	case *parser.ParenExpr:
 		return n.Expr, nil
 	case *parser.VectorSelector:
-		e.window = window{kernel: selectValue, selects: true, tail: 1, needs: needsLast}
+		e.window = window{kernel: selectValue, ofRows: lastOfRows{}, selects: true, tail: 1, needs: needsLast}
 		return nil, checkSelector(n)
 	case *parser.MatrixSelector:
 		e.window = window{keeps: true, length: n.Range}

@@ -14,7 +14,7 @@ type extrapolation struct {
 }
 
 func (e extrapolation) window() window {
-	w := window{kernel: e.kernel, ofCounts: e.ofCounts, fromStats: e.fromStats, needs: needsEnds}
+	w := window{kernel: e.kernel, ofRows: e, fromStats: e.fromStats, needs: needsEnds}
 	if e.counter {
 		w.counter = &e
 		w.wants = store.WantDrops
@@ -73,21 +73,14 @@ func (e extrapolation) findFactors(f *frame) {
 	f.timing.factors = factors
 	f.timing.per = e.per
 	t, los, his := f.t, f.lo[:len(factors)], f.hi[:len(factors)]
-	start, step, reach := f.grid.Start-f.reach, f.grid.Step, f.reach
-	for i := 0; i < len(factors); i, start = i+1, start+step {
-		first, last := uint(los[i]), uint(his[i]-1)
-		if last >= uint(len(t)) || first >= last {
-			continue
+	end := f.grid.Start
+	var w rowWindow
+	for i := range factors {
+		if first, last := los[i], his[i]-1; first < last {
+			e.measure(&w, t[first]-(end-f.reach), t[last]-t[first], end-t[last], int64(last-first))
+			factors[i] = w.factor
 		}
-		head, span := t[first]-start, t[last]-t[first]
-		tail, gaps := reach-head-span, int64(last-first)
-		before := seconds(head)
-		between := seconds(span)
-		after := seconds(tail)
-		if !nearEdges(head, span, tail, gaps) {
-			before, after = limitEdges(before, between, after, gaps)
-		}
-		factors[i] = e.stretch(before, between, after)
+		end += f.grid.Step
 	}
 }
 
@@ -108,7 +101,7 @@ func (e extrapolation) usualSteps(f *frame, i int, limit int32) int {
 			return i
 		}
 		change := v[last] - v[first]
-		if !farFromZero(change, v[first], 1) && !farFromZero(change, v[first], int32(last-first)) {
+		if nearZero(change, v[first], 0.5) && nearZero(change, v[first], float64(last-first)/2) {
 			return i
 		}
 		out[i] = change * factors[i]
@@ -118,9 +111,6 @@ func (e extrapolation) usualSteps(f *frame, i int, limit int32) int {
 
 // findDrops drops stale markers, and for a counter lists the samples that are below the one before.
 func (f *frame) findDrops(counter bool) []int32 {
-	if f.found {
-		return f.drops
-	}
 	f.marks = f.marks[:0]
 	if !counter {
 		f.dropStale()
@@ -158,23 +148,53 @@ func risingRun(v []float64, i int, before float64) int {
 	return i
 }
 
-// factor scales the change between a window's first and last samples to the whole window. head,
-// span and tail are the milliseconds before, between and after them, and span has gaps intervals.
+// rowWindow is what rate, increase, delta and irate need of a window's times. The assembly reads it too.
+type rowWindow struct {
+	// The seconds before the first sample, between the first and the last, and after the last. Edges have been limited.
+	before, between, after float64
+	halfGaps               float64 // half the number of intervals between the samples
+	factor                 float64 // for a change that is far from zero
+}
+
+// measure describes a window. head, span and tail are the milliseconds before, between and after its first and last
+// samples, and span has gaps intervals.
 //
-// Its arithmetic is Prometheus', in the same order, because a result that is one unit off in the
+// The arithmetic here and in factorOf is Prometheus', in the same order, because a result that is one unit off in the
 // last place would change what floor or == make of it.
-func (e extrapolation) factor(change, first float64, head, span, tail, gaps int64) float64 {
+func (e extrapolation) measure(w *rowWindow, head, span, tail, gaps int64) {
 	before := seconds(head)
 	between := seconds(span)
 	after := seconds(tail)
-	before, after = limitEdges(before, between, after, gaps)
+	if !nearEdges(head, span, tail, gaps) {
+		before, after = limitEdges(before, between, after, gaps)
+	}
+	w.before = before
+	w.between = between
+	w.after = after
+	w.halfGaps = float64(gaps) / 2
+	w.factor = e.stretch(before, between, after)
+}
+
+// factorOf scales the change between a window's first and last samples to the whole window.
+func (e extrapolation) factorOf(w *rowWindow, change, first float64) float64 {
 	// A counter was not negative before its first sample.
-	if e.counter && change > 0 && first >= 0 {
-		if toZero := float64(between * (first / change)); toZero < before {
-			before = toZero
+	if e.counter && nearZero(change, first, w.halfGaps) && change > 0 && first >= 0 {
+		if toZero := float64(w.between * (first / change)); toZero < w.before {
+			return e.stretch(toZero, w.between, w.after)
 		}
 	}
-	return e.stretch(before, between, after)
+	return w.factor
+}
+
+func (e extrapolation) scale(w *rowWindow, change, first float64) float64 {
+	return change * e.factorOf(w, change, first)
+}
+
+// factor is measure and factorOf for a window that no other series shares.
+func (e extrapolation) factor(change, first float64, head, span, tail, gaps int64) float64 {
+	var w rowWindow
+	e.measure(&w, head, span, tail, gaps)
+	return e.factorOf(&w, change, first)
 }
 
 // limitEdges takes an edge that is 1.1 intervals or more away as the series' start or end.
@@ -193,12 +213,12 @@ func (e extrapolation) stretch(before, between, after float64) float64 {
 	return (between + before + after) / between / e.per
 }
 
-// nearEdges and farFromZero each rule out one of factor's special cases, with room to spare and
-// without dividing.
+// nearEdges rules out that limitEdges changes anything, with room to spare and without dividing.
 func nearEdges(head, span, tail, gaps int64) bool { return max(head, tail)*gaps < span+span>>4 }
 
-// A limited edge is under 1.1 intervals, and the change took gaps of them, or more.
-func farFromZero(change, first float64, gaps int32) bool { return first*float64(gaps) >= 2*change }
+// nearZero is false if a counter cannot have begun within the edge before its first sample. A limited edge is under 1.1
+// intervals, and at the window's pace such a counter has taken two or more to reach its first value.
+func nearZero(change, first, halfGaps float64) bool { return first*halfGaps < change }
 
 // seconds returns the same bits as float64(millis)/1000 for any length of time under 34 years, in
 // a fraction of the time. The first product is exact, and the second is too small for its rounding
@@ -244,15 +264,18 @@ func instantRate(f *frame) bool {
 	for i, gap := range gaps {
 		x := partial.Absent()
 		if last := uint(uint32(his[i] - 1)); gap > 0 && last < uint(len(v)) {
-			x = v[last]
-			if !(x < v[last-1]) {
-				x -= v[last-1]
-			}
-			x /= gap
+			x = instantRateOf(v[last-1], v[last], gap)
 		}
 		out[i] = x
 	}
 	return true
+}
+
+func instantRateOf(before, last, gap float64) float64 {
+	if last < before { // The counter was reset, and began at zero.
+		return last / gap
+	}
+	return (last - before) / gap
 }
 
 func instantDelta(f *frame) bool {

@@ -102,7 +102,6 @@ func (r *Runner) loadThinned(sh *store.Shard, s store.Series, g leaf.Grid) error
 	load := store.Loader(func(mint, maxt int64, dst *store.Samples) error { return sh.Load(s, mint, maxt, dst) })
 	return load.InSlices(g.Start-reach+1, g.End(), new(store.Samples), func(some *store.Samples) error {
 		n := len(some.T)
-		r.Newest = min(r.Newest, some.Newest)
 		r.SamplesRead = r.SamplesRead + int64(n)
 		all.T, all.V, all.H = append(all.T, some.T...), append(all.V, some.V...), slices.Grow(all.H, n)
 		m.add(&m.loaded, n*sampleBytes)

@@ -3,11 +3,11 @@ package kernel
 import (
 	"context"
 	"errors"
-	"math"
 	"sync"
 
 	"github.com/prometheus/common/model"
 
+	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/store"
@@ -15,18 +15,21 @@ import (
 
 // Runner evaluates one Program, series after series, in buffers that it reuses.
 type Runner struct {
-	// Newest is the time of the series' newest sample as of the last Eval, which saw every sample
-	// that the series had then. It is store.Retired for a series that is not live.
-	Newest int64
 	// SamplesRead is how many samples the last Eval decoded. A window that block headers settle counts as one.
 	SamplesRead int64
+	// SeriesRead is how many of the series in a visit had a sample in range.
+	SeriesRead int64
 	// Trim lets EvalEach give the steps of only that part of its grid which the series' samples reach.
 	Trim bool
 
 	program  *Program
 	inner    *Runner // of a subquery, once it has been needed
 	steps    partial.Steps
-	reader   store.Reader
+	reader   store.StripReader
+	strips   store.StripList
+	lanes    lanes
+	out      []lane.Row
+	rows     partial.Rows
 	samples  store.Samples
 	memo     store.Memo
 	spare    store.Spare
@@ -91,7 +94,6 @@ const (
 func (r *Runner) Eval(sh *store.Shard, s store.Series, g leaf.Grid) (*partial.Steps, error) {
 	r.beginSeries(g)
 	r.SamplesRead = 0
-	r.Newest = math.MaxInt64
 	if err := r.evalWindows(sh, s, g); err != nil {
 		return nil, err
 	}
@@ -116,7 +118,6 @@ func (r *Runner) evalWindows(sh *store.Shard, s store.Series, g leaf.Grid) error
 	p := r.program
 	switch {
 	case g.N == 0:
-		r.readNewest(sh, s)
 		return nil
 	case p.inner != nil:
 		return r.evalSubquery(sh, s, g)
@@ -131,11 +132,6 @@ func (r *Runner) evalWindows(sh *store.Shard, s store.Series, g leaf.Grid) error
 		}
 	}
 	return nil
-}
-
-func (r *Runner) readNewest(sh *store.Shard, s store.Series) {
-	var newest [1]int64
-	r.Newest = sh.Newest(newest[:0], []store.Series{s})[0]
 }
 
 // evalSteps writes the window function's values on g to the steps from first on.
@@ -165,14 +161,7 @@ func (r *Runner) runWindow(sh *store.Shard, s store.Series, g leaf.Grid, first i
 	f.v = r.samples.V
 	f.out = r.steps.V[first : first+g.N]
 	f.rising = r.samples.Rising
-	f.found = false
 	f.spend(len(f.t))
-	return r.runKernel(sh, &s, first)
-}
-
-// runKernel is runWindow once the frame is set.
-func (r *Runner) runKernel(sh *store.Shard, s *store.Series, first int) error {
-	p, f := r.program, &r.frame
 	switch {
 	case len(f.t) == 0:
 		f.fillAbsent()
@@ -182,7 +171,7 @@ func (r *Runner) runKernel(sh *store.Shard, s *store.Series, first int) error {
 		p.window.kernel(f)
 		r.selectHistograms(first)
 	case len(r.samples.H) > 0 || p.window.kernel == nil || !p.window.kernel(f):
-		if err := r.evalStock(sh.Labels(*s), first); err != nil {
+		if err := r.evalStock(sh.Labels(s), first); err != nil {
 			return err
 		}
 	}
@@ -201,7 +190,6 @@ func (r *Runner) load(sh *store.Shard, s store.Series, g leaf.Grid, divisible bo
 		}
 		newest := r.samples.Newest
 		if reach == p.reach || r.hasTail(g.Start) || (newest <= g.Start-p.reach && newest != store.Retired) {
-			r.Newest = min(r.Newest, newest)
 			r.SamplesRead += int64(len(r.samples.T))
 			return nil
 		}

@@ -27,7 +27,6 @@ func (p *Program) prefersStats(g leaf.Grid) bool {
 
 func (r *Runner) evalStats(sh *store.Shard, s store.Series, g leaf.Grid) error {
 	p := r.program
-	r.readNewest(sh, s) // first, so that no window misses a sample up to it
 	for i := range g.N {
 		end := g.At(i)
 		var (

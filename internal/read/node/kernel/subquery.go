@@ -67,7 +67,6 @@ func (r *Runner) evalSubquery(sh *store.Shard, s store.Series, g leaf.Grid) erro
 		if err != nil {
 			return err
 		}
-		r.Newest = min(r.Newest, inner.Newest)
 		r.SamplesRead = r.SamplesRead + inner.SamplesRead
 		if err := r.overSteps(sh, s, part, first, steps); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"math"
 	"time"
 
 	"harborline.example/tidemark/internal/read/shared/partial"
@@ -17,8 +18,8 @@ type window struct {
 	// kernel writes all of f.out from float samples, of which there is at least one. It returns
 	// false to leave them to Prometheus' function, as does a nil kernel.
 	kernel func(f *frame) bool
-	// ofCounts, if not nil, is kernel for whole numbers that never fall. Equal values must give 0.
-	ofCounts countsKernel
+	// ofRows, if not nil, is kernel for 16 series at once.
+	ofRows rowsKernel
 	// fromStats, if not nil, computes one step from a description of its window.
 	fromStats statsKernel
 	wants     store.Want
@@ -30,6 +31,20 @@ type window struct {
 	counter *extrapolation
 }
 
+// needs is the samples of each window that a kernel looks at. It may also use how many there are, and all their times.
+type needs uint8
+
+const (
+	needsAll   needs = iota
+	needsLast        // the last
+	needsPair        // the last two
+	needsEnds        // the first and the last, and for a counter its drops
+	needsTimes       // none
+)
+
+// spares reports whether a store.StripReader may leave out the times of samples that neither begin nor end a window.
+func (w *window) spares() bool { return w.ofRows != nil && w.needs != needsAll && w.needs != needsPair }
+
 func windowOf(c *call, length time.Duration) window {
 	var w window
 	switch c.Func.Name {
@@ -40,7 +55,7 @@ func windowOf(c *call, length time.Duration) window {
 	case "delta":
 		w = extrapolation{per: 1}.window()
 	case "irate":
-		w = window{kernel: instantRate, ofCounts: instantRateOfCounts, tail: 2, needs: needsPair}
+		w = window{kernel: instantRate, ofRows: instantRateOfRows{}, tail: 2, needs: needsPair}
 	case "idelta":
 		w = window{kernel: instantDelta, tail: 2, needs: needsPair}
 	case "resets":
@@ -48,13 +63,13 @@ func windowOf(c *call, length time.Duration) window {
 	case "changes":
 		w = window{kernel: changes}
 	case "last_over_time":
-		w = window{kernel: lastOverTime, tail: 1, needs: needsLast}
+		w = window{kernel: lastOverTime, ofRows: lastOfRows{}, tail: 1, needs: needsLast}
 	case "present_over_time":
-		w = window{kernel: presentOverTime, tail: 1, needs: needsTimes}
+		w = window{kernel: presentOverTime, ofRows: countOfRows{most: 1}, tail: 1, needs: needsTimes}
 	case "first_over_time":
-		w = window{kernel: firstOverTime, fromStats: firstOfStats, needs: needsEnds}
+		w = window{kernel: firstOverTime, ofRows: firstOfRows{}, fromStats: firstOfStats, needs: needsEnds}
 	case "count_over_time":
-		w = window{kernel: countOverTime, fromStats: countOfStats, needs: needsTimes}
+		w = window{kernel: countOverTime, ofRows: countOfRows{most: math.MaxInt32}, fromStats: countOfStats, needs: needsTimes}
 	case "sum_over_time":
 		w = window{kernel: sumOverTime, fromStats: sumOfStats, wants: store.WantSum}
 	case "avg_over_time":

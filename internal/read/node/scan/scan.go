@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/node/kernel"
 	"harborline.example/tidemark/internal/read/shared/partial"
@@ -73,8 +74,8 @@ func (r *Sharer) Series(ctx context.Context, t *partial.Table, sh *store.Shard, 
 		defer func() { _ = r.Charge(-charged) }()
 	}
 	add := func(s *store.Series, steps *partial.Steps, samples int64) {
-		cost.Series = cost.Series + min(samples, 1)
-		cost.Samples = cost.Samples + samples
+		cost.Series += min(samples, 1)
+		cost.Samples += samples
 		groups.add(t, l, s, steps)
 		if !steps.Plain() { // The caller charges for the table only afterwards.
 			runner.ChargeBesides(int64(t.Bytes() - before))
@@ -82,7 +83,7 @@ func (r *Sharer) Series(ctx context.Context, t *partial.Table, sh *store.Shard, 
 	}
 	runner.Trim = true
 	runner.Within(ctx)
-	for from, most := 0, max(stepsBetweenChecks/g.N, 1); from < len(series); from += most {
+	for from, most := 0, max(stepsBetweenChecks/g.N, lane.Count); from < len(series); from += most {
 		if from > 0 || shared.own == nil { // Asking may cost a turn, and others are about to need the series.
 			if err := ctx.Err(); err != nil {
 				return cost, err
@@ -101,13 +102,20 @@ func (r *Sharer) Series(ctx context.Context, t *partial.Table, sh *store.Shard, 
 				}
 			}
 		}
-		err := runner.EvalEach(sh, rest, g, func(i int, steps *partial.Steps) {
+		visit := kernel.Visitor{Steps: func(i int, steps *partial.Steps) {
 			if places != nil {
 				shared.keep(places[i], steps, runner.SamplesRead)
 			}
 			add(&rest[i], steps, runner.SamplesRead)
-		})
-		if err != nil {
+		}}
+		if places == nil {
+			visit.Rows = func(places *[lane.Count]int32, rows *partial.Rows) {
+				cost.Series += runner.SeriesRead
+				cost.Samples += runner.SamplesRead
+				groups.addRows(t, l, rest, places, rows)
+			}
+		}
+		if err := runner.EvalSeries(sh, rest, g, visit); err != nil {
 			return cost, err
 		}
 	}
@@ -122,6 +130,7 @@ const stepsBetweenChecks = 1 << 16
 type grouper struct {
 	builder labels.ScratchBuilder
 	group   labels.Labels // in builder's memory
+	stored  [lane.Count]labels.Labels
 	recent  [256]struct {
 		class uint32
 		group int32
@@ -142,6 +151,29 @@ func (g *grouper) add(t *partial.Table, l *leaf.Leaf, s *store.Series, steps *pa
 		known.class, known.group = class, int32(g.find(t, l, stored))
 	}
 	t.Add(int(known.group), stored, steps)
+}
+
+// addRows is add for some lanes. Lane i is series[places[i]].
+func (g *grouper) addRows(t *partial.Table, l *leaf.Leaf, series []store.Series, places *[lane.Count]int32, rows *partial.Rows) {
+	var groups [lane.Count]int32
+	for i := range rows.Mask.All() {
+		s := &series[places[i]]
+		class := s.Class()
+		g.stored[i] = s.Labels()
+		known := &g.recent[class*0x9e3779b1>>24]
+		if class == 0 || known.class != class {
+			if l.DropName {
+				t.NoteKind(partial.KindOf(s.Labels()))
+			}
+			if rows.Empty(i) {
+				groups[i] = -1
+				continue
+			}
+			known.class, known.group = class, int32(g.find(t, l, s.Labels()))
+		}
+		groups[i] = known.group
+	}
+	t.AddRows(&groups, &g.stored, rows)
 }
 
 // find is t.Group(l.GroupLabels(stored)), but allocates labels only for a new group.

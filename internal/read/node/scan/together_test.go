@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/node/kernel"
 	"harborline.example/tidemark/internal/read/oracle"
@@ -169,8 +170,8 @@ func bitsOf(steps *partial.Steps, g leaf.Grid) []uint64 {
 	return bits
 }
 
-// compareWithEachAlone checks EvalEach against Eval, which is checked against Prometheus.
-func compareWithEachAlone(t *testing.T, r *rand.Rand, sh *store.Shard, metric string, now int64) {
+// compareWithEachAlone checks EvalSeries against Eval, which is checked against Prometheus. It returns how many series came in rows.
+func compareWithEachAlone(t *testing.T, r *rand.Rand, sh *store.Shard, metric string, now int64) (inRows int) {
 	l := leafOf(leaf.Leaf{Reach: oracle.Pick(r, 10_000, minute, 5*minute, 30*minute), Series: oracle.Pick(r,
 		"rate(_[W])", "rate(_[W])", "increase(_[W])", "delta(_[W])", "irate(_[W])", "idelta(_[W])", "_", "_", "timestamp(_)", "changes(_[W])",
 		"last_over_time(_[W])", "first_over_time(_[W])", "count_over_time(_[W])", "present_over_time(_[W])", "max_over_time(_[W])",
@@ -185,6 +186,9 @@ func compareWithEachAlone(t *testing.T, r *rand.Rand, sh *store.Shard, metric st
 	}
 	g := leaf.Grid{Step: oracle.Pick(r, 15_000, minute, 7*minute, 45*minute), N: oracle.Pick(r, 1, 1, 2, 8, 100)}
 	g.Start = now - int64(g.N-1)*g.Step - r.Int64N(2)*r.Int64N(now-epoch+1) + r.Int64N(5000)
+	if r.IntN(2) == 0 { // A rate of this name raises no note.
+		l = leaf.New(leaf.Leaf{Series: l.Series, Reach: l.Reach, Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "m_total")}})
+	}
 	program, err := kernel.Compile(l)
 	require.NoError(t, err)
 	sel := sh.Selection([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", metric)}, g.Start-l.Reach+1, g.End())
@@ -197,47 +201,70 @@ func compareWithEachAlone(t *testing.T, r *rand.Rand, sh *store.Shard, metric st
 	defer together.Release()
 	defer alone.Release()
 	together.Trim = r.IntN(2) == 0
-	visited := 0
-	require.NoError(t, together.EvalEach(sh, series, g, func(i int, got *partial.Steps) {
+	visits := make([]int, len(series))
+	check := func(i int, got *partial.Steps) {
 		want, err := alone.Eval(sh, series[i].With(sh.Labels(series[i])), g)
-		visited++
-		if err != nil || !slices.Equal(bitsOf(want, g), bitsOf(got, g)) || want.Plain() != got.Plain() || alone.Newest != together.Newest {
+		visits[i]++
+		if err != nil || !slices.Equal(bitsOf(want, g), bitsOf(got, g)) || want.Plain() != got.Plain() {
 			t.Fatalf("%s of %s on %+v: got %v, want %v, %v", l, sh.Labels(series[i]), g, got, want, err)
 		}
-	}))
-	require.Len(t, series, visited)
+	}
+	visit := kernel.Visitor{Steps: check}
+	if r.IntN(4) > 0 {
+		visit.Rows = func(places *[lane.Count]int32, rows *partial.Rows) {
+			for i := range rows.Mask.All() {
+				steps := partial.Steps{Grid: rows.Grid, V: rows.Column(i)}
+				steps.AnnotateFloats(rows.Note)
+				check(int(places[i]), &steps)
+				inRows++
+			}
+		}
+	}
+	require.NoError(t, together.EvalSeries(sh, series, g, visit))
+	require.Equal(t, slices.Repeat([]int{1}, len(series)), visits)
+	return inRows
 }
 
 func TestSeriesReadTogetherGiveWhatEachDoesAlone(t *testing.T) {
-	seeds(t, seedCount(12), func(t *testing.T, r *rand.Rand) {
-		sh := storetest.New(t)
-		var flushing sync.WaitGroup // so that some reads meet samples that a checkpoint is writing
-		defer flushing.Wait()
-		writeTargets(r, sh, func(now int64) {
-			flushing.Wait()
-			if r.IntN(4) == 0 {
-				sh.Sweep(oracle.Pick(r, 0, 0, now-70*minute))
-			}
-			if r.IntN(20) == 0 {
-				require.NoError(t, sh.Compact())
-			}
-			if r.IntN(5) == 0 {
-				flushing.Go(func() {
-					if cp, err := sh.Checkpoint(); err != nil || cp.Publish() != nil {
-						t.Error("the checkpoint failed", err)
-					}
-				})
-			}
-			for range 6 {
-				compareWithEachAlone(t, r, sh.Shard, "m", now)
-			}
-		})
+	seeds(t, seedCount(12), compareTargets)
+}
+
+func TestSeriesReadTogetherWithoutVectorCode(t *testing.T) {
+	had := lane.Vector
+	lane.Vector = false
+	t.Cleanup(func() { lane.Vector = had })
+	seeds(t, seedCount(4), compareTargets)
+}
+
+func compareTargets(t *testing.T, r *rand.Rand) {
+	sh, inRows := storetest.New(t), 0
+	var flushing sync.WaitGroup // so that some reads meet samples that a checkpoint is writing
+	defer flushing.Wait()
+	writeTargets(r, sh, func(now int64) {
+		flushing.Wait()
+		if r.IntN(4) == 0 {
+			sh.Sweep(oracle.Pick(r, 0, 0, now-70*minute))
+		}
+		if r.IntN(20) == 0 {
+			require.NoError(t, sh.Compact())
+		}
+		if r.IntN(5) == 0 {
+			flushing.Go(func() {
+				if cp, err := sh.Checkpoint(); err != nil || cp.Publish() != nil {
+					t.Error("the checkpoint failed", err)
+				}
+			})
+		}
+		for range 6 {
+			inRows += compareWithEachAlone(t, r, sh.Shard, "m", now)
+		}
 	})
+	require.Greater(t, inRows, 200)
 }
 
 func TestPairsReadTogetherGiveWhatEachDoesAlone(t *testing.T) {
 	seeds(t, seedCount(6), func(t *testing.T, r *rand.Rand) {
-		sh := storetest.New(t)
+		sh, inRows := storetest.New(t), 0
 		scrapes := storetest.Scrapes{Replicas: []string{"a", "b"}, Targets: 3, Start: epoch, Interval: 15_000, Count: 200, FaultOneIn: oracle.Pick(r, 0, 60, 500)}
 		for _, request := range storetest.RandomReplicas(r, scrapes) {
 			sh.Send(request)
@@ -245,9 +272,10 @@ func TestPairsReadTogetherGiveWhatEachDoesAlone(t *testing.T) {
 				sh.Flush()
 			}
 			if r.IntN(10) == 0 {
-				compareWithEachAlone(t, r, sh.Shard, "wait_bucket", request.Arrives)
+				inRows += compareWithEachAlone(t, r, sh.Shard, "wait_bucket", request.Arrives)
 			}
 		}
+		require.Positive(t, inRows)
 	})
 }
 

@@ -166,7 +166,7 @@ func (sc *scratch) evalFloats(s *summary, sketches *kernel.Panes, series []store
 	sc.evaluated = resize(sc.evaluated, len(series)*g.N)
 	if sketches == nil {
 		r := sc.runnerOf(s)
-		err := r.EvalInto(sc.store, series, g, sc.evaluated, nil, odd)
+		err := r.EvalInto(sc.store, series, g, sc.evaluated, odd)
 		sc.read += r.SamplesRead
 		return sc.evaluated, err
 	}

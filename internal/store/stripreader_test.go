@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"strconv"
@@ -9,15 +10,37 @@ import (
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
 )
 
-// A Reader works on copies, with no lock, while timelines grow, widen and branch, and while checkpoints, compaction and
+// readTogether visits the samples of each series, from a StripReader where that can read them, and otherwise from Load.
+func readTogether(sh *store.Shard, series []store.Series, in store.Range, visit func(i int, got *store.Samples, inStrip bool) error) error {
+	var (
+		r    store.StripReader
+		list store.StripList
+		got  store.Samples
+	)
+	sh.Strips(&list, series, 0, in)
+	err := sh.EachStrip(&r, list.Strips, in, func(i int) (err error) {
+		list.LeaveAlone(i, r.Mask)
+		for l := range r.Mask.All() {
+			err = cmp.Or(err, r.Lane(l, &got), visit(int(list.Places[i][l]), &got, true))
+		}
+		return err
+	})
+	for _, i := range list.Alone {
+		err = cmp.Or(err, sh.Load(series[i], in.MinT, in.MaxT, &got), visit(int(i), &got, false))
+	}
+	return err
+}
+
+// A StripReader works on copies, with no lock, while tables grow, widen and split, and while checkpoints, compaction and
 // retirement move the samples.
-func TestAReaderSeesEveryAppliedSampleOnce(t *testing.T) {
+func TestAStripReaderSeesEveryAppliedSampleOnce(t *testing.T) {
 	const series, rounds, shift = 300, 400, 40
 	has := func(id int, round int64) bool {
 		return (id%3 > 0 || round/shift%2 == 0) && (id%7 > 0 || (round+int64(id))%11 > 0)
@@ -39,34 +62,39 @@ func TestAReaderSeesEveryAppliedSampleOnce(t *testing.T) {
 			sh.Sweep(0)
 		}
 	}
-	var r store.Reader
+	inStrips, alone := 0, 0
+	check := func(s store.Series, got *store.Samples, applied int64) error {
+		id, _ := strconv.Atoi(s.Labels().Get("id"))
+		n := 0
+		for round := range applied {
+			at, v := sample(id, round)
+			if has(id, round) {
+				n++
+				if n > len(got.T) || got.T[n-1] != at || got.V[n-1] != v {
+					return fmt.Errorf("series %d lacks round %d of %d", id, round, applied)
+				}
+			}
+		}
+		if n != len(got.T) {
+			return fmt.Errorf("series %d has %d samples, want %d", id, len(got.T), n)
+		}
+		return nil
+	}
 	overlap(t, sh, rounds, write, func(applied int64) error {
 		found, err := sh.Selection(nil, 0, math.MaxInt64).ForOneRead(nil).Next(nil, math.MaxInt)
 		if err != nil || (applied > 1 && len(found) != series) {
 			return fmt.Errorf("%d series after round %d: %w", len(found), applied, err)
 		}
-		return sh.Each(&r, found, store.Range{MaxT: applied*4000 - 1}, func(i int) error {
-			id, _ := strconv.Atoi(found[i].Labels().Get("id"))
-			if !r.Plain {
-				return fmt.Errorf("series %d is not plain", id)
+		return readTogether(sh.Shard, found, store.Range{MaxT: applied*4000 - 1}, func(i int, got *store.Samples, inStrip bool) error {
+			if inStrip {
+				inStrips++
+			} else {
+				alone++
 			}
-			_, err := r.Read(nil, false)
-			n := 0
-			for round := range applied {
-				at, v := sample(id, round)
-				if has(id, round) {
-					n++
-					if n > len(r.T) || r.T[n-1] != at || r.V[n-1] != v {
-						return fmt.Errorf("series %d lacks round %d of %d", id, round, applied)
-					}
-				}
-			}
-			if n != len(r.T) {
-				return fmt.Errorf("series %d has %d samples, want %d", id, len(r.T), n)
-			}
-			return err
+			return check(found[i], got, applied)
 		})
 	})
+	require.Greater(t, inStrips, 4*alone)
 }
 
 // overlap writes round after round, while checkpoints and each read run again and again. A read is told how many rounds

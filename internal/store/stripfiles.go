@@ -1,0 +1,226 @@
+package store
+
+import (
+	"slices"
+
+	"harborline.example/tidemark/internal/lane"
+	"harborline.example/tidemark/internal/store/block"
+	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/tile"
+)
+
+// A file mostly has a strip's lanes in one strip of its own, each in the same lane. So one search for a strip finds them all.
+// Any other lane is sought by itself, and may be in another strip or in a record.
+
+// seekFirstLanes searches all files for the first lane of each strip in the view.
+func (r *StripReader) seekFirstLanes() error {
+	r.sought = r.sought[:0]
+	needed := false
+	for i := range r.views {
+		v := &r.views[i]
+		first := segment.Sought{Range: segment.NoTimes()}
+		if v.filed != 0 {
+			first = v.sought[v.filed.First()]
+			needed = true
+		}
+		r.sought = append(r.sought, first)
+	}
+	if !needed || len(r.seeking) == 0 {
+		return nil
+	}
+	k, err := r.search.Run(r.seeking, r.sought)
+	return r.inRange[k].wrap(err)
+}
+
+// fileRead is the reading of one strip's lanes from one file.
+type fileRead struct {
+	*StripReader
+	view *stripView
+	file *file
+	rest lane.Mask // the lanes that the file may have, and that have not been found
+
+	firstSection int // of this file
+	timelines    int
+}
+
+// addFile adds the rows that file k has of strip i of the view.
+func (r *StripReader) addFile(k, i int) error {
+	v := &r.views[i]
+	f := fileRead{StripReader: r, view: v, file: r.inRange[k], firstSection: len(r.sections)}
+	for l := range (v.filed & r.Mask).All() {
+		if f.file.Overlaps(v.sought[l].MinT, v.sought[l].MaxT) {
+			f.rest |= lane.Only(l)
+		}
+	}
+	if first := v.filed.First(); f.rest.Has(first) {
+		if err := f.addLane(&r.finders[k], i, first); err != nil {
+			return err
+		}
+	}
+	for f.rest != 0 {
+		l := f.rest.First()
+		if _, err := r.search.Run([]*segment.Finder{&r.spares[k]}, v.sought[l:l+1]); err != nil {
+			return err
+		}
+		if err := f.addLane(&r.spares[k], 0, l); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addLane adds lane l, which was series i of a finder's last search, and with it those that are in the same strip.
+func (f *fileRead) addLane(finder *segment.Finder, i, l int) (err error) {
+	key := f.view.sought[l].Key
+	switch {
+	case !finder.Has(i):
+		f.rest &^= lane.Only(l)
+		return nil
+	case finder.InStrip(i):
+		if _, err := finder.OpenStrip(&f.strip, i, key); err != nil {
+			return err
+		}
+		return f.addStrip(&finder.Timeline)
+	}
+	if f.bodies, err = finder.Open(f.bodies[:0], i, key); err != nil {
+		return err
+	}
+	return f.addRecord(&finder.Timeline, l)
+}
+
+// addStrip adds the lanes that f.strip has.
+func (f *fileRead) addStrip(tl *block.Timeline) error {
+	var (
+		found  lane.Mask
+		source [lane.Count]uint8
+		moved  bool
+	)
+	for l := range f.rest.All() {
+		if at := f.strip.Lane(f.view.sought[l].Key, l); at >= 0 {
+			found |= lane.Only(l)
+			source[l] = uint8(at)
+			moved = moved || at != l
+		}
+	}
+	first, ok := f.admit(tl, found)
+	for k := 0; k < tl.Len() && ok; k++ {
+		t := f.nextTile()
+		if err := f.strip.Open(k, t); err != nil {
+			return err
+		}
+		if err := f.needSpan(tl, k, first+k, t.Holed != 0); err != nil {
+			return err
+		}
+		used := found & t.Used
+		if moved {
+			used = gather(t.Used, &source, found)
+		}
+		if used != 0 {
+			p := f.addPart(first+k, used)
+			p.tile = t
+			p.source = source
+			p.moved = moved
+		}
+	}
+	return nil
+}
+
+// gather returns the lanes of m whose source is in a tile's mask.
+func gather(ofTile lane.Mask, source *[lane.Count]uint8, m lane.Mask) (lanes lane.Mask) {
+	for l := range m.All() {
+		if ofTile.Has(int(source[l])) {
+			lanes |= lane.Only(l)
+		}
+	}
+	return lanes
+}
+
+func (r *StripReader) nextTile() *tile.Tile {
+	if r.tilesUsed == len(r.tiles) {
+		r.tiles = append(r.tiles, new(tile.Tile))
+	}
+	r.tilesUsed++
+	return r.tiles[r.tilesUsed-1]
+}
+
+// addRecord adds lane l, whose blocks are in f.bodies.
+func (f *fileRead) addRecord(tl *block.Timeline, l int) error {
+	for k := range f.bodies {
+		if !f.bodies[k].Floats() {
+			f.rest &^= lane.Only(l)
+			f.Mask &^= lane.Only(l)
+			return nil
+		}
+	}
+	first, ok := f.admit(tl, lane.Only(l))
+	for k := 0; k < len(f.bodies) && ok; k++ {
+		body := &f.bodies[k]
+		if err := f.needSpan(tl, k, first+k, body.MayHaveStale()); err != nil {
+			return err
+		}
+		// The body's checksum is that of the times too.
+		if !f.sections[first+k].thin && !body.Check(tl.File()) {
+			return ErrCorrupt
+		}
+		p := f.addPart(first+k, lane.Only(l))
+		p.file = tl.File()
+		p.body = *body
+		if err := f.decodeIfChained(p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// admit returns the section of a timeline's first span, or what will be that, for some lanes that have been found. If the
+// strip has too many timelines already, it closes those lanes and returns false.
+func (f *fileRead) admit(tl *block.Timeline, found lane.Mask) (first int, ok bool) {
+	f.rest &^= found
+	if i := slices.IndexFunc(f.sections[f.firstSection:], func(s section) bool { return s.timeline == tl.At }); i >= 0 {
+		return f.firstSection + i, true
+	}
+	f.timelines++
+	if f.timelines > maxTimelines {
+		f.Mask &^= found
+		return 0, false
+	}
+	return len(f.sections), true
+}
+
+// needSpan makes span k of a timeline a section, unless that exists.
+func (f *fileRead) needSpan(tl *block.Timeline, k, number int, hasHoles bool) (err error) {
+	if number < len(f.sections) {
+		return nil
+	}
+	mint, maxt, count := tl.Span(k)
+	from := int32(len(f.T))
+	s := section{origin: origin{file: f.file, timeline: tl.At, span: k}, start: from, from: from}
+	// Beside a hole any time may be the first or the last of a window. Lanes that are still to be found may have holes.
+	s.thin = !hasHoles && f.rest == 0 && f.in.MinT <= mint && maxt <= f.in.MaxT && f.Edges.Spare(mint, maxt)
+	if f.reuse(func(known *section) bool { return known.origin == s.origin }) {
+		return nil
+	}
+
+	if s.thin {
+		f.T = slices.Grow(f.T, count)[:int(from)+count]
+		times := f.T[from:]
+		for i := range times {
+			times[i] = mint
+		}
+		times[count-1] = maxt
+	} else {
+		if f.T, err = tl.AppendTimesOf(f.T, k); err != nil {
+			return err
+		}
+		first, end := block.Within(f.T[from:], f.in.MinT, f.in.MaxT)
+		end = max(first, end)
+		if first > 0 {
+			copy(f.T[from:], f.T[from:][first:end])
+		}
+		f.T = f.T[:int(from)+end-first]
+		s.start -= int32(first)
+	}
+	s.to = int32(len(f.T))
+	f.sections = append(f.sections, s)
+	return nil
+}

@@ -1,0 +1,248 @@
+package store
+
+import (
+	"math"
+	"runtime"
+	"slices"
+
+	"harborline.example/tidemark/internal/lane"
+	"harborline.example/tidemark/internal/store/block"
+	"harborline.example/tidemark/internal/store/head"
+	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/tile"
+)
+
+type (
+	// Range is the samples in [MinT, MaxT]. If Tail is not 0, a StripReader may leave out all but so many of those up to From.
+	Range = head.Range
+	// Edges is the times at which some windows begin and end.
+	Edges = block.Edges
+)
+
+// StripReader reads the floats of strip after strip, as rows. The zero value is ready.
+//
+// A strip's rows are those of its tiles, records and tables, one after another. Each lane's own rows are in the order of their
+// times, and are what Load would give. All rows together need not be: a checkpoint can fall within a scrape, and a lane can have
+// had times of its own.
+type StripReader struct {
+	// Edges may be set by a caller that needs only the first and the last time of each of those windows, and how many
+	// samples it has. Other times in T may then be too early.
+	Edges Edges
+	// WantFalls must be set by a caller that reads Falls.
+	WantFalls bool
+
+	// Mask is the lanes that are open. Only Load can read the others, such as those with histograms or late samples.
+	Mask lane.Mask
+	// T is the time of each row, and must not be changed. SameTimes says that it is as it was for the last strip.
+	T          []int64
+	SameTimes  bool
+	MinT, MaxT int64 // of T, unless it is empty
+	// Absent and Stale are both empty, or have for each row the lanes with no sample and those with a stale marker.
+	Absent, Stale []lane.Mask
+	// Falls ascend. A sample that is below its lane's sample before is in one of them.
+	Falls []Fall
+
+	in      Range
+	files   []*file
+	inRange []*file
+	finders []segment.Finder  // parallel to inRange, as are seeking and spares
+	seeking []*segment.Finder // for the first lane of each strip in the view
+	spares  []segment.Finder  // for lanes that are elsewhere
+	search  segment.Search
+	sought  []segment.Sought
+	views   []stripView
+	tables  []tableCopy
+	warmed  uint64
+
+	// The strip that is open.
+	sections  []section
+	known     int // so many sections of the last strip still have their times in T, past its length
+	parts     []part
+	tiles     []*tile.Tile // the first tilesUsed are open
+	tilesUsed int
+	decoded   []float64 // of records
+
+	// Scratch.
+	strip   segment.Strip
+	bodies  []block.Body
+	decoder block.Decoder
+	times   []int64
+	rows    []lane.Row
+}
+
+// Fall says that some lanes may fall in the rows [From, To).
+type Fall struct {
+	From, To int32
+	Mask     lane.Mask
+}
+
+// section is some rows whose times ascend: those in range of one span of a file's timeline, or of one table.
+type section struct {
+	origin
+	start    int32 // where the first row of the span or the table would be in T
+	from, to int32
+	mask     lane.Mask // the lanes that have a part in it
+	falls    lane.Mask
+}
+
+// origin is equal for sections that have the same times. It is zero for a table.
+type origin struct {
+	file     *file
+	timeline int
+	span     int
+	thin     bool // only its first and its last time are true
+}
+
+// EachStrip opens each strip in turn in r, and calls visit. It holds no lock meanwhile.
+func (sh *Shard) EachStrip(r *StripReader, strips []Strip, in Range, visit func(i int) error) error {
+	defer r.release()
+	return segment.Guarded(func() error {
+		for first := 0; first < len(strips); first += viewStrips {
+			if err := sh.takeView(r, strips[first:min(first+viewStrips, len(strips))], in); err != nil {
+				return sh.wrap(err)
+			}
+			if err := r.seekFirstLanes(); err != nil {
+				return sh.wrap(err)
+			}
+			for i := range r.views {
+				if err := r.open(i); err != nil {
+					return sh.wrap(err)
+				}
+				if err := visit(first + i); err != nil {
+					return err
+				}
+			}
+			runtime.KeepAlive(r.files)
+		}
+		return nil
+	})
+}
+
+// release lets go of the files, and of more memory than most reads need.
+func (r *StripReader) release() {
+	const keptTiles = 128
+	r.useFiles(nil, Range{})
+	r.tiles = slices.Delete(r.tiles, min(keptTiles, len(r.tiles)), len(r.tiles))
+	clear(r.parts[:cap(r.parts)])
+}
+
+func (r *StripReader) useFiles(files []*file, in Range) {
+	if r.in == in && slices.Equal(r.files, files) {
+		return
+	}
+	for i := range r.inRange {
+		r.finders[i].Reset(nil, 0, 0)
+		r.spares[i].Reset(nil, 0, 0)
+	}
+	clear(r.inRange)
+	clear(r.sections[:cap(r.sections)])
+	r.sections = r.sections[:0]
+	r.T = r.T[:0]
+	r.in = in
+	r.files = files
+	r.inRange = r.inRange[:0]
+	for _, f := range files {
+		if f.Overlaps(in.MinT, in.MaxT) {
+			r.inRange = append(r.inRange, f)
+		}
+	}
+	n := len(r.inRange)
+	r.finders = slices.Grow(r.finders[:0], n)[:n]
+	r.spares = slices.Grow(r.spares[:0], n)[:n]
+	r.seeking = r.seeking[:0]
+	for i, f := range r.inRange {
+		r.finders[i].Reset(f.Segment, in.MinT, in.MaxT)
+		r.spares[i].Reset(f.Segment, in.MinT, in.MaxT)
+		r.seeking = append(r.seeking, &r.finders[i])
+	}
+}
+
+// open lists the rows of strip i of the view.
+func (r *StripReader) open(i int) error {
+	v := &r.views[i]
+	had := len(r.sections)
+	r.Mask = v.mask
+	r.known = had
+	r.T = r.T[:0]
+	r.sections = r.sections[:0]
+	r.parts = r.parts[:0]
+	r.decoded = r.decoded[:0]
+	r.tilesUsed = 0
+	for k := 0; k < len(r.inRange) && v.filed != 0; k++ {
+		if err := r.addFile(k, i); err != nil {
+			return r.inRange[k].wrap(err)
+		}
+	}
+	for k := v.tables.to - 1; k >= v.tables.from; k-- {
+		r.addTable(&r.tables[k])
+	}
+	r.SameTimes = had > 0 && r.known == had && len(r.sections) == had
+	return r.describe()
+}
+
+// reuse adds the last strip's next section, if it is still known and fits. If not, no later one is known.
+func (r *StripReader) reuse(fits func(*section) bool) bool {
+	n := len(r.sections)
+	if n >= r.known || !fits(&r.sections[:n+1][n]) {
+		r.known = min(r.known, n)
+		return false
+	}
+	r.sections = r.sections[:n+1]
+	s := &r.sections[n]
+	s.mask = 0
+	s.falls = 0
+	r.T = r.T[:s.to]
+	return true
+}
+
+func (r *StripReader) addTable(t *tableCopy) {
+	r.times = t.AppendTimes(r.times[:0], 0, t.Len())
+	fits := func(s *section) bool { return s.origin == origin{} && slices.Equal(r.T[s.from:s.to], r.times) }
+	if !r.reuse(fits) {
+		from := int32(len(r.T))
+		r.T = append(r.T, r.times...)
+		r.sections = append(r.sections, section{start: from, from: from, to: int32(len(r.T))})
+	}
+	r.addPart(len(r.sections)-1, t.mask).table = &t.Table
+}
+
+// addPart adds some lanes to a section. The caller says where their values are.
+func (r *StripReader) addPart(section int, lanes lane.Mask) *part {
+	s := &r.sections[section]
+	r.parts = append(r.parts, part{section: int32(section), mask: lanes, first: s.mask == 0})
+	s.mask |= lanes
+	return &r.parts[len(r.parts)-1]
+}
+
+// Between returns the fewest rows [from, to) that hold all those with times in [mint, maxt].
+func (r *StripReader) Between(mint, maxt int64) (from, to int32) {
+	if len(r.T) == 0 || (mint <= r.MinT && r.MaxT <= maxt) {
+		return 0, int32(len(r.T))
+	}
+	from = math.MaxInt32
+	for i := range r.sections {
+		s := &r.sections[i]
+		times := r.T[s.from:s.to]
+		if len(times) == 0 || times[0] > maxt || times[len(times)-1] < mint {
+			continue
+		}
+		if first, end := block.Within(times, mint, maxt); first < end {
+			from = min(from, s.from+int32(first))
+			to = s.from + int32(end)
+		}
+	}
+	return min(from, to), to
+}
+
+// Count returns how many of the open lanes have a sample, and how many samples they have.
+func (r *StripReader) Count() (series, samples int64) {
+	if len(r.Absent) == 0 {
+		return int64(r.Mask.Len() * min(len(r.T), 1)), int64(r.Mask.Len() * len(r.T))
+	}
+	var some lane.Mask
+	for _, absent := range r.Absent {
+		some |= r.Mask &^ absent
+		samples += int64((r.Mask &^ absent).Len())
+	}
+	return int64(some.Len()), samples
+}

@@ -1,0 +1,200 @@
+package store
+
+import (
+	"slices"
+
+	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/lane"
+	"harborline.example/tidemark/internal/store/head"
+	"harborline.example/tidemark/internal/store/segment"
+)
+
+// viewStrips is how many strips a StripReader looks up under one lock.
+const viewStrips = 32
+
+// maxTimelines bounds the lists of times that a strip's lanes may have in one file or one generation. Each makes the rows
+// longer for all lanes, so the lanes of any more are quicker to read alone.
+const maxTimelines = 3
+
+// stripView is what a StripReader has noted of one strip under the lock.
+type stripView struct {
+	mask   lane.Mask // the lanes that it can read
+	filed  lane.Mask // of those, the lanes that may need files
+	sought [lane.Count]segment.Sought
+	tables struct{ from, to int } // in StripReader.tables, the newest first
+}
+
+// tableCopy is the rows in range of a table in memory.
+type tableCopy struct {
+	head.Table
+	mask lane.Mask
+}
+
+// reading runs f under the read lock, which a panic does not leave held.
+func (sh *Shard) reading(f func()) {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	f()
+}
+
+// takeView notes the state of some strips at one instant.
+func (sh *Shard) takeView(r *StripReader, strips []Strip, in Range) error {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	in.MinT = max(in.MinT, sh.floor)
+	r.useFiles(sh.files, in)
+	r.views = slices.Grow(r.views[:0], len(strips))[:len(strips)]
+	r.tables = r.tables[:0]
+	r.warmed += sh.warmStrips(strips, in)
+	for i := range strips {
+		v := &r.views[i]
+		v.tables.from = len(r.tables)
+		if strips[i].filed != nil {
+			r.viewFiled(v, &strips[i])
+		} else {
+			sh.viewLive(r, v, &strips[i])
+		}
+		v.tables.to = len(r.tables)
+	}
+	return sh.err
+}
+
+// warmStrips brings the first and the last row in range of some strips into the processor's cache. Each loop takes one step of
+// the way, so that its misses overlap. The caller holds mu.
+func (sh *Shard) warmStrips(strips []Strip, in Range) (sum uint64) {
+	for i := range strips {
+		_, warmed := sh.arena.Warm(strips[i].ID.Number)
+		sum += warmed + uint64(sh.arena.Live(strips[i].ID))
+	}
+	from := in.MinT
+	if in.Tail > 0 {
+		from = in.From
+	}
+	for i := range strips {
+		if t, _ := sh.arena.Warm(strips[i].ID.Number); t.Len() > 0 {
+			sum += t.WarmTracks(strips[i].Mask) + t.WarmRow(t.Guess(from)) + t.WarmRow(t.Guess(in.MaxT))
+		}
+	}
+	return sum
+}
+
+func (r *StripReader) viewFiled(v *stripView, s *Strip) {
+	v.mask = s.Mask
+	v.filed = s.Mask
+	mint, maxt := s.filed.life.clip(r.in.MinT, r.in.MaxT)
+	for l := range s.Mask.All() {
+		v.sought[l] = segment.Sought{Key: s.filed.keys[l], Range: segment.Range{MinT: mint, MaxT: maxt}}
+	}
+}
+
+// viewLive takes the lanes that are live, and of those that are odd, the ones that show one stream throughout the range.
+func (sh *Shard) viewLive(r *StripReader, v *stripView, s *Strip) {
+	v.mask = 0
+	v.filed = 0
+	live := s.Mask & sh.arena.Live(s.ID)
+	if live == 0 {
+		return
+	}
+	number := s.ID.Number
+	odd := live & sh.arena.Odd(number)
+	sh.viewLanes(r, v, number, live&^odd)
+
+	var streams [lane.Count]uint32 // the strip of each lane's stream
+	for l := range odd.All() {
+		streams[l] = sh.shownStrip(sh.arena.Slot(number, l), l, r.in)
+	}
+	for odd != 0 {
+		strip := streams[odd.First()]
+		var together lane.Mask
+		for l := range odd.All() {
+			if streams[l] == strip {
+				together |= lane.Only(l)
+			}
+		}
+		odd &^= together
+		if strip != 0 {
+			sh.viewLanes(r, v, strip, together)
+		}
+	}
+}
+
+// shownStrip returns the strip whose lane l has all the samples in memory that a live series shows in a range, and is of the
+// stream that has them in files. It returns 0 if there is none. The caller holds mu.
+func (sh *Shard) shownStrip(slot uint32, l int, in Range) uint32 {
+	s := sh.live.at(slot)
+	if !s.is(replicated) {
+		return 0
+	}
+	at := sh.locate(&Series{ID: ID{s.key, batch.MakeRef(slot, s.gen)}}, in.MinT, in.MaxT)
+	if at.turns != nil || at.series == nil || at.series.hasExtra {
+		return 0
+	}
+	p := at.series.buffer.Place()
+	isLive := p.Strip != 0 && sh.arena.Live(sh.arena.ID(p.Strip)).Has(l) && sh.live.at(sh.arena.Slot(p.Strip, l)) == at.series
+	if !isLive {
+		return 0
+	}
+	return p.Strip
+}
+
+// viewLanes adds some live lanes of a strip to v. The caller holds mu.
+func (sh *Shard) viewLanes(r *StripReader, v *stripView, strip uint32, lanes lane.Mask) {
+	var covered lane.Mask // lanes that need nothing older
+	for _, tableOf := range [...]func(*head.Arena, uint32, lane.Mask) (*head.Table, lane.Mask){(*head.Arena).Current, (*head.Arena).Frozen} {
+		rest := lanes &^ covered
+		for n := 0; rest != 0 && n < maxTimelines; n++ {
+			t, some := tableOf(&sh.arena, strip, rest)
+			covered |= r.copyTable(t, some)
+			rest &^= some
+		}
+		lanes &^= rest
+	}
+	v.mask |= lanes
+	if len(r.seeking) == 0 {
+		return
+	}
+	for l := range (lanes &^ covered).All() {
+		s := sh.live.at(sh.arena.Slot(strip, l))
+		in := segment.Range{MinT: max(r.in.MinT, s.oldest), MaxT: min(r.in.MaxT, s.newest)}
+		if in.MinT <= in.MaxT {
+			v.sought[l] = segment.Sought{Key: s.key, Range: in}
+			v.filed |= lane.Only(l)
+		}
+	}
+}
+
+// copyTable keeps what some lanes need of a table, and returns those that need nothing older.
+func (r *StripReader) copyTable(t *head.Table, lanes lane.Mask) (covered lane.Mask) {
+	if t.Len() == 0 {
+		return 0
+	}
+	from, to := t.After(r.in.MinT-1), t.After(r.in.MaxT)
+	if tail, ok := tailOf(t, lanes, r.in); ok && tail >= from {
+		from = tail
+		covered = lanes
+	} else if from > 0 {
+		covered = lanes & t.Covering(from-1, from)
+	}
+	if from < to {
+		r.tables = slices.Grow(r.tables, 1)[:len(r.tables)+1]
+		kept := &r.tables[len(r.tables)-1]
+		t.Copy(&kept.Table, from, to)
+		kept.mask = lanes
+	}
+	return covered
+}
+
+// tailOf returns a row from which each of some lanes has in.Tail samples up to in.From.
+func tailOf(t *head.Table, lanes lane.Mask, in Range) (row int, ok bool) {
+	if in.Tail == 0 {
+		return 0, false
+	}
+	const usualLag = 3 // rows, for lanes whose newest samples are on their way
+	newest := t.After(in.From) - in.Tail
+	for row = newest; row >= max(newest-usualLag, 0); row-- {
+		if lanes&^t.Whole(row, row+in.Tail) == 0 {
+			return row, true
+		}
+	}
+	return 0, false
+}
