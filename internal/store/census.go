@@ -117,7 +117,9 @@ func (sh *Shard) EachRetired(since int64, visit func(Vitals)) error {
 		v.Newest = max(v.Newest, e.MaxT)
 		lives[e.Key] = v
 	}
-	files, mint, err := sh.selectMemory(nil, since+1, math.MaxInt64, func(int64) {}, func(r *retiree) { note(r.entry()) })
+	files, mint, err := sh.selectMemory(since+1, math.MaxInt64, func(mint int64) {
+		sh.eachRetireeIn(nil, mint, math.MaxInt64, func(r *retiree) { note(r.entry()) })
+	})
 	for i := 0; i < len(files) && err == nil; i++ {
 		err = files[i].wrap(files[i].Select(nil, mint, math.MaxInt64, note))
 	}

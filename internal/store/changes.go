@@ -6,7 +6,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/store/index"
 )
 
 // Late narrows Oldest to a selector of one metric. It appends some of its series that got samples far in the past after
@@ -21,7 +20,7 @@ func (sh *Shard) Late(dst []labels.Labels, metric string, ms []*labels.Matcher, 
 	}
 	i, known := sh.live.byName[metric]
 	others = sh.live.writes.Late(i, known, since.Index, func(slot uint32) {
-		if index.MatchesAt(&sh.live, slot, ms) {
+		if sh.matches(slot, ms) {
 			dst = append(dst, sh.live.labels(slot))
 		}
 	})

@@ -297,13 +297,13 @@ func (c *claimant) versionsOf(lset labels.Labels) []scopeVersion {
 		return versions
 	}
 	selector := []*labels.Matcher{{Name: model.JobLabel, Value: key[1]}, {Name: model.InstanceLabel, Value: key[2]}}
-	live.metrics[metric].Select(selector, live, func(slot uint32) { // in order of birth
+	for _, slot := range c.sh.selectByBirth(live.metrics[metric], selector) {
 		v := scopeVersion{live.Value(slot, batch.ScopeVersionLabel), live.Value(slot, batch.ScopeSchemaLabel)}
 		if !slices.Contains(versions, v) {
 			versions = append(versions, v)
 			versions = versions[max(0, len(versions)-maxVersions):]
 		}
-	})
+	}
 	if c.versions == nil {
 		c.versions = map[metricOfInstance][]scopeVersion{}
 	}

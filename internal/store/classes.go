@@ -2,6 +2,7 @@ package store
 
 import (
 	"math"
+	"runtime"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -31,8 +32,6 @@ type classes struct {
 	bytes int
 	text  []byte
 
-	recent *[256]class // of live series
-
 	onPage *[512]pageClass // open addressing by codes
 	page   uint32          // marks those in onPage that are of this page
 }
@@ -48,61 +47,58 @@ type pageClass struct {
 	page  uint32
 }
 
-// classesOf returns classes for some live series of m, and the number of the first.
-func (sel *Selection) classesOf(m *metric, series int) (index.Classes, uint32) {
+// classify numbers the classes of a view, if so many of its series are worth that. typed says that they may differ in name,
+// type or unit.
+func (sel *Selection) classify(m *index.Metric, view *index.View, src index.Source, series int, typed bool) {
 	names := sel.names
 	if names == nil || series <= fewSeries {
-		return index.Classes{}, 0
+		return
 	}
-	if m.typed {
+	if typed {
 		names = sel.classes.names
 	}
-	first := sel.classes.last + 1
-	c := m.Classes(names, &sel.sh.live, math.MaxInt32-first)
-	sel.classes.last += c.Len
-	if c.Len == 0 {
-		first = 0
-	}
-	return c, first
+	sel.classes.last += m.Classify(view, names, src, sel.classes.last+1, math.MaxInt32)
 }
 
-// warm fetches the labels that labelsOf is likely to build for some series. The caller holds the shard's mu.
-func (c *classes) warm(l *liveSet, some []listed) uint64 {
-	var (
-		slots [viewLen]uint32
-		refs  [viewLen]labelpool.Ref
-		seen  [256]uint32
-		n     int
-	)
-	for _, x := range some {
-		if i := recentPlace(x.class); x.class == 0 || (seen[i] != x.class && (c.recent == nil || c.recent[i].number != x.class)) {
-			seen[i] = x.class
-			if int(x.slot) < len(l.places) && l.places[x.slot] != 0 {
-				slots[n], n = x.slot, n+1
-			}
+// recentClasses has the labels of some classes of live series.
+type recentClasses struct {
+	known [256]class
+	used  bool
+}
+
+func (c *recentClasses) placeOf(class uint32) *class { return &c.known[class*0x9e3779b1>>24] }
+
+func (c *recentClasses) forget() {
+	if c.used {
+		*c = recentClasses{}
+	}
+}
+
+// label gives each of up to viewLen series its labels, or those of another of its class. refs is parallel to series.
+func (c *recentClasses) label(series []Series, refs []labelpool.Ref, text *labelpool.Text) {
+	var capacity [viewLen]uint32
+	bases := capacity[:0]
+	for i := range series {
+		class := series[i].class
+		isKnown := class != 0 && c.placeOf(class).number == class
+		if !isKnown && (len(bases) == 0 || bases[len(bases)-1] != refs[i].Base) {
+			bases = append(bases, refs[i].Base)
 		}
 	}
-	for i, slot := range slots[:n] {
-		refs[i] = l.identityAt(slot).labels
+	runtime.KeepAlive(text.Warm(bases))
+	for i := range series {
+		s := &series[i]
+		if s.class == 0 {
+			s.lset = text.Labels(refs[i])
+			continue
+		}
+		known := c.placeOf(s.class)
+		if known.number != s.class {
+			*known = class{s.class, text.Labels(refs[i])}
+			c.used = true
+		}
+		s.lset = known.lset
 	}
-	return uint64(l.pool.Warm(refs[:n]))
-}
-
-func recentPlace(class uint32) uint32 { return class * 0x9e3779b1 >> 24 }
-
-// labelsOf returns the labels of a live series, or those of another of its class. The caller holds the shard's mu.
-func (c *classes) labelsOf(l *liveSet, x listed) labels.Labels {
-	if x.class == 0 {
-		return l.labels(x.slot)
-	}
-	if c.recent == nil {
-		c.recent = new([256]class)
-	}
-	known := &c.recent[recentPlace(x.class)]
-	if known.number != x.class {
-		*known = class{x.class, l.labels(x.slot)}
-	}
-	return known.lset
 }
 
 // beginPage drops the labels of p that are not needed, and reports whether of can be called.

@@ -5,10 +5,11 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/lane"
+	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/index"
 	"harborline.example/tidemark/internal/store/segment"
 )
@@ -106,7 +107,8 @@ func (sh *Shard) List(l *Listing, ms []*labels.Matcher, mint, maxt int64) error 
 		return err
 	}
 	live := &sh.live
-	files, mint, err := sh.selectMemory(ms, mint, maxt, func(mint int64) {
+	files, mint, err := sh.selectMemory(mint, maxt, func(mint int64) {
+		sh.eachRetireeIn(ms, mint, maxt, func(r *retiree) { r.lset.Range(l.addLabel) })
 		overlaps := func(slot uint32) bool { return l.allLive || live.at(slot).overlaps(mint, maxt) }
 		if l.key.Label == segment.NameLabel && !slices.ContainsFunc(ms, notOnName) {
 			live.eachMetric(ms, func(m *metric, _ []*labels.Matcher) {
@@ -117,52 +119,24 @@ func (sh *Shard) List(l *Listing, ms []*labels.Matcher, mint, maxt int64) error 
 			return
 		}
 		sh.eachIndex(ms, func(m *metric, rest []*labels.Matcher) {
-			m.Distinct(l.key, rest, live, func(text string, slot uint32) bool {
+			m.Distinct(l.key, rest, sh.indexSource(), func(text string, strip head.StripID, lanes lane.Mask) bool {
 				if l.has(text) {
 					return true
 				}
-				ok := overlaps(slot)
-				if ok {
-					l.addSeries(text, live, slot)
+				for i := range lanes.All() {
+					if slot := sh.arena.Slot(strip.Number, i); overlaps(slot) {
+						l.addSeries(text, live, slot)
+						return true
+					}
 				}
-				return ok
+				return false
 			})
 		})
-	}, func(r *retiree) { r.lset.Range(l.addLabel) })
+	})
 	for i := 0; i < len(files) && err == nil; i++ {
 		if err = l.pause(); err == nil {
 			err = files[i].wrap(files[i].Pairs(ms, mint, maxt, l.addLabel))
 		}
 	}
 	return sh.wrap(err)
-}
-
-func onName(m *labels.Matcher) bool    { return m.Name == segment.NameLabel }
-func notOnName(m *labels.Matcher) bool { return !onName(m) }
-
-// nameless indexes all the live series of a shard as if they were one metric. It is built by the first query that says
-// nothing of names, and dropped at each sweep, so a shard that gets no such queries pays nothing.
-type nameless struct {
-	build sync.Mutex // readers share the shard's lock, and one of them builds
-	index *metric
-}
-
-// eachIndex visits indexes that together hold every series that can match, and gives the matchers that are left to test.
-// The caller holds mu.
-func (sh *Shard) eachIndex(ms []*labels.Matcher, visit func(m *metric, rest []*labels.Matcher)) {
-	l := &sh.live
-	if slices.ContainsFunc(ms, onName) {
-		l.eachMetric(ms, visit)
-		return
-	}
-	sh.nameless.build.Lock()
-	if sh.nameless.index == nil {
-		sh.nameless.index = &metric{Metric: index.Metric{Slots: make([]uint32, 0, len(l.series))}, typed: true}
-		for _, m := range l.metrics {
-			sh.nameless.index.Slots = append(sh.nameless.index.Slots, m.Slots...)
-		}
-	}
-	all := sh.nameless.index
-	sh.nameless.build.Unlock()
-	visit(all, ms)
 }

@@ -104,19 +104,11 @@ func (l *liveSet) all(visit func(uint32, *series) bool) {
 	}
 }
 
-// labels builds the labels of a series. Value and AppendNames are quicker, and make l an index.Source.
+// labels builds the labels of a series. Value is quicker.
 func (l *liveSet) labels(slot uint32) labels.Labels { return l.pool.Labels(l.identityAt(slot).labels) }
 
 func (l *liveSet) Value(slot uint32, name string) string {
 	return l.pool.Get(l.identityAt(slot).labels, name)
-}
-
-func (l *liveSet) AppendNames(dst []byte, slot uint32) []byte {
-	l.pool.Each(l.identityAt(slot).labels, func(name, _ string) bool {
-		dst = append(append(dst, name...), 0xff)
-		return true
-	})
-	return dst
 }
 
 // count accounts for a series that comes (+1) or goes (-1).
@@ -298,22 +290,10 @@ func (l *liveSet) tidy() {
 	}
 	l.places = shrink(l.places, n)
 	l.taken = 0
-	if 3*l.pool.Sets > 4*len(l.series) {
+	if 3*l.pool.Added > 4*len(l.series) {
 		l.renewPool()
 	}
 	l.rehash()
-}
-
-// renewPool drops the labels of the series that have retired.
-func (l *liveSet) renewPool() {
-	old := l.pool
-	l.pool = labelpool.Pool{Text: make(labelpool.Text, 0, len(old.Text)/old.Sets*len(l.series))}
-	var encoded []byte
-	for i := range l.identities {
-		id := &l.identities[i]
-		encoded = old.Append(encoded[:0], id.labels)
-		id.labels = l.pool.Add(encoded)
-	}
 }
 
 func shrink[T any](list []T, n int) []T {

@@ -74,13 +74,12 @@ func (sh *Shard) valuesOf(label string, ms []*labels.Matcher) (values, bytes int
 	if label == segment.NameLabel {
 		sh.live.eachMetric(ms, func(m *metric, _ []*labels.Matcher) { add(1, len(m.name)) })
 	} else {
-		sh.eachIndex(ms, func(m *metric, _ []*labels.Matcher) { add(m.Values(label, &sh.live)) })
+		sh.eachIndex(ms, func(m *metric, _ []*labels.Matcher) { add(m.Values(label, sh.indexSource())) })
 	}
 	name, fixed := segment.MetricOf(ms)
 	if !fixed {
 		sh.eachRetiree(nil, func(r *retiree) { add(1, len(r.lset.Get(label))) })
-	} else if metric := segment.MetricHash(name); len(sh.limbo[metric]) > 0 {
-		x := sh.limboIndexes.of(metric, sh.limbo[metric])
+	} else if x := sh.limboOf(name); x != nil {
 		add(x.Values(label, x))
 	}
 	return values, bytes

@@ -79,6 +79,7 @@ func (st *state) mayShare(a, b uint32) bool {
 
 func (st *state) settle(slot uint32, p head.Place) {
 	s := st.live.at(slot)
+	st.shareLabels(slot, p.Strip)
 	st.arena.Join(p, slot)
 	st.arena.Settle(&s.buffer, p)
 	st.reviewOdd(s)

@@ -5,8 +5,6 @@ import (
 	"sort"
 
 	"github.com/prometheus/prometheus/model/labels"
-
-	"harborline.example/tidemark/internal/store/index"
 )
 
 // Labels returns the labels of s. They may be kept.
@@ -19,23 +17,16 @@ func (sh *Shard) Select(dst []Series, ms []*labels.Matcher, mint, maxt int64) ([
 	return sel.Next(dst, math.MaxInt)
 }
 
-// selectMemory calls live to search the live series, and visits the matching ones in limbo, all under one lock.
-// It returns the files whose catalogs hold the rest, and mint raised to the floor.
-func (sh *Shard) selectMemory(ms []*labels.Matcher, mint, maxt int64, live func(mint int64), visit func(*retiree)) ([]*file, int64, error) {
+// selectMemory calls search under the lock, with mint raised to the floor, unless the range is then empty. It returns that
+// mint, and the files whose catalogs hold the series that are not in memory.
+func (sh *Shard) selectMemory(mint, maxt int64, search func(mint int64)) ([]*file, int64, error) {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	mint = max(mint, sh.floor)
 	if sh.err != nil || mint > maxt {
 		return nil, mint, sh.err
 	}
-	live(mint)
-	if mint <= sh.retiredUntil {
-		sh.eachRetiree(ms, func(r *retiree) {
-			if r.entry().Overlaps(mint, maxt) {
-				visit(r)
-			}
-		})
-	}
+	search(mint)
 	return sh.files, mint, nil
 }
 
@@ -49,15 +40,9 @@ func (sh *Shard) Born(dst []Series, ms []*labels.Matcher, after uint64) ([]Serie
 	l := &sh.live
 	l.eachMetric(ms, func(m *metric, rest []*labels.Matcher) {
 		isNew := func(i int) bool { return l.identityAt(m.Slots[i]).birth > after }
-		switch {
-		case !isNew(len(m.Slots) - 1):
-		case isNew(0):
-			m.Select(rest, l, func(slot uint32) { dst = append(dst, l.handle(slot)) })
-		default:
-			for _, slot := range m.Slots[sort.Search(len(m.Slots), isNew):] {
-				if index.MatchesAt(l, slot, rest) {
-					dst = append(dst, l.handle(slot))
-				}
+		for _, slot := range m.Slots[sort.Search(len(m.Slots), isNew):] {
+			if sh.matches(slot, rest) {
+				dst = append(dst, l.handle(slot))
 			}
 		}
 	})

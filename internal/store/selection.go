@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -12,7 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/schema"
 
-	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/index"
 	"harborline.example/tidemark/internal/store/segment"
@@ -26,32 +25,30 @@ type Selection struct {
 	ms         []*labels.Matcher
 	mint, maxt int64
 
-	oneRead, allLive bool
-	names            []string      // the labels that are needed, or nil for all
-	liveAs           labels.Labels // unless empty
-	classes          classes
+	oneRead, allLive, onlyRetired bool
+	names                         []string      // the labels that are needed, or nil for all
+	liveAs                        labels.Labels // unless empty
+	classes                       classes
 
 	sieve      *sieve // nil if all the matchers are quick
 	inSlices   bool
 	sliceBegan time.Time
 
 	begun  bool
-	*lists     // nil before the first Next and after the last
-	taken  int // of live, or once that is empty, of ready
+	*lists // nil before the first Next and after the last
 
-	since       *departures // from the live series, after they were listed
-	listedUntil int64       // the newest time in the catalogs
-	catalogs    []catalog   // those still to read, the newest last
+	listedUntil int64     // the newest time in the catalogs
+	catalogs    []catalog // those still to read, the newest last
 	page        *segment.Page
 	pages       uint64 // begun
-	warmed      uint64
 	lastNote    string
 	lastTurns   *catalogTurns
 	generation  uint64                    // of the shard, at the first Next
 	read        struct{ rows, found int } // in catalogs, so far
 
 	// A series that has come back is listed once for each life, and each listing covers the range of those before. given has
-	// the oldest time of each series that has been given and whose range overlaps a catalog that is still to come.
+	// the oldest time of each retired series that has been given and whose range overlaps a catalog that is still to come.
+	// noteLive adds the live ones.
 	given keySet
 	// No later life need cover a listing that ends from this time on, so given takes every series to reach back to it.
 	looseFrom int64
@@ -67,31 +64,14 @@ type catalog struct {
 
 // lists is the series that a selection has found and not given.
 type lists struct {
-	live  []listed
-	ready []Series
+	live   liveList
+	ready  []Series // retired
+	taken  int      // of ready
+	hits   []index.Hit
+	recent recentClasses
 }
-
-// listed is a live series. Its handle is made only just before it is read, so that its state is fetched from memory once.
-type listed struct{ slot, class uint32 }
 
 var spareLists = sync.Pool{New: func() any { return new(lists) }}
-
-// departures has the series that one sweep retired, for the selections that listed them before. The shard keeps only the
-// newest, which is still empty, so the others last as long as such a selection does.
-type departures struct {
-	bySlot map[uint32]*retiree
-	next   *departures
-}
-
-// find returns the first series to leave a slot, or nil.
-func (d *departures) find(slot uint32) *retiree {
-	for ; d.next != nil; d = d.next {
-		if r := d.bySlot[slot]; r != nil {
-			return r
-		}
-	}
-	return nil
-}
 
 // Selection does no work until the first Next.
 func (sh *Shard) Selection(ms []*labels.Matcher, mint, maxt int64) *Selection {
@@ -121,42 +101,54 @@ func (sel *Selection) AllLive() *Selection {
 	return sel
 }
 
+// OnlyRetired makes sel leave out the series that are live at the first Next, and returns sel.
+func (sel *Selection) OnlyRetired() *Selection {
+	sel.onlyRetired = true
+	return sel
+}
+
 // next is Next for the quick matchers.
-func (sel *Selection) next(dst []Series, most int) (_ []Series, err error) {
-	if !sel.begun {
-		sel.begun, sel.lists = true, spareLists.Get().(*lists)
-		err = sel.begin()
-	}
-	for had := len(dst); err == nil && len(dst)-had < most && sel.lists != nil; {
-		capacity := most - (len(dst) - had)
-		switch {
-		case sel.taken < len(sel.live):
-			some := sel.live[sel.taken:][:min(capacity, viewLen, len(sel.live)-sel.taken)]
-			dst, sel.taken = sel.appendLive(dst, some), sel.taken+len(some)
-			if sel.taken == len(sel.live) {
-				sel.live = sel.live[:0]
-				sel.taken = 0
-				sel.since = nil
+func (sel *Selection) next(dst []Series, most int) ([]Series, error) {
+	had := len(dst)
+	err := sel.begin()
+	for err == nil && len(dst)-had < most && sel.lists != nil {
+		room := most - (len(dst) - had)
+		if sel.live.series > 0 {
+			var view *index.View
+			sel.hits, view = sel.live.take(sel.hits[:0], min(room, viewLen), len(dst) == had)
+			if len(sel.hits) == 0 {
+				break
 			}
-		case sel.taken < len(sel.ready):
-			n := min(capacity, len(sel.ready)-sel.taken)
-			dst = append(dst, sel.ready[sel.taken:][:n]...)
-			sel.taken = sel.taken + n
-		default:
-			clear(sel.ready)
-			sel.ready = sel.ready[:0]
-			sel.taken = 0
-			if len(sel.catalogs) > 0 {
-				if err = sel.readPage(); err == nil && len(dst)+len(sel.ready) == had && sel.sliceOver() {
-					return dst, ErrUnfinished
-				}
-				continue
-			}
-			spareLists.Put(sel.lists)
-			sel.lists, sel.given, sel.classes.known = nil, keySet{}, nil
+			dst = sel.appendLive(dst, sel.hits, view)
+			continue
+		}
+		dst, err = sel.appendRetired(dst, room)
+		if err == nil && len(dst) == had && sel.lists != nil && sel.taken == len(sel.ready) && sel.sliceOver() {
+			return dst, ErrUnfinished
 		}
 	}
 	return dst, sel.sh.wrap(err)
+}
+
+// appendRetired appends up to most of the retired series that are ready. If none are, it reads a page or ends the selection.
+func (sel *Selection) appendRetired(dst []Series, most int) ([]Series, error) {
+	if n := min(most, len(sel.ready)-sel.taken); n > 0 {
+		sel.taken += n
+		return append(dst, sel.ready[sel.taken-n:sel.taken]...), nil
+	}
+	clear(sel.ready)
+	sel.ready = sel.ready[:0]
+	sel.taken = 0
+	if len(sel.catalogs) > 0 {
+		return dst, sel.readPage()
+	}
+	sel.live = liveList{hits: sel.live.hits[:0]}
+	sel.recent.forget()
+	spareLists.Put(sel.lists)
+	sel.lists = nil
+	sel.given = keySet{}
+	sel.classes.known = nil
+	return dst, nil
 }
 
 // Left estimates how many series are still to come, once Next has been called.
@@ -167,7 +159,7 @@ func (sel *Selection) Left() (n int) {
 	for i := range sel.catalogs {
 		n += sel.catalogs[i].Left()
 	}
-	return len(sel.live) + len(sel.ready) - sel.taken + n*(sel.read.found+1)/(sel.read.rows+1)
+	return sel.live.series + len(sel.ready) - sel.taken + n*(sel.read.found+1)/(sel.read.rows+1)
 }
 
 // Bytes is about the memory that sel holds.
@@ -175,38 +167,23 @@ func (sel *Selection) Bytes() int64 {
 	if sel.lists == nil {
 		return 0
 	}
-	return int64(len(sel.live)*int(unsafe.Sizeof(listed{})) + len(sel.ready)*int(unsafe.Sizeof(Series{})) + sel.given.bytes() + sel.classes.bytes)
+	return int64(len(sel.live.hits)*int(unsafe.Sizeof(index.Hit{})) + len(sel.ready)*int(unsafe.Sizeof(Series{})) + sel.given.bytes() + sel.classes.bytes)
 }
 
-// begin lists the series that are in memory, and finds the catalogs that hold the others.
+// begin lists the series that are in memory, and finds the catalogs that hold the others. Later calls do nothing.
 func (sel *Selection) begin() error {
-	sh, maxt := sel.sh, sel.maxt
+	if sel.begun {
+		return nil
+	}
+	sel.begun = true
+	sel.lists = spareLists.Get().(*lists)
+	maxt := sel.maxt
 	if sel.allLive {
 		maxt = math.MaxInt64
 	}
-	files, mint, err := sh.selectMemory(sel.ms, sel.mint, maxt, func(mint int64) {
-		sel.mint = mint
-		sel.since = sh.departures
-		sel.generation = sh.generation
-		sel.listedUntil = noSamples
-		sel.looseFrom = max(sh.deletions.looseFrom(mint), noSamples+1)
-		if len(sh.replicas.names) > 0 && mint <= sh.floor+dedup.LongestDelay { // A listing may end at a delayed marker that has expired.
-			sel.looseFrom = noSamples + 1
-		}
-		for _, f := range sh.files {
-			if f.Retired.Overlaps(mint, sel.maxt) {
-				sel.listedUntil = max(sel.listedUntil, f.Retired.MaxT)
-			}
-		}
-		sh.eachIndex(sel.ms, sel.listLive)
-	}, func(r *retiree) {
-		if life := r.entry().Range; life.Overlaps(sel.mint, sel.maxt) {
-			sel.add(ID{key: r.key}.With(r.lset), life, sel.listedUntil)
-		}
-	})
-	slices.SortFunc(sel.ready, func(a, b Series) int { return a.key.Compare(b.key) })
+	files, mint, err := sel.sh.selectMemory(sel.mint, maxt, sel.listMemory)
 
-	until, index := int64(noSamples), uint64(0)
+	until, newest := int64(noSamples), uint64(0)
 	for i := 0; i < len(files) && err == nil; i++ {
 		c := catalog{file: files[i]}
 		c.Cursor, err = c.file.Retirees(sel.ms, mint, sel.maxt)
@@ -214,87 +191,71 @@ func (sel *Selection) begin() error {
 		if c.Left() > 0 {
 			until = max(until, c.file.Retired.MaxT)
 			c.until = until
-			c.doubtful = c.file.after < index
-			index = max(index, c.file.index)
+			c.doubtful = c.file.after < newest
+			newest = max(newest, c.file.index)
 			sel.catalogs = append(sel.catalogs, c)
 		}
 	}
 	return err
 }
 
-// listLive lists the series of one index. The caller holds mu.
-func (sel *Selection) listLive(m *metric, ms []*labels.Matcher) {
-	l := &sel.sh.live
-	rows := m.Arranged(ms, l, l.compare)
-	var (
-		classes index.Classes
-		first   uint32
-	)
-	if sel.liveAs.IsEmpty() {
-		classes, first = sel.classesOf(m, len(rows))
-	}
-	live := slices.Grow(sel.live, len(rows))
-	for _, row := range rows {
-		live = append(live, listed{m.Slots[row], first + classes.Of(row)})
-	}
-	sel.live = live
-}
-
-// appendLive appends those of some listed series that overlap the range.
-func (sel *Selection) appendLive(dst []Series, some []listed) []Series {
+// listMemory lists the live series and those in limbo. mint has been raised to the floor. The caller holds mu.
+func (sel *Selection) listMemory(mint int64) {
 	sh := sel.sh
-	l := &sh.live
-	dst = slices.Grow(dst, len(some))
-	sh.mu.RLock()
-	defer sh.mu.RUnlock()
-	for _, x := range some {
-		sel.warmed += l.warm(x.slot)
+	sel.mint = mint
+	sel.generation = sh.generation
+	sel.looseFrom = max(sh.deletions.looseFrom(mint), noSamples+1)
+	if len(sh.replicas.names) > 0 && mint <= sh.floor+dedup.LongestDelay { // A listing may end at a delayed marker that has expired.
+		sel.looseFrom = noSamples + 1
 	}
-	sel.warmed += sel.classes.warm(l, some)
-	for _, x := range some {
-		var s *series
-		gone := sel.since.find(x.slot)
-		if gone != nil {
-			s = &gone.series
-		} else {
-			s = l.at(x.slot)
+	sel.listedUntil = noSamples
+	for _, f := range sh.files {
+		if f.Retired.Overlaps(mint, sel.maxt) {
+			sel.listedUntil = max(sel.listedUntil, f.Retired.MaxT)
 		}
-		if !s.overlaps(sel.mint, sel.maxt) && !sel.allLive {
-			continue
-		}
-		dst = dst[:len(dst)+1]
-		h := &dst[len(dst)-1]
-		h.key, h.ref = s.key, batch.MakeRef(x.slot, s.gen)
-		if gone != nil {
-			h.lset = gone.lset
-		} else {
-			h.lset = sel.liveAs
-			if h.lset.IsEmpty() {
-				h.lset = sel.classes.labelsOf(l, x)
-			}
-		}
-		h.class = x.class
-		h.life = (coarseRange{})
-		h.filed = false
-		h.place = 0
-		h.turns = nil
-		if sel.oneRead {
-			h.life = coarsen(segment.Range{MinT: s.oldest, MaxT: max(s.newest, lastCoarse)})
-			h.place = uint64(s.key.Scrape())<<47 | uint64(uint32(s.oldest))<<15 | uint64(uint16(s.key.Hi)>>1) // as compare has it
-		}
-		sel.noteGiven(s.key, s.oldest, sel.listedUntil)
 	}
-	return dst
+
+	sel.live.text = sh.live.pool.Text
+	sel.live.since = sh.departures
+	if !sel.onlyRetired || sel.listedUntil != noSamples {
+		sh.eachIndex(sel.ms, sel.listLive)
+	}
+	if sel.onlyRetired {
+		sel.live.series = 0
+	}
+	if mint <= sh.retiredUntil {
+		sel.listLimbo()
+	}
 }
 
-// compare puts the series of one scrape together, and otherwise keeps to the order of files.
-func (l *liveSet) compare(a, b uint32) int {
-	x := l.at(a)
-	y := l.at(b)
-	if order := cmp.Compare(x.key.Source(), y.key.Source()); order != 0 {
-		return order
+// listLimbo lists the retired series that are in no catalog yet. The caller holds mu.
+func (sel *Selection) listLimbo() {
+	add := func(r *retiree, class uint32) {
+		if life := r.entry().Range; life.Overlaps(sel.mint, sel.maxt) {
+			sel.add(Series{ID: ID{key: r.key}, lset: r.lset, class: class}, life, sel.listedUntil)
+		}
 	}
-	return cmp.Or(cmp.Compare(x.oldest, y.oldest), x.key.Compare(y.key))
+	name, fixed := segment.MetricOf(sel.ms)
+	if !fixed {
+		sel.sh.eachRetiree(sel.ms, func(r *retiree) { add(r, 0) })
+		slices.SortFunc(sel.ready, func(a, b Series) int { return a.key.Compare(b.key) })
+		return
+	}
+	x := sel.sh.limboOf(name)
+	if x == nil {
+		return
+	}
+	hits, series := x.Select(sel.hits[:0], sel.ms, x)
+	view := x.View(x)
+	sel.classify(&x.Metric, &view, x, series, true)
+	var classes [lane.Count]uint32
+	for k := range hits {
+		if r := x.retireeOf(&hits[k]); r != nil {
+			view.Classes(&hits[k], &classes)
+			add(r, classes[0])
+		}
+	}
+	sel.hits = hits
 }
 
 // add adds a retired series. The catalogs still to come hold nothing after listedUntil.
@@ -327,8 +288,13 @@ func (sel *Selection) readPage() error {
 	sel.pages++
 	err := c.file.wrap(c.Step(p, func() {
 		classed := sel.names != nil && sel.classes.beginPage(p)
+		scrape := -1
 		for _, row := range p.Rows() {
 			key, life := p.Life(row)
+			if int(key.Scrape()) != scrape {
+				scrape = int(key.Scrape())
+				sel.noteLive(key.Scrape())
+			}
 			if sel.given.has(key) {
 				continue
 			}

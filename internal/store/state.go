@@ -54,7 +54,7 @@ func (st *state) snapshot(capacity []savedSeries) *snapshot {
 	out.encodedWriters = st.writers.append(nil)
 	out.suspects = st.suspects.Clone()
 	out.loaded, out.live = nil, liveSet{writes: change.RestoreWrites(slices.Clone(st.live.writes.All()))}
-	out.live.pool = labelpool.Pool{Text: st.live.pool.Text, Sets: st.live.pool.Sets}
+	out.live.pool = labelpool.Pool{Text: st.live.pool.Text, Added: st.live.pool.Added}
 	for slot, s := range st.live.all {
 		var marks byte
 		if s.returned {
@@ -96,7 +96,7 @@ const (
 // append encodes the state as docs/internals/formats/checkpoint.md says.
 func (st *snapshot) append(dst []byte) []byte {
 	const usualSeries = 10 // bytes, without the labels
-	size := len(st.live.pool.Text) + usualSeries*len(st.series) + st.slots
+	size := len(st.live.pool.Pairs) + len(st.live.pool.Sets) + usualSeries*len(st.series) + st.slots
 	dst = append(slices.Grow(dst, size), taggedState...)
 	dst = stateProgress.Append(dst, st.appendProgress)
 	dst = stateFence.Append(dst, st.appendFence)
@@ -120,15 +120,19 @@ func (st *snapshot) append(dst []byte) []byte {
 
 func decodeState(data []byte) (st state, err error) {
 	var places []head.Place
-	if sections, tagged := bytes.CutPrefix(data, []byte(taggedState)); tagged {
+	sections, tagged := bytes.CutPrefix(data, []byte(taggedState))
+	if tagged {
 		st, places, err = decodeSections(sections)
 	} else {
 		st, err = decodeUntaggedState(data)
 	}
-	if err != nil {
-		return st, err
+	if err == nil {
+		err = st.placeAll(places)
 	}
-	return st, st.placeAll(places)
+	if err == nil && !tagged { // Most of its bases have just become variants.
+		st.live.renewPool()
+	}
+	return st, err
 }
 
 func decodeSections(sections []byte) (st state, places []head.Place, err error) {
@@ -146,7 +150,7 @@ func decodeSections(sections []byte) (st state, places []head.Place, err error) 
 		case stateFamilies:
 			st.families = readFamilies(r)
 		case stateSeries:
-			st.loaded = st.live.read(r, true)
+			st.loaded = st.live.read(r, withVariants)
 		case statePlaces:
 			places = st.readPlaces(r)
 		case stateDeletions:
@@ -189,7 +193,11 @@ func decodeUntaggedState(data []byte) (st state, err error) {
 	st.live.writes = change.RestoreWrites(change.ReadMarks(r))
 	st.rewrites = change.ReadRewrites(r, readHandle)
 	st.families = readFamilies(r)
-	st.loaded = st.live.read(r, pooled)
+	form := spelledOut
+	if pooled {
+		form = wholeSets
+	}
+	st.loaded = st.live.read(r, form)
 	st.deletions = readDeletions(r)
 	st.readPairs(r)
 	return st, r.Done()
@@ -226,7 +234,9 @@ func (st *state) readFence(r *wire.Reader) {
 }
 
 func (st *snapshot) appendSeries(dst []byte) []byte {
-	dst = binary.AppendUvarint(wire.AppendBytes(dst, st.live.pool.Text), uint64(st.live.pool.Sets))
+	dst = wire.AppendBytes(dst, st.live.pool.Pairs)
+	dst = wire.AppendBytes(dst, st.live.pool.Sets)
+	dst = binary.AppendUvarint(dst, uint64(st.live.pool.Added))
 	dst = binary.AppendUvarint(dst, uint64(st.slots))
 	prev, slot := new(savedSeries), uint32(0)
 	for i := range st.series {
@@ -235,7 +245,10 @@ func (st *snapshot) appendSeries(dst []byte) []byte {
 		dst = binary.AppendVarint(append(dst, s.idle, s.marks), int64(s.birth-prev.birth))
 		dst = binary.AppendUvarint(dst, uint64(s.gen^prev.gen))
 		dst = binary.AppendVarint(binary.AppendVarint(dst, s.oldest-prev.oldest), s.newest-prev.newest)
-		dst, prev, slot = binary.AppendVarint(dst, int64(s.labels-prev.labels)), s, s.slot+1
+		dst = binary.AppendVarint(dst, int64(s.labels.Base)-int64(prev.labels.Base))
+		dst = binary.AppendVarint(dst, int64(s.labels.Variant)-int64(prev.labels.Variant))
+		prev = s
+		slot = s.slot + 1
 	}
 	return append(dst, make([]byte, st.slots-int(slot))...)
 }
@@ -249,15 +262,34 @@ func readHandle(r *wire.Reader) Series {
 	return ID{segment.KeyOf(lset), batch.Ref(r.Uvarint())}.With(lset)
 }
 
-// read returns what state.loaded holds.
-func (l *liveSet) read(r *wire.Reader, pooled bool) (loaded map[uint32]int64) {
-	pool := new(labelpool.Restorer)
-	if pooled {
-		pool = labelpool.NewRestorer(r.Bytes(), int(uint32(r.Uvarint())))
+// labelForm is how a state holds its series' labels.
+type labelForm int
+
+const (
+	spelledOut labelForm = iota // 0.1.0
+	wholeSets                   // up to 0.3.0: each series has a base of its own, among the pairs
+	withVariants
+)
+
+func readPool(r *wire.Reader, form labelForm) *labelpool.Restorer {
+	if form == spelledOut {
+		return new(labelpool.Restorer)
 	}
+	text := labelpool.Text{Pairs: r.Bytes()}
+	text.Sets = text.Pairs
+	if form == withVariants {
+		text.Sets = r.Bytes()
+	}
+	return labelpool.NewRestorer(text, int(uint32(r.Uvarint())))
+}
+
+// read returns what state.loaded holds.
+func (l *liveSet) read(r *wire.Reader, form labelForm) (loaded map[uint32]int64) {
+	pool := readPool(r, form)
+	pooled := form != spelledOut
 	n := r.Count()
 	l.places = make([]uint32, n)
-	capacity := min(n, max(pool.Sets, 64))
+	capacity := min(n, max(pool.Added, 64))
 	l.series = make([]series, 0, capacity)
 	l.identities = make([]identity, 0, capacity)
 	slots := make([]uint32, 0, capacity)
@@ -284,12 +316,15 @@ func (l *liveSet) read(r *wire.Reader, pooled bool) (loaded map[uint32]int64) {
 			loaded[uint32(slot)] = s.newest
 		}
 		if pooled {
-			id.labels += labelpool.Ref(r.Varint())
+			id.labels.Base += uint32(r.Varint())
 		} else {
 			text = wire.AppendLabels(text[:0], r.Labels())
 			id.labels = pool.Add(text)
 		}
-		if s.gen == 0 || (pooled && (len(slots) >= pool.Sets || !pool.Keep(id.labels))) {
+		if form == withVariants {
+			id.labels.Variant += uint32(r.Varint())
+		}
+		if s.gen == 0 || (pooled && (len(slots) >= pool.Added || !pool.Keep(id.labels))) {
 			r.Failf("a series of generation 0, or without labels")
 			return nil
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/segment"
 )
 
@@ -174,19 +175,21 @@ func (sh *Shard) retireAll(slots []uint32) {
 	if len(slots) == 0 {
 		return
 	}
-	gone, erased := map[uint32]*retiree{}, false
+	gone := make(map[head.Place]departure, len(slots))
+	erased := false
 	for _, slot := range slots {
-		if gone[slot] != nil {
+		if sh.live.inSlot(slot) == nil {
 			continue
 		}
 		var c *choice
 		if sh.live.at(slot).is(replicated) {
 			c = sh.endChoice(slot)
 		}
-		gone[slot] = sh.live.remove(slot)
-		gone[slot].strip = sh.arena.Leave(gone[slot].buffer.Place())
-		gone[slot].choice = c
-		gone[slot].retiredAt = sh.history.Last.Index
+		r := sh.live.remove(slot)
+		gone[r.buffer.Place()] = departure{r, slot}
+		r.strip = sh.arena.Leave(r.buffer.Place())
+		r.choice = c
+		r.retiredAt = sh.history.Last.Index
 		if int(slot) < len(sh.pairs) {
 			sh.pairs[slot] = nil
 		}
@@ -196,16 +199,17 @@ func (sh *Shard) retireAll(slots []uint32) {
 		}
 		sh.arrivals.forget(slot)
 		sh.writers.forget(slot)
-		sh.retire(gone[slot])
-		erased = erased || gone[slot].newest == noSamples
+		sh.retire(r)
+		erased = erased || r.newest == noSamples
 	}
 	for n := len(sh.pairs); n > 0 && sh.pairs[n-1] == nil; n-- {
 		sh.pairs = sh.pairs[:n-1]
 	}
 	*sh.departures = departures{gone, new(departures)}
 	sh.departures = sh.departures.next
+	sh.nameless.index = nil
 	sh.live.tidy()
-	if erased && sh.live.pool.Sets > len(sh.live.series) { // or checkpoints would keep the labels of a deleted series
+	if erased && sh.live.pool.Added > len(sh.live.series) { // or checkpoints would keep the labels of a deleted series
 		sh.live.renewPool()
 	}
 }

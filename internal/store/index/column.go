@@ -5,27 +5,10 @@ import (
 	"slices"
 	"strings"
 	"unsafe"
+
+	"harborline.example/tidemark/internal/lane"
+	"harborline.example/tidemark/internal/store/labelpool"
 )
-
-// labelIndex indexes one label of the series Slots[:len(rows)]. A series without the label has the value "". Most values
-// belong to a series or two, so each must be small, and give the collector no pointer to follow.
-type labelIndex struct {
-	key    Key
-	seed   maphash.Seed
-	codes  []int32   // open addressing by value; holds code+1; at most three quarters full
-	texts  []byte    // the values, end to end; only appended to
-	values []posting // by code
-	rows   []row     // parallel to Slots
-	idle   int       // removals since a query last used it
-}
-
-// posting lists the rows with one value, as a chain from the last to the first.
-type posting struct {
-	end         int // of its text
-	last, count int32
-}
-
-type row struct{ code, previous int32 }
 
 // Key is what a column tells series apart by: the value of one label, or else the names of all.
 type Key struct {
@@ -33,100 +16,219 @@ type Key struct {
 	Names bool
 }
 
-// of returns the key's value for a series. It may be in scratch.
-func (k Key) of(src Source, slot uint32, scratch *[]byte) string {
+// of returns the key's value for some labels. It may be in scratch.
+func (k Key) of(src Source, r labelpool.Ref, scratch *[]byte) string {
 	if !k.Names {
-		return src.Value(slot, k.Label)
+		return src.Get(r, k.Label)
 	}
-	b := src.AppendNames((*scratch)[:0], slot)
-	*scratch = b
-	return unsafe.String(unsafe.SliceData(b), len(b))
+	*scratch = src.AppendNames((*scratch)[:0], r.Base)
+	return borrow(*scratch)
 }
 
-func newColumn(key Key) *labelIndex {
+func borrow(p []byte) string { return unsafe.String(unsafe.SliceData(p), len(p)) }
+
+// column indexes one label. A series without the label has the value "". Most values belong to a row or two, so each must
+// be small, and give the collector no pointer to follow.
+type column struct {
+	dictionary
+	key  Key
+	idle int // removals since a query last used it
+
+	bases postings // parallel to the table's rows
+	// Unless replaced is empty, it has the lanes of each pattern whose variants give the label a value, and lanes is parallel
+	// to the table's variants. Both are only appended to.
+	replaced []lane.Mask
+	lanes    postings
+	patterns int // that have been looked at
+}
+
+// postings has a code for each item of a list, and the items with each code as a chain from the last to the first.
+type postings struct {
+	items  []item
+	chains []chain // by code; those that are missing are empty
+}
+
+type item struct{ code, previous int32 }
+
+type chain struct{ last, count int32 }
+
+func (p *postings) add(code int32) {
+	for int(code) >= len(p.chains) {
+		p.chains = append(grow(p.chains, 1), chain{last: -1})
+	}
+	c := &p.chains[code]
+	p.items = append(p.items, item{code, c.last})
+	c.last = int32(len(p.items) - 1)
+	c.count++
+}
+
+func (p *postings) chain(code int32) chain {
+	if int(code) >= len(p.chains) {
+		return chain{last: -1}
+	}
+	return p.chains[code]
+}
+
+func newColumn(key Key) *column {
 	key.Label = strings.Clone(key.Label)
-	return &labelIndex{key: key, seed: maphash.MakeSeed(), codes: make([]int32, 2)}
+	return &column{key: key, dictionary: dictionary{seed: maphash.MakeSeed(), codes: make([]int32, 2)}}
 }
 
-func (c *labelIndex) text(code int32) string {
+// extend adds the rows and patterns that c lacks. It writes nothing if there are none.
+func (c *column) extend(t *table, src Source) {
+	had := len(c.bases.items)
+	if had == len(t.rows) && c.patterns == t.count() {
+		return
+	}
+	c.bases.items = grow(c.bases.items, len(t.rows)-had)
+	var scratch []byte
+	for _, r := range t.rows[had:] {
+		c.bases.add(c.intern(c.key.of(src, labelpool.Ref{Base: r.base}, &scratch)))
+	}
+	if !c.key.Names { // A variant has the names of its base.
+		c.addPatterns(t, src)
+	}
+	c.patterns = t.count()
+	if had == 0 { // Most columns hardly grow again.
+		c.texts = slices.Clone(c.texts)
+		c.ends = slices.Clone(c.ends)
+	}
+}
+
+// inherited is the code of a variant that leaves the value of its base.
+const inherited = -1
+
+func (c *column) addPatterns(t *table, src Source) {
+	type known struct {
+		variant uint32
+		code    int32
+	}
+	var recent [256]known
+	for pattern := uint32(c.patterns); int(pattern) < t.count(); pattern++ {
+		var (
+			codes    [lane.Count]int32
+			replaced lane.Mask
+		)
+		variants := t.of(pattern)
+		for i, variant := range variants {
+			if variant == 0 {
+				continue
+			}
+			k := &recent[variant*0x9e3779b1>>24]
+			if k.variant != variant {
+				*k = known{variant, inherited}
+				if text, ok := src.Replacement(variant, c.key.Label); ok {
+					k.code = c.intern(text)
+				}
+			}
+			if k.code != inherited {
+				codes[i] = k.code
+				replaced |= lane.Only(i)
+			}
+		}
+		if replaced != 0 || len(c.replaced) > 0 {
+			c.addPattern(t, pattern, replaced, codes[:len(variants)])
+		}
+	}
+}
+
+func (c *column) addPattern(t *table, pattern uint32, replaced lane.Mask, codes []int32) {
+	c.replaced = grow(c.replaced, t.count()-len(c.replaced))[:pattern]
+	c.replaced = append(c.replaced, replaced)
+	c.lanes.items = grow(c.lanes.items, len(t.variants)-len(c.lanes.items))[:t.starts[pattern]]
+	for i, code := range codes {
+		if replaced.Has(i) {
+			c.lanes.add(code)
+		} else {
+			c.lanes.items = append(c.lanes.items, item{})
+		}
+	}
+}
+
+// replacedIn returns the lanes of a pattern that do not have their base's value.
+func (c *column) replacedIn(pattern uint32) lane.Mask {
+	if len(c.replaced) == 0 {
+		return 0
+	}
+	return c.replaced[pattern]
+}
+
+// code returns the code of a lane's value.
+func (c *column) code(t *table, i int32, at int) int32 {
+	if pattern := t.rows[i].pattern; c.replacedIn(pattern).Has(at) {
+		return c.lanes.items[int(t.starts[pattern])+at].code
+	}
+	return c.bases.items[i].code
+}
+
+// holders visits lanes that together are all that have a value, until visit returns false. A row may come more than once.
+func (c *column) holders(t *table, code int32, visit func(i int32, lanes lane.Mask) bool) {
+	for i := c.bases.chain(code).last; i >= 0; i = c.bases.items[i].previous {
+		r := &t.rows[i]
+		if lanes := r.lanes &^ c.replacedIn(r.pattern); lanes != 0 && !visit(i, lanes) {
+			return
+		}
+	}
+	for place := c.lanes.chain(code).last; place >= 0; place = c.lanes.items[place].previous {
+		pattern, at := t.at(place)
+		for i := t.spans[pattern].last; i >= t.spans[pattern].first; i-- {
+			if r := &t.rows[i]; r.pattern == pattern && r.lanes.Has(at) && !visit(i, lane.Only(at)) {
+				return
+			}
+		}
+	}
+}
+
+// reach returns how many rows holders looks at. It stops counting at limit.
+func (c *column) reach(t *table, code int32, limit int) int {
+	n := int(c.bases.chain(code).count)
+	for place := c.lanes.chain(code).last; place >= 0 && n < limit; place = c.lanes.items[place].previous {
+		pattern, _ := t.at(place)
+		n += 1 + int(t.spans[pattern].last-t.spans[pattern].first)
+	}
+	return n
+}
+
+// dictionary numbers texts in the order that they come.
+type dictionary struct {
+	seed  maphash.Seed
+	codes []int32 // open addressing by text; holds code+1; at most three quarters full
+	texts []byte  // end to end; only appended to
+	ends  []int   // by code
+}
+
+func (d *dictionary) len() int { return len(d.ends) }
+
+func (d *dictionary) text(code int32) string {
 	start := 0
 	if code > 0 {
-		start = c.values[code-1].end
+		start = d.ends[code-1]
 	}
-	p := c.texts[start:c.values[code].end]
-	return unsafe.String(unsafe.SliceData(p), len(p))
+	return borrow(d.texts[start:d.ends[code]])
 }
 
-// probe returns the place in codes that holds a value, or else would.
-func (c *labelIndex) probe(text string) *int32 {
-	for i := maphash.String(c.seed, text); ; i++ {
-		if p := &c.codes[i&uint64(len(c.codes)-1)]; *p == 0 || c.text(*p-1) == text {
+// probe returns the place in codes that holds a text, or else would.
+func (d *dictionary) probe(text string) *int32 {
+	for i := maphash.String(d.seed, text); ; i++ {
+		if p := &d.codes[i&uint64(len(d.codes)-1)]; *p == 0 || d.text(*p-1) == text {
 			return p
 		}
 	}
 }
 
-// extend adds the rows that c lacks. It writes nothing if there are none.
-func (c *labelIndex) extend(slots []uint32, src Source) {
-	have := len(c.rows)
-	if have == len(slots) {
-		return
-	}
-	if len(slots) > cap(c.rows) {
-		c.rows = append(make([]row, 0, len(slots)+have/8), c.rows...)
-	}
-	var scratch []byte
-	for i := have; i < len(slots); i++ {
-		c.add(c.intern(c.key.of(src, slots[i], &scratch)))
-	}
-	if have == 0 { // most columns never grow again
-		c.texts, c.values = slices.Clone(c.texts), slices.Clone(c.values)
-	}
-}
-
-func (c *labelIndex) add(code int32) {
-	p := &c.values[code]
-	c.rows = append(c.rows, row{code, p.last})
-	p.last = int32(len(c.rows) - 1)
-	p.count = p.count + 1
-}
-
-// thin drops the rows whose new number is negative. It returns false for a column that is no longer worth keeping,
-// because no query uses it or a third of its values are gone.
-func (c *labelIndex) thin(moved []int32) bool {
-	c.idle++
-	if c.idle > 1 {
-		return false
-	}
-	for code := range c.values {
-		c.values[code].last = -1
-		c.values[code].count = 0
-	}
-	old, used := c.rows, 0
-	c.rows = old[:0]
-	for i, r := range old {
-		if moved[i] >= 0 {
-			c.add(r.code)
-			if c.values[r.code].count == 1 {
-				used++
-			}
-		}
-	}
-	return 3*used >= 2*len(c.values) && 2*len(c.rows) >= cap(c.rows)
-}
-
-func (c *labelIndex) intern(text string) (code int32) {
-	p := c.probe(text)
+func (d *dictionary) intern(text string) (code int32) {
+	p := d.probe(text)
 	if *p != 0 {
 		return *p - 1
 	}
-	code = int32(len(c.values))
-	c.texts = append(c.texts, text...)
-	*p, c.values = code+1, append(c.values, posting{end: len(c.texts), last: -1})
-	if 4*len(c.values) > 3*len(c.codes) {
-		c.codes = make([]int32, 2*len(c.codes))
+	code = int32(d.len())
+	*p = code + 1
+	d.texts = append(d.texts, text...)
+	d.ends = append(d.ends, len(d.texts))
+	if 4*d.len() > 3*len(d.codes) {
+		d.codes = make([]int32, 2*len(d.codes))
 		for old := range code + 1 {
-			*c.probe(c.text(old)) = old + 1
+			*d.probe(d.text(old)) = old + 1
 		}
 	}
 	return code

@@ -12,34 +12,60 @@ type Restorer struct {
 	checked []uint64 // a bit for each offset at which a pair is known to be whole
 }
 
-// NewRestorer copies text, to which so many sets had been added.
-func NewRestorer(text []byte, sets int) *Restorer {
-	return &Restorer{Pool{Text: slices.Clone(text), Sets: sets}, make([]uint64, len(text)/64+1)}
+// NewRestorer copies text, to which so many sets of labels had been added.
+func NewRestorer(text Text, added int) *Restorer {
+	copied := Text{Pairs: slices.Clone(text.Pairs), Sets: slices.Clone(text.Sets)}
+	return &Restorer{Pool{Text: copied, Added: added}, make([]uint64, len(text.Pairs)/64+1)}
 }
 
-// Keep reports whether a set is whole, and lets later sets share its pairs. No other set may be read.
+// Keep reports whether a set of labels is whole, and lets later ones share its pairs and its variant. No other may be read.
 func (p *Restorer) Keep(r Ref) bool {
-	if r >= Ref(len(p.Text)) {
+	if int(r.Base) >= len(p.Sets) || int(r.Variant) > len(p.Sets) {
 		return false
 	}
-	set := wire.NewReader(p.Text[r:])
-	for n := set.Count(); n > 0 && set.Err() == nil; n-- {
-		if at := set.Uvarint(); at >= uint64(len(p.Text)) || (p.checked[at/64]&(1<<(at%64)) == 0 && !p.keepPair(at)) {
+	base := wire.NewReader(p.Sets[r.Base:])
+	labels := base.Count()
+	for range labels {
+		if !p.keepPair(base.Uvarint()) || base.Err() != nil {
 			return false
 		}
 	}
-	return set.Err() == nil
+	return base.Err() == nil && (r.Variant == 0 || p.keepVariant(r.Variant-1, labels))
+}
+
+// keepVariant checks a variant of a base with so many labels.
+func (p *Restorer) keepVariant(at uint32, labels int) bool {
+	changes := wire.NewReader(p.Sets[at:])
+	for range changes.Count() {
+		position := changes.Uvarint()
+		if position >= uint64(labels) || !p.keepPair(changes.Uvarint()) || changes.Err() != nil {
+			return false
+		}
+	}
+	if changes.Err() != nil {
+		return false
+	}
+	if slot := p.variants.slotFor(p.Sets, variant(p.Sets[at:]), variant); *slot == 0 {
+		p.variants.share(slot, uint64(at))
+	}
+	return true
 }
 
 func (p *Restorer) keepPair(at uint64) bool {
 	const maxLength = 1<<24 - 1 // that labels.Labels can hold
-	in := wire.NewReader(p.Text[at:])
+	if at >= uint64(len(p.Pairs)) {
+		return false
+	}
+	if p.checked[at/64]&(1<<(at%64)) != 0 {
+		return true
+	}
+	in := wire.NewReader(p.Pairs[at:])
 	if name, value := in.Bytes(), in.Bytes(); in.Err() != nil || max(len(name), len(value)) > maxLength {
 		return false
 	}
 	p.checked[at/64] |= 1 << (at % 64)
-	if slot := p.slotFor(pair(p.Text[at:])); *slot == 0 {
-		p.share(slot, at)
+	if slot := p.pairs.slotFor(p.Pairs, pair(p.Pairs[at:]), pair); *slot == 0 {
+		p.pairs.share(slot, at)
 	}
 	return true
 }

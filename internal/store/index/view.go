@@ -1,0 +1,77 @@
+package index
+
+import (
+	"harborline.example/tidemark/internal/lane"
+	"harborline.example/tidemark/internal/store/labelpool"
+)
+
+// View tells the labels and classes of the hits that Select has given. Nothing that it reads ever changes, so it needs no lock.
+type View struct {
+	patterns
+	digits []digit
+	first  uint32 // the number of the first class, or 0 if there are none
+}
+
+// digit is what one label adds to the number of a class.
+type digit struct {
+	weight       uint32
+	bases, lanes []item
+	replaced     []lane.Mask
+}
+
+// View must be called with no change to m since Select.
+func (m *Metric) View(src Source) View { return View{patterns: m.rows(src).patterns} }
+
+// Classify makes a view number the series by their values of some labels, from first on. It returns how many numbers it has
+// taken. That is 0 if the series are few, or if the numbers would reach limit.
+func (m *Metric) Classify(v *View, names []string, src Source, first, limit uint32) uint32 {
+	if len(m.Slots) <= scanLimit || len(names) > maxColumns/3 || first >= limit {
+		return 0
+	}
+	t := m.rows(src)
+	digits := make([]digit, 0, len(names))
+	n := uint64(1)
+	for _, name := range names {
+		c := m.column(t, Key{Label: name}, src)
+		if c.len() > 1 {
+			digits = append(digits, digit{uint32(n), c.bases.items, c.lanes.items, c.replaced})
+		}
+		n *= uint64(c.len())
+		if n >= uint64(limit-first) {
+			return 0
+		}
+	}
+	v.digits = digits
+	v.first = first
+	return uint32(n)
+}
+
+// Labels returns the labels of one lane of a hit.
+func (v *View) Labels(h *Hit, i int) labelpool.Ref { return v.ref(h.Base, h.pattern, i) }
+
+// Classes sets the class of each lane of a hit, which is 0 unless Classify has numbered them.
+func (v *View) Classes(h *Hit, classes *[lane.Count]uint32) {
+	class := v.first
+	var varied lane.Mask
+	for k := range v.digits {
+		d := &v.digits[k]
+		class += d.weight * uint32(d.bases[h.row].code)
+		if len(d.replaced) > 0 {
+			varied |= d.replaced[h.pattern]
+		}
+	}
+	for lanes := h.Lanes; lanes != 0; lanes &= lanes - 1 {
+		classes[lanes.First()] = class
+	}
+	for k := 0; k < len(v.digits) && varied&h.Lanes != 0; k++ {
+		d := &v.digits[k]
+		if len(d.replaced) == 0 {
+			continue
+		}
+		base := d.bases[h.row].code
+		items := d.lanes[v.starts[h.pattern]:]
+		for lanes := h.Lanes & d.replaced[h.pattern]; lanes != 0; lanes &= lanes - 1 {
+			classes[lanes.First()] += d.weight * uint32(items[lanes.First()].code-base)
+		}
+	}
+}

@@ -1,0 +1,135 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/lane"
+	"harborline.example/tidemark/internal/store/head"
+	"harborline.example/tidemark/internal/store/index"
+	"harborline.example/tidemark/internal/store/labelpool"
+	"harborline.example/tidemark/internal/store/segment"
+)
+
+// shareLabels makes the labels of a series that is about to join a strip a variant of a sibling's, if one has the same names.
+// No index may have seen the series yet.
+func (st *state) shareLabels(slot, strip uint32) {
+	own := &st.live.identityAt(slot).labels
+	if own.Variant != 0 {
+		return
+	}
+	tried := own.Base
+	for i := range st.arena.Live(st.arena.ID(strip)).All() {
+		base := st.live.identityAt(st.arena.Slot(strip, i)).labels.Base
+		if base == own.Base {
+			return
+		}
+		if base == tried {
+			continue
+		}
+		tried = base
+		if shared, ok := st.live.pool.Rebase(own.Base, base); ok {
+			*own = shared
+			return
+		}
+	}
+}
+
+// renewPool drops the labels of the series that have retired. Those that have shared a base do so again.
+func (l *liveSet) renewPool() {
+	old := l.pool
+	l.pool = labelpool.Pool{}
+	bases := map[uint32]uint32{} // new by old
+	var encoded []byte
+	for i := range l.identities {
+		id := &l.identities[i]
+		was := id.labels.Base
+		encoded = old.Append(encoded[:0], id.labels)
+		id.labels = l.pool.Add(encoded)
+		if base, ok := bases[was]; ok {
+			id.labels, _ = l.pool.Rebase(id.labels.Base, base)
+		} else {
+			bases[was] = id.labels.Base
+		}
+	}
+	for _, m := range l.metrics {
+		m.Reset()
+	}
+}
+
+// liveSource is the index.Source of the live series.
+type liveSource state
+
+func (st *state) indexSource() *liveSource { return (*liveSource)(st) }
+
+func (src *liveSource) Members(dst []index.Member, slots []uint32) []index.Member {
+	for _, slot := range slots {
+		s := src.live.at(slot)
+		p := s.buffer.Place()
+		dst = append(dst, index.Member{Strip: src.arena.ID(p.Strip), Lane: p.Lane, Labels: src.live.identityAt(slot).labels, Scrape: s.key.Scrape()})
+	}
+	return dst
+}
+
+func (src *liveSource) Live(id head.StripID) lane.Mask { return src.arena.Live(id) }
+
+func (src *liveSource) Get(r labelpool.Ref, label string) string { return src.live.pool.Get(r, label) }
+
+func (src *liveSource) Replacement(variant uint32, label string) (string, bool) {
+	return src.live.pool.Replacement(variant, label)
+}
+
+func (src *liveSource) AppendNames(dst []byte, base uint32) []byte {
+	return src.live.pool.AppendNames(dst, base)
+}
+
+// matches reports whether every matcher accepts a live series.
+func (st *state) matches(slot uint32, ms []*labels.Matcher) bool {
+	return index.MatchesRef(st.indexSource(), st.live.identityAt(slot).labels, ms)
+}
+
+// selectByBirth returns the slots of a metric's series that match, the oldest first. All copies of a shard agree on that order.
+func (st *state) selectByBirth(m *metric, ms []*labels.Matcher) []uint32 {
+	hits, series := m.Select(nil, ms, st.indexSource())
+	slots := make([]uint32, 0, series)
+	for _, h := range hits {
+		for i := range h.Lanes.All() {
+			slots = append(slots, st.arena.Slot(h.Strip.Number, i))
+		}
+	}
+	slices.SortFunc(slots, func(a, b uint32) int { return cmp.Compare(st.live.identityAt(a).birth, st.live.identityAt(b).birth) })
+	return slots
+}
+
+func onName(m *labels.Matcher) bool    { return m.Name == segment.NameLabel }
+func notOnName(m *labels.Matcher) bool { return !onName(m) }
+
+// nameless indexes all the live series of a shard as if they were one metric. It is built by the first query that says
+// nothing of names, and dropped at each sweep and whenever series retire, so a shard that gets no such queries pays nothing.
+type nameless struct {
+	build sync.Mutex // readers share the shard's lock, and one of them builds
+	index *metric
+}
+
+// eachIndex visits indexes that together hold every series that can match, and gives the matchers that are left to test.
+// The caller holds mu.
+func (sh *Shard) eachIndex(ms []*labels.Matcher, visit func(m *metric, rest []*labels.Matcher)) {
+	l := &sh.live
+	if slices.ContainsFunc(ms, onName) {
+		l.eachMetric(ms, visit)
+		return
+	}
+	sh.nameless.build.Lock()
+	if sh.nameless.index == nil {
+		sh.nameless.index = &metric{Metric: index.Metric{Slots: make([]uint32, 0, len(l.series))}, typed: true}
+		for _, m := range l.metrics {
+			sh.nameless.index.Slots = append(sh.nameless.index.Slots, m.Slots...)
+		}
+	}
+	all := sh.nameless.index
+	sh.nameless.build.Unlock()
+	visit(all, ms)
+}
