@@ -203,8 +203,8 @@ func (h *Series) setLive(s *series, slot uint32, hit *index.Hit, class uint32, o
 func placeOf(h *index.Hit) uint64 { return uint64(h.Scrape)<<32 | uint64(h.Strip.Serial) }
 
 // noteLive adds to given the listed series that have one Key.Scrape, unless it has done so before. Few live series share that
-// with a retired one, so most are never looked at. All must have been taken.
-func (sel *Selection) noteLive(scrape uint16) {
+// with a retired one, so most are never looked at. All must have been taken. The catalogs to come hold nothing after until.
+func (sel *Selection) noteLive(scrape uint16, until int64) {
 	l := &sel.live
 	if !l.byScrape {
 		slices.SortFunc(l.hits, func(a, b index.Hit) int { return cmp.Compare(a.Scrape, b.Scrape) })
@@ -224,7 +224,11 @@ func (sel *Selection) noteLive(scrape uint16) {
 				live := sh.arena.Live(h.Strip)
 				for i := range h.Lanes.All() {
 					s, _ := sh.seriesIn(h.Strip, live, i, l.since)
-					sel.given.add(s.key, math.MinInt64)
+					oldest := s.oldest
+					if sh.generation != sel.generation { // A deletion may have taken samples that the catalogs still list.
+						oldest = math.MinInt64
+					}
+					sel.noteGiven(s.key, oldest, until)
 				}
 				h.Lanes = 0
 			}

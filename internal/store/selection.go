@@ -293,7 +293,7 @@ func (sel *Selection) readPage() error {
 			key, life := p.Life(row)
 			if int(key.Scrape()) != scrape {
 				scrape = int(key.Scrape())
-				sel.noteLive(key.Scrape())
+				sel.noteLive(key.Scrape(), c.until)
 			}
 			if sel.given.has(key) {
 				continue
