@@ -48,3 +48,9 @@ So it gains 1.2 to 1.5 times where panels have one selector, and nothing that I 
 It has not been measured by itself on a large cluster.
 
 I had charged a taker 15%. It pays about 37%, since it still selects its series and adds them to its groups. A rate of a metric that is not named like a counter raises a note at each step, and is not shared.
+
+## Removed
+
+Shared scans went when reads began to take [16 series at once](lanes.md). 5c8852dd is the last commit that has both. There, three equal scans of 49,000 buckets that took turns on one core needed 106, 104, 141, 152 and 152 ms
+with sharing, and 178, 159, 155, 217 and 209 without. So its best case still gained 1.1 to 1.7 times. But it hands over series by series, by handle. A scan that shares cannot add 16 at once, or select without handles,
+and those gain for every read.

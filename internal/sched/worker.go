@@ -23,7 +23,6 @@ type job struct {
 	workers int           // that are running or waiting
 	start   time.Duration // the queue's served when it joined, less what it had worked by then
 	left    time.Duration // as counted in the queue
-	end     time.Duration // of the worker that queued last
 }
 
 // A Worker is one goroutine's part in a job. It must call End when it is done and before it blocks, and may go on afterwards.
@@ -35,7 +34,6 @@ type Worker struct {
 	gaveWay     time.Duration // before this turn
 	inTurnSince atomic.Int64  // 1 more than the time from the job's start to since, or 0 between turns
 	joined      bool
-	after       *job // see After
 
 	// These are guarded by the lock of cores.
 	running bool
@@ -72,14 +70,6 @@ func (w *Worker) Capacity() int {
 
 // Expect says how much work the job has left. Without it, a job counts as one that may end in any turn.
 func (w *Worker) Expect(left time.Duration) { w.job.expected.Store(int64(w.Worked() + left)) }
-
-// After puts the worker's next turn behind that of another job of its class, if both want one. o may be nil.
-func (w *Worker) After(o *Worker) {
-	w.after = nil
-	if o != nil {
-		w.after = o.job
-	}
-}
 
 // Worked returns the time that the job's workers have run, this one's present turn included.
 func (w *Worker) Worked() time.Duration { return time.Duration(w.job.worked.Load()) + w.turn() }
@@ -202,8 +192,6 @@ func (w *Worker) settleLocked(worked time.Duration, stays bool, cores int) {
 	if j.workers == 0 {
 		left = 0
 	}
-	if o := w.after; o != nil && o.workers > 0 {
-		w.end = max(w.end, o.end+1)
-	}
-	q.left, j.left, j.end, w.after = q.left+left-j.left, left, w.end, nil
+	q.left += left - j.left
+	j.left = left
 }

@@ -85,11 +85,11 @@ func TestLongRangesOfHistogramsAreReadInSlices(t *testing.T) {
 			f.check(t, r, l, c.grid, oracle.Tolerance{})
 
 			var held, most int64
-			sh, reader := f.shards[0].Shard, (*scan.Sharing)(nil).Join(nil, l, c.grid, 0, nil)
-			reader.Charge = func(more int64) error { held += more; most = max(most, held); return nil }
+			sh := f.shards[0].Shard
+			charge := func(more int64) error { held += more; most = max(most, held); return nil }
 			series, err := scan.Selection(sh, l, c.grid).Next(nil, 1)
 			require.NoError(t, err)
-			_, err = reader.Series(t.Context(), partial.New(l, c.grid), sh, series, l, c.grid)
+			_, err = scan.Series(t.Context(), partial.New(l, c.grid), sh, series, l, c.grid, charge)
 			require.NoError(t, err)
 			require.Zero(t, held)
 			require.Positive(t, most, l)

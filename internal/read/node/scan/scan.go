@@ -5,6 +5,7 @@ package scan
 
 import (
 	"context"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -21,6 +22,11 @@ const batchLen = 256
 // Cost is what a scan read. Series counts those that had a sample in range.
 type Cost struct{ Series, Samples int64 }
 
+func (c *Cost) add(visiting *kernel.Runner) {
+	c.Series += visiting.SeriesRead
+	c.Samples += visiting.SamplesRead
+}
+
 // Into adds to t the result of l on g over one shard. It stops soon after ctx ends.
 func Into(ctx context.Context, t *partial.Table, sh *store.Shard, l *leaf.Leaf, g leaf.Grid) (total Cost, err error) {
 	var series []store.Series
@@ -28,7 +34,7 @@ func Into(ctx context.Context, t *partial.Table, sh *store.Shard, l *leaf.Leaf, 
 		if series, err = sel.NextWith(series[:0], batchLen, ctx.Err); err != nil || len(series) == 0 {
 			return total, err
 		}
-		cost, err := Series(ctx, t, sh, series, l, g)
+		cost, err := Series(ctx, t, sh, series, l, g, nil)
 		total = (Cost{total.Series + cost.Series, total.Samples + cost.Samples})
 		if err != nil {
 			return total, err
@@ -49,73 +55,42 @@ func Selection(sh *store.Shard, l *leaf.Leaf, g leaf.Grid) *store.Selection {
 	return sh.Selection(l.Matchers, mint, maxt).ForOneRead(names)
 }
 
-// Series is Into for some series of one Selection, so that a caller can take a large scan in turns.
-func Series(ctx context.Context, t *partial.Table, sh *store.Shard, series []store.Series, l *leaf.Leaf, g leaf.Grid) (Cost, error) {
-	return (*Sharer)(nil).Series(ctx, t, sh, series, l, g)
-}
-
-// Series is the function of that name, for what one call of r.Next has given.
-func (r *Sharer) Series(ctx context.Context, t *partial.Table, sh *store.Shard, series []store.Series, l *leaf.Leaf, g leaf.Grid) (cost Cost, err error) {
-	shared := r.load(series)
-	defer shared.unload()
+// Series is Into for some series of one Selection, so that a caller can take a large scan in turns. charge, unless it is nil, is
+// asked for the memory that native histograms take during the call, which then gives it back.
+func Series(ctx context.Context, t *partial.Table, sh *store.Shard, series []store.Series, l *leaf.Leaf, g leaf.Grid, charge func(more int64) error) (cost Cost, err error) {
 	program, err := kernel.Compile(l)
 	if err != nil || len(series) == 0 {
 		return cost, err
 	}
-	var (
-		groups grouper
-		given  partial.Steps
-	)
 	runner := program.Runner()
-	before := t.Bytes()
-	if r != nil && r.Charge != nil {
-		var charged int64
-		runner.Charge(func(more int64) error { charged += more; return r.Charge(more) })
-		defer func() { _ = r.Charge(-charged) }()
-	}
-	add := func(s *store.Series, steps *partial.Steps, samples int64) {
-		cost.Series += min(samples, 1)
-		cost.Samples += samples
-		groups.add(t, l, s, steps)
-		if !steps.Plain() { // The caller charges for the table only afterwards.
-			runner.ChargeBesides(int64(t.Bytes() - before))
-		}
-	}
 	runner.Trim = true
 	runner.Within(ctx)
-	for from, most := 0, max(stepsBetweenChecks/g.N, lane.Count); from < len(series); from += most {
-		if from > 0 || shared.own == nil { // Asking may cost a turn, and others are about to need the series.
-			if err := ctx.Err(); err != nil {
-				return cost, err
-			}
+	if charge != nil {
+		var charged int64
+		runner.Charge(func(more int64) error { charged += more; return charge(more) })
+		defer func() { _ = charge(-charged) }()
+	}
+
+	var groups grouper
+	before := t.Bytes()
+	for some := range slices.Chunk(series, max(stepsBetweenChecks/g.N, lane.Count)) {
+		if err := ctx.Err(); err != nil {
+			return cost, err
 		}
-		rest, places := series[from:min(from+most, len(series))], []int(nil) // those to evaluate, and where they were
-		if shared.entries != nil {
-			all := rest
-			rest, places = make([]store.Series, 0, len(all)), make([]int, 0, len(all))
-			for i := range all {
-				if e := shared.has(from + i); e != nil {
-					given.Grid, given.V = e.grid, e.values
-					add(&all[i], &given, e.samples)
-				} else {
-					rest, places = append(rest, all[i]), append(places, from+i)
+		err := runner.EvalSeries(sh, some, g, kernel.Visitor{
+			Rows: func(places *[lane.Count]int32, rows *partial.Rows) {
+				cost.add(runner)
+				groups.addRows(t, l, some, places, rows)
+			},
+			Steps: func(i int, steps *partial.Steps) {
+				cost.add(runner)
+				groups.add(t, l, &some[i], steps)
+				if !steps.Plain() { // The caller charges for the table only afterwards.
+					runner.ChargeBesides(int64(t.Bytes() - before))
 				}
-			}
-		}
-		visit := kernel.Visitor{Steps: func(i int, steps *partial.Steps) {
-			if places != nil {
-				shared.keep(places[i], steps, runner.SamplesRead)
-			}
-			add(&rest[i], steps, runner.SamplesRead)
-		}}
-		if places == nil {
-			visit.Rows = func(places *[lane.Count]int32, rows *partial.Rows) {
-				cost.Series += runner.SeriesRead
-				cost.Samples += runner.SamplesRead
-				groups.addRows(t, l, rest, places, rows)
-			}
-		}
-		if err := runner.EvalSeries(sh, rest, g, visit); err != nil {
+			},
+		})
+		if err != nil {
 			return cost, err
 		}
 	}

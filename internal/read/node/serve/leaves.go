@@ -198,26 +198,16 @@ func (q *query) exact(rd *shardapi.Read, sources []source) ([]*builder, error) {
 	if err := q.held.grow(int64(g.N) * bytesPerStep); err != nil {
 		return nil, err
 	}
-	sharing := &q.sharing
-	if rd.Sieve != nil { // It may leave series out.
-		sharing = nil
-	}
-	for i := range sources {
-		sources[i].sharer = sharing.Join(sources[i].Shard, sources[i].visibleLeaf(l), g, q.class, q.worker)
-		sources[i].sharer.Charge = q.held.grow
-		defer sources[i].sharer.Leave()
-	}
 	newJob := func() *job {
 		return &job{steps: g.N, selectFrom: func(src *source) selection {
-			return src.sharer.Start(scan.Selection(src.Shard, src.visibleLeaf(l), g).InSlices())
+			return scan.Selection(src.Shard, src.visibleLeaf(l), g).InSlices()
 		}}
 	}
 	return q.build(newJob, func() *partial.Table {
 		return partial.New(l, g).ForReply().Join(rd.Join).Sift(rd.Sieve.AfterSample())
 	}, sources,
 		func(ctx context.Context, t *partial.Table, src *source, series []store.Series) (scan.Cost, error) {
-			ctx.(*paced).worker.After(src.sharer.Awaited())
-			return src.sharer.Series(ctx, t, src.Shard, partial.Sample(rd.Sieve, series), l, g)
+			return scan.Series(ctx, t, src.Shard, partial.Sample(rd.Sieve, series), l, g, q.held.grow)
 		})
 }
 

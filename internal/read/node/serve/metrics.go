@@ -34,9 +34,6 @@ func newMetrics(reg prometheus.Registerer, s *Service) *metrics {
 	f.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tidemark_node_read_memory_bytes", Help: "Memory held by the results of running reads.",
 	}, func() float64 { return float64(s.memory.used.Load()) })
-	f.NewCounterFunc(prometheus.CounterOpts{
-		Name: "tidemark_node_shared_series_total", Help: "Series that an exact read took from another, in place of evaluating them.",
-	}, func() float64 { return float64(s.sharing.Shared.Load()) })
 	path := func(name string) pathMetrics {
 		return pathMetrics{seconds.WithLabelValues(name), samples.WithLabelValues(name)}
 	}

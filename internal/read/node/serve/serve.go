@@ -97,7 +97,6 @@ type Service struct {
 	memory  *memory
 	leaves  *lru.Cache[string, *leaf.Leaf] // by key, since compiling a matcher can cost more than the read
 	sighted [cachedLeaves]atomic.Uint64    // hashes of keys that were not in leaves
-	sharing scan.Sharing
 	guard   *contain.Guard
 	metrics *metrics
 }
@@ -218,9 +217,8 @@ type source struct {
 	attest    *shardapi.Attest
 	since     cluster.Position
 	admission store.ReadAdmission
-	piece     *piece       // or nil
-	sharer    *scan.Sharer // during an exact read
-	failed    error        // guarded by the job's lock while one runs
+	piece     *piece // or nil
+	failed    error  // guarded by the job's lock while one runs
 }
 
 // attested runs read over those of the shards that can be read, and says which

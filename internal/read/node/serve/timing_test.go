@@ -74,7 +74,6 @@ func BenchmarkFirstLoad(b *testing.B) {
 				}
 				all.Wait()
 			}
-			b.ReportMetric(panels-float64(n.sharing.Shared.Load())/float64(b.N*series), "evaluations/series")
 		})
 	}
 }

@@ -6,14 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/sched"
 )
 
-func TestReadsThatMeetShareTheirScanAndEqualPrometheus(t *testing.T) {
+func TestReadsThatMeetEqualPrometheus(t *testing.T) {
 	n := newNode(t, 600, Config{Cores: sched.New(1)})
 	var reads []shardapi.Read
 	for i, op := range []leaf.Op{leaf.Sum, leaf.Max, leaf.Count, leaf.Sum} {
@@ -38,5 +36,4 @@ func TestReadsThatMeetShareTheirScanAndEqualPrometheus(t *testing.T) {
 	for i, rd := range reads[:3] {
 		n.requireAnswer(t, rd, answers[i], allShards()...)
 	}
-	require.Positive(t, n.sharing.Shared.Load())
 }
