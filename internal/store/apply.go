@@ -183,7 +183,7 @@ func (s *series) advance(t int64) {
 	if s.newest == noSamples {
 		s.oldest = t
 	}
-	s.gap = gapBetween(s.newest, t)
+	s.keepBeat(gapBetween(s.newest, t))
 	s.setNewest(t)
 }
 
@@ -201,14 +201,14 @@ func (s *series) last() (t int64, v float64, ok bool) {
 	return s.newest, v, ok
 }
 
-// tellAppend tells readers that a series has a new newest sample.
+// tellAppend tells readers that a series has new samples after its newest, from t on.
 func (sh *Shard) tellAppend(s *series, slot uint32, t int64) {
 	if s.returned {
 		sh.noteRewrite(slot, t)
 	}
 	if s.is(isWatched) {
 		s.traits &^= isWatched
-		sh.woken.Add(1)
+		sh.logSurprise(slot, t)
 	}
 	sh.live.writes.Note(s.metric, slot, t)
 }

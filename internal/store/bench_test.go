@@ -213,8 +213,7 @@ func BenchmarkRead(b *testing.B) {
 	f.run(b, 23*ticksPerCheckpoint+30)
 	var series [][]store.Series
 	for _, sh := range f.shards {
-		all, _ := sh.Born(nil, nil, 0)
-		series = append(series, all)
+		series = append(series, liveSeries(sh.Shard))
 	}
 	u := f.store.Stats()
 	b.Logf("%.2f B a sample in %d files", float64(u.Bytes)/float64(u.Samples), u.Files)

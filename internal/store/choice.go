@@ -141,8 +141,12 @@ func newChoice(s *series, turns turn.List) *choice {
 
 // addChoice makes a live series one with replicas.
 func (st *state) addChoice(slot uint32, c *choice) {
-	st.live.at(slot).traits |= replicated
-	st.reviewOdd(st.live.at(slot))
+	s := st.live.at(slot)
+	s.traits |= replicated
+	if s.is(steady) { // A replica's samples keep another beat.
+		s.traits = s.traits&^steady | isWatched
+	}
+	st.reviewOdd(s)
 	st.replicas.setChoice(slot, c)
 	c.slot = slot
 	c.zeroFails = dedup.ZeroFails(st.live.Value(slot, segment.NameLabel))

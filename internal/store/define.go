@@ -101,12 +101,13 @@ func (sh *Shard) enliven(r *retiree, seriesSlot, salt uint32) (slot uint32) {
 	sh.births++
 	r.birth = sh.births
 	r.returned = r.newest != noSamples
+	r.traits &^= isWatched | steady | erratic | livedBefore
+	if r.returned {
+		r.traits |= isWatched | livedBefore
+	}
 	slot = sh.live.add(r)
 	if sh.nameless.index != nil {
 		sh.nameless.index.Add(slot)
-	}
-	if r.returned {
-		sh.earlier.note(r.key, r.newest)
 	}
 	if r.choice != nil {
 		c := newChoice(&r.series, r.choice.turns.Forget(sh.replicas.outdated[r.key.Metric()]))

@@ -362,7 +362,6 @@ func (sh *Shard) swapIn(pos cluster.Position, d *batch.Deletion, r *segment.Remo
 		s.newest = span.MaxT
 		s.gap = 0
 		s.buffer.Forget()
-		delete(sh.earlier, s.key)
 		if p := sh.pairs.of(slot); p != nil {
 			p.Delete(r.MinT, r.MaxT)
 			for _, x := range p.Tentative() {

@@ -36,9 +36,12 @@ type series struct {
 type traits uint8
 
 const (
-	isWatched  traits = 1 << iota // its next append counts in Shard.woken
-	replicated                    // it has a choice among streams: see replicas.go
-	aStream                       // it is one of those
+	isWatched   traits = 1 << iota // its next append is a Surprise
+	replicated                     // it has a choice among streams: see replicas.go
+	aStream                        // it is one of those
+	steady                         // see progress.go
+	erratic                        // it has been steady, and then come too early
+	livedBefore                    // this life began with a Return
 )
 
 // is reports whether s has any of the traits.
@@ -126,10 +129,12 @@ func (l *liveSet) keep(lset labels.Labels) labelpool.Ref {
 	return l.pool.Add(wire.AppendLabels(capacity[:0], lset))
 }
 
-func (l *liveSet) handle(slot uint32) Series {
+func (l *liveSet) id(slot uint32) ID {
 	s := l.at(slot)
-	return ID{s.key, batch.MakeRef(slot, s.gen)}.With(l.labels(slot))
+	return ID{s.key, batch.MakeRef(slot, s.gen)}
 }
+
+func (l *liveSet) handle(slot uint32) Series { return l.id(slot).With(l.labels(slot)) }
 
 // byRef returns nil unless ref is that of a live series.
 func (l *liveSet) byRef(ref batch.Ref) *series {

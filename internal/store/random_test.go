@@ -289,9 +289,8 @@ func checkHint(t *testing.T, got *store.Samples, i int, sent *histogram.FloatHis
 }
 
 func checkLive(t *testing.T, sh *store.Shard, m *model, w *workload) {
-	ms, after := w.matchers(), uint32(w.IntN(2)*w.IntN(int(m.births)+1))
-	born, mark := sh.Born(nil, ms, uint64(after))
-	require.EqualValues(t, m.births, mark)
+	ms := w.matchers()
+	born := slices.DeleteFunc(liveSeries(sh), func(s store.Series) bool { return !index.Matches(s.Labels(), ms) })
 	var got, want []batch.Ref
 	for i, newest := range sh.Newest(nil, born) {
 		got = append(got, born[i].Ref())
@@ -299,17 +298,12 @@ func checkLive(t *testing.T, sh *store.Shard, m *model, w *workload) {
 			require.Equal(t, s.newest, newest)
 		}
 	}
-	stillLive := uint32(0)
 	for _, s := range m.series {
-		if s.ref != 0 && s.birth > after {
-			stillLive++
-			if index.Matches(s.lset, ms) {
-				want = append(want, s.ref)
-			}
+		if s.ref != 0 && index.Matches(s.lset, ms) {
+			want = append(want, s.ref)
 		}
 	}
 	require.ElementsMatch(t, want, got)
-	require.Equal(t, stillLive < m.births-after, sh.RetiredSince(uint64(after)))
 }
 
 func checkChanges(t *testing.T, sh *store.Shard, m *model, since cluster.Position, metric string) {

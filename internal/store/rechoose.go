@@ -228,8 +228,9 @@ func (sh *Shard) tellChanges(c *choice, changed segment.Range, end shownEnd) {
 	// A reader that has heard of the series' birth expects no append before its oldest sample, even if that is hidden.
 	if newest := max(end.last, min(s.oldest, s.newest)); newest > c.newest {
 		c.gap = gapBetween(max(c.newest, end.previous), newest)
+		first := min(max(changed.MinT, c.newest+1), newest)
 		c.newest = newest
-		sh.tellAppend(s, c.slot, newest)
+		sh.tellAppend(s, c.slot, first)
 	}
 	if end.within.Overlaps(c.newest, c.newest) {
 		c.withdrawn = end.last != c.newest

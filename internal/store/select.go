@@ -2,7 +2,6 @@ package store
 
 import (
 	"math"
-	"sort"
 
 	"github.com/prometheus/prometheus/model/labels"
 )
@@ -28,31 +27,4 @@ func (sh *Shard) selectMemory(mint, maxt int64, search func(mint int64)) ([]*fil
 	}
 	search(mint)
 	return sh.files, mint, nil
-}
-
-// Born appends the live series that match and became live after a mark (0 for all), and returns the new mark.
-func (sh *Shard) Born(dst []Series, ms []*labels.Matcher, after uint64) ([]Series, uint64) {
-	sh.mu.RLock()
-	defer sh.mu.RUnlock()
-	if after >= sh.births {
-		return dst, sh.births
-	}
-	l := &sh.live
-	l.eachMetric(ms, func(m *metric, rest []*labels.Matcher) {
-		isNew := func(i int) bool { return l.identityAt(m.Slots[i]).birth > after }
-		for _, slot := range m.Slots[sort.Search(len(m.Slots), isNew):] {
-			if sh.matches(slot, rest) {
-				dst = append(dst, l.handle(slot))
-			}
-		}
-	})
-	return dst, sh.births
-}
-
-// RetiredSince reports whether a series that became live after a mark has retired, so that Born no longer lists it.
-// Ask after Born, with the mark that Born was given.
-func (sh *Shard) RetiredSince(mark uint64) bool {
-	sh.mu.RLock()
-	defer sh.mu.RUnlock()
-	return sh.retiredBirth > mark
 }

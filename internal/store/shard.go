@@ -65,8 +65,8 @@ type Shard struct {
 	nameless     nameless
 	limboIndexes limboIndexes
 	departures   *departures
-	woken        atomic.Uint64
-	earlier      earlierLives
+	nextEvent    *loggedEvent
+	loggedEvents uint64
 	arrivals     arrivals
 	news         news
 	taps         map[string]*tap // by metric

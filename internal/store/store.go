@@ -176,7 +176,7 @@ func (s *Store) openShards() []*Shard {
 }
 
 func (s *Store) newShard(id cluster.ShardID) *Shard {
-	sh := &Shard{store: s, id: id, dir: s.shardDir(id), nextFile: 1, fencedAt: time.Now(), departures: new(departures), state: emptyState(), published: nothingPublished()}
+	sh := &Shard{store: s, id: id, dir: s.shardDir(id), nextFile: 1, fencedAt: time.Now(), departures: new(departures), nextEvent: new(loggedEvent), state: emptyState(), published: nothingPublished()}
 	sh.ctx, sh.cancel = context.WithCancel(s.ctx)
 	sh.arrivals.since = time.Now().UnixMilli()
 	return sh

@@ -81,7 +81,7 @@ func TestALateHistogramOutsideTheRangeDoesNotHideStats(t *testing.T) {
 	sh := storetest.New(t)
 	sh.AppendAll(named("g"), []int64{30, 20}, []float64{1, 2})
 	sh.AppendHistogram(named("g"), 10, tsdbutil.GenerateTestHistogram(1), nil)
-	found, _ := sh.Born(nil, nil, 0)
+	found := liveSeries(sh.Shard)
 	st, ok, err := sh.Stats(found[0], 15, 30)
 	require.NoError(t, err)
 	require.True(t, ok)

@@ -217,9 +217,9 @@ func (sh *Shard) retireAll(slots []uint32) {
 func (sh *Shard) retire(r *retiree) {
 	if !r.is(aStream) {
 		sh.retiredBirth = max(sh.retiredBirth, r.birth)
+		sh.logRetirement(r)
 	}
 	sh.retiredUntil = max(sh.retiredUntil, r.newest)
-	delete(sh.earlier, r.key)
 	if r.newest == noSamples {
 		return
 	}

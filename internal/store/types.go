@@ -71,6 +71,18 @@ type ID struct {
 // With makes a handle for which Shard.Labels gives lset. Reading samples needs no labels.
 func (id ID) With(lset labels.Labels) Series { return Series{ID: id, lset: lset} }
 
+// WithLabels returns s with other labels.
+func (s Series) WithLabels(lset labels.Labels) Series {
+	s.lset = lset
+	return s
+}
+
+// Key is equal for the handles of one series, in whichever of its lives.
+type Key = segment.Key
+
+// Key returns that of the series.
+func (id ID) Key() Key { return id.key }
+
 // Same reports whether two handles are of one series, in whichever of its lives.
 func (id ID) Same(o ID) bool { return id.key == o.key }
 

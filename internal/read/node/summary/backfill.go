@@ -56,8 +56,8 @@ func (k *Keeper) runsWith(first *run, sc *scratch) []*run {
 	for _, q := range alike {
 		members += int64(q.size.Load())
 	}
-	// A pass selects by the matchers that all its runs have. It is not worth selecting the whole metric for a few of its series.
-	few := members < int64(p.feed.roster.size()/8)
+	// A pass selects retired series by the matchers that all its runs have. It is not worth selecting the whole metric for a few.
+	few := members < int64(p.store().LiveSeries(p.feed.metric)/8)
 	capacity := min(maxPassBytes, k.Budget()/3) - first.bytes()
 	for _, q := range alike {
 		widens := slices.ContainsFunc(s.leaf.Matchers, func(m *labels.Matcher) bool { return !hasMatcher(q.summary.leaf.Matchers, m) })
@@ -74,12 +74,6 @@ func (k *Keeper) runsWith(first *run, sc *scratch) []*run {
 	return runs
 }
 
-func (r *roster) size() int {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return len(r.ids)
-}
-
 // join begins a part's next run if that is due, and ends near where another does.
 func (k *Keeper) join(p *part, other *run, sc *scratch) *run {
 	j, oldest, ok := k.nextJob(p)
@@ -87,7 +81,7 @@ func (k *Keeper) join(p *part, other *run, sc *scratch) *run {
 	p.mu.HoldShared(func() {
 		near = p.usableLocked() && max(p.from-other.to, other.to-p.from) <= min(paneSteps*p.summary.window.Step, max(recent, other.to-other.from)/2)
 	})
-	if !ok || j.urgency == repairDirty || !near || k.mayRestore(p, oldest) != nil {
+	if !ok || j.urgency == repairDirty || !near || k.mayRestore(p, oldest, sc) != nil {
 		return nil
 	}
 	return p.beginRun(k.aim(p, oldest), sc)
@@ -99,9 +93,6 @@ func (p *part) beginRun(oldest int64, sc *scratch) *run {
 	defer p.mu.Unlock()
 	oldest = max(oldest, s.start())
 	if !p.usableLocked() || p.from <= oldest {
-		return nil
-	}
-	if p.sealed+s.window.Step < p.from && p.finishSealLocked(sc) != nil {
 		return nil
 	}
 	// It ends with a pane if it can, which saves merging two halves.
@@ -133,7 +124,7 @@ func finishRuns(runs []*run, sc *scratch) {
 	for _, r := range runs {
 		if r.wanted() {
 			r.noteCells(1)
-			r.install(r.slabs(r.part.summary.spillFile, sc.pause))
+			r.install(r.slabs(r.part.summary.spillFile, sc.pause), sc)
 		}
 	}
 }
@@ -151,7 +142,7 @@ func (a anyWanted) Err() error {
 	return errFeedLost
 }
 
-func (r *run) install(slabs []*slab) {
+func (r *run) install(slabs []*slab, sc *scratch) {
 	p := r.part
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -162,7 +153,7 @@ func (r *run) install(slabs []*slab) {
 	r.table = nil
 	if p.floor > r.floor && p.usableLocked() { // The dead groups were not there to get dirty.
 		p.floor = r.floor
-		p.absorbLocked()
+		p.absorbLocked(sc)
 	}
 	p.accountLocked()
 }

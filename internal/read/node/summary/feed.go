@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/contain"
 	"harborline.example/tidemark/internal/store"
@@ -25,10 +23,10 @@ type shard struct {
 // feed follows one metric on one shard, and tells each part of the series that
 // concern it. It is all that a summary with no series here costs.
 type feed struct {
-	shard    *shard
-	selector []*labels.Matcher
-	clock    *atomic.Int64
-	phase    int64 // spreads the feeds' upkeep over time
+	shard  *shard
+	metric string // or "" for all
+	clock  *atomic.Int64
+	phase  int64 // spreads the feeds' upkeep over time
 
 	// started is the seq up to which summaries are followed. One that is followed and
 	// has no part has no series that matter to its window. It is written under mu.
@@ -39,30 +37,27 @@ type feed struct {
 	due     atomic.Int64 // the time of the next visit
 	// copyOwes is 0 unless the shard is being loaded with the metric. It is then the seq up to which the move waits for summaries.
 	copyOwes atomic.Uint64
-	// spoiled says that work on it has panicked, so that it, its roster and its parts may be in any state. culprit is the
+	// spoiled says that work on it has panicked, so that it and its parts may be in any state. culprit is the
 	// summary that the work was for, if that is known.
 	spoiled atomic.Bool
 	culprit atomic.Pointer[summary]
-	// reviewed is when upkeep last looked for series that have ended. Only upkeep uses it.
-	reviewed int64
-	roster   roster
+	// revision changes before the parts are told of a change to samples that were final.
+	revision atomic.Uint64
 
 	mu     contain.Mutex
 	family *family          // nil until it is opened, and once it is closed
 	pos    cluster.Position // the parts' inboxes have been told of everything up to here
-	mark   uint64           // the same, for store.Born
+	mark   store.Mark       // the same
 	floor  int64            // the same
 	parts  []*part          // by seq
 	// removals is the mark for store.Removed.
 	removals uint64
-	// watched may also list series whose numbers have been freed since, and some twice.
-	watched watchList
 }
 
-func newFeed(sh *shard, sel []*labels.Matcher, clock *atomic.Int64) *feed {
+func newFeed(sh *shard, metric string, clock *atomic.Int64) *feed {
 	// All of a shard's feeds share a beat, and a prime number of milliseconds spreads the shards.
-	f := &feed{shard: sh, selector: sel, clock: clock, phase: int64(sh.id) * 7919 % wideIdleEvery, roster: roster{store: sh.store}}
-	f.mu.Spoiled, f.roster.mu.Spoiled = &f.spoiled, &f.spoiled
+	f := &feed{shard: sh, metric: metric, clock: clock, phase: int64(sh.id) * 7919 % wideIdleEvery}
+	f.mu.Spoiled = &f.spoiled
 	return f
 }
 
@@ -158,6 +153,7 @@ func (f *feed) setFamily(fam *family) {
 		f.family = fam
 		f.parts = slices.DeleteFunc(f.parts, func(p *part) bool {
 			if fam == nil || p.summary.gone.Load() {
+				f.detachLocked(p)
 				gone = append(gone, p)
 				return true
 			}

@@ -6,20 +6,23 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/read/node/kernel"
 	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/store"
 )
 
 const (
-	// batchSize is the most series that are handled at a time, and so between two chances for other work to run.
+	// batchSize is the most strips that are handled at a time, and so between two chances for other work to run.
 	batchSize = 256
-	// longBatch takes its place where a series costs a few nanoseconds.
-	longBatch = 16 * batchSize
-	// batchValues is the most values that a batch of more than one series has.
-	batchValues = 16 * batchSize
+	// longBatch takes its place for the series of a selection.
+	longBatch = 512
+	// maxBinnedSteps is the longest grid that goes through bins. Only a series that arrives with its history has more.
+	maxBinnedSteps = 16
 )
 
-// sink is where members' values are added: the part's panes, or the result of a read.
+// sink is where values are added: the part's panes, or the result of a read.
 type sink interface {
 	// table returns the table for the time t, and the last time that it holds.
 	table(t int64) (table *partial.Table, until int64)
@@ -27,157 +30,160 @@ type sink interface {
 	row(group int32) int32
 }
 
-// folder adds members' values to a sink. The caller holds the part's lock.
+// task is some lanes that are wanted on a grid.
+type task struct {
+	member
+	grid leaf.Grid
+}
+
+// folder adds the values of a part's series to a sink. The caller holds the part's lock, and ends with flush.
 type folder struct {
 	*part
 	sc   *scratch
 	sink sink
-	wish
-	leaf *leaf.Leaf // of the sink, if that is not the summary's
-	// ranksGroups says that the sink tells series apart, and that the part's groups stand for them.
-	ranksGroups bool
-	private     int // series whose values columns cannot hold
+	leaf *leaf.Leaf // of the sink
+	memo *memo      // nil unless the values are final
+	keep bool       // they are worth leaving in the memo
+
+	binned leaf.Grid // what sc.bins has values on
 }
 
-// fold adds some members' values on g.
-func (f *folder) fold(members []int32, g leaf.Grid) error {
-	if g.N == 0 {
-		return nil
+// foldTasks adds the values of some members, and reorders the list.
+func (f *folder) foldTasks(tasks []task) error {
+	byGrid := func(a, b task) int {
+		return cmp.Or(cmp.Compare(a.grid.Start, b.grid.Start), cmp.Compare(a.grid.N, b.grid.N))
 	}
-	sc, l := f.sc, cmp.Or(f.leaf, f.summary.leaf)
-	binned := partial.CanBin(l) && g.N <= maxColumnSteps && len(members) > 1 && f.members.len() >= 2*len(f.groups)
-	if binned {
-		sc.bins.Reset(l, g, len(f.groups))
+	if !slices.IsSortedFunc(tasks, byGrid) {
+		slices.SortStableFunc(tasks, byGrid)
 	}
-	for some := range slices.Chunk(members, max(min(batchValues/g.N, batchSize), 1)) {
-		if err := f.fetch(some, g); err != nil {
+	for len(tasks) > 0 {
+		g, members := tasks[0].grid, f.sc.batch[:0]
+		for most := f.summary.stripsAtOnce(g); len(tasks) > 0 && tasks[0].grid == g && len(members) < most; tasks = tasks[1:] {
+			members = append(members, tasks[0].member)
+		}
+		f.sc.batch = members
+		if err := f.fold(members, g); err != nil {
 			return err
 		}
-		if binned {
-			sc.rows = f.members.groups.gather(sc.rows, some)
-			sc.bins.Add(sc.rows, sc.values)
-		} else {
-			f.addFloats(some, g)
-		}
-	}
-	if binned {
-		f.addBins(g)
 	}
 	return nil
 }
 
-func (f *folder) addBins(g leaf.Grid) {
-	bins := &f.sc.bins
-	for lo := 0; lo < g.N; {
-		table, until := f.sink.table(g.At(lo))
-		hi := g.Search(until + 1)
-		for bin, group := range bins.Groups {
-			if !bins.Empty(bin, lo, hi) {
-				table.AddBin(int(f.sink.row(group)), bins, bin, f.summary.doubt)
+// fold adds the values of some members on g, and overwrites the list.
+func (f *folder) fold(members []member, g leaf.Grid) error {
+	v := stripVisitor{
+		rows: func(i int, rows *partial.Rows) {
+			m := &members[i]
+			f.addRows(f.members.groupsOf(m, &f.sc.uniform), f.members.seriesOf(m), rows)
+		},
+		steps: func(i, l int, steps *partial.Steps) {
+			m, lset := &members[i], labels.EmptyLabels()
+			if series := f.members.seriesOf(m); series != nil {
+				lset = series[l]
 			}
-		}
-		lo = hi
+			f.addSteps(f.members.groupOf(m, l), lset, steps)
+		},
+		mark: f.markLocked,
 	}
-}
-
-func (p *part) numbersLocked(members []int32, sc *scratch) []int32 {
-	sc.numbers = p.members.numbers.gather(sc.numbers, members)
-	return sc.numbers
-}
-
-// fetch fills sc.values for some members. It adds those that are not plain floats itself, and leaves them absent.
-func (f *folder) fetch(members []int32, g leaf.Grid) error {
-	s, sc, r := f.summary, f.sc, &f.feed.roster
-	lo, hi, version := r.lookUp(s, f.numbersLocked(members, sc), g, f.wish, sc)
-	for _, k := range sc.unready {
-		f.lagLocked(members[k], f.sealed)
+	if f.memo != nil {
+		members = f.foldFromMemo(members, g, v)
 	}
-	f.addKnownHistograms(members, g, lo, hi)
-	if len(sc.missing) == 0 {
+	if len(members) == 0 {
 		return nil
 	}
-	var labelsOf func(i int) labels.Labels
-	if !s.shares {
-		labelsOf = func(i int) labels.Labels { return f.members.labels[members[sc.missing[i].place]] }
+	strips := f.sc.stripsOf(members)
+	if f.keep {
+		v = f.memo.recorder(strips, g, v)
 	}
-	values, err := sc.evalMissing(s, f.sketches, g.Slice(lo, hi), labelsOf, func(i int, steps *partial.Steps) {
-		sc.missing[i].noteOdd(steps, len(sc.columns) > 0)
-		if sc.missing[i].private {
-			f.private++
+	err := f.sc.evalStrips(f.part, strips, g, v)
+	if err != nil && f.keep { // The memo takes the missing values for absent.
+		f.memo.reset(f.memo.revision)
+	}
+	return err
+}
+
+// foldFromMemo visits the members that the memo has, and returns the others.
+func (f *folder) foldFromMemo(members []member, g leaf.Grid, v stripVisitor) []member {
+	if revision := f.feed.revision.Load(); revision != f.memo.revision {
+		f.memo.reset(revision)
+	}
+	missing := 0
+	for i, m := range members {
+		if strip := (store.Strip{ID: m.strip, Mask: m.lanes}); f.memo.has(strip, g) {
+			f.memo.visit(i, strip, g, v)
+		} else {
+			members[missing] = m
+			missing++
 		}
-		f.addSteps(members[sc.missing[i].place], steps)
-	})
-	if err != nil {
-		return err
 	}
-	for i := range sc.missing {
-		out, odd := sc.values[int(sc.missing[i].place)*g.N:][lo:hi], sc.missing[i].odd
-		for j := range out {
-			out[j] = values[i*len(out)+j]
-			if odd {
-				out[j] = partial.Absent()
+	return members[:missing]
+}
+
+// foldRetirees adds the values that some of the part's retirees have on g. If stored is set, it adds only those past
+// their watermarks.
+func (f *folder) foldRetirees(places []int32, g leaf.Grid, stored bool) error {
+	sc, list := f.sc, f.retired.list
+	for len(places) > 0 {
+		through, series := list[places[0]].through, sc.series[:0]
+		for _, i := range places {
+			if stored && list[i].through != through {
+				break
 			}
+			series = append(series, list[i].series)
 		}
-	}
-	if len(sc.columns) > 0 {
-		r.remember(sc.missing, sc.columns[lo:hi], values, version)
+		sc.series = series
+		if !stored {
+			through = never
+		}
+		err := sc.evalSeries(f.part, series, g.Within(through+1, forever), kernel.Visitor{
+			Rows: func(indexes *[lane.Count]int32, rows *partial.Rows) {
+				for l := range rows.Mask.All() {
+					sc.uniform[l] = list[places[indexes[l]]].group
+				}
+				f.addRows(&sc.uniform, f.labelsOf(series, indexes, rows.Mask), rows)
+			},
+			Steps: func(i int, steps *partial.Steps) { f.addSteps(list[places[i]].group, series[i].Labels(), steps) },
+		})
+		if err != nil {
+			return err
+		}
+		places = places[len(series):]
 	}
 	return nil
 }
 
-// addKnownHistograms adds those from columns, except at the steps in [lo, hi) of the series that will be evaluated there.
-func (f *folder) addKnownHistograms(members []int32, g leaf.Grid, lo, hi int) {
-	sc, missing := f.sc, f.sc.missing
-	for _, h := range sc.histograms {
-		for len(missing) > 0 && missing[0].place < h.place {
-			missing = missing[1:]
-		}
-		if j := int(h.step); len(missing) == 0 || missing[0].place != h.place || j < lo || j >= hi {
-			sc.one.Reset(g.Slice(j, j+1))
-			sc.one.SetHistogram(0, h.FloatHistogram)
-			f.addSteps(members[h.place], &sc.one)
-		}
+// labelsOf returns nil unless the summary keeps the labels of its series.
+func (f *folder) labelsOf(series []store.Series, indexes *[lane.Count]int32, lanes lane.Mask) *[lane.Count]labels.Labels {
+	if !f.summary.needsLabels {
+		return nil
 	}
+	return f.sc.labelsOf(series, indexes, lanes)
 }
 
-// seriesOf returns the labels by which the sink knows a member, if it tells series apart.
-func (f *folder) seriesOf(i int32) labels.Labels {
-	if f.summary.needsLabels {
-		return f.members.labels[i]
+// addRows adds the lanes of a strip. series is nil unless the summary keeps their labels.
+func (f *folder) addRows(groups *[lane.Count]int32, series *[lane.Count]labels.Labels, rows *partial.Rows) {
+	if rows.Note == "" && f.bin(rows.Grid) {
+		f.sc.bins.AddRows(groups, rows.Mask, rows.V)
+		return
 	}
-	return f.groups[f.members.groups.at(i)].labels
-}
-
-func (f *folder) addSteps(i int32, steps *partial.Steps) {
-	steps.AnnotateFloats(f.summary.doubt)
-	for g, j := steps.Grid, 0; j < g.N; {
+	rows.Note = cmp.Or(rows.Note, f.summary.doubt)
+	if series == nil && partial.NeedsSeries(f.leaf) {
+		series = &f.sc.laneLabels
+		for i := range rows.Mask.All() {
+			series[i] = f.groups[groups[i]].labels
+		}
+	}
+	for g, j := rows.Grid, 0; j < g.N; {
 		table, until := f.sink.table(g.At(j))
-		if !steps.EmptyBetween(g.At(j), until) {
-			table.Add(int(f.sink.row(f.members.groups.at(i))), f.seriesOf(i), steps)
-		}
-		j = g.Search(until + 1)
-	}
-}
-
-func (f *folder) addFloats(members []int32, g leaf.Grid) {
-	sc := f.sc
-	sc.rows, sc.labels = resize(sc.rows, len(members)), sc.labels[:0]
-	if f.summary.needsLabels || f.ranksGroups {
-		for _, i := range members {
-			sc.labels = append(sc.labels, f.seriesOf(i))
-		}
-	}
-	for lo := 0; lo < g.N; {
-		table, until := f.sink.table(g.At(lo))
-		hi := g.Search(until + 1)
-		for k, i := range members {
-			sc.rows[k] = -1
-			if !allAbsent(sc.values[k*g.N:][lo:hi]) {
-				sc.rows[k] = f.sink.row(f.members.groups.at(i))
+		end := g.Search(until + 1)
+		for i := range rows.Mask.All() {
+			f.sc.rows[i] = -1
+			if !allAbsent(rows.Column(i)[j:end]) {
+				f.sc.rows[i] = f.sink.row(groups[i])
 			}
 		}
-		table.AddFloats(sc.rows, sc.labels, g, sc.values, f.summary.doubt)
-		lo = hi
+		table.AddRows(&f.sc.rows, series, rows)
+		j = end
 	}
 }
 
@@ -190,22 +196,54 @@ func allAbsent(values []float64) bool {
 	return true
 }
 
-// foldLaggards adds each of some laggards' values on the grid that gridOf gives it. Those of one scrape come together and
-// get the same.
-func (f *folder) foldLaggards(some []laggard, at int64, gridOf func(l *laggard, pr progress) leaf.Grid) error {
-	sc := f.sc
-	sc.batch = sc.batch[:0]
-	for _, l := range some {
-		sc.batch = append(sc.batch, l.member)
+// addSteps adds one series, whose labels matter only if the summary keeps them.
+func (f *folder) addSteps(group int32, series labels.Labels, steps *partial.Steps) {
+	if steps.Plain() && f.bin(steps.Grid) {
+		f.sc.bins.Add([]int32{group}, steps.V)
+		return
 	}
-	first, g := 0, leaf.Grid{}
-	for k, pr := range f.feed.roster.observe(f.numbersLocked(sc.batch, sc), at, sc) {
-		if next := gridOf(&some[k], pr); next != g {
-			if err := f.fold(sc.batch[first:k], g); err != nil {
-				return err
-			}
-			first, g = k, next
+	if !f.summary.needsLabels { // A summary with no aggregation also serves topk and the like. Its groups are then the series.
+		series = f.groups[group].labels
+	}
+	steps.AnnotateFloats(f.summary.doubt)
+	for g, j := steps.Grid, 0; j < g.N; {
+		table, until := f.sink.table(g.At(j))
+		if !steps.EmptyBetween(g.At(j), until) {
+			table.Add(int(f.sink.row(group)), series, steps)
 		}
+		j = g.Search(until + 1)
 	}
-	return f.fold(sc.batch[first:], g)
+}
+
+// bin makes the bins ready for values on g, if they are worth using. They visit a table's group once for all its series.
+func (f *folder) bin(g leaf.Grid) bool {
+	if g.N == 0 || g.N > maxBinnedSteps {
+		return false
+	}
+	if g == f.binned {
+		return true
+	}
+	if !partial.CanBin(f.leaf) || f.series < 2*len(f.groups) {
+		return false
+	}
+	f.flush()
+	f.sc.bins.Reset(f.leaf, g, len(f.groups))
+	f.binned = g
+	return true
+}
+
+// flush empties the bins into the sink.
+func (f *folder) flush() {
+	bins, g := &f.sc.bins, f.binned
+	for lo := 0; lo < g.N; {
+		table, until := f.sink.table(g.At(lo))
+		hi := g.Search(until + 1)
+		for bin, group := range bins.Groups {
+			if !bins.Empty(bin, lo, hi) {
+				table.AddBin(int(f.sink.row(group)), bins, bin, f.summary.doubt)
+			}
+		}
+		lo = hi
+	}
+	f.binned = leaf.Grid{}
 }

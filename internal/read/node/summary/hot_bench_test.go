@@ -160,7 +160,7 @@ func BenchmarkHotShard(b *testing.B) {
 			r.run(2*minute, "upkeep", &upkeep, &reads)
 			heap, members := heapInUse()-before, 0
 			for _, p := range w.parts() {
-				members += p.members.len()
+				members += p.series
 			}
 			b.ReportMetric(float64(w.bytes.Load())/1e6, "charged-MB")
 			r.run(attentiveFor+lazyEvery, "other", &other, nil)

@@ -120,7 +120,7 @@ func newKeeper(cfg Config) *Keeper {
 	k := &Keeper{cfg: cfg, batch: batchSize, evictions: map[plan.ID]eviction{}, reported: &state{}}
 	k.guard = contain.NewGuard()
 	k.helpers.cores = cfg.Cores
-	k.helpers.each = membersPerHelper
+	k.helpers.each = stripsPerHelper
 	k.runs = semaphore.NewWeighted(4 * runBytesOf(cfg.Budget))
 	k.warmer.wake, k.slowWarmer.wake = make(chan struct{}, 1), make(chan struct{}, 1)
 	k.state.Store(newState(cfg.Now().UnixMilli()))

@@ -59,7 +59,7 @@ func TestDeadSeriesAreNoMembersAndALongWindowHoldsUpNoShortOne(t *testing.T) {
 	a.attests = append(a.attests, a.attests[0]) // Only a scan can tell the answer.
 	a.attests[1].Status = shardapi.NotCovered
 	require.NoError(t, w.compare(a))
-	require.Less(t, w.parts()[0].feed.roster.size(), 3*live, "of 13 times as many")
+	require.Less(t, w.parts()[0].series, 3*live, "of 13 times as many")
 }
 
 // BenchmarkLongWindow adds two summaries of 15 days, and then one of an hour, to a shard with 4,000 live series and 360,000 dead.

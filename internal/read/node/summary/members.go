@@ -1,230 +1,244 @@
 package summary
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/lane"
+	"harborline.example/tidemark/internal/store"
 )
 
-// members maps series to groups. Each member has a hold on its series' number, and is known by its place in these lists.
+// member is the lanes of one strip that a part selects, and that have one watermark. A strip has several members only
+// while some of its lanes lag.
+type member struct {
+	strip   store.StripID
+	through int64 // the watermark
+	// groups is the group of all the lanes if it is not negative, and else the complement of an index in members.layouts.
+	// The members of a strip have the same.
+	groups int32
+	lanes  lane.Mask
+}
+
+func compareStrips(a, b store.StripID) int {
+	return cmp.Or(cmp.Compare(a.Number, b.Number), cmp.Compare(a.Serial, b.Serial))
+}
+
+// layout is the group of each lane. The pods of a job mostly have the same. It never changes.
+type layout struct {
+	groups [lane.Count]int32
+	series *[lane.Count]labels.Labels // if the summary needs them
+}
+
+// members is the live series of a part.
 type members struct {
-	numbers, groups list
-	lagging         bitmap
-	labels          []labels.Labels // if the summary needs them
+	list    []member // by strip
+	layouts []layout
+	shared  int // how many layouts there were after the last compact
 }
 
-func (m *members) len() int { return m.numbers.len() }
-
-func (m *members) bytes() int {
-	return m.numbers.bytes() + m.groups.bytes() + sizeOf(m.lagging) + sizeOf(m.labels)
-}
-
-// laggard is a member whose watermark is before the part's.
-type laggard struct {
-	member  int32
-	through int64
-}
-
-// group outlives its members for as long as its steps are in the window.
-type group struct {
-	labels labels.Labels
-	last   int64 // it has no stored step after this time
-	size   int32 // members
-	// row is where it is in the pane with that serial.
-	row, pane int32
-}
-
-type groupList struct{ *part }
-
-func (l groupList) count() int                        { return len(l.groups) }
-func (l groupList) key(i int) labels.Labels           { return l.groups[i].labels }
-func (l groupList) is(i int, lset labels.Labels) bool { return labels.Equal(l.groups[i].labels, lset) }
-
-// admitLocked adds a member that has the part's watermark, and returns its place. It takes over a hold on the number.
-func (p *part) admitLocked(number int32, lset labels.Labels, group int32) int32 {
-	m := &p.members
-	p.groups[group].size++
-	m.numbers.add(number)
-	m.groups.add(group)
-	if p.summary.needsLabels {
-		m.labels = appendTight(m.labels, lset)
-	}
-	return int32(m.len() - 1)
-}
-
-func (p *part) groupOfLocked(series labels.Labels) int32 {
-	p.summary.kind.Note(partial.KindOf(series))
-	return p.groupLocked(p.summary.leaf.GroupLabels(series))
-}
-
-func (p *part) groupLocked(lset labels.Labels) int32 {
-	if g, ok := find(p.groupIndex, groupList{p}, lset); ok {
-		return int32(g)
-	}
-	p.groups = appendTight(p.groups, group{labels: lset, last: never})
-	p.groupIndex = extend(p.groupIndex, groupList{p})
-	p.labelBytes += int64(lset.ByteSize())
-	return int32(len(p.groups) - 1)
-}
-
-// groupsByHashLocked appends the groups whose labels have one of some hashes.
-func (p *part) groupsByHashLocked(dst []int32, hashes partial.GroupSet) []int32 {
-	x := p.groupIndex
-	for g := 0; x == nil && g < len(p.groups); g++ {
-		if hashes.Has(p.groups[g].labels.Hash()) {
-			dst = append(dst, int32(g))
-		}
-	}
-	for k := 0; x != nil && k < len(hashes); k++ {
-		for h, mask := hashes[k], uint64(len(x)-1); x[h&mask] != 0; h++ {
-			if g := x[h&mask] - 1; p.groups[g].labels.Hash() == hashes[k] {
-				dst = append(dst, g)
-			}
-		}
-	}
-	return dst
-}
-
-// membersAmongLocked returns the places of the members that some news is about, by number.
-func (p *part) membersAmongLocked(inbox []*news) map[int32]int32 {
-	var named bitmap
-	for _, n := range inbox {
-		if n.kind != rewritten {
-			named.set(n.number)
-		}
-	}
-	places := map[int32]int32{}
-	for i := range int32(p.members.len()) {
-		if n := p.members.numbers.at(i); named.has(n) {
-			places[n] = i
-		}
-	}
-	return places
-}
-
-// watermarkLocked is that of member i, unless it lags.
-func (p *part) watermarkLocked(i int32) int64 {
-	if int(i) < p.cursor {
-		return p.sealing
-	}
-	return p.sealed
-}
-
-// lagLocked gives a member that does not lag a watermark of its own, if that is earlier than the one it has.
-func (p *part) lagLocked(i int32, through int64) {
-	if through < p.watermarkLocked(i) && p.summary.window.Step > 0 {
-		p.members.lagging.set(i)
-		p.laggards = append(p.laggards, laggard{i, through})
-	}
-}
-
-// retractLocked takes some members' watermarks back to the times given. The steps in between must be dirty.
-func (p *part) retractLocked(to map[int32]int64) {
-	if len(to) == 0 {
-		return
-	}
-	for k, l := range p.laggards {
-		if t, ok := to[l.member]; ok {
-			p.laggards[k].through = min(l.through, t)
-			delete(to, l.member)
-		}
-	}
-	for _, i := range slices.Sorted(maps.Keys(to)) {
-		p.lagLocked(i, to[i])
-	}
-}
-
-// dropDeadLocked forgets the retired members that are in the panes in full and out of an instant's reach, and then the groups
-// that have left the window. It renumbers both, so only upkeep may call it, between seals.
-func (p *part) dropDeadLocked() {
-	if p.lo < p.from { // a run of backfill knows the members by their numbers
-		return
-	}
-	s := p.summary
-	done := min(p.sealed, s.openFrom())
-	if s.window.Until != 0 {
-		done = p.sealed
-		if done+s.window.Step > s.window.Until {
-			done = forever
-		}
-	}
-	if dead := p.feed.roster.retiredAmong(&p.members, done-s.leaf.Reach); len(dead) > 0 {
-		p.dropMembersLocked(dead)
-	}
-	start := s.start()
-	expired := func(g group) bool { return g.size == 0 && g.last < start }
-	if p.dirty == nil && count(p.groups, expired) > len(p.groups)/16 {
-		p.dropGroupsLocked(expired)
-	}
-}
-
-func count[T any](list []T, is func(T) bool) (n int) {
-	for _, x := range list {
-		if is(x) {
-			n++
-		}
+func (ms *members) bytes() int {
+	n := sizeOf(ms.list) + sizeOf(ms.layouts)
+	if len(ms.layouts) > 0 && ms.layouts[0].series != nil {
+		n += len(ms.layouts) * sizeOf(ms.layouts[0].series[:])
 	}
 	return n
 }
 
-// retiredAmong returns, in order, the places of the members that do not lag and retired with no sample after the time given.
-func (r *roster) retiredAmong(m *members, by int64) (places []int32) {
-	for first := 0; first < m.len(); first += longBatch {
-		r.mu.Hold(func() {
-			for i := int32(first); i < int32(min(first+longBatch, m.len())); i++ {
-				if e := &r.entries[m.numbers.at(i)]; e.is(retired) && e.seen <= by && !m.lagging.has(i) {
-					places = append(places, i)
-				}
-			}
-		})
+// groupsOf returns the groups of a member's lanes, in uniform if they have no layout.
+func (ms *members) groupsOf(m *member, uniform *[lane.Count]int32) *[lane.Count]int32 {
+	if m.groups < 0 {
+		return &ms.layouts[^m.groups].groups
 	}
-	return places
+	for i := range uniform {
+		uniform[i] = m.groups
+	}
+	return uniform
 }
 
-func (p *part) dropMembersLocked(places []int32) {
-	m := &p.members
-	m.lagging = nil
-	for k := range p.laggards {
-		before, _ := slices.BinarySearch(places, p.laggards[k].member)
-		p.laggards[k].member -= int32(before)
-		m.lagging.set(p.laggards[k].member)
+func (ms *members) groupOf(m *member, i int) int32 {
+	if m.groups < 0 {
+		return ms.layouts[^m.groups].groups[i]
 	}
-	numbers := make([]int32, len(places))
-	for k, i := range places {
-		numbers[k] = m.numbers.at(i)
-		p.groups[m.groups.at(i)].size--
-	}
-	m.numbers.remove(places)
-	m.groups.remove(places)
-	if p.summary.needsLabels {
-		m.labels = without(m.labels, places)
-	}
-	p.feed.roster.letGo(numbers...)
+	return m.groups
 }
 
-func (p *part) dropGroupsLocked(expired func(group) bool) {
-	renumbered, kept := make([]int32, len(p.groups)), int32(0)
-	for g := range p.groups {
-		renumbered[g] = kept
-		if expired(p.groups[g]) {
-			renumbered[g], p.labelBytes = -1, p.labelBytes-int64(p.groups[g].labels.ByteSize())
-		} else {
-			kept++
+// seriesOf returns the labels of a member's lanes, or nil if the summary needs none.
+func (ms *members) seriesOf(m *member) *[lane.Count]labels.Labels {
+	if m.groups < 0 {
+		return ms.layouts[^m.groups].series
+	}
+	return nil
+}
+
+// lanesIn returns the lanes of a member whose groups are wanted.
+func (ms *members) lanesIn(m *member, wanted func(group int32) bool) (lanes lane.Mask) {
+	if m.groups >= 0 {
+		if wanted(m.groups) {
+			return m.lanes
+		}
+		return 0
+	}
+	groups := &ms.layouts[^m.groups].groups
+	for i := range m.lanes.All() {
+		if wanted(groups[i]) {
+			lanes |= lane.Only(i)
 		}
 	}
-	for _, sl := range p.slabs {
-		sl.renumber(func(g int32) int32 { return renumbered[g] })
+	return lanes
+}
+
+// ofStrip returns the range of list that has a strip's members.
+func (ms *members) ofStrip(strip store.StripID) (from, to int) {
+	from, _ = slices.BinarySearchFunc(ms.list, strip, func(m member, id store.StripID) int { return compareStrips(m.strip, id) })
+	to = from
+	for to < len(ms.list) && ms.list[to].strip == strip {
+		to++
 	}
-	p.edits++
-	was := p.members.groups
-	p.members.groups = newList(was.len())
-	for i := range int32(was.len()) {
-		p.members.groups.add(renumbered[was.at(i)])
+	return from, to
+}
+
+// find returns the member that has a lane, or nil.
+func (ms *members) find(at store.Lane) *member {
+	from, to := ms.ofStrip(at.Strip)
+	for i := from; i < to; i++ {
+		if ms.list[i].lanes.Has(int(at.Lane)) {
+			return &ms.list[i]
+		}
 	}
-	p.groups = shrink(slices.DeleteFunc(p.groups, expired))
-	p.groupIndex = extend(nil, groupList{p})
-	p.postings.Store(nil)
+	return nil
+}
+
+// newcomer is a live series that is about to become a member.
+type newcomer struct {
+	store.Lane
+	group   int32
+	through int64
+	labels  labels.Labels
+}
+
+// add takes in some series that are no members. They keep their labels if withLabels is set.
+func (ms *members) add(series []newcomer, withLabels bool) {
+	slices.SortFunc(series, func(a, b newcomer) int { return compareStrips(a.Strip, b.Strip) })
+	for len(series) > 0 {
+		strip, n := series[0].Strip, 1
+		for n < len(series) && series[n].Strip == strip {
+			n++
+		}
+		from, to := ms.ofStrip(strip)
+		groups := ms.layOut(ms.list[from:to], series[:n], withLabels)
+		var capacity [lane.Count]member
+		joined := capacity[:0]
+		for _, m := range ms.list[from:to] {
+			m.groups = groups
+			joined = append(joined, m)
+		}
+		for _, s := range series[:n] {
+			joined = appendMember(joined, member{strip, s.through, groups, lane.Only(int(s.Lane.Lane))})
+		}
+		ms.replace(from, to, joined)
+		series = series[n:]
+	}
+}
+
+// layOut returns member.groups for a strip that has some members and gains some series.
+func (ms *members) layOut(had []member, series []newcomer, withLabels bool) int32 {
+	var l layout
+	if withLabels {
+		l.series = new([lane.Count]labels.Labels)
+	}
+	uniform := !withLabels
+	set := func(i int, group int32) {
+		l.groups[i] = group
+		uniform = uniform && group == series[0].group
+	}
+	for k := range had {
+		for i := range had[k].lanes.All() {
+			set(i, ms.groupOf(&had[k], i))
+			if withLabels {
+				l.series[i] = ms.seriesOf(&had[k])[i]
+			}
+		}
+	}
+	for _, s := range series {
+		set(int(s.Lane.Lane), s.group)
+		if withLabels {
+			l.series[s.Lane.Lane] = s.labels
+		}
+	}
+	if uniform {
+		return series[0].group
+	}
+	ms.layouts = append(ms.layouts, l)
+	return ^int32(len(ms.layouts) - 1)
+}
+
+// appendMember appends m to a list that is in order, or joins it with one of its strip that has its watermark.
+func appendMember(list []member, m member) []member {
+	for i := len(list) - 1; i >= 0 && list[i].strip == m.strip; i-- {
+		if list[i].through == m.through {
+			list[i].lanes |= m.lanes
+			return list
+		}
+	}
+	return append(list, m)
+}
+
+// replace puts some members in the place of list[from:to].
+func (ms *members) replace(from, to int, with []member) {
+	if more := len(with) - (to - from); len(ms.list)+more > cap(ms.list) {
+		ms.list = append(make([]member, 0, len(ms.list)+more+len(ms.list)/8), ms.list...)
+	}
+	ms.list = slices.Replace(ms.list, from, to, with...)
+}
+
+// retract takes the watermark of one of m's lanes back to the time given, if it is later.
+func (ms *members) retract(m *member, i int, through int64) {
+	switch {
+	case through >= m.through:
+	case m.lanes == lane.Only(i):
+		m.through = through
+	default:
+		m.lanes &^= lane.Only(i)
+		_, end := ms.ofStrip(m.strip)
+		ms.replace(end, end, []member{{m.strip, through, m.groups, lane.Only(i)}})
+	}
+}
+
+// compact drops the members that have no lanes left, and makes those with equal layouts share them. It gives each group the
+// number that renumbered has for it, unless that is nil.
+func (ms *members) compact(renumbered []int32) {
+	ms.list = shrink(slices.DeleteFunc(ms.list, func(m member) bool { return m.lanes == 0 }))
+	if renumbered == nil && len(ms.layouts) == ms.shared {
+		return
+	}
+	renumber := func(group int32) int32 {
+		if renumbered == nil {
+			return group
+		}
+		return max(renumbered[group], 0) // A lane that has retired may have had a group that is gone.
+	}
+	var layouts []layout
+	known := map[layout]int32{}
+	for i := range ms.list {
+		m := &ms.list[i]
+		if m.groups >= 0 {
+			m.groups = renumber(m.groups)
+			continue
+		}
+		l := ms.layouts[^m.groups]
+		for k, group := range l.groups {
+			l.groups[k] = renumber(group)
+		}
+		place, ok := known[l]
+		if !ok {
+			place = int32(len(layouts))
+			known[l] = place
+			layouts = append(layouts, l)
+		}
+		m.groups = ^place
+	}
+	ms.layouts = shrink(layouts)
+	ms.shared = len(layouts)
 }

@@ -1,39 +1,29 @@
 package summary
 
 import (
-	"math"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
-
+	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store"
 )
 
-// news is what a feed tells parts about one series. Unless it is of a rewrite, each of them has a hold on the series' number.
-// They share it, since a flood brings thousands of parts with the same series.
+// news is what a feed tells parts about one series. They share it, since a flood brings thousands of parts with the same series.
 type news struct {
-	kind     newsKind
-	number   int32
-	labels   labels.Labels
-	from, to int64
-	cut      bool // the rewrite is the floor's, and concerns only summaries that reach it
+	store.Event
+	// For a rewrite, Time and until are the range of the samples.
+	until int64
 }
+
+// These kinds of news come on top of the store's events.
+const (
+	// rewrite is a series that got samples out of order.
+	rewrite = store.Retirement + 1 + iota
+	// cut is a rewrite by the retention floor. It concerns only the summaries that reach the floor.
+	cut
+)
 
 // inboxBytes is what a place in an inbox counts as in the budget: a pointer, and as much again for the room to grow.
 const inboxBytes = 16
-
-type newsKind uint8
-
-const (
-	// born is a series that the shard never had. Its first sample is at from or later.
-	born newsKind = iota
-	// returned is a series that had retired, and so may or may not be a member. It counts as ended until it has resumed.
-	returned
-	// resumed is a series that had ended, and has new samples at from and later.
-	resumed
-	// rewritten is a series that got samples out of order in [from, to].
-	rewritten
-)
 
 // followLocked hands out what has changed in the shard, and reports whether the feed is still good.
 func (f *feed) followLocked() bool {
@@ -47,39 +37,41 @@ func (f *feed) followLocked() bool {
 	}
 	pos := sh.Position()
 	if f.started.Load() == 0 {
-		f.pos, f.floor = pos, sh.Floor()
-		_, f.mark = sh.Born(nil, f.selector, math.MaxUint64)
+		f.pos = pos
+		f.floor = sh.Floor()
+		f.mark = sh.Mark()
 		return true
 	}
-	if pos == f.pos && !f.watched.unsure {
+	if pos == f.pos {
 		return true
 	}
-	sc := newScratch(f)
-	defer sc.release()
-	rewrites, ok := sh.Rewrites(nil, f.family.metric, f.pos)
-	if !ok || sh.Floor() < f.floor || !f.tellBirthsLocked(sc) || f.checkWatchedLocked(sc) != nil {
+	events, mark := sh.Events(nil, f.metric, f.mark)
+	rewrites, ok := sh.Rewrites(nil, f.metric, f.pos)
+	floor := sh.Floor()
+	if !ok || floor < f.floor {
 		f.lost.Store(true)
 		return false
 	}
-	for _, w := range rewrites {
-		f.roster.forgetSeries(w.Series.ID, w.MinT, w.MaxT)
-		f.tellLocked(w.Series, news{kind: rewritten, from: w.MinT, to: w.MaxT}, sc)
+	for _, e := range events {
+		f.tellLocked(&news{Event: e})
 	}
-	if floor := sh.Floor(); floor > f.floor {
-		f.roster.dropColumns(func(c *stepValues) bool { return c.at-c.expression.Value().reach < floor })
-		if !f.tellCutLocked(floor, sc) {
-			f.lost.Store(true)
-			return false
-		}
-		f.floor = floor
+	f.mark = mark
+	for _, w := range rewrites {
+		f.tellLocked(&news{store.Event{Kind: rewrite, Series: w.Series, Time: w.MinT}, w.MaxT})
+	}
+	if floor > f.floor && f.tellCutLocked(floor) != nil {
+		f.lost.Store(true)
+		return false
 	}
 	f.pos = pos
+	f.floor = floor
 	return true
 }
 
-// tellCutLocked tells of the series whose windows a new floor may cut, and reports success. One that had no value may get
-// one, as under a comparison, and if it is dead then no group stands for it.
-func (f *feed) tellCutLocked(floor int64, sc *scratch) bool {
+// tellCutLocked tells of the series whose windows a new floor may cut. One that had no value may get one, as under a
+// comparison, and if it has retired then no group stands for it.
+func (f *feed) tellCutLocked(floor int64) error {
+	f.revision.Add(1)
 	var reach int64
 	for _, s := range f.family.summaries {
 		if s.reads(floor) {
@@ -87,155 +79,50 @@ func (f *feed) tellCutLocked(floor int64, sc *scratch) bool {
 		}
 	}
 	if reach == 0 {
-		return true
+		return nil
 	}
-	series, err := f.shard.store.Select(nil, f.selector, floor, floor+reach)
+	series, err := f.shard.store.Select(nil, selector(f.metric), floor, floor+reach)
 	for _, s := range series {
-		f.tellLocked(s, news{kind: rewritten, from: f.floor, to: floor, cut: true}, sc)
+		f.tellLocked(&news{store.Event{Kind: cut, Series: s, Time: f.floor}, floor})
 	}
-	return err == nil
+	return err
 }
 
 // reads reports whether the oldest step of s needs samples from before t.
 func (s *summary) reads(t int64) bool { return t+s.leaf.Reach > s.start() }
 
-// forgetSeries drops a series' values from a time on. It may have got samples up to another, even if it has retired: a
-// histogram's bucket changes when a replica's backlog of the other buckets comes.
-func (r *roster) forgetSeries(id store.ID, from, gained int64) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if n, known := r.findLocked(id); known {
-		if e := &r.entries[n]; e.is(retired) {
-			e.seen = max(e.seen, gained)
-		}
-		r.forgetLocked(n, from)
-		r.version++
+// tellLocked gives news to the parts that select its series.
+func (f *feed) tellLocked(n *news) {
+	if n.Kind == store.Surprise || n.Kind == rewrite {
+		f.revision.Add(1)
 	}
-}
-
-// tellBirthsLocked tells of the series that have become live, and reports success.
-func (f *feed) tellBirthsLocked(sc *scratch) bool {
-	sh := f.shard.store
-	series, mark := sh.Born(nil, f.selector, f.mark)
-	for _, s := range series {
-		switch life, live := sh.Life(s.ID); {
-		case !live:
-		case life.Returned || f.roster.has(s.ID):
-			if !life.Returned { // Its earlier life left no samples.
-				life.Before = never
-			}
-			f.tellLocked(s, news{kind: returned}, sc)
-			if f.roster.comeBack(s.ID, life.Before) {
-				f.watchLocked(s.ID, life.Before)
-			}
-		default:
-			f.tellLocked(s, news{kind: born, from: life.First}, sc)
-		}
-	}
-	ok := !sh.RetiredSince(f.mark) || f.tellMissedLocked(sc)
-	f.mark = mark
-	return ok
-}
-
-func (r *roster) has(id store.ID) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	_, known := r.findLocked(id)
-	return known
-}
-
-// comeBack gives the entry of a series its new life, as one that has ended. It returns false if there is no entry.
-func (r *roster) comeBack(id store.ID, before int64) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	n, known := r.findLocked(id)
-	if known {
-		e := &r.entries[n]
-		r.forgetLocked(n, min(e.seen, before)+1)
-		r.version++
-		r.ids[n], e.seen, e.traits = id, before, ended|revenant
-	}
-	return known
-}
-
-// tellMissedLocked tells of the series that may have had a whole life since the feed last looked, which takes three sweeps.
-// Those are retired by now, or have come back, perhaps a moment ago. It reports success.
-func (f *feed) tellMissedLocked(sc *scratch) bool {
-	sh := f.shard.store
-	oldest, ok := sh.Oldest(f.family.metric, f.pos)
-	if oldest == math.MaxInt64 {
-		return ok
-	}
-	oldest = max(oldest, never)
-	series, err := sh.Select(nil, f.selector, oldest, math.MaxInt64)
-	if !ok || err != nil {
-		return false
-	}
-	for _, s := range series {
-		life, live := sh.Life(s.ID)
-		if live && !life.Returned {
-			continue
-		}
-		f.roster.forgetSeries(s.ID, oldest, never)
-		f.tellLocked(s, news{kind: resumed, from: oldest}, sc)
-		// The roster may know it though no part has it now, and the next one would trust that entry.
-		if n, id, seen, known := f.roster.entryOf(s.ID); known && !live && f.retireLocked(n, id, max(seen+1, oldest), sc) != nil {
-			return false
-		}
-	}
-	return true
-}
-
-// entryOf returns the number of a series, the life that it stands for, and how far that has been seen.
-func (r *roster) entryOf(of store.ID) (n int32, id store.ID, seen int64, known bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	n, known = r.findLocked(of)
-	if known {
-		id, seen = r.ids[n], r.entries[n].seen
-	}
-	return n, id, seen, known
-}
-
-// tellLocked gives news to the parts that select a series.
-func (f *feed) tellLocked(s store.Series, n news, sc *scratch) {
-	r, told := &f.roster, false
-	n.labels = f.shard.store.Labels(s)
 	started := f.started.Load()
-	f.family.candidates(n.labels, func(sum *summary) {
-		if sum.seq > started || (n.cut && !sum.reads(n.to)) {
+	f.family.candidates(n.Series.Labels(), func(s *summary) {
+		if s.seq > started || (n.Kind == cut && !s.reads(n.until)) {
 			return
 		}
-		selects, sure := sum.selects(n.labels)
+		selects, sure := s.selects(n)
 		if !selects {
 			return
 		}
-		i, found := f.findLocked(sum)
+		i, found := f.findLocked(s)
 		if !found {
-			if sum.gone.Load() {
+			if s.gone.Load() || n.Kind == store.Surprise || n.Kind == store.Retirement {
 				return
 			}
-			f.parts = slices.Insert(f.parts, i, newEmptyPart(sum, f))
+			f.parts = slices.Insert(f.parts, i, newEmptyPart(s, f))
 		}
-		if p := f.parts[i]; !sure || p.blind.Load() {
+		p := f.parts[i]
+		if !sure || p.blind.Load() {
+			f.detachLocked(p)
 			p.makeBlind()
 			return
 		}
-		if n.kind != rewritten {
-			r.mu.Hold(func() {
-				n.number = r.enrollLocked(s.ID, sc.now)
-				if n.kind == born && !told {
-					r.births++
-					r.entries[n.number].born = r.births
-				} else if n.kind == resumed {
-					r.entries[n.number].traits |= revenant
-				}
-			})
+		if len(p.inbox) == 0 {
+			p.inboxFrom = f.mark
 		}
-		p := f.parts[i]
-		p.inbox = append(p.inbox, &n)
-		told = true
-		sum.chargeInbox(1)
+		p.inbox = append(p.inbox, n)
+		s.chargeInbox(1)
 		p.hasNews.Store(true)
 	})
 }
@@ -245,53 +132,68 @@ func (s *summary) chargeInbox(places int) {
 	s.total.Add(int64(places) * inboxBytes)
 }
 
+// markLocked returns a point in the shard's events at which the part's members were exactly its live series. The caller holds
+// p.mu, at least for reading.
+func (p *part) markLocked() store.Mark {
+	f := p.feed
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch {
+	case len(p.inbox) > 0:
+		return p.inboxFrom
+	case p.detachedAt != store.Mark{}:
+		return p.detachedAt
+	}
+	return f.mark
+}
+
+// detachLocked notes that a part gets no more events. A read that has begun may still use it.
+func (f *feed) detachLocked(p *part) {
+	if p.detachedAt == (store.Mark{}) {
+		p.detachedAt = f.mark
+	}
+}
+
 // takeNews empties the inbox, and returns what it held. The caller holds p.mu.
 func (p *part) takeNews() (inbox []*news, floor int64) {
 	f := p.feed
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	inbox, p.inbox, p.births = p.inbox, nil, f.roster.births
+	inbox = p.inbox
+	p.inbox = nil
+	p.inboxFrom = store.Mark{}
 	p.hasNews.Store(false)
 	p.summary.chargeInbox(-len(inbox))
 	return inbox, f.floor
 }
 
 // absorbLocked takes in the feed's news and the retention floor. It reads no samples.
-func (p *part) absorbLocked() {
+//
+// A part that is starting may have selected a series in any of its lives. The news of those lives leaves it with the last.
+func (p *part) absorbLocked(sc *scratch) {
 	inbox, floor := p.takeNews()
 	reach := p.summary.leaf.Reach
-	var known map[int32]int32
-	if slices.ContainsFunc(inbox, func(n *news) bool { return n.kind != rewritten && (n.kind != born || p.stage == starting) }) {
-		known = p.membersAmongLocked(inbox)
+	born := sc.newcomers[:0] // They join together, once other news may be about them.
+	admit := func() {
+		p.admitLocked(born)
+		born = born[:0]
 	}
-	retracted := map[int32]int64{}
 	for _, n := range inbox {
-		if n.kind == rewritten {
-			p.soilLocked(p.groupOfLocked(n.labels), n.from, min(n.to, forever)+reach)
-			continue
-		}
-		i, isMember := known[n.number]
-		if isMember {
-			p.feed.roster.letGo(n.number)
-		} else {
-			i = p.admitLocked(n.number, n.labels, p.groupOfLocked(n.labels))
-			if known != nil {
-				known[n.number] = i
+		switch n.Kind {
+		case store.Birth, store.Return:
+			born = p.appendNewcomerLocked(born, n, sc)
+		case store.Surprise, store.Retirement:
+			if len(born) > 0 && p.members.find(n.Lane) == nil {
+				admit()
 			}
-		}
-		switch {
-		case n.kind == born && !isMember && n.from == math.MaxInt64:
-			p.lagLocked(i, never)
-		case n.kind == born && !isMember:
-			p.lagLocked(i, n.from-1)
-		case n.kind == resumed:
-			p.soilLocked(p.members.groups.at(i), n.from, forever)
-			if was, ok := retracted[i]; !ok || n.from-1 < was {
-				retracted[i] = n.from - 1
-			}
+			p.absorbChangeLocked(n)
+		default:
+			p.soilLocked(p.groupOfLocked(n.Series.Labels(), sc), n.Time, min(n.until, forever)+reach)
+			p.reviseRetireeLocked(n)
 		}
 	}
-	p.retractLocked(retracted)
+	admit()
+	sc.keepNewcomers(born)
 	if floor > p.floor {
 		for g := 0; g < len(p.groups) && floor+reach > p.lo; g++ {
 			p.soilLocked(int32(g), p.floor, floor+reach)
@@ -300,21 +202,74 @@ func (p *part) absorbLocked() {
 	}
 }
 
+// appendNewcomerLocked appends a series whose life has begun, unless it is a member. It takes over from its earlier life.
+func (p *part) appendNewcomerLocked(dst []newcomer, n *news, sc *scratch) []newcomer {
+	through := p.sealed
+	if n.Kind == store.Birth {
+		through = min(through, p.summary.before(n.Time))
+	}
+	if r := p.retired.find(n.Series.ID); r != nil {
+		through = min(through, r.through)
+		p.countLocked(r.group, -1)
+		r.group = returned
+	}
+	if p.members.find(n.Lane) != nil {
+		return dst
+	}
+	return append(dst, newcomer{n.Lane, p.groupOfLocked(n.Series.Labels(), sc), through, n.Series.Labels()})
+}
+
+func (p *part) admitLocked(series []newcomer) {
+	if len(series) == 0 {
+		return
+	}
+	for _, s := range series {
+		p.countLocked(s.group, +1)
+	}
+	p.members.add(series, p.summary.needsLabels)
+}
+
+// absorbChangeLocked takes in a surprise or a retirement.
+func (p *part) absorbChangeLocked(n *news) {
+	m, i := p.members.find(n.Lane), int(n.Lane.Lane)
+	if m == nil {
+		return
+	}
+	group := p.members.groupOf(m, i)
+	if n.Kind == store.Surprise {
+		p.soilLocked(group, n.Time, m.through)
+		p.members.retract(m, i, p.summary.before(n.Time))
+		return
+	}
+	m.lanes &^= lane.Only(i)
+	p.countLocked(group, -1)
+	p.addRetireeLocked(retiree{series: n.Series, newest: n.Time, through: m.through, group: group})
+}
+
+// reviseRetireeLocked follows a rewrite. A retired bucket of a histogram changes when a replica's backlog of the others comes.
+func (p *part) reviseRetireeLocked(n *news) {
+	if r := p.retired.find(n.Series.ID); r != nil && n.Kind == rewrite {
+		r.series = r.series.With(r.series.Labels()) // The handle of a selection may not show what was written since.
+		r.newest = max(r.newest, n.until)
+	}
+}
+
 // staleLocked reports whether absorbLocked has anything to do.
 func (p *part) staleLocked(floor int64) bool {
 	return p.hasNews.Load() || (floor > p.floor && floor+p.summary.leaf.Reach > p.lo)
 }
 
-// absorb is absorbLocked for upkeep. If many series lag, it makes the part due, since reads must evaluate them until then.
-func (p *part) absorb() {
+// absorb is absorbLocked for upkeep. If many series are new, it makes the part due, since reads must evaluate their histories
+// until then.
+func (p *part) absorb(sc *scratch) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.usableLocked() {
 		return
 	}
-	had := len(p.laggards)
-	p.absorbLocked()
-	if len(p.laggards)-had > p.members.len()/8 {
+	had := p.series
+	p.absorbLocked(sc)
+	if p.series-had > p.series/8 {
 		p.due.Store(min(p.due.Load(), p.summary.clock.Load()))
 	}
 	p.accountLocked()

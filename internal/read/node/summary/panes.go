@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
 )
@@ -14,9 +16,8 @@ const paneSteps = 64
 
 // pane is the open table of a run of stored steps. It holds only the groups that have values there.
 type pane struct {
-	start  int64
-	table  *partial.Table
-	serial int32 // changes with the table; above 0
+	start int64
+	table *partial.Table
 }
 
 func (pn pane) begins() int64  { return pn.start }
@@ -60,19 +61,18 @@ func (s *paneSink) table(t int64) (*partial.Table, int64) {
 	i, found := search(s.panes, grid.Start)
 	s.edits++
 	if !found {
-		s.serials++
-		s.panes = slices.Insert(s.panes, i, pane{start: grid.Start, table: partial.New(s.summary.leaf, grid), serial: s.serials})
+		s.panes = slices.Insert(s.panes, i, pane{start: grid.Start, table: partial.New(s.summary.leaf, grid)})
 	}
 	s.pane = &s.panes[i]
 	return s.pane.table, grid.End()
 }
 
 func (s *paneSink) row(group int32) int32 {
-	g := &s.groups[group]
-	if g.pane != s.pane.serial {
-		g.row, g.pane = int32(s.pane.table.Group(g.labels)), s.pane.serial
+	g, table := &s.groups[group], s.pane.table
+	if int(g.row) >= table.Len() || !labels.Equal(table.Labels(int(g.row)), g.labels) {
+		g.row = int32(table.Group(g.labels))
 	}
-	g.last = max(g.last, s.sealing)
+	g.last = max(g.last, s.sealed)
 	return g.row
 }
 

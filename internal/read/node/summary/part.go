@@ -26,21 +26,24 @@ type part struct {
 	summary  *summary
 	feed     *feed
 	sketches *kernel.Panes // for long quantile windows, else nil; it has its own locks
-	inbox    []*news       // guarded by feed.mu, and emptied only while mu is held too
+
+	// These are guarded by feed.mu.
+	inbox      []*news    // emptied only while mu is held too
+	inboxFrom  store.Mark // the feed's, before the first of those
+	detachedAt store.Mark // the feed's, when it stopped giving news; or zero
 
 	hasNews  atomic.Bool  // the inbox is not empty
 	blind    atomic.Bool  // it has missed news, and counts as failed
 	queued   atomic.Bool  // a job to warm or repair it is waiting or running
 	soiled   atomic.Bool  // it has got dirty steps since it was last considered for a job
 	cold     atomic.Bool  // counted in its summary's and its feed's cold
-	size     atomic.Int32 // its members, at the last account
+	size     atomic.Int32 // its series, at the last account
 	due      atomic.Int64 // the time of the next upkeep
-	lastRead atomic.Int64 // when a read last wanted the stored steps of many members
+	lastRead atomic.Int64 // when a read last wanted the stored steps of many series
 	dozes    atomic.Bool  // it was idle at the last upkeep
 	calls    atomic.Int32 // reads in a row, up to lastCall
 	lastCall atomic.Int64
 	fillAt   atomic.Int64 // until then it may put its backfill off
-	openFrom atomic.Int64 // the time after sealed
 	misses   misses
 	postings atomic.Pointer[postings]
 
@@ -50,9 +53,6 @@ type part struct {
 	stage stage
 	// repairedLast makes repair and backfill take turns, so that constant rewrites cannot keep a part young.
 	repairedLast bool
-	private      bool   // at the last seal, columns could not hold most of its values
-	stragglers   bool   // the last upkeep sealed a step that many members are about to reach
-	births       uint32 // the roster's, up to which it has absorbed
 
 	// The package's rule holds for steps from lo on, except that those before from still lack
 	// what a running backfill will add. lo <= from, and from is where coverage begins.
@@ -60,28 +60,30 @@ type part struct {
 	began    int64 // the edge when it started, from which backfill is measured
 	stride   int64 // the length of the next run of backfill
 	tended   int64 // the edge at the last upkeep
-	reviewed int64 // when upkeep last looked for dead members
-	prepared int64 // the last step for which it has marked its members as wanted
-	horizon  int64 // every series that matters to an open step up to this time is a member
+	reviewed int64 // when upkeep last looked for what no longer matters
+	horizon  int64 // every series that matters to an open step up to this time is known
 	floor    int64 // the retention floor that the panes reflect
 
-	// sealed is the watermark of every series but the laggards. While upkeep moves it on to sealing, the members before
-	// cursor have got there. Otherwise the two are equal.
-	sealed, sealing int64
-	cursor          int
+	// sealed is the latest watermark. It is also that of the retired series which the part has forgotten.
+	sealed int64
 
-	members    members // those of one scrape are mostly together
-	laggards   []laggard
+	membership
+	panes []pane         // by time
+	slabs []*slab        // by time, and then the oldest first
+	edits uint32         // changes with the panes and slabs, unless a slab is only added
+	dirty map[int32]span // by group; nil if empty
+
+	charged usage
+}
+
+// membership is a part's series and their groups.
+type membership struct {
+	members    members
+	retired    retirees
+	series     int // in both
 	groups     []group
 	groupIndex index
-	panes      []pane         // by time
-	slabs      []*slab        // by time, and then the oldest first
-	serials    int32          // of panes
-	edits      uint32         // changes with the panes and slabs, unless a slab is only added
-	dirty      map[int32]span // by group; nil if empty
-
 	labelBytes int64 // of the groups
-	charged    usage
 }
 
 // span is an inclusive range of evaluation times.
@@ -93,7 +95,7 @@ type usage struct{ bytes, series, groups int64 }
 func newPart(s *summary, f *feed) *part {
 	p := &part{
 		seq: s.seq, summary: s, feed: f, sketches: kernel.NewPanes(s.leaf), horizon: forever, floor: f.floor,
-		sealed: never, sealing: never, prepared: never, stride: recent, reviewed: s.clock.Load(),
+		sealed: never, stride: recent, reviewed: s.clock.Load(),
 	}
 	p.mu.Spoiled = &f.spoiled
 	p.due.Store(forever)
@@ -106,8 +108,7 @@ func newPart(s *summary, f *feed) *part {
 func newEmptyPart(s *summary, f *feed) *part {
 	p := newPart(s, f)
 	p.stage, p.lo, p.from, p.began, p.tended = ready, s.start(), s.start(), s.edge(), s.edge()
-	p.sealed = s.mustSeal()
-	p.sealing = p.sealed
+	p.sealed = s.lastSealable(s.clock.Load())
 	p.due.Store(s.clock.Load())
 	p.setCold(false)
 	return p
@@ -131,7 +132,7 @@ func (p *part) setCold(cold bool) {
 func (p *part) accountLocked() {
 	var u usage
 	if p.stage != released {
-		u = usage{bytes: p.bytesLocked(), series: int64(p.members.len()), groups: int64(len(p.groups))}
+		u = usage{bytes: p.bytesLocked(), series: int64(p.series), groups: int64(len(p.groups))}
 	}
 	s := p.summary
 	s.bytes.Add(u.bytes - p.charged.bytes)
@@ -144,14 +145,14 @@ func (p *part) accountLocked() {
 }
 
 func (p *part) bytesLocked() int64 {
-	n := int(unsafe.Sizeof(*p)) + p.members.bytes() + sizeOf(p.laggards) + sizeOf(p.groups) + sizeOf(p.groupIndex) + sizeOf(p.panes) + sizeOf(p.slabs)
+	n := int(unsafe.Sizeof(*p)) + p.members.bytes() + p.retired.bytes() + sizeOf(p.groups) + sizeOf(p.groupIndex) + sizeOf(p.panes) + sizeOf(p.slabs)
 	for _, pn := range p.panes {
 		n += pn.table.Bytes()
 	}
 	for _, sl := range p.slabs {
 		n += sl.bytes()
 	}
-	return int64(n+p.postings.Load().bytes()) + p.sketches.Bytes() + p.labelBytes + p.feed.roster.share(p.members.len())
+	return int64(n+p.postings.Load().bytes()) + p.sketches.Bytes() + p.labelBytes
 }
 
 func sizeOf[T any](s []T) int {
@@ -167,20 +168,10 @@ func (p *part) release() {
 }
 
 func (p *part) releaseLocked() {
-	inbox, _ := p.takeNews()
-	numbers := p.members.numbers.appendTo(make([]int32, 0, p.members.len()+len(inbox)), 0, p.members.len())
-	for _, n := range inbox {
-		if n.kind != rewritten {
-			numbers = append(numbers, n.number)
-		}
-	}
-	if !p.feed.spoiled.Load() {
-		p.feed.roster.letGo(numbers...)
-	}
+	p.takeNews()
 	p.dropSlabsLocked(func(*slab) bool { return true })
 	p.stage = released
-	p.members = members{}
-	p.laggards = nil
+	p.membership = membership{}
 	p.accountLocked()
 }
 

@@ -18,6 +18,7 @@ import (
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/oracle"
 	"harborline.example/tidemark/internal/sched"
+	"harborline.example/tidemark/internal/store"
 )
 
 var seeds = flag.Int("seeds", 16, "number of random histories")
@@ -28,6 +29,7 @@ type source struct {
 	next   int64 // the time of its next sample
 	delay  int64 // until that is sent
 	level  float64
+	beat   uint64 // seeds its intervals
 }
 
 // history is a random run of writes, faults, plan changes and background work.
@@ -54,16 +56,37 @@ func newHistory(t *testing.T, seed uint64) *history {
 	return h
 }
 
+// birth adds the series of a new pod, which share a strip. Now and then it adds one to the strip of an older pod.
 func (h *history) birth(first int64) {
 	h.births++
-	lset := named(oracle.Pick(h.Rand, "m", "m", "m", "other"), "pod", strconv.Itoa(h.births),
-		"service", strconv.Itoa(h.IntN(5)), "zone", oracle.Pick(h.Rand, "a", "b"))
-	h.sources = append(h.sources, &source{labels: lset, next: first, delay: oracle.Pick(h.Rand, 0, 0, 0, 0, 20*second, 4*minute, 15*minute)})
+	metric, pod := oracle.Pick(h.Rand, "m", "m", "m", "other"), strconv.Itoa(h.births)
+	service, zone := h.IntN(5), oracle.Pick(h.Rand, "a", "b")
+	delay, beat := oracle.Pick(h.Rand, 0, 0, 0, 0, 20*second, 4*minute, 15*minute), h.Uint64()
+	if len(h.sources) > 0 && h.IntN(5) == 0 {
+		older := oracle.Pick(h.Rand, h.sources...).labels
+		metric, pod = older.Get("__name__"), older.Get("pod")
+	}
+	for i := range oracle.Pick(h.Rand, 1, 1, 1, 2, 3, 6) {
+		if h.IntN(3) == 0 {
+			service, zone = h.IntN(5), oracle.Pick(h.Rand, "a", "b")
+		}
+		lset := named(metric, "pod", pod, "service", strconv.Itoa(service), "zone", zone, "code", fmt.Sprint(h.births, ".", i))
+		h.sources = append(h.sources, &source{labels: lset, next: first, delay: delay, beat: beat})
+	}
+}
+
+// interval returns the time from a source's next sample to the one after. Siblings get the same for as long as they are in step.
+func (s *source) interval() int64 {
+	r := rand.New(rand.NewPCG(s.beat, uint64(s.next)))
+	if r.IntN(3+int(s.beat%2)*30) > 0 {
+		return 15 * second
+	}
+	return 5*second + r.Int64N(20*second)
 }
 
 func (h *history) scrape() {
 	for _, s := range h.sources {
-		for ; s.next+s.delay <= h.now(); s.next += oracle.Pick(h.Rand, 15*second, 15*second, 5*second+h.Int64N(20*second)) {
+		for ; s.next+s.delay <= h.now(); s.next += s.interval() {
 			s.level += h.Float64() * 10
 			if h.IntN(60) == 0 {
 				s.level = h.Float64()
@@ -285,17 +308,18 @@ func TestSummaryEqualsScanEqualsPrometheus(t *testing.T) {
 }
 
 func TestHistoriesCatchPlantedBugs(t *testing.T) {
-	ignoring := func(kind newsKind) func(*part) {
-		return func(p *part) { p.inbox = slices.DeleteFunc(p.inbox, func(n *news) bool { return n.kind == kind }) }
+	ignoring := func(kind store.EventKind) func(*part) {
+		return func(p *part) { p.inbox = slices.DeleteFunc(p.inbox, func(n *news) bool { return n.Kind == kind }) }
 	}
 	for name, plant := range map[string]func(*part){
 		"the coverage check is skipped": func(p *part) { p.from = min(p.from, p.summary.start()) },
-		"rewrites are ignored":          ignoring(rewritten),
-		"births are ignored":            ignoring(born),
-		"ended series never resume":     ignoring(resumed),
+		"rewrites are ignored":          ignoring(rewrite),
+		"births are ignored":            ignoring(store.Birth),
+		"returns are ignored":           ignoring(store.Return),
+		"surprises are ignored":         ignoring(store.Surprise),
 		"late series count as sealed": func(p *part) {
-			for i := range p.laggards {
-				p.laggards[i].through = p.sealed
+			for i := range p.members.list {
+				p.members.list[i].through = p.sealed
 			}
 		},
 	} {

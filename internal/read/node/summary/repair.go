@@ -18,7 +18,7 @@ const (
 
 // soilLocked marks a group's stored steps in [from, to] as dirty.
 func (p *part) soilLocked(group int32, from, to int64) {
-	g := p.summary.steps(max(from, p.lo), min(to, p.sealing))
+	g := p.summary.steps(max(from, p.lo), min(to, p.sealed))
 	if g.N == 0 {
 		return
 	}
@@ -42,9 +42,6 @@ func (p *part) repairEffortLocked(group int32, from int64) int64 {
 // repairLocked recomputes some groups' dirty steps from the time given on, which must not be before p.from. Groups that are
 // dirty at about the same times share a run. After an error the part has failed.
 func (p *part) repairLocked(groups []int32, from int64, sc *scratch) error {
-	if err := p.finishSealLocked(sc); err != nil {
-		return err
-	}
 	dirt := func(g int32) span { return span{max(p.dirty[g].from, from), p.dirty[g].to} }
 	for len(groups) > 0 {
 		first := dirt(groups[0])
@@ -111,7 +108,7 @@ func (p *part) repair(sc *scratch) error {
 	}
 	var groups []int32
 	// Each slice selects again and looks through the members, so it must be worth that.
-	effort, enough, from := int64(0), repairSlice+int64(p.members.len())*seriesEffort/8, p.from
+	effort, enough, from := int64(0), repairSlice+int64(p.series)*seriesEffort/8, p.from
 	for g, d := range p.dirty {
 		if len(groups) == 0 {
 			from = max(d.from, p.from)

@@ -29,7 +29,7 @@ func (k *Keeper) awaitsReplay(id cluster.ShardID, held *store.Shard) bool {
 	return held != nil && k.cfg.Now().UnixMilli()-k.opened < replayWait && held.Position().Index < k.savings.reach[id]
 }
 
-// goodUntilLocked returns the time up to which saved steps may join the panes. A laggard will add its own after its watermark.
+// goodUntilLocked returns the time up to which saved steps may join the panes. A late series will add its own after its watermark.
 // If the shard has yet to reach the saved position, sure is false and the time is a guess.
 func (p *part) goodUntilLocked(sv *saving) (until int64, sure bool) {
 	sh := p.store()
@@ -66,13 +66,13 @@ type offer struct {
 }
 
 // mayRestore returns nil unless saved steps would extend a part's coverage towards oldest.
-func (k *Keeper) mayRestore(p *part, oldest int64) *offer {
+func (k *Keeper) mayRestore(p *part, oldest int64, sc *scratch) *offer {
 	sv := k.savings.find(p)
 	if sv == nil {
 		return nil
 	}
 	p.feed.follow()
-	p.absorb()
+	p.absorb(sc)
 	p.mu.RLock()
 	defer p.mu.RUnlock()
 	if wanted := (span{max(sv.from, oldest, p.uncutLocked(sv)), p.from - 1}); p.fitsLocked(sv, wanted) {
@@ -92,7 +92,7 @@ func (p *part) uncutLocked(sv *saving) int64 {
 
 // restore extends a part's coverage towards oldest by what is saved, and reports whether it did. No run may be under way.
 func (k *Keeper) restore(p *part, oldest int64, sc *scratch) bool {
-	offer := k.mayRestore(p, oldest)
+	offer := k.mayRestore(p, oldest, sc)
 	if offer == nil {
 		return false
 	}
@@ -120,7 +120,7 @@ func (k *Keeper) restore(p *part, oldest int64, sc *scratch) bool {
 	if !p.usableLocked() || !p.feed.follow() {
 		return false
 	}
-	p.absorbLocked()
+	p.absorbLocked(sc)
 	if !p.fitsLocked(sv, wanted) || wanted.from < p.uncutLocked(sv) {
 		return false
 	}

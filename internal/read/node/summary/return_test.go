@@ -22,7 +22,7 @@ func TestABacklogThatIsRepairedBeforeItsSeriesIsSeenAgain(t *testing.T) {
 	w.write(series, w.now()-5*minute, 50)
 	w.write(series, w.now()-5*minute+10*second, 60)
 	for _, p := range w.parts() {
-		p.absorb()
+		p.absorb(newScratch(p.feed))
 		require.NoError(t, p.repair(newScratch(p.feed)))
 	}
 	w.served(id, l, w.last(20*minute, 15*second))
@@ -57,12 +57,12 @@ func TestAFloorThatPassesARunOfBackfillClearsItsDeadGroups(t *testing.T) {
 
 	w.sweep(epoch - 20*minute)
 	p.feed.follow()
-	p.absorb()
-	r.install(r.slabs(nil, sc.pause))
+	p.absorb(newScratch(p.feed))
+	r.install(r.slabs(nil, sc.pause), sc)
 	w.served(id, l, w.last(hour, step))
 }
 
-// The roster still knows the series from a summary that is gone, and no part is there to hear of its second life.
+// The series was a member of a summary that is gone, and no part is there to hear of its second life.
 func TestALifeThatNoSummaryWantedReachesTheNext(t *testing.T) {
 	w, l := newWorld(t, 1, Config{}), sumOf(false)
 	w.write(pod(0), epoch, 1)

@@ -45,7 +45,7 @@ func runBytesOf(budget int64) int64 { return max(budget/8, leastRunBytes) }
 // stepBytesLocked estimates what one step takes in the table of a run. Lists grow by doubling.
 func (p *part) stepBytesLocked() int64 {
 	const cell, value, ranked, sketched, assumedInterval = 16, 16, 48, 8192, 4000
-	l, groups, members := p.summary.leaf, int64(max(len(p.groups), 1)), int64(p.members.len())
+	l, groups, members := p.summary.leaf, int64(max(len(p.groups), 1)), int64(p.series)
 	bytes := groups * cell
 	switch l.Op {
 	case leaf.Quantile, leaf.Distinct:
@@ -67,7 +67,7 @@ func (p *part) stepBytesLocked() int64 {
 // noteCells tells the summary how large the cells of r have been, which for histograms or dead series only a run can find out.
 func (r *run) noteCells(factor int64) {
 	s := r.part.summary
-	cells := int64(r.groups * r.table.Grid().N)
+	cells := int64(max(len(r.rows), 1) * r.table.Grid().N)
 	if r.table.Grid().N >= minRepairSteps || factor > 1 {
 		s.cellBytes.Store(max(factor*int64(r.table.Bytes())/cells, s.cellBytes.Load()/2))
 	}

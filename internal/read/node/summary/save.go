@@ -66,10 +66,10 @@ func (k *Keeper) Save() (err error) {
 	writeFrame(w, []byte(k.cfg.Build))
 	var panes []byte
 	for _, f := range k.state.Load().feeds {
-		k.workOn(f, newScratch(f), func(*scratch) {
+		k.workOn(f, newScratch(f), func(sc *scratch) {
 			for _, p := range f.snapshot(nil) {
 				var sv *saving
-				sv, panes = p.save(panes[:0])
+				sv, panes = p.save(panes[:0], sc)
 				if sv != nil && !f.spoiled.Load() {
 					writeFrame(w, sv.append(nil))
 					writeFrame(w, panes)
@@ -81,7 +81,7 @@ func (k *Keeper) Save() (err error) {
 }
 
 // save appends the panes. It returns nil if no step is complete.
-func (p *part) save(b []byte) (*saving, []byte) {
+func (p *part) save(b []byte, sc *scratch) (*saving, []byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	s := p.summary
@@ -89,7 +89,7 @@ func (p *part) save(b []byte) (*saving, []byte) {
 	if !p.usableLocked() || s.window.Step == 0 || !p.feed.follow() || p.blind.Load() {
 		return nil, b
 	}
-	p.absorbLocked()
+	p.absorbLocked(sc)
 	sv := &saving{
 		shard: p.feed.shard.id, id: s.id, summary: s.identity(), span: span{p.from, p.completeLocked()},
 		since: since, last: p.store().Position(), floor: p.floor, kind: s.kind.Load(),
@@ -123,15 +123,6 @@ func (p *part) save(b []byte) (*saving, []byte) {
 		}
 	}
 	return sv, b
-}
-
-// completeLocked returns the least watermark.
-func (p *part) completeLocked() int64 {
-	least := p.sealed
-	for _, l := range p.laggards {
-		least = min(least, l.through)
-	}
-	return least
 }
 
 const lengthSize, checksumSize = 8, 4

@@ -6,7 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/read/node/kernel"
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/sched"
@@ -35,19 +35,21 @@ type scratch struct {
 	bins    partial.Bins
 
 	// These are for one batch.
-	batch, numbers, asked, rows []int32
-	rest, places, unready       []int32
-	ids                         []store.ID
-	pulses                      []store.Pulse
-	progress                    []progress
-	columns                     []*stepValues
-	histograms                  []knownHistogram
-	one                         partial.Steps
-	missing                     []missing
-	missingIDs                  []store.ID // parallel to missing
-	series                      []store.Series
-	labels                      []labels.Labels
-	values, evaluated           []float64
+	behind, moved, batch []member
+	tasks                []task
+	newcomers            []newcomer
+	strips               []store.Strip
+	unsettled            []lane.Mask
+	progress             []store.Progress
+	lanes                []store.Lane
+	owners               []int32 // parallel to lanes: the indexes of their strips
+	series               []store.Series
+
+	// These are for one strip.
+	uniform, rows [lane.Count]int32
+	laneLabels    [lane.Count]labels.Labels
+	cutRows       partial.Rows
+	cutSteps      partial.Steps
 
 	// These are for one read.
 	groups, picked, late []int32
@@ -92,8 +94,6 @@ func (sc *scratch) release() {
 	sc.worker = nil
 	sc.ctx = nil
 	sc.of = nil
-	clear(sc.columns[:cap(sc.columns)])
-	sc.histograms = nil
 	scratches.Put(sc)
 }
 
@@ -120,61 +120,18 @@ func (sc *scratch) runnerOf(s *summary) *kernel.Runner {
 	if sc.program != s.program {
 		sc.releaseRunner()
 		sc.runner, sc.program = s.program.Runner(), s.program
+		sc.runner.Trim = true
 		sc.runner.Charge(s.limitRunner())
 	}
 	return sc.runner
 }
 
-// evalEach visits the values of some series, in order, on a part of g outside which they have none. sketches may be nil.
-func (sc *scratch) evalEach(s *summary, sketches *kernel.Panes, series []store.Series, g leaf.Grid, visit func(i int, steps *partial.Steps)) error {
-	r := sc.runnerOf(s)
-	if sketches == nil {
-		r.Trim = true
-		defer func() { r.Trim = false }()
-		return r.EvalEach(sc.store, series, g, func(i int, steps *partial.Steps) {
-			sc.read += r.SamplesRead
-			visit(i, steps)
-		})
+// keepNewcomers takes back the list, unless it is too long to be worth keeping.
+func (sc *scratch) keepNewcomers(list []newcomer) {
+	const most = 4096
+	sc.newcomers = nil
+	if cap(list) <= most {
+		clear(list[:cap(list)])
+		sc.newcomers = list
 	}
-	for i := range series {
-		steps, err := r.EvalWith(sketches, sc.store, series[i], g)
-		if err != nil {
-			return err
-		}
-		sc.read += r.SamplesRead
-		visit(i, steps)
-	}
-	return nil
-}
-
-// evalMissing is evalFloats for sc.missing. labelsOf is nil if the summary's name can stand for their labels.
-func (sc *scratch) evalMissing(s *summary, sketches *kernel.Panes, g leaf.Grid, labelsOf func(i int) labels.Labels, odd func(i int, steps *partial.Steps)) ([]float64, error) {
-	sc.series = sc.series[:0]
-	for i, id := range sc.missingIDs {
-		lset := s.name
-		if labelsOf != nil {
-			lset = labelsOf(i)
-		}
-		sc.series = append(sc.series, id.With(lset))
-	}
-	return sc.evalFloats(s, sketches, sc.series, g, odd)
-}
-
-// evalFloats returns the values of some series on g, one series after another, until the next call. Those that are not plain
-// floats go to odd instead.
-func (sc *scratch) evalFloats(s *summary, sketches *kernel.Panes, series []store.Series, g leaf.Grid, odd func(i int, steps *partial.Steps)) ([]float64, error) {
-	sc.evaluated = resize(sc.evaluated, len(series)*g.N)
-	if sketches == nil {
-		r := sc.runnerOf(s)
-		err := r.EvalInto(sc.store, series, g, sc.evaluated, odd)
-		sc.read += r.SamplesRead
-		return sc.evaluated, err
-	}
-	return sc.evaluated, sc.evalEach(s, sketches, series, g, func(i int, steps *partial.Steps) {
-		if steps.Plain() {
-			copy(sc.evaluated[i*g.N:], steps.V)
-		} else {
-			odd(i, steps)
-		}
-	})
 }

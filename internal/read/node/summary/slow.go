@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
+	"harborline.example/tidemark/internal/store"
 )
 
 // A feed matches its news under its lock, on the keeper's tick or for a read of any of its summaries. Slow matchers get one
@@ -37,8 +37,9 @@ func (a *allowance) spend(work func()) bool {
 	return true
 }
 
-// selects reports whether s may select a series, and whether that is sure.
-func (s *summary) selects(lset labels.Labels) (may, sure bool) {
+// selects reports whether some news may concern s, and whether it can be told all the same.
+func (s *summary) selects(n *news) (may, sure bool) {
+	lset := n.Series.Labels()
 	if !s.leaf.Slow() {
 		return matches(s.leaf.Matchers, lset), true
 	}
@@ -46,6 +47,9 @@ func (s *summary) selects(lset labels.Labels) (may, sure bool) {
 		if !s.leaf.IsSlow(m) && !m.Matches(lset.Get(m.Name)) {
 			return false, true
 		}
+	}
+	if n.Kind == store.Surprise || n.Kind == store.Retirement { // A part passes over those of series that are no members.
+		return true, true
 	}
 	may = true
 	sure = s.slow.spend(func() { may = matches(s.leaf.Matchers, lset) })

@@ -6,7 +6,7 @@ import (
 	"harborline.example/tidemark/internal/read/node/serve"
 )
 
-// A panic spoils the feed that was being worked on, whose summaries share a roster. From then on none of them answers on
+// A panic spoils the feed that was being worked on. From then on none of them answers on
 // that shard, and the next tick computes them afresh. The one to blame is put out, as for the budget, so that the others
 // get to serve again.
 

@@ -50,7 +50,7 @@ func TestAPanicStopsOneSummaryForAWhile(t *testing.T) {
 				read := w.Reader(&shardapi.Read{Leaf: bad, Grid: g, Summary: badID})
 				_, err := read(t.Context(), partial.New(bad, g), w.shards[0].Shard, &shardapi.Attest{})
 				require.ErrorIs(t, err, serve.ErrSummaryLost)
-				require.False(t, w.read(goodID, good, g).whole(), "it shares the spoiled roster")
+				require.False(t, w.read(goodID, good, g).whole(), "it shares the spoiled feed")
 			}
 			w.settle()
 			w.served(goodID, good, w.last(hour, step))
@@ -89,7 +89,7 @@ func TestAReadBesideAPanicIsNotUsed(t *testing.T) {
 	scrape()
 	f, g := w.state.Load().feeds[0], w.last(hour, step)
 	ctx := ending{t.Context(), func() {
-		require.Panics(t, func() { f.roster.mu.Hold(func() { panic("half way") }) })
+		require.Panics(t, func() { f.mu.Hold(func() { panic("half way") }) })
 	}}
 	_, err := w.Reader(&shardapi.Read{Leaf: l, Grid: g, Summary: id})(ctx, partial.New(l, g), w.shards[0].Shard, &shardapi.Attest{})
 	require.ErrorIs(t, err, serve.ErrSummaryLost)

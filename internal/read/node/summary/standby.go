@@ -57,7 +57,7 @@ func (p *part) noteCall(now int64) {
 
 // mayPutOffLocked lets a part that has just started wait for the beat. A shard that is opening needs all its summaries at once.
 func (p *part) mayPutOffLocked(now int64) {
-	if s := p.summary; p.seq > p.feed.shard.owed && p.members.len() >= s.weigh(eagerMembers) {
+	if s := p.summary; p.seq > p.feed.shard.owed && p.series >= s.weigh(eagerSeries) {
 		p.fillAt.Store(now + standbyBeat - (now+p.feed.phase*standbyBeat/wideIdleEvery)%standbyBeat)
 	}
 }

@@ -47,7 +47,7 @@ func TestAStandbyPutsBackfillOffUntilItIsNeeded(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, 1, Config{})
-			w.fleet(eagerMembers, 2*minute)
+			w.fleet(eagerSeries, 2*minute)
 			w.outranked(l, cluster.Up)
 			w.settle()
 			id := w.add(l, window)
@@ -66,7 +66,7 @@ func TestAStandbyPutsBackfillOffUntilItIsNeeded(t *testing.T) {
 
 func TestAShardThatOpensPutsNothingOff(t *testing.T) {
 	w, l := newWorld(t, 1, Config{}), sumOf(true)
-	w.fleet(eagerMembers, 2*minute)
+	w.fleet(eagerSeries, 2*minute)
 	w.outranked(l, cluster.Up)
 	id := w.add(l, anHour())
 	w.settle()

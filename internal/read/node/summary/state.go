@@ -181,7 +181,6 @@ func (k *Keeper) fill(st, old *state) {
 }
 
 func (st *state) feedsOf(was *family, shards []cluster.ShardID) (feeds []*feed) {
-	sel := selector(was.metric)
 	for _, id := range shards {
 		sh := st.shard(id)
 		if sh == nil {
@@ -189,7 +188,7 @@ func (st *state) feedsOf(was *family, shards []cluster.ShardID) (feeds []*feed) 
 		}
 		f := was.feed(id)
 		if f == nil || f.shard != sh || f.lost.Load() {
-			f = newFeed(sh, sel, st.clock)
+			f = newFeed(sh, was.metric, st.clock)
 		}
 		feeds = append(feeds, f)
 	}

@@ -27,6 +27,12 @@ const (
 	seriesEffort = 100
 )
 
+// expression is all that decides a series' value at a time, among the summaries of one metric.
+type expression struct {
+	series string
+	reach  int64
+}
+
 // summary is one attempt to keep a summary of the plan. After an eviction, the next attempt is a new value.
 type summary struct {
 	id     plan.ID
@@ -36,7 +42,7 @@ type summary struct {
 	// program leaves it to the summary to raise doubt, if that is not "", at each float.
 	program *kernel.Program
 	doubt   string
-	// expression names the columns that it uses, if it shares any.
+	// Summaries with one expression evaluate a series once for all, if they share.
 	expression unique.Handle[expression]
 	shares     bool
 	affinity   shardapi.Affinity
@@ -44,7 +50,7 @@ type summary struct {
 	needsLabels bool
 	name        labels.Labels
 
-	batch     int           // how many members upkeep takes at a time
+	batch     int           // how many strips upkeep takes at a time
 	clock     *atomic.Int64 // the time of the last tick; it never goes back
 	slow      *allowance
 	total     *atomic.Int64 // the bytes of all summaries
@@ -117,6 +123,14 @@ func (s *summary) lastStep(t int64) int64 {
 		return t
 	}
 	return t - leaf.Mod(t-s.window.Phase, s.window.Step)
+}
+
+// before returns the watermark of a series whose next sample is at t, or at any time if that is math.MaxInt64.
+func (s *summary) before(t int64) int64 {
+	if t == math.MaxInt64 {
+		return never
+	}
+	return s.lastStep(min(max(t, never), forever) - 1)
 }
 
 // effort estimates the cost of evaluating n series over [from, to], in samples.

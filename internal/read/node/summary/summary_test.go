@@ -120,7 +120,7 @@ func TestLateSeriesCostsOnlyItself(t *testing.T) {
 		scrape()
 		w.write(late, w.now()-15*minute, float64(w.now()-epoch))
 		for _, p := range w.parts() {
-			require.NoError(t, p.seal(newScratch(p.feed), false))
+			require.NoError(t, p.seal(newScratch(p.feed), nil, false))
 			require.Nil(t, p.dirty)
 		}
 	})
@@ -131,7 +131,7 @@ func TestLateSeriesCostsOnlyItself(t *testing.T) {
 func TestEndedSeriesIsFoldedAndMayComeBack(t *testing.T) {
 	for name, end := range map[string]func(w *world){
 		"stale":   func(w *world) { w.write(pod(0), w.now()+1, stale()); w.pass(2*minute, step, nil) },
-		"silent":  func(w *world) { w.pass(11*minute, step, nil) },
+		"silent":  func(w *world) { w.pass(15*minute, 5*minute, func() { w.sweep(never) }) },
 		"retired": func(w *world) { w.shards[0].RetireAll(); w.pass(minute, step, nil) },
 	} {
 		t.Run(name, func(t *testing.T) {

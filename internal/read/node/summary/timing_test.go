@@ -127,7 +127,7 @@ func BenchmarkShard(b *testing.B) {
 	w.settle()
 	f.writeUntil(w.clock.Add(7 * second))
 	for _, p := range w.parts() {
-		require.NoError(b, p.seal(newScratch(p.feed), false))
+		require.NoError(b, p.seal(newScratch(p.feed), nil, false))
 	}
 	for _, c := range []struct {
 		id plan.ID

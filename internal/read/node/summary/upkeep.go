@@ -9,9 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-	"unique"
 
-	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
 )
@@ -62,37 +60,21 @@ func (k *Keeper) visitDue(ctx context.Context, st *state) {
 // visit does the upkeep that is due on a feed.
 func (k *Keeper) visit(f *feed, parts []*part, sc *scratch) {
 	now := sc.now
-	var due, attentive []*part
+	var due []*part
 	for _, p := range parts {
 		if p.hasNews.Load() {
 			sc.of = p.summary
-			p.absorb()
+			p.absorb(sc)
 			sc.of = nil
 			sc.pause()
 		}
-		idle := p.idle(now)
-		if p.due.Load() <= now || (!idle && p.dozes.Load()) {
+		if p.due.Load() <= now || (p.dozes.Load() && !p.idle(now)) {
 			due = append(due, p)
 		}
-		if !idle && p.summary.window.Step > 0 {
-			attentive = append(attentive, p)
-		}
 	}
-	if since := now - f.reviewed; since >= idleEvery+lazyEvery || (since >= lazyEvery-tick.Milliseconds() && len(due) > 0) {
-		f.reviewed = now
-		k.checkAll(parts, f.review(sc))
-	}
-	k.sealAll(f, due, attentive, sc)
-
-	began := sc.worker.Worked()
-	preparing, err := f.roster.prepare(sc)
-	k.checkAll(attentive, err)
-	chargeByMembers(attentive, sc.worker.Worked()-began)
+	k.sealAll(due, sc)
 
 	next := now + pollEvery - (now+f.phase)%pollEvery
-	if preparing {
-		next = now + 1
-	}
 	for _, p := range parts {
 		if p.cold.Load() || p.soiled.Load() {
 			k.queuePart(p)
@@ -102,55 +84,36 @@ func (k *Keeper) visit(f *feed, parts []*part, sc *scratch) {
 	f.due.Store(next)
 }
 
-// sealAll takes the parts of one expression together, and then drops the columns that are of no more use.
-func (k *Keeper) sealAll(f *feed, due, attentive []*part, sc *scratch) {
+// sealAll takes the parts of one expression together, with a memo. Those whose values may serve the most others go first.
+func (k *Keeper) sealAll(due []*part, sc *scratch) {
 	slices.SortFunc(due, func(a, b *part) int {
 		x, y := a.summary, b.summary
-		return cmp.Or(strings.Compare(x.leaf.Series, y.leaf.Series), cmp.Compare(x.leaf.Reach, y.leaf.Reach), cmp.Compare(x.window.Step, y.window.Step))
+		return cmp.Or(strings.Compare(x.leaf.Series, y.leaf.Series), cmp.Compare(x.leaf.Reach, y.leaf.Reach),
+			cmp.Compare(x.window.Step, y.window.Step), cmp.Compare(b.size.Load(), a.size.Load()))
 	})
-	// A flood brings thousands of expressions of one metric. Asking every part about every column after each of them would
-	// hold up a tick for minutes, while the parts' news piles up.
-	users := map[unique.Handle[expression]][]*part{}
-	for _, p := range attentive {
-		users[p.summary.expression] = append(users[p.summary.expression], p)
-	}
-	useless := func(c *stepValues) bool {
-		if c.wantedBy != nil && c.at+linger < c.wantedBy.edge() {
-			c.wantedBy = nil
-		}
-		return c.wantedBy == nil && !slices.ContainsFunc(users[c.expression], func(p *part) bool { return p.needs(c) })
-	}
 	for len(due) > 0 {
-		n, e := 1, due[0].summary.expression
-		for n < len(due) && due[n].summary.expression == e {
+		n, first := 1, due[0].summary
+		for n < len(due) && due[n].summary.expression == first.expression {
 			n++
+		}
+		var m *memo
+		if n > 1 && first.shares {
+			m = memos.Get().(*memo)
 		}
 		began := sc.worker.Worked()
 		for i, p := range due[:n] {
 			sc.of = p.summary
-			k.upkeep(p, sc, i < n-1 || slices.ContainsFunc(users[e], p.isAwaitedBy))
+			k.upkeep(p, sc, m, m != nil && i < n-1)
 			sc.of = nil
 			sc.pause()
 		}
 		chargeByMembers(due[:n], sc.worker.Worked()-began)
 		due = due[n:]
-		if len(due) > 0 {
-			f.roster.dropColumns(func(c *stepValues) bool { return c.expression == e && useless(c) })
+		if m != nil {
+			m.reset(0)
+			memos.Put(m)
 		}
 	}
-	f.roster.dropColumns(useless)
-}
-
-// isAwaitedBy reports whether another part has the same expression, and a step that it has yet to seal.
-func (p *part) isAwaitedBy(o *part) bool {
-	s := o.summary
-	return o != p && s.expression == p.summary.expression && o.openFrom.Load() <= s.lastStep(s.edge())
-}
-
-// needs reports whether a column is of a step that the part has yet to seal.
-func (p *part) needs(c *stepValues) bool {
-	s := p.summary
-	return s.expression == c.expression && c.at >= p.openFrom.Load() && c.at <= s.edge()+lead && s.window.OnGrid(leaf.Instant(c.at))
 }
 
 // chargeByMembers shares out the time of work that some parts had done together.
@@ -165,7 +128,7 @@ func chargeByMembers(parts []*part, worked time.Duration) {
 	}
 }
 
-func (k *Keeper) upkeep(p *part, sc *scratch, keep bool) {
+func (k *Keeper) upkeep(p *part, sc *scratch, m *memo, keep bool) {
 	if p.failed() {
 		p = p.feed.replace(p)
 		if p != nil {
@@ -176,15 +139,9 @@ func (k *Keeper) upkeep(p *part, sc *scratch, keep bool) {
 	if err := p.lookFurther(sc); err != nil {
 		k.check(p, err)
 	} else {
-		k.check(p, p.seal(sc, keep))
+		k.check(p, p.seal(sc, m, keep))
 	}
 	k.queuePart(p)
-}
-
-func (k *Keeper) checkAll(parts []*part, err error) {
-	for i := 0; err != nil && i < len(parts); i++ {
-		k.check(parts[i], err)
-	}
 }
 
 // check gives up a part whose background work met an error.

@@ -1,20 +1,13 @@
 package summary
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"math"
-	"slices"
 
 	"harborline.example/tidemark/internal/plan"
-	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
-
-// keptSteps is the most open steps for which a read leaves its values in columns.
-const keptSteps = 16
 
 // visit is one read of one part.
 type visit struct {
@@ -40,7 +33,7 @@ func (v *visit) run() (err error) {
 	if stale {
 		p.mu.Hold(func() {
 			if p.usableLocked() {
-				p.absorbLocked()
+				p.absorbLocked(v.sc)
 			}
 		})
 		p.mu.HoldShared(func() { done, err = v.readLocked(false) })
@@ -65,7 +58,7 @@ func (v *visit) readLocked(exclusive bool) (done bool, err error) {
 	}
 	v.selectGroupsLocked()
 	if !useStored {
-		return true, v.spreadLocked(v.pickLocked(0, p.members.len(), true), v.grid, v.repeatsLocked())
+		return true, v.evaluateLocked(false)
 	}
 	if clean, err := v.cleanLocked(exclusive); !clean {
 		return exclusive, err
@@ -75,7 +68,7 @@ func (v *visit) readLocked(exclusive bool) (done bool, err error) {
 		return true, err
 	}
 	v.foldPanesLocked()
-	return true, v.foldOpenLocked()
+	return true, v.evaluateLocked(true)
 }
 
 // coverageLocked returns the stored steps that the part answers, and the end of its open window.
@@ -103,7 +96,7 @@ func (v *visit) coverageLocked() (stored span, openTo int64) {
 func (v *visit) selectGroupsLocked() {
 	p, sc := v.part, v.sc
 	sc.stamp++
-	v.series = int64(p.members.len())
+	v.series = int64(p.series)
 	if len(v.filter) == 0 {
 		return
 	}
@@ -127,29 +120,10 @@ func (v *visit) selects(g int32) bool {
 	return len(v.filter) == 0 || (int(g) < len(v.sc.results) && v.sc.results[g].stamp == v.sc.stamp)
 }
 
-// pickLocked returns the members in [from, to) of the selected groups, until the next call.
-func (v *visit) pickLocked(from, to int, laggards bool) []int32 {
-	picked := v.sc.picked[:0]
-	m := &v.part.members
-	for i := int32(from); i < int32(to) && int64(len(picked)) < v.series; i++ {
-		if v.selects(m.groups.at(i)) && (laggards || !m.lagging.has(i)) {
-			picked = append(picked, i)
-		}
-	}
-	v.sc.picked = picked
-	return picked
-}
-
-// repeatsLocked reports whether other reads are likely to want an instant's values, as the rules of one group and the panels of
-// one dashboard do.
-func (v *visit) repeatsLocked() bool {
-	return v.series >= int64(v.summary.weigh(eagerMembers)) && v.part.feed.roster.noteInstant(v.summary, v.grid.Start, v.now)
-}
-
 // noteUseLocked asks for prompt upkeep, unless the read picked so few members that it is cheaper to evaluate those.
 func (v *visit) noteUseLocked() {
 	p := v.part
-	if p.lastRead.Load() < v.now-pollEvery && v.series >= int64(min(v.summary.weigh(manyMembers), (p.members.len()+3)/4)) {
+	if p.lastRead.Load() < v.now-pollEvery && v.series >= int64(min(v.summary.weigh(manySeries), (p.series+3)/4)) {
 		p.lastRead.Store(v.now)
 	}
 }
@@ -174,10 +148,6 @@ func (v *visit) cleanLocked(exclusive bool) (bool, error) {
 		return false, nil
 	}
 	err := p.repairLocked(groups, v.grid.Start, v.sc)
-	if errors.Is(err, errFeedLost) {
-		v.statement.Status = shardapi.NotCovered
-		return false, nil
-	}
 	return err == nil, err
 }
 
@@ -228,46 +198,6 @@ func (v *visit) foldPanesLocked() {
 			}
 		}
 	}
-}
-
-// foldOpenLocked adds what lies past the members' watermarks.
-func (v *visit) foldOpenLocked() error {
-	p := v.part
-	for _, members := range [...][2]int{{0, p.cursor}, {p.cursor, p.members.len()}} {
-		g := v.grid.Within(p.watermarkLocked(int32(members[0]))+1, math.MaxInt64)
-		if g.N == 0 || members[0] == members[1] {
-			continue
-		}
-		picked := v.pickLocked(members[0], members[1], false)
-		if err := v.spreadLocked(picked, g, len(picked) >= v.summary.weigh(eagerMembers) && g.N <= keptSteps); err != nil {
-			return err
-		}
-	}
-	laggards := p.laggards
-	if len(v.filter) > 0 {
-		laggards = nil
-		for _, l := range p.laggards {
-			if v.selects(p.members.groups.at(l.member)) {
-				laggards = append(laggards, l)
-			}
-		}
-	}
-	f := v.folder(wish{})
-	for some := range slices.Chunk(laggards, batchSize) {
-		err := f.foldLaggards(some, forever, func(l *laggard, pr progress) leaf.Grid {
-			return v.grid.Within(l.through+1, reachOf(pr.newest, v.leaf.Reach))
-		})
-		if err = cmp.Or(err, v.ctx.Err()); err != nil {
-			return err
-		}
-		v.sc.pause()
-	}
-	return nil
-}
-
-// folder adds to the result. A summary with no aggregation also serves topk and the like, and its groups are then the series.
-func (v *visit) folder(w wish) folder {
-	return folder{part: v.part, sc: v.sc, sink: v, wish: w, leaf: v.leaf, ranksGroups: partial.NeedsSeries(v.leaf)}
 }
 
 func (v *visit) table(int64) (*partial.Table, int64) { return v.out, forever }

@@ -243,7 +243,7 @@ func (k *Keeper) nextJob(p *part) (j job, oldest int64, ok bool) {
 	if !p.usableLocked() {
 		return j, 0, false
 	}
-	j = job{urgency: backfillRecent, missed: p.missed(p.summary.clock.Load()), size: bits.Len(uint(p.members.len())) / 3, seq: p.seq, feed: p.feed, part: p}
+	j = job{urgency: backfillRecent, missed: p.missed(p.summary.clock.Load()), size: bits.Len(uint(p.series)) / 3, seq: p.seq, feed: p.feed, part: p}
 	oldest = p.summary.start()
 	if p.from > oldest && k.cfg.BackfillLimit != nil {
 		oldest = max(oldest, p.began+1-k.cfg.BackfillLimit().Milliseconds())

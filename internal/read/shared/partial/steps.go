@@ -3,6 +3,7 @@ package partial
 import (
 	"math"
 	"slices"
+	"unsafe"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/value"
@@ -57,6 +58,41 @@ func (s *Steps) SetHistogram(i int, h *histogram.FloatHistogram) {
 		s.H = slices.Grow(s.H, len(s.V))[:len(s.V)]
 	}
 	s.V[i], s.H[i] = 0, h
+}
+
+// CopyUntil makes s a copy of the steps of o up to the time given.
+func (s *Steps) CopyUntil(o *Steps, last int64) {
+	s.Resize(o.Grid.Within(math.MinInt64, last))
+	n := copy(s.V, o.V)
+	for i, h := range o.H[:min(n, len(o.H))] {
+		if h != nil {
+			s.SetHistogram(i, h.Copy())
+		}
+	}
+	for _, note := range o.notes {
+		if note.lo < n {
+			s.Annotate(note.text, note.lo, min(note.hi, n))
+		}
+	}
+	for _, run := range o.runs {
+		if run.step < n {
+			s.runs = append(s.runs, run)
+		}
+	}
+}
+
+// Bytes estimates the memory of s.
+func (s *Steps) Bytes() int {
+	n := int(unsafe.Sizeof(*s)) + capBytes(s.V) + capBytes(s.H) + capBytes(s.notes)
+	for _, h := range s.H {
+		if h != nil {
+			n += h.Size()
+		}
+	}
+	for i := range s.runs {
+		n += s.runs[i].bytes()
+	}
+	return n
 }
 
 // Annotate attaches the text of one of Prometheus' warnings or infos to the steps in [lo, hi).

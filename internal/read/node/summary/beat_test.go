@@ -21,7 +21,7 @@ type fleet struct {
 
 func newFleet(t *testing.T, seed uint64, interval int64) fleet {
 	f := fleet{&history{Rand: rand.New(rand.NewPCG(seed, 11)), world: newWorld(t, 1, Config{})}, interval}
-	for i := range eagerMembers + 8 {
+	for i := range eagerSeries + 8 {
 		lset := named("m", "pod", strconv.Itoa(i), "service", strconv.Itoa(i%5))
 		f.sources = append(f.sources, &source{labels: lset, next: f.now() - 2*minute + f.Int64N(interval)})
 	}
@@ -49,18 +49,17 @@ func (f fleet) breakBeat() {
 	case 3:
 		s.delay = f.Int64N(40 * second)
 	case 4:
-		f.sweep(oracle.Pick(f.Rand, never, never, f.now()-minute+f.Int64N(lead)))
+		f.sweep(oracle.Pick(f.Rand, never, never, f.now()-minute+f.Int64N(3*second)))
 	default:
 		s.next -= f.Int64N(f.interval)
 	}
 }
 
-func TestPreparedStepsEqualPrometheus(t *testing.T) {
+func TestStepsThatAreSealedByTheBeatEqualPrometheus(t *testing.T) {
 	for seed := range uint64(*seeds/4 + 1) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			f := newFleet(t, seed, [...]int64{4 * second, 4 * second, 20 * second}[seed%3])
-			// l is prepared, and quick is taken from the ends of its windows.
 			l, quick := overTime("delta(_[1m])", minute, leaf.Sum), sumOf(true, "service")
 			if f.IntN(2) == 0 {
 				l, quick = overTime("abs(_)", lookback, leaf.Sum), sumOf(false)
@@ -80,13 +79,13 @@ func TestPreparedStepsEqualPrometheus(t *testing.T) {
 					f.breakBeat()
 					f.scrape()
 				}
-				ahead += knownCells(f.parts()[0].feed, f.now())
+				ahead += f.sealedAhead(f.parts()[0])
 				g := f.last(minute, 15*second)
-				g.N++ // the next step, which may have been prepared already
+				g.N++
 				f.served(id, l, g)
 				f.served(quickID, quick, g)
 			}
-			require.Greater(t, ahead, 100, "hardly any step was prepared")
+			require.Greater(t, ahead, 100, "hardly any series was sealed ahead of its samples")
 		})
 	}
 }
@@ -106,13 +105,11 @@ func TestAReadJustAfterAStepEvaluatesFewSteadyMembers(t *testing.T) {
 	}
 }
 
-// knownCells counts the values in a feed's columns of later times.
-func knownCells(f *feed, after int64) (n int) {
-	for _, c := range f.roster.columns {
-		for _, page := range c.pages {
-			if page != nil && c.at > after {
-				n += count(page.cells[:], cell.known)
-			}
+// sealedAhead counts the members whose watermark is after their newest sample.
+func (f fleet) sealedAhead(p *part) (n int) {
+	for _, pr := range p.store().Progress(nil, new(scratch).stripsOf(p.members.list)) {
+		if p.members.list[pr.Index].through > pr.Newest {
+			n++
 		}
 	}
 	return n

@@ -3,9 +3,9 @@ package summary
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"testing"
+	"unique"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,9 +20,9 @@ import (
 type kin struct {
 	*history
 	leaves []*leaf.Leaf
-	meddle func(*feed) // if set, it is called in place of the feed's look at the shard before each part is sealed
-	passes int         // of more than one run
-	spared int         // values that a part found in columns
+	meddle func(*feed, *memo) // if set, it is called after the feed's look at the shard before each part is sealed
+	passes int                // of more than one run
+	spared int                // strips that a part found in a memo
 }
 
 func newKin(t *testing.T, seed uint64) *kin {
@@ -62,13 +62,18 @@ func (k *kin) planned(l *leaf.Leaf, w plan.Window) bool {
 func (k *kin) visitSlowly(f *feed) error {
 	sc := newScratch(f)
 	defer sc.release()
+	memos := map[unique.Handle[expression]]*memo{}
 	for _, p := range f.snapshot(nil) {
+		m := memos[p.summary.expression]
+		if m == nil && p.summary.shares {
+			m = new(memo)
+			memos[p.summary.expression] = m
+		}
 		if k.IntN(2) == 0 {
 			k.changeData()
 			k.scrape()
-			if k.meddle != nil {
-				k.meddle(f)
-			}
+			s := oracle.Pick(k.Rand, k.sources...)
+			k.write(s.labels, s.next-1-k.Int64N(minute), k.Float64()) // It is likely to change a step that the memo has.
 			f.follow()
 			if k.IntN(4) == 0 {
 				if err := k.ask(false); err != nil {
@@ -76,29 +81,22 @@ func (k *kin) visitSlowly(f *feed) error {
 				}
 			}
 		}
-		if s := p.summary; s.shares && s.window.Step > 0 && p.usableLocked() { // as an eager part would
-			f.roster.want(s, p.numbersLocked(k.Perm32(p.members.len()), sc), s.lastStep(s.edge()+lead), sc)
-			_, err := f.roster.prepare(sc)
-			k.check(p, err)
-		}
-		k.spared += knownCells(f, never)
-		if k.IntN(2) == 0 {
-			k.check(p, p.seal(sc, true))
-		} else if p.usableLocked() && p.sealed == p.sealing { // Leave a seal half done.
-			p.sealing = p.sealableLocked(sc)
-			if p.sealed < p.sealing {
-				k.check(p, (&folder{part: p, sc: sc, sink: &paneSink{part: p}}).sealSome())
+		if m != nil {
+			k.spared += len(m.entries)
+			if k.meddle != nil {
+				k.meddle(f, m)
 			}
+		}
+		if k.IntN(2) == 0 {
+			k.check(p, p.seal(sc, m, m != nil))
+		} else if p.usableLocked() && p.summary.window.Step > 0 { // Leave a seal half done.
+			sl := p.newSealerLocked(sc, m, m != nil)
+			_, err := sl.sealMembers(0)
+			sl.flush()
+			k.check(p, err)
 		}
 	}
 	return nil
-}
-
-func (k *kin) Perm32(n int) (all []int32) {
-	for _, i := range k.Perm(n) {
-		all = append(all, int32(i))
-	}
-	return all
 }
 
 func (k *kin) run(rounds int) error {
@@ -145,61 +143,19 @@ func TestSharedWorkEqualsScanEqualsPrometheus(t *testing.T) {
 	}
 }
 
-func TestHistoriesCatchAColumnThatIsKeptTooLong(t *testing.T) {
-	hidden := func(f *feed, during func()) {
-		columns := f.roster.columns
-		f.roster.columns = nil
-		during()
-		f.roster.columns = columns
-	}
-	for name, meddle := range map[string]func(*feed){
-		"past a rewrite": func(f *feed) { hidden(f, func() { f.follow() }) },
-		"past a new sample": func(f *feed) {
-			hidden(f, func() { _ = f.review(newScratch(f)) })
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			for seed := range uint64(64) {
-				k := newKin(t, seed)
-				k.meddle = meddle
-				if k.run(40) != nil {
-					t.Logf("caught with seed %d", seed)
-					return
-				}
-			}
-			t.Fatal("no history noticed")
-		})
-	}
-}
-
-func TestAReadKeepsWhatOverdueUpkeepLeftToIt(t *testing.T) {
-	const series = eagerMembers
-	w, l := newWorld(t, 1, Config{}), sumOf(true, "service")
-	scrape := func() {
-		for i := range series {
-			w.fill(instance(i), epoch-2*minute, func(n int64) float64 { return float64(n * int64(i)) })
+func TestHistoriesCatchAMemoThatIsKeptTooLong(t *testing.T) {
+	for seed := range uint64(64) {
+		k := newKin(t, seed)
+		k.meddle = func(f *feed, m *memo) { m.revision = f.revision.Load() }
+		if k.run(40) != nil {
+			t.Logf("caught with seed %d", seed)
+			return
 		}
 	}
-	scrape()
-	id := w.add(l, anHour())
-	other := w.add(sumOf(true), anHour())
-	w.settle()
-	w.clock.Add(45 * second)
-	scrape()
-	w.reconcile() // the tick has begun, and is held up
-	g := w.last(5*minute, step)
-	require.Greater(t, w.served(id, l, g).cost.Samples, int64(series))
-	require.Zero(t, w.served(id, l, g).cost.Samples)
-	require.Zero(t, w.served(other, sumOf(true), g).cost.Samples)
-
-	w.write(instance(3), w.now()-20*second+1, 5)
-	w.served(id, l, g)
-	w.pass(minute, 30*second, scrape)
-	w.served(id, l, w.last(5*minute, step))
+	t.Fatal("no history noticed")
 }
 
-func TestAFeedForgetsTheSeriesThatNoPartHas(t *testing.T) {
+func TestAPartForgetsItsRetiredSeries(t *testing.T) {
 	w, born := newWorld(t, 1, Config{}), 0
 	ids := []plan.ID{w.add(sumOf(true), plan.Window{Step: step, Span: 5 * minute}), w.add(sumOf(false), plan.Window{Step: step, Span: 5 * minute})}
 	w.pass(4*hour, minute, func() {
@@ -209,35 +165,31 @@ func TestAFeedForgetsTheSeriesThatNoPartHas(t *testing.T) {
 		w.sweep(never)
 	})
 	for i, p := range w.parts() {
-		require.Less(t, p.feed.roster.size(), born/3)
+		require.Less(t, p.series, born/3)
 		w.served(ids[i], p.summary.leaf, w.last(5*minute, step))
 	}
 }
 
-func TestHistogramsAndRepeatedInstantsAreEvaluatedOnce(t *testing.T) {
+func TestUpkeepEvaluatesASeriesOnceForAllItsSummaries(t *testing.T) {
 	w, r := newWorld(t, 1, Config{}), rand.New(rand.NewPCG(1, 2))
-	for i := range 2 * eagerMembers {
-		s := oracle.Random(r, pod(i), epoch-2*minute, epoch+minute, oracle.Mix{Histograms: true})
+	for i := range 100 {
+		s := oracle.Random(r, pod(i), epoch-2*minute, epoch+5*minute, oracle.Mix{Histograms: i%2 == 0})
 		oracle.Write(w.shards[0], s)
 		w.written[s.Metric.String()] = &s
 	}
-	all, each := sumOf(false), sumOf(false, "pod")
-	window := plan.Window{Step: step, Span: minute}
-	allID, eachID := w.add(all, window), w.add(each, window)
+	leaves := []*leaf.Leaf{sumOf(false), sumOf(false, "pod"), filtered(sumOf(false), nil, equal("service", "2"))}
+	var ids []plan.ID
+	for _, l := range leaves {
+		ids = append(ids, w.add(l, plan.Window{Step: step, Span: minute}))
+	}
 	w.settle()
 	w.clock.Add(30 * second)
 	w.reconcile()
-	w.served(allID, all, leaf.Between(epoch+step, epoch+step, step))
-	g := w.last(minute, step)
-	first := w.served(allID, all, g).cost.Samples
-	require.Less(t, w.served(eachID, each, g).cost.Samples, first/4, "only laggards are evaluated again")
-	require.True(t, slices.ContainsFunc(w.parts()[0].feed.roster.columns[0].pages, func(p *page) bool { return p.histograms != nil }))
-
-	for range 2 {
-		require.Positive(t, w.served(allID, all, leaf.Instant(w.now()-1)).cost.Samples)
+	m := new(memo)
+	for i, p := range w.parts() {
+		sc := newScratch(p.feed)
+		require.NoError(t, p.seal(sc, m, true))
+		require.Equal(t, i == 0, sc.read > 0, "part %d read %d samples", i, sc.read)
+		w.served(ids[i], leaves[i], w.last(minute, step))
 	}
-	require.Positive(t, w.served(allID, all, leaf.Instant(w.now()-2)).cost.Samples)
-	require.Zero(t, w.served(eachID, each, leaf.Instant(w.now()-2)).cost.Samples)
-	w.pass(minute, 5*second, nil)
-	w.served(eachID, each, w.last(minute, step))
 }

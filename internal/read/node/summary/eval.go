@@ -1,0 +1,108 @@
+package summary
+
+import (
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/lane"
+	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/read/node/kernel"
+	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/store"
+)
+
+// evalSeries visits the values of some series, in any order, each on a part of g outside which it has none.
+func (sc *scratch) evalSeries(p *part, series []store.Series, g leaf.Grid, v kernel.Visitor) error {
+	r := sc.runnerOf(p.summary)
+	counting := kernel.Visitor{Steps: func(i int, steps *partial.Steps) {
+		sc.read += r.SamplesRead
+		v.Steps(i, steps)
+	}}
+	if v.Rows != nil {
+		counting.Rows = func(places *[lane.Count]int32, rows *partial.Rows) {
+			sc.read += r.SamplesRead
+			v.Rows(places, rows)
+		}
+	}
+	if p.sketches == nil {
+		return r.EvalSeries(sc.store, series, g, counting)
+	}
+	for i := range series {
+		steps, err := r.EvalWith(p.sketches, sc.store, series[i], g)
+		if err != nil {
+			return err
+		}
+		counting.Steps(i, steps)
+	}
+	return nil
+}
+
+// stripVisitor is given each lane at most once, on a part of the grid outside which it has no value.
+type stripVisitor struct {
+	rows  func(strip int, rows *partial.Rows)
+	steps func(strip, lane int, steps *partial.Steps)
+	// mark returns a point at which the lanes were live. It is needed for those that have retired since.
+	mark func() store.Mark
+}
+
+// evalStrips visits the values of some strips on g.
+func (sc *scratch) evalStrips(p *part, strips []store.Strip, g leaf.Grid, v stripVisitor) error {
+	sc.unsettled = resize(sc.unsettled, len(strips))
+	r := sc.runnerOf(p.summary)
+	err := r.EvalStrips(sc.store, strips, g, sc.unsettled, func(i int, rows *partial.Rows) {
+		sc.read += r.SamplesRead
+		v.rows(i, rows)
+	})
+	if err != nil {
+		return err
+	}
+	sc.lanes = sc.lanes[:0]
+	sc.owners = sc.owners[:0]
+	for i, lanes := range sc.unsettled {
+		for l := range lanes.All() {
+			sc.lanes = append(sc.lanes, store.Lane{Strip: strips[i].ID, Lane: uint8(l)})
+			sc.owners = append(sc.owners, int32(i))
+		}
+	}
+	if len(sc.lanes) == 0 {
+		return nil
+	}
+	sc.findSeries(p.summary, v.mark())
+	return sc.evalSeries(p, sc.series, g, kernel.Visitor{Steps: func(k int, steps *partial.Steps) {
+		v.steps(int(sc.owners[k]), int(sc.lanes[k].Lane), steps)
+	}})
+}
+
+// findSeries sets sc.series to those in sc.lanes.
+func (sc *scratch) findSeries(s *summary, mark store.Mark) {
+	name := labels.EmptyLabels()
+	if s.shares {
+		name = s.name
+	}
+	sc.series = sc.store.SeriesIn(sc.series[:0], sc.lanes, mark, name)
+}
+
+// labelsOf returns the labels of some lanes, until the next call. Lane l is series[indexes[l]].
+func (sc *scratch) labelsOf(series []store.Series, indexes *[lane.Count]int32, lanes lane.Mask) *[lane.Count]labels.Labels {
+	for l := range lanes.All() {
+		sc.laneLabels[l] = series[indexes[l]].Labels()
+	}
+	return &sc.laneLabels
+}
+
+// stripsOf returns the strips of some members, until the next call.
+func (sc *scratch) stripsOf(members []member) []store.Strip {
+	sc.strips = resize(sc.strips, len(members))
+	for i := range members {
+		sc.strips[i] = store.Strip{ID: members[i].strip, Mask: members[i].lanes}
+	}
+	return sc.strips
+}
+
+// stripsAtOnce returns how many strips to evaluate on a grid between two chances for other work to run.
+func (s *summary) stripsAtOnce(g leaf.Grid) int {
+	const batchRows = 4096
+	return min(max(batchRows/max(g.N, 1)/s.passes(), 1), s.batch)
+}
+
+// passes estimates how much more a step costs than one of a short window, since each may take a pass over all its samples.
+func (s *summary) passes() int { return max(int(s.leaf.Reach/longReach), 1) }

@@ -1,0 +1,134 @@
+package summary
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/store"
+)
+
+// group outlives its series for as long as its steps are in the window.
+type group struct {
+	labels labels.Labels
+	last   int64 // it has no stored step after this time
+	size   int32 // its series, live or retired
+	row    int32 // where it was in the last open pane that it was added to
+}
+
+type groupList struct{ *part }
+
+func (l groupList) count() int                        { return len(l.groups) }
+func (l groupList) key(i int) labels.Labels           { return l.groups[i].labels }
+func (l groupList) is(i int, lset labels.Labels) bool { return labels.Equal(l.groups[i].labels, lset) }
+
+// countLocked accounts for a series that joins (+1) or leaves (-1) a group.
+func (p *part) countLocked(group, sign int32) {
+	p.groups[group].size += sign
+	p.series += int(sign)
+}
+
+// groupOfLocked finds or adds the group of a series.
+func (p *part) groupOfLocked(series labels.Labels, sc *scratch) int32 {
+	p.summary.kind.Note(partial.KindOf(series))
+	if g, ok := find(p.groupIndex, groupList{p}, sc.borrowGroup(p.summary.leaf, series)); ok {
+		return int32(g)
+	}
+	return p.groupLocked(p.summary.leaf.GroupLabels(series))
+}
+
+// groupLocked finds or adds the group with some labels.
+func (p *part) groupLocked(lset labels.Labels) int32 {
+	if g, ok := find(p.groupIndex, groupList{p}, lset); ok {
+		return int32(g)
+	}
+	p.groups = appendTight(p.groups, group{labels: lset, last: never})
+	p.groupIndex = extend(p.groupIndex, groupList{p})
+	p.labelBytes += int64(lset.ByteSize())
+	return int32(len(p.groups) - 1)
+}
+
+// borrowGroup is l.GroupLabels until the next call. It does not allocate.
+func (sc *scratch) borrowGroup(l *leaf.Leaf, series labels.Labels) labels.Labels {
+	sc.builder.Reset()
+	series.Range(func(label labels.Label) {
+		if l.GroupsBy(label.Name) {
+			sc.builder.Add(label.Name, label.Value)
+		}
+	})
+	sc.builder.Overwrite(&sc.group)
+	return sc.group
+}
+
+// classGroups remembers the groups of some classes of a selection, which saves looking at most series' labels.
+type classGroups [1024]struct {
+	class uint32
+	group int32
+}
+
+func (c *classGroups) of(p *part, s *store.Series, sc *scratch) int32 {
+	known := &c[s.Class()*0x9e3779b1>>22]
+	if s.Class() == 0 || known.class != s.Class() {
+		known.class = s.Class()
+		known.group = p.groupOfLocked(s.Labels(), sc)
+	}
+	return known.group
+}
+
+// groupsByHashLocked appends the groups whose labels have one of some hashes.
+func (p *part) groupsByHashLocked(dst []int32, hashes partial.GroupSet) []int32 {
+	x := p.groupIndex
+	for g := 0; x == nil && g < len(p.groups); g++ {
+		if hashes.Has(p.groups[g].labels.Hash()) {
+			dst = append(dst, int32(g))
+		}
+	}
+	for k := 0; x != nil && k < len(hashes); k++ {
+		for h, mask := hashes[k], uint64(len(x)-1); x[h&mask] != 0; h++ {
+			if g := x[h&mask] - 1; p.groups[g].labels.Hash() == hashes[k] {
+				dst = append(dst, g)
+			}
+		}
+	}
+	return dst
+}
+
+// reviewLocked forgets the series and then the groups that no longer matter. It renumbers the groups, so only upkeep may call it.
+func (p *part) reviewLocked() {
+	p.dropRetireesLocked()
+	start, expiredGroups := p.summary.start(), 0
+	expired := func(g group) bool { return g.size == 0 && g.last < start }
+	for _, g := range p.groups {
+		if expired(g) {
+			expiredGroups++
+		}
+	}
+	if p.dirty != nil || expiredGroups <= len(p.groups)/16 {
+		p.members.compact(nil)
+		return
+	}
+	renumbered, kept := make([]int32, len(p.groups)), int32(0)
+	for g := range p.groups {
+		if expired(p.groups[g]) {
+			renumbered[g] = -1
+			p.labelBytes -= int64(p.groups[g].labels.ByteSize())
+		} else {
+			renumbered[g] = kept
+			kept++
+		}
+	}
+	for _, sl := range p.slabs {
+		sl.renumber(func(g int32) int32 { return renumbered[g] })
+	}
+	p.edits++
+	p.members.compact(renumbered)
+	for i := range p.retired.list {
+		r := &p.retired.list[i]
+		r.group = renumbered[r.group]
+	}
+	p.groups = shrink(slices.DeleteFunc(p.groups, expired))
+	p.groupIndex = extend(nil, groupList{p})
+	p.postings.Store(nil)
+}

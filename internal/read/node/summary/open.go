@@ -1,0 +1,143 @@
+package summary
+
+import (
+	"cmp"
+	"math"
+	"sync/atomic"
+
+	"harborline.example/tidemark/internal/contain"
+	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/sched"
+)
+
+// stripsPerHelper is about a millisecond of evaluation. A read that has more asks for another core.
+const stripsPerHelper = 1024
+
+// helpers lends cores to the reads that evaluate many series of one part.
+type helpers struct {
+	cores *sched.Cores
+	each  int // strips or retirees
+	hired atomic.Int32
+}
+
+func (h *helpers) hire() bool {
+	if int(h.hired.Add(1)) < h.cores.Free() {
+		return true
+	}
+	h.hired.Add(-1)
+	return false
+}
+
+// openWork is what one read must evaluate of a part. Helpers take turns at its batches.
+type openWork struct {
+	tasks    []task
+	retirees []int32
+	stored   bool // the steps up to the watermarks come from the panes
+	batch    int
+	next     atomic.Int64
+}
+
+// evaluateLocked adds the values of the selected series to the result. If stored is set, it adds only those past their watermarks.
+// If they are many, it shares them with helpers, each with a visit and a table of its own, which work under the caller's lock.
+func (v *visit) evaluateLocked(stored bool) error {
+	work := &openWork{stored: stored, batch: min(v.summary.batch, v.helpers.each)}
+	work.tasks = v.openTasksLocked(stored)
+	work.retirees = v.openRetireesLocked(stored)
+	size := len(work.tasks) + len(work.retirees)
+	if size <= v.helpers.each {
+		return v.take(work)
+	}
+	type helper struct {
+		visit
+		err error
+	}
+	var (
+		crew    []*helper
+		running contain.Group
+		err     error
+	)
+	for (len(crew)+1)*v.helpers.each < size && v.helpers.hire() {
+		h := &helper{visit: visit{reader: v.reader, ctx: v.ctx, part: v.part, sc: newScratch(v.part.feed), out: partial.New(v.leaf, v.grid)}}
+		crew = append(crew, h)
+		running.Go(func() {
+			defer v.helpers.hired.Add(-1)
+			h.err = h.take(work)
+		})
+	}
+	running.Do(func() { err = v.take(work) })
+	running.Wait()
+	for _, h := range crew {
+		v.out.Merge(h.out)
+		v.sc.read += h.sc.read
+		err = cmp.Or(err, h.err)
+		h.sc.release()
+	}
+	return err
+}
+
+// openTasksLocked lists the members of the selected groups that have open steps on the read's grid, until the next call.
+func (v *visit) openTasksLocked(stored bool) []task {
+	ms, tasks := &v.part.members, v.sc.tasks[:0]
+	end, selects := v.grid.End(), v.selects
+	left := int(v.series)
+	for i := 0; i < len(ms.list) && left > 0; i++ {
+		m := &ms.list[i]
+		if stored && m.through >= end {
+			continue
+		}
+		t := task{*m, v.grid}
+		if len(v.filter) > 0 {
+			t.lanes = ms.lanesIn(m, selects)
+		}
+		if t.lanes == 0 {
+			continue
+		}
+		if stored {
+			t.grid = v.grid.Within(m.through+1, math.MaxInt64)
+		}
+		left -= t.lanes.Len()
+		tasks = appendTask(tasks, t)
+	}
+	v.sc.tasks = tasks
+	return tasks
+}
+
+// openRetireesLocked is openTasksLocked for the retirees. It returns their places.
+func (v *visit) openRetireesLocked(stored bool) []int32 {
+	places := v.sc.picked[:0]
+	for i := range v.part.retired.list {
+		r, from := &v.part.retired.list[i], v.grid.Start
+		if stored {
+			from = max(from, r.through+1)
+		}
+		if from <= min(r.reaches(v.summary), v.grid.End()) && v.selects(r.group) {
+			places = append(places, int32(i))
+		}
+	}
+	v.sc.picked = places
+	return places
+}
+
+// take evaluates batches of some work until there are none left.
+func (v *visit) take(work *openWork) (err error) {
+	f := folder{part: v.part, sc: v.sc, sink: v, leaf: v.leaf}
+	taskBatches := (len(work.tasks) + work.batch - 1) / work.batch
+	for err == nil {
+		i := int(work.next.Add(1) - 1)
+		from := (i - taskBatches) * work.batch
+		if from >= len(work.retirees) {
+			break
+		}
+		if i > 0 {
+			v.sc.pause()
+		}
+		if i < taskBatches {
+			err = f.foldTasks(work.tasks[i*work.batch : min((i+1)*work.batch, len(work.tasks))])
+		} else {
+			err = f.foldRetirees(work.retirees[from:min(from+work.batch, len(work.retirees))], v.grid, work.stored)
+		}
+		err = cmp.Or(err, v.ctx.Err())
+	}
+	f.flush()
+	return err
+}
