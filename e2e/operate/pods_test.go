@@ -93,7 +93,7 @@ func TestAnAddressWithDotsSkipsShardsAndMissesNoSeries(t *testing.T) {
 	rig.Until(t, "a query asks one row", func() bool {
 		value, shards := sum("10.0.0.1:80")
 		require.Equal(t, 1.0, value)
-		return shards == 3
+		return shards == 1
 	})
 	value, _ := sum("10.0.0.333:80")
 	require.Equal(t, 2.0, value, "by the list")

@@ -20,14 +20,14 @@ import (
 type clusterFlags struct {
 	Retention     *duration `placeholder:"15d" help:"How long a new cluster keeps samples (default 15d; m is minutes). It can raise the retention of an existing cluster. Only the retention command lowers it."`
 	RebuildAfter  duration  `default:"3m" help:"How long a node is down before its shards are copied elsewhere. Too low copies at every reboot."`
-	Shards        count     `placeholder:"1024" help:"Shards of a new cluster, a power of two (default 1024). It cannot change later, and should be at least the most nodes that there will be."`
-	Spread        count     `placeholder:"24" help:"Shards per metric in a new cluster (default 24), doubled for a histogram's buckets. Too few make a large metric a hot spot; too many make every query ask many nodes."`
+	Shards        count     `placeholder:"1024" help:"Shards of a new cluster, a power of two (default 1024, or more with over 400 --nodes). It cannot change later, and should be at least the most nodes that there will be."`
+	Spread        count     `placeholder:"8" help:"Shards that a metric begins on in a new cluster (default 8), doubled for a histogram's buckets. A large metric can be widened later."`
 	AutoWiden     bool      `help:"Move a metric to more shards by itself once it is too large or too hot for its own. Without it, status names such metrics, and the widen command moves them."`
 	DefaultTenant string    `placeholder:"NAME" help:"The name of the cluster's one tenant: as last time, or anonymous. A request whose X-Scope-OrgID names another is refused."`
 }
 
-func (f clusterFlags) layout() placement.Layout {
-	layout := placement.Default()
+func (f clusterFlags) layout(nodes int) placement.Layout {
+	layout := placement.For(nodes)
 	layout.Shards = cmp.Or(int(f.Shards), layout.Shards)
 	layout.Spread = min(cmp.Or(int(f.Spread), layout.Spread), layout.Shards)
 	return layout
@@ -59,7 +59,7 @@ func (f clusterFlags) check() error {
 	if err := cluster.CheckTenant(cmp.Or(f.DefaultTenant, cluster.AnonymousTenant)); err != nil {
 		return fault.Invalid("--default-tenant: %w", err)
 	}
-	if err := f.layout().Validate(); err != nil {
+	if err := f.layout(1).Validate(); err != nil {
 		return fault.Invalid("%w", err)
 	}
 	return nil
@@ -103,7 +103,7 @@ func (cmd controllerCmd) Run(c console) error {
 		return err
 	}
 	return controller.Run(ctx, shell, controller.Config{
-		Peers: addressTexts(cmd.Peers), ExpectNodes: cmd.Nodes, Layout: cmd.layout(), Halt: cmd.halt(shell.Logger),
+		Peers: addressTexts(cmd.Peers), ExpectNodes: cmd.Nodes, Layout: cmd.layout(cmd.Nodes), Halt: cmd.halt(shell.Logger),
 		InitUntil: cmd.InitUntil, ShardsFlag: int(cmd.Shards), SpreadFlag: int(cmd.Spread), DefaultTenant: cmd.DefaultTenant,
 		Retention: cmd.retention(), RebuildAfter: time.Duration(cmd.RebuildAfter), AutoWiden: cmd.AutoWiden,
 	})

@@ -10,6 +10,9 @@ import (
 	"harborline.example/tidemark/internal/cluster/placement"
 )
 
+// released is the default layout of 0.3.0. No metric is too large for it, so it shows what moves and readers achieve with no widening.
+var released = placement.Layout{Shards: 1024, Spread: 24, Bundled: true}
+
 var small = placement.Layout{Shards: 64, Spread: 32}
 
 func TestFirstAssignmentIsBalancedAndStaysPut(t *testing.T) {
@@ -31,7 +34,7 @@ func TestFirstAssignmentIsBalancedAndStaysPut(t *testing.T) {
 
 func TestGrowAndShrinkUnderSkewedLoad(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 2, placement.Default(), 3, 0)
+	w := newWorld(t, 2, released, 3, 0)
 	w.fill()
 	w.expect("three nodes", 1.01, 2)
 	w.add(1)

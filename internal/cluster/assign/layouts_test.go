@@ -29,9 +29,7 @@ type filling struct {
 
 // fill places the fleet's series in each of the layouts that are compared.
 func fill(data *bench.World) (all []*filling) {
-	for _, bundled := range []bool{false, true} {
-		l := placement.Default()
-		l.Bundled = bundled
+	for _, l := range []placement.Layout{released, placement.Default(), placement.For(1000)} {
 		all = append(all, &filling{l, make([]int64, l.Shards), map[string]map[int]int{}})
 	}
 	for _, s := range data.Sources {
@@ -137,7 +135,7 @@ func TestBalanceOfLayouts(t *testing.T) {
 		t.Skip("give -layouts")
 	}
 	for seed := range uint64(3) {
-		for _, shape := range []string{"", bench.Huge, bench.Bare, bench.OneJob} {
+		for _, shape := range []string{"", bench.Huge, bench.Bare, bench.OneJob, bench.Federated} {
 			t.Run(fmt.Sprint(seed+1, "/", shape, "fleet"), func(t *testing.T) {
 				t.Parallel()
 				raceBalance(t, shape, seed+1)

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/cluster/placement"
 )
 
 // measure has the nodes report: a tenth of a core for a million series held, and an equal part of the reads of each shard that they keep warm.
@@ -101,7 +100,7 @@ func (w *world) hottest() (ratio float64, extra int) {
 }
 
 func hotWorld(t *testing.T, nodes, zones int, cores float64) *world {
-	w := newWorld(t, 9, placement.Default(), nodes, zones)
+	w := newWorld(t, 9, released, nodes, zones)
 	w.fill()
 	w.settle()
 	w.query(cores)

@@ -15,21 +15,33 @@ import (
 
 const golden = 0x9e3779b97f4a7c15
 
-// Layout is a cluster's fixed geometry.
-//
-// A metric's shards form a grid. The job label picks a band, the instance label a row in it, and all labels together a
-// column, so that one source is never on fewer shards than there are columns. A series without one of the two labels
-// leaves that choice to all its labels too.
+// Layout is a cluster's fixed geometry: the shards of each metric that has not been widened.
 type Layout struct {
 	Shards int `json:"shards"` // a power of two
 	Spread int `json:"spread"` // the shards that a metric uses, at most Shards; see SpreadOf
-	// Bundled puts the columns of each row in one bundle of shards, which nodes can hold together. Clusters that were
+	// BySource gives each metric a Shape, so that a source's series of it share a shard. Clusters that releases up to 0.3.0
+	// created lack it, and have the grid of columns.go.
+	BySource bool `json:"by_source!,omitempty"`
+	// Bundled puts a metric's shards in a few bundles, each of which nodes can hold together. Clusters that were
 	// created by 0.1.0 do not have it.
 	Bundled bool `json:"bundled,omitempty"`
 }
 
-// Default lets a cluster grow from three nodes to about 400.
-func Default() Layout { return Layout{Shards: 1024, Spread: 24, Bundled: true} }
+// bundleShards is the size of a bundle in a layout by source: the rows of one band, by default.
+const bundleShards = 4
+
+// Default is the layout of a cluster that is founded with up to about 400 nodes. It can grow to 1,000.
+func Default() Layout { return Layout{Shards: 1024, Spread: 8, BySource: true, Bundled: true} }
+
+// For returns the layout of a cluster that is founded with some nodes. It has at least 2.5 shards for each, so that
+// whole bundles divide evenly among them. A small cluster gets no more, since each shard costs its nodes some CPU even when it is idle.
+func For(nodes int) Layout {
+	l := Default()
+	for l.Shards < min(5*nodes/2, maxCells) {
+		l.Shards *= 2
+	}
+	return l
+}
 
 // Validate reports why a layout cannot be used.
 func (l Layout) Validate() error {
@@ -47,52 +59,62 @@ func (l Layout) Bundle() int {
 	if !l.Bundled {
 		return 1
 	}
+	if l.BySource {
+		return min(bundleShards, l.Shards)
+	}
 	return 1 << bits.Len(uint(l.gridOf("").columns-1))
 }
 
-type grid struct{ bands, rows, columns int }
-
-// gridOf gives a metric two bands of four rows, or as many of those as divide the spread. With more, a metric that
-// comes from one job or one instance would be a hot spot. Histograms' buckets get twice the rows, since they tend to
-// be the largest metrics, and the name is all that tells so in advance.
-func (l Layout) gridOf(metric string) grid {
-	cells := min(l.Spread&-l.Spread, 8)
-	g := grid{bands: min(cells, 2), rows: max(cells/2, 1), columns: l.Spread / cells}
-	if strings.HasSuffix(metric, "_bucket") && 2*l.Spread <= l.Shards {
-		g.rows *= 2
-	}
-	return g
+// doublesRows reports whether a metric gets twice the rows. Histograms' buckets do, since they tend to be the largest
+// metrics, and the name is all that tells so in advance.
+func (l Layout) doublesRows(metric string) bool {
+	return strings.HasSuffix(metric, "_bucket") && 2*l.Spread <= l.Shards
 }
-
-func (g grid) size() int { return g.bands * g.rows * g.columns }
 
 // SpreadOf returns how many shards a metric uses.
-func (l Layout) SpreadOf(metric string) int { return l.gridOf(metric).size() }
-
-// choose returns the one of n bands or rows that a label's value picks. It differs by metric, so that two large jobs
-// share a band only in some metrics.
-func choose(metric uint64, value string, n int) int {
-	return chooseBy(metric, xxhash.Sum64String(value), n)
-}
-
-func chooseBy(metric, hash uint64, n int) int {
-	return int(((metric ^ hash) * golden >> 32) % uint64(n))
-}
-
-// at returns the shard at a place in a metric's grid. The stride is odd and the number of bundles a power of two, so no
-// bundle comes twice; it differs by metric, so two large metrics seldom share more than a few.
-func (l Layout) at(metric uint64, g grid, band, row, column int) int {
-	stride, line := metric>>32|1, uint64(row*g.bands+band)
-	if !l.Bundled {
-		return int((metric + (uint64(column*g.rows*g.bands)+line)*stride) & uint64(l.Shards-1))
+func (l Layout) SpreadOf(metric string) int {
+	if l.doublesRows(metric) {
+		return 2 * l.Spread
 	}
+	return l.Spread
+}
+
+// shapeOf gives a metric two bands if the spread is even. With more, a metric that comes from one job would be a hot spot.
+func (l Layout) shapeOf(metric string) Shape {
+	bands := 2 - l.Spread%2
+	return Shape{Bands: bands, Rows: l.SpreadOf(metric) / bands}
+}
+
+// shardAt returns the shard at a place in one of a metric's bundles. The stride is odd and the number of bundles a power of two, so no
+// bundle comes twice; it differs by metric, so two large metrics seldom share more than a few.
+func (l Layout) shardAt(metric uint64, bundle, place int) int {
+	stride := metric>>32 | 1
 	size := uint64(l.Bundle())
-	return int(((metric+line*stride)*size + (metric>>24+uint64(column))&(size-1)) & uint64(l.Shards-1))
+	first := (metric + uint64(bundle)*stride) * size
+	offset := (metric>>24 + uint64(place)) & (size - 1)
+	return int((first + offset) & uint64(l.Shards-1))
+}
+
+// shardOfCell returns the shard of a cell of a metric's shape.
+func (l Layout) shardOfCell(metric uint64, cell int) int {
+	return l.shardAt(metric, cell/l.Bundle(), cell%l.Bundle())
+}
+
+// appendCells appends the shards of some cells of a metric's shape.
+func appendCells[S ~uint32](dst []S, l Layout, name string, cells []int) []S {
+	metric := xxhash.Sum64String(name)
+	for _, cell := range cells {
+		dst = append(dst, S(l.shardOfCell(metric, cell)))
+	}
+	return dst
 }
 
 // HomeOf returns a metric's first shard.
 func (l Layout) HomeOf(metric string) int {
-	return l.at(xxhash.Sum64String(metric), l.gridOf(metric), 0, 0, 0)
+	if !l.BySource {
+		return l.at(xxhash.Sum64String(metric), l.gridOf(metric), 0, 0, 0)
+	}
+	return l.shardOfCell(xxhash.Sum64String(metric), 0)
 }
 
 // StreamLabel names one replica's stream of a series. It has no part in placement, so all of them are on the series' shard.
@@ -119,19 +141,11 @@ func seriesHash(ls labels.Labels) uint64 {
 
 // ShardOf returns the shard of a series.
 func (l Layout) ShardOf(ls labels.Labels) int {
-	rest := seriesHash(ls)
 	name := ls.Get(model.MetricNameLabel)
-	metric := xxhash.Sum64String(name)
-	g := l.gridOf(name)
-	i := int(rest % uint64(g.size()))
-	band, row, column := i%g.bands, i/g.bands%g.rows, i/g.bands/g.rows
-	if job := ls.Get(model.JobLabel); job != "" {
-		band = choose(metric, job, g.bands)
+	if !l.BySource {
+		return l.columnOf(name, ls)
 	}
-	if instance := ls.Get(model.InstanceLabel); instance != "" {
-		row = choose(metric, instance, g.rows)
-	}
-	return l.at(metric, g, band, row, column)
+	return l.shardOfCell(xxhash.Sum64String(name), l.shapeOf(name).CellOf(ls))
 }
 
 // ProcessLabel tells apart OTLP processes with equal resources, by a start time in RFC 3339.
@@ -159,43 +173,17 @@ func ShardsExcept[S ~uint32](l Layout, ms []*labels.Matcher, left func(metric st
 		return all
 	}
 	out := make([]S, 0, len(names)*l.Spread)
-	jobs := possibleValues(ms, model.JobLabel)
-	instances := possibleValues(ms, model.InstanceLabel)
 	for _, name := range names {
-		if left(name) {
-			continue
-		}
-		metric := xxhash.Sum64String(name)
-		g := l.gridOf(name)
-		rows := choices(metric, instances, g.rows)
-		for _, band := range choices(metric, jobs, g.bands) {
-			for _, row := range rows {
-				for column := range g.columns {
-					out = append(out, S(l.at(metric, g, band, row, column)))
-				}
-			}
+		switch {
+		case left(name):
+		case l.BySource:
+			out = appendCells(out, l, name, l.shapeOf(name).CellsFor(name, ms))
+		default:
+			out = appendColumns(out, l, name, ms)
 		}
 	}
 	slices.Sort(out)
 	return slices.Compact(out)
-}
-
-// choices returns those of n bands or rows that can hold a series with one of a label's values. No list means any
-// value, and the empty value a series without the label, which can be anywhere.
-func choices(metric uint64, values []string, n int) []int {
-	out := make([]int, 0, n)
-	if values == nil || slices.Contains(values, "") {
-		for i := range n {
-			out = append(out, i)
-		}
-		return out
-	}
-	for _, v := range values {
-		if i := choose(metric, v, n); !slices.Contains(out, i) {
-			out = append(out, i)
-		}
-	}
-	return out
 }
 
 // possibleValues returns the values that the matchers allow a label, or nil if they do not list them.

@@ -61,6 +61,9 @@ func PodsIn(ms []*labels.Matcher) (names []uint64) {
 
 // AppendShardsOf appends every shard that can hold a metric's series of p.
 func AppendShardsOf[S ~uint32](dst []S, l Layout, name string, p Pod) []S {
+	if l.BySource {
+		return appendCells(dst, l, name, l.shapeOf(name).CellsOfPod(name, p))
+	}
 	metric := xxhash.Sum64String(name)
 	g := l.gridOf(name)
 	for band := range g.bands {

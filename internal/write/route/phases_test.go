@@ -32,7 +32,7 @@ func TestInALargeClusterEachPrimaryGetsOneFrameATickAtItsPhase(t *testing.T) {
 		c, start := routetest.New(20), time.Now()
 		var mu sync.Mutex
 		frames := map[string]int{}
-		c.Ahead = map[string]time.Duration{"n1": cluster.WriteTick / 4, "n8": -cluster.WriteTick / 8, "n3": time.Hour, "n9": -cluster.WriteTick*3/8 - time.Hour}
+		c.Ahead = map[string]time.Duration{"n10": cluster.WriteTick / 4, "n8": -cluster.WriteTick / 8, "n17": time.Hour, "n9": -cluster.WriteTick*3/8 - time.Hour}
 		c.Before = func(ctx context.Context, node string) error {
 			if since := time.Since(start); since >= 3*time.Second && since < 5*time.Second {
 				assert.Equal(t, cluster.WriteTick*time.Duration(cluster.ID(node).WritePhase())/cluster.WritePhases, (since+2*time.Hour+c.Ahead[node])%cluster.WriteTick)
@@ -46,7 +46,7 @@ func TestInALargeClusterEachPrimaryGetsOneFrameATickAtItsPhase(t *testing.T) {
 		steadily(5*time.Second, func(n int64) {
 			assert.LessOrEqual(t, took(func() { assert.NoError(t, write(w, n, span(int(n%5)*40, 40))) }), cluster.WriteTick+5*time.Millisecond)
 		})
-		require.Subset(t, frames, map[string]int{"n1": 8, "n3": 8, "n8": 8, "n9": 8}, "the metric is on those")
+		require.Subset(t, frames, map[string]int{"n10": 8, "n17": 8, "n8": 8, "n9": 8}, "the metric is on those")
 		for node, n := range frames {
 			require.Equal(t, 8, n, node)
 		}
