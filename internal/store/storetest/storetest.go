@@ -19,6 +19,7 @@ type Shard struct {
 	ID    cluster.ShardID
 	Epoch uint32 // of the entries to come
 	tb    testing.TB
+	pins  map[string]cluster.Pin // that Write adds, for the metrics that a Mover has brought here
 }
 
 // NewStore opens a store that lasts as long as the test.
@@ -54,6 +55,9 @@ func (s *Shard) Write(fill func(*batch.Builder)) batch.Result {
 	s.tb.Helper()
 	var b batch.Builder
 	fill(&b)
+	for _, pin := range s.pins {
+		b.Pin(pin)
+	}
 	return s.Entry(b.Append(nil))
 }
 

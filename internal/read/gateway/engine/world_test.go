@@ -41,6 +41,7 @@ type world struct {
 	tb     testing.TB
 	m      *cluster.Map
 	grown  atomic.Pointer[cluster.Map] // m with gateways, once there are any
+	grids  []*cluster.Grid             // that writes go by, and m lacks
 	shards []*storetest.Shard
 	nodes  []*node
 	pool   *rpc.Pool
@@ -184,7 +185,9 @@ func (w *world) publish(nodes []*node, edit func(p *plan.Plan, d *plan.Delta)) {
 	}
 }
 
-func (w *world) shardOf(ls labels.Labels) *storetest.Shard { return w.shards[w.m.ShardOf(ls)] }
+func (w *world) shardOf(ls labels.Labels) *storetest.Shard {
+	return w.shards[w.m.Learn(w.grids).ShardOf(ls)]
+}
 
 // write stores float samples, at times that the series does not have yet.
 func (w *world) write(ls labels.Labels, points ...promql.FPoint) { w.writeBoth(ls, points, nil) }
