@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"os"
@@ -19,9 +20,11 @@ const (
 	retentionShare = 8
 	// minSpan is for a shard whose newest samples are old, unless the retention is short.
 	minSpan = 2 * 3600_000
+	// A file is cold once its samples are this much older than the shard's newest, so that no panel of a day reads it.
+	coldAfter = 25 * 3600_000
 )
 
-// Compact deletes the files that are below the floor and merges those that are due. The store calls it after each
+// Compact deletes the files that are below the floor and merges those that are due, densely if they are cold. The store calls it after each
 // Publish. It touches only published files and uses the published floor, since a failover may undo anything later.
 func (sh *Shard) Compact() error {
 	sh.compacting.Lock()
@@ -39,13 +42,43 @@ func (sh *Shard) Compact() error {
 			if !fits {
 				return nil
 			}
-			err = sh.merge(inputs, p.floor)
+			err = sh.merge(inputs, p.floor, allCold(inputs, files))
 			release()
-		} else {
-			return sh.wrap(sh.purge())
+		} else if err = sh.purge(); err == nil {
+			return sh.wrap(sh.condense())
 		}
 		if err != nil {
 			return sh.wrap(err)
+		}
+	}
+	return nil
+}
+
+// allCold reports whether some of a shard's files are all cold.
+func allCold(some, files []*file) bool {
+	newestOf := func(files []*file) float64 {
+		return float64(slices.MaxFunc(files, func(a, b *file) int { return cmp.Compare(a.newest(), b.newest()) }).newest())
+	}
+	return newestOf(some)+coldAfter < newestOf(files)
+}
+
+// condense packs one cold file densely, if one is not yet, and will be kept for another day. One at a time is enough, since
+// files turn cold far less often than checkpoints come.
+func (sh *Shard) condense() error {
+	files, p, err := sh.view()
+	if err != nil || !sh.mayCompact() {
+		return err
+	}
+	files = p.covered(files)
+	for i, f := range files {
+		staysLong := float64(f.newest())-coldAfter > float64(p.floor)
+		if inputs := files[i : i+1]; !f.Dense && staysLong && allCold(inputs, files) {
+			release, fits := sh.store.reserve(inputs)
+			if !fits {
+				return nil
+			}
+			defer release()
+			return sh.merge(inputs, p.floor, true)
 		}
 	}
 	return nil
@@ -103,7 +136,7 @@ func mergeableRun(files []*file, maxSpan float64) []*file {
 	return files
 }
 
-func (sh *Shard) merge(inputs []*file, floor int64) error {
+func (sh *Shard) merge(inputs []*file, floor int64, dense bool) error {
 	var segments []*segment.Segment
 	var level byte
 	span := inputs[0].holding().stretch
@@ -113,7 +146,11 @@ func (sh *Shard) merge(inputs []*file, floor int64) error {
 	if len(inputs) >= fanIn {
 		level++
 	}
-	path, seg, err := sh.store.spool(func(out io.Writer) error { return segment.Merge(sh.ctx, out, segments, floor) })
+	write := segment.Merge
+	if dense {
+		write = segment.MergeDense
+	}
+	path, seg, err := sh.store.spool(func(out io.Writer) error { return write(sh.ctx, out, segments, floor) })
 	if sh.ctx.Err() != nil && err != nil {
 		return ErrClosed
 	}

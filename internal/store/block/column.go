@@ -27,12 +27,20 @@ const (
 	modeExact = iota // on a line, with no groups: constants, and times without jitter
 	modeLine         // near a line: gauges (slope 0), and times with jitter
 	modeDelta        // near the number before: counters, and gauges that wander
+	modeCoded        // see coded.go
 
 	modeScaled = 4 // flag: the differences from the first number have a common factor
 )
 
 // packer is the scratch for packing columns. Clearing it for each would cost a short column as much as packing does.
-type packer struct{ plain, line, delta candidate }
+type packer struct {
+	// Dense makes what is packed smaller, and slower to read.
+	Dense bool
+
+	plain, line, delta candidate
+	codings            *[2]coding
+	coded              []byte
+}
 
 // candidate is what is left of a column after one way to predict it.
 type candidate struct {
@@ -70,15 +78,25 @@ func (p *packer) appendColumn(dst []byte, xs []int64) []byte {
 	if c := p.line.measure(n, cost); c <= cost {
 		mode, best, cost, slope = modeLine, &p.line, c, lineSlope
 	}
-	if lineSlope != 0 && p.plain.measure(n, cost) <= cost {
-		mode, best, slope = modeLine, &p.plain, 0
+	if lineSlope != 0 {
+		if c := p.plain.measure(n, cost); c <= cost {
+			mode, best, cost, slope = modeLine, &p.plain, c, 0
+		}
 	}
+	if p.Dense {
+		const groupHeader = 12
+		if coded, ok := p.appendCoded(appendMode(dst, modeCoded, factor), plain, cost+groupHeader*n/groupLen); ok {
+			return coded
+		}
+	}
+	return best.appendGroups(binary.AppendVarint(appendMode(dst, mode, factor), slope), n)
+}
+
+func appendMode(dst []byte, mode byte, factor int64) []byte {
 	if factor > 1 {
-		dst = binary.AppendVarint(append(dst, mode|modeScaled), factor)
-	} else {
-		dst = append(dst, mode)
+		return binary.AppendVarint(append(dst, mode|modeScaled), factor)
 	}
-	return best.appendGroups(binary.AppendVarint(dst, slope), n)
+	return append(dst, mode)
 }
 
 // appendTimes is appendColumn, but first tries what suits nearly all scrapes: a round interval, and some a little late.
@@ -260,6 +278,8 @@ func readUnscaled[N number](c *[MaxSamples]N, src *Input, mode byte, origin int6
 		readGroups(c, src, n, from, to, origin, slope, false)
 	case modeDelta:
 		readGroups(c, src, n, 0, to, origin-slope, 0, true)
+	case modeCoded:
+		readCoded(c, src, origin, slope, to)
 	default:
 		src.Fail()
 	}

@@ -82,11 +82,14 @@ func (p *FloatPacker) AppendBody(dst []byte) ([]byte, Form) {
 // AppendIfSmaller appends a body that can only be read from its start, if that saves much of the size that the values take as
 // distances from lines. A line suits badly what moves seldom and then far.
 func (p *FloatPacker) AppendIfSmaller(dst []byte, size int) (_ []byte, form Form, smaller bool) {
-	if size <= len(p.vs)/3+16 || !mostlyStill(p.ints[:len(p.vs)]) {
+	limit := size * 2 / 3
+	if p.Dense {
+		limit = size * 15 / 16
+	} else if size <= len(p.vs)/3+16 || !mostlyStill(p.ints[:len(p.vs)]) {
 		return dst, 0, false
 	}
 	chained := p.appendChained(dst, p.vs, p.kind)
-	if 3*(len(chained)-len(dst)) >= 2*size {
+	if len(chained)-len(dst) >= limit {
 		return dst, 0, false
 	}
 	return chained, FormOf(p.kind, p.Rises), true

@@ -22,6 +22,7 @@ type Writer struct {
 	MinT, MaxT int64 // of the record so far, unless it is Empty
 	Samples    int   // or for a strip, rows
 	blockCount int
+	repacks    bool // Merge copies no floats
 
 	spans, times      []byte // of the timeline
 	directory, bodies []byte
@@ -45,6 +46,12 @@ type packedTimes struct {
 	times    []int64
 	column   []byte
 	checksum uint32
+}
+
+// MakeDense makes the records smaller, and slower to read. With repack, Merge does that to every block of floats and every table.
+func (w *Writer) MakeDense(repack bool) {
+	w.values.Dense = true
+	w.repacks = repack
 }
 
 // Empty reports whether the record has no sample yet.
@@ -229,19 +236,21 @@ func (w *Writer) Merge(records []Record, floor int64) error {
 	}
 	slices.SortFunc(w.blocks, func(a, b Block) int { return cmp.Compare(a.MinT, b.MinT) })
 
+	const mostPending = 256 * MaxSamples
 	pending := &w.pending
 	held := 0 // bytes of histograms, since pending was last cut
 	pending.Memo = &w.memo
 	pending.Admit = func(bytes int) bool { held += bytes; return true }
 	pending.Reset()
 	for i := range w.blocks {
-		if held > SliceBytes {
+		if held > SliceBytes || len(pending.T) > mostPending {
 			w.addBefore(pending, w.blocks[i].MinT)
 			held = 0
 		}
 		b, split := &w.blocks[i], len(pending.T)
 		alone := (split == 0 || pending.T[split-1] < b.MinT) && (i+1 == len(w.blocks) || b.MaxT < w.blocks[i+1].MinT)
-		if alone && b.MinT >= floor && b.halfFull() {
+		repack := w.repacks && (b.kind <= kindBits || b.kind == kindTable)
+		if alone && b.MinT >= floor && b.halfFull() && !repack {
 			w.Add(pending)
 			pending.Reset()
 			if err := b.verify(); err != nil {

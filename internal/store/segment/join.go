@@ -198,7 +198,7 @@ func (j *joiner) join(w *Writer, p piece, alone bool) error {
 	h := p.of
 	_, _, rows := h.timeline.Span(p.k)
 	linesUp := h.inStrip && !h.lanes.moves && h.lanes.from == h.strip.Used
-	if linesUp && alone && p.MinT >= j.floor && rows >= tile.MaxRows/2 {
+	if linesUp && alone && p.MinT >= j.floor && rows >= tile.MaxRows/2 && !w.repacks {
 		j.flush(w, len(j.pending.T))
 		if err := h.strip.Open(p.k, &j.tile); err != nil {
 			return err

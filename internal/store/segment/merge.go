@@ -16,10 +16,20 @@ import (
 )
 
 // Merge writes one segment that holds all of the inputs' samples and retired series from floor on. The newest input comes last.
-func Merge(ctx context.Context, out io.Writer, inputs []*Segment, floor int64) (err error) {
+func Merge(ctx context.Context, out io.Writer, inputs []*Segment, floor int64) error {
+	return NewWriter(out).merge(ctx, inputs, floor)
+}
+
+// MergeDense is Merge into a file that is Dense.
+func MergeDense(ctx context.Context, out io.Writer, inputs []*Segment, floor int64) error {
+	w := NewWriter(out)
+	w.makeDense(slices.ContainsFunc(inputs, func(s *Segment) bool { return !s.Dense }))
+	return w.merge(ctx, inputs, floor)
+}
+
+func (w *Writer) merge(ctx context.Context, inputs []*Segment, floor int64) (err error) {
 	defer inputs[0].guard(debug.SetPanicOnFault(true), &err)
 	defer runtime.KeepAlive(inputs)
-	w := NewWriter(out)
 	m := merger{w: w, inputs: inputs, floor: floor, next: make([]int, len(inputs)), records: make([]block.Record, len(inputs))}
 	if err := m.mergeSources(ctx); err != nil {
 		return err

@@ -53,6 +53,7 @@ type Segment struct {
 	Retired  Range // of the lives of the series in the catalog
 	Samples  int64
 	Checksum uint32 // of the whole file
+	Dense    bool   // its samples were packed to be small, not quick to read
 
 	data           []byte
 	records, pages table
@@ -124,14 +125,23 @@ func (s *Segment) readFooter() (err error) {
 	if got := header[len(magic)]; got < oldest || got > version {
 		return fmt.Errorf("%w %d (this release reads %d to %d)", wire.ErrVersion, got, oldest, version)
 	}
-	return skipSections(sections)
+	return s.readSections(sections)
 }
 
-// skipSections goes through the fields between the tables and the footer. A later release says there what else the file holds,
+// denseField is set in a file that is Dense.
+const denseField wire.Field = 1001
+
+// readSections goes through the fields between the tables and the footer. A later release says there what else the file holds,
 // such as the labels of all series.
-func skipSections(sections []byte) error {
+func (s *Segment) readSections(sections []byte) error {
 	r := wire.NewReader(sections)
-	r.SkipFields()
+	for f := range r.Fields() {
+		if f == denseField {
+			s.Dense = r.Uvarint() != 0
+		} else {
+			r.Skip(f)
+		}
+	}
 	if errors.Is(r.Err(), wire.ErrMalformed) {
 		return block.ErrCorrupt
 	}

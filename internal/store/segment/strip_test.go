@@ -210,6 +210,11 @@ func TestStripsThroughEveryRewrite(t *testing.T) {
 		}
 		half := len(files) / 2
 		merged := merge(t, math.MinInt64, slices.Concat(files[:half], []*Segment{merge(t, math.MinInt64, files[half:]...)})...)
+		if seed%3 == 0 {
+			all.check(t, r, merged)
+			merged = build(t, func(out io.Writer) error { return MergeDense(t.Context(), out, []*Segment{merged}, math.MinInt64) })
+		}
+		require.Equal(t, seed%3 == 0, merged.Dense)
 		all.check(t, r, merged)
 
 		cut := Range{r.Int64N(max(merged.MaxT, 0) + 1), 0}
@@ -219,6 +224,7 @@ func TestStripsThroughEveryRewrite(t *testing.T) {
 		removal := &Removal{Keys: slices.SortedFunc(maps.Keys(all), Key.Compare), Range: [...]Range{cut, allTimes()}[r.IntN(2)]}
 		removal.Keys = slices.DeleteFunc(removal.Keys, func(Key) bool { return r.IntN(4) > 0 })
 		without := build(t, func(out io.Writer) error { return merged.Without(t.Context(), out, removal, nil) })
+		require.Equal(t, merged.Dense, without.Dense)
 		all.keeping(func(k Key, t int64) bool { return !removal.Has(k) || !removal.holds(t) }).check(t, r, without)
 
 		part := [...]Range{cut, allTimes()}[r.IntN(2)]

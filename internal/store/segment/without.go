@@ -83,6 +83,9 @@ func (s *Segment) loadWithout(k Key, r *Removal, mint, maxt int64, dst *block.Sa
 func (s *Segment) Without(ctx context.Context, out io.Writer, r *Removal, left func(Entry) (Range, error)) (err error) {
 	defer s.guard(debug.SetPanicOnFault(true), &err)
 	w := NewWriter(out)
+	if s.Dense {
+		w.makeDense(false)
+	}
 	err = s.each(ctx, w,
 		func(k Key, at int) error { return w.recordWithout(s, k, at, r) },
 		func(from *Strip) error { return w.stripWithout(from, r) })

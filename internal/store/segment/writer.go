@@ -32,6 +32,7 @@ type Writer struct {
 	records, pages []byte  // table entries
 	span, retired  Range
 	samples        int64
+	dense, repacks bool
 }
 
 // entry says where a series' record or strip lies.
@@ -44,6 +45,14 @@ type entry struct {
 func NewWriter(out io.Writer) *Writer {
 	buf := append(make([]byte, 0, flushSize+flushSize/4), magic...)
 	return &Writer{out: out, buf: append(buf, version), span: NoTimes(), retired: NoTimes()}
+}
+
+// makeDense makes the file Dense. Unless repack is set, what is copied into it must be so already.
+func (w *Writer) makeDense(repack bool) {
+	w.dense = true
+	w.repacks = repack
+	w.strip.packer.Dense = true
+	w.record.MakeDense(repack)
 }
 
 // Add writes the samples of one series, if there are any.
@@ -125,7 +134,12 @@ func (w *Writer) Finish(retired []Entry) error {
 		w.buf = appendTable(w.buf, entries)
 		footer = binary.LittleEndian.AppendUint32(footer, uint32(len(entries)/entrySize))
 	}
-	sum := wire.Checksum(append([]byte(magic), version)) ^ wire.Checksum(footer)
+	var sections []byte
+	if w.dense {
+		sections = denseField.AppendUint(nil, 1)
+	}
+	w.buf = append(w.buf, sections...)
+	sum := wire.Checksum(append([]byte(magic), version)) ^ wire.Checksum(sections) ^ wire.Checksum(footer)
 	w.buf = binary.LittleEndian.AppendUint32(append(w.buf, footer...), sum)
 	w.buf = binary.LittleEndian.AppendUint32(w.buf, extendChecksum(w.checksum, w.buf))
 	w.flush()

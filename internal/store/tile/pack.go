@@ -17,6 +17,8 @@ import (
 type Packer struct {
 	// WithStats makes Tile.Stats work for packed lanes, at a few bytes each.
 	WithStats bool
+	// Dense makes columns of the lanes that are smaller so, though they are slower to read.
+	Dense bool
 
 	floats  block.FloatPacker
 	values  [MaxRows]float64 // of the lane in hand
@@ -39,6 +41,7 @@ type Packer struct {
 func (p *Packer) Append(dst []byte, rows []lane.Row, used lane.Mask, absent []lane.Mask) []byte {
 	n := len(rows)
 	used = p.noteAbsent(n, used, absent)
+	p.floats.Dense = p.Dense
 	p.packed = 0
 	p.lanes = p.lanes[:0]
 	p.stats = p.stats[:0]

@@ -134,6 +134,7 @@ func (c *packed) check(t *testing.T, r *rand.Rand) *Tile {
 }
 
 func randomTile(p *Packer, r *rand.Rand) packed {
+	p.Dense = r.IntN(4) == 0
 	rows, absent := tiletest.Rows(r, 1+r.IntN(MaxRows>>r.IntN(6)))
 	return pack(p, rows, [...]lane.Mask{lane.Full, lane.Below(r.IntN(17)), lane.Mask(r.Uint32())}[r.IntN(3)], absent)
 }
@@ -235,7 +236,7 @@ func FuzzRows(f *testing.F) {
 			rows = append(rows, row)
 		}
 		if len(rows) > 0 {
-			c := pack(&Packer{WithStats: true}, rows, lane.Below(n), make([]lane.Mask, len(rows)))
+			c := pack(&Packer{WithStats: true, Dense: lanes >= 128}, rows, lane.Below(n), make([]lane.Mask, len(rows)))
 			c.check(t, rand.New(rand.NewPCG(1, 1)))
 		}
 	})
