@@ -123,10 +123,16 @@ func (f *fleet) countCopy(n *node, s int, size cluster.Size) {
 // countPromised counts what the holders and targets of shard s have yet to copy, or to report.
 func (f *fleet) countPromised(s int, reports map[cluster.ID]cluster.Capacity) {
 	sh := &f.m.Shards[s]
+	size := f.sizes[s]
+	if size == (cluster.Size{}) { // A shard that is down keeps its room, since it may return.
+		for _, id := range sh.View.InSync {
+			size = size.Max(reports[id].Shards[cluster.ShardID(s)])
+		}
+	}
 	count := func(id cluster.ID) {
 		held, holds := reports[id].Shards[cluster.ShardID(s)]
 		if n := f.byID[id]; n != nil && (!holds || !sh.View.Has(id)) {
-			f.countCopy(n, s, f.sizes[s].Beyond(held))
+			f.countCopy(n, s, size.Beyond(held))
 		}
 	}
 	holders := sh.Holders()

@@ -292,7 +292,11 @@ func TestALeavingNodeWaitsForItsZonesRestart(t *testing.T) {
 // Each round checks the invariant.
 func TestRandomHistoriesOnTightDisks(t *testing.T) {
 	t.Parallel()
+	seeds := []uint64{533, 1067, 1634} // In these, a node is promised a copy of a shard whose last holder then dies.
 	for seed := range uint64(40) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		w := newWorld(t, seed, small, 9, 3*int(seed%2))
 		addNode := func() {
 			w.add(1)
@@ -301,8 +305,9 @@ func TestRandomHistoriesOnTightDisks(t *testing.T) {
 		for s := range w.r.Loads {
 			w.r.Loads[s] = w.rng.Int64N(10_000)
 		}
-		for id, size := range w.used() {
-			w.disks[id] = size.Bytes * 100 / (50 + w.rng.Int64N(50))
+		used := w.used()
+		for _, id := range w.nodes() {
+			w.disks[id] = used[id].Bytes * 100 / (50 + w.rng.Int64N(50))
 		}
 		w.maxSeries = 180_000
 		for range 30 {
