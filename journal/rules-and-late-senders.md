@@ -31,9 +31,53 @@ Five nodes, of which two were killed, with 9 groups at 2 s and a real Alertmanag
 
 The first version passed every simulated test. It took a sender within half a window of the present for caught up. A sender that was seen late now gets twice that stretch more.
 
+## A recording rule that an alert reads
+
+At first such a rule stopped waiting after 5 minutes, so that a dead sender would not blind the alert. Any rule stopped after 2 hours. Both left a dip for good, and both exceptions are gone.
+
+| option | |
+|---|---|
+| store provisional results under another name | Not built. They would need writes in a write outage, and a deletion later. |
+| run the alert in a second engine, over stored and provisional samples | Not built. It would pull the alert's raw series to the gateway, past admission. |
+| inline the expression at once | Not built. Each short outage would fire the chained alerts on missing series. |
+| **after 5 minutes, inline the expression in the alert's query** | It stays one ordinary query. The alert evaluates those times again once the rule has. |
+
+The rewrite reads the stored series up to the rule's last result, and the expression after it. It has to keep the selector's matchers, the labels that `absent` infers,
+the rule's `query_offset`, and the number of samples in a window. A test compares 26 expressions with Prometheus' engine over the recorded series.
+A subquery evaluates its whole window, so a window of over a day stays at the last result.
+
+An alert also goes ahead of a rule whose queries or writes the outage refuses. After the outage it does so only for a rule that waits for senders.
+Otherwise each alert would repeat its rules' work for the whole backlog, just when the cluster is busiest.
+
+## A sender that is only a little behind
+
+Giving every rule the extra wait failed two existing tests: it delayed making up, and a missed firing, by up to 2 minutes.
+Senders go in order, so the oldest of the series' latest samples says how far all have come. For those 2 minutes a rule now evaluates up to that time, and so trails by about a scrape interval.
+
+## The first seconds
+
+A rule that runs as a shard fails cannot know of it, so only a delay of every evaluation removes this dip. That is `query_offset`.
+But a gateway knows after about 3 s that writes are stuck, and the outage counted only 5 s later. Recording rules now pause in between.
+
+## The second run on real processes
+
+Five nodes, of which two were killed, with 18 groups at 2 s and a real Alertmanager. The old and the new program ran side by side.
+A query that needs a shard without a majority is refused. So the first and last rows use `--spread 1`, and count the groups whose shards were up.
+
+| | runs | before | after |
+|---|---|---|---|
+| 380 s down, with a fifth of the series held up: lowest `sum(rate(c[20s]))`, of 50 | 1 | 40.0 in 7 of 7 | 50.0 in 5, and 49.6 in 2 |
+| a chained alert on the other series was sent during that outage | 1 | 7 of 7 | 7 of 7 |
+| a chained alert that needs the backlog was sent after it | 1 | 0 of 7 | 7 of 7 |
+| 35 s down, `query_offset: 10s`, senders at twice their rate: rules that dip | 3 | 27 of 27, to 44.3 | 0 of 27 |
+| 20 s down, no offset: rules that dip | 3 | 19 of 19, to 40.7 | 15 of 21, to 44.8 |
+
+No run had a gap or a false resolution. The 49.6 is probably from the first seconds; its time was not recorded.
+The first attempt showed dips in both programs, because a fault in its senders kept some of them from ever catching up.
+
 ## What stays open
 
-- A recording rule that an alert reads cannot wait for ever, so it still dips after 5 minutes. The alert would have to evaluate that rule's expression itself.
-- An outage of some shards took up to 8.5 s to notice. Three of nine rules went on meanwhile, and dipped to 32. With `query_offset: 10s` none did.
-- With that offset the slow sender was never seen late, and all nine dipped to 47 after the outage. The extra wait for all would delay chained alerts after every outage.
+- A sender that needs over twice the outage. Waiting until late samples stop is no cure. After a short outage, ordinary lag looks like late samples, so one ended series would hold a rule for 2 hours.
+- A gateway that takes a group over in those last 2 minutes does not trail, if the rule is already past the outage.
+- An inlined query takes the exact path, and its cost at full load is not measured.
 - The check of each series reads them all, and its cost at full load is not measured. It runs only in or after an outage, when most series are recent.

@@ -1,37 +1,77 @@
 package eval
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"slices"
+	"math"
 
 	"github.com/prometheus/prometheus/promql"
 
+	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/rules/schedule"
 )
 
 // Backlog is what one rule remembers of its senders after an outage. The zero value knows nothing.
 type Backlog struct {
-	counted  sampleCount
-	late     schedule.Outage // after which some series were still silent
-	recentAt int64           // when those first had recent samples again, or 0
+	counted sampleCount
+	closing closing
 }
 
-func (b *Backlog) noteSilence(after schedule.Outage) {
-	b.late = after
-	b.recentAt = 0
+// closing is the time after all series have had recent samples again. A sender may then still lack the present.
+type closing struct {
+	outage schedule.Outage
+	lag    int64 // the most that a sender may lack
+	until  int64 // As with the outage, senders get twice the stretch that they may lack.
 }
 
-// isClosing reports whether late senders, whose samples have become recent, may still lack the present. As with the outage,
-// they get twice the stretch that they may lack.
-func (b *Backlog) isClosing(p senderProbe) bool {
-	if b.late != p.outage || (b.counted.outage == p.outage && b.counted.stopped) {
-		return false
+// noteRecent begins the closing, unless late samples have already stopped coming.
+func (b *Backlog) noteRecent(p senderProbe) {
+	hasStopped := b.counted.outage == p.outage && b.counted.stopped
+	if p.outage.End == 0 || hasStopped || b.closing.outage == p.outage {
+		return
 	}
-	b.recentAt = cmp.Or(b.recentAt, p.Now)
-	return slices.ContainsFunc(p.selectors, func(s ruleset.Selector) bool { return p.Now < b.recentAt+2*recentFor(s, p.outage, p.present) })
+	var lag int64
+	for _, s := range p.selectors {
+		lag = max(lag, recentFor(s, p.outage, p.present))
+	}
+	b.closing = closing{outage: p.outage, lag: lag, until: p.Now + 2*lag}
+}
+
+// trim returns the first times of a task that every series has reached, while the closing lasts.
+func (c closing) trim(ctx context.Context, e *Evaluator, task Task, s Senders) (schedule.Span, error) {
+	g := task.Rule.Group
+	if s.Now >= c.until || task.Span.Last() <= s.Now-c.lag {
+		return task.Span, nil
+	}
+	reached := s.Now - g.Offset
+	for _, selector := range s.Index.Unrecorded(task.Rule) {
+		at, err := c.reached(ctx, e, g, selector, s.Now-g.Offset)
+		if err != nil {
+			return schedule.Span{}, err
+		}
+		reached = min(reached, at)
+	}
+	span := g.Grid.Span(task.Span.At(-1), reached+g.Offset, task.Span.N)
+	if span.N == 0 {
+		return span, fault.Refused("waiting for the last samples that %w", ErrHeld)
+	}
+	return span, nil
+}
+
+// reached returns the oldest of the latest samples of a selector's series. It passes over those that lack more than the lag.
+func (c closing) reached(ctx context.Context, e *Evaluator, g *ruleset.Group, s ruleset.Selector, present int64) (int64, error) {
+	earliest := present - c.lag
+	oldest, err := e.Vector(ctx, Instant(g, fmt.Sprintf("min(timestamp(%s) > %.3f)", s, float64(earliest)/1000), present))
+	switch {
+	case Transient(err):
+		return 0, probeError(err)
+	case err != nil: // as when series differ only in the metric's name
+		return earliest, nil
+	case len(oldest) == 0:
+		return present, nil
+	}
+	return int64(math.Round(oldest[0].F * 1000)), nil
 }
 
 // sampleCount tells a slow sender from series that have ended. Both are silent, but only the slow sender keeps adding

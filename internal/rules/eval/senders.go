@@ -54,21 +54,30 @@ func (e *Evaluator) probeFor(task Task, s Senders) (_ senderProbe, ok bool) {
 	return p, len(p.selectors) > 0
 }
 
-// CheckSenders returns a Transient error if a task must wait for samples that an outage has held up.
+// Final returns the first times of a task for which all samples have come, or a Transient error if there are none.
 //
-// The invariant is that no result is final while CheckAllSenders fails. A recorded sample is final, so a recording rule waits.
-// An alerting rule waits only while most series of a selector are silent, and for a limited time. Its result is provisional,
-// and the caller must evaluate those times again.
+// The invariant is that no result is final while a series that was live before an outage is silent, has no stale marker, and may
+// yet get its backlog. A recorded sample is final, so a recording rule evaluates only these times.
 //
 // For example, one dead shard makes a Prometheus retry the same request until the shard is back. `rate(requests[1m])` on the
 // other shards then lacks its series, and recording that would leave a dip for good.
-func (e *Evaluator) CheckSenders(ctx context.Context, task Task, s Senders) (provisional bool, _ error) {
+func (e *Evaluator) Final(ctx context.Context, task Task, s Senders) (schedule.Span, error) {
+	if p, ok := e.probeFor(task, s); ok {
+		if err := p.checkAll(ctx); err != nil {
+			s.Backlog.closing = closing{}
+			return schedule.Span{}, err
+		}
+		s.Backlog.noteRecent(p)
+	}
+	return s.Backlog.closing.trim(ctx, e, task, s)
+}
+
+// CheckAlert returns a Transient error if a task of an alerting rule must wait. It waits only while most series of a selector are
+// silent, and for a limited time. If its result is provisional, the caller must evaluate those times again once they are Final.
+func (e *Evaluator) CheckAlert(ctx context.Context, task Task, s Senders) (provisional bool, _ error) {
 	p, ok := e.probeFor(task, s)
 	if !ok {
 		return false, nil
-	}
-	if !task.Rule.Alerting {
-		return false, p.checkAll(ctx)
 	}
 	ongoing := p.outage.End == 0
 	alertsAreDue := s.Now-cmp.Or(p.outage.End, p.outage.Start) > AlertsWait
@@ -77,15 +86,6 @@ func (e *Evaluator) CheckSenders(ctx context.Context, task Task, s Senders) (pro
 		return true, nil
 	}
 	return true, p.checkMost(ctx)
-}
-
-// CheckAllSenders returns a Transient error while any series of a task has been silent since an outage, and may yet get its backlog.
-func (e *Evaluator) CheckAllSenders(ctx context.Context, task Task, s Senders) error {
-	p, ok := e.probeFor(task, s)
-	if !ok {
-		return nil
-	}
-	return p.checkAll(ctx)
 }
 
 // checkMost fails while most series of some selector are silent. It only counts, which shards do without sending any series.
@@ -101,21 +101,10 @@ func (p senderProbe) checkMost(ctx context.Context) error {
 
 // checkAll also fails for a single silent series, until late samples have stopped coming.
 func (p senderProbe) checkAll(ctx context.Context) error {
-	waiting := p.checkMost(ctx)
-	if waiting == nil {
-		waiting = p.checkEach(ctx)
-	}
-	if p.outage.End == 0 {
+	if waiting := p.checkMost(ctx); waiting != nil {
 		return waiting
 	}
-	if waiting != nil {
-		p.Backlog.noteSilence(p.outage)
-		return waiting
-	}
-	if p.Backlog.isClosing(p) {
-		return fault.Refused("waiting for the last samples that %w", ErrHeld)
-	}
-	return nil
+	return p.checkEach(ctx)
 }
 
 // checkEach passes over the series that a stale marker has ended.
@@ -141,8 +130,8 @@ func (p senderProbe) checkEach(ctx context.Context) error {
 func (p senderProbe) check(ctx context.Context, query func(ruleset.Selector) string) error {
 	for _, selector := range p.selectors {
 		silent, err := p.Vector(ctx, Instant(p.group, query(selector), p.present))
-		if err := probeError(err); err != nil {
-			return err
+		if err != nil {
+			return probeError(err)
 		}
 		if len(silent) > 0 {
 			return fault.Refused("waiting for the samples of %.200s, which %w", selector, ErrHeld)
@@ -151,10 +140,11 @@ func (p senderProbe) check(ctx context.Context, query func(ruleset.Selector) str
 	return nil
 }
 
-// probeError drops an error that would come again. It turns a timeout into a refusal, since a rule that times out skips evaluations.
+// probeError turns a timeout into a refusal, since a rule that times out skips evaluations. After an error that would come again,
+// the senders count as silent.
 func probeError(err error) error {
 	if !Transient(err) {
-		return nil
+		return fault.Refused("cannot tell which samples %w: %v", ErrHeld, err)
 	}
 	return fault.Refused("%v", err)
 }

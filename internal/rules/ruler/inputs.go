@@ -46,6 +46,15 @@ func (r *round) isHeldUp(rule *ruleset.Rule, state RuleState) bool {
 	return state.Held || (!rule.Alerting && state.Stalled && r.uptime.Down(r.now))
 }
 
+// unsureAfter returns the latest time that a rule may evaluate. While writes are stuck, it takes seconds to know whether that is
+// an outage. A recording rule waits those out, since its senders may already be held up.
+func (r *round) unsureAfter(rule *ruleset.Rule) int64 {
+	if rule.Alerting || r.uptime.Down(r.now) || !r.anyStuck() {
+		return math.MaxInt64
+	}
+	return r.uptime.LastBeat + r.group.Offset
+}
+
 func (r *round) stateOf(rule *ruleset.Rule) RuleState {
 	if rule.Group.Key == r.key {
 		return r.next.Of(rule)

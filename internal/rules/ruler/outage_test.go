@@ -147,6 +147,18 @@ func TestTheLastSecondsOfABacklogLeaveNoDip(t *testing.T) {
 	})
 }
 
+func TestRulesStopRecordingOnceWritesAreStuck(t *testing.T) {
+	scenario(t, "", func(t *testing.T, g *gateway) {
+		g.load(`groups: [{name: g, interval: 1s, rules: [{record: n, expr: "sum(errors)"}]}]`)
+		g.holdUpErrors(2 * time.Second)
+		recorded := len(g.samples("n{}"))
+		time.Sleep(2 * time.Second)
+		require.Len(t, g.samples("n{}"), recorded)
+		g.heal(2 * time.Second) // It was too short for an outage.
+		require.WithinDuration(t, time.Now(), time.UnixMilli(g.state("n").Done), 1500*time.Millisecond)
+	})
+}
+
 func TestKnownTheFirstSecondsOfAnOutageLeaveADip(t *testing.T) {
 	scenario(t, "", func(t *testing.T, g *gateway) {
 		g.load(`groups: [{name: g, interval: 1s, rules: [{record: n, expr: "sum(count_over_time(errors[10s]))"}]}]`)
@@ -157,14 +169,47 @@ func TestKnownTheFirstSecondsOfAnOutageLeaveADip(t *testing.T) {
 	})
 }
 
-func TestKnownASenderThatIsOnlyALittleBehindLeavesADip(t *testing.T) {
+func TestASenderThatIsOnlyALittleBehindLeavesNoDip(t *testing.T) {
 	scenario(t, `{record: n, expr: "sum(count_over_time(errors[1m])) / 6"}`, func(t *testing.T, g *gateway) {
 		g.holdUpErrors(time.Minute)
 		g.send("errors", 1, -time.Minute, 20*time.Second)
 		g.heal(45 * time.Second)
 		g.send("errors", 1, -25*time.Second, 5*time.Minute)
 		time.Sleep(2 * time.Minute)
-		knownbug.Open(t, "a dip from a short backlog", g.dip())
+		require.NoError(t, g.dip())
+		require.Len(t, g.samples("n{}"), 29)
+	})
+}
+
+func TestARuleTrailsTheLastSecondsOfABacklog(t *testing.T) {
+	scenario(t, `{record: n, expr: errors}, {record: m, expr: n}, {alert: High, expr: m > 1}`, func(t *testing.T, g *gateway) {
+		g.holdUpErrors(time.Minute)
+		g.send("errors", 2, -time.Minute, 20*time.Second)
+		g.heal(45 * time.Second)
+		require.Len(t, g.samples(`n{owner="docks"}`), 14) // up to the last sample, at 135 s
+		require.NotEmpty(t, g.notices("High"))
+	})
+}
+
+func TestKnownASenderThatNeedsOverTwiceTheOutageLeavesADip(t *testing.T) {
+	scenario(t, countOfBoth, func(t *testing.T, g *gateway) {
+		g.holdUpErrors(4 * time.Minute)
+		for lag := 4 * time.Minute; lag > 0; lag -= 20 * time.Second { // It sends at 4/3 of its usual rate.
+			g.heal(time.Minute)
+			g.send("errors", 1, -lag-time.Minute, -lag+20*time.Second)
+		}
+		knownbug.Open(t, "a dip from a very slow sender", g.dip())
+	})
+}
+
+func TestARuleWaitsIfItsSendersAreTooManyToCheck(t *testing.T) {
+	scenario(t, countOfBoth, func(t *testing.T, g *gateway) {
+		g.holdUpErrors(0)
+		g.inflict(faults{otherShardDown: true, tooLarge: "__metric__"}, time.Minute)
+		g.send("errors", 1, -time.Minute, 5*time.Minute)
+		g.heal(time.Minute)
+		require.NoError(t, g.dip())
+		require.Len(t, g.samples("n{}"), 3*6)
 	})
 }
 
@@ -275,7 +320,7 @@ func TestASlowSenderHoldsUpNoAlertThatReadsARule(t *testing.T) {
 			g.heal(time.Minute)
 			g.send("errors", 1, -lag-time.Minute, -lag+2*time.Minute)
 		}
-		require.True(t, g.state("n").Held)
+		require.Contains(t, g.state("n").Error, "which an outage has held up")
 		require.NotEmpty(t, g.notices("Spike"))
 	})
 }

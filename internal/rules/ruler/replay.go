@@ -36,11 +36,11 @@ func (r *round) replay(ctx context.Context, t *task) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, replayTimeout)
 	defer cancel()
-	step := eval.Task{Rule: t.Rule.InHindsight(), Span: span}
-	if r.cfg.CheckAllSenders(ctx, step, r.senders(t)) != nil {
+	span, err := r.cfg.Final(ctx, eval.Task{Rule: t.Rule, Span: span}, r.senders(t))
+	if err != nil {
 		return
 	}
-	res, err := r.cfg.Alert(ctx, step, t.replay.Alerts, nil)
+	res, err := r.cfg.Alert(ctx, eval.Task{Rule: t.Rule.InHindsight(), Span: span}, t.replay.Alerts, nil)
 	if err != nil {
 		pace.Refused()
 		return

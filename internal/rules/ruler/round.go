@@ -81,7 +81,7 @@ func (r *round) tasksOf(stage []*ruleset.Rule) (tasks []*task) {
 		ready := r.readinessOf(rule, memory.inputs, due)
 		series := max(len(memory.series), state.Unlisted, len(state.Alerts))
 		span, missed := memory.pace.Next(schedule.Situation{
-			Grid: r.group.Grid, Done: state.Done, Inputs: ready.allowed, Series: series, Now: r.now, Uptime: r.uptime,
+			Grid: r.group.Grid, Done: state.Done, Inputs: min(ready.allowed, r.unsureAfter(rule)), Series: series, Now: r.now, Uptime: r.uptime,
 		})
 		if span.N > 0 {
 			live := r.now-span.First < liveAge && span.Step <= liveInterval

@@ -22,7 +22,7 @@ type task struct {
 	missed int
 
 	inputsUntil int64     // the latest time for which the rules that it reads have stored their results
-	first       eval.Task // what is evaluated now. It is Task, unless that is ahead of its inputs.
+	first       eval.Task // what an alerting rule evaluates now. It is Task, unless that is ahead of its inputs.
 
 	done     chan struct{} // is closed once evaluate has set the next fields
 	err      error         // If set, the task must be repeated.
@@ -46,13 +46,8 @@ func (t *task) isAhead() bool { return t.Span.Last() > t.inputsUntil }
 func (r *round) evaluate(ctx context.Context, t *task) {
 	began := time.Now()
 	panicked := r.contain(func() {
-		var provisional bool
-		provisional, t.err = r.cfg.CheckSenders(ctx, t.first, r.senders(t))
-		if t.err != nil {
-			return
-		}
 		if t.Rule.Alerting {
-			r.evaluateAlerts(ctx, t, provisional || t.isAhead())
+			r.evaluateAlerts(ctx, t)
 		} else {
 			r.evaluateRecording(ctx, t)
 		}
@@ -69,6 +64,12 @@ func (r *round) senders(t *task) eval.Senders {
 }
 
 func (r *round) evaluateRecording(ctx context.Context, t *task) {
+	final, err := r.cfg.Final(ctx, t.Task, r.senders(t))
+	if err != nil {
+		t.err = err
+		return
+	}
+	t.Span = final
 	res, err := r.cfg.Record(ctx, t.Task, eval.Recording{Series: t.memory.series, At: t.state.SampledAt, Unlisted: t.state.Unlisted > 0 && len(t.memory.series) == 0})
 	t.err = err
 	t.tally = res.Tally
@@ -76,7 +77,12 @@ func (r *round) evaluateRecording(ctx context.Context, t *task) {
 	t.recorded = res.After
 }
 
-func (r *round) evaluateAlerts(ctx context.Context, t *task, provisional bool) {
+func (r *round) evaluateAlerts(ctx context.Context, t *task) {
+	provisional, err := r.cfg.CheckAlert(ctx, t.first, r.senders(t))
+	if err != nil {
+		t.err = err
+		return
+	}
 	excuse := r.cfg.ExcuseOutages(ctx, t.first.Rule, r.index(), r.uptime, r.now)
 	res, err := r.cfg.Alert(ctx, t.first, t.state.Alerts, excuse)
 	t.err = err
@@ -89,7 +95,7 @@ func (r *round) evaluateAlerts(ctx context.Context, t *task, provisional bool) {
 		return
 	}
 	t.replay = t.state.Replay
-	if provisional && t.replay == nil {
+	if (provisional || t.isAhead()) && t.replay == nil {
 		t.replay = &Replay{Done: t.Span.At(-1), Alerts: t.state.Alerts}
 	}
 	r.replay(ctx, t)

@@ -49,6 +49,7 @@ type faults struct {
 	nodesDown, registersDown, disksFull, alertmanagerDown bool
 	otherShardDown                                        bool   // one that holds nothing of the rules
 	refused, slow                                         string // queries with this text are refused, or take 40 s a step
+	tooLarge                                              string // queries with this text fail for good
 }
 
 type sentAlert struct {
@@ -259,6 +260,9 @@ func (g *gateway) query(ctx context.Context, q eval.Query) (result parser.Value,
 	err := g.call(func(f faults) (err error) {
 		if g.Hampered(ctx) || (f.refused != "" && strings.Contains(q.Text, f.refused)) {
 			return errDown
+		}
+		if f.tooLarge != "" && strings.Contains(q.Text, f.tooLarge) {
+			return fault.Invalid("too many series")
 		}
 		if f.slow == q.Text && !pulse.Sleep(ctx, time.Duration(grid.N)*40*time.Second) {
 			return ctx.Err()
