@@ -28,6 +28,7 @@ type Runner struct {
 	reader   store.StripReader
 	strips   store.StripList
 	lanes    lanes
+	atEnds   atEnds
 	out      []lane.Row
 	rows     partial.Rows
 	samples  store.Samples

@@ -57,6 +57,19 @@ type rowsVisit func(i int, g leaf.Grid, m lane.Mask, v []lane.Row) error
 
 // eachWindowRows visits every strip once.
 func (r *Runner) eachWindowRows(sh *store.Shard, strips []store.Strip, g leaf.Grid, visit rowsVisit) error {
+	kernel, ok := r.program.window.ofRows.(endsKernel)
+	if !ok || g.N > maxEndsSteps {
+		return r.eachFromRows(sh, strips, g, visit)
+	}
+	if err := r.eachFromEnds(sh, strips, g, kernel, visit); err != nil || len(r.atEnds.rest) == 0 {
+		return err
+	}
+	return r.eachFromRows(sh, r.atEnds.rest, g, func(i int, g leaf.Grid, m lane.Mask, v []lane.Row) error {
+		return visit(int(r.atEnds.places[i]), g, m, v)
+	})
+}
+
+func (r *Runner) eachFromRows(sh *store.Shard, strips []store.Strip, g leaf.Grid, visit rowsVisit) error {
 	return r.eachStrip(sh, strips, g, func(i int) error {
 		in := &r.reader
 		reached := g

@@ -1,0 +1,65 @@
+package store
+
+import (
+	"harborline.example/tidemark/internal/lane"
+	"harborline.example/tidemark/internal/store/head"
+)
+
+type (
+	// Window is the samples in (After, Until], or only their Tail.
+	Window = head.Window
+	// Ends is the first and the last sample that some lanes have in a window.
+	Ends = head.Ends
+)
+
+// MaxEndsStrips is the most strips that EachEnds should be given, since it keeps writers waiting.
+const MaxEndsStrips = 64
+
+// EachEnds visits the ends of a few recent windows, as far as the samples since the last checkpoint settle them. That opens no
+// file and copies nothing. It sets settled[i] if it has visited every lane of strip i in every window.
+//
+// The windows are in order, and have one length. visit runs under the shard's lock, and e is its scratch.
+func (sh *Shard) EachEnds(e *Ends, strips []Strip, windows []Window, settled []bool, visit func(strip, window int)) {
+	first, last := &windows[0], &windows[len(windows)-1]
+	in := Range{MinT: first.After + 1, MaxT: last.Until, From: first.Until, Tail: first.Tail}
+	clear(settled)
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	if sh.err != nil || in.MinT < sh.floor {
+		return
+	}
+	e.Count = int(sh.warmStrips(strips, in)) // keeps the loads from being optimized away
+	for i := range strips {
+		s := &strips[i]
+		if s.Mask&^sh.arena.Live(s.ID) != 0 || s.Mask == 0 {
+			continue
+		}
+		strip := s.ID.Number
+		if s.Mask&sh.arena.Odd(strip) != 0 {
+			strip = sh.oneShownStrip(strip, s.Mask, in)
+		}
+		settled[i] = strip != 0
+		for k := 0; k < len(windows) && settled[i]; k++ {
+			for rest := s.Mask; rest != 0 && settled[i]; {
+				t, lanes := sh.arena.Current(strip, rest)
+				tried := t.Ends(e, &windows[k], lanes)
+				rest &^= tried
+				settled[i] = e.Lanes == tried
+				if settled[i] {
+					visit(i, k)
+				}
+			}
+		}
+	}
+}
+
+// oneShownStrip returns what shownStrip does for each of some lanes, or 0 if they differ. The caller holds mu.
+func (sh *Shard) oneShownStrip(strip uint32, lanes lane.Mask, in Range) uint32 {
+	shown := sh.shownStrip(sh.arena.Slot(strip, lanes.First()), lanes.First(), in)
+	for l := range (lanes & (lanes - 1)).All() {
+		if sh.shownStrip(sh.arena.Slot(strip, l), l, in) != shown {
+			return 0
+		}
+	}
+	return shown
+}
