@@ -220,6 +220,7 @@ func (f *fileRead) needSpan(tl *block.Timeline, k, number int, hasHoles bool) (e
 		f.T = f.T[:int(from)+end-first]
 		s.start -= int32(first)
 	}
+	s.end = s.start + int32(count)
 	s.to = int32(len(f.T))
 	f.sections = append(f.sections, s)
 	return nil

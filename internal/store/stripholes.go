@@ -122,6 +122,7 @@ func (r *StripReader) listFalls() error {
 	var (
 		latest, first, last lane.Row
 		begun               lane.Mask // the lanes that latest has
+		cutShort            lane.Mask // those that have had a part which goes on after the range
 	)
 	for i := range r.parts {
 		p := &r.parts[i]
@@ -142,7 +143,12 @@ func (r *StripReader) listFalls() error {
 			}
 			latest[l] = last[l]
 		}
+		// A header's last value may be from after the range, and a later file may have late samples from before that.
+		s.falls |= p.mask & cutShort
 		begun |= p.mask
+		if s.to < s.end {
+			cutShort |= p.mask
+		}
 	}
 	for i := range r.sections {
 		if s := &r.sections[i]; s.falls != 0 {

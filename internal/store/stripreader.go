@@ -79,10 +79,10 @@ type Fall struct {
 // section is some rows whose times ascend: those in range of one span of a file's timeline, or of one table.
 type section struct {
 	origin
-	start    int32 // where the first row of the span or the table would be in T
-	from, to int32
-	mask     lane.Mask // the lanes that have a part in it
-	falls    lane.Mask
+	start, end int32     // where all the rows of the span or the table would be in T
+	from, to   int32     // where those in range are
+	mask       lane.Mask // the lanes that have a part in it
+	falls      lane.Mask
 }
 
 // origin is equal for sections that have the same times. It is zero for a table.
@@ -201,7 +201,7 @@ func (r *StripReader) addTable(t *tableCopy) {
 	if !r.reuse(fits) {
 		from := int32(len(r.T))
 		r.T = append(r.T, r.times...)
-		r.sections = append(r.sections, section{start: from, from: from, to: int32(len(r.T))})
+		r.sections = append(r.sections, section{start: from, end: int32(len(r.T)), from: from, to: int32(len(r.T))})
 	}
 	r.addPart(len(r.sections)-1, t.mask).table = &t.Table
 }

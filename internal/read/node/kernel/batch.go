@@ -229,18 +229,3 @@ func (b *batch) subquery() (failed error) {
 	})
 	return errors.Join(err, failed)
 }
-
-// EvalInto is EvalEach into a buffer. Series i gets the g.N values from out[i*g.N] on. odd is called too for a series
-// whose steps are not Plain. r.SamplesRead is the total. r.Trim must not be set.
-func (r *Runner) EvalInto(sh *store.Shard, series []store.Series, g leaf.Grid, out []float64, odd func(i int, steps *partial.Steps)) error {
-	var read int64
-	err := r.EvalEach(sh, series, g, func(i int, steps *partial.Steps) {
-		copy(out[i*g.N:], steps.V)
-		read += r.SamplesRead
-		if !steps.Plain() {
-			odd(i, steps)
-		}
-	})
-	r.SamplesRead = read
-	return err
-}

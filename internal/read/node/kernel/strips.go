@@ -37,21 +37,6 @@ func (r *Runner) EvalStrips(sh *store.Shard, strips []store.Strip, g leaf.Grid, 
 	})
 }
 
-// EvalStripsInto is EvalStrips into a buffer, in which strip i has the g.N rows from out[i*g.N] on. Lanes that are not selected or
-// not settled may get any value. r.SamplesRead is the total. r.Trim must not be set.
-func (r *Runner) EvalStripsInto(sh *store.Shard, strips []store.Strip, g leaf.Grid, out []lane.Row, unsettled []lane.Mask) error {
-	var read int64
-	err := r.EvalStrips(sh, strips, g, unsettled, func(i int, rows *partial.Rows) {
-		copy(out[i*g.N:], rows.V)
-		read += r.SamplesRead
-		if rows.Note != "" {
-			unsettled[i] |= rows.Mask
-		}
-	})
-	r.SamplesRead = read
-	return err
-}
-
 // rowsVisit takes the window function's values for the lanes m of strip i. g is the grid, or with Trim a part of it.
 type rowsVisit func(i int, g leaf.Grid, m lane.Mask, v []lane.Row) error
 

@@ -307,3 +307,22 @@ func TestStaleMarkersBesideBlocksThatAreLeftUnread(t *testing.T) {
 		}
 	}
 }
+
+// The last value in a tile's header may be from after the range, and then says nothing of a reset within it.
+func TestAResetBesideALateSampleInAnotherFile(t *testing.T) {
+	at := func(second int64, v float64) promql.FPoint { return promql.FPoint{T: epoch + second*1000, F: v} }
+	points := []promql.FPoint{at(10, 90), at(20, 100), at(30, 1), at(40, 0)}
+	f := newFleet(t, 1)
+	for _, id := range []string{"a", "b"} {
+		f.series = append(f.series, promql.Series{Metric: labels.FromStrings("__name__", "m", "id", id), Floats: points})
+	}
+	for _, file := range [][]int{{0, 1, 3}, {2}} {
+		for _, i := range file {
+			for _, s := range f.series {
+				f.shards[0].Append(s.Metric, points[i].T, points[i].F)
+			}
+		}
+		f.shards[0].Flush()
+	}
+	f.check(t, rand.New(rand.NewPCG(1, 1)), leafOf(leaf.Leaf{Series: "rate(_[W])", Reach: minute}), leaf.Instant(epoch+35_000), oracle.Tolerance{})
+}
