@@ -28,7 +28,7 @@ func (s State) Adoptions(shard cluster.ShardID, d cluster.Directory) (entries []
 }
 
 func (m *metricState) mayHaveSeries(shard cluster.ShardID, d cluster.Directory) bool {
-	if m.stage != serving || m.grid != nil {
+	if m.move != nil || m.grid != nil {
 		return m.stage != released
 	}
 	byLayout := cluster.NewDirectory(d.Layout()).Route(cluster.Whole(m.name))

@@ -15,11 +15,12 @@ import (
 
 // logs is a cluster without faults or samples, in which entries commit at once.
 type logs struct {
-	t       testing.TB
-	layout  placement.Layout
-	states  [8]State
-	index   uint64
-	entries []logged
+	t         testing.TB
+	layout    placement.Layout
+	states    [8]State
+	index     uint64
+	entries   []logged
+	published cluster.Directory // as drivers know it
 }
 
 type logged struct {
@@ -27,6 +28,7 @@ type logged struct {
 	entry  Entry
 	state  State
 	result Result
+	effect Effect
 }
 
 func newLogs(t testing.TB) *logs { return &logs{t: t, layout: placement.Layout{Shards: 8, Spread: 2}} }
@@ -45,9 +47,9 @@ func (l *logs) directory() cluster.Directory {
 
 func (l *logs) append(shard cluster.ShardID, e Entry) Result {
 	l.index++
-	state, result, _ := l.states[shard].Apply(cluster.Position{Epoch: 1, Index: l.index}, e)
+	state, result, effect := l.states[shard].Apply(cluster.Position{Epoch: 1, Index: l.index}, e)
 	l.states[shard] = state
-	l.entries = append(l.entries, logged{shard, e, state, result})
+	l.entries = append(l.entries, logged{shard, e, state, result, effect})
 	return result
 }
 
@@ -65,9 +67,9 @@ func (l *logs) plan() *Move {
 // drive runs a new driver until it is idle, or is about to send a step. The driver's clock starts at 0 and jumps to waited.
 func (l *logs) drive(shard cluster.ShardID, waited time.Duration, stopAt Step) {
 	d := NewDriver(shard)
-	calls := d.Calls(l.states[shard], cluster.Directory{}, 0)
+	calls := d.Calls(l.states[shard], l.published, 0)
 	for {
-		calls = append(calls, d.Calls(l.states[shard], cluster.Directory{}, waited)...)
+		calls = append(calls, d.Calls(l.states[shard], l.published, waited)...)
 		if len(calls) == 0 || calls[0].Entry.Step == stopAt {
 			return
 		}
@@ -84,7 +86,9 @@ func (l *logs) serve(c Call) Result {
 		return Result{OK: true}
 	case Copy:
 		load, ok := Snapshot{State: l.states[c.Shard], Index: l.index}.NextLoad(c, EndOfTime)
-		require.True(l.t, ok)
+		if !ok {
+			return Result{}
+		}
 		load.Samples = []byte("samples")
 		return l.append(c.Target, load)
 	}

@@ -284,6 +284,11 @@ func (x *widening) tickDrivers() {
 		for _, shard := range x.shards() {
 			d := x.drivers[n.index][shard]
 			leads := p.core.Leads(shard)
+			if leads && x.chance(0.2) { // No log loses a committed entry here, so these must do no harm.
+				for _, e := range x.contents[p.stores[shard]].moves.Adoptions(shard, x.planner) {
+					x.send(n.index, n, x.appendTo(shard, x.stepEntry(e)), func(reply) {})
+				}
+			}
 			switch {
 			case d != nil && d.alive():
 				d.dropped = !leads && x.chance(0.1)
@@ -339,7 +344,7 @@ func (x *widening) serve(call widen.Call) request {
 		return x.copyFrom(call)
 	case widen.Warm:
 		return func(p *process, respond func(reply)) {
-			warm := reply{Result: widen.Result{OK: !x.chance(x.stragglers / 10)}}
+			warm := reply{Result: widen.Result{OK: !x.chance(x.stragglers / 10), Pending: x.chance(0.1)}}
 			p.after(x.between(0, 200*ms), func() { respond(warm) })
 		}
 	}
