@@ -1,5 +1,5 @@
 // Package widen is the protocol that moves one metric to more shards while the metric is written and read. It has no I/O,
-// goroutines or timers. No role runs it yet: package write/sim tests it over the replication protocol.
+// goroutines or timers. Package write/host runs it, and package write/sim tests it over the replication protocol.
 //
 // A Move copies the whole metric from its present shards, the sources, to a Grid of other shards, the targets. The switch is a
 // two-phase commit with presumed abort. The first source is the coordinator. Each step is a log entry that is safe to
@@ -16,7 +16,8 @@
 //	Open              each target      targets      targets
 //	Finish            the coordinator  targets      targets
 //
-// After Cancel, each source and target gets Rollback.
+// After Cancel, each source and target gets Rollback. A shard that has given up a metric logs Shed until none of its series is
+// live, and one that has lost steps to accept-loss logs Adopt.
 //
 // # Driving it
 //
