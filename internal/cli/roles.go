@@ -121,6 +121,7 @@ type nodeCmd struct {
 
 	TestBackfill        *duration     `hidden:"" help:"For tests of young summaries: backfill only this far."`
 	TestCheckpointEvery time.Duration `hidden:"" help:"For tests of damaged files: checkpoint this often."`
+	TestBreakpoints     string        `hidden:"" help:"For tests of moves: pause at the moment that a file in this folder names."`
 }
 
 func (cmd nodeCmd) Run(c console) error {
@@ -129,7 +130,7 @@ func (cmd nodeCmd) Run(c console) error {
 		return err
 	}
 	shell.Zone = cmd.Zone
-	cfg := node.Config{Config: shell, Controllers: addressTexts(cmd.Controllers), CheckpointEvery: cmd.TestCheckpointEvery}
+	cfg := node.Config{Config: shell, Controllers: addressTexts(cmd.Controllers), CheckpointEvery: cmd.TestCheckpointEvery, Breakpoints: cmd.TestBreakpoints}
 	if cmd.TestBackfill != nil {
 		cfg.BackfillLimit = func() time.Duration { return time.Duration(*cmd.TestBackfill) }
 	}

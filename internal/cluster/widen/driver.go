@@ -115,14 +115,14 @@ func (d *Driver) askIfOverdue(m metricState, now time.Duration) {
 		d.waits[m.name] = wait{m.move.To.Version, now}
 		return
 	}
-	timeout, question := InquireEvery, inquiring
-	if m.stage == frozen {
-		timeout, question = FreezeTimeout, cancelling
+	timeout, question, rollsBack := InquireEvery, inquiring, []cluster.ShardID{d.shard}
+	if m.stage == frozen { // The coordinator may have no driver, and its next one would not know of a cancelled move.
+		timeout, question, rollsBack = FreezeTimeout, cancelling, m.move.participants()
 	}
 	if now-w.since < timeout {
 		return
 	}
-	r := &run{move: m.move, rollsBack: []cluster.ShardID{d.shard}}
+	r := &run{move: m.move, rollsBack: rollsBack}
 	r.enter(question)
 	d.runs = append(d.runs, r)
 	d.waits[m.name] = wait{w.version, now}

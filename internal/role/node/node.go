@@ -36,6 +36,8 @@ type Config struct {
 	BackfillLimit func() time.Duration
 	// CheckpointEvery is 0 except in tests that need files soon.
 	CheckpointEvery time.Duration
+	// Breakpoints is empty except in tests of moves. See breakpointIn.
+	Breakpoints string
 }
 
 // Run serves until ctx ends or the cluster turns the node away.
@@ -71,7 +73,7 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	shards, st, err := openShards(p, agent, cfg.CheckpointEvery)
+	shards, st, err := openShards(p, agent, cfg)
 	if err != nil {
 		return err
 	}
@@ -130,7 +132,7 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 	return nil
 }
 
-func openShards(p *process.Process, agent *member.Agent, checkpointEvery time.Duration) (*host.Host, *store.Store, error) {
+func openShards(p *process.Process, agent *member.Agent, cfg Config) (*host.Host, *store.Store, error) {
 	damage := newDamages()
 	st, err := store.Open(filepath.Join(p.Dir, shardsDir), store.Options{
 		MaxMetadataBytes: p.Memory / 16, MaxExemplarBytes: p.Memory / 32, MaxMappings: maxMappings(),
@@ -145,7 +147,8 @@ func openShards(p *process.Process, agent *member.Agent, checkpointEvery time.Du
 		ID: p.Self.ID, Self: p.Self, Dir: filepath.Join(p.Dir, logDir), Store: st, Control: agent, Server: p.Server, Pool: p.Pool,
 		LedgerFile: filepath.Join(p.Dir, "series-limit"), SealFile: filepath.Join(p.Dir, "seals"),
 		MaxLogBytes: p.Memory / 8, // what is logged stays in memory until its checkpoint
-		MaxSeries:   p.Memory / cluster.MemoryPerSeries, CheckpointEvery: checkpointEvery, Logger: p.Logger, Registerer: p.Registry,
+		MaxSeries:   p.Memory / cluster.MemoryPerSeries, CheckpointEvery: cfg.CheckpointEvery, Logger: p.Logger, Registerer: p.Registry,
+		Breakpoint: breakpointIn(cfg.Breakpoints, p.Self.ID),
 	})
 	if err != nil {
 		return nil, nil, err

@@ -44,8 +44,7 @@ func (h *Host) carryOut(ctx context.Context, calls []widen.Call, progress movePr
 	case widen.Copy:
 		return h.askToCopy(ctx, widen.CopyRequestOf(calls))
 	case widen.Warm:
-		isCold := time.Since(progress.warming) < maxWarming && !h.areWarm(ctx, calls[0].Move.To)
-		return slices.Repeat([]widen.Result{{OK: true, Pending: isCold}}, len(calls))
+		return slices.Repeat([]widen.Result{{OK: true, Pending: !h.maySwitch(ctx, calls[0].Move.To, progress)}}, len(calls))
 	}
 	frame := make(batch.Frame, len(calls))
 	for i, c := range calls {
@@ -188,6 +187,20 @@ type Warmth func(metric string, targets []cluster.ShardID) bool
 
 // SetWarmth makes moves wait for this node's summaries.
 func (h *Host) SetWarmth(w Warmth) { h.mover.warmth.Store(&w) }
+
+// maySwitch reports whether every replica of the targets has the history, and their summaries are covered. Without the first, a
+// node that is away would keep the metric only on shards that have released it, and be of no use if the others were lost.
+func (h *Host) maySwitch(ctx context.Context, to *widen.Grid, progress moveProgress) bool {
+	if time.Since(progress.warming) < maxWarming && !h.areWarm(ctx, to) {
+		return false
+	}
+	m := h.cfg.Control.Map()
+	if slices.ContainsFunc(to.Shards, func(id cluster.ShardID) bool { return lacksReplica(&m.Shards[id]) }) {
+		pulse.Sleep(ctx, warmWait)
+		return false
+	}
+	return true
+}
 
 // areWarm asks every node to which gateways would send a target's reads from summaries.
 func (h *Host) areWarm(ctx context.Context, to *widen.Grid) bool {

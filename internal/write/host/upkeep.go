@@ -248,7 +248,10 @@ func (h *Host) missesPeer() bool {
 		if int(s.id) >= len(m.Shards) || s.permit.Load() == nil {
 			return false
 		}
-		shard := &m.Shards[s.id]
-		return slices.ContainsFunc(shard.Replicas, func(id cluster.ID) bool { return id != shard.Joining && !shard.View.Has(id) })
+		return lacksReplica(&m.Shards[s.id])
 	})
+}
+
+func lacksReplica(shard *cluster.Shard) bool {
+	return slices.ContainsFunc(shard.Replicas, func(id cluster.ID) bool { return id != shard.Joining && !shard.View.Has(id) })
 }

@@ -1,0 +1,130 @@
+package widen
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/bench/fleet"
+	"harborline.example/tidemark/internal/pulse"
+)
+
+// breakpoints is a cluster whose nodes pause themselves at a chosen moment of a move.
+type breakpoints struct {
+	*rig.Cluster
+	dir string
+}
+
+func startWithBreakpoints(t *testing.T, o rig.Options) breakpoints {
+	dir := t.TempDir()
+	o.Flags = map[string][]string{"node": {"--test-breakpoints", dir, "--test-checkpoint-every", "3s"}}
+	return breakpoints{rig.Start(t, o), dir}
+}
+
+// moveUntil begins moves until a node has reached a moment, and returns that node. A move can be cancelled before then, since
+// the fault before may still be having effects.
+func (b breakpoints) moveUntil(moment string, shards int) (paused *fleet.Process) {
+	b.T.Helper()
+	require.NoError(b.T, os.WriteFile(filepath.Join(b.dir, moment), nil, 0o600))
+	ctx, stop := context.WithCancel(b.T.Context())
+	var asking sync.WaitGroup
+	b.T.Cleanup(asking.Wait)
+	defer stop()
+	asking.Go(func() {
+		for pulse.Sleep(ctx, 200*time.Millisecond) {
+			b.Post("/api/v1/admin/widen", url.Values{"metric": {moving}, "shards": {strconv.Itoa(shards)}})
+		}
+	})
+	rig.Until(b.T, "a node reaches "+moment, func() bool {
+		i := slices.IndexFunc(b.Nodes, func(p *fleet.Process) bool { return os.Remove(filepath.Join(b.dir, p.ID)) == nil })
+		if i >= 0 {
+			paused = b.Nodes[i]
+		}
+		return i >= 0
+	})
+	return paused
+}
+
+func (b breakpoints) awaitEnd() {
+	b.T.Helper()
+	rig.Until(b.T, "the move ends", func() bool {
+		if b.Get("/api/v1/cluster").Code != http.StatusOK {
+			return false
+		}
+		st := b.Status()
+		return st.Leader != "" && len(st.Moves) == 0
+	})
+}
+
+// A step is sent by the coordinator's primary, or a Load by a source's. It commits on the primary of the shard that it is for.
+func TestAMoveSurvivesAFaultAtEveryStep(t *testing.T) {
+	moments := map[string][]string{
+		"sender": {
+			"sending-begin", "sending-load", "warming", "sending-freeze", "sending-last-load",
+			"sending-decide", "sending-release", "sending-open", "sending-finish",
+		},
+		"receiver": {
+			"committed-plan", "committed-begin", "committed-load", "committed-freeze", "committed-last-load",
+			"committed-decide", "committed-release", "committed-open", "committed-finish",
+		},
+	}
+	for victim, moments := range moments {
+		for _, fault := range []string{"killed", "paused"} {
+			t.Run(victim+" is "+fault, func(t *testing.T) {
+				rig.Parallel(t)
+				testFaults(t, moments, fault == "killed")
+			})
+		}
+	}
+}
+
+func testFaults(t *testing.T, moments []string, kills bool) {
+	b := startWithBreakpoints(t, rig.Options{Nodes: 4, Gateways: 2, Shards: 8, Spread: 2})
+	l := startLoad(b.Cluster, true)
+	firstDecided := slices.IndexFunc(moments, func(m string) bool { return m == "sending-release" || m == "committed-decide" })
+	for i, moment := range moments {
+		before := gridOf(b.Cluster, moving).Generation
+		victim := b.moveUntil(moment, 4)
+		t.Logf("%s: %s has reached %s", time.Now().Format(time.StampMilli), victim.ID, moment)
+		if kills {
+			victim.Kill()
+		}
+		l.requireProgress() // so the others have taken over, and no write is left waiting
+		if kills {
+			require.NoError(t, victim.Start())
+		} else {
+			victim.Signal(syscall.SIGCONT)
+		}
+		b.AwaitWhole()
+		b.awaitEnd()
+		l.requireProgress()
+		if i >= firstDecided {
+			require.Greater(t, gridOf(b.Cluster, moving).Generation, before, "a move that is decided switches")
+		}
+	}
+}
+
+func TestAMoveNeedsNoController(t *testing.T) {
+	rig.Parallel(t)
+	b := startWithBreakpoints(t, rig.Options{Gateways: 2, Shards: 8, Spread: 2})
+	l := startLoad(b.Cluster, true)
+	node := b.moveUntil("sending-begin", 4)
+	node.Signal(syscall.SIGCONT)
+	b.Controllers[0].Kill()
+	rig.Until(t, "the metric has moved", func() bool { return total(b.Cluster, "tidemark_widen_pause_seconds_count") == 1 })
+	l.requireProgress()
+	b.Restart(b.Controllers[0])
+	rig.Until(t, "the nodes have told the controller", func() bool { return gridOf(b.Cluster, moving).Generation == 1 })
+	l.requireProgress()
+}
