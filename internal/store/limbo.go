@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -25,7 +26,7 @@ type limboIndexes struct {
 // Some of those series may have come back to life since.
 type limboIndex struct {
 	index.Metric
-	all   []*retiree // in the order of their keys, without the streams
+	all   []*retiree // by compareRetirees, without the streams
 	peers map[segment.Key]*retiree
 	size  int // of peers at first
 }
@@ -56,6 +57,14 @@ func (x *limboIndex) retireeOf(h *index.Hit) *retiree {
 	return nil
 }
 
+// compareRetirees puts series in the order of files, and those of a strip in that of their lanes.
+func compareRetirees(a, b *retiree) int {
+	if a.key.Source() != b.key.Source() {
+		return cmp.Compare(a.key.Source(), b.key.Source())
+	}
+	return cmp.Or(cmp.Compare(a.strip.Serial, b.strip.Serial), cmp.Compare(a.buffer.Place().Lane, b.buffer.Place().Lane))
+}
+
 // limboOf returns the index of a metric's series in limbo, or nil if there are none. The caller holds mu.
 func (sh *Shard) limboOf(name string) *limboIndex {
 	metric := segment.MetricHash(name)
@@ -70,7 +79,7 @@ func (sh *Shard) limboOf(name string) *limboIndex {
 	if x == nil {
 		x = &limboIndex{peers: peers, size: len(peers)}
 		x.all = slices.DeleteFunc(slices.Collect(maps.Values(peers)), func(r *retiree) bool { return r.is(aStream) })
-		slices.SortFunc(x.all, func(a, b *retiree) int { return a.key.Compare(b.key) })
+		slices.SortFunc(x.all, compareRetirees)
 		for slot := range uint32(len(x.all)) {
 			x.Add(slot)
 		}

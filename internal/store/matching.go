@@ -121,18 +121,27 @@ func (sel *Selection) InSlices() *Selection {
 	return sel
 }
 
+// prepare sets the slow matchers apart. Later calls do nothing.
+func (sel *Selection) prepare() {
+	if sel.prepared {
+		return
+	}
+	sel.prepared = true
+	var rest []*labels.Matcher
+	sel.ms, rest = sel.sh.divide(sel.ms)
+	if len(rest) > 0 { // They need all the labels.
+		sel.sieve = &sieve{ms: rest, verdicts: map[verdict]bool{}}
+		sel.names = nil
+		sel.liveAs = labels.EmptyLabels()
+	}
+}
+
 // Next appends up to most series, and none only if there are no more.
 func (sel *Selection) Next(dst []Series, most int) (_ []Series, err error) {
 	if sel.inSlices {
 		sel.sliceBegan = time.Now()
 	}
-	if !sel.begun {
-		var rest []*labels.Matcher
-		sel.ms, rest = sel.sh.divide(sel.ms)
-		if len(rest) > 0 { // They need all the labels.
-			sel.sieve, sel.names, sel.liveAs = &sieve{ms: rest, verdicts: map[verdict]bool{}}, nil, labels.EmptyLabels()
-		}
-	}
+	sel.prepare()
 	s := sel.sieve
 	if s == nil {
 		return sel.next(dst, most)

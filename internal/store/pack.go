@@ -55,6 +55,7 @@ func (c *capture) pack() (*segment.Segment, error) {
 
 // catalog returns the entries of the captured retirees.
 func (c *capture) catalog() (retired []segment.Entry) {
+	slices.SortFunc(c.retirees, compareRetirees)
 	for _, r := range c.retirees {
 		e := r.entry()
 		if r.choice != nil {

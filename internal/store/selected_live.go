@@ -9,12 +9,10 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/index"
 	"harborline.example/tidemark/internal/store/labelpool"
-	"harborline.example/tidemark/internal/store/segment"
 )
 
 // liveList is the live series that a selection found when it began. Their places, labels and classes need no lock.
@@ -118,9 +116,9 @@ func (sh *Shard) seriesIn(strip head.StripID, live lane.Mask, i int, since *depa
 	return &gone.series, gone.slot
 }
 
-// warmHits brings the series of some hits into the cache, or only the first of each. Each loop takes one step of the way, so
-// that its misses overlap. The caller holds mu.
-func (sh *Shard) warmHits(hits []index.Hit, onlyFirst bool) {
+// warmHits brings the series of some hits into the cache. Each loop takes one step of the way, so that its misses overlap.
+// The caller holds mu.
+func (sh *Shard) warmHits(hits []index.Hit) {
 	var (
 		sum   uint64
 		slots [viewLen]uint32
@@ -131,9 +129,6 @@ func (sh *Shard) warmHits(hits []index.Hit, onlyFirst bool) {
 	}
 	for k := range hits {
 		lanes := hits[k].Lanes & sh.arena.Live(hits[k].Strip)
-		if onlyFirst {
-			lanes &= -lanes
-		}
 		for ; lanes != 0 && n < len(slots); lanes &= lanes - 1 {
 			slots[n] = sh.arena.Slot(hits[k].Strip.Number, lanes.First())
 			n++
@@ -147,60 +142,6 @@ func (sh *Shard) warmHits(hits []index.Hit, onlyFirst bool) {
 	}
 	runtime.KeepAlive(sum)
 }
-
-// appendLive appends the series of some hits that overlap the range. They are at most viewLen.
-func (sel *Selection) appendLive(dst []Series, hits []index.Hit, view *index.View) []Series {
-	var (
-		refs    [viewLen]labelpool.Ref
-		classes [lane.Count]uint32
-	)
-	sh := sel.sh
-	had := len(dst)
-	dst = slices.Grow(dst, min(lane.Count*len(hits), viewLen))
-	sh.reading(func() {
-		sh.warmHits(hits, false)
-		for k := range hits {
-			h := &hits[k]
-			live := sh.arena.Live(h.Strip)
-			view.Classes(h, &classes)
-			for lanes := h.Lanes; lanes != 0; lanes &= lanes - 1 {
-				i := lanes.First()
-				s, slot := sh.seriesIn(h.Strip, live, i, sel.live.since)
-				if !s.overlaps(sel.mint, sel.maxt) && !sel.allLive {
-					continue
-				}
-				refs[len(dst)-had] = view.Labels(h, i)
-				dst = dst[:len(dst)+1]
-				dst[len(dst)-1].setLive(s, slot, h, classes[i], sel.oneRead)
-			}
-		}
-	})
-	if sel.liveAs.IsEmpty() {
-		sel.recent.label(dst[had:], refs[:], &sel.live.text)
-		return dst
-	}
-	for i := had; i < len(dst); i++ {
-		dst[i].lset = sel.liveAs
-	}
-	return dst
-}
-
-// setLive sets all of h but its labels.
-func (h *Series) setLive(s *series, slot uint32, hit *index.Hit, class uint32, oneRead bool) {
-	h.ID = ID{s.key, batch.MakeRef(slot, s.gen)}
-	h.class = class
-	h.life = coarseRange{}
-	h.filed = false
-	h.place = 0
-	h.turns = nil
-	if oneRead {
-		h.life = coarsen(segment.Range{MinT: s.oldest, MaxT: max(s.newest, lastCoarse)})
-		h.place = placeOf(hit)
-	}
-}
-
-// placeOf is Series.Place for the lanes of a hit.
-func placeOf(h *index.Hit) uint64 { return uint64(h.Scrape)<<32 | uint64(h.Strip.Serial) }
 
 // noteLive adds to given the listed series that have one Key.Scrape, unless it has done so before. Few live series share that
 // with a retired one, so most are never looked at. All must have been taken. The catalogs to come hold nothing after until.
@@ -218,7 +159,7 @@ func (sel *Selection) noteLive(scrape uint16, until int64) {
 	sh := sel.sh
 	for some := range slices.Chunk(l.hits[from:to], viewLen/lane.Count) {
 		sh.reading(func() {
-			sh.warmHits(some, false)
+			sh.warmHits(some)
 			for k := range some {
 				h := &some[k]
 				live := sh.arena.Live(h.Strip)

@@ -34,13 +34,12 @@ type Selection struct {
 	inSlices   bool
 	sliceBegan time.Time
 
-	begun  bool
-	*lists // nil before the first Next and after the last
+	prepared, begun bool
+	*lists          // nil before the first Next and after the last
 
 	listedUntil int64     // the newest time in the catalogs
 	catalogs    []catalog // those still to read, the newest last
 	page        *segment.Page
-	pages       uint64 // begun
 	lastNote    string
 	lastTurns   *catalogTurns
 	generation  uint64                    // of the shard, at the first Next
@@ -67,8 +66,7 @@ type lists struct {
 	live   liveList
 	ready  []Series // retired
 	taken  int      // of ready
-	hits   []index.Hit
-	recent recentClasses
+	picked Picked   // scratch
 }
 
 var spareLists = sync.Pool{New: func() any { return new(lists) }}
@@ -114,12 +112,13 @@ func (sel *Selection) next(dst []Series, most int) ([]Series, error) {
 	for err == nil && len(dst)-had < most && sel.lists != nil {
 		room := most - (len(dst) - had)
 		if sel.live.series > 0 {
-			var view *index.View
-			sel.hits, view = sel.live.take(sel.hits[:0], min(room, viewLen), len(dst) == had)
-			if len(sel.hits) == 0 {
+			p := &sel.picked
+			p.follow(sel)
+			p.take(min(room, viewLen), len(dst) == had)
+			if len(p.hits) == 0 {
 				break
 			}
-			dst = sel.appendLive(dst, sel.hits, view)
+			dst = p.appendLive(dst, p.hits)
 			continue
 		}
 		dst, err = sel.appendRetired(dst, room)
@@ -143,7 +142,8 @@ func (sel *Selection) appendRetired(dst []Series, most int) ([]Series, error) {
 		return dst, sel.readPage()
 	}
 	sel.live = liveList{hits: sel.live.hits[:0]}
-	sel.recent.forget()
+	sel.picked.follow(nil)
+	sel.picked = Picked{hits: sel.picked.hits, recent: sel.picked.recent}
 	spareLists.Put(sel.lists)
 	sel.lists = nil
 	sel.given = keySet{}
@@ -231,21 +231,25 @@ func (sel *Selection) listMemory(mint int64) {
 // listLimbo lists the retired series that are in no catalog yet. The caller holds mu.
 func (sel *Selection) listLimbo() {
 	add := func(r *retiree, class uint32) {
-		if life := r.entry().Range; life.Overlaps(sel.mint, sel.maxt) {
-			sel.add(Series{ID: ID{key: r.key}, lset: r.lset, class: class}, life, sel.listedUntil)
+		if e := r.entry(); e.Overlaps(sel.mint, sel.maxt) {
+			sel.add(Series{ID: ID{key: r.key}, lset: r.lset, class: class}, e.Range, e.Place, sel.listedUntil)
 		}
 	}
 	name, fixed := segment.MetricOf(sel.ms)
 	if !fixed {
-		sel.sh.eachRetiree(sel.ms, func(r *retiree) { add(r, 0) })
-		slices.SortFunc(sel.ready, func(a, b Series) int { return a.key.Compare(b.key) })
+		var all []*retiree
+		sel.sh.eachRetiree(sel.ms, func(r *retiree) { all = append(all, r) })
+		slices.SortFunc(all, compareRetirees)
+		for _, r := range all {
+			add(r, 0)
+		}
 		return
 	}
 	x := sel.sh.limboOf(name)
 	if x == nil {
 		return
 	}
-	hits, series := x.Select(sel.hits[:0], sel.ms, x)
+	hits, series := x.Select(sel.picked.hits[:0], sel.ms, x)
 	view := x.View(x)
 	sel.classify(&x.Metric, &view, x, series, true)
 	var classes [lane.Count]uint32
@@ -255,13 +259,14 @@ func (sel *Selection) listLimbo() {
 			add(r, classes[0])
 		}
 	}
-	sel.hits = hits
+	sel.picked.hits = hits
 }
 
 // add adds a retired series. The catalogs still to come hold nothing after listedUntil.
-func (sel *Selection) add(s Series, life segment.Range, listedUntil int64) {
+func (sel *Selection) add(s Series, life segment.Range, place segment.Place, listedUntil int64) {
 	if sel.oneRead {
-		s.life, s.place = coarsen(life), 1<<63|sel.pages
+		s.place = place
+		s.life = coarsen(life)
 	}
 	sel.ready = append(sel.ready, s)
 	sel.noteGiven(s.key, life.MinT, listedUntil)
@@ -285,7 +290,6 @@ func (sel *Selection) readPage() error {
 	}
 	c, p := &sel.catalogs[last], sel.page
 	left := c.Left()
-	sel.pages++
 	err := c.file.wrap(c.Step(p, func() {
 		classed := sel.names != nil && sel.classes.beginPage(p)
 		scrape := -1
@@ -309,7 +313,7 @@ func (sel *Selection) readPage() error {
 			} else {
 				s.lset = p.Labels(row)
 			}
-			sel.add(s, life, older)
+			sel.add(s, life, p.Place(row), older)
 			if c.doubtful {
 				sel.ready[len(sel.ready)-1].life = coarseRange{}
 			}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
 )
@@ -67,6 +68,125 @@ func TestSelectionGivesEachSeriesOnceWithAllItsSamples(t *testing.T) {
 		}
 		require.Equal(t, want, got, "seed %d", seed)
 		require.Greater(t, len(classes), 7)
+	}
+}
+
+// Siblings differ in their label names, come late, and retire alone or together, also while they are being picked.
+func TestPickAgreesWithPrometheus(t *testing.T) {
+	for seed := range uint64(6) {
+		sh, r := storetest.New(t), rand.New(rand.NewPCG(seed, 1))
+		written, now := map[string]labels.Labels{}, int64(0)
+		round := func() {
+			now += 60_000
+			sh.Write(func(b *batch.Builder) {
+				for _, pod := range r.Perm(30)[:12] {
+					for _, id := range r.Perm(24)[r.IntN(8):] {
+						lset := siblingLabels(int(seed%3), pod, id)
+						b.Float(b.Define(lset), now, float64(lset.Hash()>>12))
+						written[lset.String()] = lset
+					}
+				}
+			})
+			sh.Sweep(math.MinInt64)
+			switch r.IntN(12) {
+			case 0, 1, 2:
+				sh.Flush()
+			case 3:
+				require.NoError(t, sh.Compact())
+			}
+		}
+		for range 40 {
+			round()
+			if r.IntN(10) == 0 {
+				sh.Reopen()
+			}
+			ms := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "m0")}[r.IntN(4)/3:]
+			for range r.IntN(3) {
+				name := []string{"__name__", "job", "pod", "le", "route"}[r.IntN(5)]
+				ms = append(ms, labels.MustNewMatcher(labels.MatchType(r.IntN(4)), name, []string{"", "1", "2|3", "m.", "1.*"}[r.IntN(5)]))
+			}
+			want := map[uint64]labels.Labels{}
+			for _, lset := range written {
+				if labels.Selector(ms).Matches(lset) {
+					want[lset.Hash()>>12] = lset
+				}
+			}
+			by := [][]string{nil, {}, {"pod"}, {"le", "job"}, {"route"}}[r.IntN(5)]
+			sel := sh.Selection(ms, 0, now).ForOneRead(by)
+			checkPicks(t, sh, sel, by, want, func() int {
+				if r.IntN(6) == 0 {
+					round()
+				}
+				return 1 + r.IntN(60)
+			})
+			require.Empty(t, want, "seed %d: %v", seed, ms)
+		}
+	}
+}
+
+// siblingLabels returns a series of a target, of kube-state-metrics, or with no job or instance.
+func siblingLabels(shape, pod, id int) labels.Labels {
+	b := labels.NewBuilder(labels.FromStrings("__name__", "m"+strconv.Itoa(id/20), "pod", strconv.Itoa(pod), "le", strconv.Itoa(id%5)))
+	if id%20 >= 5 {
+		b.Set("route", strconv.Itoa(id/5))
+	}
+	switch shape {
+	case 0:
+		b.Set("job", strconv.Itoa(pod%3)).Set("instance", strconv.Itoa(pod))
+	case 1:
+		b.Set("job", "1").Set("instance", "state")
+	}
+	return b.Labels()
+}
+
+// checkPicks deletes from want each series that sel gives. It knows a series by its value, and calls between before each pick.
+func checkPicks(t *testing.T, sh *storetest.Shard, sel *store.Selection, by []string, want map[uint64]labels.Labels, between func() (most int)) {
+	var (
+		p       store.Picked
+		samples store.Samples
+	)
+	classes := map[uint32]string{}
+	check := func(s store.Series, class uint32, lset labels.Labels) {
+		require.NoError(t, sh.Load(s, 0, math.MaxInt64, &samples))
+		whole, wanted := want[uint64(samples.V[0])]
+		require.True(t, wanted, "%v is not wanted, or comes twice", lset)
+		delete(want, uint64(samples.V[0]))
+		if by == nil || !lset.IsEmpty() {
+			require.Equal(t, whole.String(), lset.String())
+		}
+		names := append([]string{"__name__"}, by...)
+		values := whole.MatchLabels(true, names...).String()
+		require.Equal(t, values, s.Labels().MatchLabels(true, names...).String())
+		require.Equal(t, class, s.Class())
+		if before, seen := classes[class]; seen && class != 0 {
+			require.Equal(t, before, values)
+		}
+		classes[class] = values
+	}
+	for most := 30; ; {
+		require.NoError(t, sel.Pick(&p, most))
+		require.LessOrEqual(t, p.Len(), most)
+		if p.Len() == 0 {
+			return
+		}
+		most = between()
+		masks := make([]lane.Mask, len(p.Strips))
+		for k, strip := range p.Strips {
+			for i := range strip.Mask.All() {
+				masks[k] = lane.Only(i)
+				series := p.AppendSeries(nil, masks)
+				require.Len(t, series, 1)
+				check(series[0], p.Classes(k)[i], p.Labels(k, i))
+			}
+			masks[k] = 0
+		}
+		for _, s := range p.Series {
+			lset := labels.EmptyLabels()
+			if by == nil {
+				lset = s.Labels()
+			}
+			check(s, s.Class(), lset)
+		}
 	}
 }
 

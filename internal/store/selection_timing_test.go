@@ -89,7 +89,7 @@ func BenchmarkSelection(b *testing.B) {
 		room := make([]byte, 256<<20)
 		for _, q := range queries {
 			ms := matchersOf(b, q.selector)
-			for _, way := range []string{"first", "handles"} {
+			for _, way := range []string{"first", "handles", "strips"} {
 				b.Run(q.name+"/"+way, func(b *testing.B) {
 					var spent time.Duration
 					series := 0
@@ -100,7 +100,7 @@ func BenchmarkSelection(b *testing.B) {
 						evictCaches(room)
 						began := time.Now()
 						for _, sh := range shards {
-							series += drain(b, sh.Selection(ms, q.from, math.MaxInt64).ForOneRead(q.by))
+							series += drain(b, sh.Selection(ms, q.from, math.MaxInt64).ForOneRead(q.by), way != "handles")
 						}
 						spent += time.Since(began)
 					}
@@ -134,17 +134,29 @@ func BenchmarkSelection(b *testing.B) {
 	})
 }
 
-func drain(b *testing.B, sel *store.Selection) (total int) {
-	var series []store.Series
-	for {
-		var err error
-		series, err = sel.Next(series[:0], 192)
-		if err != nil {
+// drain takes all of a selection, with each series' class or else its labels, and counts them.
+func drain(b *testing.B, sel *store.Selection, byStrip bool) (total int) {
+	pick := sel.PickSeries
+	if byStrip {
+		pick = sel.Pick
+	}
+	for p := new(store.Picked); ; total += p.Len() {
+		if err := pick(p, 512); err != nil {
 			b.Fatal(err)
 		}
-		if len(series) == 0 {
+		if p.Len() == 0 {
 			return total
 		}
-		total += len(series)
+		for k, strip := range p.Strips {
+			if p.Classes(k)[strip.Mask.First()] != 0 {
+				continue
+			}
+			if k == 0 {
+				p.WarmLabels(0, len(p.Strips))
+			}
+			for i := range strip.Mask.All() {
+				p.Labels(k, i)
+			}
+		}
 	}
 }

@@ -122,7 +122,8 @@ type retiree struct {
 }
 
 func (r *retiree) entry() segment.Entry {
-	return segment.Entry{Key: r.key, Range: segment.Range{MinT: r.oldest, MaxT: r.newest}, Labels: r.lset}
+	place := segment.PlaceOf(r.strip.Serial, int(r.buffer.Place().Lane))
+	return segment.Entry{Key: r.key, Range: segment.Range{MinT: r.oldest, MaxT: r.newest}, Labels: r.lset, Place: place}
 }
 
 // Position is that of the last entry applied.

@@ -23,8 +23,9 @@ type Strip struct {
 
 // filedStrip is some retired series of one source and one life.
 type filedStrip struct {
-	keys [lane.Count]segment.Key
-	life coarseRange
+	keys  [lane.Count]segment.Key
+	life  coarseRange
+	strip uint8 // as in segment.Place
 }
 
 // StripList is a list of series, sorted into strips. The zero value is ready.
@@ -69,7 +70,7 @@ func (sh *Shard) listStrips(list *StripList, series []Series, from int, in Range
 		if s := sh.live.byHandle(&h.ID); s != nil && h.ref != asStored {
 			list.addLive(&sh.arena, s.buffer.Place(), int32(i))
 		} else if key, ok := sh.filedKey(h, in); ok {
-			list.addFiled(key, h.life, int32(i))
+			list.addFiled(key, h, int32(i))
 		} else {
 			list.Alone = append(list.Alone, int32(i))
 		}
@@ -113,12 +114,24 @@ func (list *StripList) addLive(arena *head.Arena, p head.Place, place int32) {
 	list.put(list.begin(Strip{ID: arena.ID(p.Strip)}, table), int(p.Lane), place)
 }
 
-func (list *StripList) addFiled(key segment.Key, life coarseRange, place int32) {
+// addFiled gives a series the lane that it had while it was live, which is where files have it. If that is not known, it takes
+// the next.
+func (list *StripList) addFiled(key segment.Key, h *Series, place int32) {
+	laneIn := func(s *Strip) int {
+		if h.place.Known() {
+			return h.place.Lane()
+		}
+		return s.Mask.End()
+	}
 	i := len(list.Strips) - 1
 	oldest := max(i-maxLookBack, 0)
 	for ; i >= oldest; i-- {
 		s := &list.Strips[i]
-		if s.filed != nil && s.Mask != lane.Full && s.filed.life == life && s.filed.keys[0].Source() == key.Source() {
+		if s.filed == nil || s.filed.keys[s.Mask.First()].Source() != key.Source() {
+			continue
+		}
+		isFree := laneIn(s) < lane.Count && !s.Mask.Has(laneIn(s))
+		if isFree && s.filed.life == h.life && s.filed.strip == h.place.Strip() {
 			break
 		}
 	}
@@ -127,13 +140,15 @@ func (list *StripList) addFiled(key segment.Key, life coarseRange, place int32) 
 			list.filed = append(list.filed, new(filedStrip))
 		}
 		filed := list.filed[list.inUse]
-		filed.life = life
+		filed.life = h.life
+		filed.strip = h.place.Strip()
 		list.inUse++
 		i = list.begin(Strip{filed: filed}, nil)
 	}
 	s := &list.Strips[i]
-	s.filed.keys[s.Mask.End()] = key
-	list.put(i, s.Mask.End(), place)
+	l := laneIn(s)
+	s.filed.keys[l] = key
+	list.put(i, l, place)
 }
 
 func (list *StripList) begin(s Strip, table *head.Table) (i int) {

@@ -35,23 +35,10 @@ type Series struct {
 	// These are zero except after Selection.ForOneRead.
 	class uint32
 	life  coarseRange
-	filed bool // all its samples are in files
-	place uint64
+	filed bool          // all its samples are in files
+	place segment.Place // if it has retired
 	turns *catalogTurns // if it is filed and has replicas
 }
-
-// Place mostly rises along a Selection for one read. Those of one metric and range give a series the same, whatever else they match.
-func (s *Series) Place() uint64 { return s.place }
-
-// Handle is all of a Series that reading its samples depends on.
-type Handle struct {
-	ID
-	life  coarseRange
-	filed bool
-}
-
-// Handle returns that part of s.
-func (s *Series) Handle() Handle { return Handle{s.ID, s.life, s.filed} }
 
 // Labels is Shard.Labels.
 func (s *Series) Labels() labels.Labels { return s.lset }

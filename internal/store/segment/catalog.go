@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -23,11 +24,28 @@ type Entry struct {
 	Range
 	Labels labels.Labels
 	// Note is any further bytes. Of two listings of one series, Merge keeps the greater.
-	Note string
+	Note  string
+	Place Place
 }
 
-// noteColumn holds the notes of a page. No label has that name, since it is not UTF-8.
-const noteColumn = "\xff"
+// Place tells where the files are likely to have a retired series, so that a reader can line it up with its siblings. It is
+// a lane, and a few bits that tell the strip from its neighbours. The zero value is not known.
+type Place uint8
+
+// PlaceOf returns the Place of a lane in the strip with some serial number.
+func PlaceOf(serial uint32, l int) Place { return Place((1+serial%15)*lane.Count + uint32(l)) }
+
+// Known reports whether Lane means anything.
+func (p Place) Known() bool { return p != 0 }
+
+// Lane returns the lane.
+func (p Place) Lane() int { return int(p % lane.Count) }
+
+// Strip is equal for the series of one strip.
+func (p Place) Strip() uint8 { return uint8(p / lane.Count) }
+
+// These columns of a page hold its places and its notes. No label has such a name, since it is not UTF-8.
+const placeColumn, noteColumn = "\xfe", "\xff"
 
 // pageKey orders pages by metric, then by the newest time in them.
 func pageKey(metric uint32, maxt int64, serial int) Key {
@@ -35,9 +53,10 @@ func pageKey(metric uint32, maxt int64, serial int) Key {
 	return Key{uint64(metric)<<32 | t>>32, t<<32 | uint64(uint32(serial))}
 }
 
+// addCatalog keeps the order of siblings that ended together.
 func (w *Writer) addCatalog(rows []Entry) {
-	slices.SortFunc(rows, func(a, b Entry) int {
-		return cmp.Or(cmp.Compare(a.Key.Metric(), b.Key.Metric()), cmp.Compare(a.MaxT, b.MaxT), a.Key.Compare(b.Key))
+	slices.SortStableFunc(rows, func(a, b Entry) int {
+		return cmp.Or(cmp.Compare(a.Key.Metric(), b.Key.Metric()), cmp.Compare(a.MaxT, b.MaxT), cmp.Compare(a.Key.Source(), b.Key.Source()))
 	})
 	var body []byte
 	for serial := 0; len(rows) > 0; serial++ {
@@ -62,10 +81,12 @@ func appendPage(dst []byte, rows []Entry) []byte {
 		codes, values []byte
 	}
 	var mint, maxt block.Column
-	columns := map[string]*dictionary{}
+	places := make([]byte, len(rows))
+	columns := map[string]*dictionary{placeColumn: {codes: places}}
 	dst = append(dst, byte(len(rows)))
 	for i, row := range rows {
 		dst, mint[i], maxt[i] = row.Key.append(dst), row.MinT, row.MaxT
+		places[i] = byte(row.Place)
 		add := func(l labels.Label) {
 			d := columns[l.Name]
 			if d == nil {
@@ -96,6 +117,7 @@ type Page struct {
 	mint, maxt block.Column
 	columns    []labelColumn
 	notes      labelColumn // without codes if no row has one
+	places     []byte      // nil in a page of 0.3.0
 	rows       []byte      // those that are selected
 	texts      []string    // backs the columns' values
 }
@@ -118,17 +140,23 @@ func (p *Page) read(body []byte, mint, maxt int64) error {
 	for in.Len() > 0 {
 		p.columns = append(p.columns, labelColumn{name: borrow(in.Bytes()), codes: in.Take(n), packed: in.Bytes()})
 	}
-	p.notes = labelColumn{}
-	if last := len(p.columns) - 1; last >= 0 && p.columns[last].name == noteColumn {
-		p.notes = p.columns[last]
-		p.columns = p.columns[:last]
-	}
+	p.notes = p.cutLast(noteColumn)
+	p.places = p.cutLast(placeColumn).codes
 	for i := range n {
 		if p.mint[i] <= maxt && p.maxt[i] >= mint {
 			p.rows = append(p.rows, byte(i))
 		}
 	}
 	return in.Err()
+}
+
+// cutLast takes the last column away and returns it, if it has some name.
+func (p *Page) cutLast(name string) (c labelColumn) {
+	if last := len(p.columns) - 1; last >= 0 && p.columns[last].name == name {
+		c = p.columns[last]
+		p.columns = p.columns[:last]
+	}
+	return c
 }
 
 func (p *Page) values(c *labelColumn) []string {

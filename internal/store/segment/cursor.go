@@ -86,9 +86,17 @@ func (p *Page) Note(row byte) string {
 	return p.value(&p.notes, row)
 }
 
+// Place returns a row's Entry.Place.
+func (p *Page) Place(row byte) Place {
+	if len(p.places) == 0 {
+		return 0
+	}
+	return Place(p.places[row])
+}
+
 func (p *Page) entry(row byte) Entry {
 	key, life := p.Life(row)
-	return Entry{key, life, p.Labels(row), strings.Clone(p.Note(row))}
+	return Entry{key, life, p.Labels(row), strings.Clone(p.Note(row)), p.Place(row)}
 }
 
 // Keep drops the labels that are not named, and returns how many columns are left.

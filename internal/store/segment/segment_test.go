@@ -20,7 +20,7 @@ import (
 func entries(n int) (rows []Entry) {
 	for i := range int64(n) {
 		lset := labels.FromStrings(NameLabel, fmt.Sprint("m", i%2), "pod", fmt.Sprint(i), fmt.Sprint("only", i%3), "x")
-		rows = append(rows, Entry{KeyOf(lset), Range{i - 400, i - 390}, lset, ""})
+		rows = append(rows, Entry{KeyOf(lset), Range{i - 400, i - 390}, lset, "", PlaceOf(uint32(i/16), int(i%16))})
 	}
 	return rows
 }

@@ -87,9 +87,9 @@ func TestLongRangesOfHistogramsAreReadInSlices(t *testing.T) {
 			var held, most int64
 			sh := f.shards[0].Shard
 			charge := func(more int64) error { held += more; most = max(most, held); return nil }
-			series, err := scan.Selection(sh, l, c.grid).Next(nil, 1)
-			require.NoError(t, err)
-			_, err = scan.Series(t.Context(), partial.New(l, c.grid), sh, series, l, c.grid, charge)
+			var picked store.Picked
+			require.NoError(t, scan.Selection(sh, l, c.grid).Pick(&picked, 1))
+			_, err := new(scan.Scanner).Add(t.Context(), partial.New(l, c.grid), sh, &picked, l, c.grid, charge)
 			require.NoError(t, err)
 			require.Zero(t, held)
 			require.Positive(t, most, l)

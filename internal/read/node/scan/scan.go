@@ -4,7 +4,9 @@
 package scan
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -16,8 +18,8 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
-// batchLen is how many series Into takes at a time.
-const batchLen = 256
+// BatchLen is how many series are worth reading at a time.
+const BatchLen = 512
 
 // Cost is what a scan read. Series counts those that had a sample in range.
 type Cost struct{ Series, Samples int64 }
@@ -29,13 +31,19 @@ func (c *Cost) add(visiting *kernel.Runner) {
 
 // Into adds to t the result of l on g over one shard. It stops soon after ctx ends.
 func Into(ctx context.Context, t *partial.Table, sh *store.Shard, l *leaf.Leaf, g leaf.Grid) (total Cost, err error) {
-	var series []store.Series
-	for sel := Selection(sh, l, g); ; {
-		if series, err = sel.NextWith(series[:0], batchLen, ctx.Err); err != nil || len(series) == 0 {
+	var (
+		scanner Scanner
+		picked  store.Picked
+	)
+	for sel := Selection(sh, l, g).InSlices(); ; {
+		err := sel.Pick(&picked, BatchLen)
+		switch {
+		case errors.Is(err, store.ErrUnfinished):
+		case err != nil || picked.Len() == 0:
 			return total, err
 		}
-		cost, err := Series(ctx, t, sh, series, l, g, nil)
-		total = (Cost{total.Series + cost.Series, total.Samples + cost.Samples})
+		cost, err := scanner.Add(ctx, t, sh, &picked, l, g, nil)
+		total = Cost{total.Series + cost.Series, total.Samples + cost.Samples}
 		if err != nil {
 			return total, err
 		}
@@ -55,12 +63,20 @@ func Selection(sh *store.Shard, l *leaf.Leaf, g leaf.Grid) *store.Selection {
 	return sh.Selection(l.Matchers, mint, maxt).ForOneRead(names)
 }
 
-// Series is Into for some series of one Selection, so that a caller can take a large scan in turns. charge, unless it is nil, is
-// asked for the memory that native histograms take during the call, which then gives it back.
-func Series(ctx context.Context, t *partial.Table, sh *store.Shard, series []store.Series, l *leaf.Leaf, g leaf.Grid, charge func(more int64) error) (cost Cost, err error) {
+// A Scanner takes a large scan in turns. It remembers groups from one to the next, so its leaf must not change. The zero
+// value is ready, and is for one goroutine.
+type Scanner struct {
+	groups    grouper
+	unsettled []lane.Mask
+	series    []store.Series
+}
+
+// Add is Into for some series of a Selection. charge, unless it is nil, is asked for the memory that native histograms take
+// during the call, which then gives it back.
+func (s *Scanner) Add(ctx context.Context, t *partial.Table, sh *store.Shard, p *store.Picked, l *leaf.Leaf, g leaf.Grid, charge func(more int64) error) (cost Cost, err error) {
 	program, err := kernel.Compile(l)
-	if err != nil || len(series) == 0 {
-		return cost, err
+	if err != nil || p.Len() == 0 {
+		return cost, cmp.Or(err, ctx.Err())
 	}
 	runner := program.Runner()
 	runner.Trim = true
@@ -71,108 +87,83 @@ func Series(ctx context.Context, t *partial.Table, sh *store.Shard, series []sto
 		defer func() { _ = charge(-charged) }()
 	}
 
-	var groups grouper
-	before := t.Bytes()
-	for some := range slices.Chunk(series, max(stepsBetweenChecks/g.N, lane.Count)) {
-		if err := ctx.Err(); err != nil {
-			return cost, err
+	b := batch{Scanner: s, ctx: ctx, sh: sh, grid: g, runner: runner, tableBytes: t.Bytes()}
+	s.groups.begin(t, l, p.From())
+	err = b.addStrips(p)
+	if err == nil {
+		s.series = p.AppendSeries(s.series[:0], s.unsettled)
+		err = b.addSeries(s.series)
+	}
+	if err == nil {
+		err = b.addSeries(p.Series)
+	}
+	s.groups.end()
+	if err == nil {
+		runner.Release() // Not after a panic, which may leave its scratch in any state.
+	}
+	return b.cost, err
+}
+
+// batch is one call of Add.
+type batch struct {
+	*Scanner
+	ctx        context.Context
+	sh         *store.Shard
+	grid       leaf.Grid
+	runner     *kernel.Runner
+	tableBytes int // at its beginning
+	cost       Cost
+}
+
+// addStrips sets unsettled to the lanes that must be read as series.
+func (b *batch) addStrips(p *store.Picked) error {
+	b.unsettled = slices.Grow(b.unsettled[:0], len(p.Strips))[:len(p.Strips)]
+	most := max(stepsBetweenChecks/b.grid.N/lane.Count, 1)
+	for from := 0; from < len(p.Strips); from += most {
+		if err := b.ctx.Err(); err != nil {
+			return err
 		}
-		err := runner.EvalSeries(sh, some, g, kernel.Visitor{
+		to := min(from+most, len(p.Strips))
+		b.groups.warm(p, from, to)
+		err := b.runner.EvalStrips(b.sh, p.Strips[from:to], b.grid, b.unsettled[from:to], func(i int, rows *partial.Rows) {
+			b.cost.add(b.runner)
+			b.groups.addRows(p.Classes(from+i), rows, func(l int) labels.Labels { return p.Labels(from+i, l) })
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *batch) addSeries(series []store.Series) error {
+	for some := range slices.Chunk(series, max(stepsBetweenChecks/b.grid.N, lane.Count)) {
+		if err := b.ctx.Err(); err != nil {
+			return err
+		}
+		err := b.runner.EvalSeries(b.sh, some, b.grid, kernel.Visitor{
 			Rows: func(places *[lane.Count]int32, rows *partial.Rows) {
-				cost.add(runner)
-				groups.addRows(t, l, some, places, rows)
+				b.cost.add(b.runner)
+				var classes [lane.Count]uint32
+				for l := range rows.Mask.All() {
+					classes[l] = some[places[l]].Class()
+				}
+				b.groups.addRows(&classes, rows, func(l int) labels.Labels { return some[places[l]].Labels() })
 			},
 			Steps: func(i int, steps *partial.Steps) {
-				cost.add(runner)
-				groups.add(t, l, &some[i], steps)
+				b.cost.add(b.runner)
+				b.groups.add(&some[i], steps)
 				if !steps.Plain() { // The caller charges for the table only afterwards.
-					runner.ChargeBesides(int64(t.Bytes() - before))
+					b.runner.ChargeBesides(int64(b.groups.table.Bytes() - b.tableBytes))
 				}
 			},
 		})
 		if err != nil {
-			return cost, err
+			return err
 		}
 	}
-	runner.Release() // Not after a panic, which may leave its scratch in any state.
-	return cost, nil
+	return nil
 }
 
 // stepsBetweenChecks is how many values a scan computes before it looks whether it is still wanted.
 const stepsBetweenChecks = 1 << 16
-
-// grouper finds the groups of series.
-type grouper struct {
-	builder labels.ScratchBuilder
-	group   labels.Labels // in builder's memory
-	stored  [lane.Count]labels.Labels
-	recent  [256]struct {
-		class uint32
-		group int32
-	}
-}
-
-func (g *grouper) add(t *partial.Table, l *leaf.Leaf, s *store.Series, steps *partial.Steps) {
-	class := s.Class()
-	stored := s.Labels()
-	known := &g.recent[class*0x9e3779b1>>24]
-	if class == 0 || known.class != class {
-		if l.DropName {
-			t.NoteKind(partial.KindOf(stored))
-		}
-		if steps.Empty() {
-			return
-		}
-		known.class, known.group = class, int32(g.find(t, l, stored))
-	}
-	t.Add(int(known.group), stored, steps)
-}
-
-// addRows is add for some lanes. Lane i is series[places[i]].
-func (g *grouper) addRows(t *partial.Table, l *leaf.Leaf, series []store.Series, places *[lane.Count]int32, rows *partial.Rows) {
-	var groups [lane.Count]int32
-	for i := range rows.Mask.All() {
-		s := &series[places[i]]
-		class := s.Class()
-		g.stored[i] = s.Labels()
-		known := &g.recent[class*0x9e3779b1>>24]
-		if class == 0 || known.class != class {
-			if l.DropName {
-				t.NoteKind(partial.KindOf(s.Labels()))
-			}
-			if rows.Empty(i) {
-				groups[i] = -1
-				continue
-			}
-			known.class, known.group = class, int32(g.find(t, l, s.Labels()))
-		}
-		groups[i] = known.group
-	}
-	t.AddRows(&groups, &g.stored, rows)
-}
-
-// find is t.Group(l.GroupLabels(stored)), but allocates labels only for a new group.
-func (g *grouper) find(t *partial.Table, l *leaf.Leaf, stored labels.Labels) int {
-	if l.Op.PerSeries() || stored.IsEmpty() {
-		return t.Group(l.SeriesLabels(stored))
-	}
-	g.builder.Reset()
-	if l.Without {
-		stored.Range(func(lb labels.Label) {
-			if l.GroupsBy(lb.Name) {
-				g.builder.Add(lb.Name, lb.Value)
-			}
-		})
-	} else {
-		for _, name := range l.Grouping {
-			if value := stored.Get(name); value != "" && l.GroupsBy(name) {
-				g.builder.Add(name, value)
-			}
-		}
-	}
-	g.builder.Overwrite(&g.group)
-	if i, ok := t.Find(g.group); ok {
-		return i
-	}
-	return t.Group(g.group.Copy())
-}

@@ -7,26 +7,34 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/tidemark/internal/read/node/scan"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
 )
 
-// Up to batchLen series are worked on at a time. Those of one scrape share work, and a scan takes turns within a batch.
-const batchLen = 192
+// seriesAtOnce bounds a batch of work that takes no turns within it.
+const seriesAtOnce = 192
 
 // errEnough ends a job early, and is no failure.
 var errEnough = errors.New("the read has all that it needs")
 
-// work does part of a read. series is nil if the job does not select.
-type work func(ctx context.Context, src *source, series []store.Series) error
+// work does part of a read. picked is empty if the job does not select.
+type work func(ctx context.Context, src *source, picked *store.Picked) error
 
 // A selection gives out a shard's series, a few at a time.
 type selection interface {
-	// Next appends about so many series, and none at the end. It may return store.ErrUnfinished.
-	Next(dst []store.Series, most int) ([]store.Series, error)
+	// Pick gives up to so many series, and none at the end. It may return store.ErrUnfinished.
+	Pick(p *store.Picked, most int) error
 	Left() int    // about how many are still to come
 	Bytes() int64 // that it holds
+}
+
+// bySeries is a selection that gives no strips.
+type bySeries struct{ *store.Selection }
+
+func (s bySeries) Pick(p *store.Picked, most int) error {
+	return s.PickSeries(p, min(most, seriesAtOnce))
 }
 
 // job is one read over some shards. It starts on the caller's goroutine, and after a turn takes helpers.
@@ -89,7 +97,7 @@ func (j *job) work(w *sched.Worker, do work) {
 
 func (j *job) workOn(w *sched.Worker, do work) {
 	ctx := &paced{Context: j.query.ctx, job: j, worker: w}
-	var series []store.Series
+	picked := new(store.Picked)
 	for j.hasWork() {
 		j.fail(nil, ctx.Err())
 		c := j.take()
@@ -99,13 +107,13 @@ func (j *job) workOn(w *sched.Worker, do work) {
 		var err error
 		switch {
 		case j.selectFrom != nil:
-			if series, err = j.next(c, series[:0]); err == nil && len(series) > 0 {
-				err = do(ctx, c.src, series)
+			if err = j.next(c, picked); err == nil && picked.Len() > 0 {
+				err = do(ctx, c.src, picked)
 			}
 		case j.unlocked:
-			err = do(ctx, c.src, nil)
+			err = do(ctx, c.src, picked)
 		default:
-			err = do(ctx.Context, c.src, nil)
+			err = do(ctx.Context, c.src, picked)
 		}
 		j.fail(c.src, err)
 	}
@@ -130,7 +138,7 @@ func (p *paced) Err() error {
 
 // batch returns how many series to work on at a time. Their results are charged only afterwards, so they must be a small part of the memory.
 func (j *job) batch() int {
-	return int(min(max(j.query.memory.limit/256/int64(max(j.steps, 1)*bytesPerStep), 1), batchLen))
+	return int(min(max(j.query.memory.limit/256/int64(max(j.steps, 1)*bytesPerStep), 1), scan.BatchLen))
 }
 
 func (j *job) hasWork() bool {
@@ -167,15 +175,15 @@ func (j *job) take() *cursor {
 }
 
 // next takes a batch from a cursor, and closes that at its end.
-func (j *job) next(c *cursor, dst []store.Series) ([]store.Series, error) {
+func (j *job) next(c *cursor, p *store.Picked) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var opened time.Time
 	if c.sel == nil {
 		opened, c.sel = time.Now(), j.selectFrom(c.src)
 	}
-	dst, err := c.sel.Next(dst, j.batch())
-	bytes, ended := c.sel.Bytes(), len(dst) == 0
+	err := c.sel.Pick(p, j.batch())
+	bytes, ended := c.sel.Bytes(), p.Len() == 0
 	if errors.Is(err, store.ErrUnfinished) {
 		err, ended = nil, false
 	} else if ended {
@@ -190,11 +198,11 @@ func (j *job) next(c *cursor, dst []store.Series) ([]store.Series, error) {
 	if !opened.IsZero() {
 		j.before += time.Since(opened) // That does not grow with the series to come.
 	}
-	j.done, c.left, c.users = j.done+len(dst), c.sel.Left(), c.users-1
+	j.done, c.left, c.users = j.done+p.Len(), c.sel.Left(), c.users-1
 	if ended {
 		j.open = slices.DeleteFunc(j.open, func(o *cursor) bool { return o == c })
 	}
-	return dst, err
+	return err
 }
 
 // recruit tells the scheduler how much work is left, and adds a helper for each two turns of it, as far as there is room.

@@ -123,8 +123,9 @@ type builder struct {
 // A pieceTable is a builder's table for one piece, or for all shards if that is nil.
 type pieceTable struct {
 	*partial.Table
-	piece *piece
-	bytes int // charged to the builder's allowance
+	piece   *piece
+	bytes   int           // charged to the builder's allowance
+	scanner *scan.Scanner // on the exact path
 }
 
 func (b *builder) tableOf(src *source, newTable func() *partial.Table) *pieceTable {
@@ -163,14 +164,14 @@ func (b *builder) record(t *pieceTable, cost scan.Cost) error {
 // build runs a job whose workers each fill a table of their own. Those can all hold the same groups, so a job that passes
 // its memory limit runs again with one worker: whether a query fits must not depend on the cores.
 func (q *query) build(newJob func() *job, newTable func() *partial.Table, sources []source,
-	fill func(context.Context, *partial.Table, *source, []store.Series) (scan.Cost, error),
+	fill func(context.Context, *pieceTable, *source, *store.Picked) (scan.Cost, error),
 ) (builders []*builder, err error) {
 	newWorker := func() work {
 		b := &builder{held: &q.held}
 		builders = append(builders, b)
-		return func(ctx context.Context, src *source, series []store.Series) error {
+		return func(ctx context.Context, src *source, picked *store.Picked) error {
 			t := b.tableOf(src, newTable)
-			cost, err := fill(ctx, t.Table, src, series)
+			cost, err := fill(ctx, t, src, picked)
 			if err != nil {
 				return err
 			}
@@ -200,14 +201,22 @@ func (q *query) exact(rd *shardapi.Read, sources []source) ([]*builder, error) {
 	}
 	newJob := func() *job {
 		return &job{steps: g.N, selectFrom: func(src *source) selection {
-			return scan.Selection(src.Shard, src.visibleLeaf(l), g).InSlices()
+			sel := scan.Selection(src.Shard, src.visibleLeaf(l), g).InSlices()
+			if rd.Sieve.AfterSample() != rd.Sieve { // Only a sample of the series is read.
+				return bySeries{sel}
+			}
+			return sel
 		}}
 	}
 	return q.build(newJob, func() *partial.Table {
 		return partial.New(l, g).ForReply().Join(rd.Join).Sift(rd.Sieve.AfterSample())
 	}, sources,
-		func(ctx context.Context, t *partial.Table, src *source, series []store.Series) (scan.Cost, error) {
-			return scan.Series(ctx, t, src.Shard, partial.Sample(rd.Sieve, series), l, g, q.held.grow)
+		func(ctx context.Context, t *pieceTable, src *source, picked *store.Picked) (scan.Cost, error) {
+			if t.scanner == nil {
+				t.scanner = new(scan.Scanner)
+			}
+			picked.Series = partial.Sample(rd.Sieve, picked.Series)
+			return t.scanner.Add(ctx, t.Table, src.Shard, picked, l, g, q.held.grow)
 		})
 }
 
@@ -228,11 +237,11 @@ func (q *query) summary(rd *shardapi.Read, sources []source) ([]*builder, error)
 	return q.build(func() *job { return &job{} }, func() *partial.Table {
 		return partial.New(rd.Leaf, rd.Grid).ForReply().Join(rd.Join).Sift(rd.Sieve)
 	}, sources,
-		func(ctx context.Context, t *partial.Table, src *source, _ []store.Series) (scan.Cost, error) {
+		func(ctx context.Context, t *pieceTable, src *source, _ *store.Picked) (scan.Cost, error) {
 			if src.hidesAny() { // A summary with no metric's name holds all that the shard has.
 				src.attest.Status = shardapi.NoSummary
 				return scan.Cost{}, nil
 			}
-			return read(ctx, t, src.Shard, src.attest)
+			return read(ctx, t.Table, src.Shard, src.attest)
 		})
 }

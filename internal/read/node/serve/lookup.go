@@ -139,29 +139,29 @@ type anyOf struct {
 	req       *shardapi.LookupRequest
 	selectors [][]*labels.Matcher
 	at        int
-	selection // of selectors[at]
+	bySeries  // of selectors[at]
 }
 
 func (a *anyOf) open() *anyOf {
-	a.selection = a.src.Selection(a.selectors[a.at], a.req.Start, a.req.End).ForOneRead(nil).InSlices()
+	a.Selection = a.src.Selection(a.selectors[a.at], a.req.Start, a.req.End).ForOneRead(nil).InSlices()
 	return a
 }
 
-func (a *anyOf) Next(dst []store.Series, most int) (_ []store.Series, err error) {
-	had := len(dst)
-	if a.at < len(a.selectors) {
-		if dst, err = a.selection.Next(dst, most); len(dst) == had && err == nil {
-			a.at++
-			if a.at < len(a.selectors) {
-				a.open()
-			}
-		}
-		dst = dst[:had+len(slices.DeleteFunc(dst[had:], a.listedBefore))]
-		if len(dst) == had && err == nil && a.at < len(a.selectors) {
-			err = store.ErrUnfinished
-		}
+func (a *anyOf) Pick(p *store.Picked, most int) error {
+	err := a.bySeries.Pick(p, most)
+	isLast := a.at == len(a.selectors)-1
+	if err != nil || (p.Len() == 0 && isLast) {
+		return err
 	}
-	return dst, err
+	if p.Len() == 0 {
+		a.at++
+		a.open()
+	}
+	p.Series = slices.DeleteFunc(p.Series, a.listedBefore)
+	if p.Len() == 0 {
+		return store.ErrUnfinished
+	}
+	return nil
 }
 
 func (a *anyOf) listedBefore(s store.Series) bool {

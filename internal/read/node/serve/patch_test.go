@@ -55,9 +55,7 @@ func newRefresher(t *testing.T, op leaf.Op) *refresher {
 			f.between = nil
 			write()
 		}
-		series, err := scan.Selection(sh, f.leaf, into.Grid()).Next(nil, 1000)
-		require.NoError(t, err)
-		return scan.Series(ctx, into, sh, series, f.leaf, into.Grid(), nil)
+		return scan.Into(ctx, into, sh, f.leaf, into.Grid())
 	}
 	return f
 }

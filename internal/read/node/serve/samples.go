@@ -25,7 +25,7 @@ func (q *query) samples(req *shardapi.SamplesRequest) (_ *shardapi.SamplesRespon
 	resp.Series, resp.Shards, err = collect(q, asksOf(req.Shards), route, func() *job {
 		return &job{
 			selectFrom: func(src *source) selection {
-				return src.Selection(src.visible(req.Matchers), req.Start, req.End).ForOneRead(nil).InSlices()
+				return bySeries{src.Selection(src.visible(req.Matchers), req.Start, req.End).ForOneRead(nil).InSlices()}
 			},
 			afterRead: func(sources []source) { resp.Suspects = suspectsOf(sources, req.Matchers, req.Start, req.End) },
 		}
@@ -86,8 +86,8 @@ func collect[T any](q *query, asks []shardapi.Ask, route *routing, newJob func()
 		j.newWorker = func() work {
 			list := new([]T)
 			lists = append(lists, list)
-			return func(ctx context.Context, src *source, series []store.Series) (err error) {
-				*list, err = add(ctx, *list, src, series)
+			return func(ctx context.Context, src *source, picked *store.Picked) (err error) {
+				*list, err = add(ctx, *list, src, picked.Series)
 				return err
 			}
 		}
