@@ -500,8 +500,8 @@ func (ds deletions) with(d deletion, floor int64) deletions {
 	return slices.Concat(slices.DeleteFunc(slices.Clone(ds[:old]), func(d deletion) bool { return d.MaxT < floor }), ds[old:], deletions{d})
 }
 
-// One of these begins each deletion in a checkpoint's state. What may follow them begins with 0 or 1.
-const deletionMark, unseenMark = 2, 3
+// One of these begins each deletion in a checkpoint's state. Up to 0.3.0 the pairs followed them, with marks from 0 to 4.
+const deletionMark, unseenMark = 2, 5
 
 func (ds deletions) append(dst []byte) []byte {
 	for _, d := range ds {
@@ -516,9 +516,13 @@ func (ds deletions) append(dst []byte) []byte {
 }
 
 func readDeletions(r *wire.Reader) (ds deletions) {
-	for ahead := *r; ahead.Byte() >= deletionMark; ahead = *r {
-		unseen := wire.Enum[byte](r, unseenMark) == unseenMark
-		ds = append(ds, deletion{r.Uvarint(), r.Uvarint(), segment.Range{MinT: r.Varint(), MaxT: r.Varint()}, unseen})
+	for {
+		ahead := *r
+		mark := ahead.Byte()
+		if mark != deletionMark && mark != unseenMark {
+			return ds
+		}
+		r.Byte()
+		ds = append(ds, deletion{r.Uvarint(), r.Uvarint(), segment.Range{MinT: r.Varint(), MaxT: r.Varint()}, mark == unseenMark})
 	}
-	return ds
 }
