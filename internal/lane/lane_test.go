@@ -1,6 +1,7 @@
 package lane_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -41,4 +42,15 @@ func TestTranspose(t *testing.T) {
 			require.Equal(t, make([]float64, spare), columns[lane.Count*n:])
 		}
 	}
+}
+
+func TestNotAtLeast(t *testing.T) {
+	var a, b lane.Row
+	require.Zero(t, lane.NotAtLeast(&a, &b))
+	a[0] = -1
+	a[3] = 1
+	b[6] = 1
+	a[9] = math.NaN()
+	b[15] = math.NaN()
+	require.Equal(t, []int{0, 6, 9, 15}, slices.Collect(lane.NotAtLeast(&a, &b).All()))
 }

@@ -14,6 +14,8 @@ func (r *StripReader) describe() error {
 	r.Absent = r.Absent[:0]
 	r.Stale = r.Stale[:0]
 	r.Falls = r.Falls[:0]
+	r.MarkedFrom = 0
+	r.MarkedTo = 0
 	for i := range r.parts {
 		r.markHoles(&r.parts[i])
 	}
@@ -38,7 +40,10 @@ func (r *StripReader) mark(from, to int32, absent, stale lane.Mask) {
 		r.Stale = slices.Grow(r.Stale, n)[:n]
 		clear(r.Absent)
 		clear(r.Stale)
+		r.MarkedFrom = from
 	}
+	r.MarkedFrom = min(r.MarkedFrom, from)
+	r.MarkedTo = max(r.MarkedTo, to)
 	for row := from; row < to; row++ {
 		r.Absent[row] |= absent
 		r.Stale[row] |= stale
@@ -120,9 +125,9 @@ func (r *StripReader) followsOn(s *section, l int) bool {
 // listFalls needs no more of a tile or a block than its header, unless that is all there is to tell its ends by.
 func (r *StripReader) listFalls() error {
 	var (
-		latest, first, last lane.Row
-		begun               lane.Mask // the lanes that latest has
-		cutShort            lane.Mask // those that have had a part which goes on after the range
+		latest   = &r.ends.latest // each lane's last value so far
+		begun    lane.Mask        // the lanes that have one
+		cutShort lane.Mask        // those that have had a part which goes on after the range
 	)
 	for i := range r.parts {
 		p := &r.parts[i]
@@ -130,24 +135,27 @@ func (r *StripReader) listFalls() error {
 		if s.from == s.to {
 			continue
 		}
-		s.falls |= p.mayFall()
-		if len(r.parts) == 1 {
-			break
-		}
-		if err := r.readEnds(p, &first, &last); err != nil {
-			return err
-		}
-		for l := range p.mask.All() {
-			if !(first[l] >= latest[l]) { // The end of a part may be a hole, which reads as NaN.
-				s.falls |= begun & lane.Only(l)
-			}
-			latest[l] = last[l]
-		}
 		// A header's last value may be from after the range, and a later file may have late samples from before that.
-		s.falls |= p.mask & cutShort
-		begun |= p.mask
+		s.falls |= p.mayFall() | p.mask&cutShort
 		if s.to < s.end {
 			cutShort |= p.mask
+		}
+		isLast := i == len(r.parts)-1
+		if isLast && begun == 0 {
+			break
+		}
+		first, last, err := r.readEnds(p, isLast)
+		if err != nil {
+			return err
+		}
+		s.falls |= p.mask & begun & lane.NotAtLeast(first, latest) // The end of a part may be a hole, which reads as NaN.
+		begun |= p.mask
+		if p.mask == begun {
+			*latest = *last
+			continue
+		}
+		for l := range p.mask.All() {
+			latest[l] = last[l]
 		}
 	}
 	for i := range r.sections {
@@ -171,29 +179,32 @@ func (p *part) mayFall() lane.Mask {
 	return p.mask
 }
 
-// readEnds sets p's lanes to their first and last values, or to NaN.
-func (r *StripReader) readEnds(p *part, first, last *lane.Row) error {
+// readEnds returns rows in which p's lanes have their first and last values, or NaN. With firstOnly the last may be any.
+func (r *StripReader) readEnds(p *part, firstOnly bool) (first, last *lane.Row, err error) {
 	s := &r.sections[p.section]
+	first, last = &r.ends.first, &r.ends.last
 	switch {
 	case p.table != nil:
 		p.table.Row(first, 0, p.mask)
-		p.table.Row(last, p.table.Len()-1, p.mask)
+		if !firstOnly {
+			p.table.Row(last, p.table.Len()-1, p.mask)
+		}
+	case p.tile != nil && !p.moved:
+		return &p.tile.First, &p.tile.Last, nil
 	case p.tile != nil:
 		for l := range p.mask.All() {
-			first[l] = p.tile.First[p.source[l]%lane.Count]
-			last[l] = p.tile.Last[p.source[l]%lane.Count]
+			first[l] = p.tile.First[p.source[l]]
+			last[l] = p.tile.Last[p.source[l]]
 		}
 	default:
 		l := p.mask.First()
 		var ok bool
-		if first[l], last[l], ok = p.body.Ends(p.file); ok {
-			return nil
+		if first[l], last[l], ok = p.body.Ends(p.file); !ok {
+			var ends [2]float64
+			err = r.pickRecord(p, ends[:], 1, []int32{s.from, s.to - 1})
+			first[l] = ends[0]
+			last[l] = ends[1]
 		}
-		var ends [2]float64
-		err := r.pickRecord(p, ends[:], 1, []int32{s.from, s.to - 1})
-		first[l] = ends[0]
-		last[l] = ends[1]
-		return err
 	}
-	return nil
+	return first, last, err
 }

@@ -39,6 +39,8 @@ type StripReader struct {
 	MinT, MaxT int64 // of T, unless it is empty
 	// Absent and Stale are both empty, or have for each row the lanes with no sample and those with a stale marker.
 	Absent, Stale []lane.Mask
+	// Outside the rows [MarkedFrom, MarkedTo) those masks are empty.
+	MarkedFrom, MarkedTo int32
 	// Falls ascend. A sample that is below its lane's sample before is in one of them.
 	Falls []Fall
 
@@ -68,6 +70,7 @@ type StripReader struct {
 	decoder block.Decoder
 	times   []int64
 	rows    []lane.Row
+	ends    struct{ first, last, latest lane.Row }
 }
 
 // Fall says that some lanes may fall in the rows [From, To).
@@ -236,11 +239,12 @@ func (r *StripReader) Between(mint, maxt int64) (from, to int32) {
 
 // Count returns how many of the open lanes have a sample, and how many samples they have.
 func (r *StripReader) Count() (series, samples int64) {
-	if len(r.Absent) == 0 {
-		return int64(r.Mask.Len() * min(len(r.T), 1)), int64(r.Mask.Len() * len(r.T))
-	}
 	var some lane.Mask
-	for _, absent := range r.Absent {
+	if whole := len(r.T) - int(r.MarkedTo-r.MarkedFrom); whole > 0 {
+		some = r.Mask
+		samples = int64(whole * r.Mask.Len())
+	}
+	for _, absent := range r.Absent[r.MarkedFrom:r.MarkedTo] {
 		some |= r.Mask &^ absent
 		samples += int64((r.Mask &^ absent).Len())
 	}

@@ -38,11 +38,11 @@ type redo struct {
 
 // pass is what follows from the times of a leader's samples.
 type pass struct {
-	frame         // its grid, times and windows
-	valid bool    // for the reader's times, as long as they stay the same
-	from  int32   // the row of the first sample
-	rowOf []int32 // that of each sample, unless they follow each other
-	own   []int64 // holds the times in that case
+	frame            // its grid, times and windows
+	valid    bool    // for the reader's times, as long as they stay the same
+	from, to int32   // the samples are in the rows [from, to)
+	rowOf    []int32 // the row of each, unless they have them all
+	own      []int64 // holds the times in that case
 
 	// The rows to pick for each step. A step with too few samples is in empty, and has any rows that keep the lists in order.
 	firsts, lasts []int32
@@ -98,27 +98,20 @@ func (e *lanes) run(out []lane.Row, ps *pass, g leaf.Grid, job redo) error {
 	steps := g.Slice(job.lo, job.hi)
 	from, to := e.in.Between(steps.Start-e.reach+1, steps.End())
 	some, all := e.lacking(from, to, job.mask)
-
-	e.rowOf = e.rowOf[:0]
 	leader := cmp.Or(job.mask&^some, job.mask&^all, job.mask).First()
-	if all.Has(leader) {
-		to = from
-	} else if some.Has(leader) {
-		for row := from; row < to; row++ {
-			if !e.lacks(row).Has(leader) {
-				e.rowOf = append(e.rowOf, row)
-			}
-		}
-	}
-	if some != 0 && all != job.mask {
+	if some != 0 && all != job.mask && job.mask.Len() > 1 {
 		e.listRedos(g, job, from, to, leader)
+	}
+	e.rowOf = e.rowOf[:0]
+	if some.Has(leader) {
+		from, to = e.rowsOf(leader, from, to)
 	}
 	if from == to {
 		fillAbsent(out)
 		return nil
 	}
 
-	same := ps.valid && ps.grid == steps && ps.from == from && slices.Equal(ps.rowOf, e.rowOf)
+	same := ps.valid && ps.grid == steps && ps.from == from && ps.to == to && slices.Equal(ps.rowOf, e.rowOf)
 	if !same {
 		e.cut(ps, steps, from, to)
 	}
@@ -139,18 +132,43 @@ func (e *lanes) lacks(row int32) lane.Mask {
 	return e.in.Absent[row] | e.in.Stale[row]
 }
 
+// marked returns those of the rows [from, to) that a lane may lack.
+func (e *lanes) marked(from, to int32) (int32, int32) {
+	from = max(from, e.in.MarkedFrom)
+	return from, max(from, min(to, e.in.MarkedTo))
+}
+
 // lacking returns the lanes of m that lack some of the rows [from, to), and those that lack all.
 func (e *lanes) lacking(from, to int32, m lane.Mask) (some, all lane.Mask) {
-	if len(e.in.Absent) == 0 {
-		return 0, 0
+	first, end := e.marked(from, to)
+	if end-first == to-from {
+		all = m
 	}
-	all = m
-	for row := from; row < to; row++ {
+	for row := first; row < end; row++ {
 		lacks := e.lacks(row)
 		some |= lacks
 		all &= lacks
 	}
 	return some & m, all
+}
+
+// rowsOf narrows the rows [from, to) to those from a lane's first sample to its last. If it lacks any of those, it lists the rest in e.rowOf.
+func (e *lanes) rowsOf(l int, from, to int32) (int32, int32) {
+	for from < to && e.lacks(from).Has(l) {
+		from++
+	}
+	for from < to && e.lacks(to-1).Has(l) {
+		to--
+	}
+	if some, _ := e.lacking(from, to, lane.Only(l)); some == 0 {
+		return from, to
+	}
+	for row := from; row < to; row++ {
+		if !e.lacks(row).Has(l) {
+			e.rowOf = append(e.rowOf, row)
+		}
+	}
+	return from, to
 }
 
 // listRedos lists the steps of a job whose windows hold one of the rows [from, to) in which a lane differs from the leader.
@@ -163,6 +181,7 @@ func (e *lanes) listRedos(g leaf.Grid, job redo, from, to int32, leader int) {
 		return lacks & job.mask
 	}
 	first := len(e.redos)
+	from, to = e.marked(from, to)
 	for row := from; row < to; row++ {
 		mask := differs(row)
 		if mask == 0 {
@@ -205,6 +224,7 @@ func (e *lanes) cut(ps *pass, g leaf.Grid, from, to int32) {
 	ps.grid = g
 	ps.reach = e.reach
 	ps.from = from
+	ps.to = to
 	ps.rowOf = append(ps.rowOf[:0], e.rowOf...)
 	ps.t = e.in.T[from:to]
 	if len(ps.rowOf) > 0 {

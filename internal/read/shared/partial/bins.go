@@ -1,8 +1,6 @@
 package partial
 
 import (
-	"math"
-
 	"harborline.example/tidemark/internal/plan/leaf"
 )
 
@@ -44,13 +42,9 @@ func (b *Bins) Add(groups []int32, v []float64) {
 			end = b.open(group, size)
 		}
 		row := b.rows[end-size : end]
-		if sumsOneStep {
-			if sum, shed := TwoSum(row[0], v[i]); !math.IsNaN(sum) {
-				row[0], row[1] = sum, row[1]+shed
-				continue
-			}
+		if !sumsOneStep || !addToSum((*[sumWidth]float64)(row), v[i]) {
+			b.op.add(row, v[i*n:][:n])
 		}
-		b.op.add(row, v[i*n:][:n])
 	}
 }
 

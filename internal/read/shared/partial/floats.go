@@ -18,6 +18,7 @@ func (t *Table) AddFloats(groups []int32, series []labels.Labels, g leaf.Grid, v
 		return
 	}
 	inPlace := op.width > 0 && t.leaf.Op != leaf.None && o.isRun()
+	sumsOneStep := t.leaf.Op == leaf.Sum && o.n == 1
 	steps := Steps{Grid: g}
 	for i, group := range groups {
 		if group < 0 {
@@ -25,7 +26,9 @@ func (t *Table) AddFloats(groups []int32, series []labels.Labels, g leaf.Grid, v
 		}
 		if c := t.groups[group].open; inPlace && c != nil && (note == "" || c.notes.cover(note, o.dst, o.dst+o.n)) {
 			if from := (o.dst - c.rows.lo) * op.width; from >= 0 && from+o.n*op.width <= len(c.rows.v) {
-				op.add(c.rows.v[from:][:o.n*op.width], v[i*g.N+o.src:][:o.n])
+				if !sumsOneStep || !addToSum((*[sumWidth]float64)(c.rows.v[from:]), v[i*g.N+o.src]) {
+					op.add(c.rows.v[from:][:o.n*op.width], v[i*g.N+o.src:][:o.n])
+				}
 				continue
 			}
 		}

@@ -35,14 +35,21 @@ func addSum(rows, v []float64) {
 	}
 	pairs := pairsOf(rows)[:len(v)]
 	for i, x := range v {
-		row := &pairs[i]
-		// Absent is a NaN, so one test clears both the row and the value.
-		if sum, shed := TwoSum(row[0], x); !math.IsNaN(sum) {
-			row[0], row[1] = sum, row[1]+shed
-		} else if !IsAbsent(x) {
+		if row := &pairs[i]; !addToSum(row, x) && !IsAbsent(x) {
 			sumInto(row, x, 0)
 		}
 	}
+}
+
+// addToSum adds a number to a row that has one, and otherwise returns false. Absent is a NaN, so one test clears both.
+func addToSum(row *[sumWidth]float64, x float64) bool {
+	sum, shed := TwoSum(row[0], x)
+	if math.IsNaN(sum) {
+		return false
+	}
+	row[0] = sum
+	row[1] += shed
+	return true
 }
 
 func mergeSum(rows, src []float64) {

@@ -37,3 +37,29 @@ block:
 
 done:
 	RET
+
+// func notAtLeastVector(a, b *Row) Mask
+TEXT ·notAtLeastVector(SB), NOSPLIT, $0-18
+	MOVD a+0(FP), R0
+	MOVD b+8(FP), R1
+	MOVD $1, R2
+	MOVD $2, R3
+	VMOV R2, V2.D[0] // the bits of the next two lanes
+	VMOV R3, V2.D[1]
+	VEOR V3.B16, V3.B16, V3.B16
+	MOVD $8, R4
+
+pair:
+	VLD1.P 16(R0), [V0.D2]
+	VLD1.P 16(R1), [V1.D2]
+	WORD   $0x6e61e400            // FCMGE V1.D2, V0.D2, V0.D2
+	VAND   V2.B16, V0.B16, V0.B16
+	VORR   V0.B16, V3.B16, V3.B16
+	VSHL   $2, V2.D2, V2.D2
+	SUB    $1, R4
+	CBNZ   R4, pair
+	VADDP  V3.D2, V3.D2, V3.D2
+	FMOVD  F3, R0
+	MVN    R0, R0
+	MOVH   R0, ret+16(FP)
+	RET

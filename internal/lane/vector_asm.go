@@ -6,3 +6,6 @@ package lane
 //
 //go:noescape
 func transposeQuad(dst, src *float64, n int)
+
+//go:noescape
+func notAtLeastVector(a, b *Row) Mask

@@ -45,3 +45,24 @@ block:
 done:
 	VZEROUPPER
 	RET
+
+// QUAD shifts the mask in AX, and adds the quad at an offset.
+#define QUAD(AT) \
+	VMOVUPD   AT(SI), Y0;            \
+	VCMPPD    $0x19, AT(DI), Y0, Y0; \
+	VMOVMSKPD Y0, BX;                \
+	SHLL      $4, AX;                \
+	ORL       BX, AX
+
+// func notAtLeastVector(a, b *Row) Mask
+TEXT ·notAtLeastVector(SB), NOSPLIT, $0-18
+	MOVQ a+0(FP), SI
+	MOVQ b+8(FP), DI
+	XORL AX, AX
+	QUAD(96)
+	QUAD(64)
+	QUAD(32)
+	QUAD(0)
+	MOVW AX, ret+16(FP)
+	VZEROUPPER
+	RET

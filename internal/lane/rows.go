@@ -27,3 +27,16 @@ func Copy(dst, src []Row, m Mask) {
 		}
 	}
 }
+
+// NotAtLeast returns the lanes in which a is below b, or either is NaN.
+func NotAtLeast(a, b *Row) (m Mask) {
+	if Vector {
+		return notAtLeastVector(a, b)
+	}
+	for l := range Count {
+		if !(a[l] >= b[l]) {
+			m |= Only(l)
+		}
+	}
+	return m
+}
