@@ -25,12 +25,13 @@ type filling struct {
 	placement.Layout
 	loads   []int64
 	metrics map[string]map[int]int // series by shard
+	grids   []*cluster.Grid
 }
 
 // fill places the fleet's series in each of the layouts that are compared.
 func fill(data *bench.World) (all []*filling) {
 	for _, l := range []placement.Layout{released, placement.Default(), placement.For(1000)} {
-		all = append(all, &filling{l, make([]int64, l.Shards), map[string]map[int]int{}})
+		all = append(all, &filling{Layout: l, loads: make([]int64, l.Shards), metrics: map[string]map[int]int{}})
 	}
 	for _, s := range data.Sources {
 		source := s.Labels(0)
@@ -92,7 +93,7 @@ func newSelector(data *bench.World, ms []*labels.Matcher, now int64) *selector {
 
 // ask returns a selector's shards, and about how many of its series the fullest of them has.
 func (f *filling) ask(s *selector) (shards []cluster.ShardID, largest int) {
-	shards = placement.ShardsFor[cluster.ShardID](f.Layout, s.matchers)
+	shards = (&cluster.Map{Layout: f.Layout, Grids: f.grids}).ShardsFor(s.matchers)
 	sum := 0
 	for _, id := range shards {
 		n := f.metrics[s.metric][int(id)]
