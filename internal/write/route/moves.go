@@ -62,6 +62,7 @@ func (r *Request) followMoves() {
 	if !heard.heard {
 		return
 	}
+	r.redirected = true
 	before := r.layout
 	r.layout = before.Learn(heard.grids)
 	if r.layout == before {

@@ -36,7 +36,7 @@ type pacer struct {
 	mu       sync.Mutex
 	waiting  []part
 	size     int64 // of waiting
-	bulk     bool  // whether one of them is a bulk request
+	bulk     bool  // whether one of them is a bulk request, or has been redirected
 	traffic  steadiness
 	expected int // the last round's size, or the most requests that were in progress since
 	departed time.Time
@@ -52,7 +52,7 @@ func (p *pacer) submit(r *Request, m *cluster.Map) {
 	if r.size >= bulkRequest {
 		p.traffic.steady = false
 	}
-	steady := p.traffic.steady
+	steady := p.traffic.steady && !r.redirected
 	p.mu.Unlock()
 	if plan := p.phases.clocks.planFor(m); !steady || !plan.large || !p.phases.submit(r, plan) {
 		p.submitWhole(r, m)
@@ -68,7 +68,7 @@ func (p *pacer) submitWhole(r *Request, m *cluster.Map) {
 	}
 	r.parts, p.waiting = 1, append(p.waiting, r.whole())
 	p.size += r.size
-	p.bulk = p.bulk || r.size >= bulkRequest
+	p.bulk = p.bulk || r.size >= bulkRequest || r.redirected
 	p.expected = max(p.expected, p.traffic.active)
 
 	now := time.Now()

@@ -84,6 +84,8 @@ type Request struct {
 	replicaName string // from the URL
 	keepLabel   bool
 	history     bool
+	// redirected says that a move has turned it away. It then needs up to four more rounds, which must not each wait for a tick.
+	redirected bool
 
 	claims    claims
 	postponed postponed
