@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
@@ -106,4 +107,36 @@ func TestABackupHasAMetricThatMovesMeanwhile(t *testing.T) {
 	load(restored.Client, 0, "restore", dir)
 	restored.Acked = c.Acked
 	restored.Check(rig.Query{Expr: `requests_total`, Start: end - hour, End: end, Step: 15 * second})
+}
+
+// oneSource is a metric whose series all have the same job, instance and pod.
+func oneSource(series int, at int64) (all []promql.Series) {
+	for i := range series {
+		all = append(all, rig.Series(fmt.Sprintf(`huge{job="state", instance="one", pod="one", id="%d"}`, i), at, at, second, func(int) float64 { return 1 }))
+	}
+	return all
+}
+
+func TestStatusNamesAnOutgrownMetricAndAutoWidenMovesIt(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{Nodes: 6, Shards: 32, Spread: 4})
+	now := rig.Now(second)
+	c.Write(oneSource(30_000, now)...)
+	rig.Until(t, "status advises to widen", func() bool { return strings.Contains(c.Run("status").Out, "`tidemark widen huge` gives it more") })
+
+	require.Zero(t, c.Run("widen", "huge", "--shards", "1", "--no-wait").Code)
+	cancel := c.Run("widen", "huge", "--cancel")
+	require.Contains(t, []int{0, 2}, cancel.Code, cancel.Err)
+	rig.Until(t, "the move is over", func() bool { return len(c.Status().Moves) == 0 })
+	require.Equal(t, cancel.Code == 0, len(c.Status().Widened) == 0, "the command says whether it was too late: %+v", cancel)
+
+	controller := c.Controllers[0]
+	controller.Args = append(controller.Args, "--auto-widen")
+	c.Restart(controller)
+	rig.Until(t, "the source is divided", func() bool {
+		st := c.Status()
+		return len(st.Widened) == 1 && len(st.Widened[0].Shards) > 2 && len(st.Outgrown) == 0
+	})
+	require.Equal(t, 1, c.Status().Widened[0].Splits)
+	require.Equal(t, []float64{30_000}, c.Check(rig.Query{Expr: `count(huge{pod="one"})`, End: now}).Values())
 }

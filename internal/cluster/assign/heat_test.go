@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	bench "harborline.example/tidemark/internal/bench/world"
+	"harborline.example/tidemark/internal/cluster/placement"
 )
 
 // spend shares so many cores among the shards, in proportion to the series that some selectors have on each.
@@ -42,7 +43,7 @@ func TestHeatOfTheBenchmark(t *testing.T) {
 				t.Parallel()
 				data, err := bench.New(bench.Config{Seed: seed, Scale: 1, Shape: shape})
 				require.NoError(t, err)
-				f, asked := fill(data)[1], slices.Concat(selectors(t, data)...)
+				f, asked := fill(data, placement.Default())[0], slices.Concat(selectors(t, data)...)
 				seen := map[*selector]bool{}
 				kept := slices.DeleteFunc(slices.Clone(asked), func(s *selector) (again bool) { again, seen[s] = seen[s], true; return again })
 				summary, exact, keep := f.spend(2, asked), f.spend(8.4, asked), f.spend(7.8/warmCopies, kept)

@@ -28,9 +28,9 @@ type filling struct {
 	grids   []*cluster.Grid
 }
 
-// fill places the fleet's series in each of the layouts that are compared.
-func fill(data *bench.World) (all []*filling) {
-	for _, l := range []placement.Layout{released, placement.Default(), placement.For(1000)} {
+// fill places the fleet's series in each of some layouts.
+func fill(data *bench.World, layouts ...placement.Layout) (all []*filling) {
+	for _, l := range layouts {
 		all = append(all, &filling{Layout: l, loads: make([]int64, l.Shards), metrics: map[string]map[int]int{}})
 	}
 	for _, s := range data.Sources {
@@ -149,7 +149,7 @@ func raceBalance(t *testing.T, shape string, seed uint64) {
 	data, err := bench.New(bench.Config{Seed: seed, Scale: 1, Shape: shape})
 	require.NoError(t, err)
 	queries := selectors(t, data)
-	for _, f := range fill(data) {
+	for _, f := range fill(data, released, placement.Default(), placement.For(1000)) {
 		for _, nodes := range []int{24, 100, 400, 1000} {
 			w := newWorld(t, seed, f.Layout, nodes, nodes/4)
 			w.r.Loads = f.loads

@@ -172,8 +172,11 @@ func TestWideningTheBenchmark(t *testing.T) {
 				data, err := bench.New(bench.Config{Seed: seed, Scale: 1, Shape: shape})
 				require.NoError(t, err)
 				queries := selectors(t, data)
-				for _, c := range []struct{ made, nodes, layout int }{{400, 400, 1}, {3, 400, 1}, {1000, 1000, 2}, {400, 400, 0}} {
-					f := fill(data)[c.layout]
+				for _, c := range []struct {
+					made, nodes int
+					layout      placement.Layout
+				}{{400, 400, placement.Default()}, {3, 400, placement.Default()}, {1000, 1000, placement.For(1000)}, {400, 400, released}} {
+					f := fill(data, c.layout)[0]
 					x := &wideningWorld{world: newWorld(t, seed, f.Layout, c.made, 100), filling: f, data: data, queries: queries, times: 5}
 					x.maxSeries = 1_200_000 * int64(400/min(c.made, 400))
 					x.byHeat = true

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/leaf"
@@ -53,7 +54,7 @@ type measurement struct {
 // cost is a summary's price in bytes. Its place in the plan and on every shard costs time, which counts as some more.
 func (tm *template) cost(l *leaf.Leaf, s Size) int64 {
 	const perSummary = 48 << 10
-	return perSummary + s.Bytes(l, tm.window, placement.Default())
+	return perSummary + s.Bytes(l, tm.window, cluster.NewDirectory(placement.Default()))
 }
 
 // template counts o's leaf as a variant of its template.

@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
-	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/leaf"
 )
@@ -19,19 +19,19 @@ const assumedInterval = 10 * second
 type Size struct{ Series, Groups int64 }
 
 // Bytes estimates the size of one copy of a summary of l, which has this size.
-func (s Size) Bytes(l *leaf.Leaf, w plan.Window, layout placement.Layout) int64 {
+func (s Size) Bytes(l *leaf.Leaf, w plan.Window, d cluster.Directory) int64 {
 	const perSeries, perGroup, perValue, perShard = 10, 150, 8, 450
 	perStep := int64(perValue)
 	if l.Op == leaf.Samples {
 		perStep *= 1 + l.Reach/assumedInterval
 	}
-	shards := min(s.Series+1, int64(layout.SpreadOf(l.Metric())))
-	return s.Series*perSeries + s.parts(l, layout)*(perGroup+w.Steps()*perStep) + shards*perShard
+	shards := min(s.Series+1, int64(d.SpreadOf(l.Metric())))
+	return s.Series*perSeries + s.parts(l, d)*(perGroup+w.Steps()*perStep) + shards*perShard
 }
 
 // parts estimates how many groups the shards keep between them: a group has a part on each shard that holds one of its
 // series. One of a single job or instance can be on only some of its metric's shards.
-func (s Size) parts(l *leaf.Leaf, layout placement.Layout) int64 {
+func (s Size) parts(l *leaf.Leaf, d cluster.Directory) int64 {
 	if s.Groups == 0 || l.Op.PerSeries() {
 		return s.Series
 	}
@@ -46,7 +46,7 @@ func (s Size) parts(l *leaf.Leaf, layout placement.Layout) int64 {
 	if source {
 		like = append(like, &labels.Matcher{Name: model.InstanceLabel, Value: "one"})
 	}
-	shards, each := float64(len(placement.ShardsFor[uint32](layout, like))), float64(s.Series)/float64(s.Groups)
+	shards, each := float64(len(d.Route(like).Shards)), float64(s.Series)/float64(s.Groups)
 	return int64(math.Ceil(float64(s.Groups) * shards * (1 - math.Pow(1-1/shards, each))))
 }
 

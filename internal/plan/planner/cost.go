@@ -31,7 +31,7 @@ func estimate(l *leaf.Leaf, size demand.Size, w plan.Window, m *cluster.Map) tel
 	copies := warmCopies(m)
 	resident := w
 	resident.Span = min(w.Span, recent+openSteps*w.Step+w.Span/stepsPerPlace)
-	b := telemetry.Budget{Bytes: copies * size.Bytes(l, resident, m.Layout)}
+	b := telemetry.Budget{Bytes: copies * size.Bytes(l, resident, m.Directory())}
 	if w.Step > 0 && w.Until == 0 {
 		b.Upkeep = time.Duration(copies*size.Series*time.Minute.Milliseconds()/w.Step) * perValue
 	}

@@ -85,16 +85,26 @@ func (t *term) startMove(ctx context.Context, fleet *policy.Fleet, need policy.N
 	return move, err
 }
 
-func (t *term) cancelMove(ctx context.Context, metric string) (move controlapi.MetricMove, _ error) {
-	var found bool
-	t.do(func(l *leader.Leader, now time.Time) { move, found = l.MoveOf(now, metric) })
-	if !found {
-		return move, fault.Invalid("no node reports a move of %q", metric)
+func (t *term) cancelMove(ctx context.Context, metric string) (move controlapi.MetricMove, err error) {
+	t.do(func(l *leader.Leader, now time.Time) { move, err = l.MoveOf(now, metric) })
+	if err != nil {
+		return move, err
 	}
 	version := widen.Version{Generation: move.Generation, Plan: move.Plan}
 	on, err := t.sendStep(ctx, move.Coordinator, widen.Entry{Step: widen.Cancel, Metric: metric, Version: version})
+	if err != nil {
+		return move, err
+	}
+	// A coordinator also forgets a move that has finished. The nodes report its grid before they stop reporting the move.
+	isOver := func(l *leader.Leader, now time.Time) bool {
+		_, err := l.MoveOf(now, metric)
+		return fault.KindOf(err) == fault.KindInvalid
+	}
+	if !on {
+		err = t.await(ctx, isOver)
+	}
 	if g := t.Map().Directory().GridOf(metric); on || (g != nil && g.Version == version) {
-		return move, fault.Invalid("it is too late to cancel: %q is switching to its new shards", metric)
+		return move, fault.Invalid("it is too late to cancel: %q has switched to its new shards, or is about to", metric)
 	}
 	return move, err
 }

@@ -131,13 +131,16 @@ func (l *Leader) Widened(now time.Time, metric string, move *controlapi.MetricMo
 }
 
 // MoveOf returns a metric's move, as the nodes report it.
-func (l *Leader) MoveOf(now time.Time, metric string) (controlapi.MetricMove, bool) {
+func (l *Leader) MoveOf(now time.Time, metric string) (controlapi.MetricMove, error) {
 	for _, move := range l.metricMoves(now) {
 		if move.Metric == metric {
-			return move, true
+			return move, nil
 		}
 	}
-	return controlapi.MetricMove{}, false
+	if moving, _ := l.widening.pacer.Busy(l.Clock(now)); moving == metric {
+		return controlapi.MetricMove{}, fault.Refused("the move of %q has only just begun or ended; try again in a second", metric)
+	}
+	return controlapi.MetricMove{}, fault.Invalid("%q is not being widened", metric)
 }
 
 func (l *Leader) describeWidening(now time.Time, st *controlapi.Widening) {
