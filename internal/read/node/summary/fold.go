@@ -85,7 +85,7 @@ func (f *folder) fold(members []member, g leaf.Grid) error {
 		},
 		mark: f.markLocked,
 	}
-	if f.memo != nil {
+	if f.memo != nil && f.summary.shares {
 		members = f.foldFromMemo(members, g, v)
 	}
 	if len(members) == 0 {
@@ -97,16 +97,14 @@ func (f *folder) fold(members []member, g leaf.Grid) error {
 	}
 	err := f.sc.evalStrips(f.part, strips, g, v)
 	if err != nil && f.keep { // The memo takes the missing values for absent.
-		f.memo.reset(f.memo.revision)
+		f.memo.forgetValues()
 	}
 	return err
 }
 
 // foldFromMemo visits the members that the memo has, and returns the others.
 func (f *folder) foldFromMemo(members []member, g leaf.Grid, v stripVisitor) []member {
-	if revision := f.feed.revision.Load(); revision != f.memo.revision {
-		f.memo.reset(revision)
-	}
+	f.memo.revise(f.feed.revision.Load())
 	missing := 0
 	for i, m := range members {
 		if strip := (store.Strip{ID: m.strip, Mask: m.lanes}); f.memo.has(strip, g) {

@@ -7,7 +7,6 @@ import (
 
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
-	"harborline.example/tidemark/internal/store"
 )
 
 // group outlives its series for as long as its steps are in the window.
@@ -60,21 +59,6 @@ func (sc *scratch) borrowGroup(l *leaf.Leaf, series labels.Labels) labels.Labels
 	})
 	sc.builder.Overwrite(&sc.group)
 	return sc.group
-}
-
-// classGroups remembers the groups of some classes of a selection, which saves looking at most series' labels.
-type classGroups [1024]struct {
-	class uint32
-	group int32
-}
-
-func (c *classGroups) of(p *part, s *store.Series, sc *scratch) int32 {
-	known := &c[s.Class()*0x9e3779b1>>22]
-	if s.Class() == 0 || known.class != s.Class() {
-		known.class = s.Class()
-		known.group = p.groupOfLocked(s.Labels(), sc)
-	}
-	return known.group
 }
 
 // groupsByHashLocked appends the groups whose labels have one of some hashes.

@@ -22,7 +22,7 @@ type member struct {
 }
 
 func compareStrips(a, b store.StripID) int {
-	return cmp.Or(cmp.Compare(a.Number, b.Number), cmp.Compare(a.Serial, b.Serial))
+	return cmp.Compare(uint64(a.Number)<<32|uint64(a.Serial), uint64(b.Number)<<32|uint64(b.Serial))
 }
 
 // layout is the group of each lane. The pods of a job mostly have the same. It never changes.
@@ -91,6 +91,9 @@ func (ms *members) lanesIn(m *member, wanted func(group int32) bool) (lanes lane
 
 // ofStrip returns the range of list that has a strip's members.
 func (ms *members) ofStrip(strip store.StripID) (from, to int) {
+	if n := len(ms.list); n == 0 || compareStrips(ms.list[n-1].strip, strip) < 0 {
+		return n, n
+	}
 	from, _ = slices.BinarySearchFunc(ms.list, strip, func(m member, id store.StripID) int { return compareStrips(m.strip, id) })
 	to = from
 	for to < len(ms.list) && ms.list[to].strip == strip {
@@ -110,68 +113,89 @@ func (ms *members) find(at store.Lane) *member {
 	return nil
 }
 
-// newcomer is a live series that is about to become a member.
-type newcomer struct {
-	store.Lane
-	group   int32
+// arrival is some lanes of a strip that are about to become a member.
+type arrival struct {
+	strip   store.StripID
 	through int64
-	labels  labels.Labels
+	lanes   lane.Mask
+	layout
 }
 
-// add takes in some series that are no members. They keep their labels if withLabels is set.
-func (ms *members) add(series []newcomer, withLabels bool) {
-	slices.SortFunc(series, func(a, b newcomer) int { return compareStrips(a.Strip, b.Strip) })
-	for len(series) > 0 {
-		strip, n := series[0].Strip, 1
-		for n < len(series) && series[n].Strip == strip {
-			n++
+// appendArrival adds one series to a list of arrivals. Its labels are kept unless they are empty.
+func appendArrival(list []arrival, at store.Lane, through int64, group int32, lset labels.Labels) []arrival {
+	if n := len(list) - 1; n < 0 || list[n].strip != at.Strip || list[n].through != through {
+		list = append(list, arrival{strip: at.Strip, through: through})
+	}
+	a := &list[len(list)-1]
+	a.lanes |= lane.Only(int(at.Lane))
+	a.groups[at.Lane] = group
+	if !lset.IsEmpty() {
+		if a.series == nil {
+			a.series = new([lane.Count]labels.Labels)
 		}
-		from, to := ms.ofStrip(strip)
-		groups := ms.layOut(ms.list[from:to], series[:n], withLabels)
+		a.series[at.Lane] = lset
+	}
+	return list
+}
+
+// add takes in some lanes that are in no member.
+func (ms *members) add(arrivals []arrival) {
+	if len(arrivals) == 0 {
+		return
+	}
+	order := make([]*arrival, len(arrivals))
+	for i := range arrivals {
+		order[i] = &arrivals[i]
+	}
+	slices.SortFunc(order, func(a, b *arrival) int { return compareStrips(a.strip, b.strip) })
+	if len(ms.list) == 0 {
+		ms.list = make([]member, 0, len(arrivals))
+	}
+	known := map[layout]int32{}
+	for _, a := range order {
+		from, to := ms.ofStrip(a.strip)
+		groups := ms.layOut(ms.list[from:to], a, known)
 		var capacity [lane.Count]member
 		joined := capacity[:0]
 		for _, m := range ms.list[from:to] {
 			m.groups = groups
 			joined = append(joined, m)
 		}
-		for _, s := range series[:n] {
-			joined = appendMember(joined, member{strip, s.through, groups, lane.Only(int(s.Lane.Lane))})
-		}
-		ms.replace(from, to, joined)
-		series = series[n:]
+		ms.replace(from, to, appendMember(joined, member{a.strip, a.through, groups, a.lanes}))
 	}
 }
 
-// layOut returns member.groups for a strip that has some members and gains some series.
-func (ms *members) layOut(had []member, series []newcomer, withLabels bool) int32 {
-	var l layout
-	if withLabels {
-		l.series = new([lane.Count]labels.Labels)
-	}
-	uniform := !withLabels
-	set := func(i int, group int32) {
-		l.groups[i] = group
-		uniform = uniform && group == series[0].group
-	}
+// layOut returns member.groups for a strip that has some members and gains an arrival. It shares the layouts that are known.
+func (ms *members) layOut(had []member, a *arrival, known map[layout]int32) int32 {
+	l, lanes := a.layout, a.lanes
 	for k := range had {
+		lanes |= had[k].lanes
 		for i := range had[k].lanes.All() {
-			set(i, ms.groupOf(&had[k], i))
-			if withLabels {
+			l.groups[i] = ms.groupOf(&had[k], i)
+			if l.series != nil {
 				l.series[i] = ms.seriesOf(&had[k])[i]
 			}
 		}
 	}
-	for _, s := range series {
-		set(int(s.Lane.Lane), s.group)
-		if withLabels {
-			l.series[s.Lane.Lane] = s.labels
-		}
+	group, uniform := l.groups[lanes.First()], l.series == nil
+	for i := range lanes.All() {
+		uniform = uniform && l.groups[i] == group
 	}
 	if uniform {
-		return series[0].group
+		return group
 	}
-	ms.layouts = append(ms.layouts, l)
-	return ^int32(len(ms.layouts) - 1)
+	return ms.share(l, known)
+}
+
+// share returns member.groups for a layout, which it adds unless it is known.
+func (ms *members) share(l layout, known map[layout]int32) int32 {
+	place, ok := known[l]
+	if !ok {
+		place = int32(len(ms.layouts))
+		known[l] = place
+		ms.layouts = append(ms.layouts, l)
+	}
+	return ^place
 }
 
 // appendMember appends m to a list that is in order, or joins it with one of its strip that has its watermark.
@@ -219,26 +243,20 @@ func (ms *members) compact(renumbered []int32) {
 		}
 		return max(renumbered[group], 0) // A lane that has retired may have had a group that is gone.
 	}
-	var layouts []layout
-	known := map[layout]int32{}
+	old, known := ms.layouts, map[layout]int32{}
+	ms.layouts = nil // A run may still be reading them.
 	for i := range ms.list {
 		m := &ms.list[i]
 		if m.groups >= 0 {
 			m.groups = renumber(m.groups)
 			continue
 		}
-		l := ms.layouts[^m.groups]
+		l := old[^m.groups]
 		for k, group := range l.groups {
 			l.groups[k] = renumber(group)
 		}
-		place, ok := known[l]
-		if !ok {
-			place = int32(len(layouts))
-			known[l] = place
-			layouts = append(layouts, l)
-		}
-		m.groups = ^place
+		m.groups = ms.share(l, known)
 	}
-	ms.layouts = shrink(layouts)
-	ms.shared = len(layouts)
+	ms.layouts = shrink(ms.layouts)
+	ms.shared = len(ms.layouts)
 }

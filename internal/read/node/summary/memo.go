@@ -13,27 +13,65 @@ import (
 // maxMemoBytes holds 16 steps of 30,000 strips.
 const maxMemoBytes = 64 << 20
 
-// memo has the final values that upkeep has found for one expression, during one visit to a feed. A series is a member of
-// many summaries that differ only in filters, grouping, aggregation, step and span. The first evaluates it, and the others
-// only add it to their groups.
+// memo has what upkeep has found during one visit to a feed: how far the strips are final, and their final values under the
+// expression at hand. A series is in many summaries that differ only in filters, grouping, aggregation, step and span. The first
+// evaluates it, and the others only add it to their groups.
 //
-// Final values change only with news. The feed raises its revision before it tells such news, and that empties the memo. So a
-// part that takes an outdated value has yet to absorb the news that makes it dirty.
+// What is final changes only with news. The feed raises its revision before it tells such news, and that empties the memo. So a
+// part that takes something outdated has yet to absorb the news that makes it dirty.
 type memo struct {
 	revision uint64
-	places   []int32 // by strip number: an index in entries, plus one
-	entries  []memoEntry
-	rows     []lane.Row
-	steps    map[store.Lane]*partial.Steps
-	bytes    int // of steps
 
-	gathered []lane.Row
-	view     partial.Rows
+	progress stripTable[[2]int32] // a range of told
+	told     []store.Progress
+
+	values stripTable[memoEntry]
+	rows   []lane.Row
+	steps  map[store.Lane]*partial.Steps
+	bytes  int // of steps
+
+	recording []int // for each strip that is being evaluated: its place in values, or -1
+	gathered  []lane.Row
+	view      partial.Rows
+}
+
+// stripTable maps strips to items. It is a list by their numbers, which a shard keeps small.
+type stripTable[T any] struct {
+	places []int32 // by number: an index in strips and items, plus one
+	strips []store.StripID
+	items  []T
+}
+
+// find returns nil if a strip has no item.
+func (t *stripTable[T]) find(id store.StripID) *T {
+	if int(id.Number) < len(t.places) {
+		if i := t.places[id.Number] - 1; i >= 0 && t.strips[i] == id {
+			return &t.items[i]
+		}
+	}
+	return nil
+}
+
+// put gives a strip an item, in place of any that it had.
+func (t *stripTable[T]) put(id store.StripID, item T) {
+	if more := int(id.Number) + 1 - len(t.places); more > 0 {
+		t.places = append(t.places, make([]int32, more)...)
+	}
+	t.strips = append(t.strips, id)
+	t.items = append(t.items, item)
+	t.places[id.Number] = int32(len(t.items))
+}
+
+func (t *stripTable[T]) clear() {
+	for _, id := range t.strips {
+		t.places[id.Number] = 0
+	}
+	t.strips = t.strips[:0]
+	t.items = t.items[:0]
 }
 
 // memoEntry has some lanes of a strip on a grid. Those that are neither in rows nor in steps have no value there.
 type memoEntry struct {
-	strip           store.StripID
 	grid            leaf.Grid
 	lanes           lane.Mask
 	inRows, inSteps lane.Mask
@@ -44,28 +82,64 @@ type memoEntry struct {
 
 var memos = sync.Pool{New: func() any { return new(memo) }}
 
-func (m *memo) reset(revision uint64) {
-	for i := range m.entries {
-		m.places[m.entries[i].strip.Number] = 0
+func (m *memo) release() {
+	m.forget()
+	memos.Put(m)
+}
+
+// revise empties the memo unless it is of the revision given.
+func (m *memo) revise(revision uint64) {
+	if revision != m.revision {
+		m.revision = revision
+		m.forget()
 	}
-	m.revision = revision
-	m.entries = m.entries[:0]
+}
+
+func (m *memo) forget() {
+	m.progress.clear()
+	m.told = m.told[:0]
+	m.forgetValues()
+}
+
+func (m *memo) forgetValues() {
+	m.values.clear()
 	m.rows = m.rows[:0]
 	m.steps = nil
 	m.bytes = 0
 }
 
-func (m *memo) entryOf(strip store.StripID) *memoEntry {
-	if int(strip.Number) >= len(m.places) || m.places[strip.Number] == 0 {
-		return nil
+func (m *memo) hasProgress(id store.StripID) bool { return m.progress.find(id) != nil }
+
+// keepProgress takes the store's answer about some strips.
+func (m *memo) keepProgress(strips []store.Strip, progress []store.Progress) {
+	for i, strip := range strips {
+		from := int32(len(m.told))
+		for ; len(progress) > 0 && int(progress[0].Index) == i; progress = progress[1:] {
+			m.told = append(m.told, progress[0])
+		}
+		if to := int32(len(m.told)); to > from { // The number of a strip with no live lane may be another's by now.
+			m.progress.put(strip.ID, [2]int32{from, to})
+		}
 	}
-	return &m.entries[m.places[strip.Number]-1]
+}
+
+// appendProgress appends what the memo has of a strip, under an index.
+func (m *memo) appendProgress(dst []store.Progress, index int32, id store.StripID) []store.Progress {
+	told := m.progress.find(id)
+	if told == nil {
+		return dst
+	}
+	for _, pr := range m.told[told[0]:told[1]] {
+		pr.Index = index
+		dst = append(dst, pr)
+	}
+	return dst
 }
 
 // has reports whether the memo knows some lanes of a strip on g.
 func (m *memo) has(strip store.Strip, g leaf.Grid) bool {
-	e := m.entryOf(strip.ID)
-	if e == nil || e.strip != strip.ID || strip.Mask&^e.lanes != 0 {
+	e := m.values.find(strip.ID)
+	if e == nil || strip.Mask&^e.lanes != 0 {
 		return false
 	}
 	if e.grid == g {
@@ -78,7 +152,7 @@ func (m *memo) has(strip store.Strip, g leaf.Grid) bool {
 
 // visit gives what the memo has of a strip, as strip i.
 func (m *memo) visit(i int, strip store.Strip, g leaf.Grid, v stripVisitor) {
-	e := m.entryOf(strip.ID)
+	e := m.values.find(strip.ID)
 	for l := range (strip.Mask & e.inSteps).All() {
 		v.steps(i, l, m.steps[store.Lane{Strip: strip.ID, Lane: uint8(l)}])
 	}
@@ -106,44 +180,46 @@ func (m *memo) recorder(strips []store.Strip, g leaf.Grid, v stripVisitor) strip
 	if len(m.rows)*int(unsafe.Sizeof(lane.Row{}))+m.bytes > maxMemoBytes {
 		return v
 	}
-	first := len(m.entries)
+	m.recording = m.recording[:0]
 	for _, strip := range strips {
-		old := m.entryOf(strip.ID)
-		better := old == nil || old.lanes.Len() <= strip.Mask.Len()
-		m.entries = append(m.entries, memoEntry{strip: strip.ID, grid: g, lanes: strip.Mask})
-		if more := int(strip.ID.Number) + 1 - len(m.places); more > 0 {
-			m.places = append(m.places, make([]int32, more)...)
+		place := -1
+		if old := m.values.find(strip.ID); old == nil || old.lanes.Len() <= strip.Mask.Len() {
+			place = len(m.values.items)
+			m.values.put(strip.ID, memoEntry{grid: g, lanes: strip.Mask})
 		}
-		if better {
-			m.places[strip.ID.Number] = int32(len(m.entries))
-		}
+		m.recording = append(m.recording, place)
 	}
-	recording := v
-	recording.rows = func(i int, rows *partial.Rows) {
-		e := &m.entries[first+i]
-		e.inRows = rows.Mask
-		e.rowGrid = rows.Grid
-		e.note = rows.Note
-		e.at = len(m.rows)
-		m.rows = append(m.rows, rows.V...)
+	recorder := v
+	recorder.rows = func(i int, rows *partial.Rows) {
+		if place := m.recording[i]; place >= 0 {
+			m.keepRows(&m.values.items[place], rows)
+		}
 		v.rows(i, rows)
 	}
-	recording.steps = func(i, l int, steps *partial.Steps) {
-		if m.entryOf(strips[i].ID) == &m.entries[first+i] {
-			m.keepSteps(&m.entries[first+i], l, steps)
+	recorder.steps = func(i, l int, steps *partial.Steps) {
+		if place := m.recording[i]; place >= 0 {
+			m.keepSteps(&m.values.items[place], store.Lane{Strip: strips[i].ID, Lane: uint8(l)}, steps)
 		}
 		v.steps(i, l, steps)
 	}
-	return recording
+	return recorder
 }
 
-func (m *memo) keepSteps(e *memoEntry, l int, steps *partial.Steps) {
+func (m *memo) keepRows(e *memoEntry, rows *partial.Rows) {
+	e.inRows = rows.Mask
+	e.rowGrid = rows.Grid
+	e.note = rows.Note
+	e.at = len(m.rows)
+	m.rows = append(m.rows, rows.V...)
+}
+
+func (m *memo) keepSteps(e *memoEntry, at store.Lane, steps *partial.Steps) {
 	if m.steps == nil {
 		m.steps = map[store.Lane]*partial.Steps{}
 	}
 	kept := new(partial.Steps)
 	kept.CopyUntil(steps, forever)
-	m.steps[store.Lane{Strip: e.strip, Lane: uint8(l)}] = kept
-	e.inSteps |= lane.Only(l)
+	m.steps[at] = kept
+	e.inSteps |= lane.Only(int(at.Lane))
 	m.bytes += kept.Bytes()
 }

@@ -82,7 +82,7 @@ func (k *kin) visitSlowly(f *feed) error {
 			}
 		}
 		if m != nil {
-			k.spared += len(m.entries)
+			k.spared += len(m.values.items)
 			if k.meddle != nil {
 				k.meddle(f, m)
 			}

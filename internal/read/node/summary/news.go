@@ -3,6 +3,8 @@ package summary
 import (
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store"
 )
@@ -173,9 +175,9 @@ func (p *part) takeNews() (inbox []*news, floor int64) {
 func (p *part) absorbLocked(sc *scratch) {
 	inbox, floor := p.takeNews()
 	reach := p.summary.leaf.Reach
-	born := sc.newcomers[:0] // They join together, once other news may be about them.
+	var born []arrival // They join together, once other news may be about them.
 	admit := func() {
-		p.admitLocked(born)
+		p.members.add(born)
 		born = born[:0]
 	}
 	for _, n := range inbox {
@@ -193,7 +195,6 @@ func (p *part) absorbLocked(sc *scratch) {
 		}
 	}
 	admit()
-	sc.keepNewcomers(born)
 	if floor > p.floor {
 		for g := 0; g < len(p.groups) && floor+reach > p.lo; g++ {
 			p.soilLocked(int32(g), p.floor, floor+reach)
@@ -203,7 +204,7 @@ func (p *part) absorbLocked(sc *scratch) {
 }
 
 // appendNewcomerLocked appends a series whose life has begun, unless it is a member. It takes over from its earlier life.
-func (p *part) appendNewcomerLocked(dst []newcomer, n *news, sc *scratch) []newcomer {
+func (p *part) appendNewcomerLocked(dst []arrival, n *news, sc *scratch) []arrival {
 	through := p.sealed
 	if n.Kind == store.Birth {
 		through = min(through, p.summary.before(n.Time))
@@ -216,17 +217,17 @@ func (p *part) appendNewcomerLocked(dst []newcomer, n *news, sc *scratch) []newc
 	if p.members.find(n.Lane) != nil {
 		return dst
 	}
-	return append(dst, newcomer{n.Lane, p.groupOfLocked(n.Series.Labels(), sc), through, n.Series.Labels()})
+	lset := n.Series.Labels()
+	return p.appendArrivalLocked(dst, n.Lane, through, p.groupOfLocked(lset, sc), lset)
 }
 
-func (p *part) admitLocked(series []newcomer) {
-	if len(series) == 0 {
-		return
+// appendArrivalLocked counts a series, which the caller must then add to the members.
+func (p *part) appendArrivalLocked(dst []arrival, at store.Lane, through int64, group int32, lset labels.Labels) []arrival {
+	if !p.summary.needsLabels {
+		lset = labels.EmptyLabels()
 	}
-	for _, s := range series {
-		p.countLocked(s.group, +1)
-	}
-	p.members.add(series, p.summary.needsLabels)
+	p.countLocked(group, +1)
+	return appendArrival(dst, at, through, group, lset)
 }
 
 // absorbChangeLocked takes in a surprise or a retirement.

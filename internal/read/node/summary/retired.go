@@ -135,7 +135,7 @@ type retiredSelection struct {
 
 // newRetiredSelection gives series with at least the labels named, or all if that is nil.
 func (f *feed) newRetiredSelection(mark store.Mark, ms []*labels.Matcher, in span, names []string) *retiredSelection {
-	selection := f.shard.store.Selection(ms, in.from, in.to).ForOneRead(names).LiveAs(labels.FromStrings("live", "live"))
+	selection := f.shard.store.Selection(ms, in.from, in.to).ForOneRead(names).OnlyRetired()
 	return &retiredSelection{Selection: selection, feed: f, mark: mark, matchers: ms}
 }
 
@@ -154,7 +154,7 @@ func (rs *retiredSelection) next(batch []store.Series, between func() error) ([]
 			rs.changed = nil
 			return batch, nil
 		}
-		batch = slices.DeleteFunc(batch, func(s store.Series) bool { return s.Ref() != 0 || rs.hasChanged(s.ID) })
+		batch = slices.DeleteFunc(batch, func(s store.Series) bool { return rs.hasChanged(s.ID) })
 		if len(batch) > 0 {
 			return batch, nil
 		}

@@ -37,7 +37,6 @@ type scratch struct {
 	// These are for one batch.
 	behind, moved, batch []member
 	tasks                []task
-	newcomers            []newcomer
 	strips               []store.Strip
 	unsettled            []lane.Mask
 	progress             []store.Progress
@@ -124,14 +123,4 @@ func (sc *scratch) runnerOf(s *summary) *kernel.Runner {
 		sc.runner.Charge(s.limitRunner())
 	}
 	return sc.runner
-}
-
-// keepNewcomers takes back the list, unless it is too long to be worth keeping.
-func (sc *scratch) keepNewcomers(list []newcomer) {
-	const most = 4096
-	sc.newcomers = nil
-	if cap(list) <= most {
-		clear(list[:cap(list)])
-		sc.newcomers = list
-	}
 }

@@ -1,6 +1,8 @@
 package summary
 
 import (
+	"harborline.example/tidemark/internal/lane"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/store"
 )
 
@@ -126,14 +128,40 @@ func (sl *sealer) sealMembers(from int) (next int, err error) {
 	return from + len(moved), nil
 }
 
-// progressOf returns how far some members are final, until the next call. It has the store watch those that have ended.
+// progressOf returns how far the strips of some members are final, until the next call. It may tell of other lanes too.
 func (sl *sealer) progressOf(members []member) ([]store.Progress, error) {
+	sc, m := sl.sc, sl.memo
+	if m == nil {
+		return sl.askProgress(sc.stripsOf(members))
+	}
+	m.revise(sl.feed.revision.Load())
+	sc.strips = sc.strips[:0]
+	for i := range members {
+		if id := members[i].strip; !m.hasProgress(id) && (i == 0 || id != members[i-1].strip) {
+			sc.strips = append(sc.strips, store.Strip{ID: id, Mask: lane.Full})
+		}
+	}
+	if len(sc.strips) > 0 {
+		progress, err := sl.askProgress(sc.strips)
+		if err != nil {
+			return nil, err
+		}
+		m.keepProgress(sc.strips, progress)
+	}
+	sc.progress = sc.progress[:0]
+	for i := range members {
+		sc.progress = m.appendProgress(sc.progress, int32(i), members[i].strip)
+	}
+	return sc.progress, nil
+}
+
+// askProgress asks the store, and has it watch the series that have ended.
+func (sl *sealer) askProgress(strips []store.Strip) ([]store.Progress, error) {
 	sc, endedBy := sl.sc, sl.sc.now-endAfterStale
-	strips := sc.stripsOf(members)
 	sc.progress = sc.store.Progress(sc.progress[:0], strips)
 	sc.lanes = sc.lanes[:0]
 	for _, pr := range sc.progress {
-		if pr.MayBeStale && pr.Newest <= endedBy && pr.Final < sl.sealed {
+		if pr.MayBeStale && pr.Newest <= endedBy {
 			for i := range pr.Lanes.All() {
 				sc.lanes = append(sc.lanes, store.Lane{Strip: strips[pr.Index].ID, Lane: uint8(i)})
 			}
@@ -155,7 +183,11 @@ func (sl *sealer) progressOf(members []member) ([]store.Progress, error) {
 func (sl *sealer) advance(members []member, progress []store.Progress) (moved []member, tasks []task) {
 	s, sc := sl.summary, sl.sc
 	moved, tasks = sc.moved[:0], sc.tasks[:0]
-	index := int32(0)
+	var (
+		index int32
+		last  span
+		g     leaf.Grid
+	)
 	for _, m := range members {
 		if m.through >= sl.sealed {
 			moved = appendMember(moved, m)
@@ -163,19 +195,28 @@ func (sl *sealer) advance(members []member, progress []store.Progress) (moved []
 		}
 		for ; len(progress) > 0 && progress[0].Index == index; progress = progress[1:] {
 			pr, piece := &progress[0], m
-			piece.lanes = pr.Lanes
-			piece.through = max(m.through, s.lastStep(min(max(pr.Final, never), sl.sealed)))
+			piece.lanes &= pr.Lanes
+			if piece.lanes == 0 {
+				continue
+			}
+			piece.through = sl.sealed
+			if pr.Final < sl.sealed {
+				piece.through = max(m.through, s.lastStep(max(pr.Final, never)))
+			}
 			m.lanes &^= pr.Lanes
 			moved = appendMember(moved, piece)
 			if piece.through+s.window.Step == sl.sealed {
 				sl.waiting += piece.lanes.Len()
 			}
-			g := s.steps(max(m.through+1, sl.lo), piece.through)
+			if passed := (span{m.through, piece.through}); passed != last { // Most members pass the same steps.
+				last = passed
+				g = s.steps(max(passed.from+1, sl.lo), passed.to)
+			}
 			if g.N > 0 && pr.Newest > g.Start-s.leaf.Reach {
 				tasks = appendTask(tasks, task{piece, g})
 			}
 		}
-		if m.lanes != 0 { // They have retired, and the news is on its way.
+		if m.lanes != 0 { // They have retired, or are newer than the progress.
 			moved = appendMember(moved, m)
 		}
 		index++

@@ -1,7 +1,12 @@
 package summary
 
 import (
+	"cmp"
+	"errors"
+	"slices"
 	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/store"
 )
@@ -84,44 +89,93 @@ func (p *part) whileKept(sc *scratch, between func()) func() error {
 // adoptLocked gives a new part all its live series, and the retired ones that have samples in a range.
 func (p *part) adoptLocked(in span, sc *scratch, between func() error) error {
 	s, sh := p.summary, p.store()
-	selection := sh.Selection(s.leaf.Matchers, in.from, in.to).AllLive().ForOneRead(s.groupNames())
-	var groups classGroups
-	live := sc.newcomers[:0]
+	selection := sh.Selection(s.leaf.Matchers, in.from, in.to).AllLive().ForOneRead(s.groupNames()).InSlices()
+	a := adoption{part: p, sc: sc, from: in.from}
+	var picked store.Picked
 	for {
-		batch, err := selection.NextWith(sc.series[:0], longBatch, between)
-		if err != nil {
+		err := selection.Pick(&picked, longBatch)
+		switch {
+		case errors.Is(err, store.ErrUnfinished):
+		case err != nil:
 			return err
+		case picked.Len() == 0:
+			p.members.add(a.live)
+			return nil
 		}
-		if len(batch) == 0 {
-			break
+		a.live = slices.Grow(a.live, len(picked.Strips))
+		for i := range picked.Strips {
+			a.takeStrip(&picked, i)
 		}
-		sc.series = batch
-		sc.lanes = sh.LanesOf(sc.lanes[:0], batch)
-		for i, at := range sc.lanes {
-			group := groups.of(p, &batch[i], sc)
-			if at != (store.Lane{}) {
-				live = append(live, newcomer{at, group, p.sealed, batch[i].Labels()})
-			} else if err := p.adoptRetireeLocked(batch[i], group, in.from, sc); err != nil {
-				return err
-			}
-		}
-		if err := between(); err != nil {
+		if err := cmp.Or(a.takeSeries(picked.Series), between()); err != nil {
 			return err
 		}
 	}
-	p.admitLocked(live)
-	sc.keepNewcomers(live)
+}
+
+// adoption collects the series of a selection for a part.
+type adoption struct {
+	*part
+	sc      *scratch
+	from    int64 // the samples of retired series matter only from this time on
+	classes classGroups
+	live    []arrival
+}
+
+func (a *adoption) takeStrip(picked *store.Picked, strip int) {
+	classes, s := picked.Classes(strip), picked.Strips[strip]
+	for i := range s.Mask.All() {
+		known := a.classes.find(classes[i])
+		if known.class != classes[i] || classes[i] == 0 {
+			a.learn(known, classes[i], picked.Labels(strip, i))
+		}
+		a.live = a.appendArrivalLocked(a.live, store.Lane{Strip: s.ID, Lane: uint8(i)}, a.sealed, known.group, known.labels)
+	}
+}
+
+// takeSeries takes retired series, and the live ones that a slow matcher has had to see.
+func (a *adoption) takeSeries(series []store.Series) error {
+	a.sc.lanes = a.store().LanesOf(a.sc.lanes[:0], series)
+	for i, at := range a.sc.lanes {
+		if at != (store.Lane{}) {
+			a.live = a.appendArrivalLocked(a.live, at, a.sealed, a.groupOf(&series[i]), series[i].Labels())
+		} else if err := a.takeRetired(&series[i]); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
-// adoptRetireeLocked gives a series the part's watermark. Its samples matter only from the time given on.
-func (p *part) adoptRetireeLocked(s store.Series, group int32, from int64, sc *scratch) error {
-	newest, err := newestOf(p.store(), s, from, sc)
+// takeRetired gives a series the part's watermark.
+func (a *adoption) takeRetired(s *store.Series) error {
+	newest, err := newestOf(a.store(), *s, a.from, a.sc)
 	if err == nil {
-		p.addRetireeLocked(retiree{series: s, newest: newest, through: p.sealed, group: group})
+		a.addRetireeLocked(retiree{series: *s, newest: newest, through: a.sealed, group: a.groupOf(s)})
 	}
 	return err
 }
+
+func (a *adoption) groupOf(s *store.Series) int32 {
+	known := a.classes.find(s.Class())
+	if known.class != s.Class() || s.Class() == 0 {
+		a.learn(known, s.Class(), s.Labels())
+	}
+	return known.group
+}
+
+func (a *adoption) learn(known *classGroup, class uint32, lset labels.Labels) {
+	*known = classGroup{class, a.groupOfLocked(lset, a.sc), lset}
+}
+
+// classGroups remembers some classes of a selection, which saves looking at most series' labels.
+type classGroups [1024]classGroup
+
+type classGroup struct {
+	class  uint32
+	group  int32
+	labels labels.Labels // of one of its series
+}
+
+func (c *classGroups) find(class uint32) *classGroup { return &c[class*0x9e3779b1>>22] }
 
 // lookFurther moves the horizon of a lagging window ahead, once its edge has come near.
 func (p *part) lookFurther(sc *scratch) error {
@@ -145,7 +199,7 @@ func (p *part) lookFurther(sc *scratch) error {
 		}
 	})
 	selection := p.feed.newRetiredSelection(mark, s.leaf.Matchers, in, s.groupNames())
-	var groups classGroups
+	a := adoption{part: p, sc: sc, from: in.from}
 	for {
 		var err error
 		sc.series, err = selection.next(sc.series, between)
@@ -156,7 +210,7 @@ func (p *part) lookFurther(sc *scratch) error {
 			if p.retired.find(series.ID) != nil || !selection.retiredAt(mark, series.ID) {
 				continue
 			}
-			if err := p.adoptRetireeLocked(series, groups.of(p, &sc.series[i], sc), in.from, sc); err != nil {
+			if err := a.takeRetired(&sc.series[i]); err != nil {
 				return err
 			}
 		}

@@ -91,27 +91,27 @@ func (k *Keeper) sealAll(due []*part, sc *scratch) {
 		return cmp.Or(strings.Compare(x.leaf.Series, y.leaf.Series), cmp.Compare(x.leaf.Reach, y.leaf.Reach),
 			cmp.Compare(x.window.Step, y.window.Step), cmp.Compare(b.size.Load(), a.size.Load()))
 	})
+	var m *memo
+	if len(due) > 1 {
+		m = memos.Get().(*memo)
+		defer m.release()
+	}
 	for len(due) > 0 {
 		n, first := 1, due[0].summary
 		for n < len(due) && due[n].summary.expression == first.expression {
 			n++
 		}
-		var m *memo
-		if n > 1 && first.shares {
-			m = memos.Get().(*memo)
-		}
 		began := sc.worker.Worked()
 		for i, p := range due[:n] {
 			sc.of = p.summary
-			k.upkeep(p, sc, m, m != nil && i < n-1)
+			k.upkeep(p, sc, m, first.shares && i < n-1)
 			sc.of = nil
 			sc.pause()
 		}
 		chargeByMembers(due[:n], sc.worker.Worked()-began)
 		due = due[n:]
 		if m != nil {
-			m.reset(0)
-			memos.Put(m)
+			m.forgetValues()
 		}
 	}
 }
