@@ -17,13 +17,20 @@ import (
 // Listing gathers label names, or the values of one label, from shard after shard. Shards repeat each other, and what
 // it has already costs it one probe.
 type Listing struct {
-	key    index.Key
-	found  map[string]bool
-	shapes map[string]bool // the sets of names that are in found
-	bytes  int
+	key      index.Key
+	found    map[string]bool
+	shapes   map[string]bool // the sets of names that are in found
+	catalogs map[listedCatalog]bool
+	bytes    int
 	// allLive adds the live series that have no sample in the range.
 	allLive bool
 	between func() error // or nil
+}
+
+// listedCatalog says that a Listing has all that a selector can find in the catalogs with some digest.
+type listedCatalog struct {
+	digest   segment.Digest
+	selector string
 }
 
 // ListNames returns an empty Listing of label names.
@@ -133,10 +140,45 @@ func (sh *Shard) List(l *Listing, ms []*labels.Matcher, mint, maxt int64) error 
 			})
 		})
 	})
-	for i := 0; i < len(files) && err == nil; i++ {
-		if err = l.pause(); err == nil {
-			err = files[i].wrap(files[i].Pairs(ms, mint, maxt, l.addLabel))
-		}
+	if err == nil {
+		err = l.addCatalogs(files, ms, segment.Range{MinT: mint, MaxT: maxt})
 	}
 	return sh.wrap(err)
+}
+
+// addCatalogs adds the labels of the retired series that match and overlap a range.
+func (l *Listing) addCatalogs(files []*file, ms []*labels.Matcher, in segment.Range) error {
+	label := l.key.Label
+	if l.key.Names {
+		label = segment.LabelNames
+	} else if label == segment.LabelNames {
+		return nil
+	}
+	var listed listedCatalog
+	for _, m := range ms {
+		listed.selector += m.String() + ","
+	}
+	for _, f := range files {
+		if !f.Retired.Overlaps(in.MinT, in.MaxT) {
+			continue
+		}
+		listed.digest = f.Digest(label)
+		if l.catalogs[listed] {
+			continue
+		}
+		if err := l.pause(); err != nil {
+			return err
+		}
+		complete, err := f.Values(label, ms, in, func(text string) { l.put(l.found, text) })
+		if err != nil {
+			return f.wrap(err)
+		}
+		if complete && listed.digest != (segment.Digest{}) {
+			if l.catalogs == nil {
+				l.catalogs = map[listedCatalog]bool{}
+			}
+			l.catalogs[listed] = true
+		}
+	}
+	return nil
 }

@@ -146,6 +146,9 @@ func (sel *Selection) appendRetired(dst []Series, most int) ([]Series, error) {
 	sel.picked = Picked{hits: sel.picked.hits, recent: sel.picked.recent}
 	spareLists.Put(sel.lists)
 	sel.lists = nil
+	if sel.page != nil {
+		sel.page.Release()
+	}
 	sel.given = keySet{}
 	sel.classes.known = nil
 	return dst, nil
@@ -286,7 +289,7 @@ func (sel *Selection) readPage() error {
 		older = sel.catalogs[last-1].until
 	}
 	if sel.page == nil {
-		sel.page = new(segment.Page)
+		sel.page = segment.NewPage()
 	}
 	c, p := &sel.catalogs[last], sel.page
 	left := c.Left()

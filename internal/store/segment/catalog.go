@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -65,13 +66,31 @@ func (w *Writer) addCatalog(rows []Entry) {
 			w.retired.widen(rows[n].MinT, rows[n].MaxT)
 		}
 		k := pageKey(rows[0].Key.Metric(), rows[n-1].MaxT, serial)
-		w.pages, body = w.appendOffset(k.append(w.pages), w.size()), appendPage(body[:0], rows[:n])
-		w.buf = wire.AppendBytes(binary.LittleEndian.AppendUint32(w.buf, wire.Checksum(body)^k.seed()), body)
+		body = appendPage(body[:0], rows[:n])
+		w.pages = w.addBody(w.pages, k, body)
 		rows = rows[n:]
-		if len(w.buf) >= flushSize {
-			w.flush()
-		}
 	}
+}
+
+// addBody writes some bytes with their checksum, and appends their entry to those of a table.
+func (w *Writer) addBody(entries []byte, k Key, body []byte) []byte {
+	entries = w.appendOffset(k.append(entries), w.size())
+	w.buf = wire.AppendBytes(binary.LittleEndian.AppendUint32(w.buf, wire.Checksum(body)^k.seed()), body)
+	if len(w.buf) >= flushSize {
+		w.flush()
+	}
+	return entries
+}
+
+// body returns what addBody wrote for entry i of a table.
+func (s *Segment) body(t *table, i int) ([]byte, error) {
+	in := block.NewInput(s.data[min(t.offset(i), len(s.data)):])
+	checksum := in.Uint32()
+	body := in.Bytes()
+	if wire.Checksum(body)^t.key(i).seed() != checksum {
+		return nil, block.ErrCorrupt
+	}
+	return body, nil
 }
 
 // appendPage stores labels by column: each distinct value once, and a byte for each row.
@@ -120,6 +139,22 @@ type Page struct {
 	places     []byte      // nil in a page of 0.3.0
 	rows       []byte      // those that are selected
 	texts      []string    // backs the columns' values
+}
+
+var sparePages = sync.Pool{New: func() any { return new(Page) }}
+
+// NewPage returns a page for Cursor.Step.
+func NewPage() *Page { return sparePages.Get().(*Page) }
+
+// Release lets another caller have p.
+func (p *Page) Release() {
+	clear(p.columns[:cap(p.columns)]) // They would keep a segment in memory alive.
+	clear(p.texts[:cap(p.texts)])
+	p.builder = labels.ScratchBuilder{}
+	p.keys = nil
+	p.places = nil
+	p.notes = labelColumn{}
+	sparePages.Put(p)
 }
 
 type labelColumn struct {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -25,11 +24,34 @@ func (s *Segment) Retirees(ms []*labels.Matcher, mint, maxt int64) (Cursor, erro
 	if name, ok := MetricOf(ms); ok {
 		return s.retireesOf(MetricHash(name), ms, mint, maxt)
 	}
-	return s.retireesBetween(Key{}, Key{math.MaxUint64, math.MaxUint64}, ms, mint, maxt)
+	c, err := s.retireesBetween(Key{}, Key{math.MaxUint64, math.MaxUint64}, ms, mint, maxt)
+	if err != nil {
+		return c, err
+	}
+	lives, err := c.narrow()
+	if lives.MinT > lives.MaxT {
+		c.end = c.at
+	}
+	return c, err
 }
 
+// retireesOf skips the pages whose series ended when none that matches was alive, such as all but one for a pod.
 func (s *Segment) retireesOf(metric uint32, ms []*labels.Matcher, mint, maxt int64) (Cursor, error) {
-	return s.retireesBetween(pageKey(metric, mint, 0), pageKey(metric, math.MaxInt64, -1), ms, mint, maxt)
+	c, err := s.retireesBetween(pageKey(metric, mint, 0), pageKey(metric, math.MaxInt64, -1), ms, mint, maxt)
+	if err != nil {
+		return c, err
+	}
+	lives, err := c.narrow()
+	switch {
+	case err != nil || lives == allTimes():
+		return c, err
+	case lives.MinT > lives.MaxT:
+		return Cursor{}, nil
+	}
+	alive, err := s.retireesBetween(pageKey(metric, lives.MinT, 0), pageKey(metric, lives.MaxT, -1), ms, mint, maxt)
+	c.at = max(c.at, alive.at)
+	c.end = min(c.end, alive.end+1) // The next page's key is later, but not all its rows are.
+	return c, err
 }
 
 func (s *Segment) retireesBetween(firstPage, endPage Key, ms []*labels.Matcher, mint, maxt int64) (c Cursor, err error) {
@@ -41,6 +63,36 @@ func (s *Segment) retireesBetween(firstPage, endPage Key, ms []*labels.Matcher, 
 	return c, s.pages.verify(min(c.at, c.end)-1, max(c.at, c.end))
 }
 
+// narrow returns a range that holds the life of every wanted series, as far as the label index can tell that cheaply.
+func (c *Cursor) narrow() (lives Range, err error) {
+	lives = allTimes()
+	pages := c.end - c.at
+	if pages < 2 || c.s.labels.blocks.len() == 0 {
+		return lives, nil
+	}
+	defer c.s.guard(debug.SetPanicOnFault(true), &err)
+	for _, m := range c.ms {
+		values := m.SetMatches()
+		if m.Type == labels.MatchEqual && m.Name != NameLabel {
+			values = []string{m.Value}
+		}
+		listsValues := len(values) > 0 && m.Type != labels.MatchNotRegexp && !slices.Contains(values, "")
+		if !listsValues || len(values) >= pages {
+			continue
+		}
+		hull := NoTimes()
+		for _, value := range values {
+			r, err := c.s.livesOf(labels.Label{Name: m.Name, Value: value}, Range{c.mint, c.maxt})
+			if err != nil {
+				return lives, err
+			}
+			hull.widen(r.MinT, r.MaxT)
+		}
+		lives = Range{max(lives.MinT, hull.MinT), min(lives.MaxT, hull.MaxT)}
+	}
+	return lives, nil
+}
+
 // Left is the most series that are still to come.
 func (c *Cursor) Left() int { return max(c.end-c.at, 0) * pageRows }
 
@@ -49,14 +101,9 @@ func (c *Cursor) Step(p *Page, visit func()) (err error) {
 	s, i := c.s, c.at
 	c.at++
 	defer s.guard(debug.SetPanicOnFault(true), &err)
-	in := block.NewInput(s.data[min(s.pages.offset(i), len(s.data)):])
-	checksum := in.Uint32()
-	body := in.Bytes()
-	if wire.Checksum(body)^s.pages.key(i).seed() != checksum {
-		return block.ErrCorrupt
-	}
-	if !mayMatch(body, c.ms) {
-		return nil
+	body, err := s.body(&s.pages, i)
+	if err != nil || !mayMatch(body, c.ms) {
+		return err
 	}
 	if err := p.read(body, c.mint, c.maxt); err != nil {
 		return err
@@ -144,9 +191,11 @@ func (s *Segment) scan(ms []*labels.Matcher, mint, maxt int64, visit func(*Page)
 	if c.Left() == 0 {
 		return err
 	}
-	for p := new(Page); err == nil && c.Left() > 0; {
+	p := NewPage()
+	for err == nil && c.Left() > 0 {
 		err = c.Step(p, func() { visit(p) })
 	}
+	p.Release()
 	return err
 }
 
@@ -159,17 +208,22 @@ func (s *Segment) Select(ms []*labels.Matcher, mint, maxt int64, visit func(Entr
 	})
 }
 
-// Pairs visits the labels of the series that Select would, with few repeats. visit must copy what it keeps.
-func (s *Segment) Pairs(ms []*labels.Matcher, mint, maxt int64, visit func(labels.Label)) error {
-	return s.scan(ms, mint, maxt, func(p *Page) {
-		for i := range p.columns {
-			c, seen := &p.columns[i], [pageRows + 1]bool{0: true}
-			for _, row := range p.rows {
-				if !seen[c.codes[row]] {
-					seen[c.codes[row]] = true
-					visit(labels.Label{Name: c.name, Value: p.value(c, row)})
-				}
+// eachValue visits the values that a label has in the wanted rows, or with LabelNames the names of their labels.
+func (p *Page) eachValue(label string, visit func(string)) {
+	for i := range p.columns {
+		c := &p.columns[i]
+		if label == LabelNames && slices.ContainsFunc(p.rows, func(row byte) bool { return c.codes[row] != 0 }) {
+			visit(c.name)
+		}
+		if label != c.name {
+			continue
+		}
+		seen := [pageRows + 1]bool{0: true}
+		for _, row := range p.rows {
+			if !seen[c.codes[row]] {
+				seen[c.codes[row]] = true
+				visit(p.value(c, row))
 			}
 		}
-	})
+	}
 }

@@ -57,6 +57,7 @@ type Segment struct {
 
 	data           []byte
 	records, pages table
+	labels         labelIndex
 	sourcePages    sync.Map // by metric: what pagesBySource has returned
 }
 
@@ -128,17 +129,25 @@ func (s *Segment) readFooter() (err error) {
 	return s.readSections(sections)
 }
 
-// denseField is set in a file that is Dense.
-const denseField wire.Field = 1001
+// The sections of a segment.
+const (
+	denseField      wire.Field = 1001 // is set in a file that is Dense
+	labelIndexField wire.Field = 1002
+)
 
 // readSections goes through the fields between the tables and the footer. A later release says there what else the file holds,
 // such as the labels of all series.
 func (s *Segment) readSections(sections []byte) error {
 	r := wire.NewReader(sections)
 	for f := range r.Fields() {
-		if f == denseField {
+		switch f {
+		case denseField:
 			s.Dense = r.Uvarint() != 0
-		} else {
+		case labelIndexField:
+			if err := s.openLabelIndex(r.Rest()); err != nil {
+				return err
+			}
+		default:
 			r.Skip(f)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -48,11 +49,87 @@ func TestACatalogOfManyPages(t *testing.T) {
 	}
 }
 
-// withSections returns a segment that has some sections before its footer.
+// The scan of pages is the label index's slow twin, and the list of entries that of both.
+func TestTheLabelIndexAgreesWithTheEntries(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	var rows []Entry
+	for pod := range 1500 {
+		born := r.Int64N(100_000) - 5000
+		life := Range{born, born + r.Int64N(1+r.Int64N(3000))}
+		for code := range 1 + r.IntN(4) {
+			b := labels.NewBuilder(labels.FromStrings(NameLabel, fmt.Sprint("m", r.IntN(3)), "pod", fmt.Sprint(pod%1000), "code", fmt.Sprint(code)))
+			lset := b.Set("job", fmt.Sprint(pod/20)).Set(fmt.Sprint("only", pod%70), "x").Labels()
+			rows = append(rows, Entry{Key: KeyOf(lset), Range: life, Labels: lset})
+		}
+	}
+	var out bytes.Buffer
+	require.NoError(t, NewWriter(&out).Finish(slices.Clone(rows)))
+	indexed, err := FromBytes(out.Bytes())
+	require.NoError(t, err)
+	plain, _ := FromBytes(out.Bytes())
+	plain.labels = labelIndex{}
+
+	names := []string{NameLabel, "pod", "job", "code", "only7", "none"}
+	pagesSkipped := 0
+	for range 1500 {
+		var ms []*labels.Matcher
+		if r.IntN(2) == 0 {
+			ms = append(ms, labels.MustNewMatcher(labels.MatchEqual, NameLabel, "m1"))
+		}
+		for range r.IntN(3) {
+			value := []string{"", "x", "m0|m2", "1.*", "7|", "3|12", fmt.Sprint(r.IntN(90)), fmt.Sprint(r.IntN(90))}[r.IntN(8)]
+			ms = append(ms, labels.MustNewMatcher(labels.MatchType(r.IntN(4)&r.IntN(4)), names[r.IntN(len(names))], value))
+		}
+		from := r.Int64N(110_000) - 10_000
+		in := []Range{{from, from + r.Int64N(50)}, {from, from + 30_000}, allTimes()}[r.IntN(3)]
+		label := append(names, LabelNames)[r.IntN(len(names)+1)]
+		wantSeries, want, ever := 0, map[string]bool{}, map[string]bool{}
+		for _, e := range rows {
+			if !labels.Selector(ms).Matches(e.Labels) {
+				continue
+			}
+			overlaps := e.Overlaps(in.MinT, in.MaxT)
+			if overlaps {
+				wantSeries++
+			}
+			e.Labels.Range(func(l labels.Label) {
+				if label == LabelNames {
+					l = labels.Label{Name: label, Value: l.Name}
+				}
+				if l.Name == label {
+					ever[l.Value] = true
+				}
+				if l.Name == label && overlaps {
+					want[l.Value] = true
+				}
+			})
+		}
+		for _, s := range []*Segment{indexed, plain} {
+			got, series := map[string]bool{}, 0
+			complete, err := s.Values(label, ms, in, func(text string) { got[text] = true })
+			require.NoError(t, err)
+			require.Equal(t, want, got, "%q of %v in %v", label, ms, in)
+			require.True(t, !complete || len(ever) == len(got))
+			require.NoError(t, s.scan(ms, in.MinT, in.MaxT, func(p *Page) { series += len(p.rows) }))
+			require.Equal(t, wantSeries, series, "%v in %v", ms, in)
+		}
+		few, _ := indexed.Retirees(ms, in.MinT, in.MaxT)
+		all, _ := plain.Retirees(ms, in.MinT, in.MaxT)
+		pagesSkipped += (all.Left() - few.Left()) / pageRows
+	}
+	require.Greater(t, pagesSkipped, 1000)
+}
+
+// withSections returns a segment that has some further sections before its footer.
 func withSections(plain, sections []byte) []byte {
 	footerAt, sumAt := len(plain)-footerSize, len(plain)-8
+	footer := block.NewInput(plain[sumAt-12:])
+	in := block.NewInput(plain[footer.Uint32():footerAt])
+	readTable(&in, footer.Uint32())
+	readTable(&in, footer.Uint32())
+	own := in.Take(in.Len())
 	grown := slices.Concat(plain[:footerAt], sections, plain[footerAt:sumAt])
-	grown = binary.LittleEndian.AppendUint32(grown, binary.LittleEndian.Uint32(plain[sumAt:])^wire.Checksum(sections))
+	grown = binary.LittleEndian.AppendUint32(grown, footer.Uint32()^wire.Checksum(own)^wire.Checksum(slices.Concat(own, sections)))
 	return wire.AppendChecksum(grown)
 }
 

@@ -125,6 +125,7 @@ func (w *Writer) flush() {
 func (w *Writer) Finish(retired []Entry) error {
 	w.endSource()
 	w.addCatalog(retired)
+	labelIndex := w.addLabelIndex(retired)
 	var footer []byte
 	for _, field := range []int64{w.span.MinT, w.span.MaxT, w.retired.MinT, w.retired.MaxT, w.samples} {
 		footer = binary.LittleEndian.AppendUint64(footer, uint64(field))
@@ -138,6 +139,7 @@ func (w *Writer) Finish(retired []Entry) error {
 	if w.dense {
 		sections = denseField.AppendUint(nil, 1)
 	}
+	sections = labelIndexField.AppendBytes(sections, labelIndex)
 	w.buf = append(w.buf, sections...)
 	sum := wire.Checksum(append([]byte(magic), version)) ^ wire.Checksum(sections) ^ wire.Checksum(footer)
 	w.buf = binary.LittleEndian.AppendUint32(append(w.buf, footer...), sum)
