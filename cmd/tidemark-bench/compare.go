@@ -122,5 +122,5 @@ func (c *compareCommand) runOne(ctx context.Context, one contender) (r *report.R
 	if err != nil {
 		return r, fmt.Errorf("%s, whose data and logs stay in %s: %w", system.Name, dir, err)
 	}
-	return r, os.RemoveAll(dir)
+	return r, errors.Join(r.Pace(), os.RemoveAll(dir))
 }

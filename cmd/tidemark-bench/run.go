@@ -31,6 +31,7 @@ type workloadFlags struct {
 	Shape            string        `enum:",huge,bare,onejob,federated" default:"" placeholder:"NAME" help:"An unusual fleet: huge has one very large source, bare no job or instance labels, onejob a single job, and federated a third of its series under one instance."`
 	RemoteWrite      string        `default:"1.0" enum:"1.0,2.0" help:"Version of remote write: 1.0 or 2.0."`
 	Pairs            string        `enum:",both,a-down,b-down" default:"" placeholder:"STATE" help:"Send everything from two replicas, a and b. With both they stay up. With a-down or b-down, that one stops when the timed part begins."`
+	SenderSources    int           `default:"16" placeholder:"N" help:"Sources for each sender, which has one request in flight. With 68, a sender has about 7,500 samples a second."`
 	Checks           int           `default:"300" help:"About how many answers to compare with Prometheus' engine."`
 }
 
@@ -39,7 +40,7 @@ func (f workloadFlags) config(duration time.Duration) run.Config {
 		World: world.Config{Seed: f.Seed, Scale: f.Scale, Native: f.NativeHistograms, Shape: f.Shape},
 		V2:    f.RemoteWrite == "2.0", Pairs: feed.Pairs(f.Pairs), PerMinute: f.Queries, TrafficSeed: f.QuerySeed,
 		History: f.History, Warmup: f.Warmup, Duration: duration, Checks: f.Checks, Progress: os.Stderr,
-		Past: f.Past, PastEvery: f.PastEvery, PastMetric: f.PastMetric, Rules: f.Rules,
+		Past: f.Past, PastEvery: f.PastEvery, PastMetric: f.PastMetric, Rules: f.Rules, SenderSources: f.SenderSources,
 	}
 }
 
@@ -115,13 +116,13 @@ func (c *runCommand) Run(ctx context.Context) error {
 	return finish(r, c.Output, c.Lenient)
 }
 
-// finish prints and saves a report, and fails if it has wrong answers.
+// finish prints and saves a report, and fails if it has wrong answers or its senders fell behind.
 func finish(r *report.Report, output outputFlags, lenient bool) error {
 	r.Print(os.Stdout)
 	if lenient {
-		return output.save(r)
+		return errors.Join(output.save(r), r.Pace())
 	}
-	return errors.Join(output.save(r), r.Verdict())
+	return errors.Join(output.save(r), r.Verdict(), r.Pace())
 }
 
 type mergeCommand struct {

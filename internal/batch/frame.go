@@ -16,7 +16,8 @@ import (
 // WriteMethod carries a Frame from a gateway to a node and returns a Reply.
 var WriteMethod = rpc.Method{Name: "write", Lane: rpc.Write}
 
-// PhasedMethod is WriteMethod for a frame that is sent at the node's phase, as those of other gateways will be.
+// PhasedMethod is WriteMethod for a frame that is sent at the node's phase, as those of other gateways will be,
+// or that has samples of a sender which is behind. A node holds it only briefly for others to join.
 var PhasedMethod = rpc.Method{Name: "write.phased", Lane: rpc.Write}
 
 // RelayMethod carries a Relay to a node, which passes its frame on and returns the Reply.

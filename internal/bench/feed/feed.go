@@ -7,6 +7,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -39,6 +40,8 @@ type Config struct {
 	V2    bool
 	Pairs Pairs
 	Part  Part
+	// SenderSources is how many sources share a sender, 16 by default.
+	SenderSources int
 	// Origin is the time of the oldest sample to write.
 	Origin int64
 	Past   world.Past
@@ -96,7 +99,7 @@ func New(cfg Config) *Feed {
 	for _, i := range rand.New(rand.NewPCG(w.Seed, 2)).Perm(len(w.Sources)) {
 		source := w.Sources[i]
 		n, ok := filling[source.Lag]
-		if !ok || len(f.senders[n].sources) == sourcesPerSender {
+		if !ok || len(f.senders[n].sources) == cmp.Or(cfg.SenderSources, sourcesPerSender) {
 			n = len(f.senders)
 			filling[source.Lag] = n
 			f.senders = append(f.senders, f.newSender(source.Lag, cfg.Part.Owns(n)))

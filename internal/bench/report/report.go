@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"harborline.example/tidemark/internal/bench/client"
 	"harborline.example/tidemark/internal/bench/world"
@@ -90,6 +91,9 @@ type Writes struct {
 	Loaded int64 `json:"loaded"`
 	// WorstMillis is the longest that any live request took, in the warm-up too.
 	WorstMillis int64 `json:"worst_ms"`
+	// LagMillis is the longest in the timed part from when a request was due until it was acknowledged. That includes
+	// its wait behind the earlier requests of its sender.
+	LagMillis int64 `json:"lag_ms"`
 }
 
 // Slow is one slow query.
@@ -212,6 +216,17 @@ func (r *Report) Verdict() error {
 	return fmt.Errorf("%d of %d checked answers differ from Prometheus' engine", r.Check.Wrong, r.Check.Answers)
 }
 
+// MaxLag is how far a sender may fall behind.
+const MaxLag = 5 * time.Second
+
+// Pace returns an error if a sender fell too far behind, so that queries were timed over stale data.
+func (r *Report) Pace() error {
+	if r.Writes.LagMillis <= MaxLag.Milliseconds() {
+		return nil
+	}
+	return fmt.Errorf("a sender fell %.1f s behind, and the limit is %v", float64(r.Writes.LagMillis)/1000, MaxLag)
+}
+
 // Merge adds other parts of the same run.
 func (r *Report) Merge(o *Report) error {
 	if r.Setup != o.Setup {
@@ -256,6 +271,7 @@ func (w *Writes) merge(o Writes) {
 	w.HistorySeconds = max(w.HistorySeconds, o.HistorySeconds)
 	w.Loaded = min(w.Loaded, o.Loaded)
 	w.WorstMillis = max(w.WorstMillis, o.WorstMillis)
+	w.LagMillis = max(w.LagMillis, o.LagMillis)
 }
 
 func (c *Check) merge(o Check) {

@@ -59,3 +59,12 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestARunFailsIfASenderOfAnyPartFellBehind(t *testing.T) {
+	whole, part := New(Setup{}, 0), New(Setup{}, 1)
+	whole.Writes.LagMillis = 5000
+	require.NoError(t, whole.Pace())
+	part.Writes.LagMillis = 5100
+	require.NoError(t, whole.Merge(part))
+	require.ErrorContains(t, whole.Pace(), "5.1 s behind")
+}

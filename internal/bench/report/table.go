@@ -28,7 +28,7 @@ func (r *Report) Print(out io.Writer) {
 	if r.Rules != nil {
 		fmt.Fprintln(out, r.Rules)
 	}
-	fmt.Fprintf(out, "Live: %.0f samples a second\n\n", float64(r.Writes.Timed)/s.Seconds())
+	fmt.Fprintf(out, "Live: %.0f samples a second, and senders at most %.1f s behind\n\n", float64(r.Writes.Timed)/s.Seconds(), float64(r.Writes.LagMillis)/1000)
 	r.printClasses(out)
 	r.printUsage(out)
 	r.printStages(out)

@@ -34,6 +34,8 @@ type Config struct {
 	V2 bool
 	// Pairs gives every sender two replicas. One that goes down does so when the timed part begins.
 	Pairs feed.Pairs
+	// SenderSources is how many sources share a sender. 0 means the feed's default.
+	SenderSources int
 	// PerMinute is the rate of queries. 0 means the world's share of full load.
 	PerMinute float64
 	// TrafficSeed is added to the world's seed for the queries.
@@ -77,8 +79,8 @@ func (cfg *Config) validate() error {
 	switch {
 	case cfg.Duration < 0 || cfg.History < 0 || cfg.Past < 0 || cfg.Warmup < 0:
 		return errors.New("the duration, history, past and warm-up must not be negative")
-	case !(cfg.PerMinute >= 0 && cfg.PerMinute <= 1e8) || cfg.Checks < 0 || cfg.Rules < 0:
-		return errors.New("the query rate, or the number of checks or rules, is out of range")
+	case !(cfg.PerMinute >= 0 && cfg.PerMinute <= 1e8) || min(cfg.Checks, cfg.Rules, cfg.SenderSources) < 0:
+		return errors.New("the query rate, or the number of checks, rules or sources for a sender, is out of range")
 	case cfg.Ramp.Steps > 0 && (cfg.Part.Of > 1 || cfg.Ramp.Settle < 0 || cfg.Ramp.Timed <= 0):
 		return errors.New("a ramp needs a run of one part, a positive timed length and a settling time that is not negative")
 	case cfg.Part.Of > 1 && cfg.Start.IsZero():
@@ -181,7 +183,7 @@ func newSession(cfg Config) (*Session, error) {
 	}
 	s.Checker = check.Checker{World: w, Origin: setup.Origin, Past: setup.Past, Retention: cfg.Retention}
 	s.Feed = feed.New(feed.Config{
-		World: w, Receiver: c, V2: cfg.V2, Pairs: cfg.Pairs, Part: cfg.Part,
+		World: w, Receiver: c, V2: cfg.V2, Pairs: cfg.Pairs, Part: cfg.Part, SenderSources: cfg.SenderSources,
 		Origin: setup.Origin, Past: setup.Past, Loaded: earlier.Loaded, OnAck: s.recordAck,
 	})
 	return s, nil

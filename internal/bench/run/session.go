@@ -131,6 +131,7 @@ func (s *Session) recordAck(ack feed.Ack) {
 		// A retried write has not failed, but its wait includes the retries.
 		r.Add(report.WriteAck, ack.Due, ack.Wait, "", false)
 		r.Writes.Timed += int64(ack.Samples)
+		r.Writes.LagMillis = max(r.Writes.LagMillis, ack.Wait.Milliseconds())
 		if ack.Failure != nil {
 			r.AddError("write, later accepted: "+ack.Failure.Error(), 1)
 		}
@@ -157,6 +158,7 @@ func (s *Session) awaitWrites(ctx context.Context) {
 	for range missing {
 		s.report.Class(report.WriteAck).Add(0, "", true)
 		s.report.Writes.WorstMillis = max(s.report.Writes.WorstMillis, client.Timeout.Milliseconds())
+		s.report.Writes.LagMillis = max(s.report.Writes.LagMillis, client.Timeout.Milliseconds())
 	}
 }
 

@@ -29,7 +29,7 @@ type gatherer struct {
 	mu    sync.Mutex
 	held  []*call
 	bytes int
-	armed bool
+	until time.Time // when the reminder is due; zero if there is none
 
 	second        int64 // of the clock, in which frames have arrived
 	frames, prior int   // in that second, and in the one before
@@ -48,8 +48,8 @@ func (g *gatherer) offer(c *call, size int, m *cluster.Map) {
 		due, wait = len(g.held) >= g.gateways, phaseSlack
 	}
 	due = due || g.bytes >= gatherBytes
-	if !due && len(g.held) == 1 {
-		g.armed = true
+	if until := now.Add(wait); !due && (g.until.IsZero() || until.Before(g.until)) {
+		g.until = until
 		g.remind(wait)
 	}
 	g.mu.Unlock()
@@ -79,8 +79,8 @@ func (g *gatherer) release() {
 	due := g.held
 	g.held = nil
 	g.bytes = 0
-	if g.armed {
-		g.armed = false
+	if !g.until.IsZero() {
+		g.until = time.Time{}
 		g.remind(0)
 	}
 	g.mu.Unlock()

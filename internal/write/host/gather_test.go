@@ -69,3 +69,15 @@ func TestFramesOfOnePhaseGoOnWithTheLast(t *testing.T) {
 	require.Equal(t, slices.Repeat([]gathered{{2, time.Millisecond}}, 4), gatherFor(t, true, 2, 1000, 0, 1))
 	require.Equal(t, slices.Repeat([]gathered{{3, phaseSlack}}, 4), gatherFor(t, true, 4, 1000, 0, 1, 2), "one gateway sends nothing")
 }
+
+func TestAPhasedFrameShortensTheWaitOfOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var wait time.Duration
+		m := &cluster.Map{}
+		g := gatherer{remind: func(d time.Duration) { wait = d }, counted: m, gateways: 8, second: time.Now().Unix(), prior: 100}
+		g.offer(&call{}, 1000, m)
+		require.Equal(t, gatherEvery, wait)
+		g.offer(&call{phased: true}, 1000, m)
+		require.Equal(t, phaseSlack, wait)
+	})
+}

@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
+	"runtime/pprof"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -64,42 +66,39 @@ func cpuTime() time.Duration {
 // BenchmarkWrite measures all that a gateway does for known series between the
 // sockets, against nodes that answer in 5 ms.
 func BenchmarkWrite(b *testing.B) {
-	for _, c := range []struct {
-		name                 string
-		v                    Version
-		bodies               func() [][]byte
-		samples, connections int
-	}{
-		{"1.0", V1, func() [][]byte { return scrapes(V1, 1500) }, 2000, 64},
-		{"2.0", V2, func() [][]byte { return scrapes(V2, 1500) }, 2000, 64},
-		{"history", V1, func() [][]byte { return history(40) }, 100_000, 4},
-	} {
-		b.Run(c.name, func(b *testing.B) {
-			r, bodies := newRig(b), c.bodies()
-			r.Discard = true
-			r.Before = func(context.Context, string) error { time.Sleep(5 * time.Millisecond); return nil }
-			sendAll := func() {
-				var (
-					next atomic.Int64
-					wg   sync.WaitGroup
-				)
-				for range c.connections {
-					wg.Go(func() {
-						for i := int(next.Add(1)); i <= len(bodies); i = int(next.Add(1)) {
-							must(r.Write(b.Context(), c.v, bytes.NewReader(bodies[i-1])))
-						}
-					})
+	b.Run("1.0", func(b *testing.B) { benchmarkBodies(b, V1, scrapes(V1, 1500), 64) })
+	b.Run("2.0", func(b *testing.B) { benchmarkBodies(b, V2, scrapes(V2, 1500), 64) })
+	b.Run("history", func(b *testing.B) { benchmarkBodies(b, V1, history(40), 4) })
+}
+
+func benchmarkBodies(b *testing.B, v Version, bodies [][]byte, connections int) {
+	r := newRig(b)
+	r.Discard = true
+	r.Before = func(context.Context, string) error { time.Sleep(5 * time.Millisecond); return nil }
+	var samples atomic.Int64
+	sendAll := func() {
+		var (
+			next atomic.Int64
+			wg   sync.WaitGroup
+		)
+		for range connections {
+			wg.Go(func() {
+				for i := int(next.Add(1)); i <= len(bodies); i = int(next.Add(1)) {
+					samples.Add(int64(must(r.Write(b.Context(), v, bytes.NewReader(bodies[i-1]))).Floats))
 				}
-				wg.Wait()
-			}
-			sendAll()
-			cpu, before := cpuTime(), r.Counts()
-			for b.Loop() {
-				sendAll()
-			}
-			report(b, float64(b.N*len(bodies)*c.samples), cpuTime()-cpu, before, r.Counts())
-		})
+			})
+		}
+		wg.Wait()
 	}
+	sendAll()
+	runtime.GC()
+	samples.Store(0)
+	cpu, before := cpuTime(), r.Counts()
+	pprof.SetGoroutineLabels(pprof.WithLabels(b.Context(), pprof.Labels("series", "known")))
+	for b.Loop() {
+		sendAll()
+	}
+	report(b, float64(samples.Load()), cpuTime()-cpu, before, r.Counts())
 }
 
 func report(b *testing.B, samples float64, cpu time.Duration, before, after routetest.Counts) {

@@ -67,7 +67,7 @@ func (r *Request) exchange() error {
 		return nil
 	}
 	r.locate()
-	r.w.pacer.submit(r, r.w.cfg.Source.Map())
+	r.w.pacer.submit(r, r.w.cfg.Source.Map(), r.w.cfg.Now())
 	err := <-r.done
 	r.w.pacer.leave()
 	if errors.Is(err, errBarredTogether) {

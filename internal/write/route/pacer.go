@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -29,14 +30,16 @@ const (
 // ago, if it is large, or if as many requests wait as were ever in progress since
 // the last round: then every connection is waiting, and no more can come. Steady
 // arrivals keep raising that number, and so stretch rounds to the full tick.
-// In a large cluster they then leave by phases instead.
+// In a large cluster they then leave by phases instead. Either way, a sender that is
+// behind gets a shorter tick (hurry.go).
 type pacer struct {
 	phases phases
 
 	mu       sync.Mutex
 	waiting  []part
-	size     int64 // of waiting
-	bulk     bool  // whether one of them is a bulk request, or has been redirected
+	size     int64         // of waiting
+	tick     time.Duration // the shortest that one of them has, or 0
+	hurried  bool          // whether the sender of one is behind
 	traffic  steadiness
 	expected int // the last round's size, or the most requests that were in progress since
 	departed time.Time
@@ -46,7 +49,7 @@ type pacer struct {
 }
 
 // submit queues r. The caller must receive from r.done, then call leave.
-func (p *pacer) submit(r *Request, m *cluster.Map) {
+func (p *pacer) submit(r *Request, m *cluster.Map, now time.Time) {
 	p.mu.Lock()
 	p.traffic.add(1, time.Now())
 	if r.size >= bulkRequest {
@@ -54,12 +57,13 @@ func (p *pacer) submit(r *Request, m *cluster.Map) {
 	}
 	steady := p.traffic.steady && !r.redirected
 	p.mu.Unlock()
-	if plan := p.phases.clocks.planFor(m); !steady || !plan.large || !p.phases.submit(r, plan) {
-		p.submitWhole(r, m)
+	plan := p.phases.clocks.planFor(m)
+	if !steady || !plan.large || !p.phases.submit(r, plan, r.halvings(cluster.WriteTick, now)) {
+		p.submitWhole(r, m, r.halvings(maxTick, now))
 	}
 }
 
-func (p *pacer) submitWhole(r *Request, m *cluster.Map) {
+func (p *pacer) submitWhole(r *Request, m *cluster.Map, halvings int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.closed {
@@ -68,15 +72,17 @@ func (p *pacer) submitWhole(r *Request, m *cluster.Map) {
 	}
 	r.parts, p.waiting = 1, append(p.waiting, r.whole())
 	p.size += r.size
-	p.bulk = p.bulk || r.size >= bulkRequest || r.redirected
+	tick := maxTick >> halvings
+	if r.size >= bulkRequest || r.redirected {
+		tick = bulkTick
+	} else if halvings > 0 {
+		p.hurried = true
+	}
+	p.tick = min(cmp.Or(p.tick, maxTick), tick)
 	p.expected = max(p.expected, p.traffic.active)
 
 	now := time.Now()
-	tick := maxTick
-	if p.bulk {
-		tick = bulkTick
-	}
-	wait := min(lull, tick-now.Sub(p.departed))
+	wait := min(lull, p.tick-now.Sub(p.departed))
 	if wait <= 0 || len(p.waiting) >= p.expected || p.size >= min(largeRound, largeFrame*int64(len(m.Members))) {
 		p.departLocked(now)
 		return
@@ -118,11 +124,12 @@ func (p *pacer) departLocked(now time.Time) {
 	if p.timer != nil {
 		p.timer.Stop()
 	}
-	p.phases.depart(p.waiting, false)
+	p.phases.depart(p.waiting, p.hurried) // A node holds a phased frame only briefly.
 	p.traffic.rounds++
 	p.expected = len(p.waiting)
 	p.departed = now
 	p.waiting = nil
 	p.size = 0
-	p.bulk = false
+	p.tick = 0
+	p.hurried = false
 }

@@ -26,9 +26,11 @@ type phases struct {
 	closed  bool
 }
 
-// submit queues a request's parts. It reports false if a tick's requests are too large to be worth holding.
-func (p *phases) submit(r *Request, plan *phasePlan) bool {
-	parts := r.split(plan.byShard)
+// submit queues a request's parts. With each halving of the tick, a primary's instant comes twice as often. It reports
+// false if a tick's requests are too large to be worth holding.
+func (p *phases) submit(r *Request, plan *phasePlan, halvings int) bool {
+	period := int64(cluster.WritePhases >> halvings)
+	parts := r.split(plan.byShard, uint8(period-1))
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
@@ -44,7 +46,8 @@ func (p *phases) submit(r *Request, plan *phasePlan) bool {
 	for phase, part := range parts {
 		if !part.empty() {
 			r.parts++
-			p.waiting[phase] = append(p.waiting[phase], part)
+			next := (current + 1 + (int64(phase)-current-1)&(period-1)) % cluster.WritePhases
+			p.waiting[next] = append(p.waiting[next], part)
 		}
 	}
 	// A timer that is late keeps its phase. One that the wall clock has left far ahead does not.
@@ -127,10 +130,11 @@ func (r *Request) whole() part {
 	return part{r, all(len(r.floats)), all(len(r.histograms)), all(len(r.defines)), all(len(r.descriptions)), all(len(r.exemplars.ready))}
 }
 
-// split orders the request's items by phase, keeping the order of each series' samples.
-func (r *Request) split(byShard []uint8) (parts [cluster.WritePhases]part) {
+// split orders the request's items by the bits of their phase that are in mask, keeping the order of each series' samples.
+func (r *Request) split(byShard []uint8, mask uint8) (parts [cluster.WritePhases]part) {
+	ofShard := func(id cluster.ShardID) uint8 { return byShard[id] & mask }
 	for i := range r.floats {
-		parts[byShard[r.floats[i].shard]].floats.to++
+		parts[ofShard(r.floats[i].shard)].floats.to++
 	}
 	var next [cluster.WritePhases]uint32
 	end := uint32(0)
@@ -142,18 +146,18 @@ func (r *Request) split(byShard []uint8) (parts [cluster.WritePhases]part) {
 	spare := r.w.floatBuffers.Get().(*[]floatSample)
 	sorted := slices.Grow((*spare)[:0], len(r.floats))[:len(r.floats)]
 	for i := range r.floats {
-		phase := byShard[r.floats[i].shard]
+		phase := ofShard(r.floats[i].shard)
 		sorted[next[phase]] = r.floats[i]
 		next[phase]++
 	}
 	r.floats, *spare = sorted, r.floats
 	r.w.floatBuffers.Put(spare)
 
-	ofSeries := func(i uint32) uint8 { return byShard[r.series[i].shard] }
+	ofSeries := func(i uint32) uint8 { return ofShard(r.series[i].shard) }
 	group(r.histograms, func(h histogramSample) uint8 { return ofSeries(h.series) }, func(phase uint8) *extent { return &parts[phase].histograms })
 	group(r.defines, func(d define) uint8 { return ofSeries(d.series) }, func(phase uint8) *extent { return &parts[phase].defines })
-	group(r.descriptions, func(d description) uint8 { return byShard[d.shard] }, func(phase uint8) *extent { return &parts[phase].descriptions })
-	group(r.exemplars.ready, func(s seriesExemplars) uint8 { return byShard[s.shard] }, func(phase uint8) *extent { return &parts[phase].exemplars })
+	group(r.descriptions, func(d description) uint8 { return ofShard(d.shard) }, func(phase uint8) *extent { return &parts[phase].descriptions })
+	group(r.exemplars.ready, func(s seriesExemplars) uint8 { return ofShard(s.shard) }, func(phase uint8) *extent { return &parts[phase].exemplars })
 	return parts
 }
 
