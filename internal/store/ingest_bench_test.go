@@ -29,7 +29,7 @@ type worldSeries struct {
 func nodeOfTheWorld(b *testing.B, shards int, from, to int64) [][]worldSeries {
 	w, err := world.New(world.Config{Seed: 1, Scale: 1})
 	require.NoError(b, err)
-	layout, all := placement.Layout{Shards: 1024, Spread: 24}, make([][]worldSeries, shards)
+	layout, all := placement.Default(), make([][]worldSeries, shards)
 	for name := range w.Names() {
 		ms := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", name)}
 		if !slices.ContainsFunc(placement.ShardsFor[uint32](layout, ms), func(id uint32) bool { return int(id) < shards }) {
@@ -51,6 +51,15 @@ func nodeOfTheWorld(b *testing.B, shards int, from, to int64) [][]worldSeries {
 	return all
 }
 
+// inTicks groups a shard's series as a gateway does, by the tenth of a second in which they are scraped.
+func inTicks(series []worldSeries) (ticks [world.Interval / 100][]*worldSeries) {
+	for i := range series {
+		tick := series[i].run.Source.Time(1) / 100 % int64(len(ticks))
+		ticks[tick] = append(ticks[tick], &series[i])
+	}
+	return ticks
+}
+
 func cpuTime(b *testing.B) time.Duration {
 	var usage unix.Rusage
 	require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
@@ -60,12 +69,14 @@ func cpuTime(b *testing.B) time.Duration {
 // BenchmarkNode writes 80 minutes to the eight shards of one node at full load, with its checkpoints, sweeps and
 // compactions. It reports the process' CPU time in each, and the mean of the live heap.
 func BenchmarkNode(b *testing.B) {
-	const shards, first, scrapes, perCheckpoint, perSweep, perEntry = 8, 450_000_000, 1200, 150, 75, 400
+	const shards, first, scrapes, perCheckpoint, perSweep = 8, 450_000_000, 1200, 150, 75
 	for b.Loop() {
 		node, s := nodeOfTheWorld(b, shards, first, first+scrapes), storetest.NewStore(b)
 		var open []*storetest.Shard
+		var ticks [][world.Interval / 100][]*worldSeries
 		for id := range node {
 			open = append(open, storetest.Open(b, s, cluster.ShardID(id)))
+			ticks = append(ticks, inTicks(node[id]))
 		}
 		spent, samples, heap, weighed := map[string]time.Duration{}, 0, 0.0, 0.0
 		timed := func(name string, work func()) {
@@ -81,12 +92,12 @@ func BenchmarkNode(b *testing.B) {
 				defined []*worldSeries
 			}
 			var entries []entry
-			for id, series := range node {
-				for some := range slices.Chunk(series, perEntry) {
+			for tick := range ticks[0] {
+				for id := range node {
 					var w batch.Builder
 					e := entry{shard: open[id]}
-					for i := range some {
-						if x := &some[i]; x.run.From <= k && k < x.run.To {
+					for _, x := range ticks[id][tick] {
+						if x.run.From <= k && k < x.run.To {
 							if x.ref == 0 {
 								x.ref, e.defined = w.Define(x.lset), append(e.defined, x)
 							}

@@ -130,13 +130,10 @@ func (sh *Shard) writePlain(x *scratch, res *batch.Result) {
 		slices.SortFunc(res.Rejects[earlier:], func(a, b batch.Reject) int { return a.Index - b.Index })
 	}
 	i := 0
-	for warmed := 0; i < len(b.Floats) && !x.stored.used(); {
-		if i == warmed {
-			warmed = min(i+warmRun, len(b.Floats))
-			sh.warm(b.Floats[i:warmed])
-		}
-		i += sh.putScrapes(b.Floats[i:warmed], res, &x.scrape)
-		if i < warmed {
+	x.ahead.reset()
+	for i < len(b.Floats) && !x.stored.used() {
+		i = sh.putScrapes(x, i, res)
+		if i < len(b.Floats) {
 			putFloat(i)
 			i++
 		}

@@ -9,7 +9,6 @@
 package head
 
 import (
-	"math"
 	"unsafe"
 
 	"harborline.example/tidemark/internal/lane"
@@ -252,15 +251,4 @@ func (a *Arena) Thaw() {
 	a.free(a.frozen.dead)
 	a.frozen = nil
 	a.moved = nil
-}
-
-// Load appends the samples that a place has in f.
-func (f *Frozen) Load(p Place, dst *block.Samples) {
-	t, _ := f.Table(p.Strip, p.mask())
-	t.appendAll(dst, int(p.Lane))
-}
-
-func (t *Table) appendAll(dst *block.Samples, i int) {
-	from, to, _ := t.rowsIn(i, Range{MinT: math.MinInt64, MaxT: math.MaxInt64})
-	dst.T, dst.V, _ = t.appendLane(dst.T, dst.V, i, from, to)
 }

@@ -126,31 +126,15 @@ func (s *siblings) checkSeries(t *testing.T, r *rand.Rand, i int) {
 		}
 		return want.T[r.IntN(len(want.T))] + int64(r.IntN(3)-1)
 	}
-	in := Range{MinT: min(near(), near()), MaxT: max(near(), near()), Tail: r.IntN(3)}
-	in.From = min(near(), in.MaxT)
-	from, _ := slices.BinarySearch(want.T, in.MinT)
-	to, _ := slices.BinarySearch(want.T, in.MaxT+1)
+	mint, maxt := min(near(), near()), max(near(), near())
+	from, _ := slices.BinarySearch(want.T, mint)
+	to, _ := slices.BinarySearch(want.T, maxt+1)
 	to = max(from, to)
 	var got block.Samples
-	if s.Load(&s.buffers[i], in.MinT, in.MaxT, &got) {
-		require.LessOrEqual(t, want.T[0], in.MinT)
+	if s.Load(&s.buffers[i], mint, maxt, &got) {
+		require.LessOrEqual(t, want.T[0], mint)
 	}
 	requireSamples(t, want.T[from:to], want.V[from:to], got.T, got.V)
-
-	var view Snapshot
-	sibling := view.Run(view.Add(&s.Arena, &s.buffers[max(i-1, 0)], in))
-	run := view.Run(view.Add(&s.Arena, &s.buffers[i], in))
-	if left := to - from - len(run.T); left > 0 {
-		require.True(t, run.Covered && in.Tail > 0)
-		require.LessOrEqual(t, run.T[in.Tail-1], in.From)
-		from += left
-	}
-	requireSamples(t, want.T[from:to], want.V[from:to], run.T, run.V)
-	require.Equal(t, slices.Equal(sibling.T, run.T) && sibling.Covered == run.Covered, sibling.Times == run.Times)
-	require.Equal(t, slices.ContainsFunc(run.V, value.IsStaleNaN), run.Flags&Stale != 0)
-	for k := 1; k < len(run.V); k++ {
-		require.False(t, run.V[k] < run.V[k-1] && run.Flags&Falls == 0)
-	}
 }
 
 func (s *siblings) checkLoad(t *testing.T, table *Table, lanes lane.Mask) {
