@@ -4,7 +4,7 @@ package lane
 
 import "unsafe"
 
-// Prefetch asks the processor to bring the memory at p into its cache, and does not wait for it. p may be any address.
+// Prefetch asks the processor to bring the memory at each address into its cache, and does not wait for it. Any address will do.
 //
 //go:noescape
-func Prefetch(p unsafe.Pointer)
+func Prefetch(addresses []unsafe.Pointer)

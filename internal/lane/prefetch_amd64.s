@@ -1,7 +1,17 @@
 #include "textflag.h"
 
-// func Prefetch(p unsafe.Pointer)
-TEXT ·Prefetch(SB), NOSPLIT, $0-8
-	MOVQ       p+0(FP), AX
+// func Prefetch(addresses []unsafe.Pointer)
+TEXT ·Prefetch(SB), NOSPLIT, $0-24
+	MOVQ addresses_base+0(FP), SI
+	MOVQ addresses_len+8(FP), CX
+	JMP  test
+
+next:
+	MOVQ       (SI), AX
 	PREFETCHT0 (AX)
+	ADDQ       $8, SI
+
+test:
+	DECQ CX
+	JGE  next
 	RET

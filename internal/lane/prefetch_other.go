@@ -5,4 +5,4 @@ package lane
 import "unsafe"
 
 // Prefetch does nothing on this kind of processor.
-func Prefetch(unsafe.Pointer) {}
+func Prefetch([]unsafe.Pointer) {}

@@ -21,7 +21,6 @@ type scratch struct {
 	result batch.Result
 	stored windows
 	scrape head.Scrape
-	ahead  prefetcher
 }
 
 // Apply applies the log entry at pos, which must be past the last. res may be nil. An entry that does not decode

@@ -130,10 +130,13 @@ func (sh *Shard) writePlain(x *scratch, res *batch.Result) {
 		slices.SortFunc(res.Rejects[earlier:], func(a, b batch.Reject) int { return a.Index - b.Index })
 	}
 	i := 0
-	x.ahead.reset()
-	for i < len(b.Floats) && !x.stored.used() {
-		i = sh.putScrapes(x, i, res)
-		if i < len(b.Floats) {
+	for warmed := 0; i < len(b.Floats) && !x.stored.used(); {
+		if i == warmed {
+			warmed = min(i+warmRun, len(b.Floats))
+			sh.warm(b.Floats[i:warmed])
+		}
+		i += sh.putScrapes(b.Floats[i:warmed], res, &x.scrape)
+		if i < warmed {
 			putFloat(i)
 			i++
 		}

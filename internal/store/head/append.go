@@ -1,7 +1,9 @@
 package head
 
 import (
+	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/value"
@@ -47,7 +49,16 @@ func (t *Table) rowFor(i int, time int64) (row int, ok bool) {
 // addRow is appendRow for a lane that has the last row.
 func (t *Table) addRow(time int64) {
 	t.strain -= min(t.strain, 1)
-	t.appendRow(time)
+	at := t.rowAt(t.Len())
+	x := time - t.origin - int64(t.step)*int64(t.rows)
+	fits := at+int(t.stride)+padding <= len(t.data) && cut(x, t.time.width) == x
+	if !fits || t.rows < 2 {
+		t.appendRow(time)
+		return
+	}
+	binary.LittleEndian.PutUint64(t.data[at:], uint64(x)&t.time.bits())
+	t.rows++
+	t.newest = time
 }
 
 // appendRow adds an empty row after the last.
@@ -83,7 +94,7 @@ func (t *Table) setTime(row int, time int64) {
 		narrow := t.time.width
 		t.widen(&t.time, widthOf(x))
 		for r := range t.Len() {
-			t.setCell(r, t.time, t.cell(r, column{t.time.offset, narrow}))
+			t.setCell(r, t.time, cut(t.cell(r, t.time), narrow))
 		}
 	}
 	t.setCell(row, t.time, x)
@@ -166,8 +177,7 @@ func (tr *track) begin(row int, v float64) {
 // distanceOf returns the cell for v, and whether the track's kind and width hold it.
 func (tr *track) distanceOf(v float64) (int64, bool) {
 	x, exact := tr.kind.toNumber(v)
-	distance := x - tr.base
-	return distance, exact && cut(distance, tr.width) == distance
+	return x - tr.base, exact && uint64(x-tr.base) <= tr.bits()
 }
 
 // advance notes a value that has been stored.
@@ -180,39 +190,39 @@ func (tr *track) advance(row uint32, v, previous float64) {
 	tr.to = row + 1
 }
 
-// refit gives a lane a kind and a width that hold its values before a row, and v. Neither ever shrinks, so a lane is
-// refitted at most 15 times in a table.
+// refit gives a lane a kind, a base and a width that hold its values before a row, and v. It leaves room for them to spread
+// twice as far, so that a lane is seldom refitted.
 func (t *Table) refit(i, row int, v float64) {
 	tr := t.track(i)
 	from := int(tr.from)
-	var capacity [256]float64
+	var capacity [64]float64
 	values := slices.Grow(capacity[:0], row-from+1)[:row-from+1]
 	t.Column(values, i, from, row)
 	values[row-from] = v
 
 	k := tr.kind
-	for !k.holdsAll(values) {
+	least, most, ok := k.bounds(values)
+	for !ok {
 		k++
+		least, most, ok = k.bounds(values)
 	}
-	first := slices.IndexFunc(values, func(v float64) bool { return !value.IsStaleNaN(v) })
-	base, _ := k.toNumber(values[first])
-	distanceOf := func(v float64) int64 {
-		if value.IsStaleNaN(v) {
-			return 0
-		}
-		x, _ := k.toNumber(v)
-		return x - base
-	}
-	var width uint8
-	for _, v := range values {
-		width = max(width, widthOf(distanceOf(v)))
+	spread := uint64(most - least)
+	width := max(tr.width, uint8(min(bits.Len64(spread)/8+1, 8)))
+	newest, _ := k.toNumber(v)
+	base := least
+	if tr.fell > 0 || newest < most { // It may fall further.
+		base -= int64((lowBytes[width] - spread) / 2)
 	}
 	tr.kind = k
 	tr.base = base
 	t.widen(&tr.column, width)
 	c := t.track(i).column
 	for r, v := range values[:row-from] {
-		t.setCell(from+r, c, distanceOf(v))
+		x, _ := k.toNumber(v)
+		if value.IsStaleNaN(v) {
+			x = base
+		}
+		t.setCell(from+r, c, x-base)
 	}
 }
 

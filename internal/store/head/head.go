@@ -9,6 +9,7 @@
 package head
 
 import (
+	"slices"
 	"unsafe"
 
 	"harborline.example/tidemark/internal/lane"
@@ -100,31 +101,37 @@ func (a *Arena) Frozen(strip uint32, want lane.Mask) (*Table, lane.Mask) {
 	return a.frozen.Table(strip, want)
 }
 
-// PrefetchTable asks for the head of a strip's first table to be brought into the processor's cache.
-func (a *Arena) PrefetchTable(strip uint32) {
-	if int(strip) < len(a.current.tables) {
-		lane.Prefetch(unsafe.Pointer(&a.current.tables[strip]))
-	}
-}
-
-// PrefetchEnd asks likewise for what an append to that table touches. It reads the head.
-func (a *Arena) PrefetchEnd(strip uint32) {
+// PrefetchEnds asks for what appends to the first tables of some strips will touch to be brought into the processor's cache.
+func (a *Arena) PrefetchEnds(strips []uint32) {
 	const cacheLine = 64
-	if int(strip) >= len(a.current.tables) {
-		return
+	var capacity [256]unsafe.Pointer
+	tables := a.current.tables
+	for some := range slices.Chunk(strips, len(capacity)/2) {
+		lines := capacity[:0]
+		for _, strip := range some {
+			if int(strip) < len(tables) {
+				lines = append(lines, unsafe.Pointer(&tables[strip]))
+			}
+		}
+		lane.Prefetch(lines)
+		lines = lines[:0]
+		for _, strip := range some {
+			if int(strip) >= len(tables) || tables[strip].data == nil {
+				continue
+			}
+			t := &tables[strip]
+			for at := 0; at < int(t.start); at += cacheLine {
+				lines = append(lines, unsafe.Pointer(&t.data[at]))
+			}
+			end := min(t.rowAt(t.Len()+1)+4, len(t.data)-1)
+			lines = append(lines, unsafe.Pointer(&t.data[t.rowAt(t.Len())]), unsafe.Pointer(&t.data[end]))
+			if len(lines) > len(capacity)-lane.Count {
+				lane.Prefetch(lines)
+				lines = lines[:0]
+			}
+		}
+		lane.Prefetch(lines)
 	}
-	t := &a.current.tables[strip]
-	if t.data == nil {
-		return
-	}
-	for at := 0; at < int(t.start); at += cacheLine {
-		lane.Prefetch(unsafe.Pointer(&t.data[at]))
-	}
-	end := min(t.rowAt(t.Len()+1)+padding, len(t.data)) - 1
-	for at := t.rowAt(t.Len()); at < end; at += cacheLine {
-		lane.Prefetch(unsafe.Pointer(&t.data[at]))
-	}
-	lane.Prefetch(unsafe.Pointer(&t.data[end]))
 }
 
 // Warm reads the head of a strip's first table, and returns it. Nothing need depend on the sum, so the cache misses of

@@ -158,6 +158,9 @@ func (s *siblings) checkRows(t *testing.T, table *Table, lanes lane.Mask, from, 
 	}
 	all := make([]lane.Row, to-from)
 	table.Unpack(all, from, to, lanes)
+	for i := range (^lanes).All() {
+		require.False(t, slices.ContainsFunc(all, func(row lane.Row) bool { return !sameBits(row[i], 0) }), "lane %d was not asked for", i)
+	}
 	for i := range lanes.All() {
 		whole, previous := true, math.Inf(-1)
 		for row := from; row < to; row++ {
@@ -243,7 +246,7 @@ func FuzzSiblings(f *testing.F) {
 			x := float64(r.IntN(1 << r.IntN(12)))
 			v := last[i] + x*float64(i%3)
 			if odd() {
-				v = []float64{v + x*x*x, v + x/100, x, -x, x / 3, staleMarker(), math.NaN(), x * 1e17, math.Inf(1), math.Copysign(0, -1)}[r.IntN(10)]
+				v = []float64{v + x*x*x, v + x/100, x, -x, x / 3, staleMarker(), math.NaN(), x * 1e17, 1<<50 - x, x - 1<<50, math.Inf(1), math.Copysign(0, -1)}[r.IntN(12)]
 			} else {
 				last[i] = v
 			}

@@ -3,6 +3,7 @@ package head
 import (
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/value"
 )
@@ -39,14 +40,21 @@ func (k kind) toNumber(v float64) (int64, bool) {
 	return x, math.Float64bits(float64(x)/scales[k&7]) == raw
 }
 
-// holdsAll reports whether each value is exact in kind k, or else a stale marker.
-func (k kind) holdsAll(values []float64) bool {
-	for i := len(values) - 1; i >= 0; i-- { // The newest is the likeliest to fail.
-		if _, ok := k.toNumber(values[i]); !ok && !value.IsStaleNaN(values[i]) {
-			return false
+// bounds returns the least and the most of some values as integers, leaving out stale markers. It returns false unless all are exact.
+func (k kind) bounds(values []float64) (least, most int64, exact bool) {
+	least, most = math.MaxInt64, math.MinInt64
+	for _, v := range slices.Backward(values) { // The newest is the likeliest to fail.
+		if value.IsStaleNaN(v) {
+			continue
 		}
+		x, exact := k.toNumber(v)
+		if !exact {
+			return 0, 0, false
+		}
+		least = min(least, x)
+		most = max(most, x)
 	}
-	return true
+	return least, most, true
 }
 
 func staleMarker() float64 { return math.Float64frombits(value.StaleNaN) }

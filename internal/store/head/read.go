@@ -1,10 +1,7 @@
 package head
 
 import (
-	"encoding/binary"
-	"math"
 	"slices"
-	"unsafe"
 
 	"harborline.example/tidemark/internal/lane"
 )
@@ -17,7 +14,7 @@ func (t *Table) Newest() int64 { return t.newest }
 
 // Time returns the time of a row.
 func (t *Table) Time(row int) int64 {
-	return t.origin + int64(t.step)*int64(row) + t.cell(row, t.time)
+	return t.origin + int64(t.step)*int64(row) + cut(t.cell(row, t.time), t.time.width)
 }
 
 // AppendTimes appends the times of the rows [from, to).
@@ -27,7 +24,7 @@ func (t *Table) AppendTimes(dst []int64, from, to int) []int64 {
 	onLine := t.origin + int64(t.step)*int64(from)
 	at := t.rowAt(from) + int(t.time.offset)
 	for k := n; k < len(dst); k++ {
-		dst[k] = onLine + t.cellAt(at, t.time.width)
+		dst[k] = onLine + cut(t.cellAt(at, t.time.width), t.time.width)
 		onLine += int64(t.step)
 		at += int(t.stride)
 	}
@@ -142,80 +139,47 @@ func (t *Table) Row(dst *lane.Row, row int, lanes lane.Mask) {
 	}
 }
 
-// Pick sets some lanes of dst[k] to their values in row rows[k]-base.
-func (t *Table) Pick(dst []lane.Row, rows []int32, base int32, lanes lane.Mask) {
-	for k, row := range rows {
-		t.Row(&dst[k], int(row-base), lanes)
-	}
-}
-
-// Unpack sets some lanes of dst[k] to their values in row from+k, for the rows [from, to).
-func (t *Table) Unpack(dst []lane.Row, from, to int, lanes lane.Mask) {
-	if from == to {
-		return
-	}
-	cells := unsafe.Slice(&dst[:to-from][0][0], (to-from)*lane.Count)
-	for i := range lanes.All() {
-		t.decode(cells[i:], lane.Count, i, from, to)
-	}
-}
-
 // Column sets dst[k] to a lane's value in row from+k, for the rows [from, to).
-func (t *Table) Column(dst []float64, i, from, to int) { t.decode(dst, 1, i, from, to) }
-
-// decode is Column into every pitch-th element.
-func (t *Table) decode(dst []float64, pitch, i, from, to int) {
+func (t *Table) Column(dst []float64, i, from, to int) {
+	dst = dst[:to-from]
 	first, end := t.Span(i)
 	first = min(max(first, from), to)
 	end = max(min(end, to), first)
-	for row := from; row < first; row++ {
-		dst[(row-from)*pitch] = staleMarker()
-	}
-	for row := end; row < to; row++ {
-		dst[(row-from)*pitch] = staleMarker()
-	}
+	fill(dst[:first-from], staleMarker())
+	fill(dst[end-from:], staleMarker())
 	if first == end {
 		return
 	}
-	dst = dst[(first-from)*pitch : (end-1-from)*pitch+1]
-	t.decodeCells(dst, pitch, *t.track(i), first)
+	t.decodeCells(dst[first-from:end-from], *t.track(i), first)
 	if t.holes.width|t.stales.width == 0 {
 		return
 	}
 	for row := first; row < end; row++ {
 		if (t.mask(row, t.holes) | t.mask(row, t.stales)).Has(i) {
-			dst[(row-first)*pitch] = staleMarker()
+			dst[row-from] = staleMarker()
 		}
 	}
 }
 
-// decodeCells fills every pitch-th element of dst from a row on. It has a loop for each case, since this is where reads of
-// memory and checkpoints spend their time.
-func (t *Table) decodeCells(dst []float64, pitch int, tr track, row int) {
-	data := t.data
-	at, stride := t.rowAt(row)+int(tr.offset), int(t.stride)
-	unused := -(8 * uint(tr.width)) & 63
-	number := func(at int) int64 {
-		return tr.base + int64(binary.LittleEndian.Uint64(data[at:at+8]))<<unused>>unused
+func fill(dst []float64, v float64) {
+	for k := range dst {
+		dst[k] = v
 	}
+}
+
+// decodeCells fills dst from a row on. It has a loop for each common case, since a series with no siblings is read here.
+func (t *Table) decodeCells(dst []float64, tr track, row int) {
+	at, stride := t.rowAt(row)+int(tr.offset), int(t.stride)
 	switch {
 	case tr.width == 0:
-		v := tr.kind.toFloat(tr.base)
-		for k := 0; k < len(dst); k += pitch {
-			dst[k] = v
-		}
+		fill(dst, tr.kind.toFloat(tr.base))
 	case tr.kind == 0:
-		for k := 0; k < len(dst); k, at = k+pitch, at+stride {
-			dst[k] = float64(number(at))
-		}
-	case tr.kind == kindBits:
-		for k := 0; k < len(dst); k, at = k+pitch, at+stride {
-			dst[k] = math.Float64frombits(uint64(number(at)))
+		for k := range dst {
+			dst[k] = float64(tr.base + t.cellAt(at+k*stride, tr.width))
 		}
 	default:
-		scale := scales[tr.kind&7]
-		for k := 0; k < len(dst); k, at = k+pitch, at+stride {
-			dst[k] = float64(number(at)) / scale
+		for k := range dst {
+			dst[k] = tr.kind.toFloat(tr.base + t.cellAt(at+k*stride, tr.width))
 		}
 	}
 }

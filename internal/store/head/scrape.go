@@ -43,7 +43,7 @@ func (a *Arena) Flush(s *Scrape) (size int) {
 	if t.rows > 0 && t.track(rest.First()).to == t.rows {
 		size = -t.size()
 		t.addRow(s.time)
-		rest &^= t.fillNewRow(s, rest&t.lanes)
+		rest &^= t.fillNewRow(s, rest)
 		size += t.size()
 	}
 	for ; rest != 0; rest &= rest - 1 {
@@ -60,16 +60,22 @@ func (a *Arena) Flush(s *Scrape) (size int) {
 func (t *Table) fillNewRow(s *Scrape, lanes lane.Mask) (filled lane.Mask) {
 	row := t.rows - 1
 	cells := t.data[t.rowAt(int(row)):]
-	for ; lanes != 0; lanes &= lanes - 1 {
-		i := lanes.First()
-		tr, v := t.track(i), s.values[i]
-		distance, fits := tr.distanceOf(v)
-		if !fits || tr.to != row || value.IsStaleNaN(v) {
+	rest, tracks := t.lanes, t.tracks()
+	for k := range tracks {
+		tr, bit, i := &tracks[k], rest&-rest, rest.First()
+		rest &^= bit
+		v := s.values[i]
+		if lanes&bit == 0 || tr.to != row || value.IsStaleNaN(v) {
 			continue
 		}
-		binary.LittleEndian.PutUint64(cells[tr.offset:], uint64(distance)&tr.bits())
+		x, exact := tr.kind.toNumber(v)
+		distance := uint64(x - tr.base)
+		if !exact || distance > tr.bits() {
+			continue
+		}
+		binary.LittleEndian.PutUint64(cells[tr.offset:], distance)
 		tr.advance(row, v, s.previous[i])
-		filled |= lanes & -lanes
+		filled |= bit
 	}
 	return filled
 }

@@ -16,7 +16,7 @@ import (
 //	time    the distance from a line through the first time; 0 bytes if scrapes are exactly regular
 //	holes   the lanes that have missed this row, but have an earlier and a later one
 //	stales  the lanes whose sample is a stale marker
-//	values  one for each lane: the distance from its track's base; 0 bytes for a constant
+//	values  one for each lane: how far it is above its track's base; 0 bytes for a constant
 //
 // The columns are in that order, and the values in the order of their lanes. A cell that holds no value is zero, as are
 // all bytes after the last row.
@@ -39,7 +39,15 @@ type Table struct {
 type column struct{ offset, width uint8 }
 
 // bits returns the mask of a cell in the eight bytes from its start.
-func (c column) bits() uint64 { return 1<<(8*uint(c.width)) - 1 }
+func (c column) bits() uint64 { return lowBytes[c.width&15] }
+
+// lowBytes is a constant: the mask of so many bytes.
+var lowBytes = func() (masks [16]uint64) {
+	for n := range masks {
+		masks[n] = 1<<(8*n) - 1
+	}
+	return masks
+}()
 
 // track describes one lane of a table. The lane has the rows [from, to), but for holes. It always has the first and the last.
 type track struct {
@@ -52,8 +60,8 @@ type track struct {
 
 const (
 	trackSize = int(unsafe.Sizeof(track{}))
-	// padding lets any cell be accessed as eight bytes.
-	padding = 8
+	// padding lets any cell be accessed as 16 bytes.
+	padding = 16
 	// A table that is full grows by so many rows, or by a quarter if that is more.
 	growthRows = 24
 )
@@ -74,8 +82,9 @@ func (t *Table) rowAt(row int) int { return int(t.start) + row*int(t.stride) }
 
 func (t *Table) cell(row int, c column) int64 { return t.cellAt(t.rowAt(row)+int(c.offset), c.width) }
 
+// cellAt reads an unsigned number. Only those of the times have a sign, which cut restores.
 func (t *Table) cellAt(at int, width uint8) int64 {
-	return cut(int64(binary.LittleEndian.Uint64(t.data[at:])), width)
+	return int64(binary.LittleEndian.Uint64(t.data[at:]) & lowBytes[width&15])
 }
 
 func (t *Table) setCell(row int, c column, x int64) {
@@ -85,9 +94,7 @@ func (t *Table) setCell(row int, c column, x int64) {
 }
 
 // mask reads a cell of the holes or the stales.
-func (t *Table) mask(row int, c column) lane.Mask {
-	return lane.Mask(t.cell(row, c)) & lane.Below(8*int(c.width))
-}
+func (t *Table) mask(row int, c column) lane.Mask { return lane.Mask(t.cell(row, c)) }
 
 // mark adds a lane to a cell of the holes or the stales.
 func (t *Table) mark(row int, c *column, i int) {
