@@ -96,7 +96,8 @@ type Batch struct {
 	ExemplarCapacity int64
 	// Runs is empty unless some sample is from a replica of a pair. Then it covers all the samples.
 	Runs   []Run
-	claims []Claim // those of Runs point here
+	claims []Claim     // those of Runs point here
+	reader wire.Reader // of Decode, which would otherwise allocate one
 	// Pins are for the widened metrics that the entry names. A deletion has them in Deletion.Pins as well.
 	Pins []widen.Pin
 
@@ -129,7 +130,9 @@ func News(pods []placement.Pod) []byte { return placement.AppendPods([]byte{vers
 // Decode replaces b with the contents of entry, reusing b's slices.
 func (b *Batch) Decode(entry []byte) error {
 	*b = Batch{Defines: b.Defines[:0], Floats: b.Floats[:0], Histograms: b.Histograms[:0], Metadata: b.Metadata[:0], Exemplars: b.Exemplars[:0], Runs: b.Runs[:0], claims: b.claims[:0]}
-	_, err := walk(entry, b)
+	b.reader = *wire.NewReader(entry)
+	_, err := walk(&b.reader, entry, b)
+	b.reader = wire.Reader{}
 	return err
 }
 
@@ -147,7 +150,7 @@ type Outline struct {
 }
 
 // Inspect is Check with a fuller result.
-func Inspect(entry []byte) (Outline, error) { return walk(entry, nil) }
+func Inspect(entry []byte) (Outline, error) { return walk(wire.NewReader(entry), entry, nil) }
 
 // MayDefine reports whether entry, which need not be checked, may define a series.
 func MayDefine(entry []byte) bool { return len(entry) > 2 && entry[1] != kindNews && entry[2] != 0 }
@@ -173,10 +176,9 @@ func readKind(r *wire.Reader) (kind byte, s Stamp, stamped bool) {
 	return header(), s, true
 }
 
-// walk validates entry and, unless b is nil, appends its contents to b.
-func walk(entry []byte, b *Batch) (_ Outline, err error) {
+// walk validates entry, which r reads, and, unless b is nil, appends its contents to b.
+func walk(r *wire.Reader, entry []byte, b *Batch) (_ Outline, err error) {
 	var defines int
-	r := wire.NewReader(entry)
 	kind, stamp, stamped := readKind(r)
 	if b != nil {
 		b.Stamp = stamp

@@ -16,7 +16,7 @@ const (
 	wholeFlag  = 1 << 4
 	// With this bit the header is one byte, and only the value follows: the sample is of the next slot, at the same time.
 	// That is how the series of one scrape follow each other.
-	nextShift = 5
+	nextFlag  = 1 << 5
 	slotShift = 6  // 3 bits: length of the slot, XOR the previous slot
 	genShift  = 9  // 3 bits: length of the generation, XOR the previous one
 	timeShift = 12 // 4 bits: length of the zigzag difference from the previous time
@@ -67,7 +67,7 @@ func (w *floatWriter) add(ref Ref, t int64, v float64) {
 	}
 	rec, end := (*floatRecord)(w.data[start:start+maxFloat]), uint(1)
 	if dt := t - w.t; uint64(ref^(w.ref+1))|uint64(dt) == 0 {
-		head |= 1 << nextShift
+		head |= nextFlag
 	} else {
 		change := ref ^ w.ref
 		slot := rec.put(2, uint64(change.Slot()))
@@ -87,8 +87,7 @@ func (w *floatWriter) add(ref Ref, t int64, v float64) {
 // readFloats counts and validates the records in data and, unless b is nil, appends them to b.
 func readFloats(data []byte, defines int, b *Batch) (n int, err error) {
 	var (
-		ref  Ref
-		t    int64
+		last Float
 		out  []Float
 		tail floatRecord
 	)
@@ -96,7 +95,7 @@ func readFloats(data []byte, defines int, b *Batch) (n int, err error) {
 		out = b.Floats
 	}
 	at := 0
-	for ; at < len(data); n++ {
+	for at < len(data) {
 		rec := &tail
 		if len(data)-at >= maxFloat {
 			rec = (*floatRecord)(data[at:])
@@ -104,31 +103,34 @@ func readFloats(data []byte, defines int, b *Batch) (n int, err error) {
 			copy(tail[:], data[at:])
 		}
 		head := uint(binary.LittleEndian.Uint16(rec[:]))
-		valueAt, valueLen := uint(1), head>>valueShift&15
-		if head&(1<<nextShift) != 0 {
-			ref++
+		valueAt := uint(1)
+		if head&nextFlag != 0 {
+			last.Ref++
 		} else {
 			slotLen, genLen, timeLen := head>>slotShift&7, head>>genShift&7, head>>timeShift
 			timeAt := 2 + slotLen + genLen
-			ref ^= MakeRef(uint32(rec.get(2, slotLen)), uint32(rec.get(2+slotLen, genLen)))
+			last.Ref ^= MakeRef(uint32(rec.get(2, slotLen)), uint32(rec.get(2+slotLen, genLen)))
 			dt := rec.get(timeAt, timeLen)
-			t += int64(dt>>1) ^ -int64(dt&1)
+			last.T += int64(dt>>1) ^ -int64(dt&1)
 			valueAt = timeAt + timeLen
 		}
-		at += int(valueAt + valueLen)
-		if ref.Provisional() && int(ref.Slot()) >= defines {
+		at += int(valueAt + head>>valueShift&15)
+		if last.Ref.Provisional() && int(last.Ref.Slot()) >= defines {
 			return 0, wire.ErrMalformed
 		}
+		n++
 		if b == nil {
 			continue
 		}
-		value := rec.get(valueAt, valueLen)
-		raw := bits.ReverseBytes64(value)
-		whole := math.Float64bits(float64(int64(value)))
-		if head&wholeFlag != 0 {
-			raw = whole
+		last.V = valueOf(head, rec.get(valueAt, head>>valueShift))
+		out = append(out, last)
+		if !last.Ref.Provisional() && at < len(data) {
+			count, size := readSiblings(out[len(out):cap(out)], data[at:], last.Ref, last.T)
+			out = out[:len(out)+count]
+			last.Ref += Ref(count)
+			n += count
+			at += size
 		}
-		out = append(out, Float{ref, t, math.Float64frombits(raw)})
 	}
 	if at > len(data) {
 		return 0, wire.ErrMalformed
@@ -137,4 +139,28 @@ func readFloats(data []byte, defines int, b *Batch) (n int, err error) {
 		b.Floats = out
 	}
 	return n, nil
+}
+
+func valueOf(head uint, field uint64) float64 {
+	if head&wholeFlag != 0 {
+		return float64(int64(field))
+	}
+	return math.Float64frombits(bits.ReverseBytes64(field))
+}
+
+// readSiblings is readFloats for the leading records of the next slots, as far as they are easy. It returns their number and size.
+func readSiblings(dst []Float, data []byte, ref Ref, t int64) (n, size int) {
+	dst = dst[:min(uint64(len(dst)), uint64(^ref.Slot()))] // so that the generation stays
+	for ; n < len(dst) && size+16 <= len(data); n++ {
+		rec := (*[16]byte)(data[size : size+16])
+		head := uint(rec[0])
+		if head&nextFlag == 0 {
+			break
+		}
+		length := head >> valueShift & 15
+		ref++
+		dst[n] = Float{ref, t, valueOf(head, binary.LittleEndian.Uint64(rec[1:])&lowBytes[length])}
+		size += 1 + int(length)
+	}
+	return n, size
 }

@@ -2,9 +2,8 @@
 
 package lane
 
-import "unsafe"
-
 // Prefetch asks the processor to bring the memory at each address into its cache, and does not wait for it. Any address will do.
+// They are no pointers, since a list of those costs more while the collector runs.
 //
 //go:noescape
-func Prefetch(addresses []unsafe.Pointer)
+func Prefetch(addresses []uintptr)

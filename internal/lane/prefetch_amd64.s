@@ -1,6 +1,6 @@
 #include "textflag.h"
 
-// func Prefetch(addresses []unsafe.Pointer)
+// func Prefetch(addresses []uintptr)
 TEXT ·Prefetch(SB), NOSPLIT, $0-24
 	MOVQ addresses_base+0(FP), SI
 	MOVQ addresses_len+8(FP), CX

@@ -2,7 +2,5 @@
 
 package lane
 
-import "unsafe"
-
 // Prefetch does nothing on this kind of processor.
-func Prefetch([]unsafe.Pointer) {}
+func Prefetch([]uintptr) {}

@@ -168,14 +168,19 @@ func (sh *Shard) put(ref batch.Ref, t int64, v float64, h *histogram.FloatHistog
 func (sh *Shard) retains(t int64) bool { return t >= sh.floor && t > noSamples && t != math.MaxInt64 }
 
 // noteAppend does all that a sample after its series' newest needs, but to store it.
-func (sh *Shard) noteAppend(s *series, slot uint32, t int64, v float64, h *histogram.FloatHistogram) {
+//
+// It returns true if it has changed only the series' beat, and what a sample of that metric and time changes once for all. A
+// sibling that had the same beat then needs nothing but the new one. Whatever is added here must keep that true.
+func (sh *Shard) noteAppend(s *series, slot uint32, t int64, v float64, h *histogram.FloatHistogram) (shared bool) {
+	isFirst := s.newest == noSamples
+	s.idle = 0
 	s.advance(t)
-	sh.arrivals.note(slot, t, s.gap)
+	isBehind := sh.arrivals.note(slot, t, s.gap)
 	if s.is(replicated | aStream) {
 		sh.noteStreamSample(slot, t, v, h, true)
-	} else {
-		sh.tellAppend(s, slot, t)
+		return false
 	}
+	return sh.tellAppend(s, slot, t) && !isFirst && !isBehind
 }
 
 // advance gives a series a new newest time.
@@ -202,7 +207,9 @@ func (s *series) last() (t int64, v float64, ok bool) {
 }
 
 // tellAppend tells readers that a series has new samples after its newest, from t on.
-func (sh *Shard) tellAppend(s *series, slot uint32, t int64) {
+// Its result is as that of noteAppend.
+func (sh *Shard) tellAppend(s *series, slot uint32, t int64) (shared bool) {
+	shared = !s.returned && !s.is(isWatched)
 	if s.returned {
 		sh.noteRewrite(slot, t)
 	}
@@ -210,7 +217,8 @@ func (sh *Shard) tellAppend(s *series, slot uint32, t int64) {
 		s.traits &^= isWatched
 		sh.logSurprise(slot, t)
 	}
-	sh.live.writes.Note(s.metric, slot, t)
+	listed := sh.live.writes.Note(s.metric, slot, t)
+	return shared && !listed
 }
 
 func (sh *Shard) extra(s *series) *head.Extra {

@@ -14,21 +14,20 @@ type arrivals struct {
 	heard []uint32 // by slot: Unix seconds, rounded up, or 0
 }
 
-// note is told of a series' newest sample.
-func (a *arrivals) note(slot uint32, t int64, gap int32) {
-	if t < a.now-minSilence.Milliseconds()/2 {
-		a.noteOld(slot, t, gap)
-	}
+// note is told of a series' newest sample, and reports whether it has remembered that.
+func (a *arrivals) note(slot uint32, t int64, gap int32) bool {
+	return t < a.now-minSilence.Milliseconds()/2 && a.noteOld(slot, t, gap)
 }
 
-func (a *arrivals) noteOld(slot uint32, t int64, gap int32) {
+func (a *arrivals) noteOld(slot uint32, t int64, gap int32) bool {
 	if t < a.now-batch.HistoryAge.Milliseconds() || t >= a.now-silenceOf(gap).Milliseconds()/2 {
-		return
+		return false
 	}
 	if more := int(slot) + 1 - len(a.heard); more > 0 {
 		a.heard = append(a.heard, make([]uint32, more)...)
 	}
 	a.heard[slot] = uint32(a.now/1000 + 1)
+	return true
 }
 
 // of returns the time for Vitals.Heard.

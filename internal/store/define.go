@@ -70,7 +70,7 @@ func (sh *Shard) admit(key segment.Key, lset labels.Labels, known *retiree, seri
 		return collided
 	}
 	if !live {
-		r := retiree{series: series{key: key, newest: noSamples, oldest: math.MaxInt64}}
+		r := retiree{series: series{key: key, beat: beat{newest: noSamples}, oldest: math.MaxInt64}}
 		if known != nil {
 			r = *known
 		}
@@ -136,7 +136,7 @@ func (sh *Shard) recall(keys []segment.Key, lsets []labels.Labels) map[segment.K
 		if span.MaxT == noSamples {
 			continue
 		}
-		found[key] = &retiree{series: series{key: key, newest: span.MaxT, oldest: span.MinT}, lset: lsets[i]}
+		found[key] = &retiree{series: series{key: key, beat: beat{newest: span.MaxT}, oldest: span.MinT}, lset: lsets[i]}
 		if isStream {
 			continue
 		}

@@ -20,17 +20,22 @@ import (
 
 // series is all that a write touches besides its strip: one cache line, and no pointers.
 type series struct {
-	key      segment.Key
-	newest   int64  // over all its lives, or noSamples
-	oldest   int64  // over all its lives, or math.MaxInt64
-	gen      uint32 // never 0
-	metric   uint32 // indexes liveSet.metrics
-	idle     uint8  // sweeps since the last write
-	returned bool   // back from retirement, and no entry has stored a sample since
-	traits   traits
-	hasExtra bool  // may have samples in Shard.extras or Shard.frozen, or tentative ones
+	key segment.Key
+	beat
+	oldest int64  // over all its lives, or math.MaxInt64
+	gen    uint32 // never 0
+	metric uint32 // indexes liveSet.metrics
+	buffer head.Buffer
+}
+
+// beat is the part of a series that its siblings mostly have too, before a scrape and after it.
+type beat struct {
+	newest   int64 // over all its lives, or noSamples
 	gap      int32 // see Pulse
-	buffer   head.Buffer
+	idle     uint8 // sweeps since the last write
+	returned bool  // back from retirement, and no entry has stored a sample since
+	traits   traits
+	hasExtra bool // may have samples in Shard.extras or Shard.frozen, or tentative ones
 }
 
 type traits uint8

@@ -11,47 +11,74 @@ import (
 // putScrapes is put for the leading floats that come after their series' newest, which in most entries are all. It stores those of
 // one strip and time together, and returns how many it has taken.
 func (sh *Shard) putScrapes(floats []batch.Float, res *batch.Result, scrape *head.Scrape) (n int) {
-	for ; n < len(floats); n++ {
+	for n < len(floats) {
 		f := &floats[n]
 		ref := resolve(f.Ref, res)
 		s := sh.live.byRef(ref)
 		if s == nil || f.T <= s.newest || !sh.retains(f.T) {
 			break
 		}
-		s.idle = 0
-		sh.noteAppend(s, ref.Slot(), f.T, f.V, nil)
+		before := s.beat
+		shared := sh.noteAppend(s, ref.Slot(), f.T, f.V, nil)
 		if !scrape.Takes(&s.buffer, f.T) {
 			sh.unflushed += int64(sh.arena.Flush(scrape))
+			scrape.Begin(&s.buffer, f.T)
 		}
-		scrape.Add(&s.buffer, f.T, f.V)
+		scrape.Add(&s.buffer, f.V)
+		n++
+		if shared {
+			n += sh.live.follow(floats[n:], scrape, before, s.beat)
+		}
 	}
 	sh.unflushed += int64(sh.arena.Flush(scrape))
 	return n
 }
 
+// follow adds to a scrape the leading floats whose series have the beat that one of its others had before, and gives them
+// that one's new beat. It returns their number.
+func (l *liveSet) follow(floats []batch.Float, scrape *head.Scrape, before, after beat) int {
+	for n := range floats {
+		f := &floats[n]
+		s := l.byRef(f.Ref)
+		if s == nil || !scrape.Takes(&s.buffer, f.T) || s.beat != before {
+			return n
+		}
+		s.beat = after
+		scrape.Add(&s.buffer, f.V)
+	}
+	return len(floats)
+}
+
 // warmRun samples' series and rows fit the second-level cache.
-const warmRun = 256
+const warmRun = head.PrefetchLen
 
 // warm brings what the samples will touch into the cache. Each loop takes one step of the way, so that its misses overlap.
 func (sh *Shard) warm(floats []batch.Float) {
-	var capacity [warmRun]unsafe.Pointer
-	found := capacity[:0]
+	var (
+		lines  [warmRun]uintptr
+		found  [warmRun]uint32
+		strips [warmRun + 1]uint32 // the first is 0
+	)
 	places, all := sh.live.places, sh.live.series
+	first := uintptr(unsafe.Pointer(unsafe.SliceData(all)))
 	for i := range floats {
 		if slot := int(floats[i].Ref.Slot()); slot < len(places) {
-			if place := int(places[slot]) - 1; place >= 0 {
-				found = append(found, unsafe.Pointer(&all[place]))
-			}
+			found[i] = places[slot]
+			lines[i] = first + uintptr(found[i]-1)*unsafe.Sizeof(series{})
 		}
 	}
-	lane.Prefetch(found)
-	var strips [warmRun + 1]uint32 // the first is 0
+	lane.Prefetch(lines[:len(floats)])
 	n := 0
-	for _, s := range found {
-		strip := (*series)(s).buffer.Place().Strip
-		if strip != strips[n] {
-			n++
+	for _, place := range found[:len(floats)] {
+		if place == 0 {
+			continue
 		}
+		strip := all[place-1].buffer.Place().Strip
+		isNew := 0 // a branch would be mispredicted for most strips
+		if strip != strips[n] {
+			isNew = 1
+		}
+		n += isNew
 		strips[n] = strip
 	}
 	sh.arena.PrefetchEnds(strips[1 : n+1])

@@ -79,21 +79,23 @@ func (w *Writes) Begin(index uint64) {
 	w.oldestMoved = math.MaxInt64
 }
 
-// Note adds a sample to the entry. Series are numbered from 0 within the shard.
-func (w *Writes) Note(metric, series uint32, t int64) {
+// Note adds a sample to the entry. Series are numbered from 0 within the shard. It reports whether the number mattered.
+func (w *Writes) Note(metric, series uint32, t int64) (listed bool) {
 	newest := max(w.newest^math.MinInt64, t)
 	w.newest = newest ^ math.MinInt64
 	if uint64(newest-t) <= timely {
 		w.lastTimely[metric], w.oldestTimely = w.index, min(w.oldestTimely, t)
-		return
+		return false
 	}
 	m := w.lateMetric(metric)
 	marks := &m.unlisted
-	if uint64(newest-t) > listedAfter {
+	listed = uint64(newest-t) > listedAfter
+	if listed {
 		w.list(m, series)
 		marks = &m.listed
 	}
 	marks.oldest = min(marks.oldest, t)
+	return listed
 }
 
 // NoteRetired adds to the entry a change of a series that has no number.

@@ -28,9 +28,6 @@ func (t *Table) rowFor(i int, time int64) (row int, ok bool) {
 		t.addRow(time)
 		return row, true
 	}
-	if row == t.Len()-1 && time == t.newest {
-		return row, true
-	}
 	if t.Time(row) == time {
 		return row, true
 	}
@@ -48,17 +45,24 @@ func (t *Table) rowFor(i int, time int64) (row int, ok bool) {
 
 // addRow is appendRow for a lane that has the last row.
 func (t *Table) addRow(time int64) {
-	t.strain -= min(t.strain, 1)
+	if !t.extend(time) {
+		t.strain -= min(t.strain, 1)
+		t.appendRow(time)
+	}
+}
+
+// extend is addRow if the table has the room and the width for it.
+func (t *Table) extend(time int64) bool {
 	at := t.rowAt(t.Len())
 	x := time - t.origin - int64(t.step)*int64(t.rows)
-	fits := at+int(t.stride)+padding <= len(t.data) && cut(x, t.time.width) == x
-	if !fits || t.rows < 2 {
-		t.appendRow(time)
-		return
+	if t.rows < 2 || at+int(t.stride)+padding > len(t.data) || cut(x, t.time.width) != x {
+		return false
 	}
 	binary.LittleEndian.PutUint64(t.data[at:], uint64(x)&t.time.bits())
+	t.strain -= min(t.strain, 1)
 	t.rows++
 	t.newest = time
+	return true
 }
 
 // appendRow adds an empty row after the last.
@@ -153,13 +157,13 @@ func (t *Table) put(i, row int, v, previous float64) {
 		t.mark(row, &t.stales, i)
 		return
 	}
-	distance, fits := tr.distanceOf(v)
-	if !fits {
+	x, exact := tr.kind.toNumber(v)
+	if !exact || uint64(x-tr.base) > tr.bits() {
 		t.refit(i, row, v)
 		tr = t.track(i)
-		distance, _ = tr.distanceOf(v)
+		x, _ = tr.kind.toNumber(v)
 	}
-	t.setCell(row, tr.column, distance)
+	t.setCell(row, tr.column, x-tr.base)
 	tr.advance(uint32(row), v, previous)
 }
 
@@ -174,10 +178,9 @@ func (tr *track) begin(row int, v float64) {
 	}
 }
 
-// distanceOf returns the cell for v, and whether the track's kind and width hold it.
-func (tr *track) distanceOf(v float64) (int64, bool) {
-	x, exact := tr.kind.toNumber(v)
-	return x - tr.base, exact && uint64(x-tr.base) <= tr.bits()
+// holds reports whether a number fits the track's column, and is not the bits of a stale marker.
+func (tr *track) holds(x int64) bool {
+	return uint64(x-tr.base) <= tr.bits() && x != int64(value.StaleNaN)
 }
 
 // advance notes a value that has been stored.

@@ -9,7 +9,7 @@
 package head
 
 import (
-	"slices"
+	"encoding/binary"
 	"unsafe"
 
 	"harborline.example/tidemark/internal/lane"
@@ -101,46 +101,51 @@ func (a *Arena) Frozen(strip uint32, want lane.Mask) (*Table, lane.Mask) {
 	return a.frozen.Table(strip, want)
 }
 
+// PrefetchLen is the most strips that PrefetchEnds takes.
+const PrefetchLen = 256
+
 // PrefetchEnds asks for what appends to the first tables of some strips will touch to be brought into the processor's cache.
 func (a *Arena) PrefetchEnds(strips []uint32) {
-	const cacheLine = 64
-	var capacity [256]unsafe.Pointer
+	var lines [PrefetchLen + maxEndLines]uintptr
 	tables := a.current.tables
-	for some := range slices.Chunk(strips, len(capacity)/2) {
-		lines := capacity[:0]
-		for _, strip := range some {
-			if int(strip) < len(tables) {
-				lines = append(lines, unsafe.Pointer(&tables[strip]))
-			}
-		}
-		lane.Prefetch(lines)
-		lines = lines[:0]
-		for _, strip := range some {
-			if int(strip) >= len(tables) || tables[strip].data == nil {
-				continue
-			}
-			t := &tables[strip]
-			for at := 0; at < int(t.start); at += cacheLine {
-				lines = append(lines, unsafe.Pointer(&t.data[at]))
-			}
-			end := min(t.rowAt(t.Len()+1)+4, len(t.data)-1)
-			lines = append(lines, unsafe.Pointer(&t.data[t.rowAt(t.Len())]), unsafe.Pointer(&t.data[end]))
-			if len(lines) > len(capacity)-lane.Count {
-				lane.Prefetch(lines)
-				lines = lines[:0]
-			}
-		}
-		lane.Prefetch(lines)
+	first := uintptr(unsafe.Pointer(unsafe.SliceData(tables)))
+	for k, strip := range strips {
+		lines[k] = first + uintptr(strip)*unsafe.Sizeof(Table{})
 	}
+	lane.Prefetch(lines[:len(strips)])
+	n := 0
+	for _, strip := range strips {
+		n += a.firstTable(strip).endLines((*[maxEndLines]uintptr)(lines[n:]))
+		if n > PrefetchLen {
+			lane.Prefetch(lines[:n])
+			n = 0
+		}
+	}
+	lane.Prefetch(lines[:n])
+}
+
+const (
+	cacheLine = 64
+	// maxEndLines is the cache lines of a new row's two ends, and those of 16 tracks.
+	maxEndLines = 2 + lane.Count*trackSize/cacheLine + 1
+)
+
+// endLines lists the cache lines that an append touches, and returns their number. It has no loop that depends on the table, since
+// mispredicting that would cost as much as the rest.
+func (t *Table) endLines(lines *[maxEndLines]uintptr) int {
+	data := uintptr(unsafe.Pointer(unsafe.SliceData(t.data)))
+	row := data + uintptr(t.rowAt(t.Len()))
+	*lines = [...]uintptr{
+		row, row + uintptr(t.stride) + 7,
+		data, data + cacheLine, data + 2*cacheLine, data + 3*cacheLine, data + 4*cacheLine, data + 5*cacheLine, data + 6*cacheLine,
+	}
+	return 2 + int((data%cacheLine+uintptr(t.start)+cacheLine-1)/cacheLine)
 }
 
 // Warm reads the head of a strip's first table, and returns it. Nothing need depend on the sum, so the cache misses of
 // many calls overlap.
 func (a *Arena) Warm(strip uint32) (first *Table, sum uint64) {
-	if int(strip) >= len(a.current.tables) {
-		return &noSamples, 0
-	}
-	first = &a.current.tables[strip]
+	first = a.firstTable(strip)
 	return first, uint64(first.rows)
 }
 
@@ -154,7 +159,26 @@ func (a *Arena) Append(b *Buffer, time int64, v float64) (size int) {
 }
 
 func (a *Arena) append(p Place, time int64, v, previous float64) (size int) {
-	t, i := a.tableOf(p), int(p.Lane)
+	t, i := a.firstTable(p.Strip), int(p.Lane)
+	if !t.lanes.Has(i) {
+		t = a.findTable(p)
+	}
+	// Most samples fit their column, and are of the last row or the one after.
+	tr := t.track(i)
+	x, exact := tr.kind.toNumber(v)
+	if tr.holds(x) && exact && tr.to > 0 {
+		if tr.to == t.rows && t.extend(time) {
+			binary.LittleEndian.PutUint64(t.data[t.rowAt(int(tr.to))+int(tr.offset):], uint64(x-tr.base))
+			tr.advance(tr.to, v, previous)
+			return max(int(t.stride), 1)
+		}
+		if tr.to+1 == t.rows && time == t.newest {
+			t.setCell(int(tr.to), tr.column, x-tr.base)
+			tr.advance(tr.to, v, previous)
+			return 0
+		}
+	}
+
 	size = -t.size()
 	row, ok := t.rowFor(i, time)
 	for !ok {
@@ -169,16 +193,15 @@ func (a *Arena) append(p Place, time int64, v, previous float64) (size int) {
 // size counts a byte even for a row that takes none.
 func (t *Table) size() int { return t.Len() * max(int(t.stride), 1) }
 
-// tableOf returns the table to which a live series' samples go.
-func (a *Arena) tableOf(p Place) *Table {
-	if int(p.Strip) < len(a.current.tables) {
-		if t := &a.current.tables[p.Strip]; t.lanes&p.mask() != 0 {
-			return t
-		}
+// firstTable returns a strip's first table, which may be noSamples.
+func (a *Arena) firstTable(strip uint32) *Table {
+	if int(strip) < len(a.current.tables) {
+		return &a.current.tables[strip]
 	}
-	return a.findTable(p)
+	return &noSamples
 }
 
+// findTable returns the table for the samples of a live series that has no track in its strip's first.
 func (a *Arena) findTable(p Place) *Table {
 	g := &a.current
 	g.tables = extend(g.tables, len(a.all))

@@ -50,8 +50,9 @@ func (s *siblings) add(i int, t int64, v float64) {
 	} else {
 		if !s.scrape.Takes(&s.buffers[i], t) {
 			s.flush()
+			s.scrape.Begin(&s.buffers[i], t)
 		}
-		s.scrape.Add(&s.buffers[i], t, v)
+		s.scrape.Add(&s.buffers[i], v)
 	}
 	s.want[i].Insert(len(s.want[i].T), t, v, nil)
 }

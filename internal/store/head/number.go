@@ -36,7 +36,7 @@ func (k kind) toNumber(v float64) (int64, bool) {
 	case kindBits:
 		return int64(raw), true
 	}
-	x := int64(math.RoundToEven(v * scales[k&7]))
+	x := int64(float64(v*scales[k&7]) + math.Copysign(0.5, v)) // The conversion forbids a fused multiply-add.
 	return x, math.Float64bits(float64(x)/scales[k&7]) == raw
 }
 

@@ -250,7 +250,6 @@ func (t *Table) Copy(dst *Table, from, to int) {
 
 // WarmTracks reads the tracks of some lanes. Nothing need depend on its result, so the cache misses of many calls overlap.
 func (t *Table) WarmTracks(lanes lane.Mask) (sum uint64) {
-	const cacheLine = 64
 	if lanes &= t.lanes; lanes&(lanes-1) == 0 && lanes != 0 {
 		return uint64(t.track(lanes.First()).to)
 	}

@@ -2,8 +2,7 @@ package head
 
 import (
 	"encoding/binary"
-
-	"github.com/prometheus/prometheus/model/value"
+	"math/bits"
 
 	"harborline.example/tidemark/internal/lane"
 )
@@ -17,15 +16,19 @@ type Scrape struct {
 	values, previous lane.Row
 }
 
-// Takes reports whether a series' sample may be added with no Flush first.
-func (s *Scrape) Takes(b *Buffer, time int64) bool { return b.strip == s.strip && time == s.time }
-
-// Add adds a sample that is later than the others of a live series.
-func (s *Scrape) Add(b *Buffer, time int64, v float64) {
-	i := b.lane % lane.Count
+// Begin sets the strip and the time of an empty scrape.
+func (s *Scrape) Begin(b *Buffer, time int64) {
 	s.strip = b.strip
 	s.time = time
-	s.lanes |= lane.Only(int(i))
+}
+
+// Takes reports whether a series' sample belongs to the scrape.
+func (s *Scrape) Takes(b *Buffer, time int64) bool { return b.strip == s.strip && time == s.time }
+
+// Add adds a sample that the scrape takes, and that is later than the others of its series.
+func (s *Scrape) Add(b *Buffer, v float64) {
+	i := b.lane % lane.Count
+	s.lanes |= 1 << i
 	s.values[i] = v
 	s.previous[i] = b.last
 	b.last = v
@@ -35,47 +38,41 @@ func (s *Scrape) Add(b *Buffer, time int64, v float64) {
 // Flush appends a scrape's samples, and empties it. Its result is as that of Append.
 func (a *Arena) Flush(s *Scrape) (size int) {
 	rest := s.lanes
-	if rest == 0 {
-		return 0
-	}
-	s.lanes = 0
-	t := a.tableOf(Place{s.strip, uint8(rest.First())})
-	if t.rows > 0 && t.track(rest.First()).to == t.rows {
-		size = -t.size()
-		t.addRow(s.time)
-		rest &^= t.fillNewRow(s, rest)
-		size += t.size()
+	t := a.firstTable(s.strip)
+	several := rest&(rest-1) != 0
+	if several && t.lanes&rest == rest && t.track(rest.First()).to == t.rows && t.extend(s.time) {
+		rest &^= fillNewRow(t.data[t.rowAt(t.Len()-1):], t.rows-1, t.tracks(), uint32(t.lanes), s)
+		size = max(int(t.stride), 1)
 	}
 	for ; rest != 0; rest &= rest - 1 {
 		i := rest.First()
 		size += a.append(Place{s.strip, uint8(i)}, s.time, s.values[i], s.previous[i])
 	}
+	s.lanes = 0
 	return size
 }
 
-// fillNewRow stores in the last row, which has no value yet, the samples that need no change of the table. It returns their lanes.
+// fillNewRow stores in a table's last row, which has no value yet, the samples that need no change of the table. It returns their lanes.
 //
 // It writes eight bytes for each cell, and reads none: all that follows the cell is still zero. A read of bytes that have just
 // been written in part would wait for that write.
-func (t *Table) fillNewRow(s *Scrape, lanes lane.Mask) (filled lane.Mask) {
-	row := t.rows - 1
-	cells := t.data[t.rowAt(int(row)):]
-	rest, tracks := t.lanes, t.tracks()
+func fillNewRow(cells []byte, row uint32, tracks []track, lanes uint32, s *Scrape) lane.Mask {
+	var filled uint32
 	for k := range tracks {
-		tr, bit, i := &tracks[k], rest&-rest, rest.First()
-		rest &^= bit
+		tr := &tracks[k]
+		i := bits.TrailingZeros32(lanes) & (lane.Count - 1)
+		lanes &= lanes - 1
+		if uint32(s.lanes)>>i&1 == 0 || tr.to != row {
+			continue
+		}
 		v := s.values[i]
-		if lanes&bit == 0 || tr.to != row || value.IsStaleNaN(v) {
-			continue
-		}
 		x, exact := tr.kind.toNumber(v)
-		distance := uint64(x - tr.base)
-		if !exact || distance > tr.bits() {
+		if !exact || !tr.holds(x) {
 			continue
 		}
-		binary.LittleEndian.PutUint64(cells[tr.offset:], distance)
+		binary.LittleEndian.PutUint64(cells[tr.offset:], uint64(x-tr.base))
 		tr.advance(row, v, s.previous[i])
-		filled |= bit
+		filled |= 1 << i
 	}
-	return filled
+	return lane.Mask(filled)
 }
