@@ -7,3 +7,8 @@ package lane
 //
 //go:noescape
 func Prefetch(addresses []uintptr)
+
+// PrefetchAll is Prefetch for each cache line of some bytes.
+//
+//go:noescape
+func PrefetchAll(bytes []byte)

@@ -15,3 +15,17 @@ test:
 	DECQ CX
 	JGE  next
 	RET
+
+// func PrefetchAll(bytes []byte)
+TEXT ·PrefetchAll(SB), NOSPLIT, $0-24
+	MOVQ bytes_base+0(FP), AX
+	MOVQ bytes_len+8(FP), BX
+	ADDQ AX, BX
+	ANDQ $-64, AX
+
+line:
+	PREFETCHT0 (AX)
+	ADDQ       $64, AX
+	CMPQ       AX, BX
+	JB         line
+	RET

@@ -4,3 +4,6 @@ package lane
 
 // Prefetch does nothing on this kind of processor.
 func Prefetch([]uintptr) {}
+
+// PrefetchAll does nothing either.
+func PrefetchAll([]byte) {}

@@ -32,6 +32,9 @@ func (r *StripReader) seekFirstLanes() error {
 	return r.inRange[k].wrap(err)
 }
 
+// mostPrefetched tiles fit the first-level cache.
+const mostPrefetched = 12
+
 // fileRead is the reading of one strip's lanes from one file.
 type fileRead struct {
 	*StripReader
@@ -117,6 +120,9 @@ func (f *fileRead) addStrip(tl *block.Timeline) error {
 		}
 		if used != 0 {
 			p := f.addPart(first+k, used)
+			if !f.sections[first+k].thin && len(f.parts) <= mostPrefetched {
+				t.Prefetch()
+			}
 			p.tile = t
 			p.source = source
 			p.moved = moved

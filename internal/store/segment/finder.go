@@ -14,7 +14,7 @@ type Finder struct {
 	Timeline block.Timeline // of the record that was opened last
 
 	s        *Segment
-	from, to float64  // about which share of a record lies before the blocks in range, and before their end
+	from, to float64  // which share of the file's times lies before the range, and before its end
 	blocks   float64  // about how many a record has
 	found    []uint32 // parallel to what was sought: the offset of the record, or 0
 	bounds   [2]uint32
@@ -28,10 +28,10 @@ func (f *Finder) Reset(s *Segment, mint, maxt int64) {
 	f.verified = 0
 	if s != nil {
 		f.blocks = math.Ceil(float64(s.Samples+1) / float64(s.records.len()+1) / block.MaxSamples)
-		share := func(t int64, blocks float64) float64 {
-			return min(max((float64(t)-float64(s.MinT))/(float64(s.MaxT)-float64(s.MinT)+1)+blocks/f.blocks, 0), 1)
+		share := func(t int64) float64 {
+			return min(max((float64(t)-float64(s.MinT))/(float64(s.MaxT)-float64(s.MinT)+1), 0), 1)
 		}
-		f.from, f.to = share(mint, -1), share(maxt, 1)
+		f.from, f.to = share(mint), share(maxt)
 	}
 }
 
@@ -64,14 +64,10 @@ type Sought struct {
 	Range
 }
 
-// Search finds many series in several segments, and brings their records into the processor's cache. Each step of one
+// Search finds many series in several segments, and brings what opening them reads into the processor's cache. Each step of one
 // look-up waits for memory, so it takes every step for all of them in a loop of its own, in which the waits overlap.
-// It is quickest if the series of one source are neighbours. The zero value is ready.
-type Search struct {
-	probes  []probe
-	records []extent
-	warmed  byte // keeps loads from being optimized away
-}
+// The zero value is ready.
+type Search struct{ probes []probe }
 
 // probe is a binary search for the first entry whose high word is not below hi. That is one of left entries from at on.
 type probe struct {
@@ -81,42 +77,29 @@ type probe struct {
 	result   *uint32
 }
 
-// extent is a record, and any timeline that follows it.
-type extent struct {
-	at, end uint32
-	leads   bool // it may have another timeline than the one before
-}
-
-// What Finder.found holds during a search, other than an entry that is near the series.
-const (
-	needless = math.MaxUint32 - iota
-	follows  // the series before is of the same source
-)
+// needless is in Finder.found during a search, in place of an entry that is near the series.
+const needless = math.MaxUint32
 
 // Run looks for the series in each finder's segment. After an error, it returns the index of the finder too.
 func (s *Search) Run(finders []*Finder, series []Sought) (int, error) {
 	s.bound(finders, series)
 	for _, f := range finders {
 		f.found = slices.Grow(f.found[:0], len(series))[:len(series)]
-		source := uint64(math.MaxUint64)
 		for i := range series {
-			switch x := &series[i]; {
-			case !f.s.Overlaps(x.MinT, x.MaxT):
-				f.found[i] = needless
-			case x.Key.Source() == source:
-				f.found[i] = follows
-			default:
-				source = x.Key.Source()
+			f.found[i] = needless
+			if x := &series[i]; f.s.Overlaps(x.MinT, x.MaxT) {
 				s.probes = append(s.probes, probe{&f.s.records, x.Key.Hi, int(f.bounds[0]), int(f.bounds[1]) - int(f.bounds[0]) + 1, &f.found[i]})
 			}
 		}
 	}
 	s.advance()
 	for i, f := range finders {
-		if err := s.settle(f, series); err != nil {
+		if err := f.settle(series); err != nil {
 			return i, err
 		}
-		s.warm(f)
+	}
+	for _, f := range finders {
+		f.prefetchBlocks()
 	}
 	return 0, nil
 }
@@ -165,74 +148,37 @@ func (s *Search) advance() {
 	s.probes = s.probes[:0]
 }
 
-// settle finds each series from an entry near it, or proves its absence, and lists the records to fetch ahead.
-func (s *Search) settle(f *Finder, series []Sought) error {
-	t, records, next := &f.s.records, s.records[:0], 0
-	n := t.len()
+// settle finds each series from an entry near it, or proves its absence. It asks for the directories.
+func (f *Finder) settle(series []Sought) error {
+	t := &f.s.records
 	for i, near := range f.found {
 		f.found[i] = 0
 		if near == needless {
 			continue
 		}
-		at, k := next, series[i].Key
-		if near != follows {
-			at = int(near)
-		}
-		if at >= n || t.key(at) != k {
+		at, k := int(near), series[i].Key
+		if at >= t.len() || t.key(at) != k {
 			at = t.searchNear(at, k)
-			if at == n || t.key(at) != k {
-				next = at
-				if f.verified != at+1 {
-					if err := t.verify(at-1, at); err != nil {
-						return err
-					}
-					f.verified = at + 1
-				}
-				continue
-			}
 		}
-		r, streams := extent{at: uint32(max(t.offset(at), 1)), leads: near != follows}, at == next && f.to-f.from > 0.5
-		// The processor fetches ahead by itself where most of record after record is read.
-		f.found[i], next = r.at, at+1
-		if !streams {
-			if next < n {
-				r.end = uint32(t.offset(next))
+		if at < t.len() && t.key(at) == k {
+			f.found[i] = uint32(max(t.offset(at), 1))
+			block.PrefetchDirectory(f.s.data, int(f.found[i]), int(f.blocks))
+		} else if f.verified != at+1 {
+			if err := t.verify(at-1, at); err != nil {
+				return err
 			}
-			records = append(records, r)
+			f.verified = at + 1
 		}
 	}
-	s.records = records
 	return nil
 }
 
-// warm reads a byte of each cache line that opening the records is likely to need.
-func (s *Search) warm(f *Finder) {
-	const line, most = 64, 1536
-	const header, span, times = 20, 8, 128 // usual bytes for each block
-	directory := min(header/2+int(header*f.blocks), most)
-	data, sum, done := f.s.data, s.warmed, 0
-	touch := func(from, to int) {
-		if from < done && to >= done-line {
-			from = done
-		}
-		for done = from &^ (line - 1); done < min(to, len(data)); done += line {
-			sum += data[done]
+// prefetchBlocks asks for what the directories point to.
+func (f *Finder) prefetchBlocks() {
+	timeline := 0
+	for _, at := range f.found {
+		if at != 0 {
+			timeline = block.PrefetchBlocks(f.s.data, int(at), timeline, f.from, f.to)
 		}
 	}
-	for _, r := range s.records {
-		at, size := int(r.at), int(max(r.end, r.at)-r.at)
-		touch(at, at+directory)
-		from := at + int(f.from*float64(size))
-		touch(from, min(at+int(f.to*float64(size)), from+most))
-	}
-	for _, r := range s.records {
-		if r.leads {
-			at := block.TimelineOf(data, int(r.at))
-			spans := min(at+min(int(span*f.blocks), most)+span, int(r.at))
-			touch(at, spans)
-			from := spans + int(f.from*times*f.blocks)
-			touch(from, min(spans+int(f.to*times*f.blocks), from+most, int(r.at)))
-		}
-	}
-	s.warmed = sum
 }

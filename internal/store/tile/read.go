@@ -16,6 +16,9 @@ var counting = func() (all [MaxRows]int32) {
 	return all
 }()
 
+// Prefetch asks for the part after the header, for a caller that will read rows soon.
+func (t *Tile) Prefetch() { lane.PrefetchAll(t.body) }
+
 // Verify checks the checksum of the part after the header.
 func (t *Tile) Verify() error {
 	if wire.Checksum(t.body) != t.checksum {
