@@ -91,24 +91,25 @@ func (f *fileRead) addLane(finder *segment.Finder, i, l int) (err error) {
 	return f.addRecord(&finder.Timeline, l)
 }
 
+// sameLanes is a constant: the source of each lane in a tile that lines up.
+var sameLanes = [lane.Count]uint8{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
+
 // addStrip adds the lanes that f.strip has.
 func (f *fileRead) addStrip(tl *block.Timeline) error {
-	var (
-		found  lane.Mask
-		source [lane.Count]uint8
-		moved  bool
-	)
-	for l := range f.rest.All() {
-		if at := f.strip.Lane(f.view.sought[l].Key, l); at >= 0 {
+	found := f.strip.LinedUp(&f.view.sought, f.rest)
+	wanted, source, moved := found, sameLanes, false
+	for l := range (f.rest &^ found).All() {
+		if at := f.strip.Lane(f.view.sought[l].Key); at >= 0 {
 			found |= lane.Only(l)
+			wanted |= lane.Only(at)
 			source[l] = uint8(at)
-			moved = moved || at != l
+			moved = true
 		}
 	}
 	first, ok := f.admit(tl, found)
 	for k := 0; k < tl.Len() && ok; k++ {
 		t := f.nextTile()
-		if err := f.strip.Open(k, t); err != nil {
+		if err := f.strip.Open(k, t, wanted); err != nil {
 			return err
 		}
 		if err := f.needSpan(tl, k, first+k, t.Holed != 0); err != nil {

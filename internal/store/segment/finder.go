@@ -5,7 +5,9 @@ import (
 	"math/bits"
 	"runtime/debug"
 	"slices"
+	"unsafe"
 
+	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/block"
 )
 
@@ -67,7 +69,10 @@ type Sought struct {
 // Search finds many series in several segments, and brings what opening them reads into the processor's cache. Each step of one
 // look-up waits for memory, so it takes every step for all of them in a loop of its own, in which the waits overlap.
 // The zero value is ready.
-type Search struct{ probes []probe }
+type Search struct {
+	probes []probe
+	next   []uintptr // parallel to probes: the entry that each will read
+}
 
 // probe is a binary search for the first entry whose high word is not below hi. That is one of left entries from at on.
 type probe struct {
@@ -106,19 +111,18 @@ func (s *Search) Run(finders []*Finder, series []Sought) (int, error) {
 
 // bound narrows each table to the entries between the least and the greatest key, if many searches will gain by it.
 func (s *Search) bound(finders []*Finder, series []Sought) {
-	const fewSources = 8
-	least, most, sources := series[0].Key.Hi, series[0].Key.Hi, 1
-	for i := 1; i < len(series); i++ {
-		k := series[i].Key
-		least, most = min(least, k.Hi), max(most, k.Hi)
-		if k.Source() != series[i-1].Key.Source() {
-			sources++
+	const few = 8
+	least, most, searches := uint64(math.MaxUint64), uint64(0), 0
+	for i := range series {
+		if x := &series[i]; x.MinT <= x.MaxT {
+			least, most = min(least, x.Key.Hi), max(most, x.Key.Hi)
+			searches++
 		}
 	}
 	for _, f := range finders {
 		t := &f.s.records
 		f.bounds = [2]uint32{0, uint32(t.len())}
-		if sources > fewSources {
+		if searches > few {
 			s.probes = append(s.probes, probe{t, least, 0, t.len() + 1, &f.bounds[0]}, probe{t, most, 0, t.len() + 1, &f.bounds[1]})
 		}
 	}
@@ -131,6 +135,7 @@ func (s *Search) advance() {
 	for i := range s.probes {
 		most = max(most, s.probes[i].left)
 	}
+	s.next = resized(s.next, len(s.probes))
 	for ; most > 1; most -= most / 2 {
 		for i := range s.probes {
 			p := &s.probes[i]
@@ -138,8 +143,10 @@ func (s *Search) advance() {
 				_, less := bits.Sub64(p.table.key(p.at+half-1).Hi, p.hi, 0)
 				p.at = p.at + half&-int(less)
 				p.left = p.left - half
+				s.next[i] = uintptr(unsafe.Pointer(unsafe.SliceData(p.table.entries))) + uintptr((p.at+p.left/2-1)*entrySize)
 			}
 		}
+		lane.Prefetch(s.next)
 	}
 	for i := range s.probes {
 		*s.probes[i].result = uint32(s.probes[i].at)

@@ -10,7 +10,7 @@ import (
 	"harborline.example/tidemark/internal/store/tile"
 )
 
-// joiner makes one strip from the strips and records in which several files have its series. It copies the tiles that are half
+// joiner makes one strip from the strips and records in which several files have its series. It copies the tiles that are nearly
 // full, line up and overlap nothing, and packs the rest again.
 type joiner struct {
 	floor   int64
@@ -25,6 +25,9 @@ type joiner struct {
 	values       [block.MaxSamples]float64
 	times, other []int64
 }
+
+// nearlyFull rows make a tile worth copying. Every tile costs a reader its header.
+const nearlyFull = tile.MaxRows * 3 / 4
 
 // holder is a strip or a record of one input. A record has lane 0.
 type holder struct {
@@ -68,7 +71,7 @@ func (j *joiner) add(s *Segment, at int, k Key, to int) (err error) {
 	}
 	h, from := j.holders[i], 0
 	if h.inStrip {
-		from = h.strip.Lane(k, to)
+		from = h.strip.Lane(k)
 	}
 	if from < 0 {
 		return block.ErrCorrupt
@@ -198,9 +201,9 @@ func (j *joiner) join(w *Writer, p piece, alone bool) error {
 	h := p.of
 	_, _, rows := h.timeline.Span(p.k)
 	linesUp := h.inStrip && !h.lanes.moves && h.lanes.from == h.strip.Used
-	if linesUp && alone && p.MinT >= j.floor && rows >= tile.MaxRows/2 && !w.repacks {
+	if linesUp && alone && p.MinT >= j.floor && rows >= nearlyFull && !w.repacks {
 		j.flush(w, len(j.pending.T))
-		if err := h.strip.Open(p.k, &j.tile); err != nil {
+		if err := h.strip.Open(p.k, &j.tile, lane.Full); err != nil {
 			return err
 		}
 		return w.copyTile(&h.strip, p.k, &j.tile)

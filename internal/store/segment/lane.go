@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/store/tile"
 )
@@ -30,7 +31,7 @@ func (r *laneReader) open(file []byte, at int, k Key, in Range) (err error) {
 
 // openTile opens tile k, and reports whether the lane has a sample in it.
 func (r *laneReader) openTile(k int) (bool, error) {
-	err := r.strip.Open(k, &r.tile)
+	err := r.strip.Open(k, &r.tile, lane.Only(r.lane))
 	return err == nil && r.tile.Used.Has(r.lane), err
 }
 

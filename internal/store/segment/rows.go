@@ -71,7 +71,7 @@ func (r *Rows) removeAt(l int, times []int64) {
 
 // load replaces the rows with some lanes of tile k of a strip, which it opens in t.
 func (r *Rows) load(s *Strip, k int, t *tile.Tile, lanes lane.Mask) (err error) {
-	if err := s.Open(k, t); err != nil {
+	if err := s.Open(k, t, lanes); err != nil {
 		return err
 	}
 	if r.T, err = s.timeline.AppendTimesOf(r.T[:0], k); err != nil {

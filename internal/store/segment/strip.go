@@ -6,7 +6,6 @@ import (
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/store/tile"
-	"harborline.example/tidemark/internal/wire"
 )
 
 // A strip lists its keys as a mask of lanes, and for each lane the part of the key that follows the source.
@@ -55,7 +54,7 @@ func (s *Strip) open(tl *block.Timeline, file []byte, at int, k Key) (l int, err
 	s.source = k.Source()
 	s.file = file
 	s.timeline = tl
-	if l = s.Lane(k, 0); l < 0 {
+	if l = s.Lane(k); l < 0 {
 		return 0, block.ErrCorrupt
 	}
 	return l, nil
@@ -67,17 +66,29 @@ func (s *Strip) Key(l int) Key {
 	return Key{s.source<<16 | uint64(binary.LittleEndian.Uint16(p)), binary.LittleEndian.Uint64(p[2:])}
 }
 
-// Lane returns the lane of a series, or -1 if it is not in this strip. It tries a guess first.
-func (s *Strip) Lane(k Key, guess int) int {
-	if s.Used.Has(guess) && s.Key(guess) == k {
-		return guess
-	}
-	for m := s.Used; m != 0; m &= m - 1 {
-		if s.Key(m.First()) == k {
+// is reports whether the key that p begins with is k.
+func (s *Strip) is(p []byte, k Key) bool {
+	return binary.LittleEndian.Uint64(p[2:laneKeySize]) == k.Lo && s.source<<16|uint64(binary.LittleEndian.Uint16(p)) == k.Hi
+}
+
+// Lane returns the lane of a series, or -1 if it is not in this strip.
+func (s *Strip) Lane(k Key) int {
+	for m, p := s.Used, s.keys; m != 0; m, p = m&(m-1), p[laneKeySize:] {
+		if s.is(p, k) {
 			return m.First()
 		}
 	}
 	return -1
+}
+
+// LinedUp returns those of some lanes in which this strip has the series that is sought in that lane.
+func (s *Strip) LinedUp(sought *[lane.Count]Sought, lanes lane.Mask) (same lane.Mask) {
+	for m, p := s.Used, s.keys; m&lanes != 0; m, p = m&(m-1), p[laneKeySize:] {
+		if s.is(p, sought[m.First()].Key) {
+			same |= m & -m
+		}
+	}
+	return same & lanes
 }
 
 // Len returns the number of tiles in range.
@@ -90,19 +101,19 @@ func (s *Strip) Span(k int) (mint, maxt int64, rows int) { return s.timeline.Spa
 func (s *Strip) checked(k int) ([]byte, error) {
 	t := &s.tiles[k]
 	data := s.file[t.At:t.End]
-	if wire.Checksum(tile.Header(data)) != t.Checksum {
+	if tile.Checksum(data) != t.Checksum {
 		return nil, block.ErrCorrupt
 	}
 	return data, nil
 }
 
-// Open opens tile k. That checks its times too.
-func (s *Strip) Open(k int, t *tile.Tile) error {
+// Open opens some lanes of tile k. That checks its times too.
+func (s *Strip) Open(k int, t *tile.Tile, want lane.Mask) error {
 	data, err := s.checked(k)
 	if err != nil {
 		return err
 	}
-	if err := t.Open(data); err != nil {
+	if err := t.Open(data, want); err != nil {
 		return err
 	}
 	if _, _, rows := s.Span(k); t.Rows != rows || t.Used&^s.Used != 0 {

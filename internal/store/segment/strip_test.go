@@ -289,7 +289,7 @@ func TestAMergeKeepsTheNewestLanesAndCopiesFullTiles(t *testing.T) {
 	var rows []int
 	for k := range strip.Len() {
 		var opened tile.Tile
-		require.NoError(t, strip.Open(k, &opened))
+		require.NoError(t, strip.Open(k, &opened, lane.Full))
 		rows = append(rows, opened.Rows)
 	}
 	require.Equal(t, []int{50, 200, 140}, rows)

@@ -8,7 +8,6 @@ import (
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/store/tile"
-	"harborline.example/tidemark/internal/wire"
 )
 
 // stripWriter is what a Writer needs for strips.
@@ -60,7 +59,7 @@ func (w *Writer) addTiles(r *Rows, n int) {
 			w.samples += int64((r.Used &^ m).Len())
 		}
 		s.bytes = s.packer.Append(s.bytes[:0], r.V[at:at+rows], r.Used, absent)
-		w.record.AddTile(r.T[at:at+rows], s.bytes, wire.Checksum(tile.Header(s.bytes)))
+		w.record.AddTile(r.T[at:at+rows], s.bytes, tile.Checksum(s.bytes))
 	}
 }
 
@@ -108,7 +107,7 @@ func (w *Writer) filterStrip(from *Strip, within Range, spared func(Range) bool,
 		switch mint, maxt, _ := from.Span(k); {
 		case !within.Overlaps(mint, maxt):
 		case spared(Range{mint, maxt}):
-			if err := from.Open(k, t); err != nil {
+			if err := from.Open(k, t, lane.Full); err != nil {
 				return err
 			}
 			if err := w.copyTile(from, k, t); err != nil {

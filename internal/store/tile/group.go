@@ -42,8 +42,25 @@ const (
 	tableCount
 )
 
-// table is how one of them is packed. A lane's entry for group g is add + step*g, plus a number of that width.
-type table struct{ width, add, step ints }
+// tables is how they are packed.
+type tables struct {
+	widths ints // as in the header: the center, and then a width for each table
+	center ints // of the widths
+	rise   ints // the usual one
+	zero   ints
+}
+
+// table is one of them. A lane's entry for group g is add + step*g, plus a signed number.
+type table struct {
+	widths, add, step *ints
+	shift             int // of its field in widths
+}
+
+func (t *tables) table(i int) table {
+	add := [...]*ints{widthTable: &t.center, baseTable: &t.zero, riseTable: &t.rise}
+	step := [...]*ints{widthTable: &t.zero, baseTable: &t.rise, riseTable: &t.zero}
+	return table{&t.widths, add[i], step[i], (i + 1) * widthBits}
+}
 
 // group is 32 rows. A lane's integer in row j is base + rise*j>>groupShift, plus a number of that width.
 type group struct {
@@ -67,19 +84,6 @@ func (s slope) riseOf(change int64) int32 { return int32(change * int64(s) >> sl
 // bias is what is added to a signed number of some width to make it unsigned.
 func bias(width int32) int32 { return int32(uint32(1) << (width & widthMask) >> 1) }
 
-// pitchOf returns the bits of a row with those widths. Rows with a wide number start on a byte.
-func pitchOf(widths *ints, lanes lane.Mask) int {
-	var sum, widest int32
-	for ; lanes != 0; lanes &= lanes - 1 {
-		sum += widths[lanes.First()]
-		widest = max(widest, widths[lanes.First()])
-	}
-	if widest > maxLooseWidth {
-		return int(sum+7) &^ 7
-	}
-	return int(sum)
-}
-
 // number returns the bits from an offset on that a mask keeps. They must begin within overrun-4 bytes of the data's end.
 func number(data []byte, bit uint, mask uint32) int32 {
 	word := (*[4]byte)(unsafe.Add(unsafe.Pointer(unsafe.SliceData(data)), bit/8))
@@ -91,12 +95,13 @@ func maskOf(width int32) uint32 { return 1<<(width&widthMask) - 1 }
 // unpackTablePortable sets one column of each group from the table's rows, which are pitch bits apart.
 func unpackTablePortable(groups []group, column int, t *table, data []byte, pitch int) {
 	offset := uint(0)
-	for l, width := range &t.width {
+	for l, widths := range t.widths {
+		width := widths >> t.shift & widthMask
 		mask := maskOf(width)
 		for g := range groups {
-			groups[g].columns[column][l] = t.add[l] + t.step[l]*int32(g) + number(data, offset+uint(g*pitch), mask)
+			groups[g].columns[column][l] = t.add[l] + t.step[l]*int32(g) - bias(width) + number(data, offset+uint(g*pitch), mask)
 		}
-		offset += uint(width & widthMask)
+		offset += uint(width)
 	}
 }
 

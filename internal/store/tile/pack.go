@@ -54,7 +54,7 @@ func (p *Packer) Append(dst []byte, rows []lane.Row, used lane.Mask, absent []la
 	}
 
 	header := binary.LittleEndian.AppendUint16(append(p.header[:0], byte(n-1)), uint16(used))
-	header = binary.LittleEndian.AppendUint32(header, wire.Checksum(p.body))
+	header = binary.LittleEndian.AppendUint32(header, checksum(p.body))
 	header = p.appendHoles(header, n)
 	p.header = append(append(header, p.lanes...), p.stats...)
 	return append(wire.AppendBytes(dst, p.header), p.body...)
@@ -266,20 +266,20 @@ func (p *Packer) fit(l int, ys []int64) (widths uint32, size int, ok bool) {
 		size += width * len(some)
 	}
 
-	narrowest := slices.Min(entries[widthTable][:groups])
-	widths = uint32(narrowest)
+	groupWidths := entries[widthTable][:groups]
+	center := (slices.Min(groupWidths) + slices.Max(groupWidths) + 1) / 2
+	for g := range groupWidths {
+		groupWidths[g] -= center
+	}
+	widths = uint32(center)
 	for i := range entries {
 		list := entries[i][:groups]
-		width, add := bits.Len64(uint64(slices.Max(list)-narrowest)), -narrowest
-		if i != widthTable {
-			width = signedWidth(list)
-			add = int64(bias(int32(width)))
-		}
+		width := signedWidth(list)
 		if width > maxWidth {
 			return 0, 0, false
 		}
 		for g, x := range list {
-			p.entries[i][l][g] = uint32(x + add)
+			p.entries[i][l][g] = uint32(int32(x) + bias(int32(width)))
 		}
 		p.tableWidths[i][l] = int32(width)
 		widths |= uint32(width) << ((i + 1) * widthBits)
@@ -319,14 +319,15 @@ func fitLine(ys []int64, usual int64, only, level bool) (base, rise int64, width
 	return base, rise, width
 }
 
-// appendGroups appends to the body the pitch of each group, the tables, and the rows.
+// appendGroups appends to the body the tables, the pitch of each group, and the rows.
 func (p *Packer) appendGroups(n int) {
 	groups := (n + groupLen - 1) / groupLen
+	for i := range p.entries {
+		p.body = binary.AppendUvarint(p.body, uint64(pitchOf(&p.tableWidths[i], p.packed)))
+		p.appendRows(&p.tableWidths[i], groups, func(l int) []uint32 { return p.entries[i][l][:] })
+	}
 	for g := range groups {
 		p.body = binary.AppendUvarint(p.body, uint64(pitchOf(&p.groupWidths[g], p.packed)))
-	}
-	for i := range p.entries {
-		p.appendRows(&p.tableWidths[i], groups, func(l int) []uint32 { return p.entries[i][l][:] })
 	}
 	for g := range groups {
 		p.appendRows(&p.groupWidths[g], min(n-g*groupLen, groupLen), func(l int) []uint32 { return p.numbers[l][g*groupLen:] })
@@ -374,4 +375,17 @@ func (p *Packer) appendRows(widths *ints, n int, numbersOf func(l int) []uint32)
 			at, word, held = at+1, 0, 0
 		}
 	}
+}
+
+// pitchOf returns the bits of a row with those widths. Rows with a wide number start on a byte.
+func pitchOf(widths *ints, lanes lane.Mask) int {
+	var sum, widest int32
+	for ; lanes != 0; lanes &= lanes - 1 {
+		sum += widths[lanes.First()]
+		widest = max(widest, widths[lanes.First()])
+	}
+	if widest > maxLooseWidth {
+		return int(sum+7) &^ 7
+	}
+	return int(sum)
 }

@@ -5,7 +5,6 @@ import (
 
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/block"
-	"harborline.example/tidemark/internal/wire"
 )
 
 // counting is a constant: each number up to MaxRows.
@@ -21,7 +20,7 @@ func (t *Tile) Prefetch() { lane.PrefetchAll(t.body) }
 
 // Verify checks the checksum of the part after the header.
 func (t *Tile) Verify() error {
-	if wire.Checksum(t.body) != t.checksum {
+	if checksum(t.body) != t.checksum {
 		return block.ErrCorrupt
 	}
 	return nil
@@ -42,22 +41,26 @@ func (t *Tile) prepare() error {
 	}
 
 	groups := t.groups[:(t.Rows+groupLen-1)/groupLen]
-	size := 0
-	for i := range groups {
-		g := &groups[i]
-		g.at, g.pitch = size, 0
-		if t.packed != 0 {
-			g.pitch = int(min(in.Uvarint(), lane.Count*widthMask))
+	nextPitch := func() int {
+		if t.packed == 0 {
+			return 0
 		}
-		size += (g.pitch*min(t.Rows-i*groupLen, groupLen) + 7) / 8
+		return int(min(in.Uvarint(), lane.Count*widthMask))
 	}
-	for i := range t.tables {
-		pitch := pitchOf(&t.tables[i].width, t.packed)
+	for i := range tableCount {
+		pitch := nextPitch()
 		data := in.Take((pitch*len(groups) + 7) / 8)
 		if in.Err() != nil {
 			return in.Err()
 		}
-		unpackTable(groups, i, &t.tables[i], data, pitch)
+		table := t.tables.table(i)
+		unpackTable(groups, i, &table, data, pitch)
+	}
+	size := 0
+	for i := range groups {
+		g := &groups[i]
+		g.at, g.pitch = size, nextPitch()
+		size += (g.pitch*min(t.Rows-i*groupLen, groupLen) + 7) / 8
 	}
 	t.bits = in.Take(size)
 	t.ready = in.Err() == nil

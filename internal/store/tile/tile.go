@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/value"
+	"github.com/zeebo/xxh3"
 
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/block"
@@ -48,7 +49,8 @@ type Hole struct {
 // Tile is an opened tile. It points into the tile's bytes, and can be opened again and again.
 type Tile struct {
 	Rows int
-	// Used is the lanes that have a sample or a stale marker here. Any other lane is absent from every row.
+	// Used is the wanted lanes that have a sample or a stale marker here. Any other is absent from every row. The masks below may
+	// have lanes that were not wanted.
 	Used lane.Mask
 	// Rises is the lanes whose values, holes aside, are finite and never below the one before.
 	Rises lane.Mask
@@ -62,7 +64,7 @@ type Tile struct {
 	decimal              lane.Mask // the lanes that have places
 	places               [lane.Count]byte
 	scaling              scaling
-	tables               [tableCount]table
+	tables               tables
 	column               [lane.Count]column
 
 	stats    []byte
@@ -86,8 +88,13 @@ type column struct {
 
 func staleMarker() float64 { return math.Float64frombits(value.StaleNaN) }
 
-// Header returns the part of a tile that Open reads. It includes the checksum of the rest, so a file need only check this part.
-func Header(data []byte) []byte {
+// checksum is 32 bits of XXH3, which takes a third of the time that CRC-32C does for the size of a tile.
+func checksum(data []byte) uint32 { return uint32(xxh3.Hash(data)) }
+
+// Checksum covers the part of a tile that Open reads. That part has the checksum of the rest, so a file need keep only this one.
+func Checksum(data []byte) uint32 { return checksum(headerOf(data)) }
+
+func headerOf(data []byte) []byte {
 	size, n := binary.Uvarint(data)
 	if n <= 0 || size > uint64(len(data)-n) {
 		return nil
@@ -95,8 +102,9 @@ func Header(data []byte) []byte {
 	return data[:n+int(size)]
 }
 
-// Open reads the header of a tile that is the whole of data. It copies data unless that has capacity for 96 further bytes.
-func (t *Tile) Open(data []byte) error {
+// Open reads the header of a tile that is the whole of data, for reading some lanes. It copies data unless that has capacity for 96
+// further bytes.
+func (t *Tile) Open(data []byte, want lane.Mask) error {
 	if cap(data)-len(data) < overrun {
 		t.padded = append(slices.Grow(t.padded[:0], len(data)+overrun), data...)
 		data = t.padded
@@ -110,7 +118,7 @@ func (t *Tile) Open(data []byte) error {
 	t.Used = readMask(&in)
 	t.checksum = in.Uint32()
 	t.readHoles(&in)
-	if in.Err() != nil || !t.readLanes(in.Take(in.Len())) {
+	if in.Err() != nil || !t.readLanes(in.Take(in.Len()), want) {
 		t.Used, t.Rows = 0, 0
 		return block.ErrCorrupt
 	}
@@ -138,56 +146,61 @@ func (t *Tile) readHoles(in *block.Input) {
 }
 
 // readLanes reads the rest of the header, and reports whether it makes sense.
-func (t *Tile) readLanes(header []byte) bool {
+func (t *Tile) readLanes(header []byte, want lane.Mask) bool {
 	t.columns, t.raw = 0, 0
-	t.tables = [tableCount]table{}
-	var rises, packed, decimal lane.Mask
+	t.tables.widths = ints{}
+	t.tables.center = ints{}
+	var rises, packed, decimal uint
 	slope := slopeOf(t.Rows)
 	at := uint(0)
 	for m := t.Used; m != 0; m &= m - 1 {
 		if at >= uint(len(header)) {
 			return false
 		}
-		l, bit := m.First(), m&-m
+		l := m.First()
 		p := (*[maxLaneSize]byte)(header[at : at+maxLaneSize]) // which may reach into the capacity
-		head, sizes := p[0], uint(p[1])
-		if head&risesFlag != 0 {
-			rises |= bit
-		}
-		var first, change int64
-		factor := int64(1)
-		switch head & formMask {
-		case formConstant:
-			first = signedAt(p, 2, sizes)
-			at += 2 + sizes&15
-		case formPacked:
-			packed |= bit
-			widths := binary.LittleEndian.Uint32(p[2:])
-			changeAt := 5 + sizes&15
-			factorAt := changeAt + sizes>>4
-			first = signedAt(p, 5, sizes)
-			change = signedAt(p, changeAt, sizes>>4)
-			factor += signedAt(p, factorAt, uint(widths>>factorSizeAt))
-			at += factorAt + uint(widths>>factorSizeAt&15)
-			t.setWidths(l, widths, slope.riseOf(change))
-		default:
+		head, sizes := uint(p[0]), uint(p[1])
+		rises |= ((head & risesFlag) / risesFlag) << l
+		if head&formColumn != 0 { // or formRaw
 			at += t.readOther(header[at:], l)
 			continue
 		}
-		places := head & placesMask
+
+		// A constant is read as a packed lane with no widths and no change. A branch here would often be mispredicted.
+		isPacked := (head & formPacked) / formPacked
+		packed |= isPacked << l
+		widths := binary.LittleEndian.Uint32(p[2:]) & -uint32(isPacked)
+		factorSize := uint(widths >> factorSizeAt & 15)
+		firstAt := 2 + 3*isPacked
+		changeAt := firstAt + sizes&15
+		factorAt := changeAt + sizes>>4
+		at += factorAt + factorSize
+		t.tables.widths[l] = int32(widths)
+		t.tables.center[l] = int32(widths & widthMask)
+		decimal |= min(head&placesMask, 1) << l
+		if !want.Has(l) {
+			continue
+		}
+
+		first, change, factor := signedAt(p, firstAt, sizes), signedAt(p, changeAt, sizes>>4), int64(1)
+		if factorSize > 0 {
+			factor += signedAt(p, factorAt, factorSize)
+		}
+		places := byte(head & placesMask)
 		scale := block.Scale(places)
+		t.tables.rise[l] = slope.riseOf(change)
 		t.places[l] = places
 		t.scaling.factor[l] = float64(factor)
 		t.scaling.first[l] = float64(first)
 		t.scaling.scale[l] = scale
 		t.First[l], t.Last[l] = float64(first), float64(first+factor*change)
 		if places > 0 {
-			decimal |= bit
 			t.First[l] /= scale
 			t.Last[l] /= scale
 		}
 	}
-	t.Rises, t.packed, t.decimal = rises, packed, decimal
+	t.Rises, t.packed, t.decimal = lane.Mask(rises), lane.Mask(packed), lane.Mask(decimal)
+	t.Used &= want
 	t.stats = header[min(at, uint(len(header))):]
 	return at <= uint(len(header))
 }
@@ -197,18 +210,6 @@ func signedAt(p *[maxLaneSize]byte, at, size uint) int64 {
 	word := int64(binary.LittleEndian.Uint64(p[at%(maxLaneSize-8):]))
 	unused := -(8 * size) & 63
 	return word << unused >> unused & (-int64(size&15) >> 63)
-}
-
-// setWidths notes how a packed lane lies in the tables. rise is that of its average group.
-func (t *Tile) setWidths(l int, widths uint32, rise int32) {
-	ofWidths, ofBases, ofRises := &t.tables[widthTable], &t.tables[baseTable], &t.tables[riseTable]
-	ofWidths.add[l] = int32(widths & widthMask)
-	ofWidths.width[l] = int32(widths >> widthBits & widthMask)
-	ofBases.width[l] = int32(widths >> (2 * widthBits) & widthMask)
-	ofBases.add[l] = -bias(ofBases.width[l])
-	ofBases.step[l] = rise
-	ofRises.width[l] = int32(widths >> (3 * widthBits) & widthMask)
-	ofRises.add[l] = rise - bias(ofRises.width[l])
 }
 
 // readOther reads a column or a raw constant, and returns its size. That is beyond the header if the lane is cut short.

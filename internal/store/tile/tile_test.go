@@ -14,7 +14,6 @@ import (
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/store/tile/tiletest"
-	"harborline.example/tidemark/internal/wire"
 )
 
 // eachWay runs f with the portable code, and with each kind of assembly that this processor can run.
@@ -93,7 +92,7 @@ func (c *packed) checkHeader(t *testing.T, got *Tile) {
 
 func (c *packed) checkRows(t *testing.T, r *rand.Rand) {
 	var got Tile
-	require.NoError(t, got.Open(c.data))
+	require.NoError(t, got.Open(c.data, lane.Mask(r.Uint32()|r.Uint32())))
 	const start = 1000
 	var rows []int32
 	share := r.Float64() * 1.5
@@ -127,7 +126,7 @@ func (c *packed) checkRows(t *testing.T, r *rand.Rand) {
 
 func (c *packed) check(t *testing.T, r *rand.Rand) *Tile {
 	got := new(Tile)
-	require.NoError(t, got.Open(c.data))
+	require.NoError(t, got.Open(c.data, lane.Full))
 	c.checkHeader(t, got)
 	eachWay(func() { c.checkRows(t, r) })
 	return got
@@ -192,10 +191,10 @@ func TestNonsenseIsReadSafely(t *testing.T) {
 func readNonsense(data []byte) {
 	eachWay(func() {
 		var got Tile
-		if got.Open(data) != nil {
+		if got.Open(data, lane.Full) != nil {
 			return
 		}
-		got.checksum = wire.Checksum(got.body)
+		got.checksum = checksum(got.body)
 		_ = got.Read(make([]lane.Row, got.Rows), 0, lane.Full)
 		for l := range got.Used.All() {
 			_ = got.ReadLane(make([]float64, got.Rows), 0, l)
@@ -207,10 +206,10 @@ func readNonsense(data []byte) {
 func TestADamagedBodyIsNoticed(t *testing.T) {
 	rows, absent := tiletest.Rows(rand.New(rand.NewPCG(4, 4)), 40)
 	data := new(Packer).Append(nil, rows, lane.Full, absent)
-	for i := len(Header(data)); i < len(data); i++ {
+	for i := len(headerOf(data)); i < len(data); i++ {
 		data[i] ^= 4
 		var got Tile
-		require.NoError(t, got.Open(data))
+		require.NoError(t, got.Open(data, lane.Full))
 		require.ErrorIs(t, got.Read(rows, 0, lane.Full), block.ErrCorrupt)
 		data[i] ^= 4
 	}
@@ -270,7 +269,7 @@ func BenchmarkTile(b *testing.B) {
 		run := func(name string, f func() error) {
 			b.Run(fmt.Sprintf("lanes=%d/scale=%v/%s", c.lanes, c.scale, name), func(b *testing.B) {
 				for b.Loop() {
-					if t.Open(data) != nil || f() != nil {
+					if t.Open(data, lane.Full) != nil || f() != nil {
 						b.Fatal("cannot read")
 					}
 				}
@@ -282,7 +281,7 @@ func BenchmarkTile(b *testing.B) {
 		run("ends", func() error { return t.Pick(out, ends, 0, used) })
 		wasWide := wide
 		wide = false
-		run("ends_narrow", func() error { return t.Pick(out, ends, 0, used) })
+		run("ends_without_avx512", func() error { return t.Pick(out, ends, 0, used) })
 		wide = wasWide
 		run("all", func() error { return t.Read(out, 0, used) })
 		run("lane", func() error { return t.ReadLane(column, 0, 3) })

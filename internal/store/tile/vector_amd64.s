@@ -65,17 +65,32 @@ GLOBL constants<>(SB), RODATA|NOPTR, $20
 	ANDL         $7, BX; \
 	VPBROADCASTD (R14)(BX*4), Y11
 
+// UNBIASED sets OUT to eight numbers less the top bit of their masks.
+#define UNBIASED(FROM, MASK, OUT) \
+	VPSRLD  $1, MASK, Y12;  \
+	VPXOR   MASK, Y12, Y12; \
+	VMOVDQU FROM, OUT;      \
+	VPSUBD  Y12, OUT, OUT
+
 // func unpackTableVector(out *ints, groups int, t *table, data *byte, pitch int)
 TEXT ·unpackTableVector(SB), NOSPLIT, $0-40
 	MOVQ    out+0(FP), DI
 	MOVQ    t+16(FP), SI
 	MOVQ    data+24(FP), DX
 	LEAQ    ·counting(SB), R14
+	MOVQ    table_widths(SI), AX
+	VMOVQ   table_shift(SI), X11
+	VMOVDQU (AX), Y3
+	VMOVDQU 32(AX), Y8
+	VPSRLD  X11, Y3, Y3
+	VPSRLD  X11, Y8, Y8
 	XORL    BX, BX
-	LAYOUT(table_width(SI), R8, R9, Y0, Y1, Y2)
-	LAYOUT((table_width+32)(SI), R10, R11, Y5, Y6, Y7)
-	VMOVDQU table_add(SI), Y3
-	VMOVDQU (table_add+32)(SI), Y8
+	LAYOUT(Y3, R8, R9, Y0, Y1, Y2)
+	LAYOUT(Y8, R10, R11, Y5, Y6, Y7)
+	MOVQ    table_add(SI), AX
+	UNBIASED((AX), Y2, Y3)
+	UNBIASED(32(AX), Y7, Y8)
+	MOVQ    table_step(SI), SI
 	MOVQ    groups+8(FP), CX
 	XORL    DX, DX
 
@@ -88,8 +103,8 @@ group:
 	NUMBERS(R10, R11, Y5, Y6, Y7)
 	VPADDD  Y8, Y12, Y12
 	VMOVDQU Y12, 32(DI)
-	VPADDD  table_step(SI), Y3, Y3
-	VPADDD  (table_step+32)(SI), Y8, Y8
+	VPADDD  (SI), Y3, Y3
+	VPADDD  32(SI), Y8, Y8
 	ADDQ    pitch+32(FP), DX
 	ADDQ    $group__size, DI
 	DECQ    CX

@@ -28,10 +28,9 @@
 	CONSTANT(0x03020100, V30); \
 	CONSTANT(const_widthMask, V31)
 
-// LAYOUT finds where four lanes lie in a row, from their widths at R5. R6 is the bit at which the first starts, and moves on past
+// LAYOUT finds where four lanes lie in a row, from their widths in V5. R6 is the bit at which the first starts, and moves on past
 // the last. R7 gets the address of their bytes in the row at R4. V0 gets the look-up, V1 the shifts (negative) and V2 the masks.
 #define LAYOUT \
-	VLD1 (R5), [V5.S4];                \
 	VAND V31.B16, V5.B16, V5.B16;      \
 	VEXT $12, V5.B16, V26.B16, V6.B16; \
 	VADD V5.S4, V6.S4, V6.S4;          \
@@ -66,7 +65,13 @@
 // func unpackTableVector(out *ints, groups int, t *table, data *byte, pitch int)
 TEXT ·unpackTableVector(SB), NOSPLIT, $0-40
 	MOVD out+0(FP), R0
-	MOVD t+16(FP), R5
+	MOVD t+16(FP), R10
+	MOVD table_widths(R10), R5
+	MOVD table_add(R10), R13
+	MOVD table_step(R10), R14
+	MOVD table_shift(R10), R11
+	NEG  R11, R11
+	VDUP R11, V16.S4
 	MOVD data+24(FP), R4
 	MOVD pitch+32(FP), R3
 	CONSTANTS
@@ -74,11 +79,14 @@ TEXT ·unpackTableVector(SB), NOSPLIT, $0-40
 	MOVD $4, R8 // quads left
 
 quad:
+	VLD1 (R5), [V5.S4]
+	USHL_4S(16, 5, 5)
 	LAYOUT
-	ADD  $table_add, R5, R11
-	VLD1 (R11), [V3.S4]
-	ADD  $table_step, R5, R11
-	VLD1 (R11), [V4.S4]
+	VLD1.P 16(R13), [V3.S4]
+	VLD1.P 16(R14), [V4.S4]
+	VUSHR $1, V2.S4, V5.S4 // The bias is the top bit of the mask.
+	VEOR V2.B16, V5.B16, V5.B16
+	VSUB V5.S4, V3.S4, V3.S4
 	MOVD groups+8(FP), R1
 	MOVD R0, R9
 	MOVD $0, R12
@@ -117,6 +125,7 @@ TEXT ·pickVector(SB), NOSPLIT, $0-80
 	MOVD  $0, R6
 
 quad:
+	VLD1 (R5), [V5.S4]
 	LAYOUT
 	TST  $15, R8
 	BEQ  next
