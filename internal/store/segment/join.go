@@ -10,7 +10,7 @@ import (
 	"harborline.example/tidemark/internal/store/tile"
 )
 
-// joiner makes one strip from the strips and records in which several files have its series. It copies the tiles that are nearly
+// joiner makes one strip from the strips and records in which several files have its series. It copies the tiles that are half
 // full, line up and overlap nothing, and packs the rest again.
 type joiner struct {
 	floor   int64
@@ -25,9 +25,6 @@ type joiner struct {
 	values       [block.MaxSamples]float64
 	times, other []int64
 }
-
-// nearlyFull rows make a tile worth copying. Every tile costs a reader its header.
-const nearlyFull = tile.MaxRows * 3 / 4
 
 // holder is a strip or a record of one input. A record has lane 0.
 type holder struct {
@@ -201,7 +198,7 @@ func (j *joiner) join(w *Writer, p piece, alone bool) error {
 	h := p.of
 	_, _, rows := h.timeline.Span(p.k)
 	linesUp := h.inStrip && !h.lanes.moves && h.lanes.from == h.strip.Used
-	if linesUp && alone && p.MinT >= j.floor && rows >= nearlyFull && !w.repacks {
+	if linesUp && alone && p.MinT >= j.floor && rows >= tile.MaxRows/2 && !w.repacks {
 		j.flush(w, len(j.pending.T))
 		if err := h.strip.Open(p.k, &j.tile, lane.Full); err != nil {
 			return err

@@ -42,8 +42,25 @@ func (r *Rows) keep(from, to int) {
 	r.resize(to - from)
 }
 
+// count returns the lanes that have a sample in the rows [from, to), and how many samples they have.
+func (r *Rows) count(from, to int) (present lane.Mask, samples int) {
+	for rest := r.Absent[from:to]; len(rest) > 0; {
+		n := 1
+		for n < len(rest) && rest[n] == rest[0] {
+			n++
+		}
+		present |= r.Used &^ rest[0]
+		samples += n * (r.Used &^ rest[0]).Len()
+		rest = rest[n:]
+	}
+	return present, samples
+}
+
 // dropEmpty drops the rows that no lane has.
 func (r *Rows) dropEmpty() {
+	if used := r.Used; !slices.ContainsFunc(r.Absent, func(absent lane.Mask) bool { return used&^absent == 0 }) {
+		return
+	}
 	n := 0
 	for j, absent := range r.Absent {
 		if r.Used&^absent == 0 {

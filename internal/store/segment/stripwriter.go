@@ -27,10 +27,7 @@ func (w *Writer) AddRows(r *Rows) {
 		r.Absent = resized(r.Absent, len(r.T))
 		clear(r.Absent)
 	}
-	var present lane.Mask
-	for _, absent := range r.Absent {
-		present |= r.Used &^ absent
-	}
+	present, _ := r.count(0, len(r.T))
 	if present.Len() != 1 {
 		r.dropEmpty()
 		w.addTiles(r, len(r.T))
@@ -53,12 +50,14 @@ func (w *Writer) addTiles(r *Rows, n int) {
 	s := &w.strip
 	s.packer.WithStats = true
 	for at, rows := range block.Cuts(n) {
-		absent := r.Absent[at : at+rows]
-		for _, m := range absent {
-			s.present |= r.Used &^ m
-			w.samples += int64((r.Used &^ m).Len())
+		var absent []lane.Mask
+		present, samples := r.count(at, at+rows)
+		if samples < rows*present.Len() {
+			absent = r.Absent[at : at+rows]
 		}
-		s.bytes = s.packer.Append(s.bytes[:0], r.V[at:at+rows], r.Used, absent)
+		s.present |= present
+		w.samples += int64(samples)
+		s.bytes = s.packer.Append(s.bytes[:0], r.V[at:at+rows], present, absent)
 		w.record.AddTile(r.T[at:at+rows], s.bytes, tile.Checksum(s.bytes))
 	}
 }

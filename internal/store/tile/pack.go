@@ -68,14 +68,15 @@ func (p *Packer) noteAbsent(n int, used lane.Mask, absent []lane.Mask) lane.Mask
 		clear(p.absent[:n])
 		return used
 	}
-	var present lane.Mask
+	var some, all lane.Mask = 0, lane.Full
 	for _, m := range absent[:n] {
-		present |= ^m
+		some |= m
+		all &= m
 	}
-	used &= present
+	used &^= all
+	p.holed = some & used
 	for j, m := range absent[:n] {
 		p.absent[j] = m & used
-		p.holed |= m & used
 	}
 	return used
 }
