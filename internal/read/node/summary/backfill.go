@@ -20,6 +20,9 @@ const (
 	maxPassBytes = 128 << 20
 )
 
+// leastStride is the shortest run that is worth its while. Each reads a whole window of samples before its first step.
+func (s *summary) leastStride() int64 { return max(recent, s.leaf.Reach) }
+
 // backfill extends a part's coverage by one run towards the time given. It takes along the parts of the feed that have
 // the same expression and steps and are about as far.
 func (k *Keeper) backfill(p *part, oldest int64, sc *scratch) {
@@ -148,7 +151,7 @@ func (r *run) install(slabs []*slab, sc *scratch) {
 	defer p.mu.Unlock()
 	p.installLocked(slabs, r.table, r.to)
 	length := r.to - r.from + 1
-	p.stride = max(recent, length*min(maxRunEffort/max(p.summary.effort(r.series, r.from, r.to), 1), maxGrowth))
+	p.stride = max(p.summary.leastStride(), length*min(maxRunEffort/max(p.summary.effort(r.series, r.from, r.to), 1), maxGrowth))
 	p.from = p.lo
 	r.table = nil
 	if p.floor > r.floor && p.usableLocked() { // The dead groups were not there to get dirty.

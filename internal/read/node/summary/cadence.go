@@ -21,6 +21,8 @@ const (
 	eagerSeries = 512
 	eagerStep   = 10_000  // with shorter steps, most series are behind the last one at any time
 	longReach   = 600_000 // a window this long about doubles the cost of a series
+	// It begins so long before the step. Most steady series are final by then, and a dashboard asks for the step at once.
+	lead = 1000
 	// It tries again while more than one in so many series is waiting for the sample that ends the step.
 	waitingShare = 64
 )
@@ -44,9 +46,9 @@ func (p *part) nextUpkeepLocked(now int64, waiting int) int64 {
 	beat := int64(lazyEvery)
 	switch {
 	case p.eagerLocked(now) && waiting > p.series/waitingShare:
-		return now + max(min((p.tended-p.sealed)/2, untilStep), 1)
+		return now + max(min((p.tended-p.sealed)/2, untilStep-lead), 1)
 	case p.eagerLocked(now):
-		return now + max(untilStep, 1)
+		return now + max(untilStep-lead, 1)
 	case p.idle(now) && p.series >= eagerSeries && w.Step > 0:
 		beat = wideIdleEvery
 	case p.idle(now) && p.series > 0, w.Step == 0, p.series == 0 && len(p.groups) > 0:

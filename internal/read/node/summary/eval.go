@@ -104,5 +104,11 @@ func (s *summary) stripsAtOnce(g leaf.Grid) int {
 	return min(max(batchRows/max(g.N, 1)/s.passes(), 1), s.batch)
 }
 
-// passes estimates how much more a step costs than one of a short window, since each may take a pass over all its samples.
-func (s *summary) passes() int { return max(int(s.leaf.Reach/longReach), 1) }
+// passes estimates how much more a step costs than one of a short window. Unless it is evaluated in rows, each may take a pass over
+// all its samples.
+func (s *summary) passes() int {
+	if s.program.InRows() {
+		return max(int(s.leaf.Reach/plateauReach), 1)
+	}
+	return max(int(s.leaf.Reach/longReach), 1)
+}

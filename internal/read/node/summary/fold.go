@@ -117,37 +117,65 @@ func (f *folder) foldFromMemo(members []member, g leaf.Grid, v stripVisitor) []m
 	return members[:missing]
 }
 
-// foldRetirees adds the values that some of the part's retirees have on g. If stored is set, it adds only those past
-// their watermarks.
+// foldRetirees adds the values that some of the part's retirees have on g, and overwrites the list. If stored is set, it adds
+// only those past their watermarks.
 func (f *folder) foldRetirees(places []int32, g leaf.Grid, stored bool) error {
-	sc, list := f.sc, f.retired.list
+	list := f.retired.list
 	for len(places) > 0 {
-		through, series := list[places[0]].through, sc.series[:0]
-		for _, i := range places {
-			if stored && list[i].through != through {
-				break
+		n, open := len(places), g
+		if through := list[places[0]].through; stored {
+			n = 1
+			for n < len(places) && list[places[n]].through == through {
+				n++
 			}
-			series = append(series, list[i].series)
+			open = g.Within(through+1, forever)
 		}
-		sc.series = series
-		if !stored {
-			through = never
-		}
-		err := sc.evalSeries(f.part, series, g.Within(through+1, forever), kernel.Visitor{
-			Rows: func(indexes *[lane.Count]int32, rows *partial.Rows) {
-				for l := range rows.Mask.All() {
-					sc.uniform[l] = list[places[indexes[l]]].group
-				}
-				f.addRows(&sc.uniform, f.labelsOf(series, indexes, rows.Mask), rows)
-			},
-			Steps: func(i int, steps *partial.Steps) { f.addSteps(list[places[i]].group, series[i].Labels(), steps) },
-		})
-		if err != nil {
+		if err := f.evaluateRetirees(f.foldConstants(places[:n], open), open); err != nil {
 			return err
 		}
-		places = places[len(series):]
+		places = places[n:]
 	}
 	return nil
+}
+
+// foldConstants adds those of some retirees that have one value all along g, and returns the others.
+func (f *folder) foldConstants(places []int32, g leaf.Grid) []int32 {
+	if g.N == 0 {
+		return nil
+	}
+	floor, steps := f.sc.store.Floor(), &f.sc.cutSteps
+	return slices.DeleteFunc(places, func(i int32) bool {
+		r := &f.retired.list[i]
+		if !r.constantOn(g, f.summary, floor) {
+			return false
+		}
+		steps.Resize(g)
+		for j := range steps.V {
+			steps.V[j] = r.plateau.Value
+		}
+		f.addSteps(r.group, r.series.Labels(), steps)
+		return true
+	})
+}
+
+func (f *folder) evaluateRetirees(places []int32, g leaf.Grid) error {
+	if len(places) == 0 {
+		return nil
+	}
+	sc, list := f.sc, f.retired.list
+	sc.series = sc.series[:0]
+	for _, i := range places {
+		sc.series = append(sc.series, list[i].series)
+	}
+	return sc.evalSeries(f.part, sc.series, g, kernel.Visitor{
+		Rows: func(indexes *[lane.Count]int32, rows *partial.Rows) {
+			for l := range rows.Mask.All() {
+				sc.uniform[l] = list[places[indexes[l]]].group
+			}
+			f.addRows(&sc.uniform, f.labelsOf(sc.series, indexes, rows.Mask), rows)
+		},
+		Steps: func(i int, steps *partial.Steps) { f.addSteps(list[places[i]].group, sc.series[i].Labels(), steps) },
+	})
 }
 
 // labelsOf returns nil unless the summary keeps the labels of its series.
@@ -168,7 +196,7 @@ func (f *folder) addRows(groups *[lane.Count]int32, series *[lane.Count]labels.L
 	if series == nil && partial.NeedsSeries(f.leaf) {
 		series = &f.sc.laneLabels
 		for i := range rows.Mask.All() {
-			series[i] = f.groups[groups[i]].labels
+			series[i] = f.groups[groups[i]].labels()
 		}
 	}
 	for g, j := rows.Grid, 0; j < g.N; {
@@ -201,7 +229,7 @@ func (f *folder) addSteps(group int32, series labels.Labels, steps *partial.Step
 		return
 	}
 	if !f.summary.needsLabels { // A summary with no aggregation also serves topk and the like. Its groups are then the series.
-		series = f.groups[group].labels
+		series = f.groups[group].labels()
 	}
 	steps.AnnotateFloats(f.summary.doubt)
 	for g, j := steps.Grid, 0; j < g.N; {

@@ -2,6 +2,7 @@ package summary
 
 import (
 	"slices"
+	"unique"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -11,17 +12,21 @@ import (
 
 // group outlives its series for as long as its steps are in the window.
 type group struct {
-	labels labels.Labels
-	last   int64 // it has no stored step after this time
-	size   int32 // its series, live or retired
-	row    int32 // where it was in the last open pane that it was added to
+	shared unique.Handle[labels.Labels] // Most groups are on many shards, or in several summaries.
+	last   int64                        // it has no stored step after this time
+	size   int32                        // its series, live or retired
+	row    int32                        // where it was in the last open pane that it was added to
 }
+
+func (g *group) labels() labels.Labels { return g.shared.Value() }
 
 type groupList struct{ *part }
 
-func (l groupList) count() int                        { return len(l.groups) }
-func (l groupList) key(i int) labels.Labels           { return l.groups[i].labels }
-func (l groupList) is(i int, lset labels.Labels) bool { return labels.Equal(l.groups[i].labels, lset) }
+func (l groupList) count() int              { return len(l.groups) }
+func (l groupList) key(i int) labels.Labels { return l.groups[i].labels() }
+func (l groupList) is(i int, lset labels.Labels) bool {
+	return labels.Equal(l.groups[i].labels(), lset)
+}
 
 // countLocked accounts for a series that joins (+1) or leaves (-1) a group.
 func (p *part) countLocked(group, sign int32) {
@@ -32,18 +37,15 @@ func (p *part) countLocked(group, sign int32) {
 // groupOfLocked finds or adds the group of a series.
 func (p *part) groupOfLocked(series labels.Labels, sc *scratch) int32 {
 	p.summary.kind.Note(partial.KindOf(series))
-	if g, ok := find(p.groupIndex, groupList{p}, sc.borrowGroup(p.summary.leaf, series)); ok {
-		return int32(g)
-	}
-	return p.groupLocked(p.summary.leaf.GroupLabels(series))
+	return p.groupLocked(sc.borrowGroup(p.summary.leaf, series))
 }
 
-// groupLocked finds or adds the group with some labels.
+// groupLocked finds or adds the group with some labels, of which it keeps a copy.
 func (p *part) groupLocked(lset labels.Labels) int32 {
 	if g, ok := find(p.groupIndex, groupList{p}, lset); ok {
 		return int32(g)
 	}
-	p.groups = appendTight(p.groups, group{labels: lset, last: never})
+	p.groups = appendTight(p.groups, group{shared: unique.Make(lset), last: never})
 	p.groupIndex = extend(p.groupIndex, groupList{p})
 	p.labelBytes += int64(lset.ByteSize())
 	return int32(len(p.groups) - 1)
@@ -65,13 +67,13 @@ func (sc *scratch) borrowGroup(l *leaf.Leaf, series labels.Labels) labels.Labels
 func (p *part) groupsByHashLocked(dst []int32, hashes partial.GroupSet) []int32 {
 	x := p.groupIndex
 	for g := 0; x == nil && g < len(p.groups); g++ {
-		if hashes.Has(p.groups[g].labels.Hash()) {
+		if hashes.Has(p.groups[g].labels().Hash()) {
 			dst = append(dst, int32(g))
 		}
 	}
 	for k := 0; x != nil && k < len(hashes); k++ {
 		for h, mask := hashes[k], uint64(len(x)-1); x[h&mask] != 0; h++ {
-			if g := x[h&mask] - 1; p.groups[g].labels.Hash() == hashes[k] {
+			if g := x[h&mask] - 1; p.groups[g].labels().Hash() == hashes[k] {
 				dst = append(dst, g)
 			}
 		}
@@ -97,7 +99,7 @@ func (p *part) reviewLocked() {
 	for g := range p.groups {
 		if expired(p.groups[g]) {
 			renumbered[g] = -1
-			p.labelBytes -= int64(p.groups[g].labels.ByteSize())
+			p.labelBytes -= int64(p.groups[g].labels().ByteSize())
 		} else {
 			renumbered[g] = kept
 			kept++

@@ -2,6 +2,7 @@ package summary
 
 import (
 	"context"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -10,6 +11,9 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/read/node/scan"
+	"harborline.example/tidemark/internal/read/oracle"
+	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
 
@@ -98,4 +102,68 @@ func TestEndlessStartsLeaveTimeForBackfill(t *testing.T) {
 		spent[min(j.urgency, 1)] += turnLength / 10
 	}
 	require.InEpsilon(t, spent[0], spent[1], 0.05)
+}
+
+// The series live for minutes, so that a window of hours holds most of them wholly and cuts some.
+func TestLongWindowsOverShortLivesEqualPrometheus(t *testing.T) {
+	const reach = plateauReach
+	w, r, born := newWorld(t, 1, Config{}), rand.New(rand.NewPCG(1, 2)), 0
+	live := func() {
+		born++
+		level, gap := r.Float64()*20, 1+r.Int64N(20*minute)
+		for i := r.Int64N(6); i >= 0; i-- {
+			level = oracle.Pick(r, level+r.Float64()*10, level+1, level+2, 0)
+			w.write(pod(born%150), w.now()-i*gap, level)
+		}
+		w.sweep(never)
+	}
+	w.pass(7*hour, 5*minute, live)
+	leaves := []*leaf.Leaf{
+		overTime("increase(_[6h])", reach, leaf.Sum), overTime("delta(_[6h]) > 2", reach, leaf.Count),
+		overTime("avg_over_time(_[6h])", reach, leaf.None), overTime("rate(_[6h]) * 2", reach, leaf.Max),
+	}
+	var ids []plan.ID
+	for _, l := range leaves {
+		ids = append(ids, w.add(l, plan.Window{Step: 5 * minute, Span: hour}))
+	}
+	for round := range 100 {
+		w.pass(5*minute, 5*minute, live)
+		if round > 80 {
+			w.sweep(w.now() - 5*hour)
+		}
+		for i, l := range leaves {
+			w.served(ids[i], l, w.last(hour, 5*minute))
+			a := w.served(ids[i], l, leaf.Instant(w.now()-1-r.Int64N(minute)))
+			exact, err := scan.Into(t.Context(), partial.New(l, a.table.Grid()), w.shards[0].Shard, l, a.table.Grid())
+			require.NoError(t, err)
+			if round <= 60 { // Later the series return, and the floor cuts them.
+				require.Less(t, a.cost.Samples, exact.Samples*2/3, "%s in round %d", l, round)
+			}
+		}
+	}
+}
+
+// BenchmarkLongIncrease keeps sum by (job) (increase(m[30d])) over 30 days of 2,000 live series and 360,000 retired ones.
+func BenchmarkLongIncrease(b *testing.B) {
+	const month = 30 * 24 * hour
+	w, l := newWorld(b, 1, Config{}), filtered(overTime("increase(_[30d])", month, leaf.Sum), []string{"job"})
+	w.churn(2000, month, 2*minute)
+	var warm, instant, exact, exactRange time.Duration
+	for b.Loop() {
+		id, at := w.add(l, plan.Window{Step: hour, Span: month}), leaf.Instant(w.now()-1)
+		timed(&warm, w.settle)
+		require.True(b, w.read(id, l, w.last(month, hour)).whole())
+		timed(&instant, func() { require.True(b, w.read(id, l, at).whole()) })
+		for total, g := range map[*time.Duration]leaf.Grid{&exact: at, &exactRange: w.last(month, hour)} {
+			timed(total, func() {
+				_, err := scan.Into(b.Context(), partial.New(l, g), w.shards[0].Shard, l, g)
+				require.NoError(b, err)
+			})
+		}
+		b.ReportMetric(float64(w.bytes.Load())/1e6, "MB")
+		w.remove(id)
+	}
+	for unit, total := range map[string]time.Duration{"warm-ms": warm, "instant-ms": instant, "exact-ms": exact, "exact-range-ms": exactRange} {
+		b.ReportMetric(total.Seconds()*1e3/float64(b.N), unit)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/lane"
+	"harborline.example/tidemark/internal/read/node/kernel"
 	"harborline.example/tidemark/internal/store"
 )
 
@@ -252,6 +253,8 @@ func (p *part) reviseRetireeLocked(n *news) {
 	if r := p.retired.find(n.Series.ID); r != nil && n.Kind == rewrite {
 		r.series = r.series.With(r.series.Labels()) // The handle of a selection may not show what was written since.
 		r.newest = max(r.newest, n.until)
+		r.measured = false
+		r.plateau = kernel.Plateau{}
 	}
 }
 

@@ -95,7 +95,7 @@ type usage struct{ bytes, series, groups int64 }
 func newPart(s *summary, f *feed) *part {
 	p := &part{
 		seq: s.seq, summary: s, feed: f, sketches: kernel.NewPanes(s.leaf), horizon: forever, floor: f.floor,
-		sealed: never, stride: recent, reviewed: s.clock.Load(),
+		sealed: never, stride: s.leastStride(), reviewed: s.clock.Load(),
 	}
 	p.mu.Spoiled = &f.spoiled
 	p.due.Store(forever)

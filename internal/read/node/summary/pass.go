@@ -170,7 +170,7 @@ func (ps *pass) addRetired(matchers []*labels.Matcher) error {
 		if batch, err = rp.selection.next(batch, ps.between); err != nil || len(batch) == 0 {
 			return err
 		}
-		for some := range slices.Chunk(batch, s.stripsAtOnce(ps.grid)*lane.Count/2) {
+		for some := range slices.Chunk(batch, s.stripsAtOnce(ps.grid)*lane.Count) {
 			if err := cmp.Or(rp.add(some), ps.between()); err != nil {
 				return err
 			}

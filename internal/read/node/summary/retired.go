@@ -6,15 +6,19 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/read/node/kernel"
 	"harborline.example/tidemark/internal/store"
 )
 
 // retiree is a series that is not live, but still reaches an open step or an instant.
 type retiree struct {
-	series  store.Series // with its labels only if the summary needs them
-	newest  int64        // it has no later sample
-	through int64        // its watermark
-	group   int32        // or returned
+	series   store.Series // with its labels only if the summary needs them
+	newest   int64        // it has no later sample
+	through  int64        // its watermark
+	group    int32        // or returned
+	measured bool         // plateau has been looked for
+	plateau  kernel.Plateau
 }
 
 // returned takes the place of retiree.group once the series is live again.
@@ -26,6 +30,14 @@ func (r *retiree) reaches(s *summary) int64 {
 		return never
 	}
 	return min(r.newest, forever) + s.leaf.Reach - 1
+}
+
+// plateauReach is the shortest window in which most retired series lie wholly, and so keep their values.
+const plateauReach = 6 * 3_600_000
+
+// constantOn reports whether the series has the value of its plateau at every step of g, under a retention floor.
+func (r *retiree) constantOn(g leaf.Grid, s *summary, floor int64) bool {
+	return r.plateau.Covers(g.Start, g.End()) && floor <= r.plateau.To-s.leaf.Reach
 }
 
 // retirees is those of one part.
@@ -77,6 +89,28 @@ func (p *part) addRetireeLocked(r retiree) {
 	}
 	p.retired.add(r)
 	p.countLocked(r.group, +1)
+}
+
+// measureRetireesLocked finds the plateaus of those that are new. It lets go of the lock now and then.
+func (p *part) measureRetireesLocked(sc *scratch) (err error) {
+	const few = 64
+	s := p.summary
+	if s.leaf.Reach < plateauReach || !s.program.HasPlateaus() {
+		return nil
+	}
+	for i, done := 0, 0; i < len(p.retired.list) && err == nil; i++ {
+		r := &p.retired.list[i]
+		if r.measured || r.group == returned {
+			continue
+		}
+		r.measured = true
+		r.plateau, err = sc.runnerOf(s).Plateau(sc.store, r.series)
+		done++
+		if done%few == 0 && !p.makeWayLocked(sc) {
+			break
+		}
+	}
+	return err
 }
 
 // dropRetireesLocked forgets those that no longer matter.

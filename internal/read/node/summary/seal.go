@@ -24,6 +24,9 @@ func (p *part) seal(sc *scratch, m *memo, keep bool) error {
 	}
 	p.absorbLocked(sc)
 	s, now := p.summary, sc.now
+	if err := p.measureRetireesLocked(sc); err != nil || !p.usableLocked() {
+		return err
+	}
 	sl := p.newSealerLocked(sc, m, keep)
 	if err := sl.sealAll(); err != nil || !p.usableLocked() {
 		return err
@@ -53,10 +56,13 @@ func (s *summary) lastSealable(now int64) int64 {
 	return s.lastStep(min(s.edge(), now))
 }
 
-// newSealerLocked moves the part's own watermark to the last step that has come.
+// newSealerLocked moves the part's own watermark to the last step that has come, or is about to.
 func (p *part) newSealerLocked(sc *scratch, m *memo, keep bool) *sealer {
 	s := p.summary
 	p.sealed = max(p.sealed, s.lastSealable(sc.now))
+	if p.stage == ready && p.eagerLocked(sc.now) {
+		p.sealed = max(p.sealed, s.lastStep(s.edge()+lead))
+	}
 	return &sealer{folder: folder{part: p, sc: sc, sink: &paneSink{part: p}, leaf: s.leaf, memo: m, keep: keep}}
 }
 

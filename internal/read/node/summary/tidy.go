@@ -27,7 +27,7 @@ func (p *part) tidyPanesLocked(idle bool, sc *scratch) error {
 		to := s.spillFileFor(pane)
 		if idle {
 			to = s.spillFile
-		} else if pane.End() > p.sealed && s.window.Until == 0 {
+		} else if pane.End() >= p.sealed && s.window.Until == 0 { // The newest step is still getting its slower series.
 			continue
 		}
 		if err := p.repackLocked(pane, to, sc); err != nil || !p.usableLocked() {
@@ -136,7 +136,7 @@ func (p *part) mergeLocked(start int64, table *partial.Table, slabs []*slab, goO
 		} else if opens && ends && x.slab == 0 {
 			b.copy(x.group, packed)
 		} else {
-			b.AddPacked(&readers[x.slab].Packing, p.groups[x.group].labels, packed)
+			b.AddPacked(&readers[x.slab].Packing, p.groups[x.group].labels(), packed)
 		}
 		if ends {
 			b.next(x.group)
