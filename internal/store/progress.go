@@ -79,39 +79,56 @@ func (sh *Shard) warmLanes(strips []Strip) {
 		}
 	}
 	for _, strip := range strips {
-		for i := range (strip.Mask & sh.arena.Live(strip.ID)).All() {
-			sum += uint64(sh.live.at(sh.arena.Slot(strip.ID.Number, i)).gen)
+		for lanes := strip.Mask & sh.arena.Live(strip.ID); lanes != 0; lanes &= lanes - 1 {
+			sum += uint64(sh.live.at(sh.arena.Slot(strip.ID.Number, lanes.First())).gen)
 		}
 	}
 	runtime.KeepAlive(sum)
 }
 
 func (sh *Shard) appendProgress(dst []Progress, index int32, strip Strip) []Progress {
-	first := len(dst)
-	for i := range (strip.Mask & sh.arena.Live(strip.ID)).All() {
-		p := sh.progressOf(sh.arena.Slot(strip.ID.Number, i))
-		k := len(dst) - 1
-		for k >= first && (dst[k].Final != p.Final || dst[k].Newest != p.Newest || dst[k].MayBeStale != p.MayBeStale) {
-			k--
-		}
-		if k < first {
+	var (
+		first    = len(dst)
+		k        int     // the item of the lane before
+		previous *series // of that lane
+	)
+	for lanes := strip.Mask & sh.arena.Live(strip.ID); lanes != 0; lanes &= lanes - 1 {
+		slot := sh.arena.Slot(strip.ID.Number, lanes.First())
+		s := sh.live.at(slot)
+		if previous == nil || !s.inStepWith(previous) {
+			p := sh.progressOf(s, slot)
 			p.Index = index
-			k = len(dst)
-			dst = append(dst, p)
+			k = first
+			for k < len(dst) && (dst[k].Final != p.Final || dst[k].Newest != p.Newest || dst[k].MayBeStale != p.MayBeStale) {
+				k++
+			}
+			if k == len(dst) {
+				dst = append(dst, p)
+			}
 		}
-		dst[k].Lanes |= lane.Only(i)
+		dst[k].Lanes |= lanes & -lanes
+		previous = s
 	}
 	return dst
 }
 
-func (sh *Shard) progressOf(slot uint32) Progress {
-	s := sh.live.at(slot)
+// inStepWith is a quick way to tell that two series have the same progress.
+func (s *series) inStepWith(o *series) bool {
+	alike := s.newest == o.newest && s.gap == o.gap && s.traits == o.traits
+	return alike && !s.is(replicated) && s.mayEndStale() == o.mayEndStale()
+}
+
+func (s *series) mayEndStale() bool {
+	v, known := s.buffer.Last()
+	return !known || value.IsStaleNaN(v)
+}
+
+func (sh *Shard) progressOf(s *series, slot uint32) Progress {
 	newest := sh.shownNewest(s, slot)
 	if s.is(isWatched) {
 		return Progress{Newest: newest, Final: math.MaxInt64}
 	}
-	v, known := s.buffer.Last()
-	p := Progress{Newest: newest, Final: newest, MayBeStale: !known || s.is(replicated) || value.IsStaleNaN(v)}
+	p := Progress{Newest: newest, Final: newest, MayBeStale: s.is(replicated) || s.mayEndStale()}
 	if s.is(steady) && newest < math.MaxInt64-math.MaxInt32 {
 		p.Final += int64(quietFor(s.gap))
 	}
