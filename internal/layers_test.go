@@ -54,7 +54,7 @@ func TestImportsRunOneWay(t *testing.T) {
 		{nodeReads, gatewayReads, "a gateway and a node share only what they send each other"},
 		{sharedReads, gatewayReads + " " + nodeReads, "what both sides share belongs to neither"},
 		{"./bench/check ./bench/oracle ./bench/world", "./store ./read ./write ./plan", "the checker shares no code with what it checks"},
-		{"./write/replica ./plan/adopt ./plan/planner ./cluster/assign ./cluster/fence ./cluster/widen ./role/controller/leader ./read/shared/split ./sched ./rules/alert ./rules/schedule", "os net syscall ./rpc", "protocol logic has no I/O"},
+		{"./write/replica ./plan/adopt ./plan/planner ./cluster/assign ./cluster/fence ./cluster/roll ./cluster/widen ./role/controller/leader ./read/shared/split ./sched ./rules/alert ./rules/schedule", "os net syscall ./rpc", "protocol logic has no I/O"},
 	} {
 		checked := 0
 		for pkg, imported := range all {

@@ -80,3 +80,19 @@ itself before it acts on it. In the test no leader lasts as long as `--rebuild-a
 A member that was started by hand called a port that somebody's `tidemark up` had taken, joined, and wrote samples. Each run of `up` has a random realm, but
 a side with no realm talked to all, on purpose, so that a member could be added by hand. Now that needs the same secret on both sides, which nobody has by
 accident. Publishing the realm would have done too, but it changes at each run. Two clusters that are both started by hand with no secret can still be confused.
+
+## Waves
+
+A machine at a time took 20 minutes for 400 nodes. But nodes that share no shard cost each other nothing, so the time should follow the number of copies, not of machines.
+
+| option | |
+|---|---|
+| a loop over zones in `scripts/fleet` | Trusts that zones part all copies. They do not with two zones, after `--share-zones`, or when each machine is its own zone. |
+| a StatefulSet for each zone | Renames every pod and volume of a running cluster, and helps only Kubernetes. |
+| **`tidemark roll`, which reads the map and runs the operator's command** | One mechanism for ssh, systemd and kubectl. Each wave is chosen from the map of that moment. |
+
+400 nodes on 100 machines take 3 waves in three zones, and 4 with each machine as a zone (`TestWavesRestartEachNodeOnceAndNeverTwoHoldersOfAShard`, on a new cluster's map).
+A process is told from its predecessor by its start time, since in a container both have PID 1.
+
+48 nodes on twelve loopback addresses, `--scale 0.05 --queries 4000`, restarted twice through `scripts/fleet` with the same build: 7.2 and 10.1 s. No query or write failed, and none of 263 answers differed.
+The write p99 over those 100 s was 1.6 s, on a machine with a load of 50. It has not run on 400 nodes, on separate machines or under Kubernetes.

@@ -53,6 +53,7 @@ type commands struct {
 	Backup       backupCmd       `cmd:"" group:"Operate" help:"Copy every sample into a folder, while the cluster runs."`
 	Restore      restoreCmd      `cmd:"" group:"Operate" help:"Write a backup into a cluster of any size. It is safe to run again."`
 	Import       importCmd       `cmd:"" group:"Operate" help:"Write Prometheus blocks into the cluster. It is safe to run again."`
+	Roll         rollCmd         `cmd:"" group:"Operate" help:"Restart all nodes with a command of yours, in waves that share no shard."`
 	Upgrade      upgradeCmd      `cmd:"" group:"Operate" help:"Show which release each member runs, or finalize an upgrade."`
 	Version      versionCmd      `cmd:"" group:"Operate" help:"Print the version."`
 }

@@ -21,6 +21,11 @@ func (cmd statusCmd) Run(c console) error {
 	if err := cmd.show(c, http.MethodGet, clusterPath, url.Values{"probe": {"true"}}, &st, func(s *sheet) { printStatus(s, st) }); err != nil {
 		return err
 	}
+	return cmd.judge(c, st)
+}
+
+// judge says why a cluster is not healthy.
+func (r remote) judge(c console, st controlapi.ClusterStatus) error {
 	switch h := healthOf(st); {
 	case len(st.Shards) == 0:
 		return fault.Refused("the cluster has not formed yet")
@@ -35,7 +40,7 @@ func (cmd statusCmd) Run(c console) error {
 	case len(h.troubles) > 0:
 		return fault.Refused("degraded: %s", h.troubles[0])
 	}
-	ready, err := cmd.do(c, http.MethodGet, "/-/ready", nil)
+	ready, err := r.do(c, http.MethodGet, "/-/ready", nil)
 	if err != nil {
 		return fault.Refused("degraded: %w", err)
 	}

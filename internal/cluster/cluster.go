@@ -41,6 +41,8 @@ type Member struct {
 	Zone    string `json:"zone,omitempty"`
 	PID     int    `json:"pid"`
 	State   State  `json:"state"`
+	// Started is when the process began, by its own clock. It tells two runs apart where they have one PID, as in a container.
+	Started int64 `json:"started_ms,omitempty"`
 	Build
 	// Folder tells a node's data folder from any copy of its files, and stays the same across restarts.
 	Folder int64 `json:"folder,omitempty"`

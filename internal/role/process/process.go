@@ -13,6 +13,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -121,7 +122,7 @@ func Open(role cluster.Role, cfg Config) (_ *Process, err error) {
 	if name == "" {
 		name, _ = os.Hostname()
 	}
-	p.Self = cluster.Member{Role: role, Zone: cfg.Zone, PID: os.Getpid(), Address: cmp.Or(cfg.Advertise, reachable(p.Server.Addr(), name))}
+	p.Self = cluster.Member{Role: role, Zone: cfg.Zone, PID: os.Getpid(), Started: time.Now().UnixMilli(), Address: cmp.Or(cfg.Advertise, reachable(p.Server.Addr(), name))}
 	p.Self.HTTP = reachable(p.listener.Addr().String(), name)
 	p.Self.Release = Release()
 	if err := p.claimFolder(); err != nil {
