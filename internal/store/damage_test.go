@@ -62,7 +62,7 @@ func dumpStrips(sh *store.Shard, series []store.Series, edges store.Edges) (out 
 	all := store.Range{MinT: math.MinInt64, MaxT: math.MaxInt64}
 	var list store.StripList
 	sh.Strips(&list, series, 0, all)
-	r := store.StripReader{Edges: edges, WantFalls: true}
+	r := store.StripReader{Edges: edges, WantFalls: true, DropsStale: true}
 	err = sh.EachStrip(&r, list.Strips, all, func(int) error {
 		out = append(out, []any{r.Mask, slices.Clone(r.T), fmt.Sprint(r.Absent, r.Falls)})
 		for row := range int32(len(r.T)) {

@@ -28,7 +28,7 @@ func (sh *Shard) EachEnds(e *Ends, strips []Strip, windows []Window, settled []b
 	if sh.err != nil || in.MinT < sh.floor {
 		return
 	}
-	e.Count = int(sh.warmStrips(strips, in)) // keeps the loads from being optimized away
+	sh.prefetchStrips(strips, in)
 	for i := range strips {
 		s := &strips[i]
 		if s.Mask&^sh.arena.Live(s.ID) != 0 || s.Mask == 0 {

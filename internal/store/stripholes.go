@@ -12,7 +12,6 @@ import (
 // describe works out where the lanes of the open strip differ, and where they may fall.
 func (r *StripReader) describe() error {
 	r.Absent = r.Absent[:0]
-	r.Stale = r.Stale[:0]
 	r.Falls = r.Falls[:0]
 	r.MarkedFrom = 0
 	r.MarkedTo = 0
@@ -32,21 +31,21 @@ func (r *StripReader) describe() error {
 
 // mark notes that in the rows [from, to) some lanes have no sample, and some a stale marker.
 func (r *StripReader) mark(from, to int32, absent, stale lane.Mask) {
-	if from >= to || absent|stale == 0 {
+	if r.DropsStale {
+		absent |= stale
+	}
+	if from >= to || absent == 0 {
 		return
 	}
 	if n := len(r.T); len(r.Absent) == 0 {
 		r.Absent = slices.Grow(r.Absent, n)[:n]
-		r.Stale = slices.Grow(r.Stale, n)[:n]
 		clear(r.Absent)
-		clear(r.Stale)
 		r.MarkedFrom = from
 	}
 	r.MarkedFrom = min(r.MarkedFrom, from)
 	r.MarkedTo = max(r.MarkedTo, to)
 	for row := from; row < to; row++ {
 		r.Absent[row] |= absent
-		r.Stale[row] |= stale
 	}
 }
 
@@ -60,8 +59,9 @@ func (r *StripReader) markHoles(p *part) {
 		for _, h := range p.tile.Holes {
 			r.mark(max(s.start+h.From, s.from), min(s.start+h.To, s.to), p.ofStrip(h.Absent), p.ofStrip(h.Stale))
 		}
+	case !r.DropsStale:
 	case p.body.Chained() && p.body.MayHaveStale():
-		for k, v := range r.decoded[p.decoded:][:s.to-s.from] {
+		for k, v := range r.decodedOf(p) {
 			if value.IsStaleNaN(v) {
 				r.mark(s.from+int32(k), s.from+int32(k)+1, 0, p.mask)
 			}
@@ -136,7 +136,7 @@ func (r *StripReader) listFalls() error {
 			continue
 		}
 		// A header's last value may be from after the range, and a later file may have late samples from before that.
-		s.falls |= p.mayFall() | p.mask&cutShort
+		s.falls |= r.mayFall(p) | p.mask&cutShort
 		if s.to < s.end {
 			cutShort |= p.mask
 		}
@@ -167,16 +167,29 @@ func (r *StripReader) listFalls() error {
 }
 
 // mayFall returns the lanes that may fall within p.
-func (p *part) mayFall() lane.Mask {
+func (r *StripReader) mayFall(p *part) lane.Mask {
 	switch {
 	case p.table != nil:
 		return p.mask & p.table.Falls(0)
 	case p.tile != nil:
 		return p.ofStrip(^p.tile.Rises)
-	case p.body.Rises():
+	case p.body.Rises(), p.isDecoded && rises(r.decodedOf(p)):
 		return 0
 	}
 	return p.mask
+}
+
+// rises reports whether no value is NaN or below the one before, stale markers aside.
+func rises(values []float64) bool {
+	before := math.Inf(-1)
+	for _, v := range values {
+		if v >= before {
+			before = v
+		} else if !value.IsStaleNaN(v) {
+			return false
+		}
+	}
+	return true
 }
 
 // readEnds returns rows in which p's lanes have their first and last values, or NaN. With firstOnly the last may be any.

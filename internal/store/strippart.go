@@ -22,9 +22,10 @@ type part struct {
 	source [lane.Count]uint8 // the tile's lane for each of the strip's
 	moved  bool              // some of those differ
 
-	file    []byte
-	body    block.Body
-	decoded int // if the body is chained: where its values in range begin in StripReader.decoded
+	file      []byte
+	body      block.Body
+	isDecoded bool
+	decoded   int // where its values in range then begin in StripReader.decoded
 }
 
 // ofTile returns the tile's lanes for some of the strip's.
@@ -48,13 +49,23 @@ func (p *part) ofStrip(m lane.Mask) lane.Mask {
 
 // decodeIfChained decodes a block that can only be read from its start, so that this is done once.
 func (r *StripReader) decodeIfChained(p *part) error {
-	s := &r.sections[p.section]
-	if !p.body.Chained() || s.from == s.to {
+	if !p.body.Chained() {
 		return nil
 	}
+	return r.decode(p)
+}
+
+func (r *StripReader) decode(p *part) error {
+	s := &r.sections[p.section]
+	p.isDecoded = true
 	p.decoded = len(r.decoded)
 	r.decoded = slices.Grow(r.decoded, int(s.to-s.from))[:p.decoded+int(s.to-s.from)]
-	return r.decoder.Read(r.decoded[p.decoded:], p.file, &p.body, int(s.from-s.start))
+	return r.decoder.Read(r.decodedOf(p), p.file, &p.body, int(s.from-s.start))
+}
+
+func (r *StripReader) decodedOf(p *part) []float64 {
+	s := &r.sections[p.section]
+	return r.decoded[p.decoded:][:s.to-s.from]
 }
 
 // Pick sets the lanes of m in dst[k] to their values in row rows[k]. The rows must not fall. A lane with no sample in a row may get
@@ -108,10 +119,16 @@ func (r *StripReader) pick(p *part, dst []lane.Row, rows []int32, m lane.Mask) e
 // pickRecord sets dst[k*stride] to a block's value in row rows[k].
 func (r *StripReader) pickRecord(p *part, dst []float64, stride int, rows []int32) error {
 	s := &r.sections[p.section]
-	if !p.body.Chained() {
-		return r.decoder.PickBody(dst, stride, p.file, &p.body, rows, s.start)
+	const pickCost = 5 // To read one value by itself costs about as much as so many in a row.
+	if !p.isDecoded {
+		if len(rows)*pickCost < int(s.to-s.from) {
+			return r.decoder.PickBody(dst, stride, p.file, &p.body, rows, s.start)
+		}
+		if err := r.decode(p); err != nil {
+			return err
+		}
 	}
-	values := r.decoded[p.decoded:]
+	values := r.decodedOf(p)
 	for k, row := range rows {
 		dst[k*stride] = values[row-s.from]
 	}
@@ -157,8 +174,8 @@ func (r *StripReader) readLane(p *part, column []float64, l int) error {
 		p.table.Column(column, l, from, from+len(column))
 	case p.tile != nil:
 		return p.tile.ReadLane(column, from, int(p.source[l]))
-	case p.body.Chained():
-		copy(column, r.decoded[p.decoded:])
+	case p.isDecoded:
+		copy(column, r.decodedOf(p))
 	default:
 		return r.decoder.Read(column, p.file, &p.body, from)
 	}

@@ -30,6 +30,8 @@ type StripReader struct {
 	Edges Edges
 	// WantFalls must be set by a caller that reads Falls.
 	WantFalls bool
+	// DropsStale makes a stale marker count as no sample, as it does in the window of a function. Falls needs it.
+	DropsStale bool
 
 	// Mask is the lanes that are open. Only Load can read the others, such as those with histograms or late samples.
 	Mask lane.Mask
@@ -37,24 +39,23 @@ type StripReader struct {
 	T          []int64
 	SameTimes  bool
 	MinT, MaxT int64 // of T, unless it is empty
-	// Absent and Stale are both empty, or have for each row the lanes with no sample and those with a stale marker.
-	Absent, Stale []lane.Mask
-	// Outside the rows [MarkedFrom, MarkedTo) those masks are empty.
+	// Absent is empty, or has for each row the lanes with no sample. Outside the rows [MarkedFrom, MarkedTo) there are none.
+	Absent               []lane.Mask
 	MarkedFrom, MarkedTo int32
 	// Falls ascend. A sample that is below its lane's sample before is in one of them.
 	Falls []Fall
 
-	in      Range
-	files   []*file
-	inRange []*file
-	finders []segment.Finder  // parallel to inRange, as are seeking and spares
-	seeking []*segment.Finder // for the first lane of each strip in the view
-	spares  []segment.Finder  // for lanes that are elsewhere
-	search  segment.Search
-	sought  []segment.Sought
-	views   []stripView
-	tables  []tableCopy
-	warmed  uint64
+	in       Range
+	files    []*file
+	inRange  []*file
+	finders  []segment.Finder  // parallel to inRange, as are seeking and spares
+	seeking  []*segment.Finder // for the first lane of each strip in the view
+	spares   []segment.Finder  // for lanes that are elsewhere
+	search   segment.Search
+	sought   []segment.Sought
+	views    []stripView
+	tables   []tableCopy
+	unsought []liveLanes // while a view is taken
 
 	// The strip that is open.
 	sections  []section

@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"unsafe"
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/lane"
@@ -45,7 +46,8 @@ func (sh *Shard) takeView(r *StripReader, strips []Strip, in Range) error {
 	r.useFiles(sh.files, in)
 	r.views = slices.Grow(r.views[:0], len(strips))[:len(strips)]
 	r.tables = r.tables[:0]
-	r.warmed += sh.warmStrips(strips, in)
+	r.unsought = r.unsought[:0]
+	sh.prefetchStrips(strips, in)
 	for i := range strips {
 		v := &r.views[i]
 		v.tables.from = len(r.tables)
@@ -56,26 +58,24 @@ func (sh *Shard) takeView(r *StripReader, strips []Strip, in Range) error {
 		}
 		v.tables.to = len(r.tables)
 	}
+	for _, u := range r.unsought {
+		sh.noteSought(u, in)
+	}
 	return sh.err
 }
 
-// warmStrips brings the first and the last row in range of some strips into the processor's cache. Each loop takes one step of
-// the way, so that its misses overlap. The caller holds mu.
-func (sh *Shard) warmStrips(strips []Strip, in Range) (sum uint64) {
+// prefetchStrips asks for the first and the last row in range of some strips. The caller holds mu.
+func (sh *Shard) prefetchStrips(strips []Strip, in Range) {
 	for i := range strips {
-		_, warmed := sh.arena.Warm(strips[i].ID.Number)
-		sum += warmed + uint64(sh.arena.Live(strips[i].ID))
+		sh.arena.PrefetchStrip(strips[i].ID.Number)
 	}
 	from := in.MinT
 	if in.Tail > 0 {
 		from = in.From
 	}
 	for i := range strips {
-		if t, _ := sh.arena.Warm(strips[i].ID.Number); t.Len() > 0 {
-			sum += t.WarmTracks(strips[i].Mask) + t.WarmRow(t.Guess(from)) + t.WarmRow(t.Guess(in.MaxT))
-		}
+		sh.arena.PrefetchRows(strips[i].ID.Number, from, in.MaxT)
 	}
-	return sum
 }
 
 func (r *StripReader) viewFiled(v *stripView, s *Strip) {
@@ -150,15 +150,31 @@ func (sh *Shard) viewLanes(r *StripReader, v *stripView, strip uint32, lanes lan
 		lanes &^= rest
 	}
 	v.mask |= lanes
-	if len(r.seeking) == 0 {
+	lanes &^= covered
+	if len(r.seeking) == 0 || lanes == 0 {
 		return
 	}
-	for l := range (lanes &^ covered).All() {
-		s := sh.live.at(sh.arena.Slot(strip, l))
-		in := segment.Range{MinT: max(r.in.MinT, s.oldest), MaxT: min(r.in.MaxT, s.newest)}
-		if in.MinT <= in.MaxT {
-			v.sought[l] = segment.Sought{Key: s.key, Range: in}
-			v.filed |= lane.Only(l)
+	r.unsought = append(r.unsought, liveLanes{v, strip, lanes})
+	for l := range lanes.All() {
+		lane.Prefetch(unsafe.Pointer(sh.live.at(sh.arena.Slot(strip, l))))
+	}
+}
+
+// liveLanes is some lanes of a view, and the strip that has them.
+type liveLanes struct {
+	view  *stripView
+	strip uint32
+	lanes lane.Mask
+}
+
+// noteSought notes what to look for in the files. The caller holds mu.
+func (sh *Shard) noteSought(u liveLanes, in Range) {
+	for l := range u.lanes.All() {
+		s := sh.live.at(sh.arena.Slot(u.strip, l))
+		within := segment.Range{MinT: max(in.MinT, s.oldest), MaxT: min(in.MaxT, s.newest)}
+		if within.MinT <= within.MaxT {
+			u.view.sought[l] = segment.Sought{Key: s.key, Range: within}
+			u.view.filed |= lane.Only(l)
 		}
 	}
 }

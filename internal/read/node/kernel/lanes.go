@@ -124,18 +124,10 @@ func (e *lanes) run(out []lane.Row, ps *pass, g leaf.Grid, job redo) error {
 	return nil
 }
 
-// lacks returns the lanes for which a row is in no window. A selector passes a stale marker on, and a function leaves it out.
-func (e *lanes) lacks(row int32) lane.Mask {
-	if e.window.selects {
-		return e.in.Absent[row]
-	}
-	return e.in.Absent[row] | e.in.Stale[row]
-}
-
 // marked returns those of the rows [from, to) that a lane may lack.
 func (e *lanes) marked(from, to int32) (int32, int32) {
-	from = max(from, e.in.MarkedFrom)
-	return from, max(from, min(to, e.in.MarkedTo))
+	to = min(to, e.in.MarkedTo)
+	return min(max(from, e.in.MarkedFrom), to), to
 }
 
 // lacking returns the lanes of m that lack some of the rows [from, to), and those that lack all.
@@ -144,8 +136,7 @@ func (e *lanes) lacking(from, to int32, m lane.Mask) (some, all lane.Mask) {
 	if end-first == to-from {
 		all = m
 	}
-	for row := first; row < end; row++ {
-		lacks := e.lacks(row)
+	for _, lacks := range e.in.Absent[first:end] {
 		some |= lacks
 		all &= lacks
 	}
@@ -154,27 +145,31 @@ func (e *lanes) lacking(from, to int32, m lane.Mask) (some, all lane.Mask) {
 
 // rowsOf narrows the rows [from, to) to those from a lane's first sample to its last. If it lacks any of those, it lists the rest in e.rowOf.
 func (e *lanes) rowsOf(l int, from, to int32) (int32, int32) {
-	for from < to && e.lacks(from).Has(l) {
+	absent := e.in.Absent
+	for from < to && absent[from].Has(l) {
 		from++
 	}
-	for from < to && e.lacks(to-1).Has(l) {
+	for from < to && absent[to-1].Has(l) {
 		to--
 	}
-	if some, _ := e.lacking(from, to, lane.Only(l)); some == 0 {
+	first, end := e.marked(from, to)
+	if !slices.ContainsFunc(absent[first:end], func(lacks lane.Mask) bool { return lacks.Has(l) }) {
 		return from, to
 	}
-	for row := from; row < to; row++ {
-		if !e.lacks(row).Has(l) {
-			e.rowOf = append(e.rowOf, row)
-		}
+	rows := resize(e.rowOf, int(to-from))
+	n := 0
+	for k, lacks := range absent[from:to] {
+		rows[n] = from + int32(k)
+		n += int(^lacks >> l & 1)
 	}
+	e.rowOf = rows[:n]
 	return from, to
 }
 
 // listRedos lists the steps of a job whose windows hold one of the rows [from, to) in which a lane differs from the leader.
 func (e *lanes) listRedos(g leaf.Grid, job redo, from, to int32, leader int) {
 	differs := func(row int32) lane.Mask {
-		lacks := e.lacks(row)
+		lacks := e.in.Absent[row]
 		if lacks.Has(leader) {
 			lacks = ^lacks
 		}

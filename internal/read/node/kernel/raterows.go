@@ -97,7 +97,11 @@ func (e *lanes) findDrops(ps *pass, m lane.Mask) error {
 		}
 		for k := 1; k < len(rows); k++ {
 			var fell lane.Mask
-			for l := range (suspects & lane.NotAtLeast(&rows[k], &rows[k-1])).All() {
+			lanes := suspects
+			if suspects.Len() > 2 {
+				lanes &= lane.NotAtLeast(&rows[k], &rows[k-1])
+			}
+			for l := range lanes.All() {
 				if rows[k][l] < rows[k-1][l] {
 					fell |= lane.Only(l)
 				}

@@ -84,6 +84,7 @@ func (r *Runner) eachStrip(sh *store.Shard, strips []store.Strip, g leaf.Grid, v
 	if p.window.spares() && (g.N == 1 || g.Step > minSpared) {
 		r.reader.Edges = store.Edges{Start: g.Start, Step: g.Step, Reach: p.reach, N: g.N}
 	}
+	r.reader.DropsStale = p.window.call != nil
 	r.reader.WantFalls = p.window.counter != nil
 	return sh.EachStrip(&r.reader, strips, p.rangeOf(g), visit)
 }

@@ -37,7 +37,11 @@ func TestBinsEqualAddingEachSeries(t *testing.T) {
 					}
 				}
 			}
-			plain.AddFloats(of, nil, g, v, note)
+			for i, group := range of {
+				steps := Steps{Grid: g, V: v[i*g.N:][:g.N]}
+				steps.AnnotateFloats(note)
+				plain.Add(int(group), labels.EmptyLabels(), &steps)
+			}
 			bins.Reset(l, g, groups)
 			bins.Add(of, v)
 			for bin, group := range bins.Groups {

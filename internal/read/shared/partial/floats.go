@@ -2,46 +2,7 @@ package partial
 
 import (
 	"slices"
-
-	"github.com/prometheus/prometheus/model/labels"
-
-	"harborline.example/tidemark/internal/plan/leaf"
 )
-
-// AddFloats is Add for many series that have only floats. Series i has the values v[i*g.N:][:g.N], and goes to groups[i]
-// unless that is negative. series is parallel to groups if NeedsSeries, and may otherwise be empty. Each value raises
-// note, unless that is "".
-func (t *Table) AddFloats(groups []int32, series []labels.Labels, g leaf.Grid, v []float64, note string) {
-	o := align(t.grid, g)
-	op := rowOpOf(t.leaf.Op)
-	if o.n == 0 {
-		return
-	}
-	inPlace := op.width > 0 && t.leaf.Op != leaf.None && o.isRun()
-	sumsOneStep := t.leaf.Op == leaf.Sum && o.n == 1
-	steps := Steps{Grid: g}
-	for i, group := range groups {
-		if group < 0 {
-			continue
-		}
-		if c := t.groups[group].open; inPlace && c != nil && (note == "" || c.notes.cover(note, o.dst, o.dst+o.n)) {
-			if from := (o.dst - c.rows.lo) * op.width; from >= 0 && from+o.n*op.width <= len(c.rows.v) {
-				if !sumsOneStep || !addToSum((*[sumWidth]float64)(c.rows.v[from:]), v[i*g.N+o.src]) {
-					op.add(c.rows.v[from:][:o.n*op.width], v[i*g.N+o.src:][:o.n])
-				}
-				continue
-			}
-		}
-		var lset labels.Labels
-		if len(series) > 0 {
-			lset = series[i]
-		}
-		steps.V = v[i*g.N:][:g.N]
-		steps.notes = steps.notes[:0]
-		steps.AnnotateFloats(note)
-		t.Add(int(group), lset, &steps)
-	}
-}
 
 // cover reports whether all the steps in [lo, hi) have a note.
 func (ns notes) cover(text string, lo, hi int) bool {

@@ -18,6 +18,7 @@ type Rows struct {
 
 	columns    []float64
 	transposed bool
+	steps      Steps // scratch
 }
 
 // Reset gives r new contents. v must not change afterwards, since Column keeps a copy.
@@ -58,18 +59,56 @@ func (r *Rows) Empty(l int) bool {
 
 // AddRows is Add for each lane of r. Lane l goes to groups[l], unless that is negative. series may be nil unless NeedsSeries.
 func (t *Table) AddRows(groups *[lane.Count]int32, series *[lane.Count]labels.Labels, r *Rows) {
-	if r.Mask == 0 {
+	o := align(t.grid, r.Grid)
+	if o.n == 0 {
 		return
 	}
-	selected := *groups
-	for l := range (^r.Mask).All() {
-		selected[l] = -1
+	op := rowOpOf(t.leaf.Op)
+	inPlace := op.width > 0 && t.leaf.Op != leaf.None && o.isRun()
+	sumsOneStep := t.leaf.Op == leaf.Sum && o.n == 1
+	columns := r.byLane()
+	for m := r.Mask; m != 0; m &= m - 1 {
+		l := m.First()
+		if groups[l] < 0 {
+			continue
+		}
+		var rows []float64
+		if inPlace {
+			rows = t.groups[groups[l]].open.rowsFor(o, op.width, r.Note)
+		}
+		values := columns[l*len(r.V)+o.src:][:o.n]
+		switch {
+		case rows == nil:
+			t.addLane(int(groups[l]), series, r, l)
+		case !sumsOneStep || !addToSum((*[sumWidth]float64)(rows), values[0]):
+			op.add(rows, values)
+		}
 	}
-	var lsets []labels.Labels
+}
+
+// rowsFor returns c's rows for a run of steps, each w wide. It returns nil unless they all exist, and have the note if that is not "".
+// c may be nil.
+func (c *cells) rowsFor(o overlap, w int, note string) []float64 {
+	if c == nil || (note != "" && !c.notes.cover(note, o.dst, o.dst+o.n)) {
+		return nil
+	}
+	from := (o.dst - c.rows.lo) * w
+	if from < 0 || from+o.n*w > len(c.rows.v) {
+		return nil
+	}
+	return c.rows.v[from:][:o.n*w]
+}
+
+func (t *Table) addLane(group int, series *[lane.Count]labels.Labels, r *Rows, l int) {
+	var lset labels.Labels
 	if series != nil {
-		lsets = series[:]
+		lset = series[l]
 	}
-	t.AddFloats(selected[:r.Mask.End()], lsets, r.Grid, r.byLane(), r.Note)
+	r.steps.Grid = r.Grid
+	r.steps.V = r.Column(l)
+	r.steps.notes = r.steps.notes[:0]
+	r.steps.AnnotateFloats(r.Note)
+	t.Add(group, lset, &r.steps)
 }
 
 // AddRows is Add for the lanes of m, whose values on b's grid are in rows. Lane l goes to groups[l].

@@ -132,7 +132,11 @@ func trim(v []float64, w int) (lo, hi int) {
 }
 
 func fill[T any](s []T, v T) {
-	for i := range s {
+	const byOnes = 16 // Copying is quicker from there on.
+	for i := range min(len(s), byOnes) {
 		s[i] = v
+	}
+	for n := byOnes; n < len(s); n *= 2 {
+		copy(s[n:], s[:n])
 	}
 }
