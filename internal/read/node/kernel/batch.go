@@ -53,7 +53,7 @@ func (r *Runner) EvalSeries(sh *store.Shard, series []store.Series, g leaf.Grid,
 	switch {
 	case p.inner != nil && g.N > 0 && p.stepsAtOnce(g) >= g.N:
 		return b.subquery()
-	case p.inner != nil || g.N == 0:
+	case p.inner != nil || p.window.kernel == nil || g.N == 0:
 		return b.eachAlone(0, len(series))
 	case p.readsTogether(g):
 		return b.together(0, len(series))
@@ -118,12 +118,7 @@ func (b *batch) visitSteps(i int) {
 func (b *batch) together(from, to int) error {
 	list := &b.strips
 	b.sh.Strips(list, b.series[:to], from, b.program.rangeOf(b.grid))
-	var err error
-	if b.program.window.ofRows != nil {
-		err = b.byRows()
-	} else {
-		err = b.byColumns()
-	}
+	err := b.byRows()
 	for k := 0; k < len(list.Alone) && err == nil; k++ {
 		i := int(list.Alone[k])
 		err = b.eachAlone(i, i+1)
@@ -131,7 +126,7 @@ func (b *batch) together(from, to int) error {
 	return err
 }
 
-// byRows runs the window function on all the lanes of a strip at once.
+// byRows evaluates the strips, and leaves alone the lanes that it cannot.
 func (b *batch) byRows() error {
 	list := &b.strips
 	inRows := b.visit.Rows != nil && b.program.InRows()
@@ -158,41 +153,6 @@ func (b *batch) byRows() error {
 		}
 		return nil
 	})
-}
-
-// byColumns runs the window function on one lane after another.
-func (b *batch) byColumns() error {
-	list, in := &b.strips, &b.reader
-	return b.eachStrip(b.sh, list.Strips, b.grid, func(strip int) error {
-		list.LeaveAlone(strip, in.Mask)
-		for l := range in.Mask.All() {
-			if err := in.Lane(l, &b.samples); err != nil {
-				return err
-			}
-			if err := b.ofSamples(int(list.Places[strip][l])); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-// ofSamples evaluates series i from the floats in b.samples.
-func (b *batch) ofSamples(i int) error {
-	g, times := b.grid, b.samples.T
-	if len(times) > 0 {
-		g = b.reached(g, times[0], times[len(times)-1])
-	} else if b.Trim {
-		g.N = 0
-	}
-	b.beginSeries(g)
-	b.SamplesRead = int64(len(times))
-	if g.N > 0 {
-		if err := b.runWindow(b.sh, b.series[i], g, 0); err != nil {
-			return err
-		}
-	}
-	return b.complete(i)
 }
 
 // complete applies the stages to the window function's values, and passes them on.

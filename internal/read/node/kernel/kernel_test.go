@@ -94,20 +94,27 @@ func TestSlidingReducesEachSampleAtMostTwice(t *testing.T) {
 	slices.Sort(lo)
 	slices.Sort(hi)
 	var reduced int32
-	slide(out, lo, hi, new([][2]int32),
-		func(lo, hi int32) [2]int32 { reduced += hi - lo; return [2]int32{lo, hi} },
-		func(a, b [2]int32) [2]int32 {
-			if a[1] != b[0] {
-				t.Fatalf("merged %v with %v", a, b)
-			}
-			return [2]int32{a[0], b[1]}
+	for i := range out {
+		out[i] = partial.Absent()
+	}
+	slide(lo, hi, new([][2]int32), slider[[2]int32]{
+		reduce: func(s *[2]int32, lo, hi int32) {
+			reduced += hi - lo
+			*s = [2]int32{lo, hi}
 		},
-		func(i int, s [2]int32) float64 {
-			if s != [2]int32{lo[i], hi[i]} {
+		extend: func(s, next *[2]int32) {
+			if s[1] != next[0] {
+				t.Fatalf("merged %v with %v", s, next)
+			}
+			s[1] = next[1]
+		},
+		emit: func(i int, s *[2]int32) {
+			if *s != [2]int32{lo[i], hi[i]} {
 				t.Fatalf("step %d saw %v, want [%d, %d)", i, s, lo[i], hi[i])
 			}
-			return 1
-		})
+			out[i] = 1
+		},
+	})
 	for i, v := range out {
 		if partial.IsAbsent(v) != (lo[i] == hi[i]) {
 			t.Fatalf("step %d is %v", i, v)

@@ -23,11 +23,14 @@ type lanes struct {
 
 	whole, again pass // the first pass, which a source's strips mostly share, and the latest of the others
 	redos        []redo
+	overflows    lane.Mask // the lanes in which some pass has met a sum that is not finite
 
 	// Scratch.
 	redone, firsts, between []lane.Row
 	rowOf                   []int32
 	drops                   []drop
+	extremes                []lane.Row
+	sums                    []rowSums
 }
 
 // redo says that some lanes are still wrong at the steps in [lo, hi).
@@ -72,11 +75,7 @@ func (e *lanes) eval(out []lane.Row, in *store.StripReader, p *Program, g leaf.G
 	e.in = in
 	e.window = &p.window
 	e.reach = p.reach
-	e.whole.valid = e.whole.valid && in.SameTimes
-	if g.N == 0 || in.Mask == 0 {
-		return nil
-	}
-
+	e.overflows = 0
 	e.redos = e.redos[:0]
 	if err := e.run(out, &e.whole, g, redo{0, g.N, in.Mask}); err != nil {
 		return err
@@ -91,6 +90,17 @@ func (e *lanes) eval(out []lane.Row, in *store.StripReader, p *Program, g leaf.G
 		lane.Copy(out[job.lo:], e.redone, job.mask)
 	}
 	return nil
+}
+
+// overflowed returns the lanes whose results may owe to an overflow. Those depend on the order of operations, so Prometheus'
+// function has to give them.
+func (e *lanes) overflowed(out []lane.Row) (m lane.Mask) {
+	for l := range e.overflows.All() {
+		if slices.ContainsFunc(out, func(row lane.Row) bool { return row[l]*0 != 0 && !partial.IsAbsent(row[l]) }) {
+			m |= lane.Only(l)
+		}
+	}
+	return m
 }
 
 // run is one pass, over some steps of g. It lists what it leaves wrong.

@@ -59,7 +59,12 @@ func avgOverTime(f *frame) bool {
 
 func slideSums(f *frame, value func(step int, s pair) float64) bool {
 	f.prepare()
-	slide(f.out, f.lo, f.hi, &f.pairs, func(lo, hi int32) pair { return sumOf(f.v[lo:hi]) }, mergeSums, value)
+	f.fillAbsent()
+	slide(f.lo, f.hi, &f.pairs, slider[pair]{
+		reduce: func(s *pair, lo, hi int32) { *s = sumOf(f.v[lo:hi]) },
+		extend: func(s, next *pair) { *s = mergeSums(*s, *next) },
+		emit:   func(step int, s *pair) { f.out[step] = value(step, *s) },
+	})
 	return !f.mayHaveOverflowed()
 }
 
@@ -87,28 +92,34 @@ func greater(a, b float64) float64 {
 }
 
 func minOverTime(f *frame) bool {
-	return slideExtreme(f, lesser, func(lo, hi int32) float64 {
-		v := withoutLeadingNaNs(f.v[lo:hi])
-		least := v[0]
-		for _, x := range v {
-			if x < least {
-				least = x
+	return slideExtreme(f, slider[float64]{
+		reduce: func(s *float64, lo, hi int32) {
+			v := withoutLeadingNaNs(f.v[lo:hi])
+			least := v[0]
+			for _, x := range v {
+				if x < least {
+					least = x
+				}
 			}
-		}
-		return least
+			*s = least
+		},
+		extend: func(s, next *float64) { *s = lesser(*s, *next) },
 	})
 }
 
 func maxOverTime(f *frame) bool {
-	return slideExtreme(f, greater, func(lo, hi int32) float64 {
-		v := withoutLeadingNaNs(f.v[lo:hi])
-		most := v[0]
-		for _, x := range v {
-			if x > most {
-				most = x
+	return slideExtreme(f, slider[float64]{
+		reduce: func(s *float64, lo, hi int32) {
+			v := withoutLeadingNaNs(f.v[lo:hi])
+			most := v[0]
+			for _, x := range v {
+				if x > most {
+					most = x
+				}
 			}
-		}
-		return most
+			*s = most
+		},
+		extend: func(s, next *float64) { *s = greater(*s, *next) },
 	})
 }
 
@@ -120,8 +131,10 @@ func withoutLeadingNaNs(v []float64) []float64 {
 	return v
 }
 
-func slideExtreme(f *frame, merge func(a, b float64) float64, reduce func(lo, hi int32) float64) bool {
+func slideExtreme(f *frame, by slider[float64]) bool {
 	f.prepare()
-	slide(f.out, f.lo, f.hi, &f.numbers, reduce, merge, func(_ int, x float64) float64 { return x })
+	f.fillAbsent()
+	by.emit = func(step int, s *float64) { f.out[step] = *s }
+	slide(f.lo, f.hi, &f.numbers, by)
 	return true
 }

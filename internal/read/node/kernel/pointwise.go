@@ -21,6 +21,9 @@ type stage struct {
 	// float maps a value, to Absent if it drops it.
 	float func(x float64) float64
 	empty bool // it drops every value
+	// vector, unless it is 0, does what float does, with these operands.
+	vector vectorOp
+	a, b   float64
 	// histogram maps a copy in place. If it is nil, histograms are dropped, and raise note if any.
 	histogram func(h *histogram.FloatHistogram) *histogram.FloatHistogram
 	note      string
@@ -28,6 +31,16 @@ type stage struct {
 	// reduce, in place of all the above, turns a native histogram into a float. The series is assumed to have no floats.
 	reduce func(h *histogram.FloatHistogram) (float64, annotations.Annotations)
 }
+
+// vectorOp is an operation that the assembly has.
+type vectorOp int
+
+const (
+	opTimes  vectorOp = iota + 1 // x * a
+	opOver                       // x / a
+	opPlus                       // x + a
+	opWithin                     // x if it is in [a, b]
+)
 
 func (r *Runner) apply(s *stage) error {
 	if s.call != nil {
@@ -57,6 +70,11 @@ func (r *Runner) apply(s *stage) error {
 
 // applyToRows is apply for the lanes of m. The stage must have a float function.
 func (s *stage) applyToRows(rows []lane.Row, m lane.Mask) {
+	if lane.Vector && s.vector != 0 && len(rows) > 0 {
+		from, to := m.QuadRange()
+		applyVector(&rows[0][from], len(rows), to-from, s.vector, s.a, s.b)
+		return
+	}
 	for l := range m.All() {
 		for i := range rows {
 			if x := rows[i][l]; !partial.IsAbsent(x) {
@@ -93,6 +111,7 @@ func binaryStage(n *parser.BinaryExpr, c float64, swapped bool) (stage, error) {
 	if s.float == nil {
 		return s, fmt.Errorf("operator %s is not evaluated on shards", n.Op)
 	}
+	s.vector, s.a, s.b = vectorOf(n, c, swapped)
 	left, right := "histogram", "float"
 	switch {
 	case n.Op == parser.MUL:
@@ -123,22 +142,57 @@ func arithmetic(op parser.ItemType, c float64, swapped bool) func(float64) float
 	return func(x float64) float64 { return f(x, c) }
 }
 
-func comparison(op parser.ItemType, c float64, swapped bool) func(float64) bool {
-	is := func(plain, mirrored parser.ItemType) bool {
-		return (op == plain && !swapped) || (op == mirrored && swapped)
+// vectorOf returns stage.vector and its operands for `x op c`, or for `c op x` if swapped.
+func vectorOf(n *parser.BinaryExpr, c float64, swapped bool) (op vectorOp, a, b float64) {
+	inf := math.Inf(1)
+	if n.ReturnBool || c*0 != 0 {
+		return 0, 0, 0
 	}
-	switch {
+	switch op := unswapped(n.Op, swapped); {
+	case op == parser.MUL:
+		return opTimes, c, 0
+	case op == parser.ADD:
+		return opPlus, c, 0
+	case op == parser.DIV && !swapped:
+		return opOver, c, 0
+	case op == parser.SUB && !swapped:
+		return opPlus, -c, 0
 	case op == parser.EQLC:
+		return opWithin, c, c
+	case op == parser.GTE:
+		return opWithin, c, inf
+	case op == parser.GTR:
+		return opWithin, math.Nextafter(c, inf), inf
+	case op == parser.LTE:
+		return opWithin, -inf, c
+	case op == parser.LSS:
+		return opWithin, -inf, math.Nextafter(c, -inf)
+	}
+	return 0, 0, 0
+}
+
+// unswapped returns the comparison that has x on its left. It leaves other operators as they are.
+func unswapped(op parser.ItemType, swapped bool) parser.ItemType {
+	mirrors := map[parser.ItemType]parser.ItemType{parser.GTR: parser.LSS, parser.LSS: parser.GTR, parser.GTE: parser.LTE, parser.LTE: parser.GTE}
+	if mirror, ok := mirrors[op]; ok && swapped {
+		return mirror
+	}
+	return op
+}
+
+func comparison(op parser.ItemType, c float64, swapped bool) func(float64) bool {
+	switch unswapped(op, swapped) {
+	case parser.EQLC:
 		return func(x float64) bool { return x == c }
-	case op == parser.NEQ:
+	case parser.NEQ:
 		return func(x float64) bool { return x != c }
-	case is(parser.GTR, parser.LSS):
+	case parser.GTR:
 		return func(x float64) bool { return x > c }
-	case is(parser.LSS, parser.GTR):
+	case parser.LSS:
 		return func(x float64) bool { return x < c }
-	case is(parser.GTE, parser.LTE):
+	case parser.GTE:
 		return func(x float64) bool { return x >= c }
-	case is(parser.LTE, parser.GTE):
+	case parser.LTE:
 		return func(x float64) bool { return x <= c }
 	}
 	return nil

@@ -40,8 +40,7 @@ func quantileOverTime(f *frame) bool {
 // exchange takes the leaving values out of sorted, and puts the entering ones in.
 func exchange(sorted, leaving, entering []float64) []float64 {
 	for ; len(leaving) > 0 && len(entering) > 0; leaving, entering = leaving[1:], entering[1:] {
-		out := below(sorted, leaving[0])
-		in := below(sorted, entering[0])
+		out, in := below(sorted, leaving[0], entering[0])
 		if in > out {
 			in--
 			copy(sorted[out:in], sorted[out+1:])
@@ -51,27 +50,36 @@ func exchange(sorted, leaving, entering []float64) []float64 {
 		sorted[in] = entering[0]
 	}
 	for _, x := range leaving {
-		i := below(sorted, x)
+		i, _ := below(sorted, x, x)
 		sorted = slices.Delete(sorted, i, i+1)
 	}
 	for _, x := range entering {
-		sorted = slices.Insert(sorted, below(sorted, x), x)
+		i, _ := below(sorted, x, x)
+		sorted = slices.Insert(sorted, i, x)
 	}
 	return sorted
 }
 
-// below returns how many of sorted come before x, as any NaN does before a number. No branch depends on them.
-func below(sorted []float64, x float64) (n int) {
-	if math.IsNaN(x) {
-		return 0
-	}
+// below returns how many of sorted come before x, and how many before y, as any NaN does before a number. No branch depends on
+// them, so the two searches overlap.
+func below(sorted []float64, x, y float64) (m, n int) {
 	for left := len(sorted) + 1; left > 1; left -= left / 2 {
 		step := left / 2
-		var notBelow int
-		if sorted[n+step-1] >= x {
-			notBelow = 1
+		var notBelowX, notBelowY int
+		if sorted[m+step-1] >= x {
+			notBelowX = 1
 		}
-		n += step & (notBelow - 1)
+		if sorted[n+step-1] >= y {
+			notBelowY = 1
+		}
+		m += step & (notBelowX - 1)
+		n += step & (notBelowY - 1)
 	}
-	return n
+	if math.IsNaN(x) {
+		m = 0
+	}
+	if math.IsNaN(y) {
+		n = 0
+	}
+	return m, n
 }

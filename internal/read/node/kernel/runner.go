@@ -154,8 +154,8 @@ func (r *Runner) evalSteps(sh *store.Shard, s store.Series, g leaf.Grid, first i
 	return r.runWindow(sh, s, g, first)
 }
 
-// runWindow is evalSteps once the samples are at hand.
-func (r *Runner) runWindow(sh *store.Shard, s store.Series, g leaf.Grid, first int) error {
+// frameSamples readies the frame for r.samples, with its results going to the steps from first on.
+func (r *Runner) frameSamples(g leaf.Grid, first int) {
 	p, f := r.program, &r.frame
 	f.grid, f.reach, f.window = g, p.reach, &p.window
 	f.t = r.samples.T
@@ -163,6 +163,12 @@ func (r *Runner) runWindow(sh *store.Shard, s store.Series, g leaf.Grid, first i
 	f.out = r.steps.V[first : first+g.N]
 	f.rising = r.samples.Rising
 	f.spend(len(f.t))
+}
+
+// runWindow is evalSteps once the samples are at hand.
+func (r *Runner) runWindow(sh *store.Shard, s store.Series, g leaf.Grid, first int) error {
+	p, f := r.program, &r.frame
+	r.frameSamples(g, first)
 	switch {
 	case len(f.t) == 0:
 		f.fillAbsent()

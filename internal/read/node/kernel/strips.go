@@ -12,7 +12,7 @@ import (
 // InRows reports whether EvalStrips can run p. Otherwise it leaves every lane unsettled.
 func (p *Program) InRows() bool {
 	callsPrometheus := slices.ContainsFunc(p.stages, func(s stage) bool { return s.float == nil })
-	if p.window.ofRows == nil || p.inner != nil || callsPrometheus {
+	if p.window.kernel == nil || p.inner != nil || callsPrometheus {
 		return false
 	}
 	return !p.doubtsName() || p.doubtFollowsValues()
@@ -55,38 +55,73 @@ func (r *Runner) eachWindowRows(sh *store.Shard, strips []store.Strip, g leaf.Gr
 }
 
 func (r *Runner) eachFromRows(sh *store.Shard, strips []store.Strip, g leaf.Grid, visit rowsVisit) error {
-	return r.eachStrip(sh, strips, g, func(i int) error {
-		in := &r.reader
+	p, in := r.program, &r.reader
+	in.Edges = store.Edges{}
+	if p.window.spares() && (g.N == 1 || g.Step > minSpared) {
+		in.Edges = store.Edges{Start: g.Start, Step: g.Step, Reach: p.reach, N: g.N}
+	}
+	in.DropsStale = p.window.call != nil
+	in.WantFalls = p.window.counter != nil
+	return sh.EachStrip(in, strips, p.rangeOf(g), func(i int) error {
 		reached := g
 		if len(in.T) > 0 {
 			reached = r.reached(g, in.MinT, in.MaxT)
 		} else if r.Trim {
 			reached.N = 0
 		}
-		r.out = resize(r.out, reached.N)
-		if err := r.lanes.eval(r.out, in, r.program, reached); err != nil {
+		declined, err := r.evalOpen(reached)
+		if err != nil {
 			return err
 		}
+		in.Mask &^= declined
 		r.SeriesRead, r.SamplesRead = in.Count()
 		return visit(i, reached, in.Mask, r.out)
 	})
 }
 
+// evalOpen sets r.out to the window function's values for the open strip, but for the lanes that it declines.
+func (r *Runner) evalOpen(g leaf.Grid) (declined lane.Mask, err error) {
+	w, in := &r.program.window, &r.reader
+	r.out = resize(r.out, g.N)
+	r.lanes.whole.valid = r.lanes.whole.valid && in.SameTimes
+	slidesByLane := w.needs == needsAll && (in.Mask.Len() < minSlidingLanes || len(in.T) > maxSlidingRows)
+	switch {
+	case g.N == 0 || in.Mask == 0:
+		return 0, nil
+	case w.ofRows == nil || slidesByLane:
+		return r.evalByLane(g)
+	}
+	err = r.lanes.eval(r.out, in, r.program, g)
+	return r.lanes.overflowed(r.out), err
+}
+
+// evalByLane is evalOpen with the kernel for single series.
+func (r *Runner) evalByLane(g leaf.Grid) (declined lane.Mask, err error) {
+	f := &r.frame
+	r.steps.Resize(g)
+	for l := range r.reader.Mask.All() {
+		if err := r.reader.Lane(l, &r.samples); err != nil {
+			return 0, err
+		}
+		r.frameSamples(g, 0)
+		if len(f.t) == 0 {
+			f.fillAbsent()
+		} else if !r.program.window.kernel(f) {
+			declined |= lane.Only(l)
+		}
+		if f.err != nil {
+			return 0, f.err
+		}
+		for i, x := range f.out {
+			r.out[i][l] = x
+		}
+	}
+	return declined, nil
+}
+
 // rangeOf returns the samples that g needs.
 func (p *Program) rangeOf(g leaf.Grid) store.Range {
 	return store.Range{MinT: g.Start - p.reach + 1, MaxT: g.End(), From: g.Start, Tail: p.window.tail}
-}
-
-// eachStrip opens each strip in r.reader, with what the window function needs of it.
-func (r *Runner) eachStrip(sh *store.Shard, strips []store.Strip, g leaf.Grid, visit func(i int) error) error {
-	p := r.program
-	r.reader.Edges = store.Edges{}
-	if p.window.spares() && (g.N == 1 || g.Step > minSpared) {
-		r.reader.Edges = store.Edges{Start: g.Start, Step: g.Step, Reach: p.reach, N: g.N}
-	}
-	r.reader.DropsStale = p.window.call != nil
-	r.reader.WantFalls = p.window.counter != nil
-	return sh.EachStrip(&r.reader, strips, p.rangeOf(g), visit)
 }
 
 // finishRows applies the stages to the window function's values. The program must be InRows.

@@ -3,6 +3,8 @@
 
 #define LESS $0x11
 #define AT_MOST $0x12
+#define NOT_AT_MOST $0x16
+#define UNORDERED $3
 
 // START puts the rows in DI and SI, the windows in R8, their number in CX, and the bytes of a row's lanes in DX.
 #define START(SECOND) \
@@ -90,3 +92,121 @@ quad:
 	VDIVPD  Y10, Y1, Y1
 	VMOVUPD Y1, (DI)(BX*1)
 	NEXT
+
+// The next two go through the rows for one quad after another, with the state in DI and the quad's first row in SI.
+#define START_FOLD \
+	MOVQ s+0(FP), DI;    \
+	MOVQ rows+8(FP), SI; \
+	MOVQ n+16(FP), CX;   \
+	MOVQ lanes+24(FP), DX; \
+	SHLQ $7, CX
+
+#define NEXT_ROW \
+	ADDQ $128, BX; \
+	CMPQ BX, CX;   \
+	JLT  row
+
+#define NEXT_QUAD \
+	ADDQ $32, DI; \
+	ADDQ $32, SI; \
+	SUBQ $4, DX;  \
+	JNZ  quad;    \
+	VZEROUPPER;   \
+	RET
+
+// func foldExtremesVector(s, rows *float64, n, lanes int, greatest bool)
+TEXT ·foldExtremesVector(SB), NOSPLIT, $0-33
+	START_FOLD
+	MOVBQZX      greatest+32(FP), AX
+	SHLQ         $63, AX
+	VMOVQ        AX, X10
+	VPBROADCASTQ X10, Y10 // The greatest is the least with its sign flipped.
+
+quad:
+	VXORPD (DI), Y10, Y0
+	XORQ   BX, BX
+
+row:
+	VXORPD    (SI)(BX*1), Y10, Y1
+	VCMPPD    UNORDERED, Y0, Y0, Y2
+	VMINPD    Y0, Y1, Y0            // Y0 unless Y1 is less
+	VBLENDVPD Y2, Y1, Y0, Y0
+	NEXT_ROW
+	VXORPD    Y0, Y10, Y0
+	VMOVUPD   Y0, (DI)
+	NEXT_QUAD
+
+// func addRowsVector(s, rows *float64, n, lanes int)
+TEXT ·addRowsVector(SB), NOSPLIT, $0-32
+	START_FOLD
+
+quad:
+	VMOVUPD (DI), Y0
+	VMOVUPD rowSums_b(DI), Y1
+	XORQ    BX, BX
+
+row:
+	VMOVUPD (SI)(BX*1), Y2
+	VADDPD  Y2, Y0, Y3        // TwoSum, into Y3 and Y4
+	VSUBPD  Y0, Y3, Y4
+	VSUBPD  Y4, Y3, Y5
+	VSUBPD  Y4, Y2, Y4
+	VSUBPD  Y5, Y0, Y5
+	VADDPD  Y4, Y5, Y4
+	VADDPD  Y4, Y1, Y1
+	VMOVAPD Y3, Y0
+	NEXT_ROW
+	VMOVUPD Y0, (DI)
+	VMOVUPD Y1, rowSums_b(DI)
+	NEXT_QUAD
+
+// func applyVector(rows *float64, n, lanes int, op vectorOp, a, b float64)
+TEXT ·applyVector(SB), NOSPLIT, $0-48
+	MOVQ         rows+0(FP), DI
+	MOVQ         n+8(FP), CX
+	MOVQ         lanes+16(FP), DX
+	MOVQ         op+24(FP), R8
+	VBROADCASTSD a+32(FP), Y10
+	VBROADCASTSD b+40(FP), Y11
+	MOVQ         $0x7ff0000000000002, AX
+	VMOVQ        AX, X12
+	VPBROADCASTQ X12, Y12                // Absent
+
+step:
+	XORQ BX, BX
+
+quad:
+	VMOVUPD  (DI)(BX*8), Y0
+	VPCMPEQQ Y12, Y0, Y2    // the lanes that end up absent
+	CMPQ     R8, $const_opOver
+	JLT      times
+	JEQ      over
+	CMPQ     R8, $const_opPlus
+	JEQ      plus
+	VCMPPD   NOT_AT_MOST, Y0, Y10, Y2
+	VCMPPD   NOT_AT_MOST, Y11, Y0, Y3
+	VORPD    Y3, Y2, Y2
+	JMP      store
+
+times:
+	VMULPD Y10, Y0, Y0
+	JMP    store
+
+over:
+	VDIVPD Y10, Y0, Y0
+	JMP    store
+
+plus:
+	VADDPD Y10, Y0, Y0
+
+store:
+	VBLENDVPD Y2, Y12, Y0, Y0
+	VMOVUPD   Y0, (DI)(BX*8)
+	ADDQ      $4, BX
+	CMPQ      BX, DX
+	JLT       quad
+	ADDQ      $128, DI
+	DECQ      CX
+	JNZ       step
+	VZEROUPPER
+	RET

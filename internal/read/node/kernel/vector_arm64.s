@@ -106,3 +106,123 @@ pair:
 	FDIV2(10, 1, 1)
 	VST1 [V1.D2], (R7)
 	NEXT
+
+// The next two go through the rows for two lanes after another, with the state in R0 and the lanes' first row in R1.
+#define START_FOLD \
+	MOVD s+0(FP), R0;      \
+	MOVD rows+8(FP), R1;   \
+	MOVD n+16(FP), R2;     \
+	MOVD lanes+24(FP), R3; \
+	MOVD $128, R4
+
+#define NEXT_PAIR \
+	ADD  $16, R0;  \
+	ADD  $16, R1;  \
+	SUB  $2, R3;   \
+	CBNZ R3, pair; \
+	RET
+
+// func foldExtremesVector(s, rows *float64, n, lanes int, greatest bool)
+TEXT ·foldExtremesVector(SB), NOSPLIT, $0-33
+	START_FOLD
+	MOVBU greatest+32(FP), R6
+	LSL   $63, R6
+	VDUP  R6, V10.D2          // The greatest is the least with its sign flipped.
+
+pair:
+	VLD1 (R0), [V0.D2]
+	VEOR V10.B16, V0.B16, V0.B16
+	MOVD R1, R5
+	MOVD R2, R6
+
+row:
+	VLD1.P (R5)(R4), [V1.D2]
+	VEOR   V10.B16, V1.B16, V1.B16
+	FCMGT2(1, 0, 2)
+	FCMGE2(0, 0, 3)                // not NaN
+	VBIT   V2.B16, V1.B16, V0.B16
+	VBIF   V3.B16, V1.B16, V0.B16
+	SUB    $1, R6
+	CBNZ   R6, row
+	VEOR   V10.B16, V0.B16, V0.B16
+	VST1   [V0.D2], (R0)
+	NEXT_PAIR
+
+// func addRowsVector(s, rows *float64, n, lanes int)
+TEXT ·addRowsVector(SB), NOSPLIT, $0-32
+	START_FOLD
+
+pair:
+	ADD  $rowSums_b, R0, R7
+	VLD1 (R0), [V0.D2]
+	VLD1 (R7), [V1.D2]
+	MOVD R1, R5
+	MOVD R2, R6
+
+row:
+	VLD1.P (R5)(R4), [V2.D2]
+	FADD2(2, 0, 3)           // TwoSum, into V3 and V4
+	FSUB2(0, 3, 4)
+	FSUB2(4, 3, 5)
+	FSUB2(4, 2, 4)
+	FSUB2(5, 0, 5)
+	FADD2(4, 5, 4)
+	FADD2(4, 1, 1)
+	VMOV   V3.B16, V0.B16
+	SUB    $1, R6
+	CBNZ   R6, row
+	VST1   [V0.D2], (R0)
+	VST1   [V1.D2], (R7)
+	NEXT_PAIR
+
+// func applyVector(rows *float64, n, lanes int, op vectorOp, a, b float64)
+TEXT ·applyVector(SB), NOSPLIT, $0-48
+	MOVD rows+0(FP), R0
+	MOVD n+8(FP), R1
+	MOVD lanes+16(FP), R2
+	MOVD op+24(FP), R3
+	MOVD a+32(FP), R6
+	VDUP R6, V10.D2
+	MOVD b+40(FP), R6
+	VDUP R6, V11.D2
+	MOVD $0x7ff0000000000002, R6
+	VDUP R6, V12.D2              // Absent
+
+step:
+	MOVD R0, R4
+	MOVD R2, R5
+
+pair:
+	VLD1  (R4), [V0.D2]
+	VCMEQ V12.D2, V0.D2, V2.D2
+	CMP   $const_opOver, R3
+	BLT   times
+	BEQ   over
+	CMP   $const_opPlus, R3
+	BEQ   plus
+	FCMGE2(10, 0, 3)
+	FCMGE2(0, 11, 4)
+	VAND  V4.B16, V3.B16, V3.B16
+	VBIF  V3.B16, V12.B16, V0.B16
+	B     store
+
+times:
+	FMUL2(10, 0, 0)
+	B store
+
+over:
+	FDIV2(10, 0, 0)
+	B store
+
+plus:
+	FADD2(10, 0, 0)
+
+store:
+	VBIT   V2.B16, V12.B16, V0.B16
+	VST1.P [V0.D2], 16(R4)
+	SUB    $2, R5
+	CBNZ   R5, pair
+	ADD    $128, R0
+	SUB    $1, R1
+	CBNZ   R1, step
+	RET

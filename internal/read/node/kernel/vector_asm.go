@@ -13,3 +13,18 @@ func extrapolateVector(lasts, firsts *float64, windows *rowWindow, n, lanes int,
 //
 //go:noescape
 func instantRatesVector(lasts, befores *float64, windows *rowWindow, n, lanes int)
+
+// foldExtremesVector is extremeOfRows.fold.
+//
+//go:noescape
+func foldExtremesVector(s, rows *float64, n, lanes int, greatest bool)
+
+// addRowsVector is rowSums.add.
+//
+//go:noescape
+func addRowsVector(s, rows *float64, n, lanes int)
+
+// applyVector is stage.applyToRows.
+//
+//go:noescape
+func applyVector(rows *float64, n, lanes int, op vectorOp, a, b float64)

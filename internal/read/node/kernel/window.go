@@ -71,13 +71,13 @@ func windowOf(c *call, length time.Duration) window {
 	case "count_over_time":
 		w = window{kernel: countOverTime, ofRows: countOfRows{most: math.MaxInt32}, fromStats: countOfStats, needs: needsTimes}
 	case "sum_over_time":
-		w = window{kernel: sumOverTime, fromStats: sumOfStats, wants: store.WantSum}
+		w = window{kernel: sumOverTime, ofRows: sumOfRows{}, fromStats: sumOfStats, wants: store.WantSum}
 	case "avg_over_time":
-		w = window{kernel: avgOverTime, fromStats: avgOfStats, wants: store.WantSum}
+		w = window{kernel: avgOverTime, ofRows: sumOfRows{mean: true}, fromStats: avgOfStats, wants: store.WantSum}
 	case "min_over_time":
-		w = window{kernel: minOverTime, fromStats: minOfStats}
+		w = window{kernel: minOverTime, ofRows: extremeOfRows{}, fromStats: minOfStats}
 	case "max_over_time":
-		w = window{kernel: maxOverTime, fromStats: maxOfStats}
+		w = window{kernel: maxOverTime, ofRows: extremeOfRows{greatest: true}, fromStats: maxOfStats}
 	case "stdvar_over_time":
 		w = window{kernel: stdvarOverTime}
 	case "stddev_over_time":

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 
@@ -177,6 +178,7 @@ func compareWithEachAlone(t *testing.T, r *rand.Rand, sh *store.Shard, metric st
 		"last_over_time(_[W])", "first_over_time(_[W])", "count_over_time(_[W])", "present_over_time(_[W])", "max_over_time(_[W])",
 		"quantile_over_time(0.5, _[W])", "deriv(_[W])", "rate(_[W]) > 1", "mad_over_time(_[W])",
 		"min_over_time(_[W])", "irate(_[W]) * 8", "5 - _", "abs(_ / 3) <= bool 2", "sin(_)",
+		"sum_over_time(_[W])", "avg_over_time(_[W])", "_ / 3 - 1", "2 + _ < 9", "7 <= _", "_ == 7", "_ * 0 > 0", "0 >= _", "stddev_over_time(_[W])",
 	)})
 	switch r.IntN(12) {
 	case 0:
@@ -304,6 +306,24 @@ func TestStaleMarkersBesideBlocksThatAreLeftUnread(t *testing.T) {
 	for _, end := range []int64{399, filed - 1, filed, samples} {
 		for _, series := range []string{"increase(_[W])", "count_over_time(_[W])", "last_over_time(_[W])"} {
 			f.check(t, r, leafOf(leaf.Leaf{Series: series, Reach: 110 * minute}), leaf.Instant(epoch+end*15_000), oracle.Tolerance{})
+		}
+	}
+}
+
+// Stages have vector code of their own.
+func TestArithmeticOnRowsEqualsPrometheus(t *testing.T) {
+	f := newFleet(t, 1)
+	values := []float64{7, -7, 0, math.Copysign(0, -1), math.Nextafter(7, 8), math.Nextafter(7, 6), math.Inf(1), math.Inf(-1), math.NaN(), partial.Absent(), 1e308}
+	for i := range values {
+		f.add(0, floats(slices.Concat(values[i:], values[:i]), "__name__", "m", "id", strconv.Itoa(i)))
+	}
+	r := rand.New(rand.NewPCG(1, 1))
+	for _, op := range strings.Fields("+ - * / == != < <= > >=") {
+		for _, c := range []string{"7", "0", "Inf"} {
+			for _, series := range []string{"_ " + op + " " + c, c + " " + op + " _"} {
+				l := leaf.New(leaf.Leaf{Matchers: leafOf(leaf.Leaf{}).Matchers, Series: series, Reach: 5 * minute, DropName: strings.Contains("+-*/", op)})
+				f.check(t, r, l, leaf.Grid{Start: epoch, Step: 15_000, N: len(values)}, oracle.Tolerance{})
+			}
 		}
 	}
 }
