@@ -66,15 +66,18 @@ func (sh *Shard) takeView(r *StripReader, strips []Strip, in Range) error {
 
 // prefetchStrips asks for the first and the last row in range of some strips. The caller holds mu.
 func (sh *Shard) prefetchStrips(strips []Strip, in Range) {
+	var room [2 * MaxEndsStrips]uintptr
+	lines := room[:0]
 	for i := range strips {
-		sh.arena.PrefetchStrip(strips[i].ID.Number)
+		lines = sh.arena.AppendStripLines(lines, strips[i].ID.Number)
 	}
+	lane.Prefetch(lines)
 	from := in.MinT
 	if in.Tail > 0 {
 		from = in.From
 	}
 	for i := range strips {
-		sh.arena.PrefetchRows(strips[i].ID.Number, from, in.MaxT)
+		lane.Prefetch(sh.arena.AppendRowLines(room[:0], strips[i].ID.Number, from, in.MaxT))
 	}
 }
 
@@ -155,9 +158,12 @@ func (sh *Shard) viewLanes(r *StripReader, v *stripView, strip uint32, lanes lan
 		return
 	}
 	r.unsought = append(r.unsought, liveLanes{v, strip, lanes})
+	var room [lane.Count]uintptr
+	lines := room[:0]
 	for l := range lanes.All() {
-		lane.Prefetch(unsafe.Pointer(sh.live.at(sh.arena.Slot(strip, l))))
+		lines = append(lines, uintptr(unsafe.Pointer(sh.live.at(sh.arena.Slot(strip, l)))))
 	}
+	lane.Prefetch(lines)
 }
 
 // liveLanes is some lanes of a view, and the strip that has them.

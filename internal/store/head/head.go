@@ -142,13 +142,6 @@ func (t *Table) endLines(lines *[maxEndLines]uintptr) int {
 	return 2 + int((data%cacheLine+uintptr(t.start)+cacheLine-1)/cacheLine)
 }
 
-// Warm reads the head of a strip's first table, and returns it. Nothing need depend on the sum, so the cache misses of
-// many calls overlap.
-func (a *Arena) Warm(strip uint32) (first *Table, sum uint64) {
-	first = a.firstTable(strip)
-	return first, uint64(first.rows)
-}
-
 // Append adds a sample that is later than the others of a live series, and returns about how many bytes that took. The first
 // in a generation takes at least one.
 func (a *Arena) Append(b *Buffer, time int64, v float64) (size int) {

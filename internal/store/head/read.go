@@ -247,22 +247,3 @@ func (t *Table) Copy(dst *Table, from, to int) {
 		tr.fell = clip(tr.fell)
 	}
 }
-
-// WarmTracks reads the tracks of some lanes. Nothing need depend on its result, so the cache misses of many calls overlap.
-func (t *Table) WarmTracks(lanes lane.Mask) (sum uint64) {
-	if lanes &= t.lanes; lanes&(lanes-1) == 0 && lanes != 0 {
-		return uint64(t.track(lanes.First()).to)
-	}
-	for at := 0; at < int(t.start); at += cacheLine {
-		sum += uint64(t.data[at])
-	}
-	return sum
-}
-
-// WarmRow is WarmTracks for a row.
-func (t *Table) WarmRow(row int) uint64 {
-	if t.data == nil {
-		return 0
-	}
-	return uint64(t.data[t.rowAt(row)]) + uint64(t.data[t.rowAt(row+1)])
-}

@@ -28,6 +28,27 @@
 	VZEROUPPER;                \
 	RET
 
+// foldExtremesVector and addRowsVector go through the rows for one quad after another, with the state in DI and the quad's first row in SI.
+#define START_FOLD \
+	MOVQ s+0(FP), DI;    \
+	MOVQ rows+8(FP), SI; \
+	MOVQ n+16(FP), CX;   \
+	MOVQ lanes+24(FP), DX; \
+	SHLQ $7, CX
+
+#define NEXT_ROW \
+	ADDQ $128, BX; \
+	CMPQ BX, CX;   \
+	JLT  row
+
+#define NEXT_QUAD \
+	ADDQ $32, DI; \
+	ADDQ $32, SI; \
+	SUBQ $4, DX;  \
+	JNZ  quad;    \
+	VZEROUPPER;   \
+	RET
+
 // func extrapolateVector(lasts, firsts *float64, windows *rowWindow, n, lanes int, per float64, counter bool)
 TEXT ·extrapolateVector(SB), NOSPLIT, $0-49
 	START(firsts+8(FP))
@@ -92,27 +113,6 @@ quad:
 	VDIVPD  Y10, Y1, Y1
 	VMOVUPD Y1, (DI)(BX*1)
 	NEXT
-
-// The next two go through the rows for one quad after another, with the state in DI and the quad's first row in SI.
-#define START_FOLD \
-	MOVQ s+0(FP), DI;    \
-	MOVQ rows+8(FP), SI; \
-	MOVQ n+16(FP), CX;   \
-	MOVQ lanes+24(FP), DX; \
-	SHLQ $7, CX
-
-#define NEXT_ROW \
-	ADDQ $128, BX; \
-	CMPQ BX, CX;   \
-	JLT  row
-
-#define NEXT_QUAD \
-	ADDQ $32, DI; \
-	ADDQ $32, SI; \
-	SUBQ $4, DX;  \
-	JNZ  quad;    \
-	VZEROUPPER;   \
-	RET
 
 // func foldExtremesVector(s, rows *float64, n, lanes int, greatest bool)
 TEXT ·foldExtremesVector(SB), NOSPLIT, $0-33

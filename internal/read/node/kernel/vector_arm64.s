@@ -35,6 +35,21 @@
 	CBNZ R3, step;             \
 	RET
 
+// foldExtremesVector and addRowsVector go through the rows for two lanes after another, with the state in R0 and the lanes' first row in R1.
+#define START_FOLD \
+	MOVD s+0(FP), R0;      \
+	MOVD rows+8(FP), R1;   \
+	MOVD n+16(FP), R2;     \
+	MOVD lanes+24(FP), R3; \
+	MOVD $128, R4
+
+#define NEXT_PAIR \
+	ADD  $16, R0;  \
+	ADD  $16, R1;  \
+	SUB  $2, R3;   \
+	CBNZ R3, pair; \
+	RET
+
 // func extrapolateVector(lasts, firsts *float64, windows *rowWindow, n, lanes int, per float64, counter bool)
 TEXT ·extrapolateVector(SB), NOSPLIT, $0-49
 	START(firsts+8(FP))
@@ -106,21 +121,6 @@ pair:
 	FDIV2(10, 1, 1)
 	VST1 [V1.D2], (R7)
 	NEXT
-
-// The next two go through the rows for two lanes after another, with the state in R0 and the lanes' first row in R1.
-#define START_FOLD \
-	MOVD s+0(FP), R0;      \
-	MOVD rows+8(FP), R1;   \
-	MOVD n+16(FP), R2;     \
-	MOVD lanes+24(FP), R3; \
-	MOVD $128, R4
-
-#define NEXT_PAIR \
-	ADD  $16, R0;  \
-	ADD  $16, R1;  \
-	SUB  $2, R3;   \
-	CBNZ R3, pair; \
-	RET
 
 // func foldExtremesVector(s, rows *float64, n, lanes int, greatest bool)
 TEXT ·foldExtremesVector(SB), NOSPLIT, $0-33
