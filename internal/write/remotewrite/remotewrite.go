@@ -25,6 +25,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/wire"
+	"harborline.example/tidemark/internal/write/remotewrite/snap"
 	"harborline.example/tidemark/internal/write/route"
 )
 
@@ -199,11 +200,10 @@ func (b *body) open() error {
 	m := b.receiver.messages.Get().(*message)
 	b.message = m
 	size, _ := s2.DecodedLen(b.compressed) // readHead has checked it
-	data, err := s2.Decode(slices.Grow(wire.Reuse(m.data), size)[:size], b.compressed)
-	if err != nil {
+	m.data = slices.Grow(wire.Reuse(m.data), size)[:size]
+	if snap.Decode(m.data, b.compressed) != nil {
 		return errNotSnappy
 	}
-	m.data = data
 	if b.version == V2 {
 		return m.readSymbols()
 	}
