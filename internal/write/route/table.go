@@ -18,7 +18,7 @@ const (
 	// maxKeys stops the table. Further series work, but travel with their labels.
 	maxKeys = 64 << 20
 	// keyBytes is the most that a key takes, with its share of the index.
-	keyBytes = 64
+	keyBytes = 56
 
 	pageLen = 256
 	// After lostAfter wrong guesses in a row, prefetchRun keys are looked up together, so that their cache misses overlap.
@@ -48,11 +48,21 @@ type table struct {
 
 type page [pageLen]entry
 
-// entry is half a cache line.
+// entry is 24 bytes. It has 95 bits of a key, so a full table mistakes one new series in 2^69 for another.
 type entry struct {
-	key Key // with the low bit of a set, or zero if the entry is unused
-	ref batch.Ref
+	a   uint64        // of the stored key, or 0 if the entry is unused
+	b   uint32        // the high half
 	use atomic.Uint32 // the shard, and in the low 16 bits the period of the last use
+	ref batch.Ref
+}
+
+func (e *entry) key() Key { return Key{e.a, uint64(e.b) << 32} }
+
+func (e *entry) set(stored Key, ref batch.Ref, use uint32) {
+	e.a = stored.a
+	e.b = uint32(stored.b >> 32)
+	e.ref = ref
+	e.use.Store(use)
 }
 
 // place is where a series is stored.
@@ -61,16 +71,17 @@ type place struct {
 	shard cluster.ShardID
 }
 
-func (k Key) stored() Key { return Key{k.a | 1, k.b} }
+// stored returns the part of k that an entry has.
+func (k Key) stored() Key { return Key{k.a | 1, k.b >> 32 << 32} }
 
 func (t *table) at(pos uint32) *entry { return &t.pages[pos/pageLen][pos%pageLen] }
 
 func (t *table) live(e *entry) bool {
-	return e.key.a != 0 && t.period-uint16(e.use.Load()) <= idlePeriods
+	return e.a != 0 && t.period-uint16(e.use.Load()) <= idlePeriods
 }
 
 func (t *table) find(k Key) (pos uint32, ok bool) {
-	return t.index.find(k, func(pos uint32) bool { return t.at(pos).key == k })
+	return t.index.find(k, func(pos uint32) bool { return t.at(pos).key() == k })
 }
 
 // use needs only the read lock.
@@ -114,7 +125,7 @@ func (t *table) lookUpSome(list []series) (searched int) {
 	for i, wrong, last := 0, 0, uint32(0); i < len(list); i++ {
 		s := &list[i]
 		k := s.key.stored()
-		if len(ahead) > 0 && ahead[0].key == k {
+		if len(ahead) > 0 && ahead[0].key() == k {
 			s.place, ahead, wrong = t.use(&ahead[0]), ahead[1:], 0
 			continue
 		}
@@ -164,9 +175,7 @@ func (t *table) put(list ...series) {
 			t.index.add(k, pos)
 			t.keys++
 		}
-		e := t.at(pos)
-		e.key, e.ref = k, p.ref
-		e.use.Store(uint32(p.shard)<<16 | uint32(t.period))
+		t.at(pos).set(k, p.ref, uint32(p.shard)<<16|uint32(t.period))
 	}
 }
 
@@ -188,11 +197,9 @@ func (t *table) take() uint32 {
 func (t *table) move(pos uint32) {
 	next := t.take()
 	from := t.at(pos)
-	to := t.at(next)
-	to.key, to.ref = from.key, from.ref
-	to.use.Store(from.use.Load())
-	t.index.move(from.key, pos, next)
-	from.key = Key{}
+	t.at(next).set(from.key(), from.ref, from.use.Load())
+	t.index.move(from.key(), pos, next)
+	from.a = 0
 }
 
 // reorder follows a sender whose order has changed, as Prometheus' does when it changes its number of queues.
@@ -229,9 +236,9 @@ func (t *table) agePage(n uint32) {
 	for i := range p {
 		if t.live(&p[i]) {
 			live++
-		} else if p[i].key.a != 0 {
-			t.index.remove(p[i].key, n*pageLen+uint32(i))
-			p[i].key = Key{}
+		} else if p[i].a != 0 {
+			t.index.remove(p[i].key(), n*pageLen+uint32(i))
+			p[i].a = 0
 			t.keys--
 		}
 	}
@@ -239,7 +246,7 @@ func (t *table) agePage(n uint32) {
 		return
 	}
 	for i := range p {
-		if p[i].key.a != 0 {
+		if p[i].a != 0 {
 			t.move(n*pageLen + uint32(i))
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"unsafe"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -111,7 +112,7 @@ func BenchmarkLookUp(b *testing.B) {
 	tab, list := new(table), numbered(12_000_000)
 	tab.put(list...)
 	tab.moved = tab.keys
-	size := len(tab.pages) * pageLen * 32
+	size := len(tab.pages) * pageLen * int(unsafe.Sizeof(entry{}))
 	for _, s := range tab.index {
 		size += 8 * len(s.slots)
 	}
@@ -131,7 +132,7 @@ func BenchmarkLookUp(b *testing.B) {
 
 func BenchmarkHash(b *testing.B) {
 	for name, data := range map[string][]byte{"12": make([]byte, 12), "200": make([]byte, 200), "300": make([]byte, 300)} {
-		b.Run("maphash/"+name, func(b *testing.B) {
+		b.Run("nh/"+name, func(b *testing.B) {
 			for h := newHasher(); b.Loop(); {
 				h.Sum(data)
 			}
