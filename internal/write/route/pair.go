@@ -28,6 +28,7 @@ func (r *Request) From(o Origin) {
 	r.replicaName = batch.JoinNames(o.Pair, o.Replica)
 }
 
+// sender returns who sent a series, which may be nil if the request has no claims.
 func (r *Request) sender(s *series) batch.Sender {
 	if r.history {
 		return batch.Sender{Replica: batch.History}

@@ -26,7 +26,7 @@ func (w *Writer) PutRegisters(id cluster.ShardID, puts []register.Put, deadline 
 	p.entry = batch.Registers(puts)
 	p.fence = w.fences.current().of(id)
 	for i := range puts { // The result counts puts as it does floats.
-		p.floats = append(p.floats, origin{index: uint32(i)})
+		p.floats = append(p.floats, floatRun{origin{index: uint32(i)}, p.floatCount() + 1})
 	}
 	w.deliver(r, false)
 	if err := <-carrier.done; err != nil {

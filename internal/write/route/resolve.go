@@ -38,10 +38,13 @@ func (r *Request) Resolve(body Body) error {
 // It returns the first series that it has not come to.
 func (r *Request) defineUntil(full func() bool) (i int, _ error) {
 	var firstBad error
-	for ; i < len(r.series) && !full(); i++ {
+	for ; i < len(r.series); i++ {
 		s := &r.series[i]
 		if s.ref != noRef || s.bad || s.unsent {
 			continue
+		}
+		if full() {
+			break
 		}
 		var (
 			lset labels.Labels

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"math/bits"
@@ -34,13 +35,27 @@ type writeBatch struct {
 type parcel struct {
 	builder batch.Builder
 	// Where each item of the entry came from. For a define it is a series.
-	floats, histograms, defines, exemplars []origin
-	entry                                  []byte
-	fence                                  uint64
-	attempt                                attempt
+	histograms, defines, exemplars []origin
+	floats                         []floatRun
+	entry                          []byte
+	fence                          uint64
+	attempt                        attempt
 }
 
 type origin struct{ part, index uint32 }
+
+// floatRun is floats that follow each other both in a request and in an entry, as siblings do.
+type floatRun struct {
+	last origin
+	end  uint32 // how many floats the entry has up to there
+}
+
+func (p *parcel) floatCount() uint32 {
+	if len(p.floats) == 0 {
+		return 0
+	}
+	return p.floats[len(p.floats)-1].end
+}
 
 // shardSet is a bit for each shard.
 type shardSet []uint64
@@ -141,21 +156,10 @@ func (r *writeBatch) merge(n uint32, part *part, touched shardSet) {
 		p.defines = append(p.defines, origin{n, d.series})
 		touched.add(s.shard)
 	}
-	from := req.sender(&series{})
-	for i := part.floats.from; i < part.floats.to; i++ {
-		f := &req.floats[i]
-		p, ref := r.parcel(f.shard), f.ref
-		if ref == noRef || req.claims.body != nil {
-			s := &req.series[f.series]
-			ref, from = s.ref, req.sender(s)
-			if s.isEnd {
-				p.pin(req.layout, req.claims.ends[s.token].series)
-			}
-		}
-		p.builder.From(from)
-		p.builder.Float(ref, f.t, f.v)
-		p.floats = append(p.floats, origin{n, i})
-		touched.add(f.shard)
+	for at := part.floats.from; at < part.floats.to; {
+		shard := req.floats[at].shard
+		at = r.parcel(shard).addFloats(n, part, at)
+		touched.add(shard)
 	}
 	for i := part.histograms.from; i < part.histograms.to; i++ {
 		h := &req.histograms[i]
@@ -180,17 +184,54 @@ func (r *writeBatch) merge(n uint32, part *part, touched shardSet) {
 	}
 }
 
-func (p *parcel) origins(x batch.Reject) []origin {
-	if x.Histogram {
-		return p.histograms
+// addFloats adds a part's floats from one on, for as long as they are of that one's shard. It returns the index of the next.
+func (p *parcel) addFloats(n uint32, part *part, from uint32) uint32 {
+	req := part.Request
+	floats, claimed := req.floats[from:part.floats.to], req.claims.body != nil
+	if !claimed {
+		p.builder.From(req.sender(nil))
 	}
-	return p.floats
+	count := 0
+	for ; count < len(floats) && floats[count].shard == floats[0].shard; count++ {
+		f := &floats[count]
+		ref := f.ref
+		if ref == noRef || claimed {
+			s := &req.series[f.series]
+			ref = s.ref
+			p.builder.From(req.sender(s))
+			if s.isEnd {
+				p.pin(req.layout, req.claims.ends[s.token].series)
+			}
+		}
+		p.builder.Float(ref, f.t, f.v)
+	}
+	next := from + uint32(count)
+	p.floats = append(p.floats, floatRun{origin{n, next - 1}, p.floatCount() + uint32(count)})
+	return next
+}
+
+// has reports whether a reject names a sample of the entry.
+func (p *parcel) has(x batch.Reject) bool {
+	if x.Histogram {
+		return x.Index < len(p.histograms)
+	}
+	return x.Index < int(p.floatCount())
+}
+
+func (p *parcel) originOf(x batch.Reject) origin {
+	if x.Histogram {
+		return p.histograms[x.Index]
+	}
+	end := uint32(x.Index) + 1
+	i, _ := slices.BinarySearchFunc(p.floats, end, func(run floatRun, end uint32) int { return cmp.Compare(run.end, end) })
+	run := p.floats[i]
+	return origin{run.last.part, run.last.index - (run.end - end)}
 }
 
 // commit passes a shard's result on to the requests that are still waiting.
 func (r *writeBatch) commit(id cluster.ShardID, res *batch.Result) error {
 	p := r.parcel(id)
-	if len(res.Refs) != len(p.defines) || slices.ContainsFunc(res.Rejects, func(x batch.Reject) bool { return x.Index >= len(p.origins(x)) }) {
+	if len(res.Refs) != len(p.defines) || slices.ContainsFunc(res.Rejects, func(x batch.Reject) bool { return !p.has(x) }) {
 		return errors.New("its result does not fit the entry")
 	}
 	for i, from := range p.defines {
@@ -201,7 +242,7 @@ func (r *writeBatch) commit(id cluster.ShardID, res *batch.Result) error {
 		}
 	}
 	for _, x := range res.Rejects {
-		from := p.origins(x)[x.Index]
+		from := p.originOf(x)
 		if req := r.parts[from.part].Request; req != nil {
 			x.Index = int(from.index)
 			req.mu.Lock()
