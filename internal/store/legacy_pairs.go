@@ -194,9 +194,6 @@ func (sh *Shard) pairOf(to *pairTarget) *legacy.Series {
 		return p
 	}
 	slot := to.ref.Slot()
-	if int(slot) >= len(sh.pairs) {
-		sh.pairs = append(sh.pairs, make(pairs, int(slot)+1-len(sh.pairs))...)
-	}
 	var stored []legacy.Sample
 	if t := sh.live.at(slot).newest; t >= max(sh.floor, legacy.None/2) {
 		stored = to.read(t-legacy.Memory, t)
@@ -205,7 +202,7 @@ func (sh *Shard) pairOf(to *pairTarget) *legacy.Series {
 	if to.released {
 		begin = legacy.NewReleased
 	}
-	sh.pairs[slot] = begin(sh.live.Value(slot, segment.NameLabel), stored)
+	sh.pairs.set(slot, begin(sh.live.Value(slot, segment.NameLabel), stored))
 	return sh.pairs[slot]
 }
 
@@ -270,16 +267,42 @@ const releasedMark, ruleMark, pairMark = 1, 3, 4
 // append writes nothing for a shard without pairs.
 func (ps pairs) append(dst []byte) []byte {
 	for _, p := range ps {
-		switch {
-		case p == nil:
-			dst = append(dst, 0)
-		case p.Released():
-			dst = p.Append(append(dst, releasedMark))
-		default:
-			dst = p.Append(append(dst, pairMark))
-		}
+		dst = appendPair(dst, p)
 	}
 	return dst
+}
+
+// appendPair takes nil for a series without a state.
+func appendPair(dst []byte, p *legacy.Series) []byte {
+	switch {
+	case p == nil:
+		return append(dst, 0)
+	case p.Released():
+		return p.Append(append(dst, releasedMark))
+	}
+	return p.Append(append(dst, pairMark))
+}
+
+func readPair(r *wire.Reader) *legacy.Series {
+	switch mark := r.Byte(); mark {
+	case 0:
+	case releasedMark:
+		return legacy.ReadReleased(r)
+	case ruleMark:
+		return legacy.ReadRule(r)
+	case pairMark:
+		return legacy.Read(r)
+	default:
+		r.Failf("a pair's state of kind %d", mark)
+	}
+	return nil
+}
+
+func (ps *pairs) set(slot uint32, p *legacy.Series) {
+	if missing := int(slot) + 1 - len(*ps); missing > 0 {
+		*ps = append(*ps, make(pairs, missing)...)
+	}
+	(*ps)[slot] = p
 }
 
 // readPairs reads to the end of r.
@@ -287,18 +310,7 @@ func (st *state) readPairs(r *wire.Reader) {
 	var ps pairs
 	live := &st.live
 	for r.Len() > 0 && r.Err() == nil {
-		var p *legacy.Series
-		switch mark := r.Byte(); mark {
-		case 0:
-		case releasedMark:
-			p = legacy.ReadReleased(r)
-		case ruleMark:
-			p = legacy.ReadRule(r)
-		case pairMark:
-			p = legacy.Read(r)
-		default:
-			r.Failf("a pair's state of kind %d", mark)
-		}
+		p := readPair(r)
 		if slot := len(ps); slot >= len(live.places) || (p != nil && live.places[slot] == 0) {
 			r.Failf("a pair's state for slot %d, which is free", slot)
 		} else if len(p.Tentative()) > 0 {

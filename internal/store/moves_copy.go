@@ -307,8 +307,9 @@ func (sh *Shard) readLiveState(key segment.Key, moved *movedSeries) {
 	moved.loaded = loaded && at == sh.live.at(slot).newest
 	if sh.writers.has(slot) {
 		moved.writers = sh.writers[slot].Append(nil)
-	} else if sh.hasFormerOwner(slot) {
-		moved.writers = sh.firstWriters(slot).Append(nil)
+	}
+	if sh.hasFormerOwner(slot) {
+		moved.owner = appendPair(nil, sh.pairs[slot])
 	}
 }
 

@@ -27,6 +27,7 @@ type movedSeries struct {
 	ended   bool             // it has retired, and no later slice has samples of it
 	loaded  bool             // its newest sample came from a restore or an import
 	writers []byte           // its writers.Series, or empty
+	owner   []byte           // its former owner, or empty
 	sources []sourceOfSample // as in sourcesOf
 }
 
@@ -42,10 +43,11 @@ const (
 	movedLoaded  wire.Field = 3
 	movedWriters wire.Field = 4
 	movedSource  wire.Field = 5 // repeated
+	movedOwner   wire.Field = 6
 )
 
 func (m *movedSeries) isEmpty() bool {
-	return !m.ended && !m.loaded && len(m.writers) == 0 && len(m.sources) == 0
+	return !m.ended && !m.loaded && len(m.writers)+len(m.owner)+len(m.sources) == 0
 }
 
 func (m *movedSeries) append(dst []byte) []byte {
@@ -53,6 +55,7 @@ func (m *movedSeries) append(dst []byte) []byte {
 	dst = movedEnded.AppendBool(dst, m.ended)
 	dst = movedLoaded.AppendBool(dst, m.loaded)
 	dst = movedWriters.AppendBytes(dst, m.writers)
+	dst = movedOwner.AppendBytes(dst, m.owner)
 	for _, s := range m.sources {
 		dst = movedSource.Append(dst, func(dst []byte) []byte {
 			return binary.LittleEndian.AppendUint64(binary.AppendVarint(dst, s.t), math.Float64bits(s.source))
@@ -72,6 +75,8 @@ func readMovedSeries(r *wire.Reader) (m movedSeries) {
 			m.loaded = r.Bool()
 		case movedWriters:
 			m.writers = r.Rest()
+		case movedOwner:
+			m.owner = r.Rest()
 		case movedSource:
 			m.sources = append(m.sources, sourceOfSample{r.Varint(), r.Float()})
 		default:
@@ -158,6 +163,11 @@ func holdsOnly(b *batch.Batch, metric string) bool {
 
 // adoptSeries follows the samples of a Load, whose defines have got refs.
 func (sh *Shard) adoptSeries(list []movedSeries, refs []batch.Ref) bool {
+	for _, ref := range refs {
+		if sh.live.byRef(ref) != nil {
+			sh.dropFormerOwner(ref.Slot()) // The source may have, since the last Load.
+		}
+	}
 	var ended []uint32
 	for _, m := range list {
 		if m.define >= len(refs) || sh.live.byRef(refs[m.define]) == nil {
@@ -165,13 +175,8 @@ func (sh *Shard) adoptSeries(list []movedSeries, refs []batch.Ref) bool {
 		}
 		slot := refs[m.define].Slot()
 		s := sh.live.at(slot)
-		if len(m.writers) > 0 {
-			r := wire.NewReader(m.writers)
-			state := writers.Read(r)
-			if r.Done() != nil {
-				return false
-			}
-			sh.writers.set(slot, state)
+		if !sh.adoptWriters(slot, m) {
+			return false
 		}
 		if m.loaded {
 			sh.markLoaded(slot, s.newest)
@@ -184,6 +189,27 @@ func (sh *Shard) adoptSeries(list []movedSeries, refs []batch.Ref) bool {
 	if len(ended) > 0 {
 		slices.Sort(ended)
 		sh.cull(slices.Compact(ended))
+	}
+	return true
+}
+
+// adoptWriters returns false if a state does not decode.
+func (sh *Shard) adoptWriters(slot uint32, m movedSeries) bool {
+	if len(m.writers) > 0 {
+		r := wire.NewReader(m.writers)
+		state := writers.Read(r)
+		if r.Done() != nil {
+			return false
+		}
+		sh.writers.set(slot, state)
+	}
+	if len(m.owner) > 0 {
+		r := wire.NewReader(m.owner)
+		owner := readPair(r)
+		if r.Done() != nil || owner == nil || !owner.Owned() {
+			return false
+		}
+		sh.pairs.set(slot, owner)
 	}
 	return true
 }

@@ -126,7 +126,7 @@ func (c *moving) serve(call widen.Call) widen.Result {
 		part.To = part.From
 		part.To.Part = uint64(c.parts)
 		part.Samples = samples[0]
-		require.Equal(c.t, part.To, c.step(call.Target, part).Cursors[load.Source])
+		require.Equal(c.t, part.To, c.step(call.Target, part).Cursors[0])
 		load.From = part.To
 		return nil
 	})

@@ -67,7 +67,7 @@ func (m *Move) entry(step Step) Entry {
 type Result struct {
 	OK      bool
 	Pending bool     // the move is on, but the call must be repeated: a target is not yet empty, or not yet warm
-	Cursors []Cursor // a target's, by source
+	Cursors []Cursor // after Begin a target's, by source; after Load only the one for its Source
 }
 
 // An Effect is what the store must do, atomically with the change of State.

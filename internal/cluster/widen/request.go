@@ -45,14 +45,12 @@ func (req CopyRequest) Call(p Progress) Call {
 	return Call{Action: Copy, Shard: req.Shard(), Move: req.Move, Entry: load, Target: req.Move.To.Shards[p.Cell]}
 }
 
-// Result returns the Result of a target's call. Only the cursor for the request's source is filled in.
-func (req CopyRequest) Result(p Progress) Result {
+// Result returns the Result of the target's Copy call.
+func (p Progress) Result() Result {
 	if p.Failed {
 		return Result{}
 	}
-	cursors := make([]Cursor, len(req.Move.Sources))
-	cursors[req.Source] = p.Cursor
-	return Result{OK: true, Cursors: cursors}
+	return Result{OK: true, Cursors: []Cursor{p.Cursor}}
 }
 
 const (

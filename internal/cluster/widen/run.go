@@ -77,19 +77,18 @@ func (r *run) obey(on bool) {
 
 // accept notes a result from before the decision, and reports whether the move can go on.
 func (r *run) accept(c Call, result Result) bool {
-	hasCursors := c.Entry.Step == Begin || c.Entry.Step == Load
-	if result.Pending || !hasCursors {
-		return result.OK
-	}
-	if !result.OK || len(result.Cursors) != len(r.move.Sources) {
-		return false
-	}
-	if c.Entry.Step == Begin {
+	switch {
+	case !result.OK, result.Pending:
+	case c.Entry.Step == Begin:
 		r.cursors[c.cell] = slices.Clone(result.Cursors)
-	} else {
-		r.cursors[c.cell][c.Entry.Source] = result.Cursors[c.Entry.Source]
+		return len(result.Cursors) == len(r.move.Sources)
+	case c.Entry.Step == Load:
+		if len(result.Cursors) != 1 {
+			return false
+		}
+		r.cursors[c.cell][c.Entry.Source] = result.Cursors[0]
 	}
-	return true
+	return result.OK
 }
 
 // enter starts a round of a phase, or of the next phase that has anything to do.

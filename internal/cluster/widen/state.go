@@ -134,10 +134,15 @@ func (s State) Apply(pos cluster.Position, e Entry) (State, Result, Effect) {
 		return s.with(m), Result{OK: on}, NoEffect
 	}
 	effect := m.participate(e)
-	if !leadsTo(m.move, e.Version) {
-		return s.with(m), Result{}, effect
+	result := Result{OK: leadsTo(m.move, e.Version)}
+	switch {
+	case !result.OK:
+	case e.Step == Begin:
+		result.Cursors = m.cursors
+	case e.Step == Load && e.Source < len(m.cursors):
+		result.Cursors = m.cursors[e.Source : e.Source+1]
 	}
-	return s.with(m), Result{OK: true, Cursors: m.cursors}, effect
+	return s.with(m), result, effect
 }
 
 func leadsTo(m *Move, v Version) bool { return m != nil && m.To.Version == v }

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -25,12 +26,16 @@ const moveTick = 100 * time.Millisecond
 type mover struct {
 	stepped chan struct{} // a step has committed here
 	results chan func()   // to run on the loop
+	copying chan struct{} // turns at copying history
 	warmth  atomic.Pointer[Warmth]
 	drivers map[cluster.ShardID]*driver // only the loop uses it
 }
 
 func newMover() mover {
-	return mover{stepped: make(chan struct{}, 1), results: make(chan func()), drivers: map[cluster.ShardID]*driver{}}
+	return mover{
+		stepped: make(chan struct{}, 1), results: make(chan func()), copying: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)),
+		drivers: map[cluster.ShardID]*driver{},
+	}
 }
 
 // driver is a widen.Driver for one term of one copy of a shard.

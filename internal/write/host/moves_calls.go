@@ -172,7 +172,7 @@ func (h *Host) askToCopy(ctx context.Context, req widen.CopyRequest) []widen.Res
 		reply := widen.ReadCopyReply(r)
 		if err == nil && r.Done() == nil && len(reply) == len(results) {
 			for i, p := range reply {
-				results[i] = req.Result(p)
+				results[i] = p.Result()
 			}
 			return results
 		}

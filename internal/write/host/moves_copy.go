@@ -79,6 +79,14 @@ type metricCopy struct {
 }
 
 func (c *metricCopy) run() error {
+	if c.targets[0].Cursor.Before != widen.EndOfTime { // History can wait, and would otherwise take a core for each source here.
+		select {
+		case c.h.mover.copying <- struct{}{}:
+			defer func() { <-c.h.mover.copying }()
+		case <-c.ctx.Done():
+			return c.ctx.Err()
+		}
+	}
 	for began := time.Now(); ; {
 		err := c.copySlice()
 		isCurrent := c.targets[0].Cursor.Before == widen.EndOfTime
@@ -147,7 +155,7 @@ func (c *metricCopy) send(samples [][]byte, to widen.Cursor, isHistory bool) err
 		return err
 	}
 	c.h.metrics.movedBytes.Add(float64(size))
-	return c.noteResults(sent, results, to)
+	return noteResults(sent, results, to)
 }
 
 // pace lets history take what live writes leave, together with the copies of shards.
@@ -158,11 +166,11 @@ func (c *metricCopy) pace(bytes int) (err error) {
 	return err
 }
 
-func (c *metricCopy) noteResults(sent []*widen.Progress, results []widen.Result, want widen.Cursor) (err error) {
+func noteResults(sent []*widen.Progress, results []widen.Result, want widen.Cursor) (err error) {
 	for i, p := range sent {
-		p.Failed = !results[i].OK || len(results[i].Cursors) != len(c.req.Move.Sources)
+		p.Failed = !results[i].OK || len(results[i].Cursors) != 1
 		if !p.Failed {
-			p.Cursor = results[i].Cursors[c.req.Source]
+			p.Cursor = results[i].Cursors[0]
 		}
 		if p.Failed || p.Cursor != want {
 			err = errOvertaken

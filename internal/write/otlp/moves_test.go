@@ -41,6 +41,16 @@ func TestTheEndOfAFormerSeriesFollowsAMove(t *testing.T) {
 	require.Equal(t, []sample{{10, 1}, {40, ended}}, r.storedIn(r.widened())[former.String()])
 }
 
+func TestASeriesOfAnEarlierReleaseKeepsItsOwnerInAMove(t *testing.T) {
+	r := newRig(t)
+	former := labels.FromStrings("__name__", "m_total", "job", "api")
+	r.released(batch.Sender{Replica: formerSender, Start: 1e9}, former, 10)
+	moved := r.moveBefore(batch.EndFormer)
+	r.send(reading{with("service.name=api"), "a", "m", isSum, nil, 1, 40, 2})
+	require.True(t, *moved)
+	require.Equal(t, []sample{{10, 1}, {40, ended}}, r.storedIn(r.widened())[former.String()])
+}
+
 func TestTheEndOfAnOldVersionFollowsAMove(t *testing.T) {
 	r := newRig(t)
 	r.send(reading{with(withID), "a@1", "m", isSum, nil, 1, 10, 1})
