@@ -70,6 +70,14 @@ func (tm *team) panel(metric string) rig.Query {
 	return rig.Query{Expr: expr, Start: end - 2*rig.Minute, End: end, Step: step}
 }
 
+// namelessPanel is the panel of the metric that moves. Its summary holds whatever a shard has, and so must be set aside while
+// that includes a hidden copy.
+func (tm *team) namelessPanel() rig.Query {
+	q := tm.panel(moving)
+	q.Expr = fmt.Sprintf(`sum by (zone) (count_over_time({job=%q,__name__!=%q}[1m]))`, tm.job, staying)
+	return q
+}
+
 // everySample has no metric's name, so it also reaches the shards that have hidden copies.
 func (tm *team) everySample() rig.Query {
 	expr := fmt.Sprintf(`sum by (zone) (count_over_time({job=%q,__name__!=%q}[1d]))`, tm.job, staying)
@@ -104,6 +112,7 @@ func startLoad(c *rig.Cluster, hasFaults bool) *load {
 		for _, metric := range []string{moving, staying} {
 			c.Steer("pin", tm.panel(metric))
 		}
+		c.Steer("pin", tm.namelessPanel())
 	}
 	for _, tm := range l.teams {
 		for _, g := range c.Gateways {
@@ -131,7 +140,8 @@ func (l *load) round(tm *team) error {
 	if err := l.write(tm, series); err != nil {
 		return err
 	}
-	for _, q := range []rig.Query{tm.panel(moving), tm.panel(staying), tm.everySample()} {
+	panels := []rig.Query{tm.panel(moving), tm.panel(staying)}
+	for i, q := range append(panels, tm.namelessPanel(), tm.everySample()) {
 		a := l.gateway().Ask(q)
 		if l.mayRetry(a.Reply) {
 			return nil
@@ -139,7 +149,7 @@ func (l *load) round(tm *team) error {
 		if err := l.Acked.Verify(a); err != nil {
 			return err
 		}
-		if !l.hasFaults && !q.Exact && a.Path != engine.PathSummary {
+		if !l.hasFaults && i < len(panels) && a.Path != engine.PathSummary {
 			return fmt.Errorf("%s left its summary: %+v", q.Expr, a.Trace)
 		}
 	}

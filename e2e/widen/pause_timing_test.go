@@ -21,6 +21,7 @@ import (
 var (
 	seriesCount = flag.Int("series", 100_000, "for BenchmarkSwitch: of the metric that moves")
 	history     = flag.Duration("history", time.Hour, "for BenchmarkSwitch: of each series")
+	isOneSource = flag.Bool("one-source", false, "for BenchmarkSwitch: all series have one instance")
 )
 
 // BenchmarkSwitch moves a metric to ever more shards while it is scraped every 15 s, and a fifth of its targets are 30 s late.
@@ -31,6 +32,9 @@ func BenchmarkSwitch(b *testing.B) {
 	target := func(n int, from, to int64) (all []promql.Series) {
 		for i := range perTarget {
 			name := fmt.Sprintf(`%s{job="j%d",instance="i%d",path="/p%d"}`, moving, n%20, n, i)
+			if *isOneSource {
+				name = fmt.Sprintf(`%s{job="state",instance="one",pod="p%d",path="/p%d"}`, moving, n, i)
+			}
 			all = append(all, rig.Series(name, from, to, interval, func(k int) float64 { return float64((from/interval + int64(k)) % 1e5 * int64(i)) }))
 		}
 		return all
@@ -86,7 +90,9 @@ func BenchmarkSwitch(b *testing.B) {
 	report := func(what string) {
 		mu.Lock()
 		defer mu.Unlock()
-		fmt.Printf("%s: slowest write %v, slowest panel %v\n", what, slices.Max(writes).Round(time.Millisecond), slices.Max(panels).Round(time.Millisecond))
+		fmt.Printf("%s: slowest write %v, slowest panel %v; the nodes have %.0f series and %.0f MB of files\n", what,
+			slices.Max(writes).Round(time.Millisecond), slices.Max(panels).Round(time.Millisecond),
+			total(c, "tidemark_store_live_series"), total(c, "tidemark_store_file_bytes")/1e6)
 		writes, panels = nil, nil
 	}
 	time.Sleep(20 * time.Second)

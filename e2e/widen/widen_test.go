@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/read/gateway/engine"
 )
 
 var previous = flag.String("previous", "", "a program of an earlier release, whose cluster is upgraded and then widened")
@@ -25,6 +26,8 @@ func TestClientsDoNotNoticeMoves(t *testing.T) {
 	for _, shards := range []int{4, 8, 8} { // The last comes back to shards that it has left.
 		l.requireProgress()
 		widen(l.Cluster, moving, shards)
+		nameless := l.teams[0].namelessPanel
+		rig.Until(t, "a panel with no metric's name is back on its summary", func() bool { return l.Ask(nameless()).Path == engine.PathSummary })
 	}
 	l.requireProgress()
 	require.EqualValues(t, 3, gridOf(l.Cluster, moving).Generation)

@@ -78,7 +78,7 @@ func (sh *Shard) applyStep(b *batch.Batch, res *batch.Result) {
 // A ReadAdmission says how a shard may answer a read. Its Hidden has only the metrics of which anything is left.
 type ReadAdmission struct {
 	widen.Admission
-	clearings uint64 // of the shard, if the read allows any hidden metric
+	removals uint64 // of the shard, if the read allows any hidden metric
 }
 
 // AdmitRead judges a read of some selectors. Ask again after the read, and use its result only if the two are Equal.
@@ -92,14 +92,14 @@ func (sh *Shard) AdmitRead(pins []widen.Pin, selectors ...[]*labels.Matcher) (a 
 	}
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	a.clearings = sh.remains.clearings
+	a.removals = sh.remains.removals
 	a.Hidden = slices.DeleteFunc(a.Hidden, func(metric string) bool { return sh.remains.purged[metric] })
 	return a
 }
 
 // Equal reports whether what was read between two admissions is what both allow.
 func (a ReadAdmission) Equal(o ReadAdmission) bool {
-	return a.Verdict == o.Verdict && a.clearings == o.clearings && slices.Equal(a.Hidden, o.Hidden)
+	return a.Verdict == o.Verdict && a.removals == o.removals && slices.Equal(a.Hidden, o.Hidden)
 }
 
 // Hiding returns a selector that also passes over some metrics.

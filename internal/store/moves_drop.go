@@ -31,7 +31,6 @@ const shedAtOnce = 8192
 // remains is what this copy knows about the files' samples of released metrics. No checkpoint has it.
 type remains struct {
 	purged    map[string]bool   // the released metrics of which nothing is left
-	clearings uint64            // counts the metrics that have come back
 	removals  uint64            // counts the times that hidden samples have left the files
 	removedAt map[string]uint64 // by metric: that count after its last
 }
@@ -286,7 +285,6 @@ func (sh *Shard) applyClearing(pos cluster.Position, step *widen.Entry, res *bat
 	record := func(int64) {
 		sh.moves.State, res.Step, _ = sh.moves.Apply(pos, *step)
 		sh.deletions = sh.deletions.with(deletion{index: pos.Index, Range: allTimes(), unseen: true}, sh.floor)
-		sh.remains.clearings++
 		sh.remains.noteRemoval(step.Metric)
 		delete(sh.remains.purged, step.Metric)
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/placement"
 )
 
 // After accept-loss a shard may have forgotten steps that had committed. A source would then serve a metric that has left it,
@@ -31,8 +32,12 @@ func (m *metricState) mayHaveSeries(shard cluster.ShardID, d cluster.Directory) 
 	if m.move != nil || m.grid != nil {
 		return m.stage != released
 	}
-	byLayout := cluster.NewDirectory(d.Layout()).Route(cluster.Whole(m.name))
-	return slices.Contains(byLayout.Shards, shard)
+	return InLayout(d.Layout(), m.name, shard)
+}
+
+// InLayout reports whether a shard has series of a metric that has never moved.
+func InLayout(l placement.Layout, metric string, shard cluster.ShardID) bool {
+	return slices.Contains(cluster.NewDirectory(l).Route(cluster.Whole(metric)).Shards, shard)
 }
 
 // lags reports whether a decided grid is news to the shard. A target that is ready for it must wait for Open.

@@ -217,7 +217,10 @@ func TestALoadAppliesOnlyAtThePresentCursor(t *testing.T) {
 	load := func(source int, from, to Cursor) []Cursor {
 		e := m.entry(Load)
 		e.Source, e.From, e.To = source, from, to
-		return l.append(m.To.Shards[0], e).Cursors
+		reply := l.append(m.To.Shards[0], e).Cursors
+		all := l.states[m.To.Shards[0]].get("m").cursors
+		require.ElementsMatch(t, all[min(source, 2):min(source+1, 2)], reply)
+		return all
 	}
 	first, second := Cursor{Index: 5, Before: 100}, Cursor{Index: 9, Before: 200}
 	require.Equal(t, []Cursor{{}, {}}, load(0, first, second))

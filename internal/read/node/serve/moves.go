@@ -32,6 +32,7 @@ func (q *query) admit(src *source, route *routing) bool {
 		if grids := widen.Outdated(m.Directory(), pins, route.selectors...); len(grids) > 0 {
 			src.admission.Add(widen.Admission{Verdict: widen.Redirect, Grids: grids})
 		}
+		src.admission.Hidden = slices.DeleteFunc(src.admission.Hidden, func(metric string) bool { return !src.mayHave(m, metric) })
 	}
 	switch src.admission.Verdict {
 	case widen.Proceed:
@@ -43,6 +44,11 @@ func (q *query) admit(src *source, route *routing) bool {
 		*src.attest = shardapi.Attest{ID: id, Status: shardapi.Unavailable}
 	}
 	return false
+}
+
+// mayHave reports whether a metric can ever have been on the shard. Most shards have had no part in a move.
+func (src *source) mayHave(m *cluster.Map, metric string) bool {
+	return slices.Contains(src.Moves().Metrics(), metric) || widen.InLayout(m.Layout, metric, src.attest.ID)
 }
 
 // readmit follows a read, during which a move may have taken a step. It returns the sources that may still answer, and whether
