@@ -8,7 +8,7 @@ import (
 
 func hasFastLoop() bool { return lane.Vector }
 
-// tagInfo says what an element's first byte means. The layout is known to fastLoop.
+// tagInfo says what an element's first byte means. The layout is known to loopAVX2.
 type tagInfo struct {
 	mask   uint32 // of the four bytes that follow, for the offset
 	high   uint16 // the offset's other bits
@@ -36,6 +36,7 @@ var tags = func() (all [256]tagInfo) {
 
 // fastLoop decodes elements from src[s] to dst[d], and returns the places at which it stopped: before a long literal, a
 // copy that overlaps itself or is malformed, or near the end of either slice. It leaves at least one byte of src.
-//
+func fastLoop(dst, src []byte, d, s int) (nextD, nextS int) { return loopAVX2(dst, src, d, s, &tags) }
+
 //go:noescape
-func fastLoop(dst, src []byte, d, s int) (nextD, nextS int)
+func loopAVX2(dst, src []byte, d, s int, tags *[256]tagInfo) (nextD, nextS int)

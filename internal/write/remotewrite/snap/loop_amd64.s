@@ -1,10 +1,10 @@
 #include "go_asm.h"
 #include "textflag.h"
 
-// func fastLoop(dst, src []byte, d, s int) (nextD, nextS int)
+// func loopAVX2(dst, src []byte, d, s int, tags *[256]tagInfo) (nextD, nextS int)
 //
 // DI is dst, R8 is d, and R9 the last d at which a move fits. SI points at an element, and R10 at the last that may be read.
-TEXT ·fastLoop(SB), NOSPLIT, $0-80
+TEXT ·loopAVX2(SB), NOSPLIT, $0-88
 	MOVQ dst_base+0(FP), DI
 	MOVQ d+48(FP), R8
 	MOVQ dst_len+8(FP), R9
@@ -13,7 +13,7 @@ TEXT ·fastLoop(SB), NOSPLIT, $0-80
 	MOVQ src_len+32(FP), R10
 	LEAQ -(const_reach+2)(SI)(R10*1), R10
 	ADDQ s+56(FP), SI
-	LEAQ ·tags(SB), R11
+	MOVQ tags+64(FP), R11
 	MOVQ $const_reach, R15
 	MOVL $0x04020100, R14
 	CMPQ SI, R10
@@ -63,6 +63,6 @@ loop:
 done:
 	VZEROUPPER
 	SUBQ src_base+24(FP), SI
-	MOVQ R8, nextD+64(FP)
-	MOVQ SI, nextS+72(FP)
+	MOVQ R8, nextD+72(FP)
+	MOVQ SI, nextS+80(FP)
 	RET
