@@ -14,6 +14,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/store/storetest"
 )
 
@@ -134,7 +135,7 @@ func TestTheLogOfTheLastReleaseReplaysAndItsSendersCountOnce(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, json.NewDecoder(text).Decode(&file))
 
-	r := newRig(t)
+	r := newRigOn(t, placement.Layout{Shards: 1024, Spread: 24, Bundled: true}) // as the cluster that wrote the log
 	for _, e := range file.Log {
 		r.shard(e.Shard).Entry(e.Entry)
 	}

@@ -58,9 +58,12 @@ type Sample struct {
 type Counts struct{ Frames, Bytes, Defines int }
 
 // New returns a cluster whose shards are dealt out to the given number of nodes.
-func New(nodes int) *Cluster {
+func New(nodes int) *Cluster { return NewWithLayout(nodes, placement.Default()) }
+
+// NewWithLayout is New for another layout than the default.
+func NewWithLayout(nodes int, layout placement.Layout) *Cluster {
 	c := &Cluster{changed: make(chan struct{}), refs: map[string]batch.Ref{}, series: map[batch.Ref]string{}, samples: map[Sample]string{}}
-	c.m = &cluster.Map{Layout: placement.Default(), Members: map[cluster.ID]cluster.Member{}}
+	c.m = &cluster.Map{Layout: layout, Members: map[cluster.ID]cluster.Member{}}
 	for i := range c.m.Layout.Shards {
 		id := cluster.ID(fmt.Sprint("n", i%nodes))
 		backup := cluster.ID(fmt.Sprint("n", (i+1)%nodes))
