@@ -23,8 +23,9 @@ import (
 const (
 	// LeastPart is the fewest series for which a part counts as too large. No node is burdened by less.
 	LeastPart = 20_000
-	// A part is too large at a half of a mean node's series, and a new cell gets a quarter. So a metric must double to move again.
-	partsPerNode, cellsPerNode = 2, 4
+	// A new cell gets cellPercent of a mean node's series, and a part is too large at twice that. So a metric must double to move
+	// again. Smaller cells balance better, but a query of the whole metric asks them all.
+	cellPercent = 40
 
 	// A part is too hot if its reads take hotPart times the CPU of a median node. Until then, further readers are enough.
 	hotPart = 3
@@ -88,7 +89,7 @@ func (f *Fleet) nodeSeries() int64 {
 }
 
 func (f *Fleet) cellSeries() int64 {
-	return max(f.nodeSeries()/cellsPerNode, LeastPart*partsPerNode/cellsPerNode)
+	return max(f.nodeSeries()*cellPercent/100, LeastPart/2)
 }
 
 // medianCPU returns false if too few nodes have reported, or so many are behind that a copy would only add to an overload.
@@ -164,9 +165,10 @@ func Outgrown(f *Fleet) []Need {
 // sizeNeed is stricter on a shard that is more than a node should hold, as when several large metrics meet on it.
 func (f *Fleet) sizeNeed(p Part, nodeSeries int64) Need {
 	n := Need{Metric: p.Metric, cellSeries: math.MaxInt64}
-	limit := max(nodeSeries/partsPerNode, LeastPart)
-	if f.Loads[p.Shard] > nodeSeries && p.Series <= limit {
-		limit = max(nodeSeries/cellsPerNode, LeastPart)
+	cell := nodeSeries * cellPercent / 100
+	limit := max(2*cell, LeastPart)
+	if f.Loads[p.Shard] > 3*cell && p.Series <= limit {
+		limit = max(cell, LeastPart)
 		n.cellSeries = limit / 2
 	}
 	n.excess = float64(p.Series) / float64(limit)
