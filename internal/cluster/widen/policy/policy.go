@@ -26,6 +26,9 @@ const (
 	// A new cell gets cellPercent of a mean node's series, and a part is too large at twice that. So a metric must double to move
 	// again. Smaller cells balance better, but a query of the whole metric asks them all.
 	cellPercent = 40
+	// Such cells can be too coarse for package assign, as when ten of them lie on eight teams. If it leaves a node above
+	// heavyPercent, that node's parts above coarsePercent are divided into cells of finePercent.
+	heavyPercent, coarsePercent, finePercent = 135, 35, 20
 
 	// A part is too hot if its reads take hotPart times the CPU of a median node. Until then, further readers are enough.
 	hotPart = 3
@@ -140,6 +143,7 @@ func Outgrown(f *Fleet) []Need {
 		return nil
 	}
 	nodeSeries := f.nodeSeries()
+	heavy := f.heavyNodes(nodeSeries)
 	medianCPU, knowsCPU := f.medianCPU()
 	worst := map[string]Need{}
 	consider := func(n Need) {
@@ -148,7 +152,8 @@ func Outgrown(f *Fleet) []Need {
 		}
 	}
 	for _, p := range f.parts() {
-		consider(f.sizeNeed(p, nodeSeries))
+		onHeavyNode := slices.ContainsFunc(f.Map.Shards[p.Shard].Replicas, func(id cluster.ID) bool { return heavy[id] })
+		consider(sizeNeed(p, nodeSeries, onHeavyNode))
 		if knowsCPU {
 			consider(heatNeed(p, medianCPU))
 		}
@@ -162,17 +167,34 @@ func Outgrown(f *Fleet) []Need {
 	return needs
 }
 
-// sizeNeed is stricter on a shard that is more than a node should hold, as when several large metrics meet on it.
-func (f *Fleet) sizeNeed(p Part, nodeSeries int64) Need {
+// heavyNodes returns those that have far more series than the mean, and give no shard away.
+func (f *Fleet) heavyNodes(nodeSeries int64) map[cluster.ID]bool {
+	series, shedding := map[cluster.ID]int64{}, map[cluster.ID]bool{}
+	for i := range f.Map.Shards {
+		s := &f.Map.Shards[i]
+		for _, id := range s.Replicas {
+			series[id] += f.Loads[i]
+			shedding[id] = shedding[id] || s.Target != nil
+		}
+	}
+	heavy := map[cluster.ID]bool{}
+	for id, n := range series {
+		heavy[id] = 100*n > heavyPercent*nodeSeries && !shedding[id]
+	}
+	return heavy
+}
+
+func sizeNeed(p Part, nodeSeries int64, onHeavyNode bool) Need {
 	n := Need{Metric: p.Metric, cellSeries: math.MaxInt64}
-	cell := nodeSeries * cellPercent / 100
-	limit := max(2*cell, LeastPart)
-	if f.Loads[p.Shard] > 3*cell && p.Series <= limit {
-		limit = max(cell, LeastPart)
-		n.cellSeries = limit / 2
+	limit := max(2*nodeSeries*cellPercent/100, LeastPart)
+	if onHeavyNode && p.Series <= limit {
+		limit = max(nodeSeries*coarsePercent/100, LeastPart)
+		n.cellSeries = max(nodeSeries*finePercent/100, LeastPart/2)
 	}
 	n.excess = float64(p.Series) / float64(limit)
-	n.Why = fmt.Sprintf("it has %d series on shard %d, and a mean node has %d in all", p.Series, p.Shard, nodeSeries)
+	if n.excess > 1 {
+		n.Why = fmt.Sprintf("it has %d series on shard %d, and a mean node has %d in all", p.Series, p.Shard, nodeSeries)
+	}
 	return n
 }
 
