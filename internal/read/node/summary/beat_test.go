@@ -107,8 +107,8 @@ func TestAReadJustAfterAStepEvaluatesFewSteadyMembers(t *testing.T) {
 
 // sealedAhead counts the members whose watermark is after their newest sample.
 func (f fleet) sealedAhead(p *part) (n int) {
-	for _, pr := range p.store().Progress(nil, new(scratch).stripsOf(p.members.list)) {
-		if p.members.list[pr.Index].through > pr.Newest {
+	for _, pr := range p.store().Progress(nil, new(scratch).stripsOf(p.members.List)) {
+		if p.members.List[pr.Index].Through > pr.Newest {
 			n++
 		}
 	}

@@ -26,8 +26,8 @@
 // The files, by job:
 //
 //	following the plan   keeper, state, family, summary, moves, budget, holdings, spoil, metrics
-//	a part's series      feed, news, slow, part, start, members, retired, groups
-//	evaluating           eval, fold, memo, scratch
+//	a part's series      feed, news, slow, part, start, retired, groups, and package members
+//	evaluating           eval, fold, scratch, and package memo
 //	upkeep               upkeep, cadence, seal, standby
 //	reads                read, visit, filter, open
 //	backfill and repair  warmer, missed, backfill, repair, run, runroom, pass

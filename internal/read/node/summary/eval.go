@@ -6,6 +6,8 @@ import (
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/node/kernel"
+	"harborline.example/tidemark/internal/read/node/summary/members"
+	"harborline.example/tidemark/internal/read/node/summary/memo"
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/store"
 )
@@ -36,21 +38,14 @@ func (sc *scratch) evalSeries(p *part, series []store.Series, g leaf.Grid, v ker
 	return nil
 }
 
-// stripVisitor is given each lane at most once, on a part of the grid outside which it has no value.
-type stripVisitor struct {
-	rows  func(strip int, rows *partial.Rows)
-	steps func(strip, lane int, steps *partial.Steps)
-	// mark returns a point at which the lanes were live. It is needed for those that have retired since.
-	mark func() store.Mark
-}
-
-// evalStrips visits the values of some strips on g.
-func (sc *scratch) evalStrips(p *part, strips []store.Strip, g leaf.Grid, v stripVisitor) error {
+// evalStrips visits the values of some strips on g. mark returns a point at which their lanes were live, for those that have
+// retired since.
+func (sc *scratch) evalStrips(p *part, strips []store.Strip, g leaf.Grid, mark func() store.Mark, v memo.Visitor) error {
 	sc.unsettled = resize(sc.unsettled, len(strips))
 	r := sc.runnerOf(p.summary)
 	err := r.EvalStrips(sc.store, strips, g, sc.unsettled, func(i int, rows *partial.Rows) {
 		sc.read += r.SamplesRead
-		v.rows(i, rows)
+		v.Rows(i, rows)
 	})
 	if err != nil {
 		return err
@@ -66,9 +61,9 @@ func (sc *scratch) evalStrips(p *part, strips []store.Strip, g leaf.Grid, v stri
 	if len(sc.lanes) == 0 {
 		return nil
 	}
-	sc.findSeries(p.summary, v.mark())
+	sc.findSeries(p.summary, mark())
 	return sc.evalSeries(p, sc.series, g, kernel.Visitor{Steps: func(k int, steps *partial.Steps) {
-		v.steps(int(sc.owners[k]), int(sc.lanes[k].Lane), steps)
+		v.Steps(int(sc.owners[k]), int(sc.lanes[k].Lane), steps)
 	}})
 }
 
@@ -90,10 +85,10 @@ func (sc *scratch) labelsOf(series []store.Series, indexes *[lane.Count]int32, l
 }
 
 // stripsOf returns the strips of some members, until the next call.
-func (sc *scratch) stripsOf(members []member) []store.Strip {
-	sc.strips = resize(sc.strips, len(members))
-	for i := range members {
-		sc.strips[i] = store.Strip{ID: members[i].strip, Mask: members[i].lanes}
+func (sc *scratch) stripsOf(some []members.Member) []store.Strip {
+	sc.strips = resize(sc.strips, len(some))
+	for i := range some {
+		sc.strips[i] = store.Strip{ID: some[i].Strip, Mask: some[i].Lanes}
 	}
 	return sc.strips
 }

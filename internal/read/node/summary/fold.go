@@ -9,6 +9,8 @@ import (
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/node/kernel"
+	"harborline.example/tidemark/internal/read/node/summary/members"
+	"harborline.example/tidemark/internal/read/node/summary/memo"
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/store"
 )
@@ -32,7 +34,7 @@ type sink interface {
 
 // task is some lanes that are wanted on a grid.
 type task struct {
-	member
+	members.Member
 	grid leaf.Grid
 }
 
@@ -42,7 +44,7 @@ type folder struct {
 	sc   *scratch
 	sink sink
 	leaf *leaf.Leaf // of the sink
-	memo *memo      // nil unless the values are final
+	memo *memo.Memo // nil unless the values are final
 	keep bool       // they are worth leaving in the memo
 
 	binned leaf.Grid // what sc.bins has values on
@@ -57,12 +59,12 @@ func (f *folder) foldTasks(tasks []task) error {
 		slices.SortStableFunc(tasks, byGrid)
 	}
 	for len(tasks) > 0 {
-		g, members := tasks[0].grid, f.sc.batch[:0]
-		for most := f.summary.stripsAtOnce(g); len(tasks) > 0 && tasks[0].grid == g && len(members) < most; tasks = tasks[1:] {
-			members = append(members, tasks[0].member)
+		g, some := tasks[0].grid, f.sc.batch[:0]
+		for most := f.summary.stripsAtOnce(g); len(tasks) > 0 && tasks[0].grid == g && len(some) < most; tasks = tasks[1:] {
+			some = append(some, tasks[0].Member)
 		}
-		f.sc.batch = members
-		if err := f.fold(members, g); err != nil {
+		f.sc.batch = some
+		if err := f.fold(some, g); err != nil {
 			return err
 		}
 	}
@@ -70,51 +72,50 @@ func (f *folder) foldTasks(tasks []task) error {
 }
 
 // fold adds the values of some members on g, and overwrites the list.
-func (f *folder) fold(members []member, g leaf.Grid) error {
-	v := stripVisitor{
-		rows: func(i int, rows *partial.Rows) {
-			m := &members[i]
-			f.addRows(f.members.groupsOf(m, &f.sc.uniform), f.members.seriesOf(m), rows)
+func (f *folder) fold(some []members.Member, g leaf.Grid) error {
+	v := memo.Visitor{
+		Rows: func(i int, rows *partial.Rows) {
+			m := &some[i]
+			f.addRows(f.members.GroupsOf(m, &f.sc.uniform), f.members.SeriesOf(m), rows)
 		},
-		steps: func(i, l int, steps *partial.Steps) {
-			m, lset := &members[i], labels.EmptyLabels()
-			if series := f.members.seriesOf(m); series != nil {
+		Steps: func(i, l int, steps *partial.Steps) {
+			m, lset := &some[i], labels.EmptyLabels()
+			if series := f.members.SeriesOf(m); series != nil {
 				lset = series[l]
 			}
-			f.addSteps(f.members.groupOf(m, l), lset, steps)
+			f.addSteps(f.members.GroupOf(m, l), lset, steps)
 		},
-		mark: f.markLocked,
 	}
 	if f.memo != nil && f.summary.shares {
-		members = f.foldFromMemo(members, g, v)
+		some = f.foldFromMemo(some, g, v)
 	}
-	if len(members) == 0 {
+	if len(some) == 0 {
 		return nil
 	}
-	strips := f.sc.stripsOf(members)
+	strips := f.sc.stripsOf(some)
 	if f.keep {
-		v = f.memo.recorder(strips, g, v)
+		v = f.memo.Recorder(strips, g, v)
 	}
-	err := f.sc.evalStrips(f.part, strips, g, v)
+	err := f.sc.evalStrips(f.part, strips, g, f.markLocked, v)
 	if err != nil && f.keep { // The memo takes the missing values for absent.
-		f.memo.forgetValues()
+		f.memo.ForgetValues()
 	}
 	return err
 }
 
 // foldFromMemo visits the members that the memo has, and returns the others.
-func (f *folder) foldFromMemo(members []member, g leaf.Grid, v stripVisitor) []member {
-	f.memo.revise(f.feed.revision.Load())
+func (f *folder) foldFromMemo(some []members.Member, g leaf.Grid, v memo.Visitor) []members.Member {
+	f.memo.Revise(f.feed.revision.Load())
 	missing := 0
-	for i, m := range members {
-		if strip := (store.Strip{ID: m.strip, Mask: m.lanes}); f.memo.has(strip, g) {
-			f.memo.visit(i, strip, g, v)
+	for i, m := range some {
+		if strip := (store.Strip{ID: m.Strip, Mask: m.Lanes}); f.memo.Has(strip, g) {
+			f.memo.Visit(i, strip, g, v)
 		} else {
-			members[missing] = m
+			some[missing] = m
 			missing++
 		}
 	}
-	return members[:missing]
+	return some[:missing]
 }
 
 // foldRetirees adds the values that some of the part's retirees have on g, and overwrites the list. If stored is set, it adds

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/read/node/summary/tight"
 	"harborline.example/tidemark/internal/read/shared/partial"
 )
 
@@ -45,7 +46,7 @@ func (p *part) groupLocked(lset labels.Labels) int32 {
 	if g, ok := find(p.groupIndex, groupList{p}, lset); ok {
 		return int32(g)
 	}
-	p.groups = appendTight(p.groups, group{shared: unique.Make(lset), last: never})
+	p.groups = tight.Append(p.groups, group{shared: unique.Make(lset), last: never})
 	p.groupIndex = extend(p.groupIndex, groupList{p})
 	p.labelBytes += int64(lset.ByteSize())
 	return int32(len(p.groups) - 1)
@@ -92,7 +93,7 @@ func (p *part) reviewLocked() {
 		}
 	}
 	if p.dirty != nil || expiredGroups <= len(p.groups)/16 {
-		p.members.compact(nil)
+		p.members.Compact(nil)
 		return
 	}
 	renumbered, kept := make([]int32, len(p.groups)), int32(0)
@@ -109,12 +110,12 @@ func (p *part) reviewLocked() {
 		sl.renumber(func(g int32) int32 { return renumbered[g] })
 	}
 	p.edits++
-	p.members.compact(renumbered)
+	p.members.Compact(renumbered)
 	for i := range p.retired.list {
 		r := &p.retired.list[i]
 		r.group = renumbered[r.group]
 	}
-	p.groups = shrink(slices.DeleteFunc(p.groups, expired))
+	p.groups = tight.Shrink(slices.DeleteFunc(p.groups, expired))
 	p.groupIndex = extend(nil, groupList{p})
 	p.postings.Store(nil)
 }

@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/read/node/summary/memo"
 	"harborline.example/tidemark/internal/read/oracle"
 	"harborline.example/tidemark/internal/sched"
 )
@@ -19,10 +20,10 @@ import (
 // take helpers for a few members.
 type kin struct {
 	*history
-	leaves []*leaf.Leaf
-	meddle func(*feed, *memo) // if set, it is called after the feed's look at the shard before each part is sealed
-	passes int                // of more than one run
-	spared int                // strips that a part found in a memo
+	leaves    []*leaf.Leaf
+	forgetful bool // the feeds do not tell their memos of news
+	passes    int  // of more than one run
+	spared    int  // strips that a part found in a memo
 }
 
 func newKin(t *testing.T, seed uint64) *kin {
@@ -62,11 +63,11 @@ func (k *kin) planned(l *leaf.Leaf, w plan.Window) bool {
 func (k *kin) visitSlowly(f *feed) error {
 	sc := newScratch(f)
 	defer sc.release()
-	memos := map[unique.Handle[expression]]*memo{}
+	memos := map[unique.Handle[expression]]*memo.Memo{}
 	for _, p := range f.snapshot(nil) {
 		m := memos[p.summary.expression]
 		if m == nil && p.summary.shares {
-			m = new(memo)
+			m = new(memo.Memo)
 			memos[p.summary.expression] = m
 		}
 		if k.IntN(2) == 0 {
@@ -81,11 +82,11 @@ func (k *kin) visitSlowly(f *feed) error {
 				}
 			}
 		}
+		if k.forgetful {
+			f.revision.Store(0)
+		}
 		if m != nil {
-			k.spared += len(m.values.items)
-			if k.meddle != nil {
-				k.meddle(f, m)
-			}
+			k.spared += m.Strips()
 		}
 		if k.IntN(2) == 0 {
 			k.check(p, p.seal(sc, m, m != nil))
@@ -146,7 +147,7 @@ func TestSharedWorkEqualsScanEqualsPrometheus(t *testing.T) {
 func TestHistoriesCatchAMemoThatIsKeptTooLong(t *testing.T) {
 	for seed := range uint64(64) {
 		k := newKin(t, seed)
-		k.meddle = func(f *feed, m *memo) { m.revision = f.revision.Load() }
+		k.forgetful = true
 		if k.run(40) != nil {
 			t.Logf("caught with seed %d", seed)
 			return
@@ -185,7 +186,7 @@ func TestUpkeepEvaluatesASeriesOnceForAllItsSummaries(t *testing.T) {
 	w.settle()
 	w.clock.Add(30 * second)
 	w.reconcile()
-	m := new(memo)
+	m := new(memo.Memo)
 	for i, p := range w.parts() {
 		sc := newScratch(p.feed)
 		require.NoError(t, p.seal(sc, m, true))

@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/read/node/kernel"
+	"harborline.example/tidemark/internal/read/node/summary/members"
 	"harborline.example/tidemark/internal/store"
 )
 
@@ -176,9 +177,9 @@ func (p *part) takeNews() (inbox []*news, floor int64) {
 func (p *part) absorbLocked(sc *scratch) {
 	inbox, floor := p.takeNews()
 	reach := p.summary.leaf.Reach
-	var born []arrival // They join together, once other news may be about them.
+	var born []members.Arrival // They join together, once other news may be about them.
 	admit := func() {
-		p.members.add(born)
+		p.members.Add(born)
 		born = born[:0]
 	}
 	for _, n := range inbox {
@@ -186,7 +187,7 @@ func (p *part) absorbLocked(sc *scratch) {
 		case store.Birth, store.Return:
 			born = p.appendNewcomerLocked(born, n, sc)
 		case store.Surprise, store.Retirement:
-			if len(born) > 0 && p.members.find(n.Lane) == nil {
+			if len(born) > 0 && p.members.Find(n.Lane) == nil {
 				admit()
 			}
 			p.absorbChangeLocked(n)
@@ -205,7 +206,7 @@ func (p *part) absorbLocked(sc *scratch) {
 }
 
 // appendNewcomerLocked appends a series whose life has begun, unless it is a member. It takes over from its earlier life.
-func (p *part) appendNewcomerLocked(dst []arrival, n *news, sc *scratch) []arrival {
+func (p *part) appendNewcomerLocked(dst []members.Arrival, n *news, sc *scratch) []members.Arrival {
 	through := p.sealed
 	if n.Kind == store.Birth {
 		through = min(through, p.summary.before(n.Time))
@@ -215,7 +216,7 @@ func (p *part) appendNewcomerLocked(dst []arrival, n *news, sc *scratch) []arriv
 		p.countLocked(r.group, -1)
 		r.group = returned
 	}
-	if p.members.find(n.Lane) != nil {
+	if p.members.Find(n.Lane) != nil {
 		return dst
 	}
 	lset := n.Series.Labels()
@@ -223,29 +224,29 @@ func (p *part) appendNewcomerLocked(dst []arrival, n *news, sc *scratch) []arriv
 }
 
 // appendArrivalLocked counts a series, which the caller must then add to the members.
-func (p *part) appendArrivalLocked(dst []arrival, at store.Lane, through int64, group int32, lset labels.Labels) []arrival {
+func (p *part) appendArrivalLocked(dst []members.Arrival, at store.Lane, through int64, group int32, lset labels.Labels) []members.Arrival {
 	if !p.summary.needsLabels {
 		lset = labels.EmptyLabels()
 	}
 	p.countLocked(group, +1)
-	return appendArrival(dst, at, through, group, lset)
+	return members.AppendArrival(dst, at, through, group, lset)
 }
 
 // absorbChangeLocked takes in a surprise or a retirement.
 func (p *part) absorbChangeLocked(n *news) {
-	m, i := p.members.find(n.Lane), int(n.Lane.Lane)
+	m, i := p.members.Find(n.Lane), int(n.Lane.Lane)
 	if m == nil {
 		return
 	}
-	group := p.members.groupOf(m, i)
+	group := p.members.GroupOf(m, i)
 	if n.Kind == store.Surprise {
-		p.soilLocked(group, n.Time, m.through)
-		p.members.retract(m, i, p.summary.before(n.Time))
+		p.soilLocked(group, n.Time, m.Through)
+		p.members.Retract(m, i, p.summary.before(n.Time))
 		return
 	}
-	m.lanes &^= lane.Only(i)
+	m.Lanes &^= lane.Only(i)
 	p.countLocked(group, -1)
-	p.addRetireeLocked(retiree{series: n.Series, newest: n.Time, through: m.through, group: group})
+	p.addRetireeLocked(retiree{series: n.Series, newest: n.Time, through: m.Through, group: group})
 }
 
 // reviseRetireeLocked follows a rewrite. A retired bucket of a histogram changes when a replica's backlog of the others comes.

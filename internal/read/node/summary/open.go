@@ -80,22 +80,22 @@ func (v *visit) openTasksLocked(stored bool) []task {
 	ms, tasks := &v.part.members, v.sc.tasks[:0]
 	end, selects := v.grid.End(), v.selects
 	left := int(v.series)
-	for i := 0; i < len(ms.list) && left > 0; i++ {
-		m := &ms.list[i]
-		if stored && m.through >= end {
+	for i := 0; i < len(ms.List) && left > 0; i++ {
+		m := &ms.List[i]
+		if stored && m.Through >= end {
 			continue
 		}
 		t := task{*m, v.grid}
 		if len(v.filter) > 0 {
-			t.lanes = ms.lanesIn(m, selects)
+			t.Lanes = ms.LanesIn(m, selects)
 		}
-		if t.lanes == 0 {
+		if t.Lanes == 0 {
 			continue
 		}
 		if stored {
-			t.grid = v.grid.Within(m.through+1, math.MaxInt64)
+			t.grid = v.grid.Within(m.Through+1, math.MaxInt64)
 		}
-		left -= t.lanes.Len()
+		left -= t.Lanes.Len()
 		tasks = appendTask(tasks, t)
 	}
 	v.sc.tasks = tasks

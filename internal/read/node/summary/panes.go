@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/read/node/summary/tight"
 	"harborline.example/tidemark/internal/read/shared/partial"
 )
 
@@ -132,7 +133,7 @@ func (p *part) clearLocked(groups []int32, stretch span) error {
 				return err
 			}
 		}
-		sl.records = without(sl.records, places)
+		sl.records = tight.Without(sl.records, places)
 	}
 	p.dropSlabsLocked(func(sl *slab) bool { return len(sl.records) == 0 })
 	for _, pn := range overlapping(s, p.panes, stretch.from, stretch.to) {

@@ -7,6 +7,8 @@ import (
 
 	"harborline.example/tidemark/internal/contain"
 	"harborline.example/tidemark/internal/read/node/kernel"
+	"harborline.example/tidemark/internal/read/node/summary/members"
+	"harborline.example/tidemark/internal/read/node/summary/tight"
 	"harborline.example/tidemark/internal/store"
 )
 
@@ -78,7 +80,7 @@ type part struct {
 
 // membership is a part's series and their groups.
 type membership struct {
-	members    members
+	members    members.Set
 	retired    retirees
 	series     int // in both
 	groups     []group
@@ -145,7 +147,7 @@ func (p *part) accountLocked() {
 }
 
 func (p *part) bytesLocked() int64 {
-	n := int(unsafe.Sizeof(*p)) + p.members.bytes() + p.retired.bytes() + sizeOf(p.groups) + sizeOf(p.groupIndex) + sizeOf(p.panes) + sizeOf(p.slabs)
+	n := int(unsafe.Sizeof(*p)) + p.members.Bytes() + p.retired.bytes() + tight.Bytes(p.groups) + tight.Bytes(p.groupIndex) + tight.Bytes(p.panes) + tight.Bytes(p.slabs)
 	for _, pn := range p.panes {
 		n += pn.table.Bytes()
 	}
@@ -153,11 +155,6 @@ func (p *part) bytesLocked() int64 {
 		n += sl.bytes()
 	}
 	return int64(n+p.postings.Load().bytes()) + p.sketches.Bytes() + p.labelBytes
-}
-
-func sizeOf[T any](s []T) int {
-	var item T
-	return cap(s) * int(unsafe.Sizeof(item))
 }
 
 // release ends a part that its feed no longer lists.

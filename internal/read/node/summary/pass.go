@@ -10,6 +10,8 @@ import (
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/node/kernel"
+	"harborline.example/tidemark/internal/read/node/summary/members"
+	"harborline.example/tidemark/internal/read/node/summary/memo"
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/store"
 )
@@ -55,7 +57,7 @@ func (ps *pass) oldestMark() store.Mark {
 // taker is a member of a run.
 type taker struct {
 	run    *run
-	member *member
+	member *members.Member
 }
 
 // addMembers evaluates the strips that any run has. It goes through the runs' lists side by side, since all are in one order.
@@ -66,33 +68,33 @@ func (ps *pass) addMembers() error {
 		ends   []int // the takers of strip i are those from ends[i] to ends[i+1]
 	)
 	sc, doubt := ps.sc, ps.part.summary.doubt
-	v := stripVisitor{mark: ps.oldestMark}
-	v.rows = func(i int, rows *partial.Rows) {
+	var v memo.Visitor
+	v.Rows = func(i int, rows *partial.Rows) {
 		rows.Note = cmp.Or(rows.Note, doubt)
 		for _, t := range takers[ends[i]:ends[i+1]] {
-			ms, lanes := &t.run.members, t.member.lanes&rows.Mask
+			ms, lanes := &t.run.members, t.member.Lanes&rows.Mask
 			for l := range lanes.All() {
-				sc.rows[l] = t.run.rows[ms.groupOf(t.member, l)]
+				sc.rows[l] = t.run.rows[ms.GroupOf(t.member, l)]
 			}
-			t.run.addRows(&sc.rows, ms.seriesOf(t.member), rows, lanes, t.member.through, sc)
+			t.run.addRows(&sc.rows, ms.SeriesOf(t.member), rows, lanes, t.member.Through, sc)
 		}
 	}
-	v.steps = func(i, l int, steps *partial.Steps) {
+	v.Steps = func(i, l int, steps *partial.Steps) {
 		steps.AnnotateFloats(doubt)
 		for _, t := range takers[ends[i]:ends[i+1]] {
-			if !t.member.lanes.Has(l) {
+			if !t.member.Lanes.Has(l) {
 				continue
 			}
 			ms, lset := &t.run.members, labels.EmptyLabels()
-			if series := ms.seriesOf(t.member); series != nil {
+			if series := ms.SeriesOf(t.member); series != nil {
 				lset = series[l]
 			}
-			t.run.addSteps(t.run.rows[ms.groupOf(t.member, l)], lset, steps, t.member.through, sc)
+			t.run.addSteps(t.run.rows[ms.GroupOf(t.member, l)], lset, steps, t.member.Through, sc)
 		}
 	}
 	left := slices.Clone(ps.runs)
 	for most := ps.part.summary.stripsAtOnce(ps.grid); ; {
-		left = slices.DeleteFunc(left, func(r *run) bool { return len(r.members.list) == 0 })
+		left = slices.DeleteFunc(left, func(r *run) bool { return len(r.members.List) == 0 })
 		strips, takers, ends = strips[:0], takers[:0], append(ends[:0], 0)
 		for len(strips) < most {
 			var strip store.Strip
@@ -105,7 +107,7 @@ func (ps *pass) addMembers() error {
 		if len(strips) == 0 {
 			return nil
 		}
-		if err := cmp.Or(sc.evalStrips(ps.part, strips, ps.grid, v), ps.between()); err != nil {
+		if err := cmp.Or(sc.evalStrips(ps.part, strips, ps.grid, ps.oldestMark, v), ps.between()); err != nil {
 			return err
 		}
 	}
@@ -115,13 +117,13 @@ func (ps *pass) addMembers() error {
 func takeStrip(runs []*run, takers []taker) (store.Strip, []taker) {
 	var strip store.Strip
 	for _, r := range runs {
-		if list := r.members.list; len(list) > 0 && (strip.ID == store.StripID{} || compareStrips(list[0].strip, strip.ID) < 0) {
-			strip.ID = list[0].strip
+		if list := r.members.List; len(list) > 0 && (strip.ID == store.StripID{} || members.CompareStrips(list[0].Strip, strip.ID) < 0) {
+			strip.ID = list[0].Strip
 		}
 	}
 	for _, r := range runs {
-		for list := &r.members.list; len(*list) > 0 && (*list)[0].strip == strip.ID; *list = (*list)[1:] {
-			strip.Mask |= (*list)[0].lanes
+		for list := &r.members.List; len(*list) > 0 && (*list)[0].Strip == strip.ID; *list = (*list)[1:] {
+			strip.Mask |= (*list)[0].Lanes
 			takers = append(takers, taker{r, &(*list)[0]})
 		}
 	}

@@ -318,8 +318,8 @@ func TestHistoriesCatchPlantedBugs(t *testing.T) {
 		"returns are ignored":           ignoring(store.Return),
 		"surprises are ignored":         ignoring(store.Surprise),
 		"late series count as sealed": func(p *part) {
-			for i := range p.members.list {
-				p.members.list[i].through = p.sealed
+			for i := range p.members.List {
+				p.members.List[i].Through = p.sealed
 			}
 		},
 	} {

@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/node/kernel"
+	"harborline.example/tidemark/internal/read/node/summary/tight"
 	"harborline.example/tidemark/internal/store"
 )
 
@@ -46,7 +47,7 @@ type retirees struct {
 	index index
 }
 
-func (rs *retirees) bytes() int                 { return sizeOf(rs.list) + sizeOf(rs.index) }
+func (rs *retirees) bytes() int                 { return tight.Bytes(rs.list) + tight.Bytes(rs.index) }
 func (rs *retirees) count() int                 { return len(rs.list) }
 func (rs *retirees) key(i int) store.ID         { return rs.list[i].series.ID }
 func (rs *retirees) is(i int, id store.ID) bool { return rs.list[i].series.Same(id) }
@@ -65,7 +66,7 @@ func (rs *retirees) add(r retiree) {
 		rs.list[i] = r
 		return
 	}
-	rs.list = appendTight(rs.list, r)
+	rs.list = tight.Append(rs.list, r)
 	rs.index = extend(rs.index, rs)
 }
 
@@ -128,7 +129,7 @@ func (p *part) dropRetireesLocked() {
 		return done
 	})
 	if len(rs.list) < had {
-		rs.list = shrink(rs.list)
+		rs.list = tight.Shrink(rs.list)
 		rs.index = extend(nil, rs)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/lane"
+	"harborline.example/tidemark/internal/read/node/summary/members"
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/store"
 )
@@ -21,7 +22,7 @@ type run struct {
 	part    *part
 	mark    store.Mark
 	floor   int64 // that the part had absorbed
-	members members
+	members members.Set
 	through map[store.Key]int64 // of the retirees whose watermarks are before the end
 	// rows has the row in table of each of the part's groups that has members, or -1. If closed, the table takes no other groups.
 	rows     []int32
@@ -47,18 +48,15 @@ func (p *part) newRunLocked(stretch span, groups []int32) *run {
 			r.rows[g] = int32(r.table.Group(p.groups[g].labels()))
 		}
 	}
-	r.members.layouts = p.members.layouts
-	if !r.closed {
-		r.members.list = make([]member, 0, len(p.members.list))
-	}
-	for _, m := range p.members.list {
-		if r.closed {
-			m.lanes = p.members.lanesIn(&m, func(g int32) bool { return r.rows[g] >= 0 })
+	r.members = p.members.Snapshot(func(m *members.Member) lane.Mask {
+		switch {
+		case m.Through < stretch.from:
+			return 0
+		case r.closed:
+			return p.members.LanesIn(m, func(g int32) bool { return r.rows[g] >= 0 })
 		}
-		if m.lanes != 0 && m.through >= stretch.from {
-			r.members.list = append(r.members.list, m)
-		}
-	}
+		return m.Lanes
+	})
 	for i := range p.retired.list {
 		if x := &p.retired.list[i]; x.group != returned && x.through < stretch.to {
 			r.through[x.series.Key()] = x.through
@@ -69,7 +67,7 @@ func (p *part) newRunLocked(stretch span, groups []int32) *run {
 
 // bytes estimates the memory that the run takes until its panes are packed.
 func (r *run) bytes() int64 {
-	return r.expected + int64(len(r.members.list))*int64(unsafe.Sizeof(member{}))
+	return r.expected + int64(len(r.members.List))*int64(unsafe.Sizeof(members.Member{}))
 }
 
 func (r *run) wanted() bool { return r.err == nil && !r.part.summary.gone.Load() }

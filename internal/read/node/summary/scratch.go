@@ -2,12 +2,14 @@ package summary
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/read/node/kernel"
+	"harborline.example/tidemark/internal/read/node/summary/members"
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
@@ -35,7 +37,7 @@ type scratch struct {
 	bins    partial.Bins
 
 	// These are for one batch.
-	behind, moved, batch []member
+	behind, moved, batch []members.Member
 	tasks                []task
 	strips               []store.Strip
 	unsettled            []lane.Mask
@@ -124,3 +126,5 @@ func (sc *scratch) runnerOf(s *summary) *kernel.Runner {
 	}
 	return sc.runner
 }
+
+func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }

@@ -3,6 +3,8 @@ package summary
 import (
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/read/node/summary/members"
+	"harborline.example/tidemark/internal/read/node/summary/memo"
 	"harborline.example/tidemark/internal/store"
 )
 
@@ -16,7 +18,7 @@ type sealer struct {
 }
 
 // seal does the part's upkeep. m may be nil. keep says that other parts will want the same values from it.
-func (p *part) seal(sc *scratch, m *memo, keep bool) error {
+func (p *part) seal(sc *scratch, m *memo.Memo, keep bool) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.usableLocked() {
@@ -57,7 +59,7 @@ func (s *summary) lastSealable(now int64) int64 {
 }
 
 // newSealerLocked moves the part's own watermark to the last step that has come, or is about to.
-func (p *part) newSealerLocked(sc *scratch, m *memo, keep bool) *sealer {
+func (p *part) newSealerLocked(sc *scratch, m *memo.Memo, keep bool) *sealer {
 	s := p.summary
 	p.sealed = max(p.sealed, s.lastSealable(sc.now))
 	if p.stage == ready && p.eagerLocked(sc.now) {
@@ -72,7 +74,7 @@ func (sl *sealer) sealAll() (err error) {
 	if sl.summary.window.Step == 0 {
 		return nil
 	}
-	for at := 0; at < len(sl.members.list) && err == nil && sl.makeWay(); {
+	for at := 0; at < len(sl.members.List) && err == nil && sl.makeWay(); {
 		at, err = sl.sealMembers(at)
 	}
 	for at := 0; at < len(sl.retired.list) && err == nil && sl.makeWay(); {
@@ -106,15 +108,15 @@ func (p *part) makeWayLocked(sc *scratch) bool {
 
 // sealMembers seals a batch of members from a place on, and returns the place after them.
 func (sl *sealer) sealMembers(from int) (next int, err error) {
-	s, sc, list := sl.summary, sl.sc, sl.members.list
+	s, sc, list := sl.summary, sl.sc, sl.members.List
 	to := min(from, len(list))
 	from = to
 	behind := sc.behind[:0]
 	for most := s.stripsAtOnce(s.steps(sl.sealed, sl.sealed)); to < len(list); to++ {
-		if len(behind) >= most && list[to].strip != list[to-1].strip {
+		if len(behind) >= most && list[to].Strip != list[to-1].Strip {
 			break
 		}
-		if list[to].through < sl.sealed {
+		if list[to].Through < sl.sealed {
 			behind = append(behind, list[to])
 		}
 	}
@@ -130,20 +132,20 @@ func (sl *sealer) sealMembers(from int) (next int, err error) {
 	if err := sl.foldTasks(tasks); err != nil {
 		return 0, err
 	}
-	sl.members.replace(from, to, moved)
+	sl.members.Replace(from, to, moved)
 	return from + len(moved), nil
 }
 
 // progressOf returns how far the strips of some members are final, until the next call. It may tell of other lanes too.
-func (sl *sealer) progressOf(members []member) ([]store.Progress, error) {
+func (sl *sealer) progressOf(some []members.Member) ([]store.Progress, error) {
 	sc, m := sl.sc, sl.memo
 	if m == nil {
-		return sl.askProgress(sc.stripsOf(members))
+		return sl.askProgress(sc.stripsOf(some))
 	}
-	m.revise(sl.feed.revision.Load())
+	m.Revise(sl.feed.revision.Load())
 	sc.strips = sc.strips[:0]
-	for i := range members {
-		if id := members[i].strip; !m.hasProgress(id) && (i == 0 || id != members[i-1].strip) {
+	for i := range some {
+		if id := some[i].Strip; !m.HasProgress(id) && (i == 0 || id != some[i-1].Strip) {
 			sc.strips = append(sc.strips, store.Strip{ID: id, Mask: lane.Full})
 		}
 	}
@@ -152,11 +154,11 @@ func (sl *sealer) progressOf(members []member) ([]store.Progress, error) {
 		if err != nil {
 			return nil, err
 		}
-		m.keepProgress(sc.strips, progress)
+		m.KeepProgress(sc.strips, progress)
 	}
 	sc.progress = sc.progress[:0]
-	for i := range members {
-		sc.progress = m.appendProgress(sc.progress, int32(i), members[i].strip)
+	for i := range some {
+		sc.progress = m.AppendProgress(sc.progress, int32(i), some[i].Strip)
 	}
 	return sc.progress, nil
 }
@@ -186,7 +188,7 @@ func (sl *sealer) askProgress(strips []store.Strip) ([]store.Progress, error) {
 
 // advance returns some members with their new watermarks, and the steps that those pass. progress is of the members that are
 // behind the part.
-func (sl *sealer) advance(members []member, progress []store.Progress) (moved []member, tasks []task) {
+func (sl *sealer) advance(some []members.Member, progress []store.Progress) (moved []members.Member, tasks []task) {
 	s, sc := sl.summary, sl.sc
 	moved, tasks = sc.moved[:0], sc.tasks[:0]
 	var (
@@ -194,27 +196,27 @@ func (sl *sealer) advance(members []member, progress []store.Progress) (moved []
 		last  span
 		g     leaf.Grid
 	)
-	for _, m := range members {
-		if m.through >= sl.sealed {
-			moved = appendMember(moved, m)
+	for _, m := range some {
+		if m.Through >= sl.sealed {
+			moved = members.Append(moved, m)
 			continue
 		}
 		for ; len(progress) > 0 && progress[0].Index == index; progress = progress[1:] {
 			pr, piece := &progress[0], m
-			piece.lanes &= pr.Lanes
-			if piece.lanes == 0 {
+			piece.Lanes &= pr.Lanes
+			if piece.Lanes == 0 {
 				continue
 			}
-			piece.through = sl.sealed
+			piece.Through = sl.sealed
 			if pr.Final < sl.sealed {
-				piece.through = max(m.through, s.lastStep(max(pr.Final, never)))
+				piece.Through = max(m.Through, s.lastStep(max(pr.Final, never)))
 			}
-			m.lanes &^= pr.Lanes
-			moved = appendMember(moved, piece)
-			if piece.through+s.window.Step == sl.sealed {
-				sl.waiting += piece.lanes.Len()
+			m.Lanes &^= pr.Lanes
+			moved = members.Append(moved, piece)
+			if piece.Through+s.window.Step == sl.sealed {
+				sl.waiting += piece.Lanes.Len()
 			}
-			if passed := (span{m.through, piece.through}); passed != last { // Most members pass the same steps.
+			if passed := (span{m.Through, piece.Through}); passed != last { // Most members pass the same steps.
 				last = passed
 				g = s.steps(max(passed.from+1, sl.lo), passed.to)
 			}
@@ -222,8 +224,8 @@ func (sl *sealer) advance(members []member, progress []store.Progress) (moved []
 				tasks = appendTask(tasks, task{piece, g})
 			}
 		}
-		if m.lanes != 0 { // They have retired, or are newer than the progress.
-			moved = appendMember(moved, m)
+		if m.Lanes != 0 { // They have retired, or are newer than the progress.
+			moved = members.Append(moved, m)
 		}
 		index++
 	}
@@ -234,8 +236,8 @@ func (sl *sealer) advance(members []member, progress []store.Progress) (moved []
 
 // appendTask appends t, or joins it with the last.
 func appendTask(tasks []task, t task) []task {
-	if n := len(tasks) - 1; n >= 0 && tasks[n].strip == t.strip && tasks[n].grid == t.grid {
-		tasks[n].lanes |= t.lanes
+	if n := len(tasks) - 1; n >= 0 && tasks[n].Strip == t.Strip && tasks[n].grid == t.grid {
+		tasks[n].Lanes |= t.Lanes
 		return tasks
 	}
 	return append(tasks, t)
@@ -263,9 +265,9 @@ func (sl *sealer) sealRetirees(from int) (next int, err error) {
 // completeLocked returns the least watermark.
 func (p *part) completeLocked() int64 {
 	least := p.sealed
-	for _, m := range p.members.list {
-		if m.lanes != 0 {
-			least = min(least, m.through)
+	for _, m := range p.members.List {
+		if m.Lanes != 0 {
+			least = min(least, m.Through)
 		}
 	}
 	for i := range p.retired.list {

@@ -9,6 +9,7 @@ import (
 	"unsafe"
 
 	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/read/node/summary/tight"
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -39,7 +40,7 @@ func (sl *slab) find(group int32) (int, bool) {
 	return slices.BinarySearchFunc(sl.records, record{group: group}, byGroup)
 }
 
-func (sl *slab) bytes() int { return int(unsafe.Sizeof(*sl)) + sizeOf(sl.records) + cap(sl.data) }
+func (sl *slab) bytes() int { return int(unsafe.Sizeof(*sl)) + tight.Bytes(sl.records) + cap(sl.data) }
 
 // renumber changes the groups' numbers, and drops those that get a negative one.
 func (sl *slab) renumber(to func(int32) int32) {

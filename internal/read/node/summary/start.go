@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/read/node/summary/members"
 	"harborline.example/tidemark/internal/store"
 )
 
@@ -61,7 +62,7 @@ func (p *part) start(sc *scratch) error {
 		p.horizon = horizon
 		p.lo = forever
 		p.absorbLocked(sc)
-		p.members.compact(nil)
+		p.members.Compact(nil)
 		if err = p.newSealerLocked(sc, nil, false).sealAll(); err != nil { // It only sets the watermarks.
 			return
 		}
@@ -99,7 +100,7 @@ func (p *part) adoptLocked(in span, sc *scratch, between func() error) error {
 		case err != nil:
 			return err
 		case picked.Len() == 0:
-			p.members.add(a.live)
+			p.members.Add(a.live)
 			return nil
 		}
 		a.live = slices.Grow(a.live, len(picked.Strips))
@@ -118,7 +119,7 @@ type adoption struct {
 	sc      *scratch
 	from    int64 // the samples of retired series matter only from this time on
 	classes classGroups
-	live    []arrival
+	live    []members.Arrival
 }
 
 func (a *adoption) takeStrip(picked *store.Picked, strip int) {

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborline.example/tidemark/internal/read/node/summary/memo"
 	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
 )
@@ -91,10 +92,10 @@ func (k *Keeper) sealAll(due []*part, sc *scratch) {
 		return cmp.Or(strings.Compare(x.leaf.Series, y.leaf.Series), cmp.Compare(x.leaf.Reach, y.leaf.Reach),
 			cmp.Compare(x.window.Step, y.window.Step), cmp.Compare(b.size.Load(), a.size.Load()))
 	})
-	var m *memo
+	var m *memo.Memo
 	if len(due) > 1 {
-		m = memos.Get().(*memo)
-		defer m.release()
+		m = memo.Get()
+		defer m.Release()
 	}
 	for len(due) > 0 {
 		n, first := 1, due[0].summary
@@ -111,7 +112,7 @@ func (k *Keeper) sealAll(due []*part, sc *scratch) {
 		chargeByMembers(due[:n], sc.worker.Worked()-began)
 		due = due[n:]
 		if m != nil {
-			m.forgetValues()
+			m.ForgetValues()
 		}
 	}
 }
@@ -128,7 +129,7 @@ func chargeByMembers(parts []*part, worked time.Duration) {
 	}
 }
 
-func (k *Keeper) upkeep(p *part, sc *scratch, m *memo, keep bool) {
+func (k *Keeper) upkeep(p *part, sc *scratch, m *memo.Memo, keep bool) {
 	if p.failed() {
 		p = p.feed.replace(p)
 		if p != nil {

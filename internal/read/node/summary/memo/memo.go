@@ -1,6 +1,13 @@
-package summary
+// Package memo keeps what upkeep has found during one visit to a feed: how far the strips are final, and their final values under the
+// expression at hand. A series is in many summaries that differ only in filters, grouping, aggregation, step and span. The first
+// evaluates it, and the others only add it to their groups.
+//
+// What is final changes only with news. The feed raises its revision before it tells such news, and that empties the memo. So a
+// part that takes something outdated has yet to absorb the news that makes it dirty.
+package memo
 
 import (
+	"math"
 	"sync"
 	"unsafe"
 
@@ -10,22 +17,23 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
-// maxMemoBytes holds 16 steps of 30,000 strips.
-const maxMemoBytes = 64 << 20
+// maxBytes holds 16 steps of 30,000 strips.
+const maxBytes = 64 << 20
 
-// memo has what upkeep has found during one visit to a feed: how far the strips are final, and their final values under the
-// expression at hand. A series is in many summaries that differ only in filters, grouping, aggregation, step and span. The first
-// evaluates it, and the others only add it to their groups.
-//
-// What is final changes only with news. The feed raises its revision before it tells such news, and that empties the memo. So a
-// part that takes something outdated has yet to absorb the news that makes it dirty.
-type memo struct {
+// Visitor is given each lane of some strips at most once, on a part of the grid outside which it has no value.
+type Visitor struct {
+	Rows  func(strip int, rows *partial.Rows)
+	Steps func(strip, lane int, steps *partial.Steps)
+}
+
+// Memo is for one goroutine at a time. The zero value is ready.
+type Memo struct {
 	revision uint64
 
 	progress stripTable[[2]int32] // a range of told
 	told     []store.Progress
 
-	values stripTable[memoEntry]
+	values stripTable[entry]
 	rows   []lane.Row
 	steps  map[store.Lane]*partial.Steps
 	bytes  int // of steps
@@ -70,48 +78,54 @@ func (t *stripTable[T]) clear() {
 	t.items = t.items[:0]
 }
 
-// memoEntry has some lanes of a strip on a grid. Those that are neither in rows nor in steps have no value there.
-type memoEntry struct {
+// entry has some lanes of a strip on a grid. Those that are neither in rows nor in steps have no value there.
+type entry struct {
 	grid            leaf.Grid
 	lanes           lane.Mask
 	inRows, inSteps lane.Mask
 	rowGrid         leaf.Grid // a part of grid
-	at              int       // in memo.rows
+	at              int       // in Memo.rows
 	note            string
 }
 
-var memos = sync.Pool{New: func() any { return new(memo) }}
+var memos = sync.Pool{New: func() any { return new(Memo) }}
 
-func (m *memo) release() {
+// Get returns an empty memo, which the caller should Release.
+func Get() *Memo { return memos.Get().(*Memo) }
+
+// Release gives up m.
+func (m *Memo) Release() {
 	m.forget()
 	memos.Put(m)
 }
 
-// revise empties the memo unless it is of the revision given.
-func (m *memo) revise(revision uint64) {
+// Revise empties the memo unless it is of the revision given.
+func (m *Memo) Revise(revision uint64) {
 	if revision != m.revision {
 		m.revision = revision
 		m.forget()
 	}
 }
 
-func (m *memo) forget() {
+func (m *Memo) forget() {
 	m.progress.clear()
 	m.told = m.told[:0]
-	m.forgetValues()
+	m.ForgetValues()
 }
 
-func (m *memo) forgetValues() {
+// ForgetValues keeps only the progress, as for another expression.
+func (m *Memo) ForgetValues() {
 	m.values.clear()
 	m.rows = m.rows[:0]
 	m.steps = nil
 	m.bytes = 0
 }
 
-func (m *memo) hasProgress(id store.StripID) bool { return m.progress.find(id) != nil }
+// HasProgress reports whether AppendProgress knows of a strip.
+func (m *Memo) HasProgress(id store.StripID) bool { return m.progress.find(id) != nil }
 
-// keepProgress takes the store's answer about some strips.
-func (m *memo) keepProgress(strips []store.Strip, progress []store.Progress) {
+// KeepProgress takes the store's answer about some strips.
+func (m *Memo) KeepProgress(strips []store.Strip, progress []store.Progress) {
 	for i, strip := range strips {
 		from := int32(len(m.told))
 		for ; len(progress) > 0 && int(progress[0].Index) == i; progress = progress[1:] {
@@ -123,8 +137,8 @@ func (m *memo) keepProgress(strips []store.Strip, progress []store.Progress) {
 	}
 }
 
-// appendProgress appends what the memo has of a strip, under an index.
-func (m *memo) appendProgress(dst []store.Progress, index int32, id store.StripID) []store.Progress {
+// AppendProgress appends what the memo has of a strip, under an index.
+func (m *Memo) AppendProgress(dst []store.Progress, index int32, id store.StripID) []store.Progress {
 	told := m.progress.find(id)
 	if told == nil {
 		return dst
@@ -136,8 +150,11 @@ func (m *memo) appendProgress(dst []store.Progress, index int32, id store.StripI
 	return dst
 }
 
-// has reports whether the memo knows some lanes of a strip on g.
-func (m *memo) has(strip store.Strip, g leaf.Grid) bool {
+// Strips counts those that have values.
+func (m *Memo) Strips() int { return len(m.values.items) }
+
+// Has reports whether the memo knows some lanes of a strip on g.
+func (m *Memo) Has(strip store.Strip, g leaf.Grid) bool {
 	e := m.values.find(strip.ID)
 	if e == nil || strip.Mask&^e.lanes != 0 {
 		return false
@@ -150,11 +167,11 @@ func (m *memo) has(strip store.Strip, g leaf.Grid) bool {
 	return within && aligned && strip.Mask&e.inSteps == 0
 }
 
-// visit gives what the memo has of a strip, as strip i.
-func (m *memo) visit(i int, strip store.Strip, g leaf.Grid, v stripVisitor) {
+// Visit gives what the memo has of a strip, as strip i.
+func (m *Memo) Visit(i int, strip store.Strip, g leaf.Grid, v Visitor) {
 	e := m.values.find(strip.ID)
 	for l := range (strip.Mask & e.inSteps).All() {
-		v.steps(i, l, m.steps[store.Lane{Strip: strip.ID, Lane: uint8(l)}])
+		v.Steps(i, l, m.steps[store.Lane{Strip: strip.ID, Lane: uint8(l)}])
 	}
 	if strip.Mask&e.inRows == 0 {
 		return
@@ -170,14 +187,14 @@ func (m *memo) visit(i int, strip store.Strip, g leaf.Grid, v stripVisitor) {
 	}
 	if g.N > 0 {
 		m.view.Reset(g, strip.Mask&e.inRows, rows, e.note)
-		v.rows(i, &m.view)
+		v.Rows(i, &m.view)
 	}
 }
 
-// recorder returns a visitor that passes the values of some strips on to v, and keeps them if they are worth more than what the
+// Recorder returns a visitor that passes the values of some strips on to v, and keeps them if they are worth more than what the
 // memo has.
-func (m *memo) recorder(strips []store.Strip, g leaf.Grid, v stripVisitor) stripVisitor {
-	if len(m.rows)*int(unsafe.Sizeof(lane.Row{}))+m.bytes > maxMemoBytes {
+func (m *Memo) Recorder(strips []store.Strip, g leaf.Grid, v Visitor) Visitor {
+	if len(m.rows)*int(unsafe.Sizeof(lane.Row{}))+m.bytes > maxBytes {
 		return v
 	}
 	m.recording = m.recording[:0]
@@ -185,27 +202,27 @@ func (m *memo) recorder(strips []store.Strip, g leaf.Grid, v stripVisitor) strip
 		place := -1
 		if old := m.values.find(strip.ID); old == nil || old.lanes.Len() <= strip.Mask.Len() {
 			place = len(m.values.items)
-			m.values.put(strip.ID, memoEntry{grid: g, lanes: strip.Mask})
+			m.values.put(strip.ID, entry{grid: g, lanes: strip.Mask})
 		}
 		m.recording = append(m.recording, place)
 	}
 	recorder := v
-	recorder.rows = func(i int, rows *partial.Rows) {
+	recorder.Rows = func(i int, rows *partial.Rows) {
 		if place := m.recording[i]; place >= 0 {
 			m.keepRows(&m.values.items[place], rows)
 		}
-		v.rows(i, rows)
+		v.Rows(i, rows)
 	}
-	recorder.steps = func(i, l int, steps *partial.Steps) {
+	recorder.Steps = func(i, l int, steps *partial.Steps) {
 		if place := m.recording[i]; place >= 0 {
 			m.keepSteps(&m.values.items[place], store.Lane{Strip: strips[i].ID, Lane: uint8(l)}, steps)
 		}
-		v.steps(i, l, steps)
+		v.Steps(i, l, steps)
 	}
 	return recorder
 }
 
-func (m *memo) keepRows(e *memoEntry, rows *partial.Rows) {
+func (m *Memo) keepRows(e *entry, rows *partial.Rows) {
 	e.inRows = rows.Mask
 	e.rowGrid = rows.Grid
 	e.note = rows.Note
@@ -213,12 +230,12 @@ func (m *memo) keepRows(e *memoEntry, rows *partial.Rows) {
 	m.rows = append(m.rows, rows.V...)
 }
 
-func (m *memo) keepSteps(e *memoEntry, at store.Lane, steps *partial.Steps) {
+func (m *Memo) keepSteps(e *entry, at store.Lane, steps *partial.Steps) {
 	if m.steps == nil {
 		m.steps = map[store.Lane]*partial.Steps{}
 	}
 	kept := new(partial.Steps)
-	kept.CopyUntil(steps, forever)
+	kept.CopyUntil(steps, math.MaxInt64)
 	m.steps[at] = kept
 	e.inSteps |= lane.Only(int(at.Lane))
 	m.bytes += kept.Bytes()
