@@ -130,29 +130,35 @@ func sharesOf(counts *[65]uint16) (s shares) {
 	return s
 }
 
-// codeState is what a decoder does in one state: it gives a number of some length, and moves to state next plus a number of nextBits.
-type codeState struct{ length, nextBits, next, allBits uint8 }
+// codeState is what a decoder does in one state. It moves to state next plus a number of nextBits, and gives a number of some length.
+// Its four bytes are allBits, nextBits, next and length.
+type codeState uint32
+
+func (e codeState) allBits() uint  { return uint(e & 63) }
+func (e codeState) nextBits() uint { return uint(e >> 8 & 63) }
+func (e codeState) next() uint64   { return uint64(e >> 16 & 0xff) }
+func (e codeState) length() uint   { return uint(e >> 24 & 63) }
+
+// moves is a constant: the state with each number, for length 0. A length with share s numbers its states from s.
+var moves = func() (all [2 * states]codeState) {
+	for x := 1; x < len(all); x++ {
+		nextBits := stateBits + 1 - bits.Len(uint(x))
+		all[x] = codeState(nextBits | nextBits<<8 | (x<<nextBits-states)<<16)
+	}
+	return all
+}()
 
 // table deals the states out to the lengths.
-func (s *shares) table() (t [states]codeState) {
+func (s *shares) table(t *[states]codeState) {
 	const stride = 43 // odd, so that it reaches every state, and large, so that each length's states are spread out
-	at := 0
-	for length, share := range s {
-		for range share {
-			t[at].length = uint8(length)
-			at = (at + stride) % states
+	at := uint(0)
+	for length := 0; at < states*stride; length++ {
+		share, ofLength := uint(s[length]), codeState(length<<24|(max(length, 1)-1))
+		for _, e := range moves[share : 2*share] {
+			t[at%states] = e + ofLength
+			at += stride
 		}
 	}
-	seen := *s
-	for i := range t {
-		e := &t[i]
-		x := seen[e.length]
-		seen[e.length]++
-		e.nextBits = uint8(stateBits + 1 - bits.Len8(x))
-		e.next = x<<e.nextBits - states
-		e.allBits = e.nextBits + max(e.length, 1) - 1
-	}
-	return t
 }
 
 // bitWriter appends numbers of up to 56 bits, least significant bit first.
@@ -190,11 +196,12 @@ func (w *bitWriter) putShares(s *shares) {
 // appendBits appends the shares, the first state, and the first n numbers of c.
 func (c *coding) appendBits(dst []byte, n int) []byte {
 	s := sharesOf(&c.counts)
-	table := s.table()
+	var table [states]codeState
+	s.table(&table)
 	// before[length][state] is the state that gives that length and can move to state.
 	var before [maxLength + 1][states]uint8
 	for state, e := range &table {
-		fill(before[e.length][e.next:][:1<<e.nextBits], uint8(state))
+		fill(before[e.length()][e.next():][:1<<e.nextBits()], uint8(state))
 	}
 	var path [MaxSamples + 1]uint8
 	for i := n - 1; i >= 0; i-- {
@@ -205,7 +212,7 @@ func (c *coding) appendBits(dst []byte, n int) []byte {
 	w.put(uint64(path[0]), stateBits)
 	for i, x := range c.rest[:n] {
 		e := table[path[i]]
-		w.put((uint64(path[i+1]-e.next)|x<<e.nextBits)&masks[e.allBits], uint(e.allBits))
+		w.put(((uint64(path[i+1])-e.next())|x<<e.nextBits())&masks[e.allBits()], e.allBits())
 	}
 	return w.finish()
 }
@@ -261,28 +268,20 @@ func readCoded[N number](out *[MaxSamples]N, src *Input, origin, center int64, t
 		src.Fail()
 		return
 	}
-	table := s.table()
-	state := uint8(data.word(bit))
-	bit += stateBits
-
-	var rest Column
-	signed := uint64(^method/unsignedRest) & 1
-	for i := 1; i < to && bit <= end; i++ {
-		e, word := table[state%states], data.word(bit)
-		state = e.next + uint8(word&masks[e.nextBits])
-		bit += uint(e.allBits)
-		x := (word&masks[e.allBits])>>(e.nextBits&63) | 1<<(e.length&63)>>1
-		rest[i%MaxSamples] = int64(x>>signed ^ -(x & signed))
-	}
-	if bit > end {
+	var table [states]codeState
+	s.table(&table)
+	var rest [MaxSamples]uint64
+	if decodeNumbers(rest[1:max(to, 1)], &table, data, bit, end) > end {
 		src.Fail()
 		return
 	}
 
-	out[0] = N(origin)
+	signed := uint64(^method/unsignedRest) & 1
 	y, step := origin, center
+	out[0] = N(origin)
 	for i := 1; i < to; i++ {
-		switch r := rest[i%MaxSamples]; method & orderMask {
+		x := rest[i%MaxSamples]
+		switch r := int64(x>>signed ^ -(x & signed)); method & orderMask {
 		case 0:
 			y = origin + center + r
 		case 1:
@@ -293,4 +292,18 @@ func readCoded[N number](out *[MaxSamples]N, src *Input, origin, center int64, t
 		}
 		out[i%MaxSamples] = N(y)
 	}
+}
+
+// decodeNumbers reads the first state at a bit, and fills out. It returns the bit after those, and stops once that is beyond end.
+func decodeNumbers(out []uint64, table *[states]codeState, data source, bit, end uint) uint {
+	state := data.word(bit)
+	bit += stateBits
+	for i := 0; i < len(out) && bit <= end; i++ {
+		e := table[state%states]
+		word := data.word(bit) & masks[e.allBits()]
+		bit += e.allBits()
+		state = e.next() + word&masks[e.nextBits()]
+		out[i] = word>>e.nextBits() | 1<<e.length()>>1
+	}
+	return bit
 }

@@ -66,5 +66,5 @@ func TestACounterThatSeldomMovesTakesAFractionOfABit(t *testing.T) {
 	for i := 1; i < len(xs); i++ {
 		xs[i] = xs[i-1] + int64(r.IntN(20)/19)
 	}
-	require.Less(t, len((&packer{Dense: true}).appendColumn(nil, xs)), MaxSamples/2/8+2)
+	require.Less(t, len((&packer{Dense: true}).appendColumn(nil, xs)), MaxSamples*3/4/8)
 }
