@@ -114,8 +114,21 @@ type joinFlags struct {
 	Controllers []address `default:"127.0.0.1:9491" placeholder:"HOST:PORT" help:"The controllers' --cluster-listen addresses (default ${default})."`
 }
 
+// nodeFlags are those that `up` passes on to its nodes.
+type nodeFlags struct {
+	DenseAfter duration `placeholder:"32d" help:"Pack samples densely once they are this old (default 32d). That saves about a fifth of their disk, but long ranges read them several times more slowly."`
+}
+
+func (f nodeFlags) args() []string {
+	if f.DenseAfter == 0 {
+		return nil
+	}
+	return []string{"--dense-after", f.DenseAfter.String()}
+}
+
 type nodeCmd struct {
 	joinFlags
+	nodeFlags
 	Zone string `placeholder:"NAME" help:"The node's failure domain, such as its machine or rack. A shard's copies go to different zones if there are enough."`
 	memberFlags
 
@@ -131,6 +144,7 @@ func (cmd nodeCmd) Run(c console) error {
 	}
 	shell.Zone = cmd.Zone
 	cfg := node.Config{Config: shell, Controllers: addressTexts(cmd.Controllers), CheckpointEvery: cmd.TestCheckpointEvery, Breakpoints: cmd.TestBreakpoints}
+	cfg.DenseAfter = time.Duration(cmd.DenseAfter)
 	if cmd.TestBackfill != nil {
 		cfg.BackfillLimit = func() time.Duration { return time.Duration(*cmd.TestBackfill) }
 	}

@@ -39,6 +39,7 @@ type upCmd struct {
 	Memory      size       `placeholder:"8GiB" help:"Memory for the whole cluster. The default is 60% of the machine's."`
 	LogLevel    slog.Level `default:"info" help:"debug, info, warn or error."`
 	clusterFlags
+	nodeFlags
 	gatewayFlags
 	accessFlags
 	lifeline
@@ -195,12 +196,13 @@ func (cmd *upCmd) command(s local.Slot, all []local.Slot) *exec.Cmd {
 	listen, memory, cores := s.HTTP, cmd.memory/8, runtime.GOMAXPROCS(0)
 	switch s.Role {
 	case cluster.Controller:
-		args = append(append(args, "--peers", strings.Join(controllers, ","), "--nodes", strconv.Itoa(len(nodes))), cmd.args()...)
+		args = append(append(args, "--peers", strings.Join(controllers, ","), "--nodes", strconv.Itoa(len(nodes))), cmd.clusterFlags.args()...)
 		if !cmd.wasReady.Load() {
 			args = append(args, "--init-until", time.Now().Add(time.Hour).Format(time.RFC3339))
 		}
 	case cluster.Node:
 		args = append(args, "--controllers", strings.Join(controllers, ","))
+		args = append(args, cmd.nodeFlags.args()...)
 		memory, cores = cmd.memory/4*3/int64(len(nodes)), min(cores, max(2, 3*cores/len(nodes)))
 	case cluster.Gateway:
 		args = append(args, "--controllers", strings.Join(controllers, ","), "--no-auth="+strconv.FormatBool(cmd.NoAuth),

@@ -12,7 +12,7 @@ import (
 	"harborline.example/tidemark/internal/store/storetest"
 )
 
-func TestAFileShrinksOnceNoPanelOfADayReadsIt(t *testing.T) {
+func TestAFileShrinksOnceNoPanelOfAMonthReadsIt(t *testing.T) {
 	const hour = 3600_000
 	sh, r := storetest.New(t), rand.New(rand.NewPCG(1, 1))
 	var values [5]float64
@@ -34,6 +34,6 @@ func TestAFileShrinksOnceNoPanelOfADayReadsIt(t *testing.T) {
 		return sh.Usage().Bytes
 	}
 	hot := sizeAt(4 * hour)
-	require.Greater(t, sizeAt(28*hour), hot)
-	require.Less(t, sizeAt(30*hour), hot*9/10)
+	require.Greater(t, sizeAt(32*24*hour+3*hour), hot)
+	require.Less(t, sizeAt(32*24*hour+5*hour), hot*9/10)
 }

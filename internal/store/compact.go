@@ -20,8 +20,9 @@ const (
 	retentionShare = 8
 	// minSpan is for a shard whose newest samples are old, unless the retention is short.
 	minSpan = 2 * 3600_000
-	// A file is cold once its samples are this much older than the shard's newest, so that no panel of a day reads it.
-	coldAfter = 25 * 3600_000
+	// defaultDenseAfter spares panels of a month. Dense files take a fifth less disk, but a long panel reads their busy series several
+	// times more slowly. A shorter time suits a cluster that is short of disk, and whose panels are short. See journal/dense-files.md.
+	defaultDenseAfter = 32 * 24 * time.Hour
 )
 
 // Compact deletes the files that are below the floor and merges those that are due, densely if they are cold. The store calls it after each
@@ -42,7 +43,7 @@ func (sh *Shard) Compact() error {
 			if !fits {
 				return nil
 			}
-			err = sh.merge(inputs, p.floor, allCold(inputs, files))
+			err = sh.merge(inputs, p.floor, sh.store.allCold(inputs, files))
 			release()
 		} else if err = sh.purge(); err == nil {
 			return sh.wrap(sh.condense())
@@ -54,12 +55,12 @@ func (sh *Shard) Compact() error {
 	return nil
 }
 
-// allCold reports whether some of a shard's files are all cold.
-func allCold(some, files []*file) bool {
+// allCold reports whether some of a shard's files are all old enough to be packed densely.
+func (s *Store) allCold(some, files []*file) bool {
 	newestOf := func(files []*file) float64 {
 		return float64(slices.MaxFunc(files, func(a, b *file) int { return cmp.Compare(a.newest(), b.newest()) }).newest())
 	}
-	return newestOf(some)+coldAfter < newestOf(files)
+	return newestOf(some)+float64(s.denseAfter.Milliseconds()) < newestOf(files)
 }
 
 // condense packs one cold file densely, if one is not yet, and will be kept for another day. One at a time is enough, since
@@ -71,8 +72,9 @@ func (sh *Shard) condense() error {
 	}
 	files = p.covered(files)
 	for i, f := range files {
-		staysLong := float64(f.newest())-coldAfter > float64(p.floor)
-		if inputs := files[i : i+1]; !f.Dense && staysLong && allCold(inputs, files) {
+		const day = 24 * 3600_000
+		staysLong := float64(f.newest())-day > float64(p.floor)
+		if inputs := files[i : i+1]; !f.Dense && staysLong && sh.store.allCold(inputs, files) {
 			release, fits := sh.store.reserve(inputs)
 			if !fits {
 				return nil

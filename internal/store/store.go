@@ -37,6 +37,8 @@ type Options struct {
 	MaxExemplarBytes int64
 	// MaxMappings is the kernel's limit for the process, and 0 is none.
 	MaxMappings int64
+	// DenseAfter is how much older than a shard's newest sample a file must be, to be packed smaller and slower to read. 0 is 32 days.
+	DenseAfter time.Duration
 	// Spare returns the bytes of the disk that merges may use. By default there is no limit.
 	Spare func() int64
 	// SyncDir stands in for wire.SyncDir where the folders of shards are opened and dropped. It is for tests.
@@ -65,6 +67,7 @@ type Store struct {
 	workers             sync.WaitGroup
 	compactions, scrubs chore
 
+	denseAfter               time.Duration
 	maxMetadata, maxMappings int64
 	shards                   atomic.Int64 // len(open)
 	exemplarShare            exemplarShare
@@ -89,6 +92,7 @@ func Open(dir string, opts Options) (*Store, error) {
 		open: map[cluster.ShardID]*Shard{}, imports: map[cluster.ShardID]bool{}, maxMetadata: cmp.Or(opts.MaxMetadataBytes, math.MaxInt64),
 		maxMappings: cmp.Or(opts.MaxMappings, math.MaxInt64),
 	}
+	s.denseAfter = cmp.Or(opts.DenseAfter, defaultDenseAfter)
 	s.exemplarShare.budget = cmp.Or(opts.MaxExemplarBytes, math.MaxInt64)
 	if opts.SyncDir != nil {
 		s.syncDir = opts.SyncDir

@@ -32,6 +32,8 @@ const (
 type Config struct {
 	process.Config
 	Controllers []string
+	// DenseAfter is as in store.Options.
+	DenseAfter time.Duration
 	// BackfillLimit is nil except in tests of young summaries.
 	BackfillLimit func() time.Duration
 	// CheckpointEvery is 0 except in tests that need files soon.
@@ -136,7 +138,7 @@ func openShards(p *process.Process, agent *member.Agent, cfg Config) (*host.Host
 	damage := newDamages()
 	st, err := store.Open(filepath.Join(p.Dir, shardsDir), store.Options{
 		MaxMetadataBytes: p.Memory / 16, MaxExemplarBytes: p.Memory / 32, MaxMappings: maxMappings(),
-		Logger: p.Logger, Registerer: p.Registry,
+		Logger: p.Logger, Registerer: p.Registry, DenseAfter: cfg.DenseAfter,
 		OnDamage: damage.report, Spare: func() int64 { return host.Spare(p.Dir) },
 	})
 	if err != nil {
