@@ -43,6 +43,7 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 		res.Fenced, res.Fence, res.FenceAge = true, fence, time.Since(sh.fencedAt)
 		b.News = nil
 	} else if b.Deletion != nil {
+		res.Unlisted = b.Stamped && sh.Listing() == batch.Unlisted
 		return sh.applyDeletion(pos, b, res)
 	} else if b.Step != nil && sh.clears(pos, b.Step) {
 		return sh.applyClearing(pos, b.Step, res)

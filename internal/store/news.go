@@ -32,10 +32,29 @@ func (n *news) add(before, index uint64, pods []placement.Pod) {
 	for _, p := range pods {
 		n.items = append(n.items, newsItem{p, index})
 	}
-	old := len(n.items) - maxNews/2
-	if len(n.items) > maxNews {
-		n.after, n.items = n.items[old-1].index, slices.Clone(n.items[old:])
+	if len(n.items) <= maxNews {
+		return
 	}
+	n.dropRepeats()
+	if old := len(n.items) - maxNews/2; old > 0 {
+		n.after = n.items[old-1].index
+		n.items = slices.Clone(n.items[old:])
+	}
+}
+
+// dropRepeats keeps the last of equal items, which every reader that would get an earlier one gets too. Each new pod repeats
+// the news of all its metrics.
+func (n *news) dropRepeats() {
+	seen := make(map[placement.Pod]bool, maxNews)
+	kept := len(n.items)
+	for _, item := range slices.Backward(n.items) {
+		if !seen[item.Pod] {
+			seen[item.Pod] = true
+			kept--
+			n.items[kept] = item
+		}
+	}
+	n.items = slices.Delete(n.items, 0, kept)
 }
 
 // Listing says whether the shard's pods may be listed for hints.

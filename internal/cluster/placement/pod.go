@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
@@ -47,6 +48,21 @@ func NewsOf(ls labels.Labels) (news [2]Pod) {
 	}
 	return news
 }
+
+// aboutMetrics is the Name of news that is about no pod. Those of pods and outlines are odd.
+const aboutMetrics = 2
+
+// NewsOfMetric returns what the news must tell of a series besides NewsOf: 128 bits of the SHA-256 of its metric's name.
+func NewsOfMetric(name string) Pod {
+	sum := sha256.Sum256([]byte(name))
+	return Pod{aboutMetrics, binary.LittleEndian.Uint64(sum[:]), binary.LittleEndian.Uint64(sum[8:])}
+}
+
+// NewsOfDeletion returns what the news must tell of a deletion. It passes for the news of a metric that nobody knows.
+func NewsOfDeletion() Pod { return Pod{Name: aboutMetrics} }
+
+// IsAboutMetrics reports whether p is from NewsOfMetric or NewsOfDeletion.
+func (p Pod) IsAboutMetrics() bool { return p.Name == aboutMetrics }
 
 // PodsIn returns the names of the pods of which one is in every series that the matchers select, or nil if they do not list them.
 func PodsIn(ms []*labels.Matcher) (names []uint64) {

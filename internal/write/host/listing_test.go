@@ -39,7 +39,15 @@ func TestNewSeriesNeedShardZeroOnlyOnceHintsMayBeUsed(t *testing.T) {
 		pods, _, _ := sh.News(since)
 		return pods
 	}
+	newsOfDeletion := func() []placement.Pod {
+		sh := r.host(0).Held(0)
+		since := sh.Position()
+		require.NoError(t, g.deleteJob("none"))
+		pods, _, _ := sh.News(since)
+		return pods
+	}
 	require.Empty(t, news("a"))
+	require.Empty(t, newsOfDeletion())
 
 	members := r.control.Map().Members
 	r.control.edit(func(m *cluster.Map) {
@@ -51,8 +59,9 @@ func TestNewSeriesNeedShardZeroOnlyOnceHintsMayBeUsed(t *testing.T) {
 	r.eventually("every shard may be listed", func() bool {
 		return !slices.ContainsFunc(r.shards(), func(id cluster.ShardID) bool { return r.host(1).Held(id).Listing() != batch.Listed })
 	})
-	require.Len(t, news("b"), 1)
+	require.Len(t, news("b"), 2, "its pod and its metric")
+	require.Equal(t, []placement.Pod{placement.NewsOfDeletion()}, newsOfDeletion())
 
 	r.control.edit(func(m *cluster.Map) { m.Members = members })
-	require.Len(t, news("c"), 1, "a gateway may still have a list")
+	require.Len(t, news("c"), 2, "a gateway may still have a list")
 }

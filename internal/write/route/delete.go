@@ -13,6 +13,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/pulse"
@@ -33,6 +34,7 @@ type erasure struct {
 	light     map[cluster.ShardID]bool         // where it will probably find nothing
 	began     time.Time
 	overtaken bool
+	listed    bool // a shard has committed it whose metrics a gateway may have listed
 	receipt   *receipt
 	// openUntil is when no frame that went unanswered can be taken any more.
 	openUntil time.Time
@@ -53,9 +55,14 @@ func (w *Writer) Delete(ctx context.Context, d batch.Deletion) error {
 	defer w.witness.keep()
 	for {
 		e.routeAll(d, since.fences)
-		if err := w.deleteOnRoute(ctx, d, &e); !errors.Is(err, errMoved) {
-			return err
+		err := w.deleteOnRoute(ctx, d, &e)
+		if errors.Is(err, errMoved) {
+			continue
 		}
+		if e.listed {
+			err = cmp.Or(err, w.announce([]placement.Pod{placement.NewsOfDeletion()}, time.Now().Add(w.cfg.Timeout), "the deletion"))
+		}
+		return err
 	}
 }
 
@@ -171,6 +178,7 @@ func (w *Writer) commitSome(ctx context.Context, e *erasure) (failure error) {
 				failure = fmt.Errorf("shard %d is moving a metric", id)
 				w.followRedirect(e, reply[i].Result.Grids)
 			default:
+				e.listed = e.listed || !reply[i].Result.Unlisted
 				w.receipts.note(e.receipt, f[i], reply[i].Position)
 				e.left[id].Fence = reply[i].Position.Index // for its next piece
 				delete(e.left, id)

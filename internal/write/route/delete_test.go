@@ -1,6 +1,7 @@
 package route_test
 
 import (
+	"bytes"
 	"context"
 	"sync"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/write/route"
 	"harborline.example/tidemark/internal/write/routetest"
@@ -35,7 +37,10 @@ func (c *slowDisks) Start(node string, m rpc.Method, req []byte, offered func(rp
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.entries, c.longest = c.entries+len(frame), max(c.longest, len(frame))
+	if !bytes.Equal(frame[0].Data, batch.News([]placement.Pod{placement.NewsOfDeletion()})) {
+		c.entries += len(frame)
+	}
+	c.longest = max(c.longest, len(frame))
 	timer := time.AfterFunc(time.Duration(len(frame))*100*time.Millisecond, func() { c.Cluster.Start(node, m, req, offered, done) })
 	return func() { timer.Stop() }
 }

@@ -6,13 +6,15 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/common/model"
+
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/fault"
 )
 
-// newsroom sends the pods of new series to both of placement.NewsShards, and waits for the first. Queries rely on that to
+// newsroom sends the pods and the metrics of new series to both of placement.NewsShards, and waits for the first. Queries rely on that to
 // skip shards, as package read/gateway/hint explains. One entry is under way at a time, and the requests that wait for it share the next.
 type newsroom struct {
 	mu   sync.Mutex
@@ -31,6 +33,7 @@ type bulletin struct {
 func (r *Request) announce() error {
 	var pods []placement.Pod
 	var last [2]placement.Pod
+	var metrics map[string]bool
 	for _, d := range r.defines {
 		if s := &r.series[d.series]; s.ref == batch.NoRef || s.unlisted {
 			continue
@@ -40,33 +43,45 @@ func (r *Request) announce() error {
 				pods, last[i] = append(pods, p), p
 			}
 		}
+		if name := d.lset.Get(model.MetricNameLabel); !metrics[name] {
+			if metrics == nil {
+				metrics = map[string]bool{}
+			}
+			metrics[name] = true
+			pods = append(pods, placement.NewsOfMetric(name))
+		}
 	}
 	if len(pods) == 0 {
 		return nil
 	}
-	n := &r.w.news
+	return r.w.announce(pods, r.deadline, "the write's new series")
+}
+
+// announce returns once either news shard has some news, which is of what is named.
+func (w *Writer) announce(pods []placement.Pod, deadline time.Time, of string) error {
+	n := &w.news
 	n.mu.Lock()
 	b := n.next
 	if b == nil {
 		b = &bulletin{pods: map[placement.Pod]bool{}, done: make(chan struct{})}
-		go r.w.publish(b, n.last) // which ends when the Writer closes
+		go w.publish(b, n.last) // which ends when the Writer closes
 		n.next = b
 		n.last = b
 	}
 	for _, p := range pods {
 		b.pods[p] = true
 	}
-	if r.deadline.After(b.deadline) {
-		b.deadline = r.deadline
+	if deadline.After(b.deadline) {
+		b.deadline = deadline
 	}
 	n.mu.Unlock()
-	timeout := time.NewTimer(time.Until(r.deadline))
+	timeout := time.NewTimer(time.Until(deadline))
 	defer timeout.Stop()
 	select {
 	case <-b.done:
 		return b.err
 	case <-timeout.C:
-		return fault.Refused("neither of the shards %d took the news of the write's new series in time", placement.NewsShards[cluster.ShardID](r.layout.Layout))
+		return fault.Refused("neither of the shards %d took the news of %s in time", placement.NewsShards[cluster.ShardID](w.cfg.Source.Map().Layout), of)
 	}
 }
 

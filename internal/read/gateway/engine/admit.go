@@ -55,7 +55,13 @@ func (r *run) shards(yield func(cluster.ShardID, bool) bool) {
 		reads = []gather.Read{{Leaf: new(leaf.Leaf)}} // Any may be.
 	}
 	for _, rd := range reads {
-		for _, id := range r.m.ShardsFor(rd.Leaf.Matchers) {
+		var shards []cluster.ShardID
+		if r.req.Exact {
+			shards = r.m.ShardsFor(rd.Leaf.Matchers)
+		} else {
+			shards = r.e.gatherer.LikelyShards(r.m, &rd)
+		}
+		for _, id := range shards {
 			if !yield(id, len(rd.Candidates) > 0) {
 				return
 			}

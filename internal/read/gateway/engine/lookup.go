@@ -75,7 +75,7 @@ func (e *Engine) lookup(ctx context.Context, kind shardapi.LookupKind, name stri
 	if l.Limit > 0 {
 		req.Limit = l.Limit + 1
 	}
-	route := gather.RouteOfLookup(m, &req)
+	route := e.gatherer.PlanLookup(m, req)
 	shards := func(yield func(cluster.ShardID, bool) bool) {
 		for i := 0; i < len(route.Shards) && yield(route.Shards[i], false); i++ {
 		}
@@ -91,7 +91,7 @@ func (e *Engine) lookup(ctx context.Context, kind shardapi.LookupKind, name stri
 	}
 	defer func(began time.Time) { ticket.Done(time.Since(began)) }(time.Now()) // Its nodes do not tell their work.
 	memory := account{e: e}
-	replies, err := e.gatherer.Lookup(ctx, req, memory.charge)
+	replies, err := e.gatherer.RunLookup(ctx, route, memory.charge)
 	if err != nil {
 		memory.release()
 		return nil, err

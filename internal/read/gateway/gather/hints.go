@@ -29,16 +29,20 @@ const (
 // hints lets reads that name their pods, or an address, skip shards. Package hint says why that is safe.
 type hints struct {
 	hint.Index
-	listing   atomic.Int32
-	awayUntil atomic.Int64 // the news was late or failed, so none is counted on until then
+	listing        atomic.Int32
+	listingMetrics atomic.Bool
+	awayUntil      atomic.Int64 // the news was late or failed, so none is counted on until then
 }
 
 // guess returns the shards that are likely to be enough for a read, or nil. It has the metric listed if that would help later ones.
 func (g *Gatherer) guess(m *cluster.Map, rd *Read, shards int) *hint.Guess {
-	if shards <= fewShards || rd.Leaf.Metric() == "" || g.currentRoutes().nodes < placement.HintNodes || int64(g.now()) < g.hints.awayUntil.Load() {
+	if shards <= fewShards || !g.mayHint() {
 		return nil
 	}
-	s := hint.Selector{Directory: m.Directory(), Metric: rd.Leaf.Metric(), Names: placement.PodsIn(rd.Leaf.Matchers), From: rd.Cover.Start}
+	if rd.Leaf.Metric() == "" {
+		return g.guessPatterns(m, [][]*labels.Matcher{rd.Leaf.Matchers}, rd.oldest())
+	}
+	s := hint.Selector{Directory: m.Directory(), Metric: rd.Leaf.Metric(), Names: placement.PodsIn(rd.Leaf.Matchers), From: rd.oldest()}
 	if len(s.Names) == 0 || len(s.Names) > maxPods {
 		var literal []*labels.Matcher
 		literal, s.Names = placement.AddressIn(rd.Leaf.Matchers)
@@ -47,14 +51,10 @@ func (g *Gatherer) guess(m *cluster.Map, rd *Read, shards int) *hint.Guess {
 		}
 		s.Shards = m.ShardsFor(literal)
 	}
-	if rd.Grid.N > 0 {
-		s.From = min(s.From, rd.Grid.Start)
-	}
 	now := time.Now()
-	if s.From < now.Add(-mostListed).UnixMilli()+rd.Leaf.Reach {
+	if s.From < now.Add(-mostListed).UnixMilli() {
 		return nil
 	}
-	s.From -= rd.Leaf.Reach
 	guess, stale := g.hints.Guess(s)
 	if stale && g.hints.listing.Load() < maxListing && g.hints.Claim(s.Metric, g.now()) {
 		g.hints.listing.Add(1)
@@ -65,6 +65,15 @@ func (g *Gatherer) guess(m *cluster.Map, rd *Read, shards int) *hint.Guess {
 		return nil
 	}
 	return guess
+}
+
+// oldest returns a time before which the read needs no sample.
+func (rd *Read) oldest() int64 {
+	from := rd.Cover.Start
+	if rd.Grid.N > 0 {
+		from = min(from, rd.Grid.Start)
+	}
+	return max(from, math.MinInt64+rd.Leaf.Reach) - rd.Leaf.Reach
 }
 
 // list asks all of a metric's shards for their pods. If that fails, a later query tries again.
@@ -104,7 +113,7 @@ func (l *leaves) narrow(j *job) {
 	}
 	needed := make([]bool, len(j.shards))
 	for i, id := range j.shards {
-		needed[i] = slices.Contains(state.guess.Shards, id)
+		_, needed[i] = slices.BinarySearch(state.guess.Shards, id)
 	}
 	ask, afresh := toAsk(needed, rd.Since)
 	if afresh {

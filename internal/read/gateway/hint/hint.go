@@ -1,4 +1,5 @@
-// Package hint knows which of a metric's shards can hold a pod's series, so that a query need not ask the others. It has no I/O.
+// Package hint knows which shards can hold a pod's series, or those of a pattern on metric names, so that a query need not ask
+// the others. It has no I/O.
 //
 // It has two sources. A list is what all of a metric's shards have said: the pods of their live series, and of those that
 // have a sample after some time. News comes from the logs of placement.NewsShards. A gateway adds the pod of every series
@@ -57,6 +58,7 @@ type Index struct {
 	lists      map[string]*list     // by metric
 	tried      map[string]time.Duration
 	sightings  int
+	metrics    metricsState
 }
 
 type item struct {
@@ -103,6 +105,7 @@ func (x *Index) Hear(a Ask, n shardapi.News, now time.Duration) {
 		log.position = n.Position
 		x.age(now)
 		x.age(now)
+		x.metrics = metricsState{}
 		return
 	}
 	if x.news[0] == nil || now-x.began >= generationSpan || len(x.news[0]) >= generationPods {
@@ -113,6 +116,10 @@ func (x *Index) Hear(a Ask, n shardapi.News, now time.Duration) {
 		log.position = n.Position
 	}
 	for _, p := range n.Pods {
+		if p.IsAboutMetrics() {
+			x.metrics.hear(p)
+			continue
+		}
 		known := x.news[0][p.Name]
 		if i := slices.IndexFunc(known, func(it item) bool { return it.Pod == p }); i >= 0 {
 			known[i].heard = x.heard
@@ -190,9 +197,10 @@ type Selector struct {
 
 // A Guess is the shards that a Selector needs, by the news so far.
 type Guess struct {
-	Shards []cluster.ShardID // in order
-	of     Selector
-	list   *list
+	Shards  []cluster.ShardID // in order
+	of      Selector
+	list    *list
+	metrics *Metrics // in the place of those two
 }
 
 // Guess returns nil if no list covers s. stale says that the metric should be listed again.
@@ -203,13 +211,16 @@ func (x *Index) Guess(s Selector) (g *Guess, stale bool) {
 	if l == nil || l.from > s.From || l.route != s.Directory.StampOfMetric(s.Metric) {
 		return nil, true
 	}
-	return &Guess{x.shardsOf(s, l), s, l}, l.generation < x.generation
+	return &Guess{Shards: x.shardsOf(s, l), of: s, list: l}, l.generation < x.generation
 }
 
 // Holds reports whether the news so far has added no shard to g.
 func (x *Index) Holds(g *Guess) bool {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
+	if g.metrics != nil {
+		return g.metrics == x.metrics.list
+	}
 	return x.keeps(g.list) && !slices.ContainsFunc(x.shardsOf(g.of, g.list), func(id cluster.ShardID) bool {
 		return !slices.Contains(g.Shards, id)
 	})

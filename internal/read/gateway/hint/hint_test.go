@@ -32,6 +32,7 @@ type sim struct {
 	refs   map[string]batch.Ref // that the writing gateway remembers
 	acked  []sample
 
+	manyMetrics           bool // which come and go, and are selected by patterns
 	held, failed, skipped int
 }
 
@@ -40,8 +41,13 @@ type sample struct {
 	t    int64
 }
 
-func (s *sim) pod() string    { return fmt.Sprint("p", len(s.acked)/20+s.IntN(6)) }
-func (s *sim) metric() string { return []string{"a", "b_bucket"}[s.IntN(2)] }
+func (s *sim) pod() string { return fmt.Sprint("p", len(s.acked)/20+s.IntN(6)) }
+func (s *sim) metric() string {
+	if s.manyMetrics {
+		return fmt.Sprint("m", len(s.acked)/150+s.IntN(4))
+	}
+	return []string{"a", "b_bucket"}[s.IntN(2)]
+}
 
 // time is mostly recent, and sometimes far back.
 func (s *sim) time() int64 { return int64(len(s.acked) - s.IntN(3)*s.IntN(100)) }
@@ -63,7 +69,7 @@ func (s *sim) write() []func() {
 	}, func() {
 		news := placement.NewsOf(x.lset)
 		if defined {
-			s.newsShard().Entry(batch.News(news[:]))
+			s.newsShard().Entry(batch.News(append(news[:], placement.NewsOfMetric(x.lset.Get("__name__")))))
 		}
 	}, func() {
 		s.refs[x.lset.String()], s.acked = ref, append(s.acked, x)
@@ -135,11 +141,53 @@ func (s *sim) query() []func() {
 	})
 }
 
+func (s *sim) listMetrics(from int64) []func() {
+	var keep func(*hint.Metrics)
+	l := store.ListValues("__name__").WithAllLive()
+	steps := append(s.news(), func() { keep = s.index.ListMetrics(s.now) })
+	for some := range slices.Chunk(s.shards, 16) {
+		steps = append(steps, func() {
+			for _, sh := range some {
+				require.NoError(s.t, sh.List(l, nil, from, math.MaxInt64))
+			}
+		})
+	}
+	return append(steps, func() { keep(&hint.Metrics{Names: l.Sorted(), From: from}) })
+}
+
+func (s *sim) queryPattern() []func() {
+	from, before := s.time(), s.acked
+	ms := []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "__name__", s.metric()+".*")}
+	list, stale := s.index.Metrics(from, s.now)
+	if stale && s.IntN(8) == 0 && s.index.Claim("", s.now) {
+		s.tasks = append(s.tasks, s.listMetrics(from-int64(s.IntN(200))))
+	}
+	if list == nil {
+		return nil
+	}
+	guess := list.Guess(s.m.Directory(), [][]*labels.Matcher{ms}, nil)
+	return append(s.news(), func() {
+		if !s.index.Holds(guess) {
+			s.failed++
+			return
+		}
+		s.held++
+		s.skipped += len(s.shards) - len(guess.Shards)
+		for _, x := range before {
+			if x.t >= from && labels.Selector(ms).Matches(x.lset) {
+				require.Contains(s.t, guess.Shards, s.m.ShardOf(x.lset), "%v at %d, from %d", x.lset, x.t, from)
+			}
+		}
+	})
+}
+
 func (s *sim) step() {
 	s.now += time.Second
 	switch sh, p := s.shards[s.IntN(len(s.shards))], s.IntN(1000); {
 	case p < 60:
 		s.tasks = append(s.tasks, s.write())
+	case p < 150 && s.manyMetrics:
+		s.tasks = append(s.tasks, s.queryPattern())
 	case p < 150:
 		s.tasks = append(s.tasks, s.query())
 	case p < 160:
@@ -164,10 +212,10 @@ func (s *sim) step() {
 }
 
 func TestAGuessThatHoldsMissesNoAcknowledgedSample(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(14) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			s := &sim{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, refs: map[string]batch.Ref{}}
+			s := &sim{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, refs: map[string]batch.Ref{}, manyMetrics: seed >= 8}
 			s.m.Layout = placement.Layout{Shards: 64, Spread: 24, Bundled: seed%2 == 0}
 			st := storetest.NewStore(t)
 			for id := range cluster.ShardID(s.m.Layout.Shards) {
@@ -187,11 +235,19 @@ func TestNewsThatIsTooLongIsAGap(t *testing.T) {
 	sh := storetest.New(t)
 	sh.Entry(batch.News([]placement.Pod{{Name: 1}}))
 	first := sh.Position()
-	sh.Entry(batch.News(make([]placement.Pod, 1<<16)))
+	many := make([]placement.Pod, 1<<16)
+	sh.Entry(batch.News(many))
+	pods, _, ok := sh.News(first)
+	require.True(t, ok, "repeats take no room")
+	require.Len(t, pods, 1)
+	for i := range many {
+		many[i].Job = uint64(i)
+	}
+	sh.Entry(batch.News(many))
 	_, second, ok := sh.News(first)
 	require.False(t, ok)
 	sh.Entry(batch.News([]placement.Pod{{Name: 2}}))
-	pods, _, ok := sh.News(second)
+	pods, _, ok = sh.News(second)
 	require.True(t, ok)
 	require.Equal(t, []placement.Pod{{Name: 2}}, pods)
 	_, _, ok = sh.News(cluster.Position{Epoch: second.Epoch + 1, Index: second.Index})

@@ -7,8 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/exemplar"
 	"harborline.example/tidemark/internal/read/shared/fan"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
@@ -71,14 +73,25 @@ func selectorsOf(req *shardapi.LookupRequest) [][]*labels.Matcher {
 	return req.Matchers
 }
 
+func newListing(req *shardapi.LookupRequest) *store.Listing {
+	switch req.Kind {
+	case shardapi.LookupLabelNames:
+		return store.ListNames()
+	case shardapi.LookupMetrics:
+		return store.ListValues(model.MetricNameLabel).WithAllLive()
+	}
+	return store.ListValues(req.Name)
+}
+
 // listLabels gives each worker one Listing for all its shards.
 func (q *query) listLabels(req *shardapi.LookupRequest, route *routing) (all []string, attests []shardapi.Attest, err error) {
 	listings, attests, err := collect(q, asksOf(req.Shards), route, func() *job { return &job{} },
 		func(ctx context.Context, own []*store.Listing, src *source, _ []store.Series) ([]*store.Listing, error) {
-			if own == nil && req.Kind == shardapi.LookupLabelNames {
-				own = append(own, store.ListNames())
-			} else if own == nil {
-				own = append(own, store.ListValues(req.Name))
+			if own == nil {
+				own = append(own, newListing(req))
+			}
+			if req.Kind == shardapi.LookupMetrics && src.Listing() != batch.Listed {
+				return nil, unlisted(src)
 			}
 			hadTexts, hadBytes := own[0].Size()
 			for _, ms := range src.allVisible(selectorsOf(req)) {

@@ -31,11 +31,15 @@ func (s *Service) news(ctx context.Context, b []byte) ([]byte, error) {
 	return nil, fault.Refused("this replica is not in sync, or has no read lease")
 }
 
+func unlisted(src *source) error {
+	return fault.Refused("shard %d may have new series of which no news is sent", src.attest.ID)
+}
+
 func (q *query) listPods(req *shardapi.LookupRequest, route *routing) ([]shardapi.Sighting, []shardapi.Attest, error) {
 	return collect(q, asksOf(req.Shards), route, func() *job { return &job{} },
 		func(_ context.Context, dst []shardapi.Sighting, src *source, _ []store.Series) ([]shardapi.Sighting, error) {
 			if src.Listing() != batch.Listed {
-				return nil, fault.Refused("shard %d may have new series of which no news is sent", src.attest.ID)
+				return nil, unlisted(src)
 			}
 			had := len(dst)
 			for label, hash := range map[string]func(string) uint64{placement.PodLabel: placement.NameOf, model.InstanceLabel: placement.OutlineOf} {

@@ -32,6 +32,8 @@ const (
 	LookupPods
 	// LookupExemplars lists the exemplars in the range, by series.
 	LookupExemplars
+	// LookupMetrics lists the metric names of the series that are live or have a sample in the range. Like LookupPods, it is for hints.
+	LookupMetrics
 )
 
 // LookupRequest asks about series, not their samples.
@@ -98,7 +100,7 @@ func (r *LookupRequest) Decode(b []byte) error {
 	for f := range d.Fields() {
 		switch f {
 		case lookupKind:
-			r.Kind = wire.Enum(d.Reader, LookupExemplars)
+			r.Kind = wire.Enum(d.Reader, LookupMetrics)
 		case lookupName:
 			r.Name = d.Text()
 		case lookupSelector:
