@@ -3,6 +3,7 @@ package store
 import (
 	"math"
 	"runtime"
+	"slices"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -26,11 +27,12 @@ func metadataLabels() []string {
 // classes numbers the series of a selection by the labels that its reader needs. That saves building the labels of each
 // retired series, and saves the reader looking at those of any but the first of a class.
 type classes struct {
-	names []string
-	last  uint32 // the highest number that is taken
-	known map[string]class
-	bytes int
-	text  []byte
+	names   []string
+	without bool   // names are the labels that are not needed
+	last    uint32 // the highest number that is taken
+	known   map[string]class
+	bytes   int
+	text    []byte
 
 	onPage *[512]pageClass // open addressing by codes
 	page   uint32          // marks those in onPage that are of this page
@@ -47,6 +49,8 @@ type pageClass struct {
 	page  uint32
 }
 
+func (c *classes) needs(name string) bool { return slices.Contains(c.names, name) != c.without }
+
 // classify numbers the classes of a view, if so many of its series are worth that. typed says that they may differ in name,
 // type or unit.
 func (sel *Selection) classify(m *index.Metric, view *index.View, src index.Source, series int, typed bool) {
@@ -54,7 +58,9 @@ func (sel *Selection) classify(m *index.Metric, view *index.View, src index.Sour
 	if names == nil || series <= fewSeries {
 		return
 	}
-	if typed {
+	if sel.classes.without {
+		names = slices.DeleteFunc(m.Names(src), func(name string) bool { return !sel.classes.needs(name) })
+	} else if typed {
 		names = sel.classes.names
 	}
 	sel.classes.last += m.Classify(view, names, src, sel.classes.last+1, math.MaxInt32)
@@ -111,7 +117,7 @@ func (c *classes) beginPage(p *segment.Page) bool {
 		c.bytes = 0
 	}
 	c.page++
-	return p.Keep(c.names) <= 8 && c.last < math.MaxUint32-uint32(len(c.onPage))
+	return p.Keep(c.needs) <= 8 && c.last < math.MaxUint32-uint32(len(c.onPage))
 }
 
 // of returns the number and the labels of a row's class.

@@ -26,7 +26,7 @@ type Selection struct {
 	mint, maxt int64
 
 	oneRead, allLive, onlyRetired bool
-	names                         []string      // the labels that are needed, or nil for all
+	names                         []string      // the labels that are needed, or with classes.without those that are not; nil if all are
 	liveAs                        labels.Labels // unless empty
 	classes                       classes
 
@@ -84,6 +84,14 @@ func (sel *Selection) ForOneRead(names []string) *Selection {
 		sel.names = slices.DeleteFunc(append([]string{}, names...), schema.IsMetadataLabel)
 		sel.classes.names = append(slices.Clone(sel.names), metadataLabels()...)
 	}
+	return sel
+}
+
+// Without is ForOneRead for a reader that needs all labels but some.
+func (sel *Selection) Without(names []string) *Selection {
+	sel.ForOneRead(append([]string{}, names...))
+	sel.classes.names = sel.names
+	sel.classes.without = true
 	return sel
 }
 

@@ -3,6 +3,7 @@ package store_test
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -113,6 +114,9 @@ func TestPickAgreesWithPrometheus(t *testing.T) {
 			}
 			by := [][]string{nil, {}, {"pod"}, {"le", "job"}, {"route"}}[r.IntN(5)]
 			sel := sh.Selection(ms, 0, now).ForOneRead(by)
+			if by != nil && r.IntN(3) == 0 {
+				sel.Without(slices.DeleteFunc([]string{"job", "instance", "pod", "le", "route"}, func(name string) bool { return slices.Contains(by, name) }))
+			}
 			checkPicks(t, sh, sel, by, want, func() int {
 				if r.IntN(6) == 0 {
 					round()

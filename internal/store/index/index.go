@@ -10,6 +10,7 @@ package index
 
 import (
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -142,6 +143,19 @@ func MatchesRef(src Source, r labelpool.Ref, ms []*labels.Matcher) bool {
 		}
 	}
 	return true
+}
+
+// Names returns the names of the series' labels, in no order. It may add those of series that have been removed.
+func (m *Metric) Names(src Source) (names []string) {
+	shapes := m.column(m.rows(src), Key{Names: true}, src)
+	seen := map[string]bool{"": true}
+	for name := range strings.SplitSeq(borrow(shapes.texts), "\xff") {
+		if !seen[name] {
+			seen[name] = true
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // Values returns the most values of a label that Select tries a matcher on, and their length.

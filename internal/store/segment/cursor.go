@@ -146,9 +146,9 @@ func (p *Page) entry(row byte) Entry {
 	return Entry{key, life, p.Labels(row), strings.Clone(p.Note(row)), p.Place(row)}
 }
 
-// Keep drops the labels that are not named, and returns how many columns are left.
-func (p *Page) Keep(names []string) int {
-	p.columns = slices.DeleteFunc(p.columns, func(c labelColumn) bool { return !slices.Contains(names, c.name) })
+// Keep drops the labels that are not needed, and returns how many columns are left.
+func (p *Page) Keep(needed func(name string) bool) int {
+	p.columns = slices.DeleteFunc(p.columns, func(c labelColumn) bool { return !needed(c.name) })
 	return len(p.columns)
 }
 

@@ -21,7 +21,7 @@ func (s *Segment) ListedUnder(metric uint32, visit func(k Key, name string)) err
 	c, err := s.retireesOf(metric, nil, math.MinInt64, math.MaxInt64)
 	for p := new(Page); err == nil && c.Left() > 0; {
 		err = c.Step(p, func() {
-			named := p.Keep([]string{NameLabel}) > 0
+			named := p.Keep(func(name string) bool { return name == NameLabel }) > 0
 			for _, row := range p.rows {
 				key, _ := p.Life(row)
 				name := ""

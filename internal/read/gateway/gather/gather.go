@@ -117,7 +117,7 @@ func New(cfg Config) *Gatherer {
 			Name: "tidemark_gather_redirects_total", Help: "Reads that began again because a metric had moved to other shards.",
 		}),
 		hintLists: f.NewCounter(prometheus.CounterOpts{
-			Name: "tidemark_gather_pod_lists_total", Help: "Times that a metric's shards were asked for their pods.",
+			Name: "tidemark_gather_pod_lists_total", Help: "Times that a metric's shards were asked for their pods, or all shards for their metric names.",
 		}),
 		hinted: f.NewCounterVec(prometheus.CounterOpts{
 			Name: "tidemark_gather_hinted_reads_total", Help: "Reads that asked only their pods' shards, by whether that held or all had to be asked.",

@@ -56,11 +56,15 @@ func Selection(sh *store.Shard, l *leaf.Leaf, g leaf.Grid) *store.Selection {
 	if g.N == 0 {
 		mint, maxt = 1, 0
 	}
-	var names []string
-	if !l.Op.PerSeries() && !l.Without && (l.Op == leaf.Distinct || !partial.NeedsSeries(l)) {
-		names = append(append([]string{}, l.Grouping...), l.Of...)
+	sel := sh.Selection(l.Matchers, mint, maxt)
+	switch {
+	case l.Op.PerSeries() || (l.Op != leaf.Distinct && partial.NeedsSeries(l)):
+	case !l.Without:
+		return sel.ForOneRead(append(append([]string{}, l.Grouping...), l.Of...))
+	case l.Op != leaf.Distinct:
+		return sel.Without(l.Grouping)
 	}
-	return sh.Selection(l.Matchers, mint, maxt).ForOneRead(names)
+	return sel.ForOneRead(nil)
 }
 
 // A Scanner takes a large scan in turns. It remembers groups from one to the next, so its leaf must not change. The zero
