@@ -1,13 +1,17 @@
 package store_test
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
@@ -126,6 +130,52 @@ func TestPickAgreesWithPrometheus(t *testing.T) {
 			require.Empty(t, want, "seed %d: %v", seed, ms)
 		}
 	}
+}
+
+// Picked series are read with no lock, while writes add lanes and rows, other readers index those, and the pool is renewed.
+func TestPickedSeriesAreReadWhileTheShardChanges(t *testing.T) {
+	sh := storetest.New(t)
+	ms := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "m0"), labels.MustNewMatcher(labels.MatchNotEqual, "le", "1")}
+	var (
+		readers sync.WaitGroup
+		done    atomic.Bool
+	)
+	read := func() {
+		var p store.Picked
+		sel := sh.Selection(ms, 0, math.MaxInt64).ForOneRead([]string{"le", "job"})
+		classes := map[uint32]string{}
+		for assert.NoError(t, sel.Pick(&p, 50)) && len(p.Strips) > 0 {
+			for k, strip := range p.Strips {
+				for i := range strip.Mask.All() {
+					lset, class := p.Labels(k, i), p.Classes(k)[i]
+					values := lset.Get("le") + "," + lset.Get("job")
+					classes[class] = cmp.Or(classes[class], values)
+					assert.True(t, lset.Get("le") != "1" && (class == 0 || classes[class] == values), lset)
+				}
+			}
+		}
+	}
+	for range 3 {
+		readers.Go(func() {
+			for read(); !done.Load(); {
+				read()
+			}
+		})
+	}
+	for round := range 300 {
+		sh.Write(func(b *batch.Builder) {
+			for pod := round / 4; pod < round/4+12; pod++ {
+				for id := range min(round-4*pod+48, 20) {
+					b.Float(b.Define(siblingLabels(0, pod, id)), int64(round), 1)
+				}
+			}
+		})
+		if round%5 == 0 {
+			sh.Sweep(0)
+		}
+	}
+	done.Store(true)
+	readers.Wait()
 }
 
 // siblingLabels returns a series of a target, of kube-state-metrics, or with no job or instance.

@@ -43,6 +43,9 @@ type sample struct {
 
 func (s *sim) pod() string { return fmt.Sprint("p", len(s.acked)/20+s.IntN(6)) }
 func (s *sim) metric() string {
+	if s.manyMetrics && s.IntN(12) == 0 { // No later news repeats it.
+		return fmt.Sprint("once", len(s.acked))
+	}
 	if s.manyMetrics {
 		return fmt.Sprint("m", len(s.acked)/150+s.IntN(4))
 	}
@@ -157,7 +160,7 @@ func (s *sim) listMetrics(from int64) []func() {
 
 func (s *sim) queryPattern() []func() {
 	from, before := s.time(), s.acked
-	ms := []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "__name__", s.metric()+".*")}
+	ms := []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "__name__", []string{"m.*", "once.*"}[s.IntN(2)])}
 	list, stale := s.index.Metrics(from, s.now)
 	if stale && s.IntN(8) == 0 && s.index.Claim("", s.now) {
 		s.tasks = append(s.tasks, s.listMetrics(from-int64(s.IntN(200))))
@@ -175,7 +178,10 @@ func (s *sim) queryPattern() []func() {
 		s.skipped += len(s.shards) - len(guess.Shards)
 		for _, x := range before {
 			if x.t >= from && labels.Selector(ms).Matches(x.lset) {
-				require.Contains(s.t, guess.Shards, s.m.ShardOf(x.lset), "%v at %d, from %d", x.lset, x.t, from)
+				_, listed := slices.BinarySearch(list.Names, x.lset.Get("__name__"))
+				if !listed || !slices.Contains(guess.Shards, s.m.ShardOf(x.lset)) {
+					s.t.Fatalf("%v at %d is missed, from %d", x.lset, x.t, from)
+				}
 			}
 		}
 	})
@@ -217,6 +223,9 @@ func TestAGuessThatHoldsMissesNoAcknowledgedSample(t *testing.T) {
 			t.Parallel()
 			s := &sim{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, refs: map[string]batch.Ref{}, manyMetrics: seed >= 8}
 			s.m.Layout = placement.Layout{Shards: 64, Spread: 24, Bundled: seed%2 == 0}
+			if s.manyMetrics {
+				s.m.Layout.Spread = 2
+			}
 			st := storetest.NewStore(t)
 			for id := range cluster.ShardID(s.m.Layout.Shards) {
 				s.shards = append(s.shards, storetest.Open(t, st, id))
