@@ -142,7 +142,7 @@ func (sh *Shard) release(c *capture, f *file) {
 			delete(peers, r.key)
 		}
 	}
-	sh.limboIndexes.byMetric = nil
+	sh.limboIndexes.drop()
 	for metric, peers := range sh.limbo {
 		if len(peers) == 0 {
 			delete(sh.limbo, metric)

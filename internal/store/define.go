@@ -89,7 +89,7 @@ func (sh *Shard) admit(key segment.Key, lset labels.Labels, known *retiree, seri
 }
 
 func (sh *Shard) enliven(r *retiree, seriesSlot, salt uint32) (slot uint32) {
-	delete(sh.limbo[r.key.Metric()], r.key)
+	sh.leaveLimbo(r.key)
 	r.gen = generation(sh.history.Last.Epoch, sh.sweeps+sh.culls, salt)
 	if seriesSlot != noSlot {
 		r.traits = aStream

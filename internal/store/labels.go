@@ -96,13 +96,30 @@ func (l *Listing) has(text string) bool {
 	return text == "" || l.found[text]
 }
 
-func (l *Listing) addSeries(text string, live *liveSet, slot uint32) {
-	if l.key.Names {
-		l.put(l.shapes, text)
-		live.labels(slot).Range(l.addLabel)
-	} else {
+// add adds a value of the key.
+func (l *Listing) add(text string) {
+	if !l.key.Names {
 		l.put(l.found, text)
+		return
 	}
+	l.put(l.shapes, text)
+	for name := range index.NamesIn(text) {
+		l.put(l.found, name)
+	}
+}
+
+// addIndex adds the values of an index's series that match. overlaps reports whether any of some lanes is in range.
+func (l *Listing) addIndex(m *index.Metric, src index.Source, ms []*labels.Matcher, overlaps func(head.StripID, lane.Mask) bool) {
+	m.Distinct(l.key, ms, src, func(text string, strip head.StripID, lanes lane.Mask) bool {
+		if l.has(text) {
+			return true
+		}
+		ok := overlaps(strip, lanes)
+		if ok {
+			l.add(text)
+		}
+		return ok
+	})
 }
 
 // List adds to l the labels of the series that Select would give.
@@ -113,37 +130,45 @@ func (sh *Shard) List(l *Listing, ms []*labels.Matcher, mint, maxt int64) error 
 	if err := l.pause(); err != nil {
 		return err
 	}
-	live := &sh.live
 	files, mint, err := sh.selectMemory(mint, maxt, func(mint int64) {
-		sh.eachRetireeIn(ms, mint, maxt, func(r *retiree) { r.lset.Range(l.addLabel) })
-		overlaps := func(slot uint32) bool { return l.allLive || live.at(slot).overlaps(mint, maxt) }
-		if l.key.Label == segment.NameLabel && !slices.ContainsFunc(ms, notOnName) {
-			live.eachMetric(ms, func(m *metric, _ []*labels.Matcher) {
-				if !l.has(m.name) && slices.ContainsFunc(m.Slots, overlaps) {
-					l.put(l.found, m.name)
-				}
-			})
+		sh.listLive(l, ms, mint, maxt)
+		if mint > sh.retiredUntil {
 			return
 		}
-		sh.eachIndex(ms, func(m *metric, rest []*labels.Matcher) {
-			m.Distinct(l.key, rest, sh.indexSource(), func(text string, strip head.StripID, lanes lane.Mask) bool {
-				if l.has(text) {
-					return true
-				}
-				for i := range lanes.All() {
-					if slot := sh.arena.Slot(strip.Number, i); overlaps(slot) {
-						l.addSeries(text, live, slot)
-						return true
-					}
-				}
-				return false
+		if x := sh.limboOf(ms); x != nil {
+			l.addIndex(&x.Metric, x, ms, func(strip head.StripID, _ lane.Mask) bool {
+				r := sh.retireeIn(x, strip)
+				return r != nil && r.entry().Overlaps(mint, maxt)
 			})
-		})
+		}
 	})
 	if err == nil {
 		err = l.addCatalogs(files, ms, segment.Range{MinT: mint, MaxT: maxt})
 	}
 	return sh.wrap(err)
+}
+
+// listLive needs mu.
+func (sh *Shard) listLive(l *Listing, ms []*labels.Matcher, mint, maxt int64) {
+	overlaps := func(slot uint32) bool { return l.allLive || sh.live.at(slot).overlaps(mint, maxt) }
+	if l.key.Label == segment.NameLabel && !slices.ContainsFunc(ms, notOnName) {
+		sh.live.eachMetric(ms, func(m *metric, _ []*labels.Matcher) {
+			if !l.has(m.name) && slices.ContainsFunc(m.Slots, overlaps) {
+				l.add(m.name)
+			}
+		})
+		return
+	}
+	sh.eachIndex(ms, func(m *metric, rest []*labels.Matcher) {
+		l.addIndex(&m.Metric, sh.indexSource(), rest, func(strip head.StripID, lanes lane.Mask) bool {
+			for i := range lanes.All() {
+				if overlaps(sh.arena.Slot(strip.Number, i)) {
+					return true
+				}
+			}
+			return false
+		})
+	})
 }
 
 // addCatalogs adds the labels of the retired series that match and overlap a range.

@@ -15,20 +15,35 @@ import (
 	"harborline.example/tidemark/internal/store/segment"
 )
 
-// limboIndexes has an index for the retirees of each metric that a query has named. After a rollout they can be as many as
-// its live series, and to test one takes several waits for memory. It is emptied whenever limbo gains series or is flushed.
+// limboIndexes has an index for the retirees of each metric that a query has named, and one of them all if a query has named
+// none. After a rollout they can be as many as the live series, and to test one takes several waits for memory. They are
+// dropped whenever limbo gains series or is flushed.
 type limboIndexes struct {
 	build    sync.Mutex // readers share the shard's lock
-	byMetric map[uint32]*limboIndex
+	byMetric map[uint64]*limboIndex
+	returns  bool // some of their series may have come back to life
+}
+
+// allMetrics is in the place of a metric's hash.
+const allMetrics = 1 << 32
+
+func (xs *limboIndexes) drop() {
+	xs.byMetric = nil
+	xs.returns = false
+}
+
+// leaveLimbo is for a series that comes back to life, or is new.
+func (sh *Shard) leaveLimbo(key segment.Key) {
+	if peers := sh.limbo[key.Metric()]; peers[key] != nil {
+		delete(peers, key)
+		sh.limboIndexes.returns = true
+	}
 }
 
 // limboIndex is an index in which each series is a strip and a base of its own. All three are numbered by its place in all.
-// Some of those series may have come back to life since.
 type limboIndex struct {
 	index.Metric
-	all   []*retiree // by compareRetirees, without the streams
-	peers map[segment.Key]*retiree
-	size  int // of peers at first
+	all []*retiree // by compareRetirees, without the streams
 }
 
 func (x *limboIndex) Members(dst []index.Member, slots []uint32) []index.Member {
@@ -49,9 +64,9 @@ func (x *limboIndex) AppendNames(dst []byte, base uint32) []byte {
 	return dst
 }
 
-// retireeOf returns nil if the series has come back to life.
-func (x *limboIndex) retireeOf(h *index.Hit) *retiree {
-	if r := x.all[h.Base]; len(x.peers) == x.size || x.peers[r.key] == r {
+// retireeIn returns the series of a strip of x, or nil if it has come back to life.
+func (sh *Shard) retireeIn(x *limboIndex, strip head.StripID) *retiree {
+	if r := x.all[strip.Serial]; !sh.limboIndexes.returns || sh.limbo[r.key.Metric()][r.key] == r {
 		return r
 	}
 	return nil
@@ -65,51 +80,50 @@ func compareRetirees(a, b *retiree) int {
 	return cmp.Or(cmp.Compare(a.strip.Serial, b.strip.Serial), cmp.Compare(a.buffer.Place().Lane, b.buffer.Place().Lane))
 }
 
-// limboOf returns the index of a metric's series in limbo, or nil if there are none. The caller holds mu.
-func (sh *Shard) limboOf(name string) *limboIndex {
-	metric := segment.MetricHash(name)
-	peers := sh.limbo[metric]
-	if len(peers) == 0 {
+// limboOf returns an index that has the series in limbo which can match, or nil if there are none. The caller holds mu.
+func (sh *Shard) limboOf(ms []*labels.Matcher) *limboIndex {
+	metric, size := uint64(allMetrics), len(sh.limbo)
+	if name, fixed := segment.MetricOf(ms); fixed {
+		metric = uint64(segment.MetricHash(name))
+		size = len(sh.limbo[uint32(metric)])
+	}
+	if size == 0 {
 		return nil
 	}
 	xs := &sh.limboIndexes
 	xs.build.Lock()
 	defer xs.build.Unlock()
-	x := xs.byMetric[metric]
-	if x == nil {
-		x = &limboIndex{peers: peers, size: len(peers)}
-		x.all = slices.DeleteFunc(slices.Collect(maps.Values(peers)), func(r *retiree) bool { return r.is(aStream) })
-		slices.SortFunc(x.all, compareRetirees)
-		for slot := range uint32(len(x.all)) {
-			x.Add(slot)
-		}
-		if xs.byMetric == nil {
-			xs.byMetric = map[uint32]*limboIndex{}
-		}
-		xs.byMetric[metric] = x
+	if x := xs.byMetric[metric]; x != nil {
+		return x
 	}
+	x := new(limboIndex)
+	for hash, peers := range sh.limbo {
+		if metric == allMetrics || metric == uint64(hash) {
+			x.all = slices.AppendSeq(slices.Grow(x.all, len(peers)), maps.Values(peers))
+		}
+	}
+	x.all = slices.DeleteFunc(x.all, func(r *retiree) bool { return r.is(aStream) })
+	slices.SortFunc(x.all, compareRetirees)
+	for slot := range uint32(len(x.all)) {
+		x.Add(slot)
+	}
+	if xs.byMetric == nil {
+		xs.byMetric = map[uint64]*limboIndex{}
+	}
+	xs.byMetric[metric] = x
 	return x
 }
 
 // eachRetiree visits the series in limbo that match. The caller holds mu.
 func (sh *Shard) eachRetiree(ms []*labels.Matcher, visit func(*retiree)) {
-	name, fixed := segment.MetricOf(ms)
-	if !fixed {
-		for _, peers := range sh.limbo {
-			for _, r := range peers {
-				if !r.is(aStream) && index.Matches(r.lset, ms) {
-					visit(r)
-				}
-			}
-		}
+	x := sh.limboOf(ms)
+	if x == nil {
 		return
 	}
-	if x := sh.limboOf(name); x != nil {
-		hits, _ := x.Select(nil, ms, x)
-		for k := range hits {
-			if r := x.retireeOf(&hits[k]); r != nil {
-				visit(r)
-			}
+	hits, _ := x.Select(nil, ms, x)
+	for _, h := range hits {
+		if r := sh.retireeIn(x, h.Strip); r != nil {
+			visit(r)
 		}
 	}
 }

@@ -76,10 +76,7 @@ func (sh *Shard) valuesOf(label string, ms []*labels.Matcher) (values, bytes int
 	} else {
 		sh.eachIndex(ms, func(m *metric, _ []*labels.Matcher) { add(m.Values(label, sh.indexSource())) })
 	}
-	name, fixed := segment.MetricOf(ms)
-	if !fixed {
-		sh.eachRetiree(nil, func(r *retiree) { add(1, len(r.lset.Get(label))) })
-	} else if x := sh.limboOf(name); x != nil {
+	if x := sh.limboOf(ms); x != nil {
 		add(x.Values(label, x))
 	}
 	return values, bytes

@@ -241,22 +241,7 @@ func (sel *Selection) listMemory(mint int64) {
 
 // listLimbo lists the retired series that are in no catalog yet. The caller holds mu.
 func (sel *Selection) listLimbo() {
-	add := func(r *retiree, class uint32) {
-		if e := r.entry(); e.Overlaps(sel.mint, sel.maxt) {
-			sel.add(Series{ID: ID{key: r.key}, lset: r.lset, class: class}, e.Range, e.Place, sel.listedUntil)
-		}
-	}
-	name, fixed := segment.MetricOf(sel.ms)
-	if !fixed {
-		var all []*retiree
-		sel.sh.eachRetiree(sel.ms, func(r *retiree) { all = append(all, r) })
-		slices.SortFunc(all, compareRetirees)
-		for _, r := range all {
-			add(r, 0)
-		}
-		return
-	}
-	x := sel.sh.limboOf(name)
+	x := sel.sh.limboOf(sel.ms)
 	if x == nil {
 		return
 	}
@@ -265,9 +250,13 @@ func (sel *Selection) listLimbo() {
 	sel.classify(&x.Metric, &view, x, series, true)
 	var classes [lane.Count]uint32
 	for k := range hits {
-		if r := x.retireeOf(&hits[k]); r != nil {
+		r := sel.sh.retireeIn(x, hits[k].Strip)
+		if r == nil {
+			continue
+		}
+		if e := r.entry(); e.Overlaps(sel.mint, sel.maxt) {
 			view.Classes(&hits[k], &classes)
-			add(r, classes[0])
+			sel.add(Series{ID: ID{key: r.key}, lset: r.lset, class: classes[0]}, e.Range, e.Place, sel.listedUntil)
 		}
 	}
 	sel.picked.hits = hits

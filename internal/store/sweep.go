@@ -230,5 +230,6 @@ func (sh *Shard) retire(r *retiree) {
 	if sh.limbo[metric] == nil {
 		sh.limbo[metric] = map[segment.Key]*retiree{}
 	}
-	sh.limbo[metric][r.key], sh.limboIndexes.byMetric = r, nil
+	sh.limbo[metric][r.key] = r
+	sh.limboIndexes.drop()
 }

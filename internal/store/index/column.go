@@ -2,6 +2,7 @@ package index
 
 import (
 	"hash/maphash"
+	"iter"
 	"slices"
 	"strings"
 	"unsafe"
@@ -24,6 +25,9 @@ func (k Key) of(src Source, r labelpool.Ref, scratch *[]byte) string {
 	*scratch = src.AppendNames((*scratch)[:0], r.Base)
 	return borrow(*scratch)
 }
+
+// NamesIn gives the names in the value of a Key that is for Names, and then "".
+func NamesIn(text string) iter.Seq[string] { return strings.SplitSeq(text, "\xff") }
 
 func borrow(p []byte) string { return unsafe.String(unsafe.SliceData(p), len(p)) }
 

@@ -10,7 +10,6 @@ package index
 
 import (
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -149,7 +148,7 @@ func MatchesRef(src Source, r labelpool.Ref, ms []*labels.Matcher) bool {
 func (m *Metric) Names(src Source) (names []string) {
 	shapes := m.column(m.rows(src), Key{Names: true}, src)
 	seen := map[string]bool{"": true}
-	for name := range strings.SplitSeq(borrow(shapes.texts), "\xff") {
+	for name := range NamesIn(borrow(shapes.texts)) {
 		if !seen[name] {
 			seen[name] = true
 			names = append(names, name)
