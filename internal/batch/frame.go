@@ -179,10 +179,12 @@ func (r Reply) Append(dst []byte) []byte {
 	return dst
 }
 
-// Decode replaces r with what Append wrote.
+// Decode replaces r with what Append wrote, and reuses its memory.
 func (r *Reply) Decode(data []byte) error {
 	in := wire.NewReader(data)
-	outcomes := make([]Outcome, 0, in.CountOf(replyOutcome))
+	n := in.CountOf(replyOutcome)
+	outcomes := slices.Grow([]Outcome(*r)[:0], n)
+	clear(outcomes[:n])
 	for f := range in.Fields() {
 		if f == replyOutcome {
 			wire.Extend(&outcomes).read(in)

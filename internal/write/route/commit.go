@@ -79,13 +79,19 @@ func (r *Request) exchange() error {
 	return r.announce()
 }
 
+// locate gives the floats their refs, and cuts them into runs.
 func (r *Request) locate() {
+	runs := r.runs[:0]
 	for i := range r.floats {
 		f := &r.floats[i]
 		s := &r.series[f.series]
-		f.shard = s.shard
 		f.ref = s.ref
+		if len(runs) == 0 || runs[len(runs)-1].shard != s.shard {
+			runs = append(runs, run{s.shard, extent{from: uint32(i)}})
+		}
+		runs[len(runs)-1].to = uint32(i + 1)
 	}
+	r.runs = runs
 }
 
 // finishPart takes back a part from its round.

@@ -2,6 +2,7 @@ package route
 
 import (
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
@@ -21,13 +22,18 @@ const (
 
 // attempt is the latest try at committing a parcel.
 type attempt struct {
-	number  int // 0 before the first
-	to      cluster.Member
-	via     string // the address of a node that relays it, or empty
+	number int // 0 before the first
+	*link
 	epoch   uint32
 	failure error // nil while it is in flight
 	fenced  bool  // the parcel has had a new fence since
 	retryAt time.Time
+}
+
+// link is the way to a primary.
+type link struct {
+	to  cluster.Member
+	via string // the address of a node that relays its frames, or empty
 }
 
 func (a attempt) why() string {
@@ -43,8 +49,8 @@ func (a attempt) why() string {
 // due reports whether to send the parcel to the shard's present primary. A call
 // to an earlier primary is not waited for, as that one may be paused or cut off.
 // Should both commit the entry, it counts once, or else a deletion has fenced the later one off.
-func (a attempt) due(primary cluster.Member, via string, epoch uint32, now time.Time) bool {
-	if a.number == 0 || a.fenced || a.to.ID != primary.ID || a.to.Address != primary.Address || (via != "" && via != a.via) {
+func (a attempt) due(l *link, epoch uint32, now time.Time) bool {
+	if a.number == 0 || a.fenced || a.to.ID != l.to.ID || a.to.Address != l.to.Address || (l.via != "" && l.via != a.via) {
 		return true
 	}
 	return a.failure != nil && (a.epoch != epoch || !now.Before(a.retryAt))
@@ -52,13 +58,11 @@ func (a attempt) due(primary cluster.Member, via string, epoch uint32, now time.
 
 // call is one frame and, later, its reply.
 type call struct {
-	to       cluster.Member
-	via      string
+	link
 	shards   []cluster.ShardID
 	attempts []int
 	encoded  []byte
 	arrived  time.Time
-	reply    batch.Reply
 	err      error
 }
 
@@ -122,26 +126,29 @@ func (d *delivery) send(phased bool) <-chan struct{} {
 	changed := d.cfg.Source.Changed()
 	m := d.cfg.Source.Map()
 	now := time.Now()
-	calls, detours := map[string]*call{}, d.detours.current()
+	calls, detours := map[cluster.ID]*call{}, d.detours.current()
 	for id := range d.round.pending.all() {
-		a, epoch := &d.round.parcel(id).attempt, m.Shards[id].View.Epoch
-		primary, ok := primaryOf(m, id)
-		via := detours[primary.Address]
-		if !ok || !a.due(primary, via, epoch, now) {
+		a, view := &d.round.parcel(id).attempt, &m.Shards[id].View
+		c := calls[view.Primary]
+		if c == nil {
+			primary, ok := primaryOf(m, id)
+			if !ok {
+				continue
+			}
+			c = &call{link: link{primary, detours[primary.Address]}}
+			calls[view.Primary] = c
+		}
+		if !a.due(&c.link, view.Epoch, now) {
 			continue
 		}
 		if a.number > 0 {
 			d.metrics.resends.Inc()
 		}
-		*a = attempt{number: a.number + 1, to: primary, via: via, epoch: epoch}
-		c := calls[primary.Address]
-		if c == nil {
-			c = &call{to: primary, via: via}
-			calls[primary.Address] = c
-		}
+		*a = attempt{number: a.number + 1, link: &c.link, epoch: view.Epoch}
 		c.shards = append(c.shards, id)
 		c.attempts = append(c.attempts, a.number)
 	}
+	maps.DeleteFunc(calls, func(_ cluster.ID, c *call) bool { return len(c.shards) == 0 })
 	d.mu.Lock()
 	d.inFlight += len(calls)
 	d.mu.Unlock()
@@ -186,24 +193,25 @@ func (d *delivery) receiveAll(slow bool) {
 	d.replies = nil
 	d.slow = d.slow || slow
 	d.mu.Unlock()
+	reply := &d.round.reply
 	for _, c := range replies {
 		if c.err == nil {
-			c.err = c.reply.Decode(c.encoded)
+			c.err = reply.Decode(c.encoded)
 		}
-		if c.err == nil && len(c.reply) != len(c.shards) {
-			c.err = fmt.Errorf("%d outcomes for %d entries", len(c.reply), len(c.shards))
+		if c.err == nil && len(*reply) != len(c.shards) {
+			c.err = fmt.Errorf("%d outcomes for %d entries", len(*reply), len(c.shards))
 		}
-		if c.err == nil && c.reply[0].Sent != 0 {
-			d.pacer.phases.clocks.note(c.to.ID, c.arrived.Sub(time.UnixMicro(c.reply[0].Sent)))
+		if c.err == nil && (*reply)[0].Sent != 0 {
+			d.pacer.phases.clocks.note(c.to.ID, c.arrived.Sub(time.UnixMicro((*reply)[0].Sent)))
 		}
 		if c.err == nil {
-			d.witness.note(d.cfg.Source.Map(), func(i int) cluster.ShardID { return c.shards[i] }, c.reply)
+			d.witness.note(d.cfg.Source.Map(), func(i int) cluster.ShardID { return c.shards[i] }, *reply)
 		}
-		d.receive(c)
+		d.receive(c, *reply)
 	}
 }
 
-func (d *delivery) receive(c *call) {
+func (d *delivery) receive(c *call, reply batch.Reply) {
 	var failure error
 	for i, id := range c.shards {
 		if !d.round.pending.has(id) {
@@ -211,7 +219,7 @@ func (d *delivery) receive(c *call) {
 		}
 		err := c.err
 		if err == nil {
-			err = d.settle(id, &c.reply[i])
+			err = d.settle(id, &reply[i])
 		}
 		if err == nil {
 			continue

@@ -17,7 +17,8 @@ func barredBy(fence uint64) *batch.Outcome {
 func TestSamplesOfARequestThatIsOverPassNoFence(t *testing.T) {
 	now, layout := time.Now(), &cluster.Map{Shards: make([]cluster.Shard, 2)}
 	request := func(shard cluster.ShardID, timeout time.Duration) part {
-		r := &Request{layout: layout, began: now, deadline: now.Add(timeout), parts: 1, done: make(chan error, 1), floats: []floatSample{{shard: shard}}}
+		r := &Request{layout: layout, began: now, deadline: now.Add(timeout), parts: 1, done: make(chan error, 1), floats: make([]floatSample, 1)}
+		r.runs = []run{{shard, extent{0, 1}}}
 		return r.whole()
 	}
 	brief, patient, apart := request(0, time.Second), request(0, time.Hour), request(1, time.Hour)
@@ -44,6 +45,7 @@ func TestARequestWithASlowBodyPassesOnlyTheFencesOfItsStart(t *testing.T) {
 	now, w := time.Now(), new(Writer)
 	slow := func() part {
 		r := &Request{w: w, began: now, layout: &cluster.Map{Shards: make([]cluster.Shard, 1)}, parts: 1, done: make(chan error, 1), floats: make([]floatSample, 1)}
+		r.runs = []run{{0, extent{0, 1}}}
 		r.deadline, r.arriving, r.fences = now.Add(time.Second), time.Minute, w.fences.current()
 		return r.whole()
 	}

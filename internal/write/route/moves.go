@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/pulse"
 )
@@ -78,11 +79,11 @@ func takeOtherGrids(parts []part) (same, others []part) {
 }
 
 // pin tells the shard by which grid a series was placed, if the entry names it by its labels or key.
-func (p *parcel) pin(m *cluster.Map, lset labels.Labels) {
+func pin(b *batch.Builder, m *cluster.Map, lset labels.Labels) {
 	if len(m.Grids) == 0 {
 		return
 	}
 	if g := m.Directory().GridOf(lset.Get(model.MetricNameLabel)); g != nil {
-		p.builder.Pin(cluster.Pin{Metric: g.Metric, Version: g.Version, Member: true})
+		b.Pin(cluster.Pin{Metric: g.Metric, Version: g.Version, Member: true})
 	}
 }

@@ -112,7 +112,7 @@ func (p *phases) close() {
 // A part is the items of a request that one round sends.
 type part struct {
 	*Request
-	floats, histograms, defines, descriptions, exemplars extent
+	runs, histograms, defines, descriptions, exemplars extent
 }
 
 // extent is a range of indexes, without its end.
@@ -121,37 +121,36 @@ type extent struct{ from, to uint32 }
 func (e extent) len() int { return int(e.to - e.from) }
 
 func (p *part) empty() bool {
-	return p.floats.len()+p.histograms.len()+p.defines.len()+p.descriptions.len()+p.exemplars.len() == 0
+	return p.runs.len()+p.histograms.len()+p.defines.len()+p.descriptions.len()+p.exemplars.len() == 0
 }
 
 // whole returns all of a request as one part.
 func (r *Request) whole() part {
 	all := func(n int) extent { return extent{0, uint32(n)} }
-	return part{r, all(len(r.floats)), all(len(r.histograms)), all(len(r.defines)), all(len(r.descriptions)), all(len(r.exemplars.ready))}
+	return part{r, all(len(r.runs)), all(len(r.histograms)), all(len(r.defines)), all(len(r.descriptions)), all(len(r.exemplars.ready))}
 }
 
 // split orders the request's items by the bits of their phase that are in mask, keeping the order of each series' samples.
 func (r *Request) split(byShard []uint8, mask uint8) (parts [cluster.WritePhases]part) {
 	ofShard := func(id cluster.ShardID) uint8 { return byShard[id] & mask }
-	for i := range r.floats {
-		parts[ofShard(r.floats[i].shard)].floats.to++
+	for _, run := range r.runs {
+		parts[ofShard(run.shard)].runs.to++
 	}
 	var next [cluster.WritePhases]uint32
 	end := uint32(0)
 	for phase := range parts {
 		p := &parts[phase]
-		p.Request, p.floats, next[phase] = r, extent{end, end + p.floats.to}, end
-		end = p.floats.to
+		p.Request, p.runs, next[phase] = r, extent{end, end + p.runs.to}, end
+		end = p.runs.to
 	}
-	spare := r.w.floatBuffers.Get().(*[]floatSample)
-	sorted := slices.Grow((*spare)[:0], len(r.floats))[:len(r.floats)]
-	for i := range r.floats {
-		phase := ofShard(r.floats[i].shard)
-		sorted[next[phase]] = r.floats[i]
+	r.runs = append(r.runs, r.runs...)
+	sorted, unsorted := r.runs[:end], r.runs[end:]
+	for _, run := range unsorted {
+		phase := ofShard(run.shard)
+		sorted[next[phase]] = run
 		next[phase]++
 	}
-	r.floats, *spare = sorted, r.floats
-	r.w.floatBuffers.Put(spare)
+	r.runs = sorted
 
 	ofSeries := func(i uint32) uint8 { return ofShard(r.series[i].shard) }
 	group(r.histograms, func(h histogramSample) uint8 { return ofSeries(h.series) }, func(phase uint8) *extent { return &parts[phase].histograms })

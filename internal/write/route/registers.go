@@ -25,9 +25,7 @@ func (w *Writer) PutRegisters(id cluster.ShardID, puts []register.Put, deadline 
 	p := r.parcel(id)
 	p.entry = batch.Registers(puts)
 	p.fence = w.fences.current().of(id)
-	for i := range puts { // The result counts puts as it does floats.
-		p.floats = append(p.floats, floatRun{origin{index: uint32(i)}, p.floatCount() + 1})
-	}
+	p.items = []item{{kind: floatsItem, extent: extent{0, uint32(len(puts))}}} // The result counts puts as it does floats.
 	w.deliver(r, false)
 	if err := <-carrier.done; err != nil {
 		return nil, err

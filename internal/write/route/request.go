@@ -93,7 +93,8 @@ type Request struct {
 
 	series       []series
 	floats       []floatSample
-	decoded      int // how many floats there were at first
+	runs         []run // of the floats, from locate on
+	decoded      int   // how many floats there were at first
 	histograms   []histogramSample
 	defines      []define
 	announced    []announcement
@@ -130,13 +131,18 @@ type series struct {
 	isEnd    bool // it is no series of the body, and its token indexes claims.ends
 }
 
-// floatSample has a copy of its series' place from Request.locate on, so that a round need not visit the series.
+// floatSample has a copy of its series' ref from Request.locate on, so that a round need not visit the series.
 type floatSample struct {
 	series uint32
-	shard  cluster.ShardID
 	ref    batch.Ref
 	t      int64
 	v      float64
+}
+
+// run is floats of one shard that follow each other, as siblings do.
+type run struct {
+	shard cluster.ShardID
+	extent
 }
 
 type histogramSample struct {
@@ -206,7 +212,7 @@ func (r *Request) Release() {
 	r.reserve(0)
 	*r = Request{
 		series: wire.Reuse(r.series), floats: wire.Reuse(r.floats[:min(r.decoded, cap(r.floats))]), announced: r.announced[:0], rejects: r.rejects[:0],
-		done: r.done,
+		runs: wire.Reuse(r.runs), done: r.done,
 	}
 	w.requests.Put(r)
 }

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 )
 
@@ -34,7 +35,7 @@ func (w *Writer) ProbeSlowShards(deadline time.Time) error {
 		r.touchedBy(0).add(id)
 		r.pending.add(id)
 		p := r.parcel(id)
-		p.entry = p.builder.Append(nil)
+		p.entry = new(batch.Builder).Append(nil)
 		p.fence = w.fences.current().of(id)
 	}
 	w.deliver(r, false)

@@ -100,7 +100,7 @@ type Writer struct {
 
 	news newsroom
 
-	requests, rounds, floatBuffers sync.Pool
+	requests, rounds sync.Pool
 
 	ctx     context.Context // ends at Close
 	stop    context.CancelFunc
@@ -125,7 +125,6 @@ func New(cfg Config) *Writer {
 	w.metrics = newMetrics(cfg.Registerer, &w.series)
 	w.requests.New = func() any { return new(Request) }
 	w.rounds.New = func() any { return new(writeBatch) }
-	w.floatBuffers.New = func() any { return new([]floatSample) }
 	w.pacer.phases.depart = func(parts []part, phased bool) { w.running.Go(func() { w.runRound(parts, phased) }) }
 	w.ctx, w.stop = context.WithCancel(context.Background())
 	w.running.Go(w.forgetIdle)

@@ -1,0 +1,183 @@
+package route
+
+import (
+	"slices"
+	"unsafe"
+
+	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/lane"
+	"harborline.example/tidemark/internal/wire"
+)
+
+// A round sorts what its parts have by shard, and then writes one entry after the other with one builder. A builder for
+// each shard would not fit in the processor's cache, and each would keep the memory of its largest entry.
+
+// An item is some of a part's floats that follow each other, or one thing of another kind.
+type item struct {
+	part   uint32
+	shard  cluster.ShardID
+	kind   itemKind
+	extent // in the request's list of that kind
+}
+
+type itemKind uint8
+
+const (
+	defineItem itemKind = iota
+	floatsItem
+	histogramItem
+	descriptionItem
+	exemplarsItem
+)
+
+// origin is where one thing in an entry came from.
+type origin struct{ part, index uint32 }
+
+// origins lists those of the things of one kind, in the order of the entry.
+func origins(items []item, kind itemKind) (list []origin) {
+	for _, it := range items {
+		for i := it.from; it.kind == kind && i < it.to; i++ {
+			list = append(list, origin{it.part, i})
+		}
+	}
+	return list
+}
+
+// appendItems appends the items of the nth part. A series' define comes before its samples.
+func (p *part) appendItems(items []item, n uint32) []item {
+	one := func(shard cluster.ShardID, kind itemKind, i uint32) {
+		items = append(items, item{n, shard, kind, extent{i, i + 1}})
+	}
+	req := p.Request
+	for i := p.defines.from; i < p.defines.to; i++ {
+		one(req.series[req.defines[i].series].shard, defineItem, i)
+	}
+	for _, run := range req.runs[p.runs.from:p.runs.to] {
+		items = append(items, item{n, run.shard, floatsItem, run.extent})
+	}
+	for i := p.histograms.from; i < p.histograms.to; i++ {
+		one(req.series[req.histograms[i].series].shard, histogramItem, i)
+	}
+	for i := p.descriptions.from; i < p.descriptions.to; i++ {
+		one(req.descriptions[i].shard, descriptionItem, i)
+	}
+	for i := p.exemplars.from; i < p.exemplars.to; i++ {
+		one(req.exemplars.ready[i].shard, exemplarsItem, i)
+	}
+	return items
+}
+
+// sortItems gives each parcel its items, in the order of the parts, and notes which shards each part touches.
+func (r *writeBatch) sortItems() {
+	r.unsorted = wire.Reuse(r.unsorted)
+	for i := range r.parts {
+		before, touched := len(r.unsorted), r.touchedBy(i)
+		r.unsorted = r.parts[i].appendItems(r.unsorted, uint32(i))
+		for _, it := range r.unsorted[before:] {
+			touched.add(it.shard)
+			r.next[it.shard]++
+		}
+		for j, word := range touched {
+			r.pending[j] |= word
+		}
+	}
+	r.items = slices.Grow(wire.Reuse(r.items), len(r.unsorted))[:len(r.unsorted)]
+	at := uint32(0)
+	for id := range r.pending.all() {
+		count := r.next[id]
+		r.parcels[id].items = r.items[at : at+count]
+		r.next[id] = at
+		at += count
+	}
+	for _, it := range r.unsorted {
+		r.items[r.next[it.shard]] = it
+		r.next[it.shard]++
+	}
+	for id := range r.pending.all() {
+		r.next[id] = 0
+	}
+}
+
+// encode gives each parcel its entry.
+func (r *writeBatch) encode() {
+	const ahead = 8 // items, whose floats are fetched meanwhile
+	r.encoded = wire.Reuse(r.encoded)
+	at := 0
+	for id := range r.pending.all() {
+		p := &r.parcels[id]
+		r.builder.Reset()
+		for _, it := range p.items {
+			if at+ahead < len(r.items) {
+				r.prefetch(r.items[at+ahead])
+			}
+			r.parts[it.part].add(&r.builder, it)
+			at++
+		}
+		r.encoded = r.builder.Append(r.encoded)
+		r.next[id] = uint32(len(r.encoded))
+	}
+	start := uint32(0)
+	for id := range r.pending.all() { // Only now has encoded stopped moving.
+		r.parcels[id].entry = r.encoded[start:r.next[id]]
+		start = r.next[id]
+		r.next[id] = 0
+	}
+}
+
+func (r *writeBatch) prefetch(it item) {
+	const perLine, most = 2, 16
+	if it.kind != floatsItem {
+		return
+	}
+	floats := r.parts[it.part].Request.floats[it.from:min(it.to, it.from+most)]
+	lines := make([]uintptr, 0, most/perLine+1)
+	for i := 0; i < len(floats); i += perLine {
+		lines = append(lines, uintptr(unsafe.Pointer(&floats[i])))
+	}
+	lane.Prefetch(append(lines, uintptr(unsafe.Pointer(&floats[len(floats)-1]))))
+}
+
+// add adds one of r's items to an entry.
+func (r *Request) add(b *batch.Builder, it item) {
+	switch it.kind {
+	case defineItem:
+		d := r.defines[it.from]
+		r.series[d.series].ref = b.Define(d.lset)
+		pin(b, r.layout, d.lset)
+	case floatsItem:
+		r.addFloats(b, r.floats[it.from:it.to])
+	case histogramItem:
+		h := &r.histograms[it.from]
+		s := &r.series[h.series]
+		b.From(r.sender(s))
+		b.Histogram(s.ref, h.t, h.h, h.fh)
+	case descriptionItem:
+		d := &r.descriptions[it.from]
+		b.Metadata(d.Name, d.Metadata.Metadata)
+	case exemplarsItem:
+		s := &r.exemplars.ready[it.from]
+		b.Exemplars(s.Series)
+		pin(b, r.layout, s.Labels)
+	}
+}
+
+func (r *Request) addFloats(b *batch.Builder, floats []floatSample) {
+	claimed := r.claims.body != nil
+	if !claimed {
+		b.From(r.sender(nil))
+	}
+	for i := range floats {
+		f := &floats[i]
+		ref := f.ref
+		if ref == noRef || claimed {
+			s := &r.series[f.series]
+			ref = s.ref
+			b.From(r.sender(s))
+			if s.isEnd {
+				pin(b, r.layout, r.claims.ends[s.token].series)
+			}
+		}
+		b.Float(ref, f.t, f.v)
+	}
+}
