@@ -14,6 +14,8 @@ import (
 const (
 	minSweepEvery = 5 * time.Second
 	maxSweepEvery = store.MaxSweepEvery
+	// A floor that is so far ahead of a shard's does not wait for the next sweep. Someone has lowered the retention.
+	floorLeap = 6 * maxSweepEvery
 )
 
 // sweeper says when one shard's upkeep entries are due. Series, their owners and descriptions age by sweeps, so two must
@@ -97,7 +99,8 @@ func (h *Host) sweep() {
 	now, cullEvery, nodes := h.now(), time.Duration(h.series.cullEvery.Load()), m.CountLive(cluster.Node)
 	for _, s := range h.led() {
 		if sh := s.held.Load(); sh != nil && s.sweeper.watching {
-			if m.Floor > sh.Floor() && h.cramped(s.id) {
+			leapt := m.Floor > sh.Floor()+floorLeap.Milliseconds()
+			if leapt || (m.Floor > sh.Floor() && h.cramped(s.id)) {
 				s.sweeper.hurry(now, every)
 			}
 			u := s.sweeper.due(sh, m.Floor, cullEvery, now, every, s.phase())
