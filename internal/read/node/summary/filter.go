@@ -37,7 +37,7 @@ func (p *part) postingsLocked(name string) labelPostings {
 	}
 	lp = labelPostings{groups: len(p.groups), byValue: make(map[string][]int32, len(lp.byValue))}
 	for g := range p.groups {
-		v := p.groups[g].labels().Get(name)
+		v := p.groups[g].labels.Get(name)
 		lp.byValue[v] = append(lp.byValue[v], int32(g))
 	}
 	next := postings{}
@@ -106,7 +106,7 @@ func (r *reader) selectLocked(dst []int32, p *part) []int32 {
 		}
 		best.each(lp, func(groups []int32) {
 			for _, g := range groups {
-				if len(r.filter) == 1 || matches(r.filter, p.groups[g].labels()) {
+				if len(r.filter) == 1 || matches(r.filter, p.groups[g].labels) {
 					dst = append(dst, g)
 				}
 			}
@@ -114,7 +114,7 @@ func (r *reader) selectLocked(dst []int32, p *part) []int32 {
 		listed = lp.groups
 	}
 	for g := listed; g < len(p.groups); g++ {
-		if matches(r.filter, p.groups[g].labels()) {
+		if matches(r.filter, p.groups[g].labels) {
 			dst = append(dst, int32(g))
 		}
 	}

@@ -197,7 +197,7 @@ func (f *folder) addRows(groups *[lane.Count]int32, series *[lane.Count]labels.L
 	if series == nil && partial.NeedsSeries(f.leaf) {
 		series = &f.sc.laneLabels
 		for i := range rows.Mask.All() {
-			series[i] = f.groups[groups[i]].labels()
+			series[i] = f.groups[groups[i]].labels
 		}
 	}
 	for g, j := rows.Grid, 0; j < g.N; {
@@ -230,7 +230,7 @@ func (f *folder) addSteps(group int32, series labels.Labels, steps *partial.Step
 		return
 	}
 	if !f.summary.needsLabels { // A summary with no aggregation also serves topk and the like. Its groups are then the series.
-		series = f.groups[group].labels()
+		series = f.groups[group].labels
 	}
 	steps.AnnotateFloats(f.summary.doubt)
 	for g, j := steps.Grid, 0; j < g.N; {

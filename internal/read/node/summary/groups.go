@@ -2,7 +2,6 @@ package summary
 
 import (
 	"slices"
-	"unique"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -13,20 +12,18 @@ import (
 
 // group outlives its series for as long as its steps are in the window.
 type group struct {
-	shared unique.Handle[labels.Labels] // Most groups are on many shards, or in several summaries.
-	last   int64                        // it has no stored step after this time
-	size   int32                        // its series, live or retired
-	row    int32                        // where it was in the last open pane that it was added to
+	labels labels.Labels
+	last   int64 // it has no stored step after this time
+	size   int32 // its series, live or retired
+	row    int32 // where it was in the last open pane that it was added to
 }
-
-func (g *group) labels() labels.Labels { return g.shared.Value() }
 
 type groupList struct{ *part }
 
 func (l groupList) count() int              { return len(l.groups) }
-func (l groupList) key(i int) labels.Labels { return l.groups[i].labels() }
+func (l groupList) key(i int) labels.Labels { return l.groups[i].labels }
 func (l groupList) is(i int, lset labels.Labels) bool {
-	return labels.Equal(l.groups[i].labels(), lset)
+	return labels.Equal(l.groups[i].labels, lset)
 }
 
 // countLocked accounts for a series that joins (+1) or leaves (-1) a group.
@@ -46,7 +43,7 @@ func (p *part) groupLocked(lset labels.Labels) int32 {
 	if g, ok := find(p.groupIndex, groupList{p}, lset); ok {
 		return int32(g)
 	}
-	p.groups = tight.Append(p.groups, group{shared: unique.Make(lset), last: never})
+	p.groups = tight.Append(p.groups, group{labels: p.summary.interner.intern(lset, true), last: never})
 	p.groupIndex = extend(p.groupIndex, groupList{p})
 	p.labelBytes += int64(lset.ByteSize())
 	return int32(len(p.groups) - 1)
@@ -68,13 +65,13 @@ func (sc *scratch) borrowGroup(l *leaf.Leaf, series labels.Labels) labels.Labels
 func (p *part) groupsByHashLocked(dst []int32, hashes partial.GroupSet) []int32 {
 	x := p.groupIndex
 	for g := 0; x == nil && g < len(p.groups); g++ {
-		if hashes.Has(p.groups[g].labels().Hash()) {
+		if hashes.Has(p.groups[g].labels.Hash()) {
 			dst = append(dst, int32(g))
 		}
 	}
 	for k := 0; x != nil && k < len(hashes); k++ {
 		for h, mask := hashes[k], uint64(len(x)-1); x[h&mask] != 0; h++ {
-			if g := x[h&mask] - 1; p.groups[g].labels().Hash() == hashes[k] {
+			if g := x[h&mask] - 1; p.groups[g].labels.Hash() == hashes[k] {
 				dst = append(dst, g)
 			}
 		}
@@ -82,9 +79,20 @@ func (p *part) groupsByHashLocked(dst []int32, hashes partial.GroupSet) []int32 
 	return dst
 }
 
+// reinternLocked offers the labels of the groups again, if the interner has forgotten them.
+func (p *part) reinternLocked() {
+	in := p.summary.interner
+	epoch := in.epoch.Load()
+	for g := 0; epoch != p.interned && g < len(p.groups); g++ {
+		p.groups[g].labels = in.intern(p.groups[g].labels, false)
+	}
+	p.interned = epoch
+}
+
 // reviewLocked forgets the series and then the groups that no longer matter. It renumbers the groups, so only upkeep may call it.
 func (p *part) reviewLocked() {
 	p.dropRetireesLocked()
+	p.reinternLocked()
 	start, expiredGroups := p.summary.start(), 0
 	expired := func(g group) bool { return g.size == 0 && g.last < start }
 	for _, g := range p.groups {
@@ -100,7 +108,7 @@ func (p *part) reviewLocked() {
 	for g := range p.groups {
 		if expired(p.groups[g]) {
 			renumbered[g] = -1
-			p.labelBytes -= int64(p.groups[g].labels().ByteSize())
+			p.labelBytes -= int64(p.groups[g].labels.ByteSize())
 		} else {
 			renumbered[g] = kept
 			kept++

@@ -73,6 +73,7 @@ type Keeper struct {
 	runs       *semaphore.Weighted // bytes of the runs of backfill that are under way
 	savings    savings
 	spillFile  *spillFile
+	interner   interner
 	opened     int64
 	guard      *contain.Guard
 	metrics    *metrics
@@ -179,6 +180,7 @@ func (k *Keeper) tick(ctx context.Context) {
 		k.spare.Store(k.cfg.Spare())
 	}
 	st := k.reconcile()
+	k.interner.age(st.clock.Load())
 	k.visitDue(ctx, st)
 	k.accountUpkeep(st)
 	k.spillFile.trim()

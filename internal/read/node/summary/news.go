@@ -225,11 +225,12 @@ func (p *part) appendNewcomerLocked(dst []members.Arrival, n *news, sc *scratch)
 
 // appendArrivalLocked counts a series, which the caller must then add to the members.
 func (p *part) appendArrivalLocked(dst []members.Arrival, at store.Lane, through int64, group int32, lset labels.Labels) []members.Arrival {
-	if !p.summary.needsLabels {
-		lset = labels.EmptyLabels()
+	kept := labels.EmptyLabels()
+	if p.summary.needsLabels {
+		kept = p.summary.interner.intern(lset, false)
 	}
 	p.countLocked(group, +1)
-	return members.AppendArrival(dst, at, through, group, lset)
+	return members.AppendArrival(dst, at, through, group, kept)
 }
 
 // absorbChangeLocked takes in a surprise or a retirement.

@@ -70,8 +70,8 @@ func (s *paneSink) table(t int64) (*partial.Table, int64) {
 
 func (s *paneSink) row(group int32) int32 {
 	g, table := &s.groups[group], s.pane.table
-	if int(g.row) >= table.Len() || !labels.Equal(table.Labels(int(g.row)), g.labels()) {
-		g.row = int32(table.Group(g.labels()))
+	if int(g.row) >= table.Len() || !labels.Equal(table.Labels(int(g.row)), g.labels) {
+		g.row = int32(table.Group(g.labels))
 	}
 	g.last = max(g.last, s.sealed)
 	return g.row
@@ -138,7 +138,7 @@ func (p *part) clearLocked(groups []int32, stretch span) error {
 	p.dropSlabsLocked(func(sl *slab) bool { return len(sl.records) == 0 })
 	for _, pn := range overlapping(s, p.panes, stretch.from, stretch.to) {
 		for _, g := range groups {
-			if row, ok := pn.table.Find(p.groups[g].labels()); ok {
+			if row, ok := pn.table.Find(p.groups[g].labels); ok {
 				pn.table.Clear(row, stretch.from, stretch.to)
 			}
 		}
@@ -155,7 +155,7 @@ func (p *part) foldSlabLocked(t *partial.Table, row func(group int32) int32, sl 
 		var packed []byte
 		if packed, err = r.read(int(places[k])); err == nil {
 			g := sl.records[places[k]].group
-			t.FoldPacked(int(row(g)), &r.Packing, p.groups[g].labels(), packed)
+			t.FoldPacked(int(row(g)), &r.Packing, p.groups[g].labels, packed)
 		}
 	}
 	return err

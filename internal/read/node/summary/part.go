@@ -63,6 +63,7 @@ type part struct {
 	stride   int64 // the length of the next run of backfill
 	tended   int64 // the edge at the last upkeep
 	reviewed int64 // when upkeep last looked for what no longer matters
+	interned int64 // the interner's epoch then
 	horizon  int64 // every series that matters to an open step up to this time is known
 	floor    int64 // the retention floor that the panes reflect
 
@@ -97,7 +98,7 @@ type usage struct{ bytes, series, groups int64 }
 func newPart(s *summary, f *feed) *part {
 	p := &part{
 		seq: s.seq, summary: s, feed: f, sketches: kernel.NewPanes(s.leaf), horizon: forever, floor: f.floor,
-		sealed: never, stride: s.leastStride(), reviewed: s.clock.Load(),
+		sealed: never, stride: s.leastStride(), reviewed: s.clock.Load(), interned: s.interner.epoch.Load(),
 	}
 	p.mu.Spoiled = &f.spoiled
 	p.due.Store(forever)

@@ -88,8 +88,8 @@ func (p *part) recomputeLocked(groups []int32, stretch span, sc *scratch) error 
 // matchersOfLocked narrows the summary's selector by the labels that some groups have in common.
 func (p *part) matchersOfLocked(groups []int32) []*labels.Matcher {
 	ms := slices.Clone(p.summary.leaf.Matchers)
-	p.groups[groups[0]].labels().Range(func(l labels.Label) {
-		if !slices.ContainsFunc(groups, func(g int32) bool { return p.groups[g].labels().Get(l.Name) != l.Value }) {
+	p.groups[groups[0]].labels.Range(func(l labels.Label) {
+		if !slices.ContainsFunc(groups, func(g int32) bool { return p.groups[g].labels.Get(l.Name) != l.Value }) {
 			ms = append(ms, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
 		}
 	})

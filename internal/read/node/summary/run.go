@@ -41,11 +41,11 @@ func (p *part) newRunLocked(stretch span, groups []int32) *run {
 	r.table = partial.New(s.leaf, s.steps(stretch.from, stretch.to))
 	r.rows = slices.Repeat([]int32{-1}, len(p.groups))
 	for _, g := range groups {
-		r.rows[g] = int32(r.table.Group(p.groups[g].labels()))
+		r.rows[g] = int32(r.table.Group(p.groups[g].labels))
 	}
 	for g := 0; !r.closed && g < len(p.groups); g++ {
 		if p.groups[g].size > 0 {
-			r.rows[g] = int32(r.table.Group(p.groups[g].labels()))
+			r.rows[g] = int32(r.table.Group(p.groups[g].labels))
 		}
 	}
 	r.members = p.members.Snapshot(func(m *members.Member) lane.Mask {

@@ -102,7 +102,7 @@ func (p *part) save(b []byte, sc *scratch) (*saving, []byte) {
 	}
 	b = binary.AppendUvarint(b, uint64(len(p.groups)))
 	for i := range p.groups {
-		b = wire.AppendLabels(b, p.groups[i].labels())
+		b = wire.AppendLabels(b, p.groups[i].labels)
 	}
 	var buf []byte
 	slabs := slices.Clone(overlapping(s, p.slabs, sv.from, sv.to))

@@ -221,6 +221,7 @@ func (k *Keeper) summariesOf(st, old *state, defs []*plan.Summary) (list []*summ
 			s.clock = st.clock
 			s.total = &k.bytes
 			s.spillFile = k.spillFile
+			s.interner = &k.interner
 			s.slow = &k.slowTime
 		}
 		st.summaries[def.ID], list = s, append(list, s)

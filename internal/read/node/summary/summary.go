@@ -55,6 +55,7 @@ type summary struct {
 	slow      *allowance
 	total     *atomic.Int64 // the bytes of all summaries
 	spillFile *spillFile
+	interner  *interner
 
 	runBytes  int64        // that one run of backfill may take
 	cellBytes atomic.Int64 // that runs have lately taken for each group and step

@@ -136,7 +136,7 @@ func (p *part) mergeLocked(start int64, table *partial.Table, slabs []*slab, goO
 		} else if opens && ends && x.slab == 0 {
 			b.copy(x.group, packed)
 		} else {
-			b.AddPacked(&readers[x.slab].Packing, p.groups[x.group].labels(), packed)
+			b.AddPacked(&readers[x.slab].Packing, p.groups[x.group].labels, packed)
 		}
 		if ends {
 			b.next(x.group)

@@ -193,7 +193,7 @@ func (v *visit) foldPanesLocked() {
 	for _, g := range v.sc.groups {
 		for i := range panes {
 			t := panes[i].table
-			if from, ok := t.Find(p.groups[g].labels()); ok && !t.Empty(from) {
+			if from, ok := t.Find(p.groups[g].labels); ok && !t.Empty(from) {
 				v.out.Fold(int(v.row(g)), t, from)
 			}
 		}
@@ -206,7 +206,7 @@ func (v *visit) table(int64) (*partial.Table, int64) { return v.out, forever }
 func (v *visit) row(g int32) int32 {
 	r := v.resultLocked(g)
 	if r.stamp != v.sc.stamp || r.group < 0 {
-		lset := v.part.groups[g].labels()
+		lset := v.part.groups[g].labels
 		if v.regroups {
 			lset = v.leaf.GroupLabels(lset)
 		}

@@ -8,8 +8,8 @@ package memo
 
 import (
 	"math"
+	"slices"
 	"sync"
-	"unsafe"
 
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/plan/leaf"
@@ -17,8 +17,8 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
-// maxBytes holds 16 steps of 30,000 strips.
-const maxBytes = 64 << 20
+// maxBytes holds 16 steps of 260,000 series.
+const maxBytes = 32 << 20
 
 // Visitor is given each lane of some strips at most once, on a part of the grid outside which it has no value.
 type Visitor struct {
@@ -34,7 +34,7 @@ type Memo struct {
 	told     []store.Progress
 
 	values stripTable[entry]
-	rows   []lane.Row
+	floats []float64 // rows, each cut after its last lane
 	steps  map[store.Lane]*partial.Steps
 	bytes  int // of steps
 
@@ -84,7 +84,7 @@ type entry struct {
 	lanes           lane.Mask
 	inRows, inSteps lane.Mask
 	rowGrid         leaf.Grid // a part of grid
-	at              int       // in Memo.rows
+	at              int       // in Memo.floats
 	note            string
 }
 
@@ -116,7 +116,7 @@ func (m *Memo) forget() {
 // ForgetValues keeps only the progress, as for another expression.
 func (m *Memo) ForgetValues() {
 	m.values.clear()
-	m.rows = m.rows[:0]
+	m.floats = m.floats[:0]
 	m.steps = nil
 	m.bytes = 0
 }
@@ -176,25 +176,28 @@ func (m *Memo) Visit(i int, strip store.Strip, g leaf.Grid, v Visitor) {
 	if strip.Mask&e.inRows == 0 {
 		return
 	}
-	rows := m.rows[e.at:][:e.rowGrid.N]
+	first, stride := 0, 1
 	if g != e.rowGrid {
 		g = g.Within(e.rowGrid.Start, e.rowGrid.End())
-		m.gathered = m.gathered[:0]
-		for j := range g.N {
-			m.gathered = append(m.gathered, rows[e.rowGrid.Search(g.At(j))])
-		}
-		rows = m.gathered
+		first = e.rowGrid.Search(g.Start)
+		stride = int(g.Step / e.grid.Step)
 	}
-	if g.N > 0 {
-		m.view.Reset(g, strip.Mask&e.inRows, rows, e.note)
-		v.Rows(i, &m.view)
+	if g.N == 0 {
+		return
 	}
+	width := e.inRows.End()
+	m.gathered = slices.Grow(m.gathered[:0], g.N)[:g.N]
+	for j := range m.gathered {
+		copy(m.gathered[j][:width], m.floats[e.at+(first+j*stride)*width:])
+	}
+	m.view.Reset(g, strip.Mask&e.inRows, m.gathered, e.note)
+	v.Rows(i, &m.view)
 }
 
 // Recorder returns a visitor that passes the values of some strips on to v, and keeps them if they are worth more than what the
 // memo has.
 func (m *Memo) Recorder(strips []store.Strip, g leaf.Grid, v Visitor) Visitor {
-	if len(m.rows)*int(unsafe.Sizeof(lane.Row{}))+m.bytes > maxBytes {
+	if 8*len(m.floats)+m.bytes > maxBytes {
 		return v
 	}
 	m.recording = m.recording[:0]
@@ -226,8 +229,10 @@ func (m *Memo) keepRows(e *entry, rows *partial.Rows) {
 	e.inRows = rows.Mask
 	e.rowGrid = rows.Grid
 	e.note = rows.Note
-	e.at = len(m.rows)
-	m.rows = append(m.rows, rows.V...)
+	e.at = len(m.floats)
+	for j := range rows.V {
+		m.floats = append(m.floats, rows.V[j][:rows.Mask.End()]...)
+	}
 }
 
 func (m *Memo) keepSteps(e *entry, at store.Lane, steps *partial.Steps) {
