@@ -90,8 +90,7 @@ type state struct {
 	fence        uint64 // the index of the last stamped deletion, even if it found nothing
 	listing      batch.Listing
 	births       uint64
-	retiredBirth uint64 // the latest birth among the series that have retired
-	retiredUntil int64  // the newest sample that a series had when it retired
+	retiredUntil int64 // the newest sample that a series had when it retired
 	rewrites     change.Rewrites[Series]
 	deletions    deletions // changed under both disk and mu
 	families     families

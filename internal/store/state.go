@@ -209,7 +209,7 @@ func (st *state) appendProgress(dst []byte) []byte {
 	dst = binary.AppendVarint(dst, st.retiredUntil)
 	dst = binary.AppendUvarint(dst, st.sweeps)
 	dst = binary.AppendUvarint(dst, st.births)
-	return binary.AppendUvarint(dst, st.retiredBirth)
+	return binary.AppendUvarint(dst, 0) // unused since 0.3.0
 }
 
 func (st *state) readProgress(r *wire.Reader) {
@@ -218,7 +218,7 @@ func (st *state) readProgress(r *wire.Reader) {
 	st.retiredUntil = r.Varint()
 	st.sweeps = r.Uvarint()
 	st.births = r.Uvarint()
-	st.retiredBirth = r.Uvarint()
+	r.Uvarint() // unused since 0.3.0
 }
 
 func (st *state) appendFence(dst []byte) []byte {

@@ -216,7 +216,6 @@ func (sh *Shard) retireAll(slots []uint32) {
 
 func (sh *Shard) retire(r *retiree) {
 	if !r.is(aStream) {
-		sh.retiredBirth = max(sh.retiredBirth, r.birth)
 		sh.logRetirement(r)
 	}
 	sh.retiredUntil = max(sh.retiredUntil, r.newest)
