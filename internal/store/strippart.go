@@ -79,9 +79,9 @@ func (r *StripReader) Pick(dst []lane.Row, rows []int32, m lane.Mask) error {
 			continue
 		}
 		if rows[from] < s.from || (from > 0 && rows[from-1] >= s.from) { // It does not follow the last.
-			from, _ = slices.BinarySearch(rows, s.from)
+			from = countBelow(rows, s.from)
 		}
-		n, _ := slices.BinarySearch(rows[from:], s.to)
+		n := countBelow(rows[from:], s.to)
 		if n > 0 {
 			if err := r.pick(p, dst[from:from+n], rows[from:from+n], p.mask&m); err != nil {
 				return err
@@ -90,6 +90,15 @@ func (r *StripReader) Pick(dst []lane.Row, rows []int32, m lane.Mask) error {
 		from = min(from+n, len(rows)-1)
 	}
 	return nil
+}
+
+// countBelow returns how many of some sorted rows are below one. No branch depends on them, since none could be foreseen.
+func countBelow(rows []int32, row int32) (n int) {
+	for left := len(rows) + 1; left > 1; left -= left / 2 {
+		step := left / 2
+		n += step & int((rows[n+step-1]-row)>>31)
+	}
+	return n
 }
 
 // pick is Pick within one part. It changes no lane that an earlier part of the section has.

@@ -250,14 +250,25 @@ func (e *lanes) cut(ps *pass, g leaf.Grid, from, to int32) {
 func (ps *pass) rowsAt(rows, cuts []int32, shift int32) []int32 {
 	rows = resize(rows, len(cuts))
 	last := int32(len(ps.t) - 1)
-	if len(ps.rowOf) == 0 {
+	// The cuts rise, so only some at either end can be out of range.
+	lo, hi := 0, len(cuts)
+	for ; lo < hi && cuts[lo]+shift < 0; lo++ {
+		rows[lo] = ps.row(0)
+	}
+	for ; lo < hi && cuts[hi-1]+shift > last; hi-- {
+		rows[hi-1] = ps.row(last)
+	}
+	within := rows[lo:hi]
+	cuts = cuts[lo:hi][:len(within)]
+	if len(ps.rowOf) > 0 {
 		for i, cut := range cuts {
-			rows[i] = ps.from + min(max(cut+shift, 0), last)
+			within[i] = ps.rowOf[cut+shift]
 		}
 		return rows
 	}
+	shift += ps.from
 	for i, cut := range cuts {
-		rows[i] = ps.rowOf[min(max(cut+shift, 0), last)]
+		within[i] = cut + shift
 	}
 	return rows
 }

@@ -26,7 +26,9 @@ func (e extrapolation) kernel(f *frame) bool {
 	drops := f.findDrops(e.counter)
 	f.findWindows()
 	if f.timing.per != e.per {
-		e.findFactors(f)
+		f.timing.per = e.per
+		f.timing.windows = resize(f.timing.windows, len(f.out))
+		e.measureAll(f.timing.windows, f)
 	}
 	for i := 0; i < len(f.out); i++ {
 		for len(drops) > 0 && drops[0] <= f.lo[i] {
@@ -56,31 +58,26 @@ func (e extrapolation) kernel(f *frame) bool {
 				change += f.v[at-1]
 			}
 		}
-		f.out[i] = e.ofWindow(f, i, change, f.v[first])
+		f.out[i] = e.scale(&f.timing.windows[i], change, f.v[first])
 	}
 	return true
 }
 
-// ofWindow returns step i, whose window has two samples or more and begins with the value start.
-func (e extrapolation) ofWindow(f *frame, i int, change, start float64) float64 {
-	first, last, end := f.lo[i], f.hi[i]-1, f.grid.At(i)
-	return change * e.factor(change, start, f.t[first]-(end-f.reach), f.t[last]-f.t[first], end-f.t[last], int64(last-first))
-}
-
-// findFactors works out each step's factor as it is for a change that is far from zero. That depends only on times.
-func (e extrapolation) findFactors(f *frame) {
-	factors := resize(f.timing.factors, len(f.out))
-	f.timing.factors = factors
-	f.timing.per = e.per
-	t, los, his := f.t, f.lo[:len(factors)], f.hi[:len(factors)]
-	end := f.grid.Start
-	var w rowWindow
-	for i := range factors {
-		if first, last := los[i], his[i]-1; first < last {
-			e.measure(&w, t[first]-(end-f.reach), t[last]-t[first], end-t[last], int64(last-first))
-			factors[i] = w.factor
+// measureAll is measure for each step of a frame that has two samples or more.
+func (e extrapolation) measureAll(windows []rowWindow, f *frame) {
+	t, los, his := f.t, f.lo[:len(windows)], f.hi[:len(windows)]
+	start, step, reach := f.grid.Start-f.reach, f.grid.Step, f.reach
+	for i := 0; i < len(windows); i, start = i+1, start+step {
+		first, last := uint(los[i]), uint(his[i]-1)
+		if last >= uint(len(t)) || first >= last {
+			continue
 		}
-		end += f.grid.Step
+		head, span, gaps := t[first]-start, t[last]-t[first], int64(last-first)
+		if tail := reach - head - span; nearEdges(head, span, tail, gaps) { // This spares the call.
+			e.set(&windows[i], seconds(head), seconds(span), seconds(tail), gaps)
+		} else {
+			e.measure(&windows[i], head, span, tail, gaps)
+		}
 	}
 }
 
@@ -88,10 +85,10 @@ func (e extrapolation) findFactors(f *frame) {
 // that is not so.
 func (e extrapolation) usualSteps(f *frame, i int, limit int32) int {
 	v, out := f.v[:limit], f.out
-	factors, los, his := f.timing.factors[:len(out)], f.lo[:len(out)], f.hi[:len(out)]
+	windows, los, his := f.timing.windows[:len(out)], f.lo[:len(out)], f.hi[:len(out)]
 	if !e.counter {
 		for ; uint(i) < uint(len(out)) && his[i]-los[i] >= 2; i++ {
-			out[i] = (v[his[i]-1] - v[los[i]]) * factors[i]
+			out[i] = (v[his[i]-1] - v[los[i]]) * windows[i].factor
 		}
 		return i
 	}
@@ -101,10 +98,10 @@ func (e extrapolation) usualSteps(f *frame, i int, limit int32) int {
 			return i
 		}
 		change := v[last] - v[first]
-		if nearZero(change, v[first], 0.5) && nearZero(change, v[first], float64(last-first)/2) {
+		if nearZero(change, v[first], windows[i].halfGaps) {
 			return i
 		}
-		out[i] = change * factors[i]
+		out[i] = change * windows[i].factor
 	}
 	return i
 }
@@ -168,6 +165,10 @@ func (e extrapolation) measure(w *rowWindow, head, span, tail, gaps int64) {
 	if !nearEdges(head, span, tail, gaps) {
 		before, after = limitEdges(before, between, after, gaps)
 	}
+	e.set(w, before, between, after, gaps)
+}
+
+func (e extrapolation) set(w *rowWindow, before, between, after float64, gaps int64) {
 	w.before = before
 	w.between = between
 	w.after = after
@@ -246,15 +247,15 @@ func (e extrapolation) fromStats(s *store.Stats, start, end int64) float64 {
 func (f *frame) lastGaps() []float64 {
 	const mark = -1 // in place of a divisor
 	if f.timing.per != mark {
-		f.timing.per, f.timing.factors = mark, resize(f.timing.factors, len(f.out))
+		f.timing.per, f.timing.gaps = mark, resize(f.timing.gaps, len(f.out))
 		for i, hi := range f.hi {
-			f.timing.factors[i] = 0
+			f.timing.gaps[i] = 0
 			if hi-f.lo[i] >= 2 {
-				f.timing.factors[i] = seconds(f.t[hi-1] - f.t[hi-2])
+				f.timing.gaps[i] = seconds(f.t[hi-1] - f.t[hi-2])
 			}
 		}
 	}
-	return f.timing.factors
+	return f.timing.gaps
 }
 
 func instantRate(f *frame) bool {

@@ -16,16 +16,8 @@ func (x extrapolation) cut(ps *pass) {
 	ps.firsts = ps.rowsAt(ps.firsts, ps.lo, 0)
 	ps.lasts = ps.rowsAt(ps.lasts, ps.hi, -1)
 	ps.windows = resize(ps.windows, ps.grid.N)
-	t, los, windows := ps.t, ps.lo[:len(ps.hi)], ps.windows[:len(ps.hi)]
-	end := ps.grid.Start
-	for i, hi := range ps.hi {
-		if first, last := los[i], hi-1; first < last {
-			x.measure(&windows[i], t[first]-(end-ps.reach), t[last]-t[first], end-t[last], int64(last-first))
-		} else {
-			ps.empty = append(ps.empty, int32(i))
-		}
-		end += ps.grid.Step
-	}
+	x.measureAll(ps.windows, &ps.frame)
+	ps.listEmpty(2)
 }
 
 func (x extrapolation) values(e *lanes, ps *pass, out []lane.Row, m lane.Mask) error {

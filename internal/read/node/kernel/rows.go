@@ -28,12 +28,12 @@ type lastOfRows struct{}
 func (lastOfRows) cut(ps *pass) {
 	ps.cutEnds()
 	ps.lasts = ps.rowsAt(ps.lasts, ps.hi, -1)
-	oldest := ps.grid.Start - ps.reach
+	t, oldest, step := ps.t, ps.grid.Start-ps.reach, ps.grid.Step
 	for i, end := range ps.hi {
-		if end == 0 || ps.t[end-1] <= oldest {
+		if last := uint(end - 1); last >= uint(len(t)) || t[last] <= oldest {
 			ps.empty = append(ps.empty, int32(i))
 		}
-		oldest += ps.grid.Step
+		oldest += step
 	}
 }
 

@@ -13,9 +13,10 @@ type timing struct {
 	reach int64     // 0 if only the windows' ends were found
 	t     []int64
 
-	// factors has what rate, increase or delta multiply each step's change by, for the divisor per. 0 means not yet.
+	// windows is what rate, increase or delta need of each step, for the divisor per. 0 means not yet. gaps is what irate does.
 	per     float64
-	factors []float64
+	windows []rowWindow
+	gaps    []float64
 }
 
 // maxRememberedTimes bounds the memory that an idle runner holds for its timing.
