@@ -32,6 +32,8 @@ type file struct {
 	level  byte   // of compaction
 	// It holds nothing but what entries wrote whose indexes are above after, and up to index.
 	after, index uint64
+
+	strips stripIndex
 }
 
 func (f *file) inMemory() bool { return f.number == 0 }
@@ -248,6 +250,7 @@ func (sh *Shard) install(files []*file, p published) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	sh.files, sh.published, sh.published.state = files, p, nil
+	forgetOlderIndexes(files)
 }
 
 func nothingPublished() published { return published{floor: math.MinInt64} }

@@ -28,6 +28,19 @@ func (r *StripReader) seekFirstLanes() error {
 	if !needed || len(r.seeking) == 0 {
 		return nil
 	}
+	for k, finder := range r.seeking {
+		finder.Known = slices.Grow(finder.Known[:0], len(r.views))[:len(r.views)]
+		for i := range r.views {
+			switch e, lanes := &r.entries[k][i], r.views[i].filed; {
+			case !e.settles(lanes):
+				finder.Known[i] = 0
+			case e.present&lanes == 0:
+				finder.Known[i] = segment.Needless
+			default:
+				finder.Known[i] = e.at
+			}
+		}
+	}
 	k, err := r.search.Run(r.seeking, r.sought)
 	return r.inRange[k].wrap(err)
 }
@@ -42,6 +55,9 @@ type fileRead struct {
 	file *file
 	rest lane.Mask // the lanes that the file may have, and that have not been found
 
+	recalled bool       // the index has said that they are all in one place
+	entry    stripEntry // for the index, otherwise
+
 	firstSection int // of this file
 	timelines    int
 }
@@ -50,11 +66,21 @@ type fileRead struct {
 func (r *StripReader) addFile(k, i int) error {
 	v := &r.views[i]
 	f := fileRead{StripReader: r, view: v, file: r.inRange[k], firstSection: len(r.sections)}
-	for l := range (v.filed & r.Mask).All() {
+	if e := r.entries[k][i]; e.settles(v.filed) {
+		f.recalled = true
+		f.rest = e.present & v.filed
+		if f.rest == 0 {
+			return nil
+		}
+		return f.addLane(&r.finders[k], i, f.rest.First())
+	}
+
+	for l := range v.filed.All() {
 		if f.file.Overlaps(v.sought[l].MinT, v.sought[l].MaxT) {
 			f.rest |= lane.Only(l)
 		}
 	}
+	f.entry.absent = v.filed &^ f.rest
 	if first := v.filed.First(); f.rest.Has(first) {
 		if err := f.addLane(&r.finders[k], i, first); err != nil {
 			return err
@@ -69,7 +95,18 @@ func (r *StripReader) addFile(k, i int) error {
 			return err
 		}
 	}
+	if v.id != (StripID{}) && k >= r.firstIndexed {
+		f.file.strips.add(v.id, f.entry)
+	}
 	return nil
+}
+
+// learn notes that a finder has found some lanes where the index can tell of them. It has room for only the first such place.
+func (f *fileRead) learn(at uint32, lanes lane.Mask) {
+	if f.entry.present == 0 {
+		f.entry.at = at
+		f.entry.present = lanes
+	}
 }
 
 // addLane adds lane l, which was series i of a finder's last search, and with it those that are in the same strip.
@@ -78,6 +115,7 @@ func (f *fileRead) addLane(finder *segment.Finder, i, l int) (err error) {
 	switch {
 	case !finder.Has(i):
 		f.rest &^= lane.Only(l)
+		f.entry.absent |= lane.Only(l)
 		return nil
 	case finder.InStrip(i):
 		if _, err := finder.OpenStrip(&f.strip, i, key); err != nil {
@@ -88,6 +126,7 @@ func (f *fileRead) addLane(finder *segment.Finder, i, l int) (err error) {
 	if f.bodies, err = finder.Open(f.bodies[:0], i, key); err != nil {
 		return err
 	}
+	f.learn(finder.Offset(i), lane.Only(l))
 	return f.addRecord(&finder.Timeline, l)
 }
 
@@ -96,7 +135,11 @@ var sameLanes = [lane.Count]uint8{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 
 
 // addStrip adds the lanes that f.strip has.
 func (f *fileRead) addStrip(tl *block.Timeline) error {
-	found := f.strip.LinedUp(&f.view.sought, f.rest)
+	found := f.rest
+	if !f.recalled {
+		found = f.strip.LinedUp(&f.view.sought, f.rest)
+		f.learn(f.strip.At, found)
+	}
 	wanted, source, moved := found, sameLanes, false
 	for l := range (f.rest &^ found).All() {
 		if at := f.strip.Lane(f.view.sought[l].Key); at >= 0 {
@@ -211,8 +254,9 @@ func (f *fileRead) needSpan(tl *block.Timeline, k, number int, hasHoles bool) (e
 	if s.thin {
 		f.T = slices.Grow(f.T, count)[:int(from)+count]
 		times := f.T[from:]
-		for i := range times {
-			times[i] = mint
+		times[0] = mint
+		for n := 1; n < count; n *= 2 {
+			copy(times[n:], times[:n])
 		}
 		times[count-1] = maxt
 	} else {

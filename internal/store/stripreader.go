@@ -45,17 +45,19 @@ type StripReader struct {
 	// Falls ascend. A sample that is below its lane's sample before is in one of them.
 	Falls []Fall
 
-	in       Range
-	files    []*file
-	inRange  []*file
-	finders  []segment.Finder  // parallel to inRange, as are seeking and spares
-	seeking  []*segment.Finder // for the first lane of each strip in the view
-	spares   []segment.Finder  // for lanes that are elsewhere
-	search   segment.Search
-	sought   []segment.Sought
-	views    []stripView
-	tables   []tableCopy
-	unsought []liveLanes // while a view is taken
+	in           Range
+	files        []*file
+	inRange      []*file
+	finders      []segment.Finder         // parallel to inRange, as are seeking and spares
+	seeking      []*segment.Finder        // for the first lane of each strip in the view
+	spares       []segment.Finder         // for lanes that are elsewhere
+	entries      [][viewStrips]stripEntry // by file in range, and by view
+	firstIndexed int                      // of the files in range
+	search       segment.Search
+	sought       []segment.Sought
+	views        []stripView
+	tables       []tableCopy
+	unsought     []liveLanes // while a view is taken
 
 	// The strip that is open.
 	sections  []section
@@ -145,12 +147,17 @@ func (r *StripReader) useFiles(files []*file, in Range) {
 	r.in = in
 	r.files = files
 	r.inRange = r.inRange[:0]
-	for _, f := range files {
+	r.firstIndexed = 0
+	for i, f := range files {
 		if f.Overlaps(in.MinT, in.MaxT) {
 			r.inRange = append(r.inRange, f)
 		}
+		if i < len(files)-indexedFiles {
+			r.firstIndexed = len(r.inRange)
+		}
 	}
 	n := len(r.inRange)
+	r.entries = slices.Grow(r.entries[:0], n)[:n]
 	r.finders = slices.Grow(r.finders[:0], n)[:n]
 	r.spares = slices.Grow(r.spares[:0], n)[:n]
 	r.seeking = r.seeking[:0]

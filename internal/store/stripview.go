@@ -19,8 +19,11 @@ const maxTimelines = 3
 
 // stripView is what a StripReader has noted of one strip under the lock.
 type stripView struct {
-	mask   lane.Mask // the lanes that it can read
-	filed  lane.Mask // of those, the lanes that may need files
+	mask  lane.Mask // the lanes that it can read
+	filed lane.Mask // of those, the lanes that may need files
+	// id is the live strip that has all of those, or else zero.
+	id StripID
+	// sought has their keys and lives, or only the first one's if the files' indexes settle them all.
 	sought [lane.Count]segment.Sought
 	tables struct{ from, to int } // in StripReader.tables, the newest first
 }
@@ -50,17 +53,16 @@ func (sh *Shard) takeView(r *StripReader, strips []Strip, in Range) error {
 	sh.prefetchStrips(strips, in)
 	for i := range strips {
 		v := &r.views[i]
+		v.id = StripID{}
 		v.tables.from = len(r.tables)
 		if strips[i].filed != nil {
 			r.viewFiled(v, &strips[i])
 		} else {
-			sh.viewLive(r, v, &strips[i])
+			sh.viewLive(r, i, &strips[i])
 		}
 		v.tables.to = len(r.tables)
 	}
-	for _, u := range r.unsought {
-		sh.noteSought(u, in)
-	}
+	sh.noteSought(r)
 	return sh.err
 }
 
@@ -91,7 +93,8 @@ func (r *StripReader) viewFiled(v *stripView, s *Strip) {
 }
 
 // viewLive takes the lanes that are live, and of those that are odd, the ones that show one stream throughout the range.
-func (sh *Shard) viewLive(r *StripReader, v *stripView, s *Strip) {
+func (sh *Shard) viewLive(r *StripReader, view int, s *Strip) {
+	v := &r.views[view]
 	v.mask = 0
 	v.filed = 0
 	live := s.Mask & sh.arena.Live(s.ID)
@@ -100,7 +103,7 @@ func (sh *Shard) viewLive(r *StripReader, v *stripView, s *Strip) {
 	}
 	number := s.ID.Number
 	odd := live & sh.arena.Odd(number)
-	sh.viewLanes(r, v, number, live&^odd)
+	sh.viewLanes(r, view, number, live&^odd)
 
 	var streams [lane.Count]uint32 // the strip of each lane's stream
 	for l := range odd.All() {
@@ -116,7 +119,7 @@ func (sh *Shard) viewLive(r *StripReader, v *stripView, s *Strip) {
 		}
 		odd &^= together
 		if strip != 0 {
-			sh.viewLanes(r, v, strip, together)
+			sh.viewLanes(r, view, strip, together)
 		}
 	}
 }
@@ -140,8 +143,9 @@ func (sh *Shard) shownStrip(slot uint32, l int, in Range) uint32 {
 	return p.Strip
 }
 
-// viewLanes adds some live lanes of a strip to v. The caller holds mu.
-func (sh *Shard) viewLanes(r *StripReader, v *stripView, strip uint32, lanes lane.Mask) {
+// viewLanes adds some live lanes of a strip to a view. The caller holds mu.
+func (sh *Shard) viewLanes(r *StripReader, view int, strip uint32, lanes lane.Mask) {
+	v := &r.views[view]
 	var covered lane.Mask // lanes that need nothing older
 	for _, tableOf := range [...]func(*head.Arena, uint32, lane.Mask) (*head.Table, lane.Mask){(*head.Arena).Current, (*head.Arena).Frozen} {
 		rest := lanes &^ covered
@@ -157,30 +161,47 @@ func (sh *Shard) viewLanes(r *StripReader, v *stripView, strip uint32, lanes lan
 	if len(r.seeking) == 0 || lanes == 0 {
 		return
 	}
-	r.unsought = append(r.unsought, liveLanes{v, strip, lanes})
-	var room [lane.Count]uintptr
-	lines := room[:0]
-	for l := range lanes.All() {
-		lines = append(lines, uintptr(unsafe.Pointer(sh.live.at(sh.arena.Slot(strip, l)))))
+	v.id = sh.arena.ID(strip)
+	if v.filed != 0 {
+		v.id = StripID{}
 	}
-	lane.Prefetch(lines)
+	v.filed |= lanes
+	r.unsought = append(r.unsought, liveLanes{view: view, strip: strip, lanes: lanes})
 }
 
 // liveLanes is some lanes of a view, and the strip that has them.
 type liveLanes struct {
-	view  *stripView
-	strip uint32
-	lanes lane.Mask
+	view     int
+	strip    uint32
+	lanes    lane.Mask
+	recalled bool // the files' indexes settle them all, so lanes has been cut to the first
 }
 
 // noteSought notes what to look for in the files. The caller holds mu.
-func (sh *Shard) noteSought(u liveLanes, in Range) {
-	for l := range u.lanes.All() {
-		s := sh.live.at(sh.arena.Slot(u.strip, l))
-		within := segment.Range{MinT: max(in.MinT, s.oldest), MaxT: min(in.MaxT, s.newest)}
-		if within.MinT <= within.MaxT {
-			u.view.sought[l] = segment.Sought{Key: s.key, Range: within}
-			u.view.filed |= lane.Only(l)
+func (sh *Shard) noteSought(r *StripReader) {
+	r.recall()
+	for i := range r.unsought {
+		u := &r.unsought[i]
+		u.recalled = r.recalls(u.view, u.lanes)
+		if u.recalled {
+			u.lanes = lane.Only(u.lanes.First())
+		}
+		var room [lane.Count]uintptr
+		lines := room[:0]
+		for l := range u.lanes.All() {
+			lines = append(lines, uintptr(unsafe.Pointer(sh.live.at(sh.arena.Slot(u.strip, l)))))
+		}
+		lane.Prefetch(lines)
+	}
+	for _, u := range r.unsought {
+		v := &r.views[u.view]
+		for l := range u.lanes.All() {
+			s := sh.live.at(sh.arena.Slot(u.strip, l))
+			life := segment.Range{MinT: s.oldest, MaxT: s.newest}
+			v.sought[l] = segment.Sought{Key: s.key, Range: life}
+			if !u.recalled && !life.Overlaps(r.in.MinT, r.in.MaxT) {
+				v.filed &^= lane.Only(l)
+			}
 		}
 	}
 }

@@ -14,6 +14,8 @@ import (
 // Finder opens the records and strips of one segment that a Search has found.
 type Finder struct {
 	Timeline block.Timeline // of the record that was opened last
+	// Known is empty, or has for each series of the next search its Offset, or Needless, or 0 to search for it.
+	Known []uint32
 
 	s        *Segment
 	from, to float64  // which share of the file's times lies before the range, and before its end
@@ -45,6 +47,9 @@ func Guarded(read func() error) (err error) {
 
 // Has reports whether the segment has series i of the last search.
 func (f *Finder) Has(i int) bool { return f.found[i] != 0 }
+
+// Offset returns where that series lies. It is equal only for the series of one strip.
+func (f *Finder) Offset(i int) uint32 { return f.found[i] }
 
 // InStrip reports whether that series is in a strip, and not in a record.
 func (f *Finder) InStrip(i int) bool { return block.IsStrip(f.s.data, int(f.found[i])) }
@@ -82,8 +87,19 @@ type probe struct {
 	result   *uint32
 }
 
-// needless is in Finder.found during a search, in place of an entry that is near the series.
-const needless = math.MaxUint32
+// Needless stands for a series that is not to be looked for.
+const Needless = math.MaxUint32
+
+// known returns what Known would have for series i.
+func (f *Finder) known(i int, x *Sought) uint32 {
+	switch {
+	case len(f.Known) > 0 && f.Known[i] != 0:
+		return f.Known[i]
+	case !f.s.Overlaps(x.MinT, x.MaxT):
+		return Needless
+	}
+	return 0
+}
 
 // Run looks for the series in each finder's segment. After an error, it returns the index of the finder too.
 func (s *Search) Run(finders []*Finder, series []Sought) (int, error) {
@@ -91,8 +107,7 @@ func (s *Search) Run(finders []*Finder, series []Sought) (int, error) {
 	for _, f := range finders {
 		f.found = slices.Grow(f.found[:0], len(series))[:len(series)]
 		for i := range series {
-			f.found[i] = needless
-			if x := &series[i]; f.s.Overlaps(x.MinT, x.MaxT) {
+			if x := &series[i]; f.known(i, x) == 0 {
 				s.probes = append(s.probes, probe{&f.s.records, x.Key.Hi, int(f.bounds[0]), int(f.bounds[1]) - int(f.bounds[0]) + 1, &f.found[i]})
 			}
 		}
@@ -112,14 +127,14 @@ func (s *Search) Run(finders []*Finder, series []Sought) (int, error) {
 // bound narrows each table to the entries between the least and the greatest key, if many searches will gain by it.
 func (s *Search) bound(finders []*Finder, series []Sought) {
 	const few = 8
-	least, most, searches := uint64(math.MaxUint64), uint64(0), 0
-	for i := range series {
-		if x := &series[i]; x.MinT <= x.MaxT {
-			least, most = min(least, x.Key.Hi), max(most, x.Key.Hi)
-			searches++
-		}
-	}
 	for _, f := range finders {
+		least, most, searches := uint64(math.MaxUint64), uint64(0), 0
+		for i := range series {
+			if x := &series[i]; f.known(i, x) == 0 {
+				least, most = min(least, x.Key.Hi), max(most, x.Key.Hi)
+				searches++
+			}
+		}
 		t := &f.s.records
 		f.bounds = [2]uint32{0, uint32(t.len())}
 		if searches > few {
@@ -160,7 +175,11 @@ func (f *Finder) settle(series []Sought) error {
 	t := &f.s.records
 	for i, near := range f.found {
 		f.found[i] = 0
-		if near == needless {
+		if known := f.known(i, &series[i]); known == Needless {
+			continue
+		} else if known != 0 {
+			f.found[i] = known
+			block.PrefetchDirectory(f.s.data, int(known), int(f.blocks))
 			continue
 		}
 		at, k := int(near), series[i].Key
