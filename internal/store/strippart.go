@@ -156,19 +156,19 @@ func (r *StripReader) Lane(l int, dst *Samples) error {
 			}
 		}
 	}
-	if len(r.Absent) == 0 {
-		return nil
-	}
-	n := 0
-	for row, absent := range r.Absent {
-		if !absent.Has(l) {
-			dst.T[n] = dst.T[row]
-			dst.V[n] = dst.V[row]
+	ts, vs, n := dst.T, dst.V, r.MarkedFrom
+	for row := r.MarkedFrom; row < r.MarkedTo; row++ {
+		if !r.Absent[row].Has(l) {
+			ts[n] = ts[row]
+			vs[n] = vs[row]
 			n++
 		}
 	}
-	dst.T = dst.T[:n]
-	dst.V = dst.V[:n]
+	dst.T = slices.Delete(ts, int(n), int(r.MarkedTo))
+	dst.V = slices.Delete(vs, int(n), int(r.MarkedTo))
+	if r.WantFalls && len(r.Falls) == 0 {
+		dst.Rising = len(dst.V)
+	}
 	return nil
 }
 
