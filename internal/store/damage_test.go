@@ -62,9 +62,13 @@ func dumpStrips(sh *store.Shard, series []store.Series, edges store.Edges) (out 
 	all := store.Range{MinT: math.MinInt64, MaxT: math.MaxInt64}
 	var list store.StripList
 	sh.Strips(&list, series, 0, all)
-	r := store.StripReader{Edges: edges, WantFalls: true, DropsStale: true}
+	r := store.StripReader{Edges: edges, DropsStale: true}
 	err = sh.EachStrip(&r, list.Strips, all, func(int) error {
-		out = append(out, []any{r.Mask, slices.Clone(r.T), fmt.Sprint(r.Absent, r.Falls)})
+		falls, err := r.Falls()
+		if err != nil {
+			return err
+		}
+		out = append(out, []any{r.Mask, slices.Clone(r.T), fmt.Sprint(r.Absent, falls)})
 		for row := range int32(len(r.T)) {
 			var values [1]lane.Row
 			if err := r.Pick(values[:], []int32{row}, r.Mask); err != nil {

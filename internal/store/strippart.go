@@ -166,9 +166,6 @@ func (r *StripReader) Lane(l int, dst *Samples) error {
 	}
 	dst.T = slices.Delete(ts, int(n), int(r.MarkedTo))
 	dst.V = slices.Delete(vs, int(n), int(r.MarkedTo))
-	if r.WantFalls && len(r.Falls) == 0 {
-		dst.Rising = len(dst.V)
-	}
 	return nil
 }
 

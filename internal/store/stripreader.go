@@ -28,9 +28,7 @@ type StripReader struct {
 	// Edges may be set by a caller that needs only the first and the last time of each of those windows, and how many
 	// samples it has. Other times in T may then be too early.
 	Edges Edges
-	// WantFalls must be set by a caller that reads Falls.
-	WantFalls bool
-	// DropsStale makes a stale marker count as no sample, as it does in the window of a function. Falls needs it.
+	// DropsStale makes a stale marker count as no sample, as it does in the window of a function.
 	DropsStale bool
 
 	// Mask is the lanes that are open. Only Load can read the others, such as those with histograms or late samples.
@@ -42,8 +40,6 @@ type StripReader struct {
 	// Absent is empty, or has for each row the lanes with no sample. Outside the rows [MarkedFrom, MarkedTo) there are none.
 	Absent               []lane.Mask
 	MarkedFrom, MarkedTo int32
-	// Falls ascend. A sample that is below its lane's sample before is in one of them.
-	Falls []Fall
 
 	in           Range
 	files        []*file
@@ -60,12 +56,14 @@ type StripReader struct {
 	unsought     []liveLanes // while a view is taken
 
 	// The strip that is open.
-	sections  []section
-	known     int // so many sections of the last strip still have their times in T, past its length
-	parts     []part
-	tiles     []*tile.Tile // the first tilesUsed are open
-	tilesUsed int
-	decoded   []float64 // of records
+	sections   []section
+	known      int // so many sections of the last strip still have their times in T, past its length
+	falls      []Fall
+	fallsKnown bool
+	parts      []part
+	tiles      []*tile.Tile // the first tilesUsed are open
+	tilesUsed  int
+	decoded    []float64 // of records
 
 	// Scratch.
 	strip   segment.Strip
@@ -74,12 +72,6 @@ type StripReader struct {
 	times   []int64
 	rows    []lane.Row
 	ends    struct{ first, last, latest lane.Row }
-}
-
-// Fall says that some lanes may fall in the rows [From, To).
-type Fall struct {
-	From, To int32
-	Mask     lane.Mask
 }
 
 // section is some rows whose times ascend: those in range of one span of a file's timeline, or of one table.
@@ -188,7 +180,8 @@ func (r *StripReader) open(i int) error {
 		r.addTable(&r.tables[k])
 	}
 	r.SameTimes = had > 0 && r.known == had && len(r.sections) == had
-	return r.describe()
+	r.describe()
+	return nil
 }
 
 // reuse adds the last strip's next section, if it is still known and fits. If not, no later one is known.

@@ -179,15 +179,21 @@ type liveLanes struct {
 
 // noteSought notes what to look for in the files. The caller holds mu.
 func (sh *Shard) noteSought(r *StripReader) {
+	var room [viewStrips]uintptr
+	lines := room[:0]
+	for _, u := range r.unsought {
+		lines = append(lines, uintptr(unsafe.Pointer(&sh.live.places[sh.arena.Slot(u.strip, u.lanes.First())])))
+	}
+	lane.Prefetch(lines)
 	r.recall()
+
 	for i := range r.unsought {
 		u := &r.unsought[i]
 		u.recalled = r.recalls(u.view, u.lanes)
 		if u.recalled {
 			u.lanes = lane.Only(u.lanes.First())
 		}
-		var room [lane.Count]uintptr
-		lines := room[:0]
+		lines = room[:0]
 		for l := range u.lanes.All() {
 			lines = append(lines, uintptr(unsafe.Pointer(sh.live.at(sh.arena.Slot(u.strip, l)))))
 		}

@@ -319,7 +319,7 @@ func (d *direct) floats(out []float64, from int, kind byte) {
 	case d.factor == 0:
 		fill(out, toFloat(d.origin, kind))
 	case d.factor == 1 && kind == 0:
-		readDirect(d, out, from)
+		d.unpackFloats(out, from)
 	default:
 		ints := unsafe.Slice((*int64)(unsafe.Pointer(unsafe.SliceData(out))), len(out))
 		readDirect(d, ints, from)

@@ -76,7 +76,14 @@ func (x extrapolation) withDrops(last, first *lane.Row, w *rowWindow, drops []dr
 // findDrops sets e.drops. It reads only the rows in which the store says that a value may fall.
 func (e *lanes) findDrops(ps *pass, m lane.Mask) error {
 	e.drops = e.drops[:0]
-	for _, fall := range e.in.Falls {
+	if e.window.counter == nil {
+		return nil
+	}
+	falls, err := e.in.Falls()
+	if err != nil {
+		return err
+	}
+	for _, fall := range falls {
 		suspects := fall.Mask & m
 		from := max(ps.sampleFrom(fall.From)-1, ps.lo[0])
 		to := min(ps.sampleFrom(fall.To), ps.hi[len(ps.hi)-1])

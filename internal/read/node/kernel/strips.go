@@ -61,7 +61,6 @@ func (r *Runner) eachFromRows(sh *store.Shard, strips []store.Strip, g leaf.Grid
 		in.Edges = store.Edges{Start: g.Start, Step: g.Step, Reach: p.reach, N: g.N}
 	}
 	in.DropsStale = p.window.call != nil
-	in.WantFalls = p.window.counter != nil
 	return sh.EachStrip(in, strips, p.rangeOf(g), func(i int) error {
 		reached := g
 		if len(in.T) > 0 {
