@@ -193,7 +193,11 @@ func compareWithEachAlone(t *testing.T, r *rand.Rand, sh *store.Shard, metric st
 	}
 	program, err := kernel.Compile(l)
 	require.NoError(t, err)
-	sel := sh.Selection([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", metric)}, g.Start-l.Reach+1, g.End())
+	matchers := []*labels.Matcher{
+		labels.MustNewMatcher(labels.MatchEqual, "__name__", metric),
+		labels.MustNewMatcher(labels.MatchNotRegexp, "id", oracle.Pick(r, "none", "none", ".*[0-4]", ".*[02468]", ".*[^3]")),
+	}
+	sel := sh.Selection(matchers, g.Start-l.Reach+1, g.End())
 	if r.IntN(2) == 0 {
 		sel.ForOneRead(nil)
 	}
@@ -261,7 +265,7 @@ func compareTargets(t *testing.T, r *rand.Rand) {
 			inRows += compareWithEachAlone(t, r, sh.Shard, "m", now)
 		}
 	})
-	require.Greater(t, inRows, 200)
+	require.Greater(t, inRows, 100)
 }
 
 func TestPairsReadTogetherGiveWhatEachDoesAlone(t *testing.T) {
