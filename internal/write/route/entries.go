@@ -130,7 +130,7 @@ func (r *writeBatch) prefetch(it item) {
 	if it.kind != floatsItem {
 		return
 	}
-	floats := r.parts[it.part].Request.floats[it.from:min(it.to, it.from+most)]
+	floats := r.parts[it.part].floats[it.from:min(it.to, it.from+most)]
 	lines := make([]uintptr, 0, most/perLine+1)
 	for i := 0; i < len(floats); i += perLine {
 		lines = append(lines, uintptr(unsafe.Pointer(&floats[i])))
