@@ -31,6 +31,8 @@ type book struct {
 	lengths   [maxMatch + 1]longCode // with their extra bits
 	// pairs has two characters from '.' to '9' by their low four bits, the first lowest. noDigit stands for none.
 	pairs [256]longCode
+	// digitBits and digitLengths have one such character likewise, for the assembly.
+	digitBits, digitLengths [16]uint8
 	// head describes the code, up to headEnd.
 	head    [192]byte
 	headEnd bitWriter
@@ -79,6 +81,8 @@ func (b *book) set(ofSymbols, ofDistances []uint8) {
 	var digits [16]code
 	for c := '.'; c <= '9'; c++ {
 		digits[c&15] = b.symbols[c]
+		b.digitBits[c&15] = uint8(b.symbols[c].bits)
+		b.digitLengths[c&15] = b.symbols[c].n
 	}
 	for i := range b.pairs {
 		first, second := digits[i&15], digits[i>>4]

@@ -85,13 +85,13 @@ func (z *Zipper) Append(out, text []byte) []byte {
 	at := 0
 	if len(text) >= z.unsampled+2*sampleBytes {
 		var sample counts
-		at = z.compress(out, text, 0, z.unsampled, nil)
+		at = z.compressFast(out, text, 0, z.unsampled)
 		at = z.compress(out, text, at, at+sampleBytes, &sample)
 		z.w = z.w.putCode(out, z.book.symbols[endOfBlock])
 		z.fitted.fit(&sample)
 		z.book, z.w, z.unsampled = z.fitted, z.fitted.putHead(out, z.w), at+refitBytes
 	}
-	at, z.unsampled = z.compress(out, text, at, len(text)-lookAhead, nil), max(z.unsampled-len(text), sampleBytes)
+	at, z.unsampled = z.compressFast(out, text, at, len(text)-lookAhead), max(z.unsampled-len(text), sampleBytes)
 	w := z.w
 	for _, b := range text[at:] {
 		w = w.putCode(out, z.book.symbols[b])

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/api/promjson"
+	"harborline.example/tidemark/internal/lane"
 )
 
 // zip compresses text in parts of a given size.
@@ -31,7 +32,15 @@ func zip(z *Zipper, out, text []byte, part int) []byte {
 }
 
 func roundTrip(t *testing.T, z *Zipper, text []byte, part int) (size int) {
+	twin := *z
+	twin.fitted = new(book)
 	zipped := zip(z, nil, text, part)
+	if lane.Vector {
+		lane.Vector = false
+		want := zip(&twin, nil, text, part)
+		lane.Vector = true
+		require.True(t, bytes.Equal(want, zipped), "the assembly differs from its twin")
+	}
 	r, err := stdgzip.NewReader(bytes.NewReader(zipped))
 	require.NoError(t, err)
 	got, err := io.ReadAll(r)
@@ -104,6 +113,9 @@ func TestAnyBytesComeBack(t *testing.T) {
 			case 1:
 				text = append(text, `"-./0123456789:`[rng.IntN(15)])
 			case 2:
+				for range rng.IntN(2) * rng.IntN(30) {
+					text = append(text, "0.9"[rng.IntN(3)])
+				}
 				text = append(text, '"')
 			default:
 				back := 1 + rng.IntN(1<<rng.IntN(17))
