@@ -147,14 +147,15 @@ func Outgrown(f *Fleet) []Need {
 	medianCPU, knowsCPU := f.medianCPU()
 	worst := map[string]Need{}
 	consider := func(n Need) {
-		if n.excess > max(1, worst[n.Metric].excess) {
+		if old, known := worst[n.Metric]; n.excess > 1 && (!known || n.outranks(old)) {
 			worst[n.Metric] = n
 		}
 	}
 	for _, p := range f.parts() {
 		onHeavyNode := slices.ContainsFunc(f.Map.Shards[p.Shard].Replicas, func(id cluster.ID) bool { return heavy[id] })
 		consider(sizeNeed(p, nodeSeries, onHeavyNode))
-		if knowsCPU {
+		hasRoomToCool := 100*f.Map.Directory().SpreadOf(p.Metric) < gainPercent*min(f.nodes(), mostHotCells)
+		if knowsCPU && hasRoomToCool {
 			consider(heatNeed(p, medianCPU))
 		}
 	}
@@ -165,6 +166,14 @@ func Outgrown(f *Fleet) []Need {
 	}
 	slices.SortFunc(needs, func(a, b Need) int { return cmp.Or(cmp.Compare(b.excess, a.excess), cmp.Compare(a.Metric, b.Metric)) })
 	return needs
+}
+
+// outranks compares two needs of one metric. Size comes before heat, which gets only so many cells.
+func (n Need) outranks(other Need) bool {
+	if n.Hot != other.Hot {
+		return other.Hot
+	}
+	return n.excess > other.excess
 }
 
 // heavyNodes returns those that have far more series than the mean, and give no shard away.

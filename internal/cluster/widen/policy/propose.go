@@ -20,6 +20,8 @@ const (
 	gainPercent = 75
 	// mostCells bounds a grid, and so the messages of a switch.
 	mostCells = 512
+	// mostHotCells is lower, since a query of the whole metric waits for the slowest of its shards. Readers take the rest of the heat.
+	mostHotCells = 128
 )
 
 // Propose returns the Plan that meets a need, or says why there is none. census is of all the metric's shards.
@@ -47,7 +49,7 @@ func Propose(f *Fleet, need Need, census Census) (widen.Entry, error) {
 	case need.ordered:
 		cellSeries = min(cellSeries, int64(ceilDiv(total, 2*int64(len(sources)))))
 	case need.Hot: // More cells than nodes would share the same cores.
-		most = min(most, max(f.nodes(), ceilDiv(total, f.cellSeries())*mostSurplus))
+		most = min(most, f.nodes(), mostHotCells)
 	}
 	d := designFor(need.Metric, census.Sources, cellSeries, most)
 	if need.cells > 0 {
