@@ -147,31 +147,43 @@ func (e *Encoder) Series(s *promql.Series) {
 
 // points appends one or more points, with commas between.
 func (e *Encoder) points(points []promql.FPoint) {
-	const capacity = 32 + floatCapacity + 4
 	b := e.Buf
-	for _, p := range points {
-		if cap(b)-len(b) < capacity {
-			b = slices.Grow(b, len(b)+capacity) // Growing by a quarter, as append does, would allocate a large buffer five times over.
+	for len(points) > 0 {
+		var taken int
+		b, taken = e.appendUsual(b, points)
+		if taken < len(points) {
+			b = e.appendPoint(b, points[taken])
+			taken++
 		}
-		out := (*[capacity]byte)(b[len(b) : len(b)+capacity])
-		s := &e.stamps[uint64(p.T)*0x9e3779b97f4a7c15>>(64-stampBits)]
-		if s.t != p.T || s.n == 0 {
-			n := len(append(appendTime(append(out[:0], '['), p.T), `,"`...))
-			if n > len(s.text) {
-				b = append(appendFloat(b[:len(b)+n], p.F), `"],`...)
-				continue
-			}
-			s.t = p.T
-			s.n = uint8(n)
-			s.text = [len(s.text)]byte(out[:])
-		}
-		*(*[len(s.text)]byte)(out[:]) = s.text
-		n := int(s.n)
-		n += putFloat((*[floatCapacity]byte)(out[n:]), p.F)
-		binary.LittleEndian.PutUint32(out[n:], '"'|']'<<8|','<<16)
-		b = b[:len(b)+n+3]
+		points = points[taken:]
 	}
 	e.Buf = b[:len(b)-1]
+}
+
+// pointCapacity is the space that one point may write to.
+const pointCapacity = 32 + floatCapacity + 4
+
+// appendPoint appends a point and a comma.
+func (e *Encoder) appendPoint(b []byte, p promql.FPoint) []byte {
+	if cap(b)-len(b) < pointCapacity {
+		b = slices.Grow(b, len(b)+pointCapacity) // Growing by a quarter, as append does, would allocate a large buffer five times over.
+	}
+	out := (*[pointCapacity]byte)(b[len(b) : len(b)+pointCapacity])
+	s := &e.stamps[uint64(p.T)*0x9e3779b97f4a7c15>>(64-stampBits)]
+	if s.t != p.T || s.n == 0 {
+		n := len(append(appendTime(append(out[:0], '['), p.T), `,"`...))
+		if n > len(s.text) {
+			return append(appendFloat(b[:len(b)+n], p.F), `"],`...)
+		}
+		s.t = p.T
+		s.n = uint8(n)
+		s.text = [len(s.text)]byte(out[:])
+	}
+	*(*[len(s.text)]byte)(out[:]) = s.text
+	n := int(s.n)
+	n += putFloat((*[floatCapacity]byte)(out[n:]), p.F)
+	binary.LittleEndian.PutUint32(out[n:], '"'|']'<<8|','<<16)
+	return b[:len(b)+n+3]
 }
 
 func (e *Encoder) histogram(p *promql.HPoint) {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -17,10 +18,16 @@ import (
 	"pgregory.net/rapid"
 )
 
-func checkFloat(t *testing.T, f float64) {
+// checkFloat also writes f as the second of two points, whose time has a stamp, as the assembly needs.
+func checkFloat(t *testing.T, e *Encoder, f float64) {
 	var got, want [floatCapacity]byte
 	if g, w := got[:putFloat(&got, f)], want[:putAnyFloat(&want, f)]; string(g) != string(w) {
 		t.Fatalf("%#x is written %s, want %s", math.Float64bits(f), g, w)
+	}
+	e.Buf = slices.Grow(e.Buf[:0], 2*pointCapacity)
+	e.points([]promql.FPoint{{T: 1500}, {T: 1500, F: f}})
+	if w := `[1.500,"0"],[1.500,"` + string(want[:putAnyFloat(&want, f)]) + `"]`; string(e.Buf) != w {
+		t.Fatalf("%#x is written %s, want %s", math.Float64bits(f), e.Buf, w)
 	}
 }
 
@@ -28,9 +35,10 @@ func TestFloatsMatchStrconv(t *testing.T) {
 	seed := rand.Uint64()
 	t.Log("seed", seed)
 	rng := rand.New(rand.NewPCG(seed, 0))
+	var encoder Encoder
 	around := func(f float64) {
 		for _, f := range [...]float64{f, -f, math.Nextafter(f, 0), math.Nextafter(f, math.Inf(1))} {
-			checkFloat(t, f)
+			checkFloat(t, &encoder, f)
 		}
 	}
 	for e := -330; e < 330; e++ {
@@ -48,7 +56,7 @@ func TestFloatsMatchStrconv(t *testing.T) {
 
 func FuzzFloat(f *testing.F) {
 	f.Add(0.1)
-	f.Fuzz(checkFloat)
+	f.Fuzz(func(t *testing.T, v float64) { checkFloat(t, new(Encoder), v) })
 }
 
 // prometheus writes a point with the functions that Prometheus' API uses.
@@ -93,6 +101,20 @@ func TestValuesMatchPrometheus(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, string(want), string(e.Buf))
 	})
+}
+
+func TestPointsStayWithinTheCapacity(t *testing.T) {
+	m := panel(func(rng *rand.Rand) float64 { return -math.Ldexp(rng.Float64(), rng.IntN(80)-25) })
+	var e Encoder
+	e.Value(m)
+	want := e.Buf
+	for size := range 400 {
+		memory := make([]byte, size+pointCapacity)
+		e.Buf = memory[:0:size]
+		e.Value(m)
+		require.Equal(t, want, e.Buf)
+		require.Equal(t, make([]byte, pointCapacity), memory[size:])
+	}
 }
 
 func TestSpillingLosesNothing(t *testing.T) {
