@@ -38,6 +38,7 @@ func (b *Buffer) Forget() { b.known = false }
 type generation struct {
 	tables []Table // the first of each strip, by its number; those that are missing are empty
 	splits []Table // see Table.next
+	slabs  []slab
 }
 
 // Arena holds a shard's strips and their samples. The zero value is empty.
@@ -172,6 +173,7 @@ func (a *Arena) append(p Place, time int64, v, previous float64) (size int) {
 		}
 	}
 
+	capacity := len(a.firstTable(p.Strip).data)
 	size = -t.size()
 	row, ok := t.rowFor(i, time)
 	for !ok {
@@ -180,6 +182,9 @@ func (a *Arena) append(p Place, time int64, v, previous float64) (size int) {
 		row, ok = t.rowFor(i, time)
 	}
 	t.put(i, row, v, previous)
+	if len(a.firstTable(p.Strip).data) != capacity {
+		a.noteGrowth(p.Strip)
+	}
 	return size + t.size()
 }
 
@@ -207,7 +212,11 @@ func (a *Arena) findTable(p Place) *Table {
 		}
 		missing &^= t.lanes
 	}
+	capacity := len(first.data)
 	first.addTracks(missing)
+	if len(first.data) != capacity {
+		a.noteGrowth(p.Strip)
+	}
 	return first
 }
 
@@ -261,6 +270,9 @@ func tableOfOne(i int, samples *block.Samples) *Table {
 
 // Freeze starts a new generation, and returns the last. Reads see its samples until Thaw.
 func (a *Arena) Freeze() *Frozen {
+	for number := range min(len(a.all), len(a.current.tables)) {
+		a.all[number].stride = a.current.tables[number].stride
+	}
 	a.frozen = &Frozen{a.current, a.dead()}
 	a.current = generation{}
 	return a.frozen

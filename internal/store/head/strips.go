@@ -37,6 +37,7 @@ type strip struct {
 	slots           uint32
 	used, live, odd lane.Mask
 	scattered       bool
+	stride          uint8 // of its first table in the last generation, which this one's is likely to reach
 }
 
 // strips is the part of an Arena that outlasts its generations.

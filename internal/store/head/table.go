@@ -62,8 +62,6 @@ const (
 	trackSize = int(unsafe.Sizeof(track{}))
 	// padding lets any cell be accessed as 16 bytes.
 	padding = 16
-	// A table that is full grows by so many rows, or by a quarter if that is more.
-	growthRows = 24
 )
 
 // track returns the track of a lane in t.lanes. It is valid until t changes.
@@ -107,8 +105,7 @@ func (t *Table) reserve(start, rows, stride int) {
 	if start+rows*stride+padding <= len(t.data) {
 		return
 	}
-	rows += max(growthRows, rows/4)
-	larger := slices.Grow([]byte(nil), start+rows*stride+padding)
+	larger := slices.Grow([]byte(nil), ampleSize(start, rows, stride))
 	larger = larger[:cap(larger)]
 	copy(larger, t.data)
 	t.data = larger
