@@ -26,6 +26,13 @@ type capture struct {
 	extras    map[segment.Key]*head.Extra
 	retirees  []*retiree
 	unflushed int64
+	lists     *captureLists
+}
+
+// captureLists is the memory of a capture's two lists of series, which the next can use again.
+type captureLists struct {
+	saved   []savedSeries
+	written []written
 }
 
 // written is a series that may have samples in a capture.
@@ -54,6 +61,7 @@ func (sh *Shard) flush() (published, error) {
 	if err != nil {
 		return published{}, err
 	}
+	defer sh.store.captureLists.Put(c.lists)
 	if !c.empty() {
 		seg, err := c.pack()
 		if err != nil {
@@ -78,20 +86,23 @@ func (s *Store) compress(st *snapshot) []byte {
 }
 
 func (sh *Shard) capture() (*capture, error) {
-	// Getting the memory takes longer than filling it, so that comes before the lock.
+	// Getting new memory takes longer than filling it, so that comes before the lock.
 	usage := sh.Usage()
 	n := int(usage.Series + usage.Streams)
 	n += n / 16
-	saved, list := make([]savedSeries, n), make([]written, n)
-	clear(saved)
-	clear(list)
+	lists := sh.store.captureLists.Get().(*captureLists)
+	if len(lists.saved) < n {
+		*lists = captureLists{make([]savedSeries, n), make([]written, n)}
+		clear(lists.saved)
+		clear(lists.written)
+	}
 
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	if sh.err != nil {
 		return nil, sh.err
 	}
-	c := &capture{frozen: sh.arena.Freeze(), written: list[:0], extras: sh.extras, unflushed: sh.unflushed}
+	c := &capture{frozen: sh.arena.Freeze(), lists: lists, written: lists.written[:0], extras: sh.extras, unflushed: sh.unflushed}
 	for _, peers := range sh.limbo {
 		c.retirees = slices.AppendSeq(c.retirees, maps.Values(peers))
 	}
@@ -106,7 +117,7 @@ func (sh *Shard) capture() (*capture, error) {
 	for _, key := range sh.sourceKeys {
 		c.written = append(c.written, written{key: key})
 	}
-	c.snapshot = sh.snapshot(saved)
+	c.snapshot = sh.snapshot(lists.saved)
 	if c.empty() {
 		sh.arena.Thaw()
 	}

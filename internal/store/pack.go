@@ -35,6 +35,7 @@ func (c *capture) pack() (*segment.Segment, error) {
 	var out bytes.Buffer
 	out.Grow(int(c.unflushed) + perSeries*len(c.written)) // which is seldom too little
 	p := &packer{capture: c, w: segment.NewWriter(&out)}
+	p.w.Expect(len(c.written))
 	var clock yield.Clock
 	for rest := c.written; len(rest) > 0; {
 		n := 1

@@ -278,12 +278,16 @@ func (a *Arena) Freeze() *Frozen {
 	return a.frozen
 }
 
-// Thaw forgets the frozen samples, and the strips whose series had all retired by Freeze.
+// Thaw forgets the frozen samples, and the strips whose series had all retired by Freeze. What Freeze has returned
+// must not be read again.
 func (a *Arena) Thaw() {
 	if a.frozen == nil {
 		return
 	}
 	a.free(a.frozen.dead)
+	for _, s := range a.frozen.slabs {
+		s.release()
+	}
 	a.frozen = nil
 	a.moved = nil
 }

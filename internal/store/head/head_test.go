@@ -350,3 +350,53 @@ func TestTheNumberOfADeadStripIsReusedOnlyAfterACheckpoint(t *testing.T) {
 	s.Join(Place{Strip: id.Number}, 2)
 	require.Zero(t, s.Live(id))
 }
+
+func TestStripsKeepTheirSamplesAsTheirSlabsAreRenewed(t *testing.T) {
+	const strips = 2*slabStrips + 50
+	r := rand.New(rand.NewPCG(1, 10))
+	var a Arena
+	buffers := make([]Buffer, 0, 3*strips)
+	valueOf := func(series int, scrape int64) float64 { return float64(int64(series%5*series) * scrape) }
+	born := map[int]int64{}
+	since := int64(0) // the first scrape that is in memory
+	for scrape := range int64(400) {
+		for len(buffers) < min(cap(buffers), 100*int(scrape+1)) {
+			number := a.NewStrip(Origin{})
+			for range min(1+r.IntN(5), cap(buffers)-len(buffers)) {
+				p, _ := a.Next(number)
+				a.Join(p, uint32(len(buffers)))
+				born[len(buffers)] = scrape
+				buffers = append(buffers, Buffer{})
+				a.Settle(&buffers[len(buffers)-1], p)
+			}
+		}
+		switch scrape % 150 {
+		case 100:
+			a.Freeze()
+		case 130:
+			a.Thaw()
+			since = scrape - 30
+		}
+		for i := range buffers {
+			a.Append(&buffers[i], scrape, valueOf(i, scrape))
+		}
+		for i := int(scrape) % 13; i < len(buffers); i += 13 {
+			var want, got block.Samples
+			for at := max(since, born[i]); at <= scrape; at++ {
+				want.Insert(len(want.T), at, valueOf(i, at), nil)
+			}
+			a.Load(&buffers[i], 0, scrape, &got)
+			requireSamples(t, want.T, want.V, got.T, got.V)
+		}
+	}
+	require.NotZero(t, a.current.slabs[1].size())
+}
+
+func TestASlabsClassIsThatOfItsSize(t *testing.T) {
+	for size := 1; size < 1<<20; size += 1 + size/100 {
+		class, rounded := slabClass(size)
+		require.True(t, size <= rounded && rounded <= size+size/classesPerDoubling)
+		again, same := slabClass(rounded)
+		require.Equal(t, []int{class, rounded}, []int{again, same})
+	}
+}

@@ -1,5 +1,10 @@
 package head
 
+import (
+	"math/bits"
+	"sync"
+)
+
 // Tables grow in step, by a row for each scrape. If each had memory of its own, they would leave the heap's spans half empty as they
 // moved from size to size, and the rows of one entry would lie on as many pages. So neighbouring strips keep their first tables
 // in one slab. A table that outgrows its part moves out, and once a few have, all move to a new slab.
@@ -11,8 +16,48 @@ const (
 	leastOutside = 2 << 10
 )
 
-// slab counts the bytes of one.
-type slab struct{ size, outside int }
+// slab is the memory of one. No reader keeps a pointer into it once the shard's lock is given up, so it can be used again.
+type slab struct {
+	memory  *[]byte
+	outside int // bytes that its tables have taken elsewhere
+}
+
+// spareSlabs has a pool for each of slabClass' sizes. Shards checkpoint at different times, so one's slab soon suits another.
+var spareSlabs [bits.UintSize * classesPerDoubling]sync.Pool
+
+const classesPerDoubling = 16
+
+// slabClass rounds a size up by less than a sixteenth, and numbers the result.
+func slabClass(size int) (class, rounded int) {
+	shift := max(bits.Len(uint(size))-bits.Len(classesPerDoubling), 0)
+	steps := (size + 1<<shift - 1) >> shift
+	return shift*classesPerDoubling + steps, steps << shift
+}
+
+// newSlab returns one that has at least so many zeros.
+func newSlab(size int) slab {
+	class, rounded := slabClass(size)
+	if memory, ok := spareSlabs[class].Get().(*[]byte); ok {
+		clear(*memory)
+		return slab{memory: memory}
+	}
+	memory := make([]byte, rounded)
+	return slab{memory: &memory}
+}
+
+func (s slab) size() int {
+	if s.memory == nil {
+		return 0
+	}
+	return len(*s.memory)
+}
+
+func (s slab) release() {
+	if s.memory != nil {
+		class, _ := slabClass(s.size())
+		spareSlabs[class].Put(s.memory)
+	}
+}
 
 // noteGrowth follows each move of a strip's first table to memory of its own.
 func (a *Arena) noteGrowth(strip uint32) {
@@ -21,15 +66,18 @@ func (a *Arena) noteGrowth(strip uint32) {
 	g.slabs = extend(g.slabs, n+1)
 	s := &g.slabs[n]
 	s.outside += len(g.tables[strip].data)
-	if s.outside > max(s.size/slabShare, leastOutside) {
-		*s = slab{size: a.gather(n*slabStrips, min((n+1)*slabStrips, len(g.tables), len(a.all)))}
+	if s.outside > max(s.size()/slabShare, leastOutside) {
+		old := *s
+		*s = a.gather(n*slabStrips, min((n+1)*slabStrips, len(g.tables), len(a.all)))
+		old.release()
 	}
 }
 
-// gather moves the first tables of the strips [from, to) to one new piece of memory, and returns its size. Each gets room to grow,
+// gather moves the first tables of the strips [from, to) to a new slab. Each gets room to grow,
 // and one that has no track yet gets room to begin.
-func (a *Arena) gather(from, to int) (total int) {
+func (a *Arena) gather(from, to int) slab {
 	var sizes [slabStrips]int
+	total := 0
 	tables := a.current.tables[from:to]
 	for i := range tables {
 		t, s := &tables[i], &a.all[from+i]
@@ -39,16 +87,19 @@ func (a *Arena) gather(from, to int) (total int) {
 			total += sizes[i]
 		}
 	}
-	memory := make([]byte, total)
+	gathered := newSlab(total)
+	memory := *gathered.memory
 	for i := range tables {
 		t, size := &tables[i], sizes[i]
-		if size > 0 {
-			copy(memory, t.data[:t.rowAt(t.Len())])
-			t.data = memory[:size:size]
-			memory = memory[size:]
+		if size == 0 {
+			t.data = nil
+			continue
 		}
+		copy(memory, t.data[:t.rowAt(t.Len())])
+		t.data = memory[:size:size]
+		memory = memory[size:]
 	}
-	return total
+	return gathered
 }
 
 // ampleSize returns the bytes for some rows and those of the next minutes.

@@ -47,6 +47,11 @@ func NewWriter(out io.Writer) *Writer {
 	return &Writer{out: out, buf: append(buf, version), span: NoTimes(), retired: NoTimes()}
 }
 
+// Expect makes room for the table of so many series.
+func (w *Writer) Expect(series int) {
+	w.records = slices.Grow(w.records, series*entrySize)
+}
+
 // makeDense makes the file Dense. Unless repack is set, what is copied into it must be so already.
 func (w *Writer) makeDense(repack bool) {
 	w.dense = true
