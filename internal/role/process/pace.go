@@ -20,7 +20,7 @@ const (
 
 	// A core is taken to be worth coreBytes of memory. The cost of collections and of the room between them is then least
 	// with room of sqrt(coreBytes * seconds of a collection * rate). journal/collector.md has the figures.
-	coreBytes = 16e9
+	coreBytes = 8e9
 
 	// Room is at least minRoom or a tenth of the live heap, and at most maxRoom more than the live heap.
 	// A heap smaller than minRoom is sure only of its own size.

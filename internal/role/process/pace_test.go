@@ -41,11 +41,11 @@ func TestRoomFollowsTheRateOfAllocationAndTheCostOfCollecting(t *testing.T) {
 		cost            time.Duration
 		capacity        float64
 	}{
-		{"large and steady", 2000, 40, 600 * time.Millisecond, 605},
-		{"the same with few pointers", 2000, 40, 150 * time.Millisecond, 302},
+		{"large and steady", 2000, 40, 600 * time.Millisecond, 428},
+		{"the same with few pointers", 2000, 40, 150 * time.Millisecond, 214},
 		{"large and busy", 1000, 2000, 300 * time.Millisecond, 1096},
 		{"large and quiet again", 1000, 1, 300 * time.Millisecond, 100},
-		{"medium and steady", 200, 4, 60 * time.Millisecond, 61},
+		{"medium and steady", 200, 4, 60 * time.Millisecond, 43},
 		{"medium and busy", 256, 2000, 60 * time.Millisecond, 352},
 		{"small and busy", 10, 200, 10 * time.Millisecond, 106},
 		{"small and very busy", 10, 2000, 10 * time.Millisecond, 106},
@@ -69,7 +69,7 @@ func TestOneBurstWinsLittleRoom(t *testing.T) {
 	h.run(10*riseSpan, 1024*mib, 4*mib, 300*time.Millisecond)
 	h.now.allocated += 1024 * mib
 	_, percent := h.run(time.Second, 1024*mib, 4*mib, 300*time.Millisecond)
-	require.InDelta(t, goalRooms*29, percent, 2)
+	require.InDelta(t, goalRooms*21, percent, 2)
 }
 
 // A collection's cost is measured by the clock, so it rises when others take the cores.
