@@ -2,10 +2,8 @@ package segment
 
 import (
 	"math"
-	"math/bits"
 	"runtime/debug"
 	"slices"
-	"unsafe"
 
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/block"
@@ -21,8 +19,7 @@ type Finder struct {
 	from, to float64  // which share of the file's times lies before the range, and before its end
 	blocks   float64  // about how many a record has
 	found    []uint32 // parallel to what was sought: the offset of the record, or 0
-	bounds   [2]uint32
-	verified int // one more than the last entry that proved an absence
+	verified int      // one more than the last entry that proved an absence
 }
 
 // Reset readies f for a segment and a range. With nil it lets go of the segment.
@@ -74,17 +71,14 @@ type Sought struct {
 // Search finds many series in several segments, and brings what opening them reads into the processor's cache. Each step of one
 // look-up waits for memory, so it takes every step for all of them in a loop of its own, in which the waits overlap.
 // The zero value is ready.
-type Search struct {
-	probes []probe
-	next   []uintptr // parallel to probes: the entry that each will read
-}
+type Search struct{ probes []probe }
 
-// probe is a binary search for the first entry whose high word is not below hi. That is one of left entries from at on.
+// probe is on its way down a table's fences, to the first entry whose high word is not below hi.
 type probe struct {
-	table    *table
-	hi       uint64
-	at, left int
-	result   *uint32
+	table  *table
+	hi     uint64
+	node   int // of the level that the search has reached
+	result *uint32
 }
 
 // Needless stands for a series that is not to be looked for.
@@ -103,12 +97,11 @@ func (f *Finder) known(i int, x *Sought) uint32 {
 
 // Run looks for the series in each finder's segment. After an error, it returns the index of the finder too.
 func (s *Search) Run(finders []*Finder, series []Sought) (int, error) {
-	s.bound(finders, series)
 	for _, f := range finders {
 		f.found = slices.Grow(f.found[:0], len(series))[:len(series)]
 		for i := range series {
 			if x := &series[i]; f.known(i, x) == 0 {
-				s.probes = append(s.probes, probe{&f.s.records, x.Key.Hi, int(f.bounds[0]), int(f.bounds[1]) - int(f.bounds[0]) + 1, &f.found[i]})
+				s.begin(&f.s.records, x.Key, &f.found[i])
 			}
 		}
 	}
@@ -124,47 +117,33 @@ func (s *Search) Run(finders []*Finder, series []Sought) (int, error) {
 	return 0, nil
 }
 
-// bound narrows each table to the entries between the least and the greatest key, if many searches will gain by it.
-func (s *Search) bound(finders []*Finder, series []Sought) {
-	const few = 8
-	for _, f := range finders {
-		least, most, searches := uint64(math.MaxUint64), uint64(0), 0
-		for i := range series {
-			if x := &series[i]; f.known(i, x) == 0 {
-				least, most = min(least, x.Key.Hi), max(most, x.Key.Hi)
-				searches++
-			}
-		}
-		t := &f.s.records
-		f.bounds = [2]uint32{0, uint32(t.len())}
-		if searches > few {
-			s.probes = append(s.probes, probe{t, least, 0, t.len() + 1, &f.bounds[0]}, probe{t, most, 0, t.len() + 1, &f.bounds[1]})
-		}
+// begin starts a look-up that will set result to an entry near a key.
+func (s *Search) begin(t *table, k Key, result *uint32) {
+	if !t.fenced() {
+		*result = uint32(t.search(k))
+		return
 	}
-	s.advance()
+	s.probes = append(s.probes, probe{t, k.Hi, 0, result})
+	lane.PrefetchAll(t.node(0, 0))
 }
 
-// advance runs the probes side by side, with no branch on what they read.
+// advance runs the probes side by side, a level at a time.
 func (s *Search) advance() {
-	most := 0
-	for i := range s.probes {
-		most = max(most, s.probes[i].left)
-	}
-	s.next = resized(s.next, len(s.probes))
-	for ; most > 1; most -= most / 2 {
+	for level, more := 0, true; more; level++ {
+		more = false
 		for i := range s.probes {
 			p := &s.probes[i]
-			if half := p.left / 2; half > 0 {
-				_, less := bits.Sub64(p.table.key(p.at+half-1).Hi, p.hi, 0)
-				p.at = p.at + half&-int(less)
-				p.left = p.left - half
-				s.next[i] = uintptr(unsafe.Pointer(unsafe.SliceData(p.table.entries))) + uintptr((p.at+p.left/2-1)*entrySize)
+			if level > len(p.table.fences) {
+				continue
+			}
+			p.node = p.table.descend(level, p.node, p.hi)
+			if level == len(p.table.fences) {
+				*p.result = uint32(p.node)
+			} else {
+				lane.PrefetchAll(p.table.node(level+1, p.node))
+				more = true
 			}
 		}
-		lane.Prefetch(s.next)
-	}
-	for i := range s.probes {
-		*s.probes[i].result = uint32(s.probes[i].at)
 	}
 	clear(s.probes)
 	s.probes = s.probes[:0]

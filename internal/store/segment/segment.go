@@ -143,6 +143,10 @@ func (s *Segment) readSections(sections []byte) error {
 		switch f {
 		case denseField:
 			s.Dense = r.Uvarint() != 0
+		case fencesField:
+			if !s.records.openFences(s.data, r.Uvarint()) {
+				return block.ErrCorrupt
+			}
 		case labelIndexField:
 			if err := s.openLabelIndex(r.Rest()); err != nil {
 				return err

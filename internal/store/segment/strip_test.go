@@ -88,7 +88,7 @@ func (m model) check(t *testing.T, r *rand.Rand, s *Segment) {
 	require.Equal(t, all, s.Range)
 }
 
-func build(t *testing.T, fill func(io.Writer) error) *Segment {
+func build(t testing.TB, fill func(io.Writer) error) *Segment {
 	var out bytes.Buffer
 	require.NoError(t, fill(&out))
 	s, err := FromBytes(out.Bytes())
@@ -96,7 +96,7 @@ func build(t *testing.T, fill func(io.Writer) error) *Segment {
 	return s
 }
 
-func write(t *testing.T, add func(*Writer)) *Segment {
+func write(t testing.TB, add func(*Writer)) *Segment {
 	return build(t, func(out io.Writer) error {
 		w := NewWriter(out)
 		add(w)

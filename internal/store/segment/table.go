@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -65,7 +66,10 @@ const (
 )
 
 // table maps ordered keys to offsets in the file. It is searched in place.
-type table struct{ entries, checksums []byte }
+type table struct {
+	entries, checksums []byte
+	fences             [][]byte // by level, from the top
+}
 
 // appendTable appends the entries, then a checksum for each group of them.
 func appendTable(dst, entries []byte) []byte {
@@ -78,7 +82,7 @@ func appendTable(dst, entries []byte) []byte {
 
 func readTable(in *block.Input, n uint32) table {
 	size := int(n) * entrySize
-	return table{in.Take(size), in.Take((size + groupSize - 1) / groupSize * 4)}
+	return table{entries: in.Take(size), checksums: in.Take((size + groupSize - 1) / groupSize * 4)}
 }
 
 func (t *table) len() int { return len(t.entries) / entrySize }
@@ -91,7 +95,17 @@ func (t *table) offset(i int) int {
 }
 
 // search returns the first entry whose key is not less than k, if the table is undamaged.
-func (t *table) search(k Key) int { return t.searchIn(0, t.len(), k) }
+func (t *table) search(k Key) int {
+	if !t.fenced() {
+		return t.searchIn(0, t.len(), k)
+	}
+	near := 0
+	for level := range len(t.fences) + 1 {
+		lane.PrefetchAll(t.node(level, near))
+		near = t.descend(level, near, k.Hi)
+	}
+	return t.searchNear(near, k)
+}
 
 // searchNear is search for a key that is probably near entry i.
 func (t *table) searchNear(i int, k Key) int {

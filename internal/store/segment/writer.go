@@ -131,6 +131,7 @@ func (w *Writer) Finish(retired []Entry) error {
 	w.endSource()
 	w.addCatalog(retired)
 	labelIndex := w.addLabelIndex(retired)
+	fences := w.addFences()
 	var footer []byte
 	for _, field := range []int64{w.span.MinT, w.span.MaxT, w.retired.MinT, w.retired.MaxT, w.samples} {
 		footer = binary.LittleEndian.AppendUint64(footer, uint64(field))
@@ -145,6 +146,7 @@ func (w *Writer) Finish(retired []Entry) error {
 		sections = denseField.AppendUint(nil, 1)
 	}
 	sections = labelIndexField.AppendBytes(sections, labelIndex)
+	sections = fencesField.AppendUint(sections, uint64(fences))
 	w.buf = append(w.buf, sections...)
 	sum := wire.Checksum(append([]byte(magic), version)) ^ wire.Checksum(sections) ^ wire.Checksum(footer)
 	w.buf = binary.LittleEndian.AppendUint32(append(w.buf, footer...), sum)
