@@ -65,7 +65,7 @@ func BenchmarkAdHoc(b *testing.B) {
 	w, err := world.New(world.Config{Seed: 1, Scale: 0.01})
 	require.NoError(b, err)
 	matches := w.Select([]*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "__name__", ".+")}, epoch, epoch+span)
-	sh := writeWorld(b, matches, span, 1, func(lset labels.Labels) labels.Labels { return lset })
+	sh := writeWorld(b, matches, sending{span: span, every: 1}, func(lset labels.Labels) labels.Labels { return lset })
 	reads := adHocReads(b, w, epoch+span-world.Interval, queries)
 
 	took, series := map[string]time.Duration{}, map[string]int64{}

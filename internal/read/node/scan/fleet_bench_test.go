@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/bench/world"
@@ -25,23 +26,31 @@ func largest(w *world.World, kind world.Kind) (name string) {
 	return name
 }
 
-// oneShard writes span milliseconds of one shard of a metric of the benchmark's world, under the name m_total. It keeps
-// one scrape in every so many, and those that end a series. A source's series are on one of spread shards.
-func oneShard(b *testing.B, w *world.World, name string, spread int, span, every int64) *storetest.Shard {
-	matches := w.Select([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", name)}, epoch, epoch+span)
+// sending says which samples of the world are written, and how.
+type sending struct {
+	span  int64 // milliseconds
+	every int64 // one scrape in so many is kept, and those that end a series
+	split bool  // a third of the series come one scrape late, as from a slow queue of a Prometheus
+}
+
+// oneShard writes one shard of a metric of the benchmark's world, under the name m_total.
+// A source's series are on one of spread shards.
+func oneShard(b *testing.B, w *world.World, name string, spread int, how sending) *storetest.Shard {
+	matches := w.Select([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", name)}, epoch, epoch+how.span)
 	matches = slices.DeleteFunc(matches, func(m world.Match) bool { return xxhash.Sum64String(m.Labels.Get("instance"))%uint64(spread) != 0 })
-	return writeWorld(b, matches, span, every, func(lset labels.Labels) labels.Labels {
+	return writeWorld(b, matches, how, func(lset labels.Labels) labels.Labels {
 		return labels.NewBuilder(lset).Set("__name__", "m_total").Labels()
 	})
 }
 
-func writeWorld(b *testing.B, matches []world.Match, span, every int64, relabel func(labels.Labels) labels.Labels) *storetest.Shard {
+func writeWorld(b *testing.B, matches []world.Match, how sending, relabel func(labels.Labels) labels.Labels) *storetest.Shard {
 	type series struct {
 		template *world.Template
 		lset     labels.Labels
 		ref      batch.Ref
+		queued   promql.FPoint
 	}
-	sh := storetest.New(b)
+	sh, span, every := storetest.New(b), how.span, how.every
 	slices.SortStableFunc(matches, func(a, b world.Match) int { return cmp.Compare(a.Run.From, b.Run.From) })
 	own, running, begun := make([][]series, len(matches)), []int(nil), 0
 	for k := epoch / world.Interval; k < (epoch+span)/world.Interval; k += every {
@@ -62,7 +71,15 @@ func writeWorld(b *testing.B, matches []world.Match, span, every int64, relabel 
 					if s.ref == 0 {
 						s.ref, defined = entry.Define(s.lset), append(defined, s)
 					}
-					entry.Float(s.ref, scrape.Time, s.template.Value(&scrape))
+					if s.queued.T != 0 {
+						entry.Float(s.ref, s.queued.T, s.queued.F)
+					}
+					point := promql.FPoint{T: scrape.Time, F: s.template.Value(&scrape)}
+					if how.split && s.lset.Hash()%3 == 0 && k < run.To-1 {
+						s.queued = point
+					} else {
+						entry.Float(s.ref, point.T, point.F)
+					}
 				}
 				return k >= run.To-1
 			})
@@ -105,18 +122,19 @@ func BenchmarkFleet(b *testing.B) {
 	}{
 		{"buckets", world.Histogram, 6, []string{"rate(_[W])", "irate(_[W])"}},
 		{"counters", world.Counter, 3, []string{"rate(_[W])"}},
+		{"split", world.Counter, 3, []string{"rate(_[W])"}},
 		{"seconds", world.Seconds, 3, []string{"rate(_[W])"}},
 		{"gauges", world.Level, 1, []string{"_"}},
 	} {
 		b.Run(c.name, func(b *testing.B) {
-			sh := oneShard(b, w, largest(w, c.kind), c.spread, span, 1)
+			sh := oneShard(b, w, largest(w, c.kind), c.spread, sending{span, 1, c.name == "split"})
 			for _, series := range c.series {
 				benchmarkScan(b, sh, fleetLeaf(series, minute), hour)
 				benchmarkScan(b, sh, fleetLeaf(series, minute), now)
 			}
 			benchmarkScan(b, sh, fleetLeaf(c.series[0], 182_000), hour)
 			benchmarkScan(b, sh, fleetLeaf(c.series[0], 5*minute), now)
-			if c.kind == world.Counter { // one series of each scrape, in every file
+			if c.name == "counters" { // one series of each scrape, in every file
 				l := fleetLeaf("increase(_[W])", 60*minute)
 				l.Matchers = append(l.Matchers, labels.MustNewMatcher(labels.MatchEqual, "route", "/healthz"), labels.MustNewMatcher(labels.MatchEqual, "code", "500"))
 				benchmarkScan(b, sh, l, now)
@@ -143,7 +161,7 @@ func BenchmarkHistory(b *testing.B) {
 			if err != nil {
 				b.Fatal(err)
 			}
-			sh := oneShard(b, w, largest(w, world.Counter), 24, c.span, c.every)
+			sh := oneShard(b, w, largest(w, world.Counter), 24, sending{span: c.span, every: c.every})
 			benchmarkScan(b, sh, fleetLeaf("rate(_[W])", c.reach), leaf.Between(epoch, epoch+c.span, c.step))
 			benchmarkScan(b, sh, fleetLeaf("increase(_[W])", day), leaf.Between(epoch, epoch+c.span, 60*minute))
 		})
