@@ -8,12 +8,8 @@ import (
 	"harborline.example/tidemark/internal/read/shared/partial"
 )
 
-// Sliding over rows costs about the same for any number of lanes, and takes 128 bytes a row. Fewer lanes, or more rows,
-// are evaluated one lane at a time.
-const (
-	minSlidingLanes = 3
-	maxSlidingRows  = 1 << 15
-)
+// minSlidingLanes is the fewest for which sliding over rows pays. That costs about the same for any number.
+const minSlidingLanes = 3
 
 // slidingRows is the part of a rowsKernel that needs every sample of a window.
 type slidingRows struct{}

@@ -9,6 +9,9 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
+// maxHeldRows bounds the rows of one strip, at 128 bytes each, that a kernel holds besides those of its steps.
+const maxHeldRows = 1 << 15
+
 // InRows reports whether EvalStrips can run p. Otherwise it leaves every lane unsettled.
 func (p *Program) InRows() bool {
 	callsPrometheus := slices.ContainsFunc(p.stages, func(s stage) bool { return s.float == nil })
@@ -83,7 +86,7 @@ func (r *Runner) evalOpen(g leaf.Grid) (declined lane.Mask, err error) {
 	w, in := &r.program.window, &r.reader
 	r.out = resize(r.out, g.N)
 	r.lanes.whole.valid = r.lanes.whole.valid && in.SameTimes
-	slidesByLane := w.needs == needsAll && (in.Mask.Len() < minSlidingLanes || len(in.T) > maxSlidingRows)
+	slidesByLane := w.needs == needsAll && (in.Mask.Len() < minSlidingLanes || len(in.T) > maxHeldRows)
 	const denseRows = 8 // for each step, up to which a lone series is quicker to read whole than to pick from
 	lone := in.Mask.Len() == 1 && in.Edges.N == 0 && len(in.T) <= denseRows*g.N
 	switch {
@@ -92,8 +95,21 @@ func (r *Runner) evalOpen(g leaf.Grid) (declined lane.Mask, err error) {
 	case w.ofRows == nil || slidesByLane || lone:
 		return r.evalByLane(g)
 	}
+	if w.counter != nil && len(in.T) > maxHeldRows {
+		if rows, err := r.rowsThatMayFall(); err != nil || rows > maxHeldRows { // as under the rate of a gauge
+			return in.Mask, err
+		}
+	}
 	err = r.lanes.eval(r.out, in, r.program, g)
 	return r.lanes.overflowed(r.out), err
+}
+
+func (r *Runner) rowsThatMayFall() (n int32, err error) {
+	falls, err := r.reader.Falls()
+	for _, fall := range falls {
+		n += fall.To - fall.From
+	}
+	return n, err
 }
 
 // evalByLane is evalOpen with the kernel for single series.

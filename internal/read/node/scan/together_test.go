@@ -350,3 +350,20 @@ func TestAResetBesideALateSampleInAnotherFile(t *testing.T) {
 	}
 	f.check(t, rand.New(rand.NewPCG(1, 1)), leafOf(leaf.Leaf{Series: "rate(_[W])", Reach: minute}), leaf.Instant(epoch+35_000), oracle.Tolerance{})
 }
+
+// Beyond some length, kernels that would hold every row give way to those for single series.
+func TestLongRunsOfRowsEqualPrometheus(t *testing.T) {
+	const samples = 34_000
+	f, r := newFleet(t, 1), rand.New(rand.NewPCG(1, 1))
+	for i := range 4 {
+		values := make([]float64, samples)
+		for k := range values {
+			values[k] = float64(r.IntN(1000))
+		}
+		f.add(0, floats(values, "__name__", "m", "id", strconv.Itoa(i)))
+	}
+	f.shards[0].Flush()
+	for _, series := range []string{"rate(_[W])", "max_over_time(_[W])"} {
+		f.check(t, r, leafOf(leaf.Leaf{Series: series, Reach: 10 * minute}), leaf.Between(epoch, epoch+samples*15_000, 20*minute), oracle.Tolerance{})
+	}
+}

@@ -42,6 +42,7 @@ func (c *cells) addToRankings(l *leaf.Leaf, o overlap, stored labels.Labels, v s
 	if !(l.Param >= 1) {
 		return
 	}
+	o = c.withoutLosses(l, o.clip(v.lo, v.hi(1)), v)
 	var series labels.Labels // most series never place, and so need no labels
 	named := false
 	eachValue(o, v, func(step int, x float64) {
@@ -57,6 +58,26 @@ func (c *cells) addToRankings(l *leaf.Leaf, o overlap, stored labels.Labels, v s
 		r.offer(l, entry{x, series})
 		c.objectBytes += r.bytes() - before
 	})
+}
+
+// withoutLosses drops the first of some times, for as long as a series surely does not place. For most series that is all of them.
+func (c *cells) withoutLosses(l *leaf.Leaf, o overlap, v span[float64]) overlap {
+	rankings := c.objects.within(o.dst, o.dst+o.n, 1)
+	if !o.isRun() || len(rankings) != o.n || o.n == 0 {
+		return o
+	}
+	sign := 1.0
+	if l.Op == leaf.BottomK {
+		sign = -1
+	}
+	for k, x := range v.v[o.src-v.lo:][:o.n] {
+		r, ok := rankings[k].(*ranking)
+		loses := ok && r.full(l) && sign*x < sign*r.heap[0].v
+		if !loses && !IsAbsent(x) {
+			return run(o.dst+k, o.src+k, o.n-k)
+		}
+	}
+	return identity(0)
 }
 
 func (r *ranking) full(l *leaf.Leaf) bool { return !(float64(len(r.heap)+1) <= l.Param) }
