@@ -80,6 +80,7 @@ func (f memberFlags) start(c console) (context.Context, process.Config, error) {
 	}
 	debug.SetMemoryLimit(memory / 10 * 9) // The collector passes its limit for moments, and the runtime returns pages late.
 	go process.PaceCollector(c)
+	go process.UseHugePages(c)
 	signal.Ignore(syscall.SIGPIPE) // or the member would die at its next line, once the reader of its log has gone
 	cfg := process.Config{
 		ID: f.ID, Dir: f.Data, ClusterListen: f.ClusterListen, Advertise: f.Advertise, Secret: f.Secret, HTTP: f.http(f.Listen), Memory: memory,
