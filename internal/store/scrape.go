@@ -20,18 +20,30 @@ func (sh *Shard) putScrapes(floats []batch.Float, res *batch.Result, scrape *hea
 		}
 		before := s.beat
 		shared := sh.noteAppend(s, ref.Slot(), f.T, f.V, nil)
+		n++
 		if !scrape.Takes(&s.buffer, f.T) {
-			sh.unflushed += int64(sh.arena.Flush(scrape))
+			if !scrape.Empty() {
+				sh.unflushed += int64(sh.arena.Flush(scrape))
+			}
+			if n == len(floats) || !sh.live.isBeside(resolve(floats[n].Ref, res), s) {
+				sh.unflushed += int64(sh.arena.Append(&s.buffer, f.T, f.V))
+				continue
+			}
 			scrape.Begin(&s.buffer, f.T)
 		}
 		scrape.Add(&s.buffer, f.V)
-		n++
 		if shared {
 			n += sh.live.follow(floats[n:], scrape, before, s.beat)
 		}
 	}
 	sh.unflushed += int64(sh.arena.Flush(scrape))
 	return n
+}
+
+// isBeside reports whether a ref's slot holds a series in the strip of s.
+func (l *liveSet) isBeside(ref batch.Ref, s *series) bool {
+	other := l.inSlot(ref.Slot())
+	return other != nil && other.buffer.Place().Strip == s.buffer.Place().Strip
 }
 
 // follow adds to a scrape the leading floats whose series have the beat that one of its others had before, and gives them

@@ -22,6 +22,9 @@ func (s *Scrape) Begin(b *Buffer, time int64) {
 	s.time = time
 }
 
+// Empty reports whether a Flush would do nothing.
+func (s *Scrape) Empty() bool { return s.lanes == 0 }
+
 // Takes reports whether a series' sample belongs to the scrape.
 func (s *Scrape) Takes(b *Buffer, time int64) bool { return b.strip == s.strip && time == s.time }
 
