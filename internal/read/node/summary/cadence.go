@@ -25,6 +25,12 @@ const (
 	lead = 1000
 	// It tries again while more than one in so many series is waiting for the sample that ends the step.
 	waitingShare = 64
+
+	// A smaller part with promptSeries that is being read seals each step once, when nearly all series are final. Upkeep evaluates
+	// a strip once for all its summaries, and each read would for itself.
+	promptSeries = 16
+	// It waits for between settle and twice that, by its shard.
+	settle = 1000
 )
 
 // weigh returns a number of series, or fewer if a long window makes each costly to evaluate.
@@ -33,10 +39,13 @@ func (s *summary) weigh(series int) int { return max(series/int(1+s.leaf.Reach/l
 // idle reports whether no read has lately wanted the stored steps of many series, or only a stray one.
 func (p *part) idle(now int64) bool { return now-p.lastRead.Load() >= attentiveFor || p.standsBy(now) }
 
-func (p *part) eagerLocked(now int64) bool {
+// followsStepsLocked reports whether the part's upkeep comes at each step, given how many series that takes.
+func (p *part) followsStepsLocked(now int64, series int) bool {
 	w := p.summary.window
-	return w.Until == 0 && w.Step >= eagerStep && p.series >= p.summary.weigh(eagerSeries) && !p.idle(now)
+	return w.Until == 0 && w.Step >= eagerStep && p.series >= p.summary.weigh(series) && !p.idle(now)
 }
+
+func (p *part) eagerLocked(now int64) bool { return p.followsStepsLocked(now, eagerSeries) }
 
 // nextUpkeepLocked returns when to seal again, given how many series wait. Lazy upkeep falls on the feed's
 // own beat, so that all of a metric's summaries read its samples at one time.
@@ -49,6 +58,12 @@ func (p *part) nextUpkeepLocked(now int64, waiting int) int64 {
 		return now + max(min((p.tended-p.sealed)/2, untilStep-lead), 1)
 	case p.eagerLocked(now):
 		return now + max(untilStep-lead, 1)
+	case p.followsStepsLocked(now, promptSeries):
+		delay := settle + p.feed.phase%settle
+		if p.tended < p.sealed+delay { // It has come too soon for the slower series.
+			return now + p.sealed + delay - p.tended
+		}
+		return now + min(untilStep+delay, idleEvery)
 	case p.idle(now) && p.series >= eagerSeries && w.Step > 0:
 		beat = wideIdleEvery
 	case p.idle(now) && p.series > 0, w.Step == 0, p.series == 0 && len(p.groups) > 0:

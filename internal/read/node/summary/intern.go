@@ -24,24 +24,35 @@ type internStripe struct {
 	index index
 }
 
-type labelList []labels.Labels
+// hashedLabels spare the index a look at the labels themselves, which are mostly in no cache.
+type hashedLabels struct {
+	labels labels.Labels
+	hash   uint64
+}
 
-func (l labelList) count() int                        { return len(l) }
-func (l labelList) key(i int) labels.Labels           { return l[i] }
-func (l labelList) is(i int, lset labels.Labels) bool { return labels.Equal(l[i], lset) }
+func (h hashedLabels) Hash() uint64 { return h.hash }
+
+type labelList []hashedLabels
+
+func (l labelList) count() int             { return len(l) }
+func (l labelList) key(i int) hashedLabels { return l[i] }
+func (l labelList) is(i int, h hashedLabels) bool {
+	return l[i].hash == h.hash && labels.Equal(l[i].labels, h.labels)
+}
 
 // intern returns labels that equal lset. If it knows none, those are lset itself, or a copy if lset is only borrowed.
 func (in *interner) intern(lset labels.Labels, borrowed bool) labels.Labels {
-	s := &in.stripes[lset.Hash()>>58]
+	hash := lset.Hash()
+	s := &in.stripes[hash>>58]
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if i, ok := find(s.index, s.known, lset); ok {
-		return s.known[i]
+	if i, ok := find(s.index, s.known, hashedLabels{lset, hash}); ok {
+		return s.known[i].labels
 	}
 	if borrowed {
 		lset = lset.Copy()
 	}
-	s.known = append(s.known, lset)
+	s.known = append(s.known, hashedLabels{lset, hash})
 	s.index = extend(s.index, s.known)
 	return lset
 }

@@ -3,7 +3,6 @@ package summary
 import (
 	"cmp"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -103,10 +102,7 @@ func (p *part) adoptLocked(in span, sc *scratch, between func() error) error {
 			p.members.Add(a.live)
 			return nil
 		}
-		a.live = slices.Grow(a.live, len(picked.Strips))
-		for i := range picked.Strips {
-			a.takeStrip(&picked, i)
-		}
+		a.takeStrips(&picked)
 		if err := cmp.Or(a.takeSeries(picked.Series), between()); err != nil {
 			return err
 		}
@@ -120,6 +116,23 @@ type adoption struct {
 	from    int64 // the samples of retired series matter only from this time on
 	classes classGroups
 	live    []members.Arrival
+
+	strips, learned int // so many have been taken, and so many classes looked up
+}
+
+func (a *adoption) takeStrips(picked *store.Picked) {
+	const few = 64
+	n := len(picked.Strips)
+	for from := 0; from < n; from += few {
+		to := min(from+few, n)
+		if 2*a.learned >= a.strips { // Most strips have needed their labels, as under by (pod).
+			picked.WarmLabels(from, to)
+		}
+		for i := from; i < to; i++ {
+			a.takeStrip(picked, i)
+		}
+		a.strips += to - from
+	}
 }
 
 func (a *adoption) takeStrip(picked *store.Picked, strip int) {
@@ -164,6 +177,7 @@ func (a *adoption) groupOf(s *store.Series) int32 {
 }
 
 func (a *adoption) learn(known *classGroup, class uint32, lset labels.Labels) {
+	a.learned++
 	*known = classGroup{class, a.groupOfLocked(lset, a.sc), lset}
 }
 
