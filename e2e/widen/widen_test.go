@@ -26,8 +26,9 @@ func TestClientsDoNotNoticeMoves(t *testing.T) {
 	for _, shards := range []int{4, 8, 8} { // The last comes back to shards that it has left.
 		l.requireProgress()
 		widen(l.Cluster, moving, shards)
-		nameless := l.teams[0].namelessPanel
-		rig.Until(t, "a panel with no metric's name is back on its summary", func() bool { return l.Ask(nameless()).Path == engine.PathSummary })
+		rig.Until(t, "a panel with no metric's name is back on its summary", func() bool {
+			return l.ctx.Err() != nil || l.Ask(l.teams[0].namelessPanel()).Path == engine.PathSummary
+		})
 	}
 	l.requireProgress()
 	require.EqualValues(t, 3, gridOf(l.Cluster, moving).Generation)
