@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -22,6 +24,7 @@ var (
 	seriesCount = flag.Int("series", 100_000, "for BenchmarkSwitch: of the metric that moves")
 	history     = flag.Duration("history", time.Hour, "for BenchmarkSwitch: of each series")
 	isOneSource = flag.Bool("one-source", false, "for BenchmarkSwitch: all series have one instance")
+	widths      = flag.String("widths", "16,48,128,256", "for BenchmarkSwitch: the shards after each move")
 )
 
 // BenchmarkSwitch moves a metric to ever more shards while it is scraped every 15 s, and a fifth of its targets are 30 s late.
@@ -99,10 +102,15 @@ func BenchmarkSwitch(b *testing.B) {
 	report("start")
 	time.Sleep(15 * time.Second)
 	report("no move")
-	for _, shards := range []int{16, 48, 128, 256} {
+	for field := range strings.SplitSeq(*widths, ",") {
+		shards, err := strconv.Atoi(field)
+		require.NoError(b, err)
 		widen(c, moving, shards)
 		time.Sleep(15 * time.Second) // Every series is defined again.
 		report(fmt.Sprint("to ", shards, " shards"))
+		rig.Until(b, "the sources are freed", func() bool { return total(c, "tidemark_store_live_series") == float64(3*targets*perTarget) })
+		time.Sleep(5 * time.Second)
+		report("freeing")
 	}
 	for _, p := range c.Nodes {
 		for _, line := range regexp.MustCompile(`from=\d+ to=\d+ copy=.*`).FindAllString(p.Log(), -1) {

@@ -66,7 +66,7 @@ func (m *Move) entry(step Step) Entry {
 // A Result is a shard's reply to an entry. It must not be sent before the entry has committed.
 type Result struct {
 	OK      bool
-	Pending bool     // the move is on, but the call must be repeated: a target is not yet empty, or not yet warm
+	Pending bool     // the move is on, but the call must be repeated: a target is not yet empty, warm or close behind
 	Cursors []Cursor // after Begin a target's, by source; after Load only the one for its Source
 }
 

@@ -78,8 +78,8 @@ func (r *run) obey(on bool) {
 // accept notes a result from before the decision, and reports whether the move can go on.
 func (r *run) accept(c Call, result Result) bool {
 	switch {
-	case !result.OK, result.Pending:
-	case c.Entry.Step == Begin:
+	case !result.OK:
+	case c.Entry.Step == Begin && !result.Pending:
 		r.cursors[c.cell] = slices.Clone(result.Cursors)
 		return len(result.Cursors) == len(r.move.Sources)
 	case c.Entry.Step == Load:

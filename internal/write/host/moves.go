@@ -19,8 +19,15 @@ import (
 // a move. moves_calls.go carries out the drivers' calls, moves_copy.go is a source's side of a copy, and moves_vet.go a primary's
 // checks of a step.
 
-// moveTick is how often drivers look at the clock, and a released metric's series are shed, while there is any such work.
-const moveTick = 100 * time.Millisecond
+const (
+	// moveTick is how often drivers look at the clock while there are any.
+	moveTick = 100 * time.Millisecond
+
+	// After a switch, gateways define every series again and their caches are empty. So unless the shards that have released a
+	// metric have only fewSeries, they begin to shed after shedDelay, which is over a usual scrape interval, and then take turns.
+	fewSeries            = 20_000
+	shedDelay, shedEvery = 20 * time.Second, 200 * time.Millisecond
+)
 
 // mover is the state of runMoves.
 type mover struct {
@@ -28,7 +35,10 @@ type mover struct {
 	results chan func()   // to run on the loop
 	copying chan struct{} // turns at copying history
 	warmth  atomic.Pointer[Warmth]
-	drivers map[cluster.ShardID]*driver // only the loop uses it
+
+	// Only the loop uses these.
+	drivers map[cluster.ShardID]*driver
+	shedAt  time.Duration // when the next Shed is due, or 0 while there is nothing to shed
 }
 
 func newMover() mover {
@@ -54,7 +64,21 @@ type errand struct {
 }
 
 // moveProgress is when a move that is driven from here reached some of its steps.
-type moveProgress struct{ began, warming, frozen time.Time }
+type moveProgress struct {
+	began, warming, frozen time.Time
+	caughtUpIn             map[cluster.ShardID]time.Duration // by source: how long its last copy of recent writes took
+}
+
+// quickCopy is a fraction of widen.FreezeTimeout.
+const quickCopy = 100 * time.Millisecond
+
+// needsAnotherCopy notes how long a source has taken to copy its recent writes. The last copy has what was written meanwhile,
+// so writes are not frozen while copies are slow and still getting quicker.
+func (p *moveProgress) needsAnotherCopy(source cluster.ShardID, took time.Duration) bool {
+	before, known := p.caughtUpIn[source]
+	p.caughtUpIn[source] = took
+	return took > quickCopy && (!known || took < before*9/10)
+}
 
 func (h *Host) runMoves() {
 	timer := time.NewTimer(0)
@@ -82,9 +106,10 @@ func (h *Host) runMoves() {
 	}
 }
 
-// settleShards logs the steps that shards need outside any move, and reports whether there were any.
+// settleShards logs the steps that shards need outside any move, and reports whether they need any.
 func (h *Host) settleShards() bool {
-	var entries batch.Frame
+	var entries, sheds batch.Frame
+	var series int64
 	for _, s := range h.led() {
 		sh := s.held.Load()
 		if sh == nil {
@@ -92,9 +117,11 @@ func (h *Host) settleShards() bool {
 		}
 		entries = h.appendAdoptions(entries, s.id)
 		for _, metric := range sh.Shedding() {
-			entries = append(entries, batch.Entry{Shard: s.id, Data: batch.Step(widen.Entry{Step: widen.Shed, Metric: metric})})
+			sheds = append(sheds, batch.Entry{Shard: s.id, Data: batch.Step(widen.Entry{Step: widen.Shed, Metric: metric})})
+			series += sh.Usage().Series
 		}
 	}
+	entries = append(entries, h.mover.dueSheds(sheds, series, h.now())...)
 	if len(entries) > 0 {
 		h.step(func(n *replica.Node) {
 			for _, e := range entries {
@@ -102,7 +129,22 @@ func (h *Host) settleShards() bool {
 			}
 		})
 	}
-	return len(entries) > 0
+	return len(entries)+len(sheds) > 0
+}
+
+// dueSheds picks the entries to log now. series is what their shards have in all.
+func (m *mover) dueSheds(sheds batch.Frame, series int64, now time.Duration) batch.Frame {
+	switch {
+	case series <= fewSeries:
+		m.shedAt = 0
+		return sheds
+	case m.shedAt == 0:
+		m.shedAt = now + shedDelay
+	case now >= m.shedAt:
+		m.shedAt = now + shedEvery
+		return sheds[:1]
+	}
+	return nil
 }
 
 // driveAll starts and drops drivers, and runs each. It reports whether there were any before.
@@ -171,14 +213,19 @@ func (h *Host) startErrand(d *driver, calls []widen.Call) {
 	ctx, cancel := context.WithCancel(h.ctx)
 	e := &errand{calls, cancel}
 	d.errands = append(d.errands, e)
-	progress := *h.noteProgress(d, calls[0])
+	progress := h.noteProgress(d, calls[0])
+	began, warmingSince := time.Now(), progress.warming
 	h.running.Go(func() {
-		results := h.carryOut(ctx, calls, progress)
+		results := h.carryOut(ctx, calls, warmingSince)
 		done := func() {
 			if !slices.Contains(d.errands, e) {
 				return
 			}
 			d.cancelErrands(func(other *errand) bool { return other == e })
+			catchesUp := calls[0].Action == widen.Copy && calls[0].Entry.From.Before == widen.EndOfTime
+			if catchesUp && progress.needsAnotherCopy(calls[0].Shard, time.Since(began)) {
+				results[0].Pending = true
+			}
 			for i, c := range calls {
 				d.Done(c, results[i])
 			}
@@ -199,7 +246,7 @@ func (h *Host) noteProgress(d *driver, c widen.Call) *moveProgress {
 	to := c.Move.To
 	p := d.progress[to.Version]
 	if p == nil {
-		p = &moveProgress{began: time.Now()}
+		p = &moveProgress{began: time.Now(), caughtUpIn: map[cluster.ShardID]time.Duration{}}
 		d.progress[to.Version] = p
 	}
 	switch step := c.Entry.Step; {

@@ -39,12 +39,12 @@ const (
 )
 
 // carryOut returns the results of an errand's calls, unless ctx ends first.
-func (h *Host) carryOut(ctx context.Context, calls []widen.Call, progress moveProgress) []widen.Result {
+func (h *Host) carryOut(ctx context.Context, calls []widen.Call, warmingSince time.Time) []widen.Result {
 	switch calls[0].Action {
 	case widen.Copy:
 		return h.askToCopy(ctx, widen.CopyRequestOf(calls))
 	case widen.Warm:
-		return slices.Repeat([]widen.Result{{OK: true, Pending: !h.maySwitch(ctx, calls[0].Move.To, progress)}}, len(calls))
+		return slices.Repeat([]widen.Result{{OK: true, Pending: !h.maySwitch(ctx, calls[0].Move.To, warmingSince)}}, len(calls))
 	}
 	frame := make(batch.Frame, len(calls))
 	for i, c := range calls {
@@ -190,8 +190,8 @@ func (h *Host) SetWarmth(w Warmth) { h.mover.warmth.Store(&w) }
 
 // maySwitch reports whether every replica of the targets has the history, and their summaries are covered. Without the first, a
 // node that is away would keep the metric only on shards that have released it, and be of no use if the others were lost.
-func (h *Host) maySwitch(ctx context.Context, to *widen.Grid, progress moveProgress) bool {
-	if time.Since(progress.warming) < maxWarming && !h.areWarm(ctx, to) {
+func (h *Host) maySwitch(ctx context.Context, to *widen.Grid, warmingSince time.Time) bool {
+	if time.Since(warmingSince) < maxWarming && !h.areWarm(ctx, to) {
 		return false
 	}
 	m := h.cfg.Control.Map()

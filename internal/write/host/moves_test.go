@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/store/storetest"
@@ -43,4 +44,22 @@ func TestTargetsThatNeedTheSameSliceShareOneRead(t *testing.T) {
 	interrupted.Part = 7
 	targets := []widen.Progress{{Cursor: ahead}, {Cell: 1, Cursor: behind}, {Cell: 2, Cursor: interrupted}}
 	require.Equal(t, [][]*widen.Progress{{&targets[1], &targets[2]}, {&targets[0]}}, inStep(targets))
+}
+
+func TestManySeriesAreShedAfterADelayAndInTurns(t *testing.T) {
+	var m mover
+	sheds := batch.Frame{{Shard: 1}, {Shard: 2}}
+	require.Empty(t, m.dueSheds(sheds, fewSeries+1, time.Second))
+	require.Empty(t, m.dueSheds(sheds, fewSeries+1, shedDelay))
+	require.Equal(t, sheds[:1], m.dueSheds(sheds, fewSeries+1, shedDelay+time.Second))
+	require.Empty(t, m.dueSheds(sheds, fewSeries+1, shedDelay+time.Second))
+	require.Equal(t, sheds, m.dueSheds(sheds, fewSeries, shedDelay+time.Second))
+}
+
+func TestCopiesAreRepeatedWhileTheyAreSlowAndGetQuicker(t *testing.T) {
+	p := moveProgress{caughtUpIn: map[cluster.ShardID]time.Duration{}}
+	require.True(t, p.needsAnotherCopy(1, 8*time.Second))
+	require.False(t, p.needsAnotherCopy(2, quickCopy))
+	require.True(t, p.needsAnotherCopy(1, 3*time.Second))
+	require.False(t, p.needsAnotherCopy(1, 3*time.Second))
 }
