@@ -69,31 +69,29 @@ func (b breakpoints) awaitEnd() {
 
 // A step is sent by the coordinator's primary, or a Load by a source's. It commits on the primary of the shard that it is for.
 func TestAMoveSurvivesAFaultAtEveryStep(t *testing.T) {
-	moments := map[string][]string{
-		"sender": {
-			"sending-begin", "sending-load", "warming", "sending-freeze", "sending-last-load",
-			"sending-decide", "sending-release", "sending-open", "sending-finish",
-		},
-		"receiver": {
-			"committed-plan", "committed-begin", "committed-load", "committed-freeze", "committed-last-load",
-			"committed-decide", "committed-release", "committed-open", "committed-finish",
-		},
-	}
-	for victim, moments := range moments {
-		for _, fault := range []string{"killed", "paused"} {
-			t.Run(victim+" is "+fault, func(t *testing.T) {
+	t.Parallel()
+	for _, group := range []struct {
+		moments   []string
+		isDecided bool
+	}{
+		{moments: []string{"sending-begin", "sending-load", "warming", "sending-freeze"}},
+		{moments: []string{"committed-plan", "committed-begin", "committed-load", "committed-freeze"}},
+		{moments: []string{"sending-last-load", "committed-last-load", "sending-decide"}},
+		{moments: []string{"committed-decide", "sending-release", "committed-release", "sending-open", "committed-open", "sending-finish", "committed-finish"}, isDecided: true},
+	} {
+		for _, fault := range []string{"kill", "pause"} {
+			t.Run(fault+" from "+group.moments[0], func(t *testing.T) {
 				rig.Parallel(t)
-				testFaults(t, moments, fault == "killed")
+				testFaults(t, group.moments, group.isDecided, fault == "kill")
 			})
 		}
 	}
 }
 
-func testFaults(t *testing.T, moments []string, kills bool) {
+func testFaults(t *testing.T, moments []string, isDecided, kills bool) {
 	b := startWithBreakpoints(t, rig.Options{Nodes: 4, Gateways: 2, Shards: 8, Spread: 2})
 	l := startLoad(b.Cluster, true)
-	firstDecided := slices.IndexFunc(moments, func(m string) bool { return m == "sending-release" || m == "committed-decide" })
-	for i, moment := range moments {
+	for _, moment := range moments {
 		before := gridOf(b.Cluster, moving).Generation
 		victim := b.moveUntil(moment, 4)
 		t.Logf("%s: %s has reached %s", time.Now().Format(time.StampMilli), victim.ID, moment)
@@ -109,10 +107,12 @@ func testFaults(t *testing.T, moments []string, kills bool) {
 		b.AwaitWhole()
 		b.awaitEnd()
 		l.requireProgress()
-		if i >= firstDecided {
+		if isDecided {
 			require.Greater(t, gridOf(b.Cluster, moving).Generation, before, "a move that is decided switches")
 		}
 	}
+	rig.Until(t, "a further move succeeds", func() bool { return b.Run("widen", moving, "--shards", "4").Code == 0 })
+	l.requireProgress()
 }
 
 func TestAMoveNeedsNoController(t *testing.T) {

@@ -118,6 +118,7 @@ func TestAClusterOfAnEarlierReleaseWidens(t *testing.T) {
 // A survivor that has missed the switch has the history on both the old shards and the new. One from before the move has it
 // only on the old, where later deletions never came.
 func TestAnAcceptedLossBringsNoReleasedMetricBack(t *testing.T) {
+	t.Parallel()
 	for _, keepsHistory := range []bool{true, false} {
 		t.Run(fmt.Sprint("keeps history: ", keepsHistory), func(t *testing.T) {
 			rig.Parallel(t)
