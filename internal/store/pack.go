@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 
@@ -25,33 +26,59 @@ type packer struct {
 
 // pack builds a segment in memory from the captured samples and retirees.
 func (c *capture) pack() (*segment.Segment, error) {
-	slices.SortFunc(c.written, func(a, b written) int {
-		if a.key.Source() != b.key.Source() {
-			return cmp.Compare(a.key.Source(), b.key.Source())
-		}
-		return cmp.Compare(a.place.Strip, b.place.Strip)
-	})
 	const perSeries = 48
 	var out bytes.Buffer
 	out.Grow(int(c.unflushed) + perSeries*len(c.written)) // which is seldom too little
 	p := &packer{capture: c, w: segment.NewWriter(&out)}
 	p.w.Expect(len(c.written))
 	var clock yield.Clock
-	for rest := c.written; len(rest) > 0; {
-		n := 1
-		for n < len(rest) && rest[n].place.Strip == rest[0].place.Strip && rest[n].key.Source() == rest[0].key.Source() {
-			n++
-		}
-		if err := p.addSiblings(rest[:n]); err != nil {
+	for siblings := range byStrip(c.written) {
+		if err := p.addSiblings(siblings); err != nil {
 			return nil, err
 		}
-		rest = rest[n:]
 		clock.Tick()
 	}
 	if err := p.w.Finish(c.catalog()); err != nil {
 		return nil, err
 	}
 	return segment.FromBytes(out.Bytes())
+}
+
+// byStrip visits the series of each strip, in the order of their sources. Siblings are mostly neighbours already, so it sorts runs of them.
+func byStrip(series []written) iter.Seq[[]written] {
+	type run struct {
+		source   uint64
+		strip    uint32
+		from, to int32
+	}
+	var runs []run
+	for i, s := range series {
+		n := len(runs)
+		if n == 0 || runs[n-1].source != s.key.Source() || runs[n-1].strip != s.place.Strip {
+			runs = append(runs, run{s.key.Source(), s.place.Strip, int32(i), int32(i)})
+		}
+		runs[len(runs)-1].to++
+	}
+	compare := func(a, b run) int {
+		if a.source != b.source {
+			return cmp.Compare(a.source, b.source)
+		}
+		return cmp.Compare(a.strip, b.strip)
+	}
+	slices.SortFunc(runs, compare)
+	return func(visit func([]written) bool) {
+		var siblings []written
+		for i, r := range runs {
+			siblings = append(siblings, series[r.from:r.to]...)
+			if i+1 < len(runs) && compare(r, runs[i+1]) == 0 {
+				continue
+			}
+			if !visit(siblings) {
+				return
+			}
+			siblings = siblings[:0]
+		}
+	}
 }
 
 // catalog returns the entries of the captured retirees.
