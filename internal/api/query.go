@@ -116,7 +116,7 @@ func (s *Server) query(ctx context.Context, w http.ResponseWriter, p *params, re
 	out.work = work
 	out.watch = watch
 	out.Raw(`{"resultType":"` + string(value.Type()) + `","result":`)
-	out.result(value)
+	out.Value(value)
 	// Only on request: given stats, Grafana forgets the result type of the first series.
 	if p.get("stats") != "" {
 		out.Raw(`,"stats":{"tidemark":` + trace + `}`)

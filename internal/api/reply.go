@@ -35,7 +35,6 @@ type reply struct {
 	zipper  *pointzip.Zipper
 	general *gzip.Writer // for names and prose, which zipper would hardly shrink; made when first needed
 	zipped  bytes.Buffer
-	part    []byte // Buf compressed, if this only encodes a part for another reply
 	stream  pointzip.Stream
 
 	server     *Server

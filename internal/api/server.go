@@ -89,7 +89,6 @@ type Server struct {
 	otlp     *otlp.Receiver
 
 	replies     sync.Pool
-	inParts     atomic.Int32 // replies that are being encoded on several cores
 	connections atomic.Int64
 
 	requests  *prometheus.CounterVec

@@ -26,7 +26,7 @@ const (
 	ones   = 0x0101_0101_0101_0101
 )
 
-// A Stream is the header and trailer of a gzip stream, between which any Zippers' parts may stand. The zero value is ready.
+// A Stream is the header and trailer of a gzip stream, between which a Zipper's parts stand. The zero value is ready.
 type Stream struct {
 	begun     bool
 	crc, size uint32

@@ -34,19 +34,11 @@ func (v LazyMatrix) Len() int { return len(v.columns) }
 // Steps returns the most points that a series has.
 func (v LazyMatrix) Steps() int { return v.grid.N }
 
-// HasHistograms reports whether any series may have one.
-func (v LazyMatrix) HasHistograms() bool {
-	return slices.ContainsFunc(v.columns, func(c cachedSeries) bool { return len(c.histograms) > 0 })
-}
-
 // Each yields the series in order. Each is valid only until the next.
-func (v LazyMatrix) Each(yield func(*promql.Series) bool) { v.Some(0, len(v.columns), yield) }
-
-// Some is Each for those in [lo, hi).
-func (v LazyMatrix) Some(lo, hi int, yield func(*promql.Series) bool) {
+func (v LazyMatrix) Each(yield func(*promql.Series) bool) {
 	var s promql.Series
 	points := make([]promql.FPoint, 0, v.grid.N)
-	for _, c := range v.columns[lo:hi] {
+	for _, c := range v.columns {
 		s = c.series(v.grid, points)
 		if len(s.Floats)+len(s.Histograms) > 0 && !yield(&s) {
 			return

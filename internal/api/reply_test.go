@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -16,6 +17,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/api/promjson"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/gateway/cache"
 )
@@ -62,13 +64,15 @@ func TestALongResultInPartsIsTheSameText(t *testing.T) {
 		histograms, mixed, cache.New(&cache.Tail{Grid: long, Matrix: mixed}).View(long),
 		entry.View(g.Slice(400, 600)), entry.View(g.Slice(0, 200)), entry.View(g.Slice(700, 900)),
 	} {
-		want, plain, zipped := httptest.NewRecorder(), httptest.NewRecorder(), httptest.NewRecorder()
-		replyWith(s, want, "", func(p *reply) { p.Value(value) })
-		replyWith(s, plain, "", func(p *reply) { p.result(value) })
-		require.True(t, bytes.Equal(want.Body.Bytes(), plain.Body.Bytes()), "value %d", i)
-		replyWith(s, zipped, "gzip", func(p *reply) { p.result(value) })
+		var whole promjson.Encoder
+		whole.Value(value)
+		want := slices.Concat([]byte(`{"status":"success","data":`), whole.Buf, []byte("}"))
+		plain, zipped := httptest.NewRecorder(), httptest.NewRecorder()
+		replyWith(s, plain, "", func(p *reply) { p.Value(value) })
+		require.True(t, bytes.Equal(want, plain.Body.Bytes()), "value %d", i)
+		replyWith(s, zipped, "gzip", func(p *reply) { p.Value(value) })
 		var body io.Reader = zipped.Body
-		if want.Body.Len() >= zipBytes {
+		if len(want) >= zipBytes {
 			require.Equal(t, "gzip", zipped.Result().Header.Get("Content-Encoding"))
 			z, err := gzip.NewReader(body)
 			require.NoError(t, err)
@@ -76,7 +80,7 @@ func TestALongResultInPartsIsTheSameText(t *testing.T) {
 		}
 		got, err := io.ReadAll(body)
 		require.NoError(t, err)
-		require.True(t, bytes.Equal(want.Body.Bytes(), got), "value %d", i)
+		require.True(t, bytes.Equal(want, got), "value %d", i)
 	}
 }
 
@@ -84,14 +88,10 @@ func TestALongResultInPartsIsTheSameText(t *testing.T) {
 func BenchmarkLongResult(b *testing.B) {
 	s, _ := newServer(Config{})
 	m := lines(1500, leaf.Grid{Start: 1_800_000_000_000, Step: 15_000, N: 241}, 241)
-	for name, fill := range map[string]func(*reply){"serial": func(p *reply) { p.Value(m) }, "parts": func(p *reply) { p.result(m) }} {
-		b.Run(name, func(b *testing.B) {
-			w := httptest.NewRecorder()
-			for b.Loop() {
-				w.Body.Reset()
-				replyWith(s, w, "gzip", fill)
-			}
-			b.ReportMetric(float64(w.Body.Len())/1000, "kB/op")
-		})
+	w := httptest.NewRecorder()
+	for b.Loop() {
+		w.Body.Reset()
+		replyWith(s, w, "gzip", func(p *reply) { p.Value(m) })
 	}
+	b.ReportMetric(float64(w.Body.Len())/1000, "kB/op")
 }
