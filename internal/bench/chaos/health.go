@@ -46,6 +46,13 @@ type shard struct {
 	Replicas, Readers, Target []string
 }
 
+// allInSync reports whether the nodes in sync are exactly the replicas and the readers. The third replica may be a reader too.
+func (s shard) allInSync() bool {
+	holders := slices.Concat(s.Replicas, s.Readers)
+	slices.Sort(holders)
+	return slices.Equal(slices.Compact(holders), slices.Sorted(slices.Values(s.InSync)))
+}
+
 // owed counts the views that a shard still needs to reach its placement, which the controller changes first.
 func (s shard) owed(large bool) (views int) {
 	if len(s.Replicas) > 0 && s.Primary != cluster.Preference(s.Replicas, large)[0] {
@@ -153,8 +160,8 @@ func (f *fleet) whole(ctx context.Context) error {
 				seen[zone], holds[id] = true, true
 			}
 		}
-		if len(seen) != zones || len(s.InSync) != zones+len(s.Readers) || len(s.Replicas) != zones || len(s.Target) > 0 {
-			return fmt.Errorf("shard %d is in sync on %v, placed on %v and moving to %v", s.ID, s.InSync, s.Replicas, s.Target)
+		if len(seen) != zones || !s.allInSync() || len(s.Replicas) != zones || len(s.Target) > 0 {
+			return fmt.Errorf("shard %d is in sync on %v, placed on %v, read on %v and moving to %v", s.ID, s.InSync, s.Replicas, s.Readers, s.Target)
 		}
 	}
 	for _, m := range f.all() {
