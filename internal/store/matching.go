@@ -129,7 +129,6 @@ func (sel *Selection) prepare() {
 	if len(rest) > 0 { // They need all the labels.
 		sel.sieve = &sieve{ms: rest, verdicts: map[verdict]bool{}}
 		sel.names = nil
-		sel.liveAs = labels.EmptyLabels()
 	}
 }
 

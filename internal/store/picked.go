@@ -182,12 +182,6 @@ func (p *Picked) appendLive(dst []Series, hits []index.Hit) []Series {
 			}
 		}
 	})
-	if !sel.liveAs.IsEmpty() {
-		for i := had; i < len(dst); i++ {
-			dst[i].lset = sel.liveAs
-		}
-		return dst
-	}
 	if p.recent == nil {
 		p.recent = new(recentClasses)
 	}

@@ -65,7 +65,7 @@ func (sel *Selection) listLive(m *metric, ms []*labels.Matcher) {
 		return
 	}
 	view := m.View(src)
-	if sel.liveAs.IsEmpty() {
+	if !sel.onlyRetired {
 		sel.classify(&m.Metric, &view, src, series, m.typed)
 	}
 	l.series += series

@@ -26,8 +26,7 @@ type Selection struct {
 	mint, maxt int64
 
 	oneRead, allLive, onlyRetired bool
-	names                         []string      // the labels that are needed, or with classes.without those that are not; nil if all are
-	liveAs                        labels.Labels // unless empty
+	names                         []string // the labels that are needed, or with classes.without those that are not; nil if all are
 	classes                       classes
 
 	sieve      *sieve // nil if all the matchers are quick
@@ -92,12 +91,6 @@ func (sel *Selection) Without(names []string) *Selection {
 	sel.ForOneRead(append([]string{}, names...))
 	sel.classes.names = sel.names
 	sel.classes.without = true
-	return sel
-}
-
-// LiveAs gives the live series lset for their labels, and no class, and returns sel. It is for a caller that knows them already.
-func (sel *Selection) LiveAs(lset labels.Labels) *Selection {
-	sel.liveAs = lset
 	return sel
 }
 

@@ -230,10 +230,20 @@ func (d *dictionary) intern(text string) (code int32) {
 	d.texts = append(d.texts, text...)
 	d.ends = append(d.ends, len(d.texts))
 	if 4*d.len() > 3*len(d.codes) {
-		d.codes = make([]int32, 2*len(d.codes))
-		for old := range code + 1 {
-			*d.probe(d.text(old)) = old + 1
-		}
+		d.rehash()
 	}
 	return code
+}
+
+// rehash doubles codes. The texts differ, so it compares none.
+func (d *dictionary) rehash() {
+	d.codes = make([]int32, 2*len(d.codes))
+	mask := uint64(len(d.codes) - 1)
+	for code := range int32(d.len()) {
+		i := maphash.String(d.seed, d.text(code))
+		for d.codes[i&mask] != 0 {
+			i++
+		}
+		d.codes[i&mask] = code + 1
+	}
 }

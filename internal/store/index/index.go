@@ -106,6 +106,13 @@ func (m *Metric) rows(src Source) *table {
 	return m.table
 }
 
+// arrange completes the order of a table that rows has returned. A narrow selection needs none.
+func (m *Metric) arrange(t *table) {
+	m.mu.Lock()
+	defer m.unlock()
+	t.arrange()
+}
+
 // column returns an up-to-date column of a table that rows has returned.
 func (m *Metric) column(t *table, key Key, src Source) *column {
 	m.mu.Lock()

@@ -30,6 +30,7 @@ func (t *table) hit(i int32, lanes lane.Mask) Hit {
 func (m *Metric) Select(dst []Hit, ms []*labels.Matcher, src Source) (_ []Hit, series int) {
 	t := m.rows(src)
 	if len(m.Slots) <= scanLimit {
+		m.arrange(t)
 		return t.scan(dst, ms, src)
 	}
 	terms := make([]term, len(ms))
@@ -40,6 +41,7 @@ func (m *Metric) Select(dst []Hit, ms []*labels.Matcher, src Source) (_ []Hit, s
 	if lead := narrowest(terms, len(t.rows)); lead != nil && lead.reach <= t.fewRows() {
 		return t.selectFew(dst, lead, terms)
 	}
+	m.arrange(t)
 	return t.selectMany(dst, terms)
 }
 
@@ -159,10 +161,12 @@ func (t *term) lookUp() {
 // test resolves any matcher, by trying every value.
 func (t *term) test() {
 	t.resolved = true
-	for code := range int32(t.len()) {
-		if t.matcher.Matches(t.text(code)) {
-			t.accept(code)
+	start := 0
+	for code, end := range t.ends {
+		if t.matcher.Matches(borrow(t.texts[start:end])) {
+			t.accept(int32(code))
 		}
+		start = end
 	}
 }
 

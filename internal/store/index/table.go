@@ -63,7 +63,7 @@ type span struct{ first, last int32 }
 type table struct {
 	patterns
 	rows    []row
-	order   []int32           // all rows, by compareRows
+	order   []int32           // the first so many rows, by compareRows
 	spans   []span            // by pattern: it holds all the rows that have that
 	byHash  map[uint64]uint32 // patterns
 	columns []*column
@@ -133,6 +133,9 @@ func (t *table) absorb(slots []uint32, src Source) {
 	} else { // Prometheus spreads a scrape over its requests.
 		slices.SortFunc(members, compareMembers)
 	}
+	if members[0].Strip.Serial <= t.lastSerial { // rowFor will search.
+		t.arrange()
+	}
 	lastSerial := max(t.lastSerial, members[len(members)-1].Strip.Serial)
 	for len(members) > 0 {
 		n := 1
@@ -143,7 +146,6 @@ func (t *table) absorb(slots []uint32, src Source) {
 		members = members[n:]
 	}
 	t.lastSerial = lastSerial
-	t.arrange()
 }
 
 // grow makes room for n more items. A list that grows again gets an eighth to spare.
@@ -203,9 +205,13 @@ func (t *table) intern(variants []uint32, i int32) uint32 {
 	return pattern
 }
 
-// arrange merges the new rows into order, from the back. Among themselves they are in order but for their scrapes.
+// arrange merges the new rows into order, from the back. Among themselves they are in order but for their scrapes. It writes
+// nothing if there are none.
 func (t *table) arrange() {
 	old := len(t.order)
+	if old == len(t.rows) {
+		return
+	}
 	fresh := make([]uint64, len(t.rows)-old)
 	for k := range fresh {
 		fresh[k] = uint64(t.rows[old+k].scrape)<<32 | uint64(old+k)
