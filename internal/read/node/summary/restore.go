@@ -148,7 +148,7 @@ func (p *part) loadSlabs(saved []byte, wanted span, sc *scratch) (slabs []*slab,
 	}
 	for r.Len() > 0 && r.Err() == nil {
 		pane := p.paneOf(r.Varint())
-		b := s.newSlab(pane)
+		b := s.newSlab(pane, wanted.to)
 		from := partial.Packing{Leaf: s.leaf, Grid: pane, Texts: r.Strings()}
 		// Steps before the window do no harm, since coverage never reaches them.
 		whole := pane.End() <= wanted.to && (pane.Start >= wanted.from || wanted.from <= s.start())
@@ -168,7 +168,7 @@ func (p *part) loadSlabs(saved []byte, wanted span, sc *scratch) (slabs []*slab,
 				}
 			}
 		}
-		slabs = append(slabs, b.finish(s.spillFileFor(pane)))
+		slabs = append(slabs, b.finish(s.spillFileFor(b.slab.last)))
 		sc.pause()
 	}
 	return slabs, groups, r.Err()

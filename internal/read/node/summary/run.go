@@ -78,7 +78,7 @@ func (r *run) slabs(to *spillFile, between func()) (slabs []*slab) {
 	s, all := r.part.summary, r.table.Grid()
 	for t := all.Start; all.N > 0 && t <= all.End(); {
 		pane := r.part.paneOf(t)
-		b := s.newSlab(pane)
+		b := s.newSlab(pane, r.to)
 		for row := range r.table.Len() {
 			b.Add(r.table, row)
 			b.next(int32(row))
@@ -87,7 +87,7 @@ func (r *run) slabs(to *spillFile, between func()) (slabs []*slab) {
 			}
 		}
 		if to != nil {
-			to = s.spillFileFor(pane)
+			to = s.spillFileFor(b.slab.last)
 		}
 		slabs = append(slabs, b.finish(to))
 		t = pane.At(paneSteps)

@@ -17,7 +17,8 @@ import (
 // slab is packed steps of one pane's times, in memory or in the spill file. A pane may have several, which add up. The bytes never
 // change, and have no labels and no pointers.
 type slab struct {
-	start   int64
+	start   int64 // of its pane
+	last    int64 // it has no later step
 	texts   []string
 	records []record // by group
 	data    []byte   // nil once it is in the spill file
@@ -68,8 +69,17 @@ type slabBuffer struct {
 
 var slabBuffers = sync.Pool{New: func() any { return new(slabBuffer) }}
 
-func (s *summary) newSlab(pane leaf.Grid) *slabBuilder {
-	b := &slabBuilder{slab: &slab{start: pane.Start}, slabBuffer: slabBuffers.Get().(*slabBuffer)}
+// release keeps the buffer for another slab, unless few are so large.
+func (b *slabBuffer) release() {
+	const mostKept = 1 << 20
+	if cap(b.packed) <= mostKept {
+		slabBuffers.Put(b)
+	}
+}
+
+// newSlab begins a slab that will have no step after last.
+func (s *summary) newSlab(pane leaf.Grid, last int64) *slabBuilder {
+	b := &slabBuilder{slab: &slab{start: pane.Start, last: min(last, pane.End())}, slabBuffer: slabBuffers.Get().(*slabBuffer)}
 	b.Packing, b.packed, b.records = partial.Packing{Leaf: s.leaf, Grid: pane}, b.packed[:0], b.records[:0]
 	if s.spillFile != nil {
 		b.slab.stamp = s.spillFile.stamps.Add(1)
@@ -100,7 +110,7 @@ func (b *slabBuilder) end(group int32, at int) {
 
 // finish returns the slab, which is in the spill file if that takes it. So the caller holds no lock, unless to is nil.
 func (b *slabBuilder) finish(to *spillFile) *slab {
-	defer slabBuffers.Put(b.slabBuffer)
+	defer b.release()
 	sl := b.slab
 	sl.texts, sl.records, sl.size = b.Texts, slices.Clone(b.records), int64(len(b.packed))
 	slices.SortFunc(sl.records, byGroup)

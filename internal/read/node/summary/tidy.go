@@ -8,9 +8,9 @@ import (
 	"harborline.example/tidemark/internal/read/shared/partial"
 )
 
-// spillAfter is how long a pane stays in memory after its last step, while the part is being read. Refreshes ask for steps
-// as old as the latest source is late.
-const spillAfter = 300_000
+// spillAfter is how long a slab stays in memory after its last step, while the part is being read. A refresh asks for all groups
+// about as far back as it was last made, and further only for the groups of late sources.
+const spillAfter = 60_000
 
 // tidyPanesLocked drops the panes before the window, packs those that have ended, and spills the old. An idle part packs and
 // spills all. It lets go of the lock now and then.
@@ -23,23 +23,34 @@ func (p *part) tidyPanesLocked(idle bool, sc *scratch) error {
 	p.panes = slices.DeleteFunc(p.panes, func(pn pane) bool { return expired(pn.start) || pn.table.Len() == 0 })
 	p.dropSlabsLocked(func(sl *slab) bool { return expired(sl.start) })
 	for at, more := p.nextPaneLocked(never); more; at, more = p.nextPaneLocked(at + 1) {
-		pane := p.paneOf(at)
-		to := s.spillFileFor(pane)
-		if idle {
-			to = s.spillFile
-		} else if pane.End() >= p.sealed && s.window.Until == 0 { // The newest step is still getting its slower series.
-			continue
+		var err error
+		switch pane := p.paneOf(at); {
+		case idle:
+			err = p.repackLocked(pane, true, s.spillFile, sc)
+		case pane.End() < p.sealed || s.window.Until != 0:
+			err = p.repackLocked(pane, true, s.spillFileFor(pane.End()), sc)
+		default: // It stays open, also while its last step gets the slower series. Only what backfill has made of it may go.
+			err = p.repackLocked(pane, false, s.spillFileFor(lastOf(overlapping(s, p.slabs, at, at))), sc)
 		}
-		if err := p.repackLocked(pane, to, sc); err != nil || !p.usableLocked() {
+		if err != nil || !p.usableLocked() {
 			return err
 		}
 	}
 	return nil
 }
 
-// spillFileFor returns nil unless a pane is old.
-func (s *summary) spillFileFor(pane leaf.Grid) *spillFile {
-	if pane.End() < s.edge()-spillAfter {
+// lastOf returns a time after which some slabs have no step.
+func lastOf(slabs []*slab) int64 {
+	last := int64(never)
+	for _, sl := range slabs {
+		last = max(last, sl.last)
+	}
+	return last
+}
+
+// spillFileFor returns nil unless the steps up to a time are old.
+func (s *summary) spillFileFor(last int64) *spillFile {
+	if last < s.edge()-spillAfter {
 		return s.spillFile
 	}
 	return nil
@@ -57,13 +68,13 @@ func (p *part) nextPaneLocked(t int64) (start int64, ok bool) {
 	return start, start != forever
 }
 
-// repackLocked makes one slab of a pane's open table and its newer slabs. It takes an older one only if that is not much larger
+// repackLocked makes one slab of a pane's newer slabs and, if it closes, its open table. It takes an older one only if that is not much larger
 // than those, so that a few late series do not have the whole pane packed again at each step. It gives up if the panes change
 // while it has let go of the lock. to is nil for a pane that stays in memory.
-func (p *part) repackLocked(grid leaf.Grid, to *spillFile, sc *scratch) error {
+func (p *part) repackLocked(grid leaf.Grid, closes bool, to *spillFile, sc *scratch) error {
 	s, start, size := p.summary, grid.Start, int64(0)
 	var table *partial.Table
-	if i, open := search(p.panes, start); open {
+	if i, open := search(p.panes, start); open && closes {
 		table = p.panes[i].table
 		size = int64(table.Bytes() / 2)
 	}
@@ -106,7 +117,11 @@ type share struct{ group, slab, place int32 }
 func (p *part) mergeLocked(start int64, table *partial.Table, slabs []*slab, goOn func() bool) (*slabBuilder, error) {
 	const few = 16
 	s := p.summary
-	b, readers := s.newSlab(p.paneOf(start)), make([]slabReader, len(slabs))
+	last := lastOf(slabs)
+	if table != nil {
+		last = p.sealed
+	}
+	b, readers := s.newSlab(p.paneOf(start), last), make([]slabReader, len(slabs))
 	shares := b.shares[:0]
 	for k, sl := range slabs {
 		var err error

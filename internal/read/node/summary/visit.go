@@ -154,7 +154,10 @@ func (v *visit) cleanLocked(exclusive bool) (bool, error) {
 func (v *visit) foldSlabsLocked() error {
 	p, sc := v.part, v.sc
 	for _, sl := range overlapping(v.summary, p.slabs, v.grid.Start, v.grid.End()) {
-		places, steps := sc.picked[:0], v.grid.Search(p.paneOf(sl.start).End()+1)
+		places, steps := sc.picked[:0], v.grid.Search(sl.last+1)
+		if steps == 0 {
+			continue
+		}
 		pick := func(i int) {
 			if v.out.From(int(v.row(sl.records[i].group))) < steps {
 				places = append(places, int32(i))

@@ -218,7 +218,7 @@ func Append(list []Member, m Member) []Member {
 // Replace puts some members in the place of List[from:to].
 func (ms *Set) Replace(from, to int, with []Member) {
 	if more := len(with) - (to - from); len(ms.List)+more > cap(ms.List) {
-		ms.List = append(make([]Member, 0, len(ms.List)+more+len(ms.List)/8), ms.List...)
+		ms.List = append(make([]Member, 0, len(ms.List)+more+len(ms.List)/32), ms.List...)
 	}
 	ms.List = slices.Replace(ms.List, from, to, with...)
 }
