@@ -238,6 +238,9 @@ func (r *StripReader) Between(mint, maxt int64) (from, to int32) {
 	return min(from, to), to
 }
 
+// HasTiles reports whether some of the rows are in tiles, which are quicker to read by rows than by lanes.
+func (r *StripReader) HasTiles() bool { return r.tilesUsed > 0 }
+
 // Count returns how many of the open lanes have a sample, and how many samples they have.
 func (r *StripReader) Count() (series, samples int64) {
 	var some lane.Mask
