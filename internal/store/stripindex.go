@@ -2,6 +2,7 @@ package store
 
 import (
 	"sync"
+	"unsafe"
 
 	"harborline.example/tidemark/internal/lane"
 )
@@ -42,6 +43,18 @@ func (x *stripIndex) getLocked(id StripID) stripEntry {
 		}
 	}
 	return stripEntry{}
+}
+
+func (x *stripIndex) prefetchLocked(views []stripView) {
+	var room [viewStrips]uintptr
+	lines := room[:0]
+	for i := range views {
+		number := views[i].id.Number
+		if page := int(number / indexPageLen); page < len(x.pages) {
+			lines = append(lines, uintptr(unsafe.Pointer(x.pages[page]))+uintptr(number%indexPageLen)*unsafe.Sizeof(stripEntry{}))
+		}
+	}
+	lane.Prefetch(lines)
 }
 
 // add joins e to what is known of a strip.
@@ -89,6 +102,7 @@ func (r *StripReader) recall() {
 			continue
 		}
 		f.strips.mu.RLock()
+		f.strips.prefetchLocked(r.views)
 		for _, u := range r.unsought {
 			if id := r.views[u.view].id; id != (StripID{}) {
 				entries[u.view] = f.strips.getLocked(id)

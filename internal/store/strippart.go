@@ -144,16 +144,23 @@ func (r *StripReader) pickRecord(p *part, dst []float64, stride int, rows []int3
 	return nil
 }
 
-// Lane replaces dst with the samples of an open lane. Edges must not be set.
+// Lane replaces dst with the samples of an open lane. Their times are as in T.
 func (r *StripReader) Lane(l int, dst *Samples) error {
 	dst.Reset()
 	dst.T = append(dst.T, r.T...)
 	dst.V = slices.Grow(dst.V, len(r.T))[:len(r.T)]
 	for i := range r.parts {
-		if p := &r.parts[i]; p.mask.Has(l) {
-			if err := r.readLane(p, dst.V, l); err != nil {
-				return err
-			}
+		p := &r.parts[i]
+		if !p.mask.Has(l) {
+			continue
+		}
+		if err := r.readLane(p, dst.V, l); err != nil {
+			return err
+		}
+		s := &r.sections[p.section]
+		follows := int(s.from) == dst.Rising && s.from < s.to && (s.from == 0 || dst.V[s.from-1] <= dst.V[s.from])
+		if follows && p.table == nil && p.tile == nil && p.body.Rises() && !p.body.MayHaveStale() {
+			dst.Rising = int(s.to)
 		}
 	}
 	ts, vs, n := dst.T, dst.V, r.MarkedFrom

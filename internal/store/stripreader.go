@@ -238,8 +238,10 @@ func (r *StripReader) Between(mint, maxt int64) (from, to int32) {
 	return min(from, to), to
 }
 
-// HasTiles reports whether some of the rows are in tiles, which are quicker to read by rows than by lanes.
-func (r *StripReader) HasTiles() bool { return r.tilesUsed > 0 }
+// IsColumn reports whether one lane is open, has all its times, and is in no tile. Tiles are quicker to read by rows.
+func (r *StripReader) IsColumn() bool {
+	return r.Mask.Len() == 1 && r.tilesUsed == 0 && !slices.ContainsFunc(r.sections, func(s section) bool { return s.thin })
+}
 
 // Count returns how many of the open lanes have a sample, and how many samples they have.
 func (r *StripReader) Count() (series, samples int64) {

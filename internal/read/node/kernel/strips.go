@@ -87,8 +87,8 @@ func (r *Runner) evalOpen(g leaf.Grid) (declined lane.Mask, err error) {
 	r.out = resize(r.out, g.N)
 	r.lanes.whole.valid = r.lanes.whole.valid && in.SameTimes
 	slidesByLane := w.needs == needsAll && (in.Mask.Len() < minSlidingLanes || len(in.T) > maxHeldRows)
-	const denseRows = 8 // for each step, up to which a lone series is quicker to read whole than to pick from
-	lone := in.Mask.Len() == 1 && !in.HasTiles() && in.Edges.N == 0 && len(in.T) <= denseRows*g.N
+	const fewRows, denseRows = 96, 8 // Up to so many, and so many more for each step, a column is quicker to read whole than to pick from.
+	lone := in.IsColumn() && len(in.T) <= fewRows+denseRows*g.N
 	switch {
 	case g.N == 0 || in.Mask == 0:
 		return 0, nil
