@@ -1,7 +1,7 @@
-# Widening a metric: the protocol, in simulation
+# Widening a metric: the protocol, and the nodes' side
 
-`internal/cluster/widen` and `placement.Shape` are the logic that nodes, gateways and the controller are to run. **No role runs them yet.**
-`internal/write/sim/widen_*_test.go` runs them over the real replication protocol. Its `widen_node_test.go` and `widen_gateway_test.go` are the pattern for the wiring.
+`internal/cluster/widen` and `placement.Shape` are the logic that nodes, gateways and the controller run. It was simulated first, and [wired afterwards](#on-real-nodes).
+`internal/write/sim/widen_*_test.go` runs them over the real replication protocol. [widening-policy.md](widening-policy.md) has the gateways and the controller.
 
 ## The problem
 
@@ -79,77 +79,71 @@ Those 8 are mostly guards that another backs up, such as the checks of the versi
 
 One wrong guess: opening early was expected to give two writers, and that took 53 to 307 seeds. A source that has not released is frozen, so the usual harm is a stale read.
 
-## What it does not cover
+## What the simulation does not cover
 
-- The store. Samples are a list, each with the index that stored it. There are no files, summaries, retention, series limits, conflicts, streams or claims. Warm is a delay that sometimes fails.
-- The real pause of writes, and its growth with the grid. The last copy is one Load for each pair of source and target: 48 sources and 128 targets make 6,144. **Measure this first.**
-  If it is too slow, let a Load carry several sources. A last copy of over `FreezeTimeout` cancels every move.
-- Hints, shared rounds, backups, and replies that merge several shards. Unit tests check only that a hint's shards include the series' shard.
-- `accept-loss`. A shard that has lost Open says `Missing` or `Wait` to a request that pins the grid. But one that has lost its Release, and Freeze too, serves a stale gateway again.
-- Tickets, and senders that give up unnoticed. A failed deletion may take effect at any later time here, and a gateway knows at once that its request is over.
-- Clocks that lose time, readers of hot shards, and views of more than three wanted replicas.
-- When to widen, to what shape and onto which shards. Nor is a grid ever forgotten, even after its metric has expired.
+The store, whose samples are a list there. Real pauses. Hints, shared rounds and backups. `accept-loss`. Tickets. Clocks that lose time, and readers of hot shards.
 
-## Where the wiring goes
+## On real nodes
 
-Paths are under `internal`. This is from reading the code, in the order to build it. Steps 1 to 6 change nothing until something sends a Plan.
+The plan for the wiring was in this file up to 9b2c6e03. These are the places where it changed. Options that were only argued have no commit.
 
-**1. Formats**
+| question | chosen | not chosen, and why |
+|---|---|---|
+| How does a source drop the metric? | Release hides it. Shed entries retire it, and compaction purges by key prefix. | Masks by file, as planned, touch every reader, and four people were rewriting those. A logged deletion cools the whole shard, and lists and sorts all keys while the shard's writes wait. Retiring 600,000 series in Release would be inside the pause. |
+| How does the purge find samples? | By the key's hash of the name, less the keys of any namesake. | By catalogs: a replica that has mixed its own purged files with a peer's can have samples that nothing lists. They would return with the metric. |
+| What if the metric comes back? | Begin clears the rest, and counts as a deletion for copies of the shard, but not for readers. | Waiting until every replica has purged cannot be known from the log. |
+| What was written since the cursor? | A tap in the source's memory, with `Oldest` as the fallback. | Newest times and `Rewrites` miss a pair's hidden samples, OTLP points that store nothing, and markers that no entry spells out. They also cost a pass over all series in the pause. |
+| How is a large slice sent? | In parts, chained by a random `Cursor.Part`. | One Load for a slice is tens of megabytes. With a counter, two senders could interleave parts and each take the other's for its own. |
+| How is a frozen sample refused? | The entry is cut and decoded again, by the series limit's code. | A flag on the append path costs every write, for something that lasts milliseconds. |
+| Is the copy checked? | A target that refuses any sample leaves the move. | Counting each series' samples on both sides reads all history twice. **It is not built**, so a copier that skips samples is caught only by tests. |
 
-| where | what |
+### What a second reading of the package found
+
+- **After `accept-loss`, a target that had lost Open dropped the only copy.** It asked the coordinator, which had finished and forgotten the move, and an unknown move counts as cancelled. A driver now checks the map before any Rollback.
+- A cursor had no epoch. After a loss, a source could reuse its indexes, and the copy would skip those writes.
+- A cancelled target forgot the metric altogether. That is right only if the drop is instant, so it now stays `released`.
+- A source that cancelled rolled back only itself. If the coordinator's primary had died, targets stayed reserved for 10 s, and every new move failed at Begin. That is my reading of gaps of 20 to 28 s in the fault test.
+- Nothing was copied during the warm-up. Summaries would have taken every series to have ended.
+- A move could switch while a replica of a target was away. That node's disk then had the metric only on released shards, and `accept-loss` from it would have lost all history. A move now waits.
+  A disk from before the move still has that effect. Copying again from it would bring back what was deleted since.
+
+With these changes, seeds 1 to 3,000 of the simulation pass. It now also sends Adopt and Pending. A unit test puts shards back to random earlier states, 2,000 times.
+
+### The pause
+
+`BenchmarkSwitch` ran six nodes, two gateways and its client on four cores, on a machine whose load was 25 to 190 on 32 cores. Each figure is one run, and the noise is large.
+
+| 100,000 series: pause; slowest write, in ms | 4 to 16 shards | 16 to 48 | 48 to 128 | 128 to 256 |
+|---|---|---|---|---|
+| as first built | 7; 122 | 19; 269 | 98; 764 | 526; 1,949 |
+| a Load's reply has one cursor, not all; a node copies history for one source at a time on four cores | 11; 47 | 81; 119 | 55; 116 | 385; 478 |
+| with the two changes below | 10; 208 | 17; 110 | 74; 146 | 317; 348 |
+
+I had expected the 32,768 Loads of the last column to be the problem. They cost about 10 µs each. More harm came from 128 sources that all read history at once. The two changes of the second row were not timed apart.
+
+| 600,000 series of one source, 4 to 16 shards | pause, ms | slowest write, ms |
+|---|---|---|
+| as in the second row above, two runs | 115; 785 | 911; 1,363 |
+| shedding begins after 20 s, and takes turns | 782 | 933 |
+| Freeze waits for a quick copy, two runs; the first at a load of 189 | 13; 17 | 1,139; 295 |
+
+One catch-up before Freeze was my wrong guess. Every series in a catch-up brings its labels, so one source copied only a few times as fast as it was written, and the rounds shrank slowly.
+A little more load would have cancelled every move. In the first of those runs, the later moves to 128 and 256 shards saturated the cores: writes took 2.3 and 2.7 s, panels 3.5 and 4.7 s, and the last pause 1.5 s.
+At a load of 189, the move to 48 had a write of 1.6 s. Those were not repeated on free cores.
+
+### Bugs of the wiring
+
+| bug | found by |
 |---|---|
-| `level/level.go` | A new level. Nothing sends Plan below it. Pin `Shape.CellOf` and the encodings with fixed cases then, since they become data. |
-| `write/batch/batch.go` | Kind 20 holds `Entry.Append`. `Check` must run `ReadEntry`, and check a Load's samples. Defines and deletions get a required section of `Pin`s. |
-| `write/batch/result.go` | `widen.Result`, a cause for `Wait`, one for `Redirect`, and the grids. |
-| `store/shard.go` `state`, `store/state.go` | `widen.State` as field 24. Peers' copies (`export.go`, `import.go`) then carry it. |
-| `store/manifest.go`, `holdings.go` | For each file, the metrics that no longer count. It must be by file, since a metric can come back to a shard. |
+| The mark for a cleared metric in a checkpoint was 3, and the reader took any higher byte for one too. Up to 0.3.0, a pair's state follows the deletions and begins with 3 or 4. No fixture has a pair in slot 0. | reading that code for another reason, 23 minutes after it landed |
+| Every shard outside the grid hid the metric for ever, so panels with no metric's name never returned to their summaries. The answers were right. | adding such a panel to the load |
+| A directory with no layout learns no grid, so redirects and heartbeats had none. | the gateways' author |
+| An OTLP series of 0.3.0 lost its owner, so a renamed series was not ended. | the same |
 
-**2. Store**
+### Left to do
 
-| where | what |
-|---|---|
-| `store/apply.go` `Apply` | `State.Apply` and its `Effect`, under `mu`. Steps must pass any fence, but `host.admit` stamps every entry today. |
-| `store/define.go` `define`; `apply.go` `put`; `claims.go` `writeClaims` | `AdmitDefine`, and `AdmitRef` as a flag in `live.metrics`. Keep the fence's check first. Refuse single samples, since an entry mixes metrics. |
-| `store/delete.go` `applyDeletion`, `PrepareDeletion` | `AdmitDeletion` for each selector. Unless all proceed, nothing changes. Pass over `Hidden`. `LastDeletion` will do for `Snapshot.Deleted`, though any metric's deletion then cancels. |
-| new, for `DropMetric` | Retire the series, raise `culls`, and drop them from limbo, catalogs and files. It must not count in `deletions`, which would make `follows` cool the whole shard. A key has only 32 bits of the metric's name, so mask by name. |
-| new, for `Copy` and `StoreSamples` | The store has no index for each sample. Send a superset, by each series' newest time and `Rewrites`, or by `Oldest` and `Late` after a failover. Take `Snapshot.Index` before the read, and await the commit of the position after it. Equal samples must merge silently, and no limit may refuse part of a Load. |
-
-**3. What moves with the samples**
-
-| state | rule |
-|---|---|
-| pairs' streams (`store/replicas.go`, `everystream.go`) | Copy every stream under its replica's name, as a backup does with `batch.EveryStream`, and not what is shown. A shape keeps a series' streams and a histogram's buckets together. Turns are a cache, which the target chooses again. **No change list tells of a hidden sample**, so the last copy needs each stream's own newest time and late writes. |
-| OTLP claims (`store/claims.go`, `store/writers`) | The final Load must bring `writerStates` by labels, and the metric's records in `suspect.Table`. Otherwise a second writer passes for the first, and warnings vanish. Marks and ends wait while frozen, as samples do. A shape keeps `otel_stream` with its series. |
-| OTLP ends (`write/route/ends.go`) | They name a series by key or labels, with no define and no ref. So they need a pin, and a new route after a redirect. Today a series that is not there counts as nothing to end. |
-| `loaded`, and the inverted keys of `store/legacy_loads.go` and `legacy_tentative.go` | They belong to a series, but the keys lie outside its metric's range. Copy and drop them with it. |
-| registers (`role/gateway/rulecluster.go` `rulesShard`), metadata (`HomeOf`), news (`NewsShards`) | They stay where the layout puts them. Freeze and `DropMetric` must leave them alone. A Load's series need no news, since news names no shard. |
-| exemplars and start times | Not stored yet. If they are kept under their series' metric, they need a section of Load, the checks of samples, and the same mask. |
-
-**4. Host and reads on nodes**
-
-| where | what |
-|---|---|
-| `write/host/protocol.go` `tickLocked` | A `Driver` for each shard that `Leads` and has `Moves`. Repeat each call until it has a result. |
-| `write/host/write.go` `vet`, `gather.go`, `limit.go` | Send steps outside the write ticks. A full disk or log must not refuse Release, Open or Rollback. Count a target's series against its limit before Begin. |
-| new methods | `Copy`, which waits with `awaitCommit`, and `Warm`, which should also compare each series' count of samples. They need an envelope around `Move.Append` and `Entry.Append`. |
-| `write/host/redo.go`, `role/controller/leader/loss.go` | Keep a shard closed after `accept-loss` until it agrees with the directory. This is not designed. |
-| `read/shared/shardapi` | Pins in all three requests, a status for a redirect, and grids in replies. `Pin.Member` differs by shard. |
-| `read/node/serve/serve.go` `attested`, `stillValid` | `AdmitRead` before the read, and again after it. `Hidden` must reach selections, look-ups, pods, cardinality, suspects, and summaries with no metric's name. |
-| `plan/summary/state.go` `subsetOn`, `fill` | Follow the shard's `State`, including `Moves` for warming. `fill` keeps a family's shards for ever today. |
-
-**5. Gateways**
-
-| where | what |
-|---|---|
-| `cluster/map.go` `ShardOf`, `ShardsFor` | Replace both by a `Directory`, so that the compiler finds every caller. `widen` imports `cluster`, so the map holds grids encoded. `delta.go` should not repeat them, and `Merge` keeps the highest generation. |
-| `write/route/resolve.go` `defineUntil`, `commit.go` `again` | `Directory.ShardOf`. An unknown ref already leads to a define. Learn from a redirect, pause on `Wait`, and keep the rule of `fence.go` at the new shard. |
-| `write/route/delete.go`, `piecemeal.go`, `deleted.go` | Route the whole deletion again after a redirect. Entries now differ by shard. |
-| `read/gateway/gather`: `leaves.go`, `round.go` `receive`, `lookup.go` | One `Route` for each job, and the whole job again after a redirect. `engine/raw.go`, `resets.go` and `lookup.go` choose shards themselves, and should leave that to `gather`. |
-| `cache.Source.Positions`, `cache/codec.go`, `Read.Since`, `gather/chain.go`, `view.go`, `partial.Kept` | **All keep positions by list index, or pieces by shard.** Keep the route's versions with them, and miss unless `Route.Equal`. `engine/slices.go` merges the positions of slices by index too. |
-| `read/gateway/hint/hint.go`, `gather/hints.go` | `Directory.AppendShardsOf`, from the directory of the route. |
-| `backup/export/export.go` `page`, `backup/save.go` | **A part is a shard, read at its own time.** A metric that moves from an unread part to one already read would be missed. Pin versions in `describe`, and read the metric again after a redirect. |
-| `plan/demand/size.go`, `plan/planner/census.go` and `room.go`, `engine/joins.go`, `admit.go` and `health.go`, `role/node/outage.go` | Estimates and reports that use `SpreadOf` or `ShardsFor`. |
-
-**6. Controller.** `controlapi.Report` carries `State.Grids` and `Moves`. The leader calls `Learn`, and publishes the grids. `cluster/assign` should then weigh a grid's shards apart.
-
-**7. Plan.** First a command and a line in `status`. Then fail real processes at every step. Only then a policy, with at most one switch a second and a back-off after Cancel.
+- History goes through the log uncompressed, about 3 million samples a second on those four cores. Weeks of a large metric would take hours. Sending packed tiles should be several times quicker.
+- Send refs instead of labels in catch-ups, and give gateways the new refs with the redirect.
+- Let one Load carry several sources, if grids of hundreds of shards are widened again.
+- No stored fixture has a moved metric, and the recorded log has no step. Add both before a release.
+- No move has run on separate machines, or with days of history.
