@@ -54,9 +54,10 @@ type Config struct {
 // Ack describes an acknowledged request.
 type Ack struct {
 	// Due is when the request should have been sent.
-	Due     time.Time
-	Wait    time.Duration
-	Samples int
+	Due time.Time
+	// Wait is from Due, and Took from when it was first sent.
+	Wait, Took time.Duration
+	Samples    int
 	// Failure is the error of the first attempt, if it took several.
 	Failure error
 }

@@ -55,6 +55,7 @@ func (f *Feed) runSender(ctx context.Context, s *sender) error {
 			due = s.released // the benchmark's own delay is not the receiver's
 		}
 		s.sent.Store(through)
+		sent := time.Now()
 		failure, err := f.deliver(ctx, body, samples)
 		if err == nil {
 			s.acked.Store(through)
@@ -64,7 +65,7 @@ func (f *Feed) runSender(ctx context.Context, s *sender) error {
 			return err
 		}
 		if f.cfg.OnAck != nil {
-			f.cfg.OnAck(Ack{Due: due, Wait: time.Since(due), Samples: samples, Failure: failure})
+			f.cfg.OnAck(Ack{Due: due, Wait: time.Since(due), Took: time.Since(sent), Samples: samples, Failure: failure})
 		}
 	}
 }

@@ -25,7 +25,9 @@ const (
 	// Dashboard is the wait for the slowest panel of each load or refresh, and FirstLoad of each viewer's first.
 	Dashboard = "whole dashboard"
 	FirstLoad = "first load"
+	// WriteAck is from when a write was due, and WriteSent from when its sender was free to send it.
 	WriteAck  = "write ack"
+	WriteSent = "write ack, once sent"
 	// SendDelay is how late the benchmark itself sent its queries. Every wait includes it.
 	SendDelay = "send delay"
 )

@@ -69,7 +69,7 @@ func (l *Latency) Percentile(q float64) string {
 func (r *Report) printClasses(out io.Writer) {
 	order := []string{
 		Panel, string(traffic.Panel), string(traffic.InstantPanel), Dashboard, FirstLoad,
-		string(traffic.Alert), string(traffic.AdHoc), string(traffic.Lookup), WriteAck, SendDelay,
+		string(traffic.Alert), string(traffic.AdHoc), string(traffic.Lookup), WriteAck, WriteSent, SendDelay,
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Classes)) {
 		if !slices.Contains(order, name) {

@@ -130,6 +130,7 @@ func (s *Session) recordAck(ack feed.Ack) {
 		}
 		// A retried write has not failed, but its wait includes the retries.
 		r.Add(report.WriteAck, ack.Due, ack.Wait, "", false)
+		r.Class(report.WriteSent).Add(ack.Took, "", false)
 		r.Writes.Timed += int64(ack.Samples)
 		r.Writes.LagMillis = max(r.Writes.LagMillis, ack.Wait.Milliseconds())
 		if ack.Failure != nil {
