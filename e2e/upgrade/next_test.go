@@ -41,7 +41,7 @@ func nextRelease() map[string][]edit {
 		},
 		"batch/batch.go": {
 			{`type Batch struct \{`, `$0 Counted bool;`},
-			{`(?s)(func walk\(.*?)(r := wire.NewReader\(entry\))`, `$1 entry = cutCounted(entry, b); $2`},
+			{`func walk\(.*\{`, `$0 entry = cutCounted(entry, b); *r = *wire.NewReader(entry);`},
 			{imports, `$0 nextbytes "bytes";`},
 			{endOfFile, `
 				func countedSection() []byte { return wire.Field(900).AppendText(nil, "count this write") }
