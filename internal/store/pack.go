@@ -32,7 +32,7 @@ func (c *capture) pack() (*segment.Segment, error) {
 	p := &packer{capture: c, w: segment.NewWriter(&out)}
 	p.w.Expect(len(c.written))
 	var clock yield.Clock
-	for siblings := range byStrip(c.written) {
+	for siblings := range c.byStrip() {
 		if err := p.addSiblings(siblings); err != nil {
 			return nil, err
 		}
@@ -45,7 +45,8 @@ func (c *capture) pack() (*segment.Segment, error) {
 }
 
 // byStrip visits the series of each strip, in the order of their sources. Siblings are mostly neighbours already, so it sorts runs of them.
-func byStrip(series []written) iter.Seq[[]written] {
+func (c *capture) byStrip() iter.Seq[[]written] {
+	series := c.written
 	type run struct {
 		source   uint64
 		strip    uint32
@@ -69,6 +70,10 @@ func byStrip(series []written) iter.Seq[[]written] {
 	return func(visit func([]written) bool) {
 		var siblings []written
 		for i, r := range runs {
+			const headsAhead, dataAhead = 4, 2 // A table's data is found through its head.
+			if i+headsAhead < len(runs) {
+				c.frozen.Prefetch(runs[i+headsAhead].strip, runs[i+dataAhead].strip)
+			}
 			siblings = append(siblings, series[r.from:r.to]...)
 			if i+1 < len(runs) && compare(r, runs[i+1]) == 0 {
 				continue

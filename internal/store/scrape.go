@@ -72,7 +72,12 @@ func (sh *Shard) warm(floats []batch.Float) {
 		strips [warmRun + 1]uint32 // the first is 0
 	)
 	places, all := sh.live.places, sh.live.series
-	first := uintptr(unsafe.Pointer(unsafe.SliceData(all)))
+	first := uintptr(unsafe.Pointer(unsafe.SliceData(places)))
+	for i := range floats {
+		lines[i] = first + uintptr(floats[i].Ref.Slot())*unsafe.Sizeof(uint32(0))
+	}
+	lane.Prefetch(lines[:len(floats)])
+	first = uintptr(unsafe.Pointer(unsafe.SliceData(all)))
 	for i := range floats {
 		if slot := int(floats[i].Ref.Slot()); slot < len(places) {
 			found[i] = places[slot]

@@ -278,6 +278,22 @@ func (a *Arena) Freeze() *Frozen {
 	return a.frozen
 }
 
+// Prefetch asks for the head of one strip's first table, and for the first of the data of another's, to be brought into the
+// processor's cache.
+func (f *Frozen) Prefetch(head, data uint32) {
+	if int(max(head, data)) >= len(f.tables) {
+		return
+	}
+	var lines [16]uintptr
+	lines[0] = uintptr(unsafe.Pointer(&f.tables[head]))
+	t, n := &f.tables[data], 1
+	for at := 0; at < t.rowAt(t.Len()) && n < len(lines); at += cacheLine {
+		lines[n] = uintptr(unsafe.Pointer(&t.data[at]))
+		n++
+	}
+	lane.Prefetch(lines[:n])
+}
+
 // Thaw forgets the frozen samples, and the strips whose series had all retired by Freeze. What Freeze has returned
 // must not be read again.
 func (a *Arena) Thaw() {
