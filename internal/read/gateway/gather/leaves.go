@@ -311,7 +311,7 @@ func (l *leaves) start(i int) *job {
 	case l.q.AttestOnly || l.forView:
 		return nil
 	default:
-		// Reads of one expression share a scan if they meet. The complement makes the choice independent of its summaries'.
+		// Wide reads of one expression keep to the replicas that have its files at hand. The complement makes the choice independent of its summaries'.
 		j.wide, j.spread = l.g.widthOf(rd)
 		if j.wide {
 			j.seed = ^uint64(shardapi.AffinityOf(rd.Leaf))
