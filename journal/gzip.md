@@ -67,3 +67,5 @@ I had taken the link for the limit of a large answer. But an idle link moved 2 M
 Parts are now compressed apart and end on a byte, so any core can make one, and they go out in order (9ed410c). That answer takes 16 ms on eight cores, and 23 on four. At most eight replies do so at once.
 
 **That commit cut off long results with native histograms.** A part's encoder tried to flush a long series to a connection that it did not have. The independent check found it, and such results are written as they were before (0623b69).
+
+All of this went again once [one core had become faster than the client](gateway-cost.md#a-query).

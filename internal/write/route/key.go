@@ -53,7 +53,7 @@ func (h Hasher) Sum(p []byte) Key {
 
 // sum is NH, the universal hash of UMAC and VMAC: each pair of words, with secret ones added, is multiplied, and the products
 // are summed. Whichever two inputs a sender chooses, they have the same sum under at most one secret in 2^64. That takes
-// one multiplication for 16 bytes, and a third of the time of two maphash sums.
+// one multiplication for 16 bytes.
 func (s *secret) sum(p []byte) Key {
 	hi, lo := bits.Mul64(uint64(len(p)), s.length)
 	add := func(a, b uint64, key *[2]uint64) {
