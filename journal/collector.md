@@ -11,7 +11,7 @@ the first 104 MB of room, and the second as much again as its heap, since it too
 
 ## What was built
 
-- **Room follows the measured cost of a collection**, by the old balance of 16 GB for a core.
+- **Room follows the measured cost of a collection**, by the old balance of 16 GB for a core. It is [8 GB since](strips.md#resident-memory-at-full-load).
 - **The process starts its own collections**, with the runtime's goal twice as far away. The runtime starts at 70 to 95% of the room, and
   drafts every allocating goroutine when that turns out late. Its goal cannot be moved during a cycle, since setting it waits for the cycle's end.
 
