@@ -7,7 +7,7 @@ varies by a third. So builds ran side by side on the same four cores, and only f
 ## Where the time went
 
 A node with 1,024 shards at a twentieth of full load and no queries spent 237 ns on applying a sample and 54 on checkpoints. Of the 237, 89 were waits for
-series and timelines, and about 70 were costs of an entry, since each had few samples. With 128 shards at a tenth, which gives entries and shards their size at full load, it was 117 and 32.
+series and timelines, and 70 went to decoding and the other costs of an entry, since each had few samples. With 128 shards at a tenth, which gives entries and shards their size at full load, it was 117 and 32.
 I used that set-up from then on. Its heap was 312 bytes a series, of which the series itself was 135.
 
 ## The result
@@ -94,7 +94,7 @@ So full stretches are joined in processes of over 512 MiB. Panels' waits were to
 A node had 19.9 GB: 6.3 of live heap, 7 of room for garbage and free pages, and 6.6 of mapped files. The store's series and samples were 2.7 of the 6.3.
 
 - The runtime keeps about 1.1 times the heap at its last collection, whatever its goal. So only the room counts. A core is now worth 8 GB and not 16, which by the formula takes three tenths off the room and adds two fifths to marking.
-- With ingest alone, a node maps little of its files. With queries it maps nearly all, so it is not compaction or the scrub. Unmapping them would lower the figure and [free nothing](memory.md#releasing-pages-frees-little), so I left them.
+- At a tenth of full load, with queries, a node had 445 of its 559 MB of files mapped. The scrub reads without mapping, and compaction's inputs are deleted, so that is probably queries and the pages that a fault maps around them. Unmapping them would lower the figure and [free nothing](memory.md#releasing-pages-frees-little), so I left them.
 
 ## Not built
 
@@ -102,4 +102,4 @@ At 8 GB for a core, 1 ns a sample is worth 2 bytes a series.
 
 - **A slope for each lane, or sealing old rows as tiles.** By my sums either saves about 50 bytes a series at 150 rows a checkpoint, and less at 50. Even rows as tight as a file's would leave 280 bytes, so neither halves the heap.
 - **Taking the series off the write path,** with its newest time and gap in the strip. That should save 20 ns, and changes some 60 places that read them.
-- **A longer log.** At full load on three nodes, memory held only 15 samples a series on average, so the log's limit and not the period sets off checkpoints. They took 75 ns a sample there. Twice the log should nearly halve that, for 11 GB of disk.
+- **A longer log.** At full load on three nodes, memory held only 15 samples a series on average, so it is probably the log's limit and not the period that sets off checkpoints. They took 75 ns a sample there. Twice the log should nearly halve that, for 11 GB of disk.
