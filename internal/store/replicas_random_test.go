@@ -231,6 +231,7 @@ func (m *pairModel) checkReads(sc storetest.Scrapes) {
 	require.Len(m.t, m.shown, shown)
 
 	mint, maxt := m.randomRange(sc)
+	m.checkEnds(found, store.Window{After: mint - 1, Until: maxt, Tail: m.rng.IntN(3), KeepsStale: true})
 	if m.rng.IntN(2) == 0 {
 		var err error
 		found, err = m.Selection(nil, mint, maxt).ForOneRead(nil).Next(nil, math.MaxInt)
@@ -248,6 +249,32 @@ func (m *pairModel) checkReads(sc storetest.Scrapes) {
 		require.Equal(m.t, want, pointsOf(together), found[i].Labels())
 		return err
 	}))
+}
+
+// checkEnds checks the lanes whose ends the store settles in memory.
+func (m *pairModel) checkEnds(found []store.Series, w store.Window) {
+	var (
+		list store.StripList
+		ends store.Ends
+	)
+	m.Strips(&list, found, 0, store.Range{MinT: w.After + 1, MaxT: w.Until})
+	m.EachEnds(&ends, list.Strips, []store.Window{w}, make([]bool, len(list.Strips)), func(strip, _ int) {
+		for l := range ends.Lanes.All() {
+			lset := found[list.Places[strip][l]].Labels()
+			want := pointsWithin(m.shown[lset.String()], w.After+1, w.Until)
+			if w.Tail > 0 {
+				want = want[max(len(want)-w.Tail, 0):]
+			}
+			where := fmt.Sprint(lset, w)
+			require.Len(m.t, want, ends.Count, where)
+			if len(want) > 0 {
+				require.Equal(m.t, want[len(want)-1], point{ends.LastT, math.Float64bits(ends.Last[l])}, where)
+			}
+			if len(want) > 1 {
+				require.Equal(m.t, want[0], point{ends.FirstT, math.Float64bits(ends.First[l])}, where)
+			}
+		}
+	})
 }
 
 // checkStreams looks for every sample that was sent.

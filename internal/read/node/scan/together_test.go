@@ -285,6 +285,31 @@ func TestPairsReadTogetherGiveWhatEachDoesAlone(t *testing.T) {
 	})
 }
 
+// The preferred replica stops sending one series of a strip, so its lanes are shown from different replicas.
+func TestSiblingsThatAreShownFromDifferentReplicas(t *testing.T) {
+	const scrapes, interval = 40, 15_000
+	sh, r := storetest.New(t), rand.New(rand.NewPCG(1, 1))
+	for k := range int64(scrapes) {
+		for offset, replica := range []string{"a", "b"} {
+			var request storetest.Request
+			for id := range 3 {
+				if replica == "a" && id == 1 && k >= scrapes/2 {
+					continue
+				}
+				lset := labels.FromStrings("__name__", "m", "id", strconv.Itoa(id))
+				at := epoch + k*interval + int64(offset)*1000
+				request.Samples = append(request.Samples, storetest.Sample{Labels: lset, Replica: replica, T: at, V: float64(at - epoch)})
+			}
+			sh.Send(request)
+		}
+	}
+	inRows := 0
+	for range 500 {
+		inRows += compareWithEachAlone(t, r, sh.Shard, "m", epoch+scrapes*interval)
+	}
+	require.Positive(t, inRows)
+}
+
 // The times of a block in which no window begins or ends are not read, but a stale marker makes the one before it matter.
 func TestStaleMarkersBesideBlocksThatAreLeftUnread(t *testing.T) {
 	const samples, filed = 700, 600
