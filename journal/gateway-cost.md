@@ -23,7 +23,7 @@ The second has all of this file but the JSON and the single core.
 | **all** | **122.7** | **108.3** |
 | live heap, and peak resident, GB | 2.7, 6.2 | 2.0, 4.3 |
 
-If writes are given three quarters of HTTP and two thirds of the scheduler, a sample went from about 380 ns to 300. That leaves 1.3 ms for a query in both runs. So this machine was already
+If writes are given three quarters of HTTP and two thirds of the scheduler, a sample went from about 380 ns to 300. That leaves 1.3 and 1.4 ms for a query. So this machine was already
 far quicker than the 850 to 1,260 ns and 2.8 ms of the 400 nodes, where frames cost more.
 
 ## A sample
@@ -42,9 +42,9 @@ A real gateway with 3.6 million series and no queries took 227 ns a sample in al
 |---|---|---|
 | snappy with no branch on an element's kind or length (92bf20c7) | 66 to 38 ns in a loop, before it took four-byte offsets too; 65 to 26 for bodies from Prometheus' encoder; 30 to 17 for 2.0 | [An earlier try](ingest.md#three-more-tries-none-kept) gained nothing. Here a table gives the length and the offset, and conditional moves choose between a literal and a copy. |
 | NH in place of two `maphash` sums (96971feb) | 41 to 25 ns, at full load | I had expected 12. The loop's length varies from series to series. |
-| merging by runs of siblings, with a builder for each shard (d6db56a3) | about 46 to 39 ns | Half of what was left were misses on 1,024 builders. |
-| sorting runs by shard, with one builder (05935175) | about 43 to 32 ns | It also freed 600 MB: each builder had kept the memory of its largest entry. Phases now sort runs, and not samples. |
-| 95 bits of a key in the table (60ebb6fc) | 44 to 36 bytes a series, with the index | |
+| merging by runs of siblings, with a builder for each shard (d6db56a3) | about 46 to 39 ns | Two fifths of what was left were misses on 1,024 builders. |
+| sorting runs by shard, with one builder (05935175) | the whole benchmark from 208 to 195 ns, in one run each | It also freed 600 MB: each builder had kept the memory of its largest entry. Phases now sort runs, and not samples. |
+| 95 bits of a key in the table (60ebb6fc) | 46 to 37 bytes a series with the index, at full load | |
 
 NH has a proof where `maphash` has only a purpose: two given inputs collide under at most one secret in 2^64. Keys never leave the process, so a sender learns nothing of the secret.
 
@@ -82,5 +82,5 @@ loads that wait behind stores with late addresses, but storing to a fixed addres
 
 It costs 1.6% more bytes, since its parts are shorter.
 
-**So a wide panel costs the gateway about half, and is hardly faster.** Of the 96 ms of the slowest 1% at full load, the nodes had 39, the client's inflating 20, and the gateway's own stages 8. Only
+**So encoding a wide panel costs about half, but the panel is hardly faster.** Of the 96 ms of the slowest 1% at full load, the nodes had 39, the client's inflating 20, and the gateway's own stages 8. Only
 [sending such answers uncompressed](roofline.md#the-floor-that-large-answers-set) would remove the inflating, and the reasons against that still hold.
