@@ -4,7 +4,6 @@ package node
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"path/filepath"
 	"runtime"
@@ -63,11 +62,6 @@ func Run(ctx context.Context, cfg Config) error {
 
 // live is one life of the node.
 func live(ctx context.Context, p *process.Process, cfg Config) error {
-	build, err := buildID()
-	if err != nil {
-		p.Logger.Warn("cannot read this program's file, so a restart will compute all summaries again", "err", err)
-		build = rand.Text()
-	}
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	relief := newRelief(ctx, p)
@@ -85,7 +79,7 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 		Self: p.Self.ID, Control: agent, Shards: shards, Budget: budget.Bytes, BackfillLimit: cfg.BackfillLimit,
 		Spare:     func() int64 { return spareMemory(cfg.Memory, st.Stats().Weight) },
 		SpillFile: filepath.Join(p.Dir, "steps"), SpillBytes: 4 * cfg.Memory,
-		File: filepath.Join(p.Dir, "summaries"), Build: build, Logger: p.Logger, Registerer: p.Registry,
+		File: filepath.Join(p.Dir, "summaries"), Logger: p.Logger, Registerer: p.Registry,
 	})
 	p.Defer(func() error { keeper.Close(); return nil })
 	shards.SetWarmth(keeper.CoversCopies)

@@ -45,8 +45,8 @@ type Config struct {
 	Spare   func() int64     // further bytes that they may use for now; asked at each tick, and may be nil
 	Now     func() time.Time // the default is time.Now
 	Cores   *sched.Cores     // by default the process'
-	// File is where Save writes, and where New looks for what the same Build has saved.
-	File, Build string
+	// File is where Save writes, and where New looks for saved steps.
+	File string
 	// SpillFile is a file for old stored steps, of up to SpillBytes. With none, all stay in memory.
 	SpillFile  string
 	SpillBytes int64
@@ -126,7 +126,7 @@ func newKeeper(cfg Config) *Keeper {
 	k.warmer.wake, k.slowWarmer.wake = make(chan struct{}, 1), make(chan struct{}, 1)
 	k.state.Store(newState(cfg.Now().UnixMilli()))
 	k.opened = cfg.Now().UnixMilli()
-	if err := k.savings.open(cfg.File, cfg.Build); err != nil {
+	if err := k.savings.open(cfg.File); err != nil {
 		cfg.Logger.Warn("computing the summaries whose saved steps cannot be read", "err", err)
 	}
 	if cfg.SpillFile != "" {

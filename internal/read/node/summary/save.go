@@ -18,7 +18,7 @@ import (
 )
 
 // A node that stops cleanly saves its stored steps, so that the next start need not compute hours or days of them again. The
-// file is a cache. It is not synced, it is removed as soon as it is opened, and only the program that wrote it uses it.
+// file is a cache. It is not synced, it is removed as soon as it is opened, and only a build with the same meaning uses it.
 // docs/internals/formats/saved-summaries.md describes it.
 
 // saving describes one part's saved panes.
@@ -51,7 +51,7 @@ func readSaving(b []byte) (*saving, error) {
 	}, r.Done()
 }
 
-// Save writes the stored steps to Config.File, for the next start of the same build.
+// Save writes the stored steps to Config.File, for the next start.
 func (k *Keeper) Save() (err error) {
 	file, err := os.OpenFile(k.cfg.File, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
@@ -63,7 +63,7 @@ func (k *Keeper) Save() (err error) {
 		}
 	}()
 	w := bufio.NewWriterSize(file, 1<<20)
-	writeFrame(w, []byte(k.cfg.Build))
+	writeFrame(w, []byte(meaning()))
 	var panes []byte
 	for _, f := range k.state.Load().feeds {
 		k.workOn(f, newScratch(f), func(sc *scratch) {
@@ -150,7 +150,7 @@ type savingKey struct {
 var errSavingDamaged = errors.New("the saved summaries are damaged")
 
 // open lists what a file holds, as far as it can be read, and removes its name.
-func (ss *savings) open(path, build string) error {
+func (ss *savings) open(path string) error {
 	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -180,7 +180,7 @@ func (ss *savings) open(path, build string) error {
 		}
 		return readFrame(file, offset, size)
 	}
-	if written, err := read(); err != nil || string(written) != build {
+	if written, err := read(); err != nil || string(written) != meaning() {
 		return err
 	}
 	for at < info.Size() {

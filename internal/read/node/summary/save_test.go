@@ -12,6 +12,7 @@ import (
 
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/oracle"
+	"harborline.example/tidemark/internal/wire"
 )
 
 // restart saves the summaries, calls meanwhile, and starts a new keeper.
@@ -99,10 +100,17 @@ func TestSavedStepsAreUsedOnlyWhenTheyAreSound(t *testing.T) {
 		"as it was":      {func(*world) {}, 1},
 		"an old sample":  {func(w *world) { w.write(pod(0), epoch-hour+1, 0) }, 1},
 		"a higher floor": {func(w *world) { w.sweep(epoch - 2*hour) }, 1},
-		"another build":  {func(w *world) { w.cfg.Build = "next" }, 0},
-		"a changed bit":  {func(w *world) { edit(w, func(b []byte) []byte { b[len(b)-99] ^= 1; return b }) }, 0},
-		"a torn file":    {func(w *world) { edit(w, func(b []byte) []byte { return b[:len(b)-9] }) }, 0},
-		"an empty file":  {func(w *world) { edit(w, func([]byte) []byte { return nil }) }, 0},
+		"another meaning": {func(w *world) {
+			edit(w, func(b []byte) []byte {
+				first := b[lengthSize:][:len(meaning())]
+				first[0]++
+				wire.AppendChecksum(first)
+				return b
+			})
+		}, 0},
+		"a changed bit": {func(w *world) { edit(w, func(b []byte) []byte { b[len(b)-99] ^= 1; return b }) }, 0},
+		"a torn file":   {func(w *world) { edit(w, func(b []byte) []byte { return b[:len(b)-9] }) }, 0},
+		"an empty file": {func(w *world) { edit(w, func([]byte) []byte { return nil }) }, 0},
 		"a log that was cut": {func(w *world) {
 			w.shards, w.written = newWorld(w, 1, Config{}).shards, map[string]*promql.Series{}
 			clear(w.refs)

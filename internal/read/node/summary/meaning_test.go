@@ -1,0 +1,126 @@
+//go:build amd64 && !amd64.v3
+
+// Elsewhere the compiler fuses multiplications with additions, which changes the last bits of some results.
+
+package summary
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/read/corpus"
+	"harborline.example/tidemark/internal/read/oracle"
+	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/read/shared/split"
+	"harborline.example/tidemark/internal/wire"
+)
+
+func TestTheFingerprintIsThatOfTodaysResults(t *testing.T) {
+	w, window := newWorld(t, 1, Config{}), plan.Window{Step: minute, Span: hour}
+	writeAwkwardSeries(w)
+	leaves, hash, withSteps := leavesOfEveryKind(t), xxhash.New(), 0
+	for _, l := range leaves {
+		id := w.add(l, window)
+		w.settle()
+		a := w.read(id, l, window.Stored(w.now()))
+		require.True(t, a.whole(), "%s: %+v", l, a.attests)
+		_, _ = hash.Write(appendPacked(l.Append(nil), a.table))
+		withSteps += min(a.table.Len(), 1)
+		w.remove(id)
+	}
+	t.Logf("%d of %d leaves have steps", withSteps, len(leaves))
+	require.Greater(t, withSteps, max(150, len(leaves)*3/4))
+	require.Equal(t, fingerprint, fmt.Sprintf("%016x", hash.Sum64()),
+		"Stored steps have changed. If that is intended, put the actual value in meaning.go, so that no earlier build's are used.")
+}
+
+// writeAwkwardSeries writes resets, gaps, jitter, stale markers, NaN and infinities, and native histograms in the last third of the series.
+func writeAwkwardSeries(w *world) {
+	r := rand.New(rand.NewPCG(1, 2))
+	for i := range 18 {
+		lset := named("m", "pod", strconv.Itoa(i), "service", strconv.Itoa(i/3), "le", []string{"0.5", "2", "+Inf"}[i%3])
+		mix := oracle.Mix{Odd: i >= 6, Histograms: i >= 12, Custom: i >= 15}
+		oracle.Write(w.shards[0], oracle.Random(r, lset, w.now()-90*minute, w.now(), mix))
+	}
+}
+
+// leavesOfEveryKind returns the leaves of the corpus and of every function and aggregation, turned to the metric m.
+func leavesOfEveryKind(t *testing.T) (leaves []*leaf.Leaf) {
+	queries := everyOperation()
+	for _, q := range corpus.Load(t) {
+		queries = append(queries, q.Expr)
+	}
+	p := parser.NewParser(parser.Options{EnableExperimentalFunctions: true})
+	times := split.Times{Start: epoch - hour, End: epoch, Step: minute, Lookback: lookback}
+	byKey := map[string]*leaf.Leaf{}
+	for _, text := range queries {
+		q, err := split.Bold.Split(p, text, times)
+		require.NoError(t, err, text)
+		for _, part := range q.Parts {
+			l := *part.Leaf
+			l.Matchers = selector("m")
+			if len(l.Grouping) > 0 {
+				l.Grouping = []string{"service"}
+			}
+			if len(l.Of) > 0 {
+				l.Of = []string{"pod"}
+			}
+			turned := leaf.New(l)
+			byKey[turned.Key()] = turned
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(byKey)) {
+		leaves = append(leaves, byKey[key])
+	}
+	return leaves
+}
+
+func everyOperation() []string {
+	queries := []string{"m[5m]", "max_over_time(rate(m[5m])[10m:1m])", "quantile_over_time(0.9, m[6h])", "count(count by (pod) (m))"}
+	for _, op := range []string{"sum(", "avg(", "count(", "min(", "max(", "group(", "stddev(", "stdvar(", "topk(2,", "bottomk(2,", "quantile(0.9,"} {
+		queries = append(queries, op+"m)", op+"rate(m[5m])) by (service)")
+	}
+	for _, op := range []string{"+", "-", "*", "/", "%", "^", "atan2", "==", "!=", ">", "<", ">=", "<=", "> bool"} {
+		queries = append(queries, "m "+op+" 3", "3 "+op+" m")
+	}
+	examples := map[parser.ValueType]string{
+		parser.ValueTypeVector: "m", parser.ValueTypeMatrix: "m[5m]", parser.ValueTypeScalar: "0.5", parser.ValueTypeString: `"pod"`,
+	}
+	for name, f := range parser.Functions {
+		var args []string
+		for _, kind := range f.ArgTypes {
+			args = append(args, examples[kind])
+		}
+		if name != "info" { // Its second argument is no vector of the usual kind.
+			queries = append(queries, name+"("+strings.Join(args, ",")+")")
+		}
+	}
+	return queries
+}
+
+// appendPacked appends a table's groups as a slab has them, in the order of their labels.
+func appendPacked(b []byte, table *partial.Table) []byte {
+	rows := make([]int, table.Len())
+	for row := range rows {
+		rows[row] = row
+	}
+	slices.SortFunc(rows, func(x, y int) int { return labels.Compare(table.Labels(x), table.Labels(y)) })
+	packer := partial.Packer{Packing: partial.Packing{Leaf: table.Leaf(), Grid: table.Grid()}}
+	for _, row := range rows {
+		packer.Add(table, row)
+		b = packer.Next(wire.AppendLabels(b, table.Labels(row)))
+	}
+	return wire.AppendStrings(b, packer.Texts)
+}
