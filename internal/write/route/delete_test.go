@@ -41,6 +41,7 @@ func (c *slowDisks) Start(node string, m rpc.Method, req []byte, offered func(rp
 		c.entries += len(frame)
 	}
 	c.longest = max(c.longest, len(frame))
+	req = bytes.Clone(req) // as rpc.Pool does
 	timer := time.AfterFunc(time.Duration(len(frame))*100*time.Millisecond, func() { c.Cluster.Start(node, m, req, offered, done) })
 	return func() { timer.Stop() }
 }

@@ -180,6 +180,7 @@ func TestSeriesLimitSparesOtherSendersKnownSeries(t *testing.T) {
 	simulate(t, func(t *testing.T, c *routetest.Cluster, w *route.Writer) {
 		c.Before = latency
 		require.NoError(t, write(w, 1, span(0, 100)))
+		synctest.Wait() // for the second of its news frames, which reads RefuseNew
 		c.RefuseNew = true
 		var wg sync.WaitGroup
 		for at := range int64(10) {
