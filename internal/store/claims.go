@@ -286,7 +286,7 @@ func (c *claimant) endOtherVersions() {
 	}
 }
 
-// versionsOf returns the newest few scope versions among the live series with the name, job and instance of lset.
+// versionsOf returns the few scope versions that were written last, among the live series with the name, job and instance of lset.
 func (c *claimant) versionsOf(lset labels.Labels) []scopeVersion {
 	const maxVersions = 8
 	key := metricOfInstance{lset.Get(segment.NameLabel), lset.Get(model.JobLabel), lset.Get(model.InstanceLabel)}
@@ -297,11 +297,10 @@ func (c *claimant) versionsOf(lset labels.Labels) []scopeVersion {
 		return versions
 	}
 	selector := []*labels.Matcher{{Name: model.JobLabel, Value: key[1]}, {Name: model.InstanceLabel, Value: key[2]}}
-	for _, slot := range c.sh.selectByBirth(live.metrics[metric], selector) {
+	for _, slot := range c.sh.selectLatestFirst(live.metrics[metric], selector) {
 		v := scopeVersion{live.Value(slot, batch.ScopeVersionLabel), live.Value(slot, batch.ScopeSchemaLabel)}
-		if !slices.Contains(versions, v) {
+		if len(versions) < maxVersions && !slices.Contains(versions, v) {
 			versions = append(versions, v)
-			versions = versions[max(0, len(versions)-maxVersions):]
 		}
 	}
 	if c.versions == nil {

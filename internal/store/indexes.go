@@ -91,8 +91,9 @@ func (st *state) matches(slot uint32, ms []*labels.Matcher) bool {
 	return index.MatchesRef(st.indexSource(), st.live.identityAt(slot).labels, ms)
 }
 
-// selectByBirth returns the slots of a metric's series that match, the oldest first. All copies of a shard agree on that order.
-func (st *state) selectByBirth(m *metric, ms []*labels.Matcher) []uint32 {
+// selectLatestFirst returns the slots of a metric's series that match, by their newest samples. All copies of a shard agree on
+// that order, and a move keeps it but for ties.
+func (st *state) selectLatestFirst(m *metric, ms []*labels.Matcher) []uint32 {
 	hits, series := m.Select(nil, ms, st.indexSource())
 	slots := make([]uint32, 0, series)
 	for _, h := range hits {
@@ -100,7 +101,10 @@ func (st *state) selectByBirth(m *metric, ms []*labels.Matcher) []uint32 {
 			slots = append(slots, st.arena.Slot(h.Strip.Number, i))
 		}
 	}
-	slices.SortFunc(slots, func(a, b uint32) int { return cmp.Compare(st.live.identityAt(a).birth, st.live.identityAt(b).birth) })
+	slices.SortFunc(slots, func(a, b uint32) int {
+		l := &st.live
+		return cmp.Or(cmp.Compare(l.at(b).newest, l.at(a).newest), cmp.Compare(l.identityAt(b).birth, l.identityAt(a).birth))
+	})
 	return slots
 }
 

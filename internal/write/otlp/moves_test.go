@@ -1,6 +1,8 @@
 package otlp
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -62,6 +64,25 @@ func TestTheEndOfAnOldVersionFollowsAMove(t *testing.T) {
 		all = append(all, samples)
 	}
 	require.ElementsMatch(t, [][]sample{{{10, 1}, {19, ended}}, {{20, 2}}}, all)
+}
+
+// A sender with no instance has series on several shards. A move merges those, in another order than they were born in.
+func TestTheLatestOfManyVersionsIsEndedAfterAMove(t *testing.T) {
+	for versions := 40; versions < 48; versions++ {
+		r := newRig(t)
+		export := func(version int) {
+			at := float64(10 * version)
+			r.send(reading{with("service.name=api"), fmt.Sprint("a@", version), "m", isSum, nil, at - 5, at, 1})
+		}
+		for version := 1; version <= versions; version++ {
+			export(version)
+		}
+		moved := r.moveBefore(batch.EndOtherVersions)
+		export(versions + 1)
+		require.True(t, *moved)
+		at := float64(10 * versions)
+		require.Contains(t, slices.Collect(maps.Values(r.storedIn(r.widened()))), []sample{{at, 1}, {at + 9, ended}})
+	}
 }
 
 func TestADoubtFollowsAMove(t *testing.T) {
