@@ -14,6 +14,7 @@ type chaosCommand struct {
 	Tidemark  string        `required:"" type:"existingfile" placeholder:"PROGRAM" help:"The tidemark program to test."`
 	Faults    []string      `placeholder:"NAME" help:"The faults to inject, in order. docs/internals/fault-tests.md lists them."`
 	Count     int           `default:"44" help:"How many faults the seed deals, if none is named. The default is one of each."`
+	Widen     bool          `help:"Strike each fault in the middle of a metric's move, and move others while it lasts."`
 	Calm      time.Duration `default:"1m" help:"Time measured before the first fault, for comparison."`
 	Hold      time.Duration `default:"10s" help:"How long a fault lasts."`
 	Gap       time.Duration `default:"2s" help:"Time between a recovery and the next fault."`
@@ -36,7 +37,7 @@ func (c *chaosCommand) Run(ctx context.Context) error {
 		return err
 	}
 	result, err := chaos.Run(ctx, chaos.Config{
-		Program: c.Tidemark, Dir: dir, Seed: c.Workload.Seed, Faults: c.Faults, Count: c.Count, Calm: c.Calm, Hold: c.Hold, Gap: c.Gap,
+		Program: c.Tidemark, Dir: dir, Seed: c.Workload.Seed, Faults: c.Faults, Count: c.Count, Widen: c.Widen, Calm: c.Calm, Hold: c.Hold, Gap: c.Gap,
 		Nodes: c.Nodes, Shards: c.Shards, Memory: c.Memory << 20, RebuildAfter: c.RebuildAfter, CheckpointEvery: c.CheckpointEvery,
 		Soak: c.Soak, Retention: c.Retention, Harborline: c.Workload.config(0), Progress: os.Stderr,
 	})

@@ -33,6 +33,8 @@ type Config struct {
 	// Faults are injected in this order. If there are none, Count are dealt by the seed.
 	Faults []string
 	Count  int
+	// Widen has metrics move during every fault.
+	Widen bool
 	// Calm is measured before the first fault, Hold is how long a fault lasts, and Gap follows each recovery.
 	Calm, Hold, Gap time.Duration
 
@@ -180,6 +182,9 @@ func (c *conductor) play(ctx context.Context) error {
 	for _, f := range c.faults {
 		if c.cfg.Soak > 0 && time.Since(calm.Ended) >= c.cfg.Soak {
 			break
+		}
+		if c.cfg.Widen {
+			f = inWidening(f)
 		}
 		if err := c.endure(ctx, f); err != nil {
 			c.find(healing, "%s: %v", f.name, err)

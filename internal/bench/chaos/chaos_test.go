@@ -45,6 +45,11 @@ func TestRealProcesses(t *testing.T) {
 	t.Run("three nodes survive bad disks and the kill of all", func(t *testing.T) {
 		keepsPromises(t, small(t, program, 3, "torn-log", "old-node", "kill-all"))
 	})
+	t.Run("metrics move under faults", func(t *testing.T) {
+		cfg := small(t, program, 4, "widen", "restart-node", "pause-gateway")
+		cfg.Widen = true
+		keepsPromises(t, cfg)
+	})
 	t.Run("the check catches writes that every copy has lost", func(t *testing.T) {
 		t.Parallel()
 		c, err := newConductor(small(t, program, 3))

@@ -25,13 +25,19 @@ type status struct {
 	Layout  placement.Layout
 	Members []client.Member
 	Shards  []shard
+
+	Widened, Widening []metricMove
 }
 
 // holdsLedger reports whether a node has a copy of any of the ledger's series.
 func (st status) holdsLedger(id string) bool {
 	for i := range metrics * writers * seriesPerWriter {
 		lset := labels.FromStrings(ledgerLabels(i%metrics, i/metrics%writers, i/metrics/writers)...)
-		if slices.Contains(st.Shards[st.Layout.ShardOf(lset)].InSync, id) {
+		shards := st.gridOf(ledgerMetric(i % metrics)).Shards // Each has some of the series.
+		if len(shards) == 0 {
+			shards = []int{st.Layout.ShardOf(lset)}
+		}
+		if slices.ContainsFunc(shards, func(s int) bool { return slices.Contains(st.Shards[s].InSync, id) }) {
 			return true
 		}
 	}

@@ -40,8 +40,10 @@ const (
 // value is a sample's value. It is positive, so a missing sample always lowers a sum.
 func value(series, batch int) int { return 1 + series + batch%1000 }
 
+func ledgerMetric(metric int) string { return "ledger_" + strconv.Itoa(metric) }
+
 func ledgerLabels(metric, writer, series int) []string {
-	return []string{"__name__", "ledger_" + strconv.Itoa(metric), "series", strconv.Itoa(series), "writer", strconv.Itoa(writer)}
+	return []string{"__name__", ledgerMetric(metric), "series", strconv.Itoa(series), "writer", strconv.Itoa(writer)}
 }
 
 func timeSeries(t int64, v int, pairs ...string) prompb.TimeSeries {
