@@ -128,3 +128,28 @@ func TestAMoveNeedsNoController(t *testing.T) {
 	rig.Until(t, "the nodes have told the controller", func() bool { return gridOf(b.Cluster, moving).Generation == 1 })
 	l.requireProgress()
 }
+
+// A node that is paused before the switch keeps a move waiting, since it has replicas of the targets.
+func TestAMoveCanBeCancelledUntilItIsDecided(t *testing.T) {
+	rig.Parallel(t)
+	b := startWithBreakpoints(t, rig.Options{Shards: 8, Spread: 2})
+	end := rig.Now(1)
+	b.Write(oneSource(moving, 40, end)...)
+	for generation, c := range []struct {
+		moment string
+		code   int
+	}{{"sending-load", 0}, {"committed-decide", 2}} {
+		paused := b.moveUntil(c.moment, 4)
+		var out rig.Output
+		rig.Until(t, "the shards have other primaries", func() bool {
+			out = b.Run("widen", moving, "--cancel")
+			return out.Code == 0 || out.Code == 2
+		})
+		require.Equal(t, c.code, out.Code, out.Err)
+		paused.Signal(syscall.SIGCONT)
+		b.AwaitWhole()
+		b.awaitEnd()
+		require.EqualValues(t, generation, gridOf(b.Cluster, moving).Generation)
+		b.Check(rig.Query{Expr: `sum(sum_over_time({job="state"}[2h]))`, End: end})
+	}
+}

@@ -96,15 +96,7 @@ func TestAClusterOfAnEarlierReleaseWidens(t *testing.T) {
 		sent := rig.Series(fmt.Sprintf(`%s{job="old",__replica__=%q}`, moving, replica), end-rig.Hour, end, rig.Minute, func(int) float64 { return 1 })
 		require.Equal(t, 2, rig.NewClient(t, c.URL).TryWrite(sent).Code/100)
 	}
-	for _, p := range c.All() {
-		p.Signal(syscall.SIGTERM)
-	}
-	for _, p := range c.All() {
-		p.ExitCode()
-		p.Args[0] = rig.Program()
-	}
-	c.Restart(c.All()...)
-	require.Zero(t, c.Run("upgrade", "finalize").Code)
+	upgrade(c)
 	c.Acked.Add(rig.Series(moving+`{job="old"}`, end-rig.Hour, end, rig.Minute, func(int) float64 { return 1 }))
 	all := rig.Query{Expr: "sum by (job) (count_over_time(" + moving + `{job=~"old|state"}[1d]))`, End: end}
 	c.Check(all)
@@ -113,6 +105,19 @@ func TestAClusterOfAnEarlierReleaseWidens(t *testing.T) {
 	widen(c, moving, 8)
 	l.requireProgress()
 	c.Check(all)
+}
+
+// upgrade stops all members, and starts them with this release.
+func upgrade(c *rig.Cluster) {
+	for _, p := range c.All() {
+		p.Signal(syscall.SIGTERM)
+	}
+	for _, p := range c.All() {
+		p.ExitCode()
+		p.Args[0] = rig.Program()
+	}
+	c.Restart(c.All()...)
+	require.Zero(c.T, c.Run("upgrade", "finalize").Code)
 }
 
 // A survivor that has missed the switch has the history on both the old shards and the new. One from before the move has it
