@@ -95,6 +95,15 @@ func TestEitherReplicaTakesTheFastPaths(t *testing.T) {
 			offer(sh, "m", c.sent...)
 			id := []store.ID{seriesOf(t, sh, "m").ID}
 			require.Equal(t, store.Pulse{Newest: int64(c.last) * 1000, Gap: 15_000, HasValue: true, Value: c.last}, sh.Pulses(nil, id)[0])
+			var (
+				list store.StripList
+				ends store.Ends
+			)
+			sh.Strips(&list, []store.Series{seriesOf(t, sh, "m")}, 0, store.Range{MinT: 610_001, MaxT: 910_000})
+			settled := make([]bool, 1)
+			sh.EachEnds(&ends, list.Strips, []store.Window{{After: 610_000, Until: 910_000}}, settled, func(int, int) {})
+			require.True(t, settled[0])
+			require.Equal(t, []float64{c.last - 285, c.last}, []float64{ends.First[0], ends.Last[0]})
 
 			for _, step := range []func(){func() {}, sh.Flush, sh.RetireAll, sh.Reopen} {
 				step()
