@@ -156,7 +156,6 @@ func TestRejectsReachTheirRequestAfterOthersGaveUp(t *testing.T) {
 	simulate(t, func(t *testing.T, c *routetest.Cluster, w *route.Writer) {
 		series := span(0, 50)
 		require.NoError(t, write(w, 0, series))
-		synctest.Wait() // for the second of its news frames, which reads Before
 		c.Retire()
 		c.Before = pause("n1")
 		time.AfterFunc(16*time.Second, func() { c.FailOver("n1", "n2") })

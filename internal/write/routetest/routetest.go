@@ -153,13 +153,14 @@ func (c *Cluster) Retire() {
 func (c *Cluster) Start(node string, m rpc.Method, req []byte, _ func(rpc.Offer), done func([]byte, error)) (cancel func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	req = slices.Clone(req)
-	go func() { done(c.call(ctx, node, m, req)) }()
+	before := c.Before // A frame of news may outlast its write, after which a test may set another.
+	go func() { done(c.call(ctx, before, node, m, req)) }()
 	return cancel
 }
 
-func (c *Cluster) call(ctx context.Context, node string, m rpc.Method, req []byte) ([]byte, error) {
-	if c.Before != nil {
-		if err := c.Before(ctx, node); err != nil {
+func (c *Cluster) call(ctx context.Context, before func(context.Context, string) error, node string, m rpc.Method, req []byte) ([]byte, error) {
+	if before != nil {
+		if err := before(ctx, node); err != nil {
 			return nil, err
 		}
 	}
