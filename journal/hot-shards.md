@@ -11,7 +11,7 @@ median machine was half idle.
 | | divides | costs | |
 |---|---|---|---|
 | split the shard | reads, upkeep, ingest, memory | a series' history on one shard and its future on another, or 15 days rewritten; every query asks more nodes | not built: [why](one-migration.md#what-this-rules-out-and-why) |
-| more replicas, each with a part of the summaries | reads, upkeep | a hand-over of each summary whenever the set changes; the gateway must know who has which | not built |
+| more replicas, each with a part of the summaries | reads, upkeep | a hand-over of each summary whenever the set changes; the gateway must know who has which | [built later](division.md) |
 | **more replicas, each with all of them** | reads | ingest and upkeep once more for each | built: `Shard.Readers` |
 | followers outside the view | reads | a round trip to the primary on each read, to learn what has committed | not built |
 

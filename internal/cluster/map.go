@@ -33,6 +33,10 @@ type Shard struct {
 	// None is let go for lack of work before Map.Clock passes ReadersUntil.
 	Readers      []ID  `json:"readers,omitempty"`
 	ReadersUntil int64 `json:"readers_until,omitempty"`
+	// Division says which of Warm keep which summaries. It is nil, and each keeps all, unless the shard has readers or is
+	// losing its last. Handover is the division that will follow once its keepers are warm, or nil.
+	Division *Division `json:"division,omitempty"`
+	Handover *Division `json:"handover,omitempty"`
 }
 
 // Holders returns the nodes that should have a copy: the replicas, and then the other readers. The caller must not change it.

@@ -37,6 +37,8 @@ type Reports struct {
 	Capacities map[cluster.ID]cluster.Capacity
 	// Warm reports whether a node has all of a shard's summaries warm.
 	Warm func(cluster.ID, cluster.ShardID) bool
+	// TakenOver has, by node and shard, the number of the handover for which the node covers its part.
+	TakenOver map[cluster.ID]map[cluster.ShardID]uint64
 	// Away holds the nodes that have been down, or of no use, for longer than a restart takes, and Lost those of them whose
 	// replicas should be rebuilt elsewhere.
 	Away, Lost map[cluster.ID]bool

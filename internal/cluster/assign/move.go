@@ -50,10 +50,10 @@ func finishStep(m *cluster.Map, id cluster.ShardID, r Reports) {
 	switch slot := slices.Index(s.Target, s.Joining); {
 	case slot >= len(have):
 		s.Joining = ""
-	case lost >= 0 && m.Live(have[slot]) && !r.Warm(s.Joining, id):
+	case lost >= 0 && m.Live(have[slot]) && !joinerIsWarm(s, id, r):
 		s.Replicas = slices.Clone(have)
 		s.Replicas[lost], s.Target, s.Joining, s.Rebuilding = s.Joining, nil, "", false
-	case r.Warm(s.Joining, id) || !m.Live(have[slot]) || r.Lost[have[slot]]: // a source that is down has no warm summaries to wait for
+	case joinerIsWarm(s, id, r) || !m.Live(have[slot]) || r.Lost[have[slot]]: // a source that is down has no warm summaries to wait for
 		s.Replicas = slices.Clone(have)
 		s.Replicas[slot], s.Joining = s.Joining, ""
 	}
@@ -94,7 +94,7 @@ func startStep(m *cluster.Map, s *cluster.Shard, r Reports) {
 }
 
 // chooseWarm names the first two replicas, a stand-in for each that is away, the joining one and the readers. A replica that is no
-// longer wanted stays until the wanted ones are warm.
+// longer wanted stays until the wanted ones are warm, and have taken over its part of a division.
 func chooseWarm(m *cluster.Map, id cluster.ShardID, r Reports) {
 	s := &m.Shards[id]
 	var want []cluster.ID
@@ -110,15 +110,21 @@ func chooseWarm(m *cluster.Map, id cluster.ShardID, r Reports) {
 			ready = ready && m.Live(n) && r.Warm(n, id)
 		}
 	}
+	helps := func(n cluster.ID) bool { return n == s.Joining || slices.Contains(s.Readers, n) }
+	if s.Division != nil || len(s.Readers) > 0 {
+		unwanted := func(n cluster.ID) bool { return !slices.Contains(want, n) && !helps(n) }
+		divide(m, id, slices.DeleteFunc(slices.Clone(s.Holders()), unwanted), r)
+	}
 	for _, n := range s.Holders() {
-		if !slices.Contains(want, n) && (n == s.Joining || slices.Contains(s.Readers, n) || (!ready && slices.Contains(s.Warm, n))) {
+		stays := s.Division.Names(n) || (!ready && slices.Contains(s.Warm, n))
+		if !slices.Contains(want, n) && (helps(n) || stays) {
 			want = append(want, n)
 		}
 	}
 	s.Warm = want
 	s.Cold = nil
 	for _, n := range want {
-		if (n == s.Joining || slices.Contains(s.Readers, n)) && !r.Warm(n, id) {
+		if helps(n) && !r.Warm(n, id) {
 			s.Cold = append(s.Cold, n)
 		}
 	}

@@ -175,7 +175,7 @@ func (h *heat) review(s int) {
 	if len(readers) == len(sh.Readers) && h.known() {
 		if h.needsAll(s) {
 			h.renew(s)
-		} else if h.m.Clock > sh.ReadersUntil {
+		} else if h.m.Clock > sh.ReadersUntil && sh.Handover == nil {
 			readers = readers[:len(readers)-1]
 		}
 	}

@@ -23,6 +23,9 @@ type world struct {
 	warm   map[replica]bool
 	copies int // replicas copied so far
 
+	covered  map[cluster.ShardID]map[cluster.ID]summarySet // of the divided shards
+	partsRNG *rand.Rand
+
 	readCPU []int64 // the CPU of each shard's reads, or nil if the nodes report none
 	// exactCPU, if set, is that of further reads that any holder can answer, and keepCPU what each warm copy costs.
 	exactCPU, keepCPU []int64
@@ -42,11 +45,13 @@ func newWorld(t testing.TB, seed uint64, layout placement.Layout, nodes, zones i
 	t.Logf("seed %d", seed)
 	w := &world{
 		t: t, rng: rand.New(rand.NewPCG(seed, 0)), zones: zones, warm: map[replica]bool{}, disks: map[cluster.ID]int64{},
+		covered: map[cluster.ShardID]map[cluster.ID]summarySet{}, partsRNG: rand.New(rand.NewPCG(seed, 1)),
 		m: &cluster.Map{Layout: layout, Members: map[cluster.ID]cluster.Member{}},
 	}
 	w.r = Reports{
 		Loads: make([]int64, layout.Shards), Away: map[cluster.ID]bool{}, Lost: map[cluster.ID]bool{},
 		Capacities: map[cluster.ID]cluster.Capacity{},
+		TakenOver:  map[cluster.ID]map[cluster.ShardID]uint64{},
 		Warm:       func(id cluster.ID, s cluster.ShardID) bool { return w.warm[replica{id, s}] },
 	}
 	w.add(nodes)
@@ -113,6 +118,7 @@ func (w *world) round() bool {
 	pending := false
 	for s := range w.m.Shards {
 		pending = w.progress(cluster.ShardID(s)) || pending
+		pending = w.warmParts(cluster.ShardID(s)) || pending
 	}
 	for _, id := range Unused(w.m) {
 		if w.r.Lost[id] || slices.Contains(w.m.Leaving, id) {

@@ -161,6 +161,8 @@ type Report struct {
 	Warm     *[]cluster.ShardID        `json:"warm,omitempty"`     // if it has changed
 	AllWarm  bool                      `json:"all_warm,omitempty"` // the member keeps no summaries to wait for
 	Troubles []string                  `json:"troubles,omitempty"` // all that it has now
+	// TakenOver has, by shard, the number of each handover for which the node covers its part. A report has all of them.
+	TakenOver map[cluster.ShardID]uint64 `json:"taken_over,omitempty"`
 	// Capacity comes with every full report, and then as often as Loads.
 	Capacity *cluster.Capacity `json:"capacity,omitempty"`
 	// Parts comes with Loads. It has the node's largest and hottest.

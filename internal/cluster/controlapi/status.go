@@ -99,6 +99,9 @@ type ShardStatus struct {
 	Target   []cluster.ID `json:"target,omitempty"`
 	Readers  []cluster.ID `json:"readers,omitempty"`
 	Series   int64        `json:"series"`
+	// Keepers divide its summaries among them, and NextKeepers are warming theirs to take over.
+	Keepers     []cluster.ID `json:"keepers,omitempty"`
+	NextKeepers []cluster.ID `json:"next_keepers,omitempty"`
 }
 
 // NoteWarming fills in which replicas are warming, given which are warm.
@@ -138,6 +141,8 @@ func StatusOf(m *cluster.Map, loads []int64) ClusterStatus {
 	held, series := map[cluster.ID]int{}, map[cluster.ID]int64{}
 	for i, s := range m.Shards {
 		line := ShardStatus{ID: cluster.ShardID(i), View: s.View, Replicas: s.Replicas, Warm: s.Warm, Target: s.Target, Readers: s.Readers}
+		line.Keepers = s.Division.IDs()
+		line.NextKeepers = s.Handover.IDs()
 		if i < len(loads) && loads[i] != Uncounted {
 			line.Series = loads[i]
 		} else {

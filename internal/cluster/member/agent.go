@@ -70,6 +70,8 @@ type Hooks struct {
 	Moves func() ([]*cluster.Grid, []controlapi.MetricMove)
 	// Warm returns the shards whose summaries are all warm here.
 	Warm func() []cluster.ShardID
+	// TakenOver returns controlapi.Report.TakenOver.
+	TakenOver func() map[cluster.ShardID]uint64
 	// CaughtUp returns controlapi.Report.CaughtUp.
 	CaughtUp func() int64
 	// Expiring returns controlapi.Report.Expiring.

@@ -227,6 +227,9 @@ func (a *Agent) report(h *heart) *controlapi.Report {
 			h.warm = warm
 		}
 	}
+	if hooks.TakenOver != nil {
+		r.TakenOver = hooks.TakenOver()
+	}
 	if hooks.Moves != nil {
 		r.Grids, r.Moves = hooks.Moves()
 	}

@@ -43,7 +43,7 @@ func (r *planRound) admit() {
 	full := len(bids) > MaxChanges && r.plan.Policy.BudgetFull
 	bids = bids[:min(len(bids), MaxChanges)]
 	for _, b := range bids {
-		b.claims = rm.claims(b.leaf, &tally{}, b.cost)
+		b.claims = rm.claims(b.leaf, b.window, &tally{}, b.cost)
 		rm.charge(b.claims, 1)
 	}
 	if rm.short > 0 {

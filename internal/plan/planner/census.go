@@ -40,6 +40,7 @@ type census struct {
 type count struct {
 	tally
 	into     *usage
+	keptBy   cluster.Affinity
 	shards   []cluster.ShardID // on which nodes keep the summary
 	unserved []cluster.ShardID // that can have its series, and for which no warm replica has answered that it serves
 }
@@ -56,7 +57,7 @@ func newCensus(m *cluster.Map) *census {
 
 func (c *census) add(s *plan.Summary, u *usage) {
 	shards := c.fleet.ShardsFor(s.Leaf.Equalities())
-	c.counts[s.ID] = &count{into: u, shards: shards, unserved: c.fleet.ShardsFor(s.Leaf.Matchers)}
+	c.counts[s.ID] = &count{into: u, keptBy: plan.KeptBy(s.Leaf, s.Window), shards: shards, unserved: c.fleet.ShardsFor(s.Leaf.Matchers)}
 	c.holdings += min(int(warmCopies(c.fleet))*len(shards), len(c.warm))
 	u.changed = false
 }
@@ -72,18 +73,20 @@ func (c *census) enter(node cluster.ID, rep telemetry.Report) {
 		c.ofNode[shard] = true
 	}
 	defer clear(c.ofNode)
-	keepsWarm := func(shard cluster.ShardID) bool { return c.ofNode[shard] }
-	askedFirst := func(shard cluster.ShardID) bool {
-		return c.ofNode[shard] && !slices.Contains(c.fleet.Shards[shard].Cold, node)
-	}
 	for _, h := range rep.Holdings {
 		n := c.counts[h.ID]
 		if n == nil {
 			continue
 		}
+		answersFor := func(shard cluster.ShardID) bool {
+			return c.ofNode[shard] && c.fleet.Shards[shard].AskedFirst(node, n.keptBy)
+		}
+		askedFirst := func(shard cluster.ShardID) bool {
+			return answersFor(shard) && !slices.Contains(c.fleet.Shards[shard].Cold, node)
+		}
 		n.add(node, rep.Budget.Bytes, h, !h.Serving && slices.ContainsFunc(n.shards, askedFirst))
 		if h.Serving {
-			n.unserved = slices.DeleteFunc(n.unserved, keepsWarm)
+			n.unserved = slices.DeleteFunc(n.unserved, answersFor)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package planner
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -142,7 +143,7 @@ func TestALargeShareIsChargedToTheNodeThatHasIt(t *testing.T) {
 	r := w.newRound(w.now, w.plan, w.fleet)
 	rm, u := r.newCapacity(), w.usage[5]
 	amounts := map[cluster.ID]int64{}
-	for _, c := range rm.claims(w.plan.Get(5).Leaf, &u.tally, u.cost())[firstNode:] {
+	for _, c := range rm.claims(w.plan.Get(5).Leaf, w.plan.Get(5).Window, &u.tally, u.cost())[firstNode:] {
 		amounts[rm.nodes[c.resource]] = c.amount
 	}
 	require.Equal(t, map[cluster.ID]int64{"a": 3_000_000, "b": 1000}, amounts)
@@ -164,4 +165,22 @@ func TestAWiderSummaryStandsForAShapeBeforeANewLeaderHasCountedIt(t *testing.T) 
 	w.pass(15)
 	w.lead(w.Notes(w.plan))
 	require.NotNil(t, w.newRound(w.now, w.plan, w.fleet).find(total, window, plan.Active))
+}
+
+func TestOnlyItsKeepersAreChargedForASummaryOrCanMakeItWarm(t *testing.T) {
+	w := newTwoNodes(t, 1)
+	s, shard := w.plan.Get(1), &w.fleet.Map.Shards[0]
+	shard.Warm = []cluster.ID{"a", "b", "c", "d"}
+	shard.Division = &cluster.Division{Keepers: []cluster.Keeper{{ID: "b"}, {ID: "c"}}}
+	delete(w.held, "b")
+	w.pass(15)
+	require.False(t, w.usage[1].warmEverywhere, "only a has answered, and it is no keeper")
+
+	w.held["b"] = slices.Clone(w.held["a"])
+	w.held["a"][0].Bytes = 0
+	w.pass(15)
+	require.True(t, w.usage[1].warmEverywhere)
+	rm := w.newRound(w.now, w.plan, w.fleet).newCapacity()
+	claims := rm.claims(s.Leaf, s.Window, &tally{}, telemetry.Budget{Bytes: 2000})[firstNode:]
+	require.Equal(t, []claim{{resource: rm.index["b"], amount: 1000}}, claims)
 }

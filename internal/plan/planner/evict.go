@@ -53,7 +53,7 @@ func (r *planRound) contest(rm *capacity, bids []*bid) {
 		}
 		if s := c.summary; s != nil && evictions < MaxChanges/2 {
 			u := r.usage[s.ID]
-			c.claims = rm.claims(s.Leaf, &u.tally, u.cost())
+			c.claims = rm.claims(s.Leaf, s.Window, &u.tally, u.cost())
 		}
 		if rm.eases(c.claims) {
 			rm.charge(c.claims, -1)

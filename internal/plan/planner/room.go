@@ -76,7 +76,7 @@ func (r *planRound) newCapacity() *capacity {
 		if active && (u.measured() || r.now.Sub(u.counted) > 2*Interval) {
 			continue
 		}
-		for _, c := range rm.claims(s.Leaf, &u.tally, u.cost())[firstNode:] {
+		for _, c := range rm.claims(s.Leaf, s.Window, &u.tally, u.cost())[firstNode:] {
 			if u.counted.IsZero() { // Only the last leader's notes tell its size.
 				c.held = c.amount
 			}
@@ -129,15 +129,24 @@ func (pl *Planner) fullestLocked() (fullest cluster.ID, share float64) {
 }
 
 // claims returns what a summary takes, with its nodes' memory from index firstNode on. Bytes that are in no large share
-// are taken to lie evenly on the other warm replicas. A node that may not hold all of its part yet claims at least an even part of cost.
-func (rm *capacity) claims(l *leaf.Leaf, t *tally, cost telemetry.Budget) []claim {
+// are taken to lie evenly on its other keepers. A node that may not hold all of its part yet claims at least an even part of cost.
+func (rm *capacity) claims(l *leaf.Leaf, w plan.Window, t *tally, cost telemetry.Budget) []claim {
 	shards := rm.fleet.ShardsFor(l.Matchers)
+	keptBy := plan.KeptBy(l, w)
 	slots := int64(0)
 	claims := append(make([]claim, 0, int(firstNode)+min(2*len(shards), len(rm.used))),
 		claim{resource: upkeepTime, amount: int64(cost.Upkeep)}, claim{resource: planPlaces, amount: 1}, claim{resource: definitions, amount: heavyBytes(l)})
 	for _, shard := range shards {
-		slots += int64(len(rm.fleet.Shards[shard].Warm))
+		sh := &rm.fleet.Shards[shard]
+		for _, node := range sh.Warm {
+			if sh.Keeps(node, keptBy) {
+				slots++
+			}
+		}
 		for _, res := range rm.warm[shard] {
+			if !sh.Keeps(rm.nodes[res], keptBy) {
+				continue
+			}
 			rm.slots[res]++
 			if rm.slots[res] == 1 {
 				claims = append(claims, claim{resource: res})

@@ -91,8 +91,10 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 	serveMetricNames(p.Server, agent.Map, shards)
 	widening := wideningReporter{shards, effort, agent.Map}
 	widening.serveCensus(p.Server)
+	warmth := warmthReporter{keeper, shards, agent.Map}
 	agent.SetHooks(member.Hooks{
-		Loads: shards.Loads, Troubles: shards.Troubles, Expiring: shards.Expiring, Warm: keeper.Warm, Telemetry: reporter(p, keeper, budget.Upkeep),
+		Loads: shards.Loads, Troubles: shards.Troubles, Expiring: shards.Expiring,
+		Warm: warmth.warm, TakenOver: warmth.takenOver, Telemetry: reporter(p, keeper, budget.Upkeep),
 		Capacity: shards.Capacity, Waits: shards.Waits, Parts: widening.parts, Moves: widening.moves,
 		Notices: func() []string { return append(shards.Notices(), relief.notices()...) },
 		Effort:  effort.report, CaughtUp: shards.CaughtUp, Commits: shards.Commits, Stranded: shards.Stranded, Spares: shards.Spares, DiskHangs: shards.DiskHangs,

@@ -176,7 +176,7 @@ func partners(s *cluster.Shard, self cluster.ID) []cluster.ID {
 }
 
 // awaitedPeers returns, in order, the peers for which self should stay: those that are catching up on one of its shards,
-// and those that are warming a shard whose summaries only self has.
+// and those that are warming a shard whose summaries only self has. If they are divided, any keeper may be the other one of some.
 func awaitedPeers(m *cluster.Map, self controlapi.Fitness, peers map[cluster.ID]controlapi.Fitness) []cluster.ID {
 	awaited := map[cluster.ID]bool{}
 	for i := range m.Shards {
@@ -187,8 +187,15 @@ func awaitedPeers(m *cluster.Map, self controlapi.Fitness, peers map[cluster.ID]
 		}
 		others := partners(s, self.ID)
 		alone := covers(self) && !slices.ContainsFunc(others, func(id cluster.ID) bool { return slices.Contains(s.Warm, id) && covers(peers[id]) })
+		needs := func(id cluster.ID) bool {
+			if s.Division == nil {
+				return alone && slices.Contains(s.Warm, id)
+			}
+			isKeeper := s.Keeps(id, cluster.Everywhere) && slices.Contains(s.Warm, id)
+			return covers(self) && isKeeper && !covers(peers[id])
+		}
 		for _, id := range others {
-			if f, ok := peers[id]; ok && (!f.CaughtUp || (alone && slices.Contains(s.Warm, id))) {
+			if f, ok := peers[id]; ok && (!f.CaughtUp || needs(id)) {
 				awaited[id] = true
 			}
 		}

@@ -26,6 +26,7 @@ func TestWhomAStoppingNodeWaitsFor(t *testing.T) {
 		standIn = cluster.Shard{Replicas: ids{"a", "b", "c"}, Warm: ids{"a", "b", "c"}}
 		third   = cluster.Shard{Replicas: ids{"b", "c", "a"}, Warm: ids{"b", "c"}}
 		moving  = cluster.Shard{Replicas: ids{"a", "b", "c"}, Warm: ids{"a", "b", "c"}, Joining: "c"}
+		divided = cluster.Shard{Replicas: ids{"a", "b", "c"}, Warm: ids{"a", "b", "c"}, Division: &cluster.Division{Keepers: []cluster.Keeper{{ID: "a"}, {ID: "b"}, {ID: "c"}}}}
 		others  = cluster.Shard{Replicas: ids{"b", "c"}, Warm: ids{"b", "c"}}
 	)
 	for name, tc := range map[string]struct {
@@ -44,6 +45,8 @@ func TestWhomAStoppingNodeWaitsFor(t *testing.T) {
 		"the others have gone":            {usual, warm, gone, gone, nil},
 		"a stand-in is warming":           {standIn, warm, gone, cold, ids{"c"}},
 		"a stand-in is warm":              {standIn, warm, cold, warm, nil},
+		"one of three keepers is warming": {divided, warm, cold, warm, ids{"b"}},
+		"all three keepers are warm":      {divided, warm, warm, warm, nil},
 		"it is the third replica":         {third, cold, cold, cold, nil},
 		"it is third, and one is behind":  {third, cold, starting, warm, ids{"b"}},
 		"a move's target is being filled": {moving, warm, warm, starting, nil},

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/cluster"
 )
 
 // The summaries of one expression share their work on a replica, so their reads should meet there whatever else a query asks.
@@ -32,7 +32,7 @@ func TestChoicesWithOneSeedMeetOnOneReplica(t *testing.T) {
 }
 
 func TestOtherReadsFavourTheCoolerHolder(t *testing.T) {
-	peers := []*peer{{hash: shardapi.NodeHash("a")}, {hash: shardapi.NodeHash("b")}}
+	peers := []*peer{{hash: cluster.NodeHash("a")}, {hash: cluster.NodeHash("b")}}
 	firstGets := func(cpu0, cpu1 int64, wide bool) (share float64) {
 		peers[0].cpu.Store(cpu0)
 		peers[1].cpu.Store(cpu1)

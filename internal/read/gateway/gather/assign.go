@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
 
 // A choice is a shard that must be asked for, and the equally good nodes that could be asked.
@@ -39,7 +38,7 @@ func (c *candidate) compare(o *candidate) int {
 // preference is highest for each node in proportion to its cluster.ReadShare, over all seeds. So the same query keeps to the same
 // nodes, and the holders that have no summaries to keep, or no other hot shard, do more of the rest.
 func (p *peer) preference(seed uint64) float64 {
-	draw := (float64(shardapi.Affinity(seed).Rank(p.hash)>>12) + 0.5) / (1 << 52)
+	draw := (float64(cluster.Affinity(seed).Rank(p.hash)>>12) + 0.5) / (1 << 52)
 	return math.Log(draw) / cluster.ReadShare(p.cpu.Load())
 }
 
@@ -72,7 +71,7 @@ func assign(choices []choice, nodes []candidate) {
 		case c.wide:
 			wide = append(wide, c)
 		case c.sticky:
-			rank := func(n int) uint64 { return shardapi.Affinity(c.seed).Rank(nodes[n].peer.hash) }
+			rank := func(n int) uint64 { return cluster.Affinity(c.seed).Rank(nodes[n].peer.hash) }
 			c.node = slices.MinFunc(c.options, func(a, b int) int {
 				return cmp.Or(cmp.Compare(nodes[a].busy/stickyUntil, nodes[b].busy/stickyUntil), cmp.Compare(rank(b), rank(a)))
 			})

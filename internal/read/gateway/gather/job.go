@@ -21,6 +21,8 @@ type job struct {
 	sticky  bool   // it keeps to the one that the seed ranks highest
 	bundled bool   // the shards of a bundle should go to one node
 
+	keptBy cluster.Affinity // of the summary
+
 	givenUp bool
 	state   []shardState
 	left    int // shards with no accepted reply; 0 also once the job has been given up

@@ -303,9 +303,10 @@ func (l *leaves) start(i int) *job {
 	case a.Summary != nil:
 		// A replica prepares an expression's steps only while they are read there, and once for all its summaries.
 		j.summary = true
+		j.keptBy = plan.KeptBy(a.Summary.Leaf, a.Summary.Window)
 		j.inUse = rd.HadSummary
 		if max(rd.Grid.N, rd.Cover.N) > 1 {
-			j.seed = uint64(shardapi.AffinityOf(rd.Leaf))
+			j.seed = uint64(plan.AffinityOf(rd.Leaf))
 			j.sticky = true
 		}
 	case l.q.AttestOnly || l.forView:
@@ -314,7 +315,7 @@ func (l *leaves) start(i int) *job {
 		// Wide reads of one expression keep to the replicas that have its files at hand. The complement makes the choice independent of its summaries'.
 		j.wide, j.spread = l.g.widthOf(rd)
 		if j.wide {
-			j.seed = ^uint64(shardapi.AffinityOf(rd.Leaf))
+			j.seed = ^uint64(plan.AffinityOf(rd.Leaf))
 		}
 	}
 	l.narrow(j)

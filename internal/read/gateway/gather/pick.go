@@ -40,7 +40,7 @@ func (p *picker) options(j *job, i int) (nodes []int, hope bool, why outcome) {
 	route := &p.routes.shards[j.shards[i]]
 	tiers := [2][]int{route.inSync, route.others}
 	if j.summary {
-		tiers = [2][]int{route.warm, route.cold}
+		tiers = p.routes.keepers(j.shards[i], j.keptBy)
 	}
 	if len(j.tried) > 0 {
 		hope, why = p.review(j, i, tiers)

@@ -4,13 +4,13 @@ import (
 	"slices"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
 
 // routes is a map with its names resolved. Nodes are indexes into peers.
 type routes struct {
 	m      *cluster.Map
 	peers  []*peer
+	ids    []cluster.ID
 	down   []bool // in the controller's opinion
 	zones  []int  // a node with none has its own
 	shards []route
@@ -41,7 +41,7 @@ func (g *Gatherer) currentRoutes() *routes {
 	for id, member := range m.Members {
 		p := g.peers[member.Address]
 		if p == nil {
-			p = &peer{name: string(id), addr: member.Address, hash: shardapi.NodeHash(id)}
+			p = &peer{name: string(id), addr: member.Address, hash: cluster.NodeHash(id)}
 		}
 		nodes[id], peers[p.addr] = len(r.peers), p
 		if _, known := zones[member.Zone]; !known || member.Zone == "" {
@@ -49,6 +49,7 @@ func (g *Gatherer) currentRoutes() *routes {
 		}
 		r.zones = append(r.zones, zones[member.Zone])
 		r.peers = append(r.peers, p)
+		r.ids = append(r.ids, id)
 		r.down = append(r.down, member.State == cluster.Down)
 	}
 	for i, s := range m.Shards {

@@ -13,11 +13,12 @@ import (
 
 // shard is one opening of a replica that is warm here. A reload makes a new one.
 type shard struct {
-	id     cluster.ShardID
-	store  *store.Shard // nil while the node has no copy
-	owed   uint64       // the seq of the newest summary at the time of the opening
-	rivals atomic.Pointer[rivals]
-	warm   atomic.Bool // every summary up to owed has been warm on it
+	id        cluster.ShardID
+	store     *store.Shard // nil while the node has no copy
+	owed      uint64       // the seq of the newest summary at the time of the opening
+	rivals    atomic.Pointer[rivals]
+	allotment atomic.Pointer[allotment]
+	warm      atomic.Bool // every summary up to owed has been warm on it
 }
 
 // feed follows one metric on one shard, and tells each part of the series that
@@ -44,19 +45,20 @@ type feed struct {
 	// revision changes before the parts are told of a change to samples that were final.
 	revision atomic.Uint64
 
-	mu     contain.Mutex
-	family *family          // nil until it is opened, and once it is closed
-	pos    cluster.Position // the parts' inboxes have been told of everything up to here
-	mark   store.Mark       // the same
-	floor  int64            // the same
-	parts  []*part          // by seq
+	mu        contain.Mutex
+	family    *family          // nil until it is opened, and once it is closed
+	pos       cluster.Position // the parts' inboxes have been told of everything up to here
+	mark      store.Mark       // the same
+	floor     int64            // the same
+	parts     []*part          // by seq
+	allotment *allotment       // no summary outside it is followed
 	// removals is the mark for store.Removed.
 	removals uint64
 }
 
 func newFeed(sh *shard, metric string, clock *atomic.Int64) *feed {
 	// All of a shard's feeds share a beat, and a prime number of milliseconds spreads the shards.
-	f := &feed{shard: sh, metric: metric, clock: clock, phase: int64(sh.id) * 7919 % wideIdleEvery}
+	f := &feed{shard: sh, metric: metric, clock: clock, allotment: sh.allotment.Load(), phase: int64(sh.id) * 7919 % wideIdleEvery}
 	f.mu.Spoiled = &f.spoiled
 	return f
 }
@@ -72,7 +74,7 @@ func (f *feed) part(s *summary) (p *part, ok bool) {
 	if i, found := f.findLocked(s); found {
 		return f.parts[i], true
 	}
-	return nil, !s.gone.Load()
+	return nil, !s.gone.Load() && f.allotment.has(s)
 }
 
 func (f *feed) findLocked(s *summary) (int, bool) {
@@ -86,17 +88,17 @@ func (f *feed) unstarted() bool {
 	return f.openLocked() && f.family.after(f.started.Load()) != nil
 }
 
-// warm reports whether every summary that the shard owes is followed and covers its window.
-func (f *feed) warm() bool {
+// warm reports whether every summary of the allotment, up to a seq, is followed and covers its window.
+func (f *feed) warm(owed uint64) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if !f.openLocked() {
 		return false
 	}
-	if next := f.family.after(f.started.Load()); next != nil && next.seq <= f.shard.owed {
+	if next := f.family.after(f.started.Load()); next != nil && next.seq <= owed {
 		return false
 	}
-	return f.cold.Load() == 0 || !slices.ContainsFunc(f.parts, func(p *part) bool { return p.seq <= f.shard.owed && p.cold.Load() })
+	return f.cold.Load() == 0 || !slices.ContainsFunc(f.parts, func(p *part) bool { return p.seq <= owed && p.cold.Load() })
 }
 
 func (f *feed) openLocked() bool {
@@ -111,6 +113,10 @@ func (f *feed) beginNext() *part {
 		return nil
 	}
 	s := f.family.after(f.started.Load())
+	for s != nil && !f.allotment.has(s) {
+		f.started.Store(s.seq)
+		s = f.family.after(s.seq)
+	}
 	if s == nil {
 		return nil
 	}

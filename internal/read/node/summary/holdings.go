@@ -95,10 +95,10 @@ func (s *summary) holding(fam *family, started uint64) plan.Holding {
 }
 
 // coveredFrom returns where a summary's coverage begins on the feed's shard, or MaxInt64. It returns never if nobody need wait
-// for it, because it is whole, or the replica that gateways prefer is the one that counts.
+// for it, because it is whole, others keep it, or the replica that gateways prefer is the one that counts.
 func (f *feed) coveredFrom(s *summary) int64 {
 	p, followed := f.part(s)
-	if !followed {
+	if !followed && f.keeps(s) {
 		return math.MaxInt64
 	}
 	if p == nil || !p.cold.Load() || p.spare() {
@@ -126,9 +126,9 @@ func (k *Keeper) Warm() []cluster.ShardID {
 	var warm []cluster.ShardID
 	feeds := st.feeds
 	for _, sh := range st.shards {
-		ready := sh.store != nil
+		ready := sh.store != nil && !sh.allotment.Load().isNone()
 		for ; len(feeds) > 0 && feeds[0].shard == sh; feeds = feeds[1:] {
-			ready = ready && (sh.warm.Load() || feeds[0].warm())
+			ready = ready && (sh.warm.Load() || feeds[0].warm(sh.owed))
 		}
 		if ready {
 			sh.warm.Store(true)

@@ -43,7 +43,7 @@ func (p *part) missed(now int64) int {
 	n := min(bits.Len32(uint32(m.count.Load())), maxMissed) - bits.Len32(uint32(m.oldRuns.Load()/2))
 	if p.seq <= p.feed.shard.owed {
 		n -= openingDiscount
-	} else if p.feed.shard.rivals.Load().outrank(p.summary.affinity) {
+	} else if p.feed.shard.rivals.Load().outrank(p.summary) {
 		n -= standbyDiscount
 	}
 	return max(n, 0)

@@ -114,6 +114,9 @@ func (f *feed) tellLocked(n *news) {
 			if s.gone.Load() || n.Kind == store.Surprise || n.Kind == store.Retirement {
 				return
 			}
+			if !f.allotment.has(s) {
+				return
+			}
 			f.parts = slices.Insert(f.parts, i, newEmptyPart(s, f))
 		}
 		p := f.parts[i]

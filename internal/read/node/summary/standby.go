@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
 
 // Gateways send an expression's reads to one of a shard's warm replicas. The others stand by: they stay idle, and put a costly
@@ -17,30 +16,42 @@ const (
 	callsInARow, callGap = 3, 70_000
 )
 
-// rivals is the hashes of this node and of a shard's other warm replicas that may be read.
+// rivals is this node and a shard's other warm replicas that may be read. During a handover nobody stands by, so there are none.
 type rivals struct {
+	shard  cluster.Shard // only its Division
 	self   uint64
-	others []uint64
+	others []rival
+}
+
+type rival struct {
+	id   cluster.ID
+	hash uint64
 }
 
 func rivalsOf(m *cluster.Map, id cluster.ShardID, self cluster.ID) *rivals {
-	r, sh := &rivals{self: shardapi.NodeHash(self)}, &m.Shards[id]
+	r, sh := &rivals{self: cluster.NodeHash(self)}, &m.Shards[id]
+	if sh.Handover != nil {
+		return r
+	}
+	r.shard.Division = sh.Division
 	for _, node := range sh.Warm {
 		if node != self && m.Live(node) && slices.Contains(sh.View.InSync, node) && !slices.Contains(sh.Cold, node) {
-			r.others = append(r.others, shardapi.NodeHash(node))
+			r.others = append(r.others, rival{node, cluster.NodeHash(node)})
 		}
 	}
 	return r
 }
 
-func (r *rivals) outrank(a shardapi.Affinity) bool {
-	return slices.ContainsFunc(r.others, func(node uint64) bool { return a.Rank(node) > a.Rank(r.self) })
+func (r *rivals) outrank(s *summary) bool {
+	return slices.ContainsFunc(r.others, func(other rival) bool {
+		return s.affinity.Rank(other.hash) > s.affinity.Rank(r.self) && r.shard.Keeps(other.id, s.keptBy)
+	})
 }
 
 // standsBy reports whether the part's reads go elsewhere.
 func (p *part) standsBy(now int64) bool {
 	called := p.calls.Load() >= callsInARow && now-p.lastCall.Load() <= callGap
-	return !called && p.feed.shard.rivals.Load().outrank(p.summary.affinity)
+	return !called && p.feed.shard.rivals.Load().outrank(p.summary)
 }
 
 // noteCall counts a read, answered or not. Those of one refresh count as one.
@@ -72,7 +83,7 @@ func (p *part) putsOff() bool { return p.summary.clock.Load() < p.fillAt.Load() 
 const awaited = -1
 
 // Relieve is Warm for a peer that is about to stop, and keeps asking. It starts the backfills that have been put off, and leaves
-// out the shards that still lack those of recent windows.
+// out the shards that still lack those of recent windows, or their part of a handover.
 func (k *Keeper) Relieve() (warm []cluster.ShardID) {
 	k.workOnAll(func() { warm = k.relieve() })
 	return warm
@@ -83,7 +94,7 @@ func (k *Keeper) relieve() []cluster.ShardID {
 	k.reportMu.Lock()
 	defer k.reportMu.Unlock()
 	st := k.state.Load()
-	warm := k.Warm()
+	warm := slices.DeleteFunc(k.Warm(), st.isTakingOver)
 	now := st.clock.Load()
 	begins := now-k.relieved > pause
 	k.relieved = now

@@ -9,12 +9,11 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/leaf"
-	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
 
 // outranked gives every shard another warm replica, which gateways prefer for a leaf.
 func (w *world) outranked(l *leaf.Leaf, state cluster.State) {
-	rank := func(id cluster.ID) uint64 { return shardapi.AffinityOf(l).Rank(shardapi.NodeHash(id)) }
+	rank := func(id cluster.ID) uint64 { return plan.AffinityOf(l).Rank(cluster.NodeHash(id)) }
 	other := cluster.ID("other")
 	for i := 0; rank(other) < rank("self"); i++ {
 		other = cluster.ID("other" + strconv.Itoa(i))

@@ -116,6 +116,7 @@ func (k *Keeper) warmShards(old *state, m *cluster.Map) (shards []*shard) {
 			sh = &shard{id: id, store: held}
 		}
 		if remapped || sh.rivals.Load() == nil {
+			k.followDivision(sh, &m.Shards[id], old.feeds)
 			sh.rivals.Store(rivalsOf(m, id, k.cfg.Self))
 		}
 		shards = append(shards, sh)

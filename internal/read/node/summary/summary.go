@@ -8,11 +8,11 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/node/kernel"
 	"harborline.example/tidemark/internal/read/shared/partial"
-	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
 
 const (
@@ -45,7 +45,8 @@ type summary struct {
 	// Summaries with one expression evaluate a series once for all, if they share.
 	expression unique.Handle[expression]
 	shares     bool
-	affinity   shardapi.Affinity
+	affinity   cluster.Affinity
+	keptBy     cluster.Affinity
 	// Unless evaluating a series needs its labels, parts do not keep them, and name stands in for them in annotations.
 	needsLabels bool
 	name        labels.Labels
@@ -84,7 +85,7 @@ func newSummary(def *plan.Summary, program *kernel.Program) *summary {
 	return &summary{
 		id: def.ID, leaf: l, window: def.Window, program: program, doubt: doubt, name: labels.FromStrings(model.MetricNameLabel, l.Metric()),
 		expression: unique.Make(expression{l.Series, l.Reach}), shares: shares, needsLabels: !shares || partial.NeedsSeries(l),
-		affinity: shardapi.AffinityOf(l),
+		affinity: plan.AffinityOf(l), keptBy: plan.KeptBy(l, def.Window),
 	}
 }
 

@@ -228,12 +228,15 @@ func (k *Keeper) queuePart(p *part) {
 	}
 	p.soiled.Store(false)
 	if j, _, ok := k.nextJob(p); ok && p.queued.CompareAndSwap(false, true) {
-		if p.summary.leaf.Slow() {
-			k.slowWarmer.push(j)
-		} else {
-			k.warmer.push(j)
-		}
+		k.warmerOf(p).push(j)
 	}
+}
+
+func (k *Keeper) warmerOf(p *part) *warmer {
+	if p.summary.leaf.Slow() {
+		return &k.slowWarmer
+	}
+	return &k.warmer
 }
 
 // nextJob says what a part needs, and for a backfill, down to what time.

@@ -253,7 +253,11 @@ func (l *Leader) reports(now time.Time, m *cluster.Map) assign.Reports {
 	}
 	r.Capacities = l.capacities()
 	r.Efforts = map[cluster.ID]cluster.Effort{}
+	r.TakenOver = map[cluster.ID]map[cluster.ShardID]uint64{}
 	for id, s := range l.sessions {
+		if s.takenOver != nil {
+			r.TakenOver[id] = s.takenOver
+		}
 		if s.effort != nil {
 			r.Efforts[id] = *s.effort
 		}
@@ -267,8 +271,11 @@ func (l *Leader) warmth() func(cluster.ID, cluster.ShardID) bool {
 	for id, s := range l.sessions {
 		allWarm[id], warm[id] = s.allWarm, s.warm
 	}
+	m := l.state.Map
 	return func(id cluster.ID, shard cluster.ShardID) bool {
 		_, ok := slices.BinarySearch(warm[id], shard)
-		return ok || allWarm[id]
+		// A node also says that it has no summaries to wait for while it opens its store. A division has given it some.
+		isDivided := m != nil && int(shard) < len(m.Shards) && m.Shards[shard].Division != nil
+		return ok || (allWarm[id] && !isDivided)
 	}
 }

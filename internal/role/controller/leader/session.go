@@ -33,20 +33,21 @@ type session struct {
 
 	reports, telemetry sequence
 
-	effort   *cluster.Effort
-	capacity *cluster.Capacity
-	parts    []policy.Part
-	moves    []controlapi.MetricMove
-	allWarm  bool
-	warm     []cluster.ShardID // sorted
-	troubles []string
-	notices  []string
-	waits    []string
-	stranded map[cluster.ShardID]uint32
-	spares   []cluster.ShardID
-	reported bool  // its spares
-	caughtUp int64 // the most that it has reported
-	advanced bool  // that has risen since it was last looked at
+	effort    *cluster.Effort
+	capacity  *cluster.Capacity
+	parts     []policy.Part
+	moves     []controlapi.MetricMove
+	allWarm   bool
+	warm      []cluster.ShardID // sorted
+	takenOver map[cluster.ShardID]uint64
+	troubles  []string
+	notices   []string
+	waits     []string
+	stranded  map[cluster.ShardID]uint32
+	spares    []cluster.ShardID
+	reported  bool  // its spares
+	caughtUp  int64 // the most that it has reported
+	advanced  bool  // that has risen since it was last looked at
 
 	examined  feed.Stamp // what it had when it was last asked for a newer map or plan
 	examineAt time.Time  // not before, after a failure
@@ -168,6 +169,7 @@ func (l *Leader) Beat(now time.Time, b controlapi.Beat) (hold bool) {
 	l.term.Heard(b.ID, b.Have.Ballot)
 	if r := b.Report; r != nil && s.reports.accept(r.Number, r.Full) {
 		s.allWarm = r.AllWarm
+		s.takenOver = r.TakenOver
 		s.troubles = r.Troubles
 		s.notices = r.Notices
 		s.waits = r.Waits

@@ -1,25 +1,20 @@
-package shardapi
+package cluster
 
 import (
 	"math/bits"
 
 	"github.com/cespare/xxhash/v2"
-
-	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/plan/leaf"
 )
 
 // An Affinity orders nodes, alike on every member. A replica prepares an expression's steps only while they are read there, and
 // once for all its summaries. So a range read of a summary goes to the warm replica that ranks highest, unless that is unwell.
 type Affinity uint64
 
-// AffinityOf is the same for all leaves of one metric and per-series expression.
-func AffinityOf(l *leaf.Leaf) Affinity {
-	return Affinity(xxhash.Sum64String(l.Metric()) ^ xxhash.Sum64String(l.Series))
-}
+// Everywhere is the affinity of a summary that every keeper of a shard keeps.
+const Everywhere Affinity = 0
 
 // NodeHash returns what Rank takes.
-func NodeHash(id cluster.ID) uint64 { return xxhash.Sum64String(string(id)) }
+func NodeHash(id ID) uint64 { return xxhash.Sum64String(string(id)) }
 
 // Rank is higher for the node that is preferred.
 func (a Affinity) Rank(node uint64) uint64 {
