@@ -120,6 +120,10 @@ func (l *load) replace(i int, program string, signal syscall.Signal) {
 		p.Args[0] = program
 	}
 	l.start(machine)
+	if signal == syscall.SIGTERM && *previous == "" { // A real release may have another meaning.
+		restored := l.At(l.Nodes[i].HTTP).Metric("tidemark_node_summary_restored_total")
+		require.Positive(l.T, restored, "the panels' saved steps were not taken")
+	}
 }
 
 // awaitWarm waits as docs/operations.md says to before a node is killed.

@@ -227,8 +227,8 @@ func (sh *Shard) LastDeletion() uint64 {
 	return sh.deletions.lastSeen()
 }
 
-// lastRemoval returns the index of the last entry that may have led to samples leaving the files. The caller holds disk.
-func (sh *Shard) lastRemoval() uint64 {
+// LastRemoval returns the index of the last entry that may have led to samples leaving the files. It matches the files while disk is held.
+func (sh *Shard) LastRemoval() uint64 {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	return max(sh.deletions.last(), sh.moves.droppedAt)

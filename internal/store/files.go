@@ -101,7 +101,7 @@ func (sh *Shard) publish(p *published, files []*file) error {
 	p, err := p.withState(sh.dir)
 	if err == nil {
 		h := holdingsOf(p.position, p.covered(files))
-		h.deleted = sh.lastRemoval()
+		h.deleted = sh.LastRemoval()
 		err = h.save(sh.dir)
 	}
 	if err == nil {

@@ -120,7 +120,7 @@ func (im *Import) link(sh *Shard, listed holdings) (holdings, error) {
 			listed = holdingsOf(p.position, sh.publishedFiles(&p, files))
 			im.sure = p.position
 		}
-		im.through, listed.deleted = listed.through, min(sh.lastRemoval(), listed.through.Index)
+		im.through, listed.deleted = listed.through, min(sh.LastRemoval(), listed.through.Index)
 	}
 	for _, h := range listed.files {
 		name := (&file{number: h.number}).name()

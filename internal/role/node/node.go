@@ -5,6 +5,7 @@ package node
 import (
 	"context"
 	"errors"
+	"os"
 	"path/filepath"
 	"runtime"
 	"sync"
@@ -74,12 +75,13 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 		return err
 	}
 
+	_ = os.Remove(filepath.Join(p.Dir, "summaries")) // Releases up to 0.3.0 saved them there.
 	budget := telemetry.Budget{Bytes: cfg.Memory / 4, Upkeep: time.Duration(runtime.GOMAXPROCS(0)) * time.Minute / 4}
 	keeper := summary.New(summary.Config{
 		Self: p.Self.ID, Control: agent, Shards: shards, Budget: budget.Bytes, BackfillLimit: cfg.BackfillLimit,
 		Spare:     func() int64 { return spareMemory(cfg.Memory, st.Stats().Weight) },
 		SpillFile: filepath.Join(p.Dir, "steps"), SpillBytes: 4 * cfg.Memory,
-		File: filepath.Join(p.Dir, "summaries"), Logger: p.Logger, Registerer: p.Registry,
+		Logger: p.Logger, Registerer: p.Registry,
 	})
 	p.Defer(func() error { keeper.Close(); return nil })
 	shards.SetWarmth(keeper.CoversCopies)

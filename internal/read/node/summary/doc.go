@@ -21,7 +21,7 @@
 // never what an answer holds.
 //
 // A summary with no series on a shard has no part there. A restarted node recomputes while the other warm replica answers,
-// helped by what a clean stop has saved (save.go).
+// helped by what the last process has saved (saving.go).
 //
 // The files, by job:
 //
@@ -31,7 +31,8 @@
 //	upkeep               upkeep, cadence, seal, standby
 //	reads                read, visit, filter, open
 //	backfill and repair  warmer, missed, backfill, repair, run, runroom, pass
-//	stored steps         panes, slab, tidy, spill, save, restore
+//	stored steps         panes, slab, tidy, spill
+//	saved steps          meaning, root, saving, save, restore
 //
-// Lock order: part.mu, feed.mu, the store's; part.mu, spillFile.mu. warmer.mu is taken with none held.
+// Lock order: part.mu, feed.mu, the store's; saver.mu, part.mu or savings.mu, spillFile.mu. warmer.mu is taken with none held.
 package summary

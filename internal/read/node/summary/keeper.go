@@ -45,9 +45,7 @@ type Config struct {
 	Spare   func() int64     // further bytes that they may use for now; asked at each tick, and may be nil
 	Now     func() time.Time // the default is time.Now
 	Cores   *sched.Cores     // by default the process'
-	// File is where Save writes, and where New looks for saved steps.
-	File string
-	// SpillFile is a file for old stored steps, of up to SpillBytes. With none, all stay in memory.
+	// SpillFile is a file for old stored steps, of up to SpillBytes. With none, all stay in memory, and none outlast the keeper.
 	SpillFile  string
 	SpillBytes int64
 	// BackfillLimit is for tests of young summaries. If set, backfill goes only this far back
@@ -72,6 +70,7 @@ type Keeper struct {
 	slowTime   allowance
 	runs       *semaphore.Weighted // bytes of the runs of backfill that are under way
 	savings    savings
+	saver      saver
 	spillFile  *spillFile
 	interner   interner
 	opened     int64
@@ -103,6 +102,9 @@ func New(cfg Config) *Keeper {
 	k.stop = stop
 	k.running.Go(func() { k.run(ctx) })
 	k.startWarmers(ctx)
+	saving, stopSaving := context.WithCancel(ctx)
+	k.saver.stop = stopSaving
+	k.running.Go(func() { k.saveNowAndThen(saving) })
 	return k
 }
 
@@ -120,23 +122,34 @@ func newKeeper(cfg Config) *Keeper {
 	}
 	k := &Keeper{cfg: cfg, batch: batchSize, evictions: map[plan.ID]eviction{}, reported: &state{}}
 	k.guard = contain.NewGuard()
+	k.saver.leavesOut = recent
 	k.helpers.cores = cfg.Cores
 	k.helpers.each = stripsPerHelper
 	k.runs = semaphore.NewWeighted(4 * runBytesOf(cfg.Budget))
 	k.warmer.wake, k.slowWarmer.wake = make(chan struct{}, 1), make(chan struct{}, 1)
 	k.state.Store(newState(cfg.Now().UnixMilli()))
 	k.opened = cfg.Now().UnixMilli()
-	if err := k.savings.open(cfg.File); err != nil {
-		cfg.Logger.Warn("computing the summaries whose saved steps cannot be read", "err", err)
-	}
 	if cfg.SpillFile != "" {
-		var err error
-		if k.spillFile, err = openSpillFile(cfg.SpillFile, cfg.SpillBytes); err != nil {
-			cfg.Logger.Warn("summaries keep all their steps in memory", "err", err)
-		}
+		k.openFile()
 	}
 	k.metrics = newMetrics(cfg.Registerer, k)
 	return k
+}
+
+func (k *Keeper) openFile() {
+	var err error
+	k.spillFile, err = openSpillFile(k.cfg.SpillFile, k.cfg.SpillBytes)
+	if err != nil {
+		k.cfg.Logger.Warn("summaries keep all their steps in memory", "err", err)
+		return
+	}
+	k.saver.indexed, err = k.savings.open(k.spillFile)
+	if err != nil {
+		k.cfg.Logger.Warn("computing all summaries again", "err", err)
+		_ = k.spillFile.file.Truncate(0) // If it fails, the next start finds the same fault.
+		return
+	}
+	k.cfg.Logger.Info("found saved summaries", "count", len(k.savings.parts), "meaning", meaning())
 }
 
 // Close stops the background work and waits for it.
@@ -146,8 +159,7 @@ func (k *Keeper) Close() {
 		s.gone.Store(true) // ends running backfills
 	}
 	k.running.Wait()
-	k.savings.close()
-	_ = k.spillFile.close() // The next start empties it.
+	_ = k.spillFile.close() // It is a cache.
 }
 
 func (k *Keeper) run(ctx context.Context) {

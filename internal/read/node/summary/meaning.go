@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// fingerprint is a hash of the packed steps that many leaves give over fixed samples. TestTheFingerprintIsThatOfTodaysResults
-	// fails until it is up to date, so a change to those results cannot keep the meaning.
-	fingerprint = "076fef42a8f69b46"
+	// fingerprint is a hash of the packed steps that many leaves give over fixed samples, and of their layout on disk.
+	// TestTheFingerprintIsThatOfTodaysResults fails until it is up to date, so a change to those cannot keep the meaning.
+	fingerprint = "52f1b078cfe60a6d"
 	// revision rises with each change to a step's value or layout that leaves the fingerprint as it is, such as the fix of a
 	// rare case, or of a summary's upkeep.
 	revision = 1

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/corpus"
@@ -40,6 +41,7 @@ func TestTheFingerprintIsThatOfTodaysResults(t *testing.T) {
 		withSteps += min(a.table.Len(), 1)
 		w.remove(id)
 	}
+	_, _ = hash.Write(appendSavedLayout(nil))
 	t.Logf("%d of %d leaves have steps", withSteps, len(leaves))
 	require.Greater(t, withSteps, max(150, len(leaves)*3/4))
 	require.Equal(t, fingerprint, fmt.Sprintf("%016x", hash.Sum64()),
@@ -123,4 +125,15 @@ func appendPacked(b []byte, table *partial.Table) []byte {
 		b = packer.Next(wire.AppendLabels(b, table.Labels(row)))
 	}
 	return wire.AppendStrings(b, packer.Texts)
+}
+
+// appendSavedLayout appends a saving and a slab in which no two fields are equal.
+func appendSavedLayout(b []byte) []byte {
+	sv := saving{
+		savingKey: savingKey{1, 2}, identity: "identity", span: span{3, 4}, floor: 5, kind: 6,
+		since: cluster.Position{Epoch: 7, Index: 8}, last: cluster.Position{Epoch: 9, Index: 10},
+		body: pointer{extent{11 * spillPage, 12 * spillPage}, 13, 14, 15}, slabs: []extent{{16 * spillPage, 17 * spillPage}},
+	}
+	sl := slab{start: 18, last: 19, texts: []string{"text"}, records: []record{{20, 21, 22}}, data: []byte{23}, size: 24, hash: 25, stamp: 26}
+	return appendSlab(sv.append(b), &sl)
 }

@@ -10,6 +10,7 @@ type metrics struct {
 	warmup    prometheus.Counter
 	evictions prometheus.Counter
 	restored  prometheus.Counter
+	saved     prometheus.Gauge
 }
 
 func newMetrics(reg prometheus.Registerer, k *Keeper) *metrics {
@@ -23,7 +24,7 @@ func newMetrics(reg prometheus.Registerer, k *Keeper) *metrics {
 		func() int64 { return int64(len(k.state.Load().refused)) })
 	gauge("tidemark_node_summary_bytes", "Memory held by summaries.", k.bytes.Load)
 	if k.spillFile != nil {
-		gauge("tidemark_node_summary_file_bytes", "Old steps of summaries that are on disk and not in memory.", k.spillFile.used.Load)
+		gauge("tidemark_node_summary_file_bytes", "Old steps of summaries that are on disk, with their index.", k.spillFile.used.Load)
 	}
 	gauge("tidemark_node_summary_budget_bytes", "Memory that summaries may hold.", k.Budget)
 	gauge("tidemark_node_summary_jobs", "Warm-up and repair jobs that are waiting.", func() int64 { return int64(k.warmer.len() + k.slowWarmer.len()) })
@@ -36,7 +37,10 @@ func newMetrics(reg prometheus.Registerer, k *Keeper) *metrics {
 			Name: "tidemark_node_summary_warmup_seconds_total", Help: "Time that workers have spent on warm-up and repair.",
 		}),
 		restored: f.NewCounter(prometheus.CounterOpts{
-			Name: "tidemark_node_summary_restored_total", Help: "Summaries of a shard that took steps from what the last stop saved.",
+			Name: "tidemark_node_summary_restored_total", Help: "Summaries of a shard that took steps from what the last process saved.",
+		}),
+		saved: f.NewGauge(prometheus.GaugeOpts{
+			Name: "tidemark_node_summaries_saved", Help: "Summaries of a shard that were in this process' last save.",
 		}),
 		evictions: f.NewCounter(prometheus.CounterOpts{
 			Name: "tidemark_node_summary_evictions_total", Help: "Summaries that lost their coverage because the budget was full.",

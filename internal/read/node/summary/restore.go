@@ -11,10 +11,10 @@ import (
 )
 
 // A saved step is still right if the shard's log is the one that it was computed from, and has had no sample at or before that
-// step since. The store tells both. So a part starts as any other, backfills as far as the newest such step, and then takes the
+// step since, no deletion and no metric that left. The store tells all that. So a part starts as any other, backfills as far as the newest such step, and then takes the
 // rest from the file.
 const (
-	// savedFor is how long after a start the file is kept.
+	// savedFor is how long after a start a saving waits for its part.
 	savedFor = 600_000
 	// savedSlack is how much further that backfill goes, since the store's bound can get older meanwhile.
 	savedSlack = 30_000
@@ -37,6 +37,8 @@ func (p *part) goodUntilLocked(sv *saving) (until int64, sure bool) {
 	until, reached := min(sv.to, p.completeLocked()), sh.Position().Index >= sv.last.Index
 	_, holds := sh.Oldest(metric, sv.last)
 	switch oldest, follows := sh.Oldest(metric, sv.since); {
+	case sh.LastRemoval() > sv.since.Index:
+		return never, true
 	case holds && follows:
 		return min(until, max(oldest, never)-1), true
 	case reached:
@@ -47,7 +49,7 @@ func (p *part) goodUntilLocked(sv *saving) (until int64, sure bool) {
 
 // aim returns how far a part's next run should go, given the oldest time that it needs.
 func (k *Keeper) aim(p *part, oldest int64) int64 {
-	sv := k.savings.find(p)
+	sv := k.savingOf(p)
 	if sv == nil {
 		return oldest
 	}
@@ -67,7 +69,7 @@ type offer struct {
 
 // mayRestore returns nil unless saved steps would extend a part's coverage towards oldest.
 func (k *Keeper) mayRestore(p *part, oldest int64, sc *scratch) *offer {
-	sv := k.savings.find(p)
+	sv := k.savingOf(p)
 	if sv == nil {
 		return nil
 	}
@@ -97,14 +99,11 @@ func (k *Keeper) restore(p *part, oldest int64, sc *scratch) bool {
 		return false
 	}
 	sv, wanted := offer.saving, offer.wanted
-	b, err := k.savings.take(sv)
-	var (
-		slabs  []*slab
-		groups *partial.Table
-	)
-	if err == nil {
-		slabs, groups, err = p.loadSlabs(b, wanted, sc)
+	if !k.savings.take(sv) {
+		return false
 	}
+	defer k.spillFile.release(sv.extents()...)
+	slabs, groups, err := p.loadSlabs(sv, wanted, sc)
 	defer func() {
 		for _, sl := range slabs {
 			k.spillFile.release(sl.extent)
@@ -136,40 +135,75 @@ func (k *Keeper) restore(p *part, oldest int64, sc *scratch) bool {
 
 func (p *part) fitsLocked(sv *saving, wanted span) bool {
 	until, sure := p.goodUntilLocked(sv)
-	return sure && p.usableLocked() && wanted.from <= wanted.to && wanted.to <= until && p.lo == wanted.to+1
+	isRight := sure && wanted.to <= until && p.floor >= sv.floor // The floor falls only if every clock was wrong.
+	adjoins := wanted.from <= wanted.to && p.lo == wanted.to+1
+	return isRight && adjoins && p.usableLocked()
 }
 
-// loadSlabs decodes the wanted steps of saved slabs. It also returns a table that only lists their groups.
-func (p *part) loadSlabs(saved []byte, wanted span, sc *scratch) (slabs []*slab, groups *partial.Table, err error) {
-	s, r := p.summary, wire.NewReader(saved)
+// loadSlabs returns the wanted steps of a saving, whose extents the caller holds. It also returns a table that only lists their
+// groups. The slabs hold their own extents, also after an error.
+func (p *part) loadSlabs(sv *saving, wanted span, sc *scratch) (slabs []*slab, groups *partial.Table, err error) {
+	s := p.summary
+	body, err := s.spillFile.readPointed(sv.body, nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	r := wire.NewReader(body)
 	groups = partial.New(s.leaf, p.paneOf(wanted.to))
 	for range r.Count() {
 		groups.Group(r.Labels())
 	}
-	for r.Len() > 0 && r.Err() == nil {
-		pane := p.paneOf(r.Varint())
-		b := s.newSlab(pane, wanted.to)
-		from := partial.Packing{Leaf: s.leaf, Grid: pane, Texts: r.Strings()}
+	var buf []byte
+	for extents := sv.slabs; r.Len() > 0; sc.pause() {
+		sl := readSlab(r)
+		if r.Err() != nil {
+			break
+		}
+		if len(sl.data) == 0 {
+			sl.extent = extents[0]
+			extents = extents[1:]
+		}
+		pane := p.paneOf(sl.start)
+		if pane.Within(wanted.from, wanted.to).N == 0 {
+			continue
+		}
+		if len(sl.data) == 0 {
+			buf, err = s.spillFile.readPointed(pointer{extent: sl.extent, size: sl.size, hash: sl.hash}, buf)
+			if err != nil {
+				return slabs, nil, err
+			}
+			sl.data = buf
+		}
 		// Steps before the window do no harm, since coverage never reaches them.
 		whole := pane.End() <= wanted.to && (pane.Start >= wanted.from || wanted.from <= s.start())
-		b.Texts = slices.Clip(from.Texts)
-		cut := partial.New(s.leaf, pane.Within(wanted.from, wanted.to))
-		for range r.Count() {
-			if group, packed := int32(r.Uvarint()), r.Bytes(); whole {
-				b.copy(group, packed)
-			} else {
-				lset := groups.Labels(int(group))
-				if cut.Grid().N > 0 {
-					row := cut.Group(lset)
-					cut.FoldPacked(row, &from, lset, packed)
-					b.Add(cut, row)
-					b.next(group)
-					sc.pause()
-				}
-			}
+		switch {
+		case !whole:
+			sl = p.cutSlab(sl, groups, wanted, sc)
+		case sl.extent.size == 0:
+			sl.data = slices.Clone(sl.data)
+		default: // It stays where it is.
+			sl.data = nil
+			sl.offered = true
+			s.spillFile.hold(sl.extent)
 		}
-		slabs = append(slabs, b.finish(s.spillFileFor(b.slab.last)))
-		sc.pause()
+		slabs = append(slabs, sl)
 	}
 	return slabs, groups, r.Err()
+}
+
+// cutSlab returns a new slab with the wanted steps of one whose data is at hand.
+func (p *part) cutSlab(sl *slab, groups *partial.Table, wanted span, sc *scratch) *slab {
+	s, pane := p.summary, p.paneOf(sl.start)
+	b := s.newSlab(pane, wanted.to)
+	from := partial.Packing{Leaf: s.leaf, Grid: pane, Texts: sl.texts}
+	cut := partial.New(s.leaf, pane.Within(wanted.from, wanted.to))
+	for _, r := range sl.records {
+		lset := groups.Labels(int(r.group))
+		row := cut.Group(lset)
+		cut.FoldPacked(row, &from, lset, sl.data[r.at:][:r.size])
+		b.Add(cut, row)
+		b.next(r.group)
+		sc.pause()
+	}
+	return b.finish(s.spillFileFor(b.slab.last))
 }

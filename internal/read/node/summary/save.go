@@ -1,242 +1,271 @@
 package summary
 
 import (
-	"bufio"
+	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
-	"io"
-	"io/fs"
-	"os"
 	"slices"
 	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/plan"
-	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/wire"
 )
 
-// A node that stops cleanly saves its stored steps, so that the next start need not compute hours or days of them again. The
-// file is a cache. It is not synced, it is removed as soon as it is opened, and only a build with the same meaning uses it.
-// docs/internals/formats/saved-summaries.md describes it.
+const (
+	// The wait between two saves doubles from firstSaveAfter to saveEvery, since most warm-up follows a start.
+	firstSaveAfter = 10 * time.Second
+	saveEvery      = 5 * time.Minute
+	// bodiesAtOnce bytes of savings' bodies share an extent.
+	bodiesAtOnce = 256 << 10
+)
 
-// saving describes one part's saved panes.
-type saving struct {
-	shard   cluster.ShardID
-	id      plan.ID
-	summary string // its leaf and window
-	// The steps in the span reflect all that the log had up to since, and perhaps more up to last.
-	span
-	since, last cluster.Position
-	floor       int64
-	kind        partial.Kind
+var errNoRoom = errors.New("the file of steps is full, or cannot be written")
 
-	offset, size int64 // of the panes and their checksum, in the file
+// saver writes the spill file's index.
+type saver struct {
+	stop      context.CancelFunc // ends the saves in the background; nil if there are none
+	leavesOut int64              // the age of the steps that those leave out
+
+	mu sync.Mutex // held for a whole save
+	// indexed is held for the index that the root names, so that a crash finds all of that in place.
+	indexed []extent
 }
 
-func (s *summary) identity() string { return string(s.window.Append(s.leaf.Append(nil))) }
-
-func (sv *saving) append(b []byte) []byte {
-	b = wire.AppendString(binary.AppendUvarint(binary.AppendUvarint(b, uint64(sv.shard)), uint64(sv.id)), sv.summary)
-	b = sv.last.Append(sv.since.Append(binary.AppendVarint(binary.AppendVarint(b, sv.from), sv.to)))
-	return binary.AppendUvarint(binary.AppendVarint(b, sv.floor), uint64(sv.kind))
+// Save lets the next start take all stored steps, and is the last save.
+func (k *Keeper) Save() error {
+	if k.saver.stop != nil {
+		k.saver.stop()
+	}
+	return k.save(context.Background(), true)
 }
 
-func readSaving(b []byte) (*saving, error) {
-	r := wire.NewReader(b)
-	return &saving{
-		shard: cluster.ShardID(r.Uvarint()), id: plan.ID(r.Uvarint()), summary: r.String(), span: span{r.Varint(), r.Varint()},
-		since: cluster.ReadPosition(r), last: cluster.ReadPosition(r), floor: r.Varint(), kind: partial.Kind(r.Uvarint()),
-	}, r.Done()
+func (k *Keeper) saveNowAndThen(ctx context.Context) {
+	for wait := firstSaveAfter; pulse.Sleep(ctx, wait); wait = min(2*wait, saveEvery) {
+		if err := k.save(ctx, false); err != nil && ctx.Err() == nil {
+			k.cfg.Logger.Warn("cannot save the summaries, so more would be computed after a crash", "err", err)
+		}
+	}
 }
 
-// Save writes the stored steps to Config.File, for the next start.
-func (k *Keeper) Save() (err error) {
-	file, err := os.OpenFile(k.cfg.File, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
+// save replaces the index. Unless it is the last, it gives way to other work, syncs, and leaves out the recent steps. Those are
+// the ones that still change, and a part's first run of backfill computes them anyway.
+func (k *Keeper) save(ctx context.Context, isLast bool) error {
+	if k.spillFile == nil {
+		return nil
+	}
+	k.saver.mu.Lock()
+	defer k.saver.mu.Unlock()
+	w := &indexWriter{file: k.spillFile}
+	defer func() { k.spillFile.release(w.held...) }()
+	k.listParts(ctx, w, isLast)
+	if err := ctx.Err(); err != nil { // Parts may be missing.
 		return err
 	}
-	defer func() {
-		if err = errors.Join(err, file.Close()); err != nil {
-			err = errors.Join(err, os.Remove(k.cfg.File))
+	index := w.finish()
+	if len(w.held)+len(k.saver.indexed) == 0 {
+		return w.err
+	}
+	if !isLast {
+		if err := k.spillFile.file.Sync(); err != nil {
+			return err
 		}
-	}()
-	w := bufio.NewWriterSize(file, 1<<20)
-	writeFrame(w, []byte(meaning()))
-	var panes []byte
+	}
+	if err := k.spillFile.writeRoot(meaning(), index); err != nil {
+		return err
+	}
+	k.saver.indexed, w.held = w.held, k.saver.indexed
+	k.metrics.saved.Set(float64(w.count))
+	if isLast {
+		return w.err
+	}
+	return errors.Join(w.err, k.spillFile.file.Sync()) // The old index's space is used again only after this.
+}
+
+// listParts adds a saving for each part. What the last process saved stays listed until its part has taken or outgrown it, so a
+// crash during warm-up loses nothing.
+func (k *Keeper) listParts(ctx context.Context, w *indexWriter, isLast bool) {
+	worker := k.cfg.Cores.Begin(sched.WarmUp)
+	defer worker.End()
+	inherited := k.savings.share()
+	var body []byte
 	for _, f := range k.state.Load().feeds {
-		k.workOn(f, newScratch(f), func(sc *scratch) {
+		sc := newScratch(f)
+		if !isLast {
+			sc.ctx = ctx
+			sc.worker = worker
+		}
+		k.workOn(f, sc, func(sc *scratch) {
 			for _, p := range f.snapshot(nil) {
-				var sv *saving
-				sv, panes = p.save(panes[:0], sc)
-				if sv != nil && !f.spoiled.Load() {
-					writeFrame(w, sv.append(nil))
-					writeFrame(w, panes)
+				until := int64(forever)
+				if !isLast {
+					until = p.summary.edge() - k.saver.leavesOut
 				}
+				old := inherited[p.savingKey()]
+				if ctx.Err() != nil || until < p.summary.start() || (old != nil && p.cold.Load()) {
+					continue
+				}
+				var sv *saving
+				sv, body = p.save(body[:0], until, sc)
+				if sv == nil {
+					continue
+				}
+				sv.identity = k.identityOf(p)
+				w.add(sv, body)
+				if old != nil {
+					k.spillFile.release(old.extents()...)
+					delete(inherited, old.savingKey)
+				}
+				sc.pause()
 			}
 		})
 	}
-	return w.Flush()
+	w.flush()
+	for _, sv := range inherited {
+		w.list(sv)
+	}
 }
 
-// save appends the panes. It returns nil if no step is complete.
-func (p *part) save(b []byte, sc *scratch) (*saving, []byte) {
+// save appends the body of a saving of the steps up to a time, and holds the extents of its slabs. It returns nil if no step is complete.
+func (p *part) save(b []byte, until int64, sc *scratch) (*saving, []byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	s := p.summary
-	since := p.store().Position()
-	if !p.usableLocked() || s.window.Step == 0 || !p.feed.follow() || p.blind.Load() {
+	sv := p.describeLocked(until, sc)
+	if sv == nil {
 		return nil, b
+	}
+	s := p.summary
+	b = binary.AppendUvarint(b, uint64(len(p.groups)))
+	for i := range p.groups {
+		b = wire.AppendLabels(b, p.groups[i].labels)
+	}
+	for _, sl := range overlapping(s, p.slabs, sv.from, sv.to) {
+		b = appendSlab(b, sl)
+		if sl.data == nil {
+			sv.slabs = append(sv.slabs, sl.extent)
+		}
+	}
+	s.spillFile.hold(sv.slabs...)
+
+	// In the background, reads may go first from here on. If the panes change meanwhile, the saving ends before those that are left.
+	edits := p.edits
+	goOn := func() bool { return sc.worker == nil || (p.makeWayLocked(sc) && p.edits == edits) }
+	for _, pn := range slices.Clone(overlapping(s, p.panes, sv.from, sv.to)) {
+		packed, _ := p.mergeLocked(pn.start, pn.table, nil, goOn) // It fails only on a slab.
+		if packed == nil {
+			sv.to = pn.start - 1
+			break
+		}
+		if sl := packed.finish(nil); len(sl.records) > 0 {
+			b = appendSlab(b, sl)
+		}
+	}
+	if sv.from > sv.to || p.feed.spoiled.Load() {
+		s.spillFile.release(sv.slabs...)
+		return nil, b
+	}
+	return sv, b
+}
+
+// describeLocked takes in the news, and returns a saving with no steps yet.
+func (p *part) describeLocked(until int64, sc *scratch) *saving {
+	since := p.store().Position()
+	if !p.usableLocked() || p.summary.window.Step == 0 || p.awaitsPurge() {
+		return nil
+	}
+	if !p.feed.follow() || p.blind.Load() {
+		return nil
 	}
 	p.absorbLocked(sc)
 	sv := &saving{
-		shard: p.feed.shard.id, id: s.id, summary: s.identity(), span: span{p.from, p.completeLocked()},
-		since: since, last: p.store().Position(), floor: p.floor, kind: s.kind.Load(),
+		savingKey: p.savingKey(),
+		span:      span{p.from, min(p.completeLocked(), until)},
+		since:     since,
+		last:      p.store().Position(),
+		floor:     p.floor,
+		kind:      p.summary.kind.Load(),
 	}
 	for _, d := range p.dirty {
 		sv.to = min(sv.to, d.from-1)
 	}
 	if sv.from > sv.to {
-		return nil, b
-	}
-	b = binary.AppendUvarint(b, uint64(len(p.groups)))
-	for i := range p.groups {
-		b = wire.AppendLabels(b, p.groups[i].labels)
-	}
-	var buf []byte
-	slabs := slices.Clone(overlapping(s, p.slabs, sv.from, sv.to))
-	for _, pn := range overlapping(s, p.panes, sv.from, sv.to) {
-		packed, _ := p.mergeLocked(pn.start, pn.table, nil, func() bool { return true }) // It fails only on a slab.
-		slabs = append(slabs, packed.finish(nil))
-	}
-	for _, sl := range slabs {
-		b = binary.AppendUvarint(wire.AppendStrings(binary.AppendVarint(b, sl.start), sl.texts), uint64(len(sl.records)))
-		r, err := s.openSlab(sl, len(sl.records), &buf)
-		for i := 0; i < len(sl.records) && err == nil; i++ {
-			var packed []byte
-			packed, err = r.read(i)
-			b = wire.AppendBytes(binary.AppendUvarint(b, uint64(sl.records[i].group)), packed)
-		}
-		if err != nil { // The next start computes this part.
-			return nil, b
-		}
-	}
-	return sv, b
-}
-
-const lengthSize, checksumSize = 8, 4
-
-// writeFrame leaves its errors for w.Flush.
-func writeFrame(w *bufio.Writer, b []byte) {
-	_, _ = w.Write(binary.LittleEndian.AppendUint64(nil, uint64(len(b)+checksumSize)))
-	_, _ = w.Write(b)
-	_, _ = w.Write(binary.LittleEndian.AppendUint32(nil, wire.Checksum(b)))
-}
-
-// savings is the file that the last stop left. The zero value has none. It is safe for concurrent use.
-type savings struct {
-	mu    sync.Mutex
-	file  *os.File
-	parts map[savingKey]*saving
-	reach map[cluster.ShardID]uint64 // the last log index of any of a shard's
-}
-
-type savingKey struct {
-	shard cluster.ShardID
-	id    plan.ID
-}
-
-var errSavingDamaged = errors.New("the saved summaries are damaged")
-
-// open lists what a file holds, as far as it can be read, and removes its name.
-func (ss *savings) open(path string) error {
-	file, err := os.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err != nil {
-		return err
 	}
-	ss.file, ss.parts, ss.reach = file, map[savingKey]*saving{}, map[cluster.ShardID]uint64{}
-	info, err := file.Stat()
-	if err = errors.Join(err, os.Remove(path)); err != nil {
-		return err
-	}
-	var at int64
-	next := func() (offset, size int64, err error) {
-		var length [lengthSize]byte
-		_, err = file.ReadAt(length[:], at)
-		offset, size = at+lengthSize, int64(binary.LittleEndian.Uint64(length[:]))
-		at = offset + size
-		if err == nil && (size < checksumSize || size > info.Size()-offset) {
-			err = errSavingDamaged
-		}
-		return offset, size, err
-	}
-	read := func() ([]byte, error) {
-		offset, size, err := next()
-		if err != nil {
-			return nil, err
-		}
-		return readFrame(file, offset, size)
-	}
-	if written, err := read(); err != nil || string(written) != meaning() {
-		return err
-	}
-	for at < info.Size() {
-		b, err := read()
-		if err != nil {
-			return err
-		}
-		sv, err := readSaving(b)
-		if err == nil {
-			sv.offset, sv.size, err = next()
-		}
-		if err != nil {
-			return err
-		}
-		ss.parts[savingKey{sv.shard, sv.id}], ss.reach[sv.shard] = sv, max(ss.reach[sv.shard], sv.last.Index)
-	}
-	return nil
+	return sv
 }
 
-func readFrame(file io.ReaderAt, offset, size int64) ([]byte, error) {
-	b := make([]byte, size)
-	if _, err := file.ReadAt(b, offset); err != nil {
-		return nil, fmt.Errorf("reading the saved summaries: %w", err)
-	}
-	b, sum := b[:size-checksumSize], binary.LittleEndian.Uint32(b[size-checksumSize:])
-	if wire.Checksum(b) != sum {
-		return nil, errSavingDamaged
-	}
-	return b, nil
+// awaitsPurge reports whether the steps may hold samples of a metric that has moved away. No log entry tells when those go.
+// Once they have, the feed is lost at its next look.
+func (p *part) awaitsPurge() bool {
+	sh := p.store()
+	return slices.ContainsFunc(sh.Moves().Metrics(), func(metric string) bool {
+		return cluster.AllowsMetric(p.summary.leaf.Matchers, metric) && !sh.Purged(metric)
+	})
 }
 
-// find returns nil if nothing is saved for a part.
-func (ss *savings) find(p *part) *saving {
-	ss.mu.Lock()
-	defer ss.mu.Unlock()
-	if sv := ss.parts[savingKey{p.feed.shard.id, p.summary.id}]; sv != nil && sv.summary == p.summary.identity() {
-		return sv
-	}
-	return nil
+// indexWriter builds an index. It takes over the extents that are held for each saving.
+type indexWriter struct {
+	file    *spillFile
+	index   []byte
+	count   int
+	held    []extent
+	bodies  []byte
+	pending []*saving // whose bodies those are
+	err     error     // set if savings were left out
 }
 
-// take returns a saving's panes, which can be had once.
-func (ss *savings) take(sv *saving) ([]byte, error) {
-	ss.mu.Lock()
-	file := ss.file
-	delete(ss.parts, savingKey{sv.shard, sv.id})
-	ss.mu.Unlock()
-	return readFrame(file, sv.offset, sv.size)
+// add takes a saving whose body is not in the file yet.
+func (w *indexWriter) add(sv *saving, body []byte) {
+	sv.body = pointer{offset: int64(len(w.bodies)), size: int64(len(body)), hash: xxhash.Sum64(body)}
+	w.bodies = append(w.bodies, body...)
+	w.pending = append(w.pending, sv)
+	if len(w.bodies) >= bodiesAtOnce {
+		w.flush()
+	}
 }
 
-// close frees the file's space. A take that is under way fails.
-func (ss *savings) close() {
-	ss.mu.Lock()
-	defer ss.mu.Unlock()
-	if ss.parts != nil {
-		_ = ss.file.Close() // It was only read.
-		ss.parts = nil
+// flush writes the bodies. If there is no room, their savings are left out.
+func (w *indexWriter) flush() {
+	if len(w.pending) == 0 {
+		return
 	}
+	e, written := w.file.write(w.bodies)
+	for _, sv := range w.pending {
+		if !written {
+			w.file.release(sv.slabs...)
+			w.err = errNoRoom
+			continue
+		}
+		sv.body.extent = e
+		w.file.hold(e)
+		w.list(sv)
+	}
+	w.file.release(e)
+	w.bodies = w.bodies[:0]
+	w.pending = w.pending[:0]
+}
+
+func (w *indexWriter) list(sv *saving) {
+	w.index = sv.append(w.index)
+	w.held = append(w.held, sv.extents()...)
+	w.count++
+}
+
+// finish writes the index. If there is no room, the index is empty, so that the old one's space is freed all the same.
+func (w *indexWriter) finish() pointer {
+	if w.count == 0 {
+		return pointer{}
+	}
+	e, written := w.file.write(w.index)
+	if !written {
+		w.file.release(w.held...)
+		*w = indexWriter{err: errNoRoom}
+		return pointer{}
+	}
+	w.held = append(w.held, e)
+	return pointer{extent: e, size: int64(len(w.index)), hash: xxhash.Sum64(w.index)}
 }

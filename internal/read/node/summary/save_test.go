@@ -1,15 +1,19 @@
 package summary
 
 import (
+	"bytes"
 	"fmt"
+	"math"
 	"os"
-	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/oracle"
 	"harborline.example/tidemark/internal/wire"
@@ -17,12 +21,37 @@ import (
 
 // restart saves the summaries, calls meanwhile, and starts a new keeper.
 func (w *world) restart(meanwhile func()) {
-	w.cfg.File = filepath.Join(w.TempDir(), "summaries")
 	require.NoError(w, w.Save())
-	w.savings.close()
+	w.crash(meanwhile)
+}
+
+// crash is restart with no last save.
+func (w *world) crash(meanwhile func()) {
+	require.NoError(w, w.spillFile.close())
 	meanwhile()
 	w.open(w.cfg)
-	require.NoFileExists(w, w.cfg.File)
+}
+
+func (w *world) fileBytes() []byte {
+	b, err := os.ReadFile(w.cfg.SpillFile)
+	require.NoError(w, err)
+	return b
+}
+
+func (w *world) editFile(change func([]byte) []byte) {
+	require.NoError(w, os.WriteFile(w.cfg.SpillFile, change(w.fileBytes()), 0o600))
+}
+
+// deleteSamples deletes a pod's samples in a range.
+func (w *world) deleteSamples(pod string, from, to int64) {
+	for _, sh := range w.shards {
+		sh.Entry((&batch.Deletion{Selectors: [][]*labels.Matcher{{equal("pod", pod)}}, MinT: from, MaxT: to}).Append(nil))
+	}
+	for _, s := range w.written {
+		if s.Metric.Get("pod") == pod {
+			s.Floats = slices.DeleteFunc(s.Floats, func(p promql.FPoint) bool { return from <= p.T && p.T <= to })
+		}
+	}
 }
 
 func (w *world) restored() int { return int(testutil.ToFloat64(w.metrics.restored)) }
@@ -88,10 +117,12 @@ func TestHistoriesCatchSavedStepsThatIgnoreLaterWrites(t *testing.T) {
 }
 
 func TestSavedStepsAreUsedOnlyWhenTheyAreSound(t *testing.T) {
-	edit := func(w *world, change func([]byte) []byte) {
-		b, err := os.ReadFile(w.cfg.File)
-		require.NoError(w, err)
-		require.NoError(w, os.WriteFile(w.cfg.File, change(b), 0o600))
+	flip := func(at func(*world) int64) func(*world) {
+		return func(w *world) { w.editFile(func(b []byte) []byte { b[at(w)] ^= 1; return b }) }
+	}
+	// The index of one saving holds its slabs, then its body, and then itself.
+	fromEnd := func(i int) func(*world) int64 {
+		return func(w *world) int64 { return rootSize + w.saver.indexed[len(w.saver.indexed)-i].at + 9 }
 	}
 	for name, c := range map[string]struct {
 		meanwhile func(*world)
@@ -100,17 +131,21 @@ func TestSavedStepsAreUsedOnlyWhenTheyAreSound(t *testing.T) {
 		"as it was":      {func(*world) {}, 1},
 		"an old sample":  {func(w *world) { w.write(pod(0), epoch-hour+1, 0) }, 1},
 		"a higher floor": {func(w *world) { w.sweep(epoch - 2*hour) }, 1},
+		"a deletion":     {func(w *world) { w.deleteSamples(pod(0).Get("pod"), never, epoch-2*hour) }, 0},
 		"another meaning": {func(w *world) {
-			edit(w, func(b []byte) []byte {
-				first := b[lengthSize:][:len(meaning())]
-				first[0]++
-				wire.AppendChecksum(first)
+			w.editFile(func(b []byte) []byte {
+				b[bytes.Index(b, []byte(fingerprint))]++
+				wire.AppendChecksum(b[:rootSize-checksumSize])
 				return b
 			})
 		}, 0},
-		"a changed bit": {func(w *world) { edit(w, func(b []byte) []byte { b[len(b)-99] ^= 1; return b }) }, 0},
-		"a torn file":   {func(w *world) { edit(w, func(b []byte) []byte { return b[:len(b)-9] }) }, 0},
-		"an empty file": {func(w *world) { edit(w, func([]byte) []byte { return nil }) }, 0},
+		"another cluster":            {func(w *world) { w.Map().Cluster = "another" }, 0},
+		"a changed bit in the root":  {flip(func(*world) int64 { return 99 }), 0},
+		"a changed bit in the index": {flip(fromEnd(1)), 0},
+		"a changed bit in the body":  {flip(fromEnd(2)), 0},
+		"a changed bit in a slab":    {flip(fromEnd(4)), 0},
+		"a torn file":                {func(w *world) { w.editFile(func(b []byte) []byte { return b[:len(b)-spillPage] }) }, 0},
+		"an empty file":              {func(w *world) { w.editFile(func([]byte) []byte { return nil }) }, 0},
 		"a log that was cut": {func(w *world) {
 			w.shards, w.written = newWorld(w, 1, Config{}).shards, map[string]*promql.Series{}
 			clear(w.refs)
@@ -126,6 +161,7 @@ func TestSavedStepsAreUsedOnlyWhenTheyAreSound(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w, l := newWorld(t, 1, Config{}), sumOf(true, "service")
 			w.fleet(3, 4*hour)
+			w.fill(pod(3), epoch-4*hour, func(i int64) float64 { return math.Sqrt(float64(i)) }) // so that slabs are spilled
 			id := w.add(l, plan.Window{Step: step, Span: 3 * hour})
 			w.settle()
 			w.restart(func() { c.meanwhile(w) })
@@ -139,14 +175,15 @@ func TestSavedStepsAreUsedOnlyWhenTheyAreSound(t *testing.T) {
 // The node starts its summaries before it has replayed its log as far as they were saved.
 func TestASeriesThatIsReplayedAfterTheStartIsCountedOnce(t *testing.T) {
 	l, late := sumOf(true), func(w *world) { w.fill(pod(9), epoch-30*minute, counter) }
-	before := newWorld(t, 1, Config{File: filepath.Join(t.TempDir(), "summaries")})
+	before := newWorld(t, 1, Config{})
 	before.fleet(2, hour)
 	late(before)
 	id := before.add(l, anHour())
 	before.settle()
 	require.NoError(t, before.Save())
 
-	w := newWorld(t, 1, Config{File: before.cfg.File})
+	w := newWorld(t, 1, Config{})
+	w.crash(func() { w.cfg.SpillFile = before.cfg.SpillFile })
 	w.fleet(2, hour)
 	w.add(l, anHour())
 	w.settle()

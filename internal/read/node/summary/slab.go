@@ -8,6 +8,8 @@ import (
 	"sync"
 	"unsafe"
 
+	"github.com/cespare/xxhash/v2"
+
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/node/summary/tight"
 	"harborline.example/tidemark/internal/read/shared/partial"
@@ -24,9 +26,12 @@ type slab struct {
 	data    []byte   // nil once it is in the spill file
 	extent  extent
 	size    int64
+	hash    uint64 // of the bytes in the extent
 	offered bool   // to the spill file
 	stamp   uint32 // is in the checksums, so that what an extent held before does not pass
 }
+
+const checksumSize = 4
 
 // record is where a group's packed steps lie in a slab. Their checksum follows.
 type record struct {
@@ -117,7 +122,9 @@ func (b *slabBuilder) finish(to *spillFile) *slab {
 	sl.offered = to != nil
 	var spilled bool
 	sl.extent, spilled = to.put(b.packed)
-	if !spilled {
+	if spilled {
+		sl.hash = xxhash.Sum64(b.packed)
+	} else {
 		sl.data = slices.Clone(b.packed)
 	}
 	return sl

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"sync"
@@ -22,8 +23,8 @@ const (
 
 var errSpillFile = fmt.Errorf("%w, since its steps cannot be read back from their file", serve.ErrSummaryLost)
 
-// spillFile is a file for the stored steps that few reads want. It is a cache of what samples give, so it is never synced, and a
-// start empties it. It is safe for concurrent use. A nil spill file takes nothing.
+// spillFile is a file for the stored steps that few reads want, and for the index by which the next process finds them. It is a
+// cache of what samples give. It is safe for concurrent use. A nil spill file takes nothing.
 type spillFile struct {
 	file   *os.File
 	limit  int64
@@ -36,36 +37,68 @@ type spillFile struct {
 	writing sync.RWMutex
 
 	mu     sync.Mutex
-	length int64    // of the file
+	length int64    // of the file, after the root
 	free   []extent // by place; none touch each other or the end
 	end    int64
+	shared map[int64]int32 // by an extent's place: its holders besides one
 }
 
-// extent is whole pages of the file. The zero value is none.
+// extent is whole pages of the file, counted from the end of the root. It is written once, and is free when its last holder has
+// released it. The zero value is none.
 type extent struct{ at, size int64 }
 
+// openSpillFile returns a file that counts as free, except for what claim is then given.
 func openSpillFile(path string, limit int64) (*spillFile, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	return &spillFile{file: file, limit: limit, least: leastSpilled}, nil
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	s := &spillFile{file: file, limit: limit, least: leastSpilled, length: max(info.Size()-rootSize, 0), shared: map[int64]int32{}}
+	s.stamps.Store(rand.Uint32()) // Earlier processes' slabs are still there.
+	return s, nil
+}
+
+// claim holds extents that an earlier process wrote, as often as each is listed. The file must have no other.
+func (s *spillFile) claim(extents []extent) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	slices.SortFunc(extents, func(a, b extent) int { return cmp.Compare(a.at, b.at) })
+	for _, e := range extents {
+		if e.at < s.end {
+			s.shared[e.at]++
+			continue
+		}
+		if e.at > s.end {
+			s.free = append(s.free, extent{s.end, e.at - s.end})
+		}
+		s.end = e.at + e.size
+		s.used.Add(e.size)
+	}
 }
 
 func (s *spillFile) close() error {
 	if s == nil {
 		return nil
 	}
-	return errors.Join(s.file.Close(), os.Remove(s.file.Name()))
+	return s.file.Close()
 }
 
 func (s *spillFile) takes(size int) bool { return s != nil && size >= s.least }
 
-// put writes b, and returns false if there is no room for it. It may write to b's spare capacity.
+// put is write for a slab, which may be too small to be worth it.
 func (s *spillFile) put(b []byte) (extent, bool) {
 	if !s.takes(len(b)) {
 		return extent{}, false
 	}
+	return s.write(b)
+}
+
+// write returns an extent with b, which the caller holds, or false if there is no room. It may write to b's spare capacity.
+func (s *spillFile) write(b []byte) (extent, bool) {
 	b = append(b, make([]byte, -len(b)&(spillPage-1))...)
 	s.writing.RLock()
 	defer s.writing.RUnlock()
@@ -73,7 +106,7 @@ func (s *spillFile) put(b []byte) (extent, bool) {
 	if !ok {
 		return extent{}, false
 	}
-	if _, err := s.file.WriteAt(b, e.at); err != nil {
+	if _, err := s.file.WriteAt(b, rootSize+e.at); err != nil {
 		s.release(e)
 		return extent{}, false
 	}
@@ -81,7 +114,7 @@ func (s *spillFile) put(b []byte) (extent, bool) {
 }
 
 func (s *spillFile) read(b []byte, at int64) error {
-	if _, err := s.file.ReadAt(b, at); err != nil {
+	if _, err := s.file.ReadAt(b, rootSize+at); err != nil {
 		return fmt.Errorf("%w: %w", errSpillFile, err)
 	}
 	return nil
@@ -113,13 +146,34 @@ func (s *spillFile) mayReach(size int64) bool {
 	return size <= s.limit && syscall.Statfs(s.file.Name(), &disk) == nil && 4*uint64(size) <= disk.Bavail*uint64(disk.Bsize)
 }
 
-func (s *spillFile) release(e extent) {
-	if e.size == 0 {
+// hold adds a holder to extents that have one.
+func (s *spillFile) hold(extents ...extent) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, e := range extents {
+		s.shared[e.at]++
+	}
+}
+
+func (s *spillFile) release(extents ...extent) {
+	for _, e := range extents {
+		if e.size > 0 {
+			s.releaseOne(e)
+		}
+	}
+}
+
+func (s *spillFile) releaseOne(e extent) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if others := s.shared[e.at]; others > 1 {
+		s.shared[e.at]--
+		return
+	} else if others == 1 {
+		delete(s.shared, e.at)
 		return
 	}
 	s.used.Add(-e.size)
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	from, _ := slices.BinarySearchFunc(s.free, e.at, func(gap extent, at int64) int { return cmp.Compare(gap.at, at) })
 	to := from
 	if to < len(s.free) && s.free[to].at == e.at+e.size {
@@ -151,6 +205,6 @@ func (s *spillFile) trim() {
 	}
 	s.mu.Unlock()
 	if worth {
-		_ = s.file.Truncate(end) // If it fails, the file is only longer than it need be.
+		_ = s.file.Truncate(rootSize + end) // If it fails, the file is only longer than it need be.
 	}
 }

@@ -50,7 +50,7 @@ func TestASpillFileGivesBackWhatItTookAndReusesItsRoom(t *testing.T) {
 	require.Positive(t, refused)
 	info, err := s.file.Stat()
 	require.NoError(t, err)
-	require.Zero(t, info.Size())
+	require.EqualValues(t, rootSize, info.Size())
 }
 
 // noisyPods adds a summary of six hours whose steps hardly pack.
@@ -83,7 +83,7 @@ func TestADamagedSpillFileCostsOnlyTime(t *testing.T) {
 			id, g := noisyPods(w), w.last(6*hour, step)
 			b, err := os.ReadFile(w.cfg.SpillFile)
 			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(w.cfg.SpillFile, damage(b), 0o600))
+			require.NoError(t, os.WriteFile(w.cfg.SpillFile, append(b[:rootSize], damage(b[rootSize:])...), 0o600))
 
 			_, err = w.Reader(&shardapi.Read{Leaf: l, Grid: g, Summary: id})(t.Context(), partial.New(l, g), w.shards[0].Shard, new(shardapi.Attest))
 			require.ErrorIs(t, err, serve.ErrSummaryLost)
