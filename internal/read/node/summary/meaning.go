@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// fingerprint is a hash of the packed steps that many leaves give over fixed samples, and of their layout on disk.
+	// fingerprint is a hash of the steps that many leaves give over fixed samples, and of their layout on disk.
 	// TestTheFingerprintIsThatOfTodaysResults fails until it is up to date, so a change to those cannot keep the meaning.
-	fingerprint = "52f1b078cfe60a6d"
+	fingerprint = "fed18a90e8cf8280"
 	// revision rises with each change to a step's value or layout that leaves the fingerprint as it is, such as the fix of a
 	// rare case, or of a summary's upkeep.
 	revision = 1

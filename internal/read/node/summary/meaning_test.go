@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 	"testing"
@@ -32,14 +33,24 @@ func TestTheFingerprintIsThatOfTodaysResults(t *testing.T) {
 	w, window := newWorld(t, 1, Config{}), plan.Window{Step: minute, Span: hour}
 	writeAwkwardSeries(w)
 	leaves, hash, withSteps := leavesOfEveryKind(t), xxhash.New(), 0
-	for _, l := range leaves {
+	summarize := func(l *leaf.Leaf) *partial.Table {
 		id := w.add(l, window)
+		defer w.remove(id)
 		w.settle()
 		a := w.read(id, l, window.Stored(w.now()))
 		require.True(t, a.whole(), "%s: %+v", l, a.attests)
-		_, _ = hash.Write(appendPacked(l.Append(nil), a.table))
-		withSteps += min(a.table.Len(), 1)
-		w.remove(id)
+		return a.table
+	}
+	for _, l := range leaves {
+		// Which of two NaNs an operation passes on is up to the compiler. So what the odd values give counts as text, not as bits.
+		finite := summarize(filtered(l, l.Grouping, equal("odd", "false")))
+		_, _ = hash.Write(appendPacked(l.Append(nil), finite))
+		withSteps += min(finite.Len(), 1)
+		if l.Op != leaf.Samples {
+			all := finish(t, summarize(l))
+			sort.Sort(all.Matrix)
+			_, _ = fmt.Fprintln(hash, all.Matrix, all.Notes)
+		}
 	}
 	_, _ = hash.Write(appendSavedLayout(nil))
 	t.Logf("%d of %d leaves have steps", withSteps, len(leaves))
@@ -48,12 +59,13 @@ func TestTheFingerprintIsThatOfTodaysResults(t *testing.T) {
 		"Stored steps have changed. If that is intended, put the actual value in meaning.go, so that no earlier build's are used.")
 }
 
-// writeAwkwardSeries writes resets, gaps, jitter, stale markers, NaN and infinities, and native histograms in the last third of the series.
+// writeAwkwardSeries writes resets, gaps, jitter and stale markers. Half of the series have NaN and infinities, and half native histograms.
 func writeAwkwardSeries(w *world) {
 	r := rand.New(rand.NewPCG(1, 2))
-	for i := range 18 {
-		lset := named("m", "pod", strconv.Itoa(i), "service", strconv.Itoa(i/3), "le", []string{"0.5", "2", "+Inf"}[i%3])
-		mix := oracle.Mix{Odd: i >= 6, Histograms: i >= 12, Custom: i >= 15}
+	for i := range 24 {
+		mix := oracle.Mix{Odd: i/6%2 == 1, Histograms: i >= 12, Custom: i >= 12 && i%6 >= 3}
+		le := []string{"0.5", "2", "+Inf"}[i%3]
+		lset := named("m", "pod", strconv.Itoa(i), "service", strconv.Itoa(i/3), "le", le, "odd", strconv.FormatBool(mix.Odd))
 		oracle.Write(w.shards[0], oracle.Random(r, lset, w.now()-90*minute, w.now(), mix))
 	}
 }
