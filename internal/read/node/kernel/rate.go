@@ -63,11 +63,12 @@ func (e extrapolation) kernel(f *frame) bool {
 	return true
 }
 
-// measureAll is measure for each step of a frame that has two samples or more.
+// measureAll is measure for each step of a frame that has two samples or more. The other windows may get any numbers.
 func (e extrapolation) measureAll(windows []rowWindow, f *frame) {
 	t, los, his := f.t, f.lo[:len(windows)], f.hi[:len(windows)]
-	start, step, reach := f.grid.Start-f.reach, f.grid.Step, f.reach
-	for i := 0; i < len(windows); i, start = i+1, start+step {
+	done := e.measureQuads(windows, f)
+	start, step, reach := f.grid.At(done)-f.reach, f.grid.Step, f.reach
+	for i := done; i < len(windows); i, start = i+1, start+step {
 		first, last := uint(los[i]), uint(his[i]-1)
 		if last >= uint(len(t)) || first >= last {
 			continue
