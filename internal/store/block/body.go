@@ -4,8 +4,6 @@ import (
 	"math"
 
 	"github.com/prometheus/prometheus/model/value"
-
-	"harborline.example/tidemark/internal/wire"
 )
 
 // The first byte of a block's header is its kind and these flags.
@@ -28,7 +26,7 @@ type Body struct {
 
 // Check reports whether v and its times are undamaged.
 func (v *Body) Check(file []byte) bool {
-	v.checked = v.checked || wire.Checksum(file[v.at:v.end]) == v.checksum
+	v.checked = v.checked || checksum(file[v.at:v.end]) == v.checksum
 	return v.checked
 }
 

@@ -4,6 +4,9 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"unsafe"
+
+	"harborline.example/tidemark/internal/lane"
 )
 
 const (
@@ -333,6 +336,8 @@ func readGroups[N number](c *[MaxSamples]N, src *Input, n, from, to int, origin,
 			origin = unpackSparseDeltas(out, data, width, bitmap, origin, base)
 		case delta:
 			origin = unpackDeltas(out, data, width, origin, base)
+		case lane.Vector && spreads && width <= maxSpreadWidth && isInteger[N]():
+			spreadLine(unsafe.Pointer(out), &data[0], width, bitmap, at, slope)
 		case bitmap != 0:
 			unpackSparseLine(out, data, width, bitmap, at, slope)
 		default:

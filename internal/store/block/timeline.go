@@ -3,8 +3,6 @@ package block
 import (
 	"encoding/binary"
 	"slices"
-
-	"harborline.example/tidemark/internal/wire"
 )
 
 // Timeline is the part of a timeline that overlaps a range. It opens record after record of one file, and does the work
@@ -32,7 +30,7 @@ func (tl *Timeline) Reset(mint, maxt int64) { tl.At, tl.mint, tl.maxt = 0, mint,
 func (tl *Timeline) read(file []byte, at int) bool {
 	times := NewInput(file[at:])
 	encoded := times.Bytes()
-	tl.checksum, tl.before, tl.spans = wire.Checksum(encoded), 0, tl.spans[:0]
+	tl.checksum, tl.before, tl.spans = checksum(encoded), 0, tl.spans[:0]
 	in := NewInput(encoded)
 	for maxT := int64(0); in.Len() > 0; {
 		s := span{minT: maxT + in.Varint()}
@@ -44,7 +42,7 @@ func (tl *Timeline) read(file []byte, at int) bool {
 		if maxT < tl.mint {
 			tl.before++
 		} else {
-			s.maxT, s.checksum = maxT, wire.Checksum(s.times)
+			s.maxT, s.checksum = maxT, checksum(s.times)
 			tl.spans = append(tl.spans, s)
 		}
 	}
@@ -125,7 +123,7 @@ func (tl *Timeline) follow(file []byte, at int, seed uint32) (start, end, next u
 		tl.file = file
 		ok = tl.read(file, timeline)
 	}
-	if !ok || tl.checksum^wire.Checksum(directory)^seed != binary.LittleEndian.Uint32(file[at:]) {
+	if !ok || tl.checksum^checksum(directory)^seed != binary.LittleEndian.Uint32(file[at:]) {
 		tl.At = 0
 		return 0, 0, 0, false
 	}

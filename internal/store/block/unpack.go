@@ -30,6 +30,14 @@ func (s source) bytes(at uint) uint64 {
 // number is what integers are unpacked as. All arithmetic is on integers, and only each result is converted.
 type number interface{ int64 | float64 }
 
+func isInteger[N number]() bool { return N(1)/2 == 0 }
+
+// spreads says that this processor can run spreadLine. Only tests change it after the start.
+var spreads bool
+
+// maxSpreadWidth is the widest number that spreadLine takes. It covers the usual jitter of scrapes.
+const maxSpreadWidth = 8
+
 func fillLine[N number](out *[groupLen]N, at, slope int64) {
 	if slope == 0 {
 		x := N(at)
