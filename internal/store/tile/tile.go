@@ -66,6 +66,7 @@ type Tile struct {
 	scaling              scaling
 	tables               tables
 	column               [lane.Count]column
+	fields               fields // scratch
 
 	stats    []byte
 	body     []byte
@@ -109,20 +110,29 @@ func (t *Tile) Open(data []byte, want lane.Mask) error {
 		t.padded = append(slices.Grow(t.padded[:0], len(data)+overrun), data...)
 		data = t.padded
 	}
-	in := block.NewInput(data)
-	header := in.Bytes()
-	t.body = in.Take(in.Len())
-	in = block.NewInput(header)
 	t.ready = false
-	t.Rows = int(in.Byte()) + 1
-	t.Used = readMask(&in)
-	t.checksum = in.Uint32()
-	t.readHoles(&in)
-	if in.Err() != nil || !t.readLanes(in.Take(in.Len()), want) {
+	if !t.readHeader(data, want) {
 		t.Used, t.Rows = 0, 0
 		return block.ErrCorrupt
 	}
 	return nil
+}
+
+// readHeader reports whether the header makes sense.
+func (t *Tile) readHeader(data []byte, want lane.Mask) bool {
+	const fixedSize = 1 + 2 + 4
+	size, n := binary.Uvarint(data)
+	if n <= 0 || size > uint64(len(data)-n) || size <= fixedSize {
+		return false
+	}
+	header := data[n : n+int(size)]
+	t.body = data[n+int(size):]
+	t.Rows = int(header[0]) + 1
+	t.Used = lane.Mask(binary.LittleEndian.Uint16(header[1:]))
+	t.checksum = binary.LittleEndian.Uint32(header[3:])
+	in := block.NewInput(header[fixedSize:])
+	t.readHoles(&in)
+	return in.Err() == nil && t.readLanes(in.Take(in.Len()), want)
 }
 
 func readMask(in *block.Input) lane.Mask { return lane.Mask(in.Byte()) | lane.Mask(in.Byte())<<8 }
@@ -143,73 +153,6 @@ func (t *Tile) readHoles(in *block.Input) {
 		t.Holed |= h.Absent | h.Stale
 		end = h.To
 	}
-}
-
-// readLanes reads the rest of the header, and reports whether it makes sense.
-func (t *Tile) readLanes(header []byte, want lane.Mask) bool {
-	t.columns, t.raw = 0, 0
-	t.tables.widths = ints{}
-	t.tables.center = ints{}
-	var rises, packed, decimal uint
-	slope := slopeOf(t.Rows)
-	at := uint(0)
-	for m := t.Used; m != 0; m &= m - 1 {
-		if at >= uint(len(header)) {
-			return false
-		}
-		l := m.First()
-		p := (*[maxLaneSize]byte)(header[at : at+maxLaneSize]) // which may reach into the capacity
-		head, sizes := uint(p[0]), uint(p[1])
-		rises |= ((head & risesFlag) / risesFlag) << l
-		if head&formColumn != 0 { // or formRaw
-			at += t.readOther(header[at:], l)
-			continue
-		}
-
-		// A constant is read as a packed lane with no widths and no change. A branch here would often be mispredicted.
-		isPacked := (head & formPacked) / formPacked
-		packed |= isPacked << l
-		widths := binary.LittleEndian.Uint32(p[2:]) & -uint32(isPacked)
-		factorSize := uint(widths >> factorSizeAt & 15)
-		firstAt := 2 + 3*isPacked
-		changeAt := firstAt + sizes&15
-		factorAt := changeAt + sizes>>4
-		at += factorAt + factorSize
-		t.tables.widths[l] = int32(widths)
-		t.tables.center[l] = int32(widths & widthMask)
-		decimal |= min(head&placesMask, 1) << l
-		if !want.Has(l) {
-			continue
-		}
-
-		first, change, factor := signedAt(p, firstAt, sizes), signedAt(p, changeAt, sizes>>4), int64(1)
-		if factorSize > 0 {
-			factor += signedAt(p, factorAt, factorSize)
-		}
-		places := byte(head & placesMask)
-		scale := block.Scale(places)
-		t.tables.rise[l] = slope.riseOf(change)
-		t.places[l] = places
-		t.scaling.factor[l] = float64(factor)
-		t.scaling.first[l] = float64(first)
-		t.scaling.scale[l] = scale
-		t.First[l], t.Last[l] = float64(first), float64(first+factor*change)
-		if places > 0 {
-			t.First[l] /= scale
-			t.Last[l] /= scale
-		}
-	}
-	t.Rises, t.packed, t.decimal = lane.Mask(rises), lane.Mask(packed), lane.Mask(decimal)
-	t.Used &= want
-	t.stats = header[min(at, uint(len(header))):]
-	return at <= uint(len(header))
-}
-
-// signedAt reads a number of as many bytes as the low four bits of size say.
-func signedAt(p *[maxLaneSize]byte, at, size uint) int64 {
-	word := int64(binary.LittleEndian.Uint64(p[at%(maxLaneSize-8):]))
-	unused := -(8 * size) & 63
-	return word << unused >> unused & (-int64(size&15) >> 63)
 }
 
 // readOther reads a column or a raw constant, and returns its size. That is beyond the header if the lane is cut short.
