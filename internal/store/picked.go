@@ -109,6 +109,11 @@ func (p *Picked) Classes(strip int) *[lane.Count]uint32 {
 	return &p.classes
 }
 
+// WarmClasses makes Classes quicker for some strips.
+func (p *Picked) WarmClasses(from, to int) {
+	runtime.KeepAlive(p.view.Warm(p.hits[p.starts[from]:p.starts[to]]))
+}
+
 // Labels builds all the labels of lane i of a strip.
 func (p *Picked) Labels(strip, i int) labels.Labels {
 	hits := p.hitsOf(strip)

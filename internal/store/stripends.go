@@ -28,7 +28,7 @@ func (sh *Shard) EachEnds(e *Ends, strips []Strip, windows []Window, settled []b
 	if sh.err != nil || in.MinT < sh.floor {
 		return
 	}
-	sh.prefetchStrips(strips, in)
+	sh.prefetchStrips(strips, in, false)
 	for i := range strips {
 		s := &strips[i]
 		if s.Mask&^sh.arena.Live(s.ID) != 0 || s.Mask == 0 {

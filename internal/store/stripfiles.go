@@ -226,8 +226,10 @@ func (f *fileRead) addRecord(tl *block.Timeline, l int) error {
 // strip has too many timelines already, it closes those lanes and returns false.
 func (f *fileRead) admit(tl *block.Timeline, found lane.Mask) (first int, ok bool) {
 	f.rest &^= found
-	if i := slices.IndexFunc(f.sections[f.firstSection:], func(s section) bool { return s.timeline == tl.At }); i >= 0 {
-		return f.firstSection + i, true
+	for i := f.firstSection; i < len(f.sections); i++ {
+		if f.sections[i].timeline == tl.At {
+			return i, true
+		}
 	}
 	f.timelines++
 	if f.timelines > maxTimelines {
@@ -244,21 +246,16 @@ func (f *fileRead) needSpan(tl *block.Timeline, k, number int, hasHoles bool) (e
 	}
 	mint, maxt, count := tl.Span(k)
 	from := int32(len(f.T))
-	s := section{origin: origin{file: f.file, timeline: tl.At, span: k}, start: from, from: from}
 	// Beside a hole any time may be the first or the last of a window. Lanes that are still to be found may have holes.
-	s.thin = !hasHoles && f.rest == 0 && f.in.MinT <= mint && maxt <= f.in.MaxT && f.Edges.Spare(mint, maxt)
-	if f.reuse(func(known *section) bool { return known.origin == s.origin }) {
+	thin := !hasHoles && f.rest == 0 && f.in.MinT <= mint && maxt <= f.in.MaxT && f.Edges.Spare(mint, maxt)
+	if f.reuse(func(s *section) bool { return s.timeline == tl.At && s.file == f.file && s.span == k && s.thin == thin }) {
 		return nil
 	}
 
-	if s.thin {
-		f.T = slices.Grow(f.T, count)[:int(from)+count]
-		times := f.T[from:]
-		times[0] = mint
-		for n := 1; n < count; n *= 2 {
-			copy(times[n:], times[:n])
-		}
-		times[count-1] = maxt
+	start := from
+	if thin {
+		f.T = appendCopies(f.T, mint, count)
+		f.T[len(f.T)-1] = maxt
 	} else {
 		if f.T, err = tl.AppendTimesOf(f.T, k); err != nil {
 			return err
@@ -269,10 +266,23 @@ func (f *fileRead) needSpan(tl *block.Timeline, k, number int, hasHoles bool) (e
 			copy(f.T[from:], f.T[from:][first:end])
 		}
 		f.T = f.T[:int(from)+end-first]
-		s.start -= int32(first)
+		start -= int32(first)
 	}
-	s.end = s.start + int32(count)
-	s.to = int32(len(f.T))
-	f.sections = append(f.sections, s)
+	s := f.addSection(start, start+int32(count), from)
+	s.file = f.file
+	s.timeline = tl.At
+	s.span = k
+	s.thin = thin
 	return nil
+}
+
+// appendCopies appends a time n times. It may overwrite some of the capacity after those.
+func appendCopies(ts []int64, t int64, n int) []int64 {
+	const run = 8
+	ts = slices.Grow(ts, n+run)
+	copies := [run]int64{t, t, t, t, t, t, t, t}
+	for room := ts[len(ts) : len(ts)+n+run-1]; len(room) >= run; room = room[run:] {
+		*(*[run]int64)(room) = copies
+	}
+	return ts[:len(ts)+n]
 }

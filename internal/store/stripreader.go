@@ -205,17 +205,32 @@ func (r *StripReader) addTable(t *tableCopy) {
 	if !r.reuse(fits) {
 		from := int32(len(r.T))
 		r.T = append(r.T, r.times...)
-		r.sections = append(r.sections, section{start: from, end: int32(len(r.T)), from: from, to: int32(len(r.T))})
+		r.addSection(from, int32(len(r.T)), from)
 	}
 	r.addPart(len(r.sections)-1, t.mask).table = &t.Table
+}
+
+// addSection adds a section whose rows in range are those of T from one on. The caller sets its origin.
+func (r *StripReader) addSection(start, end, from int32) *section {
+	r.sections = append(r.sections, section{})
+	s := &r.sections[len(r.sections)-1]
+	s.start = start
+	s.end = end
+	s.from = from
+	s.to = int32(len(r.T))
+	return s
 }
 
 // addPart adds some lanes to a section. The caller says where their values are.
 func (r *StripReader) addPart(section int, lanes lane.Mask) *part {
 	s := &r.sections[section]
-	r.parts = append(r.parts, part{section: int32(section), mask: lanes, first: s.mask == 0})
+	r.parts = append(r.parts, part{}) // To copy a part that has just been filled in would stall the processor.
+	p := &r.parts[len(r.parts)-1]
+	p.section = int32(section)
+	p.mask = lanes
+	p.first = s.mask == 0
 	s.mask |= lanes
-	return &r.parts[len(r.parts)-1]
+	return p
 }
 
 // Between returns the fewest rows [from, to) that hold all those with times in [mint, maxt].
@@ -240,7 +255,11 @@ func (r *StripReader) Between(mint, maxt int64) (from, to int32) {
 
 // IsColumn reports whether one lane is open, has all its times, and is in no tile. Tiles are quicker to read by rows.
 func (r *StripReader) IsColumn() bool {
-	return r.Mask.Len() == 1 && r.tilesUsed == 0 && !slices.ContainsFunc(r.sections, func(s section) bool { return s.thin })
+	is := r.Mask.Len() == 1 && r.tilesUsed == 0
+	for i := 0; i < len(r.sections) && is; i++ {
+		is = !r.sections[i].thin
+	}
+	return is
 }
 
 // Count returns how many of the open lanes have a sample, and how many samples they have.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"runtime"
 	"slices"
 	"unsafe"
 
@@ -50,7 +51,7 @@ func (sh *Shard) takeView(r *StripReader, strips []Strip, in Range) error {
 	r.views = slices.Grow(r.views[:0], len(strips))[:len(strips)]
 	r.tables = r.tables[:0]
 	r.unsought = r.unsought[:0]
-	sh.prefetchStrips(strips, in)
+	sh.prefetchStrips(strips, in, true)
 	for i := range strips {
 		v := &r.views[i]
 		v.id = StripID{}
@@ -66,20 +67,20 @@ func (sh *Shard) takeView(r *StripReader, strips []Strip, in Range) error {
 	return sh.err
 }
 
-// prefetchStrips asks for the first and the last row in range of some strips. The caller holds mu.
-func (sh *Shard) prefetchStrips(strips []Strip, in Range) {
+// prefetchStrips asks for the first and the last row in range of some strips, and perhaps for those between. The caller holds mu.
+func (sh *Shard) prefetchStrips(strips []Strip, in Range, between bool) {
 	var room [2 * MaxEndsStrips]uintptr
-	lines := room[:0]
+	var loaded uint32
 	for i := range strips {
-		lines = sh.arena.AppendStripLines(lines, strips[i].ID.Number)
+		loaded += sh.arena.Warm(strips[i].ID.Number)
 	}
-	lane.Prefetch(lines)
+	runtime.KeepAlive(loaded)
 	from := in.MinT
 	if in.Tail > 0 {
 		from = in.From
 	}
 	for i := range strips {
-		lane.Prefetch(sh.arena.AppendRowLines(room[:0], strips[i].ID.Number, from, in.MaxT))
+		lane.Prefetch(sh.arena.AppendRowLines(room[:0], strips[i].ID.Number, from, in.MaxT, between))
 	}
 }
 

@@ -1,6 +1,7 @@
 package head
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"harborline.example/tidemark/internal/lane"
@@ -23,10 +24,11 @@ func (t *Table) AppendTimes(dst []int64, from, to int) []int64 {
 	dst = slices.Grow(dst, to-from)[:n+to-from]
 	onLine := t.origin + int64(t.step)*int64(from)
 	at := t.rowAt(from) + int(t.time.offset)
+	data, width, step, stride := t.data, t.time.width, int64(t.step), int(t.stride)
 	for k := n; k < len(dst); k++ {
-		dst[k] = onLine + cut(t.cellAt(at, t.time.width), t.time.width)
-		onLine += int64(t.step)
-		at += int(t.stride)
+		dst[k] = onLine + cut(int64(binary.LittleEndian.Uint64(data[at:at+8])), width)
+		onLine += step
+		at += stride
 	}
 	return dst
 }

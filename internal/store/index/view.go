@@ -49,6 +49,17 @@ func (m *Metric) Classify(v *View, names []string, src Source, first, limit uint
 // Labels returns the labels of one lane of a hit.
 func (v *View) Labels(h *Hit, i int) labelpool.Ref { return v.ref(h.Base, h.pattern, i) }
 
+// Warm loads what Classes reads of some hits, so that the cache misses overlap. The caller must keep the result alive.
+func (v *View) Warm(hits []Hit) (loaded int32) {
+	for k := range v.digits {
+		bases := v.digits[k].bases
+		for i := range hits {
+			loaded += bases[hits[i].row].code
+		}
+	}
+	return loaded
+}
+
 // Classes sets the class of each lane of a hit, which is 0 unless Classify has numbered them.
 func (v *View) Classes(h *Hit, classes *[lane.Count]uint32) {
 	class := v.first

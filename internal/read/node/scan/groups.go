@@ -46,8 +46,9 @@ func (g *grouper) begin(t *partial.Table, l *leaf.Leaf, selection *store.Selecti
 
 func (g *grouper) end() { g.groups = g.table.Len() }
 
-// warm fetches the labels of some strips, if those before mostly needed theirs, as under by (pod).
+// warm fetches the classes of some strips, and their labels if those before mostly needed theirs, as under by (pod).
 func (g *grouper) warm(p *store.Picked, from, to int) {
+	p.WarmClasses(from, to)
 	if 2*g.lookedUp > g.strips {
 		p.WarmLabels(from, to)
 	}
