@@ -37,7 +37,7 @@ or the nodes one map behind. It caught four planted bugs: a handover that does n
 The test on real processes failed at first. It restarted a reader, waited until the status showed it warm, and killed a replica. For about 1.5 s the summaries of those two took the exact path. There were two causes, and the test is unchanged.
 
 - After a crash a node gets no read lease for 1.5 s, but reported itself warm. On a divided shard it now needs the lease for that.
-- While a node opens its store it has no hooks, and so reports that it keeps no summaries to wait for. The leader took that for warm, and now does not on a divided shard. On other shards it still does, until the node's first report with its store open.
+- While a node opens its store it has no hooks, and so reports that it keeps no summaries to wait for. The leader took that for warm. A member now begins with a hook that reports no warm shard.
 
 ## What it costs
 

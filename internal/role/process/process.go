@@ -170,6 +170,8 @@ func (p *Process) claimFolder() error {
 func (p *Process) Join(controllers []string) (*member.Agent, error) {
 	agent, err := member.Start(member.Config{
 		Self: p.Self, Dir: p.Dir, Controllers: controllers, Server: p.Server, Pool: p.Pool, Level: p.Level, Logger: p.Logger, Registerer: p.Registry,
+		// A node that is still opening its store has nothing warm. With no hook, all would count as warm.
+		Hooks: member.Hooks{Warm: func() []cluster.ShardID { return nil }},
 	})
 	if err == nil {
 		p.agent = agent

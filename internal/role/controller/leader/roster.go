@@ -271,11 +271,8 @@ func (l *Leader) warmth() func(cluster.ID, cluster.ShardID) bool {
 	for id, s := range l.sessions {
 		allWarm[id], warm[id] = s.allWarm, s.warm
 	}
-	m := l.state.Map
 	return func(id cluster.ID, shard cluster.ShardID) bool {
 		_, ok := slices.BinarySearch(warm[id], shard)
-		// A node also says that it has no summaries to wait for while it opens its store. A division has given it some.
-		isDivided := m != nil && int(shard) < len(m.Shards) && m.Shards[shard].Division != nil
-		return ok || (allWarm[id] && !isDivided)
+		return ok || allWarm[id]
 	}
 }
