@@ -240,8 +240,8 @@ func (sh *Shard) noteRewrite(slot uint32, t int64) {
 	if s.returned {
 		sh.returned = append(sh.returned, slot)
 	}
-	if sh.rewritten.key != s.key || sh.rewritten.ref != batch.MakeRef(slot, s.gen) {
-		sh.rewritten = sh.live.handle(slot)
+	id, index := sh.live.id(slot), sh.history.Last.Index
+	if !sh.rewrites.Again(index, id, t, t) { // Building the labels takes longer than all the rest.
+		sh.rewrites.Add(sh.live.metrics[s.metric].name, index, id, Rewrite{Series: sh.live.handle(slot), MinT: t, MaxT: t})
 	}
-	sh.rewrites.Add(sh.live.metrics[s.metric].name, sh.history.Last.Index, Rewrite{Series: sh.rewritten, MinT: t, MaxT: t})
 }

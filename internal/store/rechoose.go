@@ -242,7 +242,7 @@ func (sh *Shard) tellRetired(m *member, metric uint32, changed segment.Range) {
 	sh.replicas.outdate(m.key.Metric(), changed)
 	sh.live.writes.NoteRetired(metric, changed.MinT)
 	w := Rewrite{Series: ID{key: m.key}.With(m.lset), MinT: changed.MinT, MaxT: changed.MaxT}
-	sh.rewrites.Add(sh.live.metrics[metric].name, sh.history.Last.Index, w)
+	sh.rewrites.Add(sh.live.metrics[metric].name, sh.history.Last.Index, w.Series.ID, w)
 }
 
 // settle marks the members that dedup.Lead covers. The choice is known within a range.

@@ -77,8 +77,7 @@ type Shard struct {
 	chosen      chosenParts
 	unchosen    []unchosen
 
-	rewritten Series   // the last, whose labels need not be built again
-	returned  []uint32 // the slots that the entry being applied is the first to write since they came back
+	returned []uint32 // the slots that the entry being applied is the first to write since they came back
 }
 
 // state is what a checkpoint saves besides samples.
@@ -91,7 +90,7 @@ type state struct {
 	listing      batch.Listing
 	births       uint64
 	retiredUntil int64 // the newest sample that a series had when it retired
-	rewrites     change.Rewrites[Series]
+	rewrites     change.Rewrites[ID, Series]
 	deletions    deletions // changed under both disk and mu
 	families     families
 	registers    register.Table

@@ -45,7 +45,7 @@ const isReturned, isLoaded, isStream = 1, 2, 4
 // snapshot copies the series into room, if they fit.
 func (st *state) snapshot(capacity []savedSeries) *snapshot {
 	out := &snapshot{state: *st, slots: len(st.live.places), series: capacity[:0], encodedReplicas: st.appendReplicas(nil)}
-	out.rewrites, out.families, out.pairs = st.rewrites.Clone(), maps.Clone(st.families), st.pairs.clone()
+	out.rewrites, out.families, out.pairs = st.rewrites.Folded(), maps.Clone(st.families), st.pairs.clone()
 	out.registers = st.registers.Clone()
 	out.exemplars = exemplar.Table{}
 	out.savedExemplars = st.exemplars.Snapshot()
@@ -257,9 +257,10 @@ func appendHandle(dst []byte, s Series) []byte {
 	return binary.AppendUvarint(wire.AppendLabels(dst, s.lset), uint64(s.ref))
 }
 
-func readHandle(r *wire.Reader) Series {
+func readHandle(r *wire.Reader) (ID, Series) {
 	lset := r.Labels()
-	return ID{segment.KeyOf(lset), batch.Ref(r.Uvarint())}.With(lset)
+	id := ID{segment.KeyOf(lset), batch.Ref(r.Uvarint())}
+	return id, id.With(lset)
 }
 
 // labelForm is how a state holds its series' labels.

@@ -23,9 +23,9 @@ func TestMarksAreNeverLateAndTheirErrorFollowsTheirAge(t *testing.T) {
 }
 
 func TestRewritesFoldAndThenSayThatTheyForgot(t *testing.T) {
-	var rs Rewrites[int]
+	var rs Rewrites[int, int]
 	for index := range 50_000 {
-		rs.Add("m", uint64(index+1), Rewrite[int]{index % 100, int64(index), int64(index)})
+		rs.Add("m", uint64(index+1), index%100, Rewrite[int]{index % 100, int64(index), int64(index)})
 	}
 	for sweep := range uint64(keepSweeps) {
 		rs.Sweep(60_000 + sweep)
