@@ -99,4 +99,23 @@ func (sh *Shard) warm(floats []batch.Float) {
 		strips[n] = strip
 	}
 	sh.arena.PrefetchEnds(strips[1 : n+1])
+	if len(sh.extras) > 0 {
+		sh.warmLate(floats)
+	}
+}
+
+// warmLate is the part of warm for samples that are not their series' newest.
+func (sh *Shard) warmLate(floats []batch.Float) {
+	var capacity [warmRun]*head.Extra
+	extras := capacity[:0]
+	for i := range floats {
+		s := sh.live.byRef(floats[i].Ref)
+		if s == nil || floats[i].T > s.newest {
+			continue
+		}
+		if e := sh.extras[s.key]; e != nil {
+			extras = append(extras, e)
+		}
+	}
+	head.PrefetchInserts(extras)
 }

@@ -2,6 +2,8 @@ package head
 
 import (
 	"unsafe"
+
+	"harborline.example/tidemark/internal/lane"
 )
 
 // Warm loads the state of a strip and of its first table, and returns a number that the caller must keep alive. A loop over many
@@ -40,4 +42,32 @@ func (t *Table) appendLines(lines []uintptr, from, to int) []uintptr {
 		lines = append(lines, line)
 	}
 	return lines
+}
+
+// PrefetchInserts asks for what an Insert into each of up to PrefetchLen Extras will touch to be brought into the processor's
+// cache. Each loop takes one step of the way, so that its misses overlap.
+func PrefetchInserts(extras []*Extra) {
+	var capacity [2 * PrefetchLen]uintptr
+	lines := capacity[:0]
+	for _, e := range extras {
+		lines = append(lines, uintptr(unsafe.Pointer(&e.late)), uintptr(unsafe.Pointer(&e.until)))
+	}
+	lane.Prefetch(lines)
+	lines = lines[:0]
+	for _, e := range extras {
+		if e.HasLate() {
+			run := &e.late[len(e.late)-1]
+			lines = append(lines, uintptr(unsafe.Pointer(&run.T)), uintptr(unsafe.Pointer(&run.Rising)))
+		}
+	}
+	lane.Prefetch(lines)
+	lines = lines[:0]
+	for _, e := range extras {
+		if e.HasLate() {
+			run := &e.late[len(e.late)-1]
+			last := len(run.T) - 1
+			lines = append(lines, uintptr(unsafe.Pointer(&run.T[last])), uintptr(unsafe.Pointer(&run.V[last])))
+		}
+	}
+	lane.Prefetch(lines)
 }
