@@ -9,7 +9,7 @@ import (
 )
 
 // putScrapes is put for the leading floats that come after their series' newest, which in most entries are all. It stores those of
-// one strip and time together, and returns how many it has taken.
+// one strip and time together, and likewise a run of one series. It returns how many it has taken.
 func (sh *Shard) putScrapes(floats []batch.Float, res *batch.Result, scrape *head.Scrape) (n int) {
 	for n < len(floats) {
 		f := &floats[n]
@@ -17,6 +17,11 @@ func (sh *Shard) putScrapes(floats []batch.Float, res *batch.Result, scrape *hea
 		s := sh.live.byRef(ref)
 		if s == nil || f.T <= s.newest || !sh.retains(f.T) {
 			break
+		}
+		if beginsRun(floats[n:]) {
+			sh.unflushed += int64(sh.arena.Flush(scrape))
+			n += sh.putRun(s, ref.Slot(), floats[n:])
+			continue
 		}
 		before := s.beat
 		shared := sh.noteAppend(s, ref.Slot(), f.T, f.V, nil)
@@ -37,6 +42,32 @@ func (sh *Shard) putScrapes(floats []batch.Float, res *batch.Result, scrape *hea
 		}
 	}
 	sh.unflushed += int64(sh.arena.Flush(scrape))
+	return n
+}
+
+// beginsRun reports whether several leading floats seem to be of one series, as in a backfill.
+func beginsRun(floats []batch.Float) bool {
+	const leastRun = 4
+	return len(floats) >= leastRun && floats[1].Ref == floats[0].Ref && floats[leastRun-1].Ref == floats[0].Ref
+}
+
+// putRun is put for the leading floats that are of one series and in order. The first must be one that put would append. It
+// returns how many it has taken.
+func (sh *Shard) putRun(s *series, slot uint32, floats []batch.Float) (n int) {
+	var (
+		times  [warmRun]int64
+		values [warmRun]float64
+	)
+	for ; n < min(len(floats), warmRun); n++ {
+		f := &floats[n]
+		if f.Ref != floats[0].Ref || f.T <= s.newest || !sh.retains(f.T) {
+			break
+		}
+		sh.noteAppend(s, slot, f.T, f.V, nil)
+		times[n] = f.T
+		values[n] = f.V
+	}
+	sh.unflushed += int64(sh.arena.AppendRun(&s.buffer, times[:n], values[:n]))
 	return n
 }
 

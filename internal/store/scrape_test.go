@@ -93,6 +93,35 @@ func TestScrapesLeaveAShardAsSingleSamplesDo(t *testing.T) {
 	require.NotEmpty(t, quick.arrivals.heard)
 }
 
+func TestRunsLeaveAShardAsSingleSamplesDo(t *testing.T) {
+	const siblings, interval = 20, 4000
+	quick, _ := seedShard(t)
+	slow, _ := seedShard(t)
+	r := rand.New(rand.NewPCG(5, 6))
+	var at [siblings]int64
+	for k := range at {
+		at[k] = time.Now().UnixMilli() - 3600_000
+	}
+	for range 60 {
+		var b batch.Builder
+		for k := range at {
+			ref := b.Define(labels.FromStrings("__name__", "m", "le", strconv.Itoa(k)))
+			for range r.IntN(1 << r.IntN(10)) {
+				at[k] += interval
+				if r.IntN(100) == 0 {
+					at[k] -= interval / 2
+				}
+				b.Float(ref, at[k], float64(r.IntN(1+k*k)))
+			}
+		}
+		pos := cluster.Position{Epoch: 1, Index: quick.Position().Index + 1}
+		require.NoError(t, quick.Apply(pos, b.Append(nil), nil))
+		applyOneByOne(t, slow, pos, b.Append(nil), quick.arrivals.now)
+		requireSameAppends(t, slow, quick)
+		require.Equal(t, slow.unflushed, quick.unflushed)
+	}
+}
+
 func requireSameAppends(t *testing.T, want, got *Shard) {
 	require.Equal(t, want.live.writes, got.live.writes)
 	require.Equal(t, want.rewrites, got.rewrites)

@@ -174,6 +174,16 @@ func (a *Arena) append(p Place, time int64, v, previous float64) (size int) {
 	}
 
 	capacity := len(a.firstTable(p.Strip).data)
+	_, size = a.appendAny(t, i, time, v, previous)
+	if len(a.firstTable(p.Strip).data) != capacity {
+		a.noteGrowth(p.Strip)
+	}
+	return size
+}
+
+// appendAny appends to a lane of t, whatever change of t that takes. It returns the table that the lane is in then. The caller
+// must call noteGrowth.
+func (a *Arena) appendAny(t *Table, i int, time int64, v, previous float64) (_ *Table, size int) {
 	size = -t.size()
 	row, ok := t.rowFor(i, time)
 	for !ok {
@@ -182,10 +192,7 @@ func (a *Arena) append(p Place, time int64, v, previous float64) (size int) {
 		row, ok = t.rowFor(i, time)
 	}
 	t.put(i, row, v, previous)
-	if len(a.firstTable(p.Strip).data) != capacity {
-		a.noteGrowth(p.Strip)
-	}
-	return size + t.size()
+	return t, size + t.size()
 }
 
 // size counts a byte even for a row that takes none.

@@ -23,7 +23,10 @@ type siblings struct {
 	buffers []Buffer
 	want    []block.Samples
 	scrape  *Scrape // if set, samples go through it
-	frozen  []int   // how many of want were there at Freeze
+	runs    bool    // if set, a lane's samples wait in run until another lane gets one
+	run     block.Samples
+	runLane int
+	frozen  []int // how many of want were there at Freeze
 }
 
 func newSiblings(n int) *siblings {
@@ -45,7 +48,13 @@ func (s *siblings) join() {
 }
 
 func (s *siblings) add(i int, t int64, v float64) {
-	if s.scrape == nil {
+	if s.runs {
+		if i != s.runLane {
+			s.flush()
+		}
+		s.runLane = i
+		s.run.Insert(len(s.run.T), t, v, nil)
+	} else if s.scrape == nil {
 		s.Append(&s.buffers[i], t, v)
 	} else {
 		if !s.scrape.Takes(&s.buffers[i], t) {
@@ -60,6 +69,10 @@ func (s *siblings) add(i int, t int64, v float64) {
 func (s *siblings) flush() {
 	if s.scrape != nil {
 		s.Flush(s.scrape)
+	}
+	if len(s.run.T) > 0 {
+		s.AppendRun(&s.buffers[s.runLane], s.run.T, s.run.V)
+		s.run.Reset()
 	}
 }
 
