@@ -101,7 +101,7 @@ func TestEitherReplicaTakesTheFastPaths(t *testing.T) {
 			)
 			sh.Strips(&list, []store.Series{seriesOf(t, sh, "m")}, 0, store.Range{MinT: 610_001, MaxT: 910_000})
 			settled := make([]bool, 1)
-			sh.EachEnds(&ends, list.Strips, []store.Window{{After: 610_000, Until: 910_000}}, settled, func(int, int) {})
+			sh.EachEnds(&ends, list.Strips, nil, []store.Window{{After: 610_000, Until: 910_000}}, settled, func(int, int) {})
 			require.True(t, settled[0])
 			require.Equal(t, []float64{c.last - 285, c.last}, []float64{ends.First[0], ends.Last[0]})
 

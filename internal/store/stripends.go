@@ -18,8 +18,9 @@ const MaxEndsStrips = 64
 // EachEnds visits the ends of a few recent windows, as far as the samples since the last checkpoint settle them. That opens no
 // file and copies nothing. It sets settled[i] if it has visited every lane of strip i in every window.
 //
-// The windows are in order, and have one length. visit runs under the shard's lock, and e is its scratch.
-func (sh *Shard) EachEnds(e *Ends, strips []Strip, windows []Window, settled []bool, visit func(strip, window int)) {
+// The windows are in order, and have one length. visit runs under the shard's lock, and e is its scratch. next is the strips of the
+// following call, whose state is fetched meanwhile.
+func (sh *Shard) EachEnds(e *Ends, strips, next []Strip, windows []Window, settled []bool, visit func(strip, window int)) {
 	first, last := &windows[0], &windows[len(windows)-1]
 	in := Range{MinT: first.After + 1, MaxT: last.Until, From: first.Until, Tail: first.Tail}
 	clear(settled)
@@ -28,8 +29,12 @@ func (sh *Shard) EachEnds(e *Ends, strips []Strip, windows []Window, settled []b
 	if sh.err != nil || in.MinT < sh.floor {
 		return
 	}
-	sh.prefetchStrips(strips, in, false)
+	sh.prefetchStrips(strips, in)
 	for i := range strips {
+		if i < len(next) {
+			var room [head.StripLines]uintptr
+			lane.Prefetch(sh.arena.AppendStripLines(room[:0], next[i].ID.Number))
+		}
 		s := &strips[i]
 		if s.Mask&^sh.arena.Live(s.ID) != 0 || s.Mask == 0 {
 			continue

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"runtime"
 	"slices"
 	"unsafe"
 
@@ -51,7 +50,7 @@ func (sh *Shard) takeView(r *StripReader, strips []Strip, in Range) error {
 	r.views = slices.Grow(r.views[:0], len(strips))[:len(strips)]
 	r.tables = r.tables[:0]
 	r.unsought = r.unsought[:0]
-	sh.prefetchStrips(strips, in, true)
+	sh.prefetchStrips(strips, in)
 	for i := range strips {
 		v := &r.views[i]
 		v.id = StripID{}
@@ -67,20 +66,20 @@ func (sh *Shard) takeView(r *StripReader, strips []Strip, in Range) error {
 	return sh.err
 }
 
-// prefetchStrips asks for the first and the last row in range of some strips, and perhaps for those between. The caller holds mu.
-func (sh *Shard) prefetchStrips(strips []Strip, in Range, between bool) {
-	var room [2 * MaxEndsStrips]uintptr
-	var loaded uint32
+// prefetchStrips asks for the first and the last row in range of some strips. The caller holds mu.
+func (sh *Shard) prefetchStrips(strips []Strip, in Range) {
+	var room [head.StripLines * MaxEndsStrips]uintptr
+	lines := room[:0]
 	for i := range strips {
-		loaded += sh.arena.Warm(strips[i].ID.Number)
+		lines = sh.arena.AppendStripLines(lines, strips[i].ID.Number)
 	}
-	runtime.KeepAlive(loaded)
+	lane.Prefetch(lines)
 	from := in.MinT
 	if in.Tail > 0 {
 		from = in.From
 	}
 	for i := range strips {
-		lane.Prefetch(sh.arena.AppendRowLines(room[:0], strips[i].ID.Number, from, in.MaxT, between))
+		lane.Prefetch(sh.arena.AppendRowLines(room[:0], strips[i].ID.Number, from, in.MaxT))
 	}
 }
 

@@ -6,29 +6,27 @@ import (
 	"harborline.example/tidemark/internal/lane"
 )
 
-// Warm loads the state of a strip and of its first table, and returns a number that the caller must keep alive. A loop over many
-// strips overlaps the cache misses before AppendRowLines needs them.
-func (a *Arena) Warm(strip uint32) uint32 {
+// StripLines is the most addresses that AppendStripLines appends.
+const StripLines = 3
+
+// AppendStripLines appends the addresses of what AppendRowLines reads, for lane.Prefetch. Asking for those of many strips, and
+// then for their rows, overlaps the cache misses.
+func (a *Arena) AppendStripLines(lines []uintptr, strip uint32) []uintptr {
 	if int(strip) >= min(len(a.all), len(a.current.tables)) {
-		return 0
+		return lines
 	}
-	s, t := &a.all[strip], &a.current.tables[strip]
-	return s.serial + uint32(s.odd) + uint32(len(t.data)) + uint32(t.stride)
+	s := &a.all[strip] // which may lie in two lines
+	return append(lines, uintptr(unsafe.Pointer(s)), uintptr(unsafe.Pointer(&s.odd)), uintptr(unsafe.Pointer(&a.current.tables[strip])))
 }
 
-// AppendRowLines appends the addresses of the tracks of a strip's first table, and of its rows about two times. With
-// between, it adds the rows between those too, unless they are many.
-func (a *Arena) AppendRowLines(lines []uintptr, strip uint32, from, until int64, between bool) []uintptr {
-	const mostBetween = 32 * cacheLine
+// AppendRowLines appends the addresses of the tracks of a strip's first table, and of its rows about two times.
+func (a *Arena) AppendRowLines(lines []uintptr, strip uint32, from, until int64) []uintptr {
 	if int(strip) >= len(a.current.tables) || a.current.tables[strip].rows == 0 {
 		return lines
 	}
 	t := &a.current.tables[strip]
 	lines = t.appendLines(lines, 0, int(t.start))
 	first, last := t.Guess(from), t.Guess(until)
-	if between && (last-first)*int(t.stride) <= mostBetween {
-		return t.appendLines(lines, t.rowAt(max(first-1, 0)), t.rowAt(last+2)+padding)
-	}
 	if first < last {
 		lines = t.appendLines(lines, t.rowAt(max(first-1, 0)), t.rowAt(first+2)+padding)
 	}

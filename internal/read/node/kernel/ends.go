@@ -42,7 +42,7 @@ func (r *Runner) eachFromEnds(sh *store.Shard, strips []store.Strip, g leaf.Grid
 	for first := 0; first < len(strips); first += store.MaxEndsStrips {
 		some := strips[first:min(first+store.MaxEndsStrips, len(strips))]
 		clear(a.samples[:len(some)])
-		sh.EachEnds(&a.ends, some, a.windows, a.settled[:len(some)], func(i, step int) {
+		sh.EachEnds(&a.ends, some, strips[first+len(some):], a.windows, a.settled[:len(some)], func(i, step int) {
 			e, out := &a.ends, &a.out[i*g.N+step]
 			a.samples[i] += int32(e.Count * e.Lanes.Len())
 			present := kernel.ofEnds(e, a.windows[step].Until, p.reach)
