@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -119,7 +120,7 @@ func oneSource(series int, at int64) (all []promql.Series) {
 
 func TestStatusNamesAnOutgrownMetricAndAutoWidenMovesIt(t *testing.T) {
 	rig.Parallel(t)
-	c := rig.Start(t, rig.Options{Nodes: 6, Shards: 32, Spread: 4})
+	c := rig.Start(t, rig.Options{Nodes: 6, Shards: 32, Spread: 4, Flags: map[string][]string{"controller": {"--no-auto-widen"}}})
 	now := rig.Now(second)
 	c.Write(oneSource(30_000, now)...)
 	rig.Until(t, "status advises to widen", func() bool { return strings.Contains(c.Run("status").Out, "`tidemark widen huge` gives it more") })
@@ -131,7 +132,7 @@ func TestStatusNamesAnOutgrownMetricAndAutoWidenMovesIt(t *testing.T) {
 	require.Equal(t, cancel.Code == 0, len(c.Status().Widened) == 0, "the command says whether it was too late: %+v", cancel)
 
 	controller := c.Controllers[0]
-	controller.Args = append(controller.Args, "--auto-widen")
+	controller.Args = slices.DeleteFunc(controller.Args, func(arg string) bool { return arg == "--no-auto-widen" })
 	c.Restart(controller)
 	rig.Until(t, "the source is divided", func() bool {
 		st := c.Status()

@@ -22,7 +22,7 @@ type clusterFlags struct {
 	RebuildAfter  duration  `default:"3m" help:"How long a node is down before its shards are copied elsewhere. Too low copies at every reboot."`
 	Shards        count     `placeholder:"1024" help:"Shards of a new cluster, a power of two (default 1024, or more with over 400 --nodes). It cannot change later, and should be at least the most nodes that there will be."`
 	Spread        count     `placeholder:"8" help:"Shards that a metric begins on in a new cluster (default 8), doubled for a histogram's buckets. A large metric can be widened later."`
-	AutoWiden     bool      `help:"Move a metric to more shards by itself once it is too large or too hot for its own. Without it, status names such metrics, and the widen command moves them."`
+	AutoWiden     bool      `default:"true" negatable:"" help:"Move a metric to more shards by itself once it is too large or too hot for its own (the default). Otherwise status names such metrics, and the widen command moves them."`
 	DefaultTenant string    `placeholder:"NAME" help:"The name of the cluster's one tenant: as last time, or anonymous. A request whose X-Scope-OrgID names another is refused."`
 }
 
@@ -73,8 +73,8 @@ func (f clusterFlags) args() []string {
 	if f.Spread != 0 {
 		args = append(args, "--spread", strconv.Itoa(int(f.Spread)))
 	}
-	if f.AutoWiden {
-		args = append(args, "--auto-widen")
+	if !f.AutoWiden {
+		args = append(args, "--no-auto-widen")
 	}
 	if f.Retention != nil {
 		args = append(args, "--retention", f.Retention.String())

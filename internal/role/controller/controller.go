@@ -73,10 +73,7 @@ type Config struct {
 	Retention time.Duration
 	// RebuildAfter is how long a node is down before its replicas are rebuilt elsewhere.
 	RebuildAfter time.Duration
-	// AutoWiden lets this controller, while it leads, widen the metrics that have outgrown their shards. That keeps the fullest node
-	// near the median when one metric or source is very large. It is off until moves have passed fault tests on real processes by
-	// someone who did not write them; then it should be the default. Turn it on sooner if status keeps naming such metrics.
-	// See journal/widening-policy.md.
+	// AutoWiden lets this controller, while it leads, widen the metrics that have outgrown their shards.
 	AutoWiden bool
 
 	// NewPlanner is given the cluster's clock, which runs only while a controller leads, and the last Notes in the log.
