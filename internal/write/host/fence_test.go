@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -344,4 +345,29 @@ func TestAWaitingWritePassesTheDeletionsThatItsShardHasForgotten(t *testing.T) {
 	_, err = other.Commit()
 	require.NoError(t, err)
 	r.requireOnAll(map[string][]int64{`{__name__="m", job="b"}`: {1}})
+}
+
+// A slow reply makes an earlier deletion look like a later one, so a gateway must not be fenced by its own.
+func TestADeletionIsNotOvertakenByItsGatewaysLast(t *testing.T) {
+	t.Parallel()
+	r := newGatewayRig(t, 3)
+	pool := &slowReplies{Pool: r.pool}
+	operator := &gateway{Writer: route.New(route.Config{Source: r.control, Pool: pool})}
+	defer operator.Close()
+	require.NoError(t, operator.deleteJob("a"))
+	pool.delay.Store(int64(time.Second))
+	require.NoError(t, operator.deleteJob("b"))
+}
+
+// slowReplies is a gateway's pool whose replies take a while to arrive.
+type slowReplies struct {
+	*rpc.Pool
+	delay atomic.Int64
+}
+
+func (p *slowReplies) Start(addr string, m rpc.Method, req []byte, offered func(rpc.Offer), done func([]byte, error)) (cancel func()) {
+	return p.Pool.Start(addr, m, req, offered, func(reply []byte, err error) {
+		reply = slices.Clone(reply)
+		time.AfterFunc(time.Duration(p.delay.Load()), func() { done(reply, err) })
+	})
 }

@@ -181,6 +181,7 @@ func (w *Writer) commitSome(ctx context.Context, e *erasure) (failure error) {
 				e.listed = e.listed || !reply[i].Result.Unlisted
 				w.receipts.note(e.receipt, f[i], reply[i].Position)
 				e.left[id].Fence = reply[i].Position.Index // for its next piece
+				w.fences.learn(id, e.left[id].Fence)
 				delete(e.left, id)
 			}
 		}
