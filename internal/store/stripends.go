@@ -29,6 +29,9 @@ func (sh *Shard) EachEnds(e *Ends, strips, next []Strip, windows []Window, settl
 	if sh.err != nil || in.MinT < sh.floor {
 		return
 	}
+	if first.Tail == 0 && !sh.seemInMemory(strips, first.After) {
+		return
+	}
 	sh.prefetchStrips(strips, in)
 	for i := range strips {
 		if i < len(next) {
@@ -56,6 +59,24 @@ func (sh *Shard) EachEnds(e *Ends, strips, next []Strip, windows []Window, settl
 			}
 		}
 	}
+}
+
+// seemInMemory guesses from three strips whether the samples since the last checkpoint reach back to a time. A shard's tables
+// mostly begin together, and a wrong guess costs only time. The caller holds mu.
+func (sh *Shard) seemInMemory(strips []Strip, time int64) bool {
+	if len(strips) <= 3 {
+		return true
+	}
+	for _, i := range [...]int{0, len(strips) / 2, len(strips) - 1} {
+		s := &strips[i]
+		if s.Mask&sh.arena.Live(s.ID) == 0 || s.Mask&sh.arena.Odd(s.ID.Number) != 0 {
+			return true // Its table tells nothing.
+		}
+		if t, _ := sh.arena.Current(s.ID.Number, s.Mask); t.Len() > 0 && t.Time(0) <= time {
+			return true
+		}
+	}
+	return false
 }
 
 // oneShownStrip returns what shownStrip does for each of some lanes, or 0 if they differ. The caller holds mu.
