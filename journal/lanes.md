@@ -72,10 +72,57 @@ Passing over series that cannot place took the nodes' CPU for a `topk` of 115,00
   taking the view, listing parts, and putting the result in rows and taking it out again.
 - I expected unpacking and arithmetic to dominate, as in the trial. They are a third. An hour has about seven tiles, and finding, checking and opening each costs as much as picking from it.
 
+## Winning back lone series
+
+Three reads had lost: series with no siblings, instants of `increase[1h]` from a summary, and one lane of a wide strip. The first profile of a lone hour had 19% in measuring windows, 21% in unpacking times and 7% in checksums.
+Opening tile headers was 16% of the instant.
+
+Times are by the clock, in ns a series, with cold caches. The three builds took turns on each of four cores, at a machine load of 90 to 150. Old is e8b988a9, before is main just ahead of cc30d281, and after is 298135a5.
+Each cell has the four runs' medians. Figures above 20,000, and the 1,301, are probably from runs that shared their core.
+
+| | old | before | after |
+|---|---|---|---|
+| no siblings, `rate` of an hour | 7,301, 7,468, 7,782, 8,848 | 6,006, 7,469, 8,113, 9,509 | 4,503, 4,954, 5,692, 24,243 |
+| a selector, an hour | 4,539, 6,166, 6,711, 28,054 | 5,002, 6,883, 7,173, 7,541 | 3,871, 3,968, 5,509, 45,885 |
+| a selector, one step | 160, 172, 184, 230 | 210, 216, 239, 263 | 121, 155, 191, 213 |
+| `rate`, one step | 400, 461, 570, 817 | 173, 209, 232, 354 | 154, 154, 257, 1,301 |
+| sparse, an hour | 5,416, 5,983, 6,593, 7,337 | 5,248, 6,119, 6,228, 6,338 | 4,564, 5,039, 5,743, 5,834 |
+| sparse, one step | 648, 655, 698, 924 | 866, 1,040, 1,158, 1,247 | **956, 1,079, 1,170, 1,232** |
+| the same in a later race, after the guess below | 948, 1,027, 1,050 | 1,317, 1,327, 1,976 | **1,012, 1,083, 1,180** |
+| a summary's instant of `increase[1h]` | 213, 247, 270, 304 | 321, 340, 376, 394 | **258, 271, 300, 325** |
+| of `rate[5m]`, whose aim is 80 | 265, 332, 344, 354 | 227, 238, 264, 285 | **184, 197, 216, 248** |
+| one lane of a wide strip, one step | 4,040, 4,349, 4,691, 5,156 | 5,034, 5,312, 5,769, 6,391 | 3,899, 4,112, 4,147, 6,265 |
+| the same, an hour | 9,241, 9,406, 10,039, 10,144 | 11,729, 13,158, 14,387, 15,066 | **9,725, 10,418, 11,139, 13,250** |
+
+The rows in bold still miss. By the quickest scan of each run, a sparse step is 17% slower than the old one, and the hour of one lane is level.
+
+Races of whole programs could not tell 5% on this machine. So I put each change behind a switch in a scratch build, and drew the switches at random for each scan of one process. These are the lower quartiles, from two to four such processes.
+
+| change | effect |
+|---|---|
+| four windows measured at once (AVX2) | Without it a lone hour is 10 to 19% slower. |
+| jittered times spread with PDEP, with no branch (needs AVX-512) | Without it a lone hour is 0 to 28% slower, and an hour of one lane 9 to 19%. |
+| short checksums by whole words | 22 ns a piece, from 45. Without it one step of one lane is 5 to 9% slower. |
+| tile headers in two stages, the second with AVX-512 | Their share of the instant fell from 16% to 12%. With the portable second stage, a step that begins in a file is 3 to 4% slower. |
+| those four together | Without them a lone hour is 23 to 35% slower, an hour of one lane 24 to 31%, and a wide hour 5%. |
+| classes loaded for a batch ahead of use | Without it a lone step is 8 to 23% slower. |
+| the next 64 strips prefetched while these are read | A lone step gains 1 to 14%. |
+| a guess from three strips that memory does not reach back to a window | Skipping the attempt gains 5 to 9% of a sparse step, and 2 to 6% of a wide one. |
+
+What lost:
+
+- **Loading strips in place of prefetching them** (ef16631b). The profile showed misses on lines that had been prefetched, and I guessed that the processor dropped long bursts. Loads were about 5% slower. The prefetches had only come too late.
+- Prefetching every row that a view copies (the same commit), and the next view's strips: no change.
+- Scalar code to pick one lane of a tile: no change that a race of eight could tell.
+- Rows in place of the whole column for a sparse step: 4 to 12% slower.
+
+What is left of an instant is flat. A window that begins in a file pays for a directory, a timeline, a header and the checksum of a whole tile to get one row. It will not reach 80 ns while it opens a file.
+
 ## Not tried
 
 - **Keeping the last minutes of a generation after its checkpoint.** Steps whose windows begin in a file are by my estimate 9% of the nodes' CPU at full load, against 3% for all the others. Keeping every table would take about 4 GB there, so it needs a mark
   on the strips that are read, and every rewrite must drop it.
-- Times and rate factors with vector code. They are about 40% of a lone series, and fall on every narrow strip.
+- A digest in the index of strips for a file that lies wholly inside a window: its rows, and which lanes rise. By the profile it would take about a fifth off an instant of `increase[1h]`.
+- NEON twins of the four routines that [won back lone series](#winning-back-lone-series). arm64 runs their portable code.
 - AVX-512 for the kernels and sums, for perhaps 8%.
 - Reading a pair by strips across a change of turns, or a lane with late samples before compaction. Both go series by series.
