@@ -15,7 +15,7 @@ type (
 // MaxEndsStrips is the most strips that EachEnds should be given, since it keeps writers waiting.
 const MaxEndsStrips = 64
 
-// EachEnds visits the ends of a few recent windows, as far as the samples since the last checkpoint settle them. That opens no
+// EachEnds visits the ends of a few recent windows, as far as what is in memory settles them. That opens no
 // file and copies nothing. It sets settled[i] if it has visited every lane of strip i in every window.
 //
 // The windows are in order, and have one length. visit runs under the shard's lock, and e is its scratch. next is the strips of the
@@ -51,6 +51,9 @@ func (sh *Shard) EachEnds(e *Ends, strips, next []Strip, windows []Window, settl
 			for rest := s.Mask; rest != 0 && settled[i]; {
 				t, lanes := sh.arena.Current(strip, rest)
 				tried := t.Ends(e, &windows[k], lanes)
+				if e.Lanes != tried && windows[k].Tail == 1 {
+					tried = sh.newestEnds(e, &windows[k], strip, tried)
+				}
 				rest &^= tried
 				settled[i] = e.Lanes == tried
 				if settled[i] {

@@ -1,0 +1,36 @@
+package store
+
+import (
+	"github.com/prometheus/prometheus/model/value"
+
+	"harborline.example/tidemark/internal/lane"
+)
+
+// newestEnds is Table.Ends for a window whose Tail is 1, from the newest sample that each series remembers after a checkpoint has
+// taken it. The lanes are live. The caller holds mu.
+func (sh *Shard) newestEnds(e *Ends, w *Window, strip uint32, lanes lane.Mask) (tried lane.Mask) {
+	newest := sh.live.at(sh.arena.Slot(strip, lanes.First())).newest
+	e.Lanes = 0
+	if newest > w.Until {
+		return lanes
+	}
+	e.Count = 0
+	if newest > w.After {
+		e.Count = 1
+	}
+	e.FirstT = newest
+	e.LastT = newest
+	for l := range lanes.All() {
+		t, v, known := sh.live.at(sh.arena.Slot(strip, l)).last()
+		if t != newest {
+			continue
+		}
+		tried |= lane.Only(l)
+		isLast := known && (w.KeepsStale || !value.IsStaleNaN(v))
+		if isLast || e.Count == 0 {
+			e.Lanes |= lane.Only(l)
+			e.Last[l] = v
+		}
+	}
+	return tried
+}
