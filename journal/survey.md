@@ -87,3 +87,67 @@ summaries and my new kind of leaf were each right alone. Another's test found it
   translator. A cache in front of them would repeat their rules.
 - Loading history grows 13 to 15 times for ten times the data. The small size probably ends before the first checkpoint, which is a third of a node's
   CPU in the large one. From 120,000 to 240,000 series the CPU time doubled (85 to 164 s).
+
+## After strips
+
+Strips were tuned on the main benchmark, so I ran the survey to see what they had made slower. "Before" is the build from before that work. All runs were on four cores of a 32-core
+virtual machine with a load of 40 to 400, and the benchmark shared them. The seeds were 90417 and 90431 to 90436. The whole survey ran once on c0a3ebfc, with **no wrong answer and no failure**.
+The earlier build ran the `write` scene and most of `read`, and the peers only `write`. That is no whole comparison, so docs/performance.md keeps its table.
+
+**Runs one after another misled me twice.** They showed remote write 1.0 at 2.6 times its earlier time, and six window functions up to twice as slow. The write took 1.7 s in a later run, to the earlier build's 1.9.
+For the reads I kept two loaded clusters of 120,000 series, and asked them in turn, seven times each. Those six were then at 0.81 to 1.08. Of 56 queries, 40 took under 0.95 of the earlier time, and three over 1.1:
+
+| | ratio | asked 21 times more | |
+|---|---|---|---|
+| `count by (job) ({job!=""})` | 1.34 | 1.35 | fixed |
+| `timestamp` | 1.21 | 1.01 | noise |
+| a bare range selector | 1.15 | 1.14 | left, and not profiled |
+
+### An instant had lost its quickest path
+
+A series remembers its newest value, and a selector at one time used to take that. Strips looked only in their tables, which a checkpoint empties, and so opened files for any series without a sample since.
+`newestEnds` asks the series again. In three rounds of 21 askings the query took 31, 30 and 27 ms, to 51, 45 and 39 without it and 45, 35 and 31 before strips. The cluster with the fix had been loaded four minutes after the other two.
+Finding the groups, with the labels that this builds, is a third of what is left.
+
+### Out-of-order backlogs
+
+These were no slower than before, but listing rewrites took half of applying them. Each sample built its series' labels, the list kept them, and each checkpoint encoded them. Now a list has each series once,
+and its entries have no pointers. A checkpoint saves one entry for each series. The rest of the path was cache misses in a chain, which are now prefetched a step at a time.
+
+| builds side by side, three seeds | CPU, s | peak memory, GB |
+|---|---|---|
+| before strips (two of the seeds) | 30.7, 32.5 | 3.3, 3.2 |
+| with strips | 34.0, 32.3, 33.2 | 3.0, 2.8, 3.1 |
+| each series once (2e53d6b0) | 20.0, 20.9, 22.9 | 1.7, 1.7, 1.8 |
+| and prefetching (21224507), with the runs of the next section | 18.9, 20.2, 21.6 | 1.7, 1.7, 1.9 |
+
+I did not fold lists sooner, which would save more memory: a reader that comes just after a fold reads again all that a series' rewrites span.
+
+### Loading history is still slower
+
+History comes series after series. All lanes of a strip but the first then took the general path for each sample, and tables grew twenty rows at a time. `AppendRun` (f5095008) reserves the rows once, and fills a lane in one loop.
+I expected a seventh of all CPU, and got 4%. That is from two runs, and `BenchmarkHistory` was too noisy to add anything.
+
+| builds side by side: CPU in s, peak memory in GB | before strips | with strips | with runs |
+|---|---|---|---|
+| an hour of 48,000 series | 38.7, 3.2 | 41.3, 3.7 | 39.5, 3.5 |
+| a day of 3,600 series | 68.2, 2.1 | 75.3, 2.7 | 72.0, 2.6 |
+
+A slab is copied whole when a sixteenth of it has moved out. That suits tables that grow in step, and here they grow one after another. It is my guess for the memory, and was 3% of the profile.
+Bookkeeping for each sample of a run is 5%. Another 14% was ext4 looking for an inode that had not been freed lately, while others' tests deleted files.
+
+### Writes beside the peers
+
+One run, with these changes, at the larger size.
+
+| ms | Tidemark | VictoriaMetrics | Prometheus |
+|---|---|---|---|
+| the first scrape | 1,338 | 373 | 1,489 |
+| remote write 1.0 | 1,657 | 6,137 | 12,313 |
+| remote write 2.0 | 2,759 | refused | 10,763 |
+| OTLP | 11,748 | 11,164 | 9,214 |
+| a rollout | 2,276 | 734 | 3,666 |
+| a backlog | 4,812 | 10,409 | 18,684 |
+| a backlog out of order | 6,401 | 6,190 | 25,353 |
+
+New series are the worst gap, as they were, and their profile is still flat. The largest part is the pool of labels, at a tenth.
