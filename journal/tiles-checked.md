@@ -90,3 +90,10 @@ equalled the engine's, and all floats were read back after each fault other than
 - Power loss, real arm64 hardware, an amd64 processor without AVX-512, and full load.
 - Samples that are really days old: dense packing was brought forward with `--dense-after`.
 - A pair's data from 0.3.0, two series with one whole key, `tidemark import`, remote write 2.0 and OTLP.
+
+## Afterwards, on an idle machine
+
+The lead ran all 44 faults once more with `--scale 0 --calm 5s --seed 7`, on 762bfb3c. Every promise was kept, over 13,315 writes and 15,985 answers. `kill-node` and `restart-node` met the p99 target.
+**`pause-node` missed it again, with 131 ms over 269 queries, so the run failed.** A crowded machine does not explain that one.
+Three pauses alone, side by side on a busy machine, gave 22.5, 7.5 and 11.2 ms on 9b2c6e03, from before tiles, and 27.7, 7.4 and 12.2 on 762bfb3c. Both missed the target in the first.
+So a miss is not new, but the 131 ms was not reproduced, and its cause is unknown.
