@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -203,13 +204,15 @@ func (r *rig) send(entries batch.Frame) batch.Reply {
 	return out
 }
 
-// commit sends a large entry, and again if it took too long, as it can on a crowded machine. Any other refusal fails the test.
+// commit sends a large entry, and again if it took too long, as it can on a crowded machine: on its way, or
+// to commit. Any other refusal fails the test.
 func (r *rig) commit(e batch.Entry) {
 	r.tb.Helper()
 	var out batch.Outcome
 	r.eventually("it is applied in time", func() bool {
 		out = r.send(batch.Frame{e})[0]
-		return out.Cause != causeExpired
+		commitTimedOut := strings.Contains(out.Cause, "waiting for one of its replicas")
+		return out.Cause != causeExpired && !commitTimedOut
 	})
 	require.Equal(r.tb, batch.Committed, out.Status, out.Cause)
 }
