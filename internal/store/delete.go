@@ -28,7 +28,7 @@ import (
 // ErrDisk means that a deletion could not write its files. The shard is as it was, and the entry may be applied again.
 var ErrDisk = errors.New("cannot write the files of a deletion")
 
-// ErrOutdated means that a checkpoint is from before a deletion, and can no longer be published.
+// ErrOutdated means that a later checkpoint is needed: this one is from before a deletion, or from before the last that was saved.
 var ErrOutdated = errors.New("the checkpoint is outdated")
 
 // preparedFor is how long rewritten files wait for their entry. Compaction waits as long.
@@ -454,6 +454,11 @@ type deletion struct {
 	index, id uint64
 	segment.Range
 	unseen bool // it cleared the hidden remains of a metric, so no answer has changed
+}
+
+// touches reports whether the deletion may have changed a file of some extent.
+func (d deletion) touches(e segment.Extent) bool {
+	return e.Samples.Overlaps(d.MinT, d.MaxT) || e.Retired.Overlaps(d.MinT, d.MaxT)
 }
 
 // deletions are in the order of the log. The list is replaced, never changed.

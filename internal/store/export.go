@@ -59,18 +59,11 @@ type cut struct {
 
 // Export pins the last published checkpoint.
 func (sh *Shard) Export() (*Export, error) {
-	sh.disk.Lock()
-	defer sh.disk.Unlock()
-	files, last, err := sh.view()
+	p, err := sh.pin()
 	if err != nil {
 		return nil, sh.wrap(err)
 	}
-	p, err := last.withState(sh.dir)
-	if err != nil {
-		sh.store.scrubs.request(&sh.wantsScrub) // which reports damage
-		return nil, sh.wrap(err)
-	}
-	files, state := sh.publishedFiles(p, files), blob{int64(p.size), p.checksum}
+	files, state := p.files, blob{int64(p.size), p.checksum}
 	e := &Export{
 		Position: p.position, Listing: holdingsOf(p.position, files).append(state.append(nil)), store: sh.store,
 		files: map[blob]*segment.Segment{}, blobs: map[blob]io.ReaderAt{state: bytes.NewReader(p.state)}, cuts: map[string]*cut{},

@@ -68,18 +68,14 @@ func (im *Import) fetch(ctx context.Context, listing []byte, peer Peer) error {
 }
 
 func (im *Import) fetchState(b blob, peer Peer) ([]byte, state, error) {
-	if b.size == 0 {
-		return nil, emptyState(), nil
-	}
 	var packed bytes.Buffer
 	if err := peer.download(b, 0, &packed); err != nil {
 		return nil, state{}, err
 	}
-	data, err := im.store.decoder.DecodeAll(packed.Bytes(), nil)
-	if err != nil || wire.Checksum(packed.Bytes()) != b.checksum {
+	if wire.Checksum(packed.Bytes()) != b.checksum {
 		return nil, state{}, fmt.Errorf("%w: the state fails its checksum", ErrCorrupt)
 	}
-	st, err := decodeState(data)
+	st, err := im.store.unpackState(packed.Bytes())
 	return packed.Bytes(), st, asDamage(err)
 }
 
@@ -125,7 +121,7 @@ func (im *Import) aim(st *state) {
 // miss gives up the files that a deletion may have changed on the peer. It may have moved the end of any life back too.
 func (im *Import) miss(d deletion) {
 	im.files = slices.DeleteFunc(im.files, func(f *file) bool {
-		stale := f.Overlaps(d.MinT, d.MaxT) || f.Retired.Overlaps(d.MinT, d.MaxT)
+		stale := d.touches(f.Extent())
 		if stale {
 			im.gaps = append(im.gaps, f.holding().stretch)
 		}
@@ -178,12 +174,7 @@ func (im *Import) fetchFile(ctx context.Context, peer Peer, h holding, want stre
 	if err != nil {
 		return err
 	}
-	var known []*segment.Segment
-	for _, f := range foreign {
-		if f.holding().sharesEntries(h.stretch) && f.Overlaps(seg.MinT, seg.MaxT) {
-			known = append(known, f.Segment)
-		}
-	}
+	known := mayRepeat(foreign, stretch{h.after, h.index, seg.Extent()})
 	f := &file{Segment: seg, number: im.next, level: h.level, after: want.after, index: want.index}
 	if len(known) == 0 {
 		im.unsynced = append(im.unsynced, f)
@@ -201,6 +192,16 @@ func (im *Import) fetchFile(ctx context.Context, peer Peer, h holding, want stre
 	im.files = append(im.files, f)
 	im.next = im.next + 1
 	return nil
+}
+
+// mayRepeat returns those of some files that can have any of a stretch's samples.
+func mayRepeat(files []*file, s stretch) (segments []*segment.Segment) {
+	for _, f := range files {
+		if f.holding().sharesEntries(s) && f.Overlaps(s.Samples.MinT, s.Samples.MaxT) {
+			segments = append(segments, f.Segment)
+		}
+	}
+	return segments
 }
 
 // download fetches a segment, or the rest of it, and checks every byte.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store/segment"
@@ -34,6 +35,7 @@ type file struct {
 	after, index uint64
 
 	strips stripIndex
+	object atomic.Pointer[Object] // nil until a snapshot has hashed the file
 }
 
 func (f *file) inMemory() bool { return f.number == 0 }
@@ -171,13 +173,21 @@ func (sh *Shard) openManifest(dir string, m manifest) (err error) {
 	if len(packed) == 0 {
 		return nil
 	}
-	data, err := sh.store.decoder.DecodeAll(packed, nil)
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
-	sh.state, err = decodeState(data)
+	sh.state, err = sh.store.unpackState(packed)
 	sh.published = newPublished(sh.history.Last, sh.floor, packed)
 	return err
+}
+
+// unpackState undoes compress. No bytes stand for the empty log.
+func (s *Store) unpackState(packed []byte) (state, error) {
+	if len(packed) == 0 {
+		return emptyState(), nil
+	}
+	data, err := s.decoder.DecodeAll(packed, nil)
+	if err != nil {
+		return state{}, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return decodeState(data)
 }
 
 // removeStrays deletes what a crash or an unpublished checkpoint left in the directory.

@@ -15,7 +15,7 @@ import (
 func (s *Store) Forfeit(id cluster.ShardID, floor int64) (some bool, err error) {
 	for _, dir := range []string{s.shardDir(id), s.importDir(id)} {
 		for _, h := range loadHoldings(dir).files {
-			if max(h.Samples.MaxT, h.Retired.MaxT) >= floor {
+			if h.newest() >= floor {
 				continue
 			}
 			if failed := os.Remove(filepath.Join(dir, (&file{number: h.number}).name())); !errors.Is(failed, fs.ErrNotExist) {

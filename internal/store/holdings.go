@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -27,6 +28,16 @@ type stretch struct {
 }
 
 func allTimes() segment.Range { return segment.Range{MinT: math.MinInt64, MaxT: math.MaxInt64} }
+
+func everything() segment.Extent { return segment.Extent{Samples: allTimes(), Retired: allTimes()} }
+
+// newest is the last time that the stretch has anything to say about.
+func (s stretch) newest() int64 { return max(s.Samples.MaxT, s.Retired.MaxT) }
+
+// compare orders stretches as a shard's files are.
+func (s stretch) compare(o stretch) int {
+	return cmp.Or(cmp.Compare(s.index, o.index), cmp.Compare(s.after, o.after))
+}
 
 func (s stretch) sharesEntries(o stretch) bool { return max(s.after, o.after) < min(s.index, o.index) }
 

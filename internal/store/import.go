@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -179,7 +178,7 @@ func (im *Import) Commit() (*Shard, error) {
 	if im.state == nil {
 		return nil, staged.wrap(errors.New("the import is not complete"))
 	}
-	slices.SortStableFunc(im.files, func(a, b *file) int { return cmp.Or(cmp.Compare(a.index, b.index), cmp.Compare(a.after, b.after)) })
+	slices.SortStableFunc(im.files, func(a, b *file) int { return a.holding().compare(b.holding().stretch) })
 	_, err := os.Stat(staged.dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = im.moveWhole(staged.dir)

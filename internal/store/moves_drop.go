@@ -130,6 +130,13 @@ func (sh *Shard) Purged(metric string) bool {
 	return !sh.moves.Released(metric) || sh.remains.purged[metric]
 }
 
+// allPurged reports whether the published checkpoint's files have nothing of any released metric. The caller holds mu.
+func (sh *Shard) allPurged() bool {
+	remains := func(metric string) bool { return sh.moves.Released(metric) && !sh.remains.purged[metric] }
+	settled := sh.moves.droppedAt == 0 || max(sh.moves.droppedAt, sh.deletions.last()) <= sh.published.position.Index
+	return settled && !slices.ContainsFunc(sh.moves.Metrics(), remains)
+}
+
 // mayPurge reports whether the published checkpoint has all that is left of a released metric. The caller holds mu.
 func (sh *Shard) mayPurge(metric string) bool {
 	return sh.moves.Released(metric) && !sh.hasLive(metric) && sh.moves.droppedAt <= sh.published.position.Index

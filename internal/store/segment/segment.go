@@ -19,12 +19,14 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/wire"
+	"harborline.example/tidemark/internal/yield"
 )
 
 const (
@@ -262,6 +264,28 @@ func (s *Segment) Verify(path string, pace func(bytes int) error) error {
 		return fmt.Errorf("%w: %s fails its checksum", block.ErrCorrupt, path)
 	}
 	return nil
+}
+
+// CopyChecked writes the file's bytes, and fails if they are damaged.
+func (s *Segment) CopyChecked(out io.Writer) (err error) {
+	defer s.guard(debug.SetPanicOnFault(true), &err)
+	var (
+		sum   uint32
+		clock yield.Clock
+	)
+	body, end := s.data[:len(s.data)-4], s.data[len(s.data)-4:]
+	for chunk := range slices.Chunk(body, flushSize) {
+		sum = extendChecksum(sum, chunk)
+		if _, err := out.Write(chunk); err != nil {
+			return err
+		}
+		clock.Tick()
+	}
+	if sum != s.Checksum || sum != binary.LittleEndian.Uint32(end) {
+		return fmt.Errorf("%w: the file fails its checksum", block.ErrCorrupt)
+	}
+	_, err = out.Write(end)
+	return err
 }
 
 func extendChecksum(sum uint32, p []byte) uint32 {

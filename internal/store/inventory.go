@@ -1,0 +1,139 @@
+package store
+
+import (
+	"encoding/binary"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/wire"
+)
+
+// Inventory names the objects that hold a shard as it was at a committed position. It never changes.
+type Inventory struct {
+	Position cluster.Position
+	Floor    int64
+
+	state Object // of size 0 for the empty log
+	files []savedFile
+	removals
+}
+
+// removals says which samples have left a copy's files, other than by retention.
+type removals struct {
+	deleted uint64 // the index of the last deletion
+	dropped uint64 // the index of the last entry that dropped series of a moved metric
+	purged  bool   // the files have nothing of the metrics that have moved away
+}
+
+// savedFile is a segment in an Inventory. Its number means nothing.
+type savedFile struct {
+	holding
+	object  Object
+	samples int64
+	// inherited says that an earlier inventory had the file, and the replica that made this one did not. Other files may
+	// repeat its samples.
+	inherited bool
+}
+
+// Objects returns all that the inventory needs, each once.
+func (inv *Inventory) Objects() (all []Object) {
+	seen := map[Object]bool{}
+	add := func(o Object) {
+		if o.Size > 0 && !seen[o] {
+			seen[o] = true
+			all = append(all, o)
+		}
+	}
+	for _, f := range inv.files {
+		add(f.object)
+	}
+	add(inv.state)
+	return all
+}
+
+// Samples returns how many samples the files have. After a change of primary it counts some twice.
+func (inv *Inventory) Samples() (n int64) {
+	for _, f := range inv.files {
+		n += f.samples
+	}
+	return n
+}
+
+// Times returns the range of the samples. mint is above maxt if there are none.
+func (inv *Inventory) Times() (mint, maxt int64) {
+	all := segment.NoTimes()
+	for _, f := range inv.files {
+		all = hull(all, f.Samples)
+	}
+	return max(all.MinT, inv.Floor), all.MaxT
+}
+
+// The fields of an Inventory.
+const (
+	inventoryPosition wire.Field = 1
+	inventoryFloor    wire.Field = 2
+	inventoryState    wire.Field = 3
+	inventoryFile     wire.Field = 4 // repeated
+	inventoryDeleted  wire.Field = 5
+	inventoryDropped  wire.Field = 6
+	inventoryPurged   wire.Field = 7
+)
+
+// Append encodes the inventory as docs/internals/formats/checkpoint.md says.
+func (inv *Inventory) Append(dst []byte) []byte {
+	dst = inventoryPosition.Append(dst, inv.Position.Append)
+	dst = inventoryFloor.AppendInt(dst, inv.Floor)
+	dst = inventoryState.Append(dst, inv.state.append)
+	for _, f := range inv.files {
+		dst = inventoryFile.Append(dst, f.append)
+	}
+	dst = inventoryDeleted.AppendUint(dst, inv.deleted)
+	dst = inventoryDropped.AppendUint(dst, inv.dropped)
+	return inventoryPurged.AppendBool(dst, inv.purged)
+}
+
+func (f savedFile) append(dst []byte) []byte {
+	dst = f.object.append(dst)
+	dst = f.stretch.append(dst)
+	dst = binary.AppendUvarint(dst, uint64(f.checksum))
+	dst = binary.AppendUvarint(dst, uint64(f.samples))
+	return wire.AppendBool(append(dst, f.level), f.inherited)
+}
+
+// DecodeInventory reads what Inventory.Append wrote.
+func DecodeInventory(data []byte) (*Inventory, error) {
+	inv := new(Inventory)
+	r := wire.NewReader(data)
+	for f := range r.Fields() {
+		switch f {
+		case inventoryPosition:
+			inv.Position = cluster.ReadPosition(r)
+		case inventoryFloor:
+			inv.Floor = r.Varint()
+		case inventoryState:
+			inv.state = readObject(r)
+		case inventoryFile:
+			inv.files = append(inv.files, readSavedFile(r))
+		case inventoryDeleted:
+			inv.deleted = r.Uvarint()
+		case inventoryDropped:
+			inv.dropped = r.Uvarint()
+		case inventoryPurged:
+			inv.purged = r.Bool()
+		default:
+			r.Skip(f)
+		}
+	}
+	return inv, r.Done()
+}
+
+func readSavedFile(r *wire.Reader) (f savedFile) {
+	f.object = readObject(r)
+	f.stretch = readStretch(r)
+	f.blob = blob{f.object.Size, uint32(r.Uvarint())}
+	f.samples = int64(r.Uvarint())
+	f.level = r.Byte()
+	f.inherited = r.Bool()
+	r.SkipFields()
+	return f
+}

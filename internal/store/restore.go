@@ -1,0 +1,115 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"harborline.example/tidemark/internal/store/segment"
+)
+
+// downloadsAtOnce is for one shard.
+const downloadsAtOnce = 4
+
+// Restore is Fetch for the objects of an inventory, and keeps nothing that the shard had. After a failure or a crash, the next
+// Import's Restore skips the objects that are already here. An error names the object that is missing or damaged.
+func (im *Import) Restore(ctx context.Context, inv *Inventory, objects Objects) error {
+	if err := im.restore(ctx, inv, shardObjects{objects, im.id}); err != nil {
+		return fmt.Errorf("restore shard %d: %w", im.id, err)
+	}
+	return nil
+}
+
+func (im *Import) restore(ctx context.Context, inv *Inventory, from shardObjects) error {
+	im.files = nil
+	im.gaps = []stretch{{0, inv.Position.Index, everything()}}
+	im.through = inv.Position
+	im.sure = inv.Position
+	if err := im.save(); err != nil {
+		return err
+	}
+	var packed bytes.Buffer
+	downloads, running := errgroup.WithContext(ctx)
+	downloads.SetLimit(downloadsAtOnce)
+	for _, o := range slices.Backward(inv.Objects()) {
+		downloads.Go(func() error {
+			if o == inv.state {
+				return from.download(running, o, &packed)
+			}
+			return im.downloadObject(running, from, o)
+		})
+	}
+	if err := downloads.Wait(); err != nil {
+		return err
+	}
+	st, err := im.store.unpackState(packed.Bytes())
+	if err != nil {
+		return err
+	}
+	var inherited []*file
+	for _, saved := range inv.files {
+		rivals := inherited
+		if saved.inherited {
+			rivals = im.files
+		}
+		f, err := im.restoreFile(ctx, saved, rivals)
+		if err != nil {
+			return err
+		}
+		im.files = append(im.files, f)
+		if saved.inherited {
+			inherited = append(inherited, f)
+		}
+	}
+	im.deleted = max(st.deletions.last(), st.moves.droppedAt)
+	im.deletions = st.deletions
+	im.gaps = nil
+	im.state = new(newPublished(st.history.Last, st.floor, packed.Bytes()))
+	return im.save()
+}
+
+func (im *Import) objectPath(o Object) string { return filepath.Join(im.dir, o.Name()+partSuffix) }
+
+// downloadObject puts a segment at objectPath, unless all of it is there.
+func (im *Import) downloadObject(ctx context.Context, from shardObjects, o Object) error {
+	path := im.objectPath(o)
+	if seg, err := segment.Open(path); err == nil && seg.Size() == o.Size && seg.Verify(path, unpaced) == nil {
+		return nil
+	}
+	out, err := os.CreateTemp(im.store.tmpDir(), "object")
+	if err != nil {
+		return err
+	}
+	if err = errors.Join(from.download(ctx, o, &syncingWriter{file: out}), out.Close()); err == nil {
+		err = os.Rename(out.Name(), path)
+	}
+	return errors.Join(err, os.RemoveAll(out.Name()))
+}
+
+// restoreFile makes a file of a download, without the samples that any of some rivals has.
+func (im *Import) restoreFile(ctx context.Context, saved savedFile, rivals []*file) (*file, error) {
+	path := im.objectPath(saved.object)
+	seg, err := im.openBlob(path, saved.blob, false)
+	if err != nil {
+		return nil, err
+	}
+	if known := mayRepeat(rivals, saved.stretch); len(known) > 0 {
+		whole := seg
+		path, seg, err = im.store.spool(func(out io.Writer) error { return whole.Extract(ctx, out, everything(), known) })
+		if err != nil {
+			return nil, err
+		}
+		defer os.Remove(path)
+	}
+	f := &file{Segment: seg, number: im.next, level: saved.level, after: saved.after, index: saved.index}
+	im.next++
+	im.unsynced = append(im.unsynced, f)
+	return f, errors.Join(os.RemoveAll(im.path(f)), os.Link(path, im.path(f)))
+}

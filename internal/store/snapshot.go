@@ -1,0 +1,174 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"slices"
+
+	"harborline.example/tidemark/internal/store/change"
+)
+
+// mostInherited files may stand in for one of the shard's own. More would make a restore slow.
+const mostInherited = 16
+
+// Snapshot is a published checkpoint as objects. It stays readable whatever becomes of its shard's files, and is safe for
+// concurrent use.
+type Snapshot struct {
+	Inventory
+	readers map[Object]io.ReaderAt
+}
+
+// Reader returns the bytes of an object. It returns false for one that only the bucket has.
+func (s *Snapshot) Reader(o Object) (io.ReaderAt, bool) {
+	r, ok := s.readers[o]
+	return r, ok
+}
+
+// pinned is the published checkpoint at one instant.
+type pinned struct {
+	*published
+	files []*file
+	removals
+	deletions deletions      // up to the checkpoint
+	history   change.History // which may go beyond it
+}
+
+func (sh *Shard) pin() (*pinned, error) {
+	sh.disk.Lock()
+	defer sh.disk.Unlock()
+	files, last, err := sh.view()
+	if err != nil {
+		return nil, err
+	}
+	p, err := last.withState(sh.dir)
+	if err != nil {
+		sh.store.scrubs.request(&sh.wantsScrub) // which reports damage
+		return nil, err
+	}
+	cp := &pinned{published: p, files: sh.publishedFiles(p, files)}
+	sh.reading(func() {
+		cp.history = sh.history
+		cp.deletions = slices.DeleteFunc(slices.Clone(sh.deletions), func(d deletion) bool { return d.index > p.position.Index })
+		cp.removals = removals{cp.deletions.last(), sh.moves.droppedAt, sh.allPurged()}
+	})
+	return cp, nil
+}
+
+// Snapshot pins the last published checkpoint. previous is the shard's latest saved inventory, from any replica, or nil.
+// The snapshot keeps its files wherever they still hold, so that little more than the entries since is new.
+// ErrOutdated means that previous is later than the checkpoint.
+func (sh *Shard) Snapshot(previous *Inventory) (*Snapshot, error) {
+	cp, err := sh.pin()
+	if err != nil {
+		return nil, sh.wrap(err)
+	}
+	previous = cmp.Or(previous, new(Inventory))
+	if previous.Position.Index > cp.position.Index && cp.history.Holds(previous.Position) {
+		return nil, sh.wrap(ErrOutdated)
+	}
+	s := &Snapshot{Inventory: Inventory{Position: cp.position, Floor: cp.floor, state: objectOf(cp.state), removals: cp.removals}}
+	s.readers = map[Object]io.ReaderAt{s.state: bytes.NewReader(cp.state)}
+	own, inherited := cp.choose(previous)
+	s.files = inherited
+	for _, f := range own {
+		saved, err := previous.describe(f)
+		if errors.Is(err, ErrCorrupt) {
+			sh.store.scrubs.request(&sh.wantsScrub)
+		}
+		if err != nil {
+			return nil, sh.wrap(f.wrap(err))
+		}
+		s.files = append(s.files, saved)
+		s.readers[saved.object] = f
+	}
+	slices.SortStableFunc(s.files, func(a, b savedFile) int { return a.compare(b.stretch) })
+	return s, nil
+}
+
+// choose returns files that together hold the checkpoint: some of its own, and some of an earlier inventory's.
+//
+// The earlier files hold every entry up to their position. So an own file is needed only if it has later entries, or shares
+// entries with an earlier file that is left out. An earlier file is left out if it no longer holds, or if all the own files that
+// share its entries are in.
+func (cp *pinned) choose(previous *Inventory) (own []*file, inherited []savedFile) {
+	if !cp.continues(previous) {
+		return cp.files, nil
+	}
+	var usable, outdated []savedFile
+	for _, saved := range previous.files {
+		switch {
+		case slices.ContainsFunc(cp.files, saved.same) || saved.newest() < cp.floor:
+		case cp.outdates(saved, previous.Position.Index):
+			outdated = append(outdated, saved)
+		default:
+			usable = append(usable, saved)
+		}
+	}
+	var spared []*file
+	for _, f := range cp.files {
+		isNew := f.index > previous.Position.Index
+		standIns := countSharing(usable, f)
+		hasStandIns := standIns > 0 && standIns <= mostInherited && countSharing(outdated, f) == 0
+		if isNew || !hasStandIns || previous.find(f) != nil {
+			own = append(own, f)
+		} else {
+			spared = append(spared, f)
+		}
+	}
+	for _, saved := range usable {
+		if slices.ContainsFunc(spared, func(f *file) bool { return saved.sharesEntries(f.holding().stretch) }) {
+			saved.inherited = true
+			inherited = append(inherited, saved)
+		}
+	}
+	return own, inherited
+}
+
+// continues reports whether the checkpoint has all that an inventory has, but for deletions and retention.
+func (cp *pinned) continues(previous *Inventory) bool {
+	purgedSince := cp.purged && (!previous.purged || previous.dropped != cp.dropped)
+	return cp.history.Holds(previous.Position) && previous.Floor <= cp.floor && !purgedSince
+}
+
+// outdates reports whether a deletion after an index may have changed what a saved file has.
+func (cp *pinned) outdates(saved savedFile, since uint64) bool {
+	return slices.ContainsFunc(cp.deletions, func(d deletion) bool { return d.index > since && d.touches(saved.Extent) })
+}
+
+func countSharing(files []savedFile, f *file) (n int) {
+	for _, saved := range files {
+		if saved.sharesEntries(f.holding().stretch) {
+			n++
+		}
+	}
+	return n
+}
+
+// find returns the inventory's copy of a file, or nil.
+func (inv *Inventory) find(f *file) *savedFile {
+	if i := slices.IndexFunc(inv.files, func(saved savedFile) bool { return saved.same(f) }); i >= 0 {
+		return &inv.files[i]
+	}
+	return nil
+}
+
+// describe reads the whole file, unless it has been described before or the inventory has it.
+func (inv *Inventory) describe(f *file) (savedFile, error) {
+	saved := savedFile{holding: f.holding(), samples: f.Samples}
+	if earlier := inv.find(f); earlier != nil {
+		saved.object = earlier.object
+		return saved, nil
+	}
+	if f.object.Load() == nil {
+		hash := sha256.New()
+		if err := f.CopyChecked(hash); err != nil {
+			return saved, err
+		}
+		f.object.Store(&Object{[sha256.Size]byte(hash.Sum(nil)), f.Size()})
+	}
+	saved.object = *f.object.Load()
+	return saved, nil
+}
