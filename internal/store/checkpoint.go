@@ -73,7 +73,7 @@ func (sh *Shard) flush() (published, error) {
 	if err := sh.writeFiles(); err != nil {
 		return published{}, err
 	}
-	return newPublished(c.history.Last, c.floor, sh.store.compress(c.snapshot)), nil
+	return newPublished(&c.state, sh.store.compress(c.snapshot)), nil
 }
 
 // compress encodes a state into memory of just its size.

@@ -63,7 +63,7 @@ func (im *Import) fetch(ctx context.Context, listing []byte, peer Peer) error {
 			}
 		}
 	}
-	im.gaps, im.state = nil, new(newPublished(st.history.Last, st.floor, packed))
+	im.gaps, im.state = nil, new(newPublished(&st, packed))
 	return im.save()
 }
 

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -62,6 +63,7 @@ func segmentNumber(name string) (uint64, bool) {
 type published struct {
 	position cluster.Position
 	floor    int64
+	moves    widen.State
 	// The state, compressed, is empty for the empty log. A shard keeps only its size and checksum, and reads it back from
 	// the manifest when that must be written again.
 	state    []byte
@@ -69,8 +71,9 @@ type published struct {
 	checksum uint32
 }
 
-func newPublished(position cluster.Position, floor int64, state []byte) published {
-	return published{position, floor, state, len(state), wire.Checksum(state)}
+// newPublished takes a state, and its compressed bytes.
+func newPublished(st *state, packed []byte) published {
+	return published{position: st.history.Last, floor: st.floor, moves: st.moves.State, state: packed, size: len(packed), checksum: wire.Checksum(packed)}
 }
 
 // withState returns p with the state that the manifest in dir has. The caller holds disk.
@@ -174,7 +177,7 @@ func (sh *Shard) openManifest(dir string, m manifest) (err error) {
 		return nil
 	}
 	sh.state, err = sh.store.unpackState(packed)
-	sh.published = newPublished(sh.history.Last, sh.floor, packed)
+	sh.published = newPublished(&sh.state, packed)
 	return err
 }
 

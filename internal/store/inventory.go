@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store/segment"
@@ -49,6 +50,13 @@ func (inv *Inventory) Objects() (all []Object) {
 	}
 	add(inv.state)
 	return all
+}
+
+// Without returns the inventory less the file that needs an object. It returns false if no file does.
+func (inv *Inventory) Without(o Object) (*Inventory, bool) {
+	rest := *inv
+	rest.files = slices.DeleteFunc(slices.Clone(inv.files), func(f savedFile) bool { return f.object == o })
+	return &rest, len(rest.files) < len(inv.files)
 }
 
 // Samples returns how many samples the files have. After a change of primary it counts some twice.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -42,10 +43,24 @@ func readObject(r *wire.Reader) (o Object) {
 
 func objectOf(data []byte) Object { return Object{sha256.Sum256(data), int64(len(data))} }
 
-// unreadable names the object in an ErrBucket.
-func (o Object) unreadable(cause error) error {
-	return fmt.Errorf("%w: object %s: %w", ErrBucket, o.Name(), cause)
+// ObjectError is an ErrBucket that names its object.
+type ObjectError struct {
+	Object Object
+	Cause  error
 }
+
+func (e *ObjectError) Error() string {
+	return fmt.Sprintf("%v: object %s: %v", ErrBucket, e.Object.Name(), e.Cause)
+}
+
+func (e *ObjectError) Unwrap() []error { return []error{ErrBucket, e.Cause} }
+
+// Lasting reports whether the object is missing or damaged, so that another try would fail too.
+func (e *ObjectError) Lasting() bool {
+	return errors.Is(e.Cause, fs.ErrNotExist) || errors.Is(e.Cause, ErrDamagedObject)
+}
+
+func (o Object) unreadable(cause error) error { return &ObjectError{o, cause} }
 
 // Objects reads the objects that snapshots have named.
 type Objects interface {
@@ -78,19 +93,19 @@ func (b shardObjects) copyRange(ctx context.Context, o Object, offset, length in
 		return o.unreadable(err)
 	}
 	defer body.Close()
-	buf := make([]byte, min(length, ChunkBytes))
+	buf := make([]byte, min(length, 256<<10))
 	for length > 0 {
-		n, err := io.ReadFull(body, buf[:min(length, ChunkBytes)])
-		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-			err = errors.New("it is cut short")
-		}
-		if err != nil {
-			return o.unreadable(err)
-		}
+		n, err := body.Read(buf[:min(length, int64(len(buf)))])
 		if _, err := out.Write(buf[:n]); err != nil {
 			return err
 		}
 		length -= int64(n)
+		if err == io.EOF { // A broken connection gives another error.
+			err = fmt.Errorf("%w: it ends early", ErrDamagedObject)
+		}
+		if err != nil && length > 0 {
+			return o.unreadable(err)
+		}
 	}
 	return nil
 }

@@ -20,7 +20,8 @@ const downloadsAtOnce = 4
 
 // Restore is Fetch for the objects of an inventory, and keeps nothing that the shard had. After a failure or a crash, the next
 // Import's Restore skips the objects that are already here. An error names the object that is missing or damaged.
-func (im *Import) Restore(ctx context.Context, inv *Inventory, objects Objects) error {
+// With allLocal the shard needs none of the objects afterwards.
+func (im *Import) Restore(ctx context.Context, inv *Inventory, objects Objects, allLocal bool) error {
 	if err := im.restore(ctx, inv, shardObjects{objects, im.id}); err != nil {
 		return fmt.Errorf("restore shard %d: %w", im.id, err)
 	}
@@ -71,7 +72,7 @@ func (im *Import) restore(ctx context.Context, inv *Inventory, from shardObjects
 	im.deleted = max(st.deletions.last(), st.moves.droppedAt)
 	im.deletions = st.deletions
 	im.gaps = nil
-	im.state = new(newPublished(st.history.Last, st.floor, packed.Bytes()))
+	im.state = new(newPublished(&st, packed.Bytes()))
 	return im.save()
 }
 

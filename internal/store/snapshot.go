@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 
+	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/store/change"
 )
 
@@ -19,7 +20,11 @@ const mostInherited = 16
 type Snapshot struct {
 	Inventory
 	readers map[Object]io.ReaderAt
+	moves   widen.State
 }
+
+// Moves returns that part of the checkpoint's state.
+func (s *Snapshot) Moves() widen.State { return s.moves }
 
 // Reader returns the bytes of an object. It returns false for one that only the bucket has.
 func (s *Snapshot) Reader(o Object) (io.ReaderAt, bool) {
@@ -71,6 +76,7 @@ func (sh *Shard) Snapshot(previous *Inventory) (*Snapshot, error) {
 	}
 	s := &Snapshot{Inventory: Inventory{Position: cp.position, Floor: cp.floor, state: objectOf(cp.state), removals: cp.removals}}
 	s.readers = map[Object]io.ReaderAt{s.state: bytes.NewReader(cp.state)}
+	s.moves = cp.moves
 	own, inherited := cp.choose(previous)
 	s.files = inherited
 	for _, f := range own {

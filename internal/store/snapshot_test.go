@@ -21,7 +21,7 @@ func restoreShard(ctx context.Context, to *store.Store, bucket *storetest.Bucket
 		return nil, err
 	}
 	defer im.Close()
-	if err := im.Restore(ctx, bucket.Latest, bucket); err != nil {
+	if err := im.Restore(ctx, bucket.Latest, bucket, false); err != nil {
 		return nil, err
 	}
 	return im.Commit()
