@@ -152,6 +152,9 @@ type Outline struct {
 // Inspect is Check with a fuller result.
 func Inspect(entry []byte) (Outline, error) { return walk(wire.NewReader(entry), entry, nil) }
 
+// IsNews reports whether an entry is from News.
+func IsNews(entry []byte) bool { return len(entry) > 1 && entry[1] == kindNews }
+
 // MayDefine reports whether entry, which need not be checked, may define a series.
 func MayDefine(entry []byte) bool { return len(entry) > 2 && entry[1] != kindNews && entry[2] != 0 }
 

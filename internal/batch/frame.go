@@ -146,6 +146,7 @@ type Outcome struct {
 	Sent     int64            // the node's clock, in Unix microseconds, or 0
 	Result   Result           // if Committed
 	Position cluster.Position // of the entry, likewise
+	Epoch    uint32           // from which on every replica has it: that of Position, or a later one
 	// Fence is the one that the entry was logged under. The primary moves it past deletions that select none of the entry's
 	// series. Barred says that it knew of one which may.
 	Fence  uint64
@@ -167,6 +168,7 @@ const (
 	outcomeFence  wire.Field = 2
 	outcomeBarred wire.Field = 3 // Oldest and OldestAge
 	outcomeCause  wire.Field = 4
+	outcomeEpoch  wire.Field = 5 // unless it is the position's
 )
 
 // Append appends the encoding of r to dst.
@@ -207,13 +209,18 @@ func (o *Outcome) append(dst []byte) []byte {
 			return binary.AppendVarint(binary.AppendUvarint(dst, o.Oldest), int64(o.OldestAge))
 		})
 	}
-	return outcomeCause.AppendText(dst, o.Cause)
+	dst = outcomeCause.AppendText(dst, o.Cause)
+	if o.Epoch > o.Position.Epoch {
+		dst = outcomeEpoch.AppendUint(dst, uint64(o.Epoch))
+	}
+	return dst
 }
 
 func (o *Outcome) read(in *wire.Reader) {
 	o.Status = wire.Enum(in, Refused)
 	o.Sent = in.Varint()
 	o.Position = cluster.ReadPosition(in)
+	o.Epoch = o.Position.Epoch
 	for f := range in.Fields() {
 		switch f {
 		case outcomeResult:
@@ -226,6 +233,8 @@ func (o *Outcome) read(in *wire.Reader) {
 			o.OldestAge = time.Duration(in.Varint())
 		case outcomeCause:
 			o.Cause = in.Text()
+		case outcomeEpoch:
+			o.Epoch = max(o.Epoch, uint32(in.Uvarint()))
 		default:
 			in.Skip(f)
 		}

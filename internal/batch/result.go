@@ -104,7 +104,7 @@ type Result struct {
 	Refs    []Ref    // one for each of Batch.Defines
 	Rejects []Reject // every sample that is not listed is stored
 	Limit   int64    // the primary's series limit, if it refused any series
-	// Unlisted means that the series which the entry defines, or its deletion, need no news.
+	// Unlisted means that the shard needs no news of the entry: of its new series, its deletion or its epoch.
 	Unlisted bool
 	// Fenced means that the entry changed nothing, because it did not name Fence, the index of the shard's last deletion.
 	Fenced bool

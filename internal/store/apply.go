@@ -57,7 +57,7 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 	if last := sh.history.Last; pos.Index <= last.Index {
 		return sh.wrap(fmt.Errorf("entry %v does not follow %v", pos, last))
 	}
-	sh.news.add(sh.history.Last.Index, pos.Index, b.News)
+	sh.news.add(sh.history.Last.Index, pos, b.News)
 	sh.history.Add(pos)
 	sh.arrivals.now = time.Now().UnixMilli()
 	if !b.Legacy && sh.legacyPairs {
@@ -80,6 +80,7 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 	}
 	if !res.Fenced {
 		sh.applyExemplars(b)
+		res.Unlisted = b.Stamped && sh.listing == batch.Unlisted
 	}
 	return sh.wrap(sh.err)
 }

@@ -41,7 +41,6 @@ func (sh *Shard) define(b *batch.Batch, res *batch.Result) {
 			keys[i] = streamKey(keys[i], replicaOf(name))
 		}
 	}
-	res.Unlisted = b.Stamped && sh.listing == batch.Unlisted
 	earlier := sh.recall(keys, lsets)
 	firsts := firstTimes(b)
 	nextSeries := len(b.Defines)

@@ -49,8 +49,30 @@ func NewsOf(ls labels.Labels) (news [2]Pod) {
 	return news
 }
 
-// aboutMetrics is the Name of news that is about no pod. Those of pods and outlines are odd.
-const aboutMetrics = 2
+// The Names of news that is about no pod. Those of pods and outlines are odd.
+const (
+	aboutMetrics = 2
+	aboutEpoch   = 4
+	aboutMove    = 6
+)
+
+// NewsOfEpoch tells that a write has committed in an epoch of a shard.
+func NewsOfEpoch[S ~uint32](shard S, epoch uint32) Pod {
+	return Pod{aboutEpoch, uint64(shard), uint64(epoch)}
+}
+
+// MaybeEpoch returns what NewsOfEpoch was given, if p is from there.
+func (p Pod) MaybeEpoch() (shard, epoch uint32, ok bool) {
+	return uint32(p.Job), uint32(p.Instance), p.Name == aboutEpoch
+}
+
+// NewsOfMove tells that a write has committed on the shards of a generation of a metric's grid.
+func NewsOfMove(metric string, generation uint64) Pod {
+	return Pod{aboutMove, NewsOfMetric(metric).Job, generation}
+}
+
+// IsAboutMove reports whether p is from NewsOfMove.
+func (p Pod) IsAboutMove() bool { return p.Name == aboutMove }
 
 // NewsOfMetric returns what the news must tell of a series besides NewsOf: 128 bits of the SHA-256 of its metric's name.
 func NewsOfMetric(name string) Pod {

@@ -266,7 +266,7 @@ func TestEntriesAreVettedBeforeTheyAreLogged(t *testing.T) {
 	require.Contains(t, offer(batch.Sweep(1<<60)).Cause, "retention floor")
 	require.Empty(t, offer(sampleEntry("first", now)).Result.Rejects)
 	require.Empty(t, offer(sampleEntry("second", now)).Result.Rejects)
-	require.Equal(t, batch.Result{Refs: []batch.Ref{batch.NoRef}, Rejects: []batch.Reject{{Cause: batch.SeriesLimit}}, Limit: 2},
+	require.Equal(t, batch.Result{Refs: []batch.Ref{batch.NoRef}, Rejects: []batch.Reject{{Cause: batch.SeriesLimit}}, Limit: 2, Unlisted: true},
 		offer(sampleEntry("third", now)).Result)
 	require.Empty(t, offer(sampleEntry("second", now+1)).Result.Rejects, "a full node must take the series it knows")
 	r.heal()

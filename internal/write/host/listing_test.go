@@ -59,7 +59,9 @@ func TestNewSeriesNeedShardZeroOnlyOnceHintsMayBeUsed(t *testing.T) {
 	r.eventually("every shard may be listed", func() bool {
 		return !slices.ContainsFunc(r.shards(), func(id cluster.ShardID) bool { return r.host(1).Held(id).Listing() != batch.Listed })
 	})
-	require.Len(t, news("b"), 2, "its pod and its metric")
+	first := news("b")
+	require.Len(t, first, 3, "its pod, its metric and its shard's epoch")
+	require.Contains(t, first, placement.NewsOfEpoch(cluster.ShardID(0), r.control.Map().Shards[0].View.Epoch))
 	require.Equal(t, []placement.Pod{placement.NewsOfDeletion()}, newsOfDeletion())
 
 	r.control.edit(func(m *cluster.Map) { m.Members = members })

@@ -234,8 +234,9 @@ func (e env) Send(f *replica.Frame) {
 
 func (e env) Permit(id cluster.ShardID, p *replica.Permit) { e.h.slots.get(id).permit.Store(p) }
 
-func (e env) Resolve(client any, status batch.Status, cause string) {
+func (e env) Resolve(client any, status batch.Status, epoch uint32, cause string) {
 	if w, ok := client.(*pending); ok {
+		w.epoch = epoch
 		e.h.resolveLocked(w, status, cause)
 	}
 }

@@ -29,6 +29,7 @@ type pending struct {
 	call     *call
 	status   batch.Status
 	cause    string
+	epoch    uint32 // as in batch.Outcome
 	fence    uint64 // that it is stamped with
 	barred   bool   // as in batch.Outcome
 	oldest   uint64 // likewise
@@ -73,6 +74,7 @@ func (h *Host) admit(c *call, size int) {
 	c.writes = make([]pending, len(c.frame))
 	c.unresolved = len(c.frame)
 	c.isSteps = batch.IsStep(c.frame[0].Data)
+	isNews := batch.IsNews(c.frame[0].Data)
 	logFull := h.log.Size() > refuseLimit*h.limit.Load()
 	stamped := make([]byte, 0, size+len(c.frame)*batch.MaxStampBytes)
 	for i, e := range c.frame {
@@ -96,7 +98,7 @@ func (h *Host) admit(c *call, size int) {
 			c.frame[i].Data = slices.Clip(stamped[start:])
 		}
 	}
-	if c.isSteps { // Writes wait for several of these in a row.
+	if c.isSteps || isNews { // Writes wait for these, after they have waited for a tick.
 		h.submit([]*call{c})
 		return
 	}
@@ -158,6 +160,7 @@ func (h *Host) reply(writes []pending) batch.Reply {
 		reply[i] = batch.Outcome{Status: w.status, Cause: w.cause}
 		switch w.status {
 		case batch.Committed:
+			reply[i].Epoch = w.epoch
 			reply[i].Fence = w.fence
 			reply[i].Barred = w.barred
 			if w.barred {

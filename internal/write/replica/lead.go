@@ -33,11 +33,11 @@ func (n *Node) Submit(id cluster.ShardID, data []byte, client any) {
 	s := n.find(id)
 	switch {
 	case s == nil || s.lead == nil:
-		n.env.Resolve(client, batch.NotPrimary, "")
+		n.env.Resolve(client, batch.NotPrimary, 0, "")
 	case n.waiting > maxWaiting:
-		n.env.Resolve(client, batch.Refused, "the node is behind with its writes; retry shortly")
+		n.env.Resolve(client, batch.Refused, 0, "the node is behind with its writes; retry shortly")
 	case s.stalled:
-		n.env.Resolve(client, batch.Refused, causeStalled)
+		n.env.Resolve(client, batch.Refused, 0, causeStalled)
 	default:
 		n.waiting += int(cost(data))
 		s.writes = append(s.writes, write{client: client, data: data, at: n.awake})
@@ -67,9 +67,18 @@ func (n *Node) logWrites(s *shard) {
 func (n *Node) resolve(s *shard, count int, status batch.Status, cause string) {
 	for _, w := range s.writes[:count] {
 		n.waiting -= int(cost(w.data))
-		n.env.Resolve(w.client, status, cause)
+		n.env.Resolve(w.client, status, s.commitEpoch(), cause)
 	}
 	s.writes = slices.Delete(s.writes, 0, count)
+}
+
+// commitEpoch returns the first epoch of which every process has what commits now. A restarted member can be trusted again with
+// no new view. Its former process may still run elsewhere, and pass for a member of the present epoch.
+func (s *shard) commitEpoch() uint32 {
+	if slices.ContainsFunc(s.links, func(l *link) bool { return l.member && l.deposed() }) {
+		return s.view.Epoch + 1
+	}
+	return s.view.Epoch
 }
 
 func (n *Node) abandonWrites(s *shard) {

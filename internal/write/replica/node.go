@@ -42,8 +42,9 @@ type Env interface {
 	Send(f *Frame)
 	// Permit publishes the right to read a shard, or with nil withdraws it. Readers must see it before it returns.
 	Permit(id cluster.ShardID, p *Permit)
-	// Resolve gives the outcome of a Submit, exactly once. cause explains a refusal.
-	Resolve(client any, status batch.Status, cause string)
+	// Resolve gives the outcome of a Submit, exactly once. If it has committed, every process that has a Permit in epoch or a
+	// later one has applied it. That may be later than the epoch of its position. cause explains a refusal.
+	Resolve(client any, status batch.Status, epoch uint32, cause string)
 	// Copy starts to replace a shard with a peer's checkpoint. No Work touches the shard until the caller calls Copied.
 	Copy(id cluster.ShardID, from cluster.ID)
 	// Refresh says that a peer has a newer map.

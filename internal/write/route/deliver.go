@@ -250,6 +250,9 @@ func (d *delivery) settle(id cluster.ShardID, o *batch.Outcome) error {
 		if len(o.Result.Grids) > 0 {
 			d.atlas.Learn(d.cfg.Source.Map(), o.Result.Grids)
 		}
+		if !o.Result.Unlisted {
+			d.milestones.noteEpoch(id, o.Epoch)
+		}
 		return d.round.commit(id, &o.Result)
 	case batch.NotPrimary:
 		return fmt.Errorf("it does not lead shard %d", id)

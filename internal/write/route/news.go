@@ -29,9 +29,21 @@ type bulletin struct {
 	err      error
 }
 
-// announce must follow the commit of the request's defines. Until it has succeeded, no other request may use their refs.
+// announce must follow the commit of the request's entries. Until it has succeeded, no other request may use the refs of its defines.
 func (r *Request) announce() error {
-	var pods []placement.Pod
+	milestones := slices.Concat(r.untoldEpochs(), r.untoldMoves())
+	news := append(r.newsOfSeries(), milestones...)
+	if len(news) == 0 {
+		return nil
+	}
+	if err := r.w.announce(news, r.deadline, "the write"); err != nil {
+		return err
+	}
+	r.w.milestones.noteTold(milestones)
+	return nil
+}
+
+func (r *Request) newsOfSeries() (pods []placement.Pod) {
 	var last [2]placement.Pod
 	var metrics map[string]bool
 	for _, d := range r.defines {
@@ -51,10 +63,7 @@ func (r *Request) announce() error {
 			pods = append(pods, placement.NewsOfMetric(name))
 		}
 	}
-	if len(pods) == 0 {
-		return nil
-	}
-	return r.w.announce(pods, r.deadline, "the write's new series")
+	return pods
 }
 
 // announce returns once either news shard has some news, which is of what is named.

@@ -98,7 +98,8 @@ type Writer struct {
 	described table // the metadata that the shards have
 	families  families
 
-	news newsroom
+	news       newsroom
+	milestones milestones
 
 	requests, rounds sync.Pool
 
