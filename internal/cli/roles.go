@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidemark/internal/role/controller"
 	"harborline.example/tidemark/internal/role/gateway"
 	"harborline.example/tidemark/internal/role/node"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // clusterFlags are the settings of the whole cluster, which its controllers hold.
@@ -56,7 +57,7 @@ func (f clusterFlags) check() error {
 	if f.Retention != nil && *f.Retention == 0 {
 		return fault.Invalid("--retention must be above 0")
 	}
-	if err := cluster.CheckTenant(cmp.Or(f.DefaultTenant, cluster.AnonymousTenant)); err != nil {
+	if err := tenant.CheckName(cmp.Or(f.DefaultTenant, cluster.AnonymousTenant)); err != nil {
 		return fault.Invalid("--default-tenant: %w", err)
 	}
 	if err := f.layout(1).Validate(); err != nil {

@@ -3,21 +3,10 @@ package cluster
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 )
 
 // AnonymousTenant is the default tenant until a controller names another.
 const AnonymousTenant = "anonymous"
-
-var tenantName = regexp.MustCompile(`^[A-Za-z0-9!_.*'()-]{1,150}$`)
-
-// CheckTenant returns why a name cannot be a tenant's.
-func CheckTenant(name string) error {
-	if !tenantName.MatchString(name) || name == "." || name == ".." {
-		return fmt.Errorf("%q is not a tenant's name: use up to 150 letters, digits and the characters -_.!*'()", name)
-	}
-	return nil
-}
 
 // Tenant returns the default tenant, or "" if m is nil or was last written by release 0.3.0.
 func (m *Map) Tenant() string {

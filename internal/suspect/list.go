@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -97,7 +98,7 @@ func (l List) Warning() string {
 		others = " and others"
 	}
 	return fmt.Sprintf("several OTLP senders seem to write %.200s%s%s, so rates, sums and ratios may be wrong: %s",
-		first.Metric, first.Sender, others, Advice)
+		tenant.Metric(first.Metric), first.Sender, others, Advice)
 }
 
 // Append encodes l.

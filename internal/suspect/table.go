@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -116,7 +117,11 @@ func (t *Table) Find(dst []Finding, selector []*labels.Matcher, from, to int64) 
 		}
 	}
 	overlaps := func(s span) bool { return s.from <= to && from <= s.to }
+	owner := tenant.OfSelector(selector)
 	for _, r := range candidates {
+		if tenant.OfMetric(r.Metric) != owner { // A deletion may have left its group without the name.
+			continue
+		}
 		if slices.ContainsFunc(r.spans, overlaps) && r.Series.MayMatch(selector) {
 			dst = append(dst, r.Finding)
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/schema"
 
 	"harborline.example/tidemark/internal/pattern"
+	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -70,6 +71,7 @@ type Leaf struct {
 	Sketch   bool     // an approximate answer is allowed; only summaries give one
 
 	key, metric string
+	tenant      tenant.ID
 	marks       Marks
 	bytes       int
 	slow        []*labels.Matcher // those that take too long for a filter
@@ -92,6 +94,7 @@ func New(l Leaf) *Leaf {
 		l.Without = false
 	}
 	l.metric = ""
+	l.tenant = tenant.OfSelector(l.Matchers)
 	l.slow = nil
 	for _, m := range l.Matchers {
 		if pattern.OfMatcher(m).Slow() {
@@ -143,7 +146,10 @@ func sortedSet(names []string) []string {
 // Key identifies the leaf. It is also its encoding.
 func (l *Leaf) Key() string { return l.key }
 
-// Metric returns the metric name that the selector fixes, or "".
+// Tenant returns the tenant whose series the leaf selects.
+func (l *Leaf) Tenant() tenant.ID { return l.tenant }
+
+// Metric returns the stored metric name that the selector fixes, or "".
 func (l *Leaf) Metric() string { return l.metric }
 
 // Equalities returns the matchers that fix a label's value. Nodes keep a summary on the shards that these allow, which
@@ -180,7 +186,7 @@ func Decode(key []byte) (*Leaf, error) {
 		Matchers: matchers, tooLarge: tooLarge, Series: r.String(), Reach: r.Varint(), DropName: r.Bool(), Op: wire.Enum(r, Samples), Param: r.Float(),
 		Grouping: r.Strings(), Without: r.Bool(), Of: r.Strings(), Sketch: r.Bool(),
 	}
-	// A later release may end the key with fields, such as a tenant. All of a key is its meaning, so none may be skipped.
+	// A later release may end the key with fields. All of a key is its meaning, so none may be skipped.
 	for f := range r.Fields() {
 		r.Refuse(f)
 	}
@@ -262,11 +268,11 @@ func (l *Leaf) seriesText() string {
 	return l.Series
 }
 
-// Selector returns the matchers as PromQL.
+// Selector returns the matchers as PromQL, in the way that the tenant would write them.
 func (l *Leaf) Selector() string {
 	var name string
 	var rest []string
-	for _, m := range l.Matchers {
+	for _, m := range tenant.ShowSelector(l.Matchers) {
 		if name == "" && m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual && model.LegacyValidation.IsValidMetricName(m.Value) {
 			name = m.Value
 		} else {

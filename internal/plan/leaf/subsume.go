@@ -41,7 +41,7 @@ func (m Marks) MayServe(q *Leaf) bool { return m&^q.marks == 0 }
 // Serves reports whether q can be answered from l's partial results. If so, q's are the groups of l that match filter,
 // merged by q.GroupLabels.
 func (l *Leaf) Serves(q *Leaf) (filter []*labels.Matcher, ok bool) {
-	if !l.marks.MayServe(q) || l.tooLarge {
+	if !l.marks.MayServe(q) || l.tooLarge || l.tenant != q.tenant {
 		return nil, false
 	}
 	return l.serves(q)

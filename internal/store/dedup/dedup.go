@@ -26,6 +26,8 @@ package dedup
 import (
 	"math"
 	"slices"
+
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // Times and durations are in milliseconds.
@@ -74,7 +76,7 @@ func ZeroFailing() []string {
 }
 
 // ZeroFails reports whether ZeroFailing lists a metric.
-func ZeroFails(metric string) bool { return slices.Contains(ZeroFailing(), metric) }
+func ZeroFails(metric string) bool { return slices.Contains(ZeroFailing(), tenant.Metric(metric)) }
 
 // Chooser holds the memory that Choose reuses. The zero value is ready. It is not safe for concurrent use.
 type Chooser struct {

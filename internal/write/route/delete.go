@@ -44,6 +44,15 @@ type erasure struct {
 // request that had ended by then can still take effect. After an error it may have committed on some, and must be
 // repeated. It then spares whatever is written after Delete has returned, or batch.TicketTerm later if ctx has ended.
 func (w *Writer) Delete(ctx context.Context, d batch.Deletion) error {
+	scope, err := w.scopeOf(ctx)
+	if err != nil {
+		return err
+	}
+	if len(d.Selectors) > 0 {
+		if d.Selectors, err = scope.SelectAny(d.Selectors); err != nil {
+			return err
+		}
+	}
 	m := w.cfg.Source.Map()
 	if !usable(m) {
 		return errNoMap

@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // When an OTLP series is renamed, a query would find it under both names for five minutes. So between Resolve and Commit
@@ -37,6 +38,10 @@ func (r *Request) MayFollowRelease(t int64, isNew bool) bool {
 
 // EndFormer ends, at t, the series that an earlier release gave some labels. traits is batch.NameInUse or 0.
 func (r *Request) EndFormer(former labels.Labels, traits batch.Traits, t int64) {
+	// Earlier releases had only the default tenant.
+	if r.scope != tenant.Default.Scope() || tenant.OfSeries(former) != tenant.Default {
+		return
+	}
 	claim, v := batch.EndOfFormer(former, traits)
 	r.routeEnd(&seriesEnd{claim: claim, series: former, t: t, v: v})
 }
@@ -44,6 +49,10 @@ func (r *Request) EndFormer(former labels.Labels, traits batch.Traits, t int64) 
 // EndOtherVersions ends, at t, the series that other versions of lset's scope wrote before a process began. start is in
 // Unix nanoseconds.
 func (r *Request) EndOtherVersions(lset labels.Labels, start, t int64) {
+	lset, err := r.scope.Store(lset)
+	if err != nil {
+		return
+	}
 	claim := &batch.Claim{Act: batch.EndOtherVersions, Start: start, Labels: lset}
 	r.routeEnd(&seriesEnd{claim: claim, series: lset, t: t})
 }

@@ -151,7 +151,7 @@ func (r *Request) placeExemplars(s *seriesExemplars, apart bool) (from exemplar.
 		from = exemplar.ReplicaOf(r.list[i].Value)
 		r.list = slices.Delete(r.list, i, i+1)
 	}
-	s.Labels, err = canonical(r.list, &r.scratch)
+	s.Labels, err = r.storedLabels()
 	if err != nil {
 		return 0, err
 	}

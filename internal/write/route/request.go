@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -81,7 +82,8 @@ type Request struct {
 	held        int64 // what the decoder keeps
 	full        error // why it may hold no more
 
-	replicaName string // from the URL
+	scope       tenant.Scope // of one tenant, or tenant.All
+	replicaName string       // from the URL
 	keepLabel   bool
 	history     bool
 	// redirected says that a move has turned it away. It then needs up to four more rounds, which must not each wait for a tick.
@@ -270,6 +272,9 @@ func (r *Request) Histogram(t int64, h *histogram.Histogram, fh *histogram.Float
 	r.size += histogramBytes
 	r.lastUsed = true
 }
+
+// Scope returns the tenant that writes, or tenant.All for a restore.
+func (r *Request) Scope() tenant.Scope { return r.scope }
 
 // IsHistory reports whether the request is a restore or an import.
 func (r *Request) IsHistory() bool { return r.history }

@@ -21,6 +21,7 @@ func (r *Request) Resolve(body Body) error {
 	r.claims.body, _ = body.(ClaimingBody)
 	r.rejectOvertaking()
 	r.keyByOrigin()
+	r.keyByTenant()
 	r.w.series.lookUp(r.series)
 	_, err := r.defineUntil(r.Full)
 	if err := errors.Join(err, r.resolveMetadata()); err != nil {
@@ -51,7 +52,7 @@ func (r *Request) defineUntil(full func() bool) (i int, _ error) {
 			err  error
 		)
 		if err = r.labelsOf(s); err == nil {
-			lset, err = canonical(r.list, &r.scratch)
+			lset, err = r.storedLabels()
 		} else if !errors.Is(err, ErrBadRefs) {
 			return i, err
 		}
@@ -96,7 +97,8 @@ func (r *Request) resolveMetadata() error {
 		if err != nil {
 			return err
 		}
-		if md.Name != "" && validMetadata(md.Name, md.Unit, md.Help) {
+		valid := md.Name != "" && validMetadata(md.Name, md.Unit, md.Help)
+		if md.Name, err = r.scope.StoredName(md.Name); valid && err == nil {
 			family := r.w.hasher.Sum([]byte(md.Name)).With(period)
 			r.descriptions = append(r.descriptions, description{key, family, r.layout.HomeOf(md.Name), md})
 		}

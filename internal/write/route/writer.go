@@ -25,6 +25,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 const (
@@ -51,8 +52,10 @@ type Caller interface {
 
 // Config holds what a Writer needs. Only Source and Pool are required.
 type Config struct {
-	Source Source
-	Pool   Caller
+	// Tenants says whose series a request may write or delete.
+	Tenants tenant.Source
+	Source  Source
+	Pool    Caller
 	// Memory, 1 GiB by default, bounds the bytes that requests in progress hold, as does usefulMemory.
 	// Small ones may have a quarter more. The table of known series may take twice Memory.
 	Memory int64
@@ -167,6 +170,10 @@ func (w *Writer) Begin(ctx context.Context, size int64) (*Request, error) {
 
 // BeginSince is Begin for all or part of a write that arrived earlier. It passes no deletion that the write would not.
 func (w *Writer) BeginSince(ctx context.Context, size int64, since Moment) (*Request, error) {
+	scope, err := w.scopeOf(ctx)
+	if err != nil {
+		return nil, err
+	}
 	deadline := time.Now().Add(w.cfg.Timeout)
 	size = min(size, w.cfg.Memory, MaxRequestBytes)
 	m := w.knownMap()
@@ -189,6 +196,7 @@ func (w *Writer) BeginSince(ctx context.Context, size int64, since Moment) (*Req
 	w.metrics.held.Add(float64(size))
 	r := w.requests.Get().(*Request)
 	r.begin(w, mapAt(m, since), size, since, deadline)
+	r.scope = scope
 	r.borrowed = borrowed
 	return r, nil
 }

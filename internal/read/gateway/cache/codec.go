@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -27,12 +28,15 @@ func appendInts(b []byte, vs ...int64) []byte {
 func (k Key) Append(b []byte) []byte {
 	b = wire.AppendString(wire.AppendString(b, k.Cluster), k.Query)
 	b = append(appendInts(b, k.Step, k.Phase, k.Lookback, int64(k.Size)), k.Mode)
-	return binary.AppendUvarint(b, uint64(k.Route))
+	b = binary.AppendUvarint(b, uint64(k.Route))
+	return wire.AppendString(b, string(k.Tenants))
 }
 
 // ReadKey decodes what Key.Append wrote.
 func ReadKey(r *wire.Reader) Key {
-	return Key{Cluster: r.String(), Query: r.String(), Step: r.Varint(), Phase: r.Varint(), Lookback: r.Varint(), Size: int(r.Varint()), Mode: r.Byte(), Route: cluster.RouteStamp(r.Uvarint())}
+	k := Key{Cluster: r.String(), Query: r.String(), Step: r.Varint(), Phase: r.Varint(), Lookback: r.Varint(), Size: int(r.Varint()), Mode: r.Byte(), Route: cluster.RouteStamp(r.Uvarint())}
+	k.Tenants = tenant.Scope(r.String())
+	return k
 }
 
 // Append encodes e for another gateway. It leaves out the marks of shared rounds, which mean nothing there, and the

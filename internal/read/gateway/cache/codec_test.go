@@ -18,6 +18,7 @@ var sampleGrid = leaf.Grid{Start: 7, Step: step, N: 40}
 func sampleEntry() (cache.Key, *cache.Entry) {
 	key, t := cache.KeyOf("c", "up", sampleGrid, 5), tail(sampleGrid, nil)
 	key.Mode = 2
+	key.Tenants = "shop"
 	key.Route = 1 << 63
 	t.Read, t.ErrorBound, t.Notes, t.TimedFrom = time.UnixMilli(99), 0.01, []string{"note"}, sampleGrid.At(30)
 	t.Began = time.Now().Add(-time.Hour)
@@ -26,7 +27,7 @@ func sampleEntry() (cache.Key, *cache.Entry) {
 }
 
 func TestAnEntrySurvivesItsEncoding(t *testing.T) {
-	for typ, fields := range map[reflect.Type]int{reflect.TypeFor[cache.Key](): 8, reflect.TypeFor[cache.Entry](): 10, reflect.TypeFor[cache.Source](): 8} {
+	for typ, fields := range map[reflect.Type]int{reflect.TypeFor[cache.Key](): 9, reflect.TypeFor[cache.Entry](): 10, reflect.TypeFor[cache.Source](): 8} {
 		require.Equal(t, fields, typ.NumField(), "a new field of %s must travel too: see codec.go", typ)
 	}
 	key, e := sampleEntry()

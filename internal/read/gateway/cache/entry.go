@@ -18,6 +18,7 @@ import (
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 const (
@@ -30,6 +31,7 @@ const (
 // Key is what requests must share to share an entry.
 type Key struct {
 	Cluster, Query        string
+	Tenants               tenant.Scope
 	Step, Phase, Lookback int64
 	// Size is the magnitude of the number of steps, so that a five-minute view does not cut short an hour's entry.
 	Size int

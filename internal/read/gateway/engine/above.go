@@ -201,7 +201,7 @@ func (r *run) prometheus(ctx context.Context, p *pass) *promql.Result {
 			return &promql.Result{Err: err}
 		}
 		if r.reads[i].Leaf.Op == leaf.Samples {
-			p.raw.hold(&r.reads[i], m, p.answers[i].Floor)
+			p.raw.hold(i, m, p.answers[i].Floor)
 			continue
 		}
 		_, use := r.q.Parts[i].Grids(p.Grid)

@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/gateway/cache"
 	"harborline.example/tidemark/internal/read/gateway/timing"
+	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -86,7 +87,7 @@ func (e *Engine) answerFor(ctx context.Context, req []byte) []byte {
 	if m, p := e.cfg.Source.Map(), e.cfg.Source.Plan(); in.Done() != nil || m == nil || m.Cluster != key.Cluster || p == nil || p.Version < version {
 		return nil
 	}
-	ctx = timing.Start(ctx)
+	ctx = timing.Start(tenant.With(ctx, key.Tenants))
 	res, err := e.Query(ctx, asked)
 	if err != nil || res.entry == nil || res.key.Mode != key.Mode || res.key.Route != key.Route {
 		return nil

@@ -3,14 +3,17 @@ package engine
 import (
 	"slices"
 	"time"
+
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // driftWithin is how close together two changes of a query's parameters must be for more to be expected.
 const driftWithin = 30 * time.Minute
 
 type driftKey struct {
-	text string
-	step int64
+	scope tenant.Scope
+	text  string
+	step  int64
 }
 
 // A drift is what a gateway remembers of the values that a query's parameters have had. It is immutable.
@@ -22,7 +25,7 @@ type drift struct {
 // drifts notes a request's parameters, and reports whether they keep taking new values. Each would be a new shape that
 // misses, so the query is better served by one summary of its samples. changed says that this request has a new one.
 func (e *Engine) drifts(req Request, stretches []stretch) (drifts, changed bool) {
-	key, now := driftKey{req.Query, req.Step}, e.cfg.Now()
+	key, now := driftKey{req.scope, req.Query, req.Step}, e.cfg.Now()
 	next := &drift{stretches: stretches}
 	if last := e.drift.Get(key, now); last != nil {
 		next.changes = last.changes

@@ -13,7 +13,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
-
 	"golang.org/x/time/rate"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -29,6 +28,7 @@ import (
 	"harborline.example/tidemark/internal/read/gateway/timing"
 	"harborline.example/tidemark/internal/read/shared/split"
 	"harborline.example/tidemark/internal/sched"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 const (
@@ -54,6 +54,8 @@ type Config struct {
 	Demand *demand.Table // is told of every leaf of every query that is not Exact
 	Cores  *sched.Cores  // by default the process'
 	Now    func() time.Time
+	// Tenants says whose series a request may read.
+	Tenants tenant.Source
 	// Skew is how far the nodes' clocks, with which the windows of summaries move, are ahead of Now. It may be nil.
 	Skew func() time.Duration
 	// InDoubt returns, in order, the shards whose answers get a warning that they may be stale. It may be nil.
@@ -83,7 +85,7 @@ type Engine struct {
 	splits         *cache.LRU[splitKey, *query]
 	results        *cache.Results
 	drift          *cache.LRU[driftKey, *drift]
-	owners         *cache.LRU[string, plan.Owner] // by text
+	owners         *cache.LRU[ownerKey, plan.Owner]
 	lateness       *cache.Lateness
 	exchange       *exchange.Exchange
 	rounds         [64]cache.Rounds[Request, *outcome] // by the hash of the text, so that few queries share a lock
@@ -132,7 +134,7 @@ func New(cfg Config) *Engine {
 		splits:         cache.NewLRU[splitKey, *query](cfg.Memory / 16),
 		results:        cache.NewResults(cfg.Memory / 4),
 		drift:          cache.NewLRU[driftKey, *drift](cfg.Memory / 256),
-		owners:         cache.NewLRU[string, plan.Owner](cfg.Memory / 256),
+		owners:         cache.NewLRU[ownerKey, plan.Owner](cfg.Memory / 256),
 		lateness:       cache.NewLateness(),
 		leastDelegated: leastDelegated,
 		leastPatched:   leastPatched,
@@ -194,11 +196,11 @@ func (e *Engine) register(f promauto.Factory) {
 
 // Query answers a PromQL query.
 func (e *Engine) Query(ctx context.Context, req Request) (*Result, error) {
-	q, req, err := e.prepare(req)
+	q, req, err := e.prepareFor(ctx, req)
 	if err != nil {
 		return nil, err
 	}
-	req.forbidden = req.forbidden || (!req.Exact && e.forbids(req.Query))
+	req.forbidden = req.forbidden || (!req.Exact && e.forbids(req))
 	timing.Of(ctx).Lap(timing.Parse)
 	if len(q.Parameters) > 0 {
 		if res, err := e.answerSettled(ctx, q, &req); err != nil {

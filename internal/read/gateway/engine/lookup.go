@@ -66,7 +66,8 @@ func (e *Engine) lookupStrings(ctx context.Context, kind shardapi.LookupKind, na
 	return mergeSorted(replies, l.Limit, strings.Compare, func(r *shardapi.LookupResponse) []string { return r.Strings }), err
 }
 
-func (e *Engine) lookup(ctx context.Context, kind shardapi.LookupKind, name string, l Lookup) ([]*shardapi.LookupResponse, error) {
+// lookupStored takes and returns stored names.
+func (e *Engine) lookupStored(ctx context.Context, kind shardapi.LookupKind, name string, l Lookup) ([]*shardapi.LookupResponse, error) {
 	m, _, err := e.gatherer.Cluster(ctx)
 	if err != nil {
 		return nil, err

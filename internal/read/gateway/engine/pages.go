@@ -78,7 +78,8 @@ type pagedSet struct {
 func (s pagedSet) At() storage.Series {
 	series, pages := s.SeriesSet.At().Labels(), s.pages
 	pages.matchers, pages.from = narrowed(pages.matchers, series), pages.from-split.HintReach
-	pages.source.share = shardapi.Share{First: labels.StableHash(series) % shardapi.Shares, Count: 1}
+	stored, _ := pages.source.req.scope.Store(series) // It has come from there.
+	pages.source.share = shardapi.Share{First: labels.StableHash(stored) % shardapi.Shares, Count: 1}
 	return &storage.SeriesEntry{Lset: series, SampleIteratorFn: func(chunkenc.Iterator) chunkenc.Iterator {
 		return &pagedIterator{Iterator: chunkenc.NewNopIterator(), ctx: s.ctx, series: series, pages: pages, start: s.pages.from}
 	}}

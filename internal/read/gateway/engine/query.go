@@ -13,9 +13,11 @@ import (
 	"harborline.example/tidemark/internal/read/gateway/gather"
 	"harborline.example/tidemark/internal/read/shared/split"
 	"harborline.example/tidemark/internal/sched"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 type splitKey struct {
+	scope        tenant.Scope
 	everyReplica bool
 	mode         split.Mode
 	text         string
@@ -77,7 +79,7 @@ func (e *Engine) prepare(req Request) (*query, Request, error) {
 
 func (e *Engine) split(req Request, mode split.Mode) (*query, error) {
 	times := split.Times{Start: req.Start, End: req.End, Step: req.Step, Lookback: req.Lookback}
-	key, now := splitKey{mode: mode, text: req.Query, lookback: req.Lookback, scale: times.Scale(), instant: req.Step == 0, everyReplica: req.EveryReplica}, e.cfg.Now()
+	key, now := splitKey{scope: req.scope, mode: mode, text: req.Query, lookback: req.Lookback, scale: times.Scale(), instant: req.Step == 0, everyReplica: req.EveryReplica}, e.cfg.Now()
 	q := e.splits.Get(key, now)
 	if q != nil && q.ByStep && q.step != req.Step {
 		key.step = req.Step
@@ -90,7 +92,7 @@ func (e *Engine) split(req Request, mode split.Mode) (*query, error) {
 	if req.EveryReplica {
 		p = everyReplicaParser{p}
 	}
-	s, err := mode.Split(p, req.Query, times)
+	s, err := mode.SplitFor(req.scope, p, req.Query, times)
 	if err != nil {
 		return nil, err
 	}
@@ -102,10 +104,13 @@ func (e *Engine) split(req Request, mode split.Mode) (*query, error) {
 	bytes := 1024 + 20*len(req.Query)
 	for _, part := range s.Parts {
 		bytes += max(part.Leaf.Bytes()-1024, 0)
-		q.exprs = append(q.exprs, part.Leaf.String())
+		if part.Asked != part.Leaf {
+			bytes += 1024 + part.Asked.Bytes()
+		}
+		q.exprs = append(q.exprs, part.Asked.String())
 		q.shape = q.shape*31 + gather.SelectorShape(part.Leaf)
 	}
-	q.history, q.kept = e.admission.Meet(req.Dashboard, q.shape)
+	q.history, q.kept = e.admission.Meet(scoped(req.scope, req.Dashboard), q.shape)
 	q.kept = q.kept || e.sightings.again(req.Query)
 	if q.kept && !s.Contextual {
 		e.splits.Put(key, q, int64(bytes), now)

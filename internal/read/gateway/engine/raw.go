@@ -15,7 +15,6 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"harborline.example/tidemark/internal/plan/leaf"
-	"harborline.example/tidemark/internal/read/gateway/gather"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/read/shared/split"
 	"harborline.example/tidemark/internal/suspect"
@@ -41,13 +40,14 @@ type heldSamples struct {
 	series          promql.Matrix
 }
 
-func (s *rawStorage) hold(rd *gather.Read, m promql.Matrix, floor int64) {
+func (s *rawStorage) hold(part int, m promql.Matrix, floor int64) {
+	rd := &s.r.reads[part]
 	if g := rd.Grid; g.N > 0 {
 		sortSeries(m)
 		for i := 0; i < len(m) && s.r.q.ForResets; i++ {
 			settleHints(m[i])
 		}
-		s.held = append(s.held, heldSamples{rd.Leaf, g.Start - rd.Leaf.Reach + 1, g.End(), floor, m})
+		s.held = append(s.held, heldSamples{s.r.q.Parts[part].Asked, g.Start - rd.Leaf.Reach + 1, g.End(), floor, m})
 	}
 }
 
@@ -136,7 +136,7 @@ func (s *rawStorage) queryable() storage.Queryable {
 
 func (s *rawStorage) fetch(ctx context.Context, ms []*labels.Matcher, start, end int64) (promql.Matrix, error) {
 	req := shardapi.SamplesRequest{Class: s.r.ticket.Class, Matchers: ms, Start: start, End: end}
-	raw, err := s.r.e.gatherer.Samples(ctx, req, s.r.memory.charge)
+	raw, err := s.r.samples(ctx, req, s.r.memory.charge)
 	if err != nil {
 		return nil, err
 	}

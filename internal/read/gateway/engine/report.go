@@ -117,11 +117,11 @@ func (r *run) whyExact(i int, a *gather.Answer) string {
 
 // Explain says how a query would be answered now. It asks shards only what they cover, and counts as no demand.
 func (e *Engine) Explain(ctx context.Context, req Request) (*Explanation, error) {
-	q, req, err := e.prepare(req)
+	q, req, err := e.prepareFor(ctx, req)
 	if err != nil {
 		return nil, err
 	}
-	req.forbidden = e.forbids(req.Query)
+	req.forbidden = e.forbids(req)
 	r := run{e: e, q: q, req: req}
 	if err := r.begin(ctx); err != nil {
 		return nil, err

@@ -180,7 +180,7 @@ func (s *marker) groupOf(series labels.Labels) (group uint64) {
 func (s *collisionSearch) groupsThatReset(ctx context.Context) (groups []promql.Vector, _ error) {
 	part := s.q.Parts[s.Part]
 	g, _ := part.Grids(s.want)
-	query := fmt.Sprintf("resets(%s[%dms])", part.Leaf.Selector(), g.End()-g.Start+part.Leaf.Reach)
+	query := fmt.Sprintf("resets(%s[%dms])", part.Asked.Selector(), g.End()-g.Start+part.Leaf.Reach)
 	res, err := s.e.Query(ctx, Request{Query: query, Start: g.End(), End: g.End(), Exact: true, Rule: s.req.Rule, Dashboard: s.dashboard})
 	if err != nil {
 		return nil, err
@@ -297,7 +297,7 @@ func narrowed(ms []*labels.Matcher, to labels.Labels) []*labels.Matcher {
 func (s someSeries) fetch(ctx context.Context, ms []*labels.Matcher, start, end int64) (promql.Matrix, error) {
 	req := shardapi.SamplesRequest{Class: s.ticket.Class, Matchers: ms, Start: start, End: end, Share: s.share}
 	req.MaxBytes = s.bytesPerNode(len(s.m.ShardsFor(ms)))
-	raw, err := s.e.gatherer.Samples(ctx, req, s.held.charge)
+	raw, err := s.samples(ctx, req, s.held.charge)
 	if err != nil {
 		return nil, err
 	}

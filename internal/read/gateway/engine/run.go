@@ -97,6 +97,7 @@ func (r *run) cacheable() bool {
 
 func (r *run) key() cache.Key {
 	key := cache.KeyOf(r.m.Cluster, r.req.Query, r.want, r.req.Lookback)
+	key.Tenants = r.req.scope
 	key.Mode = uint8(r.q.mode)
 	for _, part := range r.q.Parts {
 		key.Route = key.Route.With(r.m.Directory().StampOf(part.Leaf.Matchers))

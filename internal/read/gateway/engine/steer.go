@@ -11,6 +11,7 @@ import (
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/shared/split"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // A Shape is a summary that a query would earn by repeating.
@@ -29,12 +30,15 @@ type Footprint struct {
 // Footprint splits a query as Query does. The data decides between the splits, and gives the values of parameters. So until look
 // ends it evaluates the parameters and the last step, as no demand. After that it goes by what this gateway remembers.
 func (e *Engine) Footprint(look context.Context, req Request) (f Footprint, err error) {
+	if req.scope, err = e.cfg.Tenants.Of(look); err != nil {
+		return f, err
+	}
 	req.Exact = true
 	req.Streamed = false
 	req.TakesView = false
 	req.Dashboard = ""
 	if err = e.addShapes(look, &f, req); err == nil {
-		f.Owner, err = e.ownerOf(req.Query)
+		f.Owner, err = e.ownerOf(req.scope, req.Query)
 	}
 	return f, err
 }
@@ -83,7 +87,7 @@ func (e *Engine) addShapes(look context.Context, f *Footprint, req Request) erro
 
 // settledTexts returns the query with each set of values that its parameters have in the range, or nil if it reads samples instead.
 func (e *Engine) settledTexts(look context.Context, q *query, req Request) (texts []string) {
-	if len(q.Parameters) == 0 || look.Err() != nil || e.drift.Get(driftKey{req.Query, req.Step}, e.cfg.Now()).goesOn(e.cfg.Now()) {
+	if len(q.Parameters) == 0 || look.Err() != nil || e.drift.Get(driftKey{req.scope, req.Query, req.Step}, e.cfg.Now()).goesOn(e.cfg.Now()) {
 		return nil
 	}
 	params, _ := e.parametersOf(look, q, req)
@@ -120,7 +124,7 @@ func (e *Engine) shapesOf(q *query, req Request) (shapes []Shape) {
 }
 
 // ownerOf is the same for texts that differ in spacing, comments, units, outer parentheses, or the order of labels.
-func (e *Engine) ownerOf(text string) (plan.Owner, error) {
+func (e *Engine) ownerOf(scope tenant.Scope, text string) (plan.Owner, error) {
 	expr, err := split.Parse(e.parser, text)
 	if err != nil {
 		return 0, err
@@ -140,20 +144,26 @@ func (e *Engine) ownerOf(text string) (plan.Owner, error) {
 		}
 		return nil
 	})
-	return plan.Owner(xxhash.Sum64String(expr.String())), nil
+	return plan.Owner(xxhash.Sum64String(scoped(scope, expr.String()))), nil
+}
+
+type ownerKey struct {
+	scope tenant.Scope
+	text  string
 }
 
 // forbids reports whether an operator has forbidden a text. The plan lists the leaves that it had then, and the data can give it others.
-func (e *Engine) forbids(text string) bool {
+func (e *Engine) forbids(req Request) bool {
 	p := e.cfg.Source.Plan()
 	if p == nil || len(p.Policy.Forbidden) == 0 {
 		return false
 	}
 	now := e.cfg.Now()
-	owner := e.owners.Get(text, now)
+	key := ownerKey{req.scope, req.Query}
+	owner := e.owners.Get(key, now)
 	if owner == 0 {
-		owner, _ = e.ownerOf(text) // It has been parsed before.
-		e.owners.Put(text, owner, int64(128+len(text)), now)
+		owner, _ = e.ownerOf(key.scope, key.text) // It has been parsed before.
+		e.owners.Put(key, owner, int64(128+len(key.scope)+len(key.text)), now)
 	}
 	return p.Policy.ForbidsQuery(owner)
 }

@@ -6,6 +6,7 @@ import (
 
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/gateway/cache"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // The values of Trace.Path. A leaf's path is never PathMixed.
@@ -36,10 +37,11 @@ type Request struct {
 	// Streamed says that the answer goes to the context's outlet.Client, and counts as memory in use until that ends.
 	Streamed bool
 
-	delegated bool      // It comes from another gateway.
-	whole     leaf.Grid // If it has steps, the request is a stretch of one for these, and counts as demand for them all.
-	forbidden bool      // An operator has forbidden it, or the query that it is a part of.
-	proven    bool      // It comes from a repeated query whose parameter has just changed, so its leaves need not miss three times.
+	scope     tenant.Scope // From the context. It is part of every key that has the text.
+	delegated bool         // It comes from another gateway.
+	whole     leaf.Grid    // If it has steps, the request is a stretch of one for these, and counts as demand for them all.
+	forbidden bool         // An operator has forbidden it, or the query that it is a part of.
+	proven    bool         // It comes from a repeated query whose parameter has just changed, so its leaves need not miss three times.
 }
 
 // Result is the answer to a Request.

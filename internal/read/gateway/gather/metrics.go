@@ -16,6 +16,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/read/gateway/hint"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 const (
@@ -90,7 +91,10 @@ func (g *Gatherer) listMetrics(m *cluster.Map, from int64) {
 
 // hasPattern reports whether a selector restricts metric names, without listing them.
 func hasPattern(m *cluster.Map, ms []*labels.Matcher) bool {
-	onName := func(x *labels.Matcher) bool { return x.Name == model.MetricNameLabel }
+	onName := func(x *labels.Matcher) bool {
+		id, isBoundary := tenant.BoundaryOf(x)
+		return x.Name == model.MetricNameLabel && (!isBoundary || id != tenant.Default)
+	}
 	return slices.ContainsFunc(ms, onName) && len(m.ShardsFor(ms)) == m.Layout.Shards
 }
 

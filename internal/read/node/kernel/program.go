@@ -24,6 +24,7 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/shared/split"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // Program is a compiled Leaf.Series.
@@ -95,7 +96,7 @@ func notCounterNote(metric string) string {
 	if metric == "" {
 		return ""
 	}
-	return annotations.NewPossibleNonCounterInfo(metric, posrange.PositionRange{}).Error()
+	return annotations.NewPossibleNonCounterInfo(tenant.Metric(metric), posrange.PositionRange{}).Error()
 }
 
 func parse(text string) (*expression, error) {

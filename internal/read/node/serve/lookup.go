@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/exemplar"
 	"harborline.example/tidemark/internal/read/shared/fan"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
@@ -213,6 +214,10 @@ func (q *query) listMetadata(req *shardapi.LookupRequest, route *routing) ([]sha
 		func(_ context.Context, dst []shardapi.Metadata, src *source, _ []store.Series) ([]shardapi.Metadata, error) {
 			bytes := 0
 			for metric, all := range src.Metadata(req.Name) {
+				allows := func(ms []*labels.Matcher) bool { return cluster.AllowsMetric(ms, metric) }
+				if !slices.ContainsFunc(selectorsOf(req), allows) {
+					continue
+				}
 				for _, m := range all {
 					dst, bytes = append(dst, shardapi.Metadata{Metric: metric, Metadata: m}), bytes+bytesPerResult+len(metric)+len(m.Help)
 				}

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 var (
@@ -253,7 +254,7 @@ func (f *finisher) histograms(c *cells) (points []promql.HPoint, err error) {
 		}
 		// Which of a group's faults the engine reports depends on the order of its series. We report each.
 		if s.flags&incompatible != 0 {
-			f.annotateGroup(annotations.NewMixedExponentialCustomHistogramsWarning(cmp.Or(s.metric, f.metricName()), nowhere).Error())
+			f.annotateGroup(annotations.NewMixedExponentialCustomHistogramsWarning(tenant.Metric(cmp.Or(s.metric, f.metricName())), nowhere).Error())
 		} else if s.flags&reconciled != 0 {
 			f.annotateGroup(annotations.NewMismatchedCustomBucketsHistogramsInfo(nowhere, annotations.HistogramAgg).Error())
 		}

@@ -17,6 +17,7 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 const (
@@ -95,13 +96,22 @@ const (
 	Unmarked
 )
 
-// New parses a query and splits it in the Plain mode. Its errors are of fault.KindInvalid or fault.KindLimit.
+// New parses a query and splits it for the default tenant, in the Plain mode. Its errors are of fault.KindInvalid or fault.KindLimit.
 func New(p parser.Parser, text string, t Times) (*Query, error) { return Plain.Split(p, text, t) }
 
 // Split is New in mode m.
 func (m Mode) Split(p parser.Parser, text string, t Times) (*Query, error) {
+	return m.SplitFor(tenant.Default.Scope(), p, text, t)
+}
+
+// SplitFor is Split for any tenants. Each leaf selects the stored series of one of them.
+func (m Mode) SplitFor(tenants tenant.Scope, p parser.Parser, text string, t Times) (*Query, error) {
 	expr, err := Parse(p, text)
 	if err != nil {
+		return nil, err
+	}
+	byTenant := tenantSplitter{tenants: tenants, mode: m}
+	if expr, err = byTenant.separate(expr, text); err != nil {
 		return nil, err
 	}
 	q := &Query{Text: text, times: t, standIns: map[*parser.VectorSelector]int{}, adders: map[*parser.VectorSelector][]parser.Node{}}
@@ -127,6 +137,9 @@ func (m Mode) Split(p parser.Parser, text string, t Times) (*Query, error) {
 	}
 	if len(q.Parts) > MaxLeaves {
 		return nil, fault.Limit("the query has %d different selectors; the limit is %d", len(q.Parts), MaxLeaves)
+	}
+	if err := byTenant.confine(q); err != nil {
+		return nil, err
 	}
 	return q, nil
 }
@@ -266,6 +279,8 @@ func usesContext(e parser.Expr) bool {
 // Part is one leaf of a query, with the times at which the query needs it.
 type Part struct {
 	Leaf *leaf.Leaf
+	// Asked is Leaf with the names and labels that the query has, in place of the stored ones.
+	Asked *leaf.Leaf
 	// Expr is the piece of the query that the leaf replaces, for the positions of annotations.
 	Expr parser.Expr
 	// Use is set if the leaf's groups are by source, and the query needs little of each.

@@ -1,0 +1,268 @@
+package tenant
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/fault"
+)
+
+// A Scope is the tenants that a request is for: one, several or all. Equal scopes are equal strings, so a Scope can be part of
+// a key or a message. The zero value is the default tenant.
+//
+// One tenant's is its ID. That of several is their sorted names with "|" between them, and "=" before the default tenant's.
+type Scope string
+
+// All is an operator's scope, as for a backup. In it every metric has its stored name.
+const All Scope = "/"
+
+// MaxSeveral bounds the tenants that one request may name.
+const MaxSeveral = 100
+
+// OriginalLabel takes, in a read of several tenants, a Label that a series has itself.
+const OriginalLabel = "original_" + Label
+
+// ErrSeveral refuses a request that is for more than one tenant.
+var ErrSeveral = fault.Invalid("this request must be for one tenant: name just one in X-Scope-OrgID")
+
+// Scope returns the scope of the tenant alone.
+func (id ID) Scope() Scope { return Scope(id) }
+
+// ScopeOf returns the scope of one or more names that CheckName has accepted.
+func ScopeOf(names []string, defaultName string) Scope {
+	if len(names) > 1 {
+		names = slices.Compact(slices.Sorted(slices.Values(names)))
+	}
+	if len(names) == 1 {
+		return Named(names[0], defaultName).Scope()
+	}
+	if i := slices.Index(names, defaultName); i >= 0 {
+		names[i] = "=" + defaultName
+	}
+	return Scope(strings.Join(names, "|"))
+}
+
+// IsSeveral reports whether the scope lists several tenants, so that its series have a Label.
+func (s Scope) IsSeveral() bool { return strings.Contains(string(s), "|") }
+
+// One returns the scope's only tenant, or ErrSeveral.
+func (s Scope) One() (ID, error) {
+	if s == All || s.IsSeveral() {
+		return Default, ErrSeveral
+	}
+	return ID(s), nil
+}
+
+// members yields each tenant and its name. The scope must be of several.
+func (s Scope) members(yield func(ID, string) bool) {
+	for item := range strings.SplitSeq(string(s), "|") {
+		name, isDefault := strings.CutPrefix(item, "=")
+		id := ID(name)
+		if isDefault {
+			id = Default
+		}
+		if !yield(id, name) {
+			return
+		}
+	}
+}
+
+// NameOf returns a tenant's value of Label in a scope of several, or "" if it is not among them.
+func (s Scope) NameOf(id ID) string {
+	for member, name := range s.members {
+		if member == id {
+			return name
+		}
+	}
+	return ""
+}
+
+// Has reports whether the scope includes a tenant.
+func (s Scope) Has(id ID) bool {
+	return s == All || s == id.Scope() || (s.IsSeveral() && s.NameOf(id) != "")
+}
+
+// Names returns those of a scope of several that a selector's matchers on Label allow.
+func (s Scope) Names(ms []*labels.Matcher) (names []string) {
+	for _, name := range s.members {
+		if allows(ms, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func allows(ms []*labels.Matcher, name string) bool {
+	return !slices.ContainsFunc(ms, func(m *labels.Matcher) bool { return m.Name == Label && !m.Matches(name) })
+}
+
+// Select returns one selector of stored series for each tenant that ms allows. If it allows none, one selects nothing.
+func (s Scope) Select(ms []*labels.Matcher) ([][]*labels.Matcher, error) {
+	if s == All {
+		return [][]*labels.Matcher{ms}, nil
+	}
+	if !s.IsSeveral() {
+		stored, err := ID(s).Select(ms)
+		return [][]*labels.Matcher{stored}, err
+	}
+	var own []*labels.Matcher
+	for _, m := range ms {
+		if name := s.StoredLabel(m.Name); name != "" {
+			renamed := *m
+			renamed.Name = name
+			own = append(own, &renamed)
+		}
+	}
+	var selectors [][]*labels.Matcher
+	for id, name := range s.members {
+		if !allows(ms, name) {
+			continue
+		}
+		stored, err := id.Select(own)
+		if err != nil {
+			return nil, err
+		}
+		selectors = append(selectors, stored)
+	}
+	if selectors == nil {
+		return [][]*labels.Matcher{s.Nothing()}, nil
+	}
+	return selectors, nil
+}
+
+// Nothing returns a selector of no series, which belongs to one of a scope of several.
+func (s Scope) Nothing() []*labels.Matcher {
+	var owner ID
+	for owner = range s.members {
+		break
+	}
+	unnamed := &labels.Matcher{Type: labels.MatchEqual, Name: model.MetricNameLabel, Value: owner.prefix()}
+	return []*labels.Matcher{unnamed, owner.Boundary()}
+}
+
+// SelectAny is Select for a union of selectors. No selector stands for all series.
+func (s Scope) SelectAny(selectors [][]*labels.Matcher) (all [][]*labels.Matcher, _ error) {
+	if len(selectors) == 0 {
+		return s.Select(nil)
+	}
+	for _, ms := range selectors {
+		stored, err := s.Select(ms)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, stored...)
+	}
+	return all, nil
+}
+
+// StoredLabel returns the stored label that the scope shows under a name, or "" if Show adds that label.
+func (s Scope) StoredLabel(name string) string {
+	switch {
+	case name == Label && s.IsSeveral():
+		return ""
+	case name == OriginalLabel && s.IsSeveral():
+		return Label
+	}
+	return name
+}
+
+// Show returns a stored series as a request of the scope sees it.
+func (s Scope) Show(stored labels.Labels) labels.Labels {
+	return s.ShowGroup(OfSeries(stored), stored, true)
+}
+
+// ShowGroup is Show for some labels of a tenant's series. byTenant says whether Label is among them.
+func (s Scope) ShowGroup(id ID, stored labels.Labels, byTenant bool) labels.Labels {
+	if s.ShowsStored() {
+		return stored
+	}
+	metric := strings.TrimPrefix(stored.Get(model.MetricNameLabel), id.prefix())
+	if !s.IsSeveral() {
+		return withName(stored, metric)
+	}
+	b := labels.NewBuilder(stored).Set(model.MetricNameLabel, metric).Del(Label)
+	if own := stored.Get(Label); own != "" {
+		b.Set(OriginalLabel, own)
+	}
+	if byTenant {
+		b.Set(Label, s.NameOf(id))
+	}
+	return b.Labels()
+}
+
+// Store is the inverse of Show. It fails for a series that no tenant of the scope can have.
+func (s Scope) Store(shown labels.Labels) (labels.Labels, error) {
+	if s == All {
+		_, err := s.StoredName(shown.Get(model.MetricNameLabel))
+		return shown, err
+	}
+	if !s.IsSeveral() {
+		return ID(s).Store(shown)
+	}
+	for id, name := range s.members {
+		if name == shown.Get(Label) {
+			return id.Store(labels.NewBuilder(shown).Set(Label, shown.Get(OriginalLabel)).Del(OriginalLabel).Labels())
+		}
+	}
+	return shown, ErrSeveral
+}
+
+// StoredName is Store for the name of a metric.
+func (s Scope) StoredName(shown string) (string, error) {
+	if s != All {
+		id, err := s.One()
+		if err != nil {
+			return "", err
+		}
+		return id.StoredName(shown)
+	}
+	id, metric := Split(shown)
+	if id != Default && (metric == "" || CheckName(string(id)) != nil) {
+		return "", ErrReserved
+	}
+	return id.StoredName(metric)
+}
+
+// ShowsStored reports whether Show changes nothing.
+func (s Scope) ShowsStored() bool { return s == Default.Scope() || s == All }
+
+// ShowMetric is Show for a name.
+func (s Scope) ShowMetric(stored string) string {
+	if s.ShowsStored() {
+		return stored
+	}
+	return Metric(stored)
+}
+
+type scopeKey struct{}
+
+// With returns a context whose reads and writes are for a scope.
+func With(ctx context.Context, s Scope) context.Context { return context.WithValue(ctx, scopeKey{}, s) }
+
+var errNoScope = errors.New("internal error: the request has no tenant")
+
+// Of returns the scope that With has put in a context. It fails if there is none, so code that forgets the tenant reaches no data.
+func Of(ctx context.Context) (Scope, error) {
+	s, ok := ctx.Value(scopeKey{}).(Scope)
+	if !ok {
+		return s, errNoScope
+	}
+	return s, nil
+}
+
+// A Source finds the scope of a request. A gateway's is Of.
+type Source func(context.Context) (Scope, error)
+
+// Of takes a context with no scope for the default tenant's if src is nil, which suits a part that runs outside a gateway.
+func (src Source) Of(ctx context.Context) (Scope, error) {
+	if src != nil {
+		return src(ctx)
+	}
+	s, _ := Of(ctx)
+	return s, nil
+}

@@ -1,0 +1,140 @@
+package tenant
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/fault"
+)
+
+// A selector that does not list its metrics gets a boundary: a matcher that accepts exactly one tenant's stored names.
+// It is __name__=~"__tenant__/shop/.*" for the tenant shop, and __name__!~"__tenant__/.*" for the default tenant.
+
+var defaultBoundary = labels.MustNewMatcher(labels.MatchNotRegexp, model.MetricNameLabel, reserved+".*")
+
+// Boundary returns the matcher that selects all the tenant's stored series.
+func (id ID) Boundary() *labels.Matcher {
+	if id == Default {
+		return defaultBoundary
+	}
+	return labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, regexp.QuoteMeta(id.prefix())+".*")
+}
+
+// BoundaryOf reports whether a matcher is some tenant's Boundary.
+func BoundaryOf(m *labels.Matcher) (ID, bool) {
+	if m.Name != model.MetricNameLabel {
+		return Default, false
+	}
+	if m.Type == defaultBoundary.Type {
+		return Default, m.Value == defaultBoundary.Value
+	}
+	id, rest := splitPattern(m.Value)
+	return id, m.Type == labels.MatchRegexp && id != Default && rest == ".*"
+}
+
+// splitPattern is Split for a regular expression.
+func splitPattern(expr string) (_ ID, rest string) {
+	quoted, rest := Split(expr)
+	name := strings.ReplaceAll(string(quoted), `\`, "")
+	if regexp.QuoteMeta(name) != string(quoted) {
+		return Default, expr
+	}
+	return ID(name), rest
+}
+
+// Select returns the selector of exactly those stored series of the tenant which, as the tenant wrote them, match ms.
+// It leaves ms alone. Its errors are of fault.KindLimit.
+func (id ID) Select(ms []*labels.Matcher) ([]*labels.Matcher, error) {
+	stored := slices.Clip(ms)
+	if id != Default {
+		stored = slices.Clone(ms)
+		for i, m := range ms {
+			if m.Name != model.MetricNameLabel {
+				continue
+			}
+			var err error
+			if stored[i], err = id.matchStored(m); err != nil {
+				return nil, fault.Limit("the regular expression on __name__ is too complex: %.200v", err)
+			}
+		}
+	}
+	if slices.ContainsFunc(stored, id.listsOwnMetrics) {
+		return stored, nil
+	}
+	return append(stored, id.Boundary()), nil
+}
+
+func (id ID) matchStored(m *labels.Matcher) (*labels.Matcher, error) {
+	if m.Type == labels.MatchEqual || m.Type == labels.MatchNotEqual {
+		return labels.NewMatcher(m.Type, m.Name, id.prefix()+m.Value)
+	}
+	expr, err := withoutStartAnchors(m.Value)
+	if err != nil {
+		return nil, err
+	}
+	return labels.NewMatcher(m.Type, m.Name, regexp.QuoteMeta(id.prefix())+"(?:"+expr+")")
+}
+
+// listsOwnMetrics reports whether a matcher accepts only some stored names that it lists, all of which are the tenant's.
+func (id ID) listsOwnMetrics(m *labels.Matcher) bool {
+	isForeign := func(stored string) bool { return OfMetric(stored) != id }
+	switch {
+	case m.Name != model.MetricNameLabel:
+		return false
+	case m.Type == labels.MatchEqual:
+		return !isForeign(m.Value)
+	case m.Type == labels.MatchRegexp:
+		listed := m.SetMatches()
+		return len(listed) > 0 && !slices.ContainsFunc(listed, isForeign)
+	}
+	return false
+}
+
+// OfSelector returns the tenant whose Select has made a selector.
+func OfSelector(stored []*labels.Matcher) ID {
+	owner := Default
+	for _, m := range stored {
+		if m.Name != model.MetricNameLabel {
+			continue
+		}
+		// Only the default tenant's selectors can have matchers that look like another's.
+		if id, isBoundary := BoundaryOf(m); (isBoundary && id == Default) || Default.listsOwnMetrics(m) {
+			return Default
+		}
+		if owner == Default && m.Type == labels.MatchEqual {
+			owner = OfMetric(m.Value)
+		}
+		if owner == Default && m.Type == labels.MatchRegexp {
+			owner, _ = splitPattern(m.Value)
+		}
+	}
+	return owner
+}
+
+// ShowSelector undoes Select, for printing. The matchers that it returns are not compiled.
+func ShowSelector(stored []*labels.Matcher) []*labels.Matcher {
+	owner := OfSelector(stored)
+	shown := make([]*labels.Matcher, 0, len(stored))
+	for _, m := range stored {
+		if id, isBoundary := BoundaryOf(m); isBoundary && id == owner {
+			continue
+		}
+		if owner != Default && m.Name == model.MetricNameLabel {
+			m = &labels.Matcher{Type: m.Type, Name: m.Name, Value: owner.showValue(m)}
+		}
+		shown = append(shown, m)
+	}
+	return shown
+}
+
+func (id ID) showValue(m *labels.Matcher) string {
+	if m.Type == labels.MatchEqual || m.Type == labels.MatchNotEqual {
+		return strings.TrimPrefix(m.Value, id.prefix())
+	}
+	_, group := splitPattern(m.Value)
+	return strings.TrimSuffix(strings.TrimPrefix(group, "(?:"), ")")
+}
