@@ -146,8 +146,8 @@ func openShards(p *process.Process, agent *member.Agent, cfg Config) (*host.Host
 	h, err := host.Start(host.Config{
 		ID: p.Self.ID, Self: p.Self, Dir: filepath.Join(p.Dir, logDir), Store: st, Control: agent, Server: p.Server, Pool: p.Pool,
 		LedgerFile: filepath.Join(p.Dir, "series-limit"), SealFile: filepath.Join(p.Dir, "seals"),
-		MaxLogBytes: p.Memory / 8, // what is logged stays in memory until its checkpoint
-		MaxSeries:   p.Memory / cluster.MemoryPerSeries, CheckpointEvery: cfg.CheckpointEvery, Logger: p.Logger, Registerer: p.Registry,
+		MaxLogBytes: p.Memory, MaxUnflushedBytes: p.Memory / 8,
+		MaxSeries: p.Memory / cluster.MemoryPerSeries, CheckpointEvery: cfg.CheckpointEvery, Logger: p.Logger, Registerer: p.Registry,
 		Breakpoint: breakpointIn(cfg.Breakpoints, p.Self.ID),
 	})
 	if err != nil {

@@ -63,9 +63,12 @@ type Config struct {
 	// writes are refused.
 	CheckpointEvery time.Duration
 	MaxLogBytes     int64
-	Sync            func(*os.File) error            // makes the log durable; default fdatasync
-	Space           func(dir string) (Space, error) // of the disk, for tests
-	Clock           func() time.Duration            // of leases, for tests
+	// MaxUnflushedBytes lowers the log's limit, so that its samples take no more memory than this. The default is MaxLogBytes.
+	MaxUnflushedBytes int64
+
+	Sync  func(*os.File) error            // makes the log durable; default fdatasync
+	Space func(dir string) (Space, error) // of the disk, for tests
+	Clock func() time.Duration            // of leases, for tests
 	// Breakpoint, for tests, is called at moments of a move such as "sending-freeze" and "committed-last-load".
 	Breakpoint func(moment string)
 
@@ -133,6 +136,7 @@ func Start(cfg Config) (*Host, error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cfg.CheckpointEvery = cmp.Or(cfg.CheckpointEvery, 10*time.Minute)
 	cfg.MaxLogBytes = cmp.Or(cfg.MaxLogBytes, DefaultMaxLogBytes)
+	cfg.MaxUnflushedBytes = cmp.Or(cfg.MaxUnflushedBytes, cfg.MaxLogBytes)
 	if cfg.Space == nil {
 		cfg.Space = spaceOf
 	}

@@ -1,13 +1,18 @@
 package host
 
 import (
+	"math/rand/v2"
 	"testing"
+	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/batch"
 )
 
 func TestTheLogsLimitFollowsTheSeriesAndFallsOnlyWithTheLog(t *testing.T) {
-	const most = 6 << 30
+	const most = 24 << 30
 	var l logLimit
 	for _, step := range []struct{ series, size, want int64 }{
 		{0, 0, minLogBytes},
@@ -19,5 +24,33 @@ func TestTheLogsLimitFollowsTheSeriesAndFallsOnlyWithTheLog(t *testing.T) {
 	} {
 		l.follow(step.series, step.size, most)
 		require.Equal(t, step.want, l.Load(), "%+v", step)
+	}
+}
+
+func TestTheLogIsLongerOnlyIfItsSamplesTakeLessMemory(t *testing.T) {
+	const memory = 16 << 10
+	for name, c := range map[string]struct {
+		value       func() float64
+		least, most int64
+	}{
+		"constants":     {func() float64 { return 1 }, 4 * memory, 8 * memory},
+		"random floats": {rand.New(rand.NewPCG(1, 2)).Float64, memory, 2 * memory},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 3, 1, func(cfg *Config) { cfg.MaxUnflushedBytes, cfg.CheckpointEvery = memory, 1000*time.Hour })
+			r.heal()
+			var b batch.Builder
+			ref, now := b.Define(labels.FromStrings("__name__", "m")), time.Now().UnixMilli()
+			for i := range int64(500) { // too few to bring a checkpoint
+				b.Float(ref, now+i, c.value())
+			}
+			r.commit(batch.Entry{Data: b.Append(nil)})
+			h := r.host(0)
+			r.eventually("the samples are in memory", func() bool { return h.Held(0).Usage().Unflushed >= 500 })
+			h.followRoom()
+			require.GreaterOrEqual(t, h.limit.Load(), c.least)
+			require.LessOrEqual(t, h.limit.Load(), c.most)
+		})
 	}
 }

@@ -116,9 +116,10 @@ func hasSamples(entry []byte) bool {
 	return b.Decode(entry) == nil && len(b.Floats)+len(b.Histograms)+len(b.Exemplars) > 0
 }
 
-// followRoom sets the log's limit for the live series and for the disk, and tells the peers if that is short of room.
+// followRoom sets the log's limit for the live series, the memory and the disk, and tells the peers if the disk is short of room.
 func (h *Host) followRoom() {
-	most, size := h.cfg.MaxLogBytes, h.log.Size()
+	size, usage := h.log.Size(), h.cfg.Store.Stats()
+	most := min(h.cfg.MaxLogBytes, logBytesFor(h.cfg.MaxUnflushedBytes, size, usage.Unflushed))
 	if disk, err := h.cfg.Space(h.cfg.Dir); err != nil {
 		h.noteDiskFailure(err, time.Second)
 	} else if disk.Size > 0 { // Some file systems give no size.
@@ -132,7 +133,7 @@ func (h *Host) followRoom() {
 		}
 	}
 	h.capacity.expire(h.now())
-	h.limit.follow(h.cfg.Store.Stats().Series, size, most)
+	h.limit.follow(usage.Series, size, most)
 }
 
 // unmapFiles collects garbage, unless it did within some time. A deleted file keeps its room until then.
@@ -160,4 +161,4 @@ func (h *Host) tellShort() {
 }
 
 // segmentBytes is the size of the log's files. The log cannot be trimmed to less than one.
-func (h *Host) segmentBytes() int64 { return min(h.cfg.MaxLogBytes, DefaultMaxLogBytes) / 32 }
+func (h *Host) segmentBytes() int64 { return min(h.cfg.MaxUnflushedBytes, DefaultMaxLogBytes) / 32 }

@@ -104,7 +104,7 @@ func (h *Host) scattered() map[*slot]bool {
 	}
 	due := map[*slot]bool{}
 	for s, n := range sizes {
-		due[s] = total > h.cfg.MaxLogBytes/2 && n >= total/int64(2*len(sizes))
+		due[s] = total > h.cfg.MaxUnflushedBytes/2 && n >= total/int64(2*len(sizes))
 	}
 	return due
 }
