@@ -2,23 +2,25 @@
 // most chores do, and a fleet has a thousand such processes.
 //
 // Chores whose periods divide one another fall due at the same instants. Each process has its own phase, so that those of
-// one machine do not all want its cores at once.
+// one machine do not all want its cores at once, nor a fleet the leading controller.
 //
 // Wake and Sleep are the two ways in which such a chore is otherwise made to run or to wait.
 package pulse
 
 import (
-	"os"
+	"math/rand/v2"
 	"time"
 )
 
+// phase is drawn at random, since processes in containers all have the same id.
+var phase = rand.N(time.Hour)
+
 // Until returns the time to the next instant of a period: at least an eighth of it, so that a timer which fires a moment
 // early does not fire twice.
-func Until(period time.Duration) time.Duration { return until(time.Now(), os.Getpid(), period) }
+func Until(period time.Duration) time.Duration { return until(time.Now(), phase, period) }
 
-func until(now time.Time, pid int, period time.Duration) time.Duration {
-	const stride = 61_803_399 * time.Nanosecond // spreads consecutive ids over any period
-	now = now.Add(time.Duration(pid)*stride + period/8)
+func until(now time.Time, phase, period time.Duration) time.Duration {
+	now = now.Add(phase + period/8)
 	return period + period/8 - now.Sub(now.Truncate(period))
 }
 

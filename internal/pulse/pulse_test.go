@@ -11,11 +11,12 @@ import (
 func TestChoresFallDueTogether(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const short, long = 250 * time.Millisecond, time.Second
-		now, pid := time.Unix(0, rapid.Int64Range(0, 4e18).Draw(t, "now")), rapid.IntRange(1, 1<<22).Draw(t, "pid")
-		wait := until(now, pid, long)
+		now := time.Unix(0, rapid.Int64Range(0, 4e18).Draw(t, "now"))
+		phase := time.Duration(rapid.Int64Range(0, int64(time.Hour)).Draw(t, "phase"))
+		wait := until(now, phase, long)
 		require.True(t, long/8 < wait && wait <= long+long/8, wait)
-		require.Zero(t, (wait-until(now, pid, short))%short)
+		require.Zero(t, (wait-until(now, phase, short))%short)
 		early := now.Add(wait - time.Millisecond)
-		require.Equal(t, long+time.Millisecond, until(early, pid, long))
+		require.Equal(t, long+time.Millisecond, until(early, phase, long))
 	})
 }

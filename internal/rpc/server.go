@@ -51,6 +51,7 @@ type Server struct {
 	handlers  sync.Map // method name to handler
 	receivers sync.Map // method name to func([]byte)
 	watchers  sync.Map // likewise
+	readers   sync.Map // a set of the sessions that have had a call on the Read lane
 
 	pace       atomic.Pointer[func()]
 	logger     atomic.Pointer[slog.Logger]
@@ -77,6 +78,7 @@ func listenAs(addr string, sec *Security, user int) (*Server, error) {
 	s.reads = contain.NewGuard()
 	s.SetLogger(slog.New(slog.DiscardHandler))
 	s.running.Go(s.accept)
+	s.running.Go(s.watchCallers)
 	return s, nil
 }
 
@@ -199,7 +201,8 @@ func (s *Server) begin(ctx context.Context, peer *session, call frame) {
 	default:
 		if h.lane == Read && !peer.watched {
 			peer.watched = true
-			s.running.Go(func() { peer.watch(ctx) })
+			s.readers.Store(peer, nil)
+			context.AfterFunc(ctx, func() { s.readers.Delete(peer) })
 		}
 		ctx, cancel := context.WithCancel(ctx)
 		peer.calls.Store(id, cancel)

@@ -4,14 +4,6 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
-	"time"
-)
-
-// A caller with reads under way is dropped once it has been silent at so many checks in a row. They are counted, and not
-// timed, so that a pause of this process is one check.
-const (
-	silentChecks = 10
-	checkEvery   = 500 * time.Millisecond
 )
 
 // A session is the server's side of one connection.
@@ -23,27 +15,7 @@ type session struct {
 
 	heard   atomic.Bool // a frame has come since the last check
 	watched bool        // only the connection's reader uses it
-}
-
-// watch hangs up on a caller that has stopped running. Its kernel would keep the connection open, and its calls would keep
-// their memory, for which the reads of other callers wait. It returns when ctx ends.
-func (s *session) watch(ctx context.Context) {
-	tick := time.NewTicker(checkEvery)
-	defer tick.Stop()
-	for silent := 0; silent < silentChecks; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick.C:
-		}
-		if s.heard.Swap(false) || s.idle() {
-			silent = 0
-		} else {
-			silent++
-			s.post(frame{kind: kindPing})
-		}
-	}
-	s.hangUp()
+	silent  int         // checks in a row that found reads and no frame; only watchCallers uses it
 }
 
 func (s *session) idle() bool {

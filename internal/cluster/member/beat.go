@@ -9,6 +9,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/pulse"
 )
 
 const (
@@ -116,7 +117,7 @@ func (a *Agent) beat(h *heart, to way) (controlapi.BeatReply, error) {
 	// A search for the leader carries no report, so a long outage does not build a full one several times a second.
 	if h.link != nil {
 		if !time.Now().Before(h.nextReport) {
-			wait := controlapi.BeatInterval
+			wait := min(pulse.Until(controlapi.BeatInterval), controlapi.BeatInterval)
 			if h.nextReport.IsZero() { // a fleet finds a new leader all at once, and should not go on beating in step
 				wait = rand.N(wait)
 			}

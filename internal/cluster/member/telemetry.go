@@ -34,8 +34,8 @@ func (a *Agent) keepReporting() {
 		if len(question) > 0 && !answered {
 			continue
 		}
-		// Members find a new leader all at once, and should not stay in step.
-		if !pulse.Sleep(a.ctx, controlapi.BeatInterval-rand.N(controlapi.BeatInterval/8)) {
+		// Members find a new leader all at once, but each has its own phase, so they do not stay in step.
+		if !pulse.Sleep(a.ctx, pulse.Until(controlapi.BeatInterval)) {
 			return
 		}
 	}

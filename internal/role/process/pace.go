@@ -39,7 +39,7 @@ func PaceCollector(ctx context.Context) {
 		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}, {Name: "/cpu/classes/gc/total:cpu-seconds"},
 	}
 	var p pacer
-	for percent, wait := 0, paceEvery; pulse.Sleep(ctx, min(wait, pulse.Until(paceEvery))); {
+	for percent, wait := 0, paceEvery; pulse.Sleep(ctx, untilLook(wait)); {
 		metrics.Read(samples)
 		var want int
 		want, wait = p.tick(reading{time.Now(), float64(samples[0].Value.Uint64()), float64(samples[1].Value.Uint64()), samples[2].Value.Uint64(), samples[3].Value.Float64()})
@@ -51,6 +51,14 @@ func PaceCollector(ctx context.Context) {
 			runtime.GC()
 		}
 	}
+}
+
+// untilLook returns the time to the pacer's next look, which is with the process' other chores unless the room runs out first.
+func untilLook(wait time.Duration) time.Duration {
+	if wait < paceEvery {
+		return min(wait, pulse.Until(paceEvery))
+	}
+	return pulse.Until(paceEvery)
 }
 
 // A reading is the runtime's counters at one time.
