@@ -94,6 +94,9 @@ type Batch struct {
 	Exemplars  []exemplar.Series
 	// ExemplarCapacity, unless it is 0, is how many bytes of exemplars the shard keeps after the entry. The primary adds it.
 	ExemplarCapacity int64
+	// Horizon, unless its Index is 0, comes with an Upkeep. Evidence is what the primary's store has found of the samples before the horizon.
+	Horizon  Horizon
+	Evidence []byte
 	// Runs is empty unless some sample is from a replica of a pair. Then it covers all the samples.
 	Runs   []Run
 	claims []Claim     // those of Runs point here

@@ -34,6 +34,16 @@ func readSections(r *wire.Reader, b *Batch) (hasExemplars bool) {
 			if b != nil {
 				b.ExemplarCapacity = capacity
 			}
+		case f == sectionHorizon:
+			horizon := ReadHorizon(r)
+			if b != nil {
+				b.Horizon = horizon
+			}
+		case f == sectionEvidence:
+			evidence := r.Rest()
+			if b != nil {
+				b.Evidence = slices.Clone(evidence)
+			}
 		case f == sectionPin:
 			pin := widen.ReadPin(r)
 			if b != nil {

@@ -49,6 +49,8 @@ const (
 	Moving
 	// Moved means that the define named an old grid. The gateway learns Result.Grids, and sends the sample by them.
 	Moved
+	// Unchecked means that the sample has yet to be compared with those in a remote file. The gateway sends it again shortly.
+	Unchecked
 
 	causeEnd // stays last
 )
@@ -70,6 +72,8 @@ func (c Cause) String() string {
 		return "unknown_ref"
 	case SeriesLimit, Crowded:
 		return "series_limit"
+	case Unchecked:
+		return "unchecked"
 	case Standby:
 		return "standby"
 	case Taken:

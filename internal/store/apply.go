@@ -69,6 +69,9 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 		sh.putRegisters(b.Registers, res)
 	case b.Upkeep != nil:
 		sh.upkeep(b.Upkeep)
+		if b.Horizon.Index > 0 {
+			sh.raiseHorizon(b.Horizon)
+		}
 	case b.Sweep:
 		sh.upkeep(&batch.Upkeep{Floor: b.Floor, Sweep: sh.sweeps + 1})
 	case b.Step != nil:
@@ -88,6 +91,7 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 func (sh *Shard) write(x *scratch, res *batch.Result) {
 	b := &x.batch
 	defer x.stored.reset()
+	x.stored.evidence = readEvidence(b.Evidence)
 	if len(b.Defines) > 0 {
 		sh.define(b, res)
 	}
@@ -154,6 +158,11 @@ func (sh *Shard) put(ref batch.Ref, t int64, v float64, h *histogram.FloatHistog
 			return batch.Conflict
 		}
 	}
+	if t < sh.horizon.Time {
+		if cause, settled := sh.checkOld(&stored.evidence, s.key, t, v, h); settled {
+			return cause
+		}
+	}
 	if t <= s.newest {
 		return sh.putLate(ref.Slot(), t, v, h, stored)
 	}
@@ -168,6 +177,11 @@ func (sh *Shard) put(ref batch.Ref, t int64, v float64, h *histogram.FloatHistog
 
 // retains reports whether a sample may have some time. The three at the ends of int64 stand for "none".
 func (sh *Shard) retains(t int64) bool { return t >= sh.floor && t > noSamples && t != math.MaxInt64 }
+
+// mayAppend is retains for a sample that is to be stored with no further check.
+func (sh *Shard) mayAppend(t int64) bool {
+	return t >= sh.floor && t >= sh.horizon.Time && t != math.MaxInt64
+}
 
 // noteAppend does all that a sample after its series' newest needs, but to store it.
 //

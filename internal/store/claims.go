@@ -89,7 +89,7 @@ func (c *claimant) apply(claim *batch.Claim, ref batch.Ref, t int64, v float64, 
 
 func (c *claimant) offer() batch.Cause {
 	s := c.sh.live.byRef(c.ref)
-	if s == nil {
+	if s == nil || (c.t < c.sh.horizon.Time && !c.sh.hasEvidence(&c.stored.evidence, s.key, c.t)) {
 		return c.Put() // which says why
 	}
 	slot := c.ref.Slot()
@@ -116,7 +116,7 @@ func (sh *Shard) writersOf(slot uint32) *writers.Series {
 // firstWriters returns the state with which a live series begins.
 func (sh *Shard) firstWriters(slot uint32) *writers.Series {
 	newest := sh.live.at(slot).newest
-	if newest < max(sh.floor, writers.None/2) { // Below the floor, copies differ in what they still have.
+	if newest < max(sh.agreedFrom(sh.live.at(slot)), writers.None/2) {
 		newest = writers.None
 	}
 	state := writers.New(newest)
@@ -145,7 +145,22 @@ func (c *claimant) Put() batch.Cause { return c.sh.put(c.ref, c.t, c.v, c.h, c.s
 // Has stops the shard if it fails, as do the other methods that read.
 func (c *claimant) Has() bool {
 	sh, slot := c.sh, c.ref.Slot()
-	if sh.err != nil || c.t > sh.live.at(slot).newest {
+	if c.t > sh.live.at(slot).newest && c.t >= sh.horizon.Time {
+		return false
+	}
+	h, err := c.h, sh.err
+	if h != nil && err == nil {
+		h, err = native.Normal(h)
+	}
+	if err != nil {
+		return false
+	}
+	if c.t < sh.horizon.Time {
+		if cause, settled := sh.checkOld(&c.stored.evidence, sh.live.at(slot).key, c.t, c.v, h); settled {
+			return cause == 0
+		}
+	}
+	if c.t > sh.live.at(slot).newest {
 		return false
 	}
 	w, err := sh.around(c.stored, slot, c.t)
@@ -154,11 +169,7 @@ func (c *claimant) Has() bool {
 		return false
 	}
 	i, found := slices.BinarySearch(w.T, c.t)
-	h := c.h
-	if found && h != nil {
-		h, err = native.Normal(h)
-	}
-	return found && err == nil && compare(w.V[i], w.Histogram(i) != nil, c.v, h) == 0
+	return found && compare(w.V[i], w.Histogram(i) != nil, c.v, h) == 0
 }
 
 // apartSeries is what has been read of the series of a process that may have been set apart.
@@ -177,7 +188,7 @@ func (c *claimant) Apart() (exists, hasTime bool) {
 	if a == nil {
 		a = sh.findApart(key)
 	}
-	if a.span.MaxT == noSamples || a.span.MaxT < sh.floor {
+	if a.span.MaxT == noSamples || a.span.MaxT < sh.localFrom() {
 		return false, false
 	}
 	if c.t < a.span.MinT || c.t > a.span.MaxT {
@@ -228,7 +239,7 @@ func (c *claimant) Neighbours() (before, after writers.Point) {
 // readUnderLock returns a series' samples in [mint, maxt], with counts for histograms. s is nil if only files know the series.
 func (sh *Shard) readUnderLock(s *series, key segment.Key, mint, maxt int64) *Samples {
 	found := &Samples{Reduce: func(h *histogram.FloatHistogram) float64 { return h.Count }}
-	mint = max(mint, sh.floor)
+	mint = max(mint, sh.localFrom())
 	files := sh.files
 	var err error
 	if s != nil {

@@ -18,6 +18,8 @@ const (
 	maxFileBytes    = 1 << 30
 	// A file is deleted whole, so one that spans more than this share of the retention would hold much expired data.
 	retentionShare = 8
+	// Likewise a file leaves the disk whole, so it spans at most this share of the local retention.
+	localShare = 4
 	// minSpan is for a shard whose newest samples are old, unless the retention is short.
 	minSpan = 2 * 3600_000
 	// defaultDenseAfter spares panels of a month. Dense files take a fifth less disk, but a long panel reads their busy series several
@@ -37,8 +39,8 @@ func (sh *Shard) Compact() error {
 		}
 		files = p.covered(files)
 		if expired := slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return f.newest() >= p.floor }); len(expired) > 0 {
-			err = sh.replace(expired, "", nil)
-		} else if inputs := pickMerge(files, p.floor, sh.store.fileBudget()); len(inputs) > 0 {
+			err = sh.replace(expired)
+		} else if inputs := sh.store.pickLocalMerge(files, p.floor); len(inputs) > 0 {
 			release, fits := sh.store.reserve(inputs)
 			if !fits {
 				return nil
@@ -74,7 +76,7 @@ func (sh *Shard) condense() error {
 	for i, f := range files {
 		const day = 24 * 3600_000
 		staysLong := float64(f.newest())-day > float64(p.floor)
-		if inputs := files[i : i+1]; !f.Dense && staysLong && sh.store.allCold(inputs, files) {
+		if inputs := files[i : i+1]; !f.Dense && !f.Remote() && staysLong && sh.store.allCold(inputs, files) {
 			release, fits := sh.store.reserve(inputs)
 			if !fits {
 				return nil
@@ -90,7 +92,7 @@ func (sh *Shard) condense() error {
 func (s *Store) reserve(inputs []*file) (release func(), fits bool) {
 	var size int64
 	for _, f := range inputs {
-		size += f.Size()
+		size += f.wholeSize()
 	}
 	release = func() { s.merging.Add(-size) }
 	if total := s.merging.Add(size); s.spare != nil && total > s.spare() {
@@ -100,53 +102,80 @@ func (s *Store) reserve(inputs []*file) (release func(), fits bool) {
 	return release, true
 }
 
-// pickMerge returns the neighbouring files to merge next, if any.
-func pickMerge(files []*file, floor int64, budget int) []*file {
-	maxSpan := min(minSpan, (float64(time.Now().UnixMilli())-float64(floor))/retentionShare)
+// mergeSpan returns by how much the newest times of files may differ for them to merge. Files expire by that time.
+func mergeSpan(files []*file, floor int64) float64 {
+	span := min(minSpan, (float64(time.Now().UnixMilli())-float64(floor))/retentionShare)
 	for _, f := range files {
-		maxSpan = max(maxSpan, (float64(f.newest())-float64(floor))/retentionShare)
+		span = max(span, (float64(f.newest())-float64(floor))/retentionShare)
 	}
-	for i := range files {
-		if run := mergeableRun(files[i:], maxSpan); len(run) >= fanIn {
+	return span
+}
+
+func (s *Store) pickLocalMerge(files []*file, floor int64) []*file {
+	span := mergeSpan(files, floor)
+	if keep := s.localRetention(); keep > 0 {
+		span = min(span, float64(keep.Milliseconds())/localShare)
+	}
+	return pickMerge(files, span, s.fileBudget(), func(f *file) bool { return !f.Remote() })
+}
+
+// pickMerge returns the neighbouring files to merge next, if any, among those that are eligible.
+func pickMerge(files []*file, maxSpan float64, budget int, eligible func(*file) bool) []*file {
+	var candidates []int
+	for i, first := range files {
+		if !eligible(first) {
+			continue
+		}
+		candidates = append(candidates, i)
+		if run := longestRun(files[i:], maxSpan, func(f *file) bool { return f.level == first.level && eligible(f) }); len(run) >= fanIn {
 			return run
 		}
 	}
-	if len(files) <= budget {
+	if len(candidates) <= budget {
 		return nil
 	}
 	var best []*file
-	for i, least := 0, int64(maxFileBytes); i < len(files)-budget/2; i++ {
-		if size := files[i].Size() + files[i+1].Size(); size < least {
+	least := int64(maxFileBytes)
+	for _, i := range candidates[:len(candidates)-budget/2] {
+		if size := files[i].wholeSize() + files[i+1].wholeSize(); size < least && eligible(files[i+1]) {
 			best, least = files[i:i+2], size
 		}
 	}
 	return best
 }
 
-// mergeableRun returns the longest prefix that is of one level and within the limits. Files expire by their newest
-// time, so that is what may differ by maxSpan.
-func mergeableRun(files []*file, maxSpan float64) []*file {
+// longestRun returns the longest prefix of files that belong, and are within the limits of one merge.
+func longestRun(files []*file, maxSpan float64, belongs func(*file) bool) []*file {
 	first := files[0].newest()
 	last := files[0].newest()
 	size := int64(0)
 	for n, f := range files {
-		first, last, size = min(first, f.newest()), max(last, f.newest()), size+f.Size()
-		if n == maxFanIn || f.level != files[0].level || size > maxFileBytes || float64(last)-float64(first) > maxSpan {
+		first, last, size = min(first, f.newest()), max(last, f.newest()), size+f.wholeSize()
+		if n == maxFanIn || !belongs(f) || size > maxFileBytes || float64(last)-float64(first) > maxSpan {
 			return files[:n]
 		}
 	}
 	return files
 }
 
-func (sh *Shard) merge(inputs []*file, floor int64, dense bool) error {
-	var segments []*segment.Segment
-	var level byte
-	span := inputs[0].holding().stretch
+// mergedFile returns the file that replaces some others, given its segment.
+func mergedFile(inputs []*file, seg *segment.Segment) *file {
+	merged := &file{Segment: seg, after: inputs[0].after}
 	for _, f := range inputs {
-		segments, level, span = append(segments, f.Segment), max(level, f.level), span.hull(f.holding().stretch)
+		merged.level = max(merged.level, f.level)
+		merged.after = min(merged.after, f.after)
+		merged.index = max(merged.index, f.index)
 	}
 	if len(inputs) >= fanIn {
-		level++
+		merged.level++
+	}
+	return merged
+}
+
+func (sh *Shard) merge(inputs []*file, floor int64, dense bool) error {
+	var segments []*segment.Segment
+	for _, f := range inputs {
+		segments = append(segments, f.Segment)
 	}
 	write := segment.Merge
 	if dense {
@@ -160,25 +189,35 @@ func (sh *Shard) merge(inputs []*file, floor int64, dense bool) error {
 		return err
 	}
 	sh.store.merged.Add(float64(seg.Size()))
-	return sh.replace(inputs, path, &file{Segment: seg, level: level, after: span.after, index: span.index})
+	return sh.replace(inputs, spooledFile{path, mergedFile(inputs, seg)})
 }
 
-// replace takes old out of the published checkpoint, and puts the spooled file at path, if any, in their place.
-func (sh *Shard) replace(old []*file, path string, merged *file) error {
+// spooledFile is a file that is still in the temporary directory.
+type spooledFile struct {
+	path string
+	file *file
+}
+
+// replace takes some files out of the published checkpoint, and puts others in.
+func (sh *Shard) replace(old []*file, added ...spooledFile) error {
 	sh.disk.Lock()
 	defer sh.disk.Unlock()
 	files, p, err := sh.view()
 	if err != nil {
-		return errors.Join(err, os.RemoveAll(path))
+		for _, f := range added {
+			err = errors.Join(err, os.RemoveAll(f.path))
+		}
+		return err
 	}
-	at := slices.Index(files, old[0])
+	at := max(slices.IndexFunc(files, func(f *file) bool { return slices.Contains(old, f) }), 0)
 	files = slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return slices.Contains(old, f) })
-	if merged != nil {
-		if err := sh.adopt(path, merged); err != nil {
+	for i, f := range added {
+		if err := sh.adopt(f.path, f.file); err != nil {
 			return err
 		}
-		files = slices.Insert(files, at, merged)
+		files = slices.Insert(files, at+i, f.file)
 	}
+	sortFiles(files)
 	// After a failure the manifest may be the old one or the new, so the files of both stay until the next Open.
 	if err := sh.publish(&p, files); err != nil {
 		return err

@@ -343,6 +343,7 @@ func (sh *Shard) swapIn(pos cluster.Position, d *batch.Deletion, r *segment.Remo
 	if !sh.Deleting() {
 		sh.superseded = p.covered(old)
 	}
+	sh.attachSources(files)
 	sh.mu.Lock()
 	sh.history.Add(pos)
 	sh.files = files
@@ -350,7 +351,7 @@ func (sh *Shard) swapIn(pos cluster.Position, d *batch.Deletion, r *segment.Remo
 	record(newest)
 	for slot, span := range spans {
 		s := sh.live.at(slot)
-		if max(sh.floor, r.MinT) <= s.newest && s.newest <= r.MaxT { // Copies agree on that, but not on a series' oldest time.
+		if max(sh.agreedFrom(s), r.MinT) <= s.newest && s.newest <= r.MaxT { // Copies agree on that, but not on a series' oldest time.
 			sh.writers.forget(slot)
 		}
 		keepsNewest := s.newest >= sh.floor && (s.newest < r.MinT || s.newest > r.MaxT)
@@ -415,10 +416,15 @@ func withDelay(span segment.Range, files []*file, streams []segment.Key) (segmen
 	}
 	for _, stream := range streams {
 		last := Samples{Reduce: histogramCount}
-		if err := loadFiles(files, stream, span.MaxT, span.MaxT, &last); err != nil {
+		err := requireLocal(files, stream, segment.Range{MinT: span.MaxT, MaxT: span.MaxT})
+		if err == nil {
+			err = loadFiles(files, stream, span.MaxT, span.MaxT, &last)
+		}
+		unknown := errors.Is(err, errRemote)
+		if err != nil && !unknown {
 			return span, err
 		}
-		if slices.ContainsFunc(last.V, value.IsStaleNaN) {
+		if unknown || slices.ContainsFunc(last.V, value.IsStaleNaN) {
 			span.MaxT = widened(span, dedup.LongestDelay).MaxT
 			break
 		}
@@ -481,13 +487,16 @@ func (ds deletions) lastSeen() uint64 {
 	return 0
 }
 
-// looseFrom returns the earliest time, from mint on, at which a listing in a catalog may end without a sample. Only the
-// deletions of 0.2.0, which have an id, left such listings.
-func (ds deletions) looseFrom(mint int64) int64 {
+// looseFrom returns the earliest time, from mint on, at which a listing in a catalog may end without a sample. The
+// deletions of 0.2.0, which have an id, left such listings. So does one that begins before the horizon, in a remote file.
+func (ds deletions) looseFrom(mint, horizon int64) int64 {
 	from := int64(math.MaxInt64)
 	for _, d := range ds {
 		if d.id != 0 && d.MaxT >= mint {
 			from = min(from, d.MinT)
+		}
+		if noSamples < d.MinT && d.MinT < horizon && d.MinT > mint {
+			from = min(from, d.MinT-1)
 		}
 	}
 	return from

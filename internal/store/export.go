@@ -59,7 +59,7 @@ type cut struct {
 
 // Export pins the last published checkpoint.
 func (sh *Shard) Export() (*Export, error) {
-	p, err := sh.pin()
+	p, err := sh.pinWithState()
 	if err != nil {
 		return nil, sh.wrap(err)
 	}

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -269,7 +268,13 @@ func (f *family) loadStream(key segment.Key, in segment.Range, dst *Samples) (er
 			files, err = f.sh.readMemory(s, max(in.MinT, s.oldest), in.MaxT, dst)
 		}
 	})
-	return cmp.Or(err, loadFiles(files, key, in.MinT, in.MaxT, dst))
+	if err == nil && f.locked && in.MinT < f.sh.horizon.Time {
+		err = requireLocal(files, key, in)
+	}
+	if err != nil {
+		return err
+	}
+	return loadFiles(files, key, in.MinT, in.MaxT, dst)
 }
 
 // choose applies the function to what has been loaded, from a time on.

@@ -43,6 +43,7 @@ func (im *Import) fetch(ctx context.Context, listing []byte, peer Peer) error {
 		return err
 	}
 	im.aim(&st)
+	im.yieldToRemote(theirs.files)
 	// Only what came from elsewhere can repeat the samples of the peer's files.
 	foreign := slices.DeleteFunc(slices.Clone(im.files), func(f *file) bool {
 		return slices.ContainsFunc(theirs.files, func(h holding) bool { return h.same(f) })
@@ -120,16 +121,38 @@ func (im *Import) aim(st *state) {
 
 // miss gives up the files that a deletion may have changed on the peer. It may have moved the end of any life back too.
 func (im *Import) miss(d deletion) {
-	im.files = slices.DeleteFunc(im.files, func(f *file) bool {
-		stale := d.touches(f.Extent())
-		if stale {
-			im.gaps = append(im.gaps, f.holding().stretch)
-		}
-		return stale
-	})
+	im.giveUp(func(f *file) bool { return d.touches(f.Extent()) })
 	for i := range im.gaps {
 		im.gaps[i].Retired = allTimes()
 	}
+}
+
+// yieldToRemote gives up the files that could be told apart from a peer's only by reading the bucket.
+func (im *Import) yieldToRemote(theirs []holding) {
+	had := len(im.gaps)
+	im.giveUp(func(f *file) bool {
+		mayRepeat := func(h holding) bool {
+			return h.remote && h.sharesEntries(f.holding().stretch) && !slices.ContainsFunc(im.files, h.same)
+		}
+		isTheirs := slices.ContainsFunc(theirs, func(h holding) bool { return h.same(f) })
+		return !isTheirs && (f.Remote() || slices.ContainsFunc(theirs, mayRepeat))
+	})
+	for i := had; i < len(im.gaps); i++ {
+		im.gaps[i].Retired = allTimes() // A stub's listings can be wider than a local file's.
+	}
+}
+
+// giveUp turns some files into gaps.
+func (im *Import) giveUp(unusable func(*file) bool) {
+	var kept []*file
+	for _, f := range im.files {
+		if unusable(f) {
+			im.gaps = append(im.gaps, f.holding().stretch)
+		} else {
+			kept = append(kept, f)
+		}
+	}
+	im.files = kept
 }
 
 // fillThrough notes that nothing is missing up to an index.
@@ -144,6 +167,9 @@ func (im *Import) fillThrough(index uint64) {
 func (im *Import) wanted(h holding) (want stretch, ok bool) {
 	if slices.ContainsFunc(im.files, h.same) {
 		return want, false
+	}
+	if h.remote {
+		return h.stretch, true
 	}
 	want = stretch{math.MaxUint64, 0, segment.Extent{Samples: segment.NoTimes(), Retired: segment.NoTimes()}}
 	for _, g := range im.gaps {
@@ -183,7 +209,7 @@ func (im *Import) fetchFile(ctx context.Context, peer Peer, h holding, want stre
 	}); err != nil {
 		return err
 	}
-	if f.Samples == 0 && f.Retired.MinT > f.Retired.MaxT {
+	if f.empty() {
 		return os.Remove(path)
 	}
 	if err := os.Rename(path, im.path(f)); err != nil {

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/store/segment"
@@ -37,9 +38,15 @@ type file struct {
 
 	strips stripIndex
 	object atomic.Pointer[Object] // nil until a snapshot has hashed the file
+
+	// These are for a remote file.
+	source *partSource
+	damage atomic.Pointer[objectDamage]
 }
 
 func (f *file) inMemory() bool { return f.number == 0 }
+
+func (f *file) empty() bool { return f.Samples == 0 && f.Retired.MinT > f.Retired.MaxT }
 
 func (f *file) name() string { return fmt.Sprintf("%08d%s", f.number, segmentSuffix) }
 
@@ -63,6 +70,7 @@ func segmentNumber(name string) (uint64, bool) {
 type published struct {
 	position cluster.Position
 	floor    int64
+	horizon  batch.Horizon
 	moves    widen.State
 	// The state, compressed, is empty for the empty log. A shard keeps only its size and checksum, and reads it back from
 	// the manifest when that must be written again.
@@ -73,7 +81,7 @@ type published struct {
 
 // newPublished takes a state, and its compressed bytes.
 func newPublished(st *state, packed []byte) published {
-	return published{position: st.history.Last, floor: st.floor, moves: st.moves.State, state: packed, size: len(packed), checksum: wire.Checksum(packed)}
+	return published{position: st.history.Last, floor: st.floor, horizon: st.horizon, moves: st.moves.State, state: packed, size: len(packed), checksum: wire.Checksum(packed)}
 }
 
 // withState returns p with the state that the manifest in dir has. The caller holds disk.
@@ -162,7 +170,7 @@ func asDamage(err error) error {
 
 func (sh *Shard) openManifest(dir string, m manifest) (err error) {
 	for _, listed := range m.files {
-		f := &file{number: listed.number, level: listed.level}
+		f := &file{number: listed.number, level: listed.level, after: listed.after, index: listed.index}
 		if f.Segment, err = sh.store.openSegment(filepath.Join(dir, f.name())); err != nil {
 			return err
 		}
@@ -260,13 +268,14 @@ func (sh *Shard) view() ([]*file, published, error) {
 
 // install changes the files and the published checkpoint. The caller holds disk.
 func (sh *Shard) install(files []*file, p published) {
+	sh.attachSources(files)
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	sh.files, sh.published, sh.published.state = files, p, nil
 	forgetOlderIndexes(files)
 }
 
-func nothingPublished() published { return published{floor: math.MinInt64} }
+func nothingPublished() published { return published{floor: math.MinInt64, horizon: noHorizon()} }
 
 // verifyManifest checks that the published checkpoint could still be read.
 func (sh *Shard) verifyManifest() error {

@@ -18,6 +18,8 @@ const (
 	holdingsName    = "holdings"
 	holdingsMagic   = "TMHLD"
 	holdingsVersion = 1
+
+	holdingsRemote wire.Field = 1 // repeated: which file is remote, counted from 1
 )
 
 // stretch is a part of what a log has written: the samples and retirements of the entries after one index and up to
@@ -90,10 +92,15 @@ type holding struct {
 	blob
 	number uint64
 	level  byte
+	remote bool
 }
 
 func (f *file) holding() holding {
-	return holding{stretch{f.after, f.index, f.Extent()}, blob{f.Size(), f.Checksum}, f.number, f.level}
+	return holding{stretch{f.after, f.index, f.Extent()}, blob{f.Size(), f.Checksum}, f.number, f.level, f.Remote()}
+}
+
+func sortFiles(files []*file) {
+	slices.SortStableFunc(files, func(a, b *file) int { return a.holding().compare(b.holding().stretch) })
 }
 
 func (h holding) same(f *file) bool {
@@ -125,6 +132,11 @@ func (h holdings) append(dst []byte) []byte {
 	for _, g := range h.gaps {
 		dst = g.append(dst)
 	}
+	for i, f := range h.files {
+		if f.remote {
+			dst = holdingsRemote.AppendUint(dst, uint64(i+1))
+		}
+	}
 	return dst
 }
 
@@ -132,12 +144,18 @@ func (h holdings) append(dst []byte) []byte {
 func readHoldings(r *wire.Reader) holdings {
 	h := holdings{through: cluster.ReadPosition(r), deleted: r.Uvarint()}
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		h.files = append(h.files, holding{readStretch(r), readBlob(r), r.Uvarint(), r.Byte()})
+		h.files = append(h.files, holding{readStretch(r), readBlob(r), r.Uvarint(), r.Byte(), false})
 	}
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		h.gaps = append(h.gaps, readStretch(r))
 	}
-	r.SkipFields()
+	for f := range r.Fields() {
+		if f != holdingsRemote {
+			r.Skip(f)
+		} else if i := r.Uvarint() - 1; i < uint64(len(h.files)) {
+			h.files[i].remote = true
+		}
+	}
 	return h
 }
 
@@ -165,6 +183,9 @@ func loadHoldings(dir string) holdings {
 // place tells the files of a checkpoint at an index which entries they stem from. One that is not listed may stem from any.
 func (h holdings) place(files []*file, index uint64) {
 	for _, f := range files {
+		if f.Remote() { // The manifest has told it.
+			continue
+		}
 		f.after = 0
 		f.index = index
 		if i := slices.IndexFunc(h.files, func(o holding) bool { return o.number == f.number && o.checksum == f.Checksum }); i >= 0 {

@@ -178,7 +178,7 @@ func (im *Import) Commit() (*Shard, error) {
 	if im.state == nil {
 		return nil, staged.wrap(errors.New("the import is not complete"))
 	}
-	slices.SortStableFunc(im.files, func(a, b *file) int { return a.holding().compare(b.holding().stretch) })
+	sortFiles(im.files)
 	_, err := os.Stat(staged.dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = im.moveWhole(staged.dir)

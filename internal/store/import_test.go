@@ -41,6 +41,7 @@ func (r *replica) restart() {
 	require.NoError(r.t, err)
 	r.t.Cleanup(func() { require.NoError(r.t, s.Close()) })
 	r.store, r.pending = s, nil
+	r.using(r.bucket)
 	r.Shard, _ = s.Open(7)
 }
 

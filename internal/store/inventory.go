@@ -29,8 +29,9 @@ type removals struct {
 // savedFile is a segment in an Inventory. Its number means nothing.
 type savedFile struct {
 	holding
-	object  Object
-	samples int64
+	object        Object
+	samplesObject Object // if it is remote
+	samples       int64
 	// inherited says that an earlier inventory had the file, and the replica that made this one did not. Other files may
 	// repeat its samples.
 	inherited bool
@@ -47,15 +48,43 @@ func (inv *Inventory) Objects() (all []Object) {
 	}
 	for _, f := range inv.files {
 		add(f.object)
+		add(f.samplesObject)
 	}
 	add(inv.state)
 	return all
 }
 
+// Remote returns those of Objects that hold the samples of remote files.
+func (inv *Inventory) Remote() (objects []Object) {
+	for _, f := range inv.files {
+		if f.remote {
+			objects = append(objects, f.samplesObject)
+		}
+	}
+	return objects
+}
+
+// names reports whether a file is remote, and its samples are one of the inventory's objects.
+func (inv *Inventory) names(f *file) bool {
+	object := f.samplesObject()
+	return f.Remote() && slices.ContainsFunc(inv.files, func(saved savedFile) bool { return saved.samplesObject == object })
+}
+
+// remoteThrough returns the index up to which remote files hold all entries.
+func (inv *Inventory) remoteThrough() uint64 {
+	through := inv.Position.Index
+	for _, f := range inv.files {
+		if !f.remote {
+			through = min(through, f.after)
+		}
+	}
+	return through
+}
+
 // Without returns the inventory less the file that needs an object. It returns false if no file does.
 func (inv *Inventory) Without(o Object) (*Inventory, bool) {
 	rest := *inv
-	rest.files = slices.DeleteFunc(slices.Clone(inv.files), func(f savedFile) bool { return f.object == o })
+	rest.files = slices.DeleteFunc(slices.Clone(inv.files), func(f savedFile) bool { return f.object == o || f.samplesObject == o })
 	return &rest, len(rest.files) < len(inv.files)
 }
 
@@ -85,6 +114,8 @@ const (
 	inventoryDeleted  wire.Field = 5
 	inventoryDropped  wire.Field = 6
 	inventoryPurged   wire.Field = 7
+
+	savedSamples wire.Field = 1 // of a file
 )
 
 // Append encodes the inventory as docs/internals/formats/checkpoint.md says.
@@ -105,7 +136,11 @@ func (f savedFile) append(dst []byte) []byte {
 	dst = f.stretch.append(dst)
 	dst = binary.AppendUvarint(dst, uint64(f.checksum))
 	dst = binary.AppendUvarint(dst, uint64(f.samples))
-	return wire.AppendBool(append(dst, f.level), f.inherited)
+	dst = wire.AppendBool(append(dst, f.level), f.inherited)
+	if f.remote {
+		dst = savedSamples.Append(dst, f.samplesObject.append)
+	}
+	return dst
 }
 
 // DecodeInventory reads what Inventory.Append wrote.
@@ -142,6 +177,13 @@ func readSavedFile(r *wire.Reader) (f savedFile) {
 	f.samples = int64(r.Uvarint())
 	f.level = r.Byte()
 	f.inherited = r.Bool()
-	r.SkipFields()
+	for field := range r.Fields() {
+		if field != savedSamples {
+			r.Skip(field)
+			continue
+		}
+		f.remote = true
+		f.samplesObject = readObject(r)
+	}
 	return f
 }

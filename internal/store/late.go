@@ -37,10 +37,11 @@ type window struct {
 // windows remembers, for one entry, the stored samples around those that are not their series' newest. Finding one
 // sample means decoding a block or walking a buffer, so without it a resent backlog would take quadratic time.
 type windows struct {
-	bySlot map[uint32]*window
-	pool   []*window // the first len(bySlot) are in use
-	loaded int       // samples, since the last reset
-	total  int       // and ever
+	evidence evidence // stands in for the remote files, which no window has
+	bySlot   map[uint32]*window
+	pool     []*window // the first len(bySlot) are in use
+	loaded   int       // samples, since the last reset
+	total    int       // and ever
 }
 
 func (ws *windows) used() bool { return len(ws.bySlot) > 0 }
@@ -94,7 +95,7 @@ func (sh *Shard) around(ws *windows, slot uint32, t int64) (*window, error) {
 	w.reach = min(max(4*w.reach, minReach), maxReach)
 	files, err := sh.readMemory(s, w.mint, w.maxt, &w.Samples)
 	if err == nil && w.maxt >= s.oldest {
-		err = loadFiles(files, s.key, w.mint, w.maxt, &w.Samples)
+		err = loadLocalFiles(files, s.key, w.mint, w.maxt, &w.Samples)
 	}
 	ws.loaded = ws.loaded + len(w.T)
 	ws.total = ws.total + len(w.T)

@@ -34,7 +34,7 @@ func (sh *Shard) readRecord(key segment.Key, mint, maxt int64) []legacy.Sample {
 	found := sh.store.samples.Get().(*Samples)
 	defer sh.store.samples.Put(found)
 	found.Reset()
-	mint = max(mint, sh.floor)
+	mint = max(mint, sh.localFrom())
 	if err := cmp.Or(sh.frozen[key].Load(mint, maxt, found), sh.extras[key].Load(mint, maxt, found), loadFiles(sh.files, key, mint, maxt, found)); err != nil {
 		sh.err = err
 		return nil

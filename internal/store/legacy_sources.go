@@ -56,6 +56,7 @@ func (sh *Shard) joinLegacyImport(slot uint32, written segment.Range, stored *wi
 	seriesSlot := sh.replicas.choices[slot].slot
 	s := sh.live.at(seriesSlot)
 	around := widened(written, sourceReach)
+	around.MinT = max(around.MinT, sh.horizon.Time)
 	name := sh.live.Value(slot, batch.StreamLabel)
 	// A slash may be part of one label's value, or join two.
 	sources := []uint32{legacySource(name), legacySource(strings.ReplaceAll(name, "/", "\xff"))}

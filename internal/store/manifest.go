@@ -15,9 +15,10 @@ type manifest struct {
 
 // listedFile names one of a checkpoint's segments.
 type listedFile struct {
-	number   uint64
-	level    byte
-	checksum uint32
+	number       uint64
+	level        byte
+	checksum     uint32
+	after, index uint64 // only of a remote file, which outlives many losses of the holdings
 }
 
 // The sections of a manifest, and the fields of a file in it.
@@ -28,6 +29,8 @@ const (
 	fileNumber   wire.Field = 1
 	fileLevel    wire.Field = 2
 	fileChecksum wire.Field = 3
+	fileAfter    wire.Field = 5
+	fileIndex    wire.Field = 6
 )
 
 // manifest returns the payload of the checkpoint file.
@@ -41,7 +44,11 @@ func (p *published) manifest(files []*file) (dst []byte) {
 func (f *file) appendListing(dst []byte) []byte {
 	dst = fileNumber.AppendUint(dst, f.number)
 	dst = fileLevel.AppendUint(dst, uint64(f.level))
-	return fileChecksum.AppendUint(dst, uint64(f.Checksum))
+	dst = fileChecksum.AppendUint(dst, uint64(f.Checksum))
+	if f.Remote() {
+		dst = fileIndex.AppendUint(fileAfter.AppendUint(dst, f.after), f.index)
+	}
+	return dst
 }
 
 func readManifest(dir string) (manifest, error) {
@@ -81,6 +88,10 @@ func readListedFile(r *wire.Reader) (listed listedFile) {
 		switch f {
 		case fileNumber:
 			listed.number = r.Uvarint()
+		case fileAfter:
+			listed.after = r.Uvarint()
+		case fileIndex:
+			listed.index = r.Uvarint()
 		case fileLevel:
 			listed.level = byte(r.Uvarint())
 		case fileChecksum:

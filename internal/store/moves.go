@@ -152,6 +152,7 @@ func cutOut(b *batch.Batch, refused []batch.Cause, refuse func(batch.Ref, *batch
 	if b.Stamped {
 		entry = b.Stamp.Append(nil, entry)
 	}
+	entry = batch.AppendEvidence(entry, b.Evidence)
 	if err := b.Decode(batch.AppendExemplarCapacity(entry, b.ExemplarCapacity)); err != nil {
 		panic("a part of an entry does not decode: " + err.Error())
 	}

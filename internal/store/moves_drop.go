@@ -203,10 +203,11 @@ func (sh *Shard) purgeFile(f *file, r *segment.Removal) error {
 	if err != nil {
 		return f.wrap(err)
 	}
-	if seg.Samples == 0 && seg.Retired.MinT > seg.Retired.MaxT {
-		return errors.Join(os.Remove(path), sh.replace([]*file{f}, "", nil))
+	rest := &file{Segment: seg, level: f.level, after: f.after, index: f.index}
+	if rest.empty() {
+		return errors.Join(os.Remove(path), sh.replace([]*file{f}))
 	}
-	return sh.replace([]*file{f}, path, &file{Segment: seg, level: f.level, after: f.after, index: f.index})
+	return sh.replace([]*file{f}, spooledFile{path, rest})
 }
 
 // remainsOf finds all that a released metric without live series has in the shard, and the files that have any of it.

@@ -143,6 +143,7 @@ func (sh *Shard) storeLoad(samples []byte, outer *batch.Batch) bool {
 	}
 	b.Stamped = outer.Stamped
 	b.Stamp = outer.Stamp
+	b.Evidence = outer.Evidence
 	b.ExemplarCapacity = outer.ExemplarCapacity
 	res.Reset()
 	sh.write(x, res)
@@ -222,7 +223,7 @@ func (sh *Shard) recordSources(series segment.Key, sources []sourceOfSample) {
 	key := sourcesOf(series)
 	noted := sh.readRecord(key, sources[0].t, sources[len(sources)-1].t)
 	for _, s := range sources {
-		if s.t >= sh.floor && !hasTime(noted, s.t) {
+		if s.t >= sh.localFrom() && !hasTime(noted, s.t) {
 			sh.record(key, s.t, s.source)
 		}
 	}

@@ -197,8 +197,12 @@ func ofInstance(metric string, instance int) labels.Labels {
 
 func hoursAgo(hours int) int64 { return time.Now().Add(-time.Duration(hours) * time.Hour).UnixMilli() }
 
-func TestMovesKeepWhatPairsSendMeanwhile(t *testing.T) {
-	for seed := range uint64(6) {
+func TestMovesKeepWhatPairsSendMeanwhile(t *testing.T) { testMovesOfPairs(t, false) }
+
+func TestMetricsMoveOutOfRemoteFilesAndIntoThem(t *testing.T) { testMovesOfPairs(t, true) }
+
+func testMovesOfPairs(t *testing.T, offloads bool) {
+	for seed := range max(*seeds, 6) {
 		t.Run(strconv.Itoa(int(seed)), func(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 1))
@@ -212,9 +216,16 @@ func TestMovesKeepWhatPairsSendMeanwhile(t *testing.T) {
 					requests = requests[1:]
 				}
 			}
+			bucket, latest := new(storetest.Bucket), map[cluster.ShardID]*store.Inventory{}
 			c.between = func(call widen.Call) {
 				if c.takesWrites(call) {
 					sendSome(8)
+				}
+				if offloads && rng.IntN(8) == 0 {
+					sh := c.shards[rng.IntN(len(c.shards))]
+					bucket.Latest = latest[sh.ID]
+					sh.Offload(bucket, hoursAgo(0))
+					latest[sh.ID] = bucket.Latest
 				}
 				switch sh := c.shards[rng.IntN(len(c.shards))]; rng.IntN(60) {
 				case 0:

@@ -12,12 +12,13 @@ import (
 	"math"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/wire"
 )
 
 var (
 	// ErrBucket means that an object could not be read. This copy of the shard is sound, and a later try may succeed.
-	ErrBucket = errors.New("cannot read from the bucket")
+	ErrBucket = fault.Refused("cannot read from the bucket")
 	// ErrDamagedObject comes with ErrBucket if the bucket has given other bytes than the object's.
 	ErrDamagedObject = errors.New("it is damaged")
 )
@@ -88,6 +89,9 @@ func (b shardObjects) download(ctx context.Context, o Object, out io.Writer) err
 
 // copyRange writes a range of an object. Only the errors of out are not ErrBucket.
 func (b shardObjects) copyRange(ctx context.Context, o Object, offset, length int64, out io.Writer) error {
+	if b.objects == nil {
+		return o.unreadable(errors.New("the cluster has no bucket"))
+	}
 	body, err := b.objects.Open(ctx, b.shard, o, offset, length)
 	if err != nil {
 		return o.unreadable(err)
@@ -100,7 +104,7 @@ func (b shardObjects) copyRange(ctx context.Context, o Object, offset, length in
 			return err
 		}
 		length -= int64(n)
-		if err == io.EOF { // A broken connection gives another error.
+		if errors.Is(err, io.EOF) { // A broken connection gives another error.
 			err = fmt.Errorf("%w: it ends early", ErrDamagedObject)
 		}
 		if err != nil && length > 0 {

@@ -18,6 +18,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/index"
+	"harborline.example/tidemark/internal/store/storetest"
 )
 
 var seeds = flag.Uint64("seeds", 2, "number of seeds for each random test")
@@ -38,6 +39,7 @@ type replica struct {
 	dir     string
 	store   *store.Store
 	pending *store.Checkpoint
+	bucket  *storetest.Bucket // or nil
 }
 
 type logEntry struct {
@@ -53,6 +55,14 @@ func newReplica(t *testing.T, dir string) *replica {
 	sh, err := s.Open(7)
 	require.NoError(t, err)
 	return &replica{Shard: sh, t: t, dir: dir, store: s}
+}
+
+// using returns r, with a bucket unless that is nil.
+func (r *replica) using(bucket *storetest.Bucket) *replica {
+	if r.bucket = bucket; bucket != nil {
+		bucket.Attach(r.store)
+	}
+	return r
 }
 
 // catchUp applies the entries that the replica lacks. Each must give the result that the model gave.
@@ -79,7 +89,7 @@ func (r *replica) crash() {
 			require.NoError(r.t, err)
 		}
 	}
-	*r = *newReplica(r.t, r.dir)
+	*r = *newReplica(r.t, r.dir).using(r.bucket)
 	require.Equal(r.t, durable, r.Position())
 }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 
@@ -107,6 +108,10 @@ func (sh *Shard) rechooseFamily(writes []unchosen, written segment.Range) error 
 		return err
 	}
 	affected, err := f.loadAround(written, int64(c.gap))
+	if errors.Is(err, errRemote) {
+		sh.forgetChoice(f, sh.live.at(c.slot).metric, widened(written, dedup.Reach))
+		return sh.err
+	}
 	if err != nil {
 		return err
 	}
@@ -136,6 +141,37 @@ func (sh *Shard) rechooseFamily(writes []unchosen, written segment.Range) error 
 	}
 	f.settle(affected)
 	return nil
+}
+
+// forgetChoice is rechooseFamily where the samples around the writes are in remote files. It leaves the choice in the affected range to reads.
+func (sh *Shard) forgetChoice(f *family, metric uint32, affected segment.Range) {
+	for i := range f.members {
+		m := &f.members[i]
+		if m.live() { // It may now end with a delayed marker.
+			last := max(sh.namedSpan(m.key, m.choice).MaxT, m.choice.othersUntil)
+			if end := min(last+dedup.LongestDelay, affected.MaxT); end > m.life.MaxT && end >= affected.MinT {
+				m.life.MaxT = end
+				sh.live.at(m.choice.slot).setNewest(end)
+			}
+		}
+		if !m.life.Overlaps(affected.MinT, affected.MaxT) {
+			continue
+		}
+		*sh.turnChanges.of(m.key)++
+		changed := segment.Range{MinT: max(affected.MinT, m.life.MinT), MaxT: min(affected.MaxT, m.life.MaxT)}
+		if !m.live() {
+			sh.tellRetired(m, metric, changed)
+			continue
+		}
+		c := m.choice
+		c.turns = m.revise(affected, turn.Always(turn.Unknown), sh.floor).Trim(maxTurns)
+		c.findLead()
+		sh.tellChanges(c, changed, shownEnd{affected, changed.MaxT, noSamples})
+		if affected.Overlaps(c.newest, c.newest) {
+			c.gap = 0
+			c.withdrawn = true
+		}
+	}
 }
 
 // loadAround loads what the choice depends on, wherever samples in a range can affect it. It returns those times.

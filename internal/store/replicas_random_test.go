@@ -46,11 +46,13 @@ func pointsWithin(list []point, mint, maxt int64) (within []point) {
 // pairModel is a shard beside all that it was sent, and what dedup.Choose makes of that as a whole.
 type pairModel struct {
 	*storetest.Shard
-	peer  *store.Store // has an older copy of the shard, or none
-	t     *testing.T
-	rng   *rand.Rand
-	sent  []storetest.Sample
-	shown map[string][]point
+	peer *store.Store // has an older copy of the shard, or none
+	// bucket, if set, gets all files now and then.
+	bucket *storetest.Bucket
+	t      *testing.T
+	rng    *rand.Rand
+	sent   []storetest.Sample
+	shown  map[string][]point
 }
 
 func (m *pairModel) choose() {
@@ -70,9 +72,18 @@ func (m *pairModel) selectAll(ms ...*labels.Matcher) []store.Series {
 
 // The store chooses a little at a time, as samples come, and keeps the result through retirement, restarts and copies. At every
 // point that must equal one choice over everything, and readers must have been told of each difference.
-func TestReplicasShowWhatTheFunctionChoosesAndTellEveryChange(t *testing.T) {
+func TestReplicasShowWhatTheFunctionChoosesAndTellEveryChange(t *testing.T) { testReplicas(t, false) }
+
+func TestReplicasShowTheSameFromRemoteFiles(t *testing.T) { testReplicas(t, true) }
+
+func testReplicas(t *testing.T, offloads bool) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		m := &pairModel{Shard: storetest.Open(t, storetest.NewStore(t), 7), peer: storetest.NewStore(t), t: t, rng: rand.New(rand.NewPCG(seed, 0))}
+		if offloads {
+			m.bucket = new(storetest.Bucket)
+			m.bucket.Attach(m.peer)
+			m.bucket.Attach(m.Store)
+		}
 		sc := storetest.Scrapes{
 			Replicas: [][]string{{"a", "b"}, {"a", "b"}, {"", "b"}, {"", "a", "b"}, {"a", "b", "c"}}[m.rng.IntN(5)],
 			Interval: []int64{2000, 15_000, 60_000, 120_000}[m.rng.IntN(4)], FaultOneIn: []int{15, 60, 150}[m.rng.IntN(3)],
@@ -185,6 +196,9 @@ func (m *pairModel) randomRange(sc storetest.Scrapes) (mint, maxt int64) {
 }
 
 func (m *pairModel) disturb(sc storetest.Scrapes) {
+	if m.bucket != nil && m.rng.IntN(15) == 0 {
+		m.Offload(m.bucket, slices.MaxFunc(m.sent, func(a, b storetest.Sample) int { return int(a.T - b.T) }).T+1)
+	}
 	switch n := m.rng.IntN(300); {
 	case n < 30:
 		m.Sweep(math.MinInt64)

@@ -22,13 +22,13 @@ const downloadsAtOnce = 4
 // Import's Restore skips the objects that are already here. An error names the object that is missing or damaged.
 // With allLocal the shard needs none of the objects afterwards.
 func (im *Import) Restore(ctx context.Context, inv *Inventory, objects Objects, allLocal bool) error {
-	if err := im.restore(ctx, inv, shardObjects{objects, im.id}); err != nil {
+	if err := im.restore(ctx, inv, shardObjects{objects, im.id}, allLocal); err != nil {
 		return fmt.Errorf("restore shard %d: %w", im.id, err)
 	}
 	return nil
 }
 
-func (im *Import) restore(ctx context.Context, inv *Inventory, from shardObjects) error {
+func (im *Import) restore(ctx context.Context, inv *Inventory, from shardObjects, allLocal bool) error {
 	im.files = nil
 	im.gaps = []stretch{{0, inv.Position.Index, everything()}}
 	im.through = inv.Position
@@ -39,7 +39,11 @@ func (im *Import) restore(ctx context.Context, inv *Inventory, from shardObjects
 	var packed bytes.Buffer
 	downloads, running := errgroup.WithContext(ctx)
 	downloads.SetLimit(downloadsAtOnce)
+	remote := inv.Remote()
 	for _, o := range slices.Backward(inv.Objects()) {
+		if !allLocal && slices.Contains(remote, o) {
+			continue
+		}
 		downloads.Go(func() error {
 			if o == inv.state {
 				return from.download(running, o, &packed)
@@ -60,7 +64,7 @@ func (im *Import) restore(ctx context.Context, inv *Inventory, from shardObjects
 		if saved.inherited {
 			rivals = im.files
 		}
-		f, err := im.restoreFile(ctx, saved, rivals)
+		f, err := im.restoreFile(ctx, saved, rivals, allLocal)
 		if err != nil {
 			return err
 		}
@@ -95,16 +99,25 @@ func (im *Import) downloadObject(ctx context.Context, from shardObjects, o Objec
 }
 
 // restoreFile makes a file of a download, without the samples that any of some rivals has.
-func (im *Import) restoreFile(ctx context.Context, saved savedFile, rivals []*file) (*file, error) {
+func (im *Import) restoreFile(ctx context.Context, saved savedFile, rivals []*file, allLocal bool) (*file, error) {
 	path := im.objectPath(saved.object)
 	seg, err := im.openBlob(path, saved.blob, false)
 	if err != nil {
 		return nil, err
 	}
+	var rewrite func(io.Writer) error
 	if known := mayRepeat(rivals, saved.stretch); len(known) > 0 {
-		whole := seg
-		path, seg, err = im.store.spool(func(out io.Writer) error { return whole.Extract(ctx, out, everything(), known) })
+		rewrite = func(out io.Writer) error { return seg.Extract(ctx, out, everything(), known) }
+	} else if saved.remote && allLocal {
+		samples, err := im.store.openSegment(im.objectPath(saved.samplesObject))
 		if err != nil {
+			return nil, err
+		}
+		defer os.Remove(im.objectPath(saved.samplesObject))
+		rewrite = func(out io.Writer) error { return seg.Localize(ctx, out, samples) }
+	}
+	if rewrite != nil {
+		if path, seg, err = im.store.spool(rewrite); err != nil {
 			return nil, err
 		}
 		defer os.Remove(path)

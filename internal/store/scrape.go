@@ -15,7 +15,7 @@ func (sh *Shard) putScrapes(floats []batch.Float, res *batch.Result, scrape *hea
 		f := &floats[n]
 		ref := resolve(f.Ref, res)
 		s := sh.live.byRef(ref)
-		if s == nil || f.T <= s.newest || !sh.retains(f.T) {
+		if s == nil || f.T <= s.newest || !sh.mayAppend(f.T) {
 			break
 		}
 		if beginsRun(floats[n:]) {
@@ -60,7 +60,7 @@ func (sh *Shard) putRun(s *series, slot uint32, floats []batch.Float) (n int) {
 	)
 	for ; n < min(len(floats), warmRun); n++ {
 		f := &floats[n]
-		if f.Ref != floats[0].Ref || f.T <= s.newest || !sh.retains(f.T) {
+		if f.Ref != floats[0].Ref || f.T <= s.newest || !sh.mayAppend(f.T) {
 			break
 		}
 		sh.noteAppend(s, slot, f.T, f.V, nil)

@@ -208,8 +208,8 @@ func (sel *Selection) listMemory(mint int64) {
 	sh := sel.sh
 	sel.mint = mint
 	sel.generation = sh.generation
-	sel.looseFrom = max(sh.deletions.looseFrom(mint), noSamples+1)
-	if len(sh.replicas.names) > 0 && mint <= sh.floor+dedup.LongestDelay { // A listing may end at a delayed marker that has expired.
+	sel.looseFrom = max(sh.deletions.looseFrom(mint, sh.horizon.Time), noSamples+1)
+	if len(sh.replicas.names) > 0 && mint <= sh.localFrom()+dedup.LongestDelay { // A listing may end at a delayed marker that has expired, or is a guess.
 		sel.looseFrom = noSamples + 1
 	}
 	sel.listedUntil = noSamples

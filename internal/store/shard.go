@@ -22,7 +22,8 @@ import (
 
 // Shard is one replica of one shard.
 //
-// Locks are taken in the order compacting, disk, mu. Nothing but a conflict check reads a file under mu.
+// Locks are taken in the order offloading, compacting, disk, mu. Nothing but a conflict check reads a file under mu, and only
+// offloading is held while the bucket is read.
 type Shard struct {
 	store  *Store
 	id     cluster.ShardID
@@ -35,6 +36,10 @@ type Shard struct {
 
 	fencedAt time.Time // not before the last deletion began to be applied; only Apply uses it
 	recent   atomic.Pointer[recent]
+
+	horizonTime atomic.Int64 // of state.horizon, for readers without mu
+	offloading  sync.Mutex
+	offers      atomic.Pointer[[]*offer] // changed under offloading
 
 	compacting sync.Mutex
 	rewrite    *rewrite // for a deletion to come; under compacting
@@ -84,6 +89,7 @@ type Shard struct {
 type state struct {
 	history      change.History
 	floor        int64
+	horizon      batch.Horizon
 	sweeps       uint64
 	culls        uint64 // the other entries that have retired series
 	fence        uint64 // the index of the last stamped deletion, even if it found nothing
@@ -106,7 +112,9 @@ type state struct {
 	loaded       map[uint32]int64 // by slot: the newest time, if a restore or an import has given it
 }
 
-func emptyState() state { return state{floor: math.MinInt64, retiredUntil: noSamples} }
+func emptyState() state {
+	return state{floor: math.MinInt64, retiredUntil: noSamples, horizon: noHorizon()}
+}
 
 // retiree is a series that has retired and is in no file's catalog yet.
 type retiree struct {
@@ -156,8 +164,12 @@ func (sh *Shard) Usage() Usage {
 	for _, f := range sh.files {
 		if f.inMemory() {
 			u.Unflushed += f.Size()
-		} else {
-			u.Files, u.Bytes, u.Samples = u.Files+1, u.Bytes+f.Size(), u.Samples+f.Samples
+			continue
+		}
+		u.Files++
+		u.Bytes += f.Size()
+		if !f.Remote() {
+			u.Samples += f.Samples
 		}
 	}
 	return u

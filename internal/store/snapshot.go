@@ -37,23 +37,37 @@ type pinned struct {
 	*published
 	files []*file
 	removals
+	deleting  bool           // a later deletion has been applied
 	deletions deletions      // up to the checkpoint
 	history   change.History // which may go beyond it
 }
 
+// pin leaves out the state's bytes.
 func (sh *Shard) pin() (*pinned, error) {
 	sh.disk.Lock()
 	defer sh.disk.Unlock()
-	files, last, err := sh.view()
+	return sh.pinLocked()
+}
+
+func (sh *Shard) pinWithState() (*pinned, error) {
+	sh.disk.Lock()
+	defer sh.disk.Unlock()
+	cp, err := sh.pinLocked()
 	if err != nil {
 		return nil, err
 	}
-	p, err := last.withState(sh.dir)
-	if err != nil {
+	if cp.published, err = cp.withState(sh.dir); err != nil {
 		sh.store.scrubs.request(&sh.wantsScrub) // which reports damage
+	}
+	return cp, err
+}
+
+func (sh *Shard) pinLocked() (*pinned, error) {
+	files, p, err := sh.view()
+	if err != nil {
 		return nil, err
 	}
-	cp := &pinned{published: p, files: sh.publishedFiles(p, files)}
+	cp := &pinned{published: &p, files: sh.publishedFiles(&p, files), deleting: sh.Deleting()}
 	sh.reading(func() {
 		cp.history = sh.history
 		cp.deletions = slices.DeleteFunc(slices.Clone(sh.deletions), func(d deletion) bool { return d.index > p.position.Index })
@@ -66,7 +80,7 @@ func (sh *Shard) pin() (*pinned, error) {
 // The snapshot keeps its files wherever they still hold, so that little more than the entries since is new.
 // ErrOutdated means that previous is later than the checkpoint.
 func (sh *Shard) Snapshot(previous *Inventory) (*Snapshot, error) {
-	cp, err := sh.pin()
+	cp, err := sh.pinWithState()
 	if err != nil {
 		return nil, sh.wrap(err)
 	}
@@ -77,6 +91,11 @@ func (sh *Shard) Snapshot(previous *Inventory) (*Snapshot, error) {
 	s := &Snapshot{Inventory: Inventory{Position: cp.position, Floor: cp.floor, state: objectOf(cp.state), removals: cp.removals}}
 	s.readers = map[Object]io.ReaderAt{s.state: bytes.NewReader(cp.state)}
 	s.moves = cp.moves
+	offers := sh.currentOffers(cp.files)
+	for _, o := range offers {
+		s.readers[o.stub.samplesObject()] = o.samples
+	}
+	cp.files = slices.DeleteFunc(withOffers(cp.files, offers), func(f *file) bool { return f.newest() < cp.floor })
 	own, inherited := cp.choose(previous)
 	s.files = inherited
 	for _, f := range own {
@@ -107,7 +126,7 @@ func (cp *pinned) choose(previous *Inventory) (own []*file, inherited []savedFil
 	for _, saved := range previous.files {
 		switch {
 		case slices.ContainsFunc(cp.files, saved.same) || saved.newest() < cp.floor:
-		case cp.outdates(saved, previous.Position.Index):
+		case cp.outdates(saved, previous.Position.Index) || cp.meetsRemote(saved):
 			outdated = append(outdated, saved)
 		default:
 			usable = append(usable, saved)
@@ -144,6 +163,11 @@ func (cp *pinned) outdates(saved savedFile, since uint64) bool {
 	return slices.ContainsFunc(cp.deletions, func(d deletion) bool { return d.index > since && d.touches(saved.Extent) })
 }
 
+// meetsRemote reports whether a saved file is remote, or shares entries with one that is. A restore could not take out what they repeat.
+func (cp *pinned) meetsRemote(saved savedFile) bool {
+	return saved.remote || slices.ContainsFunc(cp.files, func(f *file) bool { return f.Remote() && saved.sharesEntries(f.holding().stretch) })
+}
+
 func countSharing(files []savedFile, f *file) (n int) {
 	for _, saved := range files {
 		if saved.sharesEntries(f.holding().stretch) {
@@ -163,7 +187,7 @@ func (inv *Inventory) find(f *file) *savedFile {
 
 // describe reads the whole file, unless it has been described before or the inventory has it.
 func (inv *Inventory) describe(f *file) (savedFile, error) {
-	saved := savedFile{holding: f.holding(), samples: f.Samples}
+	saved := savedFile{holding: f.holding(), samples: f.Samples, samplesObject: f.samplesObject()}
 	if earlier := inv.find(f); earlier != nil {
 		saved.object = earlier.object
 		return saved, nil

@@ -90,6 +90,7 @@ const (
 	stateSuspects  wire.Field = 15
 	stateExemplars wire.Field = 22
 	stateMoves     wire.Field = 24
+	stateHorizon   wire.Field = 30
 	statePlaces    wire.Field = 1001 // after stateSeries
 )
 
@@ -112,6 +113,9 @@ func (st *snapshot) append(dst []byte) []byte {
 	dst = stateSuspects.AppendBytes(dst, st.suspects.Append(nil))
 	dst = stateRegisters.AppendBytes(dst, st.registers.Append(nil))
 	dst = stateMoves.AppendBytes(dst, st.moves.append(nil))
+	if st.horizon.Index > 0 {
+		dst = stateHorizon.Append(dst, st.horizon.Append)
+	}
 	if len(st.savedExemplars) > 0 {
 		dst = stateExemplars.Append(dst, st.savedExemplars.Append)
 	}
@@ -125,6 +129,9 @@ func decodeState(data []byte) (st state, err error) {
 		st, places, err = decodeSections(sections)
 	} else {
 		st, err = decodeUntaggedState(data)
+	}
+	if st.horizon.Index == 0 {
+		st.horizon = noHorizon()
 	}
 	if err == nil {
 		err = st.placeAll(places)
@@ -159,6 +166,8 @@ func decodeSections(sections []byte) (st state, places []head.Place, err error) 
 			st.registers = register.ReadTable(r)
 		case stateExemplars:
 			st.exemplars = exemplar.ReadTable(r)
+		case stateHorizon:
+			st.horizon = batch.ReadHorizon(r)
 		case stateMoves:
 			st.moves = readMoves(r)
 		case stateReplicas:

@@ -41,6 +41,10 @@ type Options struct {
 	DenseAfter time.Duration
 	// Spare returns the bytes of the disk that merges may use. By default there is no limit.
 	Spare func() int64
+	// CacheBytes is the disk for parts of remote files. 0 is 4 GiB.
+	CacheBytes int64
+	// Waiting, if set, is called when a read begins to wait for the bucket, and done when it goes on.
+	Waiting func() (done func())
 	// SyncDir stands in for wire.SyncDir where the folders of shards are opened and dropped. It is for tests.
 	SyncDir    func(dir string) error
 	Logger     *slog.Logger
@@ -71,6 +75,10 @@ type Store struct {
 	maxMetadata, maxMappings int64
 	shards                   atomic.Int64 // len(open)
 	exemplarShare            exemplarShare
+
+	bucket      atomic.Pointer[bucket] // or nil
+	fetcher     *fetcher
+	hasHorizons atomic.Bool // some shard has had one
 
 	mu   sync.Mutex
 	open map[cluster.ShardID]*Shard
@@ -107,6 +115,7 @@ func Open(dir string, opts Options) (*Store, error) {
 		return nil, fmt.Errorf("open the store: %w", err)
 	}
 	s.tmpDir()
+	s.fetcher = newFetcher(s, opts)
 	s.register(promauto.With(opts.Registerer))
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	for range compactors {
@@ -134,6 +143,7 @@ func (s *Store) register(with promauto.Factory) {
 	gauge("file_samples", "Samples in the files in use.", func(u Usage) int64 { return u.Samples })
 	gauge("unflushed_bytes", "Memory held by samples that are in no file yet.", func(u Usage) int64 { return u.Unflushed })
 	s.registerExemplars(with)
+	s.registerRemote(with)
 	s.merged = with.NewCounter(prometheus.CounterOpts{Name: "tidemark_store_compacted_bytes_total", Help: "Bytes written by compaction."})
 }
 
@@ -144,6 +154,7 @@ func (s *Store) Close() error {
 		s.closeShard(sh.id)
 	}
 	s.workers.Wait()
+	s.fetcher.cache.Clear()
 	return nil
 }
 
@@ -202,6 +213,8 @@ func (s *Store) Open(id cluster.ShardID) (*Shard, error) {
 		return nil, sh.wrap(ErrClosed)
 	}
 	sh.weighExemplars()
+	sh.raiseHorizon(sh.horizon)
+	sh.attachSources(sh.files)
 	s.open[id] = sh
 	if len(sh.files) > 0 {
 		s.compactions.request(&sh.wantsCompaction)

@@ -80,6 +80,11 @@ func (r *StripReader) addFile(k, i int) error {
 			f.rest |= lane.Only(l)
 		}
 	}
+	if f.file.Masked() {
+		if err := f.skipDeleted(); err != nil {
+			return err
+		}
+	}
 	f.entry.absent = v.filed &^ f.rest
 	if first := v.filed.First(); f.rest.Has(first) {
 		if err := f.addLane(&r.finders[k], i, first); err != nil {
@@ -95,8 +100,25 @@ func (r *StripReader) addFile(k, i int) error {
 			return err
 		}
 	}
-	if v.id != (StripID{}) && k >= r.firstIndexed {
+	if v.id != (StripID{}) && k >= r.firstIndexed && !f.file.Remote() {
 		f.file.strips.add(v.id, f.entry)
+	}
+	return nil
+}
+
+// skipDeleted is for a remote file, whose strips may have samples that no longer count. It closes the lanes that have lost only some.
+func (f *fileRead) skipDeleted() error {
+	for l := range f.rest.All() {
+		some, all, err := f.file.Keeps(f.view.sought[l].Key)
+		if err != nil {
+			return err
+		}
+		if !all {
+			f.rest &^= lane.Only(l)
+		}
+		if some && !all {
+			f.Mask &^= lane.Only(l)
+		}
 	}
 	return nil
 }
@@ -112,6 +134,11 @@ func (f *fileRead) learn(at uint32, lanes lane.Mask) {
 // addLane adds lane l, which was series i of a finder's last search, and with it those that are in the same strip.
 func (f *fileRead) addLane(finder *segment.Finder, i, l int) (err error) {
 	key := f.view.sought[l].Key
+	if f.file.Remote() && finder.Has(i) {
+		if err := finder.Fetch(i, key); err != nil {
+			return err
+		}
+	}
 	switch {
 	case !finder.Has(i):
 		f.rest &^= lane.Only(l)
@@ -227,7 +254,7 @@ func (f *fileRead) addRecord(tl *block.Timeline, l int) error {
 func (f *fileRead) admit(tl *block.Timeline, found lane.Mask) (first int, ok bool) {
 	f.rest &^= found
 	for i := f.firstSection; i < len(f.sections); i++ {
-		if f.sections[i].timeline == tl.At {
+		if f.sections[i].timeline == tl.Place() {
 			return i, true
 		}
 	}
@@ -248,7 +275,9 @@ func (f *fileRead) needSpan(tl *block.Timeline, k, number int, hasHoles bool) (e
 	from := int32(len(f.T))
 	// Beside a hole any time may be the first or the last of a window. Lanes that are still to be found may have holes.
 	thin := !hasHoles && f.rest == 0 && f.in.MinT <= mint && maxt <= f.in.MaxT && f.Edges.Spare(mint, maxt)
-	if f.reuse(func(s *section) bool { return s.timeline == tl.At && s.file == f.file && s.span == k && s.thin == thin }) {
+	if f.reuse(func(s *section) bool {
+		return s.timeline == tl.Place() && s.file == f.file && s.span == k && s.thin == thin
+	}) {
 		return nil
 	}
 
@@ -270,7 +299,7 @@ func (f *fileRead) needSpan(tl *block.Timeline, k, number int, hasHoles bool) (e
 	}
 	s := f.addSection(start, start+int32(count), from)
 	s.file = f.file
-	s.timeline = tl.At
+	s.timeline = tl.Place()
 	s.span = k
 	s.thin = thin
 	return nil

@@ -172,6 +172,10 @@ func (r *StripReader) open(i int) error {
 	r.decoded = r.decoded[:0]
 	r.tilesUsed = 0
 	for k := 0; k < len(r.inRange) && v.filed != 0; k++ {
+		if r.inRange[k].Remote() {
+			r.finders[k].Unpin()
+			r.spares[k].Unpin()
+		}
 		if err := r.addFile(k, i); err != nil {
 			return r.inRange[k].wrap(err)
 		}

@@ -138,8 +138,8 @@ func (sh *Shard) upkeep(u *batch.Upkeep) {
 	}
 	var slots []uint32
 	for _, e := range u.Ended {
-		// Replicas differ in what they still have below the floor, and must free the same slots.
-		if s := sh.live.byRef(e.Ref); s != nil && (s.newest == e.Newest || max(s.newest, e.Newest) < sh.floor) && !sh.awaitsSender(e.Ref.Slot()) {
+		// Replicas must free the same slots.
+		if s := sh.live.byRef(e.Ref); s != nil && (s.newest == e.Newest || max(s.newest, e.Newest) < sh.agreedFrom(s)) && !sh.awaitsSender(e.Ref.Slot()) {
 			slots = append(slots, e.Ref.Slot())
 		}
 	}

@@ -9,6 +9,8 @@ import (
 // on times only when a record has another timeline than the last.
 type Timeline struct {
 	At int // in the file; 0 before the first record
+	// Base is where the bytes that records are opened in begin, if they are only a part of the file. At counts from there.
+	Base int
 
 	file       []byte
 	mint, maxt int64
@@ -25,7 +27,10 @@ type span struct {
 }
 
 // Reset readies tl for another file or range.
-func (tl *Timeline) Reset(mint, maxt int64) { tl.At, tl.mint, tl.maxt = 0, mint, maxt }
+func (tl *Timeline) Reset(mint, maxt int64) { tl.At, tl.Base, tl.mint, tl.maxt = 0, 0, mint, maxt }
+
+// Place is equal only for one timeline of a file.
+func (tl *Timeline) Place() int { return tl.Base + tl.At }
 
 func (tl *Timeline) read(file []byte, at int) bool {
 	times := NewInput(file[at:])

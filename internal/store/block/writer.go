@@ -100,6 +100,15 @@ func (w *Writer) finish(dst []byte, offset int64, seed uint32, keys []byte) (_ [
 	return dst, at
 }
 
+// TimelineBytes returns the length of the last record's timeline.
+func (w *Writer) TimelineBytes() int { return len(w.last) }
+
+// ForgetTimelines makes later records independent of all that has been written.
+func (w *Writer) ForgetTimelines() {
+	w.timelines = nil
+	w.last = w.last[:0]
+}
+
 func (w *Writer) share(timeline []byte, at int64) {
 	w.sharedBytes += len(timeline)
 	if w.timelines == nil || w.sharedBytes > maxShared {

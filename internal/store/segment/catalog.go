@@ -29,6 +29,12 @@ type Entry struct {
 	Place Place
 }
 
+// Absorb joins another listing of the series to e.
+func (e *Entry) Absorb(life Range, note string) {
+	e.widen(life.MinT, life.MaxT)
+	e.Note = max(e.Note, note)
+}
+
 // Place tells where the files are likely to have a retired series, so that a reader can line it up with its siblings. It is
 // a lane, and a few bits that tell the strip from its neighbours. The zero value is not known.
 type Place uint8

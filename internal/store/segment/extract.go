@@ -2,7 +2,6 @@ package segment
 
 import (
 	"context"
-	"errors"
 	"io"
 	"runtime/debug"
 	"slices"
@@ -19,19 +18,23 @@ type Extent struct{ Samples, Retired Range }
 func (s *Segment) Extent() Extent { return Extent{s.Range, s.Retired} }
 
 // Extract writes a segment that holds a part of s, less the samples that any of the others has.
-func (s *Segment) Extract(ctx context.Context, out io.Writer, part Extent, others []*Segment) (err error) {
+func (s *Segment) Extract(ctx context.Context, out io.Writer, part Extent, others []*Segment) error {
+	retired, err := s.Listings(part.Retired)
+	if err != nil {
+		return err
+	}
+	return s.ExtractWith(ctx, out, part.Samples, others, retired)
+}
+
+// ExtractWith is Extract for a caller that chooses the catalog.
+func (s *Segment) ExtractWith(ctx context.Context, out io.Writer, times Range, others []*Segment, retired []Entry) (err error) {
 	defer s.guard(debug.SetPanicOnFault(true), &err)
 	w := NewWriter(out)
-	x := extraction{s: s, w: w, times: part.Samples, others: others, known: block.Samples{Reduce: block.Ignore}}
-	if s.Overlaps(part.Samples.MinT, part.Samples.MaxT) {
+	x := extraction{s: s, w: w, times: times, others: others, known: block.Samples{Reduce: block.Ignore}}
+	if s.Overlaps(times.MinT, times.MaxT) {
 		if err := s.each(ctx, w, x.record, x.strip); err != nil {
 			return err
 		}
-	}
-	var retired []Entry
-	err = s.Select(nil, part.Retired.MinT, part.Retired.MaxT, func(e Entry) { retired = append(retired, e) })
-	if err = errors.Join(err, ctx.Err()); err != nil {
-		return err
 	}
 	return w.Finish(retired)
 }

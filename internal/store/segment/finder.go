@@ -16,6 +16,8 @@ type Finder struct {
 	Known []uint32
 
 	s        *Segment
+	data     []byte   // the file, or of a stub the part in hand, which starts at Timeline.Base
+	pins     []any    // of the parts since Unpin
 	from, to float64  // which share of the file's times lies before the range, and before its end
 	blocks   float64  // about how many a record has
 	found    []uint32 // parallel to what was sought: the offset of the record, or 0
@@ -27,6 +29,11 @@ func (f *Finder) Reset(s *Segment, mint, maxt int64) {
 	f.Timeline.Reset(mint, maxt)
 	f.s = s
 	f.verified = 0
+	f.pins = nil
+	f.data = nil
+	if s != nil && s.remote == nil {
+		f.data = s.data
+	}
 	if s != nil {
 		f.blocks = math.Ceil(float64(s.Samples+1) / float64(s.records.len()+1) / block.MaxSamples)
 		share := func(t int64) float64 {
@@ -49,17 +56,19 @@ func (f *Finder) Has(i int) bool { return f.found[i] != 0 }
 func (f *Finder) Offset(i int) uint32 { return f.found[i] }
 
 // InStrip reports whether that series is in a strip, and not in a record.
-func (f *Finder) InStrip(i int) bool { return block.IsStrip(f.s.data, int(f.found[i])) }
+func (f *Finder) InStrip(i int) bool { return block.IsStrip(f.data, f.at(i)) }
+
+func (f *Finder) at(i int) int { return int(f.found[i]) - f.Timeline.Base }
 
 // OpenStrip opens the strip of that series, whose key is k, with its tiles in f's range. The strip uses f.Timeline, so it can be
-// read until f opens anything that has another Timeline.At.
+// read until f opens anything that has another Timeline.Place.
 func (f *Finder) OpenStrip(s *Strip, i int, k Key) (lane int, err error) {
-	return s.open(&f.Timeline, f.s.data, int(f.found[i]), k)
+	return s.open(&f.Timeline, f.data, f.at(i), k)
 }
 
 // Open appends the blocks in f's range of that series' record. Its key is k.
 func (f *Finder) Open(dst []block.Body, i int, k Key) ([]block.Body, error) {
-	return f.Timeline.Open(dst, f.s.data, int(f.found[i]), k.seed())
+	return f.Timeline.Open(dst, f.data, f.at(i), k.seed())
 }
 
 // Sought is a series, and a range that holds those of its samples which are wanted.
@@ -158,7 +167,7 @@ func (f *Finder) settle(series []Sought) error {
 			continue
 		} else if known != 0 {
 			f.found[i] = known
-			block.PrefetchDirectory(f.s.data, int(known), int(f.blocks))
+			block.PrefetchDirectory(f.data, int(known), int(f.blocks))
 			continue
 		}
 		at, k := int(near), series[i].Key
@@ -167,7 +176,7 @@ func (f *Finder) settle(series []Sought) error {
 		}
 		if at < t.len() && t.key(at) == k {
 			f.found[i] = uint32(max(t.offset(at), 1))
-			block.PrefetchDirectory(f.s.data, int(f.found[i]), int(f.blocks))
+			block.PrefetchDirectory(f.data, int(f.found[i]), int(f.blocks))
 		} else if f.verified != at+1 {
 			if err := t.verify(at-1, at); err != nil {
 				return err
@@ -182,8 +191,8 @@ func (f *Finder) settle(series []Sought) error {
 func (f *Finder) prefetchBlocks() {
 	timeline := 0
 	for _, at := range f.found {
-		if at != 0 {
-			timeline = block.PrefetchBlocks(f.s.data, int(at), timeline, f.from, f.to)
+		if at != 0 && f.s.remote == nil {
+			timeline = block.PrefetchBlocks(f.data, int(at), timeline, f.from, f.to)
 		}
 	}
 }

@@ -71,13 +71,18 @@ func (l lives) append(dst []byte) []byte {
 	return dst
 }
 
+func nextLife(in *block.Input, previous Range) (life Range) {
+	life.MinT = previous.MaxT + in.Varint()
+	life.MaxT = life.MinT + in.Varint()
+	return life
+}
+
 // hullOfLives returns the least range that holds those of some encoded lives that overlap another.
 func hullOfLives(encoded []byte, within Range) Range {
 	hull := NoTimes()
 	var life Range
 	for in := block.NewInput(encoded); in.Len() > 0; {
-		life.MinT = life.MaxT + in.Varint()
-		life.MaxT = life.MinT + in.Varint()
+		life = nextLife(&in, life)
 		if life.Overlaps(within.MinT, within.MaxT) {
 			hull.widen(life.MinT, life.MaxT)
 		}

@@ -23,33 +23,44 @@ func Merge(ctx context.Context, out io.Writer, inputs []*Segment, floor int64) e
 // MergeDense is Merge into a file that is Dense.
 func MergeDense(ctx context.Context, out io.Writer, inputs []*Segment, floor int64) error {
 	w := NewWriter(out)
-	w.makeDense(slices.ContainsFunc(inputs, func(s *Segment) bool { return !s.Dense }))
+	w.makeDenseFrom(inputs)
 	return w.merge(ctx, inputs, floor)
 }
 
-func (w *Writer) merge(ctx context.Context, inputs []*Segment, floor int64) (err error) {
+func (w *Writer) makeDenseFrom(inputs []*Segment) {
+	w.makeDense(slices.ContainsFunc(inputs, func(s *Segment) bool { return !s.Dense }))
+}
+
+func (w *Writer) merge(ctx context.Context, inputs []*Segment, floor int64) error {
+	retired, err := w.addAll(ctx, inputs, floor)
+	if err != nil {
+		return err
+	}
+	return w.Finish(retired)
+}
+
+// addAll writes the inputs' samples from floor on, and returns their retired series.
+func (w *Writer) addAll(ctx context.Context, inputs []*Segment, floor int64) (retired []Entry, err error) {
 	defer inputs[0].guard(debug.SetPanicOnFault(true), &err)
 	defer runtime.KeepAlive(inputs)
 	m := merger{w: w, inputs: inputs, floor: floor, next: make([]int, len(inputs)), records: make([]block.Record, len(inputs))}
 	if err := m.mergeSources(ctx); err != nil {
-		return err
+		return nil, err
 	}
-	var retired []Entry
 	at := map[Key]int{}
 	for _, s := range inputs {
 		err := s.Select(nil, floor, math.MaxInt64, func(e Entry) {
 			if i, seen := at[e.Key]; seen {
-				retired[i].widen(e.MinT, e.MaxT)
-				retired[i].Note = max(retired[i].Note, e.Note)
+				retired[i].Absorb(e.Range, e.Note)
 			} else {
 				at[e.Key], retired = len(retired), append(retired, e)
 			}
 		})
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return w.Finish(retired)
+	return retired, nil
 }
 
 // merger merges samples a source at a time. It first gives each series a lane of a strip, or none, and then writes them.

@@ -60,6 +60,7 @@ type Segment struct {
 	data           []byte
 	records, pages table
 	labels         labelIndex
+	remote         *remote  // nil unless it is a stub
 	sourcePages    sync.Map // by metric: what pagesBySource has returned
 }
 
@@ -145,6 +146,10 @@ func (s *Segment) readSections(sections []byte) error {
 		switch f {
 		case denseField:
 			s.Dense = r.Uvarint() != 0
+		case remoteField:
+			if err := s.openRemote(r.Rest()); err != nil {
+				return err
+			}
 		case fencesField:
 			if !s.records.openFences(s.data, r.Uvarint()) {
 				return block.ErrCorrupt
@@ -189,52 +194,70 @@ func (s *Segment) ReadAt(p []byte, off int64) (n int, err error) {
 	return bytes.NewReader(s.data).ReadAt(p, off)
 }
 
+type (
+	recordVisitor func(r block.Record, in Range) error
+	laneVisitor   func(*laneReader) error
+)
+
 // withSeries calls one of two functions, with the record of a series or with its lane, if the segment has the series. The lane
 // has the tiles that overlap a range.
-func (s *Segment) withSeries(k Key, in Range, inRecord func(block.Record) error, inStrip func(*laneReader) error) (err error) {
+func (s *Segment) withSeries(k Key, in Range, inRecord recordVisitor, inStrip laneVisitor) (err error) {
 	defer s.guard(debug.SetPanicOnFault(true), &err)
+	if s.remote != nil {
+		return s.withRemoteSeries(k, in, inRecord, inStrip)
+	}
 	i := s.records.search(k)
 	if i == s.records.len() || s.records.key(i) != k {
 		return s.records.verify(i-1, i)
 	}
-	at := s.records.offset(i)
-	if block.IsStrip(s.data, at) {
+	return withSeriesAt(s.data, s.records.offset(i), k, in, inRecord, inStrip)
+}
+
+func withSeriesAt(data []byte, at int, k Key, in Range, inRecord recordVisitor, inStrip laneVisitor) error {
+	if block.IsStrip(data, at) {
 		r := laneReaders.Get().(*laneReader)
 		defer laneReaders.Put(r)
-		if err := r.open(s.data, at, k, in); err != nil {
+		if err := r.open(data, at, k, in); err != nil {
 			return err
 		}
 		return inStrip(r)
 	}
 	var r block.Record
-	if err := r.Open(s.data, at, k.seed()); err != nil {
+	if err := r.Open(data, at, k.seed()); err != nil {
 		return err
 	}
-	return inRecord(r)
+	return inRecord(r, in)
 }
 
 // Load merges a series' samples in [mint, maxt] into dst.
 func (s *Segment) Load(k Key, mint, maxt int64, dst *block.Samples) error {
 	return s.withSeries(k, Range{mint, maxt},
-		func(r block.Record) error { return r.Load(mint, maxt, dst) },
+		func(r block.Record, in Range) error { return r.Load(in.MinT, in.MaxT, dst) },
 		func(r *laneReader) error { return r.load(dst) })
 }
 
 // Span widens span to hold all of a series' samples.
 func (s *Segment) Span(k Key, span *Range) error {
+	if s.remote != nil {
+		return s.keptSpan(k, NoTimes(), allTimes(), span)
+	}
 	return s.withSeries(k, allTimes(),
-		func(r block.Record) error { return r.Span(&span.MinT, &span.MaxT) },
+		func(r block.Record, _ Range) error { return r.Span(&span.MinT, &span.MaxT) },
 		func(r *laneReader) error { return r.span(span) })
 }
 
 // Stats extends st as block.Record.Stats does.
 func (s *Segment) Stats(k Key, want block.Want, mint, maxt int64, st *block.Stats, scratch *block.Samples) (bool, error) {
 	ok := true
-	err := s.withSeries(k, Range{mint, maxt}, func(r block.Record) (err error) {
-		ok, err = r.Stats(want, mint, maxt, st, scratch)
+	err := s.withSeries(k, Range{mint, maxt}, func(r block.Record, in Range) (err error) {
+		if ok {
+			ok, err = r.Stats(want, in.MinT, in.MaxT, st, scratch)
+		}
 		return err
 	}, func(r *laneReader) (err error) {
-		ok, err = r.stats(want, st)
+		if ok {
+			ok, err = r.stats(want, st)
+		}
 		return err
 	})
 	return ok, err

@@ -91,6 +91,7 @@ func (w *Writer) endStrip(keys *[lane.Count]Key) {
 		w.list(keys[l], at)
 	}
 	s.present = 0
+	w.endPartIfFull()
 }
 
 // filterStrip writes a part of a strip. It copies the tiles whose spans are spared. Of the others it takes the rows within a range,

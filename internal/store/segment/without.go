@@ -50,6 +50,9 @@ func (s *Segment) Touches(r *Removal) (touched bool, err error) {
 
 // SpanWithout widens span to hold those of a series' samples that are within a range, and not in the removal's.
 func (s *Segment) SpanWithout(k Key, r *Removal, within Range, span *Range, scratch *block.Samples) error {
+	if s.remote != nil {
+		return s.keptSpan(k, r.Range, within, span)
+	}
 	all := NoTimes()
 	switch err := s.Span(k, &all); {
 	case err != nil || !all.Overlaps(within.MinT, within.MaxT) || (r.holds(all.MinT) && r.holds(all.MaxT)):
@@ -82,6 +85,13 @@ func (s *Segment) loadWithout(k Key, r *Removal, mint, maxt int64, dst *block.Sa
 // a listing, in all of the shard's files. So each listing ends at a sample, which the series' later lives cover.
 func (s *Segment) Without(ctx context.Context, out io.Writer, r *Removal, left func(Entry) (Range, error)) (err error) {
 	defer s.guard(debug.SetPanicOnFault(true), &err)
+	retired, err := s.listingsWithout(r, left)
+	if err != nil {
+		return err
+	}
+	if s.remote != nil {
+		return s.stubWithout(ctx, out, r, retired)
+	}
 	w := NewWriter(out)
 	if s.Dense {
 		w.makeDense(false)
@@ -89,7 +99,13 @@ func (s *Segment) Without(ctx context.Context, out io.Writer, r *Removal, left f
 	err = s.each(ctx, w,
 		func(k Key, at int) error { return w.recordWithout(s, k, at, r) },
 		func(from *Strip) error { return w.stripWithout(from, r) })
-	var retired []Entry
+	if err != nil {
+		return err
+	}
+	return w.Finish(retired)
+}
+
+func (s *Segment) listingsWithout(r *Removal, left func(Entry) (Range, error)) (retired []Entry, err error) {
 	failed := s.Select(nil, math.MinInt64, math.MaxInt64, func(e Entry) {
 		if err == nil && e.Overlaps(r.MinT, r.MaxT) && r.Has(e.Key) {
 			e.Range, err = left(e)
@@ -98,10 +114,7 @@ func (s *Segment) Without(ctx context.Context, out io.Writer, r *Removal, left f
 			retired = append(retired, e)
 		}
 	})
-	if err = errors.Join(err, failed, ctx.Err()); err != nil {
-		return err
-	}
-	return w.Finish(retired)
+	return retired, errors.Join(err, failed)
 }
 
 func (w *Writer) recordWithout(s *Segment, k Key, at int, r *Removal) error {
@@ -110,6 +123,10 @@ func (w *Writer) recordWithout(s *Segment, k Key, at int, r *Removal) error {
 			return s.loadWithout(k, r, mint, maxt, dst)
 		})
 	}
+	return w.copyRecord(s, k, at)
+}
+
+func (w *Writer) copyRecord(s *Segment, k Key, at int) error {
 	var record [1]block.Record
 	if err := record[0].Open(s.data, at, k.seed()); err != nil {
 		return err

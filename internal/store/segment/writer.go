@@ -33,6 +33,8 @@ type Writer struct {
 	span, retired  Range
 	samples        int64
 	dense, repacks bool
+	parts          *partWriter // nil unless the samples are for a bucket
+	sections       []byte      // beyond those of every segment
 }
 
 // entry says where a series' record or strip lies.
@@ -85,6 +87,7 @@ func (w *Writer) endRecord(k Key) {
 	var at int64
 	w.buf, at = w.record.Finish(w.buf, w.flushed, k.seed())
 	w.list(k, at)
+	w.endPartIfFull()
 }
 
 // list enters a series in the table.
@@ -123,6 +126,9 @@ func (w *Writer) flush() {
 	if w.err == nil {
 		_, w.err = w.out.Write(w.buf)
 	}
+	if w.parts != nil {
+		w.parts.checksum = extendChecksum(w.parts.checksum, w.buf)
+	}
 	w.checksum, w.flushed, w.buf = extendChecksum(w.checksum, w.buf), w.flushed+int64(len(w.buf)), w.buf[:0]
 }
 
@@ -141,9 +147,9 @@ func (w *Writer) Finish(retired []Entry) error {
 		w.buf = appendTable(w.buf, entries)
 		footer = binary.LittleEndian.AppendUint32(footer, uint32(len(entries)/entrySize))
 	}
-	var sections []byte
+	sections := w.sections
 	if w.dense {
-		sections = denseField.AppendUint(nil, 1)
+		sections = denseField.AppendUint(sections, 1)
 	}
 	sections = labelIndexField.AppendBytes(sections, labelIndex)
 	sections = fencesField.AppendUint(sections, uint64(fences))

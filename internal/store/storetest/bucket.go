@@ -2,14 +2,19 @@ package storetest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"io/fs"
+	"math"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store"
 )
@@ -25,7 +30,8 @@ type Bucket struct {
 	onOpen   func(context.Context) error
 }
 
-// Save uploads what is new in the shard's published checkpoint. It returns false if the bucket has a later one.
+// Save uploads what is new in the shard's published checkpoint. It returns false if the bucket has a later one, or if the
+// shard has a remote file that the bucket no longer names.
 func (b *Bucket) Save(tb testing.TB, sh *store.Shard) bool {
 	tb.Helper()
 	snapshot, err := sh.Snapshot(b.Latest)
@@ -33,13 +39,14 @@ func (b *Bucket) Save(tb testing.TB, sh *store.Shard) bool {
 		return false
 	}
 	check(tb, err)
+	named := cmp.Or(b.Latest, new(store.Inventory)).Objects()
 	for _, o := range snapshot.Objects() {
-		if b.Bytes(o) != nil {
+		if slices.Contains(named, o) {
 			continue
 		}
 		r, ok := snapshot.Reader(o)
 		if !ok {
-			tb.Fatalf("object %s is neither in the snapshot nor in the bucket", o.Name())
+			return false
 		}
 		data, err := io.ReadAll(io.NewSectionReader(r, 0, o.Size))
 		check(tb, err)
@@ -109,4 +116,39 @@ func (b *Bucket) Open(ctx context.Context, _ cluster.ShardID, o store.Object, of
 		return nil, fs.ErrNotExist
 	}
 	return io.NopCloser(io.NewSectionReader(bytes.NewReader(data), offset, length)), nil
+}
+
+// Attach makes a store read the bucket. Its files leave the disk only by a horizon that the test logs.
+func (b *Bucket) Attach(s *store.Store) { s.UseBucket(b, math.MaxInt64) }
+
+// Lead does one round of a primary's work.
+func (b *Bucket) Lead(tb testing.TB, sh *store.Shard) {
+	tb.Helper()
+	check(tb, sh.Follow(tb.Context(), b.Latest, true))
+	check(tb, sh.PrepareOffload(tb.Context()))
+	b.Save(tb, sh)
+	check(tb, sh.Follow(tb.Context(), b.Latest, true))
+}
+
+// WithEvidence returns an entry as a primary would log it, once the bucket has answered.
+func WithEvidence(tb testing.TB, sh *store.Shard, entry []byte) []byte {
+	tb.Helper()
+	for began := time.Now(); time.Since(began) < time.Minute; runtime.Gosched() {
+		if evidence, complete := sh.Evidence(entry); complete {
+			return batch.AppendEvidence(slices.Clip(entry), evidence)
+		}
+	}
+	tb.Fatal("the evidence for an entry stays incomplete")
+	return nil
+}
+
+// Offload flushes, and moves the files that have nothing from a time on to a bucket.
+func (s *Shard) Offload(b *Bucket, before int64) {
+	s.tb.Helper()
+	b.Attach(s.Store)
+	s.Flush()
+	s.Entry(batch.Horizon{Time: before, Index: s.Position().Index}.Entry())
+	s.Flush()
+	check(s.tb, s.Compact())
+	b.Lead(s.tb, s.Shard)
 }

@@ -46,6 +46,7 @@ func Open(tb testing.TB, s *store.Store, id cluster.ShardID) *Shard {
 func (s *Shard) Entry(entry []byte) batch.Result {
 	s.tb.Helper()
 	var res batch.Result
+	entry = WithEvidence(s.tb, s.Shard, entry)
 	check(s.tb, s.Apply(cluster.Position{Epoch: s.Epoch, Index: s.Position().Index + 1}, entry, &res))
 	return res
 }

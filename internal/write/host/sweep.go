@@ -29,6 +29,8 @@ type sweeper struct {
 	flooredAt time.Duration // when the floor was last logged; 0 if that is not known
 	loggedAt  time.Duration // when this node last offered an entry
 
+	horizonAt time.Duration // when this node last looked for files that may leave the disk
+
 	searchedAt time.Duration
 	ended      []batch.Ending // what that search found
 }
@@ -113,6 +115,9 @@ func (h *Host) sweep() {
 			if stage := h.nextListing(s, sh, nodes); stage != batch.Unlisted {
 				u = cmp.Or(u, &batch.Upkeep{Floor: math.MinInt64})
 				u.Listing = stage
+			}
+			if entry := h.horizonEntry(s, sh); entry != nil {
+				entries = append(entries, batch.Entry{Shard: s.id, Data: entry})
 			}
 			if u != nil {
 				entries = append(entries, batch.Entry{Shard: s.id, Data: h.upkeepEntry(sh, u)})

@@ -95,6 +95,7 @@ func (h *Host) admit(c *call, size int) {
 			if hasExemplars {
 				stamped = batch.AppendExemplarCapacity(stamped, h.cfg.Store.ExemplarCapacity())
 			}
+			stamped = batch.AppendEvidence(stamped, h.evidence(e.Shard, data, &c.writes[i]))
 			c.frame[i].Data = slices.Clip(stamped[start:])
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/pulse"
 )
 
 // ErrSeriesLimit rejects the samples of a new series. It outranks other rejections, since a later try may succeed.
@@ -28,6 +29,9 @@ func (r *Request) Commit() (Written, error) {
 		}
 		r.remember()
 		r.followMoves()
+		if err := r.awaitBucket(); err != nil {
+			return Written{}, err
+		}
 		r.settle(&written)
 		r.resume()
 		if len(r.floats)+len(r.histograms) == 0 {
@@ -49,6 +53,19 @@ func (r *Request) Commit() (Written, error) {
 	r.w.metrics.histograms.Add(float64(written.Histograms))
 	r.w.metrics.exemplars.Add(float64(written.Exemplars))
 	return written, r.firstRejection()
+}
+
+// awaitBucket pauses if a shard has yet to fetch the stored samples that it must compare some of the request's with.
+func (r *Request) awaitBucket() error {
+	const pause = 50 * time.Millisecond
+	if !slices.ContainsFunc(r.rejects, func(x batch.Reject) bool { return x.Cause == batch.Unchecked }) {
+		return nil
+	}
+	if time.Until(r.deadline) < time.Second {
+		return fault.Refused("some samples lie among older ones of their series that are only in the bucket, which cannot be read now; retry later")
+	}
+	pulse.Sleep(r.w.ctx, pause)
+	return nil
 }
 
 func (r *Request) prepareNextRound() error {
@@ -175,6 +192,8 @@ func (r *Request) again(series uint32, t int64, cause batch.Cause) bool {
 		r.reject(int(series), t, cause.String(), errCrowded)
 	case batch.Beside:
 		r.setApart(&r.series[series])
+		return true
+	case batch.Unchecked:
 		return true
 	case batch.Moving: // The switch may yet be cancelled, so the ref is kept.
 		return true

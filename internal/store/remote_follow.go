@@ -1,0 +1,266 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"slices"
+
+	"harborline.example/tidemark/internal/store/segment"
+)
+
+// errOvertaken means that the shard's files changed while others were made of them. The next Follow begins again.
+var errOvertaken = errors.New("the files have changed meanwhile")
+
+// WantsInventory reports whether Follow may have anything to do. With soon, local files are waiting to leave the disk.
+func (sh *Shard) WantsInventory() (wants, soon bool) {
+	files, p, _ := sh.view()
+	for _, f := range files {
+		wants = wants || f.Remote()
+		soon = soon || (!f.Remote() && covers(p.horizon, f.holding().stretch))
+	}
+	return wants || soon, soon
+}
+
+// Follow makes the shard's remote files those of its latest saved inventory, as far as its published checkpoint allows. It changes
+// no answer, and holds no lock that reads or writes need while it uses the bucket.
+//
+// A sample leaves a file only once this replica has read it back from an object that the inventory names. A remote file that the
+// inventory does not name becomes local again, since its object will be deleted. A backup puts that off while it has yet to
+// adopt some file. A primary cannot, since its next snapshot may name no such object.
+func (sh *Shard) Follow(ctx context.Context, inv *Inventory, isPrimary bool) error {
+	if wants, _ := sh.WantsInventory(); inv == nil || (!wants && len(inv.Remote()) == 0) {
+		return nil
+	}
+	sh.offloading.Lock()
+	defer sh.offloading.Unlock()
+	complete, err := sh.adoptAll(ctx, inv)
+	if isLasting(err) { // The next snapshot must not name that object again.
+		sh.offers.Store(nil)
+	}
+	if complete || isPrimary {
+		err = errors.Join(err, sh.recallUnnamed(ctx, inv))
+	}
+	if errors.Is(err, ErrCorrupt) {
+		sh.store.report(sh, "offload", err)
+	}
+	files, _, _ := sh.view()
+	sh.offers.Store(new(sh.currentOffers(files)))
+	return sh.wrap(err)
+}
+
+// adoptAll reports whether the shard now has all of the inventory's remote files.
+func (sh *Shard) adoptAll(ctx context.Context, inv *Inventory) (complete bool, err error) {
+	complete = true
+	for _, saved := range inv.files {
+		if !saved.remote {
+			continue
+		}
+		cp, closed := sh.pin()
+		if closed != nil {
+			return false, closed
+		}
+		if cp.has(saved) {
+			continue
+		}
+		failed := errOvertaken
+		if cp.mayAdopt(inv, saved) {
+			failed = sh.adoptRemote(ctx, cp, inv, saved)
+		}
+		complete = complete && failed == nil
+		if failed != nil && !errors.Is(failed, errOvertaken) {
+			err = errors.Join(err, failed)
+			if !isLasting(failed) {
+				return false, err
+			}
+		}
+	}
+	return complete, err
+}
+
+// has reports whether the checkpoint has a remote file, or no use for it.
+func (cp *pinned) has(saved savedFile) bool {
+	return saved.newest() < cp.floor || slices.ContainsFunc(cp.files, func(f *file) bool { return f.samplesObject() == saved.samplesObject })
+}
+
+// mayAdopt reports whether all that a remote file holds belongs to the checkpoint, and may be remote there.
+func (cp *pinned) mayAdopt(inv *Inventory, saved savedFile) bool {
+	sameRemovals := inv.deleted <= cp.position.Index && !cp.outdates(saved, inv.Position.Index) && inv.purged && inv.dropped == cp.dropped
+	return sameRemovals && !cp.deleting && cp.history.Holds(inv.Position) && covers(cp.horizon, saved.stretch)
+}
+
+// adoptRemote adds a remote file to the shard, and takes what it holds out of the others.
+func (sh *Shard) adoptRemote(ctx context.Context, cp *pinned, inv *Inventory, saved savedFile) error {
+	x := &exchange{sh: sh, cp: cp}
+	defer x.discard()
+	stub := &file{level: saved.level, after: saved.after, index: saved.index}
+	if err := x.spool(stub, func(out io.Writer) error { return sh.objects().download(ctx, saved.object, out) }); err != nil {
+		return err
+	}
+	named := []*file{stub}
+	for _, f := range cp.files {
+		if inv.names(f) {
+			named = append(named, f)
+		} else if saved.meets(f.holding().stretch) {
+			x.old = append(x.old, f)
+		}
+	}
+	release, fits := sh.store.reserve(append(remoteOf(x.old), stub))
+	if !fits {
+		return errNoRoom
+	}
+	defer release()
+	known, err := sh.readBack(ctx, stub)
+	if err != nil {
+		return err
+	}
+	remoteThrough := uint64(0)
+	if !slices.ContainsFunc(inv.files, func(o savedFile) bool { return o.remote && o != saved && !cp.has(o) }) {
+		remoteThrough = inv.remoteThrough()
+	}
+	for _, f := range x.old {
+		rest, err := x.subtract(ctx, f, []*segment.Segment{known}, named)
+		if err != nil {
+			return err
+		}
+		// Without this it would seem to share entries with the remote files for ever, which makes reads and copies slower.
+		if rest.index > remoteThrough && rest.MinT >= inv.Floor {
+			rest.after = max(rest.after, remoteThrough)
+		}
+	}
+	return x.commit()
+}
+
+// readBack downloads the samples of a remote file.
+func (sh *Shard) readBack(ctx context.Context, f *file) (*segment.Segment, error) {
+	if f.Masked() {
+		return sh.wholeSegment(ctx, f)
+	}
+	return sh.store.spoolUnnamed(func(out io.Writer) error { return sh.objects().download(ctx, f.samplesObject(), out) })
+}
+
+// recallUnnamed makes local files of the remote ones that an inventory does not name, unless they are about to expire.
+func (sh *Shard) recallUnnamed(ctx context.Context, inv *Inventory) error {
+	for {
+		cp, err := sh.pin()
+		if err != nil {
+			return err
+		}
+		i := slices.IndexFunc(cp.files, func(f *file) bool { return f.Remote() && !inv.names(f) && f.newest() >= max(inv.Floor, cp.floor) })
+		if i < 0 || cp.deleting {
+			return nil
+		}
+		x := &exchange{sh: sh, cp: cp, old: cp.files[i : i+1]}
+		if _, err = x.subtract(ctx, cp.files[i], nil, nil); err == nil {
+			err = x.commit()
+		}
+		x.discard()
+		if errors.Is(err, errOvertaken) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+// exchange replaces some of a checkpoint's files by others with the same content.
+type exchange struct {
+	sh    *Shard
+	cp    *pinned
+	old   []*file
+	added []spooledFile
+}
+
+// spool gives f a segment, and adds it unless that is empty.
+func (x *exchange) spool(f *file, fill func(io.Writer) error) error {
+	path, seg, err := x.sh.store.spool(fill)
+	if err != nil {
+		return err
+	}
+	f.Segment = seg
+	if f.empty() && !f.Remote() {
+		return os.Remove(path)
+	}
+	x.added = append(x.added, spooledFile{path, f})
+	return nil
+}
+
+// subtract adds and returns what a file has beyond some samples, and beyond the catalogs of some remote files.
+func (x *exchange) subtract(ctx context.Context, f *file, known []*segment.Segment, remote []*file) (*file, error) {
+	whole, err := x.sh.wholeSegment(ctx, f)
+	if isLasting(err) { // The inventory does without that object, so a peer has the samples.
+		return nil, f.wrap(fmt.Errorf("%w: %s", ErrCorrupt, err.Error()))
+	}
+	if err != nil {
+		return nil, err
+	}
+	retained := segment.Range{MinT: x.cp.floor, MaxT: math.MaxInt64}
+	listings, err := unlisted(f, remote, retained)
+	if err != nil {
+		return nil, err
+	}
+	rest := &file{level: f.level, after: f.after, index: f.index}
+	return rest, f.wrap(x.spool(rest, func(out io.Writer) error { return whole.ExtractWith(ctx, out, retained, known, listings) }))
+}
+
+// unlisted returns those of a file's retired series whose lives some others do not list in full. Each takes in what the others
+// list of it, so it may come after them.
+func unlisted(f *file, others []*file, retained segment.Range) ([]segment.Entry, error) {
+	listings, err := f.Listings(retained)
+	if err != nil {
+		return nil, f.wrap(err)
+	}
+	byKey := make(map[segment.Key]*segment.Entry, len(listings))
+	for i := range listings {
+		byKey[listings[i].Key] = &listings[i]
+	}
+	retiredAt := func(note string) string { return note[:min(len(note), noteIndexBytes)] }
+	for _, other := range others {
+		if !other.holding().sharesEntries(f.holding().stretch) {
+			continue
+		}
+		err := other.Select(nil, retained.MinT, retained.MaxT, func(theirs segment.Entry) {
+			own := byKey[theirs.Key]
+			if own == nil {
+				return
+			}
+			if theirs.MinT <= max(own.MinT, retained.MinT) && theirs.MaxT >= own.MaxT && retiredAt(theirs.Note) >= retiredAt(own.Note) {
+				delete(byKey, own.Key)
+			}
+			own.Absorb(theirs.Range, theirs.Note)
+		})
+		if err != nil {
+			return nil, other.wrap(err)
+		}
+	}
+	return slices.DeleteFunc(listings, func(e segment.Entry) bool { return byKey[e.Key] == nil }), nil
+}
+
+func (x *exchange) commit() error {
+	sh := x.sh
+	sh.compacting.Lock()
+	defer sh.compacting.Unlock()
+	files, _, err := sh.view()
+	if err != nil {
+		return err
+	}
+	unchanged := containsAll(files, x.old) && sh.LastRemoval() == max(x.cp.deleted, x.cp.dropped)
+	if !unchanged || !sh.mayCompact() {
+		return errOvertaken
+	}
+	return sh.replace(x.old, x.added...)
+}
+
+// discard removes the files that commit has not taken.
+func (x *exchange) discard() {
+	for _, f := range x.added {
+		_ = os.RemoveAll(f.path) // or the next start will
+	}
+}
+
+func containsAll(files, some []*file) bool {
+	return !slices.ContainsFunc(some, func(f *file) bool { return !slices.Contains(files, f) })
+}

@@ -1,0 +1,261 @@
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+
+	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/native"
+	"harborline.example/tidemark/internal/store/dedup"
+	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/wire"
+)
+
+// Replicas give up their local samples at different moments, and Apply must have the same result on all. So the log sets a
+// horizon, and a file may be remote only if the published checkpoint's horizon covers it. No result of Apply depends on what the
+// covered files hold. An entry that writes before the horizon brings evidence instead: what the primary has found at its times.
+
+// noHorizon is before every time that a sample may have.
+func noHorizon() batch.Horizon { return batch.Horizon{Time: noSamples + 1} }
+
+func covers(h batch.Horizon, s stretch) bool { return s.index <= h.Index && s.newest() < h.Time }
+
+// DueHorizon returns the horizon that the primary should log, if files have become older than the local retention.
+func (sh *Shard) DueHorizon(now time.Time) (h batch.Horizon, due bool) {
+	keep := sh.store.localRetention()
+	if keep == 0 {
+		return h, false
+	}
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	h = sh.horizon
+	for _, f := range sh.published.covered(sh.files) {
+		if f.newest() < now.Add(-keep).UnixMilli() {
+			h = h.Max(batch.Horizon{Time: f.newest() + 1, Index: f.index})
+		}
+	}
+	return h, h != sh.horizon
+}
+
+// AwaitsOffload reports whether only a checkpoint is lacking for more files to leave the disk.
+func (sh *Shard) AwaitsOffload() bool {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	return sh.horizon != sh.published.horizon
+}
+
+// agreedFrom returns the time from which all copies agree on a series' newest. Below the floor they differ in what they still
+// have. Below the horizon a copy may know only a bound, and near it likewise of a pair's delayed marker. The caller holds mu.
+func (sh *Shard) agreedFrom(s *series) int64 {
+	from := sh.horizon.Time
+	if sh.horizon.Index > 0 && s.is(replicated) {
+		from += 3 * dedup.Reach // as far as forgetChoice can reach
+	}
+	return max(sh.floor, from)
+}
+
+// localFrom returns the time from which all copies have every sample at hand. The caller holds mu.
+func (sh *Shard) localFrom() int64 { return max(sh.floor, sh.horizon.Time) }
+
+// evidence is what a primary had stored, at a position, at the times of those of an entry's samples that are before some time.
+type evidence struct {
+	position cluster.Position
+	before   int64
+	series   map[segment.Key][]storedSample // by time. One that is missing could not be looked up.
+}
+
+type storedSample struct {
+	t           int64
+	v           float64 // or the digest
+	isHistogram bool
+}
+
+// hasEvidence reports whether e tells all that the files within the horizon have of a series at t. The caller holds mu.
+func (sh *Shard) hasEvidence(e *evidence, key segment.Key, t int64) bool {
+	_, known := e.series[key]
+	isCurrent := sh.history.Holds(e.position) && e.position.Index >= max(sh.horizon.Index, sh.fence)
+	return known && isCurrent && t < e.before
+}
+
+// checkOld is the first step of put for a sample before the horizon. If it returns false, memory and the local files tell the rest.
+func (sh *Shard) checkOld(e *evidence, key segment.Key, t int64, v float64, h *histogram.FloatHistogram) (_ batch.Cause, settled bool) {
+	if !sh.hasEvidence(e, key, t) {
+		return batch.Unchecked, true
+	}
+	stored := e.series[key]
+	i, found := slices.BinarySearchFunc(stored, t, func(s storedSample, t int64) int { return cmp.Compare(s.t, t) })
+	if !found {
+		return 0, false
+	}
+	return compare(stored[i].v, stored[i].isHistogram, v, h), true
+}
+
+// Evidence returns what the primary must add to an entry with batch.AppendEvidence, which is mostly nothing. It does not wait for
+// the bucket: the samples that need it get batch.Unchecked, and its bytes are on their way for the next try.
+func (sh *Shard) Evidence(entry []byte) (evidence []byte, complete bool) {
+	if !sh.store.hasHorizons.Load() && sh.store.localRetention() == 0 {
+		return nil, true
+	}
+	x := sh.store.scratch.Get().(*scratch)
+	defer sh.store.scratch.Put(x)
+	if !decodeSamples(&x.batch, entry) {
+		return nil, true
+	}
+	position, before, old := sh.oldSamples(&x.batch)
+	if len(old) == 0 {
+		return nil, true
+	}
+	evidence = binary.AppendVarint(position.Append(nil), before)
+	complete = true
+	scratch := Samples{Reduce: native.Digest}
+	for _, key := range slices.SortedFunc(maps.Keys(old), segment.Key.Compare) {
+		stored, ok := sh.lookUp(key, old[key], &scratch)
+		if ok {
+			evidence = appendStored(evidence, key, stored)
+		}
+		complete = complete && ok
+	}
+	return evidence, complete
+}
+
+// decodeSamples decodes an entry or, of a move's Load, the entry inside it.
+func decodeSamples(b *batch.Batch, entry []byte) bool {
+	if b.Decode(entry) != nil {
+		return false
+	}
+	if b.Step == nil {
+		return true
+	}
+	l, err := decodeLoad(b.Step.Samples)
+	return err == nil && b.Decode(l.entry) == nil
+}
+
+// oldSamples returns by series the times in a batch that are before the horizon, or may be so when it is applied.
+func (sh *Shard) oldSamples(b *batch.Batch) (position cluster.Position, before int64, old map[segment.Key][]int64) {
+	before = sh.horizonTime.Load()
+	if keep := sh.store.localRetention(); keep > 0 {
+		before = max(before, time.Now().Add(min(keep/16, time.Minute)-keep).UnixMilli())
+	}
+	var byRef map[batch.Ref][]int64
+	note := func(ref batch.Ref, t int64) {
+		if byRef == nil {
+			byRef = map[batch.Ref][]int64{}
+		}
+		byRef[ref] = append(byRef[ref], t)
+	}
+	for i := range b.Floats {
+		if f := &b.Floats[i]; f.T < before {
+			note(f.Ref, f.T)
+		}
+	}
+	for _, h := range b.Histograms {
+		if h.T < before {
+			note(h.Ref, h.T)
+		}
+	}
+	if byRef == nil {
+		return position, before, nil
+	}
+	old = map[segment.Key][]int64{}
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	for ref, times := range byRef {
+		var key segment.Key
+		if ref.Provisional() {
+			key = keyOf(b.Defines[ref.Slot()])
+		} else if s := sh.live.byRef(ref); s != nil {
+			key = s.key
+		} else {
+			continue
+		}
+		old[key] = append(old[key], times...)
+	}
+	return sh.history.Last, before, old
+}
+
+// lookUp returns the samples that a series has at some times. It returns false if that would take a wait, or fails.
+func (sh *Shard) lookUp(key segment.Key, times []int64, scratch *Samples) (stored []storedSample, ok bool) {
+	const widestGap = 3600_000 // within one load
+	slices.Sort(times)
+	times = slices.Compact(times)
+	files, _, _ := sh.view()
+	ok = true
+	for len(times) > 0 {
+		n := 1
+		for n < len(times) && uint64(times[n]-times[n-1]) <= widestGap {
+			n++
+		}
+		in := segment.Range{MinT: times[0], MaxT: times[n-1]}
+		ok = fetchSoon(files, key, in) && ok
+		ok = ok && sh.Load(Series{ID: ID{key, asStored}}, in.MinT, in.MaxT, scratch) == nil
+		for _, t := range times[:n] {
+			if i, found := slices.BinarySearch(scratch.T, t); found && ok {
+				stored = append(stored, storedSample{t, scratch.V[i], scratch.Histogram(i) != nil})
+			}
+		}
+		times = times[n:]
+	}
+	return stored, ok
+}
+
+// fetchSoon is partSource.fetchSoon for all of some files.
+func fetchSoon(files []*file, key segment.Key, in segment.Range) bool {
+	allReady := true
+	for _, f := range files {
+		if f.Remote() {
+			ready, err := f.source.fetchSoon(key, in)
+			allReady = allReady && ready && err == nil
+		}
+	}
+	return allReady
+}
+
+func appendStored(dst []byte, key segment.Key, stored []storedSample) []byte {
+	dst = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, key.Hi), key.Lo)
+	dst = binary.AppendUvarint(dst, uint64(len(stored)))
+	var previous int64
+	for _, s := range stored {
+		dst = binary.AppendVarint(dst, s.t-previous)
+		dst = wire.AppendBool(wire.AppendFloat(dst, s.v), s.isHistogram)
+		previous = s.t
+	}
+	return dst
+}
+
+// readEvidence returns none if it is malformed.
+func readEvidence(data []byte) evidence {
+	if len(data) == 0 {
+		return evidence{}
+	}
+	r := wire.NewReader(data)
+	e := evidence{cluster.ReadPosition(r), r.Varint(), map[segment.Key][]storedSample{}}
+	for r.Len() > 0 && r.Err() == nil {
+		key := segment.Key{Hi: r.Uint64(), Lo: r.Uint64()}
+		stored := make([]storedSample, r.Count())
+		var previous int64
+		for i := range stored {
+			stored[i] = storedSample{previous + r.Varint(), r.Float(), r.Bool()}
+			previous = stored[i].t
+		}
+		e.series[key] = stored
+	}
+	if r.Err() != nil {
+		return evidence{}
+	}
+	return e
+}
+
+// raiseHorizon needs mu, unless nobody else has the shard yet.
+func (sh *Shard) raiseHorizon(h batch.Horizon) {
+	sh.horizon = sh.horizon.Max(h)
+	sh.horizonTime.Store(sh.horizon.Time)
+	if sh.horizon.Index > 0 {
+		sh.store.hasHorizons.Store(true)
+	}
+}

@@ -1,0 +1,169 @@
+package store
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"os"
+	"slices"
+
+	"harborline.example/tidemark/internal/store/segment"
+)
+
+// errNoRoom puts off work on remote files.
+var errNoRoom = errors.New("the disk has no room to spare for a remote file")
+
+// offer is a remote file that snapshots list in the place of some of the shard's files. The shard itself changes only in Follow.
+type offer struct {
+	inputs  []*file
+	stub    *file
+	samples *segment.Segment
+}
+
+// currentOffers returns the offers whose inputs are all among some files.
+func (sh *Shard) currentOffers(files []*file) []*offer {
+	offers := sh.offers.Load()
+	if offers == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(*offers), func(o *offer) bool { return !containsAll(files, o.inputs) })
+}
+
+// PrepareOffload makes remote files for the next Snapshot, about maxFileBytes at a time: of the local files that the horizon covers, of
+// remote ones that are due to merge, and of those that still have deleted samples in the bucket. Only a primary calls it.
+// A file that fails does not hold up the others.
+func (sh *Shard) PrepareOffload(ctx context.Context) error {
+	sh.offloading.Lock()
+	defer sh.offloading.Unlock()
+	files, p, err := sh.view()
+	if err != nil || p.horizon.Index == 0 || sh.Deleting() {
+		return sh.wrap(err)
+	}
+	files = p.covered(files)
+	offers := sh.currentOffers(files)
+	var (
+		taken []*file
+		size  int64
+	)
+	for _, o := range offers {
+		taken = append(taken, o.inputs...)
+		size += o.samples.Size()
+	}
+	for size < maxFileBytes && ctx.Err() == nil {
+		inputs := sh.pickOffload(files, taken, &p)
+		if len(inputs) == 0 {
+			break
+		}
+		taken = append(taken, inputs...)
+		o, failed := sh.makeOffer(ctx, inputs, p.floor, sh.store.allCold(inputs, files))
+		if failed != nil {
+			sh.noteFailure(failed)
+			err = errors.Join(err, failed)
+			continue
+		}
+		offers = append(offers, o)
+		size += o.samples.Size()
+	}
+	sh.offers.Store(&offers)
+	return sh.wrap(err)
+}
+
+// noteFailure passes on what work on remote files has found damaged.
+func (sh *Shard) noteFailure(err error) {
+	sh.noteDamagedObject(err)
+	if errors.Is(err, ErrCorrupt) {
+		sh.store.report(sh, "offload", err)
+	}
+}
+
+// pickOffload returns the neighbouring files to make a remote file of next, if any.
+func (sh *Shard) pickOffload(files, taken []*file, p *published) []*file {
+	isFree := func(f *file) bool {
+		return f.newest() >= p.floor && !slices.Contains(taken, f) && f.recentDamage() == nil
+	}
+	isDue := func(f *file) bool { return isFree(f) && !f.Remote() && covers(p.horizon, f.holding().stretch) }
+	span := mergeSpan(files, p.floor)
+	if i := slices.IndexFunc(files, isDue); i >= 0 && sh.store.localRetention() > 0 {
+		return files[i : i+max(len(longestRun(files[i:], span, isDue)), 1)]
+	}
+	if run := pickMerge(files, span, sh.store.fileBudget(), func(f *file) bool { return isFree(f) && f.Remote() }); len(run) > 0 {
+		return run
+	}
+	if i := slices.IndexFunc(files, func(f *file) bool { return isFree(f) && f.Masked() }); i >= 0 {
+		return files[i : i+1]
+	}
+	return nil
+}
+
+func (sh *Shard) makeOffer(ctx context.Context, inputs []*file, floor int64, dense bool) (*offer, error) {
+	release, fits := sh.store.reserve(slices.Concat(inputs, remoteOf(inputs)))
+	if !fits {
+		return nil, errNoRoom
+	}
+	defer release()
+	var segments []*segment.Segment
+	for _, f := range inputs {
+		seg, err := sh.wholeSegment(ctx, f)
+		if err != nil {
+			return nil, err
+		}
+		segments = append(segments, seg)
+	}
+	var draft *segment.Draft
+	hash := sha256.New()
+	samples, err := sh.store.spoolUnnamed(func(out io.Writer) (err error) {
+		draft, err = segment.MergeForBucket(ctx, io.MultiWriter(out, hash), segments, floor, dense)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	object := Object{[sha256.Size]byte(hash.Sum(nil)), samples.Size()}
+	stub, err := sh.store.spoolUnnamed(func(out io.Writer) error { return draft.WriteStub(ctx, out, samples, object.append(nil)) })
+	return &offer{inputs, mergedFile(inputs, stub), samples}, err
+}
+
+func remoteOf(files []*file) []*file {
+	return slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return !f.Remote() })
+}
+
+// wholeSegment returns a file as an ordinary segment. For a remote file it downloads all the samples.
+func (sh *Shard) wholeSegment(ctx context.Context, f *file) (*segment.Segment, error) {
+	if !f.Remote() {
+		return f.Segment, nil
+	}
+	return sh.store.spoolUnnamed(func(out io.Writer) error { return sh.store.localize(ctx, sh.objects(), f, out) })
+}
+
+// localize writes a remote file as an ordinary segment.
+func (s *Store) localize(ctx context.Context, from shardObjects, f *file, out io.Writer) error {
+	samples, err := s.spoolUnnamed(func(out io.Writer) error { return from.download(ctx, f.samplesObject(), out) })
+	if err != nil {
+		return err
+	}
+	return f.Localize(ctx, out, samples)
+}
+
+// spoolUnnamed is spool for a segment that lasts only as long as its mapping.
+func (s *Store) spoolUnnamed(fill func(io.Writer) error) (*segment.Segment, error) {
+	f, err := os.CreateTemp(s.tmpDir(), "segment")
+	if err != nil {
+		return nil, err
+	}
+	defer os.Remove(f.Name())
+	if err = errors.Join(fill(&syncingWriter{file: f}), f.Close()); err != nil {
+		return nil, err
+	}
+	return s.openSegment(f.Name())
+}
+
+// withOffers returns some files with each offer's stub in the place of its inputs.
+func withOffers(files []*file, offers []*offer) []*file {
+	files = slices.Clone(files)
+	for _, o := range offers {
+		files[slices.Index(files, o.inputs[0])] = o.stub
+		files = slices.DeleteFunc(files, func(f *file) bool { return slices.Contains(o.inputs, f) })
+	}
+	return files
+}

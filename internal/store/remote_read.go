@@ -1,0 +1,313 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"harborline.example/tidemark/internal/store/partcache"
+	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/wire"
+)
+
+const (
+	// Neighbouring parts share a request of up to requestBytes. A node has at most requestsAtOnce for reads that wait, and as
+	// many to read ahead.
+	requestBytes, requestsAtOnce = 1 << 20, 64
+	// A read waits so long for a part.
+	requestTimeout = 10 * time.Second
+	// In an outage, reads try the bucket only for probeLength in each probeEvery, and otherwise fail at once. Work that they hold
+	// up, such as the upkeep of other summaries, so keeps most of its time.
+	probeLength, probeEvery = 500 * time.Millisecond, 2 * time.Second
+)
+
+// partSource is the segment.Source of one remote file.
+type partSource struct {
+	sh     *Shard
+	stub   *segment.Segment
+	object Object
+	serial uint64 // names it in the cache
+}
+
+func (src *partSource) key(p segment.Part) partcache.Key {
+	return partcache.Key{File: src.serial, Start: p.Start}
+}
+
+// Read implements segment.Source. The caller must hold none of the shard's locks.
+func (src *partSource) Read(p segment.Part, k segment.Key) (data []byte, pin any, err error) {
+	x := src.sh.store.fetcher
+	for {
+		if data, pin = x.cache.Get(src.key(p)); data != nil {
+			return data, pin, nil
+		}
+		timeout, outage := x.timeout()
+		if timeout <= 0 {
+			return nil, nil, src.object.unreadable(outage)
+		}
+		if r := x.demand(src, p, k, outage == nil); r != nil {
+			data, err = x.await(r, p, timeout)
+			return data, nil, err
+		}
+	}
+}
+
+// fetcher brings the parts of all of a store's remote files into its cache.
+type fetcher struct {
+	store   *Store
+	cache   *partcache.Cache
+	budget  int64
+	waiting func() (done func())
+	serials atomic.Uint64
+
+	demandSlots, aheadSlots chan struct{}
+
+	requested, failed, received prometheus.Counter
+
+	mu       sync.Mutex
+	outage   error                      // why the last request has failed, unless its object was at fault
+	probed   time.Time                  // when the last probe of an outage began
+	requests map[partcache.Key]*request // that are under way, by each of their parts
+	queued   int64                      // their bytes
+	streaks  map[uint32]*streak         // by Key.Metric
+}
+
+// request is one read of neighbouring parts.
+type request struct {
+	src    *partSource
+	parts  []segment.Part
+	urgent chan struct{} // gets a value once a read waits for it
+
+	done chan struct{}
+	data []byte
+	err  error
+}
+
+func (r *request) size() int64 { return int64(r.parts[len(r.parts)-1].End - r.parts[0].Start) }
+
+// part returns the checked bytes of one part, once the request is done.
+func (r *request) part(p segment.Part) ([]byte, error) {
+	from, to := int(p.Start-r.parts[0].Start), int(p.End-r.parts[0].Start)
+	if to > len(r.data) {
+		return nil, r.err
+	}
+	if wire.Checksum(r.data[from:to]) != p.Checksum {
+		return nil, r.src.object.unreadable(ErrDamagedObject)
+	}
+	return r.data[from:to:to], nil
+}
+
+func newFetcher(s *Store, opts Options) *fetcher {
+	with := promauto.With(opts.Registerer)
+	counter := func(name, help string) prometheus.Counter {
+		return with.NewCounter(prometheus.CounterOpts{Name: "tidemark_store_remote_" + name, Help: help})
+	}
+	x := &fetcher{
+		store: s, budget: cmp.Or(opts.CacheBytes, defaultCacheBytes), waiting: opts.Waiting,
+		demandSlots: make(chan struct{}, requestsAtOnce), aheadSlots: make(chan struct{}, requestsAtOnce),
+		requests: map[partcache.Key]*request{}, streaks: map[uint32]*streak{},
+		requested: counter("requests_total", "Ranges of objects that reads have asked the bucket for."),
+		failed:    counter("failures_total", "Those of them that failed, or gave damaged bytes."),
+		received:  counter("read_bytes_total", "Bytes that they have brought."),
+	}
+	x.cache = partcache.New(x.budget, s.tmpDir, s.spareBytes)
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_store_remote_cache_bytes", Help: "Disk that the cache of remote files takes."},
+		func() float64 { return float64(x.cache.Bytes()) })
+	return x
+}
+
+// timeout returns how long a read may wait for the bucket, and the cause of the outage if there is one.
+func (x *fetcher) timeout() (time.Duration, error) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.outage == nil {
+		return requestTimeout, nil
+	}
+	if time.Since(x.probed) >= probeEvery {
+		x.probed = time.Now()
+	}
+	return probeLength - time.Since(x.probed), x.outage
+}
+
+// demand returns the request that brings the part which has series k, or nil if the cache has that by now.
+func (x *fetcher) demand(src *partSource, p segment.Part, k segment.Key, readsAhead bool) *request {
+	x.mu.Lock()
+	r := x.requests[src.key(p)]
+	x.mu.Unlock()
+	if r == nil && readsAhead {
+		x.readAhead(src, k)
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.startLocked(src, []segment.Part{p})
+	if r = x.requests[src.key(p)]; r != nil && len(r.urgent) == 0 {
+		r.urgent <- struct{}{}
+	}
+	return r
+}
+
+// startLocked asks for those of some parts that are neither cached nor on their way. The parts are in order.
+func (x *fetcher) startLocked(src *partSource, parts []segment.Part) {
+	var requests []*request
+	for _, p := range parts {
+		if data, _ := x.cache.Get(src.key(p)); data != nil || x.requests[src.key(p)] != nil {
+			continue
+		}
+		if len(requests) == 0 || !requests[len(requests)-1].takes(p) {
+			requests = append(requests, &request{src: src, urgent: make(chan struct{}, 1), done: make(chan struct{})})
+		}
+		r := requests[len(requests)-1]
+		r.parts = append(r.parts, p)
+		x.requests[src.key(p)] = r
+	}
+	for _, r := range requests {
+		x.queued += r.size()
+		go x.run(r)
+	}
+}
+
+func (r *request) takes(p segment.Part) bool {
+	return p.Start == r.parts[len(r.parts)-1].End && p.End-r.parts[0].Start <= requestBytes
+}
+
+func (x *fetcher) run(r *request) {
+	const leastBytesPerSecond = 1 << 20
+	// The time in the queue counts, or a bucket that hangs would make that ever longer.
+	ctx, cancel := context.WithTimeout(x.store.ctx, requestTimeout+time.Duration(r.size()/leastBytesPerSecond)*time.Second)
+	defer cancel()
+	slots := x.aheadSlots
+	select {
+	case slots <- struct{}{}:
+	case <-r.urgent:
+		slots = x.demandSlots
+		slots <- struct{}{}
+	}
+	x.download(ctx, r)
+	close(r.done)
+	x.keep(r)
+	<-slots
+
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.queued -= r.size()
+	for _, p := range r.parts {
+		delete(x.requests, r.src.key(p))
+	}
+}
+
+func (x *fetcher) download(ctx context.Context, r *request) {
+	out := bytes.NewBuffer(make([]byte, 0, r.size()))
+	r.err = r.src.sh.objects().copyRange(ctx, r.src.object, int64(r.parts[0].Start), r.size(), out)
+	r.data = out.Bytes()
+	x.requested.Inc()
+	x.received.Add(float64(len(r.data)))
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.outage = nil
+	if failure, ok := errors.AsType[*ObjectError](r.err); ok && !failure.Lasting() {
+		x.outage = failure.Cause
+	}
+}
+
+// keep caches the parts that have come whole.
+func (x *fetcher) keep(r *request) {
+	var failure error
+	for _, p := range r.parts {
+		data, err := r.part(p)
+		failure = cmp.Or(failure, err)
+		if err == nil {
+			_ = x.cache.Put(r.src.key(p), data) // A disk that fails is reported by those who need it.
+		}
+	}
+	if failure != nil {
+		x.failed.Inc()
+		r.src.sh.noteDamagedObject(failure)
+	}
+}
+
+func (x *fetcher) await(r *request, p segment.Part, timeout time.Duration) ([]byte, error) {
+	if x.waiting != nil {
+		defer x.waiting()()
+	}
+	select {
+	case <-r.done:
+		return r.part(p)
+	case <-time.After(timeout):
+		return nil, r.src.object.unreadable(errors.New("it does not answer in time"))
+	}
+}
+
+// fetchSoon reports whether a remote file can give a range of a series with no wait. If not, it asks the bucket.
+func (src *partSource) fetchSoon(k segment.Key, in segment.Range) (ready bool, _ error) {
+	needs, err := src.stub.NeedsObject(k, in)
+	if err != nil || !needs {
+		return true, err
+	}
+	parts, err := src.stub.PartsAround(k, 0)
+	if err != nil {
+		return false, err
+	}
+	x := src.sh.store.fetcher
+	if data, _ := x.cache.Get(src.key(parts[0])); data != nil {
+		return true, nil
+	}
+	timeout, outage := x.timeout()
+	return timeout > 0 && x.demand(src, parts[0], k, outage == nil) == nil, nil
+}
+
+func isLasting(err error) bool {
+	var failure *ObjectError
+	return errors.As(err, &failure) && failure.Lasting()
+}
+
+// noteDamagedObject marks the remote file whose object an error says is missing or damaged, if it does.
+func (sh *Shard) noteDamagedObject(err error) {
+	var failure *ObjectError
+	if !errors.As(err, &failure) || !failure.Lasting() {
+		return
+	}
+	files, _, _ := sh.view()
+	for _, f := range files {
+		if f.samplesObject() == failure.Object && f.recentDamage() == nil {
+			f.damage.Store(&objectDamage{failure, time.Now()})
+			sh.store.log.Error("reads that need an object of the bucket are refused until it is put back", "shard", sh.id, "err", err)
+		}
+	}
+}
+
+// objectDamage is what was found wrong with a remote file's object.
+type objectDamage struct {
+	err *ObjectError
+	at  time.Time
+}
+
+// recentDamage forgets, since an operator may have put the object back.
+func (f *file) recentDamage() error {
+	const remembered = time.Hour
+	if d := f.damage.Load(); d != nil && time.Since(d.at) < remembered {
+		return d.err
+	}
+	return nil
+}
+
+// DamagedObject returns an error that names an object which was lately found missing or damaged, or nil.
+func (s *Store) DamagedObject() error {
+	if s.bucket.Load() == nil {
+		return nil
+	}
+	for _, sh := range s.openShards() {
+		files, _, _ := sh.view()
+		for _, f := range files {
+			if err := f.recentDamage(); err != nil {
+				return sh.wrap(err)
+			}
+		}
+	}
+	return nil
+}
