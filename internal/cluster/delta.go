@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"reflect"
 	"slices"
 )
 
@@ -40,8 +39,7 @@ func (m *Map) Stamp() MapStamp {
 
 // Diff returns the delta from old, which may be nil, to next.
 func Diff(old, next *Map) MapDelta {
-	d := MapDelta{Parent: old.Stamp(), Head: *next, Shards: map[ShardID]Shard{}}
-	d.Head.Shards = nil
+	d := MapDelta{Parent: old.Stamp(), Head: next.head(), Shards: map[ShardID]Shard{}}
 	d.Head.Members = map[ID]Member{}
 	if old == nil {
 		old = &Map{}
@@ -66,7 +64,7 @@ func Diff(old, next *Map) MapDelta {
 		}
 	}
 	for i := range next.Shards {
-		if i >= len(old.Shards) || !reflect.DeepEqual(&old.Shards[i], &next.Shards[i]) {
+		if i >= len(old.Shards) || !old.Shards[i].Equal(&next.Shards[i]) {
 			d.Shards[ShardID(i)] = next.Shards[i]
 		}
 	}

@@ -3,6 +3,7 @@ package plan
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/wire"
@@ -68,6 +69,20 @@ func (d Delta) Encode() []byte {
 
 // DecodeDelta reads what Delta.Encode wrote, in any release.
 func DecodeDelta(b []byte) (Delta, error) {
+	d, err := SkimDelta(b)
+	for i := 0; i < len(d.Changes) && err == nil; i++ {
+		if c := &d.Changes[i]; c.key != "" {
+			c.Leaf, err = leaf.Decode([]byte(c.key))
+			c.key = ""
+			c.metric = ""
+		}
+	}
+	return d, err
+}
+
+// SkimDelta is DecodeDelta for a delta that is only to be applied. It leaves the leaves undecoded, since a node of a large
+// cluster needs few of them.
+func SkimDelta(b []byte) (Delta, error) {
 	var d Delta
 	r := wire.NewReader(b)
 	if wire.Untagged(b) {
@@ -88,6 +103,7 @@ func (d Delta) hash() Hash {
 }
 
 func readDelta(r *wire.Reader) (d Delta) {
+	d.Changes = slices.Grow(d.Changes, r.CountOf(deltaChange))
 	for f := range r.Fields() {
 		switch f {
 		case deltaVersion:
@@ -127,7 +143,7 @@ func readChange(r *wire.Reader) (c Change) {
 		case summaryID:
 			c.ID = ID(r.Uvarint())
 		case summaryLeaf:
-			c.Leaf = readLeaf(r)
+			c.key, c.metric = skimLeaf(r)
 		case summaryWindow:
 			c.Window = ReadWindow(r)
 		case summaryPinnedBy:
@@ -140,7 +156,7 @@ func readChange(r *wire.Reader) (c Change) {
 			c.unknown += r.Keep(f)
 		}
 	}
-	if c.Kind == Add && c.Leaf == nil {
+	if c.Kind == Add && !c.hasLeaf() {
 		r.Failf("summary %d is added with no leaf", c.ID)
 	}
 	return c
@@ -219,7 +235,7 @@ func readSummary(r *wire.Reader) (rec record) {
 		case summaryID:
 			rec.ID = ID(r.Uvarint())
 		case summaryLeaf:
-			rec.key = r.Text()
+			rec.key, rec.metric = skimLeaf(r)
 		case summaryWindow:
 			rec.Window = ReadWindow(r)
 		case summaryPinnedBy:
@@ -246,15 +262,12 @@ type pageBuilder struct {
 	last    ID
 }
 
-func (b *pageBuilder) add(rec record) (err error) {
-	if rec.Leaf, err = leaf.Decode([]byte(rec.key)); err != nil {
-		return fmt.Errorf("summary %d: %w", rec.ID, err)
-	}
-	if rec.ID <= b.last || rec.State > Draining {
+func (b *pageBuilder) add(rec record) error {
+	if rec.ID <= b.last || rec.State > Draining || rec.key == "" {
 		return fmt.Errorf("%w: summary %d in state %d", wire.ErrMalformed, rec.ID, rec.State)
 	}
 	b.last = rec.ID
-	b.pending = append(b.pending, recordOf(rec.Summary))
+	b.pending = append(b.pending, rec)
 	if len(b.pending) == pageSize {
 		b.pages = pack(b.pages, b.pending, false)
 		b.pending = b.pending[:0]
@@ -323,6 +336,13 @@ func readLeaf(r *wire.Reader) *leaf.Leaf {
 	l, err := leaf.Decode(r.Rest())
 	r.Fail(err)
 	return l
+}
+
+func skimLeaf(r *wire.Reader) (key, metric string) {
+	b := r.Rest()
+	outline, err := leaf.OutlineOf(b)
+	r.Fail(err)
+	return string(b), outline.Metric()
 }
 
 func readKind(r *wire.Reader) Kind { return wire.Enum(r, Unpin) }

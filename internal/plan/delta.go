@@ -28,13 +28,25 @@ func (k Kind) String() string {
 type Change struct {
 	Kind   Kind
 	ID     ID
-	Leaf   *leaf.Leaf // for Add
+	Leaf   *leaf.Leaf // for Add, unless the delta comes from SkimDelta
 	Window Window     // for Add
 	// PinnedBy is for Pin and Unpin: the queries that have a pin on it afterwards.
 	PinnedBy Owners
 	Reason   string
 
-	unknown wire.Unknown // an Add hands them to its summary
+	key, metric string       // of the leaf, in a skimmed delta
+	unknown     wire.Unknown // an Add hands them to its summary
+}
+
+func (c *Change) hasLeaf() bool { return c.Leaf != nil || c.key != "" }
+
+// record returns what an Add of this version adds.
+func (c *Change) record(version uint64) record {
+	s := Summary{ID: c.ID, Leaf: c.Leaf, Window: c.Window, Since: version, Changed: version, unknown: c.unknown}
+	if c.Leaf == nil {
+		return record{s, c.key, c.metric}
+	}
+	return recordOf(s)
 }
 
 // Delta makes one version from its parent.
@@ -47,6 +59,15 @@ type Delta struct {
 	Changes []Change
 
 	decodedFrom Hash // of the bytes that DecodeDelta read; such a delta must not be changed
+}
+
+func (d *Delta) adds() (count int) {
+	for i := range d.Changes {
+		if d.Changes[i].Kind == Add {
+			count++
+		}
+	}
+	return count
 }
 
 // Next starts the delta that follows p.

@@ -82,7 +82,7 @@ func BenchmarkChurn(b *testing.B) {
 			add(Empty(), &first, size)
 			p, err := Empty().Apply(first)
 			require.NoError(b, err)
-			sub := &Subset{Metric: func(m string) bool { return len(m) > 17 && m[len(m)-1] == '7' && m[len(m)-2]%4 == 0 }, Leaf: func(*leaf.Leaf) bool { return true }}
+			sub := &Subset{Metric: func(m string) bool { return len(m) > 17 && m[len(m)-1] == '7' && m[len(m)-2]%4 == 0 }, Selector: func(string, []*labels.Matcher) bool { return true }}
 			use := func() {
 				if role == "node" {
 					sub.Of(p)

@@ -57,12 +57,14 @@ func TestPagesHoldWhatAListWould(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var list, before []*Summary
 		opened, closed := Empty(), Empty() // as on a gateway, and as on a node
-		sub := Subset{Metric: func(m string) bool { return m < "m3" }, Leaf: func(l *leaf.Leaf) bool { return !strings.Contains(l.Selector(), "9") }}
+		sub := Subset{Metric: func(m string) bool { return m < "m3" }, Selector: func(_ string, ms []*labels.Matcher) bool { return !strings.Contains(fmt.Sprint(ms), "9") }}
 		for range 6 {
 			var d Delta
 			d, list = randomDelta(t, closed, list)
-			parent, err := closed, error(nil)
-			closed, err = closed.Apply(d)
+			parent := closed
+			skimmed, err := SkimDelta(d.Encode())
+			require.NoError(t, err)
+			closed, err = closed.Apply(skimmed)
 			require.NoError(t, err)
 			opened, err = opened.Apply(d)
 			require.NoError(t, err)
@@ -73,7 +75,7 @@ func TestPagesHoldWhatAListWould(t *testing.T) {
 			require.Equal(t, lines(list), lines(decoded.All()))
 			require.Equal(t, opened.Encode(), closed.Encode())
 			require.NoError(t, closed.Extends(parent))
-			wanted := slices.DeleteFunc(slices.Clone(list), func(s *Summary) bool { return !sub.Metric(s.Leaf.Metric()) || !sub.Leaf(s.Leaf) })
+			wanted := slices.DeleteFunc(slices.Clone(list), func(s *Summary) bool { return !sub.Metric(s.Leaf.Metric()) || !sub.Selector("", s.Leaf.Equalities()) })
 			require.Equal(t, lines(wanted), lines(sub.Of(closed)))
 			for _, s := range slices.Concat(list, before) {
 				require.Equal(t, lines(slices.DeleteFunc([]*Summary{opened.Get(s.ID)}, func(s *Summary) bool { return s == nil })), lines(slices.Collect(opened.Serving(s.Leaf))))

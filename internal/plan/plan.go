@@ -144,6 +144,7 @@ func (p *Plan) Apply(d Delta) (*Plan, error) {
 	}
 	next := &Plan{Version: d.Version, NextID: p.NextID, Policy: d.Policy, hash: d.hash()}
 	content := newDraft(p.pages)
+	content.added = make([]record, 0, d.adds())
 	for _, c := range d.Changes {
 		if err := next.change(c, content); err != nil {
 			return nil, fmt.Errorf("plan version %d: %s of summary %d: %w", d.Version, c.Kind, c.ID, err)
@@ -162,10 +163,10 @@ func (p *Plan) Apply(d Delta) (*Plan, error) {
 // change applies c to a version that is still being built.
 func (p *Plan) change(c Change, content *draft) error {
 	if c.Kind == Add {
-		if c.ID < p.NextID || c.Leaf == nil {
+		if c.ID < p.NextID || !c.hasLeaf() {
 			return errors.New("it needs a leaf and an unused id")
 		}
-		content.added = append(content.added, recordOf(Summary{ID: c.ID, Leaf: c.Leaf, Window: c.Window, Since: p.Version, Changed: p.Version, unknown: c.unknown}))
+		content.added = append(content.added, c.record(p.Version))
 		p.NextID = c.ID + 1
 		return nil
 	}

@@ -4,16 +4,18 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"harborline.example/tidemark/internal/plan/leaf"
 )
 
 // Subset follows the summaries that pass a test from one version to the next, at a cost in proportion to what changed.
 // It keeps no other summary decoded. It is not safe for concurrent use.
 type Subset struct {
-	// Metric is a first test, of the leaf's metric, which spares decoding the leaf for the second. Neither may ever
+	// Metric is a first test, of the leaf's metric, which spares reading its equalities for the second. Neither may ever
 	// change its answer.
-	Metric func(string) bool
-	Leaf   func(*leaf.Leaf) bool
+	Metric   func(string) bool
+	Selector func(metric string, equalities []*labels.Matcher) bool
 
 	picks map[*definitions]picks
 	last  []*Summary
@@ -55,13 +57,15 @@ func (sub *Subset) pick(pg *page) (list []*Summary) {
 		if !sub.Metric(rec.metric) {
 			continue
 		}
+		outline, _ := leaf.OutlineOf([]byte(rec.key)) // Every key in a page has one.
+		if !sub.Selector(rec.metric, outline.Equalities()) {
+			continue
+		}
 		i, ok := slices.BinarySearchFunc(sub.last, rec.ID, func(s *Summary, id ID) int { return cmp.Compare(s.ID, id) })
 		if ok && sub.last[i].Leaf.Key() == rec.key {
 			rec.Leaf = sub.last[i].Leaf
 		}
-		if s := rec.summary(); sub.Leaf(s.Leaf) {
-			list = append(list, s)
-		}
+		list = append(list, rec.summary())
 	}
 	return list
 }

@@ -45,7 +45,12 @@ func (r untaggedReader) plan() *Plan {
 		if rec.Pinned {
 			rec.PinnedBy = r.owners()
 		}
-		r.Fail(pages.add(rec))
+		var err error
+		rec.Leaf, err = leaf.Decode([]byte(rec.key))
+		if err == nil {
+			err = pages.add(recordOf(rec.Summary))
+		}
+		r.Fail(err)
 	}
 	r.Fail(pages.finish(p))
 	return p

@@ -201,6 +201,7 @@ func (m *mock) telemetry(full bool, question []byte) telemetry.Report {
 		if full {
 			m.demand.Recap()
 		}
+		m.demand.Answer(question)
 		d := m.demand.Digest()
 		if b := d.Copy(string(m.self.ID)); b != nil {
 			for _, node := range m.keepAt {

@@ -8,7 +8,6 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"harborline.example/tidemark/internal/plan"
-	"harborline.example/tidemark/internal/plan/adopt"
 )
 
 // NoPlan, as the version that a member has, asks for the whole plan.
@@ -24,7 +23,7 @@ const maxUnpacked = 1 << 30
 type Packer struct {
 	mu     sync.Mutex
 	head   plan.Hash
-	packed map[int][]byte // by the number of deltas; with none it is the whole plan
+	packed map[uint64][]byte // by the version that the member has
 }
 
 // Plan returns what the holder of a version lacks of s's plan, for Unpack.
@@ -35,18 +34,20 @@ func (p *Packer) Plan(s *State, have uint64) []byte {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.packed == nil || p.head != s.Plan().Hash() {
-		p.head, p.packed = s.Plan().Hash(), map[int][]byte{}
+		p.head, p.packed = s.Plan().Hash(), map[uint64][]byte{}
 	}
-	var u adopt.Update
+	if !s.Plans.Reaches(have) {
+		have = NoPlan
+	}
+	if p.packed[have] != nil {
+		return p.packed[have]
+	}
+	u := s.Plans.Since(have)
 	if have == NoPlan {
 		u = s.Plans.Whole()
-	} else {
-		u = s.Plans.Since(have)
 	}
-	if p.packed[len(u.Deltas)] == nil {
-		p.packed[len(u.Deltas)] = Pack(Update{Plan: u}.Encode())
-	}
-	return p.packed[len(u.Deltas)]
+	p.packed[have] = Pack(Update{Plan: u}.Encode())
+	return p.packed[have]
 }
 
 // Pack compresses an encoded update.

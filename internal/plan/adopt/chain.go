@@ -5,13 +5,15 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/klauspost/compress/s2"
+
 	"harborline.example/tidemark/internal/plan"
 )
 
-// A chain keeps this much history. A member that is further behind gets a whole plan.
+// A chain keeps this much history, compressed. A member that is further behind gets a whole plan.
 const (
 	maxDeltas     = 64
-	maxDeltaBytes = 2 << 20
+	maxDeltaBytes = 4 << 20
 )
 
 // Update brings a member's plan up to date: an encoded whole plan, if its own is too old, and then encoded deltas.
@@ -24,7 +26,7 @@ type Update struct {
 type Chain struct {
 	Head *plan.Plan
 
-	deltas [][]byte // of the versions up to Head, oldest first
+	deltas [][]byte // compressed; of the versions up to Head, oldest first
 	whole  func() []byte
 }
 
@@ -33,13 +35,45 @@ func NewChain(head *plan.Plan) Chain { return Chain{Head: head, whole: sync.Once
 
 // Since returns what a member that has a version needs. It is empty if the member is not behind.
 func (c Chain) Since(version uint64) Update {
-	if version >= c.Head.Version {
-		return Update{}
+	packed, kept := c.after(version)
+	if !kept {
+		return c.Whole()
 	}
-	if behind := c.Head.Version - version; behind <= uint64(len(c.deltas)) {
-		return Update{Deltas: c.deltas[len(c.deltas)-int(behind):]}
+	var u Update
+	for _, b := range packed {
+		raw, _ := s2.Decode(nil, b) // Apply has encoded it.
+		u.Deltas = append(u.Deltas, raw)
 	}
-	return c.Whole()
+	return u
+}
+
+// Reaches reports whether the history goes back to a version, so that Since needs no whole plan.
+func (c Chain) Reaches(version uint64) bool {
+	_, kept := c.after(version)
+	return kept
+}
+
+// Exceeds reports whether Since would surely return more than so many bytes. It encodes nothing.
+func (c Chain) Exceeds(version uint64, bytes int) bool {
+	const leastPerSummary = 16
+	packed, kept := c.after(version)
+	if !kept {
+		return c.Head.Len()*leastPerSummary > bytes
+	}
+	for _, b := range packed {
+		size, _ := s2.DecodedLen(b) // Apply has encoded it.
+		bytes -= size
+	}
+	return bytes < 0
+}
+
+// after returns the compressed deltas that follow a version, if all of them are kept.
+func (c Chain) after(version uint64) (packed [][]byte, kept bool) {
+	behind := c.Head.Version - min(version, c.Head.Version)
+	if behind > uint64(len(c.deltas)) {
+		return nil, false
+	}
+	return c.deltas[len(c.deltas)-int(behind):], true
 }
 
 // Whole returns what a member needs whatever it has.
@@ -62,7 +96,7 @@ func (c Chain) Apply(u Update) (Chain, error) {
 		}
 	}
 	for _, raw := range u.Deltas {
-		d, err := plan.DecodeDelta(raw)
+		d, err := plan.SkimDelta(raw)
 		if err != nil {
 			return c, fmt.Errorf("decoding a plan delta: %w", err)
 		}
@@ -72,7 +106,7 @@ func (c Chain) Apply(u Update) (Chain, error) {
 		if head, err = head.Apply(d); err != nil {
 			return c, err
 		}
-		deltas = append(deltas, slices.Clone(raw))
+		deltas = append(deltas, slices.Clone(s2.Encode(nil, raw)))
 	}
 	if head == c.Head {
 		return c, nil

@@ -23,14 +23,14 @@ const (
 	copyNeeds wire.Field = 3
 )
 
-// Copy returns what Copies.Keep takes, or nil if d has no needs.
+// Copy returns what Copies.Keep takes, or nil if d has neither needs nor glimpses.
 func (d Digest) Copy(from string) []byte {
-	if len(d.Needs) == 0 {
+	if !d.hasMisses() {
 		return nil
 	}
 	b := copyFrom.AppendText(nil, from)
 	b = copyAt.AppendInt(b, d.At)
-	return copyNeeds.Append(b, func(b []byte) []byte { return appendNeeds(b, d.Needs) })
+	return copyNeeds.Append(b, d.appendMisses)
 }
 
 // Copies is what a node keeps of gateways' digests. It repeats them to a new leader as the gateways do, so that misses still count

@@ -5,7 +5,9 @@ package demand
 
 import (
 	"context"
+	"maps"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,8 +27,7 @@ const (
 	maxHits = 10_000
 	// maxPending is how many repeated shapes can wait for a digest with exact counts.
 	maxPending = 100_000
-	// maxFirsts is how many shapes that this gateway has seen only once go into a digest. Another gateway may have
-	// seen them too; the rest are only remembered here.
+	// maxFirsts is how many shapes that this gateway has seen only once go into a digest as needs. The rest go as glimpses.
 	maxFirsts = 500
 
 	// costlyMiss is how many samples a dashboard's live panel must read to earn a summary at once. It will be refreshed,
@@ -78,9 +79,11 @@ type Table struct {
 	sizes     *simplelru.LRU[string, measurement] // of lifted leaves, by sizeKey
 	counts    *simplelru.LRU[string, int64]       // their series, by countKey
 	pending   map[string]*pendingNeed
-	queue     []*pendingNeed // all of pending, in order of arrival
-	heavy     int64          // bytes in pending
-	firsts    int            // shapes in pending that were new when they arrived, since the last digest
+	queue     []*pendingNeed           // all of pending, in order of arrival
+	heavy     int64                    // bytes in pending
+	firsts    int                      // shapes in pending that were new when they arrived, since the last digest
+	glimpses  map[Glimpse]*pendingNeed // for the next digest
+	glimpsed  map[Glimpse]*pendingNeed // in the last
 
 	hitsMu  sync.Mutex
 	hits    map[plan.ID]*Hit
@@ -113,6 +116,7 @@ func New(cfg Config) *Table {
 	return &Table{
 		cfg: cfg, toMeasure: make(chan *template, 1024), seen: newSeen(), templates: templates, sizes: sizes, counts: counts,
 		backlog: make(chan unmet, maxBacklog), pending: map[string]*pendingNeed{}, hits: map[plan.ID]*Hit{}, totals: map[plan.ID]*total{},
+		glimpses: map[Glimpse]*pendingNeed{},
 	}
 }
 
@@ -313,10 +317,23 @@ func (t *Table) need(l *leaf.Leaf, tm *template, n Need, now int64) {
 			return // Its count is kept, and goes with a later request.
 		}
 	}
-	if len(t.pending) < maxPending && (n.Seen > 1 || n.Costly || n.Proven || t.firsts <= maxFirsts) {
-		n.Dashboards = append([]string(nil), n.Dashboards...)
-		p := &pendingNeed{Need: n, leaf: l, template: tm, heavy: heavy}
-		t.pending[n.Key], t.queue, t.heavy = p, append(t.queue, p), t.heavy+heavy
+	n.Dashboards = slices.Clone(n.Dashboards)
+	p := &pendingNeed{Need: n, leaf: l, template: tm, heavy: heavy}
+	urgent := n.Costly || n.Proven
+	switch {
+	case n.Seen > 1 || urgent || t.firsts <= maxFirsts:
+		t.enqueue(p)
+	case heavy == 0 && len(t.glimpses) < maxGlimpses:
+		t.glimpses[GlimpseOf(n.Key)] = p
+	}
+}
+
+// enqueue takes a need whose shape is not pending.
+func (t *Table) enqueue(p *pendingNeed) {
+	if len(t.pending) < maxPending {
+		t.pending[p.Key] = p
+		t.queue = append(t.queue, p)
+		t.heavy += p.heavy
 	}
 }
 
@@ -349,6 +366,9 @@ func (t *Table) Digest() Digest {
 		d.Needs = append(d.Needs, &p.Need)
 		size = size + len(p.Key) + 100
 	}
+	d.Glimpses = slices.Collect(maps.Keys(t.glimpses))
+	t.glimpsed = t.glimpses
+	t.glimpses = map[Glimpse]*pendingNeed{}
 	t.sent.add(&d, now)
 	t.hitsMu.Lock()
 	defer t.hitsMu.Unlock()

@@ -96,14 +96,22 @@ func (b *Breadth) Widen(o Breadth) {
 
 // Digest is what one gateway tells the controller each second.
 type Digest struct {
-	At      int64 // by the gateway's clock; no two of its digests have the same
-	Needs   []*Need
-	Hits    []*Hit
-	Earlier []Earlier
+	At       int64 // by the gateway's clock; no two of its digests have the same
+	Needs    []*Need
+	Glimpses []Glimpse
+	Hits     []*Hit
+	Earlier  []Earlier
 }
 
 // Empty reports whether there is nothing to tell.
-func (d Digest) Empty() bool { return len(d.Needs)+len(d.Hits)+len(d.Earlier) == 0 }
+func (d Digest) Empty() bool { return !d.hasMisses() && len(d.Hits)+len(d.Earlier) == 0 }
+
+func (d Digest) hasMisses() bool { return len(d.Needs)+len(d.Glimpses) > 0 }
+
+// appendMisses encodes what Earlier.Misses decodes.
+func (d Digest) appendMisses(b []byte) []byte {
+	return appendGlimpses(appendNeeds(b, d.Needs), d.Glimpses)
+}
 
 func appendNeeds(b []byte, needs []*Need) []byte {
 	b = binary.AppendUvarint(b, uint64(len(needs)))
@@ -128,7 +136,7 @@ func (d Digest) Append(b []byte) []byte {
 		b = binary.AppendVarint(h.append(binary.AppendUvarint(b, uint64(h.ID))), h.Work)
 		b = binary.AppendVarint(binary.AppendUvarint(b, h.Variants), h.Series)
 	}
-	return b
+	return wire.AppendBytes(b, appendGlimpses(nil, d.Glimpses))
 }
 
 func readNeeds(r *wire.Reader) (needs []*Need) {
@@ -152,6 +160,9 @@ func ReadDigest(r *wire.Reader) Digest {
 	for i := r.Count(); i > 0 && r.Err() == nil; i-- {
 		d.Hits = append(d.Hits, &Hit{ID: plan.ID(r.Uvarint()), Use: readUse(r), Work: r.Varint(), Breadth: Breadth{r.Uvarint(), r.Varint()}})
 	}
+	glimpses := wire.NewReader(r.Bytes())
+	d.Glimpses = readGlimpses(glimpses)
+	r.Fail(glimpses.Err())
 	return d
 }
 

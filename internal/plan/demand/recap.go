@@ -16,17 +16,18 @@ const (
 	recapBytes = 256 << 10
 )
 
-// Earlier is the needs of a digest that has been sent before.
+// Earlier is the needs and glimpses of a digest that has been sent before.
 type Earlier struct {
 	At    int64 // as in that digest
 	needs []byte
 }
 
-// Needs decodes them.
-func (e Earlier) Needs() ([]*Need, error) {
+// Misses decodes them.
+func (e Earlier) Misses() ([]*Need, []Glimpse, error) {
 	r := wire.NewReader(e.needs)
 	needs := readNeeds(r)
-	return needs, r.Done()
+	glimpses := readGlimpses(r)
+	return needs, glimpses, r.Done()
 }
 
 // sent is a table's latest digests. Only the leader adds up the misses of all gateways, so a new one has to hear them again.
@@ -115,8 +116,8 @@ func (s *sent) add(d *Digest, now int64) {
 		d.Earlier = append(d.Earlier, e)
 		size = size + len(e.needs)
 	}
-	if len(d.Needs) > 0 {
-		e := Earlier{d.At, slices.Clone(appendNeeds(nil, d.Needs))}
+	if d.hasMisses() {
+		e := Earlier{d.At, slices.Clone(d.appendMisses(nil))}
 		s.all = append(s.all, e)
 		s.bytes = s.bytes + len(e.needs)
 	}

@@ -14,24 +14,25 @@ import (
 // 0.2.0 may. It keeps its Key, so that the plan stays the same. It is never compiled, selects no series and serves nothing.
 func (l *Leaf) TooLarge() bool { return l.tooLarge }
 
-// readMatchers compiles them unless they are too large.
-func readMatchers(r *wire.Reader) (ms []*labels.Matcher, tooLarge bool) {
-	texts := r.MatcherTexts()
+func isTooLarge(texts []wire.MatcherText) bool {
 	var tally pattern.Tally
-	for _, m := range texts {
-		tooLarge = tooLarge || (pattern.IsRegexp(m.Type) && tally.Add(m.Value) != nil)
-	}
-	if !tooLarge {
-		return r.Compile(texts), false
-	}
+	return slices.ContainsFunc(texts, func(m wire.MatcherText) bool { return pattern.IsRegexp(m.Type) && tally.Add(m.Value) != nil })
+}
+
+// Inert returns a leaf that is TooLarge, for a key whose regular expressions cannot be compiled. OutlineOf must have accepted the key.
+func Inert(key []byte) *Leaf {
 	const name = "regular_expressions_too_large"
-	ms = []*labels.Matcher{{Type: labels.MatchEqual, Name: name}, {Type: labels.MatchNotEqual, Name: name}}
-	for _, m := range texts {
-		if m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual {
-			ms = append(ms, &labels.Matcher{Type: m.Type, Name: m.Name, Value: m.Value})
+	l, texts, _ := readKey(key)
+	l.tooLarge = true
+	l.Matchers = []*labels.Matcher{{Type: labels.MatchEqual, Name: name}, {Type: labels.MatchNotEqual, Name: name}}
+	for _, m := range (Outline{texts}).Equalities() {
+		if m.Name == model.MetricNameLabel {
+			l.Matchers = append(l.Matchers, m)
 		}
 	}
-	return ms, true
+	inert := New(l)
+	inert.key = string(key)
+	return inert
 }
 
 // Slow reports whether one of l's matchers can take milliseconds for a value.

@@ -180,10 +180,27 @@ func Read(r *wire.Reader) *Leaf {
 
 // Decode returns the leaf that has the given Key.
 func Decode(key []byte) (*Leaf, error) {
+	l, texts, err := readKey(key)
+	if err != nil {
+		return nil, err
+	}
+	if isTooLarge(texts) {
+		return Inert(key), nil
+	}
+	r := wire.NewReader(nil)
+	l.Matchers = r.Compile(texts)
+	if err := r.Err(); err != nil {
+		return nil, err
+	}
+	return New(l), nil
+}
+
+// readKey returns a leaf without its matchers, and their texts.
+func readKey(key []byte) (Leaf, []wire.MatcherText, error) {
 	r := wire.NewReader(key)
-	matchers, tooLarge := readMatchers(r)
+	texts := r.MatcherTexts()
 	l := Leaf{
-		Matchers: matchers, tooLarge: tooLarge, Series: r.String(), Reach: r.Varint(), DropName: r.Bool(), Op: wire.Enum(r, Samples), Param: r.Float(),
+		Series: r.String(), Reach: r.Varint(), DropName: r.Bool(), Op: wire.Enum(r, Samples), Param: r.Float(),
 		Grouping: r.Strings(), Without: r.Bool(), Of: r.Strings(), Sketch: r.Bool(),
 	}
 	// A later release may end the key with fields. All of a key is its meaning, so none may be skipped.
@@ -193,14 +210,7 @@ func Decode(key []byte) (*Leaf, error) {
 	if l.Reach < 0 {
 		r.Failf("reach %d", l.Reach)
 	}
-	if err := r.Done(); err != nil {
-		return nil, err
-	}
-	out := New(l)
-	if tooLarge {
-		out.key = string(key)
-	}
-	return out, nil
+	return l, texts, r.Done()
 }
 
 // SeriesLabels returns the labels that Series gives a stored series.

@@ -37,15 +37,16 @@ func (r *planRound) admit() {
 	if r.awaitsCosts() {
 		return
 	}
-	r.counted = len(r.delta.Changes)
 	rm := r.newCapacity()
-	bids := r.bids()
-	full := len(bids) > MaxChanges && r.plan.Policy.BudgetFull
-	bids = bids[:min(len(bids), MaxChanges)]
+	halfway := rm.halfway()
+	all := r.bids()
+	full := len(all) > MaxChanges && r.plan.Policy.BudgetFull
+	bids := slices.Clone(all[:min(len(all), MaxChanges)])
 	for _, b := range bids {
-		b.claims = rm.claims(b.leaf, b.window, &tally{}, b.cost)
+		b.claims = slices.Clone(rm.claims(b.leaf, b.window, &tally{}, b.cost))
 		rm.charge(b.claims, 1)
 	}
+	further := rm.takeUpTo(halfway, all[len(bids):min(len(all), maxDecisions)])
 	if rm.short > 0 {
 		bids = slices.DeleteFunc(bids, func(b *bid) bool {
 			if b.late {
@@ -55,17 +56,12 @@ func (r *planRound) admit() {
 		})
 		r.contest(rm, bids)
 	}
-	// The wider of two shapes goes first, since it may stand for the other.
-	slices.SortStableFunc(bids, func(a, b *bid) int {
-		return cmp.Or(cmp.Compare(len(a.leaf.Matchers), len(b.leaf.Matchers)), cmp.Compare(b.window.Steps(), a.window.Steps()))
-	})
+	won := slices.DeleteFunc(slices.Clone(bids), func(b *bid) bool { return b.lost })
+	r.backlog.grants = append(widestFirst(won), widestFirst(further)...)
+	r.carryOut()
 	for _, b := range bids {
-		switch {
-		case r.credit(b.want, b.window):
-		case b.lost:
+		if b.lost && !r.credit(b.want, b.window) {
 			full = true
-		case !r.spent():
-			r.grant(b)
 		}
 	}
 	if full != r.plan.Policy.BudgetFull {
@@ -75,6 +71,38 @@ func (r *planRound) admit() {
 			r.delta.Reason = "the summary budget is full"
 		}
 	}
+}
+
+// takeUpTo charges and returns the bids that leave every resource within a bound.
+//
+// Only the best MaxChanges bids of a round compete for room. The others may take half of what is free, so estimates that are
+// twice too low still overdraw no node, and the next round goes by what the nodes have measured.
+func (rm *capacity) takeUpTo(bound []int64, bids []*bid) (taken []*bid) {
+	exceeds := func(c claim) bool { return c.amount > 0 && rm.used[c.resource]+c.amount > bound[c.resource] }
+	for _, b := range bids {
+		if claims := rm.claims(b.leaf, b.window, &tally{}, b.cost); !slices.ContainsFunc(claims, exceeds) {
+			rm.charge(claims, 1)
+			taken = append(taken, b)
+		}
+	}
+	return taken
+}
+
+// widestFirst sorts bids, since the wider of two shapes may stand for the other.
+func widestFirst(bids []*bid) []*bid {
+	slices.SortStableFunc(bids, func(a, b *bid) int {
+		return cmp.Or(cmp.Compare(len(a.leaf.Matchers), len(b.leaf.Matchers)), cmp.Compare(b.window.Steps(), a.window.Steps()))
+	})
+	return bids
+}
+
+// isAllowed reports whether no operator has ruled out a want's summary.
+func (r *planRound) isAllowed(w *want) bool {
+	if w.Lifted && r.plan.Policy.Touches(w.leaf) { // Gateways go on to count its texts one by one.
+		r.wants.ripe.Remove(w.Key)
+		return false
+	}
+	return !r.plan.Policy.Forbids(w.leaf)
 }
 
 // awaitsCosts reports whether a new leader knows too little of a full budget to choose what to evict.
@@ -88,7 +116,6 @@ func (r *planRound) awaitsCosts() bool {
 			counted++
 		}
 	}
-	most := func(some, all int) bool { return 10*some >= 9*all }
 	return !most(len(r.accounts), r.fleet.Map.CountLive(cluster.Node)) || !most(counted, len(r.usage))
 }
 
@@ -136,11 +163,7 @@ func (r *planRound) grant(b *bid) {
 // bids returns the open demand, best first.
 func (r *planRound) bids() (bids []*bid) {
 	for _, w := range r.wants.current(r.now) {
-		if w.Lifted && r.plan.Policy.Touches(w.leaf) { // Gateways go on to count its texts one by one.
-			r.wants.ripe.Remove(w.Key)
-			continue
-		}
-		if w.Window.Until > r.delta.Time+r.fleet.Skew.Milliseconds() || r.plan.Policy.Forbids(w.leaf) || r.credit(w, w.Window) {
+		if !r.isAllowed(w) || w.Window.Until > r.delta.Time+r.fleet.Skew.Milliseconds() || r.credit(w, w.Window) {
 			continue
 		}
 		b := &bid{want: w, window: r.gridFor(w), late: r.now.Sub(w.recent[0]) > w.gap()+Interval}

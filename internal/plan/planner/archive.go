@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"sync"
@@ -28,17 +29,11 @@ type archived struct {
 	changes []byte // compressed
 }
 
-// Add takes a committed delta that follows p.
-func (a *Archive) Add(d plan.Delta, p *plan.Plan) {
-	b, added := binary.AppendUvarint(nil, uint64(len(d.Changes))), map[plan.ID]string{}
+// Add takes a committed delta, with the versions before and after it.
+func (a *Archive) Add(d plan.Delta, p, after *plan.Plan) {
+	b := binary.AppendUvarint(nil, uint64(len(d.Changes)))
 	for _, c := range d.Changes {
-		expr := added[c.ID]
-		if s := p.Get(c.ID); s != nil {
-			expr = s.Leaf.String()
-		} else if c.Kind == plan.Add {
-			expr = c.Leaf.String()
-			added[c.ID] = expr
-		}
+		expr := cmp.Or(after.Get(c.ID), p.Get(c.ID)).Leaf.String()
 		b = wire.AppendString(wire.AppendString(binary.AppendUvarint(append(b, byte(c.Kind)), uint64(c.ID)), expr), c.Reason)
 	}
 	next := archived{d.Version, d.Time, slices.Clone(s2.Encode(nil, b))}

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -178,7 +177,7 @@ func (pl *Planner) advanceCensusLocked(now time.Time, p *plan.Plan, f plan.Fleet
 // and notes in below where it has stopped.
 func (pl *Planner) fillCensusLocked(c *census, upTo float64, p *plan.Plan, below *plan.ID, wanted func(*usage) bool) {
 	all := p.All()
-	first, _ := slices.BinarySearchFunc(all, *below, func(s *plan.Summary, id plan.ID) int { return cmp.Compare(s.ID, id) })
+	first := placeOf(p, *below)
 	for step := 1; step <= min(len(all), censusScan) && c.filled() < upTo; step++ {
 		s := all[(first-step+len(all))%len(all)]
 		if u := pl.usageOf(s.ID, pl.census.began); wanted(u) {

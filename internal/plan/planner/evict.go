@@ -40,7 +40,7 @@ func byRank(a, b contender) int {
 	return 1
 }
 
-// contest evicts summaries and marks bids as lost until everything fits, given a room that has been charged for the bids.
+// contest queues evictions and marks bids as lost until everything fits, given a room that has been charged for the bids.
 //
 // It takes out the least worthy of those that claim what is lacking, and then puts back, best first, all that fit after
 // all. So nothing is evicted for a bid that loses anyway.
@@ -51,12 +51,13 @@ func (r *planRound) contest(rm *capacity, bids []*bid) {
 		if rm.short == 0 {
 			break
 		}
-		if s := c.summary; s != nil && evictions < MaxChanges/2 {
+		if s := c.summary; s != nil && evictions < maxDecisions/2 {
 			u := r.usage[s.ID]
 			c.claims = rm.claims(s.Leaf, s.Window, &u.tally, u.cost())
 		}
 		if rm.eases(c.claims) {
 			rm.charge(c.claims, -1)
+			c.claims = slices.Clone(c.claims)
 			out = append(out, c)
 			if c.summary != nil {
 				evictions++
@@ -75,11 +76,15 @@ func (r *planRound) contest(rm *capacity, bids []*bid) {
 			c.bid.lost = true
 		case c.resting:
 			idle := r.now.Sub(r.usage[c.summary.ID].used).Round(time.Second)
-			r.evict(c.summary, fmt.Sprintf("evicted: %s is full, and it has not been used for %s", rm.describe(res), idle))
+			r.queueEviction(c.summary, fmt.Sprintf("evicted: %s is full, and it has not been used for %s", rm.describe(res), idle))
 		default:
-			r.evict(c.summary, fmt.Sprintf("evicted: %s is full, and it saves the least for its cost", rm.describe(res)))
+			r.queueEviction(c.summary, fmt.Sprintf("evicted: %s is full, and it saves the least for its cost", rm.describe(res)))
 		}
 	}
+}
+
+func (r *planRound) queueEviction(s *plan.Summary, reason string) {
+	r.backlog.evictions = append(r.backlog.evictions, eviction{s.ID, reason})
 }
 
 // contenders returns the bids, and the summaries that could make room, least worthy first.

@@ -15,11 +15,12 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/plan/telemetry"
 )
 
 const (
-	// Interval is the least time between two versions that follow from demand.
+	// Interval is the least time between two rounds that change the plan for demand.
 	Interval = 10 * time.Second
 	// MinLife is how long a summary that is in use and costs what it should is safe from all but far better ones, and how long one
 	// may go unused while there is room.
@@ -29,8 +30,8 @@ const (
 	// halfLife is how fast past demand stops counting. It is long beside MinLife, so that demand which switches on
 	// and off is judged by its average.
 	halfLife = 30 * time.Minute
-	// MaxChanges bounds what a round retires, and again what it adds and evicts. Every member applies a version at once, and
-	// the next round should know what this one's summaries really cost.
+	// MaxChanges bounds what a version retires, and again what it adds and evicts, since every member applies it at once.
+	// A round that decides more publishes several.
 	MaxChanges = 5000
 	// A planner that has not been asked for a round for stalledAfter may have missed enough uses to take a summary for unused.
 	// It then listens for listenFor before the next.
@@ -64,6 +65,8 @@ type Planner struct {
 	removed  *simplelru.LRU[string, memory] // by shape
 	commands []Command
 	made     plan.Delta // its latest version
+	backlog  backlog
+	wentOn   time.Time // when the last round made its latest version
 	// The next round of demand is at due, or once a shape has ripened and Interval has passed since such a round published.
 	due, published time.Time
 	began, asked   time.Time // when it was first and last asked for one
@@ -79,7 +82,7 @@ type memory struct {
 
 // New returns a planner that knows only its notes.
 func New(cfg Config) *Planner {
-	pl := &Planner{cfg: cfg, wants: newWants(cfg.Memory / 16), usage: map[plan.ID]*usage{}, accounts: map[cluster.ID]account{}, removed: newLRU[memory](MaxSummaries)}
+	pl := &Planner{cfg: cfg, wants: newWants(cfg.Memory / 16), usage: map[plan.ID]*usage{}, accounts: map[cluster.ID]account{}, removed: newLRU[string, memory](MaxSummaries)}
 	if cfg.Notes != nil {
 		if err := pl.readNotes(cfg.Notes); err != nil {
 			cfg.Logger.Warn("ignoring the last leader's notes", "err", err)
@@ -96,12 +99,13 @@ func (pl *Planner) clock(wall time.Time) time.Time {
 	return time.UnixMilli(0).Add(pl.cfg.Clock())
 }
 
-func newLRU[V any](size int) *simplelru.LRU[string, V] {
-	c, _ := simplelru.NewLRU[string, V](size, nil) // it fails only for a size below 1
+func newLRU[K comparable, V any](size int) *simplelru.LRU[K, V] {
+	c, _ := simplelru.NewLRU[K, V](size, nil) // it fails only for a size below 1
 	return c
 }
 
-// Observe takes in a member's telemetry. It returns the encoded telemetry.Census that the member should answer now, or nil.
+// Observe takes in a member's telemetry. It returns what the member should answer now, or nil: an encoded telemetry.Census for a
+// node, and a demand.Inquiry for a gateway.
 func (pl *Planner) Observe(from cluster.Member, encoded []byte) (question []byte) {
 	if len(encoded) == 0 {
 		return nil
@@ -118,9 +122,10 @@ func (pl *Planner) observe(from cluster.Member, rep telemetry.Report) (question 
 	now := pl.clock(pl.cfg.Now())
 	pl.mu.Lock()
 	defer pl.mu.Unlock()
-	err := pl.wants.hear(from.ID, rep.Demand, now)
+	glimpses, err := pl.wants.hear(from.ID, rep.Demand, now)
 	for _, c := range rep.Copies {
-		err = errors.Join(err, pl.wants.hear(cluster.ID(c.From), c.Digest(), now))
+		_, copyErr := pl.wants.hear(cluster.ID(c.From), c.Digest(), now)
+		err = errors.Join(err, copyErr)
 	}
 	if err != nil {
 		pl.cfg.Logger.Warn("ignoring earlier demand", "member", from.ID, "err", err)
@@ -132,7 +137,7 @@ func (pl *Planner) observe(from cluster.Member, rep telemetry.Report) (question 
 		u.use(h.Dashboards, h.Work, now)
 	}
 	if from.Role != cluster.Node {
-		return nil
+		return demand.Inquiry(glimpses)
 	}
 	pl.accounts[from.ID] = account{rep.Budget, rep.Used}
 	for _, id := range rep.Changed {
@@ -166,6 +171,16 @@ func (pl *Planner) Round(wall time.Time, p *plan.Plan, f plan.Fleet) (plan.Delta
 		r.follow()
 		if r.changesAnything() {
 			pl.published = now
+			pl.wentOn = now
+			return r.finish()
+		}
+	}
+	if pl.mayGoOnLocked(now, p, f) {
+		pl.wentOn = now
+		r := pl.newVersion(now, p, f)
+		r.delta.Time = wall.UnixMilli()
+		r.goOn()
+		if r.changesAnything() {
 			return r.finish()
 		}
 	}
@@ -193,6 +208,7 @@ func (pl *Planner) noteStallLocked(now time.Time) {
 			}
 		}
 		pl.listenUntil = now.Add(listenFor)
+		pl.backlog = backlog{}
 	}
 	if now.Sub(pl.asked) > censusTimeout/2 { // Answers may be queued too.
 		pl.census.heard = now

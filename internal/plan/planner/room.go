@@ -43,6 +43,7 @@ type capacity struct {
 	warm  [][]resource // by shard; only nodes that have reported
 	slots []int64      // all 0 between calls
 	large []*share     // all nil between calls
+	last  []claim      // what claims has last returned
 }
 
 func (r *planRound) newCapacity() *capacity {
@@ -130,11 +131,12 @@ func (pl *Planner) fullestLocked() (fullest cluster.ID, share float64) {
 
 // claims returns what a summary takes, with its nodes' memory from index firstNode on. Bytes that are in no large share
 // are taken to lie evenly on its other keepers. A node that may not hold all of its part yet claims at least an even part of cost.
+// The next call overwrites the result.
 func (rm *capacity) claims(l *leaf.Leaf, w plan.Window, t *tally, cost telemetry.Budget) []claim {
 	shards := rm.fleet.ShardsFor(l.Matchers)
 	keptBy := plan.KeptBy(l, w)
 	slots := int64(0)
-	claims := append(make([]claim, 0, int(firstNode)+min(2*len(shards), len(rm.used))),
+	claims := append(rm.last[:0],
 		claim{resource: upkeepTime, amount: int64(cost.Upkeep)}, claim{resource: planPlaces, amount: 1}, claim{resource: definitions, amount: heavyBytes(l)})
 	for _, shard := range shards {
 		sh := &rm.fleet.Shards[shard]
@@ -178,7 +180,17 @@ func (rm *capacity) claims(l *leaf.Leaf, w plan.Window, t *tally, cost telemetry
 		rm.slots[c.resource] = 0
 		rm.large[c.resource] = nil
 	}
+	rm.last = claims
 	return claims
+}
+
+// halfway returns, for each resource, what is used once half of what is free now has been taken.
+func (rm *capacity) halfway() []int64 {
+	bound := make([]int64, len(rm.used))
+	for res, used := range rm.used {
+		bound[res] = rm.limit[res] - max(rm.limit[res]-used, 0)/2
+	}
+	return bound
 }
 
 func (rm *capacity) lacks(res resource) bool { return rm.used[res] > rm.limit[res] }

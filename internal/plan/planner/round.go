@@ -1,9 +1,11 @@
 package planner
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -34,11 +36,16 @@ type planRound struct {
 	counted      int // changes from before the present phase
 }
 
-func (pl *Planner) newRound(now time.Time, p *plan.Plan, f plan.Fleet) *planRound {
-	r := &planRound{
+// newVersion begins a delta with no look at the plan, so it knows no budget.
+func (pl *Planner) newVersion(now time.Time, p *plan.Plan, f plan.Fleet) *planRound {
+	return &planRound{
 		Planner: pl, now: now, plan: p, fleet: f, delta: p.Next(now.UnixMilli()),
 		states: map[plan.ID]plan.State{}, gone: map[plan.ID]bool{}, misjudged: misjudged{},
 	}
+}
+
+func (pl *Planner) newRound(now time.Time, p *plan.Plan, f plan.Fleet) *planRound {
+	r := pl.newVersion(now, p, f)
 	for node, a := range pl.accounts {
 		if _, live := f.Applied[node]; !live {
 			delete(pl.accounts, node)
@@ -66,17 +73,22 @@ func (pl *Planner) newRound(now time.Time, p *plan.Plan, f plan.Fleet) *planRoun
 
 // follow makes the changes that demand and the passing of time call for.
 func (r *planRound) follow() {
+	r.backlog = backlog{}
 	if r.plan.Policy.Frozen {
 		r.finishForbidden()
 		return
 	}
+	r.dropAbandoned()
+	r.retire()
+	r.admit()
+}
+
+func (r *planRound) dropAbandoned() {
 	for _, c := range r.commands {
 		if c.Op == OpAbandon {
 			r.dropWants(c.shapes())
 		}
 	}
-	r.retire()
-	r.admit()
 }
 
 func (r *planRound) changesAnything() bool { return len(r.delta.Changes) > 0 || r.delta.Reason != "" }
@@ -191,10 +203,15 @@ func (r *planRound) appliedEverywhere() uint64 {
 func (r *planRound) retire() {
 	applied := r.appliedEverywhere()
 	var warm []*plan.Summary // since the last round
-	for _, s := range r.plan.All() {
+	from := r.backlog.reviewFrom
+	r.backlog.reviewFrom = 0
+	for _, s := range r.plan.All()[placeOf(r.plan, from):] {
+		if r.spent() {
+			r.backlog.reviewFrom = s.ID
+			break
+		}
 		u := r.usage[s.ID]
 		switch {
-		case r.spent():
 		case s.State == plan.Draining:
 			r.finishDraining(s, u, applied)
 		case r.state(s) != plan.Active:
@@ -214,6 +231,12 @@ func (r *planRound) retire() {
 	if len(warm) > 0 {
 		r.drainPredecessors(warm)
 	}
+}
+
+// placeOf returns the index in p.All of the first summary whose id is not below this one.
+func placeOf(p *plan.Plan, id plan.ID) int {
+	i, _ := slices.BinarySearchFunc(p.All(), id, func(s *plan.Summary, id plan.ID) int { return cmp.Compare(s.ID, id) })
+	return i
 }
 
 // finishForbidden is all that a frozen plan retires, since an operator has asked for it.

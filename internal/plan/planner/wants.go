@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -17,11 +18,12 @@ import (
 
 const (
 	// A shape keeps missing after repeats requests within repeatWithin, which allows for late digests.
-	repeats      = 3
+	repeats      = demand.Repeats
 	repeatWithin = 5*time.Minute + 15*time.Second
 
-	maxUnripe = 200_000
-	maxRipe   = 200_000
+	maxUnripe = 50_000
+	maxTrails = 200_000
+	maxRipe   = 250_000
 	maxHeard  = 100_000 // five minutes of digests from 300 gateways
 )
 
@@ -62,39 +64,63 @@ type want struct {
 // twice cannot push them out.
 type wants struct {
 	unripe, ripe *bounded.LRU[*want]
-	trails       *simplelru.LRU[string, *trail]
+	sightings    sightings
+	trails       *simplelru.LRU[uint64, *trail]   // by the hash of a leaf and step
 	heard        *simplelru.LRU[string, struct{}] // the digests that have been counted
 	ripened      bool                             // since the last round
 }
 
 func newWants(bytes int64) *wants {
-	return &wants{unripe: bounded.New[*want](maxUnripe, bytes/2), ripe: bounded.New[*want](maxRipe, bytes/2), trails: newLRU[*trail](maxUnripe), heard: newLRU[struct{}](maxHeard)}
+	return &wants{
+		unripe: bounded.New[*want](maxUnripe, bytes/2), ripe: bounded.New[*want](maxRipe, bytes/2),
+		sightings: sightings{}, trails: newLRU[uint64, *trail](maxTrails), heard: newLRU[string, struct{}](maxHeard),
+	}
 }
 
-// hear counts a digest's needs, and those of the earlier digests that it repeats if they went to another leader or were lost.
-func (ws *wants) hear(from cluster.ID, d demand.Digest, now time.Time) error {
+// hear counts a digest's misses, and those of the earlier digests that it repeats if they went to another leader or were lost.
+// It returns the glimpses whose needs the gateway should send. Those count once they come.
+func (ws *wants) hear(from cluster.ID, d demand.Digest, now time.Time) (asked []demand.Glimpse, _ error) {
 	name := func(at int64) string { return string(binary.AppendVarint([]byte(from), at)) }
-	if len(d.Needs) > 0 {
+	if len(d.Needs)+len(d.Glimpses) > 0 {
 		ws.heard.Add(name(d.At), struct{}{})
+	}
+	for _, g := range d.Glimpses {
+		if seen := ws.sightings.with(g, 1, now); seen.repeated() {
+			asked = append(asked, g)
+		} else {
+			ws.sightings.set(g, seen)
+		}
 	}
 	for _, n := range d.Needs {
 		ws.add(n, now)
 	}
+	ws.sightings.forget(len(d.Needs)+len(d.Glimpses), now)
 	for _, e := range d.Earlier {
 		if ws.heard.Contains(name(e.At)) {
 			continue
 		}
 		ws.heard.Add(name(e.At), struct{}{})
-		needs, err := e.Needs()
-		if err != nil {
-			return err
-		}
-		age := time.Duration(d.At-e.At) * time.Millisecond
-		for _, n := range needs {
-			n.Costly = n.Costly && age < 3*Interval // or it has had its summary, which an operator may have stopped since
-			ws.add(n, now.Add(-age))
+		if err := ws.hearEarlier(e, time.Duration(d.At-e.At)*time.Millisecond, now); err != nil {
+			return asked, err
 		}
 	}
+	return asked, nil
+}
+
+func (ws *wants) hearEarlier(e demand.Earlier, age time.Duration, now time.Time) error {
+	needs, glimpses, err := e.Misses()
+	if err != nil {
+		return err
+	}
+	at := now.Add(-age)
+	for _, g := range glimpses {
+		ws.sightings.set(g, ws.sightings.with(g, 1, at))
+	}
+	for _, n := range needs {
+		n.Costly = n.Costly && age < 3*Interval // or it has had its summary, which an operator may have stopped since
+		ws.add(n, at)
+	}
+	ws.sightings.forget(len(needs)+len(glimpses), now)
 	return nil
 }
 
@@ -121,7 +147,13 @@ func (ws *wants) add(n *demand.Need, at time.Time) {
 			all, w.recent = *t, t.recent
 		}
 	}
-	repeated := n.Costly || n.Proven || n.Seen >= repeats || all.recent.repeated()
+	shape := demand.GlimpseOf(n.Key)
+	seen := ws.sightings.with(shape, n.Requests, at)
+	ws.sightings.set(shape, seen)
+	if seen.repeated() && !w.recent.repeated() {
+		w.recent = seen
+	}
+	repeated := n.Costly || n.Proven || n.Seen >= repeats || w.recent.repeated()
 	slides := all.first != all.last || w.First != w.Last
 	if !ripe && !slides && all.recent.repeated() {
 		if fixed := w.Verbatim(); fixed != nil {
@@ -140,7 +172,7 @@ func (ws *wants) add(n *demand.Need, at time.Time) {
 }
 
 func (ws *wants) follow(n *demand.Need, at time.Time) *trail {
-	key := bounded.Key(string(binary.AppendVarint([]byte(n.Key[:n.Leaf]), n.Window.Step)))
+	key := xxhash.Sum64String(n.Key[:n.Leaf]) + uint64(n.Window.Step)
 	t, _ := ws.trails.Get(key)
 	near := func(ends int64, pause time.Duration) bool {
 		return ends <= (pause+time.Minute).Milliseconds()+n.Window.Step

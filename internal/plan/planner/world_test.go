@@ -141,7 +141,7 @@ func (w *world) pass(d time.Duration, each func(second int)) {
 			}
 			b := telemetry.Report{Demand: d}.Encode()
 			inbound += len(b)
-			w.planner.Observe(cluster.Member{ID: cluster.ID(fmt.Sprint("g", i)), Role: cluster.Gateway}, b)
+			g.Answer(w.planner.Observe(cluster.Member{ID: cluster.ID(fmt.Sprint("g", i)), Role: cluster.Gateway}, b))
 		}
 		w.maxInbound = max(w.maxInbound, inbound)
 		for shard := range w.fleet.Map.Shards {
@@ -177,9 +177,10 @@ func (w *world) reportNode(shard cluster.ShardID) {
 func (w *world) commit(d plan.Delta) {
 	d, err := plan.DecodeDelta(d.Encode())
 	require.NoError(w, err)
-	w.archive.Add(d, w.plan)
+	before := w.plan
 	w.plan, err = w.plan.Apply(d)
 	require.NoError(w, err)
+	w.archive.Add(d, before, w.plan)
 	for _, s := range w.fleet.Map.Shards {
 		w.fleet.Applied[s.Warm[0]] = d.Version
 	}

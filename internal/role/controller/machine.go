@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/feed"
 	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/adopt"
 	"harborline.example/tidemark/internal/plan/planner"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -75,7 +76,7 @@ func (m *machine) apply(data []byte) error {
 		return err
 	}
 	if old := m.state().Plan(); e.Whole == nil && next.Plan() != old {
-		m.archiveVersions(old, next.Plans.Since(old.Version).Deltas)
+		m.archiveVersions(old, next.Plans)
 	}
 	m.notes.Store(m.notesAfter(*m.notes.Load(), e))
 	m.current.Store(next)
@@ -119,19 +120,19 @@ func (m *machine) stateAfter(e entry, update []byte) (_ *feed.State, err error) 
 	return state.Apply(update)
 }
 
-// archiveVersions takes the deltas that have been applied to p.
-func (m *machine) archiveVersions(p *plan.Plan, deltas [][]byte) {
-	for i, raw := range deltas {
-		d, err := plan.DecodeDelta(raw)
+// archiveVersions takes the versions that have followed p.
+func (m *machine) archiveVersions(p *plan.Plan, chain adopt.Chain) {
+	for _, raw := range chain.Since(p.Version).Deltas {
+		d, err := plan.SkimDelta(raw)
+		next := chain.Head
+		if err == nil && d.Version < next.Version {
+			next, err = p.Apply(d)
+		}
 		if err != nil {
 			return
 		}
-		m.archive.Add(d, p)
-		if i+1 < len(deltas) {
-			if p, err = p.Apply(d); err != nil {
-				return
-			}
-		}
+		m.archive.Add(d, p, next)
+		p = next
 	}
 }
 

@@ -78,9 +78,6 @@ func (t *term) planRound(p *plan.Plan, owed bool, fleet plan.Fleet) (publish boo
 			return false, nil
 		}
 	}
-	if _, err := p.Apply(d); err != nil {
-		return true, err
-	}
 	t.do(func(l *leader.Leader, _ time.Time) { l.Publishing(d) })
 	t.planned.Store(new(time.Now()))
 	if err := t.commit(entry{}, feed.Update{Plan: adopt.Update{Deltas: [][]byte{d.Encode()}}}); err != nil {

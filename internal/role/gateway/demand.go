@@ -40,7 +40,8 @@ func reportDemand(p *process.Process, agent *member.Agent, table *demand.Table, 
 		p.Logger.Warn("ignoring the misses that the last process saved", "err", err)
 	}
 	telemetry.ServeFigures(p.Server, string(p.Self.ID), func() telemetry.Report { return telemetry.Report{Demand: demand.Digest{Hits: table.Totals()}} })
-	agent.SetHooks(member.Hooks{Notices: notices, Telemetry: func(full bool, _ []byte) []byte {
+	agent.SetHooks(member.Hooks{Notices: notices, Telemetry: func(full bool, question []byte) []byte {
+		table.Answer(question)
 		if full {
 			table.Recap()
 		}

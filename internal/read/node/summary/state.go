@@ -9,7 +9,6 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
-	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/node/kernel"
 )
 
@@ -142,8 +141,8 @@ func (st *state) subset() *plan.Subset {
 		return slices.ContainsFunc(holders.shardsFor(layout, metric, ms), func(id cluster.ShardID) bool { return warm[id] })
 	}
 	return &plan.Subset{
-		Metric: func(metric string) bool { return reaches(metric, selector(metric)) },
-		Leaf:   func(l *leaf.Leaf) bool { return reaches(l.Metric(), l.Equalities()) },
+		Metric:   func(metric string) bool { return reaches(metric, selector(metric)) },
+		Selector: reaches,
 	}
 }
 

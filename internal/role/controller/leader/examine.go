@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"maps"
-	"reflect"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -188,7 +186,7 @@ func (l *Leader) adoptFound(d *Draft) bool {
 	if d.old != nil {
 		d.next = cluster.Merge(d.old, f.theirs)
 	}
-	if d.old == nil || !maps.Equal(d.old.Members, d.next.Members) || !reflect.DeepEqual(d.old.Shards, d.next.Shards) {
+	if d.old == nil || !d.old.SameFleet(d.next) {
 		l.hearing.adopted = true
 	}
 	return true

@@ -10,7 +10,6 @@
 package leader
 
 import (
-	"reflect"
 	"slices"
 	"time"
 
@@ -156,7 +155,7 @@ func (d Draft) Finish() (feed.Update, cluster.MapDelta) {
 	if d.assign != nil {
 		d.assign()
 	}
-	if d.next == nil || (!d.Adopts && reflect.DeepEqual(d.old, d.next)) {
+	if d.next == nil || (!d.Adopts && d.old.Equal(d.next)) {
 		return feed.Update{}, cluster.MapDelta{}
 	}
 	d.next.Version, d.next.Tag = max(d.next.Version, d.old.Stamp().Version)+1, d.tag>>11 // exact in any JSON reader
@@ -238,7 +237,7 @@ func concerned(old, next *cluster.Map) map[cluster.ID]bool {
 	}
 	for i := range next.Shards {
 		was, s := &old.Shards[i], &next.Shards[i]
-		if slices.ContainsFunc(s.Holders(), func(id cluster.ID) bool { return changed[id] }) || !reflect.DeepEqual(was, s) {
+		if slices.ContainsFunc(s.Holders(), func(id cluster.ID) bool { return changed[id] }) || !was.Equal(s) {
 			for _, id := range slices.Concat(s.Holders(), s.View.InSync, was.View.InSync) {
 				ids[id] = true
 			}

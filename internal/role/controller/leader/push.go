@@ -7,7 +7,6 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/cluster/feed"
-	"harborline.example/tidemark/internal/plan/adopt"
 )
 
 const (
@@ -71,12 +70,13 @@ func (p Parcel) Update() (feed.Update, *controlapi.PlanSource) {
 	if p.state == nil {
 		return feed.Update{}, nil
 	}
-	u := p.state.Since(p.have)
-	if !p.rejoins && (feed.Update{Plan: u.Plan}).Size() <= p.inline {
-		return u, nil
+	if !p.rejoins && !p.state.Plans.Exceeds(p.have.Plan, p.inline) {
+		if u := p.state.Since(p.have); (feed.Update{Plan: u.Plan}).Size() <= p.inline {
+			return u, nil
+		}
 	}
-	u.Plan = adopt.Update{}
-	return u, &controlapi.PlanSource{Relay: p.relay, Want: p.state.Stamp()}
+	p.have.Plan = p.state.Plan().Version
+	return p.state.Since(p.have), &controlapi.PlanSource{Relay: p.relay, Want: p.state.Stamp()}
 }
 
 // Plan returns the state whose plan the member may fetch from the leader, and the version that it can go on from.

@@ -181,7 +181,7 @@ func (l *Leader) assignment(now time.Time, m *cluster.Map) func() {
 	if m.Shards == nil {
 		return func() { assign.First(m) }
 	}
-	if wait := now.Sub(l.lastAssign); wait < Tick || (Moves(m) == 0 && wait < time.Second) {
+	if now.Sub(l.lastAssign) < assignEvery(m) {
 		return nil
 	}
 	l.followHeadway(now, m, min(now.Sub(l.lastAssign), stall))
@@ -199,6 +199,22 @@ func (l *Leader) assignment(now time.Time, m *cluster.Map) func() {
 		assign.Next(m, r)
 		l.forecast.update(now, m, r)
 	}
+}
+
+// assignEvery returns the time between two assignments. Each surveys the whole fleet, so a large fleet gets fewer, and they take
+// about the same small share of the leader's core at any size.
+func assignEvery(m *cluster.Map) time.Duration {
+	const perMember, calmer = time.Millisecond, 4
+	whileMoving := max(Tick, time.Duration(len(m.Members))*perMember)
+	if Moves(m) > 0 {
+		return whileMoving
+	}
+	for _, mb := range m.Members {
+		if mb.Role == cluster.Node && mb.State != cluster.Up {
+			return max(whileMoving, calmer*Tick)
+		}
+	}
+	return calmer * whileMoving
 }
 
 // keepEnough calls off the decommissions of live nodes whose shards have nowhere to go, the latest first.
