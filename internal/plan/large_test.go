@@ -41,3 +41,24 @@ func TestAPlanWithHugeExpressionsLoadsWithoutCompilingThem(t *testing.T) {
 	require.True(t, l.TooLarge())
 	require.Empty(t, loaded.Candidates(l, leaf.Instant(0), 0))
 }
+
+// A node compiles no leaf that it does not keep, so a bad regular expression shows only later.
+func TestASkimmedLeafThatCannotBeCompiledServesNothing(t *testing.T) {
+	good := leaf.New(leaf.Leaf{Series: "_", Op: leaf.Sum, Matchers: []*labels.Matcher{
+		labels.MustNewMatcher(labels.MatchEqual, "__name__", "g"), labels.MustNewMatcher(labels.MatchRegexp, "job", "(a.*)"),
+	}})
+	d := plan.Empty().Next(0)
+	id := d.Add(plan.Empty(), good, plan.Window{}, "")
+	bad := []byte(strings.Replace(string(d.Encode()), "(a.*)", "(a.*(", 1))
+
+	_, err := plan.DecodeDelta(bad)
+	require.Error(t, err)
+	skimmed, err := plan.SkimDelta(bad)
+	require.NoError(t, err)
+	p, err := plan.Empty().Apply(skimmed)
+	require.NoError(t, err)
+	l := p.Get(id).Leaf
+	_, serves := l.Serves(l)
+	require.False(t, serves)
+	require.Equal(t, "g", l.Metric())
+}

@@ -47,7 +47,15 @@ type Reports struct {
 	// Steady says that this leader has heard most nodes for longer than a restart takes. Until then the cluster may be starting,
 	// and a node that is down may only be late.
 	Steady bool
+	// Turn says which nodes may shed shards for balance this time.
+	Turn Turn
 }
+
+// A Turn is one of several parts of the nodes. The zero value is all of them. Seeking a better place for one node's shards takes a look at
+// every team, so in a large fleet the nodes take turns.
+type Turn struct{ Number, Parts int }
+
+func (t Turn) includes(n *node) bool { return t.Parts == 0 || n.index%t.Parts == t.Number%t.Parts }
 
 // First gives out the shards of a new map, which must have a live node and a valid layout.
 func First(m *cluster.Map) {
@@ -79,7 +87,7 @@ func Next(m *cluster.Map, r Reports) {
 	f.drainFull()
 	if r.Loads != nil {
 		f.partNews()
-		f.balance()
+		f.balance(r.Turn)
 		f.balanceRoles()
 	}
 	f.shareReads(r)

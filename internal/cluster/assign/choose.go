@@ -28,7 +28,8 @@ type choice struct {
 // that does not keep them. The team is nil if there is no such place.
 func (f *fleet) bestTeam(l lot, keep []*node, anywhere bool) choice {
 	var best choice
-	l.kin = f.kinOn(l)
+	f.noteKin(l)
+	defer f.forgetKin()
 	consider := func(nodes []*node, isNew bool) {
 		if c := f.rate(l, nodes, isNew); c.team != nil && (best.team == nil || c.score < best.score) {
 			best = c
@@ -57,7 +58,7 @@ func (f *fleet) rate(l lot, nodes []*node, isNew bool) choice {
 			return choice{}
 		}
 		c.load += n.load
-		c.score += l.kin[n]
+		c.score += n.kin
 		switch {
 		case slices.Contains(f.placed[s], n):
 			c.load -= l.weight
@@ -91,7 +92,7 @@ func (f *fleet) fill(l lot, keep []*node) []*node {
 	for len(nodes) < f.copies {
 		var best *node
 		for _, n := range f.nodes {
-			lighter := best == nil || n.load+l.kin[n] < best.load+l.kin[best]
+			lighter := best == nil || n.load+n.kin < best.load+best.kin
 			if !lighter || inZone(nodes, n.zone) >= l.perZone || !f.welcomes(n, l.size) {
 				continue
 			}
@@ -114,10 +115,13 @@ func (f *fleet) healthy(s int) bool {
 
 // balance moves lots off heavy nodes, and breaks one up only if no whole one will do. Each move lowers
 // the sum of squared loads, or parts two large shards for good, so with steady loads it ends.
-func (f *fleet) balance() {
+func (f *fleet) balance(turn Turn) {
 	open := slices.DeleteFunc(slices.Clone(f.nodes), func(n *node) bool { return !n.open() })
 	byKey(open, func(n *node) int64 { return -n.load })
 	for _, n := range open {
+		if !turn.includes(n) {
+			continue
+		}
 		for f.shouldShed(n, open) && (f.shed(n, false) || (n.load > f.percent(heavyAbove) && (f.shed(n, true) || f.separate(n)))) {
 		}
 		f.separate(n)

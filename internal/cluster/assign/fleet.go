@@ -29,6 +29,10 @@ type node struct {
 	shards []int
 	peers  map[*node]int // shards in common
 	moves  int           // in progress, as a source, a target or a replica that stays
+
+	// kin is what it adds to a score that the node has other shards of a lot's grids. It is 0 except while a team is sought.
+	kin    int64
+	ofGrid int // 0 except within addKin
 }
 
 // open reports whether the node can be given a replica.
@@ -51,6 +55,7 @@ type fleet struct {
 	sizes   []cluster.Size
 	placed  [][]*node // for each shard, its Target if it has one, or else its Replicas
 	grids   [][]int   // for each shard, indexes into Map.Grids; nil if there are none
+	withKin []*node   // may repeat
 	teams   []*team
 	teamOf  map[[MaxCopies]int]*team
 

@@ -19,37 +19,43 @@ func (f *fleet) noteGrids() {
 	}
 }
 
-// kinOn returns, by node, what it adds to a score that the node has other shards of a lot's grids. It is nil for a lot in no grid.
-func (f *fleet) kinOn(l lot) map[*node]int64 {
+// noteKin sets each node's kin for a lot. The caller must call forgetKin.
+func (f *fleet) noteKin(l lot) {
 	if f.grids == nil {
-		return nil
+		return
 	}
-	var costs map[*node]int64
 	for _, s := range l.shards {
 		for _, g := range f.grids[s] {
-			if costs == nil {
-				costs = map[*node]int64{}
-			}
-			f.addKin(costs, l, g)
+			f.addKin(l, g)
 		}
 	}
-	return costs
+}
+
+func (f *fleet) forgetKin() {
+	for _, n := range f.withKin {
+		n.kin = 0
+	}
+	f.withKin = f.withKin[:0]
 }
 
 // addKin counts only the shards beyond a node's even part of a grid, so that a grid with more copies than there are nodes holds up no move.
-func (f *fleet) addKin(costs map[*node]int64, l lot, grid int) {
+func (f *fleet) addKin(l lot, grid int) {
 	shards := f.m.Grids[grid].Shards
 	even := (len(shards) - 1) * f.copies / max(f.staying, 1)
-	held := map[*node]int{}
+	first := len(f.withKin)
 	for _, s := range shards {
 		if slices.Contains(l.shards, int(s)) {
 			continue
 		}
 		for _, n := range f.placed[s] {
-			held[n]++
-			if held[n] > even {
-				costs[n] += f.percent(kinCost)
+			f.withKin = append(f.withKin, n)
+			n.ofGrid++
+			if n.ofGrid > even {
+				n.kin += f.percent(kinCost)
 			}
 		}
+	}
+	for _, n := range f.withKin[first:] {
+		n.ofGrid = 0
 	}
 }

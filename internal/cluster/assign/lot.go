@@ -14,8 +14,6 @@ type lot struct {
 	size   cluster.Size
 	// perZone is the most replicas that its next team may have in one zone. A move for balance need not spread them further than they are.
 	perZone int
-	// kin is set only while a team is sought for it.
-	kin map[*node]int64
 }
 
 func (f *fleet) alone(s int) lot {

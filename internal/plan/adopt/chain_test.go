@@ -54,6 +54,25 @@ func TestChainTakesVersionsInOrder(t *testing.T) {
 	}
 }
 
+func TestAMemberThatLacksSeveralLargeVersionsGetsDeltas(t *testing.T) {
+	first := grow(t, NewChain(plan.Empty()), "a", 1)
+	last := first
+	for i := range 10 {
+		last = extend(t, last, fmt.Sprint("a_metric_with_a_name_of_the_usual_length_", i), 5000)
+	}
+	u := last.Since(1)
+	size := 0
+	for _, raw := range u.Deltas {
+		size += len(raw)
+	}
+	if size <= maxDeltaBytes || last.Exceeds(1, size) || !last.Exceeds(1, size-1) {
+		t.Errorf("%d deltas of %d bytes", len(u.Deltas), size)
+	}
+	if got, err := first.Apply(u); err != nil || got.Head.Hash() != last.Head.Hash() {
+		t.Errorf("they lead to another plan: %v", err)
+	}
+}
+
 func TestChainRefusesForks(t *testing.T) {
 	trunk := grow(t, NewChain(plan.Empty()), "a", 2)
 	ours := grow(t, trunk, "ours", 1)

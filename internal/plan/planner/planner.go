@@ -175,20 +175,20 @@ func (pl *Planner) Round(wall time.Time, p *plan.Plan, f plan.Fleet) (plan.Delta
 			return r.finish()
 		}
 	}
+	if len(pl.commands) > 0 {
+		c, r := pl.commands[0], begin()
+		pl.commands = pl.commands[1:]
+		r.obey(c)
+		if r.changesAnything() || c.Op != OpAbandon { // For the others, somebody waits for a version.
+			return r.finish()
+		}
+	}
 	if pl.mayGoOnLocked(now, p, f) {
 		pl.wentOn = now
 		r := pl.newVersion(now, p, f)
 		r.delta.Time = wall.UnixMilli()
 		r.goOn()
 		if r.changesAnything() {
-			return r.finish()
-		}
-	}
-	if len(pl.commands) > 0 {
-		c, r := pl.commands[0], begin()
-		pl.commands = pl.commands[1:]
-		r.obey(c)
-		if r.changesAnything() || c.Op != OpAbandon { // For the others, somebody waits for a version.
 			return r.finish()
 		}
 	}

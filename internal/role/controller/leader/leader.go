@@ -62,6 +62,7 @@ type Leader struct {
 	lastAssign, lastFloor, lastHandOver time.Time
 	othersSought                        time.Time // when another controller last said that nodes reach it
 	mostDownAt                          time.Time // when the map last had most nodes down
+	assignments                         int
 	keeper                              assign.Timekeeper
 	nodesClock                          nodesClock
 

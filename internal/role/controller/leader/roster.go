@@ -19,6 +19,8 @@ const (
 	// listenFirst is how long a leader listens for a node itself before it acts on when the map says that it went down.
 	listenFirst = 10 * time.Second
 	maxDeparted = 4096
+	// membersPerTurn bounds the nodes that one assignment tries to balance.
+	membersPerTurn = 256
 	// deafAfter is longer than a node that is refused takes to try every controller that it knows.
 	deafAfter = 15 * time.Second
 
@@ -187,6 +189,8 @@ func (l *Leader) assignment(now time.Time, m *cluster.Map) func() {
 	l.followHeadway(now, m, min(now.Sub(l.lastAssign), stall))
 	l.lastAssign = now
 	r := l.reports(now, m)
+	l.assignments++
+	r.Turn = assign.Turn{Number: l.assignments, Parts: 1 + len(m.Members)/membersPerTurn}
 	keepEnough(m, r)
 	if len(m.Leaving)+len(r.Lost) > 0 {
 		for _, id := range assign.Unused(m) {
