@@ -117,14 +117,18 @@ type joinFlags struct {
 
 // nodeFlags are those that `up` passes on to its nodes.
 type nodeFlags struct {
-	DenseAfter duration `placeholder:"32d" help:"Pack samples densely once they are this old (default 32d). That saves about a fifth of their disk, but long ranges read them several times more slowly."`
+	DenseAfter  duration `placeholder:"32d" help:"Pack samples densely once they are this old (default 32d). That saves about a fifth of their disk, but long ranges read them several times more slowly."`
+	BucketCache size     `placeholder:"4GiB" help:"Disk for each node's cache of samples that are older than --local-retention (default 4GiB). With too little, long ranges read the bucket again and again."`
 }
 
-func (f nodeFlags) args() []string {
-	if f.DenseAfter == 0 {
-		return nil
+func (f nodeFlags) args() (args []string) {
+	if f.DenseAfter != 0 {
+		args = append(args, "--dense-after", f.DenseAfter.String())
 	}
-	return []string{"--dense-after", f.DenseAfter.String()}
+	if f.BucketCache != 0 {
+		args = append(args, "--bucket-cache", strconv.FormatInt(int64(f.BucketCache), 10))
+	}
+	return args
 }
 
 type nodeCmd struct {
@@ -146,6 +150,7 @@ func (cmd nodeCmd) Run(c console) error {
 	shell.Zone = cmd.Zone
 	cfg := node.Config{Config: shell, Controllers: addressTexts(cmd.Controllers), CheckpointEvery: cmd.TestCheckpointEvery, Breakpoints: cmd.TestBreakpoints}
 	cfg.DenseAfter = time.Duration(cmd.DenseAfter)
+	cfg.BucketCache = int64(cmd.BucketCache)
 	if cmd.TestBackfill != nil {
 		cfg.BackfillLimit = func() time.Duration { return time.Duration(*cmd.TestBackfill) }
 	}

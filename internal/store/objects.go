@@ -104,7 +104,7 @@ func (b shardObjects) copyRange(ctx context.Context, o Object, offset, length in
 			return err
 		}
 		length -= int64(n)
-		if errors.Is(err, io.EOF) { // A broken connection gives another error.
+		if err == io.EOF { //nolint:errorlint // A broken connection may wrap it.
 			err = fmt.Errorf("%w: it ends early", ErrDamagedObject)
 		}
 		if err != nil && length > 0 {

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store"
 )
 
 // damages takes the store's findings to the host. The scrub begins with the first shard that recovery opens, so it keeps
@@ -36,3 +37,11 @@ func (d *damages) connect(to func(cluster.ShardID, error)) {
 }
 
 func newDamages() *damages { return &damages{early: map[cluster.ShardID]error{}} }
+
+// objectNotices tells `status` of an object in the bucket that reads have found missing or damaged.
+func objectNotices(st *store.Store) []string {
+	if err := st.DamagedObject(); err != nil {
+		return []string{err.Error() + "; queries that need it are refused until it is put back"}
+	}
+	return nil
+}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,6 +35,8 @@ type Config struct {
 	Controllers []string
 	// DenseAfter is as in store.Options.
 	DenseAfter time.Duration
+	// BucketCache is store.Options.CacheBytes.
+	BucketCache int64
 	// BackfillLimit is nil except in tests of young summaries.
 	BackfillLimit func() time.Duration
 	// CheckpointEvery is 0 except in tests that need files soon.
@@ -98,7 +101,7 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 		Loads: shards.Loads, Troubles: shards.Troubles, Expiring: shards.Expiring,
 		Warm: warmth.warm, TakenOver: warmth.takenOver, Telemetry: reporter(p, keeper, budget.Upkeep),
 		Capacity: shards.Capacity, Waits: shards.Waits, Parts: widening.parts, Moves: widening.moves,
-		Notices: func() []string { return append(shards.Notices(), relief.notices()...) },
+		Notices: func() []string { return slices.Concat(shards.Notices(), relief.notices(), objectNotices(st)) },
 		Effort:  effort.report, CaughtUp: shards.CaughtUp, Commits: shards.Commits, Stranded: shards.Stranded, Spares: shards.Spares, DiskHangs: shards.DiskHangs,
 	})
 
@@ -136,7 +139,7 @@ func openShards(p *process.Process, agent *member.Agent, cfg Config) (*host.Host
 	damage := newDamages()
 	st, err := store.Open(filepath.Join(p.Dir, shardsDir), store.Options{
 		MaxMetadataBytes: p.Memory / 16, MaxExemplarBytes: p.Memory / 32, MaxMappings: maxMappings(),
-		Logger: p.Logger, Registerer: p.Registry, DenseAfter: cfg.DenseAfter,
+		Logger: p.Logger, Registerer: p.Registry, DenseAfter: cfg.DenseAfter, CacheBytes: cfg.BucketCache,
 		OnDamage: damage.report, Spare: func() int64 { return host.Spare(p.Dir) },
 	})
 	if err != nil {

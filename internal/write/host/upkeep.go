@@ -88,7 +88,7 @@ func (h *Host) checkpointDue(s *slot, b wal.Backlog) bool {
 			return true
 		}
 	}
-	return sh.Deleting() || sh.AwaitsPurge()
+	return sh.Deleting() || sh.AwaitsPurge() || sh.AwaitsOffload()
 }
 
 // scattered returns the shards that should checkpoint because late samples take too much memory. One for each series
