@@ -19,6 +19,7 @@ import (
 type Client struct {
 	T          testing.TB
 	URL, Token string
+	Tenant     string // for X-Scope-OrgID
 	HTTP       *http.Client
 	Acked      *Record
 }
@@ -33,6 +34,13 @@ func NewClient(t testing.TB, url string) Client {
 // At returns a client of another HOST:PORT.
 func (c Client) At(address string) Client {
 	c.URL = "http://" + address
+	return c
+}
+
+// Of returns a client that names a tenant.
+func (c Client) Of(tenant string) Client {
+	c.Tenant = tenant
+	c.Acked = &Record{}
 	return c
 }
 
@@ -51,6 +59,9 @@ func (c Client) Send(method, path, body string, header ...string) Reply {
 	}
 	for i := 0; i < len(header); i += 2 {
 		req.Header.Set(header[i], header[i+1])
+	}
+	if c.Tenant != "" {
+		req.Header.Set("X-Scope-OrgID", c.Tenant)
 	}
 	if c.Token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.Token)

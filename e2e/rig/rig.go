@@ -201,6 +201,9 @@ func Run(t testing.TB, args ...string) Output {
 // Run runs an operator's command against the client's gateway.
 func (c Client) Run(args ...string) Output {
 	c.T.Helper()
+	if c.Tenant != "" {
+		args = append(slices.Clip(args), "--tenant", c.Tenant)
+	}
 	return Run(c.T, slices.Concat(args, []string{"--url", c.URL, "--token", c.Token})...)
 }
 

@@ -305,7 +305,7 @@ func TestWriteStatuses(t *testing.T) {
 
 func TestTokensOpenOnlyTheirScopes(t *testing.T) {
 	s, _ := newServer(Config{
-		Scopes: Tokens{Read: {"r"}, Write: {"older", "w"}, Admin: {"a"}}.Scopes, Registerer: prometheus.NewRegistry(), Writer: routetest.New(1).Writer(t, route.Config{}),
+		Grants: Tokens{Read: {"r"}, Write: {"older", "w"}, Admin: {"a"}}.Keyring().Grants, Registerer: prometheus.NewRegistry(), Writer: routetest.New(1).Writer(t, route.Config{}),
 	})
 	for request, want := range map[string]string{ // with no token, a wrong one, r, w and a
 		"GET /-/healthy":               "200 200 200 200 200",
@@ -329,7 +329,7 @@ func TestTokensOpenOnlyTheirScopes(t *testing.T) {
 	}
 	denied := do(s, http.MethodPost, otlpPath, "", "Content-Type", "application/x-protobuf")
 	require.Equal(t, "401 application/x-protobuf", fmt.Sprint(denied.Code, " ", denied.Header().Get("Content-Type")), "OTLP has its own errors")
-	s, _ = newServer(Config{Scopes: Tokens{Read: {""}, Write: {"w"}}.Scopes})
+	s, _ = newServer(Config{Grants: Tokens{Read: {""}, Write: {"w"}}.Keyring().Grants})
 	require.Equal(t, 401, get(s, "query", "Authorization", "Bearer ").Code, "an unset token is not the empty one")
 }
 
@@ -370,7 +370,7 @@ func FuzzReadParameters(f *testing.F) {
 
 func FuzzHeaders(f *testing.F) {
 	f.Add("Bearer read", "gzip;q=0.5", "My%20board", "U__a_2e_b")
-	s, _ := newServer(Config{Scopes: Tokens{Read: {"read"}}.Scopes})
+	s, _ := newServer(Config{Grants: Tokens{Read: {"read"}}.Keyring().Grants})
 	f.Fuzz(func(t *testing.T, auth, encoding, dashboard, label string) {
 		require.True(t, utf8.ValidString(dashboardOf(http.Header{"X-Dashboard-Title": {dashboard}})))
 		acceptsGzip(encoding)

@@ -2,7 +2,6 @@ package api
 
 import (
 	"crypto/sha256"
-	"crypto/subtle"
 	"errors"
 	"fmt"
 	"net"
@@ -10,6 +9,8 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // Scope is the right that a route needs.
@@ -29,85 +30,126 @@ func (s Scope) String() string { return [...]string{"public", "read", "write", "
 // several, so that one can replace another while both work.
 type Tokens map[Scope][]string
 
-// ParseTokens reads lines of a scope's name and a token. Its errors quote nothing, since any word may be a secret.
+// A Grant is what one token opens.
+type Grant struct {
+	Scope Scope
+	// Tenant is the name of the only tenant that it opens. If it is empty, the token opens every tenant and the cluster's own routes.
+	Tenant string
+}
+
+// A Keyring has grants by the digests of their tokens, so the time of a look-up tells nothing of a token's bytes.
+type Keyring map[[sha256.Size]byte][]Grant
+
+// Keyring returns the grants of the tokens, which are bound to no tenant.
+func (t Tokens) Keyring() Keyring {
+	keys := Keyring{}
+	for scope, tokens := range t {
+		for _, token := range tokens {
+			keys.add(token, Grant{Scope: scope})
+		}
+	}
+	return keys
+}
+
+func (k Keyring) add(token string, g Grant) {
+	digest := sha256.Sum256([]byte(token))
+	k[digest] = append(k[digest], g)
+}
+
+// Grants returns those of a token.
+func (k Keyring) Grants(token string) []Grant {
+	if token == "" {
+		return nil
+	}
+	return slices.Clip(k[sha256.Sum256([]byte(token))])
+}
+
+// ParseTokens reads lines of a scope's name, a token and optionally tenants, such as "read 51d7a8 shop|billing".
+// Its errors quote nothing, since any word may be a secret.
 // A text of comments alone has no tokens. An empty one is an error, since that is how a file looks while it is replaced.
-func ParseTokens(text string) (Tokens, error) {
-	tokens := Tokens{}
+func ParseTokens(text string) (Keyring, error) {
+	keys := Keyring{}
 	for i, line := range strings.Split(text, "\n") {
 		words := strings.Fields(line)
 		if len(words) == 0 || strings.HasPrefix(words[0], "#") {
 			continue
 		}
 		scope := map[string]Scope{"read": Read, "write": Write, "admin": Admin}[words[0]]
-		if scope == Public || len(words) != 2 {
-			return nil, fmt.Errorf("line %d is not read, write or admin and then one token", i+1)
+		if scope == Public || len(words) < 2 || len(words) > 3 {
+			return nil, fmt.Errorf("line %d is not read, write or admin and then one token, and perhaps a tenant", i+1)
 		}
-		tokens[scope] = append(tokens[scope], words[1])
+		if len(words) == 2 {
+			keys.add(words[1], Grant{Scope: scope})
+			continue
+		}
+		for name := range strings.SplitSeq(words[2], "|") {
+			if tenant.CheckName(name) != nil {
+				return nil, fmt.Errorf("the third word of line %d is not a tenant's name", i+1)
+			}
+			keys.add(words[1], Grant{scope, name})
+		}
 	}
 	if strings.TrimSpace(text) == "" {
 		return nil, errors.New("it is empty")
 	}
-	return tokens, nil
-}
-
-// Scopes returns those that have the token. It compares digests, so its time tells nothing of a token's bytes.
-func (t Tokens) Scopes(token string) (scopes []Scope) {
-	got := sha256.Sum256([]byte(token))
-	for scope, held := range t {
-		for _, one := range held {
-			if want := sha256.Sum256([]byte(one)); subtle.ConstantTimeCompare(got[:], want[:]) == 1 && one != "" {
-				scopes = append(scopes, scope)
-			}
-		}
-	}
-	return scopes
+	return keys, nil
 }
 
 // guard decides who may use a route.
 type guard struct {
-	scopes        func(token string) []Scope
+	grants        func(token string) []Grant
 	defaultTenant func() string
 	origins       http.CrossOriginProtection
 }
 
-// admit reports whether r may go on. If not, it has answered.
-func (g *guard) admit(w http.ResponseWriter, r *http.Request, scope Scope) bool {
-	if !g.authorize(w, r, scope) {
-		return false
+// deny answers in the form of the route's own errors.
+func deny(w http.ResponseWriter, r *http.Request, f failure) {
+	if f.status == http.StatusUnauthorized {
+		w.Header().Set("WWW-Authenticate", `Basic realm="Tidemark", charset="UTF-8"`)
 	}
-	f, ok := g.checkTenant(r)
-	return ok || deny(w, r, f)
-}
-
-// deny answers in the form of the route's own errors, and returns false.
-func deny(w http.ResponseWriter, r *http.Request, f failure) bool {
 	if r.URL.Path == otlpPath {
 		sendOTLPFailure(w, r, f)
 	} else {
 		sendFailure(w, f)
 	}
-	return false
 }
 
-// authorize is admit for the request's origin and token.
-func (g *guard) authorize(w http.ResponseWriter, r *http.Request, scope Scope) bool {
-	forbid := func(why string) bool { return deny(w, r, failure{http.StatusForbidden, "forbidden", why}) }
+func forbidden(format string, args ...any) *failure {
+	return &failure{http.StatusForbidden, "forbidden", fmt.Sprintf(format, args...)}
+}
+
+// authorize checks the request's origin and token. It returns the names of the tenants that the token is bound to, if any.
+func (g *guard) authorize(r *http.Request, scope Scope) (boundTo []string, _ *failure) {
 	// The check lets every GET pass, but that of an admin route starts work too.
 	if scope >= Write && g.origins.Check(&http.Request{Method: http.MethodPost, Host: r.Host, Header: r.Header, URL: r.URL}) != nil {
-		return forbid("cross-site requests may not use this route")
+		return nil, forbidden("cross-site requests may not use this route")
 	}
 	if scope == Public {
-		return true
+		return nil, nil
 	}
-	if g.scopes == nil {
-		return scope == Read || !rebound(r) || forbid("without tokens, a browser must address this route by IP address or as localhost")
+	if g.grants == nil {
+		if scope != Read && rebound(r) {
+			return nil, forbidden("without tokens, a browser must address this route by IP address or as localhost")
+		}
+		return nil, nil
 	}
-	held := g.scopes(tokenOf(r))
+	held := g.grants(tokenOf(r))
 	if len(held) == 0 {
-		w.Header().Set("WWW-Authenticate", `Basic realm="Tidemark", charset="UTF-8"`)
-		return deny(w, r, failure{http.StatusUnauthorized, "unauthorized", "send the " + scope.String() + " token, as a bearer token or as the password of basic auth"})
+		return nil, &failure{http.StatusUnauthorized, "unauthorized", "send the " + scope.String() + " token, as a bearer token or as the password of basic auth"}
 	}
-	return slices.Contains(held, scope) || slices.Contains(held, Admin) || forbid("this route needs the "+scope.String()+" token")
+	for _, grant := range held {
+		if grant.Scope != scope && grant.Scope != Admin {
+			continue
+		}
+		if grant.Tenant == "" {
+			return nil, nil
+		}
+		boundTo = append(boundTo, grant.Tenant)
+	}
+	if boundTo == nil {
+		return nil, forbidden("this route needs the %s token", scope)
+	}
+	return boundTo, nil
 }
 
 func tokenOf(r *http.Request) string {

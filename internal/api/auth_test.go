@@ -22,6 +22,7 @@ func TestAnotherSitesPageCannotUseAnAdminRoute(t *testing.T) {
 		r := httptest.NewRequest(c.method, "http://"+c.host+"/api/v1/admin/backup", nil)
 		r.Header.Set("Origin", c.origin)
 		r.Header.Set("Sec-Fetch-Site", c.site)
-		require.Equal(t, c.admitted, new(guard).admit(httptest.NewRecorder(), r, Admin), name)
+		_, refused := new(guard).admit(r, Admin, wholeCluster)
+		require.Equal(t, c.admitted, refused == nil, name)
 	}
 }

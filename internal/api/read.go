@@ -51,8 +51,8 @@ func (s *Server) mountReads() {
 func (s *Server) mountRead(name string, h readHandler) {
 	isQuery := name == "query" || name == "query_range"
 	handler := s.measured(name, s.leavingFiles(isQuery, func(w http.ResponseWriter, r *http.Request) int { return s.serveRead(h, isQuery, w, r) }))
-	s.Mount("GET /api/v1/"+name, Read, handler)
-	s.Mount("POST /api/v1/"+name, Read, handler)
+	s.MountForTenant("GET /api/v1/"+name, Read, handler)
+	s.MountForTenant("POST /api/v1/"+name, Read, handler)
 }
 
 // MountList adds a read under /api/v1/, whose data goes in Prometheus' envelope.

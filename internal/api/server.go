@@ -1,7 +1,7 @@
 // Package api is Tidemark's HTTP surface: Prometheus' query API, remote write and
 // OTLP, and the health, metrics and profiling routes of every role.
 //
-// Every route has a Scope, checked before its handler runs. Errors of package
+// Every route has a Scope and an audience, checked before its handler runs. Errors of package
 // fault become status codes here, and every 503 carries a retry hint both in
 // Retry-After and in its text. docs/api.md is the reference.
 package api
@@ -61,9 +61,9 @@ type Config struct {
 	Running *running.Table
 	// Ready decides /-/ready. If it is nil, that always passes.
 	Ready func(context.Context) error
-	// Scopes returns those that a token opens. If it is nil, every route is open.
-	Scopes func(token string) []Scope
-	// DefaultTenant returns the one tenant that a request may name, or "" while that is not known. By default it never is.
+	// Grants returns what a token opens. If it is nil, every route is open.
+	Grants func(token string) []Grant
+	// DefaultTenant returns the name of the default tenant, or "" while that is not known. By default it never is.
 	DefaultTenant func() string
 	// Version and Revision are Tidemark's own, for the build information.
 	Version, Revision string
@@ -112,7 +112,7 @@ func New(cfg Config) *Server {
 		cfg.Gatherer, _ = cfg.Registerer.(prometheus.Gatherer)
 	}
 	s := &Server{
-		cfg: cfg, mux: http.NewServeMux(), guard: &guard{scopes: cfg.Scopes, defaultTenant: cfg.DefaultTenant}, parser: parser.NewParser(parser.Options{}),
+		cfg: cfg, mux: http.NewServeMux(), guard: &guard{grants: cfg.Grants, defaultTenant: cfg.DefaultTenant}, parser: parser.NewParser(parser.Options{}),
 		slowLog: newSampledLog(cfg.Logger), writeLog: newSampledLog(cfg.Logger),
 		requests: promauto.With(cfg.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "tidemark_http_requests_total", Help: "Reads and writes answered.",
@@ -160,14 +160,32 @@ func (s *Server) HTTPServer() *http.Server {
 
 // Mount adds a route, with a pattern of http.ServeMux. One that changes state must
 // not accept GET, since only other methods are guarded against cross-site requests.
+//
+// The route is about the whole cluster. No tenant's token opens it, and its requests have no tenant.Scope.
 func (s *Server) Mount(pattern string, scope Scope, h http.Handler) {
+	s.mount(pattern, scope, wholeCluster, h)
+}
+
+// MountForTenant adds a route that tenants may use. Its handler must keep to tenant.Of its context.
+func (s *Server) MountForTenant(pattern string, scope Scope, h http.Handler) {
+	s.mount(pattern, scope, anyTenant, h)
+}
+
+// MountAboutTenant is MountForTenant for a route that no tenant's token opens.
+func (s *Server) MountAboutTenant(pattern string, scope Scope, h http.Handler) {
+	s.mount(pattern, scope, operatorForTenant, h)
+}
+
+func (s *Server) mount(pattern string, scope Scope, serves audience, h http.Handler) {
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		closes := s.usesOver(4) && w.Header().Get("Connection") == "" // A process that is stopping has said so already.
 		if closes {
 			w.Header().Set("Connection", "close")
 		}
-		if !s.guard.admit(w, r, scope) {
+		r, refused := s.guard.admit(r, scope, serves)
+		if refused != nil {
+			deny(w, r, *refused)
 			return
 		}
 		if closes && scope == Write {

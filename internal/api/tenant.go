@@ -1,33 +1,98 @@
 package api
 
 import (
-	"fmt"
 	"net/http"
+	"net/url"
+	"slices"
 	"strings"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/tenant"
 )
 
-// tenantHeader is X-Scope-OrgID as net/http spells it.
-const tenantHeader = "X-Scope-Orgid"
+const (
+	// TenantHeader is X-Scope-OrgID as net/http spells it.
+	TenantHeader = "X-Scope-Orgid"
+	// AllTenants, in the URL of a request that names no tenant, asks for as many tenants as its token opens.
+	AllTenants = "all_tenants=true"
+)
 
-// checkTenant turns away a request that names any tenant but the default one. Taking it would merge two tenants' series.
-//
-// The status is 403, since a write that gets 400 keeps its valid samples.
-func (g *guard) checkTenant(r *http.Request) (f failure, ok bool) {
-	for _, value := range r.Header[tenantHeader] {
-		if value == "" { // as a template leaves the setting out
-			continue
-		}
-		tenant := g.defaultTenant()
-		if tenant == "" {
-			return refusal("unavailable", "X-Scope-OrgID cannot be checked before this process has joined the cluster"), false
-		}
-		for name := range strings.SplitSeq(value, "|") {
-			if name != tenant {
-				return failure{http.StatusForbidden, "forbidden", fmt.Sprintf(
-					"X-Scope-OrgID names the tenant %.200q, but this cluster has only the tenant %q; send that or no header, or rename it with the controllers' --default-tenant",
-					name, tenant)}, false
-			}
+// An audience is whom a route serves.
+type audience int
+
+const (
+	wholeCluster      audience = iota // operators, about all tenants or none
+	anyTenant                         // each tenant, about what is its own
+	operatorForTenant                 // operators, about some tenant
+)
+
+// admit returns the request as the handler is to see it, or why it is refused.
+func (g *guard) admit(r *http.Request, scope Scope, serves audience) (*http.Request, *failure) {
+	boundTo, refused := g.authorize(r, scope)
+	if refused != nil || scope == Public {
+		return r, refused
+	}
+	if boundTo != nil && serves != anyTenant {
+		return r, forbidden("this route is for the cluster's operators, and this token is a tenant's")
+	}
+	names, err := namedTenants(r.Header)
+	if err != nil {
+		return r, new(classify(err))
+	}
+	for _, name := range names {
+		if boundTo != nil && !slices.Contains(boundTo, name) {
+			return r, forbidden("this token does not open the tenant %q, which X-Scope-OrgID names", name)
 		}
 	}
-	return failure{}, true
+	if names == nil {
+		names = boundTo
+	}
+	tenants, err := g.scopeOf(names, r.URL)
+	if err != nil {
+		return r, new(classify(err))
+	}
+	if serves != wholeCluster {
+		return r.WithContext(tenant.With(r.Context(), tenants)), nil
+	}
+	if names != nil && tenants != tenant.Default.Scope() { // A proxy may have set the header, to confine its client.
+		return r, forbidden("this route is about the whole cluster, so X-Scope-OrgID may name only the default tenant")
+	}
+	return r, nil
+}
+
+// namedTenants returns nil if the header is missing, or empty as a template leaves it.
+func namedTenants(h http.Header) (names []string, _ error) {
+	values := slices.Compact(slices.Clone(h[TenantHeader]))
+	if len(values) > 1 { // A proxy may have added its own to a client's.
+		return nil, fault.Invalid("send X-Scope-OrgID only once")
+	}
+	if len(values) == 0 || values[0] == "" {
+		return nil, nil
+	}
+	names = strings.SplitN(values[0], "|", tenant.MaxSeveral+1)
+	for _, name := range names[:min(len(names), tenant.MaxSeveral)] {
+		if err := tenant.CheckName(name); err != nil {
+			return nil, fault.Invalid("X-Scope-OrgID: %w", err)
+		}
+	}
+	return names, nil
+}
+
+func (g *guard) scopeOf(names []string, u *url.URL) (tenant.Scope, error) {
+	if names == nil {
+		for parameter := range strings.SplitSeq(u.RawQuery, "&") {
+			if parameter == AllTenants {
+				return tenant.All, nil
+			}
+		}
+		return tenant.Default.Scope(), nil
+	}
+	if len(names) > tenant.MaxSeveral {
+		return "", fault.Invalid("a request can be for at most %d tenants: name them in X-Scope-OrgID", tenant.MaxSeveral)
+	}
+	defaultName := g.defaultTenant()
+	if defaultName == "" {
+		return "", fault.Refused("a tenant in X-Scope-OrgID or of a token cannot be found before this process has joined the cluster")
+	}
+	return tenant.ScopeOf(names, defaultName), nil
 }

@@ -1,45 +1,86 @@
 package api
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/tenant"
 )
 
-func TestNoRouteIgnoresTheTenantHeader(t *testing.T) {
-	for name, c := range map[string]struct {
-		tenant string
-		header []string
-		want   int
+func TestWhichTenantARequestGets(t *testing.T) {
+	keys, err := ParseTokens("admin root\nadmin shop shop\nadmin two shop|ops\nadmin main ops\nread mixed\nadmin mixed shop")
+	require.NoError(t, err)
+	// Each outcome is a status, or the scope that the handler has.
+	for _, c := range []struct {
+		token, header, query          string
+		forTenant, aboutTenant, whole string
 	}{
-		"no header":            {"ops", nil, http.StatusOK},
-		"an empty one":         {"ops", []string{""}, http.StatusOK},
-		"the default tenant":   {"ops", []string{"ops"}, http.StatusOK},
-		"another":              {"ops", []string{"billing"}, http.StatusForbidden},
-		"another case":         {"ops", []string{"Ops"}, http.StatusForbidden},
-		"two in one value":     {"ops", []string{"ops|billing"}, http.StatusForbidden},
-		"two headers":          {"ops", []string{"ops", "billing"}, http.StatusForbidden},
-		"before joining":       {"", []string{"ops"}, http.StatusServiceUnavailable},
-		"none, before joining": {"", nil, http.StatusOK},
+		{"root", "-", "", "", "", "none"},
+		{"root", "", "", "", "", "none"},
+		{"root", "ops", "", "", "", "none"},
+		{"root", "Ops", "", "Ops", "Ops", "403"},
+		{"root", "shop|ops", "", "=ops|shop", "=ops|shop", "403"},
+		{"root", "-", "x=1&all_tenants=true", "/", "/", "none"},
+		{"root", "ops", "all_tenants=true", "", "", "none"},
+		{"root", "shop", "all_tenants=true", "shop", "shop", "403"},
+		{"root", "../b", "", "400", "400", "400"},
+		{"root", "/", "", "400", "400", "400"},
+		{"root", "shop|", "", "400", "400", "400"},
+		{"root", "shop|=ops", "", "400", "400", "400"},
+		{"root", "ops,shop", "", "400", "400", "400"},
+		{"root", strings.Repeat("a|", 100) + "/", "", "400", "400", "400"},
+		{"shop", "-", "", "shop", "403", "403"},
+		{"shop", "-", "all_tenants=true", "shop", "403", "403"},
+		{"shop", "shop", "", "shop", "403", "403"},
+		{"shop", "ops", "", "403", "403", "403"},
+		{"shop", "shop|billing", "", "403", "403", "403"},
+		{"main", "-", "all_tenants=true", "", "403", "403"},
+		{"two", "-", "", "=ops|shop", "403", "403"},
+		{"two", "shop", "", "shop", "403", "403"},
+		{"mixed", "ops", "", "403", "403", "403"},
 	} {
-		for _, scope := range []Scope{Public, Read, Write, Admin} {
-			s := New(Config{DefaultTenant: func() string { return c.tenant }})
-			served := false
-			s.Mount("POST /route", scope, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { served = true }))
-			r := httptest.NewRequest(http.MethodPost, "/route", nil)
-			for _, value := range c.header {
-				r.Header.Add("X-Scope-OrgID", value)
+		s := New(Config{Grants: keys.Grants, DefaultTenant: func() string { return "ops" }})
+		handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			scope, err := tenant.Of(r.Context())
+			if err != nil {
+				scope = "none"
+			}
+			fmt.Fprint(w, scope)
+		})
+		s.MountForTenant("POST /for", Admin, handler)
+		s.MountAboutTenant("POST /about", Admin, handler)
+		s.Mount("POST /whole", Admin, handler)
+		for path, want := range map[string]string{"/for": c.forTenant, "/about": c.aboutTenant, "/whole": c.whole} {
+			r := httptest.NewRequest(http.MethodPost, path+"?"+c.query, nil)
+			r.Header.Set("Authorization", "Bearer "+c.token)
+			if c.header != "-" {
+				r.Header[TenantHeader] = strings.Split(c.header, ",")
 			}
 			w := httptest.NewRecorder()
 			s.ServeHTTP(w, r)
-
-			require.Equal(t, c.want, w.Code, "%s, on a %s route", name, scope)
-			require.Equal(t, c.want == http.StatusOK, served, name)
-			if !served {
-				require.Contains(t, w.Body.String(), "X-Scope-OrgID", name)
+			got := w.Body.String()
+			if w.Code != http.StatusOK {
+				got = strconv.Itoa(w.Code)
 			}
+			require.Equal(t, want, got, "%+v on %s", c, path)
 		}
+	}
+}
+
+func TestATenantsNameWaitsForTheCluster(t *testing.T) {
+	s := New(Config{})
+	s.MountForTenant("GET /route", Read, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	for header, want := range map[string]int{"": http.StatusOK, "ops": http.StatusServiceUnavailable} {
+		r := httptest.NewRequest(http.MethodGet, "/route", nil)
+		r.Header.Set(TenantHeader, header)
+		w := httptest.NewRecorder()
+		s.ServeHTTP(w, r)
+		require.Equal(t, want, w.Code)
 	}
 }

@@ -24,8 +24,8 @@ func (s *Server) mountWrites() {
 	if s.cfg.Registerer != nil {
 		s.cfg.Registerer.MustRegister(s.otlp.Suspects())
 	}
-	s.Mount("POST /api/v1/write", Write, s.measured("write", s.remoteWrite))
-	s.Mount("POST "+otlpPath, Write, s.measured("otlp", s.otlpWrite))
+	s.MountForTenant("POST /api/v1/write", Write, s.measured("write", s.remoteWrite))
+	s.MountForTenant("POST "+otlpPath, Write, s.measured("otlp", s.otlpWrite))
 }
 
 // Notices says what senders do wrong, for the cluster's status. The Server must have a Writer.

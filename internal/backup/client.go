@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/backup/export"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/write/route"
@@ -38,6 +39,9 @@ type Job struct {
 
 	// Progress may be read while the job runs.
 	Progress Progress
+
+	// allTenants asks for as many tenants as the token opens, unless Client names one.
+	allTenants bool
 }
 
 // Progress is how far a Job has come.
@@ -84,6 +88,9 @@ func (j *Job) once(ctx context.Context, path, contentType string, body []byte) (
 	if contentType != "" {
 		req.Method = http.MethodPost
 		req.Header = http.Header{"Content-Type": {contentType}, "Content-Encoding": {"snappy"}}
+	}
+	if j.allTenants {
+		req.URL.RawQuery = strings.TrimPrefix(req.URL.RawQuery+"&"+api.AllTenants, "&")
 	}
 	if j.Token != "" {
 		req.Header.Set("Authorization", "Bearer "+j.Token)

@@ -16,6 +16,7 @@ import (
 // Restore loads what the backup in dir holds in span. It writes nothing if any of that is past retention. A part that is
 // missing or damaged is left out, and named in the error once all the others are stored.
 func (j *Job) Restore(ctx context.Context, dir string, span Span) (Loaded, error) {
+	j.allTenants = true
 	m, err := Open(dir)
 	if err != nil {
 		m = salvage(ctx, dir)

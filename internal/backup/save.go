@@ -27,6 +27,7 @@ const lockFile, lostAndFound = "lock", "lost+found"
 
 // Save makes a backup in dir, which must be new, empty, or an unfinished backup of the same cluster.
 func (j *Job) Save(ctx context.Context, dir string) (*Manifest, error) {
+	j.allTenants = true
 	d, err := describeGrids(ctx, j.once)
 	if err != nil {
 		return nil, err

@@ -46,7 +46,7 @@ func oneTenant(blocks []Block, given map[string]string) error {
 		tenant := b.Thanos.Labels[tenantLabel]
 		first = cmp.Or(first, tenant)
 		if tenant != "" && tenant != first {
-			return fault.Invalid("nothing was written: the blocks are of the tenants %q and %q. Import each with a --label of its own, "+
+			return fault.Invalid("nothing was written: the blocks are of the tenants %q and %q. Import each with a --tenant or a --label of its own, "+
 				"or give --label %s= to merge them", first, tenant, tenantLabel)
 		}
 	}

@@ -16,15 +16,17 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/fault"
 )
 
 // remote is the flags of every command that talks to a gateway.
 type remote struct {
-	URL   string               `default:"http://127.0.0.1:9290" help:"A gateway."`
-	Token string               `help:"The read token; or the admin token, to back up or to change something."`
-	TLSCA kong.FileContentFlag `name:"tls-ca" placeholder:"FILE" help:"Trust the PEM certificates in this file, and not the system's."`
-	JSON  bool                 `help:"Print JSON instead of text."`
+	URL    string               `default:"http://127.0.0.1:9290" help:"A gateway."`
+	Token  string               `help:"The read token; or the admin token, to back up or to change something."`
+	TLSCA  kong.FileContentFlag `name:"tls-ca" placeholder:"FILE" help:"Trust the PEM certificates in this file, and not the system's."`
+	Tenant string               `placeholder:"NAME" help:"The tenant, or a|b to read several. By default lists and backups have all that the token opens, and the rest is for the token's tenant or the default one."`
+	JSON   bool                 `help:"Print JSON instead of text."`
 
 	onHeader func(http.Header) // if set, fetch shows it the reply's
 	timeout  time.Duration     // requestTimeout by default
@@ -48,14 +50,28 @@ func (r remote) client() (*http.Client, error) {
 			return nil, fault.Invalid("--tls-ca holds no PEM certificate")
 		}
 	}
-	return &http.Client{Timeout: cmp.Or(r.timeout, requestTimeout), Transport: transport}, nil
+	return &http.Client{Timeout: cmp.Or(r.timeout, requestTimeout), Transport: tenantTransport{transport, r.Tenant}}, nil
+}
+
+// tenantTransport names a tenant in every request, unless that is empty.
+type tenantTransport struct {
+	*http.Transport
+	name string
+}
+
+func (t tenantTransport) RoundTrip(req *http.Request) (*http.Response, error) {
+	if t.name != "" {
+		req = req.Clone(req.Context())
+		req.Header.Set(api.TenantHeader, t.name)
+	}
+	return t.Transport.RoundTrip(req)
 }
 
 // do sends a form and returns a 2xx reply for the caller to close. Any other becomes an error of a fitting kind.
 func (r remote) do(c console, method, path string, form url.Values) (*http.Response, error) {
 	const formType = "application/x-www-form-urlencoded"
-	if method == http.MethodGet {
-		return r.send(c, method, path+"?"+form.Encode(), formType, "")
+	if method == http.MethodGet { // These are the lists.
+		return r.send(c, method, path+"?"+api.AllTenants+"&"+form.Encode(), formType, "")
 	}
 	return r.send(c, method, path, formType, form.Encode())
 }

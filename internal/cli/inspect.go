@@ -12,8 +12,10 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/common/model"
 
+	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/inspect/cardinality"
 	"harborline.example/tidemark/internal/inspect/running"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 type cardinalityCmd struct {
@@ -93,9 +95,9 @@ func secondsText(s float64) string { return fmt.Sprintf("%.2fs", s) }
 
 func askerOf(q running.Query) string {
 	if q.Rule {
-		return cmp.Or(q.Dashboard, "a rule at "+q.Client)
+		q.Client = "a rule at " + q.Client
 	}
-	return cmp.Or(q.Dashboard, q.Client)
+	return tenant.ID(q.Tenants).Mark(cmp.Or(q.Dashboard, q.Client))
 }
 
 func rangeOf(q running.Query) string {
@@ -114,7 +116,7 @@ type queriesCancelCmd struct {
 
 func (cmd queriesCancelCmd) Run(c console, parent *queriesCmd) error {
 	var q running.Query
-	return parent.show(c, http.MethodPost, "/api/v1/admin/queries/cancel", url.Values{"id": {cmd.ID}}, &q, func(s *sheet) {
+	return parent.show(c, http.MethodPost, "/api/v1/admin/queries/cancel?"+api.AllTenants, url.Values{"id": {cmd.ID}}, &q, func(s *sheet) {
 		s.line("Stopped after %s on %s: %s", secondsText(q.Seconds), q.Gateway, q.Text)
 	})
 }

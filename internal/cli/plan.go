@@ -84,7 +84,7 @@ func printPlan(s *sheet, rep planner.Report) {
 			state = "pinned"
 		}
 		s.row(sum.ID, state, sum.SinceVersion, fmt.Sprintf("%s %.0f%%", sum.Coverage.State, 100*sum.Coverage.Fraction), bytesText(sum.Bytes),
-			fmt.Sprintf("%.2f", 1000*sum.Cores), sum.Hits, humanize.SIWithDigits(sum.Saves, 1, ""), sum.WindowText, sum.Expr)
+			fmt.Sprintf("%.2f", 1000*sum.Cores), sum.Hits, humanize.SIWithDigits(sum.Saves, 1, ""), sum.WindowText, sum.Tenant.Mark(sum.Expr))
 	}
 	if more := rep.Found - len(rep.Summaries); more > 0 {
 		s.line("and %d more (--limit 0 shows all)", more)

@@ -24,7 +24,7 @@ type clusterFlags struct {
 	Shards        count     `placeholder:"1024" help:"Shards of a new cluster, a power of two (default 1024, or more with over 400 --nodes). It cannot change later, and should be at least the most nodes that there will be."`
 	Spread        count     `placeholder:"8" help:"Shards that a metric begins on in a new cluster (default 8), doubled for a histogram's buckets. A large metric can be widened later."`
 	AutoWiden     bool      `default:"true" negatable:"" help:"Move a metric to more shards by itself once it is too large or too hot for its own (the default). Otherwise status names such metrics, and the widen command moves them."`
-	DefaultTenant string    `placeholder:"NAME" help:"The name of the cluster's one tenant: as last time, or anonymous. A request whose X-Scope-OrgID names another is refused."`
+	DefaultTenant string    `placeholder:"NAME" help:"The tenant of requests that name none, and of older releases' data: as last time, or anonymous."`
 }
 
 func (f clusterFlags) layout(nodes int) placement.Layout {

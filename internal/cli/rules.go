@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidemark/internal/rules/alert"
 	"harborline.example/tidemark/internal/rules/ruleapi"
 	"harborline.example/tidemark/internal/rules/ruleset"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 const yamlType = "application/yaml"
@@ -123,6 +124,7 @@ func (rulesListCmd) Run(c console, parent *rulesCmd) error {
 		var failures, alerts [][]any
 		s.row("NAMESPACE", "GROUP", "RULES", "FAILING", "FIRING", "EVERY", "LAST RUN", "TOOK", "GATEWAY")
 		for _, g := range reply.Data.Groups {
+			g.File = tenant.ID(g.Tenant).Mark(g.File)
 			failing, firing := 0, 0
 			for _, r := range g.Rules {
 				if r.LastError != "" {

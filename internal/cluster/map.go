@@ -77,7 +77,7 @@ type Map struct {
 	// Led is for how many milliseconds leaders had listened to the fleet when they made this map.
 	Led int64 `json:"led,omitempty"`
 	Keeping
-	// DefaultTenant is the one tenant that a request may name.
+	// DefaultTenant is the name of the tenant of requests that name none.
 	DefaultTenant string `json:"default_tenant,omitempty"`
 	Levels
 	// Leaving lists the members being decommissioned, up or not. Departed lists the latest of those that are gone,

@@ -105,8 +105,8 @@ func (sh *Shard) vitals(slot uint32) Vitals {
 	return v
 }
 
-// EachRetired visits the series that have retired although they have a sample after since, each once.
-func (sh *Shard) EachRetired(since int64, visit func(Vitals)) error {
+// EachRetired visits the matching series that have retired although they have a sample after since, each once.
+func (sh *Shard) EachRetired(ms []*labels.Matcher, since int64, visit func(Vitals)) error {
 	lives := map[segment.Key]Vitals{}
 	note := func(e segment.Entry) {
 		v, ok := lives[e.Key]
@@ -118,10 +118,10 @@ func (sh *Shard) EachRetired(since int64, visit func(Vitals)) error {
 		lives[e.Key] = v
 	}
 	files, mint, err := sh.selectMemory(since+1, math.MaxInt64, func(mint int64) {
-		sh.eachRetireeIn(nil, mint, math.MaxInt64, func(r *retiree) { note(r.entry()) })
+		sh.eachRetireeIn(ms, mint, math.MaxInt64, func(r *retiree) { note(r.entry()) })
 	})
 	for i := 0; i < len(files) && err == nil; i++ {
-		err = files[i].wrap(files[i].Select(nil, mint, math.MaxInt64, note))
+		err = files[i].wrap(files[i].Select(ms, mint, math.MaxInt64, note))
 	}
 	for _, v := range lives {
 		if !sh.IsLive(v.Labels) {

@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // collided is the ref of a series whose key another has. Its samples are refused.
@@ -105,8 +106,10 @@ func (sh *Shard) enliven(r *retiree, seriesSlot, salt uint32) (slot uint32) {
 		r.traits |= isWatched | livedBefore
 	}
 	slot = sh.live.add(r)
-	if sh.nameless.index != nil {
-		sh.nameless.index.Add(slot)
+	if len(sh.nameless.indexes) > 0 {
+		if all := sh.nameless.indexes[tenant.OfSeries(r.lset)]; all != nil {
+			all.Add(slot)
+		}
 	}
 	if r.choice != nil {
 		c := newChoice(&r.series, r.choice.turns.Forget(sh.replicas.outdated[r.key.Metric()]))

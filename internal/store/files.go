@@ -36,8 +36,9 @@ type file struct {
 	// It holds nothing but what entries wrote whose indexes are above after, and up to index.
 	after, index uint64
 
-	strips stripIndex
-	object atomic.Pointer[Object] // nil until a snapshot has hashed the file
+	strips  stripIndex
+	tenancy atomic.Uint32          // see hasOnlyDefault
+	object  atomic.Pointer[Object] // nil until a snapshot has hashed the file
 
 	// These are for a remote file.
 	source *partSource

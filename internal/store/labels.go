@@ -194,7 +194,7 @@ func (l *Listing) addCatalogs(files []*file, ms []*labels.Matcher, in segment.Ra
 		if err := l.pause(); err != nil {
 			return err
 		}
-		complete, err := f.Values(label, ms, in, func(text string) { l.put(l.found, text) })
+		complete, err := f.valuesOfTenant(label, ms, in, func(text string) { l.put(l.found, text) })
 		if err != nil {
 			return f.wrap(err)
 		}

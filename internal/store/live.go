@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidemark/internal/store/index"
 	"harborline.example/tidemark/internal/store/labelpool"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -62,7 +63,8 @@ type identity struct {
 type metric struct {
 	index.Metric // in order of birth
 	name         string
-	typed        bool // its series may differ in name, type or unit
+	ofTenant     *metric // the next in liveSet.byTenant
+	typed        bool    // its series may differ in name, type or unit
 }
 
 // liveSet holds the live series by slot, key and metric. A new series takes the lowest free slot, so that refs follow
@@ -77,9 +79,10 @@ type liveSet struct {
 	taken      int      // no slot below this is free
 	byKey      []uint32 // open addressing; holds slot+1; at most half full
 
-	metrics []*metric
-	byName  map[string]uint32
-	writes  change.Writes // numbers the metrics as metrics does
+	metrics  []*metric
+	byName   map[string]uint32
+	byTenant map[tenant.ID]*metric // the first of a linked list
+	writes   change.Writes         // numbers the metrics as metrics does
 }
 
 // at and identityAt take a slot that is not free.
@@ -241,6 +244,7 @@ func (l *liveSet) join(slot uint32) {
 		}
 		i, name = uint32(len(l.metrics)), strings.Clone(name)
 		l.byName[name], l.metrics = i, append(l.metrics, &metric{name: name})
+		l.linkToTenant(l.metrics[i])
 		l.writes.AddMetric()
 	}
 	m := l.metrics[i]
@@ -270,6 +274,7 @@ func (l *liveSet) tidy() {
 	gone := func(slot uint32) bool { return l.places[slot] == 0 }
 	old := l.metrics
 	l.metrics = nil
+	l.byTenant = nil
 	l.byName = map[string]uint32{}
 	for _, m := range old {
 		m.Remove(gone)
@@ -280,6 +285,7 @@ func (l *liveSet) tidy() {
 			l.at(slot).metric = uint32(len(l.metrics))
 		}
 		l.byName[m.name], l.metrics = uint32(len(l.metrics)), append(l.metrics, m)
+		l.linkToTenant(m)
 	}
 	l.writes.Unlist(gone)
 	l.writes.Keep(func(i int) bool { return len(old[i].Slots) > 0 })
@@ -322,6 +328,8 @@ func (l *liveSet) eachMetric(ms []*labels.Matcher, visit func(m *metric, rest []
 			return
 		}
 		candidates = l.metrics[i : i+1]
+	} else if id, ok := tenant.Within(ms); ok {
+		candidates = l.metricsOf(id)
 	}
 	rest := slices.DeleteFunc(slices.Clone(ms), onName)
 	for _, m := range candidates {

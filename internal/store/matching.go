@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/pattern"
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // Writes wait while a selector is matched under the shard's lock, and a regular expression can take any time. So only those
@@ -32,7 +33,7 @@ var ErrUnfinished = errors.New("the selection is not finished")
 // divide returns the matchers that may run under the lock, and the rest.
 func (sh *Shard) divide(ms []*labels.Matcher) (quick, rest []*labels.Matcher) {
 	ms, rest = divideForStreams(ms)
-	if len(ms) <= quickMatchers && !slices.ContainsFunc(ms, func(m *labels.Matcher) bool { return pattern.IsRegexp(m.Type) }) {
+	if len(ms) <= quickMatchers && !slices.ContainsFunc(ms, isPattern) {
 		return ms, rest
 	}
 	type priced struct {
@@ -41,7 +42,10 @@ func (sh *Shard) divide(ms []*labels.Matcher) (quick, rest []*labels.Matcher) {
 	}
 	all := make([]priced, len(ms))
 	for i, m := range ms {
-		all[i] = priced{m, pattern.OfMatcher(m)}
+		all[i].Matcher = m
+		if isPattern(m) {
+			all[i].Cost = pattern.OfMatcher(m)
+		}
 	}
 	// Those on the name come first, since they say whose values the others meet.
 	rank := func(p priced) int {
@@ -66,6 +70,12 @@ func (sh *Shard) divide(ms []*labels.Matcher) (quick, rest []*labels.Matcher) {
 		}
 	}
 	return quick, rest
+}
+
+// isPattern reports whether a matcher runs a regular expression. A tenant's boundary only compares a prefix.
+func isPattern(m *labels.Matcher) bool {
+	_, isBoundary := tenant.BoundaryOf(m)
+	return pattern.IsRegexp(m.Type) && !isBoundary
 }
 
 // valuesOf returns how many values of a label a matcher may meet in memory beside some others, and their length. The caller holds mu.

@@ -112,7 +112,7 @@ func (sh *Shard) cull(series []uint32) {
 		}
 	}
 	sh.culls++
-	sh.nameless.index = nil
+	sh.nameless.indexes = nil
 	sh.retireAll(slots)
 }
 

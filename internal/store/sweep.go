@@ -130,7 +130,7 @@ func (sh *Shard) upkeep(u *batch.Upkeep) {
 		sh.floor = u.Floor
 	}
 	sh.floor = max(sh.floor, u.Floor)
-	sh.nameless.index = nil
+	sh.nameless.indexes = nil
 	sh.listing = max(sh.listing, u.Listing)
 	sh.releaseHeld(u.Releases)
 	if u.Sweep == sh.sweeps+1 {
@@ -207,7 +207,7 @@ func (sh *Shard) retireAll(slots []uint32) {
 	}
 	*sh.departures = departures{gone, new(departures)}
 	sh.departures = sh.departures.next
-	sh.nameless.index = nil
+	sh.nameless.indexes = nil
 	sh.live.tidy()
 	if erased && sh.live.pool.Added > len(sh.live.series) { // or checkpoints would keep the labels of a deleted series
 		sh.live.renewPool()

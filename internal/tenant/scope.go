@@ -255,6 +255,15 @@ func Of(ctx context.Context) (Scope, error) {
 	return s, nil
 }
 
+// OneOf is Of for a request that must be for one tenant.
+func OneOf(ctx context.Context) (ID, error) {
+	s, err := Of(ctx)
+	if err != nil {
+		return Default, err
+	}
+	return s.One()
+}
+
 // A Source finds the scope of a request. A gateway's is Of.
 type Source func(context.Context) (Scope, error)
 

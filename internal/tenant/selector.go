@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strings"
@@ -62,10 +63,17 @@ func (id ID) Select(ms []*labels.Matcher) ([]*labels.Matcher, error) {
 			}
 		}
 	}
-	if slices.ContainsFunc(stored, id.listsOwnMetrics) {
+	if slices.ContainsFunc(stored, id.listsOwnMetrics) && (id != Default || isPlainlyDefault(stored)) {
 		return stored, nil
 	}
 	return append(stored, id.Boundary()), nil
+}
+
+// isPlainlyDefault reports whether a selector can pass for no other tenant's, even once a leaf has simplified its matchers.
+func isPlainlyDefault(ms []*labels.Matcher) bool {
+	return !slices.ContainsFunc(ms, func(m *labels.Matcher) bool {
+		return m.Name == model.MetricNameLabel && (IsReserved(m.Value) || slices.ContainsFunc(m.SetMatches(), IsReserved))
+	})
 }
 
 func (id ID) matchStored(m *labels.Matcher) (*labels.Matcher, error) {
@@ -94,25 +102,35 @@ func (id ID) listsOwnMetrics(m *labels.Matcher) bool {
 	return false
 }
 
-// OfSelector returns the tenant whose Select has made a selector.
+// OfSelector returns the tenant whose Select has made a selector. The matchers need not be compiled.
 func OfSelector(stored []*labels.Matcher) ID {
 	owner := Default
 	for _, m := range stored {
 		if m.Name != model.MetricNameLabel {
 			continue
 		}
-		// Only the default tenant's selectors can have matchers that look like another's.
-		if id, isBoundary := BoundaryOf(m); (isBoundary && id == Default) || Default.listsOwnMetrics(m) {
-			return Default
-		}
-		if owner == Default && m.Type == labels.MatchEqual {
-			owner = OfMetric(m.Value)
-		}
-		if owner == Default && m.Type == labels.MatchRegexp {
-			owner, _ = splitPattern(m.Value)
+		switch m.Type {
+		case labels.MatchEqual:
+			owner = cmp.Or(owner, OfMetric(m.Value))
+		case labels.MatchRegexp:
+			id, _ := splitPattern(m.Value)
+			owner = cmp.Or(owner, id)
+		default:
+			if _, isBoundary := BoundaryOf(m); isBoundary {
+				return Default
+			}
 		}
 	}
 	return owner
+}
+
+// Within reports whether any selector, from Select or not, is sure to select only one tenant's series.
+func Within(stored []*labels.Matcher) (ID, bool) {
+	id := OfSelector(stored)
+	return id, slices.ContainsFunc(stored, func(m *labels.Matcher) bool {
+		owner, isBoundary := BoundaryOf(m)
+		return (isBoundary && owner == id) || id.listsOwnMetrics(m)
+	})
 }
 
 // ShowSelector undoes Select, for printing. The matchers that it returns are not compiled.

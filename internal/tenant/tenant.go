@@ -30,7 +30,7 @@ const Label = "__tenant_id__"
 const reserved = "__tenant__/"
 
 // ErrReserved refuses a metric of the default tenant that would pass for another tenant's.
-var ErrReserved = fmt.Errorf("metric names that begin with %s are reserved", reserved)
+var ErrReserved = fmt.Errorf("names that begin with %s are reserved", reserved)
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9!_.*'()-]+$`)
 
@@ -66,9 +66,12 @@ func (id ID) prefix() string {
 	return reserved + string(id) + "/"
 }
 
+// IsReserved reports whether a name cannot be that of a metric of the default tenant.
+func IsReserved(name string) bool { return strings.HasPrefix(name, reserved) }
+
 // StoredName returns the name under which a metric of the tenant is stored, or ErrReserved.
 func (id ID) StoredName(metric string) (string, error) {
-	if id == Default && strings.HasPrefix(metric, reserved) {
+	if id == Default && IsReserved(metric) {
 		return "", ErrReserved
 	}
 	return id.prefix() + metric, nil
@@ -109,6 +112,25 @@ func OfSeries(stored labels.Labels) ID { return OfMetric(stored.Get(model.Metric
 func Metric(stored string) string {
 	_, metric := Split(stored)
 	return metric
+}
+
+// Mark says whose a text is, in a list that has all tenants' texts. For example, it gives "[shop] sum(up)". The default tenant's
+// texts have no mark, and must not begin with a bracket.
+func (id ID) Mark(text string) string {
+	if id == Default {
+		return text
+	}
+	return "[" + string(id) + "] " + text
+}
+
+// Unmark is the inverse of Mark.
+func Unmark(marked string) (_ ID, text string) {
+	rest, isMarked := strings.CutPrefix(marked, "[")
+	if !isMarked {
+		return Default, marked
+	}
+	id, text, _ := strings.Cut(rest, "] ")
+	return ID(id), text
 }
 
 func withName(lset labels.Labels, name string) labels.Labels {

@@ -30,6 +30,7 @@ import (
 	"harborline.example/tidemark/internal/read/gateway/gather"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/sched"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 const (
@@ -97,8 +98,8 @@ func Mount(s *api.Server, cfg Config) {
 	for range Pages {
 		e.encoders <- frame.NewEncoder()
 	}
-	s.Mount("GET "+Path, api.Admin, e.route(e.describe))
-	s.Mount("GET "+Path+"/{part}", api.Admin, e.route(e.page))
+	s.MountForTenant("GET "+Path, api.Admin, e.route(e.describe))
+	s.MountForTenant("GET "+Path+"/{part}", api.Admin, e.route(e.page))
 }
 
 func (s *Server) route(answer func(http.Header, *http.Request, *cluster.Map) ([]byte, error)) http.HandlerFunc {
@@ -129,19 +130,22 @@ func (s *Server) describe(h http.Header, r *http.Request, _ *cluster.Map) (_ []b
 	if err != nil {
 		return nil, err
 	}
+	scope, err := tenant.Of(r.Context())
+	if err != nil {
+		return nil, err
+	}
 	h.Set("Content-Type", "application/json")
 	return json.Marshal(Description{
-		Cluster: stampedID(m), Parts: len(m.Shards), Floor: m.Floor, Time: s.cfg.Now().UTC(), Listed: true, Streams: true, Generations: generationsOf(m),
+		Cluster: stampedID(m), Parts: len(m.Shards), Floor: m.Floor, Time: s.cfg.Now().UTC(), Listed: true, Streams: true, Generations: generationsOf(m, scope),
 	})
 }
 
-// A fetcher reads samples of one part. It fills in the request's selector.
+// A fetcher reads samples of one part.
 type fetcher func(context.Context, shardapi.SamplesRequest) (gather.Raw, error)
 
 func (s *Server) fetcherOfShard(shard []cluster.ShardID, described string, follows bool) fetcher {
 	return func(ctx context.Context, req shardapi.SamplesRequest) (gather.Raw, error) {
 		req.Shards = shard
-		req.Matchers = []*labels.Matcher{batch.EveryStream()}
 		for {
 			m, err := s.mapForPage(ctx, described, follows)
 			if err != nil {
@@ -154,31 +158,57 @@ func (s *Server) fetcherOfShard(shard []cluster.ShardID, described string, follo
 	}
 }
 
-func (s *Server) fetcherOfMetric(metric string) fetcher {
+func (s *Server) fetchAnywhere(ctx context.Context, req shardapi.SamplesRequest) (gather.Raw, error) {
+	charged := int64(0)
+	return s.cfg.Reader.Samples(ctx, req, func(bytes int) error { // MaxBytes bounds each node, but not their sum.
+		charged += int64(bytes)
+		if req.MaxBytes > 0 && charged > 2*req.MaxBytes {
+			return fault.Limit("the samples do not fit in a page")
+		}
+		return nil
+	})
+}
+
+// selecting returns a fetcher of the streams that the request's tenant has for a selector, under that tenant's names.
+func (fetch fetcher) selecting(ms []*labels.Matcher) fetcher {
 	return func(ctx context.Context, req shardapi.SamplesRequest) (gather.Raw, error) {
-		req.Matchers = append(cluster.Whole(metric), batch.EveryStream())
-		charged := int64(0)
-		return s.cfg.Reader.Samples(ctx, req, func(bytes int) error { // MaxBytes bounds each node, but not their sum.
-			charged += int64(bytes)
-			if req.MaxBytes > 0 && charged > 2*req.MaxBytes {
-				return fault.Limit("the samples do not fit in a page")
-			}
-			return nil
-		})
+		scope, stored, err := storedSelector(ctx, append(ms, batch.EveryStream()))
+		if err != nil {
+			return gather.Raw{}, err
+		}
+		req.Matchers = stored
+		raw, err := fetch(ctx, req)
+		for i := range raw.Series {
+			raw.Series[i].Labels = scope.Show(raw.Series[i].Labels)
+		}
+		return raw, err
 	}
+}
+
+// storedSelector is for a backup of one tenant or of all.
+func storedSelector(ctx context.Context, ms []*labels.Matcher) (tenant.Scope, []*labels.Matcher, error) {
+	scope, err := tenant.Of(ctx)
+	if err != nil || scope == tenant.All {
+		return scope, ms, err
+	}
+	id, err := scope.One()
+	if err == nil {
+		ms, err = id.Select(ms)
+	}
+	return scope, ms, err
 }
 
 // partOf returns the part that a request names. One by name has no shard.
 func (s *Server) partOf(r *http.Request, m *cluster.Map) (shard []cluster.ShardID, _ fetcher, _ error) {
 	if metric := r.FormValue("metric"); r.PathValue("part") == ByName && metric != "" {
-		return nil, s.fetcherOfMetric(metric), nil
+		return nil, fetcher(s.fetchAnywhere).selecting(cluster.Whole(metric)), nil
 	}
 	part, err := strconv.Atoi(r.PathValue("part"))
 	if err != nil || part < 0 || part >= len(m.Shards) {
 		return nil, nil, fault.Invalid("there are parts 0 to %d", len(m.Shards)-1)
 	}
 	shard = []cluster.ShardID{cluster.ShardID(part)}
-	return shard, s.fetcherOfShard(shard, r.FormValue("cluster"), r.FormValue("follows") != ""), nil
+	return shard, s.fetcherOfShard(shard, r.FormValue("cluster"), r.FormValue("follows") != "").selecting(nil), nil
 }
 
 func (s *Server) page(h http.Header, r *http.Request, m *cluster.Map) ([]byte, error) {
@@ -259,10 +289,15 @@ func (s span) next(growth int64) span {
 func unlimited(int) error { return nil }
 
 func (s *Server) metadata(ctx context.Context, shard []cluster.ShardID, enc *frame.Encoder) error {
-	replies, err := s.cfg.Reader.Lookup(ctx, shardapi.LookupRequest{Kind: shardapi.LookupMetadata, Shards: shard}, unlimited)
+	scope, stored, err := storedSelector(ctx, nil)
+	if err != nil {
+		return err
+	}
+	req := shardapi.LookupRequest{Kind: shardapi.LookupMetadata, Matchers: [][]*labels.Matcher{stored}, Shards: shard}
+	replies, err := s.cfg.Reader.Lookup(ctx, req, unlimited)
 	for _, reply := range replies {
 		for _, m := range reply.Metadata {
-			enc.Describe(frame.Metadata{Metric: m.Metric, Type: m.Type, Unit: m.Unit, Help: m.Help})
+			enc.Describe(frame.Metadata{Metric: scope.ShowMetric(m.Metric), Type: m.Type, Unit: m.Unit, Help: m.Help})
 		}
 	}
 	return err

@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // A metric that is widened during a backup may move from a part that has not been read to one that has. So a Description tells each
@@ -34,10 +35,12 @@ func stampedID(m *cluster.Map) string {
 	return fmt.Sprintf("%s%s%x", m.Cluster, stampMark, stamp)
 }
 
-func generationsOf(m *cluster.Map) map[string]uint64 {
+func generationsOf(m *cluster.Map, scope tenant.Scope) map[string]uint64 {
 	generations := map[string]uint64{}
 	for _, g := range m.Grids {
-		generations[g.Metric] = g.Version.Generation
+		if scope.Has(tenant.OfMetric(g.Metric)) {
+			generations[scope.ShowMetric(g.Metric)] = g.Version.Generation
+		}
 	}
 	return generations
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/read/gateway/timing"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 const (
@@ -34,16 +35,17 @@ var ErrStopped = fmt.Errorf("an operator has stopped this query: %w", context.Ca
 
 // Query describes one request.
 type Query struct {
-	ID        string `json:"id"`
-	Gateway   string `json:"gateway"`
-	Route     string `json:"route"`
-	Text      string `json:"query"` // of a look-up, its selectors
-	Dashboard string `json:"dashboard"`
-	Rule      bool   `json:"rule"`
-	Client    string `json:"client"`
-	Range     int64  `json:"range_ms"`
-	Step      int64  `json:"step_ms"`
-	Began     int64  `json:"began_ms"`
+	ID        string       `json:"id"`
+	Gateway   string       `json:"gateway"`
+	Tenants   tenant.Scope `json:"tenant,omitempty"` // Begin takes it from the context
+	Route     string       `json:"route"`
+	Text      string       `json:"query"` // of a look-up, its selectors
+	Dashboard string       `json:"dashboard"`
+	Rule      bool         `json:"rule"`
+	Client    string       `json:"client"`
+	Range     int64        `json:"range_ms"`
+	Step      int64        `json:"step_ms"`
+	Began     int64        `json:"began_ms"`
 
 	Seconds float64 `json:"seconds"`
 	// NodeSeconds is the work of the slowest node in each round of reads that has ended, and Bytes is the size of all replies.
@@ -56,6 +58,9 @@ type Query struct {
 	Samples int64  `json:"samples"`
 	Error   string `json:"error,omitempty"`
 }
+
+// isFor reports whether a request of some scope may see and stop the query.
+func (q *Query) isFor(asker tenant.Scope) bool { return asker == tenant.All || asker == q.Tenants }
 
 // Costly is the costly runs of one text from one dashboard, and the latest of them.
 type Costly struct {
@@ -72,9 +77,12 @@ type List struct {
 	Silent  []string `json:"silent_gateways"`
 }
 
-type key struct{ route, text, dashboard string }
+type key struct {
+	tenants                tenant.Scope
+	route, text, dashboard string
+}
 
-func keyOf(q *Query) key { return key{q.Route, q.Text, q.Dashboard} }
+func keyOf(q *Query) key { return key{q.Tenants, q.Route, q.Text, q.Dashboard} }
 
 // Table is one gateway's queries. It is safe for concurrent use.
 type Table struct {
@@ -106,6 +114,10 @@ type Entry struct {
 
 // Begin lists a query, which must run in the context returned, until End.
 func (t *Table) Begin(ctx context.Context, q Query) (context.Context, *Entry) {
+	var err error
+	if q.Tenants, err = tenant.Of(ctx); err != nil {
+		q.Tenants = tenant.All // so only operators see it
+	}
 	e := &Entry{table: t, began: t.now(), watch: timing.Of(ctx), query: q}
 	ctx, e.cancel = context.WithCancelCause(ctx)
 	t.mu.Lock()
@@ -182,13 +194,14 @@ func (t *Table) remember(q Query, now time.Time) {
 }
 
 // Stop cancels a query, and describes it with its whole text. It returns false if that is not here, or has been evaluated.
-func (t *Table) Stop(id string) (Query, bool) {
+func (t *Table) Stop(asker tenant.Scope, id string) (Query, bool) {
 	text, ours := strings.CutPrefix(id, t.prefix)
 	number, err := strconv.ParseUint(text, 10, 64)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	e := t.entries[number]
-	if !ours || err != nil || e == nil || e.query.Path != "" {
+	found := ours && err == nil && e != nil
+	if !found || !e.query.isFor(asker) || e.query.Path != "" {
 		return Query{}, false
 	}
 	e.cancel(ErrStopped)
@@ -198,10 +211,11 @@ func (t *Table) Stop(id string) (Query, bool) {
 }
 
 // List returns this gateway's part of the list, for Merge.
-func (t *Table) List() (l List) {
+func (t *Table) List(asker tenant.Scope) (l List) {
 	now := t.now()
 	t.mu.Lock()
 	numbers := slices.Sorted(maps.Keys(t.entries))
+	numbers = slices.DeleteFunc(numbers, func(n uint64) bool { return !t.entries[n].query.isFor(asker) })
 	oldest := make([]Entry, min(len(numbers), MaxListed))
 	for i := range oldest {
 		oldest[i] = *t.entries[numbers[i]]
@@ -214,7 +228,7 @@ func (t *Table) List() (l List) {
 	t.costlyMu.Lock()
 	defer t.costlyMu.Unlock()
 	for _, c := range t.costly {
-		if !c.expired(now) {
+		if !c.expired(now) && c.isFor(asker) {
 			l.Recent = append(l.Recent, *c)
 		}
 	}

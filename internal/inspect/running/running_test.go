@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/inspect/running"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 func TestStopEndsOnlyTheQueryNamed(t *testing.T) {
@@ -16,16 +17,16 @@ func TestStopEndsOnlyTheQueryNamed(t *testing.T) {
 	first, _ := table.Begin(t.Context(), running.Query{Text: "first"})
 	second, entry := table.Begin(t.Context(), running.Query{Text: "second"})
 	other.Begin(t.Context(), running.Query{})
-	listed := table.List().Running
+	listed := table.List(tenant.All).Running
 
-	_, ok := other.Stop(listed[0].ID)
+	_, ok := other.Stop(tenant.All, listed[0].ID)
 	require.False(t, ok)
-	_, ok = table.Stop(listed[0].ID)
+	_, ok = table.Stop(tenant.All, listed[0].ID)
 	require.True(t, ok)
 	require.ErrorIs(t, context.Cause(first), running.ErrStopped)
 
 	entry.Evaluated("exact", 1, 1)
-	_, ok = table.Stop(listed[1].ID)
+	_, ok = table.Stop(tenant.All, listed[1].ID)
 	require.False(t, ok)
 	require.NoError(t, second.Err())
 }
@@ -39,17 +40,17 @@ func TestTheCostliestOutlastAFloodAndThenExpire(t *testing.T) {
 		entry.End(nil)
 	}
 	run("cheap", time.Millisecond)
-	require.Zero(t, table.List())
+	require.Zero(t, table.List(tenant.All))
 	run("heavy", 3*time.Second)
 	run("heavy", 2*time.Second)
 	for i := range 1000 {
 		run(fmt.Sprint(i), 200*time.Millisecond)
 	}
-	require.Len(t, table.List().Recent, running.MaxListed)
-	top := running.Merge([]running.List{table.List(), table.List()}, 1).Recent[0]
+	require.Len(t, table.List(tenant.All).Recent, running.MaxListed)
+	top := running.Merge([]running.List{table.List(tenant.All), table.List(tenant.All)}, 1).Recent[0]
 	require.Equal(t, []any{"heavy", int64(4), 10.0, 2.0}, []any{top.Text, top.Runs, top.TotalSeconds, top.Seconds})
 	now = now.Add(running.Remember + time.Second)
-	require.Zero(t, table.List())
+	require.Zero(t, table.List(tenant.All))
 }
 
 func BenchmarkCheapQuery(b *testing.B) {

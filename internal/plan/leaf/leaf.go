@@ -252,8 +252,11 @@ func (l *Leaf) GroupsBy(name string) bool {
 	return slices.Contains(l.Grouping, name)
 }
 
-// String returns the leaf as PromQL.
-func (l *Leaf) String() string {
+// String returns Expr with the tenant's mark, by which reports of the plan know whom to show it.
+func (l *Leaf) String() string { return l.tenant.Mark(l.Expr()) }
+
+// Expr returns the leaf as PromQL.
+func (l *Leaf) Expr() string {
 	series := l.seriesText()
 	switch l.Op {
 	case None, Samples:

@@ -26,17 +26,23 @@ func changesOf(p *plan.Plan, archive *Archive, version uint64, sel Selection) (C
 	}
 	e := p.History[at]
 	if all, ok := archive.changesOf(e); ok {
-		e.Changes = pageOf(all, sel)
-		return Changes{e, len(all)}, nil
+		e.Changes = all
+		e = sel.showEvent(e)
+		known := len(e.Changes)
+		e.Changes = pageOf(e.Changes, sel)
+		return Changes{e, known}, nil
 	}
-	named, all := e.Changes, tracesOf(p, e)
+	all := slices.DeleteFunc(tracesOf(p, e), func(c plan.Change) bool { return !sel.Tenants.Has(c.Leaf.Tenant()) })
+	e = sel.showEvent(e)
+	named := e.Changes
 	e.Changes = slices.Clone(pageOf(named, sel))
 	rest := pageOf(all, Selection{Offset: max(sel.Offset-len(named), 0)})
 	if sel.Limit > 0 {
 		rest = rest[:min(len(rest), sel.Limit-len(e.Changes))]
 	}
 	for _, c := range rest {
-		e.Changes = append(e.Changes, plan.EventChange{Kind: c.Kind.String(), ID: c.ID, Expr: c.Leaf.String(), Reason: c.Reason})
+		expr, _ := sel.show(c.Leaf.String())
+		e.Changes = append(e.Changes, plan.EventChange{Kind: c.Kind.String(), ID: c.ID, Expr: expr, Reason: c.Reason})
 	}
 	return Changes{e, len(named) + len(all)}, nil
 }

@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -50,6 +51,7 @@ type BudgetReport struct {
 // SummaryReport describes one summary. Bytes and Cores count every warm copy.
 type SummaryReport struct {
 	ID           plan.ID     `json:"id"`
+	Tenant       tenant.ID   `json:"tenant,omitempty"`
 	Expr         string      `json:"expr"`
 	State        string      `json:"state"`
 	SinceVersion uint64      `json:"since_version"`
@@ -86,27 +88,29 @@ type MissReport struct {
 func Describe(p *plan.Plan, sel Selection) Report {
 	unknown := new(usage)
 	page, found := sel.pick(p, sel.rank(p, func(plan.ID) *usage { return unknown }, time.Time{}))
-	rep := describe(p, found)
+	rep := sel.describe(p, found)
 	for _, s := range page {
 		rep.Summaries = append(rep.Summaries, describeSummary(s.Summary))
 	}
 	return rep
 }
 
-func describe(p *plan.Plan, found int) Report {
+func (sel Selection) describe(p *plan.Plan, found int) Report {
 	rep := Report{
-		Version: p.Version, Frozen: p.Policy.Frozen, Budget: BudgetReport{Full: p.Policy.BudgetFull}, Total: len(p.All()), Found: found,
-		Forbidden: []string{}, Summaries: []SummaryReport{}, Misses: []MissReport{}, History: append([]plan.Event{}, p.History...),
+		Version: p.Version, Frozen: p.Policy.Frozen, Budget: BudgetReport{Full: p.Policy.BudgetFull}, Total: sel.count(p), Found: found,
+		Forbidden: []string{}, Summaries: []SummaryReport{}, Misses: []MissReport{}, History: sel.history(p),
 	}
 	for _, f := range p.Policy.Forbidden {
-		rep.Forbidden = append(rep.Forbidden, f.Leaf.String())
+		if expr, isOwn := sel.show(f.Leaf.String()); isOwn {
+			rep.Forbidden = append(rep.Forbidden, expr)
+		}
 	}
 	return rep
 }
 
 func describeSummary(s *plan.Summary) SummaryReport {
 	return SummaryReport{
-		ID: s.ID, Expr: s.Leaf.String(), State: s.State.String(), SinceVersion: s.Since, Pinned: s.Pinned,
+		ID: s.ID, Tenant: s.Leaf.Tenant(), Expr: s.Leaf.Expr(), State: s.State.String(), SinceVersion: s.Since, Pinned: s.Pinned,
 		Window: s.Window, WindowText: s.Window.String(), Dashboards: []string{},
 	}
 }
@@ -118,18 +122,20 @@ func (pl *Planner) report(p *plan.Plan, f plan.Fleet, sel Selection, have uint64
 	now := pl.clock(wall)
 	pl.mu.Lock()
 	r := pl.newRound(now, p, f)
-	misses := r.topMisses()
+	misses := r.topMisses(sel)
 	all := sel.rank(p, func(id plan.ID) *usage { return pl.usage[id] }, now)
 	fullest, share := pl.fullestLocked()
 	pl.mu.Unlock()
 	page, found := sel.pick(p, all)
-	rep := describe(p, found)
+	rep := sel.describe(p, found)
 	rep.Measured = true
 	rep.Misses = misses
-	rep.Budget.Bytes, rep.Budget.UsedBytes = r.budget.Bytes, r.used.Bytes
-	rep.Budget.Cores, rep.Budget.UsedCores = r.budget.Upkeep.Minutes(), r.used.Upkeep.Minutes()
-	rep.Budget.FullestNode = fullest
-	rep.Budget.FullestShare = share
+	if sel.Tenants.ShowsStored() {
+		rep.Budget.Bytes, rep.Budget.UsedBytes = r.budget.Bytes, r.used.Bytes
+		rep.Budget.Cores, rep.Budget.UsedCores = r.budget.Upkeep.Minutes(), r.used.Upkeep.Minutes()
+		rep.Budget.FullestNode = fullest
+		rep.Budget.FullestShare = share
+	}
 	head, err := json.Marshal(rep)
 	b := binary.AppendVarint(wire.AppendBytes(nil, head), wall.Add(f.Skew).UnixMilli())
 
@@ -205,16 +211,24 @@ func coverage(w plan.Window, t plan.Holding, now int64) Coverage {
 }
 
 // topMisses lists the costliest shapes among the ripe ones and the latest others.
-func (r *planRound) topMisses() []MissReport {
+func (r *planRound) topMisses(sel Selection) []MissReport {
 	latest := r.wants.unripe.Values()
 	ws := slices.DeleteFunc(append(r.wants.current(r.now), latest[max(len(latest)-1000, 0):]...), func(w *want) bool {
 		return w.Misses == 0 || r.now.Sub(w.recent[0]) > repeatWithin || (w.Doubtful && w.First == w.Last)
 	})
 	slices.SortStableFunc(ws, func(a, b *want) int { return cmp.Compare(b.Work, a.Work) })
 	out := []MissReport{}
-	for _, w := range ws[:min(len(ws), maxReportedMisses)] {
-		if l, err := leaf.Decode([]byte(w.Key[:w.Leaf])); err == nil {
-			out = append(out, MissReport{l.String(), w.Window.String(), w.Misses, r.why(w, l), append([]string{}, w.Dashboards...)})
+	for _, w := range ws {
+		if len(out) == maxReportedMisses {
+			break
+		}
+		key := []byte(w.Key[:w.Leaf])
+		if !sel.Tenants.Has(leaf.TenantOf(key)) {
+			continue
+		}
+		if l, err := leaf.Decode(key); err == nil {
+			expr, _ := sel.show(l.String())
+			out = append(out, MissReport{expr, w.Window.String(), w.Misses, r.why(w, l), append([]string{}, w.Dashboards...)})
 		}
 	}
 	return out

@@ -10,10 +10,12 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/tenant"
 )
 
-// Selection picks the summaries of a report. The zero value picks all, those that save the most first.
+// Selection picks the summaries of a report. The zero value picks all the default tenant's, those that save the most first.
 type Selection struct {
+	Tenants tenant.Scope `json:"tenants!,omitempty"`
 	// Search is a summary's id, or else a part of its expression or of a dashboard's name, in either case.
 	Search string `json:"search,omitempty"`
 	// Serving are found too: the summaries that serve Search, if that is a query. See FindServing.
@@ -64,13 +66,17 @@ type ranked struct {
 }
 
 func (sel Selection) rank(p *plan.Plan, usageOf func(plan.ID) *usage, now time.Time) []ranked {
-	order, all := orders[cmp.Or(sel.Sort, "saves")], make([]ranked, len(p.All()))
-	for i, s := range p.All() {
-		u := usageOf(s.ID)
-		all[i] = (ranked{Summary: s, figure: order(s, u, now)})
-		if sel.Search != "" {
-			all[i].dashboards = slices.Clone(u.users.Dashboards)
+	order, all := orders[cmp.Or(sel.Sort, "saves")], make([]ranked, 0, len(p.All()))
+	for _, s := range p.All() {
+		if !sel.Tenants.Has(s.Leaf.Tenant()) {
+			continue
 		}
+		u := usageOf(s.ID)
+		one := ranked{Summary: s, figure: order(s, u, now)}
+		if sel.Search != "" {
+			one.dashboards = slices.Clone(u.users.Dashboards)
+		}
+		all = append(all, one)
 	}
 	return all
 }

@@ -21,6 +21,7 @@ import (
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/planner"
 	"harborline.example/tidemark/internal/read/gateway/engine"
+	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/write/route"
 )
 
@@ -37,11 +38,11 @@ type admin struct {
 }
 
 func (a admin) mount(s *api.Server, writer *route.Writer) {
-	s.Mount("GET /api/v1/plan", api.Read, jsonRoute(a.plan))
-	s.Mount("GET /api/v1/plan/changes", api.Read, jsonRoute(a.changes))
+	s.MountForTenant("GET /api/v1/plan", api.Read, jsonRoute(a.plan))
+	s.MountForTenant("GET /api/v1/plan/changes", api.Read, jsonRoute(a.changes))
 	s.Mount("GET /api/v1/cluster", api.Read, jsonRoute(a.cluster))
 	s.Mount("GET /api/v1/discovery", api.Read, jsonRoute(a.discovery))
-	s.Mount("POST /api/v1/admin/plan/{op}", api.Admin, jsonRoute(a.steer))
+	s.MountAboutTenant("POST /api/v1/admin/plan/{op}", api.Admin, jsonRoute(a.steer))
 	s.Mount("POST /api/v1/admin/init", api.Admin, unlessPaused(writer, a.found))
 	s.Mount("POST /api/v1/admin/decommission", api.Admin, unlessPaused(writer, a.decommission))
 	s.Mount("POST /api/v1/admin/upgrade/finalize", api.Admin, unlessPaused(writer, a.finalize))
@@ -102,6 +103,9 @@ func numberOf(r *http.Request, name string, least, most, byDefault int) (int, er
 }
 
 func (a admin) selectionOf(r *http.Request) (sel planner.Selection, err error) {
+	if sel.Tenants, err = tenant.Of(r.Context()); err != nil {
+		return sel, err
+	}
 	sel.Search, sel.Sort, sel.Rising = strings.TrimSpace(r.FormValue("search")), r.FormValue("sort"), r.FormValue("rising") == "true"
 	if sel.Offset, err = numberOf(r, "offset", 0, math.MaxInt32, 0); err != nil {
 		return sel, err

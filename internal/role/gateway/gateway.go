@@ -20,6 +20,7 @@ import (
 	"harborline.example/tidemark/internal/read/gateway/gather"
 	"harborline.example/tidemark/internal/role/process"
 	"harborline.example/tidemark/internal/sched"
+	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/web"
 	"harborline.example/tidemark/internal/write/route"
 )
@@ -47,7 +48,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	writer := route.New(route.Config{
 		Source: agent, Pool: p.Pool, Memory: cfg.Memory / 8, AckedFile: filepath.Join(p.Dir, "acked"), ScratchDir: p.Dir,
-		DeletionsDir: filepath.Join(p.Dir, "deletions"), Logger: p.Logger, Registerer: p.Registry,
+		Tenants: tenant.Of, DeletionsDir: filepath.Join(p.Dir, "deletions"), Logger: p.Logger, Registerer: p.Registry,
 	})
 	p.Defer(writer.Close)
 	writer.Register(p.Server)
@@ -58,7 +59,7 @@ func Run(ctx context.Context, cfg Config) error {
 	doubted := &doubts{currentMap: agent.Map, hasLeader: agent.Connected, silentAmong: reach.silentAmong}
 	reader := engine.New(engine.Config{
 		Source: agent, Pool: p.Pool, Demand: table, Skew: agent.Skew, Memory: cfg.Memory / 2, NoCache: cfg.NoCache, Logger: p.Logger, Registerer: p.Registry,
-		InDoubt: doubted.current, Exchange: exchange.Config{Self: p.Self.ID, Build: fmt.Sprint(version, " ", revision, " ", level.Newest)},
+		Tenants: tenant.Of, InDoubt: doubted.current, Exchange: exchange.Config{Self: p.Self.ID, Build: fmt.Sprint(version, " ", revision, " ", level.Newest)},
 	})
 	reader.Register(p.Server)
 	reach.engine = reader
@@ -80,8 +81,8 @@ func Run(ctx context.Context, cfg Config) error {
 	(&cardinalityReader{reader: shards}).mount(handler)
 	export.Mount(handler, export.Config{Map: agent.Map, Reader: shards, Memory: cfg.Memory / 8, Now: time.Now})
 	defer runRules(cfg.Rules, ruleCluster{p, agent, writer, reader, shards, listed, inService}, handler)()
-	handler.Mount("GET /{$}", api.Read, web.Handler())
-	handler.Mount("GET /assets/", api.Read, web.Handler())
+	handler.MountForTenant("GET /{$}", api.Read, web.Handler())
+	handler.MountForTenant("GET /assets/", api.Read, web.Handler())
 	registerPlanMetrics(p.Registry, agent.Plan)
 	return p.Serve(ctx, handler, agent)
 }

@@ -20,6 +20,7 @@ import (
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/role/process"
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // peerTimeout is how long another gateway has to list or stop its queries.
@@ -29,8 +30,9 @@ var queriesMethod = rpc.Method{Name: "gateway.queries", Lane: rpc.Bulk}
 
 // queriesRequest asks for the list, or if Stop is set, for a list of only the query that it stopped.
 type queriesRequest struct {
-	Stop  string `json:"stop,omitempty"`
-	Limit int    `json:"limit"`
+	Tenants tenant.Scope `json:"tenants!,omitempty"`
+	Stop    string       `json:"stop,omitempty"`
+	Limit   int          `json:"limit"`
 }
 
 // queries serves the running and costly queries of all gateways.
@@ -44,15 +46,15 @@ func (q queries) mount(s *api.Server) {
 	controlapi.Handle(q.process.Server, queriesMethod, func(_ context.Context, req queriesRequest, _ []byte) (running.List, []byte, error) {
 		return q.own(req), nil, nil
 	})
-	s.Mount("GET /api/v1/queries", api.Read, jsonRoute(q.list))
-	s.Mount("POST /api/v1/admin/queries/cancel", api.Admin, jsonRoute(q.cancel))
+	s.MountForTenant("GET /api/v1/queries", api.Read, jsonRoute(q.list))
+	s.MountForTenant("POST /api/v1/admin/queries/cancel", api.Admin, jsonRoute(q.cancel))
 }
 
 func (q queries) own(req queriesRequest) (l running.List) {
 	if req.Stop == "" {
-		return running.Merge([]running.List{q.table.List()}, req.Limit)
+		return running.Merge([]running.List{q.table.List(req.Tenants)}, req.Limit)
 	}
-	if stopped, ok := q.table.Stop(req.Stop); ok {
+	if stopped, ok := q.table.Stop(req.Tenants, req.Stop); ok {
 		q.process.Logger.Warn("an operator has stopped a query", "query", fmt.Sprintf("%.2000s", stopped.Text), "dashboard", stopped.Dashboard, "seconds", stopped.Seconds)
 		l.Running = append(l.Running, stopped)
 	}
@@ -83,7 +85,11 @@ func (q queries) list(_ http.ResponseWriter, r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return q.askAll(r.Context(), queriesRequest{Limit: limit}), nil
+	tenants, err := tenant.Of(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	return q.askAll(r.Context(), queriesRequest{Tenants: tenants, Limit: limit}), nil
 }
 
 func (q queries) cancel(_ http.ResponseWriter, r *http.Request) (any, error) {
@@ -91,7 +97,11 @@ func (q queries) cancel(_ http.ResponseWriter, r *http.Request) (any, error) {
 	if id == "" {
 		return nil, fault.Invalid("give the id of a running query")
 	}
-	switch l := q.askAll(r.Context(), queriesRequest{Stop: id, Limit: 1}); {
+	tenants, err := tenant.Of(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	switch l := q.askAll(r.Context(), queriesRequest{Tenants: tenants, Stop: id, Limit: 1}); {
 	case len(l.Running) > 0:
 		q.abandon(r.Context(), l.Running[0])
 		return l.Running[0], nil
@@ -104,7 +114,7 @@ func (q queries) cancel(_ http.ResponseWriter, r *http.Request) (any, error) {
 // abandon waits for the removal of the summaries that are being warmed for a stopped query. With no leader they stay.
 func (q queries) abandon(ctx context.Context, stopped running.Query) {
 	req := engine.Request{Query: stopped.Text, Start: stopped.Began - stopped.Range, End: stopped.Began, Step: stopped.Step}
-	look, end := context.WithTimeout(ctx, 0) // No part of it is to run again.
+	look, end := context.WithTimeout(tenant.With(ctx, stopped.Tenants), 0) // No part of it is to run again.
 	defer end()
 	query, err := q.queryOf(look, req)
 	if err != nil || !strings.HasPrefix(stopped.Route, "query") {

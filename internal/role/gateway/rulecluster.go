@@ -27,6 +27,7 @@ import (
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/ruler"
 	"harborline.example/tidemark/internal/sched"
+	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/write/route"
 )
 
@@ -56,6 +57,7 @@ type ruleCluster struct {
 func (c ruleCluster) query(ctx context.Context, q eval.Query) (_ parser.Value, err error) {
 	req := engine.Request{Query: q.Text, Start: q.Start, End: q.End, Step: q.Step, Rule: !q.Background, Exact: !q.Live, NoSketch: true, Recurring: q.Live}
 	req.Dashboard = "rules: " + q.Group.Namespace.Name
+	ctx = tenant.With(ctx, tenant.ID(q.Group.Namespace.Tenant).Scope())
 	ctx, cancel := context.WithTimeout(ctx, sched.MaxTimeout)
 	defer cancel()
 	listing := running.Query{Route: "query", Text: q.Text, Dashboard: req.Dashboard, Rule: true, Range: q.End - q.Start, Step: q.Step}
@@ -70,8 +72,8 @@ func (c ruleCluster) query(ctx context.Context, q eval.Query) (_ parser.Value, e
 	return res.Value, nil
 }
 
-func (c ruleCluster) Write(ctx context.Context, _ string, series []promql.Series) (rejected []int, _ error) {
-	rejected, err := c.writer.WriteSeries(ctx, series)
+func (c ruleCluster) Write(ctx context.Context, owner string, series []promql.Series) (rejected []int, _ error) {
+	rejected, err := c.writer.WriteSeries(tenant.With(ctx, tenant.ID(owner).Scope()), series)
 	if errors.Is(err, route.ErrConflict) {
 		err = fmt.Errorf("%w: %w", eval.ErrConflict, err)
 	}

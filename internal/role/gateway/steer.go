@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/planner"
 	"harborline.example/tidemark/internal/read/gateway/engine"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 const (
@@ -26,9 +27,16 @@ const (
 func (a admin) steer(w http.ResponseWriter, r *http.Request) (any, error) {
 	c := planner.Command{Op: planner.Op(r.PathValue("op"))}
 	c.Reason = fmt.Sprintf("an operator's %s (request %s)", c.Op, rand.Text()[:6])
-	var err error
+	owner, err := tenant.OneOf(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	c.Reason = owner.Mark(c.Reason)
 	switch c.Op {
 	case planner.OpFreeze, planner.OpUnfreeze:
+		if owner != tenant.Default {
+			err = fault.Invalid("%s is for the whole plan, so it takes no tenant", c.Op)
+		}
 	case planner.OpPin, planner.OpForbid:
 		c.Queries, err = a.queriesOf(w, r, lookTimeout)
 	case planner.OpUnpin, planner.OpAllow: // The plan knows what is theirs.

@@ -53,9 +53,9 @@ func (h HTTPConfig) Validate() error {
 func (h HTTPConfig) guarded() bool { return len(h.Tokens) > 0 || h.TokenFile != "" }
 
 // readFiles returns nil for what is not set.
-func (h HTTPConfig) readFiles() (tokens *watched[api.Tokens], cert *watched[tls.Certificate], err error) {
+func (h HTTPConfig) readFiles() (tokens *watched[api.Keyring], cert *watched[tls.Certificate], err error) {
 	if h.TokenFile != "" {
-		tokens, err = newWatched("--token-file", func(texts []string) (api.Tokens, error) { return api.ParseTokens(texts[0]) }, h.TokenFile)
+		tokens, err = newWatched("--token-file", func(texts []string) (api.Keyring, error) { return api.ParseTokens(texts[0]) }, h.TokenFile)
 	}
 	if h.TLSCert != "" && err == nil {
 		cert, err = newWatched("--tls-cert and --tls-key", func(texts []string) (tls.Certificate, error) {
@@ -93,18 +93,18 @@ func keepLittleUnsent(_, _ string, socket syscall.RawConn) (err error) {
 	return cmp.Or(failed, err)
 }
 
-// scopes looks into the token file itself before it calls a token unknown, because a sender drops the batch that gets a 401.
-func (p *Process) scopes(token string) []api.Scope {
-	scopes := p.HTTP.Tokens.Scopes(token)
+// grants looks into the token file itself before it calls a token unknown, because a sender drops the batch that gets a 401.
+func (p *Process) grants(fromFlags api.Keyring, token string) []api.Grant {
+	grants := fromFlags.Grants(token)
 	if p.tokens == nil {
-		return scopes
+		return grants
 	}
-	scopes = append(scopes, p.tokens.value.Load().Scopes(token)...)
-	if len(scopes) > 0 || token == "" {
-		return scopes
+	grants = append(grants, p.tokens.value.Load().Grants(token)...)
+	if len(grants) > 0 || token == "" {
+		return grants
 	}
 	latest, _ := p.tokens.parseFiles(p.tokens.read()) // A broken file has no tokens, and watch reports it.
-	return latest.Scopes(token)
+	return latest.Grants(token)
 }
 
 // API returns the HTTP handler, given the part of its settings that is the role's own.
@@ -112,7 +112,8 @@ func (p *Process) API(cfg api.Config) *api.Server {
 	cfg.Logger = p.Logger
 	cfg.Registerer = p.Registry
 	if p.HTTP.guarded() {
-		cfg.Scopes = p.scopes
+		fromFlags := p.HTTP.Tokens.Keyring()
+		cfg.Grants = func(token string) []api.Grant { return p.grants(fromFlags, token) }
 	}
 	if p.agent != nil {
 		cfg.DefaultTenant = func() string { return p.agent.Map().Tenant() }

@@ -54,7 +54,7 @@ type Process struct {
 
 	stopping atomic.Bool
 	listener net.Listener
-	tokens   *watched[api.Tokens]
+	tokens   *watched[api.Keyring]
 	cert     *watched[tls.Certificate]
 	agent    *member.Agent // nil until Join, and on a controller
 	closers  []func() error

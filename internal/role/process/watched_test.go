@@ -25,12 +25,12 @@ func TestARemovedTokenStopsWorking(t *testing.T) {
 				tokens, _, err := HTTPConfig{TokenFile: path}.readFiles()
 				require.NoError(t, err)
 				go tokens.watch(t.Context(), "tokens", slog.New(slog.DiscardHandler), prometheus.NewRegistry())
-				require.NotEmpty(t, tokens.value.Load().Scopes("removed"))
+				require.NotEmpty(t, tokens.value.Load().Grants("removed"))
 				for i := range 4 {
 					require.NoError(t, os.WriteFile(path, []byte(text(i)), 0o600))
 					time.Sleep(700 * time.Millisecond)
 				}
-				require.Empty(t, tokens.value.Load().Scopes("removed"))
+				require.Empty(t, tokens.value.Load().Grants("removed"))
 			})
 		})
 	}

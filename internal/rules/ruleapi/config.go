@@ -37,7 +37,7 @@ func indexOf(groups specs, name string) int {
 }
 
 func (x Routes) getAll(w http.ResponseWriter, r *http.Request) error {
-	all, err := x.Ruler.Namespaces(r.Context(), tenant)
+	all, err := x.namespaces(r.Context())
 	if err != nil {
 		return err
 	}
@@ -45,7 +45,7 @@ func (x Routes) getAll(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (x Routes) getNamespace(w http.ResponseWriter, r *http.Request) error {
-	all, err := x.Ruler.Namespaces(r.Context(), tenant)
+	all, err := x.namespaces(r.Context())
 	if err != nil {
 		return err
 	}
@@ -57,7 +57,7 @@ func (x Routes) getNamespace(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (x Routes) getGroup(w http.ResponseWriter, r *http.Request) error {
-	all, err := x.Ruler.Namespaces(r.Context(), tenant)
+	all, err := x.namespaces(r.Context())
 	if err != nil {
 		return err
 	}
@@ -166,11 +166,14 @@ func (x Routes) deleteGroup(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (x Routes) edit(w http.ResponseWriter, r *http.Request, change func(specs) (specs, error)) error {
-	ns := ruleset.Namespace{Tenant: tenant, Name: r.PathValue("namespace")}
+	ns, err := namespaceOf(r.Context(), r.PathValue("namespace"))
+	if err != nil {
+		return err
+	}
 	if err := ruleset.CheckName(ns.Name); err != nil {
 		return fmt.Errorf("the namespace: %w", err)
 	}
-	err := x.Ruler.Edit(r.Context(), ns, func(groups specs) (specs, error) {
+	err = x.Ruler.Edit(r.Context(), ns, func(groups specs) (specs, error) {
 		if err := x.CheckFresh(); err != nil {
 			return nil, err
 		}

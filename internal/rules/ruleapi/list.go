@@ -27,7 +27,9 @@ type Group struct {
 	Interval float64 `json:"interval"`
 	Limit    int     `json:"limit"`
 	Timing
-	Gateway string `json:"gateway,omitempty"` // that last evaluated it. Prometheus has no such member.
+	// Prometheus has neither of these.
+	Gateway string `json:"gateway,omitempty"` // that last evaluated it
+	Tenant  string `json:"tenant,omitempty"`
 }
 
 // Timing describes the last evaluation.
@@ -75,7 +77,7 @@ func (x Routes) rules(ctx context.Context, form url.Values) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	all, err := x.Ruler.Status(ctx, tenant)
+	all, err := x.status(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +103,7 @@ func (x Routes) rules(ctx context.Context, form url.Values) (any, error) {
 func groupOf(g ruler.GroupStatus, f filter) Group {
 	listed := Group{
 		Name: g.Key.Name, File: g.Key.Namespace.Name, Interval: seconds(g.Grid.Interval), Limit: g.Spec.Limit,
-		Timing: timingOf(g.State.Timing), Gateway: g.State.Gateway,
+		Timing: timingOf(g.State.Timing), Gateway: g.State.Gateway, Tenant: g.Key.Namespace.Tenant,
 	}
 	for _, r := range g.Rules {
 		if !f.keeps(r) {
@@ -153,7 +155,7 @@ func appendAlerts(list []Alert, alerts []alert.Alert) []Alert {
 }
 
 func (x Routes) alerts(ctx context.Context, _ url.Values) (any, error) {
-	all, err := x.Ruler.Status(ctx, tenant)
+	all, err := x.status(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"harborline.example/tidemark/internal/rules/alert"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // overviewItems bounds each list of an overview.
@@ -31,7 +32,7 @@ type placedRule struct {
 
 // overview describes the rules whose namespace, group or name contains the parameter search.
 func (x Routes) overview(ctx context.Context, form url.Values) (any, error) {
-	all, err := x.Ruler.Status(ctx, tenant)
+	all, err := x.status(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +47,7 @@ func (x Routes) overview(ctx context.Context, form url.Values) (any, error) {
 			}
 			state := g.State.Of(r)
 			alerts = append(alerts, state.Alerts...)
-			placed := placedRule{g.Key.Namespace.Name, g.Key.Name, ruleOf(r, state)}
+			placed := placedRule{tenant.ID(g.Key.Namespace.Tenant).Mark(g.Key.Namespace.Name), g.Key.Name, ruleOf(r, state)}
 			if state.Error != "" {
 				failing = append(failing, placed)
 			} else {

@@ -31,7 +31,8 @@ func (x Routes) parsePast(r *http.Request) (pastRequest, error) {
 		return pastRequest{}, invalid("range", "it must be a duration like 7d")
 	}
 	now := x.Ruler.Now().UnixMilli()
-	return pastRequest{ruleset.Namespace{Tenant: tenant, Name: form.Get("namespace")}, now - time.Duration(length).Milliseconds(), now}, nil
+	ns, err := namespaceOf(r.Context(), form.Get("namespace"))
+	return pastRequest{ns, now - time.Duration(length).Milliseconds(), now}, err
 }
 
 func (x Routes) backfill(w http.ResponseWriter, r *http.Request) error {
@@ -39,7 +40,7 @@ func (x Routes) backfill(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	all, err := x.Ruler.Status(r.Context(), tenant)
+	all, err := x.status(r.Context())
 	if err != nil {
 		return err
 	}

@@ -10,9 +10,6 @@ import (
 	"harborline.example/tidemark/internal/rules/ruler"
 )
 
-// tenant owns every rule. The API turns away requests that name another.
-const tenant = ""
-
 // Routes is what the routes need.
 type Routes struct {
 	Ruler *ruler.Ruler
@@ -26,21 +23,21 @@ type Routes struct {
 // Mount adds the routes to a server.
 func (x Routes) Mount(s *api.Server) {
 	x.server = s
-	s.Mount("POST "+BackfillPath, api.Admin, handler(x.backfill))
-	s.Mount("POST "+BacktestPath, api.Admin, handler(x.backtest))
-	s.Mount("POST "+RestorePath+"/{namespace}", api.Admin, handler(x.restoreNamespace))
+	s.MountForTenant("POST "+BackfillPath, api.Admin, handler(x.backfill))
+	s.MountForTenant("POST "+BacktestPath, api.Admin, handler(x.backtest))
+	s.MountForTenant("POST "+RestorePath+"/{namespace}", api.Admin, handler(x.restoreNamespace))
 	s.MountList("rules", x.rules)
 	s.MountList("status/rules", x.overview)
 	s.MountList("alerts", x.alerts)
 	s.MountList("alertmanagers", x.alertmanagers)
 	for _, path := range []string{ConfigPath, "/prometheus" + ConfigPath} { // mimirtool uses the second
-		s.Mount("GET "+path, api.Read, handler(x.getAll))
-		s.Mount("GET "+path+"/{namespace}", api.Read, handler(x.getNamespace))
-		s.Mount("GET "+path+"/{namespace}/{group}", api.Read, handler(x.getGroup))
-		s.Mount("PUT "+path+"/{namespace}", api.Admin, handler(x.putNamespace))
-		s.Mount("POST "+path+"/{namespace}", api.Admin, handler(x.postGroup))
-		s.Mount("DELETE "+path+"/{namespace}", api.Admin, handler(x.deleteNamespace))
-		s.Mount("DELETE "+path+"/{namespace}/{group}", api.Admin, handler(x.deleteGroup))
+		s.MountForTenant("GET "+path, api.Read, handler(x.getAll))
+		s.MountForTenant("GET "+path+"/{namespace}", api.Read, handler(x.getNamespace))
+		s.MountForTenant("GET "+path+"/{namespace}/{group}", api.Read, handler(x.getGroup))
+		s.MountForTenant("PUT "+path+"/{namespace}", api.Admin, handler(x.putNamespace))
+		s.MountForTenant("POST "+path+"/{namespace}", api.Admin, handler(x.postGroup))
+		s.MountForTenant("DELETE "+path+"/{namespace}", api.Admin, handler(x.deleteNamespace))
+		s.MountForTenant("DELETE "+path+"/{namespace}/{group}", api.Admin, handler(x.deleteGroup))
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidemark/internal/register"
 	"harborline.example/tidemark/internal/rules/mirror"
 	"harborline.example/tidemark/internal/rules/ruleset"
+	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -72,8 +73,8 @@ func (r *Ruler) compile(old *catalog) *catalog {
 			byTenant[g.Key.Namespace.Tenant] = append(byTenant[g.Key.Namespace.Tenant], g)
 		}
 	}
-	for tenant, groups := range byTenant {
-		c.tenants[tenant] = newTenantRules(groups)
+	for id, groups := range byTenant {
+		c.tenants[id] = newTenantRules(groups)
 	}
 	return c
 }
@@ -111,17 +112,17 @@ func newTenantRules(groups []*ruleset.Group) tenantRules {
 
 func sameSpec(a, b ruleset.GroupSpec) bool { return bytes.Equal(encode(a), encode(b)) }
 
-// Namespaces returns a tenant's groups by namespace, in the order of their files. It has every edit that was
+// Namespaces returns some tenants' groups by namespace, in the order of their files. It has every edit that was
 // acknowledged before the call.
-func (r *Ruler) Namespaces(ctx context.Context, tenant string) (map[string][]ruleset.GroupSpec, error) {
+func (r *Ruler) Namespaces(ctx context.Context, tenants tenant.Scope) (map[ruleset.Namespace][]ruleset.GroupSpec, error) {
 	if err := r.sync(ctx); err != nil {
 		return nil, err
 	}
-	found := map[string][]ruleset.GroupSpec{}
+	found := map[ruleset.Namespace][]ruleset.GroupSpec{}
 	for _, compiled := range r.catalog().namespaces {
 		for _, g := range compiled.groups {
-			if ns := g.Key.Namespace; ns.Tenant == tenant {
-				found[ns.Name] = append(found[ns.Name], g.Spec)
+			if ns := g.Key.Namespace; tenants.Has(tenant.ID(ns.Tenant)) {
+				found[ns] = append(found[ns], g.Spec)
 			}
 		}
 	}

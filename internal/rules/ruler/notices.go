@@ -16,6 +16,7 @@ import (
 	"harborline.example/tidemark/internal/rules/notify"
 	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/rules/schedule"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 const (
@@ -112,7 +113,7 @@ func (r *Ruler) alertsOf(p *published, notices []Notice) (alerts []notify.Alert)
 			continue
 		}
 		alerts = append(alerts, notify.Alert{
-			Labels: r.withExternalLabels(n.Labels), Annotations: n.Annotations,
+			Labels: withTenant(r.withExternalLabels(n.Labels), p.group.Key.Namespace.Tenant), Annotations: n.Annotations,
 			StartsAt: time.UnixMilli(n.FiredAt).UTC(), EndsAt: endsAt.UTC(), GeneratorURL: r.linkTo(rule),
 		})
 	}
@@ -122,8 +123,8 @@ func (r *Ruler) alertsOf(p *published, notices []Notice) (alerts []notify.Alert)
 // heldElsewhere reports whether another rule has an alert with the same labels, which a resolution would end in Alertmanager.
 // If the own rule has been removed, it may have moved to another group. A pending alert counts then, and so does a rule
 // that has yet to be evaluated.
-func (r *Ruler) heldElsewhere(tenant string, own *ruleset.Rule, lset labels.Labels) bool {
-	for _, rule := range r.catalog().tenants[tenant].alerts[lset.Get(labels.AlertName)] {
+func (r *Ruler) heldElsewhere(owner string, own *ruleset.Rule, lset labels.Labels) bool {
+	for _, rule := range r.catalog().tenants[owner].alerts[lset.Get(labels.AlertName)] {
 		if rule == own || !rule.MayWrite(lset) {
 			continue
 		}
@@ -145,6 +146,16 @@ func (r *Ruler) withExternalLabels(lset labels.Labels) labels.Labels {
 		if !lset.Has(name) {
 			b.Set(name, value)
 		}
+	}
+	return b.Labels()
+}
+
+// withTenant says whose an alert is, since all tenants share the Alertmanagers. Otherwise one's rule could resolve another's alert.
+// The default tenant's alerts have no such label.
+func withTenant(lset labels.Labels, owner string) labels.Labels {
+	b := labels.NewBuilder(lset).Set(tenant.Label, owner)
+	if own := lset.Get(tenant.Label); own != "" {
+		b.Set(tenant.OriginalLabel, own)
 	}
 	return b.Labels()
 }

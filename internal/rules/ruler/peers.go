@@ -8,15 +8,16 @@ import (
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/rules/schedule"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 const peerTimeout = time.Second
 
 // PeerRequest asks another gateway how it stands.
 type PeerRequest struct {
-	// States also asks for the State of each group of Tenant that the gateway owns.
-	States bool   `json:"states,omitempty"`
-	Tenant string `json:"tenant,omitempty"`
+	// States also asks for the State of each group of Tenants that the gateway owns.
+	States  bool         `json:"states,omitempty"`
+	Tenants tenant.Scope `json:"tenant,omitempty"`
 }
 
 // PeerReply answers a PeerRequest.
@@ -37,7 +38,7 @@ func (r *Ruler) Answer(req PeerRequest) PeerReply {
 	}
 	reply.States = map[string][]byte{}
 	for _, p := range r.owned() {
-		if p.group.Key.Namespace.Tenant == req.Tenant {
+		if req.Tenants.Has(tenant.ID(p.group.Key.Namespace.Tenant)) {
 			reply.States[p.group.Key.String()] = encode(p.state)
 		}
 	}

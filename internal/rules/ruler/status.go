@@ -2,9 +2,12 @@ package ruler
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 
 	"harborline.example/tidemark/internal/rules/ruleset"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // GroupStatus is a group with its latest State.
@@ -13,19 +16,25 @@ type GroupStatus struct {
 	State *State
 }
 
-// Status returns a tenant's groups, by namespace and name. While States cannot be saved, it takes them from their owners.
+// Status returns some tenants' groups, by tenant, namespace and name. While States cannot be saved, it takes them from their owners.
 // A gateway that is cut off refuses, since the others may have gone on.
-func (r *Ruler) Status(ctx context.Context, tenant string) (groups []GroupStatus, _ error) {
+func (r *Ruler) Status(ctx context.Context, tenants tenant.Scope) (groups []GroupStatus, _ error) {
 	if !r.allUnsynced() {
 		if err := r.sync(ctx); err != nil && !r.allUnsynced() {
 			return nil, err
 		}
 	}
-	all := r.catalog().tenants[tenant].groups
+	var all []*ruleset.Group
+	byTenant := r.catalog().tenants
+	for _, id := range slices.Sorted(maps.Keys(byTenant)) {
+		if tenants.Has(tenant.ID(id)) {
+			all = append(all, byTenant[id].groups...)
+		}
+	}
 	uptime, _ := r.savedUptime()
 	var unsaved map[ruleset.Key]*State
 	if len(all) > 0 && uptime.Down(r.clock.now().UnixMilli()) {
-		unsaved = r.ownersStates(ctx, tenant)
+		unsaved = r.ownersStates(ctx, tenants)
 	}
 	for _, g := range all {
 		groups = append(groups, GroupStatus{g, laterOf(r.savedState(g.Key).State, unsaved[g.Key])})
@@ -39,7 +48,7 @@ func (r *Ruler) allUnsynced() bool {
 	return r.fleet.AllUnsynced(r.elapsed())
 }
 
-func (r *Ruler) ownersStates(ctx context.Context, tenant string) map[ruleset.Key]*State {
+func (r *Ruler) ownersStates(ctx context.Context, tenants tenant.Scope) map[ruleset.Key]*State {
 	var mu sync.Mutex
 	states := map[ruleset.Key]*State{}
 	take := func(_ string, reply PeerReply) {
@@ -52,7 +61,7 @@ func (r *Ruler) ownersStates(ctx context.Context, tenant string) map[ruleset.Key
 			}
 		}
 	}
-	req := PeerRequest{States: true, Tenant: tenant}
+	req := PeerRequest{States: true, Tenants: tenants}
 	take(r.cfg.Self, r.Answer(req))
 	r.askPeers(ctx, req, take)
 	return states

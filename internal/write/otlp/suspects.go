@@ -1,6 +1,7 @@
 package otlp
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"harborline.example/tidemark/internal/suspect"
+	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/write/route"
 )
 
@@ -24,15 +26,20 @@ const (
 
 // Suspects is the senders behind which a gateway has lately seen several writers. It is a prometheus.Collector.
 type Suspects struct {
-	lastSeen *lru.Cache[suspect.Sender, time.Time]
+	lastSeen *lru.Cache[tenantSender, time.Time]
 	desc     *prometheus.Desc
 }
 
+type tenantSender struct {
+	of tenant.Scope
+	suspect.Sender
+}
+
 func newSuspects() *Suspects {
-	lastSeen, _ := lru.New[suspect.Sender, time.Time](maxSuspects) // fails only for a size below 1
+	lastSeen, _ := lru.New[tenantSender, time.Time](maxSuspects) // fails only for a size below 1
 	desc := prometheus.NewDesc("tidemark_otlp_suspect_sender",
 		"1 for each job and instance that several OTLP senders seemed to share in the last 10 minutes.",
-		[]string{"sender_job", "sender_instance"}, nil)
+		[]string{"sender_job", "sender_instance", "tenant"}, nil)
 	return &Suspects{lastSeen, desc}
 }
 
@@ -40,7 +47,7 @@ func newSuspects() *Suspects {
 // without the counts that show the second writer.
 func (s *Suspects) presume(req *route.Request, senders map[suspect.Sender]int) {
 	for sender, number := range senders {
-		seen, known := s.lastSeen.Peek(printable(sender))
+		seen, known := s.lastSeen.Peek(tenantSender{req.Scope(), printable(sender)})
 		if known && time.Since(seen) < presumeFor {
 			req.Presume(number)
 		}
@@ -51,12 +58,14 @@ func (s *Suspects) presume(req *route.Request, senders map[suspect.Sender]int) {
 func (s *Suspects) learn(req *route.Request, senders map[suspect.Sender]int) {
 	for sender, number := range senders {
 		if req.Suspects(number) {
-			s.add(sender)
+			s.add(req.Scope(), sender)
 		}
 	}
 }
 
-func (s *Suspects) add(sender suspect.Sender) { s.lastSeen.Add(printable(sender), time.Now()) }
+func (s *Suspects) add(of tenant.Scope, sender suspect.Sender) {
+	s.lastSeen.Add(tenantSender{of, printable(sender)}, time.Now())
+}
 
 // printable makes a sender fit for the labels of a metric.
 func printable(sender suspect.Sender) suspect.Sender {
@@ -65,12 +74,12 @@ func printable(sender suspect.Sender) suspect.Sender {
 	return suspect.Sender{Job: cut(sender.Job), Instance: cut(sender.Instance)}
 }
 
-func (s *Suspects) recent() []suspect.Sender {
-	senders := slices.DeleteFunc(s.lastSeen.Keys(), func(sender suspect.Sender) bool {
+func (s *Suspects) recent() []tenantSender {
+	senders := slices.DeleteFunc(s.lastSeen.Keys(), func(sender tenantSender) bool {
 		seen, _ := s.lastSeen.Peek(sender)
 		return time.Since(seen) > suspectFor
 	})
-	slices.SortFunc(senders, suspect.Sender.Compare)
+	slices.SortFunc(senders, func(a, b tenantSender) int { return cmp.Or(cmp.Compare(a.of, b.of), a.Compare(b.Sender)) })
 	return senders
 }
 
@@ -82,7 +91,7 @@ func (s *Suspects) Notices() []string {
 	}
 	var names []string
 	for _, sender := range senders[:min(len(senders), maxNamed)] {
-		names = append(names, sender.String())
+		names = append(names, tenant.ID(sender.of).Mark(sender.String()))
 	}
 	if len(senders) > maxNamed {
 		names = append(names, "and more that tidemark_otlp_suspect_sender lists")
@@ -96,6 +105,6 @@ func (s *Suspects) Describe(out chan<- *prometheus.Desc) { out <- s.desc }
 // Collect implements prometheus.Collector.
 func (s *Suspects) Collect(out chan<- prometheus.Metric) {
 	for _, sender := range s.recent() {
-		out <- prometheus.MustNewConstMetric(s.desc, prometheus.GaugeValue, 1, sender.Job, sender.Instance)
+		out <- prometheus.MustNewConstMetric(s.desc, prometheus.GaugeValue, 1, sender.Job, sender.Instance, string(sender.of))
 	}
 }

@@ -107,7 +107,7 @@ func (e *Engine) split(req Request, mode split.Mode) (*query, error) {
 		if part.Asked != part.Leaf {
 			bytes += 1024 + part.Asked.Bytes()
 		}
-		q.exprs = append(q.exprs, part.Asked.String())
+		q.exprs = append(q.exprs, part.Asked.Expr())
 		q.shape = q.shape*31 + gather.SelectorShape(part.Leaf)
 	}
 	q.history, q.kept = e.admission.Meet(scoped(req.scope, req.Dashboard), q.shape)

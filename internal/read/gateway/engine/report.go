@@ -152,7 +152,7 @@ func (r *run) explain(i int, a *gather.Answer) LeafExplanation {
 		Shards: len(a.Positions), Misses: r.e.cfg.Demand.Misses(r.reads[i].Leaf),
 	}
 	if a.Summary != nil {
-		x.Path, x.Summary, x.SummaryExpr, x.Coverage = PathSummary, uint64(a.Summary.ID), a.Summary.Leaf.String(), coverage(a)
+		x.Path, x.Summary, x.SummaryExpr, x.Coverage = PathSummary, uint64(a.Summary.ID), a.Summary.Leaf.Expr(), coverage(a)
 		return x
 	}
 	x.Reason = r.whyExact(i, a)

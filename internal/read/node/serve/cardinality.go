@@ -9,12 +9,18 @@ import (
 	"harborline.example/tidemark/internal/inspect/cardinality"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/yield"
 )
 
 // countSeries gives each worker one counter for all its shards. The request's End is the gateway's time.
+// Its only selector is a tenant's boundary, or empty for all tenants.
 func (q *query) countSeries(req *shardapi.LookupRequest, route *routing) ([]byte, []shardapi.Attest, error) {
 	now := time.UnixMilli(req.End)
+	boundary, scope := selectorsOf(req)[0], tenant.All
+	if len(boundary) > 0 {
+		scope = tenant.OfSelector(boundary).Scope()
+	}
 	counters, attests, err := collect(q, asksOf(req.Shards), route, func() *job { return &job{} },
 		func(_ context.Context, own []*cardinality.Counter, src *source, _ []store.Series) ([]*cardinality.Counter, error) {
 			if own == nil {
@@ -23,16 +29,16 @@ func (q *query) countSeries(req *shardapi.LookupRequest, route *routing) ([]byte
 			var clock yield.Clock
 			counts := func(v store.Vitals) bool { return !src.hidesAny() || !src.hides(v.Labels.Get(model.MetricNameLabel)) }
 			had := own[0].Bytes()
-			src.EachLive(func(v store.Vitals) {
+			src.EachLiveOf(scope, func(v store.Vitals) {
 				clock.Tick()
 				if counts(v) {
-					own[0].Add(v.Labels, v.Oldest, v.Newest, v.Ended(now))
+					own[0].Add(scope.Show(v.Labels), v.Oldest, v.Newest, v.Ended(now))
 				}
 			})
-			err := src.EachRetired(req.End-cardinality.Window.Milliseconds(), func(v store.Vitals) {
+			err := src.EachRetired(boundary, req.End-cardinality.Window.Milliseconds(), func(v store.Vitals) {
 				clock.Tick()
 				if counts(v) {
-					own[0].AddRetired(v.Labels, v.Oldest)
+					own[0].AddRetired(scope.Show(v.Labels), v.Oldest)
 				}
 			})
 			if err != nil {

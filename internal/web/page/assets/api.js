@@ -48,23 +48,23 @@ async function call(path, init) {
 export const getCluster = async (signal) => /** @type {Cluster} */ (await call("cluster", { signal }));
 
 /** @param {Record<string, string>} selection @param {AbortSignal} signal */
-export const getPlan = async (selection, signal) => /** @type {Plan} */ (await call(`plan?${new URLSearchParams(selection)}`, { signal }));
+export const getPlan = async (selection, signal) => /** @type {Plan} */ (await call(`plan?all_tenants=true&${new URLSearchParams(selection)}`, { signal }));
 
 /** @param {number} version @param {number} offset @param {number} limit */
 export const getChanges = async (version, offset, limit) =>
-  /** @type {Version & {known: number}} */ (await call(`plan/changes?version=${version}&offset=${offset}&limit=${limit}`));
+  /** @type {Version & {known: number}} */ (await call(`plan/changes?all_tenants=true&version=${version}&offset=${offset}&limit=${limit}`));
 
 /** @param {AbortSignal} signal */
-export const getGrowth = async (signal) => /** @type {{data: {tidemark: Growth}}} */ (await call("status/tsdb", { signal })).data.tidemark;
+export const getGrowth = async (signal) => /** @type {{data: {tidemark: Growth}}} */ (await call("status/tsdb?all_tenants=true", { signal })).data.tidemark;
 
 /** @param {AbortSignal} signal */
-export const getQueries = async (signal) => /** @type {Queries} */ (await call("queries", { signal }));
+export const getQueries = async (signal) => /** @type {Queries} */ (await call("queries?all_tenants=true", { signal }));
 
 /** @param {string} search @param {AbortSignal} signal */
-export const getRules = async (search, signal) => /** @type {{data: Rules}} */ (await call(`status/rules?${new URLSearchParams({ search })}`, { signal })).data;
+export const getRules = async (search, signal) => /** @type {{data: Rules}} */ (await call(`status/rules?all_tenants=true&${new URLSearchParams({ search })}`, { signal })).data;
 
 /** A token replaces the one that the browser holds, and a wrong one then opens no dialog. @param {string} id @param {string} token */
-export const cancelQuery = (id, token) => call("admin/queries/cancel", {
+export const cancelQuery = (id, token) => call("admin/queries/cancel?all_tenants=true", {
   method: "POST", body: new URLSearchParams({ id }), ...(token && { headers: { Authorization: `Bearer ${token}` }, credentials: "omit" }),
 });
 

@@ -1,0 +1,53 @@
+package ruleapi
+
+import (
+	"context"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/rules/ruler"
+	"harborline.example/tidemark/internal/rules/ruleset"
+	"harborline.example/tidemark/internal/tenant"
+)
+
+// Every route reaches the rules through this file. For tenant.All, as in a backup, a namespace is named like a stored metric:
+// __tenant__/shop/alerts.
+
+// namespaceOf returns the namespace that a request means by a name.
+func namespaceOf(ctx context.Context, name string) (ruleset.Namespace, error) {
+	scope, err := tenant.Of(ctx)
+	if err != nil {
+		return ruleset.Namespace{}, err
+	}
+	stored, err := scope.StoredName(name)
+	if err != nil {
+		return ruleset.Namespace{}, fault.Invalid("%w", err)
+	}
+	id, name := tenant.Split(stored)
+	return ruleset.Namespace{Tenant: string(id), Name: name}, nil
+}
+
+// namespaces returns the groups of one tenant or of all, by the names that namespaceOf takes.
+func (x Routes) namespaces(ctx context.Context) (map[string]specs, error) {
+	scope, err := tenant.Of(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if scope.IsSeveral() {
+		return nil, tenant.ErrSeveral
+	}
+	all, err := x.Ruler.Namespaces(ctx, scope)
+	named := map[string]specs{}
+	for ns, groups := range all {
+		stored, _ := tenant.ID(ns.Tenant).StoredName(ns.Name) // namespaceOf has accepted it.
+		named[scope.ShowMetric(stored)] = groups
+	}
+	return named, err
+}
+
+func (x Routes) status(ctx context.Context) ([]ruler.GroupStatus, error) {
+	scope, err := tenant.Of(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return x.Ruler.Status(ctx, scope)
+}

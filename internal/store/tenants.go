@@ -1,0 +1,130 @@
+package store
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/tenant"
+)
+
+// A tenant is a part of a metric's name, so matchers alone keep tenants apart. This file only saves time: with it, a selector
+// that names no metric costs what its own tenant's series cost.
+
+func (l *liveSet) linkToTenant(m *metric) {
+	if l.byTenant == nil {
+		l.byTenant = map[tenant.ID]*metric{}
+	}
+	id := tenant.OfMetric(m.name)
+	m.ofTenant = l.byTenant[id]
+	l.byTenant[id] = m
+}
+
+// metricsOf returns a list that the caller must not modify.
+func (l *liveSet) metricsOf(id tenant.ID) (metrics []*metric) {
+	first := l.byTenant[id]
+	if first != nil && len(l.byTenant) == 1 {
+		return l.metrics
+	}
+	for m := first; m != nil; m = m.ofTenant {
+		metrics = append(metrics, m)
+	}
+	return metrics
+}
+
+// cutBoundary returns the matchers other than a tenant's boundary, if they have one.
+func cutBoundary(ms []*labels.Matcher) (_ tenant.ID, rest []*labels.Matcher, found bool) {
+	for i, m := range ms {
+		if id, ok := tenant.BoundaryOf(m); ok {
+			return id, slices.Concat(ms[:i], ms[i+1:]), true
+		}
+	}
+	return tenant.Default, ms, false
+}
+
+// EachLiveOf is EachLive for one tenant, or for tenant.All. On a shard that several tenants share, it leaves out the streams.
+func (sh *Shard) EachLiveOf(scope tenant.Scope, visit func(Vitals)) {
+	visitOwn := func(v Vitals) { // Another tenant's series may have come meanwhile.
+		if scope.Has(tenant.OfSeries(v.Labels)) {
+			visit(v)
+		}
+	}
+	var slots []uint32
+	hasAll := scope == tenant.All
+	sh.reading(func() {
+		own := sh.live.metricsOf(tenant.ID(scope))
+		hasAll = hasAll || len(own) == len(sh.live.metrics)
+		for i := 0; i < len(own) && !hasAll; i++ {
+			slots = append(slots, own[i].Slots...)
+		}
+	})
+	if hasAll {
+		sh.EachLive(visitOwn)
+	}
+	var list []Vitals
+	for some := range slices.Chunk(slots, 1024) {
+		list = list[:0]
+		sh.reading(func() {
+			for _, slot := range some {
+				if sh.live.inSlot(slot) != nil {
+					list = append(list, sh.vitals(slot))
+				}
+			}
+		})
+		for _, v := range list {
+			visitOwn(v)
+		}
+	}
+}
+
+// The values of file.tenancy.
+const (
+	unknownTenancy = iota
+	onlyDefault
+	otherTenants
+)
+
+// hasOnlyDefault reports whether all of the file's retired series are the default tenant's.
+func (f *file) hasOnlyDefault() (bool, error) {
+	if f.tenancy.Load() == unknownTenancy {
+		found := uint32(onlyDefault)
+		_, err := f.Values(segment.NameLabel, nil, f.Retired, func(name string) {
+			if tenant.IsReserved(name) {
+				found = otherTenants
+			}
+		})
+		if err != nil {
+			return false, err
+		}
+		f.tenancy.Store(found)
+	}
+	return f.tenancy.Load() == onlyDefault, nil
+}
+
+// valuesOfTenant is Values. It does not let a tenant's boundary turn a read of the label index into one of every page.
+func (f *file) valuesOfTenant(label string, ms []*labels.Matcher, in segment.Range, visit func(string)) (complete bool, _ error) {
+	id, rest, bounded := cutBoundary(ms)
+	if !bounded || (label == segment.NameLabel && !slices.ContainsFunc(rest, notOnName)) {
+		return f.Values(label, ms, in, visit)
+	}
+	isDefaults, err := f.hasOnlyDefault()
+	if err != nil || (isDefaults && id != tenant.Default) {
+		return false, err
+	}
+	if isDefaults {
+		return f.Values(label, rest, in, visit)
+	}
+	if id == tenant.Default {
+		return f.Values(label, ms, in, visit)
+	}
+	metrics := map[string]bool{}
+	_, err = f.Values(segment.NameLabel, slices.DeleteFunc(slices.Clone(ms), notOnName), in, func(name string) { metrics[strings.Clone(name)] = true })
+	for name := range metrics {
+		if err == nil {
+			_, err = f.Values(label, append(slices.Clip(rest), &labels.Matcher{Name: segment.NameLabel, Value: name}), in, visit)
+		}
+	}
+	return false, err
+}
