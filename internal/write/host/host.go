@@ -66,9 +66,10 @@ type Config struct {
 	// MaxUnflushedBytes lowers the log's limit, so that its samples take no more memory than this. The default is MaxLogBytes.
 	MaxUnflushedBytes int64
 
-	Sync  func(*os.File) error            // makes the log durable; default fdatasync
-	Space func(dir string) (Space, error) // of the disk, for tests
-	Clock func() time.Duration            // of leases, for tests
+	Sync     func(*os.File) error            // makes the log durable; default fdatasync
+	Space    func(dir string) (Space, error) // of the disk, for tests
+	Clock    func() time.Duration            // of leases, for tests
+	LogClock func() time.Time                // by which the log ages, for tests
 	// Breakpoint, for tests, is called at moments of a move such as "sending-freeze" and "committed-last-load".
 	Breakpoint func(moment string)
 

@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -287,30 +289,45 @@ func TestANodeRelaysFramesToMembersOnly(t *testing.T) {
 	require.ErrorContains(t, err, "knows of no stranger")
 }
 
+// The log ages only when the test says so. On the wall clock, a slow restart would use up the time for which it is kept.
 func TestTheLogIsKeptForAnAbsentPeerButNotForEver(t *testing.T) {
 	t.Parallel()
-	const period = 2 * time.Second
-	r := newRig(t, 3, 1, func(cfg *Config) { cfg.CheckpointEvery, cfg.MaxLogBytes = period, 64<<10 })
-	away := func(until func() bool) (copies float64) {
-		r.heal()
-		r.host(2).Leave(t.Context())
-		r.kill(2)
-		r.eventually("the peer has been away for long enough", func() bool {
+	const period, limit = 2 * time.Second, 64 << 10
+	for name, c := range map[string]struct {
+		away   time.Duration
+		missed int64 // bytes of the log
+		copies bool
+	}{
+		"back in time":    {away: keptPeriods*period - 1, missed: limit / 2},
+		"away too long":   {away: keptPeriods * period, missed: limit / 8, copies: true},
+		"missed too much": {missed: limit * 5 / 4, copies: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var age atomic.Int64
+			r := newRig(t, 3, 1, func(cfg *Config) {
+				cfg.CheckpointEvery = period
+				cfg.MaxLogBytes = limit
+				cfg.LogClock = func() time.Time { return time.Unix(0, age.Load()) }
+			})
+			r.heal()
+			r.host(2).Leave(t.Context())
+			r.kill(2)
+			for i := range c.missed >> 10 {
+				r.commit(batch.Entry{Data: sampleEntry(strings.Repeat("x", 1<<10), i)})
+			}
 			r.write()
-			time.Sleep(10 * time.Millisecond)
-			return until()
+			age.Store(int64(c.away))
+			for _, h := range []*Host{r.host(0), r.host(1)} {
+				end := h.Held(0).Position().Index
+				r.eventually("the log is needed only for the peer", func() bool { return h.slots.get(0).durable.Load() >= end })
+				h.trimLog()
+			}
+			r.start(2)
+			r.heal()
+			require.Equal(t, c.copies, testutil.ToFloat64(r.host(2).metrics.copies) > 0)
 		})
-		r.start(2)
-		r.heal()
-		return testutil.ToFloat64(r.host(2).metrics.copies)
 	}
-	checkpoints := func() float64 { return testutil.ToFloat64(r.host(0).metrics.checkpoints) }
-	require.Zero(t, away(func() bool { return checkpoints() >= 3 }))
-
-	reached := r.host(2).Held(0).Position().Index
-	require.Positive(t, away(func() bool {
-		return r.host(0).log.Read(0, reached+10, reached+10, func(*wal.Record) bool { return true }) != nil && r.host(0).Held(0).Position().Index > reached+10
-	}))
 }
 
 func TestACheckpointBeforeAStopLeavesLittleToReplay(t *testing.T) {

@@ -25,7 +25,7 @@ func (h *Host) recover() ([]replica.Found, error) {
 		return nil, err
 	}
 	h.log, err = wal.Open(h.cfg.Dir, wal.Options{
-		SegmentBytes: h.segmentBytes(), Sync: h.cfg.Sync, Alone: h.alone, Replicated: h.cfg.Control.Copies() > 1,
+		SegmentBytes: h.segmentBytes(), Sync: h.cfg.Sync, Now: h.cfg.LogClock, Alone: h.alone, Replicated: h.cfg.Control.Copies() > 1,
 		Visit: func(r *wal.Record) bool {
 			if byID[r.Shard] == nil {
 				byID[r.Shard] = &replica.Found{Shard: r.Shard}
