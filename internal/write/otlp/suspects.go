@@ -28,6 +28,7 @@ const (
 type Suspects struct {
 	lastSeen *lru.Cache[tenantSender, time.Time]
 	desc     *prometheus.Desc
+	ofTenant *prometheus.Desc // with one more label, for any but the default tenant
 }
 
 type tenantSender struct {
@@ -37,10 +38,11 @@ type tenantSender struct {
 
 func newSuspects() *Suspects {
 	lastSeen, _ := lru.New[tenantSender, time.Time](maxSuspects) // fails only for a size below 1
-	desc := prometheus.NewDesc("tidemark_otlp_suspect_sender",
-		"1 for each job and instance that several OTLP senders seemed to share in the last 10 minutes.",
-		[]string{"sender_job", "sender_instance", "tenant"}, nil)
-	return &Suspects{lastSeen, desc}
+	describe := func(labels ...string) *prometheus.Desc {
+		return prometheus.NewDesc("tidemark_otlp_suspect_sender",
+			"1 for each job and instance that several OTLP senders seemed to share in the last 10 minutes.", labels, nil)
+	}
+	return &Suspects{lastSeen, describe("sender_job", "sender_instance"), describe("sender_job", "sender_instance", "tenant")}
 }
 
 // presume comes before a request's Commit. A collector cuts its batches anywhere, so a suspect's gauges may come
@@ -105,6 +107,10 @@ func (s *Suspects) Describe(out chan<- *prometheus.Desc) { out <- s.desc }
 // Collect implements prometheus.Collector.
 func (s *Suspects) Collect(out chan<- prometheus.Metric) {
 	for _, sender := range s.recent() {
-		out <- prometheus.MustNewConstMetric(s.desc, prometheus.GaugeValue, 1, sender.Job, sender.Instance, string(sender.of))
+		if sender.of == tenant.Default.Scope() {
+			out <- prometheus.MustNewConstMetric(s.desc, prometheus.GaugeValue, 1, sender.Job, sender.Instance)
+		} else {
+			out <- prometheus.MustNewConstMetric(s.ofTenant, prometheus.GaugeValue, 1, sender.Job, sender.Instance, string(sender.of))
+		}
 	}
 }
