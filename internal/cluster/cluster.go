@@ -57,6 +57,9 @@ type Member struct {
 	ShardsFlag int    `json:"shards_flag,omitempty"`
 	SpreadFlag int    `json:"spread_flag,omitempty"`
 	TenantFlag string `json:"tenant_flag,omitempty"`
+	// BucketFlag and LocalRetentionFlag are its --bucket and --local-retention.
+	BucketFlag         string `json:"bucket_flag,omitempty"`
+	LocalRetentionFlag int64  `json:"local_retention_flag_ms,omitempty"`
 	// DownSince is when a member that is down was last heard, by the clock of Map.Led.
 	DownSince int64 `json:"down_since_ms,omitempty"`
 	// WrittenOff says that the operator decommissioned it while it was down, and that it has not been heard since. Shards

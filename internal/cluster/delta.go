@@ -165,6 +165,11 @@ func Merge(a, b *Map) *Map {
 	m.Floor = max(a.Floor, b.Floor)
 	m.Clock = max(a.Clock, b.Clock)
 	m.Grids = a.Directory().Learn(b.Grids).grids
+	m.Bucket.URL = cmp.Or(a.Bucket.URL, b.Bucket.URL)
+	m.Bucket.Needed = a.Bucket.Needed || b.Bucket.Needed
+	if a.Restore.Origin.URL == "" && b.Restore.Origin.URL != "" {
+		m.Restore = b.Restore
+	}
 	m.Levels = laterLevels(a.Levels, b.Levels)
 	m.Keeping, m.Led, m.Copies = laterKeeping(a.Keeping, b.Keeping), max(a.Led, b.Led), max(a.Copies, b.Copies)
 	for _, pair := range [...][2]*Map{{a, b}, {b, a}} {

@@ -46,6 +46,7 @@ func (m *Map) IgnoredFlags() []string {
 		if c.TenantFlag != "" && c.TenantFlag != m.Tenant() {
 			sentences = append(sentences, fmt.Sprintf("The --default-tenant of %s, %s, has no effect while another controller's differs.", c.ID, c.TenantFlag))
 		}
+		sentences = append(sentences, m.ignoredBucketFlags(c)...)
 	}
 	return sentences
 }

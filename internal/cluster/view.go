@@ -33,6 +33,8 @@ type View struct {
 	LastFresh uint32 `json:"last_fresh,omitempty"`
 	// Resumed is the end of the log from which the shard went on after a loss, until the deletions that came later have been done again.
 	Resumed Position `json:"resumed,omitzero"`
+	// Seed is set only in the first view of a restore.
+	Seed *Seed `json:"seed,omitempty"`
 	// Prior is the members of the last view that the proposer knew to have opened, unless they are those of InSync.
 	Prior []ID `json:"prior,omitempty"`
 	// Twins are two members of one zone that have not granted each other leases since one of them joined. If they are

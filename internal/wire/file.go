@@ -68,6 +68,11 @@ func ReadFileOfVersions(path, magic string, oldest, newest byte) (payload []byte
 	if err != nil {
 		return nil, 0, err
 	}
+	return Unseal(path, b, magic, oldest, newest)
+}
+
+// Unseal is ReadFileOfVersions for the bytes of a file.
+func Unseal(path string, b []byte, magic string, oldest, newest byte) (payload []byte, version byte, err error) {
 	r := NewCheckedReader(b)
 	found := string(r.Take(len(magic)))
 	version = r.Byte()

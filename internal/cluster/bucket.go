@@ -1,0 +1,67 @@
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+)
+
+// Bucket is the object storage into which a cluster saves itself.
+type Bucket struct {
+	URL string `json:"url,omitempty"`
+	// LocalRetention is how long samples stay on the nodes too, in milliseconds. 0 is for ever.
+	LocalRetention int64 `json:"local_retention_ms,omitempty"`
+	// Needed says that LocalRetention has been set at some time, so the bucket may have the only copy of some samples.
+	Needed bool `json:"needed,omitempty"`
+}
+
+// The values of a controller's flags that turn a setting off. A flag that is left out changes nothing.
+const (
+	NoBucket         = "none"
+	NoLocalRetention = -1
+)
+
+// agreedFlag returns the value that the controllers have for a flag, up or down. It is zero if none has one, or if two differ.
+func agreedFlag[V comparable](m *Map, flag func(Member) V) (agreed V) {
+	var none V
+	for _, mb := range m.Members {
+		v := flag(mb)
+		if v != none && agreed != none && v != agreed {
+			return none
+		}
+		agreed = cmp.Or(agreed, v)
+	}
+	return agreed
+}
+
+// SettleBucket follows the controllers' flags where they agree, and opens a cluster again whose restore has never begun.
+func (m *Map) SettleBucket() {
+	b := &m.Bucket
+	url := agreedFlag(m, func(mb Member) string { return mb.BucketFlag })
+	if url != NoBucket {
+		b.URL = cmp.Or(url, b.URL)
+	} else if !b.Needed {
+		b.URL = ""
+	}
+	local := agreedFlag(m, func(mb Member) int64 { return mb.LocalRetentionFlag })
+	if local != 0 && b.URL != "" {
+		b.LocalRetention = max(local, 0)
+		b.Needed = b.Needed || local > 0
+	}
+	if m.Restore.Closed() && m.Clock > m.Restore.ClosedUntil {
+		m.Restore = Restore{}
+	}
+}
+
+func (m *Map) ignoredBucketFlags(c Member) (sentences []string) {
+	switch {
+	case c.BucketFlag == "" || c.BucketFlag == cmp.Or(m.Bucket.URL, NoBucket):
+	case c.BucketFlag == NoBucket && m.Bucket.Needed:
+		sentences = append(sentences, fmt.Sprintf("The --bucket of %s, none, has no effect: old samples may be only in the bucket.", c.ID))
+	default:
+		sentences = append(sentences, fmt.Sprintf("The --bucket of %s, %s, has no effect while another controller's differs.", c.ID, c.BucketFlag))
+	}
+	if c.LocalRetentionFlag != 0 && max(c.LocalRetentionFlag, 0) != m.Bucket.LocalRetention {
+		sentences = append(sentences, fmt.Sprintf("The --local-retention of %s has no effect without a bucket, or while another controller's differs.", c.ID))
+	}
+	return sentences
+}

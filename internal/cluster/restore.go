@@ -1,0 +1,79 @@
+package cluster
+
+import (
+	"time"
+
+	"harborline.example/tidemark/internal/cluster/placement"
+)
+
+// A restore replaces the shards of an empty cluster by those in a bucket. First the cluster is Closed: primaries acknowledge no
+// write, so a shard that is found empty stays so. Then one map gives every shard a view with a Seed.
+
+// Restore describes the one restore that a cluster can have. The zero value is none.
+type Restore struct {
+	// Attempt is set while the cluster is closed, which ends by itself once Map.Clock passes ClosedUntil.
+	Attempt     string `json:"attempt,omitempty"`
+	ClosedUntil int64  `json:"closed_until,omitempty"`
+	// Origin is set once the restore has begun.
+	Origin Origin `json:"origin,omitzero"`
+}
+
+// Closed reports whether writes are refused, so that a restore can begin.
+func (r *Restore) Closed() bool { return r.Attempt != "" }
+
+// Origin describes what a bucket has of a cluster.
+type Origin struct {
+	URL     string `json:"url"`
+	Cluster string `json:"cluster"`
+	// Through is the time before which every acknowledged write is in it.
+	Through int64 `json:"complete_through_ms"`
+	Samples int64 `json:"samples"`
+	Bytes   int64 `json:"bytes"`
+}
+
+// Settings is the part of a map that a restored cluster takes over.
+type Settings struct {
+	Layout        placement.Layout `json:"layout"`
+	Clock         int64            `json:"clock"`
+	Floor         int64            `json:"floor"`
+	Retention     int64            `json:"retention"`
+	DefaultTenant string           `json:"default_tenant"`
+}
+
+// Settings returns those of m.
+func (m *Map) Settings() Settings {
+	return Settings{Layout: m.Layout, Clock: m.Clock, Floor: m.Floor, Retention: m.Retention, DefaultTenant: m.DefaultTenant}
+}
+
+// Inherit gives m the settings of a saved cluster, but for a longer retention that a controller asks for. The time since then
+// counts as downtime, so nothing expires at once.
+func (m *Map) Inherit(s Settings) {
+	retention := s.Retention
+	for _, mb := range m.Members {
+		retention = max(retention, mb.RetentionFlag)
+	}
+	m.SetRetention(time.Duration(retention)*time.Millisecond, 0)
+	m.DefaultTenant = s.DefaultTenant
+	m.Clock = s.Clock
+	m.Floor = s.Floor
+	m.Founded = 0
+	m.Doubt = 0
+	m.Rewinds++
+}
+
+// A Seed names what the members of a view load from the Origin of a restore. It is immutable.
+type Seed struct {
+	Manifest uint64 `json:"manifest"`
+	// Skipped are the damaged objects that an operator has given up.
+	Skipped []string `json:"skipped,omitempty"`
+}
+
+// SetSeed makes a view that GivesUp start from a saved log, which ends in an epoch. Each member ends its copy with entries of
+// the epoch of Base, which no other log has. So only a member that has loaded this very seed can lead.
+func (v *View) SetSeed(seed Seed, savedEpoch uint32) {
+	v.LastFresh = max(v.Epoch, savedEpoch) + 1
+	v.Base = Position{Epoch: v.LastFresh}
+	v.Epoch = v.LastFresh + 1
+	v.Resumed = Position{}
+	v.Seed = &seed
+}
