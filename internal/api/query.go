@@ -110,7 +110,7 @@ func (s *Server) query(ctx context.Context, w http.ResponseWriter, p *params, re
 		value, warnings = v, append(slices.Clip(warnings), truncated)
 	}
 	out := s.succeed(w, p.r)
-	work := new(fan.Serial)
+	work := &fan.Serial{Class: res.Class}
 	defer work.Rest()
 	out.points = true
 	out.work = work

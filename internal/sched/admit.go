@@ -3,6 +3,7 @@ package sched
 import (
 	"cmp"
 	"context"
+	"hash/maphash"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	// Nothing is refused until a query would wait for hopeless, which is half of Grafana's timeout. Then a flood is on, until
 	// nothing has been refused for settle. In a flood a query may wait for floodWait over its blame, from Calm to three times that.
 	hopeless, floodWait = 15 * time.Second, time.Second / 2
+	// overdue is when a query that a flood has held up is refused after all, shortly before its client would give up.
+	overdue = 2*hopeless - settle
 	// Calm is the backlog below which no query is refused.
 	Calm = time.Second / 4
 	// coldStart is how long the first overload of a gateway with nothing established is expected to pass by itself. Most
@@ -67,10 +70,11 @@ type Query struct {
 
 // Admission decides which queries a gateway takes on. It is safe for concurrent use.
 type Admission struct {
-	cores   *Cores
-	maxOpen int64
-	clock   func() time.Time
-	epoch   time.Time
+	cores       *Cores
+	maxInMemory int64 // open queries
+	maxOpen     int64 // those of them that the cores would soon finish
+	clock       func() time.Time
+	epoch       time.Time
 
 	dashboards  *lru.Cache[string, *History]
 	costs       [1 << 14]atomic.Int64 // of a text's first run, by shape
@@ -91,7 +95,10 @@ type Admission struct {
 // NewAdmission returns one for a gateway that has memory for maxOpen waiting queries.
 func NewAdmission(cores *Cores, maxOpen int, clock func() time.Time) *Admission {
 	dashboards, _ := lru.New[string, *History](1 << 16) // It fails only for a size below 1.
-	return &Admission{cores: cores, maxOpen: int64(min(max(maxOpen, manyPanels), openPerCore*cores.Count())), clock: clock, epoch: clock().Add(-time.Hour), dashboards: dashboards}
+	a := &Admission{cores: cores, clock: clock, epoch: clock().Add(-time.Hour), dashboards: dashboards}
+	a.maxInMemory = int64(max(maxOpen, manyPanels))
+	a.maxOpen = min(a.maxInMemory, int64(openPerCore*cores.Count()))
+	return a
 }
 
 func (a *Admission) now() time.Duration { return a.clock().Sub(a.epoch) }
@@ -130,17 +137,6 @@ func (a *Admission) lately(at *atomic.Int64) bool {
 	return then != 0 && a.now()-then < stormMemory
 }
 
-// A Ticket is an admitted query's. Its holder must call Done.
-type Ticket struct {
-	Class     Class
-	Cost      time.Duration // a guess at the work on its busiest node: its text's last, or its shape's, or the usual
-	displaced bool
-	lastFile  bool
-	a         *Admission
-	text      *History
-	shape     *atomic.Int64
-}
-
 // Admit returns when a query may begin, or refuses it at once. The Ticket has the query's class either way.
 func (a *Admission) Admit(ctx context.Context, q Query) (Ticket, error) {
 	t := Ticket{a: a, displaced: q.Displaced || q.Bereft, text: q.History, shape: &a.costs[q.Shape%uint64(len(a.costs))]}
@@ -157,6 +153,9 @@ func (a *Admission) Admit(ctx context.Context, q Query) (Ticket, error) {
 	t.Cost = max(time.Duration(cost), t.Class.Turn())
 	here := a.cores.PressureOf(t.Class).Delay(max(t.Cost, 2*t.Class.Turn()))
 	there := q.Delay(t.Class, t.Cost)
+	if cost == 0 && !q.Light { // No query has ended yet, so this one is likely to be as large as those that wait.
+		there = q.Delay(t.Class, hopeless)
+	}
 	if err := a.judge(q, t.Class, t.Cost, here, there, now); err != nil {
 		return t, err
 	}
@@ -169,52 +168,31 @@ func (a *Admission) Admit(ctx context.Context, q Query) (Ticket, error) {
 		liftTimeout(ctx)
 	}
 	a.open[t.Class].Add(1)
-	err := t.pass(ctx, false)
+	t.worker = a.cores.Begin(t.Class)
+	t.worker.leased = true
+	err := t.begin(ctx)
 	if err != nil {
 		t.Done(0)
 	}
 	return t, err
 }
 
-// ErrCrowded refuses a read whose connection the writes need.
-var ErrCrowded = fault.Refused("this gateway is overloaded with connections, and writes go first")
-
-// ErrOverdue is why a flood's query is given up.
-var ErrOverdue = fault.Refused("the cluster is too overloaded to finish this query, and rules and established dashboards go first")
-
-// Watch returns a context that ends with ErrOverdue if a flood holds the query up for nearly all of its client's time. Its class may
-// have lost most of its pace since it was admitted. Otherwise that context ends with ctx.
-func (t Ticket) Watch(ctx context.Context) (_ context.Context, stop func() bool) {
-	if t.Class != Fresh || t.displaced {
-		return ctx, func() bool { return false }
-	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	return ctx, time.AfterFunc(2*hopeless-settle, func() {
-		if int64(t.a.now()) < t.a.floodUntil[Fresh].Load() {
-			cancel(ErrOverdue)
-		}
-	}).Stop
-}
-
-// Resume is called when a query's replies have come, and returns when it may go on.
-func (t Ticket) Resume(ctx context.Context) error { return t.pass(ctx, true) }
-
-// pass returns when the gateway has had nothing else to do. A query's work there is short and scattered, and cannot be held back
-// once it runs, so each stretch of it begins with this. Rules and established queries pass at once unless they are many, since
-// they would wait out a flood's refusals.
-func (t Ticket) pass(ctx context.Context, begun bool) error {
-	if t.a == nil || (t.Class != Fresh && t.a.open[t.Class].Load() <= max(t.a.maxOpen/2, manyPanels)) {
+// Screen is asked before a new text is parsed. It refuses the text if the gateway's own cores are flooded, and Admit would refuse
+// the usual query of its dashboard. Parsing is not scheduled, so to parse a flood only to refuse it would starve all other work.
+func (a *Admission) Screen(text, dashboard string) error {
+	here := a.cores.PressureOf(Fresh).Delay(2 * Fresh.Turn())
+	if here <= Calm {
 		return nil
 	}
-	w := t.a.cores.Begin(t.Class)
-	defer w.End()
-	if begun || t.Class != Fresh {
-		w.job.rank = pressing
-	} else {
-		w.Expect(2 * t.Class.Turn()) // It will be back.
+	if dashboard != "" && a.dashboard(dashboard).established.Load() {
+		return nil
 	}
-	return w.Wait(ctx)
+	q := Query{History: new(History), Shape: maphash.String(seed, text), Dashboard: dashboard}
+	return a.judge(q, Fresh, max(time.Duration(a.usualCost.Load()), Fresh.Turn()), here, 0, a.now())
 }
+
+// ErrCrowded refuses a read whose connection the writes need.
+var ErrCrowded = fault.Refused("this gateway is overloaded with connections, and writes go first")
 
 // classOf takes an instant that keeps coming from no dashboard for a rule, since vmalert does not say who it is.
 func (a *Admission) classOf(q Query, known []*History) Class {
@@ -296,7 +274,9 @@ func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Dura
 		limit *= traits[class].weight / traits[Fresh].weight
 	}
 	if a.ofColdStart(q, demand, now) {
-		limit = hopeless
+		// A burst may take all of its first clients' time. An overload that goes on may not, since smaller queries keep passing those that wait.
+		limit = max(time.Duration(a.calmAt.Load())+overdue-now, hopeless)
+		full = full && open >= a.maxInMemory
 	}
 	if !flood || spared || (delay <= limit && !full) {
 		return nil
@@ -321,16 +301,4 @@ func (a *Admission) ofColdStart(q Query, demand sums, now time.Duration) bool {
 	shapeFloods := demand.shape >= floodShare*demand.all
 	dashboardFloods := q.Dashboard != "" && demand.dashboard >= floodShare*demand.all
 	return !shapeFloods && !dashboardFloods && !a.OfStorm(q.History)
-}
-
-// Done takes the work that the query cost its busiest node, or 0 if that is not known.
-func (t Ticket) Done(cost time.Duration) {
-	t.a.open[t.Class].Add(-1)
-	if t.lastFile {
-		t.a.onLastFiles.Add(-1)
-	}
-	if cost > 0 && t.text.cost.Swap(int64(cost)) == 0 {
-		t.shape.Store(int64(cost))
-		t.a.usualCost.Add((int64(cost) - t.a.usualCost.Load()) / 16)
-	}
 }

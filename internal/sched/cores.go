@@ -128,9 +128,9 @@ func (c *Cores) PressureOf(class Class) Pressure {
 	return c.pressureLocked(class)
 }
 
-// Free returns how many cores rules and established queries leave.
+// Free returns how many cores the long work of rules and established queries leaves.
 func (c *Cores) Free() int {
-	return c.Count() - c.countRunning(func(w *Worker) bool { return w.job.class < Fresh })
+	return c.Count() - c.countRunning(func(w *Worker) bool { return w.job.class < Fresh && !w.leased })
 }
 
 // Running returns how many workers have a core.
@@ -226,7 +226,7 @@ func (c *Cores) watchLocked() (overran int) {
 	}
 	now := time.Now()
 	for _, w := range c.running {
-		if began := w.inTurnSince.Load(); began != 0 && now.Sub(w.job.began)-time.Duration(began-1) >= overrun {
+		if w.overran(now) {
 			overran++
 		}
 	}

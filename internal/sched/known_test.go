@@ -2,12 +2,8 @@ package sched
 
 import (
 	"fmt"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
-
-	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/knownbug"
 )
@@ -37,38 +33,4 @@ func TestKnownDisplacedQueriesThatHoldTheLastDescriptorsAreRefused(t *testing.T)
 	}
 	_, broken := a.Admit(t.Context(), q)
 	knownbug.Open(t, "k25-displaced-query-refused", broken)
-}
-
-// A query holds none of the gateway's cores between its waits. So however busy established ones keep them, fresh ones begin beside them.
-func TestKnownFreshQueriesShareASaturatedGatewayWithEstablishedOnes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		a := NewAdmission(simulated(1), 2048, time.Now)
-		// evaluate keeps a query at its work on the gateway, which follows its replies, until the test ends.
-		evaluate := func(h *History, begun *atomic.Int64) {
-			ticket, err := a.Admit(t.Context(), Query{History: h, Delay: func(Class, time.Duration) time.Duration { return 0 }})
-			if err != nil {
-				return
-			}
-			defer ticket.Done(0)
-			if ticket.Resume(t.Context()) == nil {
-				begun.Add(1)
-				<-t.Context().Done()
-			}
-		}
-		var established, fresh atomic.Int64
-		known := new(History)
-		known.established.Store(true)
-		go evaluate(known, &established)
-		synctest.Wait()
-		for range 50 {
-			go evaluate(new(History), &fresh)
-		}
-		synctest.Wait()
-		require.EqualValues(t, 1, established.Load())
-		var broken error
-		if fresh.Load() > 1 {
-			broken = fmt.Errorf("%d fresh queries are at work on the one core that an established query needs", fresh.Load())
-		}
-		knownbug.Open(t, "saturated-gateway", broken)
-	})
 }

@@ -34,6 +34,8 @@ type Worker struct {
 	gaveWay     time.Duration // before this turn
 	inTurnSince atomic.Int64  // 1 more than the time from the job's start to since, or 0 between turns
 	joined      bool
+	// leased is set if its work neither pauses nor says where it blocks, so it loses its core when its turn is over.
+	leased bool
 
 	// These are guarded by the lock of cores.
 	running bool
@@ -133,6 +135,29 @@ func (w *Worker) Wait(ctx context.Context) error {
 	w.gaveWay = w.since.Sub(granted)
 	w.waited += w.since.Sub(asked)
 	return nil
+}
+
+// seize begins a turn at once, even if every core is taken. Others then wait until fewer workers run than there are cores.
+func (w *Worker) seize() {
+	c := w.job.cores
+	cores := c.count()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	w.settleLocked(0, true, cores)
+	c.running = append(c.running, w)
+	w.running = true
+	w.since = time.Now()
+	w.inTurnSince.Store(int64(w.since.Sub(w.job.began)) + 1)
+}
+
+// overran reports whether a running worker has been in its turn for so long that it no longer keeps others from its core.
+func (w *Worker) overran(now time.Time) bool {
+	began := w.inTurnSince.Load()
+	limit := overrun
+	if w.leased {
+		limit = w.job.class.Turn()
+	}
+	return began != 0 && now.Sub(w.job.began)-time.Duration(began-1) >= limit
 }
 
 // End gives up the worker's core.

@@ -33,6 +33,18 @@ Now that waits for 30 s. In the scheduler's simulation, 30 dashboards make first
 **Still open: a cold start's excess.** `TestKnownAColdStartIsRefusedWithNoFlood` sends 250 queries of 200 ms a second for 2 s. Take another history, in which they go on for a minute. The two are the same for 2 s.
 The flood's tests demand that each of its queries is answered within 30 s or refused at once, so at most 160 of the first 500 may be admitted. This test demands all 500. No rule does both.
 
-**Still open: a saturated gateway** [slows established dashboards too](saturated-gateway.md).
+**A burst that the cluster can work off** was refused for two more reasons. The cap of 512 open queries for each of the gateway's cores applied although they waited for nodes: at 800 queries
+a second on two cores, that is a backlog of 1.3 s. And the 15 s left half of the clients' time unused. With the cap gone a third showed: until some query has ended, every query counts as tiny and is admitted.
+In the simulation, 30 dashboards send their first loads within 2 s to a gateway of one core:
+
+| work; a query's cost | before: answered, refused, outwaited their clients | after |
+|---|---|---|
+| 9.6 s; 8 ms | 761, 438, 0 | 1,199, 0, 0 |
+| 19.8 s; 50 ms | 369, 27, 0 | 396, 0, 0 |
+| 21.9 s; 50 ms | 377, 61, 0 | 426, 12, 0 |
+| 103 s; 50 ms | 519, 1,549, 0 | 507, 1,561, 0 |
+| 110 s; 200 ms | 152, 39, 360 | 126, 425, 0 |
+
+Counting the 25 s from the first refusal, and not from the start of the backlog, failed `TestAMixedFloodLosesItsCostlyQueriesFirst`.
 
 **Cost.** A dashboard or an unmarked rule that is first seen during a flood is protected five minutes later.

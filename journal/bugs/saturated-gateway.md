@@ -1,11 +1,11 @@
-# A saturated gateway slows established dashboards (open)
+# A saturated gateway slowed established dashboards
 
 **Found by** the model that [measured](../scheduler.md#a-gateway-that-is-itself-the-bottleneck) a gateway on one core.
 
-**Cause,** in part. A query waits for a turn before each stretch of its work on the gateway, but holds no core during it. So any number of fresh queries work beside an established one, and Go shares the core evenly among them.
-Whether that explains the measured waits was not confirmed; the collector is another suspect.
+**Cause.** Most of what a flood cost the gateway was outside the scheduler. Each new text was parsed, planned and counted before it was refused. An admitted query waited for a turn,
+but held no core during its work, and its answer was encoded in the class of established queries.
 
-**Test.** `TestKnownFreshQueriesShareASaturatedGatewayWithEstablishedOnes` counts 50 of 50 fresh queries at work on one simulated core that an established query needs.
+**Fix.** A query keeps its core after its replies, for one turn. It need not say where it blocks, since it loses the core when the turn is over. A long answer is encoded in its query's class.
+While the gateway's own cores are flooded, a new text is judged before it is parsed.
 
-**Attempts and guesses.** The measurements list three changes to the waits, none of which cured it. To hold a turn, a query would have to give it up wherever it blocks: on the cache, on another gateway, on memory and on its client.
-That changes the path of every query, and was not tried.
+**Tests.** `TestFreshQueriesWaitForTheCoreThatAnEstablishedOneHas`, in which 50 of 50 fresh queries began before, and `TestAFloodedGatewayRefusesNewTextsBeforeItParsesThem`.

@@ -235,6 +235,7 @@ func (e *Engine) answer(ctx context.Context, q *query, req Request) (*Result, er
 		e.answers.WithLabelValues(out.Trace.Path).Inc()
 	}
 	res := out.Result
+	res.Class = r.ticket.Class
 	e.warnIfInDoubt(q, &res)
 	return &res, nil
 }

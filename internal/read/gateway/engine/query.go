@@ -88,6 +88,12 @@ func (e *Engine) split(req Request, mode split.Mode) (*query, error) {
 	if q != nil {
 		return q, nil
 	}
+	if req.Streamed && !req.Rule && mode == split.Bold { // A client's query, which has not been admitted yet.
+		if err := e.admission.Screen(req.Query, req.Dashboard); err != nil {
+			e.shed.WithLabelValues(sched.Fresh.String()).Inc()
+			return nil, err
+		}
+	}
 	p := e.parser
 	if req.EveryReplica {
 		p = everyReplicaParser{p}

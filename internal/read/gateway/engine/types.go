@@ -6,6 +6,7 @@ import (
 
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/gateway/cache"
+	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/tenant"
 )
 
@@ -50,6 +51,8 @@ type Result struct {
 	Value           parser.Value
 	Warnings, Infos []string
 	Trace           Trace
+	// Class is the query's, in which a long answer should be encoded.
+	Class sched.Class
 
 	lenient bool // Its raw samples did not fit.
 

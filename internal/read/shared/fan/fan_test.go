@@ -89,7 +89,7 @@ func TestSerialWorkHoldsACoreOnlyUntilItRests(t *testing.T) {
 	require.Eventually(t, allFree, time.Minute, time.Millisecond)
 	var s Serial
 	s.Work()
-	time.Sleep(class.Turn())
+	time.Sleep(sched.Established.Turn())
 	s.Work()
 	require.Equal(t, sched.Process().Count()-1, sched.Process().Free())
 	s.Rest()
