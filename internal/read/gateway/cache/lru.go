@@ -1,65 +1,68 @@
 package cache
 
 import (
-	"math"
+	"container/list"
 	"sync"
 	"time"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
 
 // An unused item stays for minIdle. Dashboards refresh more often, and one-off queries should not hold memory. Behind a
-// load balancer each gateway sees fewer of both, so it waits idlePerGateway for each of them.
+// load balancer each gateway sees fewer of both, so while there is room it waits idlePerGateway for each of them.
 const (
 	minIdle, maxIdle = 6 * time.Minute, 30 * time.Minute
 	idlePerGateway   = 3 * time.Minute
 )
 
-// Items that have not been used since they came may have one part in newShare of the limit, and more for a third of the idle time.
-// Most are of queries that never repeat.
-const newShare = 16
+// A tier says how much an item is worth. A full LRU takes from the lowest tier that has more than its share.
+type tier int
+
+// An item is new until it is used again. Most new items are of queries that never repeat.
+const (
+	plainNew tier = iota
+	preferredNew
+	plainUsed
+	preferredUsed
+	tiers
+)
+
+// sixteenths are the tiers' shares of the limit.
+var sixteenths = [tiers]int64{plainNew: 1, preferredNew: 3, plainUsed: 4}
+
+func tierOf(preferred, used bool) (t tier) {
+	if preferred {
+		t += preferredNew
+	}
+	if used {
+		t += plainUsed
+	}
+	return t
+}
 
 // LRU is a map bounded in bytes, which also lets go of idle items. It is safe for concurrent use.
 type LRU[K comparable, V any] struct {
 	limit, largest int64
 
-	mu        sync.Mutex
-	new, used list[K, V]
-	idle      time.Duration
+	mu     sync.Mutex
+	items  map[K]*item[K, V]
+	queues [tiers]list.List // of items, longest unused first
+	bytes  [tiers]int64
+	total  int64
+	idle   time.Duration
 }
 
-type list[K comparable, V any] struct {
-	*simplelru.LRU[K, *item[V]]
-	bytes int64
-}
-
-type item[V any] struct {
-	value V
-	bytes int64
-	used  time.Time
+type item[K comparable, V any] struct {
+	key       K
+	value     V
+	bytes     int64
+	usedAt    time.Time
+	preferred bool
+	tier      tier
+	place     *list.Element // in its tier's queue; nil until it has one
 }
 
 // NewLRU returns an empty map that holds at most limit bytes.
 func NewLRU[K comparable, V any](limit int64) *LRU[K, V] {
-	c := &LRU[K, V]{limit: limit, largest: limit / 8, idle: minIdle}
-	for _, l := range []*list[K, V]{&c.new, &c.used} {
-		// This fails only for a size below 1.
-		l.LRU, _ = simplelru.NewLRU(math.MaxInt, func(_ K, it *item[V]) { l.bytes -= it.bytes })
-	}
-	return c
-}
-
-func (l *list[K, V]) add(key K, it *item[V]) {
-	l.Add(key, it)
-	l.bytes += it.bytes
-}
-
-// idleFor returns for how long the oldest item has gone unused, or -1 if there is none.
-func (l *list[K, V]) idleFor(now time.Time) time.Duration {
-	if _, oldest, ok := l.GetOldest(); ok {
-		return max(now.Sub(oldest.used), 0)
-	}
-	return -1
+	return &LRU[K, V]{limit: limit, largest: limit / 8, idle: minIdle, items: map[K]*item[K, V]{}}
 }
 
 // ShareLoad says among how many gateways the requests are spread.
@@ -73,59 +76,106 @@ func (c *LRU[K, V]) ShareLoad(gateways int) {
 func (c *LRU[K, V]) Get(key K, now time.Time) (value V) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if it := c.useLocked(key); it != nil {
-		it.used, value = now, it.value
+	if it := c.items[key]; it != nil {
+		c.placeLocked(it, it.bytes, now)
+		value = it.value
 	}
 	return value
 }
 
-func (c *LRU[K, V]) useLocked(key K) *item[V] {
-	it, ok := c.used.Get(key)
-	if !ok {
-		if it, ok = c.new.Peek(key); ok {
-			c.new.Remove(key)
-			c.used.add(key, it)
-		}
-	}
-	return it
-}
-
 // Put sets the value of key. A value that is too large, by default over an eighth of the limit, only removes the old one.
 func (c *LRU[K, V]) Put(key K, value V, bytes int64, now time.Time) {
+	c.put(key, value, bytes, false, now)
+}
+
+func (c *LRU[K, V]) put(key K, value V, bytes int64, preferred bool, now time.Time) {
+	if bytes > c.largest {
+		c.Remove(key, now)
+		return
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	// Replacing allocates nothing: a goroutine that allocates may be made to help the collector, with the lock held.
-	switch it := c.useLocked(key); {
-	case bytes > c.largest:
-		c.used.Remove(key)
-	case it != nil:
-		c.used.bytes += bytes - it.bytes
-		*it = item[V]{value, bytes, now}
-	default:
-		c.new.add(key, &item[V]{value, bytes, now})
+	it := c.items[key]
+	if it == nil {
+		it = &item[K, V]{key: key}
+		c.items[key] = it
 	}
+	it.value = value
+	it.preferred = preferred
+	c.placeLocked(it, bytes, now)
 	c.evictLocked(now)
+}
+
+// placeLocked counts a use of an item, which has so many bytes now. It allocates nothing unless the tier changes: a goroutine that
+// allocates may be made to help the collector, with the lock held.
+func (c *LRU[K, V]) placeLocked(it *item[K, V], bytes int64, now time.Time) {
+	to := tierOf(it.preferred, it.place != nil)
+	switch {
+	case it.place == nil:
+		it.place = c.queues[to].PushBack(it)
+	case it.tier == to:
+		c.queues[to].MoveToBack(it.place)
+	default:
+		c.queues[it.tier].Remove(it.place)
+		it.place = c.queues[to].PushBack(it)
+	}
+	c.bytes[it.tier] -= it.bytes
+	c.bytes[to] += bytes
+	c.total += bytes - it.bytes
+	it.tier = to
+	it.bytes = bytes
+	it.usedAt = now
 }
 
 // Remove drops the value of key.
 func (c *LRU[K, V]) Remove(key K, now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.new.Remove(key)
-	c.used.Remove(key)
+	if it := c.items[key]; it != nil {
+		c.dropLocked(it)
+	}
 	c.evictLocked(now)
 }
 
+func (c *LRU[K, V]) dropLocked(it *item[K, V]) {
+	delete(c.items, it.key)
+	c.queues[it.tier].Remove(it.place)
+	c.bytes[it.tier] -= it.bytes
+	c.total -= it.bytes
+}
+
+// oldestLocked returns the item of a tier that has gone unused for longest, or nil.
+func (c *LRU[K, V]) oldestLocked(t tier) *item[K, V] {
+	if first := c.queues[t].Front(); first != nil {
+		return first.Value.(*item[K, V])
+	}
+	return nil
+}
+
+func (c *LRU[K, V]) overShareLocked(t tier) bool { return c.bytes[t] > c.limit/16*sixteenths[t] }
+
+// mayIdleLocked returns for how long the items of a tier may go unused.
+func (c *LRU[K, V]) mayIdleLocked(t tier) time.Duration {
+	idle := c.idle
+	if c.total > c.limit {
+		idle = minIdle
+	}
+	if t < plainUsed && c.bytes[t] > c.limit/16 {
+		idle /= 3
+	}
+	return idle
+}
+
 func (c *LRU[K, V]) evictLocked(now time.Time) {
-	for {
-		full, tooMany, idle := c.new.bytes+c.used.bytes > c.limit, c.new.bytes > c.limit/newShare, c.new.idleFor(now)
-		switch {
-		case idle > c.idle || (tooMany && (idle > c.idle/3 || (full && c.new.Len() > 1))):
-			c.new.RemoveOldest()
-		case full || c.used.idleFor(now) > c.idle:
-			c.used.RemoveOldest()
-		default:
-			return
+	for t := range tiers {
+		for it := c.oldestLocked(t); it != nil && now.Sub(it.usedAt) > c.mayIdleLocked(t); it = c.oldestLocked(t) {
+			c.dropLocked(it)
+		}
+	}
+	// A tier keeps its last item, so that one larger than the share gets its chance. Those and the shares fit in the limit.
+	for t := range tiers {
+		for c.total > c.limit && c.overShareLocked(t) && c.queues[t].Len() > 1 {
+			c.dropLocked(c.oldestLocked(t))
 		}
 	}
 }
@@ -134,5 +184,5 @@ func (c *LRU[K, V]) evictLocked(now time.Time) {
 func (c *LRU[K, V]) Bytes() int64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.new.bytes + c.used.bytes
+	return c.total
 }

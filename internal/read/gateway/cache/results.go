@@ -25,8 +25,9 @@ func (c *Results) Get(key Key, now time.Time) *Entry {
 	return e
 }
 
-// Put sets the entry of key.
-func (c *Results) Put(key Key, e *Entry, now time.Time) {
+// Put sets the entry of key. An entry at its home serves every gateway, so copies do not push it out. The cluster then holds about as
+// many different entries as all its gateways have room for, however the requests are spread.
+func (c *Results) Put(key Key, e *Entry, atHome bool, now time.Time) {
 	bytes := e.SentBytes() + int64(len(key.Query))
 	if more := e.windowBytes(); more > 0 {
 		c.warm.Put(key, e, bytes+more, now) // It may outlast the other, with which it shares its columns.
@@ -34,7 +35,7 @@ func (c *Results) Put(key Key, e *Entry, now time.Time) {
 	} else {
 		c.warm.Remove(key, now)
 	}
-	c.plain.Put(key, e, bytes, now)
+	c.plain.put(key, e, bytes, atHome, now)
 }
 
 // Bytes returns the size of what is held.

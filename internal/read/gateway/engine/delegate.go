@@ -72,7 +72,7 @@ func (r *run) delegate(ctx context.Context, key cache.Key, old *cache.Entry) *ou
 	}
 	out.Value = r.valueOf(entry)
 	if !old.Outranks(entry, r.now) {
-		r.e.results.Put(key, entry.ReadBy(r.now), r.now)
+		r.e.results.Put(key, entry.ReadBy(r.now), false, r.now)
 	}
 	return out
 }

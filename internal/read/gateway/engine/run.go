@@ -307,10 +307,12 @@ func (r *run) store(key cache.Key, old, entry *cache.Entry, use string) {
 	if old != nil { // The next refresh is expected after as long as this one came.
 		entry.Shorten(r.expectedChange(r.now, r.now.Add(r.now.Sub(old.Read))) - int64(spareSteps+r.overlap())*r.want.Step)
 	}
+	atHome := false
 	if r.exchanges(entry) {
+		atHome = r.e.exchange.IsHome(r.m, key)
 		r.e.exchange.Leave(r.m, key, entry)
 	}
-	r.e.results.Put(key, entry, r.now)
+	r.e.results.Put(key, entry, atHome, r.now)
 }
 
 // evaluateOn runs the query on some of the wanted steps, all at once.

@@ -67,6 +67,9 @@ func (x *Exchange) probe(p *peer) {
 	p.fenced.Store(err != nil || time.Since(began) > x.cfg.Timeout/2)
 }
 
+// IsHome reports whether this gateway is the home of key.
+func (x *Exchange) IsHome(m *cluster.Map, key cache.Key) bool { return x.homeOf(m, key) == nil }
+
 // homeOf returns the usable gateway with the highest score for key, or nil if that is this one.
 func (x *Exchange) homeOf(m *cluster.Map, key cache.Key) (home *peer) {
 	if x.cfg.Self == "" {

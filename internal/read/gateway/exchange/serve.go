@@ -87,7 +87,7 @@ func (x *Exchange) serveLeave(_ context.Context, req []byte) ([]byte, error) {
 	}
 	now := x.cfg.Now()
 	if own := x.cfg.Results.Get(key, now); !own.Outranks(e, now) && (own == nil || !own.HasWindow(e.Grid)) {
-		x.cfg.Results.Put(key, e.ReadBy(now), now)
+		x.cfg.Results.Put(key, e.ReadBy(now), true, now)
 	}
 	return nil, nil
 }
