@@ -81,6 +81,8 @@ func TestTenantsSeeOnlyWhatIsTheirs(t *testing.T) {
 		for _, path := range []string{"/metrics", "/api/v1/cluster", "/api/v1/discovery", "/debug/pprof/"} {
 			require.Equal(t, http.StatusForbidden, c.Get(path).Code, path)
 		}
+		require.Equal(t, http.StatusForbidden, c.Post("/api/v1/admin/tenants", url.Values{"name": {names[i]}, "series": {"0"}}).Code)
+		require.NotContains(t, c.Get("/api/v1/tenants?all_tenants=true").Body, names[(i+1)%3])
 		require.Equal(t, http.StatusForbidden, c.Of(names[(i+1)%3]).Get("/api/v1/labels").Code)
 	}
 	require.Equal(t, []float64{5}, root.Of("shop|billing").Ask(rig.Query{Expr: "sum(g)"}).Values())

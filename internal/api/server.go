@@ -57,6 +57,8 @@ type Engine interface {
 type Config struct {
 	Writer *route.Writer // needs an Engine too, to take writes from pairs
 	Engine Engine
+	// MayWrite refuses the writes of a tenant that is over its rate, before their bodies are read. It may be nil.
+	MayWrite func(context.Context) error
 	// Running is where queries are listed while they run. By default nobody can see it.
 	Running *running.Table
 	// Ready decides /-/ready. If it is nil, that always passes.
@@ -103,6 +105,9 @@ func New(cfg Config) *Server {
 	cfg.SlowQuery = cmp.Or(cfg.SlowQuery, defaultSlowQuery)
 	if cfg.Now == nil {
 		cfg.Now = time.Now
+	}
+	if cfg.MayWrite == nil {
+		cfg.MayWrite = func(context.Context) error { return nil }
 	}
 	if cfg.DefaultTenant == nil {
 		cfg.DefaultTenant = func() string { return "" }

@@ -51,6 +51,9 @@ func (s *Server) remoteWrite(w http.ResponseWriter, r *http.Request) int {
 	var written route.Written
 	from, err := originOf(r)
 	if err == nil {
+		err = s.cfg.MayWrite(r.Context())
+	}
+	if err == nil {
 		written, err = s.receiver.WriteFrom(r.Context(), version, remoteBody{r.Body, w}, from)
 	}
 	if version == remotewrite.V2 {
@@ -71,7 +74,10 @@ func (s *Server) otlpWrite(w http.ResponseWriter, r *http.Request) int {
 	if err != nil {
 		return sendOTLPFailure(w, r, failure{status: http.StatusUnsupportedMediaType, message: err.Error()})
 	}
-	partial, err := s.otlp.Write(r.Context(), format, remoteBody{r.Body, w})
+	var partial otlp.Partial
+	if err = s.cfg.MayWrite(r.Context()); err == nil {
+		partial, err = s.otlp.Write(r.Context(), format, remoteBody{r.Body, w})
+	}
 	if err != nil {
 		return sendOTLPFailure(w, r, s.writeFailure(r, err, http.StatusRequestEntityTooLarge))
 	}

@@ -45,6 +45,7 @@ type commands struct {
 	Queries      queriesCmd      `cmd:"" group:"Operate" help:"List the running and the recent costly queries of all gateways, or cancel one."`
 	Rules        rulesCmd        `cmd:"" group:"Operate" help:"Load, list and delete recording and alerting rules, or run them over the past."`
 	Cardinality  cardinalityCmd  `cmd:"" group:"Operate" help:"Show the metrics, jobs and labels with the most series, and those that grow fastest."`
+	Tenants      tenantsCmd      `cmd:"" group:"Operate" help:"Show what each tenant costs, set its quota, or find what it never reads."`
 	Widen        widenCmd        `cmd:"" group:"Operate" help:"Move a large or hot metric to more shards, while it is written and read."`
 	Decommission decommissionCmd `cmd:"" group:"Operate" help:"Move all data off a member and take it out of the cluster."`
 	AcceptLoss   acceptLossCmd   `cmd:"" group:"Operate" help:"Show the shards that wait for disks which are gone, and with --yes let them go on without those samples."`

@@ -93,8 +93,15 @@ func (sh *Shard) isSurplus(slot uint32) bool {
 func (sh *Shard) counts(slot uint32) bool { return !sh.live.at(slot).is(aStream) || sh.isSurplus(slot) }
 
 func (sh *Shard) vitals(slot uint32) Vitals {
+	v := sh.timesOf(slot)
+	v.Labels = sh.live.labels(slot)
+	return v
+}
+
+// timesOf is vitals without the labels.
+func (sh *Shard) timesOf(slot uint32) Vitals {
 	s := sh.live.at(slot)
-	v := Vitals{Labels: sh.live.labels(slot), Oldest: s.oldest, Newest: s.newest, Opened: sh.arrivals.since}
+	v := Vitals{Oldest: s.oldest, Newest: s.newest, Opened: sh.arrivals.since}
 	latest := sh.latestStream(slot)
 	v.Stale, v.Gap = sh.ending(latest)
 	at, loaded := sh.loaded[latest]

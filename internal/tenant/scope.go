@@ -58,7 +58,7 @@ func (s Scope) One() (ID, error) {
 	return ID(s), nil
 }
 
-// members yields each tenant and its name. The scope must be of several.
+// members yields each tenant, and in a scope of several its name. The scope must not be All.
 func (s Scope) members(yield func(ID, string) bool) {
 	for item := range strings.SplitSeq(string(s), "|") {
 		name, isDefault := strings.CutPrefix(item, "=")
@@ -70,6 +70,17 @@ func (s Scope) members(yield func(ID, string) bool) {
 			return
 		}
 	}
+}
+
+// IDs returns the tenants that the scope lists. All lists none.
+func (s Scope) IDs() (ids []ID) {
+	if s == All {
+		return nil
+	}
+	for id := range s.members {
+		ids = append(ids, id)
+	}
+	return ids
 }
 
 // NameOf returns a tenant's value of Label in a scope of several, or "" if it is not among them.

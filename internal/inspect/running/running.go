@@ -86,6 +86,9 @@ func keyOf(q *Query) key { return key{q.Tenants, q.Route, q.Text, q.Dashboard} }
 
 // Table is one gateway's queries. It is safe for concurrent use.
 type Table struct {
+	// Ended, if it is set before the first Begin, is told of each query.
+	Ended func(tenants tenant.Scope, dashboard string, took time.Duration)
+
 	gateway, prefix string
 	now             func() time.Time
 
@@ -143,7 +146,11 @@ func (e *Entry) End(err error) {
 	delete(t.entries, e.number)
 	t.mu.Unlock()
 	e.cancel(nil)
-	if now := t.now(); now.Sub(e.began) >= costlyTime || e.query.Samples >= costlySamples {
+	now := t.now()
+	if t.Ended != nil {
+		t.Ended(e.query.Tenants, e.query.Dashboard, now.Sub(e.began))
+	}
+	if now.Sub(e.began) >= costlyTime || e.query.Samples >= costlySamples {
 		q := e.describe(now)
 		if err != nil {
 			q.Error = shorten(err.Error())

@@ -95,7 +95,10 @@ func (a admin) ask(ctx context.Context, c planner.Command) (json.RawMessage, err
 
 // numberOf returns a parameter that must lie between least and most.
 func numberOf(r *http.Request, name string, least, most, byDefault int) (int, error) {
-	n, err := strconv.Atoi(cmp.Or(r.FormValue(name), strconv.Itoa(byDefault)))
+	if r.FormValue(name) == "" {
+		return byDefault, nil
+	}
+	n, err := strconv.Atoi(r.FormValue(name))
 	if err != nil || n < least || n > most {
 		return 0, fault.Invalid("%s must be a number from %d to %d", name, least, most)
 	}

@@ -46,9 +46,12 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	shards := gather.New(gather.Config{Source: agent, Pool: p.Pool})
+	limits := newQuotas(p, agent, shards)
+	reads := loadReads(p)
 	writer := route.New(route.Config{
 		Source: agent, Pool: p.Pool, Memory: cfg.Memory / 8, AckedFile: filepath.Join(p.Dir, "acked"), ScratchDir: p.Dir,
-		Tenants: tenant.Of, DeletionsDir: filepath.Join(p.Dir, "deletions"), Logger: p.Logger, Registerer: p.Registry,
+		Tenants: tenant.Of, Quotas: limits, DeletionsDir: filepath.Join(p.Dir, "deletions"), Logger: p.Logger, Registerer: p.Registry,
 	})
 	p.Defer(writer.Close)
 	writer.Register(p.Server)
@@ -59,28 +62,36 @@ func Run(ctx context.Context, cfg Config) error {
 	doubted := &doubts{currentMap: agent.Map, hasLeader: agent.Connected, silentAmong: reach.silentAmong}
 	reader := engine.New(engine.Config{
 		Source: agent, Pool: p.Pool, Demand: table, Skew: agent.Skew, Memory: cfg.Memory / 2, NoCache: cfg.NoCache, Logger: p.Logger, Registerer: p.Registry,
-		Tenants: tenant.Of, InDoubt: doubted.current, Exchange: exchange.Config{Self: p.Self.ID, Build: fmt.Sprint(version, " ", revision, " ", level.Newest)},
+		Tenants: tenant.Of, Floor: limits.floor, NoteRead: reads.Note,
+		InDoubt: doubted.current, Exchange: exchange.Config{Self: p.Self.ID, Build: fmt.Sprint(version, " ", revision, " ", level.Newest)},
 	})
 	reader.Register(p.Server)
 	reach.engine = reader
 	listed := running.NewTable(string(p.Self.ID), time.Now)
+	listed.Ended = limits.meter.Asked
 	ctx, stop := context.WithCancel(ctx)
 	inService := reach.newReadiness(ctx, writer)
-	handler := p.API(api.Config{Running: listed, Writer: writer, Engine: reader, Ready: inService.ready})
+	handler := p.API(api.Config{Running: listed, Writer: writer, MayWrite: limits.mayWrite, Engine: reader, Ready: inService.ready})
 	defer reportDemand(p, agent, table, handler.Notices)()
 	var measuring sync.WaitGroup
 	defer measuring.Wait()
 	defer stop()
 	measuring.Go(func() { table.Run(ctx, reader.Measure) })
 	measuring.Go(func() { doubted.run(ctx) })
+	measuring.Go(func() { limits.keepHearing(ctx) })
+	measuring.Go(func() { keepReads(ctx, p, reads) })
 
 	operator := admin{agent, reader, &surveyor{process: p, agent: agent}, reach}
 	operator.mount(handler, writer)
 	queries{operator, p, listed}.mount(handler)
-	shards := gather.New(gather.Config{Source: agent, Pool: p.Pool})
+	accounts := &tenants{quotas: limits, reads: reads}
+	accounts.mount(handler)
+	costs{accounts, reader}.mount(handler)
 	(&cardinalityReader{reader: shards}).mount(handler)
 	export.Mount(handler, export.Config{Map: agent.Map, Reader: shards, Memory: cfg.Memory / 8, Now: time.Now})
-	defer runRules(cfg.Rules, ruleCluster{p, agent, writer, reader, shards, listed, inService}, handler)()
+	registers, stopRules := runRules(cfg.Rules, ruleCluster{p, agent, writer, reader, shards, listed, inService}, handler)
+	defer stopRules()
+	limits.mirror.Store(registers)
 	handler.MountForTenant("GET /{$}", api.Read, web.Handler())
 	handler.MountForTenant("GET /assets/", api.Read, web.Handler())
 	registerPlanMetrics(p.Registry, agent.Plan)

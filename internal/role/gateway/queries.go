@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/cluster/member"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/inspect/running"
 	"harborline.example/tidemark/internal/plan"
@@ -61,13 +62,18 @@ func (q queries) own(req queriesRequest) (l running.List) {
 	return l
 }
 
+// peersOf returns the other gateways.
+func peersOf(p *process.Process, agent *member.Agent) []cluster.Member {
+	m := agent.Map()
+	if m == nil {
+		return nil
+	}
+	return slices.DeleteFunc(m.WithRole(cluster.Gateway), func(g cluster.Member) bool { return g.ID == p.Self.ID })
+}
+
 // askAll passes a request to every gateway, and names those that do not answer.
 func (q queries) askAll(ctx context.Context, req queriesRequest) running.List {
-	var peers []cluster.Member
-	if m := q.agent.Map(); m != nil {
-		peers = m.WithRole(cluster.Gateway)
-	}
-	peers = slices.DeleteFunc(peers, func(g cluster.Member) bool { return g.ID == q.process.Self.ID })
+	peers := peersOf(q.process, q.agent)
 	replies := controlapi.CallAll[running.List](ctx, q.process.Pool, peers, queriesMethod, req, peerTimeout)
 	var lists []running.List
 	for _, peer := range peers {

@@ -37,7 +37,7 @@ type RulesConfig struct {
 }
 
 // runRules starts the evaluation of this gateway's share of the rules, and mounts their routes.
-func runRules(cfg RulesConfig, c ruleCluster, handler *api.Server) (stop func()) {
+func runRules(cfg RulesConfig, c ruleCluster, handler *api.Server) (registers *mirror.Mirror, stop func()) {
 	p := c.process
 	own := &url.URL{Scheme: "http", Host: p.Self.HTTP}
 	if p.HTTP.TLSCert != "" {
@@ -59,7 +59,7 @@ func runRules(cfg RulesConfig, c ruleCluster, handler *api.Server) (stop func())
 	loadRulesCopy(p, r.Mirror())
 	running.Go(func() { r.Run(ctx) })
 	running.Go(func() { keepRulesCopy(ctx, p, r.Mirror()) })
-	return func() {
+	return r.Mirror(), func() {
 		cancel()
 		running.Wait()
 	}

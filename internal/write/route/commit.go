@@ -216,7 +216,7 @@ func rank(why error) int {
 	switch {
 	case errors.Is(why, errCrowded):
 		return 2
-	case errors.Is(why, ErrSeriesLimit):
+	case errors.Is(why, ErrSeriesLimit), errors.Is(why, errSeriesQuota):
 		return 1
 	}
 	return 0

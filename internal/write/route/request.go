@@ -126,7 +126,7 @@ type series struct {
 	key Key
 	place
 	token    uint32
-	bad      bool // its labels are invalid
+	bad      bool // its labels are invalid, or it is over its tenant's quota
 	unlisted bool // its shard needs no news of it
 	unsent   bool // its one sample waits for its lead, or has been rejected
 	apart    bool // it has the label of its process

@@ -22,6 +22,7 @@ func (r *Request) Resolve(body Body) error {
 	r.rejectOvertaking()
 	r.keyByOrigin()
 	r.keyByTenant()
+	r.spend()
 	r.w.series.lookUp(r.series)
 	_, err := r.defineUntil(r.Full)
 	if err := errors.Join(err, r.resolveMetadata()); err != nil {
@@ -35,10 +36,11 @@ func (r *Request) Resolve(body Body) error {
 	return nil
 }
 
-// defineUntil builds the labels of the series that have no ref, and drops the samples of those whose labels are invalid.
+// defineUntil builds the labels of the series that have no ref, and drops the samples of those that are invalid or over the quota.
 // It returns the first series that it has not come to.
 func (r *Request) defineUntil(full func() bool) (i int, _ error) {
 	var firstBad error
+	had := len(r.defines)
 	for ; i < len(r.series); i++ {
 		s := &r.series[i]
 		if s.ref != noRef || s.bad || s.unsent {
@@ -68,16 +70,22 @@ func (r *Request) defineUntil(full func() bool) (i int, _ error) {
 		r.size += defineBytes(lset)
 	}
 	if firstBad != nil {
-		drop := func(series uint32, t int64) bool {
-			if r.series[series].bad {
-				r.reject(int(series), t, "invalid_labels", firstBad)
-			}
-			return r.series[series].bad
-		}
-		r.floats = slices.DeleteFunc(r.floats, func(s floatSample) bool { return drop(s.series, s.t) })
-		r.histograms = slices.DeleteFunc(r.histograms, func(s histogramSample) bool { return drop(s.series, s.t) })
+		r.rejectBad("invalid_labels", firstBad)
 	}
+	r.keepToQuota(had)
 	return i, nil
+}
+
+// rejectBad drops the samples of the series that are bad.
+func (r *Request) rejectBad(reason string, why error) {
+	drop := func(series uint32, t int64) bool {
+		if r.series[series].bad {
+			r.reject(int(series), t, reason, why)
+		}
+		return r.series[series].bad
+	}
+	r.floats = slices.DeleteFunc(r.floats, func(s floatSample) bool { return drop(s.series, s.t) })
+	r.histograms = slices.DeleteFunc(r.histograms, func(s histogramSample) bool { return drop(s.series, s.t) })
 }
 
 func defineBytes(lset labels.Labels) int64 { return seriesBytes + labelCopies*int64(lset.ByteSize()) }

@@ -54,6 +54,7 @@ type Caller interface {
 type Config struct {
 	// Tenants says whose series a request may write or delete.
 	Tenants tenant.Source
+	Quotas  Quotas // may be nil
 	Source  Source
 	Pool    Caller
 	// Memory, 1 GiB by default, bounds the bytes that requests in progress hold, as does usefulMemory.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"golang.org/x/time/rate"
@@ -56,6 +57,10 @@ type Config struct {
 	Now    func() time.Time
 	// Tenants says whose series a request may read.
 	Tenants tenant.Source
+	// Floor returns the time before which a tenant's samples are past its own retention. It may be nil.
+	Floor func(tenant.ID) int64
+	// NoteRead is told of stored selectors, and of the labels that their results keep. It may be nil.
+	NoteRead func(ms []*labels.Matcher, kept []string, keepsAll bool)
 	// Skew is how far the nodes' clocks, with which the windows of summaries move, are ahead of Now. It may be nil.
 	Skew func() time.Duration
 	// InDoubt returns, in order, the shards whose answers get a warning that they may be stale. It may be nil.
@@ -202,6 +207,10 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Result, error) {
 	}
 	req.forbidden = req.forbidden || (!req.Exact && e.forbids(req))
 	timing.Of(ctx).Lap(timing.Parse)
+	e.noteReads(ctx, q, req)
+	if req.reachesExpired {
+		return e.answerWithinRetention(ctx, q, req)
+	}
 	if len(q.Parameters) > 0 {
 		if res, err := e.answerSettled(ctx, q, &req); err != nil {
 			return nil, err

@@ -43,7 +43,7 @@ func (r *run) read(ctx context.Context, p *pass, old *cache.Entry) (err error) {
 		p.answers, p.version, err = r.gather(ctx, r.reads)
 		for i := range p.answers {
 			p.windows[i] = p.answers[i].Result.Window
-			err = cmp.Or(err, r.show(i, &p.answers[i].Result))
+			err = cmp.Or(err, r.show(i, &p.answers[i]))
 		}
 		return err
 	}
@@ -77,7 +77,7 @@ func (r *run) readSome(ctx context.Context, p *pass, parts []int, old *cache.Ent
 	answers, version, err := r.gather(ctx, reads)
 	for k := range answers {
 		p.answers[parts[k]], p.windows[parts[k]] = answers[k], answers[k].Result.Window
-		err = cmp.Or(err, r.show(parts[k], &p.answers[parts[k]].Result))
+		err = cmp.Or(err, r.show(parts[k], &p.answers[parts[k]]))
 	}
 	p.version = min(p.version, version)
 	return err

@@ -19,6 +19,7 @@ import (
 type splitKey struct {
 	scope        tenant.Scope
 	everyReplica bool
+	onlySamples  bool
 	mode         split.Mode
 	text         string
 	lookback     int64
@@ -36,6 +37,7 @@ type query struct {
 	lastSource []atomic.Uint64 // the summary of each leaf's last answer, or 0
 	windows    []servedWindows // by leaf
 	lastAsked  atomic.Int64    // in milliseconds, and not with Exact
+	lastNoted  atomic.Int64    // when Config.NoteRead was told of it, in milliseconds
 	history    *sched.History
 	fetched    atomic.Int64   // one more than the bytes of its last run's large replies, or 0
 	sizes      []atomic.Int64 // the series that each leaf last read; only for a query with joins
@@ -78,8 +80,8 @@ func (e *Engine) prepare(req Request) (*query, Request, error) {
 }
 
 func (e *Engine) split(req Request, mode split.Mode) (*query, error) {
-	times := split.Times{Start: req.Start, End: req.End, Step: req.Step, Lookback: req.Lookback}
-	key, now := splitKey{scope: req.scope, mode: mode, text: req.Query, lookback: req.Lookback, scale: times.Scale(), instant: req.Step == 0, everyReplica: req.EveryReplica}, e.cfg.Now()
+	times := split.Times{Start: req.Start, End: req.End, Step: req.Step, Lookback: req.Lookback, OnlySamples: req.onlySamples}
+	key, now := splitKey{scope: req.scope, onlySamples: req.onlySamples, mode: mode, text: req.Query, lookback: req.Lookback, scale: times.Scale(), instant: req.Step == 0, everyReplica: req.EveryReplica}, e.cfg.Now()
 	q := e.splits.Get(key, now)
 	if q != nil && q.ByStep && q.step != req.Step {
 		key.step = req.Step

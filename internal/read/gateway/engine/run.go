@@ -92,6 +92,9 @@ func (p *pass) patched() bool { return slices.ContainsFunc(p.windows, (*partial.
 func (p *pass) result(part int) split.Outcome { return &p.answers[part].Result }
 
 func (r *run) cacheable() bool {
+	if r.req.reachesExpired {
+		return false
+	}
 	return !r.req.Exact && !r.lenient && !r.e.cfg.NoCache && r.q.kept && r.q.Stepwise() && len(r.q.Parts) > 0 && r.want.N >= cache.MinSteps
 }
 

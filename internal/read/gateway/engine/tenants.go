@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 
 	"harborline.example/tidemark/internal/exemplar"
 	"harborline.example/tidemark/internal/fault"
@@ -34,7 +35,9 @@ func (e *Engine) prepareFor(ctx context.Context, req Request) (_ *query, _ Reque
 	if req.scope.IsSeveral() { // The plan would show the name to each of them.
 		req.Dashboard = ""
 	}
-	return e.prepare(req)
+	q, req, err := e.prepare(req)
+	req.reachesExpired = err == nil && e.reachesExpired(q, req)
+	return q, req, err
 }
 
 // scoped tells apart equal texts of different tenants. It leaves the default tenant's as they are.
@@ -45,8 +48,11 @@ func scoped(scope tenant.Scope, text string) string {
 	return string(scope) + "\xff" + text
 }
 
-// show renames the series of a leaf's result.
-func (r *run) show(part int, res *partial.Result) error {
+// show makes a leaf's answer what the request's tenants are to see.
+func (r *run) show(part int, a *gather.Answer) error {
+	if err := r.dropExpired(part, a); err != nil {
+		return err
+	}
 	scope := r.req.scope
 	if scope.ShowsStored() {
 		return nil
@@ -57,18 +63,22 @@ func (r *run) show(part int, res *partial.Result) error {
 	if !hasName && !scope.IsSeveral() {
 		return nil
 	}
-	if w := res.Window; w != nil {
-		if err := r.memory.charge(w.Len() * w.Grid.N * pointBytes); err != nil {
-			return err
-		}
-	}
 	owner := r.q.Parts[part].Leaf.Tenant()
 	byTenant := ranks || asked.GroupsBy(tenant.Label)
-	m := res.Spread()
+	m, err := r.spread(&a.Result)
 	for i := range m {
 		m[i].Metric = scope.ShowGroup(owner, m[i].Metric, byTenant)
 	}
-	return nil
+	return err
+}
+
+func (r *run) spread(res *partial.Result) (promql.Matrix, error) {
+	if w := res.Window; w != nil {
+		if err := r.memory.charge(w.Len() * w.Grid.N * pointBytes); err != nil {
+			return nil, err
+		}
+	}
+	return res.Spread(), nil
 }
 
 // samples fetches the raw samples of a selector as the query has it.
@@ -78,7 +88,12 @@ func (r *run) samples(ctx context.Context, req shardapi.SamplesRequest, charge f
 	if err != nil {
 		return all, err
 	}
+	start := req.Start
 	for _, req.Matchers = range selectors {
+		floor := r.e.floorOf(r.req.scope, tenant.OfSelector(req.Matchers))
+		all.Floor = max(all.Floor, floor)
+		req.Start = max(start, floor)
+		r.e.noteRead(ctx, r.req.scope, req.Matchers, nil, true)
 		raw, err := r.e.gatherer.Samples(ctx, req, charge)
 		if err != nil {
 			return all, err
@@ -153,6 +168,8 @@ func (e *Engine) lookupIn(ctx context.Context, scope, owner tenant.Scope, kind s
 			return nil, fault.Invalid("%w", err)
 		}
 	}
+	l.Start = max(l.Start, e.floorOf(scope, tenant.ID(owner)))
+	e.noteLookup(ctx, scope, kind, name, l)
 	replies, err := e.lookupStored(ctx, kind, name, l)
 	if scope.ShowsStored() {
 		return replies, err

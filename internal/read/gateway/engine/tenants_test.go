@@ -2,8 +2,10 @@ package engine_test
 
 import (
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -154,4 +156,42 @@ func TestAReadThatHasNoTenantFails(t *testing.T) {
 	require.ErrorContains(t, err, "no tenant")
 	_, err = g.LabelNames(t.Context(), engine.Lookup{})
 	require.ErrorContains(t, err, "no tenant")
+}
+
+func TestATenantsRetentionHidesItsOlderSamples(t *testing.T) {
+	const floor = noon - 7*minute - 123
+	rng := rand.New(rand.NewPCG(5, 6))
+	w, seenBy := tenantWorld(t, rng)
+	g := w.gateway(engine.Config{Floor: func(id tenant.ID) int64 {
+		if id == "a" {
+			return floor
+		}
+		return math.MinInt64
+	}})
+	queries := append([]string{"count_over_time(g[1h])", "g[1h]", "g offset 10m"}, tenantQueries...)
+	for range 60 {
+		queries = append(queries, corpus.RandomQuery(rng, rng.IntN(3)))
+	}
+	for _, names := range [][]string{{"a"}, {"b.c"}, {"a", "b.c"}} {
+		ctx := tenant.With(t.Context(), tenant.ScopeOf(names, "main"))
+		seen := seenBy(names...)
+		for _, s := range seen.data {
+			if slices.Equal(names, []string{"a"}) || (len(names) > 1 && s.Metric.Get("__tenant_id__") == "a") {
+				s.Floats = slices.DeleteFunc(slices.Clone(s.Floats), func(p promql.FPoint) bool { return p.T < floor })
+			}
+		}
+		warned := false
+		for _, query := range queries {
+			for _, req := range []engine.Request{{Query: query, End: noon}, {Query: query, Start: noon - 10*minute, End: noon, Step: minute}} {
+				got, err := g.Query(ctx, req)
+				if err == nil {
+					all := len(got.Warnings)
+					got.Warnings = slices.DeleteFunc(slices.Clone(got.Warnings), func(text string) bool { return strings.Contains(text, "past retention") })
+					warned = warned || len(got.Warnings) < all
+				}
+				require.NoError(t, differs(query, got, err, seen.expect(req)), "%v: %+v", names, req)
+			}
+		}
+		require.Equal(t, names[0] == "a", warned)
+	}
 }

@@ -9,18 +9,13 @@ import (
 	"harborline.example/tidemark/internal/inspect/cardinality"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/store"
-	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/yield"
 )
 
 // countSeries gives each worker one counter for all its shards. The request's End is the gateway's time.
-// Its only selector is a tenant's boundary, or empty for all tenants.
 func (q *query) countSeries(req *shardapi.LookupRequest, route *routing) ([]byte, []shardapi.Attest, error) {
 	now := time.UnixMilli(req.End)
-	boundary, scope := selectorsOf(req)[0], tenant.All
-	if len(boundary) > 0 {
-		scope = tenant.OfSelector(boundary).Scope()
-	}
+	boundary, scope := selectorsOf(req)[0], scopeOf(req)
 	counters, attests, err := collect(q, asksOf(req.Shards), route, func() *job { return &job{} },
 		func(_ context.Context, own []*cardinality.Counter, src *source, _ []store.Series) ([]*cardinality.Counter, error) {
 			if own == nil {

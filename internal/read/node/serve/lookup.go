@@ -44,6 +44,8 @@ func (q *query) lookup(req *shardapi.LookupRequest) (_ *shardapi.LookupResponse,
 		resp.Exemplars, resp.Shards, err = q.listExemplars(req, route)
 	case shardapi.LookupPods:
 		resp.Pods, resp.Shards, err = q.listPods(req, route)
+	case shardapi.LookupKeys, shardapi.LookupTenantSizes, shardapi.LookupMetricSizes:
+		err = q.weigh(req, route, resp)
 	case shardapi.LookupCardinality:
 		resp.Tally, resp.Shards, err = q.countSeries(req, route)
 	default:

@@ -1,6 +1,7 @@
 package shardapi
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"unsafe"
@@ -34,6 +35,12 @@ const (
 	LookupExemplars
 	// LookupMetrics lists the metric names of the series that are live or have a sample in the range. Like LookupPods, it is for hints.
 	LookupMetrics
+	// LookupKeys tells which of Keys are live.
+	LookupKeys
+	// LookupTenantSizes does that too, and at the same moment takes the Size of each tenant as of End. It needs no selector, or a tenant's boundary.
+	LookupTenantSizes
+	// LookupMetricSizes is LookupTenantSizes by metric.
+	LookupMetricSizes
 )
 
 // LookupRequest asks about series, not their samples.
@@ -44,7 +51,8 @@ type LookupRequest struct {
 	Start, End int64
 	Limit      int // if positive, only this many results, the first in order
 	Shards     []cluster.ShardID
-	Pins       Pins // for all the selectors. Metadata needs none, since it does not move.
+	Pins       Pins        // for all the selectors. Metadata needs none, since it does not move.
+	Keys       []SeriesKey // in the order of their shards. Only those on Shards are sent.
 }
 
 // LookupResponse holds the results from the shards whose status is OK, sorted
@@ -59,6 +67,8 @@ type LookupResponse struct {
 	Tally       []byte          // of package cardinality
 	Pods        []Sighting      // in no order
 	Grids       []*cluster.Grid // as in Answer
+	Keys        []SeriesKey     // in no order
+	Sizes       []Size
 }
 
 // Metadata is one description of a metric. A metric may have several.
@@ -77,6 +87,7 @@ const (
 	lookupLimit    wire.Field = 6
 	lookupShards   wire.Field = 7
 	lookupPin      wire.Field = 8 // repeated
+	lookupKeys     wire.Field = 9
 )
 
 // Append encodes the request onto b.
@@ -90,6 +101,7 @@ func (r *LookupRequest) Append(b []byte) []byte {
 	b = lookupEnd.AppendInt(b, r.End)
 	b = lookupLimit.AppendInt(b, int64(r.Limit))
 	b = r.Pins.append(b, lookupPin)
+	b = appendKeys(b, lookupKeys, r.keysOnItsShards())
 	return lookupShards.Append(b, func(b []byte) []byte { return cluster.AppendShards(b, r.Shards) })
 }
 
@@ -100,7 +112,7 @@ func (r *LookupRequest) Decode(b []byte) error {
 	for f := range d.Fields() {
 		switch f {
 		case lookupKind:
-			r.Kind = wire.Enum(d.Reader, LookupMetrics)
+			r.Kind = wire.Enum(d.Reader, LookupMetricSizes)
 		case lookupName:
 			r.Name = d.Text()
 		case lookupSelector:
@@ -113,6 +125,9 @@ func (r *LookupRequest) Decode(b []byte) error {
 			r.Limit = int(d.Varint())
 		case lookupPin:
 			r.Pins = append(r.Pins, d.pin())
+		case lookupKeys:
+			r.Keys = ReadKeys(d.Reader)
+			slices.SortStableFunc(r.Keys, func(a, b SeriesKey) int { return cmp.Compare(a.Shard, b.Shard) })
 		case lookupShards:
 			r.Shards = list(d, d.shard)
 		default:
@@ -133,6 +148,8 @@ const (
 	foundTally       wire.Field = 7
 	foundExemplars   wire.Field = 8
 	foundGrid        wire.Field = 9 // repeated
+	foundKeys        wire.Field = 10
+	foundSize        wire.Field = 11 // repeated
 )
 
 // Append encodes the response onto b.
@@ -149,6 +166,10 @@ func (r *LookupResponse) Append(b []byte) []byte {
 	}
 	b = foundPods.Append(b, r.appendPods)
 	b = appendGrids(b, foundGrid, r.Grids)
+	b = appendKeys(b, foundKeys, r.Keys)
+	for _, s := range r.Sizes {
+		b = foundSize.Append(b, s.append)
+	}
 	return foundTally.AppendBytes(b, r.Tally)
 }
 
@@ -174,6 +195,10 @@ func (r *LookupResponse) Decode(b []byte) error {
 			r.Pods = list(d, func() Sighting { return Sighting(d.Uint64()) })
 		case foundGrid:
 			r.Grids = append(r.Grids, cluster.ReadGrid(d.Reader))
+		case foundKeys:
+			r.Keys = ReadKeys(d.Reader)
+		case foundSize:
+			r.Sizes = append(r.Sizes, readSize(d.Reader))
 		case foundTally:
 			r.Tally = d.Rest()
 		default:

@@ -94,6 +94,9 @@ func (s *splitter) selector(vs *parser.VectorSelector, in *scope) (chain, bool) 
 		s.q.ForResets = true
 		return ch, false
 	}
+	if s.q.times.OnlySamples {
+		return ch, false
+	}
 	pinsOneTime := in != nil && in.once && !in.shifted()
 	return ch, !vs.Anchored && !vs.Smoothed && (vs.Timestamp == nil || pinsOneTime)
 }

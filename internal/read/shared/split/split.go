@@ -32,7 +32,11 @@ const (
 )
 
 // Times are the times that a query is asked for, in milliseconds. Step 0 is an instant, with Start equal to End.
-type Times struct{ Start, End, Step, Lookback int64 }
+type Times struct {
+	Start, End, Step, Lookback int64
+	// OnlySamples makes every leaf one of samples, for a gateway that must leave out the older ones.
+	OnlySamples bool
+}
 
 // Query is a query text, split either for instants or for ranges. Only the leaves of a range allow sketches.
 type Query struct {

@@ -29,6 +29,8 @@
  * @typedef {{namespace: string, group: string, name: string, query: string, health: string, state?: string, lastError?: string,
  *   lastEvaluation: string, evaluationTime: number}} Rule
  * @typedef {{total_rules: number, failing: number, firing: number, pending: number, rules: Rule[], alerts: Alert[]}} Rules
+ * @typedef {{name: string, series: number, bytes: number, samples_per_second: number, queries_per_second: number,
+ *   query_seconds_per_second: number, quota: {series?: number, samples_per_second?: number, retention_ms?: number}}} Tenant
  */
 
 /**
@@ -59,6 +61,9 @@ export const getGrowth = async (signal) => /** @type {{data: {tidemark: Growth}}
 
 /** @param {AbortSignal} signal */
 export const getQueries = async (signal) => /** @type {Queries} */ (await call("queries?all_tenants=true", { signal }));
+
+/** @param {AbortSignal} signal */
+export const getTenants = async (signal) => /** @type {{tenants: Tenant[]}} */ (await call("tenants?all_tenants=true", { signal })).tenants;
 
 /** @param {string} search @param {AbortSignal} signal */
 export const getRules = async (search, signal) => /** @type {{data: Rules}} */ (await call(`status/rules?all_tenants=true&${new URLSearchParams({ search })}`, { signal })).data;

@@ -1,5 +1,5 @@
 // Puts the page together.
-import { getCluster, getGrowth, getPlan, getQueries, getRules } from "./api.js";
+import { getCluster, getGrowth, getPlan, getQueries, getRules, getTenants } from "./api.js";
 import { bytes, compact, el, update } from "./dom.js";
 import { showFleet } from "./fleet.js";
 import { showHealth } from "./health.js";
@@ -10,6 +10,7 @@ import { startQueryBox } from "./query.js";
 import { ruleSearch, showRules, startRules } from "./rules.js";
 import { showGrowth } from "./series.js";
 import { selection, showSummaries, startSummaries } from "./summaries.js";
+import { showTenants } from "./tenants.js";
 
 /** @import {Cluster, Plan} from "./api.js" */
 
@@ -44,4 +45,5 @@ poll({ name: "the queries", panels: ["running", "costly"], everyMs: 2000, patien
 const rulesPart = { name: "the rules", panels: ["alerts", "rules"], everyMs: 5000, patienceMs: 5000 };
 startRules(poll(rulesPart, (signal) => getRules(ruleSearch(), signal), showRules));
 poll({ name: "the series", panels: ["series"], everyMs: 60_000, patienceMs: 15_000 }, getGrowth, showGrowth);
+poll({ name: "the tenants", panels: ["tenants"], everyMs: 30_000, patienceMs: 15_000 }, getTenants, showTenants);
 startQueryBox();

@@ -1,0 +1,95 @@
+package shardapi
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"sort"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/wire"
+)
+
+// A SeriesKey is a series' shard, and the two halves of its wire.SeriesKey.
+type SeriesKey struct {
+	Shard  cluster.ShardID
+	Hi, Lo uint64
+}
+
+// AppendKeys encodes a list.
+func AppendKeys(b []byte, keys []SeriesKey) []byte {
+	b = binary.AppendUvarint(b, uint64(len(keys)))
+	for _, k := range keys {
+		b = binary.AppendUvarint(b, uint64(k.Shard))
+		b = binary.LittleEndian.AppendUint64(b, k.Hi)
+		b = binary.LittleEndian.AppendUint64(b, k.Lo)
+	}
+	return b
+}
+
+// ReadKeys decodes what AppendKeys wrote.
+func ReadKeys(r *wire.Reader) (keys []SeriesKey) {
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		keys = append(keys, SeriesKey{cluster.ShardID(r.Uvarint()), r.Uint64(), r.Uint64()})
+	}
+	return keys
+}
+
+func appendKeys(b []byte, f wire.Field, keys []SeriesKey) []byte {
+	if len(keys) == 0 {
+		return b
+	}
+	return f.Append(b, func(b []byte) []byte { return AppendKeys(b, keys) })
+}
+
+// KeysOn returns those of the request's keys that are on a shard.
+func (r *LookupRequest) KeysOn(shard cluster.ShardID) []SeriesKey {
+	from := sort.Search(len(r.Keys), func(i int) bool { return r.Keys[i].Shard >= shard })
+	to := sort.Search(len(r.Keys), func(i int) bool { return r.Keys[i].Shard > shard })
+	return r.Keys[from:to]
+}
+
+func (r *LookupRequest) keysOnItsShards() (keys []SeriesKey) {
+	for _, shard := range r.Shards {
+		keys = append(keys, r.KeysOn(shard)...)
+	}
+	return keys
+}
+
+// Size is what a tenant, or one of its metrics, has on some shards.
+type Size struct {
+	Name   string // a tenant.ID, or a metric's stored name
+	Active int64  // series whose samples are still coming
+	Live   int64  // those, and the ones that have ended and not yet retired
+	Bytes  int64  // of one copy of the shards' files, divided by live series
+}
+
+// Add adds the counts of another Size.
+func (s *Size) Add(other Size) {
+	s.Active += other.Active
+	s.Live += other.Live
+	s.Bytes += other.Bytes
+}
+
+// SumSizes adds up the sizes that have one name. The result is sorted by name.
+func SumSizes(all []Size) (sums []Size) {
+	slices.SortFunc(all, func(a, b Size) int { return cmp.Compare(a.Name, b.Name) })
+	for _, s := range all {
+		if n := len(sums); n > 0 && sums[n-1].Name == s.Name {
+			sums[n-1].Add(s)
+		} else {
+			sums = append(sums, s)
+		}
+	}
+	return sums
+}
+
+func (s Size) append(b []byte) []byte {
+	b = wire.AppendString(b, s.Name)
+	for _, n := range [...]int64{s.Active, s.Live, s.Bytes} {
+		b = binary.AppendVarint(b, n)
+	}
+	return b
+}
+
+func readSize(r *wire.Reader) Size { return Size{r.String(), r.Varint(), r.Varint(), r.Varint()} }

@@ -1,0 +1,323 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/cluster/member"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/read/gateway/gather"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/register"
+	"harborline.example/tidemark/internal/role/process"
+	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/rules/mirror"
+	"harborline.example/tidemark/internal/tenant"
+	"harborline.example/tidemark/internal/tenant/limit"
+	"harborline.example/tidemark/internal/tenant/usage"
+	"harborline.example/tidemark/internal/wire"
+)
+
+const (
+	// quotasKey is the register, beside those of the rules, that has every tenant's quota as JSON.
+	quotasKey = "quotas"
+	// hearEvery is how often a gateway asks the others what they have taken, while any tenant has a rate.
+	hearEvery = 500 * time.Millisecond
+)
+
+var (
+	claimMethod  = rpc.Method{Name: "gateway.claim", Lane: rpc.Bulk}     // limit.Claim and its keys; the keys that are refused
+	totalsMethod = rpc.Method{Name: "gateway.totals", Lane: rpc.Control} // totalsRequest; limit.Rates.Totals
+)
+
+type totalsRequest struct {
+	Reread bool `json:"reread,omitempty"` // the quotas have just changed
+}
+
+// quotas connects package limit to the cluster. It is a route.Quotas and a limit.Cluster.
+type quotas struct {
+	process *process.Process
+	agent   *member.Agent
+	shards  *gather.Gatherer
+	meter   *usage.Meter
+
+	mirror  atomic.Pointer[mirror.Mirror] // nil until the rules have started
+	decoded atomic.Pointer[decodedQuotas]
+	editing sync.Mutex
+	hearing sync.Mutex // so that totals are heard in order
+
+	rates   limit.Rates
+	series  limit.Series
+	refused *prometheus.CounterVec
+}
+
+type decodedQuotas struct {
+	version register.Version
+	all     map[tenant.ID]limit.Quota
+}
+
+func newQuotas(p *process.Process, agent *member.Agent, shards *gather.Gatherer) *quotas {
+	q := &quotas{process: p, agent: agent, shards: shards}
+	q.meter = usage.NewMeter(time.Now, q.defaultName)
+	q.series.Cluster = q
+	q.refused = promauto.With(p.Registry).NewCounterVec(prometheus.CounterOpts{
+		Name: "tidemark_tenant_over_quota_total", Help: "New series, or whole writes, that a tenant's quota of series or of samples has refused.",
+	}, []string{"tenant", "quota"})
+	p.Registry.MustRegister(q.meter)
+	controlapi.Handle(p.Server, claimMethod, func(ctx context.Context, c limit.Claim, body []byte) (none struct{}, _ []byte, _ error) {
+		in := wire.NewReader(body)
+		c.Keys = shardapi.ReadKeys(in)
+		if err := in.Done(); err != nil {
+			return none, nil, err
+		}
+		_, term := q.homeOf(c.Tenant)
+		refused, err := q.series.Judge(ctx, c, term)
+		return none, shardapi.AppendKeys(nil, refused), err
+	})
+	controlapi.Handle(p.Server, totalsMethod, func(ctx context.Context, req totalsRequest, _ []byte) (_ map[tenant.ID]int64, _ []byte, err error) {
+		if m := q.mirror.Load(); m != nil && req.Reread {
+			err = m.Sync(ctx)
+			q.hear(ctx) // A new rate counts from here on.
+		}
+		return q.rates.Totals(), nil, err
+	})
+	return q
+}
+
+func (q *quotas) defaultName() string { return cmp.Or(q.agent.Map().Tenant(), cluster.AnonymousTenant) }
+
+// all returns a map that the caller must not modify.
+func (q *quotas) all() map[tenant.ID]limit.Quota {
+	m := q.mirror.Load()
+	if m == nil {
+		return nil
+	}
+	reg, d := m.Get(quotasKey), q.decoded.Load()
+	if d == nil || d.version != reg.Version {
+		all, err := decodeQuotas(reg)
+		if err != nil {
+			q.process.Logger.Error("cannot read the tenants' quotas, so this gateway enforces none", "err", err)
+		}
+		d = &decodedQuotas{reg.Version, all}
+		q.decoded.Store(d)
+	}
+	return d.all
+}
+
+func decodeQuotas(reg register.Register) (map[tenant.ID]limit.Quota, error) {
+	all := map[tenant.ID]limit.Quota{}
+	if len(reg.Value) == 0 {
+		return all, nil
+	}
+	if err := json.Unmarshal(reg.Value, &all); err != nil {
+		return nil, err
+	}
+	return all, nil
+}
+
+// edit returns once the change is durable, and in force on every gateway that answers.
+func (q *quotas) edit(ctx context.Context, id tenant.ID, change func(*limit.Quota)) (quota limit.Quota, err error) {
+	q.editing.Lock()
+	defer q.editing.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	defer cancel()
+	for err = mirror.ErrLost; errors.Is(err, mirror.ErrLost); {
+		quota, err = tryEdit(ctx, q.mirror.Load(), id, change)
+	}
+	if err == nil {
+		controlapi.CallAll[map[tenant.ID]int64](ctx, q.process.Pool, peersOf(q.process, q.agent), totalsMethod, totalsRequest{Reread: true}, peerTimeout)
+		q.hear(ctx)
+	}
+	return quota, err
+}
+
+func tryEdit(ctx context.Context, m *mirror.Mirror, id tenant.ID, change func(*limit.Quota)) (quota limit.Quota, _ error) {
+	if err := m.Sync(ctx); err != nil {
+		return quota, err
+	}
+	reg := m.Get(quotasKey)
+	all, err := decodeQuotas(reg)
+	if err != nil {
+		return quota, err
+	}
+	quota = all[id]
+	change(&quota)
+	all[id] = quota
+	if quota == (limit.Quota{}) {
+		delete(all, id)
+	}
+	value, err := json.Marshal(all)
+	if err == nil {
+		_, err = m.Put(ctx, quotasKey, reg.Version, value, time.Now())
+	}
+	return quota, err
+}
+
+// floor suits engine.Config.Floor.
+func (q *quotas) floor(id tenant.ID) int64 {
+	quota := q.all()[id]
+	if quota.Retention == 0 {
+		return math.MinInt64
+	}
+	return quota.Floor(time.Now().Add(q.agent.Skew()))
+}
+
+// mayWrite suits api.Config.MayWrite.
+func (q *quotas) mayWrite(ctx context.Context) error {
+	scope, err := tenant.Of(ctx)
+	id := tenant.ID(scope) // No scope of several tenants has a quota.
+	rate := q.all()[id].SamplesPerSecond
+	if err != nil || rate == 0 {
+		return err
+	}
+	wait := q.rates.Wait(id, rate, time.Now())
+	if wait == 0 {
+		return nil
+	}
+	q.refused.WithLabelValues(id.Name(q.defaultName()), "samples").Inc()
+	return fault.Refused("the tenant is %s ahead of its quota of %d samples a second", wait.Round(time.Millisecond), rate)
+}
+
+func (q *quotas) Spend(id tenant.ID, samples int) {
+	q.meter.Wrote(id, samples)
+	if rate := q.all()[id].SamplesPerSecond; rate > 0 {
+		q.rates.Spend(id, rate, int64(samples), time.Now())
+	}
+}
+
+// keepHearing runs until ctx ends.
+func (q *quotas) keepHearing(ctx context.Context) {
+	for pulse.Sleep(ctx, pulse.Until(hearEvery)) {
+		for _, quota := range q.all() {
+			if quota.SamplesPerSecond > 0 {
+				q.hear(ctx)
+				break
+			}
+		}
+	}
+}
+
+func (q *quotas) hear(ctx context.Context) {
+	q.hearing.Lock()
+	defer q.hearing.Unlock()
+	totals := map[string]map[tenant.ID]int64{}
+	for id, reply := range controlapi.CallAll[map[tenant.ID]int64](ctx, q.process.Pool, peersOf(q.process, q.agent), totalsMethod, totalsRequest{}, peerTimeout) {
+		totals[string(id)] = reply
+	}
+	q.rates.Hear(totals, q.all(), time.Now())
+}
+
+func (q *quotas) SeriesQuota(id tenant.ID) int64 { return q.all()[id].Series }
+
+func (q *quotas) Refuse(id tenant.ID, quota int64, series []labels.Labels, shards []cluster.ShardID) []bool {
+	keys := make([]limit.Key, len(series))
+	for i, lset := range series {
+		if lset.Has(batch.StreamLabel) { // A pair's streams are one series.
+			lset = labels.NewBuilder(lset).Del(batch.StreamLabel).Labels()
+		}
+		keys[i].Shard = shards[i]
+		keys[i].Hi, keys[i].Lo = wire.SeriesKey(lset)
+	}
+	refused, err := q.series.Refuse(id, quota, keys)
+	if err != nil {
+		q.process.Logger.Warn("cannot count a tenant's series, so new ones get in for now", "tenant", id.Name(q.defaultName()), "err", err)
+	}
+	if len(refused) == 0 {
+		return nil
+	}
+	q.refused.WithLabelValues(id.Name(q.defaultName()), "series").Add(float64(len(refused)))
+	isRefused := make([]bool, len(keys))
+	for i, k := range keys {
+		isRefused[i] = refused[k]
+	}
+	return isRefused
+}
+
+// homeOf picks among the live gateways by rendezvous hash. term is a hash of them all.
+func (q *quotas) homeOf(id tenant.ID) (home cluster.Member, term uint64) {
+	home = q.process.Self
+	m := q.agent.Map()
+	if m == nil {
+		return home, 0
+	}
+	var best uint64
+	for _, g := range m.WithRole(cluster.Gateway) {
+		if !m.Live(g.ID) {
+			continue
+		}
+		score := xxhash.Sum64String(string(g.ID) + "/" + string(id))
+		term += score
+		if score > best {
+			home = g
+			best = score
+		}
+	}
+	return home, term
+}
+
+func (q *quotas) AskHome(ctx context.Context, c limit.Claim) ([]limit.Key, error) {
+	home, term := q.homeOf(c.Tenant)
+	if home.ID == q.process.Self.ID {
+		return q.series.Judge(ctx, c, term)
+	}
+	_, body, err := controlapi.Call[struct{}](ctx, q.process.Pool, home.Address, claimMethod, controlapi.Encode(c, shardapi.AppendKeys(nil, c.Keys)))
+	if err != nil { // This gateway stands in, until the map says that the home is down.
+		return q.series.Judge(ctx, c, term)
+	}
+	in := wire.NewReader(body)
+	refused := shardapi.ReadKeys(in)
+	return refused, in.Done()
+}
+
+func (q *quotas) Count(ctx context.Context, id tenant.ID, keys []limit.Key) (series int64, live []limit.Key, _ error) {
+	sizes, live, err := q.weigh(ctx, shardapi.LookupTenantSizes, id.Scope(), keys)
+	for _, size := range sizes {
+		series += limit.Counted(size)
+	}
+	return series, live, err
+}
+
+func (q *quotas) Live(ctx context.Context, id tenant.ID, keys []limit.Key) ([]limit.Key, error) {
+	_, live, err := q.weigh(ctx, shardapi.LookupKeys, id.Scope(), keys)
+	return live, err
+}
+
+// weigh asks the shards about one tenant, or about tenant.All.
+func (q *quotas) weigh(ctx context.Context, kind shardapi.LookupKind, scope tenant.Scope, keys []limit.Key) (sizes []shardapi.Size, live []limit.Key, _ error) {
+	if _, _, err := q.shards.Cluster(ctx); err != nil {
+		return nil, nil, err
+	}
+	req := shardapi.LookupRequest{Kind: kind, End: time.Now().Add(q.agent.Skew()).UnixMilli(), Keys: slices.Clone(keys)}
+	slices.SortFunc(req.Keys, func(a, b limit.Key) int { return cmp.Compare(a.Shard, b.Shard) })
+	if scope != tenant.All {
+		req.Matchers = [][]*labels.Matcher{{tenant.ID(scope).Boundary()}}
+	}
+	if kind == shardapi.LookupKeys {
+		for _, k := range req.Keys {
+			req.Shards = append(req.Shards, k.Shard)
+		}
+		req.Shards = slices.Compact(req.Shards)
+	}
+	replies, err := q.shards.Lookup(ctx, req, func(int) error { return nil }) // Each node bounds its own.
+	for _, reply := range replies {
+		sizes = append(sizes, reply.Sizes...)
+		live = append(live, reply.Keys...)
+	}
+	return shardapi.SumSizes(sizes), live, err
+}

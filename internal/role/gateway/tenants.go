@@ -1,0 +1,255 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/common/model"
+	"golang.org/x/sync/singleflight"
+
+	"harborline.example/tidemark/internal/api"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/tenant"
+	"harborline.example/tidemark/internal/tenant/limit"
+	"harborline.example/tidemark/internal/tenant/usage"
+)
+
+// sizesKeptPerSeries is how long the sizes of all tenants serve: 12 s for 12 million series, which take the nodes about a second.
+const sizesKeptPerSeries = time.Microsecond
+
+var usageMethod = rpc.Method{Name: "gateway.usage", Lane: rpc.Bulk} // usageRequest; usageReply
+
+type usageRequest struct {
+	Tenants tenant.Scope `json:"tenants"`
+	// Costs asks, of one tenant, for its dashboards and whether Uses were read.
+	Costs bool        `json:"costs,omitempty"`
+	Uses  []usage.Use `json:"uses,omitempty"`
+}
+
+type usageReply struct {
+	Rates      []tenantRates     `json:"rates,omitempty"`
+	Dashboards []usage.Dashboard `json:"dashboards,omitempty"`
+	Read       []bool            `json:"read,omitempty"`
+	Since      int64             `json:"since,omitempty"`
+}
+
+type tenantRates struct {
+	Tenant tenant.ID `json:"tenant"`
+	usage.Rates
+}
+
+// tenants serves the list of tenants, and the command that sets their quotas. It is a prometheus.Collector of their sizes.
+type tenants struct {
+	*quotas
+	reads *usage.Reads
+
+	weighing singleflight.Group
+	kept     atomic.Pointer[keptSizes]
+}
+
+type keptSizes struct {
+	sizes []shardapi.Size
+	at    time.Time
+	keep  time.Duration
+}
+
+func (t *tenants) mount(s *api.Server) {
+	controlapi.Handle(t.process.Server, usageMethod, func(_ context.Context, req usageRequest, _ []byte) (usageReply, []byte, error) {
+		return t.own(req), nil, nil
+	})
+	t.process.Registry.MustRegister(t)
+	s.MountForTenant("GET /api/v1/tenants", api.Read, jsonRoute(t.list))
+	s.Mount("POST /api/v1/admin/tenants", api.Admin, jsonRoute(t.set))
+}
+
+func (t *tenants) own(req usageRequest) (reply usageReply) {
+	if req.Costs {
+		reply.Dashboards = t.meter.Dashboards(tenant.ID(req.Tenants))
+		reply.Read, reply.Since = t.reads.WereRead(tenant.ID(req.Tenants), req.Uses)
+		return reply
+	}
+	for id, rates := range t.meter.Rates(req.Tenants) {
+		reply.Rates = append(reply.Rates, tenantRates{id, rates})
+	}
+	return reply
+}
+
+// askAll passes a request to every gateway, and names those that do not answer.
+func (t *tenants) askAll(ctx context.Context, req usageRequest) (replies []usageReply, silent []string) {
+	peers := peersOf(t.process, t.agent)
+	answers := controlapi.CallAll[usageReply](ctx, t.process.Pool, peers, usageMethod, req, peerTimeout)
+	silent = []string{}
+	for _, peer := range peers {
+		if _, answered := answers[peer.ID]; !answered {
+			silent = append(silent, string(peer.ID))
+		}
+	}
+	return append(slices.Collect(maps.Values(answers)), t.own(req)), silent
+}
+
+// sizesOf may add those of other tenants.
+func (t *tenants) sizesOf(ctx context.Context, scope tenant.Scope) ([]shardapi.Size, error) {
+	if scope.IsSeveral() {
+		scope = tenant.All
+	}
+	if kept := t.kept.Load(); kept != nil && time.Since(kept.at) < kept.keep {
+		return kept.sizes, nil
+	}
+	done := t.weighing.DoChan(string(scope), func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), countTimeout)
+		defer cancel()
+		sizes, _, err := t.weigh(ctx, shardapi.LookupTenantSizes, scope, nil)
+		if err == nil && scope == tenant.All {
+			kept := &keptSizes{sizes: sizes, at: time.Now()}
+			for _, size := range sizes {
+				kept.keep += time.Duration(size.Live) * sizesKeptPerSeries
+			}
+			t.kept.Store(kept)
+		}
+		return sizes, err
+	})
+	select {
+	case result := <-done:
+		return result.Val.([]shardapi.Size), result.Err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// list has the tenants that have live series or a quota, or have lately written or asked anything.
+func (t *tenants) list(_ http.ResponseWriter, r *http.Request) (any, error) {
+	scope, err := tenant.Of(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	sizes, err := t.sizesOf(r.Context(), scope)
+	if err != nil {
+		return nil, err
+	}
+	lines := map[tenant.ID]*usage.Tenant{}
+	lineOf := func(id tenant.ID) *usage.Tenant {
+		lines[id] = cmp.Or(lines[id], &usage.Tenant{Name: id.Name(t.defaultName())})
+		return lines[id]
+	}
+	for _, size := range sizes {
+		line := lineOf(tenant.ID(size.Name))
+		line.Series = limit.Counted(size)
+		line.Bytes = size.Bytes
+	}
+	for id, quota := range t.all() {
+		lineOf(id).Quota = quota
+	}
+	replies, silent := t.askAll(r.Context(), usageRequest{Tenants: scope})
+	for _, reply := range replies {
+		for _, x := range reply.Rates {
+			const oncePerDay = 1.0 / 86400
+			if x.Samples+x.Queries > oncePerDay {
+				line := lineOf(x.Tenant)
+				line.Rates = line.Plus(x.Rates)
+			}
+		}
+	}
+	list := usage.List{Tenants: []usage.Tenant{}, Silent: silent}
+	for id, line := range lines {
+		if scope.Has(id) {
+			list.Tenants = append(list.Tenants, *line)
+		}
+	}
+	slices.SortFunc(list.Tenants, func(a, b usage.Tenant) int {
+		return cmp.Or(cmp.Compare(b.Series, a.Series), cmp.Compare(a.Name, b.Name))
+	})
+	return list, nil
+}
+
+// set changes those parts of a quota that the request has.
+func (t *tenants) set(_ http.ResponseWriter, r *http.Request) (any, error) {
+	m := t.agent.Map()
+	if m.Tenant() == "" {
+		return nil, errNotJoined
+	}
+	name := r.FormValue("name")
+	if err := tenant.CheckName(name); err != nil {
+		return nil, fault.Invalid("%w", err)
+	}
+	const unchanged, most = -1, 1 << 50
+	series, badSeries := numberOf(r, "series", 0, most, unchanged)
+	rate, badRate := numberOf(r, "samples_per_second", 0, most, unchanged)
+	retention, badRetention := int64(unchanged), error(nil)
+	if text := r.FormValue("retention"); text != "" {
+		retention, badRetention = tenantRetention(text, m)
+	}
+	if err := cmp.Or(badSeries, badRate, badRetention); err != nil {
+		return nil, err
+	}
+	return t.edit(r.Context(), tenant.Named(name, m.Tenant()), func(q *limit.Quota) {
+		for field, value := range map[*int64]int64{&q.Series: int64(series), &q.SamplesPerSecond: int64(rate), &q.Retention: retention} {
+			if value != unchanged {
+				*field = value
+			}
+		}
+	})
+}
+
+func tenantRetention(text string, m *cluster.Map) (ms int64, _ error) {
+	length, err := model.ParseDuration(text)
+	if err != nil {
+		return 0, fault.Invalid("retention: %w", err)
+	}
+	ms = time.Duration(length).Milliseconds()
+	if ms > m.Retention {
+		return 0, fault.Invalid("no tenant can keep samples for longer than the cluster's %s: raise that first, with `tidemark retention`",
+			model.Duration(time.Duration(m.Retention)*time.Millisecond))
+	}
+	return ms, nil
+}
+
+var (
+	tenantSeriesDesc = prometheus.NewDesc("tidemark_tenant_series", "A tenant's series in the whole cluster, as its quota counts them.", []string{"tenant"}, nil)
+	tenantBytesDesc  = prometheus.NewDesc("tidemark_tenant_bytes", "An estimate of one copy of a tenant's files.", []string{"tenant"}, nil)
+)
+
+func (t *tenants) Describe(out chan<- *prometheus.Desc) {
+	out <- tenantSeriesDesc
+	out <- tenantBytesDesc
+}
+
+// Collect gives the sizes on only one gateway, so that they add up. It never waits for the nodes: it gives the last count,
+// and has another made if that is a minute old.
+func (t *tenants) Collect(out chan<- prometheus.Metric) {
+	if home, _ := t.homeOf(tenant.Default); home.ID != t.process.Self.ID || !t.hasTenants() {
+		return
+	}
+	kept := t.kept.Load()
+	if kept == nil || time.Since(kept.at) > time.Minute {
+		go func() { _, _ = t.sizesOf(context.Background(), tenant.All) }() // After a failure the next scrape tries again.
+	}
+	if kept == nil || time.Since(kept.at) > 10*time.Minute {
+		return
+	}
+	defaultName := t.defaultName()
+	for _, size := range kept.sizes {
+		if size.Name == defaultName { // The default tenant has taken this one's name.
+			continue
+		}
+		name := tenant.ID(size.Name).Name(defaultName)
+		out <- prometheus.MustNewConstMetric(tenantSeriesDesc, prometheus.GaugeValue, float64(limit.Counted(size)), name)
+		out <- prometheus.MustNewConstMetric(tenantBytesDesc, prometheus.GaugeValue, float64(size.Bytes), name)
+	}
+}
+
+// hasTenants reports whether there is a quota, or this gateway has met any tenant but the default one.
+func (t *tenants) hasTenants() bool {
+	met := t.meter.Rates(tenant.All)
+	delete(met, tenant.Default)
+	return len(met)+len(t.all()) > 0
+}

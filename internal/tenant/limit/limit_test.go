@@ -1,0 +1,135 @@
+package limit
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/tenant"
+)
+
+// shards is a Cluster whose calls take random times.
+type shards struct {
+	home *Series
+	mu   sync.Mutex
+	live map[Key]bool
+	down bool
+}
+
+func newShards() *shards {
+	c := &shards{live: map[Key]bool{}}
+	c.home = &Series{Cluster: c}
+	return c
+}
+
+func travel() { time.Sleep(rand.N(20 * time.Millisecond)) }
+
+func (c *shards) Count(_ context.Context, _ tenant.ID, keys []Key) (int64, []Key, error) {
+	travel()
+	defer travel()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.down {
+		return 0, nil, errors.New("down")
+	}
+	return int64(len(c.live)), slices.DeleteFunc(slices.Clone(keys), func(k Key) bool { return !c.live[k] }), nil
+}
+
+func (c *shards) Live(ctx context.Context, id tenant.ID, keys []Key) ([]Key, error) {
+	_, live, err := c.Count(ctx, id, keys)
+	return live, err
+}
+
+func (c *shards) AskHome(ctx context.Context, claim Claim) ([]Key, error) {
+	travel()
+	return c.home.Judge(ctx, claim, 1)
+}
+
+// write returns how many of the series from first on are refused. No live one may be.
+func (c *shards) write(t *testing.T, quota int64, first, n int) int {
+	var keys []Key
+	for i := range n {
+		keys = append(keys, Key{Lo: uint64(first + i)})
+	}
+	wasLive, _ := c.Live(t.Context(), "", keys)
+	refused, _ := (&Series{Cluster: c}).Refuse("", quota, slices.Clone(keys))
+	if slices.ContainsFunc(wasLive, func(k Key) bool { return refused[k] }) {
+		t.Error("a live series was refused")
+	}
+	time.Sleep(rand.N(2 * time.Second))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, k := range keys {
+		if !refused[k] {
+			c.live[k] = true
+		}
+	}
+	return len(refused)
+}
+
+func TestConcurrentWritersGetExactlyTheQuota(t *testing.T) {
+	for range 50 {
+		synctest.Test(t, func(t *testing.T) {
+			for _, offered := range []int{1000, 3000} {
+				c := newShards()
+				var refused atomic.Int64
+				var writers sync.WaitGroup
+				for range 8 {
+					writers.Go(func() {
+						for _, i := range rand.Perm(offered / 50) {
+							refused.Add(int64(c.write(t, 1000, 50*i, 50)))
+						}
+					})
+				}
+				writers.Wait()
+				require.Len(t, c.live, 1000)
+				require.Equal(t, offered > 1000, refused.Load() > 0)
+			}
+		})
+	}
+}
+
+func TestEndedSeriesMakeRoomAndAnOutageRefusesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newShards()
+		require.Equal(t, 5, c.write(t, 10, 0, 15))
+		delete(c.live, Key{Lo: 0})
+		time.Sleep(inFlight)
+		require.Equal(t, 4, c.write(t, 10, 10, 5))
+		c.down = true
+		time.Sleep(inFlight)
+		require.Zero(t, c.write(t, 10, 20, 5))
+	})
+}
+
+func TestARateIsTheSameThroughAnyNumberOfGateways(t *testing.T) {
+	const rate, batch, seconds = 1000, 500, 300
+	for _, gateways := range []int{1, 2, 8} {
+		all, stored, now := make([]Rates, gateways), 0, time.Unix(0, 0)
+		for tick := range seconds * 100 {
+			now = now.Add(10 * time.Millisecond)
+			for i := 0; i < gateways && tick%50 == 0; i++ {
+				totals := map[string]map[tenant.ID]int64{}
+				for k := range all {
+					totals[strconv.Itoa(k)] = all[k].Totals()
+				}
+				delete(totals, strconv.Itoa(i))
+				all[i].Hear(totals, map[tenant.ID]Quota{"a": {SamplesPerSecond: rate}}, now)
+			}
+			if g := &all[tick%gateways]; g.Wait("a", rate, now) == 0 {
+				g.Spend("a", rate, batch, now)
+				stored += batch
+			}
+		}
+		require.InEpsilon(t, rate*(seconds+burst.Seconds()), stored, 0.02, "%d gateways", gateways)
+	}
+}

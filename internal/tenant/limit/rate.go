@@ -1,0 +1,92 @@
+package limit
+
+import (
+	"sync"
+	"time"
+
+	"harborline.example/tidemark/internal/tenant"
+)
+
+// burst is how much of its rate a tenant may save up, since senders' batches come unevenly.
+const burst = 10 * time.Second
+
+// Rates has a token bucket for each tenant with a quota of samples. A request gets in while its bucket is not in debt, and pays
+// once its samples are counted. So a batch of any size gets in at some time. The zero value is ready, and it is safe for concurrent use.
+type Rates struct {
+	mu      sync.Mutex
+	buckets map[tenant.ID]*bucket
+	heard   map[string]map[tenant.ID]int64 // each other gateway's last Totals
+}
+
+type bucket struct {
+	rate    float64
+	balance float64
+	at      time.Time
+	own     int64 // samples that this gateway has taken
+}
+
+func (r *Rates) refillLocked(id tenant.ID, rate int64, now time.Time) *bucket {
+	most := float64(rate) * burst.Seconds()
+	b := r.buckets[id]
+	if b == nil {
+		if r.buckets == nil {
+			r.buckets = map[tenant.ID]*bucket{}
+		}
+		b = &bucket{at: now}
+		r.buckets[id] = b
+	}
+	if b.rate != float64(rate) { // A new quota forgives the debt that an old one has left.
+		b.rate = float64(rate)
+		b.balance = most
+	}
+	if now.After(b.at) {
+		b.balance = min(b.balance+b.rate*now.Sub(b.at).Seconds(), most)
+		b.at = now
+	}
+	return b
+}
+
+// Wait returns how long a tenant with a positive rate must wait before it may write, or 0.
+func (r *Rates) Wait(id tenant.ID, rate int64, now time.Time) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	b := r.refillLocked(id, rate, now)
+	return time.Duration(max(-b.balance, 0) / b.rate * float64(time.Second))
+}
+
+// Spend counts samples that this gateway has taken.
+func (r *Rates) Spend(id tenant.ID, rate, samples int64, now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	b := r.refillLocked(id, rate, now)
+	b.balance -= float64(samples)
+	b.own += samples
+}
+
+// Totals returns all that Spend has counted.
+func (r *Rates) Totals() map[tenant.ID]int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	totals := make(map[tenant.ID]int64, len(r.buckets))
+	for id, b := range r.buckets {
+		if b.own > 0 {
+			totals[id] = b.own
+		}
+	}
+	return totals
+}
+
+// Hear takes the Totals of the other gateways that answer, and counts what each has taken since the last call. One that was
+// missing then only sets a mark, so that the end of a partition brings no debt.
+func (r *Rates) Hear(totals map[string]map[tenant.ID]int64, quotas map[tenant.ID]Quota, now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for gateway, before := range r.heard {
+		for id, total := range totals[gateway] {
+			if rate := quotas[id].SamplesPerSecond; rate > 0 && total > before[id] {
+				r.refillLocked(id, rate, now).balance -= float64(total - before[id])
+			}
+		}
+	}
+	r.heard = totals
+}

@@ -1,0 +1,45 @@
+package usage
+
+import (
+	"harborline.example/tidemark/internal/tenant/limit"
+)
+
+// List is the JSON of GET /api/v1/tenants.
+type List struct {
+	Tenants []Tenant `json:"tenants"` // those with the most series first
+	Silent  []string `json:"silent_gateways"`
+}
+
+// Tenant is what one tenant has and does.
+type Tenant struct {
+	Name   string `json:"name"`
+	Series int64  `json:"series"` // as its quota counts them
+	Bytes  int64  `json:"bytes"`  // an estimate of one copy of its files
+	Rates
+	Quota limit.Quota `json:"quota"`
+}
+
+// Costs is the JSON of GET /api/v1/tenants/costs.
+type Costs struct {
+	// Since is the time from which every gateway that answered knows what has been read.
+	Since      int64          `json:"since_ms"`
+	Metrics    []UnreadMetric `json:"unread_metrics"` // the largest first
+	Labels     []UnreadLabel  `json:"unread_labels"`  // those that would save the most first
+	Dashboards []Dashboard    `json:"dashboards"`     // the costliest first
+	Silent     []string       `json:"silent_gateways"`
+}
+
+// UnreadMetric is a metric that no query or rule has selected.
+type UnreadMetric struct {
+	Name   string `json:"name"`
+	Series int64  `json:"series"`
+	Bytes  int64  `json:"bytes"`
+}
+
+// UnreadLabel is a label by which no query or rule has filtered, grouped or shown a metric that they do read.
+type UnreadLabel struct {
+	Metric string `json:"metric"`
+	Label  string `json:"label"`
+	Series int64  `json:"series"` // that the metric would have fewer without it
+	Bytes  int64  `json:"bytes"`  // of those
+}

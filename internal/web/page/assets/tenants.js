@@ -1,0 +1,19 @@
+// What each tenant has and does, beside its quota.
+import { bytes, code, compact, duration, el, table, tight, update } from "./dom.js";
+
+/** @import {Tenant} from "./api.js" */
+
+const shown = 100;
+
+/** @param {number} used @param {number} [quota] */
+const ofQuota = (used, quota) => tight(compact(used) + (quota ? ` of ${compact(quota)}` : ""));
+
+/** @param {Tenant[]} tenants */
+export function showTenants(tenants) {
+  const rows = tenants.slice(0, shown).map((t) => [
+    code(t.name), ofQuota(t.series, t.quota.series), ofQuota(t.samples_per_second, t.quota.samples_per_second), tight(bytes(t.bytes)),
+    tight(t.queries_per_second.toFixed(2)), tight(t.query_seconds_per_second.toFixed(3)), tight(t.quota.retention_ms ? duration(t.quota.retention_ms / 1000) : ""),
+  ]);
+  const more = tenants.length > shown ? [el("p", "faint", `tidemark tenants lists the other ${tenants.length - shown}.`)] : [];
+  update("tenants", table(["Tenant", "Series", "Samples/s", "On disk", "Queries/s", "Query seconds/s", "Own retention"], rows, "Nothing has been written."), ...more);
+}
