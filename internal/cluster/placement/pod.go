@@ -56,6 +56,9 @@ const (
 	aboutMove    = 6
 )
 
+// IsAboutPod reports whether p is from NewsOf.
+func (p Pod) IsAboutPod() bool { return p.Name&1 == 1 }
+
 // NewsOfEpoch tells that a write has committed in an epoch of a shard.
 func NewsOfEpoch[S ~uint32](shard S, epoch uint32) Pod {
 	return Pod{aboutEpoch, uint64(shard), uint64(epoch)}

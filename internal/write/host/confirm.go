@@ -64,6 +64,16 @@ func (h *Host) Confirmed(since time.Duration, id cluster.ShardID) bool {
 	return false
 }
 
+// Epoch returns the Epoch and the Quorum of a shard's permit, or zeros.
+func (h *Host) Epoch(id cluster.ShardID) (epoch uint32, quorum int) {
+	if s := h.slots.find(id); s != nil {
+		if p := s.permit.Load(); p != nil {
+			return p.Epoch, p.Quorum()
+		}
+	}
+	return 0, 0
+}
+
 // Await follows Ask, and waits until each of the shards is Confirmed or has lost its lease.
 func (h *Host) Await(ctx context.Context, since time.Duration, ids ...cluster.ShardID) {
 	timeout := insistAfter

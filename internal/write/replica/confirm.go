@@ -15,6 +15,18 @@ import (
 // Confirmed reports whether enough peers have granted leases on frames sent after a reading of Env.Now. It is checked as Valid is.
 func (p *Permit) Confirmed(since time.Duration) bool { return p.Valid(since + leaseHeld) }
 
+// Quorum is how many members confirm each other by having permits of this Epoch after a read began. Each would then give the
+// others a grant. It is 0 if Epoch is.
+func (p *Permit) Quorum() int {
+	switch {
+	case p.Epoch == 0:
+		return 0
+	case p.sole:
+		return 1
+	}
+	return p.need + 1
+}
+
 // asking follows our requests to a peer for a grant at once.
 type asking struct {
 	due   bool          // with the next frame

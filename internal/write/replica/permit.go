@@ -33,6 +33,9 @@ func (l *link) grants() bool { return l.member && l.heard.is(Vouches) }
 // check may be made again on a successor with the same Ticket.
 type Permit struct {
 	Ticket uint64 // changes whenever the shard has been unreadable in between
+	// Epoch is that of the view. The store has all that commits in it or before, whatever the leases say. It is 0 until the
+	// view has opened, since a controller may have lost it, and while it has twins.
+	Epoch uint32
 
 	sole   bool // the view has no other member, and cannot change without this node
 	need   int
@@ -77,10 +80,14 @@ func (n *Node) publishPermit(s *shard) {
 	if !s.opened() { // joiners grant nothing yet, and add nothing to the slack
 		need = min(need, cluster.Minority(len(s.view.PriorMembers())))
 	}
-	if old != nil && old.sole == sole && old.need == need && slices.Equal(old.leases, leases) {
+	var epoch uint32
+	if s.opened() && len(s.view.Twins) == 0 {
+		epoch = s.view.Epoch
+	}
+	if old != nil && old.Epoch == epoch && old.sole == sole && old.need == need && slices.Equal(old.leases, leases) {
 		return
 	}
-	s.permit = &Permit{sole: sole, need: need, leases: slices.Clone(leases)}
+	s.permit = &Permit{Epoch: epoch, sole: sole, need: need, leases: slices.Clone(leases)}
 	if old != nil {
 		s.permit.Ticket = old.Ticket
 	} else {

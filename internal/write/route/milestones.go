@@ -93,7 +93,7 @@ func (r *Request) untoldMoves() []placement.Pod {
 		g := r.layout.Directory().GridOf(d.lset.Get(model.MetricNameLabel))
 		_, listed := moves[g]
 		if g != nil && !listed && r.series[d.series].ref != batch.NoRef {
-			moves[g] = placement.NewsOfMove(g.Metric, uint64(g.Version.Generation))
+			moves[g] = placement.NewsOfMove(g.Metric, g.Version.Generation)
 		}
 	}
 	m := &r.w.milestones

@@ -15,6 +15,7 @@ type client struct {
 	value  uint64
 	copies int // that the map promised when it was sent
 	result *state
+	epoch  uint32       // of its commit
 	status batch.Status // 0 until it is resolved
 	done   func()       // if set, runs once the write is acknowledged
 }
@@ -58,7 +59,7 @@ func (w *world) write(shard cluster.ShardID, d time.Duration) bool {
 	return false
 }
 
-func (w *world) resolve(c *client, status batch.Status) {
+func (w *world) resolve(c *client, status batch.Status, epoch uint32) {
 	if c.status != 0 {
 		w.failf("a write was resolved twice")
 	}
@@ -68,6 +69,8 @@ func (w *world) resolve(c *client, status batch.Status) {
 	}
 	w.count["acknowledged"]++
 	l := &w.ledgers[c.shard]
+	c.epoch = epoch
+	l.ackedEpoch = max(l.ackedEpoch, epoch)
 	switch {
 	case c.result == nil || c.result.value != c.value:
 		w.failf("shard %d: a write was acknowledged that was not applied", c.shard)
@@ -89,6 +92,9 @@ func (w *world) resolve(c *client, status batch.Status) {
 	if copies < c.copies {
 		w.failf("shard %d: %v was acknowledged while durable on %d disks", c.shard, c.result.pos, copies)
 	}
+	if w.onCommit != nil {
+		w.onCommit(c)
+	}
 	if c.done != nil {
 		c.done()
 	}
@@ -102,6 +108,7 @@ func (n *node) answers(id cluster.ShardID) bool {
 
 // checkRead stands for every read that could be in progress, even in a paused process.
 func (p *process) checkRead(id cluster.ShardID) {
+	p.checkEpoch(id)
 	if p.answers(id) && p.w.ledgers[id].undone(p.stores[id], p.m.Shards[id].View.Epoch) {
 		p.w.failf("shard %d: %s would answer without the lost deletions", id, p.id)
 	}

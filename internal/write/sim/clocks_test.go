@@ -18,13 +18,14 @@ type read struct {
 	ticket      uint64
 	since       time.Duration
 	found, owed *state
+	answer      func() // may be nil
 }
 
 func (p *process) beginRead(id cluster.ShardID) {
 	if !p.answers(id) {
 		return
 	}
-	r := read{id, p.permits[id].Ticket, p.Now(), p.stores[id], p.w.ledgers[id].acked}
+	r := read{id, p.permits[id].Ticket, p.Now(), p.stores[id], p.w.ledgers[id].acked, nil}
 	p.reads = append(p.reads, r)
 	if !r.found.holds(r.owed) {
 		p.w.count["stale read under a lease"]++
@@ -41,6 +42,9 @@ func (p *process) endReads() {
 			return false
 		case r.found.holds(r.owed):
 			p.w.count["confirmed read"]++
+			if r.answer != nil {
+				r.answer()
+			}
 		default:
 			p.w.failf("shard %d: stale read: %s answered from %v, though %v was acknowledged", r.shard, p.id, r.found.position(), r.owed.pos)
 		}

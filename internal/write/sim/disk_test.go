@@ -40,6 +40,8 @@ type ledger struct {
 	losses  []uint32         // the epochs that were given up
 	states  map[cluster.Position]*state
 	acked   *state // the furthest that has been acknowledged
+
+	ackedEpoch uint32 // the latest in which that has happened
 }
 
 const valueSize = 16

@@ -360,8 +360,8 @@ func (p *process) Send(f *replica.Frame) {
 
 func (p *process) Permit(id cluster.ShardID, permit *replica.Permit) { p.permits[id] = permit }
 
-func (p *process) Resolve(c any, status batch.Status, _ uint32, _ string) {
-	p.w.resolve(c.(*client), status)
+func (p *process) Resolve(c any, status batch.Status, epoch uint32, _ string) {
+	p.w.resolve(c.(*client), status, epoch)
 }
 
 // Refresh takes a peer's map, as an agent does that cannot reach the controller.

@@ -62,6 +62,7 @@ type world struct {
 	noGossip bool // maps do not pass from node to node
 
 	onNewState func(cluster.ShardID, *state) // if set, runs when the first replica applies an entry
+	onCommit   func(*client)                 // if set, runs when a write has committed
 
 	ledgers []ledger
 	wounded *node // has lost data and is not yet whole; the promises allow one such node at a time

@@ -65,6 +65,7 @@ type Gatherer struct {
 	sizes  *lru.Cache[uint64, size] // by the shape of the selector
 	views  *lru.Cache[viewKey, *sharedRead]
 	hints  hints
+	news   newsFeed
 	atlas  cluster.Atlas
 
 	mu    sync.Mutex
@@ -81,7 +82,24 @@ type Gatherer struct {
 	frames, retries, sharedReads prometheus.Counter
 	leafReads, shardReads        prometheus.Counter
 	hintLists, redirects         prometheus.Counter
-	hedges, hinted               *prometheus.CounterVec
+	hedges                       *prometheus.CounterVec
+	hinted, byNews, newsRounds   outcomes
+}
+
+// outcomes counts how often something has held, and how often it has failed.
+type outcomes struct{ held, failed prometheus.Counter }
+
+func newOutcomes(f promauto.Factory, opts prometheus.CounterOpts) outcomes {
+	all := f.NewCounterVec(opts, []string{"outcome"})
+	return outcomes{all.WithLabelValues("held"), all.WithLabelValues("failed")}
+}
+
+func (o outcomes) count(held bool) {
+	if held {
+		o.held.Inc()
+	} else {
+		o.failed.Inc()
+	}
 }
 
 // New returns a Gatherer. It starts no lasting background work.
@@ -119,9 +137,15 @@ func New(cfg Config) *Gatherer {
 		hintLists: f.NewCounter(prometheus.CounterOpts{
 			Name: "tidemark_gather_pod_lists_total", Help: "Times that a metric's shards were asked for their pods, or all shards for their metric names.",
 		}),
-		hinted: f.NewCounterVec(prometheus.CounterOpts{
+		hinted: newOutcomes(f, prometheus.CounterOpts{
 			Name: "tidemark_gather_hinted_reads_total", Help: "Reads that asked only their pods' shards, by whether that held or all had to be asked.",
-		}, []string{"outcome"}),
+		}),
+		byNews: newOutcomes(f, prometheus.CounterOpts{
+			Name: "tidemark_gather_reads_by_news_total", Help: "Reads that counted on the news to show their replicas current, by whether that held or they were read again.",
+		}),
+		newsRounds: newOutcomes(f, prometheus.CounterOpts{
+			Name: "tidemark_gather_news_rounds_total", Help: "Rounds of requests to the news shards, by whether both answered in time.",
+		}),
 		hedges: f.NewCounterVec(prometheus.CounterOpts{
 			Name: "tidemark_gather_hedges_total", Help: "Read frames that were overdue, by whether the node was silent or only slow.",
 		}, []string{"cause"}),

@@ -12,7 +12,6 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/read/gateway/hint"
-	"harborline.example/tidemark/internal/read/gateway/timing"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
 
@@ -31,7 +30,6 @@ type hints struct {
 	hint.Index
 	listing        atomic.Int32
 	listingMetrics atomic.Bool
-	awayUntil      atomic.Int64 // the news was late or failed, so none is counted on until then
 }
 
 // guess returns the shards that are likely to be enough for a read, or nil. It has the metric listed if that would help later ones.
@@ -81,7 +79,7 @@ func (g *Gatherer) list(m *cluster.Map, metric string, from int64) {
 	defer g.hints.listing.Add(-1)
 	ctx, cancel := context.WithTimeout(context.Background(), g.cfg.Timeout)
 	defer cancel()
-	if !g.askNews(m).heard(ctx) {
+	if g.hearNews(ctx) == nil {
 		return
 	}
 	keep := g.hints.List(m.Directory(), metric, from)
@@ -101,15 +99,12 @@ func (g *Gatherer) list(m *cluster.Map, metric string, from int64) {
 // narrow takes out of a leaf's job the shards that a hint says it does not need.
 func (l *leaves) narrow(j *job) {
 	rd, state := &l.q.Reads[j.id], &l.reads[j.id]
-	if !l.q.Hints || state.doubted || rd.Kept != nil {
+	if l.news.round == nil || state.doubted || rd.Kept != nil {
 		return
 	}
 	state.guess = l.g.guess(l.m, rd, len(j.shards))
 	if state.guess == nil {
 		return
-	}
-	if l.news == nil && !l.confirmed {
-		l.news = l.g.askNews(l.m)
 	}
 	needed := make([]bool, len(j.shards))
 	for i, id := range j.shards {
@@ -144,32 +139,4 @@ func toAsk(needed []bool, since []cluster.Position) (ask []bool, afresh bool) {
 		return needed, true
 	}
 	return ask, false
-}
-
-// confirm returns jobs that ask all their shards, for the leaves whose guess the news does not bear out.
-func (l *leaves) confirm(ctx context.Context) (again []*job) {
-	if l.news != nil {
-		l.confirmed = l.news.heard(ctx)
-		l.news = nil
-		timing.Of(ctx).Lap(timing.Network)
-		timing.Of(ctx).Explain(timing.RoundTiming{Frames: int64(len(newsCalls{}))})
-	}
-	for i := range l.reads {
-		state := &l.reads[i]
-		if state.guess == nil {
-			continue
-		}
-		if l.confirmed && l.g.hints.Holds(state.guess) {
-			l.g.hinted.WithLabelValues("held").Inc()
-			state.guess = nil
-			continue
-		}
-		l.g.hinted.WithLabelValues("failed").Inc()
-		state.doubted = true
-		if l.answers[i].Summary != nil {
-			state.candidates = slices.Insert(slices.Clone(state.candidates), 0, l.answers[i].Summary)
-		}
-		again = appendJob(again, l.start(i))
-	}
-	return again
 }

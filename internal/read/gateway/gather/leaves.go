@@ -46,6 +46,7 @@ type Query struct {
 	// Share lets the reads of a hot summary wait a few milliseconds for a round that they share with other queries.
 	Share bool
 	// Hints lets a read that names its pods skip the shards that have none of their series. Their positions are zero.
+	// It also lets the news confirm replies.
 	Hints bool
 	// KeepMap makes a redirect end the read with ErrMoved. A query needs that if it has anything from an earlier Answer, or will
 	// combine this one's Positions with another's: those hold only for one cluster.RouteStamp.
@@ -122,6 +123,7 @@ func (g *Gatherer) leavesOn(ctx context.Context, m *cluster.Map, p *plan.Plan, q
 			state.alone = state.sieve != nil || state.use.By != leaf.ByAnything
 		}
 	}
+	l.joinNews(ctx)
 	evidence := make([]Evidence, len(q.Reads))
 	for jobs := l.startAll(); ; {
 		if err := l.run(ctx, jobs); err != nil {
@@ -213,8 +215,7 @@ type leaves struct {
 	arrived time.Duration
 	forView bool // it is a shared round, which reads nothing but its summary
 
-	news      *newsCalls // under way
-	confirmed bool       // news has been heard since the query arrived
+	news queryNews
 }
 
 // leafRead is the state of one leaf's current source.
@@ -234,7 +235,12 @@ type leafRead struct {
 	use        leaf.Use       // the Read's, while its groups are hoped to lie whole
 	bundles    bundles        // that have answered, under a use
 	guess      *hint.Guess    // by which it has skipped shards, until that is confirmed
-	doubted    bool           // a guess has failed
+	doubted    bool           // the news has not borne it out
+
+	shards      []cluster.ShardID // of its job
+	byNews      bool              // the news must confirm its replies, in the place of the replicas' peers
+	unconfirmed []shardReply      // those replies
+	teaches     bool              // peers confirm them, and their epochs may be new to the hints
 }
 
 // charge counts memory that leaf i holds until it starts again.
@@ -278,6 +284,9 @@ func (l *leaves) start(i int) *job {
 	state.table = nil
 	state.tableBytes = 0
 	state.guess = nil
+	state.byNews = false
+	state.unconfirmed = nil
+	state.teaches = false
 	state.bundles = (bundles{})
 	if a.Summary != nil && l.q.Share && !state.alone && rd.Kept == nil && rd.Join == nil {
 		state.ticket = l.g.join(l.m, a.Summary, rd)
@@ -319,6 +328,7 @@ func (l *leaves) start(i int) *job {
 		}
 	}
 	l.narrow(j)
+	l.chooseConfirmation(j)
 	if j.wide && l.q.OnWide != nil {
 		l.q.OnWide()
 	}
@@ -402,6 +412,7 @@ func (l *leaves) encode(items []item) []byte {
 		rd, out := &l.q.Reads[it.job.id], &req.Reads[k]
 		*out = shardapi.Read{Leaf: l.reads[it.job.id].leaf, Grid: rd.Grid, Cover: rd.Cover, Kept: l.reads[it.job.id].kept, Join: rd.Join, Shards: make([]shardapi.Ask, len(it.shards))}
 		out.Sieve = l.reads[it.job.id].sieve
+		out.ByNews = l.reads[it.job.id].byNews
 		out.Use = l.reads[it.job.id].use
 		if grids := l.reads[it.job.id].grids; grids != nil {
 			out.Pins = shardapi.PinsFor(grids, it.ids())
@@ -447,6 +458,9 @@ func (l *leaves) accept(it item, reply *shardapi.Answer, resp *shardapi.Response
 		if at.Status == shardapi.OK {
 			a.add(resp.PlanVersion, at)
 			a.Positions[it.shards[k]] = at.Position
+			if state.byNews {
+				state.unconfirmed = append(state.unconfirmed, shardReply{at.ID, at.Position})
+			}
 			a.Oldest, a.Floor, a.FloorSum = min(a.Oldest, at.Oldest), max(a.Floor, at.Floor), a.FloorSum+at.Floor/2
 		}
 	}

@@ -27,8 +27,16 @@ const (
 	floorSlack = 15 * time.Minute
 )
 
+// mayHint reports whether news can be counted on. While it is away, mayHint has another round try for it.
 func (g *Gatherer) mayHint() bool {
-	return g.currentRoutes().nodes >= placement.HintNodes && int64(g.now()) >= g.hints.awayUntil.Load()
+	if g.currentRoutes().nodes < placement.HintNodes {
+		return false
+	}
+	if g.news.away.Load() {
+		g.retryNews()
+		return false
+	}
+	return true
 }
 
 // metricsFrom returns a list of the metrics that have samples from a time on, or nil. It has one made if that would help
@@ -56,7 +64,7 @@ func (g *Gatherer) listMetrics(m *cluster.Map, from int64) {
 	defer g.hints.listingMetrics.Store(false)
 	ctx, cancel := context.WithTimeout(context.Background(), g.cfg.Timeout)
 	defer cancel()
-	if !g.askNews(m).heard(ctx) {
+	if g.hearNews(ctx) == nil {
 		return
 	}
 	keep := g.hints.ListMetrics(g.now())
@@ -187,7 +195,7 @@ func (g *Gatherer) RunLookup(ctx context.Context, p *LookupPlan, charge func(byt
 	if p.guess == nil {
 		return g.Lookup(ctx, p.req, charge)
 	}
-	news := g.askNews(p.m)
+	news, _ := g.joinNews()
 	narrowed := p.req
 	narrowed.Shards = p.Shards
 	charged := 0
@@ -195,15 +203,15 @@ func (g *Gatherer) RunLookup(ctx context.Context, p *LookupPlan, charge func(byt
 		charged += bytes
 		return charge(bytes)
 	})
-	heard := news.heard(ctx)
+	heard := news.heard(ctx) != nil
 	if err != nil && !errors.Is(err, ErrMoved) {
 		return nil, err
 	}
 	if err == nil && heard && g.hints.Holds(p.guess) && p.isRetained(replies) {
-		g.hinted.WithLabelValues("held").Inc()
+		g.hinted.count(true)
 		return append(replies, p.recentReply()), nil
 	}
-	g.hinted.WithLabelValues("failed").Inc()
+	g.hinted.count(false)
 	_ = charge(-charged) // Giving back cannot fail.
 	return g.Lookup(ctx, p.req, charge)
 }

@@ -3,107 +3,109 @@ package gather
 import (
 	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
-	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/read/gateway/hint"
-	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
 
-// newsCall is a request for news that is under way. It goes to one replica, and to another each time that the last is late or fails.
-type newsCall struct {
-	g       *Gatherer
-	ask     hint.Ask
-	job     *job  // which remembers the replicas that have been asked
-	peer    *peer // the last
-	sent    time.Duration
-	waiting int
-	done    chan bool
-	cancels []func()
+const (
+	// A gateway's rounds of news begin at least leastNewsPace apart, and newsPaceEach for each gateway of the cluster. So the news
+	// shards serve at most 2,500 rounds a second, however many queries and gateways there are.
+	leastNewsPace = 2 * time.Millisecond
+	newsPaceEach  = 400 * time.Microsecond
+)
+
+// A newsFeed lets all the queries that wait for news share rounds of it. A query joins only a round that has not begun, so it
+// hears all that had committed when it arrived.
+type newsFeed struct {
+	// away says that the last round failed. Queries then do without news, and rounds go on slowly until one succeeds.
+	away atomic.Bool
+
+	mu     sync.Mutex
+	next   *newsRound   // waits to begin, or is nil
+	flying []*newsRound // in the order in which they began
+	began  time.Duration
 }
 
-// newsTries is how many replicas are asked, and so the most replies that can come.
-const newsTries = 3
-
-// newsCalls are those to the two news shards.
-type newsCalls [2]newsCall
-
-func (g *Gatherer) askNews(m *cluster.Map) *newsCalls {
-	var calls newsCalls
-	for i, ask := range g.hints.Ask(m.Layout) {
-		calls[i] = newsCall{g: g, ask: ask, job: newJob(0, []cluster.ShardID{ask.Shard}), done: make(chan bool, newsTries)}
-		calls[i].askAnother()
+// joinNews returns a round that begins now or later, and whether the caller is the first to join it.
+func (g *Gatherer) joinNews() (r *newsRound, first bool) {
+	f := &g.news
+	pace := max(leastNewsPace, newsPaceEach*time.Duration(g.currentRoutes().gateways))
+	f.mu.Lock()
+	if r = f.next; r != nil {
+		f.mu.Unlock()
+		return r, false
 	}
-	return &calls
+	r = &newsRound{g: g, done: make(chan struct{})}
+	f.next = r
+	wait := f.began + pace - g.now()
+	f.mu.Unlock()
+	if wait > 0 {
+		time.AfterFunc(wait, r.begin)
+	} else {
+		r.begin()
+	}
+	return r, true
 }
 
-// heard waits for the news, and must be called only once. If some does not come, no hint is used for a while.
-func (calls *newsCalls) heard(ctx context.Context) bool {
-	defer func() {
-		for _, cancel := range slices.Concat(calls[0].cancels, calls[1].cancels) {
-			cancel()
-		}
-	}()
-	return calls[0].heard(ctx) && calls[1].heard(ctx)
+// retryNews begins a round for which nobody waits, unless one has lately begun.
+func (g *Gatherer) retryNews() {
+	f := &g.news
+	f.mu.Lock()
+	due := len(f.flying) == 0 && g.now()-f.began >= retryPause
+	f.mu.Unlock()
+	if due {
+		g.joinNews()
+	}
 }
 
-// askAnother returns false if there is none.
-func (c *newsCall) askAnother() bool {
-	g := c.g
-	if c.peer != nil {
-		c.peer.lose(c.sent, g.now())
-		c.job.miss(&call{peer: c.peer}, 0, outcome{})
-	}
-	c.sent = g.now()
-	p := picker{g: g, now: c.sent}
-	nodes, _, _ := p.options(c.job, 0)
-	if len(nodes) == 0 || len(c.cancels) == newsTries {
-		return false
-	}
-	// A dashboard's queries keep to one replica, so that their frames share packets.
-	c.peer = p.routes.peers[nodes[int(c.sent/time.Second)%len(nodes)]]
-	c.waiting = c.waiting + 1
-	ask, sent := c.ask, c.sent
-	ask.Age = sent - ask.Confirmed
-	g.frames.Inc()
-	c.cancels = append(c.cancels, g.cfg.Pool.Start(c.peer.addr, shardapi.NewsMethod, ask.Append(nil), nil, func(reply []byte, err error) {
-		var news shardapi.News
-		if err == nil {
-			if err = news.Decode(reply); err == nil {
-				g.hints.Hear(ask, news, sent)
-			}
-		}
-		c.done <- err == nil
-	}))
-	return true
+// noteBegun closes a round to further queries. It must come before the round's requests are made.
+func (f *newsFeed) noteBegun(r *newsRound, now time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.next = nil
+	f.began = now
+	f.flying = append(f.flying, r)
 }
 
-func (c *newsCall) heard(ctx context.Context) bool {
-	for timeout, last := c.g.late.get(), false; c.waiting > 0; {
-		var late <-chan time.Time
-		if len(c.done) == 0 {
-			late = time.After(c.sent + timeout - c.g.now())
-		}
-		select {
-		case ok := <-c.done:
-			c.waiting--
-			if ok {
-				if len(c.cancels) == 1 {
-					c.peer.win(c.sent)
-				}
-				return true
-			}
-		case <-late:
-			if last {
-				c.waiting = 0
-			}
-		case <-ctx.Done():
-			return false
-		}
-		if !last && !c.askAnother() {
-			timeout, last = briefStall, true
-		}
+// end wakes a round's queries. epochs is nil if it has failed. Otherwise it also serves the queries of the rounds before it.
+func (f *newsFeed) end(r *newsRound, epochs *hint.Epochs) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	last := slices.Index(f.flying, r)
+	if last < 0 {
+		return
 	}
-	c.g.hints.awayUntil.Store(int64(c.g.now() + avoidFor))
-	return false
+	first := 0
+	if epochs == nil {
+		first = last
+	}
+	f.away.Store(epochs == nil)
+	for _, ended := range f.flying[first : last+1] {
+		ended.epochs = epochs
+		close(ended.done)
+	}
+	f.flying = slices.Delete(f.flying, first, last+1)
+}
+
+// heard waits for a round. It returns the epochs as of its end, or nil if there is no news.
+func (r *newsRound) heard(ctx context.Context) *hint.Epochs {
+	select {
+	case <-r.done:
+	case <-ctx.Done():
+		return nil
+	}
+	// A long read may outlast the trouble, and another round costs far less than repeating the read.
+	if r.epochs == nil && !r.g.news.away.Load() {
+		return r.g.hearNews(ctx)
+	}
+	return r.epochs
+}
+
+// hearNews joins a round and waits for it.
+func (g *Gatherer) hearNews(ctx context.Context) *hint.Epochs {
+	r, _ := g.joinNews()
+	return r.heard(ctx)
 }

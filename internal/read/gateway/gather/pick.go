@@ -16,6 +16,19 @@ type picker struct {
 	arena     []int
 }
 
+func (p *picker) load() {
+	p.routes = p.g.currentRoutes()
+	p.standings = make([]standing, len(p.routes.peers))
+}
+
+// standingNow is standing for a read that costs the same anywhere, and so leaves a node as soon as that has been late.
+func (p *picker) standingNow(node int) standing {
+	if p.now < time.Duration(p.routes.peers[node].lostAt.Load())+avoidFor {
+		return max(p.standing(node), avoided)
+	}
+	return p.standing(node)
+}
+
 func (p *picker) standing(node int) standing {
 	if p.standings[node] == 0 {
 		s := p.g.standing(p.routes.peers[node], p.now)
@@ -33,8 +46,7 @@ var errSilent = errors.New("the node does not reply")
 // an overdue call is still worth waiting for, and why is the most telling thing that a replica has said.
 func (p *picker) options(j *job, i int) (nodes []int, hope bool, why outcome) {
 	if p.routes == nil {
-		p.routes = p.g.currentRoutes()
-		p.standings = make([]standing, len(p.routes.peers))
+		p.load()
 		p.arena = make([]int, 0, 3*len(j.shards))
 	}
 	route := &p.routes.shards[j.shards[i]]
@@ -65,7 +77,10 @@ func (p *picker) best(j *job, i int, tier []int, worst standing) []int {
 			continue
 		}
 		s := p.standing(node)
-		if to := p.routes.peers[node]; (j.summary && int64(p.now) < to.coldUntil.Load()) || (!j.sticky && p.now < time.Duration(to.lostAt.Load())+avoidFor) {
+		if !j.sticky {
+			s = p.standingNow(node)
+		}
+		if j.summary && int64(p.now) < p.routes.peers[node].coldUntil.Load() {
 			s = max(s, avoided)
 		}
 		if s < worst {

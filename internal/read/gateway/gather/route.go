@@ -14,7 +14,8 @@ type routes struct {
 	down   []bool // in the controller's opinion
 	zones  []int  // a node with none has its own
 	shards []route
-	nodes  int // that are up
+
+	nodes, gateways int // that are up
 }
 
 type route struct {
@@ -35,7 +36,7 @@ func (g *Gatherer) currentRoutes() *routes {
 	if r := g.routes.Load(); r != nil && r.m == m {
 		return r
 	}
-	r := &routes{m: m, shards: make([]route, len(m.Shards)), nodes: m.CountLive(cluster.Node)}
+	r := &routes{m: m, shards: make([]route, len(m.Shards)), nodes: m.CountLive(cluster.Node), gateways: m.CountLive(cluster.Gateway)}
 	nodes, peers := map[cluster.ID]int{}, map[string]*peer{}
 	zones := map[string]int{}
 	for id, member := range m.Members {

@@ -1,5 +1,5 @@
 // Package hint knows which shards can hold a pod's series, or those of a pattern on metric names, so that a query need not ask
-// the others. It has no I/O.
+// the others. By the same news it knows which replies are current: see Epochs. It has no I/O.
 //
 // It has two sources. A list is what all of a metric's shards have said: the pods of their live series, and of those that
 // have a sample after some time. News comes from the logs of placement.NewsShards. A gateway adds the pod of every series
@@ -24,6 +24,7 @@ package hint
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -59,6 +60,8 @@ type Index struct {
 	tried      map[string]time.Duration
 	sightings  int
 	metrics    metricsState
+	epochs     atomic.Pointer[Epochs] // replaced under mu
+	moves      map[placement.Pod]bool // that the news has told of
 }
 
 type item struct {
@@ -106,6 +109,8 @@ func (x *Index) Hear(a Ask, n shardapi.News, now time.Duration) {
 		x.age(now)
 		x.age(now)
 		x.metrics = metricsState{}
+		x.moves = nil
+		x.epochs.Store(&Epochs{era: x.Epochs().era + 1})
 		return
 	}
 	if x.news[0] == nil || now-x.began >= generationSpan || len(x.news[0]) >= generationPods {
@@ -115,9 +120,12 @@ func (x *Index) Hear(a Ask, n shardapi.News, now time.Duration) {
 	if n.Position.Index > log.position.Index {
 		log.position = n.Position
 	}
+	x.hearEpochsLocked(n.Pods)
 	for _, p := range n.Pods {
 		if p.IsAboutMetrics() {
 			x.metrics.hear(p)
+		}
+		if !p.IsAboutPod() {
 			continue
 		}
 		known := x.news[0][p.Name]

@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store"
 )
 
 // Peers confirms that a replica was still in sync after a request had come. Its lease cannot show that, since the node's
@@ -18,6 +20,9 @@ type Peers interface {
 	Await(ctx context.Context, since time.Duration, ids ...cluster.ShardID)
 	// Confirmed must be called before Shards.EndRead.
 	Confirmed(since time.Duration, id cluster.ShardID) bool
+	// Epoch returns those of a replica.Permit: the replica's epoch, and how many replicas of it confirm each other. Both are
+	// 0 while only peers can confirm a read. It must be called between Shards.BeginRead and the read.
+	Epoch(id cluster.ShardID) (epoch uint32, quorum int)
 }
 
 // noPeers is the Peers of shards that have no other copy.
@@ -27,6 +32,17 @@ func (noPeers) Now() time.Duration                                       { retur
 func (noPeers) Ask(time.Duration, ...cluster.ShardID)                    {}
 func (noPeers) Await(context.Context, time.Duration, ...cluster.ShardID) {}
 func (noPeers) Confirmed(time.Duration, cluster.ShardID) bool            { return true }
+func (noPeers) Epoch(cluster.ShardID) (uint32, int)                      { return 0, 0 }
+
+// needsPeers reports whether the gateway cannot tell from a shard's position that the read is current. The news tells of
+// a shard's epochs only once that is listed.
+func (q *query) needsPeers(id cluster.ShardID, sh *store.Shard) bool {
+	if !q.byNews {
+		return true
+	}
+	epoch, _ := q.cfg.Peers.Epoch(id)
+	return epoch == 0 || sh.Listing() != batch.Listed
+}
 
 // awaitPeers gives up the query's core if it must wait.
 func (q *query) awaitPeers(ids []cluster.ShardID) {

@@ -57,6 +57,7 @@ func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
 	before := q.held.used.Load()
 	read, path := q.exact, &q.metrics.exact
 	q.metric = rd.Leaf.Metric()
+	q.byNews = rd.ByNews
 	q.held.urgent = rd.Summary != 0
 	if q.held.urgent {
 		read, path = q.summary, &q.metrics.summary

@@ -13,24 +13,6 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
-// news answers shardapi.NewsMethod. It is too little work to take a turn.
-func (s *Service) news(ctx context.Context, b []byte) ([]byte, error) {
-	var req shardapi.NewsRequest
-	if err := req.Decode(b); err != nil {
-		return nil, fault.Refused("%w", err)
-	}
-	arrived := s.cfg.Peers.Now()
-	s.cfg.Peers.Ask(arrived, req.Shard)
-	s.cfg.Peers.Await(ctx, arrived, req.Shard)
-	if sh, ticket, ok := s.cfg.Shards.BeginRead(req.Shard); ok {
-		pods, upTo, whole := sh.News(s.trusted(req.Since, req.Age))
-		if s.endRead(arrived, req.Shard, ticket) {
-			return (&shardapi.News{Position: upTo, Gap: !whole, Pods: pods}).Append(nil), nil
-		}
-	}
-	return nil, fault.Refused("this replica is not in sync, or has no read lease")
-}
-
 func unlisted(src *source) error {
 	return fault.Refused("shard %d may have new series of which no news is sent", src.attest.ID)
 }

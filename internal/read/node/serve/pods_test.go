@@ -34,10 +34,8 @@ func TestNewsHasAGapAfterAPositionFromBeforeTheNodeStarted(t *testing.T) {
 	n := newNode(t, 1, Config{})
 	n.shards[0].Entry(batch.News([]placement.Pod{{Name: 1}}))
 	for age, gap := range map[time.Duration]bool{0: false, time.Hour: true} {
-		reply, err := n.news(t.Context(), (&shardapi.NewsRequest{Since: n.shards[0].Position(), Age: age}).Append(nil))
+		news, err := askNews(n.Service, shardapi.NewsRequest{Since: n.shards[0].Position(), Age: age})
 		require.NoError(t, err)
-		var news shardapi.News
-		require.NoError(t, news.Decode(reply))
 		require.Equal(t, gap, news.Gap)
 	}
 }

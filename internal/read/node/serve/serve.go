@@ -1,8 +1,8 @@
 // Package serve answers gateways' reads on a node: leaves from summaries or by
 // the exact path, raw samples, and look-ups.
 //
-// A shard is in an answer only if it was in sync before the read, and peers have
-// confirmed that since the request came. The plan version and each shard's position are taken
+// A shard is in an answer only if it was in sync before the read, and peers have confirmed that
+// since the request came or the gateway will by the news. The plan version and each shard's position are taken
 // before the read, so the data is at least as new as the answer says. Nothing is
 // answered until the node has caught up with the plan.
 //
@@ -134,7 +134,7 @@ func (s *Service) Register(srv *rpc.Server) {
 	srv.Handle(shardapi.ReadMethod, handler(s, func(r *shardapi.Request, b []byte) error { return r.DecodeWith(b, s.leafOf) }, (*query).read))
 	srv.Handle(shardapi.SamplesMethod, handler(s, (*shardapi.SamplesRequest).Decode, (*query).samples))
 	srv.Handle(shardapi.LookupMethod, handler(s, (*shardapi.LookupRequest).Decode, (*query).lookup))
-	srv.Handle(shardapi.NewsMethod, s.news)
+	srv.Accept(shardapi.NewsMethod, s.news)
 	srv.Handle(shardapi.RegistersMethod, s.registers)
 	srv.Handle(shardapi.ClockMethod, tellTime)
 }
@@ -189,6 +189,7 @@ type query struct {
 	held    allowance
 	class   sched.Class
 	metric  string // of the leaf that is being read
+	byNews  bool   // likewise, as in shardapi.Read
 	plan    *plan.Plan
 	worker  *sched.Worker // of the goroutine that received it
 }
@@ -214,6 +215,7 @@ func (q *query) begin(class sched.Class) error {
 type source struct {
 	*store.Shard
 	ticket    uint64
+	byPeers   bool // they must confirm the read
 	attest    *shardapi.Attest
 	since     cluster.Position
 	admission store.ReadAdmission
@@ -227,23 +229,29 @@ type source struct {
 func (q *query) attested(asks []shardapi.Ask, route *routing, read func([]source) error) ([]shardapi.Attest, error) {
 	defer q.tellCost(asks, q.worker.Worked())
 	attests := make([]shardapi.Attest, len(asks))
-	sources, ids := make([]source, 0, len(asks)), make([]cluster.ShardID, 0, len(asks))
+	sources := make([]source, 0, len(asks))
+	var byPeers []cluster.ShardID
 	for i, ask := range asks {
 		attests[i].ID = ask.ID
-		if sh, ticket, ok := q.cfg.Shards.BeginRead(ask.ID); ok {
-			attests[i] = shardapi.Attest{ID: ask.ID, Status: shardapi.OK, Position: sh.Position(), Floor: sh.Floor()}
-			src := source{Shard: sh, ticket: ticket, attest: &attests[i], since: ask.Since}
-			if q.admit(&src, route) {
-				sources = append(sources, src)
-				ids = append(ids, ask.ID)
-			}
+		sh, ticket, ok := q.cfg.Shards.BeginRead(ask.ID)
+		if !ok {
+			continue
+		}
+		src := source{Shard: sh, ticket: ticket, byPeers: q.needsPeers(ask.ID, sh), attest: &attests[i], since: ask.Since}
+		attests[i] = shardapi.Attest{ID: ask.ID, Status: shardapi.OK, Position: sh.Position(), Floor: sh.Floor()}
+		if !q.admit(&src, route) {
+			continue
+		}
+		sources = append(sources, src)
+		if src.byPeers {
+			byPeers = append(byPeers, ask.ID)
 		}
 	}
-	q.cfg.Peers.Ask(q.arrived, ids...)
+	q.cfg.Peers.Ask(q.arrived, byPeers...)
 	for before := q.held.used.Load(); ; {
 		err := read(sources)
 		n := len(sources)
-		q.awaitPeers(ids)
+		q.awaitPeers(byPeers)
 		var holds bool
 		sources, holds = q.readmit(sources, route)
 		sources = q.stillValid(sources)
@@ -284,7 +292,8 @@ func (q *query) stillValid(sources []source) []source {
 			q.cfg.Logger.Error("a read found damaged data", "shard", id, "err", src.failed)
 			q.cfg.Shards.Damaged(id, src.failed)
 		}
-		if src.failed == nil && q.endRead(q.arrived, id, src.ticket) {
+		confirmed := !src.byPeers || q.cfg.Peers.Confirmed(q.arrived, id)
+		if src.failed == nil && confirmed && q.cfg.Shards.EndRead(id, src.ticket) {
 			src.attest.Floor = src.Floor() // A sweep during the read has taken samples from it.
 			valid = append(valid, src)
 		} else {

@@ -19,12 +19,15 @@ type NewsRequest struct {
 	Age   time.Duration // as in a Read
 }
 
-// News is complete up to Position, which is past every entry that had committed when it was asked for.
+// News is complete up to Position. Once it is confirmed, that is past all news that had committed when it was asked for.
 type News struct {
 	Position cluster.Position
 	// Gap says that the replica cannot tell what came after Since.
 	Gap  bool
 	Pods []placement.Pod
+	// Quorum is how many replicas must answer from the same Epoch to confirm it. Both are 0 if the replica's peers have.
+	Epoch  uint32
+	Quorum int
 }
 
 // The fields of a NewsRequest.
@@ -65,13 +68,17 @@ const (
 	newsPosition wire.Field = 1
 	newsGap      wire.Field = 2
 	newsPods     wire.Field = 3
+	newsEpoch    wire.Field = 4
+	newsQuorum   wire.Field = 5
 )
 
 // Append encodes the news onto b.
 func (n *News) Append(b []byte) []byte {
 	b = newsPosition.Append(b, n.Position.Append)
 	b = newsGap.AppendBool(b, n.Gap)
-	return newsPods.Append(b, func(b []byte) []byte { return placement.AppendPods(b, n.Pods) })
+	b = newsPods.Append(b, func(b []byte) []byte { return placement.AppendPods(b, n.Pods) })
+	b = newsEpoch.AppendUint(b, uint64(n.Epoch))
+	return newsQuorum.AppendUint(b, uint64(n.Quorum))
 }
 
 // Decode replaces n with the news in b.
@@ -84,6 +91,10 @@ func (n *News) Decode(b []byte) error {
 			n.Position = cluster.ReadPosition(d.Reader)
 		case newsGap:
 			n.Gap = d.Bool()
+		case newsEpoch:
+			n.Epoch = uint32(d.Uvarint())
+		case newsQuorum:
+			n.Quorum = int(uint16(d.Uvarint()))
 		case newsPods:
 			n.Pods = placement.ReadPods(d.Reader)
 		default:

@@ -30,6 +30,8 @@ type Read struct {
 	Join    *partial.Join  // nil, or what to apply to the leaf's groups
 	Sieve   *partial.Sieve // nil, or which of a quantile's values to send
 	Use     leaf.Use       // if set, groups are hoped to lie whole here; never with the last three
+	// ByNews says that the asker holds the epoch of each position against the news, so peers need not confirm the read.
+	ByNews bool
 }
 
 // Ask names a shard, and the position at which the asker last read it (zero if never).

@@ -26,6 +26,7 @@ const (
 	readSieve   wire.Field = 4
 	readUse     wire.Field = 5
 	readPin     wire.Field = 6 // repeated
+	readByNews  wire.Field = 7
 )
 
 // The fields of a Response, and of an Answer in it.
@@ -99,7 +100,8 @@ func (rd *Read) append(b []byte) []byte {
 	if rd.Use.By != leaf.ByAnything {
 		b = readUse.Append(b, rd.Use.Append)
 	}
-	return rd.Pins.append(b, readPin)
+	b = rd.Pins.append(b, readPin)
+	return readByNews.AppendBool(b, rd.ByNews)
 }
 
 func (rd *Read) decode(d decoder, leafOf func([]byte) (*leaf.Leaf, error)) {
@@ -122,6 +124,8 @@ func (rd *Read) decode(d decoder, leafOf func([]byte) (*leaf.Leaf, error)) {
 			rd.Sieve = partial.ReadSieve(d.Reader, rd.Leaf, rd.Grid)
 		case readPin:
 			rd.Pins = append(rd.Pins, d.pin())
+		case readByNews:
+			rd.ByNews = d.Bool()
 		case readUse:
 			rd.Use = partial.ReadUse(d.Reader, rd.Leaf)
 		default:
