@@ -24,6 +24,7 @@ type remote struct {
 	object          []byte
 	masked          bool
 	parts, holdings table
+	filter          filter
 	source          Source
 }
 
@@ -49,6 +50,12 @@ func (s *Segment) openRemote(section []byte) error {
 		if file.Err() != nil {
 			return file.Err()
 		}
+	}
+	file := block.NewInput(s.data)
+	file.Take(int(in.Uint32()))
+	s.remote.filter = file.Take(int(in.Uint32()))
+	if len(s.remote.filter) < filterBlockSize {
+		return block.ErrCorrupt
 	}
 	s.remote.object = slices.Clone(in.Take(in.Len()))
 	return in.Err()
@@ -101,8 +108,11 @@ func (s *Segment) holding(i int, room lives) (h holding, _ error) {
 	return h, cmp.Or(err, in.Err())
 }
 
-// find returns a series' entry in the record table, or -1.
+// find returns a series' entry in a stub's record table, or -1.
 func (s *Segment) find(k Key) (int, error) {
+	if s.remote.filter.rulesOut(k) {
+		return -1, nil
+	}
 	i := s.records.search(k)
 	err := s.records.verify(i-1, i)
 	if err != nil || i == s.records.len() || s.records.key(i) != k {

@@ -58,6 +58,11 @@ func (w *stubWriter) finish(object, parts []byte, retired []Entry) error {
 		section = binary.LittleEndian.AppendUint32(section, uint32(len(entries)/entrySize))
 		w.buf = appendTable(w.buf, entries)
 	}
+	filter := newFilter(&table{entries: w.records})
+	w.buf = append(w.buf, make([]byte, -w.size()&(cacheLine-1))...)
+	section = w.appendOffset(section, w.size())
+	section = binary.LittleEndian.AppendUint32(section, uint32(len(filter)))
+	w.buf = append(w.buf, filter...)
 	w.sections = remoteField.AppendBytes(nil, append(section, object...))
 	return w.Finish(retired)
 }

@@ -44,8 +44,28 @@ func (s *Segment) Touches(r *Removal) (touched bool, err error) {
 			return err == nil, err
 		}
 	}
-	err = s.Select(nil, r.MinT, r.MaxT, func(e Entry) { touched = touched || r.Has(e.Key) })
+	for i := 0; i < len(r.Keys) && !touched && err == nil; i++ {
+		if metric := r.Keys[i].Metric(); i == 0 || metric != r.Keys[i-1].Metric() {
+			touched, err = s.listsAny(r, metric)
+		}
+	}
 	return touched, err
+}
+
+// listsAny reports whether the pages of one metric have a life that a removal is part of.
+func (s *Segment) listsAny(r *Removal, metric uint32) (listed bool, _ error) {
+	c, err := s.retireesOf(metric, nil, r.MinT, r.MaxT)
+	p := NewPage()
+	defer p.Release()
+	for err == nil && !listed && c.Left() > 0 {
+		err = c.Step(p, func() {
+			listed = slices.ContainsFunc(p.rows, func(row byte) bool {
+				key, _ := p.Life(row)
+				return r.Has(key)
+			})
+		})
+	}
+	return listed, err
 }
 
 // SpanWithout widens span to hold those of a series' samples that are within a range, and not in the removal's.
