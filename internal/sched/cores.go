@@ -19,14 +19,16 @@ const paceSpan = time.Second
 // patient work has waited to get back therefore rests for restTimes as long, for such work only. Rests add up until they are worth a timer.
 const restTimes, shortestRest, longestRest = 3, time.Millisecond, 10 * time.Millisecond
 
-// A worker that has been in one turn for overrun no longer keeps others from its core. It may be waiting for a disk, or for a lock
-// whose holder waits for a turn.
-const overrun = 10 * time.Millisecond
+// A worker that has been in one turn for overrun may be waiting for a disk, or for a lock whose holder waits for a turn. So another
+// may begin, but only on a core that is idle. On a starved machine every turn overruns, and each further worker would slow the rest,
+// until nothing queued by class and writes waited behind them all. A worker that is stuck keeps no other from its core.
+const overrun, stuck = 10 * time.Millisecond, 250 * time.Millisecond
 
 // Cores gives turns to Workers, to as many at a time as there are cores. It is safe for concurrent use.
 type Cores struct {
 	count func() int
 	yield func(toOtherProcesses bool) // nil if they are not the process' cores
+	idle  func() int                  // how many of the process' cores have nothing to run
 
 	epoch   time.Time
 	yielded atomic.Int64 // when a worker last began to give way, since epoch
@@ -42,7 +44,7 @@ type Cores struct {
 
 // Process returns the Cores of this process. Their number follows GOMAXPROCS, and so a container's limit.
 var Process = sync.OnceValue(func() *Cores {
-	return &Cores{count: func() int { return runtime.GOMAXPROCS(0) }, yield: yield.To, epoch: time.Now()}
+	return &Cores{count: func() int { return runtime.GOMAXPROCS(0) }, yield: yield.To, idle: yield.IdleCores, epoch: time.Now()}
 })
 
 // New returns Cores that stand for so many places of another kind, such as in memory. A turn there may be of any length.
@@ -213,8 +215,8 @@ func (c *Cores) enqueueLocked(w *Worker) {
 	q.waiting = slices.Insert(q.waiting, at, w)
 }
 
-// watchLocked makes sure of another dispatch while workers wait, and returns how many have overrun.
-func (c *Cores) watchLocked() (overran int) {
+// watchLocked makes sure of another dispatch while workers wait.
+func (c *Cores) watchLocked() {
 	if !c.watching {
 		c.watching = true
 		time.AfterFunc(overrun/2, func() {
@@ -224,19 +226,31 @@ func (c *Cores) watchLocked() (overran int) {
 			c.dispatchLocked(c.count())
 		})
 	}
+}
+
+// placesLocked returns how many workers may run: one for each core, and those that stand in for the ones that have overrun.
+func (c *Cores) placesLocked(cores int) int {
+	places, overran := cores, 0
 	now := time.Now()
 	for _, w := range c.running {
-		if w.overran(now) {
+		switch turn := w.turnAt(now); {
+		case turn >= stuck, w.leased && turn >= w.job.class.Turn():
+			places++
+		case turn >= overrun:
 			overran++
 		}
 	}
-	return overran
+	if overran == 0 {
+		return places
+	}
+	return max(places, min(places+overran, len(c.running)+c.idle()))
 }
 
 func (c *Cores) dispatchLocked(cores int) {
 	c.grantLocked(cores)
 	if c.yield != nil && slices.ContainsFunc(c.queues[:], func(q queue) bool { return len(q.waiting) > 0 }) {
-		c.grantLocked(cores + c.watchLocked())
+		c.watchLocked()
+		c.grantLocked(c.placesLocked(cores))
 	}
 }
 

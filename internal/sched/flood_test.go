@@ -19,7 +19,7 @@ import (
 const ms = time.Millisecond
 
 func simulated(count int) *Cores {
-	return &Cores{count: func() int { return count }, yield: func(bool) {}}
+	return &Cores{count: func() int { return count }, yield: func(bool) {}, idle: func() int { return count }}
 }
 
 // work runs a job in which sleep stands for computing. It returns false if ctx ended first.

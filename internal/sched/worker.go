@@ -150,14 +150,13 @@ func (w *Worker) seize() {
 	w.inTurnSince.Store(int64(w.since.Sub(w.job.began)) + 1)
 }
 
-// overran reports whether a running worker has been in its turn for so long that it no longer keeps others from its core.
-func (w *Worker) overran(now time.Time) bool {
+// turnAt returns how long a running worker has been in its turn. Any goroutine may call it.
+func (w *Worker) turnAt(now time.Time) time.Duration {
 	began := w.inTurnSince.Load()
-	limit := overrun
-	if w.leased {
-		limit = w.job.class.Turn()
+	if began == 0 {
+		return 0
 	}
-	return began != 0 && now.Sub(w.job.began)-time.Duration(began-1) >= limit
+	return now.Sub(w.job.began) - time.Duration(began-1)
 }
 
 // End gives up the worker's core.

@@ -27,7 +27,7 @@ func Now() { To(true) }
 // To is Now, with or without other processes. Work that has had no core yet owes them nothing.
 func To(otherProcesses bool) {
 	p := pollers.Get().(*poller)
-	if p.coresFull() {
+	if p.freeCores() <= 0 { // No core is left to watch the network.
 		p.pass()
 	}
 	pollers.Put(p)
@@ -36,6 +36,13 @@ func To(otherProcesses bool) {
 		toOtherProcesses()
 		inKernel.Add(-1)
 	}
+}
+
+// IdleCores returns how many of the process' cores would have nothing to run if the caller blocked.
+func IdleCores() int {
+	p := pollers.Get().(*poller)
+	defer pollers.Put(p)
+	return max(p.freeCores()+1, 0)
 }
 
 // A Clock calls Now at the right pace. The zero value is ready.
@@ -67,10 +74,11 @@ var pollers = sync.Pool{New: func() any {
 	}}
 }}
 
-// coresFull reports whether no core of the process is left to watch the network.
-func (p *poller) coresFull() bool {
+// freeCores is negative if goroutines wait for a core.
+func (p *poller) freeCores() int {
 	metrics.Read(p.samples[:])
-	return p.samples[0].Value.Uint64()+p.samples[1].Value.Uint64()+uint64(inKernel.Load()) >= uint64(runtime.GOMAXPROCS(0))
+	ready := p.samples[0].Value.Uint64() + p.samples[1].Value.Uint64()
+	return runtime.GOMAXPROCS(0) - int(ready) - int(inKernel.Load())
 }
 
 // pass only loses its effect if the process is out of file descriptors.
