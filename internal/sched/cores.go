@@ -36,6 +36,7 @@ type Cores struct {
 	mu       sync.Mutex
 	running  []*Worker
 	resting  int
+	lent     int           // see Lend
 	watching bool          // for overruns, by a timer
 	owed     time.Duration // rest
 	clock    time.Duration // the share of the class that was served last
@@ -247,6 +248,7 @@ func (c *Cores) placesLocked(cores int) int {
 }
 
 func (c *Cores) dispatchLocked(cores int) {
+	cores += c.lent
 	c.grantLocked(cores)
 	if c.yield != nil && slices.ContainsFunc(c.queues[:], func(q queue) bool { return len(q.waiting) > 0 }) {
 		c.watchLocked()

@@ -20,6 +20,7 @@ import (
 	"harborline.example/tidemark/internal/read/node/serve"
 	"harborline.example/tidemark/internal/read/node/summary"
 	"harborline.example/tidemark/internal/role/process"
+	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/write/host"
 )
@@ -139,7 +140,7 @@ func openShards(p *process.Process, agent *member.Agent, cfg Config) (*host.Host
 	damage := newDamages()
 	st, err := store.Open(filepath.Join(p.Dir, shardsDir), store.Options{
 		MaxMetadataBytes: p.Memory / 16, MaxExemplarBytes: p.Memory / 32, MaxMappings: maxMappings(),
-		Logger: p.Logger, Registerer: p.Registry, DenseAfter: cfg.DenseAfter, CacheBytes: cfg.BucketCache,
+		Logger: p.Logger, Registerer: p.Registry, DenseAfter: cfg.DenseAfter, CacheBytes: cfg.BucketCache, Waiting: sched.Process().Lend,
 		OnDamage: damage.report, Spare: func() int64 { return host.Spare(p.Dir) },
 	})
 	if err != nil {
