@@ -7,10 +7,11 @@ import (
 
 // A sender's queue has one request in flight, so a tick of 250 ms would limit it to four requests a second. A queue that needs
 // more falls behind, and the age of its samples shows that. Its requests then get a shorter tick: the further behind, the
-// shorter, but no shorter than it takes to catch up at three times the queue's rate.
+// shorter, but no shorter than it takes to catch up at three times the queue's rate. lateness.go exempts senders that are always late.
 const (
 	// The tick is halved for a request whose newest sample is behindAfter old, and again for each further behindStep.
-	behindAfter, behindStep = 1500 * time.Millisecond, 500 * time.Millisecond
+	// A batch that is on time may be over a second old, since it leaves only when the next scrape has filled it.
+	behindAfter, behindStep = 2 * time.Second, 250 * time.Millisecond
 	maxHalvings             = 4
 	// A tick is short enough if ticksPerSpan of them fit in the time that the request's scrapes span. Three are for the
 	// catching up, and the fourth leaves time for the commits.
@@ -20,12 +21,16 @@ const (
 )
 
 // halvings returns how many times to halve the tick for r.
-func (r *Request) halvings(tick time.Duration, now time.Time) int {
+func (p *pacer) halvings(r *Request, tick time.Duration, now time.Time) int {
 	if len(r.floats)+len(r.histograms) < leastBacklog {
 		return 0
 	}
 	newest, span := r.scrapeTimes()
 	behind := now.Sub(time.UnixMilli(newest))
+	if behind < behindAfter {
+		return 0
+	}
+	behind -= p.lateness.usual(r.leastKey(), behind, now)
 	n := 0
 	for n < maxHalvings && behind >= behindAfter+time.Duration(n)*behindStep && (ticksPerSpan*tick>>n).Milliseconds() > span {
 		n++

@@ -33,7 +33,8 @@ const (
 // In a large cluster they then leave by phases instead. Either way, a sender that is
 // behind gets a shorter tick (hurry.go).
 type pacer struct {
-	phases phases
+	phases   phases
+	lateness lateness
 
 	mu       sync.Mutex
 	waiting  []part
@@ -58,8 +59,12 @@ func (p *pacer) submit(r *Request, m *cluster.Map, now time.Time) {
 	steady := p.traffic.steady && !r.redirected
 	p.mu.Unlock()
 	plan := p.phases.clocks.planFor(m)
-	if !steady || !plan.large || !p.phases.submit(r, plan, r.halvings(cluster.WriteTick, now)) {
-		p.submitWhole(r, m, r.halvings(maxTick, now))
+	halvings := p.halvings(r, cluster.WriteTick, now)
+	if halvings > 0 {
+		r.w.metrics.hurried.Inc()
+	}
+	if !steady || !plan.large || !p.phases.submit(r, plan, halvings) {
+		p.submitWhole(r, m, p.halvings(r, maxTick, now))
 	}
 }
 
