@@ -149,6 +149,7 @@ func Check(entry []byte) (defines int, err error) {
 // Outline is what a primary must know of an entry before it logs it.
 type Outline struct {
 	Defines      int
+	LabelBytes   int // of those, once decoded
 	HasExemplars bool
 }
 
@@ -184,7 +185,7 @@ func readKind(r *wire.Reader) (kind byte, s Stamp, stamped bool) {
 
 // walk validates entry, which r reads, and, unless b is nil, appends its contents to b.
 func walk(r *wire.Reader, entry []byte, b *Batch) (_ Outline, err error) {
-	var defines int
+	var defines, labelBytes int
 	kind, stamp, stamped := readKind(r)
 	if b != nil {
 		b.Stamp = stamp
@@ -226,7 +227,7 @@ func walk(r *wire.Reader, entry []byte, b *Batch) (_ Outline, err error) {
 		}
 	case kindSamples, kindPaired:
 		var floats, histograms int
-		defines = readDefines(r, b)
+		defines, labelBytes = readDefines(r, b)
 		floats, histograms, err = readSamples(r, defines, b)
 		readMetadata(r, b)
 		if kind == kindPaired {
@@ -239,19 +240,7 @@ func walk(r *wire.Reader, entry []byte, b *Batch) (_ Outline, err error) {
 	if err = errors.Join(err, r.Done()); err != nil {
 		return Outline{}, fmt.Errorf("batch entry: %w", err)
 	}
-	return Outline{defines, hasExemplars}, nil
-}
-
-func readDefines(r *wire.Reader, b *Batch) int {
-	n := r.Count()
-	for i := 0; i < n && r.Err() == nil; i++ {
-		if b == nil {
-			r.SkipLabels()
-		} else {
-			b.Defines = append(b.Defines, r.Labels())
-		}
-	}
-	return n
+	return Outline{defines, labelBytes, hasExemplars}, nil
 }
 
 func readSamples(r *wire.Reader, defines int, b *Batch) (floats, histograms int, err error) {

@@ -104,6 +104,7 @@ func FuzzDecode(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Add(Stamp{1, 2, 3}.Append(nil, entry))
+	f.Add(siblingsHistory(3, 4))
 	f.Add((&Upkeep{1, true, 2, []Ending{{3, 4}}, []Ending{{5, 6}}, Listed}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var relay, again Relay

@@ -14,12 +14,13 @@ import (
 // Builder builds one entry. The zero value is ready, and no method keeps its
 // arguments.
 type Builder struct {
-	floats                        floatWriter
-	defines, histograms, metadata section
-	runs                          section     // that have ended
-	sender                        Sender      // of the run that has not
-	sections                      []byte      // the tagged ones
-	pins                          []widen.Pin // among those
+	floats               floatWriter
+	defines              defineWriter
+	histograms, metadata section
+	runs                 section     // that have ended
+	sender               Sender      // of the run that has not
+	sections             []byte      // the tagged ones
+	pins                 []widen.Pin // among those
 }
 
 // section is a count followed by that many records.
@@ -38,7 +39,7 @@ func (s *section) append(dst []byte) []byte {
 
 // Define adds a series and returns a provisional ref, valid in this entry only.
 func (b *Builder) Define(lset labels.Labels) Ref {
-	b.defines.add(wire.AppendLabels(b.defines.data, lset))
+	b.defines.define(lset)
 	return MakeRef(uint32(b.defines.n-1), ProvisionalGen)
 }
 

@@ -21,6 +21,12 @@ const (
 	genShift  = 9  // 3 bits: length of the generation, XOR the previous one
 	timeShift = 12 // 4 bits: length of the zigzag difference from the previous time
 
+	// Beside nextFlag, againFlag says that the sample is of the same series, as in a load of history. Its time has moved as far
+	// as the last time that moved within a series, plus a signed byte if it has jitterFlag. With wholeFlag its value is a zigzag
+	// integer to add to the last.
+	againFlag  = 1 << 6
+	jitterFlag = 1 << 7
+
 	// maxFloat bounds what a record touches, as every field is accessed as 8 bytes.
 	maxFloat = 64 + 8
 )
@@ -50,10 +56,20 @@ type floatWriter struct {
 	data []byte
 	ref  Ref
 	t    int64
+	v    float64
+	gap  int64 // the last between two samples of one series
 	n    int
 }
 
 func (w *floatWriter) add(ref Ref, t int64, v float64) {
+	start := len(w.data)
+	if cap(w.data)-start < maxFloat {
+		w.data = slices.Grow(w.data, maxFloat)
+	}
+	rec, end := (*floatRecord)(w.data[start:start+maxFloat]), uint(1)
+	if ref == w.ref && w.addAgain(rec, t, v) {
+		return
+	}
 	// Round values end in zero bytes, which come last once reversed.
 	raw, whole := math.Float64bits(v), int64(v)
 	value := bits.ReverseBytes64(raw)
@@ -61,18 +77,13 @@ func (w *floatWriter) add(ref Ref, t int64, v float64) {
 	if math.Float64bits(float64(whole))^raw|uint64(whole-1)>>53|uint64(whole)>>53 == 0 {
 		value, head = uint64(whole), wholeFlag
 	}
-	start := len(w.data)
-	if cap(w.data)-start < maxFloat {
-		w.data = slices.Grow(w.data, maxFloat)
-	}
-	rec, end := (*floatRecord)(w.data[start:start+maxFloat]), uint(1)
 	if dt := t - w.t; uint64(ref^(w.ref+1))|uint64(dt) == 0 {
 		head |= nextFlag
 	} else {
 		change := ref ^ w.ref
 		slot := rec.put(2, uint64(change.Slot()))
 		gen := rec.put(2+slot, uint64(change.Gen()))
-		time := rec.put(2+slot+gen, uint64(dt<<1^dt>>63))
+		time := rec.put(2+slot+gen, zigzag(dt))
 		head, end = head|slot<<slotShift|gen<<genShift|time<<timeShift, 2+slot+gen+time
 		rec[1] = byte(head >> 8)
 	}
@@ -81,13 +92,42 @@ func (w *floatWriter) add(ref Ref, t int64, v float64) {
 	w.data = w.data[:start+int(end+length)]
 	w.ref = ref
 	w.t = t
-	w.n = w.n + 1
+	w.v = v
+	w.n++
 }
+
+// addAgain adds a sample of the last one's series, unless its gap is too unlike the last.
+func (w *floatWriter) addAgain(rec *floatRecord, t int64, v float64) bool {
+	jitter := t - w.t - w.gap
+	w.gap = t - w.t
+	if jitter != int64(int8(jitter)) {
+		return false
+	}
+	head := uint(nextFlag | againFlag)
+	hasJitter := rec.put(1, uint64(uint8(jitter)))
+	value := bits.ReverseBytes64(math.Float64bits(v))
+	const maxRise = 1 << 53
+	if rise := v - w.v; math.Abs(rise) < maxRise && math.Float64bits(w.v+float64(int64(rise))) == math.Float64bits(v) {
+		value = zigzag(int64(rise))
+		head |= wholeFlag
+	}
+	length := rec.put(1+hasJitter, value)
+	rec[0] = byte(head | hasJitter*jitterFlag | length<<valueShift)
+	w.data = w.data[:len(w.data)+int(1+hasJitter+length)]
+	w.t = t
+	w.v = v
+	w.n++
+	return true
+}
+
+func zigzag(x int64) uint64   { return uint64(x<<1 ^ x>>63) }
+func unzigzag(x uint64) int64 { return int64(x>>1) ^ -int64(x&1) }
 
 // readFloats counts and validates the records in data and, unless b is nil, appends them to b.
 func readFloats(data []byte, defines int, b *Batch) (n int, err error) {
 	var (
 		last Float
+		gap  int64
 		out  []Float
 		tail floatRecord
 	)
@@ -103,31 +143,47 @@ func readFloats(data []byte, defines int, b *Batch) (n int, err error) {
 			copy(tail[:], data[at:])
 		}
 		head := uint(binary.LittleEndian.Uint16(rec[:]))
+		length := head >> valueShift & 15
+		n++
+		if head&(nextFlag|againFlag) == nextFlag|againFlag {
+			hasJitter := head & jitterFlag / jitterFlag
+			at += int(1 + hasJitter + length)
+			if b != nil {
+				gap += int64(int8(rec.get(1, hasJitter)))
+				last.T += gap
+				last.V = valueAfter(last.V, head, rec.get(1+hasJitter, length))
+				out = append(out, last)
+			}
+			continue
+		}
 		valueAt := uint(1)
 		if head&nextFlag != 0 {
 			last.Ref++
 		} else {
 			slotLen, genLen, timeLen := head>>slotShift&7, head>>genShift&7, head>>timeShift
 			timeAt := 2 + slotLen + genLen
-			last.Ref ^= MakeRef(uint32(rec.get(2, slotLen)), uint32(rec.get(2+slotLen, genLen)))
-			dt := rec.get(timeAt, timeLen)
-			last.T += int64(dt>>1) ^ -int64(dt&1)
+			change := MakeRef(uint32(rec.get(2, slotLen)), uint32(rec.get(2+slotLen, genLen)))
+			dt := unzigzag(rec.get(timeAt, timeLen))
+			last.Ref ^= change
+			last.T += dt
+			if change == 0 {
+				gap = dt
+			}
 			valueAt = timeAt + timeLen
 		}
-		at += int(valueAt + head>>valueShift&15)
+		at += int(valueAt + length)
 		if last.Ref.Provisional() && int(last.Ref.Slot()) >= defines {
 			return 0, wire.ErrMalformed
 		}
-		n++
 		if b == nil {
 			continue
 		}
-		last.V = valueOf(head, rec.get(valueAt, head>>valueShift))
+		last.V = valueOf(head, rec.get(valueAt, length))
 		out = append(out, last)
 		if !last.Ref.Provisional() && at < len(data) {
 			count, size := readSiblings(out[len(out):cap(out)], data[at:], last.Ref, last.T)
 			out = out[:len(out)+count]
-			last.Ref += Ref(count)
+			last = out[len(out)-1]
 			n += count
 			at += size
 		}
@@ -148,13 +204,21 @@ func valueOf(head uint, field uint64) float64 {
 	return math.Float64frombits(bits.ReverseBytes64(field))
 }
 
+// valueAfter is valueOf for a record with againFlag.
+func valueAfter(last float64, head uint, field uint64) float64 {
+	if head&wholeFlag != 0 {
+		return last + float64(unzigzag(field))
+	}
+	return math.Float64frombits(bits.ReverseBytes64(field))
+}
+
 // readSiblings is readFloats for the leading records of the next slots, as far as they are easy. It returns their number and size.
 func readSiblings(dst []Float, data []byte, ref Ref, t int64) (n, size int) {
 	dst = dst[:min(uint64(len(dst)), uint64(^ref.Slot()))] // so that the generation stays
 	for ; n < len(dst) && size+16 <= len(data); n++ {
 		rec := (*[16]byte)(data[size : size+16])
 		head := uint(rec[0])
-		if head&nextFlag == 0 {
+		if head&(nextFlag|againFlag) != nextFlag {
 			break
 		}
 		length := head >> valueShift & 15

@@ -63,17 +63,32 @@ func (sh *Shard) flush() (published, error) {
 	}
 	defer sh.store.captureLists.Put(c.lists)
 	if !c.empty() {
-		seg, err := c.pack()
+		f, err := sh.fileOf(c)
 		if err != nil {
 			sh.fail(err)
 			return published{}, err
 		}
-		sh.release(c, &file{Segment: seg, index: c.history.Last.Index})
+		sh.release(c, f)
 	}
 	if err := sh.writeFiles(); err != nil {
 		return published{}, err
 	}
 	return newPublished(&c.state, sh.store.compress(c.snapshot)), nil
+}
+
+// fileOf packs a capture straight to disk. If that fails, or an older file is not there yet, it packs into memory, and
+// writeFiles tries again. The caller holds disk.
+func (sh *Shard) fileOf(c *capture) (*file, error) {
+	files, _, _ := sh.view()
+	if !slices.ContainsFunc(files, (*file).inMemory) && sh.store.mayMap() == nil {
+		path, seg, err := sh.store.spool(c.pack)
+		f := &file{Segment: seg, index: c.history.Last.Index}
+		if err == nil && sh.adopt(path, f) == nil {
+			return f, nil
+		}
+	}
+	seg, err := c.packInMemory()
+	return &file{Segment: seg, index: c.history.Last.Index}, err
 }
 
 // compress encodes a state into memory of just its size.

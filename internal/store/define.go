@@ -66,7 +66,7 @@ func (sh *Shard) define(b *batch.Batch, res *batch.Result) {
 // except for a stream. first is as in place.
 func (sh *Shard) admit(key segment.Key, lset labels.Labels, known *retiree, seriesSlot, salt uint32, first int64) batch.Ref {
 	slot, live := sh.live.find(key)
-	if live && !labels.Equal(sh.live.labels(slot), lset) {
+	if live && !sh.live.pool.Equal(sh.live.identityAt(slot).labels, lset) {
 		return collided
 	}
 	if !live {
@@ -123,6 +123,9 @@ func (sh *Shard) enliven(r *retiree, seriesSlot, salt uint32) (slot uint32) {
 func (sh *Shard) recall(keys []segment.Key, lsets []labels.Labels) map[segment.Key]*retiree {
 	found, filedSince := map[segment.Key]*retiree{}, map[string]int64{} // by metric: when the first of its lives ended
 	for i, key := range keys {
+		if i%viewLen == 0 {
+			sh.live.warmKeys(keys[i:min(i+viewLen, len(keys))])
+		}
 		if _, live := sh.live.find(key); live || found[key] != nil {
 			continue
 		}

@@ -194,6 +194,26 @@ func (l *liveSet) find(k segment.Key) (slot uint32, ok bool) {
 	return at - 1, at != 0
 }
 
+// warmKeys brings what find will touch first into the cache. Each loop takes one step of the way, so that its misses overlap.
+func (l *liveSet) warmKeys(keys []segment.Key) {
+	if len(l.series) == 0 {
+		return
+	}
+	var room [viewLen]uint32
+	found := room[:len(keys)]
+	for i, k := range keys {
+		found[i] = l.byKey[k.Lo&uint64(len(l.byKey)-1)]
+	}
+	for i, at := range found {
+		found[i] = l.places[max(at, 1)-1]
+	}
+	var sum uint32
+	for _, place := range found {
+		sum += l.series[max(place, 1)-1].gen
+	}
+	runtime.KeepAlive(sum)
+}
+
 // probe returns the place in byKey that holds k, or else would.
 func (l *liveSet) probe(k segment.Key) *uint32 {
 	for i := k.Lo; ; i++ {
@@ -219,7 +239,7 @@ func (l *liveSet) add(r *retiree) (slot uint32) {
 	}
 	*l.probe(s.key) = slot + 1
 	l.count(&s, r.lset, +1)
-	l.join(slot)
+	l.join(slot, r.lset)
 	return slot
 }
 
@@ -232,11 +252,11 @@ func appendTight[T any](list []T, x T) []T {
 }
 
 // join adds a series to its metric. A stream belongs to none.
-func (l *liveSet) join(slot uint32) {
+func (l *liveSet) join(slot uint32, lset labels.Labels) {
 	if l.at(slot).is(aStream) {
 		return
 	}
-	name := l.Value(slot, segment.NameLabel)
+	name := lset.Get(segment.NameLabel)
 	i, ok := l.byName[name]
 	if !ok {
 		if l.byName == nil {
@@ -248,14 +268,20 @@ func (l *liveSet) join(slot uint32) {
 		l.writes.AddMetric()
 	}
 	m := l.metrics[i]
-	l.at(slot).metric, m.typed = i, m.typed || l.Value(slot, model.MetricTypeLabel) != "" || l.Value(slot, model.MetricUnitLabel) != ""
+	l.at(slot).metric = i
+	m.typed = m.typed || lset.Get(model.MetricTypeLabel) != "" || lset.Get(model.MetricUnitLabel) != ""
 	m.Add(slot)
 }
 
 func (l *liveSet) rehash() {
 	l.byKey = make([]uint32, 1<<bits.Len(uint(2*len(l.series))))
+	mask := uint64(len(l.byKey) - 1)
 	for slot, s := range l.all {
-		*l.probe(s.key) = slot + 1
+		i := s.key.Lo
+		for l.byKey[i&mask] != 0 { // Keys differ, so unlike probe this need not visit other series.
+			i++
+		}
+		l.byKey[i&mask] = slot + 1
 	}
 }
 

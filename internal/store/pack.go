@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"io"
 	"iter"
 	"math"
 	"slices"
@@ -24,24 +25,27 @@ type packer struct {
 	rows    segment.Rows
 }
 
-// pack builds a segment in memory from the captured samples and retirees.
-func (c *capture) pack() (*segment.Segment, error) {
-	const perSeries = 48
+// packInMemory builds the segment that pack writes.
+func (c *capture) packInMemory() (*segment.Segment, error) {
 	var out bytes.Buffer
-	out.Grow(int(c.unflushed) + perSeries*len(c.written)) // which is seldom too little
-	p := &packer{capture: c, w: segment.NewWriter(&out)}
+	if err := c.pack(&out); err != nil {
+		return nil, err
+	}
+	return segment.FromBytes(out.Bytes())
+}
+
+// pack writes a segment of the captured samples and retirees.
+func (c *capture) pack(out io.Writer) error {
+	p := &packer{capture: c, w: segment.NewWriter(out)}
 	p.w.Expect(len(c.written))
 	var clock yield.Clock
 	for siblings := range c.byStrip() {
 		if err := p.addSiblings(siblings); err != nil {
-			return nil, err
+			return err
 		}
 		clock.Tick()
 	}
-	if err := p.w.Finish(c.catalog()); err != nil {
-		return nil, err
-	}
-	return segment.FromBytes(out.Bytes())
+	return p.w.Finish(c.catalog())
 }
 
 // byStrip visits the series of each strip, in the order of their sources. Siblings are mostly neighbours already, so it sorts runs of them.

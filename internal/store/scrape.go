@@ -97,6 +97,9 @@ const warmRun = head.PrefetchLen
 
 // warm brings what the samples will touch into the cache. Each loop takes one step of the way, so that its misses overlap.
 func (sh *Shard) warm(floats []batch.Float) {
+	if len(sh.extras) == 0 && beginsRun(floats) { // So few series are not worth a look at every sample.
+		return
+	}
 	var (
 		lines  [warmRun]uintptr
 		found  [warmRun]uint32

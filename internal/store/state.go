@@ -353,7 +353,7 @@ func (l *liveSet) read(r *wire.Reader, form labelForm) (loaded map[uint32]int64)
 	l.pool = pool.Pool
 	slices.SortFunc(slots, func(a, b uint32) int { return cmp.Compare(l.identityAt(a).birth, l.identityAt(b).birth) })
 	for _, slot := range slots {
-		l.join(slot)
+		l.join(slot, l.labels(slot))
 	}
 	l.tidy()
 	return loaded

@@ -82,7 +82,7 @@ func FuzzApply(f *testing.F) {
 		require.NoError(t, sh.Apply(cluster.Position{Index: 1}, entry, nil))
 		c, err := sh.capture()
 		require.NoError(t, err)
-		seg, err := c.pack()
+		seg, err := c.packInMemory()
 		require.NoError(t, err)
 		sh.release(c, &file{Segment: seg})
 		require.NoError(t, sh.Apply(cluster.Position{Index: 2}, entry, nil))

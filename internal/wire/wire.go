@@ -194,6 +194,11 @@ func (r *Reader) Strings() []string {
 // SkipLabels checks what AppendLabels wrote, and returns the encoding of its n labels.
 func (r *Reader) SkipLabels() (raw []byte, n int) {
 	n = r.Count()
+	return r.SkipPairs(n), n
+}
+
+// SkipPairs is SkipLabels for so many names and values with no count before them.
+func (r *Reader) SkipPairs(n int) (raw []byte) {
 	start := r.b
 	for range 2 * n {
 		if b := r.b; len(b) > 0 && b[0] < 0x80 && int(b[0]) < len(b) {
@@ -202,7 +207,7 @@ func (r *Reader) SkipLabels() (raw []byte, n int) {
 			r.Failf("label too long")
 		}
 	}
-	return start[:len(start)-len(r.b)], n
+	return start[:len(start)-len(r.b)]
 }
 
 // maxLabelBytes is the longest name or value that labels.Labels holds without panicking.

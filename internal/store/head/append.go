@@ -158,13 +158,29 @@ func (t *Table) put(i, row int, v, previous float64) {
 		return
 	}
 	x, exact := tr.kind.toNumber(v)
-	if !exact || uint64(x-tr.base) > tr.bits() {
+	switch rises := tr.fell == 0 && v >= previous; {
+	case exact && uint64(x-tr.base) <= tr.bits():
+	case exact && rises && x > tr.base: // Its other cells stay as they are.
+		t.widen(&tr.column, widthForRise(uint64(x-tr.base), row-int(tr.from)))
+		tr = t.track(i)
+	default:
 		t.refit(i, row, v)
 		tr = t.track(i)
 		x, _ = tr.kind.toNumber(v)
 	}
 	t.setCell(row, tr.column, x-tr.base)
 	tr.advance(uint32(row), v, previous)
+}
+
+// widthForRise returns the bytes for a lane that has risen so far in some rows. Widening moves every row, so a lane that is
+// sure to need that does it while they are few.
+func widthForRise(rise uint64, rows int) uint8 {
+	const fewRows, earlyBits = 8, 3
+	needed := bits.Len64(rise)
+	if rows <= fewRows {
+		needed += earlyBits
+	}
+	return uint8(min(needed/8+1, 8))
 }
 
 // begin prepares a track for its first sample.

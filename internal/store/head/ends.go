@@ -84,4 +84,7 @@ func (t *Table) readEnds(e *Ends, first, last int) {
 	for i := range (t.Stale(last, last+1) & e.Lanes).All() {
 		e.Last[i] = staleMarker()
 	}
+	for i := range (t.Stale(first, first+1) & e.Lanes).All() {
+		e.First[i] = staleMarker()
+	}
 }

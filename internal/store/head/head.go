@@ -176,7 +176,7 @@ func (a *Arena) append(p Place, time int64, v, previous float64) (size int) {
 	capacity := len(a.firstTable(p.Strip).data)
 	_, size = a.appendAny(t, i, time, v, previous)
 	if len(a.firstTable(p.Strip).data) != capacity {
-		a.noteGrowth(p.Strip)
+		a.noteGrowth(p.Strip, slabShare)
 	}
 	return size
 }
@@ -222,7 +222,7 @@ func (a *Arena) findTable(p Place) *Table {
 	capacity := len(first.data)
 	first.addTracks(missing)
 	if len(first.data) != capacity {
-		a.noteGrowth(p.Strip)
+		a.noteGrowth(p.Strip, slabShare)
 	}
 	return first
 }

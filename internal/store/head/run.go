@@ -22,7 +22,7 @@ func (a *Arena) AppendRun(b *Buffer, times []int64, values []float64) (size int)
 	}
 	b.last = values[len(values)-1]
 	if len(a.firstTable(p.Strip).data) != capacity {
-		a.noteGrowth(p.Strip)
+		a.noteGrowth(p.Strip, historyShare)
 	}
 	return size
 }

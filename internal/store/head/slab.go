@@ -14,6 +14,8 @@ const (
 	// over leastOutside.
 	slabShare    = 16
 	leastOutside = 2 << 10
+	// A load of history makes tables grow one after another. It has this share, or it would copy a slab for every few of them.
+	historyShare = 2
 )
 
 // slab is the memory of one. No reader keeps a pointer into it once the shard's lock is given up, so it can be used again.
@@ -60,13 +62,13 @@ func (s slab) release() {
 }
 
 // noteGrowth follows each move of a strip's first table to memory of its own.
-func (a *Arena) noteGrowth(strip uint32) {
+func (a *Arena) noteGrowth(strip uint32, share int) {
 	g := &a.current
 	n := int(strip / slabStrips)
 	g.slabs = extend(g.slabs, n+1)
 	s := &g.slabs[n]
 	s.outside += len(g.tables[strip].data)
-	if s.outside > max(s.size()/slabShare, leastOutside) {
+	if s.outside > max(s.size()/share, leastOutside) {
 		old := *s
 		*s = a.gather(n*slabStrips, min((n+1)*slabStrips, len(g.tables), len(a.all)))
 		old.release()

@@ -157,7 +157,10 @@ func (t *Table) spread(gap, extra int) {
 	for row := int(t.rows) - 1; row >= 0; row-- {
 		from, to := row*narrow+gap, row*wide+gap
 		copy(rows[to+extra:], rows[from:end])
-		clear(rows[to : to+extra])
+		rows[to] = 0
+		if extra > 1 {
+			clear(rows[to : to+extra])
+		}
 		end = from
 	}
 	t.stride = uint8(wide)

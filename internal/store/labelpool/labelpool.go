@@ -24,6 +24,8 @@ type Pool struct {
 
 	pairs, variants table
 	fresh           bool // Sets ends with a base that only the last Add has returned
+	// recent has the offset, plus 1, of the last pair in each position. Series mostly come target by target.
+	recent [usualLabels]uint32
 }
 
 // Add adds labels as wire.AppendLabels wrote them. They become a base.
@@ -31,14 +33,27 @@ func (p *Pool) Add(encoded []byte) Ref {
 	var capacity [128]byte
 	n, encoded := uvarint(encoded)
 	base := binary.AppendUvarint(capacity[:0], uint64(n))
-	for range n {
+	for position := range n {
 		next := pair(encoded)
-		base = binary.AppendUvarint(base, p.pairs.intern(&p.Pairs, next, pair))
+		base = binary.AppendUvarint(base, p.internPair(next, position))
 		encoded = encoded[len(next):]
 	}
 	p.Added++
 	p.fresh = true
 	return Ref{Base: setOffset(appendTight(&p.Sets, base))}
+}
+
+// internPair returns the offset of a pair, which it appends if Pairs lacks it.
+func (p *Pool) internPair(item []byte, position int) uint64 {
+	recent := &p.recent[position%usualLabels]
+	if *recent != 0 && bytes.HasPrefix(p.Pairs[*recent-1:], item) {
+		return uint64(*recent - 1)
+	}
+	at := p.pairs.intern(&p.Pairs, item, pair)
+	if at < math.MaxUint32 {
+		*recent = uint32(at + 1)
+	}
+	return at
 }
 
 // setOffset narrows an offset in Sets. A shard's series would fill hundreds of gigabytes before that fails.

@@ -1,6 +1,7 @@
 package labelpool
 
 import (
+	"bytes"
 	"encoding/binary"
 	"unsafe"
 
@@ -24,12 +25,14 @@ type Text struct {
 	Sets []byte
 }
 
-func uvarint(p []byte) (int, []byte) {
-	if p[0] < 0x80 {
-		return int(p[0]), p[1:]
+// uvarint takes a well-formed number, and so is short enough to be inlined.
+func uvarint(p []byte) (x int, rest []byte) {
+	for i := 0; ; i++ {
+		x |= int(p[i]&0x7f) << (7 * i & 63)
+		if p[i] < 0x80 {
+			return x, p[i+1:]
+		}
 	}
-	x, n := binary.Uvarint(p)
-	return int(x), p[n:]
 }
 
 // split returns the name and the value that p begins with, and what follows them.
@@ -112,6 +115,12 @@ func (t *Text) Labels(r Ref) labels.Labels {
 	)
 	offsets := t.appendOffsets(capacity[:0], r)
 	return wire.LabelsOf(string(t.appendPairs(text[:0], offsets)), len(offsets))
+}
+
+// Equal reports whether a set is lset. It does not build the set.
+func (t *Text) Equal(r Ref, lset labels.Labels) bool {
+	var stored, given [1024]byte
+	return bytes.Equal(t.Append(stored[:0], r), wire.AppendLabels(given[:0], lset))
 }
 
 // Warm brings some bases and their pairs into the processor's cache. Labels would wait for each in turn, and here the waits

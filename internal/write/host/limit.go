@@ -135,9 +135,9 @@ func (l *seriesLimit) countAsideLocked() {
 }
 
 // vet returns a checked entry as it may be logged, and if anything was cut from it, how.
-func (l *seriesLimit) vet(sh *store.Shard, entry []byte, defines int) ([]byte, *batch.Cut) {
-	most := int64(defines + len(entry)/store.WeightBytes)
-	if l.max == 0 || defines == 0 || l.resident.Add(most) <= l.max/2 {
+func (l *seriesLimit) vet(sh *store.Shard, entry []byte, outline batch.Outline) ([]byte, *batch.Cut) {
+	most := int64(outline.Defines + outline.LabelBytes/store.WeightBytes)
+	if l.max == 0 || outline.Defines == 0 || l.resident.Add(most) <= l.max/2 {
 		return entry, nil
 	}
 	var b batch.Batch

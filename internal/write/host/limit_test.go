@@ -126,7 +126,7 @@ func TestNewSeriesWaitNeitherForOtherShardsNorForARoutineCount(t *testing.T) {
 	define := func(i int) bool {
 		var b batch.Builder
 		b.Float(b.Define(labels.FromStrings("__name__", "x", "id", fmt.Sprint(i))), time.Now().UnixMilli(), 1)
-		_, cut := l.vet(nil, b.Append(nil), 1)
+		_, cut := l.vet(nil, b.Append(nil), batch.Outline{Defines: 1})
 		return cut == nil
 	}
 	l.tick()

@@ -28,7 +28,7 @@ func TestTheLogsLimitFollowsTheSeriesAndFallsOnlyWithTheLog(t *testing.T) {
 }
 
 func TestTheLogIsLongerOnlyIfItsSamplesTakeLessMemory(t *testing.T) {
-	const memory = 16 << 10
+	const memory = 64 << 10
 	for name, c := range map[string]struct {
 		value       func() float64
 		least, most int64
@@ -41,9 +41,15 @@ func TestTheLogIsLongerOnlyIfItsSamplesTakeLessMemory(t *testing.T) {
 			r := newRig(t, 3, 1, func(cfg *Config) { cfg.MaxUnflushedBytes, cfg.CheckpointEvery = memory, 1000*time.Hour })
 			r.heal()
 			var b batch.Builder
-			ref, now := b.Define(labels.FromStrings("__name__", "m")), time.Now().UnixMilli()
+			var refs []batch.Ref
+			for _, le := range []string{"1", "2", "3", "4"} {
+				refs = append(refs, b.Define(labels.FromStrings("__name__", "m", "le", le)))
+			}
+			now := time.Now().UnixMilli()
 			for i := range int64(500) { // too few to bring a checkpoint
-				b.Float(ref, now+i, c.value())
+				for _, ref := range refs {
+					b.Float(ref, now+i, c.value())
+				}
 			}
 			r.commit(batch.Entry{Data: b.Append(nil)})
 			h := r.host(0)

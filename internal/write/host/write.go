@@ -195,7 +195,7 @@ func (h *Host) vet(e batch.Entry, w *pending, logFull bool) (data []byte, hasExe
 	case logFull:
 		w.cause = h.causeLogFull()
 	default:
-		data, w.cut = h.series.vet(h.Held(e.Shard), e.Data, outline.Defines)
+		data, w.cut = h.series.vet(h.Held(e.Shard), e.Data, outline)
 	}
 	return data, outline.HasExemplars
 }
