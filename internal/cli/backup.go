@@ -11,6 +11,8 @@ import (
 
 	"harborline.example/tidemark/internal/backup"
 	"harborline.example/tidemark/internal/backup/frame"
+	"harborline.example/tidemark/internal/bucket/object"
+	"harborline.example/tidemark/internal/fault"
 )
 
 const (
@@ -163,14 +165,23 @@ func (r loadRange) Validate() error {
 }
 
 type restoreCmd struct {
-	Dir   string `arg:"" help:"A finished backup."`
-	Check bool   `env:"-" help:"Only read the backup and check it. This needs no cluster."`
+	Dir         string `arg:"" name:"source" help:"A bucket's URL, or the folder of a finished backup."`
+	SkipDamaged bool   `env:"-" help:"Give up the samples of a bucket's damaged objects, so that their shards can open."`
+	Check       bool   `env:"-" help:"Only read the backup and check it. This needs no cluster."`
 	loadRange
 	remote
 }
 
 func (cmd restoreCmd) Run(c console) error {
-	if !cmd.Check {
+	isBucket := object.IsURL(cmd.Dir)
+	switch {
+	case isBucket && (cmd.span() != backup.AllTime || cmd.Tenant != ""):
+		return fault.Invalid("a bucket is restored whole, so --from, --to and --tenant are only for a folder")
+	case isBucket && cmd.Check:
+		return cmd.checkBucket(c, cmd.Dir)
+	case isBucket:
+		return cmd.restoreBucket(c, cmd.Dir, cmd.SkipDamaged)
+	case !cmd.Check:
 		return cmd.load(c, func(job *backup.Job) (backup.Loaded, error) { return job.Restore(c, cmd.Dir, cmd.span()) })
 	}
 	m, err := backup.Open(cmd.Dir)

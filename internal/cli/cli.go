@@ -51,8 +51,9 @@ type commands struct {
 	AcceptLoss   acceptLossCmd   `cmd:"" group:"Operate" help:"Show the shards that wait for disks which are gone, and with --yes let them go on without those samples."`
 	Retention    retentionCmd    `cmd:"" group:"Operate" help:"Show or change how long samples are kept. A lower retention can be undone for a day."`
 	Delete       deleteCmd       `cmd:"" group:"Operate" help:"Show which series match, and with --yes delete their samples."`
+	Bucket       bucketCmd       `cmd:"" group:"Operate" help:"Show how far the continuous backup is complete, or bring it up to now."`
 	Backup       backupCmd       `cmd:"" group:"Operate" help:"Copy every sample into a folder, while the cluster runs."`
-	Restore      restoreCmd      `cmd:"" group:"Operate" help:"Write a backup into a cluster of any size. It is safe to run again."`
+	Restore      restoreCmd      `cmd:"" group:"Operate" help:"Load a bucket into a new cluster, or a folder into any cluster. It is safe to run again."`
 	Import       importCmd       `cmd:"" group:"Operate" help:"Write Prometheus blocks into the cluster. It is safe to run again."`
 	Roll         rollCmd         `cmd:"" group:"Operate" help:"Restart all nodes with a command of yours, in waves that share no shard."`
 	Upgrade      upgradeCmd      `cmd:"" group:"Operate" help:"Show which release each member runs, or finalize an upgrade."`

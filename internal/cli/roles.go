@@ -25,13 +25,15 @@ type clusterFlags struct {
 	Spread        count     `placeholder:"8" help:"Shards that a metric begins on in a new cluster (default 8), doubled for a histogram's buckets. A large metric can be widened later."`
 	AutoWiden     bool      `default:"true" negatable:"" help:"Move a metric to more shards by itself once it is too large or too hot for its own (the default). Otherwise status names such metrics, and the widen command moves them."`
 	DefaultTenant string    `placeholder:"NAME" help:"The tenant of requests that name none, and of older releases' data: as last time, or anonymous."`
+	LayoutOf      string    `enum:",0.1.0,0.2.0,0.3.0" default:"" hidden:"" help:"Place a new cluster's series as this release did, to restore the bucket of a cluster that it founded."`
+	bucketFlags
 }
 
 func (f clusterFlags) layout(nodes int) placement.Layout {
 	layout := placement.For(nodes)
 	layout.Shards = cmp.Or(int(f.Shards), layout.Shards)
 	layout.Spread = min(cmp.Or(int(f.Spread), layout.Spread), layout.Shards)
-	return layout
+	return layout.OfRelease(f.LayoutOf)
 }
 
 // retention returns 0 if none was given.
@@ -45,7 +47,8 @@ func (f clusterFlags) retention() time.Duration {
 // areFlagsOf reports whether the map's entry for a controller is that of a process with these flags.
 func (f clusterFlags) areFlagsOf(c cluster.Member) bool {
 	sameLayout := c.ShardsFlag == int(f.Shards) && c.SpreadFlag == int(f.Spread)
-	return sameLayout && c.RetentionFlag == f.retention().Milliseconds()
+	sameBucket := c.BucketFlag == string(f.Bucket) && c.LocalRetentionFlag == f.localRetention()
+	return sameLayout && sameBucket && c.RetentionFlag == f.retention().Milliseconds()
 }
 
 // flagGiven reports whether a flag stands on the command line itself.
@@ -63,7 +66,7 @@ func (f clusterFlags) check() error {
 	if err := f.layout(1).Validate(); err != nil {
 		return fault.Invalid("%w", err)
 	}
-	return nil
+	return f.checkBucket()
 }
 
 func (f clusterFlags) args() []string {
@@ -80,7 +83,10 @@ func (f clusterFlags) args() []string {
 	if f.Retention != nil {
 		args = append(args, "--retention", f.Retention.String())
 	}
-	return args
+	if f.LayoutOf != "" {
+		args = append(args, "--layout-of", f.LayoutOf)
+	}
+	return append(args, f.bucketArgs()...)
 }
 
 type controllerCmd struct {
@@ -107,6 +113,7 @@ func (cmd controllerCmd) Run(c console) error {
 		Peers: addressTexts(cmd.Peers), ExpectNodes: cmd.Nodes, Layout: cmd.layout(cmd.Nodes), Halt: cmd.halt(shell.Logger),
 		InitUntil: cmd.InitUntil, ShardsFlag: int(cmd.Shards), SpreadFlag: int(cmd.Spread), DefaultTenant: cmd.DefaultTenant,
 		Retention: cmd.retention(), RebuildAfter: time.Duration(cmd.RebuildAfter), AutoWiden: cmd.AutoWiden,
+		Bucket: string(cmd.Bucket), LocalRetention: cmd.localRetention(),
 	})
 }
 
@@ -139,6 +146,7 @@ type nodeCmd struct {
 
 	TestBackfill        *duration     `hidden:"" help:"For tests of young summaries: backfill only this far."`
 	TestCheckpointEvery time.Duration `hidden:"" help:"For tests of damaged files: checkpoint this often."`
+	TestKeepManifests   time.Duration `hidden:"" help:"For tests of the bucket: keep a replaced manifest this long."`
 	TestBreakpoints     string        `hidden:"" help:"For tests of moves: pause at the moment that a file in this folder names."`
 }
 
@@ -150,6 +158,7 @@ func (cmd nodeCmd) Run(c console) error {
 	shell.Zone = cmd.Zone
 	cfg := node.Config{Config: shell, Controllers: addressTexts(cmd.Controllers), CheckpointEvery: cmd.TestCheckpointEvery, Breakpoints: cmd.TestBreakpoints}
 	cfg.DenseAfter = time.Duration(cmd.DenseAfter)
+	cfg.KeepManifestsFor = cmd.TestKeepManifests
 	cfg.BucketCache = int64(cmd.BucketCache)
 	if cmd.TestBackfill != nil {
 		cfg.BackfillLimit = func() time.Duration { return time.Duration(*cmd.TestBackfill) }

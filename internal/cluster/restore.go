@@ -23,12 +23,17 @@ func (r *Restore) Closed() bool { return r.Attempt != "" }
 
 // Origin describes what a bucket has of a cluster.
 type Origin struct {
-	URL     string `json:"url"`
-	Cluster string `json:"cluster"`
+	URL string `json:"url"`
+	// Lineage names the cluster in which the shards began.
+	Lineage string `json:"lineage"`
+	// TakenOver says that the bucket is now this cluster's own, so that samples which were only there can stay there.
+	TakenOver bool `json:"taken_over,omitempty"`
 	// Through is the time before which every acknowledged write is in it.
 	Through int64 `json:"complete_through_ms"`
 	Samples int64 `json:"samples"`
 	Bytes   int64 `json:"bytes"`
+	// Skipped counts the damaged objects that an operator has given up. Through does not hold for their shards.
+	Skipped int `json:"skipped_objects,omitempty"`
 }
 
 // Settings is the part of a map that a restored cluster takes over.

@@ -120,3 +120,10 @@ func (a *Agent) Connected() bool {
 	defer a.mu.Unlock()
 	return a.leader != nil
 }
+
+// Restore takes a step of a restore from a bucket. It fills in r.From.
+func (a *Agent) Restore(ctx context.Context, r controlapi.Restore) error {
+	r.From = a.from()
+	_, _, err := call[struct{}](ctx, a, controlapi.RestoreMethod, r, nil)
+	return err
+}

@@ -69,6 +69,9 @@ type Config struct {
 	ShardsFlag, SpreadFlag int
 	// DefaultTenant, unless it is empty, names the cluster's tenant.
 	DefaultTenant string
+	// Bucket and LocalRetention are as cluster.Member has these flags.
+	Bucket         string
+	LocalRetention int64
 	// Retention, unless it is zero, is that of a new cluster, and raises that of an old one.
 	Retention time.Duration
 	// RebuildAfter is how long a node is down before its replicas are rebuilt elsewhere.
@@ -125,6 +128,7 @@ func Start(cfg Config) (*Controller, error) {
 	c := &Controller{cfg: cfg, machine: newMachine(cfg.Logger, cfg.Archive), self: cluster.Member{
 		ID: cfg.ID, Role: cluster.Controller, Address: cmp.Or(cfg.Address, cfg.Server.Addr()), HTTP: cfg.HTTP, Zone: cfg.Zone, PID: os.Getpid(),
 		RetentionFlag: cfg.Retention.Milliseconds(), ShardsFlag: cfg.ShardsFlag, SpreadFlag: cfg.SpreadFlag, TenantFlag: cfg.DefaultTenant,
+		BucketFlag: cfg.Bucket, LocalRetentionFlag: cfg.LocalRetention,
 	}}
 	c.self.Build = cluster.Build{Release: cfg.Release, NewestLevel: level.Newest}
 	c.machine.level = cfg.Level

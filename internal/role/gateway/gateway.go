@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/backup/export"
+	"harborline.example/tidemark/internal/bucket"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/inspect/running"
 	"harborline.example/tidemark/internal/level"
@@ -83,6 +84,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 	operator := admin{agent, reader, &surveyor{process: p, agent: agent}, reach}
 	operator.mount(handler, writer)
+	mountBucket(handler, bucket.Cluster{Control: agent, Pool: p.Pool})
 	queries{operator, p, listed}.mount(handler)
 	accounts := &tenants{quotas: limits, reads: reads}
 	accounts.mount(handler)

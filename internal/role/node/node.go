@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/api"
+	"harborline.example/tidemark/internal/bucket/uploader"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/member"
 	"harborline.example/tidemark/internal/plan/telemetry"
@@ -42,6 +43,8 @@ type Config struct {
 	BackfillLimit func() time.Duration
 	// CheckpointEvery is 0 except in tests that need files soon.
 	CheckpointEvery time.Duration
+	// KeepManifestsFor is 0 except in tests that need the bucket's garbage collected soon.
+	KeepManifestsFor time.Duration
 	// Breakpoints is empty except in tests of moves. See breakpointIn.
 	Breakpoints string
 }
@@ -74,7 +77,7 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	shards, st, err := openShards(p, agent, cfg)
+	shards, st, bucket, err := openShards(p, agent, cfg)
 	if err != nil {
 		return err
 	}
@@ -101,9 +104,12 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 	agent.SetHooks(member.Hooks{
 		Loads: shards.Loads, Troubles: shards.Troubles, Expiring: shards.Expiring,
 		Warm: warmth.warm, TakenOver: warmth.takenOver, Telemetry: reporter(p, keeper, budget.Upkeep),
-		Capacity: shards.Capacity, Waits: shards.Waits, Parts: widening.parts, Moves: widening.moves,
-		Notices: func() []string { return slices.Concat(shards.Notices(), relief.notices(), objectNotices(st)) },
-		Effort:  effort.report, CaughtUp: shards.CaughtUp, Commits: shards.Commits, Stranded: shards.Stranded, Spares: shards.Spares, DiskHangs: shards.DiskHangs,
+		Capacity: shards.Capacity, Parts: widening.parts, Moves: widening.moves,
+		Waits: func() []string { return append(bucket.Waits(), shards.Waits()...) },
+		Notices: func() []string {
+			return slices.Concat(shards.Notices(), relief.notices(), objectNotices(st), bucket.Notices())
+		},
+		Effort: effort.report, CaughtUp: shards.CaughtUp, Commits: shards.Commits, Stranded: shards.Stranded, Spares: shards.Spares, DiskHangs: shards.DiskHangs,
 	})
 
 	ready := readiness(p.Self.ID, agent, shards)
@@ -136,7 +142,7 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 	return nil
 }
 
-func openShards(p *process.Process, agent *member.Agent, cfg Config) (*host.Host, *store.Store, error) {
+func openShards(p *process.Process, agent *member.Agent, cfg Config) (*host.Host, *store.Store, *uploader.Uploader, error) {
 	damage := newDamages()
 	st, err := store.Open(filepath.Join(p.Dir, shardsDir), store.Options{
 		MaxMetadataBytes: p.Memory / 16, MaxExemplarBytes: p.Memory / 32, MaxMappings: maxMappings(),
@@ -144,22 +150,24 @@ func openShards(p *process.Process, agent *member.Agent, cfg Config) (*host.Host
 		OnDamage: damage.report, Spare: func() int64 { return host.Spare(p.Dir) },
 	})
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	p.Defer(st.Close)
+	bucket := uploader.New(uploader.Config{Control: agent, Store: st, KeepFor: cfg.KeepManifestsFor, Logger: p.Logger, Registerer: p.Registry})
 	h, err := host.Start(host.Config{
 		ID: p.Self.ID, Self: p.Self, Dir: filepath.Join(p.Dir, logDir), Store: st, Control: agent, Server: p.Server, Pool: p.Pool,
 		LedgerFile: filepath.Join(p.Dir, "series-limit"), SealFile: filepath.Join(p.Dir, "seals"),
 		MaxLogBytes: p.Memory, MaxUnflushedBytes: p.Memory / 8,
 		MaxSeries: p.Memory / cluster.MemoryPerSeries, CheckpointEvery: cfg.CheckpointEvery, Logger: p.Logger, Registerer: p.Registry,
-		Breakpoint: breakpointIn(cfg.Breakpoints, p.Self.ID),
+		Seed: bucket.Seed, Breakpoint: breakpointIn(cfg.Breakpoints, p.Self.ID),
 	})
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	p.Defer(h.Close)
 	damage.connect(h.Damaged)
-	return h, st, nil
+	p.Defer(bucket.Start(h, p.Server))
+	return h, st, bucket, nil
 }
 
 // spareMemory is what live series leave of their half of a node's memory, up to as much as takes summaries from a quarter to two

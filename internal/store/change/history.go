@@ -63,3 +63,8 @@ func ReadHistory(r *wire.Reader) History {
 func (h *History) Refutes(pos cluster.Position) bool {
 	return len(h.starts) > 0 && h.starts[0].Index <= pos.Index && pos.Index <= h.Last.Index && !h.Holds(pos)
 }
+
+// Disown counts all entries as the last one's epoch, so that the log refutes every position of another epoch.
+func (h *History) Disown() {
+	h.starts = []cluster.Position{{}, {Epoch: h.Last.Epoch, Index: 1}}
+}

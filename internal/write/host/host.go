@@ -70,6 +70,8 @@ type Config struct {
 	Space    func(dir string) (Space, error) // of the disk, for tests
 	Clock    func() time.Duration            // of leases, for tests
 	LogClock func() time.Time                // by which the log ages, for tests
+	// Seed loads a shard from a bucket. It is called only under a map that names one.
+	Seed func(context.Context, Seeding) error
 	// Breakpoint, for tests, is called at moments of a move such as "sending-freeze" and "committed-last-load".
 	Breakpoint func(moment string)
 

@@ -235,6 +235,9 @@ func (e env) Send(f *replica.Frame) {
 func (e env) Permit(id cluster.ShardID, p *replica.Permit) { e.h.slots.get(id).permit.Store(p) }
 
 func (e env) Resolve(client any, status batch.Status, epoch uint32, cause string) {
+	if status == batch.Committed && e.h.closedLocked() {
+		status, cause = batch.Refused, causeClosed
+	}
 	if w, ok := client.(*pending); ok {
 		w.epoch = epoch
 		e.h.resolveLocked(w, status, cause)
@@ -242,6 +245,10 @@ func (e env) Resolve(client any, status batch.Status, epoch uint32, cause string
 }
 
 func (e env) Copy(id cluster.ShardID, from cluster.ID) {
+	if from == replica.FromBucket {
+		e.h.running.Go(func() { e.h.seedShard(id) })
+		return
+	}
 	h, source, name := e.h, e.h.m.Members[from], e.h.m.Cluster
 	h.running.Go(func() { h.copyShard(name, id, source) })
 }

@@ -128,6 +128,8 @@ func (h *Host) submit(calls []*call) {
 			for i, e := range c.frame {
 				if w := &c.writes[i]; w.cause != "" {
 					h.resolveLocked(w, batch.Refused, w.cause)
+				} else if h.closedLocked() {
+					h.resolveLocked(w, batch.Refused, causeClosed)
 				} else if h.expired(e) {
 					h.resolveLocked(w, batch.Refused, causeExpired)
 				} else {

@@ -51,16 +51,18 @@ func (n *Node) follow(s *shard) {
 		s.pull = pull{from: from}
 	}
 	switch {
+	case n.unseeded(s) && !s.copying:
+		n.startCopy(s, FromBucket)
 	case from == nil:
 	case s.pull.needsCopy || (!s.trusted && (s.broken || s.damaged)):
-		n.startCopy(s, from)
+		n.startCopy(s, from.peer.id)
 	case s.pull.request == 0:
 		s.pull.request = n.next()
 		from.send(Message{Kind: KindFollow, N: s.pull.request, Epoch: s.view.Epoch, Pos: s.log.last})
 	}
 }
 
-func (n *Node) startCopy(s *shard, from *link) {
+func (n *Node) startCopy(s *shard, from cluster.ID) {
 	if s.queued || s.inWork || n.awake < s.copyAt {
 		return
 	}
@@ -69,7 +71,7 @@ func (n *Node) startCopy(s *shard, from *link) {
 	s.stored = true
 	n.publishPermit(s)
 	n.tell(s)
-	n.env.Copy(s.id, from.peer.id)
+	n.env.Copy(s.id, from)
 }
 
 // Copied ends what Env.Copy began. If ok, the store now holds the shard at pos and its log is empty.

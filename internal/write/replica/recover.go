@@ -28,7 +28,7 @@ func (n *Node) mayRecover(s *shard) bool {
 	// Entries that are still on their way to the store do not count: once trusted, we would answer without them.
 	intact := 0
 	missing := false
-	best := s.reachesBase() && !s.queued && !s.inWork
+	best := s.reachesBase() && !s.queued && !s.inWork && !n.unseeded(s)
 	if s.intact() {
 		intact++
 	}
@@ -44,6 +44,7 @@ func (n *Node) mayRecover(s *shard) bool {
 		}
 	}
 	enoughLogs := (intact >= 2 || n.sealed(s)) && !s.view.GivesUp()
+	enoughLogs = enoughLogs || s.view.Seed != nil // All members load the same.
 	if !best || (missing && !enoughLogs) {
 		s.troubleSince = n.awake
 		return false

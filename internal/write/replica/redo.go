@@ -43,7 +43,7 @@ func (s *shard) redone() bool {
 // resumed returns View.Resumed for the next view.
 func (s *shard) resumed() cluster.Position {
 	switch v := &s.view; {
-	case s.redone():
+	case s.redone(), v.Seed != nil:
 		return cluster.Position{}
 	case v.GivesUp() && (!v.Redoing() || s.log.last.Compare(v.Resumed) < 0):
 		return s.log.last

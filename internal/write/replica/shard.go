@@ -28,11 +28,12 @@ type shard struct {
 	edition uint64 // counts the changes to log that were not appends
 
 	token    uint64
-	trusted  bool // our log holds all that has committed, and nothing can commit without us while we are a member
-	stored   bool // there may be something on disk
-	doubtful bool // it has lost data, and has not been trusted since
-	damaged  bool // parts of the store are unreadable
-	broken   bool // all of it is
+	trusted  bool   // our log holds all that has committed, and nothing can commit without us while we are a member
+	stored   bool   // there may be something on disk
+	doubtful bool   // it has lost data, and has not been trusted since
+	damaged  bool   // parts of the store are unreadable
+	broken   bool   // all of it is
+	seeded   uint32 // the last epoch in which we have looked in the bucket
 	copying  bool
 	copyAt   time.Duration // no copy starts before this
 	seal     Seal          // of an earlier process, or zero

@@ -199,6 +199,7 @@ func (l *Leader) Round(now time.Time, g Group, edits []Edit) (Draft, []error) {
 	}
 	l.roster(now, d.next, g.Seats)
 	d.next.SettleTenant()
+	d.next.SettleBucket()
 	l.publishGrids(d.next)
 	raiseLevel(d.next, d.old == nil)
 	l.moveFloor(now, d.next)

@@ -1,0 +1,33 @@
+package uploader
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"hash"
+	"io"
+
+	"harborline.example/tidemark/internal/store"
+)
+
+// checkedReader withholds an object's last bytes unless all of them have its hash. A file may have been damaged since it was hashed.
+type checkedReader struct {
+	from   io.Reader
+	object store.Object
+	hash   hash.Hash
+	left   int64
+}
+
+func newCheckedReader(r io.ReaderAt, o store.Object) io.Reader {
+	return &checkedReader{io.NewSectionReader(r, 0, o.Size), o, sha256.New(), o.Size}
+}
+
+func (c *checkedReader) Read(p []byte) (int, error) {
+	n, err := c.from.Read(p)
+	c.hash.Write(p[:n])
+	c.left -= int64(n)
+	ended := c.left == 0 || err != nil
+	if ended && [sha256.Size]byte(c.hash.Sum(nil)) != c.object.Hash {
+		return 0, fmt.Errorf("the local copy of object %s is damaged", c.object.Name())
+	}
+	return n, err
+}

@@ -1,0 +1,191 @@
+package uploader
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"reflect"
+	"slices"
+
+	"harborline.example/tidemark/internal/bucket/chain"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/wire"
+	"harborline.example/tidemark/internal/write/host"
+)
+
+// load is a shard that is being taken from a bucket.
+type load struct {
+	busy    bool
+	seed    *cluster.Seed
+	failure *controlapi.LoadFailure // of the last attempt at that seed, or nil
+}
+
+// Seed is host.Config.Seed.
+func (u *Uploader) Seed(ctx context.Context, req host.Seeding) error {
+	u.locked(func() {
+		l := u.loads[req.Shard]
+		l.busy = true
+		u.loads[req.Shard] = l
+	})
+	var failure *controlapi.LoadFailure
+	if req.Seed != nil {
+		failure = u.restore(ctx, req)
+	} else {
+		failure = u.recover(ctx, req)
+	}
+	u.locked(func() { u.loads[req.Shard] = load{seed: req.Seed, failure: failure} })
+	if failure == nil {
+		return nil
+	}
+	u.warn.Do(func() {
+		u.cfg.Logger.Warn("cannot load a shard from the bucket; will try again", "shard", req.Shard, "err", failure.Text)
+	})
+	if failure.Damaged { // Each attempt downloads the object again.
+		pulse.Sleep(ctx, tickEvery)
+	}
+	return errors.New(failure.Text)
+}
+
+// restore loads the manifest that a seed names.
+func (u *Uploader) restore(ctx context.Context, req host.Seeding) *controlapi.LoadFailure {
+	origin := req.Map.Restore.Origin
+	p := u.placeAt(origin.URL)
+	manifest, err := chain.New(p, req.Shard).Read(ctx, req.Seed.Manifest)
+	if err != nil {
+		return &controlapi.LoadFailure{Shard: req.Shard, Text: err.Error(), Damaged: wire.IsDamage(err)}
+	}
+	return loadManifest(p, manifest, req.Seed.Skipped, req, !origin.TakenOver)
+}
+
+// recover loads the cluster's last manifest after a loss, if that is later than the node's own log. The operator has accepted a loss,
+// but replicas must not differ, so a damaged object makes the shard wait.
+func (u *Uploader) recover(ctx context.Context, req host.Seeding) *controlapi.LoadFailure {
+	p := u.placeAt(req.Map.Bucket.URL)
+	head, err := chain.New(p, req.Shard).Head(ctx)
+	if err != nil {
+		return &controlapi.LoadFailure{Shard: req.Shard, Text: err.Error()}
+	}
+	if !isOwn(head.Manifest, req.Map) || head.Position.Compare(req.Own) <= 0 {
+		return nil
+	}
+	return loadManifest(p, head.Manifest, nil, req, false)
+}
+
+func loadManifest(p *place, manifest *chain.Manifest, skipped []string, req host.Seeding, allLocal bool) *controlapi.LoadFailure {
+	inv, err := store.DecodeInventory(manifest.Inventory)
+	if err != nil {
+		return &controlapi.LoadFailure{Shard: req.Shard, Text: fmt.Sprintf("the manifest of shard %d: %v", req.Shard, err)}
+	}
+	for _, o := range inv.Objects() {
+		if !slices.Contains(skipped, o.Name()) {
+			continue
+		}
+		if less, ok := inv.Without(o); ok {
+			inv = less
+		}
+	}
+	refs := p.learn(req.Shard, manifest.Objects)
+	err = req.Load(inv, countedObjects{p, req.Progress}, allLocal)
+	if err == nil {
+		return nil
+	}
+	failure := &controlapi.LoadFailure{Shard: req.Shard, Text: err.Error()}
+	bad, ok := errors.AsType[*store.ObjectError](err)
+	if !ok || !bad.Lasting() {
+		return failure
+	}
+	failure.Damaged = true
+	failure.Text = refs[bad.Object.Name()].Key(req.Shard) + " is damaged"
+	if errors.Is(err, fs.ErrNotExist) {
+		failure.Text = refs[bad.Object.Name()].Key(req.Shard) + " is missing"
+	}
+	if _, isFile := inv.Without(bad.Object); isFile {
+		failure.Remedy = &cluster.Seed{Manifest: manifest.Number, Skipped: append(slices.Clip(skipped), bad.Object.Name())}
+	} else if manifest.Number > 1 { // No file is of use without the state.
+		failure.Remedy = &cluster.Seed{Manifest: manifest.Number - 1, Skipped: skipped}
+	}
+	return failure
+}
+
+// countedObjects tells of the bytes that are read.
+type countedObjects struct {
+	store.Objects
+	progress func(bytes int)
+}
+
+func (c countedObjects) Open(ctx context.Context, id cluster.ShardID, o store.Object, offset, length int64) (io.ReadCloser, error) {
+	r, err := c.Objects.Open(ctx, id, o, offset, length)
+	if err != nil {
+		return nil, err
+	}
+	return countedReader{r, c.progress}, nil
+}
+
+type countedReader struct {
+	io.ReadCloser
+	progress func(bytes int)
+}
+
+func (c countedReader) Read(p []byte) (int, error) {
+	n, err := c.ReadCloser.Read(p)
+	c.progress(n)
+	return n, err
+}
+
+// loading reports the failures of the shards that still wait for their seeds.
+func (u *Uploader) loading(m *cluster.Map) (reply controlapi.Loading) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for id, l := range u.loads {
+		if l.busy {
+			reply.Busy++
+		}
+		if v := &m.Shards[id].View; l.failure != nil && v.GivesUp() && reflect.DeepEqual(v.Seed, l.seed) {
+			reply.Failures = append(reply.Failures, *l.failure)
+		}
+	}
+	slices.SortFunc(reply.Failures, func(a, b controlapi.LoadFailure) int { return cmp.Compare(a.Shard, b.Shard) })
+	return reply
+}
+
+func (u *Uploader) serveLoading(context.Context, struct{}, []byte) (controlapi.Loading, []byte, error) {
+	leading := u.host.Leading()
+	if leading.Map == nil {
+		return controlapi.Loading{}, nil, nil
+	}
+	reply := u.loading(leading.Map)
+	if leading.Map.Restore.Origin.URL != "" {
+		return reply, nil, nil
+	}
+	reply.Attempt = leading.Map.Restore.Attempt
+	for _, id := range leading.Shards {
+		sh, ticket, ok := u.host.BeginRead(id)
+		switch {
+		case !ok:
+		case !sh.IsEmpty():
+			reply.HasData = true
+			return reply, nil, nil
+		case u.host.EndRead(id, ticket):
+			reply.Empty = append(reply.Empty, id)
+		}
+	}
+	return reply, nil, nil
+}
+
+// Waits says why some shards cannot be loaded.
+func (u *Uploader) Waits() []string {
+	m := u.cfg.Control.Map()
+	if m == nil {
+		return nil
+	}
+	if failures := u.loading(m).Failures; len(failures) > 0 {
+		return []string{"some shards wait to be loaded from the bucket: " + failures[0].Text}
+	}
+	return nil
+}

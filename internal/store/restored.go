@@ -1,0 +1,18 @@
+package store
+
+// DisownHistory is for a shard that comes from another cluster, and has applied an entry of a new epoch. Its earlier positions
+// may mean something else to this cluster's caches and replicas.
+func (sh *Shard) DisownHistory() {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	sh.history.Disown()
+}
+
+// IsEmpty reports whether the shard holds nothing that a client has written.
+func (sh *Shard) IsEmpty() bool {
+	usage := sh.Usage()
+	registers, err := sh.Registers(0)
+	hasSamples := usage.Series+usage.Files+usage.Unflushed+sh.ExemplarBytes() > 0
+	hasOther := len(registers.Registers)+len(sh.Metadata("")) > 0 || !sh.Moves().IsZero()
+	return err == nil && !hasSamples && !hasOther
+}
