@@ -50,6 +50,9 @@ func (s *Shard) Equal(o *Shard) bool {
 
 func (d *Division) equal(o *Division) bool { return d == o || reflect.DeepEqual(d, o) }
 
+// Equal takes seeds that may be nil.
+func (s *Seed) Equal(o *Seed) bool { return s == o || reflect.DeepEqual(s, o) }
+
 func (v *View) equal(o *View) bool {
 	sameLead := v.Epoch == o.Epoch && v.Primary == o.Primary && v.Ballot == o.Ballot
 	sameMembers := sameList(v.InSync, o.InSync) && sameList(v.Tokens, o.Tokens) && sameList(v.Prior, o.Prior)
@@ -57,7 +60,7 @@ func (v *View) equal(o *View) bool {
 	if !sameLead || !sameMembers || !sameDrops {
 		return false
 	}
-	sameStart := v.Fresh == o.Fresh && v.LastFresh == o.LastFresh
+	sameStart := v.Fresh == o.Fresh && v.LastFresh == o.LastFresh && v.Seed.Equal(o.Seed)
 	sameLog := sameStart && v.Base == o.Base && v.Resumed == o.Resumed
 	sameTwins := sameList(v.Twins, o.Twins) && v.Parting == o.Parting
 	return sameLog && sameTwins && v.Unknown == o.Unknown

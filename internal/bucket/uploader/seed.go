@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"reflect"
 	"slices"
 
 	"harborline.example/tidemark/internal/bucket/chain"
@@ -146,7 +145,7 @@ func (u *Uploader) loading(m *cluster.Map) (reply controlapi.Loading) {
 		if l.busy {
 			reply.Busy++
 		}
-		if v := &m.Shards[id].View; l.failure != nil && v.GivesUp() && reflect.DeepEqual(v.Seed, l.seed) {
+		if v := &m.Shards[id].View; l.failure != nil && v.GivesUp() && v.Seed.Equal(l.seed) {
 			reply.Failures = append(reply.Failures, *l.failure)
 		}
 	}

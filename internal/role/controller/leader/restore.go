@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"reflect"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -63,7 +62,7 @@ func (l *Leader) reseed(m *cluster.Map, seeds map[cluster.ShardID]cluster.Seed) 
 	for id := range cluster.ShardID(len(m.Shards)) {
 		old := m.Shards[id].View.Seed
 		seed, asked := seeds[id]
-		if !asked || old == nil || reflect.DeepEqual(*old, seed) {
+		if !asked || old == nil || old.Equal(&seed) {
 			continue
 		}
 		if err := l.seed(next, id, seed, 0); err != nil {
