@@ -14,6 +14,7 @@ import (
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
 	"harborline.example/tidemark/internal/bench/fleet"
@@ -107,4 +108,38 @@ func runTeams(b *testing.B, apart bool) {
 		b.ReportMetric(sum(members, "process_resident_memory_bytes")/1e6, role+"-MB")
 	}
 	b.ReportMetric(float64(failures.Load()), "failures")
+}
+
+// BenchmarkSmallTenant logs the nodes' time for the reads of one team, alone and then beside a tenant that has all the other
+// teams' series under the same metric names. Run it with -benchtime 1x.
+func BenchmarkSmallTenant(b *testing.B) {
+	c := rig.Start(b, rig.Options{Nodes: 1, Shards: 1024, Flags: map[string][]string{"": {"--memory", "16GiB"}, "controller": {"--copies", "1"}}})
+	write := func(tenant string, team int) {
+		reply := c.Of(tenant).Send(http.MethodPost, "/api/v1/write", teamScrape(team, time.Now()), "Content-Type", "application/x-protobuf", "Content-Encoding", "snappy")
+		if reply.Code != http.StatusNoContent {
+			b.Error(reply.Body)
+		}
+	}
+	measure := func(when string) {
+		for _, path := range []string{"query?exact=true&query=sum(service_metric_0_total)", `query?exact=true&query=count({kind="1"})`, "labels"} {
+			const requests = 1000
+			before := c.At(c.Nodes[0].HTTP).Metric("process_cpu_seconds_total")
+			for range requests {
+				require.Equal(b, http.StatusOK, c.Of("small").Get("/api/v1/"+path).Code)
+			}
+			seconds := c.At(c.Nodes[0].HTTP).Metric("process_cpu_seconds_total") - before
+			b.Logf("%s: %.2f ms for %s", when, 1000*seconds/requests, path)
+		}
+	}
+	write("small", 0)
+	measure("alone")
+	for first := 1; first < *teams; first += 20 {
+		var writing sync.WaitGroup
+		for team := first; team < min(first+20, *teams); team++ {
+			writing.Go(func() { write("large", team) })
+		}
+		writing.Wait()
+	}
+	time.Sleep(10 * time.Second)
+	measure("beside")
 }

@@ -15,7 +15,7 @@ func (sh *Shard) Late(dst []labels.Labels, metric string, ms []*labels.Matcher, 
 	ms, _ = sh.divide(ms)
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	if !sh.follows(since) || metric == "" {
+	if !sh.follows(metric, since) || metric == "" {
 		return dst, math.MinInt64
 	}
 	i, known := sh.live.byName[metric]

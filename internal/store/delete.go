@@ -274,6 +274,7 @@ func (sh *Shard) applyDeletion(pos cluster.Position, b *batch.Batch, res *batch.
 	sh.mu.Unlock()
 	return sh.remove(pos, *d, r, func(newest int64) {
 		sh.fence = fence
+		sh.noteDeleter(pos, d)
 		sh.deletions = sh.deletions.with(deletion{index: pos.Index, id: d.ID, Range: segment.Range{MinT: r.MinT, MaxT: min(r.MaxT, newest)}}, sh.floor)
 		sh.deleteExemplars(d)
 		sh.tapDeletion(d)
@@ -451,8 +452,8 @@ func (sh *Shard) publishedFiles(p *published, files []*file) []*file {
 }
 
 // follows reports whether the changes since a position are on record. Those of a deletion are not. The caller holds mu.
-func (sh *Shard) follows(since cluster.Position) bool {
-	return sh.err == nil && sh.history.Holds(since) && since.Index >= sh.deletions.lastSeen()
+func (sh *Shard) follows(metric string, since cluster.Position) bool {
+	return sh.err == nil && sh.history.Holds(since) && since.Index >= sh.lastDeletionFor(metric)
 }
 
 // deletion says that an entry removed samples from a range. A replica that has missed it cannot keep its files of that range.

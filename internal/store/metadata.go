@@ -124,6 +124,11 @@ func readFamilies(r *wire.Reader) (fs families) {
 
 // Metadata returns the descriptions of one metric family, or of all if metric is "".
 func (sh *Shard) Metadata(metric string) map[string][]metadata.Metadata {
+	return sh.MetadataWhere(metric, func(string) bool { return true })
+}
+
+// MetadataWhere is Metadata for the families that a quick test accepts.
+func (sh *Shard) MetadataWhere(metric string, wanted func(name string) bool) map[string][]metadata.Metadata {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	chosen, out := sh.families, map[string][]metadata.Metadata{}
@@ -131,6 +136,9 @@ func (sh *Shard) Metadata(metric string) map[string][]metadata.Metadata {
 		chosen = families{metric: sh.families[metric]}
 	}
 	for name, list := range chosen {
+		if !wanted(name) {
+			continue
+		}
 		for _, d := range list {
 			out[name] = append(out[name], d.Metadata)
 		}

@@ -184,7 +184,7 @@ func (sh *Shard) loadStats(want Want, s Series, mint, maxt int64, buf *Samples) 
 func (sh *Shard) Oldest(metric string, since cluster.Position) (t int64, ok bool) {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	ok = sh.follows(since)
+	ok = sh.follows(metric, since)
 	if metric == "" {
 		return sh.live.writes.All().Oldest(since.Index), ok
 	}
@@ -198,7 +198,7 @@ func (sh *Shard) Oldest(metric string, since cluster.Position) (t int64, ok bool
 func (sh *Shard) Rewrites(dst []Rewrite, metric string, since cluster.Position) ([]Rewrite, bool) {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	if !sh.follows(since) {
+	if !sh.follows(metric, since) {
 		return dst, false
 	}
 	return sh.rewrites.Since(dst, metric, since.Index)

@@ -68,6 +68,7 @@ type Shard struct {
 
 	described    int64 // bytes of families, or 0 if they must be counted again
 	nameless     nameless
+	deleter      deleter
 	limboIndexes limboIndexes
 	departures   *departures
 	nextEvent    *loggedEvent

@@ -2,16 +2,17 @@ package store
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/tenant"
 )
 
 // A tenant is a part of a metric's name, so matchers alone keep tenants apart. This file only saves time: with it, a selector
-// that names no metric costs what its own tenant's series cost.
+// that names no metric costs what its own tenant's series cost, and a deletion costs other tenants no summary or cached result.
 
 func (l *liveSet) linkToTenant(m *metric) {
 	if l.byTenant == nil {
@@ -116,15 +117,44 @@ func (f *file) valuesOfTenant(label string, ms []*labels.Matcher, in segment.Ran
 	if isDefaults {
 		return f.Values(label, rest, in, visit)
 	}
-	if id == tenant.Default {
-		return f.Values(label, ms, in, visit)
-	}
-	metrics := map[string]bool{}
-	_, err = f.Values(segment.NameLabel, slices.DeleteFunc(slices.Clone(ms), notOnName), in, func(name string) { metrics[strings.Clone(name)] = true })
-	for name := range metrics {
-		if err == nil {
-			_, err = f.Values(label, append(slices.Clip(rest), &labels.Matcher{Name: segment.NameLabel, Value: name}), in, visit)
+	return f.Values(label, ms, in, visit)
+}
+
+// deleter says that one tenant has made all the deletions after some index, up to a position. It is in no file.
+type deleter struct {
+	id    tenant.ID
+	after uint64
+	upTo  cluster.Position
+}
+
+// noteDeleter comes just before a deletion is recorded. The caller holds mu.
+func (sh *Shard) noteDeleter(pos cluster.Position, d *batch.Deletion) {
+	var ids []tenant.ID
+	for _, ms := range d.Selectors {
+		id, isOfOne := tenant.Within(ms)
+		if !isOfOne {
+			return
 		}
+		ids = append(ids, id)
 	}
-	return false, err
+	if len(slices.Compact(ids)) != 1 {
+		return
+	}
+	if !sh.knowsDeleter() || sh.deleter.id != ids[0] {
+		sh.deleter = deleter{id: ids[0], after: sh.deletions.lastSeen()}
+	}
+	sh.deleter.upTo = pos
+}
+
+func (sh *Shard) knowsDeleter() bool {
+	last := sh.deletions.lastSeen()
+	return last != 0 && sh.deleter.upTo.Index == last && sh.history.Holds(sh.deleter.upTo)
+}
+
+// lastDeletionFor returns an index after which no entry has deleted samples of a metric. Metric "" means any. The caller holds mu.
+func (sh *Shard) lastDeletionFor(metric string) uint64 {
+	if metric != "" && sh.knowsDeleter() && tenant.OfMetric(metric) != sh.deleter.id {
+		return sh.deleter.after
+	}
+	return sh.deletions.lastSeen()
 }

@@ -11,6 +11,8 @@ package tenant
 import (
 	"fmt"
 	"regexp"
+	"slices"
+	"sort"
 	"strings"
 
 	"github.com/prometheus/common/model"
@@ -84,6 +86,14 @@ func (id ID) Store(lset labels.Labels) (labels.Labels, error) {
 		return lset, err
 	}
 	return withName(lset, name), nil
+}
+
+// Among returns those of some sorted stored names that can be the tenant's. For the default tenant those are all.
+func (id ID) Among(sorted []string) []string {
+	prefix := id.prefix()
+	first, _ := slices.BinarySearch(sorted, prefix)
+	sorted = sorted[first:]
+	return sorted[:sort.Search(len(sorted), func(i int) bool { return !strings.HasPrefix(sorted[i], prefix) })]
 }
 
 // Split is the inverse of StoredName.

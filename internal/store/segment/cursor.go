@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -16,13 +17,18 @@ type Cursor struct {
 	s          *Segment
 	ms         []*labels.Matcher
 	mint, maxt int64
-	at, end    int // pages
+	at, end    int      // pages
+	later      [][2]int // further ranges of pages, none of them empty
+	laterPages int
 }
 
 // Retirees returns a cursor before the first page.
 func (s *Segment) Retirees(ms []*labels.Matcher, mint, maxt int64) (Cursor, error) {
 	if name, ok := MetricOf(ms); ok {
 		return s.retireesOf(MetricHash(name), ms, mint, maxt)
+	}
+	if id, ok := tenant.Within(ms); ok && id != tenant.Default && s.labels.blocks.len() > 0 {
+		return s.retireesByName(ms, mint, maxt)
 	}
 	c, err := s.retireesBetween(Key{}, Key{math.MaxUint64, math.MaxUint64}, ms, mint, maxt)
 	if err != nil {
@@ -59,7 +65,7 @@ func (s *Segment) retireesBetween(firstPage, endPage Key, ms []*labels.Matcher, 
 		return c, nil
 	}
 	defer s.guard(debug.SetPanicOnFault(true), &err)
-	c = Cursor{s, ms, mint, maxt, s.pages.search(firstPage), s.pages.search(endPage)}
+	c = Cursor{s: s, ms: ms, mint: mint, maxt: maxt, at: s.pages.search(firstPage), end: s.pages.search(endPage)}
 	return c, s.pages.verify(min(c.at, c.end)-1, max(c.at, c.end))
 }
 
@@ -94,12 +100,13 @@ func (c *Cursor) narrow() (lives Range, err error) {
 }
 
 // Left is the most series that are still to come.
-func (c *Cursor) Left() int { return max(c.end-c.at, 0) * pageRows }
+func (c *Cursor) Left() int { return (max(c.end-c.at, 0) + c.laterPages) * pageRows }
 
 // Step reads the next page into p, of which there must be one, and calls visit if any of its series are wanted.
 func (c *Cursor) Step(p *Page, visit func()) (err error) {
 	s, i := c.s, c.at
 	c.at++
+	c.skipGap()
 	defer s.guard(debug.SetPanicOnFault(true), &err)
 	body, err := s.body(&s.pages, i)
 	if err != nil || !mayMatch(body, c.ms) {

@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/pattern"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // A selector that does not name its metrics, such as {__name__=~"api_.*"}, could be on any shard. A list of all metric names
@@ -126,10 +127,19 @@ func (list *Metrics) Guess(d cluster.Directory, selectors [][]*labels.Matcher, e
 // matching returns the names that a selector allows and that are not in except.
 func (list *Metrics) matching(ms []*labels.Matcher, except []string) (names []string, ok bool) {
 	onName := slices.DeleteFunc(slices.Clone(ms), func(m *labels.Matcher) bool { return m.Name != model.MetricNameLabel })
+	candidates, bytes := list.Names, list.bytes
+	if id, ok := tenant.Within(ms); ok {
+		candidates = id.Among(list.Names)
+		except = id.Among(except)
+		bytes = bytes * len(candidates) / max(len(list.Names), 1)
+	}
 	var work int64
 	for _, m := range onName {
+		if _, isBoundary := tenant.BoundaryOf(m); isBoundary { // It only compares a prefix.
+			continue
+		}
 		cost := pattern.OfMatcher(m)
-		work += cost.Work(len(list.Names), list.bytes)
+		work += cost.Work(len(candidates), bytes)
 		if cost.Slow() || work > maxNameWork {
 			return nil, false
 		}
@@ -137,7 +147,7 @@ func (list *Metrics) matching(ms []*labels.Matcher, except []string) (names []st
 	allows := func(name string) bool {
 		return !slices.ContainsFunc(onName, func(m *labels.Matcher) bool { return !m.Matches(name) })
 	}
-	for _, name := range list.Names {
+	for _, name := range candidates {
 		for len(except) > 0 && except[0] < name {
 			except = except[1:]
 		}

@@ -11,13 +11,13 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/batch"
-	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/exemplar"
 	"harborline.example/tidemark/internal/read/shared/fan"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/index"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // bytesPerResult is what a look-up's result takes besides its text.
@@ -212,14 +212,12 @@ func (q *query) listExemplars(req *shardapi.LookupRequest, route *routing) ([]ex
 }
 
 func (q *query) listMetadata(req *shardapi.LookupRequest, route *routing) ([]shardapi.Metadata, []shardapi.Attest, error) {
+	scope := scopeOf(req)
+	isOwn := func(metric string) bool { return scope.Has(tenant.OfMetric(metric)) }
 	all, attests, err := collect(q, asksOf(req.Shards), route, func() *job { return &job{} },
 		func(_ context.Context, dst []shardapi.Metadata, src *source, _ []store.Series) ([]shardapi.Metadata, error) {
 			bytes := 0
-			for metric, all := range src.Metadata(req.Name) {
-				allows := func(ms []*labels.Matcher) bool { return cluster.AllowsMetric(ms, metric) }
-				if !slices.ContainsFunc(selectorsOf(req), allows) {
-					continue
-				}
+			for metric, all := range src.MetadataWhere(req.Name, isOwn) {
 				for _, m := range all {
 					dst, bytes = append(dst, shardapi.Metadata{Metric: metric, Metadata: m}), bytes+bytesPerResult+len(metric)+len(m.Help)
 				}

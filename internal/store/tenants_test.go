@@ -1,0 +1,85 @@
+package store_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/tenant"
+)
+
+func ofTenant(t *testing.T, id tenant.ID, pairs ...string) labels.Labels {
+	stored, err := id.Store(labels.FromStrings(pairs...))
+	require.NoError(t, err)
+	return stored
+}
+
+func TestABoundarySelectsItsTenantsSeriesWhereverTheyAre(t *testing.T) {
+	for _, writers := range [][]tenant.ID{{tenant.Default}, {"a"}, {tenant.Default, "a", "ab"}} {
+		sh := storetest.New(t)
+		series, pods := map[tenant.ID][]labels.Labels{}, map[tenant.ID][]string{}
+		for _, id := range writers {
+			for i := range 600 {
+				pod := fmt.Sprint("p", id, i)
+				lset := ofTenant(t, id, "__name__", fmt.Sprint("m", min(i%8, 3)), "pod", pod)
+				sh.Append(lset, int64(1000+i), 1)
+				series[id] = append(series[id], lset)
+				pods[id] = append(pods[id], pod)
+			}
+		}
+		for _, age := range []func(){func() {}, sh.RetireAll, sh.Flush} {
+			age()
+			for _, id := range []tenant.ID{tenant.Default, "a", "ab"} {
+				boundary := []*labels.Matcher{id.Boundary()}
+				found, err := sh.Select(nil, boundary, 0, 5000)
+				require.NoError(t, err)
+				var got []labels.Labels
+				for _, s := range found {
+					got = append(got, sh.Labels(s))
+				}
+				require.ElementsMatch(t, series[id], got)
+				listing := store.ListValues("pod")
+				require.NoError(t, sh.List(listing, boundary, 0, 5000))
+				require.ElementsMatch(t, pods[id], listing.Sorted())
+			}
+		}
+	}
+}
+
+func TestADeletionOutdatesNoOtherTenantsResults(t *testing.T) {
+	sh := storetest.New(t)
+	tenants := []tenant.ID{tenant.Default, "a", "b"}
+	for _, id := range tenants {
+		sh.AppendAll(ofTenant(t, id, "__name__", "g"), []int64{1, 2, 3, 4}, []float64{1, 2, 3, 4})
+	}
+	remove := func(at int64, ms ...*labels.Matcher) {
+		sh.Entry((&batch.Deletion{Selectors: [][]*labels.Matcher{ms}, MinT: at, MaxT: at}).Append(nil))
+	}
+	outdated := func(since cluster.Position) (ids []tenant.ID) {
+		for _, id := range tenants {
+			metric, _ := id.StoredName("g")
+			if _, known := sh.Oldest(metric, since); !known {
+				ids = append(ids, id)
+			}
+		}
+		return ids
+	}
+	first := sh.Position()
+	remove(1, tenant.ID("a").Boundary())
+	remove(2, tenant.ID("a").Boundary())
+	require.Equal(t, []tenant.ID{"a"}, outdated(first))
+	second := sh.Position()
+	remove(1, tenant.Default.Boundary())
+	require.Equal(t, []tenant.ID{tenant.Default}, outdated(second))
+	require.Contains(t, outdated(first), tenant.ID("a"))
+	third := sh.Position()
+	remove(3)
+	remove(4, tenant.Default.Boundary())
+	require.Equal(t, tenants, outdated(third))
+}
