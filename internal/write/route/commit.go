@@ -84,9 +84,7 @@ func (r *Request) exchange() error {
 		return nil
 	}
 	r.locate()
-	r.w.pacer.submit(r, r.w.cfg.Source.Map(), r.w.cfg.Now())
-	err := <-r.done
-	r.w.pacer.leave()
+	err := r.w.pacer.exchange(r, r.w.cfg.Source.Map(), r.w.cfg.Now())
 	if errors.Is(err, errBarredTogether) {
 		err = r.exchangeAlone()
 	}

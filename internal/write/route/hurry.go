@@ -3,6 +3,8 @@ package route
 import (
 	"math"
 	"time"
+
+	"harborline.example/tidemark/internal/cluster"
 )
 
 // A sender's queue has one request in flight, so a tick of 250 ms would limit it to four requests a second. A queue that needs
@@ -31,11 +33,22 @@ func (p *pacer) halvings(r *Request, tick time.Duration, now time.Time) int {
 		return 0
 	}
 	behind -= p.lateness.usual(r.leastKey(), behind, now)
-	n := 0
-	for n < maxHalvings && behind >= behindAfter+time.Duration(n)*behindStep && (ticksPerSpan*tick>>n).Milliseconds() > span {
-		n++
+	commitTime := time.Duration(p.commitTime.Load())
+	for n := range maxHalvings {
+		needed := behind >= behindAfter+time.Duration(n)*behindStep && (ticksPerSpan*tick>>n).Milliseconds() > span
+		if !needed || tick>>n <= commitTime {
+			return n
+		}
 	}
-	return n
+	return maxHalvings
+}
+
+// noteCommitLocked takes what a request has waited beyond its tick. A tick that is shorter than the average of that is not halved.
+// It would gain the sender little, and double the frames of nodes that are slow already.
+func (p *pacer) noteCommitLocked(took time.Duration) {
+	const weight = 16
+	took = min(max(took, 0), 2*cluster.WriteTick) // so that a failover is soon forgotten
+	p.commitTime.Add((int64(took) - p.commitTime.Load()) / weight)
 }
 
 // scrapeTimes returns the time of r's newest sample, and how much later that is than the newest in r's first eighth. Older

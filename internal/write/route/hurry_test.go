@@ -49,10 +49,10 @@ func (q *queue) run(t *testing.T, d time.Duration) (worst time.Duration) {
 // amongOthers runs f while other senders keep the ticks at their full length. f gets the count of frames that came
 // between their primaries' phases.
 func amongOthers(t *testing.T, nodes int, f func(*testing.T, *atomic.Int64, *route.Writer)) {
-	amongOthersFor(t, 35*time.Second, nodes, f)
+	amongOthersFor(t, 35*time.Second, nodes, latency, f)
 }
 
-func amongOthersFor(t *testing.T, d time.Duration, nodes int, f func(*testing.T, *atomic.Int64, *route.Writer)) {
+func amongOthersFor(t *testing.T, d time.Duration, nodes int, commit func(context.Context, string) error, f func(*testing.T, *atomic.Int64, *route.Writer)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := routetest.New(nodes)
 		var offPhase atomic.Int64
@@ -61,7 +61,7 @@ func amongOthersFor(t *testing.T, d time.Duration, nodes int, f func(*testing.T,
 			if int(phase) != cluster.ID(node).WritePhase() {
 				offPhase.Add(1)
 			}
-			return latency(ctx, node)
+			return commit(ctx, node)
 		}
 		w := c.Writer(t, route.Config{})
 		var others sync.WaitGroup
@@ -108,7 +108,7 @@ func TestASlowSenderThatIsAlwaysLateKeepsToTheTick(t *testing.T) {
 }
 
 func TestAFastSenderThatIsAlwaysLateCostsNoFramesAfterItsTrial(t *testing.T) {
-	amongOthersFor(t, time.Minute, 20, func(t *testing.T, offPhase *atomic.Int64, w *route.Writer) {
+	amongOthersFor(t, time.Minute, 20, latency, func(t *testing.T, offPhase *atomic.Int64, w *route.Writer) {
 		const late = 3 * time.Minute
 		q := queue{w: w, period: 400 * time.Millisecond, next: time.Now().Add(-late), late: late}
 		q.run(t, 11*time.Second)
@@ -131,12 +131,34 @@ func TestASenderThatIsAlwaysLateGetsNoLater(t *testing.T) {
 }
 
 func TestABacklogThatFailedItsTrialGetsAnother(t *testing.T) {
-	amongOthersFor(t, 80*time.Second, 20, func(t *testing.T, _ *atomic.Int64, w *route.Writer) {
+	amongOthersFor(t, 80*time.Second, 20, latency, func(t *testing.T, _ *atomic.Int64, w *route.Writer) {
 		const backlog = 30 * time.Second
 		q := queue{w: w, period: 200 * time.Millisecond, next: time.Now().Add(-backlog), late: backlog}
 		q.run(t, 15*time.Second)
 		q.late = 0
 		q.run(t, time.Minute)
+		require.Less(t, time.Since(q.next), 3500*time.Millisecond)
+	})
+}
+
+func TestABacklogCostsSlowNodesNoMoreFrames(t *testing.T) {
+	var recovered atomic.Bool
+	commit := func(ctx context.Context, node string) error {
+		if !recovered.Load() {
+			time.Sleep(time.Second)
+		}
+		return latency(ctx, node)
+	}
+	amongOthersFor(t, 30*time.Second, 20, commit, func(t *testing.T, offPhase *atomic.Int64, w *route.Writer) {
+		q := queue{w: w, period: 267 * time.Millisecond, next: time.Now()}
+		q.run(t, 10*time.Second)
+		offPhase.Store(0)
+		q.run(t, 5*time.Second)
+		require.Zero(t, offPhase.Load())
+		require.Greater(t, time.Since(q.next), 10*time.Second)
+
+		recovered.Store(true)
+		q.run(t, 6*time.Second)
 		require.Less(t, time.Since(q.next), 3500*time.Millisecond)
 	})
 }

@@ -3,6 +3,7 @@ package route
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -33,8 +34,9 @@ const (
 // In a large cluster they then leave by phases instead. Either way, a sender that is
 // behind gets a shorter tick (hurry.go).
 type pacer struct {
-	phases   phases
-	lateness lateness
+	phases     phases
+	lateness   lateness
+	commitTime atomic.Int64 // a time.Duration; see noteCommitLocked
 
 	mu       sync.Mutex
 	waiting  []part
@@ -49,8 +51,21 @@ type pacer struct {
 	closed   bool
 }
 
-// submit queues r. The caller must receive from r.done, then call leave.
-func (p *pacer) submit(r *Request, m *cluster.Map, now time.Time) {
+// exchange queues r, and waits until its rounds have given it back.
+func (p *pacer) exchange(r *Request, m *cluster.Map, now time.Time) error {
+	began := time.Now()
+	tick := p.submit(r, m, now)
+	err := <-r.done
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	ended := time.Now()
+	p.traffic.add(-1, ended)
+	p.noteCommitLocked(ended.Sub(began) - tick)
+	return err
+}
+
+// submit queues r, and returns the tick that r has got.
+func (p *pacer) submit(r *Request, m *cluster.Map, now time.Time) time.Duration {
 	p.mu.Lock()
 	p.traffic.add(1, time.Now())
 	if r.size >= bulkRequest {
@@ -63,9 +78,12 @@ func (p *pacer) submit(r *Request, m *cluster.Map, now time.Time) {
 	if halvings > 0 {
 		r.w.metrics.hurried.Inc()
 	}
-	if !steady || !plan.large || !p.phases.submit(r, plan, halvings) {
-		p.submitWhole(r, m, p.halvings(r, maxTick, now))
+	if steady && plan.large && p.phases.submit(r, plan, halvings) {
+		return cluster.WriteTick >> halvings
 	}
+	halvings = p.halvings(r, maxTick, now)
+	p.submitWhole(r, m, halvings)
+	return maxTick >> halvings
 }
 
 func (p *pacer) submitWhole(r *Request, m *cluster.Map, halvings int) {
@@ -98,12 +116,6 @@ func (p *pacer) submitWhole(r *Request, m *cluster.Map, halvings int) {
 	} else {
 		p.timer.Reset(wait)
 	}
-}
-
-func (p *pacer) leave() {
-	p.mu.Lock()
-	p.traffic.add(-1, time.Now())
-	p.mu.Unlock()
 }
 
 func (p *pacer) expire() {
