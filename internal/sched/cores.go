@@ -155,6 +155,7 @@ func (c *Cores) countRunning(counts func(*Worker) bool) (n int) {
 func (c *Cores) patientLocked(w *Worker) bool {
 	switch q := &c.queues[w.job.class]; {
 	case c.yield == nil:
+	case w.leased: // Its turns take microseconds, and a rest after each would keep up the backlog that it is for.
 	case w.job.class == WarmUp:
 		return !c.behindLocked()
 	case w.job.class == Fresh:

@@ -18,8 +18,9 @@ const (
 	// A query goes to its home if a step of its leaves has leastDelegated values, and its whole result no more than
 	// delegatedSteps such steps. One gateway then keeps its windows and bands, and sees every refresh.
 	leastDelegated, delegatedSteps = 6000, 8
-	// A home gets so many times as long as it last took, within these bounds. Then the query is evaluated here.
-	homeSlack, leastHomeWait, mostHomeWait = 4, 400 * time.Millisecond, 2 * time.Second
+	// A home that is alive may be cut off from the nodes, so after mostHomeWait the query is evaluated here. While nodes have a
+	// backlog they are the likelier cause, and a second evaluation would only add to it.
+	mostHomeWait = 2 * time.Second
 )
 
 // worthDelegating reports whether a query with an entry, which may be nil, reads much and answers little.
@@ -42,16 +43,12 @@ func (r *run) worthDelegating(e *cache.Entry) bool {
 func (r *run) delegate(ctx context.Context, key cache.Key, old *cache.Entry) *outcome {
 	req := binary.AppendUvarint(wire.AppendString(wire.AppendBool(key.Append(nil), r.req.Rule), r.dashboard), r.p.Version)
 	req = binary.AppendVarint(binary.AppendVarint(req, r.req.Start), r.req.End)
-	began := time.Now()
-	timeout := mostHomeWait
-	if took := time.Duration(r.q.homeTook.Load()); took > 0 {
-		timeout = min(max(homeSlack*took, leastHomeWait), mostHomeWait)
-	}
-	reply := r.e.exchange.Delegate(ctx, r.m, key, req, timeout)
+	reply := r.e.exchange.Delegate(ctx, r.m, key, req, func(waited time.Duration) bool {
+		return waited < mostHomeWait || !r.e.gatherer.Calm()
+	})
 	if len(reply) == 0 {
 		return nil
 	}
-	r.q.homeTook.Store(int64(time.Since(began)))
 	in, out := wire.NewReader(reply), &outcome{q: r.q, delegated: true}
 	entry := cache.ReadEntry(in, key)
 	spent := in.String()

@@ -43,7 +43,6 @@ type query struct {
 	sizes      []atomic.Int64 // the series that each leaf last read; only for a query with joins
 	refuted    atomic.Int64   // when the data last contradicted what its mode assumes, in milliseconds
 	width      atomic.Int64   // the most steps that are expected to fit in memory; 0 until some have not
-	homeTook   atomic.Int64   // the nanoseconds in which its home last answered it
 	served     atomic.Uint64  // the nameOf the last values of its parameters that summaries of their own answered
 	noStandby  atomic.Bool    // its samples are too many for one
 	mode       split.Mode

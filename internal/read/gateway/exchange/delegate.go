@@ -13,13 +13,13 @@ import (
 var answerMethod = rpc.Method{Name: "cache.answer", Lane: rpc.Read}
 
 // Delegate has key's home pass a request to its Config.Answer, and returns the reply. It returns nil if this gateway is the home, or
-// after any trouble, or after the timeout. The caller then does the work itself.
-func (x *Exchange) Delegate(ctx context.Context, m *cluster.Map, key cache.Key, req []byte, timeout time.Duration) []byte {
+// after any trouble, or once the home has fallen silent or mayWait says no. The caller then does the work itself.
+func (x *Exchange) Delegate(ctx context.Context, m *cluster.Map, key cache.Key, req []byte, mayWait func(waited time.Duration) bool) []byte {
 	home := x.homeOf(m, key)
 	if home == nil {
 		return nil
 	}
-	reply, why := x.ask(ctx, home, answerMethod, wire.AppendBytes(x.header(), req), timeout)
+	reply, why := x.ask(ctx, home, answerMethod, wire.AppendBytes(x.header(), req), mayWait)
 	if len(reply) > 0 {
 		why = "answered"
 	}

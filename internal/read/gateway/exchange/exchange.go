@@ -22,7 +22,6 @@ import (
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/gateway/cache"
 	"harborline.example/tidemark/internal/rpc"
-	"harborline.example/tidemark/internal/sched"
 )
 
 const (
@@ -108,7 +107,7 @@ func (x *Exchange) Fetch(ctx context.Context, m *cluster.Map, key cache.Key, wan
 	if home == nil {
 		return own
 	}
-	reply, result := x.ask(ctx, home, fetchMethod, fetchRequest{key, want, lacks}.append(x.header()), x.cfg.Timeout)
+	reply, result := x.ask(ctx, home, fetchMethod, fetchRequest{key, want, lacks}.append(x.header()), nil)
 	defer func() { x.fetches.WithLabelValues(result).Inc() }()
 	if len(reply) == 0 {
 		return own
@@ -121,39 +120,6 @@ func (x *Exchange) Fetch(ctx context.Context, m *cluster.Map, key cache.Key, wan
 	}
 	result = "found"
 	return e.ReadBy(x.cfg.Now())
-}
-
-// ask returns a home's reply. If that is empty, the second result says why.
-func (x *Exchange) ask(ctx context.Context, home *peer, method rpc.Method, req []byte, timeout time.Duration) (_ []byte, why string) {
-	type result struct {
-		reply []byte
-		err   error
-	}
-	done, offered := make(chan result, 1), make(chan int, 1)
-	cancel := x.cfg.Pool.Start(home.addr, method, req, func(o rpc.Offer) {
-		o.Fetch(sched.Rank{})
-		offered <- o.Size
-	}, func(reply []byte, err error) { done <- result{reply, err} })
-	defer cancel()
-	late := time.NewTimer(max(timeout, x.cfg.Timeout))
-	defer late.Stop()
-	for {
-		select {
-		case size := <-offered:
-			late.Reset(x.cfg.Timeout + time.Duration(min(size, maxEntry))*timePerByte)
-		case r := <-done:
-			if r.err != nil {
-				home.fence()
-				return nil, "failed"
-			}
-			return r.reply, "none"
-		case <-late.C:
-			home.fence()
-			return nil, "late"
-		case <-ctx.Done():
-			return nil, "late"
-		}
-	}
 }
 
 // Leaving returns the bytes of the copies that are on their way home.

@@ -109,3 +109,50 @@ func FuzzRequests(f *testing.F) {
 		}
 	})
 }
+
+// workingPool takes a while over a query, and answers probes at once until it dies.
+type workingPool struct {
+	takes time.Duration
+	dies  time.Time
+}
+
+func (p workingPool) Call(ctx context.Context, _ string, _ rpc.Method, _ []byte) ([]byte, error) {
+	if !time.Now().Before(p.dies) {
+		<-ctx.Done()
+	}
+	return nil, ctx.Err()
+}
+
+func (p workingPool) Start(_ string, _ rpc.Method, _ []byte, _ func(rpc.Offer), done func([]byte, error)) func() {
+	t := time.AfterFunc(p.takes, func() { done([]byte("answer"), nil) })
+	return func() { t.Stop() }
+}
+
+func TestAHomeIsWaitedForOnlyWhileItIsAlive(t *testing.T) {
+	const takes, noticed = 10 * time.Second, (silentTimeouts + 2) * DefaultTimeout
+	for name, c := range map[string]struct {
+		lives, mayWait, waited time.Duration
+		reply                  string
+		staysHome              bool
+	}{
+		"slow":              {lives: time.Hour, mayWait: time.Hour, waited: takes, reply: "answer", staysHome: true},
+		"too slow":          {lives: time.Hour, mayWait: time.Second, waited: time.Second, staysHome: true},
+		"dead":              {mayWait: time.Hour},
+		"dead after a time": {lives: 3 * time.Second, mayWait: time.Hour, waited: 3 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(callTimeout)
+			began, m := time.Now(), gateways(2)
+			x := newExchange("gateway-0", workingPool{takes, began.Add(c.lives)})
+			key := keyOf(0)
+			for i := 1; x.IsHome(m, key); i++ {
+				key = keyOf(i)
+			}
+			reply := x.Delegate(t.Context(), m, key, nil, func(waited time.Duration) bool { return waited < c.mayWait })
+			require.Equal(t, c.reply, string(reply), name)
+			require.GreaterOrEqual(t, time.Since(began), c.waited, name)
+			require.LessOrEqual(t, time.Since(began), c.waited+noticed, name)
+			require.Equal(t, c.staysHome, !x.IsHome(m, key), name)
+		})
+	}
+}

@@ -28,9 +28,17 @@ type peer struct {
 	addr string
 	hash uint64
 
-	fenced  atomic.Bool
-	mu      sync.Mutex
-	probeAt time.Time
+	fenced     atomic.Bool
+	mu         sync.Mutex
+	heardAt    time.Time // its last reply of any kind
+	probeAt    time.Time // when the next probe is due, while it is fenced
+	probeBegan time.Time // zero unless a probe is under way
+}
+
+func (p *peer) hear() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.heardAt = time.Now()
 }
 
 func (p *peer) fence() {
@@ -49,11 +57,17 @@ func (x *Exchange) usable(p *peer) bool {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if now := time.Now(); now.After(p.probeAt) {
-		p.probeAt = now.Add(callTimeout + probeGap)
-		go x.probe(p)
+	if time.Now().After(p.probeAt) {
+		x.startProbeLocked(p)
 	}
 	return false
+}
+
+func (x *Exchange) startProbeLocked(p *peer) {
+	if p.probeBegan.IsZero() {
+		p.probeBegan = time.Now()
+		go x.probe(p)
+	}
 }
 
 func (x *Exchange) probe(p *peer) {
@@ -64,7 +78,14 @@ func (x *Exchange) probe(p *peer) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.probeAt = time.Now().Add(probeGap)
-	p.fenced.Store(err != nil || time.Since(began) > x.cfg.Timeout/2)
+	p.probeBegan = time.Time{}
+	if err != nil {
+		return
+	}
+	p.heardAt = time.Now()
+	if time.Since(began) <= x.cfg.Timeout/2 {
+		p.fenced.Store(false)
+	}
 }
 
 // IsHome reports whether this gateway is the home of key.
