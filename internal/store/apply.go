@@ -60,6 +60,7 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 	sh.news.add(sh.history.Last.Index, pos, b.News)
 	sh.history.Add(pos)
 	sh.arrivals.now = time.Now().UnixMilli()
+	sh.expireTails(sh.arrivals.now)
 	if !b.Legacy && sh.legacyPairs {
 		sh.endLegacyPairs()
 	}

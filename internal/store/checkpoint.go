@@ -27,6 +27,7 @@ type capture struct {
 	retirees  []*retiree
 	unflushed int64
 	lists     *captureLists
+	demand    tailDemand
 }
 
 // captureLists is the memory of a capture's two lists of series, which the next can use again.
@@ -133,6 +134,7 @@ func (sh *Shard) capture() (*capture, error) {
 		c.written = append(c.written, written{key: key})
 	}
 	c.snapshot = sh.snapshot(lists.saved)
+	c.demand = sh.takeTailDemand()
 	if c.empty() {
 		sh.arena.Thaw()
 	}
@@ -147,6 +149,7 @@ func (c *capture) empty() bool { return c.unflushed == 0 && len(c.retirees) == 0
 
 // release swaps what c captured for the file that now holds it.
 func (sh *Shard) release(c *capture, f *file) {
+	tails := c.demand.tails(c.frozen)
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	f.after = sh.published.position.Index
@@ -157,6 +160,7 @@ func (sh *Shard) release(c *capture, f *file) {
 	sh.frozen = nil
 	sh.unflushed -= c.unflushed
 	sh.arena.Thaw()
+	sh.keepTails(tails)
 	for key := range c.extras {
 		if slot, ok := sh.live.find(key); ok {
 			sh.reviewExtra(slot)

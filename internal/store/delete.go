@@ -348,6 +348,7 @@ func (sh *Shard) swapIn(pos cluster.Position, d *batch.Deletion, r *segment.Remo
 	sh.mu.Lock()
 	sh.history.Add(pos)
 	sh.files = files
+	sh.arena.SetTails(nil)
 	sh.generation = sh.generation + 1
 	record(newest)
 	for slot, span := range spans {

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -63,8 +64,9 @@ type identity struct {
 type metric struct {
 	index.Metric // in order of birth
 	name         string
-	ofTenant     *metric // the next in liveSet.byTenant
-	typed        bool    // its series may differ in name, type or unit
+	ofTenant     *metric      // the next in liveSet.byTenant
+	typed        bool         // its series may differ in name, type or unit
+	windowed     atomic.Int64 // see noteWindows: milliseconds, summed over its series, since the last checkpoint
 }
 
 // liveSet holds the live series by slot, key and metric. A new series takes the lowest free slot, so that refs follow

@@ -65,6 +65,7 @@ type Shard struct {
 	limbo      map[uint32]map[segment.Key]*retiree // by Key.Metric
 	files      []*file                             // oldest first; replaced, never changed
 	published  published
+	tailsUntil int64 // by this machine's clock
 
 	described    int64 // bytes of families, or 0 if they must be counted again
 	nameless     nameless

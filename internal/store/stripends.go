@@ -29,10 +29,14 @@ func (sh *Shard) EachEnds(e *Ends, strips, next []Strip, windows []Window, settl
 	if sh.err != nil || in.MinT < sh.floor {
 		return
 	}
-	if first.Tail == 0 && !sh.seemInMemory(strips, first.After) {
-		return
+	if first.Tail == 0 {
+		sh.noteWindows(strips, windows)
+		if !sh.seemInMemory(strips, first.After) {
+			return
+		}
 	}
-	sh.prefetchStrips(strips, in)
+	sh.prefetchStrips(strips, in, first.Tail == 0)
+	var older Ends
 	for i := range strips {
 		if i < len(next) {
 			var room [head.StripLines]uintptr
@@ -49,8 +53,7 @@ func (sh *Shard) EachEnds(e *Ends, strips, next []Strip, windows []Window, settl
 		settled[i] = strip != 0
 		for k := 0; k < len(windows) && settled[i]; k++ {
 			for rest := s.Mask; rest != 0 && settled[i]; {
-				t, lanes := sh.arena.Current(strip, rest)
-				tried := t.Ends(e, &windows[k], lanes)
+				tried := sh.arena.Ends(e, &older, &windows[k], strip, rest)
 				if e.Lanes != tried && windows[k].Tail == 1 {
 					tried = sh.newestEnds(e, &windows[k], strip, tried)
 				}
@@ -64,7 +67,7 @@ func (sh *Shard) EachEnds(e *Ends, strips, next []Strip, windows []Window, settl
 	}
 }
 
-// seemInMemory guesses from three strips whether the samples since the last checkpoint reach back to a time. A shard's tables
+// seemInMemory guesses from three strips whether the samples in memory reach back to a time. A shard's tables
 // mostly begin together, and a wrong guess costs only time. The caller holds mu.
 func (sh *Shard) seemInMemory(strips []Strip, time int64) bool {
 	if len(strips) <= 3 {
@@ -75,7 +78,7 @@ func (sh *Shard) seemInMemory(strips []Strip, time int64) bool {
 		if s.Mask&sh.arena.Live(s.ID) == 0 || s.Mask&sh.arena.Odd(s.ID.Number) != 0 {
 			return true // Its table tells nothing.
 		}
-		if t, _ := sh.arena.Current(s.ID.Number, s.Mask); t.Len() > 0 && t.Time(0) <= time {
+		if sh.arena.ReachesBackTo(s.ID.Number, s.Mask, time) {
 			return true
 		}
 	}

@@ -50,7 +50,7 @@ func (sh *Shard) takeView(r *StripReader, strips []Strip, in Range) error {
 	r.views = slices.Grow(r.views[:0], len(strips))[:len(strips)]
 	r.tables = r.tables[:0]
 	r.unsought = r.unsought[:0]
-	sh.prefetchStrips(strips, in)
+	sh.prefetchStrips(strips, in, false)
 	for i := range strips {
 		v := &r.views[i]
 		v.id = StripID{}
@@ -67,11 +67,14 @@ func (sh *Shard) takeView(r *StripReader, strips []Strip, in Range) error {
 }
 
 // prefetchStrips asks for the first and the last row in range of some strips. The caller holds mu.
-func (sh *Shard) prefetchStrips(strips []Strip, in Range) {
-	var room [head.StripLines * MaxEndsStrips]uintptr
+func (sh *Shard) prefetchStrips(strips []Strip, in Range, withTails bool) {
+	var room [(head.StripLines + 1) * MaxEndsStrips]uintptr
 	lines := room[:0]
 	for i := range strips {
 		lines = sh.arena.AppendStripLines(lines, strips[i].ID.Number)
+		if withTails {
+			lines = sh.arena.AppendTailLines(lines, strips[i].ID.Number)
+		}
 	}
 	lane.Prefetch(lines)
 	from := in.MinT
@@ -79,7 +82,11 @@ func (sh *Shard) prefetchStrips(strips []Strip, in Range) {
 		from = in.From
 	}
 	for i := range strips {
-		lane.Prefetch(sh.arena.AppendRowLines(room[:0], strips[i].ID.Number, from, in.MaxT))
+		lines = sh.arena.AppendRowLines(room[:0], strips[i].ID.Number, from, in.MaxT)
+		if withTails {
+			lines = sh.arena.AppendTailRowLines(lines, strips[i].ID.Number, from, in.MaxT)
+		}
+		lane.Prefetch(lines)
 	}
 }
 

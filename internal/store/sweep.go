@@ -128,6 +128,7 @@ func (sh *Shard) awaitsSender(slot uint32) bool {
 func (sh *Shard) upkeep(u *batch.Upkeep) {
 	if u.Rewind {
 		sh.floor = u.Floor
+		sh.arena.SetTails(nil) // The files may have lost some of those samples.
 	}
 	sh.floor = max(sh.floor, u.Floor)
 	sh.nameless.indexes = nil

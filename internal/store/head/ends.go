@@ -23,6 +23,11 @@ type Ends struct {
 // Ends finds the ends of a window for the lowest of some lanes, and for the others that have the same rows in it. It returns all
 // those lanes. e.Lanes is the ones that it has settled: the others may have an older sample, a hole, a stale marker or a fall.
 func (t *Table) Ends(e *Ends, w *Window, lanes lane.Mask) (tried lane.Mask) {
+	return t.ends(e, w, lanes, 1)
+}
+
+// ends is Ends for lanes that must have so many rows before the window: 0 if the caller knows their older samples.
+func (t *Table) ends(e *Ends, w *Window, lanes lane.Mask, rowsBefore int) (tried lane.Mask) {
 	e.Lanes = 0
 	until := t.After(w.Until)
 	_, end := t.Span(lanes.First())
@@ -33,7 +38,7 @@ func (t *Table) Ends(e *Ends, w *Window, lanes lane.Mask) (tried lane.Mask) {
 	reaches := from
 	if w.Tail == 0 || to < w.Tail || t.Time(from) <= w.After {
 		from = min(t.After(w.After), to)
-		reaches = from - 1
+		reaches = from - rowsBefore
 	}
 	fellBy := t.Len() // the last row at which a lane may have fallen
 	if w.Rises && from < to {

@@ -46,6 +46,7 @@ type Arena struct {
 	strips
 	current generation
 	frozen  *Frozen
+	tails   *Tails
 	moved   map[Place]*Table // the frozen samples of series that have got a new place since
 }
 
@@ -282,6 +283,7 @@ func (a *Arena) Freeze() *Frozen {
 	}
 	a.frozen = &Frozen{a.current, a.dead()}
 	a.current = generation{}
+	a.tails = nil
 	return a.frozen
 }
 

@@ -21,10 +21,13 @@ func (a *Arena) AppendStripLines(lines []uintptr, strip uint32) []uintptr {
 
 // AppendRowLines appends the addresses of the tracks of a strip's first table, and of its rows about two times.
 func (a *Arena) AppendRowLines(lines []uintptr, strip uint32, from, until int64) []uintptr {
-	if int(strip) >= len(a.current.tables) || a.current.tables[strip].rows == 0 {
+	return a.firstTable(strip).appendRowLines(lines, from, until)
+}
+
+func (t *Table) appendRowLines(lines []uintptr, from, until int64) []uintptr {
+	if t.rows == 0 {
 		return lines
 	}
-	t := &a.current.tables[strip]
 	lines = t.appendLines(lines, 0, int(t.start))
 	first, last := t.Guess(from), t.Guess(until)
 	if first < last {
