@@ -49,7 +49,7 @@ func (t *term) widen(ctx context.Context, req controlapi.Widen, _ []byte) (move 
 		return move, nil, err
 	}
 	var fleet *policy.Fleet
-	t.do(func(l *leader.Leader, now time.Time) { fleet, err = l.ClaimWidening(now) })
+	t.do(func(l *leader.Leader, now time.Time) { fleet, err = l.ClaimWidening(now, req.Metric) })
 	if err != nil {
 		return move, nil, err
 	}
@@ -60,7 +60,10 @@ func (t *term) widen(ctx context.Context, req controlapi.Widen, _ []byte) (move 
 // startMove ends the leader's claim.
 func (t *term) startMove(ctx context.Context, fleet *policy.Fleet, need policy.Need) (_ controlapi.MetricMove, err error) {
 	var begun *controlapi.MetricMove
-	defer func() { t.do(func(l *leader.Leader, now time.Time) { l.Widened(now, need.Metric, begun, err) }) }()
+	var copies policy.Copies
+	defer func() {
+		t.do(func(l *leader.Leader, now time.Time) { l.Widened(now, need.Metric, begun, copies, err) })
+	}()
 	census, err := t.takeCensus(ctx, fleet.Map, need.Metric)
 	if err != nil {
 		return controlapi.MetricMove{}, err
@@ -77,6 +80,7 @@ func (t *term) startMove(ctx context.Context, fleet *policy.Fleet, need policy.N
 	if err == nil && !on {
 		return move, fault.Refused("the shards of %q are in another move, or have just ended one; try again in a few seconds", need.Metric)
 	}
+	copies = policy.CopiesOf(plan.Move.To, census)
 	begun = &move // also after an error, since the entry may commit all the same
 	if err == nil {
 		t.metrics.widenings.Inc()

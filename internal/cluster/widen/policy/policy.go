@@ -8,7 +8,7 @@
 //  2. The caller asks the metric's shards for a Census of its sources.
 //  3. Propose finds the shape that asks the fewest shards and leaves no large part, and shards with room for its cells.
 //
-// A Pacer lets one move run at a time, and backs off from a metric whose move has failed.
+// A Pacer lets a few moves run at a time, and backs off from a metric whose move has failed.
 package policy
 
 import (
@@ -53,6 +53,19 @@ type Fleet struct {
 	Parts      []Part  // the largest and hottest of all nodes
 	Efforts    map[cluster.ID]cluster.Effort
 	Capacities map[cluster.ID]cluster.Capacity
+	Arriving   []Copies // of the moves under way
+}
+
+// Copies is what one move brings to its targets.
+type Copies struct {
+	Targets []cluster.ShardID
+	Each    cluster.Size // on average
+}
+
+// CopiesOf returns those of a metric that has this census.
+func CopiesOf(to *cluster.Grid, census Census) Copies {
+	cells := int64(len(to.Shards))
+	return Copies{to.Shards, cluster.Size{Series: census.Series() / cells, Bytes: census.Bytes / cells}}
 }
 
 // A Need is a metric that should move, and how large its cells should be.
@@ -72,8 +85,8 @@ func Ordered(f *Fleet, metric string, cells int) Need {
 	return Need{Metric: metric, Why: "an operator asked for it", cellSeries: f.cellSeries(), cells: cells, ordered: true}
 }
 
-// nodes returns how many nodes will hold shards.
-func (f *Fleet) nodes() (count int) {
+// Nodes returns how many nodes will hold shards.
+func (f *Fleet) Nodes() (count int) {
 	for _, mb := range f.Map.Members {
 		if mb.Role == cluster.Node && mb.State == cluster.Up {
 			count++
@@ -88,7 +101,7 @@ func (f *Fleet) nodeSeries() int64 {
 	for _, series := range f.Loads {
 		total += series
 	}
-	return total * int64(f.Map.Copies) / int64(max(f.nodes(), 1))
+	return total * int64(f.Map.Copies) / int64(max(f.Nodes(), 1))
 }
 
 func (f *Fleet) cellSeries() int64 {
@@ -105,7 +118,7 @@ func (f *Fleet) medianCPU() (int64, bool) {
 			behind++
 		}
 	}
-	if 2*len(all) <= f.nodes() || 3*behind > len(all) {
+	if 2*len(all) <= f.Nodes() || 3*behind > len(all) {
 		return 0, false
 	}
 	slices.Sort(all)
@@ -139,7 +152,7 @@ func (f *Fleet) parts() []Part {
 
 // Outgrown returns the metrics that are too large or too hot for their shards, the worst first.
 func Outgrown(f *Fleet) []Need {
-	if f.nodes() <= f.Map.Copies || len(f.Loads) != len(f.Map.Shards) { // Every node holds everything, or too little is known.
+	if f.Nodes() <= f.Map.Copies || len(f.Loads) != len(f.Map.Shards) { // Every node holds everything, or too little is known.
 		return nil
 	}
 	nodeSeries := f.nodeSeries()
@@ -154,7 +167,7 @@ func Outgrown(f *Fleet) []Need {
 	for _, p := range f.parts() {
 		onHeavyNode := slices.ContainsFunc(f.Map.Shards[p.Shard].Replicas, func(id cluster.ID) bool { return heavy[id] })
 		consider(sizeNeed(p, nodeSeries, onHeavyNode))
-		hasRoomToCool := 100*f.Map.Directory().SpreadOf(p.Metric) < gainPercent*min(f.nodes(), mostHotCells)
+		hasRoomToCool := 100*f.Map.Directory().SpreadOf(p.Metric) < gainPercent*min(f.Nodes(), mostHotCells)
 		if knowsCPU && hasRoomToCool {
 			consider(heatNeed(p, medianCPU))
 		}

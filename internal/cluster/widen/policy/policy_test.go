@@ -3,6 +3,7 @@ package policy_test
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -169,7 +170,7 @@ func TestACensusKeepsEverySeriesAndItsLargestSources(t *testing.T) {
 func nextAt(p *policy.Pacer, from time.Duration, d cluster.Directory, needs ...policy.Need) (time.Duration, string) {
 	for now := from; ; now += time.Second {
 		p.Observe(now, d)
-		if need, ok := p.Next(now, needs); ok {
+		if need, ok := p.Next(now, needs, 24); ok {
 			return now, need.Metric
 		}
 	}
@@ -185,7 +186,7 @@ func TestThePacerRunsOneMoveAtATimeAndBacksOff(t *testing.T) {
 		now += time.Second
 		p.Began(now, "a", 1)
 		p.Observe(now, d)
-		_, ok := p.Next(now, []policy.Need{a, b})
+		_, ok := p.Next(now, []policy.Need{a, b}, 24)
 		require.False(t, ok)
 	}
 	ended := now
@@ -209,4 +210,93 @@ func TestThePacerRunsOneMoveAtATimeAndBacksOff(t *testing.T) {
 	next, _ := nextAt(&p, now, d, a)
 	require.Empty(t, p.Failure("a"))
 	require.InDelta(t, 10*time.Minute, next-now, float64(time.Minute), "the averages of CPU need time")
+}
+
+func TestALargeFleetMovesSeveralMetricsAtOnce(t *testing.T) {
+	var needs []policy.Need
+	for i := range 30 {
+		needs = append(needs, policy.Need{Metric: fmt.Sprint("m", i)})
+	}
+	movingAfterAMinute := func(nodes int, inherited ...string) int {
+		var p policy.Pacer
+		for now := time.Second; now < time.Minute; now += time.Second {
+			for _, metric := range append(p.Moving(), inherited...) {
+				p.Began(now, metric, 1)
+			}
+			p.Observe(now, cluster.NewDirectory(placement.Default()))
+			if need, ok := p.Next(now, needs, nodes); ok {
+				require.NotContains(t, p.Moving(), need.Metric)
+				p.Planned(now, need.Metric, 1, policy.Copies{})
+			}
+		}
+		return len(p.Moving())
+	}
+	require.Equal(t, 1, movingAfterAMinute(6))
+	require.Equal(t, 4, movingAfterAMinute(100))
+	require.Equal(t, 12, movingAfterAMinute(1000))
+	require.Equal(t, 1, movingAfterAMinute(1000, "of the last leader"))
+}
+
+func TestMovesAtOnceDoNotCountOnTheSameRoom(t *testing.T) {
+	w := newWorld(t, placement.Default(), 48)
+	w.maxSeries = 100_000
+	var metrics []string
+	for i := range 12 {
+		metrics = append(metrics, fmt.Sprint("m", i))
+		w.addSource(metrics[i], "state", "exporter", 80_000, 0)
+	}
+	f := w.fleet()
+	arriving := map[cluster.ID]int64{}
+	for _, metric := range metrics {
+		plan, err := policy.Propose(f, policy.Ordered(f, metric, 8), w.census(metric))
+		if err != nil {
+			require.ErrorContains(t, err, "nodes with room")
+			continue
+		}
+		copies := policy.CopiesOf(plan.Move.To, w.census(metric))
+		f.Arriving = append(f.Arriving, copies)
+		for _, shard := range copies.Targets {
+			for _, node := range w.m.Shards[shard].Replicas {
+				arriving[node] += copies.Each.Series
+				require.LessOrEqual(t, arriving[node], w.maxSeries*60/100)
+			}
+		}
+	}
+	require.Greater(t, len(f.Arriving), 1)
+	require.Less(t, len(f.Arriving), len(metrics))
+}
+
+func TestOnlyLastingHeatWidensAMetric(t *testing.T) {
+	w := newWorld(t, placement.Default(), 100)
+	w.addFleet(100_000, 0)
+	f := w.fleet()
+	f.Loads[0] += 100_000_000 // so that the metric is small among the rest
+	f.Efforts = map[cluster.ID]cluster.Effort{}
+	for id := range w.m.Members {
+		f.Efforts[id] = cluster.Effort{CPU: 100_000}
+	}
+	widensAfter := func(burst time.Duration, medians, mediansAfter float64) (time.Duration, bool) {
+		var p policy.Pacer
+		average := 0.0 // as the nodes keep it
+		for now := time.Second; now < 20*time.Minute; now += time.Second {
+			if now > burst {
+				medians = mediansAfter
+			}
+			average += (medians*100_000 - average) * (1 - math.Exp(-1.0/120))
+			f.Parts = []policy.Part{{Metric: "m0", Shard: w.m.ShardsFor(cluster.Whole("m0"))[0], Series: 12_000, CPU: int64(average)}}
+			if _, ok := p.Next(now, policy.Outgrown(f), f.Nodes()); ok {
+				return now, true
+			}
+		}
+		return 0, false
+	}
+	for _, medians := range []float64{10, 100, 1000} {
+		_, widens := widensAfter(2*time.Minute, medians, 1)
+		require.False(t, widens)
+		after, widens := widensAfter(time.Hour, medians, 1)
+		require.True(t, widens)
+		require.Less(t, after, 4*time.Minute)
+		_, widens = widensAfter(time.Minute, medians, 6)
+		require.True(t, widens, "what is left after the burst is still too hot")
+	}
 }

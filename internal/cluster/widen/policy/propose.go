@@ -49,7 +49,7 @@ func Propose(f *Fleet, need Need, census Census) (widen.Entry, error) {
 	case need.ordered:
 		cellSeries = min(cellSeries, int64(ceilDiv(total, 2*int64(len(sources)))))
 	case need.Hot: // More cells than nodes would share the same cores.
-		most = min(most, f.nodes(), mostHotCells)
+		most = min(most, f.Nodes(), mostHotCells)
 	}
 	d := designFor(need.Metric, census.Sources, cellSeries, most)
 	if need.cells > 0 {
@@ -94,6 +94,7 @@ func (f *Fleet) isRunaway(series int64) bool {
 type placer struct {
 	*Fleet
 	free           []cluster.ShardID
+	arriving       []cluster.Size // by shard
 	nodes          map[cluster.ID]*holder
 	bytesPerSeries float64
 }
@@ -117,6 +118,13 @@ func newHolder(c cluster.Capacity) *holder {
 
 func newPlacer(f *Fleet, sources []cluster.ShardID, census Census) *placer {
 	p := &placer{Fleet: f, nodes: map[cluster.ID]*holder{}, bytesPerSeries: float64(census.Bytes) / float64(census.Series())}
+	// The nodes' reports may have some of these already. To count those twice only sends a cell elsewhere.
+	p.arriving = make([]cluster.Size, len(f.Map.Shards))
+	for _, c := range f.Arriving {
+		for _, id := range c.Targets {
+			p.arriving[id] = p.arriving[id].Plus(c.Each)
+		}
+	}
 	for i := range f.Map.Shards {
 		id, shard := cluster.ShardID(i), &f.Map.Shards[i]
 		isSource := slices.Contains(sources, id)
@@ -128,7 +136,9 @@ func newPlacer(f *Fleet, sources []cluster.ShardID, census Census) *placer {
 			if p.nodes[node] == nil {
 				p.nodes[node] = newHolder(f.Capacities[node])
 			}
-			p.nodes[node].load += load
+			n := p.nodes[node]
+			n.load += load + p.arriving[i].Series
+			n.held = n.held.Plus(p.arriving[i])
 		}
 		if !isSource && isSettled(f.Map, shard) {
 			p.free = append(p.free, id)
@@ -175,7 +185,7 @@ func (p *placer) best(size cluster.Size) int {
 	best, bestCost := -1, int64(0)
 	for i, id := range p.free {
 		replicas := p.Map.Shards[id].Replicas
-		cost, hasRoom := int64(len(replicas))*p.Loads[id], true
+		cost, hasRoom := int64(len(replicas))*(p.Loads[id]+p.arriving[id].Series), true
 		for _, node := range replicas {
 			n := p.nodes[node]
 			cost += n.load + n.cells

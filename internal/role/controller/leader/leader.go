@@ -95,6 +95,7 @@ type Effects struct {
 func New(cfg Config, now time.Time, state *feed.State, clock time.Duration, commits map[cluster.ShardID]cluster.Position) *Leader {
 	l := &Leader{cfg: cfg, state: feed.Empty(), began: now, clock: clock, lastRound: now, awake: now, lastFloor: now, sessions: map[cluster.ID]*session{}}
 	l.knocks = map[cluster.ID]knock{}
+	l.widening.started = map[string]controlapi.MetricMove{}
 	l.commits.note(commits)
 	l.Committed(state)
 	return l

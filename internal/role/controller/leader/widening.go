@@ -17,8 +17,8 @@ import (
 type widening struct {
 	heard    []*cluster.Grid // and not yet in the map
 	pacer    policy.Pacer
-	started  *controlapi.MetricMove // the last that this term has started or heard of
-	claimed  bool                   // the caller is about to start one
+	started  map[string]controlapi.MetricMove // by metric: the last that this term has started or heard of
+	claimed  bool                             // the caller is about to start one
 	outgrown []policy.Need
 }
 
@@ -52,9 +52,9 @@ func (l *Leader) metricMoves(now time.Time) (moves []controlapi.MetricMove) {
 // followMoves tells the pacer what the nodes report.
 func (l *Leader) followMoves(now time.Time) {
 	w := &l.widening
-	if moves := l.metricMoves(now); len(moves) > 0 {
-		w.started = &moves[0]
-		w.pacer.Began(l.Clock(now), moves[0].Metric, moves[0].Generation)
+	for _, move := range l.metricMoves(now) {
+		w.started[move.Metric] = move
+		w.pacer.Began(l.Clock(now), move.Metric, move.Generation)
 	}
 	w.pacer.Observe(l.Clock(now), l.state.Map.Directory())
 }
@@ -65,7 +65,8 @@ func (l *Leader) wideningFleet(now time.Time) *policy.Fleet {
 	if m == nil || l.loads == nil || !l.hearing.settled || now.Sub(l.began) <= loadsKnownAfter {
 		return nil
 	}
-	f := &policy.Fleet{Map: m, Efforts: map[cluster.ID]cluster.Effort{}, Capacities: l.capacities()}
+	l.followMoves(now)
+	f := &policy.Fleet{Map: m, Efforts: map[cluster.ID]cluster.Effort{}, Capacities: l.capacities(), Arriving: l.widening.pacer.Arriving()}
 	for _, series := range l.loads {
 		f.Loads = append(f.Loads, max(series, 0))
 	}
@@ -89,9 +90,8 @@ func (l *Leader) ReviewMetrics(now time.Time) (*policy.Fleet, policy.Need, bool)
 	if f == nil {
 		return nil, policy.Need{}, false
 	}
-	l.followMoves(now)
 	w.outgrown = policy.Outgrown(f)
-	need, due := w.pacer.Next(l.Clock(now), w.outgrown)
+	need, due := w.pacer.Next(l.Clock(now), w.outgrown, f.Nodes())
 	if !due || !l.cfg.AutoWiden || w.claimed {
 		return nil, policy.Need{}, false
 	}
@@ -100,17 +100,19 @@ func (l *Leader) ReviewMetrics(now time.Time) (*policy.Fleet, policy.Need, bool)
 }
 
 // ClaimWidening is ReviewMetrics for an operator's command. Without an error, the caller must call Widened.
-func (l *Leader) ClaimWidening(now time.Time) (*policy.Fleet, error) {
+func (l *Leader) ClaimWidening(now time.Time, metric string) (*policy.Fleet, error) {
 	w := &l.widening
 	f := l.wideningFleet(now)
 	if f == nil {
 		return nil, fault.Refused("the controller has yet to hear from the nodes; try again in a few seconds")
 	}
-	l.followMoves(now)
-	metric, busy := w.pacer.Busy(l.Clock(now))
+	moving := w.pacer.Moving()
+	busy := !w.pacer.Allows(metric, f.Nodes())
 	switch {
-	case metric != "":
-		return nil, fault.Refused("%q is being widened, and one metric moves at a time; try again when that is done", metric)
+	case slices.Contains(moving, metric):
+		return nil, fault.Refused("%q is being widened already; try again when that is done", metric)
+	case busy && len(moving) > 0:
+		return nil, fault.Refused("%q is being widened, and no further metric can move meanwhile; try again when that is done", moving[0])
 	case busy, w.claimed:
 		return nil, fault.Refused("another metric's move is about to begin, or has just ended; try again in a few seconds")
 	}
@@ -119,12 +121,12 @@ func (l *Leader) ClaimWidening(now time.Time) (*policy.Fleet, error) {
 }
 
 // Widened ends a claim, with the move that may have begun, or else with why none has.
-func (l *Leader) Widened(now time.Time, metric string, move *controlapi.MetricMove, err error) {
+func (l *Leader) Widened(now time.Time, metric string, move *controlapi.MetricMove, copies policy.Copies, err error) {
 	w := &l.widening
 	w.claimed = false
 	if move != nil {
-		w.started = move
-		w.pacer.Began(l.Clock(now), metric, move.Generation)
+		w.started[metric] = *move
+		w.pacer.Planned(l.Clock(now), metric, move.Generation, copies)
 	} else if fault.KindOf(err) != fault.KindInvalid || slices.ContainsFunc(w.outgrown, func(n policy.Need) bool { return n.Metric == metric }) {
 		w.pacer.Failed(l.Clock(now), metric, err.Error())
 	}
@@ -137,7 +139,7 @@ func (l *Leader) MoveOf(now time.Time, metric string) (controlapi.MetricMove, er
 			return move, nil
 		}
 	}
-	if moving, _ := l.widening.pacer.Busy(l.Clock(now)); moving == metric {
+	if slices.Contains(l.widening.pacer.Moving(), metric) {
 		return controlapi.MetricMove{}, fault.Refused("the move of %q has only just begun or ended; try again in a second", metric)
 	}
 	return controlapi.MetricMove{}, fault.Invalid("%q is not being widened", metric)
@@ -147,9 +149,12 @@ func (l *Leader) describeWidening(now time.Time, st *controlapi.Widening) {
 	w := &l.widening
 	st.Automatic = l.cfg.AutoWiden
 	st.Moves = l.metricMoves(now)
-	if metric, _ := w.pacer.Busy(l.Clock(now)); metric != "" && len(st.Moves) == 0 { // The reports may lag.
-		if g := l.state.Map.Directory().GridOf(metric); g == nil || g.Version.Generation < w.started.Generation {
-			st.Moves = append(st.Moves, *w.started)
+	for _, metric := range w.pacer.Moving() { // The reports may lag.
+		reported := slices.ContainsFunc(st.Moves, func(move controlapi.MetricMove) bool { return move.Metric == metric })
+		g := l.state.Map.Directory().GridOf(metric)
+		switched := g != nil && g.Version.Generation >= w.started[metric].Generation
+		if !reported && !switched {
+			st.Moves = append(st.Moves, w.started[metric])
 		}
 	}
 	for _, need := range w.outgrown {
