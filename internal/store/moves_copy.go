@@ -17,8 +17,11 @@ import (
 )
 
 const (
-	// partBytes of Loads, for all targets together, take their nodes some milliseconds to apply.
-	partBytes = 512 << 10
+	// A part has a Load for each target, and each Load costs messages and fsyncs. So a part goes on until one Load takes its
+	// shard some milliseconds to apply, or all together would hold up the nodes of a small cluster. Both are in plain bytes.
+	loadBytes, partBytes = 256 << 10, 4 << 20
+	// plainFloatBytes is what a packed float counts as.
+	plainFloatBytes = 4
 
 	// History is copied in slices of time, so that a target's files each cover a short span, as the source's do. Every slice
 	// repeats the series' labels, and a failure repeats the slice. So one has about sliceSamples, within these lengths.
@@ -128,15 +131,13 @@ func (s *Slice) copyWritten(c *copier) error {
 	if !s.tapped {
 		return c.copySelected(s.metric, segment.Range{MinT: min(s.oldest, passed), MaxT: passed})
 	}
-	for _, p := range s.written {
-		for key, touched := range p.series {
-			if touched.MinT > passed {
-				continue
-			}
-			in := segment.Range{MinT: touched.MinT, MaxT: min(touched.MaxT, passed)}
-			if err := c.copySeries(ID{key: key}.With(touched.lset), in, false); err != nil {
-				return err
-			}
+	for _, touched := range inKeyOrder(s.written) {
+		if touched.MinT > passed {
+			continue
+		}
+		in := segment.Range{MinT: touched.MinT, MaxT: min(touched.MaxT, passed)}
+		if err := c.copySeries(ID{key: touched.key}.With(touched.lset), in, false); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -170,13 +171,23 @@ type copier struct {
 	part      func([][]byte) error
 	withState bool // the slice reaches the present, so live series bring their state
 	size      int  // of the builders, about
+	isFull    bool // the part should end
 	samples   Samples
 }
 
 // loadBuilder builds the Samples of one Load.
 type loadBuilder struct {
 	batch.Builder
+	packer floatPacker
 	fields []byte // that follow the entry
+	size   int
+}
+
+// grow counts what has been added to a builder.
+func (c *copier) grow(b *loadBuilder, bytes int) {
+	b.size += bytes
+	c.size += bytes
+	c.isFull = c.isFull || b.size >= loadBytes || c.size >= partBytes
 }
 
 // take returns what the builders have, and empties them.
@@ -186,17 +197,22 @@ func (c *copier) take() [][]byte {
 		if b.Size() > 0 {
 			all[i] = loadEntry.AppendLarge(nil, b.Size(), b.Append)
 		}
+		all[i] = loadRecords.AppendBytes(all[i], b.packer.records)
+		all[i] = loadIndex.AppendBytes(all[i], b.packer.index)
 		all[i] = append(all[i], b.fields...)
 		b.Reset()
+		b.packer.reset()
 		b.fields = b.fields[:0]
+		b.size = 0
 	}
 	c.size = 0
+	c.isFull = false
 	return all
 }
 
 // flushIfFull ends a part, after which no provisional ref holds.
 func (c *copier) flushIfFull() error {
-	if c.size < partBytes {
+	if !c.isFull {
 		return nil
 	}
 	return c.part(c.take())
@@ -258,13 +274,20 @@ func (c *copier) copyStream(b *loadBuilder, stream Series, lset labels.Labels, i
 	define := func() {
 		if ref == batch.NoRef {
 			ref = b.Define(lset)
-			c.size += int(lset.ByteSize())
+			c.grow(b, int(lset.ByteSize()))
 		}
 	}
 	load := Loader(func(mint, maxt int64, dst *Samples) error { return c.sh.Load(stream, mint, maxt, dst) })
 	err := load.InSlices(in.MinT, in.MaxT, &c.samples, func(samples *Samples) error {
+		fitsOneLoad := len(samples.T)*plainFloatBytes <= loadBytes
+		if len(samples.H) == 0 && len(samples.T) >= leastPacked && fitsOneLoad {
+			define()
+			b.packer.add(ref, samples)
+			c.grow(b, len(samples.T)*plainFloatBytes)
+			return nil
+		}
 		for i, t := range samples.T {
-			if c.size >= partBytes {
+			if c.isFull {
 				ref = batch.NoRef
 				if err := c.flushIfFull(); err != nil {
 					return err
@@ -277,7 +300,7 @@ func (c *copier) copyStream(b *loadBuilder, stream Series, lset labels.Labels, i
 			} else {
 				b.Float(ref, t, samples.V[i])
 			}
-			c.size += b.Size() - before
+			c.grow(b, b.Size()-before)
 		}
 		return nil
 	})
@@ -292,7 +315,7 @@ func (c *copier) copyStream(b *loadBuilder, stream Series, lset labels.Labels, i
 		moved.define = int(ref.Slot())
 		before := len(b.fields)
 		b.fields = loadSeries.Append(b.fields, moved.append)
-		c.size += len(b.fields) - before
+		c.grow(b, len(b.fields)-before)
 	}
 	return c.flushIfFull()
 }
@@ -339,7 +362,7 @@ func (c *copier) copyExemplars(s exemplar.Series) error {
 	}
 	before := b.Size()
 	b.Exemplars(s)
-	c.size += b.Size() - before
+	c.grow(b, b.Size()-before)
 	return c.flushIfFull()
 }
 

@@ -19,6 +19,8 @@ const (
 	loadEntry    wire.Field = 1 // of package batch, with defines, samples and exemplars
 	loadSeries   wire.Field = 2 // repeated
 	loadSuspects wire.Field = 3
+	loadRecords  wire.Field = 4 // of packedFloats
+	loadIndex    wire.Field = 5
 )
 
 // movedSeries is what moves with a series or a stream besides its samples.
@@ -91,6 +93,7 @@ type load struct {
 	entry    []byte
 	series   []movedSeries
 	suspects suspect.Table
+	packed   packedFloats
 }
 
 func decodeLoad(data []byte) (l load, _ error) {
@@ -101,6 +104,10 @@ func decodeLoad(data []byte) (l load, _ error) {
 			l.entry = r.Rest()
 		case loadSeries:
 			l.series = append(l.series, readMovedSeries(r))
+		case loadRecords:
+			l.packed.records = r.Rest()
+		case loadIndex:
+			l.packed.index = r.Rest()
 		case loadSuspects:
 			l.suspects = suspect.ReadTable(r)
 		default:
@@ -108,6 +115,14 @@ func decodeLoad(data []byte) (l load, _ error) {
 		}
 	}
 	return l, r.Done()
+}
+
+// decodeEntry gives the entry with all of its samples, packed or not.
+func (l load) decodeEntry(b *batch.Batch) error {
+	if err := b.Decode(l.entry); err != nil {
+		return err
+	}
+	return l.packed.unpack(b)
 }
 
 // NewInLoad returns the weight of the series that the Samples of a widen.Load would add to the live ones.
@@ -138,7 +153,7 @@ func (sh *Shard) storeLoad(samples []byte, outer *batch.Batch) bool {
 	x := sh.store.scratch.Get().(*scratch)
 	defer sh.store.scratch.Put(x)
 	b, res := &x.batch, &x.result
-	if b.Decode(l.entry) != nil || !holdsOnly(b, outer.Step.Metric) {
+	if l.decodeEntry(b) != nil || !holdsOnly(b, outer.Step.Metric) {
 		return false
 	}
 	b.Stamped = outer.Stamped

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -36,7 +38,18 @@ type period struct {
 // touchedSeries has been offered samples within a range, in any of its streams.
 type touchedSeries struct {
 	segment.Range
+	key  segment.Key
 	lset labels.Labels
+}
+
+// inKeyOrder lists the series of some periods with siblings together, and a series' older samples first. The source then reads
+// each tile while it is in the cache, and a target fills one strip at a time.
+func inKeyOrder(periods []*period) (all []*touchedSeries) {
+	for _, p := range periods {
+		all = slices.AppendSeq(all, maps.Values(p.series))
+	}
+	slices.SortFunc(all, func(a, b *touchedSeries) int { return cmp.Or(a.key.Compare(b.key), cmp.Compare(a.MinT, b.MinT)) })
+	return all
 }
 
 // cutTap ends the open period of a metric's tap, which it starts if there is none. It returns the periods since an index, and
@@ -103,7 +116,7 @@ func (t *tap) note(sh *Shard, ref batch.Ref, at int64) {
 	if touched := t.open().series[key]; touched != nil {
 		touched.Range = hull(touched.Range, instant)
 	} else if sh.live.Value(slot, segment.NameLabel) == t.metric {
-		t.open().series[key] = &touchedSeries{instant, sh.live.labels(slot)}
+		t.open().series[key] = &touchedSeries{instant, key, sh.live.labels(slot)}
 	}
 }
 

@@ -133,7 +133,7 @@ func decodeSamples(b *batch.Batch, entry []byte) bool {
 		return true
 	}
 	l, err := decodeLoad(b.Step.Samples)
-	return err == nil && b.Decode(l.entry) == nil
+	return err == nil && l.decodeEntry(b) == nil
 }
 
 // oldSamples returns by series the times in a batch that are before the horizon, or may be so when it is applied.

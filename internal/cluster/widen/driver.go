@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// FreezeTimeout is how long a source holds up writes before it asks the coordinator to cancel.
-	FreezeTimeout = time.Second
+	// FreezeTimeout is how long a source holds up writes before it asks the coordinator to cancel. That throws the
+	// whole copy away, so it is several times what a switch should take.
+	FreezeTimeout = 3 * time.Second
 	// InquireEvery is how often a target asks whether its move is still on. A Rollback can be lost, or overtake a Begin.
 	InquireEvery = 10 * time.Second
 )

@@ -69,15 +69,16 @@ type moveProgress struct {
 	caughtUpIn             map[cluster.ShardID]time.Duration // by source: how long its last copy of recent writes took
 }
 
-// quickCopy is a fraction of widen.FreezeTimeout.
-const quickCopy = 100 * time.Millisecond
+// Writes wait for about as long as the copy before the freeze took. That is at best quickCopy, and never over slowCopy.
+const quickCopy, slowCopy = 100 * time.Millisecond, widen.FreezeTimeout / 6
 
 // needsAnotherCopy notes how long a source has taken to copy its recent writes. The last copy has what was written meanwhile,
-// so writes are not frozen while copies are slow and still getting quicker.
+// so writes are not frozen while copies are too slow, or still getting quicker.
 func (p *moveProgress) needsAnotherCopy(source cluster.ShardID, took time.Duration) bool {
 	before, known := p.caughtUpIn[source]
 	p.caughtUpIn[source] = took
-	return took > quickCopy && (!known || took < before*9/10)
+	isGaining := !known || took < before*9/10
+	return took > slowCopy || (took > quickCopy && isGaining)
 }
 
 func (h *Host) runMoves() {

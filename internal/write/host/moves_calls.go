@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	// loadMethod is batch.WriteMethod for the Loads that no write waits for.
+	// loadMethod is batch.WriteMethod for history and other large Loads.
 	loadMethod = rpc.Method{Name: "move.load", Lane: rpc.Bulk}
 	// sliceMethod carries a widen.CopyRequest to a source's primary, and returns a widen.CopyReply.
 	sliceMethod = rpc.Method{Name: "move.copy", Lane: rpc.Write}

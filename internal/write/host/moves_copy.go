@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/fault"
@@ -113,12 +115,17 @@ func (c *metricCopy) copySlice() error {
 		cells = append(cells, p.Cell)
 	}
 	isHistory := from.Before != widen.EndOfTime
+	var sending errgroup.Group // One part commits while the next is read.
 	samples, err := slice.Copy(load.To, grid.Shape, cells, func(samples [][]byte) error {
+		if err := sending.Wait(); err != nil {
+			return err
+		}
 		part := from
 		part.Part = max(rand.Uint64(), 1)
-		return c.send(samples, part, isHistory)
+		sending.Go(func() error { return c.send(samples, part, isHistory) })
+		return nil
 	})
-	if err != nil {
+	if err := cmp.Or(sending.Wait(), err); err != nil {
 		return err
 	}
 	return c.send(samples, load.To, isHistory)
@@ -144,8 +151,10 @@ func (c *metricCopy) send(samples [][]byte, to widen.Cursor, isHistory bool) err
 		return errUncommitted
 	}
 	method := batch.WriteMethod
-	if isHistory {
+	if isHistory || to.Part != 0 { // Senders' writes must not queue behind megabytes.
 		method = loadMethod
+	}
+	if isHistory {
 		if err := c.pace(size); err != nil {
 			return err
 		}

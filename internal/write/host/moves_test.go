@@ -56,10 +56,12 @@ func TestManySeriesAreShedAfterADelayAndInTurns(t *testing.T) {
 	require.Equal(t, sheds, m.dueSheds(sheds, fewSeries, shedDelay+time.Second))
 }
 
-func TestCopiesAreRepeatedWhileTheyAreSlowAndGetQuicker(t *testing.T) {
+func TestCopiesAreRepeatedWhileTheyAreSlowOrGetQuicker(t *testing.T) {
 	p := moveProgress{caughtUpIn: map[cluster.ShardID]time.Duration{}}
 	require.True(t, p.needsAnotherCopy(1, 8*time.Second))
 	require.False(t, p.needsAnotherCopy(2, quickCopy))
 	require.True(t, p.needsAnotherCopy(1, 3*time.Second))
-	require.False(t, p.needsAnotherCopy(1, 3*time.Second))
+	require.True(t, p.needsAnotherCopy(1, 3*time.Second), "a freeze would time out, and the whole copy be lost")
+	require.True(t, p.needsAnotherCopy(1, slowCopy))
+	require.False(t, p.needsAnotherCopy(1, slowCopy))
 }
