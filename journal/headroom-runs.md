@@ -11,3 +11,52 @@ Tiles, whole sources and widening have only run on one machine, with at most 48 
 3. Does widening, which buys balance with frames, pay at this size?
 
 One machine cannot say: ten times the queries took 168 cores. The smallest cluster that can is 100 machines of two cores for the nodes, with eight gateways and eight generators.
+
+## The first run: 55827b88, seed 6113
+
+It took 159 core-hours. Timed parts were short, since the aim was to find bottlenecks. I lost four minutes to a start time that the generators missed by 3 s:
+four new gateways needed 12 s for their first scrape of 12 million series.
+
+| | panel p50; p99, ms | ad hoc p99 | write p99 | failed | cores: nodes + gateways + controllers |
+|---|---|---|---|---|---|
+| no writes and no queries, with the plan of full load | | | | | 2.7 + 0.1 + 0.2 |
+| ingest alone, 20 s | | | | | 8.4 + 1.9 + 0.1 |
+| full load, widening off, 70 s | 11.8; 58 | 112 | 364 | 0 | 11.8 + 2.9 + 0.2 |
+| full load, widening on and **still copying**, 100 s | 12.0; 51 | 132 | 816 | 0 | 31.5 + 3.2 + 0.3 |
+| ten times, widening off, the 70 s before a fault | 13 to 19; mostly refused | refused | 950 to 2,600 | 1.5% | 66 + 14.5 + 0.4 |
+| the same while a zone is down for 30 s, and for 50 s after | 37 to 88; refused | refused | senders 45 s behind | 4 to 15% | up to 117 + 16 |
+
+None of the 335 checked answers differed. The first load of history, 11 billion samples, took 122 s, and 143 s with widening. The fullest node had 16% of its series limit.
+
+### Widening never ended
+
+The largest metric began to move from 16 shards to 77 within half a minute. It copied for five and a half minutes on about 25 cores, was cancelled, and began again.
+The log does not say why. The two warnings a millisecond apart fit a source whose freeze had lasted its second, and no other cause was logged.
+
+| what the profile and the code showed | change |
+|---|---|
+| A part had 512 KiB for all targets together, and the source waited for it to commit. With 77 targets that is 7 kB for each Load, and 100,000 more packets a second. | A part ends when one Load is full, or at 4 MiB. The next is read while it commits. |
+| History was being loaded behind the cursor, so nearly everything went through the tap, in the order of a Go map. Targets grew each strip one lane at a time. | The tap's series go in key order. |
+| Freeze began once the catch-ups had stopped getting quicker, however slow they were. | It also needs one under 500 ms, and times out after 3 s. |
+| Samples went as plain entries, at a pace that fell to 11 MB/s. | Runs of floats go as packed records. |
+
+Locally, 300,000 series with an hour of history, on six nodes of a crowded machine, one run each:
+
+| seconds of copying | 4 to 10 shards | 10 to 77 |
+|---|---|---|
+| before | 6.5 | 6.1 |
+| larger parts, read ahead and in key order | 17.4 | 13.1 |
+| and packed | 7.6 | 2.1 |
+
+**Larger parts alone were slower.** My reading is that on six nodes they lengthen the log's appends, which the pace takes for harm to writes. The last row also has other people's smaller entries, and a load of 60 to 80.
+
+### Ten times: seven machines were saturated, and the mean was 56%
+
+The tunnels took about 45 cores beside the nodes' 66. The saturated machines each had two or more nodes with a shard of 140,000 to 200,000 series. Those shards had got their eight holders,
+but each new reader had to warm its summaries first. On one such node, warm-up had taken 75 s of turns and established queries 5.
+
+**On those nodes the scheduler had stopped scheduling.** One counted 2,700 s in turns within about 200 s of load, on two cores. A turn of over 10 ms let another worker begin, in case it waited for a disk.
+On a starved machine every turn is that slow, and each further worker slows the rest. So nothing queued by class, the node reported no backlog, gateways did not steer away from it, and writes waited behind a dozen workers.
+A further worker now needs a core that is really idle.
+
+The plan grew by its limit of 5,000 changes a version for about three minutes.
