@@ -3,6 +3,7 @@ package plan
 import (
 	"crypto/sha256"
 	"fmt"
+	"iter"
 	"slices"
 
 	"harborline.example/tidemark/internal/plan/leaf"
@@ -164,17 +165,32 @@ func readChange(r *wire.Reader) (c Change) {
 
 // Encode returns the whole version.
 func (p *Plan) Encode() []byte {
-	b := planVersion.AppendUint(nil, p.Version)
-	b = planHash.AppendBytes(b, p.hash[:])
-	b = planNextID.AppendUint(b, uint64(p.NextID))
-	b = planPolicy.Append(b, p.Policy.append)
-	b = planHistory.AppendBytes(b, wire.EncodeJSON(p.History))
-	for _, pg := range p.pages {
-		for _, rec := range pg.records() {
-			b = planSummary.Append(b, rec.appendFields)
-		}
+	b := make([]byte, 0, p.unpackedSize())
+	for piece := range p.Pieces() {
+		b = append(b, piece...)
 	}
-	return append(b, p.unknown...)
+	return b
+}
+
+// Pieces yields what Encode returns, a page at a time. Each piece overwrites the last.
+func (p *Plan) Pieces() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		b := planVersion.AppendUint(nil, p.Version)
+		b = planHash.AppendBytes(b, p.hash[:])
+		b = planNextID.AppendUint(b, uint64(p.NextID))
+		b = planPolicy.Append(b, p.Policy.append)
+		b = planHistory.AppendBytes(b, wire.EncodeJSON(p.History))
+		for _, pg := range p.pages {
+			for _, rec := range pg.records() {
+				b = planSummary.Append(b, rec.appendFields)
+			}
+			if !yield(b) {
+				return
+			}
+			b = b[:0]
+		}
+		yield(append(b, p.unknown...))
+	}
 }
 
 // Decode reads what Plan.Encode wrote, in any release.

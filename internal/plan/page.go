@@ -180,6 +180,22 @@ func (pg *page) open() []*Summary {
 	return *pg.opened.Load()
 }
 
+// PackedSize returns the bytes of the compressed definitions.
+func (p *Plan) PackedSize() (bytes int) {
+	for _, pg := range p.pages {
+		bytes += len(pg.defs.packed)
+	}
+	return bytes
+}
+
+func (p *Plan) unpackedSize() (bytes int) {
+	for _, pg := range p.pages {
+		size, _ := s2.DecodedLen(pg.defs.packed) // pack wrote it
+		bytes += size
+	}
+	return bytes
+}
+
 // locate returns the page of a summary, and its place there.
 func locate(pages []*page, id ID) (n, i int, ok bool) {
 	n, _ = slices.BinarySearchFunc(pages, id, func(pg *page, id ID) int { return cmp.Compare(pg.ids[len(pg.ids)-1], id) })

@@ -88,6 +88,11 @@ func (f Field) AppendLarge(b []byte, sizeHint int, appendValue func([]byte) []by
 	return setLength(appendValue(b), lengthAt, valueAt)
 }
 
+// AppendStart begins a field whose value, of just so many bytes, the caller writes next.
+func (f Field) AppendStart(b []byte, size int) []byte {
+	return binary.AppendUvarint(f.appendTag(b, protowire.BytesType), uint64(size))
+}
+
 // setLength writes the length of b[valueAt:] at lengthAt. It moves the value if the length does not just fill the room between them.
 func setLength(b []byte, lengthAt, valueAt int) []byte {
 	size := len(b) - valueAt

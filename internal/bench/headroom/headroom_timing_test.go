@@ -28,7 +28,7 @@ var (
 	seed         = flag.Uint64("seed", 1, "of the dashboards")
 	nodeCount    = flag.Int("nodes", 1000, "nodes")
 	gatewayCount = flag.Int("gateways", 16, "gateways")
-	panelCount   = flag.Int("panels", 200_000, "panels with different leaves")
+	panelCount   = flag.Int("panels", 250_000, "panels with different leaves; some share a summary")
 	opening      = flag.Duration("opening", time.Minute, "the time within which they open")
 	adHoc        = flag.Int("ad-hoc", 467, "shapes a second that never repeat")
 	budgetMiB    = flag.Int64("budget", 512, "each node's MiB for summaries")
@@ -232,11 +232,11 @@ func BenchmarkOpening(b *testing.B) {
 	t.watch("idle", 10*time.Second)
 	go keepAsking(b.Context(), t.gateways, panels, *opening)
 	leader := t.watch("opening", *length)
+	t.reportWaits(panels)
 	if *afterKill > 0 {
 		require.NoError(b, leader.Process.Kill())
 		t.children = slices.DeleteFunc(t.children, func(c *child) bool { return c == leader })
 		t.watch("failover", *afterKill)
 	}
 	t.watch("afterwards", 30*time.Second)
-	t.reportWaits(panels)
 }

@@ -20,7 +20,7 @@ import (
 	"harborline.example/tidemark/internal/read/shared/split"
 )
 
-// refresh gives 200,000 panels 400,000 queries a minute.
+// refresh gives 250,000 panels 500,000 queries a minute.
 const refresh = 30 * time.Second
 
 // A panel is a leaf of one of the benchmark's dashboards, over the last hour.

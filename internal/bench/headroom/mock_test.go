@@ -190,8 +190,12 @@ func (m *mock) keepReporting(ctx context.Context) {
 				return
 			}
 		}
-		if len(question) == 0 || answered {
-			time.Sleep(time.Second - rand.N(time.Second/8))
+		switch {
+		case len(question) > 0 && !answered:
+		case len(question) > 0, header.Full, m.demand != nil:
+			time.Sleep(time.Second)
+		default:
+			time.Sleep(m.fleet.Map().TelemetryEvery())
 		}
 	}
 }

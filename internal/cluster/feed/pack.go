@@ -1,7 +1,9 @@
 package feed
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"math"
 	"sync"
 
@@ -42,18 +44,40 @@ func (p *Packer) Plan(s *State, have uint64) []byte {
 	if p.packed[have] != nil {
 		return p.packed[have]
 	}
-	u := s.Plans.Since(have)
 	if have == NoPlan {
-		u = s.Plans.Whole()
+		p.packed[have] = (&State{Plans: s.Plans}).PackWhole()
+	} else {
+		p.packed[have] = Pack(Update{Plan: s.Plans.Since(have)}.Encode())
 	}
-	p.packed[have] = Pack(Update{Plan: u}.Encode())
 	return p.packed[have]
 }
 
 // Pack compresses an encoded update.
-func Pack(update []byte) []byte {
-	z, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20)) // the options are valid
-	return z.EncodeAll(update, nil)
+func Pack(update []byte) []byte { return newPacker(nil).EncodeAll(update, nil) }
+
+func newPacker(to io.Writer) *zstd.Encoder {
+	z, _ := zstd.NewWriter(to, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20)) // the options are valid
+	return z
+}
+
+// PackWhole is Pack of the encoding of s.Whole. It never holds the encoded plan, which is many times what a node otherwise spends on a plan.
+func (s *State) PackWhole() []byte {
+	var start []byte
+	if s.Map != nil {
+		start = Update{Maps: [][]byte{s.whole()}}.Encode()
+	}
+	size := 0
+	for piece := range s.Plan().Pieces() {
+		size += len(piece)
+	}
+	var packed bytes.Buffer // No write to it fails.
+	z := newPacker(&packed)
+	_, _ = z.Write(wholePlanField.AppendStart(start, size))
+	for piece := range s.Plan().Pieces() {
+		_, _ = z.Write(piece)
+	}
+	_ = z.Close()
+	return packed.Bytes()
 }
 
 // Unpack returns the encoded update that Pack compressed.

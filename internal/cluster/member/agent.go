@@ -47,7 +47,7 @@ type Config struct {
 
 // Hooks supply what rides on the heartbeat. Each may be nil. They are called from one goroutine, and should be quick.
 type Hooks struct {
-	// Telemetry goes to the planner once a second, in a message and from a goroutine of its own. full is set if the leader lacks
+	// Telemetry goes to the planner every second or few, in a message and from a goroutine of its own. full is set if the leader lacks
 	// an earlier report, as a new one does. question is the planner's reply to the last report.
 	Telemetry func(full bool, question []byte) []byte
 	// Loads returns the live series of the shards that this node leads.

@@ -171,7 +171,8 @@ func (d *disk) save(last, next record) error {
 // fullness is the share of its limits that the log has reached with r.
 func (d *disk) fullness(r record) float64 {
 	versions := float64(r.state.Plan().Version) - float64(d.basePlan)
-	return max(float64(d.logBytes)/float64(2*max(d.baseBytes, minLogBytes)), versions/maxLogPlans) / d.share
+	base := max(d.baseBytes, r.state.Plan().PackedSize(), minLogBytes) // To fold a log of mostly additions would gain nothing.
+	return max(float64(d.logBytes)/float64(2*base), versions/maxLogPlans) / d.share
 }
 
 // wantsFolding reports whether a quiet moment should be used for rebase, so that no save has to wait for one.
@@ -179,7 +180,7 @@ func (d *disk) wantsFolding(saved record) bool { return d.log != nil && d.fullne
 
 func (d *disk) rebase(r record) error {
 	d.close()
-	base := r.entry(r.state.Whole())
+	base := r.base()
 	if err := wire.WriteFile(d.basePath, baseMagic, baseVersion, base); err != nil {
 		return err
 	}

@@ -34,6 +34,18 @@ func (r record) entry(u feed.Update) []byte {
 	if packed {
 		update = feed.Pack(update)
 	}
+	return r.entryWith(update, packed)
+}
+
+// base returns the entry that makes r from nothing.
+func (r record) base() []byte {
+	if r.state.Plan().PackedSize() > feed.PackAbove {
+		return r.entryWith(r.state.PackWhole(), true)
+	}
+	return r.entry(r.state.Whole())
+}
+
+func (r record) entryWith(update []byte, packed bool) []byte {
 	b := entryFacts.AppendBytes(nil, wire.EncodeJSON(r.facts))
 	b = entryAnchor.AppendBytes(b, wire.EncodeJSON(r.anchor))
 	b = entryMapVersion.AppendUint(b, r.state.Map.Stamp().Version)

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/pulse"
 )
@@ -12,8 +13,8 @@ import (
 // telemetryTimeout is how long the planner may take over a report before it is sent again.
 const telemetryTimeout = 10 * time.Second
 
-// keepReporting sends the planner a report each second, and an answer to each question at once. One report is under way
-// at a time, so a busy planner slows the reports down, and loses none. Heartbeats never wait for any of this.
+// keepReporting sends the planner a report each second, or less often from a node of a large fleet, and an answer to each question
+// at once. One report is under way at a time, so a busy planner slows the reports down, and loses none. Heartbeats never wait for any of this.
 func (a *Agent) keepReporting() {
 	var (
 		header   controlapi.Telemetry
@@ -34,8 +35,12 @@ func (a *Agent) keepReporting() {
 		if len(question) > 0 && !answered {
 			continue
 		}
+		wait := pulse.Until(controlapi.BeatInterval)
+		if a.cfg.Self.Role == cluster.Node && !reply.WantFull && len(question) == 0 {
+			wait += a.Map().TelemetryEvery() - controlapi.BeatInterval
+		}
 		// Members find a new leader all at once, but each has its own phase, so they do not stay in step.
-		if !pulse.Sleep(a.ctx, pulse.Until(controlapi.BeatInterval)) {
+		if !pulse.Sleep(a.ctx, wait) {
 			return
 		}
 	}

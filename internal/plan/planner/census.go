@@ -14,10 +14,12 @@ import (
 // it asks every node about a few thousand summaries, and replaces their tallies with the sums of the answers.
 // So the work and the memory that holdings cost are bounded by the size of a census, whatever happens in the fleet.
 const (
-	// A census asks about at most censusSummaries, which have about censusHoldings at most.
+	// A census asks about at most censusSummaries, which have about censusHoldings at most. Both are for each second
+	// between two reports of a node.
 	censusSummaries, censusHoldings = 8192, 400_000
-	// censusEvery is the least time between two beginnings. A census that gets no answer for censusTimeout ends without the silent nodes.
-	censusEvery, censusTimeout = time.Second, 3 * time.Second
+	// censusEvery is the least time between two beginnings. A census ends without the silent nodes once its next answer is
+	// censusTimeout overdue.
+	censusEvery, censusTimeout = time.Second, 2 * time.Second
 	// recountAfter is the age at which a tally is renewed although no node has named a change.
 	recountAfter = time.Minute
 	// recountShare is the part of a census that is for warm summaries. It bounds what a settled plan costs.
@@ -63,7 +65,7 @@ func (c *census) add(s *plan.Summary, u *usage) {
 
 // filled returns how much of a census' size is taken, where 1 is all.
 func (c *census) filled() float64 {
-	return max(float64(len(c.counts))/censusSummaries, float64(c.holdings)/censusHoldings)
+	return max(float64(len(c.counts))/censusSummaries, float64(c.holdings)/censusHoldings) / c.fleet.TelemetryEvery().Seconds()
 }
 
 // enter takes a node's answer. The caller must give no node's twice.
@@ -139,7 +141,7 @@ func (t *censusTaker) close(now time.Time) {
 // advanceCensusLocked ends a census that is overdue, and begins the next if any summary needs one.
 func (pl *Planner) advanceCensusLocked(now time.Time, p *plan.Plan, f plan.Fleet) {
 	t := &pl.census
-	if t.open != nil && now.Sub(t.heard) >= censusTimeout {
+	if t.open != nil && now.Sub(t.heard) >= f.Map.TelemetryEvery()+censusTimeout {
 		// Silence is no news, so a summary of which nobody has spoken keeps its tally.
 		maps.DeleteFunc(t.open.counts, func(_ plan.ID, n *count) bool { return n.nodes == 0 })
 		t.close(now)
@@ -178,7 +180,8 @@ func (pl *Planner) advanceCensusLocked(now time.Time, p *plan.Plan, f plan.Fleet
 func (pl *Planner) fillCensusLocked(c *census, upTo float64, p *plan.Plan, below *plan.ID, wanted func(*usage) bool) {
 	all := p.All()
 	first := placeOf(p, *below)
-	for step := 1; step <= min(len(all), censusScan) && c.filled() < upTo; step++ {
+	scan := min(len(all), censusScan*int(c.fleet.TelemetryEvery()/time.Second))
+	for step := 1; step <= scan && c.filled() < upTo; step++ {
 		s := all[(first-step+len(all))%len(all)]
 		if u := pl.usageOf(s.ID, pl.census.began); wanted(u) {
 			c.add(s, u)

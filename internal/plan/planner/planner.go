@@ -210,7 +210,7 @@ func (pl *Planner) noteStallLocked(now time.Time) {
 		pl.listenUntil = now.Add(listenFor)
 		pl.backlog = backlog{}
 	}
-	if now.Sub(pl.asked) > censusTimeout/2 { // Answers may be queued too.
+	if now.Sub(pl.asked) > censusTimeout*3/4 { // Answers may be queued too.
 		pl.census.heard = now
 	}
 	pl.asked = now
