@@ -38,7 +38,7 @@ const (
 	realNode      = "n0100-real"
 )
 
-var profiles = flag.String("profiles", "", "a folder for the profiles of the child processes")
+var profiles = flag.String("profiles", "", "a folder for the logs and profiles of the child processes")
 
 func TestMain(m *testing.M) {
 	id := os.Getenv(childVariable)
@@ -145,9 +145,16 @@ func profile(path string) {
 
 func startController(id cluster.ID, server *rpc.Server, s settings) (leads func() bool, _ error) {
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError}))
+	if s.Profiles != "" {
+		f, err := os.Create(filepath.Join(s.Profiles, string(id)+".log"))
+		if err != nil {
+			return nil, err
+		}
+		logger = slog.New(slog.NewTextHandler(f, nil))
+	}
 	cfg := controller.Config{
 		ID: id, Dir: s.Dir, Server: server, Pool: rpc.NewPool(security()), Peers: s.Controllers, Archive: new(planner.Archive),
-		InitUntil: time.Now().Add(time.Hour), ExpectNodes: s.Nodes, Layout: layout(), AutoWiden: true,
+		InitUntil: time.Now().Add(time.Hour), ExpectNodes: s.Nodes, Layout: layout(), AutoWiden: true, Logger: logger,
 	}
 	cfg.NewPlanner = func(clock func() time.Duration, notes []byte) controller.Planner {
 		return planner.New(planner.Config{Now: time.Now, Clock: clock, Notes: notes, Archive: cfg.Archive, Memory: childMemory, Logger: logger})

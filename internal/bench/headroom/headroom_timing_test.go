@@ -146,6 +146,15 @@ func (t *trial) widen(panels []*panel) {
 	t.grids.Store(nil)
 }
 
+// keepChangingViews proposes up to ten views a second, one at a time.
+func (t *trial) keepChangingViews(ctx context.Context) {
+	for id := cluster.ShardID(0); sleep(ctx, 100*time.Millisecond); id += 17 {
+		view := t.Map().Shards[id].View
+		view.Epoch++
+		_ = t.Propose(ctx, []cluster.Proposal{{Shard: id, View: view}}) // The map's version shows how many were taken.
+	}
+}
+
 // follow hands out new summaries, and notes when each version is in use everywhere.
 func (t *trial) follow(ctx context.Context) {
 	for next := plan.ID(1); sleep(ctx, 100*time.Millisecond); {
@@ -202,12 +211,10 @@ func (t *trial) reportWaits(panels []*panel) {
 			continue
 		}
 		served := now
-		for _, s := range final.Candidates(p.leaf, lastHour(now), now.UnixMilli()) {
-			if s.Since < uint64(len(t.inUseAt)) && t.inUseAt[s.Since].Before(served) {
-				served = t.inUseAt[s.Since]
-			}
-		}
-		if served.Equal(now) {
+		p.noteServed(final, now)
+		if version := p.version.Load(); version > 0 && version < uint64(len(t.inUseAt)) {
+			served = t.inUseAt[version]
+		} else {
 			unserved++
 		}
 		waits = append(waits, served.Sub(time.UnixMilli(p.third.Load())).Seconds())
@@ -215,6 +222,7 @@ func (t *trial) reportWaits(panels []*panel) {
 	require.NotEmpty(t, waits)
 	slices.Sort(waits)
 	t.ReportMetric(waits[len(waits)/2], "median-wait-s")
+	t.ReportMetric(waits[len(waits)*99/100], "p99-wait-s")
 	t.ReportMetric(slices.Max(waits), "worst-wait-s")
 	t.ReportMetric(float64(unserved), "unserved")
 	t.ReportMetric(float64(t.fetched.Load())/1e6, "plan-MB-sent")
@@ -230,6 +238,10 @@ func BenchmarkOpening(b *testing.B) {
 	go t.follow(b.Context())
 	time.Sleep(3 * time.Second)
 	t.watch("idle", 10*time.Second)
+	changing, stop := context.WithCancel(b.Context())
+	go t.keepChangingViews(changing)
+	t.watch("views", 10*time.Second)
+	stop()
 	go keepAsking(b.Context(), t.gateways, panels, *opening)
 	leader := t.watch("opening", *length)
 	t.reportWaits(panels)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"harborline.example/tidemark/internal/bench/traffic"
 	"harborline.example/tidemark/internal/bench/world"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/shared/split"
@@ -28,7 +30,18 @@ type panel struct {
 	leaf      *leaf.Leaf
 	dashboard string
 	misses    int
-	third     atomic.Int64 // when it missed for the third time, or 0
+	third     atomic.Int64  // when it missed for the third time, or 0
+	version   atomic.Uint64 // the first that served it, or 0
+}
+
+// noteServed must come soon after the first version that serves the panel, since a later summary may replace that version's.
+func (p *panel) noteServed(by *plan.Plan, now time.Time) {
+	if p.version.Load() != 0 {
+		return
+	}
+	if found := by.Candidates(p.leaf, lastHour(now), now.UnixMilli()); len(found) > 0 {
+		p.version.Store(slices.MinFunc(found, func(a, b *plan.Summary) int { return cmp.Compare(a.Since, b.Since) }).Since)
+	}
 }
 
 // newPanels returns panels that all have different leaves.
@@ -89,6 +102,7 @@ func keepAsking(ctx context.Context, gateways []*mock, panels []*panel, opening 
 			due := min(len(panels), int(time.Duration(len(panels))*(passed-time.Duration(n)*refresh)/opening))
 			for _, p := range panels[sent[n]:due] {
 				if !ask(gateways, p.leaf, p.dashboard) {
+					p.noteServed(gateways[0].fleet.Plan(), time.Now())
 					continue
 				}
 				p.misses++
