@@ -14,6 +14,7 @@ import (
 	"runtime/metrics"
 	"runtime/pprof"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -38,7 +39,10 @@ const (
 	realNode      = "n0100-real"
 )
 
-var profiles = flag.String("profiles", "", "a folder for the logs and profiles of the child processes")
+var (
+	profiles  = flag.String("profiles", "", "a folder for the logs and profiles of the child processes")
+	firstCore = flag.Int("first-core", 0, "the child processes get this core and the next three, through taskset")
+)
 
 func TestMain(m *testing.M) {
 	id := os.Getenv(childVariable)
@@ -67,6 +71,7 @@ type settings struct {
 type usage struct {
 	CPU                  time.Duration
 	LiveHeap, PeakMemory uint64
+	SlowestCall          time.Duration // since the last answer
 	Leads                bool
 }
 
@@ -93,6 +98,8 @@ func runChild(id cluster.ID) error {
 	if err != nil {
 		return err
 	}
+	var slowest atomic.Int64
+	go keepCalling(server, &slowest)
 	phases := make(chan string)
 	go func() {
 		defer close(phases)
@@ -110,13 +117,26 @@ func runChild(id cluster.ID) error {
 			}
 			u.measure()
 			u.Leads = leads()
+			u.SlowestCall = time.Duration(slowest.Load())
 			if s.Profiles != "" {
 				profile(filepath.Join(s.Profiles, string(id)+"-"+phase))
 			}
+			slowest.Store(0)
 			if err := out.Encode(u); err != nil {
 				return err
 			}
 		}
+	}
+}
+
+// keepCalling times calls to the process itself. They wait for its core as Raft's heartbeats do.
+func keepCalling(server *rpc.Server, slowest *atomic.Int64) {
+	echo := rpc.Method{Name: "headroom.echo", Lane: rpc.Control}
+	server.Handle(echo, func(context.Context, []byte) ([]byte, error) { return nil, nil })
+	for pool := rpc.NewPool(security()); ; time.Sleep(50 * time.Millisecond) {
+		began := time.Now()
+		_, _ = pool.Call(context.Background(), server.Addr(), echo, nil)
+		slowest.Store(max(slowest.Load(), int64(time.Since(began))))
 	}
 }
 
@@ -144,6 +164,7 @@ func profile(path string) {
 }
 
 func startController(id cluster.ID, server *rpc.Server, s settings) (leads func() bool, _ error) {
+	runtime.GOMAXPROCS(controller.LeastProcs)
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError}))
 	if s.Profiles != "" {
 		f, err := os.Create(filepath.Join(s.Profiles, string(id)+".log"))
@@ -202,8 +223,8 @@ type child struct {
 	out  *json.Decoder
 }
 
-func newChild(b *testing.B, id string) *child {
-	c := &child{Cmd: exec.Command(os.Args[0])}
+func newChild(b *testing.B, id string, core int) *child {
+	c := &child{Cmd: exec.Command("taskset", "-c", fmt.Sprint(core), os.Args[0])}
 	c.Env = append(os.Environ(), childVariable+"="+id, "GOMAXPROCS=1")
 	c.Stderr = os.Stderr
 	in, err := c.StdinPipe()

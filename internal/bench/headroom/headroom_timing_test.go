@@ -60,8 +60,8 @@ type trial struct {
 
 func newTrial(b *testing.B) *trial {
 	t := &trial{B: b, nodes: map[cluster.ID]*mock{}}
-	for _, id := range []string{"c0", "c1", "c2", realNode} {
-		t.children = append(t.children, newChild(b, id))
+	for i, id := range []string{"c0", "c1", "c2", realNode} {
+		t.children = append(t.children, newChild(b, id, *firstCore+i))
 	}
 	for _, c := range t.children[:3] {
 		t.controllers = append(t.controllers, c.addr)
@@ -186,14 +186,16 @@ func (t *trial) watch(phase string, length time.Duration) (leader *child) {
 	for i, c := range t.children {
 		u := c.begin(t.B, "after-"+phase)
 		name := "the node"
+		if at := slices.Index(t.controllers, c.addr); at >= 0 {
+			name = fmt.Sprint("c", at)
+		}
 		if u.Leads {
 			leader = c
-			name = fmt.Sprint("leader c", slices.Index(t.controllers, c.addr))
-		} else if i < len(t.children)-1 {
-			continue
+			name = "leader " + name
 		}
 		cpu := (u.CPU - before[i].CPU).Seconds()
-		fmt.Printf("%s: %s used %.1f s, or %.3f cores; live heap %d MB, peak memory %d MB\n", phase, name, cpu, cpu/length.Seconds(), u.LiveHeap/1e6, u.PeakMemory/1e6)
+		fmt.Printf("%s: %s used %.1f s, or %.3f cores; live heap %d MB, peak memory %d MB, slowest call %d ms\n",
+			phase, name, cpu, cpu/length.Seconds(), u.LiveHeap/1e6, u.PeakMemory/1e6, u.SlowestCall.Milliseconds())
 	}
 	fmt.Printf("%s: %d summaries of %d ever, plan version %d, map version %d, %d terms, %d heartbeats lost\n",
 		phase, t.Plan().Len(), t.Plan().NextID-1, t.Plan().Version, t.Map().Version, t.Map().Ballot.Count(), lost)
@@ -250,5 +252,4 @@ func BenchmarkOpening(b *testing.B) {
 		t.children = slices.DeleteFunc(t.children, func(c *child) bool { return c == leader })
 		t.watch("failover", *afterKill)
 	}
-	t.watch("afterwards", 30*time.Second)
 }

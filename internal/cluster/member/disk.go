@@ -22,7 +22,7 @@ const (
 	logFile     = "member.log"
 	baseMagic   = "TMKM"
 	baseVersion = 1
-	// The log is folded into the base by the time that it is twice as large as both the base and this, or has this many plan versions,
+	// The log is folded into the base by the time that it is twice as large as the base, the packed plan and this, or has this many plan versions,
 	// each of which costs a copy of the plan to replay.
 	minLogBytes = 256 << 10
 	maxLogPlans = 256

@@ -46,7 +46,7 @@ func (r *planRound) admit() {
 		b.claims = slices.Clone(rm.claims(b.leaf, b.window, &tally{}, b.cost))
 		rm.charge(b.claims, 1)
 	}
-	further := rm.takeUpTo(halfway, all[len(bids):min(len(all), maxDecisions)])
+	further := rm.takeUpTo(halfway, all[len(bids):min(len(all), maxGrants)])
 	if rm.short > 0 {
 		bids = slices.DeleteFunc(bids, func(b *bid) bool {
 			if b.late {
@@ -57,6 +57,9 @@ func (r *planRound) admit() {
 		r.contest(rm, bids)
 	}
 	won := slices.DeleteFunc(slices.Clone(bids), func(b *bid) bool { return b.lost })
+	if len(all) > MaxChanges {
+		r.cfg.Logger.Info("many shapes want summaries", "shapes", len(all), "admitted", len(won)+len(further), "evictions", len(r.backlog.evictions))
+	}
 	r.backlog.grants = append(widestFirst(won), widestFirst(further)...)
 	r.carryOut()
 	for _, b := range bids {

@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// maxDecisions bounds what a round admits, and twice what it evicts. Their versions take about an Interval.
-	maxDecisions = 10 * MaxChanges
+	// A round admits at most maxGrants and evicts at most maxEvictions. The next waits for its versions, for up to longestRound.
+	maxGrants, maxEvictions = 20 * MaxChanges, 5 * MaxChanges
+	longestRound            = 5 * Interval / 2
 	// versionGap is the least time between two versions of one round.
 	versionGap = 700 * time.Millisecond
 	// maxLag is how many versions most members may lack when a round publishes its next.
@@ -28,6 +29,18 @@ type eviction struct {
 }
 
 func (b *backlog) empty() bool { return b.reviewFrom == 0 && len(b.evictions)+len(b.grants) == 0 }
+
+// roundIsDueLocked reports whether it is time to decide anew.
+func (pl *Planner) roundIsDueLocked(now time.Time) bool {
+	pause := Interval
+	if !pl.backlog.empty() {
+		pause = longestRound
+	}
+	if now.Before(pl.listenUntil) || now.Sub(pl.published) < pause {
+		return false
+	}
+	return !now.Before(pl.due) || pl.wants.ripened
+}
 
 // mayGoOnLocked reports whether it is time for a further version of the last round.
 func (pl *Planner) mayGoOnLocked(now time.Time, p *plan.Plan, f plan.Fleet) bool {

@@ -51,7 +51,7 @@ func (r *planRound) contest(rm *capacity, bids []*bid) {
 		if rm.short == 0 {
 			break
 		}
-		if s := c.summary; s != nil && evictions < maxDecisions/2 {
+		if s := c.summary; s != nil && evictions < maxEvictions {
 			u := r.usage[s.ID]
 			c.claims = rm.claims(s.Leaf, s.Window, &u.tally, u.cost())
 		}

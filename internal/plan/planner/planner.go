@@ -164,14 +164,14 @@ func (pl *Planner) Round(wall time.Time, p *plan.Plan, f plan.Fleet) (plan.Delta
 		return r
 	}
 	// Demand goes first when it is due, so that no stream of commands keeps it waiting.
-	if !now.Before(pl.listenUntil) && now.Sub(pl.published) >= Interval && (!now.Before(pl.due) || pl.wants.ripened) {
+	if pl.roundIsDueLocked(now) {
 		pl.due = now.Add(Interval)
 		pl.wants.ripened = false
 		r := begin()
 		r.follow()
 		if r.changesAnything() {
 			pl.published = now
-			pl.wentOn = now
+			pl.wentOn = now.Add(pl.cfg.Now().Sub(wall)) // A large round takes seconds.
 			return r.finish()
 		}
 	}

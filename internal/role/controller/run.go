@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"errors"
+	"runtime"
 	"time"
 
 	"harborline.example/tidemark/internal/api"
@@ -12,8 +13,15 @@ import (
 	"harborline.example/tidemark/internal/role/process"
 )
 
+// LeastProcs is the lowest GOMAXPROCS for a controller's process, also on one core. Go has no priorities, so with one thread each step
+// of a Raft heartbeat queues behind planning, collection and a thousand members. The kernel prefers a thread that has just woken.
+const LeastProcs = 4
+
 // Run serves as a controller with the real planner until ctx ends. It fills in the fields of cfg that come from the process.
 func Run(ctx context.Context, shell process.Config, cfg Config) error {
+	if runtime.GOMAXPROCS(0) < LeastProcs {
+		runtime.GOMAXPROCS(LeastProcs)
+	}
 	for {
 		err := run(ctx, shell, cfg)
 		if !errors.Is(err, consensus.ErrStartAgain) {
