@@ -60,7 +60,7 @@ func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
 	q.byNews = rd.ByNews
 	q.held.urgent = rd.Summary != 0
 	if q.held.urgent {
-		read, path = q.summary, &q.metrics.summary
+		read, path = q.summaryInTurn, &q.metrics.summary
 	}
 	for i := range rd.Shards {
 		rd.Shards[i].Since = q.trusted(rd.Shards[i].Since, rd.Age)

@@ -97,6 +97,7 @@ type Service struct {
 	memory  *memory
 	leaves  *lru.Cache[string, *leaf.Leaf] // by key, since compiling a matcher can cost more than the read
 	sighted [cachedLeaves]atomic.Uint64    // hashes of keys that were not in leaves
+	costs   readCosts
 	guard   *contain.Guard
 	metrics *metrics
 }
