@@ -20,6 +20,7 @@ import (
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/sched"
 )
 
 // Shard i holds one series of value 4^i, so a sum shows how often each shard was counted.
@@ -36,6 +37,7 @@ type behaviour struct {
 	err          error
 	series       int64
 	status       func(shard cluster.ShardID, summary plan.ID) shardapi.Status
+	pressure     [sched.Queries]sched.Pressure
 	from         int64 // the start of the coverage that it attests
 }
 
@@ -125,7 +127,7 @@ func (f *fleet) Call(ctx context.Context, addr string, _ rpc.Method, frame []byt
 	if b.dead {
 		return nil, fault.Refused("connection refused")
 	}
-	resp := shardapi.Response{PlanVersion: f.p.Version - b.behind}
+	resp := shardapi.Response{PlanVersion: f.p.Version - b.behind, Pressure: b.pressure}
 	for _, rd := range req.Reads {
 		resp.Answers = append(resp.Answers, b.answer(rd))
 	}

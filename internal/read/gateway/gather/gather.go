@@ -76,6 +76,7 @@ type Gatherer struct {
 	usual                  usualTimes
 	apart                  apartness
 	late                   lateMark
+	zoneProbes             zoneProbes
 	pressedUntil           atomic.Int64 // when the last backlog that any node has reported should be gone
 	hedgeCredit            atomic.Int64
 
@@ -150,7 +151,8 @@ func New(cfg Config) *Gatherer {
 			Name: "tidemark_gather_hedges_total", Help: "Read frames that were overdue, by whether the node was silent or only slow.",
 		}, []string{"cause"}),
 	}
-	g.late.ns.Store(int64(2 * minSilence))
+	g.late.reset(2 * minSilence)
+	g.news.typical.ns.Store(int64(firstProbe))
 	g.hedgeCredit.Store(maxHedgeCredit)
 	return g
 }

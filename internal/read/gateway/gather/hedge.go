@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"harborline.example/tidemark/internal/sched"
 )
 
 // watch marks calls overdue, so that dispatch asks other replicas too, and ends a pause between attempts.
@@ -17,7 +19,7 @@ func (r *readRound) watch(now time.Duration) {
 	for _, c := range r.flying {
 		age := now - c.sent
 		if age >= max(firstProbe, r.g.late.get()) {
-			r.g.probeIfQuiet(c.peer, now-min(age/2, goneSilence/4), now)
+			r.g.suspect(c.peer, now-min(age/2, goneSilence/4), now)
 		}
 		if cause := r.whyOverdue(c, age, now); cause != "" {
 			r.g.hedges.WithLabelValues(cause).Inc()
@@ -40,8 +42,11 @@ func (r *readRound) hungLimit() time.Duration {
 var errHung = errors.New("the node does not finish the read")
 
 // abandonIfHung stops hoping for a call of which only summary reads are left, although its node may answer probes.
-// When all nodes are slow the usual time rises, so overload does not send everything down the exact path.
+// Overload must not send reads down the exact path. So the usual time rises when all nodes are slow, and a node with a backlog is waited for.
 func (r *readRound) abandonIfHung(c *call, now time.Duration) {
+	if c.peer.delay(r.class, time.Hour, now) > sched.Calm {
+		return
+	}
 	if slices.ContainsFunc(c.items, func(it item) bool { return !it.job.summary && it.job.left > 0 }) {
 		return
 	}
@@ -64,7 +69,7 @@ func (r *readRound) whyOverdue(c *call, age, now time.Duration) string {
 	case s == gone:
 		return "silent"
 	case s == overdue && (!c.wide() || (straggles && age >= 2*r.slowest)) && r.g.hedgeCredit.Load() > -maxHedgeCredit:
-		r.g.hedgeCredit.Add(-hedgeCost / 2)
+		r.spend(c, hedgeCost/2)
 		return "silent"
 	}
 	if c.offer.Load() != nil { // It waits for this gateway's link, where a second reply would wait too.
@@ -80,11 +85,16 @@ func (r *readRound) whyOverdue(c *call, age, now time.Duration) string {
 	if age < limit || !straggles || (c.wide() && r.slowest == 0) || r.g.hedgeCredit.Load() < hedgeCost {
 		return ""
 	}
-	r.g.hedgeCredit.Add(-hedgeCost)
+	r.spend(c, hedgeCost)
 	if c.small {
 		r.g.late.note(true)
 	}
 	return "slow"
+}
+
+func (r *readRound) spend(c *call, cost int64) {
+	c.cost = cost
+	r.g.hedgeCredit.Add(-cost)
 }
 
 // costly reports whether a call reads many members of a summary. The other replica stands by, and would first have to catch up.
@@ -119,7 +129,15 @@ func (r *readRound) dropNeedless() {
 // noteLoser remembers a node that a hedge overtook. A small call that has its node avoided is left to run a little longer,
 // since its reply would undo that.
 func (r *readRound) noteLoser(c *call) {
-	if c.overdue && c.peer.lose(c.sent, r.g.now()) && c.small && !c.hung {
+	if !c.overdue {
+		return
+	}
+	now := r.g.now()
+	if r.g.standing(c.peer, now) >= overdue { // A node that answers nothing does no work either, so the hedge has added no load.
+		r.g.hedgeCredit.Add(c.cost)
+	}
+	r.g.suspect(c.peer, c.sent, now)
+	if c.peer.lose(c.sent, now) && c.small && !c.hung {
 		c.pardons.Store(true)
 		time.AfterFunc(briefStall, c.cancel)
 		c.cancel = func() {}

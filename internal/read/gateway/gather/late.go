@@ -11,13 +11,26 @@ const (
 	// Under leastLate a second frame gains too little. A late read moves the estimate by one part in lateGain.
 	leastLate, mostLate = 3 * time.Millisecond, 250 * time.Millisecond
 	lateGain            = 16
+	// A reply that takes lateSpread times the median is late, however many do. Each reply moves the median by one part in medianGain.
+	lateSpread, medianGain = 8, 8
 )
 
-// lateMark follows the time within which all but one in lateShare small reads return. Racing updates may lose one, which
-// does no harm.
-type lateMark struct{ ns atomic.Int64 }
+// lateMark follows the time within which all but one in lateShare small reads return. Racing updates may lose one, which does no harm.
+//
+// So high a quantile needs a thousand replies to forget an outage, and the next fault would be waited for as long as that one was.
+// The median forgets it in forty, so it bounds the mark.
+type lateMark struct {
+	mark    atomic.Int64
+	typical median
+}
 
-func (m *lateMark) get() time.Duration { return time.Duration(m.ns.Load()) }
+// reset makes m expect calls that are late after some time.
+func (m *lateMark) reset(at time.Duration) {
+	m.mark.Store(int64(at))
+	m.typical.ns.Store(int64(at / lateSpread))
+}
+
+func (m *lateMark) get() time.Duration { return time.Duration(m.mark.Load()) }
 
 // note counts a read that did or did not take longer than the mark.
 func (m *lateMark) note(late bool) {
@@ -27,5 +40,24 @@ func (m *lateMark) note(late bool) {
 	} else {
 		at -= at / lateGain / (lateShare - 1)
 	}
-	m.ns.Store(int64(min(max(at, leastLate), mostLate)))
+	m.mark.Store(int64(min(max(at, leastLate), mostLate, lateSpread*m.typical.get())))
+}
+
+// usualProbe returns how long a node that is well takes to answer a probe. Probes are rare, and most follow some trouble, so their
+// average alone would remember that for long.
+func (g *Gatherer) usualProbe() time.Duration { return min(g.probeTime.get(), g.late.typical.get()) }
+
+// A median follows that of recent durations. Racing updates may lose one, which does no harm.
+type median struct{ ns atomic.Int64 }
+
+func (m *median) get() time.Duration { return max(time.Duration(m.ns.Load()), leastLate/lateSpread) }
+
+func (m *median) add(d time.Duration) {
+	at := m.get()
+	if d > at {
+		at += at / medianGain
+	} else {
+		at -= at / (medianGain + 1)
+	}
+	m.ns.Store(int64(min(at, mostLate)))
 }

@@ -1,6 +1,7 @@
 package gather_test
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -47,6 +48,34 @@ func TestBriefStallsOfSingleNodesStayOutOfTheTail(t *testing.T) {
 		t.Logf("p50 %v, p99 %v, %d frames for %d", waits[queries/2], waits[queries*99/100], frames, calm)
 		require.Less(t, waits[queries*99/100], 15*time.Millisecond)
 		require.Less(t, frames, calm*5/4)
+	})
+}
+
+func TestAPausedNodeIsNotWaitedForAsLongAsTheLastOutage(t *testing.T) {
+	simulate(t, 6, func(t *testing.T, f *fleet) {
+		f.summarize(t, "a")
+		f.all(behaviour{delay: 900 * time.Millisecond})
+		for range 100 {
+			f.mustRead(t, "a")
+		}
+		f.all(behaviour{delay: time.Millisecond})
+		for range 30 {
+			f.mustRead(t, "a")
+			time.Sleep(80 * time.Millisecond)
+		}
+		f.sent()
+		f.mustRead(t, "a")
+		f.only(slices.Min(slices.Collect(maps.Keys(f.sent()))), behaviour{paused: true})
+		delayed := 0
+		for range 100 {
+			time.Sleep(80 * time.Millisecond)
+			took := f.mustRead(t, "a").took
+			require.Less(t, took, 15*time.Millisecond)
+			if took > 0 {
+				delayed++
+			}
+		}
+		require.Equal(t, 1, delayed)
 	})
 }
 

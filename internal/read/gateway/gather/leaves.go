@@ -174,7 +174,7 @@ func (l *leaves) startAll() (jobs []*job) {
 func (l *leaves) run(ctx context.Context, jobs []*job) (err error) {
 	for {
 		if len(jobs) > 0 {
-			r := readRound{g: l.g, method: shardapi.ReadMethod, proto: l, seed: l.seed, jobs: jobs, directory: l.m.Directory(), arrived: l.arrived}
+			r := readRound{g: l.g, method: shardapi.ReadMethod, proto: l, class: l.q.Class, seed: l.seed, jobs: jobs, directory: l.m.Directory(), arrived: l.arrived}
 			r.offers.transfer = l.g.link.Begin(l.q.Class)
 			if l.q.Capacity > 0 {
 				r.offers.charge = l.q.Charge

@@ -130,7 +130,7 @@ const shardsWorthAFrame = 128
 func (g *Gatherer) single(ctx context.Context, m rpc.Method, shards []cluster.ShardID, proto single) error {
 	j := newJob(0, shards)
 	j.spread = len(shards) >= shardsWorthAFrame*g.currentRoutes().nodes
-	r := readRound{g: g, method: m, proto: proto, seed: xxhash.Sum64(proto.request(nil)), jobs: []*job{j}, directory: proto.directory}
+	r := readRound{g: g, method: m, proto: proto, class: sched.Fresh, seed: xxhash.Sum64(proto.request(nil)), jobs: []*job{j}, directory: proto.directory}
 	r.offers.transfer = g.link.Begin(sched.Fresh)
 	r.offers.charge, r.offers.capacity = proto.charge, math.MaxInt // Each is fetched as soon as it is known to fit.
 	return r.run(ctx)

@@ -11,28 +11,34 @@ import (
 )
 
 const (
-	// A gateway's rounds of news begin at least leastNewsPace apart, and newsPaceEach for each gateway of the cluster. So the news
-	// shards serve at most 2,500 rounds a second, however many queries and gateways there are.
-	leastNewsPace = 2 * time.Millisecond
-	newsPaceEach  = 400 * time.Microsecond
+	// A gateway's rounds of news begin at least leastNewsGap apart. Beyond a burst of newsBurst, they take newsGapEach for each gateway
+	// of the cluster, up to mostNewsGap. So the news shards serve at most 1,600 rounds a second for 16 gateways, at any rate of queries.
+	leastNewsGap, mostNewsGap = 2 * time.Millisecond, 10 * time.Millisecond
+	newsGapEach               = 750 * time.Microsecond
+	newsBurst                 = 8
 )
 
 // A newsFeed lets all the queries that wait for news share rounds of it. A query joins only a round that has not begun, so it
 // hears all that had committed when it arrived.
 type newsFeed struct {
-	// away says that the last round failed. Queries then do without news, and rounds go on slowly until one succeeds.
-	away atomic.Bool
+	// away says that a round has failed. Queries then do without news, until one succeeds after a pause.
+	away    atomic.Bool
+	typical median // time of a round
 
 	mu     sync.Mutex
 	next   *newsRound   // waits to begin, or is nil
 	flying []*newsRound // in the order in which they began
 	began  time.Duration
+	// paidUntil is when the next round would begin, had all so far kept the full gap.
+	paidUntil time.Duration
+	failedAt  time.Duration
+	pause     time.Duration // doubles while failures recur, since each has some leaves read twice
 }
 
 // joinNews returns a round that begins now or later, and whether the caller is the first to join it.
 func (g *Gatherer) joinNews() (r *newsRound, first bool) {
 	f := &g.news
-	pace := max(leastNewsPace, newsPaceEach*time.Duration(g.currentRoutes().gateways))
+	gap := min(newsGapEach*time.Duration(g.currentRoutes().gateways), mostNewsGap)
 	f.mu.Lock()
 	if r = f.next; r != nil {
 		f.mu.Unlock()
@@ -40,7 +46,9 @@ func (g *Gatherer) joinNews() (r *newsRound, first bool) {
 	}
 	r = &newsRound{g: g, done: make(chan struct{})}
 	f.next = r
-	wait := f.began + pace - g.now()
+	now := g.now()
+	wait := max(f.began+leastNewsGap, f.paidUntil-newsBurst*gap) - now
+	f.paidUntil = max(f.paidUntil, now) + gap
 	f.mu.Unlock()
 	if wait > 0 {
 		time.AfterFunc(wait, r.begin)
@@ -50,11 +58,11 @@ func (g *Gatherer) joinNews() (r *newsRound, first bool) {
 	return r, true
 }
 
-// retryNews begins a round for which nobody waits, unless one has lately begun.
+// retryNews begins a round for which nobody waits, once the pause is over.
 func (g *Gatherer) retryNews() {
 	f := &g.news
 	f.mu.Lock()
-	due := len(f.flying) == 0 && g.now()-f.began >= retryPause
+	due := len(f.flying) == 0 && g.now()-f.failedAt >= f.pause
 	f.mu.Unlock()
 	if due {
 		g.joinNews()
@@ -82,30 +90,53 @@ func (f *newsFeed) end(r *newsRound, epochs *hint.Epochs) {
 	if epochs == nil {
 		first = last
 	}
-	f.away.Store(epochs == nil)
+	now := r.g.now()
+	f.noteOutcomeLocked(epochs != nil, now)
 	for _, ended := range f.flying[first : last+1] {
 		ended.epochs = epochs
+		ended.endedAt = now
 		close(ended.done)
 	}
 	f.flying = slices.Delete(f.flying, first, last+1)
 }
 
+func (f *newsFeed) noteOutcomeLocked(heard bool, now time.Duration) {
+	since := now - f.failedAt
+	switch {
+	case since < f.pause: // It was under way with the one that failed.
+	case heard:
+		f.away.Store(false)
+	default:
+		if since > f.pause+avoidFor {
+			f.pause = 0
+		}
+		f.pause = min(max(2*f.pause, retryPause), 2*avoidFor)
+		f.failedAt = now
+		f.away.Store(true)
+	}
+}
+
 // heard waits for a round. It returns the epochs as of its end, or nil if there is no news.
 func (r *newsRound) heard(ctx context.Context) *hint.Epochs {
+	epochs := r.wait(ctx)
+	// A long read may outlast the trouble, and another round costs far less than repeating the read.
+	if epochs == nil && ctx.Err() == nil && r.g.now()-r.endedAt > firstProbe {
+		return r.g.hearNews(ctx)
+	}
+	return epochs
+}
+
+func (r *newsRound) wait(ctx context.Context) *hint.Epochs {
 	select {
 	case <-r.done:
+		return r.epochs
 	case <-ctx.Done():
 		return nil
 	}
-	// A long read may outlast the trouble, and another round costs far less than repeating the read.
-	if r.epochs == nil && !r.g.news.away.Load() {
-		return r.g.hearNews(ctx)
-	}
-	return r.epochs
 }
 
 // hearNews joins a round and waits for it.
 func (g *Gatherer) hearNews(ctx context.Context) *hint.Epochs {
 	r, _ := g.joinNews()
-	return r.heard(ctx)
+	return r.wait(ctx)
 }

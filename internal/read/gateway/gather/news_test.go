@@ -190,7 +190,7 @@ func TestQueriesDoWithoutNewsThatDoesNotCome(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 		}
 		f.locked(func() { f.mute = nil })
-		for range 10 {
+		for range 210 { // the longest pause
 			f.counts()
 			f.query()
 			time.Sleep(10 * time.Millisecond)

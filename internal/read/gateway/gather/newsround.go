@@ -17,9 +17,12 @@ const usualNewsFrames = 4
 // A newsRound asks a quorum of each news shard's replicas, and the others if one is late or fails. It fails if that takes too long,
 // since its queries can do without.
 type newsRound struct {
-	g      *Gatherer
-	done   chan struct{}
-	epochs *hint.Epochs // set before done is closed; nil after a failure
+	g    *Gatherer
+	done chan struct{}
+
+	// These are set before done is closed.
+	epochs  *hint.Epochs // nil after a failure
+	endedAt time.Duration
 
 	mu      sync.Mutex
 	logs    [2]newsLog
@@ -53,7 +56,7 @@ func (r *newsRound) begin() {
 		r.logs[i] = newsLog{ask: ask, unasked: p.newsReplicas(ask.Shard)}
 		first[i] = r.logs[i].take(cluster.Minority(len(p.routes.shards[ask.Shard].inSync)) + 1)
 	}
-	r.timer = time.AfterFunc(g.late.get(), r.tick)
+	r.timer = time.AfterFunc(max(2*g.news.typical.get(), leastLate), r.tick)
 	r.mu.Unlock()
 	r.send(first)
 }
@@ -63,7 +66,7 @@ func (p *picker) newsReplicas(id cluster.ShardID) []*peer {
 	route := &p.routes.shards[id]
 	turn := int(p.now/time.Second) % max(len(route.inSync), 1)
 	nodes := slices.Concat(route.inSync[turn:], route.inSync[:turn], route.others)
-	slices.SortStableFunc(nodes[:len(route.inSync)], func(a, b int) int { return cmp.Compare(p.standingNow(a), p.standingNow(b)) })
+	slices.SortStableFunc(nodes[:len(route.inSync)], func(a, b int) int { return cmp.Compare(p.looseStanding(a), p.looseStanding(b)) })
 	peers := make([]*peer, len(nodes))
 	for i, node := range nodes {
 		peers[i] = p.routes.peers[node]
@@ -138,6 +141,7 @@ func (r *newsRound) receive(i int, from *peer, reply []byte, err error) {
 	case log.heard:
 		r.g.hints.Hear(log.ask, news, r.began)
 		if r.logs[1-i].heard {
+			r.g.news.typical.add(r.g.now() - r.began)
 			r.endLocked(r.g.hints.Epochs())
 		}
 	case len(log.awaited)+len(log.unasked) == 0:
@@ -169,8 +173,8 @@ func (r *newsRound) tick() {
 				continue
 			}
 			for _, p := range log.awaited {
-				p.lose(r.began, now)
-				r.g.probeIfQuiet(p, r.began, now)
+				p.lostAt.Store(int64(now))
+				r.g.suspect(p, r.began, now)
 			}
 			more[i] = log.take(len(log.unasked))
 		}

@@ -55,34 +55,45 @@ type peer struct {
 	avoidUntil time.Duration
 }
 
-// standing judges p, and probes it if it has failed, so that it is back in use soon after it recovers.
+// standing judges p by all but its backlog, and probes it if it has failed, so that it is back in use soon after it recovers.
 func (g *Gatherer) standing(p *peer, now time.Duration) standing {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	silent := p.probing && p.heard < p.probed
+	silent := p.silentLocked()
 	switch {
 	case p.failed:
 		if now-p.probed >= probeGap {
 			g.probeLocked(p, now)
 		}
 		return gone
-	case silent && now-p.probed >= goneSilence+4*g.probeTime.get():
+	case silent && now-p.probed >= goneSilence+4*g.usualProbe():
 		return gone
-	case silent && now-p.probed >= minSilence+4*g.probeTime.get():
+	case silent && now-p.probed >= minSilence+4*g.usualProbe():
 		return overdue
-	case now < p.avoidUntil:
-		return max(p.byBacklog(now), avoided)
+	case now < p.avoidUntil, silent && now-p.probed >= g.late.get():
+		return avoided
 	}
-	return p.byBacklog(now)
+	return healthy
 }
 
-// probeIfQuiet probes p unless it has replied since the given time.
-func (g *Gatherer) probeIfQuiet(p *peer, since, now time.Duration) {
+// isSilent reports whether p has answered nothing since a probe was sent.
+func (p *peer) isSilent() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.heard < since {
-		g.probeLocked(p, now)
+	return p.silentLocked()
+}
+
+func (p *peer) silentLocked() bool { return p.probing && p.heard < p.probed }
+
+// probeIfQuiet probes p unless it has replied since the given time, and reports whether a probe has begun.
+func (g *Gatherer) probeIfQuiet(p *peer, since, now time.Duration) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.heard >= since || p.probing {
+		return false
 	}
+	g.probeLocked(p, now)
+	return true
 }
 
 func (g *Gatherer) probeLocked(p *peer, now time.Duration) {
@@ -98,6 +109,7 @@ func (g *Gatherer) probeLocked(p *peer, now time.Duration) {
 		end := g.now()
 		if err == nil {
 			g.hear(p, reply)
+			g.late.typical.add(end - now)
 			g.probeTime.add(min(end-now, goneSilence/4))
 		}
 		p.record(err == nil, end)

@@ -5,12 +5,15 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/sched"
 )
 
 // A picker lists the replicas worth asking, on one map and one opinion of each node.
 type picker struct {
 	g         *Gatherer
 	now       time.Duration
+	class     sched.Class
+	work      time.Duration // that a call is likely to take
 	routes    *routes
 	standings []standing // by node, plus one; 0 is not judged yet
 	arena     []int
@@ -21,12 +24,20 @@ func (p *picker) load() {
 	p.standings = make([]standing, len(p.routes.peers))
 }
 
-// standingNow is standing for a read that costs the same anywhere, and so leaves a node as soon as that has been late.
-func (p *picker) standingNow(node int) standing {
-	if p.now < time.Duration(p.routes.peers[node].lostAt.Load())+avoidFor {
-		return max(p.standing(node), avoided)
+// looseStanding is for a read that costs the same anywhere. That leaves a node as soon as it has been late, or has any backlog.
+func (p *picker) looseStanding(node int) standing {
+	to := p.routes.peers[node]
+	s := max(p.standing(node), to.byBacklog(p.now))
+	if p.now < time.Duration(to.lostAt.Load())+avoidFor {
+		return max(s, avoided)
 	}
-	return p.standing(node)
+	return s
+}
+
+// stickyStanding is for a read that costs more on the replica that stands by, and would have that one keep the summary current too.
+// It leaves only a backlog that would hold it up itself. An established panel passes that of ad hoc queries.
+func (p *picker) stickyStanding(node int) standing {
+	return max(p.standing(node), byDelay(p.routes.peers[node].delay(p.class, p.work, p.now)))
 }
 
 func (p *picker) standing(node int) standing {
@@ -76,9 +87,11 @@ func (p *picker) best(j *job, i int, tier []int, worst standing) []int {
 		if _, tried := j.tried[attempt{i, p.routes.peers[node]}]; tried {
 			continue
 		}
-		s := p.standing(node)
-		if !j.sticky {
-			s = p.standingNow(node)
+		var s standing
+		if j.sticky {
+			s = p.stickyStanding(node)
+		} else {
+			s = p.looseStanding(node)
 		}
 		if j.summary && int64(p.now) < p.routes.peers[node].coldUntil.Load() {
 			s = max(s, avoided)

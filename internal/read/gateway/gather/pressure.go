@@ -47,9 +47,17 @@ func (p *peer) delay(class sched.Class, work, now time.Duration) time.Duration {
 	return max(min(r.of[class].Delay(work), r.of[class].Backlog-(now-r.at)), 0)
 }
 
-// byBacklog returns the standing that p has for its backlog alone.
+// byBacklog returns the standing that p has for its backlog alone, in whichever class.
 func (p *peer) byBacklog(now time.Duration) standing {
-	return min(standing(bits.Len64(uint64(p.delay(sched.Fresh, time.Hour, now)/sched.Calm))), overdue-1)
+	var backlog time.Duration
+	for class := range sched.Queries {
+		backlog = max(backlog, p.delay(class, time.Hour, now))
+	}
+	return byDelay(backlog)
+}
+
+func byDelay(delay time.Duration) standing {
+	return min(standing(bits.Len64(uint64(delay/sched.Calm))), overdue-1)
 }
 
 // Calm reports whether no node has lately told of a backlog.

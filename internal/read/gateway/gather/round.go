@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidemark/internal/read/gateway/timing"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/sched"
 )
 
 const (
@@ -60,8 +61,9 @@ type call struct {
 	weight  int32         // in its peer's asked
 	small   bool          // it reads leaves, none of them wide
 	overdue bool
-	dropped bool // it was no longer needed, although its reply may have come
-	hung    bool // its summary reads are no longer waited for
+	cost    int64 // the credit that its hedge has spent
+	dropped bool  // it was no longer needed, although its reply may have come
+	hung    bool  // its summary reads are no longer waited for
 
 	offer   atomic.Pointer[rpc.Offer] // set if its reply is large
 	fetched bool
@@ -78,6 +80,7 @@ type readRound struct {
 	g         *Gatherer
 	method    rpc.Method
 	proto     protocol
+	class     sched.Class
 	seed      uint64 // makes the choice among equal replicas repeatable
 	jobs      []*job
 	directory cluster.Directory // that has routed all the jobs
@@ -157,12 +160,12 @@ func (r *readRound) nextTick(now time.Duration) time.Duration {
 	if r.waiting {
 		return min(wait, max(maxTick, wait/4))
 	}
-	return wait
+	return min(wait, goneSilence/2)
 }
 
 // dispatch asks for every shard that is wanted.
 func (r *readRound) dispatch() error {
-	p := picker{g: r.g, now: r.g.now()}
+	p := picker{g: r.g, now: r.g.now(), class: r.class, work: max(r.g.usual.of(r.seed), r.class.Turn())}
 	var choices []choice
 	var stuck []stuckShard
 	for n := 0; n < len(r.jobs); n++ { // Giving up adds jobs.
@@ -325,6 +328,7 @@ func (r *readRound) take(c *call, it item, a answer) error {
 		r.slowestSmall = max(r.slowestSmall, took)
 		r.mostWork = max(r.mostWork, a.took-a.waited)
 		if !c.overdue && it.job == c.items[0].job {
+			r.g.late.typical.add(took)
 			r.g.late.note(took > r.lateLimit())
 		}
 	}
