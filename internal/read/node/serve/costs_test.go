@@ -36,7 +36,9 @@ func TestLongSummaryReadsQueueAndCountAsPressure(t *testing.T) {
 	defer reads.Wait()
 	defer close(release)
 	for range cap(begun) {
-		reads.Go(func() { n.ask(t, sched.Established, rd) })
+		own := rd
+		own.Shards = asksOf(allShards()[:1])
+		reads.Go(func() { n.ask(t, sched.Established, own) })
 	}
 	require.Eventually(t, func() bool { return n.cfg.Cores.PressureOf(sched.Established).Stretch == 3 && len(begun) > 0 }, time.Minute, time.Millisecond)
 	require.Len(t, begun, 1)
