@@ -90,18 +90,40 @@ func ReadEntry(r *wire.Reader, key Key) *Entry {
 		}
 		e.Sources = append(e.Sources, s)
 	}
+	var floats [][]byte // of each column
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		c := readColumn(r, e.Grid)
+		c, raw := readColumn(r, e.Grid)
+		floats = append(floats, raw)
 		if len(e.columns) > 0 && labels.Compare(e.columns[len(e.columns)-1].labels, c.labels) >= 0 {
 			r.Failf("series out of order")
 		}
 		e.columns = append(e.columns, c)
 	}
 	packLabels(e.columns)
+	packFloats(e.columns, floats)
 	return e
 }
 
-func readColumn(r *wire.Reader, g leaf.Grid) cachedSeries {
+// packFloats decodes the floats of all columns into one piece of memory.
+func packFloats(columns []cachedSeries, encoded [][]byte) {
+	size := 0
+	for _, raw := range encoded {
+		size += len(raw) / 8
+	}
+	free := make([]float64, size)
+	for i, raw := range encoded {
+		n := len(raw) / 8
+		v := free[:n:n]
+		for k := range v {
+			v[k] = math.Float64frombits(binary.LittleEndian.Uint64(raw[8*k:]))
+		}
+		columns[i].v = v
+		free = free[n:]
+	}
+}
+
+// readColumn leaves the column's floats encoded.
+func readColumn(r *wire.Reader, g leaf.Grid) (_ cachedSeries, floats []byte) {
 	// step reads the number of a step, which must be from lo to hi.
 	step := func(lo, hi int) int {
 		i := r.Uvarint()
@@ -114,15 +136,11 @@ func readColumn(r *wire.Reader, g leaf.Grid) cachedSeries {
 	c := cachedSeries{labels: r.Labels(), start: g.Start}
 	if n := r.Count(); n > 0 {
 		c.start = g.At(step(0, g.N-n))
-		raw := r.Take(8 * n)
-		c.v = make([]float64, len(raw)/8)
-		for i := range c.v {
-			c.v[i] = math.Float64frombits(binary.LittleEndian.Uint64(raw[8*i:]))
-		}
+		floats = r.Take(8 * n)
 	}
 	for n, at := r.Count(), -1; n > 0 && r.Err() == nil; n-- {
 		at = step(at+1, g.N-1)
 		c.histograms = append(c.histograms, promql.HPoint{T: g.At(at), H: partial.ReadHistogram(r)})
 	}
-	return c
+	return c, floats
 }

@@ -62,7 +62,12 @@ type item[K comparable, V any] struct {
 
 // NewLRU returns an empty map that holds at most limit bytes.
 func NewLRU[K comparable, V any](limit int64) *LRU[K, V] {
-	return &LRU[K, V]{limit: limit, largest: limit / 8, idle: minIdle, items: map[K]*item[K, V]{}}
+	return NewBriefLRU[K, V](limit, minIdle)
+}
+
+// NewBriefLRU is NewLRU for items that are not worth keeping after a shorter idle time.
+func NewBriefLRU[K comparable, V any](limit int64, idle time.Duration) *LRU[K, V] {
+	return &LRU[K, V]{limit: limit, largest: limit / 8, idle: idle, items: map[K]*item[K, V]{}}
 }
 
 // ShareLoad says among how many gateways the requests are spread.
@@ -158,7 +163,7 @@ func (c *LRU[K, V]) overShareLocked(t tier) bool { return c.bytes[t] > c.limit/1
 func (c *LRU[K, V]) mayIdleLocked(t tier) time.Duration {
 	idle := c.idle
 	if c.total > c.limit {
-		idle = minIdle
+		idle = min(idle, minIdle)
 	}
 	if t < plainUsed && c.bytes[t] > c.limit/16 {
 		idle /= 3

@@ -80,15 +80,15 @@ func (e *Engine) admit(ctx context.Context, q sched.Query) (sched.Ticket, error)
 
 // hadSummary reports whether one has answered leaf i lately.
 func (r *run) hadSummary(i int) bool {
-	hit := r.q.lastHit[i].Load()
+	hit := r.q.leaves[i].lastHit.Load()
 	return hit != 0 && r.now.UnixMilli()-hit < displacedFor.Milliseconds()
 }
 
 // wasServed reports whether a summary that has answered leaf i would reach this range, now or when the last one answered.
 // Any other range of the same text has lost none.
 func (r *run) wasServed(i int) bool {
-	windows, cover := &r.q.windows[i], r.reads[i].Cover
-	return !windows.miss(cover, r.e.onNodes(r.now)) || !windows.miss(cover, r.e.onNodes(time.UnixMilli(r.q.lastHit[i].Load())))
+	windows, cover := &r.q.leaves[i].windows, r.reads[i].Cover
+	return !windows.miss(cover, r.e.onNodes(r.now)) || !windows.miss(cover, r.e.onNodes(time.UnixMilli(r.q.leaves[i].lastHit.Load())))
 }
 
 // displaced reports whether leaf i has lost its summary: the one that answered last is not its first choice, or did not answer.
@@ -98,16 +98,16 @@ func (r *run) displaced(i int) bool {
 	if len(candidates) == 0 {
 		return r.hadSummary(i)
 	}
-	return r.q.lastHit[i].Load() != 0 && uint64(candidates[0].ID) != r.q.lastSource[i].Load()
+	return r.q.leaves[i].lastHit.Load() != 0 && uint64(candidates[0].ID) != r.q.leaves[i].lastSource.Load()
 }
 
 // bereft reports whether leaf i once had a summary, has none in the plan, and has kept being asked for meanwhile.
 func (r *run) bereft(i int) bool {
-	if len(r.reads[i].Candidates) > 0 || r.q.lastHit[i].Load() == 0 {
+	if len(r.reads[i].Candidates) > 0 || r.q.leaves[i].lastHit.Load() == 0 {
 		return false
 	}
 	if r.now.UnixMilli()-r.q.lastAsked.Load() >= unusedFor.Milliseconds() {
-		r.q.lastHit[i].Store(0)
+		r.q.leaves[i].lastHit.Store(0)
 		return false
 	}
 	return true

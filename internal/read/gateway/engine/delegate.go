@@ -59,11 +59,11 @@ func (r *run) delegate(ctx context.Context, key cache.Key, old *cache.Entry) *ou
 	}
 	timing.Of(ctx).Adopt(timing.ParseHeader(spent), timing.Cache)
 	for i, l := range out.Trace.Leaves {
-		r.q.lastSource[i].Store(l.Summary)
+		r.q.leaves[i].lastSource.Store(l.Summary)
 		if l.Summary != 0 {
-			r.q.lastHit[i].Store(r.now.UnixMilli())
+			r.q.leaves[i].lastHit.Store(r.now.UnixMilli())
 			if s := r.p.Get(plan.ID(l.Summary)); s != nil {
-				r.q.windows[i].add(s.Window)
+				r.q.leaves[i].windows.add(s.Window)
 			}
 		}
 	}

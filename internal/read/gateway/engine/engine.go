@@ -87,7 +87,8 @@ type Engine struct {
 	gatherer *gather.Gatherer
 	contain  func(work func()) error // for work outside a request
 
-	splits         *cache.LRU[splitKey, *query]
+	records        *cache.LRU[splitKey, *record]
+	splits         *cache.LRU[*record, *query]
 	results        *cache.Results
 	drift          *cache.LRU[driftKey, *drift]
 	owners         *cache.LRU[ownerKey, plan.Owner]
@@ -136,7 +137,8 @@ func New(cfg Config) *Engine {
 		gatherer: gather.New(gather.Config{
 			Source: cfg.Source, Pool: cfg.Pool, Timeout: cfg.Timeout, HotReads: cfg.HotReads, Contain: contained, Registerer: cfg.Registerer,
 		}),
-		splits:         cache.NewLRU[splitKey, *query](cfg.Memory / 16),
+		splits:         cache.NewBriefLRU[*record, *query](cfg.Memory/64, splitIdle),
+		records:        cache.NewLRU[splitKey, *record](cfg.Memory / 16),
 		results:        cache.NewResults(cfg.Memory / 4),
 		drift:          cache.NewLRU[driftKey, *drift](cfg.Memory / 256),
 		owners:         cache.NewLRU[ownerKey, plan.Owner](cfg.Memory / 256),
@@ -263,7 +265,7 @@ func (e *Engine) countGateways(m *cluster.Map) {
 	}
 	e.counted.Store(m)
 	n := m.CountLive(cluster.Gateway)
-	e.splits.ShareLoad(n)
+	e.records.ShareLoad(n)
 	e.results.ShareLoad(n)
 }
 

@@ -49,3 +49,6 @@ func (e *Engine) FinishOnShards(all bool) {
 
 // Lenient reports whether the answer had too many raw samples for the engine to look for conflicting counter resets.
 func (r *Result) Lenient() bool { return r.lenient }
+
+// SplitBytes returns the memory of the splits that e keeps, apart from their records.
+func (e *Engine) SplitBytes() int64 { return e.splits.Bytes() }

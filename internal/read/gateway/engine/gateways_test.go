@@ -2,12 +2,14 @@ package engine_test
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/read/gateway/engine"
+	"harborline.example/tidemark/internal/sched"
 )
 
 func TestOneOfManyGatewaysKeepsItsResultsLonger(t *testing.T) {
@@ -26,4 +28,26 @@ func TestOneOfManyGatewaysKeepsItsResultsLonger(t *testing.T) {
 		g.check(lastHour(`sum(g)`, later))
 		require.Equal(t, hits, g.count("cache_requests", "hit"), gateways)
 	}
+}
+
+func TestATextThatComesSeldomKeepsItsStandingWithoutItsSplit(t *testing.T) {
+	w, _ := hotWorld(t)
+	var backlog [sched.Queries]atomic.Bool
+	e := pressed(w, &backlog)
+	ask := func(query string) {
+		_, err := e.Query(t.Context(), lastHour(query, noon))
+		require.NoError(t, err)
+	}
+	ask(`min(g)`)
+	one := e.SplitBytes()
+	w.now.Add(10 * second)
+	ask(`min(g)`)
+
+	w.now.Add(2 * minute)
+	ask(`sum(g)`)
+	require.Equal(t, one, e.SplitBytes(), "only the newer split is kept")
+
+	backlog[sched.Fresh].Store(true)
+	untilRefused(t, e, false)
+	ask(`min(g)`)
 }

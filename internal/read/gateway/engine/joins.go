@@ -146,7 +146,7 @@ func (r *run) pays(j split.Join, steps int) bool {
 
 // sizeOf returns how many series a leaf had when it, or one like it, was last read.
 func (r *run) sizeOf(part int) (series int64, known bool) {
-	if n := r.q.sizes[part].Load(); n > 0 {
+	if n := r.q.leaves[part].size.Load(); n > 0 {
 		return n, true
 	}
 	return r.e.gatherer.SeriesOf(r.reads[part].Leaf)

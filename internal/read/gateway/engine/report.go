@@ -30,12 +30,12 @@ func (r *run) report(p *pass, cachedSteps int) *outcome {
 		t := LeafTrace{Expr: r.q.exprs[i], Path: PathExact, Shards: len(a.Positions), Series: a.Series, Samples: a.Samples, CachedSteps: cachedSteps}
 		if a.Summary != nil {
 			t.Path, t.Summary, t.Coverage = PathSummary, uint64(a.Summary.ID), coverage(a)
-			r.q.lastHit[i].Store(r.now.UnixMilli())
-			r.q.windows[i].add(a.Summary.Window)
+			r.q.leaves[i].lastHit.Store(r.now.UnixMilli())
+			r.q.leaves[i].windows.add(a.Summary.Window)
 		} else {
 			t.Reason, t.unread = r.whyExact(i, a), hasNoStep(r.reads[i])
 		}
-		r.q.lastSource[i].Store(t.Summary)
+		r.q.leaves[i].lastSource.Store(t.Summary)
 		out.Trace.Leaves[i] = t
 		suspects = suspects.With(a.Suspects...)
 		if r.reads[i].Leaf.Op != leaf.Samples && a.Cover.Start-r.reads[i].Leaf.Reach+1 < a.Floor {

@@ -377,7 +377,7 @@ func (r *run) describe(p *pass) {
 		// A summary has the groups from before a join, which are at least one for each key.
 		p.Sources[i].Groups = max(p.Sources[i].Groups, int64(p.keys[i]))
 		if len(r.q.Joins) > 0 && r.reads[i].Grid.N > 0 {
-			r.q.sizes[i].Store(max(a.Series, 1))
+			r.q.leaves[i].size.Store(max(a.Series, 1))
 		}
 		if r.reads[i].Grid.N > 0 {
 			r.e.breadths.note(part.Leaf, a.Series)
