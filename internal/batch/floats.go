@@ -180,7 +180,7 @@ func readFloats(data []byte, defines int, b *Batch) (n int, err error) {
 		}
 		last.V = valueOf(head, rec.get(valueAt, length))
 		out = append(out, last)
-		if !last.Ref.Provisional() && at < len(data) {
+		if at < len(data) && data[at]&nextFlag != 0 && !last.Ref.Provisional() {
 			count, size := readSiblings(out[len(out):cap(out)], data[at:], last.Ref, last.T)
 			out = out[:len(out)+count]
 			last = out[len(out)-1]

@@ -21,6 +21,7 @@ type scratch struct {
 	result batch.Result
 	stored windows
 	scrape head.Scrape
+	ahead  lookahead
 }
 
 // Apply applies the log entry at pos, which must be past the last. res may be nil. An entry that does not decode
@@ -189,8 +190,14 @@ func (sh *Shard) mayAppend(t int64) bool {
 // It returns true if it has changed only the series' beat, and what a sample of that metric and time changes once for all. A
 // sibling that had the same beat then needs nothing but the new one. Whatever is added here must keep that true.
 func (sh *Shard) noteAppend(s *series, slot uint32, t int64, v float64, h *histogram.FloatHistogram) (shared bool) {
-	isFirst := s.newest == noSamples
 	s.idle = 0
+	if s.staysSteady(t) { // Nearly all do, and the rest of this function then comes to the same.
+		s.gap = int32(t - s.newest)
+		s.setNewest(t)
+		isBehind := sh.arrivals.note(slot, t, s.gap)
+		return !sh.live.writes.Note(s.metric, slot, t) && !isBehind
+	}
+	isFirst := s.newest == noSamples
 	s.advance(t)
 	isBehind := sh.arrivals.note(slot, t, s.gap)
 	if s.is(replicated | aStream) {

@@ -130,16 +130,16 @@ func (sh *Shard) writePlain(x *scratch, res *batch.Result) {
 		slices.SortFunc(res.Rejects[earlier:], func(a, b batch.Reject) int { return a.Index - b.Index })
 	}
 	i := 0
-	for warmed := 0; i < len(b.Floats) && !x.stored.used(); {
-		if i == warmed {
+	x.ahead.reset(b.Floats)
+	for warmed := 0; i < len(b.Floats) && !x.stored.used(); i++ {
+		if i = sh.putScrapes(x, i, res); i == len(b.Floats) {
+			break
+		}
+		if i >= warmed && len(sh.extras) > 0 {
 			warmed = min(i+warmRun, len(b.Floats))
-			sh.warm(b.Floats[i:warmed])
+			sh.warmLate(b.Floats[i:warmed])
 		}
-		i += sh.putScrapes(b.Floats[i:warmed], res, &x.scrape)
-		if i < warmed {
-			putFloat(i)
-			i++
-		}
+		putFloat(i)
 	}
 	if i < len(b.Floats) {
 		putRest(placesOf(b.Floats, i, floatKey, res), putFloat)

@@ -41,6 +41,14 @@ func (s *series) keepBeat(gap int32) {
 	s.gap = gap
 }
 
+// staysSteady reports whether a series is steady, needs no other attention, and would be so after a sample at a later time.
+func (s *series) staysSteady(t int64) bool {
+	tolerance := int64(s.gap / gapTolerance)
+	change := t - s.newest - int64(s.gap)
+	isPlain := s.traits&^livedBefore == steady && !s.returned
+	return isPlain && -tolerance < change && change < tolerance && s.gap < 1<<30
+}
+
 // Progress is how far some lanes of a strip have got.
 type Progress struct {
 	Index int32 // of the strip, among those that were asked about

@@ -1,24 +1,26 @@
 package store
 
 import (
-	"unsafe"
-
 	"harborline.example/tidemark/internal/batch"
-	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/head"
 )
 
-// putScrapes is put for the leading floats that come after their series' newest, which in most entries are all. It stores those of
-// one strip and time together, and likewise a run of one series. It returns how many it has taken.
-func (sh *Shard) putScrapes(floats []batch.Float, res *batch.Result, scrape *head.Scrape) (n int) {
+// putScrapes is put for the floats from index n on that come after their series' newest, which in most entries are all. It stores those of
+// one strip and time together, and likewise a run of one series. It returns the index of the first that it has left.
+func (sh *Shard) putScrapes(x *scratch, n int, res *batch.Result) int {
+	floats, scrape := x.batch.Floats, &x.scrape
 	for n < len(floats) {
+		isRun := beginsRun(floats[n:])
+		if n >= x.ahead.due && !isRun {
+			x.ahead.advance(sh, n)
+		}
 		f := &floats[n]
 		ref := resolve(f.Ref, res)
 		s := sh.live.byRef(ref)
 		if s == nil || f.T <= s.newest || !sh.mayAppend(f.T) {
 			break
 		}
-		if beginsRun(floats[n:]) {
+		if isRun {
 			sh.unflushed += int64(sh.arena.Flush(scrape))
 			n += sh.putRun(s, ref.Slot(), floats[n:])
 			continue
@@ -95,50 +97,7 @@ func (l *liveSet) follow(floats []batch.Float, scrape *head.Scrape, before, afte
 // warmRun samples' series and rows fit the second-level cache.
 const warmRun = head.PrefetchLen
 
-// warm brings what the samples will touch into the cache. Each loop takes one step of the way, so that its misses overlap.
-func (sh *Shard) warm(floats []batch.Float) {
-	if len(sh.extras) == 0 && beginsRun(floats) { // So few series are not worth a look at every sample.
-		return
-	}
-	var (
-		lines  [warmRun]uintptr
-		found  [warmRun]uint32
-		strips [warmRun + 1]uint32 // the first is 0
-	)
-	places, all := sh.live.places, sh.live.series
-	first := uintptr(unsafe.Pointer(unsafe.SliceData(places)))
-	for i := range floats {
-		lines[i] = first + uintptr(floats[i].Ref.Slot())*unsafe.Sizeof(uint32(0))
-	}
-	lane.Prefetch(lines[:len(floats)])
-	first = uintptr(unsafe.Pointer(unsafe.SliceData(all)))
-	for i := range floats {
-		if slot := int(floats[i].Ref.Slot()); slot < len(places) {
-			found[i] = places[slot]
-			lines[i] = first + uintptr(found[i]-1)*unsafe.Sizeof(series{})
-		}
-	}
-	lane.Prefetch(lines[:len(floats)])
-	n := 0
-	for _, place := range found[:len(floats)] {
-		if place == 0 {
-			continue
-		}
-		strip := all[place-1].buffer.Place().Strip
-		isNew := 0 // a branch would be mispredicted for most strips
-		if strip != strips[n] {
-			isNew = 1
-		}
-		n += isNew
-		strips[n] = strip
-	}
-	sh.arena.PrefetchEnds(strips[1 : n+1])
-	if len(sh.extras) > 0 {
-		sh.warmLate(floats)
-	}
-}
-
-// warmLate is the part of warm for samples that are not their series' newest.
+// warmLate brings what the samples will touch into the cache, if they are not their series' newest.
 func (sh *Shard) warmLate(floats []batch.Float) {
 	var capacity [warmRun]*head.Extra
 	extras := capacity[:0]

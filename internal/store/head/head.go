@@ -103,38 +103,37 @@ func (a *Arena) Frozen(strip uint32, want lane.Mask) (*Table, lane.Mask) {
 	return a.frozen.Table(strip, want)
 }
 
-// PrefetchLen is the most strips that PrefetchEnds takes.
+// PrefetchLen is the most that PrefetchInserts takes.
 const PrefetchLen = 256
 
-// PrefetchEnds asks for what appends to the first tables of some strips will touch to be brought into the processor's cache.
-func (a *Arena) PrefetchEnds(strips []uint32) {
-	var lines [PrefetchLen + maxEndLines]uintptr
-	tables := a.current.tables
-	first := uintptr(unsafe.Pointer(unsafe.SliceData(tables)))
-	for k, strip := range strips {
-		lines[k] = first + uintptr(strip)*unsafe.Sizeof(Table{})
-	}
-	lane.Prefetch(lines[:len(strips)])
-	n := 0
+// AppendTableLines appends the addresses of what AppendEndLines reads, for lane.Prefetch.
+func (a *Arena) AppendTableLines(lines []uintptr, strips []uint32) []uintptr {
+	first := uintptr(unsafe.Pointer(unsafe.SliceData(a.current.tables)))
 	for _, strip := range strips {
-		n += a.firstTable(strip).endLines((*[maxEndLines]uintptr)(lines[n:]))
-		if n > PrefetchLen {
-			lane.Prefetch(lines[:n])
-			n = 0
-		}
+		lines = append(lines, first+uintptr(strip)*unsafe.Sizeof(Table{}))
 	}
-	lane.Prefetch(lines[:n])
+	return lines
+}
+
+// AppendEndLines appends the addresses that appends to the first tables of some strips will touch. lines must have room for
+// EndLines of each.
+func (a *Arena) AppendEndLines(lines []uintptr, strips []uint32) []uintptr {
+	n := len(lines)
+	for _, strip := range strips {
+		n += a.firstTable(strip).endLines((*[EndLines]uintptr)(lines[n : n+EndLines]))
+	}
+	return lines[:n]
 }
 
 const (
 	cacheLine = 64
-	// maxEndLines is the cache lines of a new row's two ends, and those of 16 tracks.
-	maxEndLines = 2 + lane.Count*trackSize/cacheLine + 1
+	// EndLines is the cache lines of a new row's two ends, and those of 16 tracks.
+	EndLines = 2 + lane.Count*trackSize/cacheLine + 1
 )
 
 // endLines lists the cache lines that an append touches, and returns their number. It has no loop that depends on the table, since
 // mispredicting that would cost as much as the rest.
-func (t *Table) endLines(lines *[maxEndLines]uintptr) int {
+func (t *Table) endLines(lines *[EndLines]uintptr) int {
 	data := uintptr(unsafe.Pointer(unsafe.SliceData(t.data)))
 	row := data + uintptr(t.rowAt(t.Len()))
 	*lines = [...]uintptr{
