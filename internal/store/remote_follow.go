@@ -15,12 +15,13 @@ import (
 // errOvertaken means that the shard's files changed while others were made of them. The next Follow begins again.
 var errOvertaken = errors.New("the files have changed meanwhile")
 
-// WantsInventory reports whether Follow may have anything to do. With soon, local files are waiting to leave the disk.
+// WantsInventory reports whether Follow may have anything to do. With soon, local files are waiting to leave the disk, or deleted
+// samples the bucket.
 func (sh *Shard) WantsInventory() (wants, soon bool) {
 	files, p, _ := sh.view()
 	for _, f := range files {
 		wants = wants || f.Remote()
-		soon = soon || (!f.Remote() && covers(p.horizon, f.holding().stretch))
+		soon = soon || f.Masked() || (!f.Remote() && covers(p.horizon, f.holding().stretch))
 	}
 	return wants || soon, soon
 }
