@@ -10,12 +10,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const monitorSlack, usualSlack = 2 * time.Millisecond, 50 * time.Microsecond
+const monitorSlack, usualSlack = 500 * time.Microsecond, 50 * time.Microsecond
 
 // spareThreads are for blocking system calls, such as a node's writes to its disk.
 const spareThreads = 24
 
-// SlowMonitor makes Go's monitor thread poll only every 2 ms. After a system call in an idle process it sleeps 20 µs at
+// SlowMonitor makes Go's monitor thread poll a seventh as often. After a system call in an idle process it sleeps 20 µs at
 // a time for as long as anything runs, which was a quarter of a lightly loaded node's CPU (journal/messages.md).
 //
 // The kernel may add a thread's timer slack to its sleeps. That thread starts before any of our code, and can only

@@ -48,7 +48,6 @@ type Options struct {
 type Log struct {
 	dir      string
 	opts     Options
-	write    func(f *os.File, b []byte, offset int64) error // durably
 	damaged  bool
 	mirrored bool // Open found mirrors
 
@@ -82,10 +81,8 @@ type index struct {
 // Open reads the log in dir, which it creates if need be.
 func Open(dir string, opts Options) (*Log, error) {
 	opts.SegmentBytes = cmp.Or(opts.SegmentBytes, 16<<20)
-	write := func(f *os.File, b []byte, offset int64) error { return writeThenSync(f, b, offset, opts.Sync) }
 	if opts.Sync == nil {
 		opts.Sync = fileutil.Fdatasync
-		write = writeDurably
 	}
 	if opts.Now == nil {
 		opts.Now = time.Now
@@ -93,7 +90,7 @@ func Open(dir string, opts Options) (*Log, error) {
 	if opts.Alone == nil {
 		opts.Alone = func() bool { return false }
 	}
-	l := &Log{dir: dir, opts: opts, write: write, shards: map[cluster.ShardID]*index{}}
+	l := &Log{dir: dir, opts: opts, shards: map[cluster.ShardID]*index{}}
 	if err := l.load(); err != nil {
 		l.Close()
 		return nil, fmt.Errorf("open the write-ahead log in %s: %w", dir, err)
@@ -144,7 +141,12 @@ func (l *Log) appendLocked(records []Record) error {
 		l.buf = wire.Reuse(b)
 	}
 	// A failed fsync may drop the pages that it could not write, so a retry always writes them again.
-	err := seg.onBoth(func(f *os.File) error { return l.write(f, b, seg.end-seg.start) })
+	err := seg.onBoth(func(f *os.File) error {
+		if _, err := f.WriteAt(b, seg.end-seg.start); err != nil {
+			return err
+		}
+		return l.opts.Sync(f)
+	})
 	if err != nil {
 		l.ragged = true
 		return fmt.Errorf("append to the write-ahead log: %w", err)
@@ -157,13 +159,6 @@ func (l *Log) appendLocked(records []Record) error {
 		l.note(&records[i], l.offsets[i])
 	}
 	return nil
-}
-
-func writeThenSync(f *os.File, b []byte, offset int64, syncFile func(*os.File) error) error {
-	if _, err := f.WriteAt(b, offset); err != nil {
-		return err
-	}
-	return syncFile(f)
 }
 
 // prepareLocked makes l.active a segment that ends cleanly and has room.
