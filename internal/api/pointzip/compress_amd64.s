@@ -23,6 +23,9 @@
 #define BYTE_ONES Y9
 #define WORD_ONES Y8
 #define ZERO Y7
+#define QUOTES Y6
+
+#define FORESEEN 64(SP)
 
 DATA places<>+0(SB)/8, $0x0706050403020100
 DATA places<>+8(SB)/8, $0x0f0e0d0c0b0a0908
@@ -115,8 +118,29 @@ GLOBL spread<>(SB), RODATA|NOPTR, $8
 	CMPQ distance, DX      \
 	JGT  label
 
+// FORESEE finds the second quotation mark after the one at AT, where the next point is likely to end.
+#define FORESEE \
+	VPCMPEQB  1(TEXT_BASE)(AT*1), QUOTES, Y1  \
+	VPCMPEQB  16(TEXT_BASE)(AT*1), QUOTES, Y2 \
+	VPMOVMSKB Y1, BX                          \
+	VPMOVMSKB Y2, CX                          \
+	SHLQ      $15, CX                         \
+	ORQ       CX, BX                          \
+	BLSRQ     BX, BX                          \
+	TZCNTQ    BX, BX                          \
+	LEAQ      1(AT)(BX*1), BX                 \
+	MOVQ      BX, FORESEEN
+
+// GO_ON jumps to next. If AT is as foreseen, it takes that copy of the same number. The processor then starts on the next
+// point without waiting for the look-ups of this one, from which AT was computed.
+#define GO_ON \
+	CMPQ AT, FORESEEN \
+	JNE  next         \
+	MOVQ FORESEEN, AT \
+	JMP  next
+
 // func compressAVX2(z *Zipper, out, text []byte, at, until int) int
-TEXT ·compressAVX2(SB), NOSPLIT, $64-80
+TEXT ·compressAVX2(SB), NOSPLIT, $72-80
 	MOVQ z+0(FP), ZIPPER
 	MOVQ Zipper_book(ZIPPER), BOOK
 	MOVQ out_base+8(FP), OUT
@@ -135,6 +159,8 @@ TEXT ·compressAVX2(SB), NOSPLIT, $64-80
 	SPLAT(0x0b0b0b0b0b0b0b0b, X10, LAST_DIGIT)
 	SPLAT(0x0101010101010101, X9, BYTE_ONES)
 	SPLAT(0x0001000100010001, X8, WORD_ONES)
+	SPLAT(0x2222222222222222, X6, QUOTES)
+	MOVQ $0, FORESEEN
 
 next:
 	CMPQ    AT, until+64(FP)
@@ -157,7 +183,7 @@ next:
 	CODE_DIGITS
 	PUT_DIGITS(0)
 	ADDQ      RUN, AT
-	JMP       next
+	GO_ON
 
 findEnding:
 	LEAQ (AT)(RUN*1), DX
@@ -213,9 +239,10 @@ noEnding:
 	PUT_DIGITS(1)
 	PUT_DIGITS(2)
 	ADDQ RUN, AT
-	JMP  next
+	GO_ON
 
 find:
+	FORESEE
 	MOVQ 8(TEXT_BASE)(AT*1), BX
 	MOVQ AT, DX
 	GUESS(Zipper_long, Zipper_short)
@@ -288,7 +315,10 @@ match:
 	PUT
 	ADDQ    LENGTH, AT
 	CMPL    LENGTH, $const_maxMatch
-	JNE     next
+	JEQ     again
+	GO_ON
+
+again:
 	CMPQ    AT, until+64(FP)
 	JGE     done
 	LEAQ    (TEXT_BASE)(AT*1), RUN
