@@ -10,6 +10,7 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 
+	"harborline.example/tidemark/internal/api/intake"
 	"harborline.example/tidemark/internal/api/pointzip"
 	"harborline.example/tidemark/internal/api/promjson"
 	"harborline.example/tidemark/internal/read/gateway/outlet"
@@ -24,6 +25,8 @@ const (
 	// zipBytes is the size from which a reply is compressed, if the client accepts
 	// that. A smaller one fits one packet as it is.
 	zipBytes = 1200
+	// bufferedBytes fit in the buffer of net/http, beside the headers.
+	bufferedBytes = 3 << 10
 	// partTimeout is how long a client may take over one part.
 	partTimeout = 20 * time.Second
 )
@@ -39,6 +42,7 @@ type reply struct {
 
 	server     *Server
 	w          http.ResponseWriter
+	conn       *intake.Conn // nil unless the reply has it to itself
 	client     *outlet.Client
 	until      time.Time // when the last part must have been sent
 	zip, begun bool
@@ -62,6 +66,9 @@ func (s *Server) succeed(w http.ResponseWriter, r *http.Request) *reply {
 	p := s.replies.Get().(*reply)
 	p.server = s
 	p.w = w
+	if r.ProtoMajor == 1 {
+		p.conn = intake.From(r.Context())
+	}
 	p.Buf = p.Buf[:0]
 	p.client, p.until = outlet.Of(r.Context()), time.Now().Add(2*maxTimeout)
 	p.zip = acceptsGzip(r.Header.Get("Accept-Encoding"))
@@ -99,13 +106,24 @@ func (p *reply) write(part []byte, last bool) {
 	}
 	p.begun = true
 	p.watch = nil
-	p.client.Write(func() {
-		_, err := p.w.Write(part)
-		p.failed = err != nil
-	})
+	p.client.Write(func() { p.failed = p.writeAtOnce(part) != nil })
 	if !last {
 		p.work.Work()
 	}
+}
+
+// writeAtOnce sends a part in one system call if it can. A short one goes with the end of the request.
+func (p *reply) writeAtOnce(part []byte) error {
+	if p.conn == nil || len(part) < bufferedBytes {
+		_, err := p.w.Write(part)
+		return err
+	}
+	return p.conn.Together(func() error {
+		if _, err := p.w.Write(part); err != nil {
+			return err
+		}
+		return http.NewResponseController(p.w).Flush()
+	})
 }
 
 func (p *reply) compress(part []byte, last bool) []byte {
@@ -144,6 +162,7 @@ func (p *reply) end() {
 	p.Raw("}")
 	p.send(p.Buf, true)
 	p.w = nil
+	p.conn = nil
 	p.client = nil
 	p.server.replies.Put(p)
 }

@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -17,6 +20,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/api/intake"
 	"harborline.example/tidemark/internal/api/promjson"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/gateway/cache"
@@ -81,6 +85,82 @@ func TestALongResultInPartsIsTheSameText(t *testing.T) {
 		got, err := io.ReadAll(body)
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(want, got), "value %d", i)
+	}
+}
+
+// countingListener counts the writes to all its connections, and makes the one with a given number fail halfway.
+type countingListener struct {
+	net.Listener
+	writes, failing atomic.Int64
+}
+
+type countingConn struct {
+	net.Conn
+	l *countingListener
+}
+
+func (l *countingListener) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	return countingConn{c, l}, err
+}
+
+func (c countingConn) Write(b []byte) (int, error) {
+	if c.l.writes.Add(1) == c.l.failing.Load() {
+		n, _ := c.Conn.Write(b[:len(b)/2])
+		return n, os.ErrDeadlineExceeded
+	}
+	return c.Conn.Write(b)
+}
+
+func TestEachPartOfAnAnswerIsOneWrite(t *testing.T) {
+	s, _ := newServer(Config{})
+	hour := leaf.Grid{Start: 1_800_000_000_000, Step: 15_000, N: 241}
+	for _, secure := range []bool{false, true} {
+		for _, value := range []promql.Matrix{lines(1, hour, 10), lines(12, hour, hour.N), lines(200, hour, hour.N)} {
+			server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				out := s.succeed(w, r)
+				out.points = true
+				out.Value(value)
+				out.end()
+			}))
+			t.Cleanup(server.Close)
+			counter := &countingListener{Listener: server.Listener}
+			server.Listener = intake.Listen(counter)
+			server.Config.ConnContext = intake.With
+			if secure {
+				server.StartTLS()
+			} else {
+				server.Start()
+			}
+			get := func() ([]byte, error) {
+				req, err := http.NewRequestWithContext(t.Context(), http.MethodPost, server.URL, nil)
+				require.NoError(t, err)
+				resp, err := server.Client().Do(req)
+				if err != nil {
+					return nil, err
+				}
+				defer resp.Body.Close()
+				return io.ReadAll(resp.Body)
+			}
+			_, err := get() // It has the handshake.
+			require.NoError(t, err)
+
+			before := counter.writes.Load()
+			got, err := get()
+			require.NoError(t, err)
+			var want promjson.Encoder
+			want.Value(value)
+			require.True(t, bytes.Contains(got, want.Buf))
+			most := int64(1)
+			if len(got) > spillBytes {
+				most = int64(len(got)/spillBytes) + 2 // the last part, and the end of the chunks
+			}
+			require.LessOrEqual(t, counter.writes.Load()-before, most, "%d bytes, TLS %v", len(got), secure)
+
+			counter.failing.Store(counter.writes.Load() + 1)
+			_, err = get()
+			require.Error(t, err, "an answer with a hole must not seem whole")
+		}
 	}
 }
 

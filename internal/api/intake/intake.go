@@ -1,7 +1,7 @@
 // Package intake bounds the memory that requests take while they arrive, before anything can admit or charge them.
 //
 // A connection counts what it reads of a request's headers, and of whatever follows until Pause or Done. When the large
-// ones take too much together, the reads of the oldest fail as if they had timed out.
+// ones take too much together, the reads of the oldest fail as if they had timed out. A connection can also join its writes.
 package intake
 
 import (
@@ -42,7 +42,8 @@ func (l *listener) Accept() (net.Conn, error) {
 // Conn is a connection that counts. Pause, Done and Next do nothing on a nil one.
 type Conn struct {
 	net.Conn
-	l *listener
+	l   *listener
+	out output
 
 	// These are guarded by l.mu.
 	paused bool
