@@ -60,3 +60,8 @@ On a starved machine every turn is that slow, and each further worker slows the 
 A further worker now needs a core that is really idle.
 
 The plan grew by its limit of 5,000 changes a version for about three minutes.
+
+## The second run: the question
+
+With those changes, reads that the news confirms, fewer wake-ups and a quicker planner: does widening end, and what does it cost? Does the widened cluster hold ten times the queries, and the loss of a zone?
+The saturation of a few machines cannot be had at a smaller size, so the machines are as before, with four cores for each generator.
