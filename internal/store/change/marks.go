@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"unsafe"
 
 	"harborline.example/tidemark/internal/wire"
 )
@@ -47,6 +48,11 @@ func (m *Marks) Add(index uint64, t int64) {
 		list = slices.Delete(list, i+1, i+2)
 	}
 	*m = append(list, mark{index, t})
+}
+
+// lastLine returns the address of what Add reads first, for lane.Prefetch.
+func (m Marks) lastLine() uintptr {
+	return uintptr(unsafe.Pointer(unsafe.SliceData(m))) + uintptr(len(m)-1)*unsafe.Sizeof(mark{})
 }
 
 // cheapestJoin picks the mark to join with the next so that each mark's error stays in proportion to its age.

@@ -1,6 +1,10 @@
 package change
 
-import "math"
+import (
+	"math"
+
+	"harborline.example/tidemark/internal/lane"
+)
 
 // timely is how far, in milliseconds, a sample may be behind the shard's newest and still share the shard's marks.
 const timely = 10_000
@@ -74,6 +78,7 @@ func (w *Writes) Keep(keep func(metric int) bool) {
 
 // Begin starts the entry at index.
 func (w *Writes) Begin(index uint64) {
+	lane.Prefetch([]uintptr{w.all.lastLine(), w.shared.lastLine()}) // for End
 	w.index = index
 	w.oldestTimely = math.MaxInt64
 	w.oldestMoved = math.MaxInt64

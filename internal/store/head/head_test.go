@@ -402,7 +402,7 @@ func TestStripsKeepTheirSamplesAsTheirSlabsAreRenewed(t *testing.T) {
 			requireSamples(t, want.T, want.V, got.T, got.V)
 		}
 	}
-	require.NotZero(t, a.current.slabs[1].size())
+	require.NotZero(t, a.current.slabs[1].size)
 }
 
 func TestASlabsClassIsThatOfItsSize(t *testing.T) {

@@ -20,12 +20,17 @@ const (
 
 // slab is the memory of one. No reader keeps a pointer into it once the shard's lock is given up, so it can be used again.
 type slab struct {
-	memory  *[]byte
+	pieces  []*[]byte
+	size    int // of those
 	outside int // bytes that its tables have taken elsewhere
 }
 
-// spareSlabs has a pool for each of slabClass' sizes. Shards checkpoint at different times, so one's slab soon suits another.
-var spareSlabs [bits.UintSize * classesPerDoubling]sync.Pool
+// usualPiece is the size of all of a slab's pieces but the last, and those of large tables. So what one slab gives up suits the
+// next to be renewed, although all are growing.
+const usualPiece = 64 << 10
+
+// sparePieces has a pool for each of slabClass' sizes.
+var sparePieces [bits.UintSize * classesPerDoubling]sync.Pool
 
 const classesPerDoubling = 16
 
@@ -36,28 +41,23 @@ func slabClass(size int) (class, rounded int) {
 	return shift*classesPerDoubling + steps, steps << shift
 }
 
-// newSlab returns one that has at least so many zeros.
-func newSlab(size int) slab {
+// addPiece returns at least so many bytes, which may hold anything.
+func (s *slab) addPiece(size int) []byte {
 	class, rounded := slabClass(size)
-	if memory, ok := spareSlabs[class].Get().(*[]byte); ok {
-		clear(*memory)
-		return slab{memory: memory}
+	piece, ok := sparePieces[class].Get().(*[]byte)
+	if !ok {
+		memory := make([]byte, rounded)
+		piece = &memory
 	}
-	memory := make([]byte, rounded)
-	return slab{memory: &memory}
+	s.pieces = append(s.pieces, piece)
+	s.size += rounded
+	return *piece
 }
 
-func (s slab) size() int {
-	if s.memory == nil {
-		return 0
-	}
-	return len(*s.memory)
-}
-
-func (s slab) release() {
-	if s.memory != nil {
-		class, _ := slabClass(s.size())
-		spareSlabs[class].Put(s.memory)
+func (s *slab) release() {
+	for _, piece := range s.pieces {
+		class, _ := slabClass(len(*piece))
+		sparePieces[class].Put(piece)
 	}
 }
 
@@ -68,7 +68,7 @@ func (a *Arena) noteGrowth(strip uint32, share int) {
 	g.slabs = extend(g.slabs, n+1)
 	s := &g.slabs[n]
 	s.outside += len(g.tables[strip].data)
-	if s.outside > max(s.size()/share, leastOutside) {
+	if s.outside > max(s.size/share, leastOutside) {
 		old := *s
 		*s = a.gather(n*slabStrips, min((n+1)*slabStrips, len(g.tables), len(a.all)))
 		old.release()
@@ -79,29 +79,48 @@ func (a *Arena) noteGrowth(strip uint32, share int) {
 // and one that has no track yet gets room to begin.
 func (a *Arena) gather(from, to int) slab {
 	var sizes [slabStrips]int
-	total := 0
 	tables := a.current.tables[from:to]
 	for i := range tables {
 		t, s := &tables[i], &a.all[from+i]
 		if lanes := t.lanes | s.live; lanes != 0 {
 			size := ampleSize(lanes.Len()*trackSize, t.Len(), int(max(t.stride, s.stride)))
 			sizes[i] = (size + 7) &^ 7 // which aligns the next one's tracks
-			total += sizes[i]
 		}
 	}
-	gathered := newSlab(total)
-	memory := *gathered.memory
+	var (
+		gathered slab
+		memory   []byte
+	)
 	for i := range tables {
 		t, size := &tables[i], sizes[i]
 		if size == 0 {
 			t.data = nil
 			continue
 		}
-		copy(memory, t.data[:t.rowAt(t.Len())])
+		if size > len(memory) {
+			memory = gathered.addPiece(pieceFor(sizes[i:len(tables)]))
+		}
+		used := copy(memory, t.data[:t.rowAt(t.Len())])
+		clear(memory[used:size])
 		t.data = memory[:size:size]
 		memory = memory[size:]
 	}
 	return gathered
+}
+
+// pieceFor returns the size of a piece for the leading tables of some sizes.
+func pieceFor(sizes []int) int {
+	total := sizes[0]
+	for _, size := range sizes[1:] {
+		if total+size > usualPiece {
+			break
+		}
+		total += size
+	}
+	if total > usualPiece-usualPiece/8 {
+		return max(total, usualPiece)
+	}
+	return total
 }
 
 // ampleSize returns the bytes for some rows and those of the next minutes.

@@ -29,8 +29,8 @@ func (c *SeriesCounts) countLate(asked map[group]int64) {
 			g.births = append(g.births, moment{s.oldest, s.weight})
 			g.ends = append(g.ends, moment{s.endsAt, s.weight})
 		}
-		g.births.seal()
-		g.ends.seal()
+		g.births = g.births.sealed()
+		g.ends = g.ends.sealed()
 		if t, ok := asked[k]; ok && g.aliveAt(t) > g.aliveAt(now) {
 			now = t
 		} else {
@@ -52,9 +52,9 @@ func (c *SeriesCounts) countLate(asked map[group]int64) {
 			delete(asked, k)
 		}
 	}
-	c.retiring.seal()
-	for _, l := range c.ending {
-		l.seal()
+	c.retiring = c.retiring.sealed()
+	for k, l := range c.ending {
+		c.ending[k] = l.sealed()
 	}
 }
 

@@ -10,11 +10,17 @@ type timeline []moment
 
 type moment struct{ at, weight int64 }
 
-func (l timeline) seal() {
+// sealed has one moment for each time, since a target's series mostly share theirs. It reorders l.
+func (l timeline) sealed() (sums timeline) {
 	slices.SortFunc(l, func(a, b moment) int { return cmp.Compare(a.at, b.at) })
-	for i := 1; i < len(l); i++ {
-		l[i].weight += l[i-1].weight
+	var sum int64
+	for i, m := range l {
+		sum += m.weight
+		if i == len(l)-1 || l[i+1].at != m.at {
+			sums = append(sums, moment{m.at, sum})
+		}
 	}
+	return sums
 }
 
 // before returns the weight of all that is earlier than t.

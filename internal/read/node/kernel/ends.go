@@ -3,7 +3,6 @@ package kernel
 import (
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/plan/leaf"
-	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/store"
 )
 
@@ -46,12 +45,11 @@ func (r *Runner) eachFromEnds(sh *store.Shard, strips []store.Strip, g leaf.Grid
 			e, out := &a.ends, &a.out[i*g.N+step]
 			a.samples[i] += int32(e.Count * e.Lanes.Len())
 			present := kernel.ofEnds(e, a.windows[step].Until, p.reach)
-			for l := range e.Lanes.All() {
-				out[l] = partial.Absent()
-				if present {
-					out[l] = e.Last[l]
-				}
+			values := &e.Last
+			if !present {
+				values = &absentRow
 			}
+			copyLanes(out, values, e.Lanes, some[i].Mask)
 		})
 		for i := range some {
 			if !a.settled[i] {
@@ -67,6 +65,17 @@ func (r *Runner) eachFromEnds(sh *store.Shard, strips []store.Strip, g leaf.Grid
 		}
 	}
 	return nil
+}
+
+// copyLanes copies some of a strip's lanes. It may copy those too that are not in the strip.
+func copyLanes(dst, src *lane.Row, lanes, strip lane.Mask) {
+	if lanes == strip && lanes.Len() > 2 {
+		*dst = *src
+		return
+	}
+	for ; lanes != 0; lanes &= lanes - 1 { // With All, a profile-guided build allocates here.
+		dst[lanes.First()] = src[lanes.First()]
+	}
 }
 
 func (lastOfRows) ofEnds(e *store.Ends, _, _ int64) bool { return e.Count > 0 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"harborline.example/tidemark/internal/contain"
+	"harborline.example/tidemark/internal/read/node/summary/members"
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/sched"
 )
@@ -78,8 +79,9 @@ func (v *visit) evaluateLocked(stored bool) error {
 // openTasksLocked lists the members of the selected groups that have open steps on the read's grid, until the next call.
 func (v *visit) openTasksLocked(stored bool) []task {
 	ms, tasks := &v.part.members, v.sc.tasks[:0]
-	end, selects := v.grid.End(), v.selects
+	end := v.grid.End()
 	left := int(v.series)
+	filter := members.Filter{Set: ms, Wanted: v.selects}
 	for i := 0; i < len(ms.List) && left > 0; i++ {
 		m := &ms.List[i]
 		if stored && m.Through >= end {
@@ -87,7 +89,7 @@ func (v *visit) openTasksLocked(stored bool) []task {
 		}
 		t := task{*m, v.grid}
 		if len(v.filter) > 0 {
-			t.Lanes = ms.LanesIn(m, selects)
+			t.Lanes = filter.LanesIn(m)
 		}
 		if t.Lanes == 0 {
 			continue

@@ -73,7 +73,8 @@ func (ps *pass) addMembers() error {
 		rows.Note = cmp.Or(rows.Note, doubt)
 		for _, t := range takers[ends[i]:ends[i+1]] {
 			ms, lanes := &t.run.members, t.member.Lanes&rows.Mask
-			for l := range lanes.All() {
+			for rest := lanes; rest != 0; rest &= rest - 1 { // With All, a profile-guided build allocates here.
+				l := rest.First()
 				sc.rows[l] = t.run.rows[ms.GroupOf(t.member, l)]
 			}
 			t.run.addRows(&sc.rows, ms.SeriesOf(t.member), rows, lanes, t.member.Through, sc)

@@ -5,6 +5,9 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sync"
+
+	"harborline.example/tidemark/internal/wire"
 )
 
 // knots stand for a multiset of values, in ascending order of key. Each value is counted twice: at a knot that is no
@@ -54,14 +57,25 @@ func valueOf(key int64) float64 {
 	return math.Float64frombits(uint64(key))
 }
 
-// knotsOf returns a knot for each distinct value.
-func knotsOf(values []float64) knots {
-	keys := make([]int64, len(values))
+// knotter is the scratch for finding knots. The zero value is ready.
+type knotter struct {
+	keys  []int64
+	knots knots
+}
+
+var knotters = sync.Pool{New: func() any { return new(knotter) }}
+
+// knotsOf returns a knot for each distinct value, until the next call.
+func (k *knotter) knotsOf(values []float64) knots {
+	n := len(values)
+	k.keys = slices.Grow(wire.Reuse(k.keys), 2*n)[:2*n]
+	k.knots = slices.Grow(wire.Reuse(k.knots), n)[:n]
+	keys := k.keys[:n]
 	for i, x := range values {
 		keys[i] = keyOf(x)
 	}
-	sortKeys(keys, make([]int64, len(keys)))
-	ks := make(knots, 0, len(keys))
+	sortKeys(keys, k.keys[n:])
+	ks := k.knots[:0]
 	for i, key := range keys {
 		if i == 0 || key != keys[i-1] {
 			ks = append(ks, knot{key: key})

@@ -152,7 +152,9 @@ func (c *cells) settleDistributions(l *leaf.Leaf) {
 
 // settle counts the values that repeat. If too many differ, and the leaf allows it, it leaves a sketch.
 func (d *distribution) settle(l *leaf.Leaf) {
-	all := knotsOf(d.values)
+	scratch := knotters.Get().(*knotter)
+	defer knotters.Put(scratch)
+	all := scratch.knotsOf(d.values)
 	all.merge(d.knots)
 	d.values = d.values[:0]
 	d.knots = d.knots[:0]

@@ -325,7 +325,7 @@ func FuzzMergeEncoded(f *testing.F) {
 			c.members.block(0).toSketch(0b10110)
 		} else {
 			c.eachObject(identity(g.N), func(_ overlap, obj object) {
-				*obj.(*distribution) = distribution{knots: knotsOf(drawn(r, 300, draws["odd"])).thin()}
+				*obj.(*distribution) = distribution{knots: new(knotter).knotsOf(drawn(r, 300, draws["odd"])).thin()}
 			})
 		}
 		f.Add(table.Append(nil))

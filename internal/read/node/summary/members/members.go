@@ -95,6 +95,27 @@ func (ms *Set) LanesIn(m *Member, wanted func(group int32) bool) (lanes lane.Mas
 	return lanes
 }
 
+// Filter is LanesIn for member after member. It remembers the layouts that it has met lately, since many members share each.
+type Filter struct {
+	Set    *Set
+	Wanted func(group int32) bool
+	recent [64]filtered
+}
+
+type filtered struct {
+	groups        int32
+	tried, wanted lane.Mask
+}
+
+// LanesIn returns the lanes of a member whose groups are wanted.
+func (f *Filter) LanesIn(m *Member) lane.Mask {
+	known := &f.recent[uint32(m.groups)%uint32(len(f.recent))]
+	if known.groups != m.groups || m.Lanes&^known.tried != 0 {
+		*known = filtered{m.groups, m.Lanes, f.Set.LanesIn(m, f.Wanted)}
+	}
+	return known.wanted & m.Lanes
+}
+
 // ofStrip returns the range of List that has a strip's members.
 func (ms *Set) ofStrip(strip store.StripID) (from, to int) {
 	if n := len(ms.List); n == 0 || CompareStrips(ms.List[n-1].Strip, strip) < 0 {
@@ -238,7 +259,7 @@ func (ms *Set) Retract(m *Member, i int, through int64) {
 
 // Snapshot returns a set that later changes do not touch. It has the lanes that pick returns of each member.
 func (ms *Set) Snapshot(pick func(*Member) lane.Mask) Set {
-	picked := Set{layouts: slices.Clip(ms.layouts)}
+	picked := Set{List: make([]Member, 0, len(ms.List)), layouts: slices.Clip(ms.layouts)}
 	for i := range ms.List {
 		m := ms.List[i]
 		m.Lanes = pick(&ms.List[i])

@@ -25,8 +25,10 @@ func contents(t *testing.T, set *members.Set) map[store.Lane]state {
 	byStrip := func(a, b members.Member) int { return members.CompareStrips(a.Strip, b.Strip) }
 	require.True(t, slices.IsSortedFunc(set.List, byStrip))
 	all := map[store.Lane]state{}
+	filter := members.Filter{Set: set, Wanted: func(group int32) bool { return group%2 == 0 }}
 	for k := range set.List {
 		m := &set.List[k]
+		require.Equal(t, set.LanesIn(m, filter.Wanted), filter.LanesIn(m))
 		for i := range m.Lanes.All() {
 			at := store.Lane{Strip: m.Strip, Lane: uint8(i)}
 			require.Same(t, m, set.Find(at))

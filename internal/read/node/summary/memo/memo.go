@@ -34,9 +34,10 @@ type Memo struct {
 	told     []store.Progress
 
 	values stripTable[entry]
-	floats []float64 // rows, each cut after its last lane
+	chunks []*chunk
+	free   []float64 // the rest of the last
 	steps  map[store.Lane]*partial.Steps
-	bytes  int // of steps
+	bytes  int // of steps and rows
 
 	recording []int // for each strip that is being evaluated: its place in values, or -1
 	gathered  []lane.Row
@@ -75,6 +76,7 @@ func (t *stripTable[T]) clear() {
 		t.places[id.Number] = 0
 	}
 	t.strips = t.strips[:0]
+	clear(t.items)
 	t.items = t.items[:0]
 }
 
@@ -84,11 +86,17 @@ type entry struct {
 	lanes           lane.Mask
 	inRows, inSteps lane.Mask
 	rowGrid         leaf.Grid // a part of grid
-	at              int       // in Memo.floats
+	floats          []float64 // rows, each cut after its last lane
 	note            string
 }
 
-var memos = sync.Pool{New: func() any { return new(Memo) }}
+// A chunk holds rows. Memos of all sizes share their chunks, and none is copied as a memo grows.
+type chunk [16 << 10]float64
+
+var (
+	memos  = sync.Pool{New: func() any { return new(Memo) }}
+	chunks = sync.Pool{New: func() any { return new(chunk) }}
+)
 
 // Get returns an empty memo, which the caller should Release.
 func Get() *Memo { return memos.Get().(*Memo) }
@@ -116,7 +124,11 @@ func (m *Memo) forget() {
 // ForgetValues keeps only the progress, as for another expression.
 func (m *Memo) ForgetValues() {
 	m.values.clear()
-	m.floats = m.floats[:0]
+	for _, c := range m.chunks {
+		chunks.Put(c)
+	}
+	m.chunks = nil
+	m.free = nil
 	m.steps = nil
 	m.bytes = 0
 }
@@ -188,7 +200,7 @@ func (m *Memo) Visit(i int, strip store.Strip, g leaf.Grid, v Visitor) {
 	width := e.inRows.End()
 	m.gathered = slices.Grow(m.gathered[:0], g.N)[:g.N]
 	for j := range m.gathered {
-		copy(m.gathered[j][:width], m.floats[e.at+(first+j*stride)*width:])
+		copy(m.gathered[j][:width], e.floats[(first+j*stride)*width:])
 	}
 	m.view.Reset(g, strip.Mask&e.inRows, m.gathered, e.note)
 	v.Rows(i, &m.view)
@@ -197,7 +209,7 @@ func (m *Memo) Visit(i int, strip store.Strip, g leaf.Grid, v Visitor) {
 // Recorder returns a visitor that passes the values of some strips on to v, and keeps them if they are worth more than what the
 // memo has.
 func (m *Memo) Recorder(strips []store.Strip, g leaf.Grid, v Visitor) Visitor {
-	if 8*len(m.floats)+m.bytes > maxBytes {
+	if m.bytes > maxBytes {
 		return v
 	}
 	m.recording = m.recording[:0]
@@ -229,10 +241,27 @@ func (m *Memo) keepRows(e *entry, rows *partial.Rows) {
 	e.inRows = rows.Mask
 	e.rowGrid = rows.Grid
 	e.note = rows.Note
-	e.at = len(m.floats)
+	width := rows.Mask.End()
+	e.floats = m.take(len(rows.V) * width)
 	for j := range rows.V {
-		m.floats = append(m.floats, rows.V[j][:rows.Mask.End()]...)
+		copy(e.floats[j*width:], rows.V[j][:width])
 	}
+}
+
+// take returns room for n floats, until ForgetValues.
+func (m *Memo) take(n int) []float64 {
+	m.bytes += 8 * n
+	if n > len(chunk{})/8 {
+		return make([]float64, n)
+	}
+	if n > len(m.free) {
+		c := chunks.Get().(*chunk)
+		m.chunks = append(m.chunks, c)
+		m.free = c[:]
+	}
+	floats := m.free[:n]
+	m.free = m.free[n:]
+	return floats
 }
 
 func (m *Memo) keepSteps(e *entry, at store.Lane, steps *partial.Steps) {
