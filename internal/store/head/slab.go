@@ -123,8 +123,8 @@ func pieceFor(sizes []int) int {
 	return total
 }
 
-// ampleSize returns the bytes for some rows and those of the next minutes.
+// ampleSize returns the bytes for some rows and those of the next minute or so.
 func ampleSize(start, rows, stride int) int {
-	const leastRows, share = 20, 6
+	const leastRows, share = 12, 10
 	return start + (rows+max(leastRows, rows/share))*stride + padding
 }
