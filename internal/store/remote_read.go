@@ -177,10 +177,7 @@ func (r *request) takes(p segment.Part) bool {
 }
 
 func (x *fetcher) run(r *request) {
-	const leastBytesPerSecond = 1 << 20
-	// The time in the queue counts, or a bucket that hangs would make that ever longer.
-	ctx, cancel := context.WithTimeout(x.store.ctx, requestTimeout+time.Duration(r.size()/leastBytesPerSecond)*time.Second)
-	defer cancel()
+	queuedAt := time.Now()
 	slots := x.aheadSlots
 	select {
 	case slots <- struct{}{}:
@@ -188,7 +185,11 @@ func (x *fetcher) run(r *request) {
 		slots = x.demandSlots
 		slots <- struct{}{}
 	}
-	x.download(ctx, r)
+	if _, outage := x.timeout(); outage != nil && time.Since(queuedAt) > probeLength { // or a bucket that hangs would make the queue ever longer
+		r.err = r.src.object.unreadable(outage)
+	} else {
+		x.download(r)
+	}
 	close(r.done)
 	x.keep(r)
 	<-slots
@@ -201,7 +202,10 @@ func (x *fetcher) run(r *request) {
 	}
 }
 
-func (x *fetcher) download(ctx context.Context, r *request) {
+func (x *fetcher) download(r *request) {
+	const leastBytesPerSecond = 1 << 20
+	ctx, cancel := context.WithTimeout(x.store.ctx, requestTimeout+time.Duration(r.size()/leastBytesPerSecond)*time.Second)
+	defer cancel()
 	out := bytes.NewBuffer(make([]byte, 0, r.size()))
 	r.err = r.src.sh.objects().copyRange(ctx, r.src.object, int64(r.parts[0].Start), r.size(), out)
 	r.data = out.Bytes()

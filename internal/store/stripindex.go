@@ -90,6 +90,9 @@ func (x *stripIndex) forget() {
 func forgetOlderIndexes(files []*file) {
 	for _, f := range files[:max(len(files)-indexedFiles, 0)] {
 		f.strips.forget()
+		if f.Remote() { // It may stay for a year.
+			f.ForgetSources()
+		}
 	}
 }
 

@@ -95,3 +95,6 @@ func (s *Segment) pagesBySource(metric uint32) (map[uint16][]uint32, error) {
 	}
 	return bySource, err
 }
+
+// ForgetSources frees the memory that Siblings has taken.
+func (s *Segment) ForgetSources() { s.sourcePages.Clear() }
