@@ -140,6 +140,11 @@ func TestAlertsOfSenders(t *testing.T) {
 	}, "TidemarkSeriesNearLimit", "TidemarkSeriesRefused")
 }
 
+func TestAlertsOfABucketThatTakesNothing(t *testing.T) {
+	flags := map[string][]string{"controller": {"--bucket", "file://" + rig.File(t, "no-folder", "")}, "node": {"--test-checkpoint-every", "1s"}}
+	watch(t, rig.Options{Nodes: 1, Flags: flags}).await(nil, "TidemarkBucketFailing", "TidemarkBucketBehind")
+}
+
 func TestAlertsOfRules(t *testing.T) {
 	m := watch(t, withDeadAlertmanager(t))
 	m.Write(m.sample(`m{i="1"}`), m.sample(`m{i="2"}`))

@@ -4,17 +4,22 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"gocloud.dev/blob/fileblob"
 
 	"harborline.example/tidemark/internal/wire"
 )
 
-// folder does its own writes, since the library's are neither synced nor exclusive between processes.
+// folder does its own writes, since the library's are neither synced nor exclusive between processes. It also does its own
+// listings, since the library's pass over what they cannot read, so that a failing disk would look like an empty bucket.
 // A write that a crash cuts short leaves an object named KEY.RANDOM.tmp.
 type folder struct {
 	cloud
@@ -39,12 +44,12 @@ func (f folder) Create(ctx context.Context, key string, content []byte) error {
 }
 
 func (f folder) write(ctx context.Context, key string, content io.Reader, publish func(from, to string) error) error {
-	path := filepath.Join(f.dir, key)
-	dir := filepath.Dir(path)
+	target := filepath.Join(f.dir, key)
+	dir := filepath.Dir(target)
 	if err := makeDurableDir(dir); err != nil {
 		return err
 	}
-	temp, err := os.CreateTemp(dir, filepath.Base(path)+".*.tmp")
+	temp, err := os.CreateTemp(dir, filepath.Base(target)+".*.tmp")
 	if err != nil {
 		return err
 	}
@@ -53,7 +58,7 @@ func (f folder) write(ctx context.Context, key string, content io.Reader, publis
 	if err := errors.Join(err, temp.Sync(), temp.Close(), ctx.Err()); err != nil {
 		return err
 	}
-	if err := publish(temp.Name(), path); err != nil {
+	if err := publish(temp.Name(), target); err != nil {
 		return err
 	}
 	return wire.SyncDir(dir)
@@ -71,4 +76,25 @@ func makeDurableDir(dir string) error {
 		return err
 	}
 	return wire.SyncDir(parent)
+}
+
+func (f folder) List(_ context.Context, below string) (infos []Info, _ error) {
+	err := fs.WalkDir(os.DirFS(f.dir), path.Clean(below), func(key string, entry fs.DirEntry, err error) error {
+		var stat fs.FileInfo
+		if err == nil {
+			stat, err = entry.Info()
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		if err == nil && !stat.IsDir() {
+			infos = append(infos, Info{key, stat.Size(), stat.ModTime()})
+		}
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("in %s: %w", f.dir, err)
+	}
+	slices.SortFunc(infos, func(a, b Info) int { return strings.Compare(a.Key, b.Key) })
+	return infos, nil
 }

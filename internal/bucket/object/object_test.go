@@ -6,8 +6,13 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/iotest"
 	"time"
@@ -115,4 +120,34 @@ func TestURLs(t *testing.T) {
 	require.True(t, object.SamePlace("s3://b/p/?region=x", "s3://b/p"))
 	require.False(t, object.SamePlace("s3://b/p", "s3://b/q"))
 	require.False(t, object.SamePlace("s3://b/p", "s3://b/p?endpoint=http://h"))
+}
+
+func TestAFolderThatCannotBeReadDoesNotLookEmpty(t *testing.T) {
+	loop := t.TempDir() + "/loop"
+	require.NoError(t, os.Symlink(loop, loop))
+	s, err := object.Open(t.Context(), "file://"+loop)
+	require.NoError(t, err)
+	_, err = s.List(t.Context(), "x/")
+	require.ErrorIs(t, err, syscall.ELOOP)
+}
+
+type failures struct{ atomic.Int64 }
+
+func (f *failures) Request(_ string, failed bool) {
+	if failed {
+		f.Add(1)
+	}
+}
+
+func (*failures) Bytes(string, int) {}
+
+func TestARequestThatStallsFails(t *testing.T) {
+	objecttest.Isolate(t)
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
+	defer server.Close()
+	var failed failures
+	s := object.Watch("s3://b?endpoint="+server.URL, 50*time.Millisecond, &failed)
+	_, err := object.Read(t.Context(), s, "x")
+	require.ErrorContains(t, err, "does not answer")
+	require.EqualValues(t, 1, failed.Load())
 }

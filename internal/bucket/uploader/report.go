@@ -88,11 +88,13 @@ func (u *Uploader) lag() (lag time.Duration) {
 	return lag
 }
 
-func (u *Uploader) countLost() (count int) {
+func (u *Uploader) countFailing() (count int) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for _, s := range u.shards {
-		count += len(s.lost)
+		if text, _ := s.problem(); text != "" {
+			count++
+		}
 	}
 	return count
 }
@@ -109,7 +111,8 @@ func newMetrics(u *Uploader) *metrics {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{"operation"})
 	}
 	gauge("tidemark_bucket_lag_seconds", "How far the bucket is behind, for the shards that this node leads.", func() float64 { return u.lag().Seconds() })
-	gauge("tidemark_bucket_lost_objects", "Objects that the bucket has lost, and that are not replaced yet.", func() float64 { return float64(u.countLost()) })
+	gauge("tidemark_bucket_lag_limit_seconds", "The most that a working bucket is behind.", func() float64 { return 1.5 * u.host.CheckpointEvery().Seconds() })
+	gauge("tidemark_bucket_failing_shards", "Shards whose last save failed, or of which the bucket has lost an object.", func() float64 { return float64(u.countFailing()) })
 	return &metrics{
 		requests: counter("tidemark_bucket_requests_total", "Operations on the bucket."),
 		failures: counter("tidemark_bucket_failures_total", "Operations on the bucket that failed."),
