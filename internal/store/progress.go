@@ -181,6 +181,9 @@ func (sh *Shard) endsStale(id ID, pulse Pulse, scratch *Samples) (bool, error) {
 	if pulse.HasValue {
 		return value.IsStaleNaN(pulse.Value), nil
 	}
+	if pulse.Newest < sh.horizonTime.Load() { // No summary of recent steps may depend on the bucket.
+		return false, nil
+	}
 	from := pulse.Newest
 	if pulse.Withdrawn { // as when the standby's stale marker came before the preferred replica's
 		const lookback = 60_000

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"harborline.example/tidemark/internal/store/segment"
+	"harborline.example/tidemark/internal/store/turn"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -78,6 +80,18 @@ func requireLocal(files []*file, key segment.Key, in segment.Range) error {
 		}
 	}
 	return nil
+}
+
+// RemoteUntil reports whether a load of a series up to a time may read the bucket.
+func (sh *Shard) RemoteUntil(s Series, maxt int64) bool {
+	files, p, _ := sh.view()
+	if p.horizon.Index == 0 {
+		return false
+	}
+	in := segment.Range{MinT: p.floor, MaxT: maxt}
+	replicas, err := sh.namedReplicas(s.key, in)
+	isRemote := func(r turn.Replica) bool { return requireLocal(files, streamKey(s.key, r), in) != nil }
+	return err != nil || slices.ContainsFunc(append(replicas, turn.Unnamed), isRemote)
 }
 
 // loadLocalFiles is loadFiles without the remote ones.

@@ -105,6 +105,9 @@ func (p *part) measureRetireesLocked(sc *scratch) (err error) {
 			continue
 		}
 		r.measured = true
+		if sc.store.RemoteUntil(r.series, s.edge()-s.leaf.Reach) { // Its plateau is over, and only the bucket could tell it.
+			continue
+		}
 		r.plateau, err = sc.runnerOf(s).Plateau(sc.store, r.series)
 		done++
 		if done%few == 0 && !p.makeWayLocked(sc) {
