@@ -81,8 +81,8 @@ func runTeams(b *testing.B, apart bool) {
 			replies = append(replies, client.Post("/api/v1/label/__name__/values", url.Values{"match[]": {fmt.Sprintf(`{job="team%d"}`, team)}}))
 		}
 		for _, r := range replies {
-			if r.Code/100 != 2 {
-				failures.Add(1)
+			if r.Code/100 != 2 && failures.Add(1)%200 == 1 {
+				b.Logf("round %d: %d %s", round, r.Code, r.Body)
 			}
 		}
 	}
@@ -113,7 +113,7 @@ func runTeams(b *testing.B, apart bool) {
 // BenchmarkSmallTenant logs the nodes' time for the reads of one team, alone and then beside a tenant that has all the other
 // teams' series under the same metric names. Run it with -benchtime 1x.
 func BenchmarkSmallTenant(b *testing.B) {
-	c := rig.Start(b, rig.Options{Nodes: 1, Shards: 1024, Flags: map[string][]string{"": {"--memory", "16GiB"}, "controller": {"--copies", "1"}}})
+	c := rig.Start(b, rig.Options{Nodes: 1, Shards: 1024, Flags: map[string][]string{"": {"--memory", "16GiB"}}})
 	write := func(tenant string, team int) {
 		reply := c.Of(tenant).Send(http.MethodPost, "/api/v1/write", teamScrape(team, time.Now()), "Content-Type", "application/x-protobuf", "Content-Encoding", "snappy")
 		if reply.Code != http.StatusNoContent {
