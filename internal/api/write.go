@@ -1,12 +1,15 @@
 package api
 
 import (
+	"cmp"
+	"context"
 	"io"
 	"net/http"
 	"strconv"
 	"time"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/write/otlp"
 	"harborline.example/tidemark/internal/write/remotewrite"
 	"harborline.example/tidemark/internal/write/route"
@@ -31,6 +34,12 @@ func (s *Server) mountWrites() {
 // Notices says what senders do wrong, for the cluster's status. The Server must have a Writer.
 func (s *Server) Notices() []string { return s.otlp.Suspects().Notices() }
 
+// mayWrite comes before a body is read.
+func (s *Server) mayWrite(ctx context.Context) error {
+	scope, err := tenant.Of(ctx)
+	return cmp.Or(err, s.cfg.MayWrite(ctx), s.cfg.Writer.CheckShare(scope))
+}
+
 // remoteBody is a route.Remote.
 type remoteBody struct {
 	io.Reader
@@ -51,7 +60,7 @@ func (s *Server) remoteWrite(w http.ResponseWriter, r *http.Request) int {
 	var written route.Written
 	from, err := originOf(r)
 	if err == nil {
-		err = s.cfg.MayWrite(r.Context())
+		err = s.mayWrite(r.Context())
 	}
 	if err == nil {
 		written, err = s.receiver.WriteFrom(r.Context(), version, remoteBody{r.Body, w}, from)
@@ -75,7 +84,7 @@ func (s *Server) otlpWrite(w http.ResponseWriter, r *http.Request) int {
 		return sendOTLPFailure(w, r, failure{status: http.StatusUnsupportedMediaType, message: err.Error()})
 	}
 	var partial otlp.Partial
-	if err = s.cfg.MayWrite(r.Context()); err == nil {
+	if err = s.mayWrite(r.Context()); err == nil {
 		partial, err = s.otlp.Write(r.Context(), format, remoteBody{r.Body, w})
 	}
 	if err != nil {

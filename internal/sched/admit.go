@@ -10,6 +10,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // These follow from what users wait for, and not from any machine.
@@ -52,6 +53,7 @@ type History struct {
 
 // A Query is what Admit needs to know.
 type Query struct {
+	Tenant    tenant.Scope
 	History   *History // of its text
 	Shape     uint64   // equal for queries that should cost about the same
 	Dashboard string
@@ -83,6 +85,7 @@ type Admission struct {
 	stormed     atomic.Int64
 	calmAt      atomic.Int64          // when there was last no backlog anywhere
 	open        [Queries]atomic.Int64 // queries
+	openWork    tenant.Shares         // their costs
 	onLastFiles atomic.Int64          // those of them that were admitted on LastFiles
 	floodUntil  [Queries]atomic.Int64
 	// The latest flood that had established queries to harm came after floodCalm, and last refused one at floodRefused.
@@ -139,7 +142,7 @@ func (a *Admission) lately(at *atomic.Int64) bool {
 
 // Admit returns when a query may begin, or refuses it at once. The Ticket has the query's class either way.
 func (a *Admission) Admit(ctx context.Context, q Query) (Ticket, error) {
-	t := Ticket{a: a, displaced: q.Displaced || q.Bereft, text: q.History, shape: &a.costs[q.Shape%uint64(len(a.costs))]}
+	t := Ticket{a: a, owner: q.Tenant, displaced: q.Displaced || q.Bereft, text: q.History, shape: &a.costs[q.Shape%uint64(len(a.costs))]}
 	now, known := a.now(), append(make([]*History, 0, 2), q.History)
 	if q.Dashboard != "" {
 		known = append(known, a.dashboard(q.Dashboard))
@@ -168,7 +171,8 @@ func (a *Admission) Admit(ctx context.Context, q Query) (Ticket, error) {
 		liftTimeout(ctx)
 	}
 	a.open[t.Class].Add(1)
-	t.worker = a.cores.Begin(t.Class)
+	a.openWork.Add(t.owner, int64(t.Cost))
+	t.worker = a.cores.BeginFor(t.owner, t.Class)
 	t.worker.leased = true
 	err := t.begin(ctx)
 	if err != nil {
@@ -179,7 +183,7 @@ func (a *Admission) Admit(ctx context.Context, q Query) (Ticket, error) {
 
 // Screen is asked before a new text is parsed. It refuses the text if the gateway's own cores are flooded, and Admit would refuse
 // the usual query of its dashboard. Parsing is not scheduled, so to parse a flood only to refuse it would starve all other work.
-func (a *Admission) Screen(text, dashboard string) error {
+func (a *Admission) Screen(owner tenant.Scope, text, dashboard string) error {
 	here := a.cores.PressureOf(Fresh).Delay(2 * Fresh.Turn())
 	if here <= Calm {
 		return nil
@@ -187,7 +191,7 @@ func (a *Admission) Screen(text, dashboard string) error {
 	if dashboard != "" && a.dashboard(dashboard).established.Load() {
 		return nil
 	}
-	q := Query{History: new(History), Shape: maphash.String(seed, text), Dashboard: dashboard}
+	q := Query{Tenant: owner, History: new(History), Shape: maphash.String(seed, text), Dashboard: dashboard}
 	return a.judge(q, Fresh, max(time.Duration(a.usualCost.Load()), Fresh.Turn()), here, 0, a.now())
 }
 
@@ -255,6 +259,10 @@ func (a *Admission) blame(q Query, class Class, demand sums, now time.Duration) 
 func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Duration) error {
 	until, delay := &a.floodUntil[class], max(here, there)
 	spared := q.Displaced || (q.Bereft && a.open[class].Load() < a.maxOpen)
+	isPressed := q.Crowded || delay > Calm || int64(now) < until.Load() || a.open[Fresh].Load() >= a.maxOpen
+	if isPressed && q.LastFiles == 0 && a.spares(q.Tenant) {
+		return nil
+	}
 	if !spared && ((q.Crowded && !q.Rule) || q.LastFiles > 0) {
 		return ErrCrowded
 	}

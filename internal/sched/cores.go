@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/yield"
 )
 
@@ -65,6 +66,10 @@ type queue struct {
 	worked  time.Duration
 	turns   int
 
+	ofDefault   tenantQueue
+	ofOthers    map[tenant.Scope]*tenantQueue
+	tenantClock time.Duration // served, of the tenant that had the last turn
+
 	// The pace is done over busy. Both are in seconds, and fade.
 	done, busy  float64
 	noted, idle time.Time // the last note, and the last that found no jobs
@@ -73,10 +78,11 @@ type queue struct {
 // pop takes the worker whose turn it is. A flood keeps hundreds of small jobs waiting, and an equal share beside those would take a
 // large one minutes. So the oldest job gets every third turn, once it is older than settle.
 func (q *queue) pop() *Worker {
-	w := q.waiting[0]
+	w := q.first()
+	q.tenantClock = max(q.tenantClock, w.job.part.served)
 	q.turns++
 	if q.turns%3 == 0 {
-		if oldest := slices.MinFunc(q.waiting, func(a, b *Worker) int { return a.job.began.Compare(b.job.began) }); q.noted.Sub(oldest.job.began) > settle {
+		if oldest := q.oldestLike(w); q.noted.Sub(oldest.job.began) > settle {
 			w = oldest
 		}
 	}
@@ -158,6 +164,7 @@ func (c *Cores) patientLocked(w *Worker) bool {
 	case w.leased: // Its turns take microseconds, and a rest after each would keep up the backlog that it is for.
 	case w.job.class == WarmUp:
 		return !c.behindLocked()
+	case 2*w.job.part.jobs < q.jobs: // The backlog is other tenants'.
 	case w.job.class == Fresh:
 		return q.noted.Sub(q.idle) > paceSpan && q.pressure(q.slowness()).Backlog > Calm && q.noted.Sub(w.job.began) < hopeless
 	}
@@ -200,6 +207,7 @@ func (c *Cores) chargeLocked(w *Worker, worked time.Duration) {
 	q.share = q.share + worked/weight
 	q.served = q.served + worked/time.Duration(max(q.jobs, 1))
 	q.worked += worked
+	w.job.part.served += worked
 	if q.noted.Sub(q.idle) > settle && 2*(w.end-w.job.start)*time.Duration(q.jobs) < q.left {
 		worked /= 2 // A small job passes the backlog and does not clear it, and by now more of its kind are likely to come.
 	}
@@ -262,7 +270,7 @@ func (c *Cores) grantLocked(cores int) {
 		var next *queue
 		for i := range c.queues {
 			q := &c.queues[i]
-			if len(q.waiting) > 0 && (next == nil || q.share < next.share) && (len(c.running)+c.resting < cores || !c.patientLocked(q.waiting[0])) {
+			if len(q.waiting) > 0 && (next == nil || q.share < next.share) && (len(c.running)+c.resting < cores || !c.patientLocked(q.first())) {
 				next = q
 			}
 		}

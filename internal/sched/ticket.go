@@ -6,12 +6,14 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // A Ticket is an admitted query's. Only the query's goroutine may use it, and must call Done.
 type Ticket struct {
 	Class     Class
 	Cost      time.Duration // a guess at the work on its busiest node: its text's last, or its shape's, or the usual
+	owner     tenant.Scope
 	displaced bool
 	lastFile  bool
 	a         *Admission
@@ -83,6 +85,7 @@ func (t Ticket) Rest() {
 func (t Ticket) Done(cost time.Duration) {
 	t.Rest()
 	t.a.open[t.Class].Add(-1)
+	t.a.openWork.Add(t.owner, -int64(t.Cost))
 	if t.lastFile {
 		t.a.onLastFiles.Add(-1)
 	}

@@ -61,7 +61,7 @@ func TestAFloodedGatewayRefusesNewTextsBeforeItParsesThem(t *testing.T) {
 		a := NewAdmission(simulated(1), 2048, time.Now)
 		a.dashboard("old").established.Store(true)
 		a.firstEstablished.Store(int64(a.now()))
-		require.NoError(t, a.Screen("up", "new"))
+		require.NoError(t, a.Screen("", "up", "new"))
 		var begun atomic.Int64
 		go evaluate(t, a, establishedHistory(), &begun)
 		synctest.Wait()
@@ -69,7 +69,7 @@ func TestAFloodedGatewayRefusesNewTextsBeforeItParsesThem(t *testing.T) {
 			go evaluate(t, a, new(History), &begun)
 		}
 		synctest.Wait()
-		require.NoError(t, a.Screen("up", "old"))
-		require.Equal(t, fault.KindRefused, fault.KindOf(a.Screen("up", "new")))
+		require.NoError(t, a.Screen("", "up", "old"))
+		require.Equal(t, fault.KindRefused, fault.KindOf(a.Screen("", "up", "new")))
 	})
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // pressing is the rank of a job that goes first in its class, and yields to no other process.
@@ -14,12 +16,14 @@ const pressing = -1
 type job struct {
 	cores *Cores
 	class Class
+	owner tenant.Scope
 	began time.Time
 	rank  int // 0, or pressing
 
 	worked, expected atomic.Int64 // nanoseconds so far, and in all
 
 	// These are guarded by the lock of cores.
+	part    *tenantQueue  // once it has joined the queue
 	workers int           // that are running or waiting
 	start   time.Duration // the queue's served when it joined, less what it had worked by then
 	left    time.Duration // as counted in the queue
@@ -43,7 +47,7 @@ type Worker struct {
 	granted chan struct{}
 }
 
-// Begin starts a job, on the caller's goroutine. Its first turn is not queued, so small work takes no lock.
+// Begin starts a job of the default tenant or of none, on the caller's goroutine. Its first turn is not queued, so small work takes no lock.
 func (c *Cores) Begin(class Class) *Worker {
 	now := time.Now()
 	return &Worker{job: &job{cores: c, class: class, began: now}, since: now}
@@ -202,12 +206,14 @@ func (w *Worker) settleLocked(worked time.Duration, stays bool, cores int) {
 		j.workers++
 		if j.workers == 1 {
 			q.jobs = q.jobs + 1
+			q.join(j)
 			j.start = q.served - all
 		}
 	case !stays:
 		j.workers--
 		if j.workers == 0 {
 			q.jobs--
+			q.leave(j)
 		}
 	}
 	left := max(time.Duration(j.expected.Load())-all, j.class.Turn())

@@ -185,7 +185,7 @@ func (r *planRound) bids() (bids []*bid) {
 	slices.SortStableFunc(bids, func(a, b *bid) int {
 		return byRank(contender{resting: b.late, worth: b.worth}, contender{resting: a.late, worth: a.worth})
 	})
-	return bids
+	return inTurns(bids)
 }
 
 // gridFor widens a want's grid to that of a summary which served the same client at other phases, so that a client

@@ -123,6 +123,7 @@ func (r *planRound) contenders(rm *capacity, bids []*bid) (all []contender) {
 		all = append(all, c)
 	}
 	slices.SortStableFunc(all, byRank)
+	r.shareFairly(all)
 	return all
 }
 

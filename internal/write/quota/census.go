@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // The two ways in which series are counted.
@@ -21,7 +22,20 @@ const (
 type group struct{ job, metric uint64 }
 
 func groupOf(lset labels.Labels) group {
-	return group{xxhash.Sum64String(lset.Get(model.JobLabel)) | 1, xxhash.Sum64String(lset.Get(model.MetricNameLabel)) | 1}
+	metric := lset.Get(model.MetricNameLabel)
+	g := group{xxhash.Sum64String(lset.Get(model.JobLabel)) | 1, xxhash.Sum64String(metric) | 1}
+	if id := tenant.OfMetric(metric); id != tenant.Default { // Such a job is even, and its high half is the tenant's.
+		g.job = (xxhash.Sum64String(string(id))|1)<<32 | g.job&(1<<32-2)
+	}
+	return g
+}
+
+// tenant returns a hash, which is 0 for the default tenant.
+func (g group) tenant() uint32 {
+	if g.job%2 == 1 {
+		return 0
+	}
+	return uint32(g.job >> 32)
 }
 
 // families returns the groups that stand for g's job, and for its metric.

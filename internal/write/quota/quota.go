@@ -2,8 +2,8 @@
 //
 // Below the limit all get in. Above it, a group of series, which is one metric of one job, may keep the size that it had
 // when the node was last comfortably below the limit. A group that had held steady may double, because a rollout may start
-// all its new series before it ends the old. Growth beyond that comes out of a reserve, of which one group, one job or one
-// metric can take only a part. So whatever keeps growing is soon held back, and the rest is not.
+// all its new series before it ends the old. Growth beyond that comes out of a reserve, of which one group, one job, one
+// metric or one tenant can take only a part. So whatever keeps growing is soon held back, and the rest is not.
 //
 // Series that have ended do not count. They take memory until they retire, so the same rule holds once more for all
 // series, at twice the limit. journal/series-limit.md has the reasons.
@@ -27,17 +27,19 @@ const (
 
 // Ledger follows a node's series from one Census to the next. It is not safe for concurrent use.
 type Ledger struct {
-	limit   int64
-	latest  *SeriesCounts             // with what has been admitted since
-	before  [measures]map[group]int64 // sizes when the node was last comfortable
-	excess  [measures]map[group]int64 // what groups, jobs and metrics have taken of the reserve
-	overlap [measures]int64           // what steady groups have grown by, within their allowance
-	taken   int64                     // at most what active series have been granted of the reserve
-	steady  map[group]int64           // sizes when last seen not to grow
-	refused map[group]time.Time
-	asked   map[group]int64 // the times at which late series are counted, if not their newest
-	trends  map[group]trend // nil before the first Update
-	shards  int             // the most that a census has had
+	limit    int64
+	latest   *SeriesCounts              // with what has been admitted since
+	before   [measures]map[group]int64  // sizes when the node was last comfortable
+	excess   [measures]map[group]int64  // what groups, jobs and metrics have taken of the reserve
+	overlap  [measures]int64            // what steady groups have grown by, within their allowance
+	taken    int64                      // at most what active series have been granted of the reserve
+	byTenant [measures]map[uint32]int64 // what tenants have taken of the reserve
+	shared   bool                       // some series are not the default tenant's
+	steady   map[group]int64            // sizes when last seen not to grow
+	refused  map[group]time.Time
+	asked    map[group]int64 // the times at which late series are counted, if not their newest
+	trends   map[group]trend // nil before the first Update
+	shards   int             // the most that a census has had
 }
 
 // New returns a Ledger, which needs an Update before anything else. The limit is a store.Weight.
@@ -56,6 +58,7 @@ func (l *Ledger) Update(c *SeriesCounts) {
 	c.countLate(l.asked)
 	l.latest = c
 	l.learnSteady(c)
+	l.shared = false
 	for m := range measures {
 		if l.before[m] == nil || l.comfortable(m) {
 			before := make(map[group]int64, len(c.groups))
@@ -66,6 +69,7 @@ func (l *Ledger) Update(c *SeriesCounts) {
 			l.before[m] = before
 		}
 		l.excess[m], l.overlap[m] = map[group]int64{}, 0
+		l.byTenant[m] = map[uint32]int64{}
 		for g, t := range c.groups {
 			l.grow(m, g, 0, t.size[m])
 		}
@@ -100,10 +104,12 @@ func (l *Ledger) allowance(measure int, g group) int64 {
 // not held against its job or its metric.
 func (l *Ledger) grow(measure int, g group, from, to int64) {
 	within := func(start, length int64) int64 { return min(to, start+length) - max(from, start) }
+	l.shared = l.shared || g.tenant() != 0
 	if taken := within(l.allowance(measure, g), l.limit/groupPart); taken > 0 {
 		if measure == active {
 			l.taken += taken
 		}
+		l.byTenant[measure][g.tenant()] += taken
 		for _, k := range [...]group{g, {job: g.job}, {metric: g.metric}} {
 			l.excess[measure][k] += taken
 		}
@@ -124,6 +130,9 @@ func (l *Ledger) fits(m int, g group, weight int64) bool {
 		used = min(used, l.taken)
 	}
 	left := l.limit/reservePart - used
+	if (l.shared || g.tenant() != 0) && min(l.byTenant[m][g.tenant()], used)+weight > left { // however many jobs it has
+		return false
+	}
 	within := func(k group, part int64) bool { return l.excess[m][k]+weight <= min(l.limit/part, left) }
 	return within(g, groupPart) && within(group{job: g.job}, familyPart) && within(group{metric: g.metric}, familyPart)
 }

@@ -180,3 +180,18 @@ func TestJobsThatComeBackBeyondTheLimitLeaveRoomForOthers(t *testing.T) {
 		require.Zero(t, n.scrape(of("newcomer", "y"), 0, 10), "%d jobs", jobs)
 	}
 }
+
+func TestATenantThatGrowsInManyJobsLeavesRoomForOthers(t *testing.T) {
+	for _, prefixes := range [][2]string{{"__tenant__/a/", "__tenant__/b/"}, {"", "__tenant__/b/"}, {"__tenant__/a/", ""}} {
+		n := newNode()
+		quiet := of("j0", prefixes[1]+"x0")
+		n.scrape(quiet, 0, 1)
+		for size := 10; size <= 300; size += 10 {
+			for i := range 20 {
+				n.scrape(of(fmt.Sprint("j", i), fmt.Sprint(prefixes[0], "x", i)), 0, size)
+			}
+		}
+		require.LessOrEqual(t, len(n.live), limit+limit/8+1)
+		require.Zero(t, n.scrape(quiet, 0, limit/16), prefixes)
+	}
+}

@@ -22,6 +22,9 @@ var errCrowded = fmt.Errorf("%w for now", ErrSeriesLimit)
 // takes no context: a round cannot give back a request that it has merged.
 func (r *Request) Commit() (Written, error) {
 	var written Written
+	if r.w.shares.bytes.Shared() {
+		defer func(began time.Time) { r.w.shares.slow.Store(time.Since(began) > slowWrite) }(time.Now())
+	}
 	r.holdFollowers()
 	for {
 		if err := r.exchange(); err != nil {

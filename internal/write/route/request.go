@@ -76,6 +76,7 @@ type Request struct {
 	beforeFloor bool
 	unjudged    bool  // and one may be
 	reserved    int64 // of w.memory
+	share       int64 // as counted in w.shares
 	borrowed    int64 // of reserved, from the spare memory
 	overdrawn   int64 // of reserved, from the overdraft
 	size        int64 // what the items occupy
@@ -212,6 +213,7 @@ func (r *Request) begin(w *Writer, m *cluster.Map, reserved int64, since Moment,
 func (r *Request) Release() {
 	w := r.w
 	r.reserve(0)
+	r.setShare(0)
 	*r = Request{
 		series: wire.Reuse(r.series), floats: wire.Reuse(r.floats[:min(r.decoded, cap(r.floats))]), announced: r.announced[:0], rejects: r.rejects[:0],
 		runs: wire.Reuse(r.runs), done: r.done,

@@ -82,6 +82,7 @@ type Writer struct {
 	foundFormer atomic.Bool // a shard has had an OTLP series under the name that an earlier release gave it
 	metrics     metrics
 	hasher      Hasher
+	shares      shares
 	memory      *semaphore.Weighted
 	spare       *semaphore.Weighted // for small requests while memory is full; no one waits for it
 	overdraft   *semaphore.Weighted // for requests that must grow and cannot step aside
@@ -198,6 +199,7 @@ func (w *Writer) BeginSince(ctx context.Context, size int64, since Moment) (*Req
 	r := w.requests.Get().(*Request)
 	r.begin(w, mapAt(m, since), size, since, deadline)
 	r.scope = scope
+	r.setShare(max(size, leastShare))
 	r.borrowed = borrowed
 	return r, nil
 }

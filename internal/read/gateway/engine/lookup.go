@@ -20,6 +20,7 @@ import (
 	"harborline.example/tidemark/internal/read/shared/fan"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/sched"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // Series returns, sorted, the label sets of the series that have a sample in the range.
@@ -67,7 +68,7 @@ func (e *Engine) lookupStrings(ctx context.Context, kind shardapi.LookupKind, na
 }
 
 // lookupStored takes and returns stored names.
-func (e *Engine) lookupStored(ctx context.Context, kind shardapi.LookupKind, name string, l Lookup) ([]*shardapi.LookupResponse, error) {
+func (e *Engine) lookupStored(ctx context.Context, asker tenant.Scope, kind shardapi.LookupKind, name string, l Lookup) ([]*shardapi.LookupResponse, error) {
 	m, _, err := e.gatherer.Cluster(ctx)
 	if err != nil {
 		return nil, err
@@ -82,7 +83,7 @@ func (e *Engine) lookupStored(ctx context.Context, kind shardapi.LookupKind, nam
 		}
 	}
 	ticket, err := e.admit(ctx, sched.Query{
-		History: new(sched.History), Shape: xxhash.Sum64String(fmt.Sprint(kind, name, l.Matchers, l.Limit)), Light: true,
+		Tenant: asker, History: new(sched.History), Shape: xxhash.Sum64String(fmt.Sprint(kind, name, l.Matchers, l.Limit)), Light: true,
 		Delay: func(class sched.Class, work time.Duration) time.Duration {
 			return e.gatherer.Delay(shards, class, work)
 		},

@@ -90,7 +90,7 @@ func (e *Engine) holdAnswer(ctx context.Context, req Request, res *Result) error
 	if e.large.unsent.TryHold(client, res, bytes) {
 		return nil
 	}
-	turn := e.large.turns.Begin(sched.Established) // It has all its memory already.
+	turn := e.large.turns.BeginFor(req.scope, sched.Established) // It has all its memory already.
 	defer turn.End()
 	_ = turn.Wait(ctx) // It fails only with ctx, as the next does then.
 	return e.large.unsent.Hold(ctx, client, res, bytes)

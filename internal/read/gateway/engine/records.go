@@ -110,7 +110,7 @@ func (e *Engine) screen(req Request, mode split.Mode, known *record) error {
 	if hasRun || !req.Streamed || req.Rule {
 		return nil
 	}
-	err := e.admission.Screen(req.Query, scoped(req.scope, req.Dashboard))
+	err := e.admission.Screen(req.scope, req.Query, scoped(req.scope, req.Dashboard))
 	if err != nil {
 		e.shed.WithLabelValues(sched.Fresh.String()).Inc()
 	}

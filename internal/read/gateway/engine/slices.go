@@ -47,7 +47,7 @@ func (r *run) queue(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	r.memory.inTurn, r.kept, r.turn = true, account{e: r.e, inTurn: true}, r.e.large.turns.Begin(r.ticket.Class)
+	r.memory.inTurn, r.kept, r.turn = true, account{e: r.e, inTurn: true}, r.e.large.turns.BeginFor(r.req.scope, r.ticket.Class)
 	r.turn.End()
 	r.e.queued.Inc()
 	return r.begin(ctx) // The wait may have been long.

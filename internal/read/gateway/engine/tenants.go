@@ -170,7 +170,7 @@ func (e *Engine) lookupIn(ctx context.Context, scope, owner tenant.Scope, kind s
 	}
 	l.Start = max(l.Start, e.floorOf(scope, tenant.ID(owner)))
 	e.noteLookup(ctx, scope, kind, name, l)
-	replies, err := e.lookupStored(ctx, kind, name, l)
+	replies, err := e.lookupStored(ctx, scope, kind, name, l)
 	if scope.ShowsStored() {
 		return replies, err
 	}

@@ -16,7 +16,7 @@ func TestAReadOfManyStepsIsStoppedNearItsLimit(t *testing.T) {
 	rd.Grid = leaf.Between(0, hour, 360)
 	q := n.newQuery(t.Context())
 	defer q.held.release()
-	require.NoError(t, q.begin(sched.Established))
+	require.NoError(t, q.begin(sched.Established, ""))
 	defer q.worker.End()
 	var held int64
 	_, err := q.attested(rd.Shards, new(routing), func(sources []source) error {

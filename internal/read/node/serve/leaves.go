@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // bytesPerStep is about what evaluating and holding one step of one series takes.
@@ -25,7 +26,11 @@ const largeResult = 256 << 10
 // read answers each leaf of a request. A leaf that fails does not fail the others.
 func (q *query) read(req *shardapi.Request) (*shardapi.Response, error) {
 	began := time.Now()
-	if err := q.begin(req.Class); err != nil {
+	var owner tenant.ID
+	if len(req.Reads) > 0 {
+		owner = req.Reads[0].Leaf.Tenant()
+	}
+	if err := q.begin(req.Class, owner); err != nil {
 		return nil, err
 	}
 	defer q.worker.End()

@@ -69,7 +69,7 @@ func (a *allowance) release() {
 // awaitPlace waits, without a core, until the node's being full cannot stop the query.
 func (q *query) awaitPlace() error {
 	q.worker.End()
-	q.held.place = q.memory.place.Begin(q.class)
+	q.held.place = q.memory.place.BeginFor(q.owner, q.class)
 	q.held.place.Expect(2 * q.worker.Worked())
 	return q.held.place.Wait(q.ctx)
 }

@@ -8,6 +8,7 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // bytesPerSample counts a float sample once as it is held and once as it is encoded.
@@ -16,7 +17,7 @@ const bytesPerSample = 16 + 10
 // samples returns raw samples, for what a gateway must evaluate itself.
 func (q *query) samples(req *shardapi.SamplesRequest) (_ *shardapi.SamplesResponse, err error) {
 	began := time.Now()
-	if err := q.begin(req.Class); err != nil {
+	if err := q.begin(req.Class, tenant.OfSelector(req.Matchers)); err != nil {
 		return nil, err
 	}
 	defer q.worker.End()

@@ -36,6 +36,7 @@ import (
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // Shards lends the node's replicas for reading.
@@ -189,6 +190,7 @@ type query struct {
 	arrived time.Duration // by Peers.Now
 	held    allowance
 	class   sched.Class
+	owner   tenant.Scope
 	metric  string // of the leaf that is being read
 	byNews  bool   // likewise, as in shardapi.Read
 	plan    *plan.Plan
@@ -200,12 +202,14 @@ func (s *Service) newQuery(ctx context.Context) *query {
 }
 
 // begin starts the work. Unless it fails, the caller must end q.worker. Fresh work can come in any amount, so even its first turn is queued.
-func (q *query) begin(class sched.Class) error {
+func (q *query) begin(class sched.Class, owner tenant.ID) error {
 	q.plan = q.cfg.Plans.Plan()
 	if q.plan == nil {
 		return fault.Refused("the node is still catching up with the plan; retry in a few seconds")
 	}
-	q.class, q.worker = class, q.cfg.Cores.Begin(class)
+	q.class = class
+	q.owner = owner.Scope()
+	q.worker = q.cfg.Cores.BeginFor(q.owner, class)
 	if class == sched.Fresh {
 		return q.worker.Wait(q.ctx)
 	}
