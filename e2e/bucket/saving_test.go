@@ -167,3 +167,27 @@ func TestShardsThatLoseEveryCopyComeBackFromTheBucket(t *testing.T) {
 		checkMetric(other.Client, metric, end-hour, end+5*minute)
 	}
 }
+
+// A lone node has no peer to tell it that its disk is old.
+func TestAClusterThatGoesBackDoesNotTakeItsBucketAlong(t *testing.T) {
+	rig.Parallel(t)
+	b := newFolder(t)
+	c := rig.Start(t, rig.Options{Nodes: 1, Flags: saving(b.url())})
+	node := c.Nodes[0]
+	node.Kill()
+	require.NoError(t, os.CopyFS(node.Dir+".old", os.DirFS(node.Dir)))
+	c.Restart(node)
+	end := rig.Now(minute)
+	c.Write(gauges("m", end-hour, end)...)
+	syncBucket(c.Client)
+
+	node.Kill()
+	require.NoError(t, os.RemoveAll(node.Dir))
+	require.NoError(t, os.Rename(node.Dir+".old", node.Dir))
+	c.Restart(node)
+	fail(c.Client, 3, "writes that this cluster has lost", "bucket", "sync")
+
+	other := rig.Start(t, rig.Options{Nodes: 1})
+	restore(other, b.url(), c.Acked)
+	checkMetric(other.Client, "m", end-hour, end)
+}

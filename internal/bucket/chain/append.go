@@ -3,6 +3,7 @@ package chain
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -28,7 +29,7 @@ type Draft struct {
 
 // Append uploads the objects that a head lacks, and makes the draft the next head.
 func (c *Chain) Append(ctx context.Context, head Head, d Draft) (*Manifest, error) {
-	owner, err := c.Admit(ctx, head, d.Cluster)
+	owner, err := c.Admit(ctx, head, d.Cluster, d.Lineage)
 	if err != nil {
 		return nil, err
 	}
@@ -50,8 +51,23 @@ func (c *Chain) Append(ctx context.Context, head Head, d Draft) (*Manifest, erro
 	return m, nil
 }
 
-// Admit returns the ownership under which a cluster may follow a head.
-func (c *Chain) Admit(ctx context.Context, head Head, clusterName string) (Owner, error) {
+// ErrNotLoaded means that a restore has ended between TakeOver and its beginning.
+var ErrNotLoaded = errors.New("the bucket holds a cluster that this one has not loaded; run `tidemark restore` again, or give this one another --bucket")
+
+// Admit returns the ownership under which a cluster may follow a head with a shard of some lineage.
+func (c *Chain) Admit(ctx context.Context, head Head, clusterName, lineage string) (Owner, error) {
+	owner, err := c.ownership(ctx, head, clusterName)
+	if err != nil || head.Manifest == nil {
+		return owner, err
+	}
+	// A head that began in this very cluster was empty when a restore replaced it.
+	if head.Lineage != lineage && head.Lineage != clusterName {
+		return owner, ErrNotLoaded
+	}
+	return owner, nil
+}
+
+func (c *Chain) ownership(ctx context.Context, head Head, clusterName string) (Owner, error) {
 	last := cmp.Or(head.Manifest, new(Manifest)).Owner
 	if last.Cluster == clusterName && !head.Damaged() {
 		return last, nil

@@ -27,18 +27,18 @@ type modelShard struct {
 
 // modelCluster has two metrics, each on two shards. A move takes one to the other two shards, so the two often swap.
 type modelCluster struct {
-	name   string
-	shards []*modelShard
-	grids  map[string]*cluster.Grid // the latest that each metric has, or is moving to
-	steps  map[string][]func()      // what is left of its move
-	drafts [][]Draft                // by shard, oldest first
+	name, lineage string
+	shards        []*modelShard
+	grids         map[string]*cluster.Grid // the latest that each metric has, or is moving to
+	steps         map[string][]func()      // what is left of its move
+	drafts        [][]Draft                // by shard, oldest first
 }
 
 var modelMetrics = []string{"a", "b"}
 
 // newModelCluster starts from a cut's grids, or from none.
 func newModelCluster(name string, epoch uint32, grids []*cluster.Grid) *modelCluster {
-	c := &modelCluster{name: name, steps: map[string][]func(){}, drafts: make([][]Draft, modelShards)}
+	c := &modelCluster{name: name, lineage: "first", steps: map[string][]func(){}, drafts: make([][]Draft, modelShards)}
 	c.grids = map[string]*cluster.Grid{"a": {Shards: []cluster.ShardID{0, 1}}, "b": {Shards: []cluster.ShardID{2, 3}}}
 	for range modelShards {
 		s := &modelShard{position: cluster.Position{Epoch: epoch}, grids: map[string]*cluster.Grid{}, readyFor: map[string]*cluster.Grid{}, whole: map[string]uint64{}}
@@ -103,7 +103,7 @@ func (c *modelCluster) checkpoint(id int, now int64, r *rand.Rand) {
 	d := Draft{Cluster: c.name, Content: func(ref Ref) io.Reader { return strings.NewReader(ref.Name) }}
 	d.Checkpoint = Checkpoint{
 		Position: s.position, Through: now, Inventory: wire.EncodeJSON(s.whole), Grids: sortedGrids(s.grids), ReadyFor: sortedGrids(s.readyFor),
-		Settings: cluster.Settings{Layout: placement.Layout{Shards: modelShards, Spread: 2}},
+		Lineage: c.lineage, Settings: cluster.Settings{Layout: placement.Layout{Shards: modelShards, Spread: 2}},
 	}
 	for _, name := range s.files {
 		d.Objects = append(d.Objects, Ref{Name: name, Size: int64(len(name))})

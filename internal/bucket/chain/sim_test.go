@@ -143,8 +143,14 @@ func (w *world) addPrimary(c *modelCluster, id int) {
 	}
 }
 
-// addHeir starts the process that restores a second cluster.
+// addHeir starts the process that restores a second cluster. That cluster's empty shards try to save themselves all the while.
 func (w *world) addHeir() {
+	empty := newModelCluster("second", 9, nil)
+	empty.lineage = empty.name
+	for id := range modelShards {
+		empty.checkpoint(id, w.now, w.rand)
+		w.addPrimary(empty, id)
+	}
 	p := w.addProcess()
 	var cut *Cut
 	p.next = func() func() {
@@ -277,6 +283,7 @@ func (w *world) checkChain(id int) {
 	require.NoError(w.t, err)
 	if head.Highest != last.Number {
 		require.Equal(w.t, last.Number+1, head.Number)
+		require.Equal(w.t, "first", head.Lineage, "an empty shard has replaced the backup")
 		require.GreaterOrEqual(w.t, head.Position.Compare(last.Position), 0, "the head has gone back")
 		require.GreaterOrEqual(w.t, head.Owner.Generation, last.Owner.Generation)
 		require.False(w.t, len(w.clusters) > 1 && head.Owner.Cluster == "first", "two clusters write to one prefix")

@@ -54,7 +54,8 @@ func (u *Uploader) serveSaving(ctx context.Context, ask controlapi.AskSaving, _ 
 func (s *shard) problem() (text string, lasting bool) {
 	switch {
 	case s.err != nil:
-		return s.err.Error(), errors.As(s.err, new(chain.ForeignError))
+		isForeign := errors.As(s.err, new(chain.ForeignError))
+		return s.err.Error(), isForeign || errors.Is(s.err, chain.ErrNotLoaded) || errors.Is(s.err, errForgotten)
 	case len(s.lost) > 0:
 		return fmt.Sprintf("the object %s is missing or has the wrong size", s.lost[0].Key(s.id)), false
 	}

@@ -136,17 +136,32 @@ func (j job) readHead(ctx context.Context) (chain.Head, error) {
 	if err != nil {
 		return head, err
 	}
+	if isOwn(head.Manifest, j.m) && j.hasForgotten(head.Position) {
+		return head, errForgotten
+	}
 	var own *chain.Manifest
 	if isOwn(head.Manifest, j.m) && !head.Damaged() {
 		own = head.Manifest
 	}
 	j.u.locked(func() { j.shard.setHead(own) })
-	_, err = j.shard.chain.Admit(ctx, head, j.m.Cluster)
+	_, err = j.shard.chain.Admit(ctx, head, j.m.Cluster, lineageOf(j.m))
 	return head, err
 }
 
+var errForgotten = errors.New("the bucket has writes that this cluster has lost, as after a start from old disks; restore the bucket into a new cluster, or give this one another --bucket")
+
+// hasForgotten reports whether the shard has gone on without a position that had committed, and no operator has accepted that loss.
+func (j job) hasForgotten(saved cluster.Position) bool {
+	own := j.copy.Position()
+	isShorter := own.Epoch > saved.Epoch && own.Index < saved.Index
+	return saved.Epoch > j.m.Shards[j.shard.id].View.LastFresh && (isShorter || j.copy.Refutes(saved))
+}
+
+func lineageOf(m *cluster.Map) string { return cmp.Or(m.Restore.Origin.Lineage, m.Cluster) }
+
+// isOwn reports whether a manifest, which may be nil, is of the shard that the cluster has.
 func isOwn(manifest *chain.Manifest, m *cluster.Map) bool {
-	return manifest != nil && manifest.Owner.Cluster == m.Cluster
+	return manifest != nil && manifest.Owner.Cluster == m.Cluster && manifest.Lineage == lineageOf(m)
 }
 
 // inventoryOf returns nil unless the manifest is this cluster's.
@@ -185,7 +200,7 @@ func (j job) draft(s *store.Snapshot) chain.Draft {
 	d := chain.Draft{Cluster: j.m.Cluster, Lost: p.lost}
 	d.Checkpoint = chain.Checkpoint{
 		Position: s.Position, Through: p.through(s.Position), Samples: s.Samples(), Inventory: s.Append(nil),
-		Grids: s.Moves().Grids(), ReadyFor: s.Moves().ReadyFor(), Settings: j.m.Settings(), Lineage: cmp.Or(j.m.Restore.Origin.Lineage, j.m.Cluster),
+		Grids: s.Moves().Grids(), ReadyFor: s.Moves().ReadyFor(), Settings: j.m.Settings(), Lineage: lineageOf(j.m),
 	}
 	objects := map[string]store.Object{}
 	for _, o := range s.Objects() {

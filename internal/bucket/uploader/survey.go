@@ -86,7 +86,7 @@ func (u *Uploader) takeOver(ctx context.Context, p *place, m *cluster.Map) error
 	if err != nil {
 		return err
 	}
-	if head.Manifest != nil && !isOwn(head.Manifest, m) {
+	if head.Manifest != nil && head.Owner.Cluster != m.Cluster {
 		if err := u.requireAbandoned(ctx, p, head.Owner.Cluster); err != nil {
 			return err
 		}
