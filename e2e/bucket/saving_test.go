@@ -190,4 +190,11 @@ func TestAClusterThatGoesBackDoesNotTakeItsBucketAlong(t *testing.T) {
 	other := rig.Start(t, rig.Options{Nodes: 1})
 	restore(other, b.url(), c.Acked)
 	checkMetric(other.Client, "m", end-hour, end)
+
+	c.Acked = new(rig.Record)
+	c.Write(gauges("m", end-minute, end)...)
+	succeed(c.Client, "bucket", "sync", "--overwrite")
+	third := rig.Start(t, rig.Options{Nodes: 1})
+	restore(third, b.url(), c.Acked)
+	checkMetric(third.Client, "m", end-hour, end)
 }

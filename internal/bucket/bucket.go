@@ -71,7 +71,7 @@ func (c Cluster) Status(ctx context.Context) (Status, error) {
 
 // Sync returns once the bucket has every write that was acknowledged before the call. It waits for uploads however long
 // they take, but not for a problem.
-func (c Cluster) Sync(ctx context.Context) (Status, error) {
+func (c Cluster) Sync(ctx context.Context, overwrite bool) (Status, error) {
 	m := c.Control.Map()
 	if m == nil {
 		return Status{}, errNotJoined
@@ -88,6 +88,7 @@ func (c Cluster) Sync(ctx context.Context) (Status, error) {
 		c.askPrimaries(ctx, m, pending, shards, func(ask *controlapi.AskSaving, id cluster.ShardID) {
 			ask.Mark = ask.Mark || wanted[id].Time == 0
 			ask.Wanted[id] = wanted[id]
+			ask.Overwrite = overwrite
 		})
 		pending = slices.DeleteFunc(pending, func(id cluster.ShardID) bool {
 			wanted[id] = cmp.Or(wanted[id], shards[id].Now)

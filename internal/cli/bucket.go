@@ -79,7 +79,7 @@ type bucketCmd struct {
 type bucketShowCmd struct{}
 
 func (bucketShowCmd) Run(c console, parent *bucketCmd) error {
-	st, err := parent.report(c, http.MethodGet, "/api/v1/bucket")
+	st, err := parent.report(c, http.MethodGet, "/api/v1/bucket", nil)
 	switch {
 	case err != nil || st.URL == "":
 		return err
@@ -93,16 +93,18 @@ func (bucketShowCmd) Run(c console, parent *bucketCmd) error {
 	return nil
 }
 
-type bucketSyncCmd struct{}
+type bucketSyncCmd struct {
+	Overwrite bool `env:"-" help:"Give up the writes that the bucket has and the cluster has lost, after its folders were put back."`
+}
 
-func (bucketSyncCmd) Run(c console, parent *bucketCmd) error {
+func (cmd bucketSyncCmd) Run(c console, parent *bucketCmd) error {
 	parent.timeout = syncTimeout
-	_, err := parent.report(c, http.MethodPost, "/api/v1/admin/bucket/sync")
+	_, err := parent.report(c, http.MethodPost, "/api/v1/admin/bucket/sync", url.Values{"overwrite": {strconv.FormatBool(cmd.Overwrite)}})
 	return err
 }
 
-func (cmd *bucketCmd) report(c console, method, path string) (st bucket.Status, err error) {
-	err = cmd.show(c, method, path, nil, &st, func(s *sheet) { printBucket(s, st) })
+func (cmd *bucketCmd) report(c console, method, path string, form url.Values) (st bucket.Status, err error) {
+	err = cmd.show(c, method, path, form, &st, func(s *sheet) { printBucket(s, st) })
 	return st, err
 }
 

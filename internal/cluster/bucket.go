@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"fmt"
+	"slices"
 )
 
 // Bucket is the object storage into which a cluster saves itself.
@@ -47,6 +48,9 @@ func (m *Map) SettleBucket() {
 		b.LocalRetention = max(local, 0)
 		b.Needed = b.Needed || local > 0
 	}
+	if b.URL != "" {
+		m.rememberBallots(m.Ballot)
+	}
 	if m.Restore.Closed() && m.Clock > m.Restore.ClosedUntil {
 		m.Restore = Restore{}
 	}
@@ -64,4 +68,26 @@ func (m *Map) ignoredBucketFlags(c Member) (sentences []string) {
 		sentences = append(sentences, fmt.Sprintf("The --local-retention of %s has no effect without a bucket, or while another controller's differs.", c.ID))
 	}
 	return sentences
+}
+
+// A cluster whose folders are all put back uses its epochs a second time, while the bucket still has their first use. Ballots
+// have random bits, so they tell the two apart.
+const keptBallots = 32
+
+func (m *Map) rememberBallots(ballots ...Ballot) {
+	for _, b := range ballots {
+		if !m.HasHad(b) {
+			all := append(slices.Clone(m.Ballots), b)
+			slices.Sort(all)
+			m.Ballots = all[max(0, len(all)-keptBallots):]
+		}
+	}
+}
+
+// HasHad reports whether a ballot is known to be in the map's past.
+func (m *Map) HasHad(b Ballot) bool { return slices.Contains(m.Ballots, b) }
+
+// NeverHad reports whether a ballot is known not to be. Of a very old one, neither is known.
+func (m *Map) NeverHad(b Ballot) bool {
+	return !m.HasHad(b) && len(m.Ballots) > 0 && b.Count() >= m.Ballots[0].Count()
 }

@@ -166,6 +166,7 @@ func Merge(a, b *Map) *Map {
 	m.Clock = max(a.Clock, b.Clock)
 	m.Grids = a.Directory().Learn(b.Grids).grids
 	m.Bucket.URL = cmp.Or(a.Bucket.URL, b.Bucket.URL)
+	m.rememberBallots(b.Ballots...)
 	m.Bucket.Needed = a.Bucket.Needed || b.Bucket.Needed
 	if a.Restore.Origin.URL == "" && b.Restore.Origin.URL != "" {
 		m.Restore = b.Restore

@@ -68,6 +68,8 @@ type Map struct {
 	Tag uint64 `json:"tag"`
 	// Ballot orders the terms of leadership that wrote maps. A member takes no map of an earlier ballot than its own.
 	Ballot Ballot `json:"reign"`
+	// Ballots are the latest of those that have led to this map while it had a bucket, oldest first.
+	Ballots []Ballot `json:"reigns,omitempty"`
 	// Clock is the time that the members' clocks were last trusted to show. Floor follows it.
 	Clock int64 `json:"clock"`
 	// Founded is what Clock was at first, or 0 once samples may have expired.

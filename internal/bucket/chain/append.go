@@ -25,6 +25,8 @@ type Draft struct {
 	Content func(Ref) io.Reader
 	// Lost are objects that must not be named again, from Collect.
 	Lost []Ref
+	// Overwrite says that an operator has given up a head which the shard has lost, so its position does not matter.
+	Overwrite bool
 }
 
 // Append uploads the objects that a head lacks, and makes the draft the next head.
@@ -34,7 +36,7 @@ func (c *Chain) Append(ctx context.Context, head Head, d Draft) (*Manifest, erro
 		return nil, err
 	}
 	last := cmp.Or(head.Manifest, new(Manifest))
-	if last.Owner.Cluster == d.Cluster && d.Position.Compare(last.Position) < 0 {
+	if last.Owner.Cluster == d.Cluster && !d.Overwrite && d.Position.Compare(last.Position) < 0 {
 		return nil, ErrOvertaken
 	}
 	m := &Manifest{Shard: c.id, Number: head.Highest + 1, Owner: owner, Checkpoint: d.Checkpoint}

@@ -10,7 +10,7 @@
 //  2. The head's objects exist. An object's key ends in the number of the manifest for which it was uploaded, and manifest n
 //     names only keys of n-1 and keys that end in n. So a key that a head has left behind is never named again, and a
 //     collector may delete it at any later time.
-//  3. The head never goes back: a writer follows only a position that is not after its own, and positions compare only within
+//  3. The head goes back only by Overwrite: a writer follows only a position that is not after its own, and positions compare only within
 //     a Lineage. So owning a prefix gives no right to replace what the owner has not loaded.
 //  4. One cluster writes to a chain. Each manifest names its Owner, and a writer follows only its own cluster's manifests
 //     and those of an earlier generation.

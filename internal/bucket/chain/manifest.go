@@ -15,6 +15,8 @@ import (
 // A Checkpoint is what a shard's primary has to save.
 type Checkpoint struct {
 	Position cluster.Position `json:"position"` // committed
+	// Ballot is that of a map which has the position's view, or a later one. It is 0 if the position is an earlier owner's.
+	Ballot cluster.Ballot `json:"reign"`
 	// Through is a time before which every acknowledged write is in it.
 	Through int64 `json:"through_ms"`
 	Samples int64 `json:"samples"`

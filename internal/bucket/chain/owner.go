@@ -100,6 +100,7 @@ func (c *Chain) fence(ctx context.Context, owner Owner) error {
 	next := *head.Manifest
 	next.Number = head.Highest + 1
 	next.Owner = owner
+	next.Ballot = 0
 	return c.publish(ctx, &next)
 }
 

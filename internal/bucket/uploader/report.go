@@ -40,7 +40,10 @@ func (u *Uploader) serveSaving(ctx context.Context, ask controlapi.AskSaving, _ 
 			s.wanted = ask.Wanted[id]
 		}
 		saving := controlapi.ShardSaving{Saved: s.saved(), Now: marks[id]}
-		saving.Problem, saving.Lasting = s.problem()
+		s.overwrite = s.overwrite || ask.Overwrite
+		if !ask.Overwrite || !errors.Is(s.err, errForgotten) {
+			saving.Problem, saving.Lasting = s.problem()
+		}
 		if s.hasHead() {
 			saving.Samples = s.head.Samples
 			saving.Bytes = chain.Bytes(s.head.Objects)

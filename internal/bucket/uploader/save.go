@@ -1,7 +1,6 @@
 package uploader
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -89,8 +88,9 @@ func (j job) runSave(ctx context.Context) {
 
 func (j job) save(ctx context.Context) error {
 	var head chain.Head
+	var overwrite bool
 	err := j.u.saves.do(ctx, func() (err error) {
-		head, err = j.readHead(ctx)
+		head, overwrite, err = j.readHead(ctx)
 		return err
 	})
 	if err != nil {
@@ -107,6 +107,7 @@ func (j job) save(ctx context.Context) error {
 		return err
 	}
 	draft := j.draft(snapshot)
+	draft.Overwrite = overwrite
 	if !head.Damaged() && draft.Repeats(head.Manifest) {
 		return nil
 	}
@@ -128,49 +129,6 @@ func (j job) save(ctx context.Context) error {
 	j.shard.savedAt = time.Now()
 	j.followInventory(ctx, &snapshot.Inventory, true)
 	return nil
-}
-
-// readHead fails if the cluster may not add to the chain.
-func (j job) readHead(ctx context.Context) (chain.Head, error) {
-	head, err := j.shard.chain.Head(ctx)
-	if err != nil {
-		return head, err
-	}
-	if isOwn(head.Manifest, j.m) && j.hasForgotten(head.Position) {
-		return head, errForgotten
-	}
-	var own *chain.Manifest
-	if isOwn(head.Manifest, j.m) && !head.Damaged() {
-		own = head.Manifest
-	}
-	j.u.locked(func() { j.shard.setHead(own) })
-	_, err = j.shard.chain.Admit(ctx, head, j.m.Cluster, lineageOf(j.m))
-	return head, err
-}
-
-var errForgotten = errors.New("the bucket has writes that this cluster has lost, as after a start from old disks; restore the bucket into a new cluster, or give this one another --bucket")
-
-// hasForgotten reports whether the shard has gone on without a position that had committed, and no operator has accepted that loss.
-func (j job) hasForgotten(saved cluster.Position) bool {
-	own := j.copy.Position()
-	isShorter := own.Epoch > saved.Epoch && own.Index < saved.Index
-	return saved.Epoch > j.m.Shards[j.shard.id].View.LastFresh && (isShorter || j.copy.Refutes(saved))
-}
-
-func lineageOf(m *cluster.Map) string { return cmp.Or(m.Restore.Origin.Lineage, m.Cluster) }
-
-// isOwn reports whether a manifest, which may be nil, is of the shard that the cluster has.
-func isOwn(manifest *chain.Manifest, m *cluster.Map) bool {
-	return manifest != nil && manifest.Owner.Cluster == m.Cluster && manifest.Lineage == lineageOf(m)
-}
-
-// inventoryOf returns nil unless the manifest is this cluster's.
-func (j job) inventoryOf(manifest *chain.Manifest) (*store.Inventory, error) {
-	if !isOwn(manifest, j.m) {
-		return nil, nil
-	}
-	j.place.learn(manifest.Shard, manifest.Objects)
-	return store.DecodeInventory(manifest.Inventory)
 }
 
 // snapshot returns nil if the bucket has a later checkpoint than this copy, and none is needed yet.
@@ -199,7 +157,7 @@ func (j job) draft(s *store.Snapshot) chain.Draft {
 	p := j.progress()
 	d := chain.Draft{Cluster: j.m.Cluster, Lost: p.lost}
 	d.Checkpoint = chain.Checkpoint{
-		Position: s.Position, Through: p.through(s.Position), Samples: s.Samples(), Inventory: s.Append(nil),
+		Position: s.Position, Ballot: j.u.cfg.Control.Map().Ballot, Through: p.through(s.Position), Samples: s.Samples(), Inventory: s.Append(nil),
 		Grids: s.Moves().Grids(), ReadyFor: s.Moves().ReadyFor(), Settings: j.m.Settings(), Lineage: lineageOf(j.m),
 	}
 	objects := map[string]store.Object{}
@@ -221,7 +179,8 @@ func (j job) draft(s *store.Snapshot) chain.Draft {
 func (j job) collect(ctx context.Context, head chain.Head) {
 	p := j.progress()
 	isAsked := !p.saved().Reaches(p.wanted)
-	if !isOwn(head.Manifest, j.m) || (time.Now().Before(j.shard.collectAt) && !isAsked) {
+	isDue := isAsked || time.Now().After(j.shard.collectAt)
+	if !isDue || !isOwn(head.Manifest, j.m) {
 		return
 	}
 	keepFor := j.u.cfg.KeepFor

@@ -70,7 +70,7 @@ func (u *Uploader) recover(ctx context.Context, req host.Seeding) *controlapi.Lo
 	if err != nil {
 		return &controlapi.LoadFailure{Shard: req.Shard, Text: err.Error()}
 	}
-	if !isOwn(head.Manifest, req.Map) || head.Position.Compare(req.Own) <= 0 {
+	if !isOwn(head.Manifest, req.Map) || req.Map.NeverHad(head.Ballot) || head.Position.Compare(req.Own) <= 0 {
 		return nil
 	}
 	return loadManifest(p, head.Manifest, nil, req, false)

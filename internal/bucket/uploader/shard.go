@@ -32,6 +32,7 @@ type progress struct {
 	ledSince  time.Time // zero unless the node leads the shard
 	lastFresh uint32    // of the view. Positions up to that epoch are of a log that has been replaced.
 	marks     []controlapi.Mark
+	overwrite bool // the next head that is read may be replaced, even if the shard has lost it
 	wanted    controlapi.Mark
 
 	head *chain.Manifest // this cluster's last, or nil if that is not known

@@ -29,6 +29,8 @@ type AskSaving struct {
 	// Mark asks for ShardSaving.Now. Wanted asks to have shards saved that far at once.
 	Mark   bool                     `json:"mark,omitempty"`
 	Wanted map[cluster.ShardID]Mark `json:"wanted,omitempty"`
+	// Overwrite gives up what the bucket has and the shards have lost.
+	Overwrite bool `json:"overwrite,omitempty"`
 }
 
 // Saving says how far a node's shards are in the bucket at a URL.
