@@ -186,6 +186,12 @@ next:
 	GO_ON
 
 findEnding:
+	MOVL Zipper_unmatched(ZIPPER), DX
+	INCL DX
+	MOVL DX, Zipper_unmatched(ZIPPER)
+	ANDL $(const_searchCycle-1), DX
+	CMPL DX, $const_searchedValues
+	JAE  noEnding
 	LEAQ (AT)(RUN*1), DX
 	CMPB (TEXT_BASE)(DX*1), $'"'
 	JNE  noEnding
@@ -201,6 +207,7 @@ findEnding:
 	SUBQ LENGTH, CX
 	CMPQ AX, 16(CX)
 	JNE  noEnding
+	MOVL $0, Zipper_unmatched(ZIPPER)
 
 	// The far guess wins if it fits. One that is out of reach becomes the near one.
 	LEAL    -1(BACK), CX

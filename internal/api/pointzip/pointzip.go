@@ -22,6 +22,9 @@ const (
 	// later one refitBytes.
 	sampleBytes, refitBytes = 12 << 10, 512 << 10
 
+	// Sums and ratios of rates hardly ever end alike. While no ending matches, only the first searchedValues of each searchCycle are tried.
+	searchedValues, searchCycle = 32, 128
+
 	spread = 0x9e37_79b9_7f4a_7c15
 	ones   = 0x0101_0101_0101_0101
 )
@@ -58,8 +61,9 @@ type Zipper struct {
 	// only guesses, so they are never cleared.
 	long, short, longEnd, shortEnd [1 << tableBits]uint16
 
-	book      *book // in use
-	unsampled int   // the bytes before the next sample
+	book      *book  // in use
+	unsampled int    // the bytes before the next sample
+	unmatched uint32 // the long values since the last one whose ending matched
 	w         bitWriter
 }
 
@@ -71,7 +75,11 @@ func New() *Zipper {
 }
 
 // Reset forgets the code that z has fitted, before a text of another kind.
-func (z *Zipper) Reset() { z.book, z.unsampled = z.usual, sampleBytes }
+func (z *Zipper) Reset() {
+	z.book = z.usual
+	z.unsampled = sampleBytes
+	z.unmatched = 0
+}
 
 // Append compresses a part into whole bytes that need no other part. So it should be 64 KiB or more, or all there is.
 func (z *Zipper) Append(out, text []byte) []byte {
@@ -119,7 +127,8 @@ func (z *Zipper) compress(out, text []byte, at, until int, sample *counts) int {
 				second := leadingDigits(load(text, at+8))
 				third := leadingDigits(load(text, at+16))
 				run += second + third&-(second>>3)
-				if text[at+run] == '"' {
+				z.unmatched++
+				if z.unmatched%searchCycle < searchedValues && text[at+run] == '"' {
 					n, back = z.findEnding(text, at+run, run)
 				}
 			}
@@ -196,6 +205,7 @@ func (z *Zipper) findEnding(text []byte, end, run int) (n, back int) {
 	if uint(near-1) >= reach || load(text, end-8-near) != last {
 		return 0, 0
 	}
+	z.unmatched = 0
 	back = near
 	if uint(far-1) < reach && load(text, end-8-far) == last {
 		back = far
