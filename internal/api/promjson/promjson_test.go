@@ -31,14 +31,49 @@ func checkFloat(t *testing.T, e *Encoder, f float64) {
 	}
 }
 
-func TestFloatsMatchStrconv(t *testing.T) {
+func seeded(t *testing.T) *rand.Rand {
 	seed := rand.Uint64()
 	t.Log("seed", seed)
-	rng := rand.New(rand.NewPCG(seed, 0))
+	return rand.New(rand.NewPCG(seed, 0))
+}
+
+func TestFloatsMatchStrconv(t *testing.T) {
 	var encoder Encoder
+	eachHardFloat(seeded(t), func(f float64) { checkFloat(t, &encoder, f) })
+}
+
+// The assembly writes eight points at once if all their times and values are usual. So each value and time gets such neighbours.
+func TestPointsMatchStrconvAmongOthers(t *testing.T) {
+	var encoder Encoder
+	rng, points := seeded(t), make([]promql.FPoint, 8)
+	oddTimes := []int64{0, -1.8e12, 1e12 - 1000, 1e12, 1e13 - 1000, 1e13, 1.8e12 - 1000, 1.8e12, 1.8e12 + 1, 1.8e12 + 500, math.MaxInt64}
+	var want []byte
+	eachHardFloat(rng, func(f float64) {
+		for i := range points {
+			points[i] = promql.FPoint{T: 1000 * (1e9 + rng.Int64N(9e9)), F: float64(rng.Int32()) / math.Pow10(rng.IntN(9))}
+		}
+		points[rng.IntN(len(points))].F = f
+		if rng.IntN(20) == 0 {
+			points[rng.IntN(len(points))].T = oddTimes[rng.IntN(len(oddTimes))]
+		}
+		want = want[:0]
+		for _, p := range points {
+			var text [floatCapacity]byte
+			want = append(appendTime(append(want, ",["...), p.T), `,"`...)
+			want = append(append(want, text[:putAnyFloat(&text, p.F)]...), `"]`...)
+		}
+		encoder.Buf = slices.Grow(encoder.Buf[:0], len(points)*pointCapacity)
+		encoder.points(points)
+		if string(encoder.Buf) != string(want[1:]) {
+			t.Fatalf("with %#x the points are written\n%s, want\n%s", math.Float64bits(f), encoder.Buf, want[1:])
+		}
+	})
+}
+
+func eachHardFloat(rng *rand.Rand, check func(float64)) {
 	around := func(f float64) {
 		for _, f := range [...]float64{f, -f, math.Nextafter(f, 0), math.Nextafter(f, math.Inf(1))} {
-			checkFloat(t, &encoder, f)
+			check(f)
 		}
 	}
 	for e := -330; e < 330; e++ {
