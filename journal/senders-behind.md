@@ -53,4 +53,5 @@ On a simulated clock one such sender among steady others drains at over three ti
 
 ## Left
 
-A fast sender that is always late, or a gateway whose clock is 2 s ahead, is hurried for nothing. That costs frames and fsyncs, and no answer.
+A fast sender that is always late was hurried for nothing, which [more than doubled the fsyncs of 400 nodes](wake-ups.md#senders-that-are-always-late-35250feb). One that is always 2 to 5 s late still is,
+and so are all senders of a gateway whose clock is that far ahead. That costs frames and fsyncs, and no answer.
