@@ -73,7 +73,7 @@ longer than commits take (45b1bd89). That is tested only on a simulated clock.
 | no hand-offs between threads, bounded by `GOMAXPROCS=1` | at most 7% under ingest, and 10% at 8,000 queries a minute | Not built. A process is deaf while its only running thread works. |
 | a higher price for new peers in `assign` | primaries for each node: from 1.04 to 1.01, in its simulation | see below |
 
-All but the second row are single pairs.
+The second row is from four pairs, and `O_DIRECT` from 120 syncs of a throwaway program. The other timings are single pairs.
 
 ## What is left
 
