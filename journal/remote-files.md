@@ -57,6 +57,8 @@ A part holds whole strips, so a panel with sparse windows still fetches all of a
 - The first benchmark gave 4.1 to 4.6 s cold, and 3.7 to 5.5 s with no bucket. After a crash both clusters computed the summary again, in 16 to 19 s. Its 158,000 series had just been loaded and were all still live,
   and a live series is evaluated at every step. That lasts 15 minutes after any import. The benchmark now waits for them to retire.
 - A summary of `increase(x[6h])` measured each retired series over all time. So a recent dashboard read the bucket, and lost its summary while that was down. So did the check for a stale marker at the end of an imported series. I found both by reading the callers, after the cluster tests had passed.
+- A backup looked for a manifest only once the horizon covered a whole file of its own. With a later checkpoint than the primary's, it kept its samples. That fits a cluster test which hung once, and then passed five runs.
+- A replica took any lost object that the manifest did not name for damage of its own. The tester switched to an outdated copy of the bucket, and all three replicas withdrew the shard.
 - Timing a request from its place in the queue would have made a slow link pass for an outage.
 
 ## Left open

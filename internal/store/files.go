@@ -43,6 +43,7 @@ type file struct {
 	// These are for a remote file.
 	source *partSource
 	damage atomic.Pointer[objectDamage]
+	lostAt atomic.Uint64 // the log's index when Follow first found its object lost, or 0
 }
 
 func (f *file) inMemory() bool { return f.number == 0 }

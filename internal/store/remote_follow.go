@@ -21,7 +21,9 @@ func (sh *Shard) WantsInventory() (wants, soon bool) {
 	files, p, _ := sh.view()
 	for _, f := range files {
 		wants = wants || f.Remote()
-		soon = soon || f.Masked() || (!f.Remote() && covers(p.horizon, f.holding().stretch))
+		// The horizon covers the primary's files, and so perhaps only a part of this one.
+		beginsWithin := f.after < p.horizon.Index && min(f.MinT, f.newest()) < p.horizon.Time
+		soon = soon || f.Masked() || f.lostAt.Load() > 0 || (!f.Remote() && beginsWithin)
 	}
 	return wants || soon, soon
 }
@@ -95,7 +97,7 @@ func (cp *pinned) mayAdopt(inv *Inventory, saved savedFile) bool {
 
 // adoptRemote adds a remote file to the shard, and takes what it holds out of the others.
 func (sh *Shard) adoptRemote(ctx context.Context, cp *pinned, inv *Inventory, saved savedFile) error {
-	x := &exchange{sh: sh, cp: cp}
+	x := &exchange{sh: sh, cp: cp, inv: inv}
 	defer x.discard()
 	stub := &file{level: saved.level, after: saved.after, index: saved.index}
 	if err := x.spool(stub, func(out io.Writer) error { return sh.objects().download(ctx, saved.object, out) }); err != nil {
@@ -154,7 +156,7 @@ func (sh *Shard) recallUnnamed(ctx context.Context, inv *Inventory) error {
 		if i < 0 || cp.deleting {
 			return nil
 		}
-		x := &exchange{sh: sh, cp: cp, old: cp.files[i : i+1]}
+		x := &exchange{sh: sh, cp: cp, inv: inv, old: cp.files[i : i+1]}
 		if _, err = x.subtract(ctx, cp.files[i], nil, nil); err == nil {
 			err = x.commit()
 		}
@@ -171,6 +173,7 @@ func (sh *Shard) recallUnnamed(ctx context.Context, inv *Inventory) error {
 type exchange struct {
 	sh    *Shard
 	cp    *pinned
+	inv   *Inventory
 	old   []*file
 	added []spooledFile
 }
@@ -192,8 +195,8 @@ func (x *exchange) spool(f *file, fill func(io.Writer) error) error {
 // subtract adds and returns what a file has beyond some samples, and beyond the catalogs of some remote files.
 func (x *exchange) subtract(ctx context.Context, f *file, known []*segment.Segment, remote []*file) (*file, error) {
 	whole, err := x.sh.wholeSegment(ctx, f)
-	if isLasting(err) { // The inventory does without that object, so a peer has the samples.
-		return nil, f.wrap(fmt.Errorf("%w: %s", ErrCorrupt, err.Error()))
+	if isLasting(err) {
+		return nil, x.lost(f, err)
 	}
 	if err != nil {
 		return nil, err
@@ -205,6 +208,18 @@ func (x *exchange) subtract(ctx context.Context, f *file, known []*segment.Segme
 	}
 	rest := &file{level: f.level, after: f.after, index: f.index}
 	return rest, f.wrap(x.spool(rest, func(out io.Writer) error { return whole.ExtractWith(ctx, out, retained, known, listings) }))
+}
+
+// lost returns the error for a remote file whose object is missing or damaged, and which the inventory does not name. If the
+// inventory was saved after that was first found, a peer has the samples, and this copy is damaged. Otherwise the bucket may be
+// what has gone back. All replicas then lack the object, and must go on serving the rest.
+func (x *exchange) lost(f *file, err error) error {
+	x.sh.noteDamagedObject(err)
+	f.lostAt.CompareAndSwap(0, x.sh.Position().Index)
+	if x.inv.Position.Index > f.lostAt.Load() && x.cp.history.Holds(x.inv.Position) {
+		return f.wrap(fmt.Errorf("%w: %s", ErrCorrupt, err.Error()))
+	}
+	return err
 }
 
 // unlisted returns those of a file's retired series whose lives some others do not list in full. Each takes in what the others

@@ -305,3 +305,40 @@ func TestAnOTLPSenderMayResendSamplesThatAreRemote(t *testing.T) {
 	require.Equal(t, 4, samples)
 	require.Equal(t, 100_000.0, sum)
 }
+
+func TestABackupWithALaterCheckpointWantsTheInventory(t *testing.T) {
+	a := newArchive(t, 0, store.Options{})
+	a.writePeriod()
+	horizon := batch.Horizon{Time: archiveRows, Index: a.Position().Index} // of the primary's file
+	a.writePeriod()
+	a.Entry(horizon.Entry())
+	a.Flush()
+	_, soon := a.WantsInventory()
+	require.True(t, soon)
+}
+
+func TestALostObjectIsDamageOnlyOnceAPeerHasSavedTheShardWithoutIt(t *testing.T) {
+	a, peer := newArchive(t, 0, store.Options{}), newArchive(t, 0, store.Options{})
+	for _, replica := range []*archive{a, peer} {
+		replica.writePeriod()
+		replica.Flush()
+	}
+	peer.bucket.Save(t, peer.Shard.Shard)
+	a.Offload(a.bucket, archiveRows)
+	peer.Entry(batch.Horizon{Time: archiveRows, Index: peer.Position().Index}.Entry())
+
+	peer.bucket.Attach(a.Store) // It is like a copy of the bucket from before the offload.
+	for range 2 {
+		err := a.Follow(t.Context(), peer.bucket.Latest, false)
+		require.ErrorIs(t, err, store.ErrBucket)
+		require.NotErrorIs(t, err, store.ErrCorrupt)
+	}
+	require.Error(t, a.Store.DamagedObject())
+
+	for _, replica := range []*archive{a, peer} {
+		replica.Sweep(0)
+		replica.Flush()
+	}
+	peer.bucket.Save(t, peer.Shard.Shard)
+	require.ErrorIs(t, a.Follow(t.Context(), peer.bucket.Latest, false), store.ErrCorrupt)
+}
