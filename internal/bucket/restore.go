@@ -55,8 +55,8 @@ func (c Cluster) Restore(ctx context.Context, url string, skipDamaged bool) (Pro
 		m = c.Control.Map()
 	}
 	switch origin := m.Restore.Origin.URL; {
-	case origin == "":
-		return Progress{}, fault.Refused("this gateway has not heard yet that the restore has begun")
+	case origin == "": // It has begun, and the map that says so is on its way.
+		return Progress{Origin: cluster.Origin{URL: url}, Shards: len(m.Shards)}, nil
 	case !object.SamePlace(origin, url):
 		return Progress{}, fault.Invalid("this cluster is restored from %s, and a bucket needs a new one", origin)
 	}

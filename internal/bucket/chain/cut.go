@@ -14,8 +14,8 @@ import (
 //
 // Holding such a manifest back would be simpler. But two shards that swap metrics would wait for each other for ever.
 
-// hasCopyFor reports whether a shard of a grid has all its series under that grid, or has moved on from it.
-func (m *Manifest) hasCopyFor(g *cluster.Grid) bool {
+// HasCopyFor reports whether a shard of a grid has all its series under that grid, or has moved on from it.
+func (m *Manifest) HasCopyFor(g *cluster.Grid) bool {
 	supersedes := func(own *cluster.Grid) bool {
 		return own.Metric == g.Metric && own.Version.Generation > g.Version.Generation
 	}
@@ -65,7 +65,7 @@ func (c *Chain) fitsHeads(ctx context.Context, m *Manifest) (bool, error) {
 				heads[id] = head.Manifest
 				awaited = append(awaited, head.Awaits...)
 			}
-			if !heads[id].hasCopyFor(g) {
+			if !heads[id].HasCopyFor(g) {
 				return false, nil
 			}
 		}
@@ -158,7 +158,7 @@ func (cut *Cut) stepBack(ctx context.Context, s object.Store) error {
 
 func (cut *Cut) lacksCopy(g *cluster.Grid) bool {
 	return slices.ContainsFunc(g.Shards, func(id cluster.ShardID) bool {
-		return int(id) >= len(cut.Manifests) || !cut.Manifests[id].hasCopyFor(g)
+		return int(id) >= len(cut.Manifests) || !cut.Manifests[id].HasCopyFor(g)
 	})
 }
 

@@ -59,7 +59,7 @@ func (u *Uploader) restore(ctx context.Context, req host.Seeding) *controlapi.Lo
 	if err != nil {
 		return &controlapi.LoadFailure{Shard: req.Shard, Text: err.Error(), Damaged: wire.IsDamage(err)}
 	}
-	return loadManifest(p, manifest, req.Seed.Skipped, req, !origin.TakenOver)
+	return loadManifest(ctx, p, manifest, req.Seed.Skipped, req, !origin.TakenOver)
 }
 
 // recover loads the cluster's last manifest after a loss, if that is later than the node's own log. The operator has accepted a loss,
@@ -70,13 +70,53 @@ func (u *Uploader) recover(ctx context.Context, req host.Seeding) *controlapi.Lo
 	if err != nil {
 		return &controlapi.LoadFailure{Shard: req.Shard, Text: err.Error()}
 	}
-	if !isOwn(head.Manifest, req.Map) || req.Map.NeverHad(head.Ballot) || head.Position.Compare(req.Own) <= 0 {
+	if !isOwn(head.Manifest, req.Map) || req.Map.NeverHad(head.Ballot) {
 		return nil
 	}
-	return loadManifest(p, head.Manifest, nil, req, false)
+	if metric := unsavedMove(head.Manifest, req); metric != "" {
+		const text = "%s has moved since the last save, so to go on would lose all of it; restore the bucket into a new cluster, or give this one another --bucket"
+		return &controlapi.LoadFailure{Shard: req.Shard, Text: fmt.Sprintf(text, metric)}
+	}
+	if head.Position.Compare(req.Own) <= 0 {
+		return nil
+	}
+	return loadManifest(ctx, p, head.Manifest, nil, req, false)
 }
 
-func loadManifest(p *place, manifest *chain.Manifest, skipped []string, req host.Seeding, allLocal bool) *controlapi.LoadFailure {
+// unsavedMove returns a metric that has moved to the shard, and that neither its head nor its own copy has. The bucket still has
+// that metric on its former shards.
+func unsavedMove(head *chain.Manifest, req host.Seeding) string {
+	own := &chain.Manifest{Checkpoint: chain.Checkpoint{Grids: req.Moves.Grids(), ReadyFor: req.Moves.ReadyFor()}}
+	for _, g := range req.Map.Grids {
+		if slices.Contains(g.Shards, req.Shard) && !head.HasCopyFor(g) && !own.HasCopyFor(g) {
+			return g.Metric
+		}
+	}
+	return ""
+}
+
+// requireStored looks for the objects that a restore leaves in the bucket unread.
+func requireStored(ctx context.Context, p *place, id cluster.ShardID, objects []store.Object) error {
+	if len(objects) == 0 {
+		return nil
+	}
+	stored, err := p.list(ctx, id)
+	if err != nil {
+		return err
+	}
+	for _, o := range objects {
+		ref, found := stored[o.Name()]
+		if !found {
+			return &store.ObjectError{Object: o, Cause: fs.ErrNotExist}
+		}
+		if ref.Size != o.Size {
+			return &store.ObjectError{Object: o, Cause: store.ErrDamagedObject}
+		}
+	}
+	return nil
+}
+
+func loadManifest(ctx context.Context, p *place, manifest *chain.Manifest, skipped []string, req host.Seeding, allLocal bool) *controlapi.LoadFailure {
 	inv, err := store.DecodeInventory(manifest.Inventory)
 	if err != nil {
 		return &controlapi.LoadFailure{Shard: req.Shard, Text: fmt.Sprintf("the manifest of shard %d: %v", req.Shard, err)}
@@ -90,7 +130,12 @@ func loadManifest(p *place, manifest *chain.Manifest, skipped []string, req host
 		}
 	}
 	refs := p.learn(req.Shard, manifest.Objects)
-	err = req.Load(inv, countedObjects{p, req.Progress}, allLocal)
+	if req.Seed != nil && !allLocal {
+		err = requireStored(ctx, p, req.Shard, inv.Remote())
+	}
+	if err == nil {
+		err = req.Load(inv, countedObjects{p, req.Progress}, allLocal)
+	}
 	if err == nil {
 		return nil
 	}

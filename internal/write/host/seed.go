@@ -5,6 +5,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/write/replica"
 )
@@ -21,6 +22,8 @@ type Seeding struct {
 	// Seed is set for a restore. Otherwise the cluster's own bucket is asked, for a position after Own.
 	Seed *cluster.Seed
 	Own  cluster.Position
+	// Moves is the state of the node's own copy.
+	Moves widen.State
 	// Load makes an inventory the shard's checkpoint, as store.Import.Restore does. Progress is told of the bytes that arrive.
 	Load     func(inv *store.Inventory, objects store.Objects, allLocal bool) error
 	Progress func(bytes int)
@@ -46,6 +49,9 @@ func (h *Host) seedShard(id cluster.ShardID) {
 		view, req.Own, needed = n.Seeding(id)
 	})
 	req.Seed = view.Seed
+	if sh := s.held.Load(); sh != nil {
+		req.Moves = sh.Moves()
+	}
 	req.Progress = func(bytes int) {
 		s.arriving.Add(int64(bytes))
 		h.copies.bytes.Add(int64(bytes))
