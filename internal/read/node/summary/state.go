@@ -3,6 +3,7 @@ package summary
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -140,10 +141,20 @@ func (st *state) subset() *plan.Subset {
 	reaches := func(metric string, ms []*labels.Matcher) bool {
 		return slices.ContainsFunc(holders.shardsFor(layout, metric, ms), func(id cluster.ShardID) bool { return warm[id] })
 	}
-	return &plan.Subset{
-		Metric:   func(metric string) bool { return reaches(metric, selector(metric)) },
-		Selector: reaches,
+	const maxKnown = 1 << 14
+	known := map[string]bool{} // Most summaries are of a few metrics.
+	metricReaches := func(metric string) bool {
+		answer, ok := known[metric]
+		if !ok {
+			if len(known) == maxKnown {
+				clear(known)
+			}
+			answer = reaches(metric, selector(metric))
+			known[strings.Clone(metric)] = answer
+		}
+		return answer
 	}
+	return &plan.Subset{Metric: metricReaches, Selector: reaches}
 }
 
 // fill gives st its summaries, families and feeds. Whatever it can take from old keeps its coverage.
