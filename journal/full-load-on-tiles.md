@@ -27,6 +27,8 @@ summary reads were 15%, exact reads 13%, sealing steps 9%, checkpoints 7%, the c
 
 Loading history takes 4 to 17% longer than with 0.3.0. It comes series by series, which strips do not suit.
 
+[Fewer checkpoints](checkpoint-period.md), [tails](tails.md) and [short entries](short-entries.md) took up the first two ideas and the history.
+
 ## Before tiles
 
 **One 32-core machine with 128 GB holds full load with the default settings, and its slowest queries wait for a core.** This is one run of
