@@ -65,3 +65,26 @@ The plan grew by its limit of 5,000 changes a version for about three minutes.
 
 With those changes, reads that the news confirms, fewer wake-ups and a quicker planner: does widening end, and what does it cost? Does the widened cluster hold ten times the queries, and the loss of a zone?
 The saturation of a few machines cannot be had at a smaller size, so the machines are as before, with four cores for each generator.
+
+## The second run: 3cbcae8c, seed 6113, default settings
+
+It took 121 core-hours. **These machines were slower:** some lacked AVX-512, and the generators took 58 ms to unzip the 2 MB answers of the tail, where they had taken 36. So the two runs cannot be compared closely,
+and whether widening pays is still open. I lost four more minutes to a start time that had passed. Compute it on the machines, and chain the phases there.
+
+| | panel p50; p99, ms | ad hoc p99 | write p99 | failed | cores: nodes + gateways + controllers |
+|---|---|---|---|---|---|
+| no writes, no queries and no plan | | | | | 1.3 on the nodes |
+| ingest alone, 30 s | | | | | 5.5 + 2.1 + 0.2 |
+| full load, 100 s | 11.4; 67 | 126 | 379 | 0 | 11.9 + 3.5 + 0.2 |
+| ten times, the end of the warm-up | | | | | 79 on the nodes |
+| ten times, the 110 s before a fault, with two moves under way | 38 to 47; 565 at best | mostly refused | 640 to 8,100 | 0.5% | 100 + 18.5 + 0.4 |
+| the same while a zone is down for 30 s, and for 50 s after | 40 to 333; refused | refused | up to 9,500 | 6 to 22% | up to 131 + 17 |
+
+None of the 316 checked answers differed. Senders were at most 11 s behind.
+
+- **Widening ends.** Three metrics moved, two of them in 70 and 77 s during the load of history, and the third in 155 s. Their switches took 53, 170 and 536 ms. A panel then takes 6.1 frames, from 3.3. The busiest node is still at 3.6 times the median at full load.
+- **It decided too early.** A mean node had 41,000 of its later 115,000 series, so the largest metric got 98 shards where 63 would do. A need is now confirmed again while the mean grows.
+- **Heat began two moves at the peak,** at 5.3 and 3.1 medians, and the nodes went from 79 cores to 100. Only three shards had five readers or more. Heat now needs six medians. No cluster has run either change.
+- **The median tripled at ten times, even for panels of one host.** Four of the ten busiest machines held the news shards, which now confirm every read. I infer the cause from that, and have not shown it.
+- Fresh work took half of the nodes' turns and warm-up over a quarter, counted from the step to ten times. Established queries and rules took a sixth.
+- With a zone down, the 134 cores that are left cannot carry 79 or more and the tunnels' 40. That target needs cheaper queries first.

@@ -17,6 +17,9 @@ const (
 	// Heat must last for confirmHeatFor, and stay above steadyHeat of its peak. The nodes' averages fall that far within a minute
 	// of the end of a burst, so a burst of up to two minutes widens nothing, however strong.
 	confirmHeatFor, steadyHeat = 3 * time.Minute, 0.65
+	// A cell is a share of a mean node. While a new cluster fills, that grows by more than steadyCellPercent within confirmFor,
+	// and a move would make too many cells for good.
+	steadyCellPercent = 125
 	// A fleet may have one move under way for every nodesPerMove, and at most mostMoves.
 	nodesPerMove, mostMoves = 24, 12
 	// coolFor lets the averages of CPU forget a metric's old shards, and the work of the move itself.
@@ -46,6 +49,7 @@ type history struct {
 	neededSince time.Duration
 	hot         bool
 	peak        float64 // of the need's excess, since neededSince
+	cellSeries  int64   // of the need, at neededSince
 	retryAt     time.Duration
 	coolAt      time.Duration
 	backoff     time.Duration
@@ -152,7 +156,9 @@ func (p *Pacer) Allows(metric string, nodes int) bool {
 // confirms notes a need, and reports whether it has lasted long enough.
 func (h *history) confirms(now time.Duration, n Need) bool {
 	fading := n.Hot && n.excess < steadyHeat*h.peak
-	if !h.needed || n.Hot != h.hot || fading {
+	filling := !n.Hot && 100*n.cellSeries > steadyCellPercent*h.cellSeries
+	if !h.needed || n.Hot != h.hot || fading || filling {
+		h.cellSeries = n.cellSeries
 		h.neededSince = now
 		h.hot = n.Hot
 		h.peak = 0

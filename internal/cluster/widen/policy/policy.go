@@ -30,8 +30,9 @@ const (
 	// heavyPercent, that node's parts above coarsePercent are divided into cells of finePercent.
 	heavyPercent, coarsePercent, finePercent = 135, 35, 20
 
-	// A part is too hot if its reads take hotPart times the CPU of a median node. Until then, further readers are enough.
-	hotPart = 3
+	// A part is too hot if its reads take hotPart times the CPU of a median node. Until then readers are enough, since each of a
+	// shard's eight holders takes well under one median. They also cost far less than a move, which would come at the peak.
+	hotPart = 6
 	// leastCPU is the median under which no node holds anything up, in millionths of a core.
 	leastCPU = 70_000
 	// leastHotCell is the fewest series that a cell gets for the sake of CPU. Below it, the cost of a read is in the asking.

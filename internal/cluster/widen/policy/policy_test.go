@@ -290,13 +290,31 @@ func TestOnlyLastingHeatWidensAMetric(t *testing.T) {
 		}
 		return 0, false
 	}
-	for _, medians := range []float64{10, 100, 1000} {
+	for _, medians := range []float64{20, 200, 2000} {
 		_, widens := widensAfter(2*time.Minute, medians, 1)
 		require.False(t, widens)
 		after, widens := widensAfter(time.Hour, medians, 1)
 		require.True(t, widens)
 		require.Less(t, after, 4*time.Minute)
-		_, widens = widensAfter(time.Minute, medians, 6)
+		_, widens = widensAfter(time.Minute, medians, 12)
 		require.True(t, widens, "what is left after the burst is still too hot")
 	}
+}
+
+func TestNoMetricMovesWhileANewClusterFills(t *testing.T) {
+	const full = 40 * time.Second
+	w := newWorld(t, placement.Default(), 48)
+	w.addFleet(100_000, 0)
+	f := w.fleet()
+	shard := w.m.ShardsFor(cluster.Whole("m0"))[0]
+	var p policy.Pacer
+	for now := time.Second; now < 2*full; now += time.Second {
+		f.Loads[shard] = 4_000_000 * int64(min(now, full)) / int64(full)
+		f.Parts = []policy.Part{{Metric: "m0", Shard: shard, Series: f.Loads[shard]}}
+		if _, ok := p.Next(now, policy.Outgrown(f), f.Nodes()); ok {
+			require.Greater(t, now, full)
+			return
+		}
+	}
+	t.Fatal("the metric never moved")
 }
