@@ -251,7 +251,7 @@ func (d *delivery) settle(id cluster.ShardID, o *batch.Outcome) error {
 			d.atlas.Learn(d.cfg.Source.Map(), o.Result.Grids)
 		}
 		if !o.Result.Unlisted {
-			d.milestones.noteEpoch(id, o.Epoch)
+			d.milestones.noteEpoch(id, o)
 		}
 		return d.round.commit(id, &o.Result)
 	case batch.NotPrimary:

@@ -13,36 +13,45 @@ import (
 )
 
 // milestones are the changes that a replica can miss by being left behind: a shard's new epoch, and a metric's move. The news
-// must tell of each before the first write after it is acknowledged, as hint.Epochs explains. A gateway tells of each once.
+// must tell of each before the first write after it is acknowledged, as hint.Epochs explains.
+//
+// A gateway tells of each once after it has happened. A write may count as of an epoch that has not begun. News of that serves no
+// later write, since a reader that misses it learns the present epoch from peers.
 type milestones struct {
 	mu        sync.RWMutex
-	epochs    map[cluster.ShardID]uint32 // the latest in which a write has committed
-	untold    map[cluster.ShardID]uint32 // those of them that the news may lack
+	begun     map[cluster.ShardID]uint32 // the epoch of the last entry to commit, which falls if data folders are put back
+	untold    map[cluster.ShardID]untoldEpoch
+	noted     uint64 // counts the changes to untold
 	toldMoves map[placement.Pod]bool
 }
 
+// An untoldEpoch is one that the news may lack.
+type untoldEpoch struct {
+	epoch uint32
+	noted uint64 // as in milestones, after the last write that needs it
+}
+
 // noteEpoch takes a commit, before any request learns of it.
-func (m *milestones) noteEpoch(id cluster.ShardID, epoch uint32) {
+func (m *milestones) noteEpoch(id cluster.ShardID, o *batch.Outcome) {
 	m.mu.RLock()
-	known := epoch <= m.epochs[id]
+	known := o.Epoch == m.begun[id]
 	m.mu.RUnlock()
 	if known {
 		return
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.epochs == nil {
-		m.epochs = map[cluster.ShardID]uint32{}
-		m.untold = map[cluster.ShardID]uint32{}
+	if m.begun == nil {
+		m.begun = map[cluster.ShardID]uint32{}
+		m.untold = map[cluster.ShardID]untoldEpoch{}
 	}
-	if epoch > m.epochs[id] {
-		m.epochs[id] = epoch
-		m.untold[id] = epoch
-	}
+	m.begun[id] = o.Position.Epoch
+	m.noted++
+	m.untold[id] = untoldEpoch{max(m.untold[id].epoch, o.Epoch), m.noted}
 }
 
-// noteTold takes milestones that have committed in a news shard.
-func (m *milestones) noteTold(news []placement.Pod) {
+// noteTold takes milestones that have committed in a news shard. noted is from untoldEpochs.
+func (m *milestones) noteTold(news []placement.Pod, noted uint64) {
 	if len(news) == 0 {
 		return
 	}
@@ -52,22 +61,22 @@ func (m *milestones) noteTold(news []placement.Pod) {
 		m.toldMoves = map[placement.Pod]bool{}
 	}
 	for _, p := range news {
-		shard, epoch, isEpoch := p.MaybeEpoch()
+		shard, _, isEpoch := p.MaybeEpoch()
 		if !isEpoch {
 			m.toldMoves[p] = true
-		} else if m.untold[cluster.ShardID(shard)] == epoch {
+		} else if m.untold[cluster.ShardID(shard)].noted <= noted {
 			delete(m.untold, cluster.ShardID(shard))
 		}
 	}
 }
 
-// untoldEpochs returns what the news lacks about the request's shards.
-func (r *Request) untoldEpochs() (news []placement.Pod) {
+// untoldEpochs returns what the news lacks about the request's shards, and the count of changes that this covers.
+func (r *Request) untoldEpochs() (news []placement.Pod, noted uint64) {
 	m := &r.w.milestones
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	if len(m.untold) == 0 {
-		return nil
+		return nil, m.noted
 	}
 	seen := shardSet(nil).emptied(len(r.layout.Shards))
 	for i := range r.series {
@@ -76,11 +85,11 @@ func (r *Request) untoldEpochs() (news []placement.Pod) {
 			continue
 		}
 		seen.add(id)
-		if epoch, untold := m.untold[id]; untold {
-			news = append(news, placement.NewsOfEpoch(id, epoch))
+		if untold, ok := m.untold[id]; ok {
+			news = append(news, placement.NewsOfEpoch(id, untold.epoch))
 		}
 	}
-	return news
+	return news, m.noted
 }
 
 // untoldMoves returns what the news lacks about the request's metrics. A gateway's first write to a metric's new shards defines its series.

@@ -1,6 +1,7 @@
 package route_test
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"testing"
@@ -22,7 +23,8 @@ type newsTap struct {
 
 	lock  sync.Mutex
 	epoch uint32
-	deaf  bool // the news shards do not answer
+	ahead uint32 // by which the outcomes' epoch passes that of their positions
+	deaf  bool   // the news shards do not answer
 	told  map[placement.Pod]bool
 }
 
@@ -47,12 +49,13 @@ func (c *newsTap) Start(node string, m rpc.Method, req []byte, offered func(rpc.
 			c.told[p] = true
 		}
 	}
-	epoch := c.epoch
+	epoch, ahead := c.epoch, c.ahead
 	return c.mover.Start(node, m, req, offered, func(data []byte, err error) {
 		var reply batch.Reply
 		assert.NoError(c.t, reply.Decode(data))
 		for i := range reply {
-			reply[i].Epoch = epoch
+			reply[i].Position.Epoch = epoch
+			reply[i].Epoch = epoch + ahead
 		}
 		done(reply.Append(nil), err)
 	})
@@ -81,5 +84,29 @@ func TestAWriteWaitsForTheNewsOfANewEpochOrAMoveOnce(t *testing.T) {
 		c.set(2, false)
 		require.NoError(t, write(w, 4, span(0, 40)))
 		require.Empty(t, c.told)
+	})
+}
+
+// A reader that has missed the first news learns the present epoch from peers.
+func TestAnEpochIsToldOfUntilItHasBegun(t *testing.T) {
+	simulateMoves(t, func(t *testing.T, moving *mover, _ *route.Writer) {
+		c := &newsTap{mover: moving}
+		w := route.New(route.Config{Source: c, Pool: c})
+		defer w.Close()
+		toldAfterWrite := func(epoch, ahead uint32) map[placement.Pod]bool {
+			c.set(epoch, false)
+			c.ahead = ahead
+			require.NoError(t, write(w, 1, span(0, 20)))
+			c.lock.Lock()
+			defer c.lock.Unlock()
+			return maps.Clone(c.told)
+		}
+		first := toldAfterWrite(1, 1)
+		require.NotEmpty(t, first)
+		require.Equal(t, first, toldAfterWrite(1, 1))
+		require.Equal(t, first, toldAfterWrite(2, 0))
+		require.Empty(t, toldAfterWrite(2, 0))
+		require.NotEmpty(t, toldAfterWrite(9, 0))
+		require.Equal(t, first, toldAfterWrite(2, 0), "the folders were put back")
 	})
 }

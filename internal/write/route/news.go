@@ -31,7 +31,8 @@ type bulletin struct {
 
 // announce must follow the commit of the request's entries. Until it has succeeded, no other request may use the refs of its defines.
 func (r *Request) announce() error {
-	milestones := slices.Concat(r.untoldEpochs(), r.untoldMoves())
+	epochs, noted := r.untoldEpochs()
+	milestones := slices.Concat(epochs, r.untoldMoves())
 	news := append(r.newsOfSeries(), milestones...)
 	if len(news) == 0 {
 		return nil
@@ -39,7 +40,7 @@ func (r *Request) announce() error {
 	if err := r.w.announce(news, r.deadline, "the write"); err != nil {
 		return err
 	}
-	r.w.milestones.noteTold(milestones)
+	r.w.milestones.noteTold(milestones, noted)
 	return nil
 }
 

@@ -3,10 +3,13 @@ package sim
 // Here a gateway confirms reads by the news, with package hint, and replicas do not ask their peers. Shards 0 and 1 carry the news.
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
@@ -41,6 +44,7 @@ type newsBugs struct {
 	oneReplica    bool // any replica's news counts by itself
 	oneLog        bool // the news of either log is enough
 	ignoreGap     bool // a gap passes for no news
+	tellOnce      bool // news of an epoch that had not begun serves once it has
 	learnAnyhow   bool // a shard becomes known by a read that no peer has confirmed
 }
 
@@ -50,9 +54,17 @@ type newsGateway struct {
 	bugs  newsBugs
 	index *hint.Index
 	only  *node                    // if set, queries reach no other
+	stale *cluster.Map             // if set, queries go by it
 	items map[uint64]placement.Pod // by the value of the entry that carries it
-	told  []uint32                 // each shard's latest epoch in the news
+	told  []uint32                 // each shard's latest epoch that the news got after it had begun
 	acked []*state                 // each shard's furthest write that a sender has been told of
+}
+
+func newNewsGateway(w *world, b newsBugs) *newsGateway {
+	shards := len(w.ledgers)
+	g := &newsGateway{w: w, bugs: b, index: new(hint.Index), items: map[uint64]placement.Pod{}, told: make([]uint32, shards), acked: make([]*state, shards)}
+	w.onCommit = g.acknowledge
+	return g
 }
 
 func simulateNews(kinds func(*world) []func(*node), seed uint64, b newsBugs, story func(string, ...any)) *world {
@@ -60,8 +72,7 @@ func simulateNews(kinds func(*world) []func(*node), seed uint64, b newsBugs, sto
 	const shards = 3
 	nodes := 3 + shape.IntN(5)
 	w := newWorld(seed, nodes, []int{3, 3, nodes}[shape.IntN(3)], shards, bugs{})
-	g := &newsGateway{w: w, bugs: b, index: new(hint.Index), items: map[uint64]placement.Pod{}, told: make([]uint32, shards), acked: make([]*state, shards)}
-	w.onCommit = g.acknowledge
+	g := newNewsGateway(w, b)
 	g.queryAtRandom()
 	return w.endure(withBadClocks(func(w *world) []func(*node) { return append(kinds(w), g.strand, g.strand, g.strand) }), story)
 }
@@ -110,7 +121,10 @@ func (g *newsGateway) acknowledge(c *client) {
 		}
 		g.items[news.value] = placement.NewsOfEpoch(c.shard, epoch)
 		news.done = func() {
-			g.told[c.shard] = max(g.told[c.shard], epoch)
+			g.told[c.shard] = max(g.told[c.shard], c.result.pos.Epoch)
+			if g.bugs.tellOnce {
+				g.told[c.shard] = max(g.told[c.shard], epoch)
+			}
 			ack()
 		}
 	})
@@ -148,7 +162,8 @@ func (g *newsGateway) call(n *node, id cluster.ShardID, serve func(p *process, r
 func (g *newsGateway) query(n *node, id cluster.ShardID) {
 	index, owed := g.index, g.acked[id]
 	before := index.Epochs()
-	if !before.WouldAdmit(id, g.w.view(id).Epoch) {
+	m := cmp.Or(g.stale, g.w.current())
+	if !before.WouldAdmit(id, m.Shards[id].View.Epoch) {
 		g.askNews(index, func(*hint.Epochs) {})
 		g.learn(n, id, index, before)
 		return
@@ -279,4 +294,55 @@ func TestPlantedBugsInReadsByTheNewsAreCaught(t *testing.T) {
 			t.Fatal("no seed caught it")
 		})
 	}
+}
+
+// While no controller renames a restarted backup, writes count as of the next epoch. A gateway that starts meanwhile learns the present
+// one from peers. The next then drops a replica whose clock stands still, and the gateway still has the old map.
+func TestAnEpochThatWasToldBeforeItBeganIsToldAgain(t *testing.T) {
+	run := func(b newsBugs) *world {
+		const id = 2
+		w := newWorld(1, 5, 3, 3, bugs{})
+		s := scene{world: w, t: t}
+		restarted, dropped := w.nodes[3], w.nodes[4]
+		w.publish(func(m *cluster.Map) { m.Shards[id].Replicas = []cluster.ID{"c", "d", "e"} })
+		w.badClocks = true
+		w.requireHealthy()
+		w.run(3 * time.Second)
+		g := newNewsGateway(w, b)
+		write := func(id cluster.ShardID) {
+			s.must(w.write(id, 20*time.Second), "a write commits")
+			w.run(time.Second)
+		}
+		query := func() {
+			g.query(dropped, id)
+			w.run(time.Second)
+		}
+
+		w.down = true
+		restarted.kill(true)
+		restarted.start()
+		write(id)
+		for range 20 { // The news forgets it.
+			write(0)
+			write(1)
+		}
+		for range 4 {
+			query()
+		}
+		s.must(w.count["read by the news"] > 0, "the shard is known")
+
+		g.stale = w.current()
+		w.cut(dropped.index, 0, 1, 2, 3, w.controller())
+		dropped.proc.stillUntil = w.now + time.Minute
+		dropped.proc.lost += time.Minute
+		w.run(5 * time.Second)
+		w.down = false
+		write(id)
+		query()
+		return w
+	}
+	w := run(newsBugs{})
+	require.NoError(t, w.err)
+	require.Positive(t, w.count["stale reply refused"])
+	require.ErrorContains(t, run(newsBugs{tellOnce: true}).err, "the news admitted")
 }

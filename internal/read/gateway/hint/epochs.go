@@ -19,6 +19,9 @@ import (
 //     The shard is known from that read on;
 //   - any later news was heard, once both logs have answered a request that was sent after the query arrived.
 //
+// A write can count as of an epoch that has not begun. Only a second process of one member could lack it and pass for the present epoch.
+// A gateway tells of such an epoch again once it has begun, since it may then leave out a replica.
+//
 // A deletion or a metric's move changes a shard with no write to it. Each has news of its own, after which no shard is known.
 //
 // An Epochs is immutable. No clock has a part in it.
