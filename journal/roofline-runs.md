@@ -122,3 +122,46 @@ nothing failed, and established dashboards had a p99 of 81 ms.
 1. Why members lose the leader under a large plan, and whether that is what takes panels off their summaries.
 2. Exact reads and warm-up, 43% of the nodes at ten times. [Side by side](side-by-side.md) is 1.6 to 1.9 times faster for half as much disk again, and [a stored value for each series and step](standby.md#not-built-starting-from-other-state) was not built.
 3. Bytes through a gateway: large answers, and first loads that move 8 MB.
+
+## The figures that 0.2.0 published
+
+Generators had four or eight cores. The warm-up and the timed part are in the table.
+
+| | 0.1.0 | full load | another seed | five times the queries | 1,000 nodes |
+|---|---|---|---|---|---|
+| commit, seed | a8b5b9d, 29 | bb3f16f, 29 | 722b275, 97 | bb3f16f, 29 | 722b275, 83 |
+| nodes; gateways; million series | 400; 4; 12 | 400; 4; 12 | 400; 4; 12 | 400; 8; 12 | 1,000; 8; 30 |
+| queries a minute | 40,000 | 40,000 | 40,000 | 200,000 | 100,000 |
+| minutes of warm-up; timed | 4; 6 | 4; 5 | 4; 3 | 2.5; 1.5 | 3; 3, with [two faults](#faults) |
+| panel p50, ms | 22 | 14 | 13 | 23 | 19 |
+| **panel p99, ms** | 180 | 136 | 101 | 276 | 611 |
+| whole dashboard p99, ms | 521 | 432 | 308 | 966 | 3,221 |
+| first load p99, ms | 3,970 | 875 | 910 | 1,791 | 10,631 |
+| ad hoc p99, ms | 689 | 222 | 189 | 753 | 1,036 |
+| write p99, ms | 1,482 | 449 | 467 | 593 | 2,858 |
+| failed queries | 2 | 0 | 0 | 92, all in the first 30 s | 48 |
+| **cores** | 55 | 25 | 26 | 101 | 116, before the faults |
+| memory, GB | 209 | 100 | 107 | 285 | 430, likewise |
+| the busiest node's CPU over the median | 2.8 | 1.7 | 2.8 | 5.0 | 4.0, likewise |
+| checked answers that differ from Prometheus' engine | 0 of 198 | 0 of 75 | 0 of 74 | 0 of 80 | 0 of 21 |
+
+The cores and memory of 1,000 nodes are scaled up from the 900 whose readings were kept.
+
+- At full load on seed 29, the slowest hundredth of panels are mostly large answers, of 1.6 MB compressed. They spend two thirds of their time between gateway and client, and a tenth on the nodes.
+- The network sets a floor. During the two runs of full load, a bare TCP echo had a p99 of 13 and 9 ms from a generator to a gateway, and of 24 and 13 ms from a gateway to the slowest of six machines.
+- **400,000 queries a minute are not held.** On 400 nodes a fifth of the panels failed, nearly all by refusal, on 168 cores, and so did one rule in 200. On 1,000 nodes a ninth failed, on about 310 cores, and the write p99 was 26 s.
+  In both, members kept losing their connection to the leading controller.
+- A quarter of the size holds ten times its queries: 100 nodes, 3 million series and 100,000 a minute had a panel p99 of 112 ms on 19 cores, and none failed (8644119).
+
+### Faults
+
+| | panel p99 by the half minute, ms | longest write | failed queries |
+|---|---|---|---|
+| 400 nodes at seven eighths of full load: seven machines restart, 12 s apart | 96 to 107 | 0.9 s | 0 |
+| 1,000 nodes: the 90 s before | 302 to 543 | | 31 |
+| 1,000 nodes: a machine loses power for 30 s, and later one is cut off for 25 s | 458 to 1,589 | 9.2 s | 17 |
+
+A machine's restart took 8 to 17 s, and 12 on average, until its nodes were ready and `tidemark status` passed. In both runs a second, independent client checked its own answers and read back
+3 million samples, and found no loss and no wrong answer.
+
+The 1,000 nodes had one leader throughout. [Plan versions](../docs/benchmark.md#plan-epochs) were last timed at that size at ccd6ac4, with 35,000 summaries and no queries: three of 5,000 changes were in use everywhere after 0.8, 1.4 and 2.6 s.
