@@ -161,7 +161,6 @@ func (c *Cores) countRunning(counts func(*Worker) bool) (n int) {
 func (c *Cores) patientLocked(w *Worker) bool {
 	switch q := &c.queues[w.job.class]; {
 	case c.yield == nil:
-	case w.leased: // Its turns take microseconds, and a rest after each would keep up the backlog that it is for.
 	case w.job.class == WarmUp:
 		return !c.behindLocked()
 	case 2*w.job.part.jobs < q.jobs: // The backlog is other tenants'.

@@ -73,3 +73,23 @@ func TestAFloodedGatewayRefusesNewTextsBeforeItParsesThem(t *testing.T) {
 		require.Equal(t, fault.KindRefused, fault.KindOf(a.Screen("", "up", "new")))
 	})
 }
+
+func TestEstablishedQueriesThatRanAloneEarnFreshOnesNoClaim(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Second) })
+		cores := simulated(1)
+		a := NewAdmission(cores, 2048, time.Now)
+		for range 20_000 {
+			ticket, err := a.Admit(t.Context(), Query{History: establishedHistory(), Delay: noDelay})
+			require.NoError(t, err)
+			require.NoError(t, ticket.Resume(t.Context()))
+			time.Sleep(ms)
+			ticket.Done(0)
+		}
+		go work(t.Context(), cores, Fresh, time.Minute)
+		time.Sleep(10 * ms)
+		began := time.Now()
+		require.True(t, work(t.Context(), cores, Established, 100*ms))
+		require.Less(t, time.Since(began), 150*ms)
+	})
+}

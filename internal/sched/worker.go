@@ -148,6 +148,7 @@ func (w *Worker) seize() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	w.settleLocked(0, true, cores)
+	c.clock = max(c.clock, c.queues[w.job.class].share) // as for any turn, so that an idle class earns no claim meanwhile
 	c.running = append(c.running, w)
 	w.running = true
 	w.since = time.Now()

@@ -1,4 +1,4 @@
-# A saturated gateway slowed established dashboards
+# A saturated gateway slows established dashboards (partly open)
 
 **Found by** the model that [measured](../scheduler.md#a-gateway-that-is-itself-the-bottleneck) a gateway on one core.
 
@@ -9,3 +9,5 @@ but held no core during its work, and its answer was encoded in the class of est
 While the gateway's own cores are flooded, a new text is judged before it is parsed.
 
 **Tests.** `TestFreshQueriesWaitForTheCoreThatAnEstablishedOneHas`, in which 50 of 50 fresh queries began before, and `TestAFloodedGatewayRefusesNewTextsBeforeItParsesThem`.
+
+**Still open.** On real processes [the p99 is no better](../many-gateways.md#a-saturated-gateway). Requests are read and refused outside the scheduler, and a collection leaves too little for that.

@@ -18,9 +18,11 @@ const (
 	hugePage  = 2 << 20
 	// A process with less writable memory gains nothing that could be measured.
 	leastHugeHeap = 512 << 20
-	// A pass joins at most one in joinShare of the stretches, with joinPause after each.
-	joinShare = 8
-	joinPause = 5 * time.Millisecond
+	// A pass joins at most one in joinShare of the stretches, with a pause after each. A join can take 10 ms on a virtual machine, so
+	// the pause is pauseTimes as long as the join, and at least joinPause.
+	joinShare  = 8
+	joinPause  = 5 * time.Millisecond
+	pauseTimes = 16
 	// A join that is quicker than this has found a huge page there already.
 	leastJoin = 100 * time.Microsecond
 )
@@ -44,11 +46,12 @@ func UseHugePages(ctx context.Context) {
 		joins := 0
 		for left := len(stretches); left > 0 && joins < len(stretches)/joinShare; left-- {
 			next = (next + 1) % len(stretches)
+			began := time.Now()
 			if !isFull(stretches[next]) || !join(stretches[next]) {
 				continue
 			}
 			joins++
-			if !pulse.Sleep(ctx, joinPause) {
+			if !pulse.Sleep(ctx, max(joinPause, pauseTimes*time.Since(began))) {
 				return
 			}
 		}
