@@ -76,6 +76,7 @@ func requireStored(t *testing.T, got map[routetest.Sample]string, at int64, seri
 func simulate(t *testing.T, f func(*testing.T, *routetest.Cluster, *route.Writer)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := routetest.New(3)
+		t.Cleanup(c.Wait) // after the writer has closed: the clock stops at the end, so a call that still sleeps would never wake
 		f(t, c, c.Writer(t, route.Config{}))
 	})
 }

@@ -37,6 +37,8 @@ type Cluster struct {
 	// Apply, if set, takes the place of the model's shards. It is called for one entry at a time, but for news, which may outlast its write.
 	Apply func(shard cluster.ShardID, entry []byte) batch.Result
 
+	calls sync.WaitGroup
+
 	mu        sync.Mutex
 	m         *cluster.Map
 	changed   chan struct{}
@@ -154,9 +156,12 @@ func (c *Cluster) Start(node string, m rpc.Method, req []byte, _ func(rpc.Offer)
 	ctx, cancel := context.WithCancel(context.Background())
 	req = slices.Clone(req)
 	before := c.Before // A frame of news may outlast its write, after which a test may set another.
-	go func() { done(c.call(ctx, before, node, m, req)) }()
+	c.calls.Go(func() { done(c.call(ctx, before, node, m, req)) })
 	return cancel
 }
+
+// Wait returns once all calls have ended, including those that no write waits for any more.
+func (c *Cluster) Wait() { c.calls.Wait() }
 
 func (c *Cluster) call(ctx context.Context, before func(context.Context, string) error, node string, m rpc.Method, req []byte) ([]byte, error) {
 	if before != nil {
