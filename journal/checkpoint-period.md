@@ -51,6 +51,11 @@ The heap of a lone series, averaged over a period, is 563 bytes against 580 unde
 | One moment for each time in the series limit's timelines (likewise) | They held 115 MB of a 3.2 GB heap. Not measured afterwards. |
 | Packing a checkpoint straight into its file (fd32cfea) | Faulting in the buffer was 3.6% of 400 nodes' CPU under ingest. A fresh page costs 1.8 µs here. |
 
+## On machines without AVX-512
+
+The second run on 400 nodes had only AVX2, where unpacking jittered times took 2% of the nodes' CPU. That routine now needs only AVX2 and a quick PDEP, which AMD has from Zen 3 on.
+A column of 150 times takes 65 and 91 ns, against 71 and 82 with AVX-512 and 182 to 245 in portable code. Tile headers still have no AVX2 code, and take 1% there.
+
 ## What did not show
 
 Start and 886ac996 ran side by side on four cores, at a twentieth of full load and ten times its queries, on three seeds. The nodes took 0.50, 0.47 and 0.47 cores before, and 0.51, 0.47 and 0.47 after.

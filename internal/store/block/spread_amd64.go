@@ -1,13 +1,17 @@
 package block
 
-import (
-	"unsafe"
+import "unsafe"
 
-	"golang.org/x/sys/cpu"
-)
+func init() { spreads = !hasSlowPDEP(processorSignature()) }
 
-// PDEP is slow on some processors without AVX-512.
-func init() { spreads = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ }
+// processorSignature returns the model and family, as CPUID's first leaf gives them.
+func processorSignature() uint32
+
+// hasSlowPDEP reports whether a processor is of the families 0x15 to 0x18: AMD's and Hygon's before Zen 3.
+func hasSlowPDEP(signature uint32) bool {
+	family := signature>>8&0xf + signature>>20&0xff
+	return 0x15 <= family && family <= 0x18
+}
 
 // spreadLine is unpackSparseLine for integers, or unpackLine if the bitmap is 0. It has no branch, since none could be foreseen.
 //

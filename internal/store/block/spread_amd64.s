@@ -1,6 +1,6 @@
 #include "textflag.h"
 
-// EIGHT does the eight places of the bitmap's lowest byte. It deposits their numbers in a byte each, and adds the line in Z0.
+// EIGHT does the eight places of the bitmap's lowest byte. It deposits their numbers in a byte each, and adds the line, of which Y0 has the next four places.
 // CX is the bit at which the numbers start.
 #define EIGHT(OFFSET) \
 	MOVBLZX   DX, AX;         \
@@ -17,10 +17,15 @@
 	IMULL     R8, AX;         \
 	ADDQ      AX, CX;         \
 	VMOVQ     R11, X2;        \
-	VPMOVZXBQ X2, Z2;         \
-	VPADDQ    Z0, Z2, Z2;     \
-	VMOVDQU64 Z2, OFFSET(DI); \
-	VPADDQ    Z1, Z0, Z0
+	FOUR(OFFSET);             \
+	VPSRLQ    $32, X2, X2;    \
+	FOUR(OFFSET+32)
+
+#define FOUR(OFFSET) \
+	VPMOVZXBQ X2, Y3;           \
+	VPADDQ    Y0, Y3, Y3;       \
+	VMOVDQU   Y3, (OFFSET)(DI); \
+	VPADDQ    Y1, Y0, Y0
 
 // func spreadLine(out unsafe.Pointer, packed *byte, width uint, bitmap uint32, at, slope int64)
 TEXT ·spreadLine(SB), NOSPLIT, $0-48
@@ -34,17 +39,25 @@ TEXT ·spreadLine(SB), NOSPLIT, $0-48
 	MOVQ         $0x0101010101010101, R9
 	MOVQ         $-1, R10
 	BZHIQ        R8, R10, R10            // the mask of one number
-	MOVQ         $0x0706050403020100, AX
-	VMOVQ        AX, X0
-	VPMOVZXBQ    X0, Z0
-	VPBROADCASTQ slope+40(FP), Z1
-	VPMULLQ      Z1, Z0, Z0
-	VPADDQ.BCST  at+32(FP), Z0, Z0
-	VPSLLQ       $3, Z1, Z1
+	VPBROADCASTQ slope+40(FP), Y1
+	VPBROADCASTQ at+32(FP), Y0
+	VPADDQ       Y1, Y0, Y3
+	VPBLENDD     $0xcc, Y3, Y0, Y0       // Places 1 and 3 gain one slope,
+	VPADDQ       Y1, Y1, Y1
+	VPADDQ       Y1, Y0, Y3
+	VPBLENDD     $0xf0, Y3, Y0, Y0       // and places 2 and 3 two.
+	VPADDQ       Y1, Y1, Y1
 	XORL         CX, CX
 	EIGHT(0)
 	EIGHT(64)
 	EIGHT(128)
 	EIGHT(192)
 	VZEROUPPER
+	RET
+
+// func processorSignature() uint32
+TEXT ·processorSignature(SB), NOSPLIT, $0-4
+	MOVL $1, AX
+	CPUID
+	MOVL AX, ret+0(FP)
 	RET
