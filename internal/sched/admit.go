@@ -41,6 +41,8 @@ const (
 	stormShare = 4
 	// A text or dashboard that is refused with floodShare of the demand is the flood's own. In a cold start none has as much.
 	floodShare = 0.1
+	// Among few queries one dashboard can have that share by chance. So in a cold start it must also have lately asked for leastFlood of work.
+	leastFlood = time.Second
 )
 
 // A History is what an Admission knows of one text or dashboard. Its keeper must not change it. The zero value is a stranger's.
@@ -306,7 +308,8 @@ func (a *Admission) ofColdStart(q Query, demand sums, now time.Duration) bool {
 	if a.firstEstablished.Load() != 0 || now >= time.Duration(a.firstOverloaded.Load())+coldStart {
 		return false
 	}
-	shapeFloods := demand.shape >= floodShare*demand.all
-	dashboardFloods := q.Dashboard != "" && demand.dashboard >= floodShare*demand.all
+	much := max(floodShare*demand.all, leastFlood.Seconds())
+	shapeFloods := demand.shape >= much
+	dashboardFloods := q.Dashboard != "" && demand.dashboard >= much
 	return !shapeFloods && !dashboardFloods && !a.OfStorm(q.History)
 }
