@@ -24,6 +24,12 @@ func (l *leaves) joinNews(ctx context.Context) {
 	if !l.q.Hints || !l.g.mayHint() {
 		return
 	}
+	// A pattern on metric names would have to ask every shard, which is slower than any news.
+	hasPattern := slices.ContainsFunc(l.q.Reads, func(rd Read) bool { return rd.Leaf.Metric() == "" })
+	if l.g.newsIsSlow() && !hasPattern {
+		l.g.retryNews()
+		return
+	}
 	l.news.before = l.g.hints.Epochs()
 	round, first := l.g.joinNews()
 	l.news.round = round

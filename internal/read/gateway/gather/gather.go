@@ -152,7 +152,6 @@ func New(cfg Config) *Gatherer {
 		}, []string{"cause"}),
 	}
 	g.late.reset(2 * minSilence)
-	g.news.typical.ns.Store(int64(firstProbe))
 	g.hedgeCredit.Store(maxHedgeCredit)
 	return g
 }

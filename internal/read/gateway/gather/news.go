@@ -14,7 +14,7 @@ const (
 	// A gateway's rounds of news begin at least leastNewsGap apart. Beyond a burst of newsBurst, they take newsGapEach for each gateway
 	// of the cluster, up to mostNewsGap. So the news shards serve at most 1,600 rounds a second for 16 gateways, at any rate of queries.
 	leastNewsGap, mostNewsGap = 2 * time.Millisecond, 10 * time.Millisecond
-	newsGapEach               = 750 * time.Microsecond
+	newsGapEach               = time.Millisecond
 	newsBurst                 = 8
 )
 
@@ -58,11 +58,15 @@ func (g *Gatherer) joinNews() (r *newsRound, first bool) {
 	return r, true
 }
 
-// retryNews begins a round for which nobody waits, once the pause is over.
+// newsIsSlow reports whether rounds take longer than reads would with their peers. Every query waits for the same few nodes'
+// news, so a busy machine among those would otherwise slow the whole cluster. Doing without it also takes that load off them.
+func (g *Gatherer) newsIsSlow() bool { return g.news.typical.get() > g.late.typical.get()+leastLate }
+
+// retryNews begins a round for which nobody waits, if the pause is over and none has lately begun.
 func (g *Gatherer) retryNews() {
 	f := &g.news
 	f.mu.Lock()
-	due := len(f.flying) == 0 && g.now()-f.failedAt >= f.pause
+	due := len(f.flying) == 0 && g.now() >= max(f.failedAt+f.pause, f.began+retryPause)
 	f.mu.Unlock()
 	if due {
 		g.joinNews()

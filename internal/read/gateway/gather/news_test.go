@@ -3,6 +3,7 @@ package gather_test
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,9 +26,9 @@ type newsFleet struct {
 	t *testing.T
 
 	lock       sync.Mutex
-	epoch      uint32 // of every shard
-	leftBehind string // a node that answers from epoch 1, unless it must ask its peers
-	mute       []string
+	epoch      uint32          // of every shard
+	leftBehind string          // a node that answers from epoch 1, unless it must ask its peers
+	mute, slow []string        // in giving news
 	news       []placement.Pod // of both logs
 	newsFrames int
 	byPeers    int // frames of reads that peers had to confirm
@@ -71,7 +72,11 @@ func (f *newsFleet) Start(addr string, m rpc.Method, frame []byte, _ func(rpc.Of
 		f.newsFrames++
 		news := shardapi.News{Position: cluster.Position{Epoch: 1, Index: uint64(len(f.news))}, Pods: f.news[req.Since.Index:], Epoch: 1, Quorum: 2}
 		if !slices.Contains(f.mute, addr) {
-			time.AfterFunc(roundTrip, func() { done(news.Append(nil), nil) })
+			delay := roundTrip
+			if slices.Contains(f.slow, addr) {
+				delay *= 20
+			}
+			time.AfterFunc(delay, func() { done(news.Append(nil), nil) })
 		}
 		return func() {}
 	}
@@ -176,6 +181,44 @@ func TestASilentReplicaOfTheNewsDelaysFewQueriesAndBriefly(t *testing.T) {
 		require.LessOrEqual(t, delayed, 6, "one a second")
 		_, byPeers := f.counts()
 		require.Zero(t, byPeers)
+	})
+}
+
+// delayed sends 1,000 queries in a second, and counts those that take over five round trips.
+func (f *newsFleet) delayed() int {
+	var count atomic.Int64
+	var all sync.WaitGroup
+	for range 1000 {
+		all.Go(func() {
+			if f.query() > 5*roundTrip {
+				count.Add(1)
+			}
+		})
+		time.Sleep(time.Millisecond)
+	}
+	all.Wait()
+	return int(count.Load())
+}
+
+func TestSlowHoldersOfTheNewsSlowFewQueries(t *testing.T) {
+	simulateNews(t, func(t *testing.T, f *newsFleet) {
+		settled := func(slow ...string) (delayed, newsFrames, byPeers int) {
+			f.locked(func() { f.slow = slow })
+			f.delayed()
+			f.delayed()
+			f.counts()
+			delayed = f.delayed() + f.delayed() + f.delayed()
+			newsFrames, byPeers = f.counts()
+			t.Logf("slow %v: %d of 3,000 delayed, %d frames of news, %d by peers", slow, delayed, newsFrames, byPeers)
+			return delayed, newsFrames, byPeers
+		}
+		delayed, newsFrames, _ := settled("n0", "n1", "n2")
+		assert.Zero(t, delayed)
+		assert.LessOrEqual(t, newsFrames, 6*61, "one round each 50 ms")
+
+		delayed, _, byPeers := settled("n0", "n3")
+		assert.Less(t, delayed, 30)
+		assert.Zero(t, byPeers, "the quick replicas are a quorum")
 	})
 }
 

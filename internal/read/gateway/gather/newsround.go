@@ -56,7 +56,8 @@ func (r *newsRound) begin() {
 		r.logs[i] = newsLog{ask: ask, unasked: p.newsReplicas(ask.Shard)}
 		first[i] = r.logs[i].take(cluster.Minority(len(p.routes.shards[ask.Shard].inSync)) + 1)
 	}
-	r.timer = time.AfterFunc(max(2*g.news.typical.get(), leastLate), r.tick)
+	// Reads give the measure. One slow replica is in most rounds, and would make their own median pass it for usual.
+	r.timer = time.AfterFunc(max(2*g.late.typical.get(), leastLate), r.tick)
 	r.mu.Unlock()
 	r.send(first)
 }
