@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
 	"net/url"
 	"os"
 	"sync"
@@ -19,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
-	"harborline.example/tidemark/internal/bucket/object/objecttest"
 )
 
 const day = 24 * rig.Hour
@@ -34,21 +31,16 @@ type link struct {
 }
 
 func startBucket(t testing.TB) *link {
-	s3 := objecttest.StartS3(t, rig.Ports())
-	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: s3.HTTP})
-	proxy.Transport = &http.Transport{MaxIdleConnsPerHost: 512, DisableCompression: true}
-	proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
-	l := new(link)
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	g := startGate(t)
+	l := &link{url: g.url("remote")}
+	g.set(func(w http.ResponseWriter, _ *http.Request) bool {
 		time.Sleep(time.Duration(l.delay.Load()))
-		if l.down.Load() {
+		isDown := l.down.Load()
+		if isDown {
 			w.WriteHeader(http.StatusServiceUnavailable)
-			return
 		}
-		proxy.ServeHTTP(w, r)
-	}))
-	t.Cleanup(server.Close)
-	l.url = "s3://tidemark/remote?endpoint=" + server.URL
+		return isDown
+	})
 	return l
 }
 

@@ -1,0 +1,86 @@
+package bucket
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/e2e/rig"
+)
+
+func TestACrashJustAfterATakeoverLeavesTheBackupWhole(t *testing.T) {
+	rig.Parallel(t)
+	g := startGate(t)
+	options := rig.Options{Shards: 4, Spread: 4, Flags: saving(g.url("p"), quick...)}
+	old := rig.Start(t, options)
+	end := rig.Now(minute)
+	old.Write(gauges("m", end-hour, end)...)
+	syncBucket(old.Client)
+	destroy(old)
+
+	c := rig.Start(t, options)
+	var fenced atomic.Int32
+	g.set(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method != http.MethodPut || !strings.Contains(r.URL.Path, "/manifests/") {
+			return false
+		}
+		g.proxy.ServeHTTP(httptest.NewRecorder(), r)
+		fenced.Add(1)
+		<-r.Context().Done()
+		return true
+	})
+	go c.Post("/api/v1/admin/bucket/restore", url.Values{"url": {g.url("p")}})
+	rig.Until(t, "every chain is taken over", func() bool { return fenced.Load() == 4 })
+	c.Close()
+	g.open()
+	c.Restart(c.All()...)
+	fail(c.Client, 3, "has not loaded", "bucket", "sync")
+	restore(c, g.url("p"), old.Acked)
+	checkMetric(c.Client, "m", end-hour, end)
+}
+
+func setBucket(c *rig.Cluster, url string) {
+	for _, p := range c.Controllers {
+		p.Kill()
+		p.Args[slices.Index(p.Args, "--bucket")+1] = url
+		require.NoError(c.T, p.Start())
+	}
+	rig.Until(c.T, "the bucket changes", func() bool { return status(c.Client).URL == url })
+}
+
+func TestAnOutdatedCopyOfTheBucketCostsNoSample(t *testing.T) {
+	rig.Parallel(t)
+	b, outdated := newFolder(t), newFolder(t)
+	flags := offloading(b.url(), "2d")
+	flags["node"] = []string{"--test-checkpoint-every", "2s", "--test-keep-manifests", "200s"}
+	c := rig.Start(t, rig.Options{Shards: 2, Spread: 2, Flags: flags})
+	old, samples := history(4)
+	c.Write(old[:len(old)/2]...)
+	awaitRemote(c, samples/2)
+	c.Close()
+	require.NoError(t, os.CopyFS(string(outdated), os.DirFS(string(b))))
+	c.Restart(c.All()...)
+	c.Write(old[len(old)/2:]...)
+	awaitRemote(c, samples)
+
+	setBucket(c, outdated.url())
+	rig.Until(t, "a missing object is named", func() bool { return strings.Contains(c.Run("bucket").Out, "the bucket lacks") })
+	now := rig.Now(minute)
+	for start := now - hour; start < now; start += 5 * minute { // Meanwhile every replica meets the older manifest.
+		c.Write(gauges("recent", start, start+5*minute)...)
+		checkMetric(c.Client, "recent", now-hour, now)
+		time.Sleep(500 * time.Millisecond)
+	}
+	setBucket(c, b.url())
+	syncBucket(c.Client)
+	c.Check(rig.Query{Expr: "sum(count_over_time(old_total[30d]))", End: now, Exact: true})
+	require.Zero(t, sumOverNodes(c, "tidemark_store_damaged_shards_total"))
+}
