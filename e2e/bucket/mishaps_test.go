@@ -84,3 +84,23 @@ func TestAnOutdatedCopyOfTheBucketCostsNoSample(t *testing.T) {
 	c.Check(rig.Query{Expr: "sum(count_over_time(old_total[30d]))", End: now, Exact: true})
 	require.Zero(t, sumOverNodes(c, "tidemark_store_damaged_shards_total"))
 }
+
+func TestAnHeirWithNoLocalRetentionCannotDropTheBucket(t *testing.T) {
+	rig.Parallel(t)
+	b := newFolder(t)
+	old := rig.Start(t, rig.Options{Shards: 2, Spread: 2, Flags: offloading(b.url(), "2d")})
+	series, samples := history(1)
+	old.Write(series...)
+	awaitRemote(old, samples)
+	destroy(old)
+
+	c := rig.Start(t, rig.Options{Nodes: 1, Shards: 2, Spread: 2, Flags: saving(b.url(), quick...)})
+	restore(c, b.url(), old.Acked)
+	c.Controllers[0].Args = append(c.Controllers[0].Args, "--bucket", "none")
+	c.Restart(c.All()...)
+	rig.Until(t, "the flag is refused or followed", func() bool {
+		return status(c.Client).URL == "" || strings.Contains(c.Run("status").Out, "none, has no effect")
+	})
+	require.Equal(t, b.url(), status(c.Client).URL)
+	c.Check(rig.Query{Expr: "sum(count_over_time(old_total[30d]))", Exact: true})
+}

@@ -96,9 +96,9 @@ func (c Cluster) Sync(ctx context.Context, overwrite bool) (Status, error) {
 		})
 		st := c.summarize(m, shards)
 		if len(pending) == 0 {
-			return st, nil
+			return st, requireOneFolder(m, shards)
 		}
-		if len(st.Problems) == 0 {
+		if !slices.ContainsFunc(shards, func(s controlapi.ShardSaving) bool { return s.Problem != "" }) {
 			soundAt = time.Now()
 		}
 		if i := slices.IndexFunc(shards, func(s controlapi.ShardSaving) bool { return s.Lasting }); i >= 0 {
@@ -170,9 +170,23 @@ func (c Cluster) summarize(m *cluster.Map, shards []controlapi.ShardSaving) Stat
 			st.Problems = append(st.Problems, s.Problem)
 		}
 	}
-	if through != 0 {
+	if err := requireOneFolder(m, shards); err != nil {
+		st.Problems = append(st.Problems, err.Error())
+	} else if through != 0 {
 		st.Through = time.UnixMilli(through).UTC()
 		st.LagSeconds = float64(now-through) / 1000
 	}
 	return st
+}
+
+// requireOneFolder fails if a file:// URL has led two primaries to different folders, of which neither is a whole backup.
+func requireOneFolder(m *cluster.Map, shards []controlapi.ShardSaving) error {
+	first := slices.IndexFunc(shards, func(s controlapi.ShardSaving) bool { return s.Folder != "" })
+	for id, s := range shards {
+		if s.Folder != "" && s.Folder != shards[first].Folder {
+			return fault.Refused("%s has saved shard %d in another folder than %s has shard %d; mount the same file system on every node, and run `tidemark bucket sync`",
+				m.Shards[id].View.Primary, id, m.Shards[first].View.Primary, first)
+		}
+	}
+	return nil
 }

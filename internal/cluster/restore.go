@@ -43,11 +43,13 @@ type Settings struct {
 	Floor         int64            `json:"floor"`
 	Retention     int64            `json:"retention"`
 	DefaultTenant string           `json:"default_tenant"`
+	// NeedsBucket is Bucket.Needed.
+	NeedsBucket bool `json:"needs_bucket,omitempty"`
 }
 
 // Settings returns those of m.
 func (m *Map) Settings() Settings {
-	return Settings{Layout: m.Layout, Clock: m.Clock, Floor: m.Floor, Retention: m.Retention, DefaultTenant: m.DefaultTenant}
+	return Settings{Layout: m.Layout, Clock: m.Clock, Floor: m.Floor, Retention: m.Retention, DefaultTenant: m.DefaultTenant, NeedsBucket: m.Bucket.Needed}
 }
 
 // Inherit gives m the settings of a saved cluster, but for a longer retention that a controller asks for. The time since then
@@ -59,6 +61,7 @@ func (m *Map) Inherit(s Settings) {
 	}
 	m.SetRetention(time.Duration(retention)*time.Millisecond, 0)
 	m.DefaultTenant = s.DefaultTenant
+	m.Bucket.Needed = m.Bucket.Needed || (s.NeedsBucket && m.Restore.Origin.TakenOver)
 	m.Clock = s.Clock
 	m.Floor = s.Floor
 	m.Founded = 0

@@ -26,8 +26,10 @@ func (j job) readHead(ctx context.Context) (head chain.Head, overwrite bool, err
 	if isOwn(head.Manifest, j.m) && !head.Damaged() && !forgotten {
 		own = head.Manifest
 	}
+	if err := j.noteHead(ctx, own); err != nil {
+		return head, false, err
+	}
 	j.u.locked(func() {
-		j.shard.setHead(own)
 		overwrite = forgotten && j.shard.overwrite
 		j.shard.overwrite = false
 	})

@@ -2,10 +2,12 @@ package uploader
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"strings"
 	"sync"
 	"time"
 
@@ -37,6 +39,24 @@ func (u *Uploader) placeAt(url string) *place {
 		u.places[url] = &place{Store: object.Watch(url, stallTimeout, u.metrics), url: url, refs: map[cluster.ShardID]map[string]chain.Ref{}}
 	}
 	return u.places[url]
+}
+
+// folderIdentity returns a random text that the first caller leaves in a folder, or "" for S3. A node that lacks the mount saves on
+// its own disk, and only a comparison with the other nodes shows that.
+func (p *place) folderIdentity(ctx context.Context) (string, error) {
+	const key = "identity"
+	if !strings.HasPrefix(p.url, "file:") {
+		return "", nil
+	}
+	identity, err := object.Read(ctx, p, key)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return string(identity), err
+	}
+	if err := p.Create(ctx, key, []byte(rand.Text())); err != nil && !errors.Is(err, fs.ErrExist) {
+		return "", err
+	}
+	identity, err = object.Read(ctx, p, key)
+	return string(identity), err
 }
 
 // learn replaces what is known of a shard's keys. Of two copies of an object, the later has replaced a damaged one.

@@ -45,6 +45,7 @@ func (u *Uploader) serveSaving(ctx context.Context, ask controlapi.AskSaving, _ 
 			saving.Problem, saving.Lasting = s.problem()
 		}
 		if s.hasHead() {
+			saving.Folder = s.folder
 			saving.Samples = s.head.Samples
 			saving.Bytes = chain.Bytes(s.head.Objects)
 		}

@@ -117,11 +117,11 @@ func (j job) save(ctx context.Context) error {
 	}
 	err = turns.do(ctx, func() error {
 		m, err := j.shard.chain.Append(ctx, head, draft)
-		if err == nil {
-			j.u.locked(func() { j.shard.setHead(m) })
-			j.place.learn(m.Shard, m.Objects)
+		if err != nil {
+			return err
 		}
-		return err
+		j.place.learn(m.Shard, m.Objects)
+		return j.noteHead(ctx, m)
 	})
 	if err != nil {
 		return err
@@ -129,6 +129,18 @@ func (j job) save(ctx context.Context) error {
 	j.shard.savedAt = time.Now()
 	j.followInventory(ctx, &snapshot.Inventory, true)
 	return nil
+}
+
+// noteHead takes a manifest that has just been read or written, or nil.
+func (j job) noteHead(ctx context.Context, m *chain.Manifest) (err error) {
+	var folder string
+	if m != nil {
+		folder, err = j.place.folderIdentity(ctx)
+	}
+	if err == nil {
+		j.u.locked(func() { j.shard.setHead(m, folder) })
+	}
+	return err
 }
 
 // snapshot returns nil if the bucket has a later checkpoint than this copy, and none is needed yet.

@@ -35,9 +35,10 @@ type progress struct {
 	overwrite bool // the next head that is read may be replaced, even if the shard has lost it
 	wanted    controlapi.Mark
 
-	head *chain.Manifest // this cluster's last, or nil if that is not known
-	lost []chain.Ref     // of head's objects
-	err  error           // of the last save
+	head   *chain.Manifest // this cluster's last, or nil if that is not known
+	folder string          // the identity of the one that has head
+	lost   []chain.Ref     // of head's objects
+	err    error           // of the last save
 }
 
 func (p *progress) follow(leads bool, v *cluster.View) {
@@ -87,7 +88,8 @@ func (p *progress) saved() controlapi.Mark {
 	return controlapi.Mark{Position: p.head.Position, Time: p.head.Through}
 }
 
-func (p *progress) setHead(m *chain.Manifest) {
+func (p *progress) setHead(m *chain.Manifest, folder string) {
+	p.folder = folder
 	p.head = m
 	p.lost = slices.DeleteFunc(slices.Clone(p.lost), func(ref chain.Ref) bool { return m == nil || !slices.Contains(m.Objects, ref) })
 }

@@ -48,6 +48,8 @@ type ShardSaving struct {
 	Problem string `json:"problem,omitempty"`
 	// Lasting says that the problem needs an operator.
 	Lasting bool `json:"lasting,omitempty"`
+	// Folder is the identity of the folder that has the shard, for a file:// URL.
+	Folder string `json:"folder,omitempty"`
 }
 
 // Loading is a node's part in a restore.
