@@ -121,8 +121,14 @@ func TestOldSamplesLiveOnlyInTheBucket(t *testing.T) {
 		c.Restart(c.All()...)
 		c.Nodes[0].Kill()
 		require.NoError(t, os.RemoveAll(c.Nodes[0].Dir))
-		c.Restart(c.Nodes[0])
-		require.GreaterOrEqual(t, c.At(c.Nodes[0].HTTP).Metric("tidemark_store_remote_samples"), float64(samples))
+		bucket.down.Store(true) // so that the stubs can only come from the peers
+		require.NoError(t, c.Nodes[0].Start())
+		node := c.At(c.Nodes[0].HTTP)
+		rig.Until(t, "the node has the remote files", func() bool {
+			return node.Get("/-/ready").Code == http.StatusOK && node.Metric("tidemark_store_remote_samples") >= float64(samples)
+		})
+		bucket.down.Store(false)
+		c.AwaitWhole()
 		c.Check(long.Exactly())
 		c.Await("summary", long)
 	})
