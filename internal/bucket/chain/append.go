@@ -84,6 +84,7 @@ func (c *Chain) ownership(ctx context.Context, head Head, clusterName string) (O
 // upload returns the draft's objects as the manifest with a number may name them.
 func (c *Chain) upload(ctx context.Context, last *Manifest, number uint64, d Draft) ([]Ref, error) {
 	usable := map[string]Ref{}
+	leftBehind := map[string]Ref{}
 	offer := func(ref Ref) {
 		if !slices.Contains(d.Lost, ref) {
 			usable[ref.Name] = ref
@@ -103,6 +104,8 @@ func (c *Chain) upload(ctx context.Context, last *Manifest, number uint64, d Dra
 		for _, ref := range stored {
 			if last.Number < ref.Added && ref.Added <= number {
 				offer(ref)
+			} else {
+				leftBehind[ref.Name] = ref
 			}
 		}
 	}
@@ -120,14 +123,23 @@ func (c *Chain) upload(ctx context.Context, last *Manifest, number uint64, d Dra
 			ref = usable[ref.Name]
 		} else {
 			ref.Added = number
-			uploads.Go(func() error { return c.put(ctx, ref, d.Content(ref)) })
+			uploads.Go(func() error { return c.put(ctx, ref, d.Content(ref), leftBehind[ref.Name]) })
 		}
 		refs = append(refs, ref)
 	}
 	return refs, uploads.Wait()
 }
 
-func (c *Chain) put(ctx context.Context, ref Ref, content io.Reader) error {
+// put uploads an object. Without content it copies a former key, which a collector may delete at any time.
+func (c *Chain) put(ctx context.Context, ref Ref, content io.Reader, former Ref) error {
+	if content == nil && former.Size == ref.Size {
+		r, err := c.store.Get(ctx, former.Key(c.id), 0, former.Size)
+		if err != nil {
+			return err
+		}
+		defer r.Close()
+		content = r
+	}
 	if content == nil {
 		return fmt.Errorf("the bucket lacks %s%s, whose samples have left the nodes; if --bucket has changed, copy all objects from the former one", objectsOf(c.id), ref.Name)
 	}

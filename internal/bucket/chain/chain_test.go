@@ -91,6 +91,23 @@ func TestAPausedCollectorDoesNotBelieveAPausedWriter(t *testing.T) {
 	moveOn(t, s, "kept")
 }
 
+func TestAnObjectThatOnlyTheBucketHasIsCopiedIfItWasLeftBehind(t *testing.T) {
+	s := hourly()
+	save(t, s, "remote")
+	last := save(t, s, "merged")
+	d := draftOf("remote")
+	d.Content = func(Ref) io.Reader { return nil }
+	m, err := New(s, 0).Append(t.Context(), Head{last, last.Number}, d)
+	require.NoError(t, err)
+	require.Equal(t, m.Number, m.Objects[0].Added)
+	moveOn(t, s, "remote")
+
+	last = save(t, s, "remote")
+	d.Objects = draftOf("merged").Objects
+	_, err = New(s, 0).Append(t.Context(), Head{last, last.Number}, d)
+	require.ErrorContains(t, err, "the bucket lacks")
+}
+
 type careless struct{ object.Store }
 
 func (c careless) Create(ctx context.Context, key string, content []byte) error {
