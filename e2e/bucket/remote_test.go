@@ -135,7 +135,11 @@ func TestOldSamplesLiveOnlyInTheBucket(t *testing.T) {
 
 	t.Run("a deletion", func(t *testing.T) {
 		c := c.For(t)
-		reply := c.Post("/api/v1/admin/tsdb/delete_series", url.Values{"match[]": {`old_total{pod=~".*[0145]"}`}})
+		var reply rig.Reply
+		rig.Until(t, "the deletion is not refused", func() bool { // The rebuilt node may be taking its shards back.
+			reply = c.Post("/api/v1/admin/tsdb/delete_series", url.Values{"match[]": {`old_total{pod=~".*[0145]"}`}})
+			return reply.Code != http.StatusServiceUnavailable
+		})
 		require.Equal(t, http.StatusNoContent, reply.Code, reply.Body)
 		kept := long
 		kept.Expr = `sum by (job) (rate(old_total{pod=~".*[2367]"}[1h]))`

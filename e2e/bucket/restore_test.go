@@ -190,6 +190,8 @@ func TestARestoreNamesDamageAndResumesAfterACrash(t *testing.T) {
 	c := rig.Start(t, rig.Options{})
 	namesBoth(c.Run("restore", b.url()))
 	require.Equal(t, http.StatusServiceUnavailable, c.Ask(count).Code)
+	// After a crash, a view that had dropped a slow node rightly waits for both of its members.
+	rig.Until(t, "every view has all three nodes", func() bool { st := c.Status(); return st.Leader != "" && st.Short() == 0 })
 	for _, p := range c.All() {
 		p.Kill()
 	}
