@@ -45,3 +45,4 @@ I took "the position is later" for "it has all that the head has". The independe
 | a metric moves while the bucket is down, and then all disks are lost | `accept-loss` dropped the saved metric | those shards wait, and point to a restore |
 
 SeaweedFS takes 15 s after its start before it stores a large object, and a second for each rival of a conditional write. That made the first contract test take seven minutes.
+I did not see that the product did the same: every shard raced to claim a new prefix, so a first `sync` of 32 shards took 15 s to over 150 s. Now only shard 0 claims.

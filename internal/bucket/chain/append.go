@@ -74,7 +74,7 @@ func (c *Chain) ownership(ctx context.Context, head Head, clusterName string) (O
 	if last.Cluster == clusterName && !head.Damaged() {
 		return last, nil
 	}
-	owner, err := claim(ctx, c.store, clusterName)
+	owner, err := c.claim(ctx, clusterName)
 	if err == nil && owner != last && owner.Generation <= last.Generation {
 		err = ForeignError{last}
 	}

@@ -25,16 +25,22 @@ func (e ForeignError) Error() string {
 	return fmt.Sprintf("the bucket belongs to cluster %s; give this one another --bucket, or if it is new, run `tidemark restore`", e.Owner.Cluster)
 }
 
-// claim returns a cluster's ownership. It takes a prefix that has no owner.
-func claim(ctx context.Context, s object.Store, clusterName string) (owner Owner, _ error) {
-	listed, err := listNumbered(ctx, s, ownersFolder)
-	if err != nil {
-		return owner, err
+// ErrUnclaimed lasts only moments, unless shard 0 is down or its primary sees another folder.
+var ErrUnclaimed = errors.New("the bucket is empty, and shard 0 has yet to claim it; if this lasts, check that every node sees the same bucket")
+
+// claim returns a cluster's ownership. Only shard 0 takes a prefix that has no owner: a server may need a second for each
+// rival of a conditional write, and all shards begin at once.
+func (c *Chain) claim(ctx context.Context, clusterName string) (Owner, error) {
+	listed, err := listNumbered(ctx, c.store, ownersFolder)
+	switch {
+	case err != nil:
+		return Owner{}, err
+	case len(listed) > 0:
+		return requireOwner(ctx, c.store, Owner{clusterName, highest(listed)})
+	case c.id != 0:
+		return Owner{}, ErrUnclaimed
 	}
-	if len(listed) == 0 {
-		return createOwner(ctx, s, Owner{clusterName, 1})
-	}
-	return requireOwner(ctx, s, Owner{clusterName, highest(listed)})
+	return createOwner(ctx, c.store, Owner{clusterName, 1})
 }
 
 func requireOwner(ctx context.Context, s object.Store, want Owner) (owner Owner, _ error) {

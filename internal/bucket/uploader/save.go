@@ -79,7 +79,7 @@ func (j job) runSave(ctx context.Context) {
 		return
 	}
 	j.shard.retry.delay(j.u.tickPeriod()/20, min(longestRetry, j.u.host.CheckpointEvery()))
-	if err != nil && ctx.Err() == nil {
+	if err != nil && ctx.Err() == nil && !errors.Is(err, chain.ErrUnclaimed) {
 		j.u.warn.Do(func() {
 			j.u.cfg.Logger.Warn("cannot save a shard in the bucket; will try again", "shard", j.shard.id, "err", err)
 		})
