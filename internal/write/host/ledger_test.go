@@ -7,10 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/storetest"
 )
 
 func TestARestartGivesARunawayNoMoreRoom(t *testing.T) {
@@ -33,4 +36,34 @@ func TestARestartGivesARunawayNoMoreRoom(t *testing.T) {
 	r.kill(0)
 	r.start(0)
 	require.Equal(t, refused, flood())
+}
+
+func TestATickBeforeAFloodIsAppliedGivesItNoMoreRoom(t *testing.T) {
+	t.Parallel()
+	const limit, offered = 160, 500
+	sh, applied := storetest.New(t), 0
+	l := &seriesLimit{
+		max: limit, refused: prometheus.NewCounter(prometheus.CounterOpts{Name: "refused"}),
+		weigh: func() int64 { return int64(applied) },
+		held:  func() []*store.Shard { return []*store.Shard{sh.Shard} },
+	}
+	now := time.Now().UnixMilli()
+	series := func(i int) labels.Labels { return labels.FromStrings("__name__", "x", "id", fmt.Sprint(i)) }
+	flood := func() (admitted int) {
+		var b batch.Builder
+		for i := range offered {
+			b.Float(b.Define(series(i)), now, 1)
+		}
+		entry, _ := l.vet(sh.Shard, b.Append(nil), batch.Outline{Defines: offered})
+		var kept batch.Batch
+		require.NoError(t, kept.Decode(entry))
+		return len(kept.Defines)
+	}
+	require.Equal(t, limit, flood())
+	l.tick()
+	for ; applied < limit; applied++ {
+		sh.AppendAll(series(applied), []int64{now}, []float64{1})
+	}
+	l.tick()
+	require.Equal(t, limit, flood())
 }

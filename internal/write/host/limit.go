@@ -22,6 +22,8 @@ const (
 	weighPart = 4 * countPart
 	// They are also counted after this many times as long as the last count took: as a matter of course, and before a refusal.
 	routineCost, refusalCost = 100, 20
+	// appliedWithin is ample time for an admitted series to reach the store.
+	appliedWithin = time.Minute
 	// refusalShown is how long a refusal stays in the node's status.
 	refusalShown = 5 * time.Minute
 )
@@ -41,6 +43,7 @@ type seriesLimit struct {
 	mu        sync.Mutex
 	ledger    *quota.Ledger // nil while there is ample room
 	restored  []byte        // from the last run, for the first ledger
+	askedAt   time.Time     // when new series last asked the ledger
 	countedAt time.Time
 	took      time.Duration
 	weight    int64           // of the store, at that count
@@ -61,7 +64,9 @@ func (l *seriesLimit) tick() {
 	l.resident.Store(weight)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.max == 0 || weight <= l.max/2 {
+	// The weight lacks series that are admitted and not yet applied. A new ledger would take those for the size that a group always had.
+	hasAmpleRoom := weight <= l.max/2 && time.Since(l.askedAt) > appliedWithin
+	if l.max == 0 || hasAmpleRoom {
 		l.ledger = nil
 		l.restored = nil
 		l.counted.Store(weight)
@@ -176,6 +181,7 @@ func (l *seriesLimit) admit(series []labels.Labels, fresh []int, spans []batch.S
 	began := time.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.askedAt = began
 	for _, i := range fresh {
 		l.unweighed += store.Weight(series[i])
 	}
