@@ -3,10 +3,13 @@ package host
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/batch"
 )
 
 func TestANodeThatCannotCheckpointIsLeftOutUntilItCan(t *testing.T) {
@@ -34,9 +37,12 @@ func TestANodeThatCannotCheckpointIsLeftOutUntilItCan(t *testing.T) {
 			t.Parallel()
 			r := newRig(t, 3, 1, func(cfg *Config) { cfg.MaxLogBytes = 8 << 10 })
 			r.heal()
+			// Each write waits for the disk, so a few long ones fill the log. None takes it from refuseLimit past strainLimit.
+			padding := batch.Frame{{Data: sampleEntry(strings.Repeat("x", 1000), 1)}}
 			func() {
 				defer spoil(r)()
 				r.eventually("n0 is out", func() bool {
+					r.send(padding)
 					r.tryWrite(r.shards())
 					return !r.control.Map().Shards[0].View.Has("n0")
 				})
