@@ -22,6 +22,7 @@ var previous = flag.String("previous", "", "a program of an earlier release, who
 
 func TestClientsDoNotNoticeMoves(t *testing.T) {
 	rig.Parallel(t)
+	beforeLoad := rig.Now(1) - rig.Minute
 	l := startLoad(rig.Start(t, rig.Options{Nodes: 4, Gateways: 2, Shards: 16, Spread: 2}), false)
 	for _, shards := range []int{4, 8, 8} { // The last comes back to shards that it has left.
 		l.requireProgress()
@@ -33,7 +34,7 @@ func TestClientsDoNotNoticeMoves(t *testing.T) {
 	l.requireProgress()
 	require.EqualValues(t, 3, gridOf(l.Cluster, moving).Generation)
 
-	pair := rig.Query{Expr: fmt.Sprintf(`sum by (__replica__) (count_over_time(%s{job="pair"}[1d]))`, moving), End: rig.Now(1) - rig.Minute, EveryReplica: true}
+	pair := rig.Query{Expr: fmt.Sprintf(`sum by (__replica__) (count_over_time(%s{job="pair"}[1d]))`, moving), End: beforeLoad, EveryReplica: true}
 	require.Equal(t, []float64{6 * podsPerTeam, 6 * podsPerTeam}, l.Ask(pair).Values(), "each replica's history")
 }
 
