@@ -3,6 +3,7 @@ package rpc
 import (
 	"bytes"
 	"context"
+	"net"
 	"sync"
 	"testing"
 	"time"
@@ -91,12 +92,43 @@ func TestFrozenSendersDoNotHoldUpTheOthers(t *testing.T) {
 	thawed.Wait()
 }
 
+// inOrderServer offers each call as many pieces as its first byte says. After thaw it sends pieces in the order of the pulls. A Server has
+// a goroutine for each reply, so there one reply can pass another whose goroutine waits for a core.
+func inOrderServer(t *testing.T, thaw <-chan struct{}) (addr string) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { l.Close() })
+	go func() {
+		conn, err := l.Accept()
+		if err != nil {
+			return
+		}
+		defer conn.Close()
+		for r := newFrameReader(conn); ; {
+			f, err := readFrame(r)
+			if err != nil {
+				return
+			}
+			switch f.kind {
+			case kindCall:
+				f = offerFrame(f.id, int(f.payload[0])*pieceSize)
+			case kindPull:
+				<-thaw
+				f = frame{kind: kindPiece, id: f.id, payload: make([]byte, pieceSize)}
+			default: // The hello goes back as it came.
+			}
+			_, _ = conn.Write(f.append(nil)) // If this fails, so does the next read.
+		}
+	}()
+	return l.Addr().String()
+}
+
 // If the smallest reply went first, a full link would never get to the largest.
 func TestRepliesArriveByRankAndFreshOnesAreNotStarved(t *testing.T) {
-	s, p := pair(t, nil, nil)
-	freeze, thaw := Method{Name: "freeze", Lane: Read}, make(chan struct{})
-	s.Receive(freeze, func([]byte) { <-thaw })
-	s.Handle(giant, func(_ context.Context, req []byte) ([]byte, error) { return make([]byte, int(req[0])*pieceSize), nil })
+	thaw := make(chan struct{})
+	addr := inOrderServer(t, thaw)
+	p := NewPool(nil)
+	defer p.Close()
 	replies := []struct {
 		pieces byte
 		rank   sched.Rank
@@ -104,10 +136,9 @@ func TestRepliesArriveByRankAndFreshOnesAreNotStarved(t *testing.T) {
 	arrived, offers := make(chan int, len(replies)), make([]Offer, len(replies))
 	for i, r := range replies {
 		offered := make(chan Offer, 1)
-		p.Start(s.Addr(), giant, []byte{r.pieces}, func(o Offer) { offered <- o }, func([]byte, error) { arrived <- i })
+		p.Start(addr, giant, []byte{r.pieces}, func(o Offer) { offered <- o }, func([]byte, error) { arrived <- i })
 		offers[i] = <-offered
 	}
-	p.Send(s.Addr(), freeze, nil)
 	for i, o := range offers {
 		o.Fetch(replies[i].rank)
 	}
