@@ -60,6 +60,19 @@ A backlog of 25 s drained at 3.5 to 4.9 times the live rate with both builds.
 At ten times the queries all senders fell behind, and gateways sent 1,370 write frames a second to nodes that were slow already. So a tick is now halved only while it is
 longer than commits take (45b1bd89). That is tested only on a simulated clock.
 
+## On 400 nodes
+
+Single runs on different machines, with other changes in between.
+
+| at full load | before | 3cbcae8c |
+|---|---|---|
+| a node's fsyncs a second: mean, median | 11.4, 9.7 | 5.7, 4.4 |
+| a gateway's write frames a second | 833 | 616 |
+| write p99, ms | 364 | 379 |
+| cores for ingest alone: nodes, gateways | 8.4, 1.9 | 5.5, 2.1 |
+
+**The target of 5 cores in all is missed.** At ten times the queries, with a zone's power cut, senders fell 11 s behind where they had fallen 46. The target is 5.
+
 ## What did not pay
 
 | tried | gain | why not |
