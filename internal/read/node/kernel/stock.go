@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/tidemark/internal/native"
 	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // stock is the scratch for calling Prometheus' own functions.
@@ -83,6 +84,7 @@ func recoverStock(c *call, err *error) {
 func (r *Runner) evalStock(series labels.Labels, first int) (err error) {
 	f, s, c := &r.frame, &r.stock, r.program.window.call
 	defer recoverStock(c, &err)
+	series = tenant.OfSeries(series).Scope().Show(series) // Warnings quote the metric's name.
 	s.floats = s.floats[:0]
 	s.histograms = s.histograms[:0]
 	for i, t := range f.t {
