@@ -46,7 +46,7 @@ func (sh *Shard) noteFence(deletion []byte) {
 }
 
 // Spares returns the present fence, if no deletion since an earlier one selects any series of an entry. That may then be
-// stamped with it. Copies can differ in what they can tell.
+// stamped with it. A deletion passes only those of other tenants. Copies can differ in what they can tell.
 func (sh *Shard) Spares(entry []byte, since uint64) (fence uint64, ok bool) {
 	r := sh.recent.Load()
 	if r == nil || r.fence == since {
@@ -54,13 +54,19 @@ func (sh *Shard) Spares(entry []byte, since uint64) (fence uint64, ok bool) {
 	}
 	first := slices.IndexFunc(r.deletions, func(d recentDeletion) bool { return d.before == since })
 	var b batch.Batch
-	if first < 0 || b.Decode(entry) != nil || b.Deletion != nil {
+	if first < 0 || b.Decode(entry) != nil {
 		return since, false
 	}
 	series, ok := sh.seriesOf(&b)
+	bars := func(d *batch.Deletion) bool {
+		if b.Deletion != nil {
+			return !ofDifferentTenants(d, b.Deletion)
+		}
+		return slices.ContainsFunc(d.Selectors, func(ms []*labels.Matcher) bool { return selectsAny(ms, series) })
+	}
 	for _, d := range r.deletions[first:] {
 		var old batch.Batch
-		if !ok || old.Decode(d.entry) != nil || slices.ContainsFunc(old.Deletion.Selectors, func(ms []*labels.Matcher) bool { return selectsAny(ms, series) }) {
+		if !ok || old.Decode(d.entry) != nil || bars(old.Deletion) {
 			return since, false
 		}
 	}

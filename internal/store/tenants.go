@@ -127,21 +127,36 @@ type deleter struct {
 	upTo  cluster.Position
 }
 
-// noteDeleter comes just before a deletion is recorded. The caller holds mu.
-func (sh *Shard) noteDeleter(pos cluster.Position, d *batch.Deletion) {
+// tenantOf returns the only tenant whose series a deletion can select, if there is one.
+func tenantOf(d *batch.Deletion) (tenant.ID, bool) {
 	var ids []tenant.ID
 	for _, ms := range d.Selectors {
 		id, isOfOne := tenant.Within(ms)
 		if !isOfOne {
-			return
+			return tenant.Default, false
 		}
 		ids = append(ids, id)
 	}
 	if len(slices.Compact(ids)) != 1 {
+		return tenant.Default, false
+	}
+	return ids[0], true
+}
+
+func ofDifferentTenants(a, b *batch.Deletion) bool {
+	first, hasFirst := tenantOf(a)
+	second, hasSecond := tenantOf(b)
+	return hasFirst && hasSecond && first != second
+}
+
+// noteDeleter comes just before a deletion is recorded. The caller holds mu.
+func (sh *Shard) noteDeleter(pos cluster.Position, d *batch.Deletion) {
+	id, isOfOne := tenantOf(d)
+	if !isOfOne {
 		return
 	}
-	if !sh.knowsDeleter() || sh.deleter.id != ids[0] {
-		sh.deleter = deleter{id: ids[0], after: sh.deletions.lastSeen()}
+	if !sh.knowsDeleter() || sh.deleter.id != id {
+		sh.deleter = deleter{id: id, after: sh.deletions.lastSeen()}
 	}
 	sh.deleter.upTo = pos
 }

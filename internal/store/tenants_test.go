@@ -83,3 +83,23 @@ func TestADeletionOutdatesNoOtherTenantsResults(t *testing.T) {
 	remove(4, tenant.Default.Boundary())
 	require.Equal(t, tenants, outdated(third))
 }
+
+func TestADeletionPassesOnlyThoseOfOtherTenants(t *testing.T) {
+	deletionOf := func(scope tenant.Scope) []byte {
+		selectors, err := scope.SelectAny(nil)
+		require.NoError(t, err)
+		return (&batch.Deletion{Selectors: selectors, MaxT: 5}).Append(nil)
+	}
+	scopes := []tenant.Scope{tenant.Default.Scope(), "a", "b", tenant.All}
+	for _, earlier := range scopes {
+		sh := storetest.New(t)
+		sh.Append(ofTenant(t, "a", "__name__", "g"), 1, 1)
+		sh.Entry(batch.Stamp{}.Append(nil, deletionOf(earlier)))
+		sh.Entry(batch.Stamp{Fence: sh.Fence()}.Append(nil, deletionOf("c")))
+		for _, later := range scopes {
+			fence, spared := sh.Spares(deletionOf(later), 0)
+			require.Equal(t, earlier != later && earlier != tenant.All && later != tenant.All, spared, "%q after %q", later, earlier)
+			require.Equal(t, spared, fence == sh.Fence())
+		}
+	}
+}

@@ -150,6 +150,19 @@ const atOnce = 250 * time.Millisecond
 // began: its client may have given up unnoticed, have run it again, and since have written what it would delete.
 func (e *erasure) mayPass(age time.Duration) bool { return !cameAfter(age, atOnce, e.began) }
 
+// refence follows a shard's answer that it has taken another deletion. If the primary had not applied that one yet, the entry keeps
+// its fence, and the primary judges it at the next try.
+func (e *erasure) refence(id cluster.ShardID, o *batch.Outcome) {
+	switch {
+	case e.mayPass(o.Result.FenceAge):
+		e.left[id].Fence = o.Result.Fence
+	case o.Oldest > e.left[id].Fence && e.mayPass(o.OldestAge): // The primary can judge the deletions since then.
+		e.left[id].Fence = o.Oldest
+	case o.Barred:
+		e.overtaken = true
+	}
+}
+
 // commitSome sends each primary one frame.
 func (w *Writer) commitSome(ctx context.Context, e *erasure) (failure error) {
 	ctx, cancel := context.WithTimeout(ctx, w.cfg.Timeout/3) // a primary may be paused
@@ -180,9 +193,8 @@ func (w *Writer) commitSome(ctx context.Context, e *erasure) (failure error) {
 			case err != nil || i >= len(reply) || reply[i].Status != batch.Committed:
 				failure = fmt.Errorf("node %q has not committed it for shard %d", node, id)
 			case reply[i].Result.Fenced:
-				e.overtaken = e.overtaken || !e.mayPass(reply[i].Result.FenceAge)
-				e.left[id].Fence = reply[i].Result.Fence
-				w.fences.learn(id, e.left[id].Fence)
+				e.refence(id, &reply[i])
+				w.fences.learn(id, reply[i].Result.Fence)
 			case reply[i].Result.Verdict != widen.Proceed:
 				failure = fmt.Errorf("shard %d is moving a metric", id)
 				w.followRedirect(e, reply[i].Result.Grids)

@@ -58,3 +58,22 @@ func TestARequestWithASlowBodyPassesOnlyTheFencesOfItsStart(t *testing.T) {
 	require.Empty(t, withoutExpired([]part{second}, now))
 	require.Len(t, withoutExpired([]part{slow()}, now), 1)
 }
+
+func TestALaterDeletionOvertakesOnlyOneThatThePrimaryBars(t *testing.T) {
+	e := erasure{began: time.Now().Add(-time.Minute), left: map[cluster.ShardID]*batch.Entry{0: {}}}
+	justNow := batch.Result{Fenced: true, Fence: 9}
+	for _, step := range []struct {
+		outcome   *batch.Outcome
+		fence     uint64
+		overtaken bool
+	}{
+		{barredBy(3), 3, false},
+		{&batch.Outcome{Result: justNow}, 3, false},
+		{&batch.Outcome{Result: justNow, Barred: true, Oldest: 5, OldestAge: time.Hour}, 5, false},
+		{&batch.Outcome{Result: justNow, Barred: true, Oldest: 7}, 5, true},
+	} {
+		e.refence(0, step.outcome)
+		require.Equal(t, step.fence, e.left[0].Fence)
+		require.Equal(t, step.overtaken, e.overtaken)
+	}
+}
