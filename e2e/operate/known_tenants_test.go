@@ -1,0 +1,87 @@
+package operate
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/knownbug"
+	"harborline.example/tidemark/internal/tenant/usage"
+)
+
+// shopWithQuota returns a client of the tenant shop, on a new cluster.
+func shopWithQuota(t *testing.T, flag, limit string) rig.Client {
+	c := rig.Start(t, rig.Options{Nodes: 1})
+	out := c.Run("tenants", "set", "shop", flag, limit)
+	require.Zero(t, out.Code, out.Err)
+	return c.Of("shop")
+}
+
+// restoredElsewhere backs up all tenants, and returns the client's tenant on a new cluster that has restored them.
+func restoredElsewhere(t *testing.T, c rig.Client) rig.Client {
+	folder := filepath.Join(t.TempDir(), "all")
+	other := rig.Start(t, rig.Options{Nodes: 1})
+	for _, out := range []rig.Output{c.Of("").Run("backup", folder), other.Run("restore", folder)} {
+		require.Zero(t, out.Code, out.Err)
+	}
+	return other.Of(c.Tenant)
+}
+
+func TestKnownAnyNumberOfReplicasCountOnceAgainstAQuota(t *testing.T) {
+	rig.Parallel(t)
+	shop, now := shopWithQuota(t, "--series", "10"), rig.Now(second)
+	var streams []promql.Series
+	for i := range 500 {
+		streams = append(streams, rig.Series(fmt.Sprintf(`g{__replica__="%d"}`, i), now, now, 1, func(int) float64 { return 1 }))
+	}
+	shop.Write(streams...)
+	stored := shop.Ask(rig.Query{Expr: "count(g)", End: now, EveryReplica: true}).Values()
+	knownbug.Open(t, "replicas-pass-the-quota", errorIf(slices.Equal(stored, []float64{500}), "500 streams got in under a quota of 10"))
+}
+
+func TestKnownATenantsRetentionOnlyHidesSamples(t *testing.T) {
+	rig.Parallel(t)
+	shop, then := shopWithQuota(t, "--retention", "1h"), rig.Now(second)-3*hour
+	shop.Write(rig.Series("g", then, then, 1, func(int) float64 { return 1 }))
+	q := rig.Query{Expr: "g", End: then}
+	require.Empty(t, shop.Ask(q).Values())
+	restored := restoredElsewhere(t, shop).Ask(q).Values()
+	knownbug.Open(t, "tenant-retention-only-hides", errorIf(len(restored) > 0, "a backup has a sample that is past the tenant's retention"))
+}
+
+func TestKnownABackupLacksQuotas(t *testing.T) {
+	rig.Parallel(t)
+	shop, now := shopWithQuota(t, "--series", "10"), rig.Now(second)
+	shop.Write(rig.Series("g", now, now, 1, func(int) float64 { return 1 }))
+	quotaOf := func(c rig.Client) int64 {
+		return rig.Decode[usage.List](t, c.Get("/api/v1/tenants")).Tenants[0].Quota.Series
+	}
+	require.EqualValues(t, 10, quotaOf(shop))
+	restored := quotaOf(restoredElsewhere(t, shop))
+	knownbug.Open(t, "backup-lacks-quotas", errorIf(restored == 0, "the restored tenant has no quota"))
+}
+
+func TestKnownATenantsStatusPageCannotLoadTheFleet(t *testing.T) {
+	rig.Parallel(t)
+	tokens := rig.File(t, "tokens", "admin root\nread shop-token shop\n")
+	shop := rig.Up(t, t.TempDir(), "--shards", "8", "--nodes", "1", "--token-file", tokens).Client
+	shop.Token = "shop-token"
+	hasPanel := strings.Contains(shop.Get("/").Body, `id="fleet"`)
+	isRefused := shop.Get("/api/v1/cluster").Code == http.StatusForbidden
+	knownbug.Open(t, "fleet-panel-forbidden", errorIf(hasPanel && isRefused, "the page's fleet panel gets 403"))
+}
+
+func errorIf(broken bool, text string) error {
+	if broken {
+		return errors.New(text)
+	}
+	return nil
+}
