@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
@@ -155,7 +156,11 @@ func addContents(t *testing.T, all map[string]string, sh *storetest.Shard, ms []
 		require.NoError(t, sh.Load(s, math.MinInt64, math.MaxInt64, &got))
 		if len(got.T) > 0 {
 			require.NotContains(t, all, s.Labels().String(), "a series is on two shards")
-			all[s.Labels().String()] = fmt.Sprint(got.T, got.V, got.H)
+			bits := make([]uint64, len(got.V)) // A stale marker prints as any NaN does.
+			for i, v := range got.V {
+				bits[i] = math.Float64bits(v)
+			}
+			all[s.Labels().String()] = fmt.Sprint(got.T, bits, got.H)
 		}
 	}
 	for s := range sh.Exemplars([][]*labels.Matcher{ms}, math.MinInt64, math.MaxInt64) {
@@ -265,6 +270,46 @@ func TestALargeSliceComesInParts(t *testing.T) {
 	require.True(t, c.drive(c.plan("m")))
 	require.Greater(t, c.parts, 3)
 	c.requireSame()
+}
+
+// Series have from one sample to thousands in a slice, so some go packed, some plain and some both ways.
+func TestOddFloatsMoveBitForBit(t *testing.T) {
+	odd := []float64{math.Float64frombits(value.StaleNaN), math.NaN(), math.Copysign(0, -1), math.Inf(1), 1 << 53, -1 << 63, math.MaxFloat64, 5e-324}
+	for seed := range *seeds {
+		rng := rand.New(rand.NewPCG(seed, 2))
+		c := newMoving(t)
+		writeRun := func() {
+			lset := ofInstance("m", rng.IntN(40))
+			var run []batch.Float
+			at, gap, v := hoursAgo(6)+rng.Int64N(3600_000), 1+rng.Int64N(2000), 0.0
+			for range 1 << rng.IntN(14) {
+				at += gap + rng.Int64N(2)*rng.Int64N(300)
+				v += float64(rng.IntN(1000)) / float64(1+9*(gap%2))
+				run = append(run, batch.Float{T: at, V: v})
+				if rng.IntN(50) == 0 {
+					run[len(run)-1].V = odd[rng.IntN(len(odd))]
+				}
+			}
+			c.write(lset, func(b *batch.Builder) {
+				ref := b.Define(lset)
+				for _, f := range run {
+					b.Float(ref, f.T, f.V)
+				}
+			})
+		}
+		for range 300 {
+			writeRun()
+		}
+		late := 20
+		c.between = func(call widen.Call) {
+			if c.takesWrites(call) && late > 0 {
+				late--
+				writeRun()
+			}
+		}
+		require.True(t, c.drive(c.plan("m")), "seed %d", seed)
+		c.requireSame()
+	}
 }
 
 func TestOTLPStateAndExemplarsMove(t *testing.T) {

@@ -40,9 +40,11 @@ func (f *tailFleet) scrape(n int) {
 	}
 }
 
-// read compares the ends of a window with its samples, and returns how many series memory has settled.
-func (f *tailFleet) read(w store.Window) (settled int) {
-	series, err := f.Select(nil, []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "m")}, 0, math.MaxInt64)
+func (f *tailFleet) read(w store.Window) (settled int) { return f.readMetric("m", w) }
+
+// readMetric compares the ends of a window with its samples, and returns how many series memory has settled.
+func (f *tailFleet) readMetric(metric string, w store.Window) (settled int) {
+	series, err := f.Select(nil, []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", metric)}, 0, math.MaxInt64)
 	require.NoError(f.t, err)
 	var (
 		list store.StripList
@@ -140,4 +142,33 @@ func (f *tailFleet) scrapeOddly(r *rand.Rand) {
 		}
 		f.Append(tailSeries(i), at, v)
 	}
+}
+
+func TestWindowsAcrossACheckpointShowAPairsChosenSamples(t *testing.T) {
+	settledAcross := 0
+	for seed := range 4 * *seeds {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			r := rand.New(rand.NewPCG(seed, 40))
+			f := &tailFleet{Shard: storetest.New(t), t: t}
+			requests := storetest.RandomReplicas(r, storetest.Scrapes{
+				Replicas: [][]string{{"a", "b"}, {"", "b"}}[seed%2], Targets: 3, Start: 1e9, Interval: tailScrape, Count: 150, FaultOneIn: 40,
+			})
+			var flushedAt int64
+			for _, request := range requests {
+				f.Send(request)
+				if r.IntN(40) == 0 {
+					f.Flush()
+					flushedAt = request.Arrives
+				}
+				for _, metric := range []string{"wait_bucket", "size", "up"} {
+					until := request.Arrives + tailScrape - r.Int64N(6*tailScrape)
+					w := store.Window{After: until - r.Int64N(tailWindow), Until: until, Rises: r.IntN(2) == 0}
+					if settled := f.readMetric(metric, w); w.After < flushedAt-2*tailScrape {
+						settledAcross += settled
+					}
+				}
+			}
+		})
+	}
+	require.Greater(t, settledAcross, 3000, "a replica's backlog settles about 1,200 with no tails")
 }
