@@ -95,33 +95,36 @@ func (w halfWriter) Write(p []byte) (int, error) {
 func (d *dynasty) spoilMembers() {
 	kinds := []string{"is well", "is killed", "is paused", "is cut off", "loses its disk", "gets an old disk", "is killed with all others"}
 	kind := kinds[d.rng.IntN(len(kinds))]
-	node := d.Nodes[d.rng.IntN(len(d.Nodes))]
+	member := d.Nodes[d.rng.IntN(len(d.Nodes))]
+	if kind != "is cut off" && kind != "loses its disk" && d.rng.IntN(3) == 0 {
+		member = d.Controllers[0]
+	}
 	length := time.Duration(3+d.rng.IntN(3)*d.rng.IntN(9)) * time.Second // Some outlast the replaced objects.
-	d.log("%s %s, for %v", node.ID, kind, length)
+	d.log("%s %s, for %v", member.ID, kind, length)
 	switch kind {
 	case "is killed":
-		node.Kill()
+		member.Kill()
 	case "is paused":
-		node.Signal(syscall.SIGSTOP)
-		defer node.Signal(syscall.SIGCONT)
+		member.Signal(syscall.SIGSTOP)
+		defer member.Signal(syscall.SIGCONT)
 	case "is cut off":
-		d.cuts[node.ID].Lock()
-		defer d.cuts[node.ID].Unlock()
+		d.cuts[member.ID].Lock()
+		defer d.cuts[member.ID].Unlock()
 	case "loses its disk":
-		node.Kill()
-		require.NoError(d.t, os.RemoveAll(node.Dir))
+		member.Kill()
+		require.NoError(d.t, os.RemoveAll(member.Dir))
 	case "gets an old disk":
-		node.Kill()
-		require.NoError(d.t, os.CopyFS(node.Dir+".old", os.DirFS(node.Dir)))
-		require.NoError(d.t, node.Start())
+		member.Kill()
+		require.NoError(d.t, os.CopyFS(member.Dir+".old", os.DirFS(member.Dir)))
+		require.NoError(d.t, member.Start())
 	case "is killed with all others":
 		d.Close()
 		length = 0
 	}
 	time.Sleep(length)
 	if kind == "gets an old disk" {
-		node.Kill()
-		require.NoError(d.t, errors.Join(os.RemoveAll(node.Dir), os.Rename(node.Dir+".old", node.Dir)))
+		member.Kill()
+		require.NoError(d.t, errors.Join(os.RemoveAll(member.Dir), os.Rename(member.Dir+".old", member.Dir)))
 	}
 	d.revive()
 }
