@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,6 +21,7 @@ func TestANodeThatLacksTheMountDoesNotCountAsSaved(t *testing.T) {
 	c.Restart(c.All()...)
 	syncBucket(c.Client)
 
+	require.NoError(t, os.CopyFS(bare+"/bucket/owners", os.DirFS(mounted+"/bucket/owners"))) // as if the node had led shard 0
 	c.Nodes[0].Args[2] = bare
 	c.Restart(c.All()...)
 	end := rig.Now(minute)
