@@ -394,7 +394,8 @@ func TestWritesWaitOrAreRedirectedOneByOne(t *testing.T) {
 	require.Zero(t, source.ExemplarBytes())
 	got := map[string]string{}
 	addContents(t, got, source, cluster.Whole("other"))
-	require.Equal(t, map[string]string{named("other").String(): fmt.Sprint([]int64{now - 1, now}, []float64{1, 1}, []int(nil))}, got)
+	one := math.Float64bits(1)
+	require.Equal(t, map[string]string{named("other").String(): fmt.Sprint([]int64{now - 1, now}, []uint64{one, one}, []int(nil))}, got)
 }
 
 func TestOnlyADeletionOfTheMetricCancelsItsCopy(t *testing.T) {
