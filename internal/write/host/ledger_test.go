@@ -64,6 +64,10 @@ func TestATickBeforeAFloodIsAppliedGivesItNoMoreRoom(t *testing.T) {
 	for ; applied < limit; applied++ {
 		sh.AppendAll(series(applied), []int64{now}, []float64{1})
 	}
+	var oneMore batch.Builder
+	oneMore.Float(oneMore.Define(series(offered)), now, 1)
+	_, cut := l.vet(sh.Shard, oneMore.Append(nil), batch.Outline{Defines: 1})
+	require.NotNil(t, cut, "a small request is judged too")
 	l.tick()
 	require.Equal(t, limit, flood())
 }

@@ -34,7 +34,7 @@ type seriesLimit struct {
 	weigh func() int64 // the whole store, which waits for every shard
 	held  func() []*store.Shard
 
-	resident  atomic.Int64 // the store's weight at the last tick, and all that may have been added since
+	resident  atomic.Int64 // base, and all that may have been added since
 	counted   atomic.Int64 // against the limit, at the last tick
 	cullEvery atomic.Int64 // how often to look for series that have ended, or 0 while they take little room
 	refusal   atomic.Pointer[refusal]
@@ -44,6 +44,7 @@ type seriesLimit struct {
 	ledger    *quota.Ledger // nil while there is ample room
 	restored  []byte        // from the last run, for the first ledger
 	askedAt   time.Time     // when new series last asked the ledger
+	base      int64         // resident, as the last tick left it
 	countedAt time.Time
 	took      time.Duration
 	weight    int64           // of the store, at that count
@@ -61,9 +62,9 @@ type refusal struct {
 // tick keeps the count up while nothing is being defined.
 func (l *seriesLimit) tick() {
 	weight := l.weigh()
-	l.resident.Store(weight)
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.rebaseLocked(weight)
 	// The weight lacks series that are admitted and not yet applied. A new ledger would take those for the size that a group always had.
 	hasAmpleRoom := weight <= l.max/2 && time.Since(l.askedAt) > appliedWithin
 	if l.max == 0 || hasAmpleRoom {
@@ -87,6 +88,15 @@ func (l *seriesLimit) tick() {
 	default: // Prometheus can drop what it has queued if it is made to wait for a minute.
 		l.cullEvery.Store(int64(store.PackedEvery))
 	}
+}
+
+// rebaseLocked starts resident anew from the store's weight. What has been added since the last tick may not be applied yet,
+// so it counts until the next.
+func (l *seriesLimit) rebaseLocked(weight int64) {
+	resident := l.resident.Load()
+	added := resident - l.base
+	l.base = weight + added
+	l.resident.Add(l.base - resident)
 }
 
 // save returns what a restart should begin with, or nil.
