@@ -32,7 +32,7 @@ The first version of this test passed with the control too. A cluster of exactly
 
 ## Records under faults
 
-`tidemark-bench chaos` ran on two or three cores of a machine whose load average was 40 to 350. The first three rows are of 7894f710, and the others of db290130, which has the fix.
+`tidemark-bench chaos` ran on two or three cores of a machine whose load average was 40 to 350. The first three rows are of 7894f710, and the next two of db290130, which has the fix.
 
 | flags | faults | acknowledged writes | answers | promises broken, targets missed |
 |---|---|---|---|---|
@@ -40,8 +40,10 @@ The first version of this test passed with the control too. A cluster of exactly
 | `--scale 0 --calm 5s --seed 21 --nodes 12` | 44 | 15,595 | 19,025 | none |
 | `--scale 0 --calm 5s --seed 22 --nodes 15 --widen` | 44 | 21,519 | 26,188 | none |
 | `--scale 0.002 --history 20m --pairs both --seed 24 --nodes 15` | 12 | 4,025 | 5,058, and 96 against Prometheus' engine | none |
+| `--scale 0 --calm 5s --seed 23 --nodes 18` | 44 | 15,625 | 18,810 | none |
+| `--scale 0 --calm 5s --seed 25 --nodes 15 --widen`, of 71978160 on eight cores | 8 | 2,750 | 3,472 | none |
 
-All its processes share a clock, so it could not have found the stale read.
+All its processes share a clock, so it could not have found the stale read. It sends no deletions. The longest write took 30 s, in a flurry.
 
 ## The store
 
