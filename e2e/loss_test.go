@@ -86,6 +86,9 @@ func TestAClusterGoesOnAfterEveryCopyHasBeenWrittenOff(t *testing.T) {
 		})
 	}
 	c.Nodes, c.Acked = added, new(rig.Record)
+	rig.Until(t, "the status points to accept-loss", func() bool {
+		return strings.Contains(c.Run("status").Out, "They wait for `tidemark accept-loss`")
+	})
 	acceptLoss(t, c)
 	c.Check(graph)
 	c.Write(series...)

@@ -38,7 +38,7 @@ func within(pkg, folders string) bool {
 func TestImportsRunOneWay(t *testing.T) {
 	all := imports(t)
 	for _, rule := range []struct{ these, mayNotImport, why string }{
-		{"./wire ./lane ./level ./fault ./rpc ./pulse ./sched ./yield", "./cluster ./store ./read ./write ./plan ./backup ./api ./web ./role ./cli ./bench", "the base knows nothing of the rest"},
+		{"./wire ./pool ./lane ./level ./fault ./rpc ./pulse ./sched ./yield", "./cluster ./store ./read ./write ./plan ./backup ./api ./web ./role ./cli ./bench", "the base knows nothing of the rest"},
 		{"./cluster ./store ./read ./write ./plan", "./backup ./api ./web ./role ./cli ./bench", "roles assemble the parts, never the reverse"},
 		{"./inspect", "os net ./rpc ./store ./api ./role ./cli", "nodes and gateways both use it, and bring their own I/O"},
 		{"./api ./web ./backup", "./role", "roles assemble the parts, never the reverse"},
@@ -53,7 +53,7 @@ func TestImportsRunOneWay(t *testing.T) {
 		{gatewayReads, nodeReads, "a gateway and a node share only what they send each other"},
 		{nodeReads, gatewayReads, "a gateway and a node share only what they send each other"},
 		{sharedReads, gatewayReads + " " + nodeReads, "what both sides share belongs to neither"},
-		{"./bench/check ./bench/oracle ./bench/world", "./store ./read ./write ./plan", "the checker shares no code with what it checks"},
+		{"./bench/check ./bench/mixed ./bench/oracle ./bench/world", "./store ./read ./write ./plan", "the checker shares no code with what it checks"},
 		{"./write/replica ./plan/adopt ./plan/planner ./cluster/assign ./cluster/fence ./cluster/roll ./cluster/widen ./role/controller/leader ./read/shared/split ./sched ./rules/alert ./rules/schedule", "os net syscall ./rpc", "protocol logic has no I/O"},
 	} {
 		checked := 0

@@ -3,7 +3,7 @@
 ## The problem
 
 A backup went through one gateway, sample by sample: 45 hours to save 15 days of full load, and nine days to restore them. Issue 44 asked for a continuous backup by file.
-docs/internals/bucket.md has the design, and docs/performance.md the figures. The options below lost on paper; none was built.
+docs/internals/bucket.md has the design and the figures. The options below lost on paper; none was built.
 
 ## Decisions
 
@@ -46,3 +46,11 @@ I took "the position is later" for "it has all that the head has". The independe
 
 SeaweedFS takes 15 s after its start before it stores a large object, and a second for each rival of a conditional write. That made the first contract test take seven minutes.
 I did not see that the product did the same: every shard raced to claim a new prefix, so a first `sync` of 32 shards took 15 s to over 150 s. Now only shard 0 claims.
+
+## A node that lacks the mount
+
+Such a node saved on its own disk once it had led shard 0, and could give up old samples for those copies. Only `tidemark bucket` compared the folders. Now a node asks three nodes, the same for all, which identity they read,
+and uses its folder only if most agree. That is three calls for each process and identity. The failure is an ordinary failed save, so `status` and both alerts show it.
+
+An identity in the map would need a rule for who is right, and a command for a replaced folder. A majority of all nodes would take a million calls at a start of 1,000. A majority of each shard's replicas could put
+different shards in different folders.

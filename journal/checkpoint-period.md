@@ -22,9 +22,30 @@ I considered a second set of thresholds on memory, and it would have doubled eac
 | disk with logs, bytes a sample | 7.9 | **15.1** |
 
 The second window flatters: a whole period has 20 checkpoints in such a time. The disk is the price. The log is a fixed 750 bytes a series, which doubles a benchmark of 20 minutes and is 0.2% of 15 days.
-A restart replays about five times as much, which I did not time. Nodes under about 200,000 series already checkpointed by the period, and gain nothing.
+A restart replays about five times as much, which I did not time. [That came later.](#a-restart-after-a-crash) Nodes under about 200,000 series already checkpointed by the period, and gain nothing.
 
 At half of full load, with 512 shards, 4712be93 took 3.5 cores and 22.1 GB, of which 6.6 were mapped files, with an ad hoc p99 of 38 ms (one run, seed 4108). Applying took 124 ns a sample.
+
+## A restart after a crash
+
+Three nodes with 600,000 series on 64 shards took 300 scrapes, and were killed. One node's folder was then opened three times by each build in turn, on four crowded cores, from the page cache.
+Its log had 275 MB under 0.3.0, and 537 MB now. Only the two later builds have the compiler's profile.
+
+| until the node logs `recovered shards` | 0.3.0 | 4c8455b0 | 660955eb |
+|---|---|---|---|
+| seconds | 0.8, 0.9, 0.9 | 1.9, 2.3, 2.7 | 1.7, 2.4, 2.3 |
+| seconds of CPU | 2.7, 2.9, 2.8 | 6.4, 7.7, 8.0 | 5.7, 6.7, 6.6 |
+
+**So a crash costs 2.3 times the CPU that it did, and that is not mended.** In proportion, a node with all 12 million series needs 130 s of CPU, and must read 10 GB. A cold disk was not timed.
+
+| change | seconds of CPU, by itself |
+|---|---|
+| A replay notes no arrivals, which had kept siblings from sharing an append (055947f9) | from 6.6 and 8.1 to 6.0 and 6.8, with the changes for [new series](new-series.md) in that build too |
+| Four segments are checked at once, and a state's labels are spelled into one buffer (95b60b1b) | from 6.8, 6.4, 6.3 to 5.3, 5.8, 5.9 |
+| No lookahead in a replay, whose shard is in the cache | from those to 7.0, 5.5, 5.3. Not committed. |
+
+Half of what is left is applying. Only half the log would restore the earlier time, and that brings back tiles which compaction must pack again.
+I kept the limit: its gain is there all the time, two other copies serve during a replay, and a clean stop checkpoints first.
 
 ## Applying
 

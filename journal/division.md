@@ -11,7 +11,7 @@
 | Hash over the warm holders of the map at hand | Not built. A holder that comes takes summaries that it has not warmed, and the old keeper cannot know when to let go. |
 | Any two holders, with a handover | Not built. Readers go in twos with three zones, and at once when a node is full or a move needs the zone. Each of those would have to wait for a handover, or lose both keepers of some summaries. |
 | **Two holders, of which one is a replica, with a handover** | Built. The rules for readers stay as they were. The price is that with eight holders a replica keeps about 0.39 of the expressions and a reader 0.17, not a quarter each. Range reads still go to the highest rank of all, so most of a replica's surplus stands by. |
-| Hash by summary, not by expression | Not built. It would be more even, but every holder would evaluate every popular expression. |
+| Hash by summary, not by expression | [Built later](hot-teams.md#dividing-by-leaf). It would be more even, but every holder would evaluate every popular expression. |
 
 Summaries of instants stay on every holder. They have no backfill, and their cost is their reads, which two keepers could not share as widely.
 

@@ -56,7 +56,29 @@ Not built:
 | faster refs in 2.0 | They are 65 of its 210 ns, and the best next step for that version. |
 | putting dealt siblings side by side again | Their refs are not adjacent, since each queue defines its own. The gateway would have to keep each series' strip. The nodes apply such samples one row each. |
 | rounds four times as large in a small cluster | It might save the nodes 0.3 cores of work for each entry, but their bursts of applying would be four times as long. |
-| keeping `net/http` from reading ahead on a write's connection | It is two of about four wake-ups a request, and needs a server of our own. |
+| keeping `net/http` from reading ahead on a write's connection | It is two of about four wake-ups a request, and needs a server of our own. [It did not.](#a-writes-wake-ups) |
+
+## A write's wake-ups
+
+On 400 nodes a sample still took 630 to 700 ns. Go's scheduler was 14% of that profile, and its monitor thread is in no profile of Go's own.
+The model here is 18 nodes and one gateway at `--scale 0.045 --queries 1`, with two builds at once on the same four cores. Each figure is 45 s.
+
+| the gateway, three seeds, with the compiler's profile | 4c8455b0 | 660955eb |
+|---|---|---|
+| CPU, ms a second | 87, 87, 80 | 71, 69, 61 |
+| times that a thread ran, a second | 969, 972, 932 | 561, 546, 506 |
+| all nodes' CPU, ms a second | 131, 129, 113 | 134, 128, 115 |
+
+That is from 630 to 500 ns a sample. A real gateway has five times the requests and so shares more wake-ups, and **no cluster has run this.** At best it is 0.4 of the 7.8 cores, so the target of 5 stays missed.
+
+| change | by itself | |
+|---|---|---|
+| One loop for series with short labels and one sample (210e66b7) | `BenchmarkFleet` from 181 to 167 ns, one run side by side | A value of 0 is left out of the protobuf, and had missed the quick path. |
+| `net/http` watches for a hang-up only once a write waits (c09fbe1f) | in windows of 15 s: from 65, 57, 63 ms to 55, 59, 57, and in another run from 126, 149, 138 to 125, 151, 120 | **Removed again.** It replaced a private callback by reflection, for 4 to 8% of a gateway that only takes writes, and two of the six windows were worse. The table above includes it. |
+| Raw system calls on connections that carry small writes (22d16f7d) | from 55, 59, 57 to 52, 56, 55 | [As for frames](messages.md#one-frame). The monitor thread went from 9% to 4%, in two different runs. |
+| Unrolling NH; a tighter `locate` | 182 to 181 ns; 167 to 169 | Not committed. |
+
+The nodes gained nothing. On 400 and on 1,000 nodes, 96 served two to four primaries. In the cases that I listed, most split teams differ from a whole one in a single replica. If that one has the least hash it becomes the primary, and all three nodes pay for a second tick.
 
 ## A query
 

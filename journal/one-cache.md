@@ -112,6 +112,18 @@ Fetching a window costs as much as the read that it spares. So forwarding came b
 
 The price is up to 2 s for such a panel when its home hangs. Its gain was not measured apart from the other changes in [that entry's results](windows.md#results). The unit tests use homes that fail or hang on purpose.
 
+## A deadline of 40 ms collapsed on 1,000 nodes
+
+Above I wrote that 40 ms is a safe deadline for a fetch, and that the price of a wrong one is a miss. In [the third run](headroom-runs.md) a miss was up to 150 MB, and a round trip between any two machines took 30 ms on average.
+One gateway's counters over 70 s showed 755 late fetches, 2,848 that found nothing and 2,384 that found an entry. Each late one passed its home over for at least 250 ms, and until a probe came back within 20 ms.
+By those figures, each home was passed over for about half of the time. So gateways disagreed about homes, left copies in the wrong places, and read whole ranges again, which kept the network full.
+The same panel moved 148 MB at two refreshes in a row.
+
+Now only silence or an error moves a home. A fetch waits as a delegated query does, while probes are answered, which also removed one of the two ways of waiting.
+The price is that the queries which meet a newly dead home wait 240 ms, and not 40. Entries of up to 128 MiB travel, from 32: 54 panels with larger results were a fifth of all bytes from the nodes.
+
+I considered a smaller window of pieces, since 4 MiB at the 160 MB/s that a gateway received is about those 30 ms. It would also slow the large replies, which are the tail, and one machine cannot show which wins. Not built.
+
 ## Left
 
 - My first try at that table sent 100 small queries a second, which made their summary hot. Their median went from 2.4 to 15 ms, waiting for shared rounds that had two queries each.

@@ -49,7 +49,7 @@ I first planned a twin selection that would run ahead of each query. Reading ahe
 Objects are written in parts of 64 KiB that repeat the timelines they need. The benchmark's 217 million remote samples take 210 MB there, tables included.
 A part holds whole strips, so a panel with sparse windows still fetches all of a series' samples in a file. Parts by time would mend that.
 
-[Performance](../docs/performance.md#old-samples-in-the-bucket) has the results. Without a bucket, `BenchmarkAdHoc` took 418, 454 and 451 µs a query before, and 409, 430 and 442 after.
+[Remote files](../docs/internals/remote-files.md#costs) has the results. Without a bucket, `BenchmarkAdHoc` took 418, 454 and 451 µs a query before, and 409, 430 and 442 after.
 `BenchmarkNode` applied a sample in 88, 112 and 106 ns before, and in 114, 110 and 111 after, on a crowded machine.
 
 ## What went wrong
@@ -66,3 +66,20 @@ A part holds whole strips, so a panel with sparse windows still fetches all of a
 - An error from the bucket costs a long summary its coverage of the shard, and it is computed again in full.
 - Nothing reads remote objects to look for damage. A query or a merge finds it.
 - A metric that moves takes its whole history through its targets' disks.
+
+## Late samples while the bucket is down
+
+A sample within its series' range in a remote file must be compared with that file. With the bucket down, its request was sent again every 50 ms for 14 s, and then got 503. The manual said that no write waits for the bucket.
+
+| option | verdict |
+|---|---|
+| Store it unchecked, and let the remote value win at reads | Not built. A different value for a stored time would be acknowledged and never appear, against the first promise. Replicas that still have the file locally would also have to judge it as the others do. |
+| Reject it with 400 | Not built. The sender would drop a sample that may be new. |
+| Keep every timestamp in the stub | Not built. It costs local disk for each sample, and a resent sample still needs its value. |
+| Refuse as soon as a read would | Chosen. The primary turns the cause into `Unreadable` in its reply, so the log and its results do not change. |
+
+The subtest `while the bucket is down`, which also has three refused queries, took 15.5, 17.4 and 18.5 s before, and 4.5, 9.0 and 4.7 s after. The runs were not alternated. The sender is still held up, which is among the known issues.
+The cost is that such a write can get 503 for up to 2 s after the bucket is back, as queries do.
+
+The shorter wait showed that the next subtest had relied on it. Within about 40 s of the first write, a node with an empty disk replays its peers' logs: it had 69,182 local samples and no remote one, in 4 of 4 runs.
+The test now waits until those logs are gone.

@@ -82,7 +82,7 @@ fetched about 480 cached results from another. Strangers got 401 or 403, and non
 5. **A flood mostly waits, and is seldom refused.** In the second round 215 of its 265 queries reached their client's limit of 30 s, and 2 got 503. Other queries and writes did not fail.
    In the first round 23 other queries were refused at the flood's end. In the third, 200 of 286 timed out, 3 got 503, and nothing else failed. **Not fixed.**
 6. The judge flags one write in the second round as failed with no fault. It got 503 from the small gateway in the fourth second, while the benchmark loaded its history at 4.7 million samples a
-   second. That is the [stated limit](../docs/limits.md#writes) on writes in progress, and the retry was stored.
+   second. That is the [stated limit](../docs/internals/bounds.md#writes) on writes in progress, and the retry was stored.
 
 One slip was mine. In the second round my script started a killed node before the old process had let go of its port, so the node stayed down for
 88 s, into the rolling restart. I mended the script and did that restart again.

@@ -38,4 +38,4 @@ Only those two cases ran, so VictoriaMetrics may still have been indexing during
 - Widening a lane once for a whole run, and noting only a run's first and last sample, were each quicker on paper. The tests that compare runs with single appends demand equal tables and marks, so I took both out.
 - Growing a shard's arrays by an eighth is over a quarter of a first scrape's allocation. Growing by half would leave that room in use until a sweep trimmed it.
 - With the compiler's profile, `sha256.Sum256` allocates its state, at 4% of those bytes.
-- A primary could turn the defines of live series into refs before it logs them. That would spare two of the three copies all work for a fresh gateway.
+- A primary could turn the defines of live series into refs before it logs them. That would spare two of the three copies all work for a fresh gateway. [Shards now guess those instead.](new-series.md)

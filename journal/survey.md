@@ -151,3 +151,29 @@ One run, with these changes, at the larger size.
 | a backlog out of order | 6,401 | 6,190 | 25,353 |
 
 New series are the worst gap, as they were, and their profile is still flat. The largest part is the pool of labels, at a tenth.
+
+## Before the release
+
+An unpinned run on a crowded machine showed many reads growing 20 to 35 times for ten times the data. I suspected a slow state after a bulk load. It did not repeat:
+on four pinned cores, with another seed, those reads grew 1.7 to 8.8 times. `sort_desc` took 2.6 ms in place of 21, and a nameless selector 7.5 in place of 95.
+That run, of df1121f1 with 2260f93f and f5415427, had noise of its own. Its two backlogs took 14 and 17 s on 7 and 11 s of CPU, and a second run of the writes took 2.1 and 2.9 s.
+
+| 120,000 series, old and new alternately, CPU of all members | before | after | commit |
+|---|---|---|---|
+| `stddev_over_time` over 10 minutes, ms | 254, 261, 260 | 55, 56, 56 | 2260f93f |
+| `predict_linear` over 30 minutes, ms | 342, 348, 368 | 134, 134, 145 | the same |
+| `deriv` over 5 minutes, ms | 82, 90, 98 | 48, 46, 49 | the same |
+| 32 s of OTLP, s | 17.1, 14.3, 16.4 | 15.3, 13.9, 16.2 | f5415427 |
+
+**Windows abreast.** These functions cannot slide, since they must round as Prometheus does ([rounding](rounding.md)). Each window is one long chain of dependent additions.
+Gauges have few siblings, so the lanes are 16 windows of one series. The vector code adds as many samples as the shortest has, and the plain code finishes each from there.
+That needs no masks, and the plain code is the twin. There is no NEON version, and an instant query gains nothing.
+
+**OTLP** translated each metric's name twice, and grew its list of samples by doubling. The gain of 1 to 10% is within the spread of the runs. The rest is flat: a third of the handler is decoding, and a third Prometheus' translator.
+
+Left as they are:
+
+- Look-ups and nameless selectors take 9 to 24 ms of CPU over 1,024 shards. No function has over a tenth of it by itself. Only an index for a whole node would help, and it would have to follow every shard's moves.
+- A parameter from a moving metric goes to Prometheus' engine on one core, where two thirds of the time is its regression. Splitting it into `deriv` and an intercept would round differently.
+
+The Go module proxy refused VictoriaMetrics' cluster version, so it could not be built on the idle machine. It was timed on the busy one.

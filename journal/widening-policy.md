@@ -49,6 +49,7 @@ Three things went wrong on the way.
 
 - **The balancer undid a good placement.** It counts an empty shard as 1,000 series. On 24 nodes it moved large cells onto nodes that had few empty shards, and left 1.66 times the median. It now moves the empty ones.
 - **40% is too coarse for a metric that is nearly everything.** Real processes ended at 1.92, with ten cells on eight teams. The model had happened to end elsewhere. So parts on a node that stays heavy get cells of 20%.
+  On 400 real nodes that took a metric from 35 shards to 70 for one node's sake, and a panel then took 8.0 frames. It now applies only where such parts are most of the series.
 - **Heat ran away on 1,000 nodes,** where the median is nearly idle: 300 shards, and 15.3 frames. Now size comes first, and heat gets at most 128 shards. That alone gave 8.7 there, and 4.6 for 5.5 on 400 nodes.
 
 The final policy, on seed 2. The last of those three changes was made after a first run on this seed.

@@ -14,6 +14,8 @@ type chaosCommand struct {
 	Tidemark  string        `required:"" type:"existingfile" placeholder:"PROGRAM" help:"The tidemark program to test."`
 	Faults    []string      `placeholder:"NAME" help:"The faults to inject, in order. docs/internals/fault-tests.md lists them."`
 	Count     int           `default:"44" help:"How many faults the seed deals, if none is named. The default is one of each."`
+	Overlap   bool          `help:"Deal --count bursts of up to nine overlapping faults, in place of single ones."`
+	Mixed     bool          `help:"Add a load with tenants, deletions, pairs, histograms, OTLP, exemplars, look-ups and rules, and check every reply."`
 	Widen     bool          `help:"Strike each fault in the middle of a metric's move, and move others while it lasts."`
 	Calm      time.Duration `default:"1m" help:"Time measured before the first fault, for comparison."`
 	Hold      time.Duration `default:"10s" help:"How long a fault lasts."`
@@ -26,6 +28,8 @@ type chaosCommand struct {
 	Memory          int64         `default:"2048" placeholder:"MIB" help:"Each member's --memory, in MiB."`
 	RebuildAfter    time.Duration `default:"20s" help:"The cluster's --rebuild-after. Below --hold, a killed node's shards move away."`
 	CheckpointEvery time.Duration `default:"20s" help:"How often nodes checkpoint. Outside tests it is 10m."`
+	Bucket          string        `placeholder:"URL" help:"The cluster's --bucket, which must be empty. The run ends with a restore from it, and leaves it filled."`
+	LocalRetention  time.Duration `help:"The cluster's --local-retention."`
 
 	Workload workloadFlags `embed:""`
 	Output   outputFlags   `embed:""`
@@ -39,6 +43,7 @@ func (c *chaosCommand) Run(ctx context.Context) error {
 	result, err := chaos.Run(ctx, chaos.Config{
 		Program: c.Tidemark, Dir: dir, Seed: c.Workload.Seed, Faults: c.Faults, Count: c.Count, Widen: c.Widen, Calm: c.Calm, Hold: c.Hold, Gap: c.Gap,
 		Nodes: c.Nodes, Shards: c.Shards, Memory: c.Memory << 20, RebuildAfter: c.RebuildAfter, CheckpointEvery: c.CheckpointEvery,
+		Overlap: c.Overlap, Mixed: c.Mixed, Bucket: c.Bucket, LocalRetention: c.LocalRetention,
 		Soak: c.Soak, Retention: c.Retention, Harborline: c.Workload.config(0), Progress: os.Stderr,
 	})
 	if err == nil {

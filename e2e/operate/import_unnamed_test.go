@@ -103,9 +103,43 @@ func TestKnownReplicasLoadedAtOnceWithNoNameBothCount(t *testing.T) {
 	knownbug.Open(t, "unnamed-loads-at-once", doubling(c.Client, end))
 }
 
+// Without up, an import compares only a few of its series with the cluster. The one series that the cluster has is not among them.
+func TestKnownAnUnnamedImportWithoutUpCanCountTwiceInSilence(t *testing.T) {
+	rig.Parallel(t)
+	c, end := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute)
+	c.Write(unnamedScrapes(end, second), rig.Series("other", end, end, minute, one))
+	imported := []promql.Series{unnamedScrapes(end, 8*second)}
+	for i := range 2000 {
+		imported = append(imported, rig.Series(fmt.Sprintf(`other{instance="%d"}`, i), end-10*minute+8*second, end, minute, one))
+	}
+	loaded, _ := load(c.Client, 0, "import", writeBlock(t, t.TempDir(), imported, nil))
+	var broken error
+	if loaded.Doubtful == "" && loaded.Uncompared == "" {
+		broken = doubling(c.Client, end)
+	}
+	knownbug.Open(t, "unnamed-import-without-up", broken)
+}
+
 func doubling(c rig.Client, end int64) error {
 	if got := c.Ask(rig.Query{Expr: "count_over_time(m[1h])", End: end}).Values()[0]; got > 10 {
 		return fmt.Errorf("10 scrapes have %v samples", got)
 	}
 	return nil
+}
+
+// Two senders' deltas in one series take turns as two replicas' scrapes do, but each counts something else.
+func TestARestoresDeltasAddToTheClusters(t *testing.T) {
+	rig.Parallel(t)
+	from, to := rig.Start(t, rig.Options{Nodes: 1}), rig.Start(t, rig.Options{Nodes: 1})
+	end, folder := rig.Now(minute), filepath.Join(t.TempDir(), "backup")
+	for offset, c := range map[int64]*rig.Cluster{second: from, 8 * second: to} {
+		c.Write(unnamedScrapes(end, offset), rig.Series(`calls_total{__temporality__="delta"}`, end-10*minute+offset, end, minute, one))
+	}
+	require.Zero(t, from.Run("backup", folder).Code)
+	for range 2 {
+		loaded, _ := load(to.Client, 0, "restore", folder)
+		require.Empty(t, loaded.Doubled)
+		require.Equal(t, []float64{20}, to.Ask(rig.Query{Expr: "increase(calls_total[1h])", End: end}).Values())
+		requireCounts(to.Client, end, 10, 10, 10)
+	}
 }

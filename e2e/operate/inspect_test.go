@@ -130,3 +130,13 @@ func TestSummariesArePagedAndFoundWithAndWithoutALeader(t *testing.T) {
 	c.Controllers[0].Kill()
 	check(40) // A summary does not say which version pinned it.
 }
+
+func TestAQueryCountsTheWorkOfItsNodes(t *testing.T) {
+	rig.Parallel(t)
+	c, end := rig.Start(t, rig.Options{}), rig.Now(second)
+	c.Write(manySeries(100, `m{i="%d"}`, end-hour, end, 15*second)...)
+	query := rig.Query{Expr: "sum(stddev_over_time(m[10m]))", Start: end - hour, End: end, Step: minute, Exact: true}
+	reply := c.Post("/api/v1/query_range", query.Form())
+	require.Contains(t, reply.Header.Get("Server-Timing"), "all_nodes_us;desc=")
+	require.Contains(t, c.Get("/api/v1/queries?sort=size").Body, "sort must be one of")
+}

@@ -65,9 +65,9 @@ func leastUp(c rig.Client, at int64) []float64 {
 }
 
 // checkRecords looks for what a backup has too.
-func checkRecords(c rig.Client) {
+func checkRecords(c rig.Client, times []int64) {
 	t := c.T.(*testing.T)
-	for _, at := range []int64{fixtureTail, fixtureEnd} {
+	for _, at := range times {
 		for metric, labels := range map[string]string{"named": `{"labels":{"__replica__":"a"}}`, "unnamed": "{}"} {
 			load(c, 0, "import", thanosBlock(t, t.TempDir(), labels, rig.Series(stamped(metric, at, ""), at-20*minute, at, 30*second, one)))
 		}
@@ -99,13 +99,13 @@ func checkRestoredImport(c rig.Client, fixture string) {
 }
 
 // checkStates looks for what only a cluster has: an import has joined its replica's earlier one, and the pair's second 0 can still give way.
-func checkStates(c rig.Client, fixture string) {
+func checkStates(c rig.Client, fixture string, times []int64) {
 	t := c.T.(*testing.T)
 	stored := 81.0
 	if fixture == "v3.zip" { // The import is both in its own stream and in the unnamed one.
 		stored += 41
 	}
-	for _, at := range []int64{fixtureTail, fixtureEnd} {
+	for _, at := range times {
 		require.Equal(t, []float64{81}, countOf(c, "named", at, false))
 		require.Equal(t, []float64{stored}, countOf(c, "named", at, true))
 		start := at - 20*minute

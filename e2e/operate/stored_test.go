@@ -10,14 +10,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
-	"harborline.example/tidemark/internal/plan/planner"
 )
 
 var writeFixture = flag.String("write-fixture", "", "make TestStoredFolders write testdata/NAME.zip with this build, before it opens them all")
@@ -26,9 +24,10 @@ const (
 	// forever is a retention under which a fixture's samples are kept on any date.
 	forever = "250y"
 	// A fixture has variety from fixtureStart to fixtureEnd, and that after fixtureTail is only in the nodes' logs.
-	fixtureStart            = 1_700_000_010_000
-	fixtureTail, fixtureEnd = fixtureStart + hour, fixtureStart + hour + 10*minute
-	pinnedExpr              = `sum by (job) (rate(requests_total[5m]))`
+	fixtureStart                 = 1_700_000_010_000
+	fixtureTail, fixtureEnd      = fixtureStart + hour, fixtureStart + hour + 10*minute
+	fixtureShards, fixtureSpread = 8, 2
+	pinnedExpr                   = `sum by (job) (rate(requests_total[5m]))`
 )
 
 // fixtureFacts is what a fixture records besides the cluster and the backup.
@@ -39,9 +38,43 @@ type fixtureFacts struct {
 	Senders bool
 	// Records says that it has what writeRecords wrote, at the same times.
 	Records bool
+	// Features names those of storedFeatures that it has. Such a fixture has a bucket too, which is complete up to fixtureTail.
+	Features []string
+	MadeAt   int64
+	// ActiveSince has the start of each alert, by its name.
+	ActiveSince map[string]time.Time
+
+	dir  string // where it is unpacked
+	from source
 }
 
-// TestStoredFolders opens what each release wrote: a three-node cluster after a crash, and a backup.
+// A source is the part of a fixture that a cluster has its data from.
+type source int
+
+const (
+	fromFolders source = iota
+	fromBackup
+	fromBucket
+)
+
+// times returns the times of the writes that the source has.
+func (f fixtureFacts) times() []int64 {
+	if f.from == fromBucket {
+		return []int64{fixtureTail}
+	}
+	return []int64{fixtureTail, fixtureEnd}
+}
+
+func (f fixtureFacts) bucketURL() string { return "file://" + filepath.Join(f.dir, "bucket") }
+
+func (f fixtureFacts) controllerFlags() []string {
+	if len(f.Features) == 0 {
+		return []string{"--retention", forever}
+	}
+	return []string{"--retention", forever, "--bucket", f.bucketURL(), "--local-retention", localRetention}
+}
+
+// TestStoredFolders opens what each release wrote: a three-node cluster after a crash, a backup, and a bucket.
 func TestStoredFolders(t *testing.T) {
 	if *writeFixture != "" {
 		makeFixture(t, filepath.Join("testdata", *writeFixture+".zip"))
@@ -54,7 +87,7 @@ func TestStoredFolders(t *testing.T) {
 		t.Run(filepath.Base(path)+"/cluster", func(t *testing.T) {
 			rig.Parallel(t)
 			dir, facts := unpack(t, path)
-			c := rig.Up(t, filepath.Join(dir, "cluster"), "--retention", forever)
+			c := rig.Up(t, filepath.Join(dir, "cluster"), facts.controllerFlags()...)
 			facts.check(c.Client)
 			require.Equal(t, facts.Cluster, c.Status().Cluster)
 			require.GreaterOrEqual(t, c.Plan().Version, facts.PlanVersion)
@@ -67,8 +100,11 @@ func TestStoredFolders(t *testing.T) {
 			c.AwaitHealthy()
 			facts.check(c.Client)
 			if facts.Records {
-				checkRecords(c.Client)
-				checkStates(c.Client, filepath.Base(path))
+				checkRecords(c.Client, facts.times())
+				checkStates(c.Client, filepath.Base(path), facts.times())
+			}
+			if len(facts.Features) > 0 {
+				succeed(c.Client, "bucket", "sync")
 			}
 		})
 		t.Run(filepath.Base(path)+"/backup", func(t *testing.T) {
@@ -76,25 +112,56 @@ func TestStoredFolders(t *testing.T) {
 			dir, facts := unpack(t, path)
 			c := rig.Up(t, t.TempDir(), "--retention", forever, "--nodes", "1", "--shards", "8")
 			load(c.Client, 0, "restore", filepath.Join(dir, "backup"))
+			facts.from = fromBackup
 			facts.check(c.Client)
 			if facts.Records {
-				checkRecords(c.Client)
+				checkRecords(c.Client, facts.times())
 				checkRestoredImport(c.Client, filepath.Base(path))
 			}
 		})
+		if _, facts := unpack(t, path); len(facts.Features) > 0 {
+			t.Run(filepath.Base(path)+"/bucket read", func(t *testing.T) { restoreBucket(t, path, false) })
+			t.Run(filepath.Base(path)+"/bucket taken over", func(t *testing.T) { restoreBucket(t, path, true) })
+		}
 	}
 }
 
+func restoreBucket(t *testing.T, path string, takeOver bool) {
+	rig.Parallel(t)
+	_, facts := unpack(t, path)
+	facts.from = fromBucket
+	flags := []string{"--retention", forever}
+	if takeOver {
+		flags = facts.controllerFlags()
+	}
+	c := rig.Start(t, rig.Options{Nodes: 1, Shards: fixtureShards, Spread: fixtureSpread, Flags: map[string][]string{"controller": flags}})
+	succeed(c.Client, "restore", "--check", facts.bucketURL())
+	succeed(c.Client, "restore", facts.bucketURL())
+	require.Equal(t, takeOver, c.At(c.Nodes[0].HTTP).Metric("tidemark_store_remote_samples") > 0)
+	facts.check(c.Client)
+	checkRecords(c.Client, facts.times())
+	checkStates(c.Client, filepath.Base(path), facts.times())
+}
+
+func succeed(c rig.Client, args ...string) {
+	c.T.Helper()
+	out := c.Run(args...)
+	require.Zero(c.T, out.Code, out.Err)
+}
+
 func (f fixtureFacts) check(c rig.Client) {
-	c.Acked.Add(variety(fixtureStart, fixtureEnd)...)
-	checkVariety(c, fixtureStart, fixtureEnd)
+	end := slices.Max(f.times())
+	c.Acked.Add(variety(fixtureStart, end)...)
+	checkVariety(c, fixtureStart, end)
+	f.checkFeatures(c)
 	if !f.Senders {
 		checkMetadata(c)
 		return
 	}
 	checkMetadata(c, `"pushed":[{"type":"gauge","help":"","unit":""}],`)
 	for _, metric := range []string{"paired", "pushed"} {
-		require.Equal(c.T, []float64{2}, c.Ask(rig.Query{Expr: "count_over_time(" + metric + "[1h])", End: fixtureEnd}).Values(), metric)
+		counted := c.Ask(rig.Query{Expr: "count_over_time(" + metric + "[1h])", End: end}).Values()
+		require.Equal(c.T, []float64{float64(len(f.times()))}, counted, metric)
 	}
 }
 
@@ -118,57 +185,6 @@ func unpack(t *testing.T, path string) (dir string, facts fixtureFacts) {
 	text, err := fs.ReadFile(archive, "facts.json")
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(text, &facts))
+	facts.dir = dir
 	return dir, facts
-}
-
-func makeFixture(t *testing.T, path string) {
-	dir := t.TempDir()
-	first := rig.Start(t, rig.Options{Shards: 4, Spread: 2, Flags: map[string][]string{
-		"controller": {"--retention", forever}, "node": {"--test-checkpoint-every", "1s"},
-	}})
-	first.Write(variety(fixtureStart, fixtureTail)...)
-	describeMetric(first.Client)
-	first.Steer("pin", rig.Query{Expr: pinnedExpr})
-	for _, node := range first.Nodes {
-		rig.Until(t, "the samples are in segments", func() bool {
-			return first.At(node.HTTP).Metric("tidemark_store_file_samples") == float64(count(variety(fixtureStart, fixtureTail)))
-		})
-	}
-	writeRecords(first.Client, fixtureTail)
-	writeAsSenders(first.Client, fixtureTail)
-	time.Sleep(3 * time.Second) // for each shard's next checkpoint; no metric shows that of a tentative sample
-	first.Close()
-	data := filepath.Join(dir, "cluster")
-	for _, p := range first.All() {
-		require.NoError(t, os.CopyFS(filepath.Join(data, p.ID), os.DirFS(p.Dir)))
-	}
-
-	c := rig.Up(t, data, "--retention", forever)
-	writeRecords(c.Client, fixtureEnd)
-	c.Write(variety(fixtureStart, fixtureEnd)...)
-	writeAsSenders(c.Client, fixtureEnd)
-	require.Zero(t, c.Run("backup", filepath.Join(dir, "backup")).Code)
-	// The logs get the runs of a restore, and of its sources.
-	load(c.Client, 0, "restore", filepath.Join(dir, "backup"), "--from", fmt.Sprint((fixtureEnd-10*minute)/second), "--to", fmt.Sprint((fixtureEnd-5*minute)/second))
-	status, plan := c.Status(), c.Plan()
-	pinned := slices.IndexFunc(plan.Summaries, func(s planner.SummaryReport) bool { return s.Pinned })
-	facts, err := json.Marshal(fixtureFacts{status.Cluster, plan.Version, uint64(plan.Summaries[pinned].ID), true, true})
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(filepath.Join(dir, "facts.json"), facts, 0o600))
-
-	// A crash leaves the newest samples in the logs. The supervisor is paused so that it restarts nothing.
-	c.Up.Signal(syscall.SIGSTOP)
-	for _, m := range slices.Backward(status.Members) {
-		require.NoError(t, syscall.Kill(m.PID, syscall.SIGKILL))
-	}
-	c.Up.Kill()
-	require.NoError(t, os.RemoveAll(filepath.Join(data, "logs")))
-
-	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
-	file, err := os.Create(path)
-	require.NoError(t, err)
-	archive := zip.NewWriter(file)
-	require.NoError(t, archive.AddFS(os.DirFS(dir)))
-	require.NoError(t, archive.Close())
-	require.NoError(t, file.Close())
 }

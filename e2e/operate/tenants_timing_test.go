@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"net/http"
@@ -177,11 +178,14 @@ func BenchmarkNeighbour(b *testing.B) {
 		send    func() rig.Reply
 	}{{"alone", 0, nil}, {"queries", 3000, func() rig.Reply { return ask(noisy) }}, {"writes", 1500, func() rig.Reply { return write(noisy, scrape) }}} {
 		var running sync.WaitGroup
+		var served atomic.Int64
 		end := time.Now().Add(phase)
 		for range flood.clients {
 			running.Go(func() {
 				for time.Now().Before(end) {
-					if flood.send().Code/100 != 2 {
+					if flood.send().Code/100 == 2 {
+						served.Add(1)
+					} else {
 						time.Sleep(time.Second)
 					}
 				}
@@ -192,25 +196,35 @@ func BenchmarkNeighbour(b *testing.B) {
 			b.Logf("%s: writes %s", flood.name, timeUntil(end, func() rig.Reply { return write(quiet, scrape) }))
 		})
 		running.Wait()
+		b.Logf("%s: %d of the flood were served", flood.name, served.Load())
 	}
 }
 
 // timeUntil sends four requests a second, and describes their outcomes.
 func timeUntil(end time.Time, send func() rig.Reply) string {
-	took := make([]time.Duration, 4*time.Until(end)/time.Second)
+	type outcome struct {
+		took   time.Duration
+		timing string
+	}
+	outcomes := make([]outcome, 4*time.Until(end)/time.Second)
 	var failed atomic.Int64
 	var sending sync.WaitGroup
-	for i := range took {
+	for i := range outcomes {
 		sending.Go(func() {
 			began := time.Now()
-			if send().Code/100 != 2 {
+			reply := send()
+			if reply.Code/100 != 2 {
 				failed.Add(1)
 			}
-			took[i] = time.Since(began).Round(time.Millisecond)
+			outcomes[i] = outcome{time.Since(began).Round(time.Millisecond), reply.Header.Get("Server-Timing")}
 		})
 		time.Sleep(time.Second / 4)
 	}
 	sending.Wait()
-	slices.Sort(took)
-	return fmt.Sprintf("%d of %d failed, p50 %s, p99 %s", failed.Load(), len(took), took[len(took)/2], took[len(took)*99/100])
+	byTime := func(a, b outcome) int { return cmp.Compare(a.took, b.took) }
+	later := slices.MaxFunc(outcomes[4:], byTime)
+	slices.SortFunc(outcomes, byTime)
+	p50, p90, p99 := outcomes[len(outcomes)/2], outcomes[len(outcomes)*9/10], outcomes[len(outcomes)*99/100]
+	return fmt.Sprintf("%d of %d failed, p50 %s, p90 %s, p99 %s, slowest after the first second %s\tp99: %s\tlater: %s",
+		failed.Load(), len(outcomes), p50.took, p90.took, p99.took, later.took, p99.timing, later.timing)
 }

@@ -30,7 +30,7 @@ func TestAnUpgradeSurvivesCrashes(t *testing.T) {
 				steps = append(steps, watchFiles(t, filepath.Join(data, pattern)))
 			}
 			c := rig.Reopen(t, data, map[string][]string{
-				"": {"--memory", "1GiB"}, "controller": {"--retention", forever}, "node": {"--test-checkpoint-every", "1s"},
+				"": {"--memory", "1GiB"}, "controller": facts.controllerFlags(), "node": {"--test-checkpoint-every", "1s"},
 			})
 			for i := range steps {
 				// A later step counts too, since the newest fixture's identity has no need to change.
@@ -54,7 +54,7 @@ func TestAnUpgradeSurvivesCrashes(t *testing.T) {
 			require.Equal(t, facts.Cluster, c.Status().Cluster)
 			require.True(t, c.Summary(facts.Summary).Pinned)
 			if facts.Records {
-				checkRecords(c.Client)
+				checkRecords(c.Client, facts.times())
 			}
 		})
 	}

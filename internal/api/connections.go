@@ -35,7 +35,8 @@ func (s *Server) usesOver(eighths int64) bool {
 
 func (s *Server) crowded() bool { return s.usesOver(6) }
 
-// lastFiles returns what engine.Request takes.
+// lastFiles is 0 until connections take seven eighths of the file descriptors. It then returns how many queries that have
+// lost their summary may be open.
 func (s *Server) lastFiles() int64 {
 	if s.usesOver(7) {
 		return max(s.cfg.OpenFiles/16, 1)

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,4 +45,18 @@ func TestKnownALongRequestIsCutOffForNewerOnes(t *testing.T) {
 	}
 	_, broken := oldest.Read(make([]byte, 1)) // Its client has sent that.
 	knownbug.Open(t, "slow-clients-are-cut-off", broken)
+}
+
+// This is one of the limits that docs/internals/bounds.md lists as looser than in 0.2.0.
+func TestKnownALongErrorIsCut(t *testing.T) {
+	s, _ := newServer(Config{})
+	name := strings.Repeat("f", 2*maxMessage)
+	w := get(s, "format_query?query="+name+"()")
+	require.Equal(t, http.StatusBadRequest, w.Code)
+	require.Contains(t, w.Body.String(), "unknown function")
+	var broken error
+	if !strings.Contains(w.Body.String(), name) {
+		broken = errors.New("the error does not quote the whole name, as Prometheus' does")
+	}
+	knownbug.Open(t, "limits-looser-than-0.2.0", broken)
 }

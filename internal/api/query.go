@@ -20,7 +20,6 @@ import (
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/read/gateway/timing"
 	"harborline.example/tidemark/internal/read/shared/fan"
-	"harborline.example/tidemark/internal/read/shared/split"
 )
 
 const truncated = "results truncated due to limit"
@@ -210,16 +209,4 @@ func (s *Server) explain(ctx context.Context, w http.ResponseWriter, p *params) 
 	}
 	setTraceHeaders(w.Header(), engine.Trace{PlanVersion: e.PlanVersion, Path: e.Path})
 	return s.sendData(w, p.r, e)
-}
-
-func (s *Server) format(_ context.Context, w http.ResponseWriter, p *params) error {
-	text := p.query()
-	if p.err != nil {
-		return p.err
-	}
-	expr, err := split.Parse(s.parser, text)
-	if err != nil {
-		return blameQuery(err)
-	}
-	return s.sendData(w, p.r, expr.Pretty(0))
 }

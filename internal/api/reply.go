@@ -18,6 +18,10 @@ import (
 	"harborline.example/tidemark/internal/read/shared/fan"
 )
 
+// This file sends the JSON of a successful read. A large answer is never encoded whole: each time that the buffer reaches
+// spillBytes, that part is compressed and written. So memory stays small, and the client can read while the rest is encoded.
+// Query results use package pointzip, and other answers a general gzip.
+
 const (
 	// spillBytes is the size of the parts in which a reply is sent. A part stays
 	// in the processor's cache, and the client reads one while we write the next.

@@ -1,9 +1,12 @@
-// Package api is Tidemark's HTTP surface: Prometheus' query API, remote write and
-// OTLP, and the health, metrics and profiling routes of every role.
+// Package api is Tidemark's HTTP surface: Prometheus' query API, remote write and OTLP, and the health, metrics and
+// profiling routes of every role.
 //
-// Every route has a Scope and an audience, checked before its handler runs. Errors of package
-// fault become status codes here, and every 503 carries a retry hint both in
-// Retry-After and in its text. docs/api.md is the reference.
+// Every route has a Scope, the right that its token needs, and an audience, which says whether tenants or only operators may
+// use it. Both are checked before its handler runs. Errors of package fault become status codes here, and every 503 carries
+// a retry hint both in Retry-After and in its text.
+//
+// Begin with Server.mount in server.go. read.go and query.go serve queries, and write.go serves writes. docs/api.md and
+// docs/internals/http.md are the reference.
 package api
 
 import (
@@ -50,6 +53,8 @@ type Engine interface {
 	Metadata(ctx context.Context, metric string) (map[string][]metadata.Metadata, error)
 	Exemplars(context.Context, engine.Lookup) ([]exemplar.Series, error)
 	LookupWarnings(engine.Lookup) []string
+	Stream(context.Context, engine.Stream) error
+	Account(context.Context) (charge func(bytes int) error)
 }
 
 // Config says what a Server serves. With neither Writer nor Engine it has only the
@@ -57,6 +62,11 @@ type Engine interface {
 type Config struct {
 	Writer *route.Writer // needs an Engine too, to take writes from pairs
 	Engine Engine
+	// OTLP says how OTLP is translated.
+	OTLP   otlp.Settings
+	Syntax parser.Options // as the Engine has it
+	// Retention returns how long the samples of a request's tenants are kept, or 0 if that is not known. It may be nil.
+	Retention func(context.Context) time.Duration
 	// MayWrite refuses the writes of a tenant that is over its rate, before their bodies are read. It may be nil.
 	MayWrite func(context.Context) error
 	// Running is where queries are listed while they run. By default nobody can see it.
@@ -90,8 +100,9 @@ type Server struct {
 	receiver *remotewrite.Receiver
 	otlp     *otlp.Receiver
 
-	replies     sync.Pool
-	connections atomic.Int64
+	replies       sync.Pool
+	federateTools sync.Pool
+	connections   atomic.Int64
 
 	requests  *prometheus.CounterVec
 	durations *prometheus.HistogramVec
@@ -117,7 +128,7 @@ func New(cfg Config) *Server {
 		cfg.Gatherer, _ = cfg.Registerer.(prometheus.Gatherer)
 	}
 	s := &Server{
-		cfg: cfg, mux: http.NewServeMux(), guard: &guard{grants: cfg.Grants, defaultTenant: cfg.DefaultTenant}, parser: parser.NewParser(parser.Options{}),
+		cfg: cfg, mux: http.NewServeMux(), guard: &guard{grants: cfg.Grants, defaultTenant: cfg.DefaultTenant}, parser: parser.NewParser(cfg.Syntax),
 		slowLog: newSampledLog(cfg.Logger), writeLog: newSampledLog(cfg.Logger),
 		requests: promauto.With(cfg.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "tidemark_http_requests_total", Help: "Reads and writes answered.",
@@ -128,6 +139,7 @@ func New(cfg Config) *Server {
 		}, []string{"handler"}),
 	}
 	s.replies.New = newReply
+	s.federateTools.New = newFederateTools
 	s.mountOperations()
 	if cfg.Engine != nil {
 		s.mountReads()
@@ -196,6 +208,8 @@ func (s *Server) mount(pattern string, scope Scope, serves audience, h http.Hand
 		if closes && scope == Write {
 			w.Header().Del("Connection")
 		}
+		const quickBytes = 256 << 10
+		intake.From(r.Context()).SetQuick(scope == Write && r.ContentLength >= 0 && r.ContentLength <= quickBytes)
 		if scope != Read { // Only forms and headers have no account of their own.
 			intake.From(r.Context()).Pause()
 		}
@@ -211,6 +225,9 @@ func (s *Server) measured(name string, h func(http.ResponseWriter, *http.Request
 		status := h(w, r)
 		duration.Observe(time.Since(start).Seconds())
 		s.requests.WithLabelValues(name, strconv.Itoa(status)).Inc()
+		if status == statusBrokenOff {
+			panic(http.ErrAbortHandler) // The connection closes without the end of the body.
+		}
 	})
 }
 

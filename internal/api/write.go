@@ -18,17 +18,21 @@ import (
 const (
 	plainText = "text/plain; charset=utf-8"
 	otlpPath  = "/api/v1/otlp/v1/metrics"
+	// otlpDefaultPath is what an exporter appends to its endpoint.
+	otlpDefaultPath = "/v1/metrics"
 )
 
 func (s *Server) mountWrites() {
 	s.mountDeletion()
 	s.receiver = remotewrite.New(s.cfg.Writer)
 	s.otlp = otlp.NewReceiver(s.cfg.Writer)
+	s.otlp.Settings = s.cfg.OTLP
 	if s.cfg.Registerer != nil {
 		s.cfg.Registerer.MustRegister(s.otlp.Suspects())
 	}
 	s.MountForTenant("POST /api/v1/write", Write, s.measured("write", s.remoteWrite))
 	s.MountForTenant("POST "+otlpPath, Write, s.measured("otlp", s.otlpWrite))
+	s.MountForTenant("POST "+otlpDefaultPath, Write, s.measured("otlp", s.otlpWrite))
 }
 
 // Notices says what senders do wrong, for the cluster's status. The Server must have a Writer.
@@ -53,8 +57,10 @@ func (b remoteBody) SetReadDeadline(t time.Time) {
 }
 
 func (s *Server) remoteWrite(w http.ResponseWriter, r *http.Request) int {
-	version, err := remotewrite.Negotiate(r.Header.Get("Content-Type"), r.Header.Get("Content-Encoding"))
+	format, err := remotewrite.Negotiate(r.Header.Get("Content-Type"), r.Header.Get("Content-Encoding"))
 	if err != nil {
+		w.Header().Set("Accept", remotewrite.AcceptedTypes)
+		w.Header().Set("Accept-Encoding", remotewrite.AcceptedEncoding)
 		return failure{status: http.StatusUnsupportedMediaType}.send(w, plainText, []byte(err.Error()+"\n"))
 	}
 	var written route.Written
@@ -63,9 +69,9 @@ func (s *Server) remoteWrite(w http.ResponseWriter, r *http.Request) int {
 		err = s.mayWrite(r.Context())
 	}
 	if err == nil {
-		written, err = s.receiver.WriteFrom(r.Context(), version, remoteBody{r.Body, w}, from)
+		written, err = s.receiver.WriteFrom(r.Context(), format, remoteBody{r.Body, w}, from)
 	}
-	if version == remotewrite.V2 {
+	if format.Version == remotewrite.V2 {
 		w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(written.Floats))
 		w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(written.Histograms))
 		w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", strconv.Itoa(written.Exemplars))

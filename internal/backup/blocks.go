@@ -24,6 +24,10 @@ import (
 	"harborline.example/tidemark/internal/fault"
 )
 
+// This file imports Prometheus' TSDB blocks. Import finds the blocks, checks their retention and external labels before it writes
+// anything, and then sends their samples as remote write (load.go). A source is the blocks of one Prometheus: those with the same
+// folder and external labels. wal.go turns a write-ahead log into blocks first.
+
 // pieceSamples is how much of a block's series is in memory at once.
 const pieceSamples = 1024
 

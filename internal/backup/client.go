@@ -1,10 +1,13 @@
-// Package backup moves samples between a cluster and files: Save makes a backup, Restore loads one, and Import loads
-// Prometheus blocks. All three are clients of one gateway, and wait out its refusals.
+// Package backup moves samples between a cluster and files: Save makes a backup, Restore loads one, and Import loads Prometheus
+// blocks. All three are clients of one gateway, and wait out its refusals. A "load" is a restore or an import.
 //
-// A finished backup holds every sample that was acknowledged before Save was first run on its folder, and that has not
-// passed retention since. Restore and Import send remote write, so a repeated sample counts once and both are safe to
-// run again. Each replica's stream is saved and loaded as it is, so the order of such loads cannot matter.
-// unnamed.go chooses the stream of samples with no replica's name. docs/backup.md is the manual.
+// A finished backup holds every sample that was acknowledged before Save was first run on its folder, and that has not passed
+// retention since. Loads send remote write, so a repeated sample counts once and a load is safe to run again.
+//
+// When several Prometheus replicas write a series, the cluster keeps a stream of samples for each. Every stream is saved and
+// loaded as it is, so the order of such loads cannot matter. unnamed.go chooses the stream of samples with no replica's name.
+//
+// Begin with save.go, restore.go and blocks.go. docs/backup.md is the manual.
 package backup
 
 import (

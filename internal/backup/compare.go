@@ -20,10 +20,15 @@ import (
 	"harborline.example/tidemark/internal/batch"
 )
 
-// A target's series share their timestamps, so a source is compared with the cluster by the up of every target.
-// Remote write may drop up, so some series of the cluster's other metrics are compared too.
+// A load must not put one replica's unnamed samples into a stream that has another replica's (see unnamed.go). This file gathers
+// the evidence. It picks some series of the load as probes, queries the cluster for their timestamps, and compares the two with
+// interleave.
+//
+// A target's series share their timestamps, so the probes are the up series of every target. Remote write may drop up, so some
+// series of the cluster's other metrics are probes too.
 const (
-	// otherProbes is how many of those each lane compares, in each part of a source. They are those with the least hashes.
+	// otherProbes is how many series besides up each lane compares, in each part of a source. It takes the series with the least
+	// hashes.
 	otherProbes = 16
 	// heldTimes is how many timestamps a lane gathers before it compares them, and askedTimes how many one query is for.
 	heldTimes, askedTimes = 1 << 20, 1 << 13

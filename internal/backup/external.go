@@ -24,8 +24,9 @@ const (
 	replicaLabel = "__replica__"
 )
 
-// labelCheck finds out whether the cluster has a Prometheus' series under further labels. Those are the external labels
-// of its remote write, and without them its history would count beside that.
+// labelCheck catches an import for which the operator has forgotten the external labels. Prometheus adds those to remote write,
+// but not to its blocks. If the blocks have up{job="a"} and the cluster has only up{job="a", region="eu"}, importing them would
+// make a second series, and sums would count both. So labelCheck looks up some of the blocks' series, its probes, in the cluster.
 type labelCheck struct {
 	*Job
 	given   map[string]string
@@ -33,7 +34,7 @@ type labelCheck struct {
 	absent  map[string]bool // the probes that it was found not to have
 }
 
-// sighting is how the cluster has some series of a block.
+// sighting says under which labels the cluster has some series of a block.
 type sighting struct {
 	plain, named bool  // with no further label: without and with one that names a replica
 	refusal      error // one of them only under further labels, of which given says nothing

@@ -13,6 +13,9 @@ import (
 	"harborline.example/tidemark/internal/fault"
 )
 
+// Before a load writes anything, it counts the samples that are older than the cluster's retention. If there are any, it refuses
+// to start, so that no history is dropped unnoticed.
+
 // Span is the times that the operator asked to load, in milliseconds. Both ends are inclusive.
 type Span struct{ From, To int64 }
 

@@ -17,8 +17,13 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/backup/frame"
+	"harborline.example/tidemark/internal/tenant"
+	"harborline.example/tidemark/internal/tenant/limit"
 	"harborline.example/tidemark/internal/wire"
 )
+
+// A backup is a folder with a manifest and numbered part files. Each part is a sequence of frames (package frame), and the
+// manifest has each part's size and hash. docs/internals/formats/backup.md gives the layout.
 
 const (
 	// A folder has unfinishedFile while it is written, and manifestFile once it is whole.
@@ -37,9 +42,10 @@ type Manifest struct {
 	// Generations are those at its beginning. A metric that has moved since has a part of its own, after those of the shards.
 	Generations map[string]uint64 `json:"generations,omitempty"`
 	// Namespaces is how many namespaces of rules it holds.
-	Namespaces int `json:"namespaces,omitempty"`
+	Namespaces int                       `json:"namespaces,omitempty"`
+	Quotas     map[tenant.ID]limit.Quota `json:"quotas,omitempty"`
 
-	lost error // why this only stands in for the real one
+	lost error // set by salvage: why the real manifest could not be read
 }
 
 // Part describes one file of frames.

@@ -14,9 +14,12 @@ import (
 	"github.com/prometheus/prometheus/util/compression"
 )
 
-// Prometheus moves full chunks from its head to chunksDir, and a replay of its logs counts on finding them there. Those
-// of late samples are no use to an import: the folder also keeps some that were compacted and since deleted, and lacks
-// those that are still in a buffer. So late samples come from their log alone, and the others from both.
+// This file prepares the head of a Prometheus data folder for an import (see wal.go). Prometheus moves full chunks from its head
+// to chunksDir, and a replay of its logs counts on finding them there.
+//
+// The chunks of late (out-of-order) samples are no use to an import: the folder keeps some that were compacted and since deleted,
+// and lacks those that are still in a buffer. So late samples come from their log alone, and in-order samples from both the log
+// and the chunks.
 const chunksDir = "chunks_head"
 
 // dropMarkers rewrites a log of late samples without the records that make a replay leave a series' samples to chunksDir.

@@ -2,6 +2,10 @@ package backup
 
 import "slices"
 
+// Two Prometheus replicas scrape a target at the same interval, but each at its own offset. This file looks for that pattern in
+// the timestamps of a load and of a stored stream, to tell whether they come from different replicas. unnamed.go acts on the
+// result.
+
 const (
 	// steadyGaps is how many equal gaps in a row show a scrape interval.
 	steadyGaps = 3

@@ -24,6 +24,9 @@ import (
 	"harborline.example/tidemark/internal/write/route"
 )
 
+// This file sends the samples of a restore or an import to a gateway, as remote write. Several lanes work in parallel. Each lane
+// is a frame.Sink that builds one request at a time, and uses the reply's headers to account for every sample.
+
 const (
 	// lanes is how many writes are in flight. A series stays in one lane, so its samples arrive in order.
 	lanes = 8
@@ -45,6 +48,9 @@ type Loaded struct {
 	Skipped int64 `json:"skipped"` // outside the Span
 	Expired int64 `json:"expired"` // left out, since Floor passed them during the load
 	Floor   int64 `json:"floor"`
+	// Quotas were set. SkippedQuotas were not, since their tenants have a quota or samples already.
+	Quotas        int `json:"quotas,omitempty"`
+	SkippedQuotas int `json:"skipped_quotas,omitempty"`
 	// Namespaces of rules were loaded. KeptNamespaces were not, since the cluster has them already.
 	Namespaces     int `json:"namespaces,omitempty"`
 	KeptNamespaces int `json:"kept_namespaces,omitempty"`
@@ -216,8 +222,9 @@ func (w *lane) sendSamples() error {
 	return nil
 }
 
-// send writes the series between the first of marks and the last. At the series limit it sends them in halves, down to
-// one that waits for room: a request that is sent again keeps its stored series from retiring, so it may never fit.
+// send writes the series between the first of marks and the last. At the series limit it splits them into halves, down to a
+// single series, which waits for room. Repeating the whole request would keep its stored series from retiring, so the rest might
+// never fit.
 func (w *lane) send(marks []mark) error {
 	from, to := marks[0], marks[len(marks)-1]
 	w.one = w.one[:0]

@@ -11,8 +11,11 @@ import (
 	"github.com/prometheus/prometheus/tsdb/wlog"
 )
 
-// overtaken finds the histograms that came in order, but that a replay drops: Prometheus logs a request's floats, stale
-// markers among them, before its histograms, although it stores the marker of a series of histograms after those.
+// overtaken finds the native histograms that Prometheus has stored, but that a replay of its write-ahead log would drop.
+//
+// Prometheus logs a request's floats, stale markers among them, before its histograms. If a series has a histogram at 10 s and a
+// marker at 25 s in one request, a replay meets the marker first, and drops the histogram as out of order. keepOvertaken adds
+// such histograms to the log of late samples, so that an import has them.
 type overtaken struct {
 	decoder record.Decoder
 	series  map[chunks.HeadSeriesRef]logged // those whose newest sample is a histogram
@@ -21,7 +24,7 @@ type overtaken struct {
 // logged has the times of a series' newest histogram, and of its newest stale marker if that is later.
 type logged struct{ histogram, marker int64 }
 
-// in returns those that are in the log's next record.
+// in takes the log's next record, and returns the overtaken histograms in it.
 func (o *overtaken) in(data []byte) (found []record.RefFloatHistogramSample, _ error) {
 	switch o.decoder.Type(data) {
 	case record.Samples, record.SamplesV2:

@@ -7,8 +7,9 @@ import (
 	"harborline.example/tidemark/internal/native"
 )
 
-// unpadded is for histograms from Prometheus' blocks or an earlier release's backup, which do not say whose their empty
-// buckets are. Once stored, those count as the sender's, so they get the bound that a release's own files have. h may be nil.
+// unpadded drops a histogram's empty buckets if it is native.MostlyPadding. Prometheus' blocks and the backups of 0.2.0 do not
+// tell the sender's empty buckets from the padding of a chunk. Once stored here, all would count as the sender's and be kept. h
+// may be nil.
 func unpadded(h *histogram.FloatHistogram) *histogram.FloatHistogram {
 	if h == nil || !native.MostlyPadding(h) || h.Validate() != nil { // A gateway reports an invalid one.
 		return h

@@ -33,6 +33,9 @@ func (j *Job) Restore(ctx context.Context, dir string, span Span) (Loaded, error
 	if err = cmp.Or(err, l.refuse(old)); err != nil {
 		return Loaded{}, err
 	}
+	if err := l.restoreQuotas(ctx, m); err != nil {
+		return Loaded{}, fmt.Errorf("restoring the quotas: %w", err)
+	}
 	var r *reading
 	err = l.load(ctx, func(read func(filler) error) error {
 		r = newReading(dir, m)
@@ -59,7 +62,7 @@ func Read(ctx context.Context, dir string, m *Manifest, sink frame.Sink) error {
 	return errors.Join(r.damage(), err)
 }
 
-// reading deals out the parts of a backup.
+// reading is one pass over a backup's parts. Several lanes call fill at once, and each takes the next unread part.
 type reading struct {
 	dir     string
 	m       *Manifest

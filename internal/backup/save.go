@@ -23,6 +23,9 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// Save downloads each shard as one part, page by page, from the gateway's backup API (package export). A part gets its final name
+// only when it is whole, so running the command again resumes with the missing parts. The manifest is written last.
+
 const lockFile, lostAndFound = "lock", "lost+found"
 
 // Save makes a backup in dir, which must be new, empty, or an unfinished backup of the same cluster.
@@ -117,7 +120,7 @@ func claim(dir string, d export.Description) (_ *Manifest, release func(), err e
 	path := filepath.Join(dir, unfinishedFile)
 	m, err := readManifest(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		m = &Manifest{Cluster: d.ID(), Began: d.Time, Parts: make([]Part, d.Parts), Listed: d.Listed, Generations: d.Generations}
+		m = &Manifest{Cluster: d.ID(), Began: d.Time, Parts: make([]Part, d.Parts), Listed: d.Listed, Generations: d.Generations, Quotas: d.Quotas}
 		if err = checkFree(dir); err == nil { // again, now that no other backup can finish
 			err = errors.Join(m.write(path), wire.SyncDir(filepath.Dir(filepath.Clean(dir))))
 		}

@@ -9,6 +9,9 @@ import (
 	"harborline.example/tidemark/internal/fault"
 )
 
+// This file handles what Thanos, Cortex and Mimir add to Prometheus' blocks: external labels, tenants, deletion marks and
+// downsampling.
+
 // thanosMeta is what Thanos, Cortex and Mimir add to a block's meta.json.
 type thanosMeta struct {
 	Labels     map[string]string `json:"labels"`

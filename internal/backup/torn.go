@@ -6,8 +6,11 @@ import (
 	"slices"
 )
 
-// Prometheus' log is pages of fragments, each with a header: a type, a length, and a checksum of the data alone. A type of 0
-// pads the rest of its page with zeros.
+// The write-ahead log of a running or crashed Prometheus may end within a record. Such a torn end is safe to cut off. A damaged
+// length field looks much the same, but cutting there would silently lose the records after it. This file tells the two apart.
+//
+// The log is pages of fragments, each with a header: a type, a length, and a checksum of the data alone. A type of 0 pads the
+// rest of its page with zeros.
 const logPage, fragmentHeader = 32 << 10, 7
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -41,6 +44,7 @@ func isWhole(fragment []byte) bool {
 	return false
 }
 
+// holdsFragment reports whether a whole fragment with a right checksum begins anywhere in data.
 func holdsFragment(data []byte) bool {
 	for ; len(data) > fragmentHeader; data = data[1:] {
 		end := fragmentHeader + int(binary.BigEndian.Uint16(data[1:]))

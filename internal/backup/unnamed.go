@@ -13,13 +13,16 @@ import (
 
 	"harborline.example/tidemark/internal/backup/frame"
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/delta"
 )
 
-// Queries show all of a stream's samples, so two replicas must never share one. Samples with no replica's name therefore have
-// several streams: the plain one, and spare ones. All that one source has with no name goes to one of them, the first that
-// holds no other replica's scrapes. A source is a backup, or the blocks of one Prometheus.
+// A stream is one replica's samples of a series. Queries choose among streams, but show all samples within one, so two replicas
+// must never share a stream. That is a risk when both replicas' data is loaded without a replica's name.
 //
-// The verdict ignores the source's own samples (see interleave), so a load that is run again goes to the same stream.
+// Unnamed samples therefore have several streams: the plain stream, and spare streams such as "~unnamed-2". A source is a backup,
+// or the blocks of one Prometheus. Its unnamed samples go to the first stream that holds no other replica's scrapes (compare.go).
+//
+// The comparison ignores the source's own samples (see interleave), so a load that is run again goes to the same stream.
 
 // unnamedStream numbers the streams of samples with no replica's name.
 type unnamedStream int
@@ -47,9 +50,10 @@ func parseStream(name string) (unnamedStream, bool) {
 	return unnamedStream(n), isSpare && err == nil && unnamedStream(n) > plainStream
 }
 
-// streamOf returns false if the labels name a replica. Only a backup has spare streams.
+// streamOf returns false if the labels name a replica, or are those of deltas, of which none may hide another.
+// Only a backup has spare streams.
 func streamOf(lset labels.Labels) (unnamedStream, bool) {
-	if slices.ContainsFunc(batch.ReplicaLabels[:], lset.Has) {
+	if slices.ContainsFunc(batch.ReplicaLabels[:], lset.Has) || delta.Is(lset) {
 		return 0, false
 	}
 	return parseStream(lset.Get(batch.StreamLabel))

@@ -19,6 +19,10 @@ import (
 	"github.com/prometheus/prometheus/util/compression"
 )
 
+// The newest hours of a Prometheus data folder are in no block, only in its logs: "wal" for samples in order, and "wbl" for late
+// samples. This file copies the logs to a scratch folder, checks them for damage, replays them with Prometheus' library, and
+// writes the result as blocks, which Import reads like any others.
+
 // copyLogs copies the write-ahead logs of the data folder dir to scratch, since Prometheus' library changes those that it
 // reads. It reports whether dir has any, and fails if one is damaged.
 func copyLogs(scratch, dir string) (found bool, _ error) {

@@ -1,11 +1,19 @@
-// Package batch defines the bytes of the write path: the entry that a gateway
-// builds for one shard, the frame that carries entries to a node, and the reply.
+// Package batch defines the bytes of the write path: the entry that a gateway builds for one shard, the frame that carries
+// entries to a node, and the reply.
 //
-// An entry is appended to the shard's log unchanged, and every replica decodes
-// it to the same Batch. Decoders accept any input without panicking and allocate
-// in proportion to its size. They check structure only: the gateway validates
-// labels and histograms before it builds an entry. docs/internals/formats/batch.md gives
-// the layout.
+// An entry is appended to the shard's log unchanged, and every copy of the shard decodes it to the same Batch. Decoders accept
+// any input without panicking and allocate in proportion to its size. They check structure only: the gateway validates labels and
+// histograms before it builds an entry. docs/internals/formats/batch.md gives the layout.
+//
+// The package uses these terms:
+//   - A define is a series' labels in an entry. The shard answers it with a Ref, by which later entries name the series. Samples
+//     in the same entry use a provisional ref, which is the define's index.
+//   - A run is consecutive samples of an entry that have the same Sender.
+//   - The primary is the copy of a shard that orders its log. It puts a Stamp in front of each gateway's entry.
+//   - The fence is the log index of a shard's last deletion. An entry that names another fence is ignored, so that a delayed
+//     write cannot undo a deletion.
+//
+// Begin with batch.go (decoding), builder.go (encoding), frame.go (requests and replies) and result.go.
 package batch
 
 import (
@@ -25,7 +33,8 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// version is written. Entries of 0.3.0 have version 3. Those of oldestVersion, which lacks the last two kinds, are read too.
+// version is the format that this release writes. Entries of 0.3.0 have version 3. Entries of 0.2.0 have oldestVersion, which
+// lacks kindUpkeep and kindStamped. All three are read.
 const version, oldestVersion = 4, 2
 
 // The second byte of an entry.
@@ -87,6 +96,7 @@ type Metadata struct {
 type Batch struct {
 	// Defines may repeat a label set, or hold one that the shard already knows.
 	Defines []labels.Labels
+	text    []byte // holds them, after Borrow
 	// A provisional ref in Floats or Histograms is always within Defines.
 	Floats     []Float
 	Histograms []Histogram
@@ -97,7 +107,7 @@ type Batch struct {
 	// Horizon, unless its Index is 0, comes with an Upkeep. Evidence is what the primary's store has found of the samples before the horizon.
 	Horizon  Horizon
 	Evidence []byte
-	// Runs is empty unless some sample is from a replica of a pair. Then it covers all the samples.
+	// Runs is empty unless some sample has a Sender, as those of OTLP, restores and imports do. Then it covers all the samples.
 	Runs   []Run
 	claims []Claim     // those of Runs point here
 	reader wire.Reader // of Decode, which would otherwise allocate one
@@ -106,7 +116,7 @@ type Batch struct {
 
 	// Released says that 0.2.0 wrote the entry, and has applied it by its own rules on some copies.
 	Released bool
-	// Legacy says that a release up to 0.3.0 did. Those chose among the replicas of a pair as they wrote.
+	// Legacy says that a release up to 0.3.0 wrote the entry. Those releases chose among the replicas of a pair as they wrote.
 	Legacy bool
 	// Stamped is false for a primary's own entries, and in the logs of 0.2.0.
 	Stamped bool
@@ -127,12 +137,25 @@ type Batch struct {
 	Step *widen.Entry
 }
 
-// News returns the entry that tells one of placement.NewsShards of pods that have been given series.
+// News returns an entry that announces pods which have got new series. It goes to one of placement.NewsShards, from which
+// gateways keep their hints of each pod's shards up to date.
 func News(pods []placement.Pod) []byte { return placement.AppendPods([]byte{version, kindNews}, pods) }
 
 // Decode replaces b with the contents of entry, reusing b's slices.
 func (b *Batch) Decode(entry []byte) error {
-	*b = Batch{Defines: b.Defines[:0], Floats: b.Floats[:0], Histograms: b.Histograms[:0], Metadata: b.Metadata[:0], Exemplars: b.Exemplars[:0], Runs: b.Runs[:0], claims: b.claims[:0]}
+	spare := b.text
+	b.text = nil
+	err := b.Borrow(entry)
+	b.text = spare
+	return err
+}
+
+// Borrow is Decode for a caller that keeps no part of Defines, which last only until the next Borrow.
+func (b *Batch) Borrow(entry []byte) error {
+	*b = Batch{
+		Defines: b.Defines[:0], text: wire.Reuse(b.text), Floats: b.Floats[:0], Histograms: b.Histograms[:0],
+		Metadata: b.Metadata[:0], Exemplars: b.Exemplars[:0], Runs: b.Runs[:0], claims: b.claims[:0],
+	}
 	b.reader = *wire.NewReader(entry)
 	_, err := walk(&b.reader, entry, b)
 	b.reader = wire.Reader{}

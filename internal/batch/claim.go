@@ -3,6 +3,7 @@ package batch
 import (
 	"encoding/binary"
 	"math"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -23,7 +24,7 @@ type Claim struct {
 	Labels labels.Labels
 }
 
-// Act says what a shard does with the samples of a Claim. Only Offer stores them.
+// Act says what a shard does with the samples of a Claim.
 type Act uint8
 
 const (
@@ -36,7 +37,14 @@ const (
 	// EndOtherVersions puts a stale marker in each series that differs from Labels only in its scope's version or
 	// schema, and has had no sample since Start. The sample's ref is 0.
 	EndOtherVersions
+	// Store stores a sample whose writer is not in question. Of the traits only FromZero counts.
+	Store
+	// Add stores a delta, whose Start is a fingerprint of its point. If another point has that time, the shard answers Beside.
+	Add
 )
+
+// Stores reports whether the samples are meant to be stored.
+func (a Act) Stores() bool { return a == Offer || a == Store || a == Add }
 
 // Traits is a set of facts about a point and its sender.
 type Traits uint8
@@ -56,13 +64,15 @@ const (
 	Monotonic
 	// NameInUse is for EndFormer. It means that other senders may still get the former name.
 	NameInUse
+	// FromZero asks for a zero at Start, unless the series has a sample then or later.
+	FromZero
 )
 
 // Has reports whether c has all the traits.
 func (c *Claim) Has(traits Traits) bool { return c.Traits&traits == traits }
 
 // MaySetApart reports whether the shard may answer Beside.
-func (c *Claim) MaySetApart() bool { return c.Has(Anonymous) && c.Start != 0 }
+func (c *Claim) MaySetApart() bool { return c.Act == Add || (c.Has(Anonymous) && c.Start != 0) }
 
 // IsBare reports whether c says nothing of its writer.
 func (c *Claim) IsBare() bool { return c.Start == 0 && c.Variant == 0 }
@@ -77,6 +87,14 @@ const (
 // The series stays on its shard.
 func ProcessLabel(start int64) labels.Label {
 	return labels.Label{Name: placement.ProcessLabel, Value: time.Unix(0, start).UTC().Format(time.RFC3339Nano)}
+}
+
+// ApartLabel is added to the series of a sample that has got Beside so many times. A delta gets otel_stream="2", then "3", and so on.
+func (c *Claim) ApartLabel(times uint8) labels.Label {
+	if c.Act == Add {
+		return labels.Label{Name: placement.ProcessLabel, Value: strconv.Itoa(int(times) + 1)}
+	}
+	return ProcessLabel(c.Start)
 }
 
 // EndOfFormer returns the claim and the value of a float that ends a series at the float's time, if a query would find
@@ -107,7 +125,7 @@ func (c *Claim) append(dst []byte) []byte {
 
 // readClaim returns a claim that lasts until b is decoded again. If b is nil, it only checks the bytes.
 func readClaim(r *wire.Reader, b *Batch) *Claim {
-	c := Claim{Act: wire.Enum(r, EndOtherVersions), Traits: Traits(r.Byte()), Variant: uint32(r.Uvarint()), Start: r.Varint()}
+	c := Claim{Act: wire.Enum(r, Add), Traits: Traits(r.Byte()), Variant: uint32(r.Uvarint()), Start: r.Varint()}
 	hasLabels := c.Act == EndOtherVersions
 	if b == nil {
 		if hasLabels {

@@ -3,17 +3,22 @@ package batch
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"math/bits"
+	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/wire"
 )
 
-// The series of one target differ in a label or two. So a define leaves out the pairs of a name and a value that the define
-// before has in the same position.
+// This file encodes the label sets that an entry defines. The series of one target differ in a label or two, so a define leaves
+// out each label that the previous define has in the same position. Here a "pair" is a label's name and value.
+//
+// For example, after {__name__="x", job="j", le="1"}, the define {__name__="x", job="j", le="2"} is sharingMark, the count 3, the
+// bit mask 0b011 of shared positions, and le="2".
 const (
-	// sharingMark begins such a define, in the place of a whole one's count.
+	// sharingMark begins a define that shares labels. Any other define begins with its count of labels.
 	sharingMark = 0
 	// These bound what a few bytes of an entry can decode to.
 	maxSharingLabels = 64
@@ -74,18 +79,26 @@ func cutCount(data []byte) (int, []byte) {
 
 // pairSize takes well-formed pairs, and returns the size of the first.
 func pairSize(data []byte) int {
-	if name := int(data[0]); name < 0x80 && data[1+name] < 0x80 {
-		return 2 + name + int(data[1+name])
+	if size := wire.ShortPairSize(data); size != 0 {
+		return size
 	}
 	name, rest := cutCount(data)
 	value, rest := cutCount(rest[name:])
 	return len(data) - len(rest) + value
 }
 
-// defineReader has the pairs of the last define, where the entry spells them out.
+// defineReader decodes defines in order. Its fields describe the previous define, from which the next may take labels.
 type defineReader struct {
-	pairs    [maxSharingLabels][]byte
+	size     int // of its labels
+	count    int
+	sizes    [maxSharingLabels]int // of its pairs, if any is sharable
 	sharable uint64
+	long     uint64 // the pairs with a length of more than one byte
+
+	// spells is false if the defines are only validated. Otherwise they are written out in full, and text[:end] ends with the last.
+	spells bool
+	text   []byte
+	end    int
 }
 
 // readDefines counts and validates the defines and, unless b is nil, appends them to b. It returns the size of their labels too.
@@ -94,64 +107,110 @@ func readDefines(r *wire.Reader, b *Batch) (n, labelBytes int) {
 	if n == 0 {
 		return 0, 0
 	}
-	var (
-		d    defineReader
-		room [1024]byte
-	)
+	d := defineReader{spells: b != nil}
+	if d.spells {
+		d.text = b.text[:cap(b.text)]
+	}
 	for range n {
-		raw, count := d.next(r, room[:0])
+		d.next(r)
 		if r.Err() != nil {
 			break
 		}
-		labelBytes += len(raw)
-		if b != nil {
-			b.Defines = append(b.Defines, wire.LabelsOf(string(raw), count))
+		labelBytes += d.size
+		if d.spells {
+			b.Defines = append(b.Defines, d.labels())
 		}
+	}
+	if d.spells {
+		b.text = d.text[:d.end]
 	}
 	return n, labelBytes
 }
 
-// next is wire.Reader.SkipLabels for a define of either form. The result may lie in room.
-func (d *defineReader) next(r *wire.Reader, room []byte) (raw []byte, count int) {
-	raw, count = r.SkipLabels()
-	if r.Err() != nil {
-		return nil, 0
+// labels returns the last define, which may share the memory of text.
+func (d *defineReader) labels() labels.Labels {
+	raw := unsafe.String(unsafe.SliceData(d.text[d.end-d.size:]), d.size)
+	if d.long == 0 {
+		return wire.ShortLabelsOf(raw, d.count)
 	}
-	if count != sharingMark {
-		d.sharable = 0
-		if count <= maxSharingLabels {
-			d.take(raw, 1<<count-1)
-		}
-		return raw, count
-	}
-
-	count = int(r.Byte())
-	shared := r.Uvarint()
-	all := uint64(1)<<count - 1
-	if count > maxSharingLabels || shared&^(d.sharable&all) != 0 {
-		r.Failf("a define shares labels that the one before does not have")
-		return nil, 0
-	}
-	own := r.SkipPairs(count - bits.OnesCount64(shared))
-	if r.Err() != nil {
-		return nil, 0
-	}
-	d.sharable = shared
-	d.take(own, all&^shared)
-	for _, pair := range d.pairs[:count] {
-		room = append(room, pair...)
-	}
-	return room, count
+	return wire.LabelsOf(raw, d.count)
 }
 
-// take gives well-formed pairs to some positions, in order.
-func (d *defineReader) take(pairs []byte, positions uint64) {
-	for ; positions != 0; positions &= positions - 1 {
-		i, size := bits.TrailingZeros64(positions), pairSize(pairs)
-		d.pairs[i] = pairs[:size]
-		pairs = pairs[size:]
+// next reads a define of either form.
+func (d *defineReader) next(r *wire.Reader) {
+	own, count := r.SkipLabels()
+	var shared uint64
+	if count == sharingMark {
+		count = int(r.Byte())
+		shared = r.Uvarint()
+		if count > maxSharingLabels || shared&^(d.sharable&(1<<count-1)) != 0 {
+			r.Failf("a define shares labels that the one before does not have")
+			return
+		}
+		own = r.SkipPairs(count - bits.OnesCount64(shared))
+	}
+	if r.Err() != nil {
+		return
+	}
+	d.reserve(d.size + len(own))
+	d.count = count
+	if count <= maxSharingLabels {
+		d.merge(shared, own)
+		return
+	}
+	d.size = len(own)
+	d.sharable = 0
+	d.long = math.MaxUint64
+	d.spell(0, 0, own)
+}
+
+// merge makes the next define of some of the last one's pairs, and of well-formed pairs for its other positions.
+func (d *defineReader) merge(shared uint64, own []byte) {
+	// The shared pairs in text[from:to] are still to be spelled.
+	from := d.end - d.size
+	to := from
+	d.size = len(own)
+	d.sharable = shared
+	d.long &= shared
+	for i, old := range d.sizes[:d.count] {
+		if shared>>i&1 != 0 {
+			to += old
+			d.size += old
+			continue
+		}
+		size := wire.ShortPairSize(own)
+		if size == 0 {
+			size = pairSize(own)
+			d.long |= 1 << i
+		}
 		if size <= maxSharedPair {
 			d.sharable |= 1 << i
 		}
+		d.sizes[i] = size
+		d.spell(from, to, own[:size])
+		own = own[size:]
+		to += old
+		from = to
+	}
+	d.spell(from, to, nil)
+}
+
+// spell adds a part of text to its end, and then some pairs. An empty part may lie anywhere.
+func (d *defineReader) spell(from, to int, pairs []byte) {
+	if !d.spells {
+		return
+	}
+	if from < to {
+		d.end += copy(d.text[d.end:], d.text[from:to])
+	}
+	d.end += copy(d.text[d.end:], pairs)
+}
+
+// reserve makes room in text for so many more bytes. The defines before the last stay where they are.
+func (d *defineReader) reserve(size int) {
+	if d.spells && len(d.text)-d.end < size {
+		last := d.text[d.end-d.size : d.end]
+		d.text = make([]byte, max(2*len(d.text), d.size+size))
+		d.end = copy(d.text, last)
 	}
 }

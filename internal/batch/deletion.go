@@ -11,8 +11,8 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// PrepareMethod carries a Frame of deletions to a replica, which does what it can of them ahead of the log. The reply
-// has one of the bytes below for each entry.
+// PrepareMethod carries a Frame of deletions to a copy of the shard, which rewrites its files before the deletions are logged.
+// The reply has one byte for each entry: FoundUnknown, FoundNothing or FoundSamples.
 var PrepareMethod = rpc.Method{Name: "write.prepare", Lane: rpc.Bulk}
 
 // MissedMethod carries LogEnds from a node to a gateway, and returns a list of Missed. Both are JSON.

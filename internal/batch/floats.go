@@ -9,11 +9,16 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// A float sample is a 16-bit header and four little-endian fields, whose lengths
-// the header gives. Neither side loops over bytes or branches on a length.
+// This file encodes the floats of an entry, each relative to the float before. A record has one of three forms:
+//   - In general it is a 16-bit header and four little-endian fields: slot, generation, time and value. The header gives their
+//     lengths.
+//   - With nextFlag it is one byte and the value. That suits the series of one scrape.
+//   - With nextFlag and againFlag it is the next sample of the same series. That suits a load of history.
+//
+// Neither the writer nor the reader loops over bytes or branches on a length.
 const (
-	valueShift = 0 // 4 bits: length of the value
-	wholeFlag  = 1 << 4
+	valueShift = 0      // 4 bits: length of the value
+	wholeFlag  = 1 << 4 // the value is stored as an integer, and not as a float's bytes in reverse
 	// With this bit the header is one byte, and only the value follows: the sample is of the next slot, at the same time.
 	// That is how the series of one scrape follow each other.
 	nextFlag  = 1 << 5
@@ -21,9 +26,9 @@ const (
 	genShift  = 9  // 3 bits: length of the generation, XOR the previous one
 	timeShift = 12 // 4 bits: length of the zigzag difference from the previous time
 
-	// Beside nextFlag, againFlag says that the sample is of the same series, as in a load of history. Its time has moved as far
-	// as the last time that moved within a series, plus a signed byte if it has jitterFlag. With wholeFlag its value is a zigzag
-	// integer to add to the last.
+	// Together with nextFlag, againFlag says that the sample is of the same series as the sample before. Its gap in time equals the
+	// last gap within a series, plus a signed byte if it has jitterFlag. With wholeFlag its value is a zigzag integer to add to the
+	// previous value.
 	againFlag  = 1 << 6
 	jitterFlag = 1 << 7
 
@@ -212,7 +217,8 @@ func valueAfter(last float64, head uint, field uint64) float64 {
 	return math.Float64frombits(bits.ReverseBytes64(field))
 }
 
-// readSiblings is readFloats for the leading records of the next slots, as far as they are easy. It returns their number and size.
+// readSiblings is a fast path of readFloats, for consecutive records with nextFlag alone. It stops near the end of data or when
+// dst is full, and returns the number and the total size of the records read.
 func readSiblings(dst []Float, data []byte, ref Ref, t int64) (n, size int) {
 	dst = dst[:min(uint64(len(dst)), uint64(^ref.Slot()))] // so that the generation stays
 	for ; n < len(dst) && size+16 <= len(data); n++ {

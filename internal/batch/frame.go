@@ -16,8 +16,9 @@ import (
 // WriteMethod carries a Frame from a gateway to a node and returns a Reply.
 var WriteMethod = rpc.Method{Name: "write", Lane: rpc.Write}
 
-// PhasedMethod is WriteMethod for a frame that is sent at the node's phase, as those of other gateways will be,
-// or that has samples of a sender which is behind. A node holds it only briefly for others to join.
+// PhasedMethod is WriteMethod for a frame that the node should hold only briefly for others to join. It is for two kinds of
+// frame: one that is timed to arrive together with other gateways' frames (at the node's phase), and one with samples of a sender
+// that is behind.
 var PhasedMethod = rpc.Method{Name: "write.phased", Lane: rpc.Write}
 
 // RelayMethod carries a Relay to a node, which passes its frame on and returns the Reply.
@@ -147,11 +148,12 @@ type Outcome struct {
 	Result   Result           // if Committed
 	Position cluster.Position // of the entry, likewise
 	Epoch    uint32           // from which on every replica has it: that of Position, or a later one
-	// Fence is the one that the entry was logged under. The primary moves it past deletions that select none of the entry's
-	// series. Barred says that it knew of one which may.
+	// Fence is the fence that the entry was logged under. The primary moves an entry's fence past deletions that select none of its
+	// series. Barred says that the primary knew of a deletion which may select some.
 	Fence  uint64
 	Barred bool
-	// Oldest is then the first fence from which it knows what each deletion selects. That is at least OldestAge old.
+	// If Barred is set, Oldest is the earliest fence after which the primary knows that no deletion bars the entry. That fence is at
+	// least OldestAge old.
 	Oldest    uint64
 	OldestAge time.Duration
 	Cause     string // if Refused; shown to the sender

@@ -13,8 +13,8 @@ const (
 	sectionEvidence wire.Field = 31
 )
 
-// Horizon says which files a replica may keep only in the bucket: those with nothing from Time on, and nothing of entries after
-// Index. Neither ever goes back.
+// Horizon says which files a copy of the shard may keep only in the bucket: the files whose data is all from before Time, and
+// from log entries up to Index. Neither bound ever goes back.
 type Horizon struct {
 	Time  int64
 	Index uint64

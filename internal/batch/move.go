@@ -7,6 +7,10 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// This file has the parts of an entry that concern moving a metric to other shards (package widen). A step is one stage of a
+// move. A grid is the set of shards that a moved metric has, and a pin names the version of the grid by which a gateway has
+// routed the entry.
+
 // kindStep is an entry that holds only one step of a metric's move. It passes any fence.
 const kindStep = 20
 

@@ -2,7 +2,8 @@ package batch
 
 import "harborline.example/tidemark/internal/register"
 
-// kindRegisters is an entry that holds only puts. Its Result has a Conflict for each put that lost, by index.
+// kindRegisters is an entry that holds only writes to the shard's registers (package register). Its Result has a Conflict for
+// each put that was refused, with the put's index.
 const kindRegisters = 15
 
 // Registers returns the entry that holds some puts.

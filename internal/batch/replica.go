@@ -9,19 +9,22 @@ import (
 	"harborline.example/tidemark/internal/cluster/placement"
 )
 
-// operatorShard matches the name of a pod that scrapes a share of the targets other than the first.
+// The Prometheus Operator can divide targets among several Prometheus "shards". operatorShard finds the shard's number in a pod's
+// name, such as 2 in "prometheus-main-shard-2-0". The pods of shard 0 have no such suffix.
 var operatorShard = regexp.MustCompile(`-shard-(\d+)-\d+$`)
 
-// NamesReplica reports whether a label tells apart the replicas of a pair. All but the first are the Prometheus Operator's.
+// NamesReplica reports whether a label tells apart the replicas of a pair.
 func NamesReplica(label string) bool {
 	return slices.Contains(ReplicaLabels[:], label)
 }
 
-// ReplicaLabels are those for which NamesReplica holds.
+// ReplicaLabels are the labels that name a replica. The Prometheus Operator sets the second and the third.
 var ReplicaLabels = [...]string{"__replica__", "prometheus_replica", "thanos_ruler_replica"}
 
-// CutReplica empties the labels that name a replica, and returns their values. Where such a label alone tells the
-// Operator's shards apart, whose rules give the same series different values, prometheus_shard takes its place.
+// CutReplica empties the values of the ReplicaLabels in list, and returns those values joined into the replica's name.
+//
+// The rules of two Operator shards can give one series different values, so the shard must stay among the labels. Unless list has
+// prometheus_shard already, prometheus_replica="prometheus-main-shard-2-0" therefore becomes prometheus_shard="2".
 func CutReplica(list []labels.Label) (replica string) {
 	var names [len(ReplicaLabels)]string
 	shardIsNamed := false
@@ -35,7 +38,8 @@ func CutReplica(list []labels.Label) (replica string) {
 		names[slices.Index(ReplicaLabels[:], l.Name)] = l.Value
 		list[i].Value = ""
 		if m := operatorShard.FindStringSubmatch(l.Value); m != nil && !shardIsNamed {
-			list[i], shardIsNamed = labels.Label{Name: "prometheus_shard", Value: m[1]}, true
+			list[i] = labels.Label{Name: "prometheus_shard", Value: m[1]}
+			shardIsNamed = true
 		}
 	}
 	for _, name := range names {
@@ -52,10 +56,11 @@ func JoinNames(first, second string) string {
 	return first + "/" + second
 }
 
-// StreamLabel holds the name of a replica. A series' labels plus this one define that replica's stream of the series.
+// StreamLabel holds the name of a replica. A stream is one replica's samples of a series, and has the series' labels plus this one.
 const StreamLabel = placement.StreamLabel
 
-// StreamsMatcher is the name in a matcher that asks for streams. Its value is the label that is to name their replicas.
+// StreamsMatcher is the label name of a special matcher, which makes a selector return each stream and not the deduplicated series.
+// The matcher's value says under which label the result has the replica's name.
 const StreamsMatcher = "__tidemark_streams__"
 
 // EveryReplica returns the matcher by which a selector says dedup=false. It matches every series, and makes a shard give

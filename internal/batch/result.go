@@ -29,8 +29,8 @@ const (
 	Taken
 	// Alone answers a Legacy entry whose Sender is Replaying, and the first to offer a series.
 	Alone
-	// Beside answers a Claim whose process runs beside the one that has the series. The gateway sends the sample again,
-	// with its ProcessLabel.
+	// Beside answers a Claim whose process runs beside the one that has the series, or a delta whose time is taken. The gateway
+	// sends the sample again, with Claim.ApartLabel.
 	Beside
 	// Unsure answers the exclusive Sender of a Legacy entry.
 	Unsure
@@ -51,6 +51,10 @@ const (
 	Moved
 	// Unchecked means that the sample has yet to be compared with those in a remote file. The gateway sends it again shortly.
 	Unchecked
+	// Unconfirmed answers Add. The series has that sample, but no longer knows whether it is from the same point.
+	Unconfirmed
+	// Unreadable is what a primary replies for Unchecked while its bucket is down. The gateway refuses the request.
+	Unreadable
 
 	causeEnd // stays last
 )
@@ -72,8 +76,10 @@ func (c Cause) String() string {
 		return "unknown_ref"
 	case SeriesLimit, Crowded:
 		return "series_limit"
-	case Unchecked:
+	case Unchecked, Unreadable:
 		return "unchecked"
+	case Unconfirmed:
+		return "unconfirmed"
 	case Standby:
 		return "standby"
 	case Taken:
@@ -108,7 +114,8 @@ type Result struct {
 	Refs    []Ref    // one for each of Batch.Defines
 	Rejects []Reject // every sample that is not listed is stored
 	Limit   int64    // the primary's series limit, if it refused any series
-	// Unlisted means that the shard needs no news of the entry: of its new series, its deletion or its epoch.
+	// Unlisted means that gateways keep no hints of this shard's pods (see Listing). So no news need be sent of the entry's new
+	// series, its deletion or its epoch.
 	Unlisted bool
 	// Fenced means that the entry changed nothing, because it did not name Fence, the index of the shard's last deletion.
 	Fenced bool
@@ -116,8 +123,9 @@ type Result struct {
 	// FenceAge is at most how long ago that deletion was applied.
 	FenceAge time.Duration
 
-	// Verdict is the greatest that any part of the entry got. Unless it is Proceed, a deletion has changed nothing. Of other
-	// entries, such defines have NoRef, such samples are among Rejects, and such exemplars are not stored.
+	// Verdict says whether a moving metric has held up the entry, and is the greatest verdict that any part of it got. Unless it is
+	// Proceed, a deletion has changed nothing. In other entries, the refused defines have NoRef, the refused samples are among
+	// Rejects, and the refused exemplars are not stored.
 	Verdict widen.Verdict
 	Grids   []*widen.Grid // newer than the entry's pins
 	// Step is the reply to a step of a move.

@@ -6,8 +6,11 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// Sender says whose samples follow. A new entry has the zero value, History or a Claim. The other fields are for
-// the replay of Legacy entries.
+// An entry can mix samples of several requests, and a shard treats some differently: OTLP samples have a Claim, and those of a
+// restore or an import are History. So an entry's samples are divided into runs, each with a Sender.
+
+// Sender says whose samples are in a run. This release writes the zero value, a Replica of History, or a Claim. The other fields
+// are only for replaying the entries of releases up to 0.3.0, whose rules are in package store/legacy.
 type Sender struct {
 	// Replica is odd for a replica of a pair, and even for a sender that is Exclusive. It is a hash of either's name.
 	Replica uint32

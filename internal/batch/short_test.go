@@ -3,6 +3,7 @@ package batch
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
@@ -32,7 +33,22 @@ func TestDefinesThatShareLabelsComeBackWhole(t *testing.T) {
 		var got Batch
 		require.NoError(t, got.Decode(b.Append(nil)))
 		require.Equal(t, want, got.Defines)
+
+		decoded := slices.Clone(got.Defines)
+		require.NoError(t, got.Borrow(siblingsHistory(20, 0)))
+		require.NoError(t, got.Borrow(b.Append(nil)))
+		require.Equal(t, want, got.Defines)
+		require.NoError(t, got.Borrow(siblingsHistory(20, 0)))
+		require.Equal(t, want, decoded, "those of Decode may be kept")
 	})
+}
+
+func TestALengthWithASpareByteIsReadAsItsValue(t *testing.T) {
+	whole := []byte{2, 0x81, 0, 'a', 1, 'x', 1, 'b', 1, 'y'}
+	short := []byte{sharingMark, 2, 0b01, 1, 'b', 1, 'z'}
+	var got Batch
+	require.NoError(t, got.Decode(slices.Concat([]byte{version, kindSamples, 2}, whole, short, []byte{0, 0, 0})))
+	require.Equal(t, []labels.Labels{labels.FromStrings("a", "x", "b", "y"), labels.FromStrings("a", "x", "b", "z")}, got.Defines)
 }
 
 func TestRunsOfOneSeriesComeBackBitForBit(t *testing.T) {

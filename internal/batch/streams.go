@@ -6,9 +6,12 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// This file describes OTLP senders in the logs of releases up to 0.3.0. Those of today have a Claim.
+// This file describes OTLP senders in the logs of releases up to 0.3.0, and is needed only to replay those logs. This release
+// sends a Claim instead. Those releases let one sender own each OTLP series, and called such a sender exclusive. A shard answered
+// any other sender with Taken or Beside, and the gateway sent that sample to a separate series.
 
-// Role says what an exclusive Sender's Start is worth, or what else it wants of a series. Package store/legacy has the rules.
+// Role says how far an exclusive Sender's Start identifies its process, or what else the sender asks of a series. Package
+// store/legacy has the rules.
 type Role uint8
 
 const (

@@ -11,8 +11,8 @@ type Upkeep struct {
 	Floor int64
 	// Rewind makes Floor count although it is lower than the shard's.
 	Rewind bool
-	// Sweep, if it is one more than the shard's sweeps so far, makes the entry the next of them. So however many
-	// primaries find a sweep due, it counts once.
+	// Sweep makes the entry a sweep, which ages the idle series, if it is one more than the number of sweeps that the shard has
+	// applied. So a sweep counts once, however many primaries find it due.
 	Sweep uint64
 	// Ended are series that retire at once.
 	Ended []Ending
@@ -22,7 +22,8 @@ type Upkeep struct {
 	Listing Listing
 }
 
-// Listing says whether gateways may list a shard's pods, and so depend on news of its new series. It never goes back.
+// Listing says whether gateways may list a shard's pods, to keep hints of which shards a query for one pod must ask. Such a list
+// stays complete only if new series are announced by News entries. A shard's stage never goes back.
 type Listing uint8
 
 const (

@@ -6,6 +6,9 @@ import (
 	"harborline.example/tidemark/internal/rpc"
 )
 
+// A deletion that is delayed in the network would delete what was written meanwhile. A ticket bounds that delay: the gateway first
+// asks the node for a ticket and sends it with the entry, and the node refuses the entry once the ticket has expired.
+
 // TicketMethod takes nothing to a node, and returns an Entry.Ticket as a uvarint.
 var TicketMethod = rpc.Method{Name: "write.ticket", Lane: rpc.Write}
 

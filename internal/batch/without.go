@@ -6,7 +6,11 @@ import (
 	"time"
 )
 
-// Cut relates an entry to the one that it was cut from.
+// A shard may refuse a part of an entry, such as the new series beyond the series limit, or the samples of a moving metric.
+// Without builds a smaller entry of the rest. Once that is applied, Cut.Restore translates its result back to the indexes of the
+// whole entry, and adds the refusals.
+
+// Cut maps the defines and samples of a reduced entry to their indexes in the whole entry.
 type Cut struct {
 	defines, floats, histograms []int // of each item that is left, its place in the whole
 	wholeDefines                int
@@ -25,7 +29,7 @@ func (s Span) Historical(now time.Time) bool {
 	return (s.Loaded && s.Newest < now.Add(-lookback).UnixMilli()) || s.Newest < now.Add(-HistoryAge).UnixMilli()
 }
 
-// Spans returns one for each series that b defines.
+// Spans returns a Span for each series that b defines.
 func (b *Batch) Spans() []Span {
 	spans := slices.Repeat([]Span{{math.MaxInt64, math.MinInt64, true}}, len(b.Defines))
 	note := func(ref Ref, t int64, from Sender) {

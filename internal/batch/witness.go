@@ -8,6 +8,9 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// A gateway remembers how far it has seen each shard commit. With these messages a node can ask for that, and compare it with its
+// own log.
+
 // AckedMethod carries an Inquiry from a node to a gateway, and returns Acked.
 var AckedMethod = rpc.Method{Name: "write.acked", Lane: rpc.Control}
 

@@ -1,11 +1,16 @@
-// Package bucket is a gateway's side of the bucket: it asks the nodes how far they have saved, waits for them, and begins a restore.
-// Of the members, only nodes touch the bucket, through the packages below this one. Check is for the command line.
+// Package bucket is a gateway's side of the bucket, the object storage in which the cluster keeps a backup of each shard. It asks
+// the nodes how far they have saved and waits for them (bucket.go), and begins a restore (restore.go). Check is for the command
+// line.
+//
+// Of the members, only nodes touch the bucket, through the subpackages: object is the storage client, chain is the protocol for
+// saving a shard, and uploader runs that protocol. See docs/internals/bucket.md.
 package bucket
 
 import (
 	"cmp"
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -166,7 +171,7 @@ func (c Cluster) summarize(m *cluster.Map, shards []controlapi.ShardSaving) Stat
 		}
 		st.Samples += s.Samples
 		st.Bytes += s.Bytes
-		if s.Problem != "" && len(st.Problems) < mostProblems && !slices.Contains(st.Problems, s.Problem) {
+		if s.Problem != "" && len(st.Problems) < mostProblems && !hasProblem(st.Problems, s.Problem) {
 			st.Problems = append(st.Problems, s.Problem)
 		}
 	}
@@ -179,7 +184,16 @@ func (c Cluster) summarize(m *cluster.Map, shards []controlapi.ShardSaving) Stat
 	return st
 }
 
-// requireOneFolder fails if a file:// URL has led two primaries to different folders, of which neither is a whole backup.
+// requestIDs matches the part of an S3 error that differs for each request.
+var requestIDs = regexp.MustCompile(`RequestID: [^,]*, HostID: [^,]*, `)
+
+// hasProblem reports whether a list has a problem already, perhaps from another request.
+func hasProblem(list []string, problem string) bool {
+	problem = requestIDs.ReplaceAllString(problem, "")
+	return slices.ContainsFunc(list, func(listed string) bool { return requestIDs.ReplaceAllString(listed, "") == problem })
+}
+
+// requireOneFolder fails if a file:// URL has led two primaries to different folders, as when the folder has been replaced between their saves.
 func requireOneFolder(m *cluster.Map, shards []controlapi.ShardSaving) error {
 	first := slices.IndexFunc(shards, func(s controlapi.ShardSaving) bool { return s.Folder != "" })
 	for id, s := range shards {

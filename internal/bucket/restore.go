@@ -16,6 +16,11 @@ import (
 	"harborline.example/tidemark/internal/pulse"
 )
 
+// This file starts the restore of a bucket into an empty cluster, and reports its progress. The gateway has a node survey the
+// bucket, which finds the manifests to load. It then closes the cluster to writes, checks again that the cluster is empty, and
+// asks the controller to begin. The controller gives each shard a seed, the number of its manifest, and the nodes load those
+// (package uploader).
+
 const (
 	surveyTimeout = 2 * time.Minute
 	emptyTimeout  = 15 * time.Second
@@ -130,7 +135,8 @@ func flagsFor(l placement.Layout) string {
 	return flags
 }
 
-// requireEmpty needs the word of every shard's primary. With an attempt, that word counts only if the primary had closed for it.
+// requireEmpty fails unless every shard's primary says that the shard is empty. If attempt is set, an answer counts only from a
+// primary that had already stopped taking writes for that attempt.
 func (c Cluster) requireEmpty(ctx context.Context, attempt string) error {
 	ctx, cancel := context.WithTimeout(ctx, emptyTimeout)
 	defer cancel()

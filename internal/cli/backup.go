@@ -97,6 +97,9 @@ func (r remote) load(c console, work func(*backup.Job) (backup.Loaded, error)) e
 		for _, name := range l.Streams {
 			s.line("The cluster has another replica's scrapes with no name, so these are kept apart as replica %s. Queries count each scrape once.", name)
 		}
+		if l.Quotas+l.SkippedQuotas > 0 {
+			s.line("Set the quotas of %d tenants, and left %d alone that had a quota or samples already.", l.Quotas, l.SkippedQuotas)
+		}
 		if l.Namespaces+l.KeptNamespaces > 0 {
 			s.line("Loaded %d namespaces of rules, and left %d alone that the cluster has already.", l.Namespaces, l.KeptNamespaces)
 		}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -18,6 +19,8 @@ import (
 
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/write/route"
 )
 
 // remote is the flags of every command that talks to a gateway.
@@ -77,7 +80,22 @@ func (r remote) do(c console, method, path string, form url.Values) (*http.Respo
 }
 
 // send is do for any body.
+//
+// A gateway that has stood still for a second, as on a busy machine, refuses commands because their senders may have given up.
+// So send repeats such a command, but only while it is too young for that.
 func (r remote) send(c console, method, path, contentType, body string) (*http.Response, error) {
+	const youngFor = 10 * time.Second
+	began := time.Now()
+	for {
+		resp, err := r.sendOnce(c, method, path, contentType, body)
+		wasPaused := err != nil && strings.Contains(err.Error(), route.ErrPaused.Error())
+		if !wasPaused || !pulse.Sleep(c, time.Second) || time.Since(began) > youngFor {
+			return resp, err
+		}
+	}
+}
+
+func (r remote) sendOnce(c console, method, path, contentType, body string) (*http.Response, error) {
 	req, err := http.NewRequestWithContext(c, method, r.base()+path, strings.NewReader(body))
 	if err != nil {
 		return nil, fault.Invalid("--url: %w", err)
@@ -92,9 +110,12 @@ func (r remote) send(c console, method, path, contentType, body string) (*http.R
 	}
 	defer client.CloseIdleConnections()
 	resp, err := client.Do(req)
-	if errors.As(err, new(x509.UnknownAuthorityError)) {
+	switch {
+	case errors.As(err, new(x509.UnknownAuthorityError)):
 		return nil, fault.Invalid("%w; to trust that authority, give its certificate as --tls-ca", err)
-	} else if err != nil {
+	case err != nil && errors.Is(c.Err(), context.Canceled):
+		return nil, fault.Refused("interrupted: %w", err)
+	case err != nil:
 		return nil, fault.Refused("cannot reach a gateway (is --url right?): %w", err)
 	}
 	if resp.StatusCode/100 == 2 {

@@ -61,12 +61,13 @@ type queriesCmd struct {
 }
 
 type queriesShowCmd struct {
-	Limit int `default:"20" help:"Lines in each list."`
+	Limit int    `default:"20" help:"Lines in each list."`
+	Sort  string `default:"work" help:"Rank the costly ones by work, time, runs, last, series or samples."`
 }
 
 func (cmd queriesShowCmd) Run(c console, parent *queriesCmd) error {
 	var l running.List
-	return parent.show(c, http.MethodGet, "/api/v1/queries", url.Values{"limit": {strconv.Itoa(cmd.Limit)}}, &l, func(s *sheet) {
+	return parent.show(c, http.MethodGet, "/api/v1/queries", url.Values{"limit": {strconv.Itoa(cmd.Limit)}, "sort": {cmd.Sort}}, &l, func(s *sheet) {
 		s.line("%d running, and %d costly ones listed from the last %s", l.Total, len(l.Recent), model.Duration(running.Remember))
 		if len(l.Silent) > 0 {
 			s.line("No answer from %s, whose queries are missing.", strings.Join(l.Silent, ", "))
@@ -78,14 +79,14 @@ func (cmd queriesShowCmd) Run(c console, parent *queriesCmd) error {
 			s.row(q.ID, secondsText(q.Seconds), bytesText(q.Bytes), q.Gateway, askerOf(q), rangeOf(q), q.Text)
 		}
 		if len(l.Recent) > 0 {
-			s.section("IN ALL", "RUNS", "LAST RUN", "TOOK", "SERIES", "SAMPLES", "OUTCOME", "FROM", "RANGE", "QUERY")
+			s.section("WORK", "TIME", "RUNS", "LAST RUN", "TOOK", "SERIES", "SAMPLES", "OUTCOME", "FROM", "RANGE", "QUERY")
 		}
 		for _, q := range l.Recent {
 			series, samples := "?", "?"
 			if q.Path != "" {
 				series, samples = humanize.Comma(q.Series), humanize.Comma(q.Samples)
 			}
-			s.row(secondsText(q.TotalSeconds), q.Runs, timeText(q.Began), secondsText(q.Seconds), series, samples,
+			s.row(secondsText(q.TotalWorkSeconds), secondsText(q.TotalSeconds), q.Runs, timeText(q.Began), secondsText(q.Seconds), series, samples,
 				fmt.Sprintf("%.34s", cmp.Or(q.Error, q.Path, "answered")), askerOf(q.Query), rangeOf(q.Query), q.Text)
 		}
 	})

@@ -58,7 +58,10 @@ func printRemedy(s *sheet, st controlapi.ClusterStatus) {
 			nodesUp++
 		}
 	}
+	lost := countLost(st)
 	switch {
+	case len(toWriteOff) == 0 && lost > 0:
+		s.line("Those nodes are written off, and %d shards have no copy left that is in sync. They wait for `tidemark accept-loss`.", lost)
 	case len(toWriteOff) == 0:
 		s.line("Those nodes are written off, and the shards go on once they have been copied.")
 	case nodesUp < st.Copies:
@@ -69,6 +72,17 @@ func printRemedy(s *sheet, st controlapi.ClusterStatus) {
 	for _, id := range toWriteOff {
 		s.line("  tidemark decommission %s --gone", id)
 	}
+}
+
+// countLost counts the shards whose in-sync copies are all on the outage's missing nodes.
+func countLost(st controlapi.ClusterStatus) (lost int) {
+	survives := func(node cluster.ID) bool { return !slices.Contains(st.Outage.Missing, node) }
+	for _, shard := range st.Shards {
+		if len(shard.InSync) > 0 && !slices.ContainsFunc(shard.InSync, survives) {
+			lost++
+		}
+	}
+	return lost
 }
 
 // listSome joins the first few names, as in "a, b and 7 more (--json has all)".

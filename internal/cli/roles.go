@@ -8,6 +8,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/fault"
@@ -168,8 +169,10 @@ func (cmd nodeCmd) Run(c console) error {
 
 // gatewayFlags are those that `up` passes on to its gateways.
 type gatewayFlags struct {
-	NoCache bool `hidden:"" help:"For measuring what the result cache earns: keep no results."`
+	EnableFeature []string `enum:"promql-experimental-functions" placeholder:"NAME" help:"promql-experimental-functions allows those of Prometheus, in queries and rules. Give every gateway the same."`
+	NoCache       bool     `hidden:"" help:"For measuring what the result cache earns: keep no results."`
 	ruleFlags
+	otlpFlags
 }
 
 type gatewayCmd struct {
@@ -183,5 +186,8 @@ func (cmd gatewayCmd) Run(c console) error {
 	if err != nil {
 		return err
 	}
-	return gateway.Run(ctx, gateway.Config{Config: shell, Controllers: addressTexts(cmd.Controllers), NoCache: cmd.NoCache, Rules: cmd.rules()})
+	return gateway.Run(ctx, gateway.Config{
+		Config: shell, Controllers: addressTexts(cmd.Controllers), NoCache: cmd.NoCache, Rules: cmd.rules(), OTLP: cmd.otlp(),
+		ExperimentalFunctions: slices.Contains(cmd.EnableFeature, api.ExperimentalFunctions),
+	})
 }

@@ -54,7 +54,7 @@ func (cmd rollCmd) Run(c console) error {
 		if cmd.DryRun {
 			continue
 		}
-		fmt.Fprintf(c.err, "restarting %d nodes, with %d more to follow\n", len(ids), len(nodesOf(units)))
+		fmt.Fprintf(c.err, "restarting %s, with %d more to follow\n", listSome(ids), len(nodesOf(units)))
 		if st, err = cmd.restart(c, roll.AsOf(st, wave)); err != nil {
 			return fmt.Errorf("wave %d: %w; no further node was restarted", len(report.Waves), err)
 		}

@@ -80,12 +80,17 @@ func printStatus(s *sheet, st controlapi.ClusterStatus) {
 	if st.Counting {
 		count = func(int64) string { return "?" }
 	}
-	if st.Leader == "" {
+	switch {
+	case st.Cluster == "":
+		s.line("This gateway knows of no cluster yet.")
+	case st.Leader == "":
 		s.line("Cluster %s: plan version %d, led by no controller", st.Cluster, st.PlanVersion)
-	} else {
+	default:
 		s.line("Cluster %s: plan version %d, %s live series, led by %s", st.Cluster, st.PlanVersion, count(h.series), st.Leader)
 	}
-	s.line("%d shards in %d copies: %d short of a copy, %d moving, %d warming summaries", len(st.Shards), st.Copies, h.short, h.moving, h.warming)
+	if len(st.Shards) > 0 {
+		s.line("%d shards in %d copies: %d short of a copy, %d moving, %d warming summaries", len(st.Shards), st.Copies, h.short, h.moving, h.warming)
+	}
 	printOutage(s, st)
 	if st.Copies > 0 && st.Copies < 3 {
 		s.line("With fewer than three nodes, the cluster does not survive the loss of one.")

@@ -60,7 +60,8 @@ type tenantsSetCmd struct {
 	Name             string    `arg:"" help:"The tenant, which need not have written yet."`
 	Series           *uint64   `env:"-" placeholder:"N" help:"The most series at a time. New ones beyond that get 400."`
 	SamplesPerSecond *uint64   `env:"-" placeholder:"N" help:"The most samples a second, on all gateways together. Writes beyond that get 503."`
-	Retention        *duration `env:"-" placeholder:"D" help:"How far back the tenant can read, if less than the cluster keeps."`
+	Retention        *duration `env:"-" placeholder:"D" help:"How long the tenant's samples are kept, if less than the cluster's retention. Older ones are hidden at once, and deleted from a day later on."`
+	Now              bool      `env:"-" help:"With --retention, delete the older samples now. That cannot be undone."`
 }
 
 func (cmd tenantsSetCmd) Run(c console, parent *tenantsCmd) error {
@@ -74,12 +75,21 @@ func (cmd tenantsSetCmd) Run(c console, parent *tenantsCmd) error {
 	if cmd.Retention != nil {
 		form.Set("retention", cmd.Retention.String())
 	}
+	if cmd.Now && cmd.Retention == nil {
+		return fault.Invalid("--now goes with --retention")
+	}
+	if cmd.Now {
+		form.Set("now", "true")
+	}
 	if len(form) == 1 {
 		return fault.Invalid("give --series, --samples-per-second or --retention")
 	}
 	var q limit.Quota
 	return parent.show(c, http.MethodPost, "/api/v1/admin/tenants", form, &q, func(s *sheet) {
 		s.line("The quota of %s: %s.", cmd.Name, quotaText(q))
+		if cmd.Retention != nil && q.NextDeletion != 0 {
+			s.line("Older samples are hidden now, and are deleted for good from %s on.", timeText(q.NextDeletion))
+		}
 	})
 }
 

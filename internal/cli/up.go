@@ -207,6 +207,10 @@ func (cmd *upCmd) command(s local.Slot, all []local.Slot) *exec.Cmd {
 	case cluster.Gateway:
 		args = append(args, "--controllers", strings.Join(controllers, ","), "--no-auth="+strconv.FormatBool(cmd.NoAuth),
 			"--no-cache="+strconv.FormatBool(cmd.NoCache))
+		args = append(args, cmd.otlpArgs()...)
+		for _, name := range cmd.EnableFeature {
+			args = append(args, "--enable-feature", name)
+		}
 		if cmd.TLSCert != "" {
 			args = append(args, "--tls-cert", cmd.TLSCert, "--tls-key", cmd.TLSKey)
 		}

@@ -6,8 +6,10 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// An Affinity orders nodes, alike on every member. A replica prepares an expression's steps only while they are read there, and
-// once for all its summaries. So a range read of a summary goes to the warm replica that ranks highest, unless that is unwell.
+// An Affinity is a key for rendezvous hashing: it ranks nodes, and every member gets the same order.
+//
+// A replica prepares an expression's steps only while they are read there, and once for all its summaries. So reads of one
+// expression should stay on one replica, and a range read of a summary goes to the healthy warm replica that ranks highest.
 type Affinity uint64
 
 // Everywhere is the affinity of a summary that every keeper of a shard keeps.

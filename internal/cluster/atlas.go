@@ -5,6 +5,9 @@ import (
 	"sync/atomic"
 )
 
+// A Grid says which shards hold a metric that has moved. Gateways usually learn grids from the map. If a gateway routes by an old
+// one, the shard replies with a redirect that has the new grid.
+
 // An Atlas keeps the newest grids that a gateway has seen, in maps or in redirects. So a redirect is needed only once, even
 // while no controller is up. The zero value knows none. It is safe for concurrent use.
 type Atlas struct {

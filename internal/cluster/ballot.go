@@ -1,7 +1,8 @@
 package cluster
 
-// Ballot orders the terms of leadership that wrote maps. It is a count, and below that random bits, which tell apart two
-// terms that did not know of each other. Package fence has the rules.
+// A Ballot names one controller's term as leader, and orders the maps that leaders wrote. Its high bits count the terms. Its low
+// bits are random, and tell apart two terms that have the same count because they did not know of each other, as after
+// controllers lose their disks. Package fence has the rules.
 type Ballot uint64
 
 const ballotTagBits = 20

@@ -70,8 +70,9 @@ func (m *Map) ignoredBucketFlags(c Member) (sentences []string) {
 	return sentences
 }
 
-// A cluster whose folders are all put back uses its epochs a second time, while the bucket still has their first use. Ballots
-// have random bits, so they tell the two apart.
+// keptBallots is how many of its past ballots a map remembers. If every data folder is put back from a snapshot, the cluster uses
+// its epochs a second time, while the bucket still has what was saved in their first use. Ballots have random bits, so they tell
+// the two histories apart.
 const keptBallots = 32
 
 func (m *Map) rememberBallots(ballots ...Ballot) {

@@ -1,5 +1,14 @@
 // Package cluster names the things that all three roles agree on: members, shards, log positions and the map that says
 // who holds what. It has no I/O. A published Map is never changed; a change makes a new one.
+//
+// Words used here:
+//   - A member is one process: a controller, a node or a gateway. The leader is the controller that leads.
+//   - A shard's replicas are the nodes where the controller wants it. Readers are further nodes that share a hot shard's reads.
+//     Both are its holders.
+//   - A shard's View says which holders are in sync and which is the primary. Each new view has a higher epoch.
+//   - The layout hashes series to shards. A metric that has been widened to more shards has a Grid instead.
+//
+// Begin with map.go and view.go. directory.go routes series and selectors, and delta.go turns one map into the next.
 package cluster
 
 import "harborline.example/tidemark/internal/wire"
@@ -43,11 +52,13 @@ type Member struct {
 	State   State  `json:"state"`
 	// Started is when the process began, by its own clock. It tells two runs apart where they have one PID, as in a container.
 	Started int64 `json:"started_ms,omitempty"`
+	// AfterCrash says that the last process in this folder ended without being told to stop.
+	AfterCrash bool `json:"after_crash,omitempty"`
 	Build
 	// Folder tells a node's data folder from any copy of its files, and stays the same across restarts.
 	Folder int64 `json:"folder,omitempty"`
-	// Network tells a node's network stack from any other, and changes when its machine or container restarts. Only within one does
-	// a process that listens at an address show that the last to listen there has ended.
+	// Network identifies a node's network stack, and changes when its machine or container restarts. If a new process listens at the
+	// same address in the same stack, the old process must have ended. In another stack it may still run.
 	Network string `json:"network,omitempty"`
 	// Fenced is set, to a random number, while another process asks for this one's id and this one may still run. Nodes then take no frames from it.
 	Fenced uint32 `json:"shunned,omitempty"`

@@ -2,6 +2,10 @@ package cluster
 
 import "slices"
 
+// A shard whose reads overload its replicas gets readers, which are further holders. If each holder kept all of the shard's
+// summaries, each new one would repeat all their upkeep. So the summaries are divided among the holders by hashing. A holder that
+// has a summary is one of its keepers.
+
 // A Division says which holders of a shard with readers keep which of its summaries. It is immutable, and has all that decides
 // that, so nothing but a handover to another division takes a summary from a node.
 //
@@ -58,8 +62,9 @@ func (d *Division) Gives(id ID, a Affinity) bool {
 	return id == first || id == second
 }
 
-// pair is rendezvous hashing. The first keeper ranks highest, so it gets the range reads. The second ranks highest of those
-// that fit the first best. With one keeper, second is empty.
+// pair returns the two keepers of an affinity, by rendezvous hashing. The first ranks highest, and gets the range reads. The
+// second is chosen to make one of the two a replica, then to be in another zone, and then by rank. It is empty if there is only
+// one keeper.
 func (d *Division) pair(a Affinity) (first, second ID) {
 	top := d.best(a, func(Keeper) int { return 1 })
 	partner := d.best(a, func(k Keeper) int {
@@ -101,4 +106,12 @@ func (s *Shard) Keeps(id ID, a Affinity) bool {
 // AskedFirst is Keeps without the nodes that are only taking over.
 func (s *Shard) AskedFirst(id ID, a Affinity) bool {
 	return s.Division == nil || s.Division.Gives(id, a)
+}
+
+// ReadBy returns the affinity that ranks a summary's keepers for range reads, given that of its expression and the one that picked them.
+func (s *Shard) ReadBy(expression, keptBy Affinity) Affinity {
+	if s.Division == nil || s.Division.Whole || keptBy == Everywhere {
+		return expression
+	}
+	return keptBy
 }

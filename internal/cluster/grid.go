@@ -12,6 +12,10 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// The cluster's layout gives each metric a few shards. A metric that outgrows them is widened: it moves to a grid of its own. The
+// grid's Shape hashes each series to a cell, and each cell is one shard. A request carries a Pin with the version of the grid
+// that routed it, so that a shard can redirect a gateway that is out of date.
+
 // A GridVersion names one placement of a metric, and the move that leads to it. The zero value is the cluster's layout.
 type GridVersion struct {
 	Generation uint64   // counts the metric's moves. At most one move to each generation is decided.

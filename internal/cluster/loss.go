@@ -5,6 +5,11 @@ import (
 	"slices"
 )
 
+// A shard never resumes from a log that lacks acknowledged writes. If every copy of those writes is gone, it waits for ever,
+// until an operator runs "tidemark accept-loss". This file has the steps of that. Hopeless finds such shards, and GiveUp makes
+// the view that resumes from the best log left. That log may also lack deletions, so the shard is Redoing until its primary has
+// logged them again. A node is stranded if it waits for a peer with a better disk.
+
 // Hopeless reports whether a shard waits for writes that no node is left to bring. Each node that could have them is written
 // off or up, and each member of the view that is up says that it is stranded.
 func (m *Map) Hopeless(id ShardID, stranded func(ID) bool) bool {
@@ -45,8 +50,9 @@ type Repair struct {
 	Epoch uint32   `json:"epoch"`
 }
 
-// Repair returns that of a view that is Redoing.
+// Repair returns the repair of a view that is Redoing.
 func (v *View) Repair() Repair { return Repair{v.Resumed, v.Epoch} }
 
-// Done returns a position that only logs which have the deletions again are past. Those between End and it have taken no write.
+// Done returns a position that a log passes only once it has the deletions again. A log that ends between End and Done has taken
+// no write since the loss.
 func (r Repair) Done() Position { return Position{Epoch: r.Epoch, Index: math.MaxUint64} }

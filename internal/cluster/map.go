@@ -68,12 +68,12 @@ type Map struct {
 	Tag uint64 `json:"tag"`
 	// Ballot orders the terms of leadership that wrote maps. A member takes no map of an earlier ballot than its own.
 	Ballot Ballot `json:"reign"`
-	// Ballots are the latest of those that have led to this map while it had a bucket, oldest first.
+	// Ballots are the latest ballots in this map's past, from while it had a bucket, oldest first.
 	Ballots []Ballot `json:"reigns,omitempty"`
 	// Clock is the time that the members' clocks were last trusted to show. Floor follows it.
 	Clock int64 `json:"clock"`
-	// Founded is what Clock was at first, or 0 once samples may have expired.
-	// Rewinds counts how often it was set back, with Floor, since every machine's was ahead then.
+	// Founded is the first value of Clock, or 0 once samples may have expired. Until then, Clock and Floor are set back if every
+	// machine's clock turns out to have been ahead. Rewinds counts how often they were set back.
 	Founded int64 `json:"founded,omitempty"`
 	Rewinds int   `json:"rewinds,omitempty"`
 	// Led is for how many milliseconds leaders had listened to the fleet when they made this map.

@@ -8,25 +8,25 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// In a large cluster a write costs what its frames, wake-ups and fsyncs do, whatever its samples. So nodes that share
-// their shards have one primary for all of them, and under steady load every gateway sends it one frame at the same
-// instant of each tick. Primaries have different instants, which spreads the work of gateways and of machines.
+// In a large cluster, writes cost mainly frames, wake-ups and fsyncs, however few samples they have. So nodes that share their
+// shards have one primary for all of them. Under steady load every gateway sends that primary one frame at the same instant of
+// each tick, and one fsync serves them all. Primaries have different instants, which spreads the work of gateways and machines.
 const (
 	// WriteTick is the time between a gateway's frames to one node, under steady load.
 	WriteTick = 250 * time.Millisecond
 	// WritePhases is the number of instants in a tick.
 	WritePhases = 32
-
-	largeNodes = 16
+	// LargeNodes is the fewest nodes of a cluster that is Large.
+	LargeNodes = 16
 )
 
-// Large reports whether the cluster has nodes enough for that.
+// Large reports whether the cluster has at least LargeNodes nodes, up or down.
 func (m *Map) Large() bool {
 	nodes := 0
 	for _, mb := range m.Members {
 		if mb.Role == Node {
 			nodes++
-			if nodes == largeNodes {
+			if nodes == LargeNodes {
 				return true
 			}
 		}

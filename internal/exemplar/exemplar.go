@@ -1,7 +1,7 @@
-// Package exemplar encodes exemplars, and keeps those of one shard in bounded memory.
+// Package exemplar encodes exemplars (exemplar.go), and keeps a shard's exemplars in bounded memory (table.go).
 //
-// Exemplars travel and are stored with the labels of their series, and never by its ref. So they need no live series, take
-// nothing from the series limit, and no shard ever asks for them again. Log entries, checkpoints and replies share one
+// Exemplars travel and are stored with the labels of their series, and never by the series' ref. So they need no live series,
+// take nothing from the series limit, and no shard ever asks for them again. Log entries, checkpoints and replies share one
 // encoding, which docs/internals/formats/batch.md describes.
 package exemplar
 

@@ -1,6 +1,7 @@
 package exemplar
 
 import (
+	"cmp"
 	"container/heap"
 	"iter"
 	"maps"
@@ -11,6 +12,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -22,9 +24,16 @@ const seriesBytes = 192
 // agree, whichever checkpoints they began from. The zero value is empty. The caller does the locking.
 type Table struct {
 	metrics map[string]map[string]*series // by name, and then by the bytes of the labels
-	byAge   ageHeap
+	parts   []*part                       // of the tenants that have any, by name
 	count   int64
 	bytes   int64
+}
+
+// part is one tenant's part of a Table.
+type part struct {
+	tenant tenant.ID
+	byAge  ageHeap
+	bytes  int64
 }
 
 // series has at least one exemplar while it is in a Table.
@@ -32,11 +41,12 @@ type series struct {
 	labels labels.Labels // never changes
 	list   list
 	oldest int64 // the time of the first record
-	place  int   // in Table.byAge
+	part   *part
+	place  int // in part.byAge
 }
 
 // overhead counts the labels twice, since they are also a key.
-func (s *series) overhead() int64 { return seriesBytes + 2*int64(s.labels.ByteSize()) }
+func (s *series) overhead() int { return seriesBytes + 2*int(s.labels.ByteSize()) }
 
 // Len is the number of exemplars.
 func (t *Table) Len() int64 { return t.count }
@@ -60,21 +70,30 @@ func (t *Table) Add(all ...Series) {
 				backlogs[s] = append(backlogs[s], r)
 			} else if !r.repeats(last, nil) {
 				s.list = s.list.append(r)
-				t.weigh(r)
+				t.account(s, 1, len(r))
 			}
 		}
 	}
 	for s, backlog := range backlogs {
 		slices.SortFunc(backlog, record.compareFully)
-		s.list.merge(backlog, t.weigh)
+		s.list.merge(backlog, func(r record) { t.account(s, 1, len(r)) })
 		t.review(s)
 	}
 }
 
-// weigh counts a record that has been added.
-func (t *Table) weigh(r record) {
-	t.count++
-	t.bytes += int64(len(r))
+// account counts what a series has gained or lost.
+func (t *Table) account(s *series, records, bytes int) {
+	t.count += int64(records)
+	t.bytes += int64(bytes)
+	s.part.bytes += int64(bytes)
+}
+
+func (t *Table) partOf(id tenant.ID) *part {
+	at, found := slices.BinarySearchFunc(t.parts, id, func(p *part, id tenant.ID) int { return cmp.Compare(p.tenant, id) })
+	if !found {
+		t.parts = slices.Insert(t.parts, at, &part{tenant: id})
+	}
+	return t.parts[at]
 }
 
 func (t *Table) findOrCreate(lset labels.Labels, oldest int64) *series {
@@ -89,10 +108,10 @@ func (t *Table) findOrCreate(lset labels.Labels, oldest int64) *series {
 	if t.metrics[name] == nil {
 		t.metrics[strings.Clone(name)] = map[string]*series{}
 	}
-	s := &series{labels: lset, oldest: oldest}
+	s := &series{labels: lset, oldest: oldest, part: t.partOf(tenant.OfMetric(name))}
 	t.metrics[name][string(key)] = s
-	heap.Push(&t.byAge, s)
-	t.bytes += s.overhead()
+	heap.Push(&s.part.byAge, s)
+	t.account(s, 0, s.overhead())
 	return s
 }
 
@@ -102,7 +121,7 @@ func (t *Table) review(s *series) {
 		t.remove(s)
 	} else if oldest := s.list[0].head().time(); oldest != s.oldest {
 		s.oldest = oldest
-		heap.Fix(&t.byAge, s.place)
+		heap.Fix(&s.part.byAge, s.place)
 	}
 }
 
@@ -112,29 +131,33 @@ func (t *Table) remove(s *series) {
 	if len(t.metrics[name]) == 0 {
 		delete(t.metrics, name)
 	}
-	heap.Remove(&t.byAge, s.place)
-	t.bytes -= s.overhead()
+	heap.Remove(&s.part.byAge, s.place)
+	t.account(s, 0, -s.overhead())
+	if len(s.part.byAge) == 0 {
+		t.parts = slices.DeleteFunc(t.parts, func(p *part) bool { return p == s.part })
+	}
 }
 
-// Trim drops the oldest exemplars until Bytes is within capacity, and returns how many it dropped.
+// Trim drops exemplars until Bytes is within capacity, and returns how many. Each is the oldest of the tenant that has the most bytes.
 func (t *Table) Trim(capacity int64) (dropped int) {
 	for ; t.count > 0 && t.bytes > capacity; dropped++ {
-		t.dropOldest()
+		t.dropOldest(slices.MaxFunc(t.parts, func(a, b *part) int { return cmp.Compare(a.bytes, b.bytes) }))
 	}
 	return dropped
 }
 
 // Expire drops the exemplars before floor.
 func (t *Table) Expire(floor int64) {
-	for t.count > 0 && t.byAge[0].oldest < floor {
-		t.dropOldest()
+	for _, p := range slices.Backward(t.parts) { // A part that becomes empty leaves the list.
+		for len(p.byAge) > 0 && p.byAge[0].oldest < floor {
+			t.dropOldest(p)
+		}
 	}
 }
 
-func (t *Table) dropOldest() {
-	s := t.byAge[0]
-	t.bytes -= int64(s.list.dropOldest())
-	t.count--
+func (t *Table) dropOldest(p *part) {
+	s := p.byAge[0]
+	t.account(s, -1, -s.list.dropOldest())
 	t.review(s)
 }
 
@@ -147,8 +170,7 @@ func (t *Table) Delete(selectors [][]*labels.Matcher, mint, maxt int64) {
 				kept = kept.append(r)
 				continue
 			}
-			t.count--
-			t.bytes -= int64(len(r))
+			t.account(s, -1, -len(r))
 		}
 		s.list = kept
 		t.review(s)
@@ -182,7 +204,7 @@ func (t *Table) candidates(selectors [][]*labels.Matcher) (found []*series) {
 	for _, ms := range selectors {
 		i := slices.IndexFunc(ms, namesMetric)
 		if i < 0 {
-			return slices.Clone(t.byAge)
+			return t.allSeries()
 		}
 		names[ms[i].Value] = true
 	}
@@ -190,6 +212,13 @@ func (t *Table) candidates(selectors [][]*labels.Matcher) (found []*series) {
 		found = slices.AppendSeq(found, maps.Values(t.metrics[name]))
 	}
 	return found
+}
+
+func (t *Table) allSeries() (all []*series) {
+	for _, p := range t.parts {
+		all = append(all, p.byAge...)
+	}
+	return all
 }
 
 // matching filters candidates in place.

@@ -5,7 +5,6 @@
 package lane
 
 import (
-	"iter"
 	"math/bits"
 )
 
@@ -43,11 +42,10 @@ func (m Mask) First() int { return bits.TrailingZeros16(uint16(m)) & (Count - 1)
 // End returns one more than the highest lane in m, or 0.
 func (m Mask) End() int { return bits.Len16(uint16(m)) }
 
-// All visits the lanes of m, lowest first.
-func (m Mask) All() iter.Seq[int] {
-	return func(visit func(int) bool) {
-		for ; m != 0 && visit(m.First()); m &= m - 1 {
-		}
+// All visits the lanes of m, lowest first: for l := range m.All. It returns no iter.Seq, because a profile-guided build
+// would allocate that closure and the loop's body.
+func (m Mask) All(visit func(int) bool) {
+	for ; m != 0 && visit(m.First()); m &= m - 1 {
 	}
 }
 

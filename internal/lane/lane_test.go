@@ -12,8 +12,8 @@ import (
 
 func TestMask(t *testing.T) {
 	m := lane.Only(1) | lane.Only(2) | lane.Only(13)
-	require.Equal(t, []int{1, 2, 13}, slices.Collect(m.All()))
-	require.Equal(t, []int{0, 12}, slices.Collect(m.Quads().All()))
+	require.Equal(t, []int{1, 2, 13}, slices.Collect(m.All))
+	require.Equal(t, []int{0, 12}, slices.Collect(m.Quads().All))
 	require.Equal(t, 3, m.Len())
 	require.Equal(t, 1, m.First())
 	require.True(t, m.Has(13))
@@ -34,7 +34,7 @@ func TestTranspose(t *testing.T) {
 			const spare = 4
 			columns := make([]float64, lane.Count*n+spare)
 			lane.Transpose(columns, rows, m)
-			for l := range m.All() {
+			for l := range m.All {
 				for i := range n {
 					require.Equal(t, rows[i][l], columns[l*n+i])
 				}
@@ -52,5 +52,5 @@ func TestNotAtLeast(t *testing.T) {
 	b[6] = 1
 	a[9] = math.NaN()
 	b[15] = math.NaN()
-	require.Equal(t, []int{0, 6, 9, 15}, slices.Collect(lane.NotAtLeast(&a, &b).All()))
+	require.Equal(t, []int{0, 6, 9, 15}, slices.Collect(lane.NotAtLeast(&a, &b).All))
 }

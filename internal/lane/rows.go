@@ -5,12 +5,12 @@ func Transpose(dst []float64, rows []Row, m Mask) {
 	n := len(rows)
 	dst = dst[:Count*n]
 	if Vector && n >= QuadLen {
-		for l := range m.Quads().All() {
+		for l := range m.Quads().All {
 			transposeQuad(&dst[l*n], &rows[0][l], n)
 		}
 		return
 	}
-	for l := range m.All() {
+	for l := range m.All {
 		column := dst[l*n:][:n]
 		for i := range column {
 			column[i] = rows[i][l]
@@ -21,7 +21,7 @@ func Transpose(dst []float64, rows []Row, m Mask) {
 // Copy copies the lanes of m from each row of src to the same row of dst, and leaves the other lanes alone.
 func Copy(dst, src []Row, m Mask) {
 	dst = dst[:len(src)]
-	for l := range m.All() {
+	for l := range m.All {
 		for i := range src {
 			dst[i][l] = src[i][l]
 		}

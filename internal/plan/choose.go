@@ -22,7 +22,8 @@ func (p *Plan) Candidates(l *leaf.Leaf, g leaf.Grid, now int64) []*Summary {
 	return out
 }
 
-// rank is lower for a summary that is there to stay, and then for one that has less to merge.
+// rank is lower for the better summary of l. Active comes before draining. Within each state, l's own summary is first, then one
+// from which l only picks groups, and then one whose groups l must merge.
 func (s *Summary) rank(l *leaf.Leaf) int {
 	rank := 3 * int(s.State)
 	switch {

@@ -5,12 +5,16 @@ import (
 	"slices"
 )
 
+// A plan can have 400,000 summaries, of which a delta changes a few. So the summaries lie in immutable pages (page.go), and a new
+// version shares every page that its delta leaves alone. A draft collects the delta's changes, and finish copies only the pages
+// that they touch.
+
 // draft is a version's pages while a delta changes them.
 type draft struct {
 	parent  cursor
-	marks   map[ID]mark // that the delta has set, also of what it adds
+	marks   map[ID]mark // the states and pins that the delta has set, also of summaries that it adds
 	deleted map[ID]bool
-	touched map[int]bool // the parent's pages that either is about
+	touched map[int]bool // indexes of the parent's pages that have a summary in marks or deleted
 	added   []record
 }
 

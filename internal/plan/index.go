@@ -10,10 +10,15 @@ import (
 	"harborline.example/tidemark/internal/plan/leaf"
 )
 
+// For each leaf of each query, a gateway must find the summaries that serve it. Leaves with the same metric, per-series
+// expression and reach are a family, and one dashboard variable can give a family thousands of summaries. So the index also uses
+// matchers. A summary of x{job="a"} is listed under its family plus job="a". A query for x{job="a",pod="p"} then tries three
+// buckets: job="a", pod="p", and that of the summaries with no matcher.
+
 // Index finds the summaries that serve a leaf, without trying all of its family. The zero value is empty.
 type Index struct {
-	// A summary serves only leaves that have all its matchers. So each is listed under the hash of its family and one of
-	// those, or of its family alone if it has none.
+	// A summary serves only leaves that have all its matchers, so it need be listed under only one of them. The key is the hash of
+	// the family and that matcher, or of the family alone if the summary has none.
 	buckets map[uint64][]entry
 }
 
@@ -23,7 +28,7 @@ type entry struct {
 	summary *Summary
 }
 
-// appendBuckets appends those that can list a summary which serves l. Its family's own is last.
+// appendBuckets appends the keys of the buckets that can list a summary which serves l. The family's own bucket is last.
 func appendBuckets(dst []uint64, l *leaf.Leaf) []uint64 {
 	family := xxhash.Sum64String(l.Metric()) ^ 3*xxhash.Sum64String(l.Series) + uint64(l.Reach)
 	for _, m := range l.Matchers {
@@ -65,7 +70,8 @@ func (x *Index) each(l *leaf.Leaf, buckets []uint64, yield func(*Summary) bool) 
 	return true
 }
 
-// layers indexes a plan at a cost that follows its changes. Either layer may list summaries that have since changed or gone.
+// layers is a plan's index in two parts, so that a new version need not index every summary again. It shares old with its parent,
+// and builds only recent. Either may list summaries that have since changed or gone, so Plan.Serving looks each up.
 type layers struct {
 	old, recent Index
 	oldEnd      ID  // old has all the summaries below it, and recent the rest

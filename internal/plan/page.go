@@ -33,7 +33,7 @@ type definitions struct {
 	packed []byte
 }
 
-// mark is what may change of a summary. A changed of 0 stands for its Since.
+// A mark has the fields of a summary that later versions can change: its state and its pins. A changed of 0 stands for Since.
 type mark struct {
 	id       ID
 	changed  uint64
@@ -67,7 +67,8 @@ func (pg *page) mark(id ID) mark {
 	return mark{id: id}
 }
 
-// current returns those of some summaries, from any page with the same definitions, that this one has, and as it has them.
+// current brings a list of summaries, taken from another page with the same definitions, up to this page. It leaves out the
+// summaries that this page has deleted, and copies those whose marks differ.
 func (pg *page) current(list []*Summary) []*Summary {
 	out := make([]*Summary, 0, len(list))
 	for _, s := range list {

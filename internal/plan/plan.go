@@ -1,6 +1,15 @@
 // Package plan defines plan versions: numbered, immutable sets of summaries, each made from its parent by a Delta.
 // It has no I/O. The folders below it follow a summary's life: demand counts misses on gateways, planner writes the next
 // version, adopt moves each member to it, and summary keeps it warm on the nodes.
+//
+// Words used here:
+//   - A leaf is the part of a query that a shard can evaluate alone, such as sum by (job) (rate(x[1m])). See package leaf.
+//   - A summary is a leaf that the shards evaluate ahead of time. Its Window says for which times.
+//   - A summary serves a leaf if that leaf can be answered from the summary's results.
+//   - A miss is a request that no summary could answer, and that read raw samples instead.
+//   - A summary is warm on a node once the node has computed its whole window.
+//
+// Begin with plan.go, window.go and delta.go. choose.go picks a query's summaries. page.go and draft.go are the storage.
 package plan
 
 import (
@@ -107,8 +116,8 @@ func (p *Plan) Has(id ID) bool {
 	return ok
 }
 
-// Extends checks a whole plan, which has no parent hash to compare, against an earlier one. It finds every fork that
-// could change an answer: one in which an id would mean two things.
+// Extends checks that p, which arrived whole and so has no parent hash to compare, can descend from old. It finds every fork that
+// could change an answer, which is one where an id would name two different summaries.
 func (p *Plan) Extends(old *Plan) error {
 	if p.NextID < old.NextID {
 		return fmt.Errorf("%w: version %d would reuse ids of version %d", ErrFork, p.Version, old.Version)

@@ -38,8 +38,8 @@ func (p Policy) FindForbid(l *leaf.Leaf) int {
 	return slices.IndexFunc(p.Forbidden, func(f Forbid) bool { return f.Leaf.Exact().Key() == key })
 }
 
-// Touches reports whether a summary of l would be one for a forbidden leaf, alone or among others. Only queries of l itself
-// can earn such a summary.
+// Touches reports whether a summary of l would be MadeFor a forbidden leaf, perhaps among others. Such a summary can be earned
+// only by queries of l itself, and not by lifting narrower ones.
 func (p Policy) Touches(l *leaf.Leaf) bool {
 	if len(p.Forbidden) == 0 {
 		return false
@@ -59,10 +59,11 @@ func MadeFor(made, l *leaf.Leaf) bool {
 	return ok && made.Fits(l)
 }
 
-// Owner names the query of an operator's command, however that is spelled.
+// Owner identifies the query for which an operator has made a pin or a forbid, however that query is spelled. Queries can share a
+// leaf, and an unpin or allow takes back only what its own query made.
 type Owner uint64
 
-// Owners is a set of them, as eight bytes each, so that it is immutable and comparable. It is empty for a pin or forbid
+// Owners is a set of Owner values, as eight bytes each, so that it is immutable and comparable. It is empty for a pin or forbid
 // that release 0.2.0 or an earlier one made.
 type Owners string
 

@@ -9,11 +9,14 @@ import (
 	"harborline.example/tidemark/internal/plan/leaf"
 )
 
+// Every member has the whole plan, but a node needs only the summaries that lie on its own shards. A Subset finds them without
+// decoding the others. It remembers its result for each page, so a new version costs only the pages that it has changed.
+
 // Subset follows the summaries that pass a test from one version to the next, at a cost in proportion to what changed.
 // It keeps no other summary decoded. It is not safe for concurrent use.
 type Subset struct {
-	// Metric is a first test, of the leaf's metric, which spares reading its equalities for the second. Neither may ever
-	// change its answer.
+	// A summary passes if both accept it. Metric is asked first, which saves reading most leaves' matchers for Selector. Neither may
+	// ever change its answer.
 	Metric   func(string) bool
 	Selector func(metric string, equalities []*labels.Matcher) bool
 
@@ -34,7 +37,7 @@ func (sub *Subset) Inherit(from *Subset) {
 	}
 }
 
-// Of returns those of p's summaries, in order of ID. The caller must not change the slice.
+// Of returns the summaries of p that pass, in order of ID. The caller must not change the slice.
 func (sub *Subset) Of(p *Plan) []*Summary {
 	next, all := make(map[*definitions]picks, len(p.pages)), make([]*Summary, 0, len(sub.last))
 	for _, pg := range p.pages {

@@ -15,6 +15,9 @@ import (
 const OpenWindow = 75_000
 
 // Window says which evaluation times a summary keeps. All fields are milliseconds.
+//
+// For example, a panel of the last hour at a step of 15 s gets Step 15,000 and Span 3,900,000, shown as "1h5m at 15s". The window
+// slides with the clock. Under "offset 1d" it slides with a Lag, and a fixed range in the past has an Until.
 type Window struct {
 	// Step and Phase give the stored times: t mod Step = Phase. With a Step of 0 there is only the open window.
 	Step  int64 `json:"step_ms"`

@@ -12,6 +12,9 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// During an upgrade, members of different releases talk to each other. Each release supports a range of feature levels, which
+// name sets of formats, and the cluster is at one of them. A connection goes ahead only if each side supports the other's level.
+
 // errOtherBuild means that two members cannot understand each other. Each then counts the other as unreachable.
 var errOtherBuild = errors.New("a member of another release")
 

@@ -10,6 +10,10 @@ import (
 	"harborline.example/tidemark/internal/sched"
 )
 
+// A query can ask many nodes for replies of many megabytes. If all sent at once, they would fill the gateway's link, and the
+// small replies of other queries would wait behind them. So a node only offers a reply that is over pieceSize, and the caller
+// pulls it piece by piece. A small reply then waits behind at most linkPieces pieces, or 1 MiB, on its connection.
+
 const (
 	// pieceSize is the largest reply that the Read lane sends unasked, and the unit in which larger ones are pulled.
 	pieceSize = 256 << 10

@@ -6,7 +6,7 @@ import (
 	"math"
 	"sync"
 
-	"harborline.example/tidemark/internal/wire"
+	"harborline.example/tidemark/internal/pool"
 )
 
 const (
@@ -19,20 +19,12 @@ const (
 	tlsRecord = 16 << 10
 )
 
-// buffers are shared by all connections, since a process has hundreds and few are writing at any moment.
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
-
-func recycle(b *[]byte) {
-	*b = wire.Reuse(*b)
-	buffers.Put(b)
-}
-
 // outbox queues frames for one connection. At most one goroutine writes at a time, and it takes all that is queued.
 type outbox struct {
 	mu      sync.Mutex
 	socket  *socket   // nil until attach
 	conn    io.Writer // the socket, or TLS over it
-	queued  *[]byte   // nil if there is nothing
+	queued  []byte    // from pool.Bytes, or nil if there is nothing
 	writing bool
 }
 
@@ -41,12 +33,10 @@ type outbox struct {
 func (o *outbox) put(f frame) (ok, mustFlush bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.queued == nil {
-		o.queued = buffers.Get().(*[]byte)
-	} else if len(*o.queued) > maxQueued {
+	if len(o.queued) > maxQueued {
 		return false, false
 	}
-	*o.queued = f.append(*o.queued)
+	o.queued = f.append(pool.Bytes.Grow(o.queued, headerSize+len(f.method)+len(f.payload)))
 	mustFlush = o.socket != nil && !o.writing
 	o.writing = o.writing || mustFlush
 	return true, mustFlush
@@ -72,12 +62,12 @@ func (o *outbox) attach(s *socket, conn io.Writer) {
 }
 
 // take returns what is queued, unless that is over limit. If there is nothing, the caller is no longer the writer.
-func (o *outbox) take(limit int) (b *[]byte, done bool) {
+func (o *outbox) take(limit int) (b []byte, done bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.queued == nil {
 		o.writing = false
-	} else if len(*o.queued) <= limit {
+	} else if len(o.queued) <= limit {
 		b = o.queued
 		o.queued = nil
 	}
@@ -91,8 +81,8 @@ func (o *outbox) flushShort() bool {
 		if b == nil {
 			return done
 		}
-		err := o.write(*b)
-		budget -= len(*b) + shortBytes/4
+		err := o.write(b)
+		budget -= len(b) + shortBytes/4
 		o.finish(b, err)
 	}
 	return false
@@ -107,7 +97,7 @@ func (o *outbox) flush() {
 			o.finish(nil, err)
 			return
 		}
-		for left := *b; len(left) > 0 && err == nil; left = left[min(len(left), writeStep):] {
+		for left := b; len(left) > 0 && err == nil; left = left[min(len(left), writeStep):] {
 			if len(left) > shortBytes {
 				Busy()
 			}
@@ -124,16 +114,14 @@ func (o *outbox) write(b []byte) error {
 		_, err := o.conn.Write(b)
 		return err
 	}
-	o.socket.hold()
+	o.socket.hold(len(b) + len(b)/128) // TLS adds 22 bytes to a record.
 	_, err := o.conn.Write(b)
 	return errors.Join(err, o.socket.release())
 }
 
 // finish recycles a buffer. After an error it closes the connection, which its reader then notices.
-func (o *outbox) finish(b *[]byte, err error) {
-	if b != nil {
-		recycle(b)
-	}
+func (o *outbox) finish(b []byte, err error) {
+	pool.Bytes.Put(b)
 	if err != nil {
 		o.socket.Close()
 	}

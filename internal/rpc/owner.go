@@ -7,6 +7,9 @@ import (
 	"sync"
 )
 
+// A cluster on loopback needs no secret, but other users of the machine must still be kept out. So without TLS, both ends of a
+// connection ask the kernel which user owns the other end's socket.
+
 // KnowsUsers reports whether the system says whose a connection is. Without Security, a server or a pool then talks only to
 // processes of its own user. Otherwise it talks to any, so a member must have Security.
 var KnowsUsers = sync.OnceValue(func() bool {

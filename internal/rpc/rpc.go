@@ -5,6 +5,8 @@
 // Each peer has one connection per Lane, so a bulk copy never delays a lease. A caller that gives up cancels the
 // handler. Errors keep their fault.Kind, and every transport error is a fault.Refused: the call may or may not have run.
 // So is a call to a member of a release that cannot understand this one; see hello.go.
+//
+// This file has the frame format. pool.go is the caller's side, and server.go the callee's.
 package rpc
 
 import (

@@ -16,6 +16,7 @@ import (
 
 	"harborline.example/tidemark/internal/contain"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/pool"
 )
 
 // maxIdle goroutines wait for the next call. They take turns, so with more each would find its stack out of the cache.
@@ -31,6 +32,7 @@ type Acceptor func(req []byte, answer func(reply []byte, err error))
 type handler struct {
 	answer Handler
 	lane   Lane
+	pooled bool     // its replies go to pool.Bytes
 	accept Acceptor // in place of answer
 }
 
@@ -94,6 +96,11 @@ func (s *Server) Addr() string { return s.listener.Addr().String() }
 // Handle sets the handler of a method's calls. Each runs in a goroutine of its own.
 func (s *Server) Handle(m Method, h Handler) {
 	s.handlers.Store(m.Name, handler{answer: h, lane: m.Lane})
+}
+
+// HandlePooled is Handle for a handler that keeps no part of its replies. Each goes to pool.Bytes once it has been sent.
+func (s *Server) HandlePooled(m Method, h Handler) {
+	s.handlers.Store(m.Name, handler{answer: h, lane: m.Lane, pooled: true})
 }
 
 // Accept sets the acceptor of a method's calls, which spares each a goroutine and the wake-ups that go with it.
@@ -212,6 +219,9 @@ func (s *Server) begin(ctx context.Context, peer *session, call frame) {
 				peer.offer(ctx, id, reply)
 			} else {
 				peer.send(f)
+			}
+			if h.pooled {
+				pool.Bytes.Put(reply)
 			}
 			peer.calls.Delete(id)
 			cancel()

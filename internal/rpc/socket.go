@@ -2,100 +2,54 @@ package rpc
 
 import (
 	"errors"
-	"io"
 	"net"
-	"os"
 	"sync"
-	"syscall"
 	"time"
+
+	"harborline.example/tidemark/internal/pool"
+	"harborline.example/tidemark/internal/rpc/rawsock"
 )
 
 // A socket is a TCP connection whose Write never waits for the peer. What the kernel has no room for is kept, and the
 // writer must then call drain. So whoever has a frame can send it through TLS, and need not wake a goroutine for that.
 type socket struct {
 	net.Conn
-	raw syscall.RawConn
-
-	in transit // of the one reader
+	raw *rawsock.Socket
 
 	mu   sync.Mutex // TLS may write an alert from the reader
-	out  transit
 	rest []byte
-	held *[]byte // what was written since hold, or nil
+	held []byte // what was written since hold, or nil
 }
 
-// transit is a system call in progress. It is a field, with its function bound once, so that a call allocates nothing.
-type transit struct {
-	call func(fd uintptr) bool
-	b    []byte
-	n    int
-	err  error
-}
+func newSocket(tcp net.Conn) *socket { return &socket{Conn: tcp, raw: rawsock.New(tcp.(*net.TCPConn))} }
 
-func newSocket(tcp net.Conn) *socket {
-	raw, _ := tcp.(*net.TCPConn).SyscallConn() // It fails only for a nil connection.
-	s := &socket{Conn: tcp, raw: raw}
-	s.in.call = func(fd uintptr) bool { return s.in.try(sysRead, fd) }
-	s.out.call = func(fd uintptr) bool { s.out.try(sysWrite, fd); return true }
-	return s
-}
+// Busy says that a handler has turned out to be long. Package rawsock tells why that matters.
+func Busy() { rawsock.Busy() }
 
-// try reports false if the call would have had to wait.
-func (t *transit) try(call func(uintptr, []byte) (int, error), fd uintptr) bool {
-	for {
-		t.n, t.err = call(fd, t.b)
-		switch {
-		case errors.Is(t.err, syscall.EINTR):
-		case errors.Is(t.err, syscall.EAGAIN):
-			t.n = 0
-			t.err = nil
-			return false
-		default:
-			return true
-		}
-	}
-}
-
-func (s *socket) Read(b []byte) (int, error) {
-	if len(b) == 0 || len(b) > shortBytes {
-		return s.Conn.Read(b)
-	}
-	s.in.b = b
-	err := s.raw.Read(s.in.call)
-	s.in.b = nil
-	switch {
-	case err != nil:
-		return 0, err
-	case s.in.err != nil:
-		return 0, os.NewSyscallError("read", s.in.err)
-	case s.in.n == 0:
-		return 0, io.EOF
-	}
-	return s.in.n, nil
-}
+func (s *socket) Read(b []byte) (int, error) { return s.raw.Read(b) }
 
 func (s *socket) Write(b []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.held != nil {
-		*s.held = append(*s.held, b...)
+		s.held = append(s.held, b...)
 		return len(b), nil
 	}
 	return s.sendLocked(b)
 }
 
 // hold makes the writes until release one system call and as few packets as can be. TLS writes each record by itself.
-func (s *socket) hold() {
+func (s *socket) hold(expectedBytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.held = buffers.Get().(*[]byte)
+	s.held = pool.Bytes.Get(expectedBytes)
 }
 
 func (s *socket) release() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, err := s.sendLocked(*s.held)
-	recycle(s.held)
+	_, err := s.sendLocked(s.held)
+	pool.Bytes.Put(s.held)
 	s.held = nil
 	return err
 }
@@ -103,14 +57,8 @@ func (s *socket) release() error {
 func (s *socket) sendLocked(b []byte) (int, error) {
 	sent := 0
 	if len(s.rest) == 0 {
-		s.out.b = b
-		err := s.raw.Write(s.out.call)
-		s.out.b = nil
-		sent = s.out.n
-		if err == nil && s.out.err != nil {
-			err = os.NewSyscallError("write", s.out.err)
-		}
-		if err != nil {
+		var err error
+		if sent, err = s.raw.Offer(b); err != nil {
 			return 0, err
 		}
 	}

@@ -13,6 +13,15 @@ import (
 	"harborline.example/tidemark/internal/tenant"
 )
 
+// This file decides which queries a gateway refuses under overload. The aim is that rules, and the dashboards that were open
+// before the overload, keep working.
+//
+// A query text or dashboard is fresh at first, and becomes established once the cluster has been calm some seconds after its
+// first sight. A flood is the state of a class in which queries are refused. It begins when a query's predicted delay is
+// hopeless, or too many fresh queries are open. In a flood, the delay that a query is allowed shrinks with its blame: its
+// cost, times the recent demand of its shape and its dashboard. A storm is a great many new texts from one dashboard or of
+// one shape. A cold start is a first flood in which nothing is established yet, so that refusing early would protect nobody.
+
 // These follow from what users wait for, and not from any machine.
 const (
 	// Nothing is refused until a query would wait for hopeless, which is half of Grafana's timeout. Then a flood is on, until
@@ -70,6 +79,8 @@ type Query struct {
 	LastFiles int64
 	// Delay returns the most that so much work of a class would be held up on any node that the query needs.
 	Delay func(class Class, work time.Duration) time.Duration
+	// LastingDelay, if set, is Delay without the nodes whose backlog is younger than age.
+	LastingDelay func(class Class, work, age time.Duration) time.Duration
 }
 
 // Admission decides which queries a gateway takes on. It is safe for concurrent use.
@@ -90,6 +101,7 @@ type Admission struct {
 	openWork    tenant.Shares         // their costs
 	onLastFiles atomic.Int64          // those of them that were admitted on LastFiles
 	floodUntil  [Queries]atomic.Int64
+	hopelessAt  [Queries]atomic.Int64 // when a query last began a flood, or would have
 	// The latest flood that had established queries to harm came after floodCalm, and last refused one at floodRefused.
 	floodCalm, floodRefused atomic.Int64
 	firstEstablished        atomic.Int64
@@ -97,7 +109,7 @@ type Admission struct {
 	demand                  demand // the work that a flood asks for
 }
 
-// NewAdmission returns one for a gateway that has memory for maxOpen waiting queries.
+// NewAdmission returns an Admission for a gateway that has memory for maxOpen waiting queries.
 func NewAdmission(cores *Cores, maxOpen int, clock func() time.Time) *Admission {
 	dashboards, _ := lru.New[string, *History](1 << 16) // It fails only for a size below 1.
 	a := &Admission{cores: cores, clock: clock, epoch: clock().Add(-time.Hour), dashboards: dashboards}
@@ -214,8 +226,9 @@ func (a *Admission) classOf(q Query, known []*History) Class {
 	return Established
 }
 
-// establish marks a text or dashboard once there has been room for more, settle after its first sight: everywhere, or now where
-// it runs. So what comes with a flood stays fresh while that lasts, and for stormMemory longer.
+// establish marks a query's text and dashboard as established, if the cluster has been calm at least settle after their
+// first sight: either everywhere, or now on the query's own nodes. What came with a flood stays fresh while the flood lasts,
+// and for stormMemory longer.
 func (a *Admission) establish(q Query, known []*History, now time.Duration) {
 	calm := int64(now) >= a.floodUntil[Fresh].Load() && a.cores.PressureOf(Fresh).Backlog <= Calm
 	if calm && q.AllCalm {
@@ -240,8 +253,9 @@ func (a *Admission) establish(q Query, known []*History, now time.Duration) {
 	}
 }
 
-// blame notes who is of the flood that has refused a query. In a cold start that is only what makes much of the demand. Where
-// others were established before, it is all that is new, since a flood may be spread over any number of dashboards.
+// blame marks a refused query's text and dashboard as part of the flood, which keeps them from becoming established. In a
+// cold start it marks only what makes much of the demand. If other queries were established before, it marks all that is
+// new, since a flood may be spread over any number of dashboards.
 func (a *Admission) blame(q Query, class Class, demand sums, now time.Duration) {
 	first := a.firstEstablished.Load()
 	calm := a.calmAt.Load()
@@ -258,6 +272,8 @@ func (a *Admission) blame(q Query, class Class, demand sums, now time.Duration) 
 	}
 }
 
+// judge returns the refusal for a query, or nil to admit it, and begins or prolongs a flood. here and there are the query's
+// predicted delays on this gateway's cores and on its slowest node.
 func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Duration) error {
 	until, delay := &a.floodUntil[class], max(here, there)
 	spared := q.Displaced || (q.Bereft && a.open[class].Load() < a.maxOpen)
@@ -265,13 +281,15 @@ func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Dura
 	if isPressed && q.LastFiles == 0 && a.spares(q.Tenant) {
 		return nil
 	}
-	if !spared && ((q.Crowded && !q.Rule) || q.LastFiles > 0) {
+	crowdedOut := q.Crowded && (!q.Rule || a.hogs(q.Tenant))
+	if !spared && (crowdedOut || q.LastFiles > 0) {
 		return ErrCrowded
 	}
 	open := a.open[Fresh].Load()
 	full := class == Fresh && (open >= a.maxOpen || (open >= max(a.maxOpen/stormShare, manyPanels) && a.OfStorm(q.History)))
 	if delay > hopeless || full {
 		until.Store(int64(now + settle))
+		a.hopelessAt[class].Store(int64(now))
 		a.firstOverloaded.CompareAndSwap(0, int64(now))
 	}
 	flood := int64(now) < until.Load()
@@ -291,6 +309,9 @@ func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Dura
 	if !flood || spared || (delay <= limit && !full) {
 		return nil
 	}
+	if !full && here <= limit && a.meetsOnlyBursts(q, class, cost, limit, now) {
+		return nil
+	}
 	until.Store(int64(now + settle))
 	a.blame(q, class, demand, now)
 	cause := "the nodes that hold this data are overloaded"
@@ -300,6 +321,13 @@ func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Dura
 		cause = "this gateway is overloaded"
 	}
 	return fault.Refused("%s, and rules and established dashboards go first", cause)
+}
+
+// meetsOnlyBursts reports whether the nodes that would hold a query up have all been calm since the overload. Among hundreds of nodes
+// one always has a burst. If that were refused as the flood's, the flood would never end.
+func (a *Admission) meetsOnlyBursts(q Query, class Class, cost, limit, now time.Duration) bool {
+	age := now - time.Duration(a.hopelessAt[class].Load()) - settle
+	return age > 0 && q.LastingDelay != nil && q.LastingDelay(class, cost, age) <= limit
 }
 
 // ofColdStart reports whether a query is one of many different ones in the gateway's first overload, while that is still

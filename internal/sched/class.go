@@ -1,11 +1,14 @@
 // Package sched owns the cores of a process. It has no I/O, so its tests simulate floods on a fake clock.
 //
-// Writes, leases and the start of a read are not scheduled: they run at once, and all other work gives way to them between
-// its turns. That work has a Class. Cores shares the cores among the classes by weight, and within a class fairly among jobs.
-// It refuses nothing. What waits there is the process' Pressure, which nodes report in every reply.
+// Long work runs in turns of under a millisecond. Writes, leases and the start of a read are not scheduled: they run at
+// once, and all other work gives way to them between its turns. A job is one piece of such work, such as a read, and has a
+// Class. A Worker is one goroutine of a job. Cores shares the cores among the classes by weight, and within a class fairly
+// among jobs. It refuses nothing. What waits there is the process' Pressure, which nodes report in every reply.
 //
 // A gateway's Admission gives each query its class, and admits or refuses the whole query once, from its cost and the
-// pressure where it would run. docs/internals/scheduling.md is the page for operators.
+// pressure where it would run.
+//
+// Begin with worker.go and cores.go, and then read admit.go. docs/internals/scheduling.md is the page for operators.
 package sched
 
 import "time"

@@ -9,9 +9,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/yield"
 )
+
+// This file decides who gets the next free core, by weighted fair queueing. Each turn adds its length, divided by its class'
+// weight, to that class' share, and the waiting class with the least share goes next. With weights of 128 and 16,
+// established queries so get eight times the core time of fresh queries while both wait. tenants.go then picks the tenant,
+// and the queue's order picks the job.
+//
+// A class' pace is the work that it has lately got done in a second. Its remaining work divided by its pace is its backlog.
 
 // paceSpan is the busy time over which a class' pace is averaged.
 const paceSpan = time.Second
@@ -42,6 +48,7 @@ type Cores struct {
 	owed     time.Duration // rest
 	clock    time.Duration // the share of the class that was served last
 	queues   [classes]queue
+	accounts accounts
 }
 
 // Process returns the Cores of this process. Their number follows GOMAXPROCS, and so a container's limit.
@@ -55,8 +62,9 @@ func New(count int) *Cores { return &Cores{count: func() int { return count }} }
 // Count returns the number of cores.
 func (c *Cores) Count() int { return c.count() }
 
-// A queue is one class. Its jobs run in the order in which they would end if they all shared the cores equally. So none ends
-// later than it would then, and few are under way at a time, each with its memory.
+// A queue holds the waiting workers of one class. Its jobs run in the order in which they would end if they all shared the
+// cores equally. So no job ends later than it would with equal shares, and few jobs are under way and holding memory at a
+// time.
 type queue struct {
 	waiting []*Worker     // in that order
 	share   time.Duration // work done over weight; the class with the least goes next
@@ -66,20 +74,14 @@ type queue struct {
 	worked  time.Duration
 	turns   int
 
-	ofDefault   tenantQueue
-	ofOthers    map[tenant.Scope]*tenantQueue
-	tenantClock time.Duration // served, of the tenant that had the last turn
-
 	// The pace is done over busy. Both are in seconds, and fade.
 	done, busy  float64
 	noted, idle time.Time // the last note, and the last that found no jobs
 }
 
-// pop takes the worker whose turn it is. A flood keeps hundreds of small jobs waiting, and an equal share beside those would take a
+// pop takes w, whose turn it is. A flood keeps hundreds of small jobs waiting, and an equal share beside those would take a
 // large one minutes. So the oldest job gets every third turn, once it is older than settle.
-func (q *queue) pop() *Worker {
-	w := q.first()
-	q.tenantClock = max(q.tenantClock, w.job.part.served)
+func (q *queue) pop(w *Worker) *Worker {
 	q.turns++
 	if q.turns%3 == 0 {
 		if oldest := q.oldestLike(w); q.noted.Sub(oldest.job.began) > settle {
@@ -162,13 +164,16 @@ func (c *Cores) patientLocked(w *Worker) bool {
 	switch q := &c.queues[w.job.class]; {
 	case c.yield == nil:
 	case w.job.class == WarmUp:
-		return !c.behindLocked()
-	case 2*w.job.part.jobs < q.jobs: // The backlog is other tenants'.
+		return !c.curesLocked(w.job)
+	case c.accounts.isModest(w.job): // The backlog is other tenants'.
 	case w.job.class == Fresh:
 		return q.noted.Sub(q.idle) > paceSpan && q.pressure(q.slowness()).Backlog > Calm && q.noted.Sub(w.job.began) < hopeless
 	}
 	return false
 }
+
+// curesLocked reports whether a job is warm-up that would shorten a backlog of queries.
+func (c *Cores) curesLocked(j *job) bool { return j.class == WarmUp && !j.spare && c.behindLocked() }
 
 // behindLocked reports whether any class of queries has a backlog.
 func (c *Cores) behindLocked() bool {
@@ -191,22 +196,30 @@ func (c *Cores) restLocked(gaveWay time.Duration) {
 	c.owed = 0
 }
 
+// weightBeforeLocked adds up the weights of the classes before one that have jobs.
+func (c *Cores) weightBeforeLocked(class Class) (weight time.Duration) {
+	for other := range class {
+		if c.queues[other].jobs > 0 {
+			weight += traits[other].weight
+		}
+	}
+	return weight
+}
+
 // chargeLocked counts one turn of a class.
 func (c *Cores) chargeLocked(w *Worker, worked time.Duration) {
 	class := w.job.class
-	q, weight := &c.queues[class], traits[class].weight
-	if class == WarmUp && c.behindLocked() { // It is the cure, so it gets a third.
-		weight = 0
-		for other := range WarmUp {
-			if c.queues[other].jobs > 0 {
-				weight += traits[other].weight / 2
-			}
-		}
+	q, weight := &c.queues[class], traits[w.turnOf].weight
+	switch {
+	case c.curesLocked(w.job): // It gets about a third.
+		weight = c.weightBeforeLocked(WarmUp) / 2
+	case class == Upkeep && c.behindLocked(): // Each read would repeat what upkeep leaves undone, so it gets about a quarter.
+		weight = max(weight, c.weightBeforeLocked(Upkeep)/3)
 	}
-	q.share = q.share + worked/weight
+	c.queues[w.turnOf].share += worked / weight
 	q.served = q.served + worked/time.Duration(max(q.jobs, 1))
 	q.worked += worked
-	w.job.part.served += worked
+	c.accounts.charge(w.job, worked)
 	if q.noted.Sub(q.idle) > settle && 2*(w.end-w.job.start)*time.Duration(q.jobs) < q.left {
 		worked /= 2 // A small job passes the backlog and does not clear it, and by now more of its kind are likely to come.
 	}
@@ -266,18 +279,28 @@ func (c *Cores) dispatchLocked(cores int) {
 
 func (c *Cores) grantLocked(cores int) {
 	for len(c.running) < cores {
-		var next *queue
-		for i := range c.queues {
-			q := &c.queues[i]
-			if len(q.waiting) > 0 && (next == nil || q.share < next.share) && (len(c.running)+c.resting < cores || !c.patientLocked(q.first())) {
-				next = q
+		var next *Worker
+		var turnOf Class
+		for class := range classes {
+			q := &c.queues[class]
+			if len(q.waiting) == 0 || (next != nil && q.share >= c.queues[turnOf].share) {
+				continue
+			}
+			if w := c.nextLocked(class); len(c.running)+c.resting < cores || !c.patientLocked(w) {
+				next, turnOf = w, class
 			}
 		}
 		if next == nil {
 			return
 		}
-		w := next.pop()
-		c.clock, c.running, w.running = max(c.clock, next.share), append(c.running, w), true
+		w := c.queues[next.job.class].pop(next)
+		if w.job.account != nil {
+			c.accounts.clock = max(c.accounts.clock, w.job.account.served)
+		}
+		c.clock = max(c.clock, c.queues[turnOf].share)
+		c.running = append(c.running, w)
+		w.running = true
+		w.turnOf = turnOf
 		w.granted <- struct{}{}
 	}
 }

@@ -319,10 +319,31 @@ func TestClassesShareByWeightAndNoneStarves(t *testing.T) {
 			}
 		}
 		all.Wait()
-		weights := [classes]float64{Established: 128, Rule: 128, Fresh: 16, Upkeep: 8, WarmUp: 140} // Queries have a backlog.
+		weights := [classes]float64{Established: 128, Rule: 128, Fresh: 16, Upkeep: 90, WarmUp: 140} // Queries have a backlog.
 		for class, weight := range weights {
-			require.InEpsilon(t, 10*weight/420, c.queues[class].worked.Seconds(), 0.05, Class(class).String())
+			require.InEpsilon(t, 10*weight/502, c.queues[class].worked.Seconds(), 0.05, Class(class).String())
 		}
+	})
+}
+
+func TestSpareWarmUpLeavesTheCoresToABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := simulated(2)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		var all sync.WaitGroup
+		for range 10 {
+			all.Go(func() { work(ctx, c, Fresh, time.Minute) })
+			all.Go(func() {
+				w := c.BeginSpare()
+				defer w.End()
+				for ctx.Err() == nil && w.Wait(ctx) == nil {
+					time.Sleep(WarmUp.Turn())
+				}
+			})
+		}
+		all.Wait()
+		require.InEpsilon(t, 10.0/17, c.queues[WarmUp].worked.Seconds(), 0.05)
 	})
 }
 

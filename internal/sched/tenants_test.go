@@ -13,7 +13,11 @@ import (
 	"harborline.example/tidemark/internal/tenant"
 )
 
-func TestOneTenantsFloodCostsAnotherNoQueryAndAtMostHalfItsPace(t *testing.T) {
+func TestOneTenantsFloodCostsAnotherNoQueryAndAtMostHalfItsPace(t *testing.T) { floodBeside(t, false) }
+
+func TestATenantGainsNothingOverOthersByCallingItsQueriesRules(t *testing.T) { floodBeside(t, true) }
+
+func floodBeside(t *testing.T, asRules bool) {
 	const cost = 100 * time.Millisecond
 	for _, tenants := range [][2]tenant.Scope{{"a", "b"}, {"", "b"}, {"a", ""}} {
 		synctest.Test(t, func(t *testing.T) {
@@ -21,7 +25,7 @@ func TestOneTenantsFloodCostsAnotherNoQueryAndAtMostHalfItsPace(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			ask := func(owner tenant.Scope) error {
 				delay := func(class Class, work time.Duration) time.Duration { return node.PressureOf(class).Delay(work) }
-				ticket, err := a.Admit(ctx, Query{Tenant: owner, History: new(History), Delay: delay})
+				ticket, err := a.Admit(ctx, Query{Tenant: owner, History: new(History), Rule: asRules && owner == tenants[0], Delay: delay})
 				if err != nil {
 					return err
 				}
@@ -51,7 +55,7 @@ func TestOneTenantsFloodCostsAnotherNoQueryAndAtMostHalfItsPace(t *testing.T) {
 				time.Sleep(time.Second)
 				began := time.Now()
 				require.NoError(t, ask(tenants[1]))
-				require.InEpsilon(t, 2*cost, time.Since(began), 0.05) // on the simulated clock
+				require.InEpsilon(t, 2*cost-credit, time.Since(began), 0.05) // on the simulated clock
 			}
 			require.Positive(t, refused.Load())
 		})

@@ -9,7 +9,8 @@ import (
 	"harborline.example/tidemark/internal/tenant"
 )
 
-// A Ticket is an admitted query's. Only the query's goroutine may use it, and must call Done.
+// A Ticket stands for an admitted query, and holds its turns on the gateway's cores. Only the query's goroutine may use it,
+// and must call Done.
 type Ticket struct {
 	Class     Class
 	Cost      time.Duration // a guess at the work on its busiest node: its text's last, or its shape's, or the usual
@@ -40,9 +41,13 @@ func (t Ticket) Watch(ctx context.Context) (_ context.Context, stop func() bool)
 }
 
 // queues reports whether the query waits for its turns. Rules and established queries take a core at once unless they are many,
-// since they would wait out a flood's refusals.
+// since they would wait out a flood's refusals. With several tenants fewer count as many, since only a queue is fair.
 func (t Ticket) queues() bool {
-	return t.Class == Fresh || t.a.open[t.Class].Load() > max(t.a.maxOpen/2, manyPanels)
+	many := max(t.a.maxOpen/2, manyPanels)
+	if t.a.openWork.Shared() {
+		many = manyPanels
+	}
+	return t.Class == Fresh || t.a.open[t.Class].Load() > many
 }
 
 // begin returns when the query may send its reads. That takes microseconds, so it keeps no core.

@@ -93,3 +93,37 @@ func TestEstablishedQueriesThatRanAloneEarnFreshOnesNoClaim(t *testing.T) {
 		require.Less(t, time.Since(began), 150*ms)
 	})
 }
+
+// After an overload, each query meets a backlog of 2 s. That is either the overload's own, or a burst on another node each time.
+func TestOnlyTheOverloadsOwnBacklogsKeepAFloodOn(t *testing.T) {
+	for _, lasting := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			a := NewAdmission(simulated(1), 2048, time.Now)
+			a.firstEstablished.Store(int64(a.now()))
+			isRefused := func(delay time.Duration) bool {
+				q := Query{History: new(History), Delay: func(Class, time.Duration) time.Duration { return delay }}
+				q.LastingDelay = func(_ Class, _, age time.Duration) time.Duration {
+					if lasting || age < time.Second {
+						return delay
+					}
+					return 0
+				}
+				ticket, err := a.Admit(t.Context(), q)
+				if err == nil {
+					ticket.Done(0)
+				}
+				time.Sleep(time.Second)
+				return err != nil
+			}
+			require.True(t, isRefused(2*hopeless))
+			refused := 0
+			for range 60 {
+				if isRefused(2 * time.Second) {
+					refused++
+				}
+			}
+			require.Equal(t, map[bool]int{true: 60, false: 5}[lasting], refused)
+			require.True(t, isRefused(2*hopeless))
+		})
+	}
+}

@@ -18,12 +18,13 @@ type job struct {
 	class Class
 	owner tenant.Scope
 	began time.Time
-	rank  int // 0, or pressing
+	rank  int  // 0, or pressing
+	spare bool // see BeginSpare
 
 	worked, expected atomic.Int64 // nanoseconds so far, and in all
 
 	// These are guarded by the lock of cores.
-	part    *tenantQueue  // once it has joined the queue
+	account *account      // of a query that has joined the queue
 	workers int           // that are running or waiting
 	start   time.Duration // the queue's served when it joined, less what it had worked by then
 	left    time.Duration // as counted in the queue
@@ -43,6 +44,7 @@ type Worker struct {
 
 	// These are guarded by the lock of cores.
 	running bool
+	turnOf  Class // to which its turn has fallen
 	end     time.Duration
 	granted chan struct{}
 }
@@ -51,6 +53,13 @@ type Worker struct {
 func (c *Cores) Begin(class Class) *Worker {
 	now := time.Now()
 	return &Worker{job: &job{cores: c, class: class, began: now}, since: now}
+}
+
+// BeginSpare is Begin for warm-up that another node's copy makes up for meanwhile. It gets no more cores while queries have a backlog.
+func (c *Cores) BeginSpare() *Worker {
+	w := c.Begin(WarmUp)
+	w.job.spare = true
+	return w
 }
 
 // Helper returns another worker of the same job, which must begin with Wait.
@@ -62,6 +71,9 @@ func (w *Worker) Capacity() int {
 	capacity := c.Count() - 1
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.accounts.passes(j) {
+		return capacity + 1 - j.workers
+	}
 	q, size := &c.queues[j.class], time.Duration(j.expected.Load()-j.worked.Load())
 	if len(q.waiting) > 0 && q.waiting[0].job.left < 2*size {
 		return 0 // Jobs of about one size are cheaper with one core each.
@@ -116,6 +128,7 @@ func (w *Worker) Wait(ctx context.Context) error {
 	c.enqueueLocked(w)
 	c.dispatchLocked(cores)
 	behind := c.behindLocked()
+	givesWay := c.yield != nil && !c.accounts.passes(w.job)
 	c.mu.Unlock()
 	if len(w.granted) > 0 {
 		<-w.granted
@@ -130,7 +143,7 @@ func (w *Worker) Wait(ctx context.Context) error {
 	}
 	granted := time.Now()
 	// Giving way costs as much as a tiny job, so those that have yet to work do it once in a turn for each core.
-	if now := int64(granted.Sub(c.epoch)); c.yield != nil && (worked >= w.job.class.Turn() || now-c.yielded.Load() >= int64(w.job.class.Turn())/int64(cores)) {
+	if now := int64(granted.Sub(c.epoch)); givesWay && (worked >= w.job.class.Turn() || now-c.yielded.Load() >= int64(w.job.class.Turn())/int64(cores)) {
 		c.yielded.Store(now)
 		c.yield(w.job.rank != pressing && (behind || w.job.class == WarmUp || w.job.worked.Load() >= int64(w.job.class.Turn())))
 	}
@@ -151,6 +164,7 @@ func (w *Worker) seize() {
 	c.clock = max(c.clock, c.queues[w.job.class].share) // as for any turn, so that an idle class earns no claim meanwhile
 	c.running = append(c.running, w)
 	w.running = true
+	w.turnOf = w.job.class
 	w.since = time.Now()
 	w.inTurnSince.Store(int64(w.since.Sub(w.job.began)) + 1)
 }
@@ -207,14 +221,14 @@ func (w *Worker) settleLocked(worked time.Duration, stays bool, cores int) {
 		j.workers++
 		if j.workers == 1 {
 			q.jobs = q.jobs + 1
-			q.join(j)
+			c.accounts.join(j)
 			j.start = q.served - all
 		}
 	case !stays:
 		j.workers--
 		if j.workers == 0 {
 			q.jobs--
-			q.leave(j)
+			c.accounts.leave(j)
 		}
 	}
 	left := max(time.Duration(j.expected.Load())-all, j.class.Turn())

@@ -8,17 +8,20 @@ import (
 	"harborline.example/tidemark/internal/store/head"
 )
 
-// aheadStep floats take longer to apply than memory takes to answer, and their lines fit the processor's queue of misses.
+// aheadStep is the number of floats in a chunk. Applying a chunk takes longer than a fetch from memory, and a chunk's cache lines
+// fit the processor's queue of outstanding misses.
 const aheadStep = 16
 
-// lookahead brings what an entry's floats will touch into the cache, while earlier ones are applied. The way to a row has
-// four stages, each of which needs the one before: the slot, the series, the head of its table, and the row. Each chunk of
-// aheadStep floats is one stage behind the chunk before.
+// lookahead prefetches the memory that an entry's floats will touch, while earlier floats are applied. It changes no result.
+//
+// Storing a float takes four dependent loads: the slot, the series, the header of the strip's table, and the table's last row. So
+// the prefetches form a pipeline. Just before chunk n is applied, lookahead asks for the rows of chunk n+1, the table headers of
+// n+2, the series of n+3 and the slots of n+4.
 type lookahead struct {
 	floats []batch.Float
 	due    int // the index of the float before which advance has work again
 	chunk  int // the next to have its rows fetched
-	// strips are those of that chunk, after a 0.
+	// strips[1:count+1] are the strips that chunk writes to. strips[0] stays 0, so that the first strip has a predecessor.
 	strips [aheadStep + 1]uint32
 	count  int
 }
@@ -34,7 +37,7 @@ func (a *lookahead) floatsOf(chunk int) []batch.Float {
 	return a.floats[from:to]
 }
 
-// advance comes before float i is applied, if that is due. It returns with the rows of the next chunk on their way.
+// advance moves the pipeline on. Call it before float i is applied, once i has reached due.
 func (a *lookahead) advance(sh *Shard, i int) {
 	const stages = 4
 	last := i/aheadStep + 1

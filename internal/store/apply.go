@@ -22,6 +22,7 @@ type scratch struct {
 	stored windows
 	scrape head.Scrape
 	ahead  lookahead
+	named  namedSeries
 }
 
 // Apply applies the log entry at pos, which must be past the last. res may be nil. An entry that does not decode
@@ -29,7 +30,7 @@ type scratch struct {
 func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) error {
 	x := sh.store.scratch.Get().(*scratch)
 	defer sh.store.scratch.Put(x)
-	if err := x.batch.Decode(entry); err != nil {
+	if err := x.batch.Borrow(entry); err != nil {
 		return sh.wrap(err)
 	}
 	if res == nil {
@@ -95,7 +96,7 @@ func (sh *Shard) write(x *scratch, res *batch.Result) {
 	defer x.stored.reset()
 	x.stored.evidence = readEvidence(b.Evidence)
 	if len(b.Defines) > 0 {
-		sh.define(b, res)
+		sh.define(x, res)
 	}
 	sh.live.writes.Begin(sh.history.Last.Index)
 	if b.HasClaims() || (b.Legacy && len(b.Runs) > 0) {
@@ -125,8 +126,8 @@ func (sh *Shard) endWrites() {
 	sh.live.writes.End()
 }
 
-// floatOrHistogram gives a sample as it is stored: a stale histogram is the float marker, and a hint says only whether
-// it is a gauge, because a sender's idea of the sample before it may not be ours.
+// floatOrHistogram converts a histogram sample to its stored form. A stale histogram becomes the float stale marker. Of the
+// counter-reset hint only "gauge" is kept, because the sender's previous sample may not be the previous sample stored here.
 func floatOrHistogram(s batch.Histogram) (float64, *histogram.FloatHistogram) {
 	h := s.FH
 	if s.H != nil {
@@ -177,18 +178,20 @@ func (sh *Shard) put(ref batch.Ref, t int64, v float64, h *histogram.FloatHistog
 	return 0
 }
 
-// retains reports whether a sample may have some time. The three at the ends of int64 stand for "none".
+// retains reports whether the shard accepts a sample at time t. Three values at the ends of int64 are reserved to mean "no
+// sample".
 func (sh *Shard) retains(t int64) bool { return t >= sh.floor && t > noSamples && t != math.MaxInt64 }
 
-// mayAppend is retains for a sample that is to be stored with no further check.
+// mayAppend is retains for the fast paths. It also excludes times before the horizon, which need a check against remote files.
 func (sh *Shard) mayAppend(t int64) bool {
 	return t >= sh.floor && t >= sh.horizon.Time && t != math.MaxInt64
 }
 
-// noteAppend does all that a sample after its series' newest needs, but to store it.
+// noteAppend does the bookkeeping for a sample that is later than its series' newest. The caller stores the sample.
 //
-// It returns true if it has changed only the series' beat, and what a sample of that metric and time changes once for all. A
-// sibling that had the same beat then needs nothing but the new one. Whatever is added here must keep that true.
+// shared is true if noteAppend changed nothing about this series except its beat. Its other changes are the same for every sample
+// of that metric and time. So a sibling that had an equal beat can just copy the new beat (see liveSet.follow). Any code added
+// here must keep that true.
 func (sh *Shard) noteAppend(s *series, slot uint32, t int64, v float64, h *histogram.FloatHistogram) (shared bool) {
 	s.idle = 0
 	if s.staysSteady(t) { // Nearly all do, and the rest of this function then comes to the same.
@@ -230,8 +233,7 @@ func (s *series) last() (t int64, v float64, ok bool) {
 	return s.newest, v, ok
 }
 
-// tellAppend tells readers that a series has new samples after its newest, from t on.
-// Its result is as that of noteAppend.
+// tellAppend records, for summaries and caches, that a series has had samples appended from t on. The result is as in noteAppend.
 func (sh *Shard) tellAppend(s *series, slot uint32, t int64) (shared bool) {
 	shared = !s.returned && !s.is(isWatched)
 	if s.returned {
@@ -258,6 +260,7 @@ func (sh *Shard) extra(s *series) *head.Extra {
 	return e
 }
 
+// noteRewrite records that a series has changed at time t other than by an ordinary append. See Shard.Rewrites.
 func (sh *Shard) noteRewrite(slot uint32, t int64) {
 	s := sh.live.at(slot)
 	if s.returned {

@@ -6,17 +6,23 @@ import (
 	"harborline.example/tidemark/internal/batch"
 )
 
-// arrivals remembers when this copy last heard of the series whose senders are behind. By the times of their samples they
-// would seem to have ended. It is no part of the state.
+// arrivals remembers when this node last received a sample of each series whose sender is behind.
+//
+// A Prometheus that works off a ten-minute backlog sends samples that are ten minutes old. Judged by their timestamps its series
+// have ended, although they are still being written (see Vitals.Behind). Arrival times come from the local clock, so they are not
+// part of the replicated state.
 type arrivals struct {
 	now   int64    // of the entry that is being applied
 	since int64    // when this copy was opened, or last forgot
 	heard []uint32 // by slot: Unix seconds, rounded up, or 0
+	// replaying says that entries come from the log on disk, and so have not just arrived. Remembering their series would also turn
+	// off the fast path by which siblings share an append.
+	replaying bool
 }
 
-// note is told of a series' newest sample, and reports whether it has remembered that.
+// note takes the time and the gap of a series' newest sample. If the sender is behind, it records the arrival and returns true.
 func (a *arrivals) note(slot uint32, t int64, gap int32) bool {
-	return t < a.now-minSilence.Milliseconds()/2 && a.noteOld(slot, t, gap)
+	return t < a.now-minSilence.Milliseconds()/2 && !a.replaying && a.noteOld(slot, t, gap)
 }
 
 func (a *arrivals) noteOld(slot uint32, t int64, gap int32) bool {
@@ -44,9 +50,16 @@ func (a *arrivals) forget(slot uint32) {
 	}
 }
 
-// ForgetArrivals says that the entries so far were not news, as when they are read from the log again.
+// BeginReplay says that the entries until ForgetArrivals are read from the log again.
+func (sh *Shard) BeginReplay() {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	sh.arrivals.replaying = true
+}
+
+// ForgetArrivals discards the arrival times so far, and ends BeginReplay.
 func (sh *Shard) ForgetArrivals() {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	sh.arrivals.heard, sh.arrivals.since = nil, time.Now().UnixMilli()
+	sh.arrivals = arrivals{since: time.Now().UnixMilli()}
 }

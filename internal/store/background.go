@@ -19,7 +19,8 @@ const (
 	scrubBytesPerSecond = 32 << 20
 )
 
-// chore wakes the workers of one kind. Which shards need them is a flag on each shard, so there is no queue to bound.
+// chore wakes the workers of one kind of background work: compaction, or scrubbing, which reads every file to check its
+// checksums. A flag on each shard says whether the shard needs that work, so there is no queue to bound.
 type chore chan struct{}
 
 func (c chore) request(flag *atomic.Bool) {

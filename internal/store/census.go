@@ -10,9 +10,12 @@ import (
 	"harborline.example/tidemark/internal/store/segment"
 )
 
+// This file describes series to the code that enforces series limits and reports on cardinality. A series stays live for some
+// minutes after its last sample, so the main question is whether a live series is still being written or has ended.
+
 const (
-	// A series has ended once it has missed this many samples, and been silent for minSilence, which covers a sender's
-	// batching. One whose interval is not known has maxSilence, after which queries no longer see it either.
+	// A series has ended once it has missed this many samples, and been silent for minSilence, which covers a sender's batching. A
+	// series with an unknown interval ends after maxSilence, when queries no longer see it either.
 	missedSamples          = 3
 	minSilence, maxSilence = 10 * time.Second, 5 * time.Minute
 )
@@ -39,8 +42,8 @@ func (v Vitals) Behind(now time.Time) bool {
 	return !v.Stale && v.Oldest <= v.Newest && v.Heard >= now.Add(-silenceOf(v.Gap)).UnixMilli()
 }
 
-// Stays returns how long after its newest sample a series that came on time retires at the latest: at either pace of
-// looking for those that have Ended, and by sweeps alone.
+// Stays returns the longest time from a punctual series' newest sample to its retirement, in three cases: if Shard.Ended is
+// called every PackedEvery, if it is called every EndedEvery, and if only sweeps retire series.
 func (v Vitals) Stays() [3]time.Duration {
 	const swept = retireAfter * MaxSweepEvery
 	over := overAfter(v.Stale, v.Gap, v.Loaded || v.Oldest == v.Newest)
@@ -74,7 +77,8 @@ func (sh *Shard) EachLive(visit func(Vitals)) {
 	}
 }
 
-// isSurplus reports whether a slot is a stream other than the freeStreams of its series that have the newest samples.
+// isSurplus reports whether a slot holds a stream that counts against the series limit. The freeStreams most recently written
+// streams of a series do not count.
 func (sh *Shard) isSurplus(slot uint32) bool {
 	own := sh.live.at(slot)
 	if !own.is(aStream) {
@@ -147,8 +151,8 @@ func (sh *Shard) IsLive(lset labels.Labels) bool {
 	return ok
 }
 
-// NeedsRoom reports whether the series limit may refuse a series or a stream. It refuses none that is live, nor a live
-// series' sureStreams.
+// NeedsRoom reports whether the series limit may refuse a series or a stream. The limit never refuses what is live already, nor a
+// new stream of a live series that has fewer than sureStreams.
 func (sh *Shard) NeedsRoom(lset labels.Labels) bool {
 	series, name := splitStream(lset)
 	key := segment.KeyOf(series)

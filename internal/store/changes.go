@@ -8,9 +8,11 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
-// Late narrows Oldest to a selector of one metric. It appends some of its series that got samples far in the past after
-// since, and returns a time no later than any sample that the others got. That is math.MinInt64 if it cannot tell.
-// It may add series that only a slow matcher refuses.
+// Late is a more exact Oldest, for one selector of one metric. With Oldest, a single series that gets a very old sample makes the
+// whole metric look changed from that time on.
+//
+// Late appends the labels of some matching series that got such samples after since. others is no later than any sample that the
+// remaining series got, or math.MinInt64 if the shard cannot tell. Slow matchers are not applied (see matching.go).
 func (sh *Shard) Late(dst []labels.Labels, metric string, ms []*labels.Matcher, since cluster.Position) (_ []labels.Labels, others int64) {
 	ms, _ = sh.divide(ms)
 	sh.mu.RLock()

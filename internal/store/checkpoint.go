@@ -11,6 +11,12 @@ import (
 	"harborline.example/tidemark/internal/store/segment"
 )
 
+// A checkpoint moves the samples in memory to a new file, so that the log before it can be dropped. It has four steps:
+//   - capture freezes the samples and copies the state, under the shard's lock. Later writes go to fresh memory.
+//   - fileOf packs the frozen samples into a file, while reads and writes go on.
+//   - release makes reads use the file, and frees the frozen samples.
+//   - Publish writes the manifest, once the caller knows that the checkpoint's log position has committed.
+
 // Checkpoint is a shard's state at Position, with its samples on disk.
 type Checkpoint struct {
 	Position cluster.Position
@@ -167,7 +173,7 @@ func (sh *Shard) release(c *capture, f *file) {
 		}
 	}
 	for _, r := range c.retirees {
-		// One that came back and retired again meanwhile is another retiree, with samples that f lacks.
+		// A series that came back and retired again meanwhile is a new retiree, with samples that f lacks.
 		if peers := sh.limbo[r.key.Metric()]; peers[r.key] == r {
 			delete(peers, r.key)
 		}

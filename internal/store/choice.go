@@ -17,14 +17,20 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// This file keeps track of which replica's samples a live series shows. replicas.go introduces streams and replicas.
+//   - A turn says that from some time on, one replica's samples are shown. The lead is the stream that has the last turn.
+//   - A series is settled once its lead has been shown alone for several regular scrapes. A new sample can then be shown or
+//     hidden without reading stored samples (noteStreamSample). All other samples go to rechoose.go.
+//   - A family is the series whose replica is chosen together: all buckets of a classic histogram, or else a single series.
+
 const (
 	noSlot = math.MaxUint32
 	// maxTurns bounds a series' memory. Reads choose again where older turns have been dropped.
 	maxTurns = 64
 )
 
-// choice is what a series with replicas shows. Copies of a shard may differ in it, since it is only a cache. It does not
-// change once the series has retired.
+// choice caches which replica a series shows at each time. Copies of a shard may have different choices, since reads can compute
+// what is missing. A choice does not change once its series has retired.
 type choice struct {
 	newest int64 // as in Pulse. It stays when the sample at that time is withdrawn
 	gap    int32
@@ -93,7 +99,7 @@ func (c *choice) liveStreams() (n int) {
 	return n
 }
 
-// appendReplicas appends those of c.streams. c may be nil.
+// appendReplicas appends the replica of each of c.streams. c may be nil.
 func (c *choice) appendReplicas(dst []turn.Replica) []turn.Replica {
 	for i := 0; c != nil && i < len(c.streams); i++ {
 		dst = append(dst, c.streams[i].replica)
@@ -123,7 +129,7 @@ func (st *replicaState) setChoice(slot uint32, c *choice) {
 	st.choices[slot] = c
 }
 
-// choiceInMemory returns that of a series which is live or in limbo, or else nil. The caller holds mu.
+// choiceInMemory returns the choice of a series that is live or in limbo, or else nil. The caller holds mu.
 func (sh *Shard) choiceInMemory(key segment.Key) *choice {
 	if slot, live := sh.live.find(key); live && sh.live.at(slot).is(replicated) {
 		return sh.replicas.choices[slot]
@@ -139,7 +145,7 @@ func newChoice(s *series, turns turn.List) *choice {
 	return &choice{newest: s.newest, gap: s.gap, withdrawn: true, turns: turns, othersUntil: s.newest}
 }
 
-// addChoice makes a live series one with replicas.
+// addChoice marks a live series as replicated, and attaches c to it. A histogram's bucket also joins its family.
 func (st *state) addChoice(slot uint32, c *choice) {
 	s := st.live.at(slot)
 	s.traits |= replicated
@@ -233,8 +239,8 @@ func (sh *Shard) endChoice(slot uint32) *choice {
 	return c
 }
 
-// endStreams ends the streams among some slots that are due to retire. It returns the slots that may do so: a series
-// outlives its streams.
+// endStreams takes the slots that are due to retire, and ends the streams among them. It returns the slots without the series
+// that still have a live stream, since a series must outlive its streams.
 func (sh *Shard) endStreams(slots []uint32) []uint32 {
 	for _, slot := range slots {
 		if sh.live.at(slot).is(aStream) && sh.replicas.choices[slot] != nil {
@@ -264,8 +270,8 @@ func (sh *Shard) latestStream(slot uint32) uint32 {
 	return latest
 }
 
-// noteStreamSample follows each sample that is stored in a stream. In a settled series most need no look at any other.
-// The rest wait for rechoose, at the end of the entry.
+// noteStreamSample must be called for each sample that is stored in a stream. In a settled series, a punctual sample of the lead
+// is shown, and most samples of lower-ranked streams are hidden. Any other sample is left for rechoose, at the end of the entry.
 func (sh *Shard) noteStreamSample(slot uint32, t int64, v float64, h *histogram.FloatHistogram, appended bool) {
 	c := sh.replicas.choices[slot]
 	s := sh.live.at(c.slot)
@@ -311,8 +317,8 @@ func (c *choice) patience() int64 {
 	return dedup.Patience(int64(c.gap))
 }
 
-// forgetDeleted drops the turns that a deletion may have changed. They lie beyond its ends, or if it has taken only some of a
-// histogram's buckets, in its range too.
+// forgetDeleted drops the turns that a deletion may have changed. Those turns lie just outside both ends of the deleted range. If
+// the deletion has taken only some of a histogram's buckets, the turns within the range are dropped too.
 func (sh *Shard) forgetDeleted(d *batch.Deletion, r *segment.Removal, shardNewest int64) {
 	if len(sh.replicas.names) == 0 && len(sh.replicas.choices) == 0 {
 		return

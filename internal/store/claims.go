@@ -19,7 +19,12 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// Suspects appends what a selector may match, between two times, of the series that seemed to have a second writer.
+// This file applies OTLP samples. Two OTLP processes can produce equal labels, so each sample comes with a batch.Claim: its start
+// time, facts about its sender, and what the shard should do. Package writers decides whether to store the sample, to mark the
+// series as suspect, or to set the process apart in a series with an otel_stream label. This file gives that package access to
+// the stored samples, and writes stale markers for renamed series. See docs/internals/otlp.md.
+
+// Suspects appends the findings of a second writer that may concern a selector's series in [mint, maxt].
 func (sh *Shard) Suspects(dst []suspect.Finding, selector []*labels.Matcher, mint, maxt int64) []suspect.Finding {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
@@ -73,8 +78,10 @@ func (c *claimant) apply(claim *batch.Claim, ref batch.Ref, t int64, v float64, 
 	}
 	c.claim, c.ref, c.t, c.v, c.h = claim, ref, t, v, h
 	switch claim.Act {
-	case batch.Offer:
+	case batch.Offer, batch.Add:
 		return c.offer()
+	case batch.Store:
+		return c.Put()
 	case batch.Doubt:
 		if sh.live.byRef(ref) != nil {
 			sh.suspects.Add(sh.live.labels(ref.Slot()), t)
@@ -94,6 +101,10 @@ func (c *claimant) offer() batch.Cause {
 	}
 	slot := c.ref.Slot()
 	defer c.sh.dropFormerOwner(slot)
+	if c.claim.Act == batch.Add {
+		s.idle = 0
+		return c.sh.writersOf(slot).Add(c.claim, c.t, c)
+	}
 	if c.claim.IsBare() && !c.claim.Has(batch.Report) {
 		return c.Put()
 	}
@@ -140,9 +151,36 @@ func (sh *Shard) dropFormerOwner(slot uint32) {
 	}
 }
 
-func (c *claimant) Put() batch.Cause { return c.sh.put(c.ref, c.t, c.v, c.h, c.stored) }
+// Put stores the current sample.
+func (c *claimant) Put() batch.Cause {
+	if c.claim.Has(batch.FromZero) {
+		c.putZero()
+	}
+	return c.sh.put(c.ref, c.t, c.v, c.h, c.stored)
+}
 
-// Has stops the shard if it fails, as do the other methods that read.
+// putZero carries out batch.FromZero.
+func (c *claimant) putZero() {
+	s := c.sh.live.byRef(c.ref)
+	if s == nil {
+		return
+	}
+	start := time.Unix(0, c.claim.Start).UnixMilli()
+	if start <= max(s.newest, c.sh.agreedFrom(s)) || start >= c.t {
+		return
+	}
+	var empty *histogram.FloatHistogram
+	if c.h != nil {
+		empty = &histogram.FloatHistogram{Schema: c.h.Schema, ZeroThreshold: c.h.ZeroThreshold, CustomValues: c.h.CustomValues}
+	} else if value.IsStaleNaN(c.v) {
+		return
+	}
+	c.sh.put(c.ref, start, 0, empty, c.stored)
+	c.sh.tapSample(c.ref, start)
+}
+
+// Has reports whether the current sample is stored already, with the same value. A failed read stops the shard, here as in the
+// other methods of claimant.
 func (c *claimant) Has() bool {
 	sh, slot := c.sh, c.ref.Slot()
 	if c.t > sh.live.at(slot).newest && c.t >= sh.horizon.Time {
@@ -180,6 +218,8 @@ type apartSeries struct {
 	times    []int64 // all that it has within read
 }
 
+// Apart reports whether the current sample's process has a series of its own, with an otel_stream label, and whether that series
+// has a sample at the current sample's time.
 func (c *claimant) Apart() (exists, hasTime bool) {
 	sh := c.sh
 	process := batch.ProcessLabel(c.claim.Start)
@@ -221,6 +261,7 @@ func (sh *Shard) findApart(key segment.Key) *apartSeries {
 	return a
 }
 
+// Neighbours returns the nearest stored samples before and after the current sample, within minReach.
 func (c *claimant) Neighbours() (before, after writers.Point) {
 	s := c.sh.live.at(c.ref.Slot())
 	near := c.sh.readUnderLock(s, s.key, c.t-minReach, c.t+minReach)

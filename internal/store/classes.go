@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// fewSeries are quicker to tell apart by their labels than a column is to build.
+	// fewSeries is the most series for which comparing labels is quicker than building a column of the index.
 	fewSeries = 64
-	// maxClassBytes bounds the classes of retired series that a selection remembers. Those it forgets get new numbers.
+	// maxClassBytes bounds the classes of retired series that a selection remembers. A forgotten class gets a new number.
 	maxClassBytes = 4 << 20
 )
 
@@ -24,8 +24,9 @@ func metadataLabels() []string {
 	return []string{model.MetricNameLabel, model.MetricTypeLabel, model.MetricUnitLabel}
 }
 
-// classes numbers the series of a selection by the labels that its reader needs. That saves building the labels of each
-// retired series, and saves the reader looking at those of any but the first of a class.
+// classes groups the series of a selection by the labels that the query needs. For sum by (job), the series of one metric and job
+// can share a class. Labels are then built once for each class and not for each series, and the query can group by the class
+// number. Series of one class agree on the needed labels, but series that agree may still be in different classes.
 type classes struct {
 	names   []string
 	without bool   // names are the labels that are not needed
@@ -51,8 +52,8 @@ type pageClass struct {
 
 func (c *classes) needs(name string) bool { return slices.Contains(c.names, name) != c.without }
 
-// classify numbers the classes of a view, if so many of its series are worth that. typed says that they may differ in name,
-// type or unit.
+// classify numbers the classes of an index's view, unless too few series were selected for that to pay. typed says that the
+// series may differ in metric name, type or unit.
 func (sel *Selection) classify(m *index.Metric, view *index.View, src index.Source, series int, typed bool) {
 	names := sel.names
 	if names == nil || series <= fewSeries {
@@ -66,7 +67,7 @@ func (sel *Selection) classify(m *index.Metric, view *index.View, src index.Sour
 	sel.classes.last += m.Classify(view, names, src, sel.classes.last+1, math.MaxInt32)
 }
 
-// recentClasses has the labels of some classes of live series.
+// recentClasses is a direct-mapped cache of the labels of live series' classes.
 type recentClasses struct {
 	known [256]class
 	used  bool
@@ -80,7 +81,8 @@ func (c *recentClasses) forget() {
 	}
 }
 
-// label gives each of up to viewLen series its labels, or those of another of its class. refs is parallel to series.
+// label sets the labels of up to viewLen series. A series may get the labels of another series of its class. refs is parallel to
+// series.
 func (c *recentClasses) label(series []Series, refs []labelpool.Ref, text *labelpool.Text) {
 	var capacity [viewLen]uint32
 	bases := capacity[:0]
@@ -107,7 +109,7 @@ func (c *recentClasses) label(series []Series, refs []labelpool.Ref, text *label
 	}
 }
 
-// beginPage drops the labels of p that are not needed, and reports whether of can be called.
+// beginPage starts on a page of a catalog, and drops the labels that are not needed. It reports whether classes.of may be called.
 func (c *classes) beginPage(p *segment.Page) bool {
 	if c.onPage == nil {
 		c.onPage = new([512]pageClass)

@@ -12,6 +12,10 @@ import (
 	"harborline.example/tidemark/internal/store/segment"
 )
 
+// Each checkpoint adds a small file of level 0, and a read must visit every file in its range. Compaction keeps the files few: it
+// merges neighbouring files of one level into a file of the next level. It also deletes expired files, and rewrites cold (old)
+// files in a dense encoding, which is smaller but slower to read.
+
 const (
 	// fanIn files of one level, or up to maxFanIn if more are waiting, merge into one of the next.
 	fanIn, maxFanIn = 4, 16
@@ -88,7 +92,8 @@ func (sh *Shard) condense() error {
 	return nil
 }
 
-// reserve takes room for a merge, if there is that much to spare. One that ran until the disk was full would take the log's.
+// reserve sets aside disk space for merging the inputs, if there is enough to spare. A merge that ran until the disk was full
+// would leave no space for the log.
 func (s *Store) reserve(inputs []*file) (release func(), fits bool) {
 	var size int64
 	for _, f := range inputs {
@@ -119,7 +124,9 @@ func (s *Store) pickLocalMerge(files []*file, floor int64) []*file {
 	return pickMerge(files, span, s.fileBudget(), func(f *file) bool { return !f.Remote() })
 }
 
-// pickMerge returns the neighbouring files to merge next, if any, among those that are eligible.
+// pickMerge returns the neighbouring files to merge next, if any, among the eligible files. It prefers a run of fanIn or more
+// files of one level. Failing that, a shard with more files than its budget merges the smallest two neighbours among its older
+// files.
 func pickMerge(files []*file, maxSpan float64, budget int, eligible func(*file) bool) []*file {
 	var candidates []int
 	for i, first := range files {

@@ -74,7 +74,7 @@ func dumpStrips(sh *store.Shard, series []store.Series, edges store.Edges) (out 
 			if err := r.Pick(values[:], []int32{row}, r.Mask); err != nil {
 				return err
 			}
-			for l := range r.Mask.All() {
+			for l := range r.Mask.All {
 				if len(r.Absent) == 0 || !r.Absent[row].Has(l) {
 					out = append(out, []any{values[0][l]})
 				}

@@ -12,13 +12,19 @@ import (
 	"harborline.example/tidemark/internal/tenant"
 )
 
-// collided is the ref of a series whose key another has. Its samples are refused.
+// A gateway sends a series' labels once, as a define, and gets back a ref that it uses from then on. This file applies defines. A
+// series that is not live gets a slot. It may have lived before, so recall first looks for it in limbo and in the files: the time
+// of its newest stored sample decides whether a new sample is an append or must be checked for a conflict.
+
+// collided is the ref of a series whose labels hash to the key of a different series. Its samples are refused.
 var collided = batch.MakeRef(math.MaxUint32, 0)
 
-// generation tells apart the series that take one slot. Only a sweep or a cull frees a slot, and rounds counts those. Under
-// one salt the values repeat only after 262,144 epochs or 16,382 rounds, and a gateway drops a ref that is unused for 15
-// minutes. A shard that is put back to an earlier state may repeat an epoch, but goes on under another salt. So a ref from
-// a lost history names nothing, but for one chance in four billion.
+// generation tells apart the series that use one slot in turn, so that an old ref cannot write to the slot's new series.
+//
+// Only a sweep or a cull (any other entry that retires series) frees a slot, and rounds counts both. Under one salt the values
+// repeat only after 262,144 epochs or 16,382 rounds, and a gateway drops a ref that is unused for 15 minutes. A shard that is put
+// back to an earlier state may repeat an epoch, but goes on under another salt. So a ref from a lost history names no series, but
+// for one chance in four billion.
 func generation(epoch uint32, rounds uint64, salt uint32) uint32 {
 	const roundBits = 14
 	gen := (epoch<<roundBits | uint32(1+rounds%(1<<roundBits-2))) ^ salt
@@ -28,28 +34,56 @@ func generation(epoch uint32, rounds uint64, salt uint32) uint32 {
 	return gen
 }
 
-// define appends the refs of an entry's series, and makes live those that are not.
-func (sh *Shard) define(b *batch.Batch, res *batch.Result) {
-	// The series of the entry's streams follow its defines.
-	lsets := slices.Clip(b.Defines)
-	keys := make([]segment.Key, len(lsets))
+// namedSeries lists what an entry defines, in parallel slices. The entry's defines come first. For each define that is a stream,
+// one more item follows them: the series that the stream belongs to.
+type namedSeries struct {
+	lsets  []labels.Labels
+	keys   []segment.Key
+	slots  []uint32 // noSlot, unless a live series is known to have just those labels
+	firsts []int64  // for each define, the time of its first float, or 0
+}
+
+func (n *namedSeries) add(lset labels.Labels, key segment.Key, slot uint32) {
+	n.lsets = append(n.lsets, lset)
+	n.keys = append(n.keys, key)
+	n.slots = append(n.slots, slot)
+}
+
+// read replaces n with what an entry defines.
+func (n *namedSeries) read(b *batch.Batch, live *liveSet) {
+	n.lsets = append(n.lsets[:0], b.Defines...)
+	n.keys = append(n.keys[:0], make([]segment.Key, len(b.Defines))...)
+	n.slots = append(n.slots[:0], make([]uint32, len(b.Defines))...)
+	n.firsts = firstTimes(n.firsts[:0], b)
+	r := recognizer{live: live}
 	for i, lset := range b.Defines {
 		series, name := splitStream(lset)
-		keys[i] = segment.KeyOf(series)
+		key, slot := r.identify(series)
 		if name != "" {
-			lsets = append(lsets, series)
-			keys = append(keys, keys[i])
-			keys[i] = streamKey(keys[i], replicaOf(name))
+			n.add(series, key, slot)
+			key, slot = streamKey(key, replicaOf(name)), noSlot
 		}
+		n.keys[i] = key
+		n.slots[i] = slot
 	}
-	earlier := sh.recall(keys, lsets)
-	firsts := firstTimes(b)
+}
+
+// define appends the refs of an entry's series, and makes live those that are not.
+func (sh *Shard) define(x *scratch, res *batch.Result) {
+	b, n := &x.batch, &x.named
+	n.read(b, &sh.live)
+	earlier, missing := sh.recall(n)
+	sh.live.reserve(missing)
+	res.Refs = slices.Grow(res.Refs, len(b.Defines))
 	nextSeries := len(b.Defines)
 	for i, lset := range b.Defines {
 		admit := func(k int, seriesSlot uint32) batch.Ref {
-			return sh.admit(keys[k], lsets[k], earlier[keys[k]], seriesSlot, b.Stamp.Salt, firsts[i])
+			if n.slots[k] != noSlot {
+				return sh.live.use(n.slots[k])
+			}
+			return sh.admit(n.keys[k], n.lsets[k], earlier[n.keys[k]], seriesSlot, b.Stamp.Salt, n.firsts[i])
 		}
-		if len(lsets) == len(b.Defines) || lset.Get(batch.StreamLabel) == "" {
+		if len(n.lsets) == len(b.Defines) || lset.Get(batch.StreamLabel) == "" {
 			res.Refs = append(res.Refs, admit(i, noSlot))
 			continue
 		}
@@ -62,8 +96,15 @@ func (sh *Shard) define(b *batch.Batch, res *batch.Result) {
 	}
 }
 
-// admit makes a series live unless it is, and returns its ref. known is what recall has found, or nil. seriesSlot is noSlot
-// except for a stream. first is as in place.
+// use returns the ref of a live series, and resets its idle count as a write would.
+func (l *liveSet) use(slot uint32) batch.Ref {
+	s := l.at(slot)
+	s.idle = 0
+	return batch.MakeRef(slot, s.gen)
+}
+
+// admit returns the ref of a series or a stream, and first makes it live if need be. known is what recall has found, or nil.
+// seriesSlot is noSlot except for a stream. first is the time of the first sample, or 0.
 func (sh *Shard) admit(key segment.Key, lset labels.Labels, known *retiree, seriesSlot, salt uint32, first int64) batch.Ref {
 	slot, live := sh.live.find(key)
 	if live && !sh.live.pool.Equal(sh.live.identityAt(slot).labels, lset) {
@@ -83,11 +124,10 @@ func (sh *Shard) admit(key segment.Key, lset labels.Labels, known *retiree, seri
 		slot = sh.enliven(&r, seriesSlot, salt)
 		sh.place(slot, lset, first)
 	}
-	s := sh.live.at(slot)
-	s.idle = 0
-	return batch.MakeRef(slot, s.gen)
+	return sh.live.use(slot)
 }
 
+// enliven gives a slot to a new or returning series, or to a stream of the series in seriesSlot.
 func (sh *Shard) enliven(r *retiree, seriesSlot, salt uint32) (slot uint32) {
 	sh.leaveLimbo(r.key)
 	r.gen = generation(sh.history.Last.Epoch, sh.sweeps+sh.culls, salt)
@@ -119,16 +159,24 @@ func (sh *Shard) enliven(r *retiree, seriesSlot, salt uint32) (slot uint32) {
 	return slot
 }
 
-// recall returns what earlier lives have left under the keys that are not live, with the labels that they had.
-func (sh *Shard) recall(keys []segment.Key, lsets []labels.Labels) map[segment.Key]*retiree {
+// recall looks up the keys that are not live, in limbo and in the files. For each key that has lived before, it returns the time
+// range, labels and turns that it had. missing counts the keys that are not live, repeats included.
+func (sh *Shard) recall(n *namedSeries) (_ map[segment.Key]*retiree, missing int) {
+	keys, lsets := n.keys, n.lsets
 	found, filedSince := map[segment.Key]*retiree{}, map[string]int64{} // by metric: when the first of its lives ended
+	warmed := 0
 	for i, key := range keys {
-		if i%viewLen == 0 {
-			sh.live.warmKeys(keys[i:min(i+viewLen, len(keys))])
+		if n.slots[i] != noSlot {
+			continue
+		}
+		if i >= warmed {
+			warmed = min(i+viewLen, len(keys))
+			sh.live.warmKeys(keys[i:warmed])
 		}
 		if _, live := sh.live.find(key); live || found[key] != nil {
 			continue
 		}
+		missing++
 		if r := sh.limbo[key.Metric()][key]; r != nil {
 			found[key] = r
 			continue
@@ -174,7 +222,7 @@ func (sh *Shard) recall(keys []segment.Key, lsets []labels.Labels) map[segment.K
 			}
 		}
 	}
-	return found
+	return found, missing
 }
 
 // filedSpan returns the times of a retired series' samples. Its MaxT is noSamples if no file knows the series.

@@ -22,8 +22,15 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// A deletion takes its samples out of the files, so reads know nothing of it. It moves what is in memory to a file, rewrites
-// the files that it touches, and swaps them in. The published checkpoint keeps the old ones until a later one replaces it.
+// A deletion takes its samples out of the files, so reads need no tombstones. It moves the samples in memory to a file, rewrites
+// the files that it touches, and swaps the new files in. The published checkpoint keeps the old files until the next is
+// published.
+//
+// Rewriting is slow and Apply blocks the shard's writes, so PrepareDeletion does most of the rewriting before the entry is
+// logged.
+//
+// A write that was delayed in the network must not bring deleted samples back. So the log index of the last deletion is the
+// shard's fence, and Apply ignores an entry that is stamped with another fence.
 
 // ErrDisk means that a deletion could not write its files. The shard is as it was, and the entry may be applied again.
 var ErrDisk = errors.New("cannot write the files of a deletion")
@@ -92,6 +99,7 @@ func asDiskError(err error) error {
 	return fmt.Errorf("%w: %w", ErrDisk, err)
 }
 
+// removalOf lists the keys whose samples a deletion removes: the matching series, their streams, and their legacy records.
 func (sh *Shard) removalOf(d *batch.Deletion) (*segment.Removal, error) {
 	r := &segment.Removal{Range: segment.Range{MinT: d.MinT, MaxT: d.MaxT}}
 	for _, ms := range d.Selectors {
@@ -176,7 +184,8 @@ func (sh *Shard) rewriteFiles(ctx context.Context, d batch.Deletion, r *segment.
 	return sh.wrap(err)
 }
 
-// extend gives up the files that were made without knowing of some series of r, and may have its samples.
+// extend handles series that have joined the removal since the files were prepared. It discards each prepared file that may still
+// have samples of such a series, so that the file is rewritten again.
 func (rw *rewrite) extend(r *segment.Removal) error {
 	known := segment.Removal{Keys: rw.keys}
 	added := &segment.Removal{Keys: slices.DeleteFunc(slices.Clone(r.Keys), known.Has), Range: r.Range}
@@ -195,7 +204,7 @@ func (rw *rewrite) extend(r *segment.Removal) error {
 	return nil
 }
 
-// discardRewrite needs compacting.
+// discardRewrite deletes the prepared files. The caller holds compacting.
 func (sh *Shard) discardRewrite() {
 	if sh.rewrite != nil {
 		for _, out := range sh.rewrite.files {
@@ -234,7 +243,7 @@ func (sh *Shard) LastRemoval() uint64 {
 	return max(sh.deletions.last(), sh.moves.droppedAt)
 }
 
-// Fence is what an entry's stamp must name for it to take effect.
+// Fence returns the log index of the last stamped deletion. An entry takes effect only if its stamp names this index.
 func (sh *Shard) Fence() uint64 {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
@@ -452,7 +461,8 @@ func (sh *Shard) publishedFiles(p *published, files []*file) []*file {
 	return p.covered(files)
 }
 
-// follows reports whether the changes since a position are on record. Those of a deletion are not. The caller holds mu.
+// follows reports whether the shard can list all changes to a metric since a position. It cannot if the position is from another
+// history, or if a deletion has come since. The caller holds mu.
 func (sh *Shard) follows(metric string, since cluster.Position) bool {
 	return sh.err == nil && sh.history.Holds(since) && since.Index >= sh.lastDeletionFor(metric)
 }
@@ -489,8 +499,9 @@ func (ds deletions) lastSeen() uint64 {
 	return 0
 }
 
-// looseFrom returns the earliest time, from mint on, at which a listing in a catalog may end without a sample. The
-// deletions of 0.2.0, which have an id, left such listings. So does one that begins before the horizon, in a remote file.
+// looseFrom returns the earliest time, from mint on, at which a series' time range in a catalog may end although the series has
+// no sample there. The deletions of 0.2.0, which have an id, left such loose ranges. So does a deletion that begins before the
+// horizon, in a remote file.
 func (ds deletions) looseFrom(mint, horizon int64) int64 {
 	from := int64(math.MaxInt64)
 	for _, d := range ds {
@@ -508,7 +519,8 @@ func (ds deletions) has(id uint64) bool {
 	return id != 0 && slices.ContainsFunc(ds, func(d deletion) bool { return d.id == id })
 }
 
-// deletionsKept are remembered even if their times are past retention, since another try of one may still arrive.
+// deletionsKept is how many recent deletions are remembered even if their times are past retention, since a retry may still
+// arrive.
 const deletionsKept = 256
 
 func (ds deletions) with(d deletion, floor int64) deletions {

@@ -10,6 +10,11 @@ import (
 	"harborline.example/tidemark/internal/store/segment"
 )
 
+// A summary follows a metric's series without selecting them again and again. It keeps a Mark, and asks Events which series have
+// been born, have retired, or have had an unexpected append since.
+//
+// Births need no log, since each live series has its birth number. Retirements and surprises are kept in a linked list.
+
 // EventKind says what has happened to a series.
 type EventKind uint8
 
@@ -43,8 +48,8 @@ func (e *Event) After(m Mark) bool {
 	return e.logged > m.logged
 }
 
-// loggedEvent is a surprise or a retirement. The shard keeps only the end of the list, which is still empty, so an event
-// lasts as long as a Mark before it does.
+// loggedEvent is a surprise or a retirement, in a linked list. The shard points only to the empty node at the end of the list. So
+// the garbage collector frees an event once no Mark from before it is left.
 type loggedEvent struct {
 	Event
 	beginning *Event // of the life, for a retirement
@@ -94,7 +99,7 @@ func (sh *Shard) Events(dst []Event, metric string, since Mark) ([]Event, Mark) 
 	return dst, now
 }
 
-// appendLiveBirths appends the beginnings of the live series that came after so many births. The caller holds mu.
+// appendLiveBirths appends a Birth or a Return for each live series whose birth number is above births. The caller holds mu.
 func (sh *Shard) appendLiveBirths(dst []Event, name string, births uint64) []Event {
 	l := &sh.live
 	metrics := l.metrics
@@ -172,8 +177,8 @@ func (sh *Shard) logRetirement(r *retiree) {
 	sh.logEvent(Event{Kind: Retirement, Series: handle, Lane: at, Time: r.newest}, &beginning)
 }
 
-// SeriesIn appends the handle of the series in each of some lanes, which were live at a mark or later. Unless name is
-// empty, it stands for their labels.
+// SeriesIn appends the handle of the series in each of the lanes, which must have been live at the mark or later. If name is not
+// empty, the handles of live series get name as their labels, which saves building the real labels.
 func (sh *Shard) SeriesIn(dst []Series, lanes []Lane, since Mark, name labels.Labels) []Series {
 	var (
 		retired map[Lane]int // their places in dst
@@ -194,7 +199,7 @@ func (sh *Shard) SeriesIn(dst []Series, lanes []Lane, since Mark, name labels.La
 			if name.IsEmpty() {
 				dst = append(dst, sh.live.handle(slot))
 			} else {
-				dst = append(dst, sh.live.id(slot).With(name))
+				dst = append(dst, Series{ID: sh.live.id(slot), lset: name, holdsDeltas: sh.live.at(slot).is(holdsDeltas)})
 			}
 		}
 	})
@@ -210,7 +215,7 @@ func (sh *Shard) SeriesIn(dst []Series, lanes []Lane, since Mark, name labels.La
 	return dst
 }
 
-// LiveSeries counts those of a metric.
+// LiveSeries counts the live series of a metric.
 func (sh *Shard) LiveSeries(metric string) int {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()

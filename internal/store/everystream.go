@@ -10,10 +10,12 @@ import (
 	"harborline.example/tidemark/internal/store/turn"
 )
 
-// A selector with batch.EveryReplica or batch.EveryStream selects streams, each with its replica's name in one more label.
-// Their handles count as retired, and no list of changes tells of them.
+// This file serves dedup=false and backups. A selector with batch.EveryReplica or batch.EveryStream selects each replica's stream
+// as if it were a series, with the replica's name in one more label. The handles of streams count as retired, and Events and
+// Rewrites do not report on them.
 
-// divideForStreams sets apart the matchers that only a stream's labels can answer, and the one that asks for streams.
+// divideForStreams splits the matchers of a selector. ofStreams gets the special matcher that asks for streams, and any matchers
+// on the replica's name. ofSeries gets the rest.
 func divideForStreams(ms []*labels.Matcher) (ofSeries, ofStreams []*labels.Matcher) {
 	label := batch.StreamsAs(ms)
 	if label == "" {

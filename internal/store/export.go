@@ -16,6 +16,11 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// This file is the sending side of copying a shard between nodes, and the requests of that protocol. import.go is the receiving
+// side. The receiver gets a listing of the checkpoint's files, and downloads the files that it lacks in chunks. If it lacks only
+// some of a file's time range, it asks for a cut: a smaller file with just that range. Files and cuts are named by size and
+// checksum (blob).
+
 const (
 	// ChunkBytes is the most that Export.Serve returns at once.
 	ChunkBytes = 1 << 20
@@ -172,7 +177,7 @@ func (p Peer) download(b blob, offset int64, out io.Writer) error {
 	return nil
 }
 
-// cut has a part of a file made.
+// cut asks the peer to extract a part of a file, waits until that is done, and returns the name under which to download the part.
 func (p Peer) cut(of blob, part segment.Extent) (blob, error) {
 	for {
 		reply, err := p(appendExtent(of.append([]byte{askCut}), part))

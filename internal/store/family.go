@@ -18,7 +18,11 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// family gathers what dedup.Choose needs: the streams of one series, or of all the buckets of a histogram, over a range.
+// family is the working memory for choosing among replicas. Its members are the series that must be chosen together: all the
+// buckets of a classic histogram, or else one series.
+//
+// The caller adds the members, loads their streams over a range, calls choose, and reads the result with turnsOf. Writes do so in
+// rechoose.go, and reads in shown.go.
 type family struct {
 	sh      *Shard
 	locked  bool // the caller holds the shard's mu
@@ -73,13 +77,13 @@ func (f *family) inMemory(look func()) {
 	}
 }
 
-// liveMember needs mu.
+// liveMember describes the live series that has choice c. The caller holds mu.
 func (sh *Shard) liveMember(c *choice) member {
 	s := sh.live.at(c.slot)
 	return member{key: s.key, life: segment.Range{MinT: s.oldest, MaxT: s.newest}, turns: c.turns, choice: c}
 }
 
-// limboMember needs mu.
+// limboMember describes a series in limbo. The caller holds mu.
 func (sh *Shard) limboMember(r *retiree) member {
 	turns := r.choice.turns.Forget(sh.replicas.outdated[r.key.Metric()])
 	return member{key: r.key, life: r.entry().Range, turns: turns, choice: r.choice, lset: r.lset}
@@ -99,7 +103,7 @@ func listedTurns(note string) turn.List {
 	return turn.Read(r)
 }
 
-// addListing takes in one of a retired series' listings, which may come in any order.
+// addListing takes one catalog entry of a retired series. A series has an entry for each life, and the latest wins.
 func (m *member) addListing(e segment.Entry, outdated turn.List) {
 	if e.Note > m.note {
 		*m = member{key: e.Key, life: e.Range, turns: listedTurns(e.Note).Forget(outdated), lset: e.Labels, note: e.Note}
@@ -195,7 +199,7 @@ func (f *family) addLive(c *choice, from int64) error {
 	return err
 }
 
-// findReplicas lists those that may have samples in a range.
+// findReplicas sets f.replicas to the replicas that may have samples of any member in a range.
 func (f *family) findReplicas(in segment.Range) (err error) {
 	var (
 		files  []*file
@@ -234,7 +238,7 @@ func (f *family) load(in segment.Range) error {
 	return f.loadFrom(in.MinT, in)
 }
 
-// loadFrom reads the samples in a range from a time on. Of a stream that has none of those, it reads the whole range.
+// loadFrom reads every stream's samples in [from, in.MaxT]. If a stream has none there, it reads all of in for that stream.
 func (f *family) loadFrom(from int64, in segment.Range) error {
 	for len(f.buffers) < len(f.members)*len(f.replicas) {
 		f.buffers = append(f.buffers, Samples{Reduce: histogramCount})
@@ -277,7 +281,7 @@ func (f *family) loadStream(key segment.Key, in segment.Range, dst *Samples) (er
 	return loadFiles(files, key, in.MinT, in.MaxT, dst)
 }
 
-// choose applies the function to what has been loaded, from a time on.
+// choose runs package dedup on the loaded streams, for the times from from on.
 func (f *family) choose(zeroFails bool, from int64) {
 	f.from = from
 	f.runs = f.chooser.ChooseFrom(f.streams, zeroFails, from)

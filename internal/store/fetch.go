@@ -17,6 +17,14 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// This file decides what an Import downloads. Two copies of a shard hold the same samples in different files, since each
+// checkpoints and compacts by itself. So the copies compare stretches (holdings.go): ranges of log indexes and of times. A gap is
+// a stretch that this copy lacks.
+//
+// For example, this copy has entries up to 900, and the peer's files hold 1 to 800 and 801 to 1000. The gap is 901 to 1000. Only
+// the second file meets the gap. Fetch downloads the times of that file that the gap covers, and drops the samples that are here
+// already.
+
 // partSuffix ends the name of a download. The rest of it names the bytes, so one that was cut short can go on.
 const partSuffix = ".part"
 
@@ -44,7 +52,7 @@ func (im *Import) fetch(ctx context.Context, listing []byte, peer Peer) error {
 	}
 	im.aim(&st)
 	im.yieldToRemote(theirs.files)
-	// Only what came from elsewhere can repeat the samples of the peer's files.
+	// Only a local file that the peer does not have can repeat samples of the peer's files.
 	foreign := slices.DeleteFunc(slices.Clone(im.files), func(f *file) bool {
 		return slices.ContainsFunc(theirs.files, func(h holding) bool { return h.same(f) })
 	})
@@ -80,11 +88,12 @@ func (im *Import) fetchState(b blob, peer Peer) ([]byte, state, error) {
 	return packed.Bytes(), st, asDamage(err)
 }
 
-// aim makes the files and gaps account for the log through the position of a peer's state.
+// aim takes the position of the peer's state as the goal. It finds the index up to which both logs agree, drops the local files
+// that go beyond it or that a missed deletion may have changed, and records all that is then missing as gaps.
 func (im *Import) aim(st *state) {
 	goal, agreed := st.history.Last, im.through.Index
 	if !st.history.Holds(im.through) {
-		// Both the goal and what is sure have committed, so one follows from the other, unless the shard has lost its
+		// Both goal and im.sure have committed, so the later of them continues the earlier. The exception is a shard that has lost its
 		// history and begun another, under a later epoch.
 		agreed = min(im.sure.Index, goal.Index)
 		if st.history.Refutes(im.sure) || (goal.Index < im.sure.Index && goal.Epoch > im.sure.Epoch) {
@@ -119,7 +128,8 @@ func (im *Import) aim(st *state) {
 	im.sure = goal
 }
 
-// miss gives up the files that a deletion may have changed on the peer. It may have moved the end of any life back too.
+// miss handles a deletion that the peer has applied and this copy has not. It gives up the files that the deletion may have
+// changed. The deletion may also have shortened the life of any series, so the gaps then cover all retired series.
 func (im *Import) miss(d deletion) {
 	im.giveUp(func(f *file) bool { return d.touches(f.Extent()) })
 	for i := range im.gaps {
@@ -220,7 +230,7 @@ func (im *Import) fetchFile(ctx context.Context, peer Peer, h holding, want stre
 	return nil
 }
 
-// mayRepeat returns those of some files that can have any of a stretch's samples.
+// mayRepeat returns the segments of the files that can have any of a stretch's samples.
 func mayRepeat(files []*file, s stretch) (segments []*segment.Segment) {
 	for _, f := range files {
 		if f.holding().sharesEntries(s) && f.Overlaps(s.Samples.MinT, s.Samples.MaxT) {

@@ -20,6 +20,13 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// This file manages a shard's directory. The directory has numbered segment files, a manifest and the holdings (holdings.go). The
+// manifest is the published checkpoint: the list of its segments, and the compressed state.
+//
+// A new segment is written and synced in a temporary directory (spool), moved into the shard's directory (adopt), and then named
+// by a new manifest (publish). Replacing the manifest is the commit point. Opening a shard deletes segments that the manifest
+// does not name.
+
 const (
 	manifestName     = "checkpoint"
 	manifestMagic    = "TMCKP"
@@ -33,7 +40,7 @@ type file struct {
 	*segment.Segment
 	number uint64 // in its name; 0 while it is only in memory
 	level  byte   // of compaction
-	// It holds nothing but what entries wrote whose indexes are above after, and up to index.
+	// The file holds only what was written by log entries with indexes in (after, index].
 	after, index uint64
 
 	strips  stripIndex
@@ -52,7 +59,7 @@ func (f *file) empty() bool { return f.Samples == 0 && f.Retired.MinT > f.Retire
 
 func (f *file) name() string { return fmt.Sprintf("%08d%s", f.number, segmentSuffix) }
 
-// newest is the last time that the file has anything to say about.
+// newest returns the latest time of any sample or retired series in the file.
 func (f *file) newest() int64 { return max(f.MaxT, f.Retired.MaxT) }
 
 func (f *file) wrap(err error) error {

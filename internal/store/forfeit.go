@@ -9,9 +9,11 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
-// Forfeit deletes a shard's files that are below a floor which its log has not reached, and reports whether there were any.
-// It needs no free space, since it writes no manifest. The shard is then damaged, and only an Import mends it: entries
-// from before that floor would not be applied to it as they were to its peers.
+// Forfeit frees disk space for a copy that is behind. It deletes the shard's files that are below floor, although the copy's own
+// log has not reached that floor, and reports whether there were any.
+//
+// Forfeit needs no free space, since it writes no manifest. The shard is then damaged, and only an Import repairs it: entries
+// from before that floor would not be applied here as they were on the peers.
 func (s *Store) Forfeit(id cluster.ShardID, floor int64) (some bool, err error) {
 	for _, dir := range []string{s.shardDir(id), s.importDir(id)} {
 		for _, h := range loadHoldings(dir).files {

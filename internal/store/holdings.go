@@ -14,6 +14,10 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// Copies of a shard checkpoint and compact independently, so their files differ. To work out what one copy lacks of another, this
+// file describes each segment in terms that all copies share: which log entries it stems from, and which times it covers. The
+// list is saved beside the manifest, so an Import can reuse the good files of a shard that no longer opens.
+
 const (
 	holdingsName    = "holdings"
 	holdingsMagic   = "TMHLD"
@@ -22,8 +26,8 @@ const (
 	holdingsRemote wire.Field = 1 // repeated: which file is remote, counted from 1
 )
 
-// stretch is a part of what a log has written: the samples and retirements of the entries after one index and up to
-// another, as far as they lie in an extent. Replicas agree on that, whatever their files are.
+// stretch names a part of a shard's data: the samples and retired series that log entries in (after, index] have written, as far
+// as their times lie in the extent. A stretch means the same data on every copy, whatever files the copy has.
 type stretch struct {
 	after, index uint64
 	segment.Extent
@@ -33,7 +37,7 @@ func allTimes() segment.Range { return segment.Range{MinT: math.MinInt64, MaxT: 
 
 func everything() segment.Extent { return segment.Extent{Samples: allTimes(), Retired: allTimes()} }
 
-// newest is the last time that the stretch has anything to say about.
+// newest returns the latest time of any sample or retired series in the stretch.
 func (s stretch) newest() int64 { return max(s.Samples.MaxT, s.Retired.MaxT) }
 
 // compare orders stretches as a shard's files are.
@@ -43,6 +47,7 @@ func (s stretch) compare(o stretch) int {
 
 func (s stretch) sharesEntries(o stretch) bool { return max(s.after, o.after) < min(s.index, o.index) }
 
+// meets reports whether two stretches overlap both in log entries and in time.
 func (s stretch) meets(o stretch) bool {
 	return s.sharesEntries(o) && (s.Samples.Overlaps(o.Samples.MinT, o.Samples.MaxT) || s.Retired.Overlaps(o.Retired.MinT, o.Retired.MaxT))
 }
@@ -72,7 +77,7 @@ func (s stretch) append(dst []byte) []byte {
 
 func readStretch(r *wire.Reader) stretch { return stretch{r.Uvarint(), r.Uvarint(), readExtent(r)} }
 
-// blob names some bytes.
+// blob identifies the content of a file by its size and checksum.
 type blob struct {
 	size     int64
 	checksum uint32
@@ -180,7 +185,8 @@ func loadHoldings(dir string) holdings {
 	return holdings{}
 }
 
-// place tells the files of a checkpoint at an index which entries they stem from. One that is not listed may stem from any.
+// place sets after and index in the files of a checkpoint that ends at index. A file that h does not list may stem from any
+// entry.
 func (h holdings) place(files []*file, index uint64) {
 	for _, f := range files {
 		if f.Remote() { // The manifest has told it.

@@ -31,7 +31,7 @@ type Import struct {
 
 	files []*file
 	gaps  []stretch
-	// The files and gaps account for the log through this position. It has committed if it is sure.
+	// The files and gaps account for the log up to through. sure is a position of that log which is known to have committed.
 	through, sure cluster.Position
 	deleted       uint64    // no deletion after this index has been applied to the files
 	unsynced      []*file   // or not known to be
@@ -105,8 +105,8 @@ func (im *Import) begin(suspect bool) error {
 	return im.take(own, suspect)
 }
 
-// link gives the shard's files second names in the import's folder, where compaction cannot take them away. A shard that
-// is open has more to offer than its folder lists.
+// link hard-links the shard's files into the import's folder, where compaction cannot delete them, and returns their holdings. sh
+// is nil unless the shard is open. An open shard takes a checkpoint first, so that its samples in memory need not be fetched.
 func (im *Import) link(sh *Shard, listed holdings) (holdings, error) {
 	im.through, im.sure = listed.through, listed.through
 	if sh != nil {

@@ -15,15 +15,18 @@ import (
 	"harborline.example/tidemark/internal/tenant"
 )
 
-// shareLabels makes the labels of a series that is about to join a strip a variant of a sibling's, if one has the same names.
-// No index may have seen the series yet.
+// This file connects the live series to packages labelpool and index. Siblings mostly differ in one label, such as le. So a
+// series' labels are stored as a base, which is a whole set that siblings share, and a variant, which has the pairs that differ.
+
+// shareLabels is for a series that is about to join a strip. If a sibling there has the same label names, the series' labels
+// become a variant of that sibling's base. No index may have seen the series yet.
 func (st *state) shareLabels(slot, strip uint32) {
 	own := &st.live.identityAt(slot).labels
 	if own.Variant != 0 {
 		return
 	}
 	tried := own.Base
-	for i := range st.arena.Live(st.arena.ID(strip)).All() {
+	for i := range st.arena.Live(st.arena.ID(strip)).All {
 		base := st.live.identityAt(st.arena.Slot(strip, i)).labels.Base
 		if base == own.Base {
 			return
@@ -39,7 +42,7 @@ func (st *state) shareLabels(slot, strip uint32) {
 	}
 }
 
-// renewPool drops the labels of the series that have retired. Those that have shared a base do so again.
+// renewPool rebuilds the label pool without the labels of retired series. Series that shared a base still do afterwards.
 func (l *liveSet) renewPool() {
 	old := l.pool
 	l.pool = labelpool.Pool{}
@@ -98,7 +101,7 @@ func (st *state) selectLatestFirst(m *metric, ms []*labels.Matcher) []uint32 {
 	hits, series := m.Select(nil, ms, st.indexSource())
 	slots := make([]uint32, 0, series)
 	for _, h := range hits {
-		for i := range h.Lanes.All() {
+		for i := range h.Lanes.All {
 			slots = append(slots, st.arena.Slot(h.Strip.Number, i))
 		}
 	}

@@ -9,7 +9,9 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// Inventory names the objects that hold a shard as it was at a committed position. It never changes.
+// Inventory lists the objects in the bucket that together hold a shard as it was at a committed position: one object for the
+// state, one for each file, and a second for each remote file. Shard.Snapshot makes an inventory, the bucket's manifests store
+// it, and Import.Restore rebuilds the shard from it. It never changes.
 type Inventory struct {
 	Position cluster.Position
 	Floor    int64
@@ -54,7 +56,7 @@ func (inv *Inventory) Objects() (all []Object) {
 	return all
 }
 
-// Remote returns those of Objects that hold the samples of remote files.
+// Remote returns the objects that hold the samples of remote files.
 func (inv *Inventory) Remote() (objects []Object) {
 	for _, f := range inv.files {
 		if f.remote {

@@ -8,13 +8,15 @@ import (
 	"harborline.example/tidemark/internal/store/segment"
 )
 
-// keySet is a set of series, each with the time of its oldest sample. Nearly every search in it finds nothing, which a
-// small filter tells without a visit to the list. The zero value is empty.
+// keySet is a set of series keys, each with the time of the series' oldest sample. A Selection uses it to give each series once.
+//
+// Nearly every search finds nothing, so a Bloom filter answers first. add only appends to the list: has brings the filter and the
+// hash table up to date when it needs them. The zero value is empty.
 type keySet struct {
 	list    []keyedTime
-	indexed int      // so many of list are in filter
+	indexed int      // list[:indexed] is in filter
 	filter  []uint64 // three bits of one word for each key
-	table   []uint32 // open addressing; holds 1 more than an index in list. It has the first tabled of them
+	table   []uint32 // open addressing over list[:tabled]; holds 1 more than an index in list
 	tabled  int
 }
 

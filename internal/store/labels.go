@@ -14,8 +14,8 @@ import (
 	"harborline.example/tidemark/internal/store/segment"
 )
 
-// Listing gathers label names, or the values of one label, from shard after shard. Shards repeat each other, and what
-// it has already costs it one probe.
+// Listing gathers the answer to a request for label names, or for the values of one label. The caller passes the same Listing to
+// Shard.List for shard after shard. Shards mostly repeat each other, and a repeated text costs one map look-up.
 type Listing struct {
 	key      index.Key
 	found    map[string]bool
@@ -49,7 +49,8 @@ func (l *Listing) WithAllLive() *Listing {
 	return l
 }
 
-// Pausing makes List call between now and then, with no lock held, and end if that fails. It returns l.
+// Pausing makes Shard.List call the function between now and then, with no lock held. An error from between ends List. Pausing
+// returns l.
 func (l *Listing) Pausing(between func() error) *Listing {
 	l.between = between
 	return l
@@ -88,7 +89,8 @@ func (l *Listing) addLabel(lb labels.Label) {
 	}
 }
 
-// has reports whether a series with this value of the key would add nothing.
+// has reports whether text would add nothing to l. text is a label's value or, in a listing of names, a series' joined label
+// names.
 func (l *Listing) has(text string) bool {
 	if l.key.Names {
 		return l.shapes[text]
@@ -96,7 +98,7 @@ func (l *Listing) has(text string) bool {
 	return text == "" || l.found[text]
 }
 
-// add adds a value of the key.
+// add adds a text of the kind that has takes.
 func (l *Listing) add(text string) {
 	if !l.key.Names {
 		l.put(l.found, text)
@@ -148,7 +150,7 @@ func (sh *Shard) List(l *Listing, ms []*labels.Matcher, mint, maxt int64) error 
 	return sh.wrap(err)
 }
 
-// listLive needs mu.
+// listLive adds the labels of the matching live series to l. The caller holds mu.
 func (sh *Shard) listLive(l *Listing, ms []*labels.Matcher, mint, maxt int64) {
 	overlaps := func(slot uint32) bool { return l.allLive || sh.live.at(slot).overlaps(mint, maxt) }
 	if l.key.Label == segment.NameLabel && !slices.ContainsFunc(ms, notOnName) {
@@ -161,7 +163,7 @@ func (sh *Shard) listLive(l *Listing, ms []*labels.Matcher, mint, maxt int64) {
 	}
 	sh.eachIndex(ms, func(m *metric, rest []*labels.Matcher) {
 		l.addIndex(&m.Metric, sh.indexSource(), rest, func(strip head.StripID, lanes lane.Mask) bool {
-			for i := range lanes.All() {
+			for i := range lanes.All {
 				if overlaps(sh.arena.Slot(strip.Number, i)) {
 					return true
 				}

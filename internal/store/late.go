@@ -12,14 +12,18 @@ import (
 	"harborline.example/tidemark/internal/store/legacy"
 )
 
+// A sample is late if its time is not after its series' newest. The shard must then look at what is stored at that time, in
+// memory or in a file. An equal value is a resend and is ignored, another value is a conflict, and a free time takes the sample,
+// in the series' head.Extra. Late samples tend to come in long runs, so the stored samples are read a window at a time.
+
 const (
 	// lateSampleBytes is the memory that an out-of-order float takes.
 	lateSampleBytes = 16
 	// lateKeyBytes is about what a key takes besides, once it has any.
 	lateKeyBytes = 512
 
-	// A window first holds one instant. Each time that it misses, it reaches four times as far in the direction
-	// of the miss, between these bounds. If the direction changes, it starts again.
+	// A window first holds one instant. Whenever a sample falls outside the window, the next window reaches four times as far in
+	// that direction, between these bounds in milliseconds. If the direction changes, the reach starts again.
 	minReach, maxReach = 5 * 60_000, 4 * 3600_000
 	// maxWindowed bounds the samples that one entry's windows have loaded.
 	maxWindowed = 1 << 20
@@ -118,7 +122,7 @@ func (sh *Shard) putLate(slot uint32, t int64, v float64, h *histogram.FloatHist
 	return cause
 }
 
-// insertLate is putLate that tells no reader.
+// insertLate is putLate without recording the change for summaries and caches.
 func (sh *Shard) insertLate(slot uint32, t int64, v float64, h *histogram.FloatHistogram, ws *windows) (inserted bool, _ batch.Cause) {
 	if sh.err != nil { // a window may be half loaded, and Apply fails anyway
 		return false, 0
@@ -158,8 +162,8 @@ func (sh *Shard) insertLate(slot uint32, t int64, v float64, h *histogram.FloatH
 	return true, 0
 }
 
-// findVacancy looks for the sample that follows t, which w holds. A sender that fills a gap in order needs no window
-// until it gets there.
+// findVacancy finds how far the series has no stored sample after t, which window w holds, and notes that in e. A sender that
+// fills this gap in order then needs no further reads until the gap ends.
 func (sh *Shard) findVacancy(ws *windows, w *window, slot uint32, e *head.Extra, t int64) (err error) {
 	if w.maxt == t {
 		w.backwards = false

@@ -10,6 +10,9 @@ import (
 	"harborline.example/tidemark/internal/store/segment"
 )
 
+// Releases up to 0.3.0 stored one replica of a pair, and held the other replica's recent samples in memory in case the first
+// failed. This file stores such held samples when the logs and checkpoints of those releases are replayed. See legacy_pairs.go.
+
 // HasLegacyPairs reports whether the shard may still hold samples by the rule of 0.3.0. The next entry that is not Legacy stores them.
 func (sh *Shard) HasLegacyPairs() bool {
 	sh.mu.RLock()
@@ -63,8 +66,9 @@ func (sh *Shard) storeHeld() (to *pairTarget, done func()) {
 	return &pairTarget{sh: sh, stored: new(windows)}, sh.endWrites
 }
 
-// keysPaired returns the matching series whose pair's state a deletion changes. That must not depend on when a series
-// begins, in which replicas differ once its first samples have expired. A deletion of 0.2.0 is replayed as it was.
+// keysPaired returns the matching series whose legacy pair state a deletion changes. The result must not depend on a series'
+// oldest time, in which copies differ once the first samples have expired. A deletion of 0.2.0 is replayed as that release
+// applied it.
 func (sh *Shard) keysPaired(ms []*labels.Matcher, d *batch.Deletion) ([]segment.Key, error) {
 	keys, err := keysOf(sh.Selection(ms, math.MaxInt64, math.MaxInt64).AllLive())
 	sh.mu.RLock()

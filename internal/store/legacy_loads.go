@@ -11,8 +11,9 @@ import (
 	"harborline.example/tidemark/internal/store/segment"
 )
 
-// The source of an imported sample is on record, as a float at the same time under a second key. That key has no labels,
-// so no query finds it, while checkpoints, merges, copies and retention treat its floats as any others.
+// Release 0.3.0 recorded the source of each imported sample, which is mostly a hash of the replica that had scraped it. This file
+// reads and replays those records. A source is stored as a float at the sample's time, under a key derived from the series' key.
+// That key has no labels, so no query finds it, while checkpoints, merges, copies and retention treat its floats as any others.
 
 // sourcesOf returns the key that holds the sources of a series' samples.
 func sourcesOf(k segment.Key) segment.Key { return segment.Key{Hi: ^k.Hi, Lo: ^k.Lo} }

@@ -13,13 +13,16 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// The legacy_*.go files connect package legacy to a shard. Only the entries and checkpoints of releases up to 0.3.0 reach them.
+// Releases up to 0.3.0 deduplicated pairs as samples arrived, and kept one replica's samples for each series. Replaying their
+// logs must store exactly what they stored, so package legacy keeps their rule. The legacy_*.go files connect that package to a
+// shard. Today's handling of pairs is in replicas.go.
+//
+// In these files "released" means release 0.2.0, and a "history" is the samples of a restore or an import.
 
-// pairs holds, by slot, the choice among the replicas of each live series that a pair writes. Others have nil, or are
-// past its end.
+// pairs holds, by slot, the legacy rule's state for each live series that has one. Other slots have nil, or are past the end.
 type pairs []*legacy.Series
 
-// pairTarget is a legacy.Store.
+// pairTarget implements legacy.Store. It lets the legacy rule read and write the series that ref names.
 type pairTarget struct {
 	sh     *Shard
 	ref    batch.Ref
@@ -206,7 +209,8 @@ func (sh *Shard) pairOf(to *pairTarget) *legacy.Series {
 	return sh.pairs[slot]
 }
 
-// settlePairs ends the choice for the series that this sweep would retire. One that still held samples lives on with them.
+// settlePairs ends the legacy rule for the series that this sweep would retire. A series that still held samples stores them and
+// lives on.
 func (sh *Shard) settlePairs() {
 	if len(sh.pairs) == 0 {
 		return

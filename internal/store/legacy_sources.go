@@ -23,7 +23,8 @@ func legacySource(values string) uint32 {
 	return max(uint32(xxhash.Sum64String("\xff\xff"+values))|1, batch.History+2)
 }
 
-// joinLegacyImports follows the writes of an entry.
+// joinLegacyImports must be called after an entry's samples are stored. If the entry is a load, it calls joinLegacyImport for
+// each stream written.
 func (sh *Shard) joinLegacyImports(x *scratch, res *batch.Result) {
 	isLoad := slices.ContainsFunc(x.batch.Runs, func(run batch.Run) bool { return run.Replica == batch.History })
 	if !isLoad || len(sh.replicas.names) == 0 {

@@ -10,9 +10,12 @@ import (
 	"harborline.example/tidemark/internal/store/segment"
 )
 
-// A pair's tentative samples are in its state and never in a file, so they can be taken back. Reads find them as they do
-// late samples. A series' oldest and newest count them, and stay when one goes: whatever then comes before the newest is
-// a rewrite, so nobody who has read up to there misses it.
+// The rule of 0.3.0 could show a pair's sample tentatively, and withdraw it if the other replica's sample came later. This file
+// replays that (see legacy_pairs.go).
+//
+// Tentative samples are kept in the series' legacy state and never in a file. Reads merge them in as they do late samples. A
+// series' oldest and newest times include them, and do not move back after a withdrawal. So a sample that later comes before that
+// newest time counts as a rewrite, and a summary that has read up to there does not miss it.
 
 // of returns a slot's state, or nil.
 func (ps pairs) of(slot uint32) *legacy.Series {

@@ -15,9 +15,12 @@ import (
 	"harborline.example/tidemark/internal/store/segment"
 )
 
-// limboIndexes has an index for the retirees of each metric that a query has named, and one of them all if a query has named
-// none. After a rollout they can be as many as the live series, and to test one takes several waits for memory. They are
-// dropped whenever limbo gains series or is flushed.
+// Limbo holds the series that have retired since the last checkpoint, and so are in no file's catalog yet. This file lets
+// selectors search limbo. After a rollout it can hold as many series as are live, and testing one series takes several cache
+// misses, so queries build indexes of it.
+
+// limboIndexes has an index for the retirees of each metric that a query has named, and an index of all retirees if a query has
+// named no metric. The indexes are dropped whenever limbo gains series or is flushed.
 type limboIndexes struct {
 	build    sync.Mutex // readers share the shard's lock
 	byMetric map[uint64]*limboIndex
@@ -32,7 +35,7 @@ func (xs *limboIndexes) drop() {
 	xs.returns = false
 }
 
-// leaveLimbo is for a series that comes back to life, or is new.
+// leaveLimbo takes a series that becomes live out of limbo, if it is there.
 func (sh *Shard) leaveLimbo(key segment.Key) {
 	if peers := sh.limbo[key.Metric()]; peers[key] != nil {
 		delete(peers, key)
@@ -40,7 +43,8 @@ func (sh *Shard) leaveLimbo(key segment.Key) {
 	}
 }
 
-// limboIndex is an index in which each series is a strip and a base of its own. All three are numbered by its place in all.
+// limboIndex indexes retirees, and is its own index.Source. Package index works on strips and shared label bases, so each retiree
+// poses as a strip of one lane with a base of its own. Its slot, strip and base all have the same number: its index in all.
 type limboIndex struct {
 	index.Metric
 	all []*retiree // by compareRetirees, without the streams

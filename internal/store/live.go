@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/delta"
 	"harborline.example/tidemark/internal/store/change"
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/index"
@@ -19,6 +20,9 @@ import (
 	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/wire"
 )
+
+// This file holds the live series of a shard. They lie in flat arrays without pointers, so the garbage collector need not scan
+// them.
 
 // series is all that a write touches besides its strip: one cache line, and no pointers.
 type series struct {
@@ -30,7 +34,8 @@ type series struct {
 	buffer head.Buffer
 }
 
-// beat is the part of a series that its siblings mostly have too, before a scrape and after it.
+// beat is the part of a series' state that an append updates. Siblings are scraped together, so their beats are mostly equal, and
+// the write path computes the new beat once and copies it (see liveSet.follow).
 type beat struct {
 	newest   int64 // over all its lives, or noSamples
 	gap      int32 // see Pulse
@@ -44,11 +49,12 @@ type traits uint8
 
 const (
 	isWatched   traits = 1 << iota // its next append is a Surprise
-	replicated                     // it has a choice among streams: see replicas.go
-	aStream                        // it is one of those
+	replicated                     // a series that has streams of replicas: see replicas.go
+	aStream                        // one replica's stream of such a series
 	steady                         // see progress.go
-	erratic                        // it has been steady, and then come too early
+	erratic                        // it has been steady, and then a sample came too early
 	livedBefore                    // this life began with a Return
+	holdsDeltas                    // see package delta
 )
 
 // is reports whether s has any of the traits.
@@ -66,6 +72,7 @@ type metric struct {
 	name         string
 	ofTenant     *metric      // the next in liveSet.byTenant
 	typed        bool         // its series may differ in name, type or unit
+	hasDeltas    bool         // some of its series may hold deltas
 	windowed     atomic.Int64 // see noteWindows: milliseconds, summed over its series, since the last checkpoint
 }
 
@@ -85,6 +92,8 @@ type liveSet struct {
 	byName   map[string]uint32
 	byTenant map[tenant.ID]*metric // the first of a linked list
 	writes   change.Writes         // numbers the metrics as metrics does
+
+	hasDeltas bool // some metric may
 }
 
 // at and identityAt take a slot that is not free.
@@ -99,8 +108,9 @@ func (l *liveSet) inSlot(slot uint32) *series {
 	return nil
 }
 
-// warm loads the state of a series, if the slot has one. Nothing depends on the result, so the misses of a loop of such
-// loads overlap, which those of the branchy code that follows would not.
+// warm prefetches the series in a slot, if there is one, by loading a field of it. In a loop of such loads the cache misses
+// overlap, which they would not in the branchy code that follows. The result serves only to keep the compiler from dropping the
+// load.
 func (l *liveSet) warm(slot uint32) uint64 {
 	if s := l.inSlot(slot); s != nil {
 		return uint64(s.gen)
@@ -162,7 +172,8 @@ func (l *liveSet) byHandle(h *ID) *series {
 	return nil
 }
 
-// byHandles is byHandle for as many series as room holds. Each loop takes one step of the way, so that its misses overlap.
+// byHandles is byHandle for many ids, and returns the result in capacity. Each loop does one of the dependent loads for all ids,
+// so that the cache misses overlap.
 func (l *liveSet) byHandles(capacity []*series, ids []ID) []*series {
 	var warmed uint64
 	for i := range ids {
@@ -196,7 +207,8 @@ func (l *liveSet) find(k segment.Key) (slot uint32, ok bool) {
 	return at - 1, at != 0
 }
 
-// warmKeys brings what find will touch first into the cache. Each loop takes one step of the way, so that its misses overlap.
+// warmKeys prefetches what find will touch first for up to viewLen keys. Each loop does one of the dependent loads for all keys,
+// so that the cache misses overlap.
 func (l *liveSet) warmKeys(keys []segment.Key) {
 	if len(l.series) == 0 {
 		return
@@ -216,7 +228,7 @@ func (l *liveSet) warmKeys(keys []segment.Key) {
 	runtime.KeepAlive(sum)
 }
 
-// probe returns the place in byKey that holds k, or else would.
+// probe returns the cell of byKey that holds k, or else the empty cell where k belongs.
 func (l *liveSet) probe(k segment.Key) *uint32 {
 	for i := k.Lo; ; i++ {
 		if p := &l.byKey[i&uint64(len(l.byKey)-1)]; *p == 0 || l.at(*p-1).key == k {
@@ -245,10 +257,23 @@ func (l *liveSet) add(r *retiree) (slot uint32) {
 	return slot
 }
 
+// reserve makes room for more series in one step.
+func (l *liveSet) reserve(more int) {
+	if len(l.series)+more > cap(l.series) {
+		l.series = growTight(l.series, more)
+		l.identities = growTight(l.identities, more)
+	}
+}
+
+func growTight[T any](list []T, more int) []T {
+	n := len(list) + more
+	return append(make([]T, 0, n+n/8+3), list...)
+}
+
 // appendTight grows by an eighth. The built-in append would leave a third of a typical shard's array unused.
 func appendTight[T any](list []T, x T) []T {
-	if n := len(list); n == cap(list) {
-		list = append(make([]T, 0, n+n/8+4), list...)
+	if len(list) == cap(list) {
+		list = growTight(list, 1)
 	}
 	return append(list, x)
 }
@@ -272,6 +297,11 @@ func (l *liveSet) join(slot uint32, lset labels.Labels) {
 	m := l.metrics[i]
 	l.at(slot).metric = i
 	m.typed = m.typed || lset.Get(model.MetricTypeLabel) != "" || lset.Get(model.MetricUnitLabel) != ""
+	if delta.Is(lset) {
+		l.at(slot).traits |= holdsDeltas
+		m.hasDeltas = true
+		l.hasDeltas = true
+	}
 	m.Add(slot)
 }
 
@@ -297,7 +327,7 @@ func (l *liveSet) remove(slot uint32) *retiree {
 	return r
 }
 
-// tidy derives the rest of the set from its slots, and gives up the memory that cleared series held.
+// tidy must follow calls of remove. It closes the gaps in the arrays, drops empty metrics, and rebuilds the look-up tables.
 func (l *liveSet) tidy() {
 	gone := func(slot uint32) bool { return l.places[slot] == 0 }
 	old := l.metrics

@@ -7,7 +7,8 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// manifest is the content of a shard's checkpoint file.
+// manifest is the content of the file named "checkpoint" in a shard's directory: the segments of the published checkpoint, and
+// its state (state.go). docs/internals/formats/checkpoint.md gives the layout.
 type manifest struct {
 	files []listedFile
 	state []byte // compressed, and empty for the empty log
@@ -18,7 +19,7 @@ type listedFile struct {
 	number       uint64
 	level        byte
 	checksum     uint32
-	after, index uint64 // only of a remote file, which outlives many losses of the holdings
+	after, index uint64 // as in file. Set only for a remote file, which must keep them even if the unsynced holdings are lost
 }
 
 // The sections of a manifest, and the fields of a file in it.

@@ -17,9 +17,9 @@ import (
 // matchers run there that are known to be quick on the shard's present values. The rest are tried on each series that the
 // quick ones have selected, with no lock held.
 const (
-	// quickWork is in steps of package pattern, which take up to about 15 ns.
+	// quickWork bounds the matching under the lock. It is in steps of package pattern, which take up to about 15 ns.
 	quickWork = 4 << 20
-	// quickMatchers each have a column in an index, of which it keeps only so many.
+	// quickMatchers is the most matchers that run under the lock. Each needs a column in an index, which keeps few columns.
 	quickMatchers = 16
 	// maxVerdicts bounds the values that a selection remembers having tried.
 	maxVerdicts = 4096
@@ -47,7 +47,7 @@ func (sh *Shard) divide(ms []*labels.Matcher) (quick, rest []*labels.Matcher) {
 			all[i].Cost = pattern.OfMatcher(m)
 		}
 	}
-	// Those on the name come first, since they say whose values the others meet.
+	// Matchers on the metric name come first, since they narrow down the values that the other matchers meet.
 	rank := func(p priced) int {
 		if onName(p.Matcher) {
 			return int(p.Type) - int(labels.MatchNotRegexp) - 1
@@ -78,7 +78,8 @@ func isPattern(m *labels.Matcher) bool {
 	return pattern.IsRegexp(m.Type) && !isBoundary
 }
 
-// valuesOf returns how many values of a label a matcher may meet in memory beside some others, and their length. The caller holds mu.
+// valuesOf estimates the work of a matcher on label. It returns the number and the total length of the label's values in memory,
+// in the metrics that ms allows. The caller holds mu.
 func (sh *Shard) valuesOf(label string, ms []*labels.Matcher) (values, bytes int) {
 	add := func(n, length int) { values, bytes = values+n, bytes+length }
 	if label == segment.NameLabel {

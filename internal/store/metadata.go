@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -8,12 +9,18 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/metadata"
 
+	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/wire"
 )
 
+// This file keeps metric metadata. A description is the type, unit and help text of a metric family. Targets can disagree on
+// those, so a family has a list of descriptions. Their age is counted in sweeps and their capacity comes with the log entry, so
+// all copies of a shard keep the same descriptions.
+
 const (
-	// A metric family keeps its lastDescriptions. A gateway sends a description once in ten minutes, so one may have been
-	// mentioned up to unsentSweeps later than the shard knows. It stays while it may be among the last, up to maxDescriptions.
+	// A metric family keeps its lastDescriptions most recent descriptions. A gateway sends a description only once in ten minutes,
+	// so a sender may have mentioned it up to unsentSweeps later than the shard knows. A description therefore stays as long as it
+	// may be among the most recent, up to maxDescriptions in all.
 	lastDescriptions, unsentSweeps, maxDescriptions = 8, 2, 64
 	// descriptionSweeps is how long a description outlives its last mention: 15 days, at a sweep every 5 minutes.
 	descriptionSweeps = 15 * 24 * 12
@@ -27,7 +34,7 @@ type description struct {
 // families holds the descriptions of each metric family. Lists are replaced, never changed, so a shallow copy is a snapshot.
 type families map[string][]description
 
-// note keeps a description, and at most so many of its family. The one that was sent longest ago goes first.
+// note adds or refreshes a description, and trims the family to at most most descriptions, dropping the oldest first.
 func (fs *families) note(name string, md metadata.Metadata, sweep uint64, most int) {
 	if *fs == nil {
 		*fs = families{}
@@ -59,7 +66,7 @@ func descriptionBytes(name string, md metadata.Metadata) int64 {
 // MetadataCapacity is one shard's share of Options.MaxMetadataBytes.
 func (s *Store) MetadataCapacity() int64 { return s.maxMetadata / max(s.shards.Load(), 1) }
 
-// describe keeps a description, unless it is new and would take the shard's descriptions beyond room bytes. In an entry that
+// describe keeps a description, unless it is new and would take the shard's descriptions beyond capacity. In an entry that
 // 0.2.0 wrote, only its first mention between two sweeps counts, and a family has only its last descriptions.
 func (sh *Shard) describe(name string, md metadata.Metadata, capacity int64, released bool) {
 	if released && slices.Contains(sh.families[name], description{md, sh.sweeps}) {
@@ -72,27 +79,62 @@ func (sh *Shard) describe(name string, md metadata.Metadata, capacity int64, rel
 	if !known && sh.described+descriptionBytes(name, md) > capacity && sh.surplus {
 		sh.weighDescriptions(lastDescriptions)
 	}
-	if !known && sh.described+descriptionBytes(name, md) > capacity {
-		return
+	for !known && sh.described+descriptionBytes(name, md) > capacity {
+		if !sh.evictDescriptions(sh.describedOf[tenant.OfMetric(name)] + descriptionBytes(name, md)) {
+			return
+		}
 	}
-	sh.described -= sh.families.bytes(name)
+	sh.countFamily(name, -1)
 	most := maxDescriptions
 	if released {
 		most = lastDescriptions
 	}
 	sh.families.note(name, md, sh.sweeps, most)
-	sh.described, sh.surplus = sh.described+sh.families.bytes(name), sh.surplus || len(sh.families[name]) > lastDescriptions
+	sh.countFamily(name, 1)
 }
 
-// weighDescriptions cuts each family to its last so many, and counts what is left.
+// countFamily accounts for a family that comes (+1) or goes (-1).
+func (sh *Shard) countFamily(name string, sign int64) {
+	bytes := sign * sh.families.bytes(name)
+	sh.described += bytes
+	sh.describedOf[tenant.OfMetric(name)] += bytes
+	sh.surplus = sh.surplus || len(sh.families[name]) > lastDescriptions
+}
+
+// evictDescriptions makes room for a tenant whose descriptions would grow to wanted bytes. It returns false unless the largest
+// tenant has over an eighth more than that. The largest tenant then loses a sixteenth of its bytes at once, so that this search
+// is rare. The families that were mentioned longest ago go first.
+func (sh *Shard) evictDescriptions(wanted int64) bool {
+	var largest tenant.ID
+	var most int64
+	for id, bytes := range sh.describedOf {
+		if bytes > most || (bytes == most && id < largest) {
+			largest, most = id, bytes
+		}
+	}
+	if most <= wanted+wanted/8 {
+		return false
+	}
+	names := slices.DeleteFunc(slices.Collect(maps.Keys(sh.families)), func(name string) bool { return tenant.OfMetric(name) != largest })
+	mentioned := func(name string) uint64 { return sh.families[name][len(sh.families[name])-1].sweep }
+	slices.SortFunc(names, func(a, b string) int { return cmp.Or(cmp.Compare(mentioned(a), mentioned(b)), cmp.Compare(a, b)) })
+	for ; sh.describedOf[largest] > most-most/16; names = names[1:] {
+		sh.countFamily(names[0], -1)
+		delete(sh.families, names[0])
+	}
+	return true
+}
+
+// weighDescriptions trims each family to its last most descriptions, and counts the bytes again.
 func (sh *Shard) weighDescriptions(most int) {
 	sh.described = 0
+	sh.describedOf = map[tenant.ID]int64{}
 	sh.surplus = false
 	for name, list := range sh.families {
 		if len(list) > most {
 			sh.families[name] = slices.Clone(list[len(list)-most:])
 		}
-		sh.described, sh.surplus = sh.described+sh.families.bytes(name), sh.surplus || len(sh.families[name]) > lastDescriptions
+		sh.countFamily(name, 1)
 	}
 }
 

@@ -11,8 +11,13 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// The moves*.go files connect package widen to a shard. This one applies a move's steps, and asks the state about each request.
-// moves_copy.go and moves_tap.go read a source, moves_load.go writes a target, and moves_drop.go removes a metric that has left.
+// A move takes a metric from its old shards, the sources, to new shards, the targets. Package widen has the protocol, whose steps
+// are log entries. docs/internals/widening.md describes it. A pin is the version of a metric's placement by which a gateway has
+// routed a request. A metric is hidden if the shard has samples of it that a read must not see.
+//
+// This file applies a move's steps, and asks the state whether each request may proceed. moves_gate.go does that for the parts of
+// a write. moves_copy.go and moves_tap.go read a source, moves_load.go writes a target, and moves_drop.go removes a metric that
+// has left.
 
 // moves is what the log says about metrics that come to the shard or leave it.
 type moves struct {
@@ -52,7 +57,7 @@ func (sh *Shard) Moves() widen.State {
 	return sh.moves.State
 }
 
-// applyStep applies any step for which clears is false. The caller holds mu.
+// applyStep applies a step of a move, except a step that must rewrite files (see applyClearing). The caller holds mu.
 func (sh *Shard) applyStep(b *batch.Batch, res *batch.Result) {
 	step := *b.Step
 	next, result, effect := sh.moves.Apply(sh.history.Last, step)
@@ -97,7 +102,7 @@ func (sh *Shard) AdmitRead(pins []widen.Pin, selectors ...[]*labels.Matcher) (a 
 	return a
 }
 
-// Equal reports whether what was read between two admissions is what both allow.
+// Equal compares the admissions from before and after a read. If they differ, a move may have changed what the read saw.
 func (a ReadAdmission) Equal(o ReadAdmission) bool {
 	return a.Verdict == o.Verdict && a.removals == o.removals && slices.Equal(a.Hidden, o.Hidden)
 }

@@ -16,9 +16,17 @@ import (
 	"harborline.example/tidemark/internal/store/turn"
 )
 
+// This file reads a moving metric on a source shard (see moves.go). The copy goes in slices of time, oldest first, and reaches
+// the targets as Load entries. A target's cursor (widen.Cursor) says what it has: all samples before some time, as of some index
+// of the source's log.
+//
+// Writes go on meanwhile. So each slice has two pieces: what has been written behind the cursor since that index, and the next
+// range of history. A cell is one target's share of the metric's series.
+
 const (
-	// A part has a Load for each target, and each Load costs messages and fsyncs. So a part goes on until one Load takes its
-	// shard some milliseconds to apply, or all together would hold up the nodes of a small cluster. Both are in plain bytes.
+	// A large slice is sent in parts. A part has a Load for each target, and each Load costs messages and fsyncs. So a part grows
+	// until one Load would take its shard some milliseconds to apply (loadBytes), or all together would hold up the nodes of a small
+	// cluster (partBytes). Both are in uncompressed bytes.
 	loadBytes, partBytes = 256 << 10, 4 << 20
 	// plainFloatBytes is what a packed float counts as.
 	plainFloatBytes = 4
@@ -33,7 +41,8 @@ const (
 // ErrNotYet means that a shard cannot be copied until its primary has logged another entry.
 var ErrNotYet = errors.New("the shard still holds samples by the rule of an earlier release")
 
-// A Slice is the next step of one metric's copy from a source: all that its end covers and its start does not, and perhaps more.
+// A Slice is the next step of one metric's copy from a source. It has at least all that the new cursor covers and the old cursor
+// does not.
 type Slice struct {
 	widen.Snapshot
 	// Before is where the slice of history should end.
@@ -85,7 +94,8 @@ func (sh *Shard) NextSlice(metric string, from widen.Cursor) (*Slice, error) {
 	return s, nil
 }
 
-// sliceEnd needs mu.
+// sliceEnd returns the exclusive end time of the slice that begins at start, or widen.EndOfTime for the last. The caller holds
+// mu.
 func (sh *Shard) sliceEnd(metric string, start int64) int64 {
 	length := int64(longestSlice)
 	if i, ok := sh.live.byName[metric]; ok {

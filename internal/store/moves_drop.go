@@ -16,14 +16,14 @@ import (
 	"harborline.example/tidemark/internal/store/segment"
 )
 
-// Writes wait for a Release, so it only hides the metric. The rest follows in three stages:
+// This file removes a metric that has moved to other shards (see moves.go). The metric's writes are waiting during the Release
+// step, so Release only hides the metric. The rest follows in three stages:
+//   - Shed entries retire its live series, some at a time. That frees slots, so it must be in the log.
+//   - A checkpoint moves their samples from memory to a file.
+//   - Compaction purges the files. Each copy does that in its own time, since no read or entry looks at those samples.
 //
-//  1. Shed entries retire its live series, some at a time. That frees slots, so it must be in the log.
-//  2. A checkpoint moves what they had in memory to a file.
-//  3. Compaction purges the files. Each replica does that in its own time, since no read or entry looks at those samples.
-//
-// If the metric comes back, Begin clears whatever this replica still has. It counts as a deletion for copies of the shard, so
-// that a replica which has been away cannot bring old files back.
+// If the metric comes back, the Begin step clears whatever this copy still has. An Import treats that as a deletion, so that a
+// copy which has been away cannot bring old files back.
 
 // shedAtOnce series take some tens of milliseconds, for which the shard's reads and writes wait.
 const shedAtOnce = 8192
@@ -43,8 +43,8 @@ func (r *remains) noteRemoval(metric string) {
 	r.removedAt[metric] = r.removals
 }
 
-// Removed returns the metrics whose hidden samples have gone since a mark (0 for all), and the new mark. No list of changes tells
-// of that, so whoever follows such a metric must begin again.
+// Removed returns the metrics whose hidden samples have left the files since a mark (0 for all), and the new mark. Events and
+// Rewrites do not report such a removal, so a summary that covers the metric must be computed again.
 func (sh *Shard) Removed(since uint64) (metrics []string, mark uint64) {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
@@ -59,7 +59,7 @@ func (sh *Shard) Removed(since uint64) (metrics []string, mark uint64) {
 	return metrics, sh.remains.removals
 }
 
-// hasLive needs mu.
+// hasLive reports whether a metric has live series. The caller holds mu.
 func (sh *Shard) hasLive(metric string) bool {
 	_, ok := sh.live.byName[metric]
 	return ok
@@ -285,7 +285,7 @@ func (sh *Shard) clears(pos cluster.Position, step *widen.Entry) bool {
 	return effect == widen.ClearMetric && !sh.hasLive(step.Metric)
 }
 
-// applyClearing is Apply for such a step.
+// applyClearing is Apply for a step for which clears is true. It deletes what is left of the metric from its earlier stay.
 func (sh *Shard) applyClearing(pos cluster.Position, step *widen.Entry, res *batch.Result) error {
 	if last := sh.Position(); pos.Index <= last.Index {
 		return sh.wrap(fmt.Errorf("entry %v does not follow %v", pos, last))

@@ -11,12 +11,16 @@ import (
 	"harborline.example/tidemark/internal/store/segment"
 )
 
-// A gate judges the parts of one entry of samples. Its Admission sums up those that it has refused. The caller holds mu.
+// A gate decides which parts of one write entry the shard may store while metrics move (see moves.go). A metric that is switching
+// shards is refused with batch.Moving, and the gateway tries again shortly. A metric that has left is refused with batch.Moved,
+// or with batch.UnknownRef if the sample names its series by ref. Other metrics in the entry are stored.
+//
+// The Admission sums up the refusals. The caller holds mu.
 type gate struct {
 	widen.Admission
 	sh      *Shard
 	pins    []widen.Pin
-	metrics []gatedMetric // those that the state or the pins name. Any other may proceed.
+	metrics []gatedMetric // the metrics that the move state or the pins name. Any other metric may proceed.
 	closed  bool          // some of them have live series whose refs are refused
 }
 

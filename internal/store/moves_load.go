@@ -14,6 +14,10 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// This file applies a Load on a target shard of a move (see moves.go). A Load carries an ordinary entry of defines and samples,
+// which goes through the normal write path. It also carries each series' other state, such as its OTLP writers. moves_copy.go
+// builds Loads.
+
 // The fields of a widen.Load's Samples.
 const (
 	loadEntry    wire.Field = 1 // of package batch, with defines, samples and exemplars
@@ -177,7 +181,8 @@ func holdsOnly(b *batch.Batch, metric string) bool {
 	return !byRef && len(b.Runs) == 0 && !slices.ContainsFunc(b.Defines, foreign)
 }
 
-// adoptSeries follows the samples of a Load, whose defines have got refs.
+// adoptSeries installs the state that has moved with a Load's series, and retires the series that have ended. refs has the ref of
+// each of the Load's defines. It returns false if the Load is malformed.
 func (sh *Shard) adoptSeries(list []movedSeries, refs []batch.Ref) bool {
 	for _, ref := range refs {
 		if sh.live.byRef(ref) != nil {

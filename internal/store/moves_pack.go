@@ -12,7 +12,8 @@ import (
 // leastPacked is the fewest floats of a series that are smaller as a record than as samples of an entry.
 const leastPacked = 16
 
-// packedFloats is the history in a Load, packed as in a file. It takes a fraction of the link and the logs that plain samples would.
+// packedFloats is the floats in a Load of a moving metric, encoded as block records. They take a fraction of the network and log
+// bytes that the samples of an ordinary entry would.
 type packedFloats struct {
 	records []byte
 	index   []byte // for each record: its series' index among the entry's defines, and its offset

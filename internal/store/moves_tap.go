@@ -17,9 +17,11 @@ import (
 // tapKeptFor is how long a tap outlives the last copy that used it. One slice of a large metric can take minutes.
 const tapKeptFor = 10 * time.Minute
 
-// A tap notes what is written to a metric while a primary copies it. So the last copy, for which writes wait, costs only as much
-// as has been written since the one before. The lists of changes would not do: they omit the samples that a pair's choice hides,
-// and OTLP points that store nothing. No checkpoint has a tap, and a copy without one sends a superset.
+// A tap notes which series of a moving metric are written, and at which times, while a source's primary copies the metric
+// (moves_copy.go). So the last slice, for which writes wait, costs only as much as has been written since the slice before.
+//
+// Shard.Rewrites and Shard.Oldest would not do: they omit the samples that a pair's choice hides, and OTLP points that store
+// nothing. A tap is only in memory. Without one, as after a failover, the copy sends all series from the oldest time written.
 type tap struct {
 	metric  string
 	hash    uint32
@@ -28,7 +30,8 @@ type tap struct {
 	periods []*period // the last is open
 }
 
-// A period is what the entries after an index have written, up to the next period. It never changes once that has begun.
+// A period is what was written between the starts of two slices: by the log entries above after. Only the last period of a tap
+// changes.
 type period struct {
 	after     uint64
 	series    map[segment.Key]*touchedSeries
@@ -96,7 +99,7 @@ func (sh *Shard) tapEntry(b *batch.Batch, res *batch.Result) {
 	}
 }
 
-// tapSample notes a sample that no entry has spelled out. The caller holds mu.
+// tapSample notes a sample that the shard has made itself, such as a stale marker or a zero for OTLP. The caller holds mu.
 func (sh *Shard) tapSample(ref batch.Ref, at int64) {
 	for _, t := range sh.taps {
 		t.note(sh, ref, at)

@@ -9,11 +9,15 @@ import (
 	"harborline.example/tidemark/internal/cluster/placement"
 )
 
+// Gateways keep hints of which shards have a pod's series, so that a query for one pod can ask fewer shards
+// (docs/internals/hints.md). To keep the hints complete, pods that get new series are announced by "news" entries in the logs of
+// a few shards. This file keeps the recent announcements, for gateways to fetch.
+
 // maxNews pods take 1 MiB. At full load they are about an hour's.
 const maxNews = 1 << 15
 
-// news is the latest pods that the log has told of. No checkpoint has it, since whoever finds a gap can ask the shards.
-// It has its own lock, since every query waits for news, and must not wait for the shard's writes too.
+// news is the pods that the log has announced lately. No checkpoint has it, since a gateway that finds a gap can ask the shards.
+// It has its own lock, since queries wait for news, and must not wait for the shard's writes too.
 type news struct {
 	mu    sync.RWMutex
 	last  cluster.Position // of the latest entry that could have had pods
@@ -49,8 +53,8 @@ func (n *news) add(before uint64, pos cluster.Position, pods []placement.Pod) {
 	}
 }
 
-// dropRepeats keeps the last of equal items, which every reader that would get an earlier one gets too. Each new pod repeats
-// the news of all its metrics.
+// dropRepeats keeps only the last announcement of each pod. A reader that would get an earlier announcement gets the last too.
+// Repeats are common, since each new pod repeats the news of all its metrics.
 func (n *news) dropRepeats() {
 	seen := make(map[placement.Pod]bool, maxNews)
 	kept := len(n.items)

@@ -23,7 +23,7 @@ var (
 	ErrDamagedObject = errors.New("it is damaged")
 )
 
-// Object names some bytes that never change.
+// Object identifies an immutable object in the bucket by its content.
 type Object struct {
 	Hash [sha256.Size]byte
 	Size int64

@@ -7,19 +7,21 @@ import (
 	"harborline.example/tidemark/internal/batch"
 )
 
-// A late sample is checked against the stored ones around it. In order of series and time each stretch of those is read
-// once, and in random order once for each sample.
+// This file decides in which order the samples of an entry are stored. A late sample is checked against a window of the stored
+// samples around it (late.go). If late samples are sorted by series and time, each window is read once. In random order a window
+// may be read for each sample.
 
-// longRun samples of a pair's replica or an OTLP stream are worth sorting. Prometheus sends each series in order.
+// longRun is the fewest samples in one sender's run that are worth sorting. Prometheus sends each series in order.
 const longRun = 256
 
-// place is where a sample belongs, and its index in its entry.
+// place is a sample's sort key: its series, its time, and its index in the entry. It has nothing to do with head.Place.
 type place struct {
 	ref batch.Ref
 	t   int64
 	i   int
 }
 
+// resolve turns a provisional ref, which is an index into the entry's defines, into the ref that the define got.
 func resolve(ref batch.Ref, res *batch.Result) batch.Ref {
 	if ref.Provisional() {
 		return res.Refs[ref.Slot()]
@@ -40,7 +42,7 @@ func placesOf[T any](list []T, from int, key func(*T) (batch.Ref, int64), res *b
 	return places
 }
 
-// sorted keeps the order of a series' samples that have one time, of which the first is stored.
+// sorted sorts by series and time. Samples of one series and time keep their order, since the first of them wins.
 func sorted(places []place) []place {
 	slices.SortFunc(places, func(a, b place) int {
 		if a.ref != b.ref {
@@ -98,8 +100,8 @@ func (sh *Shard) writeRuns(x *scratch, res *batch.Result) {
 	}
 }
 
-// writePlain stores samples that no choice among senders concerns, Once one has proved late, the other late ones wait for the
-// end and are sorted, which changes no outcome.
+// writePlain stores the samples of an entry that has no OTLP claims and needs no legacy rule. Once a sample has needed a window,
+// the other late samples are put off to the end and sorted, which changes no outcome.
 func (sh *Shard) writePlain(x *scratch, res *batch.Result) {
 	b := &x.batch
 	putFloat := func(i int) {

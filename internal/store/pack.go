@@ -14,7 +14,7 @@ import (
 	"harborline.example/tidemark/internal/yield"
 )
 
-// packer writes the samples of a capture.
+// packer writes the samples that a checkpoint has captured (checkpoint.go) as a segment file, strip by strip.
 type packer struct {
 	*capture
 	w *segment.Writer

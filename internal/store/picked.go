@@ -13,28 +13,30 @@ import (
 	"harborline.example/tidemark/internal/store/segment"
 )
 
-// Picked is some of a selection's series, with no handle or labels built for the live ones. One goroutine may read it
-// while another picks more. The zero value is ready.
+// Picked is a batch of a selection's series. It gives live series as strips, and builds a handle or labels only on request. An
+// aggregation mostly needs just each lane's class, so this saves the work for each series that Selection.Next does.
+//
+// One goroutine may read a Picked while another picks more from the same selection. The zero value is ready.
 type Picked struct {
 	// Strips has live series. Some may have no sample in range, or have retired since the selection began.
 	Strips []Strip
 	// Series has the others: retired series, and those that a slow matcher has had to see.
 	Series []Series
 
-	sel   *Selection // of which only what its first call has fixed is read
+	sel   *Selection // only fields that no longer change after the selection's first call are read
 	text  labelpool.Text
 	since *departures
 
 	view    *index.View
 	hits    []index.Hit
-	starts  []int32 // by strip, and one more: its first hit
+	starts  []int32 // strip i has hits[starts[i]:starts[i+1]]
 	live    int     // series
 	classes [lane.Count]uint32
 	recent  *recentClasses
 }
 
-// Pick replaces p with up to most series, and with none only if there are no more. It gives what Next would, but for
-// the live series that are out of range.
+// Pick replaces p with up to most series, and leaves p empty only if there are no more. It gives the series that Next would, and
+// also the matching live series that have no sample in range.
 func (sel *Selection) Pick(p *Picked, most int) error {
 	p.clear()
 	sel.prepare()
@@ -76,7 +78,7 @@ func (p *Picked) clear() {
 	p.live = 0
 }
 
-// follow makes p one of a selection's.
+// follow attaches p to a selection. Class numbers hold only within one selection, so a change clears the cached labels.
 func (p *Picked) follow(sel *Selection) {
 	if p.sel != sel && p.recent != nil {
 		p.recent.forget()
@@ -202,6 +204,7 @@ func (h *Series) setLive(s *series, slot, class uint32, oneRead bool) {
 	h.filed = false
 	h.place = 0
 	h.turns = nil
+	h.holdsDeltas = s.is(holdsDeltas)
 	if oneRead {
 		h.life = coarsen(segment.Range{MinT: s.oldest, MaxT: max(s.newest, lastCoarse)})
 	}

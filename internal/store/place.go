@@ -16,8 +16,9 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// Every live series has a place: a lane of a strip. The series of a strip have one metric name and one Key.Source. Beyond
-// that, places only decide how quick reads and writes are, so copies of a shard need not agree on them.
+// This file assigns live series to strips. A strip is up to 16 series that share their timestamps in memory and in files, and a
+// series' place is its strip and its lane there. The series of a strip have one metric name and one Key.Source. Beyond that,
+// places only decide how quick reads and writes are, so copies of a shard need not agree on them.
 
 // podLabel tells apart the things that one exporter reports on, such as kube-state-metrics.
 const podLabel = "pod"
@@ -85,7 +86,8 @@ func (st *state) settle(slot uint32, p head.Place) {
 	st.reviewOdd(s)
 }
 
-// reviewOdd follows a change of a series' hasExtra or replicated.
+// reviewOdd must follow a change of a series' hasExtra or replicated. Either makes its lane odd: the strip's table then does not
+// have all that the series shows, so strip readers must treat the lane specially.
 func (st *state) reviewOdd(s *series) {
 	if p := s.buffer.Place(); p != (head.Place{}) {
 		st.arena.SetOdd(p, s.hasExtra || s.is(replicated))
@@ -98,8 +100,8 @@ func (st *state) setHasExtra(s *series, has bool) {
 }
 
 // firstTimes returns the time of a float of each series that an entry defines, or 0.
-func firstTimes(b *batch.Batch) []int64 {
-	times := make([]int64, len(b.Defines))
+func firstTimes(room []int64, b *batch.Batch) []int64 {
+	times := append(room[:0], make([]int64, len(b.Defines))...)
 	for _, f := range slices.Backward(b.Floats) {
 		if f.Ref.Provisional() {
 			times[f.Ref.Slot()] = f.T
@@ -132,8 +134,8 @@ func (st *state) readPlaces(r *wire.Reader) []head.Place {
 	return saved
 }
 
-// placeAll gives places to the series of a state that has been read. Those that shared a strip in saved, which may be nil,
-// do so again in the same lanes.
+// placeAll gives places to the series of a state that has been read from a checkpoint. Series that shared a strip in saved, which
+// may be nil, share a strip again, in the same lanes.
 func (st *state) placeAll(saved []head.Place) error {
 	var series, streams []uint32
 	for slot, s := range st.live.all {

@@ -11,25 +11,27 @@ import (
 	"harborline.example/tidemark/internal/lane"
 )
 
-// A series' samples up to some time are final if every later change to them is reported, as a Rewrite or as a Surprise. That
-// holds up to its newest sample, and in two cases further:
+// A summary needs to know up to which time it can compute a series without having to check it again. A series' samples up to some
+// time are final if every later change to them is reported, as a Rewrite or as a Surprise (events.go). That always holds up to
+// the newest sample, and in two cases further:
+//   - A series is steady while its last two gaps between samples agree. It is then final until shortly before its next scrape:
+//     with gaps of 16 s, until 15 s after its newest sample. An earlier sample is a Surprise, and the series is not steady again
+//     in that life.
+//   - A watched series, such as one that has ended with a stale marker, is final for ever, since its next append is a Surprise.
 //
-//   - A series is steady while its last two gaps agree. It is then final until shortly before its next scrape. One that
-//     comes earlier than that is never trusted again.
-//   - A watched series is final for ever, since its next append is a Surprise.
-//
-// Neither is a part of the shard's state.
+// Neither trait is part of the replicated state.
 const (
-	// Two gaps agree if they differ by less than one in gapTolerance.
+	// Two gaps agree if they differ by less than 1/gapTolerance of the earlier gap.
 	gapTolerance = 32
-	// The next sample may come one gap in earlyTolerance too early.
+	// The next sample may be early by up to 1/earlyTolerance of the gap.
 	earlyTolerance = 16
 )
 
 // quietFor returns how long after a steady series' newest sample no other is expected.
 func quietFor(gap int32) int32 { return gap - gap/earlyTolerance }
 
-// keepBeat follows an append that has come so long after the newest sample, or 0 if that is not known.
+// keepBeat updates the gap and the steadiness of a series for an append. gap is the time since the sample before, or 0 if
+// unknown.
 func (s *series) keepBeat(gap int32) {
 	if s.is(steady) && gap > 0 && gap <= quietFor(s.gap) {
 		s.traits |= erratic | isWatched
@@ -41,15 +43,16 @@ func (s *series) keepBeat(gap int32) {
 	s.gap = gap
 }
 
-// staysSteady reports whether a series is steady, needs no other attention, and would be so after a sample at a later time.
+// staysSteady reports whether an append at time t may take the fast path: the series is steady, is in no special state, and t is
+// punctual.
 func (s *series) staysSteady(t int64) bool {
 	tolerance := int64(s.gap / gapTolerance)
 	change := t - s.newest - int64(s.gap)
-	isPlain := s.traits&^livedBefore == steady && !s.returned
+	isPlain := s.traits&^(livedBefore|holdsDeltas) == steady && !s.returned
 	return isPlain && -tolerance < change && change < tolerance && s.gap < 1<<30
 }
 
-// Progress is how far some lanes of a strip have got.
+// Progress says up to which time some lanes of a strip are final.
 type Progress struct {
 	Index int32 // of the strip, among those that were asked about
 	Lanes lane.Mask
@@ -75,7 +78,8 @@ func (sh *Shard) Progress(dst []Progress, strips []Strip) []Progress {
 	return dst
 }
 
-// warmLanes brings the series of some strips into the cache. Each loop takes one step of the way, so that its misses overlap.
+// warmLanes prefetches the series of some strips. Each loop does one of the dependent loads for all strips, so that the cache
+// misses overlap.
 func (sh *Shard) warmLanes(strips []Strip) {
 	var sum uint64
 	for _, strip := range strips {
@@ -143,8 +147,8 @@ func (sh *Shard) progressOf(s *series, slot uint32) Progress {
 	return p
 }
 
-// WatchEnded watches those of some series whose last sample is a stale marker, at the time given or before. It reports whether
-// there were any.
+// WatchEnded marks as watched each of the series that ends with a stale marker at or before the time by. It reports whether any
+// did.
 func (sh *Shard) WatchEnded(series []Series, by int64, scratch *Samples) (bool, error) {
 	ids := make([]ID, len(series))
 	for i := range series {

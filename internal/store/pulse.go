@@ -2,11 +2,11 @@ package store
 
 import "slices"
 
-// Pulse is the newest end of a series.
+// Pulse describes the newest sample of a live series, as far as the shard knows it without reading samples.
 type Pulse struct {
 	Newest int64 // as Shard.Newest gives it
-	// Gap is how far the sample at Newest moved the series' newest time, or 0 if that is not known.
-	// A sample between the two is a rewrite.
+	// Gap is the milliseconds from the series' previous newest time to Newest, or 0 if that is not known. A sample that comes
+	// between the two times is reported as a rewrite.
 	Gap int32
 	// HasValue says that the sample at Newest is the float Value. It is false if that is not known.
 	HasValue bool

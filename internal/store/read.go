@@ -6,6 +6,10 @@ import (
 	"harborline.example/tidemark/internal/store/segment"
 )
 
+// This file reads one series at a time. A read copies the samples in memory under the shard's lock, and notes the files at that
+// instant. Files never change, so it reads them after releasing the lock. stripreader.go is the faster way to read many siblings,
+// and shown.go handles a series whose range spans several replicas.
+
 // Newest appends the time of each series' newest sample in any life. It gives Retired for a handle whose life has
 // ended, and Retired+1 for a live series without samples.
 func (sh *Shard) Newest(dst []int64, ss []Series) []int64 {
@@ -192,9 +196,9 @@ func (sh *Shard) Oldest(metric string, since cluster.Position) (t int64, ok bool
 	return sh.live.writes.Oldest(i, known, since.Index), ok
 }
 
-// Rewrites appends ranges that hold every sample of a metric, written after since, that was not its series' newest or
-// came in the first write after retirement. Metric "" means any. It returns false if this log does not have since, or
-// if a rewrite after it has been forgotten, which takes more than three sweeps.
+// Rewrites appends the time ranges in which a metric's series have changed after since, other than by an append. The first write
+// to a series that has come back from retirement counts too. Metric "" means any. It returns false if this log does not have
+// since, or if a later rewrite has been forgotten, which takes more than three sweeps.
 func (sh *Shard) Rewrites(dst []Rewrite, metric string, since cluster.Position) ([]Rewrite, bool) {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()

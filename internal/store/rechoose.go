@@ -11,7 +11,12 @@ import (
 	"harborline.example/tidemark/internal/store/turn"
 )
 
-// unchosen is a range in which the entry being applied has added samples to a stream, and of which the turns know nothing yet.
+// This file is the slow path for writes to a series with replicas (choice.go has the terms). A new sample in one stream can
+// change which replica is shown up to dedup.Reach before and after it. So at the end of an entry, rechoose loads the streams
+// around such samples, runs package dedup again, and replaces the turns there. Samples that have begun or ceased to be shown are
+// reported to summaries and caches, which this file calls readers.
+
+// unchosen is a range in which the current entry has added samples to a stream, and which the turns do not account for yet.
 type unchosen struct {
 	segment.Range
 	choice  *choice
@@ -174,8 +179,9 @@ func (sh *Shard) forgetChoice(f *family, metric uint32, affected segment.Range) 
 	}
 }
 
-// loadAround loads what the choice depends on, wherever samples in a range can affect it. It returns those times.
-// Mostly that takes only a few dozen samples of each stream, so it begins with so many times a recent gap.
+// loadAround returns the times at which samples in the range written can affect the choice, and loads what choosing there needs.
+// A few dozen samples of each stream are mostly enough. So it first looks back usualGaps times gap, and doubles that until it
+// suffices.
 func (f *family) loadAround(written segment.Range, gap int64) (affected segment.Range, _ error) {
 	const usualGaps, leastLookback = 4 * dedup.Settled, 120_000
 	affected = widened(written, dedup.Reach)
@@ -281,7 +287,8 @@ func (sh *Shard) tellRetired(m *member, metric uint32, changed segment.Range) {
 	sh.rewrites.Add(sh.live.metrics[metric].name, sh.history.Last.Index, w.Series.ID, w)
 }
 
-// settle marks the members that dedup.Lead covers. The choice is known within a range.
+// settle marks members as settled if package dedup has found a lead, so that their next samples take the fast path. known is the
+// range that has just been chosen, and must reach to the end of every member.
 func (f *family) settle(known segment.Range) {
 	if slices.ContainsFunc(f.members, func(m member) bool { return m.life.MaxT > known.MaxT }) {
 		return

@@ -13,7 +13,8 @@ func (sh *Shard) putRegisters(puts []register.Put, res *batch.Result) {
 	}
 }
 
-// Registers returns the registers that were written after a revision.
+// Registers returns the registers that were written after a revision. Registers are small values that the shard's log replicates
+// beside its samples: see package register.
 func (sh *Shard) Registers(since uint64) (register.Changes, error) {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()

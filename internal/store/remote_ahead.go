@@ -7,9 +7,12 @@ import (
 	"harborline.example/tidemark/internal/store/segment"
 )
 
-// A query reads one metric from file after file and shard after shard, and would wait for the bucket at every part. So each miss
-// asks for more: the parts around the series, in all files that the metric's recent misses suggest. As long as misses keep
-// coming, that grows fourfold in the direction that fell short.
+// A query reads one metric from file after file and shard after shard, and would wait for the bucket at every part of a remote
+// file. So each miss in the cache of parts reads ahead: the parts around the missed series, in all files within some range of
+// time.
+//
+// A streak is a run of misses in one metric. Another miss in a file that was read ahead quadruples the bytes for each file. A
+// miss in a file outside the range of time makes that range about four times as long.
 
 const (
 	// A streak ends after so long without a miss.

@@ -12,11 +12,16 @@ import (
 	"harborline.example/tidemark/internal/store/segment"
 )
 
+// This file is the last step by which samples leave the disk (see remote.go). The primary has saved an inventory that names new
+// remote files. Each copy of the shard then adopts them: it downloads the stub and the samples, rewrites its own files without
+// those samples, and swaps in the stub and any remainder. The copy's own files need not line up with the primary's. "Replica" and
+// "backup" here mean copies of the shard.
+
 // errOvertaken means that the shard's files changed while others were made of them. The next Follow begins again.
 var errOvertaken = errors.New("the files have changed meanwhile")
 
-// WantsInventory reports whether Follow may have anything to do. With soon, local files are waiting to leave the disk, or deleted
-// samples the bucket.
+// WantsInventory reports whether Follow may have anything to do. soon says that work is waiting: local files are due to leave the
+// disk, deleted samples are still in the bucket, or an object is lost.
 func (sh *Shard) WantsInventory() (wants, soon bool) {
 	files, p, _ := sh.view()
 	for _, f := range files {
@@ -192,7 +197,8 @@ func (x *exchange) spool(f *file, fill func(io.Writer) error) error {
 	return nil
 }
 
-// subtract adds and returns what a file has beyond some samples, and beyond the catalogs of some remote files.
+// subtract adds a local file to the exchange, and returns it. The new file is f without the samples that known has, and without
+// the catalog entries that the remote files have.
 func (x *exchange) subtract(ctx context.Context, f *file, known []*segment.Segment, remote []*file) (*file, error) {
 	whole, err := x.sh.wholeSegment(ctx, f)
 	if isLasting(err) {
@@ -222,8 +228,8 @@ func (x *exchange) lost(f *file, err error) error {
 	return err
 }
 
-// unlisted returns those of a file's retired series whose lives some others do not list in full. Each takes in what the others
-// list of it, so it may come after them.
+// unlisted returns the catalog entries of f that the other files do not cover in full. Each returned entry is extended by what
+// the other files list for that series, so it can serve as the series' latest entry.
 func unlisted(f *file, others []*file, retained segment.Range) ([]segment.Entry, error) {
 	listings, err := f.Listings(retained)
 	if err != nil {

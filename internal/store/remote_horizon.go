@@ -17,9 +17,12 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// Replicas give up their local samples at different moments, and Apply must have the same result on all. So the log sets a
-// horizon, and a file may be remote only if the published checkpoint's horizon covers it. No result of Apply depends on what the
-// covered files hold. An entry that writes before the horizon brings evidence instead: what the primary has found at its times.
+// Apply must have the same result on all copies of a shard, and must not wait for the bucket. But it checks each late sample
+// against the stored samples, and copies move their old files to the bucket at different moments.
+//
+// So the log sets a horizon, and a file may be remote only if the published checkpoint's horizon covers it. No result of Apply
+// depends on what the covered files hold. For an entry that writes before the horizon, the primary looks up what is stored at
+// those times, and logs the result with the entry as evidence.
 
 // noHorizon is before every time that a sample may have.
 func noHorizon() batch.Horizon { return batch.Horizon{Time: noSamples + 1} }
@@ -83,7 +86,8 @@ func (sh *Shard) hasEvidence(e *evidence, key segment.Key, t int64) bool {
 	return known && isCurrent && t < e.before
 }
 
-// checkOld is the first step of put for a sample before the horizon. If it returns false, memory and the local files tell the rest.
+// checkOld compares a sample before the horizon with the entry's evidence. If settled is false, the evidence has no sample at
+// that time, and the caller goes on to check memory and the local files.
 func (sh *Shard) checkOld(e *evidence, key segment.Key, t int64, v float64, h *histogram.FloatHistogram) (_ batch.Cause, settled bool) {
 	if !sh.hasEvidence(e, key, t) {
 		return batch.Unchecked, true
@@ -251,7 +255,7 @@ func readEvidence(data []byte) evidence {
 	return e
 }
 
-// raiseHorizon needs mu, unless nobody else has the shard yet.
+// raiseHorizon moves the horizon forward to h. The caller holds mu, unless the shard is still being opened.
 func (sh *Shard) raiseHorizon(h batch.Horizon) {
 	sh.horizon = sh.horizon.Max(h)
 	sh.horizonTime.Store(sh.horizon.Time)

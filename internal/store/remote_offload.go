@@ -11,6 +11,9 @@ import (
 	"harborline.example/tidemark/internal/store/segment"
 )
 
+// This file is the primary's part in moving old samples to the bucket (see remote.go). It merges old files into an offer: an
+// object with the samples, and a small stub with all else. The next Snapshot lists the offer, so the uploader saves it.
+
 // errNoRoom puts off work on remote files.
 var errNoRoom = errors.New("the disk has no room to spare for a remote file")
 

@@ -17,6 +17,10 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// This file fetches the samples of remote files for queries (see remote.go). An object is divided into parts that can each be
+// read alone. A read that misses the node's cache of parts joins the request that is fetching its part, or starts one. Reads that
+// wait have their own limit on requests, so that reading ahead (remote_ahead.go) cannot hold them up.
+
 const (
 	// Neighbouring parts share a request of up to requestBytes. A node has at most requestsAtOnce for reads that wait, and as
 	// many to read ahead.
@@ -135,6 +139,12 @@ func (x *fetcher) timeout() (time.Duration, error) {
 	return probeLength - time.Since(x.probed), x.outage
 }
 
+// BucketIsDown reports whether a read that needs the bucket would now fail at once.
+func (s *Store) BucketIsDown() bool {
+	timeout, _ := s.fetcher.timeout()
+	return timeout <= 0
+}
+
 // demand returns the request that brings the part which has series k, or nil if the cache has that by now.
 func (x *fetcher) demand(src *partSource, p segment.Part, k segment.Key, readsAhead bool) *request {
 	x.mu.Lock()
@@ -152,7 +162,7 @@ func (x *fetcher) demand(src *partSource, p segment.Part, k segment.Key, readsAh
 	return r
 }
 
-// startLocked asks for those of some parts that are neither cached nor on their way. The parts are in order.
+// startLocked requests the parts that are neither cached nor being fetched. The parts must be in order. The caller holds x.mu.
 func (x *fetcher) startLocked(src *partSource, parts []segment.Part) {
 	var requests []*request
 	for _, p := range parts {
@@ -291,7 +301,8 @@ type objectDamage struct {
 	at  time.Time
 }
 
-// recentDamage forgets, since an operator may have put the object back.
+// recentDamage returns what was found wrong with the file's object in the last hour, or nil. Older damage is forgotten, since an
+// operator may have put the object back.
 func (f *file) recentDamage() error {
 	const remembered = time.Hour
 	if d := f.damage.Load(); d != nil && time.Since(d.at) < remembered {

@@ -33,15 +33,17 @@ type replicaState struct {
 	names      replicaNames
 	choices    []*choice                       // by the slot of a series or of any of its streams
 	histograms map[segment.Key]*histogramState // by bucketsKey
-	// outdated is Unknown where the turns of a metric's retired series may no longer hold. It is replaced, never changed.
+	// outdated has a mask for each metric hash. The mask is turn.Unknown at the times for which the saved turns of the metric's
+	// retired series may no longer hold. The map is replaced, never changed.
 	outdated map[uint32]turn.List
 	weight   int64 // of the live streams beyond freeStreams
 }
 
-// freeStreams of a series do not count against the series limit, so that a pair's series counts once.
+// freeStreams is how many streams of a series do not count against the series limit, so that a pair's series counts once.
 const freeStreams = 2
 
-// sureStreams of a live series are never refused. That is room for eight replicas that have each come back under a new name.
+// sureStreams is how many streams of a live series the series limit never refuses. That is enough for eight replicas that have
+// each come back under a new name.
 const sureStreams = 16
 
 // replicaNames has every replica that has a live stream, or a sample at or above the floor.

@@ -273,7 +273,7 @@ func (m *pairModel) checkEnds(found []store.Series, w store.Window) {
 	)
 	m.Strips(&list, found, 0, store.Range{MinT: w.After + 1, MaxT: w.Until})
 	m.EachEnds(&ends, list.Strips, nil, []store.Window{w}, make([]bool, len(list.Strips)), func(strip, _ int) {
-		for l := range ends.Lanes.All() {
+		for l := range ends.Lanes.All {
 			lset := found[list.Places[strip][l]].Labels()
 			want := pointsWithin(m.shown[lset.String()], w.After+1, w.Until)
 			if w.Tail > 0 {

@@ -18,9 +18,10 @@ import (
 // downloadsAtOnce is for one shard.
 const downloadsAtOnce = 4
 
-// Restore is Fetch for the objects of an inventory, and keeps nothing that the shard had. After a failure or a crash, the next
-// Import's Restore skips the objects that are already here. An error names the object that is missing or damaged.
-// With allLocal the shard needs none of the objects afterwards.
+// Restore is like Fetch, but takes the shard from the bucket and not from a peer. It downloads the inventory's objects, and keeps
+// nothing that the shard had. After a failure or a crash, the next Import's Restore skips the objects that are already here. An
+// error names the object that is missing or damaged. With allLocal, remote files become local, so the shard needs no object
+// afterwards.
 func (im *Import) Restore(ctx context.Context, inv *Inventory, objects Objects, allLocal bool) error {
 	if err := im.restore(ctx, inv, shardObjects{objects, im.id}, allLocal); err != nil {
 		return fmt.Errorf("restore shard %d: %w", im.id, err)
@@ -98,7 +99,8 @@ func (im *Import) downloadObject(ctx context.Context, from shardObjects, o Objec
 	return errors.Join(err, os.RemoveAll(out.Name()))
 }
 
-// restoreFile makes a file of a download, without the samples that any of some rivals has.
+// restoreFile turns a downloaded object into one of the shard's files. Files that different primaries saved can overlap, and a
+// shard must hold each sample once. So it drops the samples that any of rivals has.
 func (im *Import) restoreFile(ctx context.Context, saved savedFile, rivals []*file, allLocal bool) (*file, error) {
 	path := im.objectPath(saved.object)
 	seg, err := im.openBlob(path, saved.blob, false)

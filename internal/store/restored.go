@@ -1,7 +1,7 @@
 package store
 
-// DisownHistory is for a shard that comes from another cluster, and has applied an entry of a new epoch. Its earlier positions
-// may mean something else to this cluster's caches and replicas.
+// DisownHistory makes the shard stop recognizing its earlier log positions. Call it once a shard that was restored from another
+// cluster has applied an entry of a new epoch. Those positions may mean something else to this cluster's caches and copies.
 func (sh *Shard) DisownHistory() {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()

@@ -5,8 +5,12 @@ import (
 	"harborline.example/tidemark/internal/store/head"
 )
 
-// putScrapes is put for the floats from index n on that come after their series' newest, which in most entries are all. It stores those of
-// one strip and time together, and likewise a run of one series. It returns the index of the first that it has left.
+// This file is the fast path for writing floats. Most entries hold scrapes: neighbouring samples are of siblings, at one time.
+// They are gathered in a head.Scrape and stored as one row of their strip, and the bookkeeping is done once for all of them. A
+// backfill has long runs of one series instead, which are stored together too. Shard.put is the general path.
+
+// putScrapes stores the entry's floats from index n on, as long as each is a plain append. It returns the index of the first
+// float that it has not stored.
 func (sh *Shard) putScrapes(x *scratch, n int, res *batch.Result) int {
 	floats, scrape := x.batch.Floats, &x.scrape
 	for n < len(floats) {
@@ -79,8 +83,9 @@ func (l *liveSet) isBeside(ref batch.Ref, s *series) bool {
 	return other != nil && other.buffer.Place().Strip == s.buffer.Place().Strip
 }
 
-// follow adds to a scrape the leading floats whose series have the beat that one of its others had before, and gives them
-// that one's new beat. It returns their number.
+// follow is for the siblings of a series whose append has changed its beat from before to after. It adds the leading floats to
+// the scrape as long as their series also have the beat before, and sets their beats to after. It returns how many floats it has
+// added.
 func (l *liveSet) follow(floats []batch.Float, scrape *head.Scrape, before, after beat) int {
 	for n := range floats {
 		f := &floats[n]
@@ -94,7 +99,7 @@ func (l *liveSet) follow(floats []batch.Float, scrape *head.Scrape, before, afte
 	return len(floats)
 }
 
-// warmRun samples' series and rows fit the second-level cache.
+// warmRun is how many samples are handled at once. Their series and rows fit the second-level cache.
 const warmRun = head.PrefetchLen
 
 // warmLate brings what the samples will touch into the cache, if they are not their series' newest.

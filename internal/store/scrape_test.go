@@ -24,7 +24,7 @@ func applyOneByOne(t *testing.T, sh *Shard, pos cluster.Position, entry []byte, 
 	require.NoError(t, x.batch.Decode(entry))
 	sh.history.Add(pos)
 	sh.arrivals.now = now
-	sh.define(&x.batch, &res)
+	sh.define(&x, &res)
 	sh.live.writes.Begin(pos.Index)
 	for _, f := range x.batch.Floats {
 		require.Zero(t, sh.put(resolve(f.Ref, &res), f.T, f.V, nil, &x.stored))

@@ -15,6 +15,10 @@ import (
 	"harborline.example/tidemark/internal/store/labelpool"
 )
 
+// A Selection lists its live series once, under the shard's lock, as index hits: a strip and its matching lanes. It then hands
+// them out in batches, without holding the lock in between. A listed series may retire meanwhile, so the shard keeps a list of
+// departures in which the selection can still find the series.
+
 // liveList is the live series that a selection found when it began. Their places, labels and classes need no lock.
 type liveList struct {
 	hits   []index.Hit
@@ -34,8 +38,8 @@ type liveView struct {
 	end int // in hits
 }
 
-// departures has the series that one sweep retired, for the selections that listed them before. The shard keeps only the
-// newest, which is still empty, so the others last as long as such a selection does.
+// departures has the series that one entry retired, and is a node in a linked list. The shard points only to the empty node at
+// the end. So the garbage collector frees a node once no selection from before it is left.
 type departures struct {
 	byPlace map[head.Place]departure
 	next    *departures
@@ -73,8 +77,8 @@ func (sel *Selection) listLive(m *metric, ms []*labels.Matcher) {
 	l.views = append(l.views, liveView{&view, len(l.hits)})
 }
 
-// take appends the next hits, which have one view, and counts them as given. They have at most so many series. A strip is
-// divided only if it is the first and mayDivide is set.
+// take appends the next hits, with at most most series in all, and returns their view. If the first hit alone has more series
+// than that, take splits it if mayDivide is set, and otherwise appends nothing.
 func (l *liveList) take(dst []index.Hit, most int, mayDivide bool) ([]index.Hit, *index.View) {
 	view := l.views[0]
 	hits := l.hits[l.taken:view.end]
@@ -116,8 +120,8 @@ func (sh *Shard) seriesIn(strip head.StripID, live lane.Mask, i int, since *depa
 	return &gone.series, gone.slot
 }
 
-// warmHits brings the series of some hits into the cache. Each loop takes one step of the way, so that its misses overlap.
-// The caller holds mu.
+// warmHits prefetches the series of some hits. Each loop does one of the dependent loads for all hits, so that the cache misses
+// overlap. The caller holds mu.
 func (sh *Shard) warmHits(hits []index.Hit) {
 	var (
 		sum   uint64
@@ -143,8 +147,10 @@ func (sh *Shard) warmHits(hits []index.Hit) {
 	runtime.KeepAlive(sum)
 }
 
-// noteLive adds to given the listed series that have one Key.Scrape, unless it has done so before. Few live series share that
-// with a retired one, so most are never looked at. All must have been taken. The catalogs to come hold nothing after until.
+// noteLive keeps a live series from being given again, for an earlier life that a catalog lists. It adds the listed live series
+// with one Key.Scrape to sel.given, the first time that a catalog has that scrape. So most live series are never looked at.
+//
+// All hits must have been taken. The remaining catalogs hold nothing after until.
 func (sel *Selection) noteLive(scrape uint16, until int64) {
 	l := &sel.live
 	if !l.byScrape {
@@ -163,7 +169,7 @@ func (sel *Selection) noteLive(scrape uint16, until int64) {
 			for k := range some {
 				h := &some[k]
 				live := sh.arena.Live(h.Strip)
-				for i := range h.Lanes.All() {
+				for i := range h.Lanes.All {
 					s, _ := sh.seriesIn(h.Strip, live, i, l.since)
 					oldest := s.oldest
 					if sh.generation != sel.generation { // A deletion may have taken samples that the catalogs still list.

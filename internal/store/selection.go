@@ -11,11 +11,16 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/schema"
 
+	"harborline.example/tidemark/internal/delta"
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/index"
 	"harborline.example/tidemark/internal/store/segment"
 )
+
+// A Selection finds the series that match a selector. They are in three places, which it reads in this order: the live series,
+// limbo, and the catalogs of the files from the newest to the oldest. A series that has retired and come back is in several of
+// those places, and must be given only once (see Selection.given).
 
 // Selection gives the series that Select would, some at a time, with those of one scrape together. Its memory follows
 // the number of series that were live at any one time, and not that of all which have retired. It holds no lock between
@@ -44,11 +49,12 @@ type Selection struct {
 	generation  uint64                    // of the shard, at the first Next
 	read        struct{ rows, found int } // in catalogs, so far
 
-	// A series that has come back is listed once for each life, and each listing covers the range of those before. given has
-	// the oldest time of each retired series that has been given and whose range overlaps a catalog that is still to come.
-	// noteLive adds the live ones.
+	// A series that has come back has a catalog entry for each life, and each entry's range covers the earlier lives. given has the
+	// retired series that have been given and whose ranges overlap a catalog that is still to be read, with their oldest times.
+	// noteLive adds the live series.
 	given keySet
-	// No later life need cover a listing that ends from this time on, so given takes every series to reach back to it.
+	// From looseFrom on, as after some deletions, a catalog entry may end at a time that the series' later lives do not cover. So
+	// given treats every series as reaching back at least to looseFrom.
 	looseFrom int64
 }
 
@@ -56,7 +62,7 @@ type catalog struct {
 	segment.Cursor
 	file  *file
 	until int64 // the newest time in this catalog and the older ones
-	// doubtful says that a catalog before it may list a later life, since their stretches do not tell which file is the newer.
+	// doubtful says that an earlier catalog in the list may have a later life of a series, since the two files share log entries.
 	doubtful bool
 }
 
@@ -75,8 +81,9 @@ func (sh *Shard) Selection(ms []*labels.Matcher, mint, maxt int64) *Selection {
 	return &Selection{sh: sh, ms: ms, mint: mint, maxt: maxt}
 }
 
-// ForOneRead makes the handles quicker to make and to read, and returns sel. They may then miss samples that are
-// written after the first Next. Unless names is nil, their labels may lack all but those and the metric's name, type and unit.
+// ForOneRead makes the handles quicker to make and to read, and returns sel. The handles may then miss samples that are written
+// after the first Next. If names is not nil, the handles are sure to have only the labels in names, and the metric's name, type
+// and unit.
 func (sel *Selection) ForOneRead(names []string) *Selection {
 	sel.oneRead = true
 	if names != nil {
@@ -249,7 +256,7 @@ func (sel *Selection) listLimbo() {
 		}
 		if e := r.entry(); e.Overlaps(sel.mint, sel.maxt) {
 			view.Classes(&hits[k], &classes)
-			sel.add(Series{ID: ID{key: r.key}, lset: r.lset, class: classes[0]}, e.Range, e.Place, sel.listedUntil)
+			sel.add(Series{ID: ID{key: r.key}, lset: r.lset, class: classes[0], holdsDeltas: delta.Is(r.lset)}, e.Range, e.Place, sel.listedUntil)
 		}
 	}
 	sel.picked.hits = hits
@@ -284,6 +291,7 @@ func (sel *Selection) readPage() error {
 	c, p := &sel.catalogs[last], sel.page
 	left := c.Left()
 	err := c.file.wrap(c.Step(p, func() {
+		deltas := p.RowsWith(delta.Label, delta.Value)
 		classed := sel.names != nil && sel.classes.beginPage(p)
 		scrape := -1
 		for _, row := range p.Rows() {
@@ -295,7 +303,7 @@ func (sel *Selection) readPage() error {
 			if sel.given.has(key) {
 				continue
 			}
-			s := Series{ID: ID{key: key}, filed: sel.oneRead}
+			s := Series{ID: ID{key: key}, filed: sel.oneRead, holdsDeltas: deltas.Has(row)}
 			if c.doubtful { // A later life may have had replicas.
 				s.filed = false
 			} else if note := p.Note(row); note != "" && sel.oneRead {

@@ -146,7 +146,7 @@ func TestPickedSeriesAreReadWhileTheShardChanges(t *testing.T) {
 		classes := map[uint32]string{}
 		for assert.NoError(t, sel.Pick(&p, 50)) && len(p.Strips) > 0 {
 			for k, strip := range p.Strips {
-				for i := range strip.Mask.All() {
+				for i := range strip.Mask.All {
 					lset, class := p.Labels(k, i), p.Classes(k)[i]
 					values := lset.Get("le") + "," + lset.Get("job")
 					classes[class] = cmp.Or(classes[class], values)
@@ -226,7 +226,7 @@ func checkPicks(t *testing.T, sh *storetest.Shard, sel *store.Selection, by []st
 		most = between()
 		masks := make([]lane.Mask, len(p.Strips))
 		for k, strip := range p.Strips {
-			for i := range strip.Mask.All() {
+			for i := range strip.Mask.All {
 				masks[k] = lane.Only(i)
 				series := p.AppendSeries(nil, masks)
 				require.Len(t, series, 1)

@@ -154,7 +154,7 @@ func drain(b *testing.B, sel *store.Selection, byStrip bool) (total int) {
 			if k == 0 {
 				p.WarmLabels(0, len(p.Strips))
 			}
-			for i := range strip.Mask.All() {
+			for i := range strip.Mask.All {
 				p.Labels(k, i)
 			}
 		}

@@ -18,9 +18,10 @@ import (
 	"harborline.example/tidemark/internal/store/head"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/suspect"
+	"harborline.example/tidemark/internal/tenant"
 )
 
-// Shard is one replica of one shard.
+// Shard is this node's copy of one shard. The package comment defines the terms.
 //
 // Locks are taken in the order offloading, compacting, disk, mu. Nothing but a conflict check reads a file under mu, and only
 // offloading is held while the bucket is read.
@@ -53,11 +54,11 @@ type Shard struct {
 	err error // ErrClosed, or what left an entry half applied
 	state
 
-	// Each sample is in exactly one of arena, extras, frozen and files. Those in a series' buffer are newer than all
-	// that it has in files.
+	// Each sample is in exactly one of arena, extras, frozen and files. The arena has the floats that came in order, and extras has
+	// late samples and native histograms. A series' samples in the arena are newer than all its samples in files.
 	extras     map[segment.Key]*head.Extra
 	frozen     map[segment.Key]*head.Extra // the extras that a checkpoint is packing
-	sourceKeys []segment.Key               // those of extras that are no series' but sourcesOf or withdrawalsOf one
+	sourceKeys []segment.Key               // the keys in extras that hold legacy records: see sourcesOf and withdrawalsOf
 	unflushed  int64
 	scattered  int64                               // as in Usage
 	surplus    bool                                // a family has more than its last descriptions; known unless described is 0
@@ -67,7 +68,8 @@ type Shard struct {
 	published  published
 	tailsUntil int64 // by this machine's clock
 
-	described    int64 // bytes of families, or 0 if they must be counted again
+	described    int64               // bytes of families, or 0 if they must be counted again
+	describedOf  map[tenant.ID]int64 // known unless described is 0
 	nameless     nameless
 	deleter      deleter
 	limboIndexes limboIndexes
@@ -107,7 +109,7 @@ type state struct {
 	arena        head.Arena // of which a checkpoint's state has only the places
 	replicas     replicaState
 	pairs        pairs
-	legacyPairs  bool // some of those may be a pair's, and not an OTLP sender's
+	legacyPairs  bool // some of pairs may belong to a pair of replicas, and not to an OTLP sender
 	writers      writerStates
 	suspects     suspect.Table
 	moves        moves
@@ -134,7 +136,7 @@ func (r *retiree) entry() segment.Entry {
 	return segment.Entry{Key: r.key, Range: segment.Range{MinT: r.oldest, MaxT: r.newest}, Labels: r.lset, Place: place}
 }
 
-// Position is that of the last entry applied.
+// Position returns the log position of the last entry applied.
 func (sh *Shard) Position() cluster.Position {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()

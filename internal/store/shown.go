@@ -16,12 +16,19 @@ import (
 	"harborline.example/tidemark/internal/store/turn"
 )
 
+// This file reads a series that has replicas (replicas.go). The series' turns say which replica's stream is shown at each time.
+// If one turn covers the whole range, locate points the read at that stream, and the ordinary paths do the rest.
+//
+// Otherwise loadShown splices the streams. With the turns "a from 10:00, b from 10:20", a read of 10:10 to 10:30 takes a's
+// samples before 10:20 and b's from then on. Where the turns are turn.Unknown, chooseUnknown first computes them from the
+// samples.
+
 // asStored is the ref of a handle that reads the samples under its key, whether they are shown or not.
 const asStored = batch.Ref(math.MaxUint32 - 1)
 
 // stream returns a handle that reads one stream of the series.
 func (s Series) stream(r turn.Replica) Series {
-	return Series{ID: ID{streamKey(s.key, r), asStored}}
+	return Series{ID: ID{streamKey(s.key, r), asStored}, holdsDeltas: s.holdsDeltas}
 }
 
 // location says where the samples of a series in some range are.
@@ -82,8 +89,8 @@ func (sh *Shard) shownNewest(s *series, slot uint32) int64 {
 	return s.newest
 }
 
-// warmLeads brings into the processor's cache the streams that lead n series, of which slot gives each. Each loop takes one
-// step of the way, so that its misses overlap. The caller holds mu.
+// warmLeads prefetches the lead streams of n series. slot(i) is the slot of series i. Each loop does one of the dependent loads
+// for all series, so that the cache misses overlap. The caller holds mu.
 func (sh *Shard) warmLeads(n int, slot func(i int) uint32) {
 	choices := sh.replicas.choices
 	if len(choices) == 0 {
@@ -154,8 +161,8 @@ type turnChanges [256]uint32
 
 func (c *turnChanges) of(series segment.Key) *uint32 { return &c[uint8(series.Lo)] }
 
-// turnsHeld reports whether a series' turns are still those of a read. If not, the read may have met a new sample that is hidden,
-// or one that hides another.
+// turnsHeld reports whether a series' turns are unchanged since a read began. If not, the read must be repeated: it may have met
+// a new sample that is hidden, or that hides another.
 func (sh *Shard) turnsHeld(h *Series, rd *reading) bool {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()

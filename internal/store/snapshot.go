@@ -12,7 +12,11 @@ import (
 	"harborline.example/tidemark/internal/store/change"
 )
 
-// mostInherited files may stand in for one of the shard's own. More would make a restore slow.
+// This file describes a checkpoint as objects for the bucket, so that the uploader can save the objects that are not there yet.
+// Copies of a shard have different files, so after a change of primary every file would be new. To avoid uploading them all, a
+// snapshot inherits files from the previous inventory, in place of its own files of the same log entries.
+
+// mostInherited is the most inherited files that may stand in for one of the shard's own files. More would make a restore slow.
 const mostInherited = 16
 
 // Snapshot is a published checkpoint as objects. It stays readable whatever becomes of its shard's files, and is safe for
@@ -23,7 +27,7 @@ type Snapshot struct {
 	moves   widen.State
 }
 
-// Moves returns that part of the checkpoint's state.
+// Moves returns the checkpoint's state of moving metrics.
 func (s *Snapshot) Moves() widen.State { return s.moves }
 
 // Reader returns the bytes of an object. It returns false for one that only the bucket has.
@@ -42,7 +46,7 @@ type pinned struct {
 	history   change.History // which may go beyond it
 }
 
-// pin leaves out the state's bytes.
+// pin returns the published checkpoint, without the bytes of its state.
 func (sh *Shard) pin() (*pinned, error) {
 	sh.disk.Lock()
 	defer sh.disk.Unlock()
@@ -185,7 +189,7 @@ func (inv *Inventory) find(f *file) *savedFile {
 	return nil
 }
 
-// describe reads the whole file, unless it has been described before or the inventory has it.
+// describe returns a file as an inventory lists it. It hashes the whole file, unless the hash is cached or inv has the file.
 func (inv *Inventory) describe(f *file) (savedFile, error) {
 	saved := savedFile{holding: f.holding(), samples: f.Samples, samplesObject: f.samplesObject()}
 	if earlier := inv.find(f); earlier != nil {

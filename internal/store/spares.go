@@ -9,7 +9,12 @@ import (
 	"harborline.example/tidemark/internal/batch"
 )
 
-// maxRecentBytes of entries hold the deletions of a round trip to a distant gateway, however fast they come.
+// Each deletion moves the shard's fence (delete.go), and Apply ignores entries that name an older fence. By itself that would
+// make gateways repeat every write that was under way, and frequent deletions could keep a distant gateway from writing at all.
+// So the shard remembers its recent deletions. If they spare an entry, by selecting none of its series, the primary stamps it
+// with the new fence.
+
+// maxRecentBytes bounds the remembered deletions. It is meant to hold all that come within a round trip to a distant gateway.
 const maxRecentBytes = 8 << 10
 
 // recent is the latest deletions that this copy has applied. It is replaced, never changed, and no checkpoint has it.
@@ -25,7 +30,7 @@ type recentDeletion struct {
 	entry    []byte
 }
 
-// noteFence must follow the first entry, and each deletion, which it takes.
+// noteFence updates sh.recent. Apply calls it after the shard's first entry and after each deletion, with that entry.
 func (sh *Shard) noteFence(deletion []byte) {
 	old := sh.recent.Load()
 	next := &recent{fence: sh.Fence(), at: time.Now()}
@@ -45,43 +50,54 @@ func (sh *Shard) noteFence(deletion []byte) {
 	sh.recent.Store(next)
 }
 
-// Spares returns the present fence, if no deletion since an earlier one selects any series of an entry. That may then be
-// stamped with it. A deletion passes only those of other tenants. Copies can differ in what they can tell.
+// Spares reports whether an entry that names the fence since may be stamped with the present fence, which it returns. A write may
+// if no deletion in between selects any of its series. A deletion may if all in between are of other tenants. Copies can differ
+// in which deletions they remember.
 func (sh *Shard) Spares(entry []byte, since uint64) (fence uint64, ok bool) {
 	r := sh.recent.Load()
 	if r == nil || r.fence == since {
 		return since, r != nil
 	}
 	first := slices.IndexFunc(r.deletions, func(d recentDeletion) bool { return d.before == since })
-	var b batch.Batch
-	if first < 0 || b.Decode(entry) != nil {
+	if first < 0 || slices.ContainsFunc(r.deletions[first:], sh.barring(entry)) {
 		return since, false
-	}
-	series, ok := sh.seriesOf(&b)
-	bars := func(d *batch.Deletion) bool {
-		if b.Deletion != nil {
-			return !ofDifferentTenants(d, b.Deletion)
-		}
-		return slices.ContainsFunc(d.Selectors, func(ms []*labels.Matcher) bool { return selectsAny(ms, series) })
-	}
-	for _, d := range r.deletions[first:] {
-		var old batch.Batch
-		if !ok || old.Decode(d.entry) != nil || bars(old.Deletion) {
-			return since, false
-		}
 	}
 	return r.fence, true
 }
 
-// OldestFence returns the first fence from which Spares can judge, and a time by which that had been applied.
-func (sh *Shard) OldestFence() (fence uint64, by time.Time) {
-	switch r := sh.recent.Load(); {
-	case r == nil:
+// OldestFence returns the first fence from which Spares would pass an entry, and a time by which that had been applied.
+func (sh *Shard) OldestFence(entry []byte) (fence uint64, by time.Time) {
+	r := sh.recent.Load()
+	if r == nil {
 		return 0, time.Now()
-	case len(r.deletions) == 0:
-		return r.fence, r.at
-	default:
-		return r.deletions[0].before, r.deletions[0].beforeAt
+	}
+	bars := sh.barring(entry)
+	fence, by = r.fence, r.at
+	for _, d := range slices.Backward(r.deletions) {
+		if bars(d) {
+			break
+		}
+		fence, by = d.before, d.beforeAt
+	}
+	return fence, by
+}
+
+// barring returns a function that reports whether an entry must not pass a deletion.
+func (sh *Shard) barring(entry []byte) func(recentDeletion) bool {
+	var b batch.Batch
+	if b.Decode(entry) != nil {
+		return func(recentDeletion) bool { return true }
+	}
+	series, ok := sh.seriesOf(&b)
+	return func(d recentDeletion) bool {
+		var old batch.Batch
+		switch {
+		case !ok || old.Decode(d.entry) != nil:
+			return true
+		case b.Deletion != nil:
+			return !ofDifferentTenants(old.Deletion, b.Deletion)
+		}
+		return slices.ContainsFunc(old.Deletion.Selectors, func(ms []*labels.Matcher) bool { return selectsAny(ms, series) })
 	}
 }
 

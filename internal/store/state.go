@@ -18,8 +18,12 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// snapshot is a state that later entries do not touch. Of its live set it has only the marks of writes, and
-// the text of the labels.
+// This file encodes and decodes the state that a checkpoint saves besides samples: the live series and their labels, the log
+// position, metadata and so on. It also reads the states of releases 0.1.0 to 0.3.0. docs/internals/formats/checkpoint.md gives
+// the layout.
+
+// snapshot is a copy of the state that later entries do not change, so it can be encoded without the shard's lock. Its live set
+// has only the marks of writes and the text of the labels. It is unrelated to Snapshot, which is for the bucket.
 type snapshot struct {
 	state
 	slots           int
@@ -42,7 +46,7 @@ type savedSeries struct {
 // The marks of a savedSeries.
 const isReturned, isLoaded, isStream = 1, 2, 4
 
-// snapshot copies the series into room, if they fit.
+// snapshot copies the state. The series go into the memory of capacity, if they fit.
 func (st *state) snapshot(capacity []savedSeries) *snapshot {
 	out := &snapshot{state: *st, slots: len(st.live.places), series: capacity[:0], encodedReplicas: st.appendReplicas(nil)}
 	out.rewrites, out.families, out.pairs = st.rewrites.Folded(), maps.Clone(st.families), st.pairs.clone()
@@ -293,7 +297,7 @@ func readPool(r *wire.Reader, form labelForm) *labelpool.Restorer {
 	return labelpool.NewRestorer(text, int(uint32(r.Uvarint())))
 }
 
-// read returns what state.loaded holds.
+// read decodes the live series into l, and returns the content of state.loaded.
 func (l *liveSet) read(r *wire.Reader, form labelForm) (loaded map[uint32]int64) {
 	pool := readPool(r, form)
 	pooled := form != spelledOut
@@ -338,7 +342,7 @@ func (l *liveSet) read(r *wire.Reader, form labelForm) (loaded map[uint32]int64)
 			r.Failf("a series of generation 0, or without labels")
 			return nil
 		}
-		lset := pool.Labels(id.labels)
+		lset := pool.Borrow(&text, id.labels)
 		if marks&isStream != 0 {
 			s.key, s.traits = keyOf(lset), aStream
 		} else {
@@ -353,7 +357,7 @@ func (l *liveSet) read(r *wire.Reader, form labelForm) (loaded map[uint32]int64)
 	l.pool = pool.Pool
 	slices.SortFunc(slots, func(a, b uint32) int { return cmp.Compare(l.identityAt(a).birth, l.identityAt(b).birth) })
 	for _, slot := range slots {
-		l.join(slot, l.labels(slot))
+		l.join(slot, l.pool.Borrow(&text, l.identityAt(slot).labels))
 	}
 	l.tidy()
 	return loaded

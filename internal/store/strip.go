@@ -6,6 +6,10 @@ import (
 	"harborline.example/tidemark/internal/store/segment"
 )
 
+// This file groups a query's series into strips, so that a StripReader (stripreader.go) can read up to 16 siblings at once. Live
+// series are grouped by the strip that they have in memory, and retired series by the strip that they had. A series that fits no
+// strip is left alone, for Shard.Load.
+
 // viewLen is how many series are looked up under one lock. Their state fits the first-level cache.
 const viewLen = 128
 
@@ -41,9 +45,9 @@ type StripList struct {
 	inUse  int
 }
 
-// LeaveAlone adds to Alone the series of strip i, but for the lanes that have been read.
+// LeaveAlone adds the series of strip i to Alone, except for the lanes in read.
 func (list *StripList) LeaveAlone(i int, read lane.Mask) {
-	for l := range (list.Strips[i].Mask &^ read).All() {
+	for l := range (list.Strips[i].Mask &^ read).All {
 		list.Alone = append(list.Alone, list.Places[i][l])
 	}
 }
@@ -77,7 +81,8 @@ func (sh *Shard) listStrips(list *StripList, series []Series, from int, in Range
 	}
 }
 
-// filedKey returns the key under which the files have all that a series which is not live shows in a range. The caller holds mu.
+// filedKey is for a series that is not live. If all that the series shows in a range is in files under one key, it returns that
+// key. The caller holds mu.
 func (sh *Shard) filedKey(h *Series, in Range) (key segment.Key, ok bool) {
 	at := sh.locate(h, in.MinT, in.MaxT)
 	if at.turns != nil || at.unsure {
@@ -114,8 +119,8 @@ func (list *StripList) addLive(arena *head.Arena, p head.Place, place int32) {
 	list.put(list.begin(Strip{ID: arena.ID(p.Strip)}, table), int(p.Lane), place)
 }
 
-// addFiled gives a series the lane that it had while it was live, which is where files have it. If that is not known, it takes
-// the next.
+// addFiled adds a retired series to a strip. The series gets the lane that it had while it was live, which is its lane in the
+// files too. If that lane is not known, it gets the next free lane.
 func (list *StripList) addFiled(key segment.Key, h *Series, place int32) {
 	laneIn := func(s *Strip) int {
 		if h.place.Known() {

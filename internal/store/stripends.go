@@ -5,6 +5,10 @@ import (
 	"harborline.example/tidemark/internal/store/head"
 )
 
+// Many queries need only the ends of a window. An instant selector needs the last sample, and rate over a counter with no reset
+// needs the first, the last and their count. This file reads those straight from the strips' tables in memory. A strip is settled
+// if memory could answer for it. The caller reads the other strips with a StripReader.
+
 type (
 	// Window is the samples in (After, Until], or only their Tail.
 	Window = head.Window
@@ -15,11 +19,11 @@ type (
 // MaxEndsStrips is the most strips that EachEnds should be given, since it keeps writers waiting.
 const MaxEndsStrips = 64
 
-// EachEnds visits the ends of a few recent windows, as far as what is in memory settles them. That opens no
-// file and copies nothing. It sets settled[i] if it has visited every lane of strip i in every window.
+// EachEnds visits the ends of a few recent windows, as far as the samples in memory determine them. It opens no file and copies
+// no table. It sets settled[i] if it has visited every lane of strip i in every window.
 //
-// The windows are in order, and have one length. visit runs under the shard's lock, and e is its scratch. next is the strips of the
-// following call, whose state is fetched meanwhile.
+// The windows are in order, and have one length. visit runs under the shard's lock, and finds the ends in e. next is the strips
+// of the following call, which are prefetched meanwhile.
 func (sh *Shard) EachEnds(e *Ends, strips, next []Strip, windows []Window, settled []bool, visit func(strip, window int)) {
 	first, last := &windows[0], &windows[len(windows)-1]
 	in := Range{MinT: first.After + 1, MaxT: last.Until, From: first.Until, Tail: first.Tail}
@@ -88,7 +92,7 @@ func (sh *Shard) seemInMemory(strips []Strip, time int64) bool {
 // oneShownStrip returns what shownStrip does for each of some lanes, or 0 if they differ. The caller holds mu.
 func (sh *Shard) oneShownStrip(strip uint32, lanes lane.Mask, in Range) uint32 {
 	shown := sh.shownStrip(sh.arena.Slot(strip, lanes.First()), lanes.First(), in)
-	for l := range (lanes & (lanes - 1)).All() {
+	for l := range (lanes & (lanes - 1)).All {
 		if sh.shownStrip(sh.arena.Slot(strip, l), l, in) != shown {
 			return 0
 		}

@@ -8,13 +8,18 @@ import (
 	"harborline.example/tidemark/internal/lane"
 )
 
+// Functions such as rate must find counter resets: samples that fall below the sample before. Resets are rare, and the headers of
+// tiles and blocks say whether a lane only rises. So this file narrows down the rows and lanes in which a caller has to look.
+// stripreader.go explains rows, sections and parts.
+
 // Fall says that some lanes may fall in the rows [From, To).
 type Fall struct {
 	From, To int32
 	Mask     lane.Mask
 }
 
-// Falls returns ascending rows that hold every sample which is below its lane's sample before. DropsStale must be set.
+// Falls returns ranges of rows, in order, that include every sample which is below its lane's previous sample. DropsStale must be
+// set.
 func (r *StripReader) Falls() (_ []Fall, err error) {
 	if !r.fallsKnown {
 		r.falls = r.falls[:0]
@@ -24,7 +29,8 @@ func (r *StripReader) Falls() (_ []Fall, err error) {
 	return r.falls, err
 }
 
-// listFalls needs no more of a tile or a block than its header, unless that is all there is to tell its ends by.
+// listFalls looks for falls within each part, and between a part's first values and the last values before it. It reads only the
+// header of a tile or a block, unless that lacks the first and last values.
 func (r *StripReader) listFalls() error {
 	var (
 		latest   = &r.ends.latest // each lane's last value so far
@@ -56,7 +62,7 @@ func (r *StripReader) listFalls() error {
 			*latest = *last
 			continue
 		}
-		for l := range p.mask.All() {
+		for l := range p.mask.All {
 			latest[l] = last[l]
 		}
 	}
@@ -107,7 +113,7 @@ func (r *StripReader) readEnds(p *part, firstOnly bool) (first, last *lane.Row, 
 	case p.tile != nil && !p.moved:
 		return &p.tile.First, &p.tile.Last, nil
 	case p.tile != nil:
-		for l := range p.mask.All() {
+		for l := range p.mask.All {
 			first[l] = p.tile.First[p.source[l]]
 			last[l] = p.tile.Last[p.source[l]]
 		}

@@ -9,8 +9,12 @@ import (
 	"harborline.example/tidemark/internal/store/tile"
 )
 
-// A file mostly has a strip's lanes in one strip of its own, each in the same lane. So one search for a strip finds them all.
-// Any other lane is sought by itself, and may be in another strip or in a record.
+// This file finds the lanes of a strip in the files, and adds their sections and parts to a StripReader (stripreader.go).
+//
+// A file mostly keeps the series of a strip together, in the same lanes as in memory. So a search for the first lane finds them
+// all. Any other lane is searched for by itself, and may be in another strip of the file or in a record, which holds a single
+// series. A timeline is a list of timestamps in a file, divided into spans. A strip has a tile for each span, and a record has a
+// block.
 
 // seekFirstLanes searches all files for the first lane of each strip in the view.
 func (r *StripReader) seekFirstLanes() error {
@@ -45,7 +49,7 @@ func (r *StripReader) seekFirstLanes() error {
 	return r.inRange[k].wrap(err)
 }
 
-// mostPrefetched tiles fit the first-level cache.
+// mostPrefetched is how many tiles of a strip are prefetched. That many fit the first-level cache.
 const mostPrefetched = 12
 
 // fileRead is the reading of one strip's lanes from one file.
@@ -75,7 +79,7 @@ func (r *StripReader) addFile(k, i int) error {
 		return f.addLane(&r.finders[k], i, f.rest.First())
 	}
 
-	for l := range v.filed.All() {
+	for l := range v.filed.All {
 		if f.file.Overlaps(v.sought[l].MinT, v.sought[l].MaxT) {
 			f.rest |= lane.Only(l)
 		}
@@ -106,9 +110,10 @@ func (r *StripReader) addFile(k, i int) error {
 	return nil
 }
 
-// skipDeleted is for a remote file, whose strips may have samples that no longer count. It closes the lanes that have lost only some.
+// skipDeleted is for a remote file whose object still has deleted samples. It skips the lanes that have lost all their samples
+// there. Lanes that have lost only some are taken out of Mask, and left for Shard.Load.
 func (f *fileRead) skipDeleted() error {
-	for l := range f.rest.All() {
+	for l := range f.rest.All {
 		some, all, err := f.file.Keeps(f.view.sought[l].Key)
 		if err != nil {
 			return err
@@ -123,7 +128,8 @@ func (f *fileRead) skipDeleted() error {
 	return nil
 }
 
-// learn notes that a finder has found some lanes where the index can tell of them. It has room for only the first such place.
+// learn notes, for the file's stripIndex, that some lanes are at the offset at. An index entry has one offset, so only the first
+// call counts.
 func (f *fileRead) learn(at uint32, lanes lane.Mask) {
 	if f.entry.present == 0 {
 		f.entry.at = at
@@ -157,7 +163,7 @@ func (f *fileRead) addLane(finder *segment.Finder, i, l int) (err error) {
 	return f.addRecord(&finder.Timeline, l)
 }
 
-// sameLanes is a constant: the source of each lane in a tile that lines up.
+// sameLanes is a constant: part.source for a tile that has every series in the same lane as the strip does.
 var sameLanes = [lane.Count]uint8{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
 
 // addStrip adds the lanes that f.strip has.
@@ -168,7 +174,7 @@ func (f *fileRead) addStrip(tl *block.Timeline) error {
 		f.learn(f.strip.At, found)
 	}
 	wanted, source, moved := found, sameLanes, false
-	for l := range (f.rest &^ found).All() {
+	for l := range (f.rest &^ found).All {
 		if at := f.strip.Lane(f.view.sought[l].Key); at >= 0 {
 			found |= lane.Only(l)
 			wanted |= lane.Only(at)
@@ -204,7 +210,7 @@ func (f *fileRead) addStrip(tl *block.Timeline) error {
 
 // gather returns the lanes of m whose source is in a tile's mask.
 func gather(ofTile lane.Mask, source *[lane.Count]uint8, m lane.Mask) (lanes lane.Mask) {
-	for l := range m.All() {
+	for l := range m.All {
 		if ofTile.Has(int(source[l])) {
 			lanes |= lane.Only(l)
 		}
@@ -249,8 +255,8 @@ func (f *fileRead) addRecord(tl *block.Timeline, l int) error {
 	return nil
 }
 
-// admit returns the section of a timeline's first span, or what will be that, for some lanes that have been found. If the
-// strip has too many timelines already, it closes those lanes and returns false.
+// admit marks some lanes as found, and returns the index that the section of their timeline's first span has or will have. If the
+// strip has too many timelines in this file already, admit takes the lanes out of Mask and returns false.
 func (f *fileRead) admit(tl *block.Timeline, found lane.Mask) (first int, ok bool) {
 	f.rest &^= found
 	for i := f.firstSection; i < len(f.sections); i++ {
@@ -266,7 +272,8 @@ func (f *fileRead) admit(tl *block.Timeline, found lane.Mask) (first int, ok boo
 	return len(f.sections), true
 }
 
-// needSpan makes span k of a timeline a section, unless that exists.
+// needSpan adds span k of a timeline as the section with index number, unless that section exists. If no window begins or ends
+// within the span, the section can be thin: its times are not decoded, and only its first and last time are true.
 func (f *fileRead) needSpan(tl *block.Timeline, k, number int, hasHoles bool) (err error) {
 	if number < len(f.sections) {
 		return nil

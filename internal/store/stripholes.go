@@ -9,7 +9,10 @@ import (
 	"harborline.example/tidemark/internal/lane"
 )
 
-// describe works out where the lanes of the open strip differ.
+// The lanes of a strip share their rows, but a series may have missed a scrape, begun late or ended early. This file fills
+// StripReader.Absent with those holes. It also finds the lanes whose rows are out of order.
+
+// describe sets Absent, MinT and MaxT for the strip that has just been opened.
 func (r *StripReader) describe() {
 	r.Absent = r.Absent[:0]
 	r.fallsKnown = false
@@ -69,7 +72,7 @@ func (r *StripReader) markHoles(p *part) {
 
 func (r *StripReader) markTable(p *part, s *section) {
 	t := p.table
-	for l := range (p.mask &^ t.Covering(0, t.Len())).All() {
+	for l := range (p.mask &^ t.Covering(0, t.Len())).All {
 		from, to := t.Span(l)
 		r.mark(s.from, s.from+int32(from), lane.Only(l), 0)
 		r.mark(s.from+int32(to), s.to, lane.Only(l), 0)
@@ -83,7 +86,8 @@ func (r *StripReader) markTable(p *part, s *section) {
 	}
 }
 
-// checkOrder sets MinT and MaxT, and closes the lanes that have a row after a later one, as late samples leave them until compaction.
+// checkOrder sets MinT and MaxT, and takes out of Mask the lanes whose rows are not in order of time. That happens when a newer
+// file has late samples, until compaction merges the files.
 func (r *StripReader) checkOrder() {
 	r.MinT = math.MaxInt64
 	r.MaxT = math.MinInt64
@@ -93,7 +97,7 @@ func (r *StripReader) checkOrder() {
 			continue
 		}
 		if s.from > 0 && r.T[s.from] <= r.MaxT {
-			for l := range (s.mask & r.Mask).All() {
+			for l := range (s.mask & r.Mask).All {
 				if !r.followsOn(s, l) {
 					r.Mask &^= lane.Only(l)
 				}

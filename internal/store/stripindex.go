@@ -27,7 +27,7 @@ type stripEntry struct {
 	present, absent lane.Mask
 }
 
-// settles reports whether e is enough to read some lanes, given the key of the first.
+// settles reports whether e tells where all of the lanes are, so that a read needs no search, and only the first lane's key.
 func (e *stripEntry) settles(lanes lane.Mask) bool {
 	if lanes&^(e.present|e.absent) != 0 {
 		return false
@@ -96,7 +96,7 @@ func forgetOlderIndexes(files []*file) {
 	}
 }
 
-// recall looks up the strips of the view that need files.
+// recall fills r.entries from the files' indexes, for the strips of the view that need files.
 func (r *StripReader) recall() {
 	for k, f := range r.inRange {
 		entries := r.entries[k][:len(r.views)]

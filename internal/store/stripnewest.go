@@ -6,8 +6,8 @@ import (
 	"harborline.example/tidemark/internal/lane"
 )
 
-// newestEnds is Table.Ends for a window whose Tail is 1, from the newest sample that each series remembers after a checkpoint has
-// taken it. The lanes are live. The caller holds mu.
+// newestEnds is Table.Ends for a window that needs only its last sample. Just after a checkpoint the tables are empty, but each
+// live series still remembers its newest value, so no file need be read. The lanes must be live. The caller holds mu.
 func (sh *Shard) newestEnds(e *Ends, w *Window, strip uint32, lanes lane.Mask) (tried lane.Mask) {
 	newest := sh.live.at(sh.arena.Slot(strip, lanes.First())).newest
 	e.Lanes = 0
@@ -20,7 +20,7 @@ func (sh *Shard) newestEnds(e *Ends, w *Window, strip uint32, lanes lane.Mask) (
 	}
 	e.FirstT = newest
 	e.LastT = newest
-	for l := range lanes.All() {
+	for l := range lanes.All {
 		t, v, known := sh.live.at(sh.arena.Slot(strip, l)).last()
 		if t != newest {
 			continue

@@ -31,7 +31,7 @@ func checkLastSamples(t *testing.T, sh *storetest.Shard, w store.Window) (all bo
 	}
 	sh.Strips(&list, found, 0, store.Range{MinT: w.After + 1, MaxT: w.Until})
 	sh.EachEnds(&ends, list.Strips, nil, []store.Window{w}, make([]bool, len(list.Strips)), func(strip, _ int) {
-		for l := range ends.Lanes.All() {
+		for l := range ends.Lanes.All {
 			visited++
 			samples := &want[list.Places[strip][l]]
 			last := len(samples.T) - 1

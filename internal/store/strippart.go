@@ -10,7 +10,10 @@ import (
 	"harborline.example/tidemark/internal/store/tile"
 )
 
-// part is the values that some lanes have in one section: a table, a tile, or else a block of a record.
+// This file decodes the values of the strip that a StripReader has open (stripreader.go). Pick reads some rows of many lanes, and
+// Lane reads all rows of one lane.
+
+// part says where the values of some lanes in one section are: in a table in memory, in a tile, or else in a block of a record.
 type part struct {
 	section int32
 	mask    lane.Mask
@@ -33,7 +36,7 @@ func (p *part) ofTile(m lane.Mask) (lanes lane.Mask) {
 	if !p.moved {
 		return m
 	}
-	for l := range m.All() {
+	for l := range m.All {
 		lanes |= lane.Only(int(p.source[l]))
 	}
 	return lanes
@@ -92,7 +95,8 @@ func (r *StripReader) Pick(dst []lane.Row, rows []int32, m lane.Mask) error {
 	return nil
 }
 
-// countBelow returns how many of some sorted rows are below one. No branch depends on them, since none could be foreseen.
+// countBelow returns how many of the sorted rows are below row. It is a binary search without branches, which would be
+// mispredicted.
 func countBelow(rows []int32, row int32) (n int) {
 	for left := len(rows) + 1; left > 1; left -= left / 2 {
 		step := left / 2
@@ -116,7 +120,7 @@ func (r *StripReader) pick(p *part, dst []lane.Row, rows []int32, m lane.Mask) e
 	}
 	r.rows = slices.Grow(r.rows[:0], len(rows))[:len(rows)]
 	err := p.tile.Pick(r.rows, rows, s.start, p.ofTile(m))
-	for l := range m.All() {
+	for l := range m.All {
 		source := p.source[l] % lane.Count
 		for k := range r.rows {
 			dst[k][l] = r.rows[k][source]

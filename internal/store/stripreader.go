@@ -12,6 +12,13 @@ import (
 	"harborline.example/tidemark/internal/store/tile"
 )
 
+// A StripReader presents up to 16 sibling series as a matrix, with a row for each timestamp and a lane (column) for each series.
+//   - A view is what the reader notes of up to viewStrips strips under the shard's lock (stripview.go). The rest needs no lock.
+//   - Opening a strip lists its rows in sections: those of the files first (stripfiles.go), and then those of the tables in
+//     memory.
+//   - A part says where the values of some lanes of a section are. Most values are decoded only when the caller asks for them
+//     (strippart.go), so a query that needs two rows of each window decodes little else.
+
 type (
 	// Range is the samples in [MinT, MaxT]. If Tail is not 0, a StripReader may leave out all but so many of those up to From.
 	Range = head.Range
@@ -188,7 +195,8 @@ func (r *StripReader) open(i int) error {
 	return nil
 }
 
-// reuse adds the last strip's next section, if it is still known and fits. If not, no later one is known.
+// reuse saves decoding times that the previous strip had too. If that strip's section at this index fits, its times are still in
+// T, and reuse adds the section again. After the first section that does not fit, none is reused.
 func (r *StripReader) reuse(fits func(*section) bool) bool {
 	n := len(r.sections)
 	if n >= r.known || !fits(&r.sections[:n+1][n]) {

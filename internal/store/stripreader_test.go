@@ -27,7 +27,7 @@ func readTogether(sh *store.Shard, series []store.Series, in store.Range, visit 
 	sh.Strips(&list, series, 0, in)
 	err := sh.EachStrip(&r, list.Strips, in, func(i int) (err error) {
 		list.LeaveAlone(i, r.Mask)
-		for l := range r.Mask.All() {
+		for l := range r.Mask.All {
 			err = cmp.Or(err, r.Lane(l, &got), visit(int(list.Places[i][l]), &got, true))
 		}
 		return err

@@ -10,6 +10,10 @@ import (
 	"harborline.example/tidemark/internal/store/segment"
 )
 
+// This file is the part of a strip read that runs under the shard's lock (see stripreader.go). It takes a view of some strips: a
+// copy of their rows in memory, the list of files, and the keys to look for in the files. Writes can then go on while the view is
+// read.
+
 // viewStrips is how many strips a StripReader looks up under one lock.
 const viewStrips = 32
 
@@ -94,12 +98,13 @@ func (r *StripReader) viewFiled(v *stripView, s *Strip) {
 	v.mask = s.Mask
 	v.filed = s.Mask
 	mint, maxt := s.filed.life.clip(r.in.MinT, r.in.MaxT)
-	for l := range s.Mask.All() {
+	for l := range s.Mask.All {
 		v.sought[l] = segment.Sought{Key: s.filed.keys[l], Range: segment.Range{MinT: mint, MaxT: maxt}}
 	}
 }
 
-// viewLive takes the lanes that are live, and of those that are odd, the ones that show one stream throughout the range.
+// viewLive adds the live lanes of a strip to its view. An odd lane has replicas, late samples or histograms. It is added only if
+// it shows one replica's stream throughout the range, and is then read from that stream's strip.
 func (sh *Shard) viewLive(r *StripReader, view int, s *Strip) {
 	v := &r.views[view]
 	v.mask = 0
@@ -113,13 +118,13 @@ func (sh *Shard) viewLive(r *StripReader, view int, s *Strip) {
 	sh.viewLanes(r, view, number, live&^odd)
 
 	var streams [lane.Count]uint32 // the strip of each lane's stream
-	for l := range odd.All() {
+	for l := range odd.All {
 		streams[l] = sh.shownStrip(sh.arena.Slot(number, l), l, r.in)
 	}
 	for odd != 0 {
 		strip := streams[odd.First()]
 		var together lane.Mask
-		for l := range odd.All() {
+		for l := range odd.All {
 			if streams[l] == strip {
 				together |= lane.Only(l)
 			}
@@ -131,8 +136,9 @@ func (sh *Shard) viewLive(r *StripReader, view int, s *Strip) {
 	}
 }
 
-// shownStrip returns the strip whose lane l has all the samples in memory that a live series shows in a range, and is of the
-// stream that has them in files. It returns 0 if there is none. The caller holds mu.
+// shownStrip is for a live series with replicas, in lane l. If the series shows one stream throughout a range, and that stream is
+// live in lane l and has only in-order floats in memory, shownStrip returns the stream's strip. Otherwise it returns 0. The
+// caller holds mu.
 func (sh *Shard) shownStrip(slot uint32, l int, in Range) uint32 {
 	s := sh.live.at(slot)
 	if !s.is(replicated) {
@@ -201,14 +207,14 @@ func (sh *Shard) noteSought(r *StripReader) {
 			u.lanes = lane.Only(u.lanes.First())
 		}
 		lines = room[:0]
-		for l := range u.lanes.All() {
+		for l := range u.lanes.All {
 			lines = append(lines, uintptr(unsafe.Pointer(sh.live.at(sh.arena.Slot(u.strip, l)))))
 		}
 		lane.Prefetch(lines)
 	}
 	for _, u := range r.unsought {
 		v := &r.views[u.view]
-		for l := range u.lanes.All() {
+		for l := range u.lanes.All {
 			s := sh.live.at(sh.arena.Slot(u.strip, l))
 			life := segment.Range{MinT: s.oldest, MaxT: s.newest}
 			v.sought[l] = segment.Sought{Key: s.key, Range: life}

@@ -10,6 +10,11 @@ import (
 	"harborline.example/tidemark/internal/store/segment"
 )
 
+// This file retires series, so that ended series stop taking memory. Retiring frees a slot, and all copies must free the same
+// slots, so it happens only through log entries (batch.Upkeep). There are two ways:
+//   - A sweep adds 1 to each series' idle count, which a write resets. A series retires when the count reaches retireAfter.
+//   - When ended series take much memory, the primary finds them with Shard.Ended and lists them in an entry.
+
 const (
 	// MaxSweepEvery is the time between sweeps, unless the retention is short.
 	MaxSweepEvery = 5 * time.Minute
@@ -32,8 +37,8 @@ func (sh *Shard) Sweeps() uint64 {
 	return sh.sweeps
 }
 
-// Ended finds the live series that may retire ahead of their time. before is what an earlier call found, and those of them
-// that have had no sample since are confirmed.
+// Ended finds the live series that may retire without waiting for sweeps. before is the found of an earlier call. A series is
+// confirmed if both calls have found it, and it has had no sample in between.
 func (sh *Shard) Ended(now time.Time, before []batch.Ending) (confirmed, found []batch.Ending) {
 	const run = 1024 // slots between which writes are let in
 	for slot, more := uint32(0), true; more; {
@@ -58,8 +63,8 @@ func (sh *Shard) Ended(now time.Time, before []batch.Ending) (confirmed, found [
 	return confirmed, found
 }
 
-// over reports whether a series needs no place kept for it. Silence alone does not show that, since its sender may be
-// away, and at the series limit would find it refused as new.
+// over reports whether a series has ended for good. A short silence does not show that: the sender may be away, and at the series
+// limit it would come back to find its series refused as new.
 func (sh *Shard) over(slot uint32, now time.Time) bool {
 	slot = sh.latestStream(slot)
 	s := sh.live.at(slot)
@@ -78,7 +83,8 @@ func (sh *Shard) ending(slot uint32) (marked bool, gap int32) {
 	return ok && value.IsStaleNaN(v), s.gap
 }
 
-// overAfter is the silence after which a series is over. One that is lone has a single sample, or was loaded.
+// overAfter returns the silence after which a series is over. marked says that the series ends with a stale marker, and lone that
+// it has a single sample or came from a restore or an import.
 func overAfter(marked bool, gap int32, lone bool) time.Duration {
 	switch {
 	case marked && gap > 0: // A target that has failed one scrape is back at the next.
@@ -89,7 +95,7 @@ func overAfter(marked bool, gap int32, lone bool) time.Duration {
 	return batch.HistoryAge
 }
 
-// noteLoads marks the series whose newest sample a run of batch.History has.
+// noteLoads marks the series whose newest sample has come from a restore or an import (batch.History).
 func (sh *Shard) noteLoads(b *batch.Batch, res *batch.Result) {
 	note := func(ref batch.Ref, t int64) {
 		ref = resolve(ref, res)
@@ -118,7 +124,8 @@ func (sh *Shard) markLoaded(slot uint32, newest int64) {
 	sh.loaded[slot] = newest
 }
 
-// awaitsSender reports whether retiring a series would take it from its owner, or store samples that are held for its writer.
+// awaitsSender reports whether a series must not retire early, because that would lose its OTLP writers, or end the legacy rule
+// while that holds samples back.
 func (sh *Shard) awaitsSender(slot uint32) bool {
 	p := sh.pairs.of(slot)
 	return sh.writers.has(slot) || (p != nil && (p.Owned() || p.Withholds()))

@@ -7,8 +7,9 @@ import (
 	"harborline.example/tidemark/internal/store/head"
 )
 
-// A checkpoint leaves the last minutes of the metrics that are read most in memory too, as head.Tails. They take about 300 bytes a
-// series, and halve the time of a window that would begin in the file. journal/tails.md has the figures.
+// Just after a checkpoint, a query such as rate(x[5m]) would have to read the new file. So for the metrics that are read most, a
+// checkpoint also leaves the last minutes in memory, as head.Tails. They take about 300 bytes a series, and halve the time of
+// such a window. journal/tails.md has the figures.
 const (
 	// tailSpan holds a window of five minutes, for a step that is over a minute old.
 	tailSpan = int64(6*time.Minute+30*time.Second) / int64(time.Millisecond)
@@ -49,7 +50,8 @@ type tailDemand struct {
 	windowed []int64
 }
 
-// takeTailDemand is a part of a capture, and starts the count again.
+// takeTailDemand returns how much each strip has been read since the last checkpoint, and starts the count again. The caller
+// holds mu.
 func (sh *Shard) takeTailDemand() (d tailDemand) {
 	for slot, s := range sh.live.all {
 		m, p := sh.metricOf(slot), s.buffer.Place()
@@ -70,7 +72,7 @@ func (sh *Shard) takeTailDemand() (d tailDemand) {
 	return d
 }
 
-// tails returns those that are worth their memory, or nil.
+// tails builds the tails of the strips that have been read enough to be worth the memory. It may return nil.
 func (d tailDemand) tails(frozen *head.Frozen) *head.Tails {
 	for strip, windowed := range d.windowed {
 		if windowed/tailCoverage < frozen.Span(uint32(strip)) {
@@ -86,7 +88,8 @@ func (sh *Shard) keepTails(ts *head.Tails) {
 	sh.tailsUntil = time.Now().UnixMilli() + tailSpan
 }
 
-// expireTails drops them once the current generation holds such windows by itself. The caller holds mu.
+// expireTails drops the tails once tailSpan has passed since the checkpoint, when the newer samples cover such windows. The
+// caller holds mu.
 func (sh *Shard) expireTails(now int64) {
 	if now > sh.tailsUntil {
 		sh.arena.SetTails(nil)

@@ -53,7 +53,7 @@ func (f *tailFleet) readMetric(metric string, w store.Window) (settled int) {
 	f.Strips(&list, series, 0, store.Range{MinT: w.After + 1, MaxT: w.Until})
 	got := map[int32][]any{}
 	f.EachEnds(&ends, list.Strips, nil, []store.Window{w}, make([]bool, len(list.Strips)), func(strip, _ int) {
-		for l := range ends.Lanes.All() {
+		for l := range ends.Lanes.All {
 			all := []any{ends.Count, ends.LastT, math.Float64bits(ends.Last[l]), ends.FirstT, math.Float64bits(ends.First[l])}
 			got[list.Places[strip][l]] = all[:1+2*min(ends.Count, 2)]
 		}

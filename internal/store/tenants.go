@@ -120,9 +120,10 @@ func (f *file) valuesOfTenant(label string, ms []*labels.Matcher, in segment.Ran
 	return f.Values(label, ms, in, visit)
 }
 
-// deleter says that one tenant has made all the deletions after some index, up to a position. It is in no file.
+// deleter has the log index of each tenant's last deletion, among the deletions in (after, upTo]. With it, one tenant's deletion
+// does not invalidate other tenants' summaries and cached results. It is only in memory.
 type deleter struct {
-	id    tenant.ID
+	last  map[tenant.ID]uint64
 	after uint64
 	upTo  cluster.Position
 }
@@ -155,9 +156,10 @@ func (sh *Shard) noteDeleter(pos cluster.Position, d *batch.Deletion) {
 	if !isOfOne {
 		return
 	}
-	if !sh.knowsDeleter() || sh.deleter.id != id {
-		sh.deleter = deleter{id: id, after: sh.deletions.lastSeen()}
+	if !sh.knowsDeleter() {
+		sh.deleter = deleter{last: map[tenant.ID]uint64{}, after: sh.deletions.lastSeen()}
 	}
+	sh.deleter.last[id] = pos.Index
 	sh.deleter.upTo = pos
 }
 
@@ -168,8 +170,8 @@ func (sh *Shard) knowsDeleter() bool {
 
 // lastDeletionFor returns an index after which no entry has deleted samples of a metric. Metric "" means any. The caller holds mu.
 func (sh *Shard) lastDeletionFor(metric string) uint64 {
-	if metric != "" && sh.knowsDeleter() && tenant.OfMetric(metric) != sh.deleter.id {
-		return sh.deleter.after
+	if metric != "" && sh.knowsDeleter() {
+		return max(sh.deleter.after, sh.deleter.last[tenant.OfMetric(metric)])
 	}
 	return sh.deletions.lastSeen()
 }

@@ -1,14 +1,18 @@
 package store_test
 
 import (
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
 	"harborline.example/tidemark/internal/tenant"
@@ -77,7 +81,7 @@ func TestADeletionOutdatesNoOtherTenantsResults(t *testing.T) {
 	second := sh.Position()
 	remove(1, tenant.Default.Boundary())
 	require.Equal(t, []tenant.ID{tenant.Default}, outdated(second))
-	require.Contains(t, outdated(first), tenant.ID("a"))
+	require.Equal(t, []tenant.ID{tenant.Default, "a"}, outdated(first))
 	third := sh.Position()
 	remove(3)
 	remove(4, tenant.Default.Boundary())
@@ -85,21 +89,62 @@ func TestADeletionOutdatesNoOtherTenantsResults(t *testing.T) {
 }
 
 func TestADeletionPassesOnlyThoseOfOtherTenants(t *testing.T) {
-	deletionOf := func(scope tenant.Scope) []byte {
-		selectors, err := scope.SelectAny(nil)
-		require.NoError(t, err)
-		return (&batch.Deletion{Selectors: selectors, MaxT: 5}).Append(nil)
-	}
 	scopes := []tenant.Scope{tenant.Default.Scope(), "a", "b", tenant.All}
 	for _, earlier := range scopes {
 		sh := storetest.New(t)
 		sh.Append(ofTenant(t, "a", "__name__", "g"), 1, 1)
-		sh.Entry(batch.Stamp{}.Append(nil, deletionOf(earlier)))
-		sh.Entry(batch.Stamp{Fence: sh.Fence()}.Append(nil, deletionOf("c")))
+		sh.Entry(batch.Stamp{}.Append(nil, deletionOfTenant(t, earlier)))
+		sh.Entry(batch.Stamp{Fence: sh.Fence()}.Append(nil, deletionOfTenant(t, "c")))
 		for _, later := range scopes {
-			fence, spared := sh.Spares(deletionOf(later), 0)
+			fence, spared := sh.Spares(deletionOfTenant(t, later), 0)
 			require.Equal(t, earlier != later && earlier != tenant.All && later != tenant.All, spared, "%q after %q", later, earlier)
 			require.Equal(t, spared, fence == sh.Fence())
 		}
 	}
+}
+
+// A shard remembers only 8 KiB of deletions. Beyond that it cannot tell whose they were, and the gateway answers 503.
+func TestKnownAnotherTenantsLongSelectorsBarADeletion(t *testing.T) {
+	passesAfter := func(selectorBytes int) bool {
+		sh := storetest.New(t)
+		sh.Append(ofTenant(t, "a", "__name__", "g"), 1, 1)
+		selector := []*labels.Matcher{tenant.ID("b").Boundary(), labels.MustNewMatcher(labels.MatchEqual, "pod", strings.Repeat("x", selectorBytes))}
+		other := batch.Deletion{Selectors: [][]*labels.Matcher{selector}, MaxT: 1}
+		for range 2 {
+			sh.Entry(batch.Stamp{Fence: sh.Fence()}.Append(nil, other.Append(nil)))
+		}
+		_, passes := sh.Spares(deletionOfTenant(t, "a"), 0)
+		return passes
+	}
+	require.True(t, passesAfter(100))
+	var broken error
+	if !passesAfter(5000) {
+		broken = errors.New("two deletions by tenant b bar one by tenant a")
+	}
+	knownbug.Open(t, "long-selectors-bar-a-deletion", broken)
+}
+
+func TestABarredDeletionLearnsTheFenceOfItsOwnTenantsLast(t *testing.T) {
+	sh := storetest.New(t)
+	sh.Append(ofTenant(t, "a", "__name__", "g"), 1, 1)
+	fences := map[tenant.Scope]uint64{"c": 0}
+	began := map[tenant.Scope]time.Time{}
+	for _, scope := range []tenant.Scope{"a", "b", "a", "b"} {
+		began[scope] = time.Now()
+		sh.Entry(batch.Stamp{Fence: sh.Fence()}.Append(nil, deletionOfTenant(t, scope)))
+		fences[scope] = sh.Fence()
+	}
+	for scope, want := range fences {
+		fence, by := sh.OldestFence(deletionOfTenant(t, scope))
+		require.Equal(t, want, fence, scope)
+		require.False(t, by.Before(began[scope]), "a fence must not pass for older than its deletion")
+		_, spared := sh.Spares(deletionOfTenant(t, scope), fence)
+		require.True(t, spared, scope)
+	}
+}
+
+func deletionOfTenant(t *testing.T, scope tenant.Scope) []byte {
+	selectors, err := scope.SelectAny(nil)
+	require.NoError(t, err)
+	return (&batch.Deletion{Selectors: selectors, MaxT: 5}).Append(nil)
 }

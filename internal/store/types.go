@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/delta"
 	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/store/change"
 	"harborline.example/tidemark/internal/store/segment"
@@ -33,11 +34,13 @@ type Series struct {
 	lset labels.Labels
 
 	// These are zero except after Selection.ForOneRead.
+	turns *catalogTurns // if it is filed and has replicas
 	class uint32
 	life  coarseRange
 	filed bool          // all its samples are in files
 	place segment.Place // if it has retired
-	turns *catalogTurns // if it is filed and has replicas
+
+	holdsDeltas bool
 }
 
 // Labels is Shard.Labels.
@@ -55,8 +58,13 @@ type ID struct {
 	ref batch.Ref
 }
 
-// With makes a handle for which Shard.Labels gives lset. Reading samples needs no labels.
-func (id ID) With(lset labels.Labels) Series { return Series{ID: id, lset: lset} }
+// With makes a handle for which Shard.Labels gives lset. Reading samples needs no labels, but HoldsDeltas needs them all.
+func (id ID) With(lset labels.Labels) Series {
+	return Series{ID: id, lset: lset, holdsDeltas: delta.Is(lset)}
+}
+
+// Lasting returns a handle that shows later writes too, even if s is from Selection.ForOneRead.
+func (s Series) Lasting() Series { return Series{ID: s.ID, lset: s.lset, holdsDeltas: s.holdsDeltas} }
 
 // WithLabels returns s with other labels.
 func (s Series) WithLabels(lset labels.Labels) Series {
@@ -67,7 +75,7 @@ func (s Series) WithLabels(lset labels.Labels) Series {
 // Key is equal for the handles of one series, in whichever of its lives.
 type Key = segment.Key
 
-// Key returns that of the series.
+// Key returns the key of the series.
 func (id ID) Key() Key { return id.key }
 
 // Same reports whether two handles are of one series, in whichever of its lives.
@@ -103,7 +111,7 @@ const (
 	WantDrops = block.WantDrops
 )
 
-// WeightBytes of labels weigh as much as a series.
+// WeightBytes is how many bytes of labels make a series count as one more against the series limit.
 const WeightBytes = 512
 
 // Weight is the memory of a live series, in ordinary series.

@@ -28,6 +28,9 @@ const Default ID = ""
 // Label names the tenant of each series in a read of several tenants.
 const Label = "__tenant_id__"
 
+// FreeReplicas of a series count once against a quota, and each further one as a series. So a pair may restart under new names.
+const FreeReplicas = 4
+
 // reserved begins the stored name of every metric that is not the default tenant's.
 const reserved = "__tenant__/"
 

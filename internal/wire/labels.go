@@ -21,6 +21,14 @@ func shortStrings(data string) (n int, ok bool) {
 	return n, at == len(data)
 }
 
+// ShortPairSize returns the size of the well-formed name and value that p begins with, or 0 unless each length takes one byte.
+func ShortPairSize(p []byte) int {
+	if name := int(p[0]); name < 0x80 && p[1+name] < 0x80 {
+		return 2 + name + int(p[1+name])
+	}
+	return 0
+}
+
 // AppendLabels appends a count and that many names and values.
 func AppendLabels(b []byte, ls labels.Labels) []byte {
 	if raw, n, ok := RawLabels(ls); ok {
@@ -37,6 +45,14 @@ func RawLabels(ls labels.Labels) (raw string, n int, ok bool) {
 	raw = *(*string)(unsafe.Pointer(&ls))
 	n, ok = shortStrings(raw)
 	return raw, n / 2, ok
+}
+
+// FlatLabels is RawLabels without its check. The result equals well-formed names and values of under 128 bytes only if ls is made of those.
+func FlatLabels(ls labels.Labels) (flat []byte, ok bool) {
+	if !labelsAreFlat {
+		return nil, false
+	}
+	return LabelBytes(ls), true
 }
 
 // LabelBytes returns what ls.Bytes does, with no copy if it can. The caller must not change it.
@@ -64,12 +80,20 @@ func (r *Reader) Labels() labels.Labels {
 }
 
 // LabelsOf returns the n labels whose names and values AppendLabels wrote as raw, which must be well formed.
-func LabelsOf(raw string, n int) (ls labels.Labels) {
-	if _, ok := shortStrings(raw); ok && labelsAreFlat {
-		*(*string)(unsafe.Pointer(&ls)) = raw
-		return ls
+func LabelsOf(raw string, n int) labels.Labels {
+	if _, ok := shortStrings(raw); ok {
+		return ShortLabelsOf(raw, n)
 	}
 	return buildLabels([]byte(raw), n)
+}
+
+// ShortLabelsOf is LabelsOf for names and values that are known to be under 128 bytes.
+func ShortLabelsOf(raw string, n int) (ls labels.Labels) {
+	if !labelsAreFlat {
+		return buildLabels([]byte(raw), n)
+	}
+	*(*string)(unsafe.Pointer(&ls)) = raw
+	return ls
 }
 
 func buildLabels(raw []byte, n int) labels.Labels {

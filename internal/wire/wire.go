@@ -199,11 +199,14 @@ func (r *Reader) SkipLabels() (raw []byte, n int) {
 
 // SkipPairs is SkipLabels for so many names and values with no count before them.
 func (r *Reader) SkipPairs(n int) (raw []byte) {
-	start := r.b
-	for range 2 * n {
-		if b := r.b; len(b) > 0 && b[0] < 0x80 && int(b[0]) < len(b) {
-			r.b = b[1+b[0]:]
-		} else if len(r.Bytes()) > maxLabelBytes {
+	start, left, at := r.b, 2*n, 0
+	for left > 0 && at < len(start) && start[at] < 0x80 && at+int(start[at]) < len(start) {
+		at += 1 + int(start[at])
+		left--
+	}
+	r.b = start[at:]
+	for range left {
+		if len(r.Bytes()) > maxLabelBytes {
 			r.Failf("label too long")
 		}
 	}

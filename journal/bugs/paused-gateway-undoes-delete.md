@@ -17,6 +17,7 @@ Behind a load balancer that passes no hang-up on, an abandoned deletion likewise
 **What is left.** A request that waits in a proxy, and not in the gateway, arrives as a new one. Nothing in it says otherwise.
 
 **Cost.** In those three seconds, a write to series that were deleted during the pause gets 503. Each write takes one more lock.
+A busy machine causes such gaps too, and one failed `rules load` in CI. So the command line now sends a command again after this refusal, but only within 10 s of its first try.
 
 The first test failed once in CI, when a command was answered as if there had been no pause. I took it that the signal had not arrived yet, and the tests now wait a second for that.
 

@@ -10,7 +10,10 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"harborline.example/tidemark/internal/rpc/rawsock"
 )
 
 const (
@@ -36,14 +39,20 @@ func (l *listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Conn{Conn: c, l: l}, nil
+	conn := &Conn{Conn: c, l: l}
+	if tcp, ok := c.(*net.TCPConn); ok {
+		conn.raw = rawsock.New(tcp)
+	}
+	return conn, nil
 }
 
 // Conn is a connection that counts. Pause, Done and Next do nothing on a nil one.
 type Conn struct {
 	net.Conn
-	l   *listener
-	out output
+	l     *listener
+	out   output
+	raw   *rawsock.Socket
+	quick atomic.Bool // raw is in use
 
 	// These are guarded by l.mu.
 	paused bool
@@ -73,8 +82,40 @@ func From(ctx context.Context) *Conn {
 	return c
 }
 
+// SetQuick says whether a request takes little CPU. If so, it and the next one's headers go through package rawsock.
+// It does nothing on a nil Conn.
+func (c *Conn) SetQuick(quick bool) {
+	if c == nil || c.raw == nil {
+		return
+	}
+	wasQuick := c.quick.Swap(quick)
+	if wasQuick && !quick {
+		rawsock.Busy()
+	}
+}
+
+func (c *Conn) receive(b []byte) (int, error) {
+	if c.quick.Load() {
+		return c.raw.Read(b)
+	}
+	return c.Conn.Read(b)
+}
+
+// sendLocked needs out.mu.
+func (c *Conn) sendLocked(b []byte) (int, error) {
+	if !c.quick.Load() {
+		return c.Conn.Write(b)
+	}
+	sent, err := c.raw.Offer(b)
+	if sent == len(b) || err != nil {
+		return sent, err
+	}
+	n, err := c.Conn.Write(b[sent:])
+	return sent + n, err
+}
+
 func (c *Conn) Read(b []byte) (int, error) {
-	n, err := c.Conn.Read(b)
+	n, err := c.receive(b)
 	l := c.l
 	l.mu.Lock()
 	defer l.mu.Unlock()

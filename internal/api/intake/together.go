@@ -46,7 +46,7 @@ func (c *Conn) Write(b []byte) (int, error) {
 	defer c.out.mu.Unlock()
 	held := c.out.held
 	if held == nil {
-		return c.Conn.Write(b)
+		return c.sendLocked(b)
 	}
 	if len(held)+len(b) <= mostHeld {
 		c.out.held = append(c.out.held, b...)

@@ -5,6 +5,9 @@ import (
 	"math/bits"
 )
 
+// This file writes the bits of DEFLATE: dynamic Huffman blocks, literals and matches. A book holds one block's code, with
+// tables worked out in advance so that the compressor can look up two digits, or a match's length, at once.
+
 // The numbers are those of RFC 1951.
 const (
 	endOfBlock      = 256

@@ -5,6 +5,9 @@ import (
 	"strings"
 )
 
+// This file builds a Huffman code from the symbol counts of a sample of text. The code is then used for the text after the
+// sample, which saves a second pass. So every symbol needs a code, even if the sample lacks it.
+
 // counts says how often each symbol came. A nil one counts nothing.
 type counts struct {
 	symbols   [symbols]uint32

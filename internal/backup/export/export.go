@@ -1,9 +1,12 @@
-// Package export is a gateway's side of a backup. It divides all the data into parts, and serves each part in pages of
-// bounded size. It keeps no state between requests, so any gateway can serve the next page.
+// Package export is a gateway's side of a backup. It divides all the data into parts, and serves each part in pages of bounded
+// size. A page is a span of time, which narrows until its samples fit. The server keeps no state between requests, so any gateway
+// can serve the next page.
 //
-// A page is read as a query is, from one replica under its lease, so it holds every sample in its span of time that
-// was acknowledged before it was asked for. A part is a shard. Nothing is assumed about which series a shard holds,
-// only that a stored sample stays in its shard until its metric is widened, which moves.go deals with. A page has every replica's stream, whether or not queries show it.
+// A page is read as a query is, from one copy of a shard under its lease, so it holds every sample in its span that was
+// acknowledged before it was asked for. It has every replica's stream, whether or not queries show it.
+//
+// A part is a shard. Nothing is assumed about which series a shard holds, only that a stored sample stays in its shard until its
+// metric is widened (moved to other shards), which moves.go deals with.
 package export
 
 import (
@@ -31,12 +34,15 @@ import (
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/tenant"
+	"harborline.example/tidemark/internal/tenant/limit"
 )
 
 const (
 	// Path answers with a Description, and Path/N?cluster=C&cursor=K with a page of part N.
 	// A client that reads widened metrics again adds follows=true, and asks for those as the part ByName with metric=M.
 	Path = "/api/v1/admin/backup"
+	// QuotasPath takes the Quotas of a Description in a restore, and answers with how many it has set.
+	QuotasPath = "/api/v1/admin/tenants/restore"
 	// ByName is the part that has one metric, wherever it lies.
 	ByName = "metric"
 	// NextHeader is on every page. It holds the cursor of the next one, or Done.
@@ -65,6 +71,8 @@ type Description struct {
 	Streams bool `json:"streams"`
 	// Generations counts the moves of each widened metric.
 	Generations map[string]uint64 `json:"generations,omitempty"`
+	// Quotas are only in a backup of all tenants.
+	Quotas map[tenant.ID]limit.Quota `json:"quotas,omitempty"`
 }
 
 // Reader is the part of gather.Gatherer that a Server uses.
@@ -81,6 +89,9 @@ type Config struct {
 	Reader Reader
 	Memory int64 // for all pages together
 	Now    func() time.Time
+	// Quotas may be nil, and so may Expired, which returns the time before which a tenant's samples are past its own retention.
+	Quotas  func() map[tenant.ID]limit.Quota
+	Expired func(tenant.ID) int64
 }
 
 // Server serves the routes.
@@ -135,9 +146,13 @@ func (s *Server) describe(h http.Header, r *http.Request, _ *cluster.Map) (_ []b
 		return nil, err
 	}
 	h.Set("Content-Type", "application/json")
-	return json.Marshal(Description{
+	d := Description{
 		Cluster: stampedID(m), Parts: len(m.Shards), Floor: m.Floor, Time: s.cfg.Now().UTC(), Listed: true, Streams: true, Generations: generationsOf(m, scope),
-	})
+	}
+	if scope == tenant.All && s.cfg.Quotas != nil {
+		d.Quotas = s.cfg.Quotas()
+	}
+	return json.Marshal(d)
 }
 
 // A fetcher reads samples of one part.
@@ -307,7 +322,7 @@ func (s *Server) metadata(ctx context.Context, shard []cluster.ShardID, enc *fra
 func (s *Server) samples(ctx context.Context, fetch fetcher, at span, enc *frame.Encoder) (string, error) {
 	// A span that reaches the horizon is the last, and has no end, so that a slow clock here loses nothing.
 	horizon := max(s.cfg.Now().UnixMilli(), at.start) + time.Hour.Milliseconds()
-	// Repeat is the class that an overloaded node sheds first.
+	// Fresh is the class that gives way to rules and established dashboards on an overloaded node.
 	req := shardapi.SamplesRequest{Class: sched.Fresh, Start: at.start, MaxBytes: s.pageBytes}
 	for {
 		req.End = at.start + at.width - 1
@@ -327,7 +342,7 @@ func (s *Server) samples(ctx context.Context, fetch fetcher, at span, enc *frame
 		} else if err != nil {
 			return "", err
 		}
-		bytes := encode(raw.Series, enc)
+		bytes := s.encode(ctx, raw.Series, enc)
 		if req.End == math.MaxInt64 {
 			return Done, nil
 		} else if bytes < s.pageBytes/3 {
@@ -337,13 +352,21 @@ func (s *Server) samples(ctx context.Context, fetch fetcher, at span, enc *frame
 	}
 }
 
-// encode returns about how large the node took the series to be.
-func encode(all []shardapi.Series, enc *frame.Encoder) (bytes int64) {
+// encode leaves out the samples that have expired. It returns about how large the node took the series to be.
+func (s *Server) encode(ctx context.Context, all []shardapi.Series, enc *frame.Encoder) (bytes int64) {
+	scope, _ := tenant.Of(ctx) // The fetch has checked it.
+	owner, _ := scope.One()    // Otherwise the series have their stored names.
 	slices.SortFunc(all, func(a, b shardapi.Series) int { return labels.Compare(a.Labels, b.Labels) })
-	for _, s := range all {
-		enc.Add(&frame.Series{Labels: s.Labels, T: s.T, V: s.V, H: s.H})
-		bytes += int64(len(s.T)*sampleBytes) + int64(s.Labels.ByteSize())
-		for _, h := range s.H {
+	for _, one := range all {
+		first := 0
+		if s.cfg.Expired != nil {
+			first, _ = slices.BinarySearch(one.T, s.cfg.Expired(cmp.Or(owner, tenant.OfSeries(one.Labels))))
+		}
+		if first < len(one.T) {
+			enc.Add(&frame.Series{Labels: one.Labels, T: one.T[first:], V: one.V[first:], H: one.H[min(first, len(one.H)):]})
+		}
+		bytes += int64(len(one.T)*sampleBytes) + int64(one.Labels.ByteSize())
+		for _, h := range one.H {
 			if h != nil {
 				bytes += 2 * int64(h.Size())
 			}

@@ -9,6 +9,10 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// This file encodes the numbers in a frame. A decimal is scaled to an integer, and stored as its difference from the last such
+// value: with one decimal place, 1.5 and 1.7 have the differences 15 and 2. Differences are doubled, which leaves 1 free as an
+// escape for any other value. Such a value goes to another column, as the XOR of its bits with those of the last escaped value.
+
 const (
 	maxPlaces = 9
 	// escape stands in the column of integers for a value that is in the column of bits.

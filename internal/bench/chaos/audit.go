@@ -49,9 +49,20 @@ func (c *conductor) auditReplicas(ctx context.Context) error {
 			}
 		}
 		stop(syscall.SIGKILL, slices.DeleteFunc(c.all(node), func(m *member) bool { return m.zone != zone })...)
-		if err := await(ctx, func(ctx context.Context) error { return c.record.audit(ctx, c.all(gateway)[0], zone) }); err != nil {
+		if err := c.audit(ctx, zone); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// audit reads the ledger back, and the mixed load through the gateways in turn.
+func (c *conductor) audit(ctx context.Context, without string) error {
+	gateways := c.all(gateway)
+	err := await(ctx, func(ctx context.Context) error { return c.record.audit(ctx, gateways[0], without) })
+	if err != nil || c.mixed == nil {
+		return err
+	}
+	g := mixedGateways(gateways)[len(c.record.Audits)%len(gateways)]
+	return await(ctx, func(ctx context.Context) error { return c.mixed.Audit(ctx, g) })
 }

@@ -2,8 +2,8 @@
 // what its clients saw against each promise.
 //
 // It starts every process itself, on loopback and behind proxies of its own, and harms no other. Faults come one at a
-// time, and the cluster must become whole after each with no operator. The seed fixes the faults, their victims and the
-// load, but not the timing of real processes.
+// time or in bursts, and the cluster must become whole after each with no operator. The seed fixes the faults, their victims
+// and the load, but not the timing of real processes.
 package chaos
 
 import (
@@ -20,6 +20,7 @@ import (
 	"syscall"
 	"time"
 
+	"harborline.example/tidemark/internal/bench/mixed"
 	"harborline.example/tidemark/internal/bench/run"
 	"harborline.example/tidemark/internal/bench/traffic"
 )
@@ -33,6 +34,13 @@ type Config struct {
 	// Faults are injected in this order. If there are none, Count are dealt by the seed.
 	Faults []string
 	Count  int
+	// Overlap makes each of those Count a burst of overlapping faults.
+	Overlap bool
+	// Mixed adds the load of package mixed to the ledger.
+	Mixed bool
+	// Bucket and LocalRetention are the cluster's, if set. The run then ends with a restore into a new cluster.
+	Bucket         string
+	LocalRetention time.Duration
 	// Widen has metrics move during every fault.
 	Widen bool
 	// Calm is measured before the first fault, Hold is how long a fault lasts, and Gap follows each recovery.
@@ -55,6 +63,7 @@ type conductor struct {
 	result *Result
 	rng    *rand.Rand
 	faults []fault
+	mixed  *mixed.Load // nil unless it is asked for
 }
 
 // Run conducts a run. An error means that it could not; what the cluster did wrong is in the result.
@@ -71,16 +80,15 @@ func (c *conductor) run(ctx context.Context) (*Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer func() { stop(syscall.SIGKILL, c.all()...) }()
-	for _, role := range slices.Concat(slices.Repeat([]string{controller}, 3), slices.Repeat([]string{node}, cfg.Nodes), []string{gateway, gateway}) {
-		if _, err := c.add(ctx, role); err != nil {
+	if cfg.Mixed {
+		var err error
+		if c.mixed, err = mixed.New(ctx, cfg.Retention); err != nil {
 			return nil, err
 		}
+		c.alertmanager = c.mixed.AlertmanagerURL()
 	}
-	if err := c.startStopped(); err != nil {
+	if err := c.found(ctx); err != nil {
 		return nil, err
-	}
-	if err := await(ctx, c.whole); err != nil {
-		return nil, fmt.Errorf("the cluster did not form (see the logs in %s): %w", cfg.Dir, err)
 	}
 	if err := errors.Join(c.underLoad(ctx), ctx.Err()); err != nil {
 		return nil, err
@@ -88,8 +96,13 @@ func (c *conductor) run(ctx context.Context) (*Result, error) {
 	if err := c.auditReplicas(ctx); err != nil {
 		c.find(durable, "the samples cannot be read back: %v", err)
 	}
+	if cfg.Bucket != "" {
+		if err := c.auditBucket(ctx); err != nil {
+			c.find(durable, "the samples cannot be read back from the bucket: %v", err)
+		}
+	}
 	stop(syscall.SIGKILL, c.all()...)
-	return c.result, c.conclude()
+	return c.result, c.conclude(ctx)
 }
 
 func newConductor(cfg Config) (c *conductor, err error) {
@@ -99,20 +112,28 @@ func newConductor(cfg Config) (c *conductor, err error) {
 	if cfg.Nodes < zones {
 		return nil, fmt.Errorf("surviving a fault takes %d nodes", zones)
 	}
+	if cfg.LocalRetention > 0 && cfg.Bucket == "" {
+		return nil, errors.New("a local retention needs a bucket")
+	}
 	c = &conductor{
 		fleet:  &fleet{cfg: cfg, made: map[string]int{}},
-		record: &record{Versions: map[string][]uint64{}, Since: map[uint64]uint64{}, Retention: cfg.Retention},
+		record: &record{Versions: map[string][]uint64{}, Since: map[uint64]uint64{}, Exprs: map[uint64][]string{}, Retention: cfg.Retention},
 		result: &Result{Seed: cfg.Seed, Calm: &Episode{Fault: "none"}, Answers: map[string]int{}, Findings: findings{}},
 		rng:    rand.New(rand.NewPCG(cfg.Seed, 1)),
 	}
 	c.crashed = func(m *member, err error) {
 		c.find(healing, "%s ended by itself at %s: %v", m.id, clock(time.Now()), err)
 	}
-	if cfg.Soak > 0 {
+	switch {
+	case cfg.Overlap && (cfg.Soak > 0 || len(cfg.Faults) > 0):
+		err = errors.New("overlapping faults are dealt by the seed, so they go with neither named ones nor a soak")
+	case cfg.Overlap:
+		c.faults = slices.Repeat([]fault{overlapFault()}, max(cfg.Count, 0))
+	case cfg.Soak > 0:
 		c.faults, err = soakSchedule(c.rng, cfg)
-		return c, err
+	default:
+		c.faults, err = schedule(c.rng, cfg.Faults, cfg.Count)
 	}
-	c.faults, err = schedule(c.rng, cfg.Faults, cfg.Count)
 	return c, err
 }
 
@@ -169,6 +190,15 @@ func (c *conductor) play(ctx context.Context) error {
 	}
 	clients.Go(func() { c.record.ask(load, gateways, rand.New(rand.NewPCG(c.cfg.Seed, 2))) })
 	clients.Go(func() { c.record.watch(load, c.fleet) })
+	if c.cfg.Bucket != "" {
+		clients.Go(func() { c.keepSaving(load) })
+	}
+	if c.mixed != nil {
+		defer c.mixed.Stop()
+		if err := c.mixed.Start(ctx, mixedGateways(gateways), c.cfg.Seed); err != nil {
+			return err
+		}
+	}
 	if err := await(ctx, c.summarized); err != nil {
 		return err
 	}
@@ -189,6 +219,11 @@ func (c *conductor) play(ctx context.Context) error {
 		if err := c.endure(ctx, f); err != nil {
 			c.find(healing, "%s: %v", f.name, err)
 			break
+		}
+	}
+	if c.mixed != nil {
+		if err := await(ctx, c.mixed.RulesCaughtUp); err != nil {
+			c.find(healing, "the rules have not caught up: %v", err)
 		}
 	}
 	return nil
@@ -286,8 +321,13 @@ func (c *conductor) checkNoFailover(ctx context.Context, f fault, looks []status
 }
 
 // conclude judges the record, and saves it if there is a finding.
-func (c *conductor) conclude() error {
+func (c *conductor) conclude(ctx context.Context) error {
 	r := c.result
+	if c.mixed != nil {
+		if err := c.judgeMixed(ctx); err != nil {
+			return err
+		}
+	}
 	c.record.judge(r.Episodes, r.Findings)
 	r.Trend.conclude(c.record, r.Episodes, r.Findings)
 	r.Calm.measure(c.record, 0)

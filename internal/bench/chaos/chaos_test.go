@@ -2,13 +2,17 @@ package chaos
 
 import (
 	"context"
+	"maps"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/bench/mixed"
 )
 
 func build(t *testing.T) string {
@@ -38,6 +42,9 @@ func TestRealProcesses(t *testing.T) {
 		require.Empty(t, result.Findings)
 		require.Len(t, result.Episodes, len(cfg.Faults))
 		require.Positive(t, min(result.Writes, result.Answers["summary"], result.Answers["exact"]))
+		if cfg.Mixed {
+			require.ElementsMatch(t, mixed.Subjects(), slices.Collect(maps.Keys(result.Mixed.Checked)))
+		}
 	}
 	t.Run("six nodes survive the kill of any one process", func(t *testing.T) {
 		keepsPromises(t, small(t, program, 6, "kill-node", "kill-controller", "kill-gateway", "split", "empty-node"))
@@ -48,6 +55,13 @@ func TestRealProcesses(t *testing.T) {
 	t.Run("metrics move under faults", func(t *testing.T) {
 		cfg := small(t, program, 4, "widen", "restart-node", "pause-gateway")
 		cfg.Widen = true
+		keepsPromises(t, cfg)
+	})
+	t.Run("the mixed load survives overlapping faults and a restore", func(t *testing.T) {
+		cfg := small(t, program, 3, "overlap", "overlap")
+		cfg.Mixed = true
+		cfg.Calm = 10 * time.Second
+		cfg.Bucket = "file://" + t.TempDir()
 		keepsPromises(t, cfg)
 	})
 	t.Run("the check catches writes that every copy has lost", func(t *testing.T) {

@@ -12,6 +12,12 @@ import (
 func crossings() []fault {
 	return []fault{
 		{"cut-link", node, timeOnly, (*scene).cutLink},
+		{"cut-gateway-link", node, timeOnly, cutFromAnother(gateway)},
+		{"cut-node-link", node, timeOnly, cutFromAnother(node)},
+		{"reset-node", node, timeOnly, partition(func(c *cut) { c.resets = true })},
+		{"stop-node", node, timeOnly, (*scene).stopCleanly},
+		{"move-node", node, timeOnly, (*scene).moveNode},
+		{"swap-nodes", node, outage, (*scene).swapNodes},
 		{"deaf-zone", node, timeOnly, (*scene).deafZone},
 		{"dead-disk", node, timeOnly, (*scene).deadDisk},
 		{"unmounted", node, outage, (*scene).unmounted},
@@ -33,6 +39,39 @@ func (s *scene) cutLink(ctx context.Context) error {
 	}
 	leading := slices.DeleteFunc(s.all(controller), func(m *member) bool { return m.id != st.Leader })
 	return s.impose(ctx, &cut{side: []*member{s.victim}, from: &cut{side: leading}, deaf: true, mute: true})
+}
+
+// cutFromAnother cuts the victim's link to one member of a role, in one direction or both.
+func cutFromAnother(role string) func(*scene, context.Context) error {
+	return func(s *scene, ctx context.Context) error {
+		way := s.rng.IntN(3)
+		return s.impose(ctx, &cut{side: []*member{s.victim}, from: &cut{side: []*member{s.another(role)}}, deaf: way != 0, mute: way != 1})
+	}
+}
+
+func (s *scene) stopCleanly(ctx context.Context) error {
+	stop(syscall.SIGTERM, s.victim)
+	return s.hold(ctx)
+}
+
+// moveNode restarts a node at a new address.
+func (s *scene) moveNode(ctx context.Context) error {
+	stop(syscall.SIGKILL, s.victim)
+	address, err := newProxy(ctx, s.victim, &s.network)
+	if err == nil {
+		s.victim.cluster = address
+	}
+	return err
+}
+
+// swapNodes restarts two nodes, each at the other's address.
+func (s *scene) swapNodes(context.Context) error {
+	a, b := s.victim, s.another(node)
+	stop(syscall.SIGKILL, a, b)
+	a.cluster, b.cluster = b.cluster, a.cluster
+	a.cluster.owner.Store(a)
+	b.cluster.owner.Store(b)
+	return nil
 }
 
 func (s *scene) deafZone(ctx context.Context) error {

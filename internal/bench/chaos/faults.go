@@ -94,6 +94,7 @@ type scene struct {
 	victim  *member
 	episode *Episode
 	holdFor time.Duration
+	cut     *cut // in force
 	// whenWhole, if inject sets it, runs once the cluster has recovered.
 	whenWhole func(context.Context) error
 }
@@ -235,14 +236,10 @@ func (s *scene) impose(ctx context.Context, c *cut) error {
 	return s.hold(ctx)
 }
 
-// recut ends the current cut, and begins the next unless it is nil.
+// recut ends the scene's current cut, and begins the next unless it is nil.
 func (s *scene) recut(next *cut) {
-	if next != nil {
-		next.over, next.first = make(chan struct{}), next.list()
-	}
-	if last := s.cut.Swap(next); last != nil {
-		close(last.over)
-	}
+	s.network.replace(s.cut, next)
+	s.cut = next
 }
 
 // flurry kills, pauses and cuts off any members at random moments, and never waits for a recovery.

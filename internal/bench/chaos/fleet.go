@@ -89,7 +89,9 @@ func stop(s syscall.Signal, members ...*member) {
 type fleet struct {
 	cfg     Config
 	crashed func(m *member, err error)
-	cut     atomic.Pointer[cut]
+	network network
+	// alertmanager is where the gateways send alerts, if anywhere.
+	alertmanager string
 
 	mu      sync.Mutex
 	members []*member
@@ -114,10 +116,10 @@ func (f *fleet) add(ctx context.Context, role string) (m *member, err error) {
 	f.made[role]++
 	m = &member{id: fmt.Sprintf("%s-%d", role, f.made[role]), role: role}
 	m.zone, m.dir = string(rune('a'+slices.Index(sizes[:], slices.Min(sizes[:])))), filepath.Join(f.cfg.Dir, m.id)
-	if m.cluster, err = newProxy(ctx, m, &f.cut); err != nil {
+	if m.cluster, err = newProxy(ctx, m, &f.network); err != nil {
 		return nil, err
 	}
-	if m.http, err = newProxy(ctx, m, new(atomic.Pointer[cut])); err != nil {
+	if m.http, err = newProxy(ctx, m, new(network)); err != nil {
 		return nil, err
 	}
 	if m.client, err = client.New(client.Config{QueryURLs: []string{m.url()}}); err != nil {
@@ -126,6 +128,22 @@ func (f *fleet) add(ctx context.Context, role string) (m *member, err error) {
 	context.AfterFunc(ctx, m.client.Close)
 	f.members = append(f.members, m)
 	return m, nil
+}
+
+// found starts a new cluster, and waits until it is whole.
+func (f *fleet) found(ctx context.Context) error {
+	for _, role := range slices.Concat(slices.Repeat([]string{controller}, 3), slices.Repeat([]string{node}, f.cfg.Nodes), []string{gateway, gateway}) {
+		if _, err := f.add(ctx, role); err != nil {
+			return err
+		}
+	}
+	if err := f.startStopped(); err != nil {
+		return err
+	}
+	if err := await(ctx, f.whole); err != nil {
+		return fmt.Errorf("the cluster did not form (see the logs in %s): %w", f.cfg.Dir, err)
+	}
+	return nil
 }
 
 // destroy ends a member for good, with its disk.
@@ -218,10 +236,16 @@ func (f *fleet) arguments(m *member) []string {
 		if f.cfg.Retention > 0 {
 			args = append(args, "--retention", model.Duration(f.cfg.Retention).String())
 		}
+		if f.cfg.Bucket != "" {
+			args = append(args, "--bucket", f.cfg.Bucket, "--local-retention", model.Duration(f.cfg.LocalRetention).String())
+		}
 	case node:
 		args = append(args, "--controllers", controllers, "--zone", m.zone, "--test-checkpoint-every", f.cfg.CheckpointEvery.String())
 	default:
 		args = append(args, "--controllers", controllers)
+		if f.alertmanager != "" {
+			args = append(args, "--alertmanager-url", f.alertmanager)
+		}
 	}
 	return args
 }

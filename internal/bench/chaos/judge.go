@@ -65,8 +65,16 @@ func (r *record) judge(episodes []*Episode, found findings) {
 			found.add(versioned, "%s went through the plan versions %v", id, r.Versions[id])
 		}
 	}
+	for id, exprs := range r.Exprs {
+		if len(exprs) > 1 {
+			found.add(versioned, "summary %d has stood for %q", id, exprs)
+		}
+	}
 	j.checkAudits()
-	j.checkAdaptation()
+	j.checkAdaptation(r.refreshes())
+	if r.Mixed != nil {
+		j.checkMixedService()
+	}
 }
 
 // during returns the episodes that overlap a span.
@@ -87,9 +95,9 @@ func (j *judge) checkWrite(w *write) {
 func (j *judge) checkFailure(s span, gateway, err string) {
 	episodes := j.during(s)
 	if len(episodes) == 0 {
-		j.found.add(uninterrupted, "a query at %s failed without a fault: %s", clock(s.from), err)
+		j.found.add(uninterrupted, "a request at %s failed without a fault: %s", clock(s.from), err)
 	} else if !slices.ContainsFunc(episodes, func(e *Episode) bool { return e.excuses(s, gateway) }) {
-		j.found.add(available, "a query at %s failed in %s: %s", clock(s.from), episodes[0].Fault, err)
+		j.found.add(available, "a request at %s failed in %s: %s", clock(s.from), episodes[0].Fault, err)
 	}
 }
 
@@ -141,7 +149,7 @@ func (j *judge) checkTrace(a *read) {
 	}
 	first, _, _ := a.steps()
 	for _, l := range a.Trace.Leaves {
-		if l.Summary != 0 && (l.Coverage.From > first || l.Coverage.To < a.Query.End || j.Since[l.Summary] > a.Version) {
+		if l.Summary != 0 && (!l.Covers(first, a.Query.End) || j.Since[l.Summary] > a.Version) {
 			j.found.add(whole, "%s: summary %d covers %+v, and came with version %d", a, l.Summary, l.Coverage, j.Since[l.Summary])
 		}
 	}
@@ -188,29 +196,45 @@ func (j *judge) checkAudit(a audit) (stored [writers]map[int]int) {
 	return stored
 }
 
+// refresh is an answer to a repeated query that a summary could have given.
+type refresh struct {
+	panel string
+	span
+	fromSummary bool
+	request     fmt.Stringer
+}
+
+func (r *record) refreshes() (all []refresh) {
+	for i := range r.Reads {
+		if a := &r.Reads[i]; a.Err == "" && !a.Query.Exact {
+			all = append(all, refresh{a.Query.Expr, span{a.Sent, a.Answered}, a.Path == "summary", a})
+		}
+	}
+	return all
+}
+
 // checkAdaptation gives each panel a minute from its third miss, warm-up included, not counting faults that stop the planner.
-func (j *judge) checkAdaptation() {
-	misses, third, settled := map[panel]int{}, map[panel]time.Time{}, map[panel]bool{}
-	for i := range j.Reads {
-		a := &j.Reads[i]
-		if a.Err != "" || a.Query.Exact || settled[a.Panel] {
+func (j *judge) checkAdaptation(refreshes []refresh) {
+	misses, third, settled := map[string]int{}, map[string]time.Time{}, map[string]bool{}
+	for _, a := range refreshes {
+		if settled[a.panel] {
 			continue
 		}
-		misses[a.Panel]++
-		if misses[a.Panel] <= 3 {
-			third[a.Panel] = a.Answered
+		misses[a.panel]++
+		if misses[a.panel] <= 3 {
+			third[a.panel] = a.to
 		}
-		waited := span{third[a.Panel], a.Sent}
+		waited := span{third[a.panel], a.from}
 		left := waited.length()
 		for _, e := range j.during(waited) {
 			if e.stopsPlanner {
 				left -= waited.common(e.span()).length()
 			}
 		}
-		late := a.Path != "summary" && left > time.Minute
-		settled[a.Panel] = late || a.Path == "summary"
+		late := !a.fromSummary && left > time.Minute
+		settled[a.panel] = late || a.fromSummary
 		if late {
-			j.found.add(adaptive, "%s: it has missed since %s", a, clock(third[a.Panel]))
+			j.found.add(adaptive, "%s: it has missed since %s", a.request, clock(third[a.panel]))
 		}
 	}
 }

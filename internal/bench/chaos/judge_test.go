@@ -10,6 +10,9 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/bench/client"
+	"harborline.example/tidemark/internal/bench/mixed"
 )
 
 const (
@@ -43,7 +46,7 @@ func faultless() *record {
 	}
 	a := read{
 		Panel: 2, Query: panel(2).query(r.timeOf(testBatches)), Gateway: "gateway-1", Due: at(5.1), Sent: at(5.1), Answered: at(5.2),
-		Path: "summary", Version: 2, Trace: &trace{Version: 2, Path: "summary", Leaves: []leafTrace{{Summary: 7}}},
+		Path: "summary", Version: 2, Trace: &client.Trace{Version: 2, Path: "summary", Leaves: []client.LeafTrace{{Summary: 7}}},
 	}
 	a.Trace.Leaves[0].Coverage.To, a.Sums[0] = a.Query.End, []float64{0}
 	for batch := range inFlight {
@@ -54,7 +57,7 @@ func faultless() *record {
 }
 
 func TestJudgeCatchesEachBrokenPromise(t *testing.T) {
-	exact := func(a *read) { a.Path, a.Trace = "exact", &trace{Version: a.Version, Path: "exact"} }
+	exact := func(a *read) { a.Path, a.Trace = "exact", &client.Trace{Version: a.Version, Path: "exact"} }
 	killed := func(h harm, victim string) *Episode {
 		return &Episode{Victims: []string{victim}, Began: at(5), Whole: at(6), harm: h}
 	}
@@ -94,6 +97,19 @@ func TestJudgeCatchesEachBrokenPromise(t *testing.T) {
 		"a failure with one node down":  {change: func(_ *record, a *read) { a.Err = "503" }, episode: killed(timeOnly, "node-1"), broken: available},
 		"a failure at the dead gateway": {change: func(_ *record, a *read) { a.Err = "EOF" }, episode: killed(oneGateway, "gateway-1")},
 		"a failure at the other":        {change: func(_ *record, a *read) { a.Err = "503" }, episode: killed(oneGateway, "gateway-2"), broken: available},
+		"a summary's id is used again": {broken: versioned, change: func(r *record, _ *read) {
+			r.Exprs = map[uint64][]string{7: {"sum(a)", "sum(b)"}}
+		}},
+		"a deletion fails without a fault": {broken: uninterrupted, change: func(r *record, _ *read) {
+			r.Mixed = &mixed.Record{Deletions: []mixed.Deletion{{Exchange: mixed.Exchange{Sent: at(5), Ended: at(6), Status: 503}}}}
+		}},
+		"a panel of the mixed load never gets a summary": {broken: adaptive, change: func(r *record, _ *read) {
+			r.Mixed = &mixed.Record{}
+			for _, second := range []float64{1, 2, 3, 64} {
+				miss := mixed.Exchange{Sent: at(second), Ended: at(second), Status: 200}
+				r.Mixed.Reads = append(r.Mixed.Reads, mixed.Read{Exchange: miss, Request: mixed.Request{Panel: true}})
+			}
+		}},
 		"a panel never gets a summary": {broken: adaptive, change: func(r *record, a *read) {
 			exact(a)
 			late := *a

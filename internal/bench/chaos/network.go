@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -19,11 +20,43 @@ type cut struct {
 	from       *cut          // if set, only its side is the others
 	deaf, mute bool          // nothing reaches the side, or nothing leaves it
 	delay      time.Duration // for each read that crosses
+	resets     bool          // one read in resetOdds that crosses ends its connection
 	over       chan struct{}
 
 	first  listing
 	mu     sync.Mutex
 	latest listing
+}
+
+const resetOdds = 20
+
+// network holds the cuts that are in force.
+type network struct {
+	mu   sync.Mutex
+	cuts atomic.Pointer[[]*cut]
+}
+
+func (n *network) current() []*cut {
+	if cuts := n.cuts.Load(); cuts != nil {
+		return *cuts
+	}
+	return nil
+}
+
+// replace ends one cut and begins another. Either may be nil.
+func (n *network) replace(last, next *cut) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	cuts := slices.DeleteFunc(slices.Clone(n.current()), func(c *cut) bool { return c == last })
+	if next != nil {
+		next.over = make(chan struct{})
+		next.first = next.list()
+		cuts = append(cuts, next)
+	}
+	n.cuts.Store(&cuts)
+	if last != nil {
+		close(last.over)
+	}
 }
 
 // portPair identifies a connection on loopback. The dialler's port alone does not: the kernel gives the same one to
@@ -64,17 +97,18 @@ func (c *cut) dialled(ports portPair, accepted time.Time) bool {
 type proxy struct {
 	listener net.Listener
 	target   atomic.Pointer[string] // nil while no process runs
-	owner    *member
-	cut      *atomic.Pointer[cut]
+	owner    atomic.Pointer[member]
+	network  *network
 }
 
-func newProxy(ctx context.Context, owner *member, cut *atomic.Pointer[cut]) (*proxy, error) {
+func newProxy(ctx context.Context, owner *member, n *network) (*proxy, error) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { l.Close() })
-	p := &proxy{listener: l, owner: owner, cut: cut}
+	p := &proxy{listener: l, network: n}
+	p.owner.Store(owner)
 	go func() {
 		for ctx.Err() == nil {
 			if conn, err := l.Accept(); err == nil {
@@ -90,6 +124,7 @@ func (p *proxy) address() string { return p.listener.Addr().String() }
 func (p *proxy) forward(ctx context.Context, from net.Conn) {
 	defer from.Close()
 	accepted := time.Now()
+	owner := p.owner.Load()
 	target := p.target.Load()
 	if target == nil {
 		return
@@ -105,7 +140,11 @@ func (p *proxy) forward(ctx context.Context, from net.Conn) {
 		defer func() { done <- struct{}{} }()
 		for buf := make([]byte, 32<<10); ; {
 			n, err := src.Read(buf)
-			p.obey(ctx, ports, accepted, toOwner)
+			for _, c := range p.network.current() {
+				if !c.pass(ctx, owner, ports, accepted, toOwner) {
+					return
+				}
+			}
 			if _, failed := dst.Write(buf[:n]); err != nil || failed != nil {
 				return
 			}
@@ -116,21 +155,18 @@ func (p *proxy) forward(ctx context.Context, from net.Conn) {
 	<-done
 }
 
-// obey waits for as long as the current cut holds bytes that go one way on a connection.
-func (p *proxy) obey(ctx context.Context, ports portPair, accepted time.Time, toOwner bool) {
-	c := p.cut.Load()
-	if c == nil {
-		return
-	}
-	ownerInside := slices.Contains(c.side, p.owner)
+// pass waits for as long as the cut holds bytes that go one way on a connection to owner. It reports false to end the connection.
+func (c *cut) pass(ctx context.Context, owner *member, ports portPair, accepted time.Time, toOwner bool) bool {
+	ownerInside := slices.Contains(c.side, owner)
 	if ownerInside == c.dialled(ports, accepted) {
-		return
+		return true
 	}
-	if f := c.from; f != nil && !slices.Contains(f.side, p.owner) && !f.dialled(ports, accepted) {
-		return
+	if f := c.from; f != nil && !slices.Contains(f.side, owner) && !f.dialled(ports, accepted) {
+		return true
 	}
 	if inward := ownerInside == toOwner; (inward && c.deaf) || (!inward && c.mute) {
 		<-c.over
 	}
 	client.SleepUntil(ctx, time.Now().Add(c.delay))
+	return !c.resets || rand.IntN(resetOdds) != 0
 }

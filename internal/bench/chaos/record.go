@@ -5,11 +5,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
 
 	"harborline.example/tidemark/internal/bench/client"
+	"harborline.example/tidemark/internal/bench/mixed"
 )
 
 // record is everything that the clients sent and got back. Its times share one monotonic clock.
@@ -25,6 +27,10 @@ type record struct {
 	Versions map[string][]uint64
 	// Since is the plan version that added each summary.
 	Since map[uint64]uint64
+	// Exprs is every expression that each summary was seen to have.
+	Exprs map[uint64][]string
+	// Mixed is nil without the mixed load.
+	Mixed *mixed.Record `json:",omitempty"`
 	// Panels is how Harborline's dashboard queries went.
 	Panels []outcome
 }
@@ -84,22 +90,11 @@ type read struct {
 	Answered  time.Time
 	Path, Err string
 	Version   uint64
-	Trace     *trace
+	Trace     *client.Trace
 	// Sums holds the value of each writer at each step, and 0 where there was none.
 	Sums [writers][]float64
 	// Malformed says why the answer is not one to this query.
 	Malformed string `json:",omitempty"`
-}
-
-type trace struct {
-	Version uint64 `json:"plan_version"`
-	Path    string
-	Leaves  []leafTrace
-}
-
-type leafTrace struct {
-	Summary  uint64
-	Coverage struct{ From, To int64 }
 }
 
 // steps returns the query's evaluation times.
@@ -116,7 +111,7 @@ func (a *read) decode(answer client.Answer, err error) {
 		return
 	}
 	var body struct {
-		Tidemark *trace
+		Tidemark *client.Trace
 		Data     struct{ Result []client.Series }
 	}
 	if err := json.Unmarshal(answer.Body, &body); err != nil {
@@ -168,6 +163,9 @@ func (r *record) watch(ctx context.Context, f *fleet) {
 		r.add(func() {
 			for _, s := range plan.Summaries {
 				r.Since[s.ID] = s.SinceVersion
+				if !slices.Contains(r.Exprs[s.ID], s.Expr) {
+					r.Exprs[s.ID] = append(r.Exprs[s.ID], s.Expr)
+				}
 			}
 		})
 		asking.Wait()

@@ -8,6 +8,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"harborline.example/tidemark/internal/bench/mixed"
 	"harborline.example/tidemark/internal/bench/report"
 )
 
@@ -156,6 +157,8 @@ type Result struct {
 	Answers map[string]int `json:"answers"`
 	// Findings holds what went wrong, by the promise that it breaks.
 	Findings map[string][]string `json:"findings"`
+	// Mixed says how much of the mixed load was checked, if it ran.
+	Mixed *mixed.Report `json:"mixed,omitempty"`
 	// Trend is empty except in a soak.
 	Trend Trend `json:"trend,omitempty"`
 	// Harborline is nil at scale 0.
@@ -227,14 +230,24 @@ func (r *Result) Print(out io.Writer) {
 		fmt.Fprintf(out, "Harborline: %d series; compared %d answers with Prometheus' engine\n", h.Setup.Series, h.Check.Answers)
 	}
 	for _, promise := range []string{durable, whole, versioned, uninterrupted, adaptive, sameAnswer, available, healing, bounded} {
-		found := r.Findings[promise]
-		if len(found) == 0 {
-			fmt.Fprintf(out, "kept    %s\n", promise)
-			continue
+		printFindings(out, promise, r.Findings[promise])
+	}
+	if m := r.Mixed; m != nil {
+		fmt.Fprintf(out, "\nthe mixed load: %d deletions; compared %d steps, and %d could not be\n", m.Deleted, m.Steps, m.Unsettled)
+		for _, subject := range mixed.Subjects() {
+			printFindings(out, fmt.Sprintf("%s (%d checks)", subject, m.Checked[subject]), r.Findings[subject])
 		}
-		fmt.Fprintf(out, "BROKEN  %s, %d times\n", promise, len(found))
-		for i := 0; i < len(found); i += (len(found) + 5) / 6 {
-			fmt.Fprintf(out, "          %s\n", found[i])
-		}
+	}
+}
+
+// printFindings shows up to six of them.
+func printFindings(out io.Writer, title string, found []string) {
+	if len(found) == 0 {
+		fmt.Fprintf(out, "kept    %s\n", title)
+		return
+	}
+	fmt.Fprintf(out, "BROKEN  %s, %d times\n", title, len(found))
+	for i := 0; i < len(found); i += (len(found) + 5) / 6 {
+		fmt.Fprintf(out, "          %s\n", found[i])
 	}
 }

@@ -15,7 +15,7 @@ func schedule(rng *rand.Rand, names []string, n int) ([]fault, error) {
 }
 
 func named(names ...string) (chosen []fault, err error) {
-	known := slices.Concat(faults(), floods(), ailments(), crossings(), []fault{widenFault})
+	known := slices.Concat(faults(), floods(), ailments(), crossings(), []fault{widenFault, overlapFault()})
 	for _, name := range names {
 		i := slices.IndexFunc(known, func(f fault) bool { return f.name == name })
 		if i < 0 {

@@ -70,15 +70,10 @@ func (c Checker) Check(ctx context.Context, r Record) (Verdict, error) {
 	if err != nil {
 		return Verdict{}, err
 	}
-	got, err := decode(r.Answer.Body)
+	all := gridOf(r.Query)
+	got, err := all.decode(r.Answer.Body)
 	if err != nil {
 		return Verdict{Mismatch: err.Error()}, nil
-	}
-	all := gridOf(r.Query)
-	for t := range got {
-		if t < all.start || t > all.end() || (t-all.start)%all.step != 0 {
-			return Verdict{Mismatch: fmt.Sprintf("a point at %d, which is not a step", t)}, nil
-		}
 	}
 	in := c.inputs(expr, r)
 	settled := all
@@ -87,7 +82,7 @@ func (c Checker) Check(ctx context.Context, r Record) (Verdict, error) {
 	}
 	v := Verdict{Unsettled: all.steps - settled.steps}
 	if c.Retention > 0 {
-		settled = settled.from(r.Answered.Add(-c.Retention).UnixMilli() + reach(expr))
+		settled = settled.from(r.Answered.Add(-c.Retention).UnixMilli() + Reach(expr))
 	}
 	v.Edge = settled.steps > 0 && in.series > 0 && settled.end() >= in.newest-world.Interval
 	data := oracle.Data{World: c.World, Origin: c.Origin, Past: c.Past, Until: r.Acked.Of, Shift: r.Acked.ShiftOf}
@@ -106,8 +101,8 @@ func (c Checker) Check(ctx context.Context, r Record) (Verdict, error) {
 	return v, nil
 }
 
-// reach returns how far before a step an expression can read, in milliseconds.
-func reach(expr parser.Expr) int64 {
+// Reach returns how far before a step an expression can read, in milliseconds.
+func Reach(expr parser.Expr) int64 {
 	oldest, _ := promql.FindMinMaxTime(&parser.EvalStmt{Expr: expr, Start: time.UnixMilli(0), End: time.UnixMilli(0), LookbackDelta: 5 * time.Minute})
 	return -oldest
 }
@@ -169,6 +164,17 @@ func gridOf(q client.Query) grid {
 
 func (g grid) at(i int) int64 { return g.start + int64(i)*g.step }
 func (g grid) end() int64     { return g.at(g.steps - 1) }
+
+// decode reads an answer whose points must all lie on the grid.
+func (g grid) decode(body []byte) (result, error) {
+	got, err := decode(body)
+	for t := range got {
+		if t < g.start || t > g.end() || (t-g.start)%g.step != 0 {
+			return nil, fmt.Errorf("a point at %d, which is not a step", t)
+		}
+	}
+	return got, err
+}
 
 // from returns the steps at or after t.
 func (g grid) from(t int64) grid {

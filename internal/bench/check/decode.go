@@ -13,8 +13,7 @@ import (
 // point is the value of one series at one step.
 type point struct {
 	labels labels.Labels
-	// values holds a float alone, or a histogram's count and sum and then the bounds and count of each bucket in use.
-	values []float64
+	values []float64 // see Values
 }
 
 // result holds points by time and then by labels.
@@ -31,7 +30,10 @@ func (r result) add(t int64, lset labels.Labels, values ...float64) bool {
 	return !repeated
 }
 
-func (r result) addSample(s promql.Sample) {
+func (r result) addSample(s promql.Sample) { r.add(s.T, s.Metric, Values(s)...) }
+
+// Values returns a sample's float alone, or its histogram's count and sum and then the bounds and count of each bucket in use.
+func Values(s promql.Sample) []float64 {
 	values := []float64{s.F}
 	if s.H != nil {
 		values = []float64{s.H.Count, s.H.Sum}
@@ -41,7 +43,18 @@ func (r result) addSample(s promql.Sample) {
 			}
 		}
 	}
-	r.add(s.T, s.Metric, values...)
+	return values
+}
+
+// EachPoint calls each for every point in the JSON of a vector or a matrix, with what Values gives for it.
+func EachPoint(body []byte, each func(lset labels.Labels, t int64, values []float64)) error {
+	r, err := decode(body)
+	for t, step := range r {
+		for _, p := range step {
+			each(p.labels, t, p.values)
+		}
+	}
+	return err
 }
 
 // decode reads the JSON of a vector or a matrix.

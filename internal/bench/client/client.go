@@ -32,6 +32,8 @@ type Config struct {
 	WriteURLs []string
 	// Token is sent as a bearer token, if set.
 	Token string
+	// Tenant is sent as X-Scope-OrgID, if set.
+	Tenant string
 }
 
 // Client sends requests to one system.
@@ -48,7 +50,7 @@ func New(cfg Config) (*Client, error) {
 	if len(cfg.QueryURLs) == 0 {
 		return nil, errors.New("no query URL")
 	}
-	c := &Client{cfg: Config{Token: cfg.Token, WriteURLs: cfg.WriteURLs}}
+	c := &Client{cfg: Config{Token: cfg.Token, Tenant: cfg.Tenant, WriteURLs: cfg.WriteURLs}}
 	for _, base := range cfg.QueryURLs {
 		base = strings.TrimRight(base, "/")
 		c.cfg.QueryURLs = append(c.cfg.QueryURLs, base)
@@ -98,8 +100,8 @@ func Retryable(err error) bool {
 	return !errors.As(err, &status) || status.Code >= 500 || status.Code == http.StatusTooManyRequests
 }
 
-// Write sends one snappy-compressed remote-write request, of version 2.0 if v2 is set.
-func (c *Client) Write(ctx context.Context, body []byte, v2 bool) error {
+// WriteHeader returns the header of a remote-write request, of version 2.0 if v2 is set.
+func WriteHeader(v2 bool) http.Header {
 	header := http.Header{
 		"Content-Encoding":                  {"snappy"},
 		"Content-Type":                      {"application/x-protobuf"},
@@ -109,7 +111,12 @@ func (c *Client) Write(ctx context.Context, body []byte, v2 bool) error {
 		header.Set("Content-Type", "application/x-protobuf;proto=io.prometheus.write.v2.Request")
 		header.Set("X-Prometheus-Remote-Write-Version", "2.0.0")
 	}
-	reply, err := c.exchange(ctx, http.MethodPost, next(c.cfg.WriteURLs, &c.writes), header, body, io.Discard)
+	return header
+}
+
+// Write sends one snappy-compressed remote-write request, of version 2.0 if v2 is set.
+func (c *Client) Write(ctx context.Context, body []byte, v2 bool) error {
+	reply, err := c.exchange(ctx, http.MethodPost, next(c.cfg.WriteURLs, &c.writes), WriteHeader(v2), body, io.Discard)
 	if err == nil && v2 && reply.Get("X-Prometheus-Remote-Write-Samples-Written") == "" {
 		return &StatusError{http.StatusUnsupportedMediaType, "the receiver does not confirm remote write 2.0"}
 	}
@@ -123,9 +130,15 @@ func (c *Client) Get(ctx context.Context, path string) ([]byte, error) {
 
 // Do is Get with another method.
 func (c *Client) Do(ctx context.Context, method, path string) ([]byte, error) {
-	var body bytes.Buffer
-	_, err := c.exchange(ctx, method, next(c.cfg.QueryURLs, &c.queries)+path, http.Header{}, nil, &body)
-	return body.Bytes(), err
+	_, body, err := c.Send(ctx, method, path, http.Header{}, nil)
+	return body, err
+}
+
+// Send makes any request to a path under a query URL. It returns the reply's header with a StatusError too.
+func (c *Client) Send(ctx context.Context, method, path string, header http.Header, body []byte) (http.Header, []byte, error) {
+	var content bytes.Buffer
+	reply, err := c.exchange(ctx, method, next(c.cfg.QueryURLs, &c.queries)+path, header, body, &content)
+	return reply, content.Bytes(), err
 }
 
 // getJSON decodes the answer at path, or its data member if it has Prometheus' envelope.
@@ -158,6 +171,9 @@ func (c *Client) exchange(ctx context.Context, method, target string, header htt
 	if c.cfg.Token != "" {
 		header.Set("Authorization", "Bearer "+c.cfg.Token)
 	}
+	if c.cfg.Tenant != "" {
+		header.Set("X-Scope-OrgID", c.cfg.Tenant)
+	}
 	resp, err := c.http.Do(req)
 	if err != nil {
 		return nil, err
@@ -177,7 +193,7 @@ func (c *Client) exchange(ctx context.Context, method, target string, header htt
 	}
 	if resp.StatusCode/100 != 2 {
 		text, _ := io.ReadAll(io.LimitReader(content, 400))
-		return nil, &StatusError{resp.StatusCode, strings.TrimSpace(string(text))}
+		return resp.Header, &StatusError{resp.StatusCode, strings.TrimSpace(string(text))}
 	}
 	if _, err := io.Copy(sink, content); err != nil {
 		return nil, fmt.Errorf("read the answer: %w", err)

@@ -24,14 +24,19 @@ func (c *Client) Metrics(ctx context.Context) (Metrics, error) {
 	return ParseMetrics(page)
 }
 
-// ParseMetrics reads Prometheus' text format.
-func ParseMetrics(page []byte) (Metrics, error) {
+// ParseSamples reads Prometheus' text format.
+func ParseSamples(page []byte) (model.Vector, error) {
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(bytes.NewReader(page))
 	if err != nil {
 		return nil, fmt.Errorf("parse /metrics: %w", err)
 	}
-	samples, err := expfmt.ExtractSamples(&expfmt.DecodeOptions{}, slices.Collect(maps.Values(families))...)
+	return expfmt.ExtractSamples(&expfmt.DecodeOptions{}, slices.Collect(maps.Values(families))...)
+}
+
+// ParseMetrics is ParseSamples without the times.
+func ParseMetrics(page []byte) (Metrics, error) {
+	samples, err := ParseSamples(page)
 	m := make(Metrics, len(samples))
 	for _, s := range samples {
 		m[s.Metric.String()] = float64(s.Value)

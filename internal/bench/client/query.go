@@ -56,7 +56,7 @@ func (c *Client) Query(ctx context.Context, q Query, keep bool) (Answer, error) 
 	}
 	method := http.MethodPost
 	target := next(c.cfg.QueryURLs, &c.queries)
-	path, form := q.form()
+	path, form := q.Form()
 	var request []byte
 	if q.Label != "" {
 		method, path = http.MethodGet, path+"?"+form.Encode()
@@ -103,15 +103,16 @@ func (a *arrival) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (q Query) form() (path string, form url.Values) {
+// Form returns the query's route and parameters.
+func (q Query) Form() (path string, form url.Values) {
 	switch {
 	case q.Label != "":
 		return "/api/v1/label/" + q.Label + "/values",
-			url.Values{"match[]": {q.Expr}, "start": {seconds(q.Start)}, "end": {seconds(q.End)}, "limit": {"40000"}}
+			url.Values{"match[]": {q.Expr}, "start": {Seconds(q.Start)}, "end": {Seconds(q.End)}, "limit": {"40000"}}
 	case q.Step == 0:
-		path, form = "/api/v1/query", url.Values{"time": {seconds(q.End)}}
+		path, form = "/api/v1/query", url.Values{"time": {Seconds(q.End)}}
 	default:
-		path, form = "/api/v1/query_range", url.Values{"start": {seconds(q.Start)}, "end": {seconds(q.End)}, "step": {seconds(q.Step)}}
+		path, form = "/api/v1/query_range", url.Values{"start": {Seconds(q.Start)}, "end": {Seconds(q.End)}, "step": {Seconds(q.Step)}}
 	}
 	form.Set("query", q.Expr)
 	if q.Exact {
@@ -121,4 +122,5 @@ func (q Query) form() (path string, form url.Values) {
 	return path, form
 }
 
-func seconds(ms int64) string { return strconv.FormatFloat(float64(ms)/1000, 'f', -1, 64) }
+// Seconds spells milliseconds as the API takes them.
+func Seconds(ms int64) string { return strconv.FormatFloat(float64(ms)/1000, 'f', -1, 64) }

@@ -95,6 +95,7 @@ func Prometheus(ctx context.Context, o Options, program string) (*System, error)
 			"--web.listen-address="+free[0], "--storage.tsdb.path="+s.DataDir, "--web.enable-remote-write-receiver", "--web.enable-otlp-receiver",
 			"--web.remote-write-receiver.accepted-protobuf-messages=prometheus.WriteRequest",
 			"--web.remote-write-receiver.accepted-protobuf-messages=io.prometheus.write.v2.Request",
+			"--enable-feature=exemplar-storage,otlp-native-delta-ingestion",
 			"--query.max-samples=2000000000", "--query.max-concurrency=64", "--web.max-connections=16384")
 	})
 }

@@ -40,6 +40,11 @@ func Parse(query string) (parser.Expr, error) {
 
 // Eval evaluates a query from start to end, and calls each for every point of the result.
 func (d Data) Eval(ctx context.Context, query string, start, end, step int64, each func(promql.Sample)) error {
+	return Eval(ctx, d, query, start, end, step, each)
+}
+
+// Eval is Data.Eval over any samples.
+func Eval(ctx context.Context, d storage.Queryable, query string, start, end, step int64, each func(promql.Sample)) error {
 	engine := promql.NewEngine(promql.EngineOpts{
 		MaxSamples: math.MaxInt32, Timeout: time.Hour, LookbackDelta: Lookback,
 		EnableAtModifier: true, EnableNegativeOffset: true,
@@ -109,14 +114,14 @@ func (q querier) Select(_ context.Context, sorted bool, hints *storage.SelectHin
 		}
 	}
 	if sorted {
-		slices.SortFunc(set.rest, func(a, b *series) int { return labels.Compare(a.labels, b.labels) })
+		slices.SortFunc(set.rest, func(a, b storage.Series) int { return labels.Compare(a.Labels(), b.Labels()) })
 	}
 	return set
 }
 
 type seriesSet struct {
-	current *series
-	rest    []*series
+	current storage.Series
+	rest    []storage.Series
 }
 
 func (s *seriesSet) Next() bool {

@@ -11,10 +11,8 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
-	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"harborline.example/tidemark/internal/bench/check"
 	"harborline.example/tidemark/internal/bench/oracle"
@@ -77,6 +75,10 @@ func (l lookup) path(d *data) string {
 	return "/api/v1/labels?" + form.Encode()
 }
 
+func parseSelector(text string) ([]*labels.Matcher, error) {
+	return parser.NewParser(parser.Options{}).ParseMetricSelector(text)
+}
+
 // eachSeries visits the series of a selector, with their samples from one time to the end.
 func (d *data) eachSeries(ctx context.Context, matchers []*labels.Matcher, from int64, each func(storage.Series)) error {
 	querier, err := oracle.Data{World: d.world, Origin: d.origin, Until: d.feed.Acked().Of}.Querier(from, d.end)
@@ -93,7 +95,7 @@ func (d *data) eachSeries(ctx context.Context, matchers []*labels.Matcher, from 
 func (l lookup) check(ctx context.Context, d *data, body []byte) (err error) {
 	var matchers []*labels.Matcher
 	if l.match != "" {
-		if matchers, err = parser.NewParser(parser.Options{}).ParseMetricSelector(l.match); err != nil {
+		if matchers, err = parseSelector(l.match); err != nil {
 			return err
 		}
 	}
@@ -150,21 +152,14 @@ func (d *data) checkSamples(ctx context.Context, r check.Record) error {
 	if err := json.Unmarshal(r.Answer.Body, &answer); err != nil {
 		return err
 	}
-	got, want := map[string][]model.SamplePair{}, map[string][]model.SamplePair{}
+	got := samples{}
 	for _, s := range answer.Data.Result {
 		got[s.Metric.String()] = s.Values
 	}
-	from := d.end - expr.(*parser.MatrixSelector).Range.Milliseconds() + 1
-	err = d.eachSeries(ctx, parser.ExtractSelectors(expr)[0], from, func(s storage.Series) {
-		key := s.Labels().String()
-		for it := s.Iterator(nil); it.Next() == chunkenc.ValFloat; {
-			if t, v := it.At(); !value.IsStaleNaN(v) {
-				want[key] = append(want[key], model.SamplePair{Timestamp: model.Time(t), Value: model.SampleValue(v)})
-			}
-		}
-	})
-	if err == nil && !maps.EqualFunc(got, want, slices.Equal) {
-		return fmt.Errorf("%w to %s", errWrong, r.Query.Expr)
+	selector := expr.(*parser.MatrixSelector)
+	want, err := d.samplesOf(ctx, selector.VectorSelector.String(), d.end-selector.Range.Milliseconds()+1)
+	if err != nil {
+		return err
 	}
-	return err
+	return got.compare(want)
 }

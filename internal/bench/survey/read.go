@@ -35,6 +35,7 @@ func (s *scene) read(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.exportAll(ctx, d) // first, since federation gives only recent samples
 	s.askAll(ctx, d, hourQuestions())
 	s.lookUpAll(ctx, d)
 	if s.wants(viewersCase) {

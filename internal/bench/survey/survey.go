@@ -65,7 +65,7 @@ func Run(ctx context.Context, cfg Config) (Results, error) {
 		run   func(*scene, context.Context) error
 	}{
 		{"write", names(sendings()), (*scene).write},
-		{"read", slices.Concat(names(hourQuestions()), names(lookups()), []string{historyCase, viewersCase, restartCase}), (*scene).read},
+		{"read", slices.Concat(names(hourQuestions()), names(lookups()), names(exports()), []string{historyCase, viewersCase, restartCase}), (*scene).read},
 		{"day", append(names(dayQuestions()), historyCase), (*scene).day},
 	} {
 		for _, large := range []bool{false, true} {

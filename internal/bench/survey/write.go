@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/klauspost/compress/gzip"
@@ -26,7 +27,7 @@ const (
 // sending is a stretch of scrapes that is sent as fast as the receiver takes it, one sample of a series at a time.
 type sending struct {
 	name string
-	// fleet chooses the pods, and share is their size beside the scene's.
+	// Sendings with the same fleet have the same pods. share scales the number of series: 1 is the scene's full size.
 	fleet uint64
 	share float64
 	// from and to are seconds after the scene's origin. Stretches do not overlap, so each can be checked alone.
@@ -34,12 +35,15 @@ type sending struct {
 	v2, otlp bool
 	// behind sends the newest scrape first, so that all the others are out of order.
 	behind bool
+	// deltas sends each value by OTLP as a delta. exemplars adds one to each sample of the request counter.
+	deltas, exemplars bool
+	tenant            string
 }
 
 func (c sending) String() string { return c.name }
 
 // writeSpan is the length of all stretches, in seconds.
-const writeSpan = 2600
+const writeSpan = 2700
 
 func sendings() []sending {
 	return []sending{
@@ -50,40 +54,79 @@ func sendings() []sending {
 		{name: "rollout", fleet: 1, share: 1, from: 2556, to: 2568},
 		{name: "backlog", fleet: 2, share: 0.1, from: 0, to: 1200},
 		{name: "backlog out of order", fleet: 3, share: 0.1, from: 1200, to: 2400, behind: true},
+		{name: "exemplars", share: 1, from: 2568, to: 2580, exemplars: true},
+		{name: "OTLP deltas", fleet: 4, share: 0.25, from: 2580, to: 2640, otlp: true, deltas: true},
+		{name: "a new tenant", fleet: 5, share: 0.25, from: 2640, to: 2700, tenant: "shop"},
 	}
 }
 
+// write times each sending, and checks with a query that its samples were stored.
 func (s *scene) write(ctx context.Context) error {
 	origin := time.Now().UnixMilli() - 1000*writeSpan
 	for _, c := range sendings() {
 		if !s.wants(c.name) {
 			continue
 		}
-		w, err := world.New(world.Config{Seed: s.Seed + c.fleet<<32, Scale: s.size(s.Scale) * c.share})
+		if err := s.writeOne(ctx, c, origin); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (s *scene) writeOne(ctx context.Context, c sending, origin int64) error {
+	w, err := world.New(world.Config{Seed: s.Seed + c.fleet<<32, Scale: s.size(s.Scale) * c.share})
+	if err != nil {
+		return err
+	}
+	if c.tenant != "" {
+		restore, err := s.actAs(c.tenant)
 		if err != nil {
 			return err
 		}
-		d := &data{world: w, origin: origin + 1000*c.from + 1, end: origin + 1000*c.to}
-		cfg := feed.Config{World: w, Receiver: s.client, V2: c.v2, Origin: d.origin, Loaded: d.end}
-		if c.otlp {
-			cfg.Receiver = exporter{s.client, s.system.OTLPURL}
-		}
-		d.feed = feed.New(cfg)
-		r, err := s.send(ctx, c, d)
-		if err == nil && !s.Lenient {
-			query := fmt.Sprintf(`sum by (job, code) (sum_over_time(http_requests_total[%ds]))`, c.to-c.from)
-			err = s.askAndCheck(ctx, d, client.Query{Expr: query, End: d.end, Exact: true})
-		}
-		s.record(c.name, r, err)
+		defer restore()
 	}
-	return ctx.Err()
+	d := &data{world: w, origin: origin + 1000*c.from + 1, end: origin + 1000*c.to}
+	cfg := feed.Config{World: w, Receiver: s.client, V2: c.v2, Origin: d.origin, Loaded: d.end}
+	if c.otlp {
+		cfg.Receiver = exporter{s.client, s.system.OTLPURL}
+	}
+	d.feed = feed.New(cfg)
+	r, err := s.send(ctx, c, d)
+	if err == nil && !s.Lenient {
+		query := fmt.Sprintf(`sum by (job, code) (sum_over_time(%s[%ds]))`, requests, c.to-c.from)
+		err = s.askAndCheck(ctx, d, client.Query{Expr: query, End: d.end, Exact: true})
+	}
+	s.record(c.name, r, err)
+	if c.exemplars {
+		s.export(ctx, d, export{name: c.name + ", read", selector: requests, way: exemplarQuery{}})
+	}
+	return nil
+}
+
+// actAs makes the scene's requests those of a tenant, until restore is called.
+func (s *scene) actAs(tenant string) (restore func(), err error) {
+	target := s.system.Target
+	target.Tenant = tenant
+	own, err := client.New(target)
+	if err != nil {
+		return nil, err
+	}
+	usual := s.client
+	s.client = own
+	return func() {
+		own.Close()
+		s.client = usual
+	}, nil
 }
 
 // send encodes all requests, and then times their delivery.
 func (s *scene) send(ctx context.Context, c sending, d *data) (Result, error) {
 	encode := d.feed.Encode
 	if c.otlp {
-		encode = encodeOTLP
+		encode = func(request []world.Match) []byte { return encodeOTLP(request, c.deltas) }
+	} else if c.exemplars {
+		encode = func(request []world.Match) []byte { return withExemplars(d.feed.Encode(request)) }
 	}
 	var bodies [queues][][]byte
 	_ = eachQueue(func(q int) error {
@@ -113,6 +156,7 @@ func eachQueue(do func(q int) error) error {
 // requests cuts one queue's share of the series into requests, scrape by scrape.
 func (d *data) requests(q int, behind bool, emit func([]world.Match)) {
 	acked := d.feed.Acked()
+	// A source is a scraped target. Its series are dealt to the queues in turn, and shares[i] is what queue q gets of source i.
 	shares := make([][]*world.Template, len(d.world.Sources))
 	for i, source := range d.world.Sources {
 		for j := (q + i) % queues; j < len(source.Service.Templates); j += queues {
@@ -121,6 +165,7 @@ func (d *data) requests(q int, behind bool, emit func([]world.Match)) {
 	}
 	var request []world.Match
 	samples := 0
+	// Pass n sends one scrape of every source. A source's scrapes are numbered, and those in [from, to) are to be sent.
 	for n := range (d.end-d.origin)/world.Interval + 2 {
 		for i, source := range d.world.Sources {
 			from := source.After(d.origin - 1)
@@ -129,11 +174,12 @@ func (d *data) requests(q int, behind bool, emit func([]world.Match)) {
 				continue
 			}
 			k := from + n
-			if behind {
+			if behind { // Rotate by one: the last scrape, and then the first, the second and so on.
 				k = from + (n+to-from-1)%(to-from)
 			}
 			for _, run := range source.Runs(nil, k, k+1) {
-				request, samples = append(request, world.Match{Run: run, Templates: shares[i]}), samples+len(shares[i])
+				request = append(request, world.Match{Run: run, Templates: shares[i]})
+				samples += len(shares[i])
 			}
 			if samples >= requestSamples {
 				emit(request)
@@ -156,8 +202,18 @@ func (e exporter) Write(ctx context.Context, body []byte, _ bool) error {
 	return e.client.Export(ctx, e.url, body)
 }
 
-// encodeOTLP sends one scrape of each match as gauges, which translate to the very series that remote write gives.
-func encodeOTLP(request []world.Match) []byte {
+func pointsOf(metric pmetric.Metric, deltas bool) pmetric.NumberDataPointSlice {
+	if !deltas {
+		return metric.SetEmptyGauge().DataPoints()
+	}
+	sum := metric.SetEmptySum()
+	sum.SetAggregationTemporality(pmetric.AggregationTemporalityDelta)
+	sum.SetIsMonotonic(strings.HasSuffix(metric.Name(), "_total"))
+	return sum.DataPoints()
+}
+
+// encodeOTLP sends one scrape of each match as gauges or deltas, which translate to the names that remote write gives.
+func encodeOTLP(request []world.Match, deltas bool) []byte {
 	all := pmetric.NewMetrics()
 	for _, m := range request {
 		source := m.Run.Source.Labels(m.Run.Generation)
@@ -169,7 +225,7 @@ func encodeOTLP(request []world.Match) []byte {
 		for _, t := range m.Templates {
 			metric := metrics.AppendEmpty()
 			metric.SetName(t.Labels.Get("__name__"))
-			point := metric.SetEmptyGauge().DataPoints().AppendEmpty()
+			point := pointsOf(metric, deltas).AppendEmpty()
 			point.SetTimestamp(pcommon.NewTimestampFromTime(time.UnixMilli(scrape.Time)))
 			point.SetDoubleValue(t.Value(&scrape))
 			point.SetFlags(point.Flags().WithNoRecordedValue(scrape.Stale))

@@ -11,6 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+// This file saves one checkpoint. Append checks that the cluster may write to the chain, uploads the objects that the head (the
+// newest manifest) does not name, and then creates the next manifest. The package comment has the rules that make this safe.
+
 const (
 	uploadsAtOnce = 2
 	// Before more than so many bytes are uploaded, it pays to look for what an interrupted writer has left.
@@ -130,7 +133,8 @@ func (c *Chain) upload(ctx context.Context, last *Manifest, number uint64, d Dra
 	return refs, uploads.Wait()
 }
 
-// put uploads an object. Without content it copies a former key, which a collector may delete at any time.
+// put uploads an object. If the node no longer has the content, put copies the object from a former key, which a collector may
+// delete at any time.
 func (c *Chain) put(ctx context.Context, ref Ref, content io.Reader, former Ref) error {
 	if content == nil && former.Size == ref.Size {
 		r, err := c.store.Get(ctx, former.Key(c.id), 0, former.Size)

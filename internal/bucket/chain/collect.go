@@ -8,8 +8,9 @@ import (
 	"harborline.example/tidemark/internal/bucket/object"
 )
 
-// Collect deletes the manifests that had been replaced a delay before a head was written, and the objects that only those name.
-// head must come from Head or Append. Collect returns those of its objects that are missing or have the wrong size.
+// Collect deletes old manifests, and the objects that only they name. A manifest is old if it had been replaced at least delay
+// before head was written. head must come from Head or Append. Collect also returns head's objects that are missing or have the
+// wrong size.
 func (c *Chain) Collect(ctx context.Context, head *Manifest, delay time.Duration) (lost []Ref, _ error) {
 	objects, err := c.store.List(ctx, objectsOf(c.id))
 	if err != nil {

@@ -9,10 +9,13 @@ import (
 	"harborline.example/tidemark/internal/fault"
 )
 
-// Shards are saved at different times. So one head may have given a metric up, while the head of a shard that has taken it
-// does not have it yet. A cut then goes back to a manifest that still has the metric.
+// This file picks the manifests from which a whole cluster is restored: a cut. That is usually the head of every shard.
 //
-// Holding such a manifest back would be simpler. But two shards that swap metrics would wait for each other for ever.
+// But metrics move between shards, and shards are saved at different times. Say a metric moves from shard 1 to a grid (a set of
+// shards) of 2 and 3, and only shard 1 has been saved since. No head then has the metric. So shard 1's manifest "awaits" that
+// grid, and a cut goes back to an earlier manifest of shard 1. A manifest that awaits nothing is "settled".
+//
+// Not writing such a manifest would be simpler. But two shards that swap metrics would wait for each other for ever.
 
 // HasCopyFor reports whether a shard of a grid has all its series under that grid, or has moved on from it.
 func (m *Manifest) HasCopyFor(g *cluster.Grid) bool {
@@ -26,7 +29,7 @@ func hasGrid(grids []*cluster.Grid, g *cluster.Grid) bool {
 	return slices.ContainsFunc(grids, func(other *cluster.Grid) bool { return other.Metric == g.Metric && other.Version == g.Version })
 }
 
-// settle fills in what a manifest awaits. last is the one before it.
+// settle sets m.Awaits and m.Settled. last is the manifest before m.
 func (c *Chain) settle(ctx context.Context, m, last *Manifest) error {
 	for _, g := range m.Grids {
 		if !hasGrid(last.Grids, g) || hasGrid(last.Awaits, g) {

@@ -12,6 +12,10 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// This file defines what the bucket holds for a shard, and under which keys. Manifest 12 of shard 7 is at
+// shards/0007/manifests/000000000012, and an object that was uploaded for it is at shards/0007/objects/HASH-12.
+// docs/internals/formats/bucket.md gives the layout.
+
 // A Checkpoint is what a shard's primary has to save.
 type Checkpoint struct {
 	Position cluster.Position `json:"position"` // committed
@@ -23,7 +27,8 @@ type Checkpoint struct {
 	// Inventory is in the store's encoding, and needs only Objects.
 	Inventory []byte `json:"inventory"`
 	Objects   []Ref  `json:"objects"`
-	// Grids are those to which the shard has released a metric, or under which it has opened. It is about to open under ReadyFor.
+	// A grid is the shards to which a metric has moved. Grids has the grids to which this shard has given up a metric, and those in
+	// which it serves one. ReadyFor has the grids in which it is about to serve one.
 	Grids    []*cluster.Grid `json:"grids,omitempty"`
 	ReadyFor []*cluster.Grid `json:"ready_for,omitempty"`
 

@@ -10,6 +10,9 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
+// Two clusters must never write to one prefix of a bucket. So the first cluster claims the prefix by creating owner number 1, and
+// every manifest names its owner. A cluster that is restored from the prefix takes it over with the next number, or generation.
+
 const ownersFolder = "owners/"
 
 // An Owner is a cluster that may write to a prefix. Each generation has one.
@@ -25,7 +28,7 @@ func (e ForeignError) Error() string {
 	return fmt.Sprintf("the bucket belongs to cluster %s; give this one another --bucket, or if it is new, run `tidemark restore`", e.Owner.Cluster)
 }
 
-// ErrUnclaimed lasts only moments, unless shard 0 is down or its primary sees another folder.
+// ErrUnclaimed lasts only moments, unless shard 0 is down or its primary sees another bucket.
 var ErrUnclaimed = errors.New("the bucket is empty, and shard 0 has yet to claim it; if this lasts, check that every node sees the same bucket")
 
 // claim returns a cluster's ownership. Only shard 0 takes a prefix that has no owner: a server may need a second for each
@@ -91,7 +94,7 @@ func TakeOver(ctx context.Context, s object.Store, clusterName string, shards in
 	})
 }
 
-// fence repeats the head under a new owner.
+// fence appends a copy of the head under the new owner. The former owner's next Append then fails.
 func (c *Chain) fence(ctx context.Context, owner Owner) error {
 	head, err := c.Head(ctx)
 	if err != nil {

@@ -18,9 +18,10 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// folder does its own writes, since the library's are neither synced nor exclusive between processes. It also does its own
-// listings, since the library's pass over what they cannot read, so that a failing disk would look like an empty bucket.
-// A write that a crash cuts short leaves an object named KEY.RANDOM.tmp.
+// folder is the Store for a file:// URL. It reads and deletes through the Go Cloud library. It does its own writes, since the
+// library's are neither synced nor exclusive between processes. It also does its own listings, since the library's skip what they
+// cannot read, so that a failing disk would look like an empty bucket. A write that a crash cuts short leaves an object named
+// KEY.RANDOM.tmp.
 type folder struct {
 	cloud
 	dir string

@@ -15,7 +15,8 @@ type Observer interface {
 	Bytes(operation string, n int)
 }
 
-// Watch returns the store at a URL, which is opened when it is first used. A request fails once it has moved no byte for a timeout.
+// Watch returns the store at a URL, wrapped so that observer counts its requests, and so that a request fails once it has moved
+// no byte for timeout. The store is opened when it is first used.
 func Watch(url string, timeout time.Duration, observer Observer) Store {
 	return &watched{url: url, timeout: timeout, observer: observer}
 }

@@ -10,12 +10,15 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
-// A shard builds on a head only if it descends from that head, and replaces any other only on an operator's word.
+// A save must not replace a backup that has writes which the shard has lost, as when the cluster was started from old disks. So
+// this file checks that the shard's log continues from the head, its newest manifest in the bucket. Any other head is replaced
+// only if an operator asks for that.
 
 var errForgotten = errors.New("the bucket has writes that this cluster has lost, as after a start from old disks; " +
 	"restore the bucket into a new cluster, or give those writes up with `tidemark bucket sync --overwrite`")
 
-// readHead fails if the shard may not add to the chain.
+// readHead returns the head of the shard's chain, and fails if the shard may not add to it. overwrite says that the shard has
+// lost the head's writes, and that an operator has agreed to give them up.
 func (j job) readHead(ctx context.Context) (head chain.Head, overwrite bool, err error) {
 	head, err = j.shard.chain.Head(ctx)
 	if err != nil {
@@ -53,12 +56,14 @@ func (j job) hasForgotten(saved *chain.Manifest) bool {
 
 func lineageOf(m *cluster.Map) string { return cmp.Or(m.Restore.Origin.Lineage, m.Cluster) }
 
-// isOwn reports whether a manifest, which may be nil, is of the shard that the cluster has.
+// isOwn reports whether a manifest, which may be nil, is owned by this cluster and is of the same lineage as the cluster's
+// shards.
 func isOwn(manifest *chain.Manifest, m *cluster.Map) bool {
 	return manifest != nil && manifest.Owner.Cluster == m.Cluster && manifest.Lineage == lineageOf(m)
 }
 
-// inventoryOf returns nil unless the manifest's position is sure to mean the same in this cluster.
+// inventoryOf decodes a manifest's inventory. It returns nil unless the manifest's log position is sure to mean the same in this
+// cluster.
 func (j job) inventoryOf(manifest *chain.Manifest) (*store.Inventory, error) {
 	if !isOwn(manifest, j.m) || j.hasForgotten(manifest) {
 		return nil, nil

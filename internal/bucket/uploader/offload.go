@@ -7,7 +7,9 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
-// Old files leave a node in two steps. The primary saves them in their remote form, and then each replica follows that manifest.
+// With --local-retention, the samples of old files leave the nodes' disks and stay only in the bucket. This file schedules the
+// two steps of that offload. First the primary saves those files in their remote form (store.Shard.PrepareOffload). Then each
+// copy of the shard reads that manifest, and drops its local samples (store.Shard.Follow).
 
 const (
 	offloadsAtOnce = 2
@@ -47,6 +49,9 @@ func (j job) followPrimary(ctx context.Context) {
 	j.delayOffload()
 	var inv *store.Inventory
 	err := j.u.saves.do(ctx, func() error {
+		if _, err := j.sharedFolder(ctx); err != nil {
+			return err
+		}
 		head, err := j.shard.chain.Head(ctx)
 		if err == nil && !head.Damaged() {
 			inv, err = j.inventoryOf(head.Manifest)
@@ -70,7 +75,8 @@ func (j job) followInventory(ctx context.Context, inv *store.Inventory, isPrimar
 	}
 }
 
-// inOffloadTurn gives up if other shards' work takes long, since the shard's next save waits for this.
+// inOffloadTurn runs work once the node's limit on concurrent offloads allows. It gives up if that takes long, since the shard's
+// next save is waiting.
 func (j job) inOffloadTurn(ctx context.Context, work func() error) {
 	waiting, cancel := context.WithTimeout(ctx, j.u.host.CheckpointEvery()/20)
 	defer cancel()

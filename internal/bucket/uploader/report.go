@@ -17,6 +17,10 @@ import (
 	"harborline.example/tidemark/internal/pulse"
 )
 
+// This file reports how far the node's shards are saved: to gateways, to `tidemark status`, and as metrics.
+
+// serveSaving answers a gateway's `tidemark bucket` or `bucket sync`. A sync names the marks that it waits for, which makes those
+// saves urgent.
 func (u *Uploader) serveSaving(ctx context.Context, ask controlapi.AskSaving, _ []byte) (controlapi.Saving, []byte, error) {
 	leading := u.host.Leading()
 	var marks map[cluster.ShardID]controlapi.Mark
@@ -54,11 +58,12 @@ func (u *Uploader) serveSaving(ctx context.Context, ask controlapi.AskSaving, _ 
 	return reply, nil, nil
 }
 
-// problem needs Uploader.mu.
+// problem says why the shard is not safely saved, or returns "". lasting means that only an operator can help. The caller holds
+// Uploader.mu.
 func (s *shard) problem() (text string, lasting bool) {
 	switch {
 	case s.err != nil:
-		isForeign := errors.As(s.err, new(chain.ForeignError))
+		isForeign := errors.As(s.err, new(chain.ForeignError)) || errors.Is(s.err, errOtherFolder)
 		return s.err.Error(), isForeign || errors.Is(s.err, chain.ErrNotLoaded) || errors.Is(s.err, errForgotten)
 	case len(s.lost) > 0:
 		return fmt.Sprintf("the object %s is missing or has the wrong size", s.lost[0].Key(s.id)), false

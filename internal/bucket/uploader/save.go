@@ -13,6 +13,10 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
+// This file decides when a primary saves a shard, and does the save: it reads the head of the shard's chain, takes a
+// store.Snapshot of the last checkpoint, and appends that to the chain. Saves normally follow the checkpoints that the shard
+// takes anyway. An urgent save (see goal) asks for a checkpoint first.
+
 const (
 	defaultKeepFor = 24 * time.Hour
 	// Garbage is collected, and the head's objects are counted, this many times in Config.KeepFor.
@@ -20,7 +24,7 @@ const (
 	longestRetry       = 30 * time.Second
 )
 
-// A job is one turn of work on a shard. It holds shard.working.
+// A job is one round of work on a shard. It holds shard.working.
 type job struct {
 	u     *Uploader
 	place *place
@@ -57,7 +61,8 @@ func (j job) saveDue() bool {
 	return j.copy.Durable().Compare(p.head.Position) > 0 && time.Since(j.shard.savedAt) >= j.u.host.CheckpointEvery()/8
 }
 
-// goal returns a mark that must be saved without waiting for the next checkpoint, if there is one.
+// goal returns the newest mark, and whether it must be saved without waiting for the next checkpoint. That is so if the shard has
+// no head, if the head is too old, if a metric has moved, or if a sync is waiting.
 func (j job) goal(p *progress) (_ controlapi.Mark, urgent bool) {
 	now := p.lastMark()
 	if !p.hasHead() {
@@ -67,8 +72,7 @@ func (j job) goal(p *progress) (_ controlapi.Mark, urgent bool) {
 	overdue := (time.Duration(now.Time-p.head.Through) * time.Millisecond).Abs() >= overdueAfter
 	// Other shards' manifests may await a new grid here.
 	hasMoved := slices.ContainsFunc(j.copy.Moves().Grids(), cluster.NewDirectory(j.m.Layout).Learn(p.head.Grids).Lacks)
-	isAsked := !(controlapi.Mark{Position: p.head.Position, Time: p.head.Through}).Reaches(p.wanted)
-	return now, overdue || hasMoved || isAsked
+	return now, overdue || hasMoved || p.needsCheckpoint(j.copy.Durable())
 }
 
 func (j job) runSave(ctx context.Context) {
@@ -131,12 +135,9 @@ func (j job) save(ctx context.Context) error {
 	return nil
 }
 
-// noteHead takes a manifest that has just been read or written, or nil.
-func (j job) noteHead(ctx context.Context, m *chain.Manifest) (err error) {
-	var folder string
-	if m != nil {
-		folder, err = j.place.folderIdentity(ctx)
-	}
+// noteHead takes a manifest that has just been read or written, or nil. It fails if the node lacks the bucket's mount.
+func (j job) noteHead(ctx context.Context, m *chain.Manifest) error {
+	folder, err := j.sharedFolder(ctx)
 	if err == nil {
 		j.u.locked(func() { j.shard.setHead(m, folder) })
 	}

@@ -18,6 +18,10 @@ import (
 	"harborline.example/tidemark/internal/write/host"
 )
 
+// This file loads shards from the bucket, in two cases. In a restore, the map gives each shard a seed, which names the manifest
+// to load. After `tidemark accept-loss` there is no seed, and a node loads the shard's newest manifest if that is ahead of its
+// own log.
+
 // load is a shard that is being taken from a bucket.
 type load struct {
 	busy    bool
@@ -25,7 +29,7 @@ type load struct {
 	failure *controlapi.LoadFailure // of the last attempt at that seed, or nil
 }
 
-// Seed is host.Config.Seed.
+// Seed loads one shard from the bucket. It serves as host.Config.Seed, and the host calls it again after an error.
 func (u *Uploader) Seed(ctx context.Context, req host.Seeding) error {
 	u.locked(func() {
 		l := u.loads[req.Shard]

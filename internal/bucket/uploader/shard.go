@@ -10,7 +10,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/controlapi"
 )
 
-// mostMarks reach back further than a checkpoint is old.
+// mostMarks bounds the marks that are kept. That many reach back further than the last checkpoint.
 const mostMarks = 512
 
 // shard is what the node knows of one shard's place in the bucket.
@@ -27,7 +27,8 @@ type shard struct {
 	progress // under Uploader.mu
 }
 
-// progress is what a primary reports.
+// progress is how far a primary has saved its shard. A mark pairs a time with a log position that has every write acknowledged
+// before that time. The marks so tell up to which time a saved checkpoint is complete.
 type progress struct {
 	ledSince  time.Time // zero unless the node leads the shard
 	lastFresh uint32    // of the view. Positions up to that epoch are of a log that has been replaced.
@@ -86,6 +87,15 @@ func (p *progress) saved() controlapi.Mark {
 		return controlapi.Mark{Time: p.head.Settled.Through}
 	}
 	return controlapi.Mark{Position: p.head.Position, Time: p.head.Through}
+}
+
+// needsCheckpoint reports whether the head must be followed now, with a later checkpoint than the copy's durable one. That is so if
+// a sync wants more than the head has. It is also so if a former primary has left a head that awaits other shards: only a further
+// manifest can settle that, and a manifest never goes back to an earlier position.
+func (p *progress) needsCheckpoint(durable cluster.Position) bool {
+	isAsked := !(controlapi.Mark{Position: p.head.Position, Time: p.head.Through}).Reaches(p.wanted)
+	cannotSettle := len(p.head.Awaits) > 0 && durable.Compare(p.head.Position) < 0
+	return isAsked || cannotSettle
 }
 
 func (p *progress) setHead(m *chain.Manifest, folder string) {

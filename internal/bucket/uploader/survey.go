@@ -15,8 +15,11 @@ import (
 	"harborline.example/tidemark/internal/pulse"
 )
 
-// A restore with the old cluster's flags takes its prefix over. If that cluster still runs, the restore is a drill gone wrong.
-// So the primary of shard 0 keeps writing the time to one object, and a prefix is taken over only if that has stopped.
+// This file surveys a bucket for a restore: it finds the manifests to load, and may take over the bucket's prefix.
+//
+// A restore with the old cluster's --bucket takes the prefix over, after which the old cluster cannot save. That must not happen
+// to a cluster that is still running, as in a mistaken restore drill. So the primary of shard 0 keeps writing a heartbeat to one
+// object, and a prefix is taken over only if the heartbeat has stopped.
 const (
 	beatKey     = "alive"
 	silentAfter = 3 // tick periods

@@ -1,5 +1,11 @@
 // Package uploader is a node's side of the bucket. It saves the shards that the node leads by the rules of package chain, reads
 // objects for the store, and loads shards for a restore or after a loss. No write or read of local samples waits for it.
+//
+// The head is a shard's newest manifest in the bucket. A mark is a time, and a log position that has every write acknowledged
+// before that time. Every few seconds a tick takes a mark of each shard that the node leads, and starts a job for each shard with
+// work due.
+//
+// Begin with uploader.go and save.go. seed.go loads shards. See docs/internals/bucket.md.
 package uploader
 
 import (
@@ -26,7 +32,8 @@ import (
 const (
 	tickEvery      = 5 * time.Second
 	confirmTimeout = 2 * time.Second
-	// savesAtOnce is for small saves, which mostly wait for the bucket. Large ones take other turns, so that they hold up none of those.
+	// savesAtOnce limits small saves, which mostly wait for the bucket. Large saves have their own limit, so that they hold up no
+	// small save.
 	savesAtOnce, largeSavesAtOnce = 16, 2
 	largeSave                     = 8 << 20
 )
@@ -40,6 +47,8 @@ type Control interface {
 
 // Config configures an Uploader.
 type Config struct {
+	ID      cluster.ID
+	Pool    *rpc.Pool
 	Control Control
 	Store   *store.Store
 	// KeepFor is how long a manifest stays once it has been replaced. The default is a day.
@@ -84,6 +93,7 @@ func (u *Uploader) Start(h *host.Host, server *rpc.Server) (stop func() error) {
 	controlapi.Handle(server, controlapi.SavingMethod, u.serveSaving)
 	controlapi.Handle(server, controlapi.LoadingMethod, u.serveLoading)
 	controlapi.Handle(server, controlapi.SurveyMethod, u.serveSurvey)
+	controlapi.Handle(server, controlapi.FolderMethod, u.serveFolder)
 	ctx, cancel := context.WithCancel(context.Background())
 	u.running.Go(func() { u.run(ctx) })
 	return func() error {
@@ -119,7 +129,7 @@ func (u *Uploader) bucket() cluster.Bucket {
 	return cluster.Bucket{}
 }
 
-// useBucket returns once the map has another.
+// useBucket runs the uploader on one bucket, and returns once the map names another.
 func (u *Uploader) useBucket(ctx context.Context, b cluster.Bucket) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -6,14 +6,15 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
-// A shard's summaries change hands in two maps. The first names a Handover, whose keepers warm their parts while the Division
-// still answers. The second makes it the Division, once all of them report that they cover their parts. Only then does a node
-// let go of anything. If the keepers that are wanted change meanwhile, the Handover is replaced and the Division stays.
+// The summaries of a shard with readers are divided among its holders (cluster.Division). When the holders change, no summary may
+// go cold, so the division changes in two maps. The first names a Handover, whose keepers warm their parts while the Division
+// still answers. The second makes it the Division, once all its keepers report that they cover their parts. Only then does a node
+// drop anything. If other keepers are wanted meanwhile, the Handover is replaced and the Division stays.
 
 // divide advances the division of a shard's summaries among the holders that are wanted warm. s.Warm must still be the last map's.
 func divide(m *cluster.Map, id cluster.ShardID, wanted []cluster.ID, r Reports) {
 	s := &m.Shards[id]
-	if s.Division == nil { // Those who have been warm have everything.
+	if s.Division == nil { // Until now, every warm holder has had every summary.
 		s.Division = &cluster.Division{Number: m.Version, Keepers: keepersOf(m, s, s.Warm), Whole: true}
 	}
 	next := wantedDivision(m, s, wanted, r)

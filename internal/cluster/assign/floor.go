@@ -8,6 +8,11 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
+// Retention deletes the samples before the floor, so one machine whose clock jumps a year ahead could delete everything. The
+// floor therefore follows the cluster's own clock, Map.Clock. That advances by monotonic time, and never past what half of the
+// machines show. After a day of downtime it is a day behind, and catches up gradually once all clocks have run steadily for an
+// hour.
+
 const (
 	// ClocksAgree is how far apart clocks may be that count as showing the same time.
 	ClocksAgree = time.Minute

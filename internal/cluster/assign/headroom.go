@@ -7,6 +7,9 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
+// This file tells an operator whether the nodes have room for every copy: now, and after the loss of any one more node. It moves
+// the copies in a model of the fleet, and adds up those that fit nowhere. It changes nothing in the map.
+
 // Shortage returns what the nodes lack to take over the copies on lost and leaving nodes.
 func Shortage(m *cluster.Map, r Reports) cluster.Shortage {
 	return survey(m, r).evacuateUnwanted().shortage()

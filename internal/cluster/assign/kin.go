@@ -2,8 +2,11 @@ package assign
 
 import "slices"
 
-// kinCost ranks a node lower for each shard that it has of the same grid, in percent of a node's mean load. A widened metric's
-// reads come to all its shards at once, and were the reason to part them.
+// A metric is widened to a grid of more shards in order to spread its load, and its reads come to all those shards at once.
+// Putting several of them on one node would undo that. Shards of one grid are kin, and a node that has kin of a lot scores worse
+// as its place.
+
+// kinCost is the penalty for each such shard, in percent of a node's mean load.
 const kinCost = 6
 
 // noteGrids records, for each shard, the grids that include it.

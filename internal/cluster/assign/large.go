@@ -2,6 +2,10 @@ package assign
 
 import "slices"
 
+// A shard is large if it weighs over largeAbove percent of a mean node. Ordinary balancing takes only moves that help at once, so
+// it can get stuck on a node with two large shards: either would make its new team too heavy. separate makes that move anyway,
+// and later rounds move the new team's small shards away.
+
 // largeOn returns the large shards of some nodes, other than s.
 func (f *fleet) largeOn(s int, nodes ...*node) (large []int) {
 	for _, n := range nodes {

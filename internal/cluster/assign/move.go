@@ -6,6 +6,10 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
+// A move replaces one replica at a time, and adds the new one before it drops the old. To move a shard from nodes A, B, C to A,
+// B, D, the Target is set to A, B, D. startStep appends D to Replicas, as Joining. The nodes then copy the shard to D and add it
+// to the view. Once D is in sync and warm, finishStep puts it in C's place.
+
 // settled returns a shard's replicas without the one that is still being filled.
 func settled(s *cluster.Shard) []cluster.ID {
 	if s.Joining != "" {
@@ -94,11 +98,11 @@ func startStep(m *cluster.Map, s *cluster.Shard, r Reports) {
 }
 
 // chooseWarm names the first two replicas, a stand-in for each that is away, the joining one and the readers. A replica that is no
-// longer wanted stays until the wanted ones are warm, and have taken over its part of a division.
+// longer wanted, but warm, stays until the wanted ones are warm, and have taken over its part of a division.
 func chooseWarm(m *cluster.Map, id cluster.ShardID, r Reports) {
 	s := &m.Shards[id]
 	var want []cluster.ID
-	present, ready := 0, true
+	present, warm := 0, 0
 	for _, n := range settled(s) {
 		if present == warmCopies {
 			break
@@ -107,7 +111,9 @@ func chooseWarm(m *cluster.Map, id cluster.ShardID, r Reports) {
 		isShutOut := r.Stuck[n] && !s.View.Has(n) // as when it cannot reach the primary
 		if !r.Away[n] && !isShutOut {
 			present++
-			ready = ready && m.Live(n) && r.Warm(n, id)
+			if m.Live(n) && r.Warm(n, id) {
+				warm++
+			}
 		}
 	}
 	helps := func(n cluster.ID) bool { return n == s.Joining || slices.Contains(s.Readers, n) }
@@ -116,15 +122,19 @@ func chooseWarm(m *cluster.Map, id cluster.ShardID, r Reports) {
 		divide(m, id, slices.DeleteFunc(slices.Clone(s.Holders()), unwanted), r)
 	}
 	for _, n := range s.Holders() {
-		stays := s.Division.Names(n) || (!ready && slices.Contains(s.Warm, n))
+		// A stand-in that is still cold would only repeat the work of the replica that has come back.
+		isOfUse := warm == 0 || r.Warm(n, id)
+		bridges := warm < present && isOfUse && slices.Contains(s.Warm, n)
+		stays := s.Division.Names(n) || bridges
 		if !slices.Contains(want, n) && (helps(n) || stays) {
 			want = append(want, n)
 		}
 	}
 	s.Warm = want
 	s.Cold = nil
-	for _, n := range want {
-		if helps(n) && !r.Warm(n, id) {
+	for i, n := range want {
+		standsIn := i >= warmCopies
+		if (helps(n) || standsIn) && !r.Warm(n, id) {
 			s.Cold = append(s.Cold, n)
 		}
 	}

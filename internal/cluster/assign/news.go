@@ -6,7 +6,8 @@ import (
 	"harborline.example/tidemark/internal/cluster/placement"
 )
 
-// In a cluster that uses hints, a new series needs one of the two news shards. So they are kept on different nodes.
+// In a cluster that uses hints (docs/internals/hints.md), a write with a new series must also commit on one of two fixed shards,
+// the news shards. They are kept on different nodes, so that one failure does not stop both.
 
 // sharedWithNews counts the nodes of a team that hold a news shard, if a lot has the other.
 func (f *fleet) sharedWithNews(l lot, team []*node) (shared int) {

@@ -196,6 +196,26 @@ func TestThreeZonesGetReadersAndSurviveTheLossOfAny(t *testing.T) {
 	requireMinorities()
 }
 
+// Readers join one by one, as their copies end. With three holders in each of two zones, the sixth would make a zone half the view.
+func TestReadersThatJoinInAnyOrderLeaveEachZoneDroppable(t *testing.T) {
+	w := newWorld(t, 1, small, 30, 3)
+	w.settle()
+	for range 4 {
+		sh := &w.m.Shards[9]
+		sh.View.InSync = sh.Holders()
+		w.r.Efforts = map[cluster.ID]cluster.Effort{}
+		for _, id := range w.nodes() {
+			w.r.Efforts[id] = cluster.Effort{CPU: 200_000, Behind: w.m.Members[id].Zone == "z1"}
+		}
+		for _, id := range sh.Holders() {
+			w.warm[replica{id, 9}] = true
+			w.r.Efforts[id] = cluster.Effort{CPU: 900_000, Reads: map[cluster.ShardID]int64{9: 880_000}}
+		}
+		Next(w.m, w.r)
+	}
+	require.Len(t, w.m.Shards[9].Holders(), 5)
+}
+
 func TestAHotShardThatMovesKeepsEachZoneAMinority(t *testing.T) {
 	t.Parallel()
 	w := hotWorld(t, 400, 3, 60)
@@ -210,4 +230,47 @@ func TestAHotShardThatMovesKeepsEachZoneAMinority(t *testing.T) {
 		require.LessOrEqual(t, len(together), max(2, cluster.Minority(len(holders))), "%v", holders)
 	}
 	require.Empty(t, w.m.Leaving)
+}
+
+// Gateways give the third replica the exact reads, so a team's nodes can be equally busy although only two keep summaries.
+func TestReadersFollowTheMeasuredCPU(t *testing.T) {
+	readersAt := func(teamCPU int64) (readers, replicas []cluster.ID) {
+		w := newWorld(t, 1, small, 30, 3)
+		w.settle()
+		w.r.Efforts = map[cluster.ID]cluster.Effort{}
+		for _, id := range w.nodes() {
+			w.r.Efforts[id] = cluster.Effort{CPU: 200_000}
+		}
+		for _, id := range w.m.Shards[9].Replicas {
+			w.r.Efforts[id] = cluster.Effort{CPU: teamCPU, Reads: map[cluster.ShardID]int64{9: teamCPU - 20_000}}
+		}
+		Next(w.m, w.r)
+		return w.m.Shards[9].Readers, w.m.Shards[9].Replicas
+	}
+	readers, _ := readersAt(260_000)
+	require.Empty(t, readers, "no node is hot")
+
+	readers, replicas := readersAt(600_000)
+	require.NotEmpty(t, readers)
+	require.NotContains(t, readers, replicas[2], "the third replica has no cores for a warm-up")
+}
+
+func TestAZonesOutageTakesAwayNoReaderAndMovesNoShard(t *testing.T) {
+	t.Parallel()
+	w := hotWorld(t, 400, 3, 60)
+	w.settle()
+	before := w.m.Clone()
+	w.behind = true
+	for _, state := range []cluster.State{cluster.Down, cluster.Up} {
+		for _, id := range w.nodes() {
+			if w.m.Members[id].Zone == "z1" {
+				w.setState(id, state)
+				w.r.Away[id] = state == cluster.Down
+			}
+		}
+		w.settle()
+		for s, sh := range w.m.Shards {
+			require.Subset(t, sh.Holders(), before.Shards[s].Holders(), "shard %d, with the zone %v", s, state)
+		}
+	}
 }

@@ -25,3 +25,19 @@ func TestAReplicaThatIsUpButShutOutGetsAStandIn(t *testing.T) {
 	chooseWarm(m, 0, r)
 	require.Equal(t, ids{"a", "b"}, m.Shards[0].Warm)
 }
+
+func TestAStandInThatIsStillColdIsAskedLastAndStopsWhenTheReplicaIsBack(t *testing.T) {
+	w := newWorld(t, 5, small, 6, 0)
+	w.settle()
+	replicas := w.m.Shards[0].Replicas
+	w.setState(replicas[0], cluster.Down)
+	w.settle()
+	w.r.Away[replicas[0]] = true
+	Next(w.m, w.r)
+	require.Equal(t, replicas, w.m.Shards[0].Warm)
+	require.Equal(t, replicas[2:], w.m.Shards[0].Cold)
+
+	w.setState(replicas[0], cluster.Up)
+	Next(w.m, w.r)
+	require.Equal(t, replicas[:2], w.m.Shards[0].Warm)
+}

@@ -1,5 +1,8 @@
 // Package controlapi holds the messages between members and controllers. Each is a JSON header and a binary body;
 // see docs/internals/formats/control-messages.md.
+//
+// Begin with Beat and BeatReply in methods.go. A comment like "Beat; BeatReply" beside a method names its request and then its
+// reply. An update is a change of the map or the plan (package feed), and travels in the body.
 package controlapi
 
 import (

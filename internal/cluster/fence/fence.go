@@ -14,6 +14,10 @@
 //     has the higher epoch, and replaces the other wherever they meet.
 //
 // This holds while no node takes back its map as well, and while fewer than Leap views in a row go unaccepted.
+//
+// A view names a shard's primary and in-sync replicas, under an epoch. The danger is that a controller with an old log accepts a
+// second, different view after the same predecessor, so that two primaries take writes. A term is one controller's time as
+// leader, and a view has opened once its members have accepted it and its primary has written the epoch's first entry.
 package fence
 
 import (

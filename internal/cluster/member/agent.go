@@ -3,6 +3,10 @@
 //
 // A map is published once it is on disk, and never takes back a view. A plan is published by the rule in package adopt.
 // While no controller answers, the agent learns both from other nodes, so a process can restart without one.
+//
+// An Agent runs five loops: heartbeats (beat.go), saving (save.go), claims to witnesses (claim.go), fetching (peers.go) and
+// reports to the planner (telemetry.go). Begin with Agent.receive, which takes an update into head, and Agent.update, which
+// publishes it.
 package member
 
 import (
@@ -115,7 +119,8 @@ type Agent struct {
 	leader   *link
 	oldest   uint64 // map version to publish; 0 until a controller or the peers were asked for a newer one than the disk's
 	admitted bool   // by the present leader
-	joined   bool   // by any
+	joined   bool   // admitted by any leader
+	// diverged says that an offered map would have taken back part of this one, and forked that an offered plan had another history.
 	diverged bool
 	forked   bool
 }

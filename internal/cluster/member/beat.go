@@ -12,6 +12,10 @@ import (
 	"harborline.example/tidemark/internal/pulse"
 )
 
+// A heartbeat is a long poll. The member says which map and plan it has, and the leader holds the call until it has something
+// newer, or until the member's next report is due. If a controller does not lead or does not answer, the member follows its
+// redirect or tries the next.
+
 const (
 	// replyTimeout is how late the reply to a beat may be before the agent looks for another leader.
 	replyTimeout = 1200 * time.Millisecond
@@ -27,7 +31,7 @@ type heart struct {
 	resting    bool // the last update could not be used, so asking again at once would only spin
 
 	// These outlast a link. A leader that was only busy must not be sent everything again, which would keep it so.
-	hooks   *Hooks // that made the last report
+	hooks   *Hooks // the hooks that made the last report
 	number  uint64 // of the last report
 	reports int    // since the last full one
 	warm    []cluster.ShardID

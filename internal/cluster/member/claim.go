@@ -11,10 +11,14 @@ import (
 	"harborline.example/tidemark/internal/plan"
 )
 
+// A member must never go back to an older plan version, even if it restarts from an old disk. So before it uses a version, it
+// claims that version at a few nodes, its witnesses, which keep the claim on disk. Package adopt has the rule. This file has the
+// calls: keepClaiming is the member's side, and serveClaim the witness's.
+
 const (
 	claimTimeout = 2 * time.Second
-	// The pause after a failed claim doubles from claimRetry. Without a controller the map does not say who is back, and a
-	// restart waits for its witnesses, so it stays short for one that the map has up.
+	// The pause after a failed claim doubles from claimRetry. It stays short for a witness that the map shows as up: without a
+	// controller the map does not say when a node is back, and a restarting member waits for its witnesses.
 	claimRetry     = 300 * time.Millisecond
 	claimRetryLive = 4 * claimRetry
 	claimRetryDown = 32 * claimRetry
@@ -117,7 +121,8 @@ func (a *Agent) serveClaim(ctx context.Context, c controlapi.Claim, _ []byte) (c
 	}
 	a.mu.Lock()
 	unfit, own := a.saved.state.Map == nil || a.forked, a.head.state.Plan().Version
-	// This node's own plan stands for the claims up to it, which it must not do for another plan with its number.
+	// This node's own plan counts as a record of every claim up to its version. It must not count for a different plan with the same
+	// version number.
 	unfit = unfit || (c.Have.Plan == own && !bytes.Equal(c.Have.PlanHash, a.head.state.Stamp().PlanHash))
 	if !unfit && a.head.facts.Of(c.ID, own) < c.Version {
 		a.head.facts = a.head.facts.With(c.ID, c.Version, a.saved.state.Plan().Version)

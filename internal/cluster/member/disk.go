@@ -32,7 +32,8 @@ const (
 type record struct {
 	state *feed.State
 	facts adopt.Facts
-	// anchor is the last circle that every earlier one leads to. If there is none, it is that of the map.
+	// anchor is the last circle of witnesses to which a handover is complete (see adopt.Member.Anchor). If it is empty, it is the
+	// map's circle.
 	anchor []cluster.ID
 	// history counts the forks that this process has left. No delta leads from one history to the next.
 	history int
@@ -46,8 +47,8 @@ type disk struct {
 	log                 *os.File // nil if the next save must write a base
 	baseBytes, logBytes int
 	basePlan            uint64
-	// share is the part of its limits at which this log is folded. All members log the same, and must not all write a
-	// large plan for the same version.
+	// share is the part of its limits at which this log is folded into the base. It is random for a large base, since all members
+	// log the same updates and would otherwise all rewrite a large plan at the same moment.
 	share float64
 }
 

@@ -9,6 +9,9 @@ import (
 	"harborline.example/tidemark/internal/rpc"
 )
 
+// A member may be cut off from the leader alone, while the other controllers still reach it. No election follows then. So the
+// member sends its calls through another controller, and keeps trying the direct way.
+
 // shortcutEvery is how often a member whose calls are relayed tries the leader itself.
 const shortcutEvery = 2 * time.Second
 

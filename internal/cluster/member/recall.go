@@ -9,8 +9,11 @@ import (
 	"harborline.example/tidemark/internal/plan/adopt"
 )
 
-// recall restores a node's records as a witness while no controller has vouched for it, by asking each of its wards how
-// far it has got.
+// A node is a witness for some members, its wards: it records which plan versions they have used (see package adopt). After a
+// restart its disk may be old, so it cannot trust that record. Usually a controller settles this by naming the newest version.
+// With no controller, the node asks the wards themselves.
+
+// recall asks each ward whose record is still in doubt which version it has saved.
 func (a *Agent) recall() {
 	a.mu.Lock()
 	m, own := a.head.state.Map, a.saved.state.Plan().Version

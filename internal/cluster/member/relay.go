@@ -10,6 +10,9 @@ import (
 	"harborline.example/tidemark/internal/fault"
 )
 
+// A large plan version would swamp the leader if every member fetched it there. So the leader may name another node as the relay
+// from which to fetch it. A member whose relay fails asks the leader after all.
+
 // relayTimeout is how long a member waits for its relay before it turns to the leader.
 const relayTimeout = 1500 * time.Millisecond
 

@@ -11,6 +11,10 @@ import (
 	"harborline.example/tidemark/internal/plan/adopt"
 )
 
+// A new map or plan is saved before it is used, unless the disk fails or hangs. The member must then still follow the map, or its
+// shards could not go on without it. So the Agent has three states: head is the newest received, tried is the newest whose save
+// has ended or been given up, and saved is what the disk has. The process uses tried.
+
 // quietFor is how long after a save the log may be folded. Writing a large plan whole takes far longer than saving a version,
 // and would hold up this member and those that it is a witness of.
 const quietFor = 2 * time.Second

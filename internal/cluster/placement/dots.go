@@ -11,9 +11,12 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 )
 
-// Dashboards say instance=~"$instance", and Grafana puts an address there as it is. Each dot then matches any character, so the
-// matcher fixes no row, although it nearly always selects only that address. Any other value that it matches has the same
-// length and ends, and only some of the dots. Those make up a value's outline, of which a metric has few.
+// Dashboards say instance=~"$instance", and Grafana puts an address there unescaped, such as 10.0.0.1:80. Each dot then matches
+// any character, so the query would have to ask all of the metric's shards, although it nearly always selects only that address.
+//
+// A value's outline is its length, its first and last character, and the positions of its dots. Any other match, such as
+// 10.0.011:80, has the same outline but for some missing dots. A metric's instances have few outlines. If none of those others is
+// among them, the matcher can be routed as an equality.
 
 // maxDots bounds the outlines that one matcher stands for.
 const maxDots = 5

@@ -1,5 +1,12 @@
 // Package placement decides which shard holds a series. It is a pure function of the labels and of a Layout that is
 // fixed when a cluster is created, so it is part of the data format: changing a result here loses users' data.
+//
+// A metric uses only a few shards, so that a query need not ask the whole cluster. By default the hash of its name picks 8 of
+// 1,024. They are arranged as 2 bands of 4 rows: a series' job picks the band, and its instance the row. So a query for one job
+// asks 4 shards, and one for a source, which is a job and an instance, asks 1. A bundle is a run of shards that are kept on the
+// same nodes if possible, so that one message reads them all.
+//
+// Begin with Layout.ShardOf and shape.go. columns.go is the layout of clusters that earlier releases founded.
 package placement
 
 import (

@@ -8,7 +8,11 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
-// A Verdict says what becomes of a request. Where metrics differ, the greatest counts.
+// A gateway may route a request by an old grid, or arrive in the middle of a move. So each request has pins, which name the
+// version of each metric's grid that routed it. The shard compares them with its own State, and admits the request only if it
+// holds exactly the series that those versions give it.
+
+// A Verdict says what becomes of a request. If its metrics get different verdicts, the greatest counts.
 type Verdict uint8
 
 // The verdicts. All but Proceed leave the shard unchanged.

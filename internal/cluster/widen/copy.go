@@ -2,6 +2,11 @@ package widen
 
 import "math"
 
+// A source keeps taking writes while it is copied, and they may be for any time. So a copy's progress has two bounds: a log index
+// and a sample time. A cursor with Index 100 and Before 12:00 covers the samples before 12:00 that were logged up to entry 100. A
+// Load to Index 130 and Before 14:00 then brings the samples from 12:00 to 14:00, and the older ones that entries 101 to 130 have
+// added.
+
 // EndOfTime is the Before of a Cursor that has passed all history.
 const EndOfTime = math.MaxInt64
 

@@ -34,4 +34,6 @@
 //  4. No redirect or directory has a grid whose shards cannot answer, since only Release and Open publish a grid.
 //  5. Nothing is released without a committed Decide. A replica applies entries before they commit, so Decide itself changes
 //     nothing that a request can see.
+//
+// Begin with entry.go and state.go. admit.go judges requests, and driver.go and run.go send the steps.
 package widen

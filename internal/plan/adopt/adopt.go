@@ -8,6 +8,9 @@
 // The caller saves each new plan and says so with Saved, sends Claim to the witnesses, and reports what each of them
 // does with Answered, Doubted or Failed. A witness keeps Facts. It too may have lost them in a restart, so it doubts its
 // answer to a member until Knows says otherwise. When nodes join or leave, a member hands over from one circle to the next.
+//
+// A member's circle is the eight nodes that the map picks for it, up or down, and its witnesses are three nodes that are up. A
+// node's wards are the members in whose circle it is. Begin with witness.go, and then Member.advance in this file.
 package adopt
 
 import (
@@ -45,9 +48,11 @@ func (m *Member) Need() uint64 { return m.need }
 // Surround names the member's Circle under the map that the next Saved is for.
 func (m *Member) Surround(circle []cluster.ID) { m.circle = circle }
 
-// asked returns the nodes whose answers count. A member that catches up with no controller cannot know who its last
-// witnesses were, so it asks its circle too. So does one whose witnesses may be too few of that circle, or
-// have failed it: the controller hears a node that nobody can dial, or whose disk is full.
+// asked returns the nodes whose answers count: the witnesses, the former circle during a handover, and in two cases the whole
+// circle.
+//   - The member is catching up with no controller, so it cannot know who its last witnesses were.
+//   - A version waits, and too few witnesses are both in the circle and working. The map can have a node as up although nobody
+//     can dial it, or its disk is full.
 func (m *Member) asked() []cluster.ID {
 	ids := slices.Clone(m.witnesses)
 	working := slices.DeleteFunc(m.inCircle(m.witnesses), func(id cluster.ID) bool { return m.failed[id] })
@@ -166,7 +171,8 @@ func (m *Member) advance(p *plan.Plan) {
 	lacks := func(id cluster.ID) bool { return !m.holds(id, p) }
 	holders := slices.DeleteFunc(m.asked(), lacks)
 	circle := slices.DeleteFunc(slices.Clone(m.circle), lacks)
-	// Who the witnesses are depends on who is up, which a process with an old disk cannot know. Its circle it can.
+	// A quorum of the circle must hold the record too. The witnesses depend on who is up, which a process with an old disk cannot
+	// know, but it can compute its circle.
 	recorded := 2*len(holders) >= len(m.witnesses) && len(circle) >= quorum(m.circle) && m.handover.done()
 	if recorded && (m.applied != nil || m.caughtUp()) {
 		m.applied = p

@@ -6,10 +6,14 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
-// handover ties a member's circle to the one before. A process with an old disk asks the circle that its disk names, so
-// that circle must be able to send it on: the member uses no further version until enough of it have a map with the new one.
+// A member records its plan version on a circle of nodes (witness.go), and the circle changes when nodes join or leave. A process
+// that restarts from an old disk asks the old circle, which would know nothing of later versions. So the member uses no further
+// version until a quorum of the old circle has saved a map that names the new one, and can send it on. The anchor is the last
+// circle for which that is complete.
+
+// handover is the progress from a member's former circle to its present one.
 type handover struct {
-	former []cluster.ID // without those that have left the cluster
+	former []cluster.ID // the anchor, without the nodes that have left the cluster
 	needed int
 	circle []cluster.ID
 	since  uint64                // the map version from which circle has been the member's

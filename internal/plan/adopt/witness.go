@@ -10,11 +10,14 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
+// A member must never go back to an older plan version, even after losing its disk. So before a member uses a version, it sends
+// a claim of that version to a few nodes, its witnesses. After a restart the member asks those nodes what it had claimed.
+
 // maxWitnesses lets a member both apply a version and restart while one witness is down.
 const maxWitnesses = 3
 
-// Witnesses returns the nodes that record a member's progress: live ones, in as many other zones as there are. The
-// choice is by rendezvous hashing, so it changes only when one of the chosen leaves or a better one joins.
+// Witnesses returns the nodes that record a member's claims. They are up, and in as many other zones as possible. The choice
+// is by rendezvous hashing, so it changes only when a chosen node leaves or a node with a better score joins.
 func Witnesses(m *cluster.Map, self cluster.ID) []cluster.ID {
 	return choose(m, self, maxWitnesses, m.Live)
 }
@@ -30,6 +33,7 @@ func Circle(m *cluster.Map, self cluster.ID) []cluster.ID {
 // score ranks a node for one member, from the hashes of their ids. Lower is better.
 func score(node, member uint64) uint64 { return (node ^ member) * 0x9e3779b97f4a7c15 }
 
+// choose picks up to n eligible nodes other than self. Each pick is from the zone that is least used so far, and then by score.
 func choose(m *cluster.Map, self cluster.ID, n int, eligible func(cluster.ID) bool) []cluster.ID {
 	type candidate struct {
 		id    cluster.ID
@@ -45,7 +49,7 @@ func choose(m *cluster.Map, self cluster.ID, n int, eligible func(cluster.ID) bo
 	}
 	var chosen []cluster.ID
 	zones := map[string]int{m.Members[self].Zone: 1}
-	taken := func(c candidate) int {
+	usesOfZone := func(c candidate) int {
 		if c.zone == "" {
 			return 0
 		}
@@ -53,7 +57,7 @@ func choose(m *cluster.Map, self cluster.ID, n int, eligible func(cluster.ID) bo
 	}
 	for len(chosen) < n && len(rest) > 0 {
 		best := slices.MinFunc(rest, func(a, b candidate) int {
-			return cmp.Or(cmp.Compare(taken(a), taken(b)), cmp.Compare(a.score, b.score))
+			return cmp.Or(cmp.Compare(usesOfZone(a), usesOfZone(b)), cmp.Compare(a.score, b.score))
 		})
 		chosen = append(chosen, best.id)
 		zones[best.zone]++
@@ -66,11 +70,11 @@ func choose(m *cluster.Map, self cluster.ID, n int, eligible func(cluster.ID) bo
 // never changed, so it can be written to disk without a lock.
 type Facts map[cluster.ID]uint64
 
-// Of returns a version that a member cannot have gone beyond on this witness's word, given the witness's own version.
-// Its own plan being on disk covers every claim up to it, so most claims cost a witness no write.
+// Of returns an upper bound on the versions that member id has claimed at this witness. own is the version of the witness's
+// own saved plan. That plan stands for every claim up to own, so most claims cost the witness no write to disk.
 func (f Facts) Of(id cluster.ID, own uint64) uint64 { return max(f[id], own) }
 
-// With returns the facts after a claim, without those that the witness's own version covers.
+// With returns a copy of f in which member id has claimed version. Claims up to own, the witness's saved version, are dropped.
 func (f Facts) With(id cluster.ID, version, own uint64) Facts {
 	next := Facts{id: max(f[id], version)}
 	for other, v := range f {

@@ -9,6 +9,10 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// A summary takes three misses, and only the leading controller has their count. A new leader gets the count back from the
+// gateways (recap.go), but a gateway may have died with the old leader. So gateways also leave copies of their digests with
+// nodes.
+
 // A Copy is the needs of a gateway's digest, as a node has kept them.
 type Copy struct {
 	From string
@@ -33,8 +37,8 @@ func (d Digest) Copy(from string) []byte {
 	return copyNeeds.Append(b, d.appendMisses)
 }
 
-// Copies is what a node keeps of gateways' digests. It repeats them to a new leader as the gateways do, so that misses still count
-// if their gateway is lost too. The zero value is empty, and it is safe for concurrent use.
+// Copies is what a node keeps of gateways' digests, to repeat to a new leader. The zero value is empty, and it is safe for
+// concurrent use.
 type Copies struct {
 	mu    sync.Mutex
 	all   []keptCopy // oldest first
@@ -101,7 +105,7 @@ func (c *Copies) Recap(anew bool, now time.Time) (some []Copy) {
 	return some
 }
 
-// Digest returns one in which its gateway would repeat c now.
+// Digest returns the digest in which c's gateway would repeat c now.
 func (c Copy) Digest() Digest { return Digest{At: c.At + c.Age, Earlier: []Earlier{c.Earlier}} }
 
 // AppendCopies encodes what ReadCopies decodes.

@@ -1,6 +1,14 @@
 // Package demand turns a gateway's queries into one bounded digest a second, so that the controller's load depends on
 // the number of gateways and not on the number of misses. It decides what counts as a repeat, which window a request
 // needs, and when many texts that differ in their matchers are cheaper as one lifted shape. It has no I/O of its own.
+//
+// Package plan defines leaf, summary, window and miss. The words of this package are:
+//   - A shape is a leaf with the window that a request needs (window.go). A Need counts the requests for one shape.
+//   - A sliding window moves with the clock, as "the last hour" does. A fixed window stays at the same times.
+//   - To lift is to replace leaves that differ in a matcher by one that groups by that label (lift.go).
+//   - A Glimpse is the hash of a shape, sent in place of its Need when there are too many new shapes.
+//
+// Begin with Table.Record and Table.Digest in this file.
 package demand
 
 import (
@@ -70,7 +78,7 @@ type Config struct {
 type Table struct {
 	cfg       Config
 	toMeasure chan *template
-	backlog   chan unmet // what found mu taken; only its holder receives
+	backlog   chan unmet // requests that found mu taken; only mu's holder receives
 
 	mu        sync.Mutex
 	seen      seen
@@ -143,7 +151,7 @@ func (t *Table) Record(o Observation) {
 			return
 		}
 	}
-	// In a storm there is a queue at the lock, in which the other queries should not have to stand.
+	// In a flood of misses the lock is contended. Queries should not wait for it, so they leave their requests in the backlog.
 	if !t.mu.TryLock() {
 		select {
 		case t.backlog <- u:
@@ -209,8 +217,9 @@ func (t *Table) catchUp(n int) {
 	}
 }
 
-// count turns a request into needs. One request seldom shows whether its times stay or slide, so it counts toward both
-// windows, and what has answered it says which of them has been earned already.
+// count turns a request into needs. One request seldom shows whether the client will ask for the same times again or slide on
+// with the clock. So it can count toward both a fixed and a sliding window. If a summary has answered it, that summary's window
+// tells which of the two the client has earned already.
 func (t *Table) count(u unmet) {
 	o, now := u.Observation, u.at
 	fixed, sliding := u.windows[0], u.windows[len(u.windows)-1]
@@ -258,10 +267,10 @@ func (t *Table) count(u unmet) {
 			remember()
 		}
 		want(sliding, o.Proven, false)
-	case u.fitted() && u.by.Window.Until != 0: // it has moved since it earned that one
+	case u.fitted() && u.by.Window.Until != 0: // A fixed window answered, but the request has moved since it earned that.
 		want(fixed, false, false)
 		want(sliding, true, false)
-	case u.fitted() && fixed.Until <= now: // it is about to slide out of that one
+	case u.fitted() && fixed.Until <= now: // A sliding window answered, but will soon have left the request behind.
 		if o.Grid.N == 1 && t.movesOn(o.Leaf, fixed, sliding, now) {
 			remember()
 		} else {

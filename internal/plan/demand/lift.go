@@ -12,6 +12,13 @@ import (
 	"harborline.example/tidemark/internal/plan/leaf"
 )
 
+// A dashboard variable makes many leaves that differ only in a matcher: sum(rate(x{job="a"}[1m])), the same for job="b", and so
+// on. One summary of the lifted leaf, sum by (job) (rate(x[1m])), serves them all. But it covers every job, so it may cost far
+// more than the few that people look at.
+//
+// So a template adds up what separate summaries of its variants would cost. Once that is enough to matter, Table.Run measures the
+// lifted leaf. If it costs at most twice as much, the variants' requests count for it from then on.
+
 const (
 	maxTemplates = 20_000
 	// templateLife is how long a template's variants and sizes are trusted.
@@ -115,7 +122,7 @@ func (t *Table) propose(tm *template, now int64) {
 	if !slices.ContainsFunc(l.Matchers, func(m *labels.Matcher) bool { return !m.Matches("") }) {
 		return // it would select every series
 	}
-	// Most that are measured turn out far too large, which an earlier count of the same series can tell.
+	// Most lifted leaves turn out far too large. An earlier count of the same series can tell that without measuring again.
 	if series, known := t.counts.Get(countKey(l)); known && len(tm.variants) < maxVariants {
 		const doubt = 2
 		if least := (Size{series, max(series*tm.typical.Groups/max(tm.typical.Series, 1)/doubt, 1)}); 2*tm.separate < tm.cost(l, least) {

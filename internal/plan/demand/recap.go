@@ -8,6 +8,10 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// Only the leading controller adds up the misses of all gateways, and it keeps the counts in memory. So that an election does not
+// reset them, a gateway keeps its recent digests, and repeats them to a new leader a few at a time: the recap. Save and Load
+// carry them across the gateway's own restart.
+
 const (
 	// A gateway keeps the needs that it has sent for as long as they can count toward a summary, up to maxSentBytes.
 	sentLife     = 5 * minute
@@ -22,7 +26,7 @@ type Earlier struct {
 	needs []byte
 }
 
-// Misses decodes them.
+// Misses decodes the needs and the glimpses.
 func (e Earlier) Misses() ([]*Need, []Glimpse, error) {
 	r := wire.NewReader(e.needs)
 	needs := readNeeds(r)
@@ -30,7 +34,7 @@ func (e Earlier) Misses() ([]*Need, []Glimpse, error) {
 	return needs, glimpses, r.Done()
 }
 
-// sent is a table's latest digests. Only the leader adds up the misses of all gateways, so a new one has to hear them again.
+// sent has a table's latest digests.
 type sent struct {
 	last  int64     // the At of the newest digest
 	all   []Earlier // oldest first
@@ -45,15 +49,16 @@ func (t *Table) Recap() {
 	t.sent.owed = len(t.sent.all)
 }
 
-// Save returns what a later table needs to repeat this one's digests, and its needs that have been in none. It is for the end, since
-// those then go in no digest.
+// Save returns what a later table needs to repeat this one's digests, and the needs that no digest has had yet. Call it only at
+// shutdown, since it takes those needs out of the table.
 func (t *Table) Save() []byte {
 	t.Digest()
 	saved, _ := t.SaveAfter(math.MinInt64)
 	return saved
 }
 
-// SaveAfter is Save for the digests alone. It also returns a mark, and gives nil for that until a further digest has needs.
+// SaveAfter is Save without the unsent needs, and may be called at any time. Pass it the mark that the last call returned. It
+// returns nil if no digest with misses has been made since.
 func (t *Table) SaveAfter(mark int64) (saved []byte, next int64) {
 	t.mu.Lock()
 	all := slices.Clone(t.sent.all)
@@ -85,7 +90,11 @@ func (t *Table) Load(saved []byte) error {
 }
 
 func appendEarlier(b []byte, all []Earlier) []byte {
-	b = binary.AppendUvarint(b, uint64(len(all)))
+	size := binary.MaxVarintLen64
+	for _, e := range all {
+		size += len(e.needs) + 2*binary.MaxVarintLen64
+	}
+	b = binary.AppendUvarint(slices.Grow(b, size), uint64(len(all)))
 	for _, e := range all {
 		b = wire.AppendBytes(binary.AppendVarint(b, e.At), e.needs)
 	}

@@ -16,6 +16,9 @@ const (
 // seen counts recent requests per shape in 32 MiB, of which only the pages in use are resident. It holds about four
 // million shapes, which is five minutes of 10,000 new ones a second, and drops the least recent first.
 // One goroutine at a time may add, and any may count meanwhile.
+//
+// It is a set-associative table: a key's hash picks a bucket of seenWays slots, and a slot packs a tag from the hash, the tick of
+// the last request, and the count into one word.
 type seen struct {
 	seed  maphash.Seed
 	slots []atomic.Uint64

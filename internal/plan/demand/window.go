@@ -5,6 +5,13 @@ import (
 	"harborline.example/tidemark/internal/plan/leaf"
 )
 
+// This file guesses, from one request, which window would answer that client's next requests. Windows are rounded, so that the
+// repeats of a request arrive at the same one and their misses count together. For example:
+//   - The last hour at a step of 15 s gets a sliding window of 65 minutes.
+//   - An instant at about now gets a window of instants, which stores no steps.
+//   - An hour of yesterday may be a fixed range or a panel with a time shift. It gets a fixed window and a sliding one with a
+//     Lag, and later requests show which is right.
+
 const (
 	second = int64(1000)
 	minute = 60 * second

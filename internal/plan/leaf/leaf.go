@@ -1,6 +1,11 @@
 // Package leaf defines the unit of work that a shard can do alone: an optional aggregation of a per-series expression
 // over one selector. Queries are split into leaves, demand is counted in leaves, and a summary is a leaf evaluated
 // ahead. Leaves are immutable and canonical: two that mean the same have the same Key.
+//
+// For example, histogram_quantile(0.99, sum by (le) (rate(x_bucket[1m]))) has the leaf sum by (le) (rate(x_bucket[1m])). Each
+// shard evaluates that for its own series, and the gateway merges the sums and takes the quantile.
+//
+// Begin with Leaf. grid.go has the times at which a leaf is evaluated, and subsume.go says when one leaf can answer another.
 package leaf
 
 import (

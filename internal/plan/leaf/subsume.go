@@ -9,8 +9,13 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 )
 
-// Marks rules out most leaves that do not serve another, with no look at either. It has bits for a leaf's matchers, and for the
-// labels that it does not group by.
+// One leaf serves another if the second can be computed from the first one's results. Take sum by (job, le) (rate(x[1m])):
+//   - It serves sum by (le) (rate(x{job="a"}[1m])), by picking the groups of one job. That is cheap, so it also Fits.
+//   - It serves sum by (le) (rate(x[1m])), by merging the groups of all jobs. It does not fit that leaf.
+//   - It does not serve a leaf that filters on pod, since its groups have lost that label.
+
+// Marks is a small Bloom filter that rules out most leaves which do not serve another. It has bits for a leaf's matchers, and for
+// the labels that the leaf does not group by. A leaf can serve another only if the other has all of its bits.
 type Marks uint64
 
 const groupingBits = 16
@@ -26,13 +31,13 @@ func marksOf(l *Leaf) Marks {
 			grouped |= 1 << (xxhash.Sum64String(name) % groupingBits)
 		}
 	}
-	if l.Without || l.Op.PerSeries() { // Only such a leaf serves another.
+	if l.Without || l.Op.PerSeries() { // Only a leaf of this kind can serve another of this kind.
 		return matched << groupingBits
 	}
 	return matched<<groupingBits | (1<<groupingBits-1)&^grouped
 }
 
-// Marks returns l's.
+// Marks returns l's marks.
 func (l *Leaf) Marks() Marks { return l.marks }
 
 // MayServe is false only if the leaf that has m does not serve q.

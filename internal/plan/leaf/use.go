@@ -6,13 +6,14 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// Use is all that a query does with a leaf, if that needs only a part of its result.
+// Use says what the query does with a leaf's result, if it needs only a part of it. In topk(5, sum by (pod) (x)), the leaf is the
+// sum, and its Use is ByTopK with a Param of 5.
 type Use struct {
 	By    User
 	Param float64 // k or q
 }
 
-// User is what takes a leaf's result.
+// User is the function that takes a leaf's result.
 type User uint8
 
 // The users. ByOwnQuantile is the leaf's own aggregation.

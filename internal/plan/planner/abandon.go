@@ -7,8 +7,12 @@ import (
 	"harborline.example/tidemark/internal/plan"
 )
 
-// OpAbandon is repeated until the query's last digest has come, and until its summaries are deleted, for which every member
-// must first say that it knows of the drain. Meanwhile its demand counts for nothing.
+// When an operator stops a runaway query, its misses may already have earned it summaries, and warming them would put the same
+// load on the nodes again. OpAbandon drops the query's demand, and removes its summaries unless they are warm or have answered.
+
+// OpAbandon stays queued for abandonAtLeast, until the gateway's last report of the query has come. It stays for up to
+// abandonAtMost until the summaries are deleted, for which every member must first know that they drain. Meanwhile the query's
+// demand is ignored.
 const abandonAtLeast, abandonAtMost = 3 * time.Second, Interval
 
 // unprovenLocked returns the summaries of these shapes that have never answered, and were not warm at the last round.
@@ -38,8 +42,8 @@ func (pl *Planner) doomedLocked(p *plan.Plan, shapes []Shape) []plan.ID {
 	return ids
 }
 
-// abandon undoes the demand of a query that an operator has stopped, since warming its summaries is the same work again.
-// If it is asked anew, it gets them anew.
+// abandon takes one step of an OpAbandon, and queues the command again if more may be needed. A query that is asked again later
+// earns its summaries anew.
 func (r *planRound) abandon(c Command) {
 	r.dropWants(c.shapes())
 	left := r.unprovenLocked(r.plan, c.shapes())

@@ -13,22 +13,29 @@ import (
 	"harborline.example/tidemark/internal/plan/telemetry"
 )
 
-// bid is a ripe shape that no active summary stands for.
+// This file decides which queries get new summaries.
+//
+// A shape is a leaf with the steps at which it is asked for, such as sum(rate(x[1m])) every 15 s over the last hour. A want counts
+// the requests for a shape that has no summary, and is ripe once those repeat. In each round, every ripe want becomes a bid, with
+// an estimated cost and worth. If the bids do not all fit on the nodes, they compete with each other and with the active summaries.
+
+// bid proposes a summary for a ripe want that no active summary serves.
 type bid struct {
 	*want
 	window   plan.Window
 	cost     telemetry.Budget
-	removals int
-	worth    float64       // it halves each time that its shape has lost a summary
-	guess    int64         // the bytes of its cost before any correction
-	away     time.Duration // for which it was not asked, if its last summary went for that
-	// It has missed its usual time. Where room is short it waits until it is asked for again, or the end of a flood would displace its beginning.
+	removals int           // how often this shape's summary has been removed before
+	worth    float64       // the work saved for the cost, halved for each removal
+	guess    int64         // cost.Bytes as first estimated, before any correction by measurements
+	idleFor  time.Duration // how long nobody asked for the shape, if its last summary was removed as idle
+	// late says that the shape's next request is overdue. Where capacity is short, a late bid waits for another request.
+	// Otherwise the last shapes of a flood that has ended would evict the first.
 	late   bool
-	claims []claim
-	lost   bool // there is no room for it
+	claims []claim // what the summary would take of each node's resources
+	lost   bool    // contest has found no capacity for the bid
 }
 
-// admit gives every shape that keeps missing a summary, and the most useful ones if there is not room for all.
+// admit gives a summary to every shape that keeps missing, or to the most useful shapes if not all fit.
 func (r *planRound) admit() {
 	if len(r.accounts) == 0 { // A new leader hears the first budget within a second or two.
 		r.due = r.now.Add(time.Second)
@@ -37,6 +44,8 @@ func (r *planRound) admit() {
 	if r.awaitsCosts() {
 		return
 	}
+
+	// Charge the best bids to the nodes even if that overdraws them, and further bids only where they fit easily.
 	rm := r.newCapacity()
 	halfway := rm.halfway()
 	all := r.bids()
@@ -47,6 +56,8 @@ func (r *planRound) admit() {
 		rm.charge(b.claims, 1)
 	}
 	further := rm.takeUpTo(halfway, all[len(bids):min(len(all), maxGrants)])
+
+	// If a resource is overdrawn, drop the late bids, and let the others compete with the active summaries.
 	if rm.short > 0 {
 		bids = slices.DeleteFunc(bids, func(b *bid) bool {
 			if b.late {
@@ -56,12 +67,16 @@ func (r *planRound) admit() {
 		})
 		r.contest(rm, bids)
 	}
+
+	// Evict the summaries that have lost, and add the winners.
 	won := slices.DeleteFunc(slices.Clone(bids), func(b *bid) bool { return b.lost })
 	if len(all) > MaxChanges {
 		r.cfg.Logger.Info("many shapes want summaries", "shapes", len(all), "admitted", len(won)+len(further), "evictions", len(r.backlog.evictions))
 	}
 	r.backlog.grants = append(widestFirst(won), widestFirst(further)...)
 	r.carryOut()
+
+	// The budget is full if a bid has lost, and no other summary serves its shape.
 	for _, b := range bids {
 		if b.lost && !r.credit(b.want, b.window) {
 			full = true
@@ -91,7 +106,7 @@ func (rm *capacity) takeUpTo(bound []int64, bids []*bid) (taken []*bid) {
 	return taken
 }
 
-// widestFirst sorts bids, since the wider of two shapes may stand for the other.
+// widestFirst sorts bids by fewest matchers and then most steps. A wide summary that is granted first may serve a narrower shape too.
 func widestFirst(bids []*bid) []*bid {
 	slices.SortStableFunc(bids, func(a, b *bid) int {
 		return cmp.Or(cmp.Compare(len(a.leaf.Matchers), len(b.leaf.Matchers)), cmp.Compare(b.window.Steps(), a.window.Steps()))
@@ -101,14 +116,14 @@ func widestFirst(bids []*bid) []*bid {
 
 // isAllowed reports whether no operator has ruled out a want's summary.
 func (r *planRound) isAllowed(w *want) bool {
-	if w.Lifted && r.plan.Policy.Touches(w.leaf) { // Gateways go on to count its texts one by one.
+	if w.Lifted && r.plan.Policy.Touches(w.leaf) { // The want merges queries with different matchers. Gateways will count each alone.
 		r.wants.ripe.Remove(w.Key)
 		return false
 	}
 	return !r.plan.Policy.Forbids(w.leaf)
 }
 
-// awaitsCosts reports whether a new leader knows too little of a full budget to choose what to evict.
+// awaitsCosts reports whether a new leader with a full budget must wait to hear from most nodes, and of most summaries' costs, before it evicts any.
 func (r *planRound) awaitsCosts() bool {
 	if !r.plan.Policy.BudgetFull || r.now.Sub(r.began) >= grace {
 		return false
@@ -122,7 +137,8 @@ func (r *planRound) awaitsCosts() bool {
 	return !most(len(r.accounts), r.fleet.Map.CountLive(cluster.Node)) || !most(counted, len(r.usage))
 }
 
-// credit settles a want if an active summary, perhaps still warming, stands for it.
+// credit reports whether an active summary, perhaps still warming, serves a want. If so, the want is dropped, and its requests
+// count as uses of that summary.
 func (r *planRound) credit(w *want, window plan.Window) bool {
 	s := r.find(w.leaf, window, plan.Active)
 	if s != nil {
@@ -136,6 +152,7 @@ func (r *planRound) credit(w *want, window plan.Window) bool {
 	return s != nil
 }
 
+// grant gives a bid its summary. It revives a draining summary that serves the shape, or else adds a new one.
 func (r *planRound) grant(b *bid) {
 	reason := fmt.Sprintf("%d requests, %d of them misses", max(b.Requests, b.Seen), b.Misses)
 	if b.Costly {
@@ -149,37 +166,45 @@ func (r *planRound) grant(b *bid) {
 	}
 	s := r.find(b.leaf, b.window, plan.Draining)
 	if s != nil && r.usage[s.ID].shrinking && len(s.Leaf.Matchers) < len(b.leaf.Matchers) {
-		s, reason = nil, fmt.Sprintf("it takes over from summary %d, which is far larger than its queries need", s.ID)
+		reason = fmt.Sprintf("it takes over from summary %d, which is far larger than its queries need", s.ID)
+		s = nil
 	}
 	if s != nil && (s.Leaf.Key() == b.leaf.Key() || !r.plan.Policy.Touches(s.Leaf)) {
 		r.revive(s, reason)
 	} else {
 		s = r.add(b.leaf, b.window, b.cost, reason)
 		u := r.usage[s.ID]
-		u.used, u.gap, u.removals, u.guess = b.recent[0], max(b.gap(), b.away), b.removals, b.guess
-		u.gapGuessed = b.recent[repeats-1].IsZero() && b.away == 0
+		u.used = b.recent[0]
+		u.gap = max(b.gap(), b.idleFor)
+		u.removals = b.removals
+		u.guess = b.guess
+		u.gapGuessed = b.recent[repeats-1].IsZero() && b.idleFor == 0
 	}
 	r.usage[s.ID].use(b.Dashboards, int64(b.work.at(r.now)), b.recent[0])
 	r.wants.ripe.Remove(b.Key)
 }
 
-// bids returns the open demand, best first.
+// bids returns a bid for each ripe want that needs a summary. The best come first, except that tenants take turns.
 func (r *planRound) bids() (bids []*bid) {
 	for _, w := range r.wants.current(r.now) {
-		if !r.isAllowed(w) || w.Window.Until > r.delta.Time+r.fleet.Skew.Milliseconds() || r.credit(w, w.Window) {
+		endsInFuture := w.Window.Until > r.delta.Time+r.fleet.Skew.Milliseconds()
+		if !r.isAllowed(w) || endsInFuture || r.credit(w, w.Window) {
 			continue
 		}
 		b := &bid{want: w, window: r.gridFor(w), late: r.now.Sub(w.recent[0]) > w.gap()+Interval}
 		past, _ := r.removed.Peek(shapeOf(w.leaf, b.window))
 		b.cost = estimate(w.leaf, demand.Size{Series: w.Series, Groups: w.Groups}, b.window, r.fleet.Map)
-		b.guess, b.cost.Bytes = b.cost.Bytes, r.misjudged.correct(b.window, b.cost.Bytes)
+		b.guess = b.cost.Bytes
+		b.cost.Bytes = r.misjudged.correct(b.window, b.guess)
 		if !past.idleSince.IsZero() {
-			b.away = w.first.Sub(past.idleSince)
+			b.idleFor = w.first.Sub(past.idleSince)
 		}
 		b.cost.Bytes = max(b.cost.Bytes, past.cost.Bytes)
 		b.cost.Upkeep = max(b.cost.Upkeep, past.cost.Upkeep)
 		b.removals = past.removals
-		b.worth = math.Ldexp(r.worth(w.work.perSecond(r.now, r.now.Sub(w.first)+max(w.gap(), Interval)), b.cost), -b.removals)
+		observedFor := r.now.Sub(w.first) + max(w.gap(), Interval)
+		savedPerSecond := w.work.perSecond(r.now, observedFor)
+		b.worth = math.Ldexp(r.worth(savedPerSecond, b.cost), -b.removals)
 		bids = append(bids, b)
 	}
 	slices.SortStableFunc(bids, func(a, b *bid) int {
@@ -194,8 +219,13 @@ func (r *planRound) gridFor(w *want) plan.Window {
 	window := w.Window
 	for s := range r.plan.Serving(w.leaf) {
 		o := s.Window
-		if s.Leaf.Key() == w.leaf.Key() && o.Step > 0 && o.Until == 0 && window.Until == 0 && o.Lag == window.Lag &&
-			o.Span == window.Span && w.askedStep()%o.Step == 0 && (o.Phase-window.Phase)%1000 == 0 {
+		if s.Leaf.Key() != w.leaf.Key() || o.Step <= 0 {
+			continue
+		}
+		bothSlide := o.Until == 0 && window.Until == 0
+		sameRange := o.Lag == window.Lag && o.Span == window.Span
+		gridsFit := w.askedStep()%o.Step == 0 && (o.Phase-window.Phase)%1000 == 0
+		if bothSlide && sameRange && gridsFit {
 			window = demand.Refine(window, o)
 		}
 	}

@@ -6,6 +6,10 @@ import (
 	"harborline.example/tidemark/internal/plan"
 )
 
+// Every member applies a version at once, so a version has a bounded number of changes (MaxChanges). A round may decide far more,
+// as when thousands of dashboards open together. The rest waits in a backlog, and goes out in further versions as fast as the
+// members keep up.
+
 const (
 	// A round admits at most maxGrants and evicts at most maxEvictions. The next waits for its versions, for up to longestRound.
 	maxGrants, maxEvictions = 20 * MaxChanges, 5 * MaxChanges
@@ -16,7 +20,7 @@ const (
 	maxLag = 2
 )
 
-// A backlog is what a round has decided, and its versions have had no room for yet. The next round decides anew.
+// A backlog has the decisions of a round that no version has carried yet. The next round discards it, and decides anew.
 type backlog struct {
 	reviewFrom plan.ID // the first summary that the round has yet to consider retiring, or 0
 	evictions  []eviction

@@ -10,9 +10,10 @@ import (
 	"harborline.example/tidemark/internal/plan/telemetry"
 )
 
-// A fleet has millions of holdings, and the planner neither keeps them nor is sent them unasked. It takes one census at a time:
-// it asks every node about a few thousand summaries, and replaces their tallies with the sums of the answers.
-// So the work and the memory that holdings cost are bounded by the size of a census, whatever happens in the fleet.
+// The planner must know what each summary costs and whether it is warm. Each node has its own figures for a summary, a holding,
+// and a fleet has millions of them. So nodes do not send holdings unasked, and the planner does not keep them. It takes one
+// census at a time: it asks every node about a few thousand summaries, and keeps only a tally, the sum of the answers, for each.
+// The work and the memory are then bounded by the size of a census, whatever happens in the fleet.
 const (
 	// A census asks about at most censusSummaries, which have about censusHoldings at most. Both are for each second
 	// between two reports of a node.
@@ -142,7 +143,7 @@ func (t *censusTaker) close(now time.Time) {
 func (pl *Planner) advanceCensusLocked(now time.Time, p *plan.Plan, f plan.Fleet) {
 	t := &pl.census
 	if t.open != nil && now.Sub(t.heard) >= f.Map.TelemetryEvery()+censusTimeout {
-		// Silence is no news, so a summary of which nobody has spoken keeps its tally.
+		// A summary for which no node has answered keeps its old tally.
 		maps.DeleteFunc(t.open.counts, func(_ plan.ID, n *count) bool { return n.nodes == 0 })
 		t.close(now)
 	}

@@ -12,7 +12,7 @@ import (
 	"harborline.example/tidemark/internal/plan/telemetry"
 )
 
-// cost is measured once the summary serves, and at least the estimate until then.
+// cost returns a summary's measured cost once every node holds all of it. Until then it returns at least the estimate.
 func (u *usage) cost() telemetry.Budget {
 	t := u.total()
 	if u.measured() {
@@ -38,8 +38,11 @@ func estimate(l *leaf.Leaf, size demand.Size, w plan.Window, m *cluster.Map) tel
 	return b
 }
 
-// misjudged sums the guessed and the measured bytes of summaries, by the length of their windows and by their size. A young
-// cluster's long windows are mostly empty, and that says nothing of the short ones. Nor do the small summaries, which are warm first, of the large.
+// misjudged corrects estimates by experience. It sums the guessed and the measured bytes of the active summaries, so if guesses
+// have been three times too low, the next is tripled.
+//
+// It keeps a sum for each class of window length and size (likeOf). A young cluster's long windows are mostly empty, which says
+// nothing of its short ones. Likewise small summaries, which are warm first, say nothing of large ones.
 type misjudged map[[2]int]judged
 
 type judged struct{ guessed, measured int64 }
@@ -55,7 +58,7 @@ func (all misjudged) add(w plan.Window, u *usage) {
 	}
 }
 
-// correct scales a guess by how far off its like have been.
+// correct scales a guess by how far off the guesses of its class have been.
 func (all misjudged) correct(w plan.Window, guess int64) int64 {
 	const limit = 32
 	sums := all[likeOf(w, guess)]

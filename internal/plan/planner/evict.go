@@ -11,6 +11,11 @@ import (
 	"harborline.example/tidemark/internal/plan/telemetry"
 )
 
+// When the bids for new summaries (admit.go) do not all fit, they compete with the active summaries. Both are ranked by worth:
+// the samples that they save queries from reading each second, for their share of the budget. An active summary's worth is
+// multiplied by a margin, so that two shapes of about equal worth do not keep evicting each other. For example, a summary of
+// worth 10 that is past its MinLife outranks a bid of 15, but not one of 25.
+
 const (
 	// A summary in use gives way to a shape that saves margin times as much for its cost, or youngMargin times during its minimum life.
 	margin, youngMargin = 2, 8
@@ -23,7 +28,7 @@ const (
 type contender struct {
 	summary *plan.Summary
 	bid     *bid
-	// All that are resting rank below all that are not.
+	// resting says that nobody is asking for it now. Every resting contender ranks below every other.
 	resting bool
 	worth   float64
 	borrows bool // it may use the overdraft
@@ -40,10 +45,10 @@ func byRank(a, b contender) int {
 	return 1
 }
 
-// contest queues evictions and marks bids as lost until everything fits, given a room that has been charged for the bids.
+// contest queues evictions and marks bids as lost until everything fits. rm must have been charged for the bids.
 //
-// It takes out the least worthy of those that claim what is lacking, and then puts back, best first, all that fit after
-// all. So nothing is evicted for a bid that loses anyway.
+// It first takes out contenders that claim an overdrawn resource, the least worthy first, until none is overdrawn. It then puts
+// back, best first, all that fit after all. So nothing is evicted for a bid that loses anyway.
 func (r *planRound) contest(rm *capacity, bids []*bid) {
 	var out []contender
 	evictions := 0
@@ -87,10 +92,10 @@ func (r *planRound) queueEviction(s *plan.Summary, reason string) {
 	r.backlog.evictions = append(r.backlog.evictions, eviction{s.ID, reason})
 }
 
-// contenders returns the bids, and the summaries that could make room, least worthy first.
+// contenders returns the bids, and the summaries whose eviction could make room, least worthy first.
 //
-// A summary rests once it is unused, and counts for less the longer that lasts. A shape that has lost its summary that way
-// rests as if it were still away. Otherwise two that take turns would displace each other at every turn.
+// An unused summary is resting, and its worth falls the longer that lasts. If a shape lost its last summary for being unused, its
+// bid is discounted by that idle time too. Otherwise two shapes that are used in turns would evict each other at every turn.
 func (r *planRound) contenders(rm *capacity, bids []*bid) (all []contender) {
 	tight, least := rm.tightMetrics(), math.Inf(1) // of the summaries in use, without margins
 	for _, s := range r.plan.All() {
@@ -115,8 +120,8 @@ func (r *planRound) contenders(rm *capacity, bids []*bid) (all []contender) {
 	}
 	for _, b := range bids {
 		c := contender{bid: b, worth: b.worth, claims: b.claims}
-		if b.away > b.gap() && r.now.Sub(b.first) < timeoutAfter(b.removals) {
-			c.worth *= b.gap().Seconds() / b.away.Seconds()
+		if b.idleFor > b.gap() && r.now.Sub(b.first) < timeoutAfter(b.removals) {
+			c.worth *= b.gap().Seconds() / b.idleFor.Seconds()
 			c.resting = c.worth <= margin*least
 		}
 		c.borrows = c.worth > margin*least

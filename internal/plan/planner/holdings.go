@@ -9,6 +9,9 @@ import (
 	"harborline.example/tidemark/internal/plan/telemetry"
 )
 
+// A holding is what one node reports of one summary. There are too many to keep, but the planner must know on which nodes a
+// summary's memory lies. So a summary's tally lists only its large holdings by node, and adds up the small ones.
+
 // A holding is large if it takes 1/largeShares of its node's budget, so about that many are kept for a node, whatever the plan's size.
 const largeShares = 1024
 

@@ -11,6 +11,10 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// The plan is replicated, but how each summary is used is only in the leader's memory. Without that, a new leader would take
+// every summary for new and busy, and frequent elections would keep unused ones for ever. So the leader saves compact notes, from
+// which its successor's planner starts.
+
 // Version 2 differs only in that it never has wasDraining.
 const notesVersion, oldestNotes = 3, 2
 

@@ -2,6 +2,16 @@
 // takes its time from the caller. One Planner lives for one term of a controller's leadership. It starts from the Notes of
 // the last, on the cluster's clock, so no election resets a summary's age or idle time. Without notes it takes every summary
 // for new and in use.
+//
+// Package plan defines leaf, summary, window and miss. The words of this package are:
+//   - A shape is a leaf with a window. A want counts the requests for a shape that has no summary.
+//   - A want is ripe once it has earned a summary, usually by three requests in five minutes (wants.go).
+//   - A round looks at all demand and the whole plan, and makes one or more versions (round.go).
+//   - A bid is a ripe want with an estimated cost and worth (admit.go). Worth is the work saved for the cost.
+//   - A holding is what one node has of one summary. A census asks the nodes for holdings, and sums them to tallies (census.go).
+//   - A summary drains before it is deleted: it still answers, and new demand can revive it.
+//
+// Begin with Observe and Round in this file, then read round.go, admit.go and evict.go.
 package planner
 
 import (
@@ -67,9 +77,10 @@ type Planner struct {
 	made     plan.Delta // its latest version
 	backlog  backlog
 	wentOn   time.Time // when the last round made its latest version
-	// The next round of demand is at due, or once a shape has ripened and Interval has passed since such a round published.
+	// The next round is at due, or earlier if a want has ripened. It is never within Interval of published, when a round last
+	// changed the plan.
 	due, published time.Time
-	began, asked   time.Time // when it was first and last asked for one
+	began, asked   time.Time // the first and the latest call of Round
 	listenUntil    time.Time
 }
 

@@ -14,6 +14,9 @@ import (
 	"harborline.example/tidemark/internal/plan/telemetry"
 )
 
+// This file is a round's bookkeeping of room. Each summary or bid has claims on some resources, and capacity adds them up against
+// the limits. Claims may overdraw a resource, and evict.go then decides which to take back.
+
 // A resource is something that summaries can run out of. Memory runs out node by node: a metric lives on few nodes, and a
 // summary that one of them drops answers nothing.
 type resource int32
@@ -73,7 +76,7 @@ func (r *planRound) newCapacity() *capacity {
 			rm.used[upkeepTime], rm.used[planPlaces] = rm.used[upkeepTime]+int64(u.cost().Upkeep), rm.used[planPlaces]+1
 			rm.used[definitions] += heavyBytes(s.Leaf)
 		}
-		// By old figures it may seem to lack what it has since gained, and counting that twice would evict others.
+		// A measured summary is all in the nodes' totals. One with an old tally may be too, and counting it twice would evict others.
 		if active && (u.measured() || r.now.Sub(u.counted) > 2*Interval) {
 			continue
 		}
@@ -129,9 +132,11 @@ func (pl *Planner) fullestLocked() (fullest cluster.ID, share float64) {
 	return fullest, share
 }
 
-// claims returns what a summary takes, with its nodes' memory from index firstNode on. Bytes that are in no large share
-// are taken to lie evenly on its other keepers. A node that may not hold all of its part yet claims at least an even part of cost.
-// The next call overwrites the result.
+// claims returns what a summary takes of each resource, with its nodes' memory from index firstNode on. The next call overwrites
+// the result.
+//
+// A slot is one node keeping the summary on one shard. A node with a large holding claims what it has reported. The other bytes
+// are taken to lie evenly on the remaining slots. A node that may still be warming claims at least its slots' part of cost.
 func (rm *capacity) claims(l *leaf.Leaf, w plan.Window, t *tally, cost telemetry.Budget) []claim {
 	shards := rm.fleet.ShardsFor(l.Matchers)
 	keptBy := plan.KeptBy(l, w)

@@ -16,6 +16,10 @@ import (
 	"harborline.example/tidemark/internal/plan/telemetry"
 )
 
+// A round has two phases, which follow runs. First retire moves old summaries toward deletion: one that is unused or replaced
+// starts to drain, and one that has drained is deleted once every live member knows of that. Then admit (admit.go) adds summaries
+// for new demand. Both only append changes to a delta, which the caller of Round commits.
+
 // fewGroups is how many stored groups a query may merge before a summary of its own is worth having.
 const fewGroups = 2000
 
@@ -149,7 +153,8 @@ func (r *planRound) revive(s *plan.Summary, reason string) {
 	u.estimate = u.cost()
 }
 
-// standsFor reports whether s makes a summary of l over w needless.
+// standsFor reports whether s makes a summary of l over w needless. s must serve l for all of w, and cheaply: l either only picks
+// groups from s, or s has at most fewGroups to merge.
 func (r *planRound) standsFor(s *plan.Summary, l *leaf.Leaf, w plan.Window) bool {
 	if !s.Window.Contains(w) {
 		return false
@@ -249,8 +254,8 @@ func (r *planRound) finishForbidden() {
 	}
 }
 
-// idleLife is how long a summary may go unused. Keeping a large one of a short range for long costs more than computing it
-// again for the few that are asked for again, so it waits only for a dashboard that refreshes every five minutes.
+// idleLife is how long a summary may go unused. A large summary of a short range is costly to keep and quick to compute again,
+// and few are asked for again. So it waits only long enough for a dashboard that refreshes every five minutes.
 func (u *usage) idleLife(w plan.Window) time.Duration {
 	const manySeries, shortRange = 2000, 130 * time.Minute
 	if u.removals == 0 && w.Step > 0 && w.Until == 0 && w.Span <= shortRange.Milliseconds() && u.total().Series >= manySeries {
@@ -279,8 +284,8 @@ func (r *planRound) finishDraining(s *plan.Summary, u *usage, applied uint64) {
 	}
 }
 
-// drainPredecessors is the break of make before break. It goes by the old summaries, since a plan can list what
-// serves a leaf but not what a leaf serves.
+// drainPredecessors drains the summaries that newly warm ones replace, so that no query is left without one meanwhile. It loops
+// over the old summaries, since an index can list what serves a leaf but not what a leaf serves.
 func (r *planRound) drainPredecessors(warm []*plan.Summary) {
 	var successors plan.Index
 	for _, s := range warm {

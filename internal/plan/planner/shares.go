@@ -9,6 +9,10 @@ import (
 	"harborline.example/tidemark/internal/tenant"
 )
 
+// Tenants share one summary budget. Ranked by worth alone, one tenant's many shapes could take all of it. So the rankings are
+// interleaved as in fair queueing: an item's level is what its tenant has taken up to and including that item, and lower levels
+// come first. If each item counts as 1, then A1 A2 A3 B1 B2 becomes A1 B1 A2 B2 A3.
+
 // tenantMargin is how much more of the budget a tenant must have than another, before it loses a summary to that one.
 const tenantMargin = 1.25
 

@@ -6,10 +6,14 @@ import (
 	"harborline.example/tidemark/internal/plan/demand"
 )
 
+// In a flood of one-off queries, the planner cannot keep a want for every shape, and gateways send most shapes only as a hash, a
+// demand.Glimpse. A shape that does repeat must still be noticed at its third request. So the planner keeps just two timestamps
+// for each hash.
+
 // maxSightings is over five minutes of 10,000 new shapes a second. They take about 100 MB, which the collector need not scan.
 const maxSightings = 3_600_000
 
-// sightings has the last two requests of every shape, also of those for which the planner has no room, or has had only a glimpse.
+// sightings has the times of the last two requests of every shape, whether or not the shape has a want.
 type sightings map[demand.Glimpse]sighting
 
 // A sighting is Unix seconds plus one, newest first. 0 is no request.

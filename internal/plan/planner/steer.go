@@ -8,6 +8,9 @@ import (
 	"harborline.example/tidemark/internal/plan/telemetry"
 )
 
+// Operators steer the plan by query. A pin keeps the query's summaries whatever their use, and a forbid keeps it from having any.
+// Unpin and allow take those back.
+
 // steering carries out one pin, unpin, forbid or allow. Several queries can have the same leaf, so the plan says whose each
 // pin and forbid is, and a command takes back only its own.
 type steering struct {
@@ -29,7 +32,8 @@ func (st *steering) setPins(kind plan.Kind, s *plan.Summary, by plan.Owners) {
 	st.delta.Changes = append(st.delta.Changes, plan.Change{Kind: kind, ID: s.ID, Reason: st.reason, PinnedBy: by})
 }
 
-// pin takes no summary of another leaf, though that may answer: the pin would keep more than was asked for, and go with the other's forbid.
+// pin pins a summary of each of q's own leaves, and adds it if need be. It does not pin a wider summary that serves the leaf:
+// that would keep more than was asked for, and a forbid of the wider leaf would remove the pin.
 func (st *steering) pin(q Query) {
 	for _, sh := range q.Shapes {
 		if st.plan.Policy.Forbids(sh.leaf) { // since the command was accepted
@@ -56,8 +60,9 @@ func (st *steering) findOwn(l *leaf.Leaf, w plan.Window) *plan.Summary {
 	return nil
 }
 
-// leftBy returns who keeps a pin or forbid on l after q, which owns none, is taken back. Nobody does if q is the expression that the
-// plan's report shows, which does not tell the owners. Otherwise q passes for the query that an earlier release made it for, if it can be.
+// leftBy is for an unpin or allow whose query q owns nothing. It returns the owners that remain of a pin or forbid on l. None
+// remain if q is the very expression that the plan's report shows, since the report does not tell the owners. Otherwise, if q has
+// that leaf, q counts as plan.Earlier, the unknown query of an old release.
 func (q Query) leftBy(l *leaf.Leaf, by plan.Owners) plan.Owners {
 	switch {
 	case l.String() == q.Text:

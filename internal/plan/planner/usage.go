@@ -12,17 +12,17 @@ import (
 // usage is what this leader knows of one summary.
 type usage struct {
 	tally
-	changed bool // a node has said so since the last census asked
+	changed bool // a node has reported a change of its holding since the last census asked
 
 	born, used, drained time.Time     // born is when it became active
 	gap                 time.Duration // the longest recent pause between two uses
-	gapGuessed          bool          // it was admitted on too few requests to show one, and no pause has been as long since
+	gapGuessed          bool          // gap is a guess, since it was admitted on too few requests, and no pause has been as long since
 	removals            int           // of earlier summaries of its shape
 	hits                int64
 	users               demand.Use
 	saved               fading           // samples that the exact path would have read
 	estimate            telemetry.Budget // on which it was admitted; zero if by another leader
-	guess               int64            // the bytes of that before any correction
+	guess               int64            // estimate.Bytes before any correction
 	known               int64            // its bytes when it last served everywhere, or about what the last leader took them for
 	evicted             bool             // its room is needed, so it goes as soon as every member knows
 	succeeded           bool             // it has been warm everywhere, and what it replaces has been drained
@@ -68,7 +68,8 @@ func (r *planRound) overran(u *usage) bool {
 	return u.estimate.Bytes > 0 && r.share(u.cost()) > factor*max(r.share(u.estimate), 1.0/MaxSummaries)
 }
 
-// oversized reports whether a few queries kept the summary alive, whose own would together cost an eighth as much.
+// oversized reports whether only a few narrow queries use the summary, and their own summaries would together cost under an
+// eighth as much.
 func (u *usage) oversized(copies int64) bool {
 	const fewVariants, overhead = 12, 64
 	variants := int64(bits.OnesCount64(u.breadth.Variants))

@@ -16,6 +16,12 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// This file adds up the gateways' digests of misses, and decides when a shape, a leaf with a window, is ripe for a summary. Three
+// requests in five minutes are enough, on whichever gateways. So is one request that is costly or comes from a rule.
+//
+// Requests are counted in three ways, and any can reach three: in the shape's want, in its sightings, which outlast a want that
+// was pushed out (sightings.go), and in a trail, which follows one client across windows.
+
 const (
 	// A shape keeps missing after repeats requests within repeatWithin, which allows for late digests.
 	repeats      = demand.Repeats
@@ -48,7 +54,7 @@ func (r *recent) repeated() bool {
 // changes with its age, and that must not start its count again.
 type trail struct {
 	recent      recent
-	first, last int64 // of their ends
+	first, last int64 // the end times of the first and the last request
 }
 
 // want is the demand for one shape, over all gateways.
@@ -77,8 +83,8 @@ func newWants(bytes int64) *wants {
 	}
 }
 
-// hear counts a digest's misses, and those of the earlier digests that it repeats if they went to another leader or were lost.
-// It returns the glimpses whose needs the gateway should send. Those count once they come.
+// hear counts a digest's misses. A digest may repeat earlier ones, which count only if this leader has not heard them. It returns
+// the glimpses that are a shape's third request. The gateway should send their needs, and they count only then.
 func (ws *wants) hear(from cluster.ID, d demand.Digest, now time.Time) (asked []demand.Glimpse, _ error) {
 	name := func(at int64) string { return string(binary.AppendVarint([]byte(from), at)) }
 	if len(d.Needs)+len(d.Glimpses) > 0 {

@@ -11,6 +11,9 @@ import (
 	"harborline.example/tidemark/internal/role/controller/leader"
 )
 
+// A controller with an empty log adopts the map that members show it. That is right after the controllers have lost their disks.
+// But a stray controller, started without --peers, would then lead the cluster beside the real ones.
+
 // checkInheritance keeps a controller that has no map from taking over a cluster whose controllers are mostly others.
 // They may still be running, or come back.
 func (c *Controller) checkInheritance(b controlapi.Beat) error {

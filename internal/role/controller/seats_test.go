@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -100,4 +101,31 @@ func TestACopyOfTheOnlyControllerDoesNotLeadBesideIt(t *testing.T) {
 	f.until("the copy to stop or to lead", func() bool { return twin.control.Err() != nil || twin.control.Leads() })
 	require.ErrorContains(t, twin.control.Err(), "already running at "+c.addr)
 	f.awaitPlan(1)
+}
+
+func TestTheStatusSaysWhyControllersWithNewIDsCannotJoin(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, 1)
+	f.awaitGroup(3)
+	survivor, dead := f.controllers[0], f.controllers[1:]
+	f.kill(dead...)
+	replace := func(first, second cluster.ID) {
+		a, b := f.newProcess(first, cluster.Controller), f.newProcess(second, cluster.Controller)
+		f.controllers = []*process{survivor, a, b}
+		f.peers = []string{survivor.addr, a.addr, b.addr}
+		f.start(a, b)
+	}
+	advises := func() bool {
+		return slices.ContainsFunc(f.members[0].Cluster(t.Context()).Members, func(m controlapi.MemberStatus) bool {
+			return strings.Contains(strings.Join(m.Troubles, " "), "a dead controller's id as --id")
+		})
+	}
+	replace("new1", "new2")
+	f.until("the status to give the remedy", advises)
+
+	f.kill(f.controllers...)
+	replace(dead[0].id, dead[1].id)
+	f.start(survivor)
+	f.awaitPlan(1)
+	require.False(t, advises())
 }

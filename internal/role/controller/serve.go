@@ -25,7 +25,7 @@ func (c *Controller) serve() {
 	controlapi.Handle(c.cfg.Server, controlapi.BeatMethod, c.serveBeat)
 	c.relay(controlapi.BeatMethod)
 	controlapi.Handle(c.cfg.Server, controlapi.RollMethod, func(context.Context, controlapi.From, []byte) (controlapi.Presence, []byte, error) {
-		return controlapi.Presence{ID: c.cfg.ID, Troubles: c.group.Troubles()}, nil, nil
+		return controlapi.Presence{ID: c.cfg.ID, Troubles: append(c.group.Troubles(), c.group.JoinTroubles()...)}, nil, nil
 	})
 	serveAsLeader(c, controlapi.ProposeMethod, (*term).propose)
 	serveAsLeader(c, controlapi.FetchMethod, (*term).fetch)

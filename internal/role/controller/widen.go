@@ -18,6 +18,10 @@ import (
 	"harborline.example/tidemark/internal/role/controller/leader"
 )
 
+// Widening moves one metric to more shards. The leader only starts a move: it counts the metric's series on its shards, has
+// package policy choose the new shards, and sends that plan to the move's coordinator, one of the metric's shards. The shards do
+// the rest by themselves (see package widen).
+
 const (
 	// censusTimeout allows for a shard with millions of series.
 	censusTimeout = 30 * time.Second
@@ -57,7 +61,7 @@ func (t *term) widen(ctx context.Context, req controlapi.Widen, _ []byte) (move 
 	return move, nil, err
 }
 
-// startMove ends the leader's claim.
+// startMove starts to widen a metric. It ends the claim that ReviewMetrics or ClaimWidening has made, whatever the outcome.
 func (t *term) startMove(ctx context.Context, fleet *policy.Fleet, need policy.Need) (_ controlapi.MetricMove, err error) {
 	var begun *controlapi.MetricMove
 	var copies policy.Copies

@@ -26,6 +26,10 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// This file serves /api/v1/tenants/costs. The nodes know how large each metric is, and each gateway remembers which metrics and
+// labels its queries have used. The report joins the two. It lists the largest metrics that no gateway has read. For the largest
+// that are read, it lists the labels that no query uses, with the number of series that dropping each would save.
+
 const (
 	readsFile, readsMagic, readsVersion = "reads", "TMKE", 1
 	saveReadsEvery                      = time.Minute
@@ -69,7 +73,8 @@ func (c costs) report(_ http.ResponseWriter, r *http.Request) (any, error) {
 	return s.Costs, err
 }
 
-// wereRead asks every gateway, and notes what else they say.
+// wereRead reports, for each metric or label, whether any gateway has read it. It also fills in the report's Since, Silent and
+// Dashboards.
 func (s *costSearch) wereRead(ctx context.Context, uses []usage.Use) []bool {
 	replies, silent := s.askAll(ctx, usageRequest{Tenants: s.id.Scope(), Costs: true, Uses: uses})
 	read := make([]bool, len(uses))
@@ -88,7 +93,7 @@ func (s *costSearch) wereRead(ctx context.Context, uses []usage.Use) []bool {
 	return read
 }
 
-// findMetrics lists those that are unread, and returns the others, the largest first.
+// findMetrics puts the unread metrics in the report, and returns the others, the largest first.
 func (s *costSearch) findMetrics(ctx context.Context) (read []shardapi.Size, _ error) {
 	sizes, _, err := s.weigh(ctx, shardapi.LookupMetricSizes, s.id.Scope(), nil)
 	if err != nil {

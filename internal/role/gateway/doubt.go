@@ -19,9 +19,9 @@ const (
 
 // doubts keeps the list of shards whose answers get a warning.
 //
-// Say that a gateway is cut off with two of a shard's three nodes, and an operator on the other side writes those two off.
-// The shard goes on there, and the two go on answering here, without the new samples. This side cannot tell that from the
-// death of the controllers and the third node, through which queries must go on. So it answers, and warns.
+// Say that a gateway is cut off with two of a shard's three nodes, and an operator on the other side declares those two gone. The
+// shard goes on there, and the two go on answering here, without the new samples. From this side, that looks just like the death
+// of the controllers and the third node, through which queries must go on. So the gateway answers, and warns.
 type doubts struct {
 	currentMap  func() *cluster.Map
 	hasLeader   func() bool

@@ -1,5 +1,8 @@
 // Package gateway assembles the role that clients talk to: the write path, the read path, the count of demand, and
 // the operators' routes. It stores no samples.
+//
+// Begin with Run, which builds and connects the parts. Most other files serve one group of HTTP routes, or adapt the cluster to
+// what another package needs, as rulecluster.go and quotas.go do.
 package gateway
 
 import (
@@ -9,9 +12,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/prometheus/promql/parser"
+
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/backup/export"
 	"harborline.example/tidemark/internal/bucket"
+	"harborline.example/tidemark/internal/budget"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/inspect/running"
 	"harborline.example/tidemark/internal/level"
@@ -23,6 +29,7 @@ import (
 	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/web"
+	"harborline.example/tidemark/internal/write/otlp"
 	"harborline.example/tidemark/internal/write/route"
 )
 
@@ -32,7 +39,14 @@ type Config struct {
 	Controllers []string
 	NoCache     bool // for measuring what the result cache earns
 	Rules       RulesConfig
+	OTLP        OTLPSettings
+	// ExperimentalFunctions allows info, limitk and the like. It is off by default, as in Prometheus, since a later release
+	// may change their meaning. Turn it on for dashboards or rules that use them. See journal/ways-out.md.
+	ExperimentalFunctions bool
 }
+
+// OTLPSettings says how a gateway translates OTLP.
+type OTLPSettings = otlp.Settings
 
 // Run serves until ctx ends or the cluster turns the gateway away.
 func Run(ctx context.Context, cfg Config) error {
@@ -50,8 +64,9 @@ func Run(ctx context.Context, cfg Config) error {
 	shards := gather.New(gather.Config{Source: agent, Pool: p.Pool})
 	limits := newQuotas(p, agent, shards)
 	reads := loadReads(p)
+	requests := budget.New(nil, budget.Limits{Shared: cfg.Memory / 16 * 11}) // Reads can take 9 of those sixteenths.
 	writer := route.New(route.Config{
-		Source: agent, Pool: p.Pool, Memory: cfg.Memory / 8, AckedFile: filepath.Join(p.Dir, "acked"), ScratchDir: p.Dir,
+		Source: agent, Pool: p.Pool, Memory: cfg.Memory / 8, Budget: requests, AckedFile: filepath.Join(p.Dir, "acked"), ScratchDir: p.Dir,
 		Tenants: tenant.Of, Quotas: limits, DeletionsDir: filepath.Join(p.Dir, "deletions"), Logger: p.Logger, Registerer: p.Registry,
 	})
 	p.Defer(writer.Close)
@@ -61,9 +76,11 @@ func Run(ctx context.Context, cfg Config) error {
 	version, revision := process.Build()
 	reach := &health{process: p, agent: agent}
 	doubted := &doubts{currentMap: agent.Map, hasLeader: agent.Connected, silentAmong: reach.silentAmong}
+	syntax := parser.Options{EnableExperimentalFunctions: cfg.ExperimentalFunctions}
+	recorded := new(recordedInputs)
 	reader := engine.New(engine.Config{
-		Source: agent, Pool: p.Pool, Demand: table, Skew: agent.Skew, Memory: cfg.Memory / 2, NoCache: cfg.NoCache, Logger: p.Logger, Registerer: p.Registry,
-		Tenants: tenant.Of, Floor: limits.floor, NoteRead: reads.Note,
+		Source: agent, Pool: p.Pool, Demand: table, Skew: agent.Skew, Memory: cfg.Memory / 2, Budget: requests, NoCache: cfg.NoCache, Logger: p.Logger, Registerer: p.Registry,
+		Tenants: tenant.Of, Floor: limits.floor, NoteRead: reads.Note, RawInputs: recorded.raw, Syntax: syntax,
 		InDoubt: doubted.current, Exchange: exchange.Config{Self: p.Self.ID, Build: fmt.Sprint(version, " ", revision, " ", level.Newest)},
 	})
 	reader.Register(p.Server)
@@ -72,7 +89,10 @@ func Run(ctx context.Context, cfg Config) error {
 	listed.Ended = limits.meter.Asked
 	ctx, stop := context.WithCancel(ctx)
 	inService := reach.newReadiness(ctx, writer)
-	handler := p.API(api.Config{Running: listed, Writer: writer, MayWrite: limits.mayWrite, Engine: reader, Ready: inService.ready})
+	handler := p.API(api.Config{
+		Running: listed, Writer: writer, OTLP: cfg.OTLP, MayWrite: limits.mayWrite, Engine: reader, Ready: inService.ready,
+		Syntax: syntax, Retention: func(ctx context.Context) time.Duration { return retentionOf(ctx, agent.Map(), limits) },
+	})
 	defer reportDemand(p, agent, table, handler.Notices)()
 	var measuring sync.WaitGroup
 	defer measuring.Wait()
@@ -80,22 +100,39 @@ func Run(ctx context.Context, cfg Config) error {
 	measuring.Go(func() { table.Run(ctx, reader.Measure) })
 	measuring.Go(func() { doubted.run(ctx) })
 	measuring.Go(func() { limits.keepHearing(ctx) })
+	measuring.Go(func() { limits.keepExpiring(ctx, writer) })
 	measuring.Go(func() { keepReads(ctx, p, reads) })
 
 	operator := admin{agent, reader, &surveyor{process: p, agent: agent}, reach}
 	operator.mount(handler, writer)
 	mountBucket(handler, bucket.Cluster{Control: agent, Pool: p.Pool})
 	queries{operator, p, listed}.mount(handler)
-	accounts := &tenants{quotas: limits, reads: reads}
+	accounts := &tenants{quotas: limits, reads: reads, engine: reader, writer: writer}
 	accounts.mount(handler)
 	costs{accounts, reader}.mount(handler)
 	(&cardinalityReader{reader: shards}).mount(handler)
-	export.Mount(handler, export.Config{Map: agent.Map, Reader: shards, Memory: cfg.Memory / 8, Now: time.Now})
-	registers, stopRules := runRules(cfg.Rules, ruleCluster{p, agent, writer, reader, shards, listed, inService}, handler)
+	export.Mount(handler, export.Config{Map: agent.Map, Reader: shards, Memory: cfg.Memory / 8, Now: time.Now, Quotas: limits.all, Expired: limits.expiredBefore})
+	rules, stopRules := runRules(cfg.Rules, ruleCluster{p, agent, writer, reader, shards, listed, inService}, handler)
 	defer stopRules()
-	limits.mirror.Store(registers)
+	limits.mirror.Store(rules.Mirror())
+	recorded.rules.Store(rules)
 	handler.MountForTenant("GET /{$}", api.Read, web.Handler())
 	handler.MountForTenant("GET /assets/", api.Read, web.Handler())
 	registerPlanMetrics(p.Registry, agent.Plan)
 	return p.Serve(ctx, handler, agent)
+}
+
+// retentionOf returns the shortest of the cluster's retention and those of a request's tenants. m may be nil.
+func retentionOf(ctx context.Context, m *cluster.Map, limits *quotas) time.Duration {
+	scope, err := tenant.Of(ctx)
+	if m == nil || err != nil {
+		return 0
+	}
+	millis := m.Retention
+	for _, id := range scope.IDs() {
+		if own := limits.all()[id].Retention; own > 0 {
+			millis = min(millis, own)
+		}
+	}
+	return time.Duration(millis) * time.Millisecond
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,6 +34,10 @@ import (
 	"harborline.example/tidemark/internal/tenant/usage"
 	"harborline.example/tidemark/internal/wire"
 )
+
+// A tenant's quota is for the whole cluster, but its writes come through many gateways. The quotas themselves are in a register,
+// which every gateway mirrors. For a rate of samples, gateways ask each other twice a second what they have taken. For a number
+// of series, one gateway, the tenant's home, judges the new series that the others send it. Package limit has the logic.
 
 const (
 	// quotasKey is the register, beside those of the rules, that has every tenant's quota as JSON.
@@ -132,7 +137,7 @@ func decodeQuotas(reg register.Register) (map[tenant.ID]limit.Quota, error) {
 }
 
 // edit returns once the change is durable, and in force on every gateway that answers.
-func (q *quotas) edit(ctx context.Context, id tenant.ID, change func(*limit.Quota)) (quota limit.Quota, err error) {
+func (q *quotas) edit(ctx context.Context, id tenant.ID, change func(*limit.Quota) error) (quota limit.Quota, err error) {
 	q.editing.Lock()
 	defer q.editing.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
@@ -147,7 +152,7 @@ func (q *quotas) edit(ctx context.Context, id tenant.ID, change func(*limit.Quot
 	return quota, err
 }
 
-func tryEdit(ctx context.Context, m *mirror.Mirror, id tenant.ID, change func(*limit.Quota)) (quota limit.Quota, _ error) {
+func tryEdit(ctx context.Context, m *mirror.Mirror, id tenant.ID, change func(*limit.Quota) error) (quota limit.Quota, _ error) {
 	if err := m.Sync(ctx); err != nil {
 		return quota, err
 	}
@@ -157,7 +162,9 @@ func tryEdit(ctx context.Context, m *mirror.Mirror, id tenant.ID, change func(*l
 		return quota, err
 	}
 	quota = all[id]
-	change(&quota)
+	if err := change(&quota); err != nil {
+		return quota, err
+	}
 	all[id] = quota
 	if quota == (limit.Quota{}) {
 		delete(all, id)
@@ -175,8 +182,11 @@ func (q *quotas) floor(id tenant.ID) int64 {
 	if quota.Retention == 0 {
 		return math.MinInt64
 	}
-	return quota.Floor(time.Now().Add(q.agent.Skew()))
+	return quota.Floor(q.now())
 }
+
+// now is by the nodes' clocks.
+func (q *quotas) now() time.Time { return time.Now().Add(q.agent.Skew()) }
 
 // mayWrite suits api.Config.MayWrite.
 func (q *quotas) mayWrite(ctx context.Context) error {
@@ -228,7 +238,8 @@ func (q *quotas) SeriesQuota(id tenant.ID) int64 { return q.all()[id].Series }
 func (q *quotas) Refuse(id tenant.ID, quota int64, series []labels.Labels, shards []cluster.ShardID) []bool {
 	keys := make([]limit.Key, len(series))
 	for i, lset := range series {
-		if lset.Has(batch.StreamLabel) { // A pair's streams are one series.
+		keys[i].Replica = strings.Clone(lset.Get(batch.StreamLabel))
+		if keys[i].Replica != "" {
 			lset = labels.NewBuilder(lset).Del(batch.StreamLabel).Labels()
 		}
 		keys[i].Shard = shards[i]
@@ -249,7 +260,8 @@ func (q *quotas) Refuse(id tenant.ID, quota int64, series []labels.Labels, shard
 	return isRefused
 }
 
-// homeOf picks among the live gateways by rendezvous hash. term is a hash of them all.
+// homeOf returns a tenant's home, which it picks among the live gateways by rendezvous hash. term is a hash of all of them, so it
+// changes whenever a gateway comes or goes.
 func (q *quotas) homeOf(id tenant.ID) (home cluster.Member, term uint64) {
 	home = q.process.Self
 	m := q.agent.Map()
@@ -303,7 +315,7 @@ func (q *quotas) weigh(ctx context.Context, kind shardapi.LookupKind, scope tena
 	if _, _, err := q.shards.Cluster(ctx); err != nil {
 		return nil, nil, err
 	}
-	req := shardapi.LookupRequest{Kind: kind, End: time.Now().Add(q.agent.Skew()).UnixMilli(), Keys: slices.Clone(keys)}
+	req := shardapi.LookupRequest{Kind: kind, End: q.now().UnixMilli(), Keys: slices.Clone(keys)}
 	slices.SortFunc(req.Keys, func(a, b limit.Key) int { return cmp.Compare(a.Shard, b.Shard) })
 	if scope != tenant.All {
 		req.Matchers = [][]*labels.Matcher{{tenant.ID(scope).Boundary()}}

@@ -31,6 +31,9 @@ import (
 	"harborline.example/tidemark/internal/write/route"
 )
 
+// The rules packages reach the cluster only through interfaces. This file implements them with the gateway's own query engine and
+// write path, so a rule's queries and samples take the same way as a client's.
+
 const (
 	// rulesShard has the registers of the rules.
 	rulesShard cluster.ShardID = 0
@@ -56,6 +59,7 @@ type ruleCluster struct {
 // query lets only a rule's evaluation of the present use summaries, and earn them. Any other query is asked once.
 func (c ruleCluster) query(ctx context.Context, q eval.Query) (_ parser.Value, err error) {
 	req := engine.Request{Query: q.Text, Start: q.Start, End: q.End, Step: q.Step, Rule: !q.Background, Exact: !q.Live, NoSketch: true, Recurring: q.Live}
+	req.IgnoresWarnings = true
 	req.Dashboard = "rules: " + q.Group.Namespace.Name
 	ctx = tenant.With(ctx, tenant.ID(q.Group.Namespace.Tenant).Scope())
 	ctx, cancel := context.WithTimeout(ctx, sched.MaxTimeout)
@@ -152,7 +156,7 @@ func (c ruleCluster) Clocks(ctx context.Context) (times []time.Time) {
 			reply, err := c.process.Pool.Call(ctx, node.Address, shardapi.ClockMethod, nil)
 			took := time.Since(began)
 			if micros, n := binary.Varint(reply); err == nil && n > 0 && took < clockTimeout {
-				shown[i] = time.UnixMicro(micros).Add(-took / 2)
+				shown[i] = shownAt(began, took, time.UnixMicro(micros))
 			}
 		})
 	}
@@ -163,4 +167,17 @@ func (c ruleCluster) Clocks(ctx context.Context) (times []time.Time) {
 		}
 	}
 	return times
+}
+
+// shownAt returns what a node's clock showed when a call began. The node took its reading at any moment of the call, so
+// this is the possible time nearest to the gateway's own. A slow link then never makes two right clocks seem to differ.
+func shownAt(began time.Time, took time.Duration, reading time.Time) time.Time {
+	earliest := reading.Add(-took)
+	switch {
+	case began.Before(earliest):
+		return earliest
+	case began.After(reading):
+		return reading
+	}
+	return began.Round(0)
 }

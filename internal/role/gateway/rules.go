@@ -9,7 +9,10 @@ import (
 	"net/url"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/cluster/controlapi"
@@ -20,6 +23,7 @@ import (
 	"harborline.example/tidemark/internal/rules/mirror"
 	"harborline.example/tidemark/internal/rules/ruleapi"
 	"harborline.example/tidemark/internal/rules/ruler"
+	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -37,7 +41,7 @@ type RulesConfig struct {
 }
 
 // runRules starts the evaluation of this gateway's share of the rules, and mounts their routes.
-func runRules(cfg RulesConfig, c ruleCluster, handler *api.Server) (registers *mirror.Mirror, stop func()) {
+func runRules(cfg RulesConfig, c ruleCluster, handler *api.Server) (_ *ruler.Ruler, stop func()) {
 	p := c.process
 	own := &url.URL{Scheme: "http", Host: p.Self.HTTP}
 	if p.HTTP.TLSCert != "" {
@@ -59,10 +63,21 @@ func runRules(cfg RulesConfig, c ruleCluster, handler *api.Server) (registers *m
 	loadRulesCopy(p, r.Mirror())
 	running.Go(func() { r.Run(ctx) })
 	running.Go(func() { keepRulesCopy(ctx, p, r.Mirror()) })
-	return r.Mirror(), func() {
+	return r, func() {
 		cancel()
 		running.Wait()
 	}
+}
+
+// recordedInputs connects the engine to the rules, which start after it.
+type recordedInputs struct{ rules atomic.Pointer[ruler.Ruler] }
+
+// raw suits engine.Config.RawInputs.
+func (r *recordedInputs) raw(id tenant.ID, selector []*labels.Matcher) [][]*labels.Matcher {
+	if rules := r.rules.Load(); rules != nil {
+		return rules.RawInputs(id, selector)
+	}
+	return nil
 }
 
 func loadRulesCopy(p *process.Process, m *mirror.Mirror) {

@@ -17,6 +17,10 @@ import (
 	"harborline.example/tidemark/internal/tenant"
 )
 
+// Operators steer the plan of summaries with pin, unpin, forbid, allow, freeze and unfreeze. The gateway turns the command's
+// queries into the leaves and windows that they read, and sends those to the leader's planner. The command's reason has a random
+// tag, by which the gateway recognizes the plan version that carries it out.
+
 const (
 	commandTimeout = 15 * time.Second
 	// lookTimeout is how long a command may read data to learn which leaves its queries have.
@@ -39,7 +43,7 @@ func (a admin) steer(w http.ResponseWriter, r *http.Request) (any, error) {
 		}
 	case planner.OpPin, planner.OpForbid:
 		c.Queries, err = a.queriesOf(w, r, lookTimeout)
-	case planner.OpUnpin, planner.OpAllow: // The plan knows what is theirs.
+	case planner.OpUnpin, planner.OpAllow: // The plan records what each query owns, so no data need be read.
 		c.Queries, err = a.queriesOf(w, r, 0)
 	default:
 		err = fault.Invalid("unknown plan command %q", c.Op)

@@ -3,7 +3,9 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -14,14 +16,18 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"harborline.example/tidemark/internal/api"
+	"harborline.example/tidemark/internal/backup/export"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/register"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/tenant/limit"
 	"harborline.example/tidemark/internal/tenant/usage"
+	"harborline.example/tidemark/internal/write/route"
 )
 
 // sizesKeptPerSeries is how long the sizes of all tenants serve: 12 s for 12 million series, which take the nodes about a second.
@@ -51,7 +57,9 @@ type tenantRates struct {
 // tenants serves the list of tenants, and the command that sets their quotas. It is a prometheus.Collector of their sizes.
 type tenants struct {
 	*quotas
-	reads *usage.Reads
+	reads  *usage.Reads
+	engine *engine.Engine
+	writer *route.Writer
 
 	weighing singleflight.Group
 	kept     atomic.Pointer[keptSizes]
@@ -70,6 +78,7 @@ func (t *tenants) mount(s *api.Server) {
 	t.process.Registry.MustRegister(t)
 	s.MountForTenant("GET /api/v1/tenants", api.Read, jsonRoute(t.list))
 	s.Mount("POST /api/v1/admin/tenants", api.Admin, jsonRoute(t.set))
+	s.MountForTenant("POST "+export.QuotasPath, api.Admin, jsonRoute(t.restore))
 }
 
 func (t *tenants) own(req usageRequest) (reply usageReply) {
@@ -191,13 +200,58 @@ func (t *tenants) set(_ http.ResponseWriter, r *http.Request) (any, error) {
 	if err := cmp.Or(badSeries, badRate, badRetention); err != nil {
 		return nil, err
 	}
-	return t.edit(r.Context(), tenant.Named(name, m.Tenant()), func(q *limit.Quota) {
-		for field, value := range map[*int64]int64{&q.Series: int64(series), &q.SamplesPerSecond: int64(rate), &q.Retention: retention} {
+	if retention != unchanged && t.writer.WasPaused() {
+		return nil, fault.Refused("%v: send it again", route.ErrPaused)
+	}
+	return t.edit(r.Context(), tenant.Named(name, m.Tenant()), func(q *limit.Quota) error {
+		for field, value := range map[*int64]int64{&q.Series: int64(series), &q.SamplesPerSecond: int64(rate)} {
 			if value != unchanged {
 				*field = value
 			}
 		}
+		if retention == unchanged {
+			return nil
+		}
+		return q.SetRetention(retention, t.clocks(), r.FormValue("now") == "true")
 	})
+}
+
+// restore takes the quotas of a backup, and returns how many it has set. It passes over a tenant that has a quota, or samples,
+// which the backup's retention would delete.
+func (t *tenants) restore(w http.ResponseWriter, r *http.Request) (any, error) {
+	restored := 0
+	if scope, err := tenant.Of(r.Context()); err != nil || scope != tenant.All { // Quotas are the operators'.
+		return restored, err
+	}
+	var saved map[tenant.ID]limit.Quota
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, register.MaxValueBytes)).Decode(&saved); err != nil {
+		return nil, fault.Invalid("the quotas: %w", err)
+	}
+	for id, quota := range saved {
+		badName := id != tenant.Default && tenant.CheckName(string(id)) != nil
+		if badName || min(quota.Series, quota.SamplesPerSecond, quota.Retention) < 0 {
+			return nil, fault.Invalid("the quota of %.200q is not valid", id)
+		}
+		names, err := t.engine.LabelNames(tenant.With(r.Context(), id.Scope()), engine.Lookup{Start: math.MinInt64 / 4, End: math.MaxInt64 / 4, Limit: 1})
+		if err == nil && len(names) == 0 {
+			isNew := false
+			_, err = t.edit(r.Context(), id, func(q *limit.Quota) error {
+				isNew = *q == limit.Quota{}
+				if !isNew {
+					return nil
+				}
+				*q = limit.Quota{Series: quota.Series, SamplesPerSecond: quota.SamplesPerSecond}
+				return q.SetRetention(quota.Retention, t.clocks(), false)
+			})
+			if isNew {
+				restored++
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return restored, nil
 }
 
 func tenantRetention(text string, m *cluster.Map) (ms int64, _ error) {

@@ -12,6 +12,10 @@ import (
 	"harborline.example/tidemark/internal/sched"
 )
 
+// The controller moves hot shards and gives them more readers, so it must know what each node's CPU goes to. This file keeps
+// exponentially fading sums of the process's CPU time, and of the time spent on the reads of each shard and metric. Reports are
+// in millionths of a core.
+
 // effortSpan is the time over which effort is averaged: two refreshes of the slowest usual dashboard.
 const effortSpan = 2 * time.Minute
 
@@ -49,6 +53,9 @@ func (m *effortMeter) read(id cluster.ShardID, metric string, worked time.Durati
 	defer m.mu.Unlock()
 	m.reads[part{id, metric}] += worked.Seconds()
 }
+
+// keep counts work on a shard's summaries, which is done for the sake of its reads.
+func (m *effortMeter) keep(id cluster.ShardID, worked time.Duration) { m.read(id, "", worked) }
 
 // measure returns the averages, given the process' CPU time so far.
 func (m *effortMeter) measure(now time.Time, cpu time.Duration) cluster.Effort {

@@ -1,5 +1,8 @@
 // Package node assembles the role that holds data: the store, its replication, the summaries over it, and the reads
 // that gateways send.
+//
+// Begin with the function live, which starts the parts and stops them in order. relief.go and stay.go decide when a node that is
+// told to stop may go. Most other files make one of the node's reports to the controller.
 package node
 
 import (
@@ -68,7 +71,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 }
 
-// live is one life of the node.
+// live runs the node once, from opening its store to a clean stop. Run calls it again if the data folder was emptied.
 func live(ctx context.Context, p *process.Process, cfg Config) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -84,15 +87,15 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 
 	_ = os.Remove(filepath.Join(p.Dir, "summaries")) // Releases up to 0.3.0 saved them there.
 	budget := telemetry.Budget{Bytes: cfg.Memory / 4, Upkeep: time.Duration(runtime.GOMAXPROCS(0)) * time.Minute / 4}
+	effort := newEffortMeter(time.Now(), processCPU())
 	keeper := summary.New(summary.Config{
 		Self: p.Self.ID, Control: agent, Shards: shards, Budget: budget.Bytes, BackfillLimit: cfg.BackfillLimit,
 		Spare:     func() int64 { return spareMemory(cfg.Memory, st.Stats().Weight) },
-		SpillFile: filepath.Join(p.Dir, "steps"), SpillBytes: 4 * cfg.Memory,
+		SpillFile: filepath.Join(p.Dir, "steps"), SpillBytes: 4 * cfg.Memory, OnWork: effort.keep,
 		Logger: p.Logger, Registerer: p.Registry,
 	})
 	p.Defer(func() error { keeper.Close(); return nil })
 	shards.SetWarmth(keeper.CoversCopies)
-	effort := newEffortMeter(time.Now(), processCPU())
 	serve.New(serve.Config{
 		Shards: shards, Peers: shards, Plans: agent, Summaries: keeper, Map: agent.Map, Memory: cfg.Memory / 4, OnRead: effort.read, CPU: effort.lastCPU.Load,
 		Logger: p.Logger, Registerer: p.Registry,
@@ -153,7 +156,9 @@ func openShards(p *process.Process, agent *member.Agent, cfg Config) (*host.Host
 		return nil, nil, nil, err
 	}
 	p.Defer(st.Close)
-	bucket := uploader.New(uploader.Config{Control: agent, Store: st, KeepFor: cfg.KeepManifestsFor, Logger: p.Logger, Registerer: p.Registry})
+	bucket := uploader.New(uploader.Config{
+		ID: p.Self.ID, Pool: p.Pool, Control: agent, Store: st, KeepFor: cfg.KeepManifestsFor, Logger: p.Logger, Registerer: p.Registry,
+	})
 	h, err := host.Start(host.Config{
 		ID: p.Self.ID, Self: p.Self, Dir: filepath.Join(p.Dir, logDir), Store: st, Control: agent, Server: p.Server, Pool: p.Pool,
 		LedgerFile: filepath.Join(p.Dir, "series-limit"), SealFile: filepath.Join(p.Dir, "seals"),

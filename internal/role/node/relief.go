@@ -16,6 +16,10 @@ import (
 	"harborline.example/tidemark/internal/role/process"
 )
 
+// In a rolling restart, the next node may be told to stop while the last is still catching up. If both hold a shard, it would go
+// down, or lose its only warm summaries. So a node that is told to stop first asks its peers how fit they are, and serves on
+// until they can do without it, for up to reliefTimeout. stay.go makes the decision.
+
 const (
 	// reliefTimeout bounds the wait of a stopping node. The systemd unit's TimeoutStopSec must stay above it.
 	reliefTimeout = 5 * time.Minute

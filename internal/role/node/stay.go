@@ -10,6 +10,9 @@ import (
 	"harborline.example/tidemark/internal/cluster/controlapi"
 )
 
+// A node that is told to stop stays while it is needed: while a shard would go down without it, or a peer is still catching up or
+// warming the summaries that they share. This file decides that from the peers' answers, which relief.go collects.
+
 // minCopies is how many replicas in sync a shard needs for writes and reads.
 const minCopies = 2
 

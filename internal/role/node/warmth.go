@@ -9,8 +9,9 @@ import (
 	"harborline.example/tidemark/internal/write/host"
 )
 
-// warmthReporter tells the controller which shards' summaries the node covers. Where they are divided, other nodes let go of
-// theirs on that word. So there it counts only with a read lease, which comes a while after a crash.
+// warmthReporter tells the controller which shards' summaries the node has computed. Where a shard's summaries are divided among
+// its holders, other nodes drop theirs on that report. So such a shard is reported only while the node has a read lease and can
+// answer for it, which takes a while after a crash.
 type warmthReporter struct {
 	keeper     *summary.Keeper
 	shards     *host.Host

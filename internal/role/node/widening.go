@@ -13,6 +13,9 @@ import (
 	"harborline.example/tidemark/internal/write/host"
 )
 
+// The controller widens a metric to more shards once it is too large or too hot for those that it has. A part is one metric's
+// series on one shard. A node reports its largest and hottest parts, and counts a metric's series when the controller asks.
+
 // reportedParts bounds the large parts in a node's report. The rest get their turn once those have been widened.
 const reportedParts = 16
 

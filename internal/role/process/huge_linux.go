@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"os"
+	"slices"
 	"time"
 	"unsafe"
 
@@ -13,10 +14,13 @@ import (
 	"harborline.example/tidemark/internal/pulse"
 )
 
+// A stretch is an aligned 2 MiB of the heap, and is full if nearly all of it is resident. To join a stretch is to have the kernel
+// turn it into one huge page, which takes one entry in the processor's TLB and not 512.
+
 const (
 	hugeEvery = 10 * time.Second
 	hugePage  = 2 << 20
-	// A process with less writable memory gains nothing that could be measured.
+	// A process with less memory in full stretches gains nothing that could be measured.
 	leastHugeHeap = 512 << 20
 	// A pass joins at most one in joinShare of the stretches, with a pause after each. A join can take 10 ms on a virtual machine, so
 	// the pause is pauseTimes as long as the join, and at least joinPause.
@@ -25,6 +29,9 @@ const (
 	pauseTimes = 16
 	// A join that is quicker than this has found a huge page there already.
 	leastJoin = 100 * time.Microsecond
+	// The runtime splits a huge page to give back a part of it. Short-lived buffers would have their stretches joined again and
+	// again, so the wait after a stretch's join doubles from firstBackoff to maxBackoff.
+	firstBackoff, maxBackoff = 2 * time.Minute, 30 * time.Minute
 )
 
 // UseHugePages joins the full stretches of a large heap into huge pages, until ctx ends. A write or a read touches a few bytes on
@@ -37,25 +44,51 @@ func UseHugePages(ctx context.Context) {
 	if !bytes.Contains(mode, []byte("[madvise]")) {
 		return
 	}
-	next := 0 // A pass goes on where the last has stopped.
+	joined := backoffs{}
+	next := 0 // A pass goes on about where the last has stopped.
 	for pulse.Sleep(ctx, pulse.Until(hugeEvery)) {
-		stretches := anonymousStretches()
-		if len(stretches) < leastHugeHeap/hugePage {
-			continue
-		}
+		stretches := fullStretches()
 		joins := 0
 		for left := len(stretches); left > 0 && joins < len(stretches)/joinShare; left-- {
 			next = (next + 1) % len(stretches)
-			began := time.Now()
-			if !isFull(stretches[next]) || !join(stretches[next]) {
+			at, began := stretches[next], time.Now()
+			if !joined.isDue(at, began) || !isFull(at) || !join(at) {
 				continue
 			}
+			joined.note(at, began)
 			joins++
 			if !pulse.Sleep(ctx, max(joinPause, pauseTimes*time.Since(began))) {
 				return
 			}
 		}
 	}
+}
+
+// backoffs has the stretches that have been joined, by address.
+type backoffs map[uintptr]backoff
+
+type backoff struct {
+	joined time.Time
+	wait   time.Duration
+}
+
+func (b backoffs) isDue(at uintptr, now time.Time) bool { return now.Sub(b[at].joined) >= b[at].wait }
+
+func (b backoffs) note(at uintptr, joined time.Time) {
+	b[at] = backoff{joined, min(max(2*b[at].wait, firstBackoff), maxBackoff)}
+}
+
+// fullStretches returns none unless they add up to leastHugeHeap.
+func fullStretches() []uintptr {
+	const least = leastHugeHeap / hugePage
+	stretches := anonymousStretches()
+	if len(stretches) >= least {
+		stretches = slices.DeleteFunc(stretches, func(at uintptr) bool { return !isFull(at) })
+	}
+	if len(stretches) < least {
+		return nil
+	}
+	return stretches
 }
 
 // anonymousStretches returns the addresses at which a huge page could lie.

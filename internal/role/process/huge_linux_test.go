@@ -3,6 +3,7 @@ package process
 import (
 	"bytes"
 	"testing"
+	"time"
 	"unsafe"
 
 	"github.com/stretchr/testify/require"
@@ -25,4 +26,19 @@ func TestOnlyFullStretchesAreJoined(t *testing.T) {
 	require.False(t, isFull(holed))
 	join(full)
 	require.True(t, bytes.Equal(pattern[:hugePage], stretches[:hugePage]))
+}
+
+func TestAStretchThatKeepsSplittingIsJoinedLessAndLessOften(t *testing.T) {
+	const splitting, other = 0, hugePage
+	joined := backoffs{}
+	var minutes []int
+	for minute := range 100 {
+		now := time.Unix(int64(60*minute), 0)
+		require.True(t, joined.isDue(other, now))
+		if joined.isDue(splitting, now) {
+			joined.note(splitting, now)
+			minutes = append(minutes, minute)
+		}
+	}
+	require.Equal(t, []int{0, 2, 6, 14, 30, 60, 90}, minutes)
 }

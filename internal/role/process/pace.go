@@ -11,6 +11,8 @@ import (
 	"harborline.example/tidemark/internal/pulse"
 )
 
+// Here "room" is how many bytes the process may allocate between two garbage collections. More room saves CPU, and costs memory.
+
 const (
 	// The pacer looks every paceEvery, and sooner if the room will be used up by then, but not within paceSoonest.
 	paceEvery, paceSoonest = time.Second, 10 * time.Millisecond
@@ -22,8 +24,8 @@ const (
 	// with room of sqrt(coreBytes * seconds of a collection * rate). journal/collector.md has the figures.
 	coreBytes = 8e9
 
-	// Room is at least minRoom or a tenth of the live heap, and at most maxRoom more than the live heap.
-	// A heap smaller than minRoom is sure only of its own size.
+	// Room is at least minCapacity or a tenth of the live heap, and at most maxCapacity more than the live heap. A heap smaller than
+	// minCapacity is sure only of its own size.
 	minCapacity, maxCapacity = 20 << 20, 96 << 20
 
 	// The runtime's own goal is goalRooms away. GOGC is a share of a live heap that may have grown by the next collection, so a

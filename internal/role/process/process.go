@@ -153,11 +153,12 @@ func (p *Process) claimFolder() error {
 	if err := os.MkdirAll(p.Dir, 0o700); err != nil {
 		return err
 	}
-	lock, _, err := fileutil.Flock(filepath.Join(p.Dir, "lock"))
+	lock, _, err := fileutil.Flock(filepath.Join(p.Dir, lockFile))
 	if err != nil {
 		return fmt.Errorf("%s is in use by another process: %w", p.Dir, err)
 	}
 	p.closers = slices.Insert(p.closers, 0, lock.Release)
+	p.Self.AfterCrash = p.lastRunCrashed()
 	if p.Level, err = level.Open(p.Dir); err != nil {
 		return err
 	}

@@ -12,6 +12,11 @@ import (
 	"harborline.example/tidemark/internal/rules/schedule"
 )
 
+// After an outage, a rule waits while some of its series are silent (senders.go). This file handles the two ways in which that
+// wait ends. If every series has recent samples again, a sender may still be some seconds behind, so for a while the rule goes
+// only as far as the slowest series: the closing. If some series stay silent, sampleCount finds out whether late samples are
+// still coming.
+
 // Backlog is what one rule remembers of its senders after an outage. The zero value knows nothing.
 type Backlog struct {
 	counted sampleCount

@@ -2,6 +2,9 @@
 // leaves storing them to the caller. Live evaluation, making up for a failure, backfill and backtest all use it.
 //
 // Several times cost one range query, whose steps equal the instant queries that Prometheus would have run.
+//
+// Begin with this file, then record.go and alerting.go. senders.go, backlog.go and shadow.go deal with outages: times in which
+// some shard took no writes, so that senders' samples come late or never.
 package eval
 
 import (

@@ -11,6 +11,10 @@ import (
 	"harborline.example/tidemark/internal/rules/schedule"
 )
 
+// An outage is a time in which some shard took no writes. Senders buffer their samples meanwhile, and bring that backlog
+// afterwards. This file keeps a rule from evaluating times whose samples are still on their way. It finds that out with PromQL
+// queries on the rule's own selectors, which look for series that were live before the outage and have no recent sample.
+
 const (
 	// AlertsWait is how long a new alert may be held back, in milliseconds. Then one such as `absent(up)` must fire.
 	AlertsWait = 5 * 60_000
@@ -114,8 +118,7 @@ func (p senderProbe) checkEach(ctx context.Context) error {
 		if p.outage.Overdue(p.Now) {
 			silent += " and " + ruleset.ByName(p.backlogBegun(s))
 		}
-		markedStale := ruleset.ByName(sampledWithin(s, lookback)) + " unless " + ruleset.ByName(s.String())
-		return fmt.Sprintf("count(%s unless (%s))", silent, markedStale)
+		return countUnended(s, silent)
 	})
 	if waiting == nil || p.outage.End == 0 {
 		return waiting
@@ -161,6 +164,12 @@ func (p senderProbe) keepingUp(s ruleset.Selector) string {
 func (p senderProbe) backlogBegun(s ruleset.Selector) string {
 	end := p.outage.Start + 2*schedule.BeatEvery + maxScrapeInterval
 	return fmt.Sprintf("last_over_time(%s[%dms] @ %.3f)", s, maxScrapeInterval, float64(end)/1000)
+}
+
+// countUnended returns a query that counts some series of a selector, given by ruleset.ByName, but for those that a stale marker has ended.
+func countUnended(s ruleset.Selector, series string) string {
+	markedStale := ruleset.ByName(sampledWithin(s, lookback)) + " unless " + ruleset.ByName(s.String())
+	return fmt.Sprintf("count(%s unless (%s))", series, markedStale)
 }
 
 func sampledWithin(s ruleset.Selector, window int64) string {

@@ -9,6 +9,10 @@ import (
 	"harborline.example/tidemark/internal/rules/schedule"
 )
 
+// Samples from an outage may never come. An alert's query can then be empty for lack of data, also for a while afterwards, since
+// its windows still reach into the gap. That time is the outage's shadow. An alert is excused there, which means that it stays
+// active although its query does not return it.
+
 const (
 	// maxProbed is the most selectors that are checked for one rule. With more, its samples count as incomplete.
 	maxProbed = 32
@@ -39,6 +43,7 @@ func (e *Evaluator) ExcuseOutages(ctx context.Context, r *ruleset.Rule, index ru
 }
 
 // hasSamples reports whether each series that was live before an outage has samples at both ends of the windows that r reads at a time.
+// A series that a stale marker has ended lacks none.
 func (e *Evaluator) hasSamples(ctx context.Context, r *ruleset.Rule, index ruleset.Index, outage schedule.Outage, at int64) (bool, error) {
 	selectors, ok := index.Upstream(r, maxProbed)
 	if !ok {
@@ -55,7 +60,8 @@ func (e *Evaluator) hasSamples(ctx context.Context, r *ruleset.Rule, index rules
 			if s.Range > 0 {
 				recent = min(recent, (s.Range+1)/2)
 			}
-			text := fmt.Sprintf("count(%[1]s offset %[2]dms unless last_over_time(%[1]s[%[3]dms]))", s, elapsed, recent)
+			liveBefore := fmt.Sprintf("%s offset %dms", s, elapsed)
+			text := countUnended(s, ruleset.ByName(liveBefore)+" unless "+ruleset.ByName(sampledWithin(s, recent)))
 			silent, err := e.Vector(ctx, Instant(r.Group, text, edge))
 			if err != nil || len(silent) > 0 {
 				return false, err

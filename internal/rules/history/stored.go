@@ -13,14 +13,17 @@ import (
 	"harborline.example/tidemark/internal/rules/ruleset"
 )
 
+// A backfill must not add to history that exists. A Prometheus, or a group of another name, has recorded at other times than this
+// rule would, so the store would see no conflict, and the second set of samples would double sum_over_time. So a backfill writes
+// a sample only if its series has none in that interval.
+
 // slot is one series' place in one evaluation: the interval that ends at a time.
 type slot struct {
 	series uint64 // the hash of its labels, without the metric's name
 	end    int64
 }
 
-// filledSlots are those that have a stored sample. A Prometheus, or a group of another name, has recorded at other times than
-// the rule's. A second sample in such a slot would double `sum_over_time`.
+// filledSlots are the slots that have a stored sample.
 type filledSlots map[slot]bool
 
 func findFilledSlots(ctx context.Context, e *eval.Evaluator, task eval.Task) (filledSlots, error) {

@@ -3,6 +3,10 @@
 // For each key the copy keeps the highest version that it has seen, from the shard or from the gateway's own disk. If the shard
 // has gone back, as after an accepted loss, the copy writes the newer versions again. So rules outlast the loss of every
 // controller, of every gateway, or of all the shard's nodes.
+//
+// A register is a named, versioned value in a shard's state, which changes only by compare-and-set. A deleted one stays for a
+// while with an empty value, as a tombstone. Sync reads the changes since its last read, and checks the result against a checksum
+// of the shard's whole table. If that differs, it reads everything again.
 package mirror
 
 import (

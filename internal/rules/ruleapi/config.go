@@ -99,10 +99,25 @@ func readFile(r *http.Request) (specs, error) {
 	return ruleset.ParseFile(content)
 }
 
+// checkFunctions refuses rules with experimental functions, unless this gateway has those.
+func (x Routes) checkFunctions(groups ...ruleset.GroupSpec) error {
+	for _, group := range groups {
+		for _, rule := range group.Rules {
+			if err := x.server.CheckSyntax(rule.Expr); err != nil {
+				return fault.Invalid("group %q: rule %q: %w", group.Name, rule.Record+rule.Alert, err)
+			}
+		}
+	}
+	return nil
+}
+
 // putNamespace replaces a namespace with the groups of a whole file.
 func (x Routes) putNamespace(w http.ResponseWriter, r *http.Request) error {
 	groups, err := readFile(r)
 	if err != nil {
+		return err
+	}
+	if err := x.checkFunctions(groups...); err != nil {
 		return err
 	}
 	return x.edit(w, r, func(specs) (specs, error) { return groups, nil })
@@ -134,6 +149,9 @@ func (x Routes) postGroup(w http.ResponseWriter, r *http.Request) error {
 	}
 	group, err := ruleset.ParseGroup(content)
 	if err != nil {
+		return err
+	}
+	if err := x.checkFunctions(group); err != nil {
 		return err
 	}
 	return x.edit(w, r, func(groups specs) (specs, error) {

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/register"
 	"harborline.example/tidemark/internal/rules/mirror"
@@ -39,6 +41,7 @@ type compiledNamespace struct {
 	version    register.Version
 	groups     []*ruleset.Group
 	oldest     int64
+	weight     int
 	unreadable bool
 }
 
@@ -52,10 +55,19 @@ type tenantRules struct {
 func (r *Ruler) catalog() *catalog {
 	r.compiling.Lock()
 	defer r.compiling.Unlock()
-	if r.edited.Swap(false) || r.compiled == nil {
-		r.compiled = r.compile(cmp.Or(r.compiled, &catalog{}))
+	if r.edited.Swap(false) || r.compiled.Load() == nil {
+		r.compiled.Store(r.compile(cmp.Or(r.compiled.Load(), &catalog{})))
 	}
-	return r.compiled
+	return r.compiled.Load()
+}
+
+// RawInputs is ruleset.Index.RawInputs for a tenant's rules. It serves queries, so it does not wait for an edit to be compiled.
+func (r *Ruler) RawInputs(id tenant.ID, selector []*labels.Matcher) [][]*labels.Matcher {
+	c := r.compiled.Load()
+	if c == nil {
+		c = r.catalog()
+	}
+	return c.tenants[string(id)].index.RawInputs(selector)
 }
 
 func (r *Ruler) compile(old *catalog) *catalog {
@@ -94,6 +106,7 @@ func (r *Ruler) compileNamespace(reg register.Register, old *catalog) compiledNa
 			g = ruleset.Compile(ns, s.GroupSpec, s.Since)
 		}
 		compiled.groups = append(compiled.groups, g)
+		compiled.weight += weightOf(s.GroupSpec)
 		compiled.oldest = min(cmp.Or(compiled.oldest, s.Added), s.Added)
 	}
 	return compiled
@@ -135,17 +148,18 @@ func (r *Ruler) Edit(ctx context.Context, ns ruleset.Namespace, change func([]ru
 	ctx, cancel := context.WithTimeout(ctx, editTimeout)
 	defer cancel()
 	for {
-		err := r.tryEdit(ctx, namespacePrefix+ns.String(), change)
+		err := r.tryEdit(ctx, ns, change)
 		if !errors.Is(err, mirror.ErrLost) {
 			return err
 		}
 	}
 }
 
-func (r *Ruler) tryEdit(ctx context.Context, key string, change func([]ruleset.GroupSpec) ([]ruleset.GroupSpec, error)) error {
+func (r *Ruler) tryEdit(ctx context.Context, ns ruleset.Namespace, change func([]ruleset.GroupSpec) ([]ruleset.GroupSpec, error)) error {
 	if err := r.sync(ctx); err != nil {
 		return err
 	}
+	key := namespacePrefix + ns.String()
 	reg := r.mirror.Get(key)
 	var old []storedGroup
 	err := decode(reg.Value, &old)
@@ -160,6 +174,9 @@ func (r *Ruler) tryEdit(ctx context.Context, key string, change func([]ruleset.G
 		specs[i] = g.GroupSpec
 	}
 	specs, err = change(specs)
+	if err == nil {
+		err = r.catalog().checkShare(ns, specs)
+	}
 	if err != nil {
 		return err
 	}

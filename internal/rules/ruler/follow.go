@@ -15,6 +15,10 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// This file has the loops that keep a gateway current: they read the registers, set the clock, and write the uptime beat. A beat
+// is a note in a register, about once a second, that all shards take writes. A long gap between two beats is an outage, and rules
+// then wait for the samples that it has held up (see schedule.Uptime).
+
 const (
 	syncEvery  = time.Second
 	clockEvery = 10 * time.Second

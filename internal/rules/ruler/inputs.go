@@ -7,12 +7,16 @@ import (
 	"harborline.example/tidemark/internal/rules/ruleset"
 )
 
+// A rule's inputs are the other rules that it must wait for, mainly those whose series it reads. A rule evaluates a time only
+// once its inputs have stored their results for that time, or it would see a gap. An alert must not wait for ever, though. If an
+// outage holds up a recording rule for eval.AlertsWait, the alerts that read it go ahead, and evaluate its expression themselves.
+
 // readiness says how far a rule's inputs let it go.
 type readiness struct {
-	stored  int64         // the latest time for which all of them are ready
-	allowed int64         // the same, but for those that an alerting rule has stopped waiting for
-	stalled *ruleset.Rule // one that bars the time due, and cannot go on itself
-	held    bool          // such a one is RuleState.Held
+	stored  int64         // the latest time for which all inputs are ready
+	allowed int64         // the same, without the inputs that an alerting rule has stopped waiting for
+	stalled *ruleset.Rule // an input that bars the time due, and cannot go on itself
+	held    bool          // such an input is RuleState.Held
 }
 
 // readinessOf lets an alerting rule go ahead of the recording rules that an outage has held up for eval.AlertsWait.

@@ -19,6 +19,10 @@ import (
 	"harborline.example/tidemark/internal/tenant"
 )
 
+// There is no queue of notifications. Before each request, the notifier calls batches for the alerts that this gateway should be
+// announcing now. They come from the latest State of each group that it owns. So a new owner simply sends what the saved State
+// has, and an old owner falls silent.
+
 const (
 	// validFor is how long Alertmanager keeps a firing alert without hearing of it. So long may the whole cluster be down
 	// before Alertmanager announces a resolution of its own.

@@ -9,11 +9,14 @@ import (
 	"harborline.example/tidemark/internal/rules/schedule"
 )
 
+// If one shard takes no writes, a Prometheus keeps retrying the same request, and its samples for all other shards are held up
+// too. A rule that ran then would record a dip, or resolve an alert that still holds. So each gateway probes the shards that have
+// held up its writes, and tells the others if it is stuck. While any is, no uptime beat is written (follow.go).
+
 // stuckAfter is how long a gateway may go without a successful probe before it counts as stuck.
 const stuckAfter = time.Second
 
-// writeHealth says whether all shards take writes. One that takes none stops every sender that has a series there, so it is an
-// outage for all rules. Times are readings of Ruler.elapsed.
+// writeHealth says whether all shards take writes. Times are readings of Ruler.elapsed.
 type writeHealth struct {
 	probedAt       atomic.Int64 // the end of the last successful probe
 	peerStuckUntil atomic.Int64

@@ -236,6 +236,41 @@ func TestASeriesThatIsMarkedStaleHoldsNothingUp(t *testing.T) {
 	})
 }
 
+func TestASeriesThatIsMarkedStaleKeepsNoAlertAfterAnOutage(t *testing.T) {
+	scenario(t, `{alert: Firing, expr: load > 1 or errors > 1}`, func(t *testing.T, g *gateway) {
+		g.send("errors", 1, -time.Minute, 65*time.Second)
+		g.send("errors", math.Float64frombits(value.StaleNaN), 65*time.Second, 66*time.Second)
+		g.send("load", 2, -time.Minute, 200*time.Second)
+		g.send("load", 1, 200*time.Second, time.Hour)
+		time.Sleep(time.Minute)
+		g.inflict(faults{otherShardDown: true}, 2*time.Minute)
+		g.heal(3 * time.Minute)
+
+		require.True(t, g.hasResolved("Firing"))
+	})
+}
+
+func TestKnownAnAlertEndsLateWhenAnOutageBegins(t *testing.T) {
+	scenario(t, "", func(t *testing.T, g *gateway) {
+		end := time.Now().Add(70 * time.Second)
+		g.load(fmt.Sprintf(`groups: [{name: g, interval: 1s, rules: [{alert: Timed, expr: "group(load) * time() < %d"}]}]`, end.Unix()))
+		for scrape := -time.Minute; scrape < 5*time.Minute; scrape += 30 * time.Second {
+			g.send("load", 1, scrape, scrape+time.Second)
+		}
+		time.Sleep(time.Minute)
+		g.inflict(faults{otherShardDown: true}, time.Minute)
+		g.heal(2 * time.Minute)
+
+		firing := g.samples(`ALERTS{alertname="Timed", alertstate="firing"}`)
+		require.NotEmpty(t, firing)
+		var late error
+		if last := time.UnixMilli(firing[len(firing)-1].T); last.After(end) {
+			late = fmt.Errorf("it still fired %v after its cause had ended", last.Sub(end))
+		}
+		knownbug.Open(t, "an alert stays although it lacks no sample", late)
+	})
+}
+
 func TestARuleThatAnAlertReadsLeavesNoDipInALongOutage(t *testing.T) {
 	scenario(t, countOfBoth+`, {alert: Many, expr: n > 2}`, func(t *testing.T, g *gateway) {
 		g.holdUpErrors(6 * time.Minute)

@@ -11,6 +11,10 @@ import (
 	"harborline.example/tidemark/internal/tenant"
 )
 
+// Gateways share out the groups of rules without a controller. Four times a second each asks the others how they stand: whether
+// they can read the saved state, and which shards and Alertmanagers they reach. From those answers, schedule.Fleet tells each
+// gateway which groups it owns.
+
 const peerTimeout = time.Second
 
 // PeerRequest asks another gateway how it stands.

@@ -10,6 +10,10 @@ import (
 	"harborline.example/tidemark/internal/rules/schedule"
 )
 
+// During an outage an alerting rule cannot wait for all late samples, so it may miss a firing. For example, errors spike while
+// their sender is held up, and have stopped by the time that its backlog arrives. A Replay evaluates those times again once the
+// samples are there, and announces that alert late.
+
 // replayTimeout is how long one step of a Replay may hold up its group.
 const replayTimeout = 10 * time.Second
 

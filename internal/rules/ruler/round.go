@@ -6,9 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/tidemark/internal/budget"
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/rules/schedule"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 const (
@@ -135,10 +137,11 @@ func (r *round) runStage(ctx context.Context, tasks []*task) bool {
 		return true
 	}
 	if points := backlogOf(tasks); points > 0 {
-		if r.backlog.Acquire(ctx, points) != nil {
+		var held budget.Hold
+		if r.backlog.Await(ctx, &held, tenant.Scope(r.key.Namespace.Tenant), points) != nil {
 			return false
 		}
-		defer r.backlog.Release(points)
+		defer r.backlog.Release(&held)
 	}
 	begun := make(chan *task, concurrentRules-1)
 	go func() {

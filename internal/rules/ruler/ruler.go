@@ -10,6 +10,12 @@
 //  3. Alerts change only by an evaluation that succeeded, or by an edit. Sending them needs no evaluation.
 //
 // If the State cannot be saved, the owner goes on from memory, since a late alert is worse than repeated work.
+//
+// A register is a named value that changes only by compare-and-set. A worker evaluates one group. Each of its passes over the
+// group is a round, with a task for each rule that is due. An outage is a time in which some shard took no writes, so that
+// senders' samples come late (outage.go).
+//
+// Begin with worker.go, then round.go, task.go and state.go.
 package ruler
 
 import (
@@ -24,9 +30,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/common/model"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"harborline.example/tidemark/internal/budget"
 	"harborline.example/tidemark/internal/contain"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rules/eval"
@@ -82,7 +88,7 @@ type Ruler struct {
 	mirror   *mirror.Mirror
 	notifier *notify.Notifier
 	metrics  metrics
-	backlog  *semaphore.Weighted
+	backlog  *budget.Pool
 	contain  func(func()) error
 	logs     *rate.Limiter // of failing rules
 	states   sync.Map      // of *decodedState, by ruleset.Key
@@ -96,7 +102,7 @@ type Ruler struct {
 
 	edited    atomic.Bool // a namespace has changed since compiled was made
 	compiling sync.Mutex
-	compiled  *catalog
+	compiled  atomic.Pointer[catalog]
 
 	mu      sync.Mutex
 	fleet   *schedule.Fleet
@@ -106,7 +112,7 @@ type Ruler struct {
 // New returns a Ruler that is not running yet.
 func New(cfg Config) *Ruler {
 	r := &Ruler{
-		cfg: cfg, started: time.Now(), clock: newClock(cfg.Now), backlog: semaphore.NewWeighted(backlogPoints),
+		cfg: cfg, started: time.Now(), clock: newClock(cfg.Now), backlog: budget.New(nil, budget.Limits{Shared: backlogPoints}),
 		logs:    rate.NewLimiter(1, 20),
 		syncNow: make(chan struct{}, 1), fleet: schedule.NewFleet(cfg.Self), workers: map[ruleset.Key]*worker{},
 	}

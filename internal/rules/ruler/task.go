@@ -14,6 +14,10 @@ import (
 	"harborline.example/tidemark/internal/rules/eval"
 )
 
+// A task is one rule's evaluations in one round: usually one time, and many after a failure. It has three stages. evaluate runs
+// the queries, beside other tasks. write stores the samples of several tasks in one request. settle takes the outcome into the
+// group's next State, or leaves the rule where it was, to try again.
+
 // task is one rule's part of a round.
 type task struct {
 	eval.Task

@@ -14,6 +14,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"harborline.example/tidemark/internal/read/shared/split"
+
 	"harborline.example/tidemark/internal/rules/schedule"
 )
 
@@ -74,7 +76,8 @@ type Rule struct {
 	// HasTwin says that another rule of the group records the same metric, and that no fixed label tells their series apart.
 	HasTwin bool
 
-	local []Input // those in its own group
+	local     []Input             // those in its own group
+	rawInputs [][]*labels.Matcher // of a recording rule: the selectors under no function of counters
 }
 
 // Selector is one selector of a rule's query.
@@ -119,14 +122,31 @@ func compileRule(g *Group, s RuleSpec) *Rule {
 		return r
 	}
 	r.Query = expr.String()
+	if !r.Alerting {
+		r.rawInputs = split.CounterUsesOf(expr).Never
+	}
 	r.Stepwise = !slices.ContainsFunc([]string{"start()", "end()", "range()", "step()"}, func(call string) bool { return strings.Contains(r.Query, call) })
 	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
-		if n, ok := node.(*parser.VectorSelector); ok {
+		if n, ok := node.(*parser.VectorSelector); ok && !split.NamesInfoLabels(n, path) {
 			r.Selectors = append(r.Selectors, Selector{n.LabelMatchers, rangeOf(path)})
+		}
+		if call, ok := node.(*parser.Call); ok && call.Func.Name == "info" {
+			r.Selectors = append(r.Selectors, Selector{infoMetrics(call), rangeOf(path)})
 		}
 		return nil
 	})
 	return r
+}
+
+// infoMetrics returns a selector that has all the series from which a call of info may take labels.
+func infoMetrics(call *parser.Call) (names []*labels.Matcher) {
+	for _, ms := range parser.ExtractSelectors(&parser.Call{Args: call.Args[1:]}) {
+		names = slices.DeleteFunc(slices.Clone(ms), func(m *labels.Matcher) bool { return m.Name != model.MetricNameLabel })
+	}
+	if len(names) == 0 {
+		return []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, "target_info")}
+	}
+	return names
 }
 
 func rangeOf(path []parser.Node) (total int64) {

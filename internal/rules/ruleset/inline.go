@@ -10,12 +10,20 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"harborline.example/tidemark/internal/delta"
 )
+
+// A rule that reads recorded series must normally wait until the recording rules have stored their results. Inlining lets it go
+// ahead while they are behind. For example, the alert `job:errors > 5` reads the rule `job:errors = sum(rate(errors[5m]))`, which
+// is stored up to 10:00 (the cut). The rewritten query uses the stored series at times up to 10:00, and evaluates
+// sum(rate(errors[5m])) at later times. The result is plain PromQL text.
 
 // These bound the cost of an inlined query. A selector past them stays at its rules' last result.
 const (
-	maxInlined       = 64               // rules in one query
-	maxInlinedWindow = 24 * 60 * 60_000 // in milliseconds
+	maxInlined         = 64               // rules in one query
+	maxInlinedWindow   = 24 * 60 * 60_000 // in milliseconds
+	maxInlinedCounters = 4                // functions of counters within each other, each of which doubles the text
 )
 
 // Progress returns the time of a recording rule's latest stored samples, and whether a reader lacks later ones.
@@ -43,9 +51,10 @@ type inliner struct {
 
 // scope is what surrounds a part of an inlined query.
 type scope struct {
-	rules  []*Rule // whose expressions it is in
-	window int64   // the sum of the windows that it is in
-	lag    int64   // the greatest query_offset of those rules
+	rules    []*Rule // whose expressions it is in
+	window   int64   // the sum of the windows that it is in
+	lag      int64   // the greatest query_offset of those rules
+	counters int     // the functions of counters whose windows it is in
 }
 
 // verbatim is an expression that prints as some text.
@@ -90,8 +99,18 @@ func (in *inliner) rewrite(expr parser.Expr, s scope) parser.Expr {
 	case *parser.UnaryExpr:
 		e.Expr = in.rewrite(e.Expr, s)
 	case *parser.Call:
+		if delta.Function(e.Func.Name) != nil {
+			if window, ok := withoutParens(e.Args[0]).(*parser.MatrixSelector); ok && window.Range > 0 {
+				return in.counterCall(e, window, s)
+			}
+		}
 		implied := absentLabels(e)
-		for i, arg := range e.Args {
+		operands := e.Args
+		if e.Func.Name == "info" { // Its second argument must stay a list of matchers.
+			operands = e.Args[:1]
+			in.result.Selectors = append(in.result.Selectors, Selector{infoMetrics(e), s.window})
+		}
+		for i, arg := range operands {
 			e.Args[i] = in.rewrite(arg, s)
 		}
 		return verbatim{e, withLabels(e.String(), implied)}
@@ -101,29 +120,51 @@ func (in *inliner) rewrite(expr parser.Expr, s scope) parser.Expr {
 
 // selector rewrites expr, which is v with a window or, if that is 0, without.
 func (in *inliner) selector(expr parser.Expr, v *parser.VectorSelector, window int64, s scope) parser.Expr {
+	p, ok := in.pendingOf(v, window, s)
+	if !ok {
+		return expr
+	}
+	series := p.series(v.LabelMatchers)
+	switch {
+	case window > 0:
+		return verbatim{expr, sampled(series, p.writers[0].Group, window, *v)}
+	case v.OriginalOffset != 0 || v.Timestamp != nil || v.StartOrEnd != 0:
+		return verbatim{expr, latest(series, p.writers[0].Group, *v)}
+	}
+	return verbatim{expr, series}
+}
+
+// pending is what recording rules have yet to store of a selector's series.
+type pending struct {
+	metrics []string
+	writers []*Rule
+	queries []string // for the series that each writer records
+	cut     int64
+}
+
+// pendingOf inlines the rules that v lacks results of. It returns false if there are none, or if it has pinned v at their last result.
+func (in *inliner) pendingOf(v *parser.VectorSelector, window int64, s scope) (pending, bool) {
 	s.window += window
 	metrics, writers, cut := in.behind(v.LabelMatchers)
 	isStored := len(writers) == 0 || in.until-v.OriginalOffset.Milliseconds() <= cut
 	if isStored {
 		in.result.Selectors = append(in.result.Selectors, Selector{v.LabelMatchers, s.window})
-		return expr
+		return pending{}, false
 	}
 	isCycle := slices.ContainsFunc(writers, func(w *Rule) bool { return slices.Contains(s.rules, w) })
-	if isCycle || in.count+len(writers) > maxInlined || s.window > maxInlinedWindow {
+	isTooCostly := in.count+len(writers) > maxInlined || s.window > maxInlinedWindow || s.counters > maxInlinedCounters
+	if isCycle || isTooCostly {
 		v.Timestamp = &cut
 		v.StartOrEnd = 0
 		v.OriginalOffset = 0
-		return expr
+		return pending{}, false
 	}
 	in.count += len(writers)
-	series := in.series(v.LabelMatchers, metrics, writers, cut, s)
-	switch {
-	case window > 0:
-		return verbatim{expr, sampled(series, writers[0].Group, window, *v)}
-	case v.OriginalOffset != 0 || v.Timestamp != nil || v.StartOrEnd != 0:
-		return verbatim{expr, latest(series, writers[0].Group, *v)}
+	p := pending{metrics: metrics, writers: writers, cut: cut}
+	for _, w := range writers {
+		p.queries = append(p.queries, in.recorded(w, s))
 	}
-	return verbatim{expr, series}
+	return p, true
 }
 
 // behind returns the selected metrics that some rule is behind with, all rules that record those, and the time up to which all are stored.
@@ -147,17 +188,16 @@ func (in *inliner) behind(matchers []*labels.Matcher) (metrics []string, writers
 }
 
 // series returns a query for what some matchers will select once the writers have gone past cut.
-func (in *inliner) series(matchers []*labels.Matcher, metrics []string, writers []*Rule, cut int64, s scope) string {
-	afterCut := fmt.Sprintf("on() (vector(time()) > %.3f)", seconds(cut))
+func (p pending) series(matchers []*labels.Matcher) string {
 	var parts []string
-	for _, w := range writers {
-		parts = append(parts, fmt.Sprintf("(%s and %s)", matching(in.recorded(w, s), matchers), afterCut))
+	for _, query := range p.queries {
+		parts = append(parts, fmt.Sprintf("(%s and %s)", matching(query, matchers), p.afterCut()))
 	}
 	others := slices.Clip(matchers)
-	for _, metric := range metrics {
+	for _, metric := range p.metrics {
 		// A sender may write the same metric. Its series have samples after the cut.
 		stored := Selector{Matchers: append(slices.Clip(matchers), labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, metric))}
-		parts = append(parts, fmt.Sprintf("(%[1]s unless (timestamp(%[1]s) <= %.3[2]f and %[3]s))", stored, seconds(cut), afterCut))
+		parts = append(parts, fmt.Sprintf("(%[1]s unless (timestamp(%[1]s) <= %.3[2]f and %[3]s))", stored, seconds(p.cut), p.afterCut()))
 		others = append(others, labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, metric))
 	}
 	hasOneName := slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual })
@@ -169,6 +209,11 @@ func (in *inliner) series(matchers []*labels.Matcher, metrics []string, writers 
 		parts[i] = ByName(part)
 	}
 	return withLabel(strings.Join(parts, " or "), nameLabel, "")
+}
+
+// afterCut is the right side of an `and` that keeps the times after the cut.
+func (p pending) afterCut() string {
+	return fmt.Sprintf("on() (vector(time()) > %.3f)", seconds(p.cut))
 }
 
 // recorded returns a query for the series that a rule records.
@@ -184,9 +229,14 @@ func (in *inliner) recorded(w *Rule, s scope) string {
 
 // sampled returns a subquery with the modifiers of v. It has as many steps as the group has evaluations in that window.
 func sampled(query string, g *Group, window int64, v parser.VectorSelector) string {
-	phase := ((g.Grid.Phase-g.Offset)%g.Grid.Interval + g.Grid.Interval) % g.Grid.Interval
-	modifiers := parser.VectorSelector{Timestamp: v.Timestamp, StartOrEnd: v.StartOrEnd, OriginalOffset: v.OriginalOffset + time.Duration(phase)*time.Millisecond}
+	modifiers := parser.VectorSelector{Timestamp: v.Timestamp, StartOrEnd: v.StartOrEnd, OriginalOffset: v.OriginalOffset + samplePhase(g)}
 	return fmt.Sprintf("(%s)[%dms:%dms]%s", query, window, g.Grid.Interval, &modifiers)
+}
+
+// samplePhase is how long after a multiple of its interval a group's samples lie.
+func samplePhase(g *Group) time.Duration {
+	phase := ((g.Grid.Phase-g.Offset)%g.Grid.Interval + g.Grid.Interval) % g.Grid.Interval
+	return time.Duration(phase) * time.Millisecond
 }
 
 // latest applies the modifiers of v to a query.
@@ -220,10 +270,7 @@ func absentLabels(call *parser.Call) labels.Labels {
 	if !strings.HasPrefix(call.Func.Name, "absent") {
 		return labels.EmptyLabels()
 	}
-	arg := call.Args[0]
-	for paren, ok := arg.(*parser.ParenExpr); ok; paren, ok = arg.(*parser.ParenExpr) {
-		arg = paren.Expr
-	}
+	arg := withoutParens(call.Args[0])
 	if window, ok := arg.(*parser.MatrixSelector); ok {
 		arg = window.VectorSelector
 	}
@@ -242,6 +289,13 @@ func absentLabels(call *parser.Call) labels.Labels {
 		}
 	}
 	return b.Labels()
+}
+
+func withoutParens(expr parser.Expr) parser.Expr {
+	for paren, ok := expr.(*parser.ParenExpr); ok; paren, ok = expr.(*parser.ParenExpr) {
+		expr = paren.Expr
+	}
+	return expr
 }
 
 const nameLabel = "__metric__"

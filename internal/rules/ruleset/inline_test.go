@@ -63,6 +63,7 @@ func TestAnInlinedQueryGivesWhatTheRecordedSeriesWill(t *testing.T) {
 		`a`, `b`, `c`, `d`, `e`, `-f ^ 2`, `a{job="a.b"}`, `a{job!="api", k="two"}`, `a{job=~"a.*"}`, `a{job!~"a.*"}`, `c{job=""}`,
 		`{__name__=~"b|f|z"}`, `topk(scalar(d) / 100, f)`, `f / on(job) x`, `time() - timestamp(f)`,
 		`rate(c[5m])`, `sum_over_time(a[20m])`, `last_over_time(e[3m])`, `max_over_time(sum(b)[10m:2m])`,
+		`increase(a[5m] offset 1m)`, `irate((f[3m]))`, `resets(a[20m])`, `rate({__name__=~"d|z"}[5m])`,
 		`f offset 3m`, `f - f offset 25m`, `delta(f[4m] offset 2m)`, `f @ 1200`,
 		`absent(e{k="", job="j"})`, `absent((b{job="api"}))`, `absent_over_time(b{job="a.b"}[2m])`, `absent(c{job="p", job=~"p|q"})`,
 	} {
@@ -109,4 +110,29 @@ func TestAnInlinedRuleListsTheSelectorsOfItsSenders(t *testing.T) {
 	selectors := inlineLast(g).Selectors
 	require.Equal(t, `[{__name__="x"} {__name__="y"}]`, fmt.Sprint(selectors))
 	require.EqualValues(t, 3*60_000, selectors[0].Range)
+}
+
+func TestInfoReadsOnlyItsInfoMetricsAndKeepsItsMatchers(t *testing.T) {
+	for expr, reads := range map[string]string{
+		`info(f)`:              `{__name__="target_info"}`,
+		`info(f, {job="api"})`: `{__name__="target_info"}`,
+		`info(f, {__name__=~".+_info", k=~".+"})`: `{__name__=~".+_info"}`,
+	} {
+		spec, err := ParseGroup(fmt.Appendf(nil, `{name: g, rules: [%s, {record: r, expr: '%s'}]}`, records, expr))
+		require.NoError(t, err)
+		g := Compile(Namespace{}, spec, 0)
+		require.ElementsMatch(t, []string{`{__name__="f"}`, reads}, textsOf(g.Rules[len(g.Rules)-1].Selectors))
+
+		inlined := inlineLast(g)
+		_, err = parseExpr(inlined.Query)
+		require.NoError(t, err)
+		require.Subset(t, textsOf(inlined.Selectors), []string{`{__name__="x"}`, reads})
+	}
+}
+
+func textsOf(selectors []Selector) (texts []string) {
+	for _, s := range selectors {
+		texts = append(texts, s.String())
+	}
+	return texts
 }

@@ -8,6 +8,11 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 )
 
+// Prometheus evaluates a group's rules one after another. Tidemark evaluates them side by side, and must get the same results. So
+// this file works out from the selectors which rules may read which others' series, and puts a group's rules into stages. For
+// example, if rule 3 reads what rule 1 records and rule 2 is unrelated, rules 1 and 2 are in the first stage and rule 3 is in the
+// second.
+
 // The series that alerting rules write.
 const (
 	AlertsMetric   = "ALERTS"

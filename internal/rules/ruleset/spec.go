@@ -1,6 +1,9 @@
 // Package ruleset reads rule files, and compiles their groups for evaluation. It has no I/O.
 //
 // A file is Prometheus' own format, or the Operator's PrometheusRule manifests. Prometheus' rulefmt judges each rule.
+//
+// Begin with ParseFile (parse.go), which returns each GroupSpec as written, and Compile (group.go), which makes a Group of it.
+// inputs.go finds which rules read the results of which others.
 package ruleset
 
 import "github.com/prometheus/common/model"

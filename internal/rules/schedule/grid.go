@@ -3,6 +3,9 @@
 //
 // A rule's progress is one time, up to which every evaluation is done. Its owner evaluates the times after that, in order.
 // So making up for a failure is the same step as keeping up, and no time is left out or counted twice.
+//
+// grid.go has a group's times, and pace.go how many of them to evaluate at once. fleet.go picks the gateway, and uptime.go
+// records the outages that rules must wait out.
 package schedule
 
 // Grid is the times of a group's evaluations: those that are Phase past a multiple of Interval.

@@ -15,7 +15,8 @@ const (
 	flagEndsStale = 0x20 // the last sample is a stale marker, which the body leaves out
 )
 
-// Body is the values of one block.
+// Body locates the encoded values of one block within a file. Timeline.Open finds bodies, and a Decoder reads them. A body of
+// floats is either direct, so that any value can be read alone (direct.go), or chained, and read from its start (column.go).
 type Body struct {
 	at, end, summary uint32 // offsets in the file; the last is that of the summary's length
 	checksum         uint32

@@ -8,9 +8,10 @@ import (
 	"unsafe"
 )
 
-// A coded column is the smallest form, and the slowest to read. Each integer is predicted from those before it. What is left over is
-// stored as its length in bits, entropy-coded with tabled asymmetric numeral systems (tANS), and then its bits below the top one.
-// So an outlier costs only its own bits, and a series that seldom moves takes a fraction of a bit for each sample.
+// A coded column is the smallest encoding of integers, and the slowest to read. Only dense files use it. Each integer is
+// predicted from those before it. The residual is stored as its length in bits, entropy-coded with tabled asymmetric numeral
+// systems (tANS), and then its bits below the top one: 13, or 0b1101, is the length 4 and the bits 101. So an outlier costs only
+// its own bits, and a series that seldom moves takes a fraction of a bit for each sample.
 
 const (
 	stateBits = 6
@@ -104,7 +105,7 @@ func (c *coding) estimate(n int) {
 	}
 }
 
-// shares has the number of states for each length. They add up to states.
+// shares is the tANS frequency table: how many states each length has. They add up to states.
 type shares [maxLength + 1]uint8
 
 // sharesOf gives each length that occurs a state, and each further state to the length that gains most by it.

@@ -9,6 +9,13 @@ import (
 	"harborline.example/tidemark/internal/lane"
 )
 
+// A column is up to 256 integers: timestamps, or values that have been scaled to integers. Each integer is predicted, from a line
+// or from the integer before, and only the residual is stored. Residuals are bit-packed in groups of 32, each with its own base
+// and width.
+//
+// For example, the times 0, 15003, 30000 and 45001 lie near a line of slope 15000. Their residuals 0, 3, 0 and 1 take 2 bits
+// each.
+
 const (
 	// MaxSamples is the most that a block or a column holds.
 	MaxSamples = 256

@@ -7,13 +7,18 @@ import (
 	"unsafe"
 )
 
-// A direct column holds integers so that any one can be read without the others. Each group of them has a line of its
-// own, and each number is its distance above that line, in as many bits as the group's furthest needs.
+// A direct column holds integers so that any one can be read without the others, which suits a query that needs few samples of
+// each window. Each group of 32 integers has a line of its own. An integer is stored as its distance above that line, in as many
+// bits as the group's largest distance needs.
+//
+// For example, the counter 100, 111, 120, 130 lies on or above the line 100 + 10*i. Its distances 0, 1, 0 and 0 take one bit
+// each.
 
 const (
-	// constantSizes stands in the place of a direct column's two sizes if all its numbers are equal.
+	// A column's header has one byte with two sizes: the bytes of each group's base, and of its rise. That byte is constantSizes if
+	// all the numbers are equal.
 	constantSizes = 0xff
-	// noFactor is added to them, where that gives less, in place of a factor of 1.
+	// noFactor is added to that byte if the common factor is 1 and the sum stays below constantSizes. The factor is then left out.
 	noFactor = 9 << 4
 )
 

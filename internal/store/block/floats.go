@@ -7,6 +7,11 @@ import (
 	"slices"
 )
 
+// Most sample values are short decimals, which pack far better as integers than as floats. So a block picks a number of decimal
+// places, and stores 0.25, 0.5 and 1.75 as 25, 50 and 175. A value that is a few bits off its decimal gets a correction (a fix),
+// and a value that is no such decimal is stored whole. If most values are no decimals, the block stores all their bits as
+// integers.
+
 // The kind of a block. Up to maxDecimals, it holds floats as integers, and is their number of decimal places.
 const (
 	maxDecimals = 15

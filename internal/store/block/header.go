@@ -5,6 +5,10 @@ import (
 	"math"
 )
 
+// A block's header has a summary of its floats: the first, last, least and greatest value, the sum, and the value before each
+// drop (counter reset). A query whose window covers the whole block can use that and skip decoding. This file encodes and decodes
+// it. It is unrelated to the summaries that answer dashboard queries.
+
 // The numbers of a block's summary, in the order stored. Each of the first five is often equal to the one before it:
 // all are in a constant, and in a counter the first is the least and the last is the greatest.
 const (

@@ -11,6 +11,9 @@ import (
 	"harborline.example/tidemark/internal/native"
 )
 
+// This file stores native histograms in Prometheus' own chunk encoding, one chunk to a block. All in-order histograms are kept so
+// in memory. In files, long runs with one bucket layout become tables instead (table.go).
+
 const (
 	// maxHistograms is smaller than MaxSamples because a chunk can only be read from its start.
 	maxHistograms = 120

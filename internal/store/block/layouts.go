@@ -9,10 +9,12 @@ import (
 	"harborline.example/tidemark/internal/native"
 )
 
-// A chunk pads its histograms to one layout, so it cannot tell which empty buckets a sender listed. Its block has the
-// senders' layouts in place of a column of times: from some sample on, either spans or word that the samples are compact.
-// A chunk of 0.2.0 has no layouts. Its samples keep all their empty buckets, as that release returned them,
-// unless they are native.MostlyPadding.
+// A Prometheus chunk pads its histograms with empty buckets to one layout, so it loses which empty buckets a sender had listed.
+// To return histograms as they were sent, the block also stores the senders' layouts, in Block.times. Each item there is a
+// sample's index and the spans that hold from that sample on. No spans means that the samples are compact.
+//
+// A chunk of 0.2.0 has no layouts. Its samples keep all their empty buckets, as that release returned them, unless they are
+// native.MostlyPadding.
 
 // maxBuckets is above the buckets of any histogram in normal form.
 const maxBuckets = 1 << 27
@@ -48,7 +50,7 @@ func (hs *Histograms) noteLayout(open *Block, h *histogram.FloatHistogram, compa
 	}
 }
 
-// layouts is a cursor over those of one block.
+// layouts is a cursor over the layouts of one block.
 type layouts struct {
 	in                 Input
 	next               int  // the sample at which the layout changes, or -1

@@ -8,9 +8,9 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// Loose packs native histograms that arrive out of order, each by itself. The zero value is empty.
+// Loose packs native histograms that arrive out of order, each in a chunk of its own. The zero value is empty.
 //
-// A Samples orders them, with the stand-ins that Add gives.
+// The caller keeps their order in a Samples. There each histogram is a placeholder, and its float value is its offset in data.
 type Loose struct {
 	data []byte // for each, its kind, its layout and its chunk, the last two with a length
 }

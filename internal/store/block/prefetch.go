@@ -25,8 +25,8 @@ func PrefetchDirectory(file []byte, at, blocks int) {
 	prefetch(file, uint(at), uint(usualKeys+usualEntry*blocks))
 }
 
-// PrefetchBlocks asks for the headers and times of the blocks that lie between two shares of the record or strip at an offset. It
-// returns the timeline's offset, and leaves out the times if that is known.
+// PrefetchBlocks prefetches some blocks of the record or strip at an offset. from and to are fractions of its blocks, from 0 to
+// 1. It returns the offset of the timeline, and prefetches that too unless it equals known.
 func PrefetchBlocks(file []byte, at, known int, from, to float64) (timeline int) {
 	const mostBlocks, mostHeaders = 256, 16
 	start, end := directoryOf(file, at)

@@ -1,7 +1,15 @@
-// Package block packs one series' samples into a record: a directory of block headers, then the blocks.
+// Package block encodes one series' samples for a file, and has Samples, the decoded form that the store passes around.
+//   - A block is up to 256 samples of one kind: floats or native histograms.
+//   - A record is all of a series' blocks in one file: a directory of block headers, and then the blocks' bodies, which hold the
+//     values.
+//   - A timeline is the timestamps of a record, with a span for each block. Records with equal timestamps share one.
+//   - A column is up to 256 packed integers. Both timestamps and floats are stored as columns.
 //
-// Floats come back bit for bit. The directory and each block have a checksum, which is checked on every read, so a
-// damaged byte gives ErrCorrupt and never a wrong sample. docs/internals/formats/record.md gives the layout.
+// Floats come back bit for bit. The directory and each block have a checksum, which is checked on every read, so a damaged byte
+// gives ErrCorrupt and never a wrong sample.
+//
+// Begin with samples.go, record.go and writer.go, and then floats.go and column.go. docs/internals/formats/record.md gives the
+// layout.
 package block
 
 import (

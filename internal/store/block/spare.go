@@ -2,8 +2,8 @@ package block
 
 import "github.com/prometheus/prometheus/model/histogram"
 
-// A Spare keeps so many histograms, which is over four hours of samples 4 s apart. It lends none for one that takes over
-// maxLent, nor once it has lent SliceBytes.
+// A Spare keeps up to maxSpare histograms, which is over four hours of samples 4 s apart. It allocates instead of lending if a
+// histogram takes over maxLent bytes, or once it has lent SliceBytes.
 const maxSpare, maxLent = 4096, 4 << 10
 
 // Spare lends histograms to a caller that is done with one series before it loads the next, which saves most of the

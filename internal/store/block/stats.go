@@ -6,7 +6,8 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 )
 
-// Want names the parts of Stats that can take decoding to get. The others are void.
+// Want names the parts of Stats that may need decoding, and so are computed only on request. A part that was not wanted is not
+// valid.
 type Want byte
 
 // The parts.

@@ -2,8 +2,9 @@ package block
 
 import "encoding/binary"
 
-// A strip is laid out as a record is, with a tile in the place of each block. This package knows the frame: it ties the keys and
-// the tiles, which are only bytes here, to a timeline.
+// A strip holds up to 16 series with shared timestamps. It is laid out as a record is, with a tile (package tile) in the place of
+// each block. This file writes and reads only that frame, which ties the series' keys and the tiles to a timeline. Both are
+// opaque bytes here.
 
 // stripMark follows a strip's checksum. A record has the length of its directory there, which is never 0.
 const stripMark = 0

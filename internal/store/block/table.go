@@ -12,8 +12,9 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// A table is a block of native histograms that have one layout, and no reset unless they are gauges. Each of their
-// numbers is a column, packed as floats are.
+// A table is a block of native histograms that have one bucket layout, and no counter reset unless they are gauges. It has a row
+// for each histogram, and a column for the count, the zero count, the sum and each bucket. Each column is packed as a series of
+// floats is.
 
 // minTable is the fewest histograms that are worth a table. A chunk takes the others, and can pad their layouts.
 const minTable = 16

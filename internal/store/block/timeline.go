@@ -5,8 +5,9 @@ import (
 	"slices"
 )
 
-// Timeline is the part of a timeline that overlaps a range. It opens record after record of one file, and does the work
-// on times only when a record has another timeline than the last.
+// Timeline reads the timestamps of records and strips, as far as they overlap a range. A file stores equal timestamps once, as a
+// timeline with a span for each block, and neighbouring series mostly share one. So a Timeline opens record after record of one
+// file, and parses the spans again only when a record has another timeline than the last.
 type Timeline struct {
 	At int // in the file; 0 before the first record
 	// Base is where the bytes that records are opened in begin, if they are only a part of the file. At counts from there.
@@ -162,13 +163,15 @@ func (tl *Timeline) Open(dst []Body, file []byte, at int, seed uint32) ([]Body, 
 	return dst, nil
 }
 
-// Edges is the times at which some windows begin and end: N ends, Step apart from Start on, and Reach before each.
+// Edges describes the windows of a range query. There are N windows, each Reach long. The first ends at Start, and they are Step
+// apart.
 type Edges struct {
 	Start, Step, Reach int64
 	N                  int
 }
 
-// Spare reports whether no window begins or ends between two samples at these times. The zero value spares nothing.
+// Spare reports whether no window begins or ends between the sample times first and last. The times in between then need not be
+// decoded. For the zero value it is always false.
 func (e *Edges) Spare(first, last int64) bool {
 	among := func(start int64) bool {
 		if start >= first {

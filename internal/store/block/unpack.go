@@ -6,6 +6,9 @@ import (
 	"unsafe"
 )
 
+// This file has the inner loops that unpack one group of a column (column.go): 32 bit-packed residuals, each added to a line or
+// to the number before.
+
 // narrow is the widest number of which one eight-byte load holds four.
 const narrow = 14
 
@@ -62,7 +65,7 @@ func unpackSparseLine[N number](out *[groupLen]N, packed []byte, width uint, bit
 	}
 }
 
-// unpackSparseDeltas is unpackDeltas for such a group.
+// unpackSparseDeltas is unpackDeltas for a group that has packed numbers only at the places that the bitmap names.
 func unpackSparseDeltas[N number](out *[groupLen]N, packed []byte, width uint, bitmap uint32, at, base int64) int64 {
 	var d [groupLen]int64
 	src, mask := sourceOf(packed, width), uint64(1)<<width-1

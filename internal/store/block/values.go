@@ -7,6 +7,10 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 )
 
+// This file packs and unpacks a list of floats without their times, for blocks, histogram tables and tiles. FloatPacker.Scan
+// turns the floats into integers (floats.go). AppendBody stores those as a direct column, in which any value can be read alone
+// (direct.go). It uses a chained body, which is read from its start, if some values need corrections or if that is much smaller.
+
 // Form is the kind and the flags of a body of floats.
 type Form byte
 

@@ -6,6 +6,9 @@ import (
 	"harborline.example/tidemark/internal/lane"
 )
 
+// This file unpacks direct columns (direct.go) with vector instructions, eight numbers at a time. readDirect is the portable
+// twin.
+
 // maxVectorWidth is the widest number that four bytes hold at any bit offset.
 const maxVectorWidth = 25
 

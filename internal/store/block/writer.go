@@ -17,7 +17,8 @@ import (
 // little is lost by forgetting.
 const maxShared = 256 << 10
 
-// Writer builds the records and strips of one file, one after another. The zero value is ready.
+// Writer builds the records and strips of one file, one after another. For each record the caller calls Add or Merge, and then
+// Finish. The Writer remembers recent timelines, so that series with equal timestamps store them once. The zero value is ready.
 type Writer struct {
 	MinT, MaxT int64 // of the record so far, unless it is Empty
 	Samples    int   // or for a strip, rows
@@ -285,7 +286,8 @@ func (w *Writer) addBefore(s *Samples, t int64) {
 	s.T, s.V, s.H, s.Rising = slices.Delete(s.T, 0, n), slices.Delete(s.V, 0, n), slices.Delete(s.H, 0, n), 0
 }
 
-// halfFull leaves out a block of floats with no flags, which may be of the format before there were any.
+// halfFull reports whether a block is large enough for Merge to copy it unchanged. It is false for a block of floats with no
+// flags, which may be in an old format and is worth packing again.
 func (b *Block) halfFull() bool {
 	return (b.Count >= MaxSamples/2 && (b.flags != 0 || b.kind == kindTable)) || (b.kind > kindBits && b.kind < kindTable && b.Count >= maxHistograms*3/4)
 }

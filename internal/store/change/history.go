@@ -10,8 +10,9 @@ import (
 
 const maxEpochs = 64
 
-// History tells the positions of this log from those of a log that a failover cut off. It lists the first position of
-// each recent epoch. The zero value is the empty log.
+// History knows which positions are in this copy's log. After a failover, one index can name different entries on different
+// copies, and only their epochs tell them apart. So History lists the first position of each recent epoch. The zero value is the
+// empty log.
 type History struct {
 	Last   cluster.Position
 	starts []cluster.Position

@@ -2,11 +2,16 @@ package change
 
 import "math"
 
+// One series whose samples are an hour late would make its whole metric look changed for that hour, and spoil the cached results
+// of every selector. So Writes also lists the series that are far behind. Late reports those separately, and a selector that
+// matches none of them keeps its results.
+
 const (
 	// listedAfter is how far, in milliseconds, a sample must be behind the shard's newest for its series to be listed. It is
 	// far above a sender's usual delay, so that the same series are listed from one minute to the next.
 	listedAfter = 30_000
-	// The lists hold at most leastListed series and one in listedShare. More are a backlog, which they would only slow down.
+	// The lists hold at most leastListed series, plus 1/listedShare of the shard's. More late series than that are a sender's
+	// backlog, which listing would only slow down.
 	leastListed, listedShare = 64, 8
 )
 

@@ -1,7 +1,11 @@
-// Package change remembers, in bounded memory, what a shard's log has written since a given position.
+// Package change remembers, in bounded memory, what a shard's log has written since a given position. Result caches and summaries
+// ask it which of their results are out of date.
+//   - Writes (writes.go, marks.go) tells the oldest sample time that each metric has got.
+//   - Rewrites (rewrites.go) lists the series that have changed other than by an append.
+//   - History (history.go) tells whether a position belongs to this log at all.
 //
-// When it has to forget, it errs on the side of reporting more change than there was, or says that it cannot tell.
-// Nothing here locks.
+// When it has to forget, it errs on the side of reporting more change than there was, or says that it cannot tell. Nothing here
+// locks.
 package change
 
 import (
@@ -22,8 +26,11 @@ const (
 	horizon = 3600_000
 )
 
-// Marks answers "what is the oldest time written after this index?". Both fields ascend along the list, because a
-// write makes every earlier mark with a newer time useless.
+// Marks answers "what is the oldest time written after this index?". Both fields ascend along the list, because a write makes
+// every earlier mark with a newer time useless.
+//
+// With the marks {index 10, 12:00} and {index 20, 12:05}, the answer is 12:00 for index 5, and 12:05 for index 10. To stay short,
+// the list joins neighbouring marks, which only makes answers older.
 type Marks []mark
 
 // A mark says that the entries after the mark before it, up to index, wrote nothing older than t.

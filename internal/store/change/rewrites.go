@@ -12,7 +12,7 @@ import (
 const (
 	// keepSweeps is the number of sweeps that a rewrite outlives.
 	keepSweeps = 3
-	// keepAlways rewrites in a shard are not worth forgetting.
+	// keepAlways is the number of rewrites up to which a shard forgets none, however old they are.
 	keepAlways = 64
 	// minFold is the shortest list in which the rewrites of one series are joined.
 	minFold = 1024
@@ -55,8 +55,10 @@ type mention[K, S comparable] struct {
 	subject int
 }
 
-// Rewrites lists the recent rewrites of each metric, in memory proportional to the series that had any. It keeps each series S
-// once, under a K that is cheaper to come by. The zero value is empty.
+// Rewrites lists the recent rewrites of each metric, such as late samples, in log order. A long list is folded: the rewrites of
+// each series are joined into one. So memory is proportional to the number of series that had any.
+//
+// S describes a series, and K is an id for it that is cheaper to get. The zero value is empty.
 type Rewrites[K, S comparable] struct {
 	metrics       map[string]*list[K, S]
 	mentions      map[K]mention[K, S]

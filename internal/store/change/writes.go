@@ -84,7 +84,8 @@ func (w *Writes) Begin(index uint64) {
 	w.oldestMoved = math.MaxInt64
 }
 
-// Note adds a sample to the entry. Series are numbered from 0 within the shard. It reports whether the number mattered.
+// Note adds a sample to the entry. Series are numbered from 0 within the shard. It reports whether the sample is so late that it
+// counts towards the list of late series (late.go).
 func (w *Writes) Note(metric, series uint32, t int64) (listed bool) {
 	newest := max(w.newest^math.MinInt64, t)
 	w.newest = newest ^ math.MinInt64
@@ -118,8 +119,8 @@ func (w *Writes) lateMetric(metric uint32) *metricWrites {
 	return m
 }
 
-// Move adds a sample that is no news to readers, and that files are to have from this entry on. It counts only in All, by which
-// a copy learns what its files lack.
+// Move adds to the entry a sample that is stored but changes no answer by itself, such as a hidden sample of a pair. It counts
+// only in All, by which another copy of the shard learns what its files lack.
 func (w *Writes) Move(t int64) { w.oldestMoved = min(w.oldestMoved, t) }
 
 // End finishes the entry.

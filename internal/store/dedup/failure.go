@@ -6,6 +6,11 @@ import (
 	"slices"
 )
 
+// One replica may fail to scrape a target that the other still reaches. It then writes failures: stale markers, and 0 in metrics
+// such as up. This file decides whether a failure is shown. It is hidden if another replica succeeded at that time, and while
+// that replica's next sample may still be on its way. There is no wall clock here: "now" is the time of the series' newest
+// sample.
+
 const (
 	// LongestDelay is how long after its own time a stale marker can be shown.
 	LongestDelay = histogramReach
@@ -30,8 +35,8 @@ func (s series) stands(rank, i int, window span) bool {
 	return s.clock(window) >= s.due(rank, i, window)
 }
 
-// due returns when a failure is believed: once the next sample is overdue of every replica that did better in its last.
-// It is the failure's own time if there is no such replica.
+// due returns from when failure i of a stream is believed. That is once every replica whose last sample was better news is
+// overdue with its next. If there is no such replica, it is the failure's own time.
 func (s series) due(rank, i int, window span) int64 {
 	own := &s[rank]
 	t := own.T[i]

@@ -5,6 +5,10 @@ import (
 	"slices"
 )
 
+// The buckets of a classic histogram are separate series, but a quantile is right only if all come from the same scrape. A scrape
+// is torn if one replica has sent only some of its buckets. This file finds torn scrapes, so that all buckets show the other
+// replica there.
+
 // scrape is the samples that one replica has of a family at one time.
 type scrape struct {
 	rank int

@@ -2,6 +2,9 @@ package dedup
 
 import "slices"
 
+// Samples do not say what their scrape interval is, but telling a missed scrape (a hole) from an ordinary gap needs it. This file
+// estimates the interval from the gaps between neighbouring samples.
+
 // interval estimates the scrape interval at sample i from the stream's own gaps. It returns 0 if the window has no gap.
 //
 // Each side of the sample gives an estimate, and the longer one counts. So missed scrapes, which have short gaps on both

@@ -5,6 +5,10 @@ import (
 	"slices"
 )
 
+// Running Choose for every new sample would be too slow. Mostly one replica, the lead, has been shown alone for a while, and the
+// effect of the next sample is obvious. This file finds out whether a family is in that settled state, so that the store can skip
+// Choose.
+
 // Lead describes a settled family: one whose next samples need no call of Choose. It covers the series in which
 // the leading rank has a sample from Since on. To each of those, any number of these appends can be made, in any order:
 //

@@ -7,6 +7,9 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 )
 
+// This file prepares each replica's stream for the rules in the other files. It classifies the samples, and finds the beats:
+// stretches of regular successful scrapes, in which no lower-ranked stream is shown.
+
 // kind is what a sample says about its scrape. Better news comes first.
 type kind uint8
 

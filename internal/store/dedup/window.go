@@ -6,6 +6,9 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 )
 
+// Each sample is judged only by the samples in a window around it. That bounds how far a new sample can change what is shown, so
+// the store can choose again locally. This file defines the windows, and Affected tells a caller how much to load.
+
 // Times and durations are in milliseconds.
 const (
 	// Reach is how far from a sample another can lie and still affect whether it is shown.

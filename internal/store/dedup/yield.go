@@ -2,6 +2,10 @@ package dedup
 
 import "slices"
 
+// This file decides whether a sample of a lower-ranked replica is shown, or yields to a better-ranked stream. It is shown only
+// where the better stream has a hole or has stopped, and only if it then neither counts a scrape twice nor makes a counter seem
+// to reset. The package comment has an example.
+
 const (
 	// clockSkew is how far timestamps may misstate the order of two replicas' scrapes, unless the interval is longer.
 	clockSkew = 10_000

@@ -11,12 +11,16 @@ import (
 	"harborline.example/tidemark/internal/lane"
 )
 
+// This file is the general path for adding a sample to a Table (table.go describes the layout). rowFor finds or adds the row for
+// the sample's time, and put stores the value. A value that does not fit its lane's column makes the column wider, or has the
+// lane encoded again (refit). The fast paths are Arena.append, scrape.go and run.go.
+
 const (
-	// A lane leaps when it adds a row and lacks the table's last. That is rare among the series of one scrape, and the rule
-	// among series with times of their own, whose rows would be mostly holes. So each leap adds leapCost to the table's
-	// strain, every other new row takes 1 off, and a table with more than maxStrain allows no leap.
+	// A lane leaps when it needs a new row although it lacks the table's last row. That is rare among the series of one scrape. It
+	// is common among series with timestamps of their own, whose shared table would be mostly holes. So each leap adds leapCost to
+	// the table's strain, and every other new row takes 1 off. Above maxStrain, a lane that would leap moves to another table.
 	leapCost, maxStrain = 4, 20
-	// maxRowShift bounds the rows that a new one may be put before.
+	// maxRowShift is the most rows that are moved to insert a row before them.
 	maxRowShift = 64
 )
 
@@ -80,7 +84,8 @@ func (t *Table) appendRow(time int64) {
 	t.setTime(row, time)
 }
 
-// intervalOf guesses a scrape interval from one gap. A gap as it is would make its own jitter add up over the rows.
+// intervalOf guesses a scrape interval by rounding one gap to half a second. Without rounding, the gap's jitter would add up over
+// the rows.
 func intervalOf(gap uint64) uint32 {
 	const round = 500
 	switch {
@@ -124,7 +129,7 @@ func (t *Table) insertRow(row int, time int64) {
 	for k, time := range times {
 		t.setTime(row+k, time)
 	}
-	for i := range t.lanes.All() {
+	for i := range t.lanes.All {
 		tr := t.track(i)
 		if int(tr.to) <= row {
 			continue
@@ -172,8 +177,8 @@ func (t *Table) put(i, row int, v, previous float64) {
 	tr.advance(uint32(row), v, previous)
 }
 
-// widthForRise returns the bytes for a lane that has risen so far in some rows. Widening moves every row, so a lane that is
-// sure to need that does it while they are few.
+// widthForRise returns the column width for a lane that has risen by rise within some rows. Widening moves every row, so a lane
+// that outgrows its column in its first rows gets some bits to spare, while there are few rows to move.
 func widthForRise(rise uint64, rows int) uint8 {
 	const fewRows, earlyBits = 8, 3
 	needed := bits.Len64(rise)
@@ -247,7 +252,7 @@ func (t *Table) refit(i, row int, v float64) {
 
 // inStepWith returns the lanes whose newest sample is in the same row as that of lane i, or that have none, like lane i.
 func (t *Table) inStepWith(i int) (lanes lane.Mask) {
-	for other := range t.lanes.All() {
+	for other := range t.lanes.All {
 		if t.track(other).to == t.track(i).to {
 			lanes |= lane.Only(other)
 		}
@@ -266,7 +271,7 @@ func (t *Table) only(lanes lane.Mask) (part Table) {
 		}
 		part.appendRow(t.Time(row))
 		t.Row(&values, row, present)
-		for i := range present.All() {
+		for i := range present.All {
 			part.put(i, part.Len()-1, values[i], previous[i])
 			previous[i] = values[i]
 		}

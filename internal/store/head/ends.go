@@ -2,6 +2,9 @@ package head
 
 import "harborline.example/tidemark/internal/lane"
 
+// Many queries need only the ends of a window. An instant selector needs the last sample, and rate over a counter with no reset
+// needs the first, the last and their count. This file reads those from a Table, without decoding the rows in between.
+
 // Window is the samples in (After, Until]. If Tail is not 0, it is only so many of their newest.
 type Window struct {
 	After, Until int64
@@ -20,13 +23,15 @@ type Ends struct {
 	First, Last   lane.Row // First is set only if Count is 2 or more
 }
 
-// Ends finds the ends of a window for the lowest of some lanes, and for the others that have the same rows in it. It returns all
-// those lanes. e.Lanes is the ones that it has settled: the others may have an older sample, a hole, a stale marker or a fall.
+// Ends finds the ends of a window for the lowest of lanes, and for the other lanes whose last row in the window is the same. It
+// returns all those lanes as tried. e.Lanes is the tried lanes for which e is valid. Each of the others may have a sample of the
+// window that is older than the table, a hole, a stale marker or a fall.
 func (t *Table) Ends(e *Ends, w *Window, lanes lane.Mask) (tried lane.Mask) {
 	return t.ends(e, w, lanes, 1)
 }
 
-// ends is Ends for lanes that must have so many rows before the window: 0 if the caller knows their older samples.
+// ends implements Ends. A lane must have rowsBefore rows before the window. 1 proves that the table has all of the window, and 0
+// is for a caller that knows the older samples.
 func (t *Table) ends(e *Ends, w *Window, lanes lane.Mask, rowsBefore int) (tried lane.Mask) {
 	e.Lanes = 0
 	until := t.After(w.Until)
@@ -86,10 +91,10 @@ func (t *Table) readEnds(e *Ends, first, last int) {
 			e.First[i] = tr.kind.toFloat(tr.base + t.cellAt(firstAt+int(tr.offset), tr.width))
 		}
 	}
-	for i := range (t.Stale(last, last+1) & e.Lanes).All() {
+	for i := range (t.Stale(last, last+1) & e.Lanes).All {
 		e.Last[i] = staleMarker()
 	}
-	for i := range (t.Stale(first, first+1) & e.Lanes).All() {
+	for i := range (t.Stale(first, first+1) & e.Lanes).All {
 		e.First[i] = staleMarker()
 	}
 }

@@ -1,11 +1,14 @@
 // Package head holds the samples that are not yet in a file.
 //
-// Up to 16 series of one metric and source make a strip, in which each has a lane for life. The floats that they get in order
-// go to the strip's Table, which has a row for each scrape. Lanes may lag behind each other and miss rows. Those whose times
-// keep differing go on in another table, so each lane is in one table of each generation. A checkpoint ends a generation.
-// Native histograms and out-of-order samples go to an Extra.
+// Up to 16 series of one metric and target make a strip, in which each has a lane for life. Floats that arrive in order go to the
+// strip's Table, which has a row for each scrape and a column for each lane. Lanes may lag behind each other and miss rows. Lanes
+// whose times keep differing move to another table of the strip. Native histograms and out-of-order samples go to an Extra.
 //
-// Nothing here locks, and the current generation's tables change in place: callers keep writers apart from readers.
+// An Arena has all the strips of a shard. A generation is the tables between two checkpoints, and each lane is in one table of a
+// generation. A checkpoint freezes the generation, writes it to a file, and then thaws (frees) it.
+//
+// Nothing here locks, and the current generation's tables change in place: callers keep writers apart from readers. Begin with
+// table.go, head.go and append.go.
 package head
 
 import (
@@ -16,7 +19,8 @@ import (
 	"harborline.example/tidemark/internal/store/block"
 )
 
-// Buffer is a series' way to its samples. It has no pointers, and the zero value has no place yet.
+// Buffer is what a series keeps to find its samples: its place in the Arena, and its last value. It has no pointers, and the zero
+// value has no place yet.
 type Buffer struct {
 	last  float64
 	strip uint32 // with lane a Place, which would take four more bytes
@@ -91,7 +95,7 @@ func (a *Arena) Frozen(strip uint32, want lane.Mask) (*Table, lane.Mask) {
 		return a.frozen.Table(strip, want)
 	}
 	lowest := want & -want
-	for i := range want.All() {
+	for i := range want.All {
 		t := a.moved[Place{strip, uint8(i)}]
 		if t != nil && lowest.Has(i) {
 			return t, lowest
@@ -176,7 +180,7 @@ func (a *Arena) append(p Place, time int64, v, previous float64) (size int) {
 	capacity := len(a.firstTable(p.Strip).data)
 	_, size = a.appendAny(t, i, time, v, previous)
 	if len(a.firstTable(p.Strip).data) != capacity {
-		a.noteGrowth(p.Strip, slabShare)
+		a.noteGrowth(p.Strip, a.firstTable(p.Strip).share())
 	}
 	return size
 }
@@ -222,7 +226,7 @@ func (a *Arena) findTable(p Place) *Table {
 	capacity := len(first.data)
 	first.addTracks(missing)
 	if len(first.data) != capacity {
-		a.noteGrowth(p.Strip, slabShare)
+		a.noteGrowth(p.Strip, burstShare)
 	}
 	return first
 }

@@ -155,7 +155,7 @@ func (s *siblings) checkLoad(t *testing.T, table *Table, lanes lane.Mask) {
 	var rows Rows
 	table.Load(&rows, lanes)
 	require.NotContains(t, rows.Absent, rows.Used)
-	for i := range lanes.All() {
+	for i := range lanes.All {
 		var got block.Samples
 		for k, time := range rows.T {
 			if rows.Used.Has(i) && (len(rows.Absent) == 0 || !rows.Absent[k].Has(i)) {
@@ -172,10 +172,10 @@ func (s *siblings) checkRows(t *testing.T, table *Table, lanes lane.Mask, from, 
 	}
 	all := make([]lane.Row, to-from)
 	table.Unpack(all, from, to, lanes)
-	for i := range (^lanes).All() {
+	for i := range (^lanes).All {
 		require.False(t, slices.ContainsFunc(all, func(row lane.Row) bool { return !sameBits(row[i], 0) }), "lane %d was not asked for", i)
 	}
-	for i := range lanes.All() {
+	for i := range lanes.All {
 		whole, previous := true, math.Inf(-1)
 		for row := from; row < to; row++ {
 			time := table.Time(row)

@@ -8,6 +8,9 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 )
 
+// A Table stores floats as integers, since nearby integers differ in few bytes. With 2 decimal places, 12.34 is stored as 1234. A
+// lane uses the fewest places that give all its values back bit for bit, or else the floats' raw bits.
+
 // A kind says how a lane's floats become integers. Kinds 0 to 6 are numbers of decimal places.
 type kind uint8
 

@@ -7,6 +7,9 @@ import (
 	"harborline.example/tidemark/internal/lane"
 )
 
+// This file decodes many rows of a Table at once. Where the processor has vector instructions, assembly decodes four lanes (a
+// quad) of a row in one step. Table.Row is the portable path, and takes any lanes that the assembly cannot.
+
 // Pick sets some lanes of dst[k] to their values in row rows[k]-base. The rows must not descend. Other lanes keep their values.
 func (t *Table) Pick(dst []lane.Row, rows []int32, base int32, lanes lane.Mask) {
 	// With fewer rows, preparing a quad takes longer than it saves.
@@ -21,7 +24,7 @@ func (t *Table) Pick(dst []lane.Row, rows []int32, base int32, lanes lane.Mask) 
 	}
 }
 
-// ascending is a constant.
+// ascending is a constant: the numbers 0 to 255.
 var ascending = func() (rows [256]int32) {
 	for i := range rows {
 		rows[i] = int32(i)
@@ -54,9 +57,9 @@ const wholeBias = 3 << 51
 
 // pickQuads is Pick for the lanes that the assembly can do, which it returns. It leaves any value where a lane has none.
 func (t *Table) pickQuads(dst []lane.Row, rows []int32, base int32, lanes lane.Mask) (done lane.Mask) {
-	for first := range lanes.Quads().All() {
+	for first := range lanes.Quads().All {
 		q := quad{divide: [...]float64{1, 1, 1, 1}}
-		for i := range (lanes & (lane.Below(lane.QuadLen) << first)).All() {
+		for i := range (lanes & (lane.Below(lane.QuadLen) << first)).All {
 			if q.take(i-first, t.track(i)) {
 				done |= lane.Only(i)
 			}
@@ -95,7 +98,7 @@ func (q *quad) take(k int, tr *track) bool {
 // blank puts stale markers where some lanes have no value.
 func (t *Table) blank(dst []lane.Row, rows []int32, base int32, lanes lane.Mask) {
 	lanes &^= t.Whole(int(rows[0]-base), int(rows[len(rows)-1]-base)+1)
-	for i := range lanes.All() {
+	for i := range lanes.All {
 		from, to := t.Span(i)
 		for k := range rows {
 			row := int(rows[k] - base)

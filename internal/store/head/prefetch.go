@@ -6,6 +6,9 @@ import (
 	"harborline.example/tidemark/internal/lane"
 )
 
+// These functions let a caller prefetch the memory that it is about to read, so that the cache misses of many strips overlap. A
+// "line" is the address of a cache line. They change no result.
+
 // StripLines is the most addresses that AppendStripLines appends.
 const StripLines = 3
 

@@ -7,6 +7,9 @@ import (
 	"harborline.example/tidemark/internal/lane"
 )
 
+// This file reads a Table by row, by lane, or as a copy. table.go describes the layout. A lane's span is the rows from its first
+// sample to its last, and a hole is a row within the span in which the lane has no sample.
+
 // Len returns the number of rows.
 func (t *Table) Len() int { return int(t.rows) }
 
@@ -199,7 +202,7 @@ type Rows struct {
 func (t *Table) Load(dst *Rows, lanes lane.Mask) {
 	from, to := t.Len(), 0
 	dst.Used = 0
-	for i := range lanes.All() {
+	for i := range lanes.All {
 		if first, end := t.Span(i); first < end {
 			dst.Used |= lane.Only(i)
 			from = min(from, first)

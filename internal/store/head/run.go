@@ -22,12 +22,13 @@ func (a *Arena) AppendRun(b *Buffer, times []int64, values []float64) (size int)
 	}
 	b.last = values[len(values)-1]
 	if len(a.firstTable(p.Strip).data) != capacity {
-		a.noteGrowth(p.Strip, historyShare)
+		a.noteGrowth(p.Strip, burstShare)
 	}
 	return size
 }
 
-// fillLane stores in a lane that has a sample the leading ones that are of its next rows and fit its column. It returns their number.
+// fillLane appends samples to lane i, which must have a sample already. It stops at the first sample that does not belong in the
+// lane's next row or does not fit its column, and returns how many it has stored.
 func (t *Table) fillLane(i int, times []int64, values []float64, previous float64) (n int) {
 	tr := *t.track(i)
 	mask := tr.bits()

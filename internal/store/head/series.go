@@ -7,6 +7,9 @@ import (
 	"harborline.example/tidemark/internal/store/block"
 )
 
+// This file reads a single series out of its strip's tables: first the frozen generation, if a checkpoint is under way, and then
+// the current one.
+
 // Load puts b's samples in [mint, maxt] into dst, which must be empty. It reports whether the arena has all that the series
 // has from mint on.
 func (a *Arena) Load(b *Buffer, mint, maxt int64, dst *block.Samples) (covered bool) {
@@ -67,7 +70,7 @@ func (t *Table) appendLane(dst *block.Samples, i int, mint, maxt int64) {
 	dst.V = dst.V[:kept]
 }
 
-// Range is the samples in [MinT, MaxT]. If Tail is not 0, only so many of those up to From are needed.
+// Range is the samples in [MinT, MaxT]. If Tail is not 0, then of the samples up to the time From only the last Tail are needed.
 type Range struct {
 	MinT, MaxT int64
 	From       int64

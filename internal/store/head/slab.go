@@ -10,23 +10,26 @@ import (
 // in one slab. A table that outgrows its part moves out, and once a few have, all move to a new slab.
 const (
 	slabStrips = 256
-	// A slab is renewed when the memory that its tables have taken elsewhere is over one in slabShare of its size, and
-	// over leastOutside.
+	// A slab is rebuilt when the memory that its tables have allocated outside it exceeds both 1/slabShare of its size and
+	// leastOutside.
 	slabShare    = 16
 	leastOutside = 2 << 10
-	// A load of history makes tables grow one after another. It has this share, or it would copy a slab for every few of them.
-	historyShare = 2
+	// In a load of history, and in their first youngRows rows, tables grow one after another and not in step. burstShare then
+	// replaces slabShare, or a slab would be copied for every few tables.
+	burstShare = 2
+	youngRows  = 3
 )
 
-// slab is the memory of one. No reader keeps a pointer into it once the shard's lock is given up, so it can be used again.
+// slab is the memory for the first tables of slabStrips strips. No reader keeps a pointer into it once the shard's lock is
+// released, so the memory can be reused.
 type slab struct {
 	pieces  []*[]byte
 	size    int // of those
 	outside int // bytes that its tables have taken elsewhere
 }
 
-// usualPiece is the size of all of a slab's pieces but the last, and those of large tables. So what one slab gives up suits the
-// next to be renewed, although all are growing.
+// usualPiece is the size of a slab's pieces, except for its last piece and those of large tables. With one size, the pieces that
+// one slab frees fit the next slab to be rebuilt, although all slabs are growing.
 const usualPiece = 64 << 10
 
 // sparePieces has a pool for each of slabClass' sizes.
@@ -61,7 +64,16 @@ func (s *slab) release() {
 	}
 }
 
-// noteGrowth follows each move of a strip's first table to memory of its own.
+// share returns the share to pass to noteGrowth after a single append.
+func (t *Table) share() int {
+	if t.rows <= youngRows {
+		return burstShare
+	}
+	return slabShare
+}
+
+// noteGrowth must be called when a strip's first table has moved to memory of its own. It rebuilds the slab once enough tables
+// have.
 func (a *Arena) noteGrowth(strip uint32, share int) {
 	g := &a.current
 	n := int(strip / slabStrips)

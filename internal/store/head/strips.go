@@ -7,6 +7,9 @@ import (
 	"harborline.example/tidemark/internal/lane"
 )
 
+// This file records which series is in which lane of which strip. Series are known by their slots, which are their numbers in the
+// shard. Package store decides where a new series goes (store/place.go).
+
 // Place is a lane of a strip. Strips are numbered from 1, so the zero value is no place.
 type Place struct {
 	Strip uint32
@@ -49,8 +52,8 @@ type strips struct {
 	serial    uint32
 }
 
-// Open returns a series' slot in the strip that a new series of some origin might join. sameScrape says that the strip's first
-// series had that origin too.
+// Open returns the number of the strip that a new series of origin o might join, and the slot of a live series in that strip.
+// sameScrape says that the strip began at o.Time. ok is false if there is no such strip.
 func (ss *strips) Open(o Origin) (number, slot uint32, sameScrape, ok bool) {
 	number, ok = ss.open[o.Source]
 	if !ok {
@@ -102,7 +105,7 @@ func (ss *strips) Join(p Place, slot uint32) {
 	if !s.scattered && s.slots+uint32(p.Lane) != slot {
 		n := len(ss.scattered)
 		ss.scattered = extend(ss.scattered, n+1)
-		for i := range s.live.All() {
+		for i := range s.live.All {
 			ss.scattered[n][i] = s.slots + uint32(i)
 		}
 		s.slots = uint32(n)
@@ -134,7 +137,7 @@ func (ss *strips) Leave(p Place) StripID {
 	return ss.ID(p.Strip)
 }
 
-// SetOdd sets what Odd tells of a place.
+// SetOdd marks a lane as odd or not: see Odd.
 func (ss *strips) SetOdd(p Place, odd bool) {
 	s := &ss.all[p.Strip]
 	s.odd &^= p.mask()
@@ -154,7 +157,7 @@ func (ss *strips) Live(id StripID) lane.Mask {
 	return ss.all[id.Number].live
 }
 
-// Odd returns the live lanes that need more than their tables and files to be read.
+// Odd returns the live lanes whose tables and files do not tell all that the series shows: those with replicas or with an Extra.
 func (ss *strips) Odd(number uint32) lane.Mask { return ss.all[number].odd & ss.all[number].live }
 
 // Slot returns the slot of the series in a live lane.

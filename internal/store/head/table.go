@@ -70,7 +70,7 @@ func (t *Table) track(i int) *track {
 	return (*track)(unsafe.Pointer(&t.data[rank*trackSize]))
 }
 
-// tracks returns those of t.lanes, lowest first.
+// tracks returns the track of each lane in t.lanes, lowest lane first.
 func (t *Table) tracks() []track {
 	return unsafe.Slice((*track)(unsafe.Pointer(unsafe.SliceData(t.data))), t.lanes.Len())
 }
@@ -115,7 +115,7 @@ func (t *Table) reserve(start, rows, stride int) {
 func (t *Table) addTracks(lanes lane.Mask) {
 	lanes &^= t.lanes
 	t.reserve(int(t.start)+lanes.Len()*trackSize, int(t.rows), int(t.stride))
-	for i := range lanes.All() {
+	for i := range lanes.All {
 		at := (t.lanes & (lane.Only(i) - 1)).Len() * trackSize
 		copy(t.data[at+trackSize:], t.data[at:t.rowAt(int(t.rows))])
 		t.lanes |= lane.Only(i)

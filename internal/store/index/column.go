@@ -11,6 +11,10 @@ import (
 	"harborline.example/tidemark/internal/store/labelpool"
 )
 
+// A column is the inverted index of one label within a metric. Its dictionary gives each distinct value a number, the code, and
+// its postings lead from a code to the series that have it. A series gets the value either from its row's base or from its
+// variant (see the package comment), so there are two lists of postings: one over rows, and one over the lanes of patterns.
+
 // Key is what a column tells series apart by: the value of one label, or else the names of all.
 type Key struct {
 	Label string
@@ -165,7 +169,7 @@ func (c *column) code(t *table, i int32, at int) int32 {
 	return c.bases.items[i].code
 }
 
-// holders visits lanes that together are all that have a value, until visit returns false. A row may come more than once.
+// holders visits all rows and lanes that have the value with some code, until visit returns false. A row may come more than once.
 func (c *column) holders(t *table, code int32, visit func(i int32, lanes lane.Mask) bool) {
 	for i := c.bases.chain(code).last; i >= 0; i = c.bases.items[i].previous {
 		r := &t.rows[i]

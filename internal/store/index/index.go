@@ -1,11 +1,14 @@
 // Package index finds the live series of one metric that match a selector.
 //
-// It has a row for each strip, or more if the strip's series differ in their label names. A row has a base, which is a whole
-// set of labels, and a pattern, which gives each lane a variant of that base (see package labelpool). Most rows of a metric
-// have one of a few patterns. So a matcher on pod is tried on bases, one on le on patterns, and neither on each series.
+// A strip is up to 16 sibling series, each in a lane. The index has a row for each strip, or more if the strip's series differ in
+// their label names. A row has a base, which is a whole set of labels, and a pattern, which gives each lane a variant of that
+// base (see package labelpool). For a histogram, each pod's buckets have their own base, and all pods share the pattern le="0.1",
+// le="0.5" and so on. So a matcher on pod is tried on bases, a matcher on le on patterns, and neither on each series.
 //
-// The first query makes the rows. A label gets a column when a query first names it: the label's interned values, with
-// postings. So writes never touch an index, and a label that nobody filters on costs nothing.
+// The first query makes the rows. A label gets a column when a query first names it: the label's interned values, with postings.
+// So writes never touch an index, and a label that nobody filters on costs nothing.
+//
+// Begin with index.go and match.go. table.go has the rows, and column.go the columns.
 package index
 
 import (

@@ -123,7 +123,7 @@ func checkSelect(t *testing.T, m *Metric, s *model, ms []*labels.Matcher, by []s
 	for _, h := range hits {
 		var classes [lane.Count]uint32
 		view.Classes(&h, &classes)
-		for i := range h.Lanes.All() {
+		for i := range h.Lanes.All {
 			slot := s.strips[h.Strip.Serial][i]
 			got = append(got, slot)
 			values := s.lsets[slot].MatchLabels(true, by...).String()
@@ -154,7 +154,7 @@ func checkDistinct(t *testing.T, m *Metric, s *model, ms []*labels.Matcher, key 
 		}
 	}
 	m.Distinct(key, ms, s, func(text string, strip head.StripID, lanes lane.Mask) (taken bool) {
-		for i := range lanes.All() {
+		for i := range lanes.All {
 			slot := s.strips[strip.Serial][i]
 			if _, matches := slices.BinarySearch(matching, slot); !matches || text != textOf(slot) {
 				t.Fatalf("%s: %v is offered for %q", where, s.lsets[slot], text)

@@ -9,6 +9,12 @@ import (
 	"harborline.example/tidemark/internal/store/head"
 )
 
+// This file evaluates a selector on a Metric. Each matcher becomes a term on its label's column. A term is resolved once the
+// codes of all values that it accepts are known. Select then takes one of three ways:
+//   - scan tests each series, if the metric has very few.
+//   - selectFew follows the postings of the narrowest term, if that reaches few rows, as pod="a" does.
+//   - selectMany filters a mask of lanes for every row, term by term.
+
 // Hit is some series of one strip that have one base.
 type Hit struct {
 	Strip head.StripID
@@ -53,7 +59,7 @@ func (t *table) scan(dst []Hit, ms []*labels.Matcher, src Source) (_ []Hit, seri
 	for _, i := range t.order {
 		r := &t.rows[i]
 		lanes := r.lanes
-		for at := range r.lanes.All() {
+		for at := range r.lanes.All {
 			if !MatchesRef(src, t.ref(r.base, r.pattern, at), ms) {
 				lanes &^= lane.Only(at)
 			}
@@ -228,7 +234,7 @@ func (t *term) lanesOf(i int32) lane.Mask {
 
 // acceptedIn returns the lanes of a pattern whose variants give the label a value that the matcher accepts.
 func (t *term) acceptedIn(pattern uint32) (lanes lane.Mask) {
-	for at := range t.replacedIn(pattern).All() {
+	for at := range t.replacedIn(pattern).All {
 		if t.accepts(t.lanes.items[int(t.table.starts[pattern])+at].code) {
 			lanes |= lane.Only(at)
 		}
@@ -297,7 +303,7 @@ func (m *Metric) Distinct(key Key, ms []*labels.Matcher, src Source, offer func(
 	if series <= scanLimit {
 		var scratch []byte
 		for _, h := range hits {
-			for at := range h.Lanes.All() {
+			for at := range h.Lanes.All {
 				offer(key.of(src, t.ref(h.Base, h.pattern, at), &scratch), h.Strip, lane.Only(at))
 			}
 		}
@@ -316,7 +322,7 @@ func (m *Metric) Distinct(key Key, ms []*labels.Matcher, src Source, offer func(
 		if own != h.Lanes {
 			try(h, h.Lanes&^own)
 		}
-		for at := range own.All() {
+		for at := range own.All {
 			try(h, lane.Only(at))
 		}
 	}

@@ -12,6 +12,9 @@ import (
 	"harborline.example/tidemark/internal/store/labelpool"
 )
 
+// This file keeps the rows of a metric's index (see the package comment). Queries bring them up to date: absorb adds the series
+// that are new since the last query, and refresh drops those that have retired.
+
 // row is the series of one strip that have one base.
 type row struct {
 	strip   head.StripID

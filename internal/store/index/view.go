@@ -12,7 +12,9 @@ type View struct {
 	first  uint32 // the number of the first class, or 0 if there are none
 }
 
-// digit is what one label adds to the number of a class.
+// digit is what one label adds to the number of a class. A class is the series that agree on some labels. Its number is a
+// mixed-radix number with a digit for each label, which is the code of the label's value. With 3 jobs and 4 statuses, it is first
+// + job + 3*status.
 type digit struct {
 	weight       uint32
 	bases, lanes []item

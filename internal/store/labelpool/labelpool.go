@@ -110,44 +110,55 @@ func appendTight(text *[]byte, b []byte) uint64 {
 
 // table finds the items of one kind in a text. No item of that kind is the beginning of another.
 type table struct {
-	slots []uint32 // open addressing; holds an offset plus 1; at most three quarters full
+	// Open addressing, at most three quarters full. A slot holds an offset plus 1, and above that a tag: some bits of the
+	// item's hash. So a search reads little of the text but what it is looking for.
+	slots []uint32
 	items int
 	seed  uint64
 }
+
+// offsetMask is the part of a slot that is no tag. Items beyond it are not shared.
+const offsetMask = 1<<28 - 1
 
 // A cutter returns the item that some bytes begin with.
 type cutter func([]byte) []byte
 
 // intern returns the offset of an item, which it appends if the text lacks it.
 func (t *table) intern(text *[]byte, item []byte, cut cutter) uint64 {
-	slot := t.slotFor(*text, item, cut)
-	if *slot != 0 {
-		return uint64(*slot - 1)
+	at := t.share(*text, item, uint64(len(*text)), cut)
+	if at == uint64(len(*text)) {
+		appendTight(text, item)
 	}
-	at := appendTight(text, item)
-	t.share(slot, at)
 	return at
 }
 
-// slotFor is probe in a table that has room.
-func (t *table) slotFor(text, item []byte, cut cutter) *uint32 {
+// share returns the offset at which the table knows an item. If there is none, that becomes at.
+func (t *table) share(text, item []byte, at uint64, cut cutter) uint64 {
 	if 4*t.items >= 3*len(t.slots) {
 		t.grow(text, cut)
 	}
-	return t.probe(text, item)
-}
-
-func (t *table) share(slot *uint32, at uint64) {
-	if at < math.MaxUint32 { // further items are not shared
-		*slot = uint32(at + 1)
+	slot, tag := t.probe(text, item)
+	if *slot != 0 {
+		return uint64(*slot&offsetMask - 1)
+	}
+	if at < offsetMask {
+		*slot = tag | uint32(at+1)
 		t.items++
 	}
+	return at
 }
 
-func (t *table) probe(text, item []byte) *uint32 {
-	for i := xxh3.HashSeed(item, t.seed); ; i++ {
-		if slot := &t.slots[i&uint64(len(t.slots)-1)]; *slot == 0 || bytes.HasPrefix(text[*slot-1:], item) {
-			return slot
+// probe returns the slot that holds an item, or else would.
+func (t *table) probe(text, item []byte) (_ *uint32, tag uint32) {
+	hash := xxh3.HashSeed(item, t.seed)
+	tag = uint32(hash>>32) &^ offsetMask
+	for i := hash; ; i++ {
+		slot := &t.slots[i&uint64(len(t.slots)-1)]
+		if *slot == 0 {
+			return slot, tag
+		}
+		if *slot&^offsetMask == tag && bytes.HasPrefix(text[*slot&offsetMask-1:], item) {
+			return slot, tag
 		}
 	}
 }
@@ -156,9 +167,10 @@ func (t *table) grow(text []byte, cut cutter) {
 	old := t.slots
 	t.slots = make([]uint32, 1<<bits.Len(uint(len(old)+8)))
 	t.seed = rand.Uint64()
-	for _, at := range old {
-		if at != 0 {
-			*t.probe(text, cut(text[at-1:])) = at
+	for _, was := range old {
+		if at := was & offsetMask; at != 0 {
+			slot, tag := t.probe(text, cut(text[at-1:]))
+			*slot = tag | at
 		}
 	}
 }

@@ -42,6 +42,9 @@ func TestEverySetComesBack(t *testing.T) {
 		name := text()
 		require.True(t, restored.Keep(ref))
 		require.True(t, labels.Equal(lset, restored.Labels(ref)))
+		require.True(t, restored.Equal(ref, lset))
+		other := labels.NewBuilder(lset).Del(name).Set(text(), []string{"", text()}[r.IntN(2)]).Labels()
+		require.Equal(t, labels.Equal(lset, other), restored.Equal(ref, other))
 		require.Equal(t, lset.Get(name), restored.Get(ref, name))
 	}
 }

@@ -45,9 +45,7 @@ func (p *Restorer) keepVariant(at uint32, labels int) bool {
 	if changes.Err() != nil {
 		return false
 	}
-	if slot := p.variants.slotFor(p.Sets, variant(p.Sets[at:]), variant); *slot == 0 {
-		p.variants.share(slot, uint64(at))
-	}
+	p.variants.share(p.Sets, variant(p.Sets[at:]), uint64(at), variant)
 	return true
 }
 
@@ -64,8 +62,6 @@ func (p *Restorer) keepPair(at uint64) bool {
 		return false
 	}
 	p.checked[at/64] |= 1 << (at % 64)
-	if slot := p.pairs.slotFor(p.Pairs, pair(p.Pairs[at:]), pair); *slot == 0 {
-		p.pairs.share(slot, at)
-	}
+	p.pairs.share(p.Pairs, pair(p.Pairs[at:]), at, pair)
 	return true
 }

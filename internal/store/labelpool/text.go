@@ -10,6 +10,10 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// This file reads label sets out of a pool. A "pair" is one label's name and value. A set is a base, which lists its pairs, and
+// an optional variant, which replaces some of them. So {job="a", le="2"} can be the base {job="a", le="1"} with the variant
+// "position 1 is le=2".
+
 // Ref names a set of labels in a Text.
 type Ref struct {
 	Base    uint32 // an offset in Sets
@@ -44,6 +48,9 @@ func split(p []byte) (name, value, rest []byte) {
 
 // pair returns the bytes of the pair that p begins with.
 func pair(p []byte) []byte {
+	if size := wire.ShortPairSize(p); size != 0 {
+		return p[:size]
+	}
 	_, _, rest := split(p)
 	return p[:len(p)-len(rest)]
 }
@@ -109,18 +116,59 @@ func (t *Text) appendPairs(dst []byte, offsets []int) []byte {
 
 // Labels builds a set.
 func (t *Text) Labels(r Ref) labels.Labels {
-	var (
-		capacity [usualLabels]int
-		text     [512]byte
-	)
+	var text [512]byte
+	raw, n, isShort := t.spell(text[:0], r)
+	return labelsOf(string(raw), n, isShort)
+}
+
+// Borrow is Labels with a result that lasts only until its buffer is used again.
+func (t *Text) Borrow(buffer *[]byte, r Ref) labels.Labels {
+	raw, n, isShort := t.spell((*buffer)[:0], r)
+	*buffer = raw
+	return labelsOf(borrow(raw), n, isShort)
+}
+
+// spell appends a set's pairs and counts them. isShort says that every length takes one byte.
+func (t *Text) spell(dst []byte, r Ref) (_ []byte, n int, isShort bool) {
+	var capacity [usualLabels]int
 	offsets := t.appendOffsets(capacity[:0], r)
-	return wire.LabelsOf(string(t.appendPairs(text[:0], offsets)), len(offsets))
+	for i, at := range offsets {
+		size := wire.ShortPairSize(t.Pairs[at:])
+		if size == 0 {
+			return t.appendPairs(dst, offsets[i:]), len(offsets), false
+		}
+		dst = append(dst, t.Pairs[at:at+size]...)
+	}
+	return dst, len(offsets), true
+}
+
+func labelsOf(raw string, n int, isShort bool) labels.Labels {
+	if isShort {
+		return wire.ShortLabelsOf(raw, n)
+	}
+	return wire.LabelsOf(raw, n)
 }
 
 // Equal reports whether a set is lset. It does not build the set.
 func (t *Text) Equal(r Ref, lset labels.Labels) bool {
-	var stored, given [1024]byte
-	return bytes.Equal(t.Append(stored[:0], r), wire.AppendLabels(given[:0], lset))
+	var capacity [usualLabels]int
+	flat, isFlat := wire.FlatLabels(lset)
+	for _, at := range t.appendOffsets(capacity[:0], r) {
+		stored := t.Pairs[at:]
+		size := wire.ShortPairSize(stored)
+		isFlat = isFlat && size != 0
+		if !isFlat {
+			break
+		}
+		if !bytes.HasPrefix(flat, stored[:size]) {
+			return false
+		}
+		flat = flat[size:]
+	}
+	if !isFlat {
+		return bytes.Equal(t.Append(nil, r), wire.AppendLabels(nil, lset))
+	}
+	return len(flat) == 0
 }
 
 // Warm brings some bases and their pairs into the processor's cache. Labels would wait for each in turn, and here the waits

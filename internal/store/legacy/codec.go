@@ -8,6 +8,8 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// This file encodes and decodes the state of the legacy rule for checkpoints. See the package comment in pair.go.
+
 // Clone returns a copy that later offers do not touch.
 func (p *Series) Clone() *Series {
 	if p.old != nil {

@@ -9,10 +9,13 @@ import (
 	"harborline.example/tidemark/internal/store/legacy/released"
 )
 
-// Which request comes first differs among the series of a target, so what is stored for good must not depend on it. A
-// sample whose fate could depend on one that has not come yet waits in a queue, and the rule takes it in the order of
-// time once the other replicas have passed it. Meanwhile a copy of the rule runs ahead, in the order of arrival. What
-// that stores is tentative: queries see it, and it gives way to what is stored for good.
+// This file is the entry point of the rule of 0.3.0 for pairs (see pair.go), and handles requests that arrive out of order.
+//
+// Which replica's request comes first differs among the series of a target, so what is stored for good must not depend on that. A
+// sample whose fate could depend on a sample that has not come yet waits in a queue. The rule takes queued samples in the order
+// of time, once the other replicas have passed them. Meanwhile a copy of the rule, called ahead, takes them in the order of
+// arrival. What ahead stores is tentative: queries see it, and it gives way to what is stored for good. The queue and ahead
+// together are a draft.
 const (
 	// A late sample is waited for during draftScrapes, or draftWait if that is longer. When a writer stops, all its series
 	// have a draft at once, so these bound a node's memory. They are the same for every series, or a target's would differ.

@@ -2,7 +2,9 @@ package legacy
 
 import "slices"
 
-// Whose a stored sample is may not be on record. Then only its time can show that it is another replica's.
+// This file is part of how 0.3.0 deduplicated a restore or an import, called a history (see history.go). If the source of a
+// stored sample is not on record, only its timestamp can show that it is another replica's. Two replicas scrape at the same
+// interval (they keep one beat), each at its own offset.
 
 // rivalry returns the interval by which a history is judged against the others, which are the stored samples that it
 // lacks. It is 0 unless they are two replicas' scrapes. replicas says that a label or a pair that is writing shows some to exist.

@@ -4,15 +4,16 @@ import (
 	"harborline.example/tidemark/internal/batch"
 )
 
-// An OTLP stream has its series to itself, and one of its processes at a time. A sample that is turned away goes to a series
-// with more labels. These hold whatever the order of the requests, and model_test.go in package write/otlp checks them:
-//
-//  1. Apart: no series has samples of two streams, but for versions of one (versions.go), nor by turns of two processes that their start times tell apart.
-//  2. Together: processes that never ran side by side share a series, and a stale marker begins no other.
-//  3. Sending again changes nothing.
-//  4. A stream that was set apart stays so, even when this state is lost to retirement or a restore. What the state cannot
-//     tell, the gateway finds out from the other series.
-//  5. Whole: the series of one data point go the same way. One of them decides, and the others follow it.
+// This file replays how 0.3.0 kept OTLP senders apart. One sender, called exclusive, owns a series, and one of its processes
+// writes the series at a time. A sample that is turned away goes to a series with more labels. These hold whatever the order of
+// the requests:
+//   - Apart: no series has samples of two senders, except for two versions of one (versions.go). Nor does a series alternate
+//     between two processes whose start times differ (lives.go).
+//   - Together: processes that never ran side by side share a series, and a stale marker begins no other.
+//   - Sending again changes nothing.
+//   - A sender that was set apart stays so, even when this state is lost to retirement or a restore. What the state cannot tell,
+//     the gateway found out from the other series.
+//   - Whole: the series of one data point go the same way. One of them decides, and the others follow it.
 
 // Stream is where an exclusive sender's series is.
 type Stream interface {

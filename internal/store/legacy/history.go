@@ -7,6 +7,9 @@ import (
 	"harborline.example/tidemark/internal/batch"
 )
 
+// A history is one series' samples from a restore or an import. Release 0.3.0 stored one sample for each scrape, so it left out
+// the samples of a history whose scrapes were already stored from another replica. Covered replays that decision.
+
 // neighbours on either side of a history are enough to tell the stored samples' interval.
 const neighbours = 8
 

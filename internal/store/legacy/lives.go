@@ -13,6 +13,10 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// This file replays how 0.3.0 told apart the processes of one OTLP sender, by their start times (see exclusive.go). A process
+// that follows another continues the series. A process that ran beside another gets batch.Beside, and its samples go to a series
+// of its own. Package writers has today's rule.
+
 const (
 	// slidingSpan is the longest time for which a start that moves with every sample is recognised, in milliseconds.
 	slidingSpan = 60_000

@@ -5,6 +5,9 @@ import (
 	"slices"
 )
 
+// The legacy rule needs the scrape interval to tell a missed scrape (a hole) from an ordinary gap. This file estimates the
+// interval from each replica's last five timestamps, and from the stored samples.
+
 // pace is the times of a replica's newest samples, the newest first, and then None. It does not depend on the order in
 // which they came.
 type pace [5]int64

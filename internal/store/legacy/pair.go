@@ -1,11 +1,17 @@
 // Package legacy replays the log entries of releases up to 0.3.0. Those releases chose one writer for each series as samples
-// arrived: a replica of a pair, an OTLP sender, or a load. No new entry comes here.
+// arrived: a replica of a Prometheus pair, an OTLP sender, or a load. No new entry comes here.
 //
 // The copies of a shard replay from different checkpoints, and entries name series by slot. Copies agree only if an entry stores
 // the same samples and frees the same slots in every build. So no decision here may change, wrong as some are.
 //
-// One replica is the writer, and its samples are stored. The others' are held while they are newer than the series. Samples
-// that a late request could displace are tentative (draft.go). Package released has the rule of 0.2.0.
+// The package uses these terms:
+//   - The writer is the replica whose samples are stored. The other replicas are standbys.
+//   - A standby's samples are held in memory while they are newer than the series, in case the writer misses those scrapes.
+//   - A hole is a missed scrape. A failure is a stale marker, or a 0 in a metric such as up.
+//   - A tentative sample is visible to queries, but a late request may still displace it (draft.go, tentative.go).
+//   - A history is the samples of a restore or an import (history.go). An exclusive sender is an OTLP sender (exclusive.go).
+//
+// Begin with Series.offer in pair.go. Package released has the rule of 0.2.0.
 package legacy
 
 import (

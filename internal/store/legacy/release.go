@@ -6,6 +6,10 @@ import (
 	"slices"
 )
 
+// If a pair's writer falls silent, the samples that a standby holds would stay invisible. To release them is to store them
+// without waiting any longer. Release replays the log entries by which 0.3.0 asked for that, and Settle does it for a series that
+// retires.
+
 // holder returns the replica whose held samples are the first to be released, or nil.
 func (p *Series) holder() (first *replica) {
 	for i := range p.replicas {

@@ -5,6 +5,9 @@ import (
 	"slices"
 )
 
+// This file tracks each Prometheus replica that sends a series, for the rule of 0.3.0 (see pair.go): its scrape interval, since
+// when it has scraped without a break, whether it has lagged, and the samples that it holds as a standby.
+
 // A replica that was late writes again once it has been on time for calmFactor times as long as it was behind. The
 // longest wait is calm, unless calmScrapes take longer.
 const calmFactor, calm, calmScrapes = 4, 5 * 60_000, 10

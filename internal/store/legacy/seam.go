@@ -1,5 +1,8 @@
 package legacy
 
+// A seam is where samples of two replicas meet in one series. This file has the checks of 0.3.0 on whether a sample may be stored
+// there (see pair.go). It must not count a scrape twice, nor make a counter seem to reset.
+
 const (
 	// skew is how far two replicas' timestamps may misstate the order of their scrapes, unless the interval is longer.
 	skew = 10_000

@@ -8,8 +8,9 @@ import (
 	"harborline.example/tidemark/internal/batch"
 )
 
-// Two kinds of sample are tentative. The tip is what a draft has stored past the series' newest. A doubted failure is one
-// that the rule has stored without the word of a silent replica, whose backlog may yet refute it.
+// Under the rule of 0.3.0 (see pair.go), a tentative sample is visible to queries, but may still be withdrawn. There are two
+// kinds. The tip is the samples that a draft (draft.go) shows past the series' newest stored sample. A doubted failure is a stale
+// marker or a 0 that the rule has accepted while another replica was silent. That replica's backlog may yet refute the failure.
 const (
 	// longestBacklog is how long Prometheus keeps what it cannot send.
 	longestBacklog = 2 * 3600_000

@@ -7,7 +7,8 @@ import (
 
 const maxTurns = 16
 
-// turn says that the stored samples from a time until the next turn are one replica's. Its id is 0 if that is not known.
+// turn says that the stored samples from a time until the next turn came from one replica. Its id is 0 if that is not known. The
+// legacy rule needs this because it never checks a replica's samples against its own. Today's turns are in package turn.
 type turn struct {
 	from int64
 	id   uint32

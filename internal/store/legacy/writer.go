@@ -5,6 +5,9 @@ import (
 	"slices"
 )
 
+// This file decides which replica of a pair is the writer under the rule of 0.3.0 (see pair.go), and when a standby takes over:
+// by seniority, because the writer is silent, or because the writer has failed a scrape.
+
 // timeout is how far a standby can be ahead of the writer while that is well.
 func (p *Series) timeout() int64 { return p.interval + batchDelay }
 

@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// These are shares of the budget: that of a slab, unless its first part is larger, and that which is kept for slabs that have gone
-// and are still mapped.
+// A slab takes 1/slabShare of the budget, unless its first part is larger. 1/departingShare of the budget is kept for slabs that
+// have been dropped, but stay mapped until the next garbage collection.
 const slabShare, departingShare = 16, 8
 
 // Key names a part of a file.

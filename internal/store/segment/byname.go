@@ -6,8 +6,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 )
 
-// retireesByName is Retirees for a selector that names no metric, and matches few. It finds those in the label index, and reads
-// only their pages.
+// retireesByName is Retirees for a selector that fixes no metric name but is limited to one tenant, and so matches few metrics.
+// It finds their names in the label index, and reads only their pages.
 func (s *Segment) retireesByName(ms []*labels.Matcher, mint, maxt int64) (Cursor, error) {
 	all := Cursor{s: s, ms: ms, mint: mint, maxt: maxt}
 	if !s.Retired.Overlaps(mint, maxt) {

@@ -16,6 +16,13 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// The catalog has the labels and the time ranges of the series that have retired from memory, so that selectors still find them.
+// A "listing" is one Entry, and a "life" is its range.
+//
+// The catalog is divided into pages of up to 255 series with one metric hash, ordered by the time of each series' last sample. A
+// page stores labels by column, with a dictionary for each label. So a matcher tests each distinct value once. cursor.go searches
+// the pages.
+
 // pageRows lets one byte name any value of a page's column, or none.
 const pageRows = 255
 

@@ -12,6 +12,10 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// This file searches a segment's catalog of retired series (catalog.go). A Cursor picks the pages that can match, by metric, by
+// time and by the label index. Step decodes one page and applies the matchers, and the caller reads the remaining rows through
+// Page.
+
 // Cursor goes through the retired series of a segment that match and whose lives overlap a range, a page at a time.
 type Cursor struct {
 	s          *Segment
@@ -41,7 +45,8 @@ func (s *Segment) Retirees(ms []*labels.Matcher, mint, maxt int64) (Cursor, erro
 	return c, err
 }
 
-// retireesOf skips the pages whose series ended when none that matches was alive, such as all but one for a pod.
+// retireesOf returns a cursor over one metric's pages. Pages are ordered by when their series ended, and the label index tells
+// when matching series were alive. So it skips the pages of other times: for a selector of one pod, often all pages but one.
 func (s *Segment) retireesOf(metric uint32, ms []*labels.Matcher, mint, maxt int64) (Cursor, error) {
 	c, err := s.retireesBetween(pageKey(metric, mint, 0), pageKey(metric, math.MaxInt64, -1), ms, mint, maxt)
 	if err != nil {
@@ -151,6 +156,29 @@ func (p *Page) Place(row byte) Place {
 func (p *Page) entry(row byte) Entry {
 	key, life := p.Life(row)
 	return Entry{key, life, p.Labels(row), strings.Clone(p.Note(row)), p.Place(row)}
+}
+
+// RowSet is the rows of a page that have one value of a label.
+type RowSet struct {
+	codes []byte // nil if none has
+	code  byte
+}
+
+// Has reports whether a row is in the set.
+func (s RowSet) Has(row byte) bool { return s.codes != nil && s.codes[row] == s.code }
+
+// RowsWith returns the rows in which a label has a value. Call it before Keep, which may drop that label.
+func (p *Page) RowsWith(name, value string) RowSet {
+	for i := range p.columns {
+		c := &p.columns[i]
+		if c.name != name {
+			continue
+		}
+		if code := slices.Index(p.values(c), value); code >= 0 {
+			return RowSet{c.codes, byte(code)}
+		}
+	}
+	return RowSet{}
 }
 
 // Keep drops the labels that are not needed, and returns how many columns are left.

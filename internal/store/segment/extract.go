@@ -17,7 +17,8 @@ type Extent struct{ Samples, Retired Range }
 // Extent returns the bounds of all of s.
 func (s *Segment) Extent() Extent { return Extent{s.Range, s.Retired} }
 
-// Extract writes a segment that holds a part of s, less the samples that any of the others has.
+// Extract writes a segment that holds a part of s, without the samples that any of the other segments has. Copies and restores of
+// a shard use it to take only what is missing, so that no sample is stored twice.
 func (s *Segment) Extract(ctx context.Context, out io.Writer, part Extent, others []*Segment) error {
 	retired, err := s.Listings(part.Retired)
 	if err != nil {
@@ -85,7 +86,7 @@ func (x *extraction) strip(from *Strip) error {
 		return x.times.contains(span) && !slices.ContainsFunc(x.others, overlaps)
 	}
 	return x.w.filterStrip(from, x.times, spared, func(r *Rows) error {
-		for l := range r.Used.All() {
+		for l := range r.Used.All {
 			if err := x.knownTimes(r.Keys[l], r.T, func(times []int64) { r.removeAt(l, times) }); err != nil {
 				return err
 			}
@@ -116,7 +117,7 @@ func subtract(s *block.Samples, times []int64) {
 	s.Rising = 0
 }
 
-// doubtHints is for histograms that may have other predecessors now.
+// doubtHints resets the counter-reset hints of histograms whose previous samples may have been removed.
 func doubtHints(s *block.Samples) {
 	for _, h := range s.H {
 		if h != nil && h.CounterResetHint != histogram.GaugeType {

@@ -9,9 +9,11 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// Fences are a tree over the record table, in which a look-up waits for memory once for each 16-fold narrowing. Their lowest level
-// has the high word of every 16th key, and each further level every 16th word of the one below. They only say where to look, so they
-// need no checksum.
+// Fences speed up the search of the record table, which maps series keys to offsets. They form a tree with 16 children a node, so
+// a look-up waits for memory once for each 16-fold narrowing, where a binary search would wait at nearly every step.
+//
+// The lowest level has the high word of every 16th key, and each further level has every 16th word of the level below. Fences
+// only say where to start looking, so they need no checksum. They are unrelated to the fence of a shard's deletions.
 
 const (
 	// fencesField has their offset in the file.

@@ -9,6 +9,10 @@ import (
 	"harborline.example/tidemark/internal/store/block"
 )
 
+// This file is the fast way to find many series in many segments. A reader keeps a Finder for each segment. Search.Run looks up a
+// batch of series in all of them, and the reader then opens each series' strip or record through the Finder. Segment.Load is the
+// simple way to read one series.
+
 // Finder opens the records and strips of one segment that a Search has found.
 type Finder struct {
 	Timeline block.Timeline // of the record that was opened last
@@ -52,21 +56,21 @@ func Guarded(read func() error) (err error) {
 // Has reports whether the segment has series i of the last search.
 func (f *Finder) Has(i int) bool { return f.found[i] != 0 }
 
-// Offset returns where that series lies. It is equal only for the series of one strip.
+// Offset returns where series i of the last search lies. Two series have the same offset only if they are in one strip.
 func (f *Finder) Offset(i int) uint32 { return f.found[i] }
 
-// InStrip reports whether that series is in a strip, and not in a record.
+// InStrip reports whether series i of the last search is in a strip, and not in a record.
 func (f *Finder) InStrip(i int) bool { return block.IsStrip(f.data, f.at(i)) }
 
 func (f *Finder) at(i int) int { return int(f.found[i]) - f.Timeline.Base }
 
-// OpenStrip opens the strip of that series, whose key is k, with its tiles in f's range. The strip uses f.Timeline, so it can be
-// read until f opens anything that has another Timeline.Place.
+// OpenStrip opens the strip of series i of the last search, whose key is k, with its tiles in f's range. The strip uses
+// f.Timeline, so it can be read until f opens anything that has another Timeline.Place.
 func (f *Finder) OpenStrip(s *Strip, i int, k Key) (lane int, err error) {
 	return s.open(&f.Timeline, f.data, f.at(i), k)
 }
 
-// Open appends the blocks in f's range of that series' record. Its key is k.
+// Open appends the blocks in f's range from the record of series i of the last search, whose key is k.
 func (f *Finder) Open(dst []block.Body, i int, k Key) ([]block.Body, error) {
 	return f.Timeline.Open(dst, f.data, f.at(i), k.seed())
 }
@@ -77,9 +81,8 @@ type Sought struct {
 	Range
 }
 
-// Search finds many series in several segments, and brings what opening them reads into the processor's cache. Each step of one
-// look-up waits for memory, so it takes every step for all of them in a loop of its own, in which the waits overlap.
-// The zero value is ready.
+// Search finds many series in several segments, and prefetches what opening them will read. Each step of a look-up is a cache
+// miss, so Search takes the same step for all look-ups in one loop, where the misses overlap. The zero value is ready.
 type Search struct{ probes []probe }
 
 // probe is on its way down a table's fences, to the first entry whose high word is not below hi.
@@ -158,7 +161,8 @@ func (s *Search) advance() {
 	s.probes = s.probes[:0]
 }
 
-// settle finds each series from an entry near it, or proves its absence. It asks for the directories.
+// settle finishes the look-ups. From the entry that the fences led to, it finds each series' offset and prefetches its directory,
+// or else verifies the checksums that prove the series absent.
 func (f *Finder) settle(series []Sought) error {
 	t := &f.s.records
 	for i, near := range f.found {

@@ -10,8 +10,10 @@ import (
 	"harborline.example/tidemark/internal/store/tile"
 )
 
-// joiner makes one strip from the strips and records in which several files have its series. It copies the tiles that are half
-// full, line up and overlap nothing, and packs the rest again.
+// joiner writes one strip of a merged file (see merge.go), from the strips and records in which the input files have its series.
+//
+// It goes through their tiles and blocks in order of time. A tile is copied unchanged if it is at least half full, has its series
+// in the right lanes, and overlaps no other piece. All else is decoded into pending rows and packed again.
 type joiner struct {
 	floor   int64
 	holders []*holder // Those beyond the length are spare.
@@ -93,7 +95,7 @@ func (h *holder) open(s *Segment, at int, k Key, floor int64) (err error) {
 
 // targets returns the lanes of the new strip that h has samples for.
 func (h *holder) targets() (lanes lane.Mask) {
-	for from := range h.lanes.from.All() {
+	for from := range h.lanes.from.All {
 		lanes |= lane.Only(int(h.lanes.to[from]))
 	}
 	return lanes
@@ -130,7 +132,8 @@ func (j *joiner) clashes(h, other *holder) (_ bool, err error) {
 	return countMissing(j.times, j.other) > few+len(j.other)/share, err
 }
 
-// evict takes out the lanes of each holder that clashes with one that has more.
+// evict removes from the strip the series whose timestamps do not fit it: the lanes of each holder that clashes with a holder of
+// at least as many lanes. The merger then writes those series as records.
 func (j *joiner) evict() error {
 	slices.SortStableFunc(j.holders, func(a, b *holder) int { return b.lanes.from.Len() - a.lanes.from.Len() })
 	for i, h := range j.holders {
@@ -148,7 +151,7 @@ func (j *joiner) evict() error {
 		}
 	}
 	for _, h := range j.holders {
-		for from := range h.lanes.from.All() {
+		for from := range h.lanes.from.All {
 			if !j.pending.Used.Has(int(h.lanes.to[from])) {
 				h.lanes.from &^= lane.Only(from)
 			}

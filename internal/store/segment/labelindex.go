@@ -24,7 +24,8 @@ const LabelNames = "\xff"
 // labelBlockBytes is about what is read to find one value.
 const labelBlockBytes = 2048
 
-// Digest is equal for segments whose catalogs have the same values of a label. The zero value is not known.
+// Digest is a hash of all the values that a label has in a catalog. A look-up can skip a file if it has listed all values of
+// another with the same digest. The zero value means unknown.
 type Digest [16]byte
 
 // labelIndex is that of an open segment. It has no blocks if the catalog is empty, or was written without one.
@@ -208,7 +209,7 @@ func (s *Segment) openLabelIndex(section []byte) error {
 	return cmp.Or(in.Err(), file.Err())
 }
 
-// eachValue visits the values in the blocks from one to before another that are a label's.
+// eachValue visits the values of a label in the blocks [from, to) of the label index.
 func (s *Segment) eachValue(label string, from, to int, visit func(value string, lives []byte)) error {
 	t := &s.labels.blocks
 	if err := t.verify(from-1, to); err != nil {

@@ -9,7 +9,8 @@ import (
 	"harborline.example/tidemark/internal/store/tile"
 )
 
-// laneReader reads one series out of a strip.
+// laneReader reads one series out of a strip, for Segment.Load, Span and Stats. The series is one lane of each of the strip's
+// tiles, and takes its times from the strip's timeline.
 type laneReader struct {
 	strip    Strip
 	timeline block.Timeline

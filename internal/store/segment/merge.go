@@ -63,7 +63,11 @@ func (w *Writer) addAll(ctx context.Context, inputs []*Segment, floor int64) (re
 	return retired, nil
 }
 
-// merger merges samples a source at a time. It first gives each series a lane of a strip, or none, and then writes them.
+// merger merges the samples of several segments, one source at a time. A source is the series with one Key.Source: the same
+// metric, job and instance. Only those can share a strip.
+//
+// For each source the merger lists the series (listSource), assigns them to lanes of output strips (planStrips), and writes the
+// strips (join.go). A series that has histograms or fits no strip is written as a record.
 type merger struct {
 	w      *Writer
 	inputs []*Segment
@@ -218,11 +222,12 @@ func (m *merger) noteFloats(i int) (err error) {
 	return nil
 }
 
-// planLanes places those series of an input's strip that have no place yet. They keep their lanes, beside their siblings if there is room.
+// planLanes assigns the series of an input's strip that have no plan yet. They keep their lane numbers. They join the plan of
+// their siblings if those lanes are free there, and otherwise get a new plan.
 func (m *merger) planLanes(from *Strip) error {
 	var rest plan
 	home := noPlan
-	for l := range from.Used.All() {
+	for l := range from.Used.All {
 		i, found := slices.BinarySearchFunc(m.series, from.Key(l), func(s mergedSeries, k Key) int { return s.key.Compare(k) })
 		if !found {
 			return block.ErrCorrupt
@@ -246,7 +251,7 @@ func (m *merger) planLanes(from *Strip) error {
 
 func (m *merger) place(in int, lanes lane.Mask, series *[lane.Count]int) {
 	m.plans[in].used |= lanes
-	for l := range lanes.All() {
+	for l := range lanes.All {
 		m.plans[in].series[l] = series[l]
 		m.series[series[l]].plan = in
 		m.series[series[l]].lane = l
@@ -291,11 +296,11 @@ func (m *merger) planRecords() {
 	}
 }
 
-// writeStrip writes a plan's series, but for those whose times do not suit it. It leaves them with no plan.
+// writeStrip writes a plan's series as a strip. A series whose times do not fit loses its plan, and is later written as a record.
 func (m *merger) writeStrip(p *plan) error {
 	j := &m.joiner
 	j.reset(m.floor)
-	for l := range p.used.All() {
+	for l := range p.used.All {
 		for _, from := range m.partsOf(p.series[l]) {
 			if err := j.add(m.inputs[from.input], from.at, m.series[p.series[l]].key, l); err != nil {
 				return err
@@ -303,7 +308,7 @@ func (m *merger) writeStrip(p *plan) error {
 		}
 	}
 	kept, err := j.write(m.w)
-	for l := range (p.used &^ kept).All() {
+	for l := range (p.used &^ kept).All {
 		m.series[p.series[l]].plan = noPlan
 	}
 	return err

@@ -13,6 +13,11 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// This file reads stubs. A stub is the local half of a remote file, whose samples are in an object in the bucket (parts.go). It
+// is a segment with a catalog but no samples: its record table has offsets into the object. For each series it also has a
+// holding, which is the time ranges of its samples. A deletion only cuts ranges out of the holdings, which masks the samples in
+// the object.
+
 // remoteField makes a segment a stub.
 const remoteField wire.Field = 26
 
@@ -68,7 +73,7 @@ func (s *Segment) Remote() bool { return s.remote != nil }
 // Masked reports whether s is a stub whose object has samples that were deleted.
 func (s *Segment) Masked() bool { return s.remote != nil && s.remote.masked }
 
-// Object returns what a stub's writer has called its samples.
+// Object returns the name of the stub's object, as given to Draft.WriteStub.
 func (s *Segment) Object() []byte { return s.remote.object }
 
 // SetSource must precede any read of a stub's samples. Later calls do nothing.
@@ -89,7 +94,7 @@ func (h holding) append(dst []byte) []byte {
 	return h.kept.append(dst)
 }
 
-// holding returns that of entry i of a stub's record table. It appends the ranges to room.
+// holding returns the holding of entry i of a stub's record table. It appends the ranges to room.
 func (s *Segment) holding(i int, room lives) (h holding, _ error) {
 	t, group := &s.remote.holdings, i/holdingsPerGroup
 	if group >= t.len() || t.key(group) != (Key{Lo: uint64(group)}) {

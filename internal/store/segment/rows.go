@@ -7,7 +7,8 @@ import (
 	"harborline.example/tidemark/internal/store/tile"
 )
 
-// Rows is floats of up to 16 series that have one Key.Source, row by row in time order.
+// Rows is the decoded floats of up to 16 series that have one Key.Source. It has a row for each timestamp, in order, and a lane
+// for each series. Checkpoints, merges and deletions fill or edit Rows, and a Writer packs them into a strip.
 type Rows struct {
 	Keys [lane.Count]Key
 	Used lane.Mask
@@ -135,7 +136,7 @@ func (r *Rows) overlay(o *Rows, m *laneMap) {
 		for r.T[at] < t {
 			at++
 		}
-		for from := range (m.from &^ o.Absent[j]).All() {
+		for from := range (m.from &^ o.Absent[j]).All {
 			to := int(m.to[from])
 			r.V[at][to] = o.V[j][from]
 			r.Absent[at] &^= lane.Only(to)

@@ -1,10 +1,15 @@
-// Package segment reads and writes the store's immutable files.
+// Package segment reads and writes the store's immutable files. A segment has these parts:
+//   - Samples. Up to 16 sibling series share a strip, which has one list of timestamps (a timeline) and their values in tiles
+//     (package tile). Any other series has a record of its own (package block).
+//   - The record table, which maps each series' Key to its strip or record.
+//   - A catalog with the labels of the series that have retired from memory, and a label index over it.
+//     Live series have their labels in the checkpoint's state.
 //
-// A segment holds each series' samples, in a strip with its siblings' or in a record of its own, and a catalog with the
-// labels of series that have retired. It is read in place through a memory mapping, and costs no heap however much it holds. Each read checks the checksums
-// of the bytes that it depends on, so damage gives block.ErrCorrupt and never a wrong or missing sample. A mapping
-// lasts until its Segment is garbage: readers need no lock, and may go on after the file is deleted.
-// docs/internals/formats/segment.md gives the layout.
+// A segment is read in place through a memory mapping, and costs no heap however much it holds. Each read checks the checksums of
+// the bytes that it depends on, so damage gives block.ErrCorrupt and never a wrong or missing sample. A mapping lasts until its
+// Segment is garbage: readers need no lock, and may go on after the file is deleted.
+//
+// Begin with segment.go, table.go and writer.go. docs/internals/formats/segment.md gives the layout.
 package segment
 
 import (

@@ -8,6 +8,10 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 )
 
+// This file finds related series, which the store needs to choose among the replicas of a Prometheus pair. Variants finds the
+// keys of a series' streams, one for each replica. Siblings finds retired series of the same metric and target, such as a
+// histogram's buckets.
+
 // Variant returns a key that sorts next to k: it differs only in its low 32 bits. Variant 0 is k itself.
 func (k Key) Variant(n uint32) Key { return Key{k.Hi, k.Lo ^ uint64(n)} }
 

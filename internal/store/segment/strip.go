@@ -8,6 +8,9 @@ import (
 	"harborline.example/tidemark/internal/store/tile"
 )
 
+// This file opens a strip: the samples of up to 16 sibling series, each in its own lane. A strip is a list of keys and a sequence
+// of tiles. Each tile has the values of up to 256 rows, and the strip's timeline has their timestamps.
+
 // A strip lists its keys as a mask of lanes, and for each lane the part of the key that follows the source.
 const maskSize, laneKeySize = 2, 10
 
@@ -30,7 +33,7 @@ func sourceSeed(source uint64) uint32 { return uint32(source>>16) ^ uint32(sourc
 
 func appendLaneKeys(dst []byte, keys *[lane.Count]Key, used lane.Mask) []byte {
 	dst = binary.LittleEndian.AppendUint16(dst, uint16(used))
-	for l := range used.All() {
+	for l := range used.All {
 		dst = binary.LittleEndian.AppendUint16(dst, uint16(keys[l].Hi))
 		dst = binary.LittleEndian.AppendUint64(dst, keys[l].Lo)
 	}
@@ -81,7 +84,7 @@ func (s *Strip) Lane(k Key) int {
 	return -1
 }
 
-// LinedUp returns those of some lanes in which this strip has the series that is sought in that lane.
+// LinedUp returns each of lanes in which this strip has the series sought[lane].
 func (s *Strip) LinedUp(sought *[lane.Count]Sought, lanes lane.Mask) (same lane.Mask) {
 	for m, p := s.Used, s.keys; m&lanes != 0; m, p = m&(m-1), p[laneKeySize:] {
 		if s.is(p, sought[m.First()].Key) {

@@ -267,7 +267,7 @@ func stripOf(t *testing.T, s *Segment, k Key) (*Strip, int) {
 }
 
 func addAsRecords(w *Writer, r *Rows) {
-	for l := range r.Used.All() {
+	for l := range r.Used.All {
 		s := block.Samples{T: r.T}
 		for j := range r.T {
 			s.V = append(s.V, r.V[j][l])
@@ -283,7 +283,7 @@ func TestAMergeKeepsTheNewestLanesAndCopiesFullTiles(t *testing.T) {
 	newest := write(t, func(w *Writer) { w.AddRows(counters(0b0001_0000_1110, 250, 140)) })
 	strip, _ := stripOf(t, merge(t, math.MinInt64, old, middle, newest), keys[1])
 	require.EqualValues(t, 0b1111_0000_1111, strip.Used)
-	for l := range strip.Used.All() {
+	for l := range strip.Used.All {
 		require.Equal(t, keys[l], strip.Key(l))
 	}
 	var rows []int
@@ -337,7 +337,7 @@ func TestDamageToAStripNeverGivesOtherSamples(t *testing.T) {
 			continue
 		}
 		require.ErrorIs(t, Merge(t.Context(), io.Discard, []*Segment{s}, math.MinInt64), block.ErrCorrupt, "byte %d", i)
-		for l := range rows.Used.All() {
+		for l := range rows.Used.All {
 			var want, got block.Samples
 			require.NoError(t, whole.Load(rows.Keys[l], 0, math.MaxInt64, &want))
 			if err := s.Load(rows.Keys[l], 0, math.MaxInt64, &got); err != nil {

@@ -10,6 +10,9 @@ import (
 	"harborline.example/tidemark/internal/store/tile"
 )
 
+// This file writes strips: rows of sibling series are cut into tiles, and endStrip adds their keys. It also has the helpers that
+// copy a segment's strips with some samples left out, for deletions and extracts.
+
 // stripWriter is what a Writer needs for strips.
 type stripWriter struct {
 	present lane.Mask // the lanes that have samples in the strip so far
@@ -87,19 +90,19 @@ func (w *Writer) endStrip(keys *[lane.Count]Key) {
 	s.bytes = appendLaneKeys(s.bytes[:0], keys, s.present)
 	var at int64
 	w.buf, at = w.record.FinishStrip(w.buf, w.flushed, sourceSeed(keys[s.present.First()].Source()), s.bytes)
-	for l := range s.present.All() {
+	for l := range s.present.All {
 		w.list(keys[l], at)
 	}
 	s.present = 0
 	w.endPartIfFull()
 }
 
-// filterStrip writes a part of a strip. It copies the tiles whose spans are spared. Of the others it takes the rows within a range,
-// from which filter may remove samples.
+// filterStrip copies a strip without some of its samples. A tile is copied unchanged if spared is true for its time range. Of any
+// other tile, filterStrip decodes the rows in within, lets filter remove samples from them, and packs the rest.
 func (w *Writer) filterStrip(from *Strip, within Range, spared func(Range) bool, filter func(*Rows) error) error {
 	r, t := &w.strip.rows, &w.strip.tile
 	r.Used = from.Used
-	for l := range r.Used.All() {
+	for l := range r.Used.All {
 		r.Keys[l] = from.Key(l)
 	}
 	defer w.endStrip(&r.Keys)

@@ -13,6 +13,9 @@ import (
 	"harborline.example/tidemark/internal/yield"
 )
 
+// This file writes stubs, and turns a stub and its object back into an ordinary segment. A stub is the local half of a remote
+// file: see parts.go and remote.go.
+
 // stubWriter writes a stub.
 type stubWriter struct {
 	*Writer
@@ -28,7 +31,7 @@ func newStubWriter(out io.Writer, like *Segment) *stubWriter {
 	return w
 }
 
-// add takes over entry i of a record table, unless its series keeps nothing.
+// add copies entry i of a record table to the stub, with the holding h. A series that keeps no sample is left out.
 func (w *stubWriter) add(records *table, i int, h holding) {
 	w.masked = w.masked || h.cut
 	if len(h.kept) == 0 {
@@ -147,7 +150,7 @@ func (w *Writer) keptStrip(stub *Segment, from *Strip) (err error) {
 		holdings [lane.Count]holding
 		cut      lane.Mask
 	)
-	for l := range from.Used.All() {
+	for l := range from.Used.All {
 		if holdings[l], err = stub.holdingOf(from.Key(l), nil); err != nil {
 			return err
 		}
@@ -156,7 +159,7 @@ func (w *Writer) keptStrip(stub *Segment, from *Strip) (err error) {
 		}
 	}
 	return w.filterStrip(from, allTimes(), func(Range) bool { return cut == 0 }, func(rows *Rows) error {
-		for l := range cut.All() {
+		for l := range cut.All {
 			for j, t := range rows.T {
 				if !slices.ContainsFunc(holdings[l].kept, func(r Range) bool { return r.Overlaps(t, t) }) {
 					rows.Absent[j] |= lane.Only(l)

@@ -12,13 +12,16 @@ import (
 	"harborline.example/tidemark/internal/store/block"
 )
 
+// This file carries out deletions. Segments never change, so Without writes a new segment that lacks the deleted samples, and
+// whose catalog has the time ranges that remain. Touches tells beforehand whether a segment needs that.
+
 // Removal is the samples that some series have in a range.
 type Removal struct {
 	Keys []Key // ascending
 	Range
 }
 
-// Has reports whether a series is one of them.
+// Has reports whether k is among the removal's keys.
 func (r *Removal) Has(k Key) bool {
 	_, found := slices.BinarySearchFunc(r.Keys, k, Key.Compare)
 	return found
@@ -36,7 +39,8 @@ func (r *Removal) Variants(k Key) []Key {
 
 func (r *Removal) holds(t int64) bool { return r.MinT <= t && t <= r.MaxT }
 
-// Touches reports whether s may have any of the samples, or list one of the series with a life that they are part of.
+// Touches reports whether a removal may change s: whether s has samples of a removed series, or a catalog entry for one, that
+// overlap the removal's range.
 func (s *Segment) Touches(r *Removal) (touched bool, err error) {
 	for i := 0; i < len(r.Keys) && s.Overlaps(r.MinT, r.MaxT); i++ {
 		span := NoTimes()
@@ -101,8 +105,9 @@ func (s *Segment) loadWithout(k Key, r *Removal, mint, maxt int64, dst *block.Sa
 	return err
 }
 
-// Without writes a segment that is s without a removal. left gives the range of the samples that a series keeps within
-// a listing, in all of the shard's files. So each listing ends at a sample, which the series' later lives cover.
+// Without writes a segment that is s without a removal. For each catalog entry that the removal overlaps, left must return the
+// range of the samples that remain within the entry, in all of the shard's files. So every entry still ends at a real sample,
+// which the ranges of the series' later lives include. Selections rely on that to give each series once.
 func (s *Segment) Without(ctx context.Context, out io.Writer, r *Removal, left func(Entry) (Range, error)) (err error) {
 	defer s.guard(debug.SetPanicOnFault(true), &err)
 	retired, err := s.listingsWithout(r, left)
@@ -157,7 +162,7 @@ func (w *Writer) copyRecord(s *Segment, k Key, at int) error {
 
 func (w *Writer) stripWithout(from *Strip, r *Removal) error {
 	var removed lane.Mask
-	for l := range from.Used.All() {
+	for l := range from.Used.All {
 		if r.Has(from.Key(l)) {
 			removed |= lane.Only(l)
 		}

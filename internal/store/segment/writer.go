@@ -17,7 +17,8 @@ const flushSize = 64 << 10
 // NoTimes returns the empty range.
 func NoTimes() Range { return Range{math.MaxInt64, math.MinInt64} }
 
-// Writer streams one segment. Its first error sticks, and Finish returns it.
+// Writer streams one segment. The caller adds the samples with Add, AddFrom and AddRows, and Finish writes the catalog, the
+// tables and the footer. The first error sticks, and Finish returns it.
 type Writer struct {
 	slice    block.Samples // scratch
 	out      io.Writer

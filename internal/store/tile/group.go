@@ -7,8 +7,12 @@ import (
 	"harborline.example/tidemark/internal/lane"
 )
 
-// The rows of a tile are in groups of 32. In each group a packed lane has a line and a width, and a row holds each lane's distance
-// above its line, at that width, lane after lane. This file has the portable code that unpacks them. The assembly is its twin.
+// The rows of a tile are in groups of 32. In each group a packed lane has a line (a base and a rise) and a width in bits. A row
+// holds each lane's distance above its line, at that width, lane after lane. So a counter that rises evenly takes few bits, and
+// any row can be read alone.
+//
+// The widths, bases and rises of all groups are themselves bit-packed, in three tables. This file has the portable code that
+// unpacks tables and rows. The assembly is its twin.
 
 const (
 	groupShift = 5
@@ -42,7 +46,7 @@ const (
 	tableCount
 )
 
-// tables is how they are packed.
+// tables has what the header says about the packing of the three tables, for each lane.
 type tables struct {
 	widths ints // as in the header: the center, and then a width for each table
 	center ints // of the widths
@@ -50,7 +54,7 @@ type tables struct {
 	zero   ints
 }
 
-// table is one of them. A lane's entry for group g is add + step*g, plus a signed number.
+// table says how to unpack one of the three tables. A lane's entry for group g is add + step*g, plus a packed signed number.
 type table struct {
 	widths, add, step *ints
 	shift             int // of its field in widths
@@ -134,7 +138,7 @@ func cellsOf(rows []lane.Row) []float64 { return unsafe.Slice(&rows[0][0], len(r
 
 // pickPortable is pickLane for some lanes, of which there must be one.
 func pickPortable(out []lane.Row, rows []int32, start int32, lanes lane.Mask, g *group, s *scaling, data []byte) (n int) {
-	for l := range lanes.All() {
+	for l := range lanes.All {
 		n = pickLane(cellsOf(out)[l:], lane.Count, rows, start, l, g, s, data)
 	}
 	return n

@@ -7,8 +7,9 @@ import (
 	"harborline.example/tidemark/internal/store/block"
 )
 
-// A lane's place in the header depends on the sizes of all before it. So a short loop first finds each lane's fields, and then
-// they are all decoded, by vector code if the processor has it.
+// This file decodes the part of a tile's header that describes each lane: its form, its first value, its change to the last
+// value, its common factor and its bit widths. Those fields vary in size, so a lane's offset depends on all lanes before it. A
+// short loop first finds each lane's fields, and then all are decoded, by vector code if the processor has it.
 
 // fields has, for each constant or packed lane, the eight bytes from the start of each of its fields.
 type fields struct {

@@ -16,10 +16,16 @@ var scales = func() (all [placesMask + 1]float64) {
 //go:noescape
 func decodeFieldsWide(t *Tile, s slope, scales *float64, lanes lane.Mask)
 
+//go:noescape
+func decodeFieldsVector(t *Tile, s slope, scales *float64, lanes, want lane.Mask)
+
 func (t *Tile) decodeFields(lanes, want lane.Mask) {
-	if lane.Vector && wide {
+	switch {
+	case !lane.Vector:
+		t.decodeFieldsPortable(lanes, want)
+	case wide:
 		decodeFieldsWide(t, slopeOf(t.Rows), &scales[0], lanes)
-		return
+	default:
+		decodeFieldsVector(t, slopeOf(t.Rows), &scales[0], lanes, want)
 	}
-	t.decodeFieldsPortable(lanes, want)
 }

@@ -13,6 +13,15 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// This file encodes a tile. Each lane gets the first of these forms that suits its values:
+//   - A constant is only in the header.
+//   - A packed lane has decimals that stay near a line. It is bit-packed row by row with the other packed lanes (group.go).
+//   - A column is encoded by package block, apart from the other lanes. A lane that could be packed gets this form if it is much
+//     smaller so.
+//
+// Missing samples and stale markers are listed in the header as holes. Their cells repeat the value before, so they cost few
+// bits.
+
 // Packer packs tiles. It is about 50 kB of scratch, and the zero value is ready.
 type Packer struct {
 	// WithStats makes Tile.Stats work for packed lanes, at a few bytes each.
@@ -46,7 +55,7 @@ func (p *Packer) Append(dst []byte, rows []lane.Row, used lane.Mask, absent []la
 	p.lanes = p.lanes[:0]
 	p.stats = p.stats[:0]
 	p.body = p.body[:0]
-	for l := range used.All() {
+	for l := range used.All {
 		p.addLane(rows, l)
 	}
 	if p.packed != 0 {
@@ -344,7 +353,7 @@ func (p *Packer) appendRows(widths *ints, n int, numbersOf func(l int) []uint32)
 		pieceWidths [lane.Count/2 + 1]uint
 	)
 	last, total := 0, uint(0)
-	for l := range p.packed.All() {
+	for l := range p.packed.All {
 		width := uint(widths[l])
 		if width == 0 {
 			continue

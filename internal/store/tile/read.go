@@ -7,6 +7,9 @@ import (
 	"harborline.example/tidemark/internal/store/block"
 )
 
+// This file decodes the values of an opened tile: some rows of many lanes (Pick), or of one lane (PickLane). Open has read only
+// the header, so the first read checks the body's checksum and unpacks its tables.
+
 // counting is a constant: each number up to MaxRows.
 var counting = func() (all [MaxRows]int32) {
 	for i := range all {
@@ -102,12 +105,12 @@ func (t *Tile) Pick(out []lane.Row, rows []int32, start int32, want lane.Mask) e
 
 // pickOthers is the rest of Pick: the lanes that are not in the groups, and the holes.
 func (t *Tile) pickOthers(out []lane.Row, rows []int32, start int32, want lane.Mask) error {
-	for l := range (want & t.columns).All() {
+	for l := range (want & t.columns).All {
 		if err := t.decoder.Pick(cellsOf(out)[l:], lane.Count, &t.column[l].Floats, rows, start); err != nil {
 			return err
 		}
 	}
-	for l := range (want & t.raw).All() {
+	for l := range (want & t.raw).All {
 		for k := range out {
 			out[k][l] = t.First[l]
 		}

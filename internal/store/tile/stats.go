@@ -48,7 +48,7 @@ func (t *Tile) Stats(l int, want block.Want) (block.Stats, bool) {
 
 	in := block.NewInput(t.stats)
 	simple := t.Rises &^ t.decimal
-	for before := range (t.packed &^ t.Holed & lane.Below(l)).All() {
+	for before := range (t.packed &^ t.Holed & lane.Below(l)).All {
 		if simple.Has(before) {
 			in.Varint()
 		} else {

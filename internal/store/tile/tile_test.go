@@ -64,7 +64,7 @@ func (c *packed) checkHeader(t *testing.T, got *Tile) {
 	for j := range c.rows {
 		require.Equal(t, c.absent[j]|^c.used, got.Absent(j))
 	}
-	for l := range got.Used.All() {
+	for l := range got.Used.All {
 		vs := c.values(l)
 		require.Equal(t, len(vs) < len(c.rows), got.Holed.Has(l))
 		finite := !slices.ContainsFunc(vs, func(v float64) bool { return v-v != 0 })
@@ -110,7 +110,7 @@ func (c *packed) checkRows(t *testing.T, r *rand.Rand) {
 			t.Fatalf("row %d, lane %d: got %v, want %v (assembly: %v)", row, l, v, math.Float64frombits(c.want(row, l)), lane.Vector)
 		}
 	}
-	for l := range got.Used.All() {
+	for l := range got.Used.All {
 		for j := range all {
 			same(all[j][l], j, l)
 		}
@@ -175,6 +175,39 @@ func TestEveryWidthIsPacked(t *testing.T) {
 	}
 }
 
+// Random fields have sizes and magnitudes that no packer writes, where products overflow and conversions round.
+func TestEachWayDecodesAnyFieldsAlike(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 4))
+	for range 5000 {
+		given := Tile{Rows: 1 + r.IntN(MaxRows)}
+		for l := range lane.Count {
+			f := &given.fields
+			f.heads[l], f.firsts[l], f.changes[l], f.factors[l] = r.Uint64(), r.Uint64(), r.Uint64(), r.Uint64()
+			if r.IntN(4) > 0 {
+				f.heads[l] &^= placesMask
+			}
+			given.First[l], given.Last[l] = -1, -2
+		}
+		lanes, want := lane.Mask(r.Uint32()), lane.Mask(r.Uint32()&r.Uint32())
+		var first []any
+		eachWay(func() {
+			x := given
+			x.decodeFields(lanes, want)
+			got := []any{x.Rises, x.packed, x.decimal, x.tables.widths, x.tables.center}
+			for l := range (lanes & want).All {
+				got = append(got, x.places[l], x.tables.rise[l], x.scaling.factor[l], x.scaling.first[l], x.scaling.scale[l])
+			}
+			for l := range (^lanes | want).All {
+				got = append(got, x.First[l], x.Last[l])
+			}
+			if first == nil {
+				first = got
+			}
+			require.Equal(t, fmt.Sprint(first), fmt.Sprint(got))
+		})
+	}
+}
+
 // A file has checksums for damage. This is about bytes that have the right checksum and make no sense.
 func TestNonsenseIsReadSafely(t *testing.T) {
 	p := &Packer{WithStats: true}
@@ -196,7 +229,7 @@ func readNonsense(data []byte) {
 		}
 		got.checksum = checksum(got.body)
 		_ = got.Read(make([]lane.Row, got.Rows), 0, lane.Full)
-		for l := range got.Used.All() {
+		for l := range got.Used.All {
 			_ = got.ReadLane(make([]float64, got.Rows), 0, l)
 			got.Stats(l, block.WantSum|block.WantDrops)
 		}
@@ -281,6 +314,7 @@ func BenchmarkTile(b *testing.B) {
 		run("ends", func() error { return t.Pick(out, ends, 0, used) })
 		wasWide := wide
 		wide = false
+		run("open_without_avx512", func() error { return nil })
 		run("ends_without_avx512", func() error { return t.Pick(out, ends, 0, used) })
 		wide = wasWide
 		run("all", func() error { return t.Read(out, 0, used) })

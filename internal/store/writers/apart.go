@@ -2,6 +2,13 @@ package writers
 
 import "harborline.example/tidemark/internal/batch"
 
+// Two OTLP processes with no instance id can send equal labels. Only their start times tell them apart. This file decides whether
+// a point goes to the series itself (here), or whether its process is set apart in a series with an otel_stream label
+// (elsewhere).
+//
+// A process that starts after the series' last sample is a restart, and carries the series on. A process that is shown to have
+// run at the same time as another, its rival, is set apart. lives.go keeps the time span that each process has written.
+
 // Both are in milliseconds.
 const (
 	// handover is how long a process may run beside the one that it replaces on a named host, pod or container.
@@ -47,7 +54,8 @@ func (s *Series) place(c *batch.Claim, p Point, st Store) verdict {
 	return elsewhere
 }
 
-// proveRivals marks the lives that p's process has run beside, and reports whether there are any. own may be nil.
+// proveRivals marks as proven each life that ran at the same time as p's process, and reports whether there are any. own is the
+// life of p's process, or nil.
 func (s *Series) proveRivals(own *life, c *batch.Claim, p Point) (found bool) {
 	for i := range s.lives {
 		other := &s.lives[i]
@@ -63,8 +71,9 @@ func (s *Series) proveRivals(own *life, c *batch.Claim, p Point) (found bool) {
 	return found
 }
 
-// mayBeInterlude reports whether own, l and p can be one scraped count. A collector makes up a start after a failed
-// scrape, and goes back to the target's own when it restarts. Twins take a second turn, or their counts disagree.
+// mayBeInterlude reports whether own, l and p can all be one scraped counter. A collector makes up a start time after a failed
+// scrape, and goes back to the target's own when it restarts. Two real processes would alternate again, or their counts would
+// disagree.
 func (l *life) mayBeInterlude(own *life, c *batch.Claim, p Point) bool {
 	if !c.Has(batch.Scraped) || own == nil || own.turns > 0 {
 		return false
@@ -73,8 +82,8 @@ func (l *life) mayBeInterlude(own *life, c *batch.Claim, p Point) bool {
 	return rises && !l.proven && l.last < p.T
 }
 
-// overlaps reports whether the start times show that p's process ran while l's did. That parts them at the first point,
-// where comesBetween must wait until one of them is heard again.
+// overlaps reports whether the start times show that p's process ran while l's did. That separates the two at the first point,
+// whereas comesBetween must wait until one of them sends again.
 func (l *life) overlaps(own *life, c *batch.Claim, p Point) bool {
 	if !c.Has(batch.TrueStart) && !l.proven {
 		return false

@@ -21,7 +21,43 @@ func (s *Series) Append(dst []byte) []byte {
 		dst = wire.AppendBool(dst, l.proven)
 		dst = wire.AppendBool(dst, l.apart)
 	}
-	return s.signs.append(dst, base)
+	dst = s.signs.append(dst, base)
+	return s.appendOptional(dst, base)
+}
+
+// The flags of the parts that few series have.
+const (
+	withBeat byte = 1 << iota
+	withDeltas
+)
+
+func (s *Series) appendOptional(dst []byte, base int64) []byte {
+	flags := len(dst)
+	dst = append(dst, 0)
+	if s.signs.beat != nil {
+		dst[flags] |= withBeat
+		for _, t := range s.signs.beat {
+			dst = appendTime(dst, t, base)
+		}
+	}
+	if s.deltas != nil {
+		dst[flags] |= withDeltas
+		dst = s.deltas.append(dst)
+	}
+	return dst
+}
+
+func (s *Series) readOptional(r *wire.Reader, base int64) {
+	flags := wire.Enum(r, withBeat|withDeltas)
+	if flags&withBeat != 0 {
+		s.signs.beat = new(beat)
+		for i := range s.signs.beat {
+			s.signs.beat[i] = readTime(r, base)
+		}
+	}
+	if flags&withDeltas != 0 {
+		s.deltas = readDeltas(r)
+	}
 }
 
 // Read decodes what Append wrote.
@@ -36,6 +72,7 @@ func Read(r *wire.Reader) *Series {
 		})
 	}
 	s.signs = readSigns(r, base)
+	s.readOptional(r, base)
 	return s
 }
 
@@ -49,30 +86,15 @@ func (s *signs) append(dst []byte, base int64) []byte {
 	dst = appendPoint(dst, s.zigzag.peak, base)
 	dst = binary.AppendVarint(dst, int64(s.zigzag.period))
 	dst = wire.AppendBool(dst, s.zigzag.fell)
-	dst = append(dst, s.zigzag.score)
-
-	dst = wire.AppendBool(dst, s.beat != nil)
-	if s.beat != nil {
-		for _, t := range s.beat {
-			dst = appendTime(dst, t, base)
-		}
-	}
-	return dst
+	return append(dst, s.zigzag.score)
 }
 
 func readSigns(r *wire.Reader, base int64) signs {
-	s := signs{
+	return signs{
 		newest: Point{base, r.Float()}, previous: readPoint(r, base),
 		suspectedAt: readTime(r, base), clashedAt: readTime(r, base), clashes: r.Byte(),
 		zigzag: zigzag{peak: readPoint(r, base), period: int32(r.Varint()), fell: r.Bool(), score: r.Byte()},
 	}
-	if r.Bool() {
-		s.beat = new(beat)
-		for i := range s.beat {
-			s.beat[i] = readTime(r, base)
-		}
-	}
-	return s
 }
 
 // appendTime takes one byte for None.

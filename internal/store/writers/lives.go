@@ -9,13 +9,14 @@ import (
 )
 
 const (
-	// A series keeps maxLives, or fewLives if its sender has an id, so that they serve only a suspicion.
+	// A series keeps up to maxLives. If its sender has an id, lives serve only for warnings, and it keeps fewLives.
 	maxLives, fewLives = 16, 4
 	// longestInterval is the most milliseconds that are expected between a sender's points.
 	longestInterval = 15 * 60_000
 )
 
-// life is what a series has had from one writer: one start time with one variant.
+// life is the span of time in which one writer has written a series. A writer is known by its start time and its variant
+// (batch.Claim). Lives that follow each other mean a restart, and lives that interleave mean several writers.
 type life struct {
 	start       int64   // as in batch.Claim
 	first, last int64   // the times of its samples in this series, stale markers aside; None if it has had none
@@ -96,7 +97,8 @@ func (s *Series) add(l life, c *batch.Claim) {
 	if len(s.lives) <= capacity {
 		return
 	}
-	// Those with no samples come first, the earliest in front. Their own series stand for them.
+	// Lives with no samples sort first, the earliest in front. They are safe to forget, since their otel_stream series still show
+	// that they were set apart.
 	slices.SortStableFunc(s.lives[:len(s.lives)-1], func(a, b life) int { return cmp.Compare(a.last, b.last) })
 	gone := 0
 	if oldest := s.lives[0].last; oldest != None && oldest >= l.last-longestInterval {

@@ -6,13 +6,13 @@ import (
 	"harborline.example/tidemark/internal/batch"
 )
 
-// There are four signs of a second writer. A lone sender shows each of them once at a restart, a rollback or a backlog,
-// so most count only when they repeat.
-//
-//  1. Two start times, or two variants, take turns.
-//  2. Two values come for one time.
-//  3. A count falls and rebounds to a steady beat.
-//  4. The reports of a scrape keep no beat.
+// This file looks for signs that several OTLP processes write one series, which mixes their values. A suspicion only leads to a
+// warning. There are four signs. A lone sender shows each of them once at a restart, a rollback or a backlog, so most count only
+// when they repeat.
+//   - Two start times, or two variants, take turns (watchTurns).
+//   - Two values come for one time (watchConflict).
+//   - A counter falls and rebounds at a steady period (zigzag).
+//   - The times of a scrape's own series, such as up, fit no single scrape interval (beat).
 
 const (
 	// scrapedTurns in a row are suspect. A scraped target that is rolled back gives one.
@@ -44,6 +44,9 @@ func (s *Series) watchStored(c *batch.Claim, p Point, st Store) bool {
 		suspect = true
 	}
 	if c.Has(batch.Report) && s.signs.watchBeat(p.T) {
+		suspect = true
+	}
+	if !own.spans(p.T) && s.followsAnothersZero(own, p, st) {
 		suspect = true
 	}
 	if s.watchTurns(own, c, p) {
@@ -88,6 +91,22 @@ func (s *Series) watchTurns(own *life, c *batch.Claim, p Point) bool {
 	}
 	own.turns = min(own.turns+1, scrapedTurns)
 	return own.turns == scrapedTurns || !c.Has(batch.Scraped)
+}
+
+// followsAnothersZero reports whether p lies between the zero at another writer's start and that writer's first point. The zero
+// then passes for a reset. own may be nil.
+func (s *Series) followsAnothersZero(own *life, p Point, st Store) bool {
+	for i := range s.lives {
+		other := &s.lives[i]
+		zero := Point{T: millis(other.start)}
+		if other == own || other.start == 0 || p.T < zero.T || p.T > other.first {
+			continue
+		}
+		if before, _ := st.Neighbours(); before == zero {
+			return true
+		}
+	}
+	return false
 }
 
 // misfitsThePast reports whether a count from a time whose writers are forgotten contradicts the rising samples around it.

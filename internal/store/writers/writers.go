@@ -10,6 +10,8 @@
 //
 // A suspicion (suspicion.go) only leads to a warning. It never changes where a sample goes, or whether it is stored.
 //
+// A series of deltas (deltas.go) needs neither. It only tells a retry from another point.
+//
 // The state follows from the log, with no clock, so all copies of a shard agree.
 package writers
 
@@ -51,6 +53,7 @@ type Series struct {
 	// horizon is the time up to which samples may be from processes that lives has forgotten, or None.
 	horizon int64
 	signs   signs
+	deltas  *knownDeltas // nil unless it has been offered one
 }
 
 // New returns the state of a series whose newest sample has the given time, or None.

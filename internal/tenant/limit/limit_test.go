@@ -133,3 +133,45 @@ func TestARateIsTheSameThroughAnyNumberOfGateways(t *testing.T) {
 		require.InEpsilon(t, rate*(seconds+burst.Seconds()), stored, 0.02, "%d gateways", gateways)
 	}
 }
+
+func TestNothingWithinTheRetentionInForceIsDeleted(t *testing.T) {
+	on := func(days int64) Clocks { return Clocks{days * day, days * day} }
+	var q Quota
+	deletes := func(now Clocks) (beforeDay int64) {
+		q.Advance(now)
+		q.BeginAttempt(uint64(q.DeletingBefore))
+		return q.DeletingBefore / day
+	}
+	require.NoError(t, q.SetRetention(1000, on(100), false))
+	for _, now := range []Clocks{{101*day - 1, 101*day - 1}, {100 * day, 900 * day}, {0, 100 * day}} {
+		require.Zero(t, deletes(now), "a mistake can be undone for a day, whatever one clock shows")
+	}
+	require.NoError(t, q.SetRetention(40*day, on(100), false))
+	require.EqualValues(t, 61, deletes(on(101)))
+	require.EqualValues(t, 61, deletes(on(105)), "it is tried until it succeeds")
+	require.ErrorContains(t, q.SetRetention(0, on(105), false), "are being deleted")
+	q.Deleted(61*day, on(105))
+	require.Zero(t, deletes(on(114)))
+	require.EqualValues(t, 75, deletes(on(115)))
+	q.Deleted(61*day, on(115))
+	require.Error(t, q.SetRetention(50*day, on(115), false), "a late report of the earlier one ends nothing")
+	q.Deleted(75*day, on(9000))
+	require.Zero(t, deletes(on(116)))
+	require.EqualValues(t, 86, deletes(on(126)), "a clock that was far ahead has not stopped them")
+}
+
+func TestOnlyTheLatestAttemptEndsADeletion(t *testing.T) {
+	now := Clocks{100 * day, 100 * day}
+	var q Quota
+	require.NoError(t, q.SetRetention(day, now, true))
+	q.Advance(now)
+	q.BeginAttempt(1)
+	q.BeginAttempt(2)
+	q.Deleted(1, now)
+	require.ErrorContains(t, q.SetRetention(0, now, false), "are being deleted", "the second may still take effect")
+	q.Deleted(2, now)
+	require.NoError(t, q.SetRetention(0, now, false))
+	q.BeginAttempt(3)
+	q.Deleted(3, now)
+	require.Zero(t, q)
+}

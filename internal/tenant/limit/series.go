@@ -22,7 +22,7 @@ const (
 	askTimeout, retryAfter = 3 * time.Second, 5 * time.Second
 )
 
-// Key names a series.
+// Key names a series, or one replica's stream of it.
 type Key = shardapi.SeriesKey
 
 // Counted returns how many series count against a quota. Those that have ended are free, so a rollout needs no room. But they could
@@ -40,7 +40,7 @@ type Claim struct {
 
 // Cluster is what Series needs.
 type Cluster interface {
-	// Count returns how many series count against a tenant's quota, and which of some keys are among the live ones.
+	// Count returns how many series count against a tenant's quota, and which of some keys need no more of it.
 	Count(ctx context.Context, id tenant.ID, keys []Key) (series int64, live []Key, _ error)
 	// Live is Count without the first result.
 	Live(ctx context.Context, id tenant.ID, keys []Key) ([]Key, error)
@@ -110,11 +110,13 @@ type ledger struct {
 	guessed   bool              // some of those may be in counted too
 	// landed is the admitted series that a recent count has found. A claim may have looked for them just before they were live.
 	landed map[Key]time.Time
+	// replicas has, for the series in uncounted and landed, the first few that came. Those need no room of their own.
+	replicas map[Key][]string
 }
 
 // Judge admits what fits of a claim, and returns the rest. term must change whenever another gateway may have been the home.
 func (s *Series) Judge(ctx context.Context, c Claim, term uint64) (refused []Key, _ error) {
-	stored, _ := s.ledgers.LoadOrStore(c.Tenant, &ledger{turn: make(chan struct{}, 1)})
+	stored, _ := s.ledgers.LoadOrStore(c.Tenant, &ledger{turn: make(chan struct{}, 1), replicas: map[Key][]string{}})
 	l := stored.(*ledger)
 	select {
 	case l.turn <- struct{}{}:
@@ -136,7 +138,18 @@ func (l *ledger) unknown(keys []Key) []Key {
 	return slices.DeleteFunc(slices.Clone(keys), l.has)
 }
 
+// unitOf returns what a key counts as: its series, unless that has had its free replicas.
+func (l *ledger) unitOf(k Key) Key {
+	series := k
+	series.Replica = ""
+	if first := l.replicas[series]; len(first) < tenant.FreeReplicas || slices.Contains(first, k.Replica) {
+		return series
+	}
+	return k
+}
+
 func (l *ledger) has(k Key) bool {
+	k = l.unitOf(k)
 	_, isUncounted := l.uncounted[k]
 	_, hasLanded := l.landed[k]
 	return isUncounted || hasLanded
@@ -185,6 +198,7 @@ func (l *ledger) count(ctx context.Context, cluster Cluster, id tenant.ID) error
 	l.uncounted = uncounted
 	l.landed = landed
 	l.guessed = false
+	maps.DeleteFunc(l.replicas, func(series Key, _ []string) bool { return !l.has(series) })
 	return nil
 }
 
@@ -192,15 +206,21 @@ func (l *ledger) admit(c Claim) (refused []Key) {
 	keys := l.unknown(c.Keys)
 	// The last eighth is only for series that are known to be new, so that a tenant near its quota needs few counts.
 	if !c.New && int64(len(keys)) > l.room(c.Quota)-c.Quota/8 {
-		return keys
+		return slices.Clone(c.Keys)
 	}
 	l.guessed = l.guessed || (!c.New && len(keys) > 0)
 	now := time.Now()
-	for _, k := range keys {
-		if l.has(k) || l.room(c.Quota) > 0 {
-			l.uncounted[k] = now
-		} else {
+	for _, k := range c.Keys {
+		unit := l.unitOf(k)
+		if !l.has(k) && l.room(c.Quota) <= 0 {
 			refused = append(refused, k)
+			continue
+		}
+		if !l.has(k) {
+			l.uncounted[unit] = now
+		}
+		if unit != k && !slices.Contains(l.replicas[unit], k.Replica) {
+			l.replicas[unit] = append(l.replicas[unit], k.Replica)
 		}
 	}
 	return refused

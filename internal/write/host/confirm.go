@@ -9,7 +9,11 @@ import (
 	"harborline.example/tidemark/internal/write/replica"
 )
 
-// A read that one peer has not confirmed after insistAfter asks all, and then ever less often.
+// A lease alone does not prove that a replica is still in its shard's view, since the replica's clock may have stood still. So
+// peers confirm a read, by granting a lease on a frame that was sent after the read came. That takes a round trip, which runs
+// beside the read: the caller notes Now, calls Ask, reads, and then calls Await, Confirmed and EndRead.
+
+// A read that is not confirmed after insistAfter asks all the peers, and then again at growing intervals.
 const insistAfter = 5 * time.Millisecond
 
 // arrivals wakes the reads that wait for a frame from a peer.
@@ -51,8 +55,8 @@ func (h *Host) askPeers(since time.Duration, ids []cluster.ShardID, insist bool)
 	})
 }
 
-// Confirmed reports whether they have. What was read after that moment, under a ticket that EndRead accepts after
-// this call, then has every write that was acknowledged before it.
+// Confirmed reports whether peers have confirmed that this node held the shard after since. If so, and EndRead then accepts the
+// ticket, a read that began after since has seen every write that was acknowledged before since.
 func (h *Host) Confirmed(since time.Duration, id cluster.ShardID) bool {
 	for s := h.slots.find(id); s != nil; {
 		p := s.permit.Load()

@@ -16,6 +16,11 @@ import (
 	"harborline.example/tidemark/internal/write/replica"
 )
 
+// A replica that cannot catch up from the primary's log, because the entries are gone or its own files are damaged, copies a
+// checkpoint from a peer. This file is the receiver. It asks the peer to pin a checkpoint (export.go), fetches what the store
+// lacks chunk by chunk, and then replaces its copy of the shard. copypace.go and copywindow.go keep that from slowing live
+// writes.
+
 const (
 	copiesAtOnce    = 16
 	copyCallTimeout = 20 * time.Second
@@ -24,10 +29,10 @@ const (
 // copier throttles the copies that a node takes.
 type copier struct {
 	turns  chan struct{}
-	pace   *copyPace // also of those that it sends
+	pace   *copyPace // shared with the copies that the node sends
 	window copyWindow
 	warn   *rate.Limiter
-	bytes  *atomic.Int64 // of those that have not failed
+	bytes  *atomic.Int64 // fetched by copies that have not failed
 }
 
 func newCopier() copier {
@@ -40,7 +45,8 @@ func newCopier() copier {
 	}
 }
 
-// CaughtUp returns a number that reaches new heights while this node gets further with shards that it is not in sync for.
+// CaughtUp measures this node's progress in catching up: what it has replayed, plus the bytes that it has copied. Only a new
+// maximum means progress, since the bytes of a failed copy are subtracted again.
 func (h *Host) CaughtUp() (count int64) {
 	h.step(func(n *replica.Node) { count = n.Replayed() })
 	return count + h.copies.bytes.Load()

@@ -16,6 +16,11 @@ import (
 	"harborline.example/tidemark/internal/write/wal"
 )
 
+// This file is the disk loop. The protocol hands it a replica.Work, with a task for each shard that has new entries. The loop
+// applies the entries to the store, and appends them all to the log with one fsync. Only then does it finish the Work, which lets
+// the protocol acknowledge them. So the store has entries before they commit. If a later epoch drops some, bringTo opens the
+// shard's checkpoint again and replays the log.
+
 const (
 	bytesPerWorker = 128 << 10 // of entries: about 2 ms of applying, which is worth waking a thread and taking a second core from reads
 	entryOverhead  = 64        // what an entry costs beyond its bytes, in bytes
@@ -23,7 +28,7 @@ const (
 	diskRetry      = 250 * time.Millisecond
 )
 
-// runDisk does the protocol's Work. What arrives during one makes up the next, so load makes the batches larger.
+// runDisk does one Work after another. What arrives during one makes up the next, so load makes the batches larger.
 func (h *Host) runDisk() {
 	var records []wal.Record
 	for h.await(h.workReady) {
@@ -56,9 +61,9 @@ func (h *Host) runDisk() {
 	}
 }
 
-// applyRemovals starts the tasks that delete samples or clear a moved metric away, and marks them Late. One that was not
-// prepared rewrites its shard's files, which the other shards must not wait for.
-// Call finished once their Work is.
+// applyRemovals starts the tasks that delete samples or clear a moved metric away, and marks them Late. A deletion that was not
+// prepared rewrites its shard's files, and the other shards must not wait for that. Call finished after the Work has been
+// finished.
 func (h *Host) applyRemovals(tasks []replica.Task) (finished func()) {
 	var work sync.WaitGroup
 	work.Add(1)
@@ -154,7 +159,7 @@ func (h *Host) drop(tasks []replica.Task) {
 	for i := range tasks {
 		if tasks[i].Drop {
 			s := h.slots.get(tasks[i].Shard)
-			s.files.Lock() // no one else holds two
+			s.files.Lock() // No other code holds this lock of two slots, so there is no deadlock.
 			defer s.files.Unlock()
 			s.holdLocked(nil)
 			s.durable.Store(0)
@@ -253,6 +258,7 @@ func (h *Host) replay(id cluster.ShardID, sh *store.Shard, pos cluster.Position)
 	if at == pos {
 		return nil
 	}
+	sh.BeginReplay()
 	defer sh.ForgetArrivals()
 	readErr := h.log.Read(id, at.Index+1, pos.Index, func(r *wal.Record) bool {
 		if r.Prev() != at {

@@ -2,6 +2,9 @@ package host
 
 import "time"
 
+// A new cluster whose clock was far ahead may still set its retention floor back, but only while the floor has removed no sample.
+// So a node reports when the floor comes near its oldest sample.
+
 // expiringWithin is far more than the time between two looks, so that a look comes before the sweep.
 const expiringWithin = time.Minute
 

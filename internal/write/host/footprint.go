@@ -10,6 +10,10 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
+// A node's footprint is the size of each of its shards and the room left on its disk. The controller places shards by it. A
+// deleted file keeps its disk space until Go's garbage collector has unmapped it, so a node with many such files forces a
+// collection.
+
 // unknownFree is reported for a file system that gives no size. It is more than any node holds.
 const unknownFree = 1 << 50
 

@@ -10,14 +10,17 @@ import (
 	"harborline.example/tidemark/internal/write/replica"
 )
 
+// A node whose disk is full is dropped from its shards' views. It then gets no log entries, so neither retention nor a deletion
+// reaches it, and its disk would stay full for ever. To get out of that it forfeits files: it deletes them outside the log, from
+// shards that go on without it. Its copy is then incomplete, and is replaced from a peer once there is room.
+
 // outOfSpace reports whether a write has just failed for want of room.
 func (h *Host) outOfSpace() bool {
 	f := h.diskFailure.Load()
 	return f != nil && h.now() < f.until && errors.Is(f.err, syscall.ENOSPC)
 }
 
-// forfeitExpired frees the disk of a node that has been left out for being full. Its shards get no more entries, and so no
-// floor. It goes by the map's, and copies them from its peers once it has room.
+// forfeitExpired deletes expired files of the shards that a full node is out of. It goes by the retention floor in the map.
 func (h *Host) forfeitExpired() {
 	m := h.cfg.Control.Map()
 	if full := h.outOfSpace() || !h.capacity.suffices(h.cfg.ID); !full || m == nil || m.Floor == h.forfeited {

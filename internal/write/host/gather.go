@@ -24,7 +24,7 @@ const (
 // a node's messages and fsyncs grow with the number of gateways, however little each of them sends.
 type gatherer struct {
 	submit func([]*call)
-	remind func(time.Duration) // has release called after so long, or with 0 does not
+	remind func(time.Duration) // schedules a call of release; 0 cancels it
 
 	mu    sync.Mutex
 	held  []*call

@@ -7,6 +7,16 @@
 // only writer, and the only one to open, drop or import its shards.
 //
 // Nothing that blocks is done under Host.mu, so heartbeats and leases go on while the disk or the store is busy.
+//
+// Words used here:
+//   - The protocol is the replica.Node. It does no I/O, and hands out its disk work as a replica.Work.
+//   - A shard's view names its primary and its in-sync replicas, under an epoch. A node leads the shards whose primary it is.
+//   - A permit is the protocol's leave to read a shard. It is valid while the leases from the peers last.
+//   - A slot is the host's state for one shard, with the open copy and the permit.
+//   - A checkpoint is a shard's state on disk at one log position. The log before it can be deleted.
+//   - The floor is the oldest time that retention keeps.
+//
+// Begin with protocol.go. Then write.go and disk.go follow a write, upkeep.go has the checkpoints, and recover.go the start.
 package host
 
 import (

@@ -13,8 +13,9 @@ import (
 
 const (
 	ledgerMagic, ledgerVersion = "TMSL", 1
-	// ledgerCost times as long as the last save took passes before the next.
-	ledgerCost = 100
+	// ledgerCost times as long as the last save took passes before the next, and ledgerByteWait for each of its bytes.
+	ledgerCost     = 100
+	ledgerByteWait = 10 * time.Microsecond
 )
 
 // ledgerFile keeps what a node near its series limit knows of its metrics, for its next start. The node can do without it,
@@ -42,7 +43,7 @@ func (f *ledgerFile) keep(state func() []byte) {
 	}
 	var err error
 	data := state()
-	f.nextAt = began.Add(ledgerCost * time.Since(began))
+	f.nextAt = began.Add(ledgerCost*time.Since(began) + ledgerByteWait*time.Duration(len(data)))
 	if bytes.Equal(data, f.saved) {
 		return
 	} else if data == nil {

@@ -15,12 +15,18 @@ import (
 	"harborline.example/tidemark/internal/write/quota"
 )
 
+// This file enforces a node's series limit. While the store is under half of the limit, a new series costs only an atomic
+// addition. Above that, a quota.Ledger decides which metrics and jobs may still grow. The ledger needs a census of the live
+// series, which can take seconds, so a census is repeated only when the number has changed much or enough time has passed.
+//
+// Sizes are weights: a series with very long labels counts as several (store.Weight).
+
 const (
 	// Once live series fill half of the limit, they are counted whenever they have changed by this part of it.
 	countPart = 32
 	// Weighing the store waits for every shard, so between ticks it is done only once new series come to this part of the limit.
 	weighPart = 4 * countPart
-	// They are also counted after this many times as long as the last count took: as a matter of course, and before a refusal.
+	// A census is repeated after routineCost times as long as the last one took, or refusalCost times if a series is to be refused.
 	routineCost, refusalCost = 100, 20
 	// appliedWithin is ample time for an admitted series to reach the store.
 	appliedWithin = time.Minute
@@ -31,7 +37,7 @@ const (
 // seriesLimit keeps new series that do not fit out of the log. Only a primary consults it, so replicas cannot disagree.
 type seriesLimit struct {
 	max   int64
-	weigh func() int64 // the whole store, which waits for every shard
+	weigh func() int64 // returns the weight of the whole store; it waits for every shard
 	held  func() []*store.Shard
 
 	resident  atomic.Int64 // base, and all that may have been added since
@@ -50,7 +56,7 @@ type seriesLimit struct {
 	weight    int64           // of the store, at that count
 	confirmed bool            // that count left no room for some series
 	unweighed int64           // of the new series that have asked to get in since the store was last weighed
-	counting  bool            // a tick is, without mu
+	counting  bool            // tick is taking a census, without mu
 	meanwhile []labels.Labels // admitted during that count, which may miss them
 }
 
@@ -215,7 +221,8 @@ func (l *seriesLimit) admit(series []labels.Labels, fresh []int, spans []batch.S
 			continue
 		}
 		cause := l.ledger.Judge(series[i], spans[i].Oldest)
-		// Series may have ended since the last count. A sender that insists does not get one for each request.
+		// Series may have ended since the last census, so count again before refusing. A sender that keeps trying does not get a census
+		// for each request.
 		if cause == batch.SeriesLimit && l.countedAt.Before(began) && (!l.confirmed || l.ledger.InGoodStanding(series[i]) ||
 			began.Sub(l.countedAt) > max(time.Second, refusalCost*l.took)) {
 			l.adoptLocked(l.census())

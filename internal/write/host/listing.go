@@ -8,6 +8,10 @@ import (
 	"harborline.example/tidemark/internal/write/replica"
 )
 
+// In a cluster of placement.HintNodes or more, gateways cache lists of each shard's pods, so that queries can skip shards
+// (docs/internals/hints.md). A list is safe only if every later series is announced to the gateways. So a shard turns lists on
+// with two log entries: Announced, from which on new series are announced, and, once that has committed, Listed.
+
 // nextListing returns the stage that a led shard should move on to now, or batch.Unlisted for none.
 func (h *Host) nextListing(s *slot, sh *store.Shard, nodes int) batch.Listing {
 	switch stage := sh.Listing(); {

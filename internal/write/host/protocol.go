@@ -11,6 +11,10 @@ import (
 	"harborline.example/tidemark/internal/write/replica"
 )
 
+// This file connects the replication protocol, a replica.Node with no I/O, to the world. Peers' frames, new maps and clock ticks
+// all enter it through step, under Host.mu. It answers through env, and leaves disk work for runDisk and proposed views for
+// runProposals.
+
 var frameMethod = rpc.Method{Name: "replica.frame", Lane: rpc.Write}
 
 const (
@@ -142,7 +146,7 @@ func (h *Host) tickLocked(n *replica.Node) {
 	if h.applied.Swap(false) {
 		n.Progress()
 	}
-	// A peer is often ahead for a moment, so only what a tick finds is worth a request.
+	// A peer's map is often newer for a moment, so the controller is asked only if a tick still finds ours outdated.
 	h.tickedAt = h.now()
 	h.worked = false
 	h.outdated = false
@@ -208,7 +212,7 @@ func (h *Host) logViews(before *cluster.Map, proposals []cluster.Proposal) {
 	}
 }
 
-// env is the protocol's way out. Its methods run under Host.mu.
+// env implements replica.Env. Its methods run under Host.mu.
 type env struct{ h *Host }
 
 func (e env) Now() time.Duration { return e.h.now() }

@@ -13,6 +13,10 @@ import (
 	"harborline.example/tidemark/internal/write/replica"
 )
 
+// When an operator accepts a loss, a shard resumes from an old copy, whose log may end before some deletions. Their samples would
+// come back. Each gateway keeps a record of its own deletions, so the new primary asks all gateways for the deletions after the
+// end of its log, and logs them again. The shard serves no read or write until then.
+
 // redoTimeout is for a gateway to read its record of deletions.
 const redoTimeout = time.Minute
 

@@ -58,9 +58,11 @@ func Spare(dir string) int64 {
 	return math.MaxInt64
 }
 
-// capacity keeps samples from filling the disks that a shard needs. Freeing space takes space: the floor is logged, and a file
-// goes only after a checkpoint. So the log shrinks with the free space, a node is short of room when a checkpoint of its
-// whole log only just fits, and a shard takes no samples unless enough of its members are not.
+// capacity knows which nodes are short of disk space, so that samples are refused before a disk is quite full. A full disk could
+// not free itself: retention must log an entry and write a checkpoint before any file can go.
+//
+// A node is short once its spare space is less than its log, which the next checkpoints must write out. It then tells its peers.
+// A shard takes samples only while two of its members, or its only one, are not short.
 type capacity struct {
 	anyShort atomic.Bool // spares writes the lock
 
@@ -110,7 +112,7 @@ func (h *Host) cramped(id cluster.ShardID) bool {
 	return m != nil && int(id) < len(m.Shards) && !h.capacity.suffices(m.Shards[id].View.InSync...)
 }
 
-// hasSamples is for a checked entry.
+// hasSamples reports whether an entry, which has passed batch.Inspect, has samples or exemplars.
 func hasSamples(entry []byte) bool {
 	var b batch.Batch
 	return b.Decode(entry) == nil && len(b.Floats)+len(b.Histograms)+len(b.Exemplars) > 0

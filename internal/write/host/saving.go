@@ -9,6 +9,9 @@ import (
 	"harborline.example/tidemark/internal/write/replica"
 )
 
+// This file has what the bucket's uploader needs from the host: which shards to save, a position that covers every acknowledged
+// write, and a checkpoint that reaches it.
+
 // Leading is the shards that a node leads under one map.
 type Leading struct {
 	Map    *cluster.Map // nil if there is none yet

@@ -11,6 +11,10 @@ import (
 	"harborline.example/tidemark/internal/write/replica"
 )
 
+// A restarted replica is not trusted by itself, since its disk may be an old one. A seal is the exception. At a clean stop, the
+// node records the end of each shard's log under a token that the shard's view names. No older disk can have that record, so a
+// shard with only two replicas can resume from the sealed one alone.
+
 const (
 	sealsMagic   = "TMSE"
 	sealsVersion = 1

@@ -10,6 +10,9 @@ import (
 	"harborline.example/tidemark/internal/write/replica"
 )
 
+// To seed a shard is to load its checkpoint from a bucket and not from a peer. That happens in a restore, and after an operator
+// has accepted a loss, if the cluster's own bucket has a later checkpoint than the node.
+
 const causeClosed = "a restore from a bucket is about to begin; retry shortly"
 
 // closedLocked reports whether no write may be acknowledged, because a restore would replace it.
@@ -97,8 +100,9 @@ func (h *Host) commitSeed(s *slot, im *store.Import, view cluster.View, grids cl
 // mostEndings bounds the rounds in which a restored shard ends its moves. It needs at most three.
 const mostEndings = 8
 
-// naturalize ends another cluster's log with entries of a new epoch, alike on every replica. After a crash before their
-// checkpoint, the shard is loaded again.
+// naturalize makes a shard that another cluster saved part of this one. It applies an empty entry of the new epoch, ends the
+// moves of metrics that were under way, and writes a checkpoint. Every replica does the same, so their logs agree. After a crash
+// before that checkpoint, the shard is loaded again.
 func naturalize(sh *store.Shard, id cluster.ShardID, epoch uint32, grids cluster.Directory) error {
 	entries := [][]byte{new(batch.Builder).Append(nil)}
 	for round := 0; len(entries) > 0; round++ {

@@ -26,7 +26,7 @@ type slot struct {
 	checkpointing sync.Mutex // held from the start of a checkpoint to its end; taken before files
 	files         sync.Mutex // held to replace held, or to publish a checkpoint of it
 
-	failed bool // the last checkpoint did; under checkpointing
+	failed bool // the last checkpoint failed; under checkpointing
 
 	forfeitedFor uint64 // the index of the last deletion for which the files went; under importing
 

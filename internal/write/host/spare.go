@@ -16,6 +16,10 @@ import (
 	"harborline.example/tidemark/internal/write/replica"
 )
 
+// A node can have a copy of a shard without being in its view, as after the shard has moved away. If the members then lose their
+// disks, that spare copy may be the last with some writes. So the node deletes it only once the shard's primary says that the
+// shard is whole: every member of the view is alive and has all the data.
+
 // wholeMethod takes a wholeRequest to a primary. The reply has a whole for each of those shards that can do without the caller's copy.
 var wholeMethod = rpc.Method{Name: "replica.whole", Lane: rpc.Control}
 

@@ -12,7 +12,7 @@ import (
 const worthCheckpoint = 256 << 10
 
 // Checkpoint checkpoints the shards that the next start would take long to replay. It gives up when ctx ends, or at the first
-// that fails, as each would if the peers are stopping too.
+// checkpoint that fails: if the peers are stopping too, all the others would fail as well.
 func (h *Host) Checkpoint(ctx context.Context) {
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()

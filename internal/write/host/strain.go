@@ -7,6 +7,9 @@ import (
 	"harborline.example/tidemark/internal/write/replica"
 )
 
+// Only checkpoints let the log shrink. If they fail, hang or fall behind, the log grows until the node refuses writes, and its
+// shards stall although their other replicas are sound. Such a node is strained, and asks its peers to drop it from its views.
+
 const (
 	failingFor = checkpointRetry * 3 / 2 // after a failed checkpoint, by when it has been tried again
 	hungAfter  = 3 * time.Second         // for which checkpoints are under way and none gets further

@@ -11,6 +11,10 @@ import (
 	"harborline.example/tidemark/internal/write/replica"
 )
 
+// A store changes only by log entries, so that all replicas stay alike. Whatever depends on time is therefore an upkeep entry,
+// which the primary logs. Such an entry raises the retention floor, names series that have ended, or carries a sweep. A sweep is
+// one tick of the shard's own age, by which idle series retire from memory.
+
 const (
 	minSweepEvery = 5 * time.Second
 	maxSweepEvery = store.MaxSweepEvery
@@ -78,7 +82,7 @@ func (s *sweeper) due(sh *store.Shard, floor int64, cullEvery, now, every time.D
 	return &u
 }
 
-// hurry makes the floor due, unless an entry was only just offered.
+// hurry makes an entry with the floor due now, unless an upkeep entry was only just offered.
 func (s *sweeper) hurry(now, every time.Duration) {
 	if now-s.loggedAt >= minSweepEvery {
 		s.flooredAt = now - every

@@ -7,7 +7,9 @@ import (
 	"harborline.example/tidemark/internal/batch"
 )
 
-// A ticket is a reading of this process's clock, plus a random number that no other process has.
+// A deletion that hangs in the network must not take effect much later. So the gateway first asks the primary for a ticket and
+// sends it with the entry, and the primary refuses a ticket that is older than batch.TicketTerm. A ticket is a reading of this
+// process's clock plus a random base, so it needs no agreement of clocks and is void after a restart.
 
 const causeExpired = "the entry was too long on its way"
 

@@ -10,7 +10,7 @@ import (
 // diskFailure is a write that failed.
 type diskFailure struct {
 	err   error
-	until time.Duration // it is shown, by when it has been tried again
+	until time.Duration // when to stop showing it; the write has been tried again by then
 }
 
 // noteDiskFailure counts a failed write that will be tried again after a while.

@@ -13,6 +13,10 @@ import (
 	"harborline.example/tidemark/internal/write/wal"
 )
 
+// This file is a node's once-a-second loop, and its checkpoints. All shards share one log, and a segment of it can go only when
+// every shard's checkpoint has passed it. A checkpoint has three steps: capture the shard's state in files, wait until its
+// position has committed, and publish it as the state that a restart begins with.
+
 const (
 	commitPoll      = 40 * time.Millisecond
 	commitWait      = 2 * time.Second
@@ -91,8 +95,8 @@ func (h *Host) checkpointDue(s *slot, b wal.Backlog) bool {
 	return sh.Deleting() || sh.AwaitsPurge() || sh.AwaitsOffload()
 }
 
-// scattered returns the shards that should checkpoint because late samples take too much memory. One for each series
-// takes far more of it than of the log.
+// scattered returns the shards that should checkpoint because late samples take too much memory. One late sample in each of many
+// series takes far more memory than log, so the log's limit does not bound them.
 func (h *Host) scattered() map[*slot]bool {
 	sizes, total := map[*slot]int64{}, int64(0)
 	for _, s := range h.slots.all() {

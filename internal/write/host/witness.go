@@ -10,6 +10,10 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
+// If all of a shard's replicas come back with old disks, none can tell that acknowledged writes are missing. But each gateway
+// remembers the highest position that it saw each shard commit. So a node asks the gateways, as witnesses, before it proposes a
+// view, and holds back a proposal that would forget such a position.
+
 // How long a gateway is waited for. A failover proposes its view half a second before leases have lapsed, so the shorter
 // wait costs writes nothing. A shard whose members have all restarted is the likelier to have gone back.
 const (

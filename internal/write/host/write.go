@@ -12,6 +12,10 @@ import (
 	"harborline.example/tidemark/internal/write/replica"
 )
 
+// This file is a primary's side of a write. A gateway's frame has an entry for each of several shards. admit vets each entry, and
+// stamps it with what the primary has decided, so that all replicas apply it alike. The gatherer (gather.go) may hold the frame
+// for others, and submit hands the entries to the protocol. The gateway gets one reply, when every entry has an outcome.
+
 // call is one gateway frame on its way to a reply.
 type call struct {
 	frame      batch.Frame
@@ -87,7 +91,7 @@ func (h *Host) admit(c *call, size int) {
 				w.fence = e.Fence
 				w.barred = !spared
 				if w.barred {
-					w.oldest, w.oldestAt = sh.OldestFence()
+					w.oldest, w.oldestAt = sh.OldestFence(data)
 				}
 			}
 			start := len(stamped)
@@ -173,6 +177,7 @@ func (h *Host) reply(writes []pending) batch.Reply {
 			if w.cut != nil {
 				reply[i].Result = w.cut.Restore(w.result, h.cfg.MaxSeries)
 			}
+			h.tellOfOutage(reply[i].Result.Rejects)
 		case batch.Refused:
 			h.metrics.refused.Inc()
 		}

@@ -18,21 +18,30 @@ import (
 	"harborline.example/tidemark/internal/write/route"
 )
 
+// The translator emits one sample at a time, but the reply counts data points, and one point can become many samples. A histogram
+// point with 3 bounds becomes 6 items: _sum, _count and 4 buckets. So the appender keeps each item with a pointer to its point.
+// The _count series is that point's lead, and carries its claim. The other five items follow the lead.
+
 // appender takes the translator's output. It is the storage.AppenderV2 of the translator and the route.ClaimingBody of the
 // request. A series' token indexes items, and a description's indexes described.
 type appender struct {
 	req       *route.Request
+	settings  *Settings
 	hasher    route.Hasher
 	stop      func() // ends the translation
 	items     []item
 	described []batch.Metadata
 	points    []point                // has room for all from the start, so pointers into it stay valid
-	senders   map[suspect.Sender]int // numbers them
+	senders   map[suspect.Sender]int // each sender's number within the request
 	exemplars [][]pmetric.Exemplar   // of each item that has any
 	infos     []info
 	current   info // of the resource that is being translated
 
-	translated, rejected int // data points, and those of them that lost a sample
+	copies   map[deltaCopy]uint64 // how many equal points the metric copiesOf has had so far
+	copiesOf *metric
+
+	translated, rejected int      // data points, and those of them that lost a sample
+	unconfirmed          []uint32 // tokens; they count as rejected too
 
 	// bareClaim is that of a point's series other than its lead.
 	bareClaim    batch.Claim
@@ -44,8 +53,9 @@ type appender struct {
 type point struct {
 	*metric
 	claim         batch.Claim
-	spelling      uint64  // from hashSpelling
-	zeroThreshold float64 // of an exponential histogram, which the translator drops
+	ofFollowers   *batch.Claim // the claim of its other counts, if that is not bare
+	spelling      uint64       // from hashSpelling
+	zeroThreshold float64      // of an exponential histogram, which the translator drops
 
 	exemplars []pmetric.Exemplar // that no item has yet, by value
 
@@ -66,6 +76,12 @@ type item struct {
 	v         float64
 	h         *histogram.Histogram
 	fh        *histogram.FloatHistogram
+}
+
+func (it *item) isDelta() bool { return it.point != nil && it.point.isDelta }
+
+func (it *item) isQuantile() bool {
+	return it.point.ownLabel == model.QuantileLabel && it.lset.Has(model.QuantileLabel)
 }
 
 // info is the target_info of a resource whose points are points[from:to].
@@ -131,7 +147,9 @@ func (a *appender) add(it item) error {
 	}
 	a.scratch = it.lset.Bytes(a.scratch)
 	it.key = a.hasher.Sum(a.scratch).With(keySpace)
-	if p := it.point; p != nil && p.mayBeUpgraded(p.countStart, it.t) {
+	if it.isDelta() {
+		a.finishDelta(&it)
+	} else if p := it.point; p != nil && p.mayBeUpgraded(p.countStart, it.t) {
 		it.key = it.key.With(uint64(p.countStart)) // so that the series is new to this gateway after a rollback too
 	}
 	a.items = append(a.items, it)
@@ -170,7 +188,7 @@ func (a *appender) finish() {
 	a.send(sent)
 }
 
-// inOrderOfTime sorts each series' samples. A shard finds the place of a late one fast only if it is near the one before.
+// inOrderOfTime sorts each series' samples by time. A shard inserts a late sample quickly only if it is near the previous sample.
 // The series keep the order in which they first appear.
 func inOrderOfTime(items []item) {
 	if slices.IsSortedFunc(items, func(a, b item) int { return cmp.Compare(a.t, b.t) }) {
@@ -262,6 +280,8 @@ func (a *appender) Claim(token uint32) *batch.Claim {
 	switch it := &a.items[token]; {
 	case it.point == nil:
 		return nil
+	case it.follows && it.point.ofFollowers != nil && !it.isQuantile():
+		return it.point.ofFollowers
 	case it.follows:
 		return &a.bareClaim
 	default:
@@ -269,7 +289,8 @@ func (a *appender) Claim(token uint32) *batch.Claim {
 	}
 }
 
-// Lead makes a point's series wait for one of them only if the point may be set apart.
+// Lead returns the token of the series that this series must wait for. A point's series wait for its lead only if the shard may
+// set the point apart, which gives all of them an extra label.
 func (a *appender) Lead(token uint32) uint32 {
 	if it := &a.items[token]; it.follows && it.point.claim.MaySetApart() {
 		return it.point.lead

@@ -12,6 +12,11 @@ import (
 	"harborline.example/tidemark/internal/batch"
 )
 
+// Two OTLP senders can end up with the same labels, and their samples would then mix in one series. This file builds the claim
+// that lets a shard notice that. A claim has the point's start time, its traits, and a variant, which is a hash of what the
+// labels leave out. For example, the attributes a.b and a_b both become the label a_b, but give different variants.
+
+// golden is 2^64 divided by the golden ratio, the usual multiplier for mixing the bits of a hash.
 const golden = 0x9e3779b97f4a7c15
 
 // metric is what the points of one OTLP metric share.
@@ -19,6 +24,7 @@ type metric struct {
 	*scope
 	traits  batch.Traits
 	isGauge bool
+	isDelta bool
 	// reportsScrape says that a collector makes it of every scrape, even a failed one. Such are up and scrape_samples_scraped.
 	reportsScrape, isUp bool
 	// ownLabel is le or quantile if each point becomes several series, which differ in that label.
@@ -29,6 +35,7 @@ type metric struct {
 
 func describeMetric(from pmetric.Metric, s *scope) *metric {
 	m := &metric{scope: s, traits: s.traits, hash: hashMetric(s.hash, from), formerHash: hashMetric(s.former.hash, from)}
+	m.isDelta = takeDeltas(from)
 	switch from.Type() {
 	case pmetric.MetricTypeGauge:
 		m.isGauge = true

@@ -16,6 +16,11 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// This file chooses the job and instance labels of a resource. Prometheus takes the instance from service.instance.id. Many
+// senders omit that attribute, or send an address such as localhost:9100 that every machine has, so different processes would
+// write to one series. Such a resource gets a derived instance: the name of its pod or host, and a hash of its attributes. The
+// result depends only on the resource, so all gateways agree on it.
+
 const (
 	serviceName      = "service.name"
 	serviceNamespace = "service.namespace"
@@ -41,6 +46,8 @@ var (
 type resource struct {
 	suspect.Sender // the job and instance labels that the translator will set
 	traits         batch.Traits
+	attributes     pcommon.Map
+	attributesHash uint64 // 0 until it is needed
 	// variant is a hash of the attributes, where two targets may differ only in some that the instance leaves out. Otherwise it is 0.
 	variant uint64
 	// formerInstances are those that earlier releases gave it.
@@ -55,17 +62,24 @@ type resource struct {
 // function of the attributes alone.
 func identify(attributes pcommon.Map) *resource {
 	id := text(attributes, serviceInstance)
-	r := &resource{traits: traitsOf(attributes)}
+	r := &resource{traits: traitsOf(attributes), attributes: attributes}
 	r.Job = jobOf(attributes)
 	r.Instance = instanceOf(attributes)
 	r.formerInstances = formerInstancesOf(attributes, r.Instance)
 	if isScraped(attributes) || isLoopback(id) {
-		r.variant = xxhash.Sum64String(digest(attributes))
+		r.variant = r.hashAttributes()
 	}
 	if r.Instance != id {
 		attributes.PutStr(serviceInstance, r.Instance)
 	}
 	return r
+}
+
+func (r *resource) hashAttributes() uint64 {
+	if r.attributesHash == 0 {
+		r.attributesHash = xxhash.Sum64String(digest(r.attributes))
+	}
+	return r.attributesHash
 }
 
 func jobOf(attributes pcommon.Map) string {

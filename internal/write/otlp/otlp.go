@@ -5,7 +5,13 @@
 // point's labels are a function of the point, its scope (scope.go) and its resource (identity.go). The one exception is the
 // label that a shard gives one of two anonymous processes (package store/writers).
 //
-// Delta temporality is rejected. No sample is made up, and what can be translated is stored, whatever else the request holds.
+// Deltas are stored as they come (deltas.go). What can be translated is stored, whatever else the request holds.
+//
+// OTLP nests its data: a resource (one process or target) has scopes (its instrumentation libraries), a scope has metrics, and a
+// metric has data points. A claim travels with a point to its shard, and lets the shard tell two writers of one series apart.
+//
+// Begin at Receiver.Write. It decodes the body (decode.go), prepares each resource (prepare.go), and runs the translator, whose
+// output appender.go collects.
 package otlp
 
 import (
@@ -14,11 +20,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"mime"
 	"strings"
 
-	"github.com/prometheus/prometheus/config"
 	translator "github.com/prometheus/prometheus/storage/remote/otlptranslator/prometheusremotewrite"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
@@ -32,6 +36,9 @@ const MaxBodyBytes = 32 << 20
 
 // expansion covers the copies of a body's bytes, and the labels built from them.
 const expansion = 6
+
+// usualItems is the most samples that get room before their memory is charged. A collector sends 8,192 points at a time.
+const usualItems = 10_000
 
 // Format is how a request is encoded.
 type Format struct{ JSON, Gzip bool }
@@ -61,12 +68,15 @@ func (f Format) ContentType() string {
 
 // Receiver stores a gateway's OTLP requests.
 type Receiver struct {
+	// Settings may be set before the first Write.
+	Settings Settings
+
 	writer   *route.Writer
 	suspects *Suspects
 }
 
 // NewReceiver returns a Receiver that writes through w.
-func NewReceiver(w *route.Writer) *Receiver { return &Receiver{w, newSuspects()} }
+func NewReceiver(w *route.Writer) *Receiver { return &Receiver{writer: w, suspects: newSuspects()} }
 
 // Suspects returns the senders that seem to be several.
 func (r *Receiver) Suspects() *Suspects { return r.suspects }
@@ -85,7 +95,8 @@ func (r *Receiver) Write(ctx context.Context, f Format, src io.Reader) (Partial,
 	}
 
 	sent := export.Metrics().DataPointCount()
-	app := &appender{req: req, hasher: r.writer.Hasher(), points: make([]point, 0, sent), senders: map[suspect.Sender]int{}}
+	app := &appender{req: req, settings: &r.Settings, hasher: r.writer.Hasher(), points: make([]point, 0, sent), senders: map[suspect.Sender]int{}}
+	app.items = make([]item, 0, min(sent+export.Metrics().ResourceMetrics().Len(), usualItems))
 	req.OnReject = app.reject
 	untranslated := translate(ctx, export.Metrics(), app)
 	if ctx.Err() != nil {
@@ -103,13 +114,13 @@ func (r *Receiver) Write(ctx context.Context, f Format, src io.Reader) (Partial,
 		return Partial{}, err
 	}
 	r.suspects.learn(req, app.senders)
-	if err = errors.Join(untranslated, err, req.DroppedExemplars()); err == nil {
+	if err = errors.Join(untranslated, err, app.describeUnconfirmed(), req.DroppedExemplars()); err == nil {
 		return Partial{}, nil
 	}
 	skipped := max(0, sent-app.translated)
 	req.Untranslated(skipped)
 	p := Partial{Rejected: skipped + app.rejected, Why: fmt.Sprintf("%.2000s", err)}
-	if p.Rejected >= sent {
+	if p.Rejected-len(app.unconfirmed) >= sent {
 		return Partial{}, fault.Invalid("%s", p.Why)
 	}
 	return p, nil
@@ -117,17 +128,7 @@ func (r *Receiver) Write(ctx context.Context, f Format, src io.Reader) (Partial,
 
 // translate hands all to app, and uses it up. It returns the first reason for leaving a point out.
 func translate(ctx context.Context, all pmetric.Metrics, app *appender) (first error) {
-	defaults := config.DefaultOTLPConfig
-	settings := translator.Settings{
-		AddMetricSuffixes:                    defaults.TranslationStrategy.ShouldAddSuffixes(),
-		AllowUTF8:                            !defaults.TranslationStrategy.ShouldEscape(),
-		PromoteResourceAttributes:            translator.NewPromoteResourceAttributes(defaults),
-		LabelNameUnderscoreSanitization:      defaults.LabelNameUnderscoreSanitization,
-		LabelNamePreserveMultipleUnderscores: defaults.LabelNamePreserveMultipleUnderscores,
-		PromoteScopeMetadata:                 true,
-		// The translator would fill the time between a resource's points with target_info. The appender picks the times.
-		LookbackDelta: math.MaxInt64,
-	}
+	settings := app.settings.ofTranslator()
 	converter := translator.NewPrometheusConverter(app)
 	one := pmetric.NewMetrics()
 	current := one.ResourceMetrics().AppendEmpty()

@@ -71,15 +71,15 @@ func writeAll(t *testing.T, w *Receiver, f Format, src io.Reader) error {
 	return err
 }
 
-func TestDeltaIsRejectedAndTheRestKept(t *testing.T) {
+func TestAMetricWithNoTemporalityIsRejectedAndTheRestKept(t *testing.T) {
 	c, w := newCluster(t)
-	p, err := w.Write(t.Context(), Format{JSON: true}, strings.NewReader(strings.Replace(export, `Temporality":2`, `Temporality":1`, 1)))
+	p, err := w.Write(t.Context(), Format{JSON: true}, strings.NewReader(strings.Replace(export, `Temporality":2`, `Temporality":0`, 1)))
 	require.NoError(t, err)
 	require.Equal(t, 1, p.Rejected)
 	require.Contains(t, p.Why, "temporality")
 	require.Len(t, c.Samples(), 2)
 
-	_, err = w.Write(t.Context(), Format{JSON: true}, strings.NewReader(strings.ReplaceAll(export, `Temporality":2`, `Temporality":1`)))
+	_, err = w.Write(t.Context(), Format{JSON: true}, strings.NewReader(strings.ReplaceAll(export, `Temporality":2`, `Temporality":0`)))
 	require.Equal(t, fault.KindInvalid, fault.KindOf(err), "nothing is accepted")
 }
 

@@ -18,6 +18,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/delta"
 	"harborline.example/tidemark/internal/write/route"
 )
 
@@ -61,24 +62,24 @@ func (a *appender) prepareScope(metrics pmetric.ScopeMetrics, s *scope) (invalid
 }
 
 func checkMetric(m pmetric.Metric) error {
-	temporality := pmetric.AggregationTemporalityCumulative
-	switch m.Type() {
-	case pmetric.MetricTypeSum:
-		temporality = m.Sum().AggregationTemporality()
-	case pmetric.MetricTypeHistogram:
-		temporality = m.Histogram().AggregationTemporality()
-	case pmetric.MetricTypeExponentialHistogram:
-		temporality = m.ExponentialHistogram().AggregationTemporality()
-	case pmetric.MetricTypeEmpty:
+	if m.Type() == pmetric.MetricTypeEmpty {
 		return fmt.Errorf("metric %.200q has no type", m.Name())
-	case pmetric.MetricTypeGauge, pmetric.MetricTypeSummary:
 	}
-	if temporality != pmetric.AggregationTemporalityCumulative {
-		return fmt.Errorf("invalid temporality and type combination for metric %.200q", m.Name())
+	if data := temporalOf(m); data != nil {
+		t := data.AggregationTemporality()
+		if t != pmetric.AggregationTemporalityCumulative && t != pmetric.AggregationTemporalityDelta {
+			return fmt.Errorf("the temporality of metric %.200q is neither cumulative nor delta", m.Name())
+		}
+	}
+	if surelyTranslates(m.Name()) {
+		return nil
 	}
 	_, err := (&otlptranslator.MetricNamer{WithMetricSuffixes: true}).Build(translator.TranslatorMetricFromOtelMetric(m))
 	return err
 }
+
+// surelyTranslates reports whether the name of a metric or attribute begins with a small letter. That saves translating it twice.
+func surelyTranslates(name string) bool { return name != "" && name[0] >= 'a' && name[0] <= 'z' }
 
 func (a *appender) prepareMetric(from pmetric.Metric, m *metric) (err error) {
 	switch from.Type() {
@@ -128,9 +129,18 @@ func (a *appender) preparePoint(from dataPoint, m *metric) error {
 	if h, ok := from.(pmetric.ExponentialHistogramDataPoint); ok {
 		p.zeroThreshold = h.ZeroThreshold()
 	}
-	p.claim = m.claimOf(from, p.spelling)
-	m.noteStart(p.claim.Start)
 	m.protect(from.Attributes())
+	if m.isDelta {
+		p.claim = m.claimOfDelta(from, p.spelling)
+		from.Attributes().PutStr(delta.Label, delta.Value)
+	} else {
+		p.claim = m.claimOf(from, p.spelling)
+		m.noteStart(p.claim.Start)
+	}
+	if a.settings.wantsZero(&p.claim, int64(from.Timestamp())) {
+		p.claim.Traits |= batch.FromZero
+		p.ofFollowers = &batch.Claim{Act: batch.Store, Traits: batch.FromZero, Start: p.claim.Start}
+	}
 	// The start time is all that the translator passes on from a point, in milliseconds. So it carries the point's number.
 	a.points = append(a.points, p)
 	from.SetStartTimestamp(pcommon.Timestamp(len(a.points)) * pcommon.Timestamp(time.Millisecond))
@@ -158,8 +168,10 @@ func (m *metric) wouldOverwrite(name string, value pcommon.Value) bool {
 		return m.Instance != "" && value.AsString() != m.Instance
 	case strings.HasPrefix(name, "otel"):
 		own := labels.Label{Name: labelName(name), Value: value.AsString()}
-		maySetApart := m.traits&batch.Anonymous != 0
+		maySetApart := m.traits&batch.Anonymous != 0 || m.isDelta
 		return m.overwrites(own) || (maySetApart && own.Name == placement.ProcessLabel)
+	case strings.Contains(name, "temporality"):
+		return labelName(name) == delta.Label
 	}
 	return name == model.MetricNameLabel || name == m.ownLabel
 }
@@ -211,7 +223,7 @@ func checkAttributes(attributes pcommon.Map) error {
 	}
 	namer := otlptranslator.LabelNamer{PreserveMultipleUnderscores: true}
 	for name := range attributes.All() {
-		if name != "" && name[0] >= 'a' && name[0] <= 'z' { // which is enough, and saves building the label's name twice
+		if surelyTranslates(name) {
 			continue
 		}
 		if _, err := namer.Build(name); err != nil {

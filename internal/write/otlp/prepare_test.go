@@ -54,7 +54,7 @@ func TestAResourceWithManyAttributesKeepsItsPoints(t *testing.T) {
 // The translator joins its errors one to the other, and their text then takes quadratic time.
 func TestOnlyTheFirstUnusableMetricIsDescribed(t *testing.T) {
 	_, w := newCluster(t)
-	for _, metric := range []string{`{"name":"d","sum":{"aggregationTemporality":1}}`, `{"name":"d"}`, `{"name":"地域","gauge":{}}`} {
+	for _, metric := range []string{`{"name":"d","sum":{"aggregationTemporality":0}}`, `{"name":"d"}`, `{"name":"地域","gauge":{}}`} {
 		p, err := w.Write(t.Context(), Format{JSON: true}, request("", `{"metrics":[`+metric+","+metric+`]}`, gauge("", at(1, ""))))
 		require.NoError(t, err)
 		require.NotEmpty(t, p.Why)

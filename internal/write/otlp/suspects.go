@@ -15,6 +15,9 @@ import (
 	"harborline.example/tidemark/internal/write/route"
 )
 
+// A sender is one pair of job and instance. It becomes a suspect when a write shows signs that several processes share that pair.
+// The gateway remembers recent suspects, so that it can name them to the operator and treat their next requests as suspect too.
+
 const (
 	// suspectFor is how long a gateway names a sender after the last sign of a second writer.
 	suspectFor = 10 * time.Minute

@@ -9,6 +9,10 @@ import (
 
 // A sender that is behind is judged as it would have been at the times of its samples. So being late neither gets it more
 // series than the limit allows, nor costs it any that would have got in.
+//
+// For example, a sender replays an hour in which its 1,000 series were replaced every 10 minutes. By the clock nearly all 6,000
+// have ended, so they would not count at all. Counting all 6,000 would refuse series that the limit would have let in on time. So
+// only the series that were alive at one time count, which is about 1,000.
 
 // lateGroup has the series of a group that have ended by the clock, although their samples are still coming.
 type lateGroup struct {
@@ -19,8 +23,8 @@ type lateGroup struct {
 
 func (g *lateGroup) aliveAt(t int64) int64 { return g.births.before(t+1) - g.ends.before(t) }
 
-// countLate counts each group's late series that were alive at one time, or all that has come and gone in a backlog would
-// count at once. That is the time of their newest sample, or one at which a new series has asked, if more were alive then.
+// countLate counts, for each group, only the late series that were alive at one moment. That moment is the time of the group's
+// newest sample. If more were alive at the time for which a new series asked to get in, that time is used instead.
 func (c *SeriesCounts) countLate(asked map[group]int64) {
 	for k, g := range c.late {
 		now := g.spans[0].newest

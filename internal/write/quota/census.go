@@ -11,6 +11,9 @@ import (
 	"harborline.example/tidemark/internal/tenant"
 )
 
+// A census walks all the series in a node's memory, and adds up their weights (store.Weight) for each group. Every size in this
+// package is such a weight. Series whose sender is behind are put aside, and counted by countLate in behind.go.
+
 // The two ways in which series are counted.
 const (
 	active   = iota // those that have not ended
@@ -41,7 +44,7 @@ func (g group) tenant() uint32 {
 // families returns the groups that stand for g's job, and for its metric.
 func (g group) families() [2]group { return [...]group{{job: g.job}, {metric: g.metric}} }
 
-// tally weighs a group.
+// tally is what a census has counted of one group.
 type tally struct {
 	size     [measures]int64
 	newborns int64 // active, and without a second sample
@@ -51,7 +54,8 @@ type tally struct {
 // lately is how far back a census judges growth by the times of samples.
 const lately = time.Minute
 
-// growing judges a group that no earlier census has seen. Churn is never quite even.
+// growing guesses whether a group is growing, when there is no earlier census to compare with. It ignores a gain of up to 1/32,
+// because new and ended series never balance exactly.
 func (t tally) growing() bool {
 	return t.newborns > t.size[resident]-t.size[active] || t.gained > t.size[active]/32
 }
@@ -73,7 +77,7 @@ type SeriesCounts struct {
 // span is what counts of a series.
 type span struct{ weight, oldest, newest, endsAt int64 }
 
-// NewCensus starts an empty one.
+// NewCensus returns a census with no series in it.
 func NewCensus(now time.Time) *SeriesCounts {
 	return &SeriesCounts{now: now, groups: map[group]tally{}, late: map[group]*lateGroup{}, backlogs: map[group]bool{}, ending: map[group]timeline{}}
 }

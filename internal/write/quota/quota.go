@@ -7,6 +7,11 @@
 //
 // Series that have ended do not count. They take memory until they retire, so the same rule holds once more for all
 // series, at twice the limit. journal/series-limit.md has the reasons.
+//
+// For example, with a limit of 1.6M series the node is comfortable up to 1.5M, and the reserve is 400k. One group can take 100k
+// of the reserve, and one job or one metric 200k.
+//
+// A census (census.go) counts a node's series. Ledger.Update takes each new census, and Ledger.Judge decides on one new series.
 package quota
 
 import (

@@ -5,8 +5,13 @@ import (
 	"time"
 )
 
+// A steady group may double without using the reserve, so that a rollout gets in. A group that keeps growing must not get that
+// allowance. This file tells the two apart, by following each group's size from one census to the next. For example, a group that
+// grew for its first minute is steady after two more minutes without growth.
+
 const (
-	// distrustFor is how long after a refusal a group does not count as steady. It only looks so.
+	// distrustFor is how long after a refusal a group does not count as steady. It may have stopped growing only because it is
+	// refused.
 	distrustFor = time.Hour
 	// A group is steady once it has not grown for twice as long as it was seen to grow, or for longestWait.
 	longestWait = 5 * time.Minute

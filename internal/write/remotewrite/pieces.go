@@ -13,9 +13,12 @@ import (
 	"harborline.example/tidemark/internal/write/route"
 )
 
-// A sender drops a batch that gets 400, and never splits it. So a body that is over a limit is put on a tape and stored
-// in pieces, or one target's huge labels would cost all others their samples. Whatever keeps a valid sample out is a refusal.
-// The work goes on for as long as the sender waits: a write that met a limit on its time would meet it again at every try.
+// This file stores a body that is over a size limit. A sender drops a batch that gets 400, and never splits it. So rejecting the
+// body would let one target's huge labels cost all other targets their samples.
+//
+// The body is decompressed into paged storage (tape.go) and cut into pieces, and each piece is committed as a request of its own.
+// If a valid sample cannot be stored, the error is a refusal, so that the sender retries. The work has no time limit but the
+// sender's patience, since a write that ran into such a limit would do so again at every retry.
 
 const (
 	maxPiece = 16 << 20
@@ -48,7 +51,8 @@ type splitter struct {
 	lost    error // why the first of the invalid samples is
 }
 
-// item is a series' labels and metadata with some of its samples, or with no tag, another field of the request.
+// item is the smallest unit of a piece: a series' labels and metadata (head) with some of its samples (rest). If tag is 0, rest
+// is instead a whole field of the request that is not a series.
 type item struct {
 	tag        uint64
 	head, rest []byte

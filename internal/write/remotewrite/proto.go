@@ -54,16 +54,22 @@ func (f *fields) next() bool {
 	}
 	// Nearly every field has a one-byte tag and a length of one or two bytes.
 	if at+2 < len(data) && data[at]&0x87 == delimited && data[at] > 7 {
-		from, size := at+2, int(data[at+1])
-		if size >= 0x80 {
-			from, size = at+3, size&0x7f|int(data[at+2])<<7
-		}
-		if size < 1<<14 && from+size <= len(data) {
-			f.tag, f.start, f.from, f.at = uint64(data[at]), at, from, from+size
+		if from, to, ok := shortField(data, at); ok {
+			f.tag, f.start, f.from, f.at = uint64(data[at]), at, from, to
 			return true
 		}
 	}
 	return f.nextAny()
+}
+
+// shortField returns the bounds of the value of a delimited field with a one-byte tag, if its length takes one or two bytes.
+// Three bytes of the field must be there.
+func shortField(data []byte, at int) (from, to int, ok bool) {
+	from, size := at+2, int(data[at+1])
+	if size >= 0x80 {
+		from, size = at+3, size&0x7f|int(data[at+2])<<7
+	}
+	return from, from + size, size < 1<<14 && from+size <= len(data)
 }
 
 func (f *fields) nextAny() bool {
@@ -111,16 +117,33 @@ func (f *fields) err() error {
 // view returns p as a string that lasts only as long as the message does.
 func view(p []byte) string { return unsafe.String(unsafe.SliceData(p), len(p)) }
 
+// usualSample decodes a Sample that has a value, unless that is 0, and then a time between 1971 and 2109.
+func usualSample(p []byte) (t int64, v float64, ok bool) {
+	const timeBytes, valueBytes = 7, 9 // with their tags
+	if len(p) == valueBytes+timeBytes && p[0] == 1<<3|fixed64 {
+		v = math.Float64frombits(binary.LittleEndian.Uint64(p[1:]))
+		p = p[valueBytes:]
+	}
+	if len(p) != timeBytes || p[0] != 2<<3|varint {
+		return 0, 0, false
+	}
+	x := uint64(binary.LittleEndian.Uint32(p[1:])) | uint64(binary.LittleEndian.Uint16(p[5:]))<<32
+	ok = x&0x8080_8080_8080 == 0x0080_8080_8080
+	x = x&0x007f_007f_007f | x&0x7f00_7f00_7f00>>1
+	return int64(x&0x3fff | x>>2&(0x3fff<<14) | x>>4&(0x3fff<<28)), v, ok
+}
+
 // addSample decodes a Sample of either version.
 func addSample(req *route.Request, p []byte) bool {
-	// The usual form: a value, then a time between 1971 and 2109.
-	if len(p) == 16 && p[0] == 1<<3|fixed64 && p[9] == 2<<3|varint {
-		if x := binary.LittleEndian.Uint64(p[8:]) >> 16; x&0x8080_8080_8080 == 0x0080_8080_8080 {
-			t := x&0x7f | x>>1&(0x7f<<7) | x>>2&(0x7f<<14) | x>>3&(0x7f<<21) | x>>4&(0x7f<<28) | x>>5&(0x7f<<35)
-			req.Float(int64(t), math.Float64frombits(binary.LittleEndian.Uint64(p[1:])))
-			return true
-		}
+	t, v, ok := usualSample(p)
+	if !ok {
+		t, v, ok = anySample(p)
 	}
+	req.Float(t, v)
+	return ok
+}
+
+func anySample(p []byte) (_ int64, _ float64, ok bool) {
 	var t, v uint64
 	f := fields{data: p}
 	for f.next() {
@@ -133,8 +156,7 @@ func addSample(req *route.Request, p []byte) bool {
 			f.unknown(1, 2)
 		}
 	}
-	req.Float(int64(t), math.Float64frombits(v))
-	return !f.bad
+	return int64(t), math.Float64frombits(v), !f.bad
 }
 
 // addHistogram decodes a Histogram, whose fields are the same in both versions.

@@ -5,17 +5,18 @@
 // labels, so a series that the gateway knows costs no allocation. A body that is
 // not well formed is rejected whole, and one that is too large is stored in pieces.
 // Start timestamps are ignored.
+//
+// Begin at Receiver.WriteFrom. v1.go and v2.go decode the two versions, on top of proto.go. Only a body that is too large reaches
+// pieces.go, symbols.go, tape.go and unsnap.go.
 package remotewrite
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
-	"mime"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -35,37 +36,6 @@ const (
 	MaxDecodedBytes = 128 << 20 // holds Prometheus' batch of 2,000, however long their labels
 )
 
-// Version is a version of the protocol.
-type Version int
-
-// The versions that are understood.
-const (
-	V1 Version = 1
-	V2 Version = 2
-)
-
-// Negotiate returns the version that a request's Content-Type and
-// Content-Encoding select. An error calls for status 415. Like Prometheus, it
-// takes missing headers to mean 1.0 and snappy.
-func Negotiate(contentType, encoding string) (Version, error) {
-	if encoding != "" && !strings.EqualFold(encoding, "snappy") {
-		return 0, fmt.Errorf("content encoding %q is not supported: use snappy", encoding)
-	}
-	if contentType == "" || contentType == "application/x-protobuf" {
-		return V1, nil
-	}
-	if media, params, err := mime.ParseMediaType(contentType); err == nil && media == "application/x-protobuf" {
-		switch params["proto"] {
-		case "", "prometheus.WriteRequest":
-			return V1, nil
-		case "io.prometheus.write.v2.Request":
-			return V2, nil
-		}
-	}
-	return 0, fmt.Errorf("content type %q is not supported: use application/x-protobuf, "+
-		"with proto=prometheus.WriteRequest or proto=io.prometheus.write.v2.Request", contentType)
-}
-
 // Receiver is safe for concurrent use.
 type Receiver struct {
 	writer           *route.Writer
@@ -84,20 +54,21 @@ func New(w *route.Writer) *Receiver {
 
 // Write stores the request that src holds. Its errors are those of route.
 func (r *Receiver) Write(ctx context.Context, v Version, src io.Reader) (route.Written, error) {
-	return r.WriteFrom(ctx, v, src, route.Origin{})
+	return r.WriteFrom(ctx, Format{Version: v}, src, route.Origin{})
 }
 
 // WriteFrom is Write for a sender that may be a replica of a pair.
-func (r *Receiver) WriteFrom(ctx context.Context, v Version, src io.Reader, from route.Origin) (route.Written, error) {
+func (r *Receiver) WriteFrom(ctx context.Context, f Format, src io.Reader, from route.Origin) (route.Written, error) {
 	b := r.bodies.Get().(*body)
 	defer r.bodies.Put(b)
 	defer b.close()
-	b.version = v
+	b.version = f.Version
+	b.mode = f.Mode
 	since := r.writer.Arrived()
 	written, err := r.storeWhole(ctx, b, src, from, since)
 	if fault.KindOf(err) == fault.KindLimit && !from.History { // A load of history sizes its own requests.
 		b.close()
-		s := splitter{Receiver: r, version: v, from: from, since: since, limit: int(r.writer.MaxRequest())}
+		s := splitter{Receiver: r, version: f.Version, from: from, since: since, limit: int(r.writer.MaxRequest())}
 		return s.storeInPieces(ctx, b.compressed, src, err)
 	}
 	return written, err
@@ -123,16 +94,19 @@ func (r *Receiver) storeWhole(ctx context.Context, b *body, src io.Reader, from 
 	if err := b.decode(req); err != nil {
 		return route.Written{}, err
 	}
+	violation := b.message.violation
 	// The next request reuses the decompressed buffer while it is still in the
 	// CPU's cache. Should Commit need labels, the body is decompressed again.
 	b.close()
-	return commit(req, b.version)
+	written, err := commit(req, b.version)
+	return written, cmp.Or(err, violation)
 }
 
 // body is a compressed request. It implements route.Body.
 type body struct {
 	receiver   *Receiver
 	version    Version
+	mode       Mode
 	compressed []byte
 	message    *message // nil unless open
 }
@@ -143,8 +117,10 @@ type message struct {
 	data           []byte
 	exemplarLabels []labels.Label
 	// 2.0 only.
-	symbols []symbol
-	refs    []uint32
+	symbols   []symbol
+	refs      []uint32
+	mode      Mode
+	violation error // see noteViolation
 }
 
 // fill reads until the body has n bytes or ends.
@@ -199,6 +175,7 @@ func (b *body) open() error {
 	}
 	m := b.receiver.messages.Get().(*message)
 	b.message = m
+	m.violation = nil
 	size, _ := s2.DecodedLen(b.compressed) // readHead has checked it
 	m.data = slices.Grow(wire.Reuse(m.data), size)[:size]
 	if snap.Decode(m.data, b.compressed) != nil {
@@ -220,7 +197,7 @@ func (b *body) close() {
 func (b *body) decode(req *route.Request) error {
 	err := b.open()
 	if err == nil && b.version == V2 {
-		err = b.message.decodeV2(req)
+		err = b.message.decodeV2(req, b.mode)
 	} else if err == nil {
 		err = b.message.decodeV1(req)
 	}
@@ -250,7 +227,7 @@ func (b *body) Labels(dst []labels.Label, token uint32) ([]labels.Label, error) 
 	case b.version == V2:
 		return b.message.labelsV2(dst, series)
 	}
-	return labelsV1(dst, series)
+	return labelsV1(cutUsualLabels(dst, series))
 }
 
 // Metadata implements route.Body.

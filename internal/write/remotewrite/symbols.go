@@ -13,8 +13,13 @@ import (
 	"harborline.example/tidemark/internal/write/route"
 )
 
+// A 2.0 body has one table of strings (symbols), and its series refer to them by index (refs). When the body is stored in pieces,
+// the table may itself be too large for a request. So each piece gets a table of only the symbols that it uses, numbered in order
+// of first use. For example, the refs 900, 17, 900 become 1, 2, 1. Ref 0 stays 0.
+
 const (
-	// markBytes is how far apart the symbols are whose places are remembered.
+	// markBytes is the spacing of the index. It keeps one symbol's offset (a mark) about this often, and finds the others by
+	// scanning.
 	markBytes = 16 << 10
 	// numberingBytes is what a piece takes for each of its symbols, besides the text.
 	numberingBytes = 64

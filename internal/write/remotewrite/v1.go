@@ -27,7 +27,11 @@ const (
 
 func (m *message) decodeV1(req *route.Request) error {
 	f := fields{data: m.data}
-	for !req.Full() && f.next() {
+	for {
+		f.at = m.usualSeriesV1(req, f.at)
+		if req.Full() || !f.next() {
+			return f.err()
+		}
 		switch f.tag {
 		case v1Series:
 			if err := m.seriesV1(req, f.bytes(), uint32(f.start)); err != nil {
@@ -41,7 +45,30 @@ func (m *message) decodeV1(req *route.Request) error {
 			f.unknown(1, 1)
 		}
 	}
-	return f.err()
+}
+
+// usualSeriesV1 is seriesV1 for the series from an offset on that have short labels, and then one usual sample. It returns their end.
+func (m *message) usualSeriesV1(req *route.Request, at int) int {
+	data := m.data
+	for at+2 < len(data) && data[at] == v1Series && !req.Full() {
+		from, to, ok := shortField(data, at)
+		if !ok {
+			break
+		}
+		series := data[from:to]
+		end := skipShortLabels(series)
+		sample := series[end:]
+		if len(sample) < 2 || sample[0] != v1Sample || int(sample[1]) != len(sample)-2 {
+			break
+		}
+		t, v, ok := usualSample(sample[2:])
+		if !ok {
+			break
+		}
+		req.LoneFloat(m.hasher.Sum(series[:end]), uint32(at), t, v)
+		at = to
+	}
+	return at
 }
 
 func (m *message) seriesV1(req *route.Request, data []byte, token uint32) error {
@@ -78,15 +105,40 @@ func (m *message) seriesV1(req *route.Request, data []byte, token uint32) error 
 }
 
 // skipShortLabels returns the end of the leading labels of under 128 bytes.
-func skipShortLabels(data []byte) (at int) {
-	for at+1 < len(data) && data[at] == v1Label && data[at+1] < 0x80 {
-		end := at + 2 + int(data[at+1])
-		if end > len(data) {
+func skipShortLabels(data []byte) int {
+	var at, last uint
+	for size := uint(len(data)); at < size && at+1 < size; {
+		length := data[at+1]
+		if data[at] != v1Label || length >= 0x80 {
 			break
 		}
-		at = end
+		last = at
+		at += 2 + uint(length)
 	}
-	return at
+	if at > uint(len(data)) {
+		return int(last)
+	}
+	return int(at)
+}
+
+// cutUsualLabels appends the leading labels that are a name and then a value, of under 128 bytes together.
+func cutUsualLabels(dst []labels.Label, series []byte) (_ []labels.Label, rest []byte) {
+	const head = 2 // a tag and a length
+	for len(series) > 2*head && len(dst) < route.MaxLabels {
+		end := head + int(series[1])
+		nameEnd := 2*head + int(series[3])
+		isShortLabel := series[0] == v1Label && series[1] < 0x80 && end <= len(series)
+		if !isShortLabel || series[2] != v1Name || nameEnd+head >= end {
+			break
+		}
+		value := series[nameEnd+head : end]
+		if series[nameEnd] != v1Value || int(series[nameEnd+1]) != len(value) {
+			break
+		}
+		dst = append(dst, labels.Label{Name: view(series[2*head : nameEnd]), Value: view(value)})
+		series = series[end:]
+	}
+	return dst, series
 }
 
 func labelsV1(dst []labels.Label, series []byte) ([]labels.Label, error) {

@@ -5,8 +5,9 @@ import (
 	"time"
 )
 
-// A link that carries less than is written queues frames without end, and its peer is never silent. So a peer is left out
-// when its link is seconds behind and another member's is not. If all are, as under one large write, that would gain nothing.
+// If a link's bandwidth is below the rate of writes, its queue of frames grows without end. Frames still arrive, so the peer
+// never looks dead, but every commit waits for it. So a peer is left out of the view when its link is seconds behind (clogged)
+// and another member's link is not. If all links are behind, as under one large write, dropping a peer would gain nothing.
 const (
 	// Either end of a link may be the slow one. The sender goes first, since it can compare two links that carry the same entries.
 	cloggedOut, cloggedIn = stallAfter, stallAfter + 2*time.Second
@@ -14,8 +15,8 @@ const (
 	cloggedRest = 30 * time.Second
 )
 
-// delay says how long frames are on their way, in each direction. The two clocks are compared with what they showed when
-// there was last none to speak of.
+// delay says how long frames are on their way, in each direction. The two nodes' clocks have no common zero. So each is compared
+// with its own reading at the last frame whose round trip was short.
 type delay struct {
 	out, in time.Duration
 	// The peer's Sent and Echo at that time, and Node.now.
@@ -60,7 +61,8 @@ func (n *Node) measure(p *peer, f *Frame, whole bool) {
 
 func (d *delay) some() bool { return d.out+d.in > lapseAfter }
 
-// clog leaves out what the end of a pause looks like for a moment.
+// clog reports whether the link is far behind. The delay must have lasted a second, because frames also look late for a moment
+// when a paused process resumes.
 func (d *delay) clog() bool {
 	queued := d.in >= cloggedIn && d.lastWhole-d.firstWhole >= stallAfter
 	return d.lastAt-d.firstAt >= time.Second && (d.out >= cloggedOut || queued || d.in >= transferTimeout)

@@ -5,9 +5,18 @@ import (
 	"time"
 )
 
-// Bytes of entries that one peer may have been sent and not yet dealt with, over all shards. A feed that meets the
-// first limit falls behind, and goes on from the disk. One that nothing waits for keeps to the second, so that on a slow
-// link writes and leases do not queue behind it.
+// This file is the sending end of replication, and follow.go is the receiving end. A follower asks for the entries after the end
+// of its log, and onFollow gives one of three answers:
+//   - KindStream: our log has that position, so entries follow.
+//   - KindCut: the logs differ, so the follower must shorten its log and ask again.
+//   - KindCopy: our log no longer reaches back that far, so the follower must copy the whole shard.
+//
+// For example, our log has indexes 1-5 from epoch 1 and 6-9 from epoch 3. A follower whose log ends at index 7 of epoch 2 is told
+// to cut back to index 5.
+
+// These limit the bytes of entries that one peer has been sent and has not yet dealt with, over all shards. A feed that reaches
+// liveWindow falls behind, and goes on from the disk. A feed that no commit waits for is read from the disk only up to
+// catchUpWindow, so that on a slow link writes and leases do not queue behind it.
 const (
 	liveWindow    = 64 << 20
 	catchUpWindow = 4 << 20

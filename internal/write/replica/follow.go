@@ -6,6 +6,10 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
+// This file is the receiving end of replication, and feed.go is the sending end. A replica picks a source, which is usually the
+// primary, and asks for the entries after the end of its own log. By the source's answer it then appends entries, cuts its log
+// and asks again, or copies the whole shard. It never cuts an entry that it knows to have committed.
+
 // pull is the receiving end of a flow of entries. The zero value is none.
 type pull struct {
 	from      *link

@@ -58,6 +58,8 @@ func (h *History) Trim(index uint64) {
 
 // maybeFloor returns the last position that is above pos in neither epoch nor index. A log that ends at pos cannot
 // agree with this one beyond it.
+//
+// For example, if epoch 3 begins at index 6 and follows epoch 1, the floor of epoch 2, index 7 is epoch 1, index 5.
 func (h *History) maybeFloor(pos cluster.Position) (cluster.Position, bool) {
 	if pos.Index < h.base.Index || pos.Epoch < h.base.Epoch {
 		return cluster.Position{}, false

@@ -8,6 +8,12 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
+// This file is the primary's part. In a new epoch the primary first takes over any extra entries that another member has. Once
+// every member is ready, it writes an empty entry, which opens the epoch. Only then does it log writes.
+//
+// An entry commits when every member has it, and not only a majority. For example, if the primary has applied index 12 and its
+// two backups have acknowledged 12 and 10, the commit index is 10.
+
 // maxWaiting bounds the bytes of unresolved writes on a node.
 const maxWaiting = 128 << 20
 
@@ -72,8 +78,9 @@ func (n *Node) resolve(s *shard, count int, status batch.Status, cause string) {
 	s.writes = slices.Delete(s.writes, 0, count)
 }
 
-// commitEpoch returns the first epoch of which every process has what commits now. A restarted member can be trusted again with
-// no new view. Its former process may still run elsewhere, and pass for a member of the present epoch.
+// commitEpoch returns the first epoch in which every process with a permit has the entries that commit now. That is usually the
+// present epoch. But a restarted member can be trusted again with no new view, while its former process still runs elsewhere and
+// passes for a member. That process lacks the entries, so the answer is then the next epoch.
 func (s *shard) commitEpoch() uint32 {
 	if slices.ContainsFunc(s.links, func(l *link) bool { return l.member && l.deposed() }) {
 		return s.view.Epoch + 1

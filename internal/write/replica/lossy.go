@@ -7,9 +7,12 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
-// When only the link between two members fails, either can drop the other, and the first to propose wins. If one of them loses
-// packets on all its links, it must not be that one: every read and write would then have to cross them. So a node whose links to those
-// who would stay are rough asks to be dropped itself, and waits for that. Either view is safe, so a wrong guess costs only time.
+// When only the link between two members fails, either can drop the other, and the first to propose wins. Suppose that A loses
+// packets on all its links, and its link to B fails while C still hears both. If A dropped B, every read and write would have to
+// cross A's bad link to C. So A yields: it asks to be dropped itself, and waits for that. A node does so when its links to all
+// the members that would stay are rough, which means that frames on them have lately come late.
+//
+// Either view is safe, so a wrong guess costs only time.
 const (
 	lateBy   = 150 * time.Millisecond // more than the frame before it took; TCP repeats a packet after 200 ms
 	roughFor = 30 * time.Second       // after a late frame
@@ -25,7 +28,7 @@ type roughness struct {
 	soundAt   time.Duration
 }
 
-// feel takes a whole frame. One that has waited while this process stood still says nothing about the link.
+// feel notes whether a whole frame came late. A frame that waited while this process was paused says nothing about the link.
 func (n *Node) feel(p *peer, f *Frame) {
 	r, transit := &p.rough, n.now-f.Sent
 	if !f.First && transit-r.transit >= lateBy && n.now-n.lastTick < TickEvery+lateBy {

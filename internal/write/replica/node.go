@@ -9,6 +9,15 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
+// Begin with this file and shard.go, whose review function drives everything else. Then read lead.go (the primary), follow.go and
+// feed.go (the two ends of replication), and views.go (changes of membership). They use these words:
+//   - A view names a shard's primary and its in-sync replicas, which are its members. Its number is the epoch.
+//   - A learner is a replica that is catching up in order to join the view.
+//   - A token names one replica's copy of a shard. It changes when the process restarts or the copy is replaced.
+//   - A copy is trusted if it is known to hold every committed entry.
+//   - A peer is another node. A link is what one shard knows of one peer.
+//   - A Work is one batch of disk operations, for all shards together.
+
 // TickEvery is how often the caller must call Tick.
 const TickEvery = 250 * time.Millisecond
 
@@ -51,7 +60,7 @@ type Env interface {
 	Refresh()
 }
 
-// Config configures a Node.
+// Config configures a Node. Found has the shards that the disk held at start-up.
 type Config struct {
 	ID    cluster.ID
 	Env   Env
@@ -248,7 +257,7 @@ type ShardCounts struct {
 // Replayed counts the entries that this node has applied in order to join views.
 func (n *Node) Replayed() int64 { return n.replayed }
 
-// Census takes one.
+// Census counts this node's shards by their state.
 func (n *Node) Census() ShardCounts {
 	c := ShardCounts{WaitingBytes: n.waiting, Failovers: n.failovers}
 	for _, s := range n.shards {

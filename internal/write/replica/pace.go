@@ -56,7 +56,7 @@ func (n *Node) sluggish(l *link) bool {
 	return p.slow && outpace*n.pace.usual <= p.pace && slices.ContainsFunc(l.shard.links, func(o *link) bool { return o != l && n.outpaces(o, p.pace) })
 }
 
-// outpaced reports whether that is so of our own.
+// outpaced reports whether a shard's writes are better off without our own disk.
 func (n *Node) outpaced(s *shard) bool {
 	return n.pace.slow && !slices.ContainsFunc(s.links, func(l *link) bool { return l.member && !n.outpaces(l, n.pace.usual) })
 }

@@ -6,6 +6,12 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
+// Two nodes may share hundreds of shards, so they do not talk shard by shard. Flush sends each peer one frame, which has the
+// messages of all shards and is also the heartbeat and the renewal of leases.
+//
+// Frames are numbered within a stream, and are never sent again. A receiver that expects frame 8 and gets frame 9 asks for a new
+// stream. The sender then repeats the state of every shard, and followers ask again from the ends of their logs.
+
 // peer is what one node shares with another across all shards: an ordered stream each way, liveness and leases.
 type peer struct {
 	id     cluster.ID
@@ -88,8 +94,8 @@ func (n *Node) choosePeers() {
 
 func (n *Node) alive(p *peer) bool { return n.awake-p.heardAt < suspectAfter }
 
-// beatFor returns the time between heartbeats to a peer. Each to one that has gone is a dial, and when it returns it
-// speaks first.
+// beatFor returns the time between heartbeats to a peer. A peer that has gone gets few, because each costs a dial, and because a
+// peer that returns sends the first frame itself.
 func (n *Node) beatFor(p *peer) time.Duration {
 	if p.onTrial && n.now-p.presence.lastAt < suspectAfter {
 		return TickEvery

@@ -7,6 +7,10 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
+// This file decides who leads a shard after all of its members have restarted. No copy is trusted then, since any disk may have
+// come back old or empty. So the members compare the ends of their logs, and the log that ends latest leads. With three members,
+// two intact logs are enough and the third member may stay away. A member whose shard cannot go on in this way is stranded.
+
 // strandedAfter is how long a restarted member has no one to follow before the census counts it.
 const strandedAfter = 5 * time.Second
 

@@ -6,6 +6,10 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
+// A Node does no I/O. It collects what it needs from the disk into one Work: a Task for each shard whose log has changed, and a
+// Fetch for each follower that needs older entries. Only one Work is in progress at a time. Entries that come meanwhile wait for
+// the next Work, so under load one fsync serves many writes and many shards.
+
 // maxEpochs bounds what a History remembers. A follower that is further behind takes a copy.
 const maxEpochs = 64
 

@@ -31,7 +31,7 @@ func TestMoreRequestsMayGrowThanCanStepAside(t *testing.T) {
 			})
 		}
 		all.Wait()
-		require.True(t, w.memory.TryAcquire(memory))
-		require.True(t, w.overdraft.TryAcquire(w.overdraftLimit()))
+		require.Zero(t, w.memory.Used())
+		require.Zero(t, w.aside.Used())
 	})
 }

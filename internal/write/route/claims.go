@@ -1,6 +1,7 @@
 package route
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/prometheus/common/model"
@@ -8,8 +9,16 @@ import (
 	"harborline.example/tidemark/internal/batch"
 )
 
-// Shards judge the claims of OTLP samples (see package store/writers). A gateway sends a sample again as it is told, keeps
-// the series of one data point together, and spreads a suspicion to all the series of its sender.
+// Two OTLP processes can send the same labels by mistake, and their counters would then mix in one series. So an OTLP sample
+// carries a claim, which tells the shard about the process that wrote it. The shard judges the claim (see package store/writers),
+// and this file is the gateway's side:
+//   - If the shard answers batch.Beside, the sample is set apart: it is sent again with one more label, to a series of its own.
+//   - The series of one data point must stay together. So one of them, the lead, is sent first. Its followers then go wherever
+//     the lead went. A histogram's _count leads its buckets.
+//   - If a shard finds signs of a second writer, the sender (a job and instance) is suspect. A last round sends a batch.Doubt to
+//     each of that sender's series in the request.
+//
+// An "end" is a request for a stale marker. See ends.go.
 
 // ClaimingBody is a Body whose series have one sample each, with a claim.
 type ClaimingBody interface {
@@ -20,17 +29,19 @@ type ClaimingBody interface {
 	Lead(token uint32) uint32
 	// Sender returns a number that the series of one job and instance share, and the time of the series' sample.
 	Sender(token uint32) (sender int, t int64)
+	// Unconfirmed is told of each sample that gets batch.Unconfirmed. Its followers are still sent, since a retry may have to complete them.
+	Unconfirmed(token uint32)
 }
 
 // claims is a request's state if it has a ClaimingBody.
 type claims struct {
 	body       ClaimingBody
-	followers  []floatSample            // that wait for their leads
-	leadsApart map[uint32]bool          // by token
+	followers  []floatSample            // samples that are held back until their leads are settled
+	leadsApart map[uint32]uint8         // series.apart, by token
 	rejections map[uint32]leadRejection // by token
 	suspects   map[int]bool             // by sender
-	presumed   map[int]bool             // likewise, for those that an earlier request has made suspect
-	ends       []*seriesEnd             // for each shard that one goes to in the next round
+	presumed   map[int]bool             // by sender: an earlier request has made it suspect
+	ends       []*seriesEnd             // for the next round; an end appears once for each of its shards
 	doubt      *batch.Claim             // the claim of every sample in the last round, if there are suspects
 }
 
@@ -46,7 +57,7 @@ func (c *claims) of(s *series) *batch.Claim {
 		return c.ends[s.token].claim
 	case c.doubt != nil:
 		return c.doubt
-	case s.apart: // No other process has those labels.
+	case s.apart > 0 && c.body.Claim(s.token).Act != batch.Add: // No other process has those labels. A zero there would count again what the process wrote before.
 		return nil
 	}
 	return c.body.Claim(s.token)
@@ -85,27 +96,37 @@ func (r *Request) labelsOf(s *series) (err error) {
 	if i := slices.IndexFunc(r.list, isStreamLabel); i >= 0 { // An attribute names no replica.
 		r.list[i].Name = model.ExportedLabelPrefix + batch.StreamLabel
 	}
-	if s.apart {
-		r.list = append(r.list, batch.ProcessLabel(r.claims.startOf(s)))
+	if s.apart > 0 {
+		r.list = append(r.list, r.claims.ofLead(s).ApartLabel(s.apart))
 	}
 	return nil
 }
 
-func (c *claims) startOf(s *series) int64 { return c.body.Claim(c.body.Lead(s.token)).Start }
+func (c *claims) ofLead(s *series) *batch.Claim { return c.body.Claim(c.body.Lead(s.token)) }
 
-// setApart moves a series' sample to the series of its process.
+// MaxDeltasAtOnce is how many deltas of one series may end in the same millisecond. Each takes one more round.
+const MaxDeltasAtOnce = 64
+
+var errTooManyDeltas = fmt.Errorf("%d other deltas end in the same millisecond: give each sender its own service.instance.id, or add them up in the collector", MaxDeltasAtOnce)
+
+// setApart moves a series' sample to the series of its process, or a delta to the next series that may have its time free.
 func (r *Request) setApart(s *series) {
 	const apartSpace = 3 // keeps these keys apart from those that a decoder makes
 	c := &r.claims
-	c.suspect(s)
-	c.leadsApart = withEntry(c.leadsApart, s.token, true)
-	s.apart = true
-	s.key = s.key.With(apartSpace).With(uint64(c.startOf(s)))
+	s.apart++
+	c.leadsApart = withEntry(c.leadsApart, s.token, s.apart)
+	s.key = s.key.With(apartSpace)
+	if claim := c.ofLead(s); claim.Act == batch.Add {
+		r.redirected = true
+	} else {
+		c.suspect(s)
+		s.key = s.key.With(uint64(claim.Start))
+	}
 	s.place = r.w.series.get(s.key)
 }
 
-// settleClaims follows a round. It takes the answers that only claims get out of r.rejects, and returns how many of the
-// round's floats were ends, and the ends that a move has turned away.
+// settleClaims runs after a round. It acts on the answers that only claims get, and removes them from r.rejects. It returns how
+// many of the round's floats were ends and not samples, and the ends to send again because their metric was moving.
 func (r *Request) settleClaims() (ends int, again []*seriesEnd) {
 	if r.claims.body == nil {
 		return 0, nil
@@ -124,6 +145,8 @@ func (r *Request) settleClaims() (ends int, again []*seriesEnd) {
 		case s.isEnd:
 		case x.Cause == batch.Suspected:
 			r.claims.suspect(s)
+		case x.Cause == batch.Unconfirmed:
+			r.claims.body.Unconfirmed(s.token)
 		case x.Cause == batch.Contested:
 			r.claims.suspect(s)
 			x.Cause = batch.Conflict
@@ -164,7 +187,7 @@ func (r *Request) holdFollowers() {
 	})
 }
 
-// releaseFollowers puts them back, each where its lead has gone.
+// releaseFollowers puts the followers back in the request. Each is rejected or set apart as its lead was.
 func (r *Request) releaseFollowers() {
 	for _, f := range r.claims.followers {
 		s := &r.series[f.series]
@@ -173,7 +196,7 @@ func (r *Request) releaseFollowers() {
 			r.reject(int(f.series), f.t, x.reason, x.why)
 			continue
 		}
-		if r.claims.leadsApart[lead] {
+		for range r.claims.leadsApart[lead] {
 			r.setApart(s)
 		}
 		s.unsent = false

@@ -9,6 +9,10 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
+// In a large cluster, all gateways should reach a primary at the same phase of that primary's clock (phases.go). Each reply says
+// when the primary sent it, so the gateway can measure a lag: the clocks' difference plus the time on the network. With a lag of
+// 24 ms and phases of 7.8 ms, the gateway sends to that primary three phases later by its own clock.
+
 // clocks translates each primary's phase to this gateway's clock. Machines differ by tens of milliseconds, which would
 // otherwise keep the frames of several gateways apart.
 type clocks struct {
@@ -19,13 +23,14 @@ type clocks struct {
 }
 
 type nodeClock struct {
-	// How much later, by our clock, its last replies came than it says that it sent them. The least has waited the least.
+	// lags has, for the node's last replies, our time of arrival minus the node's time of sending. The smallest lag includes the
+	// least queueing, so it is the best estimate.
 	lags  [4]time.Duration
 	next  int
 	shift time.Duration // the lag that the plan uses, in whole phases
 }
 
-// phasePlan is what follows from a map and the clocks.
+// phasePlan has the phase, on this gateway's clock, at which each shard's entries leave.
 type phasePlan struct {
 	m       *cluster.Map
 	large   bool

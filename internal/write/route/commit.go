@@ -12,18 +12,22 @@ import (
 	"harborline.example/tidemark/internal/pulse"
 )
 
+// One round is usually enough for a request. But a shard's "reject" is not always final: the shard may have forgotten a ref, or
+// the metric may be moving. So Commit loops. It sends what the request holds, counts the samples that were stored or rejected for
+// good, and sends the rest again until none are left or the deadline passes.
+
 // ErrSeriesLimit rejects the samples of a new series. It outranks other rejections, since a later try may succeed.
 var ErrSeriesLimit = errors.New("over the series limit")
 
-// errCrowded outranks that in turn, since a later try will.
+// errCrowded outranks ErrSeriesLimit, since a later try will succeed once other series have retired.
 var errCrowded = fmt.Errorf("%w for now", ErrSeriesLimit)
 
 // Commit sends the request and waits until it is durable or timed out. It
 // takes no context: a round cannot give back a request that it has merged.
 func (r *Request) Commit() (Written, error) {
 	var written Written
-	if r.w.shares.bytes.Shared() {
-		defer func(began time.Time) { r.w.shares.slow.Store(time.Since(began) > slowWrite) }(time.Now())
+	if err := r.enterSeriesWindow(); err != nil {
+		return Written{}, err
 	}
 	r.holdFollowers()
 	for {
@@ -61,6 +65,9 @@ func (r *Request) Commit() (Written, error) {
 // awaitBucket pauses if a shard has yet to fetch the stored samples that it must compare some of the request's with.
 func (r *Request) awaitBucket() error {
 	const pause = 50 * time.Millisecond
+	if slices.ContainsFunc(r.rejects, func(x batch.Reject) bool { return x.Cause == batch.Unreadable }) {
+		return fault.Refused("some samples lie among older ones of their series that are only in the bucket, which is down; retry later")
+	}
 	if !slices.ContainsFunc(r.rejects, func(x batch.Reject) bool { return x.Cause == batch.Unchecked }) {
 		return nil
 	}
@@ -112,7 +119,7 @@ func (r *Request) locate() {
 	r.runs = runs
 }
 
-// finishPart takes back a part from its round.
+// finishPart is called by a round that is done with one part of the request. The last part wakes the request's goroutine.
 func (r *Request) finishPart(err error) {
 	r.mu.Lock()
 	r.parts, r.failure = r.parts-1, cmp.Or(r.failure, err)
@@ -123,12 +130,13 @@ func (r *Request) finishPart(err error) {
 	}
 }
 
-// remember records what the shards now know.
+// remember caches the refs that the shards gave to the defines, and notes the metadata as sent.
 func (r *Request) remember() {
 	r.w.metrics.defines.Add(float64(len(r.defines)))
 	slices.SortFunc(r.defines, func(a, b define) int { return cmp.Compare(a.series, b.series) }) // as they were sent
-	for some := range slices.Chunk(r.defines, 512) {
-		defined := make([]series, 0, len(some))
+	const step = 256                                                                             // so that a reader of the table never waits long
+	for some := range slices.Chunk(r.defines, step) {
+		defined := make([]series, 0, step)
 		for _, d := range some {
 			r.size -= defineBytes(d.lset)
 			if s := r.series[d.series]; !s.ref.Provisional() {
@@ -140,7 +148,8 @@ func (r *Request) remember() {
 	for _, d := range r.descriptions {
 		r.w.noteDescribed(d)
 	}
-	r.defines = nil
+	clear(r.defines)
+	r.defines = r.defines[:0]
 	r.descriptions = nil
 }
 
@@ -192,6 +201,10 @@ func (r *Request) again(series uint32, t int64, cause batch.Cause) bool {
 	case batch.Crowded:
 		r.reject(int(series), t, cause.String(), errCrowded)
 	case batch.Beside:
+		if r.series[series].apart == MaxDeltasAtOnce-1 {
+			r.reject(int(series), t, batch.Conflict.String(), errTooManyDeltas)
+			return false
+		}
 		r.setApart(&r.series[series])
 		return true
 	case batch.Unchecked:

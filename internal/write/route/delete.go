@@ -20,6 +20,13 @@ import (
 	"harborline.example/tidemark/internal/rpc"
 )
 
+// A deletion has two stages. First every replica prepares it, by rewriting its files while writes go on. Then each shard's
+// primary commits it as a log entry, and the replicas switch to the prepared files.
+//
+// A deletion that is delayed must not remove samples written after its client has given up. So each frame carries a ticket from
+// the primary, which expires after batch.TicketTerm, and a gateway that has been paused stops (pause.go). Like a write, each
+// entry also carries a fence (fence.go).
+
 // removalsAtOnce bounds the shards of one primary that apply a deletion together. Each waits for the disk, and the node's
 // writes wait for them.
 const removalsAtOnce = 16
@@ -27,14 +34,15 @@ const removalsAtOnce = 16
 // erasure is a deletion on its way to the shards.
 type erasure struct {
 	route     cluster.Route
-	directory cluster.Directory                // that gave the route, and the grids of redirects since
-	moved     bool                             // so the route is out of date
+	directory cluster.Directory                // the grids behind route, plus any learned from redirects since
+	moved     bool                             // a redirect has shown that route is out of date
 	entries   map[cluster.ShardID]*batch.Entry // of all routes so far, with their fences
 	left      map[cluster.ShardID]*batch.Entry // for each shard that has not committed it
-	light     map[cluster.ShardID]bool         // where it will probably find nothing
+	light     map[cluster.ShardID]bool         // shards whose preparation found nothing to delete
 	began     time.Time
+	// overtaken says that a later deletion has barred this one on some shard. See mayPass.
 	overtaken bool
-	listed    bool // a shard has committed it whose metrics a gateway may have listed
+	listed    bool // a gateway may have cached the metrics of a shard that committed it, so the news must be told
 	receipt   *receipt
 	// openUntil is when no frame that went unanswered can be taken any more.
 	openUntil time.Time
@@ -44,6 +52,17 @@ type erasure struct {
 // request that had ended by then can still take effect. After an error it may have committed on some, and must be
 // repeated. It then spares whatever is written after Delete has returned, or batch.TicketTerm later if ctx has ended.
 func (w *Writer) Delete(ctx context.Context, d batch.Deletion) error {
+	return w.deleteSince(ctx, d, w.Arrived())
+}
+
+// DeleteAsOf is Delete for a deletion that was decided on at some moment. It takes no effect on a shard where another deletion
+// of its series has come since then, however soon.
+func (w *Writer) DeleteAsOf(ctx context.Context, d batch.Deletion, decided Moment) error {
+	decided.at = decided.at.Add(-atOnce)
+	return w.deleteSince(ctx, d, decided)
+}
+
+func (w *Writer) deleteSince(ctx context.Context, d batch.Deletion, since Moment) error {
 	scope, err := w.scopeOf(ctx)
 	if err != nil {
 		return err
@@ -57,7 +76,6 @@ func (w *Writer) Delete(ctx context.Context, d batch.Deletion) error {
 	if !usable(m) {
 		return errNoMap
 	}
-	since, _ := w.sinceWhen()
 	e := erasure{directory: mapAt(m, since).Directory(), entries: map[cluster.ShardID]*batch.Entry{}, began: since.at}
 	e.receipt = w.openReceipt(m, d)
 	defer w.closeReceipt(e.receipt)
@@ -146,8 +164,9 @@ var errOvertaken = errors.New("another deletion came first")
 // atOnce is how much later a deletion may take effect than another began, and still count as having come with it.
 const atOnce = 250 * time.Millisecond
 
-// mayPass reports whether the deletion may go on past another that took effect some time ago. Not if that came after it
-// began: its client may have given up unnoticed, have run it again, and since have written what it would delete.
+// mayPass reports whether this deletion may be sent again after another deletion, which took effect age ago. It may not if the
+// other came after this one began. The client may have given up unnoticed, repeated the deletion, and then written new samples,
+// which this one would delete.
 func (e *erasure) mayPass(age time.Duration) bool { return !cameAfter(age, atOnce, e.began) }
 
 // refence follows a shard's answer that it has taken another deletion. If the primary had not applied that one yet, the entry keeps

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -55,5 +56,50 @@ func TestADeletionComesToANodeAFewShardsAtATime(t *testing.T) {
 		require.NoError(t, w.Delete(context.Background(), batch.Deletion{Selectors: [][]*labels.Matcher{{job}}}))
 		require.Equal(t, len(c.Map().Shards), c.entries)
 		require.LessOrEqual(t, c.longest, 32)
+	})
+}
+
+// deletedBefore are shards that have all taken another gateway's deletion of the same series.
+type deletedBefore struct {
+	*routetest.Cluster
+	at    time.Time
+	taken atomic.Int32
+}
+
+func (c *deletedBefore) Start(_ string, m rpc.Method, req []byte, _ func(rpc.Offer), done func([]byte, error)) (cancel func()) {
+	const fence = 7
+	var frame batch.Frame
+	if m != batch.WriteMethod || frame.Decode(req) != nil {
+		go done([]byte{1}, nil)
+		return func() {}
+	}
+	reply := make(batch.Reply, len(frame))
+	for i, e := range frame {
+		reply[i] = batch.Outcome{Status: batch.Committed, Result: batch.Result{Unlisted: true}}
+		if e.Fence == fence {
+			c.taken.Add(1)
+		} else {
+			reply[i].Barred = true
+			reply[i].Result = batch.Result{Fenced: true, Fence: fence, FenceAge: time.Since(c.at)}
+		}
+	}
+	go done(reply.Append(nil), nil)
+	return func() {}
+}
+
+func TestADeletionPassesNoneThatCameAfterItWasDecidedOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &deletedBefore{Cluster: routetest.New(3)}
+		w := route.New(route.Config{Source: c, Pool: c})
+		defer w.Close()
+		d := batch.Deletion{Selectors: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "job", "load-test")}}}
+		decided := w.Arrived()
+		time.Sleep(time.Millisecond)
+		c.at = time.Now()
+		time.Sleep(2 * time.Second)
+		require.ErrorContains(t, w.DeleteAsOf(t.Context(), d, decided), "another deletion came first")
+		require.Zero(t, c.taken.Load())
+		require.NoError(t, w.DeleteAsOf(t.Context(), d, w.Arrived()))
+		require.Len(t, c.Map().Shards, int(c.taken.Load()))
 	})
 }

@@ -23,8 +23,10 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// A shard that goes on from an old copy after a loss would have deleted samples again. So a gateway keeps a receipt for each of its
-// deletions until those samples have expired. See docs/internals/formats/member-state.md.
+// When an operator accepts a loss, a shard resumes from an old copy, and samples that were deleted since would come back. So a
+// gateway keeps a receipt for each of its deletions: the log entry, and the position at which it committed on each shard. The new
+// primary sends the end of its log, and gets the deletions that committed after it (listMissed). A receipt is kept until the
+// deleted samples would have expired. See docs/internals/formats/member-state.md.
 const (
 	receiptMagic, receiptVersion, receiptSuffix = "TMDEL", 1, ".deletion"
 	// receiptTimeout is how long a deletion waits for a disk that hangs.
@@ -45,7 +47,7 @@ type receiptPiece struct {
 	At    map[cluster.ShardID]cluster.Position `json:"at"`
 }
 
-// receipts holds those that are in no file: their deletions are under way, or the disk has failed.
+// receipts holds the receipts that are in no file, because their deletions are under way or the disk has failed.
 type receipts struct {
 	mu      sync.Mutex
 	unsaved []*receipt
@@ -95,7 +97,7 @@ func (w *Writer) closeReceipt(r *receipt) {
 	}
 }
 
-// saveReceipt also removes the files of those that have expired.
+// saveReceipt writes r to a file of its own, and removes the files of expired receipts.
 func saveReceipt(dir string, r *receipt, floor int64) error {
 	if len(r.Pieces) == 0 {
 		return nil

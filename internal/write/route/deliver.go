@@ -3,6 +3,7 @@ package route
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,12 +12,16 @@ import (
 	"harborline.example/tidemark/internal/pulse"
 )
 
+// This file is the network side of a round (round.go). It groups the round's parcels, one for each shard, into a frame for each
+// primary, and sends a parcel again until it commits: after a failure, when the map names a new primary, or under a new fence.
+// Sending twice is safe, since a shard stores a repeated sample once.
+
 const (
 	// checkPeriod is how often a round that is not done looks at its deadlines.
 	checkPeriod = 100 * time.Millisecond
 	// A failed entry waits from checkPeriod up to maxBackoff, or for a new view.
 	maxBackoff = time.Second
-	// A round that has lasted this long suspects its map.
+	// A round that has lasted this long asks for a newer map, and probes the links to its primaries (detour.go).
 	suspectAfter = time.Second
 )
 
@@ -72,7 +77,7 @@ type delivery struct {
 	round   *writeBatch
 	cancels []func() // of its calls
 	replied chan struct{}
-	fenced  bool // some parcel has, since the last send
+	fenced  bool // some parcel has got a new fence since the last send
 
 	mu       sync.Mutex
 	replies  []*call
@@ -158,7 +163,7 @@ func (d *delivery) send(phased bool) <-chan struct{} {
 	return changed
 }
 
-// frame returns bytes that last until its next call.
+// frame encodes the entries of some shards. The bytes are valid until the next call.
 func (d *delivery) frame(shards []cluster.ShardID) []byte {
 	frame, size := make(batch.Frame, len(shards)), 8
 	for i, id := range shards {
@@ -168,7 +173,7 @@ func (d *delivery) frame(shards []cluster.ShardID) []byte {
 	}
 	d.metrics.frames.Inc()
 	d.metrics.frameBytes.Add(float64(size))
-	d.round.frame = frame.Append(d.round.frame[:0])
+	d.round.frame = frame.Append(slices.Grow(d.round.frame[:0], size+size/8))
 	return d.round.frame
 }
 
@@ -178,7 +183,8 @@ func (d *delivery) arrive(c *call, reply []byte, err error) {
 	d.mu.Lock()
 	d.replies = append(d.replies, c)
 	d.inFlight--
-	// A round waits for its last reply, and is spared a wake-up for each of the others. After its first check, each counts.
+	// A young round is woken only by its last reply or by an error, which saves a wake-up for each node. A slow round is woken by
+	// every reply, so that one slow node does not hold up the requests that do not need it.
 	wake := d.inFlight == 0 || err != nil || d.slow
 	d.mu.Unlock()
 	if wake {

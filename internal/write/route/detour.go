@@ -53,7 +53,7 @@ func (d *detours) set(addr, via string) {
 	}
 }
 
-// suspectLinks has the link to each primary that the round is waiting for looked into.
+// suspectLinks starts to probe the link to each primary that the round is waiting for.
 func (d *delivery) suspectLinks() {
 	m := d.cfg.Source.Map()
 	for id := range d.round.pending.all() {

@@ -13,7 +13,8 @@ import (
 // A round sorts what its parts have by shard, and then writes one entry after the other with one builder. A builder for
 // each shard would not fit in the processor's cache, and each would keep the memory of its largest entry.
 
-// An item is some of a part's floats that follow each other, or one thing of another kind.
+// An item is a piece of a request that goes to one shard: a run of consecutive floats, or one define, histogram, description or
+// series of exemplars.
 type item struct {
 	part   uint32
 	shard  cluster.ShardID
@@ -34,8 +35,19 @@ const (
 // origin is where one thing in an entry came from.
 type origin struct{ part, index uint32 }
 
-// origins lists those of the things of one kind, in the order of the entry.
-func origins(items []item, kind itemKind) (list []origin) {
+// origins returns the origin of everything of one kind in an entry, in the entry's order. A shard's result refers to defines and
+// samples by that order.
+func origins(items []item, kind itemKind) []origin {
+	count := 0
+	for _, it := range items {
+		if it.kind == kind {
+			count += it.len()
+		}
+	}
+	if count == 0 {
+		return nil
+	}
+	list := make([]origin, 0, count)
 	for _, it := range items {
 		for i := it.from; it.kind == kind && i < it.to; i++ {
 			list = append(list, origin{it.part, i})
@@ -113,6 +125,9 @@ func (r *writeBatch) encode() {
 			}
 			r.parts[it.part].add(&r.builder, it)
 			at++
+		}
+		if size := r.builder.Size(); cap(r.encoded)-len(r.encoded) < size {
+			r.encoded = slices.Grow(r.encoded, max(size, len(r.encoded))) // append would add only a quarter
 		}
 		r.encoded = r.builder.Append(r.encoded)
 		r.next[id] = uint32(len(r.encoded))

@@ -102,7 +102,7 @@ type exemplarEncoder struct {
 
 func (enc *exemplarEncoder) begin(token uint32) {
 	enc.current = seriesExemplars{token: token}
-	enc.replica, enc.badSeries = enc.req.placeExemplars(&enc.current, false)
+	enc.replica, enc.badSeries = enc.req.placeExemplars(&enc.current, 0)
 }
 
 func (enc *exemplarEncoder) add(e Exemplar) {
@@ -143,7 +143,7 @@ func (enc *exemplarEncoder) encode(e Exemplar) (reason string, _ error) {
 }
 
 // placeExemplars sets the labels and the shard. The replicas of a pair share one series of exemplars.
-func (r *Request) placeExemplars(s *seriesExemplars, apart bool) (from exemplar.Replica, err error) {
+func (r *Request) placeExemplars(s *seriesExemplars, apart uint8) (from exemplar.Replica, err error) {
 	if err := r.labelsOf(&series{token: s.token, apart: apart}); err != nil {
 		return 0, err
 	}
@@ -189,8 +189,8 @@ func (r *Request) settleExemplars() (stored int) {
 func (r *Request) releaseExemplars() {
 	x := &r.exemplars
 	for _, s := range x.waiting {
-		if r.claims.leadsApart[r.claims.body.Lead(s.token)] {
-			if _, err := r.placeExemplars(&s, true); err != nil {
+		if apart := r.claims.leadsApart[r.claims.body.Lead(s.token)]; apart > 0 {
+			if _, err := r.placeExemplars(&s, apart); err != nil {
 				r.dropExemplars(s.token, s.count, "invalid", err)
 				continue
 			}

@@ -7,6 +7,9 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
 
+// A description is a metric family's type, unit and help. Senders repeat it all the time, so a gateway remembers which
+// descriptions it has sent, and sends each only once in a describePeriod.
+
 const (
 	// A shard keeps a family's last eight descriptions. While a family has had no more than settledFamily in one period, a
 	// gateway sends each of them once. With more, one may have been pushed out, so it sends every mention.

@@ -14,6 +14,10 @@ import (
 // A frame cannot be called back, and may arrive at any time after its request was answered. So each entry names the last
 // deletion of its shard that the gateway knows of, and the shard ignores it if there has been another that selects one of its
 // series. The gateway sends it again under the new fence only while its request is open, which makes the two concurrent.
+//
+// The fence is that deletion's index in the shard's log. For example, a frame with fence 40 hangs in the network, its sender
+// gives up, and an operator deletes the series at index 57. When the frame arrives, the shard answers "fenced, 57" and stores
+// nothing.
 
 // fences holds the last fence that each shard has told of. One that is wrong costs a round trip.
 type fences struct {

@@ -24,6 +24,14 @@ const (
 
 // halvings returns how many times to halve the tick for r.
 func (p *pacer) halvings(r *Request, tick time.Duration, now time.Time) int {
+	commitTime := time.Duration(p.commitTime.Load())
+	if r.heldBack { // Its tenant sends one window in a tick, so the tick sets its rate.
+		n := 0
+		for n < maxHalvings && tick>>n > commitTime {
+			n++
+		}
+		return n
+	}
 	if len(r.floats)+len(r.histograms) < leastBacklog {
 		return 0
 	}
@@ -33,7 +41,6 @@ func (p *pacer) halvings(r *Request, tick time.Duration, now time.Time) int {
 		return 0
 	}
 	behind -= p.lateness.usual(r.leastKey(), behind, now)
-	commitTime := time.Duration(p.commitTime.Load())
 	for n := range maxHalvings {
 		needed := behind >= behindAfter+time.Duration(n)*behindStep && (ticksPerSpan*tick>>n).Milliseconds() > span
 		if !needed || tick>>n <= commitTime {
@@ -43,8 +50,8 @@ func (p *pacer) halvings(r *Request, tick time.Duration, now time.Time) int {
 	return maxHalvings
 }
 
-// noteCommitLocked takes what a request has waited beyond its tick. A tick that is shorter than the average of that is not halved.
-// It would gain the sender little, and double the frames of nodes that are slow already.
+// noteCommitLocked adds what a request has waited beyond its tick to commitTime, a moving average. A tick that is shorter than
+// commitTime is not halved: the sender would gain little, and nodes that are already slow would get twice the frames.
 func (p *pacer) noteCommitLocked(took time.Duration) {
 	const weight = 16
 	took = min(max(took, 0), 2*cluster.WriteTick) // so that a failover is soon forgotten

@@ -17,7 +17,7 @@ func (x *keyIndex) stripe(k Key) *stripe { return &x[k.b>>(64-stripeBits)] }
 
 func slotOf(k Key, pos uint32) uint64 { return k.a&^0xffff_ffff | uint64(pos+1) }
 
-// home takes a slot or a Key.a.
+// home returns the index at which probing starts. Its argument is a slot or a Key.a, which have the same high 32 bits.
 func (s *stripe) home(slot uint64) int { return int(slot >> 32 * uint64(len(s.slots)) >> 32) }
 
 func (s *stripe) after(i int) int {
@@ -28,7 +28,7 @@ func (s *stripe) after(i int) int {
 	return i
 }
 
-// find returns the first position that may be k's and that is accepted.
+// find offers accept each position whose slot matches 32 bits of k, and returns the first that is accepted.
 func (x *keyIndex) find(k Key, accept func(pos uint32) bool) (pos uint32, ok bool) {
 	s := x.stripe(k)
 	for i := s.home(k.a); s.used > 0 && s.slots[i] != 0; i = s.after(i) {
@@ -39,7 +39,7 @@ func (x *keyIndex) find(k Key, accept func(pos uint32) bool) (pos uint32, ok boo
 	return 0, false
 }
 
-// touch brings where k belongs into the cache.
+// touch loads k's home slot into the processor's cache.
 func (x *keyIndex) touch(k Key) {
 	if s := x.stripe(k); s.used > 0 {
 		atomic.LoadUint64(&s.slots[s.home(k.a)]) // the compiler would drop a plain load
@@ -84,7 +84,7 @@ func (x *keyIndex) remove(k Key, pos uint32) {
 	s := x.stripe(k)
 	i := s.seek(slotOf(k, pos))
 	s.slots[i] = 0
-	for i = s.after(i); s.slots[i] != 0; i = s.after(i) { // These may have passed over it.
+	for i = s.after(i); s.slots[i] != 0; i = s.after(i) { // Insert the following slots again, or the hole would hide them.
 		slot := s.slots[i]
 		s.slots[i] = 0
 		s.slots[s.seek(slot)] = slot

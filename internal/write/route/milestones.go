@@ -12,11 +12,14 @@ import (
 	"harborline.example/tidemark/internal/cluster/placement"
 )
 
-// milestones are the changes that a replica can miss by being left behind: a shard's new epoch, and a metric's move. The news
-// must tell of each before the first write after it is acknowledged, as hint.Epochs explains.
+// A query may reach a replica that does not know yet that it was dropped from its shard's view, or that a metric has moved away.
+// That replica lacks the latest writes. The querying gateway finds out from the news (news.go), as hint.Epochs explains. So a new
+// epoch or a move, a milestone, must be in the news before any write after it is acknowledged.
+
+// milestones tracks which milestones this gateway has told the news of, so that it tells of each only once after it has happened.
 //
-// A gateway tells of each once after it has happened. A write may count as of an epoch that has not begun. News of that serves no
-// later write, since a reader that misses it learns the present epoch from peers.
+// A primary may count a write under an epoch that has not begun. News of such an epoch serves no later write, since a reader that
+// misses it learns the present epoch from peers. So it is told again with each write until the epoch begins.
 type milestones struct {
 	mu        sync.RWMutex
 	begun     map[cluster.ShardID]uint32 // the epoch of the last entry to commit, which falls if data folders are put back

@@ -8,8 +8,11 @@ import (
 	"harborline.example/tidemark/internal/batch"
 )
 
-// rejectOvertaking rejects each float that follows a histogram of its series and time. A shard takes an entry's floats
-// first, and would keep that float.
+// If a request has two samples for one series and time, the first must win. A shard applies all of an entry's floats before its
+// histograms, so a float that came second would overtake a histogram. The gateway therefore rejects that float itself. The case
+// is rare, so a bit filter of the histograms' keys rules it out before any map is built.
+
+// rejectOvertaking rejects each float that follows a histogram of its series and time.
 func (r *Request) rejectOvertaking() {
 	if len(r.histograms) == 0 || len(r.floats) == 0 {
 		return

@@ -14,14 +14,23 @@ import (
 	"harborline.example/tidemark/internal/fault"
 )
 
-// newsroom sends the pods and the metrics of new series to both of placement.NewsShards, and waits for the first. Queries rely on that to
-// skip shards, as package read/gateway/hint explains. One entry is under way at a time, and the requests that wait for it share the next.
+// Gateways remember which shards hold a pod's or a metric's series, so that a query can skip the other shards. A new series can
+// make that memory wrong. So before its write is acknowledged, it is announced in the news: a log that two fixed shards keep, and
+// that queries check (see package read/gateway/hint). New epochs, moves and deletions are announced too. Every item of news is a
+// placement.Pod, whatever it is about.
+
+// newsroom sends news to both of placement.NewsShards, and waits for the first to commit. One entry is under way at a time, and
+// the requests that come meanwhile share the next.
 type newsroom struct {
 	mu   sync.Mutex
 	next *bulletin // not sent yet
-	last *bulletin // that was opened
+	last *bulletin // the newest, whether sent or not
+
+	// round belongs to the entry that is under way. One from the Writer's pool would lose its buffers, as too large.
+	round writeBatch
 }
 
+// A bulletin is one entry of news, with the outcome that its requests wait for.
 type bulletin struct {
 	pods     map[placement.Pod]bool
 	deadline time.Time // the latest of its requests'
@@ -45,7 +54,7 @@ func (r *Request) announce() error {
 }
 
 func (r *Request) newsOfSeries() (pods []placement.Pod) {
-	var last [2]placement.Pod
+	var last [3]placement.Pod
 	var metrics map[string]bool
 	for _, d := range r.defines {
 		if s := &r.series[d.series]; s.ref == batch.NoRef || s.unlisted {
@@ -67,7 +76,7 @@ func (r *Request) newsOfSeries() (pods []placement.Pod) {
 	return pods
 }
 
-// announce returns once either news shard has some news, which is of what is named.
+// announce returns once either news shard has committed the items. "of" names their cause, for the error message.
 func (w *Writer) announce(pods []placement.Pod, deadline time.Time, of string) error {
 	n := &w.news
 	n.mu.Lock()
@@ -105,8 +114,7 @@ func (w *Writer) publish(b, before *bulletin) {
 	w.news.mu.Unlock()
 
 	carrier := &Request{layout: w.cfg.Source.Map(), began: time.Now(), deadline: b.deadline, parts: 1, done: make(chan error, 1)}
-	r := w.rounds.Get().(*writeBatch)
-	defer w.rounds.Put(r)
+	r := &w.news.round
 	r.build([]part{{Request: carrier}}, nil)
 	r.anyOne = true
 	entry := batch.News(slices.Collect(maps.Keys(b.pods)))

@@ -9,6 +9,13 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
+// A round merges the waiting requests into one frame for each node, and the tick is the longest time between two rounds. Fewer
+// rounds mean fewer messages and fsyncs on every node, but a sender that waits for each reply is slowed by every millisecond. So
+// the pacer waits only while more requests are likely to come.
+//
+// For example, an import with four connections never has a fifth request in progress, so its rounds leave as soon as four wait.
+// Requests from many independent senders keep arriving, so their rounds leave once a tick.
+
 const (
 	// maxTick is the longest time between rounds while requests wait.
 	maxTick = 200 * time.Millisecond
@@ -25,14 +32,13 @@ const (
 	bulkTick    = 25 * time.Millisecond
 )
 
-// pacer decides when the waiting requests leave as a round. Fewer rounds mean
-// fewer messages and fsyncs on every node, but a sender that waits for each reply
-// is slowed by every millisecond. So a round leaves at once if the last was a tick
-// ago, if it is large, or if as many requests wait as were ever in progress since
-// the last round: then every connection is waiting, and no more can come. Steady
-// arrivals keep raising that number, and so stretch rounds to the full tick.
-// In a large cluster they then leave by phases instead. Either way, a sender that is
-// behind gets a shorter tick (hurry.go).
+// pacer decides when the waiting requests leave as a round. A round leaves when:
+//   - the last round was a tick ago, or nothing has arrived for a lull;
+//   - it is large; or
+//   - as many requests wait as were ever in progress since the last round, so that every connection is waiting.
+//
+// In a large cluster, steady traffic leaves by phases instead (phases.go). Either way, a sender that is behind gets a shorter
+// tick (hurry.go).
 type pacer struct {
 	phases     phases
 	lateness   lateness
@@ -41,8 +47,8 @@ type pacer struct {
 	mu       sync.Mutex
 	waiting  []part
 	size     int64         // of waiting
-	tick     time.Duration // the shortest that one of them has, or 0
-	hurried  bool          // whether the sender of one is behind
+	tick     time.Duration // the shortest tick of a waiting request, or 0
+	hurried  bool          // the sender of a waiting request is behind
 	traffic  steadiness
 	expected int // the last round's size, or the most requests that were in progress since
 	departed time.Time

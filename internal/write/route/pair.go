@@ -8,14 +8,15 @@ import (
 	"harborline.example/tidemark/internal/batch"
 )
 
-// Each replica of a pair has its own stream of a series, among which shards choose (see package store/dedup). A gateway only
-// puts the replica's name in batch.StreamLabel.
+// A pair is two or more Prometheus servers, its replicas, that scrape the same targets. Each replica's samples of a series are
+// stored as a stream of their own, and the shard chooses which to show (see package store/dedup). A gateway only puts the
+// replica's name in batch.StreamLabel.
 
 // Origin is what a request's URL says about its sender.
 type Origin struct {
 	// Pair and Replica name the sender, together with any label that does. Without either it is no part of a pair.
 	Pair, Replica string
-	// KeepLabel makes those that do name one labels like any other.
+	// KeepLabel stores the labels that would name a replica as ordinary labels.
 	KeepLabel bool
 	// History marks a restore or an import, as in batch.History.
 	History bool

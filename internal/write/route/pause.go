@@ -9,8 +9,11 @@ import (
 	"harborline.example/tidemark/internal/pulse"
 )
 
-// A request lies in its socket for as long as the gateway is paused, and its sender may have given up and gone elsewhere. So
-// those that are read just after a pause count as having begun before it.
+// A request lies in its socket for as long as the gateway is paused, as by SIGSTOP or a suspended machine. Its sender may have
+// given up meanwhile, and its series may have been deleted. Such a request must not pass for a new one (fence.go).
+//
+// So the gateway reads the clock every lookPeriod, and takes a gap of over senderWaits for a pause. A request that is read within
+// backlogTime after the gap counts as having begun before it.
 
 const (
 	lookPeriod = 250 * time.Millisecond
@@ -31,8 +34,8 @@ type Moment struct {
 type pauses struct {
 	mu      sync.Mutex
 	last    Moment
-	before  Moment    // the last pause
-	backlog time.Time // when its requests have all begun
+	before  Moment    // the last reading before the latest pause
+	backlog time.Time // until when requests count as having waited through that pause
 }
 
 // earliest returns when a request that is read now may have arrived, and whether that was before a pause.

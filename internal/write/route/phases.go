@@ -9,6 +9,10 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
+// A node fsyncs once for all the frames that reach it together. So in a large cluster, the 250 ms tick is divided into 32 phases,
+// each primary has one of them, and every gateway sends to that primary at that phase. The node then fsyncs about four times a
+// second, however many gateways there are.
+
 const phaseLength = cluster.WriteTick / cluster.WritePhases
 
 // phases sends each primary its samples once a tick, at its own instant (see cluster.WriteTick). A request is cut into

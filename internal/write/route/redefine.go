@@ -2,8 +2,9 @@ package route
 
 import "slices"
 
-// A series that has retired, or is set apart, goes again with its labels. Those may be more than a request may hold, which is
-// found out only when a part of it is stored. So they go in as many rounds as it takes.
+// If a shard no longer knows a series' ref, or the series is set apart (claims.go), its samples are sent again with its labels.
+// The labels of many such series may exceed the request's memory limit. By then part of the request is stored, so it is too late
+// to refuse it as too large. Instead the series go in as many rounds as it takes.
 
 // postponed is the samples whose series' labels had no room in the last round.
 type postponed struct {

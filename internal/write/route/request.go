@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/budget"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/tenant"
@@ -71,24 +72,24 @@ type Request struct {
 	fences   fenceList     // as they were at its start
 	oldest   int64         // inclusive bounds on sample times
 	newest   int64
-	behind   bool // the gateway's clock is, so it cannot tell that a sample is in the future
-	// beforeFloor says that it is even behind the retention floor, which may yet be set back.
+	behind   bool // the gateway's clock is behind the cluster's, so it cannot tell that a sample is in the future
+	// beforeFloor says that the clock is even behind the retention floor, which may yet be set back.
 	beforeFloor bool
-	unjudged    bool  // and one may be
-	reserved    int64 // of w.memory
-	share       int64 // as counted in w.shares
-	borrowed    int64 // of reserved, from the spare memory
-	overdrawn   int64 // of reserved, from the overdraft
+	unjudged    bool  // a sample is out of bounds by that wrong clock, so the whole request is refused
+	reserved    int64 // bytes that it may occupy; r.memory holds them, up to Config.Memory
 	size        int64 // what the items occupy
 	held        int64 // what the decoder keeps
 	full        error // why it may hold no more
+	memory      budget.Hold
+	leases      []func() // each takes it out of a window of shares.go
 
 	scope       tenant.Scope // of one tenant, or tenant.All
 	replicaName string       // from the URL
 	keepLabel   bool
 	history     bool
-	// redirected says that a move has turned it away. It then needs up to four more rounds, which must not each wait for a tick.
+	// redirected says that a move has turned it away, or a delta has found its time taken. It then needs more rounds, which must not each wait for a tick.
 	redirected bool
+	heldBack   bool // it has waited for a window
 
 	claims    claims
 	postponed postponed
@@ -127,11 +128,11 @@ type series struct {
 	key Key
 	place
 	token    uint32
-	bad      bool // its labels are invalid, or it is over its tenant's quota
-	unlisted bool // its shard needs no news of it
-	unsent   bool // its one sample waits for its lead, or has been rejected
-	apart    bool // it has the label of its process
-	isEnd    bool // it is no series of the body, and its token indexes claims.ends
+	bad      bool  // its labels are invalid, or it is over its tenant's quota
+	unlisted bool  // its shard needs no news of it
+	unsent   bool  // its one sample waits for its lead, or has been rejected
+	apart    uint8 // how often it has been set apart
+	isEnd    bool  // it is no series of the body, and its token indexes claims.ends
 }
 
 // floatSample has a copy of its series' ref from Request.locate on, so that a round need not visit the series.
@@ -188,10 +189,9 @@ var (
 	errSlowClock = fault.Refused("this gateway's clock is behind the cluster's, so it cannot tell whether a sample is in the future or too old")
 )
 
-func (r *Request) begin(w *Writer, m *cluster.Map, reserved int64, since Moment, deadline time.Time) {
+func (r *Request) begin(w *Writer, m *cluster.Map, since Moment, deadline time.Time) {
 	r.w = w
 	r.layout = m
-	r.reserved = reserved
 	r.deadline = deadline
 	r.fences = since.fences
 	r.began = since.at
@@ -213,10 +213,12 @@ func (r *Request) begin(w *Writer, m *cluster.Map, reserved int64, since Moment,
 func (r *Request) Release() {
 	w := r.w
 	r.reserve(0)
-	r.setShare(0)
+	for _, end := range r.leases {
+		end()
+	}
 	*r = Request{
 		series: wire.Reuse(r.series), floats: wire.Reuse(r.floats[:min(r.decoded, cap(r.floats))]), announced: r.announced[:0], rejects: r.rejects[:0],
-		runs: wire.Reuse(r.runs), done: r.done,
+		runs: wire.Reuse(r.runs), defines: wire.Reuse(r.defines), done: r.done,
 	}
 	w.requests.Put(r)
 }
@@ -228,6 +230,26 @@ func (r *Request) Series(key Key, token uint32) {
 	r.series = append(r.series, series{key: key, token: token})
 	r.size += seriesBytes
 	r.lastUsed = false
+}
+
+// LoneFloat is Series and then Float.
+func (r *Request) LoneFloat(key Key, token uint32, t int64, v float64) {
+	i, n := len(r.series), len(r.floats)
+	hasRoom := i < cap(r.series) && n < cap(r.floats)
+	if !hasRoom || !r.lastUsed || t < r.oldest || t > r.newest {
+		r.Series(key, token)
+		r.Float(t, v)
+		return
+	}
+	// Fields are set in place, since a copy of a value that has just been built would wait for that.
+	r.series = r.series[:i+1]
+	s := &r.series[i]
+	*s = series{}
+	s.key = key
+	s.token = token
+	r.floats = r.floats[:n+1]
+	r.floats[n] = floatSample{series: uint32(i), t: t, v: v}
+	r.size += seriesBytes + floatBytes
 }
 
 // Rekey replaces the key of the current series, for a decoder that finds more of

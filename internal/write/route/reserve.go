@@ -1,38 +1,79 @@
 package route
 
 import (
-	"golang.org/x/sync/semaphore"
+	"context"
 
+	"harborline.example/tidemark/internal/budget"
 	"harborline.example/tidemark/internal/fault"
 )
 
-// reserve changes the request's share of the Writer's memory without waiting,
-// since requests that hold memory and wait for more would deadlock.
+// All requests in progress share Config.Memory. A request reserves an estimate before it decodes, and more as it grows. If
+// growing requests kept their memory while they waited for more, they could fill the pool and wait for each other. awaitMore
+// prevents that.
+
+// reserve changes the request's part of the Writer's memory without waiting.
 func (r *Request) reserve(size int64) bool {
-	more := min(size, r.w.cfg.Memory) - min(r.reserved, r.w.cfg.Memory)
-	switch {
-	case more <= 0:
-		r.w.memory.Release(repay(r.w.spare, &r.borrowed, repay(r.w.overdraft, &r.overdrawn, -more)))
-	case r.w.memory.TryAcquire(more):
-	case r.w.borrow(more, size):
-		r.borrowed += more
-	default:
+	if !r.w.memory.Resize(&r.memory, min(size, r.w.cfg.Memory)) {
 		return false
 	}
-	r.reserved = size
-	r.w.metrics.held.Add(float64(more))
+	r.noteReserved(size)
 	return true
 }
 
-// repay gives a lender up to size of what it is owed, and returns the rest of size.
-func repay(lender *semaphore.Weighted, owed *int64, size int64) int64 {
-	paid := min(size, *owed)
-	if paid > 0 {
-		*owed -= paid
-		lender.Release(paid)
-	}
-	return size - paid
+func (r *Request) noteReserved(size int64) {
+	r.w.metrics.held.Add(float64(r.memory.Size() - min(r.reserved, r.w.cfg.Memory)))
+	r.reserved = size
 }
+
+// admit waits for the request's turn among its tenant's, and for its first memory. Meanwhile it has a body of so many bytes.
+func (r *Request) admit(ctx context.Context, size, body int64) error {
+	if err := r.enterTenantWindow(ctx, size, body); err != nil {
+		return err
+	}
+	return r.await(ctx, size)
+}
+
+// await is reserve, but waits.
+func (r *Request) await(ctx context.Context, size int64) error {
+	if !r.awaitIn(ctx, r.w.memory, &r.memory, min(size, r.w.cfg.Memory)) {
+		return errNoMemory
+	}
+	r.noteReserved(size)
+	return nil
+}
+
+// awaitIn leaves the last third of the timeout to the shards. Otherwise a long queue would pass on only requests that are about to
+// time out, and the nodes would work for nothing.
+func (r *Request) awaitIn(ctx context.Context, pool *budget.Pool, hold *budget.Hold, size int64) bool {
+	if pool.Resize(hold, size) {
+		return true
+	}
+	ctx, cancel := context.WithDeadline(ctx, r.deadline.Add(-r.w.cfg.Timeout/3))
+	defer cancel()
+	return pool.Await(ctx, hold, r.scope, size) == nil
+}
+
+// awaitMore waits until the request can have at least size bytes. While it waits, its present bytes are charged to Writer.aside
+// and not to the main pool, so that it holds up no other request. If Writer.aside is full, the request keeps its bytes and waits
+// to overdraw the main pool.
+func (r *Request) awaitMore(size int64) error {
+	w, held := r.w, r.reserved
+	ample := max(size, min(2*held, w.cfg.Memory)) // One that grows by little would wait again and again.
+	var aside budget.Hold
+	if w.aside.Resize(&aside, min(held, w.cfg.Memory/2)) {
+		defer w.aside.Release(&aside)
+		r.reserve(0)
+		return r.await(w.ctx, ample)
+	}
+	ample = min(ample, w.cfg.Memory, held+w.overdraftLimit())
+	if r.memory.Overdrawn() || ample < size {
+		return errNoMemory
+	}
+	return r.await(w.ctx, ample)
+}
+
+func (w *Writer) smallShare() int64     { return w.cfg.Memory / 16 }
+func (w *Writer) overdraftLimit() int64 { return w.cfg.Memory / 4 }
 
 // Reserve raises what Begin reserved to size, for a decoder that learns the size
 // of a body as it reads. It waits if that much is not free.

@@ -33,7 +33,6 @@ func (r *Request) Resolve(body Body) error {
 		return r.full
 	}
 	r.reserve(r.size + r.held) // gives back the rest
-	r.setShare(r.reserved)
 	return nil
 }
 

@@ -14,12 +14,16 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// writeBatch merges parts of requests into one entry for each shard, and gives each part
+// A round sends the samples of many requests together. It has a part from each request, and a parcel for each shard. For example,
+// request A has samples for shards 1 and 2, and B for 2 and 3. The round has three parcels, and A is answered once 1 and 2 have
+// committed, even if 3 is failing over. entries.go encodes the parcels, and deliver.go sends them.
+
+// writeBatch is a round. It merges parts of requests into one entry for each shard, and gives each part
 // back as soon as the entries that it touched have committed. It has no I/O and
 // belongs to one goroutine.
 type writeBatch struct {
 	parts   []part   // with a nil Request once given back
-	touched shardSet // one set after another, for each part
+	touched shardSet // the shards of each part, one set after another; see touchedBy
 	cursors []int    // for each part, how many words of its shardSet are known to be committed
 	left    int      // parts not given back
 	parcels []parcel // by shard; zero unless it is pending
@@ -78,10 +82,10 @@ func (w *Writer) runRound(parts []part, phased bool) {
 		w.running.Go(func() { w.runRound(others, phased) })
 	}
 	r := w.rounds.Get().(*writeBatch)
-	// What the gateway has learned since may be of deletions that came after a sender had given up.
+	// The round takes the fences of its oldest request. Later fences may be of deletions that came after that sender had given up.
 	r.build(parts, slices.MinFunc(parts, func(a, b part) int { return a.began.Compare(b.began) }).fences)
 	w.deliver(r, phased)
-	if !wire.Oversized(r.encoded) { // and so is the rest
+	if !wire.Oversized(r.encoded) { // If encoded is too large to keep, so are the other buffers.
 		w.rounds.Put(r)
 	}
 	w.metrics.roundTime.Observe(time.Since(start).Seconds())

@@ -58,7 +58,7 @@ func unnamedFile(dir string) (spoolFile, error) {
 	return f, nil
 }
 
-// spoolLocked starts the mover if it is needed.
+// spoolLocked starts the mover, the goroutine that writes bodies to files, once over half of the upload queue is taken.
 func (l *uploadQueue) spoolLocked() {
 	if s := &l.spool; s.moved == nil && l.countedLocked() > l.capacity/2 && time.Since(s.failed) >= stallCheck {
 		s.moved, s.began = make(chan struct{}), time.Now()

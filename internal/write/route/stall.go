@@ -8,7 +8,8 @@ import (
 	"harborline.example/tidemark/internal/fault"
 )
 
-// A body has stalled once reads have waited for stallTime, and it has not grown by one part in stallPart. So a trickle is a stall too.
+// A request's body has stalled once reads have waited for stallTime while the body grew by no more than 1/stallPart.
+// So a trickle is a stall too: after 32 MiB, a sender must bring over 1 MiB within a second.
 const (
 	stallTime = time.Second
 	stallPart = 32
@@ -16,23 +17,24 @@ const (
 
 var errStalled = fault.Refused("the body stopped coming while others needed its room")
 
-// Remote is a body that can stall. Any other reader must not.
+// Remote is a body that comes over the network. Only a Remote can be cut off, so no other reader may block for long.
 type Remote interface {
 	io.Reader
 	// Interrupt makes the Read in progress return. The body is of no more use.
 	Interrupt()
 }
 
-// Watched reads a body that others may end if it stalls.
+// Watched reads a request's body and times the reads, so that a request which needs the room can cut off a stalled one.
 type Watched struct {
 	src io.Reader
 
-	mu        sync.Mutex
-	reading   time.Time     // since when, or zero
-	waited    time.Duration // since the last progress
-	inAll     time.Duration
-	got, mark int64 // bytes now, and when waited was 0
-	cut       bool
+	mu         sync.Mutex
+	reading    time.Time     // when the Read in progress began, or zero
+	waited     time.Duration // in reads since the last progress
+	totalWait  time.Duration // in all finished reads
+	received   int64         // bytes so far
+	atProgress int64         // received, as of the last progress
+	cut        bool
 }
 
 // Watch returns a reader of src.
@@ -46,10 +48,13 @@ func (w *Watched) Read(p []byte) (int, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	took := time.Since(w.reading)
-	w.waited, w.inAll, w.reading, w.got = w.waited+took, w.inAll+took, time.Time{}, w.got+int64(n)
-	if w.got-w.mark > w.mark/stallPart {
+	w.reading = time.Time{}
+	w.waited += took
+	w.totalWait += took
+	w.received += int64(n)
+	if w.received-w.atProgress > w.atProgress/stallPart {
 		w.waited = 0
-		w.mark = w.got
+		w.atProgress = w.received
 	}
 	if w.cut {
 		return 0, errStalled
@@ -57,21 +62,23 @@ func (w *Watched) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// waitedInAll is how long reads have waited for the sender.
+// waitedInAll is how long all reads have waited for the sender, including the Read in progress.
 func (w *Watched) waitedInAll(now time.Time) time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.reading.IsZero() {
-		return w.inAll
+		return w.totalWait
 	}
-	return w.inAll + now.Sub(w.reading)
+	return w.totalWait + now.Sub(w.reading)
 }
 
 // CutIfStalled makes a stalled body's read fail, and reports whether it has stalled.
 func (w *Watched) CutIfStalled() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if remote, ok := w.src.(Remote); ok && !w.cut && !w.reading.IsZero() && w.waited+time.Since(w.reading) >= stallTime {
+	remote, isRemote := w.src.(Remote)
+	stalled := !w.reading.IsZero() && w.waited+time.Since(w.reading) >= stallTime
+	if isRemote && stalled && !w.cut {
 		w.cut = true
 		remote.Interrupt()
 	}

@@ -11,8 +11,9 @@ const (
 	steadyRequests, steadyRounds = 8, 12
 )
 
-// steadiness tells requests that arrive at their own pace from those of senders that wait for each reply. The latter
-// keep the number in progress at its peak, while that of the former strays by about its square root.
+// steadiness finds out whether requests arrive at their own pace, so that holding them for their phases costs no throughput.
+// Senders that wait for each reply keep the number of requests in progress at its peak. With independent arrivals, that number
+// strays by about its square root. So with a peak of 100, traffic is steady only if the mean is under 95.
 type steadiness struct {
 	steady bool
 

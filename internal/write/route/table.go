@@ -84,7 +84,7 @@ func (t *table) find(k Key) (pos uint32, ok bool) {
 	return t.index.find(k, func(pos uint32) bool { return t.at(pos).key() == k })
 }
 
-// use needs only the read lock.
+// use returns an entry's place, and marks the entry as used in this period. It needs only the read lock.
 func (t *table) use(e *entry) place {
 	use := e.use.Load()
 	if uint16(use) != t.period {
@@ -165,6 +165,9 @@ func (t *table) put(list ...series) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for i := range list {
+		t.index.touch(list[i].key.stored())
+	}
+	for i := range list {
 		k, p := list[i].key.stored(), list[i].place
 		pos, found := t.find(k)
 		if !found {
@@ -214,7 +217,7 @@ func (t *table) reorder(list []series) {
 	}
 }
 
-// age starts a new period, and frees the pages of which an eighth is idle.
+// age starts a new period and forgets the idle keys. A page that is an eighth empty is freed, and its entries move to the end.
 func (t *table) age() {
 	t.mu.Lock()
 	t.period = t.period + 1

@@ -25,7 +25,7 @@ const (
 	chunkBytes = 16 << 10
 	// A body is slow once its reads have waited for slowTime in all.
 	slowTime = 500 * time.Millisecond
-	// stallCheck is how often a upload queue that is short of room looks for bodies that have stalled.
+	// stallCheck is how often an upload queue that is short of room looks for bodies that have stalled.
 	stallCheck = 100 * time.Millisecond
 )
 
@@ -71,17 +71,17 @@ func (r *Request) Receive(ctx context.Context, dst []byte, src io.Reader, limit,
 	if err != nil {
 		return dst, err
 	}
-	r.arriving, r.deadline = a.inAll, r.deadline.Add(a.inAll)
-	if err := r.await(ctx, max(size, min(2*a.got, r.w.MaxRequest()))); err != nil {
+	r.arriving, r.deadline = a.totalWait, r.deadline.Add(a.totalWait)
+	if err := r.admit(ctx, max(size, min(2*a.received, r.w.MaxRequest())), a.received); err != nil {
 		return dst, err
 	}
-	dst, err = a.appendTo(slices.Grow(dst, int(a.got)))
+	dst, err = a.appendTo(slices.Grow(dst, int(a.received)))
 	return append(dst, last[:n]...), err
 }
 
 // readAll leaves all but the last n bytes in the upload queue.
 func (a *arrival) readAll(limit int64) (last *chunk, n int, _ error) {
-	for last = a.uploadQueue.newChunk(); a.got < limit; {
+	for last = a.uploadQueue.newChunk(); a.received < limit; {
 		if n == chunkBytes {
 			if err := a.keep(last); err != nil {
 				return last, 0, err
@@ -89,7 +89,7 @@ func (a *arrival) readAll(limit int64) (last *chunk, n int, _ error) {
 			last = a.uploadQueue.newChunk()
 			n = 0
 		}
-		more, err := a.Read(last[n:min(chunkBytes, int64(n)+limit-a.got)])
+		more, err := a.Read(last[n:min(chunkBytes, int64(n)+limit-a.received)])
 		n += more
 		if errors.Is(err, io.EOF) {
 			break
@@ -202,7 +202,7 @@ func (l *uploadQueue) findLargestLocked() {
 
 // appendTo takes the body out of the upload queue, since its share now counts it.
 func (a *arrival) appendTo(dst []byte) ([]byte, error) {
-	if a.got < chunkBytes {
+	if a.received < chunkBytes {
 		return dst, nil
 	}
 	l := a.uploadQueue
@@ -223,7 +223,7 @@ func (a *arrival) appendTo(dst []byte) ([]byte, error) {
 }
 
 func (a *arrival) leave() {
-	if a.got >= chunkBytes {
+	if a.received >= chunkBytes {
 		a.uploadQueue.mu.Lock()
 		defer a.uploadQueue.mu.Unlock()
 		a.uploadQueue.putOutLocked(a, nil)

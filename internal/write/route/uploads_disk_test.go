@@ -30,7 +30,7 @@ func newFullUploadQueue(t *testing.T, before func() error) fullUploadQueue {
 		for range chunks {
 			a.chunks = append(a.chunks, new(chunk))
 		}
-		a.got, l.bodies[a], l.used = a.held(), true, l.used+a.held()
+		a.received, l.bodies[a], l.used = a.held(), true, l.used+a.held()
 		t.Cleanup(a.leave)
 		return a
 	}
@@ -65,7 +65,7 @@ func TestABodyWaitsOnlySoLongForADiskThatBeginsToHang(t *testing.T) {
 func TestTheLargestBodyGrowsAtNoOnesCost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newFullUploadQueue(t, func() error { return syscall.ENOSPC })
-		l.other.inAll = slowTime
+		l.other.totalWait = slowTime
 		require.NoError(t, l.largest.keep(new(chunk)))
 		synctest.Wait()
 		require.NoError(t, l.errOf(l.other))
@@ -75,7 +75,7 @@ func TestTheLargestBodyGrowsAtNoOnesCost(t *testing.T) {
 func TestAStalledBodyGivesWayBeforeASlowOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newFullUploadQueue(t, func() error { return syscall.ENOSPC })
-		l.largest.reading, l.other.inAll = time.Now().Add(-stallTime), time.Minute
+		l.largest.reading, l.other.totalWait = time.Now().Add(-stallTime), time.Minute
 		require.NoError(t, l.other.keep(new(chunk)))
 		require.ErrorIs(t, l.errOf(l.largest), errStalled)
 	})

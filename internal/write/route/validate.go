@@ -11,6 +11,8 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/wire"
 )
 
 // Limits on one series.
@@ -24,11 +26,36 @@ const (
 // canonical returns the label set that list stands for: sorted, and without
 // empty values. It sorts list, and the result shares no memory with it.
 func canonical(list []labels.Label, b *labels.ScratchBuilder) (labels.Labels, error) {
+	if lset, ok := usualLabels(list); ok {
+		return lset, nil
+	}
 	lset, named, err := validLabels(list, b)
 	if err == nil && !named {
 		return labels.EmptyLabels(), errors.New("no metric name")
 	}
 	return lset, err
+}
+
+// usualLabels is canonical for a list that is valid and in order, and whose names and values have from 1 to 127 bytes.
+func usualLabels(list []labels.Label) (_ labels.Labels, ok bool) {
+	const maxBytes = 127
+	var room [512]byte
+	raw, previous, named := room[:0], "", false
+	for _, l := range list {
+		isShort := len(l.Name) <= maxBytes && len(l.Value) <= maxBytes
+		if !isShort || l.Value == "" || l.Name <= previous {
+			return labels.EmptyLabels(), false
+		}
+		raw = append(append(raw, byte(len(l.Name))), l.Name...)
+		raw = append(append(raw, byte(len(l.Value))), l.Value...)
+		named = named || l.Name == model.MetricNameLabel
+		previous = l.Name
+	}
+	// The lengths are ASCII, so no character can span two strings.
+	if !named || len(list) > MaxLabels || !utf8.Valid(raw) {
+		return labels.EmptyLabels(), false
+	}
+	return wire.ShortLabelsOf(string(raw), len(list)), true
 }
 
 // validLabels is canonical for labels that need no metric name.

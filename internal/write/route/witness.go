@@ -12,11 +12,15 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// If every replica of a shard comes back with an old disk, the replicas agree with each other, and none can tell that
+// acknowledged writes are missing. Only the gateways that acknowledged them know. So each gateway is a witness: it keeps the
+// highest log position that it has seen each shard commit. A node asks the gateways before it proposes a new view of a shard, and
+// holds back a view that would forget such a position.
+
 // slotBytes holds one shard's epoch, index and checksum. No slot straddles two sectors, so a power cut tears none.
 const slotBytes = 16
 
-// witness remembers how far each shard has been seen to commit. If the disks that hold a write all go back, nothing else
-// knows of it, so nodes ask before they change a view.
+// witness has a slot for each shard, with the highest position seen to commit. witnessfile.go keeps the slots on disk.
 type witness struct {
 	mu       sync.Mutex
 	slots    []byte // as in the file
@@ -67,6 +71,7 @@ func (w *Writer) Register(srv *rpc.Server) {
 	srv.Handle(batch.MissedMethod, w.listMissed)
 }
 
+// testify serves batch.AckedMethod.
 func (w *Writer) testify(_ context.Context, req []byte) ([]byte, error) {
 	var shards batch.Inquiry
 	if err := shards.Decode(req); err != nil {

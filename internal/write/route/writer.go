@@ -9,6 +9,17 @@
 // Commit returns nil only when every sample is durable. After an error of
 // fault.KindInvalid all the valid ones are. After any other error the sender
 // must repeat the request, which is always safe.
+//
+// Words used here:
+//   - A ref is a shard's number for a series. A define sends a series with its labels, and the shard replies with its ref.
+//   - A token is the decoder's handle for a series, by which the Request can ask for the labels later.
+//   - An entry is what a round has for one shard. It becomes one entry of that shard's log. A frame is a node's entries.
+//   - The tick is the time between rounds under steady load.
+//   - A fence is the log index of a shard's last deletion. It keeps a delayed write from undoing that deletion (fence.go).
+//   - A grid says which shards hold a metric that has been moved (moves.go).
+//   - The news is a log of new series and epochs, which queries read to validate what they have cached (news.go).
+//
+// To follow a write, read request.go, resolve.go, commit.go, pacer.go, round.go and deliver.go, in that order.
 package route
 
 import (
@@ -20,8 +31,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
+	"harborline.example/tidemark/internal/budget"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/rpc"
@@ -60,6 +71,8 @@ type Config struct {
 	// Memory, 1 GiB by default, bounds the bytes that requests in progress hold, as does usefulMemory.
 	// Small ones may have a quarter more. The table of known series may take twice Memory.
 	Memory int64
+	// Budget, if set, is the parent of the pools for those requests.
+	Budget *budget.Pool
 	// Timeout is how long a request waits for memory and for its shards before
 	// it is refused; 15 s by default.
 	Timeout time.Duration
@@ -83,10 +96,9 @@ type Writer struct {
 	metrics     metrics
 	hasher      Hasher
 	shares      shares
-	memory      *semaphore.Weighted
-	spare       *semaphore.Weighted // for small requests while memory is full; no one waits for it
-	overdraft   *semaphore.Weighted // for requests that must grow and cannot step aside
-	aside       atomic.Int64        // bytes held by requests that have given back their shares
+	memory      *budget.Pool
+	aside       *budget.Pool // what requests hold while they wait for more memory
+	newSeries   *budget.Pool // of seriesWindow
 	uploadQueue uploadQueue
 	hungCalls   atomic.Int32 // of Scratch files
 	detours     detours
@@ -123,8 +135,11 @@ func New(cfg Config) *Writer {
 	}
 	keys := int(2 * cfg.Memory / keyBytes)
 	cfg.Memory = min(cfg.Memory, usefulMemory)
-	w := &Writer{cfg: cfg, started: cfg.Now(), hasher: newHasher(), memory: semaphore.NewWeighted(cfg.Memory)}
-	w.spare, w.overdraft = semaphore.NewWeighted(cfg.Memory/4), semaphore.NewWeighted(w.overdraftLimit())
+	w := &Writer{cfg: cfg, started: cfg.Now(), hasher: newHasher()}
+	w.memory = budget.New(cfg.Budget, budget.Limits{Shared: cfg.Memory, Reserve: cfg.Memory / 4, Small: w.smallShare(), Overdraft: w.overdraftLimit()})
+	w.aside = budget.New(cfg.Budget, budget.Limits{Shared: cfg.Memory / 2})
+	w.newSeries = budget.New(nil, budget.Limits{Shared: seriesWindow.size})
+	w.shares.of = map[tenant.Scope]*share{}
 	w.uploadQueue = uploadQueue{capacity: cfg.Memory / 2, bodies: map[*arrival]bool{}}
 	w.uploadQueue.spool = spool{create: func() (spoolFile, error) { return unnamedFile(cfg.ScratchDir) }, capacity: spoolBytes, logger: cfg.Logger}
 	w.series.limit, w.described.limit = keys+1, keys/16+1
@@ -177,40 +192,24 @@ func (w *Writer) BeginSince(ctx context.Context, size int64, since Moment) (*Req
 		return nil, err
 	}
 	deadline := time.Now().Add(w.cfg.Timeout)
-	size = min(size, w.cfg.Memory, MaxRequestBytes)
 	m := w.knownMap()
-	fits := usable(m) && w.memory.TryAcquire(size)
-	borrowed := int64(0)
-	if !fits && usable(m) && w.borrow(size, size) {
-		fits, borrowed = true, size
-	}
-	if !fits {
+	if !usable(m) {
 		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
 		m = w.awaitMap(ctx)
 		if m == nil {
 			return nil, errNoMap
 		}
-		if w.memory.Acquire(ctx, size) != nil {
-			return nil, errNoMemory
-		}
 	}
-	w.metrics.held.Add(float64(size))
 	r := w.requests.Get().(*Request)
-	r.begin(w, mapAt(m, since), size, since, deadline)
+	r.begin(w, mapAt(m, since), since, deadline)
 	r.scope = scope
-	r.setShare(max(size, leastShare))
-	r.borrowed = borrowed
+	if err := r.admit(ctx, min(size, w.cfg.Memory, MaxRequestBytes), 0); err != nil {
+		r.Release()
+		return nil, err
+	}
 	return r, nil
 }
-
-// borrow takes more of the spare memory for a request that will hold size bytes, if that is small. So ordinary senders
-// do not queue behind a flood of huge bodies.
-func (w *Writer) borrow(more, size int64) bool {
-	return size <= w.smallShare() && w.spare.TryAcquire(more)
-}
-
-func (w *Writer) smallShare() int64 { return w.cfg.Memory / 16 }
 
 func (w *Writer) awaitMap(ctx context.Context) *cluster.Map {
 	for {

@@ -251,7 +251,7 @@ func (c *Cluster) applyLocked(shard cluster.ShardID, b *batch.Batch) (res batch.
 		}); i >= 0 {
 			from = b.Runs[i].Sender
 		}
-		if from.Claim != nil && from.Claim.Act != batch.Offer { // A test in which claims matter needs Apply.
+		if from.Claim != nil && !from.Claim.Act.Stores() { // A test in which claims matter needs Apply.
 			return
 		}
 		belongs(cluster.ShardID(ref.Gen()))

@@ -5,11 +5,13 @@ import (
 	"path/filepath"
 )
 
-// Syncing a small append costs the file system's records of blocks and of the size too. Writing over zeros that are on the
-// disk takes two fifths less CPU, and needs no commit of its journal. A log that fills its segments has large appends,
-// and would only write everything twice. journal/write-ticks.md has the figures.
+// A blank is a file of zeros that is written and synced ahead of time, and becomes the next segment.
+//
+// When an append makes a file grow, fsync must also save the file's new size and blocks. Overwriting zeros that are already on
+// the disk takes two fifths less CPU, and needs no commit of the file system's journal. A log that fills its segments gets no
+// blanks: its appends are large, so it would only write everything twice. journal/write-ticks.md has the figures.
 
-// minBlank is the least that is worth it.
+// minBlank is the size of the smallest segment that is worth a blank.
 const minBlank = 256 << 10
 
 func (l *Log) blankPath() string { return filepath.Join(l.dir, "blank") }

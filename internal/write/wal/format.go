@@ -11,6 +11,10 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// A segment is a header and then groups. A group holds the records of one Append, and counts only if all of them pass their
+// checksums, which makes an Append atomic. After a damaged group header, scan looks for the next group byte by byte. So it can
+// tell a torn last write, which nothing follows, from damage in the middle.
+
 const (
 	magic   = "TMWAL"
 	version = 1

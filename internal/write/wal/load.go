@@ -7,8 +7,10 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"harborline.example/tidemark/internal/wire"
 )
@@ -27,10 +29,17 @@ func (l *Log) load() error {
 	if err != nil {
 		return err
 	}
-	var capacity bytes.Buffer
-	for i, start := range starts {
-		if err := l.loadSegment(start, i == len(starts)-1, &capacity); err != nil {
-			return fmt.Errorf("segment %s: %w", filepath.Base(l.path(start)), err)
+	var readers [readersAtOnce]segmentReader
+	for some := range slices.Chunk(starts, len(readers)) {
+		var reading sync.WaitGroup
+		for i, start := range some {
+			reading.Go(func() { readers[i].read(l.path(start), start) })
+		}
+		reading.Wait()
+		for i, start := range some {
+			if err := l.loadSegment(start, start == starts[len(starts)-1], &readers[i]); err != nil {
+				return fmt.Errorf("segment %s: %w", filepath.Base(l.path(start)), err)
+			}
 		}
 	}
 	return errors.Join(wire.SyncDir(l.dir), wire.SyncDir(filepath.Dir(l.dir)))
@@ -47,25 +56,53 @@ func listSegments(dir string) (starts []int64, err error) {
 	return starts, err
 }
 
-func (l *Log) loadSegment(start int64, last bool, capacity *bytes.Buffer) error {
-	b, holes, err := readFile(l.path(start), capacity)
-	if err == nil {
-		err = checkVersion(b)
+// readersAtOnce segments are read and checked together.
+const readersAtOnce = 4
+
+// segmentReader has what scan has found in a segment.
+type segmentReader struct {
+	capacity       bytes.Buffer
+	data           []byte
+	records        []Record
+	offsets        []int64
+	end            int
+	holes, damaged bool
+	err            error
+}
+
+func (r *segmentReader) read(path string, start int64) {
+	r.records = r.records[:0]
+	r.offsets = r.offsets[:0]
+	r.data, r.holes, r.err = readFile(path, &r.capacity)
+	if r.err == nil {
+		r.err = checkVersion(r.data)
 	}
-	if err != nil {
-		return err
+	if r.err != nil {
+		return
 	}
-	end, damaged := scan(b, start, func(r *Record, offset int64) {
-		if l.opts.Visit == nil || l.opts.Visit(r) {
-			l.note(r, offset)
-		}
+	r.end, r.damaged = scan(r.data, start, func(record *Record, offset int64) {
+		r.records = append(r.records, *record)
+		r.offsets = append(r.offsets, offset)
 	})
+}
+
+func (l *Log) loadSegment(start int64, last bool, found *segmentReader) error {
+	if found.err != nil {
+		return found.err
+	}
+	for i := range found.records {
+		r := &found.records[i]
+		if l.opts.Visit == nil || l.opts.Visit(r) {
+			l.note(r, found.offsets[i])
+		}
+	}
+	b, end := found.data, found.end
 	missing := len(l.segments) > 0 && start != l.end
-	l.damaged = l.damaged || damaged || missing || holes || (!last && end < written(b))
+	l.damaged = l.damaged || found.damaged || missing || found.holes || (!last && end < written(b))
 	if l.damaged && l.mirrored {
 		return l.errLost()
 	}
-	if last && holes { // It may be read again some day, so nothing is cut off.
+	if last && found.holes { // It may be read again some day, so nothing is cut off.
 		end = len(b)
 	}
 	if last && end <= segmentHeader {

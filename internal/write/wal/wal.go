@@ -5,6 +5,9 @@
 // and Read never returns a record that fails its checksum. The caller keeps the log small by checkpointing the shards
 // that Backlog shows to be behind and then calling Trim. All methods are safe for concurrent use.
 // docs/internals/formats/wal.md gives the layout.
+//
+// The log is a sequence of files, called segments. Each Append writes one group, which holds one or more records. A record is one
+// entry of one shard. Begin at Append in this file, and then read load.go for recovery.
 package wal
 
 import (

@@ -7,6 +7,9 @@ import (
 	"harborline.example/tidemark/internal/cluster/placement"
 )
 
+// To choose a metric's new shape, the controller must know how its series divide among jobs and instances. Each shard counts its
+// own, and the controller adds the counts up. To bound the size, only the largest sources are listed singly.
+
 // A Census lists at most so many sources by themselves, and then so many jobs.
 const listedSources, listedJobs = 2048, 512
 

@@ -7,6 +7,10 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
+// A move copies a metric's whole history, so it should not follow a passing burst. The Pacer lets a Need, a metric that is too
+// large or too hot for its shards, start a move only once it has lasted. It also bounds the moves under way, and backs off from a
+// metric whose move has failed.
+
 const (
 	// Nearly every write touches a metric that is switching, so a move keeps its place for switchGap after it has ended.
 	switchGap = time.Second

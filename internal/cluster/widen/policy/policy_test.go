@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/cluster/widen/policy"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/knownbug"
 )
 
 // layouts are today's, and those of clusters that earlier releases made.
@@ -64,6 +65,22 @@ func TestAClusterThatHasGrownIsAsGoodAsOneMadeAtItsSize(t *testing.T) {
 			require.Less(t, grown.shardsAsked(), 1.2*made.shardsAsked())
 		})
 	}
+}
+
+func TestAHeavyNodeDividesNoMetricWhileSmallShardsCanEvenItOut(t *testing.T) {
+	f := newWorld(t, placement.Default(), 24).fleet()
+	node := f.Map.Shards[0].Replicas[0]
+	for i, s := range f.Map.Shards {
+		f.Loads[i] = 1000
+		if slices.Contains(s.Replicas, node) {
+			f.Loads[i] = 2000
+		}
+	}
+	shard := f.Map.ShardsFor(cluster.Whole("m"))[0]
+	f.Map.Shards[shard].Replicas = f.Map.Shards[0].Replicas
+	f.Loads[shard] = 80_000 // half of a mean node
+	f.Parts = []policy.Part{{Metric: "m", Shard: shard, Series: f.Loads[shard]}}
+	require.Empty(t, policy.Outgrown(f))
 }
 
 func TestNothingMovesWhereEveryNodeHoldsEverything(t *testing.T) {
@@ -299,6 +316,38 @@ func TestOnlyLastingHeatWidensAMetric(t *testing.T) {
 		_, widens = widensAfter(time.Minute, medians, 12)
 		require.True(t, widens, "what is left after the burst is still too hot")
 	}
+}
+
+// TestOnlyLastingHeatWidensAMetric shows that about three minutes of heat suffice.
+func TestKnownAShortHeatWidensAMetricForGood(t *testing.T) {
+	w := newWorld(t, placement.Default(), 100)
+	w.addFleet(100_000, 0)
+	withCPU := func(ofEachPart int64) *policy.Fleet {
+		f := w.fleet()
+		f.Loads[0] += 100_000_000 // so that the metric is small among the rest
+		f.Efforts = map[cluster.ID]cluster.Effort{}
+		for id := range w.m.Members {
+			f.Efforts[id] = cluster.Effort{CPU: 100_000}
+		}
+		f.Parts = nil
+		for shard, series := range w.partsOf("m0") {
+			f.Parts = append(f.Parts, policy.Part{Metric: "m0", Shard: shard, Series: series, CPU: ofEachPart})
+		}
+		return f
+	}
+	shardsAfter := func(f *policy.Fleet) int {
+		for _, need := range policy.Outgrown(f) {
+			require.NoError(t, w.widen(f, need))
+		}
+		return len(w.partsOf("m0"))
+	}
+	before := shardsAfter(withCPU(0))
+	require.Greater(t, shardsAfter(withCPU(2_000_000)), before)
+	var broken error
+	if after := shardsAfter(withCPU(0)); after > before {
+		broken = fmt.Errorf("with no queries the metric stays on %d shards, where it had %d", after, before)
+	}
+	knownbug.Open(t, "heat-widens-for-good", broken)
 }
 
 func TestNoMetricMovesWhileANewClusterFills(t *testing.T) {

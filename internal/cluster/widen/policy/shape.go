@@ -6,6 +6,12 @@ import (
 	"harborline.example/tidemark/internal/cluster/placement"
 )
 
+// A shape divides a metric's series into cells, one for each shard. The job picks a band, and the instance picks a row within it.
+// With 4 bands of 8 rows, a query for one job asks 8 of the 32 shards, and one for an instance asks 4. A source, which is a job
+// and an instance, is split off into cells of its own if it is too large to share one.
+//
+// This file searches for a shape by placing the census in each candidate, and looking at the fullest cell.
+
 const (
 	// leastSplit is the fewest series for which a source gets cells of its own.
 	leastSplit = 1000

@@ -13,6 +13,10 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// This file stores a result's series as columns, with one float for each step, and splices a refresh's tail onto them. Both
+// are sorted by labels, so splicing is a merge. It always builds new columns, since other queries may be reading the old
+// entry.
+
 // A cachedSeries is one series of a result, at half the size of promql.Series because its times are implied.
 type cachedSeries struct {
 	labels     labels.Labels
@@ -69,7 +73,8 @@ func (s *seam) steps(step int64) (start int64, n int) {
 	return start, int((later[len(later)-1].T-start)/step) + 1
 }
 
-// join returns the two parts as one column, and what is left of room after its floats.
+// join returns the two parts as one column, whose floats it puts at the start of capacity. It also returns the rest of
+// capacity.
 func (s *seam) join(step int64, capacity []float64) (cachedSeries, []float64) {
 	start, n := s.steps(step)
 	kept := copy(capacity, s.v)

@@ -1,9 +1,13 @@
-// Package cache keeps the final results of range queries, so that a refresh evaluates only the steps that are new or
-// have changed.
+// Package cache keeps the final results of range queries, so that a refresh evaluates only the steps that are new or have
+// changed. Those steps are its Tail.
 //
-// An Entry is never served on trust. Each use needs a fresh Tail, whose shards say what has been written since the
-// entry's log positions, and Check says from that which cached steps still hold. The package has no I/O. Entries are
-// immutable. Callers must use it only for queries whose steps are independent (split.Query.Stepwise).
+// An Entry is never served on trust. Each use needs a fresh Tail, whose shards say what has been written since the entry's
+// log positions. A refresh calls Guess to choose the tail, evaluates it, calls Check to learn which cached steps still hold,
+// and calls Extend for the new entry. Begin with those, in entry.go. An entry may also keep a leaf's partial.Window or
+// partial.Bands, which make the next tail cheaper to read.
+//
+// The package has no I/O. Entries are immutable. Callers must use it only for queries whose steps are independent
+// (split.Query.Stepwise).
 package cache
 
 import (
@@ -59,7 +63,7 @@ type Source struct {
 	Bands  *partial.Bands
 }
 
-// Values returns about how many the shards send for one step. Three shards of a bundle share a reply.
+// Values estimates how many values the shards send for one step. It assumes that three shards of a bundle share a reply.
 func (s Source) Values() int64 { return min(s.Series, s.Groups*int64((len(s.Positions)+2)/3)) }
 
 // Tail is a query freshly evaluated on the last steps of a range, or on all or none of them.
@@ -101,8 +105,8 @@ type Entry struct {
 // New returns the entry for a tail that is a whole range.
 func New(t *Tail) *Entry { return new(Entry).splice(t.Grid, t) }
 
-// Guess returns how many of want's first steps a refresh should hope to take from e, if it expects the steps from a
-// given time on to have changed, and must read so many more before them.
+// Guess estimates how many of want's leading steps a refresh can take from e. changed is the first time at which steps are
+// expected to have changed. overlap is how many more steps the tail must read before that.
 func (e *Entry) Guess(want leaf.Grid, changed int64, overlap int) int {
 	if want.Start < e.Grid.Start {
 		return 0
@@ -177,7 +181,7 @@ func (e *Entry) splice(g leaf.Grid, t *Tail) *Entry {
 	}
 }
 
-// HasWindow reports whether any of e's leaves has one that reaches so near to the end of want that few steps lie beyond it.
+// HasWindow reports whether some leaf of e has a partial.Window that is recent enough to help a refresh of want.
 func (e *Entry) HasWindow(want leaf.Grid) bool {
 	return slices.ContainsFunc(e.Sources, func(s Source) bool { return s.Window != nil && Lacks(e.Grid, want) < 2*s.Window.Grid.N })
 }

@@ -29,7 +29,8 @@ type Lateness struct {
 	any     peak // the most that a metric expects. A source that is late is so with all its metrics
 }
 
-// A record expects the lesser of two different late writes, so that one stray sample lengthens no refresh.
+// A record is the lateness of one metric. It takes two different late writes to raise what is expected, and the less late of
+// them counts. So one stray sample makes no refresh longer.
 type record struct {
 	expected peak
 	stray    peak  // the one write that was later still

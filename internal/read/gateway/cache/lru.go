@@ -16,7 +16,8 @@ const (
 // A tier says how much an item is worth. A full LRU takes from the lowest tier that has more than its share.
 type tier int
 
-// An item is new until it is used again. Most new items are of queries that never repeat.
+// An item is new until it is used again. Most new items are of queries that never repeat. A preferred item is a result at
+// its home gateway, which serves the whole cluster.
 const (
 	plainNew tier = iota
 	preferredNew

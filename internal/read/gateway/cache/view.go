@@ -63,7 +63,7 @@ func (v LazyMatrix) Matrix() promql.Matrix {
 	})
 }
 
-// series returns the part of c that lies on g. It puts the floats in the capacity of room, which is empty.
+// series returns the part of c that lies on g. It appends the floats to capacity, which must have length 0.
 func (c cachedSeries) series(g leaf.Grid, capacity []promql.FPoint) promql.Series {
 	c = c.within(g)
 	for i, v := range c.v {

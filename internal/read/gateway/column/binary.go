@@ -174,6 +174,10 @@ func (ev *evaluator) withScalar(n *parser.BinaryExpr, vectorSide, scalarSide par
 	return dropNames(vec)
 }
 
+// join evaluates arithmetic or a comparison between two vectors. It groups the "one" side by the matching labels, and
+// combines each series of the "many" side with its partners in that group. A series can have several partners that follow
+// each other in time, as when an info series changes a label. Two partners at one step may be an error in PromQL, so join
+// declines.
 func (ev *evaluator) join(n *parser.BinaryExpr, many, one vector) (vector, bool) {
 	op, card := operationOf(n, false, math.Float64frombits(rejected)), n.VectorMatching.Card
 	if op.f == nil {

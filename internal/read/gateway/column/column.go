@@ -1,8 +1,10 @@
-// Package column evaluates the commonest expressions above the leaves a whole series at a time, where Prometheus'
-// engine goes a step at a time and matches labels anew at each.
+// Package column evaluates the commonest expressions above the leaves a whole series at a time, where Prometheus' engine
+// goes a step at a time and matches labels anew at each. A column is one series' values at all steps, and a cell is one of
+// those values.
 //
-// It is only a fast path. Whatever it does not know, and whatever might be an error, it declines, and the caller runs
-// the engine. When it does answer, values, labels and annotations are the engine's, up to summation order.
+// It is only a fast path. It declines whatever it does not know, and whatever might be an error: a function then returns
+// false, and the caller runs the engine. When it does answer, values, labels and annotations are the engine's, up to
+// summation order. Begin with Eval and evaluator.compute in column.go.
 package column
 
 import (

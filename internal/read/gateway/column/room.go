@@ -28,14 +28,14 @@ func (s *slabs) release() {
 	}
 }
 
-// A capacity gives one goroutine columns, which may hold anything.
+// A capacity hands out columns to one goroutine. Their memory is not cleared.
 type capacity struct {
 	slabs       *slabs
 	steps, left int
 	free        []float64
 }
 
-// capacity returns one for at most so many columns.
+// capacity returns an allocator for at most the given number of columns.
 func (ev *evaluator) capacity(columns int) *capacity {
 	return &capacity{slabs: &ev.slabs, steps: ev.grid.N, left: columns}
 }

@@ -23,7 +23,8 @@ import (
 // maxEngineTime is the last that Prometheus' engine can hold, in nanoseconds.
 const maxEngineTime = math.MaxInt64 / int64(time.Millisecond)
 
-// above evaluates what stands above the leaves, in the cheapest way that applies.
+// above evaluates the expression above the leaves, and sets p.value. A query that is one leaf needs no evaluation. Otherwise
+// package column is tried first, and Prometheus' engine takes what that declines.
 func (r *run) above(ctx context.Context, p *pass) error {
 	if err := r.placeLeaves(p); err != nil {
 		return err
@@ -105,7 +106,8 @@ func (r *run) repeatedPoints(p *pass) (points int64) {
 	return points
 }
 
-// chargeGuess only makes the query take turns with others. Each evaluator has its own limit for one query.
+// chargeGuess charges an estimate, capped so that it cannot pass the query's own limit. It can only make the query queue
+// behind other queries. Each evaluator enforces the limit for one query itself.
 func (r *run) chargeGuess(bytes int64) error {
 	return r.memory.charge(int(min(bytes, max(r.memory.limit()-r.memory.bytes, 0)/2)))
 }
@@ -141,6 +143,7 @@ func (r *run) annotate(p *pass) (timed bool) {
 	return timed
 }
 
+// shift moves a leaf's points from the times at which it was read to the times at which it is used, as an offset requires.
 func (r *run) shift(p *pass, part int) {
 	read, use := r.q.Parts[part].Grids(p.Grid)
 	by := use.Start - read.Start
@@ -158,7 +161,12 @@ func (r *run) shift(p *pass, part int) {
 }
 
 // sortsLast reports whether the leaves may come in any order. The result is then sorted, which often has far fewer series.
-func (r *run) sortsLast() bool { return r.req.Step > 0 || (!r.q.Ordered && !r.q.NeedsSamples) }
+func (r *run) sortsLast() bool {
+	if r.req.Step > 0 {
+		return !r.q.TakesFirst
+	}
+	return !r.q.Ordered && !r.q.NeedsSamples
+}
 
 // vectorValue gives the series of a vector expression the form that the request calls for.
 func (r *run) vectorValue(m promql.Matrix) parser.Value {

@@ -12,6 +12,10 @@ import (
 	"harborline.example/tidemark/internal/sched"
 )
 
+// This file describes a query to sched.Admission, which decides whether it runs under overload. A query that became costly
+// only because it lost its summary gets special treatment there. A leaf is displaced if it lost its summary lately, or its
+// new summary has yet to answer. It is bereft if it once had a summary and the plan now has none for it.
+
 const (
 	// displacedFor is how long after a summary last answered a leaf its query is never refused for the lack of one.
 	displacedFor = 2 * time.Minute
@@ -37,15 +41,19 @@ func (r *run) admit(ctx context.Context) (sched.Ticket, error) {
 	return r.e.admit(ctx, sched.Query{
 		Tenant: r.req.scope, History: r.q.history, Shape: r.q.shape*31 + uint64(bits.Len64(uint64(r.req.End-r.req.Start))), Dashboard: scoped(r.req.scope, r.dashboard),
 		Rule: r.req.Rule, Instant: r.req.Step == 0, Displaced: displaced, Bereft: bereft, Crowded: r.req.Crowded, LastFiles: r.req.LastFiles,
-		Delay: func(class sched.Class, work time.Duration) time.Duration {
-			bytes := cmp.Or(r.q.fetched.Load(), work.Nanoseconds()) // At a guess, a node makes a byte in a nanosecond.
-			delay := max(r.e.gatherer.Delay(r.shards, class, work), r.e.gatherer.LinkDelay(class, bytes))
-			if work > class.Turn() || r.want.N > r.width() {
-				delay = max(delay, r.e.large.turns.PressureOf(class).Delay(work))
-			}
-			return delay
-		},
+		Delay:        func(class sched.Class, work time.Duration) time.Duration { return r.delay(class, work, 0) },
+		LastingDelay: r.delay,
 	})
+}
+
+// delay is sched.Query.LastingDelay.
+func (r *run) delay(class sched.Class, work, age time.Duration) time.Duration {
+	bytes := cmp.Or(r.q.fetched.Load(), work.Nanoseconds()) // At a guess, a node makes a byte in a nanosecond.
+	delay := max(r.e.gatherer.LastingDelay(r.shards, class, work, age), r.e.gatherer.LinkDelay(class, bytes))
+	if work > class.Turn() || r.want.N > r.width() {
+		delay = max(delay, r.e.large.turns.PressureOf(class).Delay(work))
+	}
+	return delay
 }
 
 // shards gives those that the query reads, each with whether it is first asked for a summary.
@@ -78,7 +86,7 @@ func (e *Engine) admit(ctx context.Context, q sched.Query) (sched.Ticket, error)
 	return ticket, err
 }
 
-// hadSummary reports whether one has answered leaf i lately.
+// hadSummary reports whether a summary has answered leaf i within displacedFor.
 func (r *run) hadSummary(i int) bool {
 	hit := r.q.leaves[i].lastHit.Load()
 	return hit != 0 && r.now.UnixMilli()-hit < displacedFor.Milliseconds()

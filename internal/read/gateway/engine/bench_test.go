@@ -2,15 +2,18 @@ package engine_test
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/read/oracle"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // fleetWorld has an hour of 200 pods in 20 services, on 32 shards a metric.
@@ -68,4 +71,29 @@ func BenchmarkPanel(b *testing.B) {
 		hour.Exact = true
 		run("exact", uncached, hour)
 	}
+}
+
+// BenchmarkCheckForDeltas times queries that would be wrong over deltas, on a world that has none. The rule is a pretence.
+func BenchmarkCheckForDeltas(b *testing.B) {
+	w := fleetWorld(b)
+	recorded := engine.Config{RawInputs: func(tenant.ID, []*labels.Matcher) [][]*labels.Matcher {
+		return [][]*labels.Matcher{cluster.Whole("latency_bucket")}
+	}}
+	run := func(name string, cfg engine.Config, query string) {
+		cfg.HotReads = math.MaxInt32 // or the queries would wait to share rounds
+		g, req := w.gateway(cfg), lastHour(query, noon)
+		g.warm(req)
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			calls := w.calls.Load()
+			for b.Loop() {
+				_, err := g.Query(b.Context(), req)
+				must(b, err)
+			}
+			b.ReportMetric(float64(w.calls.Load()-calls)/float64(b.N), "calls/op")
+		})
+	}
+	run("plain", engine.Config{}, `sum(rate(requests_total[1m]))`)
+	run("recorded", recorded, `sum(rate(requests_total[1m]))`)
+	run("subquery", engine.Config{}, `rate(sum(requests_total)[5m:15s])`)
 }

@@ -9,12 +9,12 @@ import (
 	"harborline.example/tidemark/internal/plan/leaf"
 )
 
-// breadths remembers about the most series that a selector has lately had, by the names of the labels that it fixes. So a
-// panel about one pod is known to be small before its metric has ever been read. Racing updates may lose one, and selectors may
-// share a slot, which only makes the small look large.
+// breadths estimates how many series a selector has, from only the names of the labels that it matches by equality. So a
+// panel about one pod is known to be small before its metric has ever been read. Each slot holds a slowly decaying maximum.
+// Racing updates may be lost. Selectors may share a slot, which only makes a small selector look large.
 type breadths [1 << 10]atomic.Int64
 
-// breadthMemory is in about how many reads a large one is forgotten.
+// breadthMemory is about how many reads it takes to forget a large read.
 const breadthMemory = 1024
 
 func (b *breadths) slot(l *leaf.Leaf) *atomic.Int64 {

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/delta"
 	"harborline.example/tidemark/internal/read/oracle"
 )
 
@@ -132,6 +133,9 @@ func (c *crossing) populate(start, end int64) {
 			ls := labels.NewBuilder(labels.FromStrings(more...))
 			if pod%8 == 6 { // Placement goes by these two.
 				ls.Del(lacks)
+			}
+			if c.deltas && (pod%4 == 1 || (pod%4 > 1 && r.IntN(2) == 0)) { // A pod has no deltas, only deltas, or both kinds.
+				ls.Set(delta.Label, delta.Value)
 			}
 			s := &promql.Series{Metric: ls.Labels()}
 			c.series = append(c.series, s)

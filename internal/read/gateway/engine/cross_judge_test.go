@@ -34,6 +34,9 @@ func (c *crossing) judge(req engine.Request, replies []reply, want *promql.Resul
 				return (c.floor > math.MinInt64 && strings.Contains(note, "past retention")) || (r.res.Trace.ErrorBound > 0 && strings.HasPrefix(note, "approximate"))
 			}), nil
 		}
+		if r.err == nil && c.deltas {
+			r.res.Warnings = nil
+		}
 		if r.err == nil && r.res.Trace.ErrorBound > 0 {
 			c.seen["sketch"]++
 			bound := oracle.Tolerance{Relative: r.res.Trace.ErrorBound, Absolute: 1e-9}
@@ -139,6 +142,9 @@ func differsInValue(got *engine.Result, err error, want *promql.Result) bool {
 }
 
 func (c *crossing) prometheus(series []*promql.Series, req engine.Request) *promql.Result {
+	if c.deltas {
+		return executeWithDeltas(stock(c.syntax), oracle.Queryable(series), req)
+	}
 	return execute(stock(parser.Options{}), oracle.Queryable(series), req)
 }
 

@@ -68,6 +68,7 @@ type crossing struct {
 	pending  []delivery
 	paired   bool       // replicas send the samples
 	arrived  []delivery // only if paired
+	deltas   bool       // half of the series hold deltas
 	floor    int64
 	board    []*crossPanel
 	gateways map[string]*gateway

@@ -14,6 +14,10 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// A large leaf is cheap to refresh only on a gateway that holds its state from the last refresh (see patches.go). Behind a
+// load balancer, each refresh reaches another gateway. So a query that reads much and returns little is delegated: its home
+// gateway evaluates it and sends back the result. If the home does not answer, the query is evaluated here.
+
 const (
 	// A query goes to its home if a step of its leaves has leastDelegated values, and its whole result no more than
 	// delegatedSteps such steps. One gateway then keeps its windows and bands, and sees every refresh.
@@ -43,6 +47,7 @@ func (r *run) worthDelegating(e *cache.Entry) bool {
 func (r *run) delegate(ctx context.Context, key cache.Key, old *cache.Entry) *outcome {
 	req := binary.AppendUvarint(wire.AppendString(wire.AppendBool(key.Append(nil), r.req.Rule), r.dashboard), r.p.Version)
 	req = binary.AppendVarint(binary.AppendVarint(req, r.req.Start), r.req.End)
+	asked := time.Now()
 	reply := r.e.exchange.Delegate(ctx, r.m, key, req, func(waited time.Duration) bool {
 		return waited < mostHomeWait || !r.e.gatherer.Calm()
 	})
@@ -50,7 +55,7 @@ func (r *run) delegate(ctx context.Context, key cache.Key, old *cache.Entry) *ou
 		return nil
 	}
 	in, out := wire.NewReader(reply), &outcome{q: r.q, delegated: true}
-	entry := cache.ReadEntry(in, key)
+	entry := cache.ReadEntry(in, key, asked)
 	spent := in.String()
 	trace := in.Bytes()
 	out.Warnings, out.Infos = in.Strings(), in.Strings()
@@ -74,7 +79,8 @@ func (r *run) delegate(ctx context.Context, key cache.Key, old *cache.Entry) *ou
 	return out
 }
 
-// answerFor evaluates what another gateway's delegate has sent. It returns nil to leave that to the other, who then meets any error itself.
+// answerFor evaluates a query that another gateway has delegated. On any failure it returns nil. The other gateway then
+// evaluates the query, and reports any error itself.
 func (e *Engine) answerFor(ctx context.Context, req []byte) []byte {
 	in := wire.NewReader(req)
 	key := cache.ReadKey(in)
@@ -95,6 +101,6 @@ func (e *Engine) answerFor(ctx context.Context, req []byte) []byte {
 	}
 	watch := timing.Of(ctx)
 	watch.Lap(timing.Evaluate)
-	reply := wire.AppendBytes(wire.AppendString(res.entry.Append(nil), new(watch.Breakdown()).Header()), trace)
+	reply := wire.AppendBytes(wire.AppendString(res.entry.Append(nil, time.Now()), new(watch.Breakdown()).Header()), trace)
 	return wire.AppendStrings(wire.AppendStrings(reply, res.Warnings), res.Infos)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"golang.org/x/time/rate"
 
+	"harborline.example/tidemark/internal/budget"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/contain"
 	"harborline.example/tidemark/internal/fault"
@@ -25,7 +26,6 @@ import (
 	"harborline.example/tidemark/internal/read/gateway/cache"
 	"harborline.example/tidemark/internal/read/gateway/exchange"
 	"harborline.example/tidemark/internal/read/gateway/gather"
-	"harborline.example/tidemark/internal/read/gateway/outlet"
 	"harborline.example/tidemark/internal/read/gateway/timing"
 	"harborline.example/tidemark/internal/read/shared/split"
 	"harborline.example/tidemark/internal/sched"
@@ -61,6 +61,8 @@ type Config struct {
 	Floor func(tenant.ID) int64
 	// NoteRead is told of stored selectors, and of the labels that their results keep. It may be nil.
 	NoteRead func(ms []*labels.Matcher, kept []string, keepsAll bool)
+	// RawInputs returns the selectors whose values a tenant's rules record for those of a selector, with no rate between. It may be nil.
+	RawInputs func(tenant.ID, []*labels.Matcher) [][]*labels.Matcher
 	// Skew is how far the nodes' clocks, with which the windows of summaries move, are ahead of Now. It may be nil.
 	Skew func() time.Duration
 	// InDoubt returns, in order, the shards whose answers get a warning that they may be stale. It may be nil.
@@ -68,6 +70,7 @@ type Config struct {
 	// Memory is in bytes. Running queries may take half of it, those that have queued a quarter more, and cached
 	// results a quarter. One query may hold a quarter at a time.
 	Memory   int64
+	Budget   *budget.Pool   // if set, the parent of the pools for queries and their answers
 	NoCache  bool           // turns the result cache off, to measure what it earns
 	Timeout  time.Duration  // how long a query waits out a failover; 0 means gather.DefaultTimeout
 	HotReads int            // reads a second from which a summary's queries share rounds; 0 means gather.DefaultHotReads
@@ -92,6 +95,7 @@ type Engine struct {
 	results        *cache.Results
 	drift          *cache.LRU[driftKey, *drift]
 	owners         *cache.LRU[ownerKey, plan.Owner]
+	deltaFree      *cache.LRU[metricKey, deltaFree]
 	lateness       *cache.Lateness
 	exchange       *exchange.Exchange
 	rounds         [64]cache.Rounds[Request, *outcome] // by the hash of the text, so that few queries share a lock
@@ -99,7 +103,7 @@ type Engine struct {
 	sightings      sightings
 	looks          *rate.Limiter               // of slow queries for their summaries
 	counted        atomic.Pointer[cluster.Map] // the last map whose gateways the caches were told of
-	inUse          atomic.Int64                // bytes charged to running queries
+	running        *budget.Pool                // the memory of running queries
 	large          largeQueue
 	widest         int // the most steps to evaluate at once, however little memory they take
 	breadths       breadths
@@ -142,13 +146,14 @@ func New(cfg Config) *Engine {
 		results:        cache.NewResults(cfg.Memory / 4),
 		drift:          cache.NewLRU[driftKey, *drift](cfg.Memory / 256),
 		owners:         cache.NewLRU[ownerKey, plan.Owner](cfg.Memory / 256),
+		deltaFree:      cache.NewLRU[metricKey, deltaFree](cfg.Memory / 1024),
 		lateness:       cache.NewLateness(),
 		leastDelegated: leastDelegated,
 		leastPatched:   leastPatched,
 		leastExchanged: leastExchanged,
 		admission:      sched.NewAdmission(cmp.Or(cfg.Cores, sched.Process()), int(cfg.Memory/openBytes), cfg.Now),
 		looks:          rate.NewLimiter(maxLooks, maxLooks),
-		large:          largeQueue{turns: sched.New(largeTurns), unsent: outlet.NewPool(cfg.Memory / 8), brief: outlet.NewPool(cfg.Memory / 8)},
+		large:          largeQueue{turns: sched.New(largeTurns)},
 		widest:         math.MaxInt,
 		leastGain:      secondRoundCost,
 		promql: promql.NewEngine(promql.EngineOpts{
@@ -157,6 +162,7 @@ func New(cfg Config) *Engine {
 			NoStepSubqueryIntervalFn: func(int64) int64 { return split.SubqueryStep },
 		}),
 	}
+	e.divideMemory()
 	x := cfg.Exchange
 	x.Pool = cfg.Pool
 	x.Results = e.results
@@ -210,6 +216,14 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Result, error) {
 	req.forbidden = req.forbidden || (!req.Exact && e.forbids(req))
 	timing.Of(ctx).Lap(timing.Parse)
 	e.noteReads(ctx, q, req)
+	res, err := e.answerPrepared(ctx, q, req)
+	if err == nil && !req.IgnoresWarnings {
+		e.warnOfDeltas(ctx, q, req, res)
+	}
+	return res, err
+}
+
+func (e *Engine) answerPrepared(ctx context.Context, q *query, req Request) (*Result, error) {
 	if req.reachesExpired {
 		return e.answerWithinRetention(ctx, q, req)
 	}

@@ -13,10 +13,10 @@ import (
 // mostReserved is for how many steps Prometheus' engine makes room at once.
 const mostReserved = 5000
 
-// A volume bounds the value of one node of an expression.
+// A volume estimates the size of the vector that one node of an expression yields.
 type volume struct {
 	most, sure int64 // series
-	histogram  int64 // the bytes of the largest
+	histogram  int64 // the bytes of its largest histogram
 }
 
 // chargeEngine counts what Prometheus' engine will make above the leaves. Its own limit is for one query, and counts only
@@ -48,6 +48,8 @@ func (r *run) chargeEngine(p *pass) error {
 	}
 }
 
+// volumeOf estimates a node's volume from the volumes of its operands, which are in known. most is an upper bound on its
+// series, and sure is how many it can be counted on to have.
 func (r *run) volumeOf(p *pass, node parser.Expr, known map[parser.Node]volume) (v volume) {
 	if node.Type() == parser.ValueTypeScalar {
 		return volume{most: 1, sure: 1}

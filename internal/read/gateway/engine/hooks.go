@@ -7,10 +7,17 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"harborline.example/tidemark/internal/delta"
 	"harborline.example/tidemark/internal/read/gateway/notes"
 	"harborline.example/tidemark/internal/read/shared/split"
 	"harborline.example/tidemark/internal/yield"
 )
+
+// Prometheus' engine has no extension points, so init wraps every entry of its global function table. The wrappers let a
+// query stop in the middle of a series, record annotations by expression node, and evaluate series of deltas.
+//
+// A wrapper finds its query's state in the spare capacity of the call's argument slice: for n arguments, at args[:n+1][n].
+// The engine sees only the first n. Other files pass state to their own functions in the same way (see rewrite.go).
 
 // pointsPerLook is how many points the window functions take between looks at the context and the clock.
 const pointsPerLook = 1 << 12
@@ -43,13 +50,14 @@ func hooked(ctx context.Context, expr parser.Expr, raised *notes.Ledger, charge 
 	return expr
 }
 
-// The table is the engine's only way in, and has no lock. For other expressions the functions do as before.
+// The function table has no lock, so it is changed only at start-up. A call with no hook behaves as in Prometheus.
 func init() {
 	for name := range parser.Functions {
 		call := promql.FunctionCalls[name]
 		if call == nil {
 			continue
 		}
+		ofDeltas := delta.Function(name)
 		promql.FunctionCalls[name] = func(v []promql.Vector, m promql.Matrix, args parser.Expressions, enh *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
 			var h *hook
 			if n := len(args); cap(args) > n {
@@ -61,7 +69,11 @@ func init() {
 			if len(m) > 0 {
 				h.count(len(m[0].Floats) + 16*len(m[0].Histograms))
 			}
-			out, raised := call(v, m, args, enh)
+			run := call
+			if ofDeltas != nil && delta.Applies(m, args) {
+				run = ofDeltas
+			}
+			out, raised := run(v, m, args, enh)
 			before := h.raised.Bytes()
 			if len(raised) > 0 {
 				h.raised.Raise(h.site, enh.Ts, raised)

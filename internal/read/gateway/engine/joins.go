@@ -15,6 +15,10 @@ import (
 	"harborline.example/tidemark/internal/sched"
 )
 
+// In sum by (node) (a * on (pod) group_left (node) b), b is the info side: it only adds a label. Joining on the gateway
+// brings a series for each pod over the network. If a is large, it is cheaper to read b first and send it to the shards of
+// a, which then return a group for each node. This file weighs the two ways, and runs the two rounds.
+
 // What it costs, in bytes or in as much work, to join on the gateway and on the shards.
 const (
 	seriesCost, stepCost = 200, 8 // of a series that comes to the gateway
@@ -109,8 +113,9 @@ func (r *run) mayShare() bool {
 		!slices.ContainsFunc(r.q.Joins, func(j split.Join) bool { return r.pays(j, r.reads[j.Info].Cover.N) })
 }
 
-// send puts the info side of a join into the reads of its other sides, and its classes in its own place. Info that is not
-// as usual stays where it is, for the evaluator to find fault with.
+// send attaches the info side of a join to the reads of the other sides. It replaces the info side's own result by the
+// classes from partial.NewJoin. If NewJoin declines the data, nothing is sent, and the gateway's evaluator does the join and
+// reports any error.
 func (r *run) send(p *pass, j split.Join) {
 	info := &p.answers[j.Info].Result
 	join, classes := partial.NewJoin(info.Spread(), r.reads[j.Info].Grid, j.On, j.Spent, j.Include)

@@ -14,6 +14,10 @@ import (
 	"harborline.example/tidemark/internal/sched"
 )
 
+// A query runs on optimistic assumptions: that its data suits the boldest split, that cached steps still hold, and that it
+// fits in memory. An attempt that finds an assumption wrong returns a revision. revise then drops that assumption, and the
+// query is attempted again.
+
 // cautiousFor is how long a text keeps a more cautious split, before the usual one is tried again.
 const cautiousFor = 10 * time.Minute
 
@@ -33,7 +37,7 @@ const (
 
 func (r revision) Error() string { return string(r) }
 
-// answer plans the query and admits it. Identical queries that wait together then share one's attempts.
+// answer plans the query and admits it. Identical queries that wait together then share one evaluation.
 func (r *run) answer(ctx context.Context) (*outcome, error) {
 	if err := r.begin(ctx); err != nil {
 		return nil, err
@@ -60,7 +64,7 @@ func (r *run) answer(ctx context.Context) (*outcome, error) {
 	return out, err
 }
 
-// attempts goes on until one needs no revision. Nothing else runs a query again.
+// attempts repeats the query until an attempt succeeds, or fails in a way that revise cannot mend.
 func (r *run) attempts(ctx context.Context) (*outcome, error) {
 	if r.e.cfg.Now().Sub(r.now) > planFor {
 		if err := r.begin(ctx); err != nil {

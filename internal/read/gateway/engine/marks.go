@@ -14,8 +14,10 @@ import (
 	"harborline.example/tidemark/internal/read/shared/split"
 )
 
-// Where single series do not tell whether marks collide, the engine marks all the series of each leaf, a share at a time. What is
-// kept is a byte for each group and step. That gives the leaf's own warning, and the mark that its sum takes to the additions above.
+// This file is the fallback for the search in resets.go. A mark is a histogram's counter reset hint, and marks collide when
+// "reset" is added to "no reset". Where single series cannot show a collision, Prometheus' engine computes the marks of all
+// series of a leaf, one share of their hashes at a time. Only a byte for each group and step is kept. That byte decides the
+// leaf's own warning, and the mark that the group's sum carries into additions above the leaf.
 
 // kinds is the set of what a group has at one step. Its low bits are the marks, by their numbers.
 type kinds uint8
@@ -44,7 +46,7 @@ func (k kinds) collide() bool {
 	return k.hasAll(hasReset|hasNoReset) && k&hasFloat == 0 && !k.hasAll(hasCustom|hasExponential)
 }
 
-// mark returns that of the group's sum, which is the same in any order of its terms.
+// mark returns the mark of the group's sum, which is the same in any order of its terms.
 func (k kinds) mark() histogram.CounterResetHint {
 	switch {
 	case k&hasGauge != 0:

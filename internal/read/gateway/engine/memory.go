@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"harborline.example/tidemark/internal/budget"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/gateway/cache"
 	"harborline.example/tidemark/internal/read/gateway/outlet"
@@ -26,11 +27,25 @@ const (
 // errFull means that a query would fit if others were not running.
 var errFull = fault.Refused("large queries are using all of this gateway's memory")
 
+// divideMemory makes the pools of running queries and of answers. Queries that wait for room for their answers keep their own
+// memory, and slow clients keep theirs aside. So the parent has room for those two, and for the largest answer.
+func (e *Engine) divideMemory() {
+	all := e.cfg.Memory
+	running := budget.Limits{Shared: all / 2, Reserve: all / 16, Small: all / 1024, Overdraft: all / 4}
+	answers := all / 8
+	reads := budget.New(e.cfg.Budget, budget.Limits{Shared: running.Shared + running.Reserve + running.Overdraft + 2*(answers+answers/4)})
+	aside := budget.New(reads, budget.Limits{Shared: answers})
+	e.running = budget.New(reads, running)
+	e.large.unsent = outlet.NewPool(reads, aside, answers)
+	e.large.brief = outlet.NewPool(reads, aside, answers)
+}
+
 // An account is the memory charged to one query. Only that query's goroutine uses it.
 type account struct {
 	e           *Engine
-	bytes, peak int64
-	inTurn      bool // it may use the quarter of the memory that is kept for the queries that have queued
+	hold        budget.Hold
+	bytes, peak int64 // with any charge that has failed
+	inTurn      bool  // it may use the quarter of the memory that is kept for the queries that have queued
 }
 
 func (a *account) limit() int64 { return a.e.cfg.Memory / 4 }
@@ -38,28 +53,24 @@ func (a *account) limit() int64 { return a.e.cfg.Memory / 4 }
 func (a *account) charge(bytes int) error {
 	a.bytes += int64(bytes)
 	a.peak = max(a.peak, a.bytes)
-	all := a.e.inUse.Add(int64(bytes))
-	limit := a.limit()
-	if a.inTurn {
-		all -= limit
-	}
-	switch {
-	case a.bytes > limit:
+	if limit := a.limit(); a.bytes > limit {
 		return fault.Limit("the query needs more than %d MiB on the gateway; aggregate, select fewer series or use a longer step", limit>>20)
-	case all > 2*limit && a.bytes > limit/256: // Small queries go on while large ones fill the memory.
+	}
+	a.hold.Overdraws = a.inTurn
+	if !a.e.running.Resize(&a.hold, a.bytes) {
 		return errFull
 	}
 	return nil
 }
 
 func (a *account) release() {
-	a.e.inUse.Add(-a.bytes)
+	a.e.running.Release(&a.hold)
 	a.bytes = 0
 	a.peak = 0
 }
 
-// largeQueue is where queries wait that did not fit in memory, alone or beside others. They hold none while they wait,
-// except for what they have of their answers.
+// largeQueue is where queries wait that did not fit in memory, alone or beside other queries. While a query waits, it holds
+// only the part of its answer that is finished.
 type largeQueue struct {
 	turns  *sched.Cores // one for each slice that is being evaluated
 	unsent *outlet.Pool // large answers that are on their way to clients

@@ -17,6 +17,11 @@ import (
 	"harborline.example/tidemark/internal/read/shared/split"
 )
 
+// Shards can evaluate quantile_over_time(0.9, a[5m]), but not quantile_over_time(scalar(q), a[5m]), whose parameter depends
+// on other series. This file settles such a query: it evaluates the parameter first, and writes the value into the text. If
+// q is 0.9 for the first 100 steps and 0.99 afterwards, the range is cut into two stretches. Each is a query of its own, and
+// their results are concatenated.
+
 // maxStretches bounds the pieces that a range is cut into. Each is a query of its own.
 const maxStretches = 8
 
@@ -123,7 +128,8 @@ func notesAddUp(q *query, pieces []*Result) bool {
 	return true
 }
 
-// unlessOfTheText drops an error that the user's own text should be left to give.
+// unlessOfTheText returns err only for a refusal or an ended context. Any other error came from a rewritten text, so it is
+// dropped: the caller falls back to the user's text, whose errors have the right positions.
 func unlessOfTheText(ctx context.Context, err error) error {
 	if fault.KindOf(err) == fault.KindRefused || ctx.Err() != nil {
 		return err

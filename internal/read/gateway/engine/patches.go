@@ -6,6 +6,11 @@ import (
 	"harborline.example/tidemark/internal/read/shared/partial"
 )
 
+// Late samples make a refresh read its last steps again, although few groups have changed. For a large leaf, the cache entry
+// keeps those steps as a partial.Window. Nodes then send a patch: the new steps, and only the groups that have late series.
+// A large quantile keeps its bands instead, which are ranges of values around the last result. This file decides when each
+// pays.
+
 // A leaf gets a partial.Window if its replies to a refresh would have leastPatched values. For fewer, finding the late series
 // costs the nodes more than it saves. So it does if groups have over mostPatchedSeries, since nearly each then has a late one
 // in every bundle.
@@ -31,7 +36,7 @@ func (r *run) askForPatch(part int, old *cache.Entry) {
 // A quantile of leastBanded values is refreshed through the bands of its last result.
 const leastBanded = 30_000
 
-// bandsOf returns those to read a leaf with, or nil. old may be nil.
+// bandsOf returns the bands of a leaf's last result, or nil if the read is too small to use them. old may be nil.
 func (r *run) bandsOf(part int, old *cache.Entry) *partial.Bands {
 	if old == nil || old.Sources[part].Series*int64(r.reads[part].Grid.N) < leastBanded {
 		return nil

@@ -29,7 +29,7 @@ const (
 	textPerByte = 8
 )
 
-// extent bounds the values of one label in a vector. Floats do not overflow.
+// extent bounds the lengths of one label's values in a vector, in bytes. It uses floats because integers could overflow.
 type extent struct{ longest, sum float64 }
 
 // shape bounds a vector: its series, and the labels that the query has made.
@@ -38,8 +38,9 @@ type shape struct {
 	made   map[string]extent
 }
 
-// relabelling bounds the labels that label_replace, label_join, joins and the like will make of a pass's leaves. Each call can multiply a label's length,
-// and neither evaluator can be stopped inside one, so this comes before them.
+// relabelling computes an upper bound on the labels that label_replace, label_join, joins and count_values will make from a
+// pass's leaves. Each call can multiply a label's length: 20 nested calls that each double a value turn 100 bytes into 100
+// MiB. Neither evaluator can be stopped inside a call, so the bound is checked before evaluation.
 type relabelling struct {
 	q       *split.Query
 	leaves  []promql.Matrix
@@ -47,7 +48,7 @@ type relabelling struct {
 	counts  bool // There is a count_values, whose series may be new at every step.
 	stored  map[string]extent
 	bytes   float64 // the most that one vector's made labels take
-	widest  float64 // and one series'
+	widest  float64 // the most that one series' made labels take
 	longest float64
 	work    float64 // of slow expressions
 }

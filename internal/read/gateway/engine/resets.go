@@ -23,9 +23,12 @@ import (
 	"harborline.example/tidemark/internal/sched"
 )
 
-// The engine's marks of counter resets on a series depend on no other series, and it warns only where it adds one that
-// says "reset" to one that says "none". So if a sum's raw samples do not fit, the shards say which series reset at all,
-// and the engine is given those one at a time, with others of their groups, until two marks collide.
+// Prometheus marks each native histogram with a counter reset hint, and warns when a sum adds a "reset" to a "no reset".
+// Such marks are said to collide. Sums from shards carry no marks, so the warning normally needs raw samples. This file
+// finds the warning when those do not fit in memory.
+//
+// A series' marks depend on no other series. So the shards list the series that reset at all, and Prometheus' engine
+// evaluates those one at a time, and then the rest of their groups, until two marks collide. marks.go is the fallback.
 
 // findCollisions adds the warnings about conflicting counter resets to a pass over the whole range. It returns newSources if they
 // can arise above the leaves, once those can be given their marks.
@@ -84,7 +87,7 @@ func (r *run) giveUpMarks() {
 	r.marksHeld.release()
 }
 
-// searchLeaves fails unless it can decide for each.
+// searchLeaves searches every marked leaf for a collision. It fails if the search cannot decide for some leaf.
 func (r *run) searchLeaves(ctx context.Context, p *pass) (found []*marker, _ error) {
 	for _, m := range r.q.MarkedLeaves() {
 		s := &collisionSearch{marker: marker{run: r, MarkedLeaf: m}, marks: map[groupStep]histogram.CounterResetHint{}}
@@ -110,14 +113,15 @@ type marker struct {
 	blamed parser.Expr // the last operand in which marks collide
 }
 
-// A collisionSearch reads only as many of them as it must.
+// A collisionSearch looks for a collision in one leaf, and reads as few of the leaf's series as it can.
 type collisionSearch struct {
 	marker
 	marks map[groupStep]histogram.CounterResetHint // of the group at hand
 	done  bool
 }
 
-// search is told what else the leaf has raised.
+// search sets s.blamed if marks collide. raised has the leaf's other annotations. search returns errOpaque if single series
+// cannot decide.
 func (s *collisionSearch) search(ctx context.Context, raised annotations.Annotations) error {
 	groups, err := s.groupsThatReset(ctx)
 	if len(groups) == 0 {
@@ -176,7 +180,8 @@ func (s *marker) groupOf(series labels.Labels) (group uint64) {
 	return group
 }
 
-// groupsThatReset lists the series of each, without their names and with their numbers of resets. Those with any come first.
+// groupsThatReset returns the groups in which some series resets. Each lists its series, without metric names, with the
+// number of resets as the value. Series that reset come first.
 func (s *collisionSearch) groupsThatReset(ctx context.Context) (groups []promql.Vector, _ error) {
 	part := s.q.Parts[s.Part]
 	g, _ := part.Grids(s.want)

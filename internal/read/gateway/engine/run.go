@@ -160,8 +160,11 @@ func (r *run) begin(ctx context.Context) (err error) {
 	return nil
 }
 
-// answerCached takes the first steps from the cache if it can. It guesses how many still hold, and learns from the
-// same replies that bring the other steps whether they do.
+// answerCached takes the leading steps from the cache, and evaluates only the tail. It guesses how many cached steps still
+// hold. The replies for the tail report the oldest write since the entry was read, which confirms or refutes the guess.
+//
+// For example, a refresh of 240 steps keeps 236 and evaluates 4. If a shard reports a late sample at step 230, the attempt
+// ends with newSources, and the next evaluates a longer tail.
 func (r *run) answerCached(ctx context.Context) (*outcome, error) {
 	key, h := r.key(), r.reuse
 	r.reuse = nil
@@ -222,14 +225,15 @@ func (r *run) reportCached(p *pass, cachedSteps int, entry *cache.Entry) *outcom
 	return out
 }
 
-// A cacheReuse is how many steps an attempt takes from a cache entry, after so many earlier hopes were dashed.
+// A cacheReuse says how many leading steps an attempt takes from a cache entry. If shards report late writes in those steps,
+// the next attempt keeps fewer, and retries counts that.
 type cacheReuse struct {
 	entry         *cache.Entry
 	route         cluster.RouteStamp // of its key
 	keep, retries int
 }
 
-// maxReuseRetries are tried before the whole range is evaluated.
+// maxReuseRetries is how many attempts may use a cache entry before the whole range is evaluated.
 const maxReuseRetries = 2
 
 // mayPatchAll reports whether an entry, which may be nil, is of use although late samples reach the whole range.
@@ -258,7 +262,7 @@ func (r *run) storeBeginning(key cache.Key, old *cache.Entry, keep int, p *pass)
 	}
 }
 
-// guess returns how many steps to hope for from an entry, which may be nil.
+// guess estimates how many leading steps of an entry still hold. old may be nil.
 func (r *run) guess(old *cache.Entry) int {
 	if old == nil {
 		return 0

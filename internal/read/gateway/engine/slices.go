@@ -17,6 +17,10 @@ import (
 	"harborline.example/tidemark/internal/read/shared/partial"
 )
 
+// A range query whose leaves do not fit in memory is evaluated in slices of time, and only each slice's result is kept. Such
+// queries queue, and take a turn for each slice. The width of a slice is learned: if 960 steps do not fit, the next try has
+// 60, and its peak memory decides the width of the rest. The text's record keeps that width for later requests.
+
 const (
 	// leastWidth is the narrowest slice, in steps.
 	leastWidth = 2
@@ -276,7 +280,8 @@ func (p *pass) followedBy(next *pass) *pass {
 	return p
 }
 
-// earlier returns a position that both reads reflect. Of two epochs, either may be a branch of the log that was cut off.
+// earlier returns a log position that both reads include. If their epochs differ there is none, since either may be on a
+// branch of the log that was cut off.
 func earlier(a, b cluster.Position) cluster.Position {
 	if a.Epoch != b.Epoch {
 		return cluster.Nowhere() // The zero position is that of a shard that was not read

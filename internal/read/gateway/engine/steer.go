@@ -14,6 +14,10 @@ import (
 	"harborline.example/tidemark/internal/tenant"
 )
 
+// Operators steer the planner by pinning or forbidding a query. The plan deals in leaves, and which leaves a text has
+// depends on its data. This file finds every leaf that such a command should apply to, and keeps forbidden queries from
+// counting as demand.
+
 // A Shape is a summary that a query would earn by repeating.
 type Shape struct {
 	Leaf   *leaf.Leaf

@@ -18,10 +18,10 @@ import (
 // summedName is of a function that returns its operand with some groups summed up. The parser does not know it.
 const summedName = "tidemark_summed"
 
-// A summer takes from a sum or avg the groups of native histograms whose result in Prometheus' engine depends on the order
-// of their series, which is that of a map. It gives the engine one histogram for each, the one that a leaf would have,
-// and reports the faults that a leaf would.
-// It lies past the end of a call's arguments, as a hook does.
+// A summer makes a sum or avg of native histograms repeatable. In Prometheus' engine, the result of some groups depends on
+// the order of their series, as with mixed zero thresholds. The summer adds up such a group first, as a leaf would, gives
+// the engine the one histogram, and raises the annotations that a leaf would. It is passed to its function as a hook is
+// (hooks.go).
 type summer struct {
 	parser.NumberLiteral
 	of leaf.Leaf // only its Op and its grouping

@@ -31,6 +31,8 @@ type Request struct {
 	NoSketch bool
 	// Recurring says that the query is known to repeat, as a loaded rule does, so its leaves need not miss three times.
 	Recurring bool
+	// IgnoresWarnings says that no one will see them, so none is worth a look-up.
+	IgnoresWarnings bool
 	// Crowded says that the gateway is short of file descriptors. Only a rule, or a query that has lost its summary, is admitted then.
 	Crowded bool
 	// LastFiles is positive if nearly none is left. Only queries that have lost their summary are admitted then, and at most so many.

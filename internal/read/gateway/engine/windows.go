@@ -11,7 +11,8 @@ import (
 // keptWindows is more than the ranges and grids on which one text is usually shown.
 const keptWindows = 16
 
-// servedWindows are those of the latest summaries that have answered a leaf. They outlast those summaries.
+// servedWindows holds the windows of the latest summaries that have answered a leaf, even after those summaries are gone.
+// Admission uses it to tell a query that has lost its summary from the same text over a range that never had one.
 type servedWindows struct {
 	all atomic.Pointer[[]plan.Window] // the newest first, and never changed in place
 }
@@ -32,7 +33,7 @@ func (s *servedWindows) add(w plan.Window) {
 	}
 }
 
-// miss reports whether none reaches g. That is not known before the first is added.
+// miss reports whether no recorded window reaches g. It returns false until a window has been added.
 func (s *servedWindows) miss(g leaf.Grid, now int64) bool {
 	all := s.all.Load()
 	return all != nil && !slices.ContainsFunc(*all, func(w plan.Window) bool { return w.Reaches(g, now) })

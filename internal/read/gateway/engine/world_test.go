@@ -52,6 +52,7 @@ type world struct {
 	young  atomic.Bool               // turns backfill off
 	reopen sync.RWMutex              // held to replace a shard
 	data   map[string]*promql.Series // everything written, for the oracle
+	syntax parser.Options            // of the oracle
 }
 
 type node struct {
@@ -74,6 +75,13 @@ func (n ticking) Changed() <-chan struct{} {
 }
 
 func newWorld(tb testing.TB, layout placement.Layout) *world {
+	return newWorldSince(tb, layout, anHourAgo())
+}
+
+// anHourAgo is when nodes have started. With a start of a moment ago, one slow reply would make a gateway doubt its cache.
+func anHourAgo() time.Time { return time.Now().Add(-time.Hour) }
+
+func newWorldSince(tb testing.TB, layout placement.Layout, started time.Time) *world {
 	w := &world{tb: tb, pool: rpc.NewPool(nil), cores: sched.New(8), data: map[string]*promql.Series{}}
 	w.plan.Store(plan.Empty())
 	w.m = &cluster.Map{Cluster: "test", Layout: layout, Copies: 3, Floor: math.MinInt64, Members: map[cluster.ID]cluster.Member{}}
@@ -96,7 +104,7 @@ func newWorld(tb testing.TB, layout placement.Layout) *world {
 	for _, n := range w.nodes {
 		n.apply(w.Plan())
 		n.keeper = summary.New(summary.Config{Self: n.id, Control: ticking{n}, Shards: n, Now: w.Now, BackfillLimit: w.backfillLimit, Cores: w.cores})
-		serve.New(serve.Config{Shards: n, Plans: n, Summaries: n.keeper, Cores: w.cores}).Register(n.server)
+		serve.New(serve.Config{Shards: n, Plans: n, Summaries: n.keeper, Cores: w.cores, Started: started}).Register(n.server)
 	}
 	tb.Cleanup(w.close)
 	return w
@@ -370,7 +378,7 @@ func (w *world) expect(req engine.Request) *promql.Result {
 		}
 		return storage.NewMergeSeriesSet(sets, 0, storage.ChainedSeriesMerge)
 	}}
-	return execute(stock(parser.Options{}), &storage.MockQueryable{MockQuerier: querier}, req)
+	return execute(stock(w.syntax), &storage.MockQueryable{MockQuerier: querier}, req)
 }
 
 type oneSeries struct {

@@ -2,7 +2,7 @@
 //
 // Each key has a home among the gateways, by rendezvous hash. A gateway leaves a copy of its entry there, and asks there
 // when its own is missing or far behind. It checks a fetched entry against the shards as it does its own, so the entry's origin
-// has no bearing on the answer. It may also have the home evaluate a query. A home that is late costs only the queries then
+// has no bearing on the answer. It may also have the home evaluate a query. A home that falls silent costs only the queries then
 // waiting, and is passed over until it answers a probe in time.
 // An Exchange is safe for concurrent use.
 package exchange
@@ -27,13 +27,11 @@ import (
 const (
 	// DefaultTimeout is the default of Config.Timeout.
 	DefaultTimeout = 40 * time.Millisecond
-	// timePerByte extends the timeout for a large entry, once its home has said that it is coming: 400 Mbit/s.
-	timePerByte = 20 * time.Nanosecond
-	// callTimeout ends a probe, or a copy on its way home.
+	// callTimeout ends a probe, a fetch, or a copy on its way home.
 	callTimeout = 3 * time.Second
 	// maxEntry is the largest entry that travels, and maxLeaving bounds all the copies on their way home.
-	maxEntry   = 32 << 20
-	maxLeaving = 2 * maxEntry
+	maxEntry   = 128 << 20
+	maxLeaving = maxEntry + 32<<20
 )
 
 // Caller makes calls to other gateways, as rpc.Pool does.
@@ -51,15 +49,16 @@ type Config struct {
 	Results *cache.Results
 	// Answer is given what another gateway has delegated. It returns the reply, or nil.
 	Answer     func(ctx context.Context, req []byte) []byte
-	Timeout    time.Duration // how long a query waits for a home
+	Timeout    time.Duration // how long a query waits for a home before that is probed
 	Now        func() time.Time
 	Contain    func(work func()) error // as in gather.Config
 	Registerer prometheus.Registerer
 }
 
-// Exchange is one gateway's part in it.
+// Exchange is one gateway's client and server for shared results.
 type Exchange struct {
 	cfg     Config
+	clock   clock
 	ring    atomic.Pointer[ring]
 	ringMu  sync.Mutex   // held to replace ring
 	leaving atomic.Int64 // bytes of the copies on their way home
@@ -76,7 +75,8 @@ func New(cfg Config) *Exchange {
 	}
 	f := promauto.With(cfg.Registerer)
 	return &Exchange{
-		cfg: cfg,
+		cfg:   cfg,
+		clock: newClock(),
 		fetches: f.NewCounterVec(prometheus.CounterOpts{
 			Name: "tidemark_exchange_fetches_total", Help: "Requests to another gateway for a cached result: found, none, late or failed.",
 		}, []string{"result"}),
@@ -107,13 +107,15 @@ func (x *Exchange) Fetch(ctx context.Context, m *cluster.Map, key cache.Key, wan
 	if home == nil {
 		return own
 	}
-	reply, result := x.ask(ctx, home, fetchMethod, fetchRequest{key, want, lacks}.append(x.header()), nil)
+	asked := time.Now()
+	req := fetchRequest{key, want, lacks}.append(x.header())
+	reply, result := x.ask(ctx, home, fetchMethod, req, func(waited time.Duration) bool { return waited < callTimeout })
 	defer func() { x.fetches.WithLabelValues(result).Inc() }()
 	if len(reply) == 0 {
 		return own
 	}
 	x.bytes.Add(float64(len(reply)))
-	e, err := decodeReply(reply, key)
+	e, err := decodeReply(reply, key, asked)
 	if err != nil {
 		result = "failed"
 		return own
@@ -151,14 +153,25 @@ func (x *Exchange) Leave(m *cluster.Map, key cache.Key, e *cache.Entry) {
 }
 
 func (x *Exchange) send(home *peer, key cache.Key, e *cache.Entry) {
-	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
-	defer cancel()
-	req := e.Append(key.Append(x.header()))
 	result := "sent"
-	if _, err := x.cfg.Pool.Call(ctx, home.addr, leaveMethod, req); err != nil {
+	if err := x.sendCopy(home, key, e); err != nil {
+		home.reading.Store(nil) // The home may have restarted.
 		home.fence()
 		result = "failed"
 	}
-	x.bytes.Add(float64(len(req)))
 	x.copies.WithLabelValues(result).Inc()
+}
+
+func (x *Exchange) sendCopy(home *peer, key cache.Key, e *cache.Entry) error {
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	homeTime, err := x.readClock(ctx, home)
+	if err != nil {
+		return err
+	}
+	req := append(x.header(), homeTime.encoded...)
+	req = e.Append(key.Append(req), homeTime.received)
+	_, err = x.cfg.Pool.Call(ctx, home.addr, leaveMethod, req)
+	x.bytes.Add(float64(len(req)))
+	return err
 }

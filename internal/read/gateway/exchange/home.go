@@ -13,6 +13,10 @@ import (
 	"harborline.example/tidemark/internal/read/gateway/cache"
 )
 
+// This file finds a key's home: the gateway with the highest rendezvous score for the query's text. A gateway that has
+// failed or fallen silent is fenced, and its keys go to the next highest score. Probes in the background lift the fence once
+// it answers in time.
+
 // probeGap is the least time for which a gateway is passed over, and the time between its probes.
 const probeGap = 250 * time.Millisecond
 
@@ -29,6 +33,7 @@ type peer struct {
 	hash uint64
 
 	fenced     atomic.Bool
+	reading    atomic.Pointer[reading] // of its clock, or nil
 	mu         sync.Mutex
 	heardAt    time.Time // its last reply of any kind
 	probeAt    time.Time // when the next probe is due, while it is fenced
@@ -83,7 +88,7 @@ func (x *Exchange) probe(p *peer) {
 		return
 	}
 	p.heardAt = time.Now()
-	if time.Since(began) <= x.cfg.Timeout/2 {
+	if time.Since(began) < silentTimeouts*x.cfg.Timeout {
 		p.fenced.Store(false)
 	}
 }

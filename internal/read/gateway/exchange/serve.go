@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"time"
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan/leaf"
@@ -42,10 +43,10 @@ func (x *Exchange) open(req []byte) (*wire.Reader, error) {
 	return r, nil
 }
 
-func decodeReply(reply []byte, key cache.Key) (*cache.Entry, error) {
+func decodeReply(reply []byte, key cache.Key, asked time.Time) (*cache.Entry, error) {
 	r := wire.NewReader(reply)
 	r.Version(version)
-	e := cache.ReadEntry(r, key)
+	e := cache.ReadEntry(r, key, asked)
 	return e, r.Done()
 }
 
@@ -53,6 +54,7 @@ func decodeReply(reply []byte, key cache.Key) (*cache.Entry, error) {
 func (x *Exchange) Register(s *rpc.Server) {
 	s.Handle(fetchMethod, x.serveFetch)
 	s.Handle(answerMethod, x.serveAnswer)
+	s.Handle(clockMethod, x.serveClock)
 	s.Handle(leaveMethod, func(ctx context.Context, req []byte) (reply []byte, err error) { // Only the lane of reads contains panics itself.
 		panicked := x.cfg.Contain(func() { reply, err = x.serveLeave(ctx, req) })
 		return reply, cmp.Or(panicked, err)
@@ -72,7 +74,7 @@ func (x *Exchange) serveFetch(_ context.Context, req []byte) ([]byte, error) {
 	if e == nil || q.want.Step != q.key.Step || e.SentBytes() > maxEntry || !e.WorthMoving(q.lacks-cache.Lacks(e.Grid, q.want)) {
 		return nil, nil
 	}
-	return e.Append([]byte{version}), nil
+	return e.Append([]byte{version}, time.Now()), nil
 }
 
 func (x *Exchange) serveLeave(_ context.Context, req []byte) ([]byte, error) {
@@ -80,8 +82,9 @@ func (x *Exchange) serveLeave(_ context.Context, req []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	at := x.clock.read(r)
 	key := cache.ReadKey(r)
-	e := cache.ReadEntry(r, key)
+	e := cache.ReadEntry(r, key, at)
 	if err := r.Done(); err != nil {
 		return nil, err
 	}

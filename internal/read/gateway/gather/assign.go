@@ -4,9 +4,14 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"harborline.example/tidemark/internal/cluster"
 )
+
+// This file turns the equally healthy replicas of each shard, which pick.go lists, into one node for each shard. For
+// example, if shard 1 is on nodes A and B, and shard 2 on B and C, a small read sends one frame to B. A wide read asks two
+// different nodes, to use the cores of both.
 
 // A choice is a shard that must be asked for, and the equally good nodes that could be asked.
 type choice struct {
@@ -15,7 +20,7 @@ type choice struct {
 	sticky     bool // it keeps to the node that its seed prefers
 	seed       uint64
 	options    []int // indexes into the candidates
-	node       int   // the outcome, which is one of them
+	node       int   // the option that assign has picked
 }
 
 // A candidate is a node that could be asked for some choice.
@@ -24,6 +29,7 @@ type candidate struct {
 	zone       int
 	busy       int32
 	preference float64
+	lag        time.Duration
 	load       int  // the wide choices that it has been given
 	votes      int  // the open choices that it could take
 	taken      bool // a frame goes there anyway
@@ -35,22 +41,23 @@ func (c *candidate) compare(o *candidate) int {
 	return cmp.Or(cmp.Compare(c.busy, o.busy), cmp.Compare(o.preference, c.preference))
 }
 
-// preference is highest for each node in proportion to its cluster.ReadShare, over all seeds. So the same query keeps to the same
-// nodes, and the holders that have no summaries to keep, or no other hot shard, do more of the rest.
-func (p *peer) preference(seed uint64) float64 {
+// preference is a weighted rendezvous score, where higher is better. It depends on the seed, so the same query keeps to the
+// same nodes. Over all seeds, a node wins in proportion to its weight, which falls with its CPU use and its lag.
+func (p *peer) preference(seed uint64, now time.Duration) float64 {
 	draw := (float64(cluster.Affinity(seed).Rank(p.hash)>>12) + 0.5) / (1 << 52)
-	return math.Log(draw) / cluster.ReadShare(p.cpu.Load())
+	return math.Log(draw) / (cluster.ReadShare(p.cpu.Load()) * p.lag.share(now))
 }
 
-// candidatesOf lists the nodes among the options of choices, and turns those from indexes into peers to indexes into that list.
-func candidatesOf(choices []choice, r *routes) []candidate {
+// candidatesOf lists the nodes that some choice could use. It rewrites each choice's options from indexes into r.peers to
+// indexes into that list.
+func candidatesOf(choices []choice, r *routes, now time.Duration) []candidate {
 	peers := r.peers
 	all, numbers := make([]candidate, 0, min(2*len(choices), len(peers), 32)), make([]uint16, len(peers))
 	for _, c := range choices {
 		for k, node := range c.options {
 			p := peers[node]
 			if numbers[node] == 0 {
-				all = append(all, candidate{peer: p, zone: r.zones[node], busy: p.asked.Load() / wideWeight, preference: p.preference(c.seed)})
+				all = append(all, candidate{peer: p, zone: r.zones[node], busy: p.asked.Load() / wideWeight, lag: p.lag.get(now), preference: p.preference(c.seed, now)})
 				numbers[node] = uint16(len(all))
 			}
 			c.options[k] = int(numbers[node]) - 1
@@ -75,6 +82,10 @@ func assign(choices []choice, nodes []candidate) {
 			c.node = slices.MinFunc(c.options, func(a, b int) int {
 				return cmp.Or(cmp.Compare(nodes[a].busy/stickyUntil, nodes[b].busy/stickyUntil), cmp.Compare(rank(b), rank(a)))
 			})
+			calmest := slices.MinFunc(c.options, func(a, b int) int { return cmp.Compare(nodes[a].lag, nodes[b].lag) })
+			if isWorthLeaving(nodes[c.node].lag, nodes[calmest].lag, c.seed) {
+				c.node = calmest
+			}
 			nodes[c.node].taken = true
 		default:
 			open = append(open, c)

@@ -21,8 +21,12 @@ type Mark struct {
 // chainID has a size, so that each has its own address.
 type chainID struct{ _ byte }
 
-// A writeChain tells each query of a shared round what has been written since its own last answer, although the
-// round asks only one thing: what has been written since the round before.
+// A writeChain tells each query of a shared round (view.go) the oldest timestamp written since that query's own last answer.
+// The result cache needs that time to know which steps still hold. A round asks the shards only what was written since the
+// round before, so the chain keeps the minimum over each suffix of the rounds.
+//
+// For example, rounds 1, 2 and 3 report the oldest timestamps 100, 40 and 120. The links are {2, 40} and {3, 120}. A query
+// last answered by round 1 or 2 is told 40, and a query last answered by round 3 is told 120.
 type writeChain struct {
 	id        *chainID
 	rounds    uint64

@@ -9,14 +9,16 @@ import (
 	"harborline.example/tidemark/internal/read/gateway/timing"
 )
 
-// A leaf may count on the news for two things: that the shards which it skips have nothing for it, and that its replicas need
-// no confirmation by their peers. The news is asked for beside the reads. A leaf that it does not bear out is read again with neither.
+// The news is a log of new series and shard epochs (see package hint). The read of a leaf may rely on it for two things:
+// that the shards which it skips have no matching series, and that the replicas which answer are up to date, without their
+// asking other replicas. The news is fetched in parallel with the reads, and checked afterwards. If it does not confirm both
+// assumptions, the leaf is read again with neither.
 
 // queryNews is one query's use of the news.
 type queryNews struct {
 	before *hint.Epochs // nil if the query does without news
 	round  *newsRound   // nil then too, and once it has failed
-	after  *hint.Epochs // once that is heard
+	after  *hint.Epochs // the epochs at the end of the round; nil until then
 }
 
 // joinNews must come before any read is sent.

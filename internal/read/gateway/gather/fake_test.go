@@ -135,10 +135,14 @@ func (f *fleet) Call(ctx context.Context, addr string, _ rpc.Method, frame []byt
 }
 
 func (f *fleet) Start(addr string, m rpc.Method, frame []byte, _ func(rpc.Offer), done func([]byte, error)) func() {
+	return startCall(func(ctx context.Context) ([]byte, error) { return f.Call(ctx, addr, m, frame) }, done)
+}
+
+func startCall(call func(context.Context) ([]byte, error), done func([]byte, error)) func() {
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
 		defer cancel()
-		reply, err := f.Call(ctx, addr, m, frame)
+		reply, err := call(ctx)
 		if ctx.Err() == nil {
 			done(reply, err)
 		}

@@ -1,9 +1,18 @@
-// Package gather collects reads from shards: exactly one valid reply for each shard, or an error.
+// Package gather collects reads from shards: exactly one valid reply for each shard, or an error. Timing and guesses decide
+// only which nodes it asks, never whether a reply counts. A Gatherer is safe for concurrent use.
 //
-// It sends one frame per node, to as few nodes as hold the shards, or to every replica if the read is large. It sends
-// a read again elsewhere if a node is silent or slow, and then avoids that node. It waits out a failover before it
-// refuses. For leaves it chooses between summaries and the exact path, by the read rule in rule.go. The queries of a
-// hot summary share rounds, as view.go describes. Time and guesses decide only whom it asks, never whether a reply counts. A Gatherer is safe for concurrent use.
+// A job is one read from one source, which is a summary or the exact path. A round runs jobs until all their shards have
+// answered. A call is one request frame to one node, with an item for each job that needs shards there. A reply has an
+// attestation for each shard: its status, its log position and the times that the summary covers. A hedge repeats an overdue
+// call on another replica. A probe is an empty read, which tells a silent node from a busy one.
+//
+// A wide job is an exact read that is expected to be large. A sticky job keeps to one replica, which keeps its summary up to
+// date while the other replica stands by. A peer is the gateway's record of one node's health. The news is a log of new
+// series and shard epochs, which package hint explains.
+//
+// Begin with leaves.go (a query's reads), round.go (the event loop), job.go (which replies count) and rule.go (when a
+// summary may answer). pick.go and assign.go choose nodes. hedge.go, peer.go and wait.go deal with slow and dead nodes.
+// docs/internals/queries.md has the thresholds.
 package gather
 
 import (
@@ -87,7 +96,7 @@ type Gatherer struct {
 	hinted, byNews, newsRounds   outcomes
 }
 
-// outcomes counts how often something has held, and how often it has failed.
+// outcomes counts how often an assumption, such as a hint, has held, and how often it has failed.
 type outcomes struct{ held, failed prometheus.Counter }
 
 func newOutcomes(f promauto.Factory, opts prometheus.CounterOpts) outcomes {

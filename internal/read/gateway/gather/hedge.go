@@ -8,6 +8,10 @@ import (
 	"harborline.example/tidemark/internal/sched"
 )
 
+// This file decides when a round stops waiting for a call. A call that is marked overdue releases its shards, and dispatch
+// then sends a hedge: the same read to another replica. The first valid reply counts. Hedges are paid for from a credit that
+// ordinary frames earn (see hedgeCost), so they cannot double the load of a cluster that is already slow.
+
 // watch marks calls overdue, so that dispatch asks other replicas too, and ends a pause between attempts.
 func (r *readRound) watch(now time.Duration) {
 	if r.retryAt != 0 && now >= r.retryAt {
@@ -41,8 +45,9 @@ func (r *readRound) hungLimit() time.Duration {
 
 var errHung = errors.New("the node does not finish the read")
 
-// abandonIfHung stops hoping for a call of which only summary reads are left, although its node may answer probes.
-// Overload must not send reads down the exact path. So the usual time rises when all nodes are slow, and a node with a backlog is waited for.
+// abandonIfHung stops waiting for a call that has only summary reads left, even if its node answers probes. Overload must
+// not send reads to the exact path, which costs more. So hungLimit rises when all nodes are slow, and a node that reports a
+// backlog is waited for.
 func (r *readRound) abandonIfHung(c *call, now time.Duration) {
 	if c.peer.delay(r.class, time.Hour, now) > sched.Calm {
 		return
@@ -59,6 +64,8 @@ func (r *readRound) abandonIfHung(c *call, now time.Duration) {
 	r.g.summaryTime.add(goneSilence)
 }
 
+// whyOverdue returns "silent" or "slow" if c should be hedged now, and otherwise "". It pays for the hedge, which is free
+// only if the node is gone.
 func (r *readRound) whyOverdue(c *call, age, now time.Duration) string {
 	// A wide read can keep every core of its node busy, probes included, and is costly to repeat.
 	if c.overdue || (c.wide() && age < 4*minSilence) {
@@ -110,8 +117,8 @@ func (r *readRound) lateLimit() time.Duration {
 // briefStall is how much later than its hedge a reply may come from a node that is well.
 const briefStall = 100 * time.Millisecond
 
-// dropNeedless ends the calls whose shards others have answered, so that two replicas do not both finish a scan. One that has been
-// offered has done its work.
+// dropNeedless ends the calls whose shards other calls have answered, so that two replicas do not both finish a scan. It
+// keeps a call whose reply has been offered, since that node has already done the work.
 func (r *readRound) dropNeedless() {
 	r.flying = slices.DeleteFunc(r.flying, func(c *call) bool {
 		needed := slices.ContainsFunc(c.items, func(it item) bool {
@@ -126,8 +133,8 @@ func (r *readRound) dropNeedless() {
 	})
 }
 
-// noteLoser remembers a node that a hedge overtook. A small call that has its node avoided is left to run a little longer,
-// since its reply would undo that.
+// noteLoser records that a hedge overtook c. If that makes the gateway avoid c's node, and c is small, the call runs on for
+// briefStall. A reply within that time ends the avoidance.
 func (r *readRound) noteLoser(c *call) {
 	if !c.overdue {
 		return

@@ -25,7 +25,7 @@ const (
 	maxListing = 4
 )
 
-// hints lets reads that name their pods, or an address, skip shards. Package hint says why that is safe.
+// hints lets reads that name their pods, their namespaces or an address skip shards. Package hint says why that is safe.
 type hints struct {
 	hint.Index
 	listing        atomic.Int32
@@ -40,14 +40,9 @@ func (g *Gatherer) guess(m *cluster.Map, rd *Read, shards int) *hint.Guess {
 	if rd.Leaf.Metric() == "" {
 		return g.guessPatterns(m, [][]*labels.Matcher{rd.Leaf.Matchers}, rd.oldest())
 	}
-	s := hint.Selector{Directory: m.Directory(), Metric: rd.Leaf.Metric(), Names: placement.PodsIn(rd.Leaf.Matchers), From: rd.oldest()}
-	if len(s.Names) == 0 || len(s.Names) > maxPods {
-		var literal []*labels.Matcher
-		literal, s.Names = placement.AddressIn(rd.Leaf.Matchers)
-		if literal == nil {
-			return nil
-		}
-		s.Shards = m.ShardsFor(literal)
+	s := selectorOf(m, rd, shards)
+	if len(s.Names) == 0 {
+		return nil
 	}
 	now := time.Now()
 	if s.From < now.Add(-mostListed).UnixMilli() {
@@ -59,10 +54,31 @@ func (g *Gatherer) guess(m *cluster.Map, rd *Read, shards int) *hint.Guess {
 		from := min(s.From-leastListed.Milliseconds()/8, now.Add(-leastListed).UnixMilli())
 		go func() { _ = g.cfg.Contain(func() { g.list(m, s.Metric, from) }) }()
 	}
-	if guess != nil && 2*len(guess.Shards) > shards {
+	if guess != nil && 4*len(guess.Shards) > 3*shards {
 		return nil
 	}
 	return guess
+}
+
+// selectorOf returns the narrowest hint that a read of so many shards of one metric allows. It has no Names if there is none.
+func selectorOf(m *cluster.Map, rd *Read, shards int) hint.Selector {
+	s := hint.Selector{Directory: m.Directory(), Metric: rd.Leaf.Metric(), From: rd.oldest()}
+	if pods := placement.PodsIn(rd.Leaf.Matchers); len(pods) > 0 && len(pods) <= maxPods {
+		s.Names = pods
+		return s
+	}
+	if literal, outlines := placement.AddressIn(rd.Leaf.Matchers); literal != nil {
+		s.Names = outlines
+		s.Shards = m.ShardsFor(literal)
+		return s
+	}
+	// Releases up to 0.3.0 neither list namespaces nor tell of them. No metric is widened while one of those is a member.
+	grid := s.Directory.GridOf(s.Metric)
+	asksWholeGrid := grid != nil && shards == len(grid.Shards)
+	if namespaces := placement.NamespacesIn(rd.Leaf.Matchers); asksWholeGrid && len(namespaces) <= maxPods {
+		s.Names = namespaces
+	}
+	return s
 }
 
 // oldest returns a time before which the read needs no sample.
@@ -96,7 +112,7 @@ func (g *Gatherer) list(m *cluster.Map, metric string, from int64) {
 	g.hintLists.Inc()
 }
 
-// narrow takes out of a leaf's job the shards that a hint says it does not need.
+// narrow marks as answered the shards of a job that a hint rules out, so that they are not asked.
 func (l *leaves) narrow(j *job) {
 	rd, state := &l.q.Reads[j.id], &l.reads[j.id]
 	if l.news.round == nil || state.doubted || rd.Kept != nil {
@@ -122,20 +138,24 @@ func (l *leaves) narrow(j *job) {
 	}
 }
 
-// toAsk adds to the needed shards those that an earlier answer was read from, since what it had may have been deleted there.
-// If they are many, or since is of other shards, nothing of that answer may be kept instead.
+// toAsk returns the needed shards, plus the shards that the cached answer was read from, since its series may have been
+// deleted there. since has that answer's positions. If this would add many shards, or since is for another list of shards,
+// toAsk returns only the needed shards and sets afresh: nothing of the cached answer may then be reused.
 func toAsk(needed []bool, since []cluster.Position) (ask []bool, afresh bool) {
 	if len(since) != len(needed) {
 		return needed, since != nil
 	}
-	extra := 0
+	extra, count := 0, 0
 	ask = slices.Clone(needed)
 	for i, at := range since {
+		if needed[i] {
+			count++
+		}
 		if at != (cluster.Position{}) && !ask[i] {
 			ask[i], extra = true, extra+1
 		}
 	}
-	if extra > fewShards {
+	if extra > max(fewShards, count/4) { // Gateways share answers, and their hints differ a little.
 		return needed, true
 	}
 	return ask, false

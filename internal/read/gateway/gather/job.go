@@ -9,16 +9,18 @@ import (
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
 
-// A job is one read from one source, which needs one reply for each of its shards. It has no I/O and no clock.
+// A job is one read from one source: a summary, or raw samples. It needs exactly one accepted reply for each of its shards.
+// Each shard goes from wanted to asked to answered, and back to wanted if its call fails or is overdue. A job has no I/O and
+// no clock.
 type job struct {
-	id      int // the protocol's own
+	id      int // chosen by the protocol; for leaves, the leaf's index
 	shards  []cluster.ShardID
 	summary bool // only warm replicas can answer, and there is something else to try if they will not
 	inUse   bool // the summary has answered lately, so a replica that lacks it is behind the others
 	wide    bool
-	spread  bool   // over all the holders
+	spread  bool   // its shards are spread over all their replicas, not packed into few frames
 	seed    uint64 // if not 0, it takes the place of the round's in choosing among replicas
-	sticky  bool   // it keeps to the one that the seed ranks highest
+	sticky  bool   // it keeps to the replica that the seed ranks highest
 	bundled bool   // the shards of a bundle should go to one node
 
 	keptBy cluster.Affinity // of the summary
@@ -94,9 +96,9 @@ func (it item) missAll(c *call, o outcome) {
 
 var errWrongShards = errors.New("the reply is not about the shards that were asked for")
 
-// settle takes c's attestations for an item, and reports whether the data that came with them counts. That data is
-// merged over all the shards that are OK, so it counts for all of them or, if another reply has already answered for
-// any, for none.
+// settle records c's attestations for an item, and reports whether the reply's data may be used. The node has merged that
+// data over all shards that are OK, so it cannot be used in part. For example, a reply for shards 1 and 2 is dropped if a
+// hedge has already answered for 1, and shard 2 is asked for again.
 func (it item) settle(c *call, attests []shardapi.Attest) bool {
 	j := it.job
 	if !slices.EqualFunc(it.shards, attests, func(i int, a shardapi.Attest) bool { return a.ID == j.shards[i] }) {
@@ -125,13 +127,24 @@ func (it item) settle(c *call, attests []shardapi.Attest) bool {
 	return fresh > 0 && !repeated
 }
 
-// noteCold remembers the replicas that lacked a summary in use, for shards that another has now answered for.
-func (it item) noteCold(now time.Duration) {
-	if !it.job.inUse {
+// readBy returns what ranks the replicas of a sticky job's i-th shard.
+func (j *job) readBy(m *cluster.Map, i int) cluster.Affinity {
+	return m.Shards[j.shards[i]].ReadBy(cluster.Affinity(j.seed), j.keptBy)
+}
+
+// noteCold makes a replica second choice for summaries if it lacked a summary that another replica had. A standby replica is
+// exempt, since it may only have put off the backfill. Avoiding its node would also move the reads for which that node is
+// first choice.
+func (it item) noteCold(m *cluster.Map, answerer *peer, now time.Duration) {
+	j := it.job
+	if !j.inUse {
 		return
 	}
-	for a, o := range it.job.tried {
-		if s := o.attest.Status; s != shardapi.OK && s != shardapi.Unavailable && it.job.state[a.shard] == answered {
+	for a, o := range j.tried {
+		lacked := o.attest.Status != shardapi.OK && o.attest.Status != shardapi.Unavailable
+		order := j.readBy(m, a.shard)
+		standsBy := j.sticky && order.Rank(a.peer.hash) < order.Rank(answerer.hash)
+		if lacked && !standsBy && j.state[a.shard] == answered {
 			a.peer.coldUntil.Store(int64(now + coldFor))
 		}
 	}

@@ -2,6 +2,7 @@ package gather_test
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,8 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/read/gateway/gather"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
 
@@ -41,7 +44,7 @@ func TestASummaryIsAskedOfItsKeepersAndThenOfThoseWhoTakeItOver(t *testing.T) {
 		}
 		for i := range 20 {
 			metric := fmt.Sprint("m", i)
-			a := plan.AffinityOf(sumOf(metric))
+			a := plan.KeptBy(sumOf(metric), plan.Window{Step: 1000})
 			d := f.p.Next(0)
 			d.Add(f.p, sumOf(metric), plan.Window{Step: 1000, Span: 60_000}, "test")
 			var err error
@@ -61,6 +64,38 @@ func TestASummaryIsAskedOfItsKeepersAndThenOfThoseWhoTakeItOver(t *testing.T) {
 			others := slices.DeleteFunc(slices.Clone(ids), func(id cluster.ID) bool { return m.Shards[0].Keeps(id, a) })
 			keptAs(&cluster.Division{Keepers: []cluster.Keeper{{ID: others[0]}}}, a) // a much later one
 			require.Nil(t, f.mustRead(t, metric).answers[0].Summary)
+		}
+	})
+}
+
+func TestTheSummariesOfOneExpressionAreReadFromAllHoldersOfAHotShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(5)
+		m := f.Map().Clone()
+		ids := slices.Sorted(maps.Keys(m.Members))
+		division := &cluster.Division{Number: 1}
+		for i, id := range ids {
+			division.Keepers = append(division.Keepers, cluster.Keeper{ID: id, Replica: i < 3})
+		}
+		for i := range m.Shards {
+			m.Shards[i] = cluster.Shard{Replicas: ids[:3], Warm: ids, View: cluster.View{Epoch: 1, InSync: ids}, Division: division}
+		}
+		f.m.Store(m)
+		for i := range int64(100) {
+			l, g := withReach(sumOf("m"), 1+i), leaf.Grid{Step: 1000, N: 2}
+			d := f.p.Next(0)
+			d.Add(f.p, l, plan.Window{Step: 1000, Span: 60_000}, "test")
+			var err error
+			f.p, err = f.p.Apply(d)
+			require.NoError(t, err)
+			rd := gather.Read{Leaf: l, Grid: leaf.Instant(1000), Cover: g, Candidates: f.p.Candidates(l, g, 1000)}
+			answers, _, err := f.Leaves(t.Context(), m, f.p, gather.Query{Reads: []gather.Read{rd}, Charge: func(int) error { return nil }})
+			require.NoError(t, err)
+			require.NotNil(t, answers[0].Summary)
+		}
+		sent := f.sent()
+		for _, id := range ids {
+			require.InDelta(t, 20, sent[string(id)], 12)
 		}
 	})
 }

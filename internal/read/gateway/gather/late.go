@@ -15,10 +15,12 @@ const (
 	lateSpread, medianGain = 8, 8
 )
 
-// lateMark follows the time within which all but one in lateShare small reads return. Racing updates may lose one, which does no harm.
+// lateMark estimates the time within which all but one in lateShare small reads return. A slower read is hedged. The
+// estimate steps up after a late read, and down by 1/31 as much after a timely read, so it settles at that quantile. Racing
+// updates may be lost, which does no harm.
 //
-// So high a quantile needs a thousand replies to forget an outage, and the next fault would be waited for as long as that one was.
-// The median forgets it in forty, so it bounds the mark.
+// So high a quantile needs a thousand replies to forget an outage, and would delay the hedges of the next fault. The median
+// forgets it in forty, so a multiple of the median caps the mark.
 type lateMark struct {
 	mark    atomic.Int64
 	typical median
@@ -47,7 +49,7 @@ func (m *lateMark) note(late bool) {
 // average alone would remember that for long.
 func (g *Gatherer) usualProbe() time.Duration { return min(g.probeTime.get(), g.late.typical.get()) }
 
-// A median follows that of recent durations. Racing updates may lose one, which does no harm.
+// A median estimates the median of recent durations. Racing updates may be lost, which does no harm.
 type median struct{ ns atomic.Int64 }
 
 func (m *median) get() time.Duration { return max(time.Duration(m.ns.Load()), leastLate/lateSpread) }

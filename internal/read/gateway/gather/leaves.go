@@ -22,6 +22,13 @@ import (
 	"harborline.example/tidemark/internal/suspect"
 )
 
+// This file reads the leaves of one query. Each leaf tries its candidate summaries in order, and then the exact path. A leaf
+// never mixes sources: if one shard cannot answer from the summary, start discards the leaf's replies and begins again.
+//
+// When all leaves have replies, leavesOn makes three checks, and each can restart some leaves. The news must confirm skipped
+// shards and replicas (confirm.go). The read rule must allow each summary (rule.go). And the replies must merge into a
+// result (finish), which fails if a shortcut such as a sketch or a sieve did not suit the data.
+
 // maxCandidates bounds the summaries that one leaf tries.
 const maxCandidates = 3
 
@@ -62,9 +69,9 @@ type Read struct {
 	SinceAt    time.Time          // no later than when that Answer's read began
 	Mark       Mark               // that Answer's
 	Candidates []*plan.Summary    // from the plan passed to Leaves, best first
-	HadSummary bool               // one has answered it lately
+	HadSummary bool               // a summary has answered this leaf lately
 	Kept       *partial.Kept      // if set, the result may be a partial.Window
-	Window     *partial.Window    // that Kept tells of, or nil
+	Window     *partial.Window    // the cached steps that Kept describes, or nil
 	Use        leaf.Use           // all that the query does with the result
 	Remember   bool               // a quantile's result should have Bands
 	Bands      *partial.Bands     // of an earlier result, or nil
@@ -181,6 +188,8 @@ func (l *leaves) run(ctx context.Context, jobs []*job) (err error) {
 				r.offers.capacity = l.q.Capacity
 			}
 			err := r.run(ctx)
+			timing.Of(ctx).AddWork(l.worked)
+			l.worked = 0
 			if l.q.Fetched != nil {
 				*l.q.Fetched += int64(r.offers.fetched)
 			}
@@ -213,7 +222,8 @@ type leaves struct {
 	reads   []leafRead
 	seed    uint64
 	arrived time.Duration
-	forView bool // it is a shared round, which reads nothing but its summary
+	worked  time.Duration // by all nodes, for the replies of the present round
+	forView bool          // it is a shared round, which reads nothing but its summary
 
 	news queryNews
 }
@@ -232,15 +242,16 @@ type leafRead struct {
 	ticket     *ticket        // set while it waits for a shared round
 	alone      bool           // it has had a shared round, a failed source or a sieve, and joins no round
 	kept       *partial.Kept  // the Read's, unless that has failed
-	use        leaf.Use       // the Read's, while its groups are hoped to lie whole
+	keptUnsure bool           // a node has patched it, and may have started after it was read
+	use        leaf.Use       // the Read's, while each group is assumed to be on one node
 	bundles    bundles        // that have answered, under a use
 	guess      *hint.Guess    // by which it has skipped shards, until that is confirmed
-	doubted    bool           // the news has not borne it out
+	doubted    bool           // the news failed to confirm a read, so the next does without it
 
 	shards      []cluster.ShardID // of its job
 	byNews      bool              // the news must confirm its replies, in the place of the replicas' peers
-	unconfirmed []shardReply      // those replies
-	teaches     bool              // peers confirm them, and their epochs may be new to the hints
+	unconfirmed []shardReply      // the replies that wait for that confirmation
+	teaches     bool              // other replicas confirm the replies, so the hints can learn their epochs
 }
 
 // charge counts memory that leaf i holds until it starts again.
@@ -283,6 +294,7 @@ func (l *leaves) start(i int) *job {
 	state.replies = nil
 	state.table = nil
 	state.tableBytes = 0
+	state.keptUnsure = false
 	state.guess = nil
 	state.byNews = false
 	state.unconfirmed = nil
@@ -346,6 +358,7 @@ func (l *leaves) routeOf(of *leaf.Leaf, from *plan.Summary) cluster.Route {
 	return l.m.Directory().Route(of.Matchers)
 }
 
+// restart moves leaf i to its next source. Only the first reason for a miss is kept.
 func (l *leaves) restart(i int, why Miss) *job {
 	if a := &l.answers[i]; a.Miss.Summary == nil {
 		why.Summary = a.Summary
@@ -361,6 +374,8 @@ func (l *leaves) finish() (again []*job, err error) {
 	for i := range l.reads {
 		state, a := &l.reads[i], &l.answers[i]
 		switch {
+		case state.keptUnsure:
+			err = partial.ErrWindow
 		case state.replies != nil && state.sieve != nil:
 			var unfinished bool
 			unfinished, err = l.finishSifted(i)
@@ -441,6 +456,7 @@ func (l *leaves) decode(reply []byte, items []item) ([]answer, error) {
 	if len(resp.Answers) != len(items) {
 		return nil, fmt.Errorf("%d answers to %d reads", len(resp.Answers), len(items))
 	}
+	l.worked += resp.Worked
 	answers := make([]answer, len(items))
 	for k := range answers {
 		a := &resp.Answers[k]
@@ -463,6 +479,10 @@ func (l *leaves) accept(it item, reply *shardapi.Answer, resp *shardapi.Response
 			}
 			a.Oldest, a.Floor, a.FloorSum = min(a.Oldest, at.Oldest), max(a.Floor, at.Floor), a.FloorSum+at.Floor/2
 		}
+	}
+	if reply.Uptime.TooShortFor(time.Since(l.q.Reads[it.job.id].SinceAt)) {
+		a.Oldest = math.MinInt64
+		state.keptUnsure = state.kept != nil
 	}
 	a.Series = a.Series + reply.Series
 	a.Samples = a.Samples + reply.Samples

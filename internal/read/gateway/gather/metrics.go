@@ -19,6 +19,10 @@ import (
 	"harborline.example/tidemark/internal/tenant"
 )
 
+// A selector such as {__name__=~"api_.*"} names no metric, so placement cannot rule out any shard. This file keeps a list of
+// all metric names, matches the pattern against the list, and asks only the shards of the matching metrics. The news (see
+// package hint) then shows whether the list was still complete. If it was not, the read is repeated on all shards.
+
 const (
 	// A metric is recent if it has a series between recentFrom and recentTo before the list was asked for. Nearly all live
 	// series have, and nearly all look-ups until now cover that.
@@ -146,7 +150,8 @@ type LookupPlan struct {
 	recent *hint.Metrics
 }
 
-// PlanLookup does no I/O.
+// PlanLookup chooses the shards for a look-up. It waits for no I/O, but may start a listing of metric names in the
+// background.
 func (g *Gatherer) PlanLookup(m *cluster.Map, req shardapi.LookupRequest) *LookupPlan {
 	p := &LookupPlan{m: m, req: req}
 	switch {

@@ -10,12 +10,18 @@ import (
 	"harborline.example/tidemark/internal/read/gateway/hint"
 )
 
+// The news is a log of new series and shard epochs, kept on two shards (see package hint). Most queries need its latest
+// entries, and a request for each query would overload those shards. This file batches the requests into paced rounds, and
+// lets queries do without news while rounds fail or are slow. newsround.go runs one round.
+
 const (
 	// A gateway's rounds of news begin at least leastNewsGap apart. Beyond a burst of newsBurst, they take newsGapEach for each gateway
 	// of the cluster, up to mostNewsGap. So the news shards serve at most 1,600 rounds a second for 16 gateways, at any rate of queries.
 	leastNewsGap, mostNewsGap = 2 * time.Millisecond, 10 * time.Millisecond
 	newsGapEach               = time.Millisecond
 	newsBurst                 = 8
+	// A round waits for the slowest of four replies, so it usually takes up to half of slowNews times the median read.
+	slowNews = 5
 )
 
 // A newsFeed lets all the queries that wait for news share rounds of it. A query joins only a round that has not begun, so it
@@ -58,9 +64,12 @@ func (g *Gatherer) joinNews() (r *newsRound, first bool) {
 	return r, true
 }
 
-// newsIsSlow reports whether rounds take longer than reads would with their peers. Every query waits for the same few nodes'
-// news, so a busy machine among those would otherwise slow the whole cluster. Doing without it also takes that load off them.
-func (g *Gatherer) newsIsSlow() bool { return g.news.typical.get() > g.late.typical.get()+leastLate }
+// newsIsSlow reports whether queries should do without news. Every query waits for the same few nodes' news, so a sick machine among
+// those would otherwise slow the whole cluster. But peers and lost hints double all nodes' messages. That is worth it only if
+// rounds take several times as long as reads, and never while any node is short of cores.
+func (g *Gatherer) newsIsSlow() bool {
+	return g.news.typical.get() > slowNews*g.late.typical.get()+leastLate && g.Calm()
+}
 
 // retryNews begins a round for which nobody waits, if the pause is over and none has lately begun.
 func (g *Gatherer) retryNews() {

@@ -9,6 +9,10 @@ import (
 	"harborline.example/tidemark/internal/sched"
 )
 
+// A node does not send a large reply at once. It sends an offer, which is the reply's size, and holds the reply until the
+// gateway fetches it. So a query whose replies cannot fit in memory fails before they cross the network. This file charges
+// the query for offers, without counting a call and its hedge twice, and decides when to fetch.
+
 // longestHold bounds how long a reply is left at its node, where it takes room for which the others' reads may be waiting.
 const longestHold = time.Second
 

@@ -36,8 +36,8 @@ const (
 	gone             = overdue + 1  // its last call failed, or it has long been silent
 )
 
-// A peer is what we remember of one node. A read that takes long says little, since it may be large. So a waiting read
-// sends an empty one, a probe, and only a node that does not answer that either counts as silent.
+// A peer is the gateway's record of one node's health. A slow read says little, since the read may be large. So the gateway
+// sends a probe, which is an empty read, and a node counts as silent only if it does not answer the probe either.
 type peer struct {
 	name, addr string
 	hash       uint64
@@ -46,6 +46,10 @@ type peer struct {
 	cpu        atomic.Int64           // as it last told
 	lostAt     atomic.Int64           // when a hedge last overtook it, or 0 if it has answered a later call in time
 	coldUntil  atomic.Int64
+	lag        lag
+
+	// It has told of a backlog at least every recoveredAfter from backlogSince until backlogAt.
+	backlogSince, backlogAt atomic.Int64
 
 	mu         sync.Mutex
 	heard      time.Duration // the last reply
@@ -135,8 +139,9 @@ func (p *peer) avoid(now time.Duration) {
 	p.avoidUntil = now + avoidFor
 }
 
-// lose notes that a hedge has overtaken a call. That makes p second choice for the reads that cost the same anywhere. The sticky ones
-// leave only if it is late with a later call too, since every node is late now and then. It reports whether they do.
+// lose records that a hedge has overtaken a call to p. That makes p second choice for reads that cost the same anywhere.
+// Every node is late now and then, so sticky reads leave p only if it loses a later call too. lose reports whether they now
+// leave.
 func (p *peer) lose(sent, now time.Duration) (avoided bool) {
 	last := time.Duration(p.lostAt.Load())
 	if sent < last {

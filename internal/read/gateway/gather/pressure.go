@@ -10,8 +10,15 @@ import (
 	"harborline.example/tidemark/internal/sched"
 )
 
+// Each reply to a read or a probe reports the node's pressure: the backlog that waits for its cores, by class of query. This
+// file keeps each node's last report. The choice of replicas uses the reports, and admission uses them to predict a query's
+// delay.
+
 // reportLife is how long a report counts. Waiting reads and refused queries renew it sooner, by probes.
 const reportLife = time.Second
+
+// recoveredAfter is how long a node must tell of no backlog for its next one to count as new.
+const recoveredAfter = 5 * time.Second
 
 // A report is a node's pressure, as its last reply told it.
 type report struct {
@@ -34,7 +41,14 @@ func (g *Gatherer) hear(p *peer, reply []byte) {
 	for _, one := range of {
 		if one.Backlog > sched.Calm {
 			g.pressedUntil.Store(max(g.pressedUntil.Load(), int64(r.at+reportLife)))
+			p.noteBacklog(r.at)
 		}
+	}
+}
+
+func (p *peer) noteBacklog(now time.Duration) {
+	if last := time.Duration(p.backlogAt.Swap(int64(now))); last == 0 || now-last > recoveredAfter {
+		p.backlogSince.Store(int64(now))
 	}
 }
 
@@ -65,7 +79,12 @@ func (g *Gatherer) Calm() bool { return int64(g.now()) >= g.pressedUntil.Load() 
 
 // Delay returns how long so much work would be held up on the worst of some shards, at the replica that a read would go to.
 // So one sick node delays nothing. It asks for the shards, and whether each is read from a summary, only if some node is not calm.
-func (g *Gatherer) Delay(shards iter.Seq2[cluster.ShardID, bool], class sched.Class, work time.Duration) (worst time.Duration) {
+func (g *Gatherer) Delay(shards iter.Seq2[cluster.ShardID, bool], class sched.Class, work time.Duration) time.Duration {
+	return g.LastingDelay(shards, class, work, 0)
+}
+
+// LastingDelay is Delay by only the backlogs that are at least so old.
+func (g *Gatherer) LastingDelay(shards iter.Seq2[cluster.ShardID, bool], class sched.Class, work, age time.Duration) (worst time.Duration) {
 	if g.Calm() {
 		return 0
 	}
@@ -83,6 +102,9 @@ func (g *Gatherer) Delay(shards iter.Seq2[cluster.ShardID, bool], class sched.Cl
 			d := p.delay(class, work, now)
 			if s > healthy || d > sched.Calm { // If all are refused, nothing else tells of its recovery.
 				g.probeIfQuiet(p, now-reportLife/8, now)
+			}
+			if now-time.Duration(p.backlogSince.Load()) < age {
+				d = 0
 			}
 			if s < best || (s == best && d < delay) {
 				best, delay = s, d

@@ -23,3 +23,13 @@ func TestAReportOfABacklogDoesNotOutliveIt(t *testing.T) {
 		require.Zero(t, p.delay(sched.Fresh, time.Second, g.now()))
 	})
 }
+
+func TestABacklogIsNewOnceItsNodeHasRecovered(t *testing.T) {
+	p := new(peer)
+	for _, second := range []time.Duration{10, 11, 15, 19} {
+		p.noteBacklog(second * time.Second)
+	}
+	require.EqualValues(t, 10*time.Second, p.backlogSince.Load())
+	p.noteBacklog(30 * time.Second)
+	require.EqualValues(t, 30*time.Second, p.backlogSince.Load())
+}

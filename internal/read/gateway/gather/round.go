@@ -53,12 +53,13 @@ type answer struct {
 	took, waited time.Duration
 }
 
+// A call is one request frame to one node, and later its reply.
 type call struct {
 	peer    *peer
 	items   []item
 	sent    time.Duration
-	late    time.Duration // after its round's first calls
-	weight  int32         // in its peer's asked
+	late    time.Duration // how long after its round began it was sent; 0 for the first calls
+	weight  int32         // what it adds to peer.asked
 	small   bool          // it reads leaves, none of them wide
 	overdue bool
 	cost    int64 // the credit that its hedge has spent
@@ -92,16 +93,18 @@ type readRound struct {
 	inbox          inbox
 	slowest        time.Duration // of the calls that have answered
 	slowestSummary time.Duration // of those that read only summaries
-	slowestSmall   time.Duration // of the small ones
-	mostWork       time.Duration // that a node reported for one of those
+	slowestSmall   time.Duration // of the small calls
+	mostWork       time.Duration // the longest work that a node reported for a small call
 	waiting        bool          // for a stuck shard
 	retryAt        time.Duration // when the stuck shards are tried again, or 0
 
-	arrived time.Duration // its query, or 0 if that is not known
+	arrived time.Duration // when the query arrived, or 0 if that is not known
 	began   time.Duration
 	timed   timing.RoundTiming
 }
 
+// run is the round's event loop. It sends calls for the wanted shards, sleeps until replies arrive or a timer ticks, and
+// takes the replies. A tick marks slow calls overdue, which makes their shards wanted again.
 func (r *readRound) run(ctx context.Context) error {
 	defer r.cancelFlying()
 	r.inbox.ready = make(chan struct{}, 1)
@@ -163,7 +166,8 @@ func (r *readRound) nextTick(now time.Duration) time.Duration {
 	return min(wait, goneSilence/2)
 }
 
-// dispatch asks for every shard that is wanted.
+// dispatch sends calls for every shard that is wanted. If a shard has no replica left to try and no overdue call worth
+// waiting for, a summary job is given up for its next source, and an exact job waits for a failover (wait.go).
 func (r *readRound) dispatch() error {
 	p := picker{g: r.g, now: r.g.now(), class: r.class, work: max(r.g.usual.of(r.seed), r.class.Turn())}
 	var choices []choice
@@ -180,7 +184,7 @@ func (r *readRound) dispatch() error {
 			options, hope, why := p.options(j, i)
 			switch {
 			case len(options) > 0:
-				c := r.choiceOf(n, i)
+				c := r.choiceOf(p.routes.m, n, i)
 				c.options = options
 				choices = append(choices, c)
 			case hope:
@@ -204,9 +208,9 @@ func (r *readRound) send(routes *routes, choices []choice) {
 	if len(choices) == 0 {
 		return
 	}
-	nodes := candidatesOf(choices, routes)
-	assign(choices, nodes)
 	first, now := len(r.flying), r.g.now()
+	nodes := candidatesOf(choices, routes, now)
+	assign(choices, nodes)
 	for _, ch := range choices {
 		c, j := nodes[ch.node].call, r.jobs[ch.job]
 		if c == nil {
@@ -286,6 +290,10 @@ func (r *readRound) receive(ctx context.Context, c *call) error {
 	if c.err == nil {
 		answers, c.err = r.proto.decode(c.reply, c.items)
 	}
+	if c.err == nil && r.method == shardapi.ReadMethod && len(c.reply) <= mostLagBytes {
+		work := answers[0].took - answers[0].waited
+		c.peer.lag.add(max(c.returned-c.sent-work, 0), c.returned)
+	}
 	for k, it := range c.items {
 		switch {
 		case it.job.left == 0:
@@ -300,6 +308,7 @@ func (r *readRound) receive(ctx context.Context, c *call) error {
 	return nil
 }
 
+// take handles the answer to one item. If the answer counts, take updates the latency estimates and accepts its data.
 func (r *readRound) take(c *call, it item, a answer) error {
 	if err := r.checkRedirect(a.grids); err != nil {
 		return err
@@ -319,7 +328,7 @@ func (r *readRound) take(c *call, it item, a answer) error {
 	if !it.settle(c, a.attests) {
 		return nil
 	}
-	it.noteCold(now)
+	it.noteCold(r.g.currentRoutes().m, c.peer, now)
 	if !c.overdue {
 		c.peer.win(c.sent)
 	}

@@ -11,8 +11,9 @@ type routes struct {
 	m      *cluster.Map
 	peers  []*peer
 	ids    []cluster.ID
-	down   []bool // in the controller's opinion
-	zones  []int  // a node with none has its own
+	down   []bool          // in the controller's opinion
+	zones  []int           // a node with none has its own
+	inZone map[int][]*peer // only the members that are nodes
 	shards []route
 
 	nodes, gateways int // that are up
@@ -39,6 +40,7 @@ func (g *Gatherer) currentRoutes() *routes {
 	r := &routes{m: m, shards: make([]route, len(m.Shards)), nodes: m.CountLive(cluster.Node), gateways: m.CountLive(cluster.Gateway)}
 	nodes, peers := map[cluster.ID]int{}, map[string]*peer{}
 	zones := map[string]int{}
+	r.inZone = map[int][]*peer{}
 	for id, member := range m.Members {
 		p := g.peers[member.Address]
 		if p == nil {
@@ -47,6 +49,9 @@ func (g *Gatherer) currentRoutes() *routes {
 		nodes[id], peers[p.addr] = len(r.peers), p
 		if _, known := zones[member.Zone]; !known || member.Zone == "" {
 			zones[member.Zone] = len(r.peers)
+		}
+		if zone := zones[member.Zone]; member.Role == cluster.Node {
+			r.inZone[zone] = append(r.inZone[zone], p)
 		}
 		r.zones = append(r.zones, zones[member.Zone])
 		r.peers = append(r.peers, p)

@@ -8,6 +8,10 @@ import (
 	"harborline.example/tidemark/internal/read/shared/partial"
 )
 
+// An exact quantile over many series would bring every value to the gateway. A sieve (see partial.Sieve) avoids that. Early
+// rounds sample the series to find a band of values around the quantile. In the last round, shards send only the values in
+// the band, and counts of the rest. This file chooses the first sieve, and moves from each round to the next.
+
 const (
 	// A quantile is worth more than one round from leastSiftedValues on. With fewer than leastSiftedSteps, as in a refresh,
 	// finding its series again would cost more than their values do.
@@ -15,7 +19,7 @@ const (
 	leastSiftedSteps  = 16
 )
 
-// firstSieve returns the one to begin a read with, or nil if that is no large quantile.
+// firstSieve returns the sieve for a read's first round, or nil if the read is not a large quantile.
 func (g *Gatherer) firstSieve(rd *Read) *partial.Sieve {
 	if rd.Leaf.Op != leaf.Quantile {
 		return nil

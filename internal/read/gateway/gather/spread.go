@@ -30,7 +30,7 @@ func spreadOut(choices []*choice, nodes []candidate) {
 	}
 }
 
-// crowd is what a further choice would share a node's cores with.
+// crowd counts the work with which one more choice on a node would share cores.
 func (s spread) crowd(node int) int {
 	n := &s.nodes[node]
 	return len(s.inZone[n.zone]) + n.load + int(n.busy/meetUntil)

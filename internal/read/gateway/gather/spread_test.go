@@ -27,7 +27,7 @@ func mostOnAMachine(t *testing.T, machines, shards int, zoned bool) float64 {
 				choices[i].options = append(choices[i].options, 4*m+r.IntN(4))
 			}
 		}
-		nodes, asked := candidatesOf(choices, &routes{peers: peers, zones: zones}), make([]int, machines)
+		nodes, asked := candidatesOf(choices, &routes{peers: peers, zones: zones}, 0), make([]int, machines)
 		assign(choices, nodes)
 		for _, c := range choices {
 			require.Contains(t, c.options, c.node)

@@ -12,6 +12,9 @@ import (
 	"harborline.example/tidemark/internal/read/shared/partial"
 )
 
+// A shared round (view.go) merges similar reads of a summary into one read, a union. For example, queries for pod="a" and
+// pod="b" become one read for pod=~"a|b". Each query then picks its own groups from the result.
+
 // maxUnionValues keeps a union's alternatives few enough for a matcher to treat them as a set.
 const maxUnionValues = 200
 

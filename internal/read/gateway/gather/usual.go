@@ -11,8 +11,9 @@ const (
 	maxUsual = 250 * time.Millisecond
 )
 
-// usualTimes remembers how long each large query's small reads last took. Such a read takes many times the average, and
-// a hedge would repeat it on the replica that is least prepared. A slot holds part of the query's hash, and milliseconds.
+// usualTimes remembers, by query, how long its slowest small call last took. Some queries always take many times the
+// average, and a hedge would only repeat their work on a replica that is less prepared. A slot holds the high 48 bits of the
+// query's hash, and milliseconds in the low 16.
 type usualTimes [1 << 12]atomic.Uint64
 
 const millisMask = 1<<16 - 1

@@ -11,6 +11,10 @@ import (
 	"harborline.example/tidemark/internal/read/gateway/timing"
 )
 
+// When hundreds of queries a second read one summary, their messages cost more than their data. This file batches those
+// queries into shared rounds. A view is the state for one such summary, a sharedRead. A query calls join for a ticket to the
+// next round, runView reads for all tickets at once, and collect gives each query its own groups.
+
 const (
 	// DefaultHotReads is how many reads in one second make a summary hot, for hotFor.
 	DefaultHotReads = 100

@@ -14,12 +14,20 @@ import (
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
 
+// A group is whole if all its series are on one node, as is usual for a grouping by instance or pod. The node can then apply
+// the leaf's use, which is what the query does with the result. For topk(5, sum by (pod) (x)), it sends only the pods that
+// are among its own best five at some step.
+//
+// That requires each bundle of shards to be read from one node. If the merge finds a group on two nodes, the group lies
+// apart: the leaf is read again in full, and the grouping is not tried again for apartFor.
+
 const (
 	// DefaultLeastWhole is the default of Config.LeastWhole.
 	DefaultLeastWhole = 150_000
 	// A series' labels cost about as much as labelSteps.
 	labelSteps = 8
-	// apartFor is how long a grouping is not hoped to lie whole, once it has not. Each wrong hope costs a round.
+	// apartFor is how long a grouping is read in full after one of its groups was found on two nodes. Each wrong guess costs
+	// a round.
 	apartFor = 5 * time.Minute
 )
 
@@ -66,9 +74,12 @@ func (b *bundles) add(reply []shardapi.Attest) {
 }
 
 // choiceOf returns the choice of a node for a job's i-th shard, but for its options.
-func (r *readRound) choiceOf(n, i int) choice {
+func (r *readRound) choiceOf(m *cluster.Map, n, i int) choice {
 	j := r.jobs[n]
 	c := choice{job: n, shard: i, wide: j.spread, sticky: j.sticky, seed: cmp.Or(j.seed, r.seed)}
+	if j.sticky {
+		c.seed = uint64(j.readBy(m, i))
+	}
 	if j.bundled && !j.sticky { // A bundle's shards have the same replicas, and one seed then picks the same for all.
 		c.wide = false
 		c.sticky = true

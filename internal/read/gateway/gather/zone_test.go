@@ -60,13 +60,7 @@ func (f *zonedFleet) Start(addr string, m rpc.Method, frame []byte, _ func(rpc.O
 	at := cluster.Position{Epoch: 1, Index: 1}
 	reply := (&shardapi.News{Position: at, Epoch: 1, Quorum: 2}).Append(nil)
 	if req := new(shardapi.Request); m == shardapi.ReadMethod && req.Decode(frame) == nil {
-		resp := shardapi.Response{PlanVersion: f.p.Version, Answers: make([]shardapi.Answer, len(req.Reads))}
-		for i, rd := range req.Reads {
-			for _, ask := range rd.Shards {
-				resp.Answers[i].Shards = append(resp.Answers[i].Shards, shardapi.Attest{ID: ask.ID, Status: shardapi.OK, Position: at, To: math.MaxInt64})
-			}
-		}
-		reply = resp.Append(nil)
+		reply = f.emptyResponse(req).Append(nil)
 	}
 	delay := 2*time.Millisecond + rand.N(4*time.Millisecond)
 	if rand.N(100) == 0 {
@@ -78,6 +72,17 @@ func (f *zonedFleet) Start(addr string, m rpc.Method, frame []byte, _ func(rpc.O
 		}
 	})
 	return func() { timer.Stop() }
+}
+
+func (f *zonedFleet) emptyResponse(req *shardapi.Request) *shardapi.Response {
+	at := cluster.Position{Epoch: 1, Index: 1}
+	resp := shardapi.Response{PlanVersion: f.p.Version, Answers: make([]shardapi.Answer, len(req.Reads))}
+	for i, rd := range req.Reads {
+		for _, ask := range rd.Shards {
+			resp.Answers[i].Shards = append(resp.Answers[i].Shards, shardapi.Attest{ID: ask.ID, Status: shardapi.OK, Position: at, To: math.MaxInt64})
+		}
+	}
+	return &resp
 }
 
 func (f *zonedFleet) Call(ctx context.Context, addr string, m rpc.Method, frame []byte) ([]byte, error) {

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"harborline.example/tidemark/internal/cluster"
 )
 
 const (
@@ -32,13 +30,9 @@ func (g *Gatherer) suspect(p *peer, since, now time.Duration) {
 	if node < 0 {
 		return
 	}
-	var zone []*peer
+	zone := routes.inZone[routes.zones[node]]
 	silent := 0
-	for i, other := range routes.peers {
-		if routes.zones[i] != routes.zones[node] || routes.m.Members[routes.ids[i]].Role != cluster.Node {
-			continue
-		}
-		zone = append(zone, other)
+	for _, other := range zone {
 		if other.isSilent() {
 			silent++
 		}

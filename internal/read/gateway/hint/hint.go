@@ -16,7 +16,7 @@
 // defined without news was therefore defined before the list was asked for.
 //
 // So a Guess names every shard that a query needs, if it Holds after both logs' news that was asked for once the query had arrived.
-// The same goes for the outlines of instances (see placement.AddressIn), which count as pods here.
+// The same goes for namespaces and the outlines of instances (see placement.AddressIn), which count as pods here.
 // A list holds for one placement of its metric. After a move, the new shards are listed.
 // No clock has a part in that, unless data folders are put back. An Index is safe for concurrent use.
 package hint

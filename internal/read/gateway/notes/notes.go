@@ -1,6 +1,9 @@
-// Package notes makes the warnings and infos of an answer what Prometheus' engine gives when it evaluates the whole
-// query on the whole range at once. We evaluate leaves apart from the rest, and a range in pieces. What the engine says
-// depends on the order in which it meets the parts of a query, and some of it on all the steps together.
+// Package notes makes the warnings and infos of an answer, its notes, equal those of Prometheus' engine. That engine
+// evaluates the whole query on the whole range at once, while a gateway evaluates leaves apart from the rest, and a range in
+// pieces. The engine's texts depend on the order in which it meets the parts of a query, and some on all the steps together.
+//
+// So a Ledger keeps each note with its site, the node of the expression that raised it. Ledger.All then replays them in the
+// engine's order.
 package notes
 
 import (

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/budget"
 	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/read/gateway/outlet"
 )
@@ -15,7 +16,7 @@ import (
 func TestKnownAClientThatStillReadsIsCutOffForOthers(t *testing.T) {
 	for _, eachPart := range []time.Duration{time.Second, 5 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
-			pool := outlet.NewPool(100)
+			pool := outlet.NewPool(nil, budget.New(nil, budget.Limits{Shared: 100}), 100)
 			uncut, cut := context.WithCancel(t.Context())
 			defer cut()
 			for _, answer := range []string{"first", "second", "third"} {

@@ -1,4 +1,8 @@
 // Package outlet accounts for answers on their way to clients, which may read slowly or not at all.
+//
+// An answer holds memory in a Pool until its Client has taken it. While other answers wait for room, a client that has
+// stopped reading is cut off. The answer of a slow client steps aside: its memory moves to a separate budget. If that budget
+// is full too, the slow client is in the end cut off.
 package outlet
 
 import (
@@ -7,7 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
+	"harborline.example/tidemark/internal/budget"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // stalledAfter is how long one part of an answer may take a client, while other answers wait for its room.
@@ -88,39 +93,39 @@ func (c *Client) cutIf(took time.Duration) time.Duration {
 }
 
 // A Pool bounds the large answers that are being sent. The smaller ones have a quarter more, so that they pass the largest.
-// Those of slow clients step aside when another waits, into as much room again.
+// Those of slow clients step aside when another waits, into another budget.
 type Pool struct {
-	size                   int64
-	capacity, spare, aside *semaphore.Weighted
+	size            int64
+	capacity, aside *budget.Pool
 
 	mu   sync.Mutex
 	held map[any]*hold
 }
 
 type hold struct {
-	from    *semaphore.Weighted
-	bytes   int64
+	budget.Hold
+	from    *budget.Pool
 	clients map[*Client]bool
 }
 
-// NewPool returns a Pool of so many bytes. A larger answer takes all of it.
-func NewPool(size int64) *Pool {
-	return &Pool{size: size, capacity: semaphore.NewWeighted(size), spare: semaphore.NewWeighted(size / 4), aside: semaphore.NewWeighted(size), held: map[any]*hold{}}
+// NewPool returns a Pool of so many bytes. A larger answer takes all of it. Several Pools may have one aside.
+func NewPool(parent, aside *budget.Pool, size int64) *Pool {
+	capacity := budget.New(parent, budget.Limits{Shared: size, Reserve: size / 4, Small: size / 16})
+	return &Pool{size: size, capacity: capacity, aside: aside, held: map[any]*hold{}}
 }
+
+func (p *Pool) newHold() *hold { return &hold{from: p.capacity, clients: map[*Client]bool{}} }
 
 // TryHold counts an answer until c ends, or returns false if there is no room. One that several clients get counts once.
 func (p *Pool) TryHold(c *Client, answer any, bytes int64) bool {
-	bytes = min(bytes, p.size)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	switch {
-	case p.held[answer] != nil:
-	case p.capacity.TryAcquire(bytes):
-		p.held[answer] = &hold{p.capacity, bytes, map[*Client]bool{}}
-	case bytes <= p.size/16 && p.spare.TryAcquire(bytes):
-		p.held[answer] = &hold{p.spare, bytes, map[*Client]bool{}}
-	default:
-		return false
+	if p.held[answer] == nil {
+		h := p.newHold()
+		if !p.capacity.Resize(&h.Hold, min(bytes, p.size)) {
+			return false
+		}
+		p.held[answer] = h
 	}
 	p.joinLocked(c, answer)
 	return true
@@ -129,19 +134,20 @@ func (p *Pool) TryHold(c *Client, answer any, bytes int64) bool {
 // Hold is TryHold, but waits for room. Meanwhile it cuts off the clients that have stopped reading, and in the end the slow ones that
 // have no room to step aside.
 func (p *Pool) Hold(ctx context.Context, c *Client, answer any, bytes int64) error {
-	bytes = min(bytes, p.size)
 	waiting, stop := context.WithCancel(ctx)
 	defer stop()
 	go p.cutStalled(waiting)
-	if err := p.capacity.Acquire(ctx, bytes); err != nil {
+	h := p.newHold()
+	owner, _ := tenant.Of(ctx)
+	if err := p.capacity.Await(ctx, &h.Hold, owner, min(bytes, p.size)); err != nil {
 		return err
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.held[answer] == nil {
-		p.held[answer] = &hold{p.capacity, bytes, map[*Client]bool{}}
+		p.held[answer] = h
 	} else {
-		p.capacity.Release(bytes)
+		p.capacity.Release(&h.Hold)
 	}
 	p.joinLocked(c, answer)
 	return nil
@@ -159,7 +165,7 @@ func (p *Pool) joinLocked(c *Client, answer any) {
 		delete(h.clients, c)
 		if len(h.clients) == 0 {
 			delete(p.held, answer)
-			h.from.Release(h.bytes)
+			h.from.Release(&h.Hold)
 		}
 	})
 }
@@ -190,8 +196,10 @@ func (p *Pool) makeWayLocked(h *hold, waited time.Duration) {
 	for c := range h.clients {
 		took = max(took, c.cutIf(allowed))
 	}
-	if h.from == p.capacity && took >= stalledAfter/2 && p.aside.TryAcquire(h.bytes) {
-		p.capacity.Release(h.bytes)
+	var aside budget.Hold
+	if h.from == p.capacity && took >= stalledAfter/2 && p.aside.Resize(&aside, h.Size()) {
+		p.capacity.Release(&h.Hold)
+		h.Hold = aside
 		h.from = p.aside
 	}
 }

@@ -9,6 +9,10 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
+// This file evaluates a list of series, and chooses how to read each. Siblings are read together as strips (strips.go) where
+// the store can do so. Series go one by one through Runner.Eval if the function has no kernel, or if long windows or long
+// gaps between steps make that cheaper.
+
 // Past these lengths of window, block headers settle a step sooner than a store.StripReader does.
 const (
 	maxReadReach = 2 * 3600_000
@@ -53,28 +57,34 @@ func (r *Runner) EvalSeries(sh *store.Shard, series []store.Series, g leaf.Grid,
 	switch {
 	case p.inner != nil && g.N > 0 && p.stepsAtOnce(g) >= g.N:
 		return b.subquery()
-	case p.inner != nil || p.window.kernel == nil || g.N == 0:
-		return b.eachAlone(0, len(series))
-	case p.readsTogether(g):
-		return b.together(0, len(series))
+	case p.twin == nil:
+		return b.evalRun(0, len(series))
 	}
-	short := func(i int) bool {
-		mint, maxt := series[i].Bounds()
-		return g.N > 1 && uint64(maxt-mint) <= shortLife
+	holdsDeltas := func(i int) bool { return series[i].HoldsDeltas() }
+	return eachRun(0, len(series), holdsDeltas, func(from, to int, deltas bool) error {
+		defer r.use(r.use(p.of(deltas)))
+		return b.evalRun(from, to)
+	})
+}
+
+// evalRun evaluates the series in [from, to) with the present program.
+func (b *batch) evalRun(from, to int) error {
+	switch p := b.program; {
+	case p.inner != nil || p.window.kernel == nil || b.grid.N == 0:
+		return b.eachAlone(from, to)
+	case p.readsTogether(b.grid):
+		return b.together(from, to)
 	}
-	for from, to := 0, 0; from < len(series); from = to {
-		for to++; to < len(series) && short(to) == short(from); {
-			to++
-		}
-		eval := b.eachAlone
-		if short(from) {
-			eval = b.together
-		}
-		if err := eval(from, to); err != nil {
-			return err
-		}
+	isShort := func(i int) bool {
+		mint, maxt := b.series[i].Bounds()
+		return b.grid.N > 1 && uint64(maxt-mint) <= shortLife
 	}
-	return nil
+	return eachRun(from, to, isShort, func(from, to int, short bool) error {
+		if short {
+			return b.together(from, to)
+		}
+		return b.eachAlone(from, to)
+	})
 }
 
 // batch is one call of EvalSeries.
@@ -141,7 +151,7 @@ func (b *batch) byRows() error {
 		}
 		b.rows.Reset(g, m, v, "")
 		series, samples := b.SeriesRead, b.SamplesRead
-		for l := range m.All() {
+		for l := range m.All {
 			b.steps.Resize(g)
 			copy(b.steps.V, b.rows.Column(l))
 			b.SamplesRead = samples / max(series, 1) // an even share, which keeps the totals

@@ -5,9 +5,10 @@ import (
 	"strings"
 )
 
-// WithoutDoubt serves a caller that keeps values as plain floats. A rate of a metric that is not named like a counter raises a
-// note at each step that has a float. If the later stages keep just those steps, it returns that note and a program which leaves it
-// to the caller. Otherwise it returns p and "".
+// WithoutDoubt serves a caller that keeps values as plain floats, with no notes. The doubt is Prometheus' info that a metric
+// under rate or increase is not named like a counter. If that info is raised at exactly the steps that have a value,
+// WithoutDoubt returns a program that does not raise it, and the text for the caller to attach. Otherwise it returns p and
+// "".
 func (p *Program) WithoutDoubt() (*Program, string) {
 	if p.notCounter == "" || !p.doubtFollowsValues() {
 		return p, ""
@@ -20,5 +21,5 @@ func (p *Program) WithoutDoubt() (*Program, string) {
 // doubtFollowsValues reports whether p.notCounter is raised at just the steps at which p gives a float.
 func (p *Program) doubtFollowsValues() bool {
 	changesSteps := func(s stage) bool { return s.call != nil || s.reduce != nil || s.empty }
-	return p.named && p.inner == nil && !slices.ContainsFunc(p.stages, changesSteps) && !strings.ContainsAny(p.text, "<=>")
+	return p.metric != "" && p.inner == nil && !slices.ContainsFunc(p.stages, changesSteps) && !strings.ContainsAny(p.text, "<=>")
 }

@@ -6,6 +6,10 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
+// This file is the fast path for a few recent steps, as in a refresh or an alert. A selector, or the rate of a counter that
+// has not reset, needs only the samples at the two ends of each window. The store finds those in memory without decoding the
+// rows between. Strips for which it cannot do so take the general path in strips.go.
+
 // maxEndsSteps are quicker to settle one after another from the ends of their windows than together from a strip's rows.
 const maxEndsSteps = 4
 
@@ -73,8 +77,8 @@ func copyLanes(dst, src *lane.Row, lanes, strip lane.Mask) {
 		*dst = *src
 		return
 	}
-	for ; lanes != 0; lanes &= lanes - 1 { // With All, a profile-guided build allocates here.
-		dst[lanes.First()] = src[lanes.First()]
+	for l := range lanes.All {
+		dst[l] = src[l]
 	}
 }
 
@@ -85,7 +89,7 @@ func (instantRateOfRows) ofEnds(e *store.Ends, _, _ int64) bool {
 		return false
 	}
 	gap := seconds(e.LastT - e.FirstT)
-	for l := range e.Lanes.All() {
+	for l := range e.Lanes.All {
 		e.Last[l] = instantRateOf(e.First[l], e.Last[l], gap)
 	}
 	return true
@@ -97,7 +101,7 @@ func (x extrapolation) ofEnds(e *store.Ends, end, reach int64) bool {
 	}
 	var w rowWindow
 	x.measure(&w, e.FirstT-(end-reach), e.LastT-e.FirstT, end-e.LastT, int64(e.Count-1))
-	for l := range e.Lanes.All() {
+	for l := range e.Lanes.All {
 		e.Last[l] = x.scale(&w, e.Last[l]-e.First[l], e.First[l])
 	}
 	return true

@@ -34,6 +34,7 @@ type frame struct {
 	numbers  []float64
 	pairs    []pair
 	horizons horizons
+	abreast  *abreast
 }
 
 func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }

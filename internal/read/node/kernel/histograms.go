@@ -12,8 +12,12 @@ import (
 	"harborline.example/tidemark/internal/read/shared/partial"
 )
 
-// findRuns sets, for each histogram, the index of the first from which on all up to it are one counter in one layout.
-// A histogram that can be in no such run gets the index after its own.
+// The rate of a native histogram needs only the first and last samples of its window, provided that no reset or change of
+// bucket layout lies between them. A run is such a stretch of samples. A window within one run is computed here, and any
+// other by Prometheus' function. This file also has the stages for histogram_quantile and histogram_fraction.
+
+// findRuns sets s.runs[i] to the index at which the run of histogram i begins. A histogram that can be in no run, such as a
+// gauge, gets i+1.
 func (s *stock) findRuns() {
 	s.runs = resize(s.runs, len(s.histograms))
 	for i, p := range s.histograms {

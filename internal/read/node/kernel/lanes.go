@@ -10,12 +10,13 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
-// lanes evaluates a window function on all the lanes of a strip at once.
+// lanes evaluates a window function on all the lanes (series) of a strip at once.
 //
-// Lanes can differ in which rows they have: one was born later, missed a scrape, or has not got the newest yet. So a pass takes
-// one lane as its leader, and evaluates all as if they had the leader's rows. That is right for a lane at every step whose window
-// has no row in which the two differ. Further passes redo the other steps, for those lanes only. Each has fewer lanes than the
-// one that called for it, since a leader never differs from itself.
+// Lanes can differ in which rows they have: a series was born later, missed a scrape, or lacks the newest sample. So a pass
+// takes one lane as its leader, and evaluates all lanes as if they had the leader's rows. That is right for a lane at every
+// step whose window has no row in which the two differ. Further passes redo the other steps, for those lanes only. For
+// example, if one lane missed the scrape at 12:00, rate(x[5m]) is redone for that lane at the steps from 12:00 until 12:05.
+// Each further pass has fewer lanes, since a leader never differs from itself, so the passes end.
 type lanes struct {
 	in     *store.StripReader
 	window *window
@@ -39,7 +40,8 @@ type redo struct {
 	mask   lane.Mask
 }
 
-// pass is what follows from the times of a leader's samples.
+// pass holds the windows of one pass. They depend only on the leader's timestamps, so strips with the same timestamps reuse
+// them.
 type pass struct {
 	frame            // its grid, times and windows
 	valid    bool    // for the reader's times, as long as they stay the same
@@ -95,7 +97,7 @@ func (e *lanes) eval(out []lane.Row, in *store.StripReader, p *Program, g leaf.G
 // overflowed returns the lanes whose results may owe to an overflow. Those depend on the order of operations, so Prometheus'
 // function has to give them.
 func (e *lanes) overflowed(out []lane.Row) (m lane.Mask) {
-	for l := range e.overflows.All() {
+	for l := range e.overflows.All {
 		if slices.ContainsFunc(out, func(row lane.Row) bool { return row[l]*0 != 0 && !partial.IsAbsent(row[l]) }) {
 			m |= lane.Only(l)
 		}

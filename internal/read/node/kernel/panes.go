@@ -85,7 +85,7 @@ func (r *Runner) EvalWith(p *Panes, sh *store.Shard, s store.Series, g leaf.Grid
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.followLocked(sh)
-	s = s.With(sh.Labels(s)) // A handle for one read would hide what has been written since it was selected.
+	s = s.Lasting() // A handle for one read would hide what has been written since it was selected.
 	oldest := g.Start - r.program.reach
 	p.pruneLocked(oldest)
 

@@ -27,7 +27,7 @@ func (p *Program) HasPlateaus() bool {
 // Plateau returns that of a series which gets no more samples. It holds until the floor passes To less the reach. The program
 // must be one that HasPlateaus.
 func (r *Runner) Plateau(sh *store.Shard, s store.Series) (Plateau, error) {
-	p := r.program
+	p := r.program.of(s.HoldsDeltas())
 	stats, ok, err := sh.StatsWith(p.window.wants, s, math.MinInt64, math.MaxInt64)
 	if err != nil || !ok || stats.Count == 0 || uint64(stats.LastT-stats.FirstT) >= uint64(p.reach) {
 		return Plateau{}, err

@@ -75,7 +75,7 @@ func (s *stage) applyToRows(rows []lane.Row, m lane.Mask) {
 		applyVector(&rows[0][from], len(rows), to-from, s.vector, s.a, s.b)
 		return
 	}
-	for l := range m.All() {
+	for l := range m.All {
 		for i := range rows {
 			if x := rows[i][l]; !partial.IsAbsent(x) {
 				rows[i][l] = s.float(x)

@@ -1,11 +1,17 @@
-// Package kernel evaluates a leaf's per-series expression over one stored series.
+// Package kernel evaluates a leaf's per-series expression, such as rate(x[5m]) * 8, over stored series.
 //
-// The result is that of Prometheus' engine, annotations included: bit for bit, except that sums and means of
-// a window are rounded once, whatever the order of their terms. Only EvalWith may approximate.
-// Most kernels slide, so their cost grows with samples plus steps. Functions that have no kernel,
-// and windows over native histograms other than the rate of a steady counter, call Prometheus' own implementation for each step.
+// The result is that of Prometheus' engine, annotations included: bit for bit, except that sums and means of a window are
+// rounded once, whatever the order of their terms. Most kernels slide, so their cost grows with samples plus steps.
+// Functions that have no kernel, and windows over native histograms other than the rate of a steady counter, call
+// Prometheus' own implementation for each step. The code calls that the stock function.
 //
-// A Program is immutable and may be shared. Each goroutine needs its own Runner.
+// A Program is one window function, followed by stages, which are pointwise operations. A kernel is our implementation of a
+// window function. Its reach is how far back from a step it looks. A frame is one series' samples, cut into windows. A strip
+// is up to 16 sibling series, which share their timestamps. Each series is a lane of the strip, and a row has all lanes'
+// values at one time.
+//
+// A Program is immutable and may be shared. Each goroutine needs its own Runner. Begin with program.go (compiling),
+// runner.go (one series) and frame.go. batch.go, strips.go and lanes.go evaluate whole strips.
 package kernel
 
 import (
@@ -32,8 +38,8 @@ type Program struct {
 	*expression
 	reach int64    // of the window
 	inner *Program // of the subquery, if the window is one
-	// If the leaf fixes the metric's name, notCounter is what a rate of it raises, or "".
-	named      bool
+	// If the leaf fixes a name, that is metric, and notCounter is what a rate of it raises, or "".
+	metric     string
 	notCounter string
 }
 
@@ -46,6 +52,8 @@ type expression struct {
 	// If the window is a subquery, it holds the values of inner at the multiples of every.
 	inner *expression
 	every int64
+
+	twin *expression // for deltas, or nil
 }
 
 // parsed remembers recent expressions by the hash of their text. It is a memo of a pure function,
@@ -74,8 +82,8 @@ func Compile(l *leaf.Leaf) (*Program, error) {
 }
 
 func (e *expression) program(metric string, reach int64) (p *Program, ok bool) {
-	p = &Program{expression: e, reach: reach, named: metric != ""}
-	if e.window.counter != nil {
+	p = &Program{expression: e, reach: reach, metric: metric}
+	if e.window.wantsCounterName {
 		p.notCounter = notCounterNote(metric)
 	}
 	if e.inner != nil {
@@ -115,6 +123,7 @@ func expressionOf(node parser.Expr) (e *expression, err error) {
 		node, err = e.peel(node)
 	}
 	slices.Reverse(e.stages)
+	e.twin = e.twinForDeltas()
 	return e, err
 }
 

@@ -7,6 +7,14 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
+// This file has rate, increase and delta for one series, and the functions of neighbouring samples, such as irate and
+// changes. The first three take the change between a window's first and last samples, and extrapolate it to the whole
+// window. For example, if the samples span 45 s of a 60 s window, increase scales their change by 60/45.
+//
+// That factor usually depends only on timestamps, so it is measured once (rowWindow) for all series of a scrape. Two cases
+// of a counter need more: a drop, which is a reset, and a first value so near zero that extrapolating back would make it
+// negative.
+
 // extrapolation is rate, increase or delta.
 type extrapolation struct {
 	counter bool
@@ -17,6 +25,7 @@ func (e extrapolation) window() window {
 	w := window{kernel: e.kernel, ofRows: e, fromStats: e.fromStats, needs: needsEnds}
 	if e.counter {
 		w.counter = &e
+		w.wantsCounterName = true
 		w.wants = store.WantDrops
 	}
 	return w

@@ -4,6 +4,10 @@ import (
 	"harborline.example/tidemark/internal/lane"
 )
 
+// This file is rate, increase and delta (see rate.go) for all lanes of a strip at once. Most windows need only their first
+// and last rows. The store lists the rows in which a counter may have reset, and only windows that hold a reset are
+// corrected lane by lane.
+
 // drop says that in some lanes a sample is below the one before.
 type drop struct {
 	at     int32 // among the leader's samples
@@ -54,7 +58,7 @@ func (x extrapolation) ofRows(lasts, firsts []lane.Row, windows []rowWindow, m l
 		return
 	}
 	for i := range lasts {
-		for l := range m.All() {
+		for l := range m.All {
 			lasts[i][l] = x.scale(&windows[i], lasts[i][l]-firsts[i][l], firsts[i][l])
 		}
 	}
@@ -62,7 +66,7 @@ func (x extrapolation) ofRows(lasts, firsts []lane.Row, windows []rowWindow, m l
 
 // withDrops is ofRows for a step whose window has those of drops that come before the sample end.
 func (x extrapolation) withDrops(last, first *lane.Row, w *rowWindow, drops []drop, end int32, m lane.Mask) {
-	for l := range m.All() {
+	for l := range m.All {
 		change := last[l] - first[l]
 		for k := 0; k < len(drops) && drops[k].at < end; k++ { // in Prometheus' order
 			if drops[k].mask.Has(l) {
@@ -100,7 +104,7 @@ func (e *lanes) findDrops(ps *pass, m lane.Mask) error {
 			if suspects.Len() > 2 {
 				lanes &= lane.NotAtLeast(&rows[k], &rows[k-1])
 			}
-			for l := range lanes.All() {
+			for l := range lanes.All {
 				if rows[k][l] < rows[k-1][l] {
 					fell |= lane.Only(l)
 				}

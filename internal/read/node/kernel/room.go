@@ -11,6 +11,10 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
+// One series of native histograms can take more memory than a query may use. This file charges for histograms as they are
+// decoded. A load that grows too large fails with errDivide. Runner.evalSteps then halves its steps, or, within one long
+// window, loads a thinned series, which keeps only the histograms that the function needs.
+
 // capacity accounts for the native histograms that a Runner holds for one series, each of which may take megabytes.
 type capacity struct {
 	charge  func(more int64) error // or nil

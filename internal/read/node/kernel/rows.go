@@ -4,9 +4,11 @@ import (
 	"harborline.example/tidemark/internal/lane"
 )
 
-// rowsKernel is a window function for all the lanes of a strip at once. It gives the bits that the kernel for one series does.
+// rowsKernel is a window function for all the lanes of a strip at once. Its results equal those of the kernel for one
+// series, bit for bit. lanes.go drives it.
 type rowsKernel interface {
-	// cut does all that follows from the times of a pass, of which there is at least one.
+	// cut does the work that depends only on the timestamps of a pass, such as finding windows. The pass has at least one
+	// sample.
 	cut(ps *pass)
 	// values writes the lanes of m at each step that is not empty.
 	values(e *lanes, ps *pass, out []lane.Row, m lane.Mask) error
@@ -116,7 +118,7 @@ func instantRates(lasts, befores []lane.Row, windows []rowWindow, m lane.Mask) {
 		return
 	}
 	for i := range lasts {
-		for l := range m.All() {
+		for l := range m.All {
 			lasts[i][l] = instantRateOf(befores[i][l], lasts[i][l], windows[i].between)
 		}
 	}

@@ -27,6 +27,7 @@ type Runner struct {
 	steps    partial.Steps
 	reader   store.StripReader
 	strips   store.StripList
+	deltas   []lane.Mask
 	lanes    lanes
 	atEnds   atEnds
 	out      []lane.Row
@@ -93,6 +94,9 @@ const (
 
 // Eval returns the values of s on g. They are valid until the next call.
 func (r *Runner) Eval(sh *store.Shard, s store.Series, g leaf.Grid) (*partial.Steps, error) {
+	if s.HoldsDeltas() {
+		defer r.use(r.use(r.program.of(true)))
+	}
 	r.beginSeries(g)
 	r.SamplesRead = 0
 	if err := r.evalWindows(sh, s, g); err != nil {
@@ -252,13 +256,13 @@ func (r *Runner) selectHistograms(first int) {
 }
 
 func (p *Program) doubtsName() bool {
-	return p.window.counter != nil && (!p.named || p.notCounter != "")
+	return p.window.wantsCounterName && (p.metric == "" || p.notCounter != "")
 }
 
 // noteNotCounter raises Prometheus' doubt about a metric's name at the steps that have a float.
 func (r *Runner) noteNotCounter(sh *store.Shard, s store.Series) {
 	text := r.program.notCounter
-	if !r.program.named {
+	if r.program.metric == "" {
 		if metric := sh.Labels(s).Get(model.MetricNameLabel); metric != r.metric {
 			r.metric, r.notCounter = metric, notCounterNote(metric)
 		}

@@ -53,7 +53,7 @@ func (x extremeOfRows) fold(s, first *lane.Row, n int, m lane.Mask) {
 		better = greater
 	}
 	for _, row := range unsafe.Slice(first, n) {
-		for l := range m.All() {
+		for l := range m.All {
 			s[l] = better(s[l], row[l])
 		}
 	}
@@ -86,7 +86,7 @@ func (x sumOfRows) values(e *lanes, ps *pass, out []lane.Row, m lane.Mask) error
 		},
 		emit: func(step int, s *rowSums) {
 			count := float64(ps.hi[step] - ps.lo[step])
-			for l := range m.All() {
+			for l := range m.All {
 				if x.mean {
 					out[step][l] = partial.Mean(s.a[l], s.b[l], count)
 				} else {
@@ -109,7 +109,7 @@ func (s *rowSums) add(first *lane.Row, n int, m lane.Mask) {
 		return
 	}
 	for _, row := range unsafe.Slice(first, n) {
-		for l := range m.All() {
+		for l := range m.All {
 			sum := pair{s.a[l], s.b[l]}.plus(row[l])
 			s.a[l] = sum.a
 			s.b[l] = sum.b

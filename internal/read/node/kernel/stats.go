@@ -6,6 +6,10 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
+// A long window, as in increase(x[24h]), covers many whole blocks, whose headers have their count, sum and extremes. This
+// file computes each step from store.Stats, which decodes only the blocks that the headers cannot stand for. prefersStats
+// decides when that beats loading every sample once for all steps.
+
 // statsKernel computes the step whose window (start, end] holds the one or more samples that s
 // describes.
 type statsKernel func(s *store.Stats, start, end int64) float64

@@ -13,6 +13,9 @@ import (
 	"harborline.example/tidemark/internal/tenant"
 )
 
+// This file calls Prometheus' own ("stock") functions, one step at a time. They are the fallback for functions that have no
+// kernel, for native histograms, and for data that a kernel declines, such as a sum that may have overflowed.
+
 // stock is the scratch for calling Prometheus' own functions.
 type stock struct {
 	helper     promql.EvalNodeHelper

@@ -9,6 +9,10 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
+// This file evaluates strips, each of up to 16 series that share their timestamps. It tries the cheapest way first: the ends
+// of windows in memory (ends.go), then all lanes at once from the strip's rows (lanes.go), then lane by lane. A lane that
+// none of these can evaluate is left unsettled, and the caller evaluates it as a single series.
+
 // maxHeldRows bounds the rows of one strip, at 128 bytes each, that a kernel holds besides those of its steps.
 const maxHeldRows = 1 << 15
 
@@ -24,11 +28,25 @@ func (p *Program) InRows() bool {
 // EvalStrips visits the values of each strip's lanes, at most once for a strip. The rows, r.SeriesRead and r.SamplesRead
 // are valid during the visit. It sets unsettled[i] to the lanes that it leaves to EvalEach, such as those with histograms or late samples.
 func (r *Runner) EvalStrips(sh *store.Shard, strips []store.Strip, g leaf.Grid, unsettled []lane.Mask, visit func(i int, rows *partial.Rows)) error {
+	if r.program.twin != nil {
+		r.deltas = sh.DeltaLanes(r.deltas[:0], r.program.metric, strips)
+		if len(r.deltas) > 0 {
+			return r.evalStripsWithDeltas(sh, strips, r.deltas, g, unsettled, visit)
+		}
+	}
+	return r.evalStrips(sh, strips, g, unsettled, visit)
+}
+
+func leaveUnsettled(strips []store.Strip, unsettled []lane.Mask) {
+	for i := range strips {
+		unsettled[i] = strips[i].Mask
+	}
+}
+
+func (r *Runner) evalStrips(sh *store.Shard, strips []store.Strip, g leaf.Grid, unsettled []lane.Mask, visit func(i int, rows *partial.Rows)) error {
 	p := r.program
 	if !p.InRows() || !p.readsTogether(g) || g.N == 0 {
-		for i := range strips {
-			unsettled[i] = strips[i].Mask
-		}
+		leaveUnsettled(strips, unsettled)
 		return nil
 	}
 	return r.eachWindowRows(sh, strips, g, func(i int, g leaf.Grid, m lane.Mask, v []lane.Row) error {
@@ -116,7 +134,7 @@ func (r *Runner) rowsThatMayFall() (n int32, err error) {
 func (r *Runner) evalByLane(g leaf.Grid) (declined lane.Mask, err error) {
 	f := &r.frame
 	r.steps.Resize(g)
-	for l := range r.reader.Mask.All() {
+	for l := range r.reader.Mask.All {
 		if err := r.reader.Lane(l, &r.samples); err != nil {
 			return 0, err
 		}

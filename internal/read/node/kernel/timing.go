@@ -6,8 +6,9 @@ import (
 	"harborline.example/tidemark/internal/plan/leaf"
 )
 
-// timing is what a frame's windows were last found for. The series of one scrape have the same times, so all but the
-// first of a histogram's buckets keep the windows, and whatever else follows from times alone.
+// timing caches a frame's windows, with the grid and timestamps that they were found for. The series of one scrape have the
+// same timestamps. So all but the first of a histogram's buckets reuse the windows, and whatever else depends only on
+// timestamps.
 type timing struct {
 	grid  leaf.Grid // empty if nothing is remembered
 	reach int64     // 0 if only the windows' ends were found

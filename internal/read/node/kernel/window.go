@@ -27,8 +27,9 @@ type window struct {
 	tail  int
 	needs needs
 
-	// counter is set for rate and increase.
-	counter *extrapolation
+	// Both are set for rate and increase, but counter not for those of deltas.
+	counter          *extrapolation
+	wantsCounterName bool
 }
 
 // needs is the samples of each window that a kernel looks at. It may also use how many there are, and all their times.
@@ -71,7 +72,7 @@ func windowOf(c *call, length time.Duration) window {
 	case "count_over_time":
 		w = window{kernel: countOverTime, ofRows: countOfRows{most: math.MaxInt32}, fromStats: countOfStats, needs: needsTimes}
 	case "sum_over_time":
-		w = window{kernel: sumOverTime, ofRows: sumOfRows{}, fromStats: sumOfStats, wants: store.WantSum}
+		w = sumWindow()
 	case "avg_over_time":
 		w = window{kernel: avgOverTime, ofRows: sumOfRows{mean: true}, fromStats: avgOfStats, wants: store.WantSum}
 	case "min_over_time":
@@ -92,6 +93,10 @@ func windowOf(c *call, length time.Duration) window {
 	w.call = c
 	w.length = length
 	return w
+}
+
+func sumWindow() window {
+	return window{kernel: sumOverTime, ofRows: sumOfRows{}, fromStats: sumOfStats, wants: store.WantSum}
 }
 
 // selectValue passes a stale marker on, since that is how a step is marked absent.

@@ -78,7 +78,7 @@ func BenchmarkAdHoc(b *testing.B) {
 			cost, err := scan.Into(b.Context(), table, sh.Shard, r.leaf, r.grid)
 			require.NoError(b, err)
 			elapsed := time.Since(began)
-			partial.AppendMerged(nil, []*partial.Table{table})
+			partial.EncodeMerged([]*partial.Table{table})
 			took[r.kind()] += elapsed
 			series[r.kind()] += cost.Series
 			total += elapsed

@@ -9,7 +9,9 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
-// grouper adds series to their groups. It looks at the labels of only the first of a class.
+// grouper adds series to their groups in a table. Finding a group by labels is slow, so the store gives each selected series
+// a class: series of one class agree on all the labels that the leaf needs, and class 0 means unknown. The grouper caches
+// the group of each recent class, and reads labels only on a miss.
 type grouper struct {
 	table     *partial.Table
 	leaf      *leaf.Leaf

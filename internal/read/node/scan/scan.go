@@ -149,7 +149,7 @@ func (b *batch) addSeries(series []store.Series) error {
 			Rows: func(places *[lane.Count]int32, rows *partial.Rows) {
 				b.cost.add(b.runner)
 				var classes [lane.Count]uint32
-				for l := range rows.Mask.All() {
+				for l := range rows.Mask.All {
 					classes[l] = some[places[l]].Class()
 				}
 				b.groups.addRows(&classes, rows, func(l int) labels.Labels { return some[places[l]].Labels() })

@@ -103,7 +103,7 @@ func TestLargeTablesMergeAsSmallOnesDo(t *testing.T) {
 			}
 			require.Greater(t, size, 512<<10, "too small to be shared out")
 			var answers [2]oracle.Answer
-			for i, encoded := range [][]byte{want.Append(nil), partial.AppendMerged(nil, tables)} {
+			for i, encoded := range [][]byte{want.Append(nil), partial.EncodeMerged(tables)} {
 				decoded := partial.New(l, g)
 				require.NoError(t, decoded.MergeEncoded(encoded))
 				res, err := decoded.Finish()

@@ -218,7 +218,7 @@ func compareWithEachAlone(t *testing.T, r *rand.Rand, sh *store.Shard, metric st
 	visit := kernel.Visitor{Steps: check}
 	if r.IntN(4) > 0 {
 		visit.Rows = func(places *[lane.Count]int32, rows *partial.Rows) {
-			for i := range rows.Mask.All() {
+			for i := range rows.Mask.All {
 				steps := partial.Steps{Grid: rows.Grid, V: rows.Column(i)}
 				steps.AnnotateFloats(rows.Note)
 				check(int(places[i]), &steps)

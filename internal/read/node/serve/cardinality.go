@@ -12,7 +12,8 @@ import (
 	"harborline.example/tidemark/internal/yield"
 )
 
-// countSeries gives each worker one counter for all its shards. The request's End is the gateway's time.
+// countSeries counts live and recently retired series for the cardinality report, and returns the encoded counts. Each
+// worker has one counter for all its shards. The request's End is the gateway's present time.
 func (q *query) countSeries(req *shardapi.LookupRequest, route *routing) ([]byte, []shardapi.Attest, error) {
 	now := time.UnixMilli(req.End)
 	boundary, scope := selectorsOf(req)[0], scopeOf(req)

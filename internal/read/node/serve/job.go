@@ -13,6 +13,10 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
+// This file runs a read on as many cores as it is worth. The caller's goroutine starts alone, taking batches of series from
+// one shard after another. Each time that its turn on the core ends, it estimates the remaining work from its pace so far,
+// and recruits helpers. So a small read starts no goroutine, and no read needs a cost estimate in advance.
+
 // seriesAtOnce bounds a batch of work that takes no turns within it.
 const seriesAtOnce = 192
 
@@ -58,7 +62,7 @@ type job struct {
 	open    []*cursor     // those that may have more series
 	begun   int           // shards
 	done    int           // series, or shards if the job does not select
-	before  time.Duration // the query's work that was not on those
+	before  time.Duration // work that is not part of the pace: earlier jobs, and opening selections
 	err     error
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/pool"
 	"harborline.example/tidemark/internal/read/node/scan"
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
@@ -68,7 +69,7 @@ func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
 		read, path = q.summaryInTurn, &q.metrics.summary
 	}
 	for i := range rd.Shards {
-		rd.Shards[i].Since = q.trusted(rd.Shards[i].Since, rd.Age)
+		a.Uptime = max(a.Uptime, q.trust(&rd.Shards[i].Since, rd.Age))
 	}
 	var builders []*builder
 	var pieces []*piece
@@ -106,17 +107,39 @@ func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
 	if tables := tablesOf(builders, nil); len(tables) > 0 && rd.Use.By != leaf.ByAnything {
 		a.Table, a.Spans = partial.AppendWhole(tables, rd.Use)
 	} else if len(tables) > 0 {
-		a.Table = partial.AppendMerged(nil, tables)
+		a.Table = partial.EncodeMerged(tables)
 	}
-	bytes := len(a.Table) + len(a.Spans)
+	bytes := q.keepForReply(a.Table) + len(a.Spans)
 	for _, p := range pieces {
 		p.Fill(tablesOf(builders, p))
 		a.Pieces = append(a.Pieces, p.Piece)
-		bytes = bytes + len(p.Known) + len(p.Table)
+		bytes += q.keepForReply(p.Known) + q.keepForReply(p.Table)
 	}
 	q.held.shrink(min(before+int64(bytes), q.held.used.Load()))
 	path.observe(time.Since(began), a.Samples)
 	return a, nil
+}
+
+// keepForReply notes an encoded table, which goes to pool.Bytes once the reply has a copy. It returns the table's length.
+func (q *query) keepForReply(table []byte) int {
+	if len(table) > 0 {
+		q.tables = append(q.tables, table)
+	}
+	return len(table)
+}
+
+// encode returns the reply, in memory from pool.Bytes.
+func (q *query) encode(appendReply func([]byte) []byte) []byte {
+	const besideEach = 256
+	size := besideEach
+	for _, table := range q.tables {
+		size += len(table) + besideEach
+	}
+	reply := appendReply(pool.Bytes.Get(size))
+	for _, table := range q.tables {
+		pool.Bytes.Put(table)
+	}
+	return reply
 }
 
 // builder is one worker's share of a leaf's result.

@@ -3,12 +3,13 @@ package serve
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
+	"harborline.example/tidemark/internal/budget"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/sched"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // errNodeFull means that a read would fit if others were not running.
@@ -17,47 +18,51 @@ var errNodeFull = errors.New("the node's memory for queries is in use")
 // errTooLarge is inside the error of a query that passes its own limit.
 var errTooLarge = errors.New("select fewer series, or use a shorter range or a longer step")
 
-// memory accounts for what reads hold, from their selections to their replies. A read that finds it full gives back what it
-// has, and starts again in a place that reads take one at a time, where others cannot stop it. So none is refused, and all
-// together hold at most the limit, a quarter for small and summary reads, a half for that place and a quarter for replies.
+// memory accounts for what reads hold, from their selections to their replies. A read that finds the memory full gives back
+// what it has and queues for place. Reads hold place one at a time, and may then overdraw the pool, so none is refused
+// because of others. In all, reads hold at most the limit, plus a quarter for small and summary reads, a half for the
+// overdraft and a quarter for unsent replies.
 type memory struct {
-	limit  int64 // one query may have half
-	used   atomic.Int64
-	place  *sched.Cores
-	unsent *semaphore.Weighted // bytes of large replies that gateways have yet to fetch
+	limit   int64 // one query may have half
+	running *budget.Pool
+	unsent  *budget.Pool // large replies that gateways have yet to fetch
+	place   *sched.Cores
 }
 
 func newMemory(limit int64) *memory {
-	return &memory{limit: limit, place: sched.New(1), unsent: semaphore.NewWeighted(limit / 4)}
+	running := budget.New(nil, budget.Limits{Shared: limit, Reserve: limit / 4, Small: limit / 256, Overdraft: limit / 2})
+	return &memory{limit: limit, running: running, unsent: budget.New(nil, budget.Limits{Shared: limit / 4}), place: sched.New(1)}
 }
 
 // allowance is what one query holds. Its workers share it.
 type allowance struct {
 	memory *memory
-	used   atomic.Int64
+	used   atomic.Int64  // with any growth that has failed
 	urgent bool          // it is reading a summary, which the exact path must not push out
-	place  *sched.Worker // set once it has that
+	place  *sched.Worker // set once the query has queued for memory.place
+
+	mu   sync.Mutex
+	hold budget.Hold
 }
 
 // grow records n more bytes, and fails if that passes a limit.
 func (a *allowance) grow(n int64) error {
-	limit := a.memory.limit
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	own := a.used.Add(n)
-	all := a.memory.used.Add(n)
-	if own > limit/2 {
-		return fault.Limit("the query needs more than %d MiB on one node; %w", limit>>21, errTooLarge)
+	if limit := a.memory.limit / 2; own > limit {
+		return fault.Limit("the query needs more than %d MiB on one node; %w", limit>>20, errTooLarge)
 	}
-	if a.urgent || own <= limit/256 {
-		limit += limit / 4
-	}
-	if n > 0 && all > limit && a.place == nil {
+	a.hold.Urgent = a.urgent
+	a.hold.Overdraws = a.place != nil
+	if !a.memory.running.Resize(&a.hold, max(own, 0)) && n > 0 {
 		return errNodeFull
 	}
 	return nil
 }
 
-// shrink gives back all but keep bytes.
-func (a *allowance) shrink(keep int64) { a.memory.used.Add(keep - a.used.Swap(keep)) }
+// shrink gives back all but keep bytes. The workers must have ended.
+func (a *allowance) shrink(keep int64) { _ = a.grow(keep - a.used.Load()) }
 
 func (a *allowance) release() {
 	a.shrink(0)
@@ -75,14 +80,14 @@ func (q *query) awaitPlace() error {
 }
 
 // holdReply counts a reply until its call ends. It waits for room, so that slow gateways hold up the large reads behind it.
-func (m *memory) holdReply(call context.Context, bytes int64) error {
+func (m *memory) holdReply(call context.Context, owner tenant.Scope, bytes int64) error {
 	if bytes <= m.limit/256 {
 		return nil
 	}
-	bytes = min(bytes, m.limit/4)
-	err := m.unsent.Acquire(call, bytes)
+	hold := new(budget.Hold)
+	err := m.unsent.Await(call, hold, owner, min(bytes, m.limit/4))
 	if err == nil {
-		context.AfterFunc(call, func() { m.unsent.Release(bytes) })
+		context.AfterFunc(call, func() { m.unsent.Release(hold) })
 	}
 	return err
 }

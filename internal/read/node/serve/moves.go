@@ -12,6 +12,11 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
+// A metric can move to other shards (see package widen), and during the move both old and new shards have some of its
+// series. This file keeps a read from missing series or counting them twice. A shard answers Moved if the gateway routed by
+// an old grid, and hides a metric for which other shards answer. The check is repeated after the read, since the move may
+// have advanced.
+
 // A routing says what a read selects, and by which grids its gateway has chosen the shards. The zero value concerns no series.
 type routing struct {
 	selectors [][]*labels.Matcher

@@ -11,6 +11,9 @@ import (
 // newsTimeout is longer than any gateway waits for news.
 const newsTimeout = time.Second
 
+// newsCost is about the CPU of one request, nearly all of which goes to its messages.
+const newsCost = 50 * time.Microsecond
+
 var errNoLease = fault.Refused("this replica is not in sync, or has no read lease")
 
 // news answers shardapi.NewsMethod. Nearly every query waits for that, so it runs on the connection's reader unless it must wait itself.
@@ -25,6 +28,9 @@ func (s *Service) news(b []byte, answer func([]byte, error)) {
 		answer(nil, errNoLease)
 		return
 	}
+	if s.cfg.OnRead != nil {
+		s.cfg.OnRead(req.Shard, "", newsCost)
+	}
 	var news shardapi.News
 	news.Epoch, news.Quorum = s.cfg.Peers.Epoch(req.Shard)
 	finish := func(confirmed bool) {
@@ -34,7 +40,8 @@ func (s *Service) news(b []byte, answer func([]byte, error)) {
 			answer(nil, errNoLease)
 		}
 	}
-	since := s.trusted(req.Since, req.Age)
+	since := req.Since
+	news.Uptime = s.trust(&since, req.Age)
 	if news.Quorum > 0 {
 		news.Pods, news.Position, ok = sh.NewsAtOnce(since)
 		if ok {

@@ -9,6 +9,12 @@ import (
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
 
+// In a refresh, the gateway still has the leaf's recent steps for each bundle of shards (see partial.Window). So the node
+// computes only a patch: the new steps, and all steps of the groups that have had late samples.
+//
+// The patch is chosen before the read, and another late write may land during the read. So the patch is computed again
+// afterwards. If it has grown, the read is repeated.
+
 // patchTries is how often a read is patched. If writes outrun the patch each time, it is done whole.
 const patchTries = 2
 
@@ -91,7 +97,8 @@ func (p *piece) widen(rd *shardapi.Read, last bool) bool {
 	return true
 }
 
-// lacking returns the part of p that is new to the asker, or has been written to since it asked.
+// lacking returns the patch that the gateway needs: the steps that it has not kept, and what has been written since its last
+// read.
 func (p *piece) lacking(rd *shardapi.Read) partial.Patch {
 	if !slices.Contains(rd.Kept.Pieces, p.ID) {
 		return partial.Patch{From: rd.Grid.Start}

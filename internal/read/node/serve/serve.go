@@ -1,15 +1,16 @@
-// Package serve answers gateways' reads on a node: leaves from summaries or by
-// the exact path, raw samples, and look-ups.
+// Package serve answers gateways' reads on a node: leaves from summaries or by the exact path, raw samples, and look-ups.
 //
-// A shard is in an answer only if it was in sync before the read, and peers have confirmed that
-// since the request came or the gateway will by the news. The plan version and each shard's position are taken
-// before the read, so the data is at least as new as the answer says. Nothing is
-// answered until the node has caught up with the plan.
+// A shard is in an answer only if its replica was in sync before the read. Either its peers, the other replicas, have
+// confirmed that since the request came, or the gateway will confirm it by the news (see hint.Epochs). The plan version and
+// each shard's position are taken before the read, so the data is at least as new as the answer says. Nothing is answered
+// until the node has caught up with the plan.
 //
-// A small read runs at once, on the goroutine that received it. A large one takes
-// turns by its class, spreads over the free cores, stops when it is cancelled and
-// has a memory limit. No read is refused for load: every reply tells the pressure,
-// and gateways admit queries by it. This is the node's side of the read path.
+// A small read runs at once, on the goroutine that received it. A large read takes turns by its class, spreads over the free
+// cores, stops when it is cancelled and has a memory limit. No read is refused for load: every reply tells the pressure, and
+// gateways admit queries by it.
+//
+// A query is one request, and the asker is its gateway. A source is a shard that is open for a read. Begin with
+// query.attested in serve.go, which decides which shards count. Then read leaves.go and job.go.
 package serve
 
 import (
@@ -73,6 +74,8 @@ type Config struct {
 	Peers     Peers // nil if the shards have no other copy
 	Plans     Plans
 	Summaries Summaries // nil if the node keeps none
+	// Started is since when this process has had the data folder to itself. The default is now.
+	Started time.Time
 	// Map, if set, gives the cluster's map, or nil.
 	Map func() *cluster.Map
 	// Memory bounds the results of all running queries, in bytes; one query may have half. The default is 1 GiB.
@@ -94,7 +97,6 @@ const (
 // Service answers reads. It is safe for concurrent use.
 type Service struct {
 	cfg     Config
-	began   time.Time
 	memory  *memory
 	leaves  *lru.Cache[string, *leaf.Leaf] // by key, since compiling a matcher can cost more than the read
 	sighted [cachedLeaves]atomic.Uint64    // hashes of keys that were not in leaves
@@ -108,6 +110,9 @@ func New(cfg Config) *Service {
 	if cfg.Memory <= 0 {
 		cfg.Memory = 1 << 30
 	}
+	if cfg.Started.IsZero() {
+		cfg.Started = time.Now()
+	}
 	cfg.Peers = cmp.Or[Peers](cfg.Peers, noPeers{})
 	cfg.Cores = cmp.Or(cfg.Cores, sched.Process())
 	if cfg.Map == nil {
@@ -117,25 +122,31 @@ func New(cfg Config) *Service {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
 	leaves, _ := lru.New[string, *leaf.Leaf](cachedLeaves) // fails only for a size below 1
-	s := &Service{cfg: cfg, began: time.Now(), memory: newMemory(cfg.Memory), leaves: leaves, guard: contain.NewGuard()}
+	s := &Service{cfg: cfg, memory: newMemory(cfg.Memory), leaves: leaves, guard: contain.NewGuard()}
 	s.metrics = newMetrics(cfg.Registerer, s)
 	return s
 }
 
-// trusted returns a position that an asker got so long ago, unless that was before this node started. If data folders have been
-// put back since, the log can have come to the same position with other entries.
-func (s *Service) trusted(at cluster.Position, age time.Duration) cluster.Position {
-	if at != (cluster.Position{}) && age > time.Since(s.began) {
-		return cluster.Nowhere()
+// trust replaces a position by cluster.Nowhere if the gateway got it before this process started, since the data folder may
+// have been restored meanwhile. Otherwise it returns the uptime for the reply. See shardapi.Uptime.
+func (s *Service) trust(at *cluster.Position, age time.Duration) shardapi.Uptime {
+	if *at == (cluster.Position{}) {
+		return 0
 	}
-	return at
+	uptime := time.Since(s.cfg.Started)
+	if age >= uptime {
+		*at = cluster.Nowhere()
+		return 0
+	}
+	return shardapi.Uptime(uptime)
 }
 
 // Register makes srv answer the calls of package shardapi.
 func (s *Service) Register(srv *rpc.Server) {
-	srv.Handle(shardapi.ReadMethod, handler(s, func(r *shardapi.Request, b []byte) error { return r.DecodeWith(b, s.leafOf) }, (*query).read))
+	srv.HandlePooled(shardapi.ReadMethod, handler(s, func(r *shardapi.Request, b []byte) error { return r.DecodeWith(b, s.leafOf) }, (*query).read))
 	srv.Handle(shardapi.SamplesMethod, handler(s, (*shardapi.SamplesRequest).Decode, (*query).samples))
 	srv.Handle(shardapi.LookupMethod, handler(s, (*shardapi.LookupRequest).Decode, (*query).lookup))
+	srv.Handle(shardapi.PageMethod, handler(s, (*shardapi.PageRequest).Decode, (*query).page))
 	srv.Accept(shardapi.NewsMethod, s.news)
 	srv.Handle(shardapi.RegistersMethod, s.registers)
 	srv.Handle(shardapi.ClockMethod, tellTime)
@@ -155,8 +166,8 @@ func handler[Q any, A interface{ Append([]byte) []byte }](s *Service, decode fun
 		if err != nil {
 			return nil, err
 		}
-		reply := resp.Append(make([]byte, 0, 1024))
-		return reply, s.memory.holdReply(ctx, int64(len(reply)))
+		reply := q.encode(resp.Append)
+		return reply, s.memory.holdReply(ctx, q.owner, int64(len(reply)))
 	}
 }
 
@@ -195,6 +206,7 @@ type query struct {
 	byNews  bool   // likewise, as in shardapi.Read
 	plan    *plan.Plan
 	worker  *sched.Worker // of the goroutine that received it
+	tables  [][]byte      // encoded, for the reply
 }
 
 func (s *Service) newQuery(ctx context.Context) *query {
@@ -220,7 +232,7 @@ func (q *query) begin(class sched.Class, owner tenant.ID) error {
 type source struct {
 	*store.Shard
 	ticket    uint64
-	byPeers   bool // they must confirm the read
+	byPeers   bool // other replicas must confirm the read
 	attest    *shardapi.Attest
 	since     cluster.Position
 	admission store.ReadAdmission

@@ -74,7 +74,7 @@ func newNode(tb testing.TB, perShard int, cfg Config) *node {
 	cfg.Shards, cfg.Plans, cfg.Summaries, cfg.Cores = n, n, n, cmp.Or(cfg.Cores, sched.New(runtime.GOMAXPROCS(0)))
 	n.Service = New(cfg)
 	tb.Cleanup(func() {
-		require.Zero(tb, n.memory.used.Load(), "memory")
+		require.Zero(tb, n.memory.running.Used(), "memory")
 		require.Zero(tb, n.cfg.Cores.Running(), "cores")
 		require.Zero(tb, n.memory.place.Running())
 	})
@@ -310,11 +310,11 @@ func TestRepliesThatAreNotFetchedHoldUpOnlyLargeOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newMemory(1 << 20)
 		first, sent := context.WithCancel(t.Context())
-		require.NoError(t, m.holdReply(first, 1<<19))
-		require.NoError(t, m.holdReply(t.Context(), 1<<10))
+		require.NoError(t, m.holdReply(first, "", 1<<19))
+		require.NoError(t, m.holdReply(t.Context(), "", 1<<10))
 		began := time.Now()
 		time.AfterFunc(time.Second, sent)
-		require.NoError(t, m.holdReply(t.Context(), 1<<16))
+		require.NoError(t, m.holdReply(t.Context(), "", 1<<16))
 		require.Equal(t, time.Second, time.Since(began))
 	})
 }
@@ -322,7 +322,7 @@ func TestRepliesThatAreNotFetchedHoldUpOnlyLargeOnes(t *testing.T) {
 func TestAQueryThatFitsWithOneCoreFitsWithMany(t *testing.T) {
 	one, rd := newNode(t, 300, Config{Cores: sched.New(1), Memory: 1 << 10}), readOf(rateBy(leaf.Sum))
 	for one.ask(t, sched.Fresh, rd)[0].Err != nil {
-		one.memory.limit += one.memory.limit / 8
+		one.memory = newMemory(one.memory.limit + one.memory.limit/8)
 	}
 	many := newNode(t, 300, Config{Cores: sched.New(8), Memory: one.memory.limit})
 	many.requireAnswer(t, rd, many.ask(t, sched.Fresh, rd)[0], allShards()...)

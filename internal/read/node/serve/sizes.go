@@ -18,7 +18,8 @@ func scopeOf(req *shardapi.LookupRequest) tenant.Scope {
 	return tenant.All
 }
 
-// weigh fills in the Keys, Sizes and Shards of a response.
+// weigh answers the look-ups behind tenants' quotas. It reports which of the request's series take no more quota, and,
+// unless only keys are asked for, the sizes of tenants or metrics at the same moment.
 func (q *query) weigh(req *shardapi.LookupRequest, route *routing, resp *shardapi.LookupResponse) error {
 	type ofShard struct {
 		keys  []shardapi.SeriesKey
@@ -28,11 +29,7 @@ func (q *query) weigh(req *shardapi.LookupRequest, route *routing, resp *shardap
 		func(_ context.Context, dst []ofShard, src *source, _ []store.Series) ([]ofShard, error) {
 			var found ofShard
 			src.Weigh(func(scale store.Scale) {
-				for _, k := range req.KeysOn(src.attest.ID) {
-					if scale.IsLive(segment.Key{Hi: k.Hi, Lo: k.Lo}) {
-						found.keys = append(found.keys, k)
-					}
-				}
+				found.keys = freeKeys(scale, req.KeysOn(src.attest.ID), time.UnixMilli(req.End))
 				if req.Kind != shardapi.LookupKeys {
 					found.sizes = sizesOn(src, scale, req)
 				}
@@ -46,6 +43,21 @@ func (q *query) weigh(req *shardapi.LookupRequest, route *routing, resp *shardap
 	resp.Sizes = shardapi.SumSizes(resp.Sizes)
 	resp.Shards = attests
 	return err
+}
+
+// freeKeys returns the keys that need no more of a quota: those that are live, and the first few replicas of live series.
+func freeKeys(scale store.Scale, keys []shardapi.SeriesKey, now time.Time) (free []shardapi.SeriesKey) {
+	joining := map[segment.Key]int64{}
+	for _, k := range keys {
+		series := segment.Key{Hi: k.Hi, Lo: k.Lo}
+		if scale.IsLive(series, k.Replica) {
+			free = append(free, k)
+		} else if active, live := scale.Replicas(series, now); live && active+joining[series] < tenant.FreeReplicas {
+			joining[series]++
+			free = append(free, k)
+		}
+	}
+	return free
 }
 
 func sizesOn(src *source, scale store.Scale, req *shardapi.LookupRequest) (sizes []shardapi.Size) {

@@ -7,6 +7,10 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 )
 
+// A part that has just started covers only the steps from the present on. Backfill extends its coverage into the past,
+// newest first, one run at a time. A run (run.go) computes a stretch of steps from raw samples without the part's lock, and
+// is then installed as slabs. Parts with the same per-series expression share one pass over the samples (pass.go).
+
 const (
 	// A run of backfill covers at most maxPanes, and fewer if that is more than maxRunCells values.
 	maxPanes    = 48
@@ -20,7 +24,8 @@ const (
 	maxPassBytes = 128 << 20
 )
 
-// leastStride is the shortest run that is worth its while. Each reads a whole window of samples before its first step.
+// leastStride is the length of the shortest run that pays, since every run must first read a whole window of samples before
+// its first step.
 func (s *summary) leastStride() int64 { return max(recent, s.leaf.Reach) }
 
 // backfill extends a part's coverage by one run towards the time given. It takes along the parts of the feed that have
@@ -48,7 +53,8 @@ func (k *Keeper) backfill(p *part, oldest int64, sc *scratch) {
 	}
 }
 
-// runsWith returns first and the runs that it has begun beside it. The caller must unlock their parts' warming.
+// runsWith returns first, and new runs of other parts that can share its pass. The caller must unlock warming on those other
+// parts.
 func (k *Keeper) runsWith(first *run, sc *scratch) []*run {
 	p, runs := first.part, []*run{first}
 	s, members := p.summary, int64(0)

@@ -7,6 +7,10 @@ import (
 	"harborline.example/tidemark/internal/plan"
 )
 
+// The planner keeps a node's summaries within their memory budget, but from estimates. This file is the node's last resort
+// when those are wrong. Over five sixths of the budget, warm-up stops and draining summaries are evicted. If that lasts for
+// plannerTimeout, or use passes eleven twelfths, other summaries go too, the least useful first.
+
 // A summary that was evicted is tried again when it looks as if it would fit, but not
 // before a wait that doubles each time: its size is known only up to where it was stopped.
 const (

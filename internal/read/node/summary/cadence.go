@@ -2,6 +2,13 @@ package summary
 
 import "harborline.example/tidemark/internal/plan/leaf"
 
+// This file decides when a part next seals its steps. A read must evaluate whatever is not sealed, so frequent upkeep makes
+// reads cheap, but costs CPU even if nobody reads. The choice changes only costs, never an answer.
+//
+// There are four paces. A large part that is being read is eager: it seals from just before each step, and retries for late
+// series. A smaller one is prompt: once, shortly after each step. A part that hardly anyone reads is idle, and seals every
+// few minutes. The rest are lazy, and seal every 30 s.
+
 const (
 	// lazyEvery is the usual time between a part's upkeeps. Evaluating a strip has a fixed
 	// cost, so two steps at once cost little more than one, and reads make up the difference.

@@ -8,6 +8,10 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
+// A hot shard may have extra copies, and its summaries are then divided among them (cluster.Division). When the division
+// changes, there is a handover: new keepers warm their summaries while the old keepers still answer. This file follows the
+// node's allotment, and reports when the node is ready for a handover to end.
+
 // An allotment is this node's part of the summaries of a shard that has a cluster.Division. nil is all of them.
 // A feed has no part for a summary outside its allotment, and says that it does not follow that summary.
 type allotment struct {
@@ -24,6 +28,11 @@ func (h *allotment) isNone() bool { return h != nil && !h.shard.Keeps(h.self, cl
 
 // isChanging reports whether the shard's summaries are being handed over.
 func (h *allotment) isChanging() bool { return h != nil && h.shard.Handover != nil }
+
+// isOnlyTakingOver reports whether a summary's reads still go to its former keepers.
+func (h *allotment) isOnlyTakingOver(s *summary) bool {
+	return h.isChanging() && !h.shard.AskedFirst(h.self, s.keptBy)
+}
 
 // followDivision gives a shard and its feeds the allotment that a map says.
 func (k *Keeper) followDivision(sh *shard, mapped *cluster.Shard, feeds []*feed) {

@@ -47,7 +47,7 @@ func requireOnly(w *world, leaves map[plan.ID]*leaf.Leaf) (kept int) {
 	for id, l := range leaves {
 		a := w.read(id, l, w.last(10*minute, step))
 		require.NoError(w, w.compare(a))
-		isKept := w.Map().Shards[0].Keeps("self", plan.AffinityOf(l))
+		isKept := w.Map().Shards[0].Keeps("self", plan.KeptBy(l, plan.Window{Step: step}))
 		require.Equal(w, isKept, a.attests[0].Status == shardapi.OK, l)
 		require.Equal(w, shardapi.OK, a.attests[1].Status, "the other shard is not divided")
 		if isKept {
@@ -90,7 +90,7 @@ func TestANodeKeepsItsAllotmentThroughHandovers(t *testing.T) {
 	require.Equal(t, []cluster.ShardID{1}, w.Relieve(), "a peer must not stop yet")
 	for id, l := range leaves {
 		a := w.read(id, l, w.last(10*minute, step))
-		require.Equal(t, first.Gives("self", plan.AffinityOf(l)), a.whole(), l)
+		require.Equal(t, first.Gives("self", plan.KeptBy(l, plan.Window{Step: step})), a.whole(), l)
 	}
 	bear()
 	w.settle()

@@ -23,7 +23,11 @@
 // A summary with no series on a shard has no part there. A restarted node recomputes while the other warm replica answers,
 // helped by what the last process has saved (saving.go).
 //
-// The files, by job:
+// More words: a strip is up to 16 sibling series, and each is a lane of it. A series' watermark is the last step at which it has
+// been added to the panes, and to seal is to move watermarks. A summary's window is the range of times that it keeps, and its
+// edge is the newest of them. A part is cold until it covers its window. A mark is a position in the store's list of events.
+//
+// Begin with part.go, seal.go and visit.go. The files, by job:
 //
 //	following the plan   keeper, state, family, summary, moves, budget, holdings, spoil, metrics
 //	a part's series      feed, news, slow, part, start, retired, groups, intern, index, and package members

@@ -12,6 +12,9 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
+// This file connects summaries to package kernel. Live series are evaluated as strips, up to 16 siblings at once. The lanes
+// that the kernel leaves unsettled, such as those with native histograms, are then evaluated one series at a time.
+
 // evalSeries visits the values of some series, in any order, each on a part of g outside which it has none.
 func (sc *scratch) evalSeries(p *part, series []store.Series, g leaf.Grid, v kernel.Visitor) error {
 	r := sc.runnerOf(p.summary)
@@ -53,7 +56,7 @@ func (sc *scratch) evalStrips(p *part, strips []store.Strip, g leaf.Grid, mark f
 	sc.lanes = sc.lanes[:0]
 	sc.owners = sc.owners[:0]
 	for i, lanes := range sc.unsettled {
-		for l := range lanes.All() {
+		for l := range lanes.All {
 			sc.lanes = append(sc.lanes, store.Lane{Strip: strips[i].ID, Lane: uint8(l)})
 			sc.owners = append(sc.owners, int32(i))
 		}
@@ -78,7 +81,7 @@ func (sc *scratch) findSeries(s *summary, mark store.Mark) {
 
 // labelsOf returns the labels of some lanes, until the next call. Lane l is series[indexes[l]].
 func (sc *scratch) labelsOf(series []store.Series, indexes *[lane.Count]int32, lanes lane.Mask) *[lane.Count]labels.Labels {
-	for l := range lanes.All() {
+	for l := range lanes.All {
 		sc.laneLabels[l] = series[indexes[l]].Labels()
 	}
 	return &sc.laneLabels

@@ -11,6 +11,13 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
+// A feed polls the store for what has changed in one metric on one shard, and puts that news into the inboxes of its parts
+// (news.go).
+//
+// Summaries are numbered by seq as they arrive, and a feed starts them in that order. So one number, started, says which
+// summaries it follows. A followed summary with no part has no series on this shard, and answers with an empty result. That
+// keeps thousands of narrow summaries cheap on the shards that they do not touch.
+
 // shard is one opening of a replica that is warm here. A reload makes a new one.
 type shard struct {
 	id        cluster.ShardID

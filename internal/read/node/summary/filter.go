@@ -6,6 +6,10 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 )
 
+// One summary can serve queries that filter on its grouping labels: sum by (pod) (x) also answers sum(x{pod="a"}). This file
+// finds the groups that pass such a filter. It builds an inverted index for a label the first time that a read filters on
+// it, and starts from the cheapest matcher.
+
 // postings lists a part's groups by the values of the labels that reads have filtered on. It is immutable.
 type postings map[string]labelPostings
 

@@ -1,11 +1,14 @@
 package summary
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/leaf"
 )
 
 // Reads and heartbeats hand out news, and only upkeep takes it in for summaries that nobody reads. In a flood that falls behind.
@@ -72,4 +75,42 @@ func TestUpkeepGivesWayToEachVersionAndStillReachesEveryFeed(t *testing.T) {
 		}
 		require.Len(t, visited, ticks)
 	}
+}
+
+// The quiet metric has kept up with the plan, so its feed is further ahead than the flooded one.
+func TestAFloodOnOneMetricHoldsUpAnothersStartForOneTurn(t *testing.T) {
+	w := newWorld(t, 1, Config{})
+	quiet := *sumOf(false)
+	quiet.Matchers = selector("quiet")
+	w.add(sumOf(false), anHour())
+	w.add(leaf.New(quiet), anHour())
+	w.settle()
+	w.add(sumOf(true), anHour())
+	w.nextTick()
+	w.add(filtered(&quiet, []string{"pod"}), anHour())
+	w.nextTick()
+
+	var turns []string
+	for range 4 {
+		j, ok := w.warmer.pop()
+		require.True(t, ok)
+		turns = append(turns, j.feed.metric)
+		j.feed.queued.Store(false) // Its slice ends with summaries left to start.
+		w.queueFeed(j.feed)
+	}
+	require.Equal(t, []string{"m", "quiet", "m", "quiet"}, turns)
+}
+
+func TestKnownASummaryInUseStartsAfterItsMetricsEarlierOnes(t *testing.T) {
+	w := newWorld(t, 1, Config{})
+	w.add(sumOf(false), anHour())
+	inUse := w.add(sumOf(true), anHour())
+	w.nextTick()
+	require.False(t, w.read(inUse, sumOf(true), w.last(hour, step)).whole())
+	w.nextTick()
+	var broken error
+	if w.state.Load().feeds[0].beginNext().summary.id != inUse {
+		broken = errors.New("a summary that nobody reads starts first")
+	}
+	knownbug.Open(t, "starts-in-plan-order", broken)
 }

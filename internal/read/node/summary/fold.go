@@ -15,6 +15,9 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
+// Upkeep and reads both evaluate a part's series on some steps, and add the values to their groups. A folder does that for
+// both. Only the sink differs: upkeep adds to the part's panes, and a read to its result.
+
 const (
 	// batchSize is the most strips that are handled at a time, and so between two chances for other work to run.
 	batchSize = 256
@@ -76,7 +79,7 @@ func (f *folder) fold(some []members.Member, g leaf.Grid) error {
 	v := memo.Visitor{
 		Rows: func(i int, rows *partial.Rows) {
 			m := &some[i]
-			f.addRows(f.members.GroupsOf(m, &f.sc.uniform), f.members.SeriesOf(m), rows)
+			f.addRows(f.members.GroupsOf(m, &f.sc.laneGroups), f.members.SeriesOf(m), rows)
 		},
 		Steps: func(i, l int, steps *partial.Steps) {
 			m, lset := &some[i], labels.EmptyLabels()
@@ -139,7 +142,8 @@ func (f *folder) foldRetirees(places []int32, g leaf.Grid, stored bool) error {
 	return nil
 }
 
-// foldConstants adds those of some retirees that have one value all along g, and returns the others.
+// foldConstants adds the retirees that have one value at every step of g, without reading samples. It returns the places of
+// the rest.
 func (f *folder) foldConstants(places []int32, g leaf.Grid) []int32 {
 	if g.N == 0 {
 		return nil
@@ -170,10 +174,10 @@ func (f *folder) evaluateRetirees(places []int32, g leaf.Grid) error {
 	}
 	return sc.evalSeries(f.part, sc.series, g, kernel.Visitor{
 		Rows: func(indexes *[lane.Count]int32, rows *partial.Rows) {
-			for l := range rows.Mask.All() {
-				sc.uniform[l] = list[places[indexes[l]]].group
+			for l := range rows.Mask.All {
+				sc.laneGroups[l] = list[places[indexes[l]]].group
 			}
-			f.addRows(&sc.uniform, f.labelsOf(sc.series, indexes, rows.Mask), rows)
+			f.addRows(&sc.laneGroups, f.labelsOf(sc.series, indexes, rows.Mask), rows)
 		},
 		Steps: func(i int, steps *partial.Steps) { f.addSteps(list[places[i]].group, sc.series[i].Labels(), steps) },
 	})
@@ -196,14 +200,14 @@ func (f *folder) addRows(groups *[lane.Count]int32, series *[lane.Count]labels.L
 	rows.Note = cmp.Or(rows.Note, f.summary.doubt)
 	if series == nil && partial.NeedsSeries(f.leaf) {
 		series = &f.sc.laneLabels
-		for i := range rows.Mask.All() {
+		for i := range rows.Mask.All {
 			series[i] = f.groups[groups[i]].labels
 		}
 	}
 	for g, j := rows.Grid, 0; j < g.N; {
 		table, until := f.sink.table(g.At(j))
 		end := g.Search(until + 1)
-		for i := range rows.Mask.All() {
+		for i := range rows.Mask.All {
 			f.sc.rows[i] = -1
 			if !allAbsent(rows.Column(i)[j:end]) {
 				f.sc.rows[i] = f.sink.row(groups[i])

@@ -8,6 +8,9 @@ import (
 	"harborline.example/tidemark/internal/plan"
 )
 
+// This file reports to the planner what the node holds. A holding is one summary's size, upkeep cost and coverage over the
+// node's shards. The summary is serving here once no shard that counts still lacks part of its window.
+
 // ChangedHoldings returns the holdings that differ notably from what it last returned. Once a summary is serving, its coverage
 // slides with its window, which is not a change.
 func (k *Keeper) ChangedHoldings() (out []plan.Holding) {

@@ -45,6 +45,8 @@ type Config struct {
 	Spare   func() int64     // further bytes that they may use for now; asked at each tick, and may be nil
 	Now     func() time.Time // the default is time.Now
 	Cores   *sched.Cores     // by default the process'
+	// OnWork, if set, is told what each piece of upkeep or warm-up has cost.
+	OnWork func(shard cluster.ShardID, worked time.Duration)
 	// SpillFile is a file for old stored steps, of up to SpillBytes. With none, all stay in memory, and none outlast the keeper.
 	SpillFile  string
 	SpillBytes int64
@@ -92,7 +94,7 @@ type Keeper struct {
 
 	reportMu sync.Mutex
 	relieved int64  // the time of the last call of Relieve
-	reported *state // at the last call of Holdings
+	reported *state // at the last call of ChangedHoldings
 }
 
 // New starts keeping summaries. The caller must call Close.

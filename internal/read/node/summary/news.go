@@ -11,6 +11,15 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
+// Writes do no work for summaries. Instead, before each read and each upkeep, a feed asks the store what has changed, and
+// puts that news into the inbox of each part that selects the series. This is unrelated to the gateways' news in package
+// hint.
+//
+// The part then absorbs its inbox. A series that is born, or returns from retirement, becomes a member. A series that
+// retires becomes a retiree. A surprise, which is a sample at a time that the store had called final, lowers the series'
+// watermark and makes its group's steps dirty. A rewrite, which is samples out of order, makes dirty the steps that can see
+// them.
+
 // news is what a feed tells parts about one series. They share it, since a flood brings thousands of parts with the same series.
 type news struct {
 	store.Event
@@ -256,7 +265,7 @@ func (p *part) absorbChangeLocked(n *news) {
 // reviseRetireeLocked follows a rewrite. A retired bucket of a histogram changes when a replica's backlog of the others comes.
 func (p *part) reviseRetireeLocked(n *news) {
 	if r := p.retired.find(n.Series.ID); r != nil && n.Kind == rewrite {
-		r.series = r.series.With(r.series.Labels()) // The handle of a selection may not show what was written since.
+		r.series = r.series.Lasting() // The handle of a selection may not show what was written since.
 		r.newest = max(r.newest, n.until)
 		r.measured = false
 		r.plateau = kernel.Plateau{}

@@ -6,10 +6,13 @@ import (
 	"sync/atomic"
 
 	"harborline.example/tidemark/internal/contain"
-	"harborline.example/tidemark/internal/read/node/summary/members"
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/sched"
 )
+
+// A series' open steps are those after its watermark, which upkeep has not yet added to the panes. A read evaluates them
+// from raw samples, so that its answer is current. For example, if a series' watermark is 12:00:00 and the step is 15 s, a
+// read until 12:00:30 evaluates two steps of it. An instant that is not on the stored grid evaluates every selected series.
 
 // stripsPerHelper is about a millisecond of evaluation. A read that has more asks for another core.
 const stripsPerHelper = 1024
@@ -81,19 +84,27 @@ func (v *visit) openTasksLocked(stored bool) []task {
 	ms, tasks := &v.part.members, v.sc.tasks[:0]
 	end := v.grid.End()
 	left := int(v.series)
-	filter := members.Filter{Set: ms, Wanted: v.selects}
-	for i := 0; i < len(ms.List) && left > 0; i++ {
+	filter, isFiltered := &v.sc.selected, len(v.filter) > 0
+	for i := 0; left > 0; i++ {
+		if isFiltered {
+			i = filter.Skip(ms, i)
+		}
+		if i == len(ms.List) {
+			break
+		}
 		m := &ms.List[i]
 		if stored && m.Through >= end {
 			continue
 		}
-		t := task{*m, v.grid}
-		if len(v.filter) > 0 {
-			t.Lanes = filter.LanesIn(m)
+		lanes := m.Lanes
+		if isFiltered {
+			lanes = filter.LanesIn(ms, m)
 		}
-		if t.Lanes == 0 {
+		if lanes == 0 {
 			continue
 		}
+		t := task{*m, v.grid}
+		t.Lanes = lanes
 		if stored {
 			t.grid = v.grid.Within(m.Through+1, math.MaxInt64)
 		}

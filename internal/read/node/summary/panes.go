@@ -148,9 +148,8 @@ func (p *part) clearLocked(groups []int32, stretch span) error {
 
 // foldSlabLocked adds some of a slab's records to a table.
 func (p *part) foldSlabLocked(t *partial.Table, row func(group int32) int32, sl *slab, places []int32) error {
-	buf := slabBuffers.Get().(*slabBuffer)
-	defer buf.release()
-	r, err := p.summary.openSlab(sl, len(places), &buf.packed)
+	r, err := p.summary.openSlab(sl, len(places))
+	defer r.close()
 	for k := 0; k < len(places) && err == nil; k++ {
 		var packed []byte
 		if packed, err = r.read(int(places[k])); err == nil {

@@ -16,7 +16,10 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
-// pass computes runs of one expression, step and phase on one feed, and evaluates each series once for all of them.
+// pass computes several runs in one sweep over the samples. The runs are of one feed, and have the same per-series
+// expression, step and phase. For example, sum by (job) (rate(x[5m])) and max by (pod) (rate(x[5m])) need the same rates.
+// The pass evaluates each series once, and adds its values to every run that selects it. It takes the live series from the
+// runs' members, and then selects the retired series from the store.
 type pass struct {
 	runs    []*run
 	part    *part // that of the first run, which evaluates for all
@@ -73,8 +76,7 @@ func (ps *pass) addMembers() error {
 		rows.Note = cmp.Or(rows.Note, doubt)
 		for _, t := range takers[ends[i]:ends[i+1]] {
 			ms, lanes := &t.run.members, t.member.Lanes&rows.Mask
-			for rest := lanes; rest != 0; rest &= rest - 1 { // With All, a profile-guided build allocates here.
-				l := rest.First()
+			for l := range lanes.All {
 				sc.rows[l] = t.run.rows[ms.GroupOf(t.member, l)]
 			}
 			t.run.addRows(&sc.rows, ms.SeriesOf(t.member), rows, lanes, t.member.Through, sc)
@@ -206,7 +208,7 @@ func (rp *retiredPass) addRows(places *[lane.Count]int32, rows *partial.Rows) {
 	rows.Note = cmp.Or(rows.Note, rp.part.summary.doubt)
 	series := sc.labelsOf(rp.series, places, rows.Mask)
 	rp.portions = rp.portions[:0]
-	for l := range rows.Mask.All() {
+	for l := range rows.Mask.All {
 		for k, n := range rp.needs[places[l]] {
 			p := rp.portionOf(n.run, n.run.watermarkOf(rp.series[places[l]].ID), k)
 			p.lanes |= lane.Only(l)

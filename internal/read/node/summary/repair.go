@@ -6,6 +6,10 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 )
 
+// Upkeep only adds to stored steps, and cannot take a value back. So when a late sample or retention changes a step that is
+// already sealed, the group's steps there are marked dirty. A repair recomputes them from the samples of all the group's
+// series, and replaces them. A read repairs the steps that it needs if that is cheap, and the warmer repairs the rest.
+
 const (
 	// maxReadRepair is the most effort that a read spends on one shard's dirty steps, beyond one step of each member.
 	// With more than that, coverage shrinks until the background has caught up.
@@ -96,8 +100,7 @@ func (p *part) matchersOfLocked(groups []int32) []*labels.Matcher {
 	return ms
 }
 
-// repair recomputes dirty steps for a moment, newest first.
-// No backfill of the part may be running.
+// repair recomputes about one repairSlice of dirty steps, the newest first. No backfill of the part may be running.
 func (p *part) repair(sc *scratch) error {
 	s := p.summary
 	p.mu.Lock()

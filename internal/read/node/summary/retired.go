@@ -12,6 +12,11 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
+// A series retires from the store's memory some minutes after its last sample, but a long window still sees it: under
+// increase(x[24h]) it has values for a day. It is then in no strip, so a part keeps it as a retiree until all its steps are
+// sealed and no instant can need it. Backfill and repair also need older retired series, and find them with a
+// retiredSelection.
+
 // retiree is a series that is not live, but still reaches an open step or an instant.
 type retiree struct {
 	series   store.Series // with its labels only if the summary needs them

@@ -48,12 +48,14 @@ func (p *part) newRunLocked(stretch span, groups []int32) *run {
 			r.rows[g] = int32(r.table.Group(p.groups[g].labels))
 		}
 	}
+	var wanted members.Filter
+	wanted.Reset(groups)
 	r.members = p.members.Snapshot(func(m *members.Member) lane.Mask {
 		switch {
 		case m.Through < stretch.from:
 			return 0
 		case r.closed:
-			return p.members.LanesIn(m, func(g int32) bool { return r.rows[g] >= 0 })
+			return wanted.LanesIn(&p.members, m)
 		}
 		return m.Lanes
 	})
@@ -125,7 +127,7 @@ func (r *run) addRows(rows *[lane.Count]int32, series *[lane.Count]labels.Labels
 		sc.cutRows.Reset(g, lanes, values.V[:g.N], values.Note)
 		values = &sc.cutRows
 	}
-	for i := range (values.Mask &^ lanes).All() {
+	for i := range (values.Mask &^ lanes).All {
 		rows[i] = -1
 	}
 	r.table.AddRows(rows, series, values)

@@ -16,6 +16,10 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// This file writes the index by which the next process finds the stored steps, so that a restart need not recompute them.
+// saving.go describes the index, and restore.go uses it. A save writes the new index into free space, and only then points
+// the file's root at it. The old index keeps its space until then, so a crash finds one or the other.
+
 const (
 	// The wait between two saves doubles from firstSaveAfter to saveEvery, since most warm-up follows a start.
 	firstSaveAfter = 10 * time.Second

@@ -47,13 +47,14 @@ type scratch struct {
 	series               []store.Series
 
 	// These are for one strip.
-	uniform, rows [lane.Count]int32
-	laneLabels    [lane.Count]labels.Labels
-	cutRows       partial.Rows
-	cutSteps      partial.Steps
+	laneGroups, rows [lane.Count]int32
+	laneLabels       [lane.Count]labels.Labels
+	cutRows          partial.Rows
+	cutSteps         partial.Steps
 
 	// These are for one read.
 	groups, picked, late []int32
+	selected             members.Filter // of groups
 	// results maps the part's groups to those of the read's table. Entries with another stamp are void.
 	results []result
 	stamp   uint64
@@ -61,7 +62,7 @@ type scratch struct {
 
 type result struct {
 	stamp uint64
-	group int32 // or -1 if the filter has selected it, and it has no row yet
+	group int32
 }
 
 var scratches = sync.Pool{New: func() any { return &scratch{samples: store.WithoutBuckets()} }}

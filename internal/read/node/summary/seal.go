@@ -8,6 +8,13 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
+// Sealing is a part's upkeep. The store says up to what time each series' samples are final. The sealer evaluates the steps
+// between the series' watermark and that time, adds them to the panes, and moves the watermark.
+//
+// For example, with a step of 15 s, a series that has the watermark 12:00:00 and is final until 12:00:40 gets the steps
+// 12:00:15 and 12:00:30. If other lanes of its strip are late, they split off as a member with an earlier watermark, and
+// rejoin once they catch up.
+
 // endAfterStale is how long after a stale marker a series is taken to have ended. A failed scrape writes one too.
 const endAfterStale = 60_000
 
@@ -170,7 +177,7 @@ func (sl *sealer) askProgress(strips []store.Strip) ([]store.Progress, error) {
 	sc.lanes = sc.lanes[:0]
 	for _, pr := range sc.progress {
 		if pr.MayBeStale && pr.Newest <= endedBy {
-			for i := range pr.Lanes.All() {
+			for i := range pr.Lanes.All {
 				sc.lanes = append(sc.lanes, store.Lane{Strip: strips[pr.Index].ID, Lane: uint8(i)})
 			}
 		}

@@ -5,12 +5,12 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"sync"
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 
 	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/pool"
 	"harborline.example/tidemark/internal/read/node/summary/tight"
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/wire"
@@ -60,32 +60,17 @@ func (sl *slab) renumber(to func(int32) int32) {
 // slabBuilder packs groups into a slab.
 type slabBuilder struct {
 	partial.Packer
-	slab *slab
-	*slabBuffer
+	slab    *slab
+	packed  []byte   // from pool.Bytes
+	records []record // from recordLists
 }
 
-// slabBuffer is the memory for building or reading one slab. It can be large, and few are in use at once, so it is no part of a
-// scratch.
-type slabBuffer struct {
-	packed  []byte
-	records []record
-	shares  []share
-}
-
-var slabBuffers = sync.Pool{New: func() any { return new(slabBuffer) }}
-
-// release keeps the buffer for another slab, unless few are so large.
-func (b *slabBuffer) release() {
-	const mostKept = 1 << 20
-	if cap(b.packed) <= mostKept {
-		slabBuffers.Put(b)
-	}
-}
+var recordLists pool.Slices[record]
 
 // newSlab begins a slab that will have no step after last.
 func (s *summary) newSlab(pane leaf.Grid, last int64) *slabBuilder {
-	b := &slabBuilder{slab: &slab{start: pane.Start, last: min(last, pane.End())}, slabBuffer: slabBuffers.Get().(*slabBuffer)}
-	b.Packing, b.packed, b.records = partial.Packing{Leaf: s.leaf, Grid: pane}, b.packed[:0], b.records[:0]
+	b := &slabBuilder{slab: &slab{start: pane.Start, last: min(last, pane.End())}}
+	b.Packing = partial.Packing{Leaf: s.leaf, Grid: pane}
 	if s.spillFile != nil {
 		b.slab.stamp = s.spillFile.stamps.Add(1)
 	}
@@ -95,29 +80,32 @@ func (s *summary) newSlab(pane leaf.Grid, last int64) *slabBuilder {
 // next ends a group, of what has been added since the last.
 func (b *slabBuilder) next(group int32) {
 	at := len(b.packed)
-	b.packed = b.Next(b.packed)
+	b.packed = b.Next(pool.Bytes.Grow(b.packed, b.NextBytes()))
 	b.end(group, at)
 }
 
 // copy adds a group that is packed already, with the builder's texts.
 func (b *slabBuilder) copy(group int32, packed []byte) {
 	at := len(b.packed)
-	b.packed = append(b.packed, packed...)
+	b.packed = append(pool.Bytes.Grow(b.packed, len(packed)+checksumSize), packed...)
 	b.end(group, at)
 }
 
 func (b *slabBuilder) end(group int32, at int) {
 	if len(b.packed) > at {
-		b.records = append(b.records, record{group, uint32(len(b.packed) - at), int64(at)})
+		b.records = append(recordLists.Grow(b.records, 1), record{group, uint32(len(b.packed) - at), int64(at)})
 		b.packed = binary.LittleEndian.AppendUint32(b.packed, wire.Checksum(b.packed[at:])+b.slab.stamp)
 	}
 }
 
 // finish returns the slab, which is in the spill file if that takes it. So the caller holds no lock, unless to is nil.
 func (b *slabBuilder) finish(to *spillFile) *slab {
-	defer b.release()
+	defer pool.Bytes.Put(b.packed)
+	defer recordLists.Put(b.records)
 	sl := b.slab
-	sl.texts, sl.records, sl.size = b.Texts, slices.Clone(b.records), int64(len(b.packed))
+	sl.texts = b.Texts
+	sl.records = slices.Clone(b.records)
+	sl.size = int64(len(b.packed))
 	slices.SortFunc(sl.records, byGroup)
 	sl.offered = to != nil
 	var spilled bool
@@ -136,19 +124,26 @@ type slabReader struct {
 	slab      *slab
 	spillFile *spillFile
 	all       []byte // nil if each record is read by itself
-	buf       *[]byte
+	buf       []byte // from pool.Bytes
 }
 
-// openSlab prepares to read so many records, with the help of a buffer.
-func (s *summary) openSlab(sl *slab, records int, buf *[]byte) (r slabReader, err error) {
+// openSlab prepares to read so many records. The caller should close the reader.
+func (s *summary) openSlab(sl *slab, records int) (r slabReader, err error) {
 	const callBytes = 4096 // can be copied in the time of a system call
 	grid := leaf.Grid{Start: sl.start, Step: s.window.Step, N: paneSteps}
-	r = slabReader{partial.Packing{Leaf: s.leaf, Grid: grid, Texts: sl.texts}, sl, s.spillFile, sl.data, buf}
+	r = slabReader{Packing: partial.Packing{Leaf: s.leaf, Grid: grid, Texts: sl.texts}, slab: sl, spillFile: s.spillFile, all: sl.data}
 	if sl.data == nil && int64(records)*callBytes >= sl.size {
-		*buf = resize(*buf, int(sl.size))
-		r.all, err = *buf, s.spillFile.read(*buf, sl.extent.at)
+		r.all, err = r.readSpilled(0, int(sl.size))
 	}
 	return r, err
+}
+
+func (r *slabReader) close() { pool.Bytes.Put(r.buf) }
+
+// readSpilled returns some of the slab's bytes, until the next call.
+func (r *slabReader) readSpilled(at int64, size int) ([]byte, error) {
+	r.buf = pool.Bytes.Grow(r.buf[:0], size)[:size]
+	return r.buf, r.spillFile.read(r.buf, r.slab.extent.at+at)
 }
 
 // read returns record i, until the next call.
@@ -157,8 +152,7 @@ func (r *slabReader) read(i int) (b []byte, err error) {
 	if r.all != nil {
 		b = r.all[rec.at:]
 	} else {
-		*r.buf = resize(*r.buf, int(rec.size)+checksumSize)
-		b, err = *r.buf, r.spillFile.read(*r.buf, sl.extent.at+rec.at)
+		b, err = r.readSpilled(rec.at, int(rec.size)+checksumSize)
 	}
 	if err == nil && sl.data == nil && wire.Checksum(b[:rec.size])+sl.stamp != binary.LittleEndian.Uint32(b[rec.size:]) {
 		err = fmt.Errorf("%w: they are damaged", errSpillFile)

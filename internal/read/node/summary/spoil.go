@@ -6,14 +6,18 @@ import (
 	"harborline.example/tidemark/internal/read/node/serve"
 )
 
-// A panic spoils the feed that was being worked on. From then on none of them answers on
-// that shard, and the next tick computes them afresh. The one to blame is put out, as for the budget, so that the others
-// get to serve again.
+// A panic spoils the feed that was being worked on, since its parts may be in any state. From then on, none of the feed's
+// summaries answers on that shard, and the next tick computes them afresh. The summary to blame is evicted for a while, as
+// for the budget, so that the other summaries can serve again.
 
 var errSpoiled = fmt.Errorf("%w, since work on it has failed", serve.ErrSummaryLost)
 
 // workOn runs some work on a feed, and takes over its scratch.
 func (k *Keeper) workOn(f *feed, sc *scratch, work func(*scratch)) {
+	if w := sc.worker; w != nil && k.cfg.OnWork != nil {
+		before := w.Worked()
+		defer func() { k.cfg.OnWork(f.shard.id, w.Worked()-before) }()
+	}
 	if k.guard.Run(k.cfg.Logger, func() { work(sc) }) == nil {
 		sc.release()
 		return

@@ -21,6 +21,8 @@ type rivals struct {
 	shard  cluster.Shard // only its Division
 	self   uint64
 	others []rival
+	// areAskedFirst says that this node is a cold holder, which gateways ask only if no other answers.
+	areAskedFirst bool
 }
 
 type rival struct {
@@ -30,6 +32,7 @@ type rival struct {
 
 func rivalsOf(m *cluster.Map, id cluster.ShardID, self cluster.ID) *rivals {
 	r, sh := &rivals{self: cluster.NodeHash(self)}, &m.Shards[id]
+	r.areAskedFirst = slices.Contains(sh.Cold, self)
 	if sh.Handover != nil {
 		return r
 	}
@@ -43,8 +46,9 @@ func rivalsOf(m *cluster.Map, id cluster.ShardID, self cluster.ID) *rivals {
 }
 
 func (r *rivals) outrank(s *summary) bool {
+	readBy := r.shard.ReadBy(s.affinity, s.keptBy)
 	return slices.ContainsFunc(r.others, func(other rival) bool {
-		return s.affinity.Rank(other.hash) > s.affinity.Rank(r.self) && r.shard.Keeps(other.id, s.keptBy)
+		return readBy.Rank(other.hash) > readBy.Rank(r.self) && r.shard.Keeps(other.id, s.keptBy)
 	})
 }
 

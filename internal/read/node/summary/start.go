@@ -7,9 +7,14 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/pool"
 	"harborline.example/tidemark/internal/read/node/summary/members"
 	"harborline.example/tidemark/internal/store"
 )
+
+// This file starts a part. It selects the summary's series from the store, which is called adoption, gives each a group, and
+// sets the watermarks to the present. It stores no past steps: backfill adds those later. The feed collects the part's news
+// from before the selection begins, so a series that is born meanwhile is not missed.
 
 // lookAhead is how far past its edge a lagging window selects series. Those that
 // retired long ago are never born, so such a window selects again as it slides.
@@ -100,14 +105,19 @@ func (p *part) adoptLocked(in span, sc *scratch, between func() error) error {
 			return err
 		case picked.Len() == 0:
 			p.members.Add(a.live)
+			clear(a.live)
+			arrivalLists.Put(a.live)
 			return nil
 		}
+		a.live = arrivalLists.Grow(a.live, len(picked.Strips)+len(picked.Series))
 		a.takeStrips(&picked)
 		if err := cmp.Or(a.takeSeries(picked.Series), between()); err != nil {
 			return err
 		}
 	}
 }
+
+var arrivalLists pool.Slices[members.Arrival]
 
 // adoption collects the series of a selection for a part.
 type adoption struct {
@@ -137,7 +147,7 @@ func (a *adoption) takeStrips(picked *store.Picked) {
 
 func (a *adoption) takeStrip(picked *store.Picked, strip int) {
 	classes, s := picked.Classes(strip), picked.Strips[strip]
-	for i := range s.Mask.All() {
+	for i := range s.Mask.All {
 		known := a.classes.find(classes[i])
 		if known.class != classes[i] || classes[i] == 0 {
 			a.learn(known, classes[i], picked.Labels(strip, i))

@@ -13,6 +13,10 @@ import (
 	"harborline.example/tidemark/internal/read/node/kernel"
 )
 
+// This file keeps the node in step with the plan and the map. At each tick, reconcile checks whether either, the open shards
+// or the budget call for a change. If so, it builds a new state, reusing every summary and feed that is still valid so that
+// those keep their coverage, and swaps it in. Reads load the state without a lock.
+
 // Everything is started again if the clock moves further than this between two ticks.
 const (
 	// maxClockFall is measured from the highest reading, since windows never move back. It is less than margin.

@@ -39,7 +39,8 @@ type summary struct {
 	seq    uint64 // feeds start summaries in this order; above 0
 	leaf   *leaf.Leaf
 	window plan.Window
-	// program leaves it to the summary to raise doubt, if that is not "", at each float.
+	// doubt is Prometheus' info that the metric may not be a counter, or "". program does not raise it, so the summary
+	// attaches it to each step that has a float.
 	program *kernel.Program
 	doubt   string
 	// Summaries with one expression evaluate a series once for all, if they share.
@@ -75,7 +76,7 @@ type summary struct {
 	busy                  atomic.Int64 // nanoseconds of upkeep since the last account
 	upkeep                atomic.Int64 // nanoseconds a minute, at the last account
 
-	reported plan.Holding // what Holdings last said, with ID 0 if nothing; guarded by Keeper.reportMu
+	reported plan.Holding // what ChangedHoldings last said, with ID 0 if nothing; guarded by Keeper.reportMu
 }
 
 func newSummary(def *plan.Summary, program *kernel.Program) *summary {

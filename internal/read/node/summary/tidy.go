@@ -5,8 +5,13 @@ import (
 	"slices"
 
 	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/pool"
 	"harborline.example/tidemark/internal/read/shared/partial"
 )
+
+// A pane's steps begin in an open table, are packed into a slab when the pane ends, and move to the spill file when they are
+// old. A late series can reopen a packed pane, so a pane may have several slabs, which add up. Slabs of similar size are
+// merged, as in a log-structured merge tree.
 
 // spillAfter is how long a slab stays in memory after its last step, while the part is being read. A refresh asks for all groups
 // about as far back as it was last made, and further only for the groups of late sources.
@@ -112,6 +117,8 @@ func (p *part) repackLocked(grid leaf.Grid, closes bool, to *spillFile, sc *scra
 // share is a row of an open table, or a record of a slab.
 type share struct{ group, slab, place int32 }
 
+var shareLists pool.Slices[share]
+
 // mergeLocked packs the sum of a table, which may be nil, and some slabs. It calls goOn after every few groups, and returns nil if
 // that is false.
 func (p *part) mergeLocked(start int64, table *partial.Table, slabs []*slab, goOn func() bool) (*slabBuilder, error) {
@@ -122,12 +129,14 @@ func (p *part) mergeLocked(start int64, table *partial.Table, slabs []*slab, goO
 		last = p.sealed
 	}
 	b, readers := s.newSlab(p.paneOf(start), last), make([]slabReader, len(slabs))
-	shares := b.shares[:0]
+	shares := shareLists.Get(len(p.groups) * (len(slabs) + 1))
+	defer shareLists.Put(shares)
 	for k, sl := range slabs {
 		var err error
-		if readers[k], err = s.openSlab(sl, len(sl.records), new([]byte)); err != nil {
+		if readers[k], err = s.openSlab(sl, len(sl.records)); err != nil {
 			return nil, err
 		}
+		defer readers[k].close()
 		for i, r := range sl.records {
 			shares = append(shares, share{r.group, int32(k), int32(i)})
 		}
@@ -141,7 +150,6 @@ func (p *part) mergeLocked(start int64, table *partial.Table, slabs []*slab, goO
 		}
 	}
 	slices.SortFunc(shares, func(a, b share) int { return cmp.Compare(a.group, b.group) })
-	b.shares = shares
 	for i, x := range shares {
 		opens, ends := i == 0 || shares[i-1].group != x.group, i == len(shares)-1 || shares[i+1].group != x.group
 		if x.slab < 0 {

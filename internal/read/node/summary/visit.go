@@ -9,7 +9,9 @@ import (
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
 
-// visit is one read of one part.
+// visit is one read of one part. It checks that the part covers the range, selects the groups that pass the read's filter,
+// and repairs their dirty steps. The result is then the sum of the packed slabs, the open panes, and the steps past each
+// series' watermark, which open.go evaluates from samples.
 type visit struct {
 	*reader
 	ctx       context.Context
@@ -92,7 +94,7 @@ func (v *visit) coverageLocked() (stored span, openTo int64) {
 	return stored, openTo
 }
 
-// selectGroupsLocked lists and stamps the groups that pass the filter, if there is one, and counts their members.
+// selectGroupsLocked lists the groups that pass the filter, if there is one, and counts their members.
 func (v *visit) selectGroupsLocked() {
 	p, sc := v.part, v.sc
 	sc.stamp++
@@ -101,9 +103,9 @@ func (v *visit) selectGroupsLocked() {
 		return
 	}
 	sc.groups = v.selectLocked(sc.groups[:0], p)
+	sc.selected.Reset(sc.groups)
 	v.series = 0
 	for _, g := range sc.groups {
-		*v.resultLocked(g) = result{sc.stamp, -1}
 		v.series += int64(p.groups[g].size)
 	}
 }
@@ -116,9 +118,7 @@ func (v *visit) resultLocked(g int32) *result {
 	return &sc.results[g]
 }
 
-func (v *visit) selects(g int32) bool {
-	return len(v.filter) == 0 || (int(g) < len(v.sc.results) && v.sc.results[g].stamp == v.sc.stamp)
-}
+func (v *visit) selects(g int32) bool { return len(v.filter) == 0 || v.sc.selected.Has(g) }
 
 // noteUseLocked asks for prompt upkeep, unless the read picked so few members that it is cheaper to evaluate those.
 func (v *visit) noteUseLocked() {
@@ -208,7 +208,7 @@ func (v *visit) table(int64) (*partial.Table, int64) { return v.out, forever }
 // row returns the result's group for one of the part's.
 func (v *visit) row(g int32) int32 {
 	r := v.resultLocked(g)
-	if r.stamp != v.sc.stamp || r.group < 0 {
+	if r.stamp != v.sc.stamp {
 		lset := v.part.groups[g].labels
 		if v.regroups {
 			lset = v.leaf.GroupLabels(lset)

@@ -68,12 +68,13 @@ func (js *jobs) Pop() any {
 // warmer is the queue of background jobs. Starts go first, so that one run of backfill can serve many summaries. But a summary
 // helps only once it is whole, so while starts keep coming the two kinds of job take turns.
 type warmer struct {
-	mu           sync.Mutex
-	starts, jobs jobs
-	startsAhead  time.Duration // how much longer they have worked than the others
-	startsWait   bool
-	ranked       int64         // the clock when the jobs' misses were last looked at
-	wake         chan struct{} // holds a token while a sleeping worker may have something to do
+	mu          sync.Mutex
+	starts      []*feed // first in, first out, so a feed waits for at most one slice of each other feed
+	jobs        jobs
+	startsAhead time.Duration // how much longer they have worked than the others
+	startsWait  bool
+	ranked      int64         // the clock when the jobs' misses were last looked at
+	wake        chan struct{} // holds a token while a sleeping worker may have something to do
 }
 
 // turnLength is about what starting all the summaries of the busiest shard takes.
@@ -82,7 +83,7 @@ const turnLength = 2 * time.Second
 func (w *warmer) push(j job) {
 	w.mu.Lock()
 	if j.part == nil {
-		heap.Push(&w.starts, j)
+		w.starts = append(w.starts, j.feed)
 	} else {
 		heap.Push(&w.jobs, j)
 	}
@@ -96,12 +97,13 @@ func (w *warmer) pop() (j job, ok bool) {
 		w.startsAhead = 0
 		w.startsWait = false
 	}
-	from := &w.starts
-	if len(w.starts) == 0 || w.startsWait {
-		from = &w.jobs
-	}
-	if ok = len(*from) > 0; ok {
-		j = heap.Pop(from).(job)
+	switch {
+	case len(w.starts) > 0 && !w.startsWait:
+		j, ok = job{feed: w.starts[0]}, true
+		w.starts[0] = nil
+		w.starts = w.starts[1:]
+	case len(w.jobs) > 0:
+		j, ok = heap.Pop(&w.jobs).(job), true
 	}
 	w.mu.Unlock()
 	w.signal()
@@ -169,7 +171,7 @@ func (k *Keeper) warmFrom(ctx context.Context, queue *warmer) bool {
 	if !ok {
 		return false
 	}
-	w := k.cfg.Cores.Begin(sched.WarmUp)
+	w := k.beginWarming(j)
 	defer w.End()
 	_ = w.Wait(ctx) // It fails only once the keeper closes, which ends the job soon.
 	k.workOn(j.feed, pacedScratch(ctx, j.feed, w), func(sc *scratch) {
@@ -190,9 +192,19 @@ func (k *Keeper) warmFrom(ctx context.Context, queue *warmer) bool {
 	return true
 }
 
+// beginWarming tells the scheduler whether any query is waiting for a job. None is while its reads go to another holder.
+func (k *Keeper) beginWarming(j job) *sched.Worker {
+	takesOver := j.part != nil && j.feed.shard.allotment.Load().isOnlyTakingOver(j.part.summary)
+	readElsewhere := j.urgency == backfillStandby || takesOver || j.feed.shard.rivals.Load().areAskedFirst
+	if readElsewhere && j.missed == 0 {
+		return k.cfg.Cores.BeginSpare()
+	}
+	return k.cfg.Cores.Begin(sched.WarmUp)
+}
+
 func (k *Keeper) queueFeed(f *feed) {
 	if f.unstarted() && f.queued.CompareAndSwap(false, true) {
-		k.warmer.push(job{seq: f.started.Load(), feed: f})
+		k.warmer.push(job{feed: f})
 	}
 }
 

@@ -6,6 +6,11 @@ import (
 	"harborline.example/tidemark/internal/read/shared/fan"
 )
 
+// This file chooses the next round of a Sieve (sieve.go) from the replies to a sample or a census. For each group and step,
+// it finds a band that very likely holds the quantile, and estimates how many values the band would let through. A step gets
+// a band only if that costs less than sending all its values. A census comes next only if narrowing the bands saves more
+// than its round costs.
+
 const (
 	// missRisk bounds the chance that any band which is made from a sample misses its quantile.
 	missRisk = 0.05
@@ -20,14 +25,14 @@ const (
 	censusCost, scannedFor = 1 << 20, 6
 )
 
-// advice is what the replies of an early round say about some groups.
+// advice holds the bands that the replies of an early round suggest for some groups.
 type advice struct {
 	tally, census  map[uint64][]float64 // the bands for either round
-	saving, values float64              // of a census, and in all
+	saving, values float64              // the values that a census would save, and the values in all
 	malformed      bool
 }
 
-// NextSieve turns the replies to a Sieve that Advises into the one to ask with next.
+// NextSieve returns the Sieve for the next round, or nil if no band pays. r must hold the replies to a Sieve that Advises.
 func (r *Replies) NextSieve() (*Sieve, error) {
 	groups, ok := r.groups()
 	if !ok {
@@ -61,7 +66,7 @@ func (s *Sieve) take(groups map[uint64][]float64, steps int) {
 	}
 }
 
-// advise looks at some of so many groups.
+// advise finds the bands of some groups. of is the number of all groups, among which missRisk is divided.
 func (r *Replies) advise(groups []encodedGroup, of int) advice {
 	a := advice{tally: map[uint64][]float64{}, census: map[uint64][]float64{}}
 	q, steps, overhead := r.head.leaf.Param, r.head.grid.N, float64(bandCost*max(len(r.arrived.tables), r.leastTables))

@@ -1,6 +1,11 @@
 package partial
 
-import "sync"
+import (
+	"slices"
+	"sync"
+
+	"harborline.example/tidemark/internal/pool"
+)
 
 // An arena lends a table the memory of its groups. A reply to a wide read has tens of thousands, which live for a
 // millisecond. Making and collecting them one by one took longer than filling them.
@@ -23,15 +28,46 @@ const maxLentNumbers = 1024
 var (
 	cellSlabs = sync.Pool{New: func() any { return new(cellSlab) }}
 	rowSlabs  = sync.Pool{New: func() any { return new(rowSlab) }}
+
+	groupLists pool.Slices[group]
+	indexes    pool.Slices[int32]
 )
 
-// ForReply makes an empty table borrow its memory, which AppendMerged gives back. It returns t.
+// ForReply makes an empty table borrow its memory, which EncodeMerged gives back. It returns t.
 func (t *Table) ForReply() *Table {
 	t.ensureExtra().arena = new(arena)
 	return t
 }
 
 func (t *Table) isReply() bool { return t.extra != nil && t.extra.arena != nil }
+
+// growGroups makes room for n more groups.
+func (t *Table) growGroups(n int) {
+	// From so many on, the list doubles. Growing by a quarter, as append does, would copy it five times over.
+	const manyGroups = 256
+	switch have := len(t.groups); {
+	case have+n <= cap(t.groups):
+	case t.isReply():
+		t.groups = groupLists.Grow(t.groups, max(n, have))
+	case have >= manyGroups:
+		t.groups = slices.Grow(t.groups, max(n, have))
+	default:
+		t.groups = slices.Grow(t.groups, n)
+	}
+}
+
+// newIndex replaces t's index with n free slots.
+func (t *Table) newIndex(n int) []int32 {
+	x := t.ensureExtra()
+	if !t.isReply() {
+		x.index = make([]int32, n)
+		return x.index
+	}
+	indexes.Put(x.index)
+	x.index = indexes.Get(n)[:n]
+	clear(x.index)
+	return x.index
+}
 
 // newCells returns empty cells for a group.
 func (t *Table) newCells(group int) *cells {
@@ -63,6 +99,9 @@ func (t *Table) newCells(group int) *cells {
 func (t *Table) release() {
 	if t.isReply() {
 		t.extra.arena.release()
+		clear(t.groups[:cap(t.groups)])
+		groupLists.Put(t.groups)
+		indexes.Put(t.extra.index)
 		t.groups = nil
 		t.extra = nil
 	}

@@ -32,15 +32,16 @@ type arrival struct {
 	summed      bool  // it has rows in sums
 }
 
-// A piece is one table's part of a group.
+// A piece locates one encoded table's part of a group. It is unrelated to Piece.
 type piece struct {
 	at    int // where a string begins in the table
 	table int32
 	next  int32 // one more than the number of the group's next piece, or 0
 }
 
-// arrivals sorts the groups of tables by their labels, one table after the other. So most of that work is done while
-// the slowest node has yet to answer, and it reads each table from end to end.
+// arrivals indexes the groups of encoded tables by their labels, as each table arrives. A group gets a linked list of
+// pieces, one for each table that has the group, which stay encoded until Finish. So most of the matching is done while the
+// slowest node has yet to answer, and each table is read sequentially.
 type arrivals struct {
 	tables []encodedTable
 	groups []arrival
@@ -64,7 +65,7 @@ func newArrivals(l *leaf.Leaf, g leaf.Grid) arrivals {
 	return a
 }
 
-// stringAt needs a piece that add has accepted.
+// stringAt returns the length-prefixed bytes at p, which add must have checked.
 func (a *arrivals) stringAt(p piece) []byte {
 	b := a.tables[p.table].b[p.at:]
 	n, size := binary.Uvarint(b)
@@ -75,7 +76,7 @@ func (a *arrivals) bytes() int {
 	return len(a.groups)*(groupBytes+8*a.rowNumbers) + len(a.pieces)*pieceBytes
 }
 
-// add takes the groups that d is at, and reports whether it could tell them apart.
+// add indexes the groups of t. d must be just past t's header. add returns false if the table is malformed.
 func (a *arrivals) add(t encodedTable, d decoder) bool {
 	table, count := int32(len(a.tables)), d.upTo(d.left()/2)
 	a.tables = append(a.tables, t)

@@ -32,8 +32,11 @@ func ranksAround(q, margin float64, n int) (lo, hi int) {
 	return int(math.Floor((q - margin) * float64(n-1))), int(math.Ceil((q + margin) * float64(n-1)))
 }
 
-// Tally is some values as seen through a band: it keeps those strictly inside, and only counts the rest. So it gives a
+// Tally summarizes values relative to a band: it keeps the values strictly inside, and only counts the rest. So it gives a
 // quantile exactly, or knows that the band has missed it. The zero value is empty.
+//
+// For example, of 1,001 values, 480 are below the band, 40 inside and 481 above. The median is the 21st smallest value
+// inside. The 0.9-quantile is above the band, so Quantile fails.
 type Tally struct {
 	counts [places]int
 	inside []float64
@@ -78,7 +81,7 @@ func (t *Tally) countOutside(b Band, x float64) bool {
 	return below+above > 0
 }
 
-// addWithin takes n times a value that is neither below the band nor above it.
+// addWithin adds n copies of a value that is neither below the band nor above it.
 func (t *Tally) addWithin(b Band, x float64, n int) {
 	switch {
 	case IsAbsent(x):
@@ -89,6 +92,7 @@ func (t *Tally) addWithin(b Band, x float64, n int) {
 	case math.Float64bits(x) == math.Float64bits(b.Hi):
 		t.counts[atHi] += n
 	default: // A zero of the other sign than an end is kept too.
+		t.inside = growValues(t.inside, n)
 		for range n {
 			t.inside = append(t.inside, x)
 		}

@@ -17,12 +17,13 @@ const (
 	sampledGroup, sampleCost = 1024, 1 << 19
 )
 
-// Bands says where a quantile was at the last steps of a result. A refresh finds it there again, but for a few late series, and so
-// needs no sample. It is immutable.
+// Bands remembers a Band around the quantile of each group, at the last steps of a result. Late series seldom move a
+// quantile out of its band. So a refresh can begin with the last round of a Sieve (sieve.go), and skip the sample. It is
+// immutable.
 type Bands struct {
 	grid  leaf.Grid
 	bands map[uint64][]float64 // as in a Sieve
-	// By step: the values of the groups that a sample would find bands for, and those of them that have one here.
+	// By step, large counts the values in groups of sampledGroup or more. banded counts those whose group has a band here.
 	large, banded []int
 }
 
@@ -48,7 +49,8 @@ func (b *Bands) merge(o *Bands) {
 	}
 }
 
-// Sieve returns the last Sieve of a read of g, which may be nil. It returns false if beginning with a sample is the better way.
+// Sieve returns the Sieve for the final round of a read of g, which is nil if no band applies. ok is false if so many values
+// lack a band that the read should begin with a sample. b may be nil.
 func (b *Bands) Sieve(g leaf.Grid) (_ *Sieve, ok bool) {
 	if b == nil {
 		return nil, false

@@ -117,9 +117,8 @@ var scratchCells = sync.Pool{New: func() any { return &cells{scratch: true} }}
 // dropObjects leaves nil in the place of each, and nothing else may have one.
 func (c *cells) dropObjects() {
 	for i, obj := range c.objects.v {
-		if d, ok := obj.(*distribution); ok && cap(d.values)+2*cap(d.knots) <= mostSpareValues {
-			*d = distribution{values: d.values[:0], knots: d.knots[:0]}
-			spareDistributions.Put(d)
+		if d, ok := obj.(*distribution); ok {
+			d.release()
 		}
 		c.objects.v[i] = nil
 	}

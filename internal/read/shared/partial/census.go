@@ -6,6 +6,10 @@ import (
 	"slices"
 )
 
+// A census is the optional middle round of a Sieve (sieve.go). Each shard sends a small histogram of its values over the
+// band. The merged counts show which slice of the band holds the quantile, so the last round sends only the values of a
+// slice or two.
+
 // censusSlices is into how many equal slices a census cuts its band.
 const censusSlices = 16
 

@@ -7,8 +7,11 @@ import (
 	"slices"
 )
 
-// A column is a run of floats, each stored as a fixed number of bits above a common base. Any
-// stretch of it can be read without the rest, and with no branch on the data.
+// A column is a run of floats in frame-of-reference encoding: each is stored as a fixed number of bits above a common base.
+// Any stretch can be read without the rest, and with no branch on the data.
+//
+// For example, 1.5, 1.8 and 2.2 are the integers 15, 18 and 22 with one decimal. They are stored as the base 15, and 0, 3
+// and 7 in three bits each. Floats that need more than maxDecimals use their bit patterns as the integers.
 
 // Codes of a column up to maxDecimals mean that its floats are integers over that power of ten.
 const (
@@ -187,7 +190,7 @@ func (d *decoder) list() []float64 { return d.appendList(nil) }
 // appendList needs an empty v.
 func (d *decoder) appendList(v []float64) []float64 {
 	n := d.upTo(d.left() / 2 * maxListChunk)
-	v = slices.Grow(v, min(n, d.left())) // grows further as the input proves to be there
+	v = growValues(v, min(n, d.left())) // grows further as the input proves to be there
 	for len(v) < n && !d.failed {
 		have, more := len(v), min(n-len(v), maxListChunk)
 		v = slices.Grow(v, more)[:have+more]

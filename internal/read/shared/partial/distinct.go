@@ -15,6 +15,11 @@ import (
 	"harborline.example/tidemark/internal/plan/leaf"
 )
 
+// This file computes count(count by (pod) (x)), a distinct count. One pod may have series on several shards, so counts
+// cannot be added: a group keeps the set of its values' hashes, and merging takes the union. Most values last for many
+// steps, so a hash is stored once for 64 steps, with a bitmap of the steps that have it. If the leaf allows a sketch, a step
+// with too many values switches to HyperLogLog.
+
 // maxExactMembers is the most distinct values that a group keeps at one step, if its leaf allows a sketch.
 const maxExactMembers = 1 << 14
 

@@ -9,6 +9,10 @@ import (
 	"harborline.example/tidemark/internal/plan/leaf"
 )
 
+// This file has the two ways to write a table. Add takes one series' values. Fold and Merge take groups of another table,
+// whose aggregation may differ, as when an avg supplies a sum or a count. The source may be on another grid, and an overlap
+// (overlap.go) lists the times that both grids share. The ...InPlace functions are fast paths that allocate nothing.
+
 // Add folds one series into a group, at the times that both grids share. series matters only if
 // NeedsSeries, and may be the stored labels or the leaf's SeriesLabels of them.
 func (t *Table) Add(group int, series labels.Labels, s *Steps) {

@@ -23,11 +23,13 @@ const (
 	spillBytes = 1 << 20
 )
 
-// Join is the side of a many-to-one join that is all ones, as shards need it to finish the aggregation above that join.
+// Join lets shards finish an aggregation above a many-to-one join, such as sum by (node) (a * on (pod) group_left (node) b).
+// It is a compact form of b, the info side, whose values must all be 1.
 //
-// Keys whose info is the same form a class, such as the pods of one version. A shard keeps each group only at the steps at
-// which its key has info, and gives it the class' number in place of the labels that only the join looks at. So the groups
-// of a class merge. The gateway then joins them with one series for each class, and gets what it would have from all.
+// A key is a value of the matched labels: here, a pod. Keys with the same info form a class: here, the pods of one node. A
+// label is spent if only the join uses it, as pod is. A shard keeps a group of a only at the steps at which its key has
+// info, and replaces its spent labels by the number of its class. So the groups of a class merge on the shard. The gateway
+// then joins them with one series for each class, and gets the same result as from all the pods.
 type Join struct {
 	on, spent []string // sorted; the first of spent carries the class
 	spells    []spell
@@ -166,8 +168,8 @@ func eachRunOfOnes(points []promql.FPoint, g leaf.Grid, f func(lo, hi int)) bool
 	return true
 }
 
-// byHash returns the entries in the order of their keys, and then of their times. Hashes are spread evenly, so
-// dealing by their top bits leaves little to sort.
+// byHash sorts the entries by key, and then by time. Hashes are spread evenly, so bucketing by their top bits leaves little
+// to sort.
 func byHash(entries []joinEntry) []joinEntry {
 	parts := len(entries)/4 + 1
 	of := make([]int32, len(entries))
@@ -190,8 +192,8 @@ func share(hash uint64, n int) int {
 	return int(scaled)
 }
 
-// search returns the first entry whose hash is no less than the given one. Each guess leaves about the square root of
-// the last one's error, so it touches far fewer cache lines than halving would.
+// search returns the first entry whose hash is at least hash. It is an interpolation search: each guess leaves about the
+// square root of the last error, so it touches far fewer cache lines than a binary search.
 func (j *Join) search(hash uint64) int {
 	const guesses = 3
 	n := j.len()

@@ -10,12 +10,14 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// knots stand for a multiset of values, in ascending order of key. Each value is counted twice: at a knot that is no
-// greater, and at one that is no smaller. So a quantile lies between that of the values rounded down and that of the
-// values rounded up. Two things hold, and merging keeps both:
+// knots is a mergeable quantile sketch: values with counts, in ascending order. Each input value is counted twice, rounded
+// down to one knot and rounded up to another. The true quantile then lies between the quantiles of the two roundings. For
+// example, if thin drops the knot of 100.5 between knots at 100 and 101, it adds one to down at 100, and one to up at 101.
+// Until then, each value is rounded to itself and the knots are exact.
 //
-//  1. No value is rounded out of its cell, which is at most 1/64 of its magnitude wide. That bounds the error in value.
-//  2. No point has more than one value in rankShare rounded down below it and up above it. That bounds the error in rank.
+// Two rules hold, and merging keeps both. First, no value is rounded out of its cell, a range at most 1/64 of its magnitude
+// wide. That bounds the error in value. Second, at any point on the number line, at most one value in rankShare is rounded
+// down below the point and up above it. That bounds the error in rank.
 type knots []knot
 
 type knot struct {
@@ -219,7 +221,7 @@ func (ks knots) quantile(q float64, values []float64, r rounding) float64 {
 	return interpolate(ks.at(rank, values, r), ks.at(rank+1, values, r), weight)
 }
 
-// at returns what has a rank among the knots and the values, none of which may be NaN.
+// at returns the value that has a rank among the knots and the values together. None may be NaN.
 func (ks knots) at(rank int, values []float64, r rounding) float64 {
 	for len(ks) > 0 {
 		mid := len(ks) / 2

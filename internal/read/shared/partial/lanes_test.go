@@ -72,7 +72,7 @@ func TestRowsAddUpAsTheirValuesDoOneByOne(t *testing.T) {
 			rows.Reset(g, lane.Mask(r.Uint32()), randomRows(r, g.N), "")
 			byRows.AddRows(&groups, nil, &rows)
 			bins.AddRows(&groups, rows.Mask, rows.V)
-			for i := range rows.Mask.All() {
+			for i := range rows.Mask.All {
 				for step := range g.N {
 					byValues.Add(int(groups[i]), labels.EmptyLabels(), &partial.Steps{Grid: leaf.Instant(g.At(step)), V: rows.V[step][i : i+1]})
 				}

@@ -2,8 +2,9 @@ package partial
 
 import "harborline.example/tidemark/internal/plan/leaf"
 
-// overlap lists the n times that two grids share. The kth is step dst+k*stride.dst of the
-// destination, and step src+k*stride.src of the source. It is small enough to live in registers.
+// overlap lists the n times that two grids share. The kth is step dst+k*stride.dst of the destination, and step
+// src+k*stride.src of the source. For example, a destination at 0, 30 and 60 s and a source at 15, 30, 45 and 60 s share 30
+// and 60 s: dst and src are 1, n is 2, and the strides are 1 and 2. It is small enough to live in registers.
 type overlap struct {
 	dst, src, n int
 	stride      strides
@@ -31,6 +32,7 @@ func (o overlap) flipped() overlap {
 
 func identity(n int) overlap { return run(0, 0, n) }
 
+// align returns the times that two grids share.
 func align(dst, src leaf.Grid) overlap {
 	if dst == src {
 		return identity(dst.N)

@@ -7,6 +7,10 @@ import (
 	"harborline.example/tidemark/internal/plan/leaf"
 )
 
+// This file converts a group between its open form (cells) and its packed form (bytes). Summaries keep finished steps packed
+// to save memory, and replies carry the same bytes. A range of steps can be decoded without the rest.
+// docs/internals/formats/partial.md has the layout.
+
 // The first byte of a packed group says which parts follow, in this order.
 const (
 	partNotes = 1 << iota

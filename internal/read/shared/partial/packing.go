@@ -68,6 +68,9 @@ func (p *Packer) fold(o overlap, src source) {
 	}
 }
 
+// NextBytes is seldom less than what Next will append.
+func (p *Packer) NextBytes() int { return p.cells.bytes() }
+
 // Next appends the group, or nothing if it is empty, and begins another.
 func (p *Packer) Next(b []byte) []byte {
 	if c := &p.cells; !c.empty(rowWidth(p.Leaf.Op)) {

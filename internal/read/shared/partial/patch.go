@@ -41,7 +41,8 @@ func readGroupSet(r *wire.Reader) (s GroupSet) {
 	return s
 }
 
-// Patch says which part of a table a reader lacks: every step of Groups, and of the other groups those from the time From on.
+// Patch says which part of a table the gateway lacks in a refresh (see Window). That is every step of Groups, which are the
+// groups with late samples, and the steps of all other groups from the time From on.
 type Patch struct {
 	From   int64
 	Groups GroupSet

@@ -4,8 +4,13 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"harborline.example/tidemark/internal/pool"
 	"harborline.example/tidemark/internal/wire"
 )
+
+// This file is a node's side of a refresh (see Window). The gateway says what it has in a Kept, and the node answers with a
+// Piece for each bundle of shards. Labels would be most of such a reply. So a group that had a value at the step before the
+// patch, and which the gateway therefore knows, is sent by its hash alone.
 
 // BundleShards is how many consecutive shards may share a Piece. Placement tries to keep so many on the same nodes.
 const BundleShards = 4
@@ -62,14 +67,14 @@ func ReadPiece(r *wire.Reader) Piece {
 	return Piece{ID: PieceID(r.Uvarint()), Patch: Patch{r.Varint(), readGroupSet(r)}, Known: r.Bytes(), Table: r.Bytes()}
 }
 
-// Fill encodes tables that were written under p's Patch, as AppendMerged does.
+// Fill encodes tables that were written under p's Patch, as EncodeMerged does. The caller may give Known and Table to pool.Bytes.
 func (p *Piece) Fill(tables []*Table) {
 	if len(tables) == 0 {
 		return
 	}
 	t := tables[0]
 	if t.extra.patch == nil {
-		p.Table = AppendMerged(nil, tables)
+		p.Table = EncodeMerged(tables)
 		return
 	}
 	if len(tables) > 1 && shareGroups(tables) {
@@ -79,15 +84,20 @@ func (p *Piece) Fill(tables []*Table) {
 		}
 		tables = tables[:1]
 	}
-	buf := scratchBytes.Get().(*[]byte)
-	defer scratchBytes.Put(buf)
-	k := knownWriter{b: (*buf)[:0], width: rowWidth(t.leaf.Op), first: t.extra.patch.witness + 1, end: t.grid.N}
+	k := knownWriter{width: rowWidth(t.leaf.Op), first: t.extra.patch.witness + 1, end: t.grid.N}
+	groups := 0
+	for _, t := range tables {
+		groups += t.Len()
+	}
+	const usualGroupBytes = 32
+	k.b = pool.Bytes.Get(groups * usualGroupBytes)
 	for _, t := range tables {
 		k.take(t)
 	}
 	k.flush()
-	*buf, p.Table = k.b, AppendMerged(nil, tables)
-	p.Known = append(wire.AppendStrings(make([]byte, 0, len(k.b)+8), k.texts), k.b...)
+	p.Table = EncodeMerged(tables)
+	p.Known = append(wire.AppendStrings(pool.Bytes.Get(len(k.b)+8), k.texts), k.b...)
+	pool.Bytes.Put(k.b)
 }
 
 // blockGroups known groups are written together. They have a bit each in a word.

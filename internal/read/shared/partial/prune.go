@@ -12,6 +12,10 @@ import (
 	"harborline.example/tidemark/internal/read/shared/fan"
 )
 
+// This file finds what AppendWhole (whole.go) may leave out of a reply, if the node has all series of its groups. Under
+// topk, that is the groups that never rank on this node. Under histogram_quantile, it is the buckets that the interpolation
+// does not read. Of a quantile, it is all values but the result.
+
 // finished sets v, which is as long as t's grid, to the values of a group that has only rows.
 func (t *Table) finished(v []float64, c *cells) {
 	w := rowWidth(t.leaf.Op)
@@ -90,7 +94,8 @@ func (t *Table) neededBuckets(q float64, unit func(labels.Labels) uint64) []bool
 	return needed
 }
 
-// markBuckets returns false unless a histogram is as usual, with nothing for Prometheus to mend or to warn of.
+// markBuckets sets needed for the buckets of one histogram that any step's quantile reads. It returns false if the histogram
+// is irregular, as when it lacks +Inf or its counts fall. Prometheus then needs all buckets, to mend it or to warn.
 func (t *Table) markBuckets(q float64, buckets []bucket, counts []float64, needed []bool) bool {
 	n, last := t.grid.N, len(buckets)-1
 	for i, b := range buckets {

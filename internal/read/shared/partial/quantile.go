@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/pool"
 )
 
 const (
@@ -18,18 +19,44 @@ const (
 	fewValues = 32
 )
 
-// distribution is the values of one step of quantile. Merging loses nothing. Only settle makes a sketch.
+// distribution holds the input values of the quantile aggregation, for one group and step.
+//
+// New values are appended to a plain list. settle later compresses the list into knots, which are values with counts. Knots are exact,
+// unless settle has thinned them into a sketch. Merging two distributions loses nothing.
 type distribution struct {
 	values []float64   // in any order
 	knots  knots       // the repeated values, or a sketch
-	census *bandCounts // in place of both, in the replies to one round of a Sieve
+	census *bandCounts // a coarse histogram that a shard sends in place of both, in one round of a Sieve
 }
 
-// spareDistributions have room for up to mostSpareValues. A read meets one for each shard, group and step, often of a few values.
+// spareDistributions recycles distributions with capacity for up to mostSpareValues. A read needs one for each shard, group and step.
 var spareDistributions = sync.Pool{New: func() any { return new(distribution) }}
 
 const mostSpareValues = 512
 
+// valueLists lends the lists of more than mostSpareValues. A quantile over a fleet grows thousands of them to megabytes.
+var valueLists pool.Slices[float64]
+
+// growValues is slices.Grow for a list that nothing else points into.
+func growValues(values []float64, n int) []float64 {
+	if len(values)+n <= mostSpareValues {
+		return slices.Grow(values, n)
+	}
+	return valueLists.Grow(values, n)
+}
+
+// release returns d to the pool. The caller must keep no pointer to d or its lists.
+func (d *distribution) release() {
+	if cap(d.values)+2*cap(d.knots) > mostSpareValues {
+		valueLists.Put(d.values)
+		d.values = nil
+		d.knots = nil
+	}
+	*d = distribution{values: d.values[:0], knots: d.knots[:0]}
+	spareDistributions.Put(d)
+}
+
+// addToDistributions adds one series' value at each step to that step's distribution.
 func (c *cells) addToDistributions(l *leaf.Leaf, o overlap, v span[float64]) {
 	o = o.trim(v, 1)
 	if o.n >= manySteps && o.isRun() && !l.Sketch {
@@ -50,7 +77,7 @@ func (c *cells) addToDistributions(l *leaf.Leaf, o overlap, v span[float64]) {
 // From manySteps on, a series' distributions are made and grown together.
 const manySteps = 8
 
-// addRunToDistributions adds the values of the steps from one on. Whatever memory that needs comes in one piece, since a small
+// addRunToDistributions adds values[k] to the distribution of step first+k. The steps share their allocations, since a small
 // group would otherwise spend most of its time allocating.
 func (c *cells) addRunToDistributions(first int, values []float64) {
 	own := c.objects.cover(first, first+len(values), 1, nil)
@@ -67,7 +94,7 @@ func (c *cells) addRunToDistributions(first int, values []float64) {
 	}
 }
 
-// growDistributions gives room to each that is to get a value, and has none.
+// growDistributions creates or doubles each own[k] that has no capacity for values[k]. The new lists are cut from one allocation.
 func (c *cells) growDistributions(own []object, values []float64) {
 	const firstCapacity, mostShared = 8, 4096
 	capacity := func(k int) int {
@@ -80,7 +107,8 @@ func (c *cells) growDistributions(own []object, values []float64) {
 			return max(2*len(d.values), firstCapacity)
 		}
 	}
-	if capacity(0) > mostShared { // Large ones fill up at different times, and each would keep all the others' old memory.
+	// Large lists fill up at different times. If they shared an allocation, each would keep the others' old memory alive.
+	if capacity(0) > mostShared {
 		own = own[:1]
 	}
 	missing, numbers := 0, 0
@@ -97,7 +125,9 @@ func (c *cells) growDistributions(own []object, values []float64) {
 			continue
 		}
 		if own[k] == nil {
-			own[k], c.objectBytes, fresh = &fresh[0], c.objectBytes+fresh[0].bytes(), fresh[1:]
+			own[k] = &fresh[0]
+			c.objectBytes += fresh[0].bytes()
+			fresh = fresh[1:]
 		}
 		d := own[k].(*distribution)
 		c.objectBytes += 8 * (n - cap(d.values))
@@ -106,8 +136,8 @@ func (c *cells) growDistributions(own []object, values []float64) {
 	}
 }
 
-// reserveDistributions gives c those that it lacks for src's, all in two pieces of memory. If they are small, they have room
-// for the other shards of a bundle too.
+// reserveDistributions prepares for merging src into c. At each step where only src has a distribution, and a small one, c gets an
+// empty one with thrice the capacity, since a bundle's other shards will follow. All steps share two allocations.
 func (c *cells) reserveDistributions(o overlap, src source) {
 	o = o.clip(src.objects.lo, src.objects.hi(1))
 	if o.n < 2 || !o.isRun() || src.leaf.Op != leaf.Quantile {
@@ -122,24 +152,27 @@ func (c *cells) reserveDistributions(o overlap, src source) {
 	}
 	steps, values := 0, 0
 	for k := range own {
-		steps, values = steps+min(capacity(k), 1), values+capacity(k)
+		steps += min(capacity(k), 1)
+		values += capacity(k)
 	}
 	all, floats := make([]distribution, steps), make([]float64, values)
 	for k := range own {
 		if n := capacity(k); n > 0 {
 			all[0].values = floats[:0:n]
 			floats = floats[n:]
-			own[k], c.objectBytes, all = &all[0], c.objectBytes+all[0].bytes(), all[1:]
+			own[k] = &all[0]
+			c.objectBytes += all[0].bytes()
+			all = all[1:]
 		}
 	}
 }
 
-// makeRoom leaves room for as many values as there are, so that settling takes constant time a value.
+// makeRoom settles a long list if the leaf allows a sketch. It then doubles the list, so that settling takes constant time a value.
 func (d *distribution) makeRoom(l *leaf.Leaf) {
 	if l.Sketch && len(d.values) > maxExactValues {
 		d.settle(l)
 	}
-	d.values = slices.Grow(d.values, max(len(d.values), 1))
+	d.values = growValues(d.values, max(len(d.values), 1))
 }
 
 func (c *cells) settleDistributions(l *leaf.Leaf) {
@@ -150,7 +183,7 @@ func (c *cells) settleDistributions(l *leaf.Leaf) {
 	}
 }
 
-// settle counts the values that repeat. If too many differ, and the leaf allows it, it leaves a sketch.
+// settle replaces repeated values by knots. With over maxExactValues distinct values, d becomes a sketch if the leaf allows one.
 func (d *distribution) settle(l *leaf.Leaf) {
 	scratch := knotters.Get().(*knotter)
 	defer knotters.Put(scratch)
@@ -159,7 +192,9 @@ func (d *distribution) settle(l *leaf.Leaf) {
 	d.values = d.values[:0]
 	d.knots = d.knots[:0]
 	if !all.exact() || (l.Sketch && len(all) > maxExactValues) {
-		d.values, d.knots = nil, all.thin()
+		valueLists.Put(d.values)
+		d.values = nil
+		d.knots = all.thin()
 		return
 	}
 	for _, k := range all {
@@ -175,7 +210,7 @@ func (d *distribution) settle(l *leaf.Leaf) {
 
 func (d *distribution) merge(_ *leaf.Leaf, from object) {
 	src := from.(*distribution)
-	d.values = append(d.values, src.values...)
+	d.values = append(growValues(d.values, len(src.values)), src.values...)
 	if len(src.knots) > 0 {
 		d.knots.merge(src.knots)
 	}
@@ -207,9 +242,10 @@ func (d *distribution) quantile(q float64, scratch *[]float64) (v, bound float64
 	if keyOf(least) == keyOf(most) {
 		return least, 0, nil
 	}
-	// The truth is between the two. They are too far apart only where values of opposite signs cancel, or floats run out.
+	// The true quantile is between least and most. Those are too far apart only where values of opposite signs cancel, or floats run out.
 	v = min(max(least/2+most/2, least), most)
-	if math.IsInf(v, 0) || !(v-least <= QuantileBound*math.Abs(least) && most-v <= QuantileBound*math.Abs(most)) {
+	withinBound := v-least <= QuantileBound*math.Abs(least) && most-v <= QuantileBound*math.Abs(most)
+	if math.IsInf(v, 0) || !withinBound {
 		return 0, 0, ErrBound
 	}
 	return v, QuantileBound, nil

@@ -12,6 +12,10 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// This file is the gateway's side of a refresh. It builds a new Window from the old Window and the nodes' Pieces. Steps
+// before a piece's patch are shared with the old Window, and the patch's groups get late rows that override those steps. A
+// group arrives named, with its labels, or known, by its hash alone. window.go defines directory, roster and link.
+
 // ErrWindow means that Pieces which rely on a Window have what it cannot hold, such as a histogram. Read again without Kept.
 var ErrWindow = errors.New("a window cannot hold this result")
 

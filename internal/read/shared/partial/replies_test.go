@@ -107,7 +107,7 @@ func TestLargeTablesAreEncodedMergedOrSideBySide(t *testing.T) {
 				tables = append(tables, table)
 			}
 			require.Equal(t, shuffled, shareGroups(tables))
-			b := AppendMerged(nil, tables)
+			b := EncodeMerged(tables)
 			merged, err := finishMerged(l, g, b)
 			require.NoError(t, err)
 			got, err := finishReplies(l, g, free, b)
@@ -130,7 +130,7 @@ func TestATableOfMostlyLabelsIsCompressed(t *testing.T) {
 			table.Fold(table.Group(lset), pane, i)
 		}
 		plain := table.Append(nil)
-		b := AppendMerged(nil, []*Table{table})
+		b := EncodeMerged([]*Table{table})
 		require.Equal(t, shrinks, len(b) < len(plain)*2/3, "%d steps: %d bytes of %d", steps, len(b), len(plain))
 		want, err := finishMerged(pane.leaf, g, plain)
 		require.NoError(t, err)

@@ -6,6 +6,10 @@ import (
 	"harborline.example/tidemark/internal/plan/leaf"
 )
 
+// This file is a node's side of a Sieve (sieve.go). As a quantile's values are added to a table, a sifter samples them,
+// counts them for a census, or tallies them. Sifted then stores the outcome as ordinary distributions, so the usual encoding
+// and merging apply.
+
 // A sifter applies a Sieve to the values that one group is given, as they come.
 type sifter struct {
 	round  sievePhase

@@ -2,6 +2,8 @@ package partial
 
 import (
 	"github.com/klauspost/compress/s2"
+
+	"harborline.example/tidemark/internal/pool"
 )
 
 const (
@@ -14,21 +16,23 @@ const (
 	maxSqueeze = 32
 )
 
-// appendSqueezed appends an encoded table compressed, and reports whether that was worth it. A few steps of many groups
+// maybeSqueeze gives an encoded table to pool.Bytes and returns it compressed, if that is worth it. A few steps of many groups
 // are mostly labels, whose names and values repeat. A table of mostly values is left alone: it can be
 // very large, and one core of the gateway would decode it.
-func appendSqueezed(b, table []byte, of []*Table) (_ []byte, ok bool) {
+func maybeSqueeze(table []byte, of []*Table) []byte {
 	if len(table) < leastSqueezed || 2*labelBytes(of) < len(table) || s2.MaxEncodedLen(len(table)) < 0 {
-		return b, false
+		return table
 	}
-	buf := scratchBytes.Get().(*[]byte)
-	defer scratchBytes.Put(buf)
-	*buf = s2.EncodeSnappy((*buf)[:cap(*buf)], table[:squeezeTrial])
-	if 3*len(*buf) > squeezeTrial {
-		return b, false
+	roomy := pool.Bytes.Get(s2.MaxEncodedLen(len(table)))
+	defer pool.Bytes.Put(roomy)
+	roomy = roomy[:cap(roomy)]
+	if 3*len(s2.EncodeSnappy(roomy, table[:squeezeTrial])) > squeezeTrial {
+		return table
 	}
-	*buf = s2.EncodeSnappy((*buf)[:cap(*buf)], table)
-	return append(append(b, squeezedTable), *buf...), true
+	block := s2.EncodeSnappy(roomy, table)
+	pool.Bytes.Put(table)
+	squeezed := append(pool.Bytes.Get(1+len(block)), squeezedTable)
+	return append(squeezed, block...)
 }
 
 func labelBytes(tables []*Table) (n int) {
@@ -40,7 +44,7 @@ func labelBytes(tables []*Table) (n int) {
 	return n
 }
 
-// unsqueezed returns the table that appendSqueezed was given.
+// unsqueezed returns the table that maybeSqueeze was given.
 func unsqueezed(b []byte) ([]byte, error) {
 	if len(b) == 0 || b[0] != squeezedTable {
 		return b, nil

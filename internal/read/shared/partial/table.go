@@ -2,7 +2,6 @@ package partial
 
 import (
 	"math/bits"
-	"slices"
 	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -40,9 +39,6 @@ type extra struct {
 
 // maxUnindexed is the number of groups up to which comparing labels in turn beats hashing them.
 const maxUnindexed = 12
-
-// From manyGroups on, the list of groups doubles. Growing by a quarter, as append does, would copy it five times over.
-const manyGroups = 256
 
 // New returns an empty table.
 func New(l *leaf.Leaf, g leaf.Grid) *Table { return &Table{leaf: l, grid: g} }
@@ -108,19 +104,18 @@ func (t *Table) Group(lset labels.Labels) int {
 
 // copyGroups gives a table that has no groups those of o, empty and with the same numbers.
 func (t *Table) copyGroups(o *Table) {
-	t.groups = slices.Grow(t.groups, len(o.groups))[:len(o.groups)]
+	t.growGroups(len(o.groups))
+	t.groups = t.groups[:len(o.groups)]
 	for i := range o.groups {
 		t.groups[i] = group{labels: o.groups[i].labels}
 		t.held += int(o.groups[i].labels.ByteSize())
 	}
-	t.ensureExtra().index = slices.Clone(o.extra.index)
+	copy(t.newIndex(len(o.extra.index)), o.extra.index)
 }
 
 // addGroup takes the free slot for lset, or nil if that has not been looked for.
 func (t *Table) addGroup(lset labels.Labels, slot *int32) int {
-	if n := len(t.groups); n == cap(t.groups) && n >= manyGroups {
-		t.groups = slices.Grow(t.groups, n)
-	}
+	t.growGroups(1)
 	t.groups = append(t.groups, group{labels: lset})
 	t.held += int(lset.ByteSize())
 	n := len(t.groups)
@@ -138,7 +133,7 @@ func (t *Table) addGroup(lset labels.Labels, slot *int32) int {
 
 // reindex makes a larger index. The groups are distinct, so it compares no labels.
 func (t *Table) reindex() {
-	index := make([]int32, 2<<bits.Len(uint(len(t.groups))))
+	index := t.newIndex(2 << bits.Len(uint(len(t.groups))))
 	for i, mask := 0, uint64(len(index)-1); i < len(t.groups); i++ {
 		h := t.groups[i].labels.Hash()
 		for index[h&mask] != 0 {
@@ -146,7 +141,6 @@ func (t *Table) reindex() {
 		}
 		index[h&mask] = int32(i + 1)
 	}
-	t.extra.index = index
 }
 
 // slot returns the entry of the index that has lset, or else the free one that would.

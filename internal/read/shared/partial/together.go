@@ -2,18 +2,19 @@ package partial
 
 import (
 	"slices"
-	"sync"
 
 	"harborline.example/tidemark/internal/contain"
+	"harborline.example/tidemark/internal/pool"
 	"harborline.example/tidemark/internal/read/shared/fan"
 )
 
 // bytesPerWorker of tables take about half a millisecond to merge and pack, which is worth a goroutine.
 const bytesPerWorker = 256 << 10
 
-// AppendMerged encodes one or more tables with the same leaf and grid, so that a reader gets their Merge. It uses the
-// tables up, and none may have been packed. Large ones are merged and encoded on several cores.
-func AppendMerged(b []byte, tables []*Table) []byte {
+// EncodeMerged encodes one or more tables with the same leaf and grid, so that a reader gets their Merge. It uses the
+// tables up, and none may have been packed. Large ones are merged and encoded on several cores. The caller may give the
+// result to pool.Bytes.
+func EncodeMerged(tables []*Table) []byte {
 	size := 0
 	for _, t := range tables {
 		defer t.release()
@@ -24,13 +25,9 @@ func AppendMerged(b []byte, tables []*Table) []byte {
 		for _, o := range tables[1:] {
 			t.Merge(o)
 		}
-		buf := scratchBytes.Get().(*[]byte)
-		defer scratchBytes.Put(buf)
-		*buf = t.Append((*buf)[:0])
-		if out, ok := appendSqueezed(b, *buf, tables[:1]); ok {
-			return out
-		}
-		return append(b, *buf...)
+		roomy := t.Append(pool.Bytes.Get(size))
+		defer pool.Bytes.Put(roomy)
+		return maybeSqueeze(pool.Bytes.Clone(roomy), tables[:1])
 	}
 	for _, o := range tables[1:] {
 		t.NoteKind(o.kind)
@@ -39,11 +36,7 @@ func AppendMerged(b []byte, tables []*Table) []byte {
 		t.absorb(tables[1:], min(len(tables), size/bytesPerWorker))
 		tables = tables[:1]
 	}
-	all := appendSideBySide(b, tables, size)
-	if out, ok := appendSqueezed(slices.Clip(b), all[len(b):], tables); ok {
-		return out
-	}
-	return all
+	return maybeSqueeze(encodeSideBySide(tables, size), tables)
 }
 
 // shareGroups guesses whether merging would leave under three quarters of the groups. If not, as when there is a group
@@ -63,8 +56,8 @@ func shareGroups(tables []*Table) bool {
 	return 4*repeats > samples*groups
 }
 
-// appendSideBySide encodes the groups of all the tables as those of the first. They take about size bytes now.
-func appendSideBySide(b []byte, tables []*Table, size int) []byte {
+// encodeSideBySide encodes the groups of all the tables as those of the first. They take about size bytes now.
+func encodeSideBySide(tables []*Table, size int) []byte {
 	var texts []string
 	first, groups := make([]int, len(tables)+1), 0
 	for k, t := range tables {
@@ -73,30 +66,27 @@ func appendSideBySide(b []byte, tables []*Table, size int) []byte {
 		first[k+1], groups = first[k]+t.Len(), groups+n
 	}
 	all := first[len(tables)]
-	bufs := fan.Map(all, size/max(all, 1), func(lo, hi int) *[]byte {
-		buf := scratchBytes.Get().(*[]byte)
-		*buf = (*buf)[:0]
+	groupSize := size / max(all, 1)
+	parts := fan.Map(all, groupSize, func(lo, hi int) []byte {
+		part := pool.Bytes.Get((hi - lo) * groupSize)
 		for k, t := range tables {
 			if from, to := max(lo-first[k], 0), min(hi-first[k], t.Len()); from < to {
-				*buf = t.appendGroups(*buf, t.groups[from:to], texts)
+				part = t.appendGroups(part, t.groups[from:to], texts)
 			}
 		}
-		return buf
+		return part
 	})
 	length := 0
-	for _, buf := range bufs {
-		length += len(*buf)
+	for _, part := range parts {
+		length += len(part)
 	}
-	b = slices.Grow(tables[0].appendHeader(b, texts, groups), length)
-	for _, buf := range bufs {
-		b = append(b, *buf...)
-		scratchBytes.Put(buf)
+	b := pool.Bytes.Grow(tables[0].appendHeader(nil, texts, groups), length)
+	for _, part := range parts {
+		b = append(b, part...)
+		pool.Bytes.Put(part)
 	}
 	return b
 }
-
-// scratchBytes lends buffers, so that an encoding of unknown size is allocated once.
-var scratchBytes = sync.Pool{New: func() any { return new([]byte) }}
 
 // absorb takes over the groups that only others have, and folds in the rest. It leaves t.held wrong.
 func (t *Table) absorb(others []*Table, workers int) {

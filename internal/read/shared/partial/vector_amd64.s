@@ -1,6 +1,7 @@
 #include "textflag.h"
 
 #define LESS $0x11
+#define NOT_EQUAL $4
 #define UNORDERED $3
 
 // START puts rows in DI, v in SI, n in CX and Absent in Y15.
@@ -24,6 +25,45 @@
 // func addSumVector(rows, v *float64, n int)
 TEXT ·addSumVector(SB), NOSPLIT, $0-24
 	START
+	CMPQ         CX, $8
+	JLT          loop
+	CMPB         ·hasAVX512(SB), $0
+	JEQ          loop
+	VPBROADCASTQ AX, Z15
+	MOVQ         $0x0703060205010400, AX
+	VMOVQ        AX, X14
+	VPMOVZXBQ    X14, Z14                // the order of the steps once rows are unpacked
+
+eight:
+	VMOVUPD   (DI), Z0
+	VUNPCKHPD 64(DI), Z0, Z1  // errors
+	VUNPCKLPD 64(DI), Z0, Z0  // sums
+	VPERMPD   (SI), Z14, Z2   // values
+	VPCMPQ    NOT_EQUAL, Z15, Z0, K1
+	VPCMPQ    NOT_EQUAL, Z15, Z2, K2
+	VMOVAPD   Z2, Z3          // An empty row takes the value.
+	VADDPD    Z2, Z0, K1, Z3  // TwoSum, into Z3 and Z4
+	VSUBPD    Z0, Z3, Z4
+	VSUBPD    Z4, Z3, Z5
+	VSUBPD    Z4, Z2, Z4
+	VSUBPD    Z5, Z0, Z5
+	VADDPD    Z4, Z5, Z4
+	VADDPD.Z  Z4, Z1, K1, Z4
+	VMOVAPD   Z3, K2, Z0      // An absent value leaves the row alone.
+	VMOVAPD   Z4, K2, Z1
+	VUNPCKLPD Z1, Z0, Z3
+	VUNPCKHPD Z1, Z0, Z4
+	VMOVUPD   Z3, (DI)
+	VMOVUPD   Z4, 64(DI)
+	SUBQ      $-128, DI
+	ADDQ      $64, SI
+	SUBQ      $8, CX
+	CMPQ      CX, $8
+	JGE       eight
+	TESTQ     CX, CX
+	JNZ       loop
+	VZEROUPPER
+	RET
 
 loop:
 	VMOVUPD   (DI), Y0

@@ -16,9 +16,10 @@ import (
 // ErrApart means that a group had values at one step in two replies to a read with a Use. Read again without.
 var ErrApart = errors.New("a group does not lie whole on one node")
 
-// AppendWhole is AppendMerged for a reader that has one Use for the result, and hopes that at each step every group lies whole
-// in one reply, as those of one source do. It leaves out what the reader then cannot need. It also returns the steps at which
-// it had each group, so that the reader can tell whether that was so.
+// AppendWhole is EncodeMerged for a result that has only one Use, such as a topk over it. It assumes that each group is
+// whole: that no other node has series of the group at the same step. The group's value is then final here, so what the Use
+// cannot need is left out (prune.go). spans lists the steps at which this node had each group, so that the gateway can check
+// the assumption.
 func AppendWhole(tables []*Table, use leaf.Use) (table, spans []byte) {
 	t := tables[0]
 	for _, o := range tables[1:] {
@@ -48,7 +49,7 @@ func AppendWhole(tables []*Table, use leaf.Use) (table, spans []byte) {
 	}
 	t.held = size / max(before, 1) * len(t.groups)
 	t.reindex()
-	return AppendMerged(nil, tables[:1]), spans
+	return EncodeMerged(tables[:1]), spans
 }
 
 // unitOf returns the hash of what must be whole: a group, or all the buckets of a histogram.
@@ -110,7 +111,7 @@ func (r *Replies) AddSpans(spans []byte) error {
 	return nil
 }
 
-// wholeness follows where the groups of a read with a Use lie.
+// wholeness detects a group that two replies had at the same step. That sets apart, and Finish then returns ErrApart.
 type wholeness struct {
 	index   fan.Index
 	first   []int32 // by number in index: one more than an index into spans

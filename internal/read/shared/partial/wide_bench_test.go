@@ -42,7 +42,7 @@ func BenchmarkWide(b *testing.B) {
 			reply := func(pane *Table) []byte {
 				t := New(pane.leaf, want).ForReply()
 				t.Merge(pane)
-				return AppendMerged(nil, []*Table{t})
+				return EncodeMerged([]*Table{t})
 			}
 			var replies [][]byte
 			pieces, bytes := 0, 0

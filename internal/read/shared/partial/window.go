@@ -11,9 +11,14 @@ import (
 	"harborline.example/tidemark/internal/read/shared/fan"
 )
 
-// Window is a leaf's result on the steps that late samples still reach, kept Piece by Piece and not merged. So each node can
-// tell by itself what the reader lacks, and a late series costs only its own piece of its group. It is immutable, and shares the
-// steps that have not changed with the Window before it.
+// Window is what a gateway keeps of a leaf's result between refreshes: the steps that late samples still reach. It keeps the
+// contribution of each bundle of shards, a Piece, unmerged. So each node can tell by itself what the gateway lacks, and a
+// late series costs only its own piece of its group. A Window is immutable, and shares unchanged steps with the Window
+// before it.
+//
+// Within a piece, each group is a row, and the piece's roster maps group hashes to rows. The directory numbers the groups of
+// all pieces, and links each group to its rows. Read follows those links and merges the rows. renew.go builds a Window, and
+// piece.go is the node's side.
 type Window struct {
 	Grid leaf.Grid
 
@@ -142,8 +147,8 @@ func (w *Window) Bytes() int {
 // GroupNanos is about what Read takes for a group.
 func (w *Window) GroupNanos() int { return 20 + w.bytes/max(w.groups, 1)/4 }
 
-// Read finishes the groups in [lo, hi). It writes each one's value at every step, or Absent, to what room returns, and then
-// calls f if there is any. room must return Grid.N floats.
+// Read finishes the groups in [lo, hi). It writes a group's value at every step, or Absent, to the Grid.N floats that
+// capacity returns. It then calls f, if the group has any value.
 func (w *Window) Read(lo, hi int, capacity func() []float64, f func(lset labels.Labels, v []float64)) {
 	d, op := w.dir, rowOpOf(w.dir.leaf.Op)
 	scratch := make([]float64, 2*op.width*w.Grid.N)

@@ -7,7 +7,9 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// Pins say by which grids a read was routed. A read that selects no widened metric has none.
+// Pins say by which grids a read was routed. A grid, here, is the placement of a metric that has been widened to more
+// shards, and not a leaf.Grid of times. A shard that knows a newer grid answers Moved, so a gateway with an old map cannot
+// miss series. A read that selects no widened metric has no pins.
 type Pins []Pin
 
 // A Pin is one metric's cluster.Pin for all the shards of a read.

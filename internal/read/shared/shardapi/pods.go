@@ -9,6 +9,9 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// These messages carry the news: a log of new series and shard epochs, by which a gateway can skip shards and trust
+// replicas. Package hint explains how it is used.
+
 // NewsMethod takes a NewsRequest to a replica of one of placement.NewsShards, and returns News.
 var NewsMethod = rpc.Method{Name: "read.news", Lane: rpc.Read}
 
@@ -28,6 +31,7 @@ type News struct {
 	// Quorum is how many replicas must answer from the same Epoch to confirm it. Both are 0 if the replica's peers have.
 	Epoch  uint32
 	Quorum int
+	Uptime Uptime // if the news relies on Since
 }
 
 // The fields of a NewsRequest.
@@ -70,6 +74,7 @@ const (
 	newsPods     wire.Field = 3
 	newsEpoch    wire.Field = 4
 	newsQuorum   wire.Field = 5
+	newsUptime   wire.Field = 6
 )
 
 // Append encodes the news onto b.
@@ -78,7 +83,8 @@ func (n *News) Append(b []byte) []byte {
 	b = newsGap.AppendBool(b, n.Gap)
 	b = newsPods.Append(b, func(b []byte) []byte { return placement.AppendPods(b, n.Pods) })
 	b = newsEpoch.AppendUint(b, uint64(n.Epoch))
-	return newsQuorum.AppendUint(b, uint64(n.Quorum))
+	b = newsQuorum.AppendUint(b, uint64(n.Quorum))
+	return n.Uptime.append(b, newsUptime)
 }
 
 // Decode replaces n with the news in b.
@@ -95,6 +101,8 @@ func (n *News) Decode(b []byte) error {
 			n.Epoch = uint32(d.Uvarint())
 		case newsQuorum:
 			n.Quorum = int(uint16(d.Uvarint()))
+		case newsUptime:
+			n.Uptime = Uptime(d.Uvarint())
 		case newsPods:
 			n.Pods = placement.ReadPods(d.Reader)
 		default:

@@ -29,8 +29,9 @@ type Read struct {
 	Kept    *partial.Kept  // nil, or what the asker has of Grid; never with a Join
 	Join    *partial.Join  // nil, or what to apply to the leaf's groups
 	Sieve   *partial.Sieve // nil, or which of a quantile's values to send
-	Use     leaf.Use       // if set, groups are hoped to lie whole here; never with the last three
-	// ByNews says that the asker holds the epoch of each position against the news, so peers need not confirm the read.
+	Use     leaf.Use       // if set, the node assumes that it has its groups whole; never with the last three
+	// ByNews says that the gateway will check the epoch of each position against the news (see hint.Epochs). The node then
+	// need not ask other replicas to confirm the read.
 	ByNews bool
 }
 
@@ -66,4 +67,5 @@ type Answer struct {
 	Pieces          []partial.Piece // in the place of Table, for a read with Kept
 	Suspects        suspect.List    // among the series of the shards whose status is OK, in the read's Cover
 	Grids           []*cluster.Grid // from the shards whose status is Moved
+	Uptime          Uptime          // if the Oldest of a shard, or a piece, relies on the read's positions
 }

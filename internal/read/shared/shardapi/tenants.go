@@ -12,8 +12,9 @@ import (
 
 // A SeriesKey is a series' shard, and the two halves of its wire.SeriesKey.
 type SeriesKey struct {
-	Shard  cluster.ShardID
-	Hi, Lo uint64
+	Shard   cluster.ShardID
+	Hi, Lo  uint64
+	Replica string // if it stands for one stream of the series
 }
 
 // AppendKeys encodes a list.
@@ -23,6 +24,7 @@ func AppendKeys(b []byte, keys []SeriesKey) []byte {
 		b = binary.AppendUvarint(b, uint64(k.Shard))
 		b = binary.LittleEndian.AppendUint64(b, k.Hi)
 		b = binary.LittleEndian.AppendUint64(b, k.Lo)
+		b = wire.AppendString(b, k.Replica)
 	}
 	return b
 }
@@ -30,7 +32,7 @@ func AppendKeys(b []byte, keys []SeriesKey) []byte {
 // ReadKeys decodes what AppendKeys wrote.
 func ReadKeys(r *wire.Reader) (keys []SeriesKey) {
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		keys = append(keys, SeriesKey{cluster.ShardID(r.Uvarint()), r.Uint64(), r.Uint64()})
+		keys = append(keys, SeriesKey{cluster.ShardID(r.Uvarint()), r.Uint64(), r.Uint64(), r.String()})
 	}
 	return keys
 }

@@ -10,6 +10,11 @@ import (
 	"harborline.example/tidemark/internal/plan/leaf"
 )
 
+// This file puts three more forms into leaves: a window function over a subquery, a quantile or fraction of native
+// histograms, and predict_linear with a horizon computed from time(). The first two are right only for some data, so only a
+// Bold split uses them. A shard that meets other data raises a note, and the gateway then splits the query again in the next
+// Mode.
+
 // maxNestedRange bounds a subquery in a leaf. A summary reads all of that range again at each upkeep, where one of the
 // expression inside reads only what is new.
 const maxNestedRange = 6 * time.Hour

@@ -13,6 +13,11 @@ import (
 	"harborline.example/tidemark/internal/plan/leaf"
 )
 
+// This file recognizes per-series expressions, in which each output series depends on one stored series. It walks down to
+// the selector, and builds the leaf's text on the way back up. For abs(rate(x[5m])), the chain gets the matchers of x, a
+// reach of five minutes, and that text with a placeholder for x. A function that returns false has found something that
+// shards cannot evaluate, and its chain must be ignored.
+
 // A chain is a leaf in the making: a selector, perhaps under a window function, then pointwise operations.
 type chain struct {
 	leaf.Leaf

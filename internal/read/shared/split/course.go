@@ -2,7 +2,9 @@ package split
 
 import "harborline.example/tidemark/internal/plan/leaf"
 
-// Course says how the times at which p is read move when root slides.
+// Course tells the planner how the times at which p is read move as a dashboard's range, root, slides forward. They are
+// pinned by an @ with a fixed time, and otherwise slide. A subquery or a leaf of samples rounds its times to its own step,
+// so Before and After give how far its grid may come to extend.
 func (q *Query) Course(p *Part, root leaf.Grid) leaf.Course {
 	at := p.at
 	for s := p.scope; at == nil && s != nil; s = s.parent {

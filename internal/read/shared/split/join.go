@@ -23,7 +23,7 @@ type assumption struct {
 	part    int // indexes Parts
 	allOnes bool
 	lacks   []string
-	silent  bool // it does not even doubt a name
+	silent  bool // not even the info that a metric may not be a counter is allowed
 }
 
 // pushDown has the shards do most of agg, whose operand is no leaf. It reports whether it could, and has then rewritten
@@ -162,7 +162,8 @@ func (q *Query) Holds(result func(part int) Outcome) bool {
 	return true
 }
 
-// onlyDoubtsName reports whether a leaf has no note but the one that does not depend on how the query was split.
+// onlyDoubtsName reports whether a leaf's notes are at most the info that a metric may not be a counter. That info does not
+// depend on how the query was split.
 func onlyDoubtsName(notes annotations.Annotations) bool {
 	for text := range notes {
 		if !strings.HasPrefix(text, annotations.PossibleNonCounterInfo.Error()) {

@@ -8,14 +8,15 @@ import (
 	"github.com/prometheus/prometheus/promql/parser/posrange"
 )
 
-// A Parameter is a scalar argument that keeps a window function out of a leaf, because it is not written as a constant.
-// If it has one value on all the steps of a request, the query with that value in its place gives the same answer.
+// A Parameter is a computed scalar argument of a window function, such as scalar(q) in quantile_over_time(scalar(q), x[5m]).
+// A shard cannot compute the argument, so the call cannot be part of a leaf. But if the argument has one value on all steps of
+// a request, the gateway can write that value into the query, and gets the same answer from a leaf.
 type Parameter struct {
 	Expr string
 	at   posrange.PositionRange
 }
 
-// parameters lists them in the order of the text. It skips those in subqueries, which are evaluated at other times.
+// parameters returns a query's Parameters in the order of the text. It skips subqueries, which are evaluated at other times.
 func parameters(p parser.Parser, text string) (all []Parameter) {
 	var visit func(node parser.Node)
 	visit = func(node parser.Node) {
@@ -34,11 +35,8 @@ func parameters(p parser.Parser, text string) (all []Parameter) {
 			if _, constant := Constant(arg); constant || arg.Type() != parser.ValueTypeScalar {
 				continue
 			}
-			// The parser's positions are for messages, so they count only if what lies between them is the argument.
-			if at := arg.PositionRange(); at.Start >= 0 && at.Start < at.End && int(at.End) <= len(text) {
-				if again, err := p.ParseExpr(text[at.Start:at.End]); err == nil && again.String() == arg.String() {
-					all = append(all, Parameter{text[at.Start:at.End], at})
-				}
+			if source, ok := sourceOf(p, text, arg); ok {
+				all = append(all, Parameter{source, arg.PositionRange()})
 			}
 		}
 	}
@@ -48,7 +46,19 @@ func parameters(p parser.Parser, text string) (all []Parameter) {
 	return all
 }
 
-// isRangeSelector leaves out one with an @, under which the engine evaluates a parameter in its own way.
+// sourceOf returns the part of a query's text from which arg was parsed. The parser's positions are meant for error messages and can
+// be wrong, so that part must parse to the same expression again.
+func sourceOf(p parser.Parser, text string, arg parser.Expr) (string, bool) {
+	at := arg.PositionRange()
+	if at.Start < 0 || at.Start >= at.End || int(at.End) > len(text) {
+		return "", false
+	}
+	source := text[at.Start:at.End]
+	again, err := p.ParseExpr(source)
+	return source, err == nil && again.String() == arg.String()
+}
+
+// isRangeSelector reports whether e is like x[5m], with no @ modifier. With one, Prometheus' engine evaluates a parameter differently.
 func isRangeSelector(e parser.Expr) bool {
 	ms, ok := unparen(e).(*parser.MatrixSelector)
 	if !ok {
@@ -58,8 +68,8 @@ func isRangeSelector(e parser.Expr) bool {
 	return vs.Timestamp == nil && vs.StartOrEnd == 0
 }
 
-// With returns the query's text with a value in place of each of its Parameters. inPlace reports whether the rest has
-// kept its lines and columns, to which annotations refer.
+// With returns the query's text with a value in place of each Parameter. Values are padded with spaces, because annotations
+// give lines and columns. inPlace reports whether all of the remaining text has kept its position.
 func (q *Query) With(values []float64) (text string, inPlace bool) {
 	text, inPlace = q.Text, true
 	for i, p := range slices.Backward(q.Parameters) {

@@ -14,6 +14,8 @@ import (
 // maxK is the largest k of topk and bottomk that is left to the shards.
 const maxK = 1 << 16
 
+// A splitter walks a query from the top. It replaces each largest subexpression that shards can evaluate by a stand-in
+// selector, and records that leaf in q.Parts.
 type splitter struct {
 	q        *Query
 	lookback int64

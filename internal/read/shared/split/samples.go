@@ -9,6 +9,10 @@ import (
 	"harborline.example/tidemark/internal/plan/leaf"
 )
 
+// Where shards cannot evaluate a selector's expression, as for a bare x[5m], the leaf is the selector's raw samples. So that
+// such a leaf can have a summary like any other, its samples are cut into runs: each step of its grid holds the samples
+// since the step before. A run is 30 s, or longer if the query would need over maxRuns of those.
+
 // maxRuns bounds the grid of a leaf of samples.
 const maxRuns = 100_000
 
@@ -108,4 +112,13 @@ func (p *Part) runs(root leaf.Grid) leaf.Grid {
 		return leaf.Grid{}
 	}
 	return leaf.Between(min(first, last-step), last, step)
+}
+
+// NamesInfoLabels reports whether a selector is the second argument of info, whose matchers say which labels to add.
+func NamesInfoLabels(selector parser.Expr, path []parser.Node) bool {
+	if len(path) == 0 {
+		return false
+	}
+	call, ok := path[len(path)-1].(*parser.Call)
+	return ok && call.Func.Name == "info" && call.Args[0] != selector
 }

@@ -1,9 +1,14 @@
-// Package split turns a PromQL query into leaves, which shards evaluate, and the expression that stands above them.
+// Package split turns a PromQL query into leaves, which shards evaluate, and the expression that stands above them. For
+// example, sum(a) / sum(b) has two leaves, its Parts. Its Above is leaf0 / leaf1, in which each selector is a stand-in for a
+// leaf's result.
 //
-// It is pure. Evaluating a Query's Parts on their Grids, and then Above with Prometheus' engine, gives what that engine
-// gives for the original text. A selector under something that shards cannot evaluate stays in Above, and its leaf
-// is the samples themselves.
-// A Query is immutable and may be shared.
+// Evaluating a Query's Parts on their Grids, and then Above with Prometheus' engine, gives what that engine gives for the
+// original text. A selector under something that shards cannot evaluate stays in Above, and its leaf is the samples
+// themselves. Some splits are right only for usual data. A Mode says how much a split may assume, and Query.Holds checks the
+// assumptions against the results.
+//
+// The package is pure, and a Query is immutable. "The engine" is Prometheus' engine, and a note is one of its warnings or
+// infos. Begin with Mode.SplitFor in split.go, and then read rewrite.go and chain.go.
 package split
 
 import (
@@ -51,7 +56,7 @@ type Query struct {
 	NeedsSamples bool
 	// Raw holds the expressions whose selectors are in no leaf.
 	Raw []RawSelector
-	// Parameters are what may stand between some of those selectors and a smaller leaf.
+	// Parameters are computed arguments that keep a window function out of a leaf. See Query.With.
 	Parameters []Parameter
 	// Joins are those that the shards can do.
 	Joins []Join
@@ -61,6 +66,8 @@ type Query struct {
 	HasSubquery bool
 	// Ordered is set if the order of series matters at an instant: the query ranks, sorts or limits them, or puts some after others.
 	Ordered bool
+	// TakesFirst is set if the order matters in a range too: limitk keeps the first series that it is given.
+	TakesFirst bool
 	// Contextual is set if the split holds only for the Start, End and Step that it was made for.
 	Contextual bool
 	// FromStart is set if the answer depends on where the range starts, in a way that the split does not fix.
@@ -69,13 +76,14 @@ type Query struct {
 	ByStep bool
 	// ForResets is set if a selector is left to the engine only for its warning about conflicting counter resets.
 	ForResets bool
+	Counters  CounterUses
 
 	times       Times
 	standIns    map[*parser.VectorSelector]int
 	subqueries  []*scope
 	assumptions []assumption
 	counted     []int // the Parts that are right unless they meet a gauge histogram
-	marked      []int // those that may lack a warning if they meet any native histogram
+	marked      []int // the Parts that may lack a warning if they meet any native histogram
 
 	adders map[*parser.VectorSelector][]parser.Node // what adds up the histograms of such a selector
 }
@@ -95,8 +103,8 @@ const (
 	// Cautious ends a leaf where it drops those labels, so that series which collide without them are found. It
 	// leaves such a rate to the gateway, and a sum of counter histograms there too.
 	Cautious
-	// Unmarked is no step on that way. It is Plain with leaves that may hide counter histograms, as release 0.2.0 had them. The warning
-	// about their resets must be looked for apart.
+	// Unmarked is not part of that sequence. It is Plain with leaves that may hide counter histograms, as release 0.2.0 had
+	// them. The caller must look for the warning about their resets separately.
 	Unmarked
 )
 
@@ -114,11 +122,12 @@ func (m Mode) SplitFor(tenants tenant.Scope, p parser.Parser, text string, t Tim
 	if err != nil {
 		return nil, err
 	}
+	counters := CounterUsesOf(expr)
 	byTenant := tenantSplitter{tenants: tenants, mode: m}
 	if expr, err = byTenant.separate(expr, text); err != nil {
 		return nil, err
 	}
-	q := &Query{Text: text, times: t, standIns: map[*parser.VectorSelector]int{}, adders: map[*parser.VectorSelector][]parser.Node{}}
+	q := &Query{Text: text, Counters: counters, times: t, standIns: map[*parser.VectorSelector]int{}, adders: map[*parser.VectorSelector][]parser.Node{}}
 	q.Pinned, q.Contextual = timeUse(expr)
 	step := time.Duration(t.Step) * time.Millisecond
 	if expr, err = promql.PreprocessExpr(expr, time.UnixMilli(t.Start), time.UnixMilli(t.End), step); err != nil {
@@ -135,6 +144,7 @@ func (m Mode) SplitFor(tenants tenant.Scope, p parser.Parser, text string, t Tim
 	q.Above = s.rewrite(expr, nil, t.Step > 0) // Rules and alerts send instants, and store or act on what they get.
 	q.Joins, q.Sites = q.shardJoins(s.joins), s.sites()
 	q.findUses()
+	q.findLimits()
 	if q.NeedsSamples {
 		q.Parameters = parameters(p, text)
 		q.FromStart = q.FromStart || q.ForResets || q.Pinned // The engine turns an @ over raw samples into an offset from there.
@@ -249,6 +259,19 @@ func usesOrder(expr parser.Expr) (uses bool) {
 		return nil
 	})
 	return uses
+}
+
+// findLimits looks for limitk. A leaf's series are sorted, so each piece of a range chooses alike among those. The order of
+// any other operand depends on the step at which each series first appears.
+func (q *Query) findLimits() {
+	parser.Inspect(q.Above, func(node parser.Node, _ []parser.Node) error {
+		if agg, ok := node.(*parser.AggregateExpr); ok && agg.Op == parser.LIMITK {
+			_, isLeaf := q.PartOf(unparen(agg.Expr))
+			q.TakesFirst = true
+			q.FromStart = q.FromStart || !isLeaf
+		}
+		return nil
+	})
 }
 
 // subqueryUse reports whether expr has a subquery, and whether one lies inside another whose step is longer than its range.

@@ -8,7 +8,8 @@ import (
 	"harborline.example/tidemark/internal/plan/leaf"
 )
 
-// findUses sets the Use of each Part that has one.
+// findUses sets Part.Use where the query needs only a little of a leaf's result, as in topk(5, sum by (pod) (x)). Nodes can
+// then leave the rest out of their replies. The leaf must group by source, so that each group is likely to be on one node.
 func (q *Query) findUses() {
 	uses := make([]int, len(q.Parts))
 	for _, i := range q.standIns {

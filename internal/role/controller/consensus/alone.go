@@ -9,6 +9,11 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// A controller with an empty disk and no --peers founds a group of one, unless it hears of an existing group first. If its real
+// group was only silent just then, there are two groups. Raft would take their logs for one, since both begin with the same
+// terms, and this member would go on believing that it is a majority by itself. So when the real group calls, the member discards
+// its own log and starts again, provided that nothing has happened in it yet.
+
 // aloneKey marks a log that this member began as a group of one.
 const aloneKey = "TidemarkFoundedAlone"
 
@@ -20,10 +25,8 @@ const claimedFile = "claimed"
 // folder, and the next Start joins the real group.
 var ErrStartAgain = errors.New("this controller's log is not that of the group in which it has a seat")
 
-// claimed is called when another controller counts this one as a member of its group, and fails if their logs must not meet.
-//
-// An emptied member that has no peers to ask founds a group if its own is silent just then. Raft would take the two logs for
-// one, since both begin with the same terms, and leave this member believing that it is a majority by itself.
+// claimed is called when another controller counts this one as a member of its group. If this member has founded a group by
+// mistake, claimed stops it with ErrStartAgain, and fails.
 func (g *Group) claimed() error {
 	if !g.provisional() {
 		return nil

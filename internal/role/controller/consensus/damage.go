@@ -18,6 +18,9 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// The other controllers and the members have all that this controller's log has. So a damaged log is not repaired. The whole log
+// is read at the start, and if that fails, it is set aside and the controller joins as if its disk were empty.
+
 const (
 	logFile      = "raft.db"
 	snapshotsDir = "snapshots" // Raft's choice

@@ -7,6 +7,10 @@ import (
 	"github.com/hashicorp/raft"
 )
 
+// Raft assumes that a disk never forgets. A member that restarts from an old or empty disk could vote twice in one term, or elect
+// a candidate that lacks a committed entry. So a restarted member votes only through a gate, which it sets from what the leader
+// or the other members show it. It then supports only candidates of a later term, whose logs reach at least as far.
+
 // waitForAll is how long restarted members wait for the last of their group before a majority goes on without it.
 const waitForAll = 2 * time.Second
 

@@ -1,6 +1,9 @@
 // Package consensus runs the controllers' Raft group on the process's one rpc port. It founds the group, lets a new
 // member join it, and keeps a restarted member from voting until it has caught up, since its disk may be old or empty.
 // What the log means is the business of the caller's state machine.
+//
+// A seat is a member's entry in Raft's configuration. Members exchange a Hello outside Raft, to find each other and compare logs.
+// Begin with hello.go, then gate.go, which decides when a restarted member may vote.
 package consensus
 
 import (
@@ -75,6 +78,7 @@ type Group struct {
 	name      atomic.Pointer[string]    // of the cluster, as the disk has it
 	refusal   atomic.Pointer[error]     // why another controller last turned this one away
 	rumour    atomic.Pointer[time.Time] // when there was last word of an existing group
+	applicant atomic.Pointer[applicant] // the last controller that asked for a seat
 	ctx       context.Context
 	stop      context.CancelCauseFunc
 	running   sync.WaitGroup

@@ -17,6 +17,11 @@ import (
 	"harborline.example/tidemark/internal/rpc"
 )
 
+// Raft alone cannot found a group, join one, or notice an old disk. So a starting controller greets the others outside Raft, ten
+// times a second. If one of them leads, it asks for a seat and catches up. If all have empty disks, the one with the lowest id
+// founds the group. Otherwise they compare logs to decide whether they may vote (gate.go). Once it is a voter, a member greets
+// only once a second.
+
 const (
 	// ListenFirst is how long a controller with an empty disk listens before it forms a group of one. Its disk may have been
 	// emptied, and then its group or its members call within that time.
@@ -69,6 +74,7 @@ func (g *Group) serveHello() {
 		if s, seated := seat(g.Servers(), h.Member.ID); seated && string(s.Address) == h.Member.Address {
 			g.net.addresses.Delete(s.ID) // it may have answered from another before
 		}
+		g.noteApplicant(h)
 		var (
 			dismissed string
 			err       error
@@ -124,6 +130,7 @@ type arrival struct {
 	target    gate // what the leader had when this process first heard from it
 	logged    string
 	waits     sync.Once
+	unseated  sync.Once
 }
 
 func (g *Group) run(ctx context.Context) {
@@ -189,6 +196,7 @@ func (g *Group) arrive(ctx context.Context, a *arrival) bool {
 	if i >= 0 {
 		return g.catchUp(a, others[i])
 	}
+	g.warnIfUnseated(a, others)
 	if g.Voting() || (a.logged != "" && self.End == (logEnd{})) {
 		return false
 	}

@@ -10,6 +10,13 @@ import (
 	"harborline.example/tidemark/internal/fault"
 )
 
+// This file decides whether a new process may take over a member's id, when it comes from another address or machine. The old
+// process may only be cut off. Together with a peer that is cut off too, it could go on renewing read leases and give stale
+// answers, while the new process lets the shard take writes without them.
+//
+// A request for such an id is a knock. Unless the old process has surely ended, the leader marks it as Fenced in the map, so that
+// nodes ignore its frames. The new process is admitted once the other members of its shards' views have reported that mark.
+
 // Probe is what came of a call to a member's last address. No outcome of that call shows that the member has ended: a firewall
 // can refuse it, and the address may lead to another machine now.
 type Probe struct {
@@ -65,8 +72,9 @@ func (l *Leader) CheckGone(now time.Time, known cluster.Member, caller controlap
 	return k.refusal
 }
 
-// forgetful reports whether a node may have lost a view that our log lacks too: this term has never heard from the folder that it
-// had. It would pass for fenced, and its shards could go on without a silent member that has the only copy of later writes.
+// forgetful reports whether a node may have lost a view that our log lacks too: it comes with another folder, and this term has
+// never heard from the old one. Package fence would count it as proof that no such view exists. Its shards could then go on
+// without a silent member that has the only copy of later writes.
 func (l *Leader) forgetful(known cluster.Member, sameFolder bool) bool {
 	return known.Network != "" && !sameFolder && l.sessions[known.ID] == nil
 }
@@ -85,10 +93,10 @@ func (l *Leader) readmit() {
 // knock is a member's last request to be admitted in another place.
 type knock struct {
 	at      time.Time
-	ended   bool // its former process has
-	here    bool // it is in that one's place
+	ended   bool // the former process has surely ended
+	here    bool // the new process has the former one's address and network
 	copied  bool // it brings a copy of a folder: neither an empty one nor the very same
-	moves   bool // together with all of a view
+	moves   bool // all members of one of its views are moving, each with a copy of its folder
 	refusal error
 }
 
@@ -116,10 +124,11 @@ func (l *Leader) cleared(other, id cluster.ID) bool {
 	return l.knocking(other) && (k.ended || k.moves) && (!k.here || l.knocks[id].ended)
 }
 
-// silentPartner returns a node with which a former process of id could still be trading read leases. The new process would
-// count as a whole copy, so the view would drop that node as if it were the only one to be missing. One that is being replaced
-// too is no better, unless the whole view is, by copies: that is a cluster which moves. Nor is one that is heard, until it fences the former
-// process: it may be cut off at any moment.
+// silentPartner returns a node with which a former process of id could still be trading read leases, or "" if there is none. The
+// new process would count as a whole copy, so the view would drop that node as if it were the only one missing.
+//
+// A node that the leader hears still counts until it has fenced the former process, since it may be cut off at any moment. So
+// does a node that is being replaced too, unless the whole view is being replaced by copies, as when a cluster moves.
 func (l *Leader) silentPartner(now time.Time, id cluster.ID) cluster.ID {
 	m := l.state.Map
 	if m == nil || m.Members[id].WrittenOff {

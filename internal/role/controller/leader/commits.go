@@ -7,9 +7,10 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
-// Primaries report what has committed, so that a shard does not go on from disks that have all gone back. A leader holds a
-// recovery against the latest report. Its successors get the reports from the log. For those that have lost the log, it records a
-// share of the shards in each minute's map.
+// If all of a shard's nodes come back with old disks, the shard must not resume from them. So primaries report what has
+// committed, and the leader refuses to resume a shard from a log that ends before the latest report. Later leaders get the
+// reports from the Raft log. In case that is lost too, the reports also go into the map, as each view's Base: a tenth of the
+// shards each minute.
 const recordCommitsOver = 10 // minutes
 
 // commits is what the primaries have reported.

@@ -7,6 +7,9 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
+// A Raft commit alone does not make an operator's command safe, since the controllers may later go on from old disks. A new
+// leader adopts any newer map that the members have. So a command is confirmed only once enough members have its map.
+
 // Dismiss records that a controller is decommissioned, before it loses its seat. It then gets none again with its old log.
 func Dismiss(id cluster.ID) Edit {
 	return func(_ *Leader, m *cluster.Map) error {
@@ -18,7 +21,6 @@ func Dismiss(id cluster.ID) Edit {
 }
 
 // Spread reports whether most of the members that this leader serves have a map version, and wakes those that lack it.
-// The log alone does not make an operator's command safe, since controllers may go on from old disks.
 func (l *Leader) Spread(now time.Time, version uint64) bool {
 	var members, lacking int
 	for _, s := range l.sessions {

@@ -10,6 +10,10 @@ import (
 	"harborline.example/tidemark/internal/fault"
 )
 
+// A node that is decommissioned while it is up hands its shards to other nodes first. One that is down is written off: its shards
+// stop waiting for its data and its read leases. That is safe only if the node is really gone, so the checks here refuse the
+// doubtful cases until the operator adds --gone.
+
 // UpOrDown reports whether a node has been heard since some time, or is marked down. A Decommission must wait for that: a node that
 // died a second ago still shows as up, and would never be written off.
 func (l *Leader) UpOrDown(id cluster.ID, since time.Time) bool {

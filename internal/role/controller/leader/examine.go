@@ -13,6 +13,10 @@ import (
 	"harborline.example/tidemark/internal/plan/adopt"
 )
 
+// The controllers may have restarted from old or empty disks, and members may then have a newer map or plan than the Raft log. A
+// member's heartbeat shows that it is ahead. The leader asks the member that is furthest ahead to show what it has, merges that
+// with its own state, and commits the result. It makes no other map version meanwhile.
+
 // examineTimeout is how long one member is asked for what it has before another is.
 const examineTimeout = 10 * time.Second
 
@@ -84,8 +88,9 @@ func (l *Leader) wanted(s *session) *controlapi.Wanted {
 	return nil
 }
 
-// weighPlan decides, once in a term, whose history counts if the log's plan and the nodes' have forked. A log that was away may end
-// in versions which reached nobody, while the fleet went on, and took an operator's commands. So the log must have half of the nodes.
+// weighPlan decides, once in a term, whose history counts if the log's plan and the nodes' have forked. An old log may end in
+// versions that reached nobody, while the fleet went on under other controllers and took an operator's commands. So if most nodes
+// have forked, their plan replaces the log's. The log's plan stands if half of the nodes that are heard follow it.
 func (l *Leader) weighPlan(now time.Time) {
 	var (
 		nodes, level int

@@ -14,6 +14,9 @@ import (
 	"harborline.example/tidemark/internal/fault"
 )
 
+// The floor is the time before which samples expire. A wrong clock must not move it, so it follows the cluster's own clock, which
+// assign.Timekeeper advances. This file gives that one reading from each machine, taken from the heartbeats.
+
 // moveFloor moves the retention floor, about once a minute.
 func (l *Leader) moveFloor(now time.Time, m *cluster.Map) {
 	old := l.state.Map

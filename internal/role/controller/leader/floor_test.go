@@ -49,6 +49,14 @@ func TestAClusterIsFoundedThoughAControllerStaysDown(t *testing.T) {
 	require.NotNil(t, w.log.Map)
 }
 
+func TestInitSaysWhetherItWaitsForNodesOrControllers(t *testing.T) {
+	w, second := founding(t)
+	require.Contains(t, w.Status(w.now).Note, "and 0 have")
+	second()
+	require.Nil(t, w.log.Map)
+	require.Contains(t, w.Status(w.now).Note, "once every controller has been heard")
+}
+
 func TestStatusNamesWrongClocks(t *testing.T) {
 	w := newWorld(t, 3)
 	status := func(errors ...time.Duration) controlapi.ClusterStatus {

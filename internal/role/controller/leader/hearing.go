@@ -14,19 +14,20 @@ const (
 	waitForMost = 30 * time.Second
 )
 
-// hearing is how far a term has got with learning what the fleet has.
+// hearing is how far a term has got with learning what the fleet has. Its first four fields are stages, and each implies those
+// before it.
 type hearing struct {
 	settled bool // the map may be written, and members are served
-	heard   bool // and it has heard from as many nodes as the plan needs
-	upheld  bool // and the log has the plan that they follow
-	sure    bool // and no member is known to have claimed a plan beyond the log's, so the plan may be written
+	heard   bool // the term has heard from as many nodes as the plan needs
+	upheld  bool // the log has the plan that those nodes follow
+	sure    bool // no member is known to have claimed a plan beyond the log's, so the plan may be written
 
 	adopted   bool            // a member's map has brought news, which the sessions are yet to be held against
-	inherited *cluster.Map    // the last before this term marked anyone down
+	inherited *cluster.Map    // the last map before this term marked anyone down
 	ordered   cluster.Keeping // the last retention by which an operator has told this term to delete at once
 
 	first, most time.Time // when one node, and more than half, had been heard
-	quorate     time.Time // and enough of every shard's view
+	quorate     time.Time // when a quorum of every shard's view had been heard
 	heardAt     time.Time
 }
 

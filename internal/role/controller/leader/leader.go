@@ -7,6 +7,15 @@
 //
 // A leader cannot know that its log is not an old one. So a term starts by hearing from the fleet and adopting any newer
 // map or plan, and nothing reaches a member before it is committed.
+//
+// Words used here:
+//   - A session is what this term has heard from one process. It is fresh if the last heartbeat is under DownAfter old.
+//   - A round drafts at most one new map version. An Edit is a change that a member or an operator has asked for.
+//   - A seat is a controller's place in the Raft group.
+//   - A member's plan has forked if it has another history than the log's, as after controllers lose their disks.
+//   - A node is written off once an operator has said that it is gone for good.
+//
+// Begin with Round in this file, then session.go, hearing.go and roster.go.
 package leader
 
 import (
@@ -68,11 +77,12 @@ type Leader struct {
 
 	sessions  map[cluster.ID]*session
 	knocks    map[cluster.ID]knock
-	lastKnock time.Time // also of those that came too early to count
+	lastKnock time.Time // the last call of CheckGone, even one that was too early to be noted in knocks
 	headways  map[cluster.ID]headway
 	commits   commits
 	loads     []int64
 	trend     assign.Trend
+	heat      assign.LastingHeat
 	forecast  forecast
 	widening  widening
 	hearing   hearing

@@ -9,6 +9,9 @@ import (
 	"harborline.example/tidemark/internal/fault"
 )
 
+// A shard whose acknowledged writes are on no remaining disk waits for ever, since to resume would lose them silently. This file
+// is the leader's side of "tidemark accept-loss", by which an operator lets such shards resume from the best copy left.
+
 // Hopeless returns the shards that wait for writes which no node is left to bring.
 func (l *Leader) Hopeless(now time.Time) (shards []cluster.ShardID) {
 	if m := l.state.Map; m != nil {

@@ -9,6 +9,10 @@ import (
 	"harborline.example/tidemark/internal/cluster/feed"
 )
 
+// The leader pushes a new map or plan in its replies to the heartbeats that it holds. A large plan would swamp the leader's link
+// if it went to 1,000 nodes that way. So the reply then only says where to fetch it. Nodes form teams of teamSize, in which one
+// node, the relay, fetches the plan from the leader, and the others fetch it from the relay.
+
 const (
 	// MaxInlineMap is the most bytes of the map that ride on a beat's reply. The member fetches more on the bulk lane.
 	MaxInlineMap = 256 << 10
@@ -52,7 +56,7 @@ func (l *Leader) Answer(now time.Time, b controlapi.Beat) (controlapi.BeatReply,
 
 // Parcel returns what a member lacks.
 func (l *Leader) Parcel(now time.Time, from controlapi.From) Parcel {
-	p, version := Parcel{state: l.state, have: from.Have, inline: maxInlinePlan / max(len(l.sessions), 1)}, l.state.Plan().Version
+	p, version := Parcel{state: l.pushed(), have: from.Have, inline: maxInlinePlan / max(len(l.sessions), 1)}, l.state.Plan().Version
 	switch s := l.sessions[from.ID]; {
 	case from.Have.Plan >= version:
 	case s == nil || l.offered(s) < version || (s.forked && !l.hearing.upheld):

@@ -8,6 +8,10 @@ import (
 	"harborline.example/tidemark/internal/fault"
 )
 
+// A restore from a bucket replaces every shard, so it must not overwrite an acknowledged write. A gateway drives it in steps.
+// CloseForRestore stops the writes, and the gateway checks that the shards are empty. BeginRestore then gives each shard a view
+// with a seed, which names the saved checkpoint that its nodes are to load.
+
 // closedFor is how long writes are refused if the gateway that prepares a restore dies.
 const closedFor = 5 * time.Minute
 

@@ -11,6 +11,11 @@ import (
 	"harborline.example/tidemark/internal/cluster/controlapi"
 )
 
+// This file turns heartbeats into the map's list of members, and into the reports by which package assign places shards. A silent
+// node passes three stages. After DownAfter it is marked down. After awayAfter it is away, and another replica warms its
+// summaries. After Config.RebuildAfter it is lost, and its replicas are rebuilt elsewhere. Silence counts only while a leader was
+// listening.
+
 const (
 	// awayAfter is how long a node is down before a third replica warms its summaries. A restart takes less.
 	awayAfter = 20 * time.Second
@@ -169,7 +174,7 @@ func (l *Leader) remove(m *cluster.Map, id cluster.ID) {
 	delete(l.sessions, id)
 }
 
-// remember returns the latest of a list, and one more.
+// remember returns a copy of list with one more item. It drops the oldest beyond maxDeparted.
 func remember[T any](list []T, more T) []T {
 	return append(slices.Clone(list[max(len(list)-maxDeparted+1, 0):]), more)
 }
@@ -281,6 +286,10 @@ func (l *Leader) reports(now time.Time, m *cluster.Map) assign.Reports {
 		if s.effort != nil {
 			r.Efforts[id] = *s.effort
 		}
+	}
+	if r.Loads != nil {
+		r.Heat = l.heat.Follow(m, r.Efforts, now)
+		r.HeatLasts = l.heat.Lasts()
 	}
 	return r
 }

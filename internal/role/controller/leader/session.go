@@ -45,9 +45,9 @@ type session struct {
 	waits     []string
 	stranded  map[cluster.ShardID]uint32
 	spares    []cluster.ShardID
-	reported  bool  // its spares
+	reported  bool  // spares is known, since the process has finished starting
 	caughtUp  int64 // the most that it has reported
-	advanced  bool  // that has risen since it was last looked at
+	advanced  bool  // caughtUp has risen since followHeadway last looked
 
 	examined  feed.Stamp // what it had when it was last asked for a newer map or plan
 	examineAt time.Time  // not before, after a failure
@@ -91,7 +91,9 @@ func (l *Leader) Controller(now time.Time, c Colleague) {
 }
 
 // Admit turns away a process that must not act under its id. An Invalid error is final, and the process exits on it.
-// If it displaces the last with its id, or may have forgotten a view, Admit returns that member, for the caller to call there and ask CheckGone.
+//
+// If an earlier process with that id may still run, or this one may have forgotten a view, Admit returns the earlier member. The
+// caller must then probe that member's address, and pass the outcome to CheckGone.
 func (l *Leader) Admit(b controlapi.Beat) (*cluster.Member, error) {
 	mb, m := b.Member, l.state.Map
 	if mb.ID == "" || mb.ID != b.ID || mb.Address == "" || mb.Role == "" || mb.Role == cluster.Controller {
@@ -199,7 +201,7 @@ func (l *Leader) Beat(now time.Time, b controlapi.Beat) (hold bool) {
 	if !l.serves(s) {
 		l.effects.Round = true
 	}
-	l.noteHalted()
+	l.noteHalted(now)
 	behind := !b.Fetching && !b.FetchingPlan && !s.forked && l.serves(s) && b.Have.Plan < l.offered(s)
 	return b.Hold > 0 && !behind && !s.news
 }
@@ -218,6 +220,8 @@ func (l *Leader) noteLoads(loads map[cluster.ShardID]int64) {
 	}
 }
 
+// serves reports whether a process is admitted: the term has heard the fleet, the map lists the process, and the process has
+// nothing that the log lacks.
 func (l *Leader) serves(s *session) bool {
 	return l.hearing.settled && s.listed(l.state.Map) && !s.ahead(l.state)
 }

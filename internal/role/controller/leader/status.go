@@ -71,8 +71,10 @@ func (l *Leader) note(now time.Time) string {
 	switch {
 	case l.exam.of != nil:
 		return "the controller is adopting a newer map or plan from a member"
-	case l.state.Map == nil:
+	case l.state.Map == nil && l.newcomers(now) < l.cfg.ExpectNodes:
 		return fmt.Sprintf("the cluster starts once %d nodes have joined (the controller's --nodes), and %d have", l.cfg.ExpectNodes, l.newcomers(now))
+	case l.state.Map == nil:
+		return fmt.Sprintf("enough nodes have joined, and the cluster starts once every controller has been heard, or within %s", listenFirst)
 	case !l.hearing.heard:
 		return "the controller is waiting to hear from the nodes"
 	case l.holdsFloor(l.state.Map):

@@ -11,6 +11,10 @@ import (
 	"harborline.example/tidemark/internal/level"
 )
 
+// A feature level says which stored formats and messages the cluster may use. An upgrade raises it in two steps. Finalize sets
+// the map's Target, and each member records that in its data folder, which keeps earlier releases from opening it. Once all have,
+// raiseLevel sets Reached, and members begin to use the new formats.
+
 // Finalize asks the members to record the newest level that any of them has. It changes nothing unless all are up and have it.
 func Finalize(now time.Time) Edit {
 	return func(l *Leader, m *cluster.Map) error {

@@ -9,6 +9,9 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// This file replays how 0.2.0 kept OTLP senders apart. The first sender, called exclusive, owns the series. Any other sender, and
+// any process of the owner that runs beside the current one, gets batch.Taken.
+
 // slidingSpan is the longest time for which a start that moves with every sample is recognised, in milliseconds.
 const slidingSpan = 60_000
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 )
 
+// A history is one series' samples from a restore or an import. This file replays how 0.2.0 merged a history with stored samples.
+
 // Reach returns the times, both inclusive, whose stored samples bear on a history.
 func Reach(history []Sample) (mint, maxt int64) {
 	return history[0].T - longestInterval, history[len(history)-1].T + longestInterval

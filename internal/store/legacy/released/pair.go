@@ -1,7 +1,9 @@
-// Package released is the choice among replicas as release 0.2.0 makes it, for the log entries that it wrote.
+// Package released replays the log entries of release 0.2.0, which stored one replica's samples for each series of a Prometheus
+// pair. That replica is the writer. The others are standbys, whose newest samples are held in memory. A standby fills the
+// writer's holes (missed scrapes), and takes over if the writer fails or falls silent. Begin with Series.Offer.
 //
-// The copies of a shard replay from different checkpoints, and agree only if an entry has one outcome in every build. So
-// no decision here may change, wrong as some are.
+// The copies of a shard replay from different checkpoints, and agree only if an entry has one outcome in every build. So no
+// decision here may change, wrong as some are.
 package released
 
 import (

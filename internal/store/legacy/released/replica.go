@@ -6,6 +6,8 @@ import (
 	"slices"
 )
 
+// replica is what the rule of 0.2.0 knows of one Prometheus replica that sends a series: its scrape interval, since when it has
+// scraped without a break, and whether it has lagged. Those decide which replica is the writer.
 type replica struct {
 	id       uint32
 	steady   bool     // interval rests on more than one gap, so it is no hole

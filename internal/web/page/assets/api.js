@@ -2,7 +2,8 @@
 
 /**
  * @typedef {{id: string, role: string, state: string, address: string, zone?: string, plan_version: number | null,
- *   plan_version_remembered?: boolean, shards: number, series: number, troubles?: string[], notices?: string[]}} Member
+ *   plan_version_remembered?: boolean, started_ms?: number, after_crash?: boolean,
+ *   shards: number, series: number, troubles?: string[], notices?: string[]}} Member
  * @typedef {{leader: string, note?: string, waits?: string[], plan_version: number, copies: number, members: Member[],
  *   counting?: boolean, shards: {in_sync?: string[], series: number}[]}} Cluster
  * @typedef {{id: number, expr: string, state: string, pinned: boolean, since_version: number, window_text: string,
@@ -14,7 +15,7 @@
  *   summaries: Summary[], history: Version[], budget: {full: boolean, bytes: number, used_bytes: number},
  *   misses: {expr: string, window_text: string, misses: number, why: string}[]}} Plan
  * @typedef {{metric: Record<string, string>, value?: [number, string], values?: [number, string][],
- *   histogram?: [number, {count: string}], histograms?: [number, {count: string}][]}} Series
+ *   histogram?: [number, {count: string, sum: string}], histograms?: [number, {count: string, sum: string}][]}} Series
  * @typedef {{expr: string, path: string, summary?: number, reason?: string, coverage?: {from: number, to: number},
  *   shards: number, series: number, samples: number, cached_steps?: number}} Leaf
  * @typedef {{warnings?: string[], infos?: string[], tidemark: {plan_version: number, path: string, leaves: Leaf[]},
@@ -24,7 +25,8 @@
  * @typedef {{time_ms: number, window_ms: number, metrics: Ranking, jobs: Ranking, labels: Ranking}} Growth
  * @typedef {{id: string, gateway: string, route: string, query: string, dashboard: string, rule: boolean, client: string, range_ms: number,
  *   step_ms: number, began_ms: number, seconds: number, bytes: number, path?: string, series: number, samples: number, error?: string}} Query
- * @typedef {{total_running: number, running: Query[], recent: (Query & {runs: number, total_seconds: number})[], silent_gateways: string[]}} Queries
+ * @typedef {{total_running: number, running: Query[], recent: (Query & {runs: number, total_seconds: number, total_work_seconds: number})[],
+ *   silent_gateways: string[]}} Queries
  * @typedef {{labels: Record<string, string>, annotations: Record<string, string>, state: string, activeAt: string, value: string}} Alert
  * @typedef {{namespace: string, group: string, name: string, query: string, health: string, state?: string, lastError?: string,
  *   lastEvaluation: string, evaluationTime: number}} Rule
@@ -33,6 +35,11 @@
  *   query_seconds_per_second: number, quota: {series?: number, samples_per_second?: number, retention_ms?: number}}} Tenant
  */
 
+/** The token does not open a route. */
+export class Forbidden extends Error {}
+
+const lookUpMs = 10_000;
+
 /**
  * @param {string} path under api/v1/, relative so that the page works behind a proxy's prefix
  * @param {RequestInit} [init]
@@ -40,10 +47,13 @@
  */
 async function call(path, init) {
   // location.origin leaves out a user and password, which fetch would refuse.
-  const response = await fetch(new URL(`api/v1/${path}`, location.origin + location.pathname), init);
+  const response = await fetch(new URL(`api/v1/${path}`, location.origin + location.pathname), init).catch((err) => {
+    throw err instanceof TypeError ? new Error("The gateway does not answer.") : err;
+  });
   if (response.ok) return response.json();
   const failure = await response.json().catch(() => ({}));
-  throw new Error(failure.error ?? `${response.status} ${response.statusText}`);
+  const message = failure.error ?? `${response.status} ${response.statusText}`;
+  throw failure.errorType === "forbidden" ? new Forbidden(message) : new Error(message);
 }
 
 /** @param {AbortSignal} signal */
@@ -59,8 +69,14 @@ export const getChanges = async (version, offset, limit) =>
 /** @param {AbortSignal} signal */
 export const getGrowth = async (signal) => /** @type {{data: {tidemark: Growth}}} */ (await call("status/tsdb?all_tenants=true", { signal })).data.tidemark;
 
-/** @param {AbortSignal} signal */
-export const getQueries = async (signal) => /** @type {Queries} */ (await call("queries?all_tenants=true", { signal }));
+/** @param {string} path of a look-up of labels or values */
+export const getNames = async (path) => /** @type {{data: string[]}} */ (await call(path, { signal: AbortSignal.timeout(lookUpMs) })).data;
+
+export const getMetadata = async () =>
+  /** @type {{data: Record<string, {type: string, help: string}[]>}} */ (await call("metadata?limit_per_metric=1", { signal: AbortSignal.timeout(lookUpMs) })).data;
+
+/** @param {string} sort @param {AbortSignal} signal */
+export const getQueries = async (sort, signal) => /** @type {Queries} */ (await call(`queries?all_tenants=true&sort=${sort}`, { signal }));
 
 /** @param {AbortSignal} signal */
 export const getTenants = async (signal) => /** @type {{tenants: Tenant[]}} */ (await call("tenants?all_tenants=true", { signal })).tenants;

@@ -1,5 +1,6 @@
 // The metrics, jobs and labels that are largest, and those that grow fastest.
-import { code, duration, el, moment, table, tight, update } from "./dom.js";
+import { code, duration, el, table, tight, update } from "./dom.js";
+import { moment } from "./time.js";
 
 /** @import {Count, Growth} from "./api.js" */
 

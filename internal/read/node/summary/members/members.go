@@ -17,22 +17,14 @@ import (
 // while some of its lanes lag.
 type Member struct {
 	Strip   store.StripID
-	Through int64 // the watermark
-	// groups is the group of all the lanes if it is not negative, and else the complement of an index in Set.layouts.
-	// The members of a strip have the same.
-	groups int32
-	Lanes  lane.Mask
+	Through int64    // the watermark
+	groups  groupRef // the same in all the members of a strip
+	Lanes   lane.Mask
 }
 
 // CompareStrips gives the order of Set.List.
 func CompareStrips(a, b store.StripID) int {
 	return cmp.Compare(uint64(a.Number)<<32|uint64(a.Serial), uint64(b.Number)<<32|uint64(b.Serial))
-}
-
-// layout is the group of each lane. The pods of a job mostly have the same. It never changes.
-type layout struct {
-	groups [lane.Count]int32
-	series *[lane.Count]labels.Labels // if the summary needs them
 }
 
 // Set is the live series of a part. The zero value is empty.
@@ -49,71 +41,6 @@ func (ms *Set) Bytes() int {
 		n += len(ms.layouts) * tight.Bytes(ms.layouts[0].series[:])
 	}
 	return n
-}
-
-// GroupsOf returns the groups of a member's lanes, in uniform if they have no layout.
-func (ms *Set) GroupsOf(m *Member, uniform *[lane.Count]int32) *[lane.Count]int32 {
-	if m.groups < 0 {
-		return &ms.layouts[^m.groups].groups
-	}
-	for i := range uniform {
-		uniform[i] = m.groups
-	}
-	return uniform
-}
-
-// GroupOf returns the group of one lane.
-func (ms *Set) GroupOf(m *Member, i int) int32 {
-	if m.groups < 0 {
-		return ms.layouts[^m.groups].groups[i]
-	}
-	return m.groups
-}
-
-// SeriesOf returns the labels of a member's lanes, or nil if the summary needs none.
-func (ms *Set) SeriesOf(m *Member) *[lane.Count]labels.Labels {
-	if m.groups < 0 {
-		return ms.layouts[^m.groups].series
-	}
-	return nil
-}
-
-// LanesIn returns the lanes of a member whose groups are wanted.
-func (ms *Set) LanesIn(m *Member, wanted func(group int32) bool) (lanes lane.Mask) {
-	if m.groups >= 0 {
-		if wanted(m.groups) {
-			return m.Lanes
-		}
-		return 0
-	}
-	groups := &ms.layouts[^m.groups].groups
-	for i := range m.Lanes.All() {
-		if wanted(groups[i]) {
-			lanes |= lane.Only(i)
-		}
-	}
-	return lanes
-}
-
-// Filter is LanesIn for member after member. It remembers the layouts that it has met lately, since many members share each.
-type Filter struct {
-	Set    *Set
-	Wanted func(group int32) bool
-	recent [64]filtered
-}
-
-type filtered struct {
-	groups        int32
-	tried, wanted lane.Mask
-}
-
-// LanesIn returns the lanes of a member whose groups are wanted.
-func (f *Filter) LanesIn(m *Member) lane.Mask {
-	known := &f.recent[uint32(m.groups)%uint32(len(f.recent))]
-	if known.groups != m.groups || m.Lanes&^known.tried != 0 {
-		*known = filtered{m.groups, m.Lanes, f.Set.LanesIn(m, f.Wanted)}
-	}
-	return known.wanted & m.Lanes
 }
 
 // ofStrip returns the range of List that has a strip's members.
@@ -145,7 +72,8 @@ type Arrival struct {
 	Strip   store.StripID
 	Through int64
 	Lanes   lane.Mask
-	layout
+	groups  [lane.Count]int32
+	series  *[lane.Count]labels.Labels // if the summary needs them
 }
 
 // AppendArrival adds one series to a list of arrivals. Its labels are kept unless they are empty.
@@ -165,7 +93,7 @@ func AppendArrival(list []Arrival, at store.Lane, through int64, group int32, ls
 	return list
 }
 
-// Add takes in some lanes that are in no member.
+// Add takes in some lanes that are in no member. It changes the arrivals.
 func (ms *Set) Add(arrivals []Arrival) {
 	if len(arrivals) == 0 {
 		return
@@ -181,48 +109,16 @@ func (ms *Set) Add(arrivals []Arrival) {
 	known := map[layout]int32{}
 	for _, a := range order {
 		from, to := ms.ofStrip(a.Strip)
-		groups := ms.layOut(ms.List[from:to], a, known)
 		var capacity [lane.Count]Member
-		joined := capacity[:0]
-		for _, m := range ms.List[from:to] {
-			m.groups = groups
-			joined = append(joined, m)
+		joined := append(capacity[:0], ms.List[from:to]...)
+		for i := range joined {
+			ms.copyGroups(&a.groups, &joined[i])
+			ms.copySeries(a.series, &joined[i])
 		}
-		ms.Replace(from, to, Append(joined, Member{a.Strip, a.Through, groups, a.Lanes}))
+		joined = Append(joined, Member{Strip: a.Strip, Through: a.Through, Lanes: a.Lanes})
+		ms.layOut(joined, &a.groups, a.series, known)
+		ms.Replace(from, to, joined)
 	}
-}
-
-// layOut returns Member.groups for a strip that has some members and gains an arrival. It shares the layouts that are known.
-func (ms *Set) layOut(had []Member, a *Arrival, known map[layout]int32) int32 {
-	l, lanes := a.layout, a.Lanes
-	for k := range had {
-		lanes |= had[k].Lanes
-		for i := range had[k].Lanes.All() {
-			l.groups[i] = ms.GroupOf(&had[k], i)
-			if l.series != nil {
-				l.series[i] = ms.SeriesOf(&had[k])[i]
-			}
-		}
-	}
-	group, uniform := l.groups[lanes.First()], l.series == nil
-	for i := range lanes.All() {
-		uniform = uniform && l.groups[i] == group
-	}
-	if uniform {
-		return group
-	}
-	return ms.share(l, known)
-}
-
-// share returns Member.groups for a layout, which it adds unless it is known.
-func (ms *Set) share(l layout, known map[layout]int32) int32 {
-	place, ok := known[l]
-	if !ok {
-		place = int32(len(ms.layouts))
-		known[l] = place
-		ms.layouts = append(ms.layouts, l)
-	}
-	return ^place
 }
 
 // Append appends m to a list that is in order, or joins it with one of its strip that has its watermark.
@@ -277,25 +173,20 @@ func (ms *Set) Compact(renumbered []int32) {
 	if renumbered == nil && len(ms.layouts) == ms.shared {
 		return
 	}
-	renumber := func(group int32) int32 {
-		if renumbered == nil {
-			return group
-		}
-		return max(renumbered[group], 0) // A lane that has retired may have had a group that is gone.
-	}
-	old, known := ms.layouts, map[layout]int32{}
+	old := Set{layouts: ms.layouts}
 	ms.layouts = nil // A snapshot may still have them.
-	for i := range ms.List {
-		m := &ms.List[i]
-		if m.groups >= 0 {
-			m.groups = renumber(m.groups)
-			continue
+	known := map[layout]int32{}
+	for rest := ms.List; len(rest) > 0; {
+		var groups [lane.Count]int32
+		n := 0
+		for ; n < len(rest) && rest[n].Strip == rest[0].Strip; n++ {
+			old.copyGroups(&groups, &rest[n])
 		}
-		l := old[^m.groups]
-		for k, group := range l.groups {
-			l.groups[k] = renumber(group)
+		for i := 0; renumbered != nil && i < lane.Count; i++ {
+			groups[i] = renumbered[groups[i]]
 		}
-		m.groups = ms.share(l, known)
+		ms.layOut(rest[:n], &groups, old.SeriesOf(&rest[0]), known)
+		rest = rest[n:]
 	}
 	ms.layouts = tight.Shrink(ms.layouts)
 	ms.shared = len(ms.layouts)

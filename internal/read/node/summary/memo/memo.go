@@ -182,7 +182,7 @@ func (m *Memo) Has(strip store.Strip, g leaf.Grid) bool {
 // Visit gives what the memo has of a strip, as strip i.
 func (m *Memo) Visit(i int, strip store.Strip, g leaf.Grid, v Visitor) {
 	e := m.values.find(strip.ID)
-	for l := range (strip.Mask & e.inSteps).All() {
+	for l := range (strip.Mask & e.inSteps).All {
 		v.Steps(i, l, m.steps[store.Lane{Strip: strip.ID, Lane: uint8(l)}])
 	}
 	if strip.Mask&e.inRows == 0 {

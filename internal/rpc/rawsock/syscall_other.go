@@ -1,6 +1,6 @@
 //go:build !linux || race
 
-package rpc
+package rawsock
 
 import "syscall"
 

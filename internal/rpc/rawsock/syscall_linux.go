@@ -1,16 +1,12 @@
 //go:build !race
 
-package rpc
+package rawsock
 
 import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
-
-// Small frames move without telling Go's scheduler of the system call. In an idle process an ordinary one wakes the
-// runtime's monitor thread, which then polls every few microseconds, and that is nearly a third of what a small call
-// costs. The socket never blocks, so the scheduler has no need to know.
 
 func sysRead(fd uintptr, b []byte) (int, error)  { return transfer(unix.SYS_READ, fd, b) }
 func sysWrite(fd uintptr, b []byte) (int, error) { return transfer(unix.SYS_WRITE, fd, b) }
