@@ -15,13 +15,17 @@ import "harborline.example/tidemark/internal/wire"
 // A Level names a set of methods, required fields, kinds of log entries and file sections.
 type Level uint32
 
-// Tagged is the first level. Releases up to 0.3.0 have none.
-const Tagged Level = 1
+const (
+	// Tagged is the level of 0.4.0. Earlier releases have none.
+	Tagged Level = 1
+	// Mended has the messages, files and results of log entries that the fixes of 0.4.0's bugs need.
+	Mended Level = 2
+)
 
 // This release can work in a cluster at any level from Oldest to Newest. It reads the stored data of all earlier levels too.
 const (
 	Oldest = Tagged
-	Newest = Tagged
+	Newest = Mended
 )
 
 // Check fails with wire.ErrVersion if only a later release can work at l.
