@@ -37,7 +37,7 @@ type RulesConfig struct {
 }
 
 // runRules starts the evaluation of this gateway's share of the rules, and mounts their routes.
-func runRules(cfg RulesConfig, c ruleCluster, handler *api.Server) (registers *mirror.Mirror, stop func()) {
+func runRules(cfg RulesConfig, memory int64, c ruleCluster, handler *api.Server) (registers *mirror.Mirror, stop func()) {
 	p := c.process
 	own := &url.URL{Scheme: "http", Host: p.Self.HTTP}
 	if p.HTTP.TLSCert != "" {
@@ -52,7 +52,7 @@ func runRules(cfg RulesConfig, c ruleCluster, handler *api.Server) (registers *m
 		return r.Answer(req), nil, nil
 	})
 	past := history.Past{Evaluator: evaluator, Writer: c, Floor: c.floor, Contain: r.Contain}
-	ruleapi.Routes{Ruler: r, Past: past, CheckFresh: c.checkFresh}.Mount(handler)
+	ruleapi.Routes{Ruler: r, Past: past, Memory: memory, CheckFresh: c.checkFresh}.Mount(handler)
 
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

@@ -2,11 +2,14 @@ package eval
 
 import (
 	"context"
-	"crypto/rand"
+	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
+	texttemplate "text/template"
 	"time"
+	"unsafe"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -28,12 +31,18 @@ type expander struct {
 	lastRefusal error // of a template's query. Later ones are not tried, since each could wait as long.
 	// refusal is set if a label's query was refused. The task must then fail: with another label it would be another alert.
 	refusal error
+
+	parsed     map[string]*texttemplate.Template // by text
+	parsedAt   int64                             // the evaluation time that their functions are bound to
+	meter      meter                             // of the running expansion
+	spareSpent int                               // of spareTextBytes
+	took       time.Duration
 }
 
 func (x *expander) labels(sample promql.Sample) labels.Labels {
 	b := labels.NewBuilder(sample.Metric).Del(model.MetricNameLabel)
 	x.rule.Labels.Range(func(l labels.Label) {
-		text, ok := x.expand(l.Value, sample)
+		text, ok := x.expandWithin(l.Value, sample, ownTextBytes(l.Value, sample)) // An alert's identity must not depend on other alerts.
 		if !ok {
 			x.refusal = x.lastRefusal
 		}
@@ -57,20 +66,7 @@ func (x *expander) annotations(samples []promql.Sample) []labels.Labels {
 	return all
 }
 
-// expandAll is expand for many samples. Prometheus' expander parses its template at each call, which is most of the cost.
-// So this tries a single call that loops over the samples.
 func (x *expander) expandAll(text string, samples []promql.Sample) []string {
-	if len(samples) > 1 && isTemplate(text) {
-		data := make([]any, len(samples))
-		for i, sample := range samples {
-			data[i] = x.dataOf(sample)
-		}
-		mark := rand.Text()
-		loop := fmt.Sprintf(`{{define %[1]q}}%[2]s{{end}}{{range .}}{{template %[1]q .}}%[1]s{{end}}`, "/"+mark, variables+text)
-		if result, err := x.execute(loop, data, samples[0].T); err == nil {
-			return strings.Split(result, "/"+mark)[:len(samples)]
-		}
-	}
 	results := make([]string, len(samples))
 	for i, sample := range samples {
 		results[i], _ = x.expand(text, sample)
@@ -78,16 +74,29 @@ func (x *expander) expandAll(text string, samples []promql.Sample) []string {
 	return results
 }
 
-// expand returns the text of the error if the template fails, as Prometheus does.
+// expand returns an annotation. It may be longer than its own allowance while the task's spare bytes last.
 func (x *expander) expand(text string, sample promql.Sample) (_ string, ok bool) {
+	own := ownTextBytes(text, sample)
+	spare := min(max(spareTextBytes-x.spareSpent, 0), maxTextBytes)
+	result, ok := x.expandWithin(text, sample, own+spare)
+	x.spareSpent += max(len(result)-own, 0)
+	return result, ok
+}
+
+// expandWithin returns the text of the error if the template fails, as Prometheus does. A text that is too long is cut, and says so.
+func (x *expander) expandWithin(text string, sample promql.Sample, limit int) (_ string, ok bool) {
 	if !isTemplate(text) {
 		return text, true
 	}
-	result, err := x.execute(variables+text, x.dataOf(sample), sample.T)
-	if err != nil {
-		return validText(fmt.Sprintf("<error expanding template: %s>", err)), false
+	x.meter = meter{limit: limit}
+	err := x.execute(text, sample)
+	if err == nil {
+		return validText(string(x.meter.text)), true
 	}
-	return result, true
+	if !errors.Is(err, errTextTooLong) {
+		x.meter.text = nil
+	}
+	return validText(fmt.Sprintf("%s<error expanding template: %s>", x.meter.text, err)), false
 }
 
 func isTemplate(text string) bool { return strings.Contains(text, "{{") }
@@ -98,9 +107,73 @@ func (x *expander) dataOf(sample promql.Sample) any {
 	return template.AlertTemplateData(sample.Metric.Map(), x.ExternalLabels, x.ExternalURL.String(), sample)
 }
 
-func (x *expander) execute(text string, data any, at int64) (string, error) {
-	result, err := template.NewTemplateExpander(x.ctx, text, "__alert_"+x.rule.Name, data, model.Time(at), x.query, x.ExternalURL, nil).Expand()
-	return validText(result), err
+func (x *expander) execute(text string, sample promql.Sample) (err error) {
+	if x.took > maxTemplateTime {
+		x.lastRefusal = fmt.Errorf("the rule's templates took more than %s: %w", maxTemplateTime, context.DeadlineExceeded)
+		return x.lastRefusal
+	}
+	began := time.Now()
+	defer func() {
+		x.took += time.Since(began)
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%v", cause)
+		}
+	}()
+	t, err := x.parse(text, sample.T)
+	if err != nil {
+		return err
+	}
+	if err := t.Execute(&x.meter, x.dataOf(sample)); err != nil {
+		return fmt.Errorf("error executing template %v: %w", t.Name(), err)
+	}
+	return nil
+}
+
+// parse returns a template that reports to x.meter.
+func (x *expander) parse(text string, at int64) (*texttemplate.Template, error) {
+	if x.parsed == nil || x.parsedAt != at {
+		x.parsed = map[string]*texttemplate.Template{}
+		x.parsedAt = at
+	}
+	if t := x.parsed[text]; t != nil {
+		return t, nil
+	}
+	name := "__alert_" + x.rule.Name
+	functions := x.meter.wrap(x.functions(at), text)
+	t, err := texttemplate.New(name).Funcs(functions).Option("missingkey=zero").Parse(variables + text)
+	if err != nil {
+		return nil, fmt.Errorf("error parsing template %v: %w", name, err)
+	}
+	for _, defined := range t.Templates() {
+		countSteps(defined.Root)
+	}
+	x.parsed[text] = t
+	return t, nil
+}
+
+// functions returns Prometheus' template functions. Its expander keeps them private, and writes only to a buffer with no limit.
+func (x *expander) functions(at int64) texttemplate.FuncMap {
+	theirs := template.NewTemplateExpander(x.ctx, "", "", nil, model.Time(at), x.query, x.ExternalURL, nil)
+	field := reflect.ValueOf(theirs).Elem().FieldByName("funcMap")
+	functions := reflect.NewAt(field.Type(), unsafe.Pointer(field.UnsafeAddr())).Elem().Interface().(texttemplate.FuncMap)
+	functions["query"] = x.reusingLast(reflect.ValueOf(functions["query"]))
+	return functions
+}
+
+// reusingLast wraps the function `query`, so that a query which every alert repeats runs once.
+func (x *expander) reusingLast(query reflect.Value) any {
+	var lastText string
+	var last []reflect.Value // the series and the error
+	return reflect.MakeFunc(query.Type(), func(args []reflect.Value) []reflect.Value {
+		if last == nil || args[0].String() != lastText {
+			lastText = args[0].String()
+			last = query.Call(args)
+		}
+		series := last[0]
+		x.meter.charge(series.Len() * seriesBytes)
+		copied := reflect.AppendSlice(reflect.Zero(series.Type()), series) // sortByLabel sorts in place.
+		return []reflect.Value{copied, last[1]}
+	}).Interface()
 }
 
 func (x *expander) query(ctx context.Context, text string, at time.Time) (promql.Vector, error) {
@@ -110,6 +183,9 @@ func (x *expander) query(ctx context.Context, text string, at time.Time) (promql
 	vector, err := x.Vector(ctx, Instant(x.rule.Group, text, at.UnixMilli()))
 	if Transient(err) {
 		x.lastRefusal = err
+	}
+	if len(vector)*seriesBytes > maxValueBytes {
+		return nil, errValuesTooLarge
 	}
 	return vector, err
 }

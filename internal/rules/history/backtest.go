@@ -42,7 +42,7 @@ type Firing struct {
 // Backtest evaluates the alerting rules of some groups in (from, to]. It changes nothing.
 func (p Past) Backtest(ctx context.Context, groups []*ruleset.Group, from, to int64) (Backtested, error) {
 	index := ruleset.NewIndex(groups)
-	rules := slices.DeleteFunc(slices.Clone(index[ruleset.AlertsMetric]), func(r *ruleset.Rule) bool { return !r.Alerting })
+	rules := index.Alerting()
 	out := Backtested{From: max(from, p.Floor()), To: to, Rules: make([]Trial, len(rules))}
 	e := p.background()
 	err := p.eachRule(ctx, rules, func(ctx context.Context, i int) (err error) {
@@ -86,13 +86,14 @@ func (t *Trial) add(alerts []alert.Alert) {
 // missingHistory returns a warning if a rule reads a metric that its own file records, and that had no samples when the test begins.
 func missingHistory(ctx context.Context, e *eval.Evaluator, index ruleset.Index, rule *ruleset.Rule, from int64) string {
 	for _, in := range index.Inputs(rule) {
-		if in.Rule.Alerting {
+		source := in.Rules[0]
+		if source.Alerting {
 			continue
 		}
-		text := fmt.Sprintf("count({__name__=%q})", in.Rule.Name)
-		found, err := e.Vector(ctx, eval.Instant(rule.Group, text, in.Rule.Group.Grid.After(from)))
+		text := fmt.Sprintf("count({__name__=%q})", source.Name)
+		found, err := e.Vector(ctx, eval.Instant(rule.Group, text, source.Group.Grid.After(from)))
 		if err == nil && len(found) == 0 {
-			return fmt.Sprintf("it reads %s, which has no samples at the start; load and backfill the recording rules first", in.Rule.Name)
+			return fmt.Sprintf("it reads %s, which has no samples at the start; load and backfill the recording rules first", source.Name)
 		}
 	}
 	return ""

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"harborline.example/tidemark/internal/api"
-	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/rules/ruleset"
 )
 
@@ -41,7 +40,11 @@ func (x Routes) getAll(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return sendYAML(w, all)
+	var size int64
+	for _, groups := range all {
+		size += listedGroupBytes(groups...)
+	}
+	return x.sendYAML(w, r, all, size)
 }
 
 func (x Routes) getNamespace(w http.ResponseWriter, r *http.Request) error {
@@ -53,7 +56,7 @@ func (x Routes) getNamespace(w http.ResponseWriter, r *http.Request) error {
 	if all[name] == nil {
 		return noNamespace(name)
 	}
-	return sendYAML(w, map[string]specs{name: all[name]})
+	return x.sendYAML(w, r, map[string]specs{name: all[name]}, listedGroupBytes(all[name]...))
 }
 
 func (x Routes) getGroup(w http.ResponseWriter, r *http.Request) error {
@@ -66,55 +69,47 @@ func (x Routes) getGroup(w http.ResponseWriter, r *http.Request) error {
 	if i < 0 {
 		return noGroup(r)
 	}
-	return sendYAML(w, groups[i])
+	return x.sendYAML(w, r, groups[i], listedGroupBytes(groups[i]))
 }
 
-func sendYAML(w http.ResponseWriter, v any) error {
+func (x Routes) sendYAML(w http.ResponseWriter, r *http.Request, v any, size int64) error {
+	if err := hold(r.Context(), x.budget.lists, size); err != nil {
+		return err
+	}
 	text, err := ruleset.Format(v)
 	if err != nil {
 		return err
 	}
 	w.Header().Set("Content-Type", "application/yaml")
-	_, _ = w.Write(text) // It fails only if the client has gone.
+	for piece := range slices.Chunk(text, freeBytes) {
+		api.AwaitClient(r.Context(), func() { _, _ = w.Write(piece) }) // It fails only if the client has gone.
+	}
 	return nil
 }
 
-// readBody returns a request's body. It leaves the limit's error to the parser.
-func readBody(r *http.Request) ([]byte, error) {
-	content, err := io.ReadAll(io.LimitReader(r.Body, ruleset.MaxFileBytes+1))
-	if err != nil {
-		return nil, fault.Refused("reading the request: %w", err)
-	}
-	if len(content) == 0 { // A request that has lost its body must not delete a namespace.
-		return nil, fault.Invalid("the request has no body")
-	}
-	return content, nil
-}
+// fileHandler is a handler whose request has a rule file.
+type fileHandler func(http.ResponseWriter, *http.Request, specs) error
 
-func readFile(r *http.Request) (specs, error) {
-	content, err := readBody(r)
-	if err != nil {
-		return nil, err
+func (x Routes) withFile(h fileHandler) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		return x.budget.withBody(w, r, func(content []byte) error {
+			groups, err := ruleset.ParseFile(content)
+			if err != nil {
+				return err
+			}
+			return h(w, r, groups)
+		})
 	}
-	return ruleset.ParseFile(content)
 }
 
 // putNamespace replaces a namespace with the groups of a whole file.
-func (x Routes) putNamespace(w http.ResponseWriter, r *http.Request) error {
-	groups, err := readFile(r)
-	if err != nil {
-		return err
-	}
+func (x Routes) putNamespace(w http.ResponseWriter, r *http.Request, groups specs) error {
 	return x.edit(w, r, func(specs) (specs, error) { return groups, nil })
 }
 
 // restoreNamespace is putNamespace, but leaves a namespace that exists alone, and answers 204 then.
-func (x Routes) restoreNamespace(w http.ResponseWriter, r *http.Request) error {
-	groups, err := readFile(r)
-	if err != nil {
-		return err
-	}
-	err = x.edit(w, r, func(old specs) (specs, error) {
+func (x Routes) restoreNamespace(w http.ResponseWriter, r *http.Request, groups specs) error {
+	err := x.edit(w, r, func(old specs) (specs, error) {
 		if len(old) > 0 {
 			return nil, errExists
 		}
@@ -128,10 +123,10 @@ func (x Routes) restoreNamespace(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (x Routes) postGroup(w http.ResponseWriter, r *http.Request) error {
-	content, err := readBody(r)
-	if err != nil {
-		return err
-	}
+	return x.budget.withBody(w, r, func(content []byte) error { return x.putGroup(w, r, content) })
+}
+
+func (x Routes) putGroup(w http.ResponseWriter, r *http.Request, content []byte) error {
 	group, err := ruleset.ParseGroup(content)
 	if err != nil {
 		return err

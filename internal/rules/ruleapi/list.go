@@ -85,6 +85,9 @@ func (x Routes) rules(ctx context.Context, form url.Values) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := hold(ctx, x.budget.lists, f.pageBytes(all)); err != nil {
+		return nil, err
+	}
 	page := Groups{Groups: []Group{}}
 	for _, g := range all {
 		listed := groupOf(g, f)
@@ -98,6 +101,30 @@ func (x Routes) rules(ctx context.Context, form url.Values) (any, error) {
 		page.Groups = append(page.Groups, listed)
 	}
 	return page, nil
+}
+
+// pageBytes estimates the memory of the page that begins with the first of some groups.
+func (f filter) pageBytes(groups []ruler.GroupStatus) (size int64) {
+	listed := 0
+	for _, g := range groups {
+		if listed == f.groupLimit {
+			break
+		}
+		before := size
+		for i, r := range g.Rules {
+			if !f.keeps(r) {
+				continue
+			}
+			size += listedRuleBytes(g.Spec.Rules[i]) + int64(r.Labels.ByteSize())*listCopies
+			if !f.excludeAlerts {
+				size += listedAlertBytes(g.State.Of(r).Alerts)
+			}
+		}
+		if size > before {
+			listed++
+		}
+	}
+	return size
 }
 
 func groupOf(g ruler.GroupStatus, f filter) Group {
@@ -157,6 +184,15 @@ func appendAlerts(list []Alert, alerts []alert.Alert) []Alert {
 func (x Routes) alerts(ctx context.Context, _ url.Values) (any, error) {
 	all, err := x.status(ctx)
 	if err != nil {
+		return nil, err
+	}
+	var size int64
+	for _, g := range all {
+		for _, state := range g.State.Rules {
+			size += listedAlertBytes(state.Alerts)
+		}
+	}
+	if err := hold(ctx, x.budget.lists, size); err != nil {
 		return nil, err
 	}
 	list := []Alert{}

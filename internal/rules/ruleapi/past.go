@@ -68,13 +68,15 @@ func (x Routes) backtest(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	file, err := readFile(r)
-	if err != nil {
-		return err
-	}
 	var groups []*ruleset.Group
-	for _, spec := range file {
-		groups = append(groups, ruleset.Compile(req.namespace, spec, req.from))
+	compile := x.withFile(func(_ http.ResponseWriter, _ *http.Request, file specs) error {
+		for _, spec := range file {
+			groups = append(groups, ruleset.Compile(req.namespace, spec, req.from))
+		}
+		return nil
+	})
+	if err := compile(w, r); err != nil {
+		return err
 	}
 	liftDeadlines(w)
 	tested, err := x.Past.Backtest(r.Context(), groups, req.from, req.to)

@@ -4,6 +4,7 @@ package ruleapi
 
 import (
 	"net/http"
+	"time"
 
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/rules/history"
@@ -16,16 +17,19 @@ type Routes struct {
 	// CheckFresh fails if the request may have waited through a pause of the gateway. An old edit could undo a later one.
 	CheckFresh func() error
 	Past       history.Past
+	Memory     int64 // the gateway's
 
 	server *api.Server
+	budget budget
 }
 
 // Mount adds the routes to a server.
 func (x Routes) Mount(s *api.Server) {
 	x.server = s
+	x.budget = newBudget(x.Memory)
 	s.MountForTenant("POST "+BackfillPath, api.Admin, handler(x.backfill))
 	s.MountForTenant("POST "+BacktestPath, api.Admin, handler(x.backtest))
-	s.MountForTenant("POST "+RestorePath+"/{namespace}", api.Admin, handler(x.restoreNamespace))
+	s.MountForTenant("POST "+RestorePath+"/{namespace}", api.Admin, x.withFile(x.restoreNamespace))
 	s.MountList("rules", x.rules)
 	s.MountList("status/rules", x.overview)
 	s.MountList("alerts", x.alerts)
@@ -34,7 +38,7 @@ func (x Routes) Mount(s *api.Server) {
 		s.MountForTenant("GET "+path, api.Read, handler(x.getAll))
 		s.MountForTenant("GET "+path+"/{namespace}", api.Read, handler(x.getNamespace))
 		s.MountForTenant("GET "+path+"/{namespace}/{group}", api.Read, handler(x.getGroup))
-		s.MountForTenant("PUT "+path+"/{namespace}", api.Admin, handler(x.putNamespace))
+		s.MountForTenant("PUT "+path+"/{namespace}", api.Admin, x.withFile(x.putNamespace))
 		s.MountForTenant("POST "+path+"/{namespace}", api.Admin, handler(x.postGroup))
 		s.MountForTenant("DELETE "+path+"/{namespace}", api.Admin, handler(x.deleteNamespace))
 		s.MountForTenant("DELETE "+path+"/{namespace}/{group}", api.Admin, handler(x.deleteGroup))
@@ -45,7 +49,9 @@ func (x Routes) Mount(s *api.Server) {
 type handler func(http.ResponseWriter, *http.Request) error
 
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if err := h(w, r); err != nil {
+	ctx, release := api.BeginHolding(r.Context(), func() { _ = http.NewResponseController(w).SetWriteDeadline(time.Now()) })
+	defer release()
+	if err := h(w, r.WithContext(ctx)); err != nil {
 		api.SendError(w, err)
 	}
 }

@@ -83,7 +83,11 @@ func (r *Ruler) compileNamespace(reg register.Register, old *catalog) compiledNa
 	compiled := compiledNamespace{version: reg.Version}
 	ns := ruleset.ParseKey(strings.TrimPrefix(reg.Key, namespacePrefix)).Namespace
 	var stored []storedGroup
-	if err := decode(reg.Value, &stored); err != nil {
+	err := decode(reg.Value, &stored)
+	if err == nil {
+		err = ruleset.CheckSize(specsOf(stored)) // An earlier release did not.
+	}
+	if err != nil {
 		r.cfg.Logger.Error("cannot read a namespace of rules; load it again", "namespace", ns.Name, "err", err)
 		compiled.unreadable = true
 		return compiled
@@ -104,7 +108,7 @@ func newTenantRules(groups []*ruleset.Group) tenantRules {
 		return cmp.Or(cmp.Compare(a.Key.Namespace.Name, b.Key.Namespace.Name), cmp.Compare(a.Key.Name, b.Key.Name))
 	})
 	t := tenantRules{groups: groups, index: ruleset.NewIndex(groups), alerts: map[string][]*ruleset.Rule{}}
-	for _, rule := range t.index[ruleset.AlertsMetric] {
+	for _, rule := range t.index.Alerting() {
 		t.alerts[rule.Name] = append(t.alerts[rule.Name], rule)
 	}
 	return t
@@ -155,12 +159,11 @@ func (r *Ruler) tryEdit(ctx context.Context, key string, change func([]ruleset.G
 	if err != nil { // It has been logged, and a new load is the cure.
 		old = nil
 	}
-	specs := make([]ruleset.GroupSpec, len(old))
-	for i, g := range old {
-		specs[i] = g.GroupSpec
-	}
-	specs, err = change(specs)
+	specs, err := change(specsOf(old))
 	if err != nil {
+		return err
+	}
+	if err := ruleset.CheckSize(specs); err != nil {
 		return err
 	}
 	now := r.clock.now()
@@ -173,6 +176,14 @@ func (r *Ruler) tryEdit(ctx context.Context, key string, change func([]ruleset.G
 		return fmt.Errorf("storing the rules: %w", err)
 	}
 	return nil
+}
+
+func specsOf(stored []storedGroup) []ruleset.GroupSpec {
+	specs := make([]ruleset.GroupSpec, len(stored))
+	for i, g := range stored {
+		specs[i] = g.GroupSpec
+	}
+	return specs
 }
 
 func encodeGroups(old []storedGroup, specs []ruleset.GroupSpec, now int64) []byte {

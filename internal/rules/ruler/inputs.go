@@ -15,30 +15,93 @@ type readiness struct {
 	held    bool          // such a one is RuleState.Held
 }
 
-// readinessOf lets an alerting rule go ahead of the recording rules that an outage has held up for eval.AlertsWait.
+// inputLimits is the latest times that some inputs allow.
+type inputLimits struct {
+	stored, allowed int64         // as in readiness
+	stalled, held   int64         // allowed, by only the inputs that are RuleState.Stalled, or Held
+	slowestStalled  *ruleset.Rule // the one that sets stalled
+}
+
+func noInputLimits() inputLimits {
+	return inputLimits{stored: math.MaxInt64, allowed: math.MaxInt64, stalled: math.MaxInt64, held: math.MaxInt64}
+}
+
+func (a inputLimits) and(b inputLimits) inputLimits {
+	a.stored = min(a.stored, b.stored)
+	a.allowed = min(a.allowed, b.allowed)
+	a.held = min(a.held, b.held)
+	if b.stalled < a.stalled {
+		a.stalled = b.stalled
+		a.slowestStalled = b.slowestStalled
+	}
+	return a
+}
+
+// prefixLimits has the limits of each prefix of the lists that inputs share. They hold for a whole round: when a rule's
+// stage begins, its Earlier and Reader inputs have had their turn, and its Later inputs have not.
+type prefixLimits map[sharedList][]inputLimits
+
+type sharedList struct {
+	id       ruleset.ListID
+	kind     ruleset.InputKind
+	alerting bool // of the rule that waits
+}
+
 func (r *round) readinessOf(rule *ruleset.Rule, inputs []ruleset.Input, due int64) readiness {
-	ready := readiness{stored: math.MaxInt64, allowed: math.MaxInt64}
+	limits := noInputLimits()
 	for _, in := range inputs {
-		state := r.stateOf(in.Rule)
-		done := state.stored(in.Rule)
-		if in.Kind == ruleset.Reader {
-			if state.Stalled { // Its view of one result is not worth a second stalled rule.
-				continue
-			}
-			done = state.Done
-		}
-		limit := in.Allows(done, foreignSlack)
-		ready.stored = min(ready.stored, limit)
-		if rule.Alerting && r.isHeldUp(in.Rule, state) && r.now-done > eval.AlertsWait {
-			continue
-		}
-		ready.allowed = min(ready.allowed, limit)
-		if limit < due && state.Stalled {
-			ready.stalled = in.Rule
-			ready.held = ready.held || state.Held
-		}
+		limits = limits.and(r.limitsOfInput(rule, in))
+	}
+	ready := readiness{stored: limits.stored, allowed: limits.allowed, held: limits.held < due}
+	if limits.stalled < due {
+		ready.stalled = limits.slowestStalled
 	}
 	return ready
+}
+
+func (r *round) limitsOfInput(rule *ruleset.Rule, in ruleset.Input) inputLimits {
+	if len(in.Rules) == 1 {
+		return r.limitsOfSource(rule, in.Rules[0], in.Kind)
+	}
+	if r.prefixes == nil {
+		r.prefixes = prefixLimits{}
+	}
+	list := sharedList{in.List(), in.Kind, rule.Alerting}
+	byLength := r.prefixes[list]
+	if byLength == nil {
+		byLength = append(byLength, noInputLimits())
+	}
+	for i := len(byLength) - 1; i < len(in.Rules); i++ {
+		byLength = append(byLength, byLength[i].and(r.limitsOfSource(rule, in.Rules[i], in.Kind)))
+	}
+	r.prefixes[list] = byLength
+	return byLength[len(in.Rules)]
+}
+
+// limitsOfSource lets an alerting rule go ahead of a recording rule that an outage has held up for eval.AlertsWait.
+func (r *round) limitsOfSource(rule, source *ruleset.Rule, kind ruleset.InputKind) inputLimits {
+	limits := noInputLimits()
+	state := r.stateOf(source)
+	done := state.stored(source)
+	if kind == ruleset.Reader {
+		if state.Stalled { // Its view of one result is not worth a second stalled rule.
+			return limits
+		}
+		done = state.Done
+	}
+	limits.stored = kind.Allows(source, done, foreignSlack)
+	if rule.Alerting && r.isHeldUp(source, state) && r.now-done > eval.AlertsWait {
+		return limits
+	}
+	limits.allowed = limits.stored
+	if state.Stalled {
+		limits.stalled = limits.stored
+		limits.slowestStalled = source
+	}
+	if state.Stalled && state.Held {
+		limits.held = limits.stored
+	}
+	return limits
 }
 
 // isHeldUp reports whether an outage stops a recording rule: by holding up its senders, or by refusing its queries or its writes.

@@ -33,6 +33,8 @@ type round struct {
 	uptime schedule.Uptime
 	next   *State
 
+	prefixes prefixLimits
+
 	changed    bool  // next must be saved
 	progressed bool  // some rule has finished an evaluation
 	refused    bool  // some rule must try again

@@ -74,7 +74,8 @@ type Rule struct {
 	// HasTwin says that another rule of the group records the same metric, and that no fixed label tells their series apart.
 	HasTwin bool
 
-	local []Input // those in its own group
+	position int     // in Group.Rules
+	local    []Input // those in its own group
 }
 
 // Selector is one selector of a rule's query.
@@ -93,15 +94,18 @@ func Compile(ns Namespace, spec GroupSpec, since int64) *Group {
 	g.Hash = xxhash.Sum64String(g.Key.String())
 	g.Grid.Interval = millis(cmp.Or(spec.Interval, DefaultInterval))
 	g.Grid.Phase = int64(g.Hash % uint64(g.Grid.Interval))
-	namesakes := map[string]int{}
-	for _, s := range spec.Rules {
+	namesakes := map[uint64]uint64{}
+	for i, s := range spec.Rules {
 		r := compileRule(g, s)
-		identity := fmt.Sprintf("%t %q %s", r.Alerting, r.Name, r.Labels)
-		r.ID = xxhash.Sum64String(identity) + uint64(namesakes[identity])
+		r.position = i
+		identity := xxhash.Sum64String(fmt.Sprintf("%t %q %s", r.Alerting, r.Name, r.Labels))
+		r.ID = identity + namesakes[identity]
 		namesakes[identity]++
 		g.Rules = append(g.Rules, r)
 	}
+	g.findTwins()
 	g.linkRules()
+	g.assignStages()
 	return g
 }
 

@@ -129,7 +129,7 @@ func (in *inliner) selector(expr parser.Expr, v *parser.VectorSelector, window i
 // behind returns the selected metrics that some rule is behind with, all rules that record those, and the time up to which all are stored.
 func (in *inliner) behind(matchers []*labels.Matcher) (metrics []string, writers []*Rule, cut int64) {
 	cut = in.until
-	for _, metric := range slices.Sorted(slices.Values(in.index.metricsOf(matchers, false))) {
+	for _, metric := range slices.Sorted(slices.Values(in.index.metricsOf(matchers))) {
 		recording := slices.DeleteFunc(in.index.Writers(metric, matchers), func(w *Rule) bool { return w.Alerting })
 		anyBehind := false
 		for _, w := range recording {

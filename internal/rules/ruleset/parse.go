@@ -44,6 +44,9 @@ func ParseFile(content []byte) ([]GroupSpec, error) {
 	if len(f.groups) == 0 && f.otherKind != nil {
 		return nil, fault.Invalid("%w", f.otherKind)
 	}
+	if err := CheckSize(f.groups); err != nil {
+		return nil, err
+	}
 	return f.groups, nil
 }
 
@@ -129,7 +132,7 @@ func (f *file) addDocument(n *yaml.Node) error {
 		}
 		return f.addGroups(fields["groups"], "")
 	case "PrometheusRule":
-		return f.addManifest(n)
+		return f.addManifest(n, fields["metadata"])
 	case "List", "PrometheusRuleList":
 		return eachItem(fields["items"], "items", f.addDocument)
 	default:
@@ -138,7 +141,16 @@ func (f *file) addDocument(n *yaml.Node) error {
 	}
 }
 
-func (f *file) addManifest(n *yaml.Node) error {
+func (f *file) addManifest(n *yaml.Node, metadata yaml.Node) error {
+	described, err := fieldsOf(&metadata, "metadata")
+	if err != nil {
+		return err
+	}
+	for _, value := range []yaml.Node{described["name"], described["namespace"]} {
+		if err := checkAllKeys(&value); err != nil {
+			return err
+		}
+	}
 	var manifest struct {
 		Metadata struct{ Name, Namespace string }
 		Spec     yaml.Node
@@ -200,6 +212,9 @@ func (f *file) addGroups(list yaml.Node, prefix string) error {
 }
 
 func readGroup(n *yaml.Node) (g GroupSpec, _ error) {
+	if err := checkAllKeys(n); err != nil {
+		return g, err
+	}
 	// Thanos' partial_response_strategy changes nothing, since no answer here is partial.
 	fields, err := checkFields(n, "a group", "name", "interval", "query_offset", "limit", "labels", "rules", "partial_response_strategy")
 	if err != nil {
@@ -279,6 +294,9 @@ func checkFields(n *yaml.Node, what string, known ...string) (map[string]yaml.No
 func fieldsOf(n *yaml.Node, what string) (fields map[string]yaml.Node, _ error) {
 	if tag := n.ShortTag(); tag != "!!map" && tag != "!!null" {
 		return nil, fmt.Errorf("line %d: %s must be a YAML mapping", n.Line, what)
+	}
+	if err := checkKeys(n); err != nil {
+		return nil, err
 	}
 	err := n.Decode(&fields)
 	return fields, err

@@ -21,7 +21,7 @@ func RecordingOrder(groups []*Group) (stages [][]*Rule, cyclic []*Rule) {
 	for {
 		var stage []*Rule
 		for _, r := range waiting {
-			if !slices.ContainsFunc(index.sources(r, false), unplaced) {
+			if !slices.ContainsFunc(index.selections(r, false), func(s *selection) bool { return slices.ContainsFunc(s.rules, unplaced) }) {
 				stage = append(stage, r)
 			}
 		}
@@ -42,7 +42,7 @@ func (r *Rule) InHindsight() *Rule {
 	later := &Group{}
 	for _, in := range r.local {
 		if in.Kind == Later {
-			later.Rules = append(later.Rules, in.Rule)
+			later.Rules = append(later.Rules, in.Rules...)
 		}
 	}
 	expr, err := parseExpr(r.Query)

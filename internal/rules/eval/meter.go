@@ -1,0 +1,167 @@
+package eval
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"strconv"
+	"strings"
+	"text/template"
+	"text/template/parse"
+	"time"
+	"unicode"
+
+	"github.com/prometheus/prometheus/promql"
+)
+
+// These keep the texts of a task in proportion to its alerts.
+const (
+	// baseTextBytes is what any expansion may add to its template and its series' labels.
+	baseTextBytes = 1 << 10
+	// A task's annotations share spareTextBytes more, of which one may take maxTextBytes.
+	spareTextBytes, maxTextBytes = 8 << 20, 1 << 20
+	// maxValueBytes bounds the values that pass through the functions of one expansion. A queried series counts as seriesBytes.
+	maxValueBytes, seriesBytes = 32 << 20, 320
+	// maxSteps bounds the turns of loops, the calls of templates and the pieces of text in one expansion.
+	maxSteps = 1_000_000
+	// maxTemplateTime is how long all expansions of a task may take.
+	maxTemplateTime = 2 * time.Minute
+)
+
+var (
+	errTextTooLong    = errors.New("the text is too long, and is cut here")
+	errValuesTooLarge = errors.New("its queries and functions take too much memory")
+	errTooManySteps   = errors.New("it takes too many steps")
+)
+
+// ownTextBytes returns how long a text may be, whatever the other alerts take.
+func ownTextBytes(text string, sample promql.Sample) int {
+	return baseTextBytes + 2*(len(text)+int(sample.Metric.ByteSize()))
+}
+
+// meter collects the text of one expansion, and ends the expansion at a limit.
+type meter struct {
+	text       []byte
+	limit      int // of text
+	steps      int
+	valueBytes int
+}
+
+func (m *meter) Write(piece []byte) (int, error) {
+	m.steps++
+	if m.steps > maxSteps {
+		return 0, errTooManySteps
+	}
+	n := min(len(piece), m.limit-len(m.text))
+	m.text = append(m.text, piece[:n]...)
+	if n < len(piece) {
+		return n, errTextTooLong
+	}
+	return n, nil
+}
+
+// countSteps begins each block with an empty text, so that the meter also hears of a loop or a recursion that prints nothing.
+func countSteps(block *parse.ListNode) {
+	if block == nil {
+		return
+	}
+	for _, node := range block.Nodes {
+		var branch parse.BranchNode
+		switch n := node.(type) {
+		case *parse.IfNode:
+			branch = n.BranchNode
+		case *parse.RangeNode:
+			branch = n.BranchNode
+		case *parse.WithNode:
+			branch = n.BranchNode
+		}
+		countSteps(branch.List)
+		countSteps(branch.ElseList)
+	}
+	block.Nodes = append([]parse.Node{&parse.TextNode{NodeType: parse.NodeText}}, block.Nodes...)
+}
+
+// charge panics at the limit. The template library turns a function's panic into its error.
+func (m *meter) charge(bytes int) {
+	m.valueBytes += bytes
+	if m.valueBytes > maxValueBytes {
+		panic(errValuesTooLarge)
+	}
+}
+
+// wrap returns the functions that a text mentions, each of which charges for its arguments before it runs.
+func (m *meter) wrap(functions template.FuncMap, text string) template.FuncMap {
+	maps.Copy(functions, template.FuncMap{ // the library's own that make text
+		"print": fmt.Sprint, "printf": fmt.Sprintf, "println": fmt.Sprintln,
+		"html": template.HTMLEscaper, "js": template.JSEscaper, "urlquery": template.URLQueryEscaper,
+	})
+	wrapped := template.FuncMap{}
+	for name, function := range functions {
+		if !strings.Contains(text, name) {
+			continue
+		}
+		f := reflect.ValueOf(function)
+		wrapped[name] = reflect.MakeFunc(f.Type(), func(args []reflect.Value) []reflect.Value {
+			m.chargeCall(name, args)
+			if f.Type().IsVariadic() {
+				return f.CallSlice(args)
+			}
+			return f.Call(args)
+		}).Interface()
+	}
+	return wrapped
+}
+
+// chargeCall also charges for the results of the two functions that can multiply their arguments.
+func (m *meter) chargeCall(name string, args []reflect.Value) {
+	before := m.valueBytes
+	for _, arg := range args {
+		m.chargeValue(arg.Interface())
+	}
+	switch name {
+	case "printf":
+		format := args[0].String()
+		operands := m.valueBytes - before - len(format)
+		m.charge(strings.Count(format, "[")*operands + paddingOf(format))
+	case "reReplaceAll":
+		m.charge(args[1].Len() * (args[2].Len() + 1))
+	}
+}
+
+func (m *meter) chargeValue(value any) {
+	const wordBytes = 16
+	m.charge(wordBytes)
+	switch v := value.(type) {
+	case []any:
+		for _, item := range v {
+			m.chargeValue(item)
+		}
+	case map[string]any:
+		for _, item := range v {
+			m.chargeValue(item)
+		}
+	case map[string]string:
+		for name, item := range v {
+			m.charge(len(name) + len(item))
+		}
+	default:
+		if text := reflect.ValueOf(value); text.Kind() == reflect.String {
+			m.charge(text.Len())
+		}
+	}
+}
+
+// paddingOf returns the most bytes that the widths and precisions of a format can add.
+func paddingOf(format string) (bytes int) {
+	const widest = 1_000_000 // that fmt takes from an operand
+	for _, verb := range strings.Split(format, "%")[1:] {
+		flags := verb[:len(verb)-len(strings.TrimLeft(verb, "+-# .*[]0123456789"))]
+		bytes += strings.Count(flags, "*") * widest
+		for number := range strings.FieldsFuncSeq(flags, func(r rune) bool { return !unicode.IsDigit(r) }) {
+			n, _ := strconv.Atoi(number) // Out of range, it is the largest int.
+			bytes += min(n, maxValueBytes)
+		}
+	}
+	return bytes
+}

@@ -1,0 +1,238 @@
+package ruleset
+
+import (
+	"slices"
+	"sort"
+	"strings"
+	"sync"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// An Index may compare a selector with a rule baseChecks times, and checksEach times more for each rule and selector.
+// After that a selector is taken to read every rule of its metric, or every rule if it names none. That costs only needless waits.
+const baseChecks, checksEach = 4096, 16
+
+// Index lists the rules of one tenant by the metrics that they write. It is safe for concurrent use.
+type Index struct {
+	rules    []*Rule        // group by group
+	starts   map[*Group]int // in rules
+	byMetric map[string][]*Rule
+	fixed    map[string]bool // the names of the labels that some rule sets
+	cache    *selectionCache
+}
+
+// selection is the rules whose series a selector may read, in the order of the Index.
+type selection struct{ rules, reversed []*Rule }
+
+type selectionCache struct {
+	mu         sync.Mutex
+	byMatchers map[string]*selection
+	checksLeft int
+}
+
+// NewIndex returns the index of some groups.
+func NewIndex(groups []*Group) Index {
+	x := Index{
+		starts: map[*Group]int{}, byMetric: map[string][]*Rule{},
+		fixed: map[string]bool{model.MetricNameLabel: true, labels.AlertName: true},
+		cache: &selectionCache{byMatchers: map[string]*selection{}, checksLeft: baseChecks},
+	}
+	for _, g := range groups {
+		x.starts[g] = len(x.rules)
+		x.rules = append(x.rules, g.Rules...)
+	}
+	for _, r := range x.rules {
+		x.byMetric[r.metric()] = append(x.byMetric[r.metric()], r)
+		r.Labels.Range(func(l labels.Label) { x.fixed[l.Name] = true })
+		x.cache.checksLeft += checksEach * (1 + len(r.Selectors))
+	}
+	x.byMetric[ForStateMetric] = x.byMetric[AlertsMetric]
+	return x
+}
+
+func (r *Rule) metric() string {
+	if r.Alerting {
+		return AlertsMetric
+	}
+	return r.Name
+}
+
+// Alerting returns the alerting rules.
+func (x Index) Alerting() []*Rule {
+	return slices.DeleteFunc(slices.Clone(x.byMetric[AlertsMetric]), func(r *Rule) bool { return !r.Alerting })
+}
+
+func (x Index) positionOf(r *Rule) int { return x.starts[r.Group] + r.position }
+
+// before returns the rules of an ordered list that stand before a position.
+func (x Index) before(rules []*Rule, position int) []*Rule {
+	return rules[:sort.Search(len(rules), func(i int) bool { return x.positionOf(rules[i]) >= position })]
+}
+
+// from returns the rules of a selection that stand at or after a position, the last one first.
+func (x Index) from(s *selection, position int) []*Rule {
+	return s.reversed[:len(s.rules)-len(x.before(s.rules, position))]
+}
+
+// Inputs returns the rules that r waits for.
+func (x Index) Inputs(r *Rule) []Input {
+	inputs := slices.Clip(r.local)
+	start := x.starts[r.Group]
+	for _, s := range x.selections(r, false) {
+		inputs = appendInput(inputs, x.before(s.rules, start), Foreign)
+		inputs = appendInput(inputs, x.from(s, start+len(r.Group.Rules)), Foreign)
+	}
+	return inputs
+}
+
+// Upstream returns the selectors of r, and of the rules that it reads, directly or not. ok is false if they are more than limit.
+func (x Index) Upstream(r *Rule, limit int) (selectors []Selector, ok bool) {
+	queue := []*Rule{r}
+	for i := 0; i < len(queue); i++ {
+		selectors = append(selectors, queue[i].Selectors...)
+		if len(selectors) > limit {
+			return nil, false
+		}
+		for _, s := range x.selections(queue[i], false) {
+			if len(s.rules) > limit {
+				return nil, false
+			}
+			for _, source := range s.rules {
+				if !slices.Contains(queue, source) {
+					queue = append(queue, source)
+				}
+			}
+		}
+	}
+	return selectors, true
+}
+
+// Unrecorded returns the selectors of r whose samples come from senders, and not from rules.
+func (x Index) Unrecorded(r *Rule) []Selector {
+	return slices.DeleteFunc(slices.Clone(r.Selectors), func(s Selector) bool { return x.writes(s.Matchers) })
+}
+
+func (x Index) writes(matchers []*labels.Matcher) bool {
+	agrees := func(r *Rule) bool { return !slices.ContainsFunc(matchers, r.contradicts) }
+	return slices.ContainsFunc(x.metricsOf(matchers), func(metric string) bool { return slices.ContainsFunc(x.byMetric[metric], agrees) })
+}
+
+// selections returns what the selectors of r may read. One with no metric name, like {job="api"}, counts only if unnamed is set.
+func (x Index) selections(r *Rule, unnamed bool) (found []*selection) {
+	for _, selector := range r.Selectors {
+		if !unnamed && nameMatcher(selector.Matchers) == nil {
+			continue
+		}
+		s := x.selectionOf(selector.Matchers)
+		if len(s.rules) > 0 && !slices.Contains(found, s) {
+			found = append(found, s)
+		}
+	}
+	return found
+}
+
+func (x Index) selectionOf(matchers []*labels.Matcher) *selection {
+	candidates := x.rules
+	var coarse []*labels.Matcher
+	if name := nameMatcher(matchers); name != nil && name.Type == labels.MatchEqual {
+		candidates = x.byMetric[name.Value]
+		coarse = append(coarse, name)
+	}
+	if len(candidates) == 0 {
+		return &selection{}
+	}
+	matchers = slices.DeleteFunc(slices.Clone(matchers), func(m *labels.Matcher) bool { return !x.fixed[m.Name] })
+	key := Selector{Matchers: matchers}.String()
+
+	c := x.cache
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	tooCostly := len(candidates) > max(c.checksLeft, checksEach)
+	if c.byMatchers[key] == nil && tooCostly {
+		matchers = coarse
+		key = Selector{Matchers: coarse}.String()
+	}
+	if c.byMatchers[key] == nil {
+		c.checksLeft -= len(candidates)
+		c.byMatchers[key] = newSelection(candidates, matchers)
+	}
+	return c.byMatchers[key]
+}
+
+func newSelection(candidates []*Rule, matchers []*labels.Matcher) *selection {
+	s := &selection{}
+	for _, r := range candidates {
+		if r.isReadBy(matchers) {
+			s.rules = append(s.rules, r)
+		}
+	}
+	s.reversed = slices.Clone(s.rules)
+	slices.Reverse(s.reversed)
+	return s
+}
+
+func (r *Rule) isReadBy(matchers []*labels.Matcher) bool {
+	if name := nameMatcher(matchers); name != nil {
+		readsState := r.Alerting && name.Matches(ForStateMetric)
+		if !readsState && !name.Matches(r.metric()) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(matchers, r.contradicts)
+}
+
+// nameMatcher returns the first matcher of the metric's name, or nil.
+func nameMatcher(matchers []*labels.Matcher) *labels.Matcher {
+	for _, m := range matchers {
+		if m.Name == model.MetricNameLabel {
+			return m
+		}
+	}
+	return nil
+}
+
+func (x Index) metricsOf(matchers []*labels.Matcher) (metrics []string) {
+	name := nameMatcher(matchers)
+	if name == nil {
+		return nil
+	}
+	if name.Type == labels.MatchEqual {
+		return []string{name.Value}
+	}
+	for metric := range x.byMetric {
+		if name.Matches(metric) {
+			metrics = append(metrics, metric)
+		}
+	}
+	return metrics
+}
+
+// Writers returns the rules that write a metric, but for those whose fixed labels contradict the matchers.
+func (x Index) Writers(metric string, matchers []*labels.Matcher) (found []*Rule) {
+	for _, r := range x.byMetric[metric] {
+		if !slices.ContainsFunc(matchers, r.contradicts) {
+			found = append(found, r)
+		}
+	}
+	return found
+}
+
+func (r *Rule) contradicts(m *labels.Matcher) bool {
+	if r.Alerting && m.Name == labels.AlertName {
+		return !m.Matches(r.Name)
+	}
+	value := r.Labels.Get(m.Name)
+	templated := r.Alerting && strings.Contains(value, "{{")
+	return value != "" && !templated && !m.Matches(value)
+}
+
+// MayWrite reports whether a label set agrees with the rule's fixed labels.
+func (r *Rule) MayWrite(lset labels.Labels) bool {
+	agrees := true
+	r.Labels.Range(func(l labels.Label) {
+		agrees = agrees && !r.contradicts(&labels.Matcher{Type: labels.MatchEqual, Name: l.Name, Value: lset.Get(l.Name)})
+	})
+	return agrees
+}
