@@ -53,7 +53,7 @@ func (r *Runner) EvalSeries(sh *store.Shard, series []store.Series, g leaf.Grid,
 	switch {
 	case p.inner != nil && g.N > 0 && p.stepsAtOnce(g) >= g.N:
 		return b.subquery()
-	case p.inner != nil || p.window.kernel == nil || g.N == 0:
+	case p.inner != nil || p.window.kernel == nil || !fitsRows(g):
 		return b.eachAlone(0, len(series))
 	case p.readsTogether(g):
 		return b.together(0, len(series))

@@ -76,6 +76,9 @@ func (r *Runner) Release() {
 	if r.capacity.charged > store.SliceBytes { // Its lists still point at histograms that nobody is charged for.
 		return
 	}
+	if cap(r.steps.V) > 2*MaxRowSteps { // Nobody is charged for the pool either.
+		return
+	}
 	r.capacity = capacity{}
 	runners.Put(r)
 }

@@ -25,7 +25,7 @@ func (p *Program) InRows() bool {
 // are valid during the visit. It sets unsettled[i] to the lanes that it leaves to EvalEach, such as those with histograms or late samples.
 func (r *Runner) EvalStrips(sh *store.Shard, strips []store.Strip, g leaf.Grid, unsettled []lane.Mask, visit func(i int, rows *partial.Rows)) error {
 	p := r.program
-	if !p.InRows() || !p.readsTogether(g) || g.N == 0 {
+	if !p.InRows() || !p.readsTogether(g) || !fitsRows(g) {
 		for i := range strips {
 			unsettled[i] = strips[i].Mask
 		}

@@ -73,6 +73,8 @@ type Scanner struct {
 	groups    grouper
 	unsettled []lane.Mask
 	series    []store.Series
+	// kept is the runner of a long grid, whose scratch is too large to pool and too costly to make for each series.
+	kept *kernel.Runner
 }
 
 // Add is Into for some series of a Selection. charge, unless it is nil, is asked for the memory that native histograms take
@@ -82,7 +84,11 @@ func (s *Scanner) Add(ctx context.Context, t *partial.Table, sh *store.Shard, p 
 	if err != nil || p.Len() == 0 {
 		return cost, cmp.Or(err, ctx.Err())
 	}
-	runner := program.Runner()
+	runner := s.kept
+	s.kept = nil
+	if runner == nil {
+		runner = program.Runner()
+	}
 	runner.Trim = true
 	runner.Within(ctx)
 	if charge != nil {
@@ -102,10 +108,15 @@ func (s *Scanner) Add(ctx context.Context, t *partial.Table, sh *store.Shard, p 
 		err = b.addSeries(p.Series)
 	}
 	s.groups.end()
-	if err == nil {
-		runner.Release() // Not after a panic, which may leave its scratch in any state.
+	if err != nil { // Like a panic, it may leave the runner's scratch in any state.
+		return b.cost, err
 	}
-	return b.cost, err
+	if g.N > kernel.MaxRowSteps {
+		s.kept = runner
+	} else {
+		runner.Release()
+	}
+	return b.cost, nil
 }
 
 // batch is one call of Add.

@@ -42,6 +42,8 @@ type job struct {
 	// selectFrom opens a shard's series. If it is nil, work is called once for each shard.
 	selectFrom func(*source) selection
 	steps      int // that a series gives
+	// scratch is the bytes that each worker takes whatever it finds. They are charged before it starts.
+	scratch int64
 	// newWorker is called for each worker, never for two at once.
 	newWorker func() work
 	alone     bool // it takes no helpers
@@ -76,6 +78,10 @@ type cursor struct {
 // run does the job and returns the first error. No worker outlives it.
 func (q *query) run(j *job, sources []source) error {
 	j.query, j.unread, j.workers, j.before = q, sources, 1, q.worker.Worked()
+	defer func() { _ = q.held.grow(-int64(j.workers) * j.scratch) }() // Giving back cannot fail the query.
+	if err := q.held.grow(j.scratch); err != nil {
+		return err
+	}
 	j.work(q.worker, j.newWorker())
 	j.mu.Lock()
 	helped := j.workers > 1
@@ -227,6 +233,9 @@ func (j *job) recruit(w *sched.Worker) {
 		return
 	}
 	for range min(wanted, w.Capacity()) {
+		if !j.chargeHelper() {
+			return
+		}
 		j.workers++
 		helper := w.Helper()
 		do := j.newWorker()
@@ -235,6 +244,19 @@ func (j *job) recruit(w *sched.Worker) {
 			j.work(helper, do)
 		})
 	}
+}
+
+// chargeHelper takes the scratch of one more worker, unless the workers would then have over a quarter of the query's memory.
+func (j *job) chargeHelper() bool {
+	held := &j.query.held
+	if int64(j.workers+1)*j.scratch > held.memory.limit/8 {
+		return false
+	}
+	if held.grow(j.scratch) == nil {
+		return true
+	}
+	_ = held.grow(-j.scratch) // The job goes on with the workers that it has.
+	return false
 }
 
 // fail records the first error that is not nil.

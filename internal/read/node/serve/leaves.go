@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/read/node/kernel"
 	"harborline.example/tidemark/internal/read/node/scan"
 	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
@@ -19,6 +20,9 @@ import (
 
 // bytesPerStep is about what evaluating and holding one step of one series takes.
 const bytesPerStep = 32
+
+// pooledScratch is what the usual panel's kernels take. Each core keeps that from one query to the next, so none is charged for it.
+const pooledScratch = 256 << 10
 
 // largeResult is the size in bytes from which merging may spread over cores.
 const largeResult = 256 << 10
@@ -202,13 +206,16 @@ func (q *query) exact(rd *shardapi.Read, sources []source) ([]*builder, error) {
 	if g.N == 0 {
 		return nil, nil
 	}
-	if err := q.held.grow(int64(g.N) * bytesPerStep); err != nil {
+	program, err := kernel.Compile(l)
+	if err != nil {
 		return nil, err
 	}
+	scratch := max(program.ScratchBytes(g)-pooledScratch, int64(g.N)*bytesPerStep)
 	newJob := func() *job {
-		return &job{steps: g.N, selectFrom: func(src *source) selection {
+		return &job{steps: g.N, scratch: scratch, selectFrom: func(src *source) selection {
 			sel := scan.Selection(src.Shard, src.visibleLeaf(l), g).InSlices()
-			if rd.Sieve.AfterSample() != rd.Sieve { // Only a sample of the series is read.
+			readsSample := rd.Sieve.AfterSample() != rd.Sieve
+			if readsSample || g.N > kernel.MaxRowSteps {
 				return bySeries{sel}
 			}
 			return sel
