@@ -92,8 +92,8 @@ type Batch struct {
 	Histograms []Histogram
 	Metadata   []Metadata
 	Exemplars  []exemplar.Series
-	// ExemplarCapacity, unless it is 0, is how many bytes of exemplars the shard keeps after the entry. The primary adds it.
-	ExemplarCapacity int64
+	// ExemplarRoom is added by the primary.
+	ExemplarRoom ExemplarRoom
 	// Horizon, unless its Index is 0, comes with an Upkeep. Evidence is what the primary's store has found of the samples before the horizon.
 	Horizon  Horizon
 	Evidence []byte

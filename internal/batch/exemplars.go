@@ -12,11 +12,20 @@ import (
 const (
 	sectionExemplars        wire.Field = 22 // once for each series
 	sectionExemplarCapacity wire.Field = 23
+	sectionExemplarCopies   wire.Field = 25
 )
 
-// AppendExemplarCapacity extends an entry with Batch.ExemplarCapacity.
-func AppendExemplarCapacity(entry []byte, capacity int64) []byte {
-	return sectionExemplarCapacity.AppendInt(entry, capacity)
+// ExemplarRoom is how many bytes of exemplars a shard keeps after an entry.
+type ExemplarRoom struct {
+	Capacity int64 // 0 if the entry states none
+	// Copies is how much may come on top for metrics that other shards hold too, during a move. It needs level.Mended.
+	Copies int64
+}
+
+// Append extends an entry with Batch.ExemplarRoom.
+func (r ExemplarRoom) Append(entry []byte) []byte {
+	entry = sectionExemplarCapacity.AppendInt(entry, r.Capacity)
+	return sectionExemplarCopies.AppendInt(entry, r.Copies)
 }
 
 // Exemplars adds some exemplars of one series.
@@ -32,7 +41,12 @@ func readSections(r *wire.Reader, b *Batch) (hasExemplars bool) {
 		case f == sectionExemplarCapacity:
 			capacity := r.Varint()
 			if b != nil {
-				b.ExemplarCapacity = capacity
+				b.ExemplarRoom.Capacity = capacity
+			}
+		case f == sectionExemplarCopies:
+			copies := r.Varint()
+			if b != nil {
+				b.ExemplarRoom.Copies = copies
 			}
 		case f == sectionHorizon:
 			horizon := ReadHorizon(r)

@@ -59,9 +59,8 @@ func ReadTable(r *wire.Reader) (t Table) {
 		s := t.findOrCreate(saved.Labels, saved.Records.head().time())
 		for rest := saved.Records; len(rest) > 0; rest = rest.tail() {
 			s.list = s.list.append(rest.head())
-			t.count++
+			t.weigh(s, rest.head())
 		}
-		t.bytes += int64(len(saved.Records))
 	}
 	return t
 }

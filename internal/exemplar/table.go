@@ -21,15 +21,22 @@ const seriesBytes = 192
 // Table holds a shard's exemplars. Its content and Bytes depend only on the calls that changed it, so the replicas of a shard
 // agree, whichever checkpoints they began from. The zero value is empty. The caller does the locking.
 type Table struct {
-	metrics map[string]map[string]*series // by name, and then by the bytes of the labels
+	metrics map[string]*metric // by name
 	byAge   ageHeap
 	count   int64
 	bytes   int64
 }
 
+// metric has at least one series while it is in a Table.
+type metric struct {
+	series map[string]*series // by the bytes of the labels
+	bytes  int64
+}
+
 // series has at least one exemplar while it is in a Table.
 type series struct {
 	labels labels.Labels // never changes
+	metric *metric
 	list   list
 	oldest int64 // the time of the first record
 	place  int   // in Table.byAge
@@ -43,6 +50,14 @@ func (t *Table) Len() int64 { return t.count }
 
 // Bytes estimates the table's memory.
 func (t *Table) Bytes() int64 { return t.bytes }
+
+// BytesOf is one metric's part of Bytes.
+func (t *Table) BytesOf(name string) int64 {
+	if m := t.metrics[name]; m != nil {
+		return m.bytes
+	}
+	return 0
+}
 
 // Add copies the exemplars that the table lacks. They may come in any order.
 // Those that are older than their series' newest are sorted first, and then merged into it in one pass.
@@ -60,39 +75,46 @@ func (t *Table) Add(all ...Series) {
 				backlogs[s] = append(backlogs[s], r)
 			} else if !r.repeats(last, nil) {
 				s.list = s.list.append(r)
-				t.weigh(r)
+				t.weigh(s, r)
 			}
 		}
 	}
 	for s, backlog := range backlogs {
 		slices.SortFunc(backlog, record.compareFully)
-		s.list.merge(backlog, t.weigh)
+		s.list.merge(backlog, func(r record) { t.weigh(s, r) })
 		t.review(s)
 	}
 }
 
 // weigh counts a record that has been added.
-func (t *Table) weigh(r record) {
+func (t *Table) weigh(s *series, r record) {
 	t.count++
-	t.bytes += int64(len(r))
+	t.grow(s, int64(len(r)))
+}
+
+func (t *Table) grow(s *series, bytes int64) {
+	t.bytes += bytes
+	s.metric.bytes += bytes
 }
 
 func (t *Table) findOrCreate(lset labels.Labels, oldest int64) *series {
 	name := lset.Get(model.MetricNameLabel)
 	key := wire.LabelBytes(lset)
-	if s := t.metrics[name][string(key)]; s != nil {
+	if t.metrics == nil {
+		t.metrics = map[string]*metric{}
+	}
+	m := t.metrics[name]
+	if m == nil {
+		m = &metric{series: map[string]*series{}}
+		t.metrics[strings.Clone(name)] = m
+	}
+	if s := m.series[string(key)]; s != nil {
 		return s
 	}
-	if t.metrics == nil {
-		t.metrics = map[string]map[string]*series{}
-	}
-	if t.metrics[name] == nil {
-		t.metrics[strings.Clone(name)] = map[string]*series{}
-	}
-	s := &series{labels: lset, oldest: oldest}
-	t.metrics[name][string(key)] = s
+	s := &series{labels: lset, metric: m, oldest: oldest}
+	m.series[string(key)] = s
 	heap.Push(&t.byAge, s)
-	t.bytes += s.overhead()
+	t.grow(s, s.overhead())
 	return s
 }
 
@@ -108,12 +130,12 @@ func (t *Table) review(s *series) {
 
 func (t *Table) remove(s *series) {
 	name := s.labels.Get(model.MetricNameLabel)
-	delete(t.metrics[name], string(wire.LabelBytes(s.labels)))
-	if len(t.metrics[name]) == 0 {
+	delete(s.metric.series, string(wire.LabelBytes(s.labels)))
+	if len(s.metric.series) == 0 {
 		delete(t.metrics, name)
 	}
 	heap.Remove(&t.byAge, s.place)
-	t.bytes -= s.overhead()
+	t.grow(s, -s.overhead())
 }
 
 // Trim drops the oldest exemplars until Bytes is within capacity, and returns how many it dropped.
@@ -133,7 +155,7 @@ func (t *Table) Expire(floor int64) {
 
 func (t *Table) dropOldest() {
 	s := t.byAge[0]
-	t.bytes -= int64(s.list.dropOldest())
+	t.grow(s, -int64(s.list.dropOldest()))
 	t.count--
 	t.review(s)
 }
@@ -148,7 +170,7 @@ func (t *Table) Delete(selectors [][]*labels.Matcher, mint, maxt int64) {
 				continue
 			}
 			t.count--
-			t.bytes -= int64(len(r))
+			t.grow(s, -int64(len(r)))
 		}
 		s.list = kept
 		t.review(s)
@@ -187,7 +209,9 @@ func (t *Table) candidates(selectors [][]*labels.Matcher) (found []*series) {
 		names[ms[i].Value] = true
 	}
 	for name := range names {
-		found = slices.AppendSeq(found, maps.Values(t.metrics[name]))
+		if m := t.metrics[name]; m != nil {
+			found = slices.AppendSeq(found, maps.Values(m.series))
+		}
 	}
 	return found
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,44 +15,54 @@ import (
 	"harborline.example/tidemark/internal/exemplar"
 )
 
-// exemplarShare caches Store.ExemplarCapacity.
+// exemplarShare caches Store.ExemplarRoom.
 type exemplarShare struct {
-	mu       sync.Mutex
-	budget   int64
-	capacity int64
-	at       time.Time
+	mu     sync.Mutex
+	budget int64
+	room   batch.ExemplarRoom
+	at     time.Time
 }
 
-// ExemplarCapacity is how many bytes of exemplars a shard may keep. Its primary puts that in the log, so all replicas drop the
+// ExemplarRoom is how many bytes of exemplars a shard may keep. Its primary puts that in the log, so all replicas drop the
 // same ones. The call takes no shard's lock.
-func (s *Store) ExemplarCapacity() int64 {
+//
+// A metric counts against the budget once, also while it moves. Its second copies share another budget of the same size.
+func (s *Store) ExemplarRoom() batch.ExemplarRoom {
 	const maxAge = 10 * time.Millisecond
 	share := &s.exemplarShare
 	share.mu.Lock()
 	defer share.mu.Unlock()
 	if time.Since(share.at) < maxAge {
-		return share.capacity
+		return share.room
 	}
 	shards := s.openShards()
 	sizes := make([]int64, len(shards))
+	copies := make([]int64, len(shards))
 	for i, sh := range shards {
-		sizes[i] = sh.ExemplarBytes()
+		sizes[i] = sh.exemplarBytes.own.Load()
+		copies[i] = sh.exemplarBytes.copies.Load()
 	}
-	share.capacity = exemplar.Share(sizes, share.budget)
+	share.room = batch.ExemplarRoom{Capacity: exemplar.Share(sizes, share.budget), Copies: exemplar.Share(copies, share.budget)}
 	share.at = time.Now()
-	return share.capacity
+	return share.room
 }
 
+// exemplarSizes divides the bytes of a shard's exemplars into those of widen.State.Copies and the rest.
+type exemplarSizes struct{ own, copies atomic.Int64 }
+
 // ExemplarBytes estimates the memory of the shard's exemplars.
-func (sh *Shard) ExemplarBytes() int64 { return sh.exemplarBytes.Load() }
+func (sh *Shard) ExemplarBytes() int64 {
+	return sh.exemplarBytes.own.Load() + sh.exemplarBytes.copies.Load()
+}
 
 // applyExemplars adds an entry's exemplars, and keeps to the capacity if the entry states one.
 func (sh *Shard) applyExemplars(b *batch.Batch) {
-	if len(b.Exemplars) == 0 && b.ExemplarCapacity == 0 {
+	if len(b.Exemplars) == 0 && b.ExemplarRoom.Capacity == 0 {
 		return
 	}
 	sh.exemplars.Add(b.Exemplars...)
-	evicted := sh.exemplars.Trim(cmp.Or(b.ExemplarCapacity, exemplar.MaxTableBytes))
+	capacity := cmp.Or(b.ExemplarRoom.Capacity, exemplar.MaxTableBytes)
+	evicted := sh.exemplars.Trim(capacity + min(sh.copiedExemplarBytes(), b.ExemplarRoom.Copies))
 	sh.store.evictedExemplars.Add(float64(evicted))
 	sh.weighExemplars()
 }
@@ -66,7 +77,18 @@ func (sh *Shard) deleteExemplars(d *batch.Deletion) {
 	sh.weighExemplars()
 }
 
-func (sh *Shard) weighExemplars() { sh.exemplarBytes.Store(sh.exemplars.Bytes()) }
+func (sh *Shard) weighExemplars() {
+	copies := sh.copiedExemplarBytes()
+	sh.exemplarBytes.own.Store(sh.exemplars.Bytes() - copies)
+	sh.exemplarBytes.copies.Store(copies)
+}
+
+func (sh *Shard) copiedExemplarBytes() (bytes int64) {
+	for _, metric := range sh.moves.Copies() {
+		bytes += sh.exemplars.BytesOf(metric)
+	}
+	return bytes
+}
 
 // Exemplars visits, in no order, the series that match any selector and have exemplars from mint to maxt.
 func (sh *Shard) Exemplars(selectors [][]*labels.Matcher, mint, maxt int64) iter.Seq[exemplar.Series] {

@@ -56,7 +56,7 @@ func TestTheLifeOfExemplars(t *testing.T) {
 		require.Less(t, sh.ExemplarBytes(), before)
 		expect("retention", 20, 40, 50)
 
-		sh.Entry(batch.AppendExemplarCapacity(batch.Sweep(20), sh.ExemplarBytes()-1))
+		sh.Entry(batch.ExemplarRoom{Capacity: sh.ExemplarBytes() - 1}.Append(batch.Sweep(20)))
 		expect("capacity", 40, 50)
 	}
 }

@@ -72,6 +72,7 @@ func (sh *Shard) applyStep(b *batch.Batch, res *batch.Result) {
 		result = widen.Result{OK: true, Pending: true}
 	}
 	sh.moves.State = next
+	sh.weighExemplars()
 	res.Step = result
 }
 
@@ -153,7 +154,7 @@ func cutOut(b *batch.Batch, refused []batch.Cause, refuse func(batch.Ref, *batch
 		entry = b.Stamp.Append(nil, entry)
 	}
 	entry = batch.AppendEvidence(entry, b.Evidence)
-	if err := b.Decode(batch.AppendExemplarCapacity(entry, b.ExemplarCapacity)); err != nil {
+	if err := b.Decode(b.ExemplarRoom.Append(entry)); err != nil {
 		panic("a part of an entry does not decode: " + err.Error())
 	}
 	return cut

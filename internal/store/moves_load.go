@@ -159,7 +159,7 @@ func (sh *Shard) storeLoad(samples []byte, outer *batch.Batch) bool {
 	b.Stamped = outer.Stamped
 	b.Stamp = outer.Stamp
 	b.Evidence = outer.Evidence
-	b.ExemplarCapacity = outer.ExemplarCapacity
+	b.ExemplarRoom = outer.ExemplarRoom
 	res.Reset()
 	sh.write(x, res)
 	sh.applyExemplars(b)

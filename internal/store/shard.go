@@ -32,7 +32,7 @@ type Shard struct {
 	cancel context.CancelFunc
 
 	wantsCompaction, wantsScrub atomic.Bool
-	exemplarBytes               atomic.Int64 // of state.exemplars, for readers without mu
+	exemplarBytes               exemplarSizes // of state.exemplars, for readers without mu
 
 	fencedAt time.Time // not before the last deletion began to be applied; only Apply uses it
 	recent   atomic.Pointer[recent]

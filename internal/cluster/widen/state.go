@@ -97,6 +97,17 @@ func (s State) Metrics() (names []string) {
 // Released reports whether the shard has given up a metric, or a copy of it.
 func (s State) Released(metric string) bool { return s.get(metric).stage == released }
 
+// Copies returns the metrics that the shard is loading, or is about to give up. At any moment of a move, the sources or the
+// targets list its metric, or both.
+func (s State) Copies() (names []string) {
+	for _, m := range s.metrics {
+		if m.move != nil {
+			names = append(names, m.name)
+		}
+	}
+	return names
+}
+
 // A Holding says which of a metric's series a shard has.
 type Holding struct {
 	Metric string

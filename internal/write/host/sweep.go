@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/write/replica"
 )
@@ -139,7 +140,15 @@ func (h *Host) upkeepEntry(sh *store.Shard, u *batch.Upkeep) []byte {
 	if sh.ExemplarBytes() == 0 {
 		return entry
 	}
-	return batch.AppendExemplarCapacity(entry, h.cfg.Store.ExemplarCapacity())
+	return h.exemplarRoom().Append(entry)
+}
+
+func (h *Host) exemplarRoom() batch.ExemplarRoom {
+	room := h.cfg.Store.ExemplarRoom()
+	if m := h.cfg.Control.Map(); m == nil || m.Level() < level.Mended {
+		room.Copies = 0
+	}
+	return room
 }
 
 // sweepEvery is a tenth of the retention, within bounds.

@@ -93,7 +93,7 @@ func (h *Host) admit(c *call, size int) {
 			start := len(stamped)
 			stamped = h.stamp(e).Append(stamped, data)
 			if hasExemplars {
-				stamped = batch.AppendExemplarCapacity(stamped, h.cfg.Store.ExemplarCapacity())
+				stamped = h.exemplarRoom().Append(stamped)
 			}
 			stamped = batch.AppendEvidence(stamped, h.evidence(e.Shard, data, &c.writes[i]))
 			c.frame[i].Data = slices.Clip(stamped[start:])
