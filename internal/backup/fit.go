@@ -67,8 +67,8 @@ func (l *loader) refuse(e excess) error {
 	const day = 24 * time.Hour
 	floor := time.UnixMilli(l.result.Floor).UTC()
 	// Both suggestions must still work when the operator has typed them, though retention has moved on.
-	enough := l.began.Sub(time.UnixMilli(e.oldest)).Truncate(day) + 2*day
-	from := floor.Add(min(l.began.Sub(floor)/10, 15*time.Minute)).Truncate(time.Second)
+	enough := l.cluster.Time.Sub(time.UnixMilli(e.oldest)).Truncate(day) + 2*day
+	from := floor.Add(min(l.cluster.Time.Sub(floor)/10, 15*time.Minute)).Truncate(time.Second)
 	return fault.Invalid("nothing was written: %s of %s samples are from before %s, where the cluster's retention ends, and the oldest is from %s. "+
 		"To keep them, load them into a new cluster with --retention %s or more. To leave them out, add --from %s",
 		humanize.Comma(e.samples), humanize.Comma(l.Progress.Total.Load()), floor.Format(time.RFC3339),
@@ -94,5 +94,5 @@ func (j *Job) newLoader(ctx context.Context, span Span, samples int64) (*loader,
 		return nil, fault.Invalid("nothing was written: the gateway runs 0.3.0 or earlier, which cannot store every replica. Upgrade it, or load with its own program")
 	}
 	j.Progress.Total.Store(samples)
-	return &loader{Job: j, span: span, path: writePath + keepReplica, began: d.Time, result: Loaded{Floor: d.Floor}}, err
+	return &loader{Job: j, span: span, path: writePath + keepReplica, cluster: d, result: Loaded{Floor: d.Floor}}, err
 }

@@ -16,6 +16,7 @@ import (
 	"strings"
 	"time"
 
+	"harborline.example/tidemark/internal/backup/export"
 	"harborline.example/tidemark/internal/backup/frame"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -38,6 +39,8 @@ type Manifest struct {
 	Generations map[string]uint64 `json:"generations,omitempty"`
 	// Namespaces is how many namespaces of rules it holds.
 	Namespaces int `json:"namespaces,omitempty"`
+	// Tenants says whose it is. A backup of one tenant has that tenant's own names, and any other has stored names.
+	Tenants export.Tenants `json:"tenants,omitzero"`
 
 	lost error // why this only stands in for the real one
 }

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"time"
 
 	"github.com/klauspost/compress/s2"
 	"github.com/prometheus/prometheus/prompb"
@@ -19,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"harborline.example/tidemark/internal/backup/export"
 	"harborline.example/tidemark/internal/backup/frame"
 	"harborline.example/tidemark/internal/native"
 	"harborline.example/tidemark/internal/write/route"
@@ -45,6 +45,9 @@ type Loaded struct {
 	Skipped int64 `json:"skipped"` // outside the Span
 	Expired int64 `json:"expired"` // left out, since Floor passed them during the load
 	Floor   int64 `json:"floor"`
+	// OtherTenants were left out, since the restore is not for their tenants. Note says where the default tenant's went.
+	OtherTenants int64  `json:"other_tenants,omitempty"`
+	Note         string `json:"note,omitempty"`
 	// Namespaces of rules were loaded. KeptNamespaces were not, since the cluster has them already.
 	Namespaces     int `json:"namespaces,omitempty"`
 	KeptNamespaces int `json:"kept_namespaces,omitempty"`
@@ -76,9 +79,9 @@ func (l *Loaded) add(more Loaded) {
 // loader writes samples to a cluster.
 type loader struct {
 	*Job
-	span  Span
-	path  string    // of its writes
-	began time.Time // by the gateway's clock
+	span    Span
+	path    string             // of its writes
+	cluster export.Description // when the load began
 
 	mu     sync.Mutex
 	result Loaded

@@ -13,7 +13,8 @@ import (
 	"harborline.example/tidemark/internal/backup/frame"
 )
 
-// Restore loads what the backup in dir holds in span. It writes nothing if any of that is past retention. A part that is
+// Restore loads what the backup in dir holds in span, for the tenants of the job's requests.
+// It writes nothing if any of that is past retention. A part that is
 // missing or damaged is left out, and named in the error once all the others are stored.
 func (j *Job) Restore(ctx context.Context, dir string, span Span) (Loaded, error) {
 	j.allTenants = true
@@ -29,13 +30,17 @@ func (j *Job) Restore(ctx context.Context, dir string, span Span) (Loaded, error
 	if err != nil {
 		return Loaded{}, err
 	}
-	old, err := newReading(dir, m).count(ctx, l.tooOld())
+	o, err := l.findOwners(ctx, dir, m)
+	if err != nil {
+		return Loaded{}, err
+	}
+	old, err := newReading(dir, m, &o).count(ctx, l.tooOld())
 	if err = cmp.Or(err, l.refuse(old)); err != nil {
 		return Loaded{}, err
 	}
 	var r *reading
 	err = l.load(ctx, func(read func(filler) error) error {
-		r = newReading(dir, m)
+		r = newReading(dir, m, &o)
 		return read(func(ctx context.Context, lane int, sink frame.Sink) error {
 			if !m.Listed {
 				sink = unpadder{sink}
@@ -46,12 +51,12 @@ func (j *Job) Restore(ctx context.Context, dir string, span Span) (Loaded, error
 	if err != nil {
 		return l.result, fmt.Errorf("the restore is unfinished, and safe to run again: %w", err)
 	}
-	return l.result, errors.Join(m.lost, r.damage(), l.restoreRules(ctx, dir, m))
+	return l.result, errors.Join(m.lost, r.damage(), l.restoreRules(ctx, dir, m, o))
 }
 
 // Read checks the backup in dir and hands all that it holds to sink. It needs no cluster.
 func Read(ctx context.Context, dir string, m *Manifest, sink frame.Sink) error {
-	r := newReading(dir, m)
+	r := newReading(dir, m, nil)
 	if err := r.fill(ctx, 0, sink); err != nil {
 		return err
 	}
@@ -63,16 +68,20 @@ func Read(ctx context.Context, dir string, m *Manifest, sink frame.Sink) error {
 type reading struct {
 	dir     string
 	m       *Manifest
+	owners  *owners // nil to read all, under the names that it has
 	taken   atomic.Int64
 	damaged []error // by part
 }
 
-func newReading(dir string, m *Manifest) *reading {
-	return &reading{dir: dir, m: m, damaged: make([]error, len(m.Parts))}
+func newReading(dir string, m *Manifest, o *owners) *reading {
+	return &reading{dir: dir, m: m, owners: o, damaged: make([]error, len(m.Parts))}
 }
 
 // fill reads parts into sink until none is left. A whole part is checked before any of it is used.
 func (r *reading) fill(ctx context.Context, _ int, sink frame.Sink) error {
+	if r.owners != nil {
+		sink = renamer{sink, r.owners}
+	}
 	decoder := frame.NewDecoder()
 	decode := func(f frame.Frame) error { return decoder.Decode(f, sink) }
 	for i := int(r.taken.Add(1) - 1); i < len(r.m.Parts); i = int(r.taken.Add(1) - 1) {

@@ -57,13 +57,20 @@ func readRules(dir string, m *Manifest) (all namespaces, _ error) {
 }
 
 // restoreRules follows the samples, so that no rule runs on half of them. A namespace that the cluster has already stays as it is.
-func (l *loader) restoreRules(ctx context.Context, dir string, m *Manifest) error {
+func (l *loader) restoreRules(ctx context.Context, dir string, m *Manifest, o owners) error {
 	all, err := readRules(dir, m)
 	if err != nil {
 		return err
 	}
-	for _, name := range slices.Sorted(maps.Keys(all)) {
-		file, err := ruleset.Format(namespaces{"groups": all[name]})
+	for _, saved := range slices.Sorted(maps.Keys(all)) {
+		name, isLoaded, err := o.rename(saved)
+		if err != nil {
+			return err
+		}
+		if !isLoaded {
+			continue
+		}
+		file, err := ruleset.Format(namespaces{"groups": all[saved]})
 		if err != nil {
 			return err
 		}

@@ -25,7 +25,7 @@ import (
 
 const lockFile, lostAndFound = "lock", "lost+found"
 
-// Save makes a backup in dir, which must be new, empty, or an unfinished backup of the same cluster.
+// Save makes a backup in dir, which must be new, empty, or an unfinished backup of the same cluster and tenants.
 func (j *Job) Save(ctx context.Context, dir string) (*Manifest, error) {
 	j.allTenants = true
 	d, err := describeGrids(ctx, j.once)
@@ -117,12 +117,14 @@ func claim(dir string, d export.Description) (_ *Manifest, release func(), err e
 	path := filepath.Join(dir, unfinishedFile)
 	m, err := readManifest(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		m = &Manifest{Cluster: d.ID(), Began: d.Time, Parts: make([]Part, d.Parts), Listed: d.Listed, Generations: d.Generations}
+		m = &Manifest{Cluster: d.ID(), Began: d.Time, Parts: make([]Part, d.Parts), Listed: d.Listed, Generations: d.Generations, Tenants: d.Tenants}
 		if err = checkFree(dir); err == nil { // again, now that no other backup can finish
 			err = errors.Join(m.write(path), wire.SyncDir(filepath.Dir(filepath.Clean(dir))))
 		}
 	} else if err == nil && (m.Cluster != d.ID() || len(m.Parts) != d.Parts) {
 		err = fault.Invalid("%s holds an unfinished backup of another cluster; choose a new folder", dir)
+	} else if err == nil && !sameTenants(m.Tenants, d.Tenants) {
+		err = fault.Invalid("%s holds an unfinished backup of %s, and this one is of %s; choose a new folder", dir, m.Tenants, d.Tenants)
 	}
 	if err != nil {
 		release()
@@ -130,6 +132,8 @@ func claim(dir string, d export.Description) (_ *Manifest, release func(), err e
 	}
 	return m, release, nil
 }
+
+func sameTenants(a, b export.Tenants) bool { return a.Known() && b.Known() && a.Scope == b.Scope }
 
 // checkFree fails if a backup into dir could overwrite anything but its own earlier attempt.
 func checkFree(dir string) error {

@@ -62,9 +62,9 @@ func (r remote) print(c console, outcome any, text func(*sheet)) error {
 
 func (r remote) printBackup(c console, dir string, m *backup.Manifest) error {
 	samples, bytes := m.Size()
-	return r.print(c, map[string]any{"cluster": m.Cluster, "began": m.Began, "samples": samples, "bytes": bytes}, func(s *sheet) {
+	return r.print(c, map[string]any{"cluster": m.Cluster, "began": m.Began, "samples": samples, "bytes": bytes, "tenants": m.Tenants.String()}, func(s *sheet) {
 		s.line("%s is a whole backup of cluster %s: %s samples in %s.", dir, m.Cluster, humanize.Comma(samples), bytesText(bytes))
-		s.line("It holds every sample acknowledged before %s.", m.Began.Format(time.RFC3339))
+		s.line("It holds every sample acknowledged before %s, of %s.", m.Began.Format(time.RFC3339), m.Tenants)
 		if m.Namespaces > 0 {
 			s.line("It also holds %d namespaces of rules.", m.Namespaces)
 		}
@@ -99,6 +99,12 @@ func (r remote) load(c console, work func(*backup.Job) (backup.Loaded, error)) e
 		}
 		if l.Namespaces+l.KeptNamespaces > 0 {
 			s.line("Loaded %d namespaces of rules, and left %d alone that the cluster has already.", l.Namespaces, l.KeptNamespaces)
+		}
+		if l.OtherTenants > 0 {
+			s.line("Left out %s samples of other tenants.", humanize.Comma(l.OtherTenants))
+		}
+		if l.Note != "" {
+			s.line("%s", l.Note)
 		}
 		if l.Skipped > 0 {
 			s.line("Left out %s samples before --from or after --to.", humanize.Comma(l.Skipped))

@@ -65,6 +65,8 @@ type Description struct {
 	Streams bool `json:"streams"`
 	// Generations counts the moves of each widened metric.
 	Generations map[string]uint64 `json:"generations,omitempty"`
+	// Tenants are those of the request.
+	Tenants Tenants `json:"tenants"`
 }
 
 // Reader is the part of gather.Gatherer that a Server uses.
@@ -137,6 +139,7 @@ func (s *Server) describe(h http.Header, r *http.Request, _ *cluster.Map) (_ []b
 	h.Set("Content-Type", "application/json")
 	return json.Marshal(Description{
 		Cluster: stampedID(m), Parts: len(m.Shards), Floor: m.Floor, Time: s.cfg.Now().UTC(), Listed: true, Streams: true, Generations: generationsOf(m, scope),
+		Tenants: Tenants{Scope: scope, Default: m.Tenant()},
 	})
 }
 
