@@ -97,6 +97,10 @@ func (c ruleCluster) Hampered(ctx context.Context) bool { return c.readiness.rea
 
 func (c ruleCluster) ProbeWrites(deadline time.Time) error { return c.writer.ProbeSlowShards(deadline) }
 
+func (c ruleCluster) ProbeAllShards(deadline time.Time) error {
+	return c.writer.ProbeAllShards(deadline)
+}
+
 func (c ruleCluster) floor() int64 {
 	if m := c.agent.Map(); m != nil {
 		return m.Floor

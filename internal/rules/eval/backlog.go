@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/prometheus/prometheus/promql"
 
@@ -14,38 +15,51 @@ import (
 
 // Backlog is what one rule remembers of its senders after an outage. The zero value knows nothing.
 type Backlog struct {
-	counted sampleCount
-	closing closing
+	Closing Closing               // The caller keeps it for the rule's next owner.
+	counted map[int64]sampleCount // by the start of the outage
 }
 
-// closing is the time after all series have had recent samples again. A sender may then still lack the present.
-type closing struct {
-	outage schedule.Outage
-	lag    int64 // the most that a sender may lack
-	until  int64 // As with the outage, senders get twice the stretch that they may lack.
+// Closing is the time after all series have had recent samples again. A sender may then still lack the present.
+type Closing struct {
+	After int64 `json:"after"` // the end of the outage
+	Lag   int64 `json:"lag"`   // the most that a sender may lack
+	Until int64 `json:"until"` // As with the outage, senders get twice the stretch that they may lack.
 }
 
 // noteRecent begins the closing, unless late samples have already stopped coming.
-func (b *Backlog) noteRecent(p senderProbe) {
-	hasStopped := b.counted.outage == p.outage && b.counted.stopped
-	if p.outage.End == 0 || hasStopped || b.closing.outage == p.outage {
+func (b *Backlog) noteRecent(p senderProbe, selectors []ruleset.Selector) {
+	counted := b.counted[p.outage.Start]
+	hasStopped := counted.outage == p.outage && counted.stopped
+	if p.outage.End == 0 || hasStopped || b.Closing.After == p.outage.End {
 		return
 	}
 	var lag int64
-	for _, s := range p.selectors {
+	for _, s := range selectors {
 		lag = max(lag, recentFor(s, p.outage, p.present))
 	}
-	b.closing = closing{outage: p.outage, lag: lag, until: p.Now + 2*lag}
+	b.Closing = Closing{After: p.outage.End, Lag: lag, Until: p.Now + 2*lag}
 }
 
 // trim returns the first times of a task that every series has reached, while the closing lasts.
-func (c closing) trim(ctx context.Context, e *Evaluator, task Task, s Senders) (schedule.Span, error) {
+func (c Closing) trim(ctx context.Context, e *Evaluator, task Task, s Senders) (schedule.Span, error) {
 	g := task.Rule.Group
-	if s.Now >= c.until || task.Span.Last() <= s.Now-c.lag {
+	if s.Now >= c.Until || task.Span.Last() <= s.Now-c.Lag {
 		return task.Span, nil
 	}
 	reached := s.Now - g.Offset
-	for _, selector := range s.Index.Unrecorded(task.Rule) {
+	unrecorded := s.Index.Unrecorded(task.Rule)
+	for _, selector := range recordedSelectors(task.Rule, unrecorded) {
+		sent, err := e.sentSamples(ctx, g, s.Index, selector, s.Now-g.Offset)
+		if Transient(err) {
+			return schedule.Span{}, probeError(err)
+		}
+		for _, at := range sent {
+			if at > s.Now-g.Offset-c.Lag {
+				reached = min(reached, at)
+			}
+		}
+	}
+	for _, selector := range unrecorded {
 		at, err := c.reached(ctx, e, g, selector, s.Now-g.Offset)
 		if err != nil {
 			return schedule.Span{}, err
@@ -60,8 +74,8 @@ func (c closing) trim(ctx context.Context, e *Evaluator, task Task, s Senders) (
 }
 
 // reached returns the oldest of the latest samples of a selector's series. It passes over those that lack more than the lag.
-func (c closing) reached(ctx context.Context, e *Evaluator, g *ruleset.Group, s ruleset.Selector, present int64) (int64, error) {
-	earliest := present - c.lag
+func (c Closing) reached(ctx context.Context, e *Evaluator, g *ruleset.Group, s ruleset.Selector, present int64) (int64, error) {
+	earliest := present - c.Lag
 	oldest, err := e.Vector(ctx, Instant(g, fmt.Sprintf("min(timestamp(%s) > %.3f)", s, float64(earliest)/1000), present))
 	switch {
 	case Transient(err):
@@ -85,16 +99,17 @@ type sampleCount struct {
 }
 
 // hasStopped reports whether no late sample has come for a whole schedule.Outage.Grace. The outage must be over.
-func (b *sampleCount) hasStopped(ctx context.Context, p senderProbe) (bool, error) {
-	counted := b.outage == p.outage
-	if counted && (b.stopped || p.Now < b.countedAt+p.outage.Grace()) {
-		return b.stopped, nil
+func (b *Backlog) hasStopped(ctx context.Context, p senderProbe) (bool, error) {
+	last := b.counted[p.outage.Start]
+	counted := last.outage == p.outage
+	if counted && (last.stopped || p.Now < last.countedAt+p.outage.Grace()) {
+		return last.stopped, nil
 	}
 	step := p.outage.Grace() / 2
 	next := sampleCount{outage: p.outage, countedAt: p.Now, until: p.present - step}
 	start := max(p.outage.Start, p.outage.End-schedule.MaxBacklog)
 	var recount float64
-	for _, selector := range p.selectors {
+	for _, selector := range slices.Concat(p.selectors, p.recorded) {
 		text := fmt.Sprintf("count(last_over_time(%s[%dms]))", selector, step)
 		value, err := p.Query(ctx, Query{Group: p.group.Key, Text: text, Start: start, End: max(start, next.until), Step: step})
 		if err != nil {
@@ -104,13 +119,16 @@ func (b *sampleCount) hasStopped(ctx context.Context, p senderProbe) (bool, erro
 		for _, series := range matrix {
 			for _, point := range series.Floats {
 				next.count += point.F
-				if point.T <= b.until {
+				if point.T <= last.until {
 					recount += point.F
 				}
 			}
 		}
 	}
-	next.stopped = counted && recount == b.count
-	*b = next
-	return b.stopped, nil
+	next.stopped = counted && recount == last.count
+	if b.counted == nil {
+		b.counted = map[int64]sampleCount{}
+	}
+	b.counted[p.outage.Start] = next
+	return next.stopped, nil
 }

@@ -36,22 +36,31 @@ type senderProbe struct {
 	*Evaluator
 	Senders
 	group     *ruleset.Group
-	selectors []ruleset.Selector
+	selectors []ruleset.Selector // those that no rule writes
+	recorded  []ruleset.Selector // the others
 	outage    schedule.Outage
-	before    int64 // the last time at which no outage had held up any sender
+	firstEnd  int64 // as in schedule.Hold
+	before    int64 // the last time at which the outage had held up no sender
 	present   int64 // Now, less the group's query_offset
 }
 
-// probeFor returns false if no outage can have held up a task's samples.
-func (e *Evaluator) probeFor(task Task, s Senders) (_ senderProbe, ok bool) {
+// probesFor returns a probe for each outage that can have held up a task's samples, oldest first.
+func (e *Evaluator) probesFor(task Task, s Senders) (probes []senderProbe) {
 	g := task.Rule.Group
-	outage, ok := s.Uptime.Unsettled(task.Span.At(-1)-g.Offset, s.Now)
-	if !ok || task.Span.Last()-g.Offset <= outage.Start {
-		return senderProbe{}, false
+	for _, hold := range s.Uptime.Unsettled(task.Span.At(-1)-g.Offset, s.Now) {
+		if len(task.Rule.Selectors) == 0 || task.Span.Last()-g.Offset <= hold.Start {
+			break
+		}
+		p := senderProbe{Evaluator: e, Senders: s, group: g, outage: hold.Outage, firstEnd: hold.FirstEnd, before: hold.Start, present: s.Now - g.Offset}
+		p.selectors = s.Index.Unrecorded(task.Rule)
+		p.recorded = recordedSelectors(task.Rule, p.selectors)
+		if len(probes) == 0 { // An earlier outage may have left its senders behind.
+			joined, _ := s.Uptime.Shadow(hold.Start+1, s.Now)
+			p.before = joined.Start
+		}
+		probes = append(probes, p)
 	}
-	joined, _ := s.Uptime.Shadow(outage.Start+1, s.Now)
-	p := senderProbe{Evaluator: e, Senders: s, group: g, selectors: s.Index.Unrecorded(task.Rule), outage: outage, before: joined.Start, present: s.Now - g.Offset}
-	return p, len(p.selectors) > 0
+	return probes
 }
 
 // Final returns the first times of a task for which all samples have come, or a Transient error if there are none.
@@ -62,41 +71,52 @@ func (e *Evaluator) probeFor(task Task, s Senders) (_ senderProbe, ok bool) {
 // For example, one dead shard makes a Prometheus retry the same request until the shard is back. `rate(requests[1m])` on the
 // other shards then lacks its series, and recording that would leave a dip for good.
 func (e *Evaluator) Final(ctx context.Context, task Task, s Senders) (schedule.Span, error) {
-	if p, ok := e.probeFor(task, s); ok {
+	probes := e.probesFor(task, s)
+	for _, p := range probes {
 		if err := p.checkAll(ctx); err != nil {
-			s.Backlog.closing = closing{}
+			s.Backlog.Closing = Closing{}
 			return schedule.Span{}, err
 		}
-		s.Backlog.noteRecent(p)
 	}
-	return s.Backlog.closing.trim(ctx, e, task, s)
+	if len(probes) > 0 {
+		s.Backlog.noteRecent(probes[0], task.Rule.Selectors)
+	} else {
+		s.Backlog.counted = nil
+	}
+	return s.Backlog.Closing.trim(ctx, e, task, s)
 }
 
 // CheckAlert returns a Transient error if a task of an alerting rule must wait. It waits only while most series of a selector are
 // silent, and for a limited time. If its result is provisional, the caller must evaluate those times again once they are Final.
 func (e *Evaluator) CheckAlert(ctx context.Context, task Task, s Senders) (provisional bool, _ error) {
-	p, ok := e.probeFor(task, s)
-	if !ok {
-		return false, nil
+	probes := e.probesFor(task, s)
+	for _, p := range probes {
+		ongoing := p.outage.End == 0
+		alertsAreDue := s.Now-cmp.Or(p.firstEnd, p.outage.Start) > AlertsWait
+		// While the outage lasts, ExcuseOutages keeps a rule's alerts. A long backlog outlasts that excuse.
+		if alertsAreDue && (ongoing || !s.HasAlerts) {
+			break
+		}
+		if err := p.checkMost(ctx); err != nil {
+			return true, err
+		}
 	}
-	ongoing := p.outage.End == 0
-	alertsAreDue := s.Now-cmp.Or(p.outage.End, p.outage.Start) > AlertsWait
-	// While the outage lasts, ExcuseOutages keeps a rule's alerts. A long backlog outlasts that excuse.
-	if alertsAreDue && (ongoing || !s.HasAlerts) {
-		return true, nil
-	}
-	return true, p.checkMost(ctx)
+	return len(probes) > 0, nil
 }
 
 // checkMost fails while most series of some selector are silent. It only counts, which shards do without sending any series.
 func (p senderProbe) checkMost(ctx context.Context) error {
-	return p.check(ctx, func(s ruleset.Selector) string {
+	waiting := p.check(ctx, func(s ruleset.Selector) string {
 		text := fmt.Sprintf("count(%s) > 2 * (count(%s) or vector(0))", p.liveBefore(s), p.keepingUp(s))
 		if p.outage.Overdue(p.Now) {
 			text += fmt.Sprintf(" and count(%s)", p.backlogBegun(s))
 		}
 		return text
 	})
+	if waiting != nil {
+		return waiting
+	}
+	return p.checkShared(ctx, 0.5)
 }
 
 // checkAll also fails for a single silent series, until late samples have stopped coming.
@@ -104,26 +124,37 @@ func (p senderProbe) checkAll(ctx context.Context) error {
 	if waiting := p.checkMost(ctx); waiting != nil {
 		return waiting
 	}
-	return p.checkEach(ctx)
-}
-
-// checkEach passes over the series that a stale marker has ended.
-func (p senderProbe) checkEach(ctx context.Context) error {
-	waiting := p.check(ctx, func(s ruleset.Selector) string {
-		silent := ruleset.ByName(p.liveBefore(s)) + " unless " + ruleset.ByName(p.keepingUp(s))
-		if p.outage.Overdue(p.Now) {
-			silent += " and " + ruleset.ByName(p.backlogBegun(s))
-		}
-		markedStale := ruleset.ByName(sampledWithin(s, lookback)) + " unless " + ruleset.ByName(s.String())
-		return fmt.Sprintf("count(%s unless (%s))", silent, markedStale)
-	})
+	waiting := p.check(ctx, func(s ruleset.Selector) string { return fmt.Sprintf("count(%s)", p.silent(s)) })
+	if waiting == nil {
+		waiting = p.checkShared(ctx, 0)
+	}
 	if waiting == nil || p.outage.End == 0 {
 		return waiting
 	}
-	if stopped, err := p.Backlog.counted.hasStopped(ctx, p); stopped || err != nil {
+	if stopped, err := p.Backlog.hasStopped(ctx, p); stopped || err != nil {
 		return err
 	}
 	return waiting
+}
+
+// silent returns a query for the series that were live before the outage, have not ended, and may yet get their backlog.
+func (p senderProbe) silent(s ruleset.Selector) string {
+	text := ruleset.ByName(p.liveBefore(s)) + " unless " + ruleset.ByName(p.keepingUp(s))
+	if p.outage.Overdue(p.Now) {
+		text += " and " + ruleset.ByName(p.backlogBegun(s))
+	}
+	return text + " unless " + endedWithin(s, p.present-p.before)
+}
+
+// endedWithin returns a query for the series that a stale marker has ended in the last so many milliseconds, given by ruleset.ByName.
+// PromQL shows a marker only by hiding a sample of the last 5 minutes, so a subquery looks for older ones.
+func endedWithin(s ruleset.Selector, window int64) string {
+	const step = 2 * 60_000
+	marked := fmt.Sprintf("(%s unless %s)", ruleset.ByName(sampledWithin(s, lookback)), ruleset.ByName(s.String()))
+	if window <= step {
+		return marked
+	}
+	return fmt.Sprintf("(%[1]s or last_over_time(%[1]s[%[2]dms:%[3]dms]))", marked, min(window, schedule.MaxBacklog), step)
 }
 
 // check fails if the query for some selector has a result.
@@ -134,10 +165,14 @@ func (p senderProbe) check(ctx context.Context, query func(ruleset.Selector) str
 			return probeError(err)
 		}
 		if len(silent) > 0 {
-			return fault.Refused("waiting for the samples of %.200s, which %w", selector, ErrHeld)
+			return errWaitingFor(selector)
 		}
 	}
 	return nil
+}
+
+func errWaitingFor(s ruleset.Selector) error {
+	return fault.Refused("waiting for the samples of %.200s, which %w", s, ErrHeld)
 }
 
 // probeError turns a timeout into a refusal, since a rule that times out skips evaluations. After an error that would come again,

@@ -3,6 +3,10 @@ package eval
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/rules/alert"
 	"harborline.example/tidemark/internal/rules/ruleset"
@@ -17,50 +21,110 @@ const (
 )
 
 // ExcuseOutages returns the Excuse for one task of a rule. It excuses an alert that was active before an outage, while the outage
-// casts its shadow and some series that the rule depends on lack their samples.
+// casts its shadow and some series that the alert depends on lack their samples.
 //
 // For example, after two minutes with no writes `rate(errors[1m]) > 5` is empty. That says nothing about the errors.
 func (e *Evaluator) ExcuseOutages(ctx context.Context, r *ruleset.Rule, index ruleset.Index, uptime schedule.Uptime, now int64) Excuse {
-	complete := map[int64]bool{}
-	refused := false
+	var (
+		probedAt int64
+		lacking  *lackingSeries
+		err      error
+	)
 	return func(a alert.Alert, at int64) bool {
 		queried := at - r.Group.Offset
 		outage, ok := uptime.Shadow(queried, now)
 		if !ok || a.ActiveAt-r.Group.Offset > outage.Start+2*schedule.BeatEvery {
 			return false
 		}
-		if _, probed := complete[at]; !probed && !refused {
-			var err error
-			complete[at], err = e.hasSamples(ctx, r, index, outage, queried)
-			refused = Transient(err)
+		if at != probedAt && !Transient(err) {
+			probedAt = at
+			lacking, err = e.findLacking(ctx, r, index, outage, queried)
 		}
-		return !complete[at]
+		return err != nil || lacking.bearOn(a)
 	}
 }
 
-// hasSamples reports whether each series that was live before an outage has samples at both ends of the windows that r reads at a time.
-func (e *Evaluator) hasSamples(ctx context.Context, r *ruleset.Rule, index ruleset.Index, outage schedule.Outage, at int64) (bool, error) {
+// lackingSeries are the series that lack samples at one time of a rule.
+type lackingSeries struct {
+	rule *ruleset.Rule
+	// untraced says that there is one whose alerts cannot be told by its labels.
+	untraced bool
+	series   []labels.Labels
+	hashes   map[string]map[uint64]bool // of series, over some of their labels, by the names of those
+}
+
+// findLacking finds the series that were live before an outage, have not ended, and lack samples at an end of a window that r reads at a time.
+func (e *Evaluator) findLacking(ctx context.Context, r *ruleset.Rule, index ruleset.Index, outage schedule.Outage, at int64) (*lackingSeries, error) {
+	found := &lackingSeries{rule: r, hashes: map[string]map[uint64]bool{}}
 	selectors, ok := index.Upstream(r, maxProbed)
 	if !ok {
-		return false, nil
+		found.untraced = true
+		return found, nil
 	}
+	traceable := len(selectors) == len(r.Selectors) && keepsLabels(r)
 	for _, s := range selectors {
 		edges := []int64{at}
 		if s.Range > 0 && at-s.Range > outage.Start {
 			edges = append(edges, at-s.Range)
 		}
 		for _, edge := range edges {
-			elapsed := edge - outage.Start
-			recent := min((elapsed+1)/2, maxScrapeInterval)
-			if s.Range > 0 {
-				recent = min(recent, (s.Range+1)/2)
+			text := lackingAt(s, edge-outage.Start)
+			if !traceable {
+				text = fmt.Sprintf("count(%s)", text)
 			}
-			text := fmt.Sprintf("count(%[1]s offset %[2]dms unless last_over_time(%[1]s[%[3]dms]))", s, elapsed, recent)
 			silent, err := e.Vector(ctx, Instant(r.Group, text, edge))
-			if err != nil || len(silent) > 0 {
-				return false, err
+			if err != nil {
+				return nil, err
+			}
+			if len(silent) > 0 && !traceable {
+				found.untraced = true
+				return found, nil
+			}
+			for _, sample := range silent {
+				found.series = append(found.series, sample.Metric)
 			}
 		}
 	}
-	return true, nil
+	return found, nil
+}
+
+// lackingAt returns a query for the series that have no recent sample, so many milliseconds after an outage began.
+func lackingAt(s ruleset.Selector, elapsed int64) string {
+	recent := min((elapsed+1)/2, maxScrapeInterval)
+	if s.Range > 0 {
+		recent = min(recent, (s.Range+1)/2)
+	}
+	liveBefore := ruleset.ByName(fmt.Sprintf("%s offset %dms", s, elapsed))
+	return liveBefore + " unless " + ruleset.ByName(sampledWithin(s, recent)) + " unless " + endedWithin(s, elapsed)
+}
+
+// keepsLabels reports whether each series of a rule's result comes only from series that have all of its labels.
+func keepsLabels(r *ruleset.Rule) bool {
+	mixers := []string{" on (", " ignoring (", "label_replace(", "label_join(", "count_values", "scalar(", "info(", "histogram_quantiles("}
+	return !slices.ContainsFunc(mixers, func(text string) bool { return strings.Contains(r.Query, text) })
+}
+
+// bearOn reports whether an alert may come from one of the series.
+func (l *lackingSeries) bearOn(a alert.Alert) bool {
+	if l.untraced {
+		return true
+	}
+	var names []string
+	a.Labels.Range(func(label labels.Label) {
+		if label.Name != labels.AlertName && !l.rule.Labels.Has(label.Name) {
+			names = append(names, label.Name)
+		}
+	})
+	hashOf := func(lset labels.Labels) uint64 {
+		hash, _ := lset.HashForLabels(nil, names...)
+		return hash
+	}
+	key := strings.Join(names, "\xff")
+	if l.hashes[key] == nil {
+		l.hashes[key] = map[uint64]bool{}
+		for _, series := range l.series {
+			l.hashes[key][hashOf(series)] = true
+		}
+	}
+	return l.hashes[key][hashOf(a.Labels)]
 }

@@ -79,7 +79,7 @@ func (r *Ruler) keepBeating(ctx context.Context) {
 
 // beat notes that all shards take writes, unless another gateway has just done so.
 func (r *Ruler) beat(ctx context.Context) error {
-	if r.anyStuck() {
+	if !r.takesWrites() {
 		return fault.Refused("some shard takes no writes")
 	}
 	uptime, version := r.savedUptime()
@@ -95,6 +95,9 @@ func (r *Ruler) beat(ctx context.Context) error {
 func (r *Ruler) probeOutage(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
 	defer cancel()
+	if !r.takesWrites() {
+		pulse.Sleep(ctx, 2*schedule.Tick) // for the next probe
+	}
 	if errors.Is(r.beat(ctx), mirror.ErrLost) {
 		_ = r.sync(ctx) // After a failure the outage still counts as under way.
 	}

@@ -62,7 +62,7 @@ func (r *Ruler) reach() schedule.Reach {
 // keepComparing asks after a refusal whether the fault is this gateway's own, and then goes on asking until it is mended.
 func (r *Ruler) keepComparing(ctx context.Context) {
 	for pulse.Sleep(ctx, pulse.Until(syncEvery)) {
-		if !r.anyRefused.Swap(false) && !r.reach().Hampered {
+		if !r.anyRefused.Swap(false) && !r.stuck() && !r.reach().Hampered {
 			continue
 		}
 		hampered := r.cfg.Cluster.Hampered(ctx)

@@ -23,13 +23,14 @@ type Replay struct {
 
 // replay takes the Replay of an evaluated task one step further. After an error the rule's next task tries again.
 func (r *round) replay(ctx context.Context, t *task) {
-	if t.replay == nil || r.uptime.Down(r.now) {
+	state := &t.result.State
+	if state.Replay == nil || r.uptime.Down(r.now) {
 		return
 	}
 	pace := &t.memory.replayPace
 	span, _ := pace.Next(schedule.Situation{
-		Grid: r.group.Grid, Done: t.replay.Done, Inputs: min(t.Span.Last(), t.inputsUntil),
-		Series: max(len(t.replay.Alerts), len(t.active)), Now: r.now, Uptime: r.uptime,
+		Grid: r.group.Grid, Done: state.Replay.Done, Inputs: min(t.Span.Last(), t.inputsUntil),
+		Series: max(len(state.Replay.Alerts), len(state.Alerts)), Now: r.now, Uptime: r.uptime,
 	})
 	if span.N == 0 {
 		return
@@ -40,16 +41,16 @@ func (r *round) replay(ctx context.Context, t *task) {
 	if err != nil {
 		return
 	}
-	res, err := r.cfg.Alert(ctx, eval.Task{Rule: t.Rule.InHindsight(), Span: span}, t.replay.Alerts, nil)
+	res, err := r.cfg.Alert(ctx, eval.Task{Rule: t.Rule.InHindsight(), Span: span}, state.Replay.Alerts, nil)
 	if err != nil {
 		pace.Refused()
 		return
 	}
 	pace.Succeeded(span, 0)
-	t.replayed = res.Resolved
-	t.replay = &Replay{Done: span.Last(), Alerts: res.Active}
-	if span.Last() == t.Span.Last() && covers(t.active, res.Active) {
-		t.replay = nil
+	t.result.Replayed = res.Resolved
+	state.Replay = &Replay{Done: span.Last(), Alerts: res.Active}
+	if span.Last() == t.Span.Last() && covers(state.Alerts, res.Active) {
+		state.Replay = nil
 	}
 }
 

@@ -74,6 +74,10 @@ func (r *round) run(ctx context.Context) bool {
 
 func (r *round) tasksOf(stage []*ruleset.Rule) (tasks []*task) {
 	for _, rule := range stage {
+		if t := r.decidedTask(rule); t != nil {
+			tasks = append(tasks, t)
+			continue
+		}
 		state := r.next.Rules[rule.ID]
 		due := r.group.Grid.After(state.Done)
 		if due > r.now {
@@ -103,7 +107,11 @@ func (r *round) tasksOf(stage []*ruleset.Rule) (tasks []*task) {
 func (r *round) memoryOf(rule *ruleset.Rule) *ruleMemory {
 	memory := r.memory[rule.ID]
 	if memory == nil {
-		memory = &ruleMemory{series: eval.SetOf(r.next.Rules[rule.ID].Series)}
+		state := r.next.Rules[rule.ID]
+		memory = &ruleMemory{series: eval.SetOf(state.Series), backlog: eval.Backlog{Closing: state.Closing}}
+		if state.SampledAt != 0 {
+			memory.repeatsUntil = r.now
+		}
 		r.memory[rule.ID] = memory
 	}
 	if memory.catalog != r.rules {
@@ -185,11 +193,14 @@ func backlogOf(tasks []*task) (points int64) {
 // finish writes the samples of some tasks, and takes their outcomes into the next State. It returns false if the group has
 // another owner by now, as after a pause, or if the tasks have run ahead of the senders.
 func (r *round) finish(ctx context.Context, tasks []*task) bool {
-	if !r.awaitOwnership(ctx, r.group) || r.overtaken() {
+	if !r.isOwner(ctx) {
 		return false
 	}
 	horizon := r.horizon(ctx)
-	if slices.ContainsFunc(tasks, func(t *task) bool { return t.Span.Last() > horizon }) {
+	if slices.ContainsFunc(tasks, func(t *task) bool { return !t.decided && t.Span.Last() > horizon }) {
+		return false
+	}
+	if !r.decide(ctx, tasks) {
 		return false
 	}
 	r.write(ctx, tasks)
@@ -198,6 +209,10 @@ func (r *round) finish(ctx context.Context, tasks []*task) bool {
 		t.output = eval.Output{}
 	}
 	return true
+}
+
+func (r *round) isOwner(ctx context.Context) bool {
+	return r.awaitOwnership(ctx, r.group) && !r.overtaken()
 }
 
 // horizon returns the latest time whose result may count. A query that waits out an outage is answered the moment that it

@@ -1,12 +1,11 @@
 // Package ruler runs recording and alerting rules on a gateway. It needs no controller.
 //
 // Rules, and each group's State, are registers in a shard's log, which every gateway mirrors. Gateways share the groups as
-// schedule.Fleet says. A group's owner repeats one step: evaluate what is due, write the samples, save the State by
-// compare-and-set, and notify. These invariants follow:
+// schedule.Fleet says. A group's owner repeats one step: evaluate what is due, save the result, write its samples,
+// save the State, and notify. Each save is a compare-and-set. These invariants follow:
 //
 //  1. No evaluation is skipped by a failure. The State says how far each rule is done, and only moves after the samples are stored.
-//  2. One evaluation counts for each time. Of two owners one saves, and the other takes the saved State. Both write to the same
-//     timestamps, where the first value stays.
+//  2. One evaluation counts for each time. Of two owners one saves its Result, and the other takes that.
 //  3. Alerts change only by an evaluation that succeeded, or by an edit. Sending them needs no evaluation.
 //
 // If the State cannot be saved, the owner goes on from memory, since a late alert is worse than repeated work.
@@ -51,6 +50,8 @@ type Cluster interface {
 	Hampered(ctx context.Context) bool
 	// ProbeWrites returns nil once the shards that have held up a write take writes again.
 	ProbeWrites(deadline time.Time) error
+	// ProbeAllShards returns nil once every shard has taken a write.
+	ProbeAllShards(deadline time.Time) error
 	// Clocks returns what the clocks of a few nodes show.
 	Clocks(ctx context.Context) []time.Time
 }

@@ -74,6 +74,10 @@ type RuleState struct {
 	Replay *Replay       `json:"replay,omitempty"`
 	// Unwritten lets an alerting rule go on while the cluster takes no samples, as when its disks are full.
 	Unwritten []sample `json:"unwritten,omitempty"`
+
+	// Decided is the result of the evaluations after Done, if its samples may not all be stored yet.
+	Decided *Result      `json:"decided,omitempty"`
+	Closing eval.Closing `json:"closing,omitzero"`
 }
 
 // savedSeries is an eval.SeriesSet as a State holds it.
@@ -143,16 +147,16 @@ func (s *State) fittedTo(g *ruleset.Group, now int64) (next *State, changed bool
 	next.Resolved = slices.DeleteFunc(slices.Clone(s.Resolved), func(r Notice) bool {
 		return now-r.Since > term.Milliseconds() && s.Rules[r.Rule].Replay == nil // A Replay must know what has been sent.
 	})
-	changed = len(next.Resolved) != len(s.Resolved) || next.Offset != s.Offset
+	// Other groups' rules lay the new times on the saved progress, so they would wait for evaluations that are never made.
+	hasNewTimes := next.Offset != s.Offset || (next.Interval != s.Interval && len(s.Rules) > 0)
+	changed = hasNewTimes || len(next.Resolved) != len(s.Resolved)
 	for _, r := range g.Rules {
 		state := s.Of(r)
-		// A new interval begins at its edit, unless the old one has evaluations to make up.
-		if g.Grid.Interval != s.Interval && state.Done+s.Interval > g.Since {
-			state.Done = max(state.Done, g.Since)
-		}
-		// A new query_offset neither repeats nor skips a stretch of samples. But an alert's clock never runs backwards.
-		if shift := g.Offset - s.Offset; state.SampledAt != 0 && (shift > 0 || !r.Alerting) {
-			state.Done += shift
+		state.Done = s.refit(r, state)
+		if state.Decided != nil {
+			decided := *state.Decided
+			decided.State.Done = s.refit(r, decided.State)
+			state.Decided = &decided
 		}
 		if state.Done-g.Offset > now+clockSlack {
 			state.Done = now
@@ -163,13 +167,30 @@ func (s *State) fittedTo(g *ruleset.Group, now int64) (next *State, changed bool
 	for _, id := range slices.Sorted(maps.Keys(s.Rules)) {
 		if _, kept := next.Rules[id]; !kept {
 			next.remove(id, s.Rules[id], s.Interval, now)
+			if decided := s.Rules[id].Decided; decided != nil {
+				next.endSeriesOf(decided.State, s.Interval)
+			}
 			changed = true
 		}
 	}
 	return next, changed
 }
 
-func (s *State) remove(id uint64, rule RuleState, interval, now int64) {
+// refit returns a rule's progress under the interval and the query_offset of its group, given that under those of s.
+func (s *State) refit(r *ruleset.Rule, state RuleState) int64 {
+	g, done := r.Group, state.Done
+	// A new interval begins at its edit, unless the old one has evaluations to make up.
+	if g.Grid.Interval != s.Interval && done+s.Interval > g.Since {
+		done = max(done, g.Since)
+	}
+	// A new query_offset neither repeats nor skips a stretch of samples. But an alert's clock never runs backwards.
+	if shift := g.Offset - s.Offset; state.SampledAt != 0 && (shift > 0 || !r.Alerting) {
+		done += shift
+	}
+	return done
+}
+
+func (s *State) endSeriesOf(rule RuleState, interval int64) {
 	ending := removedSeries{SampledAt: rule.SampledAt, EndAt: rule.SampledAt + interval, CheckAt: rule.Done + interval}
 	if len(s.Rules) == 0 { // The group may have been renamed, and its successor has other times.
 		ending.CheckAt += interval
@@ -185,6 +206,10 @@ func (s *State) remove(id uint64, rule RuleState, interval, now int64) {
 	end(rule.Metric, rule.savedSeries)
 	end(ruleset.AlertsMetric, ofAlerts)
 	end(ruleset.ForStateMetric, ofAlerts)
+}
+
+func (s *State) remove(id uint64, rule RuleState, interval, now int64) {
+	s.endSeriesOf(rule, interval)
 	for _, a := range rule.Alerts {
 		if a.State() == alert.Firing {
 			a.ResolvedAt = now

@@ -24,16 +24,14 @@ type task struct {
 	inputsUntil int64     // the latest time for which the rules that it reads have stored their results
 	first       eval.Task // what an alerting rule evaluates now. It is Task, unless that is ahead of its inputs.
 
-	done     chan struct{} // is closed once evaluate has set the next fields
-	err      error         // If set, the task must be repeated.
-	tally    eval.Tally
-	output   eval.Output
-	took     time.Duration
-	recorded eval.Recording
-	active   []alert.Alert
-	resolved []alert.Alert
-	replay   *Replay
-	replayed []alert.Alert // the firings that have ended in the replay
+	done    chan struct{} // is closed once evaluate has set the next fields
+	err     error         // If set, the task must be repeated.
+	tally   eval.Tally
+	output  eval.Output
+	took    time.Duration
+	series  eval.SeriesSet // of a recording rule's last result
+	result  Result
+	decided bool // result is saved
 
 	// write sets these.
 	unwritten error // why the output is not stored yet
@@ -44,6 +42,9 @@ func (t *task) isAhead() bool { return t.Span.Last() > t.inputsUntil }
 
 // evaluate runs beside the round's other tasks, and changes only t.
 func (r *round) evaluate(ctx context.Context, t *task) {
+	if t.decided {
+		return
+	}
 	began := time.Now()
 	panicked := r.contain(func() {
 		if t.Rule.Alerting {
@@ -51,11 +52,40 @@ func (r *round) evaluate(ctx context.Context, t *task) {
 		} else {
 			r.evaluateRecording(ctx, t)
 		}
+		if t.err == nil && t.Span.First <= t.memory.repeatsUntil {
+			r.endStrays(ctx, t)
+		}
 	})
 	t.err = cmp.Or(panicked, t.err)
 	t.took = time.Since(began)
 	if t.err != nil {
 		t.output = eval.Output{}
+		return
+	}
+	state := &t.result.State
+	state.Done = t.Span.Last()
+	state.Error = errorText(t.tally.LastErr)
+	state.Timing = Timing{r.now, t.took.Seconds()}
+	if closing := t.memory.backlog.Closing; r.now < closing.Until {
+		state.Closing = closing
+	}
+}
+
+// endStrays ends what an earlier attempt at a task's times may have stored. An alert does not wait for the shards of ALERTS.
+func (r *round) endStrays(ctx context.Context, t *task) {
+	before := t.memory.series
+	if t.Rule.Alerting {
+		var cancel func()
+		ctx, cancel = context.WithTimeout(ctx, saveTimeout)
+		defer cancel()
+		before = eval.SeriesOf(t.state.Alerts)
+	} else if len(before) < t.state.Unlisted {
+		before = nil
+	}
+	markers, err := r.cfg.EndStrays(ctx, t.Task, r.index(), before, t.output)
+	t.output.Add(markers)
+	if !t.Rule.Alerting {
+		t.err = err
 	}
 }
 
@@ -74,7 +104,8 @@ func (r *round) evaluateRecording(ctx context.Context, t *task) {
 	t.err = err
 	t.tally = res.Tally
 	t.output = res.Output
-	t.recorded = res.After
+	t.series = res.After.Series
+	t.result.State = RuleState{SampledAt: res.After.At, Metric: t.Rule.Name, savedSeries: saveSeries(t.series, t.Rule.HasTwin)}
 }
 
 func (r *round) evaluateAlerts(ctx context.Context, t *task) {
@@ -89,14 +120,13 @@ func (r *round) evaluateAlerts(ctx context.Context, t *task) {
 	t.tally = res.Tally
 	t.output = outputOf(t.state.Unwritten)
 	t.output.Add(res.Output)
-	t.active = res.Active
-	t.resolved = res.Resolved
 	if err != nil {
 		return
 	}
-	t.replay = t.state.Replay
-	if (provisional || t.isAhead()) && t.replay == nil {
-		t.replay = &Replay{Done: t.Span.At(-1), Alerts: t.state.Alerts}
+	t.result.Resolved = res.Resolved
+	t.result.State = RuleState{SampledAt: t.Span.Last() - r.group.Offset, Alerts: res.Active, Replay: t.state.Replay}
+	if (provisional || t.isAhead()) && t.state.Replay == nil {
+		t.result.State.Replay = &Replay{Done: t.Span.At(-1), Alerts: t.state.Alerts}
 	}
 	r.replay(ctx, t)
 }
@@ -148,6 +178,9 @@ func (r *round) blame(ctx context.Context, culprits map[*task]bool, err error) {
 func (r *round) settle(t *task) {
 	err := t.err
 	if err == nil && t.unwritten != nil && !t.Rule.Alerting {
+		if !t.decided {
+			t.memory.repeatsUntil = max(t.memory.repeatsUntil, t.Span.Last())
+		}
 		err = fmt.Errorf("writing the result: %w", t.unwritten)
 	}
 	if err != nil {
@@ -155,30 +188,24 @@ func (r *round) settle(t *task) {
 		return
 	}
 	t.memory.pace.Succeeded(t.Span, t.took.Milliseconds())
-	state := RuleState{Done: t.Span.Last(), Error: errorText(cmp.Or(t.tally.LastErr, t.rejected)), Timing: Timing{r.now, t.took.Seconds()}}
-	if t.Rule.Alerting {
-		state.SampledAt = state.Done - r.group.Offset
-		state.Alerts = t.active
-		state.Replay = t.replay
-		now := r.clock.now().UnixMilli()
-		alert.MarkNoticed(t.active, now)
-		alert.MarkNoticed(t.resolved, now)
-	} else {
-		t.memory.series = t.recorded.Series
-		state.SampledAt = t.recorded.At
-		state.Metric = t.Rule.Name
-		state.savedSeries = saveSeries(t.recorded.Series, t.Rule.HasTwin)
-	}
+	t.memory.series = t.series
+	state := t.result.State
+	state.Error = cmp.Or(state.Error, errorText(t.rejected))
+	state.Alerts = slices.Clone(state.Alerts) // A saved State shares the result.
+	resolved := slices.Clone(t.result.Resolved)
+	now := r.clock.now().UnixMilli()
+	alert.MarkNoticed(state.Alerts, now)
+	alert.MarkNoticed(resolved, now)
 	if t.unwritten != nil {
 		state.Unwritten = unwrittenOf(t.output)
 		state.Error = errorText(fmt.Errorf("writing ALERTS: %w", t.unwritten))
 	}
 	r.next.Rules[t.Rule.ID] = state
-	if len(t.active)+len(t.resolved) > 0 {
-		r.next.resolve(t.Rule.ID, t.resolved, r.now)
+	if len(state.Alerts)+len(resolved) > 0 {
+		r.next.resolve(t.Rule.ID, resolved, r.now)
 	}
-	if len(t.replayed) > 0 {
-		r.next.announceMissed(t.Rule.ID, t.replayed, r.clock.now().UnixMilli())
+	if len(t.result.Replayed) > 0 {
+		r.next.announceMissed(t.Rule.ID, slices.Clone(t.result.Replayed), r.clock.now().UnixMilli())
 	}
 	r.changed = true
 	r.progressed = true

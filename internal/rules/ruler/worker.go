@@ -39,6 +39,7 @@ type worker struct {
 	state   *State
 	base    register.Version // the saved version that state is, or comes from
 	unsaved bool
+	putErr  error // of the last attempt to save
 	// undisturbed counts the latest rounds that nobody else can have evaluated, and that were not retried.
 	undisturbed int
 	refusals    int // rounds in a row in which some rule was refused
@@ -51,6 +52,9 @@ type ruleMemory struct {
 	series  eval.SeriesSet // RuleState.Series, with labels
 	inputs  []ruleset.Input
 	catalog *catalog // that inputs come from
+
+	// repeatsUntil is the latest time of which an attempt that left no Result may have stored samples.
+	repeatsUntil int64
 
 	backlog    eval.Backlog
 	replayPace schedule.Pace
@@ -168,16 +172,22 @@ func (w *worker) step(ctx context.Context, c *catalog, g *ruleset.Group) time.Du
 }
 
 func (w *worker) save(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
-	defer cancel()
-	version, err := w.mirror.Put(ctx, statePrefix+w.key.String(), w.base, encode(w.state), w.clock.now())
+	err := w.put(ctx, w.state)
 	if fault.KindOf(err) == fault.KindLimit && !w.unsaved {
 		w.cfg.Logger.Error("a group has too many alerts or series to save its state", "namespace", w.key.Namespace.Name, "group", w.key.Name, "err", err)
 	}
 	w.unsaved = err != nil
+	return err
+}
+
+func (w *worker) put(ctx context.Context, state *State) error {
+	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
+	defer cancel()
+	version, err := w.mirror.Put(ctx, statePrefix+w.key.String(), w.base, encode(state), w.clock.now())
+	w.putErr = err
 	if err == nil {
 		w.base = version
-		w.states.Store(w.key, &decodedState{version: version, State: w.state})
+		w.states.Store(w.key, &decodedState{version: version, State: state})
 	}
 	return err
 }

@@ -70,6 +70,8 @@ type gateway struct {
 	blind  bool          // it reaches only the shard of the registers
 	mute   bool          // it cannot reach Alertmanager
 	resume chan struct{} // if it is paused
+
+	nextWrite func([]promql.Series) // runs in place of one write, which then fails
 }
 
 func newWorld(t *testing.T, gateways ...string) *world {
@@ -242,6 +244,12 @@ func (g *gateway) Write(_ context.Context, _ string, all []promql.Series) (rejec
 		if f.disksFull {
 			return errDown
 		}
+		var instead func([]promql.Series)
+		g.locked(func() { instead, g.nextWrite = g.nextWrite, nil })
+		if instead != nil {
+			instead(all)
+			return errDown
+		}
 		rejected, err = g.store(all...)
 		return err
 	})
@@ -252,7 +260,19 @@ func (g *gateway) ProbeWrites(time.Time) error {
 	if f, _ := g.awake(); f.otherShardDown && g.ruler.cfg.Self == "a" { // Senders use only that gateway.
 		return errDown
 	}
+	if g.Hampered(g.alive) {
+		return errDown
+	}
 	return nil
+}
+
+func (g *gateway) ProbeAllShards(time.Time) error {
+	return g.call(func(f faults) error {
+		if f.otherShardDown || f.registersDown || g.Hampered(g.alive) {
+			return errDown
+		}
+		return nil
+	})
 }
 
 func (g *gateway) query(ctx context.Context, q eval.Query) (result parser.Value, _ error) {

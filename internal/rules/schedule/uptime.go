@@ -68,29 +68,51 @@ func (u Uptime) Horizon(now int64) int64 {
 	return now
 }
 
-// Unsettled returns the outage whose samples may still come, if a rule that is done up to some time has not got past it.
-// Senders get twice the outage's length to bring them, up to MaxBuffered.
-func (u Uptime) Unsettled(done, now int64) (_ Outage, ok bool) {
-	for _, o := range u.Outages {
-		due := o.End + min(2*(o.End-o.Start), MaxBuffered)
-		if done <= o.End+2*BeatEvery && now < due {
-			return o, true
+// Hold is a stretch in which outages held up senders. It lasts from the start of one outage to the end of the last that began
+// before senders had had their time to catch up. So a shard that returns for a moment ends no wait.
+type Hold struct {
+	Outage
+	FirstEnd int64 // that of its first outage
+}
+
+// due returns when senders must have brought the backlog of an outage that has ended. They get twice its length, up to MaxBuffered.
+func (o Outage) due() int64 { return o.End + min(2*(o.End-o.Start), MaxBuffered) }
+
+// Unsettled returns a Hold for each outage whose samples may still come, if a rule that is done up to some time has not got past it.
+func (u Uptime) Unsettled(done, now int64) (holds []Hold) {
+	outages := u.upTo(now)
+	for i, first := range outages {
+		if first.End != 0 && (done > first.End+2*BeatEvery || now >= first.End+MaxBuffered) {
+			continue
+		}
+		h := Hold{first, first.End}
+		for _, next := range outages[i+1:] {
+			if next.Start < h.due() {
+				h.End = next.End
+			}
+		}
+		if h.End == 0 || now < h.due() {
+			holds = append(holds, h)
 		}
 	}
-	return Outage{Start: u.LastBeat}, u.Down(now)
+	return holds
+}
+
+// upTo returns the outages, with one that is under way.
+func (u Uptime) upTo(now int64) []Outage {
+	if u.Down(now) {
+		return append(slices.Clone(u.Outages), Outage{Start: u.LastBeat})
+	}
+	return u.Outages
 }
 
 // Shadow returns the outage that may have left an evaluation at the time t short of samples. An outage casts its shadow
 // for twice its length after its end, up to 5 minutes, since windows such as [1m] still reach into it.
 // Outages whose shadows touch count as one.
 func (u Uptime) Shadow(t, now int64) (_ Outage, ok bool) {
-	outages := u.Outages
-	if u.Down(now) {
-		outages = append(slices.Clone(outages), Outage{Start: u.LastBeat})
-	}
 	var joined Outage
 	until := int64(math.MinInt64)
-	for _, o := range outages {
+	for _, o := range u.upTo(now) {
 		if o.Start > until {
 			joined.Start = o.Start
 		}

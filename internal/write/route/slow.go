@@ -47,3 +47,15 @@ func (w *Writer) ProbeSlowShards(deadline time.Time) error {
 	}
 	return nil
 }
+
+// ProbeAllShards is ProbeSlowShards for every shard.
+func (w *Writer) ProbeAllShards(deadline time.Time) error {
+	m := w.cfg.Source.Map()
+	if !usable(m) {
+		return errNoMap
+	}
+	for id := range cluster.ShardID(len(m.Shards)) {
+		w.slowShards.Store(id, true)
+	}
+	return w.ProbeSlowShards(deadline)
+}
