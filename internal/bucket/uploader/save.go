@@ -67,8 +67,7 @@ func (j job) goal(p *progress) (_ controlapi.Mark, urgent bool) {
 	overdue := (time.Duration(now.Time-p.head.Through) * time.Millisecond).Abs() >= overdueAfter
 	// Other shards' manifests may await a new grid here.
 	hasMoved := slices.ContainsFunc(j.copy.Moves().Grids(), cluster.NewDirectory(j.m.Layout).Learn(p.head.Grids).Lacks)
-	isAsked := !(controlapi.Mark{Position: p.head.Position, Time: p.head.Through}).Reaches(p.wanted)
-	return now, overdue || hasMoved || isAsked
+	return now, overdue || hasMoved || p.needsCheckpoint(j.copy.Durable())
 }
 
 func (j job) runSave(ctx context.Context) {

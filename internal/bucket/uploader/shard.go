@@ -88,6 +88,15 @@ func (p *progress) saved() controlapi.Mark {
 	return controlapi.Mark{Position: p.head.Position, Time: p.head.Through}
 }
 
+// needsCheckpoint reports whether the head must be followed now, with a later checkpoint than the copy's durable one. That is so if
+// a sync wants more than the head has. It is also so if a former primary has left a head that awaits other shards: only a further
+// manifest can settle that, and a manifest never goes back to an earlier position.
+func (p *progress) needsCheckpoint(durable cluster.Position) bool {
+	isAsked := !(controlapi.Mark{Position: p.head.Position, Time: p.head.Through}).Reaches(p.wanted)
+	cannotSettle := len(p.head.Awaits) > 0 && durable.Compare(p.head.Position) < 0
+	return isAsked || cannotSettle
+}
+
 func (p *progress) setHead(m *chain.Manifest, folder string) {
 	p.folder = folder
 	p.head = m
