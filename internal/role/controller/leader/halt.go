@@ -1,22 +1,29 @@
 package leader
 
 import (
+	"time"
+
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/feed"
 	"harborline.example/tidemark/internal/plan"
 )
 
 // Halt stops one push part of the way, so that a test can kill the controller there. The leader that commits the chosen
 // version gives it to the gateways and to Nodes nodes, and plans no further. A later leader finishes the push as usual.
+//
+// A node that fetches a newer map from a peer gets the peer's plan with it. So that the push stays where it stopped, the
+// leader gives every node the same map, and no later one.
 type Halt struct {
 	// At chooses the version, just before it is committed.
 	At    func(plan.Delta) bool
 	Nodes int
-	// Reached is called once, in a goroutine of its own, when all of those nodes have applied the version.
+	// Reached is called once, in a goroutine of its own, when those nodes have applied the version and all have the map.
 	Reached func(version uint64)
 }
 
 type haltedPush struct {
 	version uint64
+	state   *feed.State // the first with that version that a member was given, or nil
 	nodes   map[cluster.ID]bool
 	reached bool
 }
@@ -26,6 +33,18 @@ func (l *Leader) Publishing(d plan.Delta) {
 	if h := l.cfg.Halt; h != nil && h.At(d) {
 		l.halted = &haltedPush{version: d.Version, nodes: map[cluster.ID]bool{}}
 	}
+}
+
+// pushed returns the state to bring members up to.
+func (l *Leader) pushed() *feed.State {
+	h := l.halted
+	if h == nil || l.state.Plan().Version != h.version {
+		return l.state
+	}
+	if h.state == nil {
+		h.state = l.state
+	}
+	return h.state
 }
 
 // offered returns the plan version to give a member, and counts the member if a halted push still has room.
@@ -43,13 +62,19 @@ func (l *Leader) offered(s *session) uint64 {
 	return 0
 }
 
-func (l *Leader) noteHalted() {
+func (l *Leader) noteHalted(now time.Time) {
 	h := l.halted
 	if h == nil || h.reached || len(h.nodes) < l.cfg.Halt.Nodes || l.state.Plan().Version != h.version {
 		return
 	}
 	for id := range h.nodes {
 		if s := l.sessions[id]; s == nil || s.applied < h.version {
+			return
+		}
+	}
+	for _, s := range l.sessions {
+		lacksMap := s.have.Map.Version < l.pushed().Map.Version
+		if lacksMap && s.member.Role == cluster.Node && s.fresh(now) {
 			return
 		}
 	}

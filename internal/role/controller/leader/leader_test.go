@@ -37,6 +37,7 @@ type world struct {
 
 	tune  func(*controlapi.Beat) // may be nil
 	edits func() []leader.Edit   // for each round; may be nil
+	halt  *leader.Halt           // for the next term; may be nil
 }
 
 func newWorld(t *testing.T, nodes int) *world {
@@ -55,7 +56,7 @@ func (w *world) elect() {
 	w.now = w.now.Add(-1000 * time.Hour)
 	w.Leader = leader.New(leader.Config{
 		Self: cluster.Member{ID: "c", Role: cluster.Controller}, ExpectNodes: len(w.ids), Layout: placement.Layout{Shards: 16, Spread: 4},
-		RebuildAfter: rebuildAfter, Random: rand.New(rand.NewPCG(uint64(w.now.Unix()), 1)).Uint64,
+		RebuildAfter: rebuildAfter, Halt: w.halt, Random: rand.New(rand.NewPCG(uint64(w.now.Unix()), 1)).Uint64,
 	}, w.now, w.log, w.noted, w.commits)
 }
 

@@ -52,7 +52,7 @@ func (l *Leader) Answer(now time.Time, b controlapi.Beat) (controlapi.BeatReply,
 
 // Parcel returns what a member lacks.
 func (l *Leader) Parcel(now time.Time, from controlapi.From) Parcel {
-	p, version := Parcel{state: l.state, have: from.Have, inline: maxInlinePlan / max(len(l.sessions), 1)}, l.state.Plan().Version
+	p, version := Parcel{state: l.pushed(), have: from.Have, inline: maxInlinePlan / max(len(l.sessions), 1)}, l.state.Plan().Version
 	switch s := l.sessions[from.ID]; {
 	case from.Have.Plan >= version:
 	case s == nil || l.offered(s) < version || (s.forked && !l.hearing.upheld):

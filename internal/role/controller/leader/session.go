@@ -199,7 +199,7 @@ func (l *Leader) Beat(now time.Time, b controlapi.Beat) (hold bool) {
 	if !l.serves(s) {
 		l.effects.Round = true
 	}
-	l.noteHalted()
+	l.noteHalted(now)
 	behind := !b.Fetching && !b.FetchingPlan && !s.forked && l.serves(s) && b.Have.Plan < l.offered(s)
 	return b.Hold > 0 && !behind && !s.news
 }
