@@ -15,3 +15,15 @@ It needs a cached result that is not refreshed until the new logs have passed it
 The ages are by monotonic clocks, so a gateway whose machine is suspended through the whole restore is not covered.
 
 **Cost.** A result that was last refreshed before a node's restart is evaluated whole, once, if that node answers.
+
+## The first fix left out the time in transit
+
+The test failed once in about 200 runs on starved cores. An age is taken when a request is sent, and was compared with the uptime when it arrived. A request that was on its way for longer than
+the nodes had been away passed. Entries that gateways pass each other had the same flaw: each hop made them younger by its duration.
+
+**Fix.** No age is ever too low. A reply that relies on a position carries the uptime, and the gateway compares that with the age at receipt. If it is too short, the cached steps are dropped, a
+window is read again, and news counts as a gap. A fetched entry's age counts from the request. A copy that is pushed home counts from a reading of the home's clock, which costs one small call a minute for each pair of gateways.
+
+**Test.** The test now holds each read until the node's own check must pass it, for an entry, a window and a shared round. `TestNewsFromNodesThatStartedWhileItWasAskedForHasAGap` and `TestAnEntryGetsNoYoungerOnItsWay` have the rest.
+
+**Not chosen.** An incarnation in the request needs no clock, but a gateway's first read from each replica would be evaluated whole, hedges included.

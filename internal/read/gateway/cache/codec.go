@@ -41,9 +41,10 @@ func ReadKey(r *wire.Reader) Key {
 
 // Append encodes e for another gateway. It leaves out the marks of shared rounds, which mean nothing there, and the
 // bands, and the windows with where they start, which are larger than what they would save.
-func (e *Entry) Append(b []byte) []byte {
+// The age of its positions is written as of the time at, which may be before they were taken.
+func (e *Entry) Append(b []byte, at time.Time) []byte {
 	b = e.Grid.Append(slices.Grow(b, int(e.SentBytes())))
-	b = wire.AppendStrings(wire.AppendFloat(appendInts(b, e.Read.UnixMilli(), time.Since(e.Began).Microseconds(), e.timedFrom), e.ErrorBound), e.notes)
+	b = wire.AppendStrings(wire.AppendFloat(appendInts(b, e.Read.UnixMilli(), int64(at.Sub(e.Began)), e.timedFrom), e.ErrorBound), e.notes)
 	b = binary.AppendUvarint(b, uint64(len(e.Sources)))
 	for _, s := range e.Sources {
 		b = appendInts(binary.AppendUvarint(b, uint64(s.Summary)), s.FloorSum, s.Series, s.Groups)
@@ -75,8 +76,9 @@ func (c *cachedSeries) append(b []byte, g leaf.Grid) []byte {
 }
 
 // ReadEntry decodes what Entry.Append wrote, which must be on the grid of key. The entry counts as shared.
-func ReadEntry(r *wire.Reader, key Key) *Entry {
-	e := &Entry{Grid: leaf.ReadGrid(r), Read: time.UnixMilli(r.Varint()), Began: time.Now().Add(-time.Duration(r.Varint()) * time.Microsecond)}
+// The time at must be no later than the one that Append was given, or the positions would pass for younger than they are.
+func ReadEntry(r *wire.Reader, key Key, at time.Time) *Entry {
+	e := &Entry{Grid: leaf.ReadGrid(r), Read: time.UnixMilli(r.Varint()), Began: at.Add(-time.Duration(r.Varint()))}
 	e.timedFrom, e.ErrorBound, e.notes = r.Varint(), r.Float(), r.Strings()
 	if g := e.Grid; g.N == 0 || g.Step <= 0 || g.Step != key.Step || leaf.Mod(g.Start, g.Step) != key.Phase {
 		r.Failf("an entry that is not on the grid of its key")

@@ -25,7 +25,7 @@ func TestAQueryWhoseSummaryTheNodesGaveUpNamesTheBudget(t *testing.T) {
 		server, err := rpc.Listen("127.0.0.1:0", nil)
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = server.Close() })
-		serve.New(serve.Config{Shards: n, Plans: n, Summaries: keeper, Cores: w.cores}).Register(server)
+		serve.New(serve.Config{Shards: n, Plans: n, Summaries: keeper, Cores: w.cores, Started: anHourAgo()}).Register(server)
 		member := m.Members[n.id]
 		member.Address = server.Addr()
 		m.Members[n.id] = member

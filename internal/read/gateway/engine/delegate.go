@@ -43,6 +43,7 @@ func (r *run) worthDelegating(e *cache.Entry) bool {
 func (r *run) delegate(ctx context.Context, key cache.Key, old *cache.Entry) *outcome {
 	req := binary.AppendUvarint(wire.AppendString(wire.AppendBool(key.Append(nil), r.req.Rule), r.dashboard), r.p.Version)
 	req = binary.AppendVarint(binary.AppendVarint(req, r.req.Start), r.req.End)
+	asked := time.Now()
 	reply := r.e.exchange.Delegate(ctx, r.m, key, req, func(waited time.Duration) bool {
 		return waited < mostHomeWait || !r.e.gatherer.Calm()
 	})
@@ -50,7 +51,7 @@ func (r *run) delegate(ctx context.Context, key cache.Key, old *cache.Entry) *ou
 		return nil
 	}
 	in, out := wire.NewReader(reply), &outcome{q: r.q, delegated: true}
-	entry := cache.ReadEntry(in, key)
+	entry := cache.ReadEntry(in, key, asked)
 	spent := in.String()
 	trace := in.Bytes()
 	out.Warnings, out.Infos = in.Strings(), in.Strings()
@@ -95,6 +96,6 @@ func (e *Engine) answerFor(ctx context.Context, req []byte) []byte {
 	}
 	watch := timing.Of(ctx)
 	watch.Lap(timing.Evaluate)
-	reply := wire.AppendBytes(wire.AppendString(res.entry.Append(nil), new(watch.Breakdown()).Header()), trace)
+	reply := wire.AppendBytes(wire.AppendString(res.entry.Append(nil, time.Now()), new(watch.Breakdown()).Header()), trace)
 	return wire.AppendStrings(wire.AppendStrings(reply, res.Warnings), res.Infos)
 }

@@ -74,6 +74,13 @@ func (n ticking) Changed() <-chan struct{} {
 }
 
 func newWorld(tb testing.TB, layout placement.Layout) *world {
+	return newWorldSince(tb, layout, anHourAgo())
+}
+
+// anHourAgo is when nodes have started. With a start of a moment ago, one slow reply would make a gateway doubt its cache.
+func anHourAgo() time.Time { return time.Now().Add(-time.Hour) }
+
+func newWorldSince(tb testing.TB, layout placement.Layout, started time.Time) *world {
 	w := &world{tb: tb, pool: rpc.NewPool(nil), cores: sched.New(8), data: map[string]*promql.Series{}}
 	w.plan.Store(plan.Empty())
 	w.m = &cluster.Map{Cluster: "test", Layout: layout, Copies: 3, Floor: math.MinInt64, Members: map[cluster.ID]cluster.Member{}}
@@ -96,7 +103,7 @@ func newWorld(tb testing.TB, layout placement.Layout) *world {
 	for _, n := range w.nodes {
 		n.apply(w.Plan())
 		n.keeper = summary.New(summary.Config{Self: n.id, Control: ticking{n}, Shards: n, Now: w.Now, BackfillLimit: w.backfillLimit, Cores: w.cores})
-		serve.New(serve.Config{Shards: n, Plans: n, Summaries: n.keeper, Cores: w.cores}).Register(n.server)
+		serve.New(serve.Config{Shards: n, Plans: n, Summaries: n.keeper, Cores: w.cores, Started: started}).Register(n.server)
 	}
 	tb.Cleanup(w.close)
 	return w

@@ -57,9 +57,10 @@ type Config struct {
 	Registerer prometheus.Registerer
 }
 
-// Exchange is one gateway's part in it.
+// Exchange is one gateway's client and server for shared results.
 type Exchange struct {
 	cfg     Config
+	clock   clock
 	ring    atomic.Pointer[ring]
 	ringMu  sync.Mutex   // held to replace ring
 	leaving atomic.Int64 // bytes of the copies on their way home
@@ -76,7 +77,8 @@ func New(cfg Config) *Exchange {
 	}
 	f := promauto.With(cfg.Registerer)
 	return &Exchange{
-		cfg: cfg,
+		cfg:   cfg,
+		clock: newClock(),
 		fetches: f.NewCounterVec(prometheus.CounterOpts{
 			Name: "tidemark_exchange_fetches_total", Help: "Requests to another gateway for a cached result: found, none, late or failed.",
 		}, []string{"result"}),
@@ -107,13 +109,14 @@ func (x *Exchange) Fetch(ctx context.Context, m *cluster.Map, key cache.Key, wan
 	if home == nil {
 		return own
 	}
+	asked := time.Now()
 	reply, result := x.ask(ctx, home, fetchMethod, fetchRequest{key, want, lacks}.append(x.header()), nil)
 	defer func() { x.fetches.WithLabelValues(result).Inc() }()
 	if len(reply) == 0 {
 		return own
 	}
 	x.bytes.Add(float64(len(reply)))
-	e, err := decodeReply(reply, key)
+	e, err := decodeReply(reply, key, asked)
 	if err != nil {
 		result = "failed"
 		return own
@@ -151,14 +154,25 @@ func (x *Exchange) Leave(m *cluster.Map, key cache.Key, e *cache.Entry) {
 }
 
 func (x *Exchange) send(home *peer, key cache.Key, e *cache.Entry) {
-	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
-	defer cancel()
-	req := e.Append(key.Append(x.header()))
 	result := "sent"
-	if _, err := x.cfg.Pool.Call(ctx, home.addr, leaveMethod, req); err != nil {
+	if err := x.sendCopy(home, key, e); err != nil {
+		home.reading.Store(nil) // The home may have restarted.
 		home.fence()
 		result = "failed"
 	}
-	x.bytes.Add(float64(len(req)))
 	x.copies.WithLabelValues(result).Inc()
+}
+
+func (x *Exchange) sendCopy(home *peer, key cache.Key, e *cache.Entry) error {
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	homeTime, err := x.readClock(ctx, home)
+	if err != nil {
+		return err
+	}
+	req := append(x.header(), homeTime.encoded...)
+	req = e.Append(key.Append(req), homeTime.received)
+	_, err = x.cfg.Pool.Call(ctx, home.addr, leaveMethod, req)
+	x.bytes.Add(float64(len(req)))
+	return err
 }

@@ -97,14 +97,15 @@ func TestALateHomeIsWaitedForOnceAndUsedWhenItRecovers(t *testing.T) {
 
 func FuzzRequests(f *testing.F) {
 	x, key := newExchange("gateway-0", nil), keyOf(0)
+	x.clock.id = 1
 	entry := cache.New(&cache.Tail{Grid: hour, Sources: []cache.Source{{}}})
-	f.Add(entry.Append(key.Append(x.header())))
+	f.Add(entry.Append(key.Append(x.clock.appendNow(x.header())), time.Now()))
 	f.Add(fetchRequest{key, hour, hour.N}.append(x.header()))
 	f.Fuzz(func(t *testing.T, req []byte) {
 		_, _ = x.serveLeave(t.Context(), req)
 		if reply, _ := x.serveFetch(t.Context(), req); len(reply) > 0 {
 			r, _ := x.open(req)
-			_, err := decodeReply(reply, cache.ReadKey(r))
+			_, err := decodeReply(reply, cache.ReadKey(r), time.Now())
 			require.NoError(t, err)
 		}
 	})

@@ -25,6 +25,8 @@ type ring struct {
 
 // A peer is another gateway.
 type peer struct {
+	reading atomic.Pointer[reading] // of its clock, or nil
+
 	addr string
 	hash uint64
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"time"
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan/leaf"
@@ -42,10 +43,10 @@ func (x *Exchange) open(req []byte) (*wire.Reader, error) {
 	return r, nil
 }
 
-func decodeReply(reply []byte, key cache.Key) (*cache.Entry, error) {
+func decodeReply(reply []byte, key cache.Key, asked time.Time) (*cache.Entry, error) {
 	r := wire.NewReader(reply)
 	r.Version(version)
-	e := cache.ReadEntry(r, key)
+	e := cache.ReadEntry(r, key, asked)
 	return e, r.Done()
 }
 
@@ -72,16 +73,21 @@ func (x *Exchange) serveFetch(_ context.Context, req []byte) ([]byte, error) {
 	if e == nil || q.want.Step != q.key.Step || e.SentBytes() > maxEntry || !e.WorthMoving(q.lacks-cache.Lacks(e.Grid, q.want)) {
 		return nil, nil
 	}
-	return e.Append([]byte{version}), nil
+	return e.Append([]byte{version}, time.Now()), nil
 }
 
+// serveLeave takes a copy. A request with no copy asks for the reading of the clock that one needs.
 func (x *Exchange) serveLeave(_ context.Context, req []byte) ([]byte, error) {
 	r, err := x.open(req)
 	if err != nil {
 		return nil, err
 	}
+	if len(req) == len(x.header()) {
+		return x.clock.appendNow(nil), nil
+	}
+	at := x.clock.read(r)
 	key := cache.ReadKey(r)
-	e := cache.ReadEntry(r, key)
+	e := cache.ReadEntry(r, key, at)
 	if err := r.Done(); err != nil {
 		return nil, err
 	}

@@ -232,10 +232,11 @@ type leafRead struct {
 	ticket     *ticket        // set while it waits for a shared round
 	alone      bool           // it has had a shared round, a failed source or a sieve, and joins no round
 	kept       *partial.Kept  // the Read's, unless that has failed
-	use        leaf.Use       // the Read's, while its groups are hoped to lie whole
+	keptUnsure bool           // a node has patched it, and may have started after it was read
+	use        leaf.Use       // the Read's, while each group is assumed to be on one node
 	bundles    bundles        // that have answered, under a use
 	guess      *hint.Guess    // by which it has skipped shards, until that is confirmed
-	doubted    bool           // the news has not borne it out
+	doubted    bool           // the news failed to confirm a read, so the next does without it
 
 	shards      []cluster.ShardID // of its job
 	byNews      bool              // the news must confirm its replies, in the place of the replicas' peers
@@ -283,6 +284,7 @@ func (l *leaves) start(i int) *job {
 	state.replies = nil
 	state.table = nil
 	state.tableBytes = 0
+	state.keptUnsure = false
 	state.guess = nil
 	state.byNews = false
 	state.unconfirmed = nil
@@ -361,6 +363,8 @@ func (l *leaves) finish() (again []*job, err error) {
 	for i := range l.reads {
 		state, a := &l.reads[i], &l.answers[i]
 		switch {
+		case state.keptUnsure:
+			err = partial.ErrWindow
 		case state.replies != nil && state.sieve != nil:
 			var unfinished bool
 			unfinished, err = l.finishSifted(i)
@@ -463,6 +467,10 @@ func (l *leaves) accept(it item, reply *shardapi.Answer, resp *shardapi.Response
 			}
 			a.Oldest, a.Floor, a.FloorSum = min(a.Oldest, at.Oldest), max(a.Floor, at.Floor), a.FloorSum+at.Floor/2
 		}
+	}
+	if reply.Uptime.TooShortFor(time.Since(l.q.Reads[it.job.id].SinceAt)) {
+		a.Oldest = math.MinInt64
+		state.keptUnsure = state.kept != nil
 	}
 	a.Series = a.Series + reply.Series
 	a.Samples = a.Samples + reply.Samples

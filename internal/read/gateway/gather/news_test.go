@@ -30,6 +30,7 @@ type newsFleet struct {
 	leftBehind string          // a node that answers from epoch 1, unless it must ask its peers
 	mute, slow []string        // in giving news
 	news       []placement.Pod // of both logs
+	uptime     shardapi.Uptime // in their replies
 	newsFrames int
 	byPeers    int // frames of reads that peers had to confirm
 }
@@ -70,7 +71,7 @@ func (f *newsFleet) Start(addr string, m rpc.Method, frame []byte, _ func(rpc.Of
 		var req shardapi.NewsRequest
 		assert.NoError(f.t, req.Decode(frame))
 		f.newsFrames++
-		news := shardapi.News{Position: cluster.Position{Epoch: 1, Index: uint64(len(f.news))}, Pods: f.news[req.Since.Index:], Epoch: 1, Quorum: 2}
+		news := shardapi.News{Position: cluster.Position{Epoch: 1, Index: uint64(len(f.news))}, Pods: f.news[req.Since.Index:], Epoch: 1, Quorum: 2, Uptime: f.uptime}
 		if !slices.Contains(f.mute, addr) {
 			delay := roundTrip
 			if slices.Contains(f.slow, addr) {
@@ -164,6 +165,24 @@ func TestAReplicaThatWasLeftBehindIsFoundOutByTheNews(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNewsFromNodesThatStartedWhileItWasAskedForHasAGap(t *testing.T) {
+	simulateNews(t, func(t *testing.T, f *newsFleet) {
+		for margin, gap := range map[time.Duration]bool{2 * roundTrip: false, roundTrip / 2: true} {
+			f.locked(func() { f.uptime = 0 })
+			f.query()
+			time.Sleep(time.Second)
+			lastAsked := time.Now()
+			f.query()
+			time.Sleep(time.Second)
+			f.counts()
+			f.locked(func() { f.uptime = shardapi.Uptime(time.Since(lastAsked) + margin) })
+			f.query()
+			_, byPeers := f.counts()
+			require.Equal(t, gap, byPeers > 0, "after a gap, the news confirms no reply")
+		}
+	})
 }
 
 func TestASilentReplicaOfTheNewsDelaysFewQueriesAndBriefly(t *testing.T) {

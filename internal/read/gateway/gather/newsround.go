@@ -135,6 +135,9 @@ func (r *newsRound) receive(i int, from *peer, reply []byte, err error) {
 		if !r.hedged {
 			from.win(r.began)
 		}
+		if news.Uptime.TooShortFor(r.g.now() - log.ask.Confirmed) {
+			news.Gap = true
+		}
 		news, log.heard = log.tally.Add(from.addr, news)
 	}
 	var more [2][]*peer

@@ -66,6 +66,8 @@ func TestOnlyAListedShardInAnOpenEpochLeavesConfirmingToTheGateway(t *testing.T)
 
 	news, err := askNews(n.Service, shardapi.NewsRequest{Since: n.shards[0].Position()})
 	require.NoError(t, err)
+	require.Positive(t, news.Uptime)
+	news.Uptime = 0
 	require.Equal(t, shardapi.News{Position: n.shards[0].Position(), Epoch: 7, Quorum: 2}, news)
 	_, err = askNews(n.Service, shardapi.NewsRequest{Shard: 1, Since: n.shards[1].Position()})
 	require.Error(t, err)

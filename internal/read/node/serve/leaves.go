@@ -72,7 +72,7 @@ func (q *query) answer(rd *shardapi.Read) (a shardapi.Answer, err error) {
 		read, path = q.summaryInTurn, &q.metrics.summary
 	}
 	for i := range rd.Shards {
-		rd.Shards[i].Since = q.trusted(rd.Shards[i].Since, rd.Age)
+		a.Uptime = max(a.Uptime, q.trust(&rd.Shards[i].Since, rd.Age))
 	}
 	var builders []*builder
 	var pieces []*piece

@@ -34,7 +34,8 @@ func (s *Service) news(b []byte, answer func([]byte, error)) {
 			answer(nil, errNoLease)
 		}
 	}
-	since := s.trusted(req.Since, req.Age)
+	since := req.Since
+	news.Uptime = s.trust(&since, req.Age)
 	if news.Quorum > 0 {
 		news.Pods, news.Position, ok = sh.NewsAtOnce(since)
 		if ok {

@@ -73,6 +73,8 @@ type Config struct {
 	Peers     Peers // nil if the shards have no other copy
 	Plans     Plans
 	Summaries Summaries // nil if the node keeps none
+	// Started is since when this process has had the data folder to itself. The default is now.
+	Started time.Time
 	// Map, if set, gives the cluster's map, or nil.
 	Map func() *cluster.Map
 	// Memory bounds the results of all running queries, in bytes; one query may have half. The default is 1 GiB.
@@ -108,6 +110,9 @@ func New(cfg Config) *Service {
 	if cfg.Memory <= 0 {
 		cfg.Memory = 1 << 30
 	}
+	if cfg.Started.IsZero() {
+		cfg.Started = time.Now()
+	}
 	cfg.Peers = cmp.Or[Peers](cfg.Peers, noPeers{})
 	cfg.Cores = cmp.Or(cfg.Cores, sched.Process())
 	if cfg.Map == nil {
@@ -117,18 +122,23 @@ func New(cfg Config) *Service {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
 	leaves, _ := lru.New[string, *leaf.Leaf](cachedLeaves) // fails only for a size below 1
-	s := &Service{cfg: cfg, began: time.Now(), memory: newMemory(cfg.Memory), leaves: leaves, guard: contain.NewGuard()}
+	s := &Service{cfg: cfg, memory: newMemory(cfg.Memory), leaves: leaves, guard: contain.NewGuard()}
 	s.metrics = newMetrics(cfg.Registerer, s)
 	return s
 }
 
-// trusted returns a position that an asker got so long ago, unless that was before this node started. If data folders have been
-// put back since, the log can have come to the same position with other entries.
-func (s *Service) trusted(at cluster.Position, age time.Duration) cluster.Position {
-	if at != (cluster.Position{}) && age > time.Since(s.began) {
-		return cluster.Nowhere()
+// trust replaces a position by cluster.Nowhere if the gateway got it before this process started, since the data folder may
+// have been restored meanwhile. Otherwise it returns the uptime for the reply. See shardapi.Uptime.
+func (s *Service) trust(at *cluster.Position, age time.Duration) shardapi.Uptime {
+	if *at == (cluster.Position{}) {
+		return 0
 	}
-	return at
+	uptime := time.Since(s.cfg.Started)
+	if age >= uptime {
+		*at = cluster.Nowhere()
+		return 0
+	}
+	return shardapi.Uptime(uptime)
 }
 
 // Register makes srv answer the calls of package shardapi.

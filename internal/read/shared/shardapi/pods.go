@@ -28,6 +28,7 @@ type News struct {
 	// Quorum is how many replicas must answer from the same Epoch to confirm it. Both are 0 if the replica's peers have.
 	Epoch  uint32
 	Quorum int
+	Uptime Uptime // if the news relies on Since
 }
 
 // The fields of a NewsRequest.
@@ -70,6 +71,7 @@ const (
 	newsPods     wire.Field = 3
 	newsEpoch    wire.Field = 4
 	newsQuorum   wire.Field = 5
+	newsUptime   wire.Field = wire.Optional + 25
 )
 
 // Append encodes the news onto b.
@@ -78,7 +80,8 @@ func (n *News) Append(b []byte) []byte {
 	b = newsGap.AppendBool(b, n.Gap)
 	b = newsPods.Append(b, func(b []byte) []byte { return placement.AppendPods(b, n.Pods) })
 	b = newsEpoch.AppendUint(b, uint64(n.Epoch))
-	return newsQuorum.AppendUint(b, uint64(n.Quorum))
+	b = newsQuorum.AppendUint(b, uint64(n.Quorum))
+	return n.Uptime.append(b, newsUptime)
 }
 
 // Decode replaces n with the news in b.
@@ -95,6 +98,8 @@ func (n *News) Decode(b []byte) error {
 			n.Epoch = uint32(d.Uvarint())
 		case newsQuorum:
 			n.Quorum = int(uint16(d.Uvarint()))
+		case newsUptime:
+			n.Uptime = Uptime(d.Uvarint())
 		case newsPods:
 			n.Pods = placement.ReadPods(d.Reader)
 		default:

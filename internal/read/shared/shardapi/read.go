@@ -66,4 +66,5 @@ type Answer struct {
 	Pieces          []partial.Piece // in the place of Table, for a read with Kept
 	Suspects        suspect.List    // among the series of the shards whose status is OK, in the read's Cover
 	Grids           []*cluster.Grid // from the shards whose status is Moved
+	Uptime          Uptime          // if the Oldest of a shard, or a piece, relies on the read's positions
 }

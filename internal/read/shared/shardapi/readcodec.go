@@ -44,6 +44,7 @@ const (
 	answerPiece    wire.Field = 6 // repeated
 	answerSuspects wire.Field = 7
 	answerGrid     wire.Field = 8 // repeated
+	answerUptime   wire.Field = wire.Optional + 25
 )
 
 // Append encodes the request onto b.
@@ -243,6 +244,7 @@ func (a *Answer) append(b []byte) []byte {
 		piece := &a.Pieces[i]
 		b = answerPiece.AppendLarge(b, len(piece.Known)+len(piece.Table), piece.Append)
 	}
+	b = a.Uptime.append(b, answerUptime)
 	return appendGrids(b, answerGrid, a.Grids)
 }
 
@@ -262,6 +264,8 @@ func (a *Answer) decode(d decoder) {
 			a.Suspects = suspect.ReadList(d.Reader)
 		case answerGrid:
 			a.Grids = append(a.Grids, cluster.ReadGrid(d.Reader))
+		case answerUptime:
+			a.Uptime = Uptime(d.Uvarint())
 		case answerSpans:
 			a.Spans = d.Rest()
 		case answerPiece:

@@ -49,7 +49,7 @@ func examples() []message {
 			Summary: 4, Shards: []Ask{{ID: 7, Since: pos}}, Pins: pins,
 		}}},
 		&Response{PlanVersion: 9, Answers: []Answer{
-			{Shards: attests, Table: []byte{1, 2}, Series: 3, Samples: 4, Grids: grids},
+			{Shards: attests, Table: []byte{1, 2}, Series: 3, Samples: 4, Grids: grids, Uptime: 5},
 			{Err: fault.Refused("busy")},
 		}},
 		&SamplesRequest{Class: sched.Rule, Matchers: ms, Start: -1, End: 5, Shards: []cluster.ShardID{1, 900}, Pins: pins},
@@ -61,7 +61,7 @@ func examples() []message {
 		&LookupResponse{PlanVersion: 2, Shards: attests, Grids: grids, Series: []labels.Labels{lset}, Strings: []string{"a"},
 			Metadata: []Metadata{{Metric: "up", Metadata: metadata.Metadata{Type: "gauge", Unit: "u", Help: "h"}}}},
 		&NewsRequest{Shard: 3, Since: pos, Age: time.Second},
-		&News{Position: pos, Gap: true},
+		&News{Position: pos, Gap: true, Uptime: 5},
 	}
 }
 
