@@ -21,6 +21,9 @@ const (
 	noSlot = math.MaxUint32
 	// maxTurns bounds a series' memory. Reads choose again where older turns have been dropped.
 	maxTurns = 64
+	// The buckets of a histogram that exceeds either of these are chosen one by one. Choosing them together takes work
+	// in proportion to the product.
+	maxBuckets, maxReplicas = 512, 32
 )
 
 // choice is what a series with replicas shows. Copies of a shard may differ in it, since it is only a cache. It does not
@@ -45,6 +48,10 @@ type choice struct {
 	// othersUntil is a time after which only the live streams have samples, and none of them turn.Unnamed.
 	othersUntil int64
 	histogram   *histogramState // nil unless the series is a bucket
+	debt        *debt           // nil unless the family has had a backlog
+	place       int32           // among the histogram's buckets
+	live        int32           // how many streams have a slot
+	changes     uint32          // rises whenever what the turns stand for may change
 }
 
 type stream struct {
@@ -66,11 +73,30 @@ func bucketsKey(bucket labels.Labels) segment.Key {
 
 // family visits the live series that are chosen together with c, and c itself.
 func (c *choice) family(visit func(*choice) bool) {
-	if c.histogram == nil {
+	if c.isAlone() {
 		visit(c)
 		return
 	}
 	slices.Values(c.histogram.buckets)(visit)
+}
+
+func (c *choice) isAlone() bool { return c.histogram == nil || len(c.histogram.buckets) > maxBuckets }
+
+// first returns the same series for all of a family.
+func (c *choice) first() *choice {
+	if c.isAlone() {
+		return c
+	}
+	return c.histogram.buckets[0]
+}
+
+// unsettleNear follows a write at t that is yet to be chosen. A series stays settled if no append can interact with that.
+func (c *choice) unsettleNear(t int64) {
+	beyond := widened(segment.Range{MinT: t, MaxT: t}, 2*dedup.Reach+1).MaxT
+	for member := range c.family {
+		member.settled = member.settled && member.newest > beyond
+		member.hiddenFrom = max(member.hiddenFrom, beyond)
+	}
 }
 
 func (c *choice) unsettle() {
@@ -84,14 +110,12 @@ func (c *choice) rank(slot uint32) int {
 	return slices.IndexFunc(c.streams, func(s stream) bool { return s.slot == slot })
 }
 
-func (c *choice) liveStreams() (n int) {
-	for _, s := range c.streams {
-		if s.slot != noSlot {
-			n++
-		}
-	}
-	return n
+// dropExpired drops the streams whose replica has lost its name, and so its rank.
+func (c *choice) dropExpired(names replicaNames) {
+	c.streams = slices.DeleteFunc(c.streams, func(s stream) bool { return s.slot == noSlot && names[s.replica].name == "" })
 }
+
+func (c *choice) liveStreams() int { return int(c.live) }
 
 // appendReplicas appends those of c.streams. c may be nil.
 func (c *choice) appendReplicas(dst []turn.Replica) []turn.Replica {
@@ -149,6 +173,7 @@ func (st *state) addChoice(slot uint32, c *choice) {
 	st.reviewOdd(s)
 	st.replicas.setChoice(slot, c)
 	c.slot = slot
+	c.dropExpired(st.replicas.names)
 	c.zeroFails = dedup.ZeroFails(st.live.Value(slot, segment.NameLabel))
 	c.findLead()
 	if st.live.Value(slot, model.BucketLabel) == "" {
@@ -162,6 +187,7 @@ func (st *state) addChoice(slot uint32, c *choice) {
 		st.replicas.histograms[key] = &histogramState{key: key, retiredUntil: st.retiredUntil}
 	}
 	c.histogram = st.replicas.histograms[key]
+	c.place = int32(len(c.histogram.buckets))
 	c.histogram.buckets = append(c.histogram.buckets, c)
 }
 
@@ -183,7 +209,10 @@ func (st *state) addStream(slot uint32) bool {
 		c.streams = slices.Insert(c.streams, rank, stream{replica: replica})
 	}
 	c.streams[rank].slot = slot
-	c.findLead()
+	c.live++
+	if replica == c.turns.Last().Replica {
+		c.lead = slot
+	}
 	st.replicas.setChoice(slot, c)
 	return true
 }
@@ -196,8 +225,16 @@ func (sh *Shard) beginStream(seriesSlot, slot uint32) {
 		sh.joinHistogram(sh.replicas.choices[seriesSlot])
 	}
 	c := sh.replicas.choices[seriesSlot]
-	c.streams = slices.DeleteFunc(c.streams, func(old stream) bool { return sh.inMemory(streamKey(s.key, old.replica)) == nil })
+	if len(c.streams) == cap(c.streams) {
+		c.streams = slices.DeleteFunc(c.streams, func(old stream) bool { return sh.inMemory(streamKey(s.key, old.replica)) == nil })
+	}
 	sh.addStream(slot)
+}
+
+// replicaIn returns whose samples a slot holds. It is that of a stream, or of a series with replicas.
+func (sh *Shard) replicaIn(slot uint32) turn.Replica {
+	series := sh.live.at(sh.replicas.choices[slot].slot)
+	return turn.Replica(sh.live.at(slot).key.Lo ^ series.key.Lo)
 }
 
 // endStream takes a stream that retires out of its series' choice.
@@ -211,10 +248,11 @@ func (sh *Shard) endStream(slot uint32) {
 	}
 	if c.lead == slot {
 		c.unsettle()
+		c.lead = noSlot
 	}
 	ending.slot = noSlot
+	c.live--
 	c.othersUntil = max(c.othersUntil, newest)
-	c.findLead()
 	sh.replicas.choices[slot] = nil
 }
 
@@ -223,7 +261,10 @@ func (sh *Shard) endChoice(slot uint32) *choice {
 	c := sh.replicas.choices[slot]
 	sh.replicas.choices[slot] = nil
 	if h := c.histogram; h != nil {
-		h.buckets = slices.DeleteFunc(h.buckets, func(bucket *choice) bool { return bucket == c })
+		last := len(h.buckets) - 1
+		h.buckets[c.place] = h.buckets[last]
+		h.buckets[c.place].place = c.place
+		h.buckets = slices.Delete(h.buckets, last, last+1)
 		h.retiredUntil = max(h.retiredUntil, sh.live.at(slot).newest)
 		if len(h.buckets) == 0 {
 			delete(sh.replicas.histograms, h.key)
@@ -292,7 +333,10 @@ func (sh *Shard) noteStreamSample(slot uint32, t int64, v float64, h *histogram.
 			return
 		}
 	}
-	sh.noteUnchosen(c, turn.Replica(sh.live.at(slot).key.Lo^s.key.Lo), segment.Range{MinT: t, MaxT: t})
+	sh.noteUnchosen(unchosen{
+		Range: segment.Range{MinT: t, MaxT: t}, choice: c, replica: sh.replicaIn(slot),
+		samples: 1, backlog: isBacklog(s.newest-t, sh.live.at(slot).gap),
+	})
 }
 
 // takeGap reports whether a settled series stays so when its lead appends after a gap.
@@ -350,6 +394,7 @@ func (sh *Shard) forgetTurns(c *choice, zones []segment.Range) {
 			member.turns = member.turns.Replace(z.MinT, z.MaxT, turn.Always(turn.Unknown)).Trim(maxTurns)
 			member.newest = max(member.newest, min(z.MaxT, sh.live.at(member.slot).newest))
 		}
+		member.changes++
 		member.gap = 0
 		member.settled = false
 		member.withdrawn = true

@@ -23,6 +23,7 @@ type family struct {
 	sh      *Shard
 	locked  bool // the caller holds the shard's mu
 	members []member
+	work    int // of loading, as postpone.go counts it
 
 	// choose sets these.
 	replicas []turn.Replica   // by rank
@@ -41,9 +42,10 @@ type member struct {
 	life  segment.Range
 	turns turn.List // from the last choice
 	// choice is nil for a series that only files know, and lset is empty for a live one.
-	choice *choice
-	lset   labels.Labels
-	note   string
+	choice  *choice
+	lset    labels.Labels
+	note    string
+	changes uint32 // of a live one's choice
 }
 
 func (m *member) live() bool { return m.lset.IsEmpty() }
@@ -54,6 +56,7 @@ func (sh *Shard) newFamily(locked bool) *family {
 	f := spareFamilies.Get().(*family)
 	f.sh = sh
 	f.locked = locked
+	f.work = 0
 	return f
 }
 
@@ -76,7 +79,7 @@ func (f *family) inMemory(look func()) {
 // liveMember needs mu.
 func (sh *Shard) liveMember(c *choice) member {
 	s := sh.live.at(c.slot)
-	return member{key: s.key, life: segment.Range{MinT: s.oldest, MaxT: s.newest}, turns: c.turns, choice: c}
+	return member{key: s.key, life: segment.Range{MinT: s.oldest, MaxT: s.newest}, turns: c.turns, choice: c, changes: c.changes}
 }
 
 // limboMember needs mu.
@@ -121,7 +124,13 @@ func (f *family) has(key segment.Key) bool {
 	return slices.ContainsFunc(f.members, func(m member) bool { return m.key == key })
 }
 
+// isTooLarge reports whether f exceeds maxBuckets or maxReplicas.
+func (f *family) isTooLarge() bool {
+	return len(f.members) > maxBuckets || len(f.replicas) > maxReplicas
+}
+
 // addBuckets makes f the histogram that a bucket belongs to: its live buckets, and the retired ones whose lives overlap a range.
+// It may stop once there are over maxBuckets.
 func (f *family) addBuckets(bucket labels.Labels, in segment.Range) error {
 	key := bucketsKey(bucket)
 	var all, ofSource []*labels.Matcher
@@ -147,9 +156,12 @@ func (f *family) addBuckets(bucket labels.Labels, in segment.Range) error {
 		files = sh.files
 		outdated = sh.replicas.outdated[key.Metric()]
 		if h := sh.replicas.histograms[key]; h != nil {
-			for _, c := range h.buckets {
+			for _, c := range h.buckets[:min(len(h.buckets), maxBuckets+1)] {
 				f.members = append(f.members, sh.liveMember(c))
 			}
+		}
+		if len(f.members) > maxBuckets {
+			return
 		}
 		sh.eachRetiree(ofSource, func(r *retiree) {
 			if r.choice != nil && r.overlaps(in.MinT, in.MaxT) && belongs(r.lset) {
@@ -158,8 +170,12 @@ func (f *family) addBuckets(bucket labels.Labels, in segment.Range) error {
 		})
 	})
 	filed := map[segment.Key]member{}
+	isFull := func() bool { return len(f.members)+len(filed) > maxBuckets }
 	for _, file := range files {
-		err := file.Siblings(key, all, in, func(k segment.Key) bool { return !f.has(k) }, func(e segment.Entry) {
+		if isFull() {
+			break
+		}
+		err := file.Siblings(key, all, in, func(k segment.Key) bool { return !isFull() && !f.has(k) }, func(e segment.Entry) {
 			if e.Note != "" && belongs(e.Labels) {
 				m := filed[e.Key]
 				m.addListing(e, outdated)
@@ -179,13 +195,16 @@ func (f *family) addBuckets(bucket labels.Labels, in segment.Range) error {
 // addLive makes f the family of a live series, with the members that have samples from a time on. The caller holds mu for writing.
 func (f *family) addLive(c *choice, from int64) error {
 	h := c.histogram
-	if h == nil || h.retiredUntil < from {
+	if c.isAlone() || h.retiredUntil < from {
 		for member := range c.family {
 			f.members = append(f.members, f.sh.liveMember(member))
 		}
 		return nil
 	}
 	err := f.addBuckets(f.sh.live.labels(c.slot), segment.Range{MinT: from, MaxT: math.MaxInt64})
+	if len(f.members) > maxBuckets {
+		return err
+	}
 	h.retiredUntil = max(from, noSamples) - 1
 	for i := range f.members {
 		if m := &f.members[i]; !m.live() {
@@ -226,9 +245,19 @@ func (f *family) findReplicas(in segment.Range) (err error) {
 
 func histogramCount(h *histogram.FloatHistogram) float64 { return h.Count }
 
-// load reads every stream's samples in a range.
-func (f *family) load(in segment.Range) error {
-	if err := f.findReplicas(in); err != nil {
+// load reads every stream's samples in a range. If the family is too large, it keeps only one member.
+func (f *family) load(wanted member, in segment.Range) error {
+	f.replicas = f.replicas[:0]
+	var err error
+	if !f.isTooLarge() {
+		err = f.findReplicas(in)
+	}
+	if err == nil && f.isTooLarge() {
+		clear(f.members)
+		f.members = append(f.members[:0], wanted)
+		err = f.findReplicas(in)
+	}
+	if err != nil {
 		return err
 	}
 	return f.loadFrom(in.MinT, in)
@@ -252,6 +281,7 @@ func (f *family) loadFrom(from int64, in segment.Range) error {
 			if err != nil {
 				return err
 			}
+			f.work += streamWork + len(dst.T)
 			f.streams[i] = append(f.streams[i], dedup.Stream{T: dst.T, V: dst.V})
 		}
 	}

@@ -16,26 +16,58 @@ type unchosen struct {
 	segment.Range
 	choice  *choice
 	replica turn.Replica
+	samples int
+	backlog bool // as isBacklog tells of some sample
 }
 
 // familySlot is the same for all of a family.
-func (u unchosen) familySlot() uint32 {
-	if h := u.choice.histogram; h != nil {
-		return h.buckets[0].slot
-	}
-	return u.choice.slot
+func (u unchosen) familySlot() uint32 { return u.choice.first().slot }
+
+// familyWrites is an entry's writes to one family that lie near each other.
+type familyWrites struct {
+	segment.Range
+	list    []unchosen // by slot
+	samples int
+	backlog bool
 }
 
-func (sh *Shard) noteUnchosen(c *choice, replica turn.Replica, in segment.Range) {
+// joinWrites sorts its argument.
+func joinWrites(list []unchosen) familyWrites {
+	slices.SortStableFunc(list, func(a, b unchosen) int { return cmp.Compare(a.choice.slot, b.choice.slot) })
+	w := familyWrites{Range: segment.NoTimes(), list: list}
+	for _, u := range list {
+		w.Range = hull(w.Range, u.Range)
+		w.samples += u.samples
+		w.backlog = w.backlog || u.backlog
+	}
+	return w
+}
+
+// to returns the writes to one series. c may be nil.
+func (w familyWrites) to(c *choice) []unchosen {
+	if c == nil {
+		return nil
+	}
+	from, _ := slices.BinarySearchFunc(w.list, c.slot, func(u unchosen, slot uint32) int { return cmp.Compare(u.choice.slot, slot) })
+	to := from
+	for to < len(w.list) && w.list[to].choice == c {
+		to++
+	}
+	return w.list[from:to]
+}
+
+func (sh *Shard) noteUnchosen(u unchosen) {
+	u.choice.unsettleNear(u.MaxT)
 	if n := len(sh.unchosen); n > 0 {
 		last := &sh.unchosen[n-1]
-		if last.choice == c && last.replica == replica && widened(last.Range, dedup.Reach).Overlaps(in.MinT, in.MaxT) {
-			last.Range = hull(last.Range, in)
+		if last.choice == u.choice && last.replica == u.replica && widened(last.Range, dedup.Reach).Overlaps(u.MinT, u.MaxT) {
+			last.Range = hull(last.Range, u.Range)
+			last.samples += u.samples
+			last.backlog = last.backlog || u.backlog
 			return
 		}
 	}
-	c.unsettle()
-	sh.unchosen = append(sh.unchosen, unchosen{in, c, replica})
+	sh.unchosen = append(sh.unchosen, u)
 }
 
 // joinHistogram is for a series that has just got its first replica. If it is a bucket, its samples so far now bear on
@@ -56,7 +88,8 @@ func (sh *Shard) joinHistogram(c *choice) {
 		}
 	}
 	if near := widened(named, dedup.Reach); near.Overlaps(own.MinT, own.MaxT) {
-		sh.noteUnchosen(c, turn.Unnamed, segment.Range{MinT: max(own.MinT, near.MinT), MaxT: min(own.MaxT, near.MaxT)})
+		shared := segment.Range{MinT: max(own.MinT, near.MinT), MaxT: min(own.MaxT, near.MaxT)}
+		sh.noteUnchosen(unchosen{Range: shared, choice: c, replica: turn.Unnamed})
 	}
 }
 
@@ -94,27 +127,51 @@ func (sh *Shard) rechoose() {
 			written = hull(written, list[n].Range)
 			n++
 		}
-		sh.err = sh.rechooseFamily(list[:n], written)
+		sh.err = sh.rechooseFamily(joinWrites(list[:n]))
 		list = list[n:]
 	}
 }
 
-// rechooseFamily deals with some writes to one family, all within the range written.
-func (sh *Shard) rechooseFamily(writes []unchosen, written segment.Range) error {
-	c := writes[0].choice
+// rechooseFamily chooses again around some writes, or leaves that to reads.
+func (sh *Shard) rechooseFamily(written familyWrites) error {
+	c := written.list[0].choice
+	due := written
+	postponed := c.first().postpones(&due)
+	due.reachLead(sh.replicas.names)
 	f := sh.newFamily(true)
 	defer f.release()
-	if err := f.addLive(c, widened(written, 2*dedup.Reach).MinT); err != nil {
+	around := widened(due.Range, 2*dedup.Reach)
+	if err := f.addLive(c, around.MinT); err != nil {
 		return err
 	}
-	affected, err := f.loadAround(written, int64(c.gap))
+	if postponed {
+		sh.forgetChoice(f, written)
+		return sh.err
+	}
+	if err := f.findReplicas(around); err != nil {
+		return err
+	}
+	if f.isTooLarge() {
+		sh.forgetChoice(f, written)
+		return sh.err
+	}
+	affected, err := f.loadAround(due.Range, int64(c.gap))
 	if errors.Is(err, errRemote) {
-		sh.forgetChoice(f, sh.live.at(c.slot).metric, widened(written, dedup.Reach))
+		sh.forgetChoice(f, written)
 		return sh.err
 	}
 	if err != nil {
 		return err
 	}
+	sh.replicas.work += f.work
+	c.first().charge(due, f.work)
+	sh.reviseTurns(f, written, affected)
+	return nil
+}
+
+// reviseTurns chooses among what f has loaded, and tells readers what has changed.
+func (sh *Shard) reviseTurns(f *family, written familyWrites, affected segment.Range) {
+	c := written.list[0].choice
 	f.choose(c.zeroFails, affected.MinT)
 	for i := range f.members {
 		m := &f.members[i]
@@ -128,9 +185,9 @@ func (sh *Shard) rechooseFamily(writes []unchosen, written segment.Range) error 
 		}
 		turns := m.revise(affected, f.turnsOf(i), sh.floor)
 		if !slices.Equal(turns, m.turns) {
-			*sh.turnChanges.of(m.key)++
+			sh.noteNewTurns(m)
 		}
-		changed := f.changes(i, turns, affected, writes)
+		changed := f.changes(i, turns, affected, written.to(m.choice))
 		if m.live() {
 			m.choice.turns = turns.Trim(maxTurns)
 			m.choice.findLead()
@@ -140,38 +197,6 @@ func (sh *Shard) rechooseFamily(writes []unchosen, written segment.Range) error 
 		}
 	}
 	f.settle(affected)
-	return nil
-}
-
-// forgetChoice is rechooseFamily where the samples around the writes are in remote files. It leaves the choice in the affected range to reads.
-func (sh *Shard) forgetChoice(f *family, metric uint32, affected segment.Range) {
-	for i := range f.members {
-		m := &f.members[i]
-		if m.live() { // It may now end with a delayed marker.
-			last := max(sh.namedSpan(m.key, m.choice).MaxT, m.choice.othersUntil)
-			if end := min(last+dedup.LongestDelay, affected.MaxT); end > m.life.MaxT && end >= affected.MinT {
-				m.life.MaxT = end
-				sh.live.at(m.choice.slot).setNewest(end)
-			}
-		}
-		if !m.life.Overlaps(affected.MinT, affected.MaxT) {
-			continue
-		}
-		*sh.turnChanges.of(m.key)++
-		changed := segment.Range{MinT: max(affected.MinT, m.life.MinT), MaxT: min(affected.MaxT, m.life.MaxT)}
-		if !m.live() {
-			sh.tellRetired(m, metric, changed)
-			continue
-		}
-		c := m.choice
-		c.turns = m.revise(affected, turn.Always(turn.Unknown), sh.floor).Trim(maxTurns)
-		c.findLead()
-		sh.tellChanges(c, changed, shownEnd{affected, changed.MaxT, noSamples})
-		if affected.Overlaps(c.newest, c.newest) {
-			c.gap = 0
-			c.withdrawn = true
-		}
-	}
 }
 
 // loadAround loads what the choice depends on, wherever samples in a range can affect it. It returns those times.
@@ -180,9 +205,6 @@ func (f *family) loadAround(written segment.Range, gap int64) (affected segment.
 	const usualGaps, leastLookback = 4 * dedup.Settled, 120_000
 	affected = widened(written, dedup.Reach)
 	widest := widened(affected, dedup.Reach)
-	if err := f.findReplicas(widest); err != nil {
-		return affected, err
-	}
 	for lookback := max(usualGaps*gap, leastLookback); ; lookback *= 2 {
 		from := max(widened(written, lookback).MinT, widest.MinT)
 		if err := f.loadFrom(from, widest); err != nil {
@@ -207,7 +229,7 @@ func (m *member) revise(in segment.Range, chosen turn.List, floor int64) turn.Li
 	return m.turns.Replace(in.MinT, in.MaxT, chosen)
 }
 
-// changes returns the span of the samples that member i has begun or ceased to show, given its new turns.
+// changes returns the span of the samples that member i has begun or ceased to show, given its new turns and the writes to it.
 func (f *family) changes(i int, turns turn.List, affected segment.Range, writes []unchosen) segment.Range {
 	m := &f.members[i]
 	changed := segment.NoTimes()
@@ -220,9 +242,6 @@ func (f *family) changes(i int, turns turn.List, affected segment.Range, writes 
 		}
 	}
 	for _, w := range writes {
-		if w.choice != m.choice {
-			continue
-		}
 		for now := range turns.Within(w.MinT, w.MaxT) {
 			if now.Replica == w.replica {
 				changed = hull(changed, f.timesIn(i, now))

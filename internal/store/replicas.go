@@ -24,7 +24,8 @@ import (
 //
 //   - Its oldest and newest times span all its streams and delayed markers, and it is live while any of them is.
 //   - Reads give what dedup.Choose shows of its streams. The series' turns are a cache of that.
-//   - Newest, Pulses, Oldest and Rewrites tell only of what is shown. A sample that stays hidden is news to no reader.
+//   - Newest, Pulses, Oldest and Rewrites tell only of what is shown. A sample that stays hidden is news to no reader,
+//     unless its choice is postponed (postpone.go).
 //
 // choice.go keeps the turns of live series, rechoose.go changes them, and shown.go reads by them.
 
@@ -36,6 +37,7 @@ type replicaState struct {
 	// outdated is Unknown where the turns of a metric's retired series may no longer hold. It is replaced, never changed.
 	outdated map[uint32]turn.List
 	weight   int64 // of the live streams beyond freeStreams
+	work     int   // that entries have spent on choosing since the shard was opened
 }
 
 // freeStreams of a series do not count against the series limit, so that a pair's series counts once.
@@ -157,9 +159,17 @@ func (st *replicaState) outdate(metric uint32, in segment.Range) {
 
 // expire forgets what concerns only times below the floor.
 func (st *replicaState) expire(floor int64) {
+	named := len(st.names)
 	for r, entry := range st.names {
 		if entry.liveStreams == 0 && entry.retiredUntil < floor {
 			delete(st.names, r)
+		}
+	}
+	if len(st.names) < named {
+		for slot, c := range st.choices {
+			if c != nil && c.slot == uint32(slot) {
+				c.dropExpired(st.names)
+			}
 		}
 	}
 	kept := map[uint32]turn.List{}

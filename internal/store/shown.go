@@ -31,6 +31,9 @@ type location struct {
 	key    segment.Key
 	series *series
 	turns  turn.List
+	// choice is that of a live series that is read by its turns, and changes is as it had them.
+	choice  *choice
+	changes uint32
 	// unsure says that only the files can tell whether the series has replicas. The rest is as if it had none.
 	unsure bool
 }
@@ -56,6 +59,8 @@ func (sh *Shard) locate(h *Series, mint, maxt int64) location {
 		}
 		at.newest = c.newest
 		at.turns = c.turns
+		at.choice = c
+		at.changes = c.changes
 	case at.series != nil:
 		at.turns = sh.choiceInMemory(h.key).turns.Forget(sh.replicas.outdated[h.key.Metric()])
 	case h.turns != nil && h.turns.generation == sh.generation:
@@ -154,11 +159,21 @@ type turnChanges [256]uint32
 
 func (c *turnChanges) of(series segment.Key) *uint32 { return &c[uint8(series.Lo)] }
 
+func (sh *Shard) noteNewTurns(m *member) {
+	*sh.turnChanges.of(m.key)++
+	if m.live() {
+		m.choice.changes++
+	}
+}
+
 // turnsHeld reports whether a series' turns are still those of a read. If not, the read may have met a new sample that is hidden,
 // or one that hides another.
 func (sh *Shard) turnsHeld(h *Series, rd *reading) bool {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
+	if rd.choice != nil && sh.live.byHandle(&h.ID) != nil {
+		return rd.choice.changes == rd.changes
+	}
 	return *sh.turnChanges.of(h.key) == rd.turnChanges
 }
 
@@ -270,7 +285,7 @@ func (sh *Shard) chooseUnknown(key segment.Key, turns turn.List, in segment.Rang
 	last := min(in.MaxT, m.life.MaxT)
 	for from := max(in.MinT, m.life.MinT); from <= last; {
 		part := segment.Range{MinT: from, MaxT: from + int64(min(uint64(last-from), chosenAtOnce))}
-		chosen := sh.chosen.get(revision, key, part)
+		chosen := sh.chosen.get(m.part(revision, part))
 		if chosen == nil {
 			var err error
 			if chosen, err = sh.choosePart(m, lset, part, revision); err != nil {
@@ -296,7 +311,7 @@ func (sh *Shard) choosePart(m member, lset labels.Labels, in segment.Range, revi
 	if !f.has(m.key) {
 		f.members = append(f.members, m)
 	}
-	if err := f.load(around); err != nil {
+	if err := f.load(m, around); err != nil {
 		return nil, err
 	}
 	f.choose(dedup.ZeroFails(lset.Get(segment.NameLabel)), around.MinT)
@@ -306,7 +321,7 @@ func (sh *Shard) choosePart(m member, lset labels.Labels, in segment.Range, revi
 		if f.members[i].key == m.key {
 			own = turns
 		} else {
-			sh.chosen.put(revision, f.members[i].key, in, turns)
+			sh.chosen.put(f.members[i].part(revision, in), turns)
 		}
 	}
 	return own, nil
@@ -320,25 +335,33 @@ type chosenParts struct {
 
 type chosenPart struct {
 	revision uint64
+	live     *choice
 	key      segment.Key
 	segment.Range
 }
 
-func (c *chosenParts) put(revision uint64, key segment.Key, in segment.Range, turns turn.List) {
+// part names a range of the member, given the shard's revision. A live series has its own, which writes to others leave alone.
+func (m *member) part(revision uint64, in segment.Range) chosenPart {
+	if m.live() {
+		return chosenPart{uint64(m.changes), m.choice, m.key, in}
+	}
+	return chosenPart{revision, nil, m.key, in}
+}
+
+func (c *chosenParts) put(part chosenPart, turns turn.List) {
 	const most = 4096
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.turns == nil || len(c.turns) >= most {
 		c.turns = map[chosenPart]turn.List{}
 	}
-	c.turns[chosenPart{revision, key, in}] = turns
+	c.turns[part] = turns
 }
 
 // get takes an entry out, or returns nil.
-func (c *chosenParts) get(revision uint64, key segment.Key, in segment.Range) turn.List {
+func (c *chosenParts) get(part chosenPart) turn.List {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	part := chosenPart{revision, key, in}
 	turns := c.turns[part]
 	delete(c.turns, part)
 	return turns

@@ -108,6 +108,17 @@ func (s series) insertDelayed(runs []Run, from int64) []Run {
 	return runs
 }
 
+// LastDelayed returns when Choose shows a series' last delayed marker, if that is from a time on, or else math.MinInt64.
+func (c *Chooser) LastDelayed(streams []Stream, zeroFails bool, from int64) int64 {
+	c.load([][]Stream{streams}, zeroFails)
+	delayed := c.family[0].insertDelayed(nil, from)
+	if len(delayed) == 0 {
+		return math.MinInt64
+	}
+	last := delayed[len(delayed)-1]
+	return streams[last.Stream].T[last.From] + last.Delay
+}
+
 // allEndAt reports whether every sample at t is a stale marker.
 func (s series) allEndAt(t int64) bool {
 	for rank := range s {
