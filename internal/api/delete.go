@@ -33,8 +33,8 @@ func (s *Server) deleteSeries(w http.ResponseWriter, r *http.Request) int {
 	case p.everyReplica() || slices.ContainsFunc(slices.Concat(l.Matchers...), batch.AsksForStreams):
 		err = fault.Invalid("a deletion takes the samples of every replica, so it cannot have dedup=false")
 	case slices.ContainsFunc(l.Matchers, seemsToSpareAReplica):
-		err = fault.Invalid(`a deletion takes the samples of every replica, so a matcher on __replica__ would spare none: ` +
-			`leave it out, or add __replica__!="" for series that were written with replica_label=keep`)
+		err = fault.Invalid(`a deletion takes the samples of every replica, so a matcher on a replica's label would spare none: ` +
+			`leave it out, or add one such as __replica__!="" for series that were written with replica_label=keep`)
 	case l.End < l.Start:
 		err = fault.Invalid("end is before start")
 	default:
@@ -54,7 +54,7 @@ func (s *Server) deleteSeries(w http.ResponseWriter, r *http.Request) int {
 func seemsToSpareAReplica(selector []*labels.Matcher) bool {
 	namesReplica := false
 	for _, m := range selector {
-		if m.Name != batch.ReplicaLabels[0] {
+		if !slices.Contains(batch.ReplicaLabels[:], m.Name) {
 			continue
 		}
 		if !m.Matches("") {
