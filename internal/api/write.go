@@ -24,6 +24,9 @@ func (s *Server) mountWrites() {
 	s.mountDeletion()
 	s.receiver = remotewrite.New(s.cfg.Writer)
 	s.otlp = otlp.NewReceiver(s.cfg.Writer)
+	if s.cfg.Engine != nil {
+		s.otlp.History = s.history
+	}
 	if s.cfg.Registerer != nil {
 		s.cfg.Registerer.MustRegister(s.otlp.Suspects())
 	}

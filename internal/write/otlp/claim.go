@@ -34,7 +34,7 @@ func describeMetric(from pmetric.Metric, s *scope) *metric {
 		m.isGauge = true
 		m.traits &^= batch.TrueStart // SDKs give a gauge any start, even a new one for each point.
 		m.isUp = from.Name() == "up"
-		m.reportsScrape = m.traits&batch.Scraped != 0 && (m.isUp || strings.HasPrefix(from.Name(), "scrape_"))
+		m.reportsScrape = m.traits&batch.Scraped != 0 && isReport(from.Name())
 		if m.reportsScrape && (m.isUp || from.Name() == "scrape_duration_seconds") {
 			m.traits |= batch.Report
 		}
@@ -87,9 +87,15 @@ func (m *metric) mayReportFailure(p dataPoint) bool {
 	if !m.reportsScrape {
 		return false
 	}
-	number, _ := p.(pmetric.NumberDataPoint)
-	succeeded := m.isUp && (number.DoubleValue() == 1 || number.IntValue() == 1)
-	return !succeeded
+	return !m.isUp || !isOne(p)
+}
+
+// isReport reports whether a collector makes a gauge of that name of every scrape.
+func isReport(gauge string) bool { return gauge == "up" || strings.HasPrefix(gauge, "scrape_") }
+
+func isOne(p dataPoint) bool {
+	number, ok := p.(pmetric.NumberDataPoint)
+	return ok && (number.DoubleValue() == 1 || number.IntValue() == 1)
 }
 
 // noteStart keeps the earliest start times of the resource.

@@ -25,8 +25,7 @@ const (
 	digestBytes = 8
 )
 
-// These lists name stored series, so they must never change. A collector spells its own attributes with dots. Those that it
-// copies from a target's target_info have underscores, and are not listed, since a failed scrape lacks them.
+// These lists name stored series, so they must never change. A failed scrape lacks those that come from its target (failed.go).
 var (
 	// placeAttributes name a pod, container or host. The first that a resource has begins its derived instance.
 	placeAttributes = [...]string{"k8s.pod.name", "container.name", "host.name", "k8s.node.name", "container.id", "host.id"}
@@ -41,6 +40,7 @@ var (
 type resource struct {
 	suspect.Sender // the job and instance labels that the translator will set
 	traits         batch.Traits
+	loopback       string // the id, if it is such an address
 	// variant is a hash of the attributes, where two targets may differ only in some that the instance leaves out. Otherwise it is 0.
 	variant uint64
 	// formerInstances are those that earlier releases gave it.
@@ -59,7 +59,10 @@ func identify(attributes pcommon.Map) *resource {
 	r.Job = jobOf(attributes)
 	r.Instance = instanceOf(attributes)
 	r.formerInstances = formerInstancesOf(attributes, r.Instance)
-	if isScraped(attributes) || isLoopback(id) {
+	if isLoopback(id) {
+		r.loopback = id
+	}
+	if isScraped(attributes) || r.loopback != "" {
 		r.variant = xxhash.Sum64String(digest(attributes))
 	}
 	if r.Instance != id {

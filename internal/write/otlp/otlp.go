@@ -61,12 +61,15 @@ func (f Format) ContentType() string {
 
 // Receiver stores a gateway's OTLP requests.
 type Receiver struct {
+	// History may be set before the first write. Without it, a failed scrape has only the attributes that it was sent with.
+	History History
+
 	writer   *route.Writer
 	suspects *Suspects
 }
 
 // NewReceiver returns a Receiver that writes through w.
-func NewReceiver(w *route.Writer) *Receiver { return &Receiver{w, newSuspects()} }
+func NewReceiver(w *route.Writer) *Receiver { return &Receiver{writer: w, suspects: newSuspects()} }
 
 // Suspects returns the senders that seem to be several.
 func (r *Receiver) Suspects() *Suspects { return r.suspects }
@@ -84,6 +87,10 @@ func (r *Receiver) Write(ctx context.Context, f Format, src io.Reader) (Partial,
 		return Partial{}, err
 	}
 
+	scrapes := scrapeFinder{history: r.History}
+	if err := scrapes.locateFailures(ctx, export.Metrics()); err != nil {
+		return Partial{}, err
+	}
 	sent := export.Metrics().DataPointCount()
 	app := &appender{req: req, hasher: r.writer.Hasher(), points: make([]point, 0, sent), senders: map[suspect.Sender]int{}}
 	req.OnReject = app.reject
@@ -92,6 +99,9 @@ func (r *Receiver) Write(ctx context.Context, f Format, src io.Reader) (Partial,
 		return Partial{}, fault.Refused("translating the request: %w", ctx.Err())
 	}
 	if err := req.Resolve(app); err != nil {
+		return Partial{}, err
+	}
+	if err := scrapes.endUnlocated(ctx, app); err != nil {
 		return Partial{}, err
 	}
 	if err := app.endRenamed(); err != nil {

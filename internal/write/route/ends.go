@@ -46,6 +46,16 @@ func (r *Request) EndFormer(former labels.Labels, traits batch.Traits, t int64) 
 	r.routeEnd(&seriesEnd{claim: claim, series: former, t: t, v: v})
 }
 
+// End ends one of the tenant's series at t.
+func (r *Request) End(lset labels.Labels, t int64) {
+	lset, err := r.scope.Store(lset)
+	if err != nil {
+		return
+	}
+	claim, v := batch.EndOfFormer(lset, 0)
+	r.routeEnd(&seriesEnd{claim: claim, series: lset, t: t, v: v})
+}
+
 // EndOtherVersions ends, at t, the series that other versions of lset's scope wrote before a process began. start is in
 // Unix nanoseconds.
 func (r *Request) EndOtherVersions(lset labels.Labels, start, t int64) {
@@ -57,7 +67,7 @@ func (r *Request) EndOtherVersions(lset labels.Labels, start, t int64) {
 	r.routeEnd(&seriesEnd{claim: claim, series: lset, t: t})
 }
 
-// A seriesEnd is one call of EndFormer or EndOtherVersions.
+// A seriesEnd is one call of End, EndFormer or EndOtherVersions.
 type seriesEnd struct {
 	claim      *batch.Claim
 	series     labels.Labels

@@ -1,0 +1,146 @@
+package otlp
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/promql"
+	"go.opentelemetry.io/collector/pdata/pcommon"
+)
+
+// target is what is known of a scraped process.
+type target struct {
+	location pcommon.Map
+	ups      beat
+}
+
+// targets is by instance.
+type targets map[string]*target
+
+func (ts targets) add(s scrape) {
+	if !s.hasUp {
+		return
+	}
+	instance := instanceOf(s.attributes)
+	if ts[instance] == nil {
+		ts[instance] = &target{location: locationOf(s.attribute)}
+	}
+	up := promql.FPoint{T: s.t}
+	if s.succeeded {
+		up.F = 1
+	}
+	if i, found := ts[instance].ups.search(s.t); !found {
+		ts[instance].ups = slices.Insert(ts[instance].ups, i, up)
+	}
+}
+
+// merge adds what others have near t.
+func (ts targets) merge(others targets, t int64) {
+	for instance, other := range others {
+		if ts[instance] == nil {
+			ts[instance] = &target{location: other.location}
+		}
+		ts[instance].ups = ts[instance].ups.with(other.ups.near(t)...)
+	}
+}
+
+// ownerOf returns the target that a failed scrape fits best, or nil.
+func (ts targets) ownerOf(s scrape) (owner *target) {
+	var best [2]int64
+	location := locationOf(s.attribute)
+	for _, instance := range slices.Sorted(maps.Keys(ts)) {
+		t := ts[instance]
+		misfit, fits := t.ups.fit(s)
+		if !fits || !includes(t.location, location) {
+			continue
+		}
+		if owner == nil || slices.Compare(misfit[:], best[:]) < 0 {
+			owner = t
+			best = misfit
+		}
+	}
+	return owner
+}
+
+func includes(all, some pcommon.Map) bool {
+	for name, value := range some.All() {
+		if text(all, name) != value.Str() {
+			return false
+		}
+	}
+	return true
+}
+
+// beat is the samples of a target's up, ascending in time.
+type beat []promql.FPoint
+
+func (b beat) search(t int64) (int, bool) {
+	return slices.BinarySearchFunc(b, t, func(p promql.FPoint, t int64) int { return cmp.Compare(p.T, t) })
+}
+
+// near returns the few samples on each side of t that tell the interval there.
+func (b beat) near(t int64) beat {
+	const few = 5
+	i, _ := b.search(t)
+	return b[max(i-few, 0):min(i+few, len(b))]
+}
+
+// with returns a copy that has more samples.
+func (b beat) with(more ...promql.FPoint) beat {
+	all := slices.Concat(b, more)
+	slices.SortStableFunc(all, func(p, q promql.FPoint) int { return cmp.Compare(p.T, q.T) })
+	return slices.CompactFunc(all, func(p, q promql.FPoint) bool { return p.T == q.T })
+}
+
+// interval returns the median gap. There must be one.
+func (b beat) interval() int64 {
+	var gaps []int64
+	for i := 1; i < len(b); i++ {
+		gaps = append(gaps, b[i].T-b[i-1].T)
+	}
+	slices.Sort(gaps)
+	return gaps[(len(gaps)-1)/2]
+}
+
+// scrapesIn returns how many intervals a gap has, by how much it is off, and whether a collector's jitter explains that.
+func scrapesIn(gap, interval int64) (scrapes, off int64, onBeat bool) {
+	const mostJitter = 500
+	scrapes = (gap + interval/2) / interval
+	off = max(gap-scrapes*interval, scrapes*interval-gap)
+	return scrapes, off, scrapes > 0 && off <= min(interval/10, mostJitter)
+}
+
+// fit reports whether a failure can be one of the beat's scrapes. misfit is the intervals since the one before, and then the jitter.
+//
+// A failure has stale markers exactly if the scrape before it succeeded. So a twin that was never up takes no healthy target's name.
+func (b beat) fit(s scrape) (misfit [2]int64, fits bool) {
+	next, found := b.search(s.t)
+	if found { // a retry, or another part of that scrape
+		return misfit, b[next].F == 0
+	}
+	if next == 0 || s.hasMarkers != (b[next-1].F == 1) {
+		return misfit, false
+	}
+	gap := s.t - b[next-1].T
+	if len(b) == 1 {
+		return [2]int64{math.MaxInt64, gap}, s.hasMarkers
+	}
+	interval := b.interval()
+	scrapes, off, onBeat := scrapesIn(gap, interval)
+	isTaken := next < len(b) && b[next].T-s.t < interval/2
+	return [2]int64{scrapes, off}, onBeat && !isTaken
+}
+
+// endsWithFailureBefore reports whether the last scrape has failed, and the next one may be that at t.
+func (b beat) endsWithFailureBefore(t int64) bool {
+	if len(b) == 0 || b[len(b)-1].F != 0 || b[len(b)-1].T >= t {
+		return false
+	}
+	if len(b) == 1 {
+		return true
+	}
+	_, _, onBeat := scrapesIn(t-b[len(b)-1].T, b.near(t).interval())
+	return onBeat
+}

@@ -1,0 +1,235 @@
+package otlp
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/pmetric"
+
+	"harborline.example/tidemark/internal/fault"
+)
+
+// A collector copies the labels of a target's target_info into the resource, and a failed scrape has none. If those are what
+// says where a loopback target runs, its failure is the same bytes from every machine. Only its time tells whose it is.
+// So the gateway reads the job's stored scrapes, and gives the failure the location of the target whose scrape was due (beat.go).
+
+// History reads the stored samples that a selector matches after mint and up to maxt, for the tenant of ctx.
+type History func(ctx context.Context, selector []*labels.Matcher, mint, maxt int64) (promql.Matrix, error)
+
+// scrapeFinder reads the stored scrapes for one request.
+type scrapeFinder struct {
+	history History // may be nil
+	// last is the latest read of each metric, which the next scrapes of a backlog need too.
+	last map[string]pastRead
+}
+
+type pastRead struct {
+	what   string
+	series promql.Matrix
+}
+
+// read returns a metric's samples from at least two lookbacks before t to one after it. A read that can never succeed finds nothing, so
+// that it does not hold up its sender for good.
+func (f *scrapeFinder) read(ctx context.Context, metric string, t int64, equal ...labels.Label) (promql.Matrix, error) {
+	period := lookback.Milliseconds()
+	from := t/period*period - 2*period
+	what := fmt.Sprintf("%d%q", from, equal)
+	if f.last[metric].what == what {
+		return f.last[metric].series, nil
+	}
+	selector := []*labels.Matcher{{Name: model.MetricNameLabel, Value: metric}}
+	for _, l := range equal {
+		selector = append(selector, &labels.Matcher{Name: l.Name, Value: l.Value})
+	}
+	series, err := f.history(ctx, selector, from, from+4*period)
+	if kind := fault.KindOf(err); err != nil && kind != fault.KindInvalid && kind != fault.KindLimit {
+		return nil, fault.Refused("reading the earlier scrapes of a loopback target: %w", err)
+	}
+	if f.last == nil {
+		f.last = map[string]pastRead{}
+	}
+	f.last[metric] = pastRead{what, series}
+	return series, nil
+}
+
+// locateFailures gives each failed scrape of a loopback target the location that the target's other scrapes have.
+func (f *scrapeFinder) locateFailures(ctx context.Context, all pmetric.Metrics) error {
+	sent := map[[2]string]targets{} // by job and address
+	var failures []scrape
+	marked := map[scrapeID]bool{}
+	for _, resource := range all.ResourceMetrics().All() {
+		attributes := resource.Resource().Attributes()
+		if f.history == nil || !isScraped(attributes) || !isLoopback(text(attributes, serviceInstance)) {
+			continue
+		}
+		s := scrapeOf(resource)
+		if sent[s.address()] == nil {
+			sent[s.address()] = targets{}
+		}
+		if s.succeeded {
+			sent[s.address()].add(s)
+		} else if s.t != 0 {
+			failures = append(failures, s)
+			marked[s.id()] = marked[s.id()] || s.hasMarkers
+		}
+	}
+	slices.SortStableFunc(failures, func(a, b scrape) int { return cmp.Compare(a.t, b.t) })
+	for _, s := range failures {
+		if err := ctx.Err(); err != nil {
+			return fault.Refused("finding the targets of failed scrapes: %w", err)
+		}
+		s.hasMarkers = marked[s.id()]
+		known, err := f.targetsLike(ctx, s)
+		if err != nil {
+			return err
+		}
+		known.merge(sent[s.address()], s.t)
+		if owner := known.ownerOf(s); owner != nil {
+			for name, value := range owner.location.All() {
+				s.attributes.PutStr(name, value.Str())
+			}
+		}
+		sent[s.address()].add(s)
+	}
+	return nil
+}
+
+// targetsLike returns the stored targets that have a scrape's job, address and location, and perhaps more of a location.
+func (f *scrapeFinder) targetsLike(ctx context.Context, s scrape) (targets, error) {
+	equal := []labels.Label{{Name: model.JobLabel, Value: jobOf(s.attributes)}}
+	for name, value := range locationOf(s.attribute).All() {
+		equal = append(equal, labels.Label{Name: labelName(name), Value: value.Str()})
+	}
+	infos, err := f.read(ctx, "target_info", s.t, equal...)
+	if err != nil {
+		return nil, err
+	}
+	found := targets{}
+	own := instanceOf(s.attributes)
+	for _, info := range infos {
+		location := locationOf(func(name string) string { return info.Metric.Get(labelName(name)) })
+		instance := info.Metric.Get(model.InstanceLabel)
+		if instance == own {
+			found[instance] = &target{location: locationOf(s.attribute)}
+		} else if instance == loopbackInstance(s.attribute(serviceInstance), location) {
+			found[instance] = &target{location: location}
+		}
+	}
+	if len(found) == 0 || (len(found) == 1 && found[own] != nil) {
+		return found, nil
+	}
+	ups, err := f.read(ctx, "up", s.t, equal[0])
+	for _, up := range ups {
+		if t := found[up.Metric.Get(model.InstanceLabel)]; t != nil {
+			t.ups = t.ups.with(beat(up.Floats).near(s.t)...)
+		}
+	}
+	return found, err
+}
+
+// endUnlocated ends the up of a loopback target whose first scrapes have failed, once it has said where it runs.
+func (f *scrapeFinder) endUnlocated(ctx context.Context, a *appender) error {
+	for token, isNew := range a.req.Resolved() {
+		it := &a.items[token]
+		if f.history == nil || !isNew || !it.isLocatedSuccess() {
+			continue
+		}
+		job := labels.Label{Name: model.JobLabel, Value: it.resource.Job}
+		ups, err := f.read(ctx, "up", it.t, job, labels.Label{Name: model.InstanceLabel, Value: it.resource.loopback})
+		if err != nil {
+			return err
+		}
+		for _, up := range ups {
+			if beat(up.Floats).endsWithFailureBefore(it.t) {
+				a.req.End(up.Metric, it.t)
+			}
+		}
+	}
+	return nil
+}
+
+// isLocatedSuccess reports whether the sample is an up of 1, from a loopback target with a location.
+func (it *item) isLocatedSuccess() bool {
+	isSuccess := it.point != nil && it.point.reportsScrape && it.point.isUp && it.v == 1
+	return isSuccess && it.resource.loopback != "" && it.resource.loopback != it.resource.Instance
+}
+
+// scrape is a resource of a collector's Prometheus receiver. A collector that splits batches may send part of a scrape in each.
+type scrape struct {
+	attributes pcommon.Map
+	t          int64 // 0 unless it has a report or a stale marker
+	hasUp      bool
+	hasMarkers bool
+	succeeded  bool // It has an up of 1, or a value from the target.
+}
+
+func (s scrape) attribute(name string) string { return text(s.attributes, name) }
+
+func (s scrape) address() [2]string {
+	return [2]string{jobOf(s.attributes), s.attribute(serviceInstance)}
+}
+
+// scrapeID is equal for the parts of one scrape.
+type scrapeID struct {
+	job, instance string
+	t             int64
+}
+
+func (s scrape) id() scrapeID { return scrapeID{jobOf(s.attributes), instanceOf(s.attributes), s.t} }
+
+func scrapeOf(resource pmetric.ResourceMetrics) scrape {
+	s := scrape{attributes: resource.Resource().Attributes()}
+	for _, scope := range resource.ScopeMetrics().All() {
+		for _, m := range scope.Metrics().All() {
+			switch m.Type() {
+			case pmetric.MetricTypeGauge:
+				addPoints(&s, m.Name(), m.Gauge().DataPoints().All())
+			case pmetric.MetricTypeSum:
+				addPoints(&s, "", m.Sum().DataPoints().All())
+			case pmetric.MetricTypeHistogram:
+				addPoints(&s, "", m.Histogram().DataPoints().All())
+			case pmetric.MetricTypeExponentialHistogram:
+				addPoints(&s, "", m.ExponentialHistogram().DataPoints().All())
+			case pmetric.MetricTypeSummary:
+				addPoints(&s, "", m.Summary().DataPoints().All())
+			case pmetric.MetricTypeEmpty:
+			}
+		}
+	}
+	return s
+}
+
+// addPoints takes in one metric. gauge is its name, if it is one.
+func addPoints[P dataPoint](s *scrape, gauge string, points iter.Seq2[int, P]) {
+	for _, p := range points {
+		switch {
+		case p.Flags().NoRecordedValue():
+			s.hasMarkers = true
+		case gauge == "up":
+			s.hasUp = true
+			s.succeeded = s.succeeded || isOne(p)
+		case !isReport(gauge):
+			s.succeeded = true
+			return
+		}
+		s.t = p.Timestamp().AsTime().UnixMilli()
+	}
+}
+
+// locationOf returns the attributes that loopbackInstance looks at.
+func locationOf(attribute func(name string) string) pcommon.Map {
+	location := pcommon.NewMap()
+	for _, name := range slices.Concat(placeAttributes[:], locationAttributes[:]) {
+		if value := attribute(name); value != "" {
+			location.PutStr(name, value)
+		}
+	}
+	return location
+}
