@@ -18,6 +18,7 @@ import (
 
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/redirect"
 )
 
 // remote is the flags of every command that talks to a gateway.
@@ -50,7 +51,7 @@ func (r remote) client() (*http.Client, error) {
 			return nil, fault.Invalid("--tls-ca holds no PEM certificate")
 		}
 	}
-	return &http.Client{Timeout: cmp.Or(r.timeout, requestTimeout), Transport: tenantTransport{transport, r.Tenant}}, nil
+	return &http.Client{Timeout: cmp.Or(r.timeout, requestTimeout), Transport: tenantTransport{transport, r.Tenant}, CheckRedirect: redirect.Repeat}, nil
 }
 
 // tenantTransport names a tenant in every request, unless that is empty.

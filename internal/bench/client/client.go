@@ -19,6 +19,8 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/gzip"
+
+	"harborline.example/tidemark/internal/redirect"
 )
 
 // Timeout bounds every request. It is the default of both Grafana's data proxy and Prometheus' remote write.
@@ -70,7 +72,7 @@ func New(cfg Config) (*Client, error) {
 }
 
 func (c *Client) connect() {
-	c.http = &http.Client{Timeout: Timeout, Transport: &http.Transport{
+	c.http = &http.Client{Timeout: Timeout, CheckRedirect: redirect.Repeat, Transport: &http.Transport{
 		MaxIdleConnsPerHost: 8192,
 		IdleConnTimeout:     50 * time.Second,
 		DisableCompression:  true, // exchange unzips, with pooled readers

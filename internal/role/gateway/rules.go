@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/redirect"
 	"harborline.example/tidemark/internal/role/process"
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/history"
@@ -46,7 +47,7 @@ func runRules(cfg RulesConfig, memory int64, c ruleCluster, handler *api.Server)
 	evaluator := eval.Evaluator{Query: c.query, ExternalLabels: cfg.ExternalLabels, ExternalURL: cmp.Or(cfg.ExternalURL, own)}
 	r := ruler.New(ruler.Config{
 		Self: string(p.Self.ID), Cluster: c, Evaluator: evaluator, Alertmanagers: cfg.Alertmanagers,
-		Client: &http.Client{}, Now: time.Now, Logger: p.Logger, Registerer: p.Registry,
+		Client: &http.Client{CheckRedirect: redirect.Repeat}, Now: time.Now, Logger: p.Logger, Registerer: p.Registry,
 	})
 	controlapi.Handle(p.Server, rulesMethod, func(_ context.Context, req ruler.PeerRequest, _ []byte) (ruler.PeerReply, []byte, error) {
 		return r.Answer(req), nil, nil

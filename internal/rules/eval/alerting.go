@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -24,6 +26,8 @@ type Alerted struct {
 	Tally
 	Output           Output // of ALERTS and ALERTS_FOR_STATE
 	Active, Resolved []alert.Alert
+	// Lingering is the series of the alerts that a limit has cleared. A failed evaluation writes nothing, so the next result ends them.
+	Lingering []labels.Labels
 }
 
 // Excuse reports whether an alert may be absent at a time only for lack of samples.
@@ -32,12 +36,15 @@ type Excuse func(a alert.Alert, at int64) bool
 // Alert evaluates an alerting rule. Its errors are Transient. A failed evaluation changes no alert, except that passing the
 // group's limit clears them all, as in Prometheus. excuse may be nil.
 func (e *Evaluator) Alert(ctx context.Context, task Task, before []alert.Alert, excuse Excuse) (Alerted, error) {
-	a := alerter{expander: expander{Evaluator: e, ctx: ctx, rule: task.Rule}, excuse: excuse, out: newAppender(SeriesOf(before))}
+	a := alerter{expander: expander{Evaluator: e, ctx: ctx, rule: task.Rule}, excuse: excuse, out: newAppender(SeriesOf(before).With(task.Lingering))}
 	if err := a.run(task, before); err != nil {
 		return Alerted{}, err
 	}
 	a.annotate(a.Active)
 	a.Output = a.out.out
+	if len(a.Active) == 0 {
+		a.Lingering = slices.Collect(maps.Values(a.out.live))
+	}
 	return a.Alerted, nil
 }
 
@@ -133,9 +140,6 @@ func (a *alerter) clear(at int64, active []alert.Alert) {
 	}
 	a.annotate(a.Resolved[first:])
 	a.Active = nil
-	if a.out != nil {
-		a.out.endStep(at - a.rule.Group.Offset)
-	}
 }
 
 // annotate fills in the annotations of the alerts that the task has seen.

@@ -45,6 +45,8 @@ type Task struct {
 	Rule *ruleset.Rule
 	Span schedule.Span
 	Live bool // as in Query
+	// Lingering is that of the last Alerted, for an alerting rule.
+	Lingering []labels.Labels
 }
 
 // Tally counts the outcomes of a task's evaluations.

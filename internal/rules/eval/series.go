@@ -62,6 +62,14 @@ func (s SeriesSet) Hashes() []byte {
 	return b
 }
 
+// With adds some series to the set, and returns it.
+func (s SeriesSet) With(more []labels.Labels) SeriesSet {
+	for _, series := range more {
+		s[series.Hash()] = series
+	}
+	return s
+}
+
 // SetOf reverses Hashes.
 func SetOf(hashes []byte) SeriesSet {
 	s := make(SeriesSet, len(hashes)/8)

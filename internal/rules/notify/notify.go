@@ -1,6 +1,6 @@
 // Package notify keeps Alertmanagers told of the alerts of a gateway's groups.
 //
-// It has no queue. Before each request it asks what the alerts are now, and sends what that Alertmanager has not confirmed.
+// It has no queue. It keeps asking what the alerts are now, and sends each one that an Alertmanager has not confirmed lately.
 // So a failed request is made up within seconds, and a gateway that was cut off never delivers what has gone out of date.
 // Prometheus' notifier does neither: it drops a failed batch, and sends the rest of its queue however old that is.
 package notify
@@ -8,13 +8,12 @@ package notify
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
 	"net/url"
-	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,8 +32,7 @@ const (
 	checkEvery     = time.Second
 	gatherFor      = 50 * time.Millisecond // so that many groups' news share a request
 	requestTimeout = 10 * time.Second
-	// MaxBatch is the most alerts in one Batch.
-	MaxBatch = 256
+	freshFor       = 250 * time.Millisecond // how long after a look at the batches a request may begin
 )
 
 // Alert is an item of Alertmanager's POST /api/v2/alerts.
@@ -46,13 +44,13 @@ type Alert struct {
 	GeneratorURL string        `json:"generatorURL,omitempty"`
 }
 
-// Batch is some alerts that are sent together.
+// Batch is some alerts that take their turns as one, such as those of a rule.
 type Batch struct {
-	// Digest names the alerts and their states. A batch with a new digest is sent at once.
-	Digest uint64
-	Len    int // the most that Alerts returns
-	// Alerts is called just before each request.
-	Alerts func() []Alert
+	Tenant string
+	// Digests names each alert and its state. An alert with a new digest is sent at once.
+	Digests []uint64
+	// Alert is called just before a request, with an index of Digests. It returns false if the alert is not to be sent for now.
+	Alert func(i int) (Alert, bool)
 }
 
 // Config is what a Notifier needs.
@@ -74,9 +72,10 @@ type Notifier struct {
 type target struct {
 	url          *url.URL
 	wake         chan struct{}
-	confirmed    map[uint64]time.Time // by digest
+	deliveries   deliveries
+	suspect      *request // the last request, if it failed and an empty one has yet to show why
 	failing      bool
-	unreachable  atomic.Bool // the last request got neither a 2xx nor a 400
+	unreachable  atomic.Bool
 	sent, failed prometheus.Counter
 }
 
@@ -89,7 +88,7 @@ func New(cfg Config) *Notifier {
 	failed := counter("tidemark_alertmanager_errors_total", "Requests to an Alertmanager that failed.")
 	n := &Notifier{cfg: cfg}
 	for _, base := range cfg.URLs {
-		t := &target{url: base.JoinPath("api/v2/alerts"), wake: make(chan struct{}, 1), confirmed: map[uint64]time.Time{}}
+		t := &target{url: base.JoinPath("api/v2/alerts"), wake: make(chan struct{}, 1), deliveries: deliveries{byDigest: map[uint64]*delivery{}}}
 		t.sent = sent.WithLabelValues(t.name())
 		t.failed = failed.WithLabelValues(t.name())
 		n.targets = append(n.targets, t)
@@ -140,76 +139,89 @@ func (n *Notifier) Run(ctx context.Context) {
 
 func (n *Notifier) serve(ctx context.Context, t *target) {
 	for ctx.Err() == nil {
-		due := t.due(n.cfg.Batches())
-		if len(due) == 0 && !t.unreachable.Load() { // An empty request finds out when it is back.
+		if t.suspect != nil && !n.probe(ctx, t) {
+			pulse.Sleep(ctx, checkEvery)
+			continue
+		}
+		began := time.Now()
+		due := t.deliveries.due(n.cfg.Batches(), began)
+		if len(due) == 0 {
 			select {
 			case <-t.wake:
 				pulse.Sleep(ctx, gatherFor)
 			case <-time.After(checkEvery):
 			case <-ctx.Done():
 			}
-		} else if !n.deliver(ctx, t, due) {
+			continue
+		}
+		// In a storm, looking must not take longer than sending.
+		until := time.Now().Add(min(max(freshFor, time.Since(began)), checkEvery))
+		if !n.deliver(ctx, t, due, until) {
 			pulse.Sleep(ctx, checkEvery)
 		}
 	}
 }
 
-// due returns the batches for one request: news first, and then the oldest repeats.
-func (t *target) due(all []Batch) (due []Batch) {
-	confirmed := make(map[uint64]time.Time, len(all))
-	for _, b := range all {
-		confirmed[b.Digest] = t.confirmed[b.Digest]
-		if time.Since(confirmed[b.Digest]) >= ResendEvery {
-			due = append(due, b)
-		}
+// probe sends an empty request after a failure, and reports whether the Alertmanager takes it. If it takes the first such
+// request, the fault lay with the alerts.
+func (n *Notifier) probe(ctx context.Context, t *target) bool {
+	reachable := isTaken(n.send(ctx, t, request{}))
+	t.unreachable.Store(!reachable)
+	if !reachable {
+		t.suspect = &request{}
+		return false
 	}
-	t.confirmed = confirmed
-	slices.SortStableFunc(due, func(a, b Batch) int { return confirmed[a.Digest].Compare(confirmed[b.Digest]) })
-	alerts := 0
-	for i, b := range due {
-		alerts += b.Len
-		if alerts >= MaxBatch {
-			return due[:i+1]
-		}
-	}
-	return due
+	t.suspect.blame(time.Now())
+	t.suspect = nil
+	return true
 }
 
-// deliver reports whether the batches are done with for now.
-func (n *Notifier) deliver(ctx context.Context, t *target, batches []Batch) bool {
-	alerts := []Alert{}
-	for _, b := range batches {
-		alerts = append(alerts, b.Alerts()...)
+// deliver sends alerts until some time. It returns false if the Alertmanager may be down.
+func (n *Notifier) deliver(ctx context.Context, t *target, due []dueAlert, until time.Time) bool {
+	for len(due) > 0 && time.Now().Before(until) {
+		var r request
+		r, due = nextRequest(due, time.Now())
+		if len(r.alerts) == 0 {
+			break
+		}
+		status := n.send(ctx, t, r)
+		switch {
+		case isTaken(status):
+			r.confirm(time.Now())
+		case status == http.StatusRequestEntityTooLarge:
+			r.blame(time.Now())
+		default:
+			t.suspect = &r
+			t.unreachable.Store(status == 0)
+			return false
+		}
 	}
-	status, err := n.post(ctx, t.url, alerts)
+	return true
+}
+
+// isTaken is true of a 400 too. Alertmanager has then taken the valid alerts, and will never take the others.
+func isTaken(status int) bool { return status/100 == 2 || status == http.StatusBadRequest }
+
+// send returns the status of the reply, or 0 if there is none.
+func (n *Notifier) send(ctx context.Context, t *target, r request) int {
+	status, err := n.post(ctx, t.url, r.body())
 	if err == nil {
-		t.sent.Add(float64(len(alerts)))
+		t.sent.Add(float64(len(r.alerts)))
+		t.failing = t.failing && len(r.alerts) == 0
 	} else if ctx.Err() == nil {
 		t.failed.Inc()
 		if !t.failing {
 			n.cfg.Logger.Warn("cannot send alerts", "alertmanager", t.name(), "err", err)
 		}
+		t.failing = true
 	}
-	t.failing = err != nil
-	// With a 400, Alertmanager has taken the valid alerts. Repeating the others at once would hold up all that follow.
-	t.unreachable.Store(err != nil && status != http.StatusBadRequest)
-	if t.unreachable.Load() {
-		return false
-	}
-	for _, b := range batches {
-		t.confirmed[b.Digest] = time.Now()
-	}
-	return true
+	return status
 }
 
-func (n *Notifier) post(ctx context.Context, to *url.URL, alerts []Alert) (status int, _ error) {
-	body, err := json.Marshal(alerts)
-	if err != nil {
-		return 0, err
-	}
+func (n *Notifier) post(ctx context.Context, to *url.URL, body string) (status int, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, to.String(), bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, to.String(), strings.NewReader(body))
 	if err != nil {
 		return 0, err
 	}

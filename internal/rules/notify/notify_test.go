@@ -40,7 +40,9 @@ func TestEachAlertmanagerIsServedByItself(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		far := &alertmanagers{requests: map[string]int{}}
 		cfg := Config{Client: &http.Client{Transport: far}, Logger: slog.New(slog.DiscardHandler)}
-		cfg.Batches = func() []Batch { return []Batch{{Digest: 1, Len: 1, Alerts: func() []Alert { return []Alert{{}} }}} }
+		cfg.Batches = func() []Batch {
+			return []Batch{{Digests: []uint64{1}, Alert: func(int) (Alert, bool) { return Alert{}, true }}}
+		}
 		for _, text := range []string{"http://hangs", "http://rejects", "http://fails", "http://user:secret@works/prefix"} {
 			u, err := url.Parse(text)
 			require.NoError(t, err)

@@ -37,11 +37,12 @@ func (x Routes) Mount(s *api.Server) {
 	for _, path := range []string{ConfigPath, "/prometheus" + ConfigPath} { // mimirtool uses the second
 		s.MountForTenant("GET "+path, api.Read, handler(x.getAll))
 		s.MountForTenant("GET "+path+"/{namespace}", api.Read, handler(x.getNamespace))
-		s.MountForTenant("GET "+path+"/{namespace}/{group}", api.Read, handler(x.getGroup))
+		// A plain {group} would not match the name "/", which the router takes for a trailing slash.
+		s.MountForTenant("GET "+path+"/{namespace}/{group...}", api.Read, handler(x.getGroup))
 		s.MountForTenant("PUT "+path+"/{namespace}", api.Admin, x.withFile(x.putNamespace))
 		s.MountForTenant("POST "+path+"/{namespace}", api.Admin, handler(x.postGroup))
 		s.MountForTenant("DELETE "+path+"/{namespace}", api.Admin, handler(x.deleteNamespace))
-		s.MountForTenant("DELETE "+path+"/{namespace}/{group}", api.Admin, handler(x.deleteGroup))
+		s.MountForTenant("DELETE "+path+"/{namespace}/{group...}", api.Admin, handler(x.deleteGroup))
 	}
 }
 

@@ -46,7 +46,7 @@ func (r *round) decide(ctx context.Context, tasks []*task) bool {
 		state.Decided = &result
 		deciding.Rules[t.Rule.ID] = state
 	}
-	err := r.put(ctx, deciding)
+	err := r.put(ctx, deciding, encode(deciding))
 	if errors.Is(err, mirror.ErrLost) {
 		_ = r.syncBriefly(ctx)
 		return false
@@ -65,7 +65,7 @@ func (r *round) decide(ctx context.Context, tasks []*task) bool {
 // canSave reports whether a save is likely to end quickly.
 func (w *worker) canSave() bool {
 	answered := w.putErr == nil || errors.Is(w.putErr, mirror.ErrLost)
-	return answered && w.standing() == schedule.Synced
+	return answered && !w.tooLarge && w.standing() == schedule.Synced
 }
 
 // decidedTask returns the task that writes a rule's saved result, or nil if it has none.

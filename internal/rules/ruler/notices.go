@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"net/url"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -40,20 +39,43 @@ func (r *Ruler) batches() (all []notify.Batch) {
 			continue
 		}
 		all = append(all, p.firing...)
-		all = append(all, r.batchesOf(p, r.endings(p))...)
+		all = append(all, r.endingBatches(p)...)
 	}
 	return all
 }
 
-func firingOf(g *ruleset.Group, s *State) (notices []Notice) {
-	for _, rule := range g.Rules {
-		for _, a := range s.Rules[rule.ID].Alerts {
+// firingBatches returns a batch for each rule that has firing alerts.
+func (r *Ruler) firingBatches(p *published) (batches []notify.Batch) {
+	for _, rule := range p.group.Rules {
+		var notices []Notice
+		for _, a := range p.state.Rules[rule.ID].Alerts {
 			if a.State() == alert.Firing {
 				notices = append(notices, Notice{Alert: a, Rule: rule.ID})
 			}
 		}
+		if len(notices) > 0 {
+			batches = append(batches, r.batchOf(p, rule, notices))
+		}
 	}
-	return notices
+	return batches
+}
+
+// endingBatches returns a batch for each rule that has endings. They are for one goroutine.
+func (r *Ruler) endingBatches(p *published) (batches []notify.Batch) {
+	byRule := map[uint64][]Notice{}
+	for _, n := range r.endings(p) {
+		byRule[n.Rule] = append(byRule[n.Rule], n)
+	}
+	for _, rule := range p.group.Rules {
+		if notices, ok := byRule[rule.ID]; ok {
+			batches = append(batches, r.batchOf(p, rule, notices))
+			delete(byRule, rule.ID)
+		}
+	}
+	for _, notices := range byRule {
+		batches = append(batches, r.batchOf(p, nil, notices))
+	}
+	return batches
 }
 
 // endings returns what to say now of the alerts that have stopped firing. A resolution is sent only if no later evaluation
@@ -80,60 +102,78 @@ func (r *Ruler) endings(p *published) (notices []Notice) {
 	return notices
 }
 
-func (r *Ruler) batchesOf(p *published, notices []Notice) (batches []notify.Batch) {
-	for some := range slices.Chunk(notices, notify.MaxBatch) {
-		content := strconv.AppendBool([]byte(p.group.Key.String()), p.unsaved)
-		for _, n := range some {
-			content = binary.AppendUvarint(content, n.Labels.Hash())
-			content = binary.AppendVarint(content, n.FiredAt)
-			content = binary.AppendVarint(content, n.ResolvedAt)
+// batchOf takes the notices of one rule, which is nil if it has been removed.
+func (r *Ruler) batchOf(p *published, rule *ruleset.Rule, notices []Notice) notify.Batch {
+	batch := notify.Batch{Tenant: p.group.Key.Namespace.Tenant, Digests: make([]uint64, len(notices))}
+	var content []byte
+	for i, n := range notices {
+		content = content[:0]
+		for _, part := range []uint64{p.group.Hash, n.Rule, n.Labels.Hash(), uint64(n.FiredAt), uint64(n.ResolvedAt), uint64(p.validity(rule, n))} {
+			content = binary.LittleEndian.AppendUint64(content, part)
 		}
-		batches = append(batches, notify.Batch{Digest: xxhash.Sum64(content), Len: len(some), Alerts: func() []notify.Alert { return r.alertsOf(p, some) }})
+		batch.Digests[i] = xxhash.Sum64(content)
 	}
-	return batches
-}
-
-func (r *Ruler) alertsOf(p *published, notices []Notice) (alerts []notify.Alert) {
-	now := r.clock.now()
-	confirmed := !p.unsaved && r.standing() == schedule.Synced
-	rules := map[uint64]*ruleset.Rule{}
-	for _, rule := range p.group.Rules {
-		rules[rule.ID] = rule
-	}
-	for _, n := range notices {
-		rule := rules[n.Rule] // nil if it has been removed
-		readsSamples := rule != nil && len(rule.Selectors) > 0
+	held := heldAlerts{}
+	batch.Alert = func(i int) (notify.Alert, bool) {
+		n := notices[i]
+		sent := r.withExternalLabels(n.Labels)
 		endsAt := time.UnixMilli(n.ResolvedAt)
-		switch {
-		case n.ResolvedAt == 0 && confirmed && readsSamples:
-			endsAt = now.Add(validFor)
-		case n.ResolvedAt == 0:
-			endsAt = now.Add(brieflyValidFor)
-		case r.heldElsewhere(p.group.Key.Namespace.Tenant, rule, n.Labels):
-			continue
+		if n.ResolvedAt == 0 {
+			endsAt = r.clock.now().Add(p.validity(rule, n))
+		} else if r.heldElsewhere(p, rule, sent, held) {
+			return notify.Alert{}, false
 		}
-		alerts = append(alerts, notify.Alert{
-			Labels: withTenant(r.withExternalLabels(n.Labels), p.group.Key.Namespace.Tenant), Annotations: n.Annotations,
+		return notify.Alert{
+			Labels: withTenant(sent, batch.Tenant), Annotations: n.Annotations,
 			StartsAt: time.UnixMilli(n.FiredAt).UTC(), EndsAt: endsAt.UTC(), GeneratorURL: r.linkTo(rule),
-		})
+		}, true
 	}
-	return alerts
+	return batch
 }
 
-// heldElsewhere reports whether another rule has an alert with the same labels, which a resolution would end in Alertmanager.
+// validity returns how long Alertmanager is to hold a firing alert.
+func (p *published) validity(rule *ruleset.Rule, n Notice) time.Duration {
+	if n.ResolvedAt != 0 || rule == nil || len(rule.Selectors) == 0 {
+		return brieflyValidFor
+	}
+	if p.saved == p.state {
+		return validFor
+	}
+	saved := p.saved.Rules[n.Rule].Alerts
+	i, found := slices.BinarySearchFunc(saved, n.Labels, func(a alert.Alert, l labels.Labels) int { return labels.Compare(a.Labels, l) })
+	if found && saved[i].State() == alert.Firing {
+		return validFor
+	}
+	return brieflyValidFor
+}
+
+// heldAlerts has the state of some rules' alerts, by the hash of their labels with the external ones.
+type heldAlerts map[*ruleset.Rule]map[uint64]string
+
+// heldElsewhere reports whether another alert is sent with the same labels, so that a resolution would end it in Alertmanager.
 // If the own rule has been removed, it may have moved to another group. A pending alert counts then, and so does a rule
 // that has yet to be evaluated.
-func (r *Ruler) heldElsewhere(owner string, own *ruleset.Rule, lset labels.Labels) bool {
-	for _, rule := range r.catalog().tenants[owner].alerts[lset.Get(labels.AlertName)] {
-		if rule == own || !rule.MayWrite(lset) {
+func (r *Ruler) heldElsewhere(p *published, own *ruleset.Rule, sent labels.Labels, cache heldAlerts) bool {
+	for _, rule := range r.catalog().tenants[p.group.Key.Namespace.Tenant].alerts[sent.Get(labels.AlertName)] {
+		isDistinct := rule == own && len(r.cfg.ExternalLabels) == 0
+		if isDistinct || !rule.MayWrite(sent) {
 			continue
 		}
-		state := r.savedState(rule.Group.Key).Of(rule)
+		state := p.state.Of(rule)
+		if rule.Group.Key != p.group.Key {
+			state = r.savedState(rule.Group.Key).Of(rule)
+		}
 		if own == nil && state.SampledAt == 0 {
 			return true
 		}
-		i, found := slices.BinarySearchFunc(state.Alerts, lset, func(a alert.Alert, l labels.Labels) int { return labels.Compare(a.Labels, l) })
-		if found && (own == nil || state.Alerts[i].State() == alert.Firing) {
+		if cache[rule] == nil {
+			cache[rule] = make(map[uint64]string, len(state.Alerts))
+			for _, a := range state.Alerts {
+				cache[rule][r.withExternalLabels(a.Labels).Hash()] = a.State()
+			}
+		}
+		held, found := cache[rule][sent.Hash()]
+		if found && (own == nil || held == alert.Firing) {
 			return true
 		}
 	}

@@ -46,7 +46,12 @@ type round struct {
 func (w *worker) newRound(c *catalog, g *ruleset.Group) *round {
 	r := &round{worker: w, rules: c, group: g, now: w.clock.now().UnixMilli()}
 	r.uptime, _ = w.savedUptime()
-	r.next, r.changed = w.state.fittedTo(g, r.now)
+	renumbered := w.state.renumbered(g)
+	r.next, r.changed = renumbered.fittedTo(g, r.now)
+	if renumbered != w.state {
+		r.changed = true
+		clear(w.memory)
+	}
 	r.next.Writer = w.id
 	r.next.Gateway = w.cfg.Self
 	for id := range w.memory {

@@ -359,9 +359,11 @@ func TestAlertsThatALimitClearsLapseAsInPrometheus(t *testing.T) {
 		g.send("more", 1, time.Minute, 10*time.Minute)
 		time.Sleep(4 * time.Minute)
 		require.Empty(t, g.state("High").Alerts)
-		require.False(t, g.isLive("ALERTS"))
+		require.True(t, g.isLive("ALERTS"), "a failed evaluation writes no stale marker")
+		require.False(t, g.isLive("last_over_time(ALERTS[3m])"))
 		require.False(t, g.hasResolved("High"))
 		time.Sleep(2 * time.Minute)
+		require.False(t, g.isLive("ALERTS"))
 		require.True(t, g.hasResolved("High"))
 	})
 }

@@ -75,6 +75,10 @@ type RuleState struct {
 	// Unwritten lets an alerting rule go on while the cluster takes no samples, as when its disks are full.
 	Unwritten []sample `json:"unwritten,omitempty"`
 
+	// Lingering is the series of alerts that a limit has cleared. The next result ends them.
+	Lingering []labels.Labels `json:"lingering,omitempty"`
+
+	Text ruleText `json:"text,omitzero"`
 	// Decided is the result of the evaluations after Done, if its samples may not all be stored yet.
 	Decided *Result      `json:"decided,omitempty"`
 	Closing eval.Closing `json:"closing,omitzero"`
@@ -152,6 +156,7 @@ func (s *State) fittedTo(g *ruleset.Group, now int64) (next *State, changed bool
 	changed = hasNewTimes || len(next.Resolved) != len(s.Resolved)
 	for _, r := range g.Rules {
 		state := s.Of(r)
+		state.Text = textOf(r)
 		state.Done = s.refit(r, state)
 		if state.Decided != nil {
 			decided := *state.Decided
@@ -202,7 +207,7 @@ func (s *State) endSeriesOf(rule RuleState, interval int64) {
 			s.Removed = append(s.Removed, ending)
 		}
 	}
-	ofAlerts := savedSeries{Series: eval.SeriesOf(rule.Alerts).Hashes()}
+	ofAlerts := savedSeries{Series: eval.SeriesOf(rule.Alerts).With(rule.Lingering).Hashes()}
 	end(rule.Metric, rule.savedSeries)
 	end(ruleset.AlertsMetric, ofAlerts)
 	end(ruleset.ForStateMetric, ofAlerts)

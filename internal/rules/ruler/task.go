@@ -114,6 +114,7 @@ func (r *round) evaluateAlerts(ctx context.Context, t *task) {
 		t.err = err
 		return
 	}
+	t.first.Lingering = t.state.Lingering
 	excuse := r.cfg.ExcuseOutages(ctx, t.first.Rule, r.index(), r.uptime, r.now)
 	res, err := r.cfg.Alert(ctx, t.first, t.state.Alerts, excuse)
 	t.err = err
@@ -124,7 +125,7 @@ func (r *round) evaluateAlerts(ctx context.Context, t *task) {
 		return
 	}
 	t.result.Resolved = res.Resolved
-	t.result.State = RuleState{SampledAt: t.Span.Last() - r.group.Offset, Alerts: res.Active, Replay: t.state.Replay}
+	t.result.State = RuleState{SampledAt: t.Span.Last() - r.group.Offset, Alerts: res.Active, Lingering: res.Lingering, Replay: t.state.Replay}
 	if (provisional || t.isAhead()) && t.state.Replay == nil {
 		t.result.State.Replay = &Replay{Done: t.Span.At(-1), Alerts: t.state.Alerts}
 	}
@@ -190,6 +191,7 @@ func (r *round) settle(t *task) {
 	t.memory.pace.Succeeded(t.Span, t.took.Milliseconds())
 	t.memory.series = t.series
 	state := t.result.State
+	state.Text = t.state.Text
 	state.Error = cmp.Or(state.Error, errorText(t.rejected))
 	state.Alerts = slices.Clone(state.Alerts) // A saved State shares the result.
 	resolved := slices.Clone(t.result.Resolved)

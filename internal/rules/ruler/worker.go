@@ -36,10 +36,11 @@ type worker struct {
 	published atomic.Pointer[published]
 
 	// Only run uses the rest.
-	state   *State
-	base    register.Version // the saved version that state is, or comes from
-	unsaved bool
-	putErr  error // of the last attempt to save
+	state    *State
+	base     register.Version // the saved version that state is, or comes from
+	unsaved  bool
+	tooLarge bool  // state has more alerts than were saved
+	putErr   error // of the last attempt to save
 	// undisturbed counts the latest rounds that nobody else can have evaluated, and that were not retried.
 	undisturbed int
 	refusals    int // rounds in a row in which some rule was refused
@@ -65,6 +66,7 @@ type published struct {
 	worker  *worker
 	group   *ruleset.Group
 	state   *State
+	saved   *State // what a later owner would find
 	base    register.Version
 	unsaved bool
 	firing  []notify.Batch
@@ -172,7 +174,9 @@ func (w *worker) step(ctx context.Context, c *catalog, g *ruleset.Group) time.Du
 }
 
 func (w *worker) save(ctx context.Context) error {
-	err := w.put(ctx, w.state)
+	fitting, value := w.state.encodeToFit()
+	w.tooLarge = fitting != w.state
+	err := w.put(ctx, fitting, value)
 	if fault.KindOf(err) == fault.KindLimit && !w.unsaved {
 		w.cfg.Logger.Error("a group has too many alerts or series to save its state", "namespace", w.key.Namespace.Name, "group", w.key.Name, "err", err)
 	}
@@ -180,10 +184,10 @@ func (w *worker) save(ctx context.Context) error {
 	return err
 }
 
-func (w *worker) put(ctx context.Context, state *State) error {
+func (w *worker) put(ctx context.Context, state *State, value []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
 	defer cancel()
-	version, err := w.mirror.Put(ctx, statePrefix+w.key.String(), w.base, encode(state), w.clock.now())
+	version, err := w.mirror.Put(ctx, statePrefix+w.key.String(), w.base, value, w.clock.now())
 	w.putErr = err
 	if err == nil {
 		w.base = version
@@ -204,9 +208,10 @@ func (w *worker) erase(ctx context.Context) bool {
 
 func (w *worker) publish(g *ruleset.Group, began time.Time) {
 	p := &published{worker: w, group: g, state: w.state, base: w.base, unsaved: w.unsaved, began: began, at: w.clock.now()}
-	p.firing = w.batchesOf(p, firingOf(g, p.state))
+	p.saved = w.savedState(w.key).State
+	p.firing = w.firingBatches(p)
 	last := cmp.Or(w.published.Swap(p), &published{})
-	same := slices.EqualFunc(last.firing, p.firing, func(a, b notify.Batch) bool { return a.Digest == b.Digest })
+	same := slices.EqualFunc(last.firing, p.firing, func(a, b notify.Batch) bool { return slices.Equal(a.Digests, b.Digests) })
 	if !same || len(p.state.Resolved) > 0 {
 		w.notifier.Wake()
 	}

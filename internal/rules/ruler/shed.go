@@ -1,0 +1,69 @@
+package ruler
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"harborline.example/tidemark/internal/register"
+)
+
+// encodeToFit returns a State that fits in a register, and its encoding. That is s, unless it has too many alerts.
+// Other groups and the lists of rules need the group's progress even then, so the rules with the most alerts are saved without
+// them, and with an error that says so. The owner keeps and sends those alerts all the same.
+func (s *State) encodeToFit() (*State, []byte) {
+	for {
+		value := encode(s)
+		counts := s.alertCounts()
+		if len(value) <= register.MaxValueBytes || len(counts) == 0 {
+			return s, value
+		}
+		s = s.shed(counts, 0.9*float64(register.MaxValueBytes)/float64(len(value)))
+	}
+}
+
+// alertCounts has the rules that hold any alerts, also resolved ones.
+func (s *State) alertCounts() map[uint64]int {
+	counts := map[uint64]int{}
+	for id, rule := range s.Rules {
+		n := len(rule.Alerts)
+		if rule.Replay != nil {
+			n += len(rule.Replay.Alerts)
+		}
+		if n > 0 {
+			counts[id] = n
+		}
+	}
+	for _, n := range s.Resolved {
+		counts[n.Rule]++
+	}
+	return counts
+}
+
+// shed returns a copy with at most a share of the alerts.
+func (s *State) shed(counts map[uint64]int, share float64) *State {
+	left := 0
+	for _, n := range counts {
+		left += n
+	}
+	room := int(share * float64(left))
+	next := s.clone()
+	dropped := map[uint64]bool{}
+	mostFirst := func(a, b uint64) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) }
+	for _, id := range slices.SortedFunc(maps.Keys(counts), mostFirst) {
+		if left <= room {
+			break
+		}
+		left -= counts[id]
+		dropped[id] = true
+		if rule, ok := next.Rules[id]; ok {
+			rule.Error = fmt.Sprintf("its %d active and resolved alerts are too many to save: they are sent, but are not listed, and start afresh on another gateway", counts[id])
+			rule.Alerts = nil
+			rule.Replay = nil
+			next.Rules[id] = rule
+		}
+	}
+	next.Resolved = slices.DeleteFunc(next.Resolved, func(n Notice) bool { return dropped[n.Rule] })
+	return next
+}
