@@ -30,6 +30,8 @@ type Query struct {
 	Live bool
 	// Background says that no alert waits for it, as in a backfill.
 	Background bool
+	// EveryReplica asks for the samples of each replica of a pair, as dedup=false does.
+	EveryReplica bool
 }
 
 // Evaluator is what evaluations have in common.

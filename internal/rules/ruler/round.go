@@ -66,7 +66,7 @@ func (w *worker) newRound(c *catalog, g *ruleset.Group) *round {
 func (r *round) run(ctx context.Context) bool {
 	began := time.Now()
 	for _, stage := range r.group.Stages {
-		if !r.runStage(ctx, r.tasksOf(stage)) {
+		if !r.runStage(ctx, r.tasksOf(ctx, stage)) {
 			return false
 		}
 	}
@@ -77,7 +77,7 @@ func (r *round) run(ctx context.Context) bool {
 	return ctx.Err() == nil
 }
 
-func (r *round) tasksOf(stage []*ruleset.Rule) (tasks []*task) {
+func (r *round) tasksOf(ctx context.Context, stage []*ruleset.Rule) (tasks []*task) {
 	for _, rule := range stage {
 		if t := r.decidedTask(rule); t != nil {
 			tasks = append(tasks, t)
@@ -91,8 +91,9 @@ func (r *round) tasksOf(stage []*ruleset.Rule) (tasks []*task) {
 		memory := r.memoryOf(rule)
 		ready := r.readinessOf(rule, memory.inputs, due)
 		series := max(len(memory.series), state.Unlisted, len(state.Alerts))
+		allowed := min(ready.allowed, r.unsureAfter(rule), r.takeoverAfter(ctx, rule))
 		span, missed := memory.pace.Next(schedule.Situation{
-			Grid: r.group.Grid, Done: state.Done, Inputs: min(ready.allowed, r.unsureAfter(rule)), Series: series, Now: r.now, Uptime: r.uptime,
+			Grid: r.group.Grid, Done: state.Done, Inputs: allowed, Series: series, Now: r.now, Uptime: r.uptime,
 		})
 		if span.N > 0 {
 			live := r.now-span.First < liveAge && span.Step <= liveInterval

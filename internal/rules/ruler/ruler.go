@@ -92,6 +92,7 @@ type Ruler struct {
 	greeted  atomic.Bool // the other gateways have been asked at least once
 	syncNow  chan struct{}
 	writes   writeHealth
+	pairs    pairWatch
 	// anyRefused says that some rule has been refused lately.
 	anyRefused atomic.Bool
 

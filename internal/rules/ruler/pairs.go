@@ -1,0 +1,82 @@
+package ruler
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"harborline.example/tidemark/internal/rules/eval"
+	"harborline.example/tidemark/internal/rules/ruleset"
+)
+
+const (
+	// How long what is known of a tenant's pairs counts, in milliseconds.
+	pairedJobsFor, missingScrapeFor = 30_000, 2000
+	// overdueAfter is how long after its time a scrape counts as missed. Prometheus holds a sample for up to 5 s.
+	overdueAfter = 5000 + missingScrapeFor
+	// pairsTimeout is how long rules wait for the shards of `up`, which they may not need otherwise.
+	pairsTimeout = time.Second
+)
+
+// pairWatch finds out when the takeover of a Prometheus pair is under way.
+//
+// When the preferred replica stops, queries lack the other's samples for up to two scrape intervals. A rule that ran then would
+// find `rate(errors[1m])` empty, although no scrape is lost.
+type pairWatch struct {
+	tenants sync.Map // of pairView
+	looks   singleflight.Group
+}
+
+// pairView is what is known of one tenant's pairs.
+type pairView struct {
+	jobs                    eval.PairedJobs
+	missing                 int64 // as eval.FirstMissingScrape returns it
+	jobsUntil, missingUntil int64
+}
+
+// takeoverAfter returns the latest time that a rule may evaluate without running ahead of a pair's takeover.
+func (r *round) takeoverAfter(ctx context.Context, rule *ruleset.Rule) int64 {
+	if len(rule.Selectors) == 0 {
+		return math.MaxInt64
+	}
+	tenant := r.key.Namespace.Tenant
+	view, _, _ := r.pairs.looks.Do(tenant, func() (any, error) {
+		known, _ := r.pairs.tenants.LoadOrStore(tenant, pairView{})
+		view := r.refreshPairs(ctx, known.(pairView))
+		r.pairs.tenants.Store(tenant, view)
+		return view, nil
+	})
+	missing := view.(pairView).missing
+	if missing == math.MaxInt64 {
+		return missing
+	}
+	return missing + max(overdueAfter, r.group.Offset)
+}
+
+// refreshPairs takes a tenant whose `up` cannot be read for one that has no pairs.
+func (r *round) refreshPairs(ctx context.Context, view pairView) pairView {
+	elapsed := r.elapsed().Milliseconds()
+	if elapsed < view.missingUntil {
+		return view
+	}
+	ctx, cancel := context.WithTimeout(ctx, pairsTimeout)
+	defer cancel()
+	now := r.clock.now().UnixMilli()
+	view.missing = math.MaxInt64
+	var err error
+	panicked := r.contain(func() {
+		if elapsed >= view.jobsUntil {
+			view.jobsUntil = elapsed + pairedJobsFor
+			view.jobs, _ = r.cfg.FindPairedJobs(ctx, r.group, now)
+		}
+		view.missing, err = r.cfg.FirstMissingScrape(ctx, r.group, view.jobs, now)
+	})
+	if err != nil || panicked != nil {
+		view.jobs = nil
+	}
+	view.missingUntil = r.elapsed().Milliseconds() + missingScrapeFor
+	return view
+}
