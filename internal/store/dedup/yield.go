@@ -208,5 +208,18 @@ func fallsFalsely(own *track, ownTime int64, other *track, otherTime int64, wind
 			return false
 		}
 	}
-	return later < earlier
+	return later < earlier || precedesReset(own, i, other, j, window)
+}
+
+// precedesReset reports whether own's sample i was read before a reset that the other's sample j, with an earlier timestamp,
+// shows already. rate would count that reset twice.
+func precedesReset(own *track, i int, other *track, j int, window span) bool {
+	if ahead := own.T[i] - other.T[j]; ahead <= 0 || ahead > clockSkew {
+		return false
+	}
+	if !other.is(j-1, success, window) || !own.is(i+1, success, window) {
+		return false
+	}
+	old := other.V[j-1]
+	return other.V[j] <= own.V[i+1] && own.V[i+1] < old && old <= own.V[i]
 }

@@ -1,0 +1,68 @@
+package dedup_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/knownbug"
+)
+
+// b scrapes a second before a, which misses the scrape after the first that shows the reset.
+func TestAResetCountsOnceWhenTheStandbysClockIsAhead(t *testing.T) {
+	read := func(at float64) float64 {
+		if at < 600 {
+			return 500_000 + at
+		}
+		return at - 600
+	}
+	for ahead := 0.0; ahead <= 10; ahead++ {
+		var a, b []point
+		for at := 15.0; at <= 1200; at += 15 {
+			if at != 615 {
+				a = append(a, point{at, read(at)})
+			}
+			b = append(b, point{at - 1 + ahead, read(at - 1)})
+		}
+		shown, resets := shownOf(false, a, b), 0
+		for i := 1; i < len(shown); i++ {
+			if shown[i].v < shown[i-1].v {
+				resets++
+			}
+		}
+		require.Equal(t, 1, resets, "%g s ahead", ahead)
+	}
+}
+
+func TestKnownHalfHourlyScrapesCountTwice(t *testing.T) {
+	a := counter(0, 43_200, 1800)
+	var broken error
+	if shown := shownOf(false, a, counter(700, 43_200, 1800)); len(shown) != len(a) {
+		broken = fmt.Errorf("%d scrapes show as %d", len(a), len(shown))
+	}
+	knownbug.Open(t, "pair-half-hourly-doubled", broken)
+}
+
+// a's scrape of 600 s takes 40 s, and is yet to be sent.
+func TestKnownASlowScrapeLetsTheStandbysFailureShow(t *testing.T) {
+	shown := shownOf(true, valued(1, counter(0, 540, 60)), valued(0, counter(20, 620, 60)))
+	var broken error
+	if shown[len(shown)-1].v == 0 {
+		broken = errors.New("up reads 0 although the preferred replica has missed no scrape")
+	}
+	knownbug.Open(t, "slow-scrape-shows-false-down", broken)
+}
+
+// a's scrape at 315 s has a series with a new label in place of the old, and b has yet to scrape.
+func TestKnownAChangedLabelShowsBothSeries(t *testing.T) {
+	old := shownOf(false, slices.Concat(counter(0, 300, 15), markerAt(315)), counter(7, 307, 15))
+	renamed := shownOf(false, counter(315, 315, 15), nil)
+	var broken error
+	if len(renamed) == 1 && !slices.Contains(timesOf(old), 315) {
+		broken = errors.New("a query at 315 s finds the old series and the new one")
+	}
+	knownbug.Open(t, "pair-label-change-breaks-joins", broken)
+}
