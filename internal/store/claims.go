@@ -50,10 +50,12 @@ func (sh *Shard) writeClaims(b *batch.Batch, stored *windows, res *batch.Result)
 
 // claimant applies the samples of one entry that have a batch.Claim. It is the writers.Store of the current sample.
 type claimant struct {
-	sh       *Shard
-	stored   *windows
-	apart    map[segment.Key]*apartSeries
-	versions map[metricOfInstance][]scopeVersion
+	sh           *Shard
+	stored       *windows
+	apart        map[segment.Key]*apartSeries
+	versions     map[metricOfInstance][]scopeVersion
+	dense        map[uint32]*denseSamples // by slot
+	denseSamples int                      // that have been read into it
 
 	claim *batch.Claim
 	ref   batch.Ref
@@ -66,6 +68,7 @@ type claimant struct {
 func (c *claimant) apply(claim *batch.Claim, ref batch.Ref, t int64, v float64, h *histogram.FloatHistogram) batch.Cause {
 	sh := c.sh
 	if claim == nil {
+		delete(c.dense, ref.Slot())
 		return sh.put(ref, t, v, h, c.stored)
 	}
 	if t < max(sh.floor, writers.None/2) || t > -writers.None/2 {
@@ -140,7 +143,13 @@ func (sh *Shard) dropFormerOwner(slot uint32) {
 	}
 }
 
-func (c *claimant) Put() batch.Cause { return c.sh.put(c.ref, c.t, c.v, c.h, c.stored) }
+func (c *claimant) Put() batch.Cause {
+	cause := c.sh.put(c.ref, c.t, c.v, c.h, c.stored)
+	if d := c.dense[c.ref.Slot()]; d != nil && cause == 0 {
+		d.add(c.t, c.v, c.h)
+	}
+	return cause
+}
 
 // Has stops the shard if it fails, as do the other methods that read.
 func (c *claimant) Has() bool {
@@ -219,21 +228,6 @@ func (sh *Shard) findApart(key segment.Key) *apartSeries {
 		a.span = sh.filedSpan(key)
 	}
 	return a
-}
-
-func (c *claimant) Neighbours() (before, after writers.Point) {
-	s := c.sh.live.at(c.ref.Slot())
-	near := c.sh.readUnderLock(s, s.key, c.t-minReach, c.t+minReach)
-	before.T, after.T = writers.None, writers.None
-	for i, t := range near.T {
-		switch {
-		case t < c.t:
-			before = writers.Point{T: t, Level: near.V[i]}
-		case t > c.t:
-			return before, writers.Point{T: t, Level: near.V[i]}
-		}
-	}
-	return before, after
 }
 
 // readUnderLock returns a series' samples in [mint, maxt], with counts for histograms. s is nil if only files know the series.
@@ -328,6 +322,7 @@ func (c *claimant) markStale(slot uint32, t int64) {
 	last := len(seen.T) - 1
 	if last >= 0 && seen.T[last] < t && !value.IsStaleNaN(seen.V[last]) {
 		c.sh.put(batch.MakeRef(slot, s.gen), t, math.Float64frombits(value.StaleNaN), nil, c.stored)
+		delete(c.dense, slot)
 		c.sh.tapSample(batch.MakeRef(slot, s.gen), t)
 	}
 }

@@ -1,0 +1,11 @@
+# An old version's marker takes the place of its late point
+
+**Found by** the model that tested the other testers' leads.
+
+**How it showed.** A process's last export got 400.
+
+**Cause.** The marker is an ordinary sample, a second before the new version's first point.
+
+**Open.** No fix has been tried. It needs what [the canary](otlp-canary-ends-live-series.md) does.
+
+**Test.** `TestKnownAVersionsMarkerRejectsALatePoint`.
