@@ -82,7 +82,7 @@ func (r *relief) notices() []string {
 
 // await returns once the node can go without leaving a shard worse off than it need be, or after reliefTimeout.
 func (r *relief) await(ctx context.Context, agent *member.Agent) {
-	if r.keeper.Load() == nil {
+	if agent.Map() == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, reliefTimeout)
