@@ -56,6 +56,18 @@ func (m *Map) SettleBucket() {
 	}
 }
 
+// BucketInForce is m.Bucket, but with no local retention while a controller names another bucket. The cluster may be about
+// to move to that copy, which would lack whatever left the nodes meanwhile.
+func (m *Map) BucketInForce() Bucket {
+	b := m.Bucket
+	for _, mb := range m.Members {
+		if !slices.Contains([]string{"", NoBucket, b.URL}, mb.BucketFlag) {
+			b.LocalRetention = 0
+		}
+	}
+	return b
+}
+
 func (m *Map) ignoredBucketFlags(c Member) (sentences []string) {
 	switch {
 	case c.BucketFlag == "" || c.BucketFlag == cmp.Or(m.Bucket.URL, NoBucket):

@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"net/http"
 	"net/url"
+	"slices"
+	"strings"
 
 	"gocloud.dev/blob"
 	"gocloud.dev/blob/s3blob"
@@ -91,6 +93,7 @@ func (c cloud) List(ctx context.Context, folder string) (infos []Info, _ error) 
 	for {
 		o, err := objects.Next(ctx)
 		if err == io.EOF { //nolint:errorlint // A broken connection wraps io.EOF, and must not pass for the end of the list.
+			slices.SortFunc(infos, func(a, b Info) int { return strings.Compare(a.Key, b.Key) }) // Not every server does.
 			return infos, nil
 		}
 		if err != nil {
