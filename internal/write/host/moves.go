@@ -67,10 +67,15 @@ type errand struct {
 type moveProgress struct {
 	began, warming, frozen time.Time
 	caughtUpIn             map[cluster.ShardID]time.Duration // by source: how long its last copy of recent writes took
+	slowCopies             map[cluster.ShardID]int           // by source: those that gained nothing, since the last that was not slow
 }
 
-// Writes wait for about as long as the copy before the freeze took. That is at best quickCopy, and never over slowCopy.
+// Writes wait for about as long as the copy before the freeze took. That is at best quickCopy, and over slowCopy only after mostSlowCopies.
 const quickCopy, slowCopy = 100 * time.Millisecond, widen.FreezeTimeout / 6
+
+// After mostSlowCopies, the time goes on commits and not on samples, as with a slow disk. The switch is then tried all the same,
+// and widen.FreezeTimeout cancels it if writes wait for too long.
+const mostSlowCopies = 20
 
 // needsAnotherCopy notes how long a source has taken to copy its recent writes. The last copy has what was written meanwhile,
 // so writes are not frozen while copies are too slow, or still getting quicker.
@@ -78,7 +83,17 @@ func (p *moveProgress) needsAnotherCopy(source cluster.ShardID, took time.Durati
 	before, known := p.caughtUpIn[source]
 	p.caughtUpIn[source] = took
 	isGaining := !known || took < before*9/10
-	return took > slowCopy || (took > quickCopy && isGaining)
+	if took <= slowCopy {
+		delete(p.slowCopies, source)
+		return took > quickCopy && isGaining
+	}
+	if p.slowCopies == nil {
+		p.slowCopies = map[cluster.ShardID]int{}
+	}
+	if !isGaining {
+		p.slowCopies[source]++
+	}
+	return p.slowCopies[source] < mostSlowCopies
 }
 
 func (h *Host) runMoves() {

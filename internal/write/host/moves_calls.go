@@ -31,6 +31,8 @@ const (
 	firstRetry, lastRetry = 10 * time.Millisecond, 250 * time.Millisecond
 	// A call ends at once when its shard gets another primary, so these only guard against a reply that is lost.
 	stepTimeout, sliceTimeout = 10 * time.Second, 30 * time.Minute
+	// copyPatience outlasts a failover. A source that fails for longer cancels its move, which would keep other metrics from moving.
+	copyPatience = time.Minute
 
 	// warmWait is how long a node waits for its summaries before it replies, and so how often the targets catch up meanwhile.
 	warmWait, warmPoll = time.Second, 20 * time.Millisecond
@@ -163,9 +165,11 @@ func (h *Host) callPrimary(ctx context.Context, node cluster.ID, shards []cluste
 	return h.cfg.Pool.Call(ctx, h.cfg.Control.Map().Members[node].Address, method, req)
 }
 
+// askToCopy returns results that are not OK if the source keeps failing.
 func (h *Host) askToCopy(ctx context.Context, req widen.CopyRequest) []widen.Result {
 	source, encoded := req.Shard(), req.Append(nil)
 	results := make([]widen.Result, len(req.Targets))
+	var failingSince time.Time
 	for pause := firstRetry; ; pause = min(2*pause, lastRetry) {
 		data, err := h.callPrimary(ctx, primaryOf(h.cfg.Control.Map(), source), []cluster.ShardID{source}, sliceMethod, encoded, sliceTimeout)
 		r := wire.NewReader(data)
@@ -174,6 +178,13 @@ func (h *Host) askToCopy(ctx context.Context, req widen.CopyRequest) []widen.Res
 			for i, p := range reply {
 				results[i] = p.Result()
 			}
+			return results
+		}
+		if failingSince.IsZero() {
+			failingSince = time.Now()
+		}
+		if time.Since(failingSince) > copyPatience {
+			h.cfg.Logger.Warn("a metric cannot move, since a source keeps failing to copy it", "metric", req.Move.To.Metric, "source", source, "err", err)
 			return results
 		}
 		if !h.pauseToRetry(ctx, pause) {
