@@ -96,7 +96,6 @@ const (
 // Service answers reads. It is safe for concurrent use.
 type Service struct {
 	cfg     Config
-	began   time.Time
 	memory  *memory
 	leaves  *lru.Cache[string, *leaf.Leaf] // by key, since compiling a matcher can cost more than the read
 	sighted [cachedLeaves]atomic.Uint64    // hashes of keys that were not in leaves
