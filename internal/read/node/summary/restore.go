@@ -95,11 +95,14 @@ func (p *part) uncutLocked(sv *saving) int64 {
 // restore extends a part's coverage towards oldest by what is saved, and reports whether it did. No run may be under way.
 func (k *Keeper) restore(p *part, oldest int64, sc *scratch) bool {
 	offer := k.mayRestore(p, oldest, sc)
-	if offer == nil {
-		return false
-	}
+	return offer != nil && k.accept(p, offer, sc)
+}
+
+// accept installs the steps of an offer, if they are still right. If a late sample has come meanwhile, the saving stays for a
+// shorter offer.
+func (k *Keeper) accept(p *part, offer *offer, sc *scratch) bool {
 	sv, wanted := offer.saving, offer.wanted
-	if !k.savings.take(sv) {
+	if !k.savings.borrow(sv) {
 		return false
 	}
 	defer k.spillFile.release(sv.extents()...)
@@ -111,6 +114,7 @@ func (k *Keeper) restore(p *part, oldest int64, sc *scratch) bool {
 	}()
 	if err != nil {
 		k.cfg.Logger.Warn("computing a summary whose saved steps cannot be read", "summary", sv.id, "shard", sv.shard, "err", err)
+		k.savings.drop(sv)
 		return false
 	}
 	p.mu.Lock()
@@ -129,6 +133,7 @@ func (k *Keeper) restore(p *part, oldest int64, sc *scratch) bool {
 	p.lo = wanted.from
 	p.from = wanted.from
 	p.accountLocked()
+	k.savings.drop(sv)
 	k.metrics.restored.Inc()
 	return true
 }

@@ -171,15 +171,25 @@ func (k *Keeper) savingOf(p *part) *saving {
 	return sv
 }
 
-// take passes a saving's extents to the caller, unless they are gone.
-func (ss *savings) take(sv *saving) bool {
+// borrow holds a saving's extents for the caller too, unless they are gone.
+func (ss *savings) borrow(sv *saving) bool {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	if ss.parts[sv.savingKey] != sv {
 		return false
 	}
-	delete(ss.parts, sv.savingKey)
+	ss.file.hold(sv.extents()...)
 	return true
+}
+
+// drop gives up a saving that has been used, or cannot be.
+func (ss *savings) drop(sv *saving) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	if ss.parts[sv.savingKey] == sv {
+		delete(ss.parts, sv.savingKey)
+		ss.file.release(sv.extents()...)
+	}
 }
 
 // share returns the savings, and holds their extents for the caller too.
