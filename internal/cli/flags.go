@@ -72,6 +72,13 @@ func (l lifeline) hold(ctx context.Context) context.Context {
 	return ctx
 }
 
+// queueLog keeps a member from waiting for its log.
+func (c *console) queueLog() (flush func()) {
+	queue := process.NewLogQueue(c.err)
+	c.err = queue
+	return queue.Flush
+}
+
 // start applies the settings that belong to the whole process, and returns the context and settings of the role.
 func (f memberFlags) start(c console) (context.Context, process.Config, error) {
 	memory, err := f.Memory.orDefault()

@@ -105,6 +105,7 @@ func (cmd controllerCmd) Run(c console) error {
 	if cmd.Nodes < 1 {
 		return fault.Invalid("--nodes must be at least 1")
 	}
+	defer c.queueLog()()
 	ctx, shell, err := cmd.start(c)
 	if err != nil {
 		return err
@@ -151,6 +152,7 @@ type nodeCmd struct {
 }
 
 func (cmd nodeCmd) Run(c console) error {
+	defer c.queueLog()()
 	ctx, shell, err := cmd.start(c)
 	if err != nil {
 		return err
@@ -179,6 +181,7 @@ type gatewayCmd struct {
 }
 
 func (cmd gatewayCmd) Run(c console) error {
+	defer c.queueLog()()
 	ctx, shell, err := cmd.start(c)
 	if err != nil {
 		return err
