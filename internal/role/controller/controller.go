@@ -179,7 +179,15 @@ func (c *Controller) Done() <-chan struct{} { return c.group.Done() }
 func (c *Controller) Err() error { return c.group.Err() }
 
 // Leads reports whether this controller is the leader.
-func (c *Controller) Leads() bool { return c.term.Load() != nil }
+func (c *Controller) Leads() bool { return c.workingTerm() != nil }
+
+// workingTerm returns nil unless this controller leads, and its disk lets it commit. Members follow no other.
+func (c *Controller) workingTerm() *term {
+	if c.group.Stalled() {
+		return nil
+	}
+	return c.term.Load()
+}
 
 // Ready reports whether this controller has caught up and knows of a leader.
 func (c *Controller) Ready() bool { return c.group.Voting() && c.group.LeaderAddress() != "" }

@@ -39,7 +39,7 @@ func (c *Controller) announceLeader() { close(*c.elected.Swap(new(make(chan stru
 // findLeader returns this controller's term, or else where the leader is, if it knows. Before it names none, or the
 // one that has just failed the caller, it waits for news.
 func (c *Controller) findLeader(ctx context.Context, failed string) (t *term, redirect string) {
-	t = c.term.Load()
+	t = c.workingTerm()
 	if t != nil {
 		return t, ""
 	}
@@ -47,7 +47,7 @@ func (c *Controller) findLeader(ctx context.Context, failed string) (t *term, re
 	defer cancel()
 	for {
 		news := *c.elected.Load()
-		t, redirect = c.term.Load(), c.group.LeaderAddress()
+		t, redirect = c.workingTerm(), c.group.LeaderAddress()
 		if redirect == c.self.Address {
 			redirect = ""
 		}

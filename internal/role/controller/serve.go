@@ -132,7 +132,7 @@ func serveAsLeader[Request interface{ Caller() controlapi.From }, Reply any](
 ) {
 	c.relay(m)
 	controlapi.Handle(c.cfg.Server, m, func(ctx context.Context, req Request, body []byte) (none Reply, _ []byte, err error) {
-		t := c.term.Load()
+		t := c.workingTerm()
 		if t == nil {
 			return none, nil, errNotLeading
 		}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -27,7 +28,10 @@ const (
 // errDamaged marks a log or snapshots that can never be read, unlike a folder that is locked, full or not permitted.
 var errDamaged = errors.New("it is damaged")
 
-// unlessDamaged runs a step that reads the folder. bbolt has no checksums on its pages, and panics or faults at a bad one.
+// errUnwritable stops a member whose log has damage that only a write shows.
+var errUnwritable = fmt.Errorf("%w: its log takes no write", ErrStartAgain)
+
+// unlessDamaged runs a step that uses the folder. bbolt has no checksums on its pages, and panics or faults at a bad one.
 // Raft panics at a hole in the log.
 func unlessDamaged(step func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
@@ -84,6 +88,9 @@ func openStore(dir string, verify func([]byte) error) (store *raftbolt.BoltStore
 			if err = open(true); err == nil {
 				err = errors.Join(readThrough(store, verify), store.Close())
 			}
+			if err == nil {
+				err = checkPages(path)
+			}
 			if err != nil {
 				return unreadable(err)
 			}
@@ -115,6 +122,31 @@ func readThrough(store *raftbolt.BoltStore, verify func([]byte) error) error {
 		}
 	}
 	return err
+}
+
+// checkPages checks that each page is either free or in use. Reading the entries does not, and a write trusts the list of free ones.
+func checkPages(path string) error {
+	db, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second, ReadOnly: true, PreLoadFreelist: true})
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	return db.View(func(tx *bbolt.Tx) (first error) {
+		// Check has a goroutine of its own, in which a fault would end the process. So this one goes to each key before it.
+		err := tx.ForEach(func(_ []byte, b *bbolt.Bucket) error {
+			return b.ForEach(func(key, _ []byte) error {
+				b.Get(key)
+				return nil
+			})
+		})
+		if err != nil {
+			return err
+		}
+		for err := range tx.Check() {
+			first = cmp.Or(first, err)
+		}
+		return first
+	})
 }
 
 // setAside makes the folder that of an empty member, and keeps the latest damaged files for a person to look at.

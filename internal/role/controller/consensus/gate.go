@@ -67,6 +67,15 @@ func (g *gate) admits(term uint64, end logEnd) (uint64, bool) {
 	return 0, true
 }
 
+// lowered returns the gate of a member whose group has again no leader, given what compareLogs says now. The log that g asks
+// for may be only on a member that has since failed. Then this one goes on as it would after a restart, but forgets no term.
+func (g *gate) lowered(now *gate) *gate {
+	if now == nil || !now.end.before(g.end) {
+		return g
+	}
+	return &gate{term: max(g.term, now.term), end: now.end}
+}
+
 // compareLogs returns the gate of a member whose group has no leader to catch up from, or nil if it must wait.
 //
 // Every committed entry is on one of the other voters, so hearing them all is safe whatever this disk has lost. When one

@@ -111,7 +111,7 @@ func start(cfg Config, wrap func(disk) disk) (*Group, error) {
 	}
 	ctx, stop := context.WithCancelCause(context.Background())
 	g := &Group{cfg: cfg, boot: rand.Uint64(), store: store, disk: &timedDisk{disk: wrap(store), written: make(chan struct{}, 1)}, ctx: ctx, stop: stop}
-	g.guard = &guardedDisk{disk: g.disk, ctx: ctx, logger: cfg.Logger, test: func(size int) error { return testCapacity(filepath.Join(cfg.Dir, "room"), size) }}
+	g.guard = &guardedDisk{disk: g.disk, ctx: ctx, stop: stop, logger: cfg.Logger, test: func(size int) error { return testCapacity(filepath.Join(cfg.Dir, "room"), size) }}
 	if err = wire.SyncDir(cfg.Dir); err == nil { // bbolt syncs its file, but not the name
 		err = g.open(ctx)
 	}
@@ -184,6 +184,8 @@ func (g *Group) Close() error {
 	case err != nil:
 	case errors.Is(g.Err(), errDiverged):
 		return errors.Join(markClaimed(g.cfg.Dir), setAside(g.cfg.Dir))
+	case errors.Is(g.Err(), errUnwritable):
+		return setAside(g.cfg.Dir)
 	case errors.Is(g.Err(), ErrStartAgain) && g.provisional():
 		return discard(g.cfg.Dir)
 	}

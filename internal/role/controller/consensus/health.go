@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	spareBytes = 1 << 20
 	// hungAfter is how long a write may take before the disk counts as failed.
 	hungAfter = 2 * maxElectionTimeout
+	// stalledAfter is how long a write to a disk that has been prompt may take before another member should lead.
+	stalledAfter = 2 * time.Second
 )
 
 // guardedDisk keeps a member whose disk has failed out of the way until the disk works again.
@@ -31,10 +34,12 @@ const (
 type guardedDisk struct {
 	disk
 	ctx    context.Context
+	stop   context.CancelCauseFunc
 	logger *slog.Logger
 	test   func(bytes int) error
 
 	failure atomic.Pointer[failure]
+	turn    sync.Mutex                // held for a write, so that those behind one that hangs do not hide its age
 	writing atomic.Pointer[time.Time] // since when
 }
 
@@ -48,16 +53,46 @@ func (d *guardedDisk) trouble() error {
 	if f := d.failure.Load(); f != nil {
 		return fmt.Errorf("it cannot write its data folder, and stays out of elections until it can: %w", f.err)
 	}
-	if since := d.writing.Load(); since != nil && time.Since(*since) > hungAfter {
-		return fmt.Errorf("a write to its data folder has taken %s so far", time.Since(*since).Round(time.Second))
+	if waited := d.waited(); waited > hungAfter {
+		return fmt.Errorf("a write to its data folder has taken %s so far", waited.Round(time.Second))
 	}
 	return nil
 }
 
+// waited returns the age of the write that is under way, or 0.
+func (d *guardedDisk) waited() time.Duration {
+	if since := d.writing.Load(); since != nil {
+		return time.Since(*since)
+	}
+	return 0
+}
+
+// Stalled reports whether this member waits for its disk while another could lead. Raft cannot say so, or step down, since
+// its main loop is what waits. A disk that has lately been slow gets longer, or a group of slow disks would never keep a leader.
+func (g *Group) Stalled() bool {
+	patience := max(stalledAfter, 2*g.disk.electionTimeout())
+	return g.guard.waited() > patience && g.othersAreMajority()
+}
+
+func (g *Group) othersAreMajority() bool {
+	voters := 0
+	for _, s := range g.Servers() {
+		if s.Suffrage == raft.Voter {
+			voters++
+		}
+	}
+	return voters >= 3
+}
+
 func (d *guardedDisk) try(bytes int, write func() error) error {
+	d.turn.Lock()
+	defer d.turn.Unlock()
 	d.writing.Store(new(time.Now()))
 	defer d.writing.Store(nil)
-	err := write()
+	err := unlessDamaged(write)
+	if errors.Is(err, errDamaged) {
+		d.stop(fmt.Errorf("%w: %w", errUnwritable, err))
+	}
 	if err != nil && d.failure.Swap(&failure{err, bytes}) == nil {
 		d.logger.Error("cannot write the log; stepping aside until the disk works again", "err", err)
 	}
@@ -95,6 +130,10 @@ func (d *guardedDisk) StoreLogs(logs []*raft.Log) error {
 		bytes += len(l.Data)
 	}
 	return d.try(bytes, func() error { return d.disk.StoreLogs(logs) })
+}
+
+func (d *guardedDisk) DeleteRange(first, last uint64) error {
+	return d.try(0, func() error { return d.disk.DeleteRange(first, last) })
 }
 
 // retest clears a failure once there is room again.

@@ -121,7 +121,8 @@ func (g *Group) greet(ctx context.Context, addrs []string, h Hello) map[string]H
 type arrival struct {
 	began     time.Time
 	addresses map[string]bool
-	target    gate // what the leader had when this process first heard from it
+	target    gate      // what the leader had when this process first heard from it
+	passable  time.Time // when a member was last heard whose log the gate admits
 	logged    string
 	waits     sync.Once
 }
@@ -141,11 +142,23 @@ func (g *Group) run(ctx context.Context) {
 		g.rememberCluster()
 		// One that cannot record a new term may not know who leads, and one that has lost its seat hears from no leader.
 		if addr := g.LeaderAddress(); addr == "" || g.guard.trouble() != nil || !g.seated() {
-			g.greet(ctx, g.addresses(), g.hello())
+			g.reviewGate(a, g.greet(ctx, g.addresses(), g.hello()))
 		} else if g.State() != raft.Leader {
-			g.greet(ctx, []string{addr}, g.hello())
+			g.reviewGate(a, g.greet(ctx, []string{addr}, g.hello()))
 		}
 	}
+}
+
+// reviewGate lowers a gate that no member in reach has been able to pass for some time.
+func (g *Group) reviewGate(a *arrival, replies map[string]Hello) {
+	current, self := g.net.gate.Load(), g.hello()
+	others := slices.Collect(maps.Values(replies))
+	passes := func(h Hello) bool { return h.Leads || !h.End.before(current.end) }
+	if current == nil || passes(self) || slices.ContainsFunc(others, passes) {
+		a.passable = time.Now()
+		return
+	}
+	g.net.gate.Store(current.lowered(compareLogs(self, others, time.Since(a.passable))))
 }
 
 func (g *Group) seated() bool {
@@ -184,6 +197,7 @@ func (g *Group) arrive(ctx context.Context, a *arrival) bool {
 			others = append(others, h)
 		}
 	}
+	g.reviewGate(a, replies)
 	i := slices.IndexFunc(others, func(h Hello) bool { return h.Leads })
 	g.lonely.Store(i < 0 && silent && a.logged == "")
 	if i >= 0 {

@@ -154,8 +154,11 @@ func (t *transport) RequestPreVote(id raft.ServerID, addr raft.ServerAddress, r 
 }
 
 func (t *transport) AppendEntries(id raft.ServerID, addr raft.ServerAddress, r *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse) error {
-	if err := t.group.guard.trouble(); err != nil { // Raft's heartbeats would go on beside a write that hangs
+	if err := t.group.guard.trouble(); err != nil {
 		return err
+	}
+	if t.group.Stalled() { // Raft's heartbeats would go on beside a write that hangs
+		return fault.Refused("the leader waits for its disk")
 	}
 	if r.PrevLogEntry == 0 && len(r.Entries) == 0 && r.LeaderCommitIndex == 0 {
 		return send(t, id, addr, heartbeatMethod, r, nil, reply)
