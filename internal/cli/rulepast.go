@@ -48,6 +48,17 @@ func (f failedRuns) or(err error) error {
 	return fmt.Errorf("%d of the rules had errors", len(f))
 }
 
+// leftOutRuns are the rows of the stretches that rules were not evaluated for.
+type leftOutRuns [][]any
+
+func (l *leftOutRuns) add(r history.Run) {
+	for _, s := range r.LeftOut {
+		*l = append(*l, []any{r.Rule, timeText(s.From), timeText(s.To), s.Why})
+	}
+}
+
+func (l leftOutRuns) print(s *sheet) { s.table(l, "LEFT OUT", "FROM", "TO", "WHY") }
+
 type rulesBackfillCmd struct {
 	Namespace string `arg:"" help:"One that is loaded."`
 	pastRange
@@ -59,14 +70,17 @@ func (cmd rulesBackfillCmd) Run(c console, parent *rulesCmd) error {
 		return err
 	}
 	var failed failedRuns
+	var leftOut leftOutRuns
 	var rows [][]any
 	for _, r := range reply.Rules {
 		failed.add(r.Run)
-		rows = append(rows, []any{r.Rule, r.Group, humanize.Comma(int64(r.Evaluations)), humanize.Comma(int64(r.Samples))})
+		leftOut.add(r.Run)
+		rows = append(rows, []any{r.Rule, r.Group, humanize.Comma(int64(r.Evaluations)), humanize.Comma(int64(r.Samples)), humanize.Comma(int64(r.Rejected))})
 	}
 	return failed.or(parent.print(c, reply, func(s *sheet) {
 		s.line("Evaluated %d recording rules from %s on.", len(rows), timeText(reply.From))
-		s.table(rows, "RULE", "GROUP", "EVALUATIONS", "SAMPLES")
+		s.table(rows, "RULE", "GROUP", "EVALUATIONS", "NEW SAMPLES", "REJECTED")
+		leftOut.print(s)
 		failed.print(s)
 	}))
 }
@@ -86,11 +100,14 @@ func (cmd rulesBacktestCmd) Run(c console, parent *rulesCmd) error {
 		return err
 	}
 	var failed failedRuns
+	var leftOut leftOutRuns
 	for _, r := range reply.Rules {
 		failed.add(r.Run)
+		leftOut.add(r.Run)
 	}
 	return failed.or(parent.print(c, reply, func(s *sheet) {
 		printBacktest(s, reply)
+		leftOut.print(s)
 		failed.print(s)
 	}))
 }

@@ -91,7 +91,7 @@ func Run(ctx context.Context, cfg Config) error {
 	costs{accounts, reader}.mount(handler)
 	(&cardinalityReader{reader: shards}).mount(handler)
 	export.Mount(handler, export.Config{Map: agent.Map, Reader: shards, Memory: cfg.Memory / 8, Now: time.Now})
-	registers, stopRules := runRules(cfg.Rules, cfg.Memory, ruleCluster{p, agent, writer, reader, shards, listed, inService}, handler)
+	registers, stopRules := runRules(cfg.Rules, cfg.Memory, limits.floor, ruleCluster{p, agent, writer, reader, shards, listed, inService}, handler)
 	defer stopRules()
 	limits.mirror.Store(registers)
 	handler.MountForTenant("GET /{$}", api.Read, web.Handler())

@@ -57,6 +57,7 @@ type ruleCluster struct {
 func (c ruleCluster) query(ctx context.Context, q eval.Query) (_ parser.Value, err error) {
 	req := engine.Request{Query: q.Text, Start: q.Start, End: q.End, Step: q.Step, Rule: !q.Background, Exact: !q.Live, NoSketch: true, Recurring: q.Live}
 	req.EveryReplica = q.EveryReplica
+	req.Visible = q.Visible
 	req.Dashboard = "rules: " + q.Group.Namespace.Name
 	ctx = tenant.With(ctx, tenant.ID(q.Group.Namespace.Tenant).Scope())
 	ctx, cancel := context.WithTimeout(ctx, sched.MaxTimeout)

@@ -21,6 +21,7 @@ import (
 	"harborline.example/tidemark/internal/rules/mirror"
 	"harborline.example/tidemark/internal/rules/ruleapi"
 	"harborline.example/tidemark/internal/rules/ruler"
+	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -38,7 +39,7 @@ type RulesConfig struct {
 }
 
 // runRules starts the evaluation of this gateway's share of the rules, and mounts their routes.
-func runRules(cfg RulesConfig, memory int64, c ruleCluster, handler *api.Server) (registers *mirror.Mirror, stop func()) {
+func runRules(cfg RulesConfig, memory int64, tenantFloor func(tenant.ID) int64, c ruleCluster, handler *api.Server) (registers *mirror.Mirror, stop func()) {
 	p := c.process
 	own := &url.URL{Scheme: "http", Host: p.Self.HTTP}
 	if p.HTTP.TLSCert != "" {
@@ -52,7 +53,8 @@ func runRules(cfg RulesConfig, memory int64, c ruleCluster, handler *api.Server)
 	controlapi.Handle(p.Server, rulesMethod, func(_ context.Context, req ruler.PeerRequest, _ []byte) (ruler.PeerReply, []byte, error) {
 		return r.Answer(req), nil, nil
 	})
-	past := history.Past{Evaluator: evaluator, Writer: c, Floor: c.floor, Contain: r.Contain}
+	floor := func(id string) int64 { return max(c.floor(), tenantFloor(tenant.ID(id))) }
+	past := history.New(history.Config{Evaluator: evaluator, Writer: c, Floor: floor, Now: r.Now, Contain: r.Contain, Memory: memory})
 	ruleapi.Routes{Ruler: r, Past: past, Memory: memory, CheckFresh: c.checkFresh}.Mount(handler)
 
 	ctx, cancel := context.WithCancel(context.Background())

@@ -23,11 +23,11 @@ type Recording struct {
 }
 
 // listed returns a Recording whose series are known. Its errors are Transient.
-func (e *Evaluator) listed(ctx context.Context, g *ruleset.Group, metric string, r Recording) (Recording, error) {
+func (e *Evaluator) listed(ctx context.Context, g *ruleset.Group, selector string, r Recording) (Recording, error) {
 	if !r.Unlisted {
 		return r, nil
 	}
-	stored, err := e.Vector(ctx, Instant(g, fmt.Sprintf("last_over_time(%s[1ms])", selectorOf(metric)), r.At))
+	stored, err := e.Vector(ctx, Instant(g, fmt.Sprintf("last_over_time(%s[1ms])", selector), r.At))
 	if Transient(err) {
 		return r, err
 	}
@@ -48,7 +48,7 @@ type Recorded struct {
 // Record evaluates a recording rule. Its errors are Transient. A failed evaluation writes nothing and ends no series.
 func (e *Evaluator) Record(ctx context.Context, task Task, before Recording) (Recorded, error) {
 	g := task.Rule.Group
-	known, err := e.listed(ctx, g, task.Rule.Name, before)
+	known, err := e.listed(ctx, g, task.Rule.Output().String(), before)
 	if err != nil {
 		return Recorded{}, err
 	}
@@ -105,7 +105,7 @@ func (e *Evaluator) markUnnamed(ctx context.Context, g *ruleset.Group, metric st
 // End returns stale markers at the time endAt for the last series of a rule that has been removed. It leaves out those that
 // have had a sample since, up to the time now, because a renamed rule or group has taken them over.
 func (e *Evaluator) End(ctx context.Context, g *ruleset.Group, metric string, last Recording, endAt, now int64) (out Output, _ error) {
-	last, err := e.listed(ctx, g, metric, last)
+	last, err := e.listed(ctx, g, selectorOf(metric), last)
 	if err != nil {
 		return out, err
 	}

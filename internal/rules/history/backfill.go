@@ -2,15 +2,10 @@ package history
 
 import (
 	"context"
-	"errors"
 	"slices"
 
-	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/ruleset"
 )
-
-var errCycle = errors.New("it depends on a rule that reads its own results, which only live evaluation can compute")
 
 // Backfilled is the outcome of a backfill.
 type Backfilled struct {
@@ -21,59 +16,114 @@ type Backfilled struct {
 // Fill is one rule's part of a backfill.
 type Fill struct {
 	Run
-	Samples int `json:"samples"` // that were computed. Where one was stored already, that stays.
+	Samples  int `json:"samples"` // that this run has stored
+	Rejected int `json:"rejected,omitempty"`
 }
 
-// Backfill evaluates the recording rules of some groups after the time from, each up to the time that done returns for it.
-// A rule begins once those that it reads are stored.
-func (p Past) Backfill(ctx context.Context, groups []*ruleset.Group, from int64, done func(*ruleset.Rule) int64) (Backfilled, error) {
-	out := Backfilled{From: max(from, p.Floor()), Rules: []Fill{}}
-	stages, cyclic := ruleset.RecordingOrder(groups)
-	for _, stage := range stages {
-		fills := make([]Fill, len(stage))
-		err := p.eachRule(ctx, stage, func(ctx context.Context, i int) (err error) {
-			fills[i], err = p.fill(ctx, stage[i], out.From, done(stage[i]))
-			return err
-		})
-		if err != nil {
-			return out, err
-		}
-		out.Rules = append(out.Rules, fills...)
+// Progress is how far live evaluation has taken a rule.
+type Progress struct {
+	Done    int64 // on its group's grid; for a new rule, when it was loaded
+	Started bool
+}
+
+// Live returns a function that gives the rules' present Progress.
+type Live func(context.Context) (func(*ruleset.Rule) Progress, error)
+
+// Backfill evaluates the recording rules of a namespace after the time from, each as far as live evaluation has come.
+// groups are all of the tenant's. Rules of other namespaces are not filled, but are checked for the history that these read.
+func (p *Past) Backfill(ctx context.Context, groups []*ruleset.Group, ns ruleset.Namespace, from int64, live Live) (Backfilled, error) {
+	floor := p.Floor(ns.Tenant)
+	out := Backfilled{From: max(from, floor), Rules: []Fill{}}
+	progress, err := live(ctx)
+	if err != nil {
+		return out, err
 	}
-	for _, rule := range cyclic {
-		f := Fill{Run: runOf(rule)}
-		f.fail(errCycle)
-		out.Rules = append(out.Rules, f)
+	isSkipped := func(r *ruleset.Rule) bool { return r.Alerting || r.Group.Key.Namespace != ns }
+	var rules []*ruleset.Rule
+	for _, g := range groups {
+		rules = append(rules, g.Rules...)
+	}
+	planned := newPlan(groups)
+	until := func(r *ruleset.Rule) int64 { return progress(r).Done - r.Group.Offset }
+	err = planned.add(slices.DeleteFunc(rules, isSkipped), func(*ruleset.Rule) int64 { return from + 1 }, until, floor)
+	if err != nil {
+		return out, err
+	}
+	fillers, err := p.fillAll(ctx, planned, func(u *unit) bool { return !isSkipped(u.rules[0]) })
+	if err != nil {
+		return out, err
+	}
+	fillers = slices.DeleteFunc(fillers, func(f *filler) bool { return !f.writes })
+	if err := p.joinLive(ctx, fillers, progress, live); err != nil {
+		return out, err
+	}
+	for _, f := range fillers {
+		leftOut := f.leftOut.sorted(f.grid)
+		for _, fill := range f.fills {
+			fill.LeftOut = leftOut
+			out.Rules = append(out.Rules, fill)
+		}
 	}
 	return out, nil
 }
 
-func (p Past) fill(ctx context.Context, rule *ruleset.Rule, after, until int64) (Fill, error) {
-	const floorMoves = 5 * 60_000 // at most, before the first samples are written
-	f := Fill{Run: runOf(rule)}
-	e := p.background()
-	var last eval.Recording
-	after = max(after, p.Floor()+floorMoves+rule.Group.Offset)
-	err := f.sweep(ctx, rule.InHindsight(), after, until, func(task eval.Task) (eval.Tally, error) {
-		res, err := e.Record(ctx, task, last)
-		if err != nil {
-			return res.Tally, err
+// fillAll fills the units for which writes is true. Of the others it only finds what they lack.
+func (p *Past) fillAll(ctx context.Context, planned *plan, writes func(*unit) bool) ([]*filler, error) {
+	fillers := make([]*filler, len(planned.units))
+	return fillers, p.each(ctx, len(fillers), func(ctx context.Context, i int) error {
+		u := planned.units[i]
+		if err := u.awaitInputs(ctx); err != nil {
+			return err
 		}
-		filled, err := findFilledSlots(ctx, e, task)
-		if err != nil {
-			return res.Tally, err
+		fillers[i] = &filler{Past: p, unit: u, writes: writes(u)}
+		if err := fillers[i].run(ctx, planned.index); err != nil {
+			return err
 		}
-		missing := filled.missing(slices.Concat(res.Output.Samples, res.Output.Stale))
-		_, err = p.Writer.Write(ctx, rule.Group.Key.Namespace.Tenant, missing)
-		if err != nil && fault.KindOf(err) != fault.KindInvalid {
-			return res.Tally, err
-		}
-		if !errors.Is(err, eval.ErrConflict) {
-			f.fail(err)
-		}
-		f.Samples += res.Output.Len() - len(res.Output.Stale)
-		last = res.After
-		return res.Tally, nil
+		close(u.finished)
+		return nil
 	})
-	return f, err
+}
+
+// filler backfills one unit.
+type filler struct {
+	*Past
+	*unit
+	writes bool
+	output output
+
+	fills   []Fill    // by rule
+	blocked stretches // where its windows are not whole
+	leftOut stretches
+	edge    edge
+}
+
+func (f *filler) run(ctx context.Context, index ruleset.Index) error {
+	const liveLag = 5000 // A live reader goes on without results that are only just due.
+	for _, r := range f.rules {
+		f.fills = append(f.fills, Fill{Run: runOf(r)})
+	}
+	f.lacking.add(Stretch{From: f.grid.After(f.wanted.To) + f.group.Offset + liveLag, To: latest}, 0)
+	if f.refusal != nil {
+		f.fail(f.refusal)
+		f.lacking.add(Stretch{From: earliest, To: f.group.Since}, 0)
+		return nil
+	}
+	expired := f.expired(f.Floor(f.tenant()))
+	f.blocked = append(stretches{expired}, f.unfed()...).sorted(f.grid)
+	for _, s := range f.blocked {
+		f.leftOut.add(s, 0)
+		f.lacking.add(s, 0)
+	}
+	retained := f.wanted.within(Stretch{From: expired.To + 1, To: latest})
+	if retained.isEmpty() {
+		return nil
+	}
+	f.output = outputOf(f.unit, index)
+	return f.fillGaps(ctx, retained)
+}
+
+func (f *filler) fail(err error) {
+	for i := range f.fills {
+		f.fills[i].fail(err)
+	}
 }

@@ -1,44 +1,58 @@
-// Package history runs rules over the past, by range queries on the times of their live evaluations. Backfill stores what
-// recording rules would have recorded, and Backtest lists when alerts would have fired.
+// Package history runs rules over the past. Backfill stores what recording rules would have recorded, and Backtest lists when
+// alerts would have fired. Times are those of samples, in Unix milliseconds.
+//
+//  1. A time is evaluated only if each window that it reads is whole: within retention, and filled by the rules that it reads.
+//  2. A stretch that something else has evaluated is left alone, whatever labels it gave, and also where its result was empty.
+//  3. A rule sees what it would have seen live, and its series end where they would have.
+//  4. Each stretch that is left out, and each rejected write, is reported.
+//
+// Nothing is remembered between runs. The stored samples say what is left to do, so a run may be interrupted anywhere.
 package history
 
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/prometheus/promql/parser"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
-	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/rules/schedule"
 )
 
-const (
-	concurrentRules = 4
-	// A rule's first query has firstBatch steps, to learn how many series it has. No later one has more than maxBatch.
-	firstBatch, maxBatch = 60, 10_000
-	// A refused query or write is tried again after each retryPause, for retryFor. That outlasts a failover.
-	retryPause, retryFor = 500 * time.Millisecond, time.Minute
-)
+const concurrentRules = 4
 
-// Past is what a run over the past needs.
-type Past struct {
+// Config is what runs over the past need.
+type Config struct {
 	Evaluator eval.Evaluator
 	Writer    eval.Writer
-	Floor     func() int64       // the oldest time that is kept, in Unix milliseconds
+	Floor     func(tenant string) int64 // the oldest time that a tenant can read
+	Now       func() time.Time
 	Contain   func(func()) error // returns a panic as an error
+	Memory    int64              // the gateway's
 }
+
+// Past runs a gateway's backfills and backtests.
+type Past struct {
+	Config
+	turns  *semaphore.Weighted // one for each batch in memory
+	listed atomic.Int64        // the bytes of the firings that running backtests hold
+}
+
+// New returns a Past.
+func New(cfg Config) *Past { return &Past{Config: cfg, turns: semaphore.NewWeighted(concurrentRules)} }
 
 // Run says how one rule's evaluations went.
 type Run struct {
-	Group       string `json:"group"`
-	Rule        string `json:"rule"`
-	Evaluations int    `json:"evaluations"`
-	Failed      int    `json:"failed"`
-	Error       string `json:"error,omitempty"` // the first
+	Group       string    `json:"group"`
+	Rule        string    `json:"rule"`
+	Evaluations int       `json:"evaluations"`
+	Failed      int       `json:"failed"`
+	Error       string    `json:"error,omitempty"` // the first
+	LeftOut     []Stretch `json:"left_out,omitempty"`
 }
 
 func runOf(r *ruleset.Rule) Run { return Run{Group: r.Group.Key.Name, Rule: r.Name} }
@@ -49,22 +63,21 @@ func (r *Run) fail(err error) {
 	}
 }
 
-// background returns an Evaluator whose queries give way to live rules and dashboards.
-func (p Past) background() *eval.Evaluator {
-	e := p.Evaluator
-	e.Query = func(ctx context.Context, q eval.Query) (parser.Value, error) {
-		q.Background = true
-		return p.Evaluator.Query(ctx, q)
-	}
-	return &e
+func (r *Run) count(span schedule.Span, tally eval.Tally) {
+	r.Evaluations += span.N
+	r.Failed += tally.Failed
+	r.fail(tally.FirstErr)
 }
 
-// eachRule calls work for some rules at a time, and stops at the first error.
-func (p Past) eachRule(ctx context.Context, rules []*ruleset.Rule, work func(ctx context.Context, i int) error) error {
+// each begins work for the numbers below n in order, some at a time, and stops at the first error.
+func (p *Past) each(ctx context.Context, n int, work func(ctx context.Context, i int) error) error {
 	running, ctx := errgroup.WithContext(ctx)
 	running.SetLimit(concurrentRules)
-	for i := range rules {
+	for i := range n {
 		running.Go(func() (err error) {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
 			panicked := p.Contain(func() { err = work(ctx, i) })
 			return cmp.Or(panicked, err)
 		})
@@ -72,36 +85,13 @@ func (p Past) eachRule(ctx context.Context, rules []*ruleset.Rule, work func(ctx
 	return running.Wait()
 }
 
-// sweep passes a rule's times in (after, until] to evaluate, in order and in batches.
-func (r *Run) sweep(ctx context.Context, rule *ruleset.Rule, after, until int64, evaluate func(eval.Task) (eval.Tally, error)) error {
-	batch := firstBatch
-	for progressed := time.Now(); ; {
-		span := rule.Group.Grid.Span(after, until, batch)
-		if span.N == 0 {
-			return nil
-		}
-		tally, err := evaluate(eval.Task{Rule: rule, Span: span})
-		if err != nil {
-			if !eval.Transient(err) || time.Since(progressed) > retryFor || !pulse.Sleep(ctx, retryPause) {
-				return err
-			}
-			batch = max(span.N/2, 1)
-			continue
-		}
-		r.Evaluations += span.N
-		r.Failed += tally.Failed
-		r.fail(tally.FirstErr)
-		after = span.Last()
-		batch = schedule.BatchFor(tally.Series, nextLimit(span.N, time.Since(progressed)))
-		progressed = time.Now()
-	}
+// gridOf returns the times of a group's samples.
+func gridOf(g *ruleset.Group) schedule.Grid {
+	return schedule.Grid{Interval: g.Grid.Interval, Phase: g.Grid.Phase - g.Offset}
 }
 
-// nextLimit lets batches grow for as long as they are quick. A sum over a million series has one series, too.
-func nextLimit(steps int, took time.Duration) int {
-	const quick = 2 * time.Second
-	if took > quick {
-		return steps
-	}
-	return min(8*steps, maxBatch)
+// taskOf returns the task whose samples have the times of a span.
+func taskOf(rule *ruleset.Rule, span schedule.Span) eval.Task {
+	span.First += rule.Group.Offset
+	return eval.Task{Rule: rule, Span: span}
 }

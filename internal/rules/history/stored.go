@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -11,53 +12,79 @@ import (
 
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/ruleset"
+	"harborline.example/tidemark/internal/rules/schedule"
 )
 
-// slot is one series' place in one evaluation: the interval that ends at a time.
-type slot struct {
-	series uint64 // the hash of its labels, without the metric's name
-	end    int64
+// output reads the stored series that a unit may have written. They may have further labels, such as a Prometheus' external ones.
+type output struct {
+	unit      *unit
+	selector  ruleset.Selector
+	namesakes []*ruleset.Rule // the other loaded rules that may write such series
 }
 
-// filledSlots are those that have a stored sample. A Prometheus, or a group of another name, has recorded at other times than
-// the rule's. A second sample in such a slot would double `sum_over_time`.
-type filledSlots map[slot]bool
+func outputOf(u *unit, index ruleset.Index) output {
+	o := output{unit: u, selector: u.rules[0].Output()}
+	own := map[*ruleset.Rule]bool{u.rules[0]: true}
+	for _, twin := range u.rules[1:] {
+		own[twin] = true
+		o.selector.Matchers = slices.DeleteFunc(o.selector.Matchers, func(m *labels.Matcher) bool {
+			return m.Name != model.MetricNameLabel && twin.Labels.Get(m.Name) != m.Value
+		})
+	}
+	writers := index.Writers(o.selector.Matchers[0].Value, o.selector.Matchers)
+	o.namesakes = slices.DeleteFunc(writers, func(r *ruleset.Rule) bool { return own[r] })
+	return o
+}
 
-func findFilledSlots(ctx context.Context, e *eval.Evaluator, task eval.Task) (filledSlots, error) {
-	g, span := task.Rule.Group, task.Span
-	text := fmt.Sprintf("present_over_time(%s[%dms])", outputOf(task.Rule), span.Step)
-	value, err := e.Query(ctx, eval.Query{Group: g.Key, Text: text, Start: span.First - g.Offset, End: span.Last() - g.Offset, Step: span.Step})
+func (o output) query(ctx context.Context, b *batch, q eval.Query) (found promql.Matrix, _ error) {
+	result, err := b.Query(ctx, q)
 	if err != nil {
 		return nil, err
 	}
-	filled := filledSlots{}
-	for _, s := range value.(promql.Matrix) {
-		hash, _ := s.Metric.HashWithoutLabels(nil)
-		for _, p := range s.Floats {
-			filled[slot{hash, p.T}] = true
+	for _, s := range result.(promql.Matrix) {
+		if slices.ContainsFunc(o.unit.rules, func(r *ruleset.Rule) bool { return r.MayOwn(s.Metric) }) {
+			found = append(found, s)
 		}
 	}
-	return filled, nil
+	return found, nil
 }
 
-// outputOf selects the series that a recording rule may write.
-func outputOf(rule *ruleset.Rule) ruleset.Selector {
-	matchers := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, rule.Name)}
-	rule.Labels.Range(func(l labels.Label) {
-		matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
-	})
-	return ruleset.Selector{Matchers: matchers}
+// samples returns those within a stretch, without stale markers.
+func (o output) samples(ctx context.Context, b *batch, s Stretch) (promql.Matrix, error) {
+	return o.query(ctx, b, eval.Instant(o.unit.group, fmt.Sprintf("%s[%dms]", o.selector, s.To-s.From+1), s.To))
 }
 
-// missing returns the samples whose slots are empty. It reuses their memory.
-func (filled filledSlots) missing(computed []promql.Series) (kept []promql.Series) {
-	for _, s := range computed {
-		hash, _ := s.Metric.HashWithoutLabels(nil)
-		s.Floats = slices.DeleteFunc(s.Floats, func(p promql.FPoint) bool { return filled[slot{hash, p.T}] })
-		s.Histograms = slices.DeleteFunc(s.Histograms, func(p promql.HPoint) bool { return filled[slot{hash, p.T}] })
-		if len(s.Floats)+len(s.Histograms) > 0 {
-			kept = append(kept, s)
+// shown returns what an instant query gives at each time of a batch: the series that have not ended.
+func (o output) shown(ctx context.Context, b *batch) (promql.Matrix, error) {
+	return o.query(ctx, b, eval.Query{Group: o.unit.group.Key, Text: o.selector.String(), Start: b.First, End: b.Last(), Step: b.Step})
+}
+
+// grids is the times of some groups.
+type grids []schedule.Grid
+
+func (list grids) has(t int64) bool {
+	return slices.ContainsFunc(list, func(g schedule.Grid) bool { return g.Latest(t) == t })
+}
+
+// namesakeGrids returns the times at which other loaded rules may write a series.
+func (o output) namesakeGrids(series labels.Labels) (list grids) {
+	for _, r := range o.namesakes {
+		if grid := gridOf(r.Group); !slices.Contains(list, grid) && r.MayOwn(series) {
+			list = append(list, grid)
 		}
 	}
-	return kept
+	return list
+}
+
+// samplesOf returns the floats and histograms of a series in order.
+func samplesOf(s promql.Series) []promql.Sample {
+	samples := make([]promql.Sample, 0, len(s.Floats)+len(s.Histograms))
+	for _, p := range s.Floats {
+		samples = append(samples, promql.Sample{Metric: s.Metric, T: p.T, F: p.F})
+	}
+	for _, p := range s.Histograms {
+		samples = append(samples, promql.Sample{Metric: s.Metric, T: p.T, H: p.H})
+	}
+	slices.SortFunc(samples, func(a, b promql.Sample) int { return cmp.Compare(a.T, b.T) })
+	return samples
 }

@@ -1,13 +1,17 @@
 package ruleapi
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/prometheus/common/model"
 
+	"harborline.example/tidemark/internal/rules/history"
 	"harborline.example/tidemark/internal/rules/ruler"
 	"harborline.example/tidemark/internal/rules/ruleset"
 )
@@ -45,22 +49,33 @@ func (x Routes) backfill(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	var groups []*ruleset.Group
-	states := map[*ruleset.Group]*ruler.State{}
 	for _, g := range all {
-		if g.Key.Namespace == req.namespace {
+		if g.Key.Namespace.Tenant == req.namespace.Tenant {
 			groups = append(groups, g.Group)
-			states[g.Group] = g.State
 		}
 	}
-	if len(groups) == 0 {
+	if !slices.ContainsFunc(groups, func(g *ruleset.Group) bool { return g.Key.Namespace == req.namespace }) {
 		return noNamespace(req.namespace.Name)
 	}
 	liftDeadlines(w)
-	filled, err := x.Past.Backfill(r.Context(), groups, req.from, func(rule *ruleset.Rule) int64 { return states[rule.Group].Of(rule).Done })
+	filled, err := x.Past.Backfill(r.Context(), groups, req.namespace, req.from, x.progress)
 	if err != nil {
 		return fmt.Errorf("the backfill is unfinished, and safe to run again: %w", err)
 	}
 	return sendJSON(w, filled)
+}
+
+// progress is a history.Live.
+func (x Routes) progress(ctx context.Context) (func(*ruleset.Rule) history.Progress, error) {
+	all, err := x.status(ctx)
+	states := map[ruleset.Key]*ruler.State{}
+	for _, g := range all {
+		states[g.Key] = g.State
+	}
+	return func(rule *ruleset.Rule) history.Progress {
+		state := cmp.Or(states[rule.Group.Key], &ruler.State{}).Of(rule)
+		return history.Progress{Done: state.Done, Started: state.SampledAt != 0}
+	}, err
 }
 
 func (x Routes) backtest(w http.ResponseWriter, r *http.Request) error {
@@ -79,7 +94,7 @@ func (x Routes) backtest(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	liftDeadlines(w)
-	tested, err := x.Past.Backtest(r.Context(), groups, req.from, req.to)
+	tested, err := x.Past.Backtest(r.Context(), groups, req.namespace.Tenant, req.from, req.to)
 	if err != nil {
 		return err
 	}

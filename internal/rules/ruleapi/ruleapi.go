@@ -16,7 +16,7 @@ type Routes struct {
 	Ruler *ruler.Ruler
 	// CheckFresh fails if the request may have waited through a pause of the gateway. An old edit could undo a later one.
 	CheckFresh func() error
-	Past       history.Past
+	Past       *history.Past
 	Memory     int64 // the gateway's
 
 	server *api.Server

@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/rules/alert"
 	"harborline.example/tidemark/internal/rules/eval"
+	"harborline.example/tidemark/internal/rules/ruleset"
 )
 
 // task is one rule's part of a round.
@@ -100,12 +101,21 @@ func (r *round) evaluateRecording(ctx context.Context, t *task) {
 		return
 	}
 	t.Span = final
-	res, err := r.cfg.Record(ctx, t.Task, eval.Recording{Series: t.memory.series, At: t.state.SampledAt, Unlisted: t.state.Unlisted > 0 && len(t.memory.series) == 0})
+	res, err := r.cfg.Record(ctx, t.Task, t.lastRecording())
 	t.err = err
 	t.tally = res.Tally
 	t.output = res.Output
 	t.series = res.After.Series
 	t.result.State = RuleState{SampledAt: res.After.At, Metric: t.Rule.Name, savedSeries: saveSeries(t.series, t.Rule.HasTwin)}
+}
+
+// lastRecording lets a new rule go on from the series that a backfill has stored at its previous time, so that it ends them.
+// The store cannot tell those of twins apart, so the backfill ends these itself.
+func (t *task) lastRecording() eval.Recording {
+	if g := t.Rule.Group; t.state.SampledAt == 0 && !t.Rule.HasTwin {
+		return eval.Recording{At: g.Grid.Latest(t.state.Done) - g.Offset, Unlisted: g.Grid.Interval < ruleset.Lookback}
+	}
+	return eval.Recording{Series: t.memory.series, At: t.state.SampledAt, Unlisted: t.state.Unlisted > 0 && len(t.memory.series) == 0}
 }
 
 func (r *round) evaluateAlerts(ctx context.Context, t *task) {

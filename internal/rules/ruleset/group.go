@@ -73,6 +73,7 @@ type Rule struct {
 	Stepwise bool
 	// HasTwin says that another rule of the group records the same metric, and that no fixed label tells their series apart.
 	HasTwin bool
+	Stage   int // in Group.Stages
 
 	position int     // in Group.Rules
 	local    []Input // those in its own group

@@ -80,9 +80,8 @@ func (g *Group) linkRules() {
 func (g *Group) assignStages() {
 	type prefix struct{ length, nextStage int }
 	seen := map[ListID]prefix{}
-	stages := make([]int, len(g.Rules))
 	byMetric := map[string]int{}
-	for i, r := range g.Rules {
+	for _, r := range g.Rules {
 		stage := byMetric[r.Name] // An earlier namesake must write first.
 		for _, in := range r.local {
 			if in.Kind == Later {
@@ -90,12 +89,12 @@ func (g *Group) assignStages() {
 			}
 			next := seen[in.List()].nextStage
 			for _, source := range in.Rules[seen[in.List()].length:] {
-				next = max(next, stages[source.position]+1)
+				next = max(next, source.Stage+1)
 			}
 			seen[in.List()] = prefix{len(in.Rules), next}
 			stage = max(stage, next)
 		}
-		stages[i] = stage
+		r.Stage = stage
 		if !r.Alerting {
 			byMetric[r.Name] = stage
 		}

@@ -39,11 +39,23 @@ func TestRulesRunTogetherOnlyWhereOrderCannotMatter(t *testing.T) {
 	}
 }
 
-func TestABackfillFillsInputsFirst(t *testing.T) {
-	g := compile(t, `{record: a, expr: "rate(b[1m]) + b offset 1h + x"}, {record: b, expr: x}, {record: c, expr: c}, {record: d, expr: c}, {alert: E, expr: a}`)
-	stages, cyclic := RecordingOrder([]*Group{g})
-	require.Equal(t, "b a", describe(stages))
-	require.Equal(t, "cd", describe([][]*Rule{cyclic}))
+func TestAWindowCoversAllThatItsSelectorReads(t *testing.T) {
+	for expr, want := range map[string]Window{
+		"x":                         {Start: -Lookback},
+		"rate(x[2 * 2s] offset 1s)": {Start: -5000, End: -1000},
+		"rate(x[2s] offset -1s)":    {Start: -1000, End: 1000},
+		"rate(x[2s] @ 10)":          {Start: 8000, End: 10_000, Pinned: true},
+		"max_over_time(rate(x[2s] @ end())[1h:])":     {Start: -2000},
+		"max_over_time(rate(x[2s])[1m:1s] offset 3s)": {Start: -65_000, End: -3000},
+	} {
+		got := compile(t, "{record: a, expr: '"+expr+"'}").Rules[0].Windows()[0]
+		got.Matchers = nil
+		require.Equal(t, want, got, expr)
+	}
+}
+
+func TestHindsightEndsAWindowOfALaterRuleEarly(t *testing.T) {
+	g := compile(t, `{record: a, expr: "rate(b[1m]) + b offset 1h + x"}, {record: b, expr: x}`)
 	require.Equal(t, "rate(b[59s999ms] offset 1ms) + b offset 1h + x", g.Rules[0].InHindsight().Query)
 }
 

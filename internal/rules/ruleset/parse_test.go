@@ -93,9 +93,12 @@ func FuzzParseFile(f *testing.F) {
 		specs, _ := ParseFile(file)
 		for _, spec := range specs {
 			g := Compile(Namespace{}, spec, 0)
-			RecordingOrder([]*Group{g})
+			index := NewIndex([]*Group{g})
 			for _, r := range g.Rules {
 				r.InHindsight()
+				for _, w := range r.Windows() {
+					index.Sources(w.Matchers)
+				}
 			}
 		}
 	})

@@ -24,6 +24,10 @@ func (e *Engine) prepare(req Request) (*query, Request, error) {
 		req.Start = req.End
 	}
 	req.Exact = req.Exact || req.EveryReplica || strings.Contains(req.Query, batch.StreamsMatcher)
+	if req.Visible != nil {
+		req.Exact = true
+		req.onlySamples = true
+	}
 	if req.Lookback <= 0 {
 		req.Lookback = DefaultLookback
 	}

@@ -108,7 +108,17 @@ func (s *rawStorage) followedBy(next *rawStorage) *rawStorage {
 
 // Select is lazy, because the engine also calls it for the stand-ins of leaves, and then ignores the result.
 func (s *rawStorage) Select(ctx context.Context, _ bool, hints *storage.SelectHints, ms ...*labels.Matcher) storage.SeriesSet {
-	return &lazySet{fetch: func() (promql.Matrix, error) { return s.find(ctx, ms, hints.Start, hints.End) }}
+	return &lazySet{fetch: func() (promql.Matrix, error) { return s.findVisible(ctx, ms, hints.Start, hints.End) }}
+}
+
+func (s *rawStorage) findVisible(ctx context.Context, ms []*labels.Matcher, start, end int64) (promql.Matrix, error) {
+	m, err := s.find(ctx, ms, start, end)
+	if visible := s.r.req.Visible; visible != nil {
+		for i := range m {
+			m[i] = within(m[i], start, visible.Until(m[i].Metric))
+		}
+	}
+	return m, err
 }
 
 // settleHints marks each counter histogram that carries on from the sample before it, as a chunk of Prometheus does. The

@@ -1,0 +1,276 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/rules/eval"
+)
+
+const whyEdited = "an earlier form of the rule has recorded other series there; to replace that history, delete them first"
+
+var errMarked = errors.New("some samples were rejected, because an earlier evaluation ended their series at those times; to replace that history, delete the series first")
+
+// result is one evaluation of a unit, by the hash of each series' labels.
+type result map[uint64]sample
+
+type sample struct {
+	promql.Sample
+	rule int // in the unit
+}
+
+func (r result) has(hash uint64) bool {
+	_, ok := r[hash]
+	return ok
+}
+
+// evaluate returns the result at each time of a batch. Of two twins with one series the first wins.
+func (f *filler) evaluate(ctx context.Context, b *batch) ([]result, []eval.Recorded, error) {
+	return f.evaluateAfter(ctx, b, make([]eval.Recorded, len(f.rules)))
+}
+
+// evaluateAfter goes on from each rule's outcome for the previous batch, so that the new outcomes have its stale markers.
+func (f *filler) evaluateAfter(ctx context.Context, b *batch, before []eval.Recorded) ([]result, []eval.Recorded, error) {
+	results := make([]result, b.N)
+	for i := range results {
+		results[i] = result{}
+	}
+	outcomes := make([]eval.Recorded, len(f.rules))
+	for i, rule := range f.rules {
+		e, task := f.views[rule].prepare(b)
+		outcome, err := e.Record(ctx, task, before[i].After)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, series := range outcome.Output.Samples {
+			hash := series.Metric.Hash()
+			for _, s := range samplesOf(series) {
+				if res := results[(s.T-b.First)/b.Step]; !res.has(hash) {
+					res[hash] = sample{s, i}
+				}
+			}
+		}
+		outcome.Output.Samples = nil
+		outcomes[i] = outcome
+	}
+	return results, outcomes, nil
+}
+
+// step is all that is known of one of a unit's own times.
+type step struct {
+	at       int64
+	computed result
+	ended    eval.SeriesSet // by the evaluation
+	stored   eval.SeriesSet
+	shared   map[uint64]bool // the stored series that a rule outside the unit may have written
+}
+
+// isOfAnotherForm reports whether the time has series that the rule does not give. Adding those that it gives could double a sum.
+func (s step) isOfAnotherForm() bool {
+	for hash := range s.stored {
+		if !s.computed.has(hash) && !s.shared[hash] {
+			return true
+		}
+	}
+	return false
+}
+
+// open returns the unit's series that have a sample at the time, once it is filled.
+func (s step) open() eval.SeriesSet {
+	open := eval.SeriesSet{}
+	if s.isOfAnotherForm() {
+		maps.Copy(open, s.stored)
+		maps.DeleteFunc(open, func(hash uint64, _ labels.Labels) bool { return s.shared[hash] })
+		return open
+	}
+	for hash, sample := range s.computed {
+		open[hash] = sample.Metric
+	}
+	return open
+}
+
+// complete adds what the time lacks. A time with only some of its series is completed, since a write may have been interrupted.
+func (s step) complete(w *writes, previous step) {
+	skipped := s.isOfAnotherForm()
+	ended := s.ended
+	if skipped || previous.isOfAnotherForm() { // The evaluation does not know what is open.
+		ended = previous.open()
+	}
+	for hash, series := range ended {
+		goesOn := !s.stored[hash].IsEmpty() || (!skipped && s.computed.has(hash))
+		if !goesOn {
+			w.MarkStale(series, s.at)
+		}
+	}
+	for hash, sample := range s.computed {
+		if !skipped && s.stored[hash].IsEmpty() {
+			w.add(hash, sample)
+		}
+	}
+}
+
+// storedSteps returns the time before a batch and then the batch's times, with what is stored at each.
+func (f *filler) storedSteps(ctx context.Context, b *batch) ([]step, error) {
+	stored, err := f.output.samples(ctx, b, Stretch{From: b.At(-1), To: b.Last()})
+	steps := make([]step, b.N+1)
+	for i := range steps {
+		steps[i] = step{at: b.At(i - 1), ended: eval.SeriesSet{}, stored: eval.SeriesSet{}, shared: map[uint64]bool{}}
+	}
+	for _, series := range stored {
+		hash, namesakes := series.Metric.Hash(), f.output.namesakeGrids(series.Metric)
+		for _, sample := range samplesOf(series) {
+			s := steps[(sample.T-b.At(-1))/b.Step]
+			if s.at != sample.T {
+				continue
+			}
+			s.stored[hash] = series.Metric
+			if namesakes.has(s.at) {
+				s.shared[hash] = true
+			}
+		}
+	}
+	return steps, err
+}
+
+// fill stores what the unit's own times within a stretch lack. It returns the series of the last time.
+func (f *filler) fill(ctx context.Context, s Stretch) (open eval.SeriesSet, _ error) {
+	outcomes := make([]eval.Recorded, len(f.rules))
+	var last step
+	err := f.sweep(ctx, f.grid, s, func(b *batch) error {
+		results, next, err := f.evaluateAfter(ctx, b, outcomes)
+		if err != nil {
+			return err
+		}
+		steps, err := f.storedSteps(ctx, b)
+		if err != nil {
+			return err
+		}
+		if b.First < f.firstWhole(f.Floor(f.tenant())) {
+			return fault.Invalid("the retention has overtaken the rule %q", f.rules[0].Name)
+		}
+		steps[0].computed = last.computed
+		addEvaluations(steps[1:], b, results, next)
+		if err := f.completeAll(ctx, b, steps); err != nil {
+			return err
+		}
+		for i := range next {
+			f.fills[i].count(b.Span, next[i].Tally)
+			next[i].Output = eval.Output{}
+		}
+		outcomes = next
+		last = steps[b.N]
+		return nil
+	})
+	if err == nil && f.writes && last.at == f.grid.Latest(f.wanted.To) {
+		f.edge = edgeOf(last, f.Now())
+	}
+	return last.open(), err
+}
+
+func addEvaluations(steps []step, b *batch, results []result, outcomes []eval.Recorded) {
+	for i := range steps {
+		steps[i].computed = results[i]
+	}
+	for _, outcome := range outcomes {
+		for _, marker := range outcome.Output.Stale {
+			steps[(marker.Floats[0].T-b.First)/b.Step].ended[marker.Metric.Hash()] = marker.Metric
+		}
+	}
+}
+
+// completeAll writes what the steps after the first lack. A filler that does not write notes those times instead.
+func (f *filler) completeAll(ctx context.Context, b *batch, steps []step) error {
+	var w writes
+	for i, s := range steps[1:] {
+		if !f.writes {
+			f.noteIfLacking(s)
+			continue
+		}
+		s.complete(&w, steps[i])
+		if s.isOfAnotherForm() && s.lacksSeries() {
+			f.leftOut.add(Stretch{s.at, s.at, whyEdited}, b.Step)
+		}
+	}
+	return f.write(ctx, b, &w)
+}
+
+func (s step) lacksSeries() bool {
+	for hash := range s.computed {
+		if s.stored[hash].IsEmpty() {
+			return true
+		}
+	}
+	return false
+}
+
+// noteIfLacking takes a live result for complete, although samples that came late may give more series by now.
+func (f *filler) noteIfLacking(s step) {
+	wasLive := len(s.stored) > 0 && s.at+f.group.Offset > f.group.Since
+	if s.lacksSeries() && !wasLive && !s.isOfAnotherForm() {
+		f.lacking.add(Stretch{From: s.at, To: s.at + f.rules[0].KeepFiringFor}, f.grid.Interval)
+	}
+}
+
+// writes collects the samples and markers of one request.
+type writes struct {
+	eval.Output
+	rules  []int // for each of Samples
+	places map[ruleSeries]int
+}
+
+type ruleSeries struct {
+	rule int
+	hash uint64
+}
+
+func (w *writes) add(hash uint64, s sample) {
+	if w.places == nil {
+		w.places = map[ruleSeries]int{}
+	}
+	place, ok := w.places[ruleSeries{s.rule, hash}]
+	if !ok {
+		place = len(w.Samples)
+		w.places[ruleSeries{s.rule, hash}] = place
+		w.Samples = append(w.Samples, promql.Series{Metric: s.Metric})
+		w.rules = append(w.rules, s.rule)
+	}
+	series := &w.Samples[place]
+	if s.H != nil {
+		series.Histograms = append(series.Histograms, promql.HPoint{T: s.T, H: s.H})
+	} else {
+		series.Floats = append(series.Floats, promql.FPoint{T: s.T, F: s.F})
+	}
+}
+
+// write reports rejected samples as errors of their rules. A marker that meets a sample is not needed.
+func (f *filler) write(ctx context.Context, b *batch, w *writes) error {
+	if w.Len() == 0 {
+		return nil
+	}
+	rejected, err := f.Writer.Write(ctx, f.tenant(), slices.Concat(w.Samples, w.Stale))
+	if err != nil && fault.KindOf(err) != fault.KindInvalid {
+		return err
+	}
+	if err != nil && !errors.Is(err, eval.ErrConflict) {
+		f.fail(err)
+		f.lacking.add(Stretch{From: b.First, To: b.Last()}, b.Step)
+	}
+	for i, s := range w.Samples {
+		f.fills[w.rules[i]].Samples += len(s.Floats) + len(s.Histograms)
+	}
+	for _, i := range rejected {
+		if i < len(w.Samples) {
+			fill := &f.fills[w.rules[i]]
+			fill.Samples--
+			fill.Rejected++
+			fill.fail(errMarked)
+		}
+	}
+	return nil
+}
