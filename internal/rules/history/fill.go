@@ -139,8 +139,15 @@ func (f *filler) storedSteps(ctx context.Context, b *batch) ([]step, error) {
 }
 
 // fill stores what the unit's own times within a stretch lack. It returns the series of the last time.
-func (f *filler) fill(ctx context.Context, s Stretch) (open eval.SeriesSet, _ error) {
+func (f *filler) fill(ctx context.Context, s Stretch, followsForeign bool) (open eval.SeriesSet, _ error) {
 	outcomes := make([]eval.Recorded, len(f.rules))
+	if followsForeign {
+		inherited, err := f.takeOver(ctx, s.on(f.grid).From)
+		if err != nil {
+			return nil, err
+		}
+		outcomes[0].After.Series = inherited
+	}
 	var last step
 	err := f.sweep(ctx, f.grid, s, func(b *batch) error {
 		results, next, err := f.evaluateAfter(ctx, b, outcomes)

@@ -34,7 +34,7 @@ func (f *filler) fillGaps(ctx context.Context, within Stretch) error {
 		}
 		filled = append(filled, free)
 		for _, part := range f.blocked.outside(free.within(within)) {
-			open, err := f.fill(ctx, part)
+			open, err := f.fill(ctx, part, part.From == free.From)
 			if err == nil && part.To == free.To {
 				err = f.handOver(ctx, open, f.grid.After(part.To), gap.To+1, pace)
 			}
@@ -129,6 +129,17 @@ func (f *filler) endOfOthers(ctx context.Context, lastForeign int64, ours result
 		return err
 	})
 	return end, err
+}
+
+// takeOver returns the series that foreign history has left open at the unit's first time after it.
+func (f *filler) takeOver(ctx context.Context, first int64) (open eval.SeriesSet, _ error) {
+	err := f.once(ctx, first-1, func(b *batch) error {
+		shown, err := f.output.shown(ctx, b)
+		open = setOf(shown)
+		return err
+	})
+	maps.DeleteFunc(open, func(_ uint64, series labels.Labels) bool { return len(f.output.namesakeGrids(series)) > 0 })
+	return open, err
 }
 
 // handOver ends the open series that the foreign history from firstForeign on does not carry on. next is their next own time.

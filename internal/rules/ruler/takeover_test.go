@@ -115,3 +115,14 @@ func TestSeriesEndThatWereWrittenWhileNothingCouldBeSaved(t *testing.T) {
 		g.requireOneAtEachTime("busiest", metric, 1)
 	})
 }
+
+func TestANewRuleEndsTheSeriesThatABackfillHasLeft(t *testing.T) {
+	scenario(t, `{record: down, expr: up == 0}`, func(t *testing.T, g *gateway) {
+		rule, _ := g.rule("down")
+		last := time.Until(time.UnixMilli(rule.Group.Grid.Latest(rule.Group.Since)))
+		g.send("down", 1, last, last+1)
+		require.True(t, g.isLive("down"))
+		time.Sleep(15 * time.Second)
+		require.False(t, g.isLive("down"))
+	})
+}
