@@ -80,7 +80,31 @@ func folderBlocks(ctx context.Context, scratch, path string) ([]Block, error) {
 	return append(found, logged...), nil
 }
 
-func blocksIn(path string) (blocks []Block, err error) {
+// mostListings is far more than a Prometheus that merges its blocks can spoil.
+const mostListings = 100
+
+// blocksIn returns the blocks that a folder had at one time. A running Prometheus replaces blocks by merged ones, so what was
+// read counts only if the folder's list is the same afterwards.
+func blocksIn(path string) ([]Block, error) {
+	for range mostListings {
+		before, err := blockFolders(path)
+		if err != nil {
+			return nil, err
+		}
+		blocks, readErr := readBlocks(before)
+		after, err := blockFolders(path)
+		if err != nil {
+			return nil, err
+		}
+		if slices.Equal(before, after) {
+			return blocks, readErr
+		}
+	}
+	return nil, fmt.Errorf("the blocks in %s keep changing; import a snapshot", path)
+}
+
+// blockFolders returns path and those of its folders that may be blocks.
+func blockFolders(path string) ([]string, error) {
 	entries, err := os.ReadDir(path)
 	if err != nil {
 		return nil, err
@@ -92,6 +116,10 @@ func blocksIn(path string) (blocks []Block, err error) {
 			dirs = append(dirs, filepath.Join(path, e.Name()))
 		}
 	}
+	return dirs, nil
+}
+
+func readBlocks(dirs []string) (blocks []Block, _ error) {
 	for _, dir := range dirs {
 		if b, err := readBlock(dir); err == nil {
 			blocks = append(blocks, b)

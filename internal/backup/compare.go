@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math"
 	"net/url"
 	"slices"
@@ -18,12 +19,13 @@ import (
 
 	"harborline.example/tidemark/internal/backup/frame"
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // A target's series share their timestamps, so a source is compared with the cluster by the up of every target.
 // Remote write may drop up, so some series of the cluster's other metrics are compared too.
 const (
-	// otherProbes is how many of those each lane compares, in each part of a source. They are those with the least hashes.
+	// otherProbes is how many of those each lane compares for each tenant, in each part of a source. They are those with the least hashes.
 	otherProbes = 16
 	// heldTimes is how many timestamps a lane gathers before it compares them, and askedTimes how many one query is for.
 	heldTimes, askedTimes = 1 << 20, 1 << 13
@@ -32,7 +34,10 @@ const (
 )
 
 // meeting is a stream of the source and one of the cluster.
-type meeting struct{ own, stored unnamedStream }
+type meeting struct {
+	own    tenantStream
+	stored unnamedStream
+}
 
 // finding is evidence, with a series as an example of each kind.
 type finding struct {
@@ -46,14 +51,14 @@ type comparison struct {
 	metrics []string // that the cluster has, sorted
 
 	mu         sync.Mutex
-	streams    map[unnamedStream]bool // of the source
-	lastStream unnamedStream          // of the cluster
+	streams    map[tenantStream]bool // of the source
+	lastStream unnamedStream         // of the cluster
 	found      map[meeting]finding
 	failure    error // why the cluster will not answer for some series
 }
 
 func (l *loader) compare(ctx context.Context, from source) (_ *comparison, err error) {
-	c := &comparison{loader: l, streams: map[unnamedStream]bool{}, found: map[meeting]finding{}}
+	c := &comparison{loader: l, streams: map[tenantStream]bool{}, found: map[meeting]finding{}}
 	c.metrics, err = l.metricNames(ctx)
 	if err != nil || len(c.metrics) == 0 {
 		return c, err
@@ -62,7 +67,7 @@ func (l *loader) compare(ctx context.Context, from source) (_ *comparison, err e
 		group, ctx := errgroup.WithContext(ctx)
 		for lane := range lanes {
 			group.Go(func() error {
-				p := &prober{comparison: c, ctx: ctx, probes: map[uint64]*probe{}}
+				p := &prober{comparison: c, ctx: ctx, seen: map[tenantStream]bool{}, probes: map[uint64]*probe{}, others: map[tenant.ID][]uint64{}}
 				if err := fill(ctx, lane, p); err != nil {
 					return err
 				}
@@ -76,7 +81,7 @@ func (l *loader) compare(ctx context.Context, from source) (_ *comparison, err e
 // probe is the times that a source has of one series in one stream, less those of stale markers.
 type probe struct {
 	series labels.Labels
-	stream unnamedStream
+	stream tenantStream
 	times  []int64
 }
 
@@ -84,9 +89,9 @@ type probe struct {
 type prober struct {
 	*comparison
 	ctx    context.Context
-	seen   []unnamedStream
-	probes map[uint64]*probe // by the hash of their labels
-	others []uint64          // the hashes of those that are not up, ascending
+	seen   map[tenantStream]bool
+	probes map[uint64]*probe      // by the hash of their labels
+	others map[tenant.ID][]uint64 // the hashes of those that are not up, ascending
 	held   int
 }
 
@@ -98,9 +103,7 @@ func (p *prober) Add(s *frame.Series) error {
 	if !isUnnamed || from == to {
 		return nil
 	}
-	if !slices.Contains(p.seen, stream) {
-		p.seen = append(p.seen, stream)
-	}
+	p.seen[stream] = true
 	one := p.probeFor(s.Labels, stream)
 	if one == nil {
 		return nil
@@ -122,7 +125,7 @@ func (p *prober) Add(s *frame.Series) error {
 }
 
 // probeFor returns nil if a series is not to be compared.
-func (p *prober) probeFor(lset labels.Labels, stream unnamedStream) *probe {
+func (p *prober) probeFor(lset labels.Labels, stream tenantStream) *probe {
 	metric := lset.Get(model.MetricNameLabel)
 	if _, isStored := slices.BinarySearch(p.metrics, metric); !isStored {
 		return nil
@@ -131,16 +134,18 @@ func (p *prober) probeFor(lset labels.Labels, stream unnamedStream) *probe {
 	if known := p.probes[hash]; known != nil {
 		return known
 	}
-	if metric != targetMetric {
-		place, _ := slices.BinarySearch(p.others, hash)
+	if _, name := tenant.Split(metric); name != targetMetric {
+		others := p.others[stream.tenant]
+		place, _ := slices.BinarySearch(others, hash)
 		if place == otherProbes {
 			return nil
 		}
-		p.others = slices.Insert(p.others, place, hash)
-		if len(p.others) > otherProbes {
-			delete(p.probes, p.others[otherProbes])
-			p.others = p.others[:otherProbes]
+		others = slices.Insert(others, place, hash)
+		if len(others) > otherProbes {
+			delete(p.probes, others[otherProbes])
+			others = others[:otherProbes]
 		}
+		p.others[stream.tenant] = others
 	}
 	p.probes[hash] = &probe{series: labels.NewBuilder(lset).Del(batch.StreamLabel).Labels(), stream: stream}
 	return p.probes[hash]
@@ -148,9 +153,7 @@ func (p *prober) probeFor(lset labels.Labels, stream unnamedStream) *probe {
 
 func (p *prober) flush() error {
 	p.mu.Lock()
-	for _, stream := range p.seen {
-		p.streams[stream] = true
-	}
+	maps.Copy(p.streams, p.seen)
 	p.mu.Unlock()
 
 	for _, one := range p.probes {
@@ -166,7 +169,7 @@ func (p *prober) flush() error {
 		}
 	}
 	clear(p.probes)
-	p.others = p.others[:0]
+	clear(p.others)
 	p.held = 0
 	return nil
 }

@@ -52,7 +52,7 @@ func (j *Job) Save(ctx context.Context, dir string) (*Manifest, error) {
 		err = j.saveMoved(ctx, dir, m)
 	}
 	if err == nil {
-		m.Namespaces, err = j.saveRules(ctx, dir)
+		m.Namespaces, err = j.saveRules(ctx, dir, d)
 	}
 	if err == nil {
 		err = wire.SyncDir(dir)

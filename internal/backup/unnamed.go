@@ -9,14 +9,16 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/backup/frame"
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // Queries show all of a stream's samples, so two replicas must never share one. Samples with no replica's name therefore have
-// several streams: the plain one, and spare ones. All that one source has with no name goes to one of them, the first that
+// several streams: the plain one, and spare ones. All that one source has of a tenant with no name goes to one of them, the first that
 // holds no other replica's scrapes. A source is a backup, or the blocks of one Prometheus.
 //
 // The verdict ignores the source's own samples (see interleave), so a load that is run again goes to the same stream.
@@ -47,12 +49,23 @@ func parseStream(name string) (unnamedStream, bool) {
 	return unnamedStream(n), isSpare && err == nil && unnamedStream(n) > plainStream
 }
 
+// tenantStream is one tenant's part of a source's stream. Tenants have their own senders, so each part is judged by itself.
+type tenantStream struct {
+	tenant tenant.ID
+	stream unnamedStream
+}
+
+func (s tenantStream) compare(o tenantStream) int {
+	return cmp.Or(cmp.Compare(s.tenant, o.tenant), cmp.Compare(s.stream, o.stream))
+}
+
 // streamOf returns false if the labels name a replica. Only a backup has spare streams.
-func streamOf(lset labels.Labels) (unnamedStream, bool) {
+func streamOf(lset labels.Labels) (tenantStream, bool) {
 	if slices.ContainsFunc(batch.ReplicaLabels[:], lset.Has) {
-		return 0, false
+		return tenantStream{}, false
 	}
-	return parseStream(lset.Get(batch.StreamLabel))
+	stream, isUnnamed := parseStream(lset.Get(batch.StreamLabel))
+	return tenantStream{tenant.OfMetric(lset.Get(model.MetricNameLabel)), stream}, isUnnamed
 }
 
 // filler hands one lane's share of some samples to a sink.
@@ -84,7 +97,7 @@ func (l *loader) load(ctx context.Context, from source) error {
 		return err
 	}
 	for own := range after.streams {
-		found := after.found[meeting{own, cmp.Or(moves[own], own)}]
+		found := after.found[meeting{own, cmp.Or(moves[own], own.stream)}]
 		if found.rivals > 0 {
 			l.result.Doubled = cmp.Or(l.result.Doubled, found.rival)
 		}
@@ -92,26 +105,26 @@ func (l *loader) load(ctx context.Context, from source) error {
 	return nil
 }
 
-// chooseStreams returns the cluster's stream for each of the source's. No two get the same.
-func (c *comparison) chooseStreams() map[unnamedStream]unnamedStream {
-	moves := map[unnamedStream]unnamedStream{}
+// chooseStreams returns the cluster's stream for each of the source's. No two of a tenant get the same.
+func (c *comparison) chooseStreams() map[tenantStream]unnamedStream {
+	moves := map[tenantStream]unnamedStream{}
 	taken := maps.Clone(c.streams)
-	for _, own := range slices.Sorted(maps.Keys(c.streams)) {
-		best := own
+	for _, own := range slices.SortedFunc(maps.Keys(c.streams), tenantStream.compare) {
+		best := own.stream
 		for other := plainStream; other <= c.lastStream || c.found[meeting{own, best}].rivals > 0; other++ {
-			if !taken[other] && c.fitsBetter(own, other, best) {
+			if !taken[tenantStream{own.tenant, other}] && c.fitsBetter(own, other, best) {
 				best = other
 			}
 		}
 		moves[own] = best
-		taken[best] = true
+		taken[tenantStream{own.tenant, best}] = true
 	}
 	return moves
 }
 
 // fitsBetter reports whether the source's stream own should go to the cluster's stream a rather than b.
 // A doubt is no reason for a new stream, where late samples would be hidden. But those of a second replica join its others.
-func (c *comparison) fitsBetter(own, a, b unnamedStream) bool {
+func (c *comparison) fitsBetter(own tenantStream, a, b unnamedStream) bool {
 	inA, exists := c.found[meeting{own, a}]
 	inB := c.found[meeting{own, b}]
 	if inA.rivals > 0 {
@@ -121,10 +134,10 @@ func (c *comparison) fitsBetter(own, a, b unnamedStream) bool {
 }
 
 // report notes for the operator what was guessed.
-func (l *loader) report(c *comparison, moves map[unnamedStream]unnamedStream) {
-	for _, own := range slices.Sorted(maps.Keys(moves)) {
+func (l *loader) report(c *comparison, moves map[tenantStream]unnamedStream) {
+	for _, own := range slices.SortedFunc(maps.Keys(moves), tenantStream.compare) {
 		to := moves[own]
-		if to != own && to != plainStream && !slices.Contains(l.result.Streams, to.name()) {
+		if to != own.stream && to != plainStream && !slices.Contains(l.result.Streams, to.name()) {
 			l.result.Streams = append(l.result.Streams, to.name())
 		}
 		l.result.Doubtful = cmp.Or(l.result.Doubtful, c.found[meeting{own, to}].doubt)
@@ -137,13 +150,13 @@ func (l *loader) report(c *comparison, moves map[unnamedStream]unnamedStream) {
 // mover is a frame.Sink that passes samples on in the streams that chooseStreams gave them.
 type mover struct {
 	frame.Sink
-	moves map[unnamedStream]unnamedStream
+	moves map[tenantStream]unnamedStream
 }
 
 func (m mover) Add(s *frame.Series) error {
 	own, isUnnamed := streamOf(s.Labels)
 	to, isChosen := m.moves[own]
-	if !isUnnamed || !isChosen || to == own {
+	if !isUnnamed || !isChosen || to == own.stream {
 		return m.Sink.Add(s)
 	}
 	moved := *s

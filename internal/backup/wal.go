@@ -99,7 +99,7 @@ func checkSegment(path string, mayBeTorn bool) error {
 		return err
 	}
 	if !isTorn(rest, int(whole%logPage)) {
-		return errors.New("a record near the end has a wrong header")
+		return errors.New("a record near the end has a wrong header, or has been zeroed")
 	}
 	return os.Truncate(path, whole)
 }

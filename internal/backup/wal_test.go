@@ -63,3 +63,26 @@ func TestAWrongHeaderIsNotTakenForATornRecord(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+func TestPagesOfZerosAreNotTakenForPadding(t *testing.T) {
+	dir := t.TempDir()
+	log, err := wlog.New(nil, nil, filepath.Join(dir, "wal"), compression.None)
+	require.NoError(t, err)
+	for range 100 {
+		require.NoError(t, log.Log(new(record.Encoder).Samples(make([]record.RefSample, 100), nil)))
+	}
+	require.NoError(t, log.Close())
+	_, err = copyLogs(t.TempDir(), dir)
+	require.NoError(t, err)
+
+	path := wlog.SegmentName(log.Dir(), 0)
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Len(t, data, 4*logPage)
+	for kept := 3; kept >= 0; kept-- {
+		clear(data[kept*logPage:])
+		require.NoError(t, os.WriteFile(path, data, 0o600))
+		_, err = copyLogs(t.TempDir(), dir)
+		require.ErrorContains(t, err, path+" is damaged", "with %d whole pages", kept)
+	}
+}

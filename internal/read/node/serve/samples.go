@@ -3,6 +3,7 @@ package serve
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidemark/internal/fault"
@@ -23,7 +24,9 @@ func (q *query) samples(req *shardapi.SamplesRequest) (_ *shardapi.SamplesRespon
 	defer q.worker.End()
 	resp := &shardapi.SamplesResponse{PlanVersion: q.plan.Version}
 	route := routingOf(req.Pins, req.Matchers)
+	var replyBytes atomic.Int64
 	resp.Series, resp.Shards, err = collect(q, asksOf(req.Shards), route, func() *job {
+		replyBytes.Store(0)
 		return &job{
 			selectFrom: func(src *source) selection {
 				return bySeries{src.Selection(src.visible(req.Matchers), req.Start, req.End).ForOneRead(nil).InSlices()}
@@ -31,7 +34,7 @@ func (q *query) samples(req *shardapi.SamplesRequest) (_ *shardapi.SamplesRespon
 			afterRead: func(sources []source) { resp.Suspects = suspectsOf(sources, req.Matchers, req.Start, req.End) },
 		}
 	}, func(_ context.Context, dst []shardapi.Series, src *source, series []store.Series) ([]shardapi.Series, error) {
-		return q.load(dst, src, series, req)
+		return q.load(dst, src, series, req, &replyBytes)
 	})
 	if err != nil {
 		return nil, err
@@ -45,7 +48,8 @@ func (q *query) samples(req *shardapi.SamplesRequest) (_ *shardapi.SamplesRespon
 	return resp, nil
 }
 
-func (q *query) load(dst []shardapi.Series, src *source, series []store.Series, req *shardapi.SamplesRequest) ([]shardapi.Series, error) {
+// load holds only the reply to MaxBytes. The rest of the query's memory, such as a shard's list of series, is no smaller for a narrower request.
+func (q *query) load(dst []shardapi.Series, src *source, series []store.Series, req *shardapi.SamplesRequest, replyBytes *atomic.Int64) ([]shardapi.Series, error) {
 	for _, s := range series {
 		if req.Share.Count > 0 && !req.Share.Has(src.Labels(s)) {
 			continue
@@ -55,7 +59,7 @@ func (q *query) load(dst []shardapi.Series, src *source, series []store.Series, 
 			if refused == nil {
 				refused = q.held.grow(int64(bytes))
 			}
-			if refused == nil && req.MaxBytes > 0 && q.held.used.Load() > req.MaxBytes {
+			if refused == nil && req.MaxBytes > 0 && replyBytes.Add(int64(bytes)) > req.MaxBytes {
 				refused = fault.Limit("the samples take more than the %d bytes asked for", req.MaxBytes)
 			}
 			return refused == nil
