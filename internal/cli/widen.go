@@ -91,6 +91,10 @@ func (cmd widenCmd) await(c console, move controlapi.MetricMove) (controlapi.Wid
 		}
 		i := indexOfMove(st, move.Metric)
 		underWay := i >= 0 && st.Moves[i].Generation == move.Generation
+		if underWay && st.Moves[i].Waiting != "" && st.Moves[i].Waiting != move.Waiting {
+			move = st.Moves[i]
+			fmt.Fprintln(c.err, printable(describeMove(move)))
+		}
 		switch {
 		case !underWay && generationOf(st, move.Metric) >= move.Generation:
 			return st.Widened[indexOfWidened(st, move.Metric)], nil
@@ -98,7 +102,7 @@ func (cmd widenCmd) await(c console, move controlapi.MetricMove) (controlapi.Wid
 			seen = time.Now()
 		case time.Since(seen) > cancelledAfter:
 			return controlapi.WidenedMetric{}, fault.Refused("the move was cancelled, and %s stays where it was with all its samples. "+
-				"A deletion cancels a move, and so can a node's failure; give the command again", move.Metric)
+				"A deletion cancels a move, and so can a node's failure, a slow or full disk, or a copy that keeps failing. The nodes log the cause; give the command again", move.Metric)
 		}
 	}
 	return controlapi.WidenedMetric{}, errors.New("the move goes on; `tidemark status` shows it, and --cancel calls it off")
@@ -120,7 +124,11 @@ func generationOf(st controlapi.ClusterStatus, metric string) uint64 {
 }
 
 func describeMove(move controlapi.MetricMove) string {
-	return fmt.Sprintf("Widening %s from %d shards to %d.", move.Metric, move.FromShards, move.ToShards)
+	text := fmt.Sprintf("Widening %s from %d shards to %d.", move.Metric, move.FromShards, move.ToShards)
+	if move.Waiting != "" {
+		text += fmt.Sprintf(" It is held up: %s.", move.Waiting)
+	}
+	return text
 }
 
 func describeGrid(w controlapi.WidenedMetric) string {

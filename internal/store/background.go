@@ -13,6 +13,7 @@ import (
 const (
 	// compactors work in parallel, because each spends much of its time waiting for fsync.
 	compactors = 3
+	purgeRetry = 3 * time.Second
 
 	// A shard is scrubbed when it opens, and again scrubPause after the store's last pass has ended.
 	scrubPause          = 10 * time.Minute
@@ -27,16 +28,26 @@ func (c chore) request(flag *atomic.Bool) {
 	pulse.Wake(c)
 }
 
+// compactLoop comes back to a purge that had to wait. A shard that has given up its only metric has no checkpoint to ask for that.
 func (s *Store) compactLoop() {
+	var retry <-chan time.Time
 	for {
+		isRetry := false
 		select {
 		case <-s.ctx.Done():
 			return
 		case <-s.compactions:
+		case <-retry:
+			isRetry = true
+			retry = nil
 		}
 		for _, sh := range s.openShards() {
-			if sh.wantsCompaction.CompareAndSwap(true, false) {
-				s.report(sh, "compaction", sh.Compact())
+			if !sh.wantsCompaction.Swap(false) && (!isRetry || len(sh.duePurges()) == 0) {
+				continue
+			}
+			s.report(sh, "compaction", sh.Compact())
+			if retry == nil && len(sh.duePurges()) > 0 {
+				retry = time.After(purgeRetry)
 			}
 		}
 	}

@@ -33,28 +33,44 @@ func (sh *Shard) Compact() error {
 	sh.compacting.Lock()
 	defer sh.compacting.Unlock()
 	for sh.mayCompact() {
+		if err := sh.dropExpired(); err != nil {
+			return sh.wrap(err)
+		}
+		if err := sh.purge(); err != nil { // It makes room for merges, which would also mix its samples with those that stay.
+			return sh.wrap(err)
+		}
 		files, p, err := sh.view()
 		if err != nil {
 			return sh.wrap(err)
 		}
 		files = p.covered(files)
-		if expired := slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return f.newest() >= p.floor }); len(expired) > 0 {
-			err = sh.replace(expired)
-		} else if inputs := sh.store.pickLocalMerge(files, p.floor); len(inputs) > 0 {
-			release, fits := sh.store.reserve(inputs)
-			if !fits {
-				return nil
-			}
-			err = sh.merge(inputs, p.floor, sh.store.allCold(inputs, files))
-			release()
-		} else if err = sh.purge(); err == nil {
+		inputs := sh.store.pickLocalMerge(files, p.floor)
+		if len(inputs) == 0 {
 			return sh.wrap(sh.condense())
 		}
+		release, fits := sh.store.reserve(inputs)
+		if !fits {
+			return nil
+		}
+		err = sh.merge(inputs, p.floor, sh.store.allCold(inputs, files))
+		release()
 		if err != nil {
 			return sh.wrap(err)
 		}
 	}
 	return nil
+}
+
+func (sh *Shard) dropExpired() error {
+	files, p, err := sh.view()
+	if err != nil {
+		return err
+	}
+	expired := slices.DeleteFunc(slices.Clone(p.covered(files)), func(f *file) bool { return f.newest() >= p.floor })
+	if len(expired) == 0 {
+		return nil
+	}
+	return sh.replace(expired)
 }
 
 // allCold reports whether some of a shard's files are all old enough to be packed densely.
@@ -94,10 +110,14 @@ func (s *Store) reserve(inputs []*file) (release func(), fits bool) {
 	for _, f := range inputs {
 		size += f.wholeSize()
 	}
+	return s.reserveBytes(size)
+}
+
+func (s *Store) reserveBytes(size int64) (release func(), fits bool) {
 	release = func() { s.merging.Add(-size) }
 	if total := s.merging.Add(size); s.spare != nil && total > s.spare() {
 		release()
-		return nil, false
+		return func() {}, false
 	}
 	return release, true
 }

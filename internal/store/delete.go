@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
 	"harborline.example/tidemark/internal/batch"
@@ -36,10 +37,11 @@ const preparedFor = 10 * time.Minute
 
 // rewrite is the files that have been made for one deletion.
 type rewrite struct {
-	entry string
-	until time.Time
-	keys  []segment.Key     // whose samples the files are without
-	files map[*file]spooled // by the file that they replace; without a segment if that is untouched
+	entry     string
+	selectors [][]*labels.Matcher // which pass over the metrics that were hidden
+	until     time.Time
+	keys      []segment.Key     // whose samples the files are without
+	files     map[*file]spooled // by the file that they replace; without a segment if that is untouched
 }
 
 type spooled struct {
@@ -137,7 +139,7 @@ func (sh *Shard) rewriteFiles(ctx context.Context, d batch.Deletion, r *segment.
 	entry := d.Append(nil)
 	if sh.rewrite == nil || sh.rewrite.entry != string(entry) {
 		sh.discardRewrite()
-		sh.rewrite = &rewrite{entry: string(entry), files: map[*file]spooled{}}
+		sh.rewrite = &rewrite{entry: string(entry), selectors: d.Selectors, files: map[*file]spooled{}}
 	}
 	defer func() { sh.rewrite.until = time.Now().Add(preparedFor) }()
 	files, _, err := sh.view()
@@ -195,6 +197,18 @@ func (rw *rewrite) extend(r *segment.Removal) error {
 	return nil
 }
 
+// isOutdated reports whether the files have waited for too long, or a metric that they were made for has left. The shard
+// redirects that deletion, and its next entry has other pins.
+func (rw *rewrite) isOutdated(moves widen.State) bool {
+	for _, metric := range moves.Metrics() {
+		selects := func(ms []*labels.Matcher) bool { return cluster.AllowsMetric(ms, metric) }
+		if moves.Released(metric) && slices.ContainsFunc(rw.selectors, selects) {
+			return true
+		}
+	}
+	return time.Now().After(rw.until)
+}
+
 // discardRewrite needs compacting.
 func (sh *Shard) discardRewrite() {
 	if sh.rewrite != nil {
@@ -207,7 +221,7 @@ func (sh *Shard) discardRewrite() {
 
 // mayCompact reports whether no deletion depends on the files as they are. The caller holds compacting.
 func (sh *Shard) mayCompact() bool {
-	if sh.rewrite != nil && time.Now().After(sh.rewrite.until) {
+	if sh.rewrite != nil && sh.rewrite.isOutdated(sh.Moves()) {
 		sh.discardRewrite()
 	}
 	return sh.rewrite == nil && !sh.Deleting()

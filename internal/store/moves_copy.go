@@ -377,3 +377,24 @@ func (c *copier) copySuspects(metric string) {
 		b.fields = loadSuspects.AppendBytes(b.fields, encoded)
 	}
 }
+
+// BytesOf estimates the disk that a copy of a metric needs. A copy brings the samples that only the bucket has, too.
+func (sh *Shard) BytesOf(metric string) (bytes int64, _ error) {
+	files, _, err := sh.view()
+	if err != nil {
+		return 0, sh.wrap(err)
+	}
+	for _, f := range files {
+		if f.inMemory() {
+			continue
+		}
+		stored, err := f.bytesOf(metric)
+		if err != nil {
+			return 0, sh.wrap(err)
+		}
+		bytes += stored
+	}
+	usage := sh.Usage()
+	share := float64(sh.LiveOf(metric)) / float64(max(usage.Series, 1))
+	return bytes + int64(min(share, 1)*float64(usage.Unflushed)), nil
+}

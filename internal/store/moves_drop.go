@@ -28,6 +28,9 @@ import (
 // shedAtOnce series take some tens of milliseconds, for which the shard's reads and writes wait.
 const shedAtOnce = 8192
 
+// A purge that leaves at most smallRest of a file may use the disk's reserve.
+const smallRest = 1 << 20
+
 // remains is what this copy knows about the files' samples of released metrics. No checkpoint has it.
 type remains struct {
 	purged    map[string]bool   // the released metrics of which nothing is left
@@ -142,18 +145,18 @@ func (sh *Shard) mayPurge(metric string) bool {
 	return sh.moves.Released(metric) && !sh.hasLive(metric) && sh.moves.droppedAt <= sh.published.position.Index
 }
 
+// duePurges returns the released metrics for which only a compaction is lacking.
+func (sh *Shard) duePurges() []string {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	return slices.DeleteFunc(sh.moves.Metrics(), func(metric string) bool { return !sh.mayPurge(metric) || sh.remains.purged[metric] })
+}
+
 // purge takes the released metrics out of the published files. The caller holds compacting.
 func (sh *Shard) purge() error {
-	for _, metric := range sh.Moves().Metrics() {
-		var due bool
-		var droppedAt uint64
-		sh.reading(func() {
-			due = sh.mayPurge(metric) && !sh.remains.purged[metric]
-			droppedAt = sh.moves.droppedAt
-		})
-		if !due {
-			continue
-		}
+	var droppedAt uint64
+	sh.reading(func() { droppedAt = sh.moves.droppedAt })
+	for _, metric := range sh.duePurges() {
 		done, err := sh.purgeFiles(metric)
 		if err != nil {
 			return err
@@ -170,19 +173,25 @@ func (sh *Shard) purge() error {
 	return nil
 }
 
-// purgeFiles returns false if the disk has no room to spare for it now.
+// purgeFiles returns false if the disk has no room now for what is left of some file. Purging the others may make that room.
 func (sh *Shard) purgeFiles(metric string) (done bool, _ error) {
 	r, touched, err := sh.remainsOf(metric)
 	if err != nil {
 		return false, err
 	}
 	// A Begin that found anything would be waiting for compacting, so these are all from before the published checkpoint.
+	done = true
 	for _, f := range touched {
-		release, fits := sh.store.reserve([]*file{f})
-		if !fits {
-			return false, nil
+		left, err := f.sizeWithout(metric)
+		if err != nil {
+			return false, err
 		}
-		err := sh.purgeFile(f, r)
+		release, fits := sh.store.reserveBytes(left)
+		if !fits && left > smallRest {
+			done = false
+			continue
+		}
+		err = sh.purgeFile(f, r)
 		release()
 		sh.mu.Lock()
 		sh.remains.noteRemoval(metric)
@@ -191,7 +200,26 @@ func (sh *Shard) purgeFiles(metric string) (done bool, _ error) {
 			return false, err
 		}
 	}
-	return true, nil
+	return done, nil
+}
+
+// bytesOf estimates what a metric takes in a file, or in its object if it is remote.
+func (f *file) bytesOf(metric string) (int64, error) {
+	size := f.Size()
+	if f.Remote() {
+		size = f.samplesObject().Size
+	}
+	share, err := f.ShareOf(segment.MetricHash(metric), size)
+	return int64(share * float64(f.wholeSize())), f.wrap(err)
+}
+
+// sizeWithout estimates what a file takes on the disk after a purge.
+func (f *file) sizeWithout(metric string) (int64, error) {
+	if f.Remote() {
+		return f.Size(), nil
+	}
+	freed, err := f.bytesOf(metric)
+	return f.Size() - freed, err
 }
 
 func (sh *Shard) purgeFile(f *file, r *segment.Removal) error {

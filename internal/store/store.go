@@ -216,7 +216,7 @@ func (s *Store) Open(id cluster.ShardID) (*Shard, error) {
 	sh.raiseHorizon(sh.horizon)
 	sh.attachSources(sh.files)
 	s.open[id] = sh
-	if len(sh.files) > 0 {
+	if len(sh.files) > 0 || !sh.moves.IsZero() { // Only a compaction finds out what has been purged.
 		s.compactions.request(&sh.wantsCompaction)
 		s.scrubs.request(&sh.wantsScrub)
 	}

@@ -35,6 +35,8 @@ type MetricMove struct {
 	Coordinator cluster.ShardID `json:"coordinator"`
 	// Plan is the position that names the move. It is zero until a node has reported it.
 	Plan cluster.Position `json:"plan,omitzero"`
+	// Waiting says what holds the move up, if anything does.
+	Waiting string `json:"waiting,omitempty"`
 }
 
 // A WidenedMetric is one that has left the cluster's layout.

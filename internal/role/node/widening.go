@@ -54,6 +54,7 @@ func (w wideningReporter) moves() (news []*cluster.Grid, moves []controlapi.Metr
 		line := controlapi.MetricMove{
 			Metric: move.To.Metric, Generation: move.To.Version.Generation, Plan: move.To.Version.Plan,
 			FromShards: len(move.Sources), ToShards: len(move.To.Shards), Coordinator: move.Coordinator(),
+			Waiting: w.shards.MoveWaits(move.To.Metric),
 		}
 		if !slices.Contains(moves, line) {
 			moves = append(moves, line)
@@ -74,9 +75,12 @@ func (w wideningReporter) serveCensus(server *rpc.Server) {
 			}
 			var counter policy.Counter
 			shard.EachPodOf(req.Metric, counter.Add)
-			census, usage := counter.Census(), shard.Usage()
-			share := float64(census.LargestPart) / float64(max(usage.Series+usage.Streams, 1))
-			census.Bytes = int64(share * float64(usage.Bytes+usage.Unflushed))
+			bytes, err := shard.BytesOf(req.Metric)
+			if err != nil {
+				return total, nil, fault.Refused("%w", err)
+			}
+			census := counter.Census()
+			census.Bytes = bytes
 			total = total.Plus(census)
 		}
 		return total, nil, ctx.Err()

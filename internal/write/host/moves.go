@@ -4,12 +4,14 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/widen"
+	"harborline.example/tidemark/internal/contain"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/write/replica"
@@ -17,7 +19,7 @@ import (
 
 // The moves*.go files run package widen. This one keeps a driver for each shard that the node leads and that has a part in
 // a move. moves_calls.go carries out the drivers' calls, moves_copy.go is a source's side of a copy, and moves_vet.go a primary's
-// checks of a step.
+// checks of a step. moves_retry.go says when to give up.
 
 const (
 	// moveTick is how often drivers look at the clock while there are any.
@@ -35,6 +37,8 @@ type mover struct {
 	results chan func()   // to run on the loop
 	copying chan struct{} // turns at copying history
 	warmth  atomic.Pointer[Warmth]
+	guard   *contain.Guard // for a source's reads
+	waits   sync.Map       // by metric: its last moveWait
 
 	// Only the loop uses these.
 	drivers map[cluster.ShardID]*driver
@@ -44,7 +48,7 @@ type mover struct {
 func newMover() mover {
 	return mover{
 		stepped: make(chan struct{}, 1), results: make(chan func()), copying: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)),
-		drivers: map[cluster.ShardID]*driver{},
+		guard: contain.NewGuard(), drivers: map[cluster.ShardID]*driver{},
 	}
 }
 
@@ -66,22 +70,42 @@ type errand struct {
 // moveProgress is when a move that is driven from here reached some of its steps.
 type moveProgress struct {
 	began, warming, frozen time.Time
-	caughtUpIn             map[cluster.ShardID]time.Duration // by source: how long its last copy of recent writes took
+	catchUps               map[cluster.ShardID]catchUps // by source
 }
 
-// Writes wait for about as long as the copy before the freeze took. That is at best quickCopy, and never over slowCopy.
-const quickCopy, slowCopy = 100 * time.Millisecond, widen.FreezeTimeout / 6
+// catchUps sums up a source's copies of recent writes.
+type catchUps struct {
+	quickest time.Duration
+	stalled  int // those that were slow, and gained nothing on the quickest
+}
+
+const (
+	// Writes wait for about as long as the copy before the freeze took. That is at best quickCopy, and should not be over slowCopy.
+	quickCopy, slowCopy = 100 * time.Millisecond, widen.FreezeTimeout / 6
+	// After mostStalled copies, more will not help, as when the time goes on a slow disk's commits. The switch is then tried all
+	// the same, and widen.FreezeTimeout cancels it if writes wait for too long.
+	mostStalled = 20
+)
 
 // needsAnotherCopy notes how long a source has taken to copy its recent writes. The last copy has what was written meanwhile,
-// so writes are not frozen while copies are too slow, or still getting quicker.
+// so writes are not frozen while copies are too slow, or still getting quicker. Whatever the times, a source asks for only so many.
 func (p *moveProgress) needsAnotherCopy(source cluster.ShardID, took time.Duration) bool {
-	before, known := p.caughtUpIn[source]
-	p.caughtUpIn[source] = took
-	isGaining := !known || took < before*9/10
-	return took > slowCopy || (took > quickCopy && isGaining)
+	c, known := p.catchUps[source]
+	isGaining := !known || took < c.quickest*9/10
+	if isGaining {
+		c.quickest = took
+	} else if took > slowCopy {
+		c.stalled++
+	}
+	p.catchUps[source] = c
+	if isGaining {
+		return took > quickCopy
+	}
+	return took > slowCopy && c.stalled < mostStalled
 }
 
 func (h *Host) runMoves() {
+	h.mover.guard.Register(h.cfg.Registerer, "move")
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -247,7 +271,7 @@ func (h *Host) noteProgress(d *driver, c widen.Call) *moveProgress {
 	to := c.Move.To
 	p := d.progress[to.Version]
 	if p == nil {
-		p = &moveProgress{began: time.Now(), caughtUpIn: map[cluster.ShardID]time.Duration{}}
+		p = &moveProgress{began: time.Now(), catchUps: map[cluster.ShardID]catchUps{}}
 		d.progress[to.Version] = p
 	}
 	switch step := c.Entry.Step; {

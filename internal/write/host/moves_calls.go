@@ -1,12 +1,16 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
@@ -27,8 +31,6 @@ var (
 )
 
 const (
-	// A call is repeated after firstRetry, and then ever later.
-	firstRetry, lastRetry = 10 * time.Millisecond, 250 * time.Millisecond
 	// A call ends at once when its shard gets another primary, so these only guard against a reply that is lost.
 	stepTimeout, sliceTimeout = 10 * time.Second, 30 * time.Minute
 
@@ -50,24 +52,26 @@ func (h *Host) carryOut(ctx context.Context, calls []widen.Call, warmingSince ti
 	for i, c := range calls {
 		frame[i] = batch.Entry{Shard: c.Shard, Data: batch.Step(c.Entry)}
 	}
-	results := h.logSteps(ctx, batch.WriteMethod, frame)
+	results, _ := h.logSteps(ctx, batch.WriteMethod, frame) // A step that was given up cancels the move.
 	if slices.ContainsFunc(results, func(r widen.Result) bool { return r.Pending }) {
 		pulse.Sleep(ctx, moveTick)
 	}
 	return results
 }
 
-// logSteps has the primaries of some shards log a step each, and returns the results once all have committed or ctx has ended.
-func (h *Host) logSteps(ctx context.Context, method rpc.Method, steps batch.Frame) []widen.Result {
-	h.reach("sending", batch.StepOf(steps[0].Data))
+// logSteps has the primaries of some shards log the same kind of step, and returns the results once all have committed or ctx has
+// ended. If it gives up on one, that result is not OK, and the error says why.
+func (h *Host) logSteps(ctx context.Context, method rpc.Method, steps batch.Frame) ([]widen.Result, error) {
+	first := batch.StepOf(steps[0].Data)
+	h.reach("sending", first)
 	s := &stepSender{h: h, ctx: ctx, method: method, steps: steps, results: make([]widen.Result, len(steps))}
 	all := make([]int, len(steps))
 	for i := range all {
 		all[i] = i
 	}
-	s.send(all, firstRetry)
-	s.sending.Wait()
-	return s.results
+	s.send(all, retry{metric: first.Metric, limit: retryLimitOf(first.Step)})
+	err := s.sending.Wait()
+	return s.results, err
 }
 
 // stepSender gives each node one frame at a time, so that a slow node holds up only its own shards.
@@ -77,11 +81,11 @@ type stepSender struct {
 	method  rpc.Method
 	steps   batch.Frame
 	results []widen.Result
-	sending sync.WaitGroup
+	sending errgroup.Group
 }
 
-// send takes indexes into steps, and the pause after a failure.
-func (s *stepSender) send(some []int, pause time.Duration) {
+// send takes indexes into steps.
+func (s *stepSender) send(some []int, sofar retry) {
 	m := s.h.cfg.Control.Map()
 	byNode := map[cluster.ID][]int{}
 	for _, i := range some {
@@ -89,16 +93,20 @@ func (s *stepSender) send(some []int, pause time.Duration) {
 		byNode[node] = append(byNode[node], i)
 	}
 	for node, own := range byNode {
-		s.sending.Go(func() {
-			if failed := s.try(node, own); len(failed) > 0 && s.h.pauseToRetry(s.ctx, pause) {
-				s.send(failed, min(2*pause, lastRetry))
+		r := sofar
+		s.sending.Go(func() error {
+			failed, err := s.try(node, own)
+			if len(failed) == 0 || !s.h.tryAgain(s.ctx, &r, err) {
+				return err
 			}
+			s.send(failed, r)
+			return nil
 		})
 	}
 }
 
-// try returns the steps that must be sent again.
-func (s *stepSender) try(node cluster.ID, some []int) (failed []int) {
+// try returns the steps that must be sent again, and why. An error with no steps is a refusal for good.
+func (s *stepSender) try(node cluster.ID, some []int) (failed []int, err error) {
 	var frame batch.Frame
 	var shards []cluster.ShardID
 	for _, i := range some {
@@ -108,27 +116,22 @@ func (s *stepSender) try(node cluster.ID, some []int) (failed []int) {
 	var reply batch.Reply
 	data, err := s.h.callPrimary(s.ctx, node, shards, s.method, frame.Append(nil), stepTimeout)
 	if err != nil || reply.Decode(data) != nil || len(reply) != len(some) {
-		return some
+		return some, fmt.Errorf("shard %d does not answer: %w", shards[0], cmp.Or(err, wire.ErrMalformed))
 	}
 	for k, i := range some {
-		switch o := &reply[k]; {
-		case o.Status == batch.Committed:
+		o := &reply[k]
+		if o.Status == batch.Committed {
 			s.results[i] = o.Result.Step
-		case o.Cause == causeNoRoomForSeries, o.Cause == causeNoRoomForFiles:
-			s.h.cfg.Logger.Warn("a metric cannot move", "target", shards[k], "node", node, "cause", o.Cause)
-		default:
-			failed = append(failed, i)
+			continue
 		}
+		err = fmt.Errorf("shard %d on %s has not taken a step: %s", shards[k], node, cmp.Or(o.Cause, "it has not committed"))
+		if o.Cause == causeNoRoomForSeries || o.Cause == causeNoRoomForFiles {
+			s.h.giveUpCall(batch.StepOf(s.steps[i].Data).Metric, err)
+			return nil, err
+		}
+		failed = append(failed, i)
 	}
-	return failed
-}
-
-// pauseToRetry returns false if ctx ends first.
-func (h *Host) pauseToRetry(ctx context.Context, pause time.Duration) bool {
-	if pause < lastRetry {
-		h.cfg.Control.Refresh()
-	}
-	return pulse.Sleep(ctx, pause)
+	return failed, err
 }
 
 func primaryOf(m *cluster.Map, id cluster.ShardID) cluster.ID {
@@ -163,10 +166,12 @@ func (h *Host) callPrimary(ctx context.Context, node cluster.ID, shards []cluste
 	return h.cfg.Pool.Call(ctx, h.cfg.Control.Map().Members[node].Address, method, req)
 }
 
+// askToCopy returns results that are not OK if the source keeps failing.
 func (h *Host) askToCopy(ctx context.Context, req widen.CopyRequest) []widen.Result {
 	source, encoded := req.Shard(), req.Append(nil)
 	results := make([]widen.Result, len(req.Targets))
-	for pause := firstRetry; ; pause = min(2*pause, lastRetry) {
+	tries := retry{metric: req.Move.To.Metric, limit: copyRetryLimit}
+	for {
 		data, err := h.callPrimary(ctx, primaryOf(h.cfg.Control.Map(), source), []cluster.ShardID{source}, sliceMethod, encoded, sliceTimeout)
 		r := wire.NewReader(data)
 		reply := widen.ReadCopyReply(r)
@@ -176,7 +181,7 @@ func (h *Host) askToCopy(ctx context.Context, req widen.CopyRequest) []widen.Res
 			}
 			return results
 		}
-		if !h.pauseToRetry(ctx, pause) {
+		if !h.tryAgain(ctx, &tries, fmt.Errorf("shard %d cannot copy it: %w", source, cmp.Or(err, wire.ErrMalformed))) {
 			return results
 		}
 	}
@@ -196,6 +201,7 @@ func (h *Host) maySwitch(ctx context.Context, to *widen.Grid, warmingSince time.
 	}
 	m := h.cfg.Control.Map()
 	if slices.ContainsFunc(to.Shards, func(id cluster.ShardID) bool { return lacksReplica(&m.Shards[id]) }) {
+		h.noteWait(to.Metric, "a replica of one of its new shards is down or out of sync")
 		pulse.Sleep(ctx, warmWait)
 		return false
 	}

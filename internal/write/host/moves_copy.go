@@ -8,10 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster/widen"
+	"harborline.example/tidemark/internal/contain"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/store"
@@ -45,7 +44,11 @@ func (h *Host) serveSlice(ctx context.Context, data []byte) ([]byte, error) {
 	rpc.Busy()
 	for _, targets := range inStep(req.Targets) {
 		c := &metricCopy{h: h, ctx: ctx, req: req, source: sh, targets: targets}
-		err := c.run()
+		var err error
+		// The copy only reads here, and a panic would end each of the shard's primaries in turn.
+		if panicked := h.mover.guard.Run(h.cfg.Logger, func() { err = c.run() }); panicked != nil {
+			err = panicked
+		}
 		if errors.Is(err, store.ErrCorrupt) {
 			h.Damaged(req.Shard(), err)
 		}
@@ -115,17 +118,21 @@ func (c *metricCopy) copySlice() error {
 		cells = append(cells, p.Cell)
 	}
 	isHistory := from.Before != widen.EndOfTime
-	var sending errgroup.Group // One part commits while the next is read.
+	var sending contain.Group // One part commits while the next is read.
+	var unsent error
+	defer sending.Wait() // also after a panic
 	samples, err := slice.Copy(load.To, grid.Shape, cells, func(samples [][]byte) error {
-		if err := sending.Wait(); err != nil {
-			return err
+		sending.Wait()
+		if unsent != nil {
+			return unsent
 		}
 		part := from
 		part.Part = max(rand.Uint64(), 1)
-		sending.Go(func() error { return c.send(samples, part, isHistory) })
+		sending.Go(func() { unsent = c.send(samples, part, isHistory) })
 		return nil
 	})
-	if err := cmp.Or(sending.Wait(), err); err != nil {
+	sending.Wait()
+	if err := cmp.Or(unsent, err); err != nil {
 		return err
 	}
 	return c.send(samples, load.To, isHistory)
@@ -159,7 +166,7 @@ func (c *metricCopy) send(samples [][]byte, to widen.Cursor, isHistory bool) err
 			return err
 		}
 	}
-	results := c.h.logSteps(c.ctx, method, frame)
+	results, _ := c.h.logSteps(c.ctx, method, frame) // A target that was given up counts as Failed.
 	if err := c.ctx.Err(); err != nil {
 		return err
 	}

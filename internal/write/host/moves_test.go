@@ -1,8 +1,13 @@
 package host
 
 import (
+	"context"
+	"log/slog"
 	"strconv"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -57,11 +62,70 @@ func TestManySeriesAreShedAfterADelayAndInTurns(t *testing.T) {
 }
 
 func TestCopiesAreRepeatedWhileTheyAreSlowOrGetQuicker(t *testing.T) {
-	p := moveProgress{caughtUpIn: map[cluster.ShardID]time.Duration{}}
+	p := moveProgress{catchUps: map[cluster.ShardID]catchUps{}}
 	require.True(t, p.needsAnotherCopy(1, 8*time.Second))
 	require.False(t, p.needsAnotherCopy(2, quickCopy))
 	require.True(t, p.needsAnotherCopy(1, 3*time.Second))
 	require.True(t, p.needsAnotherCopy(1, 3*time.Second), "a freeze would time out, and the whole copy be lost")
 	require.True(t, p.needsAnotherCopy(1, slowCopy))
 	require.False(t, p.needsAnotherCopy(1, slowCopy))
+}
+
+func TestCatchUpsEndWhateverTheyTake(t *testing.T) {
+	for _, times := range [][]time.Duration{{time.Second}, {2 * time.Second, time.Second}, {time.Second, 2 * quickCopy}} {
+		p := moveProgress{catchUps: map[cluster.ShardID]catchUps{}}
+		for round := range 100 {
+			again := p.needsAnotherCopy(1, times[round%len(times)])
+			require.False(t, again && round > 2*mostStalled, "copies that take %v", times)
+		}
+	}
+}
+
+func someMove() *widen.Move {
+	to := &widen.Grid{Metric: "up", Version: widen.Version{Generation: 1}, Shape: placement.Shape{Bands: 1, Rows: 1}, Shards: []cluster.ShardID{1}}
+	return &widen.Move{Sources: []cluster.ShardID{0}, To: to}
+}
+
+func TestCallsThatKeepFailingEndAMoveOnlyBeforeItsSwitch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leaderless := &control{m: &cluster.Map{Shards: make([]cluster.Shard, 2)}}
+		h, move := &Host{cfg: Config{Control: leaderless, Logger: slog.New(slog.DiscardHandler)}}, someMove()
+		givesUp := func(action widen.Action, step widen.Step) bool {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+			defer cancel()
+			entry := widen.Entry{Step: step, Metric: "up", Version: move.To.Version, Move: move}
+			began := time.Now()
+			require.False(t, h.carryOut(ctx, []widen.Call{{Action: action, Move: move, Entry: entry}}, began)[0].OK)
+			require.Greater(t, time.Since(began), 30*time.Second, "a failover must not cancel a move")
+			require.Contains(t, h.MoveWaits("up"), errNoPrimary.Error())
+			return ctx.Err() == nil
+		}
+		require.True(t, givesUp(widen.Copy, widen.Load))
+		require.True(t, givesUp(widen.Append, widen.Load))
+		require.True(t, givesUp(widen.Append, widen.Begin))
+		for _, step := range []widen.Step{widen.Decide, widen.Cancel, widen.Inquire, widen.Release, widen.Open, widen.Rollback} {
+			require.False(t, givesUp(widen.Append, step), step)
+		}
+	})
+}
+
+func TestAPanicInACopyFailsOnlyTheCopy(t *testing.T) {
+	var isMended atomic.Bool
+	r := newRig(t, 1, 2, func(cfg *Config) {
+		cfg.Breakpoint = func(event string) {
+			if event == "sending-load" && !isMended.Load() {
+				panic("a bug")
+			}
+		}
+	})
+	r.write()
+	move := someMove()
+	r.commit(batch.Entry{Data: batch.Step(widen.Entry{Step: widen.Plan, Metric: "up", Version: move.To.Version, Move: move})})
+	r.eventually("the failure is reported", func() bool { return strings.Contains(r.host(0).MoveWaits("up"), "a bug") })
+	require.Empty(t, r.tryWrite(move.Sources))
+	require.True(t, r.read(0, 0))
+
+	isMended.Store(true)
+	before := r.host(0).Held(1).Position().Index
+	r.eventually("the copy goes on", func() bool { return r.host(0).Held(1).Position().Index > before+20 })
 }

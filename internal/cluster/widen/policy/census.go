@@ -101,6 +101,14 @@ func condense(sources []Source) []Source {
 	return sum(sources)
 }
 
+// largestPodOf takes two shards' parts of a source. With no instance a pod lies on one shard, so the two have different pods.
+func largestPodOf(a, b Source) int64 {
+	if a.Instance == 0 {
+		return max(a.LargestPod, b.LargestPod)
+	}
+	return a.LargestPod + b.LargestPod
+}
+
 // sum returns each job and instance once, the largest first.
 func sum(sources []Source) (sums []Source) {
 	byName := func(a, b Source) int { return cmp.Or(cmp.Compare(a.Job, b.Job), cmp.Compare(a.Instance, b.Instance)) }
@@ -108,7 +116,7 @@ func sum(sources []Source) (sums []Source) {
 	for _, s := range sources {
 		if last := len(sums) - 1; last >= 0 && byName(sums[last], s) == 0 {
 			sums[last].Series += s.Series
-			sums[last].LargestPod += s.LargestPod
+			sums[last].LargestPod = largestPodOf(sums[last], s)
 		} else {
 			sums = append(sums, s)
 		}

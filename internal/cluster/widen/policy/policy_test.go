@@ -318,3 +318,15 @@ func TestNoMetricMovesWhileANewClusterFills(t *testing.T) {
 	}
 	t.Fatal("the metric never moved")
 }
+
+func TestPodsWithNoInstanceAreNotTakenForOne(t *testing.T) {
+	var total policy.Census
+	for shard := range 4 {
+		var counter policy.Counter
+		for range 700 {
+			counter.Add(placement.Pod{Job: 1, Name: uint64(shard + 1)})
+		}
+		total = total.Plus(counter.Census())
+	}
+	require.Equal(t, []policy.Source{{Job: 1, Series: 2800, LargestPod: 700}}, total.Sources)
+}

@@ -44,7 +44,7 @@ func (l *Leader) metricMoves(now time.Time) (moves []controlapi.MetricMove) {
 		}
 	}
 	slices.SortFunc(moves, func(a, b controlapi.MetricMove) int {
-		return cmp.Or(cmp.Compare(a.Metric, b.Metric), cmp.Compare(b.Generation, a.Generation), b.Plan.Compare(a.Plan))
+		return cmp.Or(cmp.Compare(a.Metric, b.Metric), cmp.Compare(b.Generation, a.Generation), b.Plan.Compare(a.Plan), cmp.Compare(b.Waiting, a.Waiting))
 	})
 	return slices.CompactFunc(moves, func(a, b controlapi.MetricMove) bool { return a.Metric == b.Metric })
 }
