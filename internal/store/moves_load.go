@@ -182,6 +182,7 @@ func (sh *Shard) adoptSeries(list []movedSeries, refs []batch.Ref) bool {
 	for _, ref := range refs {
 		if sh.live.byRef(ref) != nil {
 			sh.dropFormerOwner(ref.Slot()) // The source may have, since the last Load.
+			sh.arrivals.forget(ref.Slot()) // A copy is no sign of a sender that is behind.
 		}
 	}
 	var ended []uint32

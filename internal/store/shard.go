@@ -75,6 +75,7 @@ type Shard struct {
 	nextEvent    *loggedEvent
 	loggedEvents uint64
 	arrivals     arrivals
+	recalled     sync.Map // recollection by batch.Ref, until the next sweep
 	news         news
 	taps         map[string]*tap // by metric
 	remains      remains

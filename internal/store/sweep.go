@@ -154,6 +154,7 @@ func (sh *Shard) upkeep(u *batch.Upkeep) {
 // sweep ages everything by one period.
 func (sh *Shard) sweep() {
 	sh.sweeps++
+	sh.recalled.Clear()
 	sh.settlePairs()
 	var slots []uint32
 	for slot, s := range sh.live.all {

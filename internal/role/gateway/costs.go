@@ -90,7 +90,7 @@ func (s *costSearch) wereRead(ctx context.Context, uses []usage.Use) []bool {
 
 // findMetrics lists those that are unread, and returns the others, the largest first.
 func (s *costSearch) findMetrics(ctx context.Context) (read []shardapi.Size, _ error) {
-	sizes, _, err := s.weigh(ctx, shardapi.LookupMetricSizes, s.id.Scope(), nil)
+	sizes, _, err := s.weigh(ctx, s.id.Scope(), shardapi.LookupRequest{Kind: shardapi.LookupMetricSizes})
 	if err != nil {
 		return nil, err
 	}
@@ -149,7 +149,7 @@ func (s *costSearch) price(ctx context.Context, label string, size shardapi.Size
 	}
 	for _, saved := range res.Value.(promql.Vector) {
 		if saved.F > 0 {
-			bytes := float64(size.Bytes) * min(saved.F/float64(size.Live), 1)
+			bytes := float64(size.Bytes) * min(saved.F/float64(max(size.Live, 1)), 1)
 			s.Labels = append(s.Labels, usage.UnreadLabel{Metric: metric, Label: label, Series: int64(saved.F), Bytes: int64(bytes)})
 		}
 	}

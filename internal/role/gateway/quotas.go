@@ -6,24 +6,19 @@ import (
 	"encoding/json"
 	"errors"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/prometheus/model/labels"
 
-	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/cluster/member"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/read/gateway/gather"
-	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/register"
 	"harborline.example/tidemark/internal/role/process"
 	"harborline.example/tidemark/internal/rpc"
@@ -31,7 +26,6 @@ import (
 	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/tenant/limit"
 	"harborline.example/tidemark/internal/tenant/usage"
-	"harborline.example/tidemark/internal/wire"
 )
 
 const (
@@ -41,10 +35,7 @@ const (
 	hearEvery = 500 * time.Millisecond
 )
 
-var (
-	claimMethod  = rpc.Method{Name: "gateway.claim", Lane: rpc.Bulk}     // limit.Claim and its keys; the keys that are refused
-	totalsMethod = rpc.Method{Name: "gateway.totals", Lane: rpc.Control} // totalsRequest; limit.Rates.Totals
-)
+var totalsMethod = rpc.Method{Name: "gateway.totals", Lane: rpc.Control} // totalsRequest; limit.Rates.Totals
 
 type totalsRequest struct {
 	Reread bool `json:"reread,omitempty"` // the quotas have just changed
@@ -80,16 +71,7 @@ func newQuotas(p *process.Process, agent *member.Agent, shards *gather.Gatherer)
 		Name: "tidemark_tenant_over_quota_total", Help: "New series, or whole writes, that a tenant's quota of series or of samples has refused.",
 	}, []string{"tenant", "quota"})
 	p.Registry.MustRegister(q.meter)
-	controlapi.Handle(p.Server, claimMethod, func(ctx context.Context, c limit.Claim, body []byte) (none struct{}, _ []byte, _ error) {
-		in := wire.NewReader(body)
-		c.Keys = shardapi.ReadKeys(in)
-		if err := in.Done(); err != nil {
-			return none, nil, err
-		}
-		_, term := q.homeOf(c.Tenant)
-		refused, err := q.series.Judge(ctx, c, term)
-		return none, shardapi.AppendKeys(nil, refused), err
-	})
+	controlapi.Handle(p.Server, claimMethod, q.serveClaim)
 	controlapi.Handle(p.Server, totalsMethod, func(ctx context.Context, req totalsRequest, _ []byte) (_ map[tenant.ID]int64, _ []byte, err error) {
 		if m := q.mirror.Load(); m != nil && req.Reread {
 			err = m.Sync(ctx)
@@ -221,103 +203,4 @@ func (q *quotas) hear(ctx context.Context) {
 		totals[string(id)] = reply
 	}
 	q.rates.Hear(totals, q.all(), time.Now())
-}
-
-func (q *quotas) SeriesQuota(id tenant.ID) int64 { return q.all()[id].Series }
-
-func (q *quotas) Refuse(id tenant.ID, quota int64, series []labels.Labels, shards []cluster.ShardID) []bool {
-	keys := make([]limit.Key, len(series))
-	for i, lset := range series {
-		if lset.Has(batch.StreamLabel) { // A pair's streams are one series.
-			lset = labels.NewBuilder(lset).Del(batch.StreamLabel).Labels()
-		}
-		keys[i].Shard = shards[i]
-		keys[i].Hi, keys[i].Lo = wire.SeriesKey(lset)
-	}
-	refused, err := q.series.Refuse(id, quota, keys)
-	if err != nil {
-		q.process.Logger.Warn("cannot count a tenant's series, so new ones get in for now", "tenant", id.Name(q.defaultName()), "err", err)
-	}
-	if len(refused) == 0 {
-		return nil
-	}
-	q.refused.WithLabelValues(id.Name(q.defaultName()), "series").Add(float64(len(refused)))
-	isRefused := make([]bool, len(keys))
-	for i, k := range keys {
-		isRefused[i] = refused[k]
-	}
-	return isRefused
-}
-
-// homeOf picks among the live gateways by rendezvous hash. term is a hash of them all.
-func (q *quotas) homeOf(id tenant.ID) (home cluster.Member, term uint64) {
-	home = q.process.Self
-	m := q.agent.Map()
-	if m == nil {
-		return home, 0
-	}
-	var best uint64
-	for _, g := range m.WithRole(cluster.Gateway) {
-		if !m.Live(g.ID) {
-			continue
-		}
-		score := xxhash.Sum64String(string(g.ID) + "/" + string(id))
-		term += score
-		if score > best {
-			home = g
-			best = score
-		}
-	}
-	return home, term
-}
-
-func (q *quotas) AskHome(ctx context.Context, c limit.Claim) ([]limit.Key, error) {
-	home, term := q.homeOf(c.Tenant)
-	if home.ID == q.process.Self.ID {
-		return q.series.Judge(ctx, c, term)
-	}
-	_, body, err := controlapi.Call[struct{}](ctx, q.process.Pool, home.Address, claimMethod, controlapi.Encode(c, shardapi.AppendKeys(nil, c.Keys)))
-	if err != nil { // This gateway stands in, until the map says that the home is down.
-		return q.series.Judge(ctx, c, term)
-	}
-	in := wire.NewReader(body)
-	refused := shardapi.ReadKeys(in)
-	return refused, in.Done()
-}
-
-func (q *quotas) Count(ctx context.Context, id tenant.ID, keys []limit.Key) (series int64, live []limit.Key, _ error) {
-	sizes, live, err := q.weigh(ctx, shardapi.LookupTenantSizes, id.Scope(), keys)
-	for _, size := range sizes {
-		series += limit.Counted(size)
-	}
-	return series, live, err
-}
-
-func (q *quotas) Live(ctx context.Context, id tenant.ID, keys []limit.Key) ([]limit.Key, error) {
-	_, live, err := q.weigh(ctx, shardapi.LookupKeys, id.Scope(), keys)
-	return live, err
-}
-
-// weigh asks the shards about one tenant, or about tenant.All.
-func (q *quotas) weigh(ctx context.Context, kind shardapi.LookupKind, scope tenant.Scope, keys []limit.Key) (sizes []shardapi.Size, live []limit.Key, _ error) {
-	if _, _, err := q.shards.Cluster(ctx); err != nil {
-		return nil, nil, err
-	}
-	req := shardapi.LookupRequest{Kind: kind, End: time.Now().Add(q.agent.Skew()).UnixMilli(), Keys: slices.Clone(keys)}
-	slices.SortFunc(req.Keys, func(a, b limit.Key) int { return cmp.Compare(a.Shard, b.Shard) })
-	if scope != tenant.All {
-		req.Matchers = [][]*labels.Matcher{{tenant.ID(scope).Boundary()}}
-	}
-	if kind == shardapi.LookupKeys {
-		for _, k := range req.Keys {
-			req.Shards = append(req.Shards, k.Shard)
-		}
-		req.Shards = slices.Compact(req.Shards)
-	}
-	replies, err := q.shards.Lookup(ctx, req, func(int) error { return nil }) // Each node bounds its own.
-	for _, reply := range replies {
-		sizes = append(sizes, reply.Sizes...)
-		live = append(live, reply.Keys...)
-	}
-	return shardapi.SumSizes(sizes), live, err
 }

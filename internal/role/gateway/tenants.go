@@ -108,7 +108,7 @@ func (t *tenants) sizesOf(ctx context.Context, scope tenant.Scope) ([]shardapi.S
 	done := t.weighing.DoChan(string(scope), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), countTimeout)
 		defer cancel()
-		sizes, _, err := t.weigh(ctx, shardapi.LookupTenantSizes, scope, nil)
+		sizes, _, err := t.weigh(ctx, scope, shardapi.LookupRequest{Kind: shardapi.LookupTenantSizes})
 		if err == nil && scope == tenant.All {
 			kept := &keptSizes{sizes: sizes, at: time.Now()}
 			for _, size := range sizes {

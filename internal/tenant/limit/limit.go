@@ -1,7 +1,7 @@
 // Package limit holds tenants to their quotas. A quota is for the whole cluster, and is never divided among gateways or nodes.
 //
 // Series are counted at one gateway for each tenant, which the others ask. Samples are counted at every gateway, which
-// hears what the others have taken. While the cluster cannot tell whether a series is over a quota, the series gets in.
+// hears what the others have taken. While the cluster cannot tell whether a series is over a quota, its sender must wait.
 package limit
 
 import (

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/tenant"
 )
 
@@ -23,6 +24,8 @@ type shards struct {
 	mu   sync.Mutex
 	live map[Key]bool
 	down bool
+	// ended is how many of the live series have.
+	ended int64
 }
 
 func newShards() *shards {
@@ -33,15 +36,16 @@ func newShards() *shards {
 
 func travel() { time.Sleep(rand.N(20 * time.Millisecond)) }
 
-func (c *shards) Count(_ context.Context, _ tenant.ID, keys []Key) (int64, []Key, error) {
+func (c *shards) Count(_ context.Context, _ tenant.ID, keys []Key) (shardapi.Size, []Key, error) {
 	travel()
 	defer travel()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.down {
-		return 0, nil, errors.New("down")
+		return shardapi.Size{}, nil, errors.New("down")
 	}
-	return int64(len(c.live)), slices.DeleteFunc(slices.Clone(keys), func(k Key) bool { return !c.live[k] }), nil
+	size := shardapi.Size{Active: int64(len(c.live)) - c.ended, Live: int64(len(c.live))}
+	return size, slices.DeleteFunc(slices.Clone(keys), func(k Key) bool { return !c.live[k] }), nil
 }
 
 func (c *shards) Live(ctx context.Context, id tenant.ID, keys []Key) ([]Key, error) {
@@ -49,19 +53,34 @@ func (c *shards) Live(ctx context.Context, id tenant.ID, keys []Key) ([]Key, err
 	return live, err
 }
 
-func (c *shards) AskHome(ctx context.Context, claim Claim) ([]Key, error) {
+func (c *shards) CountRivals(ctx context.Context, id tenant.ID, _ int64) (int64, error) {
+	size, _, err := c.Count(ctx, id, nil)
+	return size.Active, err
+}
+
+func (c *shards) AskHome(ctx context.Context, claim Claim) Verdict {
 	travel()
 	return c.home.Judge(ctx, claim, 1)
 }
 
-// write returns how many of the series from first on are refused. No live one may be.
+// write tries as a sender does, and returns how many of the series from first on are refused for good.
 func (c *shards) write(t *testing.T, quota int64, first, n int) int {
+	for {
+		if verdict := c.try(t, quota, first, n, 0); !verdict.ForNow {
+			return len(verdict.Refused)
+		}
+	}
+}
+
+// try is one request. No live series may be refused.
+func (c *shards) try(t *testing.T, quota int64, first, n int, backlogAt int64) Verdict {
 	var keys []Key
 	for i := range n {
 		keys = append(keys, Key{Lo: uint64(first + i)})
 	}
 	wasLive, _ := c.Live(t.Context(), "", keys)
-	refused, _ := (&Series{Cluster: c}).Refuse("", quota, slices.Clone(keys))
+	verdict := (&Series{Cluster: c}).Refuse(t.Context(), Claim{Quota: quota, Keys: keys}, func([]Key) int64 { return backlogAt })
+	refused := SetOf(verdict.Refused)
 	if slices.ContainsFunc(wasLive, func(k Key) bool { return refused[k] }) {
 		t.Error("a live series was refused")
 	}
@@ -73,7 +92,7 @@ func (c *shards) write(t *testing.T, quota int64, first, n int) int {
 			c.live[k] = true
 		}
 	}
-	return len(refused)
+	return verdict
 }
 
 func TestConcurrentWritersGetExactlyTheQuota(t *testing.T) {
@@ -98,7 +117,7 @@ func TestConcurrentWritersGetExactlyTheQuota(t *testing.T) {
 	}
 }
 
-func TestEndedSeriesMakeRoomAndAnOutageRefusesNothing(t *testing.T) {
+func TestEndedSeriesMakeRoomAndAnOutageRefusesNothingForGood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newShards()
 		require.Equal(t, 5, c.write(t, 10, 0, 15))
@@ -107,7 +126,8 @@ func TestEndedSeriesMakeRoomAndAnOutageRefusesNothing(t *testing.T) {
 		require.Equal(t, 4, c.write(t, 10, 10, 5))
 		c.down = true
 		time.Sleep(inFlight)
-		require.Zero(t, c.write(t, 10, 20, 5))
+		require.True(t, c.try(t, 10, 20, 5, 0).ForNow)
+		require.Len(t, c.live, 10)
 	})
 }
 

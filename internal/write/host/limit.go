@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/write/quota"
 )
@@ -163,7 +164,7 @@ func (l *seriesLimit) vet(sh *store.Shard, entry []byte, outline batch.Outline) 
 	firsts, sameAs := map[string]int{}, map[int]int{}
 	var fresh []int
 	for i, lset := range b.Defines {
-		if sh != nil && !sh.NeedsRoom(lset) {
+		if sh != nil && (!sh.NeedsRoom(lset) || hasLeft(sh, lset, b.Pins)) {
 			continue
 		}
 		name := string(lset.Bytes(nil))
@@ -181,6 +182,11 @@ func (l *seriesLimit) vet(sh *store.Shard, entry []byte, outline batch.Outline) 
 		refused[i] = refused[first]
 	}
 	return b.Without(refused)
+}
+
+// hasLeft reports whether the shard will redirect a series. Only its present shard can tell whether it is new.
+func hasLeft(sh *store.Shard, lset labels.Labels, pins []widen.Pin) bool {
+	return sh.Moves().AdmitDefine(lset.Get(model.MetricNameLabel), pins).Verdict == widen.Redirect
 }
 
 // admit returns why each of the series is refused, or nil if none is. Only the fresh ones can be.

@@ -151,11 +151,15 @@ func (r *Request) holdFollowers() {
 	if r.claims.body == nil {
 		return
 	}
-	r.floats, r.claims.followers = takeOut(r.floats, func(f floatSample) bool {
+	hold := func(f floatSample) bool {
 		s := &r.series[f.series]
 		s.unsent = !s.isEnd && r.claims.body.Lead(s.token) != s.token
 		return s.unsent
-	})
+	}
+	var later []floatSample
+	r.floats, r.claims.followers = takeOut(r.floats, hold)
+	r.postponed.floats, later = takeOut(r.postponed.floats, hold)
+	r.claims.followers = append(r.claims.followers, later...)
 	r.defines = slices.DeleteFunc(r.defines, func(d define) bool {
 		if r.series[d.series].unsent {
 			r.size -= defineBytes(d.lset)

@@ -215,7 +215,7 @@ func (r *Request) forgetRef(s *series) {
 // rank orders the reasons for a rejection. A request reports one of the highest.
 func rank(why error) int {
 	switch {
-	case errors.Is(why, errCrowded):
+	case errors.Is(why, errCrowded), errors.Is(why, errQuotaForNow):
 		return 2
 	case errors.Is(why, ErrSeriesLimit), errors.Is(why, errSeriesQuota):
 		return 1
@@ -232,6 +232,9 @@ func (r *Request) firstRejection() error {
 	why := r.first.why
 	if errors.Is(why, errCrowded) {
 		return fault.Refused("%w: a node is at its limit of %d series, so series %s must wait until others of this backlog or history have retired", ErrSeriesLimit, r.limit, show(list))
+	}
+	if errors.Is(why, errQuotaForNow) {
+		return fault.Refused("%w, so series %s must wait until the others have been counted or have ended", why, show(list))
 	}
 	if errors.Is(why, ErrSeriesLimit) {
 		why = fmt.Errorf("%w: a node is at its limit of %d series, and this metric or job is growing", why, r.limit)

@@ -41,12 +41,15 @@ func (r *Request) sender(s *series) batch.Sender {
 
 // keyByOrigin tells apart the series that have the same bytes, but to which the URL gives other labels.
 func (r *Request) keyByOrigin() {
-	if !r.keepLabel && r.replicaName == "" {
+	if !r.keepLabel && !r.history && r.replicaName == "" {
 		return
 	}
 	origin := r.w.hasher.Sum([]byte(r.replicaName)).With(1)
 	if r.keepLabel {
 		origin = origin.With(2)
+	}
+	if r.history { // Loaded series are outside the quota, so a sender that takes one up must ask for room.
+		origin = origin.With(5)
 	}
 	for i := range r.series {
 		r.series[i].key = r.series[i].key.Then(origin)

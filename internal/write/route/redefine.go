@@ -5,7 +5,7 @@ import "slices"
 // A series that has retired, or is set apart, goes again with its labels. Those may be more than a request may hold, which is
 // found out only when a part of it is stored. So they go in as many rounds as it takes.
 
-// postponed is the samples whose series' labels had no room in the last round.
+// postponed is the samples whose series had no room in the last round: for their labels, or in their tenant's quota.
 type postponed struct {
 	floats     []floatSample
 	histograms []histogramSample
@@ -19,10 +19,17 @@ func (r *Request) defineAgain() error {
 	if err != nil {
 		return err
 	}
-	waits := func(series uint32) bool { return int(series) >= next && r.series[series].ref == noRef }
-	r.floats, r.postponed.floats = takeOut(r.floats, func(s floatSample) bool { return waits(s.series) })
-	r.histograms, r.postponed.histograms = takeOut(r.histograms, func(s histogramSample) bool { return waits(s.series) })
+	r.postpone(func(series uint32) bool { return int(series) >= next && r.series[series].ref == noRef })
 	return r.Reserve(min(r.size+r.held, limit))
+}
+
+// postpone keeps the samples of some series out of the next round.
+func (r *Request) postpone(waits func(series uint32) bool) {
+	var later postponed
+	r.floats, later.floats = takeOut(r.floats, func(s floatSample) bool { return waits(s.series) })
+	r.histograms, later.histograms = takeOut(r.histograms, func(s histogramSample) bool { return waits(s.series) })
+	r.postponed.floats = append(r.postponed.floats, later.floats...)
+	r.postponed.histograms = append(r.postponed.histograms, later.histograms...)
 }
 
 // resume takes the postponed samples back.

@@ -2,14 +2,11 @@ package route
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
-	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/tenant"
 )
 
@@ -54,50 +51,4 @@ func (r *Request) storedLabels() (labels.Labels, error) {
 		return lset, err
 	}
 	return owner.Store(lset)
-}
-
-// Quotas counts what tenants write. An operator's restore of all tenants is not counted.
-type Quotas interface {
-	// Spend counts the samples of a request.
-	Spend(id tenant.ID, samples int)
-	// SeriesQuota returns 0 if a tenant has none.
-	SeriesQuota(tenant.ID) int64
-	// Refuse reports, for each of some stored series and its shard, whether it is new and does not fit in a quota. It may return nil if all fit.
-	Refuse(id tenant.ID, quota int64, series []labels.Labels, shards []cluster.ShardID) []bool
-}
-
-// errSeriesQuota begins with the text of ErrSeriesLimit, on which an import waits for its earlier series to retire.
-var errSeriesQuota = errors.New(ErrSeriesLimit.Error() + ": the tenant is at its quota")
-
-func (r *Request) spend() {
-	if id, err := r.scope.One(); err == nil && r.w.cfg.Quotas != nil {
-		r.w.cfg.Quotas.Spend(id, len(r.floats)+len(r.histograms))
-	}
-}
-
-// keepToQuota rejects those defines, from an index on, for which the tenant has no room.
-func (r *Request) keepToQuota(from int) {
-	quotas, defines := r.w.cfg.Quotas, r.defines[from:]
-	id, err := r.scope.One()
-	if err != nil || quotas == nil || len(defines) == 0 {
-		return
-	}
-	quota := quotas.SeriesQuota(id)
-	if quota == 0 {
-		return
-	}
-	lsets, shards := make([]labels.Labels, len(defines)), make([]cluster.ShardID, len(defines))
-	for i, d := range defines {
-		lsets[i] = d.lset
-		shards[i] = r.series[d.series].shard
-	}
-	refused := quotas.Refuse(id, quota, lsets, shards)
-	if refused == nil {
-		return
-	}
-	for i, d := range defines {
-		r.series[d.series].bad = refused[i]
-	}
-	r.defines = slices.DeleteFunc(r.defines, func(d define) bool { return r.series[d.series].bad })
-	r.rejectBad("series_quota", fmt.Errorf("%w of %d series", errSeriesQuota, quota))
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"harborline.example/tidemark/internal/cluster"
 )
 
@@ -15,6 +17,9 @@ var ErrMoved = errors.New("a metric has moved to other shards")
 
 // knownMap returns the source's map, with the grids of all redirects so far.
 func (g *Gatherer) knownMap() *cluster.Map { return g.atlas.Map(g.cfg.Source.Map()) }
+
+// ShardOf returns the shard of a series, as far as the map and all redirects so far tell. The map must be known.
+func (g *Gatherer) ShardOf(lset labels.Labels) cluster.ShardID { return g.knownMap().ShardOf(lset) }
 
 // checkRedirect returns ErrMoved if a reply has a grid that is newer than the round's.
 func (r *readRound) checkRedirect(grids []*cluster.Grid) error {

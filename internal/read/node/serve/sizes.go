@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -25,7 +26,12 @@ func (q *query) weigh(req *shardapi.LookupRequest, route *routing, resp *shardap
 		sizes []shardapi.Size
 	}
 	all, attests, err := collect(q, asksOf(req.Shards), route, func() *job { return &job{} },
-		func(_ context.Context, dst []ofShard, src *source, _ []store.Series) ([]ofShard, error) {
+		func(ctx context.Context, dst []ofShard, src *source, _ []store.Series) ([]ofShard, error) {
+			if req.Kind != shardapi.LookupKeys {
+				if err := src.RecallEndings(ctx, scopeOf(req), time.UnixMilli(cmp.Or(req.Start, req.End))); err != nil {
+					return dst, err
+				}
+			}
 			var found ofShard
 			src.Weigh(func(scale store.Scale) {
 				for _, k := range req.KeysOn(src.attest.ID) {
@@ -49,7 +55,7 @@ func (q *query) weigh(req *shardapi.LookupRequest, route *routing, resp *shardap
 }
 
 func sizesOn(src *source, scale store.Scale, req *shardapi.LookupRequest) (sizes []shardapi.Size) {
-	for m := range scale.Metrics(scopeOf(req), time.UnixMilli(req.End)) {
+	for m := range scale.Metrics(scopeOf(req), req.Start, time.UnixMilli(req.End)) {
 		if src.hides(m.Name) {
 			continue
 		}

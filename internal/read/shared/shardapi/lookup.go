@@ -38,6 +38,7 @@ const (
 	// LookupKeys tells which of Keys are live.
 	LookupKeys
 	// LookupTenantSizes does that too, and at the same moment takes the Size of each tenant as of End. It needs no selector, or a tenant's boundary.
+	// Unless Start is 0, it counts as active the series that were so at Start, or have begun since and still are.
 	LookupTenantSizes
 	// LookupMetricSizes is LookupTenantSizes by metric.
 	LookupMetricSizes

@@ -1,0 +1,112 @@
+package operate
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/tenant/usage"
+)
+
+const seriesPerPod = 20
+
+func scrapeOfPods(pods []int, at int64, v float64) (all []promql.Series) {
+	for _, pod := range pods {
+		for i := range seriesPerPod {
+			name := fmt.Sprintf(`work{i="%d",instance="%d",job="api"}`, i, pod)
+			all = append(all, rig.Series(name, at, at, 1, func(int) float64 { return v }))
+		}
+	}
+	return all
+}
+
+// finalReply repeats a write for as long as a sender would.
+func finalReply(c rig.Client, series []promql.Series) (reply rig.Reply) {
+	rig.Until(c.T, "a write is taken or rejected", func() bool {
+		reply = c.TryWrite(series...)
+		return reply.Code >= http.StatusOK && reply.Code < http.StatusInternalServerError
+	})
+	return reply
+}
+
+func TestATenantWithinItsQuotaLosesNothing(t *testing.T) {
+	rig.Parallel(t)
+	seed := rand.Uint64()
+	t.Log("seed", seed)
+	rng := rand.New(rand.NewPCG(seed, 0))
+	c := rig.Start(t, rig.Options{Gateways: 2})
+	shop := c.Of("shop")
+	must := func(out rig.Output) { require.Zero(t, out.Code, out.Err) }
+	pods := []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}
+	quota := len(pods) * seriesPerPod
+	must(c.Run("tenants", "set", "shop", "--series", strconv.Itoa(quota)))
+
+	start := rig.Now(second)
+	at, stored := start, 0
+	send := func(series []promql.Series) {
+		reply := finalReply(shop.At(c.Gateways[rng.IntN(2)].HTTP), series)
+		require.Equal(t, http.StatusNoContent, reply.Code, reply.Body)
+	}
+	scrape := func(markers []promql.Series) {
+		at += 10 * second
+		stored += quota
+		send(append(scrapeOfPods(pods, at, 1), markers...))
+	}
+	rollOut := func(meanwhile func()) {
+		n := 1 + rng.IntN(2)
+		markers := scrapeOfPods(pods[:n], at+10*second, math.Float64frombits(value.StaleNaN))
+		if meanwhile != nil {
+			send(markers)
+			markers = nil
+			meanwhile()
+		}
+		for range n {
+			pods = append(pods[1:], slices.Max(pods)+1)
+		}
+		scrape(markers)
+		scrape(nil)
+	}
+	events := []func(){
+		nil, // One request has the markers and the successors.
+		func() {},
+		func() {
+			c.Restart(c.Nodes...)
+			c.AwaitWhole()
+		},
+		func() { must(c.Run("widen", "__tenant__/shop/work", "--shards", "8")) },
+		func() {
+			must(shop.Run("delete", "work", "--end", strconv.FormatInt(start/second+10, 10), "--yes"))
+			stored -= quota
+		},
+	}
+	scrape(nil)
+	scrape(nil)
+	for _, i := range rng.Perm(len(events)) {
+		rollOut(events[i])
+	}
+	require.Equal(t, []float64{float64(stored)}, shop.Ask(rig.Query{Expr: "sum(count_over_time(work[1h]))", End: at}).Values())
+}
+
+func TestRestoredHistoryTakesNoQuota(t *testing.T) {
+	rig.Parallel(t)
+	old, now := rig.Start(t, rig.Options{Nodes: 1}), rig.Now(second)
+	old.Of("shop").Write(scrapeOfPods([]int{0, 1, 2, 3, 4}, now-hour, 1)...)
+	folder := filepath.Join(t.TempDir(), "all")
+	shop := shopWithQuota(t, "--series", strconv.Itoa(seriesPerPod))
+	for _, out := range []rig.Output{old.Run("backup", folder), shop.Of("").Run("restore", folder)} {
+		require.Zero(t, out.Code, out.Err)
+	}
+	require.Equal(t, http.StatusNoContent, finalReply(shop, scrapeOfPods([]int{5}, now, 1)).Code)
+	require.Equal(t, http.StatusBadRequest, finalReply(shop, scrapeOfPods([]int{0}, now, 1)).Code)
+	require.EqualValues(t, seriesPerPod, rig.Decode[usage.List](t, shop.Get("/api/v1/tenants")).Tenants[0].Series)
+}

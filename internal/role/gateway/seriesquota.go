@@ -1,0 +1,215 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/rpc"
+	"harborline.example/tidemark/internal/tenant"
+	"harborline.example/tidemark/internal/tenant/limit"
+	"harborline.example/tidemark/internal/wire"
+	"harborline.example/tidemark/internal/write/route"
+)
+
+const (
+	// admitTimeout bounds the wait that a quota adds to a write. It leaves time to stand in for a home that is silent for homeTimeout.
+	admitTimeout, homeTimeout = 5 * time.Second, 1500 * time.Millisecond
+	// backlogAge is the age from which a sample's sender counts as behind.
+	backlogAge = 30 * time.Second
+)
+
+var claimMethod = rpc.Method{Name: "gateway.claim", Lane: rpc.Bulk} // claimRequest and its keys; limit.Verdict and its keys
+
+type claimRequest struct {
+	limit.Claim
+	// MayWait says that the asker knows Verdict.ForNow, which 0.4.0 does not.
+	MayWait bool `json:"may_wait,omitempty"`
+}
+
+var errUndecided = errors.New("cannot tell now whether the tenant is at its quota")
+
+func (q *quotas) serveClaim(ctx context.Context, c claimRequest, body []byte) (limit.Verdict, []byte, error) {
+	in := wire.NewReader(body)
+	c.Keys = shardapi.ReadKeys(in)
+	if err := in.Done(); err != nil {
+		return limit.Verdict{}, nil, err
+	}
+	_, term := q.homeOf(c.Tenant)
+	verdict := q.series.Judge(ctx, c.Claim, term)
+	if c.New && verdict.ForNow && !c.MayWait {
+		return limit.Verdict{}, nil, errUndecided
+	}
+	return verdict, shardapi.AppendKeys(nil, verdict.Refused), nil
+}
+
+func (q *quotas) SeriesQuota(id tenant.ID) int64 { return q.all()[id].Series }
+
+// Refuse looks for each series on its present shard. A shard that a series has left tells of the move, and it then asks again.
+func (q *quotas) Refuse(id tenant.ID, quota int64, series []route.Newcomer) (refused []bool, forNow bool) {
+	ctx, cancel := context.WithTimeout(context.Background(), admitTimeout)
+	defer cancel()
+	for keys := q.keysOf(series); ; {
+		backlogAt := func(some []limit.Key) int64 { return q.backlogTime(series, among(keys, some)) }
+		verdict := q.series.Refuse(ctx, limit.Claim{Tenant: id, Quota: quota, Keys: keys}, backlogAt)
+		if len(verdict.Refused) == 0 {
+			return nil, false
+		}
+		asked := keys
+		if keys = q.keysOf(series); !slices.Equal(keys, asked) {
+			continue
+		}
+		if !verdict.ForNow {
+			q.refused.WithLabelValues(id.Name(q.defaultName()), "series").Add(float64(len(verdict.Refused)))
+		}
+		return among(keys, verdict.Refused), verdict.ForNow
+	}
+}
+
+func (q *quotas) keysOf(series []route.Newcomer) []limit.Key {
+	keys := make([]limit.Key, len(series))
+	for i, s := range series {
+		lset := s.Labels
+		keys[i].Shard = q.shards.ShardOf(lset)
+		if lset.Has(batch.StreamLabel) { // A pair's streams are one series.
+			lset = labels.NewBuilder(lset).Del(batch.StreamLabel).Labels()
+		}
+		keys[i].Hi, keys[i].Lo = wire.SeriesKey(lset)
+	}
+	return keys
+}
+
+// among reports for each key whether it is one of some.
+func among(keys, some []limit.Key) []bool {
+	set := limit.SetOf(some)
+	found := make([]bool, len(keys))
+	for i, k := range keys {
+		found[i] = set[k]
+	}
+	return found
+}
+
+// backlogTime returns the time of the chosen series' first sample, or 0 if that is recent.
+func (q *quotas) backlogTime(series []route.Newcomer, chosen []bool) int64 {
+	first := int64(math.MaxInt64)
+	for i, s := range series {
+		if chosen[i] {
+			first = min(first, s.First)
+		}
+	}
+	if first > q.now().Add(-backlogAge).UnixMilli() {
+		return 0
+	}
+	return first
+}
+
+// now returns what the nodes' clocks show.
+func (q *quotas) now() time.Time { return time.Now().Add(q.agent.Skew()) }
+
+// homeOf picks among the live gateways by rendezvous hash. term is a hash of them all.
+func (q *quotas) homeOf(id tenant.ID) (home cluster.Member, term uint64) {
+	home = q.process.Self
+	m := q.agent.Map()
+	if m == nil {
+		return home, 0
+	}
+	var best uint64
+	for _, g := range m.WithRole(cluster.Gateway) {
+		if !m.Live(g.ID) {
+			continue
+		}
+		score := xxhash.Sum64String(string(g.ID) + "/" + string(id))
+		term += score
+		if score > best {
+			home = g
+			best = score
+		}
+	}
+	return home, term
+}
+
+func (q *quotas) AskHome(ctx context.Context, c limit.Claim) limit.Verdict {
+	home, term := q.homeOf(c.Tenant)
+	if home.ID == q.process.Self.ID {
+		return q.series.Judge(ctx, c, term)
+	}
+	verdict, err := q.callHome(ctx, home, c)
+	if err != nil {
+		// This gateway stands in, until the map says that the home is down. Others admit too, so its count serves for a second.
+		return q.series.Judge(ctx, c, term+uint64(time.Now().Unix()))
+	}
+	return verdict
+}
+
+func (q *quotas) callHome(ctx context.Context, home cluster.Member, c limit.Claim) (limit.Verdict, error) {
+	ctx, cancel := context.WithTimeout(ctx, homeTimeout)
+	defer cancel()
+	request := controlapi.Encode(claimRequest{Claim: c, MayWait: true}, shardapi.AppendKeys(nil, c.Keys))
+	verdict, body, err := controlapi.Call[limit.Verdict](ctx, q.process.Pool, home.Address, claimMethod, request)
+	if err != nil {
+		return verdict, err
+	}
+	in := wire.NewReader(body)
+	verdict.Refused = shardapi.ReadKeys(in)
+	return verdict, in.Done()
+}
+
+func (q *quotas) Count(ctx context.Context, id tenant.ID, keys []limit.Key) (shardapi.Size, []limit.Key, error) {
+	sizes, live, err := q.weigh(ctx, id.Scope(), shardapi.LookupRequest{Kind: shardapi.LookupTenantSizes, Keys: keys})
+	if err != nil {
+		q.process.Logger.Warn("cannot count a tenant's series, so new ones may have to wait", "tenant", id.Name(q.defaultName()), "err", err)
+	}
+	return totalOf(sizes), live, err
+}
+
+func (q *quotas) CountRivals(ctx context.Context, id tenant.ID, at int64) (int64, error) {
+	sizes, _, err := q.weigh(ctx, id.Scope(), shardapi.LookupRequest{Kind: shardapi.LookupTenantSizes, Start: at})
+	return totalOf(sizes).Active, err
+}
+
+func totalOf(sizes []shardapi.Size) (total shardapi.Size) {
+	for _, size := range sizes {
+		total.Add(size)
+	}
+	return total
+}
+
+func (q *quotas) Live(ctx context.Context, id tenant.ID, keys []limit.Key) ([]limit.Key, error) {
+	_, live, err := q.weigh(ctx, id.Scope(), shardapi.LookupRequest{Kind: shardapi.LookupKeys, Keys: keys})
+	return live, err
+}
+
+// weigh asks the shards about one tenant, or about tenant.All.
+func (q *quotas) weigh(ctx context.Context, scope tenant.Scope, req shardapi.LookupRequest) (sizes []shardapi.Size, live []limit.Key, _ error) {
+	if _, _, err := q.shards.Cluster(ctx); err != nil {
+		return nil, nil, err
+	}
+	req.End = q.now().UnixMilli()
+	req.Keys = slices.Clone(req.Keys)
+	slices.SortFunc(req.Keys, func(a, b limit.Key) int { return cmp.Compare(a.Shard, b.Shard) })
+	if scope != tenant.All {
+		req.Matchers = [][]*labels.Matcher{{tenant.ID(scope).Boundary()}}
+	}
+	if req.Kind == shardapi.LookupKeys {
+		for _, k := range req.Keys {
+			req.Shards = append(req.Shards, k.Shard)
+		}
+		req.Shards = slices.Compact(req.Shards)
+	}
+	replies, err := q.shards.Lookup(ctx, req, func(int) error { return nil }) // Each node bounds its own.
+	for _, reply := range replies {
+		sizes = append(sizes, reply.Sizes...)
+		live = append(live, reply.Keys...)
+	}
+	return shardapi.SumSizes(sizes), live, err
+}

@@ -1,0 +1,97 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/prometheus/model/value"
+
+	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/tenant"
+)
+
+// A recollection is how a live series ended, read back from its samples. Neither a checkpoint nor a deletion keeps that in memory.
+type recollection struct {
+	newest int64 // for which it holds
+	gap    int32
+	stale  bool
+}
+
+// RecallEndings reads the last samples of those series that would pass for active at the time since only because this copy has
+// forgotten their last value and their interval. It takes one tenant or tenant.All. A Scale then goes by what it has found.
+func (sh *Shard) RecallEndings(ctx context.Context, scope tenant.Scope, since time.Time) error {
+	var samples Samples
+	for _, id := range sh.forgottenEndings(scope, since) {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if err := sh.recallEnding(id, &samples); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (sh *Shard) forgottenEndings(scope tenant.Scope, since time.Time) (ids []ID) {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	from := since.Add(-maxSilence).UnixMilli()
+	for m := range sh.live.metricsIn(scope) {
+		for _, slot := range m.Slots {
+			s := sh.live.at(slot)
+			latest := sh.live.at(sh.latestStream(slot))
+			if latest.gap > 0 || s.newest < from {
+				continue
+			}
+			_, _, hasValue := latest.last()
+			if _, isRecalled := sh.recollectionOf(slot); !hasValue && !isRecalled {
+				ids = append(ids, ID{s.key, batch.MakeRef(slot, s.gen)})
+			}
+		}
+	}
+	return ids
+}
+
+func (sh *Shard) recallEnding(id ID, samples *Samples) error {
+	var handle Series
+	found := recollection{newest: noSamples}
+	sh.reading(func() {
+		if s := sh.live.byRef(id.ref); s != nil {
+			handle = id.With(sh.live.labels(id.ref.Slot()))
+			found.newest = s.newest
+		}
+	})
+	if found.newest == noSamples {
+		return nil
+	}
+	if err := sh.Load(handle, found.newest-maxSilence.Milliseconds(), found.newest, samples); err != nil {
+		return err
+	}
+	n := len(samples.T)
+	found.stale = n > 0 && value.IsStaleNaN(samples.V[n-1])
+	if n > 1 {
+		found.gap = gapBetween(samples.T[n-2], samples.T[n-1])
+	}
+	sh.recalled.Store(id.ref, found)
+	return nil
+}
+
+// recollectionOf takes a live slot. The caller holds mu.
+func (sh *Shard) recollectionOf(slot uint32) (recollection, bool) {
+	s := sh.live.at(slot)
+	stored, _ := sh.recalled.Load(batch.MakeRef(slot, s.gen))
+	found, ok := stored.(recollection)
+	return found, ok && found.newest == s.newest
+}
+
+// recalledTimesOf is timesOf with what RecallEndings has found.
+func (sh *Shard) recalledTimesOf(slot uint32) Vitals {
+	v := sh.timesOf(slot)
+	if v.Gap > 0 {
+		return v
+	}
+	if found, ok := sh.recollectionOf(slot); ok {
+		v.Stale, v.Gap = found.stale, found.gap
+	}
+	return v
+}

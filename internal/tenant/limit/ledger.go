@@ -1,0 +1,164 @@
+package limit
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/tenant"
+)
+
+const (
+	// inFlight is the longest that an admitted series takes to reach its shard.
+	inFlight = 20 * time.Second
+	// A ledger counts again after maxCountAge, or once it has admitted maxUncounted series and minCountAge has passed.
+	minCountAge, maxCountAge, maxUncounted = 5 * time.Second, 5 * time.Minute, 100_000
+	// After a count the nodes rest for restPerCount times as long as it took, but at most for maxRest.
+	restPerCount, maxRest = 4, 200 * time.Millisecond
+	// A count fails after countTimeout. No claim then waits for another for retryAfter.
+	countTimeout, retryAfter = 3 * time.Second, 2 * time.Second
+)
+
+// A ledger is the series of one tenant: counted and uncounted. That is too high only by series that have ended since the count,
+// whose writes have failed, or that were admitted without being known to be new. So an old count may admit, but never refuse for good.
+type ledger struct {
+	turn chan struct{} // held by one claim
+
+	term      uint64 // for which it counted
+	counted   shardapi.Size
+	countedAt time.Time // when that count began
+	restUntil time.Time
+	failedAt  time.Time
+	uncounted map[Key]time.Time // when each was admitted
+	// landed is the admitted series that a recent count has found. A claim may have looked for them just before they were live.
+	landed map[Key]time.Time
+}
+
+// Judge admits what fits of a claim. It refuses the rest for good only by a count that began after the claim had arrived, which
+// the claims that wait together share. term must change whenever another gateway may have been the home.
+func (s *Series) Judge(ctx context.Context, c Claim, term uint64) Verdict {
+	arrived := time.Now()
+	stored, _ := s.ledgers.LoadOrStore(c.Tenant, &ledger{turn: make(chan struct{}, 1)})
+	l := stored.(*ledger)
+	select {
+	case l.turn <- struct{}{}:
+		defer func() { <-l.turn }()
+	case <-ctx.Done():
+		return Verdict{Refused: c.Keys, ForNow: true}
+	}
+	fresh := l.countedAt.After(arrived)
+	if l.isOutdated(term) || (!fresh && l.wouldRefuse(c)) {
+		fresh = l.count(ctx, s.Cluster, c.Tenant, term)
+	}
+	if l.countedAt.IsZero() || ctx.Err() != nil {
+		return Verdict{Refused: c.Keys, ForNow: true}
+	}
+	refused := l.admit(c)
+	if len(refused) == 0 {
+		return Verdict{}
+	}
+	return Verdict{Refused: refused, ForNow: !c.New || !fresh || l.fitsWithoutOthers(c)}
+}
+
+// unknown returns the keys that the ledger has not admitted lately.
+func (l *ledger) unknown(keys []Key) []Key {
+	return slices.DeleteFunc(slices.Clone(keys), l.has)
+}
+
+func (l *ledger) has(k Key) bool {
+	_, isUncounted := l.uncounted[k]
+	_, hasLanded := l.landed[k]
+	return isUncounted || hasLanded
+}
+
+// countedRoom returns how many series fitted at the last count.
+func (l *ledger) countedRoom(quota int64) int64 {
+	return min(quota-l.counted.Active, livePerActive*quota-l.counted.Live)
+}
+
+func (l *ledger) room(quota int64) int64 { return l.countedRoom(quota) - int64(len(l.uncounted)) }
+
+func (l *ledger) wouldRefuse(c Claim) bool {
+	return c.New && int64(len(l.unknown(c.Keys))) > l.room(c.Quota)
+}
+
+// fitsWithoutOthers reports whether more of a claim would fit but for other claims' series, which may never arrive.
+func (l *ledger) fitsWithoutOthers(c Claim) bool {
+	var own int64
+	for k := range SetOf(c.Keys) {
+		if _, isUncounted := l.uncounted[k]; isUncounted {
+			own++
+		}
+	}
+	return own < l.countedRoom(c.Quota)
+}
+
+func (l *ledger) isOutdated(term uint64) bool {
+	age := time.Since(l.countedAt)
+	return l.term != term || age > maxCountAge || (len(l.uncounted) > maxUncounted && age > minCountAge)
+}
+
+// count reports whether it has succeeded. It outlasts its claim, since others wait for it.
+func (l *ledger) count(ctx context.Context, cluster Cluster, id tenant.ID, term uint64) bool {
+	if time.Since(l.failedAt) < retryAfter {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), countTimeout)
+	defer cancel()
+	if rest := time.Until(l.restUntil); rest > 0 {
+		pulse.Sleep(ctx, rest)
+	}
+	began := time.Now()
+	counted, live, err := cluster.Count(ctx, id, slices.Collect(maps.Keys(l.uncounted)))
+	if err != nil {
+		l.failedAt = time.Now()
+		return false
+	}
+	l.term = term
+	l.counted = counted
+	l.countedAt = began
+	l.restUntil = time.Now().Add(min(restPerCount*time.Since(began), maxRest))
+	l.settle(SetOf(live))
+	return true
+}
+
+// settle takes out of uncounted the series that the last count has found, and those that can no longer arrive.
+func (l *ledger) settle(isLive map[Key]bool) {
+	uncounted, landed := map[Key]time.Time{}, map[Key]time.Time{}
+	for k, at := range l.landed {
+		if l.countedAt.Sub(at) < inFlight {
+			landed[k] = at
+		}
+	}
+	for k, at := range l.uncounted {
+		switch {
+		case l.countedAt.Sub(at) >= inFlight:
+		case isLive[k]:
+			landed[k] = at
+		default:
+			uncounted[k] = at
+		}
+	}
+	l.uncounted = uncounted
+	l.landed = landed
+}
+
+func (l *ledger) admit(c Claim) (refused []Key) {
+	keys := l.unknown(c.Keys)
+	// The last eighth is only for series that are known to be new, so that a tenant near its quota needs few counts.
+	if !c.New && int64(len(keys)) > l.room(c.Quota)-c.Quota/8 {
+		return keys
+	}
+	now := time.Now()
+	for _, k := range keys {
+		if l.has(k) || l.room(c.Quota) > 0 {
+			l.uncounted[k] = now
+		} else {
+			refused = append(refused, k)
+		}
+	}
+	return refused
+}
