@@ -210,10 +210,7 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Result, error) {
 	req.forbidden = req.forbidden || (!req.Exact && e.forbids(req))
 	timing.Of(ctx).Lap(timing.Parse)
 	e.noteReads(ctx, q, req)
-	if req.reachesExpired {
-		return e.answerWithinRetention(ctx, q, req)
-	}
-	if len(q.Parameters) > 0 {
+	if len(q.Parameters) > 0 && !req.reachesExpired {
 		if res, err := e.answerSettled(ctx, q, &req); err != nil {
 			return nil, err
 		} else if res != nil {

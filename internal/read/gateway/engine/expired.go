@@ -1,22 +1,19 @@
 package engine
 
 import (
-	"context"
 	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/promql"
 
-	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/plan/demand"
+	"harborline.example/tidemark/internal/level"
+	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/gateway/gather"
 	"harborline.example/tidemark/internal/tenant"
 )
 
-// Shards keep every tenant's samples for the cluster's retention. Where a tenant has a shorter one, the gateway hides what is older.
-
-// maxReevaluated is how many samples, at one every 10 s, a gateway will fetch only to keep the expired ones out of a window.
-const maxReevaluated = 2_000_000
+// Shards keep every tenant's samples for the cluster's retention. Where a tenant has a shorter one, no function ever gets an older
+// sample: a leaf that nodes evaluate brings them the floor, and one of raw samples is cut as it arrives.
 
 // floorOf returns the time before which a request sees nothing of a tenant.
 func (e *Engine) floorOf(scope tenant.Scope, id tenant.ID) int64 {
@@ -39,47 +36,34 @@ func (e *Engine) reachesExpired(q *query, req Request) bool {
 	return false
 }
 
-// answerWithinRetention first leaves out the steps before the floor. A window that spans the floor still has older samples then,
-// so a query that is small enough is evaluated again from only the samples after it.
-func (e *Engine) answerWithinRetention(ctx context.Context, q *query, req Request) (*Result, error) {
-	rough := req
-	rough.Streamed = false
-	res, err := e.answer(ctx, q, rough)
-	if err != nil {
-		return nil, err
-	}
-	if !e.worthReevaluating(q, req, res) {
-		return res, e.holdAnswer(ctx, req, res)
-	}
-	exact := req
-	exact.Exact = true
-	exact.onlySamples = true
-	if q, exact, err = e.prepare(exact); err == nil {
-		if better, err := e.answer(ctx, q, exact); fault.KindOf(err) != fault.KindLimit {
-			return better, err
-		}
-	}
-	return res, e.holdAnswer(ctx, req, res)
+// nodesTakeFloors is false while a node may be of 0.4.0. The gateway then evaluates such a query from raw samples.
+func (e *Engine) nodesTakeFloors() bool {
+	m := e.cfg.Source.Map()
+	return m != nil && m.Level() >= level.Mended
 }
 
-func (e *Engine) worthReevaluating(q *query, req Request, res *Result) bool {
-	var retained int64
-	for _, part := range q.Parts {
-		g, _ := part.Grids(gridOf(req))
-		from := max(g.Start-part.Leaf.Reach, e.floorOf(req.scope, part.Leaf.Tenant()))
-		retained = max(retained, g.End()-from)
+// floorFor returns a read's Floor.
+func (r *run) floorFor(rd *gather.Read) int64 {
+	if !r.req.reachesExpired || rd.Leaf.Op == leaf.Samples {
+		return 0
 	}
-	series, _ := res.Trace.Read()
-	return series > 0 && demand.Samples(series, retained) <= maxReevaluated
+	if floor := r.e.floorOf(r.req.scope, rd.Leaf.Tenant()); rd.Cover.Start-rd.Leaf.Reach+1 < floor {
+		return floor
+	}
+	return 0
 }
 
-// dropExpired takes the points before the floor out of a leaf's answer.
+// dropExpired takes the samples before the floor out of a leaf of samples, and tells any leaf's answer of the floor.
 func (r *run) dropExpired(part int, a *gather.Answer) error {
 	if !r.req.reachesExpired {
 		return nil
 	}
-	floor := r.e.floorOf(r.req.scope, r.q.Parts[part].Leaf.Tenant())
+	l := r.q.Parts[part].Leaf
+	floor := r.e.floorOf(r.req.scope, l.Tenant())
 	a.Floor = max(a.Floor, floor)
+	if l.Op != leaf.Samples {
+		return nil
+	}
 	m, err := r.spread(&a.Result)
 	for i := range m {
 		m[i] = within(m[i], floor, 4*maxTime)

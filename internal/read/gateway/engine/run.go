@@ -151,7 +151,8 @@ func (r *run) begin(ctx context.Context) (err error) {
 		}
 		rd.Use = part.Use
 		rd.Cover, _ = part.Grids(r.want)
-		if r.req.Exact {
+		rd.Floor = r.floorFor(rd)
+		if r.req.Exact || rd.Floor != 0 {
 			continue
 		}
 		rd.Candidates = r.p.Candidates(rd.Leaf, rd.Cover, r.e.onNodes(r.now))

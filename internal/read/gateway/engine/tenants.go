@@ -37,6 +37,11 @@ func (e *Engine) prepareFor(ctx context.Context, req Request) (_ *query, _ Reque
 	}
 	q, req, err := e.prepare(req)
 	req.reachesExpired = err == nil && e.reachesExpired(q, req)
+	if req.reachesExpired && !e.nodesTakeFloors() {
+		req.onlySamples = true
+		req.Exact = true
+		return e.prepare(req)
+	}
 	return q, req, err
 }
 

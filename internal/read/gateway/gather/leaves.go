@@ -69,6 +69,7 @@ type Read struct {
 	Remember   bool               // a quantile's result should have Bands
 	Bands      *partial.Bands     // of an earlier result, or nil
 	Join       *partial.Join      // for the shards to apply, or nil
+	Floor      int64              // as in shardapi.Read; never with Candidates
 }
 
 // Answer is one leaf, merged over all its shards.
@@ -415,6 +416,7 @@ func (l *leaves) encode(items []item) []byte {
 	for k, it := range items {
 		rd, out := &l.q.Reads[it.job.id], &req.Reads[k]
 		*out = shardapi.Read{Leaf: l.reads[it.job.id].leaf, Grid: rd.Grid, Cover: rd.Cover, Kept: l.reads[it.job.id].kept, Join: rd.Join, Shards: make([]shardapi.Ask, len(it.shards))}
+		out.Floor = rd.Floor
 		out.Sieve = l.reads[it.job.id].sieve
 		out.ByNews = l.reads[it.job.id].byNews
 		out.Use = l.reads[it.job.id].use

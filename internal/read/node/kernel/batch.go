@@ -117,7 +117,7 @@ func (b *batch) visitSteps(i int) {
 // together evaluates the series in [from, to) strip by strip, as far as the store can read them so.
 func (b *batch) together(from, to int) error {
 	list := &b.strips
-	b.sh.Strips(list, b.series[:to], from, b.program.rangeOf(b.grid))
+	b.sh.Strips(list, b.series[:to], from, b.rangeOf(b.grid))
 	err := b.byRows()
 	for k := 0; k < len(list.Alone) && err == nil; k++ {
 		i := int(list.Alone[k])

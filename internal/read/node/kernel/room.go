@@ -74,7 +74,7 @@ func (r *Runner) read(sh *store.Shard, s store.Series, mint, maxt int64, divisib
 	m := &r.capacity
 	m.loaded = 0
 	m.divisible = divisible
-	return m.takeErr(sh.Load(s, mint, maxt, &r.samples))
+	return m.takeErr(sh.Load(s, r.retained(mint), maxt, &r.samples))
 }
 
 // takeErr returns the error that ends a piece of work, which is own unless that is nil.
@@ -99,7 +99,7 @@ func (r *Runner) loadThinned(sh *store.Shard, s store.Series, g leaf.Grid) error
 	}
 	// endsIn reports whether a window begins or ends after one sample, and before another.
 	endsIn := func(from, to int64) bool { return g.Within(from, to-1).N+g.Within(from+reach, to-1+reach).N > 0 }
-	load := store.Loader(func(mint, maxt int64, dst *store.Samples) error { return sh.Load(s, mint, maxt, dst) })
+	load := store.Loader(func(mint, maxt int64, dst *store.Samples) error { return sh.Load(s, r.retained(mint), maxt, dst) })
 	return load.InSlices(g.Start-reach+1, g.End(), new(store.Samples), func(some *store.Samples) error {
 		n := len(some.T)
 		r.SamplesRead = r.SamplesRead + int64(n)

@@ -21,6 +21,8 @@ type Runner struct {
 	SeriesRead int64
 	// Trim lets EvalEach give the steps of only that part of its grid which the series' samples reach.
 	Trim bool
+	// Floor, unless it is 0, hides the samples before that time.
+	Floor int64
 
 	program  *Program
 	inner    *Runner // of a subquery, once it has been needed
@@ -63,6 +65,14 @@ func (p *Program) Runner() *Runner {
 // lock when it does.
 func (r *Runner) Within(ctx context.Context) { r.frame.ctx = ctx }
 
+// retained raises the start of a read to the floor.
+func (r *Runner) retained(mint int64) int64 {
+	if r.Floor == 0 {
+		return mint
+	}
+	return max(mint, r.Floor)
+}
+
 // Release gives up r and the steps that it returned.
 func (r *Runner) Release() {
 	if r.inner != nil {
@@ -71,6 +81,7 @@ func (r *Runner) Release() {
 	r.program = nil
 	r.inner = nil
 	r.Trim = false
+	r.Floor = 0
 	r.frame.ctx = nil
 	r.frame.err = nil
 	if r.capacity.charged > store.SliceBytes { // Its lists still point at histograms that nobody is charged for.

@@ -33,7 +33,7 @@ func (r *Runner) evalStats(sh *store.Shard, s store.Series, g leaf.Grid) error {
 			ok  bool
 			err error
 		)
-		if r.stats, ok, err = sh.StatsWith(p.window.wants, s, end-p.reach+1, end); err != nil {
+		if r.stats, ok, err = sh.StatsWith(p.window.wants, s, r.retained(end-p.reach+1), end); err != nil {
 			return err
 		}
 		r.steps.V[i] = partial.Absent()

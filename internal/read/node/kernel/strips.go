@@ -46,7 +46,7 @@ type rowsVisit func(i int, g leaf.Grid, m lane.Mask, v []lane.Row) error
 // eachWindowRows visits every strip once.
 func (r *Runner) eachWindowRows(sh *store.Shard, strips []store.Strip, g leaf.Grid, visit rowsVisit) error {
 	kernel, ok := r.program.window.ofRows.(endsKernel)
-	if !ok || g.N > maxEndsSteps {
+	if !ok || g.N > maxEndsSteps || r.Floor != 0 {
 		return r.eachFromRows(sh, strips, g, visit)
 	}
 	if err := r.eachFromEnds(sh, strips, g, kernel, visit); err != nil || len(r.atEnds.rest) == 0 {
@@ -64,7 +64,7 @@ func (r *Runner) eachFromRows(sh *store.Shard, strips []store.Strip, g leaf.Grid
 		in.Edges = store.Edges{Start: g.Start, Step: g.Step, Reach: p.reach, N: g.N}
 	}
 	in.DropsStale = p.window.call != nil
-	return sh.EachStrip(in, strips, p.rangeOf(g), func(i int) error {
+	return sh.EachStrip(in, strips, r.rangeOf(g), func(i int) error {
 		reached := g
 		if len(in.T) > 0 {
 			reached = r.reached(g, in.MinT, in.MaxT)
@@ -137,8 +137,9 @@ func (r *Runner) evalByLane(g leaf.Grid) (declined lane.Mask, err error) {
 }
 
 // rangeOf returns the samples that g needs.
-func (p *Program) rangeOf(g leaf.Grid) store.Range {
-	return store.Range{MinT: g.Start - p.reach + 1, MaxT: g.End(), From: g.Start, Tail: p.window.tail}
+func (r *Runner) rangeOf(g leaf.Grid) store.Range {
+	p := r.program
+	return store.Range{MinT: r.retained(g.Start - p.reach + 1), MaxT: g.End(), From: g.Start, Tail: p.window.tail}
 }
 
 // finishRows applies the stages to the window function's values. The program must be InRows.

@@ -39,6 +39,7 @@ func (r *Runner) innerRunner() *Runner {
 		r.inner = r.program.inner.Runner()
 		r.inner.Charge(r.capacity.charge)
 	}
+	r.inner.Floor = r.Floor
 	r.inner.frame.ctx = r.frame.ctx
 	return r.inner
 }

@@ -70,6 +70,8 @@ func Selection(sh *store.Shard, l *leaf.Leaf, g leaf.Grid) *store.Selection {
 // A Scanner takes a large scan in turns. It remembers groups from one to the next, so its leaf must not change. The zero
 // value is ready, and is for one goroutine.
 type Scanner struct {
+	Floor int64 // as in kernel.Runner
+
 	groups    grouper
 	unsettled []lane.Mask
 	series    []store.Series
@@ -90,6 +92,7 @@ func (s *Scanner) Add(ctx context.Context, t *partial.Table, sh *store.Shard, p 
 		runner = program.Runner()
 	}
 	runner.Trim = true
+	runner.Floor = s.Floor
 	runner.Within(ctx)
 	if charge != nil {
 		var charged int64

@@ -226,7 +226,7 @@ func (q *query) exact(rd *shardapi.Read, sources []source) ([]*builder, error) {
 	}, sources,
 		func(ctx context.Context, t *pieceTable, src *source, picked *store.Picked) (scan.Cost, error) {
 			if t.scanner == nil {
-				t.scanner = new(scan.Scanner)
+				t.scanner = &scan.Scanner{Floor: rd.Floor}
 			}
 			picked.Series = partial.Sample(rd.Sieve, picked.Series)
 			return t.scanner.Add(ctx, t.Table, src.Shard, picked, l, g, q.held.grow)

@@ -32,6 +32,8 @@ type Read struct {
 	Use     leaf.Use       // if set, groups are hoped to lie whole here; never with the last three
 	// ByNews says that the asker holds the epoch of each position against the news, so peers need not confirm the read.
 	ByNews bool
+	// Floor, unless it is 0, is the time before which samples are past the tenant's retention. It needs the exact path, and level.Mended.
+	Floor int64
 }
 
 // Ask names a shard, and the position at which the asker last read it (zero if never).

@@ -27,6 +27,7 @@ const (
 	readUse     wire.Field = 5
 	readPin     wire.Field = 6 // repeated
 	readByNews  wire.Field = 7
+	readFloor   wire.Field = 45
 )
 
 // The fields of a Response, and of an Answer in it.
@@ -102,7 +103,8 @@ func (rd *Read) append(b []byte) []byte {
 		b = readUse.Append(b, rd.Use.Append)
 	}
 	b = rd.Pins.append(b, readPin)
-	return readByNews.AppendBool(b, rd.ByNews)
+	b = readByNews.AppendBool(b, rd.ByNews)
+	return readFloor.AppendInt(b, rd.Floor)
 }
 
 func (rd *Read) decode(d decoder, leafOf func([]byte) (*leaf.Leaf, error)) {
@@ -125,6 +127,8 @@ func (rd *Read) decode(d decoder, leafOf func([]byte) (*leaf.Leaf, error)) {
 			rd.Sieve = partial.ReadSieve(d.Reader, rd.Leaf, rd.Grid)
 		case readPin:
 			rd.Pins = append(rd.Pins, d.pin())
+		case readFloor:
+			rd.Floor = d.Varint()
 		case readByNews:
 			rd.ByNews = d.Bool()
 		case readUse:
@@ -134,6 +138,8 @@ func (rd *Read) decode(d decoder, leafOf func([]byte) (*leaf.Leaf, error)) {
 		}
 	}
 	switch {
+	case rd.Floor != 0 && rd.Summary != 0:
+		d.Failf("a read of a summary has a floor")
 	case rd.Kept != nil && rd.Join != nil:
 		d.Failf("a read in pieces has a join")
 	case rd.Use.By != leaf.ByAnything && (rd.Kept != nil || rd.Join != nil || rd.Sieve != nil):
