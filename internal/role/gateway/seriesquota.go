@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/tenant"
@@ -29,28 +30,30 @@ const (
 	backlogAge = 30 * time.Second
 )
 
-var claimMethod = rpc.Method{Name: "gateway.claim", Lane: rpc.Bulk} // claimRequest and its keys; limit.Verdict and its keys
-
-type claimRequest struct {
-	limit.Claim
-	// MayWait says that the asker knows Verdict.ForNow, which 0.4.0 does not.
-	MayWait bool `json:"may_wait,omitempty"`
-}
+var claimMethod = rpc.Method{Name: "gateway.claim", Lane: rpc.Bulk} // limit.Claim and its keys; limit.Verdict and its keys
 
 var errUndecided = errors.New("cannot tell now whether the tenant is at its quota")
 
-func (q *quotas) serveClaim(ctx context.Context, c claimRequest, body []byte) (limit.Verdict, []byte, error) {
+func (q *quotas) serveClaim(ctx context.Context, c limit.Claim, body []byte) (limit.Verdict, []byte, error) {
 	in := wire.NewReader(body)
 	c.Keys = shardapi.ReadKeys(in)
 	if err := in.Done(); err != nil {
 		return limit.Verdict{}, nil, err
 	}
 	_, term := q.homeOf(c.Tenant)
-	verdict := q.series.Judge(ctx, c.Claim, term)
-	if c.New && verdict.ForNow && !c.MayWait {
-		return limit.Verdict{}, nil, errUndecided
+	verdict := q.series.Judge(ctx, c, term)
+	if verdict.ForNow && !q.isMended() { // An asker of 0.4.0 would refuse new series for good.
+		if c.New {
+			return limit.Verdict{}, nil, errUndecided
+		}
+		verdict.ForNow = false
 	}
 	return verdict, shardapi.AppendKeys(nil, verdict.Refused), nil
+}
+
+func (q *quotas) isMended() bool {
+	m := q.agent.Map()
+	return m != nil && m.Level() >= level.Mended
 }
 
 func (q *quotas) SeriesQuota(id tenant.ID) int64 { return q.all()[id].Series }
@@ -154,7 +157,7 @@ func (q *quotas) AskHome(ctx context.Context, c limit.Claim) limit.Verdict {
 func (q *quotas) callHome(ctx context.Context, home cluster.Member, c limit.Claim) (limit.Verdict, error) {
 	ctx, cancel := context.WithTimeout(ctx, homeTimeout)
 	defer cancel()
-	request := controlapi.Encode(claimRequest{Claim: c, MayWait: true}, shardapi.AppendKeys(nil, c.Keys))
+	request := controlapi.Encode(c, shardapi.AppendKeys(nil, c.Keys))
 	verdict, body, err := controlapi.Call[limit.Verdict](ctx, q.process.Pool, home.Address, claimMethod, request)
 	if err != nil {
 		return verdict, err
