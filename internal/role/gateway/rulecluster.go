@@ -18,6 +18,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/member"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/inspect/running"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/read/gateway/gather"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
@@ -101,6 +102,15 @@ func (c ruleCluster) ProbeWrites(deadline time.Time) error { return c.writer.Pro
 
 func (c ruleCluster) ProbeAllShards(deadline time.Time) error {
 	return c.writer.ProbeAllShards(deadline)
+}
+
+func (c ruleCluster) HoldsSenders() bool { return c.writer.HoldsSenders() }
+
+func (c ruleCluster) Level() level.Level {
+	if m := c.agent.Map(); m != nil {
+		return m.Level()
+	}
+	return level.Oldest
 }
 
 func (c ruleCluster) floor() int64 {

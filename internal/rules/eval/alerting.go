@@ -37,6 +37,7 @@ type Excuse func(a alert.Alert, at int64) bool
 // group's limit clears them all, as in Prometheus. excuse may be nil.
 func (e *Evaluator) Alert(ctx context.Context, task Task, before []alert.Alert, excuse Excuse) (Alerted, error) {
 	a := alerter{expander: expander{Evaluator: e, ctx: ctx, rule: task.Rule}, excuse: excuse, out: newAppender(SeriesOf(before).With(task.Lingering))}
+	a.endsCleared = task.EndsCleared
 	if err := a.run(task, before); err != nil {
 		return Alerted{}, err
 	}
@@ -62,7 +63,8 @@ type alerter struct {
 	excuse Excuse
 	out    *appender // nil in a backtest, which needs neither samples nor annotations
 	// latest has the last sample of each alert. Annotations are expanded from that alone, since templates are costly.
-	latest map[uint64]promql.Sample
+	latest      map[uint64]promql.Sample
+	endsCleared bool // as in Task
 }
 
 func (a *alerter) run(task Task, before []alert.Alert) error {
@@ -140,6 +142,9 @@ func (a *alerter) clear(at int64, active []alert.Alert) {
 	}
 	a.annotate(a.Resolved[first:])
 	a.Active = nil
+	if a.endsCleared {
+		a.out.endStep(at - a.rule.Group.Offset)
+	}
 }
 
 // annotate fills in the annotations of the alerts that the task has seen.

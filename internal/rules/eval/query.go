@@ -51,6 +51,8 @@ type Task struct {
 	Live bool // as in Query
 	// Lingering is that of the last Alerted, for an alerting rule.
 	Lingering []labels.Labels
+	// EndsCleared asks for stale markers in place of lingering series, since the rule's next owner may not know of those.
+	EndsCleared bool
 }
 
 // Tally counts the outcomes of a task's evaluations.

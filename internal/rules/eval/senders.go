@@ -48,10 +48,11 @@ type senderProbe struct {
 func (e *Evaluator) probesFor(task Task, s Senders) (probes []senderProbe) {
 	g := task.Rule.Group
 	for _, hold := range s.Uptime.Unsettled(task.Span.At(-1)-g.Offset, s.Now) {
-		if len(task.Rule.Selectors) == 0 || task.Span.Last()-g.Offset <= hold.Start {
+		if len(task.Rule.Selectors) == 0 || task.Span.Last()-g.Offset <= hold.Start-min(schedule.NoticeTime, g.Offset) {
 			break
 		}
-		p := senderProbe{Evaluator: e, Senders: s, group: g, outage: hold.Outage, firstEnd: hold.FirstEnd, before: hold.Start, present: s.Now - g.Offset}
+		p := senderProbe{Evaluator: e, Senders: s, group: g, outage: hold.Outage, firstEnd: hold.FirstEnd, before: hold.Start}
+		p.present = max(s.Now-g.Offset, hold.Start+1)
 		p.selectors = s.Index.Unrecorded(task.Rule)
 		p.recorded = recordedSelectors(task.Rule, p.selectors)
 		if len(probes) == 0 { // An earlier outage may have left its senders behind.

@@ -5,6 +5,7 @@ import (
 
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/ruleset"
+	"harborline.example/tidemark/internal/rules/schedule"
 )
 
 // readiness says how far a rule's inputs let it go.
@@ -115,7 +116,7 @@ func (r *round) unsureAfter(rule *ruleset.Rule) int64 {
 	if rule.Alerting || r.uptime.Down(r.now) || !r.anyStuck() {
 		return math.MaxInt64
 	}
-	return r.uptime.LastBeat + r.group.Offset
+	return r.uptime.LastBeat + max(r.group.Offset-schedule.NoticeTime, 0)
 }
 
 func (r *round) stateOf(rule *ruleset.Rule) RuleState {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rules/schedule"
 )
@@ -68,15 +69,17 @@ func (r *Ruler) stuck() bool {
 	return r.elapsed()-time.Duration(r.writes.probedAt.Load()) > stuckAfter
 }
 
-// noteStuck believes only a Synced gateway that is in service, since any other may be cut off by itself.
+// noteStuck takes a peer that holds up senders for an outage, even if the fault is its own: they may have no other gateway.
+// Otherwise it believes only a Synced gateway that is in service, since any other may be cut off by itself.
 func (r *Ruler) noteStuck(reply PeerReply) {
-	if !reply.Stuck || reply.Standing != schedule.Synced {
-		return
-	}
 	until := int64(r.elapsed() + 2*schedule.Tick)
-	if reply.Reach.Hampered {
+	switch {
+	case reply.Holding:
+		r.writes.peerStuckUntil.Store(until)
+	case !reply.Stuck || reply.Standing != schedule.Synced:
+	case reply.Reach.Hampered && r.cfg.Cluster.Level() >= level.Mended: // An earlier release never says that it is Holding.
 		r.writes.doubtUntil.Store(until)
-	} else {
+	default:
 		r.writes.peerStuckUntil.Store(until)
 	}
 }

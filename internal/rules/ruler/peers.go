@@ -27,12 +27,15 @@ type PeerReply struct {
 	Reach    schedule.Reach    `json:"reach"`
 	Stuck    bool              `json:"stuck,omitempty"`  // some shard takes no writes from it
 	States   map[string][]byte `json:"states,omitempty"` // encoded, by ruleset.Key
+	// Holding says that it is Stuck, and that senders wait for it.
+	Holding bool `json:"holding,omitempty"`
 }
 
 // Answer serves another gateway.
 func (r *Ruler) Answer(req PeerRequest) PeerReply {
 	reply := PeerReply{Gateway: r.cfg.Self, Standing: r.standing(), Reach: r.reach()}
 	reply.Stuck = r.stuck()
+	reply.Holding = reply.Stuck && r.cfg.Cluster.HoldsSenders()
 	if !req.States {
 		return reply
 	}

@@ -27,6 +27,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"harborline.example/tidemark/internal/contain"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/mirror"
@@ -52,6 +53,10 @@ type Cluster interface {
 	ProbeWrites(deadline time.Time) error
 	// ProbeAllShards returns nil once every shard has taken a write.
 	ProbeAllShards(deadline time.Time) error
+	// HoldsSenders reports whether some sender may be waiting for a write that a shard has held up on this gateway.
+	HoldsSenders() bool
+	// Level returns the cluster's feature level.
+	Level() level.Level
 	// Clocks returns what the clocks of a few nodes show.
 	Clocks(ctx context.Context) []time.Time
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/level"
 )
 
 const steadyRules = `{record: n, expr: "sum(count_over_time(errors[20s])) / 2"}, {alert: Silent, expr: "absent_over_time(errors[20s])"}`
@@ -92,6 +94,28 @@ func TestAGatewayThatIsCutOffFromSomeShardsMakesNoOutage(t *testing.T) {
 	})
 }
 
+func TestRulesWaitForASenderWhoseOnlyGatewayIsCutOff(t *testing.T) {
+	for name, l := range map[string]level.Level{"it says so": level.Mended, "it is of an earlier release": level.Tagged} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, "", func(_ *testing.T, g *gateway) {
+				g.loadWithOffset(steadyRules)
+				other := g.start("b", 0, nil)
+				g.send("errors", 1, -time.Minute, time.Minute)
+				time.Sleep(time.Minute)
+				g.locked(func() {
+					g.level = l
+					other.blind = true
+					other.holding = l == level.Mended
+				})
+				time.Sleep(2 * time.Minute)
+				g.locked(func() { other.blind = false })
+				g.catchUp(2 * time.Minute)
+				g.requireNoGap()
+			})
+		})
+	}
+}
+
 func TestAStaleMarkerCountsForAWholeOutage(t *testing.T) {
 	scenario(t, countOfBoth, func(t *testing.T, g *gateway) {
 		g.send("errors", math.Float64frombits(value.StaleNaN), 63*time.Second, 64*time.Second)
@@ -151,4 +175,21 @@ func TestTheNextOwnerWaitsForTheLastSecondsOfABacklog(t *testing.T) {
 		require.NoError(t, g.dip())
 		require.GreaterOrEqual(t, len(g.samples("n{}")), 29)
 	})
+}
+
+func TestAQueryOffsetCoversTheSecondsBeforeAnOutageIsNoticed(t *testing.T) {
+	for _, offset := range []string{"5s", "10s"} {
+		t.Run(offset, func(t *testing.T) {
+			scenario(t, "", func(t *testing.T, g *gateway) {
+				g.load(`groups: [{name: g, interval: 1s, query_offset: ` + offset + `, rules: [{record: n, expr: "sum(count_over_time(errors[10s]))"}]}]`)
+				g.send("errors", 1, -time.Minute, time.Minute)
+				time.Sleep(62 * time.Second) // A gateway takes that long to suspect a shard.
+				g.inflict(faults{otherShardDown: true}, 58*time.Second)
+				g.send("errors", 1, -time.Minute, 5*time.Minute)
+				g.heal(time.Minute)
+				require.NoError(t, g.dip())
+				require.Greater(t, len(g.samples("n{}")), 175)
+			})
+		})
+	}
 }

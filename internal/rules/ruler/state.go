@@ -75,9 +75,10 @@ type RuleState struct {
 	// Unwritten lets an alerting rule go on while the cluster takes no samples, as when its disks are full.
 	Unwritten []sample `json:"unwritten,omitempty"`
 
-	// Lingering is the series of alerts that a limit has cleared. The next result ends them.
+	// Lingering is the series of alerts that a limit has cleared. The next result ends them. It needs level.Mended.
 	Lingering []labels.Labels `json:"lingering,omitempty"`
 
+	// A gateway of level.Tagged drops the rest, and does as it always did. The fields above must hold without them.
 	Text ruleText `json:"text,omitzero"`
 	// Decided is the result of the evaluations after Done, if its samples may not all be stored yet.
 	Decided *Result      `json:"decided,omitempty"`

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/rules/alert"
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/ruleset"
@@ -125,6 +126,7 @@ func (r *round) evaluateAlerts(ctx context.Context, t *task) {
 		return
 	}
 	t.first.Lingering = t.state.Lingering
+	t.first.EndsCleared = r.cfg.Cluster.Level() < level.Mended
 	excuse := r.cfg.ExcuseOutages(ctx, t.first.Rule, r.index(), r.uptime, r.now)
 	res, err := r.cfg.Alert(ctx, t.first, t.state.Alerts, excuse)
 	t.err = err

@@ -22,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/read/oracle"
@@ -43,6 +44,7 @@ type world struct {
 	series    map[string]promql.Series
 	sent      []sentAlert
 	gateways  map[string]*gateway
+	level     level.Level
 	faults
 }
 
@@ -67,16 +69,17 @@ type gateway struct {
 	alive context.Context
 	kill  func()
 
-	cut    bool          // from the other members, but not from Alertmanager
-	blind  bool          // it reaches only the shard of the registers
-	mute   bool          // it cannot reach Alertmanager
-	resume chan struct{} // if it is paused
+	cut     bool          // from the other members, but not from Alertmanager
+	blind   bool          // it reaches only the shard of the registers
+	holding bool          // senders use it
+	mute    bool          // it cannot reach Alertmanager
+	resume  chan struct{} // if it is paused
 
 	nextWrite func([]promql.Series) // runs in place of one write, which then fails
 }
 
 func newWorld(t *testing.T, gateways ...string) *world {
-	w := &world{t: t, series: map[string]promql.Series{}, gateways: map[string]*gateway{}}
+	w := &world{t: t, level: level.Newest, series: map[string]promql.Series{}, gateways: map[string]*gateway{}}
 	for _, id := range gateways {
 		w.start(id, 0, nil)
 	}
@@ -342,6 +345,16 @@ func (g *gateway) Ask(_ context.Context, id string, req PeerRequest) (PeerReply,
 func (g *gateway) Hampered(context.Context) (blind bool) {
 	g.locked(func() { blind = g.blind })
 	return blind
+}
+
+func (g *gateway) HoldsSenders() (holding bool) {
+	g.locked(func() { holding = g.holding })
+	return holding
+}
+
+func (w *world) Level() (l level.Level) {
+	w.locked(func() { l = w.level })
+	return l
 }
 
 func (g *gateway) Clocks(context.Context) []time.Time {

@@ -11,6 +11,8 @@ const (
 
 	// BeatEvery is how often some gateway notes that the cluster takes writes.
 	BeatEvery = second
+	// NoticeTime is how long beats may go on after a shard has stopped taking writes.
+	NoticeTime = 4 * second
 	// MaxBuffered is how much of a backlog Prometheus keeps.
 	MaxBuffered = 120 * minute
 	// minOutage is the shortest gap between beats that counts. A node's failover is shorter.

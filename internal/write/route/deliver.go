@@ -111,6 +111,9 @@ func (w *Writer) deliver(r *writeBatch, phased bool) {
 				w.cfg.Source.Refresh()
 				d.suspectLinks()
 				w.slowShards.note(r.pending)
+				if r.hasSender() {
+					w.heldSenders.note(now)
+				}
 			}
 			changed = d.send(false)
 		case <-w.ctx.Done():

@@ -2,10 +2,13 @@ package route_test
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/write/route"
@@ -32,5 +35,24 @@ func TestAShardThatHasHeldUpAWriteIsProbedUntilItTakesOne(t *testing.T) {
 		require.NoError(t, probe())
 		paused.Store(true)
 		require.NoError(t, probe(), "a shard that has passed is not asked again")
+	})
+}
+
+func TestOnlyASendersWriteCountsAsHeldAndOnlyWhileItMayBeRepeated(t *testing.T) {
+	simulate(t, func(t *testing.T, c *routetest.Cluster, w *route.Writer) {
+		c.Before = pause("n1")
+		var results []promql.Series
+		for i := range 40 {
+			results = append(results, promql.Series{Metric: labels.FromStrings("__name__", fmt.Sprint("r", i)), Floats: []promql.FPoint{{T: time.Now().UnixMilli()}}})
+		}
+		_, err := w.WriteSeries(t.Context(), results)
+		require.ErrorContains(t, err, "n1, has not answered")
+		require.False(t, w.HoldsSenders())
+
+		require.Error(t, write(w, 1, span(0, 40)))
+		time.Sleep(5 * time.Second)
+		require.True(t, w.HoldsSenders())
+		require.Error(t, w.ProbeSlowShards(time.Now().Add(20*time.Second)))
+		require.False(t, w.HoldsSenders())
 	})
 }

@@ -91,6 +91,7 @@ type Writer struct {
 	hungCalls   atomic.Int32 // of Scratch files
 	detours     detours
 	slowShards  slowShards
+	heldSenders heldSenders
 	fences      fences
 	atlas       cluster.Atlas
 	pauses      pauses

@@ -1,0 +1,71 @@
+package ruler
+
+import (
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/level"
+	"harborline.example/tidemark/internal/rules/eval"
+	"harborline.example/tidemark/internal/rules/mirror"
+)
+
+// passThroughEarlierRelease replaces a gateway. In between, each State is saved with only the fields that 0.4.0 knows.
+func (g *gateway) passThroughEarlierRelease() *gateway {
+	g.kill()
+	earlier := &gateway{world: g.world, alive: g.t.Context()}
+	registers := mirror.New(earlier, func(string) {})
+	go registers.Run(earlier.alive)
+	require.NoError(g.t, registers.Sync(earlier.alive))
+	for _, reg := range registers.List(statePrefix) {
+		var state State
+		require.NoError(g.t, decode(reg.Value, &state))
+		for id, rule := range state.Rules {
+			rule.Lingering = nil
+			rule.Text = ruleText{}
+			rule.Decided = nil
+			rule.Closing = eval.Closing{}
+			state.Rules[id] = rule
+		}
+		_, err := registers.Put(earlier.alive, reg.Key, reg.Version, encode(state), time.Now())
+		require.NoError(g.t, err)
+	}
+	return g.start("b", 0, nil)
+}
+
+func TestBeforeAnUpgradeIsFinalizedALimitLeavesNoSeriesOpen(t *testing.T) {
+	scenario(t, "", func(t *testing.T, g *gateway) {
+		g.locked(func() { g.level = level.Tagged })
+		g.load(groupOf("g, limit: 1", `{alert: High, expr: load > 1}`))
+		g.sendLoad("a", 2, 0, 90*time.Second)
+		g.sendLoad("b", 2, time.Minute, 90*time.Second)
+		time.Sleep(90 * time.Second)
+		g = g.passThroughEarlierRelease()
+		g.sendLoad("a", 0, 0, time.Minute)
+		g.sendLoad("b", 0, 0, time.Minute)
+		time.Sleep(30 * time.Second)
+		require.False(t, g.isLive("ALERTS"))
+	})
+}
+
+func TestAStateHoldsWithoutItsSavedResult(t *testing.T) {
+	const rules = `{record: total, expr: (total or vector(0)) + 1}, {alert: High, expr: load > 5}, {alert: High, expr: load < 5}`
+	scenario(t, rules, func(t *testing.T, g *gateway) {
+		g.locked(func() { g.level = level.Tagged })
+		g.sendLoad("a", 9, 0, time.Hour)
+		g.sendLoad("b", 1, 0, time.Hour)
+		time.Sleep(time.Minute)
+		before := g.state("High").Alerts
+		g.atNextWrite(func([]promql.Series) { g.locked(func() { g.cut = true }) })
+		g = g.passThroughEarlierRelease()
+		time.Sleep(time.Minute)
+		require.Equal(t, before, g.state("High").Alerts)
+		require.False(t, g.hasResolved("High"))
+		rule, state := g.rule("total")
+		totals := g.samples("total{}")
+		require.Len(t, totals, rule.Group.Grid.Span(rule.Group.Since, state.Done, 1000).N)
+		require.EqualValues(t, len(totals), totals[len(totals)-1].F)
+	})
+}

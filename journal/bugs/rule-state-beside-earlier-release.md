@@ -1,0 +1,9 @@
+# The rules' state gained fields that 0.4.0 drops
+
+**Found by** the model that added them, by reading.
+
+**Cause.** 0.4.0 skips unknown JSON members, and saves the state without them. Without `decided`, `closing` and `text` it only behaves as it always did, so those need no level. Without `lingering`, nothing ended the `ALERTS` series that a `limit` had cleared.
+
+**Fix.** Until the upgrade is finalized, those series get their stale markers at once, as in 0.4.0.
+
+**Tests.** `TestBeforeAnUpgradeIsFinalizedALimitLeavesNoSeriesOpen` and `TestAStateHoldsWithoutItsSavedResult` in internal/rules/ruler.
