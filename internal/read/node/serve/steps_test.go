@@ -1,3 +1,6 @@
+// Under the race detector, growing a slice allocates twice, so the count of bytes would not be the program's.
+//go:build !race
+
 package serve
 
 import (
