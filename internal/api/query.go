@@ -76,7 +76,7 @@ func dashboardOf(h http.Header) string {
 	if plain, err := url.PathUnescape(name); err == nil {
 		name = plain
 	}
-	return strings.ToValidUTF8(name[:min(len(name), 120)], "")
+	return strings.Clone(strings.ToValidUTF8(name[:min(len(name), 120)], "")) // It outlives the request.
 }
 
 func (s *Server) query(ctx context.Context, w http.ResponseWriter, p *params, req engine.Request) error {

@@ -146,7 +146,7 @@ func (r *Reads) notePattern(p pattern) {
 		return
 	}
 	if len(r.newer.patterns) < maxPatterns && len(key) <= maxPatternBytes && patterns.Bytes(p.onName) <= 8*maxPatternBytes {
-		r.newer.patterns[key] = p
+		r.newer.patterns[key], _ = decodePattern(key) // p's strings are slices of a query's text.
 		r.changes.Add(1)
 	} else if r.newer.add(everyMetric(tenant.OfSelector(p.onName)), everyLabel) {
 		r.changes.Add(1)
@@ -221,11 +221,16 @@ func readReadSet(in *wire.Reader) *readSet {
 	}
 	for n := in.Count(); n > 0 && in.Err() == nil; n-- {
 		key := in.String()
-		one := wire.NewReader([]byte(key))
-		s.patterns[key] = pattern{one.Matchers(), one.Strings()}
-		in.Fail(one.Done())
+		p, err := decodePattern(key)
+		s.patterns[key] = p
+		in.Fail(err)
 	}
 	return s
+}
+
+func decodePattern(key string) (pattern, error) {
+	in := wire.NewReader([]byte(key))
+	return pattern{in.Matchers(), in.Strings()}, in.Done()
 }
 
 // Load replaces what r knows by what Save returned in an earlier process.
