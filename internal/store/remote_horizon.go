@@ -27,7 +27,8 @@ func noHorizon() batch.Horizon { return batch.Horizon{Time: noSamples + 1} }
 func covers(h batch.Horizon, s stretch) bool { return s.index <= h.Index && s.newest() < h.Time }
 
 // DueHorizon returns the horizon that the primary should log, if files have become older than the local retention.
-func (sh *Shard) DueHorizon(now time.Time) (h batch.Horizon, due bool) {
+// A horizon never goes back, so it goes by the map's clock, which no machine can move ahead.
+func (sh *Shard) DueHorizon(m *cluster.Map) (h batch.Horizon, due bool) {
 	keep := sh.store.localRetention()
 	if keep == 0 {
 		return h, false
@@ -36,7 +37,7 @@ func (sh *Shard) DueHorizon(now time.Time) (h batch.Horizon, due bool) {
 	defer sh.mu.RUnlock()
 	h = sh.horizon
 	for _, f := range sh.published.covered(sh.files) {
-		if f.newest() < now.Add(-keep).UnixMilli() {
+		if f.newest() < m.Clock-keep.Milliseconds() {
 			h = h.Max(batch.Horizon{Time: f.newest() + 1, Index: f.index})
 		}
 	}

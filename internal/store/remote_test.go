@@ -269,10 +269,12 @@ func TestTheHorizonFollowsTheLocalRetention(t *testing.T) {
 		a.writePeriod()
 		a.Flush()
 	}
-	now := time.UnixMilli(archiveRows).Add(time.Hour)
+	now := &cluster.Map{Clock: archiveRows + time.Hour.Milliseconds()}
 	_, due := a.DueHorizon(now)
 	require.False(t, due)
 	a.Store.UseBucket(a.bucket, time.Hour)
+	_, due = a.DueHorizon(&cluster.Map{Clock: time.Hour.Milliseconds()})
+	require.False(t, due, "the machine's clock is decades ahead of the cluster's")
 	horizon, due := a.DueHorizon(now)
 	require.True(t, due)
 	a.Entry(horizon.Entry())

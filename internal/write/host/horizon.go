@@ -1,8 +1,6 @@
 package host
 
 import (
-	"time"
-
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store"
@@ -10,11 +8,12 @@ import (
 
 // horizonEntry returns the entry by which a shard's primary lets more files leave the disk, or nil if none is due.
 func (h *Host) horizonEntry(s *slot, sh *store.Shard) []byte {
-	if h.now()-s.sweeper.horizonAt < minSweepEvery {
+	m := h.cfg.Control.Map()
+	if m == nil || h.now()-s.sweeper.horizonAt < minSweepEvery {
 		return nil
 	}
 	s.sweeper.horizonAt = h.now()
-	horizon, due := sh.DueHorizon(time.Now())
+	horizon, due := sh.DueHorizon(m)
 	if !due {
 		return nil
 	}

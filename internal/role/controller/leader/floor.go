@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/assign"
+	"harborline.example/tidemark/internal/cluster/clock"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/fault"
 )
@@ -62,7 +62,7 @@ func (l *Leader) settleDate(now time.Time, m *cluster.Map, req controlapi.Retain
 func (l *Leader) readings(m *cluster.Map, machines map[string]int64, elapsed time.Duration) assign.Readings {
 	r := assign.Readings{Machines: slices.Collect(maps.Values(machines)), All: true, Elapsed: elapsed}
 	for _, mb := range m.Members {
-		_, heard := machines[machineOf(mb.Address)]
+		_, heard := machines[clock.MachineOf(mb.Address)]
 		r.All = r.All && (heard || mb.Role == cluster.Controller)
 	}
 	for _, s := range l.sessions {
@@ -78,7 +78,7 @@ func (l *Leader) clocks(now time.Time) map[string]int64 {
 		if s.member.Role == cluster.Controller || !s.fresh(now) {
 			continue
 		}
-		host := machineOf(s.member.Address)
+		host := clock.MachineOf(s.member.Address)
 		reading := s.clock + now.Sub(s.heard).Milliseconds()
 		if earlier, ok := machines[host]; !ok || reading < earlier {
 			machines[host] = reading
@@ -104,13 +104,4 @@ func (l *Leader) clockTrouble(now time.Time) (warning, trouble string) {
 			"If they were wrong when the cluster was founded, it follows them within minutes; one that ran so for half its retention, or until samples expired, must be founded anew", span(m.Floor-machines[last]))
 	}
 	return warning, trouble
-}
-
-// machineOf returns the host of an address, and the same for all that are loopback.
-func machineOf(address string) string {
-	host := address[:max(strings.LastIndexByte(address, ':'), 0)]
-	if host == "localhost" || host == "[::1]" || strings.HasPrefix(host, "127.") {
-		return "localhost"
-	}
-	return host
 }

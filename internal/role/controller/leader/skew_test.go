@@ -28,3 +28,20 @@ func TestEveryoneLearnsHowFarMostNodesClocksAreFromItsOwn(t *testing.T) {
 	}
 	require.Equal(t, day, w.Fleet().Skew)
 }
+
+func TestOneWrongClockOfTwoThatAnswerMovesNobody(t *testing.T) {
+	w := newWorld(t, 3)
+	w.tune = func(b *controlapi.Beat) {
+		b.Clock = w.now.UnixMilli()
+		if b.ID == "n0000" {
+			b.Clock += (48 * time.Hour).Milliseconds()
+		}
+	}
+	w.pass(3 * time.Second)
+	w.ids = w.ids[:2]
+	w.pass(time.Minute)
+	reply, _ := w.beat("n0001")
+	require.Zero(t, reply.Skew)
+	reply, _ = w.beat("n0000")
+	require.Equal(t, -48*time.Hour, reply.Skew)
+}

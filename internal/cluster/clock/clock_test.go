@@ -1,0 +1,97 @@
+package clock_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/clock"
+)
+
+var noon = time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
+
+type fleet struct{ zones, machines, nodesEach int }
+
+// readings asks a random panel. shows gives each machine's clock.
+func (f fleet) readings(r *rand.Rand, shows func(machine int) time.Time) (readings []clock.Reading) {
+	var nodes []cluster.Member
+	for _, i := range r.Perm(f.machines * f.nodesEach) {
+		machine := i % f.machines
+		node := cluster.Member{ID: cluster.ID(fmt.Sprint(i)), PID: machine, Address: fmt.Sprintf("10.0.0.%d:%d", machine, 9000+i)}
+		if f.zones > 0 {
+			node.Zone = fmt.Sprint("z", machine%f.zones)
+		}
+		nodes = append(nodes, node)
+	}
+	for _, node := range clock.Panel(nodes) {
+		readings = append(readings, clock.Reading{Node: node, Time: shows(node.PID)})
+	}
+	return readings
+}
+
+func eachFleet(t *testing.T, check func(t *testing.T, f fleet, r *rand.Rand, off time.Duration)) {
+	for _, f := range []fleet{{0, 3, 1}, {0, 3, 10}, {3, 3, 2}, {1, 3, 2}, {2, 6, 1}, {3, 30, 4}, {0, 40, 1}} {
+		t.Run(fmt.Sprintf("%+v", f), func(t *testing.T) {
+			r := rand.New(rand.NewPCG(1, 2))
+			for range 100 {
+				for _, off := range []time.Duration{-4 * time.Minute, 5 * time.Second, 48 * time.Hour} {
+					check(t, f, r, off)
+				}
+			}
+		})
+	}
+}
+
+// sharesAFault reports whether a machine is the first, or in the first of three zones.
+func (f fleet) sharesAFault(machine int) bool {
+	return machine == 0 || (f.zones == 3 && machine%3 == 0)
+}
+
+func TestAProcessThatStartsOnAWrongMachineIsOutvoted(t *testing.T) {
+	eachFleet(t, func(t *testing.T, f fleet, r *rand.Rand, off time.Duration) {
+		c := clock.Clock{}.Follow(noon, noon.Add(off), f.readings(r, func(machine int) time.Time {
+			if f.sharesAFault(machine) {
+				return noon.Add(off)
+			}
+			return noon
+		}))
+		require.Equal(t, noon, c.At(noon))
+	})
+}
+
+func TestNoOneMachineOrZoneMovesTheClockWhoeverElseIsSilent(t *testing.T) {
+	eachFleet(t, func(t *testing.T, f fleet, r *rand.Rand, off time.Duration) {
+		c := clock.Clock{}.Follow(noon, noon, f.readings(r, func(int) time.Time { return noon }))
+		later := noon.Add(time.Minute)
+		c = c.Follow(later, later.Add(off), f.readings(r, func(machine int) time.Time {
+			if f.sharesAFault(machine) {
+				return later.Add(off)
+			}
+			return []time.Time{later, {}}[r.IntN(2)]
+		}))
+		require.Equal(t, later, c.At(later))
+	})
+}
+
+func TestTheClockFollowsOnceTheOthersAreSetRight(t *testing.T) {
+	eachFleet(t, func(t *testing.T, f fleet, r *rand.Rand, off time.Duration) {
+		wrong := noon.Add(off)
+		c := clock.Clock{}.Follow(noon, wrong, f.readings(r, func(int) time.Time { return wrong }))
+		c = c.Follow(noon, wrong, f.readings(r, func(machine int) time.Time {
+			if f.sharesAFault(machine) {
+				return wrong
+			}
+			return noon
+		}))
+		require.Equal(t, noon, c.At(noon))
+	})
+}
+
+func TestAMinorityDoesNotSetTheClock(t *testing.T) {
+	readings := fleet{3, 3, 5}.readings(rand.New(rand.NewPCG(1, 2)), func(machine int) time.Time { return []time.Time{noon, {}, {}}[machine] })
+	require.False(t, clock.Clock{}.Follow(noon, noon, readings).IsSet())
+}
