@@ -47,7 +47,7 @@ func runRules(cfg RulesConfig, memory int64, tenantFloor func(tenant.ID) int64, 
 	}
 	evaluator := eval.Evaluator{Query: c.query, ExternalLabels: cfg.ExternalLabels, ExternalURL: cmp.Or(cfg.ExternalURL, own)}
 	r := ruler.New(ruler.Config{
-		Self: string(p.Self.ID), Cluster: c, Evaluator: evaluator, Alertmanagers: cfg.Alertmanagers,
+		Self: string(p.Self.ID), Cluster: c, Memory: memory, Evaluator: evaluator, Alertmanagers: cfg.Alertmanagers,
 		Client: &http.Client{CheckRedirect: redirect.Repeat}, Now: time.Now, Logger: p.Logger, Registerer: p.Registry,
 	})
 	controlapi.Handle(p.Server, rulesMethod, func(_ context.Context, req ruler.PeerRequest, _ []byte) (ruler.PeerReply, []byte, error) {

@@ -32,6 +32,12 @@ type Alert struct {
 	LapsesAt  int64 `json:"lapses_at,omitempty"` // if it was cleared
 }
 
+// Bytes estimates the memory that it takes to keep an alert, and to keep Alertmanagers told of it.
+func (a Alert) Bytes() int64 {
+	const fixed = 300
+	return fixed + int64(a.Labels.ByteSize()+a.Annotations.ByteSize())
+}
+
 // Cleared returns a firing alert that a limit has ended. Its resolution is sent when Prometheus' alert would lapse in Alertmanager.
 func (a Alert) Cleared(at int64) Alert {
 	a.ResolvedAt = at

@@ -60,8 +60,9 @@ func (e *Evaluator) Replay(ctx context.Context, task Task, before []alert.Alert)
 type alerter struct {
 	Alerted
 	expander
-	excuse Excuse
-	out    *appender // nil in a backtest, which needs neither samples nor annotations
+	excuse    Excuse
+	admission admission
+	out       *appender // nil in a backtest, which needs neither samples nor annotations
 	// latest has the last sample of each alert. Annotations are expanded from that alone, since templates are costly.
 	latest      map[uint64]promql.Sample
 	endsCleared bool // as in Task
@@ -70,12 +71,14 @@ type alerter struct {
 func (a *alerter) run(task Task, before []alert.Alert) error {
 	a.Active = before
 	a.latest = map[uint64]promql.Sample{}
-	err := a.eachTable(a.ctx, task, func(t table) {
-		a.Series = max(a.Series, len(t.series))
-		cached := make([]labels.Labels, len(t.series))
-		for i := range t.steps {
-			a.note(a.step(t, i, cached))
+	a.admission = newAdmission(&a.expander, task, before)
+	var cached []labels.Labels
+	err := a.eachStep(a.ctx, task, a.out, func(t table, i int) {
+		if i == 0 {
+			a.Series = max(a.Series, len(t.series))
+			cached = make([]labels.Labels, len(t.series))
 		}
+		a.note(a.step(t, i, cached))
 	})
 	return cmp.Or(err, a.refusal)
 }
@@ -88,25 +91,36 @@ func (a *alerter) step(t table, i int, cached []labels.Labels) error {
 	if len(points) > MaxAlerts {
 		return fmt.Errorf("exceeded limit of %d with %d alerts", MaxAlerts, len(points))
 	}
-	present := make(map[uint64]alert.Alert, len(points))
 	varying := labelsVary(a.rule)
-	sampleOf := func(p point) promql.Sample { return promql.Sample{Metric: t.series[p.series], T: at, F: p.f, H: p.h} }
+	seen := make(map[uint64]bool, len(points))
+	var admitted, refused []candidate
 	for _, p := range points {
-		if varying || cached[p.series].IsEmpty() {
-			cached[p.series] = a.labels(sampleOf(p))
+		c := candidate{labels: cached[p.series], sample: promql.Sample{Metric: t.series[p.series], T: at, F: p.f, H: p.h}}
+		if varying || c.labels.IsEmpty() {
+			c.labels = a.labels(c.sample)
 		}
-		present[cached[p.series].Hash()] = alert.Alert{Labels: cached[p.series], Value: model.SampleValue(p.f)}
+		c.hash = c.labels.Hash()
+		seen[c.hash] = true
+		if a.admission.admits(c) {
+			cached[p.series] = c.labels
+			admitted = append(admitted, c)
+		} else if len(refused) < alwaysAdmitted {
+			refused = append(refused, c)
+		}
 	}
-	if len(present) < len(points) {
+	if len(seen) < len(points) {
 		return errDuplicateAlerts
 	}
-	for _, p := range points {
-		a.latest[cached[p.series].Hash()] = sampleOf(p)
+	admitted = append(admitted, refused[:min(len(refused), max(alwaysAdmitted-len(admitted), 0))]...)
+	present := make(map[uint64]alert.Alert, len(admitted))
+	for _, c := range admitted {
+		present[c.hash] = alert.Alert{Labels: c.labels, Value: model.SampleValue(c.sample.F)}
+		a.latest[c.hash] = c.sample
 	}
-	return a.apply(at, present)
+	return a.apply(at, present, len(points)-len(admitted))
 }
 
-func (a *alerter) apply(at int64, present map[uint64]alert.Alert) error {
+func (a *alerter) apply(at int64, present map[uint64]alert.Alert, leftOut int) error {
 	evaluation := alert.Evaluation{Time: at, For: a.rule.For, KeepFiringFor: a.rule.KeepFiringFor, Present: present}
 	if a.excuse != nil {
 		evaluation.Excused = func(x alert.Alert) bool { return a.excuse(x, at) }
@@ -114,9 +128,9 @@ func (a *alerter) apply(at int64, present map[uint64]alert.Alert) error {
 	active, resolved := evaluation.Apply(a.Active)
 	a.annotate(resolved)
 	a.Resolved = append(a.Resolved, resolved...)
-	if limit := a.rule.Group.Spec.Limit; limit > 0 && len(active) > limit {
+	if limit := a.rule.Group.Spec.Limit; limit > 0 && len(active)+leftOut > limit {
 		a.clear(at, active)
-		return fmt.Errorf("exceeded limit of %d with %d alerts", limit, len(active))
+		return fmt.Errorf("exceeded limit of %d with %d alerts", limit, len(active)+leftOut)
 	}
 	a.Active = active
 	if a.out == nil {
@@ -129,6 +143,9 @@ func (a *alerter) apply(at int64, present map[uint64]alert.Alert) error {
 		a.out.add(forState.Hash(), forState, sampleTime, point{f: float64(x.ActiveAt / 1000)})
 	}
 	a.out.endStep(sampleTime)
+	if leftOut > 0 {
+		return fmt.Errorf("%d new alerts are left out, since the cluster's alerts have taken their share of a gateway's --memory", leftOut)
+	}
 	return nil
 }
 

@@ -53,10 +53,15 @@ type Task struct {
 	Lingering []labels.Labels
 	// EndsCleared asks for stale markers in place of lingering series, since the rule's next owner may not know of those.
 	EndsCleared bool
+	// Reserve, if set, is asked for the memory of each new alert. Those that it refuses are left out.
+	Reserve func(bytes int64) bool
+	// MaxSamples, if set, ends the task early, after the time at which its output reaches that size.
+	MaxSamples int
 }
 
 // Tally counts the outcomes of a task's evaluations.
 type Tally struct {
+	Steps    int   // evaluations, which MaxSamples can make fewer than the task has
 	Series   int   // the most that one query returned
 	Failed   int   // evaluations that would fail again, such as for a many-to-many match
 	FirstErr error // of the first of those
@@ -64,6 +69,7 @@ type Tally struct {
 }
 
 func (t *Tally) note(err error) {
+	t.Steps++
 	t.LastErr = err
 	if err == nil {
 		return
@@ -100,17 +106,36 @@ type point struct {
 	h      *histogram.FloatHistogram
 }
 
+// errEnough ends a task that has reached its MaxSamples.
+var errEnough = errors.New("the output is large enough")
+
+// eachStep passes each time of a task to visit, as a step of a table, until out is full. out may be nil.
+func (e *Evaluator) eachStep(ctx context.Context, task Task, out *appender, visit func(t table, step int)) error {
+	err := e.eachTable(ctx, task, func(t table) error {
+		for i := range t.steps {
+			visit(t, i)
+			if task.MaxSamples > 0 && out != nil && out.samples >= task.MaxSamples {
+				return errEnough
+			}
+		}
+		return nil
+	})
+	if errors.Is(err, errEnough) {
+		return nil
+	}
+	return err
+}
+
 // eachTable runs a task's query, and returns only Transient errors. If the query fails otherwise, the span is halved until the
 // times that fail stand alone. So one bad step does not take its neighbours with it.
-func (e *Evaluator) eachTable(ctx context.Context, task Task, visit func(table)) error {
+func (e *Evaluator) eachTable(ctx context.Context, task Task, visit func(table) error) error {
 	if task.Span.N == 1 || task.Rule.Stepwise {
 		value, err := e.Query(ctx, task.query())
 		if Transient(err) {
 			return err
 		}
 		if err == nil || task.Span.N == 1 {
-			visit(task.tableOf(value, err))
-			return nil
+			return visit(task.tableOf(value, err))
 		}
 	}
 	early, late := task, task

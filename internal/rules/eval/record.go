@@ -57,24 +57,26 @@ func (e *Evaluator) Record(ctx context.Context, task Task, before Recording) (Re
 	}
 	res := Recorded{After: known}
 	out := newAppender(known.Series)
-	err = e.eachTable(ctx, task, func(t table) {
-		res.Series = max(res.Series, len(t.series))
-		series, hashes := relabel(task.Rule, t.series)
-		for i, points := range t.steps {
-			err := t.err
-			if err == nil {
-				err = checkRecorded(points, hashes, g.Spec.Limit)
-			}
-			res.note(err)
-			if err != nil {
-				continue
-			}
-			res.After.At = t.span.At(i) - g.Offset
-			for _, p := range points {
-				out.add(hashes[p.series], series[p.series], res.After.At, p)
-			}
-			out.endStep(res.After.At)
+	var series []labels.Labels
+	var hashes []uint64
+	err = e.eachStep(ctx, task, out, func(t table, i int) {
+		if i == 0 {
+			res.Series = max(res.Series, len(t.series))
+			series, hashes = relabel(task.Rule, t.series)
 		}
+		err := t.err
+		if err == nil {
+			err = checkRecorded(t.steps[i], hashes, g.Spec.Limit)
+		}
+		res.note(err)
+		if err != nil {
+			return
+		}
+		res.After.At = t.span.At(i) - g.Offset
+		for _, p := range t.steps[i] {
+			out.add(hashes[p.series], series[p.series], res.After.At, p)
+		}
+		out.endStep(res.After.At)
 	})
 	if err != nil {
 		return res, err

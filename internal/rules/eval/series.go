@@ -82,6 +82,7 @@ func SetOf(hashes []byte) SeriesSet {
 // appender turns consecutive results into an Output.
 type appender struct {
 	out     Output
+	samples int            // in out
 	places  map[uint64]int // in out.Samples
 	live    SeriesSet      // those of the last finished step
 	current SeriesSet
@@ -93,6 +94,7 @@ func newAppender(live SeriesSet) *appender {
 }
 
 func (a *appender) add(hash uint64, series labels.Labels, at int64, p point) {
+	a.samples++
 	a.current[hash] = series
 	place, ok := a.places[hash]
 	if !ok {

@@ -64,7 +64,9 @@ func (r *Ruler) compile(old *catalog) *catalog {
 	for _, reg := range r.mirror.List(namespacePrefix) {
 		compiled := old.namespaces[reg.Key]
 		if compiled.version != reg.Version {
-			compiled = r.compileNamespace(reg, old)
+			if r.contain(func() { compiled = r.compileNamespace(reg, old) }) != nil {
+				compiled = compiledNamespace{version: reg.Version, unreadable: true}
+			}
 		}
 		c.namespaces[reg.Key] = compiled
 		for _, g := range compiled.groups {
@@ -95,7 +97,7 @@ func (r *Ruler) compileNamespace(reg register.Register, old *catalog) compiledNa
 	for _, s := range stored {
 		g := old.groups[ruleset.Key{Namespace: ns, Name: s.Name}]
 		if g == nil || g.Since != s.Since || !sameSpec(g.Spec, s.GroupSpec) {
-			g = ruleset.Compile(ns, s.GroupSpec, s.Since)
+			g = r.compileGroup(ns, s.GroupSpec, s.Since)
 		}
 		compiled.groups = append(compiled.groups, g)
 		compiled.oldest = min(cmp.Or(compiled.oldest, s.Added), s.Added)

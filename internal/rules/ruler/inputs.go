@@ -134,5 +134,5 @@ func (r *round) ahead(t eval.Task) eval.Task {
 		isLate := source.Group.Grid.After(state.Done)+foreignSlack <= last
 		return state.Done - source.Group.Offset, isLate || r.isHeldUp(source, state)
 	})
-	return eval.Task{Rule: inlined, Span: t.Span}
+	return eval.Task{Rule: inlined, Span: t.Span, MaxSamples: t.MaxSamples}
 }

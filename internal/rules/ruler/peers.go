@@ -29,6 +29,8 @@ type PeerReply struct {
 	States   map[string][]byte `json:"states,omitempty"` // encoded, by ruleset.Key
 	// Holding says that it is Stuck, and that senders wait for it.
 	Holding bool `json:"holding,omitempty"`
+	// AlertBytes is the memory of its groups' alerts.
+	AlertBytes int64 `json:"alert_bytes,omitempty"`
 }
 
 // Answer serves another gateway.
@@ -36,6 +38,7 @@ func (r *Ruler) Answer(req PeerRequest) PeerReply {
 	reply := PeerReply{Gateway: r.cfg.Self, Standing: r.standing(), Reach: r.reach()}
 	reply.Stuck = r.stuck()
 	reply.Holding = reply.Stuck && r.cfg.Cluster.HoldsSenders()
+	reply.AlertBytes = r.alerts.own()
 	if !req.States {
 		return reply
 	}
@@ -101,10 +104,12 @@ func (r *Ruler) keepGreeting(ctx context.Context) {
 		rounds.Go(func() {
 			r.askPeers(ctx, PeerRequest{}, func(id string, reply PeerReply) {
 				r.noteStuck(reply)
+				r.alerts.heard(r.elapsed(), id, reply.AlertBytes)
 				r.mu.Lock()
 				defer r.mu.Unlock()
 				r.fleet.Heard(r.elapsed(), id, reply.Standing, reply.Reach)
 			})
+			r.alerts.forgetSilent(r.elapsed())
 			r.greeted.Store(true)
 		})
 	}

@@ -41,11 +41,13 @@ func (r *round) replay(ctx context.Context, t *task) {
 	if err != nil {
 		return
 	}
-	res, err := r.cfg.Alert(ctx, eval.Task{Rule: t.Rule.InHindsight(), Span: span}, state.Replay.Alerts, nil)
+	again := eval.Task{Rule: t.Rule.InHindsight(), Span: span, Reserve: t.first.Reserve, MaxSamples: taskPoints}
+	res, err := r.cfg.Alert(ctx, again, state.Replay.Alerts, nil)
 	if err != nil {
 		pace.Refused()
 		return
 	}
+	span.N = res.Steps
 	pace.Succeeded(span, 0)
 	t.result.Replayed = res.Resolved
 	state.Replay = &Replay{Done: span.Last(), Alerts: res.Active}

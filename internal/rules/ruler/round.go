@@ -22,6 +22,8 @@ const (
 	concurrentRules = 16
 	// writePoints is how many samples a round collects before it writes them.
 	writePoints = 100_000
+	// taskPoints ends a task that makes up for lost time, if its rule turns out to have far more series than before.
+	taskPoints = 500_000
 )
 
 // round is one pass over a group's rules. Each rule goes as far as it can: one evaluation if it is on time, many if it is behind.
@@ -97,7 +99,7 @@ func (r *round) tasksOf(ctx context.Context, stage []*ruleset.Rule) (tasks []*ta
 		})
 		if span.N > 0 {
 			live := r.now-span.First < liveAge && span.Step <= liveInterval
-			t := &task{Task: eval.Task{Rule: rule, Span: span, Live: live}, state: state, memory: memory, missed: missed, inputsUntil: ready.stored}
+			t := &task{Task: eval.Task{Rule: rule, Span: span, Live: live, MaxSamples: taskPoints}, state: state, memory: memory, missed: missed, inputsUntil: ready.stored}
 			t.first = t.Task
 			if t.isAhead() {
 				t.first = r.ahead(t.Task)
@@ -166,6 +168,12 @@ func (r *round) runStage(ctx context.Context, tasks []*task) bool {
 				defer close(t.done)
 				r.evaluate(ctx, t)
 			}()
+		}
+	}()
+
+	defer func() { // After a panic, no task may outlive its round.
+		for t := range begun {
+			<-t.done
 		}
 	}()
 

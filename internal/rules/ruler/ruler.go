@@ -73,6 +73,7 @@ type Config struct {
 	Self    string
 	Cluster Cluster
 	eval.Evaluator
+	Memory        int64 // the gateway's
 	Alertmanagers []*url.URL
 	Client        *http.Client
 	Now           func() time.Time // the gateway's own wall clock
@@ -89,6 +90,7 @@ type Ruler struct {
 	notifier *notify.Notifier
 	metrics  metrics
 	backlog  *semaphore.Weighted
+	alerts   *alertBudget
 	contain  func(func()) error
 	logs     *rate.Limiter // of failing rules
 	states   sync.Map      // of *decodedState, by ruleset.Key
@@ -101,9 +103,10 @@ type Ruler struct {
 	// anyRefused says that some rule has been refused lately.
 	anyRefused atomic.Bool
 
-	edited    atomic.Bool // a namespace has changed since compiled was made
-	compiling sync.Mutex
-	compiled  *catalog
+	edited       atomic.Bool // a namespace has changed since compiled was made
+	compiling    sync.Mutex
+	compiled     *catalog
+	compileGroup func(ruleset.Namespace, ruleset.GroupSpec, int64) *ruleset.Group
 
 	mu      sync.Mutex
 	fleet   *schedule.Fleet
@@ -114,6 +117,7 @@ type Ruler struct {
 func New(cfg Config) *Ruler {
 	r := &Ruler{
 		cfg: cfg, started: time.Now(), clock: newClock(cfg.Now), backlog: semaphore.NewWeighted(backlogPoints),
+		alerts: newAlertBudget(cfg.Memory), compileGroup: ruleset.Compile,
 		logs:    rate.NewLimiter(1, 20),
 		syncNow: make(chan struct{}, 1), fleet: schedule.NewFleet(cfg.Self), workers: map[ruleset.Key]*worker{},
 	}

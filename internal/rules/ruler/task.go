@@ -105,6 +105,7 @@ func (r *round) evaluateRecording(ctx context.Context, t *task) {
 	res, err := r.cfg.Record(ctx, t.Task, t.lastRecording())
 	t.err = err
 	t.tally = res.Tally
+	t.Span.N = res.Steps
 	t.output = res.Output
 	t.series = res.After.Series
 	t.result.State = RuleState{SampledAt: res.After.At, Metric: t.Rule.Name, savedSeries: saveSeries(t.series, t.Rule.HasTwin)}
@@ -125,6 +126,7 @@ func (r *round) evaluateAlerts(ctx context.Context, t *task) {
 		t.err = err
 		return
 	}
+	t.first.Reserve = func(bytes int64) bool { return r.alerts.reserve(r.account, t.Rule.ID, bytes) }
 	t.first.Lingering = t.state.Lingering
 	t.first.EndsCleared = r.cfg.Cluster.Level() < level.Mended
 	excuse := r.cfg.ExcuseOutages(ctx, t.first.Rule, r.index(), r.uptime, r.now)
@@ -136,6 +138,7 @@ func (r *round) evaluateAlerts(ctx context.Context, t *task) {
 	if err != nil {
 		return
 	}
+	t.Span.N = res.Steps
 	t.result.Resolved = res.Resolved
 	t.result.State = RuleState{SampledAt: t.Span.Last() - r.group.Offset, Alerts: res.Active, Lingering: res.Lingering, Replay: t.state.Replay}
 	if (provisional || t.isAhead()) && t.state.Replay == nil {

@@ -33,6 +33,7 @@ type worker struct {
 	key       ruleset.Key
 	id        uint64 // its State.Writer
 	wake      chan struct{}
+	account   alertAccount
 	published atomic.Pointer[published]
 
 	// Only run uses the rest.
@@ -75,7 +76,7 @@ type published struct {
 }
 
 func newWorker(r *Ruler, key ruleset.Key) *worker {
-	return &worker{Ruler: r, key: key, id: rand.Uint64(), wake: make(chan struct{}, 1)}
+	return &worker{Ruler: r, key: key, id: rand.Uint64(), account: alertAccount{}, wake: make(chan struct{}, 1)}
 }
 
 func (w *worker) run(ctx context.Context) {
@@ -88,6 +89,7 @@ func (w *worker) run(ctx context.Context) {
 		c := w.catalog()
 		g := c.groupOrEmpty(w.key)
 		if w.followSaved() {
+			w.alerts.settle(w.account, w.state)
 			w.publish(g, w.clock.now())
 		}
 		tooNew := w.savedState(w.key).tooNew
@@ -97,7 +99,8 @@ func (w *worker) run(ctx context.Context) {
 		}
 		pause := retryPause
 		if !tooNew {
-			pause = w.step(ctx, c, g)
+			pause = w.containedStep(ctx, c, g)
+			w.alerts.settle(w.account, w.state)
 		}
 		select {
 		case <-time.After(pause):
@@ -108,6 +111,7 @@ func (w *worker) run(ctx context.Context) {
 }
 
 func (w *worker) retire() {
+	w.alerts.settle(w.account, &State{})
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	delete(w.workers, w.key)
@@ -135,6 +139,23 @@ func (w *worker) overtaken() bool {
 	return saved.version != w.base && saved.Writer != w.id
 }
 
+// containedStep keeps a panic from ending this gateway, and then each that takes the group over. Its rules show the error.
+func (w *worker) containedStep(ctx context.Context, c *catalog, g *ruleset.Group) (pause time.Duration) {
+	panicked := w.contain(func() { pause = w.step(ctx, c, g) })
+	if panicked == nil {
+		return pause
+	}
+	w.memory = map[uint64]*ruleMemory{}
+	_ = w.contain(func() { // If this panics too, only the log and a metric tell.
+		r := w.newRound(c, g)
+		for _, rule := range g.Rules {
+			r.stall(rule, false, panicked)
+		}
+		w.conclude(ctx, r)
+	})
+	return retryPause << maxDoublings
+}
+
 // step evaluates what is due, and returns how long to wait before the next step.
 func (w *worker) step(ctx context.Context, c *catalog, g *ruleset.Group) time.Duration {
 	r := w.newRound(c, g)
@@ -142,6 +163,11 @@ func (w *worker) step(ctx context.Context, c *catalog, g *ruleset.Group) time.Du
 		w.memory = map[uint64]*ruleMemory{} // It has gone past the state.
 		return 0
 	}
+	return w.conclude(ctx, r)
+}
+
+// conclude saves and publishes the outcome of a round.
+func (w *worker) conclude(ctx context.Context, r *round) time.Duration {
 	if r.refused {
 		w.refusals++
 	} else {
@@ -159,13 +185,13 @@ func (w *worker) step(ctx context.Context, c *catalog, g *ruleset.Group) time.Du
 	if errors.Is(err, mirror.ErrLost) {
 		_ = w.syncBriefly(ctx)
 	}
-	if !w.awaitOwnership(ctx, g) && err != nil {
+	if !w.awaitOwnership(ctx, r.group) && err != nil {
 		return 0
 	}
 	if w.overtaken() {
 		return 0
 	}
-	w.publish(g, time.UnixMilli(r.now))
+	w.publish(r.group, time.UnixMilli(r.now))
 	w.metrics.count(r.counts, w.clock.now())
 	if w.unsaved {
 		return min(r.pause(), retryPause)

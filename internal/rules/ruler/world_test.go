@@ -37,6 +37,7 @@ var errDown = fault.Refused("no node answers")
 // world is the nodes and the Alertmanager of some gateways, on the clock of synctest. Its queries run in Prometheus' engine.
 type world struct {
 	t              *testing.T
+	memory         int64             // of the gateways that start
 	externalLabels map[string]string // of the gateways that start
 
 	mu        sync.Mutex
@@ -89,7 +90,7 @@ func newWorld(t *testing.T, gateways ...string) *world {
 func (w *world) start(id string, clockError time.Duration, disk []byte) *gateway {
 	g := &gateway{world: w}
 	g.ruler = New(Config{
-		Self: id, Cluster: g, Evaluator: eval.Evaluator{Query: g.query, ExternalURL: &url.URL{}, ExternalLabels: w.externalLabels},
+		Self: id, Cluster: g, Memory: cmp.Or(w.memory, 8<<30), Evaluator: eval.Evaluator{Query: g.query, ExternalURL: &url.URL{}, ExternalLabels: w.externalLabels},
 		Alertmanagers: []*url.URL{{Scheme: "http", Host: "alertmanager.invalid"}}, Client: &http.Client{Transport: g},
 		Now: func() time.Time { return time.Now().Add(clockError) }, Logger: slog.New(slog.DiscardHandler),
 	})
