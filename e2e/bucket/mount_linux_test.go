@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,9 +27,12 @@ func TestANodeThatLacksTheMountDoesNotCountAsSaved(t *testing.T) {
 	c.Restart(c.All()...)
 	end := rig.Now(minute)
 	c.Write(gauges("m", end-hour, end)...)
-	rig.Until(t, "the node saves on its own disk", func() bool { return len(folder(bare).glob(t, "bucket/identity")) > 0 })
-	fail(c.Client, 3, "in another folder", "bucket", "sync")
+	const complaint = "node-1 does not use its file:///proc/self/cwd/bucket: the other nodes see another folder"
+	rig.Until(t, "status names the node", func() bool { return strings.Contains(c.Run("status").Out, complaint) })
+	require.Positive(t, c.At(c.Nodes[0].HTTP).Metric("tidemark_bucket_failing_shards"))
+	fail(c.Client, 3, complaint, "bucket", "sync")
 	require.Zero(t, status(c.Client).Through)
+	require.Empty(t, folder(bare).glob(t, "bucket/shards"), "the node has saved on its own disk")
 
 	c.Nodes[0].Args[2] = mounted
 	c.Restart(c.Nodes[0])

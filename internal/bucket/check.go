@@ -27,17 +27,26 @@ func Check(ctx context.Context, url string) (cluster.Origin, error) {
 	if err != nil {
 		return cluster.Origin{}, fault.Invalid("%w", err)
 	}
-	cut, err := chain.ReadCut(ctx, s, false)
+	manifests, unreadable, err := chain.ReadHeads(ctx, s)
 	if err != nil {
 		return cluster.Origin{}, err
+	}
+	var origin cluster.Origin
+	cut, cutErr := chain.ReadCut(ctx, s, len(unreadable) > 0)
+	if cutErr == nil {
+		manifests = cut.Manifests
+		origin = cut.Origin(url)
 	}
 	var (
 		mu     sync.Mutex
 		damage []string
 	)
+	for _, key := range unreadable {
+		damage = append(damage, key+" is damaged")
+	}
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(checksAtOnce)
-	for _, m := range cut.Manifests {
+	for _, m := range manifests {
 		for _, ref := range m.Objects {
 			checks.Go(func() error {
 				flaw, err := flawOf(ctx, s, m.Shard, ref)
@@ -55,7 +64,7 @@ func Check(ctx context.Context, url string) (cluster.Origin, error) {
 		slices.Sort(damage)
 		err = errors.Join(errors.New(strings.Join(damage, ", ")), err)
 	}
-	return cut.Origin(url), err
+	return origin, errors.Join(err, cutErr)
 }
 
 // flawOf returns "missing", "damaged" or "".

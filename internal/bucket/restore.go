@@ -116,6 +116,9 @@ func (c Cluster) survey(ctx context.Context, m *cluster.Map, ask controlapi.AskS
 	if err != nil {
 		return s, fmt.Errorf("%s, which was asked to read the bucket: %w", node.ID, err)
 	}
+	if s.Origin.Lineage == m.Cluster {
+		return s, fault.Invalid("the bucket holds only what this very cluster has saved; check the URL, and that every node has the mount")
+	}
 	if s.Settings.Layout != m.Layout {
 		return s, fault.Invalid("the saved cluster places its series in another way; found the new one with %s", flagsFor(s.Settings.Layout))
 	}

@@ -56,6 +56,17 @@ func (m *Map) SettleBucket() {
 	}
 }
 
+// BucketMayMove reports whether a controller names another bucket than the one in use. The cluster may then be about to move to
+// that copy, which would lack whatever left the nodes meanwhile.
+func (m *Map) BucketMayMove() bool {
+	for _, mb := range m.Members {
+		if !slices.Contains([]string{"", NoBucket, m.Bucket.URL}, mb.BucketFlag) {
+			return true
+		}
+	}
+	return false
+}
+
 func (m *Map) ignoredBucketFlags(c Member) (sentences []string) {
 	switch {
 	case c.BucketFlag == "" || c.BucketFlag == cmp.Or(m.Bucket.URL, NoBucket):

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/level"
 )
 
 // A restore replaces the shards of an empty cluster by those in a bucket. First the cluster is Closed: primaries acknowledge no
@@ -45,21 +46,27 @@ type Settings struct {
 	DefaultTenant string           `json:"default_tenant"`
 	// NeedsBucket is Bucket.Needed.
 	NeedsBucket bool `json:"needs_bucket,omitempty"`
+	// Lowering is saved from level.Mended on.
+	Lowering Lowering `json:"lowering,omitzero"`
 }
 
 // Settings returns those of m.
 func (m *Map) Settings() Settings {
-	return Settings{Layout: m.Layout, Clock: m.Clock, Floor: m.Floor, Retention: m.Retention, DefaultTenant: m.DefaultTenant, NeedsBucket: m.Bucket.Needed}
+	s := Settings{Layout: m.Layout, Clock: m.Clock, Floor: m.Floor, Retention: m.Retention, DefaultTenant: m.DefaultTenant, NeedsBucket: m.Bucket.Needed}
+	if m.Level() >= level.Mended {
+		s.Lowering = m.Lowering
+	}
+	return s
 }
 
-// Inherit gives m the settings of a saved cluster, but for a longer retention that a controller asks for. The time since then
+// Inherit gives m the settings of a saved cluster, but for a longer retention that a flag or a command asks for. The time since then
 // counts as downtime, so nothing expires at once.
 func (m *Map) Inherit(s Settings) {
-	retention := s.Retention
-	for _, mb := range m.Members {
-		retention = max(retention, mb.RetentionFlag)
+	asked := m.askedRetention()
+	m.SetRetention(time.Duration(max(s.Retention, asked))*time.Millisecond, 0)
+	if to := max(s.Lowering.To, asked); s.Lowering.To > 0 && to < m.Retention {
+		m.Lowering = Lowering{To: to, Due: s.Lowering.Due}
 	}
-	m.SetRetention(time.Duration(retention)*time.Millisecond, 0)
 	m.DefaultTenant = s.DefaultTenant
 	m.Bucket.Needed = m.Bucket.Needed || (s.NeedsBucket && m.Restore.Origin.TakenOver)
 	m.Clock = s.Clock
@@ -67,6 +74,20 @@ func (m *Map) Inherit(s Settings) {
 	m.Founded = 0
 	m.Doubt = 0
 	m.Rewinds++
+}
+
+// askedRetention returns the longest retention that an operator has given this cluster, or 0 if it only has the default.
+func (m *Map) askedRetention() (asked int64) {
+	if m.Retention != DefaultRetention.Milliseconds() {
+		asked = m.Retention
+	}
+	if m.Lowering.To > 0 {
+		asked = m.Lowering.To
+	}
+	for _, mb := range m.Members {
+		asked = max(asked, mb.RetentionFlag)
+	}
+	return asked
 }
 
 // A Seed names what the members of a view load from the Origin of a restore. It is immutable.

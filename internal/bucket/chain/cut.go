@@ -116,6 +116,27 @@ func ReadCut(ctx context.Context, s object.Store, skipDamaged bool) (*Cut, error
 
 const readPasses = 3
 
+// ReadHeads returns the last readable manifest of each shard that has one, and the keys of the heads that are damaged.
+// Unlike ReadCut, it needs no whole backup.
+func ReadHeads(ctx context.Context, s object.Store) (readable []*Manifest, damaged []string, _ error) {
+	shards := 1
+	for id := cluster.ShardID(0); int(id) < shards; id++ {
+		head, err := New(s, id).Head(ctx)
+		if err != nil {
+			return nil, nil, err
+		}
+		if head.Damaged() {
+			damaged = append(damaged, numbered(manifestsOf(id), head.Highest))
+			shards = max(shards, int(id)+2) // Only a readable manifest tells how many there are.
+		}
+		if head.Manifest != nil {
+			readable = append(readable, head.Manifest)
+			shards = head.Settings.Layout.Shards
+		}
+	}
+	return readable, damaged, nil
+}
+
 func (c *Chain) requireHead(ctx context.Context, skipDamaged bool) (*Manifest, error) {
 	head, err := c.Head(ctx)
 	switch {

@@ -31,16 +31,31 @@ var ErrUnclaimed = errors.New("the bucket is empty, and shard 0 has yet to claim
 // claim returns a cluster's ownership. Only shard 0 takes a prefix that has no owner: a server may need a second for each
 // rival of a conditional write, and all shards begin at once.
 func (c *Chain) claim(ctx context.Context, clusterName string) (Owner, error) {
-	listed, err := listNumbered(ctx, c.store, ownersFolder)
-	switch {
-	case err != nil:
+	if c.id == 0 {
+		return Claim(ctx, c.store, clusterName)
+	}
+	return Ownership(ctx, c.store, clusterName)
+}
+
+// Claim is Ownership, but takes a prefix that has no owner.
+func Claim(ctx context.Context, s object.Store, clusterName string) (Owner, error) {
+	owner, err := Ownership(ctx, s, clusterName)
+	if errors.Is(err, ErrUnclaimed) {
+		return createOwner(ctx, s, Owner{clusterName, 1})
+	}
+	return owner, err
+}
+
+// Ownership fails with ErrUnclaimed or a ForeignError, unless the prefix is a cluster's.
+func Ownership(ctx context.Context, s object.Store, clusterName string) (Owner, error) {
+	listed, err := listNumbered(ctx, s, ownersFolder)
+	if err != nil {
 		return Owner{}, err
-	case len(listed) > 0:
-		return requireOwner(ctx, c.store, Owner{clusterName, highest(listed)})
-	case c.id != 0:
+	}
+	if len(listed) == 0 {
 		return Owner{}, ErrUnclaimed
 	}
-	return createOwner(ctx, c.store, Owner{clusterName, 1})
+	return requireOwner(ctx, s, Owner{clusterName, highest(listed)})
 }
 
 func requireOwner(ctx context.Context, s object.Store, want Owner) (owner Owner, _ error) {

@@ -9,7 +9,10 @@ import (
 	"io/fs"
 	"net/http"
 	"net/url"
+	"slices"
+	"strings"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"gocloud.dev/blob"
 	"gocloud.dev/blob/s3blob"
 	"gocloud.dev/gcerrors"
@@ -33,7 +36,18 @@ func openS3(ctx context.Context, u *url.URL) (Store, error) {
 		options.Set("use_path_style", "true") // Few private servers have a host name for each bucket.
 	}
 	options.Set("response_checksum_validation", "when_required") // Callers check what they read.
-	b, err := new(s3blob.URLOpener).OpenBucketURL(ctx, &url.URL{Scheme: u.Scheme, Host: u.Host, RawQuery: options.Encode()})
+	var opener s3blob.URLOpener
+	plain, err := opener.OpenBucketURL(ctx, &url.URL{Scheme: u.Scheme, Host: u.Host, RawQuery: options.Encode()})
+	if err != nil {
+		return nil, err
+	}
+	defer plain.Close()
+	var client *s3.Client
+	if !plain.As(&client) {
+		return nil, errors.New("the S3 driver has no client")
+	}
+	client = s3.New(client.Options(), func(o *s3.Options) { o.HTTPClient = transport{o.HTTPClient} })
+	b, err := s3blob.OpenBucket(ctx, client, u.Host, &opener.Options)
 	if err != nil {
 		return nil, err
 	}
@@ -57,8 +71,13 @@ func (c cloud) Get(ctx context.Context, key string, offset, length int64) (io.Re
 		return nil, fmt.Errorf("%s: %w", key, fs.ErrNotExist)
 	}
 	var reply interface{ HTTPStatusCode() int }
-	if errors.As(err, &reply) && reply.HTTPStatusCode() == http.StatusRequestedRangeNotSatisfiable {
-		return http.NoBody, nil
+	if errors.As(err, &reply) {
+		switch reply.HTTPStatusCode() {
+		case http.StatusRequestedRangeNotSatisfiable:
+			return http.NoBody, nil
+		case http.StatusForbidden, http.StatusBadRequest: // as for an object that is archived, or whose encryption key is disabled
+			return nil, fmt.Errorf("%w: %w", fs.ErrPermission, err)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -91,6 +110,7 @@ func (c cloud) List(ctx context.Context, folder string) (infos []Info, _ error) 
 	for {
 		o, err := objects.Next(ctx)
 		if err == io.EOF { //nolint:errorlint // A broken connection wraps io.EOF, and must not pass for the end of the list.
+			slices.SortFunc(infos, func(a, b Info) int { return strings.Compare(a.Key, b.Key) }) // Not every server does.
 			return infos, nil
 		}
 		if err != nil {

@@ -23,7 +23,8 @@ const ToEnd = -1
 
 // Store is safe for concurrent use. Keys are paths with slashes.
 type Store interface {
-	// Get reads as much of a range as the object has. The error for a missing object is fs.ErrNotExist.
+	// Get reads as much of a range as the object has. The error for a missing object is fs.ErrNotExist, and for
+	// one that the store refuses to give, fs.ErrPermission.
 	Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error)
 	// Put writes an object or replaces it. If content fails, nothing is written.
 	Put(ctx context.Context, key string, content io.Reader) error

@@ -44,8 +44,11 @@ func (w *watched) begin(ctx context.Context, operation string) *request {
 	r := &request{watched: w, operation: operation}
 	r.ctx, r.cancel = context.WithCancelCause(ctx)
 	r.stall = time.AfterFunc(w.timeout, func() { r.cancel(errStalled) })
+	r.ctx = withProgress(r.ctx, r.moved)
 	return r
 }
+
+func (r *request) moved() { r.stall.Reset(r.timeout) }
 
 func (r *request) end() {
 	r.stall.Stop()
@@ -86,7 +89,7 @@ type body struct {
 
 func (b body) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
-	b.request.stall.Reset(b.request.timeout)
+	b.request.moved()
 	b.request.observer.Bytes(b.request.operation, n)
 	return n, b.request.explain(err)
 }

@@ -17,7 +17,7 @@ var errForgotten = errors.New("the bucket has writes that this cluster has lost,
 
 // readHead fails if the shard may not add to the chain.
 func (j job) readHead(ctx context.Context) (head chain.Head, overwrite bool, err error) {
-	head, err = j.shard.chain.Head(ctx)
+	head, err = j.head(ctx)
 	if err != nil {
 		return head, false, err
 	}
@@ -26,9 +26,7 @@ func (j job) readHead(ctx context.Context) (head chain.Head, overwrite bool, err
 	if isOwn(head.Manifest, j.m) && !head.Damaged() && !forgotten {
 		own = head.Manifest
 	}
-	if err := j.noteHead(ctx, own); err != nil {
-		return head, false, err
-	}
+	j.noteHead(own)
 	j.u.locked(func() {
 		overwrite = forgotten && j.shard.overwrite
 		j.shard.overwrite = false
@@ -40,14 +38,15 @@ func (j job) readHead(ctx context.Context) (head chain.Head, overwrite bool, err
 	return head, overwrite, err
 }
 
-// hasForgotten reports whether the shard has gone on without a checkpoint, and no operator has accepted that loss.
+// hasForgotten reports whether the shard has gone on without a checkpoint. Only a restore may do that, with the manifest that took
+// the chain over. After accept-loss a shard loads the head, so it lacks one only if it could not see the bucket.
 func (j job) hasForgotten(saved *chain.Manifest) bool {
 	if j.m.NeverHad(saved.Ballot) {
 		return true
 	}
 	own := j.copy.Position()
 	isShorter := own.Epoch > saved.Position.Epoch && own.Index < saved.Position.Index
-	isGivenUp := saved.Position.Epoch <= j.m.Shards[j.shard.id].View.LastFresh
+	isGivenUp := saved.Ballot == 0 && saved.Position.Epoch <= j.m.Shards[j.shard.id].View.LastFresh
 	return !isGivenUp && (isShorter || j.copy.Refutes(saved.Position))
 }
 

@@ -35,11 +35,17 @@ func (j job) prepareOffload(ctx context.Context, previous *store.Inventory) {
 		if err := j.copy.Follow(ctx, previous, true); err != nil {
 			j.warnOfOffload(ctx, err)
 		}
-		if _, urgent := j.goal(new(j.progress())); urgent {
+		if _, urgent := j.goal(new(j.progress())); urgent || j.u.bucketMayMove() {
 			return nil
 		}
 		return j.copy.PrepareOffload(ctx)
 	})
+}
+
+// bucketMayMove reports whether an operator may have copied the bucket during a stop, and given the controllers the copy's URL.
+// The copy would lack any remote file that is made now.
+func (u *Uploader) bucketMayMove() bool {
+	return !u.hasHeard.Load() || u.cfg.Control.Map().BucketMayMove()
 }
 
 // followPrimary is the job of every other replica.
@@ -47,7 +53,7 @@ func (j job) followPrimary(ctx context.Context) {
 	j.delayOffload()
 	var inv *store.Inventory
 	err := j.u.saves.do(ctx, func() error {
-		head, err := j.shard.chain.Head(ctx)
+		head, err := j.head(ctx)
 		if err == nil && !head.Damaged() {
 			inv, err = j.inventoryOf(head.Manifest)
 		}

@@ -2,13 +2,12 @@ package uploader
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -25,8 +24,10 @@ const stallTimeout = time.Minute
 // place is one prefix of a bucket. It implements store.Objects, which knows objects only by their hashes.
 type place struct {
 	object.Store
-	url      string
-	listings singleflight.Group
+	url       string
+	listings  singleflight.Group
+	polls     singleflight.Group // by a folder's identity
+	confirmed atomic.Value       // the last identity that the panel has confirmed
 
 	mu   sync.Mutex
 	refs map[cluster.ShardID]map[string]chain.Ref // by name; a cache
@@ -39,24 +40,6 @@ func (u *Uploader) placeAt(url string) *place {
 		u.places[url] = &place{Store: object.Watch(url, stallTimeout, u.metrics), url: url, refs: map[cluster.ShardID]map[string]chain.Ref{}}
 	}
 	return u.places[url]
-}
-
-// folderIdentity returns a random text that the first caller leaves in a folder, or "" for S3. A node that lacks the mount saves on
-// its own disk, and only a comparison with the other nodes shows that.
-func (p *place) folderIdentity(ctx context.Context) (string, error) {
-	const key = "identity"
-	if !strings.HasPrefix(p.url, "file:") {
-		return "", nil
-	}
-	identity, err := object.Read(ctx, p, key)
-	if !errors.Is(err, fs.ErrNotExist) {
-		return string(identity), err
-	}
-	if err := p.Create(ctx, key, []byte(rand.Text())); err != nil && !errors.Is(err, fs.ErrExist) {
-		return "", err
-	}
-	identity, err = object.Read(ctx, p, key)
-	return string(identity), err
 }
 
 // learn replaces what is known of a shard's keys. Of two copies of an object, the later has replaced a damaged one.

@@ -23,6 +23,11 @@ func (u *Uploader) serveSaving(ctx context.Context, ask controlapi.AskSaving, _ 
 	if ask.Mark {
 		marks = u.mark(ctx, leading)
 	}
+	if ask.Overwrite && leading.Map != nil {
+		if err := u.acceptEmptyBucket(ctx, leading.Map); err != nil {
+			return controlapi.Saving{}, nil, err
+		}
+	}
 	defer pulse.Wake(u.wake)
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -58,7 +63,7 @@ func (u *Uploader) serveSaving(ctx context.Context, ask controlapi.AskSaving, _ 
 func (s *shard) problem() (text string, lasting bool) {
 	switch {
 	case s.err != nil:
-		isForeign := errors.As(s.err, new(chain.ForeignError))
+		isForeign := errors.As(s.err, new(chain.ForeignError)) || errors.Is(s.err, errOtherFolder)
 		return s.err.Error(), isForeign || errors.Is(s.err, chain.ErrNotLoaded) || errors.Is(s.err, errForgotten)
 	case len(s.lost) > 0:
 		return fmt.Sprintf("the object %s is missing or has the wrong size", s.lost[0].Key(s.id)), false

@@ -120,7 +120,8 @@ func (j job) save(ctx context.Context) error {
 			return err
 		}
 		j.place.learn(m.Shard, m.Objects)
-		return j.noteHead(ctx, m)
+		j.noteHead(m)
+		return nil
 	})
 	if err != nil {
 		return err
@@ -131,15 +132,8 @@ func (j job) save(ctx context.Context) error {
 }
 
 // noteHead takes a manifest that has just been read or written, or nil.
-func (j job) noteHead(ctx context.Context, m *chain.Manifest) (err error) {
-	var folder string
-	if m != nil {
-		folder, err = j.place.folderIdentity(ctx)
-	}
-	if err == nil {
-		j.u.locked(func() { j.shard.setHead(m, folder) })
-	}
-	return err
+func (j job) noteHead(m *chain.Manifest) {
+	j.u.locked(func() { j.shard.setHead(m, j.shard.chainFolder) })
 }
 
 // snapshot returns nil if the bucket has a later checkpoint than this copy, and none is needed yet.

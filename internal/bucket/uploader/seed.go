@@ -67,6 +67,9 @@ func (u *Uploader) restore(ctx context.Context, req host.Seeding) *controlapi.Lo
 func (u *Uploader) recover(ctx context.Context, req host.Seeding) *controlapi.LoadFailure {
 	p := u.placeAt(req.Map.Bucket.URL)
 	head, err := chain.New(p, req.Shard).Head(ctx)
+	if err == nil && head.Manifest == nil {
+		err = requireClaimed(ctx, p, req.Map)
+	}
 	if err != nil {
 		return &controlapi.LoadFailure{Shard: req.Shard, Text: err.Error()}
 	}
@@ -81,6 +84,31 @@ func (u *Uploader) recover(ctx context.Context, req host.Seeding) *controlapi.Lo
 		return nil
 	}
 	return loadManifest(ctx, p, head.Manifest, nil, req, false)
+}
+
+var errEmptyBucket = errors.New("the bucket is empty, as when its file system is not mounted; " +
+	"mount it, or if it has nothing to bring back, run `tidemark bucket sync --overwrite`")
+
+// requireClaimed tells a bucket that lacks a shard from one that is not there. A cluster claims its bucket within seconds.
+func requireClaimed(ctx context.Context, p *place, m *cluster.Map) error {
+	_, err := chain.Ownership(ctx, p, m.Cluster)
+	switch {
+	case errors.Is(err, chain.ErrUnclaimed):
+		return errEmptyBucket
+	case errors.As(err, new(chain.ForeignError)):
+		return nil
+	}
+	return err
+}
+
+// acceptEmptyBucket ends the wait of requireClaimed, on an operator's word.
+func (u *Uploader) acceptEmptyBucket(ctx context.Context, m *cluster.Map) error {
+	waits := func(f controlapi.LoadFailure) bool { return f.Text == errEmptyBucket.Error() }
+	if !slices.ContainsFunc(u.loading(m).Failures, waits) {
+		return nil
+	}
+	_, err := chain.Claim(ctx, u.placeAt(m.Bucket.URL), m.Cluster)
+	return err
 }
 
 // unsavedMove returns a metric that has moved to the shard, and that neither its head nor its own copy has. The bucket still has

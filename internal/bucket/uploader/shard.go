@@ -17,9 +17,10 @@ const mostMarks = 512
 type shard struct {
 	id cluster.ShardID
 
-	working sync.Mutex // held by the shard's one job, for the fields below
-	chain   *chain.Chain
-	savedAt time.Time
+	working     sync.Mutex // held by the shard's one job, for the fields below
+	chain       *chain.Chain
+	chainFolder string // the identity of the folder that chain has read
+	savedAt     time.Time
 	// collectAt is when garbage is next collected. The backoffs space out failed saves, and rounds for remote files.
 	collectAt      time.Time
 	retry, offload backoff

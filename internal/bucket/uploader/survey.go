@@ -16,25 +16,35 @@ import (
 )
 
 // A restore with the old cluster's flags takes its prefix over. If that cluster still runs, the restore is a drill gone wrong.
-// So the primary of shard 0 keeps writing the time to one object, and a prefix is taken over only if that has stopped.
+// So the primaries of a few shards keep writing the time to one object, and a prefix is taken over only if that has stopped.
 const (
 	beatKey     = "alive"
 	silentAfter = 3 // tick periods
-	// A beat that is older than this by our clock needs no second look.
-	longAgo = 15 * time.Minute
+	// beatingShards are enough to have several primaries, and few enough that a large cluster makes few requests.
+	beatingShards = 8
 )
 
 func (u *Uploader) runBeats(ctx context.Context, p *place) {
 	for pulse.Sleep(ctx, pulse.Until(u.tickPeriod())) {
-		var owns bool
-		u.locked(func() { owns = u.shards[0] != nil && u.shards[0].head != nil })
-		if owns {
+		if u.beats() && !u.cfg.Control.Map().Restore.Closed() { // or this cluster would take its own beats for the old one's
 			_ = p.Put(ctx, beatKey, strings.NewReader(time.Now().UTC().Format(time.RFC3339Nano))) // Saves report a bucket that fails.
 		}
 	}
 }
 
-func (u *Uploader) requireAbandoned(ctx context.Context, p *place, owner string) error {
+func (u *Uploader) beats() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for id := range cluster.ShardID(beatingShards) {
+		if sh := u.shards[id]; sh != nil && sh.head != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// requireAbandoned ignores what time the beat tells, since either clock may be wrong.
+func requireAbandoned(ctx context.Context, p object.Store, owner string, tick time.Duration) error {
 	readBeat := func() (string, error) {
 		beat, err := object.Read(ctx, p, beatKey)
 		if errors.Is(err, fs.ErrNotExist) {
@@ -46,10 +56,7 @@ func (u *Uploader) requireAbandoned(ctx context.Context, p *place, owner string)
 	if err != nil {
 		return err
 	}
-	if at, err := time.Parse(time.RFC3339Nano, before); err == nil && time.Since(at) > longAgo {
-		return nil
-	}
-	pulse.Sleep(ctx, silentAfter*max(u.tickPeriod(), time.Second))
+	pulse.Sleep(ctx, silentAfter*max(tick, time.Second))
 	after, err := readBeat()
 	if err == nil && after != before {
 		return fault.Invalid("cluster %s still writes to this bucket; stop that cluster, or start the new one with another --bucket or none", owner)
@@ -87,7 +94,7 @@ func (u *Uploader) takeOver(ctx context.Context, p *place, m *cluster.Map) error
 		return err
 	}
 	if head.Manifest != nil && head.Owner.Cluster != m.Cluster {
-		if err := u.requireAbandoned(ctx, p, head.Owner.Cluster); err != nil {
+		if err := requireAbandoned(ctx, p, head.Owner.Cluster, u.tickPeriod()); err != nil {
 			return err
 		}
 	}

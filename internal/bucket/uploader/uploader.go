@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -36,10 +37,13 @@ type Control interface {
 	Map() *cluster.Map
 	Changed() <-chan struct{}
 	Skew() time.Duration
+	Connected() bool
 }
 
 // Config configures an Uploader.
 type Config struct {
+	ID      cluster.ID
+	Pool    *rpc.Pool
 	Control Control
 	Store   *store.Store
 	// KeepFor is how long a manifest stays once it has been replaced. The default is a day.
@@ -56,6 +60,8 @@ type Uploader struct {
 	wake    chan struct{}
 	warn    rate.Sometimes
 	running sync.WaitGroup
+	// hasHeard says that a leading controller has answered this process, so its map is not one from before a stop.
+	hasHeard atomic.Bool
 
 	saves, largeSaves, offloads turns
 
@@ -84,6 +90,7 @@ func (u *Uploader) Start(h *host.Host, server *rpc.Server) (stop func() error) {
 	controlapi.Handle(server, controlapi.SavingMethod, u.serveSaving)
 	controlapi.Handle(server, controlapi.LoadingMethod, u.serveLoading)
 	controlapi.Handle(server, controlapi.SurveyMethod, u.serveSurvey)
+	controlapi.Handle(server, controlapi.FolderMethod, u.serveFolder)
 	ctx, cancel := context.WithCancel(context.Background())
 	u.running.Go(func() { u.run(ctx) })
 	return func() error {
@@ -161,6 +168,9 @@ func (u *Uploader) tickPeriod() time.Duration { return min(tickEvery, u.host.Che
 
 // tick starts a job for each shard that needs one.
 func (u *Uploader) tick(ctx context.Context, p *place) {
+	if u.cfg.Control.Connected() {
+		u.hasHeard.Store(true)
+	}
 	leading := u.host.Leading()
 	if leading.Map == nil {
 		return

@@ -11,6 +11,9 @@ var (
 	SavingMethod  = rpc.Method{Name: "bucket.saving", Lane: rpc.Bulk}   // AskSaving; Saving
 	LoadingMethod = rpc.Method{Name: "bucket.loading", Lane: rpc.Bulk}  // nothing; Loading
 	SurveyMethod  = rpc.Method{Name: "bucket.survey", Lane: rpc.Bulk}   // AskSurvey; Survey
+
+	// These are for level.Mended.
+	FolderMethod = rpc.Method{Name: "bucket.folder", Lane: rpc.Bulk} // AskFolder; Folder
 )
 
 // A Mark says that a shard's log up to a position has every write that was acknowledged before a time.
@@ -50,6 +53,16 @@ type ShardSaving struct {
 	Lasting bool `json:"lasting,omitempty"`
 	// Folder is the identity of the folder that has the shard, for a file:// URL.
 	Folder string `json:"folder,omitempty"`
+}
+
+// AskFolder asks a node which folder it sees at a file:// URL.
+type AskFolder struct {
+	URL string `json:"url"`
+}
+
+// Folder answers AskFolder.
+type Folder struct {
+	Identity string `json:"identity"`
 }
 
 // Loading is a node's part in a restore.

@@ -153,7 +153,9 @@ func openShards(p *process.Process, agent *member.Agent, cfg Config) (*host.Host
 		return nil, nil, nil, err
 	}
 	p.Defer(st.Close)
-	bucket := uploader.New(uploader.Config{Control: agent, Store: st, KeepFor: cfg.KeepManifestsFor, Logger: p.Logger, Registerer: p.Registry})
+	bucket := uploader.New(uploader.Config{
+		ID: p.Self.ID, Pool: p.Pool, Control: agent, Store: st, KeepFor: cfg.KeepManifestsFor, Logger: p.Logger, Registerer: p.Registry,
+	})
 	h, err := host.Start(host.Config{
 		ID: p.Self.ID, Self: p.Self, Dir: filepath.Join(p.Dir, logDir), Store: st, Control: agent, Server: p.Server, Pool: p.Pool,
 		LedgerFile: filepath.Join(p.Dir, "series-limit"), SealFile: filepath.Join(p.Dir, "seals"),
