@@ -45,6 +45,19 @@ func (a Alert) Cleared(at int64) Alert {
 	return a
 }
 
+// Postponed returns copies of some alerts for a clock that jumps, so that the jump counts towards neither `for` nor `keep_firing_for`.
+func Postponed(alerts []Alert, jump int64) []Alert {
+	moved := slices.Clone(alerts)
+	for i, a := range moved {
+		if a.State() == Pending {
+			moved[i].ActiveAt += jump
+		} else if a.KeepFiringSince != 0 {
+			moved[i].KeepFiringSince += jump
+		}
+	}
+	return moved
+}
+
 // MarkNoticed sets NoticedAt in the alerts that have just been found to fire.
 func MarkNoticed(alerts []Alert, now int64) {
 	for i, a := range alerts {

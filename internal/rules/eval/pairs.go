@@ -3,63 +3,143 @@ package eval
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
 	"harborline.example/tidemark/internal/rules/ruleset"
 )
 
-// takeoverSlack is how long a takeover may need beyond two scrape intervals, in milliseconds.
-const takeoverSlack = 15_000
+const (
+	// takeoverSlack is how long a takeover may need beyond two scrape intervals, in milliseconds.
+	takeoverSlack = 15_000
+	// emptiedWindow is the longest window that a takeover can leave without two samples.
+	emptiedWindow = 3*maxScrapeInterval + takeoverSlack
+)
 
-// PairedJobs has a pattern for each job that the replicas of a pair scrape, by their scrape interval.
-type PairedJobs map[int64][]string
-
-// FindPairedJobs looks at the tenant of a group. It leaves out the jobs that are scraped less than once a minute.
-func (e *Evaluator) FindPairedJobs(ctx context.Context, g *ruleset.Group, now int64) (PairedJobs, error) {
-	const scrapesIn = `max by (job) (count_over_time(up{__replica__!=""}[%dms]))`
-	long, err := e.everyReplica(ctx, g, fmt.Sprintf(scrapesIn, lookback), now)
-	if err != nil || len(long) == 0 {
-		return nil, err
-	}
-	short, err := e.everyReplica(ctx, g, fmt.Sprintf(scrapesIn, maxScrapeInterval), now)
-	if err != nil {
-		return nil, err
-	}
-	gaps := map[string]int64{}
-	for _, s := range short {
-		gaps[s.Metric.Get("job")] = int64(s.F) - 1
-	}
-	jobs := PairedJobs{}
-	for _, s := range long {
-		job := s.Metric.Get("job")
-		interval := lookback / int64(s.F)
-		if gaps[job] > 0 { // A new job has not filled the long window.
-			interval = min(interval, maxScrapeInterval/gaps[job])
-		}
-		if interval <= maxScrapeInterval {
-			jobs[interval] = append(jobs[interval], regexp.QuoteMeta(job))
-		}
-	}
-	return jobs, nil
+// Pairs says how to watch a tenant's pairs. The zero value has none.
+type Pairs struct {
+	metric string // that each scrape has
+	// senderLabels tell one replica's scrapes of a job from those of a namesake elsewhere, as a list for `by`.
+	senderLabels string
+	jobs         map[scrapeTimes][]string // as patterns
 }
 
-// FirstMissingScrape returns the time of the earliest scrape that some replica has yet to bring, or math.MaxInt64 if there is none.
-// It passes over a replica that has been silent for so long that queries show the other's samples.
-func (e *Evaluator) FirstMissingScrape(ctx context.Context, g *ruleset.Group, jobs PairedJobs, now int64) (int64, error) {
+// scrapeTimes are a job's interval, and how long its quickest scrape takes.
+type scrapeTimes struct{ interval, duration int64 }
+
+// Found reports whether there is something to watch.
+func (p Pairs) Found() bool { return len(p.jobs) > 0 }
+
+// pairedSeries selects the series of a metric that have a replica's name. more is further matchers.
+func pairedSeries(metric, more string) string {
+	return fmt.Sprintf(`{__name__=%q, __replica__!="", %s}`, metric, more)
+}
+
+// FindPairs looks at one metric of a group's tenant, such as `up`. It leaves out the jobs that are scraped less than once a minute.
+func (e *Evaluator) FindPairs(ctx context.Context, g *ruleset.Group, metric string, now int64) (Pairs, error) {
+	const scrapesIn, durationUnit = `max by (job) (count_over_time(%s[%dms]))`, 2000
+	var err error
+	byJob := func(text string) map[string]int64 {
+		var result promql.Vector
+		if err == nil {
+			result, err = e.everyReplica(ctx, g, text, now)
+		}
+		values := map[string]int64{}
+		for _, s := range result {
+			values[s.Metric.Get("job")] = int64(s.F)
+		}
+		return values
+	}
+	series := pairedSeries(metric, "")
+	long := byJob(fmt.Sprintf(scrapesIn, series, lookback))
+	if len(long) == 0 {
+		return Pairs{}, err
+	}
+	short := byJob(fmt.Sprintf(scrapesIn, series, maxScrapeInterval))
+	durations := byJob(`1000 * min by (job) (scrape_duration_seconds{__replica__!=""})`)
+	if err != nil {
+		return Pairs{}, err
+	}
+	p := Pairs{metric: metric, jobs: map[scrapeTimes][]string{}}
+	for job, scrapes := range long {
+		interval := lookback / scrapes
+		if gaps := short[job] - 1; gaps > 0 { // A new job has not filled the long window.
+			interval = min(interval, maxScrapeInterval/gaps)
+		}
+		if interval <= maxScrapeInterval {
+			times := scrapeTimes{interval, min(max(durations[job], 0), interval) / durationUnit * durationUnit}
+			p.jobs[times] = append(p.jobs[times], regexp.QuoteMeta(job))
+		}
+	}
+	some, err := e.everyReplica(ctx, g, fmt.Sprintf("topk(1000, %s)", series), now)
+	if err != nil {
+		return Pairs{}, err
+	}
+	p.senderLabels = senderLabelsOf(some)
+	return p, nil
+}
+
+// senderLabelsOf takes each label that has few values, since it may be an external one. Those with many, like `pod`, name targets.
+func senderLabelsOf(series promql.Vector) string {
+	values := map[string]map[string]bool{}
+	for _, s := range series {
+		s.Metric.Range(func(l labels.Label) {
+			if values[l.Name] == nil {
+				values[l.Name] = map[string]bool{}
+			}
+			values[l.Name][l.Value] = true
+		})
+	}
+	names := []string{"job", "__replica__"}
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		if name != model.MetricNameLabel && !slices.Contains(names, name) && len(values[name]) <= max(4, len(series)/20) {
+			names = append(names, strconv.Quote(name))
+		}
+	}
+	return strings.Join(names, ", ")
+}
+
+// FindPairsWithoutUp is FindPairs for the smallest of the paired metrics that the rules read in short windows.
+func (e *Evaluator) FindPairsWithoutUp(ctx context.Context, g *ruleset.Group, index ruleset.Index, now int64) (Pairs, error) {
+	metrics := index.MetricsInWindows(emptiedWindow, maxProbed)
+	if len(metrics) == 0 {
+		return Pairs{}, nil
+	}
+	for i, name := range metrics {
+		metrics[i] = regexp.QuoteMeta(name)
+	}
+	text := fmt.Sprintf(`bottomk(1, count by (__name__) ({__name__=~%q, __replica__!=""}))`, strings.Join(metrics, "|"))
+	smallest, err := e.everyReplica(ctx, g, text, now)
+	if len(smallest) == 0 {
+		return Pairs{}, err
+	}
+	return e.FindPairs(ctx, g, smallest[0].Metric.Get(model.MetricNameLabel), now)
+}
+
+// FirstMissingScrape returns when the earliest scrape ends that some replica has yet to bring, or math.MaxInt64 if there is none.
+// It passes over a replica that has been silent for so long that queries show the other's samples. It also passes over a scrape
+// if the replica has brought a later one of that job: the replica runs then, and the target is slow or has been removed.
+func (e *Evaluator) FirstMissingScrape(ctx context.Context, g *ruleset.Group, p Pairs, now int64) (int64, error) {
 	first := int64(math.MaxInt64)
-	for interval, names := range jobs {
-		takenOver := now - 2*interval - takeoverSlack
-		text := fmt.Sprintf(`min(timestamp(up{__replica__!="", job=~%q}) > %.3f)`, strings.Join(names, "|"), float64(takenOver)/1000)
+	for times, names := range p.jobs {
+		takenOver := now - 2*times.interval - times.duration - takeoverSlack
+		latest := fmt.Sprintf("timestamp(%s)", pairedSeries(p.metric, fmt.Sprintf("job=~%q", strings.Join(names, "|"))))
+		text := fmt.Sprintf(`min((%[1]s > %.3[2]f) > on (%[3]s) group_left () (max by (%[3]s) (%[1]s) - %.3[4]f))`,
+			latest, float64(takenOver)/1000, p.senderLabels, float64(times.interval)/1000)
 		oldest, err := e.everyReplica(ctx, g, text, now)
 		if err != nil {
 			return math.MaxInt64, err
 		}
 		if len(oldest) > 0 {
-			first = min(first, int64(math.Round(oldest[0].F*1000))+interval)
+			first = min(first, int64(math.Round(oldest[0].F*1000))+times.interval+times.duration)
 		}
 	}
 	return first, nil

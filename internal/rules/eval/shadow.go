@@ -95,7 +95,18 @@ func lackingAt(s ruleset.Selector, elapsed int64) string {
 		recent = min(recent, (s.Range+1)/2)
 	}
 	liveBefore := ruleset.ByName(fmt.Sprintf("%s offset %dms", s, elapsed))
-	return liveBefore + " unless " + ruleset.ByName(sampledWithin(s, recent)) + " unless " + endedWithin(s, elapsed)
+	text := liveBefore + " unless " + ruleset.ByName(sampledWithin(s, recent)) + " unless " + endedWithin(s, elapsed)
+	namesOneMetric := func(m *labels.Matcher) bool { return m.Name == "__name__" && m.Type == labels.MatchEqual }
+	if slices.ContainsFunc(s.Matchers, namesOneMetric) {
+		text += " unless ignoring (__metric__) " + notDueYet(s, elapsed)
+	}
+	return text
+}
+
+// notDueYet returns a query for the series whose last sample is no older than their interval from before an outage.
+func notDueYet(s ruleset.Selector, elapsed int64) string {
+	const seconds = 2 * maxScrapeInterval / 1000
+	return fmt.Sprintf("(time() - timestamp(%[1]s) <= %[2]d / (count_over_time(%[1]s[%[2]ds] offset %[3]dms) > 1))", s, seconds, elapsed)
 }
 
 // keepsLabels reports whether each series of a rule's result comes only from series that have all of its labels.

@@ -129,3 +129,42 @@ func TestTheSeriesOfClearedAlertsEndWithTheNextResult(t *testing.T) {
 		require.True(t, g.isLive(`ALERTS{pod="b"}`))
 	})
 }
+
+func TestNamesakesThatAreEditedInPlaceKeepTheirAlerts(t *testing.T) {
+	const rules = `{alert: Full, expr: 'load{pod="a"} > %[1]d', for: 30s, annotations: {%s}}, {alert: Full, expr: 'load{pod="b"} > %[1]d', for: 30s}`
+	scenario(t, fmt.Sprintf(rules, 1, ""), func(t *testing.T, g *gateway) {
+		g.sendLoad("a", 9, 0, time.Hour)
+		g.sendLoad("b", 9, 0, time.Hour)
+		time.Sleep(2 * time.Minute)
+		g.load(groupOf("g", fmt.Sprintf(rules, 2, "runbook: a.md")))
+		time.Sleep(time.Minute)
+		require.NotEmpty(t, g.notices("Full"))
+		require.False(t, g.hasResolved("Full"))
+	})
+}
+
+func TestANewQueryOffsetDoesNotCountTowardsAFor(t *testing.T) {
+	const rules = `{alert: Blip, expr: load > 1, for: 1m}`
+	scenario(t, rules, func(t *testing.T, g *gateway) {
+		g.sendLoad("a", 9, 0, 40*time.Second)
+		g.sendLoad("a", 0, 40*time.Second, time.Hour)
+		time.Sleep(20 * time.Second)
+		require.Len(t, g.state("Blip").Alerts, 1)
+		g.load(groupOf("g, query_offset: 1m", rules))
+		time.Sleep(3 * time.Minute)
+		require.Empty(t, g.notices("Blip"))
+	})
+}
+
+func TestAQueryOffsetThatIsTakenBackDelaysNoAlert(t *testing.T) {
+	const rules = `{alert: High, expr: load > 1}`
+	scenario(t, rules, func(t *testing.T, g *gateway) {
+		time.Sleep(20 * time.Second)
+		g.load(groupOf("g, query_offset: 1m", rules))
+		time.Sleep(5 * time.Second)
+		g.load(groupOf("g", rules))
+		g.sendLoad("a", 9, 0, time.Hour)
+		time.Sleep(12 * time.Second)
+		require.NotEmpty(t, g.notices("High"))
+	})
+}

@@ -12,6 +12,7 @@ import (
 type readiness struct {
 	stored  int64         // the latest time for which all of them are ready
 	allowed int64         // the same, but for those that an alerting rule has stopped waiting for
+	foreign int64         // allowed, by only the inputs of other groups
 	stalled *ruleset.Rule // one that bars the time due, and cannot go on itself
 	held    bool          // such a one is RuleState.Held
 }
@@ -50,10 +51,15 @@ type sharedList struct {
 
 func (r *round) readinessOf(rule *ruleset.Rule, inputs []ruleset.Input, due int64) readiness {
 	limits := noInputLimits()
+	foreign := limits.allowed
 	for _, in := range inputs {
-		limits = limits.and(r.limitsOfInput(rule, in))
+		own := r.limitsOfInput(rule, in)
+		limits = limits.and(own)
+		if in.Kind == ruleset.Foreign {
+			foreign = min(foreign, own.allowed)
+		}
 	}
-	ready := readiness{stored: limits.stored, allowed: limits.allowed, held: limits.held < due}
+	ready := readiness{stored: limits.stored, allowed: limits.allowed, foreign: foreign, held: limits.held < due}
 	if limits.stalled < due {
 		ready.stalled = limits.slowestStalled
 	}

@@ -82,6 +82,12 @@ func matchNamesakes(before, after []ruleText) []int {
 		func(t ruleText) ruleText { return ruleText{Annotations: t.Annotations} },
 		func(ruleText) ruleText { return ruleText{} },
 	} {
+		for i := range min(len(before), len(after)) { // Among equals, one that has not moved comes first.
+			if positions[i] < 0 && !taken[i] && part(before[i]) == part(after[i]) {
+				positions[i] = i
+				taken[i] = true
+			}
+		}
 		free := map[ruleText][]int{}
 		for i, text := range after {
 			if !taken[i] {

@@ -89,12 +89,17 @@ func (r *Ruler) endings(p *published) (notices []Notice) {
 	if undisturbed && now.Sub(p.at) < retryPause {
 		asOf = p.began
 	}
+	justSaved := synced && !p.unsaved && now.Sub(p.at) < retryPause
 	for _, n := range p.state.Resolved {
 		state, exists := p.state.Rules[n.Rule]
+		reachable := asOf.UnixMilli()
+		if limit, ok := p.barred[n.Rule]; ok && justSaved {
+			reachable = limit
+		}
 		switch {
 		case now.UnixMilli() < n.AnnouncedUntil():
 			n.ResolvedAt = 0
-		case !exists && !synced, exists && p.group.Grid.After(state.Done) <= asOf.UnixMilli():
+		case !exists && !synced, exists && p.group.Grid.After(state.Done) <= reachable:
 			continue
 		}
 		notices = append(notices, n)

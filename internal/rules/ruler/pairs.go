@@ -14,7 +14,7 @@ import (
 
 const (
 	// How long what is known of a tenant's pairs counts, in milliseconds.
-	pairedJobsFor, missingScrapeFor = 30_000, 2000
+	pairedJobsFor, missingScrapeFor, maxSearchPause = 30_000, 2000, 15 * 60_000
 	// overdueAfter is how long after its time a scrape counts as missed. Prometheus holds a sample for up to 5 s.
 	overdueAfter = 5000 + missingScrapeFor
 	// pairsTimeout is how long rules wait for the shards of `up`, which they may not need otherwise.
@@ -32,9 +32,13 @@ type pairWatch struct {
 
 // pairView is what is known of one tenant's pairs.
 type pairView struct {
-	jobs                    eval.PairedJobs
+	byUp, withoutUp         eval.Pairs
 	missing                 int64 // as eval.FirstMissingScrape returns it
 	jobsUntil, missingUntil int64
+
+	// The search for pairs that send no `up` reads larger metrics, so it gets rarer for as long as the rules stay the same.
+	searchAt, searchPause int64
+	searchedRules         int
 }
 
 // takeoverAfter returns the latest time that a rule may evaluate without running ahead of a pair's takeover.
@@ -70,13 +74,36 @@ func (r *round) refreshPairs(ctx context.Context, view pairView) pairView {
 	panicked := r.contain(func() {
 		if elapsed >= view.jobsUntil {
 			view.jobsUntil = elapsed + pairedJobsFor
-			view.jobs, _ = r.cfg.FindPairedJobs(ctx, r.group, now)
+			view = r.findPairs(ctx, view, now)
 		}
-		view.missing, err = r.cfg.FirstMissingScrape(ctx, r.group, view.jobs, now)
+		watched := view.byUp
+		if !watched.Found() {
+			watched = view.withoutUp
+		}
+		view.missing, err = r.cfg.FirstMissingScrape(ctx, r.group, watched, now)
 	})
-	if err != nil || panicked != nil {
-		view.jobs = nil
-	}
 	view.missingUntil = r.elapsed().Milliseconds() + missingScrapeFor
+	if err != nil || panicked != nil {
+		view.missingUntil = max(view.missingUntil, view.jobsUntil)
+	}
+	return view
+}
+
+func (r *round) findPairs(ctx context.Context, view pairView, now int64) pairView {
+	view.byUp, _ = r.cfg.FindPairs(ctx, r.group, "up", now)
+	if rules := r.index().Len(); rules != view.searchedRules {
+		view.searchedRules = rules
+		view.searchAt = 0
+		view.searchPause = pairedJobsFor / 2
+	}
+	elapsed := r.elapsed().Milliseconds()
+	if view.byUp.Found() || elapsed < view.searchAt {
+		return view
+	}
+	view.searchAt = elapsed + view.searchPause
+	view.searchPause = min(view.searchPause*3/2, maxSearchPause)
+	if found, err := r.cfg.FindPairsWithoutUp(ctx, r.group, r.index(), now); err == nil {
+		view.withoutUp = found
+	}
 	return view
 }

@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -34,5 +35,90 @@ func TestRulesWaitForTheTakeoverOfAPair(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.GreaterOrEqual(t, len(g.samples("n{}")), 166)
 		require.False(t, g.hasResolved("Steady"))
+	})
+}
+
+// scrapePair is scrape for both replicas of a pair.
+func (w *world) scrapePair(from, to time.Duration, lset ...string) {
+	w.scrape(from, to, append([]string{"__replica__", "a"}, lset...)...)
+	w.scrape(from+4*time.Second, to, append([]string{"__replica__", "b"}, lset...)...)
+}
+
+func (g *gateway) requireOnTime(rule string, length time.Duration) {
+	for range length / (5 * time.Second) {
+		time.Sleep(5 * time.Second)
+		require.WithinDuration(g.t, time.Now(), time.UnixMilli(g.state(rule).Done), 1500*time.Millisecond)
+	}
+}
+
+const eachSecond = `groups: [{name: g, interval: 1s, rules: [{alert: High, expr: "max_over_time(errors[30s]) > 1"}]}]`
+
+func TestRemovedTargetsAreNoTakeover(t *testing.T) {
+	scenario(t, "", func(_ *testing.T, g *gateway) {
+		for i := range 12 {
+			g.scrapePair(-time.Duration(600+2*i)*time.Second, time.Hour, "__name__", "up", "job", "pods", "instance", strconv.Itoa(100+i))
+			g.scrapePair(-time.Duration(600+i)*time.Second, time.Duration(5*i)*time.Second, "__name__", "up", "job", "pods", "instance", strconv.Itoa(i))
+		}
+		g.load(eachSecond)
+		g.requireOnTime("High", time.Minute)
+	})
+}
+
+func TestASlowJobIsNoTakeover(t *testing.T) {
+	scenario(t, "", func(t *testing.T, g *gateway) {
+		g.scrapePair(-10*time.Minute, -20*time.Second, "__name__", "up", "job", "snmp")
+		duration := labels.FromStrings("__name__", "scrape_duration_seconds", "job", "snmp", "__replica__", "a")
+		_, err := g.store(promql.Series{Metric: duration, Floats: []promql.FPoint{{T: time.Now().UnixMilli(), F: 19}}})
+		require.NoError(t, err)
+		g.load(eachSecond)
+		for range 3 {
+			g.scrapePair(-20*time.Second, 0, "__name__", "up", "job", "snmp")
+			g.requireOnTime("High", 20*time.Second)
+		}
+	})
+}
+
+func TestATakeoverIsNoticed(t *testing.T) {
+	for name, metric := range map[string]string{"beside a pair with the same names": "up", "with no up": "errors"} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, "", func(t *testing.T, g *gateway) {
+				g.scrapePair(-10*time.Minute, time.Hour, "__name__", metric, "job", "api", "site", "north")
+				g.scrapePair(-10*time.Minute, time.Second, "__name__", metric, "job", "api", "site", "south")
+				g.scrape(4*time.Second, time.Hour, "__name__", metric, "job", "api", "site", "south", "__replica__", "b")
+				g.load(eachSecond)
+				overdue := time.Now().Add(27 * time.Second)
+				time.Sleep(45 * time.Second)
+				require.WithinDuration(t, overdue, time.UnixMilli(g.state("High").Done), 2*time.Second)
+				time.Sleep(15 * time.Second)
+				g.requireOnTime("High", 10*time.Second)
+			})
+		})
+	}
+}
+
+func TestARuleThatAlwaysWaitsStillSendsItsResolutions(t *testing.T) {
+	scenario(t, "", func(t *testing.T, g *gateway) {
+		for i := range 40 {
+			g.scrapePair(-time.Duration(600+5*i)*time.Second, time.Duration(5*i)*time.Second, "__name__", "up", "job", strconv.Itoa(i))
+		}
+		g.send("errors", 2, 0, 30*time.Second)
+		g.load(eachSecond)
+		time.Sleep(3 * time.Minute)
+		require.Greater(t, time.Since(time.UnixMilli(g.state("High").Done)), 10*time.Second)
+		require.True(t, g.hasResolved("High"))
+	})
+}
+
+func TestAGroupThatIsRenamedWhileItWaitsLeavesNoHole(t *testing.T) {
+	const rules = `{record: n, expr: "count(up) > bool 0"}`
+	scenario(t, "", func(t *testing.T, g *gateway) {
+		g.scrapePair(-10*time.Minute, time.Second, "__name__", "up", "job", "api")
+		g.load(groupOf("g", rules))
+		time.Sleep(28 * time.Second)
+		g.load(groupOf("renamed", rules))
+		time.Sleep(time.Minute)
+		recorded := g.samples("n{}")
+		require.GreaterOrEqual(t, len(recorded), 7)
+		g.locked(func() { require.Len(t, g.series["n{}"].Floats, len(recorded), "it has a stale marker") })
 	})
 }

@@ -36,6 +36,7 @@ type round struct {
 	next   *State
 
 	prefixes prefixLimits
+	barred   map[uint64]int64 // as in published
 
 	changed    bool  // next must be saved
 	progressed bool  // some rule has finished an evaluation
@@ -46,7 +47,7 @@ type round struct {
 }
 
 func (w *worker) newRound(c *catalog, g *ruleset.Group) *round {
-	r := &round{worker: w, rules: c, group: g, now: w.clock.now().UnixMilli()}
+	r := &round{worker: w, rules: c, group: g, barred: map[uint64]int64{}, now: w.clock.now().UnixMilli()}
 	r.uptime, _ = w.savedUptime()
 	renumbered := w.state.renumbered(g)
 	r.next, r.changed = renumbered.fittedTo(g, r.now)
@@ -93,7 +94,11 @@ func (r *round) tasksOf(ctx context.Context, stage []*ruleset.Rule) (tasks []*ta
 		memory := r.memoryOf(rule)
 		ready := r.readinessOf(rule, memory.inputs, due)
 		series := max(len(memory.series), state.Unlisted, len(state.Alerts))
-		allowed := min(ready.allowed, r.unsureAfter(rule), r.takeoverAfter(ctx, rule))
+		common := min(ready.foreign, r.takeoverAfter(ctx, rule))
+		if common < r.now {
+			r.barred[rule.ID] = common
+		}
+		allowed := min(ready.allowed, r.unsureAfter(rule), common)
 		span, missed := memory.pace.Next(schedule.Situation{
 			Grid: r.group.Grid, Done: state.Done, Inputs: allowed, Series: series, Now: r.now, Uptime: r.uptime,
 		})
@@ -243,7 +248,7 @@ func (r *round) horizon(ctx context.Context) int64 {
 
 // endSeries reports whether the series of a removed rule have got their stale markers.
 func (r *round) endSeries(ctx context.Context, s removedSeries) bool {
-	if r.now < s.CheckAt || r.refused {
+	if r.now < s.CheckAt || r.refused || r.awaitsSuccessor(s) {
 		return false
 	}
 	out, err := r.cfg.End(ctx, r.group, s.Metric, eval.Recording{Series: eval.SetOf(s.Series), At: s.SampledAt, Unlisted: s.Unlisted > 0}, s.EndAt, r.now)
@@ -256,6 +261,14 @@ func (r *round) endSeries(ctx context.Context, s removedSeries) bool {
 	}
 	r.changed = true
 	return true
+}
+
+// awaitsSuccessor reports whether a new rule that may carry some series on is late with its first evaluation.
+func (r *round) awaitsSuccessor(s removedSeries) bool {
+	return slices.ContainsFunc(r.index().Writers(s.Metric, nil), func(rule *ruleset.Rule) bool {
+		first := rule.Group.Grid.After(rule.Group.Since)
+		return s.SampledAt < first && first <= s.CheckAt && r.stateOf(rule).Done < first
+	})
 }
 
 // pause returns how long to wait before the next round.

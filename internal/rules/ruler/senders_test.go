@@ -193,3 +193,17 @@ func TestAQueryOffsetCoversTheSecondsBeforeAnOutageIsNoticed(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOutageExcusesNoAlertWhoseSeriesLacksNoSample(t *testing.T) {
+	scenario(t, `{alert: Busy, expr: load > 0, for: 80s}`, func(t *testing.T, g *gateway) {
+		for i, v := range []float64{0, 0, 0, 0, 1, 1, 0, 1, 0, 0, 0} {
+			at := time.Duration(i-4) * 30 * time.Second
+			g.sendLoad("a", v, at, at+1)
+		}
+		time.Sleep(60 * time.Second)
+		g.inflict(faults{nodesDown: true}, 15*time.Second)
+		g.heal(time.Minute)
+		require.NotEmpty(t, g.samples(`ALERTS{alertname="Busy", alertstate="pending", pod="a"}`))
+		require.Empty(t, g.notices("Busy"))
+	})
+}

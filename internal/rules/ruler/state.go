@@ -158,10 +158,10 @@ func (s *State) fittedTo(g *ruleset.Group, now int64) (next *State, changed bool
 	for _, r := range g.Rules {
 		state := s.Of(r)
 		state.Text = textOf(r)
-		state.Done = s.refit(r, state)
+		state = s.refit(r, state, now)
 		if state.Decided != nil {
 			decided := *state.Decided
-			decided.State.Done = s.refit(r, decided.State)
+			decided.State = s.refit(r, decided.State, now)
 			state.Decided = &decided
 		}
 		if state.Done-g.Offset > now+clockSlack {
@@ -174,7 +174,7 @@ func (s *State) fittedTo(g *ruleset.Group, now int64) (next *State, changed bool
 		if _, kept := next.Rules[id]; !kept {
 			next.remove(id, s.Rules[id], s.Interval, now)
 			if decided := s.Rules[id].Decided; decided != nil {
-				next.endSeriesOf(decided.State, s.Interval)
+				next.endSeriesOf(decided.State, s.Interval, now)
 			}
 			changed = true
 		}
@@ -182,22 +182,34 @@ func (s *State) fittedTo(g *ruleset.Group, now int64) (next *State, changed bool
 	return next, changed
 }
 
-// refit returns a rule's progress under the interval and the query_offset of its group, given that under those of s.
-func (s *State) refit(r *ruleset.Rule, state RuleState) int64 {
-	g, done := r.Group, state.Done
+// refit returns a rule's state under the interval and the query_offset of its group, given that under those of s.
+func (s *State) refit(r *ruleset.Rule, state RuleState, now int64) RuleState {
+	g := r.Group
 	// A new interval begins at its edit, unless the old one has evaluations to make up.
-	if g.Grid.Interval != s.Interval && done+s.Interval > g.Since {
-		done = max(done, g.Since)
+	if g.Grid.Interval != s.Interval && state.Done+s.Interval > g.Since {
+		state.Done = max(state.Done, g.Since)
 	}
-	// A new query_offset neither repeats nor skips a stretch of samples. But an alert's clock never runs backwards.
-	if shift := g.Offset - s.Offset; state.SampledAt != 0 && (shift > 0 || !r.Alerting) {
-		done += shift
+	// A new query_offset neither repeats nor skips a stretch of samples. But an alert's clock never goes back into the past.
+	shift := g.Offset - s.Offset
+	if r.Alerting {
+		shift = max(shift, min(now-state.Done, 0))
 	}
-	return done
+	if state.SampledAt == 0 || shift == 0 {
+		return state
+	}
+	state.Done += shift
+	state.Alerts = alert.Postponed(state.Alerts, shift)
+	if state.Replay != nil {
+		state.Replay = &Replay{Done: state.Replay.Done + shift, Alerts: alert.Postponed(state.Replay.Alerts, shift)}
+	}
+	return state
 }
 
-func (s *State) endSeriesOf(rule RuleState, interval int64) {
+func (s *State) endSeriesOf(rule RuleState, interval, now int64) {
 	ending := removedSeries{SampledAt: rule.SampledAt, EndAt: rule.SampledAt + interval, CheckAt: rule.Done + interval}
+	if ending.CheckAt < now { // The rule was behind, but a successor begins only now.
+		ending.CheckAt = now + interval
+	}
 	if len(s.Rules) == 0 { // The group may have been renamed, and its successor has other times.
 		ending.CheckAt += interval
 	}
@@ -215,7 +227,7 @@ func (s *State) endSeriesOf(rule RuleState, interval int64) {
 }
 
 func (s *State) remove(id uint64, rule RuleState, interval, now int64) {
-	s.endSeriesOf(rule, interval)
+	s.endSeriesOf(rule, interval, now)
 	for _, a := range rule.Alerts {
 		if a.State() == alert.Firing {
 			a.ResolvedAt = now

@@ -71,6 +71,8 @@ type published struct {
 	base    register.Version
 	unsaved bool
 	firing  []notify.Batch
+	// barred has the time past which no owner could take a rule, if it waits for a pair or for another group.
+	barred map[uint64]int64
 	// The round that made it ran from began until at.
 	began, at time.Time
 }
@@ -90,7 +92,7 @@ func (w *worker) run(ctx context.Context) {
 		g := c.groupOrEmpty(w.key)
 		if w.followSaved() {
 			w.alerts.settle(w.account, w.state)
-			w.publish(g, w.clock.now())
+			w.publish(g, w.clock.now(), nil)
 		}
 		tooNew := w.savedState(w.key).tooNew
 		deleted := c.groups[w.key] == nil && !tooNew
@@ -191,7 +193,7 @@ func (w *worker) conclude(ctx context.Context, r *round) time.Duration {
 	if w.overtaken() {
 		return 0
 	}
-	w.publish(r.group, time.UnixMilli(r.now))
+	w.publish(r.group, time.UnixMilli(r.now), r.barred)
 	w.metrics.count(r.counts, w.clock.now())
 	if w.unsaved {
 		return min(r.pause(), retryPause)
@@ -232,8 +234,8 @@ func (w *worker) erase(ctx context.Context) bool {
 	return err == nil
 }
 
-func (w *worker) publish(g *ruleset.Group, began time.Time) {
-	p := &published{worker: w, group: g, state: w.state, base: w.base, unsaved: w.unsaved, began: began, at: w.clock.now()}
+func (w *worker) publish(g *ruleset.Group, began time.Time, barred map[uint64]int64) {
+	p := &published{worker: w, group: g, state: w.state, base: w.base, unsaved: w.unsaved, barred: barred, began: began, at: w.clock.now()}
 	p.saved = w.savedState(w.key).State
 	p.firing = w.firingBatches(p)
 	last := cmp.Or(w.published.Swap(p), &published{})

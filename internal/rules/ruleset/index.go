@@ -59,6 +59,9 @@ func (r *Rule) metric() string {
 	return r.Name
 }
 
+// Len returns the number of rules.
+func (x Index) Len() int { return len(x.rules) }
+
 // Alerting returns the alerting rules.
 func (x Index) Alerting() []*Rule {
 	return slices.DeleteFunc(slices.Clone(x.byMetric[AlertsMetric]), func(r *Rule) bool { return !r.Alerting })
@@ -107,6 +110,25 @@ func (x Index) Upstream(r *Rule, limit int) (selectors []Selector, ok bool) {
 		}
 	}
 	return selectors, true
+}
+
+// MetricsInWindows returns the first metrics, up to a limit, that rules read in windows of at most some length, and that none writes.
+func (x Index) MetricsInWindows(longest int64, limit int) (metrics []string) {
+	for _, r := range x.rules {
+		for _, s := range r.Selectors {
+			name := nameMatcher(s.Matchers)
+			if s.Range == 0 || s.Range > longest || name == nil {
+				continue
+			}
+			if name.Type == labels.MatchEqual && len(x.byMetric[name.Value]) == 0 && !slices.Contains(metrics, name.Value) {
+				metrics = append(metrics, name.Value)
+			}
+			if len(metrics) == limit {
+				return metrics
+			}
+		}
+	}
+	return metrics
 }
 
 // Unrecorded returns the selectors of r whose samples come from senders, and not from rules.

@@ -1,0 +1,9 @@
+# A pair that sends no `up` is not watched
+
+**Found by** a model that tested the fixes of alerts. A takeover gave 17 false all-clears of 20.
+
+**Cause.** Pairs were known only by `up`.
+
+**Fix.** If a tenant has no paired `up`, gateways watch the smallest paired metric among the first 32 that its rules read in short windows. The cost: one count of those metrics after each load, and then more and more rarely, down to four an hour, also where there are no pairs.
+
+**Tests.** `TestATakeoverIsNoticed` in internal/rules/ruler.
