@@ -125,8 +125,8 @@ func upgrade(c *rig.Cluster) {
 // only on the old, where later deletions never came.
 func TestAnAcceptedLossBringsNoReleasedMetricBack(t *testing.T) {
 	t.Parallel()
-	for _, keepsHistory := range []bool{true, false} {
-		t.Run(fmt.Sprint("keeps history: ", keepsHistory), func(t *testing.T) {
+	for _, hasNewCopy := range []bool{true, false} {
+		t.Run(fmt.Sprint("has the new copy: ", hasNewCopy), func(t *testing.T) {
 			rig.Parallel(t)
 			b := startWithBreakpoints(t, rig.Options{Shards: 16, Spread: 2})
 			c, end := b.Cluster, rig.Now(1)
@@ -134,8 +134,8 @@ func TestAnAcceptedLossBringsNoReleasedMetricBack(t *testing.T) {
 			rig.NewClient(t, c.URL).Write(append(kept, rig.Series(moving+`{job="secret"}`, end, end, 1, func(int) float64 { return 1 }))...)
 
 			survivor := c.Nodes[0]
-			if keepsHistory {
-				c.Acked.Add(kept...)
+			c.Acked.Add(kept...)
+			if hasNewCopy {
 				survivor = b.moveUntil("committed-decide", 4)
 				survivor.Kill()
 				b.awaitEnd()

@@ -22,6 +22,8 @@ var MissedMethod = rpc.Method{Name: "write.missed", Lane: rpc.Bulk}
 type LogEnds struct {
 	Cluster string                             `json:"cluster"`
 	Ends    map[cluster.ShardID]cluster.Repair `json:"ends"`
+	// Pinned also asks for every deletion that has Pins, whichever shards it was for.
+	Pinned bool `json:"pinned!,omitzero"`
 }
 
 // Missed is the entry of a deletion, and the shards whose logs end before it.

@@ -158,7 +158,7 @@ func (r *Result) Append(dst []byte) []byte {
 	for _, g := range r.Grids {
 		dst = resultGrid.Append(dst, g.Append)
 	}
-	if r.Step.OK {
+	if r.Step.OK || r.Step.Pending {
 		dst = resultStep.Append(dst, r.Step.Append)
 	}
 	return dst

@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"iter"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -162,7 +163,17 @@ func (t *Table) dropOldest() {
 
 // Delete drops the exemplars from mint to maxt, both inclusive, of the series that match any selector.
 func (t *Table) Delete(selectors [][]*labels.Matcher, mint, maxt int64) {
-	for _, s := range matching(t.candidates(selectors), selectors) {
+	t.deleteOf(matching(t.candidates(selectors), selectors), mint, maxt)
+}
+
+// DeleteSeries removes all exemplars of some of the series that match any selector.
+func (t *Table) DeleteSeries(selectors [][]*labels.Matcher, picks func(labels.Labels) bool) {
+	found := matching(t.candidates(selectors), selectors)
+	t.deleteOf(slices.DeleteFunc(found, func(s *series) bool { return !picks(s.labels) }), math.MinInt64, math.MaxInt64)
+}
+
+func (t *Table) deleteOf(some []*series, mint, maxt int64) {
+	for _, s := range some {
 		var kept list
 		for r := range s.list.all {
 			if r.time() < mint || r.time() > maxt {

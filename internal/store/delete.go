@@ -96,6 +96,7 @@ func asDiskError(err error) error {
 
 func (sh *Shard) removalOf(d *batch.Deletion) (*segment.Removal, error) {
 	r := &segment.Removal{Range: segment.Range{MinT: d.MinT, MaxT: d.MaxT}}
+	var all []segment.Key
 	for _, ms := range d.Selectors {
 		stored, err := keysOf(sh.Selection(ms, d.MinT, d.MaxT))
 		if err != nil {
@@ -105,29 +106,41 @@ func (sh *Shard) removalOf(d *batch.Deletion) (*segment.Removal, error) {
 		if err != nil {
 			return nil, err
 		}
-		r.Keys = append(append(r.Keys, stored...), held...)
-		for _, k := range stored {
-			r.Keys = append(r.Keys, sourcesOf(k), loadsOf(k))
-			replicas, err := sh.namedReplicas(k, allTimes())
-			if err != nil {
-				return nil, err
-			}
-			for _, replica := range replicas {
-				r.Keys = append(r.Keys, streamKey(k, replica))
-			}
+		r.Keys = append(r.Keys, held...)
+		all = append(all, stored...)
+	}
+	return r, sh.addSeries(r, all)
+}
+
+// addSeries completes a removal with all the keys of some series.
+func (sh *Shard) addSeries(r *segment.Removal, series []segment.Key) error {
+	for _, k := range series {
+		r.Keys = append(r.Keys, k, sourcesOf(k), loadsOf(k))
+		replicas, err := sh.namedReplicas(k, allTimes())
+		if err != nil {
+			return err
+		}
+		for _, replica := range replicas {
+			r.Keys = append(r.Keys, streamKey(k, replica))
 		}
 	}
 	slices.SortFunc(r.Keys, segment.Key.Compare)
 	r.Keys = slices.Compact(r.Keys)
-	return r, nil
+	return nil
 }
 
-func keysOf(sel *Selection) (keys []segment.Key, err error) {
+func keysOf(sel *Selection) ([]segment.Key, error) {
+	return keysWhere(sel, func(*Series) bool { return true })
+}
+
+func keysWhere(sel *Selection, picks func(*Series) bool) (keys []segment.Key, err error) {
 	var some []Series
 	for more := true; more && err == nil; more = len(some) > 0 {
 		some, err = sel.Next(some[:0], 1024)
 		for i := range some {
-			keys = append(keys, some[i].key)
+			if picks(&some[i]) {
+				keys = append(keys, some[i].key)
+			}
 		}
 	}
 	return keys, err

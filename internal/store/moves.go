@@ -58,9 +58,17 @@ func (sh *Shard) applyStep(b *batch.Batch, res *batch.Result) {
 	next, result, effect := sh.moves.Apply(sh.history.Last, step)
 	switch effect {
 	case widen.StoreSamples:
-		if !sh.storeLoad(step.Samples, b) { // The copy would differ from its source, so the target leaves the move.
+		if !sh.storeLoad(step.Samples, b, false) { // The copy would differ from its source, so the target leaves the move.
 			next, result, _ = sh.moves.Apply(sh.history.Last, widen.Entry{Step: widen.Rollback, Metric: step.Metric, Version: step.Version})
 			sh.dropMetric(step.Metric)
+		}
+	case widen.MergeSamples:
+		if !sh.storeLoad(step.Samples, b, true) {
+			result = widen.Result{}
+		}
+	case widen.RetireSeries:
+		for sh.hasLive(step.Metric) {
+			sh.shed(step.Metric)
 		}
 	case widen.DropMetric:
 		sh.dropMetric(step.Metric)

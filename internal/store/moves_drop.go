@@ -305,18 +305,21 @@ func (sh *Shard) eachInMemory(hashes []uint32, visit func(k segment.Key, name st
 	}
 }
 
-// clears reports whether a step brings a metric back, and none of its old series is live.
+// clears reports whether a step prunes a metric, or brings one back of which no old series is live.
 func (sh *Shard) clears(pos cluster.Position, step *widen.Entry) bool {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	_, _, effect := sh.moves.Apply(pos, *step)
-	return effect == widen.ClearMetric && !sh.hasLive(step.Metric)
+	return effect == widen.PruneMetric || (effect == widen.ClearMetric && !sh.hasLive(step.Metric))
 }
 
 // applyClearing is Apply for such a step.
 func (sh *Shard) applyClearing(pos cluster.Position, step *widen.Entry, res *batch.Result) error {
 	if last := sh.Position(); pos.Index <= last.Index {
 		return sh.wrap(fmt.Errorf("entry %v does not follow %v", pos, last))
+	}
+	if step.Step == widen.Discard {
+		return sh.prune(pos, step, res)
 	}
 	record := func(int64) {
 		sh.moves.State, res.Step, _ = sh.moves.Apply(pos, *step)
@@ -335,6 +338,29 @@ func (sh *Shard) applyClearing(pos cluster.Position, step *widen.Entry, res *bat
 		return sh.wrap(err)
 	}
 	return sh.remove(pos, *deletionOf(step.Metric), r, record)
+}
+
+// prune carries out widen.PruneMetric.
+func (sh *Shard) prune(pos cluster.Position, step *widen.Entry, res *batch.Result) error {
+	grid := sh.Moves().GridOf(step.Metric)
+	isForeign := func(lset labels.Labels) bool { return grid.Shards[grid.Shape.CellOf(lset)] != sh.id }
+	d := deletionOf(step.Metric)
+	d.Pins = []widen.Pin{{Metric: grid.Metric, Version: grid.Version, Member: true}} // so that no prepared deletion passes for this one
+	r := &segment.Removal{Range: allTimes()}
+	foreign, err := keysWhere(sh.Selection(d.Selectors[0], d.MinT, d.MaxT), func(s *Series) bool { return isForeign(s.Labels()) })
+	if err == nil {
+		err = sh.addSeries(r, foreign)
+	}
+	if err != nil {
+		return sh.wrap(err)
+	}
+	return sh.remove(pos, *d, r, func(int64) {
+		sh.moves.State, res.Step, _ = sh.moves.Apply(pos, *step)
+		sh.deletions = sh.deletions.with(deletion{index: pos.Index, Range: allTimes()}, sh.floor)
+		sh.remains.noteRemoval(step.Metric)
+		sh.exemplars.DeleteSeries(d.Selectors, isForeign)
+		sh.weighExemplars()
+	})
 }
 
 // removeNothing is remove for no keys. It does not wait for a merge.

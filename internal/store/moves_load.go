@@ -140,8 +140,8 @@ func (sh *Shard) NewInLoad(samples []byte) (weight int64) {
 }
 
 // storeLoad carries out widen.StoreSamples for the step in outer. It returns false if anything could not be stored as the source
-// has it. The caller holds mu.
-func (sh *Shard) storeLoad(samples []byte, outer *batch.Batch) bool {
+// has it. With merges it carries out widen.MergeSamples. The caller holds mu.
+func (sh *Shard) storeLoad(samples []byte, outer *batch.Batch, merges bool) bool {
 	l, err := decodeLoad(samples)
 	if err != nil {
 		return false
@@ -163,8 +163,14 @@ func (sh *Shard) storeLoad(samples []byte, outer *batch.Batch) bool {
 	res.Reset()
 	sh.write(x, res)
 	sh.applyExemplars(b)
-	if slices.ContainsFunc(res.Rejects, func(x batch.Reject) bool { return x.Cause != batch.TooOld }) {
+	isLost := func(x batch.Reject) bool { return x.Cause != batch.TooOld && (!merges || x.Cause != batch.Conflict) }
+	if slices.ContainsFunc(res.Rejects, isLost) {
 		return false
+	}
+	if merges { // What the source knew of a series' senders is out of date.
+		for i, m := range l.series {
+			l.series[i] = movedSeries{define: m.define, ended: m.ended, sources: m.sources}
+		}
 	}
 	return sh.adoptSeries(l.series, res.Refs)
 }

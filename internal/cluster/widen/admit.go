@@ -59,16 +59,19 @@ func (s State) AdmitDeletion(ms []*labels.Matcher, pins []Pin) Admission {
 func (s State) AdmitDefine(metric string, pins []Pin) (a Admission) {
 	pin := pinOf(pins, metric)
 	pin.Member = true // also under the layout, since the gateway has placed the series here
-	a.add(s.get(metric), pin, true)
+	m := s.get(metric)
+	if isSalvaging := m.stage == gathering || m.stage == gathered; !isSalvaging || versionOf(m.grid) != pin.Version {
+		a.add(m, pin, true)
+	}
 	return a
 }
 
 // AdmitRef judges a write by a ref that the store knows. It needs no pin, since a ref comes from a define and ends with DropMetric.
 func (s State) AdmitRef(metric string) Verdict {
 	switch s.get(metric).stage {
-	case serving:
+	case serving, gathering, gathered:
 		return Proceed
-	case released: // The ref counts as unknown, and the define that follows gets the grid.
+	case released, kept: // The ref counts as unknown, and the define that follows gets the grid.
 		return Redirect
 	}
 	return Wait

@@ -53,6 +53,7 @@ func (m *metricState) lags(g *Grid) bool {
 
 // adopt takes two entries for a member that has lost its Begin: one gives up the series of any other grid, and one clears them.
 func (m *metricState) adopt(g *Grid, member bool) Effect {
+	m.keeps = false
 	switch {
 	case !member:
 		m.grid = g

@@ -32,12 +32,14 @@ const (
 	moveFrom wire.Field = iota + 1
 	moveSources
 	moveTo
+	moveSalvages wire.Field = 70
 )
 
 // Append encodes m.
 func (m *Move) Append(b []byte) []byte {
 	b = moveFrom.Append(b, m.From.Append)
 	b = moveSources.Append(b, func(b []byte) []byte { return cluster.AppendShards(b, m.Sources) })
+	b = moveSalvages.AppendBool(b, m.Salvages)
 	return moveTo.Append(b, m.To.Append)
 }
 
@@ -52,6 +54,8 @@ func ReadMove(r *wire.Reader) *Move {
 			m.Sources = cluster.ReadShards(r)
 		case moveTo:
 			m.To = ReadGrid(r)
+		case moveSalvages:
+			m.Salvages = r.Bool()
 		default:
 			r.Skip(f)
 		}
@@ -73,6 +77,7 @@ const (
 	entrySamples
 	entryGrid
 	entryMember
+	entryInLayout wire.Field = 70
 )
 
 // Append encodes e.
@@ -86,6 +91,7 @@ func (e Entry) Append(b []byte) []byte {
 	if e.Grid != nil {
 		b = entryGrid.Append(b, e.Grid.Append)
 		b = entryMember.AppendBool(b, e.Member)
+		b = entryInLayout.AppendBool(b, e.InLayout)
 	}
 	if e.Step == Load {
 		b = entrySource.AppendUint(b, uint64(e.Source))
@@ -101,7 +107,7 @@ func ReadEntry(r *wire.Reader) (e Entry) {
 	for f := range r.Fields() {
 		switch f {
 		case entryStep:
-			e.Step = wire.Enum(r, Adopt)
+			e.Step = wire.Enum(r, lastStep)
 		case entryMetric:
 			e.Metric = r.Text()
 		case entryVersion:
@@ -120,6 +126,8 @@ func ReadEntry(r *wire.Reader) (e Entry) {
 			e.Grid = ReadGrid(r)
 		case entryMember:
 			e.Member = r.Bool()
+		case entryInLayout:
+			e.InLayout = r.Bool()
 		default:
 			r.Skip(f)
 		}
@@ -132,9 +140,9 @@ func ReadEntry(r *wire.Reader) (e Entry) {
 
 func (e Entry) consistent() bool {
 	if e.Step.carriesMove() {
-		return leadsTo(e.Move, e.Version) && e.Move.To.Metric == e.Metric
+		return leadsTo(e.Move, e.Version) && e.Move.To.Metric == e.Metric && !e.Move.Salvages
 	}
-	if e.Step == Adopt {
+	if e.Step == Adopt || e.Step == Salvage {
 		return e.Grid != nil && e.Grid.Metric == e.Metric
 	}
 	return e.Step != 0 && e.Metric != ""
@@ -209,6 +217,7 @@ const (
 	metricCursor // repeated
 	metricCoordinated
 	metricDecided
+	metricKeeps wire.Field = 70
 )
 
 func (m *metricState) append(b []byte) []byte {
@@ -226,7 +235,8 @@ func (m *metricState) append(b []byte) []byte {
 	if m.coordinated != nil {
 		b = metricCoordinated.Append(b, m.coordinated.Append)
 	}
-	return metricDecided.AppendBool(b, m.decided)
+	b = metricDecided.AppendBool(b, m.decided)
+	return metricKeeps.AppendBool(b, m.keeps)
 }
 
 func readMetricState(r *wire.Reader) (m metricState) {
@@ -235,7 +245,7 @@ func readMetricState(r *wire.Reader) (m metricState) {
 		case metricName:
 			m.name = r.Text()
 		case metricStage:
-			m.stage = wire.Enum(r, ready)
+			m.stage = wire.Enum(r, gathered)
 		case metricGrid:
 			m.grid = ReadGrid(r)
 		case metricMove:
@@ -246,11 +256,13 @@ func readMetricState(r *wire.Reader) (m metricState) {
 			m.coordinated = ReadMove(r)
 		case metricDecided:
 			m.decided = r.Bool()
+		case metricKeeps:
+			m.keeps = r.Bool()
 		default:
 			r.Skip(f)
 		}
 	}
-	settled := m.stage == serving || m.stage == released
+	settled := m.stage != frozen && m.stage != loading && m.stage != ready
 	if settled != (m.move == nil) {
 		r.Failf("stage %d of %q does not fit its move", m.stage, m.name)
 	}

@@ -37,7 +37,7 @@ func TestEncodingsRoundTripAndCanGrow(t *testing.T) {
 }
 
 func TestAStepOfALaterReleaseIsRefused(t *testing.T) {
-	r := wire.NewReader(Entry{Step: Adopt + 1, Metric: "m"}.Append(nil))
+	r := wire.NewReader(Entry{Step: lastStep + 1, Metric: "m"}.Append(nil))
 	ReadEntry(r)
 	require.ErrorIs(t, r.Err(), wire.ErrVersion)
 }

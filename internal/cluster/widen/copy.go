@@ -40,6 +40,10 @@ type Snapshot struct {
 func (s Snapshot) NextLoad(c Call, before int64) (Entry, bool) {
 	load := c.Entry
 	m := s.State.get(load.Metric)
+	if c.Move.Salvages {
+		load.To = Cursor{Index: s.Index, Epoch: s.Epoch, Before: before}
+		return load, m.keeps && versionOf(m.grid) == load.Version
+	}
 	if !m.holds(c.Move.From) {
 		return Entry{}, false
 	}

@@ -17,7 +17,7 @@
 //	Finish            the coordinator  targets      targets
 //
 // After Cancel, each source and target gets Rollback. A shard that has given up a metric logs Shed until none of its series is
-// live, and one that has lost steps to accept-loss logs Adopt.
+// live, and one that has lost steps to accept-loss takes part in a salvage, which salvage.go describes.
 //
 // # Driving it
 //

@@ -73,6 +73,7 @@ func (d *Driver) Calls(s State, dir cluster.Directory, now time.Duration) (calls
 	for _, m := range s.metrics {
 		d.resume(m)
 		d.askIfOverdue(m, now)
+		d.followSalvage(m, dir)
 	}
 	for _, r := range d.runs {
 		if r.phase < deciding && !leadsTo(s.get(r.move.To.Metric).coordinated, r.move.To.Version) {

@@ -28,8 +28,21 @@ const (
 	Adopt Step = 13 // catches up with a published grid, after a loss of committed entries
 )
 
+// The steps of a salvage. The Result of Salvage is OK from a keeper, and Pending from a member that has yet to log Gathered.
+// That of the others is OK if they have changed anything.
+const (
+	Salvage  Step = 14 // is Adopt, but keeps old series
+	Gathered Step = 15 // ends a member's wait for the keepers' series
+	Discard  Step = 16 // drops a keeper's old series
+
+	lastStep = Discard
+)
+
 func (s Step) String() string {
-	names := [...]string{"none", "plan", "decide", "cancel", "inquire", "finish", "begin", "load", "freeze", "release", "open", "rollback", "shed", "adopt"}
+	names := [...]string{
+		"none", "plan", "decide", "cancel", "inquire", "finish", "begin", "load", "freeze", "release", "open", "rollback", "shed", "adopt",
+		"salvage", "gathered", "discard",
+	}
 	if int(s) < len(names) {
 		return names[s]
 	}
@@ -43,9 +56,10 @@ type Entry struct {
 	Version Version // that the move leads to
 	Move    *Move   // only in Plan, Begin and Freeze
 
-	// These are only in Adopt.
-	Grid   *Grid
-	Member bool // the grid includes this shard
+	// These are only in Adopt and Salvage.
+	Grid     *Grid
+	Member   bool // the grid includes this shard
+	InLayout bool // so does the layout; only in Salvage
 
 	// The rest is only in Load.
 	Source   int // an index into Move.Sources
@@ -82,4 +96,7 @@ const (
 	// ClearMetric removes all that is left of them, since the metric is coming back. A store that cannot do that yet keeps its
 	// old State, and replies Pending.
 	ClearMetric
+	MergeSamples // is StoreSamples beside later writes, which win. After a failure the store replies with the zero Result.
+	RetireSeries // never accept the metric's present refs again
+	PruneMetric  // remove the series that the shard's grid puts elsewhere
 )

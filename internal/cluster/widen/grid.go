@@ -32,6 +32,8 @@ type Move struct {
 	From    Version
 	Sources []cluster.ShardID
 	To      *Grid
+	// Salvages says that To has been decided, and that the Sources are keepers. No log has such a Move.
+	Salvages bool
 }
 
 // Coordinator returns the shard whose log decides the move.
@@ -46,7 +48,7 @@ func (m *Move) validate() error {
 	if err := m.To.Validate(); err != nil {
 		return err
 	}
-	if cluster.HasDuplicates(m.participants()) {
+	if !m.Salvages && cluster.HasDuplicates(m.participants()) {
 		return fmt.Errorf("%q cannot move to a shard that holds it now", m.To.Metric)
 	}
 	return nil

@@ -42,7 +42,7 @@ func (req CopyRequest) Call(p Progress) Call {
 	load := req.Move.entry(Load)
 	load.Source = req.Source
 	load.From = p.Cursor
-	return Call{Action: Copy, Shard: req.Shard(), Move: req.Move, Entry: load, Target: req.Move.To.Shards[p.Cell]}
+	return Call{Action: Copy, Shard: req.Shard(), Move: req.Move, Entry: load, Target: req.Move.To.Shards[p.Cell], cell: p.Cell}
 }
 
 // Result returns the Result of the target's Copy call.

@@ -25,6 +25,13 @@ const (
 	cancelling
 	inquiring
 	rollingBack
+
+	// These are of a salvage.
+	findingKeepers
+	copyingKept
+	endingGathering
+	awaitingMembers
+	discarding
 )
 
 // A run is one driver's pass through one move. Without failures, the coordinator's run takes the phases up to ended in order.
@@ -32,6 +39,7 @@ type run struct {
 	move        *Move
 	coordinates bool              // otherwise the run only asks the coordinator, on behalf of a shard that waits
 	rollsBack   []cluster.ShardID // if the move is cancelled
+	salvage     *salvageRun       // nil in an ordinary move
 
 	phase    phase
 	round    int
@@ -48,6 +56,8 @@ func (r *run) done(c Call, result Result) {
 	r.answered[c.index] = true
 	r.pending = r.pending || result.Pending
 	switch {
+	case r.salvage != nil:
+		r.salvageDone(c, result)
 	case r.phase == deciding, r.phase == cancelling, r.phase == inquiring:
 		r.obey(result.OK)
 	case r.phase < deciding && !r.accept(c, result):
@@ -111,6 +121,9 @@ func (r *run) enter(p phase) {
 }
 
 func (r *run) calls() []Call {
+	if r.salvage != nil {
+		return r.salvageCalls()
+	}
 	sources := r.move.Sources
 	targets := r.move.To.Shards
 	switch r.phase {

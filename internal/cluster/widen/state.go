@@ -17,11 +17,14 @@ type State struct {
 type stage uint8
 
 const (
-	serving  stage = iota // takes reads and writes, if the grid or layout gives the shard any series
-	frozen                // a source that takes only reads
-	released              // has given up its series, or a copy. What is left of them is hidden.
-	loading               // a target that takes nothing
-	ready                 // a complete target, which takes reads that pin its move's Version
+	serving   stage = iota // takes reads and writes, if the grid or layout gives the shard any series
+	frozen                 // a source that takes only reads
+	released               // has given up its series, or a copy. What is left of them is hidden.
+	loading                // a target that takes nothing
+	ready                  // a complete target, which takes reads that pin its move's Version
+	kept                   // is outside its grid, and hides old series that the members may need
+	gathering              // a member that takes writes, and the keepers' series
+	gathered               // a member that has those, and is still a keeper itself
 )
 
 type metricState struct {
@@ -34,6 +37,8 @@ type metricState struct {
 
 	coordinated *Move // from Plan until Cancel or Finish
 	decided     bool
+
+	keeps bool // the shard has series from before grid, until Discard
 }
 
 func (s State) search(metric string) (int, bool) {
@@ -60,15 +65,18 @@ func (s State) with(m metricState) State {
 }
 
 // Grids returns the newest grid that the shard knows of each metric, for heartbeats. Each is decided, even if the entry that
-// brought it never commits.
+// brought it never commits. A member that has nothing but a part of a salvage leaves its grid out, which a bucket takes for a whole copy.
 func (s State) Grids() (grids []*Grid) {
 	for _, m := range s.metrics {
-		if m.grid != nil {
+		if m.grid != nil && (m.stage != gathering || m.keeps) {
 			grids = append(grids, m.grid)
 		}
 	}
 	return grids
 }
+
+// GridOf returns the newest grid that the shard knows of a metric, or nil.
+func (s State) GridOf(metric string) *Grid { return s.get(metric).grid }
 
 // Moves returns the moves in which the shard has a part. A coordinator that is frozen lists its move twice.
 func (s State) Moves() (moves []*Move) {
@@ -143,6 +151,13 @@ func (s State) Apply(pos cluster.Position, e Entry) (State, Result, Effect) {
 	case Plan, Decide, Cancel, Inquire, Finish:
 		on := m.coordinate(pos, e)
 		return s.with(m), Result{OK: on}, NoEffect
+	case Salvage, Gathered, Discard:
+		result, effect := m.applySalvage(e)
+		return s.with(m), result, effect
+	case Load:
+		if m.gathers(e.Version) {
+			return s, Result{OK: true, Cursors: []Cursor{e.To}}, MergeSamples
+		}
 	}
 	effect := m.participate(e)
 	result := Result{OK: leadsTo(m.move, e.Version)}

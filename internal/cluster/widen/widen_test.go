@@ -78,7 +78,7 @@ func (l *logs) drive(shard cluster.ShardID, waited time.Duration, stopAt Step) {
 	}
 }
 
-const noStop = Adopt + 1
+const noStop = lastStep + 1
 
 func (l *logs) serve(c Call) Result {
 	switch c.Action {

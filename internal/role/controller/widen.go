@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/cluster/widen/policy"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/role/controller/leader"
 )
@@ -91,6 +92,9 @@ func (t *term) startMove(ctx context.Context, fleet *policy.Fleet, need policy.N
 
 func (t *term) cancelMove(ctx context.Context, metric string) (move controlapi.MetricMove, err error) {
 	t.do(func(l *leader.Leader, now time.Time) { move, err = l.MoveOf(now, metric) })
+	if fault.KindOf(err) == fault.KindInvalid {
+		return t.cancelSalvage(ctx, metric, err)
+	}
 	if err != nil {
 		return move, err
 	}
@@ -111,6 +115,26 @@ func (t *term) cancelMove(ctx context.Context, metric string) (move controlapi.M
 		return move, fault.Invalid("it is too late to cancel: %q has switched to its new shards, or is about to", metric)
 	}
 	return move, err
+}
+
+// cancelSalvage lets a metric's shards go on without the history that they have yet to get after a loss. If they lack none, it returns notMoving.
+func (t *term) cancelSalvage(ctx context.Context, metric string, notMoving error) (controlapi.MetricMove, error) {
+	m := t.Map()
+	grid := m.Directory().GridOf(metric)
+	if grid == nil || m.Level() < level.Mended {
+		return controlapi.MetricMove{}, notMoving
+	}
+	for _, id := range grid.Shards {
+		wasGathering, err := t.sendStep(ctx, id, widen.Entry{Step: widen.Gathered, Metric: metric, Version: grid.Version})
+		if err != nil {
+			return controlapi.MetricMove{}, err
+		}
+		if wasGathering {
+			t.cfg.Logger.Warn("a shard goes on without some of a metric's history, as an operator has asked", "metric", metric, "shard", id)
+			notMoving = nil
+		}
+	}
+	return controlapi.MetricMove{Metric: metric, Generation: grid.Version.Generation, FromShards: len(grid.Shards), ToShards: len(grid.Shards)}, notMoving
 }
 
 // takeCensus asks the primaries of a metric's shards.

@@ -183,13 +183,13 @@ func (h *Host) driveAll() (wasDriving bool) {
 			continue
 		}
 		if d == nil || d.shard != sh {
-			if len(sh.Moves().Moves()) == 0 {
+			if !needsDriver(sh.Moves()) {
 				continue
 			}
 			d = &driver{Driver: widen.NewDriver(s.id), id: s.id, shard: sh, progress: map[widen.Version]*moveProgress{}}
 		}
 		h.drive(d)
-		if len(d.errands) > 0 || len(sh.Moves().Moves()) > 0 {
+		if len(d.errands) > 0 || needsDriver(sh.Moves()) {
 			h.mover.drivers[s.id] = d
 		}
 	}
@@ -200,6 +200,8 @@ func (h *Host) driveAll() (wasDriving bool) {
 	}
 	return wasDriving
 }
+
+func needsDriver(s widen.State) bool { return len(s.Moves())+len(s.Salvaging()) > 0 }
 
 func (d *driver) cancelErrands(picks func(*errand) bool) {
 	d.errands = slices.DeleteFunc(d.errands, func(e *errand) bool {
@@ -242,6 +244,7 @@ func (h *Host) startErrand(d *driver, calls []widen.Call) {
 	began, warmingSince := time.Now(), progress.warming
 	h.running.Go(func() {
 		results := h.carryOut(ctx, calls, warmingSince)
+		paceSalvage(ctx, calls[0], results)
 		done := func() {
 			if !slices.Contains(d.errands, e) {
 				return

@@ -7,6 +7,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/widen"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/store"
 )
 
@@ -23,7 +24,7 @@ func (h *Host) vetStep(e batch.Entry, w *pending, logFull bool) (data []byte, ha
 	adds := step.Step == widen.Load && len(step.Samples) > 0 && !step.To.Final
 	switch {
 	case sh == nil:
-	case step.Step == widen.Begin && !sh.Purged(step.Metric): // The shard's writes would wait while Begin rewrites its files.
+	case step.Step == widen.Begin && hasRemains(sh, step.Metric):
 		w.cause = fmt.Sprintf("shard %d is still removing its earlier series of %q; retry shortly", e.Shard, step.Metric)
 	case adds && h.cramped(e.Shard):
 		w.cause = causeNoRoomForFiles
@@ -36,6 +37,11 @@ func (h *Host) vetStep(e batch.Entry, w *pending, logFull bool) (data []byte, ha
 		return nil, false
 	}
 	return e.Data, step.Step == widen.Load
+}
+
+// hasRemains reports whether a Begin would have to rewrite files while the shard's writes wait, or be refused by a keeper.
+func hasRemains(sh *store.Shard, metric string) bool {
+	return slices.Contains(sh.Moves().Salvaging(), metric) || !sh.Purged(metric)
 }
 
 // fitsLoad reports whether a Load leaves a tenth of the limit to the series that senders add.
@@ -68,6 +74,9 @@ func (h *Host) appendAdoptions(dst batch.Frame, id cluster.ShardID) batch.Frame 
 		return dst
 	}
 	steps := sh.Moves().Adoptions(id, m.Directory())
+	if m.Level() >= level.Mended {
+		steps = sh.Moves().Salvages(id, m.Directory())
+	}
 	if len(steps) == 0 {
 		s.adopted.Store(&adopted{sh, m.Grids})
 	}

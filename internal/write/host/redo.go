@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/replica"
@@ -42,7 +43,8 @@ func (h *Host) deletionsAfter(m *cluster.Map, ends map[cluster.ShardID]cluster.R
 	if len(ends) == 0 {
 		return nil, nil
 	}
-	req, err := json.Marshal(batch.LogEnds{Cluster: m.Cluster, Ends: ends})
+	salvages := m.Level() >= level.Mended
+	req, err := json.Marshal(batch.LogEnds{Cluster: m.Cluster, Ends: ends, Pinned: salvages})
 	if err != nil {
 		return nil, err
 	}
@@ -75,6 +77,12 @@ func (h *Host) deletionsAfter(m *cluster.Map, ends map[cluster.ShardID]cluster.R
 			}
 			for _, id := range d.Shards {
 				deletions[id] = append(deletions[id], d.Entry)
+			}
+			if !salvages {
+				continue
+			}
+			if err := h.appendPredated(deletions, m, ends, d.Entry); err != nil {
+				return nil, err
 			}
 		}
 	}

@@ -74,5 +74,5 @@ func (h *Host) Waits() (waits []string) {
 		waits = append(waits, fmt.Sprintf("some shards wait after a loss to hear from every gateway what it has deleted (%v); "+
 			"start or mend that gateway, or decommission it and repeat its deletions", *err))
 	}
-	return waits
+	return append(waits, h.salvageWaits()...)
 }

@@ -147,6 +147,9 @@ func (w *Writer) listMissed(_ context.Context, body []byte) ([]byte, error) {
 	visit := func(r *receipt) {
 		for _, p := range r.Pieces {
 			entry := string(p.Entry)
+			if req.Pinned && r.Cluster == req.Cluster && latest[entry] == nil && hasPins(p.Entry) {
+				latest[entry] = map[cluster.ShardID]cluster.Position{}
+			}
 			for id, at := range p.At {
 				if repair, asked := req.Ends[id]; asked && r.Cluster == req.Cluster && repair.End.Compare(at) < 0 && latest[entry][id].Compare(at) < 0 {
 					if latest[entry] == nil {
@@ -185,6 +188,11 @@ func (w *Writer) listMissed(_ context.Context, body []byte) ([]byte, error) {
 		return nil, err
 	}
 	return json.Marshal(missed)
+}
+
+func hasPins(entry []byte) bool {
+	var b batch.Batch
+	return b.Decode(entry) == nil && len(b.Pins) > 0
 }
 
 // noteRepeats keeps a receipt for deletions that are about to be logged again. A copy that is made before they are has a log

@@ -1,0 +1,232 @@
+package widen
+
+import (
+	"slices"
+
+	"harborline.example/tidemark/internal/cluster"
+)
+
+// After accept-loss, the only copy of a metric's history may be on shards that the metric has left. A salvage brings it to the
+// members of the directory's grid. Each shard drives its own part:
+//
+//	a member that lacks its copy               a shard that has old series, a keeper
+//	logs Salvage, and takes only writes        logs Salvage, and hides those series
+//	sends Salvage to every possible keeper     sends Salvage to every member, until none is gathering
+//	gets its cell from each keeper, in Loads   logs Discard
+//	logs Gathered
+//
+// A shard can be both. Its Discard then spares its own cell, and it answers reads only after that.
+//
+//  1. No old series is dropped while a member may need it, since a member has logged Salvage before it replies to one.
+//  2. A keeper's series no longer change, so one pass copies them all.
+//  3. Nothing that was deleted comes back. Before Salvage a keeper repeats the deletions that it Predates, and a member takes
+//     no deletion while it gathers.
+
+// Salvages is Adoptions that gives up no series. It needs level.Mended.
+func (s State) Salvages(shard cluster.ShardID, d cluster.Directory) []Entry {
+	entries := s.Adoptions(shard, d)
+	for i, e := range entries {
+		entries[i] = salvageOf(e.Grid, shard, d)
+	}
+	return entries
+}
+
+func salvageOf(g *Grid, shard cluster.ShardID, d cluster.Directory) Entry {
+	return Entry{
+		Step: Salvage, Metric: g.Metric, Version: g.Version, Grid: g,
+		Member: slices.Contains(g.Shards, shard), InLayout: InLayout(d.Layout(), g.Metric, shard),
+	}
+}
+
+// Salvaging returns the metrics in whose salvage the shard has a part.
+func (s State) Salvaging() (names []string) {
+	for _, m := range s.metrics {
+		if m.keeps || m.stage == gathering {
+			names = append(names, m.name)
+		}
+	}
+	return names
+}
+
+// Predates reports whether the shard has series that were all written before any request with a pin.
+func (s State) Predates(shard cluster.ShardID, d cluster.Directory, pin Pin) bool {
+	if present := versionOf(d.GridOf(pin.Metric)); present != pin.Version && present.Generation <= pin.Version.Generation {
+		return false // The whole cluster has been put back to before that grid, and may have taken writes since.
+	}
+	m := s.get(pin.Metric)
+	generation := versionOf(m.grid).Generation
+	if m.stage == kept {
+		return generation <= pin.Version.Generation
+	}
+	return m.hasOwnSeries(InLayout(d.Layout(), m.name, shard)) && generation < pin.Version.Generation
+}
+
+// hasOwnSeries leaves out what has been given up, and the copy of a move that may have been cancelled.
+func (m *metricState) hasOwnSeries(inLayout bool) bool {
+	switch m.stage {
+	case released, loading, ready:
+		return false
+	}
+	return m.grid != nil || inLayout
+}
+
+// applySalvage applies Salvage, Gathered or Discard.
+func (m *metricState) applySalvage(e Entry) (Result, Effect) {
+	effect := NoEffect
+	if e.Step == Salvage && m.lags(e.Grid) {
+		effect = m.beginSalvage(e)
+	}
+	switch {
+	case versionOf(m.grid) != e.Version:
+		return Result{Pending: e.Step == Salvage && e.Member && m.lags(e.Grid)}, effect
+	case e.Step == Salvage:
+		return Result{OK: m.keeps, Pending: m.stage == gathering}, effect
+	case e.Step == Gathered && m.stage == gathering:
+		m.stage = serving
+		if m.keeps {
+			m.stage = gathered
+		}
+	case e.Step == Discard && m.stage == kept:
+		m.stage = released
+		m.keeps = false
+		effect = DropMetric
+	case e.Step == Discard && m.stage == gathered:
+		m.stage = serving
+		m.keeps = false
+		effect = PruneMetric
+	default:
+		return Result{}, effect
+	}
+	return Result{OK: true}, effect
+}
+
+// beginSalvage takes two entries for a member that has the copy of another move, as adopt does.
+func (m *metricState) beginSalvage(e Entry) Effect {
+	m.keeps = m.hasOwnSeries(e.InLayout)
+	next, effect := gathering, NoEffect
+	switch {
+	case m.keeps && e.Member:
+		effect = RetireSeries
+	case m.keeps:
+		next = kept
+	case !e.Member && m.move == nil:
+		return NoEffect
+	case !e.Member, m.move != nil && !leadsTo(m.move, e.Version):
+		return m.adopt(e.Grid, e.Member)
+	case m.stage == released:
+		effect = ClearMetric
+	}
+	m.grid = e.Grid
+	m.leaveMove(next)
+	return effect
+}
+
+// gathers reports whether the shard takes the Loads of a salvage, and writes.
+func (m *metricState) gathers(v Version) bool { return m.stage == gathering && versionOf(m.grid) == v }
+
+// salvagePhase returns where a run for the shard's part in a salvage begins, or ended.
+func (m *metricState) salvagePhase() phase {
+	switch m.stage {
+	case gathering:
+		return findingKeepers
+	case kept, gathered:
+		return awaitingMembers
+	}
+	return ended
+}
+
+// followSalvage keeps just the run that the shard's stage needs.
+func (d *Driver) followSalvage(m metricState, dir cluster.Directory) {
+	first := m.salvagePhase()
+	for _, r := range d.runs {
+		if r.salvage == nil || r.move.To.Metric != m.name {
+			continue
+		}
+		if r.salvage.first == first && r.move.To.Version == versionOf(m.grid) {
+			return
+		}
+		r.enter(ended)
+	}
+	if first == ended || dir.Layout().Shards == 0 {
+		return
+	}
+	r := &run{
+		move:    &Move{To: m.grid, Salvages: true},
+		salvage: &salvageRun{shard: d.shard, dir: dir, first: first, cursors: map[cluster.ShardID]Cursor{}},
+	}
+	r.enter(first)
+	d.runs = append(d.runs, r)
+}
+
+// salvageRun is what a run knows of a salvage. The run's move has the keepers as its sources.
+type salvageRun struct {
+	shard   cluster.ShardID
+	dir     cluster.Directory
+	first   phase
+	keepers []cluster.ShardID          // that have replied in this round
+	cursors map[cluster.ShardID]Cursor // by keeper. No log has them, so a successor copies everything again.
+}
+
+// salvageDone is done for a salvage, which no failure cancels.
+func (r *run) salvageDone(c Call, result Result) {
+	s := r.salvage
+	switch {
+	case r.phase == findingKeepers && result.OK:
+		s.keepers = append(s.keepers, c.Shard)
+	case r.phase == copyingKept && len(result.Cursors) == 1:
+		s.cursors[c.Shard] = result.Cursors[0]
+	case r.phase == copyingKept:
+		r.pending = true
+	}
+	switch {
+	case slices.Contains(r.answered, false):
+	case r.phase == findingKeepers:
+		r.move = &Move{Sources: s.keepers, To: r.move.To, Salvages: true}
+		s.keepers = nil
+		r.enter(copyingKept)
+	case r.phase == copyingKept && r.pending:
+		r.enter(findingKeepers)
+	case r.phase == copyingKept, r.pending:
+		r.enter(r.phase)
+	case r.phase == awaitingMembers:
+		r.enter(discarding)
+	default:
+		r.enter(ended)
+	}
+}
+
+func (r *run) salvageCalls() (calls []Call) {
+	s, grid := r.salvage, r.move.To
+	switch r.phase {
+	case findingKeepers:
+		byLayout := cluster.NewDirectory(s.dir.Layout())
+		if grid.Version.Generation == 1 {
+			return s.askOthers(grid, byLayout.Route(cluster.Whole(grid.Metric)).Shards)
+		}
+		return s.askOthers(grid, byLayout.Route(nil).Shards) // No directory has the grids in between.
+	case copyingKept:
+		for i, keeper := range r.move.Sources {
+			req := CopyRequest{Move: r.move, Source: i}
+			p := Progress{Cell: slices.Index(grid.Shards, s.shard), Cursor: s.cursors[keeper]}
+			if p.Cursor.Before != EndOfTime {
+				calls = append(calls, req.Call(p))
+			}
+		}
+	case endingGathering:
+		return r.appends(Gathered, s.shard)
+	case awaitingMembers:
+		return s.askOthers(grid, grid.Shards)
+	case discarding:
+		return r.appends(Discard, s.shard)
+	}
+	return calls
+}
+
+func (s *salvageRun) askOthers(g *Grid, shards []cluster.ShardID) (calls []Call) {
+	for _, id := range shards {
+		if id != s.shard {
+			calls = append(calls, Call{Action: Append, Shard: id, Entry: salvageOf(g, id, s.dir)})
+		}
+	}
+	return calls
+}

@@ -1,0 +1,67 @@
+package host
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/widen"
+	"harborline.example/tidemark/internal/pulse"
+)
+
+// salvagePause comes before a salvage repeats a call. It may wait for hours, and each call is a log entry.
+const salvagePause = time.Second
+
+func paceSalvage(ctx context.Context, c widen.Call, results []widen.Result) {
+	repeats := func(r widen.Result) bool { return r.Pending || (c.Action == widen.Copy && !r.OK) }
+	if c.Move.Salvages && slices.ContainsFunc(results, repeats) {
+		pulse.Sleep(ctx, salvagePause)
+	}
+}
+
+// salvageWaits is the part of Waits about salvages.
+func (h *Host) salvageWaits() (waits []string) {
+	var metrics []string
+	for _, s := range h.led() {
+		if sh := s.held.Load(); sh != nil {
+			metrics = append(metrics, sh.Moves().Salvaging()...)
+		}
+	}
+	slices.Sort(metrics)
+	for _, metric := range slices.Compact(metrics) {
+		text := fmt.Sprintf("after a loss, queries of %s wait while its history is copied from shards that it has left", metric)
+		if cause := h.MoveWaits(metric); cause != "" {
+			text += fmt.Sprintf(" (%s); mend that, or give the rest of that history up with `tidemark widen %s --cancel`", cause, metric)
+		}
+		waits = append(waits, text)
+	}
+	return waits
+}
+
+// appendPredated adds the deletions that shards lack because a metric had left them by then. entry was sent to that metric's later shards.
+func (h *Host) appendPredated(deletions map[cluster.ShardID][][]byte, m *cluster.Map, ends map[cluster.ShardID]cluster.Repair, entry []byte) error {
+	var b batch.Batch
+	if err := b.Decode(entry); err != nil || len(b.Deletion.Pins) == 0 {
+		return err
+	}
+	for id, repair := range ends {
+		sh := h.Held(id)
+		if sh == nil || sh.Position().Index < repair.End.Index {
+			return fmt.Errorf("shard %d has yet to apply its log", id)
+		}
+		for _, pin := range b.Deletion.Pins {
+			if !pin.Member || !sh.Moves().Predates(id, m.Directory(), pin) {
+				continue
+			}
+			part := batch.Deletion{MinT: b.Deletion.MinT, MaxT: b.Deletion.MaxT}
+			for _, ms := range b.Deletion.Selectors {
+				part.Selectors = append(part.Selectors, slices.Concat(ms, cluster.Whole(pin.Metric)))
+			}
+			deletions[id] = append(deletions[id], part.Append(nil))
+		}
+	}
+	return nil
+}
