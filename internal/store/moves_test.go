@@ -112,6 +112,9 @@ func (c *moving) serve(call widen.Call) widen.Result {
 	case widen.Warm:
 		return widen.Result{OK: true}
 	case widen.Append:
+		if call.Entry.Step == widen.Decide && c.directory.Lacks(call.Move.To) {
+			require.Equal(c.t, c.tally(call.Move.Sources, call.Entry.Metric), c.tally(call.Move.To.Shards, call.Entry.Metric))
+		}
 		return c.step(call.Shard, call.Entry)
 	}
 	slice, err := c.shards[call.Shard].NextSlice(call.Entry.Metric, call.Entry.From)
@@ -134,6 +137,16 @@ func (c *moving) serve(call widen.Call) widen.Result {
 	require.NoError(c.t, err)
 	load.Samples = samples[0]
 	return c.step(call.Target, load)
+}
+
+// tally counts a metric's samples as an audit does.
+func (c *moving) tally(shards []cluster.ShardID, metric string) (total widen.Tally) {
+	for _, id := range shards {
+		one, err := c.shards[id].Count(c.t.Context(), metric, 0, 1<<50)
+		require.NoError(c.t, err)
+		total.Merge(&one)
+	}
+	return total
 }
 
 // free does what primaries and the background do after a Release.

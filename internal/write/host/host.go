@@ -188,6 +188,7 @@ func Start(cfg Config) (*Host, error) {
 	cfg.Server.Handle(batch.PrepareMethod, h.prepareDeletion)
 	cfg.Server.Handle(batch.TicketMethod, h.giveTicket)
 	cfg.Server.Handle(sliceMethod, h.serveSlice)
+	cfg.Server.Handle(countMethod, h.serveCount)
 	cfg.Server.Handle(warmMethod, h.serveWarm)
 	cfg.Server.Handle(wholeMethod, h.serveWhole)
 	cfg.Server.Handle(exportMethod, h.serveExport)

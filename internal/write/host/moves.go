@@ -19,7 +19,7 @@ import (
 
 // The moves*.go files run package widen. This one keeps a driver for each shard that the node leads and that has a part in
 // a move. moves_calls.go carries out the drivers' calls, moves_copy.go is a source's side of a copy, and moves_vet.go a primary's
-// checks of a step. moves_retry.go says when to give up.
+// checks of a step. moves_retry.go says when to give up, moves_audit.go checks a copy, and moves_salvage.go is for after a loss.
 
 const (
 	// moveTick is how often drivers look at the clock while there are any.
@@ -71,6 +71,7 @@ type errand struct {
 type moveProgress struct {
 	began, warming, frozen time.Time
 	catchUps               map[cluster.ShardID]catchUps // by source
+	audit                  *audit                       // from the first Warm call
 }
 
 // catchUps sums up a source's copies of recent writes.
@@ -195,13 +196,26 @@ func (h *Host) driveAll() (wasDriving bool) {
 	}
 	for id, d := range old {
 		if h.mover.drivers[id] != d {
-			d.cancelErrands(func(*errand) bool { return true })
+			d.stop()
 		}
 	}
 	return wasDriving
 }
 
 func needsDriver(s widen.State) bool { return len(s.Moves())+len(s.Salvaging()) > 0 }
+
+func (d *driver) stop() {
+	d.cancelErrands(func(*errand) bool { return true })
+	for _, p := range d.progress {
+		p.stopAudit()
+	}
+}
+
+func (p *moveProgress) stopAudit() {
+	if p.audit != nil {
+		p.audit.cancel()
+	}
+}
 
 func (d *driver) cancelErrands(picks func(*errand) bool) {
 	d.errands = slices.DeleteFunc(d.errands, func(e *errand) bool {
@@ -241,9 +255,9 @@ func (h *Host) startErrand(d *driver, calls []widen.Call) {
 	e := &errand{calls, cancel}
 	d.errands = append(d.errands, e)
 	progress := h.noteProgress(d, calls[0])
-	began, warmingSince := time.Now(), progress.warming
+	began, warmingSince, audit := time.Now(), progress.warming, progress.audit
 	h.running.Go(func() {
-		results := h.carryOut(ctx, calls, warmingSince)
+		results := h.carryOut(ctx, calls, warmingSince, audit)
 		paceSalvage(ctx, calls[0], results)
 		done := func() {
 			if !slices.Contains(d.errands, e) {
@@ -280,6 +294,7 @@ func (h *Host) noteProgress(d *driver, c widen.Call) *moveProgress {
 	switch step := c.Entry.Step; {
 	case c.Action == widen.Warm && p.warming.IsZero():
 		p.warming = time.Now()
+		p.audit = h.startAudit(c.Move)
 	case step == widen.Freeze:
 		p.frozen = time.Now()
 	case step == widen.Finish && !p.frozen.IsZero():
@@ -289,6 +304,7 @@ func (h *Host) noteProgress(d *driver, c widen.Call) *moveProgress {
 			"copy", p.warming.Sub(p.began).Round(time.Millisecond), "warm", p.frozen.Sub(p.warming).Round(time.Millisecond),
 			"pause", paused.Round(time.Millisecond))
 	case step == widen.Rollback && d.id == c.Move.Coordinator():
+		p.stopAudit()
 		h.cfg.Logger.Warn("a metric's move was cancelled, so it stays where it is", "metric", to.Metric)
 	}
 	return p

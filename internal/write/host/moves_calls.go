@@ -41,12 +41,16 @@ const (
 )
 
 // carryOut returns the results of an errand's calls, unless ctx ends first.
-func (h *Host) carryOut(ctx context.Context, calls []widen.Call, warmingSince time.Time) []widen.Result {
+func (h *Host) carryOut(ctx context.Context, calls []widen.Call, warmingSince time.Time, a *audit) []widen.Result {
 	switch calls[0].Action {
 	case widen.Copy:
 		return h.askToCopy(ctx, widen.CopyRequestOf(calls))
 	case widen.Warm:
-		return slices.Repeat([]widen.Result{{OK: true, Pending: !h.maySwitch(ctx, calls[0].Move.To, warmingSince)}}, len(calls))
+		result := a.poll(ctx)
+		if result.OK && !result.Pending {
+			result.Pending = !h.maySwitch(ctx, calls[0].Move.To, warmingSince)
+		}
+		return slices.Repeat([]widen.Result{result}, len(calls))
 	}
 	frame := make(batch.Frame, len(calls))
 	for i, c := range calls {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/contain"
 	"harborline.example/tidemark/internal/fault"
@@ -44,19 +45,33 @@ func (h *Host) serveSlice(ctx context.Context, data []byte) ([]byte, error) {
 	rpc.Busy()
 	for _, targets := range inStep(req.Targets) {
 		c := &metricCopy{h: h, ctx: ctx, req: req, source: sh, targets: targets}
-		var err error
-		// The copy only reads here, and a panic would end each of the shard's primaries in turn.
-		if panicked := h.mover.guard.Run(h.cfg.Logger, func() { err = c.run() }); panicked != nil {
-			err = panicked
-		}
-		if errors.Is(err, store.ErrCorrupt) {
-			h.Damaged(req.Shard(), err)
-		}
+		err := h.readForMove(req.Shard(), c.run)
 		if err != nil && !errors.Is(err, errOvertaken) {
 			return nil, fault.Refused("%w", err)
 		}
 	}
 	return widen.CopyReply(req.Targets).Append(nil), nil
+}
+
+// readForMove runs work that changes nothing on this node. A panic in it would otherwise end each of the shard's primaries in turn.
+func (h *Host) readForMove(id cluster.ShardID, read func() error) (err error) {
+	if panicked := h.mover.guard.Run(h.cfg.Logger, func() { err = read() }); panicked != nil {
+		return panicked
+	}
+	if errors.Is(err, store.ErrCorrupt) {
+		h.Damaged(id, err)
+	}
+	return err
+}
+
+// takeTurn waits for a turn at reading history.
+func (m *mover) takeTurn(ctx context.Context) (end func(), _ error) {
+	select {
+	case m.copying <- struct{}{}:
+		return func() { <-m.copying }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 // inStep groups the targets that need the same slice. Only after a failure is there more than one group. The one that is furthest
@@ -85,12 +100,11 @@ type metricCopy struct {
 
 func (c *metricCopy) run() error {
 	if c.targets[0].Cursor.Before != widen.EndOfTime { // History can wait, and would otherwise take a core for each source here.
-		select {
-		case c.h.mover.copying <- struct{}{}:
-			defer func() { <-c.h.mover.copying }()
-		case <-c.ctx.Done():
-			return c.ctx.Err()
+		endTurn, err := c.h.mover.takeTurn(c.ctx)
+		if err != nil {
+			return err
 		}
+		defer endTurn()
 	}
 	for began := time.Now(); ; {
 		err := c.copySlice()

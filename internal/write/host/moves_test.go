@@ -17,6 +17,8 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/cluster/widen"
+	"harborline.example/tidemark/internal/level"
+	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/store/storetest"
 )
 
@@ -95,7 +97,7 @@ func TestCallsThatKeepFailingEndAMoveOnlyBeforeItsSwitch(t *testing.T) {
 			defer cancel()
 			entry := widen.Entry{Step: step, Metric: "up", Version: move.To.Version, Move: move}
 			began := time.Now()
-			require.False(t, h.carryOut(ctx, []widen.Call{{Action: action, Move: move, Entry: entry}}, began)[0].OK)
+			require.False(t, h.carryOut(ctx, []widen.Call{{Action: action, Move: move, Entry: entry}}, began, nil)[0].OK)
 			require.Greater(t, time.Since(began), 30*time.Second, "a failover must not cancel a move")
 			require.Contains(t, h.MoveWaits("up"), errNoPrimary.Error())
 			return ctx.Err() == nil
@@ -128,4 +130,36 @@ func TestAPanicInACopyFailsOnlyTheCopy(t *testing.T) {
 	isMended.Store(true)
 	before := r.host(0).Held(1).Position().Index
 	r.eventually("the copy goes on", func() bool { return r.host(0).Held(1).Position().Index > before+20 })
+}
+
+// An empty Load takes the target past the source's first sample, as a copy with a bug would.
+func TestAMoveSwitchesOnlyIfItsCopyHasEverySample(t *testing.T) {
+	for _, skips := range []bool{false, true} {
+		copying, resume := make(chan struct{}, 1), make(chan struct{})
+		r := newRig(t, 1, 2, func(cfg *Config) {
+			cfg.Breakpoint = func(event string) {
+				if event == "sending-load" {
+					pulse.Wake(copying)
+					<-resume
+				}
+			}
+		})
+		r.control.edit(func(m *cluster.Map) { m.Reached = level.Mended })
+		r.clock = time.Now().Add(-time.Hour).UnixMilli()
+		r.write()
+		r.commit(batch.Entry{Data: sampleEntry("m", r.clock-1)})
+		r.commit(batch.Entry{Data: sampleEntry("m", r.clock)})
+		h, move := r.host(0), someMove()
+		move.To.Metric = "m"
+		r.commit(batch.Entry{Data: batch.Step(widen.Entry{Step: widen.Plan, Metric: "m", Version: move.To.Version, Move: move})})
+		<-copying
+		if skips {
+			at, version := h.Held(0).Position(), h.Held(0).Moves().Moves()[0].To.Version
+			past := widen.Cursor{Index: at.Index, Epoch: at.Epoch, Before: r.clock}
+			r.commit(batch.Entry{Shard: 1, Data: batch.Step(widen.Entry{Step: widen.Load, Metric: "m", Version: version, To: past})})
+		}
+		close(resume)
+		r.eventually("the move has ended", func() bool { return len(h.Held(0).Moves().Moves()) == 0 })
+		require.Equal(t, !skips, h.Held(0).Moves().Released("m"))
+	}
 }
