@@ -106,3 +106,22 @@ func TestASecondLossRepeatsADeletionThatTheFirstHadYetToRepeat(t *testing.T) {
 	require.Len(t, missed(cluster.Position{Epoch: 2, Index: 6}, 6), 1)
 	require.Len(t, missed(cluster.Position{Epoch: 6, Index: 7}, 9), 1, "and so on, after a third loss")
 }
+
+func TestAGatewayNamesTheDeletionsOfMetricsThatHaveMoved(t *testing.T) {
+	m := &cluster.Map{Cluster: "c"}
+	w := New(Config{Source: fixedMap{m}, DeletionsDir: t.TempDir()})
+	defer w.Close()
+	pinned := batch.Deletion{MaxT: 1, Pins: []cluster.Pin{{Metric: "m", Version: cluster.GridVersion{Generation: 1}, Member: true}}}
+	for _, d := range []batch.Deletion{pinned, {MaxT: 1}} {
+		r := w.openReceipt(m, d)
+		w.receipts.note(r, batch.Entry{Shard: 3, Data: d.Append(nil)}, cluster.Position{Epoch: 1, Index: 1})
+		w.closeReceipt(r)
+	}
+	req, err := json.Marshal(batch.LogEnds{Cluster: "c", Ends: map[cluster.ShardID]cluster.Repair{4: {}}, Pinned: true})
+	require.NoError(t, err)
+	reply, err := w.listMissed(t.Context(), req)
+	require.NoError(t, err)
+	var missed []batch.Missed
+	require.NoError(t, json.Unmarshal(reply, &missed))
+	require.Equal(t, []batch.Missed{{Entry: pinned.Append(nil)}}, missed)
+}
