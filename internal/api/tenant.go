@@ -15,6 +15,8 @@ const (
 	TenantHeader = "X-Scope-Orgid"
 	// AllTenants, in the URL of a request that names no tenant, asks for as many tenants as its token opens.
 	AllTenants = "all_tenants=true"
+	// WithExpired, in the URL of a read with an admin token, also asks for the samples that a tenant's retention hides.
+	WithExpired = "with_expired=true"
 )
 
 // An audience is whom a route serves.
@@ -52,12 +54,34 @@ func (g *guard) admit(r *http.Request, scope Scope, serves audience) (*http.Requ
 		return r, new(classify(err))
 	}
 	if serves != wholeCluster {
-		return r.WithContext(tenant.With(r.Context(), tenants)), nil
+		ctx := tenant.With(r.Context(), tenants)
+		if hasParameter(r.URL, WithExpired) && g.isAdminOf(r, names) {
+			ctx = tenant.WithExpired(ctx)
+		}
+		return r.WithContext(ctx), nil
 	}
 	if names != nil && tenants != tenant.Default.Scope() { // A proxy may have set the header, to confine its client.
 		return r, forbidden("this route is about the whole cluster, so X-Scope-OrgID may name only the default tenant")
 	}
 	return r, nil
+}
+
+// isAdminOf takes no names for a request that is bound to none.
+func (g *guard) isAdminOf(r *http.Request, names []string) bool {
+	boundTo, refused := g.authorize(r, Admin)
+	if boundTo == nil {
+		return refused == nil
+	}
+	return names != nil && !slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(boundTo, name) })
+}
+
+func hasParameter(u *url.URL, wanted string) bool {
+	for parameter := range strings.SplitSeq(u.RawQuery, "&") {
+		if parameter == wanted {
+			return true
+		}
+	}
+	return false
 }
 
 // namedTenants returns nil if the header is missing, or empty as a template leaves it.
@@ -80,10 +104,8 @@ func namedTenants(h http.Header) (names []string, _ error) {
 
 func (g *guard) scopeOf(names []string, u *url.URL) (tenant.Scope, error) {
 	if names == nil {
-		for parameter := range strings.SplitSeq(u.RawQuery, "&") {
-			if parameter == AllTenants {
-				return tenant.All, nil
-			}
+		if hasParameter(u, AllTenants) {
+			return tenant.All, nil
 		}
 		return tenant.Default.Scope(), nil
 	}

@@ -42,6 +42,8 @@ type Job struct {
 
 	// allTenants asks for as many tenants as the token opens, unless Client names one.
 	allTenants bool
+	// tenant narrows the requests to one of several tenants that the token or Client names.
+	tenant string
 }
 
 // Progress is how far a Job has come.
@@ -88,6 +90,12 @@ func (j *Job) once(ctx context.Context, path, contentType string, body []byte) (
 	if contentType != "" {
 		req.Method = http.MethodPost
 		req.Header = http.Header{"Content-Type": {contentType}, "Content-Encoding": {"snappy"}}
+	}
+	if contentType == "" { // A load is compared with all that is stored.
+		req.URL.RawQuery = strings.TrimPrefix(req.URL.RawQuery+"&"+api.WithExpired, "&")
+	}
+	if j.tenant != "" {
+		req.Header.Set(api.TenantHeader, j.tenant)
 	}
 	if j.allTenants {
 		req.URL.RawQuery = strings.TrimPrefix(req.URL.RawQuery+"&"+api.AllTenants, "&")

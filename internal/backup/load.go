@@ -74,6 +74,12 @@ func (l *Loaded) add(more Loaded) {
 	l.Floor = max(l.Floor, more.Floor)
 	l.Rejected += more.Rejected
 	l.Rejection = cmp.Or(l.Rejection, more.Rejection)
+	l.Namespaces += more.Namespaces
+	l.KeptNamespaces += more.KeptNamespaces
+	l.Streams = append(l.Streams, more.Streams...)
+	l.Doubtful = cmp.Or(l.Doubtful, more.Doubtful)
+	l.Uncompared = cmp.Or(l.Uncompared, more.Uncompared)
+	l.Doubled = cmp.Or(l.Doubled, more.Doubled)
 }
 
 // loader writes samples to a cluster.

@@ -54,8 +54,6 @@ func (h handover) owners() (owners, error) {
 		}
 		o.to[tenant.Default] = tenant.Default
 		return o, nil
-	case h.target.Scope.IsSeveral():
-		return o, fault.Invalid("nothing was written: restore one tenant at a time, with --tenant")
 	case o.single:
 		id, err := h.ownerOfSingle()
 		o.to[tenant.Default] = id
@@ -65,14 +63,18 @@ func (h handover) owners() (owners, error) {
 }
 
 func (h handover) ownerOfSingle() (tenant.ID, error) {
-	if h.target.Scope != tenant.All {
-		return h.target.Scope.One()
+	if id, err := h.target.Scope.One(); err == nil {
+		return id, nil
 	}
-	if !h.saved.Known() && h.hasTenants {
+	if !h.saved.Known() && (h.hasTenants || h.target.Scope.IsSeveral()) {
 		return tenant.Default, fault.Invalid("nothing was written: the backup is of one tenant, and does not say which. "+
 			"Name it with --tenant; the default tenant is %s", h.target.Default)
 	}
-	return h.namesake(tenant.ID(h.saved.Scope)), nil
+	id := h.namesake(tenant.ID(h.saved.Scope))
+	if !h.target.Scope.Has(id) {
+		return id, fault.Invalid("nothing was written: the backup is of %s, and the restore is for others. Name one of those with --tenant", h.saved)
+	}
+	return id, nil
 }
 
 func (h handover) ownersOfSeveral(o owners) (owners, error) {
@@ -92,7 +94,7 @@ func (h handover) ownersOfSeveral(o owners) (owners, error) {
 		}
 	}
 	if len(o.to) == 0 && len(present) > 0 {
-		return o, fault.Invalid("nothing was written: the backup is of all tenants, and has nothing of %s. "+
+		return o, fault.Invalid("nothing was written: the backup is of several tenants, and has nothing of %s. "+
 			"Only a backup that was made with --tenant can be restored as another tenant", tenant.ID(h.target.Scope).Name(h.target.Default))
 	}
 	owner, loadsDefault := o.to[tenant.Default]

@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"harborline.example/tidemark/internal/backup/frame"
+	"harborline.example/tidemark/internal/fault"
 )
 
 // Restore loads what the backup in dir holds in span, for the tenants of the job's requests.
@@ -38,6 +40,9 @@ func (j *Job) Restore(ctx context.Context, dir string, span Span) (Loaded, error
 	if err = cmp.Or(err, l.refuse(old)); err != nil {
 		return Loaded{}, err
 	}
+	if o.target.IsSeveral() {
+		return l.restoreEach(ctx, dir, o)
+	}
 	var r *reading
 	err = l.load(ctx, func(read func(filler) error) error {
 		r = newReading(dir, m, &o)
@@ -52,6 +57,22 @@ func (j *Job) Restore(ctx context.Context, dir string, span Span) (Loaded, error
 		return l.result, fmt.Errorf("the restore is unfinished, and safe to run again: %w", err)
 	}
 	return l.result, errors.Join(m.lost, r.damage(), l.restoreRules(ctx, dir, m, o))
+}
+
+// restoreEach restores several tenants in turn, since a write is for one.
+func (l *loader) restoreEach(ctx context.Context, dir string, o owners) (all Loaded, err error) {
+	if l.tenant != "" {
+		return all, fault.Invalid("nothing was written: a proxy has replaced the tenant %s by several", l.tenant)
+	}
+	defer func() { l.tenant = "" }()
+	all = l.result
+	for _, id := range slices.Sorted(maps.Values(o.to)) {
+		l.tenant = o.target.NameOf(id)
+		one, failed := l.Restore(ctx, dir, l.span)
+		err = errors.Join(err, failed)
+		all.add(one)
+	}
+	return all, err
 }
 
 // Read checks the backup in dir and hands all that it holds to sink. It needs no cluster.

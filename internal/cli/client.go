@@ -54,14 +54,14 @@ func (r remote) client() (*http.Client, error) {
 	return &http.Client{Timeout: cmp.Or(r.timeout, requestTimeout), Transport: tenantTransport{transport, r.Tenant}, CheckRedirect: redirect.Repeat}, nil
 }
 
-// tenantTransport names a tenant in every request, unless that is empty.
+// tenantTransport names a tenant in every request that names none, unless its own is empty.
 type tenantTransport struct {
 	*http.Transport
 	name string
 }
 
 func (t tenantTransport) RoundTrip(req *http.Request) (*http.Response, error) {
-	if t.name != "" {
+	if t.name != "" && req.Header.Get(api.TenantHeader) == "" {
 		req = req.Clone(req.Context())
 		req.Header.Set(api.TenantHeader, t.name)
 	}

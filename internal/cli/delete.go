@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/fault"
 )
 
@@ -68,7 +69,7 @@ func (cmd deleteCmd) Run(c console) error {
 func (cmd deleteCmd) preview(c console, form url.Values) (deletionPreview, error) {
 	var reply struct{ Data []labels.Labels }
 	form.Set("limit", strconv.Itoa(previewCounts+1))
-	if _, err := cmd.fetch(c, http.MethodPost, "/api/v1/series", form, &reply); err != nil {
+	if _, err := cmd.fetch(c, http.MethodPost, "/api/v1/series?"+api.WithExpired, form, &reply); err != nil {
 		return deletionPreview{}, err
 	}
 	p := deletionPreview{Series: min(len(reply.Data), previewCounts), More: len(reply.Data) > previewCounts, Metrics: map[string]int{}}

@@ -17,6 +17,9 @@ type acceptLossCmd struct {
 }
 
 func (cmd acceptLossCmd) Run(c console) error {
+	if cmd.Tenant != "" {
+		return fault.Invalid("a shard's loss is every tenant's, so leave --tenant out")
+	}
 	var loss controlapi.Loss
 	if _, err := cmd.fetch(c, http.MethodPost, "/api/v1/admin/accept_loss", url.Values{"confirm": {strconv.FormatBool(cmd.Yes)}}, &loss); err != nil {
 		return err

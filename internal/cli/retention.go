@@ -23,6 +23,8 @@ type retentionCmd struct {
 
 func (cmd retentionCmd) Run(c console) error {
 	switch {
+	case cmd.Tenant != "":
+		return fault.Invalid("this retention is every tenant's, so leave --tenant out; for one tenant, use `tidemark tenants set NAME --retention D`")
 	case cmd.Undo && cmd.Length != nil:
 		return fault.Invalid("--undo takes no length")
 	case cmd.Length == nil && (cmd.Yes || cmd.Now):

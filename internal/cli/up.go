@@ -171,7 +171,7 @@ func (cmd *upCmd) ready(ctx context.Context, all []local.Slot) error {
 		return err
 	}
 	for _, c := range local.OfRole(all, cluster.Controller) {
-		if cmd.areFlagsOf(m.Members[c.ID]) && cmp.Or(cmd.DefaultTenant, m.Tenant()) == m.Tenant() {
+		if cmd.areFlagsOf(m.Members[c.ID]) && m.Members[c.ID].TenantFlag == cmd.DefaultTenant && !m.Renaming.Pending() {
 			return nil
 		}
 	}

@@ -80,9 +80,10 @@ type Map struct {
 	Led int64 `json:"led,omitempty"`
 	Keeping
 	// DefaultTenant is the name of the tenant of requests that name none.
-	DefaultTenant string  `json:"default_tenant,omitempty"`
-	Bucket        Bucket  `json:"bucket,omitzero"`
-	Restore       Restore `json:"restore,omitzero"`
+	DefaultTenant string   `json:"default_tenant,omitempty"`
+	Renaming      Renaming `json:"renaming,omitzero"`
+	Bucket        Bucket   `json:"bucket,omitzero"`
+	Restore       Restore  `json:"restore,omitzero"`
 	Levels
 	// Leaving lists the members being decommissioned, up or not. Departed lists the latest of those that are gone,
 	// so that one which is started again on its old data folder does not rejoin.

@@ -1,9 +1,6 @@
 package cluster
 
-import (
-	"cmp"
-	"fmt"
-)
+import "fmt"
 
 // AnonymousTenant is the default tenant until a controller names another.
 const AnonymousTenant = "anonymous"
@@ -14,22 +11,6 @@ func (m *Map) Tenant() string {
 		return ""
 	}
 	return m.DefaultTenant
-}
-
-// SettleTenant takes the default tenant from the controllers' flags. It changes nothing while two of them disagree, up or down,
-// so that no election or crash decides whose writes are refused.
-func (m *Map) SettleTenant() {
-	var asked string
-	for _, mb := range m.Members {
-		if mb.TenantFlag == "" {
-			continue
-		}
-		if asked != "" && asked != mb.TenantFlag {
-			return
-		}
-		asked = mb.TenantFlag
-	}
-	m.DefaultTenant = cmp.Or(asked, m.DefaultTenant, AnonymousTenant)
 }
 
 // IgnoredFlags returns a sentence for each --shards, --spread and --default-tenant of a controller that the cluster does not follow.
@@ -44,7 +25,7 @@ func (m *Map) IgnoredFlags() []string {
 			sentences = append(sentences, fmt.Sprintf(fixed, "--spread", c.ID, c.SpreadFlag, m.Layout.Spread))
 		}
 		if c.TenantFlag != "" && c.TenantFlag != m.Tenant() {
-			sentences = append(sentences, fmt.Sprintf("The --default-tenant of %s, %s, has no effect while another controller's differs.", c.ID, c.TenantFlag))
+			sentences = append(sentences, m.ignoredTenantFlag(c))
 		}
 		sentences = append(sentences, m.ignoredBucketFlags(c)...)
 	}

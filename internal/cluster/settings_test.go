@@ -6,10 +6,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/level"
 )
 
 func TestTheDefaultTenantChangesOnlyWhenTheControllersAgree(t *testing.T) {
-	m := &Map{}
+	m := &Map{Levels: Levels{Reached: level.Mended}}
 	for _, step := range []struct {
 		a, b, want string
 		ignored    int
@@ -25,6 +26,9 @@ func TestTheDefaultTenantChangesOnlyWhenTheControllersAgree(t *testing.T) {
 			"b": {ID: "b", Role: Controller, TenantFlag: step.b, State: Down},
 		}
 		m.SettleTenant()
+		if m.Renaming.Pending() {
+			m.FinishRenaming(m.Renaming, false)
+		}
 		require.Equal(t, step.want, m.Tenant(), "%+v", step)
 		require.Len(t, m.IgnoredFlags(), step.ignored, "%+v", step)
 	}
@@ -40,4 +44,29 @@ func TestALayoutFlagThatComesTooLateIsNamed(t *testing.T) {
 	require.Len(t, ignored, 2)
 	require.Contains(t, ignored[0], "--shards of other, 64, has no effect: the cluster was founded with 16")
 	require.Contains(t, ignored[1], "--spread of other, 8, has no effect")
+}
+
+func TestTheDefaultTenantGetsOnlyANameThatWasFoundFree(t *testing.T) {
+	m := &Map{DefaultTenant: "anonymous"}
+	ask := func(name string) Renaming {
+		m.Version++
+		m.Members = map[ID]Member{"c": {ID: "c", Role: Controller, TenantFlag: name}}
+		m.SettleTenant()
+		return m.Renaming
+	}
+	require.Zero(t, ask("shop"))
+	require.Contains(t, m.IgnoredFlags()[0], "finalize")
+
+	m.Reached = level.Mended
+	first := ask("shop")
+	require.Equal(t, [2]string{"anonymous", "shop"}, m.ReservedTenants())
+	ask("")
+	second := ask("shop")
+	m.FinishRenaming(first, false)
+	require.Equal(t, "anonymous", m.Tenant(), "shop could write between the attempts")
+
+	m.FinishRenaming(second, true)
+	require.False(t, ask("shop").Pending())
+	require.Equal(t, [2]string{"anonymous"}, m.ReservedTenants())
+	require.Contains(t, m.IgnoredFlags()[0], "another tenant has that name")
 }

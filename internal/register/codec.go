@@ -11,6 +11,7 @@ const (
 	itemField     wire.Field = 1 // repeated
 	revisionField wire.Field = 2
 	sumField      wire.Field = 3
+	readAtField              = wire.Optional + 45
 )
 
 // The fields of an item.
@@ -48,21 +49,23 @@ func readItem(r *wire.Reader) (item Register, number uint64) {
 	return item, number
 }
 
-// readItems reads the rest of r.
-func readItems(r *wire.Reader, each func(item Register, number uint64)) (revision uint64, sum Sum) {
+// readItems reads the rest of r, and returns all but the items.
+func readItems(r *wire.Reader, each func(item Register, number uint64)) (head Changes) {
 	for f := range r.Fields() {
 		switch f {
 		case itemField:
 			each(readItem(r))
 		case revisionField:
-			revision = r.Uvarint()
+			head.Revision = r.Uvarint()
 		case sumField:
-			sum = Sum(r.Uvarint())
+			head.Sum = Sum(r.Uvarint())
+		case readAtField:
+			head.ReadAt = r.Varint()
 		default:
 			r.Skip(f)
 		}
 	}
-	return revision, sum
+	return head
 }
 
 // Append encodes the table. An empty table has no bytes.
@@ -75,7 +78,7 @@ func (t *Table) Append(dst []byte) []byte {
 
 // ReadTable decodes the rest of r, as Table.Append wrote it.
 func ReadTable(r *wire.Reader) (t Table) {
-	t.revision, _ = readItems(r, func(item Register, revision uint64) { t.set(row{item, revision}) })
+	t.revision = readItems(r, func(item Register, revision uint64) { t.set(row{item, revision}) }).Revision
 	return t
 }
 
@@ -85,12 +88,15 @@ func (c Changes) Append(dst []byte) []byte {
 		dst = appendItem(dst, r, 0)
 	}
 	dst = revisionField.AppendUint(dst, c.Revision)
-	return sumField.AppendUint(dst, uint64(c.Sum))
+	dst = sumField.AppendUint(dst, uint64(c.Sum))
+	return readAtField.AppendInt(dst, c.ReadAt)
 }
 
 // ReadChanges decodes the rest of r, as Changes.Append wrote it.
-func ReadChanges(r *wire.Reader) (c Changes) {
-	c.Revision, c.Sum = readItems(r, func(item Register, _ uint64) { c.Registers = append(c.Registers, item) })
+func ReadChanges(r *wire.Reader) Changes {
+	var all []Register
+	c := readItems(r, func(item Register, _ uint64) { all = append(all, item) })
+	c.Registers = all
 	return c
 }
 

@@ -109,6 +109,8 @@ type Changes struct {
 	Revision  uint64
 	Sum       Sum
 	Registers []Register // in no order
+	// ReadAt is only in a gateway's saved copy. It is about when that was last read from the shard, in Unix milliseconds.
+	ReadAt int64
 }
 
 // Since returns the registers that were written after a revision.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -78,6 +79,13 @@ func (sh *Shard) EachLiveOf(scope tenant.Scope, visit func(Vitals)) {
 			visitOwn(v)
 		}
 	}
+}
+
+// HasSeriesOf reports whether a tenant has any series here, live or retired.
+func (sh *Shard) HasSeriesOf(id tenant.ID) (bool, error) {
+	metrics := ListValues(segment.NameLabel).WithAllLive()
+	err := sh.List(metrics, []*labels.Matcher{id.Boundary()}, math.MinInt64, math.MaxInt64)
+	return len(metrics.found) > 0, err
 }
 
 // The values of file.tenancy.

@@ -25,7 +25,45 @@ const All Scope = "/"
 const MaxSeveral = 100
 
 // OriginalLabel takes, in a read of several tenants, a Label that a series has itself.
-const OriginalLabel = "original_" + Label
+const OriginalLabel = original + Label
+
+const original = "original_"
+
+// isDisplaced reports whether a name is Label, after "original_" any number of times.
+func isDisplaced(name string) bool {
+	for name != Label {
+		rest, found := strings.CutPrefix(name, original)
+		if !found {
+			return false
+		}
+		name = rest
+	}
+	return true
+}
+
+// Displaced returns the name that a series' own label has beside a Label that is added. No two get the same.
+func Displaced(name string) string {
+	if isDisplaced(name) {
+		return original + name
+	}
+	return name
+}
+
+// renamed drops the labels whose new name is empty.
+func renamed(lset labels.Labels, rename func(string) string) *labels.Builder {
+	b := labels.NewBuilder(lset)
+	lset.Range(func(l labels.Label) {
+		if rename(l.Name) != l.Name {
+			b.Del(l.Name)
+		}
+	})
+	lset.Range(func(l labels.Label) {
+		if name := rename(l.Name); name != l.Name && name != "" {
+			b.Set(name, l.Value)
+		}
+	})
+	return b
+}
 
 // ErrSeveral refuses a request that is for more than one tenant.
 var ErrSeveral = fault.Invalid("this request must be for one tenant: name just one in X-Scope-OrgID")
@@ -96,6 +134,14 @@ func (s Scope) NameOf(id ID) string {
 // Has reports whether the scope includes a tenant.
 func (s Scope) Has(id ID) bool {
 	return s == All || s == id.Scope() || (s.IsSeveral() && s.NameOf(id) != "")
+}
+
+// Covers reports whether the scope includes every tenant of another.
+func (s Scope) Covers(other Scope) bool {
+	if other == All {
+		return s == All
+	}
+	return !slices.ContainsFunc(other.IDs(), func(id ID) bool { return !s.Has(id) })
 }
 
 // Names returns those of a scope of several that a selector's matchers on Label allow.
@@ -176,8 +222,8 @@ func (s Scope) StoredLabel(name string) string {
 	switch {
 	case name == Label && s.IsSeveral():
 		return ""
-	case name == OriginalLabel && s.IsSeveral():
-		return Label
+	case isDisplaced(name) && s.IsSeveral():
+		return strings.TrimPrefix(name, original)
 	}
 	return name
 }
@@ -196,10 +242,7 @@ func (s Scope) ShowGroup(id ID, stored labels.Labels, byTenant bool) labels.Labe
 	if !s.IsSeveral() {
 		return withName(stored, metric)
 	}
-	b := labels.NewBuilder(stored).Set(model.MetricNameLabel, metric).Del(Label)
-	if own := stored.Get(Label); own != "" {
-		b.Set(OriginalLabel, own)
-	}
+	b := renamed(stored, Displaced).Set(model.MetricNameLabel, metric)
 	if byTenant {
 		b.Set(Label, s.NameOf(id))
 	}
@@ -217,7 +260,7 @@ func (s Scope) Store(shown labels.Labels) (labels.Labels, error) {
 	}
 	for id, name := range s.members {
 		if name == shown.Get(Label) {
-			return id.Store(labels.NewBuilder(shown).Set(Label, shown.Get(OriginalLabel)).Del(OriginalLabel).Labels())
+			return id.Store(renamed(shown, s.StoredLabel).Labels())
 		}
 	}
 	return shown, ErrSeveral
@@ -239,6 +282,14 @@ func (s Scope) StoredName(shown string) (string, error) {
 	return id.StoredName(metric)
 }
 
+// OfBackup returns the scope whose names a backup has. That of several tenants keeps them apart by their stored names.
+func (s Scope) OfBackup() Scope {
+	if s.IsSeveral() {
+		return All
+	}
+	return s
+}
+
 // ShowsStored reports whether Show changes nothing.
 func (s Scope) ShowsStored() bool { return s == Default.Scope() || s == All }
 
@@ -254,6 +305,16 @@ type scopeKey struct{}
 
 // With returns a context whose reads and writes are for a scope.
 func With(ctx context.Context, s Scope) context.Context { return context.WithValue(ctx, scopeKey{}, s) }
+
+type expiredKey struct{}
+
+// WithExpired returns a context whose reads also see the samples that a tenant's retention hides, as deletions and backups do.
+func WithExpired(ctx context.Context) context.Context {
+	return context.WithValue(ctx, expiredKey{}, true)
+}
+
+// SeesExpired reports whether a context comes from WithExpired.
+func SeesExpired(ctx context.Context) bool { return ctx.Value(expiredKey{}) != nil }
 
 var errNoScope = errors.New("internal error: the request has no tenant")
 

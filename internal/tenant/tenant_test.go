@@ -141,3 +141,14 @@ func TestOddNames(t *testing.T) {
 	}
 	require.NoError(t, CheckName("Team-1_(eu).*'!"))
 }
+
+func TestLabelsThatMakeWayForTheTenantsStayDistinct(t *testing.T) {
+	s := ScopeOf([]string{"a", "b"}, "main")
+	stored := labels.FromStrings("__name__", "__tenant__/a/up", Label, "x", OriginalLabel, "y", "original_job", "z")
+	shown := labels.FromStrings("__name__", "up", Label, "a", OriginalLabel, "x", "original_"+OriginalLabel, "y", "original_job", "z")
+	require.Equal(t, shown, s.Show(stored))
+	back, err := s.Store(shown)
+	require.NoError(t, err)
+	require.Equal(t, stored, back)
+	require.Equal(t, OriginalLabel, s.StoredLabel("original_"+OriginalLabel))
+}

@@ -166,39 +166,54 @@ func (s *Server) fetchAnywhere(ctx context.Context, req shardapi.SamplesRequest)
 	return s.cfg.Reader.Samples(ctx, req, func(bytes int) error { // MaxBytes bounds each node, but not their sum.
 		charged += int64(bytes)
 		if req.MaxBytes > 0 && charged > 2*req.MaxBytes {
-			return fault.Limit("the samples do not fit in a page")
+			return errPageFull
 		}
 		return nil
 	})
 }
 
-// selecting returns a fetcher of the streams that the request's tenant has for a selector, under that tenant's names.
+// selecting returns a fetcher of the streams that the request's tenants have for a selector, under the names of a backup.
 func (fetch fetcher) selecting(ms []*labels.Matcher) fetcher {
-	return func(ctx context.Context, req shardapi.SamplesRequest) (gather.Raw, error) {
-		scope, stored, err := storedSelector(ctx, append(ms, batch.EveryStream()))
+	return func(ctx context.Context, req shardapi.SamplesRequest) (all gather.Raw, _ error) {
+		naming, selectors, err := storedSelectors(ctx, append(ms, batch.EveryStream()))
 		if err != nil {
-			return gather.Raw{}, err
+			return all, err
 		}
-		req.Matchers = stored
-		raw, err := fetch(ctx, req)
-		for i := range raw.Series {
-			raw.Series[i].Labels = scope.Show(raw.Series[i].Labels)
+		var bytes int64
+		for _, req.Matchers = range selectors {
+			if req.MaxBytes > 0 && bytes > req.MaxBytes {
+				return all, errPageFull
+			}
+			raw, err := fetch(ctx, req)
+			if err != nil {
+				return all, err
+			}
+			for _, s := range raw.Series {
+				s.Labels = naming.Show(s.Labels)
+				bytes += sizeOf(s)
+				all.Series = append(all.Series, s)
+			}
 		}
-		return raw, err
+		return all, nil
 	}
 }
 
-// storedSelector is for a backup of one tenant or of all.
-func storedSelector(ctx context.Context, ms []*labels.Matcher) (tenant.Scope, []*labels.Matcher, error) {
+var errPageFull = fault.Limit("the samples do not fit in a page")
+
+// storedSelectors returns a selector for each of the request's tenants, and the scope whose names a backup of them has.
+func storedSelectors(ctx context.Context, ms []*labels.Matcher) (naming tenant.Scope, selectors [][]*labels.Matcher, _ error) {
 	scope, err := tenant.Of(ctx)
-	if err != nil || scope == tenant.All {
-		return scope, ms, err
+	if err != nil {
+		return scope, nil, err
 	}
-	id, err := scope.One()
-	if err == nil {
-		ms, err = id.Select(ms)
+	if !scope.IsSeveral() {
+		selectors, err = scope.Select(ms)
+		return scope, selectors, err
 	}
-	return scope, ms, err
+	for _, id := range scope.IDs() {
+		selectors = append(selectors, append(slices.Clip(ms), id.Boundary()))
+	}
+	return scope.OfBackup(), selectors, nil
 }
 
 // partOf returns the part that a request names. One by name has no shard.
@@ -292,18 +307,22 @@ func (s span) next(growth int64) span {
 func unlimited(int) error { return nil }
 
 func (s *Server) metadata(ctx context.Context, shard []cluster.ShardID, enc *frame.Encoder) error {
-	scope, stored, err := storedSelector(ctx, nil)
+	scope, stored, err := storedSelectors(ctx, nil)
 	if err != nil {
 		return err
 	}
-	req := shardapi.LookupRequest{Kind: shardapi.LookupMetadata, Matchers: [][]*labels.Matcher{stored}, Shards: shard}
-	replies, err := s.cfg.Reader.Lookup(ctx, req, unlimited)
-	for _, reply := range replies {
-		for _, m := range reply.Metadata {
-			enc.Describe(frame.Metadata{Metric: scope.ShowMetric(m.Metric), Type: m.Type, Unit: m.Unit, Help: m.Help})
+	for selector := range slices.Chunk(stored, 1) {
+		replies, err := s.cfg.Reader.Lookup(ctx, shardapi.LookupRequest{Kind: shardapi.LookupMetadata, Matchers: selector, Shards: shard}, unlimited)
+		if err != nil {
+			return err
+		}
+		for _, reply := range replies {
+			for _, m := range reply.Metadata {
+				enc.Describe(frame.Metadata{Metric: scope.ShowMetric(m.Metric), Type: m.Type, Unit: m.Unit, Help: m.Help})
+			}
 		}
 	}
-	return err
+	return nil
 }
 
 // samples encodes as much of the span as fits in a page, and returns the next cursor.
@@ -345,11 +364,16 @@ func encode(all []shardapi.Series, enc *frame.Encoder) (bytes int64) {
 	slices.SortFunc(all, func(a, b shardapi.Series) int { return labels.Compare(a.Labels, b.Labels) })
 	for _, s := range all {
 		enc.Add(&frame.Series{Labels: s.Labels, T: s.T, V: s.V, H: s.H})
-		bytes += int64(len(s.T)*sampleBytes) + int64(s.Labels.ByteSize())
-		for _, h := range s.H {
-			if h != nil {
-				bytes += 2 * int64(h.Size())
-			}
+		bytes += sizeOf(s)
+	}
+	return bytes
+}
+
+func sizeOf(s shardapi.Series) int64 {
+	bytes := int64(len(s.T)*sampleBytes) + int64(s.Labels.ByteSize())
+	for _, h := range s.H {
+		if h != nil {
+			bytes += 2 * int64(h.Size())
 		}
 	}
 	return bytes

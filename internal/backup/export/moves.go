@@ -39,7 +39,7 @@ func generationsOf(m *cluster.Map, scope tenant.Scope) map[string]uint64 {
 	generations := map[string]uint64{}
 	for _, g := range m.Grids {
 		if scope.Has(tenant.OfMetric(g.Metric)) {
-			generations[scope.ShowMetric(g.Metric)] = g.Version.Generation
+			generations[scope.OfBackup().ShowMetric(g.Metric)] = g.Version.Generation
 		}
 	}
 	return generations

@@ -60,7 +60,7 @@ type Query struct {
 }
 
 // isFor reports whether a request of some scope may see and stop the query.
-func (q *Query) isFor(asker tenant.Scope) bool { return asker == tenant.All || asker == q.Tenants }
+func (q *Query) isFor(asker tenant.Scope) bool { return asker.Covers(q.Tenants) }
 
 // Costly is the costly runs of one text from one dashboard, and the latest of them.
 type Costly struct {

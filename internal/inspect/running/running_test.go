@@ -66,3 +66,18 @@ func BenchmarkCheapQuery(b *testing.B) {
 		}
 	})
 }
+
+func TestSeveralTenantsSeeTheQueriesOfEach(t *testing.T) {
+	table := running.NewTable("g", time.Now)
+	for _, scope := range []tenant.Scope{"", "a", "b", "a|b", "a|c", "c", tenant.All} {
+		table.Begin(tenant.With(t.Context(), scope), running.Query{Text: string(scope)})
+	}
+	var texts []string
+	for _, q := range table.List("a|b").Running {
+		texts = append(texts, q.Text)
+		_, stopped := table.Stop("a|b", q.ID)
+		require.True(t, stopped)
+	}
+	require.ElementsMatch(t, []string{"a", "b", "a|b"}, texts)
+	require.Len(t, table.List("a").Running, 1)
+}

@@ -101,6 +101,7 @@ func (t *term) run() {
 	defer t.tasks.Wait()
 	t.tasks.Go(t.keepPlanning)
 	t.tasks.Go(t.keepWidening)
+	t.tasks.Go(t.keepRenaming)
 	ticker := time.NewTicker(leader.Tick)
 	defer ticker.Stop()
 	for noteAt := time.Now(); ; {

@@ -48,10 +48,11 @@ type quotas struct {
 	shards  *gather.Gatherer
 	meter   *usage.Meter
 
-	mirror  atomic.Pointer[mirror.Mirror] // nil until the rules have started
-	decoded atomic.Pointer[decodedQuotas]
-	editing sync.Mutex
-	hearing sync.Mutex // so that totals are heard in order
+	mirror   atomic.Pointer[mirror.Mirror] // nil until the rules have started
+	decoded  atomic.Pointer[decodedQuotas]
+	knownFor atomic.Pointer[string] // the originOf the shards whose quotas have been read, or nil
+	editing  sync.Mutex
+	hearing  sync.Mutex // so that totals are heard in order
 
 	rates   limit.Rates
 	series  limit.Series
@@ -163,6 +164,9 @@ func (q *quotas) floor(id tenant.ID) int64 {
 // mayWrite suits api.Config.MayWrite.
 func (q *quotas) mayWrite(ctx context.Context) error {
 	scope, err := tenant.Of(ctx)
+	if err == nil && scope != tenant.All {
+		err = q.await(ctx)
+	}
 	id := tenant.ID(scope) // No scope of several tenants has a quota.
 	rate := q.all()[id].SamplesPerSecond
 	if err != nil || rate == 0 {
@@ -176,10 +180,14 @@ func (q *quotas) mayWrite(ctx context.Context) error {
 	return fault.Refused("the tenant is %s ahead of its quota of %d samples a second", wait.Round(time.Millisecond), rate)
 }
 
-func (q *quotas) Spend(id tenant.ID, samples int) {
+func (q *quotas) Spend(id tenant.ID, samples int, canWait bool) {
 	q.meter.Wrote(id, samples)
-	if rate := q.all()[id].SamplesPerSecond; rate > 0 {
+	switch rate := q.all()[id].SamplesPerSecond; {
+	case rate == 0:
+	case canWait:
 		q.rates.Spend(id, rate, int64(samples), time.Now())
+	default:
+		q.rates.SpendSavings(id, rate, int64(samples), time.Now())
 	}
 }
 

@@ -34,6 +34,8 @@ type usageRequest struct {
 	// Costs asks, of one tenant, for its dashboards and whether Uses were read.
 	Costs bool        `json:"costs,omitempty"`
 	Uses  []usage.Use `json:"uses,omitempty"`
+	// Quotas asks only for those.
+	Quotas bool `json:"quotas,omitempty"`
 }
 
 type usageReply struct {
@@ -41,6 +43,7 @@ type usageReply struct {
 	Dashboards []usage.Dashboard `json:"dashboards,omitempty"`
 	Read       []bool            `json:"read,omitempty"`
 	Since      int64             `json:"since,omitempty"`
+	Quotas     *quotasCopy       `json:"quotas,omitempty"`
 }
 
 type tenantRates struct {
@@ -73,6 +76,9 @@ func (t *tenants) mount(s *api.Server) {
 }
 
 func (t *tenants) own(req usageRequest) (reply usageReply) {
+	if req.Quotas {
+		return usageReply{Quotas: t.ownCopy()}
+	}
 	if req.Costs {
 		reply.Dashboards = t.meter.Dashboards(tenant.ID(req.Tenants))
 		reply.Read, reply.Since = t.reads.WereRead(tenant.ID(req.Tenants), req.Uses)
@@ -132,6 +138,9 @@ func (t *tenants) list(_ http.ResponseWriter, r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := t.await(r.Context()); err != nil {
+		return nil, err
+	}
 	sizes, err := t.sizesOf(r.Context(), scope)
 	if err != nil {
 		return nil, err
@@ -147,7 +156,9 @@ func (t *tenants) list(_ http.ResponseWriter, r *http.Request) (any, error) {
 		line.Bytes = size.Bytes
 	}
 	for id, quota := range t.all() {
-		lineOf(id).Quota = quota
+		if string(id) != t.defaultName() { // Otherwise it was set before the default tenant got that name.
+			lineOf(id).Quota = quota
+		}
 	}
 	replies, silent := t.askAll(r.Context(), usageRequest{Tenants: scope})
 	for _, reply := range replies {

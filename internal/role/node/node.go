@@ -100,6 +100,7 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 	serveMetricNames(p.Server, agent.Map, shards)
 	widening := wideningReporter{shards, effort, agent.Map}
 	widening.serveCensus(p.Server)
+	serveTenantSearch(p.Server, shards)
 	warmth := warmthReporter{keeper, shards, agent.Map}
 	agent.SetHooks(member.Hooks{
 		Loads: shards.Loads, Troubles: shards.Troubles, Expiring: shards.Expiring,

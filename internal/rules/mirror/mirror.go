@@ -26,6 +26,8 @@ const (
 	putPause   = 100 * time.Millisecond
 	putTimeout = 10 * time.Second
 	entryBytes = 4 << 20
+	// A saved copy says when it was in step with the shard. One with no changes is saved again every dateEvery.
+	dateEvery = time.Hour
 )
 
 // ErrLost means that another writer has changed the register first.
@@ -53,7 +55,8 @@ type Mirror struct {
 	mu      sync.RWMutex
 	newest  map[string]register.Register
 	ahead   map[string]bool // keys that may be newer here than in listed
-	changes uint64          // counts the changes of newest
+	changes uint64          // counts the changes of newest and inStep
+	inStep  int64           // about when the copy was last read from the shard, in Unix milliseconds, or 0
 	watch   func(key string)
 }
 
@@ -107,12 +110,36 @@ func (m *Mirror) Sync(ctx context.Context) error {
 		return err
 	}
 	m.syncedAt = began
+	m.noteInStep(began)
 	for _, r := range expected {
 		if m.listed[r.Key] < r.Version {
 			m.restore(register.Put{Register: r, Previous: m.listed[r.Key]})
 		}
 	}
 	return nil
+}
+
+func (m *Mirror) noteInStep(at time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if at.Sub(time.UnixMilli(m.inStep)).Abs() > dateEvery {
+		m.inStep = at.UnixMilli()
+		m.changes++
+	}
+}
+
+// WasInStep reports whether the copy has been read from the shard, by this process or by the one that saved it.
+func (m *Mirror) WasInStep() bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.inStep != 0
+}
+
+// Learn takes a register from another gateway's copy.
+func (m *Mirror) Learn(r register.Register) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.learnLocked(r)
 }
 
 func (m *Mirror) fetch(ctx context.Context) error {
@@ -266,29 +293,34 @@ func (m *Mirror) send(batch []queuedPut) {
 func (m *Mirror) Save(mark uint64) (saved []byte, nextMark uint64) {
 	m.mu.RLock()
 	nextMark = m.changes
+	inStep := m.inStep
 	all := slices.Collect(maps.Values(m.newest))
 	m.mu.RUnlock()
 	if nextMark == mark {
 		return nil, mark
 	}
-	return register.Changes{Registers: all}.Append(nil), nextMark
+	return register.Changes{Registers: all, ReadAt: inStep}.Append(nil), nextMark
 }
 
 // Load takes what Save returned in an earlier process. A copy that is older than tombstones live is refused, because
 // it could bring deleted rules back.
 func (m *Mirror) Load(saved []byte) error {
 	in := wire.NewReader(saved)
-	all := register.ReadChanges(in).Registers
+	loaded := register.ReadChanges(in)
 	if err := in.Err(); err != nil {
 		return err
 	}
-	recent := func(r register.Register) bool { return time.Since(r.Version.Time()) < register.TombstoneLife }
-	if !slices.ContainsFunc(all, recent) {
+	inStep := loaded.ReadAt
+	for _, r := range loaded.Registers { // 0.4.0 saves no time.
+		inStep = max(inStep, r.Version.Time().UnixMilli())
+	}
+	if time.Since(time.UnixMilli(inStep)) >= register.TombstoneLife {
 		return errors.New("it is over 30 days old")
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, r := range all {
+	m.inStep = inStep
+	for _, r := range loaded.Registers {
 		m.learnLocked(r)
 	}
 	return nil

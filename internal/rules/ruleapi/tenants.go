@@ -26,20 +26,17 @@ func namespaceOf(ctx context.Context, name string) (ruleset.Namespace, error) {
 	return ruleset.Namespace{Tenant: string(id), Name: name}, nil
 }
 
-// namespaces returns the groups of one tenant or of all, by the names that namespaceOf takes.
+// namespaces returns the groups of the request's tenants, by the names that they have in a backup.
 func (x Routes) namespaces(ctx context.Context) (map[string]specs, error) {
 	scope, err := tenant.Of(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if scope.IsSeveral() {
-		return nil, tenant.ErrSeveral
-	}
 	all, err := x.Ruler.Namespaces(ctx, scope)
 	named := map[string]specs{}
 	for ns, groups := range all {
 		stored, _ := tenant.ID(ns.Tenant).StoredName(ns.Name) // namespaceOf has accepted it.
-		named[scope.ShowMetric(stored)] = groups
+		named[scope.OfBackup().ShowMetric(stored)] = groups
 	}
 	return named, err
 }

@@ -153,3 +153,30 @@ func TestARateIsTheSameThroughAnyNumberOfGateways(t *testing.T) {
 		require.InEpsilon(t, rate*(seconds+burst.Seconds()), stored, 0.02, "%d gateways", gateways)
 	}
 }
+
+func TestAPauseInventsNoDebt(t *testing.T) {
+	const rate = 1000
+	for _, lag := range []int64{0, 40} { // The pause may come between asking and hearing.
+		var r Rates
+		hear := func(asked, heard int64) {
+			r.Hear(map[string]map[tenant.ID]int64{"g": {"a": asked * rate}}, map[tenant.ID]Quota{"a": {SamplesPerSecond: rate}}, time.Unix(heard, 0))
+			require.Zero(t, r.Wait("a", rate, time.Unix(heard, 0)))
+		}
+		hear(1, 1)
+		hear(2, 2)
+		hear(43-lag, 43)
+		hear(44, 44)
+	}
+}
+
+func TestWhatCannotWaitRunsUpNoDebt(t *testing.T) {
+	const rate = 1000
+	var r Rates
+	now := time.Unix(1, 0)
+	r.SpendSavings("a", rate, 1_000_000, now)
+	r.Spend("a", rate, 5*rate, now)
+	require.Zero(t, r.Wait("a", rate, now))
+	r.Spend("a", rate, rate, now)
+	r.SpendSavings("a", rate, 1_000_000, now)
+	require.Equal(t, time.Second, r.Wait("a", rate, now))
+}

@@ -1,6 +1,7 @@
 package limit
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -16,6 +17,8 @@ type Rates struct {
 	mu      sync.Mutex
 	buckets map[tenant.ID]*bucket
 	heard   map[string]map[tenant.ID]int64 // each other gateway's last Totals
+	// heardAt is the last two calls of Hear, the older first. The totals in heard were taken after that one.
+	heardAt [2]time.Time
 }
 
 type bucket struct {
@@ -63,7 +66,19 @@ func (r *Rates) Spend(id tenant.ID, rate, samples int64, now time.Time) {
 	b.own += samples
 }
 
-// Totals returns all that Spend has counted.
+// SpendSavings is Spend for samples that cannot be made to wait, such as a rule's. They leave half of the burst to the senders,
+// so they never run up a debt that those would have to wait for.
+func (r *Rates) SpendSavings(id tenant.ID, rate, samples int64, now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	b := r.refillLocked(id, rate, now)
+	spare := int64(b.balance - b.rate*burst.Seconds()/2)
+	spent := max(min(samples, spare), 0)
+	b.balance -= float64(spent)
+	b.own += spent
+}
+
+// Totals returns all that this gateway has counted.
 func (r *Rates) Totals() map[tenant.ID]int64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -77,14 +92,20 @@ func (r *Rates) Totals() map[tenant.ID]int64 {
 }
 
 // Hear takes the Totals of the other gateways that answer, and counts what each has taken since the last call. One that was
-// missing then only sets a mark, so that the end of a partition brings no debt.
+// missing then only sets a mark, so that the end of a partition brings no debt. What was taken over a long time, as while
+// this gateway was paused, is first set against the allowance of that time, which the bucket could not hold.
 func (r *Rates) Hear(totals map[string]map[tenant.ID]int64, quotas map[tenant.ID]Quota, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	var unheard time.Duration
+	if since := cmp.Or(r.heardAt[0], r.heardAt[1]); !since.IsZero() {
+		unheard = max(now.Sub(since)-burst/2, 0)
+	}
+	r.heardAt = [2]time.Time{r.heardAt[1], now}
 	for gateway, before := range r.heard {
 		for id, total := range totals[gateway] {
 			if rate := quotas[id].SamplesPerSecond; rate > 0 && total > before[id] {
-				r.refillLocked(id, rate, now).balance -= float64(total - before[id])
+				r.refillLocked(id, rate, now).balance -= max(float64(total-before[id])-float64(rate)*unheard.Seconds(), 0)
 			}
 		}
 	}

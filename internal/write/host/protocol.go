@@ -239,6 +239,9 @@ func (e env) Resolve(client any, status batch.Status, epoch uint32, cause string
 		status, cause = batch.Refused, causeClosed
 	}
 	if w, ok := client.(*pending); ok {
+		if status == batch.Committed && e.h.renamedLocked(w) {
+			status, cause = batch.Refused, causeRenamed
+		}
 		w.epoch = epoch
 		e.h.resolveLocked(w, status, cause)
 	}

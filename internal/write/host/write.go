@@ -26,6 +26,8 @@ type call struct {
 
 // pending is one entry of a call.
 type pending struct {
+	reserved *[2]string // the tenants' names that its new series were vetted for, if it has any
+
 	call     *call
 	status   batch.Status
 	cause    string
@@ -130,6 +132,8 @@ func (h *Host) submit(calls []*call) {
 					h.resolveLocked(w, batch.Refused, w.cause)
 				} else if h.closedLocked() {
 					h.resolveLocked(w, batch.Refused, causeClosed)
+				} else if h.renamedLocked(w) {
+					h.resolveLocked(w, batch.Refused, causeRenamed)
 				} else if h.expired(e) {
 					h.resolveLocked(w, batch.Refused, causeExpired)
 				} else {
@@ -197,7 +201,7 @@ func (h *Host) vet(e batch.Entry, w *pending, logFull bool) (data []byte, hasExe
 	case logFull:
 		w.cause = h.causeLogFull()
 	default:
-		data, w.cut = h.series.vet(h.Held(e.Shard), e.Data, outline)
+		data = h.vetDefines(e, w, outline)
 	}
 	return data, outline.HasExemplars
 }

@@ -227,6 +227,9 @@ func (r *Request) firstRejection() error {
 	if r.rejected == 0 {
 		return nil
 	}
+	if err := r.checkTenantsName(); err != nil {
+		return err
+	}
 	// Labels that cannot be read in full are shown as far as they go.
 	list, _ := r.body.Labels(r.list[:0], r.first.token)
 	why := r.first.why

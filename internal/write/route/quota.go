@@ -14,8 +14,8 @@ import (
 
 // Quotas counts what tenants write. An operator's restore of all tenants is not counted.
 type Quotas interface {
-	// Spend counts the samples of a request.
-	Spend(id tenant.ID, samples int)
+	// Spend counts the samples of a request. Those that the gateway has computed cannot be made to wait.
+	Spend(id tenant.ID, samples int, canWait bool)
 	// SeriesQuota returns 0 if a tenant has none.
 	SeriesQuota(tenant.ID) int64
 	// Refuse reports for each series whether it is new and does not fit in a quota. It returns nil if all fit.
@@ -38,7 +38,8 @@ var (
 
 func (r *Request) spend() {
 	if id, err := r.scope.One(); err == nil && r.w.cfg.Quotas != nil {
-		r.w.cfg.Quotas.Spend(id, len(r.floats)+len(r.histograms))
+		_, isComputed := r.body.(computed)
+		r.w.cfg.Quotas.Spend(id, len(r.floats)+len(r.histograms), !isComputed)
 	}
 }
 

@@ -15,6 +15,9 @@ func (r *Request) Resolve(body Body) error {
 	if r.unjudged {
 		return errSlowClock
 	}
+	if err := r.checkTenantsName(); err != nil {
+		return err
+	}
 	r.dropUnused()
 	r.body = body
 	r.decoded = len(r.floats)

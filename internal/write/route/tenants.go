@@ -2,11 +2,13 @@ package route
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/tenant"
 )
 
@@ -18,6 +20,17 @@ func (w *Writer) scopeOf(ctx context.Context) (tenant.Scope, error) {
 	}
 	return scope, err
 }
+
+// checkTenantsName refuses a request whose tenant's name has become the default tenant's, or may be about to. The nodes would too.
+func (r *Request) checkTenantsName() error {
+	reserved := r.w.cfg.Source.Map().ReservedTenants()
+	if r.scope != tenant.Default.Scope() && slices.Contains(reserved[:], string(r.scope)) {
+		return fault.Refused("--default-tenant is giving the name %s to the default tenant; retry shortly", r.scope)
+	}
+	return nil
+}
+
+var errDefaultsName = errors.New("the default tenant's metrics are stored under their own names")
 
 // keyByTenant tells apart the series and the metadata that several tenants send in the same bytes.
 func (r *Request) keyByTenant() {
@@ -43,6 +56,9 @@ func (r *Request) storedLabels() (labels.Labels, error) {
 			return labels.EmptyLabels(), err
 		}
 		id, metric := tenant.Split(r.list[i].Value)
+		if id != tenant.Default && string(id) == r.w.cfg.Source.Map().Tenant() {
+			return labels.EmptyLabels(), errDefaultsName
+		}
 		owner = id.Scope()
 		r.list[i].Value = metric
 	}

@@ -59,6 +59,8 @@ type Config struct {
 	Tenants tenant.Source
 	// Floor returns the time before which a tenant's samples are past its own retention. It may be nil.
 	Floor func(tenant.ID) int64
+	// AwaitFloors returns once Floor knows every tenant's, or fails. It may be nil.
+	AwaitFloors func(context.Context) error
 	// NoteRead is told of stored selectors, and of the labels that their results keep. It may be nil.
 	NoteRead func(ms []*labels.Matcher, kept []string, keepsAll bool)
 	// Skew is how far the nodes' clocks, with which the windows of summaries move, are ahead of Now. It may be nil.

@@ -35,7 +35,13 @@ func (e *Engine) prepareFor(ctx context.Context, req Request) (_ *query, _ Reque
 	if req.scope.IsSeveral() { // The plan would show the name to each of them.
 		req.Dashboard = ""
 	}
+	if tenant.SeesExpired(ctx) { // No other gateway may answer it.
+		req.Exact = true
+	}
 	q, req, err := e.prepare(req)
+	if err == nil && len(q.Parts)+len(q.Raw) > 0 {
+		req.floors, err = e.floorsFor(ctx, req.scope)
+	}
 	req.reachesExpired = err == nil && e.reachesExpired(q, req)
 	if req.reachesExpired && !e.nodesTakeFloors() {
 		req.onlySamples = true
@@ -55,7 +61,7 @@ func scoped(scope tenant.Scope, text string) string {
 
 // show makes a leaf's answer what the request's tenants are to see.
 func (r *run) show(part int, a *gather.Answer) error {
-	if err := r.dropExpired(part, a); err != nil {
+	if err := cmp.Or(r.e.checkFloors(r.req.floors), r.dropExpired(part, a)); err != nil {
 		return err
 	}
 	scope := r.req.scope
@@ -95,12 +101,12 @@ func (r *run) samples(ctx context.Context, req shardapi.SamplesRequest, charge f
 	}
 	start := req.Start
 	for _, req.Matchers = range selectors {
-		floor := r.e.floorOf(r.req.scope, tenant.OfSelector(req.Matchers))
+		floor := r.req.floors.floorOf(tenant.OfSelector(req.Matchers))
 		all.Floor = max(all.Floor, floor)
 		req.Start = max(start, floor)
 		r.e.noteRead(ctx, r.req.scope, req.Matchers, nil, true)
 		raw, err := r.e.gatherer.Samples(ctx, req, charge)
-		if err != nil {
+		if err := cmp.Or(err, r.e.checkFloors(r.req.floors)); err != nil {
 			return all, err
 		}
 		all.Series = append(all.Series, raw.Series...)
@@ -156,9 +162,11 @@ func (e *Engine) lookupAmong(ctx context.Context, scope tenant.Scope, id tenant.
 		case len(r.Strings) == 0:
 		case listsTenants:
 			r.Strings = []string{scope.NameOf(id)}
-		case kind == shardapi.LookupLabelNames && slices.Contains(r.Strings, tenant.Label):
-			r.Strings = union(r.Strings, []string{tenant.OriginalLabel}, strings.Compare)
 		case kind == shardapi.LookupLabelNames:
+			for i, stored := range r.Strings {
+				r.Strings[i] = tenant.Displaced(stored)
+			}
+			slices.Sort(r.Strings)
 			r.Strings = union(r.Strings, []string{tenant.Label}, strings.Compare)
 		}
 	}
@@ -173,9 +181,14 @@ func (e *Engine) lookupIn(ctx context.Context, scope, owner tenant.Scope, kind s
 			return nil, fault.Invalid("%w", err)
 		}
 	}
-	l.Start = max(l.Start, e.floorOf(scope, tenant.ID(owner)))
+	retained, err := e.floorsFor(ctx, scope)
+	if err != nil {
+		return nil, err
+	}
+	l.Start = max(l.Start, retained.floorOf(tenant.ID(owner)))
 	e.noteLookup(ctx, scope, kind, name, l)
 	replies, err := e.lookupStored(ctx, scope, kind, name, l)
+	err = cmp.Or(err, e.checkFloors(retained))
 	if scope.ShowsStored() {
 		return replies, err
 	}

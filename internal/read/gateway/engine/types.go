@@ -41,12 +41,13 @@ type Request struct {
 	Visible interface{ Until(labels.Labels) int64 }
 
 	scope          tenant.Scope // From the context. It is part of every key that has the text.
-	reachesExpired bool         // It could read samples that are past its tenant's own retention.
-	onlySamples    bool         // The gateway evaluates all of it.
-	delegated      bool         // It comes from another gateway.
-	whole          leaf.Grid    // If it has steps, the request is a stretch of one for these, and counts as demand for them all.
-	forbidden      bool         // An operator has forbidden it, or the query that it is a part of.
-	proven         bool         // It comes from a repeated query whose parameter has just changed, so its leaves need not miss three times.
+	floors         floors
+	reachesExpired bool      // It could read samples that are past its tenant's own retention.
+	onlySamples    bool      // The gateway evaluates all of it.
+	delegated      bool      // It comes from another gateway.
+	whole          leaf.Grid // If it has steps, the request is a stretch of one for these, and counts as demand for them all.
+	forbidden      bool      // An operator has forbidden it, or the query that it is a part of.
+	proven         bool      // It comes from a repeated query whose parameter has just changed, so its leaves need not miss three times.
 }
 
 // Result is the answer to a Request.

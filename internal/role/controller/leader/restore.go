@@ -43,6 +43,9 @@ func (l *Leader) beginRestore(m *cluster.Map, s controlapi.Survey) error {
 	if s.Settings.Layout != m.Layout || len(s.Manifests) != len(m.Shards) || len(s.Epochs) != len(m.Shards) {
 		return fault.Invalid("the saved cluster has another layout")
 	}
+	if asked, saved := m.AskedTenant(), s.Settings.DefaultTenant; asked != "" && asked != saved {
+		return fault.Invalid("the saved cluster's default tenant is %s, and its data would go to %s: start the controllers with --default-tenant %[1]s, or without that flag", saved, asked)
+	}
 	next := m.Clone()
 	for id := range cluster.ShardID(len(m.Shards)) {
 		if err := l.seed(next, id, cluster.Seed{Manifest: s.Manifests[id]}, s.Epochs[id]); err != nil {
@@ -52,6 +55,7 @@ func (l *Leader) beginRestore(m *cluster.Map, s controlapi.Survey) error {
 	m.Shards = next.Shards
 	m.Grids = m.Directory().Learn(s.Grids).Grids()
 	m.Restore = cluster.Restore{Origin: s.Origin}
+	m.Renaming = cluster.Renaming{} // A search so far was of the empty shards.
 	m.Inherit(s.Settings)
 	return nil
 }

@@ -1,0 +1,103 @@
+package operate
+
+import (
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/e2e/rig"
+)
+
+func TestCommandsSeeWhatATenantsRetentionHides(t *testing.T) {
+	rig.Parallel(t)
+	tokens := rig.File(t, "tokens", "admin root\nread reader shop\nadmin reader billing\n")
+	c := rig.Up(t, t.TempDir(), "--shards", "4", "--nodes", "1", "--token-file", tokens).Client
+	c.Token = "root"
+	must := func(c rig.Client, args ...string) {
+		out := c.Run(args...)
+		require.Zero(t, out.Code, out.Err)
+	}
+	shop, then, folder := c.Of("shop"), rig.Now(minute)-5*hour, filepath.Join(t.TempDir(), "b")
+	for name, lag := range map[string]int64{"shop": 0, "standby": 4 * second} {
+		c.Of(name).Write(rig.Series(`up{instance="a",job="j"}`, then+lag, then+lag+99*15*second, 15*second, func(int) float64 { return 1 }))
+	}
+	must(c.Of("standby"), "backup", folder)
+	must(c, "tenants", "set", "shop", "--retention", "1h")
+
+	require.Contains(t, shop.Run("delete", "up").Out, "of 1 series")
+	reader := shop
+	reader.Token = "reader"
+	require.Contains(t, reader.Get("/api/v1/series?match[]=up&with_expired=true").Body, `"data":[]`)
+	require.Contains(t, c.Of("anonymous").Run("retention", "1h", "--now", "--yes").Err, "tenants set")
+
+	must(shop, "restore", folder)
+	must(c, "tenants", "set", "shop", "--retention", "0")
+	require.Equal(t, []float64{100}, shop.Ask(rig.Query{Expr: "count_over_time(up[1d])"}).Values())
+}
+
+func TestATokenOfTwoTenantsBacksUpAndRestoresBoth(t *testing.T) {
+	rig.Parallel(t)
+	tokens := rig.File(t, "tokens", "admin root\nadmin team shop|anonymous\n")
+	rules := rig.File(t, "a.yml", "groups: [{name: g, rules: [{record: r, expr: nothing}]}]")
+	start := func() (root, team rig.Client) {
+		root = rig.Up(t, t.TempDir(), "--shards", "4", "--nodes", "1", "--token-file", tokens).Client
+		root.Token = "root"
+		team = root
+		team.Token = "team"
+		return root, team
+	}
+	names, now, folder := []string{"shop", "anonymous", "billing"}, rig.Now(second), filepath.Join(t.TempDir(), "b")
+	root, team := start()
+	for i, name := range names {
+		root.Of(name).Write(sampleOf("g", now, float64(i)))
+		require.Zero(t, root.Of(name).Run("rules", "load", rules).Code)
+	}
+	out := team.Run("backup", folder)
+	require.Zero(t, out.Code, out.Err)
+
+	root, team = start()
+	for _, restorer := range []rig.Client{team, root} {
+		out = restorer.Run("restore", folder)
+		require.Zero(t, out.Code, out.Err)
+		require.Contains(t, out.Out, "Stored 2 samples")
+		for i, want := range [][]float64{{0}, {1}, nil} {
+			own := root.Of(names[i])
+			require.Equal(t, want, own.Ask(rig.Query{Expr: "g", End: now}).Values())
+			require.Equal(t, want != nil, own.Get("/config/v1/rules/a").Code == http.StatusOK)
+		}
+	}
+}
+
+func TestANewGatewayKnowsTheQuotasWithoutTheirShard(t *testing.T) {
+	rig.Parallel(t)
+	c, then := rig.Start(t, rig.Options{Nodes: 6, Spread: 1}), rig.Now(second)-3*hour
+	const metrics = 32
+	for i := range metrics {
+		c.Of("shop").Write(sampleOf(fmt.Sprint("m", i), then, 1))
+	}
+	require.Zero(t, c.Run("tenants", "set", "shop", "--retention", "1h").Code)
+	for _, id := range c.Status().Shards[0].Replicas {
+		c.Member(string(id)).Kill()
+	}
+	added, err := c.Add("gateway")
+	require.NoError(t, err)
+	require.NoError(t, added.Start())
+	shop := c.Of("shop").At(added.HTTP)
+	rig.Until(t, "the new gateway answers for some metric", func() bool {
+		replies := make(chan rig.Reply, metrics)
+		for i := range metrics {
+			go func() { replies <- shop.Get(fmt.Sprintf("/api/v1/query?query=m%d&time=%d&timeout=1s", i, then/second)) }()
+		}
+		var codes []int
+		for range metrics {
+			reply := <-replies
+			require.NotContains(t, reply.Body, `"value"`)
+			codes = append(codes, reply.Code)
+		}
+		return slices.Contains(codes, http.StatusOK)
+	})
+}
