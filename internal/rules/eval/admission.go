@@ -1,6 +1,8 @@
 package eval
 
 import (
+	"fmt"
+
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
@@ -25,13 +27,16 @@ type admission struct {
 
 	isMeasured      bool
 	annotationBytes int64 // of one new alert, which stands for all
+	credit          int64 // the bytes of annotations that are paid for, and not expanded yet
 }
 
 func newAdmission(x *expander, task Task, before []alert.Alert) admission {
 	a := admission{expander: x, reserve: task.Reserve, paid: make(map[uint64]bool, len(before))}
 	for _, active := range before {
 		a.paid[active.Labels.Hash()] = true
+		a.credit += int64(active.Annotations.ByteSize())
 	}
+	a.credit = max(a.credit, alwaysAdmitted*baseTextBytes)
 	return a
 }
 
@@ -50,5 +55,22 @@ func (a *admission) admits(c candidate) bool {
 		return false
 	}
 	a.paid[c.hash] = true
+	a.credit += a.annotationBytes
 	return true
+}
+
+// afford charges for an annotation as far as its alert has not paid for it, and cuts it if that is refused.
+func (a *admission) afford(name, text string) string {
+	const kept = 100
+	size := int64(len(name) + len(text))
+	switch {
+	case a.reserve == nil:
+	case size <= a.credit:
+		a.credit -= size
+	case a.reserve(size - a.credit):
+		a.credit = 0
+	case len(text) > 2*kept:
+		return validText(fmt.Sprintf("%s<cut, since alerts have taken their share of --memory>", text[:kept]))
+	}
+	return text
 }

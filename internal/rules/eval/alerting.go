@@ -178,7 +178,7 @@ func (a *alerter) annotate(alerts []alert.Alert) {
 		}
 	}
 	for at := range samples {
-		for i, annotations := range a.annotations(samples[at]) {
+		for i, annotations := range a.annotations(samples[at], a.admission.afford) {
 			alerts[places[at][i]].Annotations = annotations
 		}
 	}

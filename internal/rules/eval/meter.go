@@ -25,6 +25,8 @@ const (
 	maxValueBytes, seriesBytes = 32 << 20, 320
 	// maxSteps bounds the turns of loops, the calls of templates and the pieces of text in one expansion.
 	maxSteps = 1_000_000
+	// maxDepth bounds loops and calls within each other. The library takes time in the square of that to report an error.
+	maxDepth = 200
 	// maxTemplateTime is how long all expansions of a task may take.
 	maxTemplateTime = 2 * time.Minute
 )
@@ -32,6 +34,7 @@ const (
 var (
 	errTextTooLong    = errors.New("the text is too long, and is cut here")
 	errValuesTooLarge = errors.New("its queries and functions take too much memory")
+	errTooDeep        = errors.New("its loops and calls are nested too deeply")
 	errTooManySteps   = errors.New("it takes too many steps")
 )
 
@@ -45,6 +48,7 @@ type meter struct {
 	text       []byte
 	limit      int // of text
 	steps      int
+	depth      int
 	valueBytes int
 }
 
@@ -62,10 +66,12 @@ func (m *meter) Write(piece []byte) (int, error) {
 }
 
 // countSteps begins each block with an empty text, so that the meter also hears of a loop or a recursion that prints nothing.
-func countSteps(block *parse.ListNode) {
+// It also puts the two nodes of depthActions around each loop and call.
+func countSteps(block *parse.ListNode, enter, leave parse.Node) {
 	if block == nil {
 		return
 	}
+	nodes := []parse.Node{&parse.TextNode{NodeType: parse.NodeText}}
 	for _, node := range block.Nodes {
 		var branch parse.BranchNode
 		switch n := node.(type) {
@@ -76,10 +82,34 @@ func countSteps(block *parse.ListNode) {
 		case *parse.WithNode:
 			branch = n.BranchNode
 		}
-		countSteps(branch.List)
-		countSteps(branch.ElseList)
+		countSteps(branch.List, enter, leave)
+		countSteps(branch.ElseList, enter, leave)
+		if node.Type() == parse.NodeRange || node.Type() == parse.NodeTemplate {
+			nodes = append(nodes, enter, node, leave)
+		} else {
+			nodes = append(nodes, node)
+		}
 	}
-	block.Nodes = append([]parse.Node{&parse.TextNode{NodeType: parse.NodeText}}, block.Nodes...)
+	block.Nodes = nodes
+}
+
+const depthActions = "{{_descend 1}}{{_descend -1}}"
+
+// watch makes a parsed template report its steps and its depth.
+func (m *meter) watch(t *template.Template) {
+	functions := template.FuncMap{"_descend": m.descend}
+	actions := template.Must(template.New(t.Name()).Funcs(functions).Parse(depthActions)).Root.Nodes
+	for _, defined := range t.Funcs(functions).Templates() {
+		countSteps(defined.Root, actions[0], actions[1])
+	}
+}
+
+func (m *meter) descend(levels int) (string, error) {
+	m.depth += levels
+	if m.depth > maxDepth {
+		return "", errTooDeep
+	}
+	return "", nil
 }
 
 // charge panics at the limit. The template library turns a function's panic into its error.
@@ -123,7 +153,7 @@ func (m *meter) chargeCall(name string, args []reflect.Value) {
 	case "printf":
 		format := args[0].String()
 		operands := m.valueBytes - before - len(format)
-		m.charge(strings.Count(format, "[")*operands + paddingOf(format))
+		m.charge(strings.Count(format, "[")*operands + paddingOf(format)*mostPadded(args[1]))
 	case "reReplaceAll":
 		m.charge(args[1].Len() * (args[2].Len() + 1))
 	}
@@ -150,6 +180,33 @@ func (m *meter) chargeValue(value any) {
 			m.charge(text.Len())
 		}
 	}
+}
+
+// mostPadded returns the most pieces that any of some operands has. fmt pads each piece of a list, a map or a struct.
+func mostPadded(operands reflect.Value) int {
+	most := 1
+	for i := range operands.Len() {
+		most = max(most, piecesOf(operands.Index(i)))
+	}
+	return most
+}
+
+func piecesOf(v reflect.Value) (pieces int) {
+	switch v.Kind() {
+	case reflect.Interface, reflect.Pointer:
+		return piecesOf(v.Elem())
+	case reflect.Slice, reflect.Map:
+		for _, item := range v.Seq2() {
+			pieces += 1 + piecesOf(item)
+		}
+	case reflect.Struct:
+		for i := range v.NumField() {
+			pieces += piecesOf(v.Field(i))
+		}
+	default:
+		return 1
+	}
+	return pieces
 }
 
 // paddingOf returns the most bytes that the widths and precisions of a format can add.

@@ -66,11 +66,12 @@ func TestARunawayTemplateFailsAlone(t *testing.T) {
 	for text, want := range map[string]error{
 		`{{ range 1000000000000 }}{{ end }}`: errTooManySteps,
 		`{{ define "a" }}{{ if . }}{{ template "a" slice . 1 }}{{ template "a" slice . 1 }}{{ end }}{{ end }}{{ template "a" printf "%60s" "" }}`: errTooManySteps,
-		`{{ range 1000000000000 }}some text{{ end }}`:                    errTextTooLong,
-		`{{ $x := "a" }}{{ range 60 }}{{ $x = print $x $x }}{{ end }}`:   errValuesTooLarge,
-		`{{ $x := args 1 }}{{ range 60 }}{{ $x = args $x $x }}{{ end }}`: errValuesTooLarge,
-		`{{ $x := printf "%900000s" "" }}{{ reReplaceAll "" $x $x }}`:    errValuesTooLarge,
-		`{{ printf "` + strings.Repeat("%900000[1]d", 5000) + `" 1 }}`:   errValuesTooLarge,
+		`{{ range 1000000000000 }}some text{{ end }}`:                                                   errTextTooLong,
+		`{{ $x := "a" }}{{ range 60 }}{{ $x = print $x $x }}{{ end }}`:                                  errValuesTooLarge,
+		`{{ $x := args 1 }}{{ range 60 }}{{ $x = args $x $x }}{{ end }}`:                                errValuesTooLarge,
+		`{{ $x := printf "%900000s" "" }}{{ reReplaceAll "" $x $x }}`:                                   errValuesTooLarge,
+		`{{ printf "` + strings.Repeat("%900000[1]d", 5000) + `" 1 }}`:                                  errValuesTooLarge,
+		`{{ define "a" }}{{ range . }}{{ template "a" $ }}{{ end }}{{ end }}{{ template "a" $labels }}`: errTooDeep,
 	} {
 		got, ok := x.expand(text, samples[0])
 		require.False(t, ok)
@@ -78,4 +79,10 @@ func TestARunawayTemplateFailsAlone(t *testing.T) {
 	}
 	got, _ := x.expand("pod {{ $labels.pod }}", samples[0])
 	require.Equal(t, "pod 0", got)
+}
+
+func TestAWidthCountsForEachSeriesThatItPads(t *testing.T) {
+	x, samples, _ := listingExpander(t, 100)
+	got, _ := x.expand(`{{ printf "%999999v" (query "up") }}`, samples[0])
+	require.Contains(t, got[max(len(got)-200, 0):], errValuesTooLarge.Error())
 }

@@ -51,12 +51,13 @@ func (x *expander) labels(sample promql.Sample) labels.Labels {
 	return b.Set(labels.AlertName, x.rule.Name).Labels()
 }
 
-// annotations returns those of each sample.
-func (x *expander) annotations(samples []promql.Sample) []labels.Labels {
+// annotations returns those of each sample. Each text passes through afford before the next is expanded.
+func (x *expander) annotations(samples []promql.Sample, afford func(name, text string) string) []labels.Labels {
 	pairs := make([][]string, len(samples))
 	x.rule.Annotations.Range(func(l labels.Label) {
-		for i, text := range x.expandAll(l.Value, samples) {
-			pairs[i] = append(pairs[i], l.Name, text)
+		for i, sample := range samples {
+			text, _ := x.expand(l.Value, sample)
+			pairs[i] = append(pairs[i], l.Name, afford(l.Name, text))
 		}
 	})
 	all := make([]labels.Labels, len(samples))
@@ -64,14 +65,6 @@ func (x *expander) annotations(samples []promql.Sample) []labels.Labels {
 		all[i] = labels.FromStrings(pairs[i]...)
 	}
 	return all
-}
-
-func (x *expander) expandAll(text string, samples []promql.Sample) []string {
-	results := make([]string, len(samples))
-	for i, sample := range samples {
-		results[i], _ = x.expand(text, sample)
-	}
-	return results
 }
 
 // expand returns an annotation. It may be longer than its own allowance while the task's spare bytes last.
@@ -144,9 +137,7 @@ func (x *expander) parse(text string, at int64) (*texttemplate.Template, error) 
 	if err != nil {
 		return nil, fmt.Errorf("error parsing template %v: %w", name, err)
 	}
-	for _, defined := range t.Templates() {
-		countSteps(defined.Root)
-	}
+	x.meter.watch(t)
 	x.parsed[text] = t
 	return t, nil
 }

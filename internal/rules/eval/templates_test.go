@@ -44,3 +44,11 @@ func BenchmarkExpandAll(b *testing.B) {
 		})
 	}
 }
+
+func (x *expander) expandAll(text string, samples []promql.Sample) []string {
+	results := make([]string, len(samples))
+	for i, sample := range samples {
+		results[i], _ = x.expand(text, sample)
+	}
+	return results
+}

@@ -142,6 +142,7 @@ func (p *plan) addReads(u *unit, rule *ruleset.Rule) {
 		sources, examined := p.index.Sources(w.Matchers)
 		p.examined += examined
 		v.add(w, sources)
+		w.Matchers = nil // Their regular expressions can be large.
 		rd := read{Window: w}
 		for _, source := range sources {
 			rd.sources = append(rd.sources, p.unitOf(source))

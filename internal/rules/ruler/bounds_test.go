@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -56,6 +57,33 @@ func TestAStormKeepsToItsMemoryAndEveryRuleStillFires(t *testing.T) {
 			require.Empty(t, state.Error)
 		}
 	})
+}
+
+func TestLongAnnotationsKeepToTheBudget(t *testing.T) {
+	for name, text := range map[string]string{"constant": strings.Repeat("step ", 10_000), "expanded": "{{ range 10000 }}step {{ end }}"} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, `{alert: High, expr: load}`, func(t *testing.T, g *gateway) {
+				const pods, budget = 100, 1 << 20
+				g.kill()
+				g.memory = 16 * budget
+				g = g.start("a", 0, nil)
+				for pod := range pods {
+					g.sendLoad(fmt.Sprint(pod), 1, 0, time.Second)
+				}
+				time.Sleep(20 * time.Second)
+				g.load(groupOf("g", fmt.Sprintf(`{alert: High, expr: load, annotations: {text: %q}}`, text)))
+				time.Sleep(30 * time.Second)
+				alerts := g.state("High").Alerts
+				require.Len(t, alerts, pods)
+				var held int64
+				for _, a := range alerts {
+					held += a.Bytes()
+					require.Contains(t, a.Annotations.Get("text"), "step step")
+				}
+				require.InDelta(t, budget, held, 0.25*budget)
+			})
+		})
+	}
 }
 
 func TestAnAlertBudgetGetsBackWhatIsNoLongerHeld(t *testing.T) {

@@ -81,6 +81,7 @@ type Rule struct {
 
 // Selector is one selector of a rule's query.
 type Selector struct {
+	// Matchers lack their compiled regular expressions, which can take thousands of times their text. See compiled.
 	Matchers []*labels.Matcher
 	Range    int64 // how far back its windows and subqueries reach
 }
@@ -127,11 +128,28 @@ func compileRule(g *Group, s RuleSpec) *Rule {
 	r.Stepwise = !slices.ContainsFunc([]string{"start()", "end()", "range()", "step()"}, func(call string) bool { return strings.Contains(r.Query, call) })
 	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
 		if n, ok := node.(*parser.VectorSelector); ok {
-			r.Selectors = append(r.Selectors, Selector{n.LabelMatchers, rangeOf(path)})
+			r.Selectors = append(r.Selectors, Selector{uncompiled(n.LabelMatchers), rangeOf(path)})
 		}
 		return nil
 	})
 	return r
+}
+
+func uncompiled(matchers []*labels.Matcher) []*labels.Matcher {
+	bare := make([]*labels.Matcher, len(matchers))
+	for i, m := range matchers {
+		bare[i] = &labels.Matcher{Type: m.Type, Name: m.Name, Value: m.Value}
+	}
+	return bare
+}
+
+// compiled returns copies of a Selector's matchers whose method Matches can be called.
+func compiled(matchers ...*labels.Matcher) []*labels.Matcher {
+	ready := make([]*labels.Matcher, len(matchers))
+	for i, m := range matchers {
+		ready[i] = labels.MustNewMatcher(m.Type, m.Name, m.Value) // The parser has compiled it before.
+	}
+	return ready
 }
 
 func rangeOf(path []parser.Node) (total int64) {

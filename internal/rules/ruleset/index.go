@@ -136,7 +136,13 @@ func (x Index) Unrecorded(r *Rule) []Selector {
 	return slices.DeleteFunc(slices.Clone(r.Selectors), func(s Selector) bool { return x.writes(s.Matchers) })
 }
 
+// onFixed returns the matchers that can tell rules apart.
+func (x Index) onFixed(matchers []*labels.Matcher) []*labels.Matcher {
+	return slices.DeleteFunc(slices.Clone(matchers), func(m *labels.Matcher) bool { return !x.fixed[m.Name] })
+}
+
 func (x Index) writes(matchers []*labels.Matcher) bool {
+	matchers = compiled(x.onFixed(matchers)...)
 	agrees := func(r *Rule) bool { return !slices.ContainsFunc(matchers, r.contradicts) }
 	return slices.ContainsFunc(x.metricsOf(matchers), func(metric string) bool { return slices.ContainsFunc(x.byMetric[metric], agrees) })
 }
@@ -165,7 +171,7 @@ func (x Index) selectionOf(matchers []*labels.Matcher) *selection {
 	if len(candidates) == 0 {
 		return &selection{}
 	}
-	matchers = slices.DeleteFunc(slices.Clone(matchers), func(m *labels.Matcher) bool { return !x.fixed[m.Name] })
+	matchers = x.onFixed(matchers)
 	key := Selector{Matchers: matchers}.String()
 
 	c := x.cache
@@ -178,7 +184,7 @@ func (x Index) selectionOf(matchers []*labels.Matcher) *selection {
 	}
 	if c.byMatchers[key] == nil {
 		c.checksLeft -= len(candidates)
-		c.byMatchers[key] = newSelection(candidates, matchers)
+		c.byMatchers[key] = newSelection(candidates, compiled(matchers...))
 	}
 	return c.byMatchers[key]
 }
@@ -233,6 +239,7 @@ func (x Index) metricsOf(matchers []*labels.Matcher) (metrics []string) {
 
 // Writers returns the rules that write a metric, but for those whose fixed labels contradict the matchers.
 func (x Index) Writers(metric string, matchers []*labels.Matcher) (found []*Rule) {
+	matchers = compiled(x.onFixed(matchers)...)
 	for _, r := range x.byMetric[metric] {
 		if !slices.ContainsFunc(matchers, r.contradicts) {
 			found = append(found, r)

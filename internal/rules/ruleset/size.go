@@ -12,10 +12,17 @@ import (
 // maxKeys bounds a mapping that is decoded, such as a rule's labels.
 const maxKeys = 1000
 
-// CheckSize refuses a namespace whose groups' labels are too large to be copied into each of their rules.
+// maxRules bounds a namespace. With YAML's aliases, a small file can have very many.
+const maxRules = 100_000
+
+// CheckSize refuses a namespace that has too many rules, or whose groups' labels are too large to be copied into each of their rules.
 func CheckSize(groups []GroupSpec) error {
-	copied := 0
+	copied, rules := 0, 0
 	for _, g := range groups {
+		rules += len(g.Rules)
+		if rules > maxRules {
+			return fault.Invalid("a namespace may have %d rules at most", maxRules)
+		}
 		for name, value := range g.Labels {
 			copied += (len(name) + len(value)) * len(g.Rules)
 		}

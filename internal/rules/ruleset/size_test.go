@@ -108,3 +108,26 @@ func TestFormattingInPiecesGivesTheSameText(t *testing.T) {
 		}
 	}
 }
+
+func TestAGroupKeepsNoCompiledRegularExpression(t *testing.T) {
+	var spec GroupSpec
+	for i := range 30 {
+		spec.Rules = append(spec.Rules, RuleSpec{Record: "r", Expr: fmt.Sprintf(`{__name__=~"%d%s"}`, i, strings.Repeat("[a-z]{1000}", 50))})
+	}
+	liveHeap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	before := liveHeap()
+	g := Compile(Namespace{}, spec, 0)
+	require.Less(t, liveHeap()-before, int64(8<<20))
+	require.Len(t, g.Rules[0].Selectors, 1)
+}
+
+func TestAliasesCannotMakeAnyNumberOfRules(t *testing.T) {
+	group := GroupSpec{Rules: make([]RuleSpec, 1000)}
+	require.NoError(t, CheckSize(slices.Repeat([]GroupSpec{group}, 100)))
+	require.ErrorContains(t, CheckSize(slices.Repeat([]GroupSpec{group}, 101)), "100000 rules at most")
+}
