@@ -77,6 +77,18 @@ func TestABackfillDoesNotDoubleWhatPrometheusHasRecorded(t *testing.T) {
 	require.EqualValues(t, 120, total[0].Floats[0].F)
 }
 
+func TestABackfillClosesTheHolesOfLateSamples(t *testing.T) {
+	c, surge := startWithSurges(t)
+	load(c, "late", "groups: [{name: g, interval: 10m, rules: [{record: a, expr: sum(fuel)}, {record: b, expr: sum(a)}]}]")
+	for _, end := range []int64{surge - hour, surge} {
+		c.Write(rig.Series("fuel", surge-2*hour, end, minute, func(int) float64 { return 1 }))
+		run(c, "rules", "backfill", "late", "--range", "4h")
+	}
+	for _, expr := range []string{"sum_over_time(a[100m])", "sum_over_time(b[100m])"} {
+		require.Equal(t, []float64{10}, c.Ask(rig.Query{Expr: expr, End: surge}).Values(), expr)
+	}
+}
+
 func TestABacktestListsFiringsAndChangesNothing(t *testing.T) {
 	c, surge := startWithSurges(t)
 	file := rig.File(t, "past.yml", pastRules+`      - {alert: Direct, expr: "level > 1"}`)

@@ -32,8 +32,11 @@ type Query struct {
 	Background bool
 	// EveryReplica asks for the samples of each replica of a pair, as dedup=false does.
 	EveryReplica bool
-	// Visible, if set, gives the time of the last sample of a series that the query may read.
-	Visible interface{ Until(labels.Labels) int64 }
+	// Visible, if set, gives what the query sees of each series. It may move a sample back by Reach milliseconds.
+	Visible interface {
+		Of(promql.Series) promql.Series
+		Reach() int64
+	}
 }
 
 // Evaluator is what evaluations have in common.

@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/rules/ruleset"
 )
 
 func TestABackfillFillsInputsFirst(t *testing.T) {
@@ -133,4 +135,26 @@ func TestABackfillEndsTheSeriesThatLiveEvaluationCannotKnow(t *testing.T) {
 	w.backfill(hour)
 	require.NotEmpty(t, w.at("r", now))
 	require.Empty(t, w.at("r", now+minute))
+}
+
+func TestABackfillClosesAHoleThatBeginsWithItsOwnStaleMarker(t *testing.T) {
+	w := newWorld(t, groupOf(`{record: before, expr: a}, {record: a, expr: x}, {record: b, expr: 2 * a}`))
+	w.send("x", now-4*hour, now-hour, onePerSecond)
+	w.send("x", now-hour/2, now, onePerSecond)
+	w.backfill(2 * hour)
+	w.send("x", now-hour, now-hour/2, onePerSecond)
+	live := w.clone()
+	maps.DeleteFunc(live.series, func(key string, _ promql.Series) bool { return key != `{__name__="x"}` })
+	live.record(w.groups, now-2*hour, now)
+	marked := gridOf(w.groups[0]).After(now - hour - minute/2 + ruleset.Lookback - 1)
+	require.Empty(t, w.at("b", marked+1))
+
+	require.Positive(t, w.backfill(2 * hour)["b"].Samples)
+	require.Equal(t, live.at("b", marked+1), w.at("b", marked+1))
+	for _, fill := range w.backfill(2 * hour) {
+		require.Zero(t, fill.Samples, fill.Rule)
+		require.Empty(t, fill.LeftOut, fill.Rule)
+	}
+	require.EqualValues(t, 120, w.sum("count_over_time(a[2h])", now))
+	require.EqualValues(t, 120, w.sum("count_over_time(b[2h])", now))
 }

@@ -15,8 +15,6 @@ import (
 
 const whyEdited = "an earlier form of the rule has recorded other series there; to replace that history, delete them first"
 
-var errMarked = errors.New("some samples were rejected, because an earlier evaluation ended their series at those times; to replace that history, delete the series first")
-
 // result is one evaluation of a unit, by the hash of each series' labels.
 type result map[uint64]sample
 
@@ -204,7 +202,11 @@ func (f *filler) completeAll(ctx context.Context, b *batch, steps []step) error 
 			f.leftOut.add(Stretch{s.at, s.at, whyEdited}, b.Step)
 		}
 	}
-	return f.write(ctx, b, &w)
+	conflicts, err := f.tryWrite(ctx, b, &w)
+	if len(conflicts) == 0 {
+		return err
+	}
+	return f.writeDisplaced(ctx, b, steps)
 }
 
 func (s step) lacksSeries() bool {
@@ -247,37 +249,47 @@ func (w *writes) add(hash uint64, s sample) {
 		w.Samples = append(w.Samples, promql.Series{Metric: s.Metric})
 		w.rules = append(w.rules, s.rule)
 	}
-	series := &w.Samples[place]
-	if s.H != nil {
-		series.Histograms = append(series.Histograms, promql.HPoint{T: s.T, H: s.H})
-	} else {
-		series.Floats = append(series.Floats, promql.FPoint{T: s.T, F: s.F})
-	}
+	appendSample(&w.Samples[place], s.Sample)
 }
 
-// write reports rejected samples as errors of their rules. A marker that meets a sample is not needed.
+// write reports rejected samples as errors of their rules.
 func (f *filler) write(ctx context.Context, b *batch, w *writes) error {
+	conflicts, err := f.tryWrite(ctx, b, w)
+	f.reject(conflicts, eval.ErrConflict)
+	return err
+}
+
+// tryWrite returns the rule of each sample whose time was taken. A marker that meets a sample is not needed.
+func (f *filler) tryWrite(ctx context.Context, b *batch, w *writes) (conflicts []int, _ error) {
 	if w.Len() == 0 {
-		return nil
+		return nil, nil
 	}
 	rejected, err := f.Writer.Write(ctx, f.tenant(), slices.Concat(w.Samples, w.Stale))
 	if err != nil && fault.KindOf(err) != fault.KindInvalid {
-		return err
-	}
-	if err != nil && !errors.Is(err, eval.ErrConflict) {
-		f.fail(err)
-		f.lacking.add(Stretch{From: b.First, To: b.Last()}, b.Step)
+		return nil, err
 	}
 	for i, s := range w.Samples {
 		f.fills[w.rules[i]].Samples += len(s.Floats) + len(s.Histograms)
 	}
+	var rules []int
 	for _, i := range rejected {
 		if i < len(w.Samples) {
-			fill := &f.fills[w.rules[i]]
-			fill.Samples--
-			fill.Rejected++
-			fill.fail(errMarked)
+			rules = append(rules, w.rules[i])
+			f.fills[w.rules[i]].Samples--
 		}
 	}
-	return nil
+	if err == nil || errors.Is(err, eval.ErrConflict) {
+		return rules, nil
+	}
+	f.fail(err)
+	f.reject(rules, err)
+	f.lacking.add(Stretch{From: b.First, To: b.Last()}, b.Step)
+	return nil, nil
+}
+
+func (f *filler) reject(rules []int, why error) {
+	for _, rule := range rules {
+		f.fills[rule].Rejected++
+		f.fills[rule].fail(why)
+	}
 }

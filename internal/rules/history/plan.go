@@ -29,9 +29,10 @@ type unit struct {
 	views   map[*ruleset.Rule]*view
 	refusal error // why it cannot be evaluated in the past
 
-	wanted   Stretch
-	lacking  stretches     // where its results are not all stored
-	finished chan struct{} // is closed once lacking is final
+	wanted    Stretch
+	lacking   stretches     // where its results are not all stored
+	displaced stretches     // where some are stored after a stale marker
+	finished  chan struct{} // is closed once those are final
 }
 
 // read is one selector of a unit.
@@ -133,7 +134,7 @@ func (p *plan) unitOf(rule *ruleset.Rule) *unit {
 }
 
 func (p *plan) addReads(u *unit, rule *ruleset.Rule) {
-	v := &view{rule: rule}
+	v := &view{rule: rule, unit: u}
 	u.views[rule] = v
 	for _, w := range rule.Windows() {
 		if p.examined > maxExamined {

@@ -40,7 +40,7 @@ func (f *filler) needsMarkers(before Progress) bool {
 	if before.Started {
 		return f.edge.hasAdded
 	}
-	return f.rules[0].HasTwin || f.nextLive().Sub(f.edge.filledAt) < clockSlack
+	return f.rules[0].HasTwin || f.displaced.has(f.edge.at) || f.nextLive().Sub(f.edge.filledAt) < clockSlack
 }
 
 // joinLive waits for the next live evaluation of the units that need it, and ends the series which that has not carried on.

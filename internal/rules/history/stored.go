@@ -42,16 +42,29 @@ func (o output) query(ctx context.Context, b *batch, q eval.Query) (found promql
 		return nil, err
 	}
 	for _, s := range result.(promql.Matrix) {
-		if slices.ContainsFunc(o.unit.rules, func(r *ruleset.Rule) bool { return r.MayOwn(s.Metric) }) {
+		if o.unit.mayOwn(s.Metric) {
 			found = append(found, s)
 		}
 	}
 	return found, nil
 }
 
+func (u *unit) mayOwn(series labels.Labels) bool {
+	return slices.ContainsFunc(u.rules, func(r *ruleset.Rule) bool { return r.MayOwn(series) })
+}
+
 // samples returns those within a stretch, without stale markers.
 func (o output) samples(ctx context.Context, b *batch, s Stretch) (promql.Matrix, error) {
-	return o.query(ctx, b, eval.Instant(o.unit.group, fmt.Sprintf("%s[%dms]", o.selector, s.To-s.From+1), s.To))
+	end := s.To + displacement
+	stored, err := o.query(ctx, b, eval.Instant(o.unit.group, fmt.Sprintf("%s[%dms]", o.selector, end-s.From+1), end))
+	for i, series := range stored {
+		restored, times := putBack(series, append(o.namesakeGrids(series.Metric), o.unit.grid))
+		stored[i] = partOf(restored, s)
+		for _, at := range times {
+			o.unit.noteDisplaced(at)
+		}
+	}
+	return slices.DeleteFunc(stored, func(s promql.Series) bool { return len(s.Floats)+len(s.Histograms) == 0 }), err
 }
 
 // shown returns what an instant query gives at each time of a batch: the series that have not ended.
@@ -87,4 +100,25 @@ func samplesOf(s promql.Series) []promql.Sample {
 	}
 	slices.SortFunc(samples, func(a, b promql.Sample) int { return cmp.Compare(a.T, b.T) })
 	return samples
+}
+
+func appendSample(series *promql.Series, s promql.Sample) {
+	if s.H != nil {
+		series.Histograms = append(series.Histograms, promql.HPoint{T: s.T, H: s.H})
+	} else {
+		series.Floats = append(series.Floats, promql.FPoint{T: s.T, F: s.F})
+	}
+}
+
+// partOf shares the series' memory.
+func partOf(series promql.Series, s Stretch) promql.Series {
+	series.Floats = pointsWithin(series.Floats, s, func(p promql.FPoint, t int64) int { return cmp.Compare(p.T, t) })
+	series.Histograms = pointsWithin(series.Histograms, s, func(p promql.HPoint, t int64) int { return cmp.Compare(p.T, t) })
+	return series
+}
+
+func pointsWithin[P any](points []P, s Stretch, compare func(P, int64) int) []P {
+	from, _ := slices.BinarySearchFunc(points, s.From, compare)
+	to, _ := slices.BinarySearchFunc(points, s.To+1, compare)
+	return points[from:to]
 }

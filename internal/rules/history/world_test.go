@@ -119,8 +119,7 @@ func (w *world) query(_ context.Context, q eval.Query) (parser.Value, error) {
 		first, _ := slices.BinarySearchFunc(s.Floats, w.floor, byTime)
 		all[i].Floats = s.Floats[first:]
 		if q.Visible != nil {
-			end, _ := slices.BinarySearchFunc(all[i].Floats, q.Visible.Until(s.Metric)+1, byTime)
-			all[i].Floats = all[i].Floats[:end]
+			all[i] = q.Visible.Of(all[i])
 		}
 	}
 	grid := leaf.Grid{Start: q.Start, Step: q.Step, N: int((q.End-q.Start)/max(q.Step, 1)) + 1}

@@ -111,12 +111,22 @@ func (s *rawStorage) Select(ctx context.Context, _ bool, hints *storage.SelectHi
 	return &lazySet{fetch: func() (promql.Matrix, error) { return s.findVisible(ctx, ms, hints.Start, hints.End) }}
 }
 
+// A View stands between the stored samples and a query.
+type View interface {
+	// Of returns what the query sees of a series, which it must not change.
+	Of(promql.Series) promql.Series
+	// Reach returns by how many milliseconds Of may move a sample back.
+	Reach() int64
+}
+
 func (s *rawStorage) findVisible(ctx context.Context, ms []*labels.Matcher, start, end int64) (promql.Matrix, error) {
-	m, err := s.find(ctx, ms, start, end)
-	if visible := s.r.req.Visible; visible != nil {
-		for i := range m {
-			m[i] = within(m[i], start, visible.Until(m[i].Metric))
-		}
+	view := s.r.req.Visible
+	if view == nil {
+		return s.find(ctx, ms, start, end)
+	}
+	m, err := s.find(ctx, ms, start, end+view.Reach())
+	for i := range m {
+		m[i] = within(view.Of(m[i]), start, end)
 	}
 	return m, err
 }

@@ -37,8 +37,8 @@ type Request struct {
 	LastFiles int64
 	// Streamed says that the answer goes to the context's outlet.Client, and counts as memory in use until that ends.
 	Streamed bool
-	// Visible, if set, gives the time of the last sample of a series that the query may read. It implies Exact.
-	Visible interface{ Until(labels.Labels) int64 }
+	// Visible, if set, changes the samples that the query reads. It implies Exact.
+	Visible View
 
 	scope          tenant.Scope // From the context. It is part of every key that has the text.
 	floors         floors
