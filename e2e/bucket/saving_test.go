@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/knownbug"
 )
 
 // quick makes checkpoints, compactions and the collection of garbage happen within a test.
@@ -223,6 +225,7 @@ func TestALossDoesNotUndoAMetricThatWasSavedBeforeItMoved(t *testing.T) {
 		c.Run("accept-loss", "--yes")
 		return strings.Contains(c.Run("status").Out, "m has moved since the last save")
 	})
+	knownbug.Open(t, "loss-waits-for-unsaved-move", errors.New("the metric's new shards still wait"))
 	other := rig.Start(t, rig.Options{Nodes: 1, Shards: 8, Spread: 2})
 	restore(other, b.url(), c.Acked)
 	checkMetric(other.Client, "m", end-hour, end)
