@@ -60,6 +60,7 @@ func TestATickBeforeAFloodIsAppliedGivesItNoMoreRoom(t *testing.T) {
 		return len(kept.Defines)
 	}
 	require.Equal(t, limit, flood())
+	l.took = 0 // so the tick counts, and finds none of the flood
 	l.tick()
 	for ; applied < limit; applied++ {
 		sh.AppendAll(series(applied), []int64{now}, []float64{1})

@@ -78,6 +78,7 @@ func (l *seriesLimit) tick() {
 	l.unweighed = 0
 	if l.outdatedLocked(weight) {
 		l.countAsideLocked()
+		l.unweighed += l.base - weight // The count lacks those that are admitted and not yet applied.
 	}
 	counted, ended := l.ledger.Size()
 	l.counted.Store(counted)
