@@ -132,6 +132,9 @@ func TestAnEarlierReleasesPinAndForbidOfASumOfCountersHold(t *testing.T) {
 					d.Changes = append(d.Changes, plan.Change{Kind: plan.Pin, ID: id})
 				}
 			})
+			if !forbid {
+				w.awaitEverywhere(req)
+			}
 			for _, g := range []*gateway{g, w.gateway(engine.Config{})} {
 				res := g.check(req)
 				require.NotEmpty(t, res.Warnings)
