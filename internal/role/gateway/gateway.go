@@ -48,7 +48,8 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	shards := gather.New(gather.Config{Source: agent, Pool: p.Pool})
-	limits := newQuotas(p, agent, shards)
+	present := newClock(agent, p.Pool)
+	limits := newQuotas(p, agent, shards, present.Now)
 	reads := loadReads(p)
 	writer := route.New(route.Config{
 		Source: agent, Pool: p.Pool, Memory: cfg.Memory / 8, AckedFile: filepath.Join(p.Dir, "acked"), ScratchDir: p.Dir,
@@ -77,6 +78,7 @@ func Run(ctx context.Context, cfg Config) error {
 	var measuring sync.WaitGroup
 	defer measuring.Wait()
 	defer stop()
+	measuring.Go(func() { present.Run(ctx) })
 	measuring.Go(func() { table.Run(ctx, reader.Measure) })
 	measuring.Go(func() { doubted.run(ctx) })
 	measuring.Go(func() { limits.keepHearing(ctx) })
@@ -91,7 +93,7 @@ func Run(ctx context.Context, cfg Config) error {
 	costs{accounts, reader}.mount(handler)
 	(&cardinalityReader{reader: shards}).mount(handler)
 	export.Mount(handler, export.Config{Map: agent.Map, Reader: shards, Memory: cfg.Memory / 8, Now: time.Now})
-	registers, stopRules := runRules(cfg.Rules, cfg.Memory, limits.floor, ruleCluster{p, agent, writer, reader, shards, listed, inService}, handler)
+	registers, stopRules := runRules(cfg.Rules, cfg.Memory, limits.floor, ruleCluster{p, agent, writer, reader, shards, listed, inService, present}, handler)
 	defer stopRules()
 	limits.mirror.Store(registers)
 	measuring.Go(func() { limits.keepKnown(ctx) })

@@ -46,6 +46,7 @@ type quotas struct {
 	process *process.Process
 	agent   *member.Agent
 	shards  *gather.Gatherer
+	now     func() time.Time
 	meter   *usage.Meter
 
 	mirror   atomic.Pointer[mirror.Mirror] // nil until the rules have started
@@ -64,8 +65,8 @@ type decodedQuotas struct {
 	all     map[tenant.ID]limit.Quota
 }
 
-func newQuotas(p *process.Process, agent *member.Agent, shards *gather.Gatherer) *quotas {
-	q := &quotas{process: p, agent: agent, shards: shards}
+func newQuotas(p *process.Process, agent *member.Agent, shards *gather.Gatherer, now func() time.Time) *quotas {
+	q := &quotas{process: p, agent: agent, shards: shards, now: now}
 	q.meter = usage.NewMeter(time.Now, q.defaultName)
 	q.series.Cluster = q
 	q.refused = promauto.With(p.Registry).NewCounterVec(prometheus.CounterOpts{
@@ -158,7 +159,7 @@ func (q *quotas) floor(id tenant.ID) int64 {
 	if quota.Retention == 0 {
 		return math.MinInt64
 	}
-	return quota.Floor(time.Now().Add(q.agent.Skew()))
+	return quota.Floor(q.now())
 }
 
 // mayWrite suits api.Config.MayWrite.

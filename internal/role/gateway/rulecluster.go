@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/clock"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/cluster/member"
 	"harborline.example/tidemark/internal/fault"
@@ -52,6 +53,7 @@ type ruleCluster struct {
 	shards    *gather.Gatherer
 	listed    *running.Table
 	readiness *readiness
+	clock     *clock.Keeper
 }
 
 // query lets only a rule's evaluation of the present use summaries, and earn them. Any other query is asked once.

@@ -117,7 +117,6 @@ func (q *quotas) backlogTime(series []route.Newcomer, chosen []bool) int64 {
 }
 
 // now returns what the nodes' clocks show.
-func (q *quotas) now() time.Time { return time.Now().Add(q.agent.Skew()) }
 
 // homeOf picks among the live gateways by rendezvous hash. term is a hash of them all.
 func (q *quotas) homeOf(id tenant.ID) (home cluster.Member, term uint64) {
