@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -17,6 +18,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -181,4 +183,26 @@ func TestACommandLineDoesNotLetAStrangerIntoUp(t *testing.T) {
 	defer stranger.Kill()
 	rig.Until(t, "it is in, or says why not", func() bool { return strings.Contains(stranger.Log(), "secret") || len(c.Status().Members) > 3 })
 	require.Len(t, c.Status().Members, 3)
+}
+
+func TestTheFleetScriptRestartsAMemberThatHasTLSByFlags(t *testing.T) {
+	rig.Parallel(t)
+	cert, key, trusting := certificate(t)
+	address, err := rig.Ports().Next(2)
+	require.NoError(t, err)
+	host, port, _ := strings.Cut(address, ":")
+	dir := t.TempDir()
+	script := func(verb string) {
+		ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
+		defer cancel()
+		cmd := exec.CommandContext(ctx, "../scripts/fleet", verb, "controller", "1", host, port, dir, "--tls-cert", cert, "--tls-key", key)
+		cmd.Env = append(fleet.Environ(), "PROGRAM="+rig.Program(), "TIDEMARK_INIT_UNTIL="+time.Now().Add(time.Hour).Format(time.RFC3339))
+		out, err := cmd.CombinedOutput()
+		require.NoError(t, err, "%s", out)
+	}
+	t.Cleanup(func() { script("stop") })
+	script("restart")
+	c := rig.NewClient(t, "https://"+address)
+	c.HTTP = trusting
+	require.Equal(t, http.StatusOK, c.Get("/-/healthy").Code)
 }
