@@ -23,7 +23,9 @@ import (
 
 const (
 	// A folder has unfinishedFile while it is written, and manifestFile once it is whole.
-	manifestFile, unfinishedFile   = "manifest", "unfinished"
+	manifestFile, unfinishedFile = "manifest", "unfinished"
+	// originFile is what unfinishedFile becomes. It says whose the backup is if the manifest is lost.
+	originFile                     = "origin"
 	manifestMagic, manifestVersion = "TMBK", 1
 
 	maxParts = 1 << 20
@@ -42,7 +44,8 @@ type Manifest struct {
 	// Tenants says whose it is. A backup of one tenant has that tenant's own names, and any other has stored names.
 	Tenants export.Tenants `json:"tenants,omitzero"`
 
-	lost error // why this only stands in for the real one
+	lost      error // why this only stands in for the real one
+	ownerLost bool  // originFile is damaged too
 }
 
 // Part describes one file of frames.
@@ -115,7 +118,12 @@ func salvage(ctx context.Context, dir string) *Manifest {
 	if parts == 0 {
 		return nil
 	}
-	m := &Manifest{Parts: make([]Part, parts), lost: fmt.Errorf("%w; without it, nothing tells whether the parts are complete", lost)}
+	m, err := readManifest(filepath.Join(dir, originFile))
+	if err != nil {
+		m = &Manifest{ownerLost: !errors.Is(err, fs.ErrNotExist)}
+	}
+	m.Parts = make([]Part, max(parts, len(m.Parts)))
+	m.lost = fmt.Errorf("%w; without it, nothing tells whether the parts are complete", lost)
 	for i := range m.Parts {
 		m.Parts[i], _ = scan(ctx, partPath(dir, i), nil) // reading it gives that error again
 	}

@@ -63,7 +63,7 @@ func (j *Job) Save(ctx context.Context, dir string) (*Manifest, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the backup is unfinished, and the same command resumes it: %w", err)
 	}
-	return m, os.Remove(filepath.Join(dir, unfinishedFile))
+	return m, errors.Join(os.Rename(filepath.Join(dir, unfinishedFile), filepath.Join(dir, originFile)), wire.SyncDir(dir))
 }
 
 // saveMoved adds a part for each metric that has been widened since the backup began. The shards' parts may lack some of that.
