@@ -28,6 +28,7 @@ func (r *Ruler) newMetrics() metrics {
 	}
 	gauge("tidemark_rule_groups", "Groups that this gateway evaluates.", func() float64 { return float64(len(r.owned())) })
 	gauge("tidemark_rule_lag_seconds", "How long this gateway's oldest unfinished evaluation has been due.", r.lag)
+	gauge("tidemark_rules_failing", "Rules of this gateway whose last evaluation failed.", r.failing)
 	return metrics{
 		evaluations: counter("tidemark_rule_evaluations_total", "Evaluations of rules, failed ones included."),
 		failures:    counter("tidemark_rule_evaluation_failures_total", "Evaluations that failed, and would fail again."),
@@ -70,4 +71,15 @@ func (r *Ruler) lag() float64 {
 		}
 	}
 	return float64(now-oldest) / 1000
+}
+
+func (r *Ruler) failing() (rules float64) {
+	for _, p := range r.owned() {
+		for _, rule := range p.group.Rules {
+			if state := p.state.Of(rule); state.Error != "" && !state.Stalled {
+				rules++
+			}
+		}
+	}
+	return rules
 }
