@@ -4,4 +4,4 @@
 
 **Cause.** The test published a pin and asked at once. The trace said that the summary did not cover the range yet, so the product was right.
 
-**Fix.** The test waits until every warm replica answers, and then asserts what it did before.
+**Fix.** The test waits until no node is warming, and then asserts what it did before.

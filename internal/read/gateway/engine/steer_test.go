@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -132,9 +133,8 @@ func TestAnEarlierReleasesPinAndForbidOfASumOfCountersHold(t *testing.T) {
 					d.Changes = append(d.Changes, plan.Change{Kind: plan.Pin, ID: id})
 				}
 			})
-			if !forbid {
-				w.awaitEverywhere(req)
-			}
+			w.upkeep()
+			require.Eventually(t, func() bool { return !slices.ContainsFunc(w.nodes, (*node).warming) }, time.Minute, time.Millisecond)
 			for _, g := range []*gateway{g, w.gateway(engine.Config{})} {
 				res := g.check(req)
 				require.NotEmpty(t, res.Warnings)

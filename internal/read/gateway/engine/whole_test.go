@@ -61,10 +61,6 @@ func sourcePanels() []string {
 // warmEverywhere waits for both warm replicas of every shard. One that lacked a shard's summary would split that bundle.
 func (w *world) warmEverywhere(req engine.Request) {
 	w.gateway(engine.Config{}).warm(req)
-	w.awaitEverywhere(req)
-}
-
-func (w *world) awaitEverywhere(req engine.Request) {
 	for _, n := range w.nodes {
 		n.noLease.Store(-1)
 		w.gateway(engine.Config{}).awaitSummary(req)
