@@ -3,10 +3,8 @@ package operate
 import (
 	"errors"
 	"fmt"
-	"net/http"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/promql"
@@ -67,16 +65,6 @@ func TestKnownABackupLacksQuotas(t *testing.T) {
 	require.EqualValues(t, 10, quotaOf(shop))
 	restored := quotaOf(restoredElsewhere(t, shop))
 	knownbug.Open(t, "backup-lacks-quotas", errorIf(restored == 0, "the restored tenant has no quota"))
-}
-
-func TestKnownATenantsStatusPageCannotLoadTheFleet(t *testing.T) {
-	rig.Parallel(t)
-	tokens := rig.File(t, "tokens", "admin root\nread shop-token shop\n")
-	shop := rig.Up(t, t.TempDir(), "--shards", "8", "--nodes", "1", "--token-file", tokens).Client
-	shop.Token = "shop-token"
-	hasPanel := strings.Contains(shop.Get("/").Body, `id="fleet"`)
-	isRefused := shop.Get("/api/v1/cluster").Code == http.StatusForbidden
-	knownbug.Open(t, "fleet-panel-forbidden", errorIf(hasPanel && isRefused, "the page's fleet panel gets 403"))
 }
 
 func errorIf(broken bool, text string) error {

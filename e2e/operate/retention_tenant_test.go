@@ -2,6 +2,8 @@ package operate
 
 import (
 	"fmt"
+	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,4 +34,23 @@ func TestSamplesPastATenantsRetentionAffectNoQuery(t *testing.T) {
 	} {
 		require.Equal(t, []float64{want}, shop.Ask(rig.Query{Expr: expr, End: now}).Values(), expr)
 	}
+}
+
+func TestASummaryAnswersAPanelThatReachesItsTenantsRetention(t *testing.T) {
+	rig.Parallel(t)
+	shop, end := shopWithQuota(t, "--retention", "1d"), rig.Now(minute)
+	// The floor lies between two samples for half an hour.
+	shop.Write(rig.Series("orders", end-hour/2-30*hour, end-hour/2, hour, func(int) float64 { return 1 }))
+	panel := rig.Query{Expr: "sum(count_over_time(orders[3h]))", Start: end - 26*hour, End: end, Step: hour}
+	want := append([]float64{1, 2}, slices.Repeat([]float64{3}, 22)...)
+	shop.Steer("pin", panel)
+	rig.Until(t, "a summary answers", func() bool {
+		a := shop.Ask(panel)
+		if a.Code == http.StatusOK {
+			require.Equal(t, want, a.Values())
+			require.Len(t, a.Warnings, 1)
+			require.Contains(t, a.Warnings[0], "are hidden")
+		}
+		return a.Path == "summary"
+	})
 }

@@ -5,8 +5,10 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
@@ -99,5 +101,17 @@ func TestANewGatewayKnowsTheQuotasWithoutTheirShard(t *testing.T) {
 			codes = append(codes, reply.Code)
 		}
 		return slices.Contains(codes, http.StatusOK)
+	})
+}
+
+func TestATenantsStatusPageGoesWithoutTheFleet(t *testing.T) {
+	rig.Parallel(t)
+	b := newBrowser(t)
+	tokens := rig.File(t, "tokens", "admin root\nread shop-token shop\n")
+	c := rig.Up(t, t.TempDir(), "--shards", "4", "--nodes", "1", "--token-file", tokens)
+	act(b, chromedp.Navigate(strings.Replace(c.URL, "://", "://shop:shop-token@", 1)))
+	rig.Until(t, "the page has loaded all else", func() bool {
+		isHidden := script[bool](b, `!document.querySelector("#fleet").checkVisibility()`)
+		return isHidden && b.text("#figures") != "" && b.text("#stale") == ""
 	})
 }

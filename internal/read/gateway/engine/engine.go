@@ -204,10 +204,15 @@ func (e *Engine) register(f promauto.Factory) {
 }
 
 // Query answers a PromQL query.
-func (e *Engine) Query(ctx context.Context, req Request) (*Result, error) {
-	q, req, err := e.prepareFor(ctx, req)
+func (e *Engine) Query(ctx context.Context, asked Request) (*Result, error) {
+	q, req, err := e.prepareFor(ctx, asked)
 	if err != nil {
 		return nil, err
+	}
+	if req.reachesExpired {
+		if res, err := e.answerAcrossFloor(ctx, asked, req); res != nil || err != nil {
+			return res, err
+		}
 	}
 	req.forbidden = req.forbidden || (!req.Exact && e.forbids(req))
 	timing.Of(ctx).Lap(timing.Parse)

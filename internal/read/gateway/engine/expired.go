@@ -1,9 +1,12 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
+	"sort"
+	"time"
 
 	"github.com/prometheus/prometheus/promql"
 
@@ -73,6 +76,76 @@ func (e *Engine) reachesExpired(q *query, req Request) bool {
 		}
 	}
 	return false
+}
+
+// answerAcrossFloor answers apart the first steps of a range, whose windows reach past a floor. Summaries and the cache can then
+// answer the rest. It returns nil and no error if the range cannot be cut so. req is what prepareFor has made of asked.
+func (e *Engine) answerAcrossFloor(ctx context.Context, asked, req Request) (*Result, error) {
+	asked.scope = req.scope
+	asked.floors = req.floors
+	asked.TakesView = false
+	asked.Streamed = false
+	q, asked, err := e.prepare(asked)
+	if err != nil || asked.Exact || !q.Stepwise() || q.HasSubquery {
+		return nil, err
+	}
+	g := gridOf(asked)
+	head, tail := asked, asked
+	cut := sort.Search(g.N, func(i int) bool {
+		tail.Start = g.At(i)
+		return !e.reachesExpired(q, tail)
+	})
+	if cut == 0 || g.N-cut < 2 { // A single step would lack the warnings that only a range draws.
+		return nil, nil
+	}
+	head.End = g.At(cut - 1)
+	head.Exact = true
+	tail.Start = g.At(cut)
+	tail.whole = cmp.Or(asked.whole, g)
+	var pieces []*Result
+	for _, piece := range []Request{head, tail} {
+		res, err := e.Query(ctx, piece)
+		if err != nil {
+			return nil, unlessOfTheText(ctx, err)
+		}
+		pieces = append(pieces, res)
+	}
+	res := joined(pieces, nil)
+	if res == nil || !notesAddUp(q, pieces) {
+		return nil, nil
+	}
+	if leaves := mergedLeaves(q, g, pieces[0].Trace.Leaves, pieces[1].Trace.Leaves); leaves != nil {
+		res.Trace.Leaves = leaves
+		res.Trace.Path = res.Trace.path()
+	}
+	res.Class = pieces[1].Class
+	return res, e.holdAnswer(ctx, req, res)
+}
+
+// mergedLeaves counts the first steps among each leaf's raw samples. It returns nil if a summary has covered only the other steps.
+func mergedLeaves(q *query, g leaf.Grid, head, tail []LeafTrace) []LeafTrace {
+	if len(q.Parameters) > 0 || len(head) != len(q.Parts) || len(tail) != len(q.Parts) {
+		return nil
+	}
+	merged := slices.Clone(tail)
+	for i, part := range q.Parts {
+		cover, _ := part.Grids(g)
+		if c := tail[i].Coverage; c != nil && c.From > cover.Start {
+			return nil
+		}
+		merged[i].Samples += head[i].Samples
+		merged[i].Series = max(tail[i].Series, head[i].Series)
+	}
+	return merged
+}
+
+// retentionWarning takes the floor that a query has reached past.
+func (r *run) retentionWarning(floor int64) string {
+	fate := "have been deleted"
+	if slices.ContainsFunc(r.req.scope.IDs(), func(id tenant.ID) bool { return r.req.floors.floorOf(id) >= floor }) {
+		fate = "are hidden by the tenant's quota"
+	}
+	return "the query reaches past retention: samples before " + time.UnixMilli(floor).UTC().Format(time.RFC3339) + " " + fate
 }
 
 // nodesTakeFloors is false while a node may be of 0.4.0. The gateway then evaluates such a query from raw samples.

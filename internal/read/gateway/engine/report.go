@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/gateway/gather"
@@ -50,8 +49,7 @@ func (r *run) report(p *pass, cachedSteps int) *outcome {
 	out.Trace.Path = out.Trace.path()
 	// Grafana shows only the last notice of each kind, so ours go last.
 	if floor != math.MinInt64 {
-		text := time.UnixMilli(floor).UTC().Format(time.RFC3339)
-		out.Warnings = append(out.Warnings, "the query reaches past retention: samples before "+text+" have been deleted")
+		out.Warnings = append(out.Warnings, r.retentionWarning(floor))
 	}
 	if r.unmarked {
 		out.Infos = append(out.Infos, resetsUnchecked)

@@ -33,6 +33,9 @@
  *   query_seconds_per_second: number, quota: {series?: number, samples_per_second?: number, retention_ms?: number}}} Tenant
  */
 
+/** The token does not open a route. */
+export class Forbidden extends Error {}
+
 /**
  * @param {string} path under api/v1/, relative so that the page works behind a proxy's prefix
  * @param {RequestInit} [init]
@@ -43,7 +46,7 @@ async function call(path, init) {
   const response = await fetch(new URL(`api/v1/${path}`, location.origin + location.pathname), init);
   if (response.ok) return response.json();
   const failure = await response.json().catch(() => ({}));
-  throw new Error(failure.error ?? `${response.status} ${response.statusText}`);
+  throw new (failure.errorType === "forbidden" ? Forbidden : Error)(failure.error ?? `${response.status} ${response.statusText}`);
 }
 
 /** @param {AbortSignal} signal */

@@ -1,6 +1,6 @@
 // Puts the page together.
-import { getCluster, getGrowth, getPlan, getQueries, getRules, getTenants } from "./api.js";
-import { bytes, compact, el, update } from "./dom.js";
+import { Forbidden, getCluster, getGrowth, getPlan, getQueries, getRules, getTenants } from "./api.js";
+import { byId, bytes, compact, el, update } from "./dom.js";
 import { showFleet } from "./fleet.js";
 import { showHealth } from "./health.js";
 import { showMisses, showVersions } from "./plan.js";
@@ -30,7 +30,13 @@ function showOverview() {
   update("figures", ...Object.entries(figures).map(([name, value]) => el("div", "", el("dt", "", name), el("dd", "", value))));
 }
 
-poll({ name: "the fleet", panels: ["health", "fleet"], everyMs: 2000, patienceMs: 3000 }, getCluster, (data) => {
+/** The fleet is for operators, so a tenant's page goes without it. @param {AbortSignal} signal */
+const getClusterIfAllowed = (signal) => getCluster(signal).catch((err) => (err instanceof Forbidden ? null : Promise.reject(err)));
+
+poll({ name: "the fleet", panels: ["health", "fleet"], everyMs: 2000, patienceMs: 3000 }, getClusterIfAllowed, (data) => {
+  byId("fleet", HTMLElement).closest("section")?.toggleAttribute("hidden", !data);
+  byId("health", HTMLElement).hidden = !data;
+  if (!data) return;
   showFleet((cluster = data));
   showOverview();
 });
