@@ -54,6 +54,9 @@ func (a *allegiance) withCurrent(l levels) levels {
 	return l
 }
 
+// hasOutgrown reports whether the cluster's level has passed a peer's release, as it may while a connection is open.
+func (a *allegiance) hasOutgrown(peer hello) bool { return a.level.Load().Cluster() > peer.newest }
+
 // The fields of a hello.
 const (
 	helloOldest wire.Field = 1

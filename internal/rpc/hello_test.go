@@ -69,3 +69,21 @@ func TestEachSideMustHaveTheLevelThatTheOtherIsAt(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOpenConnectionEndsOnceTheLevelHasPassedItsPeer(t *testing.T) {
+	for _, callerRises := range []bool{false, true} {
+		tracker, err := level.Open(t.TempDir())
+		require.NoError(t, err)
+		s, p := pair(t, nil, nil)
+		if callerRises {
+			p.SetLevel(tracker)
+		} else {
+			s.SetLevel(tracker)
+		}
+		_, err = p.Call(t.Context(), s.Addr(), echo, nil)
+		require.NoError(t, err)
+		require.NoError(t, tracker.Follow(level.Newest+1, 0))
+		_, err = p.Call(t.Context(), s.Addr(), echo, nil)
+		require.Equal(t, fault.KindRefused, fault.KindOf(err))
+	}
+}

@@ -147,28 +147,28 @@ func (p *Pool) run(to route, l *link) {
 	}
 	ctx, stop := context.WithCancel(p.ctx)
 	defer stop()
-	replies, err := p.connect(ctx, to.addr, l)
+	replies, callee, err := p.connect(ctx, to.addr, l)
 	if err != nil {
 		l.fail(fault.Refused("cannot reach %s: %w", to.addr, err))
 		pulse.Sleep(ctx, redialPause)
 		forget()
 		return
 	}
-	err = l.readReplies(replies, &p.traffic)
+	err = l.readReplies(replies, &p.traffic, func() bool { return p.hasOutgrown(callee) })
 	forget()
 	l.fail(fault.Refused("lost the connection to %s: %w", to.addr, err))
 }
 
-// connect starts sending the link's frames to addr, and returns what follows the server's hello.
-func (p *Pool) connect(ctx context.Context, addr string, l *link) (*bufio.Reader, error) {
+// connect starts sending the link's frames to addr, and returns the server's hello and what follows it.
+func (p *Pool) connect(ctx context.Context, addr string, l *link) (*bufio.Reader, hello, error) {
 	s, conn, err := p.dial(ctx, addr)
 	if err != nil {
-		return nil, err
+		return nil, hello{}, err
 	}
 	l.out.attach(s, conn)
 	r := newFrameReader(conn)
-	_, err = readHello(r, p.withCurrent(p.levels))
-	return r, err
+	callee, err := readHello(r, p.withCurrent(p.levels))
+	return r, callee, err
 }
 
 // dial returns a socket and the connection on top of it, which close when ctx ends.
@@ -187,7 +187,7 @@ func (p *Pool) dial(ctx context.Context, addr string) (*socket, net.Conn, error)
 	return s, secured, handshake(ctx, secured)
 }
 
-func (l *link) readReplies(r *bufio.Reader, counts *traffic) error {
+func (l *link) readReplies(r *bufio.Reader, counts *traffic, isOutgrown func() bool) error {
 	var placed bool // the last piece was one that a transfer waited for
 	place := func(id uint64) []byte {
 		b := l.intake.place(l, id)
@@ -201,6 +201,8 @@ func (l *link) readReplies(r *bufio.Reader, counts *traffic) error {
 		}
 		counts.received(f)
 		switch {
+		case isOutgrown():
+			return errOtherBuild
 		case f.kind == kindPing:
 			l.out.post(f)
 		case f.kind == kindOffer:

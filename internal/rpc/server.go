@@ -153,14 +153,15 @@ func (s *Server) serve(raw *socket) {
 	if !ok {
 		return
 	}
+	isWelcome := func() bool { return s.admits(caller.realm) && !s.hasOutgrown(caller) }
 	watch := func(f frame) {
-		if h, ok := s.watchers.Load(f.method); ok && f.kind == kindMessage && s.admits(caller.realm) && !s.foreign(f) {
+		if h, ok := s.watchers.Load(f.method); ok && f.kind == kindMessage && isWelcome() && !s.foreign(f) {
 			h.(func([]byte))(f.payload)
 		}
 	}
 	for {
 		f, err := readFrameInto(r, nil, watch)
-		if err != nil || !s.admits(caller.realm) {
+		if err != nil || !isWelcome() {
 			return
 		}
 		s.traffic.received(f)
