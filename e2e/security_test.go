@@ -74,9 +74,13 @@ func TestTokensAndTLS(t *testing.T) {
 	}
 	c.Token = "reader"
 	require.Len(t, c.Check(rig.Query{Expr: "guarded"}).Matrix, 32)
-	node := c.At(c.Status().Members[2].HTTP)
-	node.Token = ""
-	require.Equal(t, unknown, node.Get("/debug/pprof/").Code)
+	for _, m := range c.Status().Members {
+		member := c.Client
+		member.URL = "https://" + m.HTTP
+		require.Equal(t, ok, member.Get("/metrics").Code, "one job scrapes them all")
+		member.Token = ""
+		require.Equal(t, unknown, member.Get("/debug/pprof/").Code)
+	}
 
 	require.Contains(t, c.Run("query", "1").Err, "certificate")
 	require.Zero(t, c.Run("query", "1", "--tls-ca", cert).Code)

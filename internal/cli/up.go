@@ -193,6 +193,9 @@ func (cmd *upCmd) command(s local.Slot, all []local.Slot) *exec.Cmd {
 	}
 	args := []string{string(s.Role), "--supervised", "--id", string(s.ID), "--data", filepath.Join(cmd.Data, string(s.ID)),
 		"--cluster-listen", s.Address, "--realm", cmd.realm, "--log-level", cmd.LogLevel.String()}
+	if cmd.TLSCert != "" {
+		args = append(args, "--tls-cert", cmd.TLSCert, "--tls-key", cmd.TLSKey)
+	}
 	listen, memory, cores := s.HTTP, cmd.memory/8, runtime.GOMAXPROCS(0)
 	switch s.Role {
 	case cluster.Controller:
@@ -207,9 +210,6 @@ func (cmd *upCmd) command(s local.Slot, all []local.Slot) *exec.Cmd {
 	case cluster.Gateway:
 		args = append(args, "--controllers", strings.Join(controllers, ","), "--no-auth="+strconv.FormatBool(cmd.NoAuth),
 			"--no-cache="+strconv.FormatBool(cmd.NoCache))
-		if cmd.TLSCert != "" {
-			args = append(args, "--tls-cert", cmd.TLSCert, "--tls-key", cmd.TLSKey)
-		}
 		listen, memory = cmd.gatewayAddress(slices.Index(gateways, s)), cmd.memory/4/int64(len(gateways))
 	}
 	child := exec.Command(cmd.program, append(args, "--listen", listen, "--memory", strconv.FormatInt(max(memory, minMemory), 10))...)
