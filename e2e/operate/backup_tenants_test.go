@@ -78,6 +78,10 @@ func TestARestoreGivesEachTenantOnlyItsOwn(t *testing.T) {
 	requireHas(c.Of("billing"), "billing", end)
 	requireHas(c.Client, "shop", end)
 
+	require.NoError(t, os.WriteFile(filepath.Join(billings, "manifest"), []byte("damaged"), 0o600))
+	require.Equal(t, 1, c.Run("restore", billings).Code, "it is loaded, and the damage is reported")
+	requireHas(c.Client, "shop", end)
+
 	mustRun(c.Client, "restore", all)
 	for _, word := range teamWords() {
 		requireHas(c.Of(word), word, end)

@@ -9,6 +9,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/backup/export"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/write/route"
 )
 
@@ -34,6 +36,8 @@ const (
 type Job struct {
 	URL, Token string
 	Client     *http.Client // with a timeout
+	// Tenant is what Client names in every request, if anything.
+	Tenant string
 	// Timeout is for how long one request is tried again. The very first is not, so that a wrong URL fails at once.
 	Timeout time.Duration
 
@@ -161,4 +165,13 @@ func describeAt(ctx context.Context, by caller, path string) (d export.Descripti
 		err = fault.Invalid("what answers at --url is not a Tidemark gateway")
 	}
 	return d, err
+}
+
+// whom returns the tenants that the job's requests are for. A gateway of 0.4.0 does not state them.
+func (j *Job) whom(d export.Description) export.Tenants {
+	named := cmp.Or(j.tenant, j.Tenant)
+	if d.Tenants.Known() || named == "" {
+		return d.Tenants
+	}
+	return export.Tenants{Scope: tenant.ScopeOf(strings.Split(named, "|"), "")}
 }

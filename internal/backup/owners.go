@@ -20,6 +20,8 @@ type handover struct {
 	sameCluster bool
 	// hasTenants says that the cluster has samples of others than its default tenant.
 	hasTenants bool
+	// damaged says that present may lack some, and ownerLost that the backup did say whose it is.
+	damaged, ownerLost bool
 }
 
 // owners says where each tenant's part of a backup goes. Its keys are the backup's tenants, and its values the cluster's.
@@ -57,6 +59,9 @@ func (h handover) owners() (owners, error) {
 	case o.single:
 		id, err := h.ownerOfSingle()
 		o.to[tenant.Default] = id
+		if !h.saved.Known() && h.target.Scope == tenant.All && !h.sameCluster {
+			o.note = fmt.Sprintf("The backup does not name its tenant, so it went to this cluster's default one, %s.", h.target.Default)
+		}
 		return o, err
 	}
 	return h.ownersOfSeveral(o)
@@ -64,9 +69,13 @@ func (h handover) owners() (owners, error) {
 
 func (h handover) ownerOfSingle() (tenant.ID, error) {
 	if id, err := h.target.Scope.One(); err == nil {
+		if h.damaged && id != tenant.Default {
+			return id, fault.Invalid("nothing was written: the backup does not say whose it is, and its damage hides whether it is of one tenant or of all. "+
+				"If it is only %s's, restore it into an empty cluster with no --tenant, and back that up with --tenant", id)
+		}
 		return id, nil
 	}
-	if !h.saved.Known() && (h.hasTenants || h.target.Scope.IsSeveral()) {
+	if !h.saved.Known() && (h.hasTenants || h.ownerLost || h.target.Scope.IsSeveral()) {
 		return tenant.Default, fault.Invalid("nothing was written: the backup is of one tenant, and does not say which. "+
 			"Name it with --tenant; the default tenant is %s", h.target.Default)
 	}

@@ -16,6 +16,7 @@ func TestWhoGetsWhatOfABackup(t *testing.T) {
 	}
 	one, two := []tenant.ID{tenant.Default}, []tenant.ID{tenant.Default, "shop"}
 	all := of(tenant.All, "ops")
+	throughOlder := (&Job{Tenant: "shop"}).whom(export.Description{})
 	for name, c := range map[string]struct {
 		handover
 		sent    map[string]string // by the name in the backup; "" if it is left out
@@ -52,6 +53,26 @@ func TestWhoGetsWhatOfABackup(t *testing.T) {
 		"an older backup of one tenant, in a cluster of several": {
 			handover: handover{present: one, target: all, hasTenants: true},
 			refusal:  "--tenant",
+		},
+		"an older backup whose other tenants may be in a damaged part": {
+			handover: handover{present: one, target: of("shop", "ops"), damaged: true},
+			refusal:  "its damage hides",
+		},
+		"the same, for the default tenant": {
+			handover: handover{present: one, target: of("", "ops"), damaged: true},
+			sent:     map[string]string{"m": "m"},
+		},
+		"a backup that has lost every record of its owner": {
+			handover: handover{present: one, target: all, ownerLost: true},
+			refusal:  "--tenant",
+		},
+		"a tenant's backup through an older gateway": {
+			handover: handover{saved: throughOlder, present: one, target: all},
+			sent:     map[string]string{"m": shops},
+		},
+		"a restore for a tenant through an older gateway": {
+			handover: handover{saved: all, present: one, target: throughOlder},
+			refusal:  "has nothing of shop",
 		},
 		"an older gateway":                        {handover: handover{saved: all, present: two}, refusal: "upgraded"},
 		"an older gateway, and a tenant's backup": {handover: handover{saved: of("shop", "ops"), present: one}, refusal: "upgraded"},

@@ -32,6 +32,7 @@ func (j *Job) Save(ctx context.Context, dir string) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
+	d.Tenants = j.whom(d)
 	m, release, err := claim(dir, d)
 	if err != nil {
 		return nil, err

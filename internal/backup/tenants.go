@@ -16,12 +16,13 @@ import (
 
 // findOwners reads a backup for its tenants, and decides who gets each one's part.
 func (l *loader) findOwners(ctx context.Context, dir string, m *Manifest) (owners, error) {
-	samples, err := samplesByTenant(ctx, dir, m)
+	samples, isWhole, err := samplesByTenant(ctx, dir, m)
 	if err != nil {
 		return owners{}, err
 	}
-	h := handover{saved: m.Tenants, present: slices.Sorted(maps.Keys(samples)), target: l.cluster.Tenants, sameCluster: m.Cluster == l.cluster.ID()}
+	h := handover{saved: m.Tenants, present: slices.Sorted(maps.Keys(samples)), target: l.whom(l.cluster), sameCluster: m.Cluster == l.cluster.ID()}
 	if !m.Tenants.Known() {
+		h.damaged, h.ownerLost = !isWhole, m.ownerLost
 		metrics, err := l.metricNames(ctx)
 		if err != nil {
 			return owners{}, err
@@ -40,9 +41,9 @@ func (l *loader) findOwners(ctx context.Context, dir string, m *Manifest) (owner
 }
 
 // samplesByTenant takes all names for stored ones. A tenant that has only metadata or rules is there with 0.
-func samplesByTenant(ctx context.Context, dir string, m *Manifest) (map[tenant.ID]int64, error) {
+func samplesByTenant(ctx context.Context, dir string, m *Manifest) (_ map[tenant.ID]int64, isWhole bool, _ error) {
 	counts := &tenantCounter{samples: map[tenant.ID]int64{}}
-	rules, _ := readRules(dir, m) // Their damage is reported once the samples are stored.
+	rules, damage := readRules(dir, m) // Their damage is reported once the samples are stored.
 	for name := range rules {
 		counts.add(name, 0)
 	}
@@ -51,7 +52,8 @@ func samplesByTenant(ctx context.Context, dir string, m *Manifest) (map[tenant.I
 	for lane := range lanes {
 		group.Go(func() error { return r.fill(ctx, lane, counts) })
 	}
-	return counts.samples, group.Wait()
+	err := group.Wait()
+	return counts.samples, damage == nil && r.damage() == nil, err
 }
 
 // tenantCounter is a frame.Sink that all lanes share.

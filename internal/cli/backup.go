@@ -27,7 +27,7 @@ func (r remote) transfer(c console, work func(*backup.Job) error) error {
 	if err != nil {
 		return err
 	}
-	job := &backup.Job{URL: r.base(), Token: r.Token, Client: client, Timeout: transferTimeout}
+	job := &backup.Job{URL: r.base(), Token: r.Token, Client: client, Tenant: r.Tenant, Timeout: transferTimeout}
 	var printing sync.WaitGroup
 	stopped := make(chan struct{})
 	printing.Go(func() {

@@ -9,11 +9,11 @@ import (
 // Tenants says whom a backup or a restore is for. Releases up to 0.4.0 leave it out.
 type Tenants struct {
 	Scope   tenant.Scope `json:"scope"`
-	Default string       `json:"default"` // the name of the cluster's default tenant
+	Default string       `json:"default"` // the name of the cluster's default tenant; empty if only the command's --tenant is known
 }
 
 // Known reports whether t was stated.
-func (t Tenants) Known() bool { return t.Default != "" }
+func (t Tenants) Known() bool { return t != Tenants{} }
 
 // String completes "a backup of".
 func (t Tenants) String() string {
