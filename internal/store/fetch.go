@@ -85,9 +85,10 @@ func (im *Import) aim(st *state) {
 	goal, agreed := st.history.Last, im.through.Index
 	if !st.history.Holds(im.through) {
 		// Both the goal and what is sure have committed, so one follows from the other, unless the shard has lost its
-		// history and begun another, under a later epoch.
+		// history and begun another, under a later epoch. A position that the peer has forgotten may be from a lost history too.
 		agreed = min(im.sure.Index, goal.Index)
-		if st.history.Refutes(im.sure) || (goal.Index < im.sure.Index && goal.Epoch > im.sure.Epoch) {
+		unconfirmed := im.sure.Index <= goal.Index && !st.history.Holds(im.sure)
+		if unconfirmed || (goal.Index < im.sure.Index && goal.Epoch > im.sure.Epoch) {
 			agreed = 0
 		}
 	}
