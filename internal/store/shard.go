@@ -37,6 +37,8 @@ type Shard struct {
 	fencedAt time.Time // not before the last deletion began to be applied; only Apply uses it
 	recent   atomic.Pointer[recent]
 
+	lastPut uint64 // see LastPut; under mu
+
 	horizonTime atomic.Int64 // of state.horizon, for readers without mu
 	offloading  sync.Mutex
 	offers      atomic.Pointer[[]*offer] // changed under offloading

@@ -1,7 +1,11 @@
 package host
 
 import (
+	"context"
+	"time"
+
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/write/replica"
 )
 
@@ -9,6 +13,25 @@ import (
 func (h *Host) Commits() (commits map[cluster.ShardID]cluster.Position) {
 	h.step(func(n *replica.Node) { commits = n.Commits() })
 	return commits
+}
+
+// AwaitCommit reports whether a shard's log commits through an index while a ticket from BeginRead lasts.
+// A replica applies an entry before that, and a failover may yet cut it off.
+func (h *Host) AwaitCommit(ctx context.Context, id cluster.ShardID, ticket, index uint64) bool {
+	const lookEvery = 10 * time.Millisecond
+	for {
+		var committed uint64
+		h.step(func(n *replica.Node) { committed = n.CommitIndex(id) })
+		if !h.EndRead(id, ticket) {
+			return false
+		}
+		if committed >= index {
+			return true
+		}
+		if !pulse.Sleep(ctx, lookEvery) {
+			return false
+		}
+	}
 }
 
 // Stranded returns the epoch of each shard in which this node waits for a better disk.

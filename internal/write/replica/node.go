@@ -224,6 +224,15 @@ func (n *Node) Committed(id cluster.ShardID, pos cluster.Position) (done, possib
 	return possible && s.applied && pos.Index <= min(s.commit, s.done), possible
 }
 
+// CommitIndex returns how far the entries that a shard's store has applied are known to have committed.
+func (n *Node) CommitIndex(id cluster.ShardID) uint64 {
+	s := n.find(id)
+	if s == nil || !s.applied {
+		return 0
+	}
+	return min(s.commit, s.done)
+}
+
 // Commits returns what has committed in each shard that this node leads.
 func (n *Node) Commits() map[cluster.ShardID]cluster.Position {
 	commits := map[cluster.ShardID]cluster.Position{}

@@ -23,6 +23,8 @@ type Peers interface {
 	// Epoch returns those of a replica.Permit: the replica's epoch, and how many replicas of it confirm each other. Both are
 	// 0 while only peers can confirm a read. It must be called between Shards.BeginRead and the read.
 	Epoch(id cluster.ShardID) (epoch uint32, quorum int)
+	// AwaitCommit reports whether the shard's log commits through an index while a ticket from Shards.BeginRead lasts.
+	AwaitCommit(ctx context.Context, id cluster.ShardID, ticket, index uint64) bool
 }
 
 // noPeers is the Peers of shards that have no other copy.
@@ -33,6 +35,8 @@ func (noPeers) Ask(time.Duration, ...cluster.ShardID)                    {}
 func (noPeers) Await(context.Context, time.Duration, ...cluster.ShardID) {}
 func (noPeers) Confirmed(time.Duration, cluster.ShardID) bool            { return true }
 func (noPeers) Epoch(cluster.ShardID) (uint32, int)                      { return 0, 0 }
+
+func (noPeers) AwaitCommit(context.Context, cluster.ShardID, uint64, uint64) bool { return true }
 
 // needsPeers reports whether the gateway cannot tell from a shard's position that the read is current. The news tells of
 // a shard's epochs only once that is listed.

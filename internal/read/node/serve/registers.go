@@ -9,7 +9,12 @@ import (
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
 
+// commitTimeout outlasts a failover.
+const commitTimeout = 5 * time.Second
+
 // registers answers shardapi.RegistersMethod. It is too little work to take a turn.
+//
+// It shows only versions that have committed, because a gateway writes again whatever it has seen and the shard lacks.
 func (s *Service) registers(ctx context.Context, b []byte) ([]byte, error) {
 	var req shardapi.RegistersRequest
 	if err := req.Decode(b); err != nil {
@@ -18,14 +23,20 @@ func (s *Service) registers(ctx context.Context, b []byte) ([]byte, error) {
 	arrived := s.cfg.Peers.Now()
 	s.cfg.Peers.Ask(arrived, req.Shard)
 	s.cfg.Peers.Await(ctx, arrived, req.Shard)
-	if sh, ticket, ok := s.cfg.Shards.BeginRead(req.Shard); ok {
-		changes, err := sh.Registers(req.Since)
-		confirmed := s.endRead(arrived, req.Shard, ticket)
-		if confirmed && err == nil {
-			return changes.Append(nil), nil
-		}
+	sh, ticket, ok := s.cfg.Shards.BeginRead(req.Shard)
+	if !ok {
+		return nil, errNoLease
 	}
-	return nil, fault.Refused("this replica is not in sync, or has no read lease")
+	changes, err := sh.Registers(req.Since)
+	if err != nil || !s.endRead(arrived, req.Shard, ticket) {
+		return nil, errNoLease
+	}
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	if len(changes.Registers) > 0 && !s.cfg.Peers.AwaitCommit(ctx, req.Shard, ticket, sh.LastPut()) {
+		return nil, fault.Refused("the last change of the rules or quotas has not committed")
+	}
+	return changes.Append(nil), nil
 }
 
 func tellTime(context.Context, []byte) ([]byte, error) {
