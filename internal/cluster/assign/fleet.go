@@ -59,7 +59,8 @@ type fleet struct {
 	teams   []*team
 	teamOf  map[[MaxCopies]int]*team
 
-	bundle  int // the layout's, or 1 if a node would get under one and a half
+	bundle  int  // the layout's, or 1 if a node would get under one and a half
+	hinted  bool // as in Map.MayHaveHints
 	staying int
 	copies  int   // wanted, for this many nodes
 	perZone int   // the most replicas of one shard that a zone has to hold, if every node has room
@@ -72,6 +73,7 @@ func survey(m *cluster.Map, r Reports) *fleet {
 		weights: make([]int64, len(m.Shards)), sizes: make([]cluster.Size, len(m.Shards)), placed: make([][]*node, len(m.Shards)),
 	}
 	f.listNodes(r)
+	f.hinted = m.MayHaveHints()
 	f.bundle = m.Layout.Bundle()
 	if 2*len(m.Shards)/f.bundle*f.copies < 3*f.staying {
 		f.bundle = 1

@@ -6,13 +6,13 @@ import (
 	"harborline.example/tidemark/internal/cluster/placement"
 )
 
-// In a cluster that uses hints, a new series needs one of the two news shards. So they are kept on different nodes.
+// In a cluster that may ever have used hints, a new series needs one of the two news shards. So they are kept on different nodes.
 
 // sharedWithNews counts the nodes of a team that hold a news shard, if a lot has the other.
 func (f *fleet) sharedWithNews(l lot, team []*node) (shared int) {
 	news := placement.NewsShards[uint32](f.m.Layout)
 	for i, s := range news {
-		if other := int(news[1-i]); f.staying >= placement.HintNodes && slices.Contains(l.shards, int(s)) && !slices.Contains(l.shards, other) {
+		if other := int(news[1-i]); f.hinted && slices.Contains(l.shards, int(s)) && !slices.Contains(l.shards, other) {
 			for _, n := range team {
 				if slices.Contains(f.placed[other], n) {
 					shared++

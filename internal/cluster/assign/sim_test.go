@@ -123,6 +123,7 @@ func (w *world) round() bool {
 	for _, id := range Unused(w.m) {
 		if w.r.Lost[id] || slices.Contains(w.m.Leaving, id) {
 			delete(w.m.Members, id)
+			w.m.Departed = append(w.m.Departed, id)
 			w.m.Leaving = slices.DeleteFunc(w.m.Leaving, func(o cluster.ID) bool { return o == id })
 		}
 	}

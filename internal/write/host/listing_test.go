@@ -49,6 +49,14 @@ func TestNewSeriesNeedShardZeroOnlyOnceHintsMayBeUsed(t *testing.T) {
 	require.Empty(t, news("a"))
 	require.Empty(t, newsOfDeletion())
 
+	// The shard has gone on empty after a loss, in a cluster that has been large.
+	r.control.edit(func(m *cluster.Map) { m.Departed = make([]cluster.ID, placement.HintNodes) })
+	require.Contains(t, news("after the loss"), placement.NewsOfMetric("m"))
+	require.Equal(t, []placement.Pod{placement.NewsOfDeletion()}, newsOfDeletion())
+	require.Equal(t, batch.Unlisted, r.host(0).Held(0).Listing())
+	r.control.edit(func(m *cluster.Map) { m.Departed = nil })
+	g = r.gateway(minSweepEvery * 10)
+
 	members := r.control.Map().Members
 	r.control.edit(func(m *cluster.Map) {
 		for i := range placement.HintNodes {

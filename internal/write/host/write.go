@@ -181,8 +181,21 @@ func (h *Host) reply(writes []pending) batch.Reply {
 			h.metrics.refused.Inc()
 		}
 	}
+	h.askForNews(reply)
 	reply[0].Sent = time.Now().UnixMicro()
 	return reply
+}
+
+// askForNews overrules the shards that say that they need no news, unless the cluster has always been small. A shard that
+// has gone on after a loss may have forgotten that it gave lists, which gateways still use.
+func (h *Host) askForNews(reply batch.Reply) {
+	isUnlisted := func(o batch.Outcome) bool { return o.Result.Unlisted }
+	if !slices.ContainsFunc(reply, isUnlisted) || !h.cfg.Control.Map().MayHaveHints() {
+		return
+	}
+	for i := range reply {
+		reply[i].Result.Unlisted = false
+	}
 }
 
 // vet returns an entry as it may be logged, or sets the cause of its refusal. Whatever it lets into the log, every
