@@ -106,6 +106,7 @@ func (w *Writer) deliver(r *writeBatch, phased bool) {
 			changed = d.send(false)
 		case now := <-tick.C:
 			d.receiveAll(true)
+			r.skipDescriptions(w.cfg.Source.Map(), now, w.cfg.Timeout/2)
 			if now.After(suspectAt) {
 				suspectAt = now.Add(suspectAfter)
 				w.cfg.Source.Refresh()

@@ -22,6 +22,9 @@ type families struct {
 
 // noteDescribed records that a shard has been sent a description.
 func (w *Writer) noteDescribed(d description) {
+	if d.key == (Key{}) { // see skipDescriptions
+		return
+	}
 	f := &w.families
 	f.mu.Lock()
 	defer f.mu.Unlock()

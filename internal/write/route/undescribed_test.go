@@ -1,0 +1,57 @@
+package route_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/write/route"
+	"harborline.example/tidemark/internal/write/routetest"
+)
+
+// described is a body that also describes a family.
+type described struct {
+	ids
+	family string
+}
+
+func (b described) Metadata(uint32) (batch.Metadata, error) {
+	return batch.Metadata{Name: b.family}, nil
+}
+
+func TestSamplesDoNotWaitForTheShardOfTheirDescription(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := routetest.New(12)
+		w, m := c.Writer(t, route.Config{}), c.Map()
+		primaryOf := func(id cluster.ShardID) string { return string(m.Shards[id].View.Primary) }
+		family := "f"
+		for primaryOf(m.HomeOf(family)) == primaryOf(m.ShardOf(lset(1))) {
+			family += "f"
+		}
+		send := func(withSample bool) error {
+			req, err := w.Begin(t.Context(), 1000)
+			require.NoError(t, err)
+			defer req.Release()
+			req.Describe(w.Hasher().Sum([]byte(family)), 0)
+			if withSample {
+				req.Series(w.Hasher().Sum([]byte("series")), 0)
+				req.Float(time.Now().UnixMilli(), 1)
+			}
+			require.NoError(t, req.Resolve(described{ids{1}, family}))
+			_, err = req.Commit()
+			return err
+		}
+		c.Before = pause(primaryOf(m.HomeOf(family)))
+		require.NoError(t, send(true))
+		require.Len(t, c.Samples(), 1)
+		require.Error(t, send(false), "only a failure makes its sender repeat it")
+
+		c.Before = nil
+		require.NoError(t, send(true))
+		require.Len(t, c.Metadata(), 1)
+	})
+}
