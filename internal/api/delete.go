@@ -3,12 +3,21 @@ package api
 import (
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/api/intake"
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/fault"
+)
+
+// A deletion that has waited in a proxy would take what has been written since. So a client may say when it has sent one.
+const (
+	// TimeHeader has the gateway's time, on the reply to a deletion that is too old.
+	TimeHeader = "Tidemark-Time"
+
+	maxDeletionDelay = 3 * time.Second
 )
 
 func (s *Server) mountDeletion() {
@@ -25,6 +34,8 @@ func (s *Server) deleteSeries(w http.ResponseWriter, r *http.Request) int {
 	p := readParams(w, r)
 	l, err := s.lookup(p)
 	p.check("match[]", err)
+	now := s.cfg.Now()
+	sent := p.timeOr("sent", now.UnixMilli())
 	switch {
 	case p.err != nil:
 		err = p.err
@@ -37,6 +48,9 @@ func (s *Server) deleteSeries(w http.ResponseWriter, r *http.Request) int {
 			`leave it out, or add one such as __replica__!="" for series that were written with replica_label=keep`)
 	case l.End < l.Start:
 		err = fault.Invalid("end is before start")
+	case sent < now.Add(-maxDeletionDelay).UnixMilli():
+		w.Header().Set(TimeHeader, now.UTC().Format(time.RFC3339Nano))
+		err = fault.Invalid("the deletion was sent over %s ago, and its client may have given it up", maxDeletionDelay)
 	default:
 		defer intake.From(r.Context()).Probe()() // A deletion that outlives its client would take what is written afterwards.
 		s.cfg.Logger.Warn("deleting series", "match", r.Form["match[]"], "start", r.Form.Get("start"), "end", r.Form.Get("end"), "from", r.RemoteAddr)

@@ -98,6 +98,9 @@ func (r remote) send(c console, method, path, contentType, body string) (*http.R
 	} else if err != nil {
 		return nil, fault.Refused("cannot reach a gateway (is --url right?): %w", err)
 	}
+	if r.onHeader != nil {
+		r.onHeader(resp.Header)
+	}
 	if resp.StatusCode/100 == 2 {
 		return resp, nil
 	}
@@ -132,9 +135,6 @@ func (r remote) fetch(c console, method, path string, form url.Values, v any) ([
 		return nil, err
 	}
 	defer resp.Body.Close()
-	if r.onHeader != nil {
-		r.onHeader(resp.Header)
-	}
 	body, err := io.ReadAll(resp.Body)
 	if err == nil {
 		err = json.Unmarshal(body, v)

@@ -54,16 +54,34 @@ func (cmd deleteCmd) Run(c console) error {
 	}
 	p.Deleted = cmd.Yes
 	if cmd.Yes {
-		resp, err := cmd.do(c, http.MethodPost, "/api/v1/admin/tsdb/delete_series", form)
-		if err != nil {
+		if err := cmd.sendDated(c, form); err != nil {
 			return err
 		}
-		resp.Body.Close()
 	}
 	if err := cmd.print(c, p, func(s *sheet) { p.print(s, span) }); err != nil || cmd.Yes || p.Series == 0 {
 		return err
 	}
 	return fault.Invalid("nothing has changed, so add --yes to go ahead")
+}
+
+// sendDated sends a deletion that lapses if it is held up on its way. The date must be by the gateway's clock, so the first
+// try has none that could pass, and learns it. Behind a load balancer, a gateway whose clock is ahead can cost another.
+func (cmd deleteCmd) sendDated(c console, form url.Values) error {
+	const maxTries = 8
+	gatewayTime := "0"
+	cmd.onHeader = func(h http.Header) { gatewayTime = h.Get(api.TimeHeader) }
+	for range maxTries {
+		form.Set("sent", gatewayTime)
+		gatewayTime = ""
+		resp, err := cmd.do(c, http.MethodPost, "/api/v1/admin/tsdb/delete_series", form)
+		if err == nil {
+			return resp.Body.Close()
+		}
+		if gatewayTime == "" {
+			return err
+		}
+	}
+	return fault.Refused("nothing was deleted, because each request took seconds to reach the gateway")
 }
 
 func (cmd deleteCmd) preview(c console, form url.Values) (deletionPreview, error) {

@@ -3,7 +3,9 @@ package host
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/fault"
@@ -16,9 +18,38 @@ const preparesAtOnce = 2
 // prepareDeletion serves batch.PrepareMethod. An error of fault.KindLimit means that the disk could not do it.
 func (h *Host) prepareDeletion(ctx context.Context, req []byte) ([]byte, error) {
 	var frame batch.Frame
-	if err := frame.Decode(req); err != nil {
+	if err := frame.Decode(slices.Clone(req)); err != nil { // The work can outlast the call.
 		return nil, fault.Refused("frame of deletions: %w", err)
 	}
+	return h.unlessDiskHangs(func() ([]byte, error) { return h.prepareFrame(ctx, frame) })
+}
+
+// unlessDiskHangs stops waiting for some work once the disk has hung for far longer than dropping the node takes.
+// The node cannot be dropped while it is one of a shard's last two, or while no controller leads.
+func (h *Host) unlessDiskHangs(work func() ([]byte, error)) ([]byte, error) {
+	const hungSeconds = 8
+	var reply []byte
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		reply, err = work()
+		done <- err
+	}()
+	for hung := 0; hung < hungSeconds; {
+		select {
+		case err := <-done:
+			return reply, err
+		case <-time.After(time.Second):
+		}
+		hung++
+		if !h.DiskHangs() {
+			hung = 0
+		}
+	}
+	return nil, fault.Refused("the disk of node %s hangs", h.cfg.ID)
+}
+
+func (h *Host) prepareFrame(ctx context.Context, frame batch.Frame) ([]byte, error) {
 	reply := make([]byte, len(frame))
 	var full atomic.Bool
 	return reply, eachShard(len(frame), preparesAtOnce, func(i int) error {

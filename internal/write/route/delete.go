@@ -261,7 +261,7 @@ func (w *Writer) callNodes(ctx context.Context, m *cluster.Map, method rpc.Metho
 				err = w.addTicket(ctx, m.Members[node], f, began)
 			}
 			if err == nil {
-				reply, err = w.callNode(ctx, m.Members[node], method, f.Append(nil))
+				reply, err = w.callNode(ctx, m.Members[node], method, f)
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -283,8 +283,12 @@ func (w *Writer) addTicket(ctx context.Context, to cluster.Member, f batch.Frame
 	return err
 }
 
-// callNode stops waiting for a node that is marked down while it prepares, which may take minutes.
-func (w *Writer) callNode(ctx context.Context, to cluster.Member, method rpc.Method, req []byte) ([]byte, error) {
+// callNode sends a frame, which may be nil. It stops waiting for a node that drops out while it prepares, which may take minutes.
+func (w *Writer) callNode(ctx context.Context, to cluster.Member, method rpc.Method, f batch.Frame) ([]byte, error) {
+	var req []byte
+	if f != nil {
+		req = f.Append(nil)
+	}
 	type result struct {
 		reply []byte
 		err   error
@@ -293,8 +297,8 @@ func (w *Writer) callNode(ctx context.Context, to cluster.Member, method rpc.Met
 	defer w.cfg.Pool.Start(to.Address, method, req, nil, func(reply []byte, err error) { done <- result{slices.Clone(reply), err} })()
 	for {
 		changed := w.cfg.Source.Changed()
-		if method == batch.PrepareMethod && !w.cfg.Source.Map().Live(to.ID) {
-			return nil, fmt.Errorf("node %s is down", to.ID)
+		if method == batch.PrepareMethod && !servesSome(w.cfg.Source.Map(), to.ID, f) {
+			return nil, fmt.Errorf("node %s is down or out of sync", to.ID)
 		}
 		select {
 		case r := <-done:
@@ -304,4 +308,9 @@ func (w *Writer) callNode(ctx context.Context, to cluster.Member, method rpc.Met
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// servesSome reports whether a node is up, and in sync for one of a frame's shards. One whose disk hangs stays up.
+func servesSome(m *cluster.Map, node cluster.ID, f batch.Frame) bool {
+	return m.Live(node) && slices.ContainsFunc(f, func(e batch.Entry) bool { return m.Shards[e.Shard].View.Has(node) })
 }

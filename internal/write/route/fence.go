@@ -50,7 +50,14 @@ var errTooLate = fault.Refused("the shards did not take all of the write in time
 
 // isOpen reports whether the request's sender is sure to be waiting. The time that its body took gives it no longer, since
 // the gateway may have been paused meanwhile.
-func (r *Request) isOpen(now time.Time) bool { return !now.After(r.deadline.Add(-r.arriving)) }
+func (r *Request) isOpen(now time.Time) bool {
+	select {
+	case <-r.hungUp:
+		return false
+	default:
+		return !now.After(r.deadline.Add(-r.arriving))
+	}
+}
 
 // withoutExpired refuses the parts that are out of time, or would pass a new fence although their senders may have given up.
 func withoutExpired(parts []part, now time.Time) []part {
@@ -68,7 +75,7 @@ func cameAfter(age, slack time.Duration, began time.Time) bool {
 	return elapsed(began, time.Now()) >= age+slack
 }
 
-// senderWaits is the least time for which a sender is taken to wait for its reply.
+// senderWaits is the least time for which a sender is taken to wait for its reply, unless it is seen to hang up.
 const senderWaits = time.Second
 
 // refence makes a parcel due under the fence that its shard has answered with. It must never pass a deletion of its series if

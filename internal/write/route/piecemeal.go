@@ -42,9 +42,10 @@ func (p piece) halves(floor, now int64) []piece {
 }
 
 // deletePiecemeal takes the shards in the order in which nodes prepare them, so the files that are ready make room first.
-func (w *Writer) deletePiecemeal(ctx context.Context, d batch.Deletion, whole *erasure) error {
+func (w *Writer) deletePiecemeal(ctx context.Context, d batch.Deletion, e *erasure) error {
+	entries := e.left
 	var todo []piece
-	for _, id := range slices.Sorted(maps.Keys(whole.left)) {
+	for _, id := range slices.Sorted(maps.Keys(entries)) {
 		todo = append(todo, piece{id, d.MinT, d.MaxT})
 	}
 	// The files of a try that has failed take a moment to go too.
@@ -53,16 +54,14 @@ func (w *Writer) deletePiecemeal(ctx context.Context, d batch.Deletion, whole *e
 		p, m := todo[0], w.cfg.Source.Map()
 		d.MinT = p.minT
 		d.MaxT = p.maxT
-		entry, e := whole.left[p.shard], *whole
+		entry := entries[p.shard]
 		entry.Data = e.encode(d, p.shard)
 		e.left = map[cluster.ShardID]*batch.Entry{p.shard: entry}
 		e.light = map[cluster.ShardID]bool{}
-		err := w.prepareDeletion(ctx, m, &e)
+		err := w.prepareDeletion(ctx, m, e)
 		if err == nil {
-			err = w.commitDeletion(ctx, &e)
+			err = w.commitDeletion(ctx, e)
 		}
-		whole.directory = e.directory
-		whole.openUntil = e.openUntil
 		switch halves := p.halves(m.Floor, w.cfg.Now().UnixMilli()); {
 		case err == nil:
 			todo = todo[1:]

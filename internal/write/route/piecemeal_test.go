@@ -51,7 +51,7 @@ func (c *crampedDisks) Start(node string, m rpc.Method, req []byte, offered func
 		frame batch.Frame
 		b     batch.Batch
 	)
-	if m != batch.TicketMethod && frame.Decode(req) == nil && b.Decode(frame[0].Data) == nil {
+	if m != batch.TicketMethod && frame.Decode(req) == nil && b.Decode(frame[0].Data) == nil && b.Deletion != nil {
 		d := b.Deletion
 		from, to := max(d.MinT, c.now-(240*time.Hour).Milliseconds()), min(d.MaxT, c.now)
 		if m == batch.PrepareMethod && from <= to && to-from > c.capacity {

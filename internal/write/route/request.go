@@ -67,9 +67,10 @@ type Request struct {
 	body     Body
 	began    time.Time
 	deadline time.Time
-	arriving time.Duration // how long it has waited for its body, by which deadline has been put off
-	fences   fenceList     // as they were at its start
-	oldest   int64         // inclusive bounds on sample times
+	hungUp   <-chan struct{} // closed once its sender has gone
+	arriving time.Duration   // how long it has waited for its body, by which deadline has been put off
+	fences   fenceList       // as they were at its start
+	oldest   int64           // inclusive bounds on sample times
 	newest   int64
 	behind   bool // the gateway's clock is, so it cannot tell that a sample is in the future
 	// beforeFloor says that it is even behind the retention floor, which may yet be set back.

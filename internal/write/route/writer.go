@@ -200,6 +200,7 @@ func (w *Writer) BeginSince(ctx context.Context, size int64, since Moment) (*Req
 	r := w.requests.Get().(*Request)
 	r.begin(w, mapAt(m, since), size, since, deadline)
 	r.scope = scope
+	r.hungUp = ctx.Done()
 	r.setShare(max(size, leastShare))
 	r.borrowed = borrowed
 	return r, nil
