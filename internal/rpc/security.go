@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"math/big"
 	"net"
@@ -75,6 +76,9 @@ func handshake(ctx context.Context, conn *tls.Conn) error {
 	}
 	return nil
 }
+
+// IsOtherSecret reports whether a call has failed because the member at that address has another secret.
+func IsOtherSecret(err error) bool { return errors.As(err, new(*tls.CertificateVerificationError)) }
 
 // IsLoopback reports whether only this machine can reach a HOST:PORT address.
 func IsLoopback(addr string) bool {

@@ -38,6 +38,13 @@ func newMetrics(c *Controller) *metrics {
 		}
 		return 0
 	})
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "in_group", Help: "1 if this controller has caught up, knows of a leader and can write its log."},
+		func() float64 {
+			if c.Ready() && c.Fit() == nil {
+				return 1
+			}
+			return 0
+		})
 	// Only a leader is sure to have replayed its log, so another's version could seem to fall after a restart.
 	version := func(of string, value func() uint64) {
 		with.NewGaugeFunc(prometheus.GaugeOpts{

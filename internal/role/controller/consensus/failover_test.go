@@ -30,6 +30,12 @@ func (d *freezableDisk) StoreLogs(logs []*raft.Log) error {
 	return d.disk.StoreLogs(logs)
 }
 
+func (d *freezableDisk) SetUint64(key []byte, value uint64) error {
+	d.Lock()
+	defer d.Unlock()
+	return d.disk.SetUint64(key, value)
+}
+
 func startThree(t *testing.T) (leader *Group, followers []*Group) {
 	var (
 		servers []*rpc.Server
@@ -84,6 +90,16 @@ func TestALeaderWhoseDiskHangsStepsAside(t *testing.T) {
 
 	thaw()
 	require.Eventually(t, func() bool { return !leader.Stalled() && leader.AppliedIndex() == next.LastIndex() }, time.Minute, 10*time.Millisecond)
+}
+
+func TestALeaderWithNothingToCommitFindsThatItsDiskHangs(t *testing.T) {
+	t.Parallel()
+	leader, followers := startThree(t)
+	require.NoError(t, leader.Barrier(0).Error())
+	frozen := leader.disk.disk.(*freezableDisk)
+	frozen.Lock()
+	defer frozen.Unlock()
+	awaitLeader(t, followers)
 }
 
 func TestTwoMembersElectALeaderWhenTheLongestLogThatTheySawIsGone(t *testing.T) {

@@ -124,6 +124,7 @@ func start(cfg Config, wrap func(disk) disk) (*Group, error) {
 	g.running.Go(func() { g.run(ctx) })
 	g.running.Go(func() { g.followDisk(ctx) })
 	g.running.Go(g.guard.retest)
+	g.running.Go(g.probeDisk)
 	g.running.Go(func() { keepReserve(ctx, filepath.Join(cfg.Dir, logFile)) })
 	return g, nil
 }

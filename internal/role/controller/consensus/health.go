@@ -25,6 +25,9 @@ const (
 	hungAfter = 2 * maxElectionTimeout
 	// stalledAfter is how long a write to a disk that has been prompt may take before another member should lead.
 	stalledAfter = 2 * time.Second
+
+	probeEvery = time.Second
+	probeKey   = "TidemarkProbe"
 )
 
 // guardedDisk keeps a member whose disk has failed out of the way until the disk works again.
@@ -72,6 +75,20 @@ func (d *guardedDisk) waited() time.Duration {
 func (g *Group) Stalled() bool {
 	patience := max(stalledAfter, 2*g.disk.electionTimeout())
 	return g.guard.waited() > patience && g.othersAreMajority()
+}
+
+// probeDisk keeps a leader writing. Otherwise it would find its disk hung only when it must commit, as when the node on
+// that disk is to be dropped, and writes would wait for both in turn.
+func (g *Group) probeDisk() {
+	for pulse.Sleep(g.ctx, probeEvery) {
+		if g.State() != raft.Leader || !g.othersAreMajority() {
+			continue
+		}
+		_ = g.guard.try(0, func() error {
+			_ = g.disk.SetUint64([]byte(probeKey), 0) // Only the time counts. The next entry finds a disk that is full.
+			return nil
+		})
+	}
 }
 
 func (g *Group) othersAreMajority() bool {

@@ -88,6 +88,12 @@ func (g *Group) serveHello() {
 
 // greet says hello at each address, and returns the replies by address.
 func (g *Group) greet(ctx context.Context, addrs []string, h Hello) map[string]Hello {
+	replies, _ := g.greetAndCount(ctx, addrs, h)
+	return replies
+}
+
+// greetAndCount also counts the members that have another secret.
+func (g *Group) greetAndCount(ctx context.Context, addrs []string, h Hello) (_ map[string]Hello, strangers int) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	var (
@@ -103,6 +109,12 @@ func (g *Group) greet(ctx context.Context, addrs []string, h Hello) map[string]H
 			if fault.KindOf(err) == fault.KindInvalid {
 				g.refusal.Store(&err)
 			}
+			if rpc.IsOtherSecret(err) {
+				mu.Lock()
+				defer mu.Unlock()
+				strangers++
+				return
+			}
 			if err == nil && reply.Dismissed != "" {
 				g.stop(fault.Invalid("%s", reply.Dismissed))
 			} else if err == nil {
@@ -114,7 +126,7 @@ func (g *Group) greet(ctx context.Context, addrs []string, h Hello) map[string]H
 		})
 	}
 	calls.Wait()
-	return replies
+	return replies, strangers
 }
 
 // arrival is the state of a process from its start until it has a vote.
@@ -183,8 +195,8 @@ func (g *Group) arrive(ctx context.Context, a *arrival) bool {
 	}
 	a.learn(self)
 	delete(a.addresses, self.Member.Address)
-	replies := g.greet(ctx, slices.Collect(maps.Keys(a.addresses)), self)
-	silent := len(replies) < len(a.addresses)
+	replies, strangers := g.greetAndCount(ctx, slices.Collect(maps.Keys(a.addresses)), self)
+	silent := len(replies)+strangers < len(a.addresses)
 	if err := g.refusal.Swap(nil); err != nil && (*err).Error() != a.logged {
 		a.logged = (*err).Error()
 		g.cfg.Logger.Error("refused by another controller", "err", *err)
