@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -151,7 +152,15 @@ func stallOf(leaving cluster.ID, st controlapi.ClusterStatus) string {
 			moving++
 		}
 	}
-	if need := st.Headroom.Now; need.Copies > 0 && held > 0 && moving == 0 {
+	if held == 0 || moving > 0 {
+		return ""
+	}
+	for _, m := range st.Members {
+		if m.Stuck && m.ID != leaving {
+			return fmt.Sprintf("its last %d shards wait for %s, so mend or replace that node: %s", held, m.ID, strings.Join(m.Troubles, "; "))
+		}
+	}
+	if need := st.Headroom.Now; need.Copies > 0 {
 		return fmt.Sprintf("no node has room for its last %d shards; %s", held, need.Advice())
 	}
 	return ""

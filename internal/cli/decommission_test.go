@@ -46,6 +46,8 @@ func TestADecommissionNamesWhatOnlyAnOperatorCanMend(t *testing.T) {
 		{leaving, shard + `,"target":["d","b","c"]`, 1, `^$`},
 		{leaving, shard, 1, `no node has room for its last 1 shards; add nodes with 5.0 GB of disk`},
 		{gone + `,{"id":"b","state":"down"}`, shard, 0, `decommission b --gone`},
+		{leaving + `,{"id":"d","stuck":true,"troubles":["its disk fails"]}`, shard, 0, `wait for d, .*its disk fails`},
+		{leaving + `,{"id":"d","stuck":true}`, shard + `,"target":["e","b","c"]`, 0, `^$`},
 		{gone, `"in_sync":["a"]`, 0, `accept-loss`},
 	} {
 		var st controlapi.ClusterStatus

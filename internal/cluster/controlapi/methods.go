@@ -71,8 +71,14 @@ type WantPlan struct {
 	Want feed.Stamp `json:"want,omitzero"`
 }
 
-// FitnessMethod is what a stopping node asks of its peers: nothing; Fitness.
+// FitnessMethod is what a stopping node asks of its peers, and a probing gateway of all nodes: AskFitness; Fitness.
 var FitnessMethod = rpc.Method{Name: "node.fitness", Lane: rpc.Control}
+
+// AskFitness is the request of FitnessMethod.
+type AskFitness struct {
+	// ForStatus says that the caller is not about to stop, so the node need neither list its summaries nor hurry them.
+	ForStatus bool `json:"for_status,omitempty"`
+}
 
 // Fitness says how far a node has recovered from its start.
 type Fitness struct {

@@ -69,6 +69,7 @@ type MemberStatus struct {
 	Series         int64    `json:"series"`                            // live, in those
 	Warming        int      `json:"warming"`                           // shards whose summaries it is still computing, after a start or a move
 	DownFor        int64    `json:"down_for_ms,omitempty"`             // for which leaders have listened for it in vain
+	Stuck          bool     `json:"stuck,omitempty"`                   // it has not managed to copy its shards, and is given no more for now
 	Troubles       []string `json:"troubles,omitempty"`                // in its own words, for an operator to act on
 	Notices        []string `json:"notices,omitempty"`                 // likewise, but no fault of its own, such as a sender at the series limit
 }

@@ -105,14 +105,20 @@ func membersOf(st *controlapi.ClusterStatus) map[cluster.ID]cluster.Member {
 	return members
 }
 
-// Pending returns the nodes of a wave that are not yet up as a new process. A node that has left the cluster is not awaited.
+// Pending returns the nodes of a wave that are not yet up as a new process. One that an operator has decommissioned is not
+// awaited, but one that was taken out for being down is.
 func Pending(st *controlapi.ClusterStatus, wave []Unit) (pending []cluster.ID) {
 	now := membersOf(st)
+	missed := map[cluster.ID]bool{}
+	for _, m := range st.Missed {
+		missed[m.ID] = true
+	}
 	for _, unit := range wave {
 		for _, before := range unit.Nodes {
 			node, isMember := now[before.ID]
-			if isMember && (node.Started == before.Started || node.State == cluster.Down) {
-				pending = append(pending, node.ID)
+			isBack := node.Started != before.Started && node.State != cluster.Down
+			if missed[before.ID] || (isMember && !isBack) {
+				pending = append(pending, before.ID)
 			}
 		}
 	}

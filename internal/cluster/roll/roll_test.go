@@ -76,3 +76,14 @@ func TestOnlyANewProcessThatIsUpEndsTheWait(t *testing.T) {
 	node.State = cluster.Up
 	require.Empty(t, Pending(st, wave))
 }
+
+func TestANodeThatWasTakenOutForBeingDownIsStillAwaited(t *testing.T) {
+	st := founded(3, 3, 3)
+	wave := Units(st, byMachine)[:1]
+	node := st.Members[0].Member
+	st.Members = st.Members[1:]
+	st.Missed = []cluster.Member{node}
+	require.Equal(t, []cluster.ID{node.ID}, Pending(st, wave))
+	st.Missed = nil // An operator has decommissioned it.
+	require.Empty(t, Pending(st, wave))
+}

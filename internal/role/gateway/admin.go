@@ -81,6 +81,7 @@ func (a admin) cluster(_ http.ResponseWriter, r *http.Request) (any, error) {
 	st := a.agent.Cluster(r.Context())
 	if r.FormValue("probe") == "true" {
 		st.Outage = a.health.outage(r.Context(), &st)
+		a.health.confirmCopies(r.Context(), &st)
 	}
 	return st, nil
 }

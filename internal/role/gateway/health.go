@@ -81,3 +81,30 @@ func (h *health) silentAmong(ctx context.Context, members []cluster.Member) map[
 	}
 	return silent
 }
+
+// confirmCopies asks the nodes for the copies of a cluster that looks whole, and gives a trouble to each that cannot confirm its own.
+// The map keeps the views of a node that has died or restarted until its peers have noticed.
+func (h *health) confirmCopies(ctx context.Context, st *controlapi.ClusterStatus) {
+	if st.Outage != nil || st.Short() > 0 {
+		return
+	}
+	isCounted := func(mb controlapi.MemberStatus) bool { return mb.Shards > 0 && mb.State != cluster.Down }
+	var nodes []cluster.Member
+	for _, mb := range st.Members {
+		if isCounted(mb) {
+			nodes = append(nodes, mb.Member)
+		}
+	}
+	ask := controlapi.AskFitness{ForStatus: true}
+	replies := controlapi.CallAll[controlapi.Fitness](ctx, h.process.Pool, nodes, controlapi.FitnessMethod, ask, listTimeout)
+	for i := range st.Members {
+		mb := &st.Members[i]
+		switch reply := replies[mb.ID]; {
+		case !isCounted(*mb):
+		case reply.ID != mb.ID:
+			mb.Troubles = append(slices.Clip(mb.Troubles), "it does not answer this gateway")
+		case !reply.CaughtUp:
+			mb.Troubles = append(slices.Clip(mb.Troubles), "it has not caught up since its start")
+		}
+	}
+}

@@ -116,7 +116,7 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 	ready := readiness(p.Self.ID, agent, shards)
 	go watchFolder(ctx, p, stop)
 	go relief.watchStart(ready, keeper)
-	p.Farewell.Stay = func(ctx context.Context) { relief.await(ctx, agent) }
+	p.Farewell.Stay = func(ctx context.Context) { relief.await(ctx, agent, shards) }
 	seal := sync.OnceFunc(shards.Seal)
 	process.BeforeKill(ctx, seal)
 	err = p.Serve(ctx, p.API(api.Config{Ready: ready}), agent)

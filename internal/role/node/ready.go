@@ -33,3 +33,16 @@ func readiness(self cluster.ID, agent *member.Agent, shards *host.Host) func(con
 		return nil
 	}
 }
+
+// servesAny reports whether the node answers reads for some shard of a map, which may be nil.
+func servesAny(m *cluster.Map, shards *host.Host) bool {
+	if m == nil {
+		return false
+	}
+	for i := range m.Shards {
+		if _, _, ok := shards.BeginRead(cluster.ShardID(i)); ok {
+			return true
+		}
+	}
+	return false
+}

@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/read/node/summary"
 	"harborline.example/tidemark/internal/role/process"
+	"harborline.example/tidemark/internal/write/host"
 )
 
 const (
@@ -38,6 +39,8 @@ type relief struct {
 	// keeper is nil until the node has caught up for the first time. It is not taken back when leases lapse, as they do
 	// while a cluster stops.
 	keeper atomic.Pointer[summary.Keeper]
+	// look sets keeper if it is time to, and reports whether that is set. It is nil until the shards are open.
+	look atomic.Pointer[func() bool]
 	// stay is nil unless the node is stopping, and has last decided to stay.
 	stay atomic.Pointer[stay]
 }
@@ -45,7 +48,13 @@ type relief struct {
 // newRelief answers peers at once, since opening the store can take longer than they put up with silence.
 func newRelief(stop context.Context, p *process.Process) *relief {
 	r := &relief{p: p, stop: stop}
-	controlapi.Handle(p.Server, controlapi.FitnessMethod, func(context.Context, struct{}, []byte) (controlapi.Fitness, []byte, error) {
+	controlapi.Handle(p.Server, controlapi.FitnessMethod, func(_ context.Context, ask controlapi.AskFitness, _ []byte) (controlapi.Fitness, []byte, error) {
+		if look := r.look.Load(); look != nil {
+			(*look)()
+		}
+		if ask.ForStatus {
+			return r.fitness(func(*summary.Keeper) []cluster.ShardID { return nil }), nil, nil
+		}
 		return r.fitness((*summary.Keeper).Relieve), nil, nil
 	})
 	return r
@@ -53,12 +62,18 @@ func newRelief(stop context.Context, p *process.Process) *relief {
 
 // watchStart returns once the node has been ready, or is told to stop.
 func (r *relief) watchStart(ready func(context.Context) error, keeper *summary.Keeper) {
-	for ready(r.stop) != nil {
+	look := func() bool {
+		if r.keeper.Load() == nil && ready(r.stop) == nil {
+			r.keeper.Store(keeper)
+		}
+		return r.keeper.Load() != nil
+	}
+	r.look.Store(&look)
+	for !look() {
 		if !pulse.Sleep(r.stop, askEvery/4) {
 			return
 		}
 	}
-	r.keeper.Store(keeper)
 }
 
 func (r *relief) fitness(warm func(*summary.Keeper) []cluster.ShardID) controlapi.Fitness {
@@ -81,8 +96,8 @@ func (r *relief) notices() []string {
 }
 
 // await returns once the node can go without leaving a shard worse off than it need be, or after reliefTimeout.
-func (r *relief) await(ctx context.Context, agent *member.Agent) {
-	if r.keeper.Load() == nil {
+func (r *relief) await(ctx context.Context, agent *member.Agent, shards *host.Host) {
+	if r.keeper.Load() == nil && !servesAny(agent.Map(), shards) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, reliefTimeout)
@@ -141,7 +156,7 @@ func (r *relief) ask(ctx context.Context, m *cluster.Map, peers map[cluster.ID]h
 	)
 	for _, id := range slices.Collect(maps.Keys(peers)) {
 		asking.Go(func() {
-			f, _, err := controlapi.Call[controlapi.Fitness](ctx, r.p.Pool, m.Members[id].Address, controlapi.FitnessMethod, controlapi.Encode(struct{}{}, nil))
+			f, _, err := controlapi.Call[controlapi.Fitness](ctx, r.p.Pool, m.Members[id].Address, controlapi.FitnessMethod, controlapi.Encode(controlapi.AskFitness{}, nil))
 			mu.Lock()
 			defer mu.Unlock()
 			h := peers[id]

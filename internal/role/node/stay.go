@@ -35,7 +35,7 @@ func decideStay(m *cluster.Map, self controlapi.Fitness, peers map[cluster.ID]he
 	if inService {
 		s.shards, s.peers = dependentShards(m, self.ID, peers, staying)
 	}
-	if s.shards == 0 {
+	if s.shards == 0 && self.CaughtUp { // One that is catching up itself stays only to keep shards up.
 		s.peers = awaitedPeers(m, self, staying)
 	}
 	if len(s.peers) == 0 {

@@ -42,7 +42,9 @@ func (l *Leader) Status(now time.Time) controlapi.ClusterStatus {
 			mb.Notices = s.notices
 			st.Waits = append(st.Waits, s.waits...)
 		}
-		mb.Troubles = slices.Concat(mb.Troubles, l.headways[mb.ID].trouble(mb.Member))
+		noHeadway := l.headways[mb.ID].trouble(mb.Member)
+		mb.Stuck = noHeadway != nil
+		mb.Troubles = slices.Concat(mb.Troubles, noHeadway)
 		if k := l.knocks[mb.ID]; l.knocking(mb.ID) && k.refusal != nil {
 			mb.Troubles = append(mb.Troubles, "a new process has asked to take its place: "+k.refusal.Error())
 		}
