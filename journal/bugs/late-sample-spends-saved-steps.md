@@ -7,3 +7,5 @@
 **Fix.** A saving is given up only once it is installed, or cannot be read.
 
 **Tests.** `TestALateSampleThatComesDuringARestoreCostsOnlyTheStepsAfterIt`.
+
+The test that found it had failed in 3 of 72 runs. With the fix it passed 200 of 200, four at a time on a loaded machine.
