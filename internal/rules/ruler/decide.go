@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/rules/alert"
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/mirror"
@@ -28,44 +29,63 @@ type Result struct {
 	Output   []byte        `json:"output,omitempty"`   // an encoded eval.Output, if the result is saved
 }
 
-// decide saves the results of some tasks. It returns false if another owner was first.
-// If the State cannot be saved, the tasks go on without, and eval.EndStrays mends what a second evaluation then leaves.
+var errUndecided = fault.Refused("the shard that holds the rules cannot save it first")
+
+// decide saves the results of some tasks. It returns false if another owner was first. If the save fails, their samples must wait.
+// Only what is too large to save goes on without, and eval.EndStrays ends what a second evaluation then leaves.
 func (r *round) decide(ctx context.Context, tasks []*task) bool {
-	fresh := slices.DeleteFunc(slices.Clone(tasks), func(t *task) bool {
+	open := slices.DeleteFunc(slices.Clone(tasks), func(t *task) bool {
 		series := len(t.output.Samples) + len(t.output.Stale)
-		return t.decided || series == 0 || series > maxDecidedSeries
+		return (t.decided && !r.unsaved) || series == 0 || series > r.decidedSeries
 	})
-	if len(fresh) == 0 || !r.canSave() {
+	if len(open) == 0 || r.isTooLarge() {
 		return true
 	}
-	deciding := r.next.clone()
-	for _, t := range fresh {
-		result := t.result
-		result.Output = t.output.Encode()
-		state := deciding.Rules[t.Rule.ID]
-		state.Decided = &result
-		deciding.Rules[t.Rule.ID] = state
+	deciding := r.next.withResults(open)
+	err := errUndecided
+	if r.canSave() {
+		err = r.put(ctx, deciding, encode(deciding))
 	}
-	err := r.put(ctx, deciding, encode(deciding))
-	if errors.Is(err, mirror.ErrLost) {
+	switch {
+	case errors.Is(err, mirror.ErrLost):
 		_ = r.syncBriefly(ctx)
 		return false
+	case r.isTooLarge():
+		return true
+	case err == nil:
+		r.state = deciding
 	}
-	if err != nil {
-		return r.isOwner(ctx)
-	}
-	r.state = deciding
-	for _, t := range fresh {
+	for _, t := range open {
+		// A save that has failed may yet take effect, so the next attempt has the same result.
 		t.decided = true
 		r.next.Rules[t.Rule.ID] = deciding.Rules[t.Rule.ID]
+		r.changed = true
+		canWait := !t.Rule.Alerting || t.output.Len() <= maxUnwritten
+		if err != nil && canWait {
+			t.unwritten = errUndecided
+		}
 	}
-	return true
+	return err == nil || r.isOwner(ctx)
 }
+
+func (s *State) withResults(tasks []*task) *State {
+	next := s.clone()
+	for _, t := range tasks {
+		result := t.result
+		result.Output = t.output.Encode()
+		state := next.Rules[t.Rule.ID]
+		state.Decided = &result
+		next.Rules[t.Rule.ID] = state
+	}
+	return next
+}
+
+func (w *worker) isTooLarge() bool { return w.tooLarge || fault.KindOf(w.putErr) == fault.KindLimit }
 
 // canSave reports whether a save is likely to end quickly.
 func (w *worker) canSave() bool {
 	answered := w.putErr == nil || errors.Is(w.putErr, mirror.ErrLost)
-	return answered && !w.tooLarge && w.standing() == schedule.Synced
+	return answered && w.standing() == schedule.Synced
 }
 
 // decidedTask returns the task that writes a rule's saved result, or nil if it has none.

@@ -97,7 +97,7 @@ func (r *round) limitsOfSource(rule, source *ruleset.Rule, kind ruleset.InputKin
 		done = state.Done
 	}
 	limits.stored = kind.Allows(source, done, foreignSlack)
-	if rule.Alerting && r.isHeldUp(source, state) && r.now-done > eval.AlertsWait {
+	if rule.Alerting && r.isHeldUp(source, state) && (r.stateIsOut || r.now-done > eval.AlertsWait) {
 		return limits
 	}
 	limits.allowed = limits.stored
@@ -113,7 +113,8 @@ func (r *round) limitsOfSource(rule, source *ruleset.Rule, kind ruleset.InputKin
 
 // isHeldUp reports whether an outage stops a recording rule: by holding up its senders, or by refusing its queries or its writes.
 func (r *round) isHeldUp(rule *ruleset.Rule, state RuleState) bool {
-	return state.Held || (!rule.Alerting && state.Stalled && r.uptime.Down(r.now))
+	isStopped := state.Stalled || r.stateIsOut
+	return state.Held || (!rule.Alerting && isStopped && r.uptime.Down(r.now))
 }
 
 // unsureAfter returns the latest time that a rule may evaluate. While writes are stuck, it takes seconds to know whether that is

@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -35,5 +36,33 @@ func TestKnownOnlyTheLatestFiringOfAnOutageIsSent(t *testing.T) {
 			lost = fmt.Errorf("%d of 2 firings were sent", len(firings))
 		}
 		knownbug.Open(t, "an earlier firing is not sent", lost)
+	})
+}
+
+func TestKnownTwoOwnersCanEachStoreAResultThatIsTooLargeToSave(t *testing.T) {
+	scenario(t, `{record: busiest, expr: "topk(1, load)"}`, func(t *testing.T, g *gateway) {
+		g.sendLeaders()
+		time.Sleep(time.Minute)
+		g, _ = g.dieAfterLargeResult()
+		var doubled error
+		if !g.isLive("sum(count_over_time(busiest[4m])) == 24") {
+			doubled = errors.New("some time has two samples")
+		}
+		knownbug.Open(t, "two results for one time", doubled)
+	})
+}
+
+func TestKnownAPairWithNoUpIsNotWatchedBesideOneThatHasIt(t *testing.T) {
+	scenario(t, "", func(t *testing.T, g *gateway) {
+		g.scrapePair(-10*time.Minute, time.Hour, "__name__", "up", "job", "other")
+		g.scrapePair(-10*time.Minute, time.Second, "__name__", "errors", "job", "api")
+		g.scrape(4*time.Second, time.Hour, "__name__", "errors", "job", "api", "__replica__", "b")
+		g.load(eachSecond)
+		time.Sleep(45 * time.Second)
+		var early error
+		if time.Since(time.UnixMilli(g.state("High").Done)) < 10*time.Second {
+			early = errors.New("the rule has not waited")
+		}
+		knownbug.Open(t, "a takeover goes unnoticed", early)
 	})
 }

@@ -34,6 +34,8 @@ type round struct {
 	now    int64
 	uptime schedule.Uptime
 	next   *State
+	// stateIsOut says that an outage has taken the shard of the registers, which stops every recording rule.
+	stateIsOut bool
 
 	prefixes prefixLimits
 	barred   map[uint64]int64 // as in published
@@ -49,6 +51,7 @@ type round struct {
 func (w *worker) newRound(c *catalog, g *ruleset.Group) *round {
 	r := &round{worker: w, rules: c, group: g, barred: map[uint64]int64{}, now: w.clock.now().UnixMilli()}
 	r.uptime, _ = w.savedUptime()
+	r.stateIsOut = r.uptime.Down(r.now) && w.standing() == schedule.Unsynced
 	renumbered := w.state.renumbered(g)
 	r.next, r.changed = renumbered.fittedTo(g, r.now)
 	if renumbered != w.state {

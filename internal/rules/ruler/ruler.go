@@ -8,7 +8,7 @@
 //  2. One evaluation counts for each time. Of two owners one saves its Result, and the other takes that.
 //  3. Alerts change only by an evaluation that succeeded, or by an edit. Sending them needs no evaluation.
 //
-// If the State cannot be saved, the owner goes on from memory, since a late alert is worse than repeated work.
+// If the State cannot be saved, no samples are written. Alerts go on from memory, since a late alert is worse than repeated work.
 package ruler
 
 import (
@@ -83,23 +83,24 @@ type Config struct {
 
 // Ruler is safe for concurrent use. Edits need Run.
 type Ruler struct {
-	cfg      Config
-	started  time.Time
-	clock    *clock
-	mirror   *mirror.Mirror
-	notifier *notify.Notifier
-	metrics  metrics
-	backlog  *semaphore.Weighted
-	alerts   *alertBudget
-	contain  func(func()) error
-	logs     *rate.Limiter // of failing rules
-	states   sync.Map      // of *decodedState, by ruleset.Key
-	uptimes  atomic.Pointer[decodedUptime]
-	wanted   atomic.Bool // there are groups to share
-	greeted  atomic.Bool // the other gateways have been asked at least once
-	syncNow  chan struct{}
-	writes   writeHealth
-	pairs    pairWatch
+	cfg           Config
+	started       time.Time
+	clock         *clock
+	mirror        *mirror.Mirror
+	notifier      *notify.Notifier
+	metrics       metrics
+	backlog       *semaphore.Weighted
+	alerts        *alertBudget
+	contain       func(func()) error
+	logs          *rate.Limiter // of failing rules
+	states        sync.Map      // of *decodedState, by ruleset.Key
+	uptimes       atomic.Pointer[decodedUptime]
+	wanted        atomic.Bool // there are groups to share
+	greeted       atomic.Bool // the other gateways have been asked at least once
+	syncNow       chan struct{}
+	writes        writeHealth
+	pairs         pairWatch
+	decidedSeries int // maxDecidedSeries, but for tests
 	// anyRefused says that some rule has been refused lately.
 	anyRefused atomic.Bool
 
@@ -117,7 +118,7 @@ type Ruler struct {
 func New(cfg Config) *Ruler {
 	r := &Ruler{
 		cfg: cfg, started: time.Now(), clock: newClock(cfg.Now), backlog: semaphore.NewWeighted(backlogPoints),
-		alerts: newAlertBudget(cfg.Memory), compileGroup: ruleset.Compile,
+		alerts: newAlertBudget(cfg.Memory), compileGroup: ruleset.Compile, decidedSeries: maxDecidedSeries,
 		logs:    rate.NewLimiter(1, 20),
 		syncNow: make(chan struct{}, 1), fleet: schedule.NewFleet(cfg.Self), workers: map[ruleset.Key]*worker{},
 	}

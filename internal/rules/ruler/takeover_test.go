@@ -98,19 +98,50 @@ func TestATimeHasOneResultIfItsWriteFailsHalfway(t *testing.T) {
 	})
 }
 
-func TestSeriesEndThatWereWrittenWhileNothingCouldBeSaved(t *testing.T) {
-	forLeaderRules(t, func(t *testing.T, g *gateway, metric string) {
-		g.inflict(faults{registersDown: true}, 0)
-		var pod string
-		g.atNextWrite(func(all []promql.Series) {
-			_, _ = g.store(all...)
-			pod = all[0].Metric.Get("pod")
-			g.locked(func() { g.cut = true })
-		})
+func TestATimeHasOneResultIfItsOwnerDiesWhileNothingCanBeSaved(t *testing.T) {
+	forLeaderRules(t, func(_ *testing.T, g *gateway, metric string) {
+		g.inflict(faults{registersDown: true}, time.Minute)
 		g.kill()
 		g.heal(10 * time.Second)
 		g = g.start("b", 0, nil)
 		time.Sleep(3 * time.Minute)
+		g.requireOneAtEachTime("busiest", metric, 0)
+	})
+}
+
+func TestAlertsGoAheadOfTheRulesThatCannotSaveTheirResults(t *testing.T) {
+	scenario(t, "", func(t *testing.T, g *gateway) {
+		g.load(`groups: [{name: g, interval: 10s, rules: [{record: n, expr: errors}, {alert: Near, expr: n > 1}]},
+			{name: h, interval: 10s, rules: [{alert: Far, expr: n > 1}]}]`)
+		g.send("errors", 1, 0, 2*time.Minute)
+		g.send("errors", 2, 2*time.Minute, time.Hour)
+		time.Sleep(time.Minute)
+		g.inflict(faults{registersDown: true}, 90*time.Second)
+		require.NotEmpty(t, g.notices("Near"))
+		require.NotEmpty(t, g.notices("Far"))
+	})
+}
+
+// dieAfterLargeResult replaces a gateway that has written a result which is too large to save. pod is that of the result.
+func (g *gateway) dieAfterLargeResult() (next *gateway, pod string) {
+	g.kill()
+	g.resultsAreLarge = true
+	g = g.start("a", 0, nil)
+	g.atNextWrite(func(all []promql.Series) {
+		_, _ = g.store(all...)
+		pod = all[0].Metric.Get("pod")
+		g.locked(func() { g.cut = true })
+	})
+	g.kill()
+	time.Sleep(10 * time.Second)
+	next = g.start("b", 0, nil)
+	time.Sleep(3 * time.Minute)
+	return next, pod
+}
+
+func TestSeriesEndThatWereWrittenWithoutBeingSaved(t *testing.T) {
+	forLeaderRules(t, func(t *testing.T, g *gateway, metric string) {
+		g, pod := g.dieAfterLargeResult()
 		require.False(t, g.isLive(fmt.Sprintf("%s{pod=%q}", metric, pod)))
 		g.requireOneAtEachTime("busiest", metric, 1)
 	})

@@ -33,9 +33,9 @@ type task struct {
 	took    time.Duration
 	series  eval.SeriesSet // of a recording rule's last result
 	result  Result
-	decided bool // result is saved
+	decided bool // result is in the State
 
-	// write sets these.
+	// decide and write set these.
 	unwritten error // why the output is not stored yet
 	rejected  error // why some of it never will be
 }
@@ -149,6 +149,7 @@ func (r *round) evaluateAlerts(ctx context.Context, t *task) {
 
 // write stores the outputs of some tasks in one request.
 func (r *round) write(ctx context.Context, tasks []*task) {
+	tasks = slices.DeleteFunc(slices.Clone(tasks), func(t *task) bool { return t.unwritten != nil })
 	var all eval.Output
 	var writers []*task // for each of all.Samples
 	for _, t := range tasks {

@@ -36,9 +36,10 @@ var errDown = fault.Refused("no node answers")
 
 // world is the nodes and the Alertmanager of some gateways, on the clock of synctest. Its queries run in Prometheus' engine.
 type world struct {
-	t              *testing.T
-	memory         int64             // of the gateways that start
-	externalLabels map[string]string // of the gateways that start
+	t               *testing.T
+	memory          int64             // of the gateways that start
+	resultsAreLarge bool              // for those too
+	externalLabels  map[string]string // of the gateways that start
 
 	mu        sync.Mutex
 	registers register.Table
@@ -94,6 +95,9 @@ func (w *world) start(id string, clockError time.Duration, disk []byte) *gateway
 		Alertmanagers: []*url.URL{{Scheme: "http", Host: "alertmanager.invalid"}}, Client: &http.Client{Transport: g},
 		Now: func() time.Time { return time.Now().Add(clockError) }, Logger: slog.New(slog.DiscardHandler),
 	})
+	if w.resultsAreLarge {
+		g.ruler.decidedSeries = 0
+	}
 	if disk != nil {
 		require.NoError(w.t, g.ruler.Mirror().Load(disk))
 	}
