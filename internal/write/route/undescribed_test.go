@@ -1,6 +1,8 @@
 package route_test
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,12 +47,18 @@ func TestSamplesDoNotWaitForTheShardOfTheirDescription(t *testing.T) {
 			_, err = req.Commit()
 			return err
 		}
-		c.Before = pause(primaryOf(m.HomeOf(family)))
+		var isBack atomic.Bool
+		c.Before = func(ctx context.Context, node string) error {
+			if isBack.Load() {
+				return nil
+			}
+			return pause(primaryOf(m.HomeOf(family)))(ctx, node)
+		}
 		require.NoError(t, send(true))
 		require.Len(t, c.Samples(), 1)
 		require.Error(t, send(false), "only a failure makes its sender repeat it")
 
-		c.Before = nil
+		isBack.Store(true)
 		require.NoError(t, send(true))
 		require.Len(t, c.Metadata(), 1)
 	})
