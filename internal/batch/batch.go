@@ -151,6 +151,7 @@ type Outline struct {
 	Defines      int
 	LabelBytes   int // of those, once decoded
 	HasExemplars bool
+	HasMetadata  bool
 }
 
 // Inspect is Check with a fuller result.
@@ -185,6 +186,7 @@ func readKind(r *wire.Reader) (kind byte, s Stamp, stamped bool) {
 
 // walk validates entry, which r reads, and, unless b is nil, appends its contents to b.
 func walk(r *wire.Reader, entry []byte, b *Batch) (_ Outline, err error) {
+	var hasMetadata bool
 	var defines, labelBytes int
 	kind, stamp, stamped := readKind(r)
 	if b != nil {
@@ -229,7 +231,7 @@ func walk(r *wire.Reader, entry []byte, b *Batch) (_ Outline, err error) {
 		var floats, histograms int
 		defines, labelBytes = readDefines(r, b)
 		floats, histograms, err = readSamples(r, defines, b)
-		readMetadata(r, b)
+		hasMetadata = readMetadata(r, b)
 		if kind == kindPaired {
 			readRuns(r, floats, histograms, b)
 		}
@@ -240,7 +242,7 @@ func walk(r *wire.Reader, entry []byte, b *Batch) (_ Outline, err error) {
 	if err = errors.Join(err, r.Done()); err != nil {
 		return Outline{}, fmt.Errorf("batch entry: %w", err)
 	}
-	return Outline{defines, labelBytes, hasExemplars}, nil
+	return Outline{defines, labelBytes, hasExemplars, hasMetadata}, nil
 }
 
 func readSamples(r *wire.Reader, defines int, b *Batch) (floats, histograms int, err error) {
@@ -260,8 +262,9 @@ func readSamples(r *wire.Reader, defines int, b *Batch) (floats, histograms int,
 	return floats, histograms, nil
 }
 
-func readMetadata(r *wire.Reader, b *Batch) {
-	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+func readMetadata(r *wire.Reader, b *Batch) (hasAny bool) {
+	count := r.Count()
+	for n := count; n > 0 && r.Err() == nil; n-- {
 		name := r.Bytes()
 		kind := r.Bytes()
 		unit := r.Bytes()
@@ -271,4 +274,5 @@ func readMetadata(r *wire.Reader, b *Batch) {
 			b.Metadata = append(b.Metadata, Metadata{Name: string(name), Metadata: md})
 		}
 	}
+	return count > 0
 }

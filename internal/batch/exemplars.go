@@ -13,6 +13,7 @@ const (
 	sectionExemplars        wire.Field = 22 // once for each series
 	sectionExemplarCapacity wire.Field = 23
 	sectionExemplarCopies   wire.Field = 25
+	sectionByTenant         wire.Field = 45
 )
 
 // ExemplarRoom is how many bytes of exemplars a shard keeps after an entry.
@@ -20,12 +21,15 @@ type ExemplarRoom struct {
 	Capacity int64 // 0 if the entry states none
 	// Copies is how much may come on top for metrics that other shards hold too, during a move. It needs level.Mended.
 	Copies int64
+	// ByTenant takes room from the tenant that has the most, also for descriptions. It needs level.Mended.
+	ByTenant bool
 }
 
 // Append extends an entry with Batch.ExemplarRoom.
 func (r ExemplarRoom) Append(entry []byte) []byte {
 	entry = sectionExemplarCapacity.AppendInt(entry, r.Capacity)
-	return sectionExemplarCopies.AppendInt(entry, r.Copies)
+	entry = sectionExemplarCopies.AppendInt(entry, r.Copies)
+	return sectionByTenant.AppendBool(entry, r.ByTenant)
 }
 
 // Exemplars adds some exemplars of one series.
@@ -47,6 +51,11 @@ func readSections(r *wire.Reader, b *Batch) (hasExemplars bool) {
 			copies := r.Varint()
 			if b != nil {
 				b.ExemplarRoom.Copies = copies
+			}
+		case f == sectionByTenant:
+			byTenant := r.Bool()
+			if b != nil {
+				b.ExemplarRoom.ByTenant = byTenant
 			}
 		case f == sectionHorizon:
 			horizon := ReadHorizon(r)

@@ -43,7 +43,7 @@ func TestMergesKeepChunksFull(t *testing.T) {
 	for _, at := range rand.New(rand.NewPCG(1, 0)).Perm(count) {
 		table.Add(fact{"m", int64(at), strings.Repeat("x", 32)}.from(""))
 	}
-	chunks := table.byAge[0].list
+	chunks := table.allSeries()[0].list
 	require.Less(t, len(chunks), 3*int(table.Bytes())/chunkBytes)
 	for _, chunk := range chunks {
 		require.LessOrEqual(t, len(chunk), chunkBytes)

@@ -18,9 +18,10 @@ const snapshotSeries wire.Field = 1 // repeated
 
 // Snapshot copies 40 bytes for each series, and 24 for each chunk.
 func (t *Table) Snapshot() Snapshot {
-	out := make(Snapshot, len(t.byAge))
-	chunks := make(list, 0, len(t.byAge)+int(t.bytes/chunkBytes))
-	for i, s := range t.byAge {
+	all := t.allSeries()
+	out := make(Snapshot, len(all))
+	chunks := make(list, 0, len(all)+int(t.bytes/chunkBytes))
+	for i, s := range all {
 		start := len(chunks)
 		chunks = append(chunks, s.list...)
 		out[i] = savedSeries{s.labels, chunks[start:]}

@@ -1,6 +1,7 @@
 package exemplar
 
 import (
+	"cmp"
 	"container/heap"
 	"iter"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -23,9 +25,16 @@ const seriesBytes = 192
 // agree, whichever checkpoints they began from. The zero value is empty. The caller does the locking.
 type Table struct {
 	metrics map[string]*metric // by name
-	byAge   ageHeap
+	parts   []*part            // of the tenants that have any, by name
 	count   int64
 	bytes   int64
+}
+
+// A part is one tenant's series.
+type part struct {
+	tenant tenant.ID
+	byAge  ageHeap
+	bytes  int64
 }
 
 // metric has at least one series while it is in a Table.
@@ -38,9 +47,10 @@ type metric struct {
 type series struct {
 	labels labels.Labels // never changes
 	metric *metric
+	part   *part
 	list   list
 	oldest int64 // the time of the first record
-	place  int   // in Table.byAge
+	place  int   // in part.byAge
 }
 
 // overhead counts the labels twice, since they are also a key.
@@ -96,6 +106,22 @@ func (t *Table) weigh(s *series, r record) {
 func (t *Table) grow(s *series, bytes int64) {
 	t.bytes += bytes
 	s.metric.bytes += bytes
+	s.part.bytes += bytes
+}
+
+func (t *Table) partOf(id tenant.ID) *part {
+	at, found := slices.BinarySearchFunc(t.parts, id, func(p *part, id tenant.ID) int { return cmp.Compare(p.tenant, id) })
+	if !found {
+		t.parts = slices.Insert(t.parts, at, &part{tenant: id})
+	}
+	return t.parts[at]
+}
+
+func (t *Table) allSeries() (all []*series) {
+	for _, p := range t.parts {
+		all = append(all, p.byAge...)
+	}
+	return all
 }
 
 func (t *Table) findOrCreate(lset labels.Labels, oldest int64) *series {
@@ -112,9 +138,9 @@ func (t *Table) findOrCreate(lset labels.Labels, oldest int64) *series {
 	if s := m.series[string(key)]; s != nil {
 		return s
 	}
-	s := &series{labels: lset, metric: m, oldest: oldest}
+	s := &series{labels: lset, metric: m, part: t.partOf(tenant.OfMetric(name)), oldest: oldest}
 	m.series[string(key)] = s
-	heap.Push(&t.byAge, s)
+	heap.Push(&s.part.byAge, s)
 	t.grow(s, s.overhead())
 	return s
 }
@@ -125,7 +151,7 @@ func (t *Table) review(s *series) {
 		t.remove(s)
 	} else if oldest := s.list[0].head().time(); oldest != s.oldest {
 		s.oldest = oldest
-		heap.Fix(&t.byAge, s.place)
+		heap.Fix(&s.part.byAge, s.place)
 	}
 }
 
@@ -135,27 +161,41 @@ func (t *Table) remove(s *series) {
 	if len(s.metric.series) == 0 {
 		delete(t.metrics, name)
 	}
-	heap.Remove(&t.byAge, s.place)
+	heap.Remove(&s.part.byAge, s.place)
+	if len(s.part.byAge) == 0 {
+		t.parts = slices.DeleteFunc(t.parts, func(p *part) bool { return p == s.part })
+	}
 	t.grow(s, -s.overhead())
 }
 
 // Trim drops the oldest exemplars until Bytes is within capacity, and returns how many it dropped.
 func (t *Table) Trim(capacity int64) (dropped int) {
+	return t.trim(capacity, func(a, b *part) int { return a.byAge[0].compareAge(b.byAge[0]) })
+}
+
+// TrimByTenant is Trim that always takes from the tenant with the most bytes.
+func (t *Table) TrimByTenant(capacity int64) (dropped int) {
+	return t.trim(capacity, func(a, b *part) int { return cmp.Compare(b.bytes, a.bytes) })
+}
+
+func (t *Table) trim(capacity int64, order func(a, b *part) int) (dropped int) {
 	for ; t.count > 0 && t.bytes > capacity; dropped++ {
-		t.dropOldest()
+		t.dropOldest(slices.MinFunc(t.parts, order))
 	}
 	return dropped
 }
 
 // Expire drops the exemplars before floor.
 func (t *Table) Expire(floor int64) {
-	for t.count > 0 && t.byAge[0].oldest < floor {
-		t.dropOldest()
+	for _, p := range slices.Backward(t.parts) { // A part that becomes empty leaves the list.
+		for len(p.byAge) > 0 && p.byAge[0].oldest < floor {
+			t.dropOldest(p)
+		}
 	}
 }
 
-func (t *Table) dropOldest() {
-	s := t.byAge[0]
+func (t *Table) dropOldest(p *part) {
+	s := p.byAge[0]
 	t.grow(s, -int64(s.list.dropOldest()))
 	t.count--
 	t.review(s)
@@ -215,7 +255,7 @@ func (t *Table) candidates(selectors [][]*labels.Matcher) (found []*series) {
 	for _, ms := range selectors {
 		i := slices.IndexFunc(ms, namesMetric)
 		if i < 0 {
-			return slices.Clone(t.byAge)
+			return t.allSeries()
 		}
 		names[ms[i].Value] = true
 	}
@@ -241,11 +281,13 @@ type ageHeap []*series
 
 func (h ageHeap) Len() int { return len(h) }
 
-func (h ageHeap) Less(i, j int) bool {
-	if h[i].oldest != h[j].oldest {
-		return h[i].oldest < h[j].oldest
+func (h ageHeap) Less(i, j int) bool { return h[i].compareAge(h[j]) < 0 }
+
+func (s *series) compareAge(o *series) int {
+	if s.oldest != o.oldest {
+		return cmp.Compare(s.oldest, o.oldest)
 	}
-	return labels.Compare(h[i].labels, h[j].labels) < 0
+	return labels.Compare(s.labels, o.labels)
 }
 
 func (h ageHeap) Swap(i, j int) {

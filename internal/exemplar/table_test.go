@@ -189,3 +189,18 @@ func BenchmarkAdd(b *testing.B) {
 	b.ReportMetric(float64(after.HeapAlloc-before.HeapAlloc)/float64(table.Len()), "heap-B/exemplar")
 	b.ReportMetric(float64(table.Bytes())/float64(table.Len()), "counted-B/exemplar")
 }
+
+func TestTheTenantWithTheMostLosesItsExemplars(t *testing.T) {
+	var table Table
+	quiet := []fact{{"__tenant__/a/m", 1, "old"}, {"m", 2, "old"}}
+	table.Add(quiet[0].from(""), quiet[1].from(""))
+	for i := range int64(1000) {
+		table.Add(fact{"__tenant__/noisy/m", 10 + i, "new"}.from(""))
+		table.TrimByTenant(2000)
+		table = restore(t, table.Snapshot())
+	}
+	require.LessOrEqual(t, table.Bytes(), int64(2000))
+	require.Equal(t, quiet, facts(&table, 0, 900))
+	table.Expire(1009)
+	require.Equal(t, []fact{{"__tenant__/noisy/m", 1009, "new"}}, facts(&table, 0, 2000))
+}

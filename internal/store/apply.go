@@ -105,13 +105,7 @@ func (sh *Shard) write(x *scratch, res *batch.Result) {
 		sh.joinLegacyImports(x, res)
 		sh.noteLoads(b, res)
 	}
-	capacity := b.Stamp.MetadataCapacity
-	if !b.Stamped {
-		capacity = sh.store.MetadataCapacity()
-	}
-	for _, m := range b.Metadata {
-		sh.describe(m.Name, m.Metadata, capacity, b.Released)
-	}
+	sh.applyMetadata(b)
 	sh.endWrites()
 }
 

@@ -62,7 +62,11 @@ func (sh *Shard) applyExemplars(b *batch.Batch) {
 	}
 	sh.exemplars.Add(b.Exemplars...)
 	capacity := cmp.Or(b.ExemplarRoom.Capacity, exemplar.MaxTableBytes)
-	evicted := sh.exemplars.Trim(capacity + min(sh.copiedExemplarBytes(), b.ExemplarRoom.Copies))
+	trim := sh.exemplars.Trim
+	if b.ExemplarRoom.ByTenant {
+		trim = sh.exemplars.TrimByTenant
+	}
+	evicted := trim(capacity + min(sh.copiedExemplarBytes(), b.ExemplarRoom.Copies))
 	sh.store.evictedExemplars.Add(float64(evicted))
 	sh.weighExemplars()
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -8,6 +9,8 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/metadata"
 
+	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -59,11 +62,67 @@ func descriptionBytes(name string, md metadata.Metadata) int64 {
 // MetadataCapacity is one shard's share of Options.MaxMetadataBytes.
 func (s *Store) MetadataCapacity() int64 { return s.maxMetadata / max(s.shards.Load(), 1) }
 
+func (sh *Shard) applyMetadata(b *batch.Batch) {
+	capacity := b.Stamp.MetadataCapacity
+	if !b.Stamped {
+		capacity = sh.store.MetadataCapacity()
+	}
+	var held map[tenant.ID]int64 // counted only once the shard is full
+	for _, m := range b.Metadata {
+		owner := tenant.OfMetric(m.Name)
+		before := sh.families.bytes(m.Name)
+		for !sh.describe(m.Name, m.Metadata, capacity, b.Released) && b.ExemplarRoom.ByTenant {
+			if held == nil {
+				held = sh.families.bytesByTenant()
+			}
+			if !sh.evictDescriptions(held, held[owner]+descriptionBytes(m.Name, m.Metadata)) {
+				break
+			}
+			held = nil
+		}
+		if held != nil {
+			held[owner] += sh.families.bytes(m.Name) - before
+		}
+	}
+}
+
+func (fs families) bytesByTenant() map[tenant.ID]int64 {
+	held := map[tenant.ID]int64{}
+	for name := range fs {
+		held[tenant.OfMetric(name)] += fs.bytes(name)
+	}
+	return held
+}
+
+// evictDescriptions takes a sixteenth from the tenant with the most, if that has clearly more than another wants to have.
+// The families that were mentioned longest ago go first.
+func (sh *Shard) evictDescriptions(held map[tenant.ID]int64, wanted int64) bool {
+	var largest tenant.ID
+	var most int64
+	for id, bytes := range held {
+		if bytes > most || (bytes == most && id < largest) {
+			largest = id
+			most = bytes
+		}
+	}
+	if most <= wanted+wanted/8 {
+		return false
+	}
+	names := slices.DeleteFunc(slices.Collect(maps.Keys(sh.families)), func(name string) bool { return tenant.OfMetric(name) != largest })
+	mentioned := func(name string) uint64 { return sh.families[name][len(sh.families[name])-1].sweep }
+	slices.SortFunc(names, func(a, b string) int { return cmp.Or(cmp.Compare(mentioned(a), mentioned(b)), cmp.Compare(a, b)) })
+	for goal := sh.described - most/16; sh.described > goal && len(names) > 0; names = names[1:] {
+		sh.described -= sh.families.bytes(names[0])
+		delete(sh.families, names[0])
+	}
+	return true
+}
+
 // describe keeps a description, unless it is new and would take the shard's descriptions beyond room bytes. In an entry that
 // 0.2.0 wrote, only its first mention between two sweeps counts, and a family has only its last descriptions.
-func (sh *Shard) describe(name string, md metadata.Metadata, capacity int64, released bool) {
+func (sh *Shard) describe(name string, md metadata.Metadata, capacity int64, released bool) (kept bool) {
 	if released && slices.Contains(sh.families[name], description{md, sh.sweeps}) {
-		return
+		return true
 	}
 	if sh.described == 0 {
 		sh.weighDescriptions(maxDescriptions)
@@ -73,7 +132,7 @@ func (sh *Shard) describe(name string, md metadata.Metadata, capacity int64, rel
 		sh.weighDescriptions(lastDescriptions)
 	}
 	if !known && sh.described+descriptionBytes(name, md) > capacity {
-		return
+		return false
 	}
 	sh.described -= sh.families.bytes(name)
 	most := maxDescriptions
@@ -82,6 +141,7 @@ func (sh *Shard) describe(name string, md metadata.Metadata, capacity int64, rel
 	}
 	sh.families.note(name, md, sh.sweeps, most)
 	sh.described, sh.surplus = sh.described+sh.families.bytes(name), sh.surplus || len(sh.families[name]) > lastDescriptions
+	return true
 }
 
 // weighDescriptions cuts each family to its last so many, and counts what is left.

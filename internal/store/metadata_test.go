@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/metadata"
@@ -27,4 +28,27 @@ func TestDescriptionsBeyondAFamilysLastMakeRoom(t *testing.T) {
 	}
 	require.Len(t, sh.Metadata(""), 11)
 	require.Contains(t, sh.Metadata("")["busy"], metadata.Metadata{Help: "39"})
+}
+
+func TestTheTenantWithTheMostDescriptionsMakesRoom(t *testing.T) {
+	steady, reopened := storetest.New(t), storetest.New(t)
+	describe := func(prefix string, families int) (kept int) {
+		var b batch.Builder
+		for i := range families {
+			b.Metadata(fmt.Sprintf("%sm%03d", prefix, i), metadata.Metadata{Help: "about"})
+		}
+		entry := batch.Stamp{MetadataCapacity: 300 * 150}.Append(nil, b.Append(nil))
+		entry = batch.ExemplarRoom{ByTenant: true}.Append(entry)
+		steady.Entry(entry)
+		reopened.Reopen()
+		reopened.Entry(entry)
+		require.Equal(t, steady.Metadata(""), reopened.Metadata(""))
+		require.LessOrEqual(t, len(steady.Metadata("")), 300)
+		return len(steady.MetadataWhere("", func(name string) bool { return strings.HasPrefix(name, prefix) }))
+	}
+	require.Equal(t, 300, describe("__tenant__/a/", 500))
+	require.Equal(t, 20, describe("__tenant__/b/", 20))
+	require.InDelta(t, 140, describe("__tenant__/c/", 500), 10)
+	require.InDelta(t, 140, describe("__tenant__/a/", 500), 10)
+	require.Equal(t, 20, describe("__tenant__/b/", 0))
 }

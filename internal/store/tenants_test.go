@@ -1,14 +1,21 @@
 package store_test
 
 import (
+	"errors"
 	"fmt"
+	"math"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
 	"harborline.example/tidemark/internal/tenant"
@@ -102,4 +109,40 @@ func TestADeletionPassesOnlyThoseOfOtherTenants(t *testing.T) {
 			require.Equal(t, spared, fence == sh.Fence())
 		}
 	}
+}
+
+func TestKnownAnotherTenantsLongSelectorsBarADeletion(t *testing.T) {
+	deletionOf := func(id tenant.ID, pod string) []byte {
+		selector := []*labels.Matcher{id.Boundary(), labels.MustNewMatcher(labels.MatchEqual, "pod", pod)}
+		return (&batch.Deletion{Selectors: [][]*labels.Matcher{selector}, MaxT: 5}).Append(nil)
+	}
+	passesAfter := func(selectorBytes int) bool {
+		sh := storetest.New(t)
+		sh.Append(ofTenant(t, "a", "__name__", "g"), 1, 1)
+		for range 2 {
+			sh.Entry(batch.Stamp{Fence: sh.Fence()}.Append(nil, deletionOf("b", strings.Repeat("x", selectorBytes))))
+		}
+		_, passes := sh.Spares(deletionOf("a", ""), 0)
+		return passes
+	}
+	require.True(t, passesAfter(100))
+	var broken error
+	if !passesAfter(5000) {
+		broken = errors.New("two deletions by tenant b bar one by tenant a")
+	}
+	knownbug.Open(t, "long-selectors-bar-a-deletion", broken)
+}
+
+func TestASeriesThatHasEndedCountsAgainstNoQuotaAfterARestart(t *testing.T) {
+	sh, now := storetest.New(t), time.Now()
+	times := []int64{now.UnixMilli() - 30_000, now.UnixMilli() - 15_000, now.UnixMilli()}
+	sh.AppendAll(ofTenant(t, "a", "__name__", "g", "pod", "ended"), times, []float64{1, 1, math.Float64frombits(value.StaleNaN)})
+	sh.AppendAll(ofTenant(t, "a", "__name__", "g", "pod", "running"), times, []float64{1, 1, 1})
+	sh.Reopen()
+	require.NoError(t, sh.RecallEndings(t.Context(), "a", now))
+	var sizes []store.MetricSize
+	sh.Weigh(func(s store.Scale) { sizes = slices.Collect(s.Metrics("a", 0, now)) })
+	require.Len(t, sizes, 1)
+	require.EqualValues(t, 2, sizes[0].Live)
+	require.EqualValues(t, 1, sizes[0].Active)
 }

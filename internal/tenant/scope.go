@@ -49,6 +49,9 @@ func Displaced(name string) string {
 	return name
 }
 
+// Displace returns a builder of a series whose labels have made way for a Label.
+func Displace(lset labels.Labels) *labels.Builder { return renamed(lset, Displaced) }
+
 // renamed drops the labels whose new name is empty.
 func renamed(lset labels.Labels, rename func(string) string) *labels.Builder {
 	b := labels.NewBuilder(lset)
@@ -242,7 +245,7 @@ func (s Scope) ShowGroup(id ID, stored labels.Labels, byTenant bool) labels.Labe
 	if !s.IsSeveral() {
 		return withName(stored, metric)
 	}
-	b := renamed(stored, Displaced).Set(model.MetricNameLabel, metric)
+	b := Displace(stored).Set(model.MetricNameLabel, metric)
 	if byTenant {
 		b.Set(Label, s.NameOf(id))
 	}

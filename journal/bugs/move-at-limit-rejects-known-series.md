@@ -6,4 +6,4 @@ Found by the model that tested the leads.
 
 **Fix.** It passes over series that the shard will redirect.
 
-**Tests.** None in Go yet.
+**Tests.** `TestAFullNodeRefusesNoSeriesThatHasMovedAway`

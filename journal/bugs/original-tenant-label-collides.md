@@ -4,6 +4,6 @@ Found by a model that tested the system as its users would. Two that differed in
 
 **Cause.** A stored `__tenant_id__` overwrote that label.
 
-**Fix.** Each such label gets one more `original_`.
+**Fix.** Each such label gets one more `original_`. Alerts on their way to an Alertmanager had the same mistake.
 
-**Tests.** `TestLabelsThatMakeWayForTheTenantsStayDistinct`
+**Tests.** `TestLabelsThatMakeWayForTheTenantsStayDistinct`, `TestAlertsThatDifferInADisplacedLabelStayDistinct`

@@ -6,4 +6,4 @@ Found by the model that tested tenants.
 
 **Fix.** A count reads both back from the samples, and keeps them until the next sweep. A new section in the checkpoint would not have covered deletions or older files.
 
-**Tests.** `TestATenantWithinItsQuotaLosesNothing`
+**Tests.** `TestASeriesThatHasEndedCountsAgainstNoQuotaAfterARestart`, `TestATenantWithinItsQuotaLosesNothing`

@@ -198,11 +198,7 @@ func (r *Ruler) withExternalLabels(lset labels.Labels) labels.Labels {
 // withTenant says whose an alert is, since all tenants share the Alertmanagers. Otherwise one's rule could resolve another's alert.
 // The default tenant's alerts have no such label.
 func withTenant(lset labels.Labels, owner string) labels.Labels {
-	b := labels.NewBuilder(lset).Set(tenant.Label, owner)
-	if own := lset.Get(tenant.Label); own != "" {
-		b.Set(tenant.OriginalLabel, own)
-	}
-	return b.Labels()
+	return tenant.Displace(lset).Set(tenant.Label, owner).Labels()
 }
 
 // linkTo returns the address at which the status page graphs a rule's query.

@@ -20,9 +20,9 @@ import (
 
 // The registers. Each holds JSON in an S2 block.
 const (
-	namespacePrefix = "rules/" // and a ruleset.Namespace: a list of storedGroup
-	statePrefix     = "state/" // and a ruleset.Key: a State
-	uptimeKey       = "uptime" // a schedule.Uptime
+	namespacePrefix = ruleset.RegisterPrefix // and a ruleset.Namespace: a list of storedGroup
+	statePrefix     = "state/"               // and a ruleset.Key: a State
+	uptimeKey       = "uptime"               // a schedule.Uptime
 
 	maxDecodedBytes = 512 << 20
 )

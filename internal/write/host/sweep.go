@@ -146,8 +146,9 @@ func (h *Host) upkeepEntry(sh *store.Shard, u *batch.Upkeep) []byte {
 func (h *Host) exemplarRoom() batch.ExemplarRoom {
 	room := h.cfg.Store.ExemplarRoom()
 	if m := h.cfg.Control.Map(); m == nil || m.Level() < level.Mended {
-		room.Copies = 0
+		return batch.ExemplarRoom{Capacity: room.Capacity}
 	}
+	room.ByTenant = true
 	return room
 }
 

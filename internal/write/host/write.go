@@ -26,7 +26,8 @@ type call struct {
 
 // pending is one entry of a call.
 type pending struct {
-	reserved *[2]string // the tenants' names that its new series were vetted for, if it has any
+	reserved  *[2]string // the tenants' names that its new series were vetted for, if it has any
+	describes bool       // it has metadata
 
 	call     *call
 	status   batch.Status
@@ -96,6 +97,8 @@ func (h *Host) admit(c *call, size int) {
 			stamped = h.stamp(e).Append(stamped, data)
 			if hasExemplars {
 				stamped = h.exemplarRoom().Append(stamped)
+			} else if c.writes[i].describes {
+				stamped = batch.ExemplarRoom{ByTenant: h.exemplarRoom().ByTenant}.Append(stamped)
 			}
 			stamped = batch.AppendEvidence(stamped, h.evidence(e.Shard, data, &c.writes[i]))
 			c.frame[i].Data = slices.Clip(stamped[start:])
@@ -214,6 +217,7 @@ func (h *Host) vet(e batch.Entry, w *pending, logFull bool) (data []byte, hasExe
 	case logFull:
 		w.cause = h.causeLogFull()
 	default:
+		w.describes = outline.HasMetadata
 		data = h.vetDefines(e, w, outline)
 	}
 	return data, outline.HasExemplars

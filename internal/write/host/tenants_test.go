@@ -1,0 +1,52 @@
+package host
+
+import (
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/level"
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/storetest"
+)
+
+func TestRoomIsSharedByTenantOnlyOnceTheUpgradeIsFinal(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, nil)
+	for _, reached := range []level.Level{level.Oldest, level.Mended} {
+		r.control.edit(func(m *cluster.Map) { m.Reached = reached })
+		require.Equal(t, reached == level.Mended, r.host(0).exemplarRoom().ByTenant)
+	}
+}
+
+func TestAFullNodeRefusesNoSeriesThatHasMovedAway(t *testing.T) {
+	s, now := storetest.NewStore(t), time.Now().UnixMilli()
+	shards := []*storetest.Shard{storetest.Open(t, s, 0), storetest.Open(t, s, 1), storetest.Open(t, s, 2)}
+	mover := storetest.Mover{
+		Shard:     func(id cluster.ShardID) *storetest.Shard { return shards[id] },
+		Directory: cluster.NewDirectory(placement.Layout{Shards: 3, Spread: 1}),
+	}
+	moved := labels.FromStrings("__name__", "moved")
+	home, _ := mover.Directory.ShardOf(moved)
+	source := shards[home]
+	source.Append(moved, now, 1)
+	source.Entry(sampleEntry("first", now))
+	source.Entry(sampleEntry("second", now))
+	mover.Widen("moved", placement.Shape{Bands: 2, Rows: 1}, []cluster.ShardID{(source.ID + 1) % 3, (source.ID + 2) % 3})
+
+	l := &seriesLimit{
+		max: 2, refused: prometheus.NewCounter(prometheus.CounterOpts{Name: "refused"}),
+		weigh: func() int64 { return 2 }, held: func() []*store.Shard { return []*store.Shard{source.Shard} },
+	}
+	l.resident.Store(2)
+	for name, isRefused := range map[string]bool{"third": true, "moved": false} {
+		_, cut := l.vet(source.Shard, sampleEntry(name, now+1), batch.Outline{Defines: 1})
+		require.Equal(t, isRefused, cut != nil, name)
+	}
+}
