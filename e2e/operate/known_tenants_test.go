@@ -12,7 +12,6 @@ import (
 
 	"harborline.example/tidemark/e2e/rig"
 	"harborline.example/tidemark/internal/knownbug"
-	"harborline.example/tidemark/internal/tenant/usage"
 )
 
 // shopWithQuota returns a client of the tenant shop, on a new cluster.
@@ -51,20 +50,10 @@ func TestKnownATenantsRetentionOnlyHidesSamples(t *testing.T) {
 	shop.Write(rig.Series("g", then, then, 1, func(int) float64 { return 1 }))
 	q := rig.Query{Expr: "g", End: then}
 	require.Empty(t, shop.Ask(q).Values())
-	restored := restoredElsewhere(t, shop).Ask(q).Values()
+	other := restoredElsewhere(t, shop)
+	require.Zero(t, other.Of("").Run("tenants", "set", "shop", "--retention", "0").Code)
+	restored := other.Ask(q).Values()
 	knownbug.Open(t, "tenant-retention-only-hides", errorIf(len(restored) > 0, "a backup has a sample that is past the tenant's retention"))
-}
-
-func TestKnownABackupLacksQuotas(t *testing.T) {
-	rig.Parallel(t)
-	shop, now := shopWithQuota(t, "--series", "10"), rig.Now(second)
-	shop.Write(rig.Series("g", now, now, 1, func(int) float64 { return 1 }))
-	quotaOf := func(c rig.Client) int64 {
-		return rig.Decode[usage.List](t, c.Get("/api/v1/tenants")).Tenants[0].Quota.Series
-	}
-	require.EqualValues(t, 10, quotaOf(shop))
-	restored := quotaOf(restoredElsewhere(t, shop))
-	knownbug.Open(t, "backup-lacks-quotas", errorIf(restored == 0, "the restored tenant has no quota"))
 }
 
 func errorIf(broken bool, text string) error {

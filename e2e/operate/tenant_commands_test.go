@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/tenant/limit"
+	"harborline.example/tidemark/internal/tenant/usage"
 )
 
 func TestCommandsSeeWhatATenantsRetentionHides(t *testing.T) {
@@ -114,4 +116,24 @@ func TestATenantsStatusPageGoesWithoutTheFleet(t *testing.T) {
 		isHidden := script[bool](b, `!document.querySelector("#fleet").checkVisibility()`)
 		return isHidden && b.text("#figures") != "" && b.text("#stale") == ""
 	})
+}
+
+func TestARestoreSetsTheQuotasOfTenantsThatAreNew(t *testing.T) {
+	rig.Parallel(t)
+	from := rig.Start(t, rig.Options{Nodes: 1})
+	to := rig.Start(t, rig.Options{Nodes: 1, Flags: map[string][]string{"controller": {"--retention", "1d"}}})
+	now, folder := rig.Now(second), filepath.Join(t.TempDir(), "all")
+	for name, retention := range map[string]string{"new": "1h", "long": "7d", "limited": "1h", "writing": "1h"} {
+		from.Of(name).Write(sampleOf("g", now, 1), sampleOf("h", now, 1))
+		require.Zero(t, from.Run("tenants", "set", name, "--series", "1", "--retention", retention).Code)
+	}
+	to.Of("writing").Write(sampleOf("other", now-3*hour, 1))
+	require.Zero(t, to.Run("tenants", "set", "limited", "--series", "7").Code)
+	require.Zero(t, from.Run("backup", folder).Code)
+	out := to.Run("restore", folder)
+	require.Contains(t, out.Out, "Set the quotas of 2 tenants, and left 2 alone", out.Err)
+	for name, want := range map[string]limit.Quota{"new": {Series: 1, Retention: hour}, "long": {Series: 1}, "limited": {Series: 7}, "writing": {}} {
+		require.Equal(t, want, rig.Decode[usage.List](t, to.Of(name).Get("/api/v1/tenants")).Tenants[0].Quota, name)
+		require.Equal(t, []float64{2}, to.Of(name).Ask(rig.Query{Expr: "g + h", End: now}).Values())
+	}
 }

@@ -18,6 +18,8 @@ import (
 
 	"harborline.example/tidemark/internal/backup/export"
 	"harborline.example/tidemark/internal/backup/frame"
+	"harborline.example/tidemark/internal/tenant"
+	"harborline.example/tidemark/internal/tenant/limit"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -40,7 +42,8 @@ type Manifest struct {
 	// Generations are those at its beginning. A metric that has moved since has a part of its own, after those of the shards.
 	Generations map[string]uint64 `json:"generations,omitempty"`
 	// Namespaces is how many namespaces of rules it holds.
-	Namespaces int `json:"namespaces,omitempty"`
+	Namespaces int                       `json:"namespaces,omitempty"`
+	Quotas     map[tenant.ID]limit.Quota `json:"quotas,omitempty"`
 	// Tenants says whose it is. A backup of one tenant has that tenant's own names, and any other has stored names.
 	Tenants export.Tenants `json:"tenants,omitzero"`
 

@@ -51,6 +51,9 @@ type Loaded struct {
 	// Namespaces of rules were loaded. KeptNamespaces were not, since the cluster has them already.
 	Namespaces     int `json:"namespaces,omitempty"`
 	KeptNamespaces int `json:"kept_namespaces,omitempty"`
+	// Quotas were set. KeptQuotas were not, since their tenants have a quota or samples already.
+	Quotas     int `json:"quotas,omitempty"`
+	KeptQuotas int `json:"kept_quotas,omitempty"`
 	// Rejected are those that the cluster will never take, and Rejection is why, for one of them.
 	Rejected  int64  `json:"rejected"`
 	Rejection string `json:"rejection,omitempty"`

@@ -43,6 +43,9 @@ func (j *Job) Restore(ctx context.Context, dir string, span Span) (Loaded, error
 	if o.target.IsSeveral() {
 		return l.restoreEach(ctx, dir, o)
 	}
+	if err := l.restoreQuotas(ctx, m); err != nil {
+		return Loaded{}, err
+	}
 	var r *reading
 	err = l.load(ctx, func(read func(filler) error) error {
 		r = newReading(dir, m, &o)

@@ -118,7 +118,7 @@ func claim(dir string, d export.Description) (_ *Manifest, release func(), err e
 	path := filepath.Join(dir, unfinishedFile)
 	m, err := readManifest(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		m = &Manifest{Cluster: d.ID(), Began: d.Time, Parts: make([]Part, d.Parts), Listed: d.Listed, Generations: d.Generations, Tenants: d.Tenants}
+		m = &Manifest{Cluster: d.ID(), Began: d.Time, Parts: make([]Part, d.Parts), Listed: d.Listed, Generations: d.Generations, Tenants: d.Tenants, Quotas: d.Quotas}
 		if err = checkFree(dir); err == nil { // again, now that no other backup can finish
 			err = errors.Join(m.write(path), wire.SyncDir(filepath.Dir(filepath.Clean(dir))))
 		}

@@ -100,6 +100,9 @@ func (r remote) load(c console, work func(*backup.Job) (backup.Loaded, error)) e
 		if l.Namespaces+l.KeptNamespaces > 0 {
 			s.line("Loaded %d namespaces of rules, and left %d alone that the cluster has already.", l.Namespaces, l.KeptNamespaces)
 		}
+		if l.Quotas+l.KeptQuotas > 0 {
+			s.line("Set the quotas of %d tenants, and left %d alone that had a quota or samples already.", l.Quotas, l.KeptQuotas)
+		}
 		if l.OtherTenants > 0 {
 			s.line("Left out %s samples of other tenants.", humanize.Comma(l.OtherTenants))
 		}

@@ -31,6 +31,7 @@ import (
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/tenant"
+	"harborline.example/tidemark/internal/tenant/limit"
 )
 
 const (
@@ -67,6 +68,8 @@ type Description struct {
 	Generations map[string]uint64 `json:"generations,omitempty"`
 	// Tenants are those of the request.
 	Tenants Tenants `json:"tenants"`
+	// Quotas are only for a request of all tenants.
+	Quotas map[tenant.ID]limit.Quota `json:"quotas,omitempty"`
 }
 
 // Reader is the part of gather.Gatherer that a Server uses.
@@ -83,6 +86,7 @@ type Config struct {
 	Reader Reader
 	Memory int64 // for all pages together
 	Now    func() time.Time
+	Quotas func(context.Context) (map[tenant.ID]limit.Quota, error) // may be nil
 }
 
 // Server serves the routes.
@@ -136,10 +140,16 @@ func (s *Server) describe(h http.Header, r *http.Request, _ *cluster.Map) (_ []b
 	if err != nil {
 		return nil, err
 	}
+	var quotas map[tenant.ID]limit.Quota
+	if scope == tenant.All && s.cfg.Quotas != nil {
+		if quotas, err = s.cfg.Quotas(r.Context()); err != nil {
+			return nil, err
+		}
+	}
 	h.Set("Content-Type", "application/json")
 	return json.Marshal(Description{
 		Cluster: stampedID(m), Parts: len(m.Shards), Floor: m.Floor, Time: s.cfg.Now().UTC(), Listed: true, Streams: true, Generations: generationsOf(m, scope),
-		Tenants: Tenants{Scope: scope, Default: m.Tenant()},
+		Tenants: Tenants{Scope: scope, Default: m.Tenant()}, Quotas: quotas,
 	})
 }
 

@@ -92,7 +92,7 @@ func Run(ctx context.Context, cfg Config) error {
 	accounts.mount(handler)
 	costs{accounts, reader}.mount(handler)
 	(&cardinalityReader{reader: shards}).mount(handler)
-	export.Mount(handler, export.Config{Map: agent.Map, Reader: shards, Memory: cfg.Memory / 8, Now: time.Now})
+	export.Mount(handler, export.Config{Map: agent.Map, Reader: shards, Memory: cfg.Memory / 8, Now: time.Now, Quotas: limits.inForce})
 	registers, stopRules := runRules(cfg.Rules, cfg.Memory, limits.floor, ruleCluster{p, agent, writer, reader, shards, listed, inService, present}, handler)
 	defer stopRules()
 	limits.mirror.Store(registers)

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"maps"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -9,6 +10,8 @@ import (
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/register"
+	"harborline.example/tidemark/internal/tenant"
+	"harborline.example/tidemark/internal/tenant/limit"
 )
 
 // Quotas that have not been read are not "no quotas". A gateway serves no tenant until it has them, after its start and after a
@@ -59,6 +62,14 @@ func (q *quotas) await(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// inForce waits for the quotas. It leaves out one that was set for a name before the default tenant got that name.
+func (q *quotas) inForce(ctx context.Context) (map[tenant.ID]limit.Quota, error) {
+	err := q.await(ctx)
+	all := maps.Clone(q.all())
+	delete(all, tenant.ID(q.defaultName()))
+	return all, err
 }
 
 // keepKnown runs until ctx ends. The mirror must be set.

@@ -138,7 +138,8 @@ func (t *tenants) list(_ http.ResponseWriter, r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := t.await(r.Context()); err != nil {
+	limits, err := t.inForce(r.Context())
+	if err != nil {
 		return nil, err
 	}
 	sizes, err := t.sizesOf(r.Context(), scope)
@@ -155,10 +156,8 @@ func (t *tenants) list(_ http.ResponseWriter, r *http.Request) (any, error) {
 		line.Series = limit.Counted(size)
 		line.Bytes = size.Bytes
 	}
-	for id, quota := range t.all() {
-		if string(id) != t.defaultName() { // Otherwise it was set before the default tenant got that name.
-			lineOf(id).Quota = quota
-		}
+	for id, quota := range limits {
+		lineOf(id).Quota = quota
 	}
 	replies, silent := t.askAll(r.Context(), usageRequest{Tenants: scope})
 	for _, reply := range replies {

@@ -32,7 +32,7 @@ func TestAFullNodeRefusesNoSeriesThatHasMovedAway(t *testing.T) {
 		Shard:     func(id cluster.ShardID) *storetest.Shard { return shards[id] },
 		Directory: cluster.NewDirectory(placement.Layout{Shards: 3, Spread: 1}),
 	}
-	moved := labels.FromStrings("__name__", "moved")
+	moved := labels.FromStrings("__name__", "moved", "pod", "a")
 	home, _ := mover.Directory.ShardOf(moved)
 	source := shards[home]
 	source.Append(moved, now, 1)

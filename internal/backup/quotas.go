@@ -1,0 +1,54 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"harborline.example/tidemark/internal/tenant"
+	"harborline.example/tidemark/internal/tenant/limit"
+)
+
+// restoreQuotas comes before the samples, so that none shows past its tenant's retention. It passes over a tenant that has a quota
+// or samples here, since the backup's limits could refuse its series. Only an operator's restore sets any.
+func (l *loader) restoreQuotas(ctx context.Context, m *Manifest) error {
+	if len(m.Quotas) == 0 || l.cluster.Tenants.Scope != tenant.All {
+		return nil
+	}
+	metrics, err := l.metricNames(ctx)
+	if err != nil {
+		return err
+	}
+	hasSamples := map[tenant.ID]bool{}
+	for _, name := range metrics {
+		hasSamples[tenant.OfMetric(name)] = true
+	}
+	h := handover{saved: m.Tenants, target: l.cluster.Tenants, sameCluster: m.Cluster == l.cluster.ID()}
+	for saved, quota := range m.Quotas {
+		id := h.namesake(saved)
+		if _, hasQuota := l.cluster.Quotas[id]; hasQuota || hasSamples[id] {
+			l.result.KeptQuotas++
+			continue
+		}
+		name := id.Name(h.target.Default)
+		if err := l.setQuota(ctx, name, quota); err != nil {
+			return fmt.Errorf("restoring the quota of %s: %w", name, err)
+		}
+		l.result.Quotas++
+	}
+	return nil
+}
+
+func (l *loader) setQuota(ctx context.Context, name string, q limit.Quota) error {
+	path := fmt.Sprintf("/api/v1/admin/tenants?name=%s&series=%d&samples_per_second=%d&retention=%dms", url.QueryEscape(name), q.Series, q.SamplesPerSecond, q.Retention)
+	r, err := l.call(ctx, path, "application/x-www-form-urlencoded", nil)
+	if err != nil {
+		return err
+	}
+	if r.status == http.StatusBadRequest && q.Retention > 0 { // This cluster keeps less than that.
+		q.Retention = 0
+		return l.setQuota(ctx, name, q)
+	}
+	return r.err()
+}
