@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/bench/fleet"
 )
 
 func TestACheckNamesAllDamage(t *testing.T) {
@@ -139,4 +140,82 @@ func TestNothingLeavesTheNodesUntilAllControllersNameTheMovedBucket(t *testing.T
 	rig.Until(t, "the samples are remote", func() bool { return sumOverNodes(c, "tidemark_store_remote_samples") == float64(samples) })
 	require.Equal(t, moved.url(), syncBucket(c.Client).URL)
 	c.Check(rig.Query{Expr: "sum(sum_over_time(old_total[30d]))", End: rig.Now(minute), Exact: true})
+}
+
+func TestAMissingStateUndoesNoDeletion(t *testing.T) {
+	rig.Parallel(t)
+	b := newFolder(t)
+	old := rig.Start(t, rig.Options{Nodes: 1, Shards: 1, Spread: 1, Flags: saving(b.url())})
+	end := rig.Now(minute)
+	rig.NewClient(t, old.URL).Write(gauges("secret", end-hour, end)...)
+	syncBucket(old.Client)
+	earlier := b.glob(t, "shards/*/objects/*")
+	succeed(old.Client, "delete", "secret", "--yes")
+	old.Write(gauges("m", end-hour, end)...)
+	syncBucket(old.Client)
+	destroy(old)
+	for _, path := range b.glob(t, "shards/*/objects/*") {
+		const zstdMagic = "\x28\xb5\x2f\xfd"
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		if strings.HasPrefix(string(content), zstdMagic) && !slices.Contains(earlier, path) {
+			require.NoError(t, os.Remove(path))
+		}
+	}
+	require.Contains(t, rig.Run(t, "restore", "--check", b.url()).Err, "is missing")
+	c := rig.Start(t, rig.Options{Nodes: 1, Shards: 1, Spread: 1})
+	restore(c, b.url(), old.Acked)
+	checkMetric(c.Client, "secret", end-hour, end)
+	checkMetric(c.Client, "m", end-hour, end)
+}
+
+func TestALostObjectIsSavedAgainFromTheReplicaThatHasItsSamples(t *testing.T) {
+	rig.Parallel(t)
+	b := newFolder(t)
+	flags := saving(b.url(), "--test-checkpoint-every", "4s")
+	flags["controller"] = append(flags["controller"], "--retention", "400d")
+	c := rig.Start(t, rig.Options{Shards: 1, Spread: 1, Flags: flags})
+	old, samples := history(1)
+	c.Write(old...)
+	rig.Until(t, "every replica has the file", func() bool { return sumOverNodes(c, "tidemark_store_file_samples") == float64(3*samples) })
+	syncBucket(c.Client)
+	primary := string(c.Status().Shards[0].Primary)
+	away := c.Nodes[slices.IndexFunc(c.Nodes, func(p *fleet.Process) bool { return p.ID != primary })]
+	away.Kill()
+	c.Controllers[0].Kill()
+	c.Controllers[0].Args = append(c.Controllers[0].Args, "--local-retention", "2d")
+	require.NoError(t, c.Controllers[0].Start())
+	var size float64
+	for _, p := range c.Nodes {
+		if p != away {
+			rig.Until(t, "the samples are remote", func() bool { return c.At(p.HTTP).Metric("tidemark_store_remote_samples") == float64(samples) })
+			size = c.At(p.HTTP).Metric("tidemark_store_remote_bytes")
+		}
+	}
+	for _, path := range b.segments(t) {
+		if info, err := os.Stat(path); err == nil && float64(info.Size()) == size {
+			require.NoError(t, os.Remove(path))
+		}
+	}
+	require.Contains(t, rig.Run(t, "restore", "--check", b.url()).Err, "is missing")
+
+	require.NoError(t, away.Start())
+	rig.Until(t, "the backup is whole again", func() bool {
+		return c.Run("bucket", "sync").Code == 0 && rig.Run(t, "restore", "--check", b.url()).Code == 0
+	})
+	awaitRemote(c, samples)
+	c.Check(rig.Query{Expr: "sum(sum_over_time(old_total[30d]))", End: rig.Now(minute), Exact: true})
+}
+
+func TestFrequentSyncsDoNotKeepOldSamplesOnTheNodes(t *testing.T) {
+	rig.Parallel(t)
+	flags := offloading(newFolder(t).url(), "2d")
+	delete(flags, "node") // With the usual periods, only the syncs cause saves.
+	c := rig.Start(t, rig.Options{Nodes: 1, Shards: 1, Spread: 1, Flags: flags})
+	old, samples := history(1)
+	c.Write(old...)
+	rig.Until(t, "the samples are remote", func() bool {
+		syncBucket(c.Client)
+		return sumOverNodes(c, "tidemark_store_remote_samples") == float64(samples)
+	})
 }

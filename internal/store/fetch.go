@@ -43,7 +43,9 @@ func (im *Import) fetch(ctx context.Context, listing []byte, peer Peer) error {
 		return err
 	}
 	im.aim(&st)
-	im.yieldToRemote(theirs.files)
+	if err := im.yieldToRemote(theirs.files); err != nil {
+		return err
+	}
 	// Only what came from elsewhere can repeat the samples of the peer's files.
 	foreign := slices.DeleteFunc(slices.Clone(im.files), func(f *file) bool {
 		return slices.ContainsFunc(theirs.files, func(h holding) bool { return h.same(f) })
@@ -128,19 +130,25 @@ func (im *Import) miss(d deletion) {
 	}
 }
 
-// yieldToRemote gives up the files that could be told apart from a peer's only by reading the bucket.
-func (im *Import) yieldToRemote(theirs []holding) {
+// yieldToRemote gives up the files that could be told apart from a peer's only by reading the bucket. They stay on the
+// disk until that has been done.
+func (im *Import) yieldToRemote(theirs []holding) (err error) {
 	had := len(im.gaps)
 	im.giveUp(func(f *file) bool {
 		mayRepeat := func(h holding) bool {
 			return h.remote && h.sharesEntries(f.holding().stretch) && !slices.ContainsFunc(im.files, h.same)
 		}
 		isTheirs := slices.ContainsFunc(theirs, func(h holding) bool { return h.same(f) })
-		return !isTheirs && (f.Remote() || slices.ContainsFunc(theirs, mayRepeat))
+		yields := !isTheirs && (f.Remote() || slices.ContainsFunc(theirs, mayRepeat))
+		if yields {
+			err = errors.Join(err, im.keep(f))
+		}
+		return yields
 	})
 	for i := had; i < len(im.gaps); i++ {
 		im.gaps[i].Retired = allTimes() // A stub's listings can be wider than a local file's.
 	}
+	return err
 }
 
 // giveUp turns some files into gaps.

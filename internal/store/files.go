@@ -39,11 +39,13 @@ type file struct {
 	strips  stripIndex
 	tenancy atomic.Uint32          // see hasOnlyDefault
 	object  atomic.Pointer[Object] // nil until a snapshot has hashed the file
+	catalog atomic.Pointer[Object] // likewise, the duplicate of its catalog
 
 	// These are for a remote file.
-	source *partSource
-	damage atomic.Pointer[objectDamage]
-	lostAt atomic.Uint64 // the log's index when Follow first found its object lost, or 0
+	source  *partSource
+	damage  atomic.Pointer[objectDamage]
+	lostAt  atomic.Uint64 // the log's index when Follow first found its object lost, or 0
+	wasRead atomic.Bool   // releaseKept has found its object sound
 }
 
 func (f *file) inMemory() bool { return f.number == 0 }
@@ -150,6 +152,7 @@ func (sh *Shard) restore() error {
 	}
 	sh.published.state = nil
 	loadHoldings(sh.dir).place(sh.files, sh.published.position.Index)
+	sh.hasKept.Store(len(keptIn(sh.dir)) > 0)
 	return sh.removeStrays()
 }
 

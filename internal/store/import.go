@@ -248,6 +248,9 @@ func (im *Import) moveIn(staged *Shard) error {
 			return err
 		}
 	}
+	if err := im.moveKept(staged.dir); err != nil {
+		return err
+	}
 	staged.deletions = im.deletions
 	staged.moves.droppedAt = im.deleted
 	if err := staged.publish(im.state, im.files); err != nil {

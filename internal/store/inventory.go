@@ -14,8 +14,9 @@ type Inventory struct {
 	Position cluster.Position
 	Floor    int64
 
-	state Object // of size 0 for the empty log
-	files []savedFile
+	state          Object // of size 0 for the empty log
+	stateDuplicate Object // or zero
+	files          []savedFile
 	removals
 }
 
@@ -34,10 +35,12 @@ type savedFile struct {
 	samples       int64
 	// inherited says that an earlier inventory had the file, and the replica that made this one did not. Other files may
 	// repeat its samples.
-	inherited bool
+	inherited   bool
+	catalog     Object // a duplicate of the file's, or zero
+	onlyCatalog bool   // Salvage has given up the samples
 }
 
-// Objects returns all that the inventory needs, each once.
+// Objects returns all that the inventory names, each once. The Duplicates come first.
 func (inv *Inventory) Objects() (all []Object) {
 	seen := map[Object]bool{}
 	add := func(o Object) {
@@ -45,6 +48,9 @@ func (inv *Inventory) Objects() (all []Object) {
 			seen[o] = true
 			all = append(all, o)
 		}
+	}
+	for _, o := range inv.Duplicates() {
+		add(o)
 	}
 	for _, f := range inv.files {
 		add(f.object)
@@ -107,15 +113,17 @@ func (inv *Inventory) Times() (mint, maxt int64) {
 
 // The fields of an Inventory.
 const (
-	inventoryPosition wire.Field = 1
-	inventoryFloor    wire.Field = 2
-	inventoryState    wire.Field = 3
-	inventoryFile     wire.Field = 4 // repeated
-	inventoryDeleted  wire.Field = 5
-	inventoryDropped  wire.Field = 6
-	inventoryPurged   wire.Field = 7
+	inventoryPosition       wire.Field = 1
+	inventoryFloor          wire.Field = 2
+	inventoryState          wire.Field = 3
+	inventoryFile           wire.Field = 4 // repeated
+	inventoryDeleted        wire.Field = 5
+	inventoryDropped        wire.Field = 6
+	inventoryPurged         wire.Field = 7
+	inventoryStateDuplicate            = wire.Optional + 64
 
 	savedSamples wire.Field = 1 // of a file
+	savedCatalog            = wire.Optional + 65
 )
 
 // Append encodes the inventory as docs/internals/formats/checkpoint.md says.
@@ -128,7 +136,11 @@ func (inv *Inventory) Append(dst []byte) []byte {
 	}
 	dst = inventoryDeleted.AppendUint(dst, inv.deleted)
 	dst = inventoryDropped.AppendUint(dst, inv.dropped)
-	return inventoryPurged.AppendBool(dst, inv.purged)
+	dst = inventoryPurged.AppendBool(dst, inv.purged)
+	if inv.stateDuplicate.Size > 0 {
+		dst = inventoryStateDuplicate.Append(dst, inv.stateDuplicate.append)
+	}
+	return dst
 }
 
 func (f savedFile) append(dst []byte) []byte {
@@ -139,6 +151,9 @@ func (f savedFile) append(dst []byte) []byte {
 	dst = wire.AppendBool(append(dst, f.level), f.inherited)
 	if f.remote {
 		dst = savedSamples.Append(dst, f.samplesObject.append)
+	}
+	if f.catalog.Size > 0 {
+		dst = savedCatalog.Append(dst, f.catalog.append)
 	}
 	return dst
 }
@@ -155,6 +170,8 @@ func DecodeInventory(data []byte) (*Inventory, error) {
 			inv.Floor = r.Varint()
 		case inventoryState:
 			inv.state = readObject(r)
+		case inventoryStateDuplicate:
+			inv.stateDuplicate = readObject(r)
 		case inventoryFile:
 			inv.files = append(inv.files, readSavedFile(r))
 		case inventoryDeleted:
@@ -178,12 +195,15 @@ func readSavedFile(r *wire.Reader) (f savedFile) {
 	f.level = r.Byte()
 	f.inherited = r.Bool()
 	for field := range r.Fields() {
-		if field != savedSamples {
+		switch field {
+		case savedSamples:
+			f.remote = true
+			f.samplesObject = readObject(r)
+		case savedCatalog:
+			f.catalog = readObject(r)
+		default:
 			r.Skip(field)
-			continue
 		}
-		f.remote = true
-		f.samplesObject = readObject(r)
 	}
 	return f
 }

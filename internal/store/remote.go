@@ -20,6 +20,7 @@ import (
 //	remote_offload.go  the primary makes remote files of old ones, for its next snapshot
 //	remote_follow.go   each replica adopts those that a saved inventory names, and drops what it has read back from them
 //	remote_read.go     reads fetch parts of the objects, and remote_ahead.go guesses which come next
+//	remote_rebuild.go  a file whose object is lost is made again from another copy, such as those of remote_kept.go
 //	remote_horizon.go  Apply never reads the bucket, since the primary puts what it would need into the entry
 
 const defaultCacheBytes = 4 << 30

@@ -16,14 +16,16 @@ import (
 var errOvertaken = errors.New("the files have changed meanwhile")
 
 // WantsInventory reports whether Follow may have anything to do. With soon, local files are waiting to leave the disk, or deleted
-// samples the bucket.
+// samples the bucket, or an object is lost.
 func (sh *Shard) WantsInventory() (wants, soon bool) {
 	files, p, _ := sh.view()
+	soon = sh.hasKept.Load()
 	for _, f := range files {
 		wants = wants || f.Remote()
 		// The horizon covers the primary's files, and so perhaps only a part of this one.
 		beginsWithin := f.after < p.horizon.Index && min(f.MinT, f.newest()) < p.horizon.Time
-		soon = soon || f.Masked() || f.lostAt.Load() > 0 || (!f.Remote() && beginsWithin)
+		isLost := f.lostAt.Load() > 0 || f.recentDamage() != nil
+		soon = soon || f.Masked() || isLost || (!f.Remote() && beginsWithin)
 	}
 	return wants || soon, soon
 }
@@ -41,12 +43,13 @@ func (sh *Shard) Follow(ctx context.Context, inv *Inventory, isPrimary bool) err
 	sh.offloading.Lock()
 	defer sh.offloading.Unlock()
 	complete, err := sh.adoptAll(ctx, inv)
-	if isLasting(err) { // The next snapshot must not name that object again.
+	if isLasting(err) || !isPrimary { // The next snapshot must not name that object again, and a backup saves none.
 		sh.offers.Store(nil)
 	}
 	if complete || isPrimary {
 		err = errors.Join(err, sh.recallUnnamed(ctx, inv))
 	}
+	err = errors.Join(err, sh.releaseKept(ctx))
 	if errors.Is(err, ErrCorrupt) {
 		sh.store.report(sh, "offload", err)
 	}
@@ -76,7 +79,7 @@ func (sh *Shard) adoptAll(ctx context.Context, inv *Inventory) (complete bool, e
 		complete = complete && failed == nil
 		if failed != nil && !errors.Is(failed, errOvertaken) {
 			err = errors.Join(err, failed)
-			if !isLasting(failed) {
+			if !isLasting(failed) && !errors.Is(failed, errNoRoom) { // A later file may make room.
 				return false, err
 			}
 		}
@@ -91,8 +94,14 @@ func (cp *pinned) has(saved savedFile) bool {
 
 // mayAdopt reports whether all that a remote file holds belongs to the checkpoint, and may be remote there.
 func (cp *pinned) mayAdopt(inv *Inventory, saved savedFile) bool {
-	sameRemovals := inv.deleted <= cp.position.Index && !cp.outdates(saved, inv.Position.Index) && inv.purged && inv.dropped == cp.dropped
-	return sameRemovals && !cp.deleting && cp.history.Holds(inv.Position) && covers(cp.horizon, saved.stretch)
+	return cp.sharesRemovals(inv, saved) && covers(cp.horizon, saved.stretch)
+}
+
+// sharesRemovals reports whether an inventory is of the checkpoint's log, and both have lost the same samples of a file's extent.
+func (cp *pinned) sharesRemovals(inv *Inventory, saved savedFile) bool {
+	sameDeletions := inv.deleted <= cp.position.Index && !cp.outdates(saved, inv.Position.Index) && !cp.deleting
+	sameMoves := inv.purged && inv.dropped == cp.dropped
+	return sameDeletions && sameMoves && cp.history.Holds(inv.Position)
 }
 
 // adoptRemote adds a remote file to the shard, and takes what it holds out of the others.
@@ -111,15 +120,11 @@ func (sh *Shard) adoptRemote(ctx context.Context, cp *pinned, inv *Inventory, sa
 			x.old = append(x.old, f)
 		}
 	}
-	release, fits := sh.store.reserve(append(remoteOf(x.old), stub))
-	if !fits {
-		return errNoRoom
-	}
-	defer release()
-	known, err := sh.readBack(ctx, stub)
+	known, release, err := x.readBack(ctx, stub)
 	if err != nil {
 		return err
 	}
+	defer release()
 	remoteThrough := uint64(0)
 	if !slices.ContainsFunc(inv.files, func(o savedFile) bool { return o.remote && o != saved && !cp.has(o) }) {
 		remoteThrough = inv.remoteThrough()
@@ -137,12 +142,28 @@ func (sh *Shard) adoptRemote(ctx context.Context, cp *pinned, inv *Inventory, sa
 	return x.commit()
 }
 
-// readBack downloads the samples of a remote file.
-func (sh *Shard) readBack(ctx context.Context, f *file) (*segment.Segment, error) {
-	if f.Masked() {
-		return sh.wholeSegment(ctx, f)
+// readBack downloads the samples of a remote file. It reserves the room for them, and for those of the old files that are remote.
+func (x *exchange) readBack(ctx context.Context, f *file) (samples *segment.Segment, release func(), err error) {
+	download := func(out io.Writer) error { return x.sh.objects().download(ctx, f.samplesObject(), out) }
+	oldRemote := remoteOf(x.old)
+	for _, o := range x.sh.currentOffers(x.cp.files) {
+		if o.stub.Checksum == f.Checksum && o.stub.samplesObject() == f.samplesObject() && len(oldRemote) == 0 {
+			return o.samples, func() {}, download(io.Discard) // The hash shows that the bucket has the offer's bytes.
+		}
 	}
-	return sh.store.spoolUnnamed(func(out io.Writer) error { return sh.objects().download(ctx, f.samplesObject(), out) })
+	w, err := x.sh.store.reserveWorkspace(append(oldRemote, f), len(oldRemote) == 0 && !f.Masked())
+	if err != nil {
+		return nil, nil, err
+	}
+	if f.Masked() {
+		samples, err = x.sh.wholeSegment(ctx, f)
+	} else {
+		samples, err = w.spool(download)
+	}
+	if err != nil {
+		w.release()
+	}
+	return samples, w.release, err
 }
 
 // recallUnnamed makes local files of the remote ones that an inventory does not name, unless they are about to expire.

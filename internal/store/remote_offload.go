@@ -16,9 +16,10 @@ var errNoRoom = errors.New("the disk has no room to spare for a remote file")
 
 // offer is a remote file that snapshots list in the place of some of the shard's files. The shard itself changes only in Follow.
 type offer struct {
-	inputs  []*file
-	stub    *file
-	samples *segment.Segment
+	inputs   []*file
+	stub     *file
+	samples  *segment.Segment
+	inMemory bool // of samples
 }
 
 // currentOffers returns the offers whose inputs are all among some files.
@@ -55,15 +56,23 @@ func (sh *Shard) PrepareOffload(ctx context.Context) error {
 		if len(inputs) == 0 {
 			break
 		}
+		w, inputs, failed := sh.store.reserveOffer(inputs)
 		taken = append(taken, inputs...)
-		o, failed := sh.makeOffer(ctx, inputs, p.floor, sh.store.allCold(inputs, files))
 		if failed != nil {
-			sh.noteFailure(failed)
 			err = errors.Join(err, failed)
 			continue
 		}
-		offers = append(offers, o)
-		size += o.samples.Size()
+		o, failed := sh.makeOffer(ctx, w, inputs, p.floor, sh.store.allCold(inputs, files))
+		if failed == nil {
+			offers = append(offers, o)
+			size += o.samples.Size()
+			sh.offers.Store(new(offers)) // so that its memory counts
+		}
+		w.release()
+		if failed != nil {
+			sh.noteFailure(failed)
+			err = errors.Join(err, failed)
+		}
 	}
 	sh.offers.Store(&offers)
 	return sh.wrap(err)
@@ -96,12 +105,7 @@ func (sh *Shard) pickOffload(files, taken []*file, p *published) []*file {
 	return nil
 }
 
-func (sh *Shard) makeOffer(ctx context.Context, inputs []*file, floor int64, dense bool) (*offer, error) {
-	release, fits := sh.store.reserve(slices.Concat(inputs, remoteOf(inputs)))
-	if !fits {
-		return nil, errNoRoom
-	}
-	defer release()
+func (sh *Shard) makeOffer(ctx context.Context, w workspace, inputs []*file, floor int64, dense bool) (*offer, error) {
 	var segments []*segment.Segment
 	for _, f := range inputs {
 		seg, err := sh.wholeSegment(ctx, f)
@@ -112,7 +116,7 @@ func (sh *Shard) makeOffer(ctx context.Context, inputs []*file, floor int64, den
 	}
 	var draft *segment.Draft
 	hash := sha256.New()
-	samples, err := sh.store.spoolUnnamed(func(out io.Writer) (err error) {
+	samples, err := w.spool(func(out io.Writer) (err error) {
 		draft, err = segment.MergeForBucket(ctx, io.MultiWriter(out, hash), segments, floor, dense)
 		return err
 	})
@@ -121,7 +125,7 @@ func (sh *Shard) makeOffer(ctx context.Context, inputs []*file, floor int64, den
 	}
 	object := Object{[sha256.Size]byte(hash.Sum(nil)), samples.Size()}
 	stub, err := sh.store.spoolUnnamed(func(out io.Writer) error { return draft.WriteStub(ctx, out, samples, object.append(nil)) })
-	return &offer{inputs, mergedFile(inputs, stub), samples}, err
+	return &offer{inputs, mergedFile(inputs, stub), samples, w.inMemory > 0}, err
 }
 
 func remoteOf(files []*file) []*file {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -47,6 +48,49 @@ func TestRemoteFilesMatchTheModel(t *testing.T) {
 			s.checkRestore(allLocal)
 		}
 	})
+}
+
+// The objects are only said to be missing, so every read can be checked, before a file is rebuilt and after.
+func TestRebuiltFilesMatchTheModel(t *testing.T) {
+	var rebuilds atomic.Int64
+	t.Cleanup(func() { require.Positive(t, rebuilds.Load()) })
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		s := &tieredShard{t: t, w: newWorkload(seed), m: newModel(), bucket: new(storetest.Bucket)}
+		for range 3 {
+			s.replicas = append(s.replicas, newReplica(t, t.TempDir()).using(s.bucket))
+		}
+		lender := newReplica(t, t.TempDir()) // It never follows the bucket.
+		for range 400 {
+			s.write()
+			s.disturb()
+			lender.catchUp(s.log)
+			if s.w.IntN(5) == 0 {
+				require.NoError(t, lender.checkpoint().Publish())
+				require.NoError(t, lender.Compact())
+			}
+			r := s.replicas[s.w.IntN(3)]
+			if r != s.away && s.bucket.Latest != nil && s.w.IntN(4) == 0 && s.rebuildSome(r, lender) {
+				rebuilds.Add(1)
+				r.catchUp(s.log)
+				checkEverything(t, r.Shard, s.m, s.w)
+				checkStrips(t, r.Shard, s.m, s.w)
+			}
+		}
+		s.checkRestore(false)
+	})
+}
+
+func (s *tieredShard) rebuildSome(r, lender *replica) bool {
+	for _, o := range s.bucket.Latest.Remote() {
+		if s.w.IntN(3) == 0 {
+			r.NoteMissing(o.Name())
+		}
+	}
+	lent := new(storetest.Bucket)
+	lent.Save(s.t, lender.Shard)
+	rebuilt, err := r.Rebuild(s.t.Context(), lent.Latest, lent)
+	require.NoError(s.t, err)
+	return rebuilt
 }
 
 func (s *tieredShard) write() {

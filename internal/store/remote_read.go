@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,10 +45,10 @@ func (src *partSource) key(p segment.Part) partcache.Key {
 func (src *partSource) Read(p segment.Part, k segment.Key) (data []byte, pin any, err error) {
 	x := src.sh.store.fetcher
 	for {
-		if data, pin = x.cache.Get(src.key(p)); data != nil {
+		if data, pin = x.atHand(src.key(p)); data != nil {
 			return data, pin, nil
 		}
-		timeout, outage := x.timeout()
+		timeout, outage := x.timeout(src)
 		if timeout <= 0 {
 			return nil, nil, src.object.unreadable(outage)
 		}
@@ -62,6 +63,7 @@ func (src *partSource) Read(p segment.Part, k segment.Key) (data []byte, pin any
 type fetcher struct {
 	store   *Store
 	cache   *partcache.Cache
+	held    heldParts
 	budget  int64
 	waiting func() (done func())
 	serials atomic.Uint64
@@ -72,6 +74,7 @@ type fetcher struct {
 
 	mu       sync.Mutex
 	outage   error                      // why the last request has failed, unless its object was at fault
+	failing  Object                     // the only one that has met the outage, or zero once others have
 	probed   time.Time                  // when the last probe of an outage began
 	requests map[partcache.Key]*request // that are under way, by each of their parts
 	queued   int64                      // their bytes
@@ -80,9 +83,10 @@ type fetcher struct {
 
 // request is one read of neighbouring parts.
 type request struct {
-	src    *partSource
-	parts  []segment.Part
-	urgent chan struct{} // gets a value once a read waits for it
+	src      *partSource
+	parts    []segment.Part
+	urgent   chan struct{} // gets a value once a read waits for it
+	forWrite atomic.Bool
 
 	done chan struct{}
 	data []byte
@@ -122,11 +126,19 @@ func newFetcher(s *Store, opts Options) *fetcher {
 	return x
 }
 
-// timeout returns how long a read may wait for the bucket, and the cause of the outage if there is one.
-func (x *fetcher) timeout() (time.Duration, error) {
+// atHand returns a part's bytes, or nil. They last while pin is reachable.
+func (x *fetcher) atHand(k partcache.Key) (data []byte, pin any) {
+	if data, pin = x.cache.Get(k); data != nil {
+		return data, pin
+	}
+	return x.held.get(k), nil
+}
+
+// timeout returns how long a read of a file may wait for the bucket, and the cause of the outage if there is one.
+func (x *fetcher) timeout(src *partSource) (time.Duration, error) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if x.outage == nil {
+	if x.outage == nil || (x.failing.Size > 0 && x.failing != src.object) {
 		return requestTimeout, nil
 	}
 	if time.Since(x.probed) >= probeEvery {
@@ -156,7 +168,7 @@ func (x *fetcher) demand(src *partSource, p segment.Part, k segment.Key, readsAh
 func (x *fetcher) startLocked(src *partSource, parts []segment.Part) {
 	var requests []*request
 	for _, p := range parts {
-		if data, _ := x.cache.Get(src.key(p)); data != nil || x.requests[src.key(p)] != nil {
+		if data, _ := x.atHand(src.key(p)); data != nil || x.requests[src.key(p)] != nil {
 			continue
 		}
 		if len(requests) == 0 || !requests[len(requests)-1].takes(p) {
@@ -185,7 +197,7 @@ func (x *fetcher) run(r *request) {
 		slots = x.demandSlots
 		slots <- struct{}{}
 	}
-	if _, outage := x.timeout(); outage != nil && time.Since(queuedAt) > probeLength { // or a bucket that hangs would make the queue ever longer
+	if _, outage := x.timeout(r.src); outage != nil && time.Since(queuedAt) > probeLength { // or a bucket that hangs would make the queue ever longer
 		r.err = r.src.object.unreadable(outage)
 	} else {
 		x.download(r)
@@ -211,12 +223,24 @@ func (x *fetcher) download(r *request) {
 	r.data = out.Bytes()
 	x.requested.Inc()
 	x.received.Add(float64(len(r.data)))
+	x.noteOutcome(r.err)
+}
+
+// noteOutcome begins, widens or ends an outage. A bucket that lacks or refuses an object has answered, and holds up no read.
+func (x *fetcher) noteOutcome(err error) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.outage = nil
-	if failure, ok := errors.AsType[*ObjectError](r.err); ok && !failure.Lasting() {
-		x.outage = failure.Cause
+	failure, failed := errors.AsType[*ObjectError](err)
+	if !failed || failure.Lasting() || errors.Is(err, fs.ErrPermission) {
+		x.outage = nil
+		return
 	}
+	if x.outage == nil {
+		x.failing = failure.Object
+	} else if x.failing != failure.Object {
+		x.failing = Object{}
+	}
+	x.outage = failure.Cause
 }
 
 // keep caches the parts that have come whole.
@@ -227,6 +251,9 @@ func (x *fetcher) keep(r *request) {
 		failure = cmp.Or(failure, err)
 		if err == nil {
 			_ = x.cache.Put(r.src.key(p), data) // A disk that fails is reported by those who need it.
+		}
+		if err == nil && r.forWrite.Load() {
+			x.held.put(r.src.key(p), data)
 		}
 	}
 	if failure != nil {
@@ -258,11 +285,18 @@ func (src *partSource) fetchSoon(k segment.Key, in segment.Range) (ready bool, _
 		return false, err
 	}
 	x := src.sh.store.fetcher
-	if data, _ := x.cache.Get(src.key(parts[0])); data != nil {
+	if data, _ := x.atHand(src.key(parts[0])); data != nil {
 		return true, nil
 	}
-	timeout, outage := x.timeout()
-	return timeout > 0 && x.demand(src, parts[0], k, outage == nil) == nil, nil
+	timeout, outage := x.timeout(src)
+	if timeout <= 0 {
+		return false, nil
+	}
+	r := x.demand(src, parts[0], k, outage == nil)
+	if r != nil {
+		r.forWrite.Store(true)
+	}
+	return r == nil, nil
 }
 
 func isLasting(err error) bool {

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -36,25 +35,11 @@ func (im *Import) restore(ctx context.Context, inv *Inventory, from shardObjects
 	if err := im.save(); err != nil {
 		return err
 	}
-	var packed bytes.Buffer
-	downloads, running := errgroup.WithContext(ctx)
-	downloads.SetLimit(downloadsAtOnce)
-	remote := inv.Remote()
-	for _, o := range slices.Backward(inv.Objects()) {
-		if !allLocal && slices.Contains(remote, o) {
-			continue
-		}
-		downloads.Go(func() error {
-			if o == inv.state {
-				return from.download(running, o, &packed)
-			}
-			return im.downloadObject(running, from, o)
-		})
-	}
-	if err := downloads.Wait(); err != nil {
+	packed, err := im.downloadAll(ctx, inv, from, allLocal)
+	if err != nil {
 		return err
 	}
-	st, err := im.store.unpackState(packed.Bytes())
+	st, err := im.store.unpackState(packed)
 	if err != nil {
 		return err
 	}
@@ -64,7 +49,7 @@ func (im *Import) restore(ctx context.Context, inv *Inventory, from shardObjects
 		if saved.inherited {
 			rivals = im.files
 		}
-		f, err := im.restoreFile(ctx, saved, rivals, allLocal)
+		f, err := im.restoreFile(ctx, from, saved, rivals, allLocal)
 		if err != nil {
 			return err
 		}
@@ -76,8 +61,35 @@ func (im *Import) restore(ctx context.Context, inv *Inventory, from shardObjects
 	im.deleted = max(st.deletions.last(), st.moves.droppedAt)
 	im.deletions = st.deletions
 	im.gaps = nil
-	im.state = new(newPublished(&st, packed.Bytes()))
+	im.state = new(newPublished(&st, packed))
 	return im.save()
+}
+
+// downloadAll puts the files' objects at objectPath, and returns the state.
+func (im *Import) downloadAll(ctx context.Context, inv *Inventory, from shardObjects, allLocal bool) (packed []byte, err error) {
+	downloads, ctx := errgroup.WithContext(ctx)
+	downloads.SetLimit(downloadsAtOnce)
+	downloads.Go(func() (err error) {
+		packed, err = from.downloadState(ctx, inv)
+		return err
+	})
+	started := map[Object]bool{}
+	start := func(o Object) {
+		if !started[o] {
+			started[o] = true
+			downloads.Go(func() error { return im.downloadObject(ctx, from, o) })
+		}
+	}
+	for _, saved := range slices.Backward(inv.files) {
+		if saved.remote && allLocal {
+			start(saved.samplesObject)
+		}
+		if !saved.onlyCatalog {
+			start(saved.object)
+		}
+	}
+	err = downloads.Wait()
+	return packed, err
 }
 
 func (im *Import) objectPath(o Object) string { return filepath.Join(im.dir, o.Name()+partSuffix) }
@@ -99,7 +111,15 @@ func (im *Import) downloadObject(ctx context.Context, from shardObjects, o Objec
 }
 
 // restoreFile makes a file of a download, without the samples that any of some rivals has.
-func (im *Import) restoreFile(ctx context.Context, saved savedFile, rivals []*file, allLocal bool) (*file, error) {
+func (im *Import) restoreFile(ctx context.Context, from shardObjects, saved savedFile, rivals []*file, allLocal bool) (*file, error) {
+	if saved.onlyCatalog {
+		path, seg, err := im.store.spool(func(out io.Writer) error { return im.store.downloadCatalog(ctx, from, saved, out) })
+		if err != nil {
+			return nil, err
+		}
+		defer os.Remove(path)
+		return im.linkRestored(saved, path, seg)
+	}
 	path := im.objectPath(saved.object)
 	seg, err := im.openBlob(path, saved.blob, false)
 	if err != nil {
@@ -122,6 +142,10 @@ func (im *Import) restoreFile(ctx context.Context, saved savedFile, rivals []*fi
 		}
 		defer os.Remove(path)
 	}
+	return im.linkRestored(saved, path, seg)
+}
+
+func (im *Import) linkRestored(saved savedFile, path string, seg *segment.Segment) (*file, error) {
 	f := &file{Segment: seg, number: im.next, level: saved.level, after: saved.after, index: saved.index}
 	im.next++
 	im.unsynced = append(im.unsynced, f)

@@ -42,6 +42,7 @@ type Shard struct {
 	horizonTime atomic.Int64 // of state.horizon, for readers without mu
 	offloading  sync.Mutex
 	offers      atomic.Pointer[[]*offer] // changed under offloading
+	hasKept     atomic.Bool              // see remote_kept.go
 
 	compacting sync.Mutex
 	rewrite    *rewrite // for a deletion to come; under compacting

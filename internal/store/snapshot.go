@@ -19,8 +19,10 @@ const mostInherited = 16
 // concurrent use.
 type Snapshot struct {
 	Inventory
-	readers map[Object]io.ReaderAt
-	moves   widen.State
+	readers     map[Object]io.ReaderAt
+	moves       widen.State
+	store       *Store
+	packedState []byte
 }
 
 // Moves returns that part of the checkpoint's state.
@@ -91,6 +93,8 @@ func (sh *Shard) Snapshot(previous *Inventory) (*Snapshot, error) {
 	s := &Snapshot{Inventory: Inventory{Position: cp.position, Floor: cp.floor, state: objectOf(cp.state), removals: cp.removals}}
 	s.readers = map[Object]io.ReaderAt{s.state: bytes.NewReader(cp.state)}
 	s.moves = cp.moves
+	s.store = sh.store
+	s.packedState = cp.state
 	offers := sh.currentOffers(cp.files)
 	for _, o := range offers {
 		s.readers[o.stub.samplesObject()] = o.samples

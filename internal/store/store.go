@@ -43,6 +43,8 @@ type Options struct {
 	Spare func() int64
 	// CacheBytes is the disk for parts of remote files. 0 is 4 GiB.
 	CacheBytes int64
+	// MaxOffloadBytes is the memory through which files may leave a disk that has no room to spare. 0 is 1 GiB.
+	MaxOffloadBytes int64
 	// Waiting, if set, is called when a read begins to wait for the bucket, and done when it goes on.
 	Waiting func() (done func())
 	// SyncDir stands in for wire.SyncDir where the folders of shards are opened and dropped. It is for tests.
@@ -79,6 +81,9 @@ type Store struct {
 	bucket      atomic.Pointer[bucket] // or nil
 	fetcher     *fetcher
 	hasHorizons atomic.Bool // some shard has had one
+	// offloadBytes is the memory that workspaces have reserved.
+	offloadBytes    atomic.Int64
+	maxOffloadBytes int64
 
 	mu   sync.Mutex
 	open map[cluster.ShardID]*Shard
@@ -101,6 +106,7 @@ func Open(dir string, opts Options) (*Store, error) {
 		open: map[cluster.ShardID]*Shard{}, imports: map[cluster.ShardID]bool{}, maxMetadata: cmp.Or(opts.MaxMetadataBytes, math.MaxInt64),
 		maxMappings: cmp.Or(opts.MaxMappings, math.MaxInt64),
 	}
+	s.maxOffloadBytes = cmp.Or(opts.MaxOffloadBytes, maxFileBytes)
 	s.denseAfter = cmp.Or(opts.DenseAfter, defaultDenseAfter)
 	s.exemplarShare.budget = cmp.Or(opts.MaxExemplarBytes, math.MaxInt64)
 	if opts.SyncDir != nil {
@@ -154,7 +160,7 @@ func (s *Store) Close() error {
 		s.closeShard(sh.id)
 	}
 	s.workers.Wait()
-	s.fetcher.cache.Clear()
+	s.fetcher.cache.Close()
 	return nil
 }
 

@@ -72,19 +72,19 @@ func (c *Chain) lastReadable(ctx context.Context, listed []object.Info) (*Manife
 // Read returns one manifest.
 func (c *Chain) Read(ctx context.Context, number uint64) (*Manifest, error) {
 	key := numbered(manifestsOf(c.id), number)
-	m := new(Manifest)
+	m := new(storedManifest)
 	if err := read(ctx, c.store, key, manifestMagic, m); err != nil {
 		return nil, err
 	}
 	if m.Shard != c.id || m.Number != number {
 		return nil, fmt.Errorf("%s: %w: it is a copy of another manifest", key, wire.ErrMalformed)
 	}
-	return m, nil
+	return m.manifest(), nil
 }
 
 // publish returns nil only if m has become the head.
 func (c *Chain) publish(ctx context.Context, m *Manifest) error {
-	err := create(ctx, c.store, numbered(manifestsOf(c.id), m.Number), manifestMagic, m)
+	err := create(ctx, c.store, numbered(manifestsOf(c.id), m.Number), manifestMagic, m.stored())
 	if errors.Is(err, fs.ErrExist) {
 		return ErrOvertaken
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -23,6 +24,8 @@ type Checkpoint struct {
 	// Inventory is in the store's encoding, and needs only Objects.
 	Inventory []byte `json:"inventory"`
 	Objects   []Ref  `json:"objects"`
+	// Duplicates counts the first of Objects, which a restore reads only if it finds another object lost.
+	Duplicates int `json:"-"`
 	// Grids are those to which the shard has released a metric, or under which it has opened. It is about to open under ReadyFor.
 	Grids    []*cluster.Grid `json:"grids,omitempty"`
 	ReadyFor []*cluster.Grid `json:"ready_for,omitempty"`
@@ -42,6 +45,25 @@ type Manifest struct {
 	// Settled is the last manifest that awaits nothing, which is usually this one. No Cut goes further back.
 	Settled Point `json:"settled"`
 	Checkpoint
+}
+
+// storedManifest is a Manifest as JSON, whose objects are only those that a restore needs.
+type storedManifest struct {
+	Manifest
+	DuplicateObjects []Ref `json:"duplicates,omitempty"`
+}
+
+func (m *Manifest) stored() *storedManifest {
+	s := &storedManifest{*m, m.Objects[:m.Duplicates]}
+	s.Objects = m.Objects[m.Duplicates:]
+	return s
+}
+
+func (s *storedManifest) manifest() *Manifest {
+	m := s.Manifest
+	m.Objects = slices.Concat(s.DuplicateObjects, s.Objects)
+	m.Duplicates = len(s.DuplicateObjects)
+	return &m
 }
 
 // A Point is a manifest's number and its Through. The zero value is none.

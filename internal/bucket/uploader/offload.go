@@ -27,15 +27,20 @@ func (j job) delayOffload() { j.shard.offload.delay(j.u.tickPeriod(), j.u.host.C
 
 // prepareOffload is the primary's step before a snapshot. It is left for later if the snapshot is urgent.
 func (j job) prepareOffload(ctx context.Context, previous *store.Inventory) {
+	undelayed := j.shard.offload
 	j.delayOffload()
 	if wants, _ := j.copy.WantsInventory(); !wants || previous == nil {
 		return
 	}
 	j.inOffloadTurn(ctx, func() error {
-		if err := j.copy.Follow(ctx, previous, true); err != nil {
+		if err := j.follow(ctx, previous, true); err != nil {
 			j.warnOfOffload(ctx, err)
 		}
-		if _, urgent := j.goal(new(j.progress())); urgent || j.u.bucketMayMove() {
+		if _, urgent := j.goal(new(j.progress())); urgent {
+			j.shard.offload = undelayed // or frequent syncs would put it off for ever
+			return nil
+		}
+		if j.u.bucketMayMove() {
 			return nil
 		}
 		return j.copy.PrepareOffload(ctx)
@@ -70,7 +75,7 @@ func (j job) followInventory(ctx context.Context, inv *store.Inventory, isPrimar
 		return
 	}
 	before := j.copy.Usage().Bytes
-	j.inOffloadTurn(ctx, func() error { return j.copy.Follow(ctx, inv, isPrimary) })
+	j.inOffloadTurn(ctx, func() error { return j.follow(ctx, inv, isPrimary) })
 	if j.copy.Usage().Bytes < before { // More may be waiting.
 		j.shard.offload.pause = 0
 	}

@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidemark/internal/bucket/chain"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/store"
 )
 
@@ -153,7 +154,11 @@ func (j job) snapshot(previous *store.Inventory) (*store.Snapshot, error) {
 		return nil, nil
 	}
 	if err == nil && len(p.lost) > 0 { // What was lost may be a former primary's file.
-		return j.copy.Snapshot(nil)
+		previous = nil
+		snapshot, err = j.copy.Snapshot(nil)
+	}
+	if err == nil && j.m.Level() >= level.Mended {
+		err = snapshot.AddDuplicates(previous)
 	}
 	return snapshot, err
 }
@@ -165,6 +170,7 @@ func (j job) draft(s *store.Snapshot) chain.Draft {
 		Position: s.Position, Ballot: j.u.cfg.Control.Map().Ballot, Through: p.through(s.Position), Samples: s.Samples(), Inventory: s.Append(nil),
 		Grids: s.Moves().Grids(), ReadyFor: s.Moves().ReadyFor(), Settings: j.m.Settings(), Lineage: lineageOf(j.m),
 	}
+	d.Duplicates = len(s.Duplicates())
 	objects := map[string]store.Object{}
 	for _, o := range s.Objects() {
 		objects[o.Name()] = o
@@ -194,6 +200,9 @@ func (j job) collect(ctx context.Context, head chain.Head) {
 		lost, err := j.shard.chain.Collect(ctx, head.Manifest, keepFor)
 		if err == nil || len(lost) > 0 {
 			j.u.locked(func() { j.shard.lost = lost })
+		}
+		for _, ref := range lost {
+			j.copy.NoteMissing(ref.Name)
 		}
 		return err
 	})

@@ -8,10 +8,12 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"time"
 
 	"harborline.example/tidemark/internal/bucket/chain"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/wire"
@@ -149,11 +151,15 @@ func loadManifest(ctx context.Context, p *place, manifest *chain.Manifest, skipp
 	if err != nil {
 		return &controlapi.LoadFailure{Shard: req.Shard, Text: fmt.Sprintf("the manifest of shard %d: %v", req.Shard, err)}
 	}
+	without := (*store.Inventory).Without
+	if req.Map.Level() >= level.Mended { // All replicas must load the same.
+		without = (*store.Inventory).Salvage
+	}
 	for _, o := range inv.Objects() {
 		if !slices.Contains(skipped, o.Name()) {
 			continue
 		}
-		if less, ok := inv.Without(o); ok {
+		if less, ok := without(inv, o); ok {
 			inv = less
 		}
 	}
@@ -177,12 +183,25 @@ func loadManifest(ctx context.Context, p *place, manifest *chain.Manifest, skipp
 	if errors.Is(err, fs.ErrNotExist) {
 		failure.Text = refs[bad.Object.Name()].Key(req.Shard) + " is missing"
 	}
-	if _, isFile := inv.Without(bad.Object); isFile {
+	if _, isFile := without(inv, bad.Object); isFile {
+		if inv.IsLastCatalog(bad.Object) {
+			failure.Text += " (the series that retired into it are lost with it, in all files)"
+		}
 		failure.Remedy = &cluster.Seed{Manifest: manifest.Number, Skipped: append(slices.Clip(skipped), bad.Object.Name())}
 	} else if manifest.Number > 1 { // No file is of use without the state.
 		failure.Remedy = &cluster.Seed{Manifest: manifest.Number - 1, Skipped: skipped}
+		failure.Text += fmt.Sprintf(" (without it the shard goes back to %s, which undoes later writes and deletions)", savedBefore(ctx, p, manifest))
 	}
 	return failure
+}
+
+// savedBefore describes the time of the manifest before one.
+func savedBefore(ctx context.Context, p *place, m *chain.Manifest) string {
+	earlier, err := chain.New(p, m.Shard).Read(ctx, m.Number-1)
+	if err != nil {
+		return "the save before"
+	}
+	return time.UnixMilli(earlier.Through).UTC().Format(time.RFC3339)
 }
 
 // countedObjects tells of the bytes that are read.

@@ -70,6 +70,7 @@ type Uploader struct {
 	current *place            // of the cluster's own bucket, or nil
 	shards  map[cluster.ShardID]*shard
 	loads   map[cluster.ShardID]load
+	loans   map[cluster.ShardID]loan
 }
 
 // New returns an Uploader that can Seed. The host needs that before Start can be given the host.
@@ -78,7 +79,7 @@ func New(cfg Config) *Uploader {
 	u := &Uploader{
 		cfg: cfg, wake: make(chan struct{}, 1), warn: rate.Sometimes{Interval: time.Minute},
 		saves: make(turns, savesAtOnce), largeSaves: make(turns, largeSavesAtOnce), offloads: make(turns, offloadsAtOnce),
-		places: map[string]*place{}, shards: map[cluster.ShardID]*shard{}, loads: map[cluster.ShardID]load{},
+		places: map[string]*place{}, shards: map[cluster.ShardID]*shard{}, loads: map[cluster.ShardID]load{}, loans: map[cluster.ShardID]loan{},
 	}
 	u.metrics = newMetrics(u)
 	return u
@@ -91,6 +92,8 @@ func (u *Uploader) Start(h *host.Host, server *rpc.Server) (stop func() error) {
 	controlapi.Handle(server, controlapi.LoadingMethod, u.serveLoading)
 	controlapi.Handle(server, controlapi.SurveyMethod, u.serveSurvey)
 	controlapi.Handle(server, controlapi.FolderMethod, u.serveFolder)
+	controlapi.Handle(server, controlapi.LendMethod, u.serveLend)
+	controlapi.Handle(server, controlapi.ReadLentMethod, u.serveLent)
 	ctx, cancel := context.WithCancel(context.Background())
 	u.running.Go(func() { u.run(ctx) })
 	return func() error {

@@ -13,7 +13,9 @@ var (
 	SurveyMethod  = rpc.Method{Name: "bucket.survey", Lane: rpc.Bulk}   // AskSurvey; Survey
 
 	// These are for level.Mended.
-	FolderMethod = rpc.Method{Name: "bucket.folder", Lane: rpc.Bulk} // AskFolder; Folder
+	FolderMethod   = rpc.Method{Name: "bucket.folder", Lane: rpc.Bulk} // AskFolder; Folder
+	LendMethod     = rpc.Method{Name: "bucket.lend", Lane: rpc.Bulk}   // AskLoan; an inventory as the body, or none
+	ReadLentMethod = rpc.Method{Name: "bucket.lent", Lane: rpc.Bulk}   // AskLent; some bytes as the body
 )
 
 // A Mark says that a shard's log up to a position has every write that was acknowledged before a time.
@@ -63,6 +65,21 @@ type AskFolder struct {
 // Folder answers AskFolder.
 type Folder struct {
 	Identity string `json:"identity"`
+}
+
+// AskLoan asks a replica for a snapshot that does without some of the objects that the bucket has lost.
+type AskLoan struct {
+	Cluster string          `json:"cluster"`
+	Shard   cluster.ShardID `json:"shard"`
+	Lost    []string        `json:"lost"`
+}
+
+// AskLent asks for an object of that snapshot, from an offset on.
+type AskLent struct {
+	Shard  cluster.ShardID `json:"shard"`
+	Hash   [32]byte        `json:"hash"`
+	Size   int64           `json:"size"`
+	Offset int64           `json:"offset"`
 }
 
 // Loading is a node's part in a restore.

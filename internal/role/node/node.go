@@ -146,7 +146,7 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 func openShards(p *process.Process, agent *member.Agent, cfg Config) (*host.Host, *store.Store, *uploader.Uploader, error) {
 	damage := newDamages()
 	st, err := store.Open(filepath.Join(p.Dir, shardsDir), store.Options{
-		MaxMetadataBytes: p.Memory / 16, MaxExemplarBytes: p.Memory / 32, MaxMappings: maxMappings(),
+		MaxMetadataBytes: p.Memory / 16, MaxExemplarBytes: p.Memory / 32, MaxOffloadBytes: p.Memory / 4, MaxMappings: maxMappings(),
 		Logger: p.Logger, Registerer: p.Registry, DenseAfter: cfg.DenseAfter, CacheBytes: cfg.BucketCache, Waiting: sched.Process().Lend,
 		OnDamage: damage.report, Spare: func() int64 { return host.Spare(p.Dir) },
 	})

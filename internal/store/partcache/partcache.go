@@ -37,6 +37,7 @@ type Cache struct {
 	file     *os.File  // of the newest
 	inUse    int64     // their bytes
 	failedAt time.Time // when a collection last freed too little
+	closed   bool
 
 	mu    sync.RWMutex
 	parts map[Key]place
@@ -80,6 +81,9 @@ func (c *Cache) Put(k Key, data []byte) error {
 	}
 	c.writing.Lock()
 	defer c.writing.Unlock()
+	if c.closed {
+		return nil
+	}
 	if c.file == nil || c.newest().used+size > int64(len(c.newest().data)) {
 		if err := c.beginSlab(max(size, c.budget/slabShare)); err != nil || c.file == nil {
 			return err
@@ -178,4 +182,12 @@ func (c *Cache) Clear() {
 	for len(c.slabs) > 0 {
 		c.dropOldest()
 	}
+}
+
+// Close is Clear for good. A download that ends later does not touch the folder.
+func (c *Cache) Close() {
+	c.writing.Lock()
+	c.closed = true
+	c.writing.Unlock()
+	c.Clear()
 }

@@ -1,0 +1,171 @@
+package store
+
+import (
+	"context"
+	"io"
+	"io/fs"
+	"slices"
+
+	"harborline.example/tidemark/internal/store/segment"
+)
+
+// A remote file whose object is lost can be made again from another copy of the shard, the donor, however its files differ.
+// The donor must have every sample of the lost file, and none that this checkpoint never had or has deleted. What it has beyond
+// the shard's sound files is then exactly what was lost.
+
+// LostObjects returns the names of the remote files' objects that were lately found missing or damaged.
+func (sh *Shard) LostObjects() (names []string) {
+	files, _, _ := sh.view()
+	for _, f := range files {
+		if f.recentDamage() != nil {
+			names = append(names, f.samplesObject().Name())
+		}
+	}
+	return names
+}
+
+// NeedsObject reports whether a remote file has its samples in the named object.
+func (sh *Shard) NeedsObject(name string) bool { return sh.remoteFile(name) != nil }
+
+// NoteMissing tells the shard of an object that a listing of the bucket lacks.
+func (sh *Shard) NoteMissing(name string) {
+	if f := sh.remoteFile(name); f != nil {
+		sh.noteDamagedObject(f.samplesObject().unreadable(fs.ErrNotExist))
+	}
+}
+
+func (sh *Shard) remoteFile(objectName string) *file {
+	files, _, _ := sh.view()
+	for _, f := range files {
+		if f.Remote() && f.samplesObject().Name() == objectName {
+			return f
+		}
+	}
+	return nil
+}
+
+// Rebuild makes local files of those with lost objects for which an inventory can be the donor, and reports whether there were any.
+func (sh *Shard) Rebuild(ctx context.Context, donor *Inventory, objects Objects) (rebuilt bool, _ error) {
+	sh.offloading.Lock()
+	defer sh.offloading.Unlock()
+	cp, err := sh.pin()
+	if err != nil {
+		return false, sh.wrap(err)
+	}
+	lost := slices.DeleteFunc(slices.Clone(cp.files), func(f *file) bool { return f.recentDamage() == nil || !cp.mayRebuild(f, donor) })
+	if len(lost) == 0 {
+		return false, nil
+	}
+	err = sh.rebuild(cp, lost, func(r *rebuilding) error {
+		for _, saved := range donor.files {
+			if _, isNeeded := r.within(saved.stretch); !isNeeded || (saved.remote && cp.has(saved)) {
+				continue
+			}
+			whole, err := sh.store.downloadWhole(ctx, shardObjects{objects, sh.id}, saved)
+			if err != nil {
+				return err
+			}
+			if err := r.take(ctx, saved.stretch, whole); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return err == nil, sh.wrap(err)
+}
+
+// mayRebuild reports whether an inventory can be the donor for one of the checkpoint's files.
+func (cp *pinned) mayRebuild(f *file, donor *Inventory) bool {
+	lost := savedFile{holding: f.holding()}
+	hasAll := !donor.names(f) && f.index <= donor.Position.Index && donor.Floor <= max(cp.floor, f.MinT)
+	hasLater := func(saved savedFile) bool { return saved.meets(lost.stretch) && saved.index > cp.position.Index }
+	return hasAll && cp.sharesRemovals(donor, lost) && !slices.ContainsFunc(donor.files, hasLater)
+}
+
+// downloadWhole returns a saved file as an ordinary segment.
+func (s *Store) downloadWhole(ctx context.Context, from shardObjects, saved savedFile) (*segment.Segment, error) {
+	seg, err := s.spoolUnnamed(func(out io.Writer) error { return from.download(ctx, saved.object, out) })
+	if err != nil || !saved.remote {
+		return seg, err
+	}
+	return s.spoolUnnamed(func(out io.Writer) error { return s.localize(ctx, from, &file{Segment: seg}, out) })
+}
+
+// rebuilding is an exchange whose old files have lost their objects.
+type rebuilding struct {
+	exchange
+	sound   map[*file]*segment.Segment // those of the other files that have been needed, as ordinary segments
+	samples int64                      // taken so far
+}
+
+// rebuild replaces some remote files by their catalogs, and by the samples that fill takes.
+func (sh *Shard) rebuild(cp *pinned, lost []*file, fill func(*rebuilding) error) error {
+	release, fits := sh.store.reserve(slices.Concat(lost, lost)) // a donor's files, and what is taken from them
+	if !fits {
+		return errNoRoom
+	}
+	defer release()
+	r := &rebuilding{exchange: exchange{sh: sh, cp: cp, old: lost}, sound: map[*file]*segment.Segment{}}
+	defer r.discard()
+	if err := fill(r); err != nil {
+		sh.noteDamagedObject(err) // If that is another file's, the next try rebuilds both.
+		return err
+	}
+	for _, f := range lost {
+		catalog := &file{level: f.level, after: f.after, index: f.index}
+		if err := r.spool(catalog, func(out io.Writer) error { return writeCatalog(out, f.Segment) }); err != nil {
+			return err
+		}
+	}
+	return r.commit()
+}
+
+// within returns the least stretch that holds the lost files which meet another, if any do.
+func (r *rebuilding) within(s stretch) (lost stretch, ok bool) {
+	for _, f := range r.old {
+		if own := f.holding().stretch; own.meets(s) {
+			if !ok {
+				lost = own
+			}
+			lost = lost.hull(own)
+			ok = true
+		}
+	}
+	return lost, ok
+}
+
+// take adds the lost samples that one file of a donor has.
+func (r *rebuilding) take(ctx context.Context, from stretch, whole *segment.Segment) error {
+	lost, ok := r.within(from)
+	if !ok {
+		return nil
+	}
+	from.Samples = segment.Range{MinT: max(lost.Samples.MinT, from.Samples.MinT, r.cp.floor), MaxT: min(lost.Samples.MaxT, from.Samples.MaxT)}
+	from.Retired = segment.NoTimes()
+	if from.Samples.MinT > from.Samples.MaxT {
+		return nil
+	}
+	var known []*segment.Segment
+	for _, added := range r.added {
+		known = append(known, added.file.Segment)
+	}
+	for _, f := range r.cp.files {
+		if slices.Contains(r.old, f) || !f.holding().meets(from) {
+			continue
+		}
+		if r.sound[f] == nil {
+			seg, err := r.sh.wholeSegment(ctx, f)
+			if err != nil {
+				return err
+			}
+			r.sound[f] = seg
+		}
+		known = append(known, r.sound[f])
+	}
+	part := &file{level: r.old[0].level, after: max(from.after, lost.after), index: min(from.index, lost.index)}
+	if err := r.spool(part, func(out io.Writer) error { return whole.ExtractWith(ctx, out, from.Samples, known, nil) }); err != nil {
+		return err
+	}
+	r.samples += part.Samples
+	return nil
+}

@@ -1,0 +1,171 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+	"slices"
+	"sync"
+
+	"harborline.example/tidemark/internal/store/segment"
+)
+
+// Some small parts of a snapshot are needed to make sense of all the others. The state has the labels of the live series and
+// the deletions, and a file's catalog has the labels of the series that retired into it. So each is saved a second time, and the
+// loss of any one object costs only the samples that are in it.
+
+// duplicateMark begins a duplicate, so that its hash is never that of the original.
+const duplicateMark = "\x00"
+
+// AddDuplicates makes the snapshot name those copies too. previous is as for Snapshot.
+func (s *Snapshot) AddDuplicates(previous *Inventory) error {
+	if s.state.Size > 0 {
+		data := slices.Concat([]byte(duplicateMark), s.packedState)
+		s.stateDuplicate = objectOf(data)
+		s.readers[s.stateDuplicate] = bytes.NewReader(data)
+	}
+	previous = cmp.Or(previous, new(Inventory))
+	for i := range s.files {
+		saved := &s.files[i]
+		f, isOwn := s.readers[saved.object].(*file)
+		if !isOwn || f.Retired.MinT > f.Retired.MaxT {
+			continue
+		}
+		pack := func() ([]byte, error) { return s.store.packCatalog(f) }
+		if earlier := previous.find(f); earlier != nil {
+			saved.catalog = earlier.catalog
+		}
+		if saved.catalog.Size == 0 {
+			if f.catalog.Load() == nil {
+				data, err := pack()
+				if err != nil {
+					return f.wrap(err)
+				}
+				f.catalog.Store(new(objectOf(data)))
+			}
+			saved.catalog = *f.catalog.Load()
+		}
+		s.readers[saved.catalog] = lazyBytes(sync.OnceValues(pack))
+	}
+	return nil
+}
+
+// Duplicates returns the objects that AddDuplicates has added, each once.
+func (inv *Inventory) Duplicates() (all []Object) {
+	for _, f := range inv.files {
+		if f.catalog.Size > 0 && !slices.Contains(all, f.catalog) {
+			all = append(all, f.catalog)
+		}
+	}
+	if inv.stateDuplicate.Size > 0 {
+		all = append(all, inv.stateDuplicate)
+	}
+	return all
+}
+
+// lazyBytes are made only if they are read.
+type lazyBytes func() ([]byte, error)
+
+func (l lazyBytes) ReadAt(p []byte, offset int64) (int, error) {
+	data, err := l()
+	if err != nil {
+		return 0, err
+	}
+	return bytes.NewReader(data).ReadAt(p, offset)
+}
+
+// writeCatalog writes a segment with the retired series of another, and no samples.
+func writeCatalog(out io.Writer, from *segment.Segment) error {
+	listings, err := from.Listings(allTimes())
+	if err != nil {
+		return err
+	}
+	return segment.NewWriter(out).Finish(listings)
+}
+
+func (s *Store) packCatalog(f *file) ([]byte, error) {
+	var catalog bytes.Buffer
+	if err := writeCatalog(&catalog, f.Segment); err != nil {
+		return nil, err
+	}
+	return s.encoder.EncodeAll(catalog.Bytes(), []byte(duplicateMark)), nil
+}
+
+// downloadDuplicate returns the bytes after the mark.
+func (b shardObjects) downloadDuplicate(ctx context.Context, o Object) ([]byte, error) {
+	var data bytes.Buffer
+	err := b.download(ctx, o, &data)
+	return bytes.TrimPrefix(data.Bytes(), []byte(duplicateMark)), err
+}
+
+// downloadState returns an inventory's state from either of its objects. If both are lost, the error names the first.
+func (b shardObjects) downloadState(ctx context.Context, inv *Inventory) ([]byte, error) {
+	if inv.state.Size == 0 {
+		return nil, nil
+	}
+	var packed bytes.Buffer
+	err := b.download(ctx, inv.state, &packed)
+	if !isLasting(err) || inv.stateDuplicate.Size == 0 {
+		return packed.Bytes(), err
+	}
+	data, again := b.downloadDuplicate(ctx, inv.stateDuplicate)
+	if isLasting(again) {
+		return nil, err
+	}
+	return data, again
+}
+
+// downloadCatalog writes the catalog of a file whose samples are given up, from its stub or else from the duplicate.
+func (s *Store) downloadCatalog(ctx context.Context, from shardObjects, saved savedFile, out io.Writer) error {
+	if saved.object.Size > 0 {
+		stub, err := s.spoolUnnamed(func(out io.Writer) error { return from.download(ctx, saved.object, out) })
+		if err != nil {
+			return err
+		}
+		return writeCatalog(out, stub)
+	}
+	packed, err := from.downloadDuplicate(ctx, saved.catalog)
+	if err != nil {
+		return err
+	}
+	catalog, err := s.decoder.DecodeAll(packed, nil)
+	if err == nil {
+		_, err = out.Write(catalog)
+	}
+	return err
+}
+
+// Salvage is Without, but keeps the file's catalog as long as some other object has that.
+func (inv *Inventory) Salvage(o Object) (_ *Inventory, isFile bool) {
+	rest := *inv
+	rest.files = nil
+	for _, f := range inv.files {
+		before := f
+		if f.catalog == o {
+			f.catalog = Object{}
+		}
+		if f.object == o || f.samplesObject == o {
+			f.onlyCatalog = true
+			f.remote = false
+			f.samplesObject = Object{}
+			f.samples = 0
+		}
+		if f.object == o {
+			f.object = Object{}
+		}
+		isFile = isFile || f != before
+		if f.object.Size+f.catalog.Size > 0 {
+			rest.files = append(rest.files, f)
+		}
+	}
+	return &rest, isFile
+}
+
+// IsLastCatalog reports whether an object has the only copy of a catalog.
+func (inv *Inventory) IsLastCatalog(o Object) bool {
+	return slices.ContainsFunc(inv.files, func(f savedFile) bool {
+		isLast := (f.object == o && f.catalog.Size == 0) || (f.catalog == o && f.object.Size == 0)
+		return isLast && f.Retired.MinT <= f.Retired.MaxT
+	})
+}
