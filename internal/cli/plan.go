@@ -52,10 +52,10 @@ func (cmd planShowCmd) Run(c console, parent *planCmd) error {
 func printPlan(s *sheet, rep planner.Report) {
 	s.line("Plan version %d: %s", rep.Version, english.Plural(rep.Total, "summary", "summaries"))
 	b := rep.Budget
-	if rep.Measured || rep.Surveyed {
-		s.line("Budget: %s of %s, %.2f of %.1f cores", bytesText(b.UsedBytes), bytesText(b.Bytes), b.UsedCores, b.Cores)
-	} else {
+	if !rep.Measured && !rep.Surveyed {
 		s.line("No controller answers, so coverage, costs and savings are missing.")
+	} else if b.Bytes > 0 { // A tenant's report lacks the cluster's budget.
+		s.line("Budget: %s of %s, %.2f of %.1f cores", bytesText(b.UsedBytes), bytesText(b.Bytes), b.UsedCores, b.Cores)
 	}
 	if rep.Surveyed {
 		s.line("No controller answers, so misses are unknown, and hits count from each gateway's start.")

@@ -132,7 +132,7 @@ func (rulesListCmd) Run(c console, parent *rulesCmd) error {
 					failures = append(failures, []any{r.Name, g.File, g.Name, r.LastError})
 				}
 				for _, a := range cmp.Or(r.Alerting, &ruleapi.Alerting{}).Alerts {
-					alerts = append(alerts, []any{a.State, timeText(a.ActiveAt.UnixMilli()), a.Labels})
+					alerts = append(alerts, []any{a.State, timeText(a.ActiveAt.UnixMilli()), tenant.ID(g.Tenant).Mark(a.Labels.String())})
 					if a.State == alert.Firing {
 						firing++
 					}

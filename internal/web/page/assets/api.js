@@ -5,7 +5,7 @@
  *   plan_version_remembered?: boolean, shards: number, series: number, troubles?: string[], notices?: string[]}} Member
  * @typedef {{leader: string, note?: string, waits?: string[], plan_version: number, copies: number, members: Member[],
  *   counting?: boolean, shards: {in_sync?: string[], series: number}[]}} Cluster
- * @typedef {{id: number, expr: string, state: string, pinned: boolean, since_version: number, window_text: string,
+ * @typedef {{id: number, tenant?: string, expr: string, state: string, pinned: boolean, since_version: number, window_text: string,
  *   coverage: {state: string, fraction: number, from_ms: number, to_ms: number}, bytes: number, cores: number, hits: number,
  *   samples_saved_per_second: number, dashboards: string[]}} Summary
  * @typedef {{version: number, time_ms: number, reason?: string, counts: Record<string, number>,
@@ -22,12 +22,13 @@
  * @typedef {{name: string, count: number, growth: number}} Count
  * @typedef {{largest: Count[], growing: Count[]}} Ranking
  * @typedef {{time_ms: number, window_ms: number, metrics: Ranking, jobs: Ranking, labels: Ranking}} Growth
- * @typedef {{id: string, gateway: string, route: string, query: string, dashboard: string, rule: boolean, client: string, range_ms: number,
+ * @typedef {{id: string, tenant?: string, gateway: string, route: string, query: string, dashboard: string, rule: boolean, client: string, range_ms: number,
  *   step_ms: number, began_ms: number, seconds: number, bytes: number, path?: string, series: number, samples: number, error?: string}} Query
  * @typedef {{total_running: number, running: Query[], recent: (Query & {runs: number, total_seconds: number})[], silent_gateways: string[]}} Queries
- * @typedef {{labels: Record<string, string>, annotations: Record<string, string>, state: string, activeAt: string, value: string}} Alert
+ * @typedef {{labels: Record<string, string>, annotations: Record<string, string>, state: string, activeAt: string, value: string,
+ *   tenant?: string}} Alert
  * @typedef {{namespace: string, group: string, name: string, query: string, health: string, state?: string, lastError?: string,
- *   lastEvaluation: string, evaluationTime: number}} Rule
+ *   lastEvaluation: string, evaluationTime: number, tenant?: string}} Rule
  * @typedef {{total_rules: number, failing: number, firing: number, pending: number, rules: Rule[], alerts: Alert[]}} Rules
  * @typedef {{name: string, series: number, bytes: number, samples_per_second: number, queries_per_second: number,
  *   query_seconds_per_second: number, quota: {series?: number, samples_per_second?: number, retention_ms?: number}}} Tenant
@@ -76,6 +77,7 @@ export const cancelQuery = (id, token) => call("admin/queries/cancel?all_tenants
   method: "POST", body: new URLSearchParams({ id }), ...(token && { headers: { Authorization: `Bearer ${token}` }, credentials: "omit" }),
 });
 
-/** @param {Record<string, string>} form @param {AbortSignal} signal */
-export const getAnswer = async (form, signal) =>
-  /** @type {Answer} */ (await call(form.step ? "query_range" : "query", { method: "POST", body: new URLSearchParams(form), signal }));
+/** @param {Record<string, string>} form @param {string} tenant empty for the token's, or the default one @param {AbortSignal} signal */
+export const getAnswer = async (form, tenant, signal) => /** @type {Answer} */ (await call(form.step ? "query_range" : "query", {
+  method: "POST", body: new URLSearchParams(form), headers: tenant ? { "X-Scope-OrgID": tenant } : {}, signal,
+}));

@@ -76,8 +76,20 @@ export const code = (text) => el("code", "", text);
 
 const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
-/** @param {number} n */
-export const compact = (n) => compactFormat.format(n);
+/** Three digits of a number, in at most ten characters. @param {number} n */
+export function compact(n) {
+  const isExtreme = n !== 0 && (Math.abs(n) < 1e-3 || Math.abs(n) >= 1e15);
+  return isExtreme ? Number(n.toPrecision(3)).toExponential() : compactFormat.format(n);
+}
+
+/** Reads a value as the API writes it. @param {string} text */
+export const numberOf = (text) => Number(text.replace("Inf", "Infinity"));
+
+/** A value with all its digits. @param {number} n */
+export const whole = (n) => (n === Infinity ? "+Inf" : n === -Infinity ? "-Inf" : String(n));
+
+/** Says whose a text is, unless it is the default tenant's. @param {string | undefined} tenant @param {string} text */
+export const marked = (tenant, text) => (tenant ? `[${tenant}] ${text}` : text);
 
 /** @param {number} n */
 export function bytes(n) {

@@ -1,9 +1,9 @@
 // A line graph of a range result.
-import { code, compact, el, moment, tight } from "./dom.js";
+import { code, compact, el, moment, tight, whole } from "./dom.js";
 
 /** @typedef {{name: string, points: [seconds: number, value: number][]}} Line */
 
-const height = 230, left = 48, right = 8, top = 8, bottom = 34, shownOnHover = 8;
+const height = 230, left = 64, right = 8, top = 8, bottom = 34, shownOnHover = 8;
 const colours = ["#0f9d8a", "#e08a1e", "#4c7fe0", "#d6455d", "#8b6be0", "#6aa32a", "#c95fb4", "#2fa6c9"];
 
 /**
@@ -73,7 +73,7 @@ export function graph(lines, { start, end, step }, width) {
     cursor.replaceChildren(svg("line", { x1: x(time), x2: x(time), y1: top, y2: height - bottom }), ...shown.filter((p) => Number.isFinite(p.value))
       .map((p, rank) => svg("circle", { cx: x(time), cy: y(p.value), r: rank === 0 ? 5 : 2.5, fill: colours[p.i % colours.length] })));
     tip.replaceChildren(el("b", "", moment(time * 1000)),
-      ...shown.map((p) => el("div", "", tight(swatch(p.i), el("b", "", String(Number(p.value.toPrecision(7))))), " ", code(p.name))),
+      ...shown.map((p) => el("div", "", tight(swatch(p.i), el("b", "", whole(p.value))), " ", code(p.name))),
       el("small", "", found.length === 0 ? " No values here." : found.length > shown.length ? `and ${found.length - shown.length} further from the pointer` : ""));
     tip.className = `tip ${px > width / 2 ? "west" : "east"}`;
   };
@@ -84,6 +84,8 @@ export function graph(lines, { start, end, step }, width) {
   });
   picture.append(cursor);
   const named = lines.slice(0, colours.length), more = lines.length - named.length;
-  return el("div", "plot", picture, tip, el("div", "legend", ...named.map(({ name }, i) => el("code", "", swatch(i), name)),
+  const undrawn = lines.flatMap((l) => l.points).filter(([, v]) => !Number.isFinite(v)).length;
+  const gaps = undrawn > 0 ? [el("p", "faint", `${undrawn} of the values are not finite numbers, and are not drawn. Point at the graph to read them.`)] : [];
+  return el("div", "plot", picture, tip, ...gaps, el("div", "legend", ...named.map(({ name }, i) => el("code", "", swatch(i), name)),
     el("span", "faint", more > 0 ? `and ${more} more; point at a line for its name` : "")));
 }

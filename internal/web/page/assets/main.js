@@ -18,6 +18,7 @@ import { showTenants } from "./tenants.js";
 let cluster;
 /** @type {Plan | undefined} */
 let plan;
+let isTenants = false;
 
 function showOverview() {
   if (cluster) showHealth(cluster, plan);
@@ -27,7 +28,8 @@ function showOverview() {
     "summaries": plan ? compact(plan.total_summaries) : "?",
     "summary memory": plan?.measured || plan?.surveyed ? `${bytes(plan.budget.used_bytes)} of ${bytes(plan.budget.bytes)}` : "?",
   };
-  update("figures", ...Object.entries(figures).map(([name, value]) => el("div", "", el("dt", "", name), el("dd", "", value))));
+  const shown = isTenants ? { "plan version": figures["plan version"], summaries: figures.summaries } : figures; // The others are the whole cluster's.
+  update("figures", ...Object.entries(shown).map(([name, value]) => el("div", "", el("dt", "", name), el("dd", "", value))));
 }
 
 /** The fleet is for operators, so a tenant's page goes without it. @param {AbortSignal} signal */
@@ -36,8 +38,8 @@ const getClusterIfAllowed = (signal) => getCluster(signal).catch((err) => (err i
 poll({ name: "the fleet", panels: ["health", "fleet"], everyMs: 2000, patienceMs: 3000 }, getClusterIfAllowed, (data) => {
   byId("fleet", HTMLElement).closest("section")?.toggleAttribute("hidden", !data);
   byId("health", HTMLElement).hidden = !data;
-  if (!data) return;
-  showFleet((cluster = data));
+  isTenants = !data;
+  if (data) showFleet((cluster = data));
   showOverview();
 });
 const planPart = { name: "the plan", panels: ["summaries", "versions", "misses"], everyMs: 3000, patienceMs: 4000 };

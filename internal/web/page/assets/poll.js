@@ -7,14 +7,19 @@ import { byId, el, fill, messageOf, moment } from "./dom.js";
 const parts = [];
 const retryMs = 2000;
 
+/** @param {{error?: string}} part */
+const reasonOf = (part) => part.error ?? "The gateway does not answer.";
+
 function showAges() {
   const now = Date.now(), old = parts.filter((p) => p.error || now > p.due + p.patienceMs);
   for (const p of parts) p.panels.forEach((id) => byId(id, HTMLElement).classList.toggle("old", old.includes(p)));
-  const [first] = old, names = new Intl.ListFormat("en").format(old.map((p) => p.name));
-  const since = first?.fetched ? `Out of date since ${moment(first.fetched)}` : "Not loaded";
-  const text = first && `${since}: ${names}. ${first.error ?? "The gateway does not answer."}`;
-  if ((text ?? "") !== byId("stale", HTMLElement).textContent) fill("stale", ...(text ? [el("p", "", text)] : []));
-  const state = parts[0].name === first?.name ? "out of date" : document.body.dataset.health;
+  const texts = [...new Set(old.map(reasonOf))].map((reason) => {
+    const alike = old.filter((p) => reasonOf(p) === reason), [{ fetched }] = alike;
+    const since = fetched ? `Out of date since ${moment(fetched)}` : "Not loaded";
+    return `${since}: ${new Intl.ListFormat("en").format(alike.map((p) => p.name))}. ${reason}`;
+  });
+  if (texts.join("") !== byId("stale", HTMLElement).textContent) fill("stale", ...texts.map((text) => el("p", "", text)));
+  const state = old.includes(parts[0]) ? "out of date" : document.body.dataset.health;
   document.title = state && state !== "good" ? `Tidemark: ${state}` : "Tidemark";
 }
 

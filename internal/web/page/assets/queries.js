@@ -1,6 +1,6 @@
 // The running and the recent costly queries of all gateways.
 import { cancelQuery } from "./api.js";
-import { button, byId, bytes, code, compact, duration, el, fill, messageOf, moment, table, tag, tight, update } from "./dom.js";
+import { button, byId, bytes, code, compact, duration, el, fill, marked, messageOf, moment, table, tag, tight, update } from "./dom.js";
 import { offer } from "./query.js";
 import { summaryLink } from "./summaries.js";
 
@@ -22,9 +22,12 @@ async function cancel(q) {
   }
 }
 
+/** Among several tenants, the list marks the default one with "=". @param {Query} q */
+const tenantsOf = (q) => q.tenant?.replace("=", "");
+
 /** @param {Query} q */
 const about = (q) => [
-  code(q.query), q.dashboard || `${q.rule ? "a rule at " : ""}${q.client}`,
+  code(marked(tenantsOf(q), q.query)), q.dashboard || `${q.rule ? "a rule at " : ""}${q.client}`,
   tight(q.step_ms ? `${duration(q.range_ms / 1000)} by ${duration(q.step_ms / 1000)}` : q.route === "query" ? "instant" : q.route),
 ];
 
@@ -40,7 +43,7 @@ export function showQueries({ running, total_running, recent, silent_gateways })
     recent.map((q) => [
       ...about(q), ...[duration(q.total_seconds), String(q.runs), moment(q.began_ms), duration(q.seconds), ...[q.series, q.samples].map((n) => (q.path ? compact(n) : "?"))].map((text) => tight(text)),
       q.error ? el("small", "error", q.error) : tag(q.path ?? "answered"),
-      tight(button("edit", `edit ${q.id}`, () => offer(q.query)), " ", summaryLink("summaries", q.query)),
+      tight(button("edit", `edit ${q.id}`, () => offer(q.query, tenantsOf(q))), " ", summaryLink("summaries", q.query)),
     ]),
     "None took 100 ms or read 10 million samples."));
 }

@@ -1,6 +1,6 @@
 // The query box: asks as Grafana would, and shows the answer with where each leaf came from.
 import { getAnswer } from "./api.js";
-import { button, byId, code, compact, el, fill, messageOf, moment, table, tag, tight } from "./dom.js";
+import { button, byId, code, compact, el, fill, messageOf, moment, numberOf, table, tag, tight } from "./dom.js";
 import { graph } from "./graph.js";
 import { go, onLink, read } from "./link.js";
 import { summaryLink } from "./summaries.js";
@@ -12,10 +12,12 @@ import { summaryLink } from "./summaries.js";
 const maxSeries = 200, truncated = "results truncated due to limit";
 const form = byId("ask", HTMLFormElement), text = byId("query", HTMLTextAreaElement);
 const span = byId("range", HTMLSelectElement), exact = byId("exact", HTMLInputElement), until = byId("end", HTMLInputElement);
-const answerBox = byId("answer", HTMLElement);
+const tenant = byId("tenant", HTMLInputElement), answerBox = byId("answer", HTMLElement);
 let running = new AbortController();
 /** Draws the answer on show again, for a new width. @type {(() => void) | undefined} */
 let redraw;
+/** The time that the link has put into the field. An hour of local time repeats in autumn, so the field's text can lose it. */
+let linked = { text: "", seconds: 0 };
 
 /** @param {Series} series */
 function nameOf({ metric: { __name__: name = "", ...rest } }) {
@@ -24,8 +26,9 @@ function nameOf({ metric: { __name__: name = "", ...rest } }) {
 
 /** A native histogram shows as its count. @param {Series} series @returns {import("./graph.js").Line} */
 function lineOf(series) {
-  const points = series.values ?? (series.histograms ?? []).map(([t, h]) => /** @type {const} */ ([t, h.count]));
-  return { name: nameOf(series), points: points.map(([t, v]) => [t, Number(v)]) };
+  const points = [...(series.values ?? []), ...(series.histograms ?? []).map(([t, h]) => /** @type {const} */ ([t, h.count]))];
+  const name = nameOf(series) + (series.histograms ? " (count of the histogram)" : "");
+  return { name, points: points.sort(([a], [b]) => a - b).map(([t, v]) => [t, numberOf(v)]) };
 }
 
 /** @param {Series} s */
@@ -62,13 +65,23 @@ function show({ data, tidemark, warnings = [], infos = [] }, range, took) {
 /** @param {number} seconds of a range */
 const stepFor = (seconds) => (seconds ? [15, 30, 120, 600].find((s) => seconds / s <= 1100) ?? 600 : 1);
 
+/** A range does not end on a multiple of a long step, since that would hide the newest samples.
+ * @param {number} time @param {number} step */
+const endFor = (time, step) => Math.floor(time / Math.min(step, 15)) * Math.min(step, 15);
+
+/** @param {string} name */
+function showTenant(name) {
+  tenant.value = name;
+  if (name) tenant.hidden = false;
+}
+
 /** Runs what the form says. @param {number} time in seconds */
 async function run(time) {
   running.abort();
   redraw = undefined;
   if (!text.value) return fill("answer");
   const mine = (running = new AbortController());
-  const seconds = Number(span.value), step = stepFor(seconds), end = Math.floor(time / step) * step, range = { start: end - seconds, end, step };
+  const seconds = Number(span.value), step = stepFor(seconds), end = endFor(time, step), range = { start: end - seconds, end, step };
   const query = { query: text.value, exact: String(exact.checked), limit: String(maxSeries) };
   fill("answer", el("p", "busy", "Running… ", button("Stop", "stop", () => {
     mine.abort();
@@ -76,7 +89,8 @@ async function run(time) {
   })));
   const began = performance.now();
   try {
-    const answer = await getAnswer(seconds ? { ...query, start: String(range.start), end: String(end), step: String(step) } : { ...query, time: String(end) }, mine.signal);
+    const request = seconds ? { ...query, start: String(range.start), end: String(end), step: String(step) } : { ...query, time: String(end) };
+    const answer = await getAnswer(request, tenant.value, mine.signal);
     const took = performance.now() - began;
     (redraw = () => show(answer, range, took))();
   } catch (err) {
@@ -87,15 +101,18 @@ async function run(time) {
 /** Fills the form from the link. */
 function follow() {
   const end = Number(read("end")), fixed = end > 0 && end < 1e11;
+  showTenant(read("tenant"));
   text.value = read("query");
   exact.checked = read("exact") === "true";
   span.value = [...span.options].some((o) => o.value === read("range")) ? read("range") : "3600";
-  until.value = fixed ? moment(end * 1000) : "";
+  until.value = fixed && read("now") !== "true" ? moment(end * 1000) : "";
+  linked = { text: until.value, seconds: end };
   void run(fixed ? end : Date.now() / 1000);
 }
 
-/** Opens a query in the box without running it, since it may be a costly one. @param {string} query */
-export function offer(query) {
+/** Opens a query in the box without running it, since it may be a costly one. @param {string} query @param {string} [owner] its tenant */
+export function offer(query, owner = "") {
+  showTenant(owner);
   text.value = query;
   text.focus();
 }
@@ -104,8 +121,11 @@ export function startQueryBox() {
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     // The link always has the time, so that it shows others what this reader saw.
-    const end = Math.floor((until.value ? new Date(until.value).getTime() : Date.now()) / 1000);
-    go({ query: text.value, range: span.value, end: String(end), exact: exact.checked ? "true" : "" }, { except: follow });
+    const chosen = until.value === linked.text ? linked.seconds : new Date(until.value).getTime() / 1000;
+    const end = Math.floor(until.value ? chosen : Date.now() / 1000);
+    go({
+      query: text.value, tenant: tenant.value, range: span.value, end: String(end), now: until.value ? "" : "true", exact: exact.checked ? "true" : "",
+    }, { except: follow });
     void run(end);
   });
   text.addEventListener("keydown", (event) => {

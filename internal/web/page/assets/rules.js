@@ -1,5 +1,5 @@
 // The active alerts, and the rules that fail or take longest.
-import { button, byId, code, compact, duration, el, moment, table, tag, tight, update } from "./dom.js";
+import { button, byId, code, duration, el, marked, moment, numberOf, table, tag, tight, update, whole } from "./dom.js";
 import { offer } from "./query.js";
 
 /** @import {Alert, Rule, Rules} from "./api.js" */
@@ -12,17 +12,19 @@ export const ruleSearch = () => filter.value;
 export const startRules = (refresh) => filter.addEventListener("input", refresh);
 
 /** @param {Alert} a */
-function alertRow({ labels: { alertname, ...labels }, annotations, state, activeAt, value }) {
+function alertRow({ labels: { alertname, ...labels }, annotations, state, activeAt, value, tenant }) {
   const text = Object.entries(labels).map(([name, v]) => `${name}=${JSON.stringify(v)}`).join(", ");
-  const number = Number.isFinite(Number(value)) ? compact(Number(value)) : value;
-  return [code(alertname), tag(state), tight(moment(Date.parse(activeAt))), tight(number), code(text), annotations.summary ?? annotations.description ?? ""];
+  return [
+    code(marked(tenant, alertname)), tag(state), tight(moment(Date.parse(activeAt))), tight(whole(numberOf(value))), code(text),
+    annotations.summary ?? annotations.description ?? "",
+  ];
 }
 
 /** @param {Rule} r */
 const ruleRow = (r) => [
   code(r.name), code(`${r.namespace} / ${r.group}`), code(r.query), r.lastError ? el("small", "error", r.lastError) : tag(r.state ?? r.health),
   tight(r.health === "unknown" ? "not yet" : moment(Date.parse(r.lastEvaluation))), tight(duration(r.evaluationTime)),
-  button("edit", `${r.namespace} ${r.group} ${r.name}`, () => offer(r.query)),
+  button("edit", `${r.namespace} ${r.group} ${r.name}`, () => offer(r.query, r.tenant)),
 ];
 
 /** @param {number} shown @param {number} total */

@@ -1,5 +1,5 @@
 // One page of the summaries. The server searches, sorts and pages them.
-import { button, byId, bytes, code, compact, el, fill, moment, table, tag, tight, update } from "./dom.js";
+import { button, byId, bytes, code, compact, el, fill, marked, moment, table, tag, tight, update } from "./dom.js";
 import { go, onLink, read } from "./link.js";
 
 /** @import {Plan, Summary} from "./api.js" */
@@ -43,7 +43,7 @@ export function showSummaries({ summaries, measured, surveyed, found_summaries: 
   update("summaries", table(
     [heading("id"), "Expression", "State", "Window", "Coverage", heading("bytes"), heading("cores"), heading("hits"), heading("saves"), "Dashboards"],
     summaries.map((s) => [
-      tight(String(s.id)), code(s.expr), tag(s.pinned ? "pinned" : s.state), tight(s.window_text), known ? coverageOf(s.coverage) : tight("?"),
+      tight(String(s.id)), code(marked(s.tenant, s.expr)), tag(s.pinned ? "pinned" : s.state), tight(s.window_text), known ? coverageOf(s.coverage) : tight("?"),
       ...[bytes(s.bytes), (1000 * s.cores).toFixed(2), compact(s.hits), compact(s.samples_saved_per_second)].map((text) => tight(known ? text : "?")),
       el("small", "", ...(s.dashboards.length > 0 ? [s.dashboards.join(", ")] : [])),
     ]),

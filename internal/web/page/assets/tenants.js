@@ -6,7 +6,7 @@ import { bytes, code, compact, duration, el, table, tight, update } from "./dom.
 const shown = 100;
 
 /** @param {number} used @param {number} [quota] */
-const ofQuota = (used, quota) => tight(compact(used) + (quota ? ` of ${compact(quota)}` : ""));
+const ofQuota = (used, quota) => tight(quota ? `${Math.round(used).toLocaleString("en")} of ${quota.toLocaleString("en")}` : compact(used));
 
 /** @param {Tenant[]} tenants */
 export function showTenants(tenants) {
