@@ -18,7 +18,9 @@ import (
 
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/redirect"
+	"harborline.example/tidemark/internal/write/route"
 )
 
 // remote is the flags of every command that talks to a gateway.
@@ -78,7 +80,22 @@ func (r remote) do(c console, method, path string, form url.Values) (*http.Respo
 }
 
 // send is do for any body.
+//
+// A gateway that has stood still for a second, as on a busy machine, refuses commands because their senders may have given up.
+// So send repeats such a command, but only while it is too young for that.
 func (r remote) send(c console, method, path, contentType, body string) (*http.Response, error) {
+	const youngFor = 10 * time.Second
+	began := time.Now()
+	for {
+		resp, err := r.sendOnce(c, method, path, contentType, body)
+		wasPaused := err != nil && strings.Contains(err.Error(), route.ErrPaused.Error())
+		if !wasPaused || !pulse.Sleep(c, time.Second) || time.Since(began) > youngFor {
+			return resp, err
+		}
+	}
+}
+
+func (r remote) sendOnce(c console, method, path, contentType, body string) (*http.Response, error) {
 	req, err := http.NewRequestWithContext(c, method, r.base()+path, strings.NewReader(body))
 	if err != nil {
 		return nil, fault.Invalid("--url: %w", err)
