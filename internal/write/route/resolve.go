@@ -97,7 +97,13 @@ func defineBytes(lset labels.Labels) int64 { return seriesBytes + labelCopies*in
 // resolveMetadata keeps the metadata that no shard has been sent lately.
 // Metadata that is not valid is dropped, as it must not cost a sender its samples.
 func (r *Request) resolveMetadata() error {
+	if len(r.announced) == 0 {
+		return nil
+	}
 	period := uint64(r.newest / describePeriod.Milliseconds())
+	for i := range r.layout.Shards { // An accepted loss begins a new period, since it may have taken what was sent.
+		period += uint64(r.layout.Shards[i].View.LastFresh) << 32
+	}
 	seen := map[Key]bool{}
 	for _, a := range r.announced {
 		key := a.key.With(period)

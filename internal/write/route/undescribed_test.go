@@ -63,3 +63,25 @@ func TestSamplesDoNotWaitForTheShardOfTheirDescription(t *testing.T) {
 		require.Len(t, c.Metadata(), 1)
 	})
 }
+
+func TestADescriptionIsSentAgainAfterAnAcceptedLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := routetest.New(3)
+		w := c.Writer(t, route.Config{})
+		sentAfterOneMore := func() int {
+			req, err := w.Begin(t.Context(), 1000)
+			require.NoError(t, err)
+			defer req.Release()
+			req.Describe(w.Hasher().Sum([]byte("f")), 0)
+			require.NoError(t, req.Resolve(described{ids{1}, "f"}))
+			_, err = req.Commit()
+			require.NoError(t, err)
+			synctest.Wait()
+			return len(c.Metadata())
+		}
+		require.Equal(t, 1, sentAfterOneMore())
+		require.Equal(t, 1, sentAfterOneMore())
+		c.Map().Shards[c.Map().HomeOf("f")].View.LastFresh++
+		require.Equal(t, 2, sentAfterOneMore())
+	})
+}
