@@ -109,3 +109,20 @@ func doubling(c rig.Client, end int64) error {
 	}
 	return nil
 }
+
+// Without up, an import compares only a few of its series with the cluster. The one series that the cluster has is not among them.
+func TestKnownAnUnnamedImportWithoutUpCanCountTwiceInSilence(t *testing.T) {
+	rig.Parallel(t)
+	c, end := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute)
+	c.Write(unnamedScrapes(end, second), rig.Series("other", end, end, minute, one))
+	imported := []promql.Series{unnamedScrapes(end, 8*second)}
+	for i := range 2000 {
+		imported = append(imported, rig.Series(fmt.Sprintf(`other{instance="%d"}`, i), end-10*minute+8*second, end, minute, one))
+	}
+	loaded, _ := load(c.Client, 0, "import", writeBlock(t, t.TempDir(), imported, nil))
+	var broken error
+	if loaded.Doubtful == "" && loaded.Uncompared == "" {
+		broken = doubling(c.Client, end)
+	}
+	knownbug.Open(t, "unnamed-import-without-up", broken)
+}

@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/cluster/widen/policy"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/knownbug"
 )
 
 // layouts are today's, and those of clusters that earlier releases made.
@@ -329,4 +330,36 @@ func TestPodsWithNoInstanceAreNotTakenForOne(t *testing.T) {
 		total = total.Plus(counter.Census())
 	}
 	require.Equal(t, []policy.Source{{Job: 1, Series: 2800, LargestPod: 700}}, total.Sources)
+}
+
+// TestOnlyLastingHeatWidensAMetric shows that about three minutes of heat suffice.
+func TestKnownAShortHeatWidensAMetricForGood(t *testing.T) {
+	w := newWorld(t, placement.Default(), 100)
+	w.addFleet(100_000, 0)
+	withCPU := func(ofEachPart int64) *policy.Fleet {
+		f := w.fleet()
+		f.Loads[0] += 100_000_000 // so that the metric is small among the rest
+		f.Efforts = map[cluster.ID]cluster.Effort{}
+		for id := range w.m.Members {
+			f.Efforts[id] = cluster.Effort{CPU: 100_000}
+		}
+		f.Parts = nil
+		for shard, series := range w.partsOf("m0") {
+			f.Parts = append(f.Parts, policy.Part{Metric: "m0", Shard: shard, Series: series, CPU: ofEachPart})
+		}
+		return f
+	}
+	shardsAfter := func(f *policy.Fleet) int {
+		for _, need := range policy.Outgrown(f) {
+			require.NoError(t, w.widen(f, need))
+		}
+		return len(w.partsOf("m0"))
+	}
+	before := shardsAfter(withCPU(0))
+	require.Greater(t, shardsAfter(withCPU(2_000_000)), before)
+	var broken error
+	if after := shardsAfter(withCPU(0)); after > before {
+		broken = fmt.Errorf("with no queries the metric stays on %d shards, where it had %d", after, before)
+	}
+	knownbug.Open(t, "heat-widens-for-good", broken)
 }
