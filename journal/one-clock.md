@@ -1,0 +1,19 @@
+# One clock
+
+**The problem.** Rules took the median of the gateway and four random nodes. Tenants' retention took the leader's median of all nodes. The bucket's horizon took the primary's own time.
+One machine could move each: see [wrong-machine-clock](bugs/wrong-machine-clock.md), [clock-step-replays-alerts](bugs/clock-step-replays-alerts.md),
+[wrong-clock-hides-tenant](bugs/wrong-clock-hides-tenant.md) and [wrong-clock-empties-nodes](bugs/wrong-clock-empties-nodes.md).
+
+| option, none of them measured | outcome |
+|---|---|
+| `Map.Clock` for everything | It moves once a minute, stands still without a controller, and lags for as long as a downtime lasted. Rules need the second. |
+| The leader's correction for everything | Rules must run with no controller, and it ignores errors under 30 s. |
+| A median with one vote for each machine | With one of three down, the two that answer tie, and a median must pick one. |
+| A monotonic clock that moves only as far as most voters ask | Chosen. A tie leaves it running. |
+
+**The rule.** The present is `clock.Clock`, for the leader and for each gateway. Zones vote, and each goes by its machines. A step that cannot be undone takes `Map.Clock`.
+`DueHorizon` takes the map and no time, so a local clock cannot be passed to it. No test yet looks for other such steps.
+
+**What it does not cover.** A gateway starts from its own time with the leader's correction. If it starts on the wrong machine while another of three is down and no right leader answers, it stays wrong until the third returns.
+
+**Cost.** A gateway asks up to 15 nodes every 10 s, where it asked four. After downtime, samples leave the nodes later, as they expire later.
