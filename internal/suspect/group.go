@@ -9,16 +9,22 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/wire"
 )
 
-// maxValues is how many values of one label a Group lists. Beyond that it stands for every value.
-const maxValues = 16
+const (
+	// maxValues is how many values of one label a Group lists. Beyond that it stands for every value.
+	maxValues = 16
+	// maxNames is how many labels a union lists. Beyond that it is open.
+	maxNames = 128
+)
 
 // Group describes some series by the values that each of their labels takes. It is in order of name, and immutable.
+// An open one begins with the empty name, and allows any value in the labels that it does not list.
 type Group []labelValues
 
 type labelValues struct {
@@ -43,11 +49,16 @@ func GroupOf(lset labels.Labels) Group {
 // valuesOf returns nil if the label may have any value.
 func (g Group) valuesOf(name string) []string {
 	i, found := slices.BinarySearchFunc(g, name, func(l labelValues, name string) int { return strings.Compare(l.name, name) })
-	if !found {
-		return []string{""}
+	switch {
+	case found:
+		return g[i].values
+	case g.isOpen():
+		return nil
 	}
-	return g[i].values
+	return []string{""}
 }
+
+func (g Group) isOpen() bool { return len(g) > 0 && g[0].name == "" }
 
 // MayMatch reports whether a selector may match a series of g.
 func (g Group) MayMatch(selector []*labels.Matcher) bool {
@@ -83,7 +94,7 @@ func (g Group) has(lset labels.Labels) bool {
 			present++
 		}
 	}
-	return present == lset.Len()
+	return g.isOpen() || present == lset.Len()
 }
 
 // union describes the series of both groups.
@@ -101,7 +112,25 @@ func (g Group) union(other Group) Group {
 		}
 		both = append(both, labelValues{name, values})
 	}
+	if len(both) > maxNames || both.isOpen() {
+		return both.opened()
+	}
 	return both
+}
+
+// opened returns an open group that lists only the sender, and the labels that all of g's series have.
+func (g Group) opened() Group {
+	names := []string{model.JobLabel, model.InstanceLabel}
+	for _, l := range g {
+		if l.values != nil && l.values[0] != "" {
+			names = append(names, l.name)
+		}
+	}
+	open := Group{{}}
+	for _, name := range sortedSet(names) {
+		open = append(open, labelValues{name, g.valuesOf(name)})
+	}
+	return open
 }
 
 // common returns g with only the values that all its series share.

@@ -74,3 +74,24 @@ func TestAWarningNamesOneSender(t *testing.T) {
 	table.Add(labels.FromStrings("__name__", "m", "job", "api", "instance", "a"), 0)
 	require.Contains(t, warning(), `m{job="api", instance="a"} and others, so`)
 }
+
+// Each series that is added may copy the whole record, so its size is also the work for each.
+func TestARecordOfManyLabelNamesIsBoundedAndMatchesThemAll(t *testing.T) {
+	var (
+		table Table
+		list  List
+	)
+	for i := range 2000 {
+		lset := labels.FromStrings("__name__", "m", "job", "api", fmt.Sprint("user_", i), "1")
+		table.Add(lset, 0)
+		list = list.With(Finding{Metric: "m", Series: GroupOf(lset)})
+	}
+	require.Less(t, len(table.Append(nil)), 200)
+	require.Less(t, len(list.Append(nil)), 200)
+	require.NotContains(t, list.Warning(), "and others")
+	table = ReadTable(wire.NewReader(table.Append(nil)))
+	for i := range 2000 {
+		require.Len(t, table.Find(nil, []*labels.Matcher{{Name: fmt.Sprint("user_", i), Value: "1"}}, 0, 0), 1)
+	}
+	require.Empty(t, table.Find(nil, []*labels.Matcher{{Name: "job", Value: "web"}}, 0, 0))
+}

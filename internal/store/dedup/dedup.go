@@ -33,7 +33,7 @@ import (
 // Times and durations are in milliseconds.
 const (
 	// Version rises with every change to what is shown.
-	Version = 7
+	Version = 8
 	// Settled is how many gaps on each side of a sample tell its interval. So that many Steady ones settle what came before.
 	Settled = 10
 
@@ -82,10 +82,15 @@ func ZeroFails(metric string) bool { return slices.Contains(ZeroFailing(), tenan
 type Chooser struct {
 	family  []series
 	runs    [][]Run
-	from    int64 // the runs say nothing of earlier times
-	torn    []scrape
+	from    int64     // the runs say nothing of earlier times
+	torn    [][]int64 // by rank
 	cursors []int
 	judged  map[sampleID]bool // whether samples are shown, within one window
+
+	times    []int64    // of one replica's samples, in all buckets
+	presence []presence // by bucket
+	present  []series
+	compared int // how often a bucket was compared with another replica's, for tests
 }
 
 // Choose returns what is shown of each series, as runs that ascend strictly in time. They are valid until the next call.
@@ -158,8 +163,8 @@ func (s series) plainAfter(t int64) (beatUntil, absentUntil int64) {
 		if b, ok := better.beatAt(t); ok {
 			beatUntil = max(beatUntil, b.to)
 		}
-		if next := better.after(t - sampleReach - 1); next < len(better.T) {
-			absentUntil = min(absentUntil, better.T[next]-sampleReach-1)
+		if next := better.after(t - Reach - 1); next < len(better.T) {
+			absentUntil = min(absentUntil, better.T[next]-Reach-1)
 		}
 	}
 	return beatUntil, absentUntil

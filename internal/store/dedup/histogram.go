@@ -17,22 +17,23 @@ func (c *Chooser) markTorn() {
 	if len(c.family) < 2 {
 		return
 	}
-	c.torn = c.torn[:0]
-	for rank := range c.family[0] {
+	c.torn = resize(c.torn, len(c.family[0]))
+	for rank := range c.torn {
+		c.torn[rank] = c.torn[rank][:0]
 		c.findTorn(rank)
 	}
-	if len(c.torn) == 0 {
-		return
-	}
-	for _, s := range c.family {
-		for _, sc := range c.torn {
-			own := &s[sc.rank]
-			if i, found := slices.BinarySearch(own.T, sc.t); found && own.kinds[i] == success {
-				own.kinds[i] = torn
-			}
+	for rank, times := range c.torn {
+		if len(times) == 0 {
+			continue
 		}
-		for rank := range s {
-			s[rank].findBeats()
+		for _, s := range c.family {
+			own := &s[rank]
+			for i, t := range own.T {
+				if _, found := slices.BinarySearch(times, t); found && own.kinds[i] == success {
+					own.kinds[i] = torn
+				}
+			}
+			own.findBeats()
 		}
 	}
 }
@@ -43,33 +44,88 @@ func (c *Chooser) findTorn(rank int) {
 	if !slices.ContainsFunc(c.family[1:], differs) {
 		return
 	}
-	next := c.zeroCursors(len(c.family))
-	for {
-		sc := scrape{rank: rank, t: math.MaxInt64}
-		for i, s := range c.family {
-			if next[i] < len(s[rank].T) {
-				sc.t = min(sc.t, s[rank].T[next[i]])
-			}
+	c.times = c.times[:0]
+	c.presence = resize(c.presence, len(c.family))
+	for i, s := range c.family {
+		c.times = append(c.times, s[rank].T...)
+		c.presence[i].until = math.MinInt64
+	}
+	slices.Sort(c.times)
+	c.cursors = c.cursors[:0]
+	for i, t := range c.times {
+		if i == 0 || t != c.times[i-1] {
+			c.cursors = append(c.cursors, i)
 		}
-		buckets := 0
-		for i, s := range c.family {
-			if next[i] < len(s[rank].T) && s[rank].T[next[i]] == sc.t {
-				next[i]++
-				buckets++
-			}
+	}
+	c.cursors = append(c.cursors, len(c.times))
+	all := scrapes{slices.Compact(c.times), c.cursors}
+	for i, t := range all.times {
+		if all.samples(i, i+1) == len(c.family) {
+			continue
 		}
-		if buckets == 0 {
-			return
-		}
-		if buckets < len(c.family) && c.isTorn(sc) {
-			c.torn = append(c.torn, sc)
+		sc, buckets := scrape{rank, t}, c.presentAt(t)
+		if !all.areScattered(i, len(buckets)) && c.isTorn(sc, buckets) {
+			c.torn[rank] = append(c.torn[rank], t)
 		}
 	}
 }
 
-func (c *Chooser) isTorn(sc scrape) bool {
+// scrapes is the times at which one replica has samples of a family.
+type scrapes struct {
+	times   []int64
+	earlier []int // how many samples precede each time, and then how many there are
+}
+
+func (s scrapes) samples(from, to int) int { return s.earlier[to] - s.earlier[from] }
+
+// areScattered reports whether time i and most around it have so few of the buckets that they are no scrapes: each bucket has
+// its own times. Leaving those alone keeps the work in proportion to the samples.
+func (s scrapes) areScattered(i, buckets int) bool {
+	const leastPart, mostTorn = 8, 4
+	window := histogramExtent().around(s.times, s.times[i])
+	from, _ := slices.BinarySearch(s.times, window.from)
+	to, _ := slices.BinarySearch(s.times, window.to+1)
+	return leastPart*s.samples(i, i+1) < buckets && leastPart*s.samples(from, to) < (to-from-mostTorn)*buckets
+}
+
+// presence is whether presentAt lists a bucket, up to a time.
+type presence struct {
+	is    bool
+	until int64
+}
+
+// presentAt returns the buckets of which any replica has a sample at t, or within histogramReach before. No other bears on
+// a scrape at t. Calls must ascend in time.
+func (c *Chooser) presentAt(t int64) []series {
+	c.present = c.present[:0]
+	for i, s := range c.family {
+		if c.presence[i].until < t {
+			c.presence[i] = s.presenceAt(t)
+		}
+		if c.presence[i].is {
+			c.present = append(c.present, s)
+		}
+	}
+	return c.present
+}
+
+func (s series) presenceAt(t int64) presence {
+	absent := presence{until: math.MaxInt64}
+	for rank := range s {
+		times, next := s[rank].T, s[rank].after(t)
+		if next > 0 && times[next-1] >= t-histogramReach {
+			return presence{true, times[next-1] + histogramReach}
+		}
+		if next < len(times) {
+			absent.until = min(absent.until, times[next]-1)
+		}
+	}
+	return absent
+}
+
+func (c *Chooser) isTorn(sc scrape, buckets []series) bool {
 	for other := range c.family[0] {
-		if other != sc.rank && c.hasMoreBuckets(other, sc) {
+		if other != sc.rank && c.hasMoreBuckets(other, sc, buckets) {
 			return true
 		}
 	}
@@ -77,18 +133,19 @@ func (c *Chooser) isTorn(sc scrape) bool {
 }
 
 // hasMoreBuckets reports whether a replica had, at the time of a scrape, all of its buckets and also one that it has missed.
-func (c *Chooser) hasMoreBuckets(rank int, sc scrape) bool {
+func (c *Chooser) hasMoreBuckets(rank int, sc scrape, buckets []series) bool {
 	more := false
-	for _, s := range c.family {
+	for _, s := range buckets {
+		c.compared++
 		own, other := &s[sc.rank], &s[rank]
 		window := histogramExtent().around(own.T, sc.t)
 		i, found := slices.BinarySearch(own.T, sc.t)
-		otherHas := other.scrapedAt(sc.t, own.interval(i-1, window), window)
-		if found && own.kinds[i] == success && !otherHas {
+		otherHas := func() bool { return other.scrapedAt(sc.t, own.interval(i-1, window), window) }
+		if found && own.kinds[i] == success && !otherHas() {
 			return false
 		}
-		if !found && otherHas && own.hasMissed(i, other, window) {
-			more = true
+		if !found && !more && other.has(other.after(sc.t)-1, window) {
+			more = own.hasMissed(i, other, window) && otherHas()
 		}
 	}
 	return more

@@ -2,7 +2,6 @@ package dedup_test
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 
@@ -37,13 +36,18 @@ func TestAResetCountsOnceWhenTheStandbysClockIsAhead(t *testing.T) {
 	}
 }
 
-func TestKnownHalfHourlyScrapesCountTwice(t *testing.T) {
-	a := counter(0, 43_200, 1800)
-	var broken error
-	if shown := shownOf(false, a, counter(700, 43_200, 1800)); len(shown) != len(a) {
-		broken = fmt.Errorf("%d scrapes show as %d", len(a), len(shown))
+func TestScrapesUpToAnHourApartCountOnce(t *testing.T) {
+	for interval := 960.0; interval <= 3600; interval += 120 {
+		for offset := 7.0; offset < interval; offset += 53 {
+			a := counter(0, 24*interval, interval)
+			require.Equal(t, a, shownOf(false, a, counter(offset, 24*interval, interval)), "every %g s, %g s apart", interval, offset)
+		}
 	}
-	knownbug.Open(t, "pair-half-hourly-doubled", broken)
+}
+
+func TestAStandbyTakesOverHourlyScrapes(t *testing.T) {
+	shown := shownOf(false, counter(0, 7200, 3600), counter(700, 15_100, 3600))
+	require.Equal(t, []float64{0, 3600, 7200, 11_500, 15_100}, timesOf(shown))
 }
 
 // a's scrape of 600 s takes 40 s, and is yet to be sent.

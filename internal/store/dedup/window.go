@@ -8,9 +8,10 @@ import (
 
 // Times and durations are in milliseconds.
 const (
-	// Reach is how far from a sample another can lie and still affect whether it is shown.
+	// Reach is how far from a sample another can lie and still affect whether it is shown. It is half an hourly scrape's interval.
+	// Only a lone sample needs more than sampleReach and histogramReach together.
 	// Torn scrapes have no bearing on a delayed marker, so LongestDelay adds nothing.
-	Reach = sampleReach + histogramReach
+	Reach = 1800_000
 	// sampleReach is the part of Reach for one series. It holds three gaps of five minutes, or one of fifteen.
 	sampleReach = 910_000
 	// histogramReach is the part of Reach for finding torn scrapes of a histogram. It holds two gaps of a beat.
@@ -72,12 +73,19 @@ func (s series) windowOf(rank, i int) span {
 // becomes empty. If needed is before that time, the caller must load more and ask again.
 func Affected(family [][]Stream, t int64) (from, needed int64) {
 	isHistogram := len(family) > 1
+	earliest := t - Reach
 	if isHistogram {
 		t = histogramExtent().back(family, t)
 	}
 	// The extra samples let a caller see, from the affected ones alone, that the family is settled.
 	from = extent{Settled + 3, sampleReach}.back(family, t)
+	if from <= t-sampleReach { // A stream has so few samples that one may be lone.
+		from = earliest
+	}
 	needed = sampleExtent().back(family, earliestDelayed(family, from))
+	if needed <= from-sampleReach {
+		return from, from - Reach
+	}
 	if isHistogram {
 		needed = histogramExtent().back(family, needed)
 	}

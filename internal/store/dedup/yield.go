@@ -32,7 +32,40 @@ func (c *Chooser) shows(s series, rank, i int) bool {
 		}
 	}
 	clear(c.judged)
-	return c.showsWithin(s, rank, i, s.windowOf(rank, i))
+	return !s.repeatsLoneScrape(rank, i) && c.showsWithin(s, rank, i, s.windowOf(rank, i))
+}
+
+// repeatsLoneScrape reports whether sample i of a stream is lone, and a better stream has a lone one within Reach that is
+// no worse news. Their interval is then too long for a window to hold a gap, and they are taken for one scrape.
+func (s series) repeatsLoneScrape(rank, i int) bool {
+	own := &s[rank]
+	window := spanAround(own.T[i], Reach)
+	if !own.isLone(i, window) {
+		return false
+	}
+	for k := range rank {
+		better := &s[k]
+		next := better.after(own.T[i])
+		for _, j := range [...]int{next - 1, next} {
+			if better.isLone(j, window) && better.kinds[j] <= max(own.kinds[i], torn) && own.isNearestTo(i, better.T[j], window) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isLone reports whether sample i is a value that has no other of the window's samples within sampleReach.
+func (tr *track) isLone(i int, window span) bool {
+	isShort := func(i int) bool { return tr.has(i-1, window) && tr.has(i, window) && tr.gapBefore(i) <= sampleReach }
+	return tr.has(i, window) && tr.kinds[i] != marker && !isShort(i) && !isShort(i+1)
+}
+
+// isNearestTo reports whether no sample in the window is clearly nearer to t than sample i.
+func (tr *track) isNearestTo(i int, t int64, window span) bool {
+	distance := func(i int) int64 { return max(tr.T[i]-t, t-tr.T[i]) }
+	isNearer := func(k int) bool { return tr.has(k, window) && distance(k) < distance(i)-clockSkew }
+	return !isNearer(i-1) && !isNearer(i+1)
 }
 
 // showsWithin reports whether a sample would be shown if the series had only the samples in a window.
