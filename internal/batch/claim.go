@@ -15,10 +15,16 @@ import (
 type Claim struct {
 	Act    Act
 	Traits Traits
+	// Mended asks for the results of level.Mended: an end is a guess that a point can refute, and the answer may be Apart.
+	Mended bool
 	// Variant is a hash of what tells two OTLP streams apart and reaches no label, such as the spelling of a name. 0 is unknown.
+	// For a Mended EndFormer it is the Fingerprint of the point that has the new name.
 	Variant uint32
 	// Start is the point's start time in Unix nanoseconds, or 0.
 	Start int64
+	// Since is set only if Mended, in milliseconds, and 0 is unknown. For Offer it is when the point's process began. For EndFormer
+	// it is cluster.Levels.Upgraded.
+	Since int64
 	// Labels is set only for EndOtherVersions.
 	Labels labels.Labels
 }
@@ -36,6 +42,8 @@ const (
 	// EndOtherVersions puts a stale marker in each series that differs from Labels only in its scope's version or
 	// schema, and has had no sample since Start. The sample's ref is 0.
 	EndOtherVersions
+
+	acts // is added to that of a Mended claim, when it is encoded
 )
 
 // Traits is a set of facts about a point and its sender.
@@ -86,6 +94,12 @@ func EndOfFormer(former labels.Labels, traits Traits) (*Claim, float64) {
 	return &Claim{Act: EndFormer, Traits: traits, Start: int64(hi)}, math.Float64frombits(lo)
 }
 
+// Fingerprint is a hash of a float, or of a native histogram's count. It is never 0.
+func Fingerprint(level float64) uint32 {
+	const golden = 0x9e3779b97f4a7c15
+	return max(uint32(math.Float64bits(level)*golden>>32), 1)
+}
+
 // FormerKey is the inverse of EndOfFormer.
 func (c *Claim) FormerKey(v float64) (hi, lo uint64) { return uint64(c.Start), math.Float64bits(v) }
 
@@ -96,9 +110,16 @@ func (b *Batch) HasClaims() bool { return len(b.claims) > 0 }
 const claimFlag = 128
 
 func (c *Claim) append(dst []byte) []byte {
-	dst = append(dst, byte(c.Act), byte(c.Traits))
+	act := c.Act
+	if c.Mended {
+		act += acts
+	}
+	dst = append(dst, byte(act), byte(c.Traits))
 	dst = binary.AppendUvarint(dst, uint64(c.Variant))
 	dst = binary.AppendVarint(dst, c.Start)
+	if c.Mended {
+		dst = binary.AppendVarint(dst, c.Since-c.Start/int64(time.Millisecond))
+	}
 	if c.Act == EndOtherVersions {
 		dst = wire.AppendLabels(dst, c.Labels)
 	}
@@ -107,7 +128,12 @@ func (c *Claim) append(dst []byte) []byte {
 
 // readClaim returns a claim that lasts until b is decoded again. If b is nil, it only checks the bytes.
 func readClaim(r *wire.Reader, b *Batch) *Claim {
-	c := Claim{Act: wire.Enum(r, EndOtherVersions), Traits: Traits(r.Byte()), Variant: uint32(r.Uvarint()), Start: r.Varint()}
+	c := Claim{Act: wire.Enum(r, 2*acts-1), Traits: Traits(r.Byte()), Variant: uint32(r.Uvarint()), Start: r.Varint()}
+	if c.Act >= acts {
+		c.Act -= acts
+		c.Mended = true
+		c.Since = r.Varint() + c.Start/int64(time.Millisecond)
+	}
 	hasLabels := c.Act == EndOtherVersions
 	if b == nil {
 		if hasLabels {

@@ -51,6 +51,8 @@ const (
 	Moved
 	// Unchecked means that the sample has yet to be compared with those in a remote file. The gateway sends it again shortly.
 	Unchecked
+	// Apart is Beside for a Mended claim whose process has been the only writer for a while. It is no sign of a second one.
+	Apart
 
 	causeEnd // stays last
 )
@@ -80,7 +82,7 @@ func (c Cause) String() string {
 		return "taken"
 	case Alone:
 		return "alone"
-	case Beside:
+	case Beside, Apart:
 		return "beside"
 	case Unsure:
 		return "unsure"

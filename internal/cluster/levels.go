@@ -8,13 +8,15 @@ type Levels struct {
 	Reached level.Level `json:"level,omitempty"`
 	// Target is what members are to record. `tidemark upgrade finalize` raises it.
 	Target level.Level `json:"target_level,omitempty"`
+	// Upgraded is when the cluster went from a release up to 0.3.0 straight to level.Mended or above, in Unix milliseconds, or 0.
+	Upgraded int64 `json:"upgraded,omitempty"`
 }
 
 // Level returns the feature level. A member may use a format only if this is at least the level that introduced it.
 func (l Levels) Level() level.Level { return max(l.Reached, level.Oldest) }
 
 func laterLevels(a, b Levels) Levels {
-	return Levels{Reached: max(a.Reached, b.Reached), Target: max(a.Target, b.Target)}
+	return Levels{Reached: max(a.Reached, b.Reached), Target: max(a.Target, b.Target), Upgraded: max(a.Upgraded, b.Upgraded)}
 }
 
 // Build is what a member says of the program that it runs.

@@ -28,7 +28,7 @@ func (sh *Shard) Suspects(dst []suspect.Finding, selector []*labels.Matcher, min
 
 // writeClaims stores the samples of an entry in which some have a claim.
 func (sh *Shard) writeClaims(b *batch.Batch, stored *windows, res *batch.Result) {
-	c := &claimant{sh: sh, stored: stored}
+	c := &claimant{sh: sh, stored: stored, salt: b.Stamp.Salt}
 	var done batch.Run
 	for _, run := range b.Runs {
 		for i := done.Floats; i < run.Floats; i++ {
@@ -52,6 +52,7 @@ func (sh *Shard) writeClaims(b *batch.Batch, stored *windows, res *batch.Result)
 type claimant struct {
 	sh           *Shard
 	stored       *windows
+	salt         uint32
 	apart        map[segment.Key]*apartSeries
 	versions     map[metricOfInstance][]scopeVersion
 	dense        map[uint32]*denseSamples // by slot
@@ -94,6 +95,9 @@ func (c *claimant) offer() batch.Cause {
 	s := c.sh.live.byRef(c.ref)
 	if s == nil || (c.t < c.sh.horizon.Time && !c.sh.hasEvidence(&c.stored.evidence, s.key, c.t)) {
 		return c.Put() // which says why
+	}
+	if c.t < c.sh.horizon.Time && c.claim.Mended && c.claim.MaySetApart() && !c.sh.hasEvidence(&c.stored.evidence, c.apartKey(), c.t) {
+		return batch.Unchecked
 	}
 	slot := c.ref.Slot()
 	defer c.sh.dropFormerOwner(slot)
@@ -148,6 +152,9 @@ func (c *claimant) Put() batch.Cause {
 	if d := c.dense[c.ref.Slot()]; d != nil && cause == 0 {
 		d.add(c.t, c.v, c.h)
 	}
+	if cause == 0 && c.claim.Mended {
+		c.refuteGuesses()
+	}
 	return cause
 }
 
@@ -189,10 +196,29 @@ type apartSeries struct {
 	times    []int64 // all that it has within read
 }
 
+// apartKey returns the key of the series to which a process with some start time is set apart.
+func apartKey(lset labels.Labels, start int64) segment.Key {
+	process := batch.ProcessLabel(start)
+	return segment.KeyOf(labels.NewBuilder(lset).Set(process.Name, process.Value).Labels())
+}
+
+func (c *claimant) apartKey() segment.Key {
+	return apartKey(c.sh.live.labels(c.ref.Slot()), c.claim.Start)
+}
+
 func (c *claimant) Apart() (exists, hasTime bool) {
+	key, e := c.apartKey(), &c.stored.evidence
+	exists, hasTime = c.apartAtHand(key)
+	if hasTime || !c.claim.Mended || !c.sh.hasEvidence(e, key, c.t) {
+		return exists, hasTime
+	}
+	_, hasTime = e.find(key, c.t)
+	return exists || len(e.series[key]) > 0, hasTime
+}
+
+// apartAtHand is Apart for the samples that every copy has on its disk.
+func (c *claimant) apartAtHand(key segment.Key) (exists, hasTime bool) {
 	sh := c.sh
-	process := batch.ProcessLabel(c.claim.Start)
-	key := segment.KeyOf(labels.NewBuilder(sh.live.labels(c.ref.Slot())).Set(process.Name, process.Value).Labels())
 	a := c.apart[key]
 	if a == nil {
 		a = sh.findApart(key)
@@ -257,10 +283,12 @@ func (c *claimant) endFormer() batch.Cause {
 	if !live {
 		return 0
 	}
-	if c.claim.Has(batch.NameInUse) && !c.sh.hasFormerOwner(slot) {
+	// 0.1.0 recorded no owner.
+	isLeftOver := c.claim.Since != 0 && c.sh.live.at(slot).newest <= c.claim.Since && !c.sh.writers.has(slot)
+	if c.claim.Has(batch.NameInUse) && !c.sh.hasFormerOwner(slot) && !isLeftOver {
 		return 0
 	}
-	c.markStale(slot, c.t)
+	c.end(slot, c.t)
 	return batch.Found
 }
 
@@ -270,8 +298,7 @@ type scopeVersion struct{ version, schema string }
 // metricOfInstance is a metric's name, job and instance.
 type metricOfInstance [3]string
 
-// longestExport is how many milliseconds the times within one export may differ by. Another version's marker goes before
-// them all, since the process may have that version too, and a marker would take the place of its point.
+// longestExport is how many milliseconds the times within one export may differ by.
 const longestExport = 1000
 
 // endOtherVersions carries out batch.EndOtherVersions.
@@ -286,7 +313,7 @@ func (c *claimant) endOtherVersions() {
 		other := labels.NewBuilder(lset).Set(batch.ScopeVersionLabel, v.version).Set(batch.ScopeSchemaLabel, v.schema)
 		slot, found := live.find(segment.KeyOf(other.Labels()))
 		if found && live.at(slot).newest < began {
-			c.markStale(slot, max(c.t-longestExport, live.at(slot).newest+1))
+			c.end(slot, max(c.t-longestExport, live.at(slot).newest+1))
 		}
 	}
 }
@@ -315,8 +342,12 @@ func (c *claimant) versionsOf(lset labels.Labels) []scopeVersion {
 	return versions
 }
 
-// markStale ends a live series at t, if a query would find the series then.
-func (c *claimant) markStale(slot uint32, t int64) {
+// end ends a live series, if a query would find it. A claim that is not Mended puts the marker among the series' own samples, at t.
+func (c *claimant) end(slot uint32, t int64) {
+	if c.claim.Mended {
+		c.guessEnd(slot)
+		return
+	}
 	s := c.sh.live.at(slot)
 	seen := c.sh.readUnderLock(s, s.key, t-maxSilence.Milliseconds(), t)
 	last := len(seen.T) - 1

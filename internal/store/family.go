@@ -27,6 +27,7 @@ type family struct {
 
 	// choose sets these.
 	replicas []turn.Replica   // by rank
+	roles    []dedup.Role     // likewise
 	streams  [][]dedup.Stream // by member and rank
 	runs     [][]dedup.Run    // by member
 	from     int64            // the runs say nothing of earlier times
@@ -235,10 +236,17 @@ func (f *family) findReplicas(in segment.Range) (err error) {
 		list, err = appendFiledReplicas(list, files, others[i], in)
 	}
 	slices.Sort(list)
-	f.inMemory(func() { list = f.sh.replicas.names.keepNamed(slices.Compact(list)) })
-	if len(others) > 0 {
-		list = slices.Insert(list, 0, turn.Unnamed)
-	}
+	f.inMemory(func() {
+		names := f.sh.replicas.names
+		list = names.keepNamed(slices.Compact(list))
+		if len(others) > 0 {
+			list = slices.Insert(list, 0, turn.Unnamed)
+		}
+		f.roles = f.roles[:0]
+		for _, r := range list {
+			f.roles = append(f.roles, dedup.RoleOf(names[r].name))
+		}
+	})
 	f.replicas = list
 	return err
 }
@@ -282,7 +290,7 @@ func (f *family) loadFrom(from int64, in segment.Range) error {
 				return err
 			}
 			f.work += streamWork + len(dst.T)
-			f.streams[i] = append(f.streams[i], dedup.Stream{T: dst.T, V: dst.V})
+			f.streams[i] = append(f.streams[i], dedup.Stream{T: dst.T, V: dst.V, Role: f.roles[rank]})
 		}
 	}
 	return nil

@@ -5,9 +5,11 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
@@ -89,12 +91,27 @@ func (sh *Shard) checkOld(e *evidence, key segment.Key, t int64, v float64, h *h
 	if !sh.hasEvidence(e, key, t) {
 		return batch.Unchecked, true
 	}
-	stored := e.series[key]
-	i, found := slices.BinarySearchFunc(stored, t, func(s storedSample, t int64) int { return cmp.Compare(s.t, t) })
+	stored, found := e.find(key, t)
 	if !found {
 		return 0, false
 	}
-	return compare(stored[i].v, stored[i].isHistogram, v, h), true
+	return compare(stored.v, stored.isHistogram, v, h), true
+}
+
+func (e *evidence) find(key segment.Key, t int64) (storedSample, bool) {
+	stored := e.series[key]
+	i, found := slices.BinarySearchFunc(stored, t, func(s storedSample, t int64) int { return cmp.Compare(s.t, t) })
+	if !found {
+		return storedSample{}, false
+	}
+	return stored[i], true
+}
+
+// sought is the times at which a series is to be looked up.
+type sought struct {
+	times []int64
+	// apart says that a process may have been set apart to the series. If it has none of the times, a sample near them shows that.
+	apart bool
 }
 
 // Evidence returns what the primary must add to an entry with batch.AppendEvidence, which is mostly nothing. It does not wait for
@@ -138,51 +155,69 @@ func decodeSamples(b *batch.Batch, entry []byte) bool {
 }
 
 // oldSamples returns by series the times in a batch that are before the horizon, or may be so when it is applied.
-func (sh *Shard) oldSamples(b *batch.Batch) (position cluster.Position, before int64, old map[segment.Key][]int64) {
+func (sh *Shard) oldSamples(b *batch.Batch) (position cluster.Position, before int64, old map[segment.Key]sought) {
 	before = sh.horizonTime.Load()
 	if keep := sh.store.localRetention(); keep > 0 {
 		before = max(before, time.Now().Add(min(keep/16, time.Minute)-keep).UnixMilli())
 	}
-	var byRef map[batch.Ref][]int64
-	note := func(ref batch.Ref, t int64) {
-		if byRef == nil {
-			byRef = map[batch.Ref][]int64{}
+	type writer struct {
+		ref   batch.Ref
+		start int64 // 0 unless it may be set apart
+	}
+	var byWriter map[writer][]int64
+	note := func(ref batch.Ref, t int64, holds func(run int) bool) {
+		if byWriter == nil {
+			byWriter = map[writer][]int64{}
 		}
-		byRef[ref] = append(byRef[ref], t)
+		w := writer{ref: ref}
+		if b.HasClaims() {
+			if c := b.Runs[sort.Search(len(b.Runs), holds)].Claim; c != nil && c.Mended && c.MaySetApart() {
+				w.start = c.Start
+			}
+		}
+		byWriter[w] = append(byWriter[w], t)
 	}
 	for i := range b.Floats {
 		if f := &b.Floats[i]; f.T < before {
-			note(f.Ref, f.T)
+			note(f.Ref, f.T, func(run int) bool { return b.Runs[run].Floats > i })
 		}
 	}
-	for _, h := range b.Histograms {
+	for i, h := range b.Histograms {
 		if h.T < before {
-			note(h.Ref, h.T)
+			note(h.Ref, h.T, func(run int) bool { return b.Runs[run].Histograms > i })
 		}
 	}
-	if byRef == nil {
+	if byWriter == nil {
 		return position, before, nil
 	}
-	old = map[segment.Key][]int64{}
+	old = map[segment.Key]sought{}
+	seek := func(key segment.Key, times []int64, apart bool) {
+		old[key] = sought{append(old[key].times, times...), old[key].apart || apart}
+	}
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	for ref, times := range byRef {
-		var key segment.Key
-		if ref.Provisional() {
-			key = keyOf(b.Defines[ref.Slot()])
-		} else if s := sh.live.byRef(ref); s != nil {
-			key = s.key
-		} else {
-			continue
+	for w, times := range byWriter {
+		var lset labels.Labels
+		if w.ref.Provisional() {
+			lset = b.Defines[w.ref.Slot()]
+			seek(keyOf(lset), times, false)
+		} else if s := sh.live.byRef(w.ref); s != nil {
+			lset = sh.live.labels(w.ref.Slot())
+			seek(s.key, times, false)
 		}
-		old[key] = append(old[key], times...)
+		if w.start != 0 && !lset.IsEmpty() {
+			seek(apartKey(lset, w.start), times, true)
+		}
 	}
 	return sh.history.Last, before, old
 }
 
 // lookUp returns the samples that a series has at some times. It returns false if that would take a wait, or fails.
-func (sh *Shard) lookUp(key segment.Key, times []int64, scratch *Samples) (stored []storedSample, ok bool) {
+func (sh *Shard) lookUp(key segment.Key, what sought, scratch *Samples) (stored []storedSample, ok bool) {
 	const widestGap = 3600_000 // within one load
+	times := what.times
+	var near []storedSample
+	sample := func(i int) storedSample { return storedSample{scratch.T[i], scratch.V[i], scratch.Histogram(i) != nil} }
 	slices.Sort(times)
 	times = slices.Compact(times)
 	files, _, _ := sh.view()
@@ -193,14 +228,23 @@ func (sh *Shard) lookUp(key segment.Key, times []int64, scratch *Samples) (store
 			n++
 		}
 		in := segment.Range{MinT: times[0], MaxT: times[n-1]}
+		if what.apart {
+			in = widened(in, longestExportInterval)
+		}
 		ok = fetchSoon(files, key, in) && ok
 		ok = ok && sh.Load(Series{ID: ID{key, asStored}}, in.MinT, in.MaxT, scratch) == nil
 		for _, t := range times[:n] {
 			if i, found := slices.BinarySearch(scratch.T, t); found && ok {
-				stored = append(stored, storedSample{t, scratch.V[i], scratch.Histogram(i) != nil})
+				stored = append(stored, sample(i))
 			}
 		}
+		if ok && what.apart && len(scratch.T) > 0 {
+			near = append(near[:0], sample(0))
+		}
 		times = times[n:]
+	}
+	if len(stored) == 0 {
+		return near, ok
 	}
 	return stored, ok
 }

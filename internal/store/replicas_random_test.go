@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/storetest"
 )
 
@@ -133,6 +134,44 @@ func TestUnevenTimestampsShowWhatTheFunctionChooses(t *testing.T) {
 			m.sendAndCheckNews(storetest.Request{Samples: []storetest.Sample{s}})
 			m.disturb(sc)
 			m.checkReads(sc)
+		}
+	})
+}
+
+// The interval changes between seconds and an hour. Guesses come in any order, and often have the time of a sample.
+func TestGuessesAndLoneSamplesShowWhatTheFunctionChooses(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		m := &pairModel{Shard: storetest.Open(t, storetest.NewStore(t), 7), peer: storetest.NewStore(t), t: t, rng: rand.New(rand.NewPCG(seed, 2))}
+		senders := [][]string{{""}, {"a", "b"}, {"", "b"}}[seed%3]
+		guesses := []string{dedup.Ended.Name(), dedup.Renamed.Name(), dedup.Refuted.Name()}
+		sc := storetest.Scrapes{Replicas: slices.Concat(senders, guesses), Interval: 600_000, Start: 1e9, Count: 150}
+		send := func(replica string, at int64, v float64) {
+			var r storetest.Request
+			for _, le := range []string{"1", "2"}[:1+seed%2] {
+				r.Samples = append(r.Samples, storetest.Sample{Labels: labels.FromStrings("__name__", "m", "instance", "0", "le", le), Replica: replica, T: at, V: v})
+			}
+			m.sendAndCheckNews(r)
+			m.disturb(sc)
+			m.checkReads(sc)
+		}
+		now, interval, guessed := sc.Start, int64(15_000), sc.Start
+		for range sc.Count {
+			if m.rng.IntN(20) == 0 {
+				interval = []int64{15_000, 60_000, 1000_000, 1800_000, 3600_000}[m.rng.IntN(5)]
+			}
+			now += interval
+			for i, sender := range senders {
+				if at := now + int64(i)*interval*3/7; m.rng.IntN(30) > 0 {
+					send(sender, at, float64(at))
+				}
+			}
+			for m.rng.IntN(12) == 0 {
+				role := m.rng.IntN(len(guesses))
+				if guesses[role] != dedup.Refuted.Name() {
+					guessed = now + (m.rng.Int64N(9)-4)*interval/2
+				}
+				send(guesses[role], guessed, math.Float64frombits(value.StaleNaN))
+			}
 		}
 	})
 }

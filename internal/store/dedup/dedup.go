@@ -9,6 +9,8 @@
 //   - A sample yields to a stream that has missed no scrape there, or beside which it would count a scrape twice or
 //     make a counter fall (yield.go). A gap that the stream's jitter explains is no missed scrape (pace.go).
 //
+// The stale markers that Tidemark guesses have streams of their own, and are added last (guess.go).
+//
 // For example, with scrapes every 15 s, where a misses two:
 //
 //	a      0   15            60   75
@@ -47,8 +49,9 @@ const (
 
 // Stream is one replica's samples of one series, ascending in time. A native histogram's value is its count.
 type Stream struct {
-	T []int64
-	V []float64
+	T    []int64
+	V    []float64
+	Role Role
 }
 
 // Run says that samples [From, To) of the stream with rank Stream are shown.
@@ -112,6 +115,7 @@ func (c *Chooser) ChooseFrom(family [][]Stream, zeroFails bool, from int64) [][]
 			c.markShown(s, rank, from)
 		}
 		c.runs[i] = s.insertDelayed(c.appendRuns(c.runs[i][:0], s), from)
+		c.runs[i] = insertGuesses(c.runs[i], family[i], from)
 	}
 	return c.runs
 }
@@ -127,7 +131,7 @@ func (c *Chooser) load(family [][]Stream, zeroFails bool) {
 		c.family[i] = resize(c.family[i], ranks)
 		for rank := range ranks {
 			var stream Stream
-			if rank < len(streams) {
+			if rank < len(streams) && streams[rank].Role == Sent {
 				stream = streams[rank]
 			}
 			c.family[i][rank].load(stream, zeroFails)

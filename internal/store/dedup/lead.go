@@ -80,6 +80,9 @@ func (c *Chooser) newestShown() (rank int, ok bool) {
 			continue
 		}
 		last := runs[len(runs)-1]
+		if isGuess := len(c.family[i][last.Stream].T) == 0; isGuess {
+			continue
+		}
 		if t := c.family[i][last.Stream].T[last.To-1]; !ok || t > newest {
 			newest, rank, ok = t, last.Stream, true
 		}

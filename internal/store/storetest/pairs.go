@@ -205,7 +205,7 @@ func chooseFamily(shown map[string][]Sample, family map[string]map[string][]Samp
 			slices.SortFunc(list, func(a, b Sample) int { return cmp.Compare(a.T, b.T) })
 			list = slices.CompactFunc(list, func(a, b Sample) bool { return a.T == b.T })
 			family[name][replica] = list
-			var stream dedup.Stream
+			stream := dedup.Stream{Role: dedup.RoleOf(replica)}
 			for _, s := range list {
 				stream.T = append(stream.T, s.T)
 				stream.V = append(stream.V, s.V)

@@ -6,6 +6,9 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
+// heardApart stands in the place of life.apart if that is true, and life.heard follows.
+const heardApart uint8 = 2
+
 // Append encodes s as docs/internals/formats/checkpoint.md says. Times after the first are relative to it.
 func (s *Series) Append(dst []byte) []byte {
 	base := s.signs.newest.T
@@ -19,7 +22,11 @@ func (s *Series) Append(dst []byte) []byte {
 		dst = appendPoint(dst, Point{l.last, l.level}, base)
 		dst = append(dst, l.turns)
 		dst = wire.AppendBool(dst, l.proven)
-		dst = wire.AppendBool(dst, l.apart)
+		if l.heard == 0 {
+			dst = wire.AppendBool(dst, l.apart)
+		} else {
+			dst = binary.AppendVarint(append(dst, heardApart), l.heard-base)
+		}
 	}
 	return s.signs.append(dst, base)
 }
@@ -29,11 +36,17 @@ func Read(r *wire.Reader) *Series {
 	base := r.Varint()
 	s := &Series{horizon: readTime(r, base)}
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		s.lives = append(s.lives, life{
+		l := life{
 			start: r.Varint(), variant: uint32(r.Uvarint()),
 			first: readTime(r, base), last: readTime(r, base), level: r.Float(),
-			turns: r.Byte(), proven: r.Bool(), apart: r.Bool(),
-		})
+			turns: r.Byte(), proven: r.Bool(),
+		}
+		apart := wire.Enum(r, heardApart)
+		l.apart = apart != 0
+		if apart == heardApart {
+			l.heard = base + r.Varint()
+		}
+		s.lives = append(s.lives, l)
 	}
 	s.signs = readSigns(r, base)
 	return s

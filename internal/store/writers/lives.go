@@ -20,6 +20,7 @@ type life struct {
 	start       int64   // as in batch.Claim
 	first, last int64   // the times of its samples in this series, stale markers aside; None if it has had none
 	level       float64 // at last
+	heard       int64   // the time of its newest point that a Mended claim has set apart, or 0
 	variant     uint32
 	turns       uint8 // how many of its latest samples in a row had another writer's just before them
 	proven      bool  // another process has been set apart from it, so its start is a process's

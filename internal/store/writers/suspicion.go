@@ -19,6 +19,8 @@ const (
 	scrapedTurns = 2
 	// clashesNeeded is how many of a series' newest samples in a row must have been contradicted by another.
 	clashesNeeded = 3
+	// lookback is for how many milliseconds a query finds a writer's last sample.
+	lookback = 5 * 60_000
 )
 
 // signs is the evidence so far, besides the turns of each life.
@@ -57,6 +59,14 @@ func (s *Series) watchStored(c *batch.Claim, p Point, st Store) bool {
 		s.signs.suspectedAt = p.T
 	}
 	return p.T == s.signs.suspectedAt
+}
+
+// hearApart records a point that has been set apart, and reports whether every other writer has long been silent.
+func (s *Series) hearApart(c *batch.Claim, p Point) (isAlone bool) {
+	own := s.lifeOf(c)
+	since := min(own.heard, p.T-lookback)
+	own.heard = max(own.heard, p.T)
+	return !slices.ContainsFunc(s.lives, func(l life) bool { return !l.isOf(c) && max(l.last, l.heard) > since })
 }
 
 // watchConflict reports whether a sample whose time has another value is a sign of a second writer.

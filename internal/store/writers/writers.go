@@ -66,12 +66,17 @@ func Inherited(newest, start int64, hasRivals bool) *Series {
 	return s
 }
 
-// Offer stores a sample, or answers batch.Beside. Where it suspects a second writer, it answers batch.Suspected in place
+// Offer stores a sample, or answers batch.Beside or batch.Apart. Where it suspects a second writer, it answers batch.Suspected in place
 // of 0, and batch.Contested in place of batch.Conflict.
 func (s *Series) Offer(c *batch.Claim, p Point, st Store) batch.Cause {
 	if c.MaySetApart() {
+		own := s.lifeOf(c)
+		wasApart := own != nil && own.apart
 		switch s.place(c, p, st) {
 		case elsewhere:
+			if c.Mended && s.hearApart(c, p) && wasApart {
+				return batch.Apart
+			}
 			return batch.Beside
 		case storedAlready:
 			return 0

@@ -34,8 +34,6 @@ type appender struct {
 
 	translated, rejected int // data points, and those of them that lost a sample
 
-	// bareClaim is that of a point's series other than its lead.
-	bareClaim    batch.Claim
 	scratch      []byte
 	formerLabels labels.Builder
 }
@@ -263,7 +261,7 @@ func (a *appender) Claim(token uint32) *batch.Claim {
 	case it.point == nil:
 		return nil
 	case it.follows:
-		return &a.bareClaim
+		return &it.resource.bareClaim
 	default:
 		return &it.point.claim
 	}

@@ -115,12 +115,14 @@ func scrapesIn(gap, interval int64) (scrapes, off int64, onBeat bool) {
 // fit reports whether a failure can be one of the beat's scrapes. misfit is the intervals since the one before, and then the jitter.
 //
 // A failure has stale markers exactly if the scrape before it succeeded. So a twin that was never up takes no healthy target's name.
+// The exception is a collector that has restarted. It has missed a scrape, and derives the same phase from its host's name.
 func (b beat) fit(s scrape) (misfit [2]int64, fits bool) {
+	const samePhase = 50 // milliseconds
 	next, found := b.search(s.t)
 	if found { // a retry, or another part of that scrape
 		return misfit, b[next].F == 0
 	}
-	if next == 0 || s.hasMarkers != (b[next-1].F == 1) {
+	if next == 0 || (s.hasMarkers && b[next-1].F != 1) {
 		return misfit, false
 	}
 	gap := s.t - b[next-1].T
@@ -130,7 +132,8 @@ func (b beat) fit(s scrape) (misfit [2]int64, fits bool) {
 	interval := b.interval()
 	scrapes, off, onBeat := scrapesIn(gap, interval)
 	isTaken := next < len(b) && b[next].T-s.t < interval/2
-	return [2]int64{scrapes, off}, onBeat && !isTaken
+	lacksMarkers := !s.hasMarkers && b[next-1].F == 1
+	return [2]int64{scrapes, off}, onBeat && !isTaken && (!lacksMarkers || (scrapes > 1 && off <= samePhase))
 }
 
 // endsWithFailureBefore reports whether the last scrape has failed, and the next one may be that at t.

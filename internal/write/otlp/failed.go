@@ -35,11 +35,11 @@ type pastRead struct {
 	series promql.Matrix
 }
 
-// read returns a metric's samples from at least two lookbacks before t to one after it. A read that can never succeed finds nothing, so
+// read returns a metric's samples from at least three lookbacks before t to one after it. A read that can never succeed finds nothing, so
 // that it does not hold up its sender for good.
 func (f *scrapeFinder) read(ctx context.Context, metric string, t int64, equal ...labels.Label) (promql.Matrix, error) {
 	period := lookback.Milliseconds()
-	from := t/period*period - 2*period
+	from := t/period*period - 3*period
 	what := fmt.Sprintf("%d%q", from, equal)
 	if f.last[metric].what == what {
 		return f.last[metric].series, nil
@@ -48,7 +48,7 @@ func (f *scrapeFinder) read(ctx context.Context, metric string, t int64, equal .
 	for _, l := range equal {
 		selector = append(selector, &labels.Matcher{Name: l.Name, Value: l.Value})
 	}
-	series, err := f.history(ctx, selector, from, from+4*period)
+	series, err := f.history(ctx, selector, from, from+5*period)
 	if kind := fault.KindOf(err); err != nil && kind != fault.KindInvalid && kind != fault.KindLimit {
 		return nil, fault.Refused("reading the earlier scrapes of a loopback target: %w", err)
 	}

@@ -124,6 +124,20 @@ func TestATargetThatStartsAfterItsCollectorHasOneUp(t *testing.T) {
 	}
 }
 
+func TestATargetKeepsItsUpThroughAReboot(t *testing.T) {
+	for _, missed := range []int{1, 12, 85} {
+		r := newReadingRig(t)
+		before, after := sidecar{target: "host.name=a"}, sidecar{target: "host.name=a"}
+		for i := range 4 {
+			r.send(before.scrape(i, true)...)
+		}
+		for i, up := range []float64{0, 0, 0, 1, 1} {
+			r.send(after.scrape(4+missed+i, up == 1)...)
+			require.Equal(t, []float64{up}, r.latest("up"), missed)
+		}
+	}
+}
+
 // A twin that starts with the same beat, and was never up, sends the same.
 func TestKnownAFailureThatComesBeforeItsMarkersMissesItsTarget(t *testing.T) {
 	r := newReadingRig(t)

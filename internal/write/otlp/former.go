@@ -82,16 +82,17 @@ func (a *appender) endFormer(it *item) {
 			traits = 0 // The labels of target_info name its resource.
 		}
 		if plain := b.Labels(); !labels.Equal(plain, it.lset) {
-			a.req.EndFormer(plain, traits, it.t)
+			a.req.EndFormer(plain, traits, it.t, it.fingerprint())
 		}
 		if it.point != nil {
-			a.endFormerApart(b, it.point, it.t)
+			a.endFormerApart(b, it)
 		}
 	}
 }
 
 // endFormerApart adds to a former series' labels those of the two series to which a point could have been set apart.
-func (a *appender) endFormerApart(b *labels.Builder, p *point, t int64) {
+func (a *appender) endFormerApart(b *labels.Builder, it *item) {
+	p := it.point
 	for name, value := range p.former.attributes.All() {
 		b.Set(model.EscapeName(scopePrefix+name, model.UnderscoreEscaping), value.AsString())
 	}
@@ -101,6 +102,16 @@ func (a *appender) endFormerApart(b *labels.Builder, p *point, t int64) {
 	ofProcess := ofStream ^ uint64(p.claim.Start)*golden
 	for _, hash := range slices.Compact([]uint64{ofStream, ofProcess}) {
 		b.Set(placement.ProcessLabel, fmt.Sprintf("%016x", hash))
-		a.req.EndFormer(b.Labels(), 0, t)
+		a.req.EndFormer(b.Labels(), 0, it.t, it.fingerprint())
 	}
+}
+
+func (it *item) fingerprint() uint32 {
+	switch {
+	case it.h != nil:
+		return batch.Fingerprint(float64(it.h.Count))
+	case it.fh != nil:
+		return batch.Fingerprint(it.fh.Count)
+	}
+	return batch.Fingerprint(it.v)
 }

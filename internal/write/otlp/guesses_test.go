@@ -1,17 +1,21 @@
 package otlp
 
 import (
-	"errors"
 	"fmt"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/pmetric"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/knownbug"
+	"harborline.example/tidemark/internal/level"
+	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
 )
 
@@ -34,97 +38,169 @@ func TestLatePointsWithManyStartsAllocateInProportion(t *testing.T) {
 	require.Less(t, perPoint(5000), 2*perPoint(500))
 }
 
-func (r *rig) has(want sample) bool {
-	for _, samples := range r.stored() {
-		if slices.Contains(samples, want) {
-			return true
+// versions returns the samples of a metric by scope version. Its series of one version must be alike.
+func (r *rig) versions(metric string) map[string][]sample {
+	all := map[string][]sample{}
+	stored := r.stored()
+	r.read(func(lset labels.Labels, _ *store.Samples) {
+		if version := lset.Get(batch.ScopeVersionLabel); strings.HasPrefix(lset.Get("__name__"), metric) {
+			if all[version] != nil {
+				require.Equal(r.t, all[version], stored[lset.String()], lset.String())
+			}
+			all[version] = stored[lset.String()]
+		}
+	})
+	return all
+}
+
+func TestARunningProcessRefutesTheEndThatACanaryCaused(t *testing.T) {
+	const sdk = "service.name=api telemetry.sdk.name=go"
+	for _, kind := range []pmetric.MetricType{isSum, isGauge, isHistogram, pmetric.MetricTypeExponentialHistogram} {
+		for _, meanwhile := range []func(*storetest.Shard){func(*storetest.Shard) {}, (*storetest.Shard).Reopen, func(sh *storetest.Shard) {
+			sh.RetireAll()
+			sh.Reopen()
+		}} {
+			r := newRig(t)
+			r.send(reading{with(sdk), "shop@1", "m", kind, []float64{1}, 1, 1000, 100})
+			r.send(reading{with(sdk), "shop@2", "m", kind, []float64{1}, 1005, 1010, 1})
+			r.each(meanwhile)
+			require.Equal(t, []sample{{1000, 100}, {1010, ended}}, r.versions("m")["1"], kind)
+			want := []sample{{1000, 100}}
+			for at := 1060.0; at < 2500; at += 60 {
+				r.send(reading{with(sdk), "shop@1", "m", kind, []float64{1}, 1, at, 100})
+				want = append(want, sample{at, 100})
+				require.Equal(t, want, r.versions("m")["1"], kind)
+			}
+			r.each(meanwhile)
+			require.Equal(t, want, r.versions("m")["1"], kind)
 		}
 	}
-	return false
 }
 
-func TestKnownACanaryEndsARunningProcessesSeries(t *testing.T) {
+func TestARollbackRefutesNoEnd(t *testing.T) {
 	r := newRig(t)
-	const sdk = "service.name=api telemetry.sdk.name=go"
-	r.send(reading{with(sdk), "shop@1", "m", isSum, nil, 1, 1000, 100})
-	r.send(reading{with(sdk), "shop@2", "m", isSum, nil, 1005, 1010, 1})
-	r.send(reading{with(sdk), "shop@1", "m", isSum, nil, 1, 1060, 100})
-	var broken error
-	if r.has(sample{1009, ended}) {
-		broken = errors.New("a process that runs on has a stale marker")
+	for _, x := range []reading{{scope: "lib@1", start: 1, at: 10}, {scope: "lib@2", start: 11, at: 20}, {scope: "lib@1", start: 21, at: 30}} {
+		r.send(reading{with(withID), x.scope, "m", isHistogram, nil, x.start, x.at, 1}, reading{with(withID), x.scope, "mg", isGauge, nil, x.start, x.at, 1})
 	}
-	knownbug.Open(t, "otlp-canary-ends-live-series", broken)
+	require.Equal(t, map[string][]sample{"1": {{10, 1}, {20, ended}, {30, 1}}, "2": {{20, 1}, {30, ended}}}, r.versions("m"))
 }
 
-func TestKnownAVersionsMarkerRejectsALatePoint(t *testing.T) {
+// inBothOrders sends two readings after some setup, and returns what is stored, which must be the same either way.
+func inBothOrders(t *testing.T, setup func(*rig), a, b reading) *rig {
+	first, second := newRig(t), newRig(t)
+	setup(first)
+	first.send(a)
+	first.send(b)
+	setup(second)
+	second.send(b)
+	second.send(a)
+	require.Equal(t, first.stored(), second.stored())
+	return first
+}
+
+func TestAnOldVersionsLatePointIsStored(t *testing.T) {
+	for at, want := range map[float64][]sample{999: {{984, 100}, {999, 150}, {1000, ended}}, 1000: {{984, 100}, {1000, 150}}} {
+		r := inBothOrders(t, func(r *rig) { r.send(reading{with(withID), "lib@1", "m", isSum, nil, 1, 984, 100}) },
+			reading{with(withID), "lib@2", "m", isSum, nil, 1000, 1000, 1}, reading{with(withID), "lib@1", "m", isSum, nil, 1, at, 150})
+		require.Equal(t, want, r.versions("m")["1"])
+	}
+}
+
+func TestAnEndIsAPlainMarkerUntilTheUpgradeIsFinalized(t *testing.T) {
 	r := newRig(t)
+	r.cluster.Map().Reached = level.Tagged
 	r.send(reading{with(withID), "lib@1", "m", isSum, nil, 1, 984, 100})
 	r.send(reading{with(withID), "lib@2", "m", isSum, nil, 1000, 1000, 1})
-	late := encode(t, reading{with(withID), "lib@1", "m", isSum, nil, 1, 999, 150})
-	knownbug.Open(t, "version-marker-rejects-late-point", writeAll(t, r.gateways[0], Format{}, late))
+	require.Equal(t, []sample{{984, 100}, {999, ended}}, r.versions("m")["1"])
 }
 
 func formerCounter() labels.Labels {
 	return labels.FromStrings("__name__", "m_total", "instance", "i", "job", "api")
 }
 
-func TestKnownTheUpgradesMarkerRejectsAPoint(t *testing.T) {
-	r := newRig(t)
-	r.released(batch.Sender{Replica: formerSender}, formerCounter(), 10)
-	r.send(reading{with(withID), "a", "m", isSum, nil, 1, 20, 1})
-	unscoped := encode(t, reading{with(withID), "", "m", isSum, nil, 1, 20, 2})
-	knownbug.Open(t, "upgrade-marker-rejects-otlp-point", writeAll(t, r.gateways[0], Format{}, unscoped))
+func TestAScopeWithNoNameKeepsItsSeriesThroughTheUpgrade(t *testing.T) {
+	for at, want := range map[float64][]sample{20: {{10, 1}, {20, 1}}, 10: {{10, 1}}} {
+		r := inBothOrders(t, func(r *rig) { r.released(batch.Sender{Replica: formerSender}, formerCounter(), 10) },
+			reading{with(withID), "a", "m", isSum, nil, 1, at, 1}, reading{with(withID), "", "m", isSum, nil, 1, at, 1})
+		require.Equal(t, want, r.stored()[formerCounter().String()])
+	}
 }
 
-func TestKnownAnUpgradeCanCountAnOTLPSeriesTwice(t *testing.T) {
-	for bug, c := range map[string]struct {
-		former batch.Sender
-		at     float64
+func TestAnUpgradeCountsAnOTLPSeriesOnce(t *testing.T) {
+	for name, c := range map[string]struct {
+		former    batch.Sender
+		upgraded  int64
+		at, value float64
+		want      []sample
 	}{
-		"upgrade-doubles-otlp":            {batch.Sender{}, 20},
-		"upgrade-counts-otlp-retry-twice": {batch.Sender{Replica: formerSender}, 10},
+		"from 0.1.0":                     {batch.Sender{}, 15_000, 20, 1, []sample{{10, 1}, {20, ended}}},
+		"another sender has that name":   {batch.Sender{}, 5000, 20, 1, []sample{{10, 1}}},
+		"a retry":                        {batch.Sender{Replica: formerSender}, 15_000, 10, 1, []sample{{10, ended}}},
+		"another point of the same time": {batch.Sender{Replica: formerSender}, 15_000, 10, 2, []sample{{10, 1}}},
 	} {
 		r := newRig(t)
+		r.cluster.Map().Upgraded = c.upgraded
 		r.released(c.former, formerCounter(), 10)
-		r.send(reading{with(withID), "a", "m", isSum, nil, 1, c.at, 1})
-		var broken error
-		if got := r.latest("m_total"); len(got) != 1 {
-			broken = fmt.Errorf("one counter reads %v", got)
+		r.send(reading{with(withID), "a", "m", isSum, nil, 1, c.at, c.value})
+		require.Equal(t, c.want, r.stored()[formerCounter().String()], name)
+	}
+}
+
+func TestAProcessThatWasSetApartWarnsOnlyWhileAnotherRuns(t *testing.T) {
+	for name, other := range map[string]float64{"none": 0, "the first": 1, "one that is apart too": 960} {
+		r := newRig(t)
+		send := func(start, at float64) {
+			for _, gateway := range r.gateways {
+				gateway.suspects = newSuspects()
+			}
+			r.send(reading{with("service.name=api"), "", "m", isHistogram, nil, start, at, at})
+			r.each((*storetest.Shard).Reopen)
 		}
-		knownbug.Open(t, bug, broken)
+		send(1, 1000)
+		for at := 1010.0; at < 2000; at += 120 {
+			if other != 0 {
+				send(other, at-1)
+			}
+			send(950, at)
+			require.Equal(t, other != 0 || at < 1300, r.warnsBetween("m_count", int64(at*1000), int64(at*1000)), "%s, at %g s", name, at)
+		}
 	}
 }
 
-func TestKnownAProcessThatWasSetApartWarnsForGood(t *testing.T) {
+// offloaded returns a restored cluster in whose bucket two processes are apart, and a point of the second.
+func offloaded(t *testing.T) (*rig, reading) {
 	r := newRig(t)
-	r.send(reading{with("service.name=api"), "", "m", isSum, nil, 1, 1000, 9})
-	r.send(reading{with("service.name=api"), "", "m", isSum, nil, 950, 1010, 1})
-	for _, gateway := range r.gateways {
-		gateway.suspects = newSuspects()
-	}
-	r.send(reading{with("service.name=api"), "", "m", isSum, nil, 950, 8000, 2})
-	var broken error
-	if r.warnsBetween("m_total", 7_700_000, 8_000_000) {
-		broken = errors.New("an answer warns two hours after the other process's last point")
-	}
-	knownbug.Open(t, "otlp-warning-never-ends", broken)
-}
-
-func TestKnownPointsThatOnlyTheBucketHasJoinAnotherProcess(t *testing.T) {
-	r := newRig(t)
-	second := func() reading { return reading{with("service.name=api"), "", "m", isSum, nil, 2, 110, 1} }
+	second := reading{with("service.name=api"), "", "m", isSum, nil, 2, 110, 1}
 	r.send(reading{with("service.name=api"), "", "m", isSum, nil, 1, 100, 900})
-	r.send(second())
+	r.send(second)
 	r = r.restored()
-	want := r.stored()
-	require.Len(t, want, 2)
+	require.Len(t, r.stored(), 2)
 	bucket := new(storetest.Bucket)
 	bucket.Attach(r.store)
 	r.each(func(sh *storetest.Shard) {
 		sh.RetireAll()
 		sh.Offload(bucket, 200_000)
 	})
-	next := second()
+	r.cluster.Apply = func(id cluster.ShardID, entry []byte) batch.Result {
+		evidence, _ := r.shard(id).Evidence(entry)
+		return r.shard(id).Entry(batch.AppendEvidence(slices.Clone(entry), evidence))
+	}
+	return r, second
+}
+
+func TestAProcessStaysApartAtTimesThatOnlyTheBucketHas(t *testing.T) {
+	r, second := offloaded(t)
+	r.send(second)
+	require.Equal(t, [][]float64{{100}, {110}}, r.times())
+
+	r, second = offloaded(t)
+	second.at = 120
+	r.send(second)
+	require.Equal(t, [][]float64{{100}, {110, 120}}, r.times())
+}
+
+func TestKnownAProcessThatOutwaitsTheLocalRetentionJoinsAnother(t *testing.T) {
+	r, next := offloaded(t)
 	next.at = 210
 	r.send(next)
 	var broken error

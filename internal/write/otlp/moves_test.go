@@ -63,7 +63,7 @@ func TestTheEndOfAnOldVersionFollowsAMove(t *testing.T) {
 	for _, samples := range r.storedIn(r.widened()) {
 		all = append(all, samples)
 	}
-	require.ElementsMatch(t, [][]sample{{{10, 1}, {19, ended}}, {{20, 2}}}, all)
+	require.ElementsMatch(t, [][]sample{{{10, 1}, {20, ended}}, {{20, 2}}}, all)
 }
 
 // A sender with no instance has series on several shards. A move merges those, in another order than they were born in.
@@ -81,7 +81,7 @@ func TestTheLatestOfManyVersionsIsEndedAfterAMove(t *testing.T) {
 		export(versions + 1)
 		require.True(t, *moved)
 		at := float64(10 * versions)
-		require.Contains(t, slices.Collect(maps.Values(r.storedIn(r.widened()))), []sample{{at, 1}, {at + 9, ended}})
+		require.Contains(t, slices.Collect(maps.Values(r.storedIn(r.widened()))), []sample{{at, 1}, {at + 10, ended}})
 	}
 }
 

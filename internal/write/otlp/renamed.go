@@ -16,10 +16,19 @@ func (s *scope) mayBeUpgraded(start, t int64) bool {
 	return s.hasVersion && isYoung && s.Job != "" && s.traits&batch.Scraped == 0
 }
 
+// mendClaims lets the point refute the ends that have been guessed for its series while its process ran.
+func (p *point) mendClaims() {
+	p.claim.Mended, p.claim.Since = true, time.Unix(0, p.start).UnixMilli()
+	p.bareClaim = batch.Claim{Mended: true, Since: p.claim.Since, Traits: p.claim.Traits & batch.Scraped}
+}
+
 // endRenamed asks for stale markers in the series that the request's series take the place of.
 func (a *appender) endRenamed() error {
 	for token, isNew := range a.req.Resolved() {
 		it := &a.items[token]
+		if it.point != nil && a.req.Mended() {
+			it.point.mendClaims()
+		}
 		if a.req.MayFollowRelease(it.t, isNew) {
 			a.endFormer(it)
 		}

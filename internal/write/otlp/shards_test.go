@@ -18,6 +18,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
 	"harborline.example/tidemark/internal/suspect"
@@ -39,6 +40,7 @@ func newRig(t *testing.T) *rig { return newRigOn(t, placement.Default()) }
 
 func newRigOn(t *testing.T, layout placement.Layout) *rig {
 	r := &rig{t: t, cluster: routetest.NewWithLayout(3, layout), store: storetest.NewStore(t), shards: map[cluster.ShardID]*storetest.Shard{}}
+	r.cluster.Map().Reached = level.Newest
 	r.cluster.Apply = func(id cluster.ShardID, entry []byte) batch.Result { return r.shard(id).Entry(entry) }
 	for i := range r.gateways {
 		r.gateways[i] = NewReceiver(r.cluster.Writer(t, route.Config{Now: func() time.Time { return time.Unix(1e6, 0) }}))

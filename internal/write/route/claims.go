@@ -97,7 +97,6 @@ func (c *claims) startOf(s *series) int64 { return c.body.Claim(c.body.Lead(s.to
 func (r *Request) setApart(s *series) {
 	const apartSpace = 3 // keeps these keys apart from those that a decoder makes
 	c := &r.claims
-	c.suspect(s)
 	c.leadsApart = withEntry(c.leadsApart, s.token, true)
 	s.apart = true
 	s.key = s.key.With(apartSpace).With(uint64(c.startOf(s)))
@@ -124,6 +123,9 @@ func (r *Request) settleClaims() (ends int, again []*seriesEnd) {
 		case s.isEnd:
 		case x.Cause == batch.Suspected:
 			r.claims.suspect(s)
+		case x.Cause == batch.Beside:
+			r.claims.suspect(s)
+			rejects = append(rejects, x)
 		case x.Cause == batch.Contested:
 			r.claims.suspect(s)
 			x.Cause = batch.Conflict

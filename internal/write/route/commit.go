@@ -191,7 +191,7 @@ func (r *Request) again(series uint32, t int64, cause batch.Cause) bool {
 		r.reject(int(series), t, cause.String(), ErrSeriesLimit)
 	case batch.Crowded:
 		r.reject(int(series), t, cause.String(), errCrowded)
-	case batch.Beside:
+	case batch.Beside, batch.Apart:
 		r.setApart(&r.series[series])
 		return true
 	case batch.Unchecked:

@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/tenant"
 )
 
@@ -29,6 +30,9 @@ func (r *Request) Resolved() iter.Seq2[uint32, bool] {
 	}
 }
 
+// Mended reports, after Resolve, whether the request's claims may be batch.Claim.Mended.
+func (r *Request) Mended() bool { return r.layout.Level() >= level.Mended }
+
 // MayFollowRelease reports whether a query at t could find a sample that an earlier release stored in a series' place.
 // No such release runs beside this gateway, so that ends soon after its start. Only new series need to ask, until one
 // has shown that the start was an upgrade.
@@ -37,12 +41,16 @@ func (r *Request) MayFollowRelease(t int64, isNew bool) bool {
 }
 
 // EndFormer ends, at t, the series that an earlier release gave some labels. traits is batch.NameInUse or 0.
-func (r *Request) EndFormer(former labels.Labels, traits batch.Traits, t int64) {
+// point is the batch.Fingerprint of the sample that takes its place.
+func (r *Request) EndFormer(former labels.Labels, traits batch.Traits, t int64, point uint32) {
 	// Earlier releases had only the default tenant.
 	if r.scope != tenant.Default.Scope() || tenant.OfSeries(former) != tenant.Default {
 		return
 	}
 	claim, v := batch.EndOfFormer(former, traits)
+	if r.Mended() {
+		claim.Variant, claim.Since = point, r.layout.Upgraded
+	}
 	r.routeEnd(&seriesEnd{claim: claim, series: former, t: t, v: v})
 }
 
@@ -79,6 +87,7 @@ type seriesEnd struct {
 
 // routeEnd adds an end for each shard that can hold a series which it concerns.
 func (r *Request) routeEnd(e *seriesEnd) {
+	e.claim.Mended = r.Mended()
 	if e.claim.Act == batch.EndFormer {
 		r.addEnd(e, r.layout.ShardOf(e.series))
 	} else {

@@ -195,6 +195,9 @@ func (l *Leader) Round(now time.Time, g Group, edits []Edit) (Draft, []error) {
 		return d, results
 	}
 	l.term.Claim(d.next, d.old == nil, l.cfg.Random())
+	if d.old != nil {
+		leaveUntagged(now, d.next, self.NewestLevel)
+	}
 	for i, edit := range edits {
 		results[i] = edit(l, d.next)
 	}

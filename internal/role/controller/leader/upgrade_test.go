@@ -48,3 +48,13 @@ func TestTheLevelRisesOnlyOnceEveryFolderRecordsIt(t *testing.T) {
 	require.False(t, before.Follows(m))
 	require.Equal(t, next, cluster.Merge(before, m).Level())
 }
+
+func TestOnlyAClusterWithNoWayBackIsFinalizedByItself(t *testing.T) {
+	m := &cluster.Map{Members: map[cluster.ID]cluster.Member{"down": {}, "up": {Build: cluster.Build{NewestLevel: level.Tagged}}}}
+	leaveUntagged(time.UnixMilli(7), m, level.Newest)
+	require.Zero(t, m.Levels, "0.4.0 has run here")
+	m.Members["up"] = cluster.Member{}
+	leaveUntagged(time.UnixMilli(8), m, level.Newest)
+	leaveUntagged(time.UnixMilli(9), m, level.Newest)
+	require.Equal(t, cluster.Levels{Reached: level.Newest, Target: level.Newest, Upgraded: 8}, m.Levels)
+}

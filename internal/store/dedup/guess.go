@@ -1,0 +1,77 @@
+package dedup
+
+import (
+	"slices"
+	"sort"
+)
+
+// A Role says what a stream's samples stand for. All but Sent are Tidemark's own guesses, of which only the times count.
+// They bear on no other time, and take no part in the choice among replicas.
+type Role uint8
+
+const (
+	// Sent is a replica's samples.
+	Sent Role = iota
+	// Ended is stale markers, each shown unless a sender's sample is shown at its time.
+	Ended
+	// Renamed is stale markers, each shown in the place of a sample that was sent again under another name.
+	Renamed
+	// Refuted takes back the markers of the other two at its times.
+	Refuted
+)
+
+// Name returns the replica's name that a stream with the role has.
+func (r Role) Name() string { return [...]string{"", "~ended", "~renamed", "~refuted"}[r] }
+
+// RoleOf returns the role of a replica's streams.
+func RoleOf(name string) Role {
+	for r := Ended; r <= Refuted; r++ {
+		if name == r.Name() {
+			return r
+		}
+	}
+	return Sent
+}
+
+// insertGuesses adds to a series' runs the guessed markers that are shown, from a time on.
+func insertGuesses(runs []Run, streams []Stream, from int64) []Run {
+	for rank, s := range streams {
+		if s.Role != Ended && s.Role != Renamed {
+			continue
+		}
+		for i, t := range s.T {
+			if t < from || isRefuted(streams, t) {
+				continue
+			}
+			runs = insertGuess(runs, streams, Run{Stream: rank, From: i, To: i + 1})
+		}
+	}
+	return runs
+}
+
+func isRefuted(streams []Stream, t int64) bool {
+	return slices.ContainsFunc(streams, func(s Stream) bool {
+		_, found := slices.BinarySearch(s.T, t)
+		return found && s.Role == Refuted
+	})
+}
+
+func insertGuess(runs []Run, streams []Stream, guess Run) []Run {
+	t := streams[guess.Stream].T[guess.From]
+	at := sort.Search(len(runs), func(i int) bool { return streams[runs[i].Stream].T[runs[i].From]+runs[i].Delay > t })
+	if at == 0 {
+		return slices.Insert(runs, 0, guess)
+	}
+	before, after := runs[at-1], runs[at-1]
+	earlier, isTaken := slices.BinarySearch(streams[before.Stream].T[before.From:before.To], t-before.Delay)
+	if isTaken && streams[guess.Stream].Role != Renamed {
+		return runs
+	}
+	before.To = before.From + earlier
+	after.From = before.To
+	if isTaken {
+		after.From++
+	}
+	parts := slices.DeleteFunc([]Run{before, guess, after}, func(r Run) bool { return r.From == r.To })
+	return slices.Replace(runs, at-1, at, parts...)
+}

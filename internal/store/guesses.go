@@ -1,0 +1,72 @@
+package store
+
+import (
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+
+	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/store/dedup"
+	"harborline.example/tidemark/internal/store/segment"
+)
+
+// That an OTLP series has ended is only a guess, so its stale marker never goes among the sender's samples. It goes to a stream
+// with a dedup.Role, which reads, moves and backups treat like a replica's. So a point is stored whatever has been guessed, and
+// one whose process ran at the marker's time takes the marker back.
+
+// longestExportInterval is how many milliseconds after a guess a point can refute it.
+const longestExportInterval = 3600_000
+
+// guessEnd ends a live series at the claim's time, if a query would find the series then.
+func (c *claimant) guessEnd(slot uint32) {
+	s := c.sh.live.at(slot)
+	seen := c.sh.readUnderLock(s, s.key, c.t-maxSilence.Milliseconds(), c.t)
+	last := len(seen.T) - 1
+	switch {
+	case last < 0 || value.IsStaleNaN(seen.V[last]):
+	case seen.T[last] == c.t:
+		if c.claim.Variant == batch.Fingerprint(seen.V[last]) {
+			c.putGuess(slot, dedup.Renamed, c.t)
+		}
+	case len(c.sh.standingGuesses(s.key, seen.T[last]+1, c.t)) == 0:
+		c.putGuess(slot, dedup.Ended, c.t)
+	}
+}
+
+// refuteGuesses follows a point that has been stored. A collector makes start times up, so a scraped one proves nothing.
+func (c *claimant) refuteGuesses() {
+	s := c.sh.live.byRef(c.ref)
+	if !s.is(replicated) || c.claim.Has(batch.Scraped) || value.IsStaleNaN(c.v) {
+		return
+	}
+	for _, t := range c.sh.standingGuesses(s.key, max(c.claim.Since, c.t-longestExportInterval), c.t+longestExport-1) {
+		c.putGuess(c.ref.Slot(), dedup.Refuted, t)
+	}
+}
+
+// standingGuesses returns the times of a series' guessed markers in [mint, maxt] that have not been refuted.
+func (sh *Shard) standingGuesses(series segment.Key, mint, maxt int64) []int64 {
+	read := func(role dedup.Role) []int64 {
+		key := streamKey(series, replicaOf(role.Name()))
+		return sh.readUnderLock(sh.inMemory(key), key, mint, maxt).T
+	}
+	guesses := slices.Concat(read(dedup.Ended), read(dedup.Renamed))
+	if len(guesses) == 0 {
+		return nil
+	}
+	refuted := read(dedup.Refuted)
+	return slices.DeleteFunc(guesses, func(t int64) bool { return len(timesWithin(refuted, t, t)) > 0 })
+}
+
+// putGuess stores a stale marker in a live series' stream for a role.
+func (c *claimant) putGuess(slot uint32, role dedup.Role, t int64) {
+	sh := c.sh
+	stream := withReplica(sh.live.labels(slot), batch.StreamLabel, role.Name())
+	key := keyOf(stream)
+	known := sh.recall([]segment.Key{key}, []labels.Labels{stream})
+	ref := sh.admit(key, stream, known[key], slot, c.salt, t)
+	sh.put(ref, t, math.Float64frombits(value.StaleNaN), nil, c.stored)
+	sh.tapSample(ref, t)
+}
