@@ -10,7 +10,7 @@ import (
 	"harborline.example/tidemark/internal/store/turn"
 )
 
-// Choosing around one sample of a backlog reads up to 40 minutes of its whole family, and a sender puts each sample of a series
+// Choosing around one sample of a backlog reads up to an hour of its whole family, and a sender puts each sample of a series
 // in another request. So such a choice leaves the family in debt. Until further samples have paid that off, entries only make
 // the turns around them Unknown, and reads choose for themselves. The entry that clears the debt chooses for all of them.
 // Answers are the same either way.

@@ -58,7 +58,8 @@ func (sh *Shard) AwaitsOffload() bool {
 func (sh *Shard) agreedFrom(s *series) int64 {
 	from := sh.horizon.Time
 	if sh.horizon.Index > 0 && s.is(replicated) {
-		from += 3 * dedup.Reach // as far as forgetChoice can reach
+		// That is beyond what findDelayedMarker may guess. The results of entries depend on it.
+		from += max(3510_000, dedup.Reach+2*dedup.LongestDelay)
 	}
 	return max(sh.floor, from)
 }

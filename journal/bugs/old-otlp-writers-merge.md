@@ -6,6 +6,9 @@
 
 **Cause.** A series that lies wholly before the horizon is taken for absent, since applying an entry cannot read the bucket.
 
-**Open.** No fix has been tried. The primary's evidence would have to cover the series that was set apart.
+**Fix.** For an old point, the primary's evidence now also covers the series to which its process may have been set apart, within an hour of the point.
 
-**Test.** `TestKnownPointsThatOnlyTheBucketHasJoinAnotherProcess`.
+**Open.** A current point has no evidence. So a process that is silent for the whole local retention, and then goes on after the other has stopped, carries on the other's series.
+Closing that would make the first point of every such process wait for the bucket.
+
+**Tests.** `TestAProcessStaysApartAtTimesThatOnlyTheBucketHas`, `TestKnownAProcessThatOutwaitsTheLocalRetentionJoinsAnother`.

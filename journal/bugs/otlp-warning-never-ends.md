@@ -6,6 +6,9 @@
 
 **Cause.** The gateway takes each point that is set apart for a new sign.
 
-**Open.** No fix has been tried. The shard would have to say whether the other process is still heard.
+**Fix.** A shard answers `Apart`, which is no sign, once every other writer of the series has been silent for five minutes. It remembers when it last heard each process that is apart, so two of those still warn.
 
-**Test.** `TestKnownAProcessThatWasSetApartWarnsForGood`.
+**A miss.** That passed the Go test, which cleared the gateways' memory, but not the script. A gateway also presumed a sender suspect for two minutes by its own clock, in which a backlog covers hours.
+It now goes by the samples' times too.
+
+**Test.** `TestAProcessThatWasSetApartWarnsOnlyWhileAnotherRuns`.

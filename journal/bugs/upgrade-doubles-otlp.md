@@ -6,6 +6,8 @@
 
 **Cause.** A former series is ended only if it has a recorded owner, and 0.1.0 recorded none.
 
-**Open.** No fix has been tried.
+**Fix.** The map records the time of the upgrade. A former series with no sample since then is ended too.
 
-**Test.** `TestKnownAnUpgradeCanCountAnOTLPSeriesTwice`.
+**Cost.** A remote-write series with exactly an SDK's former labels can get one such marker, if the SDK is the first to send after the upgrade.
+
+**Test.** `TestAnUpgradeCountsAnOTLPSeriesOnce`.

@@ -6,6 +6,7 @@
 
 **Cause.** The marker has the point's own time, and a scope with no name still writes that series.
 
-**Open.** No fix has been tried. It needs what [the canary](otlp-canary-ends-live-series.md) does.
+**Fix.** The marker has [a stream of its own](otlp-canary-ends-live-series.md). That needs level 2 from the first export, so a cluster that comes from 0.3.0 or earlier,
+which has no way back, now begins at the newest level.
 
-**Test.** `TestKnownTheUpgradesMarkerRejectsAPoint`.
+**Tests.** `TestAScopeWithNoNameKeepsItsSeriesThroughTheUpgrade`, `TestOnlyAClusterWithNoWayBackIsFinalizedByItself`.

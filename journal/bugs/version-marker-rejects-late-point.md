@@ -6,6 +6,6 @@
 
 **Cause.** The marker is an ordinary sample, a second before the new version's first point.
 
-**Open.** No fix has been tried. It needs what [the canary](otlp-canary-ends-live-series.md) does.
+**Fix.** The marker has [a stream of its own](otlp-canary-ends-live-series.md).
 
-**Test.** `TestKnownAVersionsMarkerRejectsALatePoint`.
+**Test.** `TestAnOldVersionsLatePointIsStored`, in both orders.

@@ -50,6 +50,15 @@ func TestAStandbyTakesOverHourlyScrapes(t *testing.T) {
 	require.Equal(t, []float64{0, 3600, 7200, 11_500, 15_100}, timesOf(shown))
 }
 
+func TestKnownScrapesOverAnHourApartCanCountTwice(t *testing.T) {
+	a := counter(0, 72_000, 7200)
+	var broken error
+	if len(shownOf(false, a, counter(3000, 72_000, 7200))) != len(a) {
+		broken = errors.New("both replicas' scrapes show")
+	}
+	knownbug.Open(t, "pair-half-hourly-doubled", broken)
+}
+
 // a's scrape of 600 s takes 40 s, and is yet to be sent.
 func TestKnownASlowScrapeLetsTheStandbysFailureShow(t *testing.T) {
 	shown := shownOf(true, valued(1, counter(0, 540, 60)), valued(0, counter(20, 620, 60)))

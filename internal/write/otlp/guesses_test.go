@@ -80,9 +80,10 @@ func TestARunningProcessRefutesTheEndThatACanaryCaused(t *testing.T) {
 func TestARollbackRefutesNoEnd(t *testing.T) {
 	r := newRig(t)
 	for _, x := range []reading{{scope: "lib@1", start: 1, at: 10}, {scope: "lib@2", start: 11, at: 20}, {scope: "lib@1", start: 21, at: 30}} {
-		r.send(reading{with(withID), x.scope, "m", isHistogram, nil, x.start, x.at, 1}, reading{with(withID), x.scope, "mg", isGauge, nil, x.start, x.at, 1})
+		r.send(reading{with(withID), x.scope, "m", isHistogram, nil, x.start, x.at, 1}, reading{with(withID), x.scope, "g", isGauge, nil, x.start, x.at, 1})
 	}
 	require.Equal(t, map[string][]sample{"1": {{10, 1}, {20, ended}, {30, 1}}, "2": {{20, 1}, {30, ended}}}, r.versions("m"))
+	require.Equal(t, []sample{{10, 1}, {20, ended}, {30, 1}}, r.versions("g")["1"])
 }
 
 // inBothOrders sends two readings after some setup, and returns what is stored, which must be the same either way.
@@ -150,9 +151,6 @@ func TestAProcessThatWasSetApartWarnsOnlyWhileAnotherRuns(t *testing.T) {
 	for name, other := range map[string]float64{"none": 0, "the first": 1, "one that is apart too": 960} {
 		r := newRig(t)
 		send := func(start, at float64) {
-			for _, gateway := range r.gateways {
-				gateway.suspects = newSuspects()
-			}
 			r.send(reading{with("service.name=api"), "", "m", isHistogram, nil, start, at, at})
 			r.each((*storetest.Shard).Reopen)
 		}

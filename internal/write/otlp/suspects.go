@@ -26,9 +26,15 @@ const (
 
 // Suspects is the senders behind which a gateway has lately seen several writers. It is a prometheus.Collector.
 type Suspects struct {
-	lastSeen *lru.Cache[tenantSender, time.Time]
+	lastSeen *lru.Cache[tenantSender, sign]
 	desc     *prometheus.Desc
 	ofTenant *prometheus.Desc // with one more label, for any but the default tenant
+}
+
+// sign is when a sender showed a second writer, by the gateway's clock and by its samples. The two differ in a backlog.
+type sign struct {
+	seen time.Time
+	t    int64
 }
 
 type tenantSender struct {
@@ -37,7 +43,7 @@ type tenantSender struct {
 }
 
 func newSuspects() *Suspects {
-	lastSeen, _ := lru.New[tenantSender, time.Time](maxSuspects) // fails only for a size below 1
+	lastSeen, _ := lru.New[tenantSender, sign](maxSuspects) // fails only for a size below 1
 	describe := func(labels ...string) *prometheus.Desc {
 		return prometheus.NewDesc("tidemark_otlp_suspect_sender",
 			"1 for each job and instance that several OTLP senders seemed to share in the last 10 minutes.", labels, nil)
@@ -49,9 +55,9 @@ func newSuspects() *Suspects {
 // without the counts that show the second writer.
 func (s *Suspects) presume(req *route.Request, senders map[suspect.Sender]int) {
 	for sender, number := range senders {
-		seen, known := s.lastSeen.Peek(tenantSender{req.Scope(), printable(sender)})
-		if known && time.Since(seen) < presumeFor {
-			req.Presume(number)
+		last, known := s.lastSeen.Peek(tenantSender{req.Scope(), printable(sender)})
+		if known && time.Since(last.seen) < presumeFor {
+			req.Presume(number, last.t+presumeFor.Milliseconds())
 		}
 	}
 }
@@ -59,14 +65,16 @@ func (s *Suspects) presume(req *route.Request, senders map[suspect.Sender]int) {
 // learn follows a request's Commit.
 func (s *Suspects) learn(req *route.Request, senders map[suspect.Sender]int) {
 	for sender, number := range senders {
-		if req.Suspects(number) {
-			s.add(req.Scope(), sender)
+		if t, found := req.Suspects(number); found {
+			s.add(req.Scope(), sender, t)
 		}
 	}
 }
 
-func (s *Suspects) add(of tenant.Scope, sender suspect.Sender) {
-	s.lastSeen.Add(tenantSender{of, printable(sender)}, time.Now())
+func (s *Suspects) add(of tenant.Scope, sender suspect.Sender, t int64) {
+	key := tenantSender{of, printable(sender)}
+	last, _ := s.lastSeen.Peek(key)
+	s.lastSeen.Add(key, sign{time.Now(), max(last.t, t)})
 }
 
 // printable makes a sender fit for the labels of a metric.
@@ -78,8 +86,8 @@ func printable(sender suspect.Sender) suspect.Sender {
 
 func (s *Suspects) recent() []tenantSender {
 	senders := slices.DeleteFunc(s.lastSeen.Keys(), func(sender tenantSender) bool {
-		seen, _ := s.lastSeen.Peek(sender)
-		return time.Since(seen) > suspectFor
+		last, _ := s.lastSeen.Peek(sender)
+		return time.Since(last.seen) > suspectFor
 	})
 	slices.SortFunc(senders, func(a, b tenantSender) int { return cmp.Or(cmp.Compare(a.of, b.of), a.Compare(b.Sender)) })
 	return senders

@@ -184,7 +184,7 @@ func TestABacklogOfAnUnknownProcessIsSuspected(t *testing.T) {
 func TestAGatewayNamesASuspectForAWhile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSuspects()
-		s.add("", suspect.Sender{Job: "api\xff", Instance: strings.Repeat("i", 1000)})
+		s.add("", suspect.Sender{Job: "api\xff", Instance: strings.Repeat("i", 1000)}, 0)
 		require.Equal(t, 1, testutil.CollectAndCount(s))
 		require.Len(t, s.Notices(), 1)
 		time.Sleep(suspectFor + time.Second)

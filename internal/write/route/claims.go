@@ -28,8 +28,8 @@ type claims struct {
 	followers  []floatSample            // that wait for their leads
 	leadsApart map[uint32]bool          // by token
 	rejections map[uint32]leadRejection // by token
-	suspects   map[int]bool             // by sender
-	presumed   map[int]bool             // likewise, for those that an earlier request has made suspect
+	suspects   map[int]int64            // by sender, the time of its last sign
+	presumed   map[int]int64            // by sender, until when an earlier request has made it suspect
 	ends       []*seriesEnd             // for each shard that one goes to in the next round
 	doubt      *batch.Claim             // the claim of every sample in the last round, if there are suspects
 }
@@ -53,8 +53,8 @@ func (c *claims) of(s *series) *batch.Claim {
 }
 
 func (c *claims) suspect(s *series) {
-	sender, _ := c.body.Sender(s.token)
-	c.suspects = withEntry(c.suspects, sender, true)
+	sender, t := c.body.Sender(s.token)
+	c.suspects = withEntry(c.suspects, sender, max(c.suspects[sender], t))
 }
 
 func (c *claims) noteRejection(s *series, reason string, why error) {
@@ -197,8 +197,8 @@ func (r *Request) reportSuspects() error {
 	for i := range r.series {
 		s := &r.series[i]
 		sender, t := r.claims.body.Sender(s.token)
-		isSuspect := r.claims.suspects[sender] || r.claims.presumed[sender]
-		if isSuspect && !s.ref.Provisional() {
+		_, isSuspect := r.claims.suspects[sender]
+		if (isSuspect || t < r.claims.presumed[sender]) && !s.ref.Provisional() {
 			r.floats = append(r.floats, floatSample{series: uint32(i), t: t})
 		}
 	}
@@ -236,8 +236,13 @@ func (r *Request) settleDoubts() {
 	r.rejects = r.rejects[:0]
 }
 
-// Presume makes Commit tell the shards that a sender is suspect, even if this request shows no sign of it.
-func (r *Request) Presume(sender int) { r.claims.presumed = withEntry(r.claims.presumed, sender, true) }
+// Presume makes Commit tell the shards that a sender's samples before some time are suspect, even if this request shows no sign of it.
+func (r *Request) Presume(sender int, before int64) {
+	r.claims.presumed = withEntry(r.claims.presumed, sender, before)
+}
 
-// Suspects reports whether Commit has met a sign that several writers are behind a sender of a ClaimingBody.
-func (r *Request) Suspects(sender int) bool { return r.claims.suspects[sender] }
+// Suspects reports whether Commit has met a sign that several writers are behind a sender of a ClaimingBody, and the last one's time.
+func (r *Request) Suspects(sender int) (t int64, found bool) {
+	t, found = r.claims.suspects[sender]
+	return t, found
+}
