@@ -9,3 +9,6 @@
 **Fix.** That restore is refused and changes nothing, so it can be run again once the mount is there.
 
 **Test.** `TestAClusterDoesNotRestoreItsOwnEmptyBackup`.
+
+**Two failed attempts.** With the refusal alone the script passed, but the second restore failed: the new cluster wrote `alive` into the mounted folder, and took that for the old one's. Stopping its beats during the restore passed 20 runs, and then failed once in CI, by the code through a beat that was still on its way.
+A beat now names its cluster. `TestAnHeirsOwnLateBeatDoesNotStopItsTakeover` forces that order.

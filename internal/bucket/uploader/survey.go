@@ -26,8 +26,9 @@ const (
 
 func (u *Uploader) runBeats(ctx context.Context, p *place) {
 	for pulse.Sleep(ctx, pulse.Until(u.tickPeriod())) {
-		if u.beats() && !u.cfg.Control.Map().Restore.Closed() { // or this cluster would take its own beats for the old one's
-			_ = p.Put(ctx, beatKey, strings.NewReader(time.Now().UTC().Format(time.RFC3339Nano))) // Saves report a bucket that fails.
+		m := u.cfg.Control.Map()
+		if u.beats() && !m.Restore.Closed() { // During a takeover, this cluster's beats would hide the old one's.
+			_ = p.Put(ctx, beatKey, strings.NewReader(beatOf(m.Cluster, time.Now()))) // Saves report a bucket that fails.
 		}
 	}
 }
@@ -43,25 +44,32 @@ func (u *Uploader) beats() bool {
 	return false
 }
 
-// requireAbandoned ignores what time the beat tells, since either clock may be wrong.
-func requireAbandoned(ctx context.Context, p object.Store, owner string, tick time.Duration) error {
-	readBeat := func() (string, error) {
-		beat, err := object.Read(ctx, p, beatKey)
-		if errors.Is(err, fs.ErrNotExist) {
-			err = nil
+func beatOf(clusterName string, now time.Time) string {
+	return now.UTC().Format(time.RFC3339Nano) + " " + clusterName
+}
+
+// requireAbandoned fails at any new beat but the heir's own, one of which may still be on its way. It ignores what time a beat
+// tells, since either clock may be wrong.
+func requireAbandoned(ctx context.Context, p object.Store, owner, heir string, tick time.Duration) error {
+	var last string
+	for look := 0; look <= silentAfter; look++ {
+		if look > 0 && !pulse.Sleep(ctx, max(tick, time.Second)) {
+			return ctx.Err()
 		}
-		return string(beat), err
+		content, err := object.Read(ctx, p, beatKey)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		beat := string(content)
+		if look > 0 && beat != last {
+			if !strings.HasSuffix(beat, " "+heir) {
+				return fault.Invalid("cluster %s still writes to this bucket; stop that cluster, or start the new one with another --bucket or none", owner)
+			}
+			look = 0 // It may have replaced one of the owner's, so the watch begins again.
+		}
+		last = beat
 	}
-	before, err := readBeat()
-	if err != nil {
-		return err
-	}
-	pulse.Sleep(ctx, silentAfter*max(tick, time.Second))
-	after, err := readBeat()
-	if err == nil && after != before {
-		return fault.Invalid("cluster %s still writes to this bucket; stop that cluster, or start the new one with another --bucket or none", owner)
-	}
-	return errors.Join(err, ctx.Err())
+	return nil
 }
 
 func (u *Uploader) serveSurvey(ctx context.Context, ask controlapi.AskSurvey, _ []byte) (none controlapi.Survey, _ []byte, _ error) {
@@ -94,7 +102,7 @@ func (u *Uploader) takeOver(ctx context.Context, p *place, m *cluster.Map) error
 		return err
 	}
 	if head.Manifest != nil && head.Owner.Cluster != m.Cluster {
-		if err := requireAbandoned(ctx, p, head.Owner.Cluster, u.tickPeriod()); err != nil {
+		if err := requireAbandoned(ctx, p, head.Owner.Cluster, m.Cluster, u.tickPeriod()); err != nil {
 			return err
 		}
 	}

@@ -22,8 +22,8 @@ func TestAClusterWithASlowClockKeepsItsBucket(t *testing.T) {
 		}
 		beat()
 		time.AfterFunc(tickEvery, beat)
-		require.ErrorContains(t, requireAbandoned(t.Context(), s, "old", tickEvery), "still writes")
-		require.NoError(t, requireAbandoned(t.Context(), s, "old", tickEvery))
+		require.ErrorContains(t, requireAbandoned(t.Context(), s, "old", "new", tickEvery), "still writes")
+		require.NoError(t, requireAbandoned(t.Context(), s, "old", "new", tickEvery))
 	})
 }
 
@@ -32,4 +32,14 @@ func TestTheBeatDoesNotRestOnShardZero(t *testing.T) {
 	require.False(t, u.beats())
 	u.shards[1].head = new(chain.Manifest)
 	require.True(t, u.beats())
+}
+
+func TestAnHeirsOwnLateBeatDoesNotStopItsTakeover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := objecttest.NewMemory(time.Now)
+		time.AfterFunc(time.Second, func() {
+			require.NoError(t, s.Put(t.Context(), beatKey, strings.NewReader(beatOf("new", time.Now()))))
+		})
+		require.NoError(t, requireAbandoned(t.Context(), s, "old", "new", tickEvery))
+	})
 }
