@@ -3,6 +3,7 @@ package ruler
 import (
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -206,4 +207,18 @@ func TestAnOutageExcusesNoAlertWhoseSeriesLacksNoSample(t *testing.T) {
 		require.NotEmpty(t, g.samples(`ALERTS{alertname="Busy", alertstate="pending", pod="a"}`))
 		require.Empty(t, g.notices("Busy"))
 	})
+}
+
+func TestRulesWaitWhateverFormTheirSelectorHas(t *testing.T) {
+	for _, window := range []string{`errors[20s] offset 30s`, `errors[20s] offset 3m`, `errors[20s] offset -5s`, `{__name__=~"err.*"}[20s]`, `{__name__=~"errors|other"}[20s]`} {
+		t.Run(window, func(t *testing.T) {
+			scenario(t, "", func(_ *testing.T, g *gateway) {
+				g.send("errors", 1, -5*time.Minute, -time.Minute)
+				g.loadWithOffset(`{record: other, expr: none}, ` + strings.NewReplacer(`errors[20s]`, window, `"`, `'`).Replace(steadyRules))
+				g.holdUpErrors(2 * time.Minute)
+				g.catchUp(2 * time.Minute)
+				g.requireNoGap()
+			})
+		})
+	}
 }
