@@ -2,12 +2,8 @@ package gateway
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
@@ -22,7 +18,6 @@ import (
 	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/read/gateway/gather"
-	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/register"
 	"harborline.example/tidemark/internal/role/process"
 	"harborline.example/tidemark/internal/rpc"
@@ -36,8 +31,6 @@ import (
 const (
 	// rulesShard has the registers of the rules.
 	rulesShard cluster.ShardID = 0
-	// clockNodes are asked for the time. A reply that takes longer than clockTimeout says too little.
-	clockNodes, clockTimeout = 4, time.Second
 	// joinTimeout is how long a read of the rules waits for the first map.
 	joinTimeout = 2 * time.Second
 )
@@ -150,35 +143,4 @@ func (c ruleCluster) Ask(ctx context.Context, gateway string, req ruler.PeerRequ
 	address := c.agent.Map().Members[cluster.ID(gateway)].Address
 	reply, _, err := controlapi.Call[ruler.PeerReply](ctx, c.process.Pool, address, rulesMethod, controlapi.Encode(req, nil))
 	return reply, err
-}
-
-func (c ruleCluster) Clocks(ctx context.Context) (times []time.Time) {
-	m := c.agent.Map()
-	if m == nil {
-		return nil
-	}
-	nodes := slices.Clone(m.WithRole(cluster.Node))
-	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	nodes = nodes[:min(len(nodes), clockNodes)]
-	ctx, cancel := context.WithTimeout(ctx, clockTimeout)
-	defer cancel()
-	began := time.Now()
-	shown := make([]time.Time, len(nodes)) // at began
-	var calls sync.WaitGroup
-	for i, node := range nodes {
-		calls.Go(func() {
-			reply, err := c.process.Pool.Call(ctx, node.Address, shardapi.ClockMethod, nil)
-			took := time.Since(began)
-			if micros, n := binary.Varint(reply); err == nil && n > 0 && took < clockTimeout {
-				shown[i] = time.UnixMicro(micros).Add(-took / 2)
-			}
-		})
-	}
-	calls.Wait()
-	for _, t := range shown {
-		if !t.IsZero() {
-			times = append(times, t.Add(time.Since(began)))
-		}
-	}
-	return times
 }

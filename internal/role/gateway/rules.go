@@ -48,7 +48,7 @@ func runRules(cfg RulesConfig, memory int64, tenantFloor func(tenant.ID) int64, 
 	evaluator := eval.Evaluator{Query: c.query, ExternalLabels: cfg.ExternalLabels, ExternalURL: cmp.Or(cfg.ExternalURL, own)}
 	r := ruler.New(ruler.Config{
 		Self: string(p.Self.ID), Cluster: c, Memory: memory, Evaluator: evaluator, Alertmanagers: cfg.Alertmanagers,
-		Client: &http.Client{CheckRedirect: redirect.Repeat}, Now: time.Now, Logger: p.Logger, Registerer: p.Registry,
+		Client: &http.Client{CheckRedirect: redirect.Repeat}, Clock: c.clock, Logger: p.Logger, Registerer: p.Registry,
 	})
 	controlapi.Handle(p.Server, rulesMethod, func(_ context.Context, req ruler.PeerRequest, _ []byte) (ruler.PeerReply, []byte, error) {
 		return r.Answer(req), nil, nil

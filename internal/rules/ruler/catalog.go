@@ -168,7 +168,7 @@ func (r *Ruler) tryEdit(ctx context.Context, key string, change func([]ruleset.G
 	if err := ruleset.CheckSize(specs); err != nil {
 		return err
 	}
-	now := r.clock.now()
+	now := r.Now()
 	// An edit that changes nothing is written too, since what the mirror has read may not have committed.
 	_, err = r.mirror.Put(ctx, key, reg.Version, encodeGroups(old, specs, now.UnixMilli()), now)
 	if fault.KindOf(err) == fault.KindLimit {

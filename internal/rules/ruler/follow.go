@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	syncEvery  = time.Second
-	clockEvery = 10 * time.Second
+	syncEvery = time.Second
+	// clockSlack is how far a saved time may be ahead, in milliseconds. Beyond that, every clock was wrong when it was saved.
+	clockSlack = 60_000
 )
 
 // sync brings the mirror up to date.
@@ -26,10 +27,7 @@ func (r *Ruler) sync(ctx context.Context) error {
 	if err := r.mirror.Sync(ctx); err != nil {
 		return fmt.Errorf("reading the rules: %w", err)
 	}
-	if !r.clock.checked() {
-		r.clock.set(r.cfg.Cluster.Clocks(ctx))
-	}
-	if !r.clock.checked() {
+	if !r.cfg.Clock.Known(ctx) {
 		return fault.Refused("too few nodes have told this gateway the time")
 	}
 	r.mu.Lock()
@@ -63,12 +61,6 @@ func (r *Ruler) keepSynced(ctx context.Context) {
 	}
 }
 
-func (r *Ruler) keepTime(ctx context.Context) {
-	for pulse.Sleep(ctx, pulse.Until(clockEvery)) {
-		r.clock.set(r.cfg.Cluster.Clocks(ctx))
-	}
-}
-
 func (r *Ruler) keepBeating(ctx context.Context) {
 	for pulse.Sleep(ctx, pulse.Until(schedule.Tick)) {
 		if len(r.catalog().groups) > 0 && r.standing() == schedule.Synced {
@@ -83,7 +75,7 @@ func (r *Ruler) beat(ctx context.Context) error {
 		return fault.Refused("some shard takes no writes")
 	}
 	uptime, version := r.savedUptime()
-	now := r.clock.now()
+	now := r.Now()
 	if age := now.UnixMilli() - uptime.LastBeat; -clockSlack <= age && age < schedule.BeatEvery {
 		return nil
 	}

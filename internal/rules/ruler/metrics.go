@@ -63,7 +63,7 @@ func (m metrics) count(c counts, now time.Time) {
 }
 
 func (r *Ruler) lag() float64 {
-	now := r.clock.now().UnixMilli()
+	now := r.Now().UnixMilli()
 	oldest := now
 	for _, p := range r.owned() {
 		for _, rule := range p.group.Rules {

@@ -81,7 +81,7 @@ func (r *Ruler) endingBatches(p *published) (batches []notify.Batch) {
 // endings returns what to say now of the alerts that have stopped firing. A resolution is sent only if no later evaluation
 // can have happened, because another owner may have announced that the alert fires again, and failed to save that.
 func (r *Ruler) endings(p *published) (notices []Notice) {
-	now := r.clock.now()
+	now := r.Now()
 	synced := r.standing() == schedule.Synced
 	// A round may last into the next interval. For a moment after it, what counts is when it began.
 	asOf := now
@@ -124,7 +124,7 @@ func (r *Ruler) batchOf(p *published, rule *ruleset.Rule, notices []Notice) noti
 		sent := r.withExternalLabels(n.Labels)
 		endsAt := time.UnixMilli(n.ResolvedAt)
 		if n.ResolvedAt == 0 {
-			endsAt = r.clock.now().Add(p.validity(rule, n))
+			endsAt = r.Now().Add(p.validity(rule, n))
 		} else if r.heldElsewhere(p, rule, sent, held) {
 			return notify.Alert{}, false
 		}

@@ -53,7 +53,7 @@ func (r *Ruler) probe() error {
 func (r *Ruler) needsProof() bool {
 	uptime, _ := r.savedUptime()
 	isNew := r.writes.provenUntil.Load() == 0
-	return isNew || r.isBefore(&r.writes.doubtUntil) || uptime.Down(r.clock.now().UnixMilli())
+	return isNew || r.isBefore(&r.writes.doubtUntil) || uptime.Down(r.Now().UnixMilli())
 }
 
 // takesWrites reports whether this gateway can vouch that all shards take writes.

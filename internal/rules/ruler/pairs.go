@@ -68,7 +68,7 @@ func (r *round) refreshPairs(ctx context.Context, view pairView) pairView {
 	}
 	ctx, cancel := context.WithTimeout(ctx, pairsTimeout)
 	defer cancel()
-	now := r.clock.now().UnixMilli()
+	now := r.Now().UnixMilli()
 	view.missing = math.MaxInt64
 	var err error
 	panicked := r.contain(func() {

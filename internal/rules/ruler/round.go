@@ -49,7 +49,7 @@ type round struct {
 }
 
 func (w *worker) newRound(c *catalog, g *ruleset.Group) *round {
-	r := &round{worker: w, rules: c, group: g, barred: map[uint64]int64{}, now: w.clock.now().UnixMilli()}
+	r := &round{worker: w, rules: c, group: g, barred: map[uint64]int64{}, now: w.Now().UnixMilli()}
 	r.uptime, _ = w.savedUptime()
 	r.stateIsOut = r.uptime.Down(r.now) && w.standing() == schedule.Unsynced
 	renumbered := w.state.renumbered(g)
@@ -241,12 +241,12 @@ func (r *round) isOwner(ctx context.Context) bool {
 // ends, before any beat has recorded the end. So during an outage each round tries a beat of its own.
 func (r *round) horizon(ctx context.Context) int64 {
 	uptime, _ := r.savedUptime()
-	if !r.probed && uptime.Down(r.clock.now().UnixMilli()) {
+	if !r.probed && uptime.Down(r.Now().UnixMilli()) {
 		r.probed = true
 		r.probeOutage(ctx)
 		uptime, _ = r.savedUptime()
 	}
-	return uptime.Horizon(max(r.now, r.clock.now().UnixMilli()))
+	return uptime.Horizon(max(r.now, r.Now().UnixMilli()))
 }
 
 // endSeries reports whether the series of a removed rule have got their stale markers.
@@ -276,7 +276,7 @@ func (r *round) awaitsSuccessor(s removedSeries) bool {
 
 // pause returns how long to wait before the next round.
 func (r *round) pause() time.Duration {
-	now := r.clock.now()
+	now := r.Now()
 	untilNext := time.UnixMilli(r.group.Grid.After(r.now)).Sub(now)
 	behind := slices.ContainsFunc(r.group.Rules, func(rule *ruleset.Rule) bool { return r.group.Grid.After(r.next.Rules[rule.ID].Done) <= r.now })
 	switch {

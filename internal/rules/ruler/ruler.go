@@ -57,8 +57,14 @@ type Cluster interface {
 	HoldsSenders() bool
 	// Level returns the cluster's feature level.
 	Level() level.Level
-	// Clocks returns what the clocks of a few nodes show.
-	Clocks(ctx context.Context) []time.Time
+}
+
+// Clock is the time that the nodes agree on. A gateway that trusted its own could evaluate the future, find no samples there, and
+// resolve every alert.
+type Clock interface {
+	Now() time.Time
+	// Known reports whether Now is more than a guess.
+	Known(context.Context) bool
 }
 
 // Membership is a gateway's knowledge of the other members.
@@ -76,7 +82,7 @@ type Config struct {
 	Memory        int64 // the gateway's
 	Alertmanagers []*url.URL
 	Client        *http.Client
-	Now           func() time.Time // the gateway's own wall clock
+	Clock         Clock
 	Logger        *slog.Logger
 	Registerer    prometheus.Registerer
 }
@@ -85,7 +91,6 @@ type Config struct {
 type Ruler struct {
 	cfg           Config
 	started       time.Time
-	clock         *clock
 	mirror        *mirror.Mirror
 	notifier      *notify.Notifier
 	metrics       metrics
@@ -117,7 +122,7 @@ type Ruler struct {
 // New returns a Ruler that is not running yet.
 func New(cfg Config) *Ruler {
 	r := &Ruler{
-		cfg: cfg, started: time.Now(), clock: newClock(cfg.Now), backlog: semaphore.NewWeighted(backlogPoints),
+		cfg: cfg, started: time.Now(), backlog: semaphore.NewWeighted(backlogPoints),
 		alerts: newAlertBudget(cfg.Memory), compileGroup: ruleset.Compile, decidedSeries: maxDecidedSeries,
 		logs:    rate.NewLimiter(1, 20),
 		syncNow: make(chan struct{}, 1), fleet: schedule.NewFleet(cfg.Self), workers: map[ruleset.Key]*worker{},
@@ -142,7 +147,7 @@ func (r *Ruler) Mirror() *mirror.Mirror { return r.mirror }
 func (r *Ruler) Contain(work func()) error { return r.contain(work) }
 
 // Now returns the time by which rules are evaluated.
-func (r *Ruler) Now() time.Time { return r.clock.now() }
+func (r *Ruler) Now() time.Time { return r.cfg.Clock.Now() }
 
 // Alertmanagers returns the URLs that alerts are sent to.
 func (r *Ruler) Alertmanagers() []string { return r.notifier.URLs() }
@@ -151,7 +156,7 @@ func (r *Ruler) Alertmanagers() []string { return r.notifier.URLs() }
 func (r *Ruler) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	for _, loop := range []func(context.Context){
-		r.mirror.Run, r.notifier.Run, r.keepTicking, r.keepSynced, r.keepProbing, r.keepBeating, r.keepTime, r.keepGreeting, r.keepComparing, r.keepWorkers,
+		r.mirror.Run, r.notifier.Run, r.keepTicking, r.keepSynced, r.keepProbing, r.keepBeating, r.keepGreeting, r.keepComparing, r.keepWorkers,
 	} {
 		loops.Go(func() { loop(ctx) })
 	}

@@ -33,7 +33,7 @@ func (r *Ruler) Status(ctx context.Context, tenants tenant.Scope) (groups []Grou
 	}
 	uptime, _ := r.savedUptime()
 	var unsaved map[ruleset.Key]*State
-	if len(all) > 0 && uptime.Down(r.clock.now().UnixMilli()) {
+	if len(all) > 0 && uptime.Down(r.Now().UnixMilli()) {
 		unsaved = r.ownersStates(ctx, tenants)
 	}
 	for _, g := range all {

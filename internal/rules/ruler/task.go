@@ -211,7 +211,7 @@ func (r *round) settle(t *task) {
 	state.Error = cmp.Or(state.Error, errorText(t.rejected))
 	state.Alerts = slices.Clone(state.Alerts) // A saved State shares the result.
 	resolved := slices.Clone(t.result.Resolved)
-	now := r.clock.now().UnixMilli()
+	now := r.Now().UnixMilli()
 	alert.MarkNoticed(state.Alerts, now)
 	alert.MarkNoticed(resolved, now)
 	if t.unwritten != nil {
@@ -223,7 +223,7 @@ func (r *round) settle(t *task) {
 		r.next.resolve(t.Rule.ID, resolved, r.now)
 	}
 	if len(t.result.Replayed) > 0 {
-		r.next.announceMissed(t.Rule.ID, slices.Clone(t.result.Replayed), r.clock.now().UnixMilli())
+		r.next.announceMissed(t.Rule.ID, slices.Clone(t.result.Replayed), r.Now().UnixMilli())
 	}
 	r.changed = true
 	r.progressed = true

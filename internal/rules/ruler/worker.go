@@ -92,7 +92,7 @@ func (w *worker) run(ctx context.Context) {
 		g := c.groupOrEmpty(w.key)
 		if w.followSaved() {
 			w.alerts.settle(w.account, w.state)
-			w.publish(g, w.clock.now(), nil)
+			w.publish(g, w.Now(), nil)
 		}
 		tooNew := w.savedState(w.key).tooNew
 		deleted := c.groups[w.key] == nil && !tooNew
@@ -194,7 +194,7 @@ func (w *worker) conclude(ctx context.Context, r *round) time.Duration {
 		return 0
 	}
 	w.publish(r.group, time.UnixMilli(r.now), r.barred)
-	w.metrics.count(r.counts, w.clock.now())
+	w.metrics.count(r.counts, w.Now())
 	if w.unsaved {
 		return min(r.pause(), retryPause)
 	}
@@ -215,7 +215,7 @@ func (w *worker) save(ctx context.Context) error {
 func (w *worker) put(ctx context.Context, state *State, value []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
 	defer cancel()
-	version, err := w.mirror.Put(ctx, statePrefix+w.key.String(), w.base, value, w.clock.now())
+	version, err := w.mirror.Put(ctx, statePrefix+w.key.String(), w.base, value, w.Now())
 	w.putErr = err
 	if err == nil {
 		w.base = version
@@ -230,12 +230,12 @@ func (w *worker) erase(ctx context.Context) bool {
 	if len(w.mirror.Get(key).Value) == 0 {
 		return true
 	}
-	_, err := w.mirror.Put(ctx, key, w.base, nil, w.clock.now())
+	_, err := w.mirror.Put(ctx, key, w.base, nil, w.Now())
 	return err == nil
 }
 
 func (w *worker) publish(g *ruleset.Group, began time.Time, barred map[uint64]int64) {
-	p := &published{worker: w, group: g, state: w.state, base: w.base, unsaved: w.unsaved, barred: barred, began: began, at: w.clock.now()}
+	p := &published{worker: w, group: g, state: w.state, base: w.base, unsaved: w.unsaved, barred: barred, began: began, at: w.Now()}
 	p.saved = w.savedState(w.key).State
 	p.firing = w.firingBatches(p)
 	last := cmp.Or(w.published.Swap(p), &published{})

@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/cluster/clock"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/plan/leaf"
@@ -90,10 +91,11 @@ func newWorld(t *testing.T, gateways ...string) *world {
 
 func (w *world) start(id string, clockError time.Duration, disk []byte) *gateway {
 	g := &gateway{world: w}
+	keeper := &clock.Keeper{Guess: func() time.Time { return time.Now().Add(clockError) }, Ask: g.askClocks}
 	g.ruler = New(Config{
 		Self: id, Cluster: g, Memory: cmp.Or(w.memory, 8<<30), Evaluator: eval.Evaluator{Query: g.query, ExternalURL: &url.URL{}, ExternalLabels: w.externalLabels},
 		Alertmanagers: []*url.URL{{Scheme: "http", Host: "alertmanager.invalid"}}, Client: &http.Client{Transport: g},
-		Now: func() time.Time { return time.Now().Add(clockError) }, Logger: slog.New(slog.DiscardHandler),
+		Clock: keeper, Logger: slog.New(slog.DiscardHandler),
 	})
 	if w.resultsAreLarge {
 		g.ruler.decidedSeries = 0
@@ -110,6 +112,7 @@ func (w *world) start(id string, clockError time.Duration, disk []byte) *gateway
 	}
 	w.t.Cleanup(g.kill)
 	w.locked(func() { w.gateways[id] = g })
+	running.Go(func() { keeper.Run(g.alive) })
 	running.Go(func() { g.ruler.Run(g.alive) })
 	return g
 }
@@ -362,11 +365,11 @@ func (w *world) Level() (l level.Level) {
 	return l
 }
 
-func (g *gateway) Clocks(context.Context) []time.Time {
+func (g *gateway) askClocks(context.Context) []clock.Reading {
 	if g.call(func(faults) error { return nil }) != nil {
 		return nil
 	}
-	return slices.Repeat([]time.Time{time.Now()}, 3)
+	return []clock.Reading{{Time: time.Now()}}
 }
 
 func (g *gateway) RoundTrip(r *http.Request) (*http.Response, error) {
