@@ -207,5 +207,9 @@ func (r *Ruler) linkTo(rule *ruleset.Rule) string {
 	if rule == nil {
 		return page
 	}
-	return page + "#query=" + url.QueryEscape(rule.Query)
+	link := page + "#query=" + url.QueryEscape(rule.Query)
+	if owner := rule.Group.Key.Namespace.Tenant; owner != "" {
+		link += "&tenant=" + url.QueryEscape(owner)
+	}
+	return link
 }
