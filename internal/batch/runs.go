@@ -6,8 +6,8 @@ import (
 	"harborline.example/tidemark/internal/wire"
 )
 
-// Sender says whose samples follow. A new entry has the zero value, History or a Claim. The other fields are for
-// the replay of Legacy entries.
+// Sender says whose samples follow. A new entry has the zero value, History or a Claim. From level.Mended on, a History has the
+// Source OwnBackup if it may be one that 0.3.0 made. The other fields are for the replay of Legacy entries.
 type Sender struct {
 	// Replica is odd for a replica of a pair, and even for a sender that is Exclusive. It is a hash of either's name.
 	Replica uint32

@@ -10,13 +10,6 @@ const MaxTableBytes = 32 << 20
 // A metric is on few shards, so equal parts would leave most of the budget unused. Instead the small tables keep all that
 // they have, and the large ones divide the rest equally. With sizes 1, 50 and 70 and a budget of 101, the share is 50.
 func Share(sizes []int64, budget int64) int64 {
-	var total int64
-	for _, size := range sizes {
-		total += size
-	}
-	if total/2 > budget { // Tables that get no writes stay above their share until the next sweep.
-		return max(min(budget/int64(len(sizes)), MaxTableBytes), 1)
-	}
 	slices.Sort(sizes)
 	share := budget
 	for i, size := range sizes {

@@ -140,7 +140,7 @@ func TestShare(t *testing.T) {
 	require.EqualValues(t, 100, Share(nil, 100))
 	require.EqualValues(t, 99, Share([]int64{0, 10, 0, 1}, 100), "a table may take what the others leave")
 	require.EqualValues(t, 50, Share([]int64{70, 1, 50}, 101))
-	require.EqualValues(t, 25, Share([]int64{300, 0, 0, 0}, 100), "far over the budget, the parts are equal")
+	require.EqualValues(t, 50, Share([]int64{300, 300, 0, 0}, 100), "far over the budget too, empty tables take no part")
 	require.EqualValues(t, MaxTableBytes, Share([]int64{1}, math.MaxInt64))
 }
 

@@ -101,6 +101,7 @@ func (sh *Shard) write(x *scratch, res *batch.Result) {
 	if b.HasClaims() || (b.Legacy && len(b.Runs) > 0) {
 		sh.writeRuns(x, res)
 	} else {
+		sh.divertWithdrawn(b, res)
 		sh.writePlain(x, res)
 		sh.joinLegacyImports(x, res)
 		sh.noteLoads(b, res)

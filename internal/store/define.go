@@ -88,6 +88,14 @@ func (sh *Shard) admit(key segment.Key, lset labels.Labels, known *retiree, seri
 	return batch.MakeRef(slot, s.gen)
 }
 
+// admitStream is admit for a replica's stream of a live series.
+func (sh *Shard) admitStream(seriesSlot uint32, replica string, salt uint32, first int64) batch.Ref {
+	lset := withReplica(sh.live.labels(seriesSlot), batch.StreamLabel, replica)
+	key := keyOf(lset)
+	known := sh.recall([]segment.Key{key}, []labels.Labels{lset})
+	return sh.admit(key, lset, known[key], seriesSlot, salt, first)
+}
+
 func (sh *Shard) enliven(r *retiree, seriesSlot, salt uint32) (slot uint32) {
 	sh.leaveLimbo(r.key)
 	r.gen = generation(sh.history.Last.Epoch, sh.sweeps+sh.culls, salt)

@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
 	"harborline.example/tidemark/internal/batch"
@@ -63,10 +62,7 @@ func (sh *Shard) standingGuesses(series segment.Key, mint, maxt int64) []int64 {
 // putGuess stores a stale marker in a live series' stream for a role.
 func (c *claimant) putGuess(slot uint32, role dedup.Role, t int64) {
 	sh := c.sh
-	stream := withReplica(sh.live.labels(slot), batch.StreamLabel, role.Name())
-	key := keyOf(stream)
-	known := sh.recall([]segment.Key{key}, []labels.Labels{stream})
-	ref := sh.admit(key, stream, known[key], slot, c.salt, t)
+	ref := sh.admitStream(slot, role.Name(), c.salt, t)
 	sh.put(ref, t, math.Float64frombits(value.StaleNaN), nil, c.stored)
 	sh.tapSample(ref, t)
 }

@@ -29,6 +29,17 @@ func (sh *Shard) joinLegacyImports(x *scratch, res *batch.Result) {
 	if !isLoad || len(sh.replicas.names) == 0 {
 		return
 	}
+	written := writtenSpans(&x.batch)
+	for _, ref := range slices.Sorted(maps.Keys(written)) {
+		resolved := resolve(ref, res)
+		if s := sh.live.byRef(resolved); s != nil && s.is(aStream) && sh.err == nil {
+			sh.joinLegacyImport(resolved.Slot(), written[ref], &x.stored)
+		}
+	}
+}
+
+// writtenSpans returns the times of an entry's samples, by ref.
+func writtenSpans(b *batch.Batch) map[batch.Ref]segment.Range {
 	written := map[batch.Ref]segment.Range{}
 	note := func(ref batch.Ref, t int64) {
 		span, ok := written[ref]
@@ -37,18 +48,13 @@ func (sh *Shard) joinLegacyImports(x *scratch, res *batch.Result) {
 		}
 		written[ref] = hull(span, segment.Range{MinT: t, MaxT: t})
 	}
-	for _, f := range x.batch.Floats {
+	for _, f := range b.Floats {
 		note(f.Ref, f.T)
 	}
-	for _, h := range x.batch.Histograms {
+	for _, h := range b.Histograms {
 		note(h.Ref, h.T)
 	}
-	for _, ref := range slices.Sorted(maps.Keys(written)) {
-		resolved := resolve(ref, res)
-		if s := sh.live.byRef(resolved); s != nil && s.is(aStream) && sh.err == nil {
-			sh.joinLegacyImport(resolved.Slot(), written[ref], &x.stored)
-		}
-	}
+	return written
 }
 
 // joinLegacyImport copies a stream's samples in a range to the unnamed stream, where that is the same replica's.

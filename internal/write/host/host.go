@@ -94,6 +94,7 @@ type Host struct {
 	strain     strain
 	expiry     expiry
 	exports    exports
+	exemplars  exemplarRooms
 	copies     copier
 	gatherer   gatherer
 	arrivals   arrivals

@@ -78,6 +78,7 @@ func (h *Host) receive(msg []byte) {
 	}
 	h.step(func(n *replica.Node) { n.Receive(f) })
 	h.arrivals.fire()
+	h.exemplars.hear(f, h.cfg.Store)
 }
 
 // fences reports whether a frame is from a process that is being replaced, or has been. It goes by the map that the
@@ -225,6 +226,7 @@ func (e env) Send(f *replica.Frame) {
 	}
 	f.Folder = h.cfg.Self.Folder
 	f.Network = h.cfg.Self.Network
+	f.ExemplarRoom = h.exemplars.own.Load()
 	b := f.Append(h.frame[:0])
 	if cap(b) <= maxKeptFrame {
 		h.frame = b

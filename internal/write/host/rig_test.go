@@ -88,12 +88,13 @@ type rig struct {
 }
 
 type node struct {
-	id        cluster.ID
-	dir       string
-	syncErr   atomic.Pointer[error]
-	onSyncDir atomic.Pointer[func(dir string)]
-	host      atomic.Pointer[Host] // nil while down
-	shutdown  func()
+	id               cluster.ID
+	dir              string
+	maxExemplarBytes int64
+	syncErr          atomic.Pointer[error]
+	onSyncDir        atomic.Pointer[func(dir string)]
+	host             atomic.Pointer[Host] // nil while down
+	shutdown         func()
 }
 
 func (n *node) syncDir(dir string) error {
@@ -130,7 +131,7 @@ func newRig(tb testing.TB, nodes, shards int, tune func(*Config)) *rig {
 
 func (r *rig) start(i int) {
 	n := r.nodes[i]
-	st, err := store.Open(filepath.Join(n.dir, "store"), store.Options{SyncDir: n.syncDir})
+	st, err := store.Open(filepath.Join(n.dir, "store"), store.Options{SyncDir: n.syncDir, MaxExemplarBytes: n.maxExemplarBytes})
 	require.NoError(r.tb, err)
 	server, err := rpc.Listen("127.0.0.1:0", nil)
 	require.NoError(r.tb, err)

@@ -7,7 +7,6 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/write/replica"
 )
@@ -121,7 +120,7 @@ func (h *Host) sweep() {
 				entries = append(entries, batch.Entry{Shard: s.id, Data: entry})
 			}
 			if u != nil {
-				entries = append(entries, batch.Entry{Shard: s.id, Data: h.upkeepEntry(sh, u)})
+				entries = append(entries, batch.Entry{Shard: s.id, Data: h.upkeepEntry(s.id, sh, u)})
 			}
 		}
 	}
@@ -135,21 +134,12 @@ func (h *Host) sweep() {
 }
 
 // upkeepEntry adds the capacity for exemplars, so that a shard which gets none any more gives up room to the others.
-func (h *Host) upkeepEntry(sh *store.Shard, u *batch.Upkeep) []byte {
+func (h *Host) upkeepEntry(id cluster.ShardID, sh *store.Shard, u *batch.Upkeep) []byte {
 	entry := u.Append(nil)
 	if sh.ExemplarBytes() == 0 {
 		return entry
 	}
-	return h.exemplarRoom().Append(entry)
-}
-
-func (h *Host) exemplarRoom() batch.ExemplarRoom {
-	room := h.cfg.Store.ExemplarRoom()
-	if m := h.cfg.Control.Map(); m == nil || m.Level() < level.Mended {
-		return batch.ExemplarRoom{Capacity: room.Capacity}
-	}
-	room.ByTenant = true
-	return room
+	return h.exemplarRoom(id).Append(entry)
 }
 
 // sweepEvery is a tenth of the retention, within bounds.

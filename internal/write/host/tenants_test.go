@@ -21,7 +21,7 @@ func TestRoomIsSharedByTenantOnlyOnceTheUpgradeIsFinal(t *testing.T) {
 	r := newRig(t, 1, 1, nil)
 	for _, reached := range []level.Level{level.Oldest, level.Mended} {
 		r.control.edit(func(m *cluster.Map) { m.Reached = reached })
-		require.Equal(t, reached == level.Mended, r.host(0).exemplarRoom().ByTenant)
+		require.Equal(t, reached == level.Mended, r.host(0).exemplarRoom(0).ByTenant)
 	}
 }
 

@@ -96,9 +96,9 @@ func (h *Host) admit(c *call, size int) {
 			start := len(stamped)
 			stamped = h.stamp(e).Append(stamped, data)
 			if hasExemplars {
-				stamped = h.exemplarRoom().Append(stamped)
+				stamped = h.exemplarRoom(e.Shard).Append(stamped)
 			} else if c.writes[i].describes {
-				stamped = batch.ExemplarRoom{ByTenant: h.exemplarRoom().ByTenant}.Append(stamped)
+				stamped = batch.ExemplarRoom{ByTenant: h.exemplarRoom(e.Shard).ByTenant}.Append(stamped)
 			}
 			stamped = batch.AppendEvidence(stamped, h.evidence(e.Shard, data, &c.writes[i]))
 			c.frame[i].Data = slices.Clip(stamped[start:])

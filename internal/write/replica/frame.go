@@ -41,6 +41,8 @@ type Frame struct {
 	Late   bool        // some of the receiver's frames have lately been held up on their way
 	Misses cluster.IDs // the peers that the sender does not hear
 
+	ExemplarRoom int64 // the bytes of exemplars that the sender has room for in each shard, or 0; the caller fills it in
+
 	Messages []Message
 }
 
@@ -101,6 +103,8 @@ const (
 	headerSlow      wire.Field = 10
 	headerLate      wire.Field = 11
 	headerMiss      wire.Field = 12 // repeated
+
+	headerExemplarRoom = wire.Optional + 40
 )
 
 // Append appends the encoding of f to b.
@@ -139,6 +143,7 @@ func (f *Frame) appendHeader(b []byte) []byte {
 	b = headerAsks.AppendBool(b, f.Asks)
 	b = headerSlow.AppendBool(b, f.Slow)
 	b = headerLate.AppendBool(b, f.Late)
+	b = headerExemplarRoom.AppendUint(b, uint64(f.ExemplarRoom))
 	for _, id := range f.Misses {
 		b = headerMiss.Append(b, func(b []byte) []byte { return append(b, id...) })
 	}
@@ -234,6 +239,8 @@ func (f *Frame) readHeader(r *wire.Reader) {
 			f.Slow = r.Bool()
 		case headerLate:
 			f.Late = r.Bool()
+		case headerExemplarRoom:
+			f.ExemplarRoom = int64(r.Uvarint())
 		case headerMiss:
 			f.Misses = append(f.Misses, cluster.ID(r.Text()))
 		default:

@@ -30,6 +30,9 @@ func (r *Request) From(o Origin) {
 
 // sender returns who sent a series, which may be nil if the request has no claims.
 func (r *Request) sender(s *series) batch.Sender {
+	if r.history && r.Mended() && !r.layout.Layout.BySource { // A release up to 0.3.0 created the cluster.
+		return batch.Sender{Replica: batch.History, Source: batch.OwnBackup}
+	}
 	if r.history {
 		return batch.Sender{Replica: batch.History}
 	}
