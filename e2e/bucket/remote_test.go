@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -81,6 +82,8 @@ func TestOldSamplesLiveOnlyInTheBucket(t *testing.T) {
 	}})
 	old, samples := history(30)
 	c.Write(old...)
+	firstLogs := folder(filepath.Dir(c.Nodes[0].Dir)).glob(t, "node-*/log/*.wal")
+	require.NotEmpty(t, firstLogs)
 	awaitRemote(c, samples)
 	require.Zero(t, sumOverNodes(c, "tidemark_store_file_samples"))
 	now := rig.Now(rig.Hour)
@@ -105,6 +108,14 @@ func TestOldSamplesLiveOnlyInTheBucket(t *testing.T) {
 		require.Equal(t, http.StatusServiceUnavailable, refusal.Code)
 		require.Contains(t, refusal.Body, "bucket")
 	})
+
+	// Until then a node with an empty disk would replay its peers' logs, and get local files in the place of stubs.
+	for _, path := range firstLogs {
+		rig.Until(t, "the logs no longer have the first write", func() bool {
+			_, err := os.Stat(path)
+			return os.IsNotExist(err)
+		})
+	}
 
 	t.Run("late samples", func(t *testing.T) {
 		c := c.For(t)
