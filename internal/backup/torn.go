@@ -7,7 +7,7 @@ import (
 )
 
 // Prometheus' log is pages of fragments, each with a header: a type, a length, and a checksum of the data alone. A type of 0
-// pads the rest of its page with zeros. No page is all padding.
+// pads the rest of its page with zeros.
 const logPage, fragmentHeader = 32 << 10, 7
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -18,7 +18,7 @@ func isTorn(rest []byte, offset int) bool {
 		size := fragmentHeader + int(binary.BigEndian.Uint16(rest[1:]))
 		if rest[0] == 0 {
 			size = min(logPage-offset%logPage, len(rest))
-			if size == logPage || slices.Max(rest[:size]) != 0 {
+			if slices.Max(rest[:size]) != 0 {
 				return false
 			}
 		} else if size > len(rest) {

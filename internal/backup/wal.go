@@ -67,6 +67,22 @@ func checkLog(root, name string) (segment string, err error) {
 	return segment, err
 }
 
+// refuseZeroedPages fails for a page that begins with padding, which Prometheus never writes and its readers pass over.
+func refuseZeroedPages(segment io.ReaderAt) error {
+	var first [1]byte
+	for offset := int64(0); ; offset += logPage {
+		_, err := segment.ReadAt(first[:], offset)
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case first[0] == 0:
+			return fmt.Errorf("the page at byte %d has been zeroed", offset)
+		}
+	}
+}
+
 // checkSegment also cuts off a torn record, after which the library would not go on to the log of late samples.
 func checkSegment(path string, mayBeTorn bool) error {
 	file, err := os.Open(path)
@@ -74,6 +90,9 @@ func checkSegment(path string, mayBeTorn bool) error {
 		return err
 	}
 	defer file.Close()
+	if err := refuseZeroedPages(file); err != nil {
+		return err
+	}
 	if !mayBeTorn {
 		records := wlog.NewReader(file)
 		for records.Next() {
@@ -99,7 +118,7 @@ func checkSegment(path string, mayBeTorn bool) error {
 		return err
 	}
 	if !isTorn(rest, int(whole%logPage)) {
-		return errors.New("a record near the end has a wrong header, or has been zeroed")
+		return errors.New("a record near the end has a wrong header")
 	}
 	return os.Truncate(path, whole)
 }

@@ -85,4 +85,7 @@ func TestPagesOfZerosAreNotTakenForPadding(t *testing.T) {
 		_, err = copyLogs(t.TempDir(), dir)
 		require.ErrorContains(t, err, path+" is damaged", "with %d whole pages", kept)
 	}
+	require.NoError(t, os.WriteFile(wlog.SegmentName(log.Dir(), 1), nil, 0o600))
+	_, err = copyLogs(t.TempDir(), dir)
+	require.ErrorContains(t, err, path+" is damaged", "before another segment")
 }
