@@ -11,6 +11,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
+	"harborline.example/tidemark/internal/store"
 )
 
 // podBody is the one series m{job="j", pod="..."}.
@@ -26,8 +27,7 @@ func TestNewSeriesNeedShardZeroOnlyOnceHintsMayBeUsed(t *testing.T) {
 	r := newGatewayRig(t, 3)
 	g := r.gateway(minSweepEvery * 10)
 	news := func(pod string) []placement.Pod {
-		sh := r.host(0).Held(0)
-		since := sh.Position()
+		logged := r.watchNews()
 		req, err := g.Begin(t.Context(), 1000)
 		require.NoError(t, err)
 		defer req.Release()
@@ -36,15 +36,12 @@ func TestNewSeriesNeedShardZeroOnlyOnceHintsMayBeUsed(t *testing.T) {
 		require.NoError(t, req.Resolve(podBody{jobBody(pod)}))
 		_, err = req.Commit()
 		require.NoError(t, err)
-		pods, _, _ := sh.News(since)
-		return pods
+		return logged()
 	}
 	newsOfDeletion := func() []placement.Pod {
-		sh := r.host(0).Held(0)
-		since := sh.Position()
+		logged := r.watchNews()
 		require.NoError(t, g.deleteJob("none"))
-		pods, _, _ := sh.News(since)
-		return pods
+		return logged()
 	}
 	require.Empty(t, news("a"))
 	require.Empty(t, newsOfDeletion())
@@ -74,4 +71,27 @@ func TestNewSeriesNeedShardZeroOnlyOnceHintsMayBeUsed(t *testing.T) {
 
 	r.control.edit(func(m *cluster.Map) { m.Members = members })
 	require.Len(t, news("c"), 2, "a gateway may still have a list")
+}
+
+// watchNews returns a function that gives the news from now on. A request is acknowledged once either news shard has its news,
+// so the other may get it later, or never.
+func (r *rig) watchNews() (logged func() []placement.Pod) {
+	since := map[*store.Shard]cluster.Position{}
+	m := r.control.Map()
+	for _, id := range placement.NewsShards[cluster.ShardID](m.Layout) {
+		r.commit(batch.Entry{Shard: id, Data: batch.News(nil)}) // after what the last request has left on its way
+		for i := range 3 {
+			if h := r.host(i); h.cfg.ID == m.Shards[id].View.Primary {
+				since[h.Held(id)] = h.Held(id).Position()
+			}
+		}
+	}
+	return func() (most []placement.Pod) {
+		for sh, position := range since {
+			if pods, _, _ := sh.News(position); len(pods) > len(most) {
+				most = pods
+			}
+		}
+		return most
+	}
 }
