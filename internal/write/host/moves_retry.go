@@ -2,8 +2,10 @@ package host
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/pulse"
 )
@@ -32,14 +34,14 @@ func retryLimitOf(step widen.Step) time.Duration {
 // retry is the failures of one call.
 type retry struct {
 	metric string
-	limit  time.Duration // from the first failure, or 0 for none
+	limit  time.Duration // from the first failure or the end of an outage, or 0 for none
 	since  time.Time
 	pause  time.Duration
 }
 
 // tryAgain notes a failure, and waits. It returns false if the call has failed for too long, or ctx has ended.
 func (h *Host) tryAgain(ctx context.Context, r *retry, cause error) bool {
-	if r.since.IsZero() {
+	if r.since.IsZero() || hasShardDown(h.cfg.Control.Map()) {
 		r.since = time.Now()
 	}
 	switch failing := time.Since(r.since); {
@@ -56,6 +58,13 @@ func (h *Host) tryAgain(ctx context.Context, r *retry, cause error) bool {
 		h.cfg.Control.Refresh()
 	}
 	return pulse.Sleep(ctx, r.pause)
+}
+
+// hasShardDown reports whether some shard waits for a node that is down.
+func hasShardDown(m *cluster.Map) bool {
+	return slices.ContainsFunc(m.Shards, func(s cluster.Shard) bool {
+		return slices.ContainsFunc(s.View.InSync, func(id cluster.ID) bool { return !m.Live(id) })
+	})
 }
 
 func (h *Host) giveUpCall(metric string, cause error) {

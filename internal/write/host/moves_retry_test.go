@@ -1,0 +1,42 @@
+package host
+
+import (
+	"errors"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/cluster"
+)
+
+type onlyMap struct {
+	Control
+	m *cluster.Map
+}
+
+func (c onlyMap) Map() *cluster.Map { return c.m }
+
+func (onlyMap) Refresh() {}
+
+func TestAnOutageDoesNotUseUpAMovesRetries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &cluster.Map{
+			Members: map[cluster.ID]cluster.Member{"a": {State: cluster.Down}},
+			Shards:  []cluster.Shard{{View: cluster.View{InSync: []cluster.ID{"a"}}}},
+		}
+		h := &Host{cfg: Config{Control: onlyMap{m: m}, Logger: slog.New(slog.DiscardHandler)}}
+		tries := retry{metric: "m", limit: copyRetryLimit}
+		goesOnAfter := func(d time.Duration) bool {
+			time.Sleep(d)
+			return h.tryAgain(t.Context(), &tries, errors.New("no answer"))
+		}
+		require.True(t, goesOnAfter(0))
+		require.True(t, goesOnAfter(time.Hour))
+		m.Members["a"] = cluster.Member{State: cluster.Up}
+		require.True(t, goesOnAfter(time.Second))
+		require.False(t, goesOnAfter(copyRetryLimit))
+	})
+}
