@@ -2,6 +2,7 @@ package batch
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -48,6 +49,25 @@ type Deletion struct {
 	MinT, MaxT int64
 	// Pins are those of all the selectors' routes, which come from one directory.
 	Pins []widen.Pin
+	// OnlyKept spares all but the series that the shard keeps for other shards in a salvage. It needs level.Mended.
+	OnlyKept bool
+}
+
+const sectionOnlyKept wire.Field = 80
+
+// Predated returns the entries that repeat d on a shard that has gone back in a loss, for the series that had left it by the time of d.
+func (d *Deletion) Predated(shard cluster.ShardID, moves widen.State, dir cluster.Directory) (entries [][]byte) {
+	for _, pin := range d.Pins {
+		part := Deletion{MinT: d.MinT, MaxT: d.MaxT, OnlyKept: !moves.Predates(shard, dir, pin)}
+		if !pin.Member || (part.OnlyKept && !moves.KeptPredate(dir, pin)) {
+			continue
+		}
+		for _, ms := range d.Selectors {
+			part.Selectors = append(part.Selectors, slices.Concat(ms, cluster.Whole(pin.Metric)))
+		}
+		entries = append(entries, part.Append(nil))
+	}
+	return entries
 }
 
 // Append appends the entry that holds only d.
@@ -57,6 +77,9 @@ func (d *Deletion) Append(dst []byte) []byte {
 	dst = appendList(dst, d.Selectors, wire.AppendMatchers)
 	for _, pin := range d.Pins {
 		dst = sectionPin.Append(dst, pin.Append)
+	}
+	if d.OnlyKept {
+		dst = sectionOnlyKept.AppendBool(dst, true)
 	}
 	return dst
 }

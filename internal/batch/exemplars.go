@@ -72,6 +72,11 @@ func readSections(r *wire.Reader, b *Batch) (hasExemplars bool) {
 			if b != nil {
 				b.Pins = append(b.Pins, pin)
 			}
+		case f == sectionOnlyKept:
+			onlyKept := r.Bool()
+			if b != nil && b.Deletion != nil {
+				b.Deletion.OnlyKept = onlyKept
+			}
 		case f != sectionExemplars:
 			r.Skip(f)
 		case b == nil:

@@ -5,7 +5,6 @@ import (
 	"container/heap"
 	"iter"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -206,10 +205,10 @@ func (t *Table) Delete(selectors [][]*labels.Matcher, mint, maxt int64) {
 	t.deleteOf(matching(t.candidates(selectors), selectors), mint, maxt)
 }
 
-// DeleteSeries removes all exemplars of some of the series that match any selector.
-func (t *Table) DeleteSeries(selectors [][]*labels.Matcher, picks func(labels.Labels) bool) {
+// DeleteSeries is Delete for some of the series that match.
+func (t *Table) DeleteSeries(selectors [][]*labels.Matcher, mint, maxt int64, picks func(labels.Labels) bool) {
 	found := matching(t.candidates(selectors), selectors)
-	t.deleteOf(slices.DeleteFunc(found, func(s *series) bool { return !picks(s.labels) }), math.MinInt64, math.MaxInt64)
+	t.deleteOf(slices.DeleteFunc(found, func(s *series) bool { return !picks(s.labels) }), mint, maxt)
 }
 
 func (t *Table) deleteOf(some []*series, mint, maxt int64) {

@@ -97,17 +97,22 @@ func asDiskError(err error) error {
 func (sh *Shard) removalOf(d *batch.Deletion) (*segment.Removal, error) {
 	r := &segment.Removal{Range: segment.Range{MinT: d.MinT, MaxT: d.MaxT}}
 	var all []segment.Key
+	isKept := sh.keptForOthers(sh.Moves())
+	picks := func(s *Series) bool { return !d.OnlyKept || isKept(s.Labels()) }
 	for _, ms := range d.Selectors {
-		stored, err := keysOf(sh.Selection(ms, d.MinT, d.MaxT))
+		stored, err := keysWhere(sh.Selection(ms, d.MinT, d.MaxT), picks)
 		if err != nil {
 			return nil, err
+		}
+		all = append(all, stored...)
+		if d.OnlyKept { // No such series is live.
+			continue
 		}
 		held, err := sh.keysPaired(ms, d)
 		if err != nil {
 			return nil, err
 		}
 		r.Keys = append(r.Keys, held...)
-		all = append(all, stored...)
 	}
 	return r, sh.addSeries(r, all)
 }
@@ -293,8 +298,7 @@ func (sh *Shard) applyDeletion(pos cluster.Position, b *batch.Batch, res *batch.
 		sh.history.Add(pos)
 		sh.fence = fence
 		if !sh.deletions.has(d.ID) {
-			sh.deleteExemplars(d)
-			sh.tapDeletion(d)
+			sh.deleteBesideSamples(d)
 		}
 		return sh.wrap(sh.err)
 	}
@@ -303,12 +307,25 @@ func (sh *Shard) applyDeletion(pos cluster.Position, b *batch.Batch, res *batch.
 		sh.fence = fence
 		sh.noteDeleter(pos, d)
 		sh.deletions = sh.deletions.with(deletion{index: pos.Index, id: d.ID, Range: segment.Range{MinT: r.MinT, MaxT: min(r.MaxT, newest)}}, sh.floor)
-		sh.deleteExemplars(d)
-		sh.tapDeletion(d)
+		sh.deleteBesideSamples(d)
+		if d.OnlyKept { // A suspicion may be about the shard's own series.
+			return
+		}
 		for _, selector := range d.Selectors {
 			sh.suspects.Delete(selector, d.MinT, d.MaxT)
 		}
 	})
+}
+
+// deleteBesideSamples applies a deletion to exemplars and to the copies of moves. The caller holds mu.
+func (sh *Shard) deleteBesideSamples(d *batch.Deletion) {
+	if d.OnlyKept {
+		sh.exemplars.DeleteSeries(d.Selectors, d.MinT, d.MaxT, sh.keptForOthers(sh.moves.State))
+		sh.weighExemplars()
+	} else {
+		sh.deleteExemplars(d)
+	}
+	sh.tapDeletion(d)
 }
 
 // passOver applies an entry that changes nothing.

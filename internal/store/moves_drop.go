@@ -342,15 +342,9 @@ func (sh *Shard) applyClearing(pos cluster.Position, step *widen.Entry, res *bat
 
 // prune carries out widen.PruneMetric.
 func (sh *Shard) prune(pos cluster.Position, step *widen.Entry, res *batch.Result) error {
-	grid := sh.Moves().GridOf(step.Metric)
-	isForeign := func(lset labels.Labels) bool { return grid.Shards[grid.Shape.CellOf(lset)] != sh.id }
-	d := deletionOf(step.Metric)
-	d.Pins = []widen.Pin{{Metric: grid.Metric, Version: grid.Version, Member: true}} // so that no prepared deletion passes for this one
-	r := &segment.Removal{Range: allTimes()}
-	foreign, err := keysWhere(sh.Selection(d.Selectors[0], d.MinT, d.MaxT), func(s *Series) bool { return isForeign(s.Labels()) })
-	if err == nil {
-		err = sh.addSeries(r, foreign)
-	}
+	d, isKept := deletionOf(step.Metric), sh.keptForOthers(sh.Moves())
+	d.OnlyKept = true
+	r, err := sh.removalOf(d)
 	if err != nil {
 		return sh.wrap(err)
 	}
@@ -358,9 +352,17 @@ func (sh *Shard) prune(pos cluster.Position, step *widen.Entry, res *batch.Resul
 		sh.moves.State, res.Step, _ = sh.moves.Apply(pos, *step)
 		sh.deletions = sh.deletions.with(deletion{index: pos.Index, Range: allTimes()}, sh.floor)
 		sh.remains.noteRemoval(step.Metric)
-		sh.exemplars.DeleteSeries(d.Selectors, isForeign)
+		sh.exemplars.DeleteSeries(d.Selectors, d.MinT, d.MaxT, isKept)
 		sh.weighExemplars()
 	})
+}
+
+// keptForOthers returns a test for the series that their grids place on other shards.
+func (sh *Shard) keptForOthers(moves widen.State) func(labels.Labels) bool {
+	return func(lset labels.Labels) bool {
+		grid := moves.GridOf(lset.Get(segment.NameLabel))
+		return grid != nil && grid.Shards[grid.Shape.CellOf(lset)] != sh.id
+	}
 }
 
 // removeNothing is remove for no keys. It does not wait for a merge.

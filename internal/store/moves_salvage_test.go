@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
@@ -125,4 +126,58 @@ func TestAMetricIsSalvagedFromTheShardsThatItHasLeft(t *testing.T) {
 			c.requireSame()
 		})
 	}
+}
+
+// A second loss takes the shards back to the start of a salvage. Only a series' own shard has a receipt for its deletion.
+func TestKeepersRepeatDeletionsOnlyOnTheSeriesOfOtherCells(t *testing.T) {
+	const metric, instances = "size", 40
+	c, at := newMoving(t), hoursAgo(1)
+	writeAll := func(at int64) {
+		for instance := range instances {
+			lset := ofInstance(metric, instance)
+			c.write(lset, func(b *batch.Builder) {
+				b.Float(b.Define(lset), at, 1)
+				b.Exemplars(exemplar.Series{Labels: lset, Records: exemplar.Records(nil).Append(exemplar.Exemplar{T: at}, 0)})
+			})
+		}
+	}
+	writeAll(at - 1)
+	writeAll(at)
+	old := map[cluster.ShardID]*storetest.Shard{}
+	for _, sh := range c.shards {
+		old[sh.ID] = copyOf(t, sh)
+	}
+	first := c.directory.Route(cluster.Whole(metric)).Shards
+	require.True(t, c.drive(c.plan(metric)))
+	between := c.directory.GridOf(metric)
+	isUsed := func(id cluster.ShardID) bool {
+		return slices.Contains(first, id) || slices.Contains(between.Shards, id)
+	}
+	third := slices.DeleteFunc(c.directory.Route(nil).Shards, isUsed)[:1]
+	back, err := widen.PlanOf(c.directory, metric, between.Shape, slices.Concat(first[:1], third, first[1:]))
+	require.NoError(t, err)
+	require.True(t, c.step(back.Move.Coordinator(), back).OK)
+	require.True(t, c.drive(c.shards[back.Move.Coordinator()].Moves().Moves()[0]))
+	for id, sh := range old {
+		c.shards[id] = sh
+		c.adopt(id)
+	}
+
+	d := batch.Deletion{Selectors: [][]*labels.Matcher{cluster.Whole(metric)}, MinT: at, MaxT: at + 1}
+	c.twin.Entry(d.Append(nil))
+	for instance := range instances {
+		lset, one := ofInstance(metric, instance), d
+		one.Selectors = [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "instance", lset.Get("instance"))}}
+		own, _ := c.directory.ShardOf(lset)
+		c.shards[own].Entry(one.Append(nil))
+	}
+	writeAll(at + 1) // after the deletion, and in its range
+	d.Pins = c.directory.Route(nil).Pins(first[0])
+	for _, sh := range c.shards {
+		for _, entry := range d.Predated(sh.ID, sh.Moves(), c.directory) {
+			sh.Entry(entry)
+		}
+	}
+	c.salvage(rand.New(rand.NewPCG(1, 1)), func() {})
+	c.requireSame()
 }

@@ -19,8 +19,8 @@ import (
 //
 //  1. No old series is dropped while a member may need it, since a member has logged Salvage before it replies to one.
 //  2. A keeper's series no longer change, so one pass copies them all.
-//  3. Nothing that was deleted comes back. Before Salvage a keeper repeats the deletions that it Predates, and a member takes
-//     no deletion while it gathers.
+//  3. Nothing that was deleted comes back. After each loss a keeper repeats the deletions that its old series predate, and a
+//     member takes no deletion while it gathers.
 
 // Salvages is Adoptions that gives up no series. It needs level.Mended.
 func (s State) Salvages(shard cluster.ShardID, d cluster.Directory) []Entry {
@@ -50,8 +50,8 @@ func (s State) Salvaging() (names []string) {
 
 // Predates reports whether the shard has series that were all written before any request with a pin.
 func (s State) Predates(shard cluster.ShardID, d cluster.Directory, pin Pin) bool {
-	if present := versionOf(d.GridOf(pin.Metric)); present != pin.Version && present.Generation <= pin.Version.Generation {
-		return false // The whole cluster has been put back to before that grid, and may have taken writes since.
+	if isUndone(d, pin) {
+		return false
 	}
 	m := s.get(pin.Metric)
 	generation := versionOf(m.grid).Generation
@@ -59,6 +59,18 @@ func (s State) Predates(shard cluster.ShardID, d cluster.Directory, pin Pin) boo
 		return generation <= pin.Version.Generation
 	}
 	return m.hasOwnSeries(InLayout(d.Layout(), m.name, shard)) && generation < pin.Version.Generation
+}
+
+// KeptPredate is Predates for just the series that the shard keeps for other cells. Those of its own may have later writes.
+func (s State) KeptPredate(d cluster.Directory, pin Pin) bool {
+	m := s.get(pin.Metric)
+	return m.keeps && !isUndone(d, pin) && versionOf(m.grid).Generation <= pin.Version.Generation
+}
+
+// isUndone reports whether the whole cluster has been put back to before a pin's grid. It may have taken writes since.
+func isUndone(d cluster.Directory, pin Pin) bool {
+	present := versionOf(d.GridOf(pin.Metric))
+	return present != pin.Version && present.Generation <= pin.Version.Generation
 }
 
 // hasOwnSeries leaves out what has been given up, and the copy of a move that may have been cancelled.

@@ -52,16 +52,7 @@ func (h *Host) appendPredated(deletions map[cluster.ShardID][][]byte, m *cluster
 		if sh == nil || sh.Position().Index < repair.End.Index {
 			return fmt.Errorf("shard %d has yet to apply its log", id)
 		}
-		for _, pin := range b.Deletion.Pins {
-			if !pin.Member || !sh.Moves().Predates(id, m.Directory(), pin) {
-				continue
-			}
-			part := batch.Deletion{MinT: b.Deletion.MinT, MaxT: b.Deletion.MaxT}
-			for _, ms := range b.Deletion.Selectors {
-				part.Selectors = append(part.Selectors, slices.Concat(ms, cluster.Whole(pin.Metric)))
-			}
-			deletions[id] = append(deletions[id], part.Append(nil))
-		}
+		deletions[id] = append(deletions[id], b.Deletion.Predated(id, sh.Moves(), m.Directory())...)
 	}
 	return nil
 }
