@@ -36,12 +36,15 @@ func agreedFlag[V comparable](m *Map, flag func(Member) V) (agreed V) {
 
 // SettleBucket follows the controllers' flags where they agree, and opens a cluster again whose restore has never begun.
 func (m *Map) SettleBucket() {
-	b := &m.Bucket
+	b, former := &m.Bucket, m.Bucket.URL
 	url := agreedFlag(m, func(mb Member) string { return mb.BucketFlag })
 	if url != NoBucket {
 		b.URL = cmp.Or(url, b.URL)
 	} else if !b.Needed {
 		b.URL = ""
+	}
+	if b.URL != former {
+		m.BucketFolder = ""
 	}
 	local := agreedFlag(m, func(mb Member) int64 { return mb.LocalRetentionFlag })
 	if local != 0 && b.URL != "" {

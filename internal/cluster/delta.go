@@ -166,6 +166,9 @@ func Merge(a, b *Map) *Map {
 	m.Clock = max(a.Clock, b.Clock)
 	m.Grids = a.Directory().Learn(b.Grids).grids
 	m.Bucket.URL = cmp.Or(a.Bucket.URL, b.Bucket.URL)
+	if m.Bucket.URL == b.Bucket.URL {
+		m.BucketFolder = cmp.Or(a.BucketFolder, b.BucketFolder)
+	}
 	m.rememberBallots(b.Ballots...)
 	m.Bucket.Needed = a.Bucket.Needed || b.Bucket.Needed
 	if a.Restore.Origin.URL == "" && b.Restore.Origin.URL != "" {

@@ -83,7 +83,9 @@ type Map struct {
 	DefaultTenant string   `json:"default_tenant,omitempty"`
 	Renaming      Renaming `json:"renaming,omitzero"`
 	Bucket        Bucket   `json:"bucket,omitzero"`
-	Restore       Restore  `json:"restore,omitzero"`
+	// BucketFolder is the identity of the folder in which a file:// bucket is kept, from level.Mended on.
+	BucketFolder string  `json:"bucket_folder,omitempty"`
+	Restore      Restore `json:"restore,omitzero"`
 	Levels
 	// Leaving lists the members being decommissioned, up or not. Departed lists the latest of those that are gone,
 	// so that one which is started again on its old data folder does not rejoin.

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"gocloud.dev/blob/fileblob"
 
@@ -62,6 +63,20 @@ func (f folder) write(ctx context.Context, key string, content io.Reader, publis
 		return err
 	}
 	return wire.SyncDir(dir)
+}
+
+// Device tells on which file system a file:// URL's folder is, or would be made. The number may change when that is mounted again.
+func Device(url string) (uint64, error) {
+	u, err := parseURL(url)
+	if err != nil {
+		return 0, err
+	}
+	for dir := u.Path; ; dir = filepath.Dir(dir) {
+		var stat syscall.Stat_t
+		if err := syscall.Stat(dir, &stat); !errors.Is(err, fs.ErrNotExist) || dir == filepath.Dir(dir) {
+			return uint64(stat.Dev), err //nolint:unconvert // The type depends on the platform.
+		}
+	}
 }
 
 func makeDurableDir(dir string) error {

@@ -26,3 +26,11 @@ func TestThePanelKeepsItsSizeWhileNodesAreDown(t *testing.T) {
 	}
 	require.Equal(t, []cluster.Member{m.Members["b"], m.Members["d"], m.Members["a"]}, panelOf(m))
 }
+
+func TestThePanelHasNoNeighbours(t *testing.T) {
+	m := &cluster.Map{Members: map[cluster.ID]cluster.Member{}}
+	for _, id := range []cluster.ID{"a:1", "a:2", "b:1", "b:2", "c:1", "c:2"} {
+		m.Members[id] = cluster.Member{ID: id, Role: cluster.Node, State: cluster.Up}
+	}
+	require.Equal(t, []cluster.Member{m.Members["a:1"], m.Members["b:2"], m.Members["c:2"]}, panelOf(m))
+}

@@ -24,10 +24,10 @@ const stallTimeout = time.Minute
 // place is one prefix of a bucket. It implements store.Objects, which knows objects only by their hashes.
 type place struct {
 	object.Store
-	url       string
-	listings  singleflight.Group
-	polls     singleflight.Group // by a folder's identity
-	confirmed atomic.Value       // the last identity that the panel has confirmed
+	url      string
+	listings singleflight.Group
+	polls    singleflight.Group
+	device   atomic.Pointer[uint64] // on which this process last saw the cluster's folder
 
 	mu   sync.Mutex
 	refs map[cluster.ShardID]map[string]chain.Ref // by name; a cache

@@ -23,6 +23,8 @@ func (u *Uploader) serveSaving(ctx context.Context, ask controlapi.AskSaving, _ 
 	if ask.Mark {
 		marks = u.mark(ctx, leading)
 	}
+	folderErr := u.reviewFolder(ctx, ask)
+	ask.Overwrite = ask.Overwrite && folderErr == nil // The operator's word is not for a folder that comes later.
 	if ask.Overwrite && leading.Map != nil {
 		if err := u.acceptEmptyBucket(ctx, leading.Map); err != nil {
 			return controlapi.Saving{}, nil, err
@@ -46,7 +48,10 @@ func (u *Uploader) serveSaving(ctx context.Context, ask controlapi.AskSaving, _ 
 		}
 		saving := controlapi.ShardSaving{Saved: s.saved(), Now: marks[id]}
 		s.overwrite = s.overwrite || ask.Overwrite
-		if !ask.Overwrite || !errors.Is(s.err, errForgotten) {
+		s.remounted = s.remounted || (isSync(ask) && folderErr == nil && isWrongFolder(s.err))
+		if folderErr != nil {
+			saving.Problem, saving.Lasting = folderErr.Error(), isWrongFolder(folderErr)
+		} else if !ask.Overwrite || !errors.Is(s.err, errForgotten) {
 			saving.Problem, saving.Lasting = s.problem()
 		}
 		if s.hasHead() {
@@ -59,11 +64,31 @@ func (u *Uploader) serveSaving(ctx context.Context, ask controlapi.AskSaving, _ 
 	return reply, nil, nil
 }
 
+func isSync(ask controlapi.AskSaving) bool { return len(ask.Wanted) > 0 }
+
+// reviewFolder looks again at a folder that saves have refused, so that a sync fails only for what is so now. With Overwrite, it
+// takes the folder that the nodes see.
+func (u *Uploader) reviewFolder(ctx context.Context, ask controlapi.AskSaving) error {
+	var p *place
+	var refused bool
+	u.locked(func() {
+		p = u.current
+		for _, s := range u.shards {
+			refused = refused || isWrongFolder(s.err)
+		}
+	})
+	if isDue := ask.Overwrite || (refused && isSync(ask)); p == nil || !isDue {
+		return nil
+	}
+	_, err := u.ownFolder(ctx, p, ask.Overwrite)
+	return err
+}
+
 // problem needs Uploader.mu.
 func (s *shard) problem() (text string, lasting bool) {
 	switch {
 	case s.err != nil:
-		isForeign := errors.As(s.err, new(chain.ForeignError)) || errors.Is(s.err, errOtherFolder)
+		isForeign := errors.As(s.err, new(chain.ForeignError))
 		return s.err.Error(), isForeign || errors.Is(s.err, chain.ErrNotLoaded) || errors.Is(s.err, errForgotten)
 	case len(s.lost) > 0:
 		return fmt.Sprintf("the object %s is missing or has the wrong size", s.lost[0].Key(s.id)), false

@@ -38,7 +38,7 @@ func (j job) progress() (p progress) {
 // dueWork returns what should be done now, or nil.
 func (j job) dueWork(leads bool) func(context.Context) {
 	switch {
-	case leads && j.shard.retry.due() && (j.saveDue() || j.offloadDue()):
+	case leads && (j.shard.retry.due() || j.progress().remounted) && (j.saveDue() || j.offloadDue()):
 		return j.runSave
 	case !leads && j.offloadDue():
 		return j.followPrimary
@@ -73,7 +73,7 @@ func (j job) goal(p *progress) (_ controlapi.Mark, urgent bool) {
 
 func (j job) runSave(ctx context.Context) {
 	err := j.save(ctx)
-	j.u.locked(func() { j.shard.err = err })
+	j.u.locked(func() { j.shard.err, j.shard.remounted = err, false })
 	if p := j.progress(); err == nil && p.hasHead() && len(p.head.Awaits) == 0 {
 		j.shard.retry = backoff{}
 		return

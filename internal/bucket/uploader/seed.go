@@ -68,6 +68,11 @@ func (u *Uploader) restore(ctx context.Context, req host.Seeding) *controlapi.Lo
 // but replicas must not differ, so a damaged object makes the shard wait.
 func (u *Uploader) recover(ctx context.Context, req host.Seeding) *controlapi.LoadFailure {
 	p := u.placeAt(req.Map.Bucket.URL)
+	if req.Map.BucketFolder != "" {
+		if _, err := u.ownFolder(ctx, p, false); err != nil {
+			return &controlapi.LoadFailure{Shard: req.Shard, Text: err.Error()}
+		}
+	}
 	head, err := chain.New(p, req.Shard).Head(ctx)
 	if err == nil && head.Manifest == nil {
 		err = requireClaimed(ctx, p, req.Map)

@@ -35,6 +35,7 @@ type progress struct {
 	marks     []controlapi.Mark
 	overwrite bool // the next head that is read may be replaced, even if the shard has lost it
 	wanted    controlapi.Mark
+	remounted bool // the folder that the last save lacked is there, so the next need not wait
 
 	head   *chain.Manifest // this cluster's last, or nil if that is not known
 	folder string          // the identity of the one that has head

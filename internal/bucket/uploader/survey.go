@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/pulse"
 )
 
@@ -90,6 +91,11 @@ func (u *Uploader) serveSurvey(ctx context.Context, ask controlapi.AskSurvey, _ 
 	s := controlapi.Survey{Settings: cut.Settings, Grids: cut.Grids, Epochs: cut.Epochs}
 	s.Origin = cut.Origin(ask.URL)
 	s.Origin.TakenOver = ask.TakeOver
+	if ask.TakeOver && p.isFolder() && m.Level() >= level.Mended {
+		if s.Folder, err = p.ensureIdentity(ctx); err != nil {
+			return none, nil, err
+		}
+	}
 	for _, manifest := range cut.Manifests {
 		s.Manifests = append(s.Manifests, manifest.Number)
 	}

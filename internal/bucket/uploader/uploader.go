@@ -38,6 +38,7 @@ type Control interface {
 	Changed() <-chan struct{}
 	Skew() time.Duration
 	Connected() bool
+	UseFolder(context.Context, controlapi.UseFolder) error
 }
 
 // Config configures an Uploader.

@@ -13,9 +13,10 @@ var (
 	SurveyMethod  = rpc.Method{Name: "bucket.survey", Lane: rpc.Bulk}   // AskSurvey; Survey
 
 	// These are for level.Mended.
-	FolderMethod   = rpc.Method{Name: "bucket.folder", Lane: rpc.Bulk} // AskFolder; Folder
-	LendMethod     = rpc.Method{Name: "bucket.lend", Lane: rpc.Bulk}   // AskLoan; an inventory as the body, or none
-	ReadLentMethod = rpc.Method{Name: "bucket.lent", Lane: rpc.Bulk}   // AskLent; some bytes as the body
+	UseFolderMethod = rpc.Method{Name: "control.folder", Lane: rpc.Bulk} // UseFolder; nothing
+	FolderMethod    = rpc.Method{Name: "bucket.folder", Lane: rpc.Bulk}  // AskFolder; Folder
+	LendMethod      = rpc.Method{Name: "bucket.lend", Lane: rpc.Bulk}    // AskLoan; an inventory as the body, or none
+	ReadLentMethod  = rpc.Method{Name: "bucket.lent", Lane: rpc.Bulk}    // AskLent; some bytes as the body
 )
 
 // A Mark says that a shard's log up to a position has every write that was acknowledged before a time.
@@ -64,6 +65,14 @@ type AskFolder struct {
 
 // Folder answers AskFolder.
 type Folder struct {
+	Identity string `json:"identity"`
+}
+
+// UseFolder asks the leader to make Identity the map's BucketFolder, if the map still has URL and Former.
+type UseFolder struct {
+	From
+	URL      string `json:"url"`
+	Former   string `json:"former,omitempty"`
 	Identity string `json:"identity"`
 }
 
@@ -118,6 +127,8 @@ type Survey struct {
 	// Manifests and Epochs are by shard.
 	Manifests []uint64 `json:"manifests"`
 	Epochs    []uint32 `json:"epochs"`
+	// Folder is the identity of a folder that has been taken over.
+	Folder string `json:"folder,omitempty"`
 }
 
 // A RestoreStep is one change that a restore makes to the map.

@@ -121,6 +121,13 @@ func (a *Agent) Connected() bool {
 	return a.leader != nil
 }
 
+// UseFolder names the folder of a file:// bucket in the map. It fills in r.From.
+func (a *Agent) UseFolder(ctx context.Context, r controlapi.UseFolder) error {
+	r.From = a.from()
+	_, _, err := call[struct{}](ctx, a, controlapi.UseFolderMethod, r, nil)
+	return err
+}
+
 // Restore takes a step of a restore from a bucket. It fills in r.From.
 func (a *Agent) Restore(ctx context.Context, r controlapi.Restore) error {
 	r.From = a.from()

@@ -41,6 +41,7 @@ func (c *Controller) serve() {
 	serveAsLeader(c, controlapi.WidenMethod, (*term).widen)
 	serveAsLeader(c, controlapi.LossMethod, (*term).acceptLoss)
 	serveAsLeader(c, controlapi.RestoreMethod, (*term).restore)
+	serveAsLeader(c, controlapi.UseFolderMethod, (*term).useFolder)
 }
 
 func (c *Controller) serveBeat(ctx context.Context, b controlapi.Beat, _ []byte) (controlapi.BeatReply, []byte, error) {
@@ -273,6 +274,10 @@ func (t *term) acceptLoss(ctx context.Context, req controlapi.AcceptLoss, _ []by
 	}
 	t.cfg.Logger.Warn("an operator gives up the samples that some shards wait for", "shards", loss.Shards, "gateway", req.ID)
 	return loss, nil, t.command(ctx, leader.AcceptLoss(time.Now(), loss.Shards))
+}
+
+func (t *term) useFolder(ctx context.Context, req controlapi.UseFolder, _ []byte) (none struct{}, _ []byte, _ error) {
+	return none, nil, t.command(ctx, leader.UseFolder(req))
 }
 
 func (t *term) restore(ctx context.Context, req controlapi.Restore, _ []byte) (none struct{}, _ []byte, _ error) {

@@ -56,6 +56,9 @@ func (l *Leader) beginRestore(m *cluster.Map, s controlapi.Survey) error {
 	m.Grids = m.Directory().Learn(s.Grids).Grids()
 	m.Restore = cluster.Restore{Origin: s.Origin}
 	m.Renaming = cluster.Renaming{} // A search so far was of the empty shards.
+	if s.Origin.TakenOver {
+		m.BucketFolder = s.Folder
+	}
 	m.Inherit(s.Settings)
 	return nil
 }
