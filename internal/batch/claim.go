@@ -64,6 +64,8 @@ const (
 	Monotonic
 	// NameInUse is for EndFormer. It means that other senders may still get the former name.
 	NameInUse
+	// Ownerless is for a Mended EndFormer. Only 0.1.0 gave the point that name, so a series with a recorded owner is another's.
+	Ownerless
 )
 
 // Has reports whether c has all the traits.

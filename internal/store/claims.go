@@ -55,6 +55,7 @@ type claimant struct {
 	salt         uint32
 	apart        map[segment.Key]*apartSeries
 	versions     map[metricOfInstance][]scopeVersion
+	missedAt     map[guess]int64
 	dense        map[uint32]*denseSamples // by slot
 	denseSamples int                      // that have been read into it
 
@@ -286,6 +287,9 @@ func (c *claimant) endFormer() batch.Cause {
 	// 0.1.0 recorded no owner.
 	isLeftOver := c.claim.Since != 0 && c.sh.live.at(slot).newest <= c.claim.Since && !c.sh.writers.has(slot)
 	if c.claim.Has(batch.NameInUse) && !c.sh.hasFormerOwner(slot) && !isLeftOver {
+		return 0
+	}
+	if c.claim.Has(batch.Ownerless) && (c.sh.hasFormerOwner(slot) || !isLeftOver) {
 		return 0
 	}
 	c.end(slot, c.t)

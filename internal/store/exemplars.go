@@ -55,6 +55,11 @@ func (sh *Shard) ExemplarBytes() int64 {
 	return sh.exemplarBytes.own.Load() + sh.exemplarBytes.copies.Load()
 }
 
+// ExemplarsOutgrow reports whether the shard's exemplars take over a quarter more than some room.
+func (sh *Shard) ExemplarsOutgrow(room batch.ExemplarRoom) bool {
+	return sh.ExemplarBytes() > (room.Capacity+min(sh.exemplarBytes.copies.Load(), room.Copies))*5/4
+}
+
 // applyExemplars adds an entry's exemplars, and keeps to the capacity if the entry states one.
 func (sh *Shard) applyExemplars(b *batch.Batch) {
 	if len(b.Exemplars) == 0 && b.ExemplarRoom.Capacity == 0 {

@@ -15,8 +15,12 @@ import (
 // with a dedup.Role, which reads, moves and backups treat like a replica's. So a point is stored whatever has been guessed, and
 // one whose process ran at the marker's time takes the marker back.
 
-// longestExportInterval is how many milliseconds after a guess a point can refute it.
-const longestExportInterval = 3600_000
+const (
+	// longestExportInterval is how many milliseconds after a guess a point can refute it.
+	longestExportInterval = 3600_000
+	// usualExportInterval is the default of OpenTelemetry's SDKs.
+	usualExportInterval = 60_000
+)
 
 // guessEnd ends a live series at the claim's time, if a query would find the series then.
 func (c *claimant) guessEnd(slot uint32) {
@@ -41,8 +45,35 @@ func (c *claimant) refuteGuesses() {
 		return
 	}
 	for _, t := range c.sh.standingGuesses(s.key, max(c.claim.Since, c.t-longestExportInterval), c.t+longestExport-1) {
-		c.putGuess(c.ref.Slot(), dedup.Refuted, t)
+		if c.claim.Since != 0 || c.t < c.exportMissedAt(guess{c.ref.Slot(), t}) {
+			c.putGuess(c.ref.Slot(), dedup.Refuted, t)
+		}
 	}
+}
+
+// guess is a guessed marker of a live series.
+type guess struct {
+	slot uint32
+	t    int64
+}
+
+// exportMissedAt returns when the process that wrote a series before a guess has missed an export. From then on, a point with no
+// start time may be another process's, as after a rollback.
+func (c *claimant) exportMissedAt(g guess) int64 {
+	if at, known := c.missedAt[g]; known {
+		return at
+	}
+	s := c.sh.live.at(g.slot)
+	times := c.sh.readUnderLock(s, s.key, g.t-longestExportInterval, g.t).T
+	last, interval := g.t, int64(usualExportInterval)
+	if n := len(times); n > 1 {
+		last, interval = times[n-1], times[n-1]-times[n-2]
+	}
+	if c.missedAt == nil {
+		c.missedAt = map[guess]int64{}
+	}
+	c.missedAt[g] = max(last+interval*3/2, g.t+longestExport)
+	return c.missedAt[g]
 }
 
 // standingGuesses returns the times of a series' guessed markers in [mint, maxt] that have not been refuted.

@@ -45,6 +45,36 @@ func TestScrapesUpToAnHourApartCountOnce(t *testing.T) {
 	}
 }
 
+// scrapesBut returns 12 scrapes with a few milliseconds of jitter, less the one that is missed.
+func scrapesBut(missed int, offset, interval float64) (scrapes []point) {
+	for k := range 12 {
+		if at := offset + float64(k)*interval + float64(k*k%7)/1000; k != missed {
+			scrapes = append(scrapes, point{at, at})
+		}
+	}
+	return scrapes
+}
+
+func TestAStandbyFillsAMissedScrapeAtLongIntervals(t *testing.T) {
+	for _, interval := range []float64{1200, 1500, 1800, 3600} {
+		for offset := 1 - interval/2; offset < interval/2; offset += 13 {
+			a := scrapesBut(5, interval, interval)
+			for _, missed := range []int{-1, 4, 6} {
+				shown := shownOf(false, a, scrapesBut(missed, interval+offset, interval))
+				require.Len(t, shown, 12, "every %g s, %g s apart, the standby misses %d", interval, offset, missed)
+			}
+		}
+	}
+}
+
+func TestKnownAMissedScrapeEveryFortyMinutesCanStayUnfilled(t *testing.T) {
+	var broken error
+	if len(shownOf(false, scrapesBut(5, 0, 2400), scrapesBut(-1, 900, 2400))) < 12 {
+		broken = errors.New("the scrape that only the standby has is hidden")
+	}
+	knownbug.Open(t, "pair-lone-hides-only-scrape", broken)
+}
+
 func TestAStandbyTakesOverHourlyScrapes(t *testing.T) {
 	shown := shownOf(false, counter(0, 7200, 3600), counter(700, 15_100, 3600))
 	require.Equal(t, []float64{0, 3600, 7200, 11_500, 15_100}, timesOf(shown))

@@ -35,21 +35,25 @@ func (c *Chooser) shows(s series, rank, i int) bool {
 	return !s.repeatsLoneScrape(rank, i) && c.showsWithin(s, rank, i, s.windowOf(rank, i))
 }
 
-// repeatsLoneScrape reports whether sample i of a stream is lone, and a better stream has a lone one within Reach that is
-// no worse news. Their interval is then too long for a window to hold a gap, and they are taken for one scrape.
+// repeatsLoneScrape reports whether sample i of a stream is lone, and a better stream's lone samples that are no worse news
+// stand for it: one within half an interval, or two with no hole between them.
 func (s series) repeatsLoneScrape(rank, i int) bool {
 	own := &s[rank]
 	window := spanAround(own.T[i], Reach)
 	if !own.isLone(i, window) {
 		return false
 	}
+	interval := own.loneInterval(i, window)
 	for k := range rank {
 		better := &s[k]
+		counts := func(j int) bool { return better.isLone(j, window) && better.kinds[j] <= max(own.kinds[i], torn) }
 		next := better.after(own.T[i])
-		for _, j := range [...]int{next - 1, next} {
-			if better.isLone(j, window) && better.kinds[j] <= max(own.kinds[i], torn) && own.isNearestTo(i, better.T[j], window) {
-				return true
-			}
+		before, after := counts(next-1), counts(next)
+		switch {
+		case before && 2*(own.T[i]-better.T[next-1]) < interval,
+			after && 2*(better.T[next]-own.T[i]) <= interval,
+			before && after && !isHole(better.gapBefore(next), interval):
+			return true
 		}
 	}
 	return false
@@ -61,11 +65,15 @@ func (tr *track) isLone(i int, window span) bool {
 	return tr.has(i, window) && tr.kinds[i] != marker && !isShort(i) && !isShort(i+1)
 }
 
-// isNearestTo reports whether no sample in the window is clearly nearer to t than sample i.
-func (tr *track) isNearestTo(i int, t int64, window span) bool {
-	distance := func(i int) int64 { return max(tr.T[i]-t, t-tr.T[i]) }
-	isNearer := func(k int) bool { return tr.has(k, window) && distance(k) < distance(i)-clockSkew }
-	return !isNearer(i-1) && !isNearer(i+1)
+// loneInterval returns the shorter gap beside sample i, or an hour if the window holds neither.
+func (tr *track) loneInterval(i int, window span) int64 {
+	interval := int64(3600_000)
+	for _, j := range [...]int{i, i + 1} {
+		if tr.has(j-1, window) && tr.has(j, window) {
+			interval = min(interval, tr.gapBefore(j))
+		}
+	}
+	return interval
 }
 
 // showsWithin reports whether a sample would be shown if the series had only the samples in a window.

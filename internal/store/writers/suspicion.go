@@ -48,7 +48,7 @@ func (s *Series) watchStored(c *batch.Claim, p Point, st Store) bool {
 	if c.Has(batch.Report) && s.signs.watchBeat(p.T) {
 		suspect = true
 	}
-	if s.watchTurns(own, c, p) {
+	if s.watchTurns(own, c, p) || s.ranBesideApart(c, p) {
 		suspect = true
 	}
 	if p.T > s.signs.newest.T {
@@ -67,6 +67,13 @@ func (s *Series) hearApart(c *batch.Claim, p Point) (isAlone bool) {
 	since := min(own.heard, p.T-lookback)
 	own.heard = max(own.heard, p.T)
 	return !slices.ContainsFunc(s.lives, func(l life) bool { return !l.isOf(c) && max(l.last, l.heard) > since })
+}
+
+// ranBesideApart reports whether a late point is from a time when another process ran, which may have passed for alone.
+func (s *Series) ranBesideApart(c *batch.Claim, p Point) bool {
+	return slices.ContainsFunc(s.lives, func(l life) bool {
+		return l.heard != 0 && !l.isOf(c) && millis(l.start) < p.T && p.T <= l.heard
+	})
 }
 
 // watchConflict reports whether a sample whose time has another value is a sign of a second writer.

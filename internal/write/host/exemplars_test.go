@@ -37,3 +37,32 @@ func TestEveryShardKeepsTheExemplarsThatItsSmallestHolderHasRoomFor(t *testing.T
 		return fair
 	})
 }
+
+func TestShardsThatFillInTurnGiveUpRoomBeforeTheirSweep(t *testing.T) {
+	const budget, shards = 60_000, 16
+	r := newRig(t, 1, shards, nil)
+	r.heal()
+	r.kill(0)
+	r.nodes[0].maxExemplarBytes = budget
+	r.start(0)
+	r.heal()
+	for _, id := range r.shards() {
+		series := exemplar.Series{Labels: labels.FromStrings("__name__", "m")}
+		for at := range int64(4000) {
+			series.Records = series.Records.Append(exemplar.Exemplar{T: at, V: 1}, 0)
+		}
+		var b batch.Builder
+		b.Exemplars(series)
+		r.eventually("the shard has exemplars", func() bool {
+			r.send(batch.Frame{{Shard: id, Data: b.Append(nil)}})
+			return r.host(0).Held(id).ExemplarBytes() > 0
+		})
+	}
+	r.eventually("the node is near its budget", func() bool {
+		var held int64
+		for _, id := range r.shards() {
+			held += r.host(0).Held(id).ExemplarBytes()
+		}
+		return budget/2 <= held && held <= budget*5/4
+	})
+}

@@ -116,6 +116,9 @@ func (h *Host) sweep() {
 				u = cmp.Or(u, &batch.Upkeep{Floor: math.MinInt64})
 				u.Listing = stage
 			}
+			if u == nil && sh.ExemplarBytes() > 0 && sh.ExemplarsOutgrow(h.exemplarRoom(s.id)) {
+				u = &batch.Upkeep{Floor: math.MinInt64}
+			}
 			if entry := h.horizonEntry(s, sh); entry != nil {
 				entries = append(entries, batch.Entry{Shard: s.id, Data: entry})
 			}

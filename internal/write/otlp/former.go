@@ -16,12 +16,12 @@ import (
 	"harborline.example/tidemark/internal/cluster/placement"
 )
 
-// This file works out the labels that 0.2.0 and 0.3.0 gave a point, so that the upgrade can end those series. A series had
+// This file works out the labels that releases up to 0.3.0 gave a point, so that the upgrade can end those series. A series had
 // no scope labels then, unless it was set apart from another scope's or process's. Then it also had a hash in otel_stream.
 
 type formerInstance struct {
 	name   string
-	traits batch.Traits // batch.NameInUse, if resources still get that instance
+	traits batch.Traits // batch.NameInUse, if resources still get that instance, or batch.Ownerless
 }
 
 // formerSDKPrefixes begin the attributes that 0.3.0 left out of a scraped target's hash.
@@ -32,6 +32,15 @@ var formerSDKPrefixes = [...]string{
 
 // formerInstancesOf takes a resource as it was sent, and the instance that it has now.
 func formerInstancesOf(attributes pcommon.Map, instance string) []formerInstance {
+	id, names := text(attributes, serviceInstance), ownedInstancesOf(attributes, instance)
+	if !slices.ContainsFunc(names, func(f formerInstance) bool { return f.name == id }) {
+		names = append(names, formerInstance{id, batch.Ownerless}) // 0.1.0 derived no instance.
+	}
+	return names
+}
+
+// ownedInstancesOf is formerInstancesOf for 0.2.0 and 0.3.0.
+func ownedInstancesOf(attributes pcommon.Map, instance string) []formerInstance {
 	id, place := text(attributes, serviceInstance), placeOf(attributes)
 	switch {
 	case !isLoopback(id):
@@ -79,12 +88,12 @@ func (a *appender) endFormer(it *item) {
 				b.Del(l.Name)
 			}
 		} else {
-			traits = 0 // The labels of target_info name its resource.
+			traits &^= batch.NameInUse // The labels of target_info name its resource.
 		}
 		if plain := b.Labels(); !labels.Equal(plain, it.lset) {
 			a.req.EndFormer(plain, traits, it.t, it.fingerprint())
 		}
-		if it.point != nil {
+		if it.point != nil && traits != batch.Ownerless {
 			a.endFormerApart(b, it)
 		}
 	}

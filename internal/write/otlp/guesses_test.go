@@ -86,6 +86,21 @@ func TestARollbackRefutesNoEnd(t *testing.T) {
 	require.Equal(t, []sample{{10, 1}, {20, ended}, {30, 1}}, r.versions("g")["1"])
 }
 
+func TestAPointWithNoStartRefutesAnEndOnlyIfItMissedNoExport(t *testing.T) {
+	for next, want := range map[float64][]sample{
+		130: {{100, 1}, {115, 1}, {130, 1}, {145, 1}},
+		150: {{100, 1}, {115, 1}, {120, ended}, {150, 1}, {165, 1}},
+	} {
+		r := newRig(t)
+		for _, x := range []reading{
+			{scope: "lib@1", at: 100}, {scope: "lib@1", at: 115}, {scope: "lib@2", start: 116, at: 120}, {scope: "lib@1", at: next}, {scope: "lib@1", at: next + 15},
+		} {
+			r.send(reading{with(withID), x.scope, "g", isGauge, nil, x.start, x.at, 1})
+		}
+		require.Equal(t, want, r.versions("g")["1"])
+	}
+}
+
 // inBothOrders sends two readings after some setup, and returns what is stored, which must be the same either way.
 func inBothOrders(t *testing.T, setup func(*rig), a, b reading) *rig {
 	first, second := newRig(t), newRig(t)
@@ -144,6 +159,63 @@ func TestAnUpgradeCountsAnOTLPSeriesOnce(t *testing.T) {
 		r.released(c.former, formerCounter(), 10)
 		r.send(reading{with(withID), "a", "m", isSum, nil, 1, c.at, c.value})
 		require.Equal(t, c.want, r.stored()[formerCounter().String()], name)
+	}
+}
+
+func TestAnUpgradeEndsASeriesThatHadNoDerivedInstance(t *testing.T) {
+	for name, c := range map[string]struct {
+		former   batch.Sender
+		upgraded int64
+		want     []sample
+	}{
+		"from 0.1.0":                       {batch.Sender{}, 15_000, []sample{{10, 1}, {20, ended}}},
+		"another sender has that name":     {batch.Sender{}, 5000, []sample{{10, 1}}},
+		"another resource had it in 0.3.0": {batch.Sender{Replica: formerSender}, 15_000, []sample{{10, 1}}},
+		"no upgrade":                       {batch.Sender{}, 0, []sample{{10, 1}}},
+	} {
+		for _, id := range []string{"", "localhost:80"} {
+			r := newRig(t)
+			r.cluster.Map().Upgraded = c.upgraded
+			former := labels.NewBuilder(formerCounter()).Set("instance", id).Labels()
+			r.released(c.former, former, 10)
+			resource := with("service.name=api host.name=h")
+			if id != "" {
+				resource.PutStr(serviceInstance, id)
+			}
+			r.send(reading{resource, "a", "m", isSum, nil, 1, 20, 1})
+			require.Equal(t, c.want, r.stored()[former.String()], "%s, id %q", name, id)
+		}
+	}
+}
+
+func TestKnownAnExportThatIsOvertakenAcrossAnUpgradeCountsTwice(t *testing.T) {
+	r := newRig(t)
+	r.released(batch.Sender{Replica: formerSender}, formerCounter(), 10)
+	r.released(batch.Sender{Replica: formerSender}, formerCounter(), 30)
+	r.send(reading{with(withID), "a", "m", isSum, nil, 1, 20, 1})
+	var broken error
+	if got := r.latest("m_total"); len(got) != 1 {
+		broken = fmt.Errorf("one counter reads %v", got)
+	}
+	knownbug.Open(t, "upgrade-late-export-doubles", broken)
+}
+
+func TestTwoWritersBacklogsWarnInEitherOrder(t *testing.T) {
+	for _, starts := range [][]float64{{1, 950}, {950, 1}} {
+		r := newRig(t)
+		send := func(start, at float64) {
+			r.send(reading{with("service.name=api"), "", "m", isSum, nil, start, at, at}, reading{with("service.name=api"), "", "g", isGauge, nil, 0, at, start})
+		}
+		send(1, 1000)
+		send(950, 1010)
+		for i, start := range starts {
+			for at := 1060.0; at < 4600; at += 60 {
+				send(start, at+float64(i))
+			}
+		}
+		for at := int64(1000_000); at < 4500_000; at += 60_000 {
+			require.True(t, r.warnsBetween("g", at, at), "starts %v, at %d", starts, at)
+		}
 	}
 }
 

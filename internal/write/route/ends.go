@@ -40,11 +40,14 @@ func (r *Request) MayFollowRelease(t int64, isNew bool) bool {
 	return t <= r.w.started.Add(MaxAhead+lookback).UnixMilli() && (isNew || r.w.foundFormer.Load())
 }
 
-// EndFormer ends, at t, the series that an earlier release gave some labels. traits is batch.NameInUse or 0.
+// EndFormer ends, at t, the series that an earlier release gave some labels. traits is batch.NameInUse, batch.Ownerless or 0.
 // point is the batch.Fingerprint of the sample that takes its place.
 func (r *Request) EndFormer(former labels.Labels, traits batch.Traits, t int64, point uint32) {
 	// Earlier releases had only the default tenant.
 	if r.scope != tenant.Default.Scope() || tenant.OfSeries(former) != tenant.Default {
+		return
+	}
+	if traits == batch.Ownerless && (r.layout.Upgraded == 0 || t > r.layout.Upgraded+lookback.Milliseconds()) {
 		return
 	}
 	claim, v := batch.EndOfFormer(former, traits)
