@@ -77,6 +77,9 @@ func (c *Claim) MaySetApart() bool { return c.Has(Anonymous) && c.Start != 0 }
 // IsBare reports whether c says nothing of its writer.
 func (c *Claim) IsBare() bool { return c.Start == 0 && c.Variant == 0 }
 
+// ScopeNameLabel names a point's scope.
+const ScopeNameLabel = "otel_scope_name"
+
 // The labels that a scope's upgrade changes.
 const (
 	ScopeVersionLabel = "otel_scope_version"

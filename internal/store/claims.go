@@ -55,7 +55,7 @@ type claimant struct {
 	salt         uint32
 	apart        map[segment.Key]*apartSeries
 	versions     map[metricOfInstance][]scopeVersion
-	missedAt     map[guess]int64
+	beforeGuess  map[guess][]int64
 	dense        map[uint32]*denseSamples // by slot
 	denseSamples int                      // that have been read into it
 

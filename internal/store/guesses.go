@@ -45,7 +45,7 @@ func (c *claimant) refuteGuesses() {
 		return
 	}
 	for _, t := range c.sh.standingGuesses(s.key, max(c.claim.Since, c.t-longestExportInterval), c.t+longestExport-1) {
-		if c.claim.Since != 0 || c.t < c.exportMissedAt(guess{c.ref.Slot(), t}) {
+		if c.refutes(guess{c.ref.Slot(), t}) {
 			c.putGuess(c.ref.Slot(), dedup.Refuted, t)
 		}
 	}
@@ -57,23 +57,40 @@ type guess struct {
 	t    int64
 }
 
-// exportMissedAt returns when the process that wrote a series before a guess has missed an export. From then on, a point with no
-// start time may be another process's, as after a rollback.
-func (c *claimant) exportMissedAt(g guess) int64 {
-	if at, known := c.missedAt[g]; known {
-		return at
+// refutes reports whether the point's process ran at the time of a guess, which is not before its start.
+func (c *claimant) refutes(g guess) bool {
+	switch {
+	case g.t == c.t, g.t < c.t && c.claim.Since != 0:
+		return true
+	case g.t > c.t && !c.sh.live.labels(g.slot).Has(batch.ScopeNameLabel): // Another scope of its export had this name before the upgrade.
+		return true
 	}
-	s := c.sh.live.at(g.slot)
-	times := c.sh.readUnderLock(s, s.key, g.t-longestExportInterval, g.t).T
+	times := c.timesBefore(g)
+	n, _ := slices.BinarySearch(times, c.t)
+	if g.t > c.t { // It is part of the export that caused the guess, or else the old process's last.
+		return n == 0 || times[n-1] < c.claim.Since
+	}
+	// With no start time, a point after a missed export may be another process's, as after a rollback.
 	last, interval := g.t, int64(usualExportInterval)
-	if n := len(times); n > 1 {
+	if n > 1 {
 		last, interval = times[n-1], times[n-1]-times[n-2]
 	}
-	if c.missedAt == nil {
-		c.missedAt = map[guess]int64{}
+	return c.t < last+interval*3/2
+}
+
+// timesBefore returns the times of the series' last two samples up to a guess. It reads them once for an entry.
+func (c *claimant) timesBefore(g guess) []int64 {
+	times, known := c.beforeGuess[g]
+	if !known {
+		s := c.sh.live.at(g.slot)
+		times = c.sh.readUnderLock(s, s.key, g.t-longestExportInterval, g.t).T
+		times = slices.Clone(times[max(len(times)-2, 0):])
+		if c.beforeGuess == nil {
+			c.beforeGuess = map[guess][]int64{}
+		}
+		c.beforeGuess[g] = times
 	}
-	c.missedAt[g] = max(last+interval*3/2, g.t+longestExport)
-	return c.missedAt[g]
+	return times
 }
 
 // standingGuesses returns the times of a series' guessed markers in [mint, maxt] that have not been refuted.

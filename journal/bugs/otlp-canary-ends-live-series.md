@@ -14,6 +14,5 @@ that time to `~refuted`, which hides the marker. Moves, backups and caches alrea
 **Cost.** An OTLP claim has one more number. A series with a guess is read and written like a pair's from then on. Neither was measured. It needs feature level 2.
 
 **What remains.** Until the old process's next export, a canary and a replacement have sent the same bytes, so an answer about the present lacks that process.
-A rollback's gauge that comes with no start time in its whole resource refutes the old end, and both versions then count before it.
 
 **Tests.** `TestARunningProcessRefutesTheEndThatACanaryCaused`, `TestARollbackRefutesNoEnd`, `TestGuessesAndLoneSamplesShowWhatTheFunctionChooses`.

@@ -8,6 +8,6 @@
 
 **Fix.** Nodes tell each other their room in an optional field of their frames, and a primary takes the least among the shard's holders. The rule of equal parts is gone, since a small node that joins would now have applied it to every shard.
 
-**Cost.** A few bytes a frame. If shards fill one after another and then get no more, a node can be further over its budget until the next sweep: by arithmetic, 7.5 times with 1,024 shards.
+**Cost.** A few bytes a frame. If shards fill one after another and then get no more, a node could be [further over its budget](idle-shards-overfill-exemplars.md).
 
 **Tests.** `TestEveryShardKeepsTheExemplarsThatItsSmallestHolderHasRoomFor`, `TestShare`.

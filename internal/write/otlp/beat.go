@@ -49,10 +49,10 @@ func (ts targets) merge(others targets, t int64) {
 // ownerOf returns the target that a failed scrape fits best, or nil.
 func (ts targets) ownerOf(s scrape) (owner *target) {
 	var best [2]int64
-	location := locationOf(s.attribute)
+	location, silent := locationOf(s.attribute), ts.silentAt(s.t)
 	for _, instance := range slices.Sorted(maps.Keys(ts)) {
 		t := ts[instance]
-		misfit, fits := t.ups.fit(s)
+		misfit, fits := t.ups.fit(s, silent == 1)
 		if !fits || !includes(t.location, location) {
 			continue
 		}
@@ -62,6 +62,19 @@ func (ts targets) ownerOf(s scrape) (owner *target) {
 		}
 	}
 	return owner
+}
+
+// silentAt counts the targets whose last scrape before t has succeeded, and that have missed one since.
+func (ts targets) silentAt(t int64) (silent int) {
+	for _, target := range ts {
+		b := target.ups
+		if next, _ := b.search(t); next > 0 && len(b) > 1 && b[next-1].F == 1 {
+			if scrapes, _, _ := scrapesIn(t-b[next-1].T, b.interval()); scrapes > 1 {
+				silent++
+			}
+		}
+	}
+	return silent
 }
 
 func includes(all, some pcommon.Map) bool {
@@ -116,7 +129,8 @@ func scrapesIn(gap, interval int64) (scrapes, off int64, onBeat bool) {
 //
 // A failure has stale markers exactly if the scrape before it succeeded. So a twin that was never up takes no healthy target's name.
 // The exception is a collector that has restarted. It has missed a scrape, and derives the same phase from its host's name.
-func (b beat) fit(s scrape) (misfit [2]int64, fits bool) {
+// Among many silent targets, as in a rollout, some have that phase by chance. So it must be the only one.
+func (b beat) fit(s scrape, oneIsSilent bool) (misfit [2]int64, fits bool) {
 	const samePhase = 50 // milliseconds
 	next, found := b.search(s.t)
 	if found { // a retry, or another part of that scrape
@@ -133,7 +147,7 @@ func (b beat) fit(s scrape) (misfit [2]int64, fits bool) {
 	scrapes, off, onBeat := scrapesIn(gap, interval)
 	isTaken := next < len(b) && b[next].T-s.t < interval/2
 	lacksMarkers := !s.hasMarkers && b[next-1].F == 1
-	return [2]int64{scrapes, off}, onBeat && !isTaken && (!lacksMarkers || (scrapes > 1 && off <= samePhase))
+	return [2]int64{scrapes, off}, onBeat && !isTaken && (!lacksMarkers || (oneIsSilent && scrapes > 1 && off <= samePhase))
 }
 
 // endsWithFailureBefore reports whether the last scrape has failed, and the next one may be that at t.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -136,6 +137,51 @@ func TestATargetKeepsItsUpThroughAReboot(t *testing.T) {
 			require.Equal(t, []float64{up}, r.latest("up"), missed)
 		}
 	}
+}
+
+// upAfterRollout replaces some pods, and returns all their ups. The last new one has an old one's phase, and fails its first scrape.
+func upAfterRollout(t *testing.T, pods int) []float64 {
+	r := newReadingRig(t)
+	for pod := range pods {
+		old := sidecar{target: fmt.Sprint("k8s.pod.name=old", pod), offset: float64(pod)}
+		for i := range 4 {
+			r.send(old.scrape(i, true)...)
+		}
+	}
+	next := sidecar{target: "k8s.pod.name=new"}
+	r.send(next.scrape(6, false)...)
+	r.send(next.scrape(7, true)...)
+	return r.latest("up")
+}
+
+func TestARolloutGivesNoFailureToARetiredPod(t *testing.T) {
+	require.Equal(t, []float64{1, 1, 1}, upAfterRollout(t, 2))
+}
+
+// Up to the failure, a reboot sends the same.
+func TestKnownTheOnlySilentTargetTakesAFailureWithItsPhase(t *testing.T) {
+	var broken error
+	if ups := upAfterRollout(t, 1); slices.Contains(ups, 0) {
+		broken = fmt.Errorf("up reads %v", ups)
+	}
+	knownbug.Open(t, "otlp-rollout-revives-dead-pods", broken)
+}
+
+func TestKnownHostsThatRebootTogetherLeaveAnUpOfZero(t *testing.T) {
+	r := newReadingRig(t)
+	for _, s := range []sidecar{{target: "host.name=a"}, {target: "host.name=b", offset: 1}} {
+		for i := range 4 {
+			r.send(s.scrape(i, true)...)
+		}
+	}
+	after := sidecar{target: "host.name=a"}
+	r.send(after.scrape(6, false)...)
+	r.send(after.scrape(7, true)...)
+	var broken error
+	if ups := r.latest("up"); slices.Contains(ups, 0) {
+		broken = fmt.Errorf("up reads %v", ups)
+	}
+	knownbug.Open(t, "otlp-reboot-leaves-up-0", broken)
 }
 
 // A twin that starts with the same beat, and was never up, sends the same.

@@ -105,7 +105,7 @@ func (a *appender) endFormerApart(b *labels.Builder, it *item) {
 	for name, value := range p.former.attributes.All() {
 		b.Set(model.EscapeName(scopePrefix+name, model.UnderscoreEscaping), value.AsString())
 	}
-	b.Set(scopeNameLabel, p.former.name)
+	b.Set(batch.ScopeNameLabel, p.former.name)
 	b.Set(batch.ScopeVersionLabel, p.former.version)
 	ofStream := bits.RotateLeft64((p.formerHash+p.spelling)*golden, 32)
 	ofProcess := ofStream ^ uint64(p.claim.Start)*golden

@@ -101,6 +101,18 @@ func TestAPointWithNoStartRefutesAnEndOnlyIfItMissedNoExport(t *testing.T) {
 	}
 }
 
+func TestAPointJustBeforeAnEndRefutesItOnlyIfItsProcessIsNew(t *testing.T) {
+	for start, want := range map[float64][]sample{1: {{120, 1}, {180, 1}, {180.8, ended}}, 179: {{120, 1}, {180, 1}}} {
+		r := newRig(t)
+		r.send(reading{with(withID), "lib@1", "m", isHistogram, nil, 1, 120, 1})
+		r.send(reading{with(withID), "lib@2", "m", isHistogram, nil, 179, 180.8, 1})
+		for range 2 {
+			r.send(reading{with(withID), "lib@1", "m", isHistogram, nil, start, 180, 1})
+			require.Equal(t, want, r.versions("m")["1"])
+		}
+	}
+}
+
 // inBothOrders sends two readings after some setup, and returns what is stored, which must be the same either way.
 func inBothOrders(t *testing.T, setup func(*rig), a, b reading) *rig {
 	first, second := newRig(t), newRig(t)

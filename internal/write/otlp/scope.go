@@ -14,7 +14,7 @@ import (
 	"harborline.example/tidemark/internal/write/route"
 )
 
-const scopePrefix, scopeNameLabel = "otel_scope_", "otel_scope_name"
+const scopePrefix = "otel_scope_"
 
 // collectorScopes begin the names of a collector's own parts. Those only observe the data, and their version is the
 // collector's, so a label of either would rename every series when the collector is upgraded.
@@ -52,7 +52,7 @@ func describeScope(metrics pmetric.ScopeMetrics, r *resource) (*scope, error) {
 	s.hasVersion = from.Version() != "" || metrics.SchemaUrl() != ""
 	if s.isNamed || s.hasVersion {
 		s.labels = append(s.labels,
-			labels.Label{Name: scopeNameLabel, Value: from.Name()},
+			labels.Label{Name: batch.ScopeNameLabel, Value: from.Name()},
 			labels.Label{Name: batch.ScopeVersionLabel, Value: from.Version()},
 			labels.Label{Name: batch.ScopeSchemaLabel, Value: metrics.SchemaUrl()},
 		)
