@@ -153,7 +153,7 @@ func (m *meter) chargeCall(name string, args []reflect.Value) {
 	case "printf":
 		format := args[0].String()
 		operands := m.valueBytes - before - len(format)
-		m.charge(strings.Count(format, "[")*operands + paddingOf(format)*mostPadded(args[1]))
+		m.charge(strings.Count(format, "[")*operands + paddingOf(format, widestAmong(args[1]))*mostPadded(args[1]))
 	case "reReplaceAll":
 		m.charge(args[1].Len() * (args[2].Len() + 1))
 	}
@@ -209,11 +209,26 @@ func piecesOf(v reflect.Value) (pieces int) {
 	return pieces
 }
 
+// widestAmong returns the largest width that a "*" can take from some operands.
+func widestAmong(operands reflect.Value) (widest int) {
+	const most = 1_000_000 // that fmt takes
+	for i := range operands.Len() {
+		switch v := operands.Index(i).Elem(); {
+		case v.CanInt():
+			widest = max(widest, int(min(max(v.Int(), -v.Int()), most)))
+		case v.CanUint():
+			widest = max(widest, int(min(v.Uint(), most)))
+		}
+	}
+	return widest
+}
+
 // paddingOf returns the most bytes that the widths and precisions of a format can add.
-func paddingOf(format string) (bytes int) {
-	const widest = 1_000_000 // that fmt takes from an operand
-	for _, verb := range strings.Split(format, "%")[1:] {
+func paddingOf(format string, widest int) (bytes int) {
+	for rest := format; strings.Contains(rest, "%"); {
+		_, verb, _ := strings.Cut(rest, "%")
 		flags := verb[:len(verb)-len(strings.TrimLeft(verb, "+-# .*[]0123456789"))]
+		rest = strings.TrimPrefix(verb[len(flags):], "%") // What follows "%%" is text.
 		bytes += strings.Count(flags, "*") * widest
 		for number := range strings.FieldsFuncSeq(flags, func(r rune) bool { return !unicode.IsDigit(r) }) {
 			n, _ := strconv.Atoi(number) // Out of range, it is the largest int.

@@ -46,6 +46,7 @@ func TestTemplatesExpandAsInPrometheus(t *testing.T) {
 	for _, text := range []string{
 		listOfPods,
 		`{{ query "a" | first | label "pod" }} {{ (index (query "a") 2).Labels.pod }} {{ (index (query "a" | sortByLabel "pod") 2).Labels.pod }}`,
+		`{{ printf "%%22123456789012%%22" }} {{ range 50 }}{{ printf "%-*s" 6 "a" }}{{ end }}`,
 		`{{ printf "%6.2f %[1]v %s" $value $labels }} {{ print nil 1 "a" }} {{ $labels.none | html }} {{ "a b" | urlquery | toUpper }}`,
 		`{{ define "own" }}{{ .arg0 }}{{ .arg1 }}{{ .arg2 }}{{ end }}{{ template "own" args 1 nil }} {{ now }}`,
 		`{{ range 3 }}{{ if eq . 1 }}{{ continue }}{{ else }}{{ reReplaceAll "(.)" "$1$1" $labels.pod }}{{ end }}{{ end }}`,

@@ -1,0 +1,13 @@
+# The meter of templates refused harmless formats
+
+**Found by** a model that tried to break the fixes of rules. The meter had brought it in.
+
+**How it showed.** An annotation with `%%22123456789012`, or with `%-*s` in a loop over 40 series, became an error's text.
+
+**Cause.** Digits after `%%` passed for a width, and each `*` was charged a megabyte.
+
+**Fix.** `%%` ends a verb, and a `*` is charged the largest integer among the operands.
+
+**What is left,** by reading: a `continue` in an inner loop's `else` skips the count of depth, so 200 of them fail the text.
+
+**Test.** The table of texts in `internal/rules/eval/meter_test.go` that must expand as in Prometheus.
