@@ -193,13 +193,14 @@ func addEvaluations(steps []step, b *batch, results []result, outcomes []eval.Re
 func (f *filler) completeAll(ctx context.Context, b *batch, steps []step) error {
 	var w writes
 	for i, s := range steps[1:] {
-		if !f.writes {
-			f.noteIfLacking(s)
-			continue
-		}
-		s.complete(&w, steps[i])
 		if s.isOfAnotherForm() && s.lacksSeries() {
 			f.leftOut.add(Stretch{s.at, s.at, whyEdited}, b.Step)
+			f.lacking.add(Stretch{From: s.at, To: s.at}, b.Step)
+		}
+		if f.writes {
+			s.complete(&w, steps[i])
+		} else {
+			f.noteIfLacking(s)
 		}
 	}
 	conflicts, err := f.tryWrite(ctx, b, &w)

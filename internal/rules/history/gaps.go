@@ -46,6 +46,11 @@ func (f *filler) fillGaps(ctx context.Context, within Stretch) error {
 	for _, part := range filled.outside(within) {
 		part.Why = whyForeign
 		f.leftOut.add(part, 0)
+		for _, whole := range f.blocked.outside(part) {
+			if err := f.checkForeign(ctx, whole, pace); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }

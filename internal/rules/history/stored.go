@@ -24,12 +24,12 @@ type output struct {
 
 func outputOf(u *unit, index ruleset.Index) output {
 	o := output{unit: u, selector: u.rules[0].Output()}
-	own := map[*ruleset.Rule]bool{u.rules[0]: true}
-	for _, twin := range u.rules[1:] {
-		own[twin] = true
-		o.selector.Matchers = slices.DeleteFunc(o.selector.Matchers, func(m *labels.Matcher) bool {
-			return m.Name != model.MetricNameLabel && twin.Labels.Get(m.Name) != m.Value
-		})
+	o.selector.Matchers = slices.DeleteFunc(o.selector.Matchers, func(m *labels.Matcher) bool {
+		return m.Name != model.MetricNameLabel && (!u.rules[0].Alerting || m.Name != labels.AlertName)
+	})
+	own := map[*ruleset.Rule]bool{}
+	for _, r := range u.rules {
+		own[r] = true
 	}
 	writers := index.Writers(o.selector.Matchers[0].Value, o.selector.Matchers)
 	o.namesakes = slices.DeleteFunc(writers, func(r *ruleset.Rule) bool { return own[r] })
@@ -42,7 +42,8 @@ func (o output) query(ctx context.Context, b *batch, q eval.Query) (found promql
 		return nil, err
 	}
 	for _, s := range result.(promql.Matrix) {
-		if o.unit.mayOwn(s.Metric) {
+		// A series that no loaded rule may own can be from an earlier form of ours, with other labels.
+		if o.unit.mayOwn(s.Metric) || len(o.namesakeGrids(s.Metric)) == 0 {
 			found = append(found, s)
 		}
 	}

@@ -1,0 +1,61 @@
+package history
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/knownbug"
+)
+
+func TestAReaderIsFilledOnlyWhereTheHistoryThatIsLeftOutIsWhole(t *testing.T) {
+	const input = `{record: r, expr: "sum by (site) (x)"}`
+	for name, c := range map[string]struct {
+		record  func(w *world)
+		isWhole bool
+	}{
+		"a Prometheus had all sites": {isWhole: true, record: func(w *world) { w.recordElsewhere(groupOf(input), "eu1", now-3*hour, now-hour) }},
+		"it had one": {record: func(w *world) {
+			w.recordElsewhere(groupOf(`{record: r, expr: 'sum by (site) (x{site="a"})'}`), "", now-3*hour, now-hour)
+		}},
+		"an earlier form had no sites": {record: func(w *world) {
+			w.record(w.compile(w.groups[0].Key.Namespace.Name, groupOf(`{record: r, expr: sum(x)}`)), now-3*hour, now-hour)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, groupOf(input+`, {record: all, expr: 'sum(r{site=~"a|b"}) or vector(0)'}`))
+			w.send(`x{site="a"}`, now-6*hour, now, steady(100))
+			w.send(`x{site="b"}`, now-6*hour, now, steady(100))
+			c.record(w)
+			fill := w.backfill(5 * hour)["all"]
+			require.Equal(t, c.isWhole, !stretches(fill.LeftOut).has(now-2*hour), "%v", fill.LeftOut)
+			require.Equal(t, c.isWhole, len(w.at("all", now-2*hour)) > 0)
+			require.EqualValues(t, 200, w.sum("min_over_time(all[5h])", now))
+			require.EqualValues(t, 200, w.sum("max_over_time(all[5h])", now))
+		})
+	}
+}
+
+func TestABackfillDoesNotDoubleARuleThatHasGainedALabel(t *testing.T) {
+	w := newWorld(t, groupOf(`{record: r, expr: sum(x), labels: {team: docks}}`))
+	w.send("x", now-6*hour, now, steady(100))
+	w.record(w.compile(w.groups[0].Key.Namespace.Name, groupOf(`{record: r, expr: sum(x)}`)), now-3*hour, now-hour)
+	require.Len(t, w.backfill(5 * hour)["r"].LeftOut, 1)
+	require.EqualValues(t, 100, w.sum("max_over_time(sum(r)[4h:1m])", now))
+}
+
+func TestKnownABackfillRepeatsAnEventThatLiveEvaluationSawLate(t *testing.T) {
+	w := newWorld(t, groupOf(`{record: r, expr: x > 0}`))
+	event := gridOf(w.groups[0]).After(now - hour)
+	w.send("x", event, event+1, steady(1))
+	w.record(w.groups, event+1, event+minute) // Each sample arrives just after the evaluation of its time.
+	w.send("x", event+minute, now, steady(0))
+	require.EqualValues(t, 1, w.sum("count_over_time(r[2h])", now))
+	w.backfill(2 * hour)
+	var broken error
+	if got := w.sum("count_over_time(r[2h])", now); got != 1 {
+		broken = fmt.Errorf("one event has %v samples", got)
+	}
+	knownbug.Open(t, "backfill-doubles-late-events", broken)
+}
