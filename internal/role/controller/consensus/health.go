@@ -73,8 +73,7 @@ func (d *guardedDisk) waited() time.Duration {
 // Stalled reports whether this member waits for its disk while another could lead. Raft cannot say so, or step down, since
 // its main loop is what waits. A disk that has lately been slow gets longer, or a group of slow disks would never keep a leader.
 func (g *Group) Stalled() bool {
-	patience := max(stalledAfter, 2*g.disk.electionTimeout())
-	return g.guard.waited() > patience && g.othersAreMajority()
+	return g.guard.waited() > g.disk.patience() && g.othersAreMajority()
 }
 
 // probeDisk keeps a leader writing. Otherwise it would find its disk hung only when it must commit, as when the node on
