@@ -43,6 +43,7 @@ func (cmd rollCmd) Run(c console) error {
 		return fault.Refused("with fewer than three nodes, a restart is an outage")
 	}
 	var report rollReport
+	var restarted []roll.Unit // A node may end again after its own wave.
 	units := roll.Units(st, func(m cluster.Member) string { return fmt.Sprintf("%q", cmd.commandFor(m)) })
 	for len(units) > 0 {
 		var wave []roll.Unit
@@ -55,7 +56,12 @@ func (cmd rollCmd) Run(c console) error {
 			continue
 		}
 		fmt.Fprintf(c.err, "restarting %d nodes, with %d more to follow\n", len(ids), len(nodesOf(units)))
-		if st, err = cmd.restart(c, roll.AsOf(st, wave)); err != nil {
+		wave = roll.AsOf(st, wave)
+		restarted = append(restarted, wave...)
+		if err = cmd.restart(c, wave); err == nil {
+			st, err = cmd.awaitRecovery(c, restarted)
+		}
+		if err != nil {
 			return fmt.Errorf("wave %d: %w; no further node was restarted", len(report.Waves), err)
 		}
 	}
@@ -85,8 +91,8 @@ func (cmd rollCmd) commandFor(node cluster.Member) []string {
 	return args
 }
 
-// restart runs a wave's commands at once, and returns the cluster once it has recovered.
-func (cmd rollCmd) restart(c console, wave []roll.Unit) (*controlapi.ClusterStatus, error) {
+// restart runs a wave's commands at once.
+func (cmd rollCmd) restart(c console, wave []roll.Unit) error {
 	var running sync.WaitGroup
 	failures := make([]error, len(wave))
 	for i, unit := range wave {
@@ -98,18 +104,15 @@ func (cmd rollCmd) restart(c console, wave []roll.Unit) (*controlapi.ClusterStat
 		})
 	}
 	running.Wait()
-	if err := errors.Join(failures...); err != nil {
-		return nil, err
-	}
-	return cmd.awaitRecovery(c, wave)
+	return errors.Join(failures...)
 }
 
-func (cmd rollCmd) awaitRecovery(c console, wave []roll.Unit) (*controlapi.ClusterStatus, error) {
+func (cmd rollCmd) awaitRecovery(c console, restarted []roll.Unit) (*controlapi.ClusterStatus, error) {
 	const pollEvery = 500 * time.Millisecond
 	deadline := time.Now().Add(time.Duration(cmd.Wait))
 	for {
 		st, err := cmd.health(c)
-		if pending := roll.Pending(st, wave); len(pending) > 0 {
+		if pending := roll.Pending(st, restarted); len(pending) > 0 {
 			err = fault.Refused("%v did not come back as a new process", pending)
 		}
 		if err == nil || time.Now().After(deadline) {
