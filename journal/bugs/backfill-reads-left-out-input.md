@@ -7,6 +7,7 @@
 **Cause.** A stretch that something else had evaluated counted as whole.
 
 **Fix.** It is whole only where each series that the rule gives has a stored counterpart within one interval, with any further labels. Elsewhere its readers are left out, and listed.
+The script still failed then, since the last value before such a stretch showed within it. So a stale marker ends it.
 
 **Cost.** The rule is also evaluated over the history that is left out. Values are not compared, since what was recorded is what live readers saw.
 

@@ -31,6 +31,9 @@ func TestAReaderIsFilledOnlyWhereTheHistoryThatIsLeftOutIsWhole(t *testing.T) {
 			fill := w.backfill(5 * hour)["all"]
 			require.Equal(t, c.isWhole, !stretches(fill.LeftOut).has(now-2*hour), "%v", fill.LeftOut)
 			require.Equal(t, c.isWhole, len(w.at("all", now-2*hour)) > 0)
+			for _, s := range fill.LeftOut {
+				require.Empty(t, w.at("all", s.From), "the last value ends there")
+			}
 			require.EqualValues(t, 200, w.sum("min_over_time(all[5h])", now))
 			require.EqualValues(t, 200, w.sum("max_over_time(all[5h])", now))
 		})

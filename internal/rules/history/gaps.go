@@ -35,8 +35,12 @@ func (f *filler) fillGaps(ctx context.Context, within Stretch) error {
 		filled = append(filled, free)
 		for _, part := range f.blocked.outside(free.within(within)) {
 			open, err := f.fill(ctx, part, part.From == free.From)
-			if err == nil && part.To == free.To {
-				err = f.handOver(ctx, open, f.grid.After(part.To), gap.To+1, pace)
+			switch next := f.grid.After(part.To); {
+			case err != nil:
+			case part.To == free.To:
+				err = f.handOver(ctx, open, next, gap.To+1, pace)
+			case f.blocked.has(next) && free.has(next): // Otherwise the last values would show within what is left out.
+				err = f.handOver(ctx, open, next, latest, pace)
 			}
 			if err != nil {
 				return err
