@@ -12,6 +12,7 @@ const (
 	revisionField wire.Field = 2
 	sumField      wire.Field = 3
 	readAtField              = wire.Optional + 45
+	inDoubtField             = wire.Optional + 25
 )
 
 // The fields of an item.
@@ -59,6 +60,8 @@ func readItems(r *wire.Reader, each func(item Register, number uint64)) (head Ch
 			head.Revision = r.Uvarint()
 		case sumField:
 			head.Sum = Sum(r.Uvarint())
+		case inDoubtField:
+			head.InDoubt = r.Bool()
 		case readAtField:
 			head.ReadAt = r.Varint()
 		default:
@@ -89,6 +92,7 @@ func (c Changes) Append(dst []byte) []byte {
 	}
 	dst = revisionField.AppendUint(dst, c.Revision)
 	dst = sumField.AppendUint(dst, uint64(c.Sum))
+	dst = inDoubtField.AppendBool(dst, c.InDoubt)
 	return readAtField.AppendInt(dst, c.ReadAt)
 }
 

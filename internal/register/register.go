@@ -111,6 +111,8 @@ type Changes struct {
 	Registers []Register // in no order
 	// ReadAt is only in a gateway's saved copy. It is about when that was last read from the shard, in Unix milliseconds.
 	ReadAt int64
+	// InDoubt says that some of the Registers may not have committed.
+	InDoubt bool
 }
 
 // Since returns the registers that were written after a revision.

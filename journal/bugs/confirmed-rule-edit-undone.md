@@ -4,8 +4,9 @@
 
 **Cause.** A replica showed registers that it had applied, but that had not committed. A failover cut one off. The gateway that had seen it took the shard for one that had gone back, and wrote it again.
 
-**Fix.** A replica shows changed registers only once the last entry that wrote one has committed. So a gateway's copy holds only committed versions.
+**Fix.** A replica says when its last put is not known to have committed. A gateway shows such versions until its next read, but never saves them, writes them again or passes them on.
+A backup learns of a commit after its primary, so a read waits up to 0.6 s for that.
 
-A backup learns of a commit after its primary, so such a read can wait for that. While shard 0 can commit nothing and its last put is in doubt, a gateway that lacks that put cannot bring its copy up to date. Showing the last version known to have committed was rejected: a backup cannot tell whether the later one has been acknowledged.
+**Failed attempts.** Refusing such a read [stopped alerting](uncommitted-put-stops-alerts.md). Showing the last version known to have committed was rejected: a backup cannot tell whether the later one has been acknowledged.
 
-**Tests.** `TestARegisterIsShownOnlyOnceItHasCommitted`, `TestEveryReplicaLearnsOfACommitAndOfNoLaterOne`.
+**Tests.** `TestARegisterIsInDoubtUntilItHasCommitted`, `TestAVersionInDoubtIsShownButNeverKept`, `TestEveryReplicaLearnsOfACommitAndOfNoLaterOne`.

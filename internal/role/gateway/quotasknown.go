@@ -110,12 +110,15 @@ func (q *quotas) fetch(ctx context.Context, m *cluster.Map) bool {
 	return found || (registers.WasInStep() && !wasReplaced)
 }
 
-// ownCopy returns nil while the quotas are not known.
+// ownCopy returns nil while the quotas are not known, or may not have committed.
 func (q *quotas) ownCopy() *quotasCopy {
 	m := q.agent.Map()
 	if !q.areKnown(m) {
 		return nil
 	}
-	reg := q.mirror.Load().Get(quotasKey)
+	reg, isNewest := q.mirror.Load().Committed(quotasKey)
+	if !isNewest {
+		return nil
+	}
 	return &quotasCopy{Origin: originOf(m), Version: reg.Version, Value: reg.Value}
 }

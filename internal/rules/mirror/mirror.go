@@ -52,12 +52,13 @@ type Mirror struct {
 	listed   map[string]register.Version // what the shard had at revision
 	sum      register.Sum                // of listed
 
-	mu      sync.RWMutex
-	newest  map[string]register.Register
-	ahead   map[string]bool // keys that may be newer here than in listed
-	changes uint64          // counts the changes of newest and inStep
-	inStep  int64           // about when the copy was last read from the shard, in Unix milliseconds, or 0
-	watch   func(key string)
+	mu       sync.RWMutex
+	newest   map[string]register.Register
+	doubtful map[string]register.Register // nil unless the last read was in doubt
+	ahead    map[string]bool              // keys that may be newer here than in listed
+	changes  uint64                       // counts the changes of newest and inStep
+	inStep   int64                        // about when the copy was last read from the shard, in Unix milliseconds, or 0
+	watch    func(key string)
 }
 
 type queuedPut struct {
@@ -77,16 +78,24 @@ func New(shard Shard, watch func(key string)) *Mirror {
 func (m *Mirror) Get(key string) register.Register {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.newest[key]
+	return m.shownLocked(key)
 }
 
 // List returns the registers whose keys have a prefix, but for deleted ones, in no order.
 func (m *Mirror) List(prefix string) (found []register.Register) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	for key, r := range m.newest {
-		if len(r.Value) > 0 && strings.HasPrefix(key, prefix) {
+	add := func(key string) {
+		if r := m.shownLocked(key); len(r.Value) > 0 && strings.HasPrefix(key, prefix) {
 			found = append(found, r)
+		}
+	}
+	for key := range m.newest {
+		add(key)
+	}
+	for key := range m.doubtful {
+		if m.newest[key].Version == 0 {
+			add(key)
 		}
 	}
 	return found
@@ -110,6 +119,9 @@ func (m *Mirror) Sync(ctx context.Context) error {
 		return err
 	}
 	m.syncedAt = began
+	if m.doubtful != nil { // Only a Sync changes it.
+		return nil
+	}
 	m.noteInStep(began)
 	for _, r := range expected {
 		if m.listed[r.Key] < r.Version {
@@ -132,7 +144,7 @@ func (m *Mirror) noteInStep(at time.Time) {
 func (m *Mirror) WasInStep() bool {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.inStep != 0
+	return m.inStep != 0 || m.doubtful != nil
 }
 
 // Learn takes a register from another gateway's copy.
@@ -163,6 +175,10 @@ func (m *Mirror) fetch(ctx context.Context) error {
 func (m *Mirror) take(changes register.Changes) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if changes.InDoubt {
+		return m.takeInDoubtLocked(changes)
+	}
+	m.doubtLocked(nil)
 	for _, r := range changes.Registers {
 		m.sum.Toggle(r.Key, m.listed[r.Key])
 		m.sum.Toggle(r.Key, r.Version)

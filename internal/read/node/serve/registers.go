@@ -9,12 +9,12 @@ import (
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
 
-// commitTimeout outlasts a failover.
-const commitTimeout = 5 * time.Second
+// commitTimeout outlasts the delay with which a backup learns of a commit.
+const commitTimeout = 600 * time.Millisecond
 
 // registers answers shardapi.RegistersMethod. It is too little work to take a turn.
 //
-// It shows only versions that have committed, because a gateway writes again whatever it has seen and the shard lacks.
+// It says if the versions are not known to have committed, because a gateway writes again whatever it has seen and the shard lacks.
 func (s *Service) registers(ctx context.Context, b []byte) ([]byte, error) {
 	var req shardapi.RegistersRequest
 	if err := req.Decode(b); err != nil {
@@ -33,9 +33,7 @@ func (s *Service) registers(ctx context.Context, b []byte) ([]byte, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
-	if len(changes.Registers) > 0 && !s.cfg.Peers.AwaitCommit(ctx, req.Shard, ticket, sh.LastPut()) {
-		return nil, fault.Refused("the last change of the rules or quotas has not committed")
-	}
+	changes.InDoubt = len(changes.Registers) > 0 && !s.cfg.Peers.AwaitCommit(ctx, req.Shard, ticket, sh.LastPut())
 	return changes.Append(nil), nil
 }
 
