@@ -1,0 +1,36 @@
+# What the fixes after 0.4.0 cost
+
+**At full load, three runs each show no cost of the fixes up to 115203b7.** They were timed together against 0.4.0 (4c8455b0). Later fixes are not in these figures.
+[An earlier entry](cost-of-the-fixes.md) has the fixes after 0.2.0.
+
+Each build ran this with its own `tidemark-bench`, on a new cluster each time. The builds alternated, 0.4.0 first, with no untimed run before them.
+The machine was an otherwise idle AMD EPYC virtual machine with 32 cores and 128 GiB, which the benchmark shared. Its host had other tenants.
+
+```sh
+go build -o bin/ ./cmd/...
+mkdir -p runs
+bin/tidemark-bench compare --scale 1 --seed 4108 --history 15m --warmup 150s --duration 90s --tidemark bin/tidemark --dir runs
+```
+
+| every run, in order | 0.4.0 | 115203b7 |
+|---|---|---|
+| panel p50, ms | 6.0 / 7.2 / 5.6 | 5.8 / 5.7 / 5.4 |
+| panel p99, ms | 39.2 / 90.5 / 34.1 | 37.3 / 37.0 / 31.5 |
+| whole dashboard p99, ms | 217 / 257 / 205 | 211 / 201 / 182 |
+| first load p99, ms | 270 / 290 / 233 | 287 / 217 / 199 |
+| alert p99, ms | 33.1 / 93.2 / 32.5 | 39.6 / 31.5 / 31.2 |
+| ad hoc p99, ms | 71.3 / 107 / 65.2 | 67.8 / 69.9 / 60.2 |
+| write acknowledgement p99, ms | 80.3 / 147 / 72.0 | 81.9 / 73.4 / 69.9 |
+| cores | 9.48 / 9.23 / 8.27 | 8.83 / 8.56 / 7.74 |
+| peak resident GB, mapped files included | 45.3 / 44.0 / 42.6 | 43.0 / 43.4 / 42.7 |
+| disk bytes a sample, all copies and logs | 11.83 / 11.46 / 10.51 | 11.72 / 11.15 / 10.85 |
+| loading the history, s | 259 / 208 / 163 | 192 / 207 / 183 |
+| the benchmark's own send delay p99, ms | 9.6 / 29.4 / 6.5 | 6.7 / 6.7 / 4.9 |
+| CPU that the host withheld in the whole run, s | 391 / 215 / 7 | 52 / 99 / 30 |
+
+No timed query or write failed, and none of 1,490 checked answers differed.
+
+The runs do not show a gain either. The host withheld the most CPU from 0.4.0's first two, and in the second the benchmark itself sent late.
+Each median of 115203b7's panel, ad hoc and write p99, cores and memory lies within 0.4.0's range. A cost of a few percent would not show.
+
+The load has one tenant, and no pair, OTLP, loaded rules, bucket or fault, so it does not time the fixes of those. It has one seed, on which 0.4.0 was tuned.
