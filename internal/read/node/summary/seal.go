@@ -15,6 +15,7 @@ const endAfterStale = 60_000
 type sealer struct {
 	folder
 	waiting int // the series that only the newest step is not final for
+	arrears arrears
 }
 
 // seal does the part's upkeep. m may be nil. keep says that other parts will want the same values from it.
@@ -128,7 +129,10 @@ func (sl *sealer) sealMembers(from int) (next int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	moved, tasks := sl.advance(list[from:to], progress)
+	moved, tasks, err := sl.advance(list[from:to], progress)
+	if err != nil {
+		return 0, err
+	}
 	if err := sl.foldTasks(tasks); err != nil {
 		return 0, err
 	}
@@ -188,7 +192,7 @@ func (sl *sealer) askProgress(strips []store.Strip) ([]store.Progress, error) {
 
 // advance returns some members with their new watermarks, and the steps that those pass. progress is of the members that are
 // behind the part.
-func (sl *sealer) advance(some []members.Member, progress []store.Progress) (moved []members.Member, tasks []task) {
+func (sl *sealer) advance(some []members.Member, progress []store.Progress) (moved []members.Member, tasks []task, _ error) {
 	s, sc := sl.summary, sl.sc
 	moved, tasks = sc.moved[:0], sc.tasks[:0]
 	var (
@@ -221,6 +225,9 @@ func (sl *sealer) advance(some []members.Member, progress []store.Progress) (mov
 				g = s.steps(max(passed.from+1, sl.lo), passed.to)
 			}
 			if g.N > 0 && pr.Newest > g.Start-s.leaf.Reach {
+				if err := sl.admit(piece.Lanes.Len(), g, pr.Newest); err != nil {
+					return nil, nil, err
+				}
 				tasks = appendTask(tasks, task{piece, g})
 			}
 		}
@@ -231,7 +238,7 @@ func (sl *sealer) advance(some []members.Member, progress []store.Progress) (mov
 	}
 	sc.moved = moved
 	sc.tasks = tasks
-	return moved, tasks
+	return moved, tasks, nil
 }
 
 // appendTask appends t, or joins it with the last.
@@ -251,6 +258,9 @@ func (sl *sealer) sealRetirees(from int) (next int, err error) {
 	places := sl.sc.picked[:0]
 	for i := range batch {
 		if g.Within(batch[i].through+1, batch[i].reaches(s)).N > 0 {
+			if err := sl.admit(1, g.Within(batch[i].through+1, forever), batch[i].newest); err != nil {
+				return 0, err
+			}
 			places = append(places, int32(from+i))
 		}
 	}
