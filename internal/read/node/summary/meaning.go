@@ -11,7 +11,7 @@ import (
 const (
 	// fingerprint is a hash of the steps that many leaves give over fixed samples, and of their layout on disk.
 	// TestTheFingerprintIsThatOfTodaysResults fails until it is up to date, so a change to those cannot keep the meaning.
-	fingerprint = "fed18a90e8cf8280"
+	fingerprint = "6fb4cf03dff39df3"
 	// revision rises with each change to a step's value or layout that leaves the fingerprint as it is, such as the fix of a
 	// rare case, or of a summary's upkeep.
 	revision = 1

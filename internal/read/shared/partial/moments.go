@@ -33,12 +33,28 @@ func mergeMoments(rows, src []float64) {
 func momentsInto(row *[momentsWidth]float64, mean, squares wide, n float64) {
 	if !IsAbsent(row[0]) {
 		before, had := wide{row[0], row[1]}, row[4]
-		gap := mean.plus(wide{-before.hi, -before.lo})
+		tail := tailOf(before, had)
+		gap := wide{hi: mean.hi}.plus(wide{hi: -before.hi}).plus(tailOf(mean, n)).plus(wide{-tail.hi, -tail.lo})
 		move := gap.over(had + n).times(wide{hi: n})
-		mean, n = before.plus(move), had+n
+		mean, n = wide{hi: before.hi}.plus(tail.plus(move)), had+n
 		squares = squares.plus(wide{row[2], row[3]}).plus(gap.times(move).times(wide{hi: had}))
 	}
 	*row = [momentsWidth]float64{mean.hi, mean.lo, squares.hi, squares.lo, n}
+}
+
+// tailOf returns mean.lo for a mean of n values, with the digits that a wide has no room for. Those matter only if the values are
+// close together. Their sum is then a whole number of quarters of the mean's last place, which tells what was rounded off.
+func tailOf(mean wide, n float64) wide {
+	const exponent, quarterPlace, noise = 0x7ff << 52, 0x1p-54, 0x1p-46
+	if mean.lo == 0 {
+		return wide{}
+	}
+	unit := math.Float64frombits(math.Float64bits(mean.hi)&exponent) * quarterPlace
+	units := mean.lo / unit * n
+	if whole := math.RoundToEven(units); math.Abs(units-whole) <= n*noise {
+		return wide{hi: whole * unit}.over(n)
+	}
+	return wide{hi: mean.lo}
 }
 
 // trustedBits of a variance are free of the noise that the order of its values leaves.

@@ -1,11 +1,17 @@
 package partial
 
 import (
+	"errors"
+	"fmt"
+	"math"
 	"math/big"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/knownbug"
 )
 
 // The variance of a few large integers often lies exactly between two floats.
@@ -31,4 +37,51 @@ func TestTheVarianceOfIntegersIsRoundedOnceInAnyOrder(t *testing.T) {
 			require.Equal(t, want, variance(row), values)
 		}
 	}
+}
+
+// So does that of a power of two of clocks, whose mean has few digits left for their spread.
+func TestTheVarianceOfLargeCloseValuesIsRoundedOnceInAnyOrder(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 1))
+	for round := range 90 {
+		base := []float64{1.7e9, -1.7e9, 0x1p31 - 0.05}[round%3]
+		values := make([]float64, 1024)
+		n, sum, squares := big.NewRat(int64(len(values)), 1), new(big.Rat), new(big.Rat)
+		for i := range values {
+			values[i] = base + r.Float64()/10
+			x := new(big.Rat).SetFloat64(values[i])
+			sum.Add(sum, x)
+			squares.Add(squares, x.Mul(x, x))
+		}
+		mean := sum.Quo(sum, n)
+		want, _ := squares.Quo(squares, n).Sub(squares, mean.Mul(mean, mean)).Float64()
+		for range 4 {
+			r.Shuffle(len(values), func(i, j int) { values[i], values[j] = values[j], values[i] })
+			all := []float64{Absent(), 0, 0, 0, 0}
+			for shard := range slices.Chunk(values, 1+r.IntN(len(values))) {
+				row := []float64{Absent(), 0, 0, 0, 0}
+				for _, v := range shard {
+					addMoments(row, []float64{v})
+				}
+				mergeMoments(all, row)
+			}
+			require.Equal(t, want, variance(all), "round %d", round)
+		}
+	}
+}
+
+func TestKnownASumOfHugeValuesThatCancelDependsOnTheirOrder(t *testing.T) {
+	sum := func(values ...float64) float64 {
+		row := []float64{Absent(), 0}
+		for _, v := range values {
+			addSum(row, []float64{v})
+		}
+		return sumValue(row)
+	}
+	var broken error
+	for _, most := range []float64{math.MaxFloat32, math.MaxFloat64} {
+		if a, b := sum(most, -most, most, -most, 0.1, 0.2, 0.3), sum(most, most, 0.1, 0.2, 0.3, -most, -most); a != b {
+			broken = errors.Join(broken, fmt.Errorf("%v in one order and %v in another", a, b))
+		}
+	}
+	knownbug.Open(t, "sum-of-extremes-varies", broken)
 }
