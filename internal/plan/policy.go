@@ -5,7 +5,10 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -34,8 +37,23 @@ func (p Policy) FindForbid(l *leaf.Leaf) int {
 	if len(p.Forbidden) == 0 {
 		return -1
 	}
-	key := l.Exact().Key()
-	return slices.IndexFunc(p.Forbidden, func(f Forbid) bool { return f.Leaf.Exact().Key() == key })
+	l = l.Exact()
+	keys := []string{l.Key(), BeforeTenants(l).Key()}
+	return slices.IndexFunc(p.Forbidden, func(f Forbid) bool { return slices.Contains(keys, f.Leaf.Exact().Key()) })
+}
+
+// BeforeTenants returns l as releases up to 0.3.0 had it, and as their forbids still do: without the default tenant's boundary.
+func BeforeTenants(l *leaf.Leaf) *leaf.Leaf {
+	i := slices.IndexFunc(l.Matchers, func(m *labels.Matcher) bool {
+		id, isBoundary := tenant.BoundaryOf(m)
+		return isBoundary && id == tenant.Default
+	})
+	if i < 0 {
+		return l
+	}
+	earlier := *l
+	earlier.Matchers = slices.Concat(l.Matchers[:i], l.Matchers[i+1:])
+	return leaf.New(earlier)
 }
 
 // Touches reports whether a summary of l would be one for a forbidden leaf, alone or among others. Only queries of l itself
@@ -45,7 +63,8 @@ func (p Policy) Touches(l *leaf.Leaf) bool {
 		return false
 	}
 	l = l.Exact()
-	return slices.ContainsFunc(p.Forbidden, func(f Forbid) bool { return MadeFor(l, f.Leaf) })
+	earlier := BeforeTenants(l)
+	return slices.ContainsFunc(p.Forbidden, func(f Forbid) bool { return MadeFor(l, f.Leaf) || (earlier != l && MadeFor(earlier, f.Leaf)) })
 }
 
 // ForbidsQuery reports whether an operator has forbidden a query, whichever leaves it has by now.

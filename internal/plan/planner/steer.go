@@ -63,7 +63,11 @@ func (q Query) leftBy(l *leaf.Leaf, by plan.Owners) plan.Owners {
 	case l.String() == q.Text:
 		return ""
 	case q.hasLeaf(func(own *leaf.Leaf) bool {
-		return l.Metric() == own.Metric() && (plan.MadeFor(l, own) || plan.MadeFor(l, asInFirstRelease(own)))
+		if l.Metric() != own.Metric() {
+			return false
+		}
+		earlier := plan.BeforeTenants(own)
+		return plan.MadeFor(l, own) || plan.MadeFor(l, earlier) || plan.MadeFor(l, asInFirstRelease(earlier))
 	}):
 		return by.Without(plan.Earlier)
 	}
