@@ -300,6 +300,8 @@ func (t *Table) need(l *leaf.Leaf, tm *template, n Need, now int64) {
 		n.Series = tm.size.Series
 		n.Groups = tm.size.Groups
 		n.Lifted = true
+	} else if tm.refused && n.Window.Live() { // Its earlier misses went to the lifted leaf.
+		n.Seen = int64(t.seen.count(l.Key(), now))
 	}
 	n.Key, n.Leaf = shapeKey(l, n.Window), len(l.Key())
 	n.Seen = max(int64(t.seen.add(n.Key, now)), n.Seen)

@@ -16,13 +16,15 @@ const (
 	maxTemplates = 20_000
 	// templateLife is how long a template's variants and sizes are trusted.
 	templateLife = 10 * minute
-	// minVariants is the fewest texts that are worth a look at the lifted leaf. maxVariants are lifted at any price.
+	// minVariants is the fewest texts that are worth a look at the lifted leaf. maxVariants are lifted if the budget allows.
 	minVariants = 4
 	maxVariants = 1024
 	// minSeparate is the least that they must cost for it, since the look reads every series of the lifted leaf.
 	minSeparate = 1 << 20
 	// holdBack is how long variants stay out of digests while their lifted leaf is measured.
 	holdBack = 3 * second
+	// verdictWithin is how long the planner may take to admit a shape that keeps missing.
+	verdictWithin = 15 * second
 )
 
 // template is a leaf with the values of its matchers left open, and a window. Its variants are the leaves that fill them in.
@@ -44,6 +46,10 @@ type template struct {
 
 	lifted *leaf.Leaf // nil while separate summaries are cheaper
 	size   Size
+
+	requests int   // that have counted for lifted, up to Repeats
+	ripeAt   int64 // the time of the last of those
+	refused  bool  // the budget had no room for a lifted leaf, so the variants ask for their own summaries
 }
 
 type measurement struct {
@@ -75,6 +81,12 @@ func (t *Table) template(o Observation, w plan.Window, now int64) *template {
 		tm = &template{first: o.Leaf, window: w, born: now, variants: map[uint64]struct{}{}}
 		t.templates.Add(key, tm, o.Leaf.Bytes())
 	}
+	if tm.covers(o.Leaf) && tm.hasLost(t.cfg.Plan(), now) {
+		tm.lifted, tm.refused = nil, true
+	}
+	if tm.refused {
+		return tm
+	}
 	id := maphash.String(t.seen.seed, o.Leaf.Key())
 	if _, known := tm.variants[id]; known || tm.covers(o.Leaf) || len(tm.variants) >= maxVariants {
 		return tm
@@ -93,6 +105,23 @@ func (t *Table) template(o Observation, w plan.Window, now int64) *template {
 		t.propose(tm, now)
 	}
 	return tm
+}
+
+// hasLost counts a request for the lifted leaf, and reports whether the planner has had time to admit that and found no room.
+func (tm *template) hasLost(p *plan.Plan, now int64) bool {
+	if tm.requests < Repeats {
+		tm.requests++
+		tm.ripeAt = now
+	}
+	if p == nil || !p.Policy.BudgetFull || now-tm.ripeAt < verdictWithin {
+		return false
+	}
+	for s := range p.Serving(tm.lifted) {
+		if s.State == plan.Active && (s.Window.Until != 0 || s.Window.Span >= tm.window.Span) {
+			return false
+		}
+	}
+	return true
 }
 
 func matchersOn(l *leaf.Leaf, name string) []string {
@@ -142,10 +171,11 @@ func (tm *template) measured(size Size, ok, forbidden bool) {
 
 // decide lifts once the variants seen so far cost half as much as the lifted leaf, since more of them tend to follow.
 func (tm *template) decide(forbidden bool) {
-	if !forbidden && (2*tm.separate >= tm.cost(tm.proposed, tm.proposedSize) || len(tm.variants) >= maxVariants) {
+	if !forbidden && !tm.refused && (2*tm.separate >= tm.cost(tm.proposed, tm.proposedSize) || len(tm.variants) >= maxVariants) {
 		tm.lifted = tm.proposed
 		tm.size = tm.proposedSize
 		tm.separate = 0
+		tm.requests = 0
 		clear(tm.variants)
 	}
 }

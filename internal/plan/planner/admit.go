@@ -18,6 +18,7 @@ type bid struct {
 	*want
 	window   plan.Window
 	cost     telemetry.Budget
+	loads    []load // of its last summary
 	removals int
 	worth    float64       // it halves each time that its shape has lost a summary
 	guess    int64         // the bytes of its cost before any correction
@@ -43,7 +44,7 @@ func (r *planRound) admit() {
 	full := len(all) > MaxChanges && r.plan.Policy.BudgetFull
 	bids := slices.Clone(all[:min(len(all), MaxChanges)])
 	for _, b := range bids {
-		b.claims = slices.Clone(rm.claims(b.leaf, b.window, &tally{}, b.cost))
+		b.claims = slices.Clone(rm.claims(b.leaf, b.window, &tally{loads: b.loads}, b.cost))
 		rm.charge(b.claims, 1)
 	}
 	further := rm.takeUpTo(halfway, all[len(bids):min(len(all), maxGrants)])
@@ -83,7 +84,7 @@ func (r *planRound) admit() {
 func (rm *capacity) takeUpTo(bound []int64, bids []*bid) (taken []*bid) {
 	exceeds := func(c claim) bool { return c.amount > 0 && rm.used[c.resource]+c.amount > bound[c.resource] }
 	for _, b := range bids {
-		if claims := rm.claims(b.leaf, b.window, &tally{}, b.cost); !slices.ContainsFunc(claims, exceeds) {
+		if claims := rm.claims(b.leaf, b.window, &tally{loads: b.loads}, b.cost); !slices.ContainsFunc(claims, exceeds) {
 			rm.charge(claims, 1)
 			taken = append(taken, b)
 		}
@@ -157,6 +158,7 @@ func (r *planRound) grant(b *bid) {
 		s = r.add(b.leaf, b.window, b.cost, reason)
 		u := r.usage[s.ID]
 		u.used, u.gap, u.removals, u.guess = b.recent[0], max(b.gap(), b.away), b.removals, b.guess
+		u.loads = b.loads
 		u.gapGuessed = b.recent[repeats-1].IsZero() && b.away == 0
 	}
 	r.usage[s.ID].use(b.Dashboards, int64(b.work.at(r.now)), b.recent[0])
@@ -178,7 +180,7 @@ func (r *planRound) bids() (bids []*bid) {
 		}
 		b.cost.Bytes = max(b.cost.Bytes, past.cost.Bytes)
 		b.cost.Upkeep = max(b.cost.Upkeep, past.cost.Upkeep)
-		b.removals = past.removals
+		b.removals, b.loads = past.removals, past.loads
 		b.worth = math.Ldexp(r.worth(w.work.perSecond(r.now, r.now.Sub(w.first)+max(w.gap(), Interval)), b.cost), -b.removals)
 		bids = append(bids, b)
 	}

@@ -86,6 +86,9 @@ func (c *census) enter(node cluster.ID, rep telemetry.Report) {
 			return answersFor(shard) && !slices.Contains(c.fleet.Shards[shard].Cold, node)
 		}
 		n.add(node, rep.Budget.Bytes, h, !h.Serving && slices.ContainsFunc(n.shards, askedFirst))
+		if h.Upkeep > rep.Budget.Upkeep/largeShares {
+			n.loads = append(n.loads, load{node, h.Upkeep})
+		}
 		if h.Serving {
 			n.unserved = slices.DeleteFunc(n.unserved, answersFor)
 		}
@@ -97,6 +100,9 @@ func (c *census) close(now time.Time) {
 	for _, n := range c.counts {
 		n.counted = now
 		n.warmEverywhere = n.total().Serving && len(n.unserved) == 0
+		if n.sum.Upkeep == 0 && n.into.sum.Upkeep == 0 {
+			n.loads = n.into.loads
+		}
 		n.into.tally = n.tally
 	}
 }

@@ -37,6 +37,7 @@ type tally struct {
 	sum     plan.Holding // only its amounts
 	large   []share
 	small   footprint // of all other holdings together
+	loads   []load    // until the nodes have measured its upkeep, those that its shape last had
 
 	nodes, warming, overBudget int32
 	// awaited counts the warming nodes that gateways ask first, and awaitedFrom is the latest start of their coverage.

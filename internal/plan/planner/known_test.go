@@ -41,3 +41,19 @@ func TestKnownAnEarlierReleasesPinOnAFinerSummaryOutlastsItsUnpin(t *testing.T) 
 		knownbug.Open(w, "old-pin-lost-to-other-query", broken)
 	})
 }
+
+// Each request has another phase, and only a grid of 1 ms holds them all.
+func TestKnownWholeSecondsWithAnOddStepAreNotServed(t *testing.T) {
+	run(t, 1, func(w *world) {
+		ask := func() bool {
+			end := time.Now().Unix() * 1000
+			return w.ask(sumOf("m"), leaf.Between(end-600_000, end, 1637))
+		}
+		w.pass(2*time.Minute, every(7, func() { ask() }))
+		var broken error
+		if !ask() {
+			broken = errors.New("there is no summary after two minutes of misses")
+		}
+		knownbug.Open(w, "poller-fills-budget-with-dead-summaries", broken)
+	})
+}

@@ -61,6 +61,7 @@ type Planner struct {
 	wants    *wants
 	usage    map[plan.ID]*usage
 	accounts map[cluster.ID]account
+	upkeepOf map[cluster.ID]time.Duration // as the last round began
 	census   censusTaker
 	removed  *simplelru.LRU[string, memory] // by shape
 	commands []Command
@@ -78,6 +79,7 @@ type memory struct {
 	removals  int
 	idleSince time.Time        // its last use, if it went for being unused
 	cost      telemetry.Budget // as measured, which an estimate can be far below
+	loads     []load
 }
 
 // New returns a planner that knows only its notes.

@@ -14,7 +14,7 @@ import (
 	"harborline.example/tidemark/internal/plan/telemetry"
 )
 
-// A resource is something that summaries can run out of. Memory runs out node by node: a metric lives on few nodes, and a
+// A resource is something that summaries can run out of. Memory and time run out node by node: a metric lives on few nodes, and a
 // summary that one of them drops answers nothing.
 type resource int32
 
@@ -22,7 +22,7 @@ const (
 	upkeepTime resource = iota // of all nodes
 	planPlaces
 	definitions // the bytes of heavy leaves, which every member holds
-	firstNode   // and those after it are the memory of one node each
+	firstNode   // and those after it are the memory of one node each, and then likewise their time for upkeep
 )
 
 // claim is how much of a resource a summary takes.
@@ -56,6 +56,10 @@ func (r *planRound) newCapacity() *capacity {
 		rm.used, rm.limit = append(rm.used, a.used), append(rm.limit, usable(a.budget).Bytes)
 		rm.nodes = append(rm.nodes, node)
 	}
+	for _, node := range slices.Clone(rm.nodes[firstNode:]) {
+		rm.used, rm.limit = append(rm.used, 0), append(rm.limit, int64(usable(r.accounts[node].budget).Upkeep))
+		rm.nodes = append(rm.nodes, node)
+	}
 	rm.slots = make([]int64, len(rm.used))
 	rm.large = make([]*share, len(rm.used))
 	rm.warm = make([][]resource, len(rm.fleet.Shards))
@@ -78,6 +82,9 @@ func (r *planRound) newCapacity() *capacity {
 			continue
 		}
 		for _, c := range rm.claims(s.Leaf, s.Window, &u.tally, u.cost())[firstNode:] {
+			if c.resource >= rm.coresOf(firstNode) {
+				break
+			}
 			if u.counted.IsZero() { // Only the last leader's notes tell its size.
 				c.held = c.amount
 			}
@@ -87,6 +94,7 @@ func (r *planRound) newCapacity() *capacity {
 			}
 		}
 	}
+	r.countUpkeep(rm)
 	for res := range rm.used {
 		if rm.lacks(resource(res)) {
 			rm.short++
@@ -122,14 +130,15 @@ func usable(b telemetry.Budget) telemetry.Budget {
 // fullestLocked returns the node that holds the largest share of what the planner may fill there.
 func (pl *Planner) fullestLocked() (fullest cluster.ID, share float64) {
 	for node, a := range pl.accounts {
-		if s := float64(a.used) / float64(max(usable(a.budget).Bytes, 1)); s > share {
+		limit := usable(a.budget)
+		if s := max(float64(a.used)/float64(max(limit.Bytes, 1)), float64(pl.upkeepOf[node])/float64(max(limit.Upkeep, 1))); s > share {
 			fullest, share = node, s
 		}
 	}
 	return fullest, share
 }
 
-// claims returns what a summary takes, with its nodes' memory from index firstNode on. Bytes that are in no large share
+// claims returns what a summary takes, with its nodes' memory from index firstNode on, and then their time. Bytes that are in no large share
 // are taken to lie evenly on its other keepers. A node that may not hold all of its part yet claims at least an even part of cost.
 // The next call overwrites the result.
 func (rm *capacity) claims(l *leaf.Leaf, w plan.Window, t *tally, cost telemetry.Budget) []claim {
@@ -162,7 +171,10 @@ func (rm *capacity) claims(l *leaf.Leaf, w plan.Window, t *tally, cost telemetry
 			smallSlots -= rm.slots[res]
 		}
 	}
-	for i := int(firstNode); i < len(claims); i++ {
+	memories, rest := len(claims), unplaced(cost.Upkeep, t.loads)
+	claims = rm.appendLoads(claims, t.loads)
+	loaded := claims[memories:]
+	for i := int(firstNode); i < memories; i++ {
 		c := &claims[i]
 		own := rm.slots[c.resource]
 		whole := t.measured()
@@ -179,6 +191,9 @@ func (rm *capacity) claims(l *leaf.Leaf, w plan.Window, t *tally, cost telemetry
 		}
 		rm.slots[c.resource] = 0
 		rm.large[c.resource] = nil
+		if cores := rm.coresOf(c.resource); rest > 0 && !slices.ContainsFunc(loaded, func(c claim) bool { return c.resource == cores }) {
+			claims = append(claims, claim{resource: cores, amount: rest * own / slots})
+		}
 	}
 	rm.last = claims
 	return claims
@@ -225,7 +240,7 @@ func (rm *capacity) refuser(claims []claim, slack float64) (resource, bool) {
 func (rm *capacity) tightMetrics() func(*leaf.Leaf) bool {
 	everywhere, tight, known := rm.lacks(upkeepTime) || rm.lacks(planPlaces) || rm.lacks(definitions), make([]bool, len(rm.warm)), map[string]bool{}
 	for shard, nodes := range rm.warm {
-		tight[shard] = slices.ContainsFunc(nodes, rm.lacks)
+		tight[shard] = slices.ContainsFunc(nodes, func(res resource) bool { return rm.lacks(res) || rm.lacks(rm.coresOf(res)) })
 	}
 	return func(l *leaf.Leaf) bool {
 		is, ok := known[l.Metric()]
@@ -249,6 +264,9 @@ func (rm *capacity) describe(res resource) string {
 		return "the plan"
 	case definitions:
 		return "the plan's room for long selectors"
+	}
+	if res >= rm.coresOf(firstNode) {
+		return "the budget for upkeep of " + string(rm.nodes[res])
 	}
 	return "the budget of " + string(rm.nodes[res])
 }

@@ -127,7 +127,7 @@ func (r *planRound) drain(s *plan.Summary, reason string) {
 	r.states[s.ID] = plan.Draining
 	u := r.usage[s.ID]
 	u.drained = r.now
-	past := memory{removals: u.removals + 1, cost: u.cost()}
+	past := memory{removals: u.removals + 1, cost: u.cost(), loads: u.loads}
 	if u.unused(r.now) {
 		past.idleSince = u.used
 	}

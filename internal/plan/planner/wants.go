@@ -13,7 +13,6 @@ import (
 	"harborline.example/tidemark/internal/plan/bounded"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/plan/leaf"
-	"harborline.example/tidemark/internal/wire"
 )
 
 const (
@@ -65,15 +64,17 @@ type want struct {
 type wants struct {
 	unripe, ripe *bounded.LRU[*want]
 	sightings    sightings
-	trails       *simplelru.LRU[uint64, *trail]   // by the hash of a leaf and step
-	heard        *simplelru.LRU[string, struct{}] // the digests that have been counted
-	ripened      bool                             // since the last round
+	trails       *simplelru.LRU[uint64, *trail]    // by the hash of a leaf, step and odd fraction
+	fractions    *simplelru.LRU[uint64, fractions] // by the hash of a leaf and step
+	heard        *simplelru.LRU[string, struct{}]  // the digests that have been counted
+	ripened      bool                              // since the last round
 }
 
 func newWants(bytes int64) *wants {
 	return &wants{
 		unripe: bounded.New[*want](maxUnripe, bytes/2), ripe: bounded.New[*want](maxRipe, bytes/2),
 		sightings: sightings{}, trails: newLRU[uint64, *trail](maxTrails), heard: newLRU[string, struct{}](maxHeard),
+		fractions: newLRU[uint64, fractions](maxUnripe),
 	}
 }
 
@@ -141,9 +142,10 @@ func (ws *wants) add(n *demand.Need, at time.Time) {
 	}
 	w.work.add(float64(n.Work), at)
 	w.recent.add(n.Requests, at)
-	all := trail{w.recent, w.First, w.Last}
+	all, fraction := trail{w.recent, w.First, w.Last}, oddFraction(n)
+	steady := fraction == 0 || ws.recurs(n, fraction)
 	if n.Window.Until == 0 && !ripe {
-		if t := ws.follow(n, at); t.recent[repeats-1].After(w.recent[repeats-1]) {
+		if t := ws.follow(n, fraction, at); t.recent[repeats-1].After(w.recent[repeats-1]) {
 			all, w.recent = *t, t.recent
 		}
 	}
@@ -153,8 +155,9 @@ func (ws *wants) add(n *demand.Need, at time.Time) {
 	if seen.repeated() && !w.recent.repeated() {
 		w.recent = seen
 	}
-	repeated := n.Costly || n.Proven || n.Seen >= repeats || w.recent.repeated()
 	slides := all.first != all.last || w.First != w.Last
+	often := n.Seen >= repeats || w.recent.repeated()
+	repeated := n.Proven || (n.Costly && steady) || (often && (steady || !slides))
 	if !ripe && !slides && all.recent.repeated() {
 		if fixed := w.Verbatim(); fixed != nil {
 			defer ws.add(fixed, at)
@@ -171,8 +174,8 @@ func (ws *wants) add(n *demand.Need, at time.Time) {
 	}
 }
 
-func (ws *wants) follow(n *demand.Need, at time.Time) *trail {
-	key := xxhash.Sum64String(n.Key[:n.Leaf]) + uint64(n.Window.Step)
+func (ws *wants) follow(n *demand.Need, fraction int16, at time.Time) *trail {
+	key := xxhash.Sum64String(n.Key[:n.Leaf]) + uint64(n.Window.Step) + uint64(fraction)<<48
 	t, _ := ws.trails.Get(key)
 	near := func(ends int64, pause time.Duration) bool {
 		return ends <= (pause+time.Minute).Milliseconds()+n.Window.Step
@@ -219,7 +222,7 @@ func (w *want) gap() (gap time.Duration) {
 }
 
 // askedStep returns the step of the requests, of which the window's is a divisor.
-func (w *want) askedStep() int64 { return plan.ReadWindow(wire.NewReader([]byte(w.Key[w.Leaf:]))).Step }
+func (w *want) askedStep() int64 { return askedWindow(&w.Need).Step }
 
 // shapeOf identifies a summary by what it computes, across removal and return.
 func shapeOf(l *leaf.Leaf, w plan.Window) string {

@@ -40,6 +40,7 @@ type world struct {
 	noRoomFor string           // the metric that the node refuses
 	foreseen  bool             // their estimates are about right
 	warmUp    time.Duration
+	upkeep    time.Duration // of each summary
 	born      map[plan.ID]time.Time
 
 	versions   []time.Time
@@ -163,6 +164,7 @@ func (w *world) reportNode(shard cluster.ShardID) {
 	for _, s := range w.plan.All() {
 		if w.fleet.Map.ShardsFor(s.Leaf.Matchers)[0] == shard {
 			h := plan.Holding{ID: s.ID, Serving: time.Since(w.born[s.ID]) >= w.warmUp, Bytes: cmp.Or(w.bytes[s.Leaf.Metric()], summaryBytes), Series: seriesOf(s.Leaf), Groups: 1}
+			h.Upkeep = w.upkeep
 			h.OverBudget = s.Leaf.Metric() == w.noRoomFor
 			if !h.OverBudget {
 				rep.Used += h.Bytes

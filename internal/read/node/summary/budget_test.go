@@ -73,3 +73,21 @@ func TestADroppedSummaryIsAttestedAsOverBudget(t *testing.T) {
 	w.tick(t.Context())
 	require.Equal(t, shardapi.OverBudget, w.read(open, dashboard(), w.last(hour, step)).attests[0].Status)
 }
+
+func TestUpkeepIsARateOverTheTimeThatItCovers(t *testing.T) {
+	w := newWorld(t, 1, Config{})
+	id := w.add(sumOf(true), anHour())
+	w.settle()
+	st := w.state.Load()
+	s := st.summaries[id]
+	s.busy.Store(0)
+	for _, pause := range []int64{lazyEvery, lazyEvery, wideIdleEvery, wideIdleEvery} {
+		for range pause / pollEvery {
+			st.accountUpkeep()
+			st.clock.Add(pollEvery)
+		}
+		s.busy.Add(pause)
+		st.accountUpkeep()
+		require.Equal(t, minute, s.upkeep.Load())
+	}
+}

@@ -88,7 +88,6 @@ type Keeper struct {
 	lastMap   *cluster.Map
 	warmIDs   []cluster.ShardID // in that map
 	resumeAt  int               // the place in the feeds at which the last upkeep gave way to a plan version
-	accounted int64             // when upkeep was last accounted
 
 	reportMu sync.Mutex
 	relieved int64  // the time of the last call of Relieve
@@ -194,7 +193,7 @@ func (k *Keeper) tick(ctx context.Context) {
 	st := k.reconcile()
 	k.interner.age(st.clock.Load())
 	k.visitDue(ctx, st)
-	k.accountUpkeep(st)
+	st.accountUpkeep()
 	k.spillFile.trim()
 	if st.clock.Load()-k.opened > savedFor {
 		k.savings.close()

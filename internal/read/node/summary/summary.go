@@ -75,6 +75,10 @@ type summary struct {
 	busy                  atomic.Int64 // nanoseconds of upkeep since the last account
 	upkeep                atomic.Int64 // nanoseconds a minute, at the last account
 
+	// Only the keeper's tick uses these.
+	accounted int64 // when the present period of busy began
+	seasoned  bool  // one has ended
+
 	reported plan.Holding // what Holdings last said, with ID 0 if nothing; guarded by Keeper.reportMu
 }
 

@@ -164,16 +164,19 @@ func (k *Keeper) check(p *part, err error) {
 	}
 }
 
-// accountUpkeep turns the time spent on each summary into a rate, once a minute.
-func (k *Keeper) accountUpkeep(st *state) {
+// accountUpkeep turns the time spent on each summary into a rate, about once a minute. A period ends with some work, so that
+// an idle summary's rare upkeep counts for all the time that it covers. A new summary has a first figure in half that time.
+func (st *state) accountUpkeep() {
 	const minute = 60_000
 	now := st.clock.Load()
-	elapsed := now - k.accounted
-	if elapsed >= 0 && elapsed < minute {
-		return
-	}
-	k.accounted = now
 	for _, s := range st.summaries {
-		s.upkeep.Store(s.busy.Swap(0) * minute / max(elapsed, minute))
+		s.accounted = cmp.Or(s.accounted, now)
+		switch elapsed := now - s.accounted; {
+		case elapsed >= minute && (s.busy.Load() > 0 || elapsed > 2*wideIdleEvery):
+			s.upkeep.Store(s.busy.Swap(0) * minute / elapsed)
+			s.accounted, s.seasoned = now, true
+		case elapsed >= lazyEvery && !s.seasoned:
+			s.upkeep.Store(max(s.upkeep.Load(), s.busy.Load()*minute/elapsed))
+		}
 	}
 }
