@@ -110,3 +110,17 @@ func TestRestoredHistoryTakesNoQuota(t *testing.T) {
 	require.Equal(t, http.StatusBadRequest, finalReply(shop, scrapeOfPods([]int{0}, now, 1)).Code)
 	require.EqualValues(t, seriesPerPod, rig.Decode[usage.List](t, shop.Get("/api/v1/tenants")).Tenants[0].Series)
 }
+
+func TestATenantsOwnRestoreAsksForNoRoom(t *testing.T) {
+	rig.Parallel(t)
+	old, now := rig.Start(t, rig.Options{Nodes: 1}).Of("shop"), rig.Now(second)
+	old.Write(scrapeOfPods([]int{0}, now-hour, 1)...)
+	folder := filepath.Join(t.TempDir(), "shop")
+	shop := shopWithQuota(t, "--series", strconv.Itoa(seriesPerPod))
+	for _, out := range []rig.Output{old.Of("").Run("backup", folder, "--tenant", "shop"), shop.Of("").Run("restore", folder, "--tenant", "shop")} {
+		require.Zero(t, out.Code, out.Err)
+	}
+	reply := shop.TryWrite(scrapeOfPods([]int{1}, now, 1)...)
+	require.Equal(t, http.StatusNoContent, reply.Code, reply.Body)
+	require.Equal(t, http.StatusBadRequest, finalReply(shop, scrapeOfPods([]int{0}, now, 1)).Code)
+}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -98,7 +99,7 @@ func ParseTokens(text string) (Keyring, error) {
 // guard decides who may use a route.
 type guard struct {
 	grants        func(token string) []Grant
-	defaultTenant func() string
+	defaultTenant func(context.Context) (string, error)
 	origins       http.CrossOriginProtection
 }
 

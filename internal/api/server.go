@@ -66,7 +66,7 @@ type Config struct {
 	// Grants returns what a token opens. If it is nil, every route is open.
 	Grants func(token string) []Grant
 	// DefaultTenant returns the name of the default tenant, or "" while that is not known. By default it never is.
-	DefaultTenant func() string
+	DefaultTenant func(context.Context) (string, error)
 	// Version and Revision are Tidemark's own, for the build information.
 	Version, Revision string
 	// SlowQuery is the duration from which a query is logged; 1 s by default.
@@ -110,7 +110,7 @@ func New(cfg Config) *Server {
 		cfg.MayWrite = func(context.Context) error { return nil }
 	}
 	if cfg.DefaultTenant == nil {
-		cfg.DefaultTenant = func() string { return "" }
+		cfg.DefaultTenant = func(context.Context) (string, error) { return "", nil }
 	}
 	cfg.Running = cmp.Or(cfg.Running, running.NewTable("", time.Now))
 	if cfg.Gatherer == nil {

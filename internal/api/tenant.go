@@ -49,7 +49,7 @@ func (g *guard) admit(r *http.Request, scope Scope, serves audience) (*http.Requ
 	if names == nil {
 		names = boundTo
 	}
-	tenants, err := g.scopeOf(names, r.URL)
+	tenants, err := g.scopeOf(names, r)
 	if err != nil {
 		return r, new(classify(err))
 	}
@@ -102,9 +102,9 @@ func namedTenants(h http.Header) (names []string, _ error) {
 	return names, nil
 }
 
-func (g *guard) scopeOf(names []string, u *url.URL) (tenant.Scope, error) {
+func (g *guard) scopeOf(names []string, r *http.Request) (tenant.Scope, error) {
 	if names == nil {
-		if hasParameter(u, AllTenants) {
+		if hasParameter(r.URL, AllTenants) {
 			return tenant.All, nil
 		}
 		return tenant.Default.Scope(), nil
@@ -112,7 +112,10 @@ func (g *guard) scopeOf(names []string, u *url.URL) (tenant.Scope, error) {
 	if len(names) > tenant.MaxSeveral {
 		return "", fault.Invalid("a request can be for at most %d tenants: name them in X-Scope-OrgID", tenant.MaxSeveral)
 	}
-	defaultName := g.defaultTenant()
+	defaultName, err := g.defaultTenant(r.Context())
+	if err != nil {
+		return "", err
+	}
 	if defaultName == "" {
 		return "", fault.Refused("a tenant in X-Scope-OrgID or of a token cannot be found before this process has joined the cluster")
 	}

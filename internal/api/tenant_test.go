@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -47,7 +48,7 @@ func TestWhichTenantARequestGets(t *testing.T) {
 		{"two", "shop", "", "shop", "403", "403"},
 		{"mixed", "ops", "", "403", "403", "403"},
 	} {
-		s := New(Config{Grants: keys.Grants, DefaultTenant: func() string { return "ops" }})
+		s := New(Config{Grants: keys.Grants, DefaultTenant: func(context.Context) (string, error) { return "ops", nil }})
 		handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			scope, err := tenant.Of(r.Context())
 			if err != nil {
@@ -90,7 +91,7 @@ func TestATenantsNameWaitsForTheCluster(t *testing.T) {
 func TestKnownAnyTenantCanClaimThePriorityOfRules(t *testing.T) {
 	keys, err := ParseTokens("read shop shop")
 	require.NoError(t, err)
-	s, e := newServer(Config{Grants: keys.Grants, DefaultTenant: func() string { return "ops" }})
+	s, e := newServer(Config{Grants: keys.Grants, DefaultTenant: func(context.Context) (string, error) { return "ops", nil }})
 	r := httptest.NewRequest(http.MethodGet, "/api/v1/query?query=up", nil)
 	r.Header.Set("Authorization", "Bearer shop")
 	r.Header.Set("FromAlert", "true")

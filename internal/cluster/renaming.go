@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"harborline.example/tidemark/internal/level"
 )
@@ -10,6 +11,10 @@ import (
 // A name means either the default tenant or a tenant that stores things under that name, never both. So the default tenant gets a
 // new name in two steps. First the map reserves it: primaries then acknowledge no new series under that name. Once every primary
 // has found nothing under it, a second map gives it to the default tenant. If one finds anything, the name stays its tenant's.
+
+// NameLease is how long a process may go by the default tenant's name after it has made sure that no renaming is pending.
+// The second map waits for as long, so no gateway takes the old name for the default tenant's once the new one holds.
+const NameLease = 3 * time.Second
 
 // Renaming is a new name that the controllers' flags ask for. The zero value is none.
 type Renaming struct {

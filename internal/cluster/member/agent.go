@@ -103,6 +103,9 @@ type Agent struct {
 
 	roll roll
 
+	confirmed  atomic.Pointer[confirmation]
+	confirming chan struct{} // held by one confirm
+
 	receiving sync.Mutex // orders updates; taken before mu
 
 	mu       sync.Mutex
@@ -140,6 +143,7 @@ func Start(cfg Config) (*Agent, error) {
 	cfg.Self.NewestLevel = level.Newest
 	_ = loaded.state.Map.ShowLevels(cfg.Level) // A full disk must not stop a start, and the next save tries again.
 	a := &Agent{cfg: cfg, boot: rand.Uint64(), head: loaded, toSave: newKick(), toClaim: newKick(), stale: newKick()}
+	a.confirming = make(chan struct{}, 1)
 	a.ctx, a.stop = context.WithCancelCause(context.Background())
 	a.SetHooks(cfg.Hooks)
 	a.belongTo(loaded.state.Map)

@@ -144,9 +144,13 @@ func (a *Agent) beat(h *heart, to way) (controlapi.BeatReply, error) {
 
 	ctx, cancel := context.WithTimeout(a.ctx, b.Hold+replyTimeout)
 	defer cancel()
+	sent := time.Now()
 	reply, update, err := callBy[controlapi.BeatReply](ctx, a, to, controlapi.BeatMethod, b, nil)
 	if err == nil && reply.Leads {
 		a.heed(h, to, b, reply, update)
+		if reply.Admitted && !reply.Fetch && !b.Fetching && !h.resting {
+			a.noteConfirmed(sent)
+		}
 	}
 	return reply, err
 }

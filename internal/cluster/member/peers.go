@@ -32,7 +32,7 @@ func (a *Agent) keepFresh() {
 		a.mu.Unlock()
 		switch {
 		case admitted && a.hinted.Swap(false):
-			a.fetch()
+			a.fetch(fetchTimeout)
 		case every == 0 && !a.hinted.Load(): // the controller has just gone, and another is likely to lead before the peers are due
 		case !admitted && !founding: // with no map, the only peers would be the controllers
 			a.askPeers()
@@ -46,8 +46,9 @@ func (a *Agent) keepFresh() {
 	}
 }
 
-func (a *Agent) fetch() {
-	ctx, cancel := context.WithTimeout(a.ctx, fetchTimeout)
+// fetch reports whether it has taken all that the leader has.
+func (a *Agent) fetch(timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(a.ctx, timeout)
 	defer cancel()
 	_, update, err := call[controlapi.Offer](ctx, a, controlapi.FetchMethod, a.from(), nil)
 	if err == nil {
@@ -55,9 +56,10 @@ func (a *Agent) fetch() {
 	}
 	if err != nil {
 		a.cfg.Logger.Debug("cannot fetch from the controller", "err", err)
-		return
+		return false
 	}
 	a.update(a.markAsked)
+	return true
 }
 
 // askPeers asks a few nodes what they have, and fetches from the one that has most.

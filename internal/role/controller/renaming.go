@@ -19,7 +19,7 @@ func (t *term) keepRenaming() {
 			continue
 		}
 		taken, known := t.isNameTaken(m)
-		if !known {
+		if !known || (!taken && !pulse.Sleep(t.ctx, cluster.NameLease)) {
 			continue
 		}
 		_ = t.edit(t.ctx, func(_ *leader.Leader, next *cluster.Map) error { // After a failure it searches again.

@@ -58,7 +58,7 @@ func run(ctx context.Context, shell process.Config, cfg Config) error {
 	p.Defer(c.Close)
 	handler := p.API(api.Config{
 		Ready:         func(context.Context) error { return c.Fit() },
-		DefaultTenant: func() string { return c.Map().Tenant() },
+		DefaultTenant: func(context.Context) (string, error) { return c.Map().Tenant(), nil },
 	})
 	return p.Serve(ctx, handler, c)
 }

@@ -64,7 +64,7 @@ func Run(ctx context.Context, cfg Config) error {
 	doubted := &doubts{currentMap: agent.Map, hasLeader: agent.Connected, silentAmong: reach.silentAmong}
 	reader := engine.New(engine.Config{
 		Source: agent, Pool: p.Pool, Demand: table, Skew: agent.Skew, Memory: cfg.Memory / 2, NoCache: cfg.NoCache, Logger: p.Logger, Registerer: p.Registry,
-		Tenants: tenant.Of, Floor: limits.floor, AwaitFloors: limits.await, NoteRead: reads.Note,
+		Tenants: tenant.Of, Floor: limits.floor, AwaitFloors: limits.awaitFloors, NoteRead: reads.Note,
 		InDoubt: doubted.current, Exchange: exchange.Config{Self: p.Self.ID, Build: fmt.Sprint(version, " ", revision, " ", level.Newest)},
 	})
 	reader.Register(p.Server)
@@ -97,6 +97,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer stopRules()
 	limits.mirror.Store(registers)
 	measuring.Go(func() { limits.keepKnown(ctx) })
+	measuring.Go(func() { limits.keepFresh(ctx) })
 	handler.MountForTenant("GET /{$}", api.Read, web.Handler())
 	handler.MountForTenant("GET /assets/", api.Read, web.Handler())
 	registerPlanMetrics(p.Registry, agent.Plan)

@@ -52,6 +52,7 @@ type quotas struct {
 	mirror   atomic.Pointer[mirror.Mirror] // nil until the rules have started
 	decoded  atomic.Pointer[decodedQuotas]
 	knownFor atomic.Pointer[string] // the originOf the shards whose quotas have been read, or nil
+	looks    looks
 	editing  sync.Mutex
 	hearing  sync.Mutex // so that totals are heard in order
 
@@ -69,6 +70,7 @@ func newQuotas(p *process.Process, agent *member.Agent, shards *gather.Gatherer,
 	q := &quotas{process: p, agent: agent, shards: shards, now: now}
 	q.meter = usage.NewMeter(time.Now, q.defaultName)
 	q.series.Cluster = q
+	q.looks.wanted = make(chan struct{}, 1)
 	q.refused = promauto.With(p.Registry).NewCounterVec(prometheus.CounterOpts{
 		Name: "tidemark_tenant_over_quota_total", Help: "New series, or whole writes, that a tenant's quota of series or of samples has refused.",
 	}, []string{"tenant", "quota"})
@@ -115,18 +117,29 @@ func decodeQuotas(reg register.Register) (map[tenant.ID]limit.Quota, error) {
 	return all, nil
 }
 
-// edit returns once the change is durable, and in force on every gateway that answers.
-func (q *quotas) edit(ctx context.Context, id tenant.ID, change func(*limit.Quota)) (quota limit.Quota, err error) {
+// edit returns once the change is durable, and every gateway either has it or must look before it serves.
+func (q *quotas) edit(ctx context.Context, id tenant.ID, change func(*limit.Quota)) (limit.Quota, error) {
+	quota, err := q.store(ctx, id, change)
+	if err != nil {
+		return quota, err
+	}
+	leasesEnd := time.Now().Add(quotasLease)
+	peers := peersOf(q.process, q.agent)
+	told := controlapi.CallAll[map[tenant.ID]int64](ctx, q.process.Pool, peers, totalsMethod, totalsRequest{Reread: true}, peerTimeout)
+	q.hear(ctx)
+	if len(told) < len(peers) && !pulse.Sleep(ctx, time.Until(leasesEnd)) {
+		return quota, ctx.Err()
+	}
+	return quota, nil
+}
+
+func (q *quotas) store(ctx context.Context, id tenant.ID, change func(*limit.Quota)) (quota limit.Quota, err error) {
 	q.editing.Lock()
 	defer q.editing.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	for err = mirror.ErrLost; errors.Is(err, mirror.ErrLost); {
 		quota, err = tryEdit(ctx, q.mirror.Load(), id, change)
-	}
-	if err == nil {
-		controlapi.CallAll[map[tenant.ID]int64](ctx, q.process.Pool, peersOf(q.process, q.agent), totalsMethod, totalsRequest{Reread: true}, peerTimeout)
-		q.hear(ctx)
 	}
 	return quota, err
 }
@@ -166,7 +179,9 @@ func (q *quotas) floor(id tenant.ID) int64 {
 func (q *quotas) mayWrite(ctx context.Context) error {
 	scope, err := tenant.Of(ctx)
 	if err == nil && scope != tenant.All {
-		err = q.await(ctx)
+		if err = q.await(ctx); err == nil {
+			q.freshen(ctx) // A write may go on without, since Refuse drops nothing by an old quota.
+		}
 	}
 	id := tenant.ID(scope) // No scope of several tenants has a quota.
 	rate := q.all()[id].SamplesPerSecond

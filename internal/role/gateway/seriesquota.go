@@ -72,11 +72,27 @@ func (q *quotas) Refuse(id tenant.ID, quota int64, series []route.Newcomer) (ref
 		if keys = q.keysOf(series); !slices.Equal(keys, asked) {
 			continue
 		}
+		// The sender will drop what is refused for good, so that takes a quota which was read after its request came.
+		verdict.ForNow = verdict.ForNow || !q.readCommitted(ctx)
+		if latest := q.SeriesQuota(id); latest == 0 {
+			return nil, false
+		} else if latest != quota {
+			quota = latest
+			continue
+		}
 		if !verdict.ForNow {
 			q.refused.WithLabelValues(id.Name(q.defaultName()), "series").Add(float64(len(verdict.Refused)))
 		}
 		return among(keys, verdict.Refused), verdict.ForNow
 	}
+}
+
+// readCommitted reads the quotas anew, and reports whether they are known to have committed.
+func (q *quotas) readCommitted(ctx context.Context) bool {
+	registers := q.mirror.Load()
+	err := registers.Sync(ctx)
+	_, isNewest := registers.Committed(quotasKey)
+	return err == nil && isNewest
 }
 
 func (q *quotas) keysOf(series []route.Newcomer) []limit.Key {
@@ -115,8 +131,6 @@ func (q *quotas) backlogTime(series []route.Newcomer, chosen []bool) int64 {
 	}
 	return first
 }
-
-// now returns what the nodes' clocks show.
 
 // homeOf picks among the live gateways by rendezvous hash. term is a hash of them all.
 func (q *quotas) homeOf(id tenant.ID) (home cluster.Member, term uint64) {

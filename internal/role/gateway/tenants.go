@@ -201,7 +201,11 @@ func (t *tenants) set(_ http.ResponseWriter, r *http.Request) (any, error) {
 	if err := cmp.Or(badSeries, badRate, badRetention); err != nil {
 		return nil, err
 	}
-	return t.edit(r.Context(), tenant.Named(name, m.Tenant()), func(q *limit.Quota) {
+	defaultName, err := t.agent.DefaultTenant(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	return t.edit(r.Context(), tenant.Named(name, defaultName), func(q *limit.Quota) {
 		for field, value := range map[*int64]int64{&q.Series: int64(series), &q.SamplesPerSecond: int64(rate), &q.Retention: retention} {
 			if value != unchanged {
 				*field = value

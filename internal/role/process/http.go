@@ -116,7 +116,7 @@ func (p *Process) API(cfg api.Config) *api.Server {
 		cfg.Grants = func(token string) []api.Grant { return p.grants(fromFlags, token) }
 	}
 	if p.agent != nil {
-		cfg.DefaultTenant = func() string { return p.agent.Map().Tenant() }
+		cfg.DefaultTenant = p.agent.DefaultTenant
 	}
 	cfg.Version, cfg.Revision = Build()
 	var files syscall.Rlimit

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidemark/internal/fault"
@@ -46,8 +47,9 @@ type Mirror struct {
 	shard  Shard
 	queued chan queuedPut
 
-	syncing  chan struct{} // held by one Sync, which owns the next four fields
-	syncedAt time.Time     // when the last successful one began
+	syncedAt atomic.Pointer[time.Time]
+
+	syncing  chan struct{} // held by one Sync, which owns the next three fields
 	revision uint64
 	listed   map[string]register.Version // what the shard had at revision
 	sum      register.Sum                // of listed
@@ -110,7 +112,7 @@ func (m *Mirror) Sync(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if m.syncedAt.After(called) {
+	if m.SyncedAt().After(called) {
 		return nil
 	}
 	began := time.Now()
@@ -118,7 +120,7 @@ func (m *Mirror) Sync(ctx context.Context) error {
 	if err := m.fetch(ctx); err != nil {
 		return err
 	}
-	m.syncedAt = began
+	m.syncedAt.Store(&began)
 	if m.doubtful != nil { // Only a Sync changes it.
 		return nil
 	}
@@ -129,6 +131,14 @@ func (m *Mirror) Sync(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// SyncedAt returns when the last successful Sync began, or the zero time.
+func (m *Mirror) SyncedAt() time.Time {
+	if at := m.syncedAt.Load(); at != nil {
+		return *at
+	}
+	return time.Time{}
 }
 
 func (m *Mirror) noteInStep(at time.Time) {

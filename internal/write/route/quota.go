@@ -30,7 +30,6 @@ type Newcomer struct {
 }
 
 var (
-	// errSeriesQuota begins with the text of ErrSeriesLimit, on which an import waits for its earlier series to retire.
 	errSeriesQuota = errors.New(ErrSeriesLimit.Error() + ": the tenant is at its quota")
 	// errQuotaForNow asks the sender to try again.
 	errQuotaForNow = errors.New(ErrSeriesLimit.Error() + " for now: the tenant may be at its quota")
@@ -44,10 +43,11 @@ func (r *Request) spend() {
 }
 
 // keepToQuota takes out those defines, from an index on, for which the tenant has no room.
+// Loaded series never count against a quota, so they ask for none.
 func (r *Request) keepToQuota(from int) {
 	quotas, defines := r.w.cfg.Quotas, r.defines[from:]
 	id, err := r.scope.One()
-	if err != nil || quotas == nil || len(defines) == 0 {
+	if err != nil || quotas == nil || len(defines) == 0 || r.history {
 		return
 	}
 	quota := quotas.SeriesQuota(id)

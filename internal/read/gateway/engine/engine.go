@@ -60,7 +60,8 @@ type Config struct {
 	// Floor returns the time before which a tenant's samples are past its own retention. It may be nil.
 	Floor func(tenant.ID) int64
 	// AwaitFloors returns once Floor knows every tenant's, or fails. It may be nil.
-	AwaitFloors func(context.Context) error
+	// If they may be outdated, it returns a check for after each read.
+	AwaitFloors func(context.Context) (recheck func() error, _ error)
 	// NoteRead is told of stored selectors, and of the labels that their results keep. It may be nil.
 	NoteRead func(ms []*labels.Matcher, kept []string, keepsAll bool)
 	// Skew is how far the nodes' clocks, with which the windows of summaries move, are ahead of Now. It may be nil.

@@ -22,8 +22,9 @@ import (
 
 // floors is how a request learns of tenants' retentions. The zero value hides nothing.
 type floors struct {
-	cfg    *Config
-	origin string // of the restore that had begun when the request did
+	cfg     *Config
+	origin  string        // of the restore that had begun when the request did
+	recheck *func() error // may be nil; a pointer, since requests are compared
 }
 
 // floorsFor waits until the retentions are known, unless the request is to see all that is stored.
@@ -36,7 +37,11 @@ func (e *Engine) floorsFor(ctx context.Context, scope tenant.Scope) (floors, err
 		if e.cfg.AwaitFloors == nil {
 			return f, nil
 		}
-		if err := e.cfg.AwaitFloors(ctx); err != nil || f.origin == e.origin() {
+		recheck, err := e.cfg.AwaitFloors(ctx)
+		if recheck != nil {
+			f.recheck = new(recheck)
+		}
+		if err != nil || f.origin == e.origin() {
 			return f, err
 		}
 	}
@@ -53,6 +58,9 @@ func (e *Engine) origin() string {
 func (e *Engine) checkFloors(f floors) error {
 	if f.cfg != nil && f.origin != e.origin() {
 		return fault.Refused("a restore began during the query; retry shortly")
+	}
+	if f.recheck != nil {
+		return (*f.recheck)()
 	}
 	return nil
 }

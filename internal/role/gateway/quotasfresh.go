@@ -1,0 +1,102 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/pulse"
+)
+
+// A gateway goes by its copy of the quotas only for quotasLease after it has looked for a newer one, and an edit that some gateway
+// has missed waits for as long. While their shard is silent, it is enough to have asked it and the other gateways. But a look by a
+// gateway that reaches no shard at all counts for nothing.
+
+const (
+	// quotasLease outlasts lookEvery and a look at which nobody answers, so no request waits because the shard is down.
+	quotasLease = 4 * time.Second
+	// Looks begin every lookEvery while the rules' own reads fail, and every lookPause while requests wait.
+	lookEvery, lookPause = time.Second, 200 * time.Millisecond
+)
+
+var errQuotasStale = fault.Refused("this gateway was cut off, and may have missed a change of the tenant's retention; retry shortly")
+
+// looks has the times at which the latest looks for newer quotas began.
+type looks struct {
+	wanted chan struct{}
+
+	mu             sync.Mutex
+	ended, counted time.Time
+}
+
+func (l *looks) note(began time.Time, counts bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if began.After(l.ended) {
+		l.ended = began
+	}
+	if counts && began.After(l.counted) {
+		l.counted = began
+	}
+}
+
+func (l *looks) latest() (ended, counted time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.ended, l.counted
+}
+
+// keepFresh runs until ctx ends. The mirror must be set.
+func (q *quotas) keepFresh(ctx context.Context) {
+	var looking sync.WaitGroup
+	defer looking.Wait()
+	for pulse.Sleep(ctx, lookPause) {
+		select {
+		case <-q.looks.wanted:
+		case <-time.After(pulse.Until(lookEvery)):
+		case <-ctx.Done():
+			return
+		}
+		if m := q.agent.Map(); q.areKnown(m) && time.Since(q.mirror.Load().SyncedAt()) > quotasTimeout {
+			began := time.Now()
+			looking.Go(func() {
+				inTouch := q.agent.HearNodes()
+				if inTouch {
+					q.fetch(ctx, m)
+				}
+				q.looks.note(began, inTouch)
+			})
+		}
+	}
+}
+
+// freshen reports whether the quotas, which must be known, are within their lease. It waits for at most one new look.
+func (q *quotas) freshen(ctx context.Context) bool {
+	called := time.Now()
+	for called.Sub(q.mirror.Load().SyncedAt()) >= quotasLease {
+		ended, counted := q.looks.latest()
+		if called.Sub(counted) < quotasLease {
+			break
+		}
+		pulse.Wake(q.looks.wanted)
+		if ended.After(called) || time.Since(called) > quotasWait || !pulse.Sleep(ctx, 5*time.Millisecond) {
+			return false
+		}
+	}
+	return true
+}
+
+// awaitFloors suits engine.Config.AwaitFloors. A gateway that is cut off tries the read, whose error says more.
+func (q *quotas) awaitFloors(ctx context.Context) (recheck func() error, _ error) {
+	if err := q.await(ctx); err != nil || q.freshen(ctx) {
+		return nil, err
+	}
+	used := q.mirror.Load().Get(quotasKey).Version
+	return sync.OnceValue(func() error {
+		if q.freshen(ctx) && q.mirror.Load().Get(quotasKey).Version == used {
+			return nil
+		}
+		return errQuotasStale
+	}), nil
+}
