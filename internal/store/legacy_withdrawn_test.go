@@ -6,12 +6,26 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/store/storetest"
 )
 
-// Under 0.3.0, one replica lags by a minute, and the other misses a scrape.
 func TestABackupFromBeforeTheUpgradeAddsNoScrapeOfAPair(t *testing.T) {
-	sh := storetest.New(t)
+	t.Run("widened later", func(t *testing.T) { restoreOldBackup(t, 2) })
+	t.Run("widened first", func(t *testing.T) { restoreOldBackup(t, 0) })
+}
+
+// Under 0.3.0, one replica lags by a minute, and the other misses a scrape.
+func restoreOldBackup(t *testing.T, widenAt int) {
+	st := storetest.NewStore(t)
+	shards := []*storetest.Shard{storetest.Open(t, st, 0), storetest.Open(t, st, 1)}
+	mover := storetest.Mover{
+		Shard:     func(id cluster.ShardID) *storetest.Shard { return shards[id] },
+		Directory: cluster.NewDirectory(placement.Layout{Shards: 2, Spread: 1}),
+	}
+	home, _ := mover.Directory.ShardOf(named("m"))
+	sh := shards[home]
 	scrape := func(replica uint32, at int64) {
 		var b batch.Builder
 		b.From(batch.Sender{Replica: replica})
@@ -32,7 +46,11 @@ func TestABackupFromBeforeTheUpgradeAddsNoScrapeOfAPair(t *testing.T) {
 	sh.Write(func(b *batch.Builder) { b.Float(b.Define(named("other")), 600_000, 1) })
 	upgraded := storedOf(t, sh, "m").T
 	require.NotSubset(t, upgraded, backup)
-	for range 2 {
+	for round := range 3 {
+		if round == widenAt {
+			mover.Widen("m", placement.Shape{Bands: 1, Rows: 1}, []cluster.ShardID{1 - home})
+			sh = shards[1-home]
+		}
 		require.Empty(t, sh.Write(func(b *batch.Builder) {
 			b.From(batch.Sender{Replica: batch.History, Source: batch.OwnBackup})
 			ref := b.Define(named("m"))

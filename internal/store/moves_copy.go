@@ -38,6 +38,8 @@ type Slice struct {
 	widen.Snapshot
 	// Before is where the slice of history should end.
 	Before int64
+	// Mended lets Copy use the fields of level.Mended.
+	Mended bool
 
 	sh      *Shard
 	metric  string
@@ -103,7 +105,7 @@ func (sh *Shard) sliceEnd(metric string, start int64) int64 {
 // Copy reads the slice up to the cursor that Snapshot.NextLoad has given, for some cells of a shape. It returns the Samples of
 // their last Loads. If there is too much for those, it first calls part, with Samples that are nil for a cell that gets none.
 func (s *Slice) Copy(to widen.Cursor, shape placement.Shape, cells []int, part func(samples [][]byte) error) ([][]byte, error) {
-	c := &copier{sh: s.sh, shape: shape, byCell: map[int]*loadBuilder{}, part: part, withState: to.Before == widen.EndOfTime}
+	c := &copier{sh: s.sh, shape: shape, byCell: map[int]*loadBuilder{}, part: part, mended: s.Mended, withState: to.Before == widen.EndOfTime}
 	for _, cell := range cells {
 		c.byCell[cell] = new(loadBuilder)
 		c.builders = append(c.builders, c.byCell[cell])
@@ -169,6 +171,7 @@ type copier struct {
 	builders  []*loadBuilder
 	byCell    map[int]*loadBuilder
 	part      func([][]byte) error
+	mended    bool
 	withState bool // the slice reaches the present, so live series bring their state
 	size      int  // of the builders, about
 	isFull    bool // the part should end
@@ -260,11 +263,14 @@ func (c *copier) copySeries(s Series, in segment.Range, ended bool) error {
 			return err
 		}
 	}
-	moved, err := c.sourcesIn(s.key, in)
+	moved := movedSeries{ended: ended}
+	moved.sources, err = c.recordIn(sourcesOf(s.key), in)
+	if err == nil && c.mended {
+		moved.withdrawals, err = c.recordIn(withdrawalsOf(s.key), in)
+	}
 	if err != nil {
 		return err
 	}
-	moved.ended = ended
 	return c.copyStream(b, s.stream(turn.Unnamed), s.lset, in, moved)
 }
 
@@ -336,10 +342,9 @@ func (sh *Shard) readLiveState(key segment.Key, moved *movedSeries) {
 	}
 }
 
-// sourcesIn returns a movedSeries with the sources that 0.3.0 has recorded for a series' imports.
-func (c *copier) sourcesIn(series segment.Key, in segment.Range) (moved movedSeries, err error) {
+func (c *copier) recordIn(key segment.Key, in segment.Range) (moved movedRecord, err error) {
 	var files []*file
-	key, found := sourcesOf(series), &c.samples
+	found := &c.samples
 	found.Reset()
 	c.sh.reading(func() {
 		files = c.sh.files
@@ -350,7 +355,7 @@ func (c *copier) sourcesIn(series segment.Key, in segment.Range) (moved movedSer
 		err = loadFiles(files, key, in.MinT, in.MaxT, found)
 	}
 	for i, t := range found.T {
-		moved.sources = append(moved.sources, sourceOfSample{t, found.V[i]})
+		moved = append(moved, recordedValue{t, found.V[i]})
 	}
 	return moved, c.sh.wrap(err)
 }

@@ -25,17 +25,30 @@ const (
 
 // movedSeries is what moves with a series or a stream besides its samples.
 type movedSeries struct {
-	define  int              // the index of its labels in the entry
-	ended   bool             // it has retired, and no later slice has samples of it
-	loaded  bool             // its newest sample came from a restore or an import
-	writers []byte           // its writers.Series, or empty
-	owner   []byte           // its former owner, or empty
-	sources []sourceOfSample // as in sourcesOf
+	define      int         // the index of its labels in the entry
+	ended       bool        // it has retired, and no later slice has samples of it
+	loaded      bool        // its newest sample came from a restore or an import
+	writers     []byte      // its writers.Series, or empty
+	owner       []byte      // its former owner, or empty
+	sources     movedRecord // of sourcesOf
+	withdrawals movedRecord // of withdrawalsOf
 }
 
-type sourceOfSample struct {
-	t      int64
-	source float64
+// movedRecord is part of a record that an earlier release kept beside a series. It ascends in time.
+type movedRecord []recordedValue
+
+type recordedValue struct {
+	t int64
+	v float64
+}
+
+func (r movedRecord) append(dst []byte, field wire.Field) []byte {
+	for _, s := range r {
+		dst = field.Append(dst, func(dst []byte) []byte {
+			return binary.LittleEndian.AppendUint64(binary.AppendVarint(dst, s.t), math.Float64bits(s.v))
+		})
+	}
+	return dst
 }
 
 // The fields of a movedSeries.
@@ -46,10 +59,12 @@ const (
 	movedWriters wire.Field = 4
 	movedSource  wire.Field = 5 // repeated
 	movedOwner   wire.Field = 6
+
+	movedWithdrawal wire.Field = 85 // repeated; from level.Mended
 )
 
 func (m *movedSeries) isEmpty() bool {
-	return !m.ended && !m.loaded && len(m.writers)+len(m.owner)+len(m.sources) == 0
+	return !m.ended && !m.loaded && len(m.writers)+len(m.owner)+len(m.sources)+len(m.withdrawals) == 0
 }
 
 func (m *movedSeries) append(dst []byte) []byte {
@@ -58,12 +73,8 @@ func (m *movedSeries) append(dst []byte) []byte {
 	dst = movedLoaded.AppendBool(dst, m.loaded)
 	dst = movedWriters.AppendBytes(dst, m.writers)
 	dst = movedOwner.AppendBytes(dst, m.owner)
-	for _, s := range m.sources {
-		dst = movedSource.Append(dst, func(dst []byte) []byte {
-			return binary.LittleEndian.AppendUint64(binary.AppendVarint(dst, s.t), math.Float64bits(s.source))
-		})
-	}
-	return dst
+	dst = m.sources.append(dst, movedSource)
+	return m.withdrawals.append(dst, movedWithdrawal)
 }
 
 func readMovedSeries(r *wire.Reader) (m movedSeries) {
@@ -80,7 +91,9 @@ func readMovedSeries(r *wire.Reader) (m movedSeries) {
 		case movedOwner:
 			m.owner = r.Rest()
 		case movedSource:
-			m.sources = append(m.sources, sourceOfSample{r.Varint(), r.Float()})
+			m.sources = append(m.sources, recordedValue{r.Varint(), r.Float()})
+		case movedWithdrawal:
+			m.withdrawals = append(m.withdrawals, recordedValue{r.Varint(), r.Float()})
 		default:
 			r.Skip(f)
 		}
@@ -169,7 +182,7 @@ func (sh *Shard) storeLoad(samples []byte, outer *batch.Batch, merges bool) bool
 	}
 	if merges { // What the source knew of a series' senders is out of date.
 		for i, m := range l.series {
-			l.series[i] = movedSeries{define: m.define, ended: m.ended, sources: m.sources}
+			l.series[i] = movedSeries{define: m.define, ended: m.ended, sources: m.sources, withdrawals: m.withdrawals}
 		}
 	}
 	return sh.adoptSeries(l.series, res.Refs)
@@ -204,7 +217,8 @@ func (sh *Shard) adoptSeries(list []movedSeries, refs []batch.Ref) bool {
 		if m.loaded {
 			sh.markLoaded(slot, s.newest)
 		}
-		sh.recordSources(s.key, m.sources)
+		sh.adoptRecord(sourcesOf(s.key), m.sources)
+		sh.adoptRecord(withdrawalsOf(s.key), m.withdrawals)
 		if m.ended && !s.is(aStream) {
 			ended = append(ended, slot)
 		}
@@ -237,16 +251,15 @@ func (sh *Shard) adoptWriters(slot uint32, m movedSeries) bool {
 	return true
 }
 
-// recordSources adds those of a series' sources that are not on record. They ascend in time.
-func (sh *Shard) recordSources(series segment.Key, sources []sourceOfSample) {
-	if len(sources) == 0 {
+// adoptRecord adds to a record the times that it lacks.
+func (sh *Shard) adoptRecord(key segment.Key, moved movedRecord) {
+	if len(moved) == 0 {
 		return
 	}
-	key := sourcesOf(series)
-	noted := sh.readRecord(key, sources[0].t, sources[len(sources)-1].t)
-	for _, s := range sources {
+	noted := sh.readRecord(key, moved[0].t, moved[len(moved)-1].t)
+	for _, s := range moved {
 		if s.t >= sh.localFrom() && !hasTime(noted, s.t) {
-			sh.record(key, s.t, s.source)
+			sh.record(key, s.t, s.v)
 		}
 	}
 }
