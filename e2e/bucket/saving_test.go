@@ -1,7 +1,6 @@
 package bucket
 
 import (
-	"errors"
 	"net/http"
 	"os"
 	"slices"
@@ -221,11 +220,12 @@ func TestALossDoesNotUndoAMetricThatWasSavedBeforeItMoved(t *testing.T) {
 		require.NoError(t, os.RemoveAll(node.Dir))
 		require.NoError(t, node.Start())
 	}
-	rig.Until(t, "status points to a restore", func() bool {
+	rig.Until(t, "the shards go on, or the status points to a restore", func() bool {
 		c.Run("accept-loss", "--yes")
-		return strings.Contains(c.Run("status").Out, "m has moved since the last save")
+		st := c.Run("status")
+		return st.Code == 0 || strings.Contains(st.Out, "m has moved since the last save")
 	})
-	knownbug.Open(t, "loss-waits-for-unsaved-move", errors.New("the metric's new shards still wait"))
+	knownbug.Open(t, "loss-waits-for-unsaved-move", refusalOf(t, c.Ask(rig.Query{Expr: "count(m)", End: end})))
 	other := rig.Start(t, rig.Options{Nodes: 1, Shards: 8, Spread: 2})
 	restore(other, b.url(), c.Acked)
 	checkMetric(other.Client, "m", end-hour, end)

@@ -5,12 +5,16 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/api/intake"
 	"harborline.example/tidemark/internal/knownbug"
+	"harborline.example/tidemark/internal/write/route"
+	"harborline.example/tidemark/internal/write/routetest"
 )
 
 func TestKnownALookbackUnderAMillisecondIsNotAnswered(t *testing.T) {
@@ -44,4 +48,19 @@ func TestKnownALongRequestIsCutOffForNewerOnes(t *testing.T) {
 	}
 	_, broken := oldest.Read(make([]byte, 1)) // Its client has sent that.
 	knownbug.Open(t, "slow-clients-are-cut-off", broken)
+}
+
+func TestKnownAnUndatedDeletionThatHasWaitedInAProxyIsApplied(t *testing.T) {
+	s, _ := newServer(Config{Writer: routetest.New(1).Writer(t, route.Config{})})
+	held := httptest.NewRequest(http.MethodPost, "/api/v1/admin/tsdb/delete_series?match[]=x", nil)
+	arrival := s.cfg.Now().Add(12 * time.Second)
+	s.cfg.Now = func() time.Time { return arrival }
+	w := httptest.NewRecorder()
+	s.ServeHTTP(w, held)
+	var broken error
+	if w.Code != http.StatusBadRequest {
+		require.Equal(t, http.StatusNoContent, w.Code, w.Body.String())
+		broken = errors.New("a deletion is applied 12 s after it was sent")
+	}
+	knownbug.Open(t, "proxy-delays-deletion", broken)
 }

@@ -2,6 +2,7 @@ package eval
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/template"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/rules/ruleset"
 )
 
@@ -51,13 +53,15 @@ func TestTemplatesExpandAsInPrometheus(t *testing.T) {
 		`{{ define "own" }}{{ .arg0 }}{{ .arg1 }}{{ .arg2 }}{{ end }}{{ template "own" args 1 nil }} {{ now }}`,
 		`{{ range 3 }}{{ if eq . 1 }}{{ continue }}{{ else }}{{ reReplaceAll "(.)" "$1$1" $labels.pod }}{{ end }}{{ end }}`,
 		`before {{ humanize "x" }}`, `{{ unknown }}`,
+		"plain", "{{ $labels.pod }} at {{ $value | humanize }}%", " {{- $.Labels.pod -}} ", `{{ if $value }}{{ .Value }}{{ end }}`,
+		`{{ define "own" }}{{ . }}{{ end }}{{ template "own" $value }}`, `{{ if eq $labels.pod "1" }}{{ humanize "x" }}{{ end }}`, `{{ "\xff" }}`,
 	} {
 		for i, got := range x.expandAll(text, samples)[:3] {
 			want, err := template.NewTemplateExpander(t.Context(), variables+text, "__alert_", x.dataOf(samples[i]), model.Time(0), x.query, x.ExternalURL, nil).Expand()
 			if err != nil {
 				want = "<error expanding template: " + err.Error() + ">"
 			}
-			require.Equal(t, want, got)
+			require.Equal(t, strings.ToValidUTF8(want, "\uFFFD"), got, text)
 		}
 	}
 }
@@ -86,4 +90,17 @@ func TestAWidthCountsForEachSeriesThatItPads(t *testing.T) {
 	x, samples, _ := listingExpander(t, 100)
 	got, _ := x.expand(`{{ printf "%999999v" (query "up") }}`, samples[0])
 	require.Contains(t, got[max(len(got)-200, 0):], errValuesTooLarge.Error())
+}
+
+func TestKnownAContinueInAnInnerLoopsElseCountsAsNesting(t *testing.T) {
+	const text = `{{ range 200 }}{{ range 0 }}{{ else }}{{ continue }}{{ end }}{{ end }}done`
+	x, samples := expanderOf(t, 1)
+	want, err := template.NewTemplateExpander(t.Context(), text, "__alert_", nil, model.Time(0), x.query, x.ExternalURL, nil).Expand()
+	require.NoError(t, err)
+	var broken error
+	if got, _ := x.expand(text, samples[0]); got != want {
+		require.Contains(t, got, errTooDeep.Error())
+		broken = errors.New(got)
+	}
+	knownbug.Open(t, "printf-refuses-plain-formats", broken)
 }

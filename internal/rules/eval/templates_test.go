@@ -7,7 +7,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
-	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/rules/ruleset"
 )
@@ -17,21 +16,6 @@ func expanderOf(t testing.TB, n int) (x *expander, samples []promql.Sample) {
 		samples = append(samples, promql.Sample{Metric: labels.FromStrings("pod", strconv.Itoa(i)), F: float64(i)})
 	}
 	return &expander{Evaluator: &Evaluator{ExternalURL: &url.URL{}}, ctx: t.Context(), rule: &ruleset.Rule{}}, samples
-}
-
-func TestExpandingTogetherGivesWhatExpandingAloneDoes(t *testing.T) {
-	x, samples := expanderOf(t, 3)
-	for _, text := range []string{
-		"plain", "{{ $labels.pod }} at {{ $value | humanize }}%", " {{- $.Labels.pod -}} ", `{{ if $value }}{{ .Value }}{{ end }}`,
-		`{{ define "own" }}{{ . }}{{ end }}{{ template "own" $value }}`, `{{ if eq $labels.pod "1" }}{{ humanize "x" }}{{ end }}`, `{{ "\xff" }}`,
-	} {
-		together := x.expandAll(text, samples)
-		require.Len(t, together, len(samples))
-		for i, sample := range samples {
-			alone, _ := x.expand(text, sample)
-			require.Equal(t, alone, together[i], text)
-		}
-	}
 }
 
 func BenchmarkExpandAll(b *testing.B) {

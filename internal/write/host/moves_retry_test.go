@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/knownbug"
 )
 
 type onlyMap struct {
@@ -38,5 +39,24 @@ func TestAnOutageDoesNotUseUpAMovesRetries(t *testing.T) {
 		m.Members["a"] = cluster.Member{State: cluster.Up}
 		require.True(t, goesOnAfter(time.Second))
 		require.False(t, goesOnAfter(copyRetryLimit))
+	})
+}
+
+// With no controller, the map goes on showing a dead node as up.
+func TestKnownAnOutageWithNoControllerCancelsAMove(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &cluster.Map{
+			Members: map[cluster.ID]cluster.Member{"a": {State: cluster.Up}},
+			Shards:  []cluster.Shard{{View: cluster.View{InSync: []cluster.ID{"a"}}}},
+		}
+		h := &Host{cfg: Config{Control: onlyMap{m: m}, Logger: slog.New(slog.DiscardHandler)}}
+		tries, silence := retry{metric: "m", limit: copyRetryLimit}, errors.New("no answer")
+		require.True(t, h.tryAgain(t.Context(), &tries, silence))
+		time.Sleep(80 * time.Second)
+		var broken error
+		if !h.tryAgain(t.Context(), &tries, silence) {
+			broken = errors.New("the move is given up after an outage of 80 s")
+		}
+		knownbug.Open(t, "outage-cancels-move", broken)
 	})
 }
