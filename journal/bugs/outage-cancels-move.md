@@ -10,4 +10,4 @@
 
 **What is left.** With no controller the map shows no outage, so one of over a minute still cancels the move. No sample is lost by that.
 
-**Test.** `TestAnOutageDoesNotUseUpAMovesRetries`.
+**Test.** `TestAnOutageDoesNotUseUpAMovesRetries`. `TestKnownAnOutageWithNoControllerCancelsAMove` shows what is left.

@@ -10,4 +10,4 @@
 
 **What is left,** by reading: a `continue` in an inner loop's `else` skips the count of depth, so 200 of them fail the text.
 
-**Test.** The table of texts in `internal/rules/eval/meter_test.go` that must expand as in Prometheus.
+**Test.** The table of texts in `internal/rules/eval/meter_test.go` that must expand as in Prometheus. `TestKnownAContinueInAnInnerLoopsElseCountsAsNesting` shows what is left.

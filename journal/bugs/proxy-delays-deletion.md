@@ -8,4 +8,4 @@
 
 A ticket of one process was rejected, since a load balancer may send each try to another gateway. A date from a gateway whose clock is ahead lasts that much longer at the others. A client that gives no `sent` is dated on arrival, as before.
 
-**Tests.** `TestADeletionThatHasWaitedInAProxySparesLaterSamples`.
+**Tests.** `TestADeletionThatHasWaitedInAProxySparesLaterSamples`. `TestKnownAnUndatedDeletionThatHasWaitedInAProxyIsApplied` shows that one with no `sent` is still applied.

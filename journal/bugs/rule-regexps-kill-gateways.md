@@ -6,4 +6,4 @@
 
 **Fix.** Only the text is kept, and it is compiled when rules are matched against it. A namespace may have 100,000 rules. The same file took 188 MiB, and 20 MB of host lists 190. Loading still parses each expression once, and a gateway's other rules wait for that.
 
-**Tests.** `TestAGroupKeepsNoCompiledRegularExpression` and `TestAliasesCannotMakeAnyNumberOfRules` in internal/rules/ruleset.
+**Tests.** `TestAGroupKeepsNoCompiledRegularExpression` and `TestAliasesCannotMakeAnyNumberOfRules` in internal/rules/ruleset. `TestKnownOtherRulesWaitWhileANamespaceIsCompiled` shows the wait that is left.

@@ -10,4 +10,4 @@
 
 **What is left.** A disk that is slow for longer before it hangs still gets up to 20 s. To go by the other members' disks would need a new message.
 
-**Test.** `TestOnlyALastingSlownessBuysALeaderPatience`.
+**Test.** `TestOnlyALastingSlownessBuysALeaderPatience`. `TestKnownALeaderWhoseDiskSlowsBeforeItHangsStaysForLong` shows what is left.

@@ -14,4 +14,4 @@
 
 **Cost.** The first save in a folder needs a leading controller. A replaced disk needs `sync --overwrite`. Each save makes one more `stat`.
 
-**What is left.** A mount that all nodes lack when the URL is first used cannot be noticed. Level 1 has no such record.
+**What is left.** A mount that all nodes lack when the URL is first used cannot be noticed. Level 1 has no such record. `TestKnownABareMountPointCanPassForTheBucket` shows both.
