@@ -34,3 +34,8 @@ The runs do not show a gain either. The host withheld the most CPU from 0.4.0's 
 Each median of 115203b7's panel, ad hoc and write p99, cores and memory lies within 0.4.0's range. A cost of a few percent would not show.
 
 The load has one tenant, and no pair, OTLP, loaded rules, bucket or fault, so it does not time the fixes of those. It has one seed, on which 0.4.0 was tuned.
+
+## Rules
+
+A group now saves each result before it writes it. A model that tested the fixes of rules ran 720,000 recorded series at 30 s, once, on a crowded machine.
+A node's disk grew by about 3 MB a second, nearly all of it log, and peaked at 924 MB in 12 minutes. Under 4c8455b0 it had 133 MB after three. Gateways took 15 to 75% more memory.
