@@ -163,6 +163,9 @@ func (r *Ruler) tryEdit(ctx context.Context, key string, change func([]ruleset.G
 	}
 	specs, err := change(specsOf(old))
 	if err != nil {
+		if committed, _ := r.mirror.Committed(key); committed.Version < reg.Version {
+			return fault.Refused("the last edit of this namespace has not committed; retry shortly")
+		}
 		return err
 	}
 	if err := ruleset.CheckSize(specs); err != nil {

@@ -52,6 +52,7 @@ type world struct {
 }
 
 type faults struct {
+	uncommitted                                           bool // the registers' last put
 	nodesDown, registersDown, disksFull, alertmanagerDown bool
 	otherShardDown                                        bool   // one that holds nothing of the rules
 	refused, slow                                         string // queries with this text are refused, or take 40 s a step
@@ -233,7 +234,10 @@ func (g *gateway) onRegisters(work func()) error {
 }
 
 func (g *gateway) Changes(_ context.Context, since uint64) (c register.Changes, _ error) {
-	err := g.onRegisters(func() { c = g.registers.Since(since) })
+	err := g.onRegisters(func() {
+		c = g.registers.Since(since)
+		c.InDoubt = g.uncommitted
+	})
 	return c, err
 }
 
