@@ -14,6 +14,6 @@ One machine could move each: see [wrong-machine-clock](bugs/wrong-machine-clock.
 **The rule.** The present is `clock.Clock`, for the leader and for each gateway. Zones vote, and each goes by its machines. A step that cannot be undone takes `Map.Clock`.
 `DueHorizon` takes the map and no time, so a local clock cannot be passed to it. No test yet looks for other such steps.
 
-**What it does not cover.** A gateway starts from its own time with the leader's correction. If it starts on the wrong machine while another of three is down and no right leader answers, it stays wrong until the third returns.
+**What it does not cover.** A gateway starts from its own time with the leader's correction. If it starts while one of three machines is wrong and another is down, and its own clock or the leader's is the wrong one, its rules keep a wrong time until the third returns. Tenants' retention goes by `Map.Clock` meanwhile.
 
 **Cost.** A gateway asks up to 15 nodes every 10 s, where it asked four. After downtime, samples leave the nodes later, as they expire later.

@@ -18,6 +18,9 @@ import (
 // tolerance is how far a Clock may be from the vote before it is moved.
 const tolerance = 250 * time.Millisecond
 
+// agreesWithin is how near most voters must be for a Clock to count as agreed.
+const agreesWithin = time.Minute
+
 const loopback = "localhost"
 
 // MachineOf returns the host of an address, and the same for all that are loopback.
@@ -47,12 +50,16 @@ type Reading struct {
 
 // A Clock is immutable. The zero value has not been set.
 type Clock struct {
-	at    time.Time // for its monotonic reading
-	shows time.Time
+	at     time.Time // for its monotonic reading
+	shows  time.Time
+	agreed bool
 }
 
 // IsSet reports whether enough nodes have ever answered.
 func (c Clock) IsSet() bool { return !c.at.IsZero() }
+
+// IsAgreed reports whether most voters have ever shown about its time. A Clock that was set in a tie still has its guess.
+func (c Clock) IsAgreed() bool { return c.agreed }
 
 // At returns what a Clock that is set shows at a local time.
 func (c Clock) At(now time.Time) time.Time { return c.shows.Add(now.Sub(c.at)) }
@@ -70,7 +77,10 @@ func (c Clock) Follow(now, guess time.Time, readings []Reading) Clock {
 	if move.Abs() < tolerance {
 		move = 0
 	}
-	return Clock{now, shows.Add(move)}
+	shows = shows.Add(move)
+	fromLater, _ := vote(shows.Add(agreesWithin), readings, zone, machine)
+	fromEarlier, _ := vote(shows.Add(-agreesWithin), readings, zone, machine)
+	return Clock{now, shows, c.agreed || (fromLater < 0 && fromEarlier > 0)}
 }
 
 // vote returns how far most voters would move a clock, unless most are silent. The first of tiers says who the voters are,

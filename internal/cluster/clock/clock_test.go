@@ -95,3 +95,16 @@ func TestAMinorityDoesNotSetTheClock(t *testing.T) {
 	readings := fleet{3, 3, 5}.readings(rand.New(rand.NewPCG(1, 2)), func(machine int) time.Time { return []time.Time{noon, {}, {}}[machine] })
 	require.False(t, clock.Clock{}.Follow(noon, noon, readings).IsSet())
 }
+
+func TestAGuessThatATieLeavesIsNotAgreed(t *testing.T) {
+	wrong := noon.Add(48 * time.Hour)
+	follow := func(c clock.Clock, third time.Time) clock.Clock {
+		shows := func(machine int) time.Time { return []time.Time{wrong, noon, third}[machine] }
+		return c.Follow(noon, wrong, fleet{0, 3, 1}.readings(rand.New(rand.NewPCG(1, 2)), shows))
+	}
+	c := follow(clock.Clock{}, time.Time{})
+	require.False(t, c.IsAgreed())
+	c = follow(follow(c, noon), time.Time{})
+	require.True(t, c.IsAgreed())
+	require.Equal(t, noon, c.At(noon))
+}

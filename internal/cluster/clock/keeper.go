@@ -36,6 +36,12 @@ func (k *Keeper) Known(ctx context.Context) bool {
 	return k.clock.Load() != nil
 }
 
+// IsAgreed is that of the present Clock.
+func (k *Keeper) IsAgreed() bool {
+	c := k.clock.Load()
+	return c != nil && c.IsAgreed()
+}
+
 // Run follows the nodes until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
 	for pulse.Sleep(ctx, pulse.Until(askEvery)) {

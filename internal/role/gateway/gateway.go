@@ -49,7 +49,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	shards := gather.New(gather.Config{Source: agent, Pool: p.Pool})
 	present := newClock(agent, p.Pool)
-	limits := newQuotas(p, agent, shards, present.Now)
+	limits := newQuotas(p, agent, shards, present)
 	reads := loadReads(p)
 	writer := route.New(route.Config{
 		Source: agent, Pool: p.Pool, Memory: cfg.Memory / 8, AckedFile: filepath.Join(p.Dir, "acked"), ScratchDir: p.Dir,

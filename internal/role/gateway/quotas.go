@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/clock"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/cluster/member"
 	"harborline.example/tidemark/internal/fault"
@@ -46,7 +47,7 @@ type quotas struct {
 	process *process.Process
 	agent   *member.Agent
 	shards  *gather.Gatherer
-	now     func() time.Time
+	clock   *clock.Keeper
 	meter   *usage.Meter
 
 	mirror   atomic.Pointer[mirror.Mirror] // nil until the rules have started
@@ -66,8 +67,8 @@ type decodedQuotas struct {
 	all     map[tenant.ID]limit.Quota
 }
 
-func newQuotas(p *process.Process, agent *member.Agent, shards *gather.Gatherer, now func() time.Time) *quotas {
-	q := &quotas{process: p, agent: agent, shards: shards, now: now}
+func newQuotas(p *process.Process, agent *member.Agent, shards *gather.Gatherer, present *clock.Keeper) *quotas {
+	q := &quotas{process: p, agent: agent, shards: shards, clock: present}
 	q.meter = usage.NewMeter(time.Now, q.defaultName)
 	q.series.Cluster = q
 	q.looks.wanted = make(chan struct{}, 1)
@@ -166,13 +167,21 @@ func tryEdit(ctx context.Context, m *mirror.Mirror, id tenant.ID, change func(*l
 	return quota, err
 }
 
+// retainedAt is the time from which a retention counts back. It is never ahead on a mere guess, since that would hide a tenant's samples.
+func (q *quotas) retainedAt() time.Time {
+	if m := q.agent.Map(); !q.clock.IsAgreed() && m != nil && m.Clock != 0 {
+		return time.UnixMilli(m.Clock)
+	}
+	return q.clock.Now()
+}
+
 // floor suits engine.Config.Floor.
 func (q *quotas) floor(id tenant.ID) int64 {
 	quota := q.all()[id]
 	if quota.Retention == 0 {
 		return math.MinInt64
 	}
-	return quota.Floor(q.now())
+	return quota.Floor(q.retainedAt())
 }
 
 // mayWrite suits api.Config.MayWrite.

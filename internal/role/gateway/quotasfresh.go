@@ -89,7 +89,11 @@ func (q *quotas) freshen(ctx context.Context) bool {
 
 // awaitFloors suits engine.Config.AwaitFloors. A gateway that is cut off tries the read, whose error says more.
 func (q *quotas) awaitFloors(ctx context.Context) (recheck func() error, _ error) {
-	if err := q.await(ctx); err != nil || q.freshen(ctx) {
+	err := q.await(ctx)
+	if err == nil && len(q.all()) > 0 {
+		q.clock.Known(ctx) // Without it, retainedAt goes by the map.
+	}
+	if err != nil || q.freshen(ctx) {
 		return nil, err
 	}
 	used := q.mirror.Load().Get(quotasKey).Version

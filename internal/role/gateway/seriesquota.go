@@ -126,7 +126,7 @@ func (q *quotas) backlogTime(series []route.Newcomer, chosen []bool) int64 {
 			first = min(first, s.First)
 		}
 	}
-	if first > q.now().Add(-backlogAge).UnixMilli() {
+	if first > q.clock.Now().Add(-backlogAge).UnixMilli() {
 		return 0
 	}
 	return first
@@ -210,7 +210,7 @@ func (q *quotas) weigh(ctx context.Context, scope tenant.Scope, req shardapi.Loo
 	if _, _, err := q.shards.Cluster(ctx); err != nil {
 		return nil, nil, err
 	}
-	req.End = q.now().UnixMilli()
+	req.End = q.clock.Now().UnixMilli()
 	req.Keys = slices.Clone(req.Keys)
 	slices.SortFunc(req.Keys, func(a, b limit.Key) int { return cmp.Compare(a.Shard, b.Shard) })
 	if scope != tenant.All {
