@@ -6,6 +6,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/feed"
 	"harborline.example/tidemark/internal/cluster/widen/policy"
+	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/rpc"
 )
 
@@ -78,6 +79,9 @@ var FitnessMethod = rpc.Method{Name: "node.fitness", Lane: rpc.Control}
 type AskFitness struct {
 	// ForStatus says that the caller is not about to stop, so the node need neither list its summaries nor hurry them.
 	ForStatus bool `json:"for_status,omitempty"`
+	// Lacks has, by shard and in order, the summaries that the caller does not stay for, since it lacks them itself.
+	// A release that skips it only makes the caller wait for those too.
+	Lacks map[cluster.ShardID][]plan.ID `json:"lacks,omitempty"`
 }
 
 // Fitness says how far a node has recovered from its start.

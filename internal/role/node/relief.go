@@ -55,7 +55,7 @@ func newRelief(stop context.Context, p *process.Process) *relief {
 		if ask.ForStatus {
 			return r.fitness(func(*summary.Keeper) []cluster.ShardID { return nil }), nil, nil
 		}
-		return r.fitness((*summary.Keeper).Relieve), nil, nil
+		return r.fitness(func(k *summary.Keeper) []cluster.ShardID { return k.Relieve(ask.Lacks) }), nil, nil
 	})
 	return r
 }
@@ -107,9 +107,14 @@ func (r *relief) await(ctx context.Context, agent *member.Agent, shards *host.Ho
 	ledAt := began
 	var logged time.Time
 	peers := map[cluster.ID]heard{}
+	var question controlapi.AskFitness
+	if keeper := r.keeper.Load(); keeper != nil { // What it warms from now on must not prolong its stay.
+		question.Lacks = keeper.Lacks()
+	}
+	encoded := controlapi.Encode(question, nil)
 	for {
 		m := agent.Map()
-		r.ask(ctx, m, peers, began)
+		r.ask(ctx, m, encoded, peers, began)
 		if agent.Connected() {
 			ledAt = time.Now()
 		}
@@ -140,7 +145,7 @@ type heard struct {
 }
 
 // ask brings up to date the entries of the nodes that share a shard with this one.
-func (r *relief) ask(ctx context.Context, m *cluster.Map, peers map[cluster.ID]heard, began time.Time) {
+func (r *relief) ask(ctx context.Context, m *cluster.Map, question []byte, peers map[cluster.ID]heard, began time.Time) {
 	for i := range m.Shards {
 		for _, id := range partners(&m.Shards[i], r.p.Self.ID) {
 			if _, known := peers[id]; !known {
@@ -156,7 +161,7 @@ func (r *relief) ask(ctx context.Context, m *cluster.Map, peers map[cluster.ID]h
 	)
 	for _, id := range slices.Collect(maps.Keys(peers)) {
 		asking.Go(func() {
-			f, _, err := controlapi.Call[controlapi.Fitness](ctx, r.p.Pool, m.Members[id].Address, controlapi.FitnessMethod, controlapi.Encode(controlapi.AskFitness{}, nil))
+			f, _, err := controlapi.Call[controlapi.Fitness](ctx, r.p.Pool, m.Members[id].Address, controlapi.FitnessMethod, question)
 			mu.Lock()
 			defer mu.Unlock()
 			h := peers[id]

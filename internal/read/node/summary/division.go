@@ -112,7 +112,7 @@ func (st *state) covers(sh *shard, h *allotment) bool {
 	if h.covered.Load() {
 		return true
 	}
-	isCold := func(f *feed) bool { return f.shard == sh && !f.warm(max(sh.owed, h.owed)) }
+	isCold := func(f *feed) bool { return f.shard == sh && !f.warm(max(sh.owed, h.owed), nil) }
 	if sh.store == nil || slices.ContainsFunc(st.feeds, isCold) {
 		return false
 	}

@@ -87,7 +87,7 @@ func TestANodeKeepsItsAllotmentThroughHandovers(t *testing.T) {
 	w.divide(first, next)
 	w.tick(t.Context())
 	require.Empty(t, w.TakenOver())
-	require.Equal(t, []cluster.ShardID{1}, w.Relieve(), "a peer must not stop yet")
+	require.Equal(t, []cluster.ShardID{1}, w.Relieve(nil), "a peer must not stop yet")
 	for id, l := range leaves {
 		a := w.read(id, l, w.last(10*minute, step))
 		require.Equal(t, first.Gives("self", plan.AffinityOf(l)), a.whole(), l)

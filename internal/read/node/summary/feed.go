@@ -89,16 +89,20 @@ func (f *feed) unstarted() bool {
 }
 
 // warm reports whether every summary of the allotment, up to a seq, is followed and covers its window.
-func (f *feed) warm(owed uint64) bool {
+func (f *feed) warm(owed uint64, except Lacks) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if !f.openLocked() {
 		return false
 	}
-	if next := f.family.after(f.started.Load()); next != nil && next.seq <= owed {
-		return false
+	for next := f.family.after(f.started.Load()); next != nil && next.seq <= owed; next = f.family.after(next.seq) {
+		if !except.has(f.shard.id, next.id) {
+			return false
+		}
 	}
-	return f.cold.Load() == 0 || !slices.ContainsFunc(f.parts, func(p *part) bool { return p.seq <= owed && p.cold.Load() })
+	return f.cold.Load() == 0 || !slices.ContainsFunc(f.parts, func(p *part) bool {
+		return p.seq <= owed && p.cold.Load() && !except.has(f.shard.id, p.summary.id)
+	})
 }
 
 func (f *feed) openLocked() bool {

@@ -121,17 +121,21 @@ func differs(a, b plan.Holding) bool {
 
 // Warm lists, in order, the shards on which every summary that existed when the shard was opened here has covered its
 // window. Later ones do not count, since under churn one of them is always warming. A shard stays listed until it is reloaded.
-func (k *Keeper) Warm() []cluster.ShardID {
+func (k *Keeper) Warm() []cluster.ShardID { return k.warmExcept(nil) }
+
+func (k *Keeper) warmExcept(lacks Lacks) []cluster.ShardID {
 	st := k.state.Load()
 	var warm []cluster.ShardID
 	feeds := st.feeds
 	for _, sh := range st.shards {
 		ready := sh.store != nil && !sh.allotment.Load().isNone()
 		for ; len(feeds) > 0 && feeds[0].shard == sh; feeds = feeds[1:] {
-			ready = ready && (sh.warm.Load() || feeds[0].warm(sh.owed))
+			ready = ready && (sh.warm.Load() || feeds[0].warm(sh.owed, lacks))
 		}
 		if ready {
-			sh.warm.Store(true)
+			if len(lacks[sh.id]) == 0 {
+				sh.warm.Store(true)
+			}
 			warm = append(warm, sh.id)
 		}
 	}

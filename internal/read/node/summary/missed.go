@@ -17,6 +17,8 @@ const (
 	standbyDiscount = 2
 	// A shard that has just been opened here has usually been warm elsewhere, so its misses lead to no exact read.
 	openingDiscount = 4
+	// A peer that is about to stop counts as a few misses.
+	awaitedBonus = 2
 )
 
 // misses counts the reads that a part has turned away for lack of backfill, and what it has been given since.
@@ -36,9 +38,12 @@ func (m *misses) note(now int64) {
 // missed returns how far the part's backfill goes ahead of others, or 0. Each run into the past takes some of that away, so a
 // long window cannot keep the workers from the short ones.
 func (p *part) missed(now int64) int {
-	m := &p.misses
+	m, bonus := &p.misses, 0
+	if p.fillAt.Load() == awaited && m.oldRuns.Load() == 0 {
+		bonus = awaitedBonus
+	}
 	if now-m.last.Load() > missLife {
-		return 0
+		return bonus
 	}
 	n := min(bits.Len32(uint32(m.count.Load())), maxMissed) - bits.Len32(uint32(m.oldRuns.Load()/2))
 	if p.seq <= p.feed.shard.owed {
@@ -46,7 +51,7 @@ func (p *part) missed(now int64) int {
 	} else if p.feed.shard.rivals.Load().outrank(p.summary) {
 		n -= standbyDiscount
 	}
-	return max(n, 0)
+	return max(n, 0) + bonus
 }
 
 // rank takes in the misses since the jobs were queued, once for each reading of the keeper's clock.

@@ -83,18 +83,18 @@ func (p *part) putsOff() bool { return p.summary.clock.Load() < p.fillAt.Load() 
 const awaited = -1
 
 // Relieve is Warm for a peer that is about to stop, and keeps asking. It starts the backfills that have been put off, and leaves
-// out the shards that still lack those of recent windows, or their part of a handover.
-func (k *Keeper) Relieve() (warm []cluster.ShardID) {
-	k.workOnAll(func() { warm = k.relieve() })
+// out the shards that still lack those of recent windows, or their part of a handover. What the peer lacks too does not count.
+func (k *Keeper) Relieve(lacks Lacks) (warm []cluster.ShardID) {
+	k.workOnAll(func() { warm = k.relieve(lacks) })
 	return warm
 }
 
-func (k *Keeper) relieve() []cluster.ShardID {
+func (k *Keeper) relieve(lacks Lacks) []cluster.ShardID {
 	const pause = 30_000 // between two peers' questions
 	k.reportMu.Lock()
 	defer k.reportMu.Unlock()
 	st := k.state.Load()
-	warm := slices.DeleteFunc(k.Warm(), st.isTakingOver)
+	warm := slices.DeleteFunc(k.warmExcept(lacks), st.isTakingOver)
 	now := st.clock.Load()
 	begins := now-k.relieved > pause
 	k.relieved = now
@@ -103,11 +103,16 @@ func (k *Keeper) relieve() []cluster.ShardID {
 			continue
 		}
 		for _, p := range f.snapshot(nil) {
-			if begins && p.cold.Load() && p.spare() {
+			if !p.cold.Load() || lacks.has(f.shard.id, p.summary.id) {
+				continue
+			}
+			// On a shard that is opening, what the peer has goes ahead of what it lacks.
+			overtakes := p.seq <= f.shard.owed && !f.shard.warm.Load() && len(lacks[f.shard.id]) > 0
+			if (begins && p.spare()) || (overtakes && p.fillAt.Load() != awaited) {
 				p.fillAt.Store(awaited)
 				k.queuePart(p)
 			}
-			if p.cold.Load() && p.fillAt.Load() == awaited && p.summary.window.Span <= recent {
+			if p.fillAt.Load() == awaited && p.summary.window.Span <= recent {
 				warm = slices.DeleteFunc(warm, func(id cluster.ShardID) bool { return id == f.shard.id })
 			}
 		}

@@ -3,6 +3,7 @@ package summary
 import (
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -35,9 +36,9 @@ func TestAStandbyPutsBackfillOffUntilItIsNeeded(t *testing.T) {
 			w.pass(pollEvery, pollEvery, nil)
 		},
 		"the other is about to stop": func(w *world, _ plan.ID) {
-			require.Empty(w, w.Relieve())
+			require.Empty(w, w.Relieve(nil))
 			w.settle()
-			require.Equal(w, []cluster.ShardID{0}, w.Relieve())
+			require.Equal(w, []cluster.ShardID{0}, w.Relieve(nil))
 		},
 		"reads keep coming": func(w *world, id plan.ID) {
 			w.pass(callsInARow*10*second, 10*second, func() { w.read(id, l, w.last(minute, step)) })
@@ -71,4 +72,27 @@ func TestAShardThatOpensPutsNothingOff(t *testing.T) {
 	w.settle()
 	require.Equal(t, []cluster.ShardID{0}, w.Warm())
 	w.served(id, l, w.last(hour, step))
+}
+
+func TestAStoppingPeerWaitsOnlyForWhatItHas(t *testing.T) {
+	for name, putOff := range map[string]bool{"the backfill was put off": true, "the shard has just opened": false} {
+		t.Run(name, func(t *testing.T) {
+			l := sumOf(true)
+			node := func(backfill time.Duration) *world {
+				w := newWorld(t, 1, Config{BackfillLimit: func() time.Duration { return backfill }})
+				w.fleet(eagerSeries, 2*minute)
+				w.outranked(l, cluster.Up)
+				if putOff {
+					w.settle()
+				}
+				w.add(l, plan.Window{Step: step, Span: 20 * minute})
+				w.settle()
+				return w
+			}
+			staying, cold, warm := node(0), node(0), node(time.Hour)
+			warm.pass(standbyBeat, minute, nil)
+			require.Equal(t, []cluster.ShardID{0}, staying.Relieve(cold.Lacks()))
+			require.Empty(t, staying.Relieve(warm.Lacks()))
+		})
+	}
 }

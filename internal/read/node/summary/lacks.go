@@ -1,0 +1,49 @@
+package summary
+
+import (
+	"slices"
+
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/plan"
+)
+
+// maxLacks keeps a list of lacks small enough to go with each question to a peer. Those left out only cost a wait.
+const maxLacks = 50_000
+
+// Lacks has, for some shards, the sorted ids of summaries that a node cannot answer for. Nothing of them is lost when it stops.
+type Lacks map[cluster.ShardID][]plan.ID
+
+func (l Lacks) has(shard cluster.ShardID, id plan.ID) bool {
+	_, found := slices.BinarySearch(l[shard], id)
+	return found
+}
+
+// Lacks lists a summary for the shards on which it is cold. One that has never answered and is still warming helps on none.
+func (k *Keeper) Lacks() Lacks {
+	lacks, listed := Lacks{}, 0
+	k.workOnAll(func() {
+		for _, fam := range k.state.Load().families {
+			started := fam.started()
+			for _, s := range fam.summaries {
+				answered := s.answered.Load() != 0
+				if answered && s.window.Span > recent { // Its recent steps may be in use.
+					continue
+				}
+				if (s.seq <= started && s.cold.Load() == 0) || listed >= maxLacks {
+					continue
+				}
+				useless := !answered && !s.holding(fam, started).Serving
+				for _, f := range fam.feeds {
+					if p, followed := f.part(s); useless || (!followed && f.keeps(s)) || (p != nil && p.cold.Load()) {
+						lacks[f.shard.id] = append(lacks[f.shard.id], s.id)
+						listed++
+					}
+				}
+			}
+		}
+	})
+	for _, ids := range lacks {
+		slices.Sort(ids)
+	}
+	return lacks
+}
