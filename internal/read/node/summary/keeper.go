@@ -89,9 +89,10 @@ type Keeper struct {
 	warmIDs   []cluster.ShardID // in that map
 	resumeAt  int               // the place in the feeds at which the last upkeep gave way to a plan version
 
-	reportMu sync.Mutex
-	relieved int64  // the time of the last call of Relieve
-	reported *state // at the last call of Holdings
+	reportMu   sync.Mutex
+	relieved   int64  // the time of the last call of Relieve
+	reliefOwes uint64 // the newest summary when those calls began
+	reported   *state // at the last call of Holdings
 }
 
 // New starts keeping summaries. The caller must call Close.

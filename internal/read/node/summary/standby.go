@@ -96,7 +96,11 @@ func (k *Keeper) relieve(lacks Lacks) []cluster.ShardID {
 	st := k.state.Load()
 	warm := slices.DeleteFunc(k.warmExcept(lacks), st.isTakingOver)
 	now := st.clock.Load()
-	begins := now-k.relieved > pause
+	if now-k.relieved > pause {
+		for _, s := range st.summaries {
+			k.reliefOwes = max(k.reliefOwes, s.seq)
+		}
+	}
 	k.relieved = now
 	for _, f := range st.feeds {
 		if f.cold.Load() == 0 {
@@ -108,7 +112,7 @@ func (k *Keeper) relieve(lacks Lacks) []cluster.ShardID {
 			}
 			// On a shard that is opening, what the peer has goes ahead of what it lacks.
 			overtakes := p.seq <= f.shard.owed && !f.shard.warm.Load() && len(lacks[f.shard.id]) > 0
-			if (begins && p.spare()) || (overtakes && p.fillAt.Load() != awaited) {
+			if (p.seq <= k.reliefOwes && p.spare()) || (overtakes && p.fillAt.Load() != awaited) {
 				p.fillAt.Store(awaited)
 				k.queuePart(p)
 			}
