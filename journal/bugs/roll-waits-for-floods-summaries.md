@@ -6,7 +6,7 @@
 
 **Fix.** The node tells its peers which summaries it lacked when it was told to stop. They leave those out of their answer, and warm the others first. An earlier release skips the list, and the node then waits as before.
 
-**What failed.** Listing only the shards on which a summary was cold, with no change of order. Still no node restarted in 120 s. The list now has every shard of a summary that is warming and has never answered, and the awaited parts go ahead in the queue. The two were not measured apart.
+**What failed.** Listing only the shards on which a summary was cold, with no change of order. Still no node restarted in 120 s. The list now has every shard of a summary that is warming and has never answered, and the awaited parts go ahead in the queue. That failed too. A trace then showed that 1,044 of a peer's 1,068 awaited parts were on shards that the list did not name, since a peer hurried all its shards. It now hurries only the stopping node's.
 
 **Test.** `TestAStoppingPeerWaitsOnlyForWhatItHas` in internal/read/node/summary.
 

@@ -10,8 +10,15 @@ import (
 // maxLacks keeps a list of lacks small enough to go with each question to a peer. Those left out only cost a wait.
 const maxLacks = 50_000
 
-// Lacks has, for some shards, the sorted ids of summaries that a node cannot answer for. Nothing of them is lost when it stops.
+// Lacks has, for each of a node's warm shards, the sorted ids of summaries that it cannot answer for. Nothing of them is lost
+// when it stops. It is empty if the node has not said.
 type Lacks map[cluster.ShardID][]plan.ID
+
+// concerns reports whether the node may have any summaries of a shard.
+func (l Lacks) concerns(shard cluster.ShardID) bool {
+	_, listed := l[shard]
+	return listed || len(l) == 0
+}
 
 func (l Lacks) has(shard cluster.ShardID, id plan.ID) bool {
 	_, found := slices.BinarySearch(l[shard], id)
@@ -22,7 +29,11 @@ func (l Lacks) has(shard cluster.ShardID, id plan.ID) bool {
 func (k *Keeper) Lacks() Lacks {
 	lacks, listed := Lacks{}, 0
 	k.workOnAll(func() {
-		for _, fam := range k.state.Load().families {
+		st := k.state.Load()
+		for _, sh := range st.shards {
+			lacks[sh.id] = []plan.ID{}
+		}
+		for _, fam := range st.families {
 			started := fam.started()
 			for _, s := range fam.summaries {
 				answered := s.answered.Load() != 0

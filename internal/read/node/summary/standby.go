@@ -103,7 +103,7 @@ func (k *Keeper) relieve(lacks Lacks) []cluster.ShardID {
 	}
 	k.relieved = now
 	for _, f := range st.feeds {
-		if f.cold.Load() == 0 {
+		if f.cold.Load() == 0 || !lacks.concerns(f.shard.id) {
 			continue
 		}
 		for _, p := range f.snapshot(nil) {

@@ -96,3 +96,14 @@ func TestAStoppingPeerWaitsOnlyForWhatItHas(t *testing.T) {
 		})
 	}
 }
+
+func TestAStoppingPeerHurriesOnlyItsOwnShards(t *testing.T) {
+	w, l := newWorld(t, 1, Config{}), sumOf(true)
+	w.fleet(eagerSeries, 2*minute)
+	w.outranked(l, cluster.Up)
+	w.settle()
+	w.add(l, anHour())
+	w.settle()
+	w.Relieve(Lacks{1: nil})
+	require.True(t, w.parts()[0].putsOff())
+}
