@@ -11,3 +11,5 @@
 **Test.** `TestAStoppingPeerWaitsOnlyForWhatItHas` in internal/read/node/summary.
 
 **Cost.** Each question carries the list, of about 50,000 ids at most.
+
+**Still open.** On a crowded machine the case then restarted one node of three in 120 s. By reading, the next node still waits for the flood's summaries that it has warmed: `TestKnownAStoppingNodeWaitsForASummaryThatNobodyReads`. A standby sees no reads, so only the planner can tell which are unused.
