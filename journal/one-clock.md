@@ -14,6 +14,7 @@ One machine could move each: see [wrong-machine-clock](bugs/wrong-machine-clock.
 **The rule.** The present is `clock.Clock`, for the leader and for each gateway. Zones vote, and each goes by its machines. A step that cannot be undone takes `Map.Clock`.
 `DueHorizon` takes the map and no time, so a local clock cannot be passed to it. No test yet looks for other such steps.
 
-**What it does not cover.** A gateway starts from its own time with the leader's correction. If it starts while one of three machines is wrong and another is down, and its own clock or the leader's is the wrong one, its rules keep a wrong time until the third returns. Tenants' retention goes by `Map.Clock` meanwhile.
+**A start in a tie.** A gateway that starts while one of three machines is wrong and another is down cannot tell the time. At first it kept its guess, and [that was wrong](bugs/gateway-serves-by-guessed-clock.md).
+Now it runs no rules until the tie ends, and tenants' retention goes by `Map.Clock`.
 
 **Cost.** A gateway asks up to 15 nodes every 10 s, where it asked four. After downtime, samples leave the nodes later, as they expire later.

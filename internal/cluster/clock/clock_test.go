@@ -1,6 +1,7 @@
 package clock_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -107,4 +108,14 @@ func TestAGuessThatATieLeavesIsNotAgreed(t *testing.T) {
 	c = follow(follow(c, noon), time.Time{})
 	require.True(t, c.IsAgreed())
 	require.Equal(t, noon, c.At(noon))
+}
+
+func TestAKeeperDoesNotKnowTheTimeInATie(t *testing.T) {
+	off := []time.Duration{-48 * time.Hour, 0}
+	k := &clock.Keeper{Guess: time.Now, Ask: func(context.Context) []clock.Reading {
+		return fleet{0, 2, 1}.readings(rand.New(rand.NewPCG(1, 2)), func(machine int) time.Time { return time.Now().Add(off[machine]) })
+	}}
+	require.False(t, k.Known(t.Context()))
+	off[0] = 0
+	require.True(t, k.Known(t.Context()))
 }

@@ -30,10 +30,10 @@ func (k *Keeper) Now() time.Time {
 
 // Known reports whether Now is more than a guess. If it is not yet, the nodes are asked first.
 func (k *Keeper) Known(ctx context.Context) bool {
-	if k.clock.Load() == nil {
+	if !k.IsAgreed() {
 		k.follow(ctx)
 	}
-	return k.clock.Load() != nil
+	return k.IsAgreed()
 }
 
 // IsAgreed is that of the present Clock.
