@@ -10,7 +10,7 @@ import (
 	"harborline.example/tidemark/internal/store/turn"
 )
 
-// Choosing around one sample of a backlog reads up to an hour of its whole family, and a sender puts each sample of a series
+// Choosing around one sample of a backlog reads hours of its whole family, and a sender puts each sample of a series
 // in another request. So such a choice leaves the family in debt. Until further samples have paid that off, entries only make
 // the turns around them Unknown, and reads choose for themselves. The entry that clears the debt chooses for all of them.
 // Answers are the same either way.
@@ -126,7 +126,7 @@ func (sh *Shard) findDelayedMarker(m *member, affected segment.Range) {
 	defer f.release()
 	f.members = append(f.members, *m)
 	var end int64
-	switch err := f.load(*m, widened(segment.Range{MinT: m.life.MaxT, MaxT: m.life.MaxT}, dedup.Reach)); {
+	switch err := f.load(*m, widened(segment.Range{MinT: m.life.MaxT, MaxT: m.life.MaxT}, dedup.DelayedReach)); {
 	case errors.Is(err, errRemote):
 		last := max(sh.namedSpan(m.key, m.choice).MaxT, m.choice.othersUntil)
 		end = min(last+dedup.LongestDelay, affected.MaxT)

@@ -59,7 +59,7 @@ func (sh *Shard) agreedFrom(s *series) int64 {
 	from := sh.horizon.Time
 	if sh.horizon.Index > 0 && s.is(replicated) {
 		// That is beyond what findDelayedMarker may guess. The results of entries depend on it.
-		from += max(3510_000, dedup.Reach+2*dedup.LongestDelay)
+		from += max(3510_000, dedup.DelayedReach+2*dedup.LongestDelay)
 	}
 	return max(sh.floor, from)
 }

@@ -56,7 +56,7 @@ func scrapesBut(missed int, offset, interval float64) (scrapes []point) {
 }
 
 func TestAStandbyFillsAMissedScrapeAtLongIntervals(t *testing.T) {
-	for _, interval := range []float64{1200, 1500, 1800, 3600} {
+	for _, interval := range []float64{1200, 1500, 1800, 2400, 2700, 3300, 3600} {
 		for offset := 1 - interval/2; offset < interval/2; offset += 13 {
 			a := scrapesBut(5, interval, interval)
 			for _, missed := range []int{-1, 4, 6} {
@@ -65,14 +65,6 @@ func TestAStandbyFillsAMissedScrapeAtLongIntervals(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestKnownAMissedScrapeEveryFortyMinutesCanStayUnfilled(t *testing.T) {
-	var broken error
-	if len(shownOf(false, scrapesBut(5, 0, 2400), scrapesBut(-1, 900, 2400))) < 12 {
-		broken = errors.New("the scrape that only the standby has is hidden")
-	}
-	knownbug.Open(t, "pair-lone-hides-only-scrape", broken)
 }
 
 func TestAStandbyTakesOverHourlyScrapes(t *testing.T) {

@@ -8,10 +8,12 @@ import (
 
 // Times and durations are in milliseconds.
 const (
-	// Reach is how far from a sample another can lie and still affect whether it is shown. It holds a gap of 30 minutes.
+	// Reach is how far from a sample another can lie and still affect whether it is shown. It holds a gap of an hour.
 	// Only a lone sample needs more than sampleReach and histogramReach together.
 	// Torn scrapes have no bearing on a delayed marker, so LongestDelay adds nothing.
-	Reach = 1810_000
+	Reach = 3610_000
+	// DelayedReach is Reach for LastDelayed.
+	DelayedReach = sampleReach + LongestDelay
 	// sampleReach is the part of Reach for one series. It holds three gaps of five minutes, or one of fifteen.
 	sampleReach = 910_000
 	// histogramReach is the part of Reach for finding torn scrapes of a histogram. It holds two gaps of a beat.
