@@ -106,6 +106,9 @@ func TestTwoMembersElectALeaderWhenTheLongestLogThatTheySawIsGone(t *testing.T) 
 	t.Parallel()
 	leader, followers := startThree(t)
 	end := leader.logEnd()
+	for _, g := range followers { // One whose disk is still empty is no part of a majority.
+		require.Eventually(t, func() bool { return g.logEnd() != logEnd{} }, time.Minute, 10*time.Millisecond)
+	}
 	end.Index++ // an entry that never left the leader
 	for _, g := range followers {
 		g.net.gate.Store(&gate{term: end.Term, end: end})
