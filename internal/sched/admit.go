@@ -158,7 +158,8 @@ func (a *Admission) Admit(ctx context.Context, q Query) (Ticket, error) {
 	t.Cost = max(time.Duration(cost), t.Class.Turn())
 	here := a.cores.PressureOf(t.Class).Delay(max(t.Cost, 2*t.Class.Turn()))
 	there := q.Delay(t.Class, t.Cost)
-	if cost == 0 && !q.Light { // No query has ended yet, so this one is likely to be as large as those that wait.
+	// No query has ended yet, so this one is likely to be as large as those that wait. But one must get in for a cost to be learned.
+	if cost == 0 && !q.Light && a.open[t.Class].Load() > 0 {
 		there = q.Delay(t.Class, hopeless)
 	}
 	if err := a.judge(q, t.Class, t.Cost, here, there, now); err != nil {

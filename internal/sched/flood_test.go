@@ -219,6 +219,7 @@ func TestAFewGiantQueriesAreNoFlood(t *testing.T) {
 		for range 3 {
 			s.running.Go(func() { work(s.t.Context(), s.nodes[0], Fresh, 15*time.Second) })
 		}
+		time.Sleep(30 * ms) // The gateway hears of them before it knows any query's cost.
 		adHoc := &load{to: 40, perSecond: 5, cost: 20 * ms, shapes: 1000}
 		s.run(adHoc)
 		all := adHoc.between(0, 40)
