@@ -63,7 +63,8 @@ func (v *View) equal(o *View) bool {
 	sameStart := v.Fresh == o.Fresh && v.LastFresh == o.LastFresh && v.Seed.Equal(o.Seed)
 	sameLog := sameStart && v.Base == o.Base && v.Resumed == o.Resumed
 	sameTwins := sameList(v.Twins, o.Twins) && v.Parting == o.Parting
-	return sameLog && sameTwins && v.Unknown == o.Unknown
+	sameZones := (v.Zones == nil) == (o.Zones == nil) && slices.EqualFunc(v.Zones, o.Zones, slices.Equal)
+	return sameLog && sameTwins && sameZones && v.Unknown == o.Unknown
 }
 
 // sameList tells nil from empty. A cloned map shares its lists, so most need no look at their items.

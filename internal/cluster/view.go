@@ -25,6 +25,9 @@ type View struct {
 	// Cut is the Minority of the view from which all of Dropped went at once, if that had committed and no member has come or
 	// gone since. They need as many leases, so as they learn that they are out, others may be dropped in their place.
 	Cut int `json:"cut,omitempty"`
+	// Zones lists the members of each zone that may be dropped whole, beyond the Slack, before something commits under a view
+	// that has grown. Both that view and the committed one before it could drop them, and no other member has been dropped since.
+	Zones []IDs `json:"zones!,omitempty"`
 	// Base has committed, and the controller raises it within an epoch too. A log that ends before it has lost data.
 	Base Position `json:"base,omitzero"`
 	// Fresh says that no write that must be kept has been logged yet, nor will be under this view. Otherwise an empty log has lost data.
@@ -51,14 +54,21 @@ func Minority(members int) int { return max(1, (members-1)/2) }
 
 // OnlyTwins reports whether some members are all twins, which can be dropped together although they are no Minority.
 func (v *View) OnlyTwins(ids []ID) bool {
-	return !v.Parting && !slices.ContainsFunc(ids, func(id ID) bool { return !v.Twins.Has(id) })
+	return !v.Parting && v.Twins.HasAll(ids)
+}
+
+// InOneZone reports whether one of Zones has all of some members.
+func (v *View) InOneZone(ids []ID) bool {
+	return slices.ContainsFunc(v.Zones, func(zone IDs) bool { return zone.HasAll(ids) })
 }
 
 // Quorate reports whether those of some members that are present include one of any set that could go on without the
 // rest. The members are the view's, or those of an earlier one that it names.
 func (v *View) Quorate(members []ID, present func(ID) bool) bool {
 	absent := slices.DeleteFunc(slices.Clone(members), present)
-	return len(absent) == 0 || (len(members) > 2 && len(absent) <= Minority(len(members))) || (len(members) == 4 && v.OnlyTwins(absent))
+	areMinority := len(members) > 2 && len(absent) <= Minority(len(members))
+	areTwins := len(members) == 4 && v.Twins.HasAll(absent) && (!v.Parting || v.InOneZone(absent))
+	return len(absent) == 0 || areMinority || areTwins
 }
 
 // IDs is a list of members. In JSON a list of one is a plain string.
@@ -66,6 +76,11 @@ type IDs []ID
 
 // Has reports whether a member is listed.
 func (l IDs) Has(id ID) bool { return slices.Contains(l, id) }
+
+// HasAll reports whether some members are all listed.
+func (l IDs) HasAll(ids []ID) bool {
+	return !slices.ContainsFunc(ids, func(id ID) bool { return !l.Has(id) })
+}
 
 // MarshalJSON implements json.Marshaler.
 func (l IDs) MarshalJSON() ([]byte, error) {

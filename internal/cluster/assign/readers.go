@@ -274,8 +274,10 @@ func (h *heat) coolest(s int, below int64) []*node {
 	byKey(able, func(n *node) int64 { return int64(min(len(h.largeOn(s, n)), 1)) }) // What it would keep for both is not in the model.
 	for more := 1; len(h.placed[s])+len(extra)+more <= MaxHolders; more++ {
 		with := slices.Clone(extra)
+		// They join one by one, so a zone must fit as soon as the first has. The very first may be a twin until the second joins.
+		joined := min(len(extra)+more, max(len(extra)+1, 2))
 		for _, n := range able {
-			if !gains(n, more) || !h.zoneFits(s, append(with, n), n.zone, len(extra)+more) {
+			if !gains(n, more) || !h.zoneFits(s, append(with, n), n.zone, joined) {
 				continue
 			}
 			with = append(with, n)

@@ -211,3 +211,23 @@ func TestAHotShardThatMovesKeepsEachZoneAMinority(t *testing.T) {
 	}
 	require.Empty(t, w.m.Leaving)
 }
+
+// Readers join one by one, as their copies end. With three holders in each of two zones, the sixth would make a zone half the view.
+func TestReadersThatJoinInAnyOrderLeaveEachZoneDroppable(t *testing.T) {
+	w := newWorld(t, 1, small, 30, 3)
+	w.settle()
+	for range 4 {
+		sh := &w.m.Shards[9]
+		sh.View.InSync = sh.Holders()
+		w.r.Efforts = map[cluster.ID]cluster.Effort{}
+		for _, id := range w.nodes() {
+			w.r.Efforts[id] = cluster.Effort{CPU: 200_000, Behind: w.m.Members[id].Zone == "z1"}
+		}
+		for _, id := range sh.Holders() {
+			w.warm[replica{id, 9}] = true
+			w.r.Efforts[id] = cluster.Effort{CPU: 900_000, Reads: map[cluster.ShardID]int64{9: 880_000}}
+		}
+		Next(w.m, w.r)
+	}
+	require.Len(t, w.m.Shards[9].Holders(), 5)
+}

@@ -43,7 +43,7 @@ func (n *Node) Ask(id cluster.ShardID, since time.Duration, insist bool) {
 	}
 	peers := make([]*peer, 0, 8)
 	for _, l := range s.links {
-		if l.grants() {
+		if n.grants(l) {
 			peers = append(peers, l.peer)
 		}
 	}

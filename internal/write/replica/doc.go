@@ -27,6 +27,7 @@
 //     former members than that, View.Dropped, may still believe that they are in the view. So one of the grantors of
 //     each is a member, and accepts the view only once its own grants have lapsed. A joiner neither gives nor gets a
 //     lease until a view with it has opened. Twins give each other none, so both may be among the dropped.
+//     While a view grows, each member holds leases by the rules of the old view or of the new, so a zone may go if both allow it.
 //  6. A restarted replica neither answers, grants leases nor lets anything commit until it is trusted again: when a view names its new token; or, without a controller, when it has caught
 //     up and at least two other members, which must be all of them, confirm that the epoch is current.
 //  7. No write is logged under a view that is Fresh, and no empty log leads from one that is not. Only an operator

@@ -7,6 +7,14 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
+// This file has a node's state for one shard, and review, the step that acts on it. An event, such as a new map or a peer's message,
+// changes the state and marks the shard with touch. Then review works out what is due: to lead, to follow, to tell the peers, to
+// change the read permit, or to propose a view.
+//
+// A token names one life of a copy. It changes whenever the copy may have lost data, as at every restart. A copy is trusted if the
+// view names its present token, or if all other members have confirmed it. Only a trusted copy answers reads or lets writes commit.
+// A node is wanted if the map places the shard on it, and a member if the view lists it. A learner is wanted, and not yet a member.
+
 // shard is this node's copy of one shard, and what it knows of the others.
 type shard struct {
 	id    cluster.ShardID
@@ -16,8 +24,8 @@ type shard struct {
 	wanted    []cluster.ID  // in order of preference as the primary
 	member    bool          // of view.InSync
 	involved  bool          // a member, or wanted
-	adoptedAt time.Duration // Node.awake
-	ledSince  time.Duration // the same, for the first of the epochs in a row that we lead
+	adoptedAt time.Duration // Node.awake when we took the view
+	ledSince  time.Duration // Node.awake when our present run of epochs as the primary began
 	fence     time.Duration // Node.now at which our grants as a member have lapsed, if we are dropped
 
 	log     History
@@ -32,7 +40,7 @@ type shard struct {
 	stored   bool   // there may be something on disk
 	doubtful bool   // it has lost data, and has not been trusted since
 	damaged  bool   // parts of the store are unreadable
-	broken   bool   // all of it is
+	broken   bool   // the whole store is unreadable
 	seeded   uint32 // the last epoch in which we have looked in the bucket
 	copying  bool
 	copyAt   time.Duration // no copy starts before this
@@ -157,14 +165,15 @@ func (n *Node) adopt(s *shard, want *cluster.Shard, large bool) {
 	n.touch(s)
 }
 
-// enter begins an epoch. From here on nothing is taken from an older primary.
+// enter begins an epoch. From here on nothing is taken from an older primary. For each newly dropped member it sets a fence,
+// the time at which the last lease that we gave that member has lapsed.
 func (n *Node) enter(s *shard, v cluster.View) {
 	for _, id := range v.Dropped {
 		switch {
 		case s.view.Dropped.Has(id):
 		case id == n.id:
 			s.fence = n.now + LeaseTerm
-		default: // the grants of our last life are forgotten
+		default: // Our former process may have granted a lease just before we started.
 			l := s.link(n.peer(id))
 			l.fence = max(n.started, l.peer.granted) + LeaseTerm
 		}
@@ -177,7 +186,7 @@ func (n *Node) enter(s *shard, v cluster.View) {
 	s.troubleSince = n.awake
 	s.trusted = v.Token(n.id) == s.token
 	s.forked = !s.trusted && (s.forked || (s.precious() && s.contradicts(v.Base)))
-	s.doubtful = s.doubtful || (v.Epoch > 0 && !s.reachesBase()) // part of a peer's log will not make it intact
+	s.doubtful = s.doubtful || (v.Epoch > 0 && !s.reachesBase()) // It stays so while it catches up.
 	s.lead = nil
 	for _, l := range s.links {
 		l.awaited = false
@@ -191,7 +200,7 @@ func (n *Node) enter(s *shard, v cluster.View) {
 	}
 }
 
-// distrust gives up all that rested on our copy being whole.
+// distrust takes a new token, because our copy may no longer be whole. We stop leading, and must catch up to be trusted again.
 func (n *Node) distrust(s *shard) {
 	s.token++
 	s.trusted = false
@@ -254,9 +263,9 @@ func (n *Node) outdated(s *shard) bool {
 	})
 }
 
-// confirm trusts a restarted member without the controller. It must have caught up, and all the others must have said,
-// since it started, that the epoch is current: a later view would have kept one of them. A single other would not do,
-// because a view could have dropped it and kept us, before the disk made us forget.
+// confirm trusts our restarted copy without the controller. We must have caught up, and all other members must have said,
+// since we started, that the epoch is current: a later view would have kept one of them. A single other member would not do,
+// because a later view could have dropped it and kept us, and an old disk could have made us forget that view.
 func (n *Node) confirm(s *shard) {
 	if s.trusted || !s.member || len(s.view.InSync) < 3 || !s.pull.streaming || !s.applied || s.done < s.pull.target {
 		return
@@ -302,11 +311,15 @@ func (n *Node) tell(s *shard) {
 	}
 }
 
-// vouches reports whether our grants to a peer cover the shard. Until a view has opened it may be one that a controller
-// lost, and the shard may have gone on without its joiners' knowledge, so leases are only between earlier members.
-func (n *Node) vouches(l *link) bool {
+// vouches reports whether our grants to a peer cover the shard.
+func (n *Node) vouches(l *link) bool { return l.shard.trusted && n.sharesLeases(l) }
+
+// sharesLeases reports whether we may give a peer leases, and count the leases that it gives. Twins share none. Nor do joiners until
+// the view has opened: a controller may have lost that view, and the shard may have gone on without their knowledge.
+// Giving and counting must follow the same rule, or a member could mix the rules of two views. See zones.go.
+func (n *Node) sharesLeases(l *link) bool {
 	s, prior := l.shard, l.shard.view.PriorMembers()
-	return s.trusted && l.member && !s.apart(n.id, l.peer.id) && (s.opened() || (slices.Contains(prior, n.id) && slices.Contains(prior, l.peer.id)))
+	return l.member && !s.apart(n.id, l.peer.id) && (s.opened() || (slices.Contains(prior, n.id) && slices.Contains(prior, l.peer.id)))
 }
 
 func flag(f Flags, on bool) Flags {

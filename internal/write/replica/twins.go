@@ -24,14 +24,17 @@ func (n *Node) nameTwins(s *shard, next *cluster.View) {
 		return
 	}
 	joiner := next.InSync[slices.IndexFunc(next.InSync, func(id cluster.ID) bool { return !old.Has(id) })]
-	zone := n.m.Members[joiner].Zone
-	together := slices.DeleteFunc(slices.Clone(next.InSync), func(id cluster.ID) bool { return n.m.Members[id].Zone != zone })
-	if zone != "" && len(together) == 2 {
+	if together := n.inZoneOf(joiner, next.InSync); len(together) == 2 {
 		next.Twins = together
 	}
 }
 
 // apart reports whether two members must not grant each other leases.
 func (s *shard) apart(a, b cluster.ID) bool {
-	return s.view.Twins.Has(a) && s.view.Twins.Has(b) && (!s.view.Parting || !s.opened())
+	return s.view.Twins.Has(a) && s.view.Twins.Has(b) && s.twinsAreApart()
+}
+
+// twinsAreApart reports whether any two members are. A view names parted twins until the next one, which may never come.
+func (s *shard) twinsAreApart() bool {
+	return len(s.view.Twins) > 0 && (!s.view.Parting || !s.opened())
 }

@@ -8,6 +8,14 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
+// This file decides which view a node proposes next: the primary drops and adds members (upkeep), and a backup replaces a failed
+// primary (takeOver). Begin with wish, which picks the change, and propose, which builds the view.
+//
+// A view has opened once its primary has logged the epoch's first entry, and has committed once every member has that entry.
+// Until then a dropped member is unfenced: it may not know that it is out, and may still answer reads under its leases. So only a
+// few members may be unfenced at once. In a view of five, a read needs leases from two peers. If two members are dropped, each needs
+// a lease from a member that stays, and the new view waits until that lease has lapsed. Three could renew each other's leases for ever.
+
 // HasProposals reports whether Proposals may return any.
 func (n *Node) HasProposals() bool { return n.wishing }
 
@@ -60,13 +68,13 @@ func (n *Node) wish(s *shard) (change, bool) {
 	return change{primary: n.id, fault: true}, s.member && n.mayRecover(s)
 }
 
-// propose builds the view for a change, and takes on the duties that come with sending it.
+// propose builds the view for a change. The controller may accept it at any later time, so from now on commits wait for its joiners.
 func (n *Node) propose(s *shard, c change) cluster.View {
 	v := cluster.View{Epoch: s.view.Epoch + 1, Primary: c.primary, Base: s.view.Base, Resumed: s.resumed()}
 	if committed := s.log.At(s.commit); committed.Compare(v.Base) > 0 {
 		v.Base = committed
 	}
-	if s.view.GivesUp() { // or two of the worse logs would pass for intact
+	if s.view.GivesUp() { // Ours is the best log. With a lower base, two shorter logs would pass for intact.
 		v.Base = s.log.last
 	}
 	v.Fresh = (s.view.Epoch == 0 || s.view.Fresh) && v.Base == cluster.Position{}
@@ -104,6 +112,7 @@ func (n *Node) propose(s *shard, c change) cluster.View {
 		v.Prior = prior
 	}
 	n.nameTwins(s, &v)
+	v.Zones = n.droppableZones(s, &v, c.drop)
 	n.publishPermit(s)
 	return v
 }
@@ -114,9 +123,10 @@ func (l *link) caughtUp() bool {
 	return lead != nil && lead.serving && l.current() && l.feed.has(max(l.shard.commit, lead.floor))
 }
 
+// joins reports whether the next view adds the peer: it has caught up, and commits already wait for it.
 func (l *link) joins() bool { return l.awaited && l.caughtUp() }
 
-// verified reports whether a view may name the peer's present token.
+// verified reports whether the peer is known to hold all that has committed, so that a view may name its present token.
 func (l *link) verified() bool {
 	return (l.member && (l.says(Trusted) || l.caughtUp())) || l.joins()
 }
@@ -131,7 +141,8 @@ func (n *Node) unresponsive(l *link) bool {
 	return !n.alive(l.peer) || (!l.current() && n.awake-max(l.shard.adoptedAt, l.tokenSince) >= stuckAfter)
 }
 
-// excused reports whether a peer has asked to be left out, which is no use if we are no better, or its link or disk cannot keep up.
+// excused reports whether a peer should be left out: it says that it is unfit while we are fit, its link or disk cannot keep up,
+// or it has asked to go because it loses packets.
 func (n *Node) excused(l *link) bool {
 	return (l.peer.unfit && !n.unfit()) || n.hampers(l) || n.yielded(l)
 }
@@ -139,15 +150,14 @@ func (n *Node) excused(l *link) bool {
 // hampers reports whether a peer's link or disk is far worse than another member's.
 func (n *Node) hampers(l *link) bool { return n.clogged(l) || n.sluggish(l) }
 
-// writtenOff reports whether the operator has given up a node that no one hears from. That is the way out when
-// two members are gone for good, since nothing else can show that they are not granting each other leases. It may have
-// died only just before, so that counts once its last grants have lapsed.
+// writtenOff reports whether the operator has given up a node that no one hears from. If two members are gone for good, only the operator
+// can say that they are not granting each other leases. The node may have died just before, so its last grants must lapse first.
 func (n *Node) writtenOff(l *link) bool {
 	since, off := n.givenUp[l.peer.id]
 	return off && n.now-since >= LeaseTerm && !n.alive(l.peer)
 }
 
-// noteWriteOffs follows a new map.
+// noteWriteOffs records when a map first showed each node as written off.
 func (n *Node) noteWriteOffs() {
 	maps.DeleteFunc(n.givenUp, func(id cluster.ID, _ time.Duration) bool { return !n.m.Members[id].WrittenOff })
 	for id, mb := range n.m.Members {
@@ -163,7 +173,8 @@ func (n *Node) unheard(id cluster.ID) bool { return n.m.Members[id].State == clu
 // committed reports whether we know that something has committed in the present epoch.
 func (s *shard) committed() bool { return s.view.Epoch > 0 && s.log.At(s.commit).Epoch == s.view.Epoch }
 
-// slack returns how many members the next view may drop, whatever has become of those that were dropped before.
+// slack returns how many members the next view may drop, even if all that were dropped before are still unfenced. Each drop uses up
+// slack, and a commit restores it.
 func (s *shard) slack() int {
 	if s.committed() {
 		return cluster.Minority(len(s.view.InSync))
@@ -171,7 +182,7 @@ func (s *shard) slack() int {
 	return s.view.Slack
 }
 
-// unfenced returns the dropped members that the next view must still name.
+// unfenced returns the dropped members that may still hold or grant leases. The next view must name them again.
 func (n *Node) unfenced(s *shard) (ids cluster.IDs) {
 	for _, id := range s.view.Dropped {
 		if l := s.linkTo(id); !s.committed() && !l.joins() && !l.says(Ready) && !n.writtenOff(l) {
@@ -203,22 +214,28 @@ func (n *Node) spared(s *shard, ids ...cluster.ID) bool {
 // opened reports whether we have seen an entry of the present epoch.
 func (s *shard) opened() bool { return s.view.Epoch > 0 && s.log.last.Epoch == s.view.Epoch }
 
-// mayDrop reports whether the next view can do without some members, and whether those who stay can outwait their leases.
+// mayDrop reports whether the next view can do without some members. Enough copies must stay, and the unfenced members must be
+// unable to renew their leases among themselves.
 func (n *Node) mayDrop(s *shard, ids cluster.IDs) bool {
 	all := append(n.unfenced(s), ids...)
+	// The ids take the places of dropped members that have since been fenced. See View.Cut.
 	inPlace := len(all) <= s.view.Cut && len(ids) <= cluster.Minority(len(s.view.InSync))
-	return n.spared(s, ids...) && (len(ids) <= s.slack() || inPlace || len(all) == 1 || s.view.OnlyTwins(all))
+	oneZone := s.view.OnlyTwins(all) || s.view.InOneZone(ids)
+	return n.spared(s, ids...) && (len(ids) <= s.slack() || inPlace || len(all) == 1 || oneZone)
 }
 
-// othersAware reports whether all but some members have the present view, which a controller with an old log then cannot
-// miss. No one is dropped before that.
+// othersAware reports whether all members except ids have the present view. No member is dropped before that, so that a controller
+// with an old log is sure to learn of the view from those who stay.
 func (n *Node) othersAware(s *shard, ids cluster.IDs) bool {
 	return s.opened() || !slices.ContainsFunc(s.links, func(l *link) bool { return l.member && !ids.Has(l.peer.id) && !l.current() && !n.writtenOff(l) })
 }
 
-// mayGrow reports whether a view that we lead may take joiners. If no one else knows of it, we could forget it in a restart, and two
-// others could confirm us in their epoch, which would then commit without the joiners.
+// mayGrow reports whether a view that we lead may take joiners. It may not while we alone know of the view and two peers are in an older epoch.
+// We could forget the view in a restart, and those two could confirm us in their epoch, which would then commit without the joiners.
 func (n *Node) mayGrow(s *shard) bool {
+	if n.commitsFirst(s) {
+		return false
+	}
 	if s.opened() {
 		return true
 	}
@@ -234,7 +251,8 @@ func (n *Node) mayGrow(s *shard) bool {
 	return unaware < 2
 }
 
-// burdens returns members that the view would be better without, as many as may go at once.
+// burdens returns the members to drop, as many as may go at once: those that are failing, and those that the map no longer wants.
+// Members that lack an unopened view come first, since othersAware fails while they stay. Dead members come next.
 func (n *Node) burdens(s *shard) (ids cluster.IDs) {
 	for _, first := range [...]func(*link) bool{
 		func(l *link) bool { return !s.opened() && !l.current() && !n.writtenOff(l) },
@@ -256,7 +274,7 @@ func (n *Node) burdens(s *shard) (ids cluster.IDs) {
 	return ids
 }
 
-// myTurn reports whether the rivals who are preferred to us have had their time to propose.
+// myTurn reports whether we have waited rankDelay for each rival that is preferred to us, so that nodes seldom propose at once.
 func (n *Node) myTurn(s *shard, since time.Duration, rival func(*link) bool) bool {
 	var wait time.Duration
 	for _, l := range s.links {
@@ -287,12 +305,12 @@ func (n *Node) mayFound(s *shard) bool {
 	return s.involved && present >= min(2, len(s.wanted)) && n.myTurn(s, s.troubleSince, func(l *link) bool { return l.wanted && n.offers(l) })
 }
 
-// upkeep is the primary's wish: to drop who holds writes up, add who has caught up, and converge on the map.
+// upkeep is the primary's wish: to drop members that hold writes up, name copies that have caught up, or hand over to the preferred primary.
 func (n *Node) upkeep(s *shard) (change, bool) {
 	c, due := change{primary: n.id, drop: n.burdens(s)}, (len(s.view.Dropped) > 0 || s.baseless()) && s.lead.opening != 0 && s.commit >= s.lead.opening
 	for _, l := range s.links {
 		renamed := l.verified() && l.deposed()
-		abandoned := l.proposed && (!n.alive(l.peer) || n.excused(l) || !l.feed.heard) // only a new epoch ends the wait for it
+		abandoned := l.proposed && (!n.alive(l.peer) || n.excused(l) || !l.feed.heard) // Commits wait for a proposed joiner until the epoch ends.
 		due = due || renamed || abandoned
 		c.fault = c.fault || ((abandoned || c.drop.Has(l.peer.id)) && n.failing(s, l))
 	}
@@ -337,7 +355,7 @@ func (n *Node) handOver(s *shard) (change, bool) {
 // the controller.
 func (n *Node) takeOver(s *shard) (change, bool) {
 	c, p := change{primary: n.id, fault: true}, s.linkTo(s.view.Primary)
-	failed := p == nil || n.unresponsive(p) || p.deposed() // without a link, the primary was our last life
+	failed := p == nil || n.unresponsive(p) || p.deposed() // Without a link, the primary was this node before its restart.
 	failed = failed || (n.unheard(s.view.Primary) && !n.unheard(n.id) && !n.unfit())
 	if !failed && !n.excused(p) {
 		s.troubleSince = n.awake
@@ -356,7 +374,7 @@ func (n *Node) takeOver(s *shard) (change, bool) {
 	if p == nil && slices.ContainsFunc(s.links, rival) && n.awake-s.troubleSince < time.Duration(len(s.view.InSync)-1)*rankDelay {
 		return c, false
 	}
-	// One that cannot be spared yet still makes way if a copy waits to catch up, since only the primary feeds it.
+	// An excused primary that cannot be dropped yet is still replaced if a copy waits to catch up, since only the primary feeds that copy.
 	starved := slices.ContainsFunc(s.links, func(l *link) bool { return l != p && (l.member || l.wanted) && n.offers(l) && !n.whole(l) })
 	return c, company && (failed || len(c.drop) > 0 || starved) && n.myTurn(s, s.troubleSince, rival)
 }

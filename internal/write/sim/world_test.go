@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/level"
 )
 
 const ms = time.Millisecond
@@ -20,6 +21,7 @@ type bugs struct {
 	trustRestarted  bool // a process keeps the tokens of its last life, and so goes on leading its epoch
 	forgetDropped   bool // views lose their Dropped, so no one waits for leases to lapse
 	endlessSlack    bool // any number of members may be dropped before the first of them is fenced
+	anyZone         bool // a view that names a zone lets any members go with it
 	eagerCheckpoint bool // checkpoints are published before they commit
 
 	skipConfirming bool // a reader trusts its lease
@@ -48,6 +50,7 @@ type world struct {
 
 	heard     []time.Duration // each node's last heartbeat, if the controller follows them
 	zoned     bool            // the members name their zones
+	zones     []string        // each node's, if set
 	unmounted bool            // some nodes run without their volumes, so no other may lose data
 
 	blocked map[[2]int]bool // from, to; the controller is number len(nodes)
@@ -97,6 +100,7 @@ func newWorld(seed uint64, nodes, copies, shards int, b bugs) *world {
 		blocked: map[[2]int]bool{}, arrival: map[[2]int]time.Duration{}, ledgers: make([]ledger, shards),
 	}
 	m := &cluster.Map{Copies: copies, Members: map[cluster.ID]cluster.Member{}, Shards: make([]cluster.Shard, shards)}
+	m.Reached = level.Newest
 	for i := range nodes {
 		n := &node{w: w, index: i, id: cluster.ID(rune('a' + i)), rate: 0.98 + 0.04*w.rng.Float64(), disk: newDisk(shards)}
 		w.nodes, m.Members[n.id] = append(w.nodes, n), n.member()
@@ -228,6 +232,9 @@ func (w *world) decide(from *node, proposals []cluster.Proposal) {
 			}
 			if w.bugs.endlessSlack {
 				p.View.Slack = len(w.nodes)
+			}
+			if w.bugs.anyZone && p.View.Zones != nil {
+				p.View.Zones = []cluster.IDs{p.View.InSync}
 			}
 			if old := m.Shards[p.Shard].View; old.Epoch > 0 && old.Primary != from.id {
 				w.count["takeover"]++

@@ -10,8 +10,13 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 )
 
-// zone deals the nodes out to three zones, so that d shares one with a.
-func (n *node) zone() string { return string(rune('0' + n.index%3)) }
+// zone deals the nodes out to three zones, so that d shares one with a, unless a test has chosen their zones.
+func (n *node) zone() string {
+	if n.w.zones != nil {
+		return n.w.zones[n.index]
+	}
+	return string(rune('0' + n.index%3))
+}
 
 func (w *world) useZones() {
 	w.zoned = true
@@ -38,6 +43,15 @@ func (w *world) moveInZone(joiner *node) {
 	w.after(w.lasting(), func() { want(slices.Replace(slices.Clone(from), i, i+1, joiner.id)) })
 }
 
+// addReader gives a shard one more holder. Two in turn make twins, and then part them.
+func (w *world) addReader(reader *node) {
+	if slices.Contains(w.current().Shards[0].Holders(), reader.id) {
+		return
+	}
+	w.note("move", 0, reader.id)
+	w.publish(func(m *cluster.Map) { m.Shards[0].Readers = append(slices.Clone(m.Shards[0].Readers), reader.id) })
+}
+
 func (w *world) cutOffZone(of *node) {
 	inside := func(i int) bool { return i < len(w.nodes) && w.nodes[i].zone() == of.zone() }
 	w.block("partition", func(from, to int) bool { return inside(from) != inside(to) })
@@ -47,6 +61,25 @@ func (w *world) crashZone(of *node) {
 	for _, n := range w.nodes {
 		if n.zone() == of.zone() {
 			w.crash(n)
+		}
+	}
+}
+
+// loseZone kills a zone or cuts it off, until the world is healed.
+func (w *world) loseZone(zone string) {
+	kills := w.chance(0.3)
+	outside := []int{w.controller()}
+	for _, n := range w.nodes {
+		if n.zone() != zone {
+			outside = append(outside, n.index)
+		}
+	}
+	w.note("zone lost", zone)
+	for _, n := range w.nodes {
+		if n.zone() == zone && kills {
+			n.kill(true)
+		} else if n.zone() == zone {
+			w.cut(n.index, outside...)
 		}
 	}
 }
@@ -62,6 +95,12 @@ func inZones(kinds func(*world) []func(*node)) func(uint64, func(string, ...any)
 
 func TestRandomFaultsInZones(t *testing.T) {
 	runWorlds(t, inZones((*world).operatorFaults), "view without several")
+}
+
+func TestRandomFaultsAsReadersComeInZones(t *testing.T) {
+	runWorlds(t, inZones(func(w *world) []func(*node) {
+		return append(w.faults(), slices.Repeat([]func(*node){w.addReader}, 12)...)
+	}), "view without several")
 }
 
 func TestRandomLossesOfTheControllersLogInZones(t *testing.T) {
