@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/sched"
@@ -38,7 +38,7 @@ func (e slowEngine) Query(ctx context.Context, req engine.Request) (*engine.Resu
 }
 
 func TestOnlyItsClientTimesOutAQueryThatHasLostItsSummary(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		_, e := newServer(Config{})
 		s := New(Config{Engine: slowEngine{e, sched.NewAdmission(sched.New(1), 100, time.Now)}})
 		for params, want := range map[string]time.Duration{
@@ -60,7 +60,7 @@ func TestOnlyItsClientTimesOutAQueryThatHasLostItsSummary(t *testing.T) {
 
 // The test above requires the opposite, for the promise that a plan change fails no query.
 func TestKnownAQueryThatHasLostItsSummaryOutlastsTheLimitOnARead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		_, e := newServer(Config{})
 		s, began := New(Config{Engine: slowEngine{e, sched.NewAdmission(sched.New(1), 100, time.Now)}}), time.Now()
 		var broken error

@@ -12,7 +12,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/golang/snappy"
@@ -21,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/write/route"
 	"harborline.example/tidemark/internal/write/routetest"
 )
@@ -105,7 +105,7 @@ const v1Message, v2Message = "prometheus.WriteRequest", "io.prometheus.write.v2.
 
 func TestAnOversizedWriteMayTakeAsLongAsItsSenderWaits(t *testing.T) {
 	for message, body := range longBodies(t) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			site, began := newSlowSite(t), time.Now()
 			status, text := replyOn(t, site.post(message, body, len(body)))
 			require.Equal(t, http.StatusBadRequest, status, text)
@@ -119,7 +119,7 @@ func TestAnOversizedWriteMayTakeAsLongAsItsSenderWaits(t *testing.T) {
 func TestAnOversizedWriteEndsWhenItsSenderGoes(t *testing.T) {
 	bodies := longBodies(t)
 	for message, body := range bodies {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			site := newSlowSite(t)
 			conn := site.post(message, body, len(body))
 			time.Sleep(10 * time.Second)
@@ -129,7 +129,7 @@ func TestAnOversizedWriteEndsWhenItsSenderGoes(t *testing.T) {
 			require.Less(t, len(site.Samples()), longSeries/2, message)
 		})
 	}
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		status, text := replyOn(t, newSlowSite(t).post(v1Message, bodies[v1Message], len(bodies[v1Message])/2))
 		require.Equal(t, http.StatusServiceUnavailable, status, text)
 		require.Contains(t, text, "reading the body")
@@ -152,7 +152,7 @@ func refsBody(t *testing.T) []byte {
 
 func TestAnOversizedWriteThatHasComeWholeHasNoReadDeadline(t *testing.T) {
 	body := snappy.Encode(nil, refsBody(t))
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		site, began := newSlowSite(t), time.Now()
 		status, text := replyOn(t, site.post(v2Message, body, len(body)))
 		require.Equal(t, http.StatusBadRequest, status, text)
@@ -166,7 +166,7 @@ func TestAHangUpIsNoticedBehindALongLastField(t *testing.T) {
 	noise := make([]byte, 16<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
 	body := snappy.Encode(nil, protowire.AppendBytes(protowire.AppendTag(refsBody(t), 9, protowire.BytesType), noise))
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		site := newSlowSite(t)
 		conn := site.post(v2Message, body, len(body))
 		time.Sleep(10 * time.Second)

@@ -8,11 +8,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/fault"
 )
 
@@ -49,7 +49,7 @@ type site struct {
 
 func simulate(t *testing.T, f func(*site)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := &site{Admission: NewAdmission(simulated(4), 2048, time.Now), t: t, nodes: [2]*Cores{simulated(1), simulated(1)}, began: time.Now()}
 		hear := func() {
 			for n, node := range s.nodes {
@@ -309,7 +309,7 @@ func TestADisplacedQueryIsNeverRefused(t *testing.T) {
 }
 
 func TestClassesShareByWeightAndNoneStarves(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := simulated(2)
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
@@ -328,7 +328,7 @@ func TestClassesShareByWeightAndNoneStarves(t *testing.T) {
 }
 
 func TestEqualJobsEndOneAfterAnother(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c, began := simulated(1), time.Now()
 		var all sync.WaitGroup
 		for i := range 5 {
@@ -343,7 +343,7 @@ func TestEqualJobsEndOneAfterAnother(t *testing.T) {
 }
 
 func TestAWorkerThatBlocksInItsTurnDoesNotKeepTheCore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c, unlocked := simulated(1), make(chan struct{})
 		blocked := c.Begin(Upkeep)
 		require.NoError(t, blocked.Wait(t.Context()))

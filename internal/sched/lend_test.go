@@ -6,11 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/sched"
 )
 
 func TestAWorkerThatWaitsForTheNetworkLendsItsCore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		cores := sched.New(1)
 		var workers []*sched.Worker
 		for range 3 {

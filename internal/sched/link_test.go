@@ -4,15 +4,16 @@ import (
 	"cmp"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/bubble"
 )
 
 // Panels of 10 MB and 200 MB ask 120 MB a second of a link that carries 100, and the small ones alone would fill it.
 func TestAFullLinkStarvesNoReplyAndTellsItsBacklog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const mb = 1_000_000
 		type query struct {
 			Transfer

@@ -3,11 +3,12 @@ package sched
 import (
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/bubble"
 )
 
 func TestSlowTurnsMakeRoomOnlyOnIdleCores(t *testing.T) {
@@ -17,7 +18,7 @@ func TestSlowTurnsMakeRoomOnlyOnIdleCores(t *testing.T) {
 		"they wait for a disk":              {idle: cores, running: workers},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				process := &Cores{count: func() int { return cores }, yield: func(bool) {}, idle: func() int { return c.idle }, epoch: time.Now()}
 				var working sync.WaitGroup
 				defer working.Wait()

@@ -5,18 +5,18 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/tenant"
 )
 
 func TestOneTenantsFloodCostsAnotherNoQueryAndAtMostHalfItsPace(t *testing.T) {
 	const cost = 100 * time.Millisecond
 	for _, tenants := range [][2]tenant.Scope{{"a", "b"}, {"", "b"}, {"a", ""}} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			node, a := simulated(1), NewAdmission(simulated(1), 200, time.Now)
 			ctx, cancel := context.WithCancel(t.Context())
 			ask := func(owner tenant.Scope) error {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/fault"
 )
 
@@ -33,7 +34,7 @@ func evaluate(t *testing.T, a *Admission, h *History, begun *atomic.Int64) {
 }
 
 func TestFreshQueriesWaitForTheCoreThatAnEstablishedOneHas(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Second) })
 		a := NewAdmission(simulated(1), 2048, time.Now)
 		var established, fresh atomic.Int64
@@ -56,7 +57,7 @@ func TestFreshQueriesWaitForTheCoreThatAnEstablishedOneHas(t *testing.T) {
 }
 
 func TestAFloodedGatewayRefusesNewTextsBeforeItParsesThem(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Second) })
 		a := NewAdmission(simulated(1), 2048, time.Now)
 		a.dashboard("old").established.Store(true)
@@ -75,7 +76,7 @@ func TestAFloodedGatewayRefusesNewTextsBeforeItParsesThem(t *testing.T) {
 }
 
 func TestEstablishedQueriesThatRanAloneEarnFreshOnesNoClaim(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Second) })
 		cores := simulated(1)
 		a := NewAdmission(cores, 2048, time.Now)

@@ -3,14 +3,15 @@ package sched
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/bubble"
 )
 
 func TestTimeLeftIsUntilTheFirstLimitThatHolds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ctx, stop := WithMaxTimeout(t.Context())
 		defer stop()
 		ctx, cancel := context.WithTimeout(ctx, time.Hour)

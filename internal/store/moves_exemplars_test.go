@@ -3,12 +3,12 @@ package store_test
 import (
 	"math"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/exemplar"
@@ -49,7 +49,7 @@ func (c *moving) exemplarBytes() (bytes int64) {
 }
 
 func TestAMoveEvictsNoExemplarThatFitsItsNode(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		_, _, budget := movingWithExemplars(t, 0)
 		c, st, before := movingWithExemplars(t, budget)
 		trimAll := func() {

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
@@ -204,7 +205,7 @@ func TestKnownAFileThatFitsNeitherDiskNorMemoryStays(t *testing.T) {
 }
 
 func TestALateWriteNeedsNoRoomInTheCache(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		a := newArchive(t, 2, store.Options{CacheBytes: 1})
 		fill := func(b *batch.Builder) {
 			b.Float(b.Define(archivePod(0, 0)), 5, archiveValue(0, 5))
@@ -225,7 +226,7 @@ func TestALateWriteNeedsNoRoomInTheCache(t *testing.T) {
 
 func TestObjectsThatFailDoNotFailReadsOfOthers(t *testing.T) {
 	for periods, cause := range map[int]error{1: errors.New("input/output error"), 3: fs.ErrPermission} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			a := newArchive(t, periods, store.Options{})
 			other := &archive{t: t, bucket: new(storetest.Bucket), Shard: storetest.Open(t, a.Store, 8)}
 			other.writePeriod()
@@ -309,7 +310,7 @@ func TestACatalogsDuplicateHasTheSameBytesEachTime(t *testing.T) {
 }
 
 func TestKnownNothingLooksForDamageInRemoteSamples(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		a := newArchive(t, 1, store.Options{})
 		a.bucket.Bytes(a.bucket.Latest.Remote()[0])[100]++
 		for range 30 {

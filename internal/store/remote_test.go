@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/store"
@@ -96,7 +97,7 @@ func (a *archive) requireWhole() {
 }
 
 func TestOldSamplesLeaveTheDiskAndAreReadThroughTheCache(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		a := newArchive(t, 3, store.Options{})
 		require.Zero(t, a.Usage().Samples)
 		require.Less(t, a.Usage().Bytes, a.RemoteUsage().Bytes/50)
@@ -125,7 +126,7 @@ func TestRemoteFilesMerge(t *testing.T) {
 }
 
 func TestABucketThatHangsRefusesOldReadsAndHoldsUpNothingElse(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		a := newArchive(t, 2, store.Options{})
 		a.bucket.OnOpen(func(ctx context.Context) error {
 			<-ctx.Done()
@@ -179,7 +180,7 @@ func TestADamagedObjectIsNamedAndNeverCached(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				a := newArchive(t, 3, store.Options{})
 				object := a.bucket.Latest.Remote()[0]
 				whole := a.bucket.Bytes(object)

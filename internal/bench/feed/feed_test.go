@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -25,6 +24,7 @@ import (
 	"harborline.example/tidemark/internal/bench/feed"
 	"harborline.example/tidemark/internal/bench/oracle"
 	"harborline.example/tidemark/internal/bench/world"
+	"harborline.example/tidemark/internal/bubble"
 )
 
 func newWorld(t testing.TB, scale float64, native bool) *world.World {
@@ -103,7 +103,7 @@ func startLive(t *testing.T, cfg feed.Config) (f *feed.Feed, stop func() error) 
 
 func TestLiveKeepsPaceInRequestsLikePrometheus(t *testing.T) {
 	w := newWorld(t, 0.002, false)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var mu sync.Mutex
 		var samples, requests, largest int
 		f, stop := startLive(t, feed.Config{World: w, Receiver: receiver(func() error { return nil }), OnAck: func(a feed.Ack) {
@@ -129,7 +129,7 @@ func TestLiveKeepsPaceInRequestsLikePrometheus(t *testing.T) {
 
 func TestFailedWritesStayInFlightAndHoldWaitsForThem(t *testing.T) {
 	w := newWorld(t, 0.0005, false)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var healed atomic.Bool
 		f, stop := startLive(t, feed.Config{World: w, Receiver: receiver(func() error {
 			if healed.Load() {
@@ -236,7 +236,7 @@ func TestTheOracleHasReplicaAsSamplesAndThenReplicaBs(t *testing.T) {
 			acked  feed.Marks
 			origin int64
 		)
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			origin = time.Now().UnixMilli()
 			f, stop := startLive(t, feed.Config{World: w, Receiver: &sent, V2: v2, Pairs: feed.ADown})
 			f.ScheduleOutage(time.Now().Add(5 * time.Minute))

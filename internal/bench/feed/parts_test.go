@@ -4,13 +4,13 @@ import (
 	"context"
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/bench/client"
 	"harborline.example/tidemark/internal/bench/feed"
+	"harborline.example/tidemark/internal/bubble"
 )
 
 // slowStore acknowledges every write, and shows what the part had loaded some time ago.
@@ -26,7 +26,7 @@ func (s slowStore) Query(context.Context, client.Query, bool) (client.Answer, er
 func TestAStoreThatHidesProgressIsBlamed(t *testing.T) {
 	w := newWorld(t, 0.0005, false)
 	for behind, blamed := range map[time.Duration]bool{0: false, 10 * time.Second: false, 20 * time.Second: true, time.Hour: true} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			store, now := slowStore{behind}, time.Now()
 			f := feed.New(feed.Config{World: w, Receiver: store, Part: feed.Part{Of: 2}, Origin: 1, Loaded: now.Add(time.Hour).UnixMilli()})
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

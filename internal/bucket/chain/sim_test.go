@@ -18,6 +18,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/bucket/object"
 	"harborline.example/tidemark/internal/bucket/object/objecttest"
 	"harborline.example/tidemark/internal/cluster"
@@ -38,7 +39,7 @@ func TestNothingIsDeletedByMistake(t *testing.T) {
 	var deleted, steppedBack, forks, takeOvers int
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				w := newWorld(t, seed)
 				defer w.drain()
 				w.run(seed%2 == 1)

@@ -3,18 +3,18 @@ package uploader
 import (
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/bucket/chain"
 	"harborline.example/tidemark/internal/bucket/object/objecttest"
 	"harborline.example/tidemark/internal/cluster"
 )
 
 func TestAClusterWithASlowClockKeepsItsBucket(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := objecttest.NewMemory(time.Now)
 		beat := func() {
 			late := time.Now().Add(-time.Hour).Format(time.RFC3339Nano)
@@ -35,7 +35,7 @@ func TestTheBeatDoesNotRestOnShardZero(t *testing.T) {
 }
 
 func TestAnHeirsOwnLateBeatDoesNotStopItsTakeover(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := objecttest.NewMemory(time.Now)
 		time.AfterFunc(time.Second, func() {
 			require.NoError(t, s.Put(t.Context(), beatKey, strings.NewReader(beatOf("new", time.Now()))))

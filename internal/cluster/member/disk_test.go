@@ -6,11 +6,11 @@ import (
 	"os"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/feed"
 	"harborline.example/tidemark/internal/cluster/placement"
@@ -174,7 +174,7 @@ func TestALogThatIsHalfFullIsFoldedWhenNoSaveWaits(t *testing.T) {
 	if len(read(t, d.logPath)) == 0 {
 		t.Fatal("a save has waited for the fold")
 	}
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		a := &Agent{head: r, saved: r, toSave: newKick()}
 		a.ctx, a.stop = context.WithCancelCause(t.Context())
 		a.toSave.send()

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/bubble"
 )
 
 func TestASaveThatHangsHoldsUpNoMap(t *testing.T) {
@@ -14,7 +16,7 @@ func TestASaveThatHangsHoldsUpNoMap(t *testing.T) {
 	first = saveVersions(t, d, first, 1)
 	second := saveVersions(t, d, first, 1)
 	third := saveVersions(t, d, second, 1)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		a := &Agent{head: second, saved: first, tried: first.state, oldest: 1, toSave: newKick()}
 		a.ctx, a.stop = context.WithCancelCause(t.Context())
 		thaw := make(chan error)
@@ -41,7 +43,7 @@ func TestNoMapWaitsForADiskThatIsKnownToHang(t *testing.T) {
 	d, first := load(t, t.TempDir())
 	first = saveVersions(t, d, first, 1)
 	second := saveVersions(t, d, first, 1)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		a := &Agent{head: second, saved: first, tried: first.state, oldest: 1, toSave: newKick()}
 		a.ctx, a.stop = context.WithCancelCause(t.Context())
 		a.SetHooks(Hooks{DiskHangs: func() bool { return true }})

@@ -7,12 +7,12 @@ import (
 	"fmt"
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/plan"
@@ -54,7 +54,7 @@ type world struct {
 }
 
 func run(t *testing.T, gateways int, body func(*world)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := &world{T: t, plan: plan.Empty(), budget: 1 << 40, warmUp: 2 * time.Second, born: map[plan.ID]time.Time{}, added: map[string]int{}}
 		w.fleet = plan.Fleet{
 			Map:     &cluster.Map{Layout: placement.Layout{Shards: 1, Spread: 1}, Copies: 1, Shards: []cluster.Shard{{Warm: []cluster.ID{"n"}}}},

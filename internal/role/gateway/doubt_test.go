@@ -4,16 +4,16 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
 )
 
 func TestAShardIsInDoubtWithNoControllerForAMinuteAndACopyMissing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		m := &cluster.Map{Copies: 3}
 		for _, inSync := range [][]cluster.ID{{"a", "b", "c"}, {"a", "b", "silent"}, {"a", "b"}} {
 			m.Shards = append(m.Shards, cluster.Shard{View: cluster.View{InSync: inSync}})

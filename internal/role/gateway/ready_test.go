@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 )
@@ -53,7 +53,7 @@ func TestAGatewayStepsAsideOnlyForABetterOne(t *testing.T) {
 	} {
 		require.Equal(t, tc.becomesReady, tc.found.readiness().ready(t.Context()) == nil, name)
 
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			var s surroundings
 			r := s.readiness()
 			require.NoError(t, r.ready(t.Context()))
@@ -64,7 +64,7 @@ func TestAGatewayStepsAsideOnlyForABetterOne(t *testing.T) {
 }
 
 func TestASlowCheckDoesNotFailALoadBalancersProbe(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var s surroundings
 		r := s.readiness()
 		require.NoError(t, r.ready(t.Context()))
@@ -80,7 +80,7 @@ func TestASlowCheckDoesNotFailALoadBalancersProbe(t *testing.T) {
 }
 
 func TestASmallFleetIsAskedAtEveryProbe(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var s surroundings
 		r := s.readiness()
 		require.NoError(t, r.ready(t.Context()))
@@ -90,7 +90,7 @@ func TestASmallFleetIsAskedAtEveryProbe(t *testing.T) {
 }
 
 func TestALargeFleetIsNotAskedAtEveryProbe(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var s surroundings
 		r := s.readiness()
 		m := r.currentMap()

@@ -6,11 +6,12 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/bubble"
 )
 
 func TestARemovedTokenStopsWorking(t *testing.T) {
@@ -19,7 +20,7 @@ func TestARemovedTokenStopsWorking(t *testing.T) {
 		"it was the last":         func(int) string { return "# read removed\n" },
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				path := filepath.Join(t.TempDir(), "tokens")
 				require.NoError(t, os.WriteFile(path, []byte("read removed\n"), 0o600))
 				tokens, _, err := HTTPConfig{TokenFile: path}.readFiles()

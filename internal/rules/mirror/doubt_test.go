@@ -3,11 +3,11 @@ package mirror
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/register"
 )
 
@@ -23,7 +23,7 @@ func (s *doubtingShard) Changes(ctx context.Context, since uint64) (register.Cha
 }
 
 func TestAVersionInDoubtIsShownButNeverKept(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		confirmed := register.Register{Key: "group", Version: 1, Value: []byte("confirmed")}
 		cutOff := register.Register{Key: "group", Version: 2, Value: []byte("cut off")}
 		shard := &doubtingShard{fixedShard{Register: cutOff}, true}

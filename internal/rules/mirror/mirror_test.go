@@ -3,11 +3,11 @@ package mirror
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/register"
 )
 
@@ -24,7 +24,7 @@ func (s fixedShard) Changes(context.Context, uint64) (register.Changes, error) {
 }
 
 func TestACopyIsAsOldAsItsLastRead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		shard := fixedShard{Register: register.Register{Key: "quotas", Version: register.Version(0).Next(time.Now(), 1), Value: []byte("{}")}}
 		first, second := New(shard, func(string) {}), New(shard, func(string) {})
 		require.NoError(t, first.Sync(t.Context()))

@@ -11,12 +11,13 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/bubble"
 )
 
 // slowAlertmanager takes 150 ms for a request, and notes when each alert came.
@@ -79,7 +80,7 @@ func requireOnTime(t *testing.T, began time.Time, came []time.Time, delay time.D
 func takeAll(string) int { return http.StatusOK }
 
 func TestEachAlertOfAGrowingStormIsSentAndRepeated(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		began := time.Now()
 		came := receive(t, takeAll, func() []Batch {
 			return []Batch{batchOf("", "pod", 10_000+int(time.Since(began).Seconds()), ""), batchOf("", "other", 1, "")}
@@ -92,7 +93,7 @@ func TestEachAlertOfAGrowingStormIsSentAndRepeated(t *testing.T) {
 }
 
 func TestFlappingAlertsHoldUpNoOtherTenant(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		began := time.Now()
 		came := receive(t, takeAll, func() (all []Batch) {
 			for rule := range 1000 {
@@ -106,7 +107,7 @@ func TestFlappingAlertsHoldUpNoOtherTenant(t *testing.T) {
 
 func TestAlertsThatAreRefusedHoldUpNoOthers(t *testing.T) {
 	for _, refusal := range []int{http.StatusRequestEntityTooLarge, http.StatusForbidden, http.StatusBadGateway} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			began := time.Now()
 			proxy := func(body string) int {
 				if len(body) > 300_000 {

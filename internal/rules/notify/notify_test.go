@@ -6,10 +6,11 @@ import (
 	"net/url"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/bubble"
 )
 
 // alertmanagers behave as their host names say, and count their requests.
@@ -37,7 +38,7 @@ func (a *alertmanagers) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestEachAlertmanagerIsServedByItself(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		far := &alertmanagers{requests: map[string]int{}}
 		cfg := Config{Client: &http.Client{Transport: far}, Logger: slog.New(slog.DiscardHandler)}
 		cfg.Batches = func() []Batch {

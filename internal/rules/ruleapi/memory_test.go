@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/fault"
 )
 
@@ -26,7 +27,7 @@ func TestAFileThatCannotFitIsRefusedBeforeItIsParsed(t *testing.T) {
 }
 
 func TestLargeFilesAreParsedInTurn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		b := newBudget(256 << 20)
 		file := strings.Repeat("- {record: r, expr: up}\n", 30_000)
 		var begun atomic.Int32

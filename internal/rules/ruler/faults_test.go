@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -15,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/rules"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/rules/ruleset"
 )
@@ -62,7 +62,7 @@ func TestRandomFaultsLeaveWhatAnUndisturbedPrometheusWould(t *testing.T) {
 	for _, seed := range []uint64{11956106171751498386, 17952129153581464656, rand.Uint64(), rand.Uint64()} {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runFaults(t, rand.New(rand.NewPCG(seed, 0))) })
+			bubble.Test(t, func(t *testing.T) { runFaults(t, rand.New(rand.NewPCG(seed, 0))) })
 		})
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strconv"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
@@ -12,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/register"
 	"harborline.example/tidemark/internal/rules/ruleset"
@@ -21,7 +21,7 @@ import (
 // scenario runs a test on one gateway, which has one group of some rules.
 func scenario(t *testing.T, rules string, test func(t *testing.T, g *gateway)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		g := newWorld(t).start("a", 0, nil)
 		g.load(groupOf("g", rules))
 		test(t, g)

@@ -2,9 +2,10 @@ package limit
 
 import (
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/bubble"
 )
 
 func claimOf(quota int64, series uint64) Claim {
@@ -12,7 +13,7 @@ func claimOf(quota int64, series uint64) Claim {
 }
 
 func TestAnEndMakesRoomAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newShards()
 		require.Zero(t, c.write(t, 1000, 0, 1000))
 		require.Equal(t, Verdict{Refused: []Key{{Lo: 1000}}}, c.AskHome(t.Context(), claimOf(1000, 1000)))
@@ -23,7 +24,7 @@ func TestAnEndMakesRoomAtOnce(t *testing.T) {
 }
 
 func TestAnOldCountAdmitsWhatFitsAndMakesTheRestWait(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newShards()
 		require.Zero(t, c.write(t, 10, 0, 9))
 		c.down = true
@@ -33,7 +34,7 @@ func TestAnOldCountAdmitsWhatFitsAndMakesTheRestWait(t *testing.T) {
 }
 
 func TestAFailedWriteCostsNoOtherSeriesItsPlace(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newShards()
 		require.Zero(t, c.AskHome(t.Context(), claimOf(1, 7)))
 		require.True(t, c.try(t, 1, 0, 1, 0).ForNow)
@@ -42,7 +43,7 @@ func TestAFailedWriteCostsNoOtherSeriesItsPlace(t *testing.T) {
 }
 
 func TestABacklogWaitsOnlyIfItFittedInItsOwnTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newShards()
 		for generation := range 3 {
 			require.Zero(t, c.try(t, 10, 10*generation, 10, 1))

@@ -9,11 +9,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/tenant"
 )
@@ -97,7 +97,7 @@ func (c *shards) try(t *testing.T, quota int64, first, n int, backlogAt int64) V
 
 func TestConcurrentWritersGetExactlyTheQuota(t *testing.T) {
 	for range 50 {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			for _, offered := range []int{1000, 3000} {
 				c := newShards()
 				var refused atomic.Int64
@@ -118,7 +118,7 @@ func TestConcurrentWritersGetExactlyTheQuota(t *testing.T) {
 }
 
 func TestEndedSeriesMakeRoomAndAnOutageRefusesNothingForGood(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newShards()
 		require.Equal(t, 5, c.write(t, 10, 0, 15))
 		delete(c.live, Key{Lo: 0})

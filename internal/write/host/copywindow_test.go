@@ -2,14 +2,15 @@ package host
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/bubble"
 )
 
 func TestAChunkWaitsForAPlaceButNotForADeadSource(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newCopyWindow()
 		began := time.Now()
 		time.AfterFunc(time.Millisecond, w.enter())

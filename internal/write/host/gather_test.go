@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
 )
 
@@ -25,7 +26,7 @@ func gatherFor(t *testing.T, phased bool, gateways, frameBytes int, millis ...ti
 	for i := range gateways {
 		m.Members[cluster.ID(fmt.Sprint(i))] = cluster.Member{Role: cluster.Gateway, State: cluster.Up}
 	}
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var offered, submitted []*call
 		arrived, g := map[*call]time.Time{}, gatherer{}
 		start, timer := time.Now(), time.AfterFunc(time.Hour, g.release)
@@ -71,7 +72,7 @@ func TestFramesOfOnePhaseGoOnWithTheLast(t *testing.T) {
 }
 
 func TestAPhasedFrameShortensTheWaitOfOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var wait time.Duration
 		m := &cluster.Map{}
 		g := gatherer{remind: func(d time.Duration) { wait = d }, counted: m, gateways: 8, second: time.Now().Unix(), prior: 100}

@@ -4,11 +4,11 @@ import (
 	"errors"
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/knownbug"
 )
@@ -23,7 +23,7 @@ func (c onlyMap) Map() *cluster.Map { return c.m }
 func (onlyMap) Refresh() {}
 
 func TestAnOutageDoesNotUseUpAMovesRetries(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		m := &cluster.Map{
 			Members: map[cluster.ID]cluster.Member{"a": {State: cluster.Down}},
 			Shards:  []cluster.Shard{{View: cluster.View{InSync: []cluster.ID{"a"}}}},
@@ -44,7 +44,7 @@ func TestAnOutageDoesNotUseUpAMovesRetries(t *testing.T) {
 
 // With no controller, the map goes on showing a dead node as up.
 func TestKnownAnOutageWithNoControllerCancelsAMove(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		m := &cluster.Map{
 			Members: map[cluster.ID]cluster.Member{"a": {State: cluster.Up}},
 			Shards:  []cluster.Shard{{View: cluster.View{InSync: []cluster.ID{"a"}}}},

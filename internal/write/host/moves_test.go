@@ -7,13 +7,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/cluster/widen"
@@ -89,7 +89,7 @@ func someMove() *widen.Move {
 }
 
 func TestCallsThatKeepFailingEndAMoveOnlyBeforeItsSwitch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		leaderless := &control{m: &cluster.Map{Shards: make([]cluster.Shard, 2)}}
 		h, move := &Host{cfg: Config{Control: leaderless, Logger: slog.New(slog.DiscardHandler)}}, someMove()
 		givesUp := func(action widen.Action, step widen.Step) bool {

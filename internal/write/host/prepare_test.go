@@ -2,14 +2,15 @@ package host
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/bubble"
 )
 
 func TestPreparingADeletionEndsOnlyIfTheDiskHangs(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		began := time.Now()
 		h := &Host{cfg: Config{ID: "n", Clock: func() time.Duration { return time.Since(began) }}}
 		takeAnHour := func() ([]byte, error) {

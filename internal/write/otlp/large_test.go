@@ -7,11 +7,11 @@ import (
 	"sort"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/write/route"
 	"harborline.example/tidemark/internal/write/routetest"
@@ -24,7 +24,7 @@ func TestALargeRequestWaitsForItsTurn(t *testing.T) {
 	}
 	text, _ := io.ReadAll(request("service.name=api", gauge("s", points...)))
 	for f, body := range map[Format][]byte{{JSON: true}: text, {JSON: true, Gzip: true}: zip(text)} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			c := routetest.New(3)
 			w := NewReceiver(c.Writer(t, route.Config{Memory: 8 << 20, Now: func() time.Time { return time.Unix(10, 0) }}))
 			other, err := w.writer.Begin(t.Context(), 4<<20)

@@ -10,11 +10,11 @@ import (
 	"regexp"
 	"slices"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/store/storetest"
 )
 
@@ -126,7 +126,7 @@ func TestSendersKeepTheInvariants(t *testing.T) {
 	for seed := range uint64(*worlds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				w := newWorld(seed)
 				r := w.play(t)
 				stored := r.stored()
@@ -140,7 +140,7 @@ func TestSendersKeepTheInvariants(t *testing.T) {
 }
 
 func TestARetryAmongTwinsIsStoredOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(3599)
 		w.repeatable = true
 		r := w.play(t)
@@ -190,7 +190,7 @@ func TestUpgradesStoreEachPointOnce(t *testing.T) {
 	for seed := range uint64(*worlds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				w, r := newWorld(seed), newRig(t)
 				w.readings = slices.DeleteFunc(w.readings, func(x reading) bool { return x.value == ended })
 				for i, x := range w.readings {

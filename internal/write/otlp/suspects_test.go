@@ -5,12 +5,12 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/store/storetest"
 	"harborline.example/tidemark/internal/suspect"
 )
@@ -50,7 +50,7 @@ func TestASecondWriterIsSuspected(t *testing.T) {
 // Forked workers have one start time, and timers that began together.
 func TestWorkersThatExportInStepAreSuspected(t *testing.T) {
 	for seed := range uint64(20) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			r := newRig(t)
 			rng := rand.New(rand.NewPCG(seed, 4))
 			workers := 2 + int(seed%3)
@@ -139,7 +139,7 @@ func TestAWarningCoversTheSendersSeriesAndNoOthers(t *testing.T) {
 }
 
 func TestASuspectsGaugesMayComeInOtherRequests(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t)
 		for i := range 4 {
 			r.send(reading{with(withID), "", "calls", isSum, nil, float64(1 + i%2), float64(10 + i), 1})
@@ -182,7 +182,7 @@ func TestABacklogOfAnUnknownProcessIsSuspected(t *testing.T) {
 }
 
 func TestAGatewayNamesASuspectForAWhile(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := newSuspects()
 		s.add("", suspect.Sender{Job: "api\xff", Instance: strings.Repeat("i", 1000)}, 0)
 		require.Equal(t, 1, testutil.CollectAndCount(s))

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"testing"
-	"testing/synctest"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/value"
@@ -13,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store/storetest"
 	"harborline.example/tidemark/internal/write/route"
@@ -51,7 +51,7 @@ func TestEmptyLabelsDoNotCount(t *testing.T) {
 
 // keptAfter sends a family's descriptions, each through the gateway that via names, and returns those that its shard keeps.
 func keptAfter(t *testing.T, via func(help int) int, helps ...int) (kept []string) {
-	synctest.Test(t, func(t *testing.T) { // whose clock stays within one period
+	bubble.Test(t, func(t *testing.T) { // whose clock stays within one period
 		r, sh := newRig(t), storetest.New(t)
 		r.Apply = func(_ cluster.ShardID, entry []byte) batch.Result { return sh.Entry(entry) }
 		gateways := []rig{r, {r.Cluster, New(r.Writer(t, route.Config{}))}}

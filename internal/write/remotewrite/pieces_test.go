@@ -13,7 +13,6 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
-	"testing/synctest"
 
 	"github.com/golang/snappy"
 	"github.com/klauspost/compress/s2"
@@ -24,6 +23,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"pgregory.net/rapid"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/write/route"
 	"harborline.example/tidemark/internal/write/routetest"
@@ -193,7 +193,7 @@ func TestAWriteInPiecesThatFailsIsToBeSentAgain(t *testing.T) {
 	_, err := smallRig(t).Write(t.Context(), V1, io.MultiReader(bytes.NewReader(body[:len(body)/2]), iotest.ErrReader(errors.New("reset"))))
 	require.Equal(t, fault.KindRefused, fault.KindOf(err), err)
 
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := smallRig(t)
 		r.Before = func(context.Context, string) error { return errors.New("down") }
 		_, err := r.Write(t.Context(), V1, bytes.NewReader(body))

@@ -9,11 +9,12 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/golang/snappy"
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/bubble"
 )
 
 // connection has some bytes at once, and then one more for each pause, or none if that is 0.
@@ -66,7 +67,7 @@ func TestNoNumberOfStalledBodiesHoldsUpAWrite(t *testing.T) {
 	} {
 		for _, pause := range []time.Duration{0, 300 * time.Millisecond} {
 			t.Run(fmt.Sprint(name, ", ", pause), func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) {
+				bubble.Test(t, func(t *testing.T) {
 					r := smallRig(t)
 					for _, s := range stalls {
 						sent := append(binary.AppendUvarint(nil, uint64(s.claimed)), make([]byte, s.sent)...)
@@ -92,7 +93,7 @@ func TestNoNumberOfStalledBodiesHoldsUpAWrite(t *testing.T) {
 
 // Together their bodies are several times the gateway's memory.
 func TestSlowSendersAreAllServed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r, errs := smallRig(t), make(chan error)
 		const senders, pieces = 100, 20
 		body := incompressible("m", 200)
@@ -129,7 +130,7 @@ func (p *paced) Read(dst []byte) (int, error) {
 func (*paced) Interrupt() { panic("a sender that is sending was cut off") }
 
 func TestAStalledBodyOverTheLimitHoldsUpNoOther(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := smallRig(t)
 		c := &connection{sent: bytes.NewReader(append(binary.AppendUvarint(nil, 100<<20), 0xf4, 0xff, 0xff, 0, 0)), ended: make(chan struct{})}
 		defer c.Interrupt()
@@ -146,7 +147,7 @@ func TestAStalledBodyOverTheLimitHoldsUpNoOther(t *testing.T) {
 }
 
 func TestABodyMayTakeLongerThanTheShardsMay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r, body := smallRig(t), incompressible("m", 40)
 		r.Before = func(context.Context, string) error { time.Sleep(2 * time.Second); return nil }
 		written, err := r.Write(t.Context(), V1, &paced{body: body, began: time.Now(), piece: len(body) / 400}) // for 40 s

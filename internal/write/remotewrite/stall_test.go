@@ -9,10 +9,12 @@ import (
 
 	"github.com/golang/snappy"
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/bubble"
 )
 
 func TestStalledSendersHoldUpNoWrite(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := smallRig(t)
 		for _, size := range []uint64{2 << 20, 128 << 10, 128 << 10, 128 << 10, 128 << 10} {
 			body, sender := io.Pipe()

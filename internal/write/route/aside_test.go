@@ -3,16 +3,17 @@ package route
 import (
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/bubble"
 )
 
 // As when many slow bodies of new series end together: all must grow, and a queue stands behind them.
 func TestMoreRequestsMayGrowThanCanStepAside(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const memory = 8 << 20
 		w := New(Config{Source: oneShard{}, Memory: memory})
 		defer w.Close()

@@ -6,13 +6,13 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/write/route"
@@ -38,7 +38,7 @@ func (c intercepted) Start(node string, m rpc.Method, req []byte, offered func(r
 }
 
 func TestADeletionInPiecesSendsItsNews(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := &fullDisks{slowDisks{Cluster: routetest.New(3)}}
 		var told atomic.Bool
 		w := route.New(route.Config{Source: c, Pool: intercepted{c, func(_ string, _ rpc.Method, req []byte) bool {
@@ -54,7 +54,7 @@ func TestADeletionInPiecesSendsItsNews(t *testing.T) {
 }
 
 func TestADeletionGoesOnWithoutANodeThatIsUpButHasBeenDropped(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := &slowDisks{Cluster: routetest.New(3)}
 		w := route.New(route.Config{Source: c, Pool: intercepted{c, func(node string, _ rpc.Method, _ []byte) bool { return node == "n0" }}})
 		defer w.Close()
@@ -84,7 +84,7 @@ func (c justDeleted) Start(node string, m rpc.Method, req []byte, offered func(r
 
 func TestAWritePassesADeletionOnlyWhileItsSenderWaits(t *testing.T) {
 	for _, hangsUp := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			c := routetest.New(3)
 			w := route.New(route.Config{Source: c, Pool: justDeleted{c}})
 			defer w.Close()

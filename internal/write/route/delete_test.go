@@ -5,13 +5,13 @@ import (
 	"context"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/write/route"
@@ -47,7 +47,7 @@ func (c *slowDisks) Start(node string, m rpc.Method, req []byte, offered func(rp
 }
 
 func TestADeletionComesToANodeAFewShardsAtATime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := &slowDisks{Cluster: routetest.New(3)}
 		w := route.New(route.Config{Source: c, Pool: c})
 		defer w.Close()

@@ -6,12 +6,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/write/route"
 	"harborline.example/tidemark/internal/write/routetest"
@@ -53,7 +53,7 @@ func amongOthers(t *testing.T, nodes int, f func(*testing.T, *atomic.Int64, *rou
 }
 
 func amongOthersFor(t *testing.T, d time.Duration, nodes int, commit func(context.Context, string) error, f func(*testing.T, *atomic.Int64, *route.Writer)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := routetest.New(nodes)
 		var offPhase atomic.Int64
 		c.Before = func(ctx context.Context, node string) error {

@@ -2,11 +2,11 @@ package route_test
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/write/route"
 	"harborline.example/tidemark/internal/write/routetest"
@@ -51,7 +51,7 @@ func TestAFloorInTheFutureDropsNoSample(t *testing.T) {
 }
 
 func TestSmallWritesDoNotQueueBehindHugeOnes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const memory = 16 << 20
 		w := routetest.New(3).Writer(t, route.Config{Memory: memory})
 		hog, err := w.Begin(t.Context(), memory)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -13,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/cluster/widen"
@@ -38,7 +38,7 @@ type mover struct {
 }
 
 func simulateMoves(t *testing.T, f func(*testing.T, *mover, *route.Writer)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := &mover{Cluster: routetest.New(3), t: t, refs: map[batch.Ref]labels.Labels{}, stored: map[routetest.Sample]bool{}}
 		c.Apply = c.apply
 		w := route.New(route.Config{Source: c, Pool: c})

@@ -6,13 +6,13 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/write/route"
@@ -61,7 +61,7 @@ func newTarget(t *testing.T, c *routetest.Cluster, w *route.Writer, instance str
 // The model's shards all need news, as those of a cluster that has had twelve nodes do.
 func TestALargeClusterTakesANewTargetWhileShardZeroIsOut(t *testing.T) {
 	for out := range 2 {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			c := routetest.New(12)
 			c.Before = pause(newsPrimaries(c.Map())[out])
 			commit := newTarget(t, c, c.Writer(t, route.Config{}), "new")
@@ -71,7 +71,7 @@ func TestALargeClusterTakesANewTargetWhileShardZeroIsOut(t *testing.T) {
 }
 
 func TestEachWriteWaitsForItsNewsUntilItsOwnDeadline(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := routetest.New(3)
 		news := newsPrimaries(c.Map())
 		c.Before = func(ctx context.Context, node string) error {

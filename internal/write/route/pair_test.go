@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -15,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
@@ -45,7 +45,7 @@ func (c *oneShard) Start(_ string, _ rpc.Method, req []byte, _ func(rpc.Offer), 
 
 func withShard(t *testing.T, test func(*testing.T, *oneShard)) {
 	sh := storetest.New(t)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := &oneShard{Shard: sh, t: t}
 		c.w = route.New(route.Config{Source: routetest.New(1), Pool: c})
 		defer c.w.Close()

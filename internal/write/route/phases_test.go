@@ -5,12 +5,12 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/write/route"
 	"harborline.example/tidemark/internal/write/routetest"
@@ -28,7 +28,7 @@ func steadily(d time.Duration, send func(n int64)) {
 }
 
 func TestInALargeClusterEachPrimaryGetsOneFrameATickAtItsPhase(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c, start := routetest.New(20), time.Now()
 		var mu sync.Mutex
 		frames := map[string]int{}
@@ -65,7 +65,7 @@ func TestInALargeClusterEachPrimaryGetsOneFrameATickAtItsPhase(t *testing.T) {
 }
 
 func TestRequestsInPhasesAreStoredThroughFaults(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := routetest.New(20)
 		m := c.Map()
 		paused := m.Shards[m.ShardOf(lset(0))].View.Primary

@@ -3,13 +3,13 @@ package route_test
 import (
 	"math"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/write/route"
@@ -29,7 +29,7 @@ func (c *fullDisks) Start(node string, m rpc.Method, req []byte, offered func(rp
 }
 
 func TestADeletionFreesDisksThatAreNearlyFull(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := &fullDisks{slowDisks{Cluster: routetest.New(3)}}
 		w := route.New(route.Config{Source: c, Pool: c})
 		defer w.Close()
@@ -67,7 +67,7 @@ func (c *crampedDisks) Start(node string, m rpc.Method, req []byte, offered func
 
 func TestADeletionGoesByHalvesOfItsRangeIfOneShardIsTooMuch(t *testing.T) {
 	for _, capacity := range []time.Duration{48 * time.Hour, -time.Hour} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			c := &crampedDisks{slowDisks: slowDisks{Cluster: routetest.New(3)}, now: time.Now().UnixMilli(), capacity: capacity.Milliseconds(), next: math.MinInt64}
 			w := route.New(route.Config{Source: c, Pool: c})
 			defer w.Close()
@@ -100,7 +100,7 @@ func (c *litteredDisks) Start(node string, m rpc.Method, req []byte, offered fun
 // The shorter time would also pass in the pauses between pieces that do not fit.
 func TestADeletionWaitsForTheRoomThatItsFirstTryTook(t *testing.T) {
 	for _, littered := range []time.Duration{2 * time.Second, 4500 * time.Millisecond} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			c := &litteredDisks{slowDisks{Cluster: routetest.New(3)}, time.Now().Add(littered)}
 			w := route.New(route.Config{Source: c, Pool: c})
 			defer w.Close()

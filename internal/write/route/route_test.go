@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/write/route"
@@ -74,7 +75,7 @@ func requireStored(t *testing.T, got map[routetest.Sample]string, at int64, seri
 
 // simulate runs f on a simulated clock, on which durations are exact.
 func simulate(t *testing.T, f func(*testing.T, *routetest.Cluster, *route.Writer)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := routetest.New(3)
 		t.Cleanup(c.Wait) // after the writer has closed: the clock stops at the end, so a call that still sleeps would never wake
 		f(t, c, c.Writer(t, route.Config{}))
@@ -240,7 +241,7 @@ func TestSendersThatWaitForEachReplyAreNotHeldBack(t *testing.T) {
 }
 
 func TestMemoryPushesBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := routetest.New(3).Writer(t, route.Config{Memory: 10_000})
 		hog, err := w.Begin(t.Context(), 1<<30)
 		require.NoError(t, err)

@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/bubble"
 )
 
 func TestAScratchFileOnAHungDiskHoldsUpOneCall(t *testing.T) {
 	dir := t.TempDir()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w, open, answers := new(Writer), new(atomic.Int32), make(chan struct{})
 		w.uploadQueue.spool.create = func() (spoolFile, error) {
 			f, err := unnamedFile(dir)

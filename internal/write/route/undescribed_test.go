@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/write/route"
 	"harborline.example/tidemark/internal/write/routetest"
@@ -26,7 +27,7 @@ func (b described) Metadata(uint32) (batch.Metadata, error) {
 }
 
 func TestSamplesDoNotWaitForTheShardOfTheirDescription(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := routetest.New(12)
 		w, m := c.Writer(t, route.Config{}), c.Map()
 		primaryOf := func(id cluster.ShardID) string { return string(m.Shards[id].View.Primary) }
@@ -65,7 +66,7 @@ func TestSamplesDoNotWaitForTheShardOfTheirDescription(t *testing.T) {
 }
 
 func TestADescriptionIsSentAgainAfterAnAcceptedLoss(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := routetest.New(3)
 		w := c.Writer(t, route.Config{})
 		sentAfterOneMore := func() int {

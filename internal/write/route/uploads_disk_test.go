@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/bubble"
 )
 
 const capacityChunks = 8
@@ -45,7 +47,7 @@ func (l fullUploadQueue) errOf(a *arrival) error {
 }
 
 func TestABodyWaitsForADiskThatMakesRoom(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		l := newFullUploadQueue(t, func() error { time.Sleep(diskTimeout / 4); return nil })
 		require.NoError(t, l.other.keep(new(chunk)))
 		require.NoError(t, l.errOf(l.largest))
@@ -54,7 +56,7 @@ func TestABodyWaitsForADiskThatMakesRoom(t *testing.T) {
 }
 
 func TestABodyWaitsOnlySoLongForADiskThatBeginsToHang(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		l, began := newFullUploadQueue(t, func() error { time.Sleep(time.Hour); return syscall.EIO }), time.Now()
 		require.ErrorIs(t, l.other.keep(new(chunk)), errCrowdedOut)
 		require.Equal(t, diskTimeout, time.Since(began))
@@ -63,7 +65,7 @@ func TestABodyWaitsOnlySoLongForADiskThatBeginsToHang(t *testing.T) {
 }
 
 func TestTheLargestBodyGrowsAtNoOnesCost(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		l := newFullUploadQueue(t, func() error { return syscall.ENOSPC })
 		l.other.inAll = slowTime
 		require.NoError(t, l.largest.keep(new(chunk)))
@@ -73,7 +75,7 @@ func TestTheLargestBodyGrowsAtNoOnesCost(t *testing.T) {
 }
 
 func TestAStalledBodyGivesWayBeforeASlowOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		l := newFullUploadQueue(t, func() error { return syscall.ENOSPC })
 		l.largest.reading, l.other.inAll = time.Now().Add(-stallTime), time.Minute
 		require.NoError(t, l.other.keep(new(chunk)))
@@ -82,7 +84,7 @@ func TestAStalledBodyGivesWayBeforeASlowOne(t *testing.T) {
 }
 
 func TestOnlyOneBodyWaitsToBeReadFromAHungDisk(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		l, began := newFullUploadQueue(t, func() error { time.Sleep(time.Hour); return syscall.EIO }), time.Now()
 		file, err := l.spool.create()
 		require.NoError(t, err)

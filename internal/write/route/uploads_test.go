@@ -9,12 +9,12 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
 )
 
@@ -92,7 +92,7 @@ func TestTheUploadQueueKeepsItsRulesAmongMixedSenders(t *testing.T) {
 	for _, disk := range []string{"sound", "full", "hung", "slow", "at its limit"} {
 		for seed := range uint64(3) {
 			t.Run(fmt.Sprint(disk, ", seed ", seed), func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) { mixSenders(t, disk, seed) })
+				bubble.Test(t, func(t *testing.T) { mixSenders(t, disk, seed) })
 			})
 		}
 	}

@@ -10,13 +10,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/gateway/cache"
 )
@@ -143,7 +143,7 @@ func TestItemsThatAreUsedOnceDisplaceNothingAndGoSoon(t *testing.T) {
 }
 
 func TestSharedRoundsBeginAfterTheirCallersArrive(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var rounds cache.Rounds[string, time.Time]
 		var runs atomic.Int64
 		var wg sync.WaitGroup

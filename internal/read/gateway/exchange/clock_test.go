@@ -3,11 +3,11 @@ package exchange
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/read/gateway/cache"
 	"harborline.example/tidemark/internal/rpc"
 )
@@ -29,7 +29,7 @@ func (h *distantHome) Start(addr string, m rpc.Method, req []byte, _ func(rpc.Of
 }
 
 func TestAnEntryGetsNoYoungerOnItsWay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		m := gateways(2)
 		home := &distantHome{newExchange("gateway-1", nil)}
 		x := newExchange("gateway-0", home)

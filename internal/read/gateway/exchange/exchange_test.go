@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/gateway/cache"
@@ -75,7 +75,7 @@ func TestHomesAreAgreedEvenAndStable(t *testing.T) {
 
 func TestALateHomeIsWaitedForOnceAndUsedWhenItRecovers(t *testing.T) {
 	for _, delay := range []time.Duration{2 * DefaultTimeout, time.Hour} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			pool, m := new(slowPool), gateways(2)
 			x := newExchange("gateway-0", pool)
 			// waited sends ten seconds of queries, and returns how long they took in all.
@@ -141,7 +141,7 @@ func TestAHomeIsWaitedForOnlyWhileItIsAlive(t *testing.T) {
 		"dead":              {mayWait: time.Hour},
 		"dead after a time": {lives: 3 * time.Second, mayWait: time.Hour, waited: 3 * time.Second},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			defer time.Sleep(callTimeout)
 			began, m := time.Now(), gateways(2)
 			x := newExchange("gateway-0", workingPool{takes, began.Add(c.lives)})

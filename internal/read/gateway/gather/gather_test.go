@@ -8,9 +8,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan"
@@ -21,7 +21,7 @@ import (
 
 // simulate runs a test on a fake clock, so its durations are exact and not the machine's.
 func simulate(t *testing.T, nodes int, test func(t *testing.T, f *fleet)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		test(t, newFleet(nodes))
 		time.Sleep(time.Minute) // Probes end by themselves.
 	})

@@ -4,17 +4,17 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 )
 
 func TestASummaryIsAskedOfItsKeepersAndThenOfThoseWhoTakeItOver(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f := newFleet(8)
 		f.ranged = true
 		m := f.Map().Clone()

@@ -10,12 +10,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/plan"
@@ -115,7 +115,7 @@ func (f *zonedFleet) load(t *testing.T, seconds int) []time.Duration {
 }
 
 func TestAZoneThatLosesPowerDelaysFewQueries(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f := newZonedFleet(t)
 		f.load(t, 3)
 		calm := f.load(t, 3)

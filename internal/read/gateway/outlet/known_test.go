@@ -3,18 +3,18 @@ package outlet_test
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/read/gateway/outlet"
 )
 
 func TestKnownAClientThatStillReadsIsCutOffForOthers(t *testing.T) {
 	for _, eachPart := range []time.Duration{time.Second, 5 * time.Second} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			pool := outlet.NewPool(100)
 			uncut, cut := context.WithCancel(t.Context())
 			defer cut()

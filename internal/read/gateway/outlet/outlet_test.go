@@ -3,16 +3,16 @@ package outlet_test
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/read/gateway/outlet"
 )
 
 func TestASlowButSteadyClientHoldsUpNobodyForLong(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		pool := outlet.NewPool(100)
 		// send returns how long an answer waited for room, and a context that ends if its client is cut off.
 		send := func(answer string) (float64, context.Context) {

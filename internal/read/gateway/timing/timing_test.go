@@ -2,14 +2,15 @@ package timing
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/bubble"
 )
 
 func TestStagesAddUpAndSurviveTheHeader(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const ms = time.Millisecond
 		w := Of(Start(t.Context()))
 		lap := func(s Stage, d time.Duration) time.Duration {

@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -20,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/plan"
@@ -307,7 +307,7 @@ func TestAFullNodeTakesLargeExactReadsOneAtATime(t *testing.T) {
 }
 
 func TestRepliesThatAreNotFetchedHoldUpOnlyLargeOnes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		m := newMemory(1 << 20)
 		first, sent := context.WithCancel(t.Context())
 		require.NoError(t, m.holdReply(first, 1<<19))

@@ -7,13 +7,13 @@ import (
 	"slices"
 	"strconv"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/leaf"
@@ -411,7 +411,7 @@ func TestHoldingsAreChangesOnly(t *testing.T) {
 func TestKeeperWarmsByItselfAndLeavesNothingRunning(t *testing.T) {
 	w, l := newWorld(t, 2, Config{}), sumOf(true)
 	w.fleet(4, 10*minute)
-	synctest.Test(t, func(*testing.T) {
+	bubble.Test(t, func(*testing.T) {
 		w.Keeper = New(w.cfg)
 		defer w.Close()
 		id := w.add(l, anHour())

@@ -1,0 +1,5 @@
+//go:build !race
+
+package bubble
+
+func confine() (release func()) { return func() {} }
