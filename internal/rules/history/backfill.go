@@ -58,7 +58,7 @@ func (p *Past) Backfill(ctx context.Context, groups []*ruleset.Group, ns ruleset
 		return out, err
 	}
 	for _, f := range fillers {
-		leftOut := f.leftOut.sorted(f.grid)
+		leftOut := f.reported()
 		for _, fill := range f.fills {
 			fill.LeftOut = leftOut
 			out.Rules = append(out.Rules, fill)
@@ -75,7 +75,7 @@ func (p *Past) fillAll(ctx context.Context, planned *plan, writes func(*unit) bo
 		if err := u.awaitInputs(ctx); err != nil {
 			return err
 		}
-		fillers[i] = &filler{Past: p, unit: u, writes: writes(u)}
+		fillers[i] = &filler{Past: p, unit: u, writes: writes(u), late: Stretch{From: latest, To: earliest}}
 		if err := fillers[i].run(ctx, planned.index); err != nil {
 			return err
 		}
@@ -95,6 +95,9 @@ type filler struct {
 	blocked stretches // where its windows are not whole
 	leftOut stretches
 	edge    edge
+
+	beforeOwn stretches // the times that a stored sample with one of its own times follows, within its lag
+	late      Stretch   // from the first event that live evaluation saw late to the last
 }
 
 func (f *filler) run(ctx context.Context, index ruleset.Index) error {

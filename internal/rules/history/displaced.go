@@ -55,14 +55,34 @@ func (f *filler) writeDisplaced(ctx context.Context, b *batch, steps []step) err
 			continue
 		}
 		for hash, sample := range s.computed {
-			if now[i+1].stored[hash].IsEmpty() {
+			if s.needs(hash) && now[i+1].stored[hash].IsEmpty() {
 				f.noteDisplaced(s.at)
 				sample.T += displacement
 				w.add(hash, sample)
 			}
 		}
 	}
-	return f.write(ctx, b, &w)
+	return f.write(ctx, b.times(), &w)
+}
+
+// writeOrDisplace stores some samples, which are in order. Those whose times are taken are displaced.
+func (f *filler) writeOrDisplace(ctx context.Context, samples []sample) error {
+	times := Stretch{From: samples[0].T, To: samples[len(samples)-1].T}
+	var first, second writes
+	for i, s := range samples {
+		first.add(uint64(i), s) // Each has a place of its own.
+	}
+	conflicts, err := f.tryWrite(ctx, times, &first)
+	if err != nil {
+		return err
+	}
+	for _, i := range conflicts {
+		s := samples[i]
+		f.noteDisplaced(s.T)
+		s.T += displacement
+		second.add(uint64(i), s)
+	}
+	return f.write(ctx, times, &second)
 }
 
 func (u *unit) noteDisplaced(at int64) {

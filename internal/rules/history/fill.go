@@ -67,6 +67,7 @@ type step struct {
 	ended    eval.SeriesSet // by the evaluation
 	stored   eval.SeriesSet
 	shared   map[uint64]bool // the stored series that a rule outside the unit may have written
+	withheld map[uint64]bool // the computed series whose samples wait among the beginnings
 }
 
 // isOfAnotherForm reports whether the time has series that the rule does not give. Adding those that it gives could double a sum.
@@ -107,7 +108,7 @@ func (s step) complete(w *writes, previous step) {
 		}
 	}
 	for hash, sample := range s.computed {
-		if !skipped && s.stored[hash].IsEmpty() {
+		if !skipped && s.needs(hash) {
 			w.add(hash, sample)
 		}
 	}
@@ -118,7 +119,7 @@ func (f *filler) storedSteps(ctx context.Context, b *batch) ([]step, error) {
 	stored, err := f.output.samples(ctx, b, Stretch{From: b.At(-1), To: b.Last()})
 	steps := make([]step, b.N+1)
 	for i := range steps {
-		steps[i] = step{at: b.At(i - 1), ended: eval.SeriesSet{}, stored: eval.SeriesSet{}, shared: map[uint64]bool{}}
+		steps[i] = step{at: b.At(i - 1), ended: eval.SeriesSet{}, stored: eval.SeriesSet{}, shared: map[uint64]bool{}, withheld: map[uint64]bool{}}
 	}
 	for _, series := range stored {
 		hash, namesakes := series.Metric.Hash(), f.output.namesakeGrids(series.Metric)
@@ -147,6 +148,7 @@ func (f *filler) fill(ctx context.Context, s Stretch, followsForeign bool) (open
 		outcomes[0].After.Series = inherited
 	}
 	var last step
+	var waiting beginnings
 	err := f.sweep(ctx, f.grid, s, func(b *batch) error {
 		results, next, err := f.evaluateAfter(ctx, b, outcomes)
 		if err != nil {
@@ -161,9 +163,15 @@ func (f *filler) fill(ctx context.Context, s Stretch, followsForeign bool) (open
 		}
 		steps[0].computed = last.computed
 		addEvaluations(steps[1:], b, results, next)
+		stillWaiting := waiting.clone()
+		due := f.followBeginnings(stillWaiting, steps, b.At(b.N) > s.To)
+		if err := f.completeBeginnings(ctx, due); err != nil {
+			return err
+		}
 		if err := f.completeAll(ctx, b, steps); err != nil {
 			return err
 		}
+		waiting = stillWaiting
 		for i := range next {
 			f.fills[i].count(b.Span, next[i].Tally)
 			next[i].Output = eval.Output{}
@@ -193,37 +201,46 @@ func addEvaluations(steps []step, b *batch, results []result, outcomes []eval.Re
 func (f *filler) completeAll(ctx context.Context, b *batch, steps []step) error {
 	var w writes
 	for i, s := range steps[1:] {
-		if s.isOfAnotherForm() && s.lacksSeries() {
-			f.leftOut.add(Stretch{s.at, s.at, whyEdited}, b.Step)
-			f.lacking.add(Stretch{From: s.at, To: s.at}, b.Step)
+		switch {
+		case !s.lacksSeries():
+		case s.isOfAnotherForm():
+			f.noteAnotherForm(s.at)
+		case !f.writes:
+			f.noteLacking(s.at, len(s.stored) > 0)
 		}
 		if f.writes {
 			s.complete(&w, steps[i])
-		} else {
-			f.noteIfLacking(s)
 		}
 	}
-	conflicts, err := f.tryWrite(ctx, b, &w)
+	conflicts, err := f.tryWrite(ctx, b.times(), &w)
 	if len(conflicts) == 0 {
 		return err
 	}
 	return f.writeDisplaced(ctx, b, steps)
 }
 
+// needs reports whether a computed series is to be added now.
+func (s step) needs(hash uint64) bool { return s.stored[hash].IsEmpty() && !s.withheld[hash] }
+
 func (s step) lacksSeries() bool {
 	for hash := range s.computed {
-		if s.stored[hash].IsEmpty() {
+		if s.needs(hash) {
 			return true
 		}
 	}
 	return false
 }
 
-// noteIfLacking takes a live result for complete, although samples that came late may give more series by now.
-func (f *filler) noteIfLacking(s step) {
-	wasLive := len(s.stored) > 0 && s.at+f.group.Offset > f.group.Since
-	if s.lacksSeries() && !wasLive && !s.isOfAnotherForm() {
-		f.lacking.add(Stretch{From: s.at, To: s.at + f.rules[0].KeepFiringFor}, f.grid.Interval)
+func (f *filler) noteAnotherForm(at int64) {
+	f.leftOut.add(Stretch{at, at, whyEdited}, f.grid.Interval)
+	f.lacking.add(Stretch{From: at, To: at}, f.grid.Interval)
+}
+
+// noteLacking takes a live result for complete, although samples that came late may give more series by now.
+func (f *filler) noteLacking(at int64, hasOthers bool) {
+	wasLive := hasOthers && at+f.group.Offset > f.group.Since
+	if !wasLive {
+		f.lacking.add(Stretch{From: at, To: at + f.rules[0].KeepFiringFor}, f.grid.Interval)
 	}
 }
 
@@ -254,14 +271,14 @@ func (w *writes) add(hash uint64, s sample) {
 }
 
 // write reports rejected samples as errors of their rules.
-func (f *filler) write(ctx context.Context, b *batch, w *writes) error {
-	conflicts, err := f.tryWrite(ctx, b, w)
-	f.reject(conflicts, eval.ErrConflict)
+func (f *filler) write(ctx context.Context, times Stretch, w *writes) error {
+	conflicts, err := f.tryWrite(ctx, times, w)
+	f.reject(w, conflicts, eval.ErrConflict)
 	return err
 }
 
-// tryWrite returns the rule of each sample whose time was taken. A marker that meets a sample is not needed.
-func (f *filler) tryWrite(ctx context.Context, b *batch, w *writes) (conflicts []int, _ error) {
+// tryWrite returns the place in w.Samples of each sample whose time was taken. A marker that meets a sample is not needed.
+func (f *filler) tryWrite(ctx context.Context, times Stretch, w *writes) (conflicts []int, _ error) {
 	if w.Len() == 0 {
 		return nil, nil
 	}
@@ -272,24 +289,25 @@ func (f *filler) tryWrite(ctx context.Context, b *batch, w *writes) (conflicts [
 	for i, s := range w.Samples {
 		f.fills[w.rules[i]].Samples += len(s.Floats) + len(s.Histograms)
 	}
-	var rules []int
+	var places []int
 	for _, i := range rejected {
 		if i < len(w.Samples) {
-			rules = append(rules, w.rules[i])
+			places = append(places, i)
 			f.fills[w.rules[i]].Samples--
 		}
 	}
 	if err == nil || errors.Is(err, eval.ErrConflict) {
-		return rules, nil
+		return places, nil
 	}
 	f.fail(err)
-	f.reject(rules, err)
-	f.lacking.add(Stretch{From: b.First, To: b.Last()}, b.Step)
+	f.reject(w, places, err)
+	f.lacking.add(times, f.grid.Interval)
 	return nil, nil
 }
 
-func (f *filler) reject(rules []int, why error) {
-	for _, rule := range rules {
+func (f *filler) reject(w *writes, places []int, why error) {
+	for _, place := range places {
+		rule := w.rules[place]
 		f.fills[rule].Rejected++
 		f.fills[rule].fail(why)
 	}

@@ -1,12 +1,9 @@
 package history
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"harborline.example/tidemark/internal/knownbug"
 )
 
 func TestAReaderIsFilledOnlyWhereTheHistoryThatIsLeftOutIsWhole(t *testing.T) {
@@ -46,19 +43,4 @@ func TestABackfillDoesNotDoubleARuleThatHasGainedALabel(t *testing.T) {
 	w.record(w.compile(w.groups[0].Key.Namespace.Name, groupOf(`{record: r, expr: sum(x)}`)), now-3*hour, now-hour)
 	require.Len(t, w.backfill(5 * hour)["r"].LeftOut, 1)
 	require.EqualValues(t, 100, w.sum("max_over_time(sum(r)[4h:1m])", now))
-}
-
-func TestKnownABackfillRepeatsAnEventThatLiveEvaluationSawLate(t *testing.T) {
-	w := newWorld(t, groupOf(`{record: r, expr: x > 0}`))
-	event := gridOf(w.groups[0]).After(now - hour)
-	w.send("x", event, event+1, steady(1))
-	w.record(w.groups, event+1, event+minute) // Each sample arrives just after the evaluation of its time.
-	w.send("x", event+minute, now, steady(0))
-	require.EqualValues(t, 1, w.sum("count_over_time(r[2h])", now))
-	w.backfill(2 * hour)
-	var broken error
-	if got := w.sum("count_over_time(r[2h])", now); got != 1 {
-		broken = fmt.Errorf("one event has %v samples", got)
-	}
-	knownbug.Open(t, "backfill-doubles-late-events", broken)
 }

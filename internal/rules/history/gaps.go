@@ -22,6 +22,9 @@ func (f *filler) fillGaps(ctx context.Context, within Stretch) error {
 	if err != nil {
 		return err
 	}
+	for _, own := range s.own {
+		f.beforeOwn.add(Stretch{From: own.From - f.lag(), To: own.To}, 0)
+	}
 	pace := s.pace(f.grid.Interval)
 	var filled stretches
 	for _, gap := range s.foreign.outside(Stretch{From: earliest, To: latest}) {
@@ -173,6 +176,6 @@ func (f *filler) handOver(ctx context.Context, open eval.SeriesSet, next, firstF
 				w.MarkStale(series, end)
 			}
 		}
-		return f.write(ctx, b, &w)
+		return f.write(ctx, b.times(), &w)
 	})
 }

@@ -22,7 +22,8 @@ type edge struct {
 
 func edgeOf(last step, now time.Time) edge {
 	filled := !last.isOfAnotherForm()
-	return edge{at: last.at, hasOpen: filled && len(last.computed) > 0, hasAdded: filled && last.lacksSeries(), filledAt: now}
+	lacked := last.lacksSeries() || len(last.withheld) > 0
+	return edge{at: last.at, hasOpen: filled && len(last.computed) > 0, hasAdded: filled && lacked, filledAt: now}
 }
 
 // nextLive returns when the evaluation after the edge is due.
@@ -83,6 +84,6 @@ func (f *filler) closeEdge(ctx context.Context) error {
 				w.MarkStale(series, next)
 			}
 		}
-		return f.write(ctx, b, &w)
+		return f.write(ctx, b.times(), &w)
 	})
 }

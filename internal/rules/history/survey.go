@@ -16,6 +16,7 @@ import (
 // another name or interval.
 type survey struct {
 	foreign  stretches
+	own      stretches // where it has samples at its own times
 	shortest int64 // the least time between two samples of a series
 	recent   map[uint64]lastSample
 }
@@ -72,6 +73,7 @@ func (f *filler) isNearBlocked(at int64) bool {
 func (s *survey) add(o output, stored promql.Matrix, missed map[int64][]uint64) {
 	interval := o.unit.grid.Interval
 	var times []int64
+	own := map[int64]bool{}
 	for _, series := range stored {
 		hash := series.Metric.Hash()
 		loaded := append(o.namesakeGrids(series.Metric), o.unit.grid)
@@ -80,6 +82,8 @@ func (s *survey) add(o output, stored promql.Matrix, missed map[int64][]uint64) 
 			next := lastSample{at: sample.T, foreign: !loaded.has(sample.T)}
 			if next.foreign {
 				times = append(times, sample.T)
+			} else {
+				own[sample.T] = true
 			}
 			if gap := next.at - last.at; next.foreign && last.foreign && gap <= ruleset.Lookback {
 				s.shortest = min(s.shortest, gap)
@@ -91,6 +95,9 @@ func (s *survey) add(o output, stored promql.Matrix, missed map[int64][]uint64) 
 			last = next
 		}
 		s.recent[hash] = last
+	}
+	for _, at := range slices.Sorted(maps.Keys(own)) {
+		s.own.add(Stretch{From: at, To: at}, maxLag+interval)
 	}
 	slices.Sort(times)
 	for _, at := range times {
@@ -119,7 +126,7 @@ func (f *filler) fillMissed(ctx context.Context, at int64, series []uint64) erro
 			w.add(hash, sample)
 		}
 	}
-	return f.write(ctx, b, &w)
+	return f.write(ctx, b.times(), &w)
 }
 
 func setOf(m promql.Matrix) eval.SeriesSet {

@@ -44,6 +44,8 @@ func (p *Past) newBatch(span schedule.Span) *batch {
 	return b
 }
 
+func (b *batch) times() Stretch { return Stretch{From: b.First, To: b.Last()} }
+
 func (b *batch) isTooLarge() bool { return b.N > 1 && b.points > 2*batchPoints }
 
 // pointsIn counts a histogram as the floats that would take its memory.
