@@ -112,3 +112,23 @@ func TestABacktestListsFiringsAndChangesNothing(t *testing.T) {
 	require.Equal(t, firings[0].ActiveAt+12*minute, firings[0].ResolvedAt)
 	require.Contains(t, run(c, "rules", "backtest", file, "--range", "3h"), `7m   {alertname="High", tank="a"}`)
 }
+
+func TestABackfillHidesNothingOfAPairsHistory(t *testing.T) {
+	c, surge := startWithSurges(t)
+	for _, from := range []int64{surge - hour, surge - 20*minute} { // Both replicas lack ten minutes, and are a minute behind the rule.
+		for _, replica := range []string{"a", "b"} {
+			c.Write(rig.Series(`clock{__replica__="`+replica+`"}`, from, from+30*minute, minute, func(i int) float64 { return float64(from/second) + 60*float64(i-1) }))
+		}
+	}
+	recorded := samplesOf(c, "clock")
+	load(c, "pair", "groups: [{name: g, rules: [{record: clock, expr: vector(time())}]}]")
+	backfill := func() (b history.Backfilled) {
+		require.NoError(t, json.Unmarshal([]byte(run(c, "rules", "backfill", "pair", "--range", "3h", "--json")), &b))
+		return b
+	}
+	require.Greater(t, backfill().Rules[0].Samples, 110)
+	require.Subset(t, samplesOf(c, "clock"), recorded)
+	require.Greater(t, len(samplesOf(c, "clock")), 175)
+	require.Equal(t, []float64{7200}, c.Ask(rig.Query{Expr: "count_over_time(clock[2h:1s])", End: surge + 30*minute}).Values(), "no stale marker shows")
+	require.Zero(t, backfill().Rules[0].Samples)
+}

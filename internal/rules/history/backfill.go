@@ -75,7 +75,7 @@ func (p *Past) fillAll(ctx context.Context, planned *plan, writes func(*unit) bo
 		if err := u.awaitInputs(ctx); err != nil {
 			return err
 		}
-		fillers[i] = &filler{Past: p, unit: u, writes: writes(u), late: Stretch{From: latest, To: earliest}}
+		fillers[i] = &filler{Past: p, unit: u, writes: writes(u), late: Stretch{From: latest, To: earliest}, pairedUntil: earliest}
 		if err := fillers[i].run(ctx, planned.index); err != nil {
 			return err
 		}
@@ -98,6 +98,8 @@ type filler struct {
 
 	beforeOwn stretches // the times that a stored sample with one of its own times follows, within its lag
 	late      Stretch   // from the first event that live evaluation saw late to the last
+	// pairedUntil is where a pair's history ends, or earliest if there is none.
+	pairedUntil int64
 }
 
 func (f *filler) run(ctx context.Context, index ruleset.Index) error {

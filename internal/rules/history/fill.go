@@ -116,12 +116,17 @@ func (s step) complete(w *writes, previous step) {
 
 // storedSteps returns the time before a batch and then the batch's times, with what is stored at each.
 func (f *filler) storedSteps(ctx context.Context, b *batch) ([]step, error) {
-	stored, err := f.output.samples(ctx, b, Stretch{From: b.At(-1), To: b.Last()})
+	times := Stretch{From: b.At(-1), To: b.Last()}
+	shown, err := f.output.samples(ctx, b, times)
+	if err != nil {
+		return nil, err
+	}
+	written, err := f.written(ctx, b, times)
 	steps := make([]step, b.N+1)
 	for i := range steps {
 		steps[i] = step{at: b.At(i - 1), ended: eval.SeriesSet{}, stored: eval.SeriesSet{}, shared: map[uint64]bool{}, withheld: map[uint64]bool{}}
 	}
-	for _, series := range stored {
+	for _, series := range slices.Concat(shown, written) {
 		hash, namesakes := series.Metric.Hash(), f.output.namesakeGrids(series.Metric)
 		for _, sample := range samplesOf(series) {
 			s := steps[(sample.T-b.At(-1))/b.Step]
@@ -282,7 +287,11 @@ func (f *filler) tryWrite(ctx context.Context, times Stretch, w *writes) (confli
 	if w.Len() == 0 {
 		return nil, nil
 	}
-	rejected, err := f.Writer.Write(ctx, f.tenant(), slices.Concat(w.Samples, w.Stale))
+	all := slices.Concat(w.Samples, w.Stale)
+	if times.From <= f.pairedUntil {
+		nameReplica(all)
+	}
+	rejected, err := f.Writer.Write(ctx, f.tenant(), all)
 	if err != nil && fault.KindOf(err) != fault.KindInvalid {
 		return nil, err
 	}

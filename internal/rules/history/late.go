@@ -74,8 +74,9 @@ func (waiting beginnings) release(s step, lag, interval int64) (late, due []miss
 		}
 		switch {
 		case isStored && !s.computed.has(hash) && !s.shared[hash]:
-			late = append(late, b.samples[0])
-			b.samples = b.samples[1:]
+			i := max(slices.IndexFunc(b.samples, func(m missing) bool { return m.ofAnotherForm }), 0) // That one cannot be added anyway.
+			late = append(late, b.samples[i])
+			b.samples = slices.Concat(b.samples[:i], b.samples[i+1:])
 		case s.at-b.seenAt >= lag || int64(len(b.samples))*interval > lag:
 			due = append(due, b.samples...)
 			b.samples = nil

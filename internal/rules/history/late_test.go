@@ -42,7 +42,7 @@ func (w *world) recordLate(namespace, interval, lag string) float64 {
 }
 
 func TestEventsCountOnceAfterABackfillOverLiveHistory(t *testing.T) {
-	for _, c := range [][2]string{{"30s", "29s"}, {"15s", "14s"}, {"4s", "3s"}, {"4s", "20s"}, {"10s", "50s"}} {
+	for _, c := range [][2]string{{"30s", "30s"}, {"15s", "15s"}, {"4s", "4s"}, {"4s", "20s"}, {"10s", "50s"}} {
 		t.Run(c[0]+" "+c[1], func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, fmt.Sprintf(`groups: [{name: g, interval: %s, rules: [{record: r, expr: x > 0}]}]`, c[0]))

@@ -20,6 +20,8 @@ type output struct {
 	unit      *unit
 	selector  ruleset.Selector
 	namesakes []*ruleset.Rule // the other loaded rules that may write such series
+
+	everyReplica bool // as in eval.Query
 }
 
 func outputOf(u *unit, index ruleset.Index) output {
@@ -37,6 +39,7 @@ func outputOf(u *unit, index ruleset.Index) output {
 }
 
 func (o output) query(ctx context.Context, b *batch, q eval.Query) (found promql.Matrix, _ error) {
+	q.EveryReplica = o.everyReplica
 	result, err := b.Query(ctx, q)
 	if err != nil {
 		return nil, err

@@ -17,7 +17,7 @@ import (
 type survey struct {
 	foreign  stretches
 	own      stretches // where it has samples at its own times
-	shortest int64 // the least time between two samples of a series
+	shortest int64     // the least time between two samples of a series
 	recent   map[uint64]lastSample
 }
 
@@ -44,11 +44,9 @@ func (f *filler) survey(ctx context.Context, within Stretch) (*survey, error) {
 	missed := map[int64][]uint64{} // series by time
 	return s, f.sweep(ctx, f.grid, Stretch{From: within.From - margin, To: within.To + margin}, func(b *batch) error {
 		if b.Last() > surveyed {
-			stored, err := f.output.samples(ctx, b, Stretch{From: max(b.At(-1), surveyed) + 1, To: b.Last()})
-			if err != nil {
+			if err := f.surveyPart(ctx, b, s, Stretch{From: max(b.At(-1), surveyed) + 1, To: b.Last()}, missed); err != nil {
 				return err
 			}
-			s.add(f.output, stored, missed)
 			surveyed = b.Last()
 			maps.DeleteFunc(s.recent, func(_ uint64, last lastSample) bool { return surveyed-last.at > ruleset.Lookback })
 		}
@@ -63,6 +61,18 @@ func (f *filler) survey(ctx context.Context, within Stretch) (*survey, error) {
 		}
 		return nil
 	})
+}
+
+func (f *filler) surveyPart(ctx context.Context, b *batch, s *survey, part Stretch, missed map[int64][]uint64) error {
+	stored, err := f.output.samples(ctx, b, part)
+	if err != nil || len(stored) == 0 {
+		return err
+	}
+	if err := f.notePaired(ctx, b); err != nil {
+		return err
+	}
+	s.add(f.output, stored, missed)
+	return nil
 }
 
 func (f *filler) isNearBlocked(at int64) bool {
@@ -119,6 +129,13 @@ func (f *filler) fillMissed(ctx context.Context, at int64, series []uint64) erro
 	results, _, err := f.evaluate(ctx, b)
 	if err != nil {
 		return err
+	}
+	written, err := f.written(ctx, b, b.times())
+	if err != nil {
+		return err
+	}
+	for hash := range setOf(written) {
+		delete(open, hash)
 	}
 	var w writes
 	for _, hash := range series {

@@ -42,7 +42,8 @@ type world struct {
 	series map[string]promql.Series
 	// interrupt, if set, returns the part of a write that is stored, and the write's error.
 	interrupt    func([]promql.Series) ([]promql.Series, error)
-	largestWrite int // in samples
+	largestWrite int    // in samples
+	replicas     *world // what dedup=false shows, if a pair has written
 }
 
 func newWorld(t *testing.T, file string) *world {
@@ -111,7 +112,10 @@ func (w *world) Write(_ context.Context, _ string, all []promql.Series) (rejecte
 
 func byTime(p promql.FPoint, t int64) int { return cmp.Compare(p.T, t) }
 
-func (w *world) query(_ context.Context, q eval.Query) (parser.Value, error) {
+func (w *world) query(ctx context.Context, q eval.Query) (parser.Value, error) {
+	if q.EveryReplica && w.replicas != nil {
+		return w.replicas.query(ctx, q)
+	}
 	w.mu.Lock()
 	all := slices.Collect(maps.Values(w.series))
 	w.mu.Unlock()
