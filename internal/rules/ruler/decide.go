@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/rules/alert"
 	"harborline.example/tidemark/internal/rules/eval"
 	"harborline.example/tidemark/internal/rules/mirror"
@@ -15,7 +16,7 @@ import (
 	"harborline.example/tidemark/internal/rules/schedule"
 )
 
-// maxDecidedSeries is the most series of a result that is saved before it is written. All of them pass through one shard's log.
+// maxDecidedSeries is the most series of a result that is saved before it is written, until level.Mended lets a State have parts.
 const maxDecidedSeries = 20_000
 
 // Result is the outcome of some consecutive evaluations of a rule.
@@ -36,7 +37,11 @@ var errUndecided = fault.Refused("the shard that holds the rules cannot save it 
 func (r *round) decide(ctx context.Context, tasks []*task) bool {
 	open := slices.DeleteFunc(slices.Clone(tasks), func(t *task) bool {
 		series := len(t.output.Samples) + len(t.output.Stale)
-		return (t.decided && !r.unsaved) || series == 0 || series > r.decidedSeries
+		isLarge := series > r.decidedSeries
+		if isLarge && (r.cfg.Cluster.Level() < level.Mended || r.writeErr != nil) { // After that error it is not written.
+			return true
+		}
+		return (t.decided && !r.unsaved) || series == 0
 	})
 	if len(open) == 0 || r.isTooLarge() {
 		return true

@@ -11,6 +11,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/level"
 )
 
 func TestAnEditOfItsNamesakesLeavesAnAlertAlone(t *testing.T) {
@@ -95,6 +97,7 @@ func TestASavedAlertIsHeldForAnHourAlsoInAnOutage(t *testing.T) {
 
 func TestAGroupWithTooManyAlertsToSaveSaysSoAndHoldsUpNoReader(t *testing.T) {
 	scenario(t, "", func(t *testing.T, g *gateway) {
+		g.locked(func() { g.level = level.Tagged }) // whose limit is the lower one
 		const pods = 900
 		noise := make([]byte, 15_000)
 		random := rand.NewChaCha8([32]byte{})

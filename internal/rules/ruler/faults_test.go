@@ -62,15 +62,29 @@ func TestRandomFaultsLeaveWhatAnUndisturbedPrometheusWould(t *testing.T) {
 	for _, seed := range []uint64{11956106171751498386, 17952129153581464656, rand.Uint64(), rand.Uint64()} {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			bubble.Test(t, func(t *testing.T) { runFaults(t, rand.New(rand.NewPCG(seed, 0))) })
+			bubble.Test(t, func(t *testing.T) { runFaults(newWorld(t), rand.New(rand.NewPCG(seed, 0))) })
 		})
 	}
 }
 
-func runFaults(t *testing.T, r *rand.Rand) {
+func TestRandomFaultsLeaveTheSameIfStatesAreSavedInParts(t *testing.T) {
+	t.Parallel()
+	seed := rand.Uint64()
+	t.Log("seed", seed)
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.resultsAreLarge = true
+		runFaults(w, rand.New(rand.NewPCG(seed, 0)))
+	})
+}
+
+func runFaults(w *world, r *rand.Rand) {
+	t := w.t
 	const groups = 4
 	ids := []string{"a", "b", "c"}[:1+r.IntN(3)]
-	w := newWorld(t, ids...)
+	for _, id := range ids {
+		w.start(id, 0, nil)
+	}
 	file := "groups:"
 	for g := range groups {
 		file += fmt.Sprintf(wavyGroup, g)

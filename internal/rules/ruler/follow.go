@@ -129,6 +129,18 @@ func (r *Ruler) savedState(key ruleset.Key) *decodedState {
 	d := &decodedState{version: reg.Version, State: &State{}}
 	var state State
 	err := decode(reg.Value, &state)
+	if err == nil && len(state.Parts) > 0 {
+		whole, ok := r.joinParts(state.Parts)
+		if !ok && r.mirror.Get(reg.Key).Version != reg.Version {
+			return r.savedState(key)
+		}
+		if !ok { // After a loss, a gateway may yet write them back.
+			state.Parts = nil
+			return &decodedState{version: reg.Version, State: &state}
+		}
+		state = State{}
+		err = decode(whole, &state)
+	}
 	switch {
 	case err == nil:
 		d.State = &state

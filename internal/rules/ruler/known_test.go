@@ -44,16 +44,23 @@ func TestKnownOnlyTheLatestFiringOfAnOutageIsSent(t *testing.T) {
 	})
 }
 
-func TestKnownTwoOwnersCanEachStoreAResultThatIsTooLargeToSave(t *testing.T) {
-	scenario(t, `{record: busiest, expr: "topk(1, load)"}`, func(t *testing.T, g *gateway) {
+func TestKnownManyAlertsThatCannotWaitForTheRegistersCanHaveTwoResults(t *testing.T) {
+	scenario(t, `{alert: Busiest, expr: "topk(1, load) or last_over_time(many[70s])"}`, func(t *testing.T, g *gateway) {
 		g.sendLeaders()
 		time.Sleep(time.Minute)
-		g, _ = g.dieAfterLargeResult()
-		var doubled error
-		if !g.isLive("sum(count_over_time(busiest[4m])) == 24") {
-			doubled = errors.New("some time has two samples")
+		for i := range maxUnwritten / 10 {
+			g.scrape(0, time.Second, "__name__", "many", "i", fmt.Sprint(i))
 		}
-		knownbug.Open(t, "two results for one time", doubled)
+		g.inflict(faults{registersDown: true}, 70*time.Second)
+		g.kill()
+		g.heal(0)
+		g = g.start("b", 0, nil)
+		time.Sleep(time.Minute)
+		var doubled error
+		if g.isLive(`sum(count_over_time(ALERTS{pod!=""}[3m])) > 18`) {
+			doubled = errors.New("some time has two results")
+		}
+		knownbug.Open(t, "large-result-stored-twice", doubled)
 	})
 }
 

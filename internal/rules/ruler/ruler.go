@@ -106,6 +106,7 @@ type Ruler struct {
 	writes        writeHealth
 	pairs         pairWatch
 	decidedSeries int // maxDecidedSeries, but for tests
+	partBytes     int // maxPartBytes, likewise
 	// anyRefused says that some rule has been refused lately.
 	anyRefused atomic.Bool
 
@@ -123,7 +124,7 @@ type Ruler struct {
 func New(cfg Config) *Ruler {
 	r := &Ruler{
 		cfg: cfg, started: time.Now(), backlog: semaphore.NewWeighted(backlogPoints),
-		alerts: newAlertBudget(cfg.Memory), compileGroup: ruleset.Compile, decidedSeries: maxDecidedSeries,
+		alerts: newAlertBudget(cfg.Memory), compileGroup: ruleset.Compile, decidedSeries: maxDecidedSeries, partBytes: maxPartBytes,
 		logs:    rate.NewLimiter(1, 20),
 		syncNow: make(chan struct{}, 1), fleet: schedule.NewFleet(cfg.Self), workers: map[ruleset.Key]*worker{},
 	}

@@ -5,21 +5,19 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-
-	"harborline.example/tidemark/internal/register"
 )
 
-// encodeToFit returns a State that fits in a register, and its encoding. That is s, unless it has too many alerts.
+// encodeToFit returns a State that takes at most limit bytes, and its encoding. That is s, unless it has too many alerts.
 // Other groups and the lists of rules need the group's progress even then, so the rules with the most alerts are saved without
 // them, and with an error that says so. The owner keeps and sends those alerts all the same.
-func (s *State) encodeToFit() (*State, []byte) {
+func (s *State) encodeToFit(limit int) (*State, []byte) {
 	for {
 		value := encode(s)
 		counts := s.alertCounts()
-		if len(value) <= register.MaxValueBytes || len(counts) == 0 {
+		if len(value) <= limit || len(counts) == 0 {
 			return s, value
 		}
-		s = s.shed(counts, 0.9*float64(register.MaxValueBytes)/float64(len(value)))
+		s = s.shed(counts, 0.9*float64(limit)/float64(len(value)))
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 const (
 	namespacePrefix = ruleset.RegisterPrefix // and a ruleset.Namespace: a list of storedGroup
 	statePrefix     = "state/"               // and a ruleset.Key: a State
+	partPrefix      = "part/"                // and a ruleset.Key, a State.Writer and a number: a piece of a State
 	uptimeKey       = "uptime"               // a schedule.Uptime
 
 	maxDecodedBytes = 512 << 20
@@ -47,6 +48,8 @@ type State struct {
 	Resolved []Notice             `json:"resolved,omitempty"`
 	Removed  []removedSeries      `json:"removed,omitempty"`
 	Timing
+	// Parts is set only in an outline. It needs level.Mended.
+	Parts []part `json:"parts,omitempty"`
 }
 
 // Timing is when something was last evaluated, and how many seconds that took.

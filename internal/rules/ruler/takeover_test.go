@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/pulse"
 )
@@ -122,7 +123,7 @@ func TestAlertsGoAheadOfTheRulesThatCannotSaveTheirResults(t *testing.T) {
 	})
 }
 
-// dieAfterLargeResult replaces a gateway that has written a result which is too large to save. pod is that of the result.
+// dieAfterLargeResult replaces a gateway that has written a large result. pod is that of the result.
 func (g *gateway) dieAfterLargeResult() (next *gateway, pod string) {
 	g.kill()
 	g.resultsAreLarge = true
@@ -139,8 +140,39 @@ func (g *gateway) dieAfterLargeResult() (next *gateway, pod string) {
 	return next, pod
 }
 
+func TestATimeHasOneResultHoweverLargeItIs(t *testing.T) {
+	forLeaderRules(t, func(t *testing.T, g *gateway, metric string) {
+		g, _ = g.dieAfterLargeResult()
+		require.True(t, g.isLive("sum(count_over_time("+metric+"[4m] offset 10s)) == 24"))
+		require.Less(t, len(g.ruler.mirror.List(partPrefix)), 20)
+	})
+}
+
+func TestAlertsThatAreSavedInPartsGoOnAndLeaveNoPart(t *testing.T) {
+	scenario(t, `{alert: High, expr: load, for: 1h}`, func(t *testing.T, g *gateway) {
+		for pod := range 100 {
+			g.sendLoad(strconv.Itoa(pod), 1, 0, time.Second)
+		}
+		g.kill()
+		g.resultsAreLarge = true
+		g = g.start("a", 0, nil)
+		time.Sleep(time.Minute)
+		before := g.state("High").Alerts
+		require.Len(t, before, 100)
+		require.NotEmpty(t, g.ruler.mirror.List(partPrefix))
+		g.kill()
+		g = g.start("b", 0, nil)
+		time.Sleep(time.Minute)
+		require.Equal(t, before, g.state("High").Alerts)
+		g.load("groups: []")
+		time.Sleep(time.Minute)
+		require.Empty(t, g.ruler.mirror.List(partPrefix))
+	})
+}
+
 func TestSeriesEndThatWereWrittenWithoutBeingSaved(t *testing.T) {
 	forLeaderRules(t, func(t *testing.T, g *gateway, metric string) {
+		g.locked(func() { g.level = level.Tagged })
 		g, pod := g.dieAfterLargeResult()
 		require.False(t, g.isLive(fmt.Sprintf("%s{pod=%q}", metric, pod)))
 		g.requireOneAtEachTime("busiest", metric, 1)

@@ -46,6 +46,9 @@ type worker struct {
 	undisturbed int
 	refusals    int // rounds in a row in which some rule was refused
 	memory      map[uint64]*ruleMemory
+
+	named      []part // by the State that it has saved last, or by a later one that may yet take effect
+	hasNoParts bool   // the mirror had none of the group at the last save, so the next need not look
 }
 
 // ruleMemory is what a worker keeps of a rule besides its saved state.
@@ -129,6 +132,7 @@ func (w *worker) followSaved() bool {
 	if saved.Writer != w.id {
 		w.state = saved.State
 		w.unsaved = false
+		w.hasNoParts = false
 		w.undisturbed = 0
 		w.memory = map[uint64]*ruleMemory{}
 	}
@@ -202,7 +206,7 @@ func (w *worker) conclude(ctx context.Context, r *round) time.Duration {
 }
 
 func (w *worker) save(ctx context.Context) error {
-	fitting, value := w.state.encodeToFit()
+	fitting, value := w.state.encodeToFit(w.stateLimit())
 	w.tooLarge = fitting != w.state
 	err := w.put(ctx, fitting, value)
 	if fault.KindOf(err) == fault.KindLimit && !w.unsaved {
@@ -213,9 +217,7 @@ func (w *worker) save(ctx context.Context) error {
 }
 
 func (w *worker) put(ctx context.Context, state *State, value []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
-	defer cancel()
-	version, err := w.mirror.Put(ctx, statePrefix+w.key.String(), w.base, value, w.Now())
+	version, err := w.putState(ctx, state, value)
 	w.putErr = err
 	if err == nil {
 		w.base = version

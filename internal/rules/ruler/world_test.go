@@ -100,6 +100,7 @@ func (w *world) start(id string, clockError time.Duration, disk []byte) *gateway
 	})
 	if w.resultsAreLarge {
 		g.ruler.decidedSeries = 0
+		g.ruler.partBytes = 400
 	}
 	if disk != nil {
 		require.NoError(w.t, g.ruler.Mirror().Load(disk))

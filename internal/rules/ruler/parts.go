@@ -1,0 +1,132 @@
+package ruler
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/s2"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/level"
+	"harborline.example/tidemark/internal/register"
+)
+
+const (
+	// maxPartBytes keeps each log entry short, so that beats and other groups get their turns.
+	maxPartBytes = 4 << 20
+	// maxStateBytes is more than the alerts and results that fit in a large gateway take when they are compressed.
+	maxStateBytes = 256 << 20
+)
+
+// part names a register that holds a piece of an encoded State.
+//
+// A large State is saved in parts, and then the group's own register names them by compare-and-set. So it takes effect whole or
+// not at all. Each worker has its own keys, and a part changes only while no State that is saved, or may yet be, names it.
+type part struct {
+	Key     string           `json:"key"`
+	Version register.Version `json:"version"`
+}
+
+// stateLimit returns the most bytes that an encoded State may have.
+func (r *Ruler) stateLimit() int {
+	if r.cfg.Cluster.Level() < level.Mended {
+		return register.MaxValueBytes
+	}
+	return maxStateBytes
+}
+
+// putState replaces the version w.base of the group's State. value is the encoding of state.
+func (w *worker) putState(ctx context.Context, state *State, value []byte) (register.Version, error) {
+	if size, _ := s2.DecodedLen(value); size > maxDecodedBytes || len(value) > maxStateBytes {
+		return 0, fault.Limit("it takes %d MiB", size>>20)
+	}
+	var parts []part
+	if len(value) > w.partBytes && w.cfg.Cluster.Level() >= level.Mended {
+		var err error
+		if parts, err = w.putParts(ctx, value); err != nil {
+			return 0, err
+		}
+		value = encode(state.outline(parts))
+	}
+	// Whoever wrote these did so for an earlier version than the one that is saved next, so they are of no use after that.
+	var obsolete []register.Register
+	if !w.hasNoParts {
+		obsolete = w.mirror.List(w.partsPrefix())
+	}
+	w.named = append(w.named, parts...)
+	version, err := w.putBriefly(ctx, statePrefix+w.key.String(), w.base, value)
+	if err != nil {
+		return 0, err
+	}
+	w.named = parts
+	w.deleteParts(ctx, obsolete)
+	w.hasNoParts = len(obsolete) == 0
+	return version, nil
+}
+
+func (w *worker) partsPrefix() string { return partPrefix + w.key.String() + "/" }
+
+func (w *worker) isNamed(key string) bool {
+	return slices.ContainsFunc(w.named, func(p part) bool { return p.Key == key })
+}
+
+func (w *worker) putParts(ctx context.Context, value []byte) (parts []part, _ error) {
+	w.hasNoParts = false
+	for slot := 0; len(value) > 0; slot++ {
+		key := fmt.Sprintf("%s%x/%d", w.partsPrefix(), w.id, slot)
+		if w.isNamed(key) {
+			continue
+		}
+		piece := value[:min(len(value), w.partBytes)]
+		version, err := w.putBriefly(ctx, key, w.mirror.Get(key).Version, piece)
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, part{key, version})
+		value = value[len(piece):]
+	}
+	return parts, nil
+}
+
+// deleteParts spares those that are named.
+func (w *worker) deleteParts(ctx context.Context, parts []register.Register) {
+	var puts sync.WaitGroup
+	for _, p := range parts {
+		if !w.isNamed(p.Key) {
+			puts.Go(func() { _, _ = w.putBriefly(ctx, p.Key, p.Version, nil) }) // The next save tries again.
+		}
+	}
+	puts.Wait()
+}
+
+func (w *worker) putBriefly(ctx context.Context, key string, previous register.Version, value []byte) (register.Version, error) {
+	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
+	defer cancel()
+	return w.mirror.Put(ctx, key, previous, value, w.Now())
+}
+
+// outline returns what the group's own register holds of a State that is saved in parts. If those are lost, the rules go on from that.
+func (s *State) outline(parts []part) *State {
+	o := &State{Writer: s.Writer, Gateway: s.Gateway, Interval: s.Interval, Offset: s.Offset, Timing: s.Timing, Parts: parts}
+	o.Rules = make(map[uint64]RuleState, len(s.Rules))
+	for id, rule := range s.Rules {
+		series := savedSeries{Unlisted: max(rule.Unlisted, len(rule.Series)/8)}
+		o.Rules[id] = RuleState{Done: rule.Done, SampledAt: rule.SampledAt, Metric: rule.Metric, savedSeries: series, Text: rule.Text}
+	}
+	return o
+}
+
+// joinParts reports whether the mirror has them all.
+func (r *Ruler) joinParts(parts []part) (value []byte, ok bool) {
+	pieces := make([][]byte, len(parts))
+	for i, p := range parts {
+		reg := r.mirror.Get(p.Key)
+		if reg.Version != p.Version {
+			return nil, false
+		}
+		pieces[i] = reg.Value
+	}
+	return slices.Concat(pieces...), true
+}

@@ -1,0 +1,17 @@
+# Two owners each store a large result
+
+**Found by** the model that fixed takeovers, as what its fix left out.
+
+**How it showed.** With over 20,000 series, or too many alerts for one register, `topk(1, load)` had two samples at one time after its owner died.
+
+**Cause.** Such a result was written without being saved first, since a register holds 16 MiB.
+
+**Fix.** From feature level 2, every result is saved first. A state of over 4 MiB is saved in parts, which the group's register names by compare-and-set. A group's alerts are therefore also kept up to 256 MiB.
+
+**Not chosen.** Saving only which series begin and end. Two evaluations' values could then mix within one histogram, and a second evaluation may lack a series of the first.
+
+**Cost.** Each large result passes through shard 0's log, compressed. Such rules now also wait while that shard is down.
+
+**What is left.** While shard 0 is down nothing can be decided. `ALERTS` waits for 10,000 samples of a rule, and is then written undecided. The alternatives are to drop those samples, or to keep any number in memory.
+
+**Tests.** `TestATimeHasOneResultHoweverLargeItIs`, `TestAlertsThatAreSavedInPartsGoOnAndLeaveNoPart` and `TestRandomFaultsLeaveTheSameIfStatesAreSavedInParts`. `TestKnownManyAlertsThatCannotWaitForTheRegistersCanHaveTwoResults` shows the rest.
