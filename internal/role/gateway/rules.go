@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/api"
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/redirect"
@@ -54,7 +55,9 @@ func runRules(cfg RulesConfig, memory int64, tenantFloor func(tenant.ID) int64, 
 		return r.Answer(req), nil, nil
 	})
 	floor := func(id string) int64 { return max(c.floor(), tenantFloor(tenant.ID(id))) }
-	past := history.New(history.Config{Evaluator: evaluator, Writer: c, Floor: floor, Now: r.Now, Contain: r.Contain, Memory: memory})
+	past := history.New(history.Config{
+		Evaluator: evaluator, Writer: c, Floor: floor, Now: r.Now, Contain: r.Contain, Memory: memory, StreamLabel: batch.StreamLabel,
+	})
 	ruleapi.Routes{Ruler: r, Past: past, Memory: memory, CheckFresh: c.checkFresh}.Mount(handler)
 
 	ctx, cancel := context.WithCancel(context.Background())

@@ -289,7 +289,7 @@ func (f *filler) tryWrite(ctx context.Context, times Stretch, w *writes) (confli
 	}
 	all := slices.Concat(w.Samples, w.Stale)
 	if times.From <= f.pairedUntil {
-		nameReplica(all)
+		f.nameReplica(all)
 	}
 	rejected, err := f.Writer.Write(ctx, f.tenant(), all)
 	if err != nil && fault.KindOf(err) != fault.KindInvalid {

@@ -33,6 +33,8 @@ type Config struct {
 	Now       func() time.Time
 	Contain   func(func()) error // returns a panic as an error
 	Memory    int64              // the gateway's
+	// StreamLabel is the label by which Writer takes a series for a replica's.
+	StreamLabel string
 }
 
 // Past runs a gateway's backfills and backtests.

@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
-	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/rules/eval"
 )
 
@@ -49,8 +48,8 @@ func (f *filler) written(ctx context.Context, b *batch, s Stretch) (promql.Matri
 }
 
 // nameReplica gives some series to lastReplica.
-func nameReplica(all []promql.Series) {
+func (f *filler) nameReplica(all []promql.Series) {
 	for i := range all {
-		all[i].Metric = labels.NewBuilder(all[i].Metric).Set(placement.StreamLabel, lastReplica).Labels()
+		all[i].Metric = labels.NewBuilder(all[i].Metric).Set(f.StreamLabel, lastReplica).Labels()
 	}
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
-	writebatch "harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/store/storetest"
 )
 
@@ -24,8 +23,8 @@ func (w *world) recordAsPair(a, b []promql.Series) {
 	w.replicas = &world{t: w.t, series: map[string]promql.Series{}}
 	write := func(replica string, all []promql.Series) {
 		for _, s := range all {
-			name := cmp.Or(s.Metric.Get(writebatch.StreamLabel), replica)
-			bare := labels.NewBuilder(s.Metric).Del(writebatch.StreamLabel).Labels()
+			name := cmp.Or(s.Metric.Get(streamLabel), replica)
+			bare := labels.NewBuilder(s.Metric).Del(streamLabel).Labels()
 			named := labels.NewBuilder(bare).Set("__replica__", name).Labels()
 			for _, p := range s.Floats {
 				if _, err := w.replicas.Write(w.t.Context(), "", []promql.Series{{Metric: named, Floats: []promql.FPoint{p}}}); err == nil {

@@ -29,6 +29,8 @@ const (
 	minute = int64(60_000)
 	hour   = 60 * minute
 	now    = 500_000 * hour
+
+	streamLabel = "__stream__"
 )
 
 // world is a store in memory, whose queries run in Prometheus' engine, and some rules that were loaded just now.
@@ -231,7 +233,7 @@ func (w *world) past() *Past {
 	return New(Config{
 		Evaluator: eval.Evaluator{Query: w.query, ExternalURL: &url.URL{}}, Writer: w, Memory: w.memory,
 		Floor: func(string) int64 { return w.floor }, Now: func() time.Time { return time.UnixMilli(now) },
-		Contain: contain.NewGuard().With(nil),
+		Contain: contain.NewGuard().With(nil), StreamLabel: streamLabel,
 	})
 }
 
