@@ -28,7 +28,7 @@ interval, and an offset that is not half of it. Half is what "every second sampl
 A first version also took a load's sample between two stored ones as evidence. But a load that fills a hole between two restarts has such samples,
 and so does each block of a rerun. Now a stored sample must lie inside the load's.
 
-The same comparison runs again after the load, which is how two loads that began together are found. Preventing that needs a lock in the cluster, and was not built.
+The same comparison runs again after the load, which is how two loads that began together are found. Preventing that needs [a lease](bugs/unnamed-loads-at-once.md), which came later.
 The refusal of an unnamed import beside a live pair guarded against this bug only, and is gone.
 
 ## Checked

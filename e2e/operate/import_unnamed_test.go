@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -81,26 +82,79 @@ func TestKnownAReplicaExactlyMidwayPassesForLateSamples(t *testing.T) {
 	knownbug.Open(t, "midway-replica-passes-for-late", doubling(c.Client, end))
 }
 
-// The other replica's scrapes arrive after the import has chosen its stream, and before its first write.
-func TestKnownReplicasLoadedAtOnceWithNoNameBothCount(t *testing.T) {
+// watched returns a client whose requests call before, and whose replies call after.
+func watched(c rig.Client, before func(*http.Request), after func(*http.Response)) rig.Client {
+	gateway, err := url.Parse(c.URL)
+	require.NoError(c.T, err)
+	proxy := httptest.NewServer(&httputil.ReverseProxy{
+		Rewrite: func(r *httputil.ProxyRequest) {
+			before(r.In)
+			r.SetURL(gateway)
+		},
+		ModifyResponse: func(r *http.Response) error {
+			after(r)
+			return nil
+		},
+	})
+	c.T.Cleanup(proxy.Close)
+	c.URL = proxy.URL
+	return c
+}
+
+// beforeFirstWrite returns a client whose first write waits for do.
+func beforeFirstWrite(c rig.Client, do func()) rig.Client {
+	once := sync.OnceFunc(do)
+	return watched(c, func(r *http.Request) {
+		if r.URL.Path == "/api/v1/write" {
+			once()
+		}
+	}, func(*http.Response) {})
+}
+
+// The second import begins after the first has chosen its stream, and before its first write.
+func TestReplicasLoadedAtOnceWithNoNameCountOnce(t *testing.T) {
 	rig.Parallel(t)
 	c, end := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute)
-	gateway, err := url.Parse(c.URL)
-	require.NoError(t, err)
-	var race sync.Once
-	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodPost {
-			race.Do(func() { c.TryWrite(unnamedScrapes(end, 8*second)) })
+	waitsOrHasEnded, goOn := context.WithCancel(t.Context())
+	defer goOn()
+	other := watched(c.Client, func(*http.Request) {}, func(r *http.Response) {
+		if r.StatusCode == http.StatusConflict {
+			goOn()
 		}
-		httputil.NewSingleHostReverseProxy(gateway).ServeHTTP(w, r)
-	}))
-	defer proxy.Close()
-	through := c.Client
-	through.URL = proxy.URL
+	})
+	block, code := unnamedBlock(t, end, 8*second), make(chan int, 1)
+	first := beforeFirstWrite(c.Client, func() {
+		go func() {
+			code <- other.Run("import", block).Code
+			goOn()
+		}()
+		<-waitsOrHasEnded.Done()
+	})
+	load(first, 0, "import", unnamedBlock(t, end, second))
+	require.Zero(t, <-code)
+	requireCounts(c.Client, end, 10, 10, 10)
+}
+
+// The other replica's remote write arrives after the import has chosen its stream.
+func TestKnownAnUnnamedBacklogJoinsAnImportOfTheOtherReplica(t *testing.T) {
+	rig.Parallel(t)
+	c, end := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute)
+	through := beforeFirstWrite(c.Client, func() { c.TryWrite(unnamedScrapes(end, 8*second)) })
 	out := through.Run("import", unnamedBlock(t, end, second))
 	require.Equal(t, 1, out.Code, out.Err)
 	require.Contains(t, out.Err, "so both now count")
 	knownbug.Open(t, "unnamed-loads-at-once", doubling(c.Client, end))
+}
+
+func TestARestoreIntoItsOwnClusterDoubtsNoLateSample(t *testing.T) {
+	rig.Parallel(t)
+	c, end, saved := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute), filepath.Join(t.TempDir(), "backup")
+	c.Write(unnamedScrapes(end, second))
+	require.Zero(t, c.Run("backup", saved).Code)
+	c.Write(rig.Series("m", end-5*minute, end-5*minute, minute, one))
+	loaded, _ := load(c.Client, 0, "restore", saved)
+	require.Empty(t, loaded.Doubtful)
+	requireCounts(c.Client, end, 11, 11)
 }
 
 func doubling(c rig.Client, end int64) error {
@@ -110,19 +164,17 @@ func doubling(c rig.Client, end int64) error {
 	return nil
 }
 
-// Without up, an import compares only a few of its series with the cluster. The one series that the cluster has is not among them.
-func TestKnownAnUnnamedImportWithoutUpCanCountTwiceInSilence(t *testing.T) {
+func TestAnUnnamedImportFindsAnotherReplicaInAnyOfItsSeries(t *testing.T) {
 	rig.Parallel(t)
 	c, end := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute)
-	c.Write(unnamedScrapes(end, second), rig.Series("other", end, end, minute, one))
+	c.Write(unnamedScrapes(end, second), rig.Series("another", end, end, minute, one))
 	imported := []promql.Series{unnamedScrapes(end, 8*second)}
 	for i := range 2000 {
-		imported = append(imported, rig.Series(fmt.Sprintf(`other{instance="%d"}`, i), end-10*minute+8*second, end, minute, one))
+		imported = append(imported, rig.Series(fmt.Sprintf(`another{instance="%d"}`, i), end-10*minute+8*second, end, minute, one))
 	}
-	loaded, _ := load(c.Client, 0, "import", writeBlock(t, t.TempDir(), imported, nil))
-	var broken error
-	if loaded.Doubtful == "" && loaded.Uncompared == "" {
-		broken = doubling(c.Client, end)
+	for range 2 {
+		loaded, _ := load(c.Client, 0, "import", writeBlock(t, t.TempDir(), imported, nil))
+		require.Empty(t, loaded.Doubtful+loaded.Uncompared)
+		requireCounts(c.Client, end, 10, 10, 10)
 	}
-	knownbug.Open(t, "unnamed-import-without-up", broken)
 }

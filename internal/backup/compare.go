@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"strconv"
 	"sync"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
@@ -19,14 +21,11 @@ import (
 
 	"harborline.example/tidemark/internal/backup/frame"
 	"harborline.example/tidemark/internal/batch"
-	"harborline.example/tidemark/internal/tenant"
 )
 
-// A target's series share their timestamps, so a source is compared with the cluster by the up of every target.
-// Remote write may drop up, so some series of the cluster's other metrics are compared too.
+// Every series of a source is looked up in the cluster's index. Series with equal timestamps, such as a target's, are of the
+// same scrapes. So of those, only one that overlaps a stream of the cluster is read and compared with it.
 const (
-	// otherProbes is how many of those each lane compares for each tenant, in each part of a source. They are those with the least hashes.
-	otherProbes = 16
 	// heldTimes is how many timestamps a lane gathers before it compares them, and askedTimes how many one query is for.
 	heldTimes, askedTimes = 1 << 20, 1 << 13
 	// probeMargin, in milliseconds, is read on both sides of a probe. It holds steadyGaps and one more of five minutes.
@@ -37,6 +36,12 @@ const (
 type meeting struct {
 	own    tenantStream
 	stored unnamedStream
+}
+
+// overlap is a meeting at some scrapes.
+type overlap struct {
+	meeting
+	scrapes uint64 // a hash of their times
 }
 
 // finding is evidence, with a series as an example of each kind.
@@ -54,20 +59,22 @@ type comparison struct {
 	streams    map[tenantStream]bool // of the source
 	lastStream unnamedStream         // of the cluster
 	found      map[meeting]finding
+	compared   map[overlap]bool
 	failure    error // why the cluster will not answer for some series
 }
 
 func (l *loader) compare(ctx context.Context, from source) (_ *comparison, err error) {
-	c := &comparison{loader: l, streams: map[tenantStream]bool{}, found: map[meeting]finding{}}
+	c := &comparison{loader: l, streams: map[tenantStream]bool{}, found: map[meeting]finding{}, compared: map[overlap]bool{}}
 	c.metrics, err = l.metricNames(ctx)
 	if err != nil || len(c.metrics) == 0 {
 		return c, err
 	}
 	return c, from(func(fill filler) error {
+		clear(c.compared) // Another part has other times.
 		group, ctx := errgroup.WithContext(ctx)
 		for lane := range lanes {
 			group.Go(func() error {
-				p := &prober{comparison: c, ctx: ctx, seen: map[tenantStream]bool{}, probes: map[uint64]*probe{}, others: map[tenant.ID][]uint64{}}
+				p := &prober{comparison: c, ctx: ctx, seen: map[tenantStream]bool{}, probes: map[uint64]*probe{}}
 				if err := fill(ctx, lane, p); err != nil {
 					return err
 				}
@@ -85,13 +92,20 @@ type probe struct {
 	times  []int64
 }
 
+func (p *probe) scrapes() uint64 {
+	var encoded []byte
+	for _, t := range p.times {
+		encoded = binary.AppendVarint(encoded, t)
+	}
+	return xxhash.Sum64(encoded)
+}
+
 // prober is a frame.Sink that gathers one lane's probes, and compares them.
 type prober struct {
 	*comparison
 	ctx    context.Context
 	seen   map[tenantStream]bool
-	probes map[uint64]*probe      // by the hash of their labels
-	others map[tenant.ID][]uint64 // the hashes of those that are not up, ascending
+	probes map[uint64]*probe // by the hash of their labels
 	held   int
 }
 
@@ -134,19 +148,7 @@ func (p *prober) probeFor(lset labels.Labels, stream tenantStream) *probe {
 	if known := p.probes[hash]; known != nil {
 		return known
 	}
-	if _, name := tenant.Split(metric); name != targetMetric {
-		others := p.others[stream.tenant]
-		place, _ := slices.BinarySearch(others, hash)
-		if place == otherProbes {
-			return nil
-		}
-		others = slices.Insert(others, place, hash)
-		if len(others) > otherProbes {
-			delete(p.probes, others[otherProbes])
-			others = others[:otherProbes]
-		}
-		p.others[stream.tenant] = others
-	}
+	p.held += int(lset.ByteSize())
 	p.probes[hash] = &probe{series: labels.NewBuilder(lset).Del(batch.StreamLabel).Labels(), stream: stream}
 	return p.probes[hash]
 }
@@ -156,27 +158,69 @@ func (p *prober) flush() error {
 	maps.Copy(p.streams, p.seen)
 	p.mu.Unlock()
 
+	var probes []*probe
 	for _, one := range p.probes {
-		slices.Sort(one.times)
-		for times := range slices.Chunk(one.times, askedTimes) {
-			stored, err := p.storedTimes(one.series, times[0]-probeMargin, times[len(times)-1]+probeMargin)
-			if err != nil {
+		if len(one.times) > 0 {
+			slices.Sort(one.times)
+			probes = append(probes, one)
+		}
+	}
+	slices.SortFunc(probes, func(a, b *probe) int { return labels.Compare(a.series, b.series) }) // so that a look-up asks few shards
+	clear(p.probes)
+	p.held = 0
+	for some := range slices.Chunk(probes, probesAtOnce) {
+		streams, err := p.storedStreams(some)
+		if err != nil {
+			return err
+		}
+		for _, one := range some {
+			if err := p.compareWith(one, streams[one.series.Hash()]); err != nil {
 				return err
-			}
-			for stream, theirs := range stored {
-				p.record(meeting{one.stream, stream}, one.series, interleave(times, theirs))
 			}
 		}
 	}
-	clear(p.probes)
-	clear(p.others)
-	p.held = 0
 	return nil
 }
 
-func (c *comparison) record(m meeting, series labels.Labels, more evidence) {
+// compareWith compares a probe with the cluster, unless its scrapes have been compared with all those streams.
+func (p *prober) compareWith(one *probe, streams []unnamedStream) error {
+	scrapes := one.scrapes()
+	p.mu.Lock()
+	isNew := slices.ContainsFunc(streams, func(s unnamedStream) bool { return !p.compared[overlap{meeting{one.stream, s}, scrapes}] })
+	p.mu.Unlock()
+	if !isNew {
+		return nil
+	}
+	for times := range slices.Chunk(one.times, askedTimes) {
+		stored, err := p.storedTimes(one.series, times[0]-probeMargin, times[len(times)-1]+probeMargin)
+		if err != nil {
+			return err
+		}
+		for stream, theirs := range stored {
+			p.record(overlap{meeting{one.stream, stream}, scrapes}, one.series, interleave(times, theirs), sharesAny(times, theirs))
+		}
+	}
+	return nil
+}
+
+func sharesAny(times, ascending []int64) bool {
+	return slices.ContainsFunc(times, func(t int64) bool {
+		_, found := slices.BinarySearch(ascending, t)
+		return found
+	})
+}
+
+// record adds the evidence of one series. isShared says that the stream has some of the source's own samples of it.
+func (c *comparison) record(at overlap, series labels.Labels, more evidence, isShared bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	m := at.meeting
+	if isShared || more.rivals > 0 {
+		c.compared[at] = true
+	}
+	if isShared && c.isOwnBackup && m.own.stream == m.stored { // The stream's other samples have joined these since the backup.
+		more.doubts = 0
+	}
 	f := c.found[m]
 	f.evidence = f.plus(more)
 	if more.rivals > 0 {
@@ -189,39 +233,69 @@ func (c *comparison) record(m meeting, series labels.Labels, more evidence) {
 	c.lastStream = max(c.lastStream, m.stored)
 }
 
-// storedTimes returns what the cluster's unnamed streams have of a series, after from and until to.
-// A query that is beyond the cluster's limits does not stop the load. It is noted as a failure.
-func (p *prober) storedTimes(series labels.Labels, from, to int64) (map[unnamedStream][]int64, error) {
-	form := url.Values{
-		"query": {fmt.Sprintf("%s[%dms]", series, to-from)},
-		"time":  {strconv.FormatFloat(float64(to)/1000, 'f', 3, 64)},
-		"dedup": {"false"},
-	}
-	r, err := p.call(p.ctx, "/api/v1/query?"+form.Encode(), "", nil)
+// ask decodes the data of a query or a look-up of every stream. One that is beyond the cluster's limits does not stop the
+// load. It is noted as a failure for the given series.
+func (p *prober) ask(path string, form url.Values, series labels.Labels, data any) error {
+	form.Set("dedup", "false")
+	r, err := p.call(p.ctx, path+"?"+form.Encode(), "", nil)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if err := r.err(); err != nil {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.failure = fmt.Errorf("%.200s: %w", series.String(), err)
-		return nil, nil
+		return nil
 	}
-	var answer struct {
-		Data struct {
-			Result []struct {
-				Metric             labels.Labels
-				Values, Histograms [][1]float64 // only the times, in seconds
-			}
+	return json.Unmarshal(r.body, &struct{ Data any }{data})
+}
+
+func seconds(t int64) string { return strconv.FormatFloat(float64(t)/1000, 'f', 3, 64) }
+
+// splitStream takes labels from an answer of ask. It returns false for a named replica's.
+func splitStream(shown labels.Labels) (series labels.Labels, _ unnamedStream, isUnnamed bool) {
+	stream, isUnnamed := parseStream(shown.Get(replicaLabel))
+	return labels.NewBuilder(shown).Del(replicaLabel).Labels(), stream, isUnnamed
+}
+
+// storedStreams returns, by the hash of a series, the cluster's unnamed streams that may have it near the probes' times.
+func (p *prober) storedStreams(probes []*probe) (map[uint64][]unnamedStream, error) {
+	form := url.Values{}
+	from, to := int64(math.MaxInt64), int64(math.MinInt64)
+	for _, one := range probes {
+		form.Add("match[]", one.series.String())
+		from = min(from, one.times[0])
+		to = max(to, one.times[len(one.times)-1])
+	}
+	form.Set("start", seconds(from-probeMargin))
+	form.Set("end", seconds(to+probeMargin))
+	var found []labels.Labels
+	err := p.ask("/api/v1/series", form, probes[0].series, &found)
+	streams := map[uint64][]unnamedStream{}
+	for _, shown := range found {
+		if series, stream, isUnnamed := splitStream(shown); isUnnamed {
+			streams[series.Hash()] = append(streams[series.Hash()], stream)
 		}
 	}
-	if err := json.Unmarshal(r.body, &answer); err != nil {
+	return streams, err
+}
+
+// storedTimes returns what the cluster's unnamed streams have of a series, after from and until to.
+func (p *prober) storedTimes(series labels.Labels, from, to int64) (map[unnamedStream][]int64, error) {
+	form := url.Values{"query": {fmt.Sprintf("%s[%dms]", series, to-from)}, "time": {seconds(to)}}
+	var answer struct {
+		Result []struct {
+			Metric             labels.Labels
+			Values, Histograms [][1]float64 // only the times, in seconds
+		}
+	}
+	if err := p.ask("/api/v1/query", form, series, &answer); err != nil {
 		return nil, err
 	}
 	stored := map[unnamedStream][]int64{}
-	for _, s := range answer.Data.Result {
-		stream, isUnnamed := parseStream(s.Metric.Get(replicaLabel))
-		if !isUnnamed || !labels.Equal(series, labels.NewBuilder(s.Metric).Del(replicaLabel).Labels()) {
+	for _, s := range answer.Result {
+		found, stream, isUnnamed := splitStream(s.Metric)
+		if !isUnnamed || !labels.Equal(series, found) {
 			continue
 		}
 		for _, point := range slices.Concat(s.Values, s.Histograms) {

@@ -91,6 +91,8 @@ type loader struct {
 	span    Span
 	path    string             // of its writes
 	cluster export.Description // when the load began
+	// isOwnBackup says that it restores a backup of this very cluster.
+	isOwnBackup bool
 
 	mu     sync.Mutex
 	result Loaded

@@ -32,6 +32,7 @@ func (j *Job) Restore(ctx context.Context, dir string, span Span) (Loaded, error
 	if err != nil {
 		return Loaded{}, err
 	}
+	l.isOwnBackup = m.Cluster == l.cluster.ID()
 	o, err := l.findOwners(ctx, dir, m)
 	if err != nil {
 		return Loaded{}, err

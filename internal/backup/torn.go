@@ -29,6 +29,15 @@ func isTorn(rest []byte, offset int) bool {
 	return true
 }
 
+// hasPadding reports whether a zero stands in the place of a header, in the beginning of a page.
+func hasPadding(page []byte) bool {
+	for len(page) > fragmentHeader && page[0] != 0 {
+		size := fragmentHeader + int(binary.BigEndian.Uint16(page[1:]))
+		page = page[min(size, len(page)):]
+	}
+	return len(page) > 0 && page[0] == 0
+}
+
 // isWhole reports whether a fragment's checksum fits some other length than its own.
 func isWhole(fragment []byte) bool {
 	var sum uint32

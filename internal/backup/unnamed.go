@@ -74,8 +74,18 @@ type filler func(ctx context.Context, lane int, sink frame.Sink) error
 // source calls read with a filler for each of its parts in turn. It may be called again.
 type source func(read func(filler) error) error
 
-// load stores all that a source has.
+// load stores all that a source has. No other load of its tenants runs between the choice of streams and the last write.
 func (l *loader) load(ctx context.Context, from source) error {
+	began, done, stored := l.result, l.Progress.Done.Load(), l.Progress.Samples.Load()
+	return l.underLease(ctx, func(ctx context.Context) error {
+		l.result = began
+		l.Progress.Done.Store(done)
+		l.Progress.Samples.Store(stored)
+		return l.chooseAndLoad(ctx, from)
+	})
+}
+
+func (l *loader) chooseAndLoad(ctx context.Context, from source) error {
 	before, err := l.compare(ctx, from)
 	if err != nil {
 		return err
@@ -91,7 +101,7 @@ func (l *loader) load(ctx context.Context, from source) error {
 		return err
 	}
 
-	// Two loads that begin together both find the stream free. The one that ends last sees that here.
+	// Remote write takes no lease, nor does an earlier release's command.
 	after, err := l.compare(ctx, from)
 	if err != nil {
 		return err

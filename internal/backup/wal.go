@@ -67,17 +67,20 @@ func checkLog(root, name string) (segment string, err error) {
 	return segment, err
 }
 
-// refuseZeroedPages fails for a page that begins with padding, which Prometheus never writes and its readers pass over.
+// refuseZeroedPages fails for zeros that Prometheus' readers pass over, and that it never writes: its padding follows a record,
+// and reaches the end of that record's page.
 func refuseZeroedPages(segment io.ReaderAt) error {
-	var first [1]byte
+	page := make([]byte, logPage)
 	for offset := int64(0); ; offset += logPage {
-		_, err := segment.ReadAt(first[:], offset)
+		n, err := segment.ReadAt(page, offset)
 		switch {
-		case errors.Is(err, io.EOF):
-			return nil
-		case err != nil:
+		case err != nil && !errors.Is(err, io.EOF):
 			return err
-		case first[0] == 0:
+		case n < logPage && hasPadding(page[:n]):
+			return errors.New("its end has been zeroed")
+		case n < logPage:
+			return nil
+		case page[0] == 0:
 			return fmt.Errorf("the page at byte %d has been zeroed", offset)
 		}
 	}

@@ -89,3 +89,30 @@ func TestPagesOfZerosAreNotTakenForPadding(t *testing.T) {
 	_, err = copyLogs(t.TempDir(), dir)
 	require.ErrorContains(t, err, path+" is damaged", "before another segment")
 }
+
+// The log of a Prometheus that runs or has crashed ends within a page, and padding always reaches the page's end.
+func TestZerosThatFillNoPageAreNotTakenForPadding(t *testing.T) {
+	dir := t.TempDir()
+	log, err := wlog.New(nil, nil, filepath.Join(dir, "wal"), compression.None)
+	require.NoError(t, err)
+	one := new(record.Encoder).Samples([]record.RefSample{{Ref: 1, T: 1, V: 0.1}}, nil)
+	require.NoError(t, log.Log(one, one, one))
+	path := wlog.SegmentName(log.Dir(), 0)
+	whole, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, log.Close())
+
+	for _, isLast := range []bool{true, false} {
+		if !isLast {
+			require.NoError(t, os.WriteFile(wlog.SegmentName(log.Dir(), 1), nil, 0o600))
+		}
+		require.NoError(t, os.WriteFile(path, whole, 0o600))
+		_, err = copyLogs(t.TempDir(), dir)
+		require.NoError(t, err)
+		for kept := range whole {
+			require.NoError(t, os.WriteFile(path, slices.Concat(whole[:kept], make([]byte, len(whole)-kept)), 0o600))
+			_, err = copyLogs(t.TempDir(), dir)
+			require.ErrorContains(t, err, path+" is damaged", "%d bytes are left, last segment: %t", kept, isLast)
+		}
+	}
+}

@@ -8,6 +8,6 @@
 
 **Fix.** The check before the import takes such a record for damage. That also stops at a record type of a later Prometheus, whose samples would be left out too.
 
-**What is left.** The same tester zeroed the end of a log. The format pads pages with zeros and stores no length, so that cannot be told from a log that ended there.
+**What is left.** The same tester [zeroed the end of a log](import-passes-zeroed-end.md).
 
 **Test.** `TestARecordThatLostItsCompressionFlagIsDamage`.

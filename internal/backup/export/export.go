@@ -26,6 +26,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/gateway/gather"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
@@ -64,6 +65,8 @@ type Description struct {
 	Listed bool `json:"listed"`
 	// Streams says that the cluster stores every replica. 0.3.0 and earlier leave it out.
 	Streams bool `json:"streams"`
+	// Level is the cluster's. 0.4.0 and earlier leave it out.
+	Level level.Level `json:"level"`
 	// Generations counts the moves of each widened metric.
 	Generations map[string]uint64 `json:"generations,omitempty"`
 	// Tenants are those of the request.
@@ -149,7 +152,7 @@ func (s *Server) describe(h http.Header, r *http.Request, _ *cluster.Map) (_ []b
 	h.Set("Content-Type", "application/json")
 	return json.Marshal(Description{
 		Cluster: stampedID(m), Parts: len(m.Shards), Floor: m.Floor, Time: s.cfg.Now().UTC(), Listed: true, Streams: true, Generations: generationsOf(m, scope),
-		Tenants: Tenants{Scope: scope, Default: m.Tenant()}, Quotas: quotas,
+		Tenants: Tenants{Scope: scope, Default: m.Tenant()}, Quotas: quotas, Level: m.Level(),
 	})
 }
 

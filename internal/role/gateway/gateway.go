@@ -96,6 +96,7 @@ func Run(ctx context.Context, cfg Config) error {
 	registers, stopRules := runRules(cfg.Rules, cfg.Memory, limits.floor, ruleCluster{p, agent, writer, reader, shards, listed, inService, present}, handler)
 	defer stopRules()
 	limits.mirror.Store(registers)
+	loadLeases{registers, present.Now}.mount(handler)
 	measuring.Go(func() { limits.keepKnown(ctx) })
 	measuring.Go(func() { limits.keepFresh(ctx) })
 	handler.MountForTenant("GET /{$}", api.Read, web.Handler())
