@@ -65,7 +65,8 @@ type Mirror struct {
 
 type queuedPut struct {
 	register.Put
-	done chan error
+	done  chan error
+	leads bool // as in PutLeading
 }
 
 // New returns an empty mirror. It tells watch of each key that changes. watch must be quick, and must not call the mirror.
@@ -242,7 +243,7 @@ func (m *Mirror) aheadOfShard() (found []register.Register) {
 func (m *Mirror) restore(p register.Put) {
 	go func() {
 		select {
-		case m.queued <- queuedPut{p, make(chan error, 1)}:
+		case m.queued <- queuedPut{Put: p, done: make(chan error, 1)}:
 		case <-time.After(5 * putPause):
 		}
 	}()
@@ -251,11 +252,20 @@ func (m *Mirror) restore(p register.Put) {
 // Put replaces the version previous of a register. An empty value deletes it. After an error other than ErrLost, the put may
 // still take effect.
 func (m *Mirror) Put(ctx context.Context, key string, previous register.Version, value []byte, now time.Time) (register.Version, error) {
+	return m.put(ctx, key, previous, value, now, false)
+}
+
+// PutLeading is Put for a value that the caller's next put depends on. No pause comes between the two.
+func (m *Mirror) PutLeading(ctx context.Context, key string, previous register.Version, value []byte, now time.Time) (register.Version, error) {
+	return m.put(ctx, key, previous, value, now, true)
+}
+
+func (m *Mirror) put(ctx context.Context, key string, previous register.Version, value []byte, now time.Time, leads bool) (register.Version, error) {
 	if len(value) > register.MaxValueBytes {
 		return 0, fault.Limit("it takes over %d MiB when compressed", register.MaxValueBytes>>20)
 	}
 	r := register.Register{Key: key, Version: previous.Next(now, rand.Uint32()), Value: value}
-	p := queuedPut{register.Put{Register: r, Previous: previous}, make(chan error, 1)}
+	p := queuedPut{register.Put{Register: r, Previous: previous}, make(chan error, 1), leads}
 	for queue := m.queued; ; queue = nil {
 		select {
 		case queue <- p:
@@ -272,8 +282,11 @@ func (m *Mirror) Run(ctx context.Context) {
 	for {
 		select {
 		case first := <-m.queued:
-			m.send(m.gather(first))
-			pulse.Sleep(ctx, putPause)
+			batch := m.gather(first)
+			m.send(batch)
+			if !slices.ContainsFunc(batch, func(p queuedPut) bool { return p.leads }) {
+				pulse.Sleep(ctx, putPause)
+			}
 		case <-ctx.Done():
 			return
 		}

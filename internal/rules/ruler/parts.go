@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/klauspost/compress/s2"
+	"golang.org/x/sync/errgroup"
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/level"
@@ -14,8 +16,8 @@ import (
 )
 
 const (
-	// maxPartBytes keeps each log entry short, so that beats and other groups get their turns.
-	maxPartBytes = 4 << 20
+	// These keep each log entry and the queue of puts short, so that beats and other groups get their turns.
+	maxPartBytes, concurrentParts = 4 << 20, 4
 	// maxStateBytes is more than the alerts and results that fit in a large gateway take when they are compressed.
 	maxStateBytes = 256 << 20
 )
@@ -61,33 +63,42 @@ func (w *worker) putState(ctx context.Context, state *State, value []byte) (regi
 		return 0, err
 	}
 	w.named = parts
+	if len(parts) > 0 { // Its next save uses its own keys again.
+		obsolete = slices.DeleteFunc(obsolete, func(p register.Register) bool { return strings.HasPrefix(p.Key, w.ownPrefix()) })
+	}
 	w.deleteParts(ctx, obsolete)
-	w.hasNoParts = len(obsolete) == 0
+	w.hasNoParts = len(obsolete)+len(parts) == 0
 	return version, nil
 }
 
 func (w *worker) partsPrefix() string { return partPrefix + w.key.String() + "/" }
 
+func (w *worker) ownPrefix() string { return fmt.Sprintf("%s%x/", w.partsPrefix(), w.id) }
+
 func (w *worker) isNamed(key string) bool {
 	return slices.ContainsFunc(w.named, func(p part) bool { return p.Key == key })
 }
 
-func (w *worker) putParts(ctx context.Context, value []byte) (parts []part, _ error) {
+func (w *worker) putParts(ctx context.Context, value []byte) ([]part, error) {
 	w.hasNoParts = false
-	for slot := 0; len(value) > 0; slot++ {
-		key := fmt.Sprintf("%s%x/%d", w.partsPrefix(), w.id, slot)
-		if w.isNamed(key) {
-			continue
+	pieces := slices.Collect(slices.Chunk(value, w.partBytes))
+	var parts []part
+	for slot := 0; len(parts) < len(pieces); slot++ {
+		if key := fmt.Sprint(w.ownPrefix(), slot); !w.isNamed(key) {
+			parts = append(parts, part{Key: key})
 		}
-		piece := value[:min(len(value), w.partBytes)]
-		version, err := w.putBriefly(ctx, key, w.mirror.Get(key).Version, piece)
-		if err != nil {
-			return nil, err
-		}
-		parts = append(parts, part{key, version})
-		value = value[len(piece):]
 	}
-	return parts, nil
+	puts, ctx := errgroup.WithContext(ctx)
+	puts.SetLimit(concurrentParts)
+	for i, p := range parts {
+		puts.Go(func() (err error) {
+			ctx, cancel := context.WithTimeout(ctx, saveTimeout)
+			defer cancel()
+			parts[i].Version, err = w.mirror.PutLeading(ctx, p.Key, w.mirror.Get(p.Key).Version, pieces[i], w.Now())
+			return err
+		})
+	}
+	return parts, puts.Wait()
 }
 
 // deleteParts spares those that are named.
