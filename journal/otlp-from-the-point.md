@@ -31,6 +31,16 @@ Now labels are a function of the point, one rule with state may move a sample, a
 
 Only the old and the chosen designs were built. The product did not get shorter: the signs, the table and the stale markers outweigh the deleted guesses, and the old rule stays to replay releases' logs.
 
+## Promises that cannot all hold
+
+If labels are a function of the point, and a restart renames nothing, three promises of 0.3.0 cannot be kept.
+
+| 0.3.0 promised | why not |
+|---|---|
+| processes under one id stay apart | A second process's point is the same bytes as the first one's after a restart. |
+| `a.b` and `a_b` stay apart | Each, sent alone, must get Prometheus' name, which is one name. Likewise an attribute cannot both tell twins apart and change at a deploy with no effect. |
+| a library's upgrade keeps its series | A point of version 2 is the same bytes whether version 1 has gone or runs on in that process, and then they must differ. |
+
 ## Wrong guesses
 
 - A suspicion first spread only within its request. Hosts whose gauges came in separate requests stayed silent, so a gateway now presumes it for two minutes. Twins that send nothing but such gauges

@@ -40,7 +40,7 @@ const (
 	// EndFormer puts a stale marker in a series that an earlier release named. See EndOfFormer.
 	EndFormer
 	// EndOtherVersions puts a stale marker in each series that differs from Labels only in its scope's version or
-	// schema, and has had no sample since Start. The sample's ref is 0.
+	// schema, and has had no sample since Start or, if the claim is Mended, has missed an export. The sample's ref is 0.
 	EndOtherVersions
 
 	acts // is added to that of a Mended claim, when it is encoded

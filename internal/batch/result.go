@@ -25,7 +25,7 @@ const (
 	// Standby answers a Legacy entry: another replica of a pair has the series at that time.
 	Standby
 	_
-	// Taken answers the exclusive Sender of a Legacy entry.
+	// Taken answers the exclusive Sender of a Legacy entry. It is also Found for a Mended EndFormer whose series has later samples.
 	Taken
 	// Alone answers a Legacy entry whose Sender is Replaying, and the first to offer a series.
 	Alone
@@ -34,7 +34,8 @@ const (
 	Beside
 	// Unsure answers the exclusive Sender of a Legacy entry.
 	Unsure
-	// Found answers EndFormer if the series is live.
+	// Found answers EndFormer if the series is live. Of Mended claims, it also answers EndOtherVersions if another version has
+	// a recent sample, and the Offer of a scrape's report that is stored after a gap.
 	Found
 	_
 	// Crowded is SeriesLimit where room will come as other series of a backlog, or of a load of history, retire.

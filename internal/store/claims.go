@@ -87,7 +87,7 @@ func (c *claimant) apply(claim *batch.Claim, ref batch.Ref, t int64, v float64, 
 	case batch.EndFormer:
 		return c.endFormer()
 	case batch.EndOtherVersions:
-		c.endOtherVersions()
+		return c.endOtherVersions()
 	}
 	return 0
 }
@@ -210,6 +210,9 @@ func (c *claimant) apartKey() segment.Key {
 func (c *claimant) Apart() (exists, hasTime bool) {
 	key, e := c.apartKey(), &c.stored.evidence
 	exists, hasTime = c.apartAtHand(key)
+	if _, isFiled := e.series[existenceOf(key)]; isFiled {
+		exists = true
+	}
 	if hasTime || !c.claim.Mended || !c.sh.hasEvidence(e, key, c.t) {
 		return exists, hasTime
 	}
@@ -293,6 +296,9 @@ func (c *claimant) endFormer() batch.Cause {
 		return 0
 	}
 	c.end(slot, c.t)
+	if c.claim.Mended && c.t < c.claim.Since && c.t < c.sh.live.at(slot).newest {
+		return batch.Taken
+	}
 	return batch.Found
 }
 
@@ -306,7 +312,7 @@ type metricOfInstance [3]string
 const longestExport = 1000
 
 // endOtherVersions carries out batch.EndOtherVersions.
-func (c *claimant) endOtherVersions() {
+func (c *claimant) endOtherVersions() (cause batch.Cause) {
 	live, lset := &c.sh.live, c.claim.Labels
 	own := scopeVersion{lset.Get(batch.ScopeVersionLabel), lset.Get(batch.ScopeSchemaLabel)}
 	began := time.Unix(0, c.claim.Start).UnixMilli()
@@ -316,10 +322,17 @@ func (c *claimant) endOtherVersions() {
 		}
 		other := labels.NewBuilder(lset).Set(batch.ScopeVersionLabel, v.version).Set(batch.ScopeSchemaLabel, v.schema)
 		slot, found := live.find(segment.KeyOf(other.Labels()))
-		if found && live.at(slot).newest < began {
+		switch {
+		case !found:
+		case c.claim.Mended:
+			if c.guessVersionsEnd(slot, began) {
+				cause = batch.Found
+			}
+		case live.at(slot).newest < began:
 			c.end(slot, max(c.t-longestExport, live.at(slot).newest+1))
 		}
 	}
+	return cause
 }
 
 // versionsOf returns the few scope versions that were written last, among the live series with the name, job and instance of lset.
@@ -349,7 +362,7 @@ func (c *claimant) versionsOf(lset labels.Labels) []scopeVersion {
 // end ends a live series, if a query would find it. A claim that is not Mended puts the marker among the series' own samples, at t.
 func (c *claimant) end(slot uint32, t int64) {
 	if c.claim.Mended {
-		c.guessEnd(slot)
+		c.guessEnd(slot, c.t)
 		return
 	}
 	s := c.sh.live.at(slot)

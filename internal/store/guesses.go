@@ -22,20 +22,52 @@ const (
 	usualExportInterval = 60_000
 )
 
-// guessEnd ends a live series at the claim's time, if a query would find the series then.
-func (c *claimant) guessEnd(slot uint32) {
+// guessEnd ends a live series at t, if a query would find the series then.
+func (c *claimant) guessEnd(slot uint32, t int64) {
 	s := c.sh.live.at(slot)
-	seen := c.sh.readUnderLock(s, s.key, c.t-maxSilence.Milliseconds(), c.t)
+	seen := c.sh.readUnderLock(s, s.key, t-maxSilence.Milliseconds(), t)
 	last := len(seen.T) - 1
 	switch {
 	case last < 0 || value.IsStaleNaN(seen.V[last]):
-	case seen.T[last] == c.t:
+	case seen.T[last] == t:
 		if c.claim.Variant == batch.Fingerprint(seen.V[last]) {
-			c.putGuess(slot, dedup.Renamed, c.t)
+			c.putGuess(slot, dedup.Renamed, t)
 		}
-	case len(c.sh.standingGuesses(s.key, seen.T[last]+1, c.t)) == 0:
-		c.putGuess(slot, dedup.Ended, c.t)
+	case len(c.sh.standingGuesses(s.key, seen.T[last]+1, t)) == 0:
+		c.putGuess(slot, dedup.Ended, t)
 	}
+}
+
+// guessVersionsEnd ends the series of a scope's other version if it has been silent since the claim's process began, or has
+// missed an export. It reports whether the series has a recent sample, and so may need another guess.
+func (c *claimant) guessVersionsEnd(slot uint32, began int64) (isRecent bool) {
+	s := c.sh.live.at(slot)
+	times := c.sh.readUnderLock(s, s.key, c.t-3*maxSilence.Milliseconds(), c.t+maxSilence.Milliseconds()).T
+	if len(times) == 0 {
+		return false
+	}
+	last := times[len(times)-1]
+	overdue := last + exportInterval(times)*3/2
+	switch {
+	case last >= c.t || len(c.sh.standingGuesses(s.key, last+1, c.t)) > 0:
+	case last < began:
+		c.guessEnd(slot, c.t)
+	case overdue <= c.t:
+		c.guessEnd(slot, overdue)
+	}
+	return last > c.t-maxSilence.Milliseconds()
+}
+
+// exportInterval returns the longer of the last two gaps, since a process exports once more as it stops.
+func exportInterval(times []int64) int64 {
+	n := len(times)
+	switch n {
+	case 1:
+		return usualExportInterval
+	case 2:
+		return times[1] - times[0]
+	}
+	return max(times[n-1]-times[n-2], times[n-2]-times[n-3])
 }
 
 // refuteGuesses follows a point that has been stored. A collector makes start times up, so a scraped one proves nothing.

@@ -38,8 +38,20 @@ func (c *claimant) Neighbours() (before, after writers.Point) {
 	if i < len(near.T) && near.T[i] <= to {
 		after = writers.Point{T: near.T[i], Level: near.V[i]}
 	}
+	if !c.claim.Mended || !c.IsOld() {
+		return before, after
+	}
+	earlier, later := c.stored.evidence.around(c.sh.live.at(c.ref.Slot()).key, c.t)
+	if earlier != nil && earlier.t > before.T {
+		before = writers.Point{T: earlier.t, Level: earlier.v}
+	}
+	if later != nil && (after.T == writers.None || later.t < after.T) {
+		after = writers.Point{T: later.t, Level: later.v}
+	}
 	return before, after
 }
+
+func (c *claimant) IsOld() bool { return c.t < c.sh.horizon.Time }
 
 // samplesCovering returns the current series' samples in at least [from, to].
 func (c *claimant) samplesCovering(from, to int64) *denseSamples {

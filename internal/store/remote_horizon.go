@@ -80,6 +80,8 @@ type storedSample struct {
 	isHistogram bool
 }
 
+func (s storedSample) compare(t int64) int { return cmp.Compare(s.t, t) }
+
 // hasEvidence reports whether e tells all that the files within the horizon have of a series at t. The caller holds mu.
 func (sh *Shard) hasEvidence(e *evidence, key segment.Key, t int64) bool {
 	_, known := e.series[key]
@@ -101,7 +103,7 @@ func (sh *Shard) checkOld(e *evidence, key segment.Key, t int64, v float64, h *h
 
 func (e *evidence) find(key segment.Key, t int64) (storedSample, bool) {
 	stored := e.series[key]
-	i, found := slices.BinarySearchFunc(stored, t, func(s storedSample, t int64) int { return cmp.Compare(s.t, t) })
+	i, found := slices.BinarySearchFunc(stored, t, storedSample.compare)
 	if !found {
 		return storedSample{}, false
 	}
@@ -113,6 +115,8 @@ type sought struct {
 	times []int64
 	// apart says that a process may have been set apart to the series. If it has none of the times, a sample near them shows that.
 	apart bool
+	// neighbours asks for the samples on both sides of each time too.
+	neighbours bool
 }
 
 // Evidence returns what the primary must add to an entry with batch.AppendEvidence, which is mostly nothing. It does not wait for
@@ -127,10 +131,14 @@ func (sh *Shard) Evidence(entry []byte) (evidence []byte, complete bool) {
 		return nil, true
 	}
 	position, before, old := sh.oldSamples(&x.batch)
-	if len(old) == 0 {
+	apart := sh.filedApart(&x.batch, before)
+	if len(old)+len(apart) == 0 {
 		return nil, true
 	}
 	evidence = binary.AppendVarint(position.Append(nil), before)
+	for _, key := range apart {
+		evidence = appendStored(evidence, existenceOf(key), nil)
+	}
 	complete = true
 	scratch := Samples{Reduce: native.Digest}
 	for _, key := range slices.SortedFunc(maps.Keys(old), segment.Key.Compare) {
@@ -192,22 +200,24 @@ func (sh *Shard) oldSamples(b *batch.Batch) (position cluster.Position, before i
 		return position, before, nil
 	}
 	old = map[segment.Key]sought{}
-	seek := func(key segment.Key, times []int64, apart bool) {
-		old[key] = sought{append(old[key].times, times...), old[key].apart || apart}
+	seek := func(key segment.Key, more sought) {
+		had := old[key]
+		old[key] = sought{append(had.times, more.times...), had.apart || more.apart, had.neighbours || more.neighbours}
 	}
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	for w, times := range byWriter {
 		var lset labels.Labels
+		own := sought{times: times, neighbours: w.start != 0}
 		if w.ref.Provisional() {
 			lset = b.Defines[w.ref.Slot()]
-			seek(keyOf(lset), times, false)
+			seek(keyOf(lset), own)
 		} else if s := sh.live.byRef(w.ref); s != nil {
 			lset = sh.live.labels(w.ref.Slot())
-			seek(s.key, times, false)
+			seek(s.key, own)
 		}
 		if w.start != 0 && !lset.IsEmpty() {
-			seek(apartKey(lset, w.start), times, true)
+			seek(apartKey(lset, w.start), sought{times: times, apart: true})
 		}
 	}
 	return sh.history.Last, before, old
@@ -231,11 +241,14 @@ func (sh *Shard) lookUp(key segment.Key, what sought, scratch *Samples) (stored 
 		in := segment.Range{MinT: times[0], MaxT: times[n-1]}
 		if what.apart {
 			in = widened(in, longestExportInterval)
+		} else if what.neighbours {
+			in = widened(in, minReach)
 		}
 		ok = fetchSoon(files, key, in) && ok
 		ok = ok && sh.Load(Series{ID: ID{key, asStored}}, in.MinT, in.MaxT, scratch) == nil
 		for _, t := range times[:n] {
-			if i, found := slices.BinarySearch(scratch.T, t); found && ok {
+			from, to := what.among(scratch.T, t)
+			for i := from; i < to && ok; i++ {
 				stored = append(stored, sample(i))
 			}
 		}
@@ -247,7 +260,18 @@ func (sh *Shard) lookUp(key segment.Key, what sought, scratch *Samples) (stored 
 	if len(stored) == 0 {
 		return near, ok
 	}
-	return stored, ok
+	slices.SortFunc(stored, func(a, b storedSample) int { return a.compare(b.t) })
+	return slices.CompactFunc(stored, func(a, b storedSample) bool { return a.t == b.t }), ok
+}
+
+// among returns which of a series' stored times are sought for t.
+func (what sought) among(times []int64, t int64) (from, to int) {
+	from, _ = slices.BinarySearch(times, t)
+	to, _ = slices.BinarySearch(times, t+1)
+	if what.neighbours {
+		return max(from-1, 0), min(to+1, len(times))
+	}
+	return from, to
 }
 
 // fetchSoon is partSource.fetchSoon for all of some files.

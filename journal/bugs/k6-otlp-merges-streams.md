@@ -16,3 +16,9 @@
 
 **A second fix.** The first points of two SDKs under one id were merged although their counts had overlapped for 108 s, which no restart explains. An overlap of over a minute now parts an SDK's sums, histograms and summaries at once.
 `TestWhichProcessesShareASeries` has that case, and the known test one with 50 s. A process that replaces another and overlaps it for longer, or whose clock is that far behind, now gets `otel_stream`.
+
+**A third fix.** Counts with one start time got no warning if they were sent over 6 minutes apart, since a peak was forgotten by then. From level 2 it lasts for six of the series' own gaps, if that is longer.
+`TestTwinsWithOneStartAreSuspectedAtAnyInterval` shows it.
+
+**No fix exists for gauges with no start.** Two processes send 1 and 9, each every 10 s and 5 s apart. Or one process sends every 5 s, and its gauge goes between 1 and 9. The requests are equal, and only the first deserves a warning.
+`TestKnownTwinsWithOnlyGaugesAreMergedInSilence` has them.

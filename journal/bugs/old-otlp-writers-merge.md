@@ -8,7 +8,11 @@
 
 **Fix.** For an old point, the primary's evidence now also covers the series to which its process may have been set apart, within an hour of the point.
 
-**Open.** A current point has no evidence. So a process that is silent for the whole local retention, and then goes on after the other has stopped, carries on the other's series.
-Closing that would make the first point of every such process wait for the bucket.
+**A second fix.** A current point had no evidence. So a process that was silent for the whole local retention carried on the other's series. The primary now adds whether its own series exists,
+if the process is that old and new to the series. A late point's evidence also has the samples on both sides of it, so a count that contradicts them gets the warning.
 
-**Tests.** `TestAProcessStaysApartAtTimesThatOnlyTheBucketHas`, `TestKnownAProcessThatOutwaitsTheLocalRetentionJoinsAnother`.
+**Wrong guess.** That seemed to make the process's first point wait for the bucket. But a stub knows each series' range.
+
+**Cost.** An old point of a process with no id needs the object if it is near its series' range there, and not only within it.
+
+**Tests.** `TestAProcessStaysApartAtTimesThatOnlyTheBucketHas`, `TestAProcessThatOutwaitsTheLocalRetentionStaysApart`, `TestABacklogAmongSamplesThatOnlyTheBucketHasIsSuspected`.

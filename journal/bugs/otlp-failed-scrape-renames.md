@@ -15,7 +15,11 @@ this is shared by all gateways, and outlasts their restarts. Good scrapes keep t
 
 **Cost.** Up to two queries for a failed loopback scrape, and one when a gateway first sees such a target. If those cannot be answered, the request gets 503 and is sent again.
 
-**Still open.** A failure that overtakes its own markers, or the failure before it, keeps the bare address. It cannot be told from a new twin with the same beat.
+**A second fix.** A failure whose `up` and markers came in separate requests kept the bare address. Alone, that `up` cannot be told from a new twin's. But once both parts are stored it can:
+whichever request ends last copies the reports to the markers' target, and then hides them under the bare address. That costs up to seven queries and two more writes for such a part.
+A twin that scrapes in the target's very millisecond could have had its 0 copied over a true 1 that was still on its way, so nothing moves if the bare address already has that phase.
+
+**Still open.** A failure that overtakes the failure before it keeps the bare address until the target's return.
 The `scrape_` series of a target's first failures stay for five minutes.
 
-**Tests.** failed_test.go in internal/write/otlp. `TestKnownAFailureThatComesBeforeItsMarkersMissesItsTarget` has what is open.
+**Tests.** failed_test.go in internal/write/otlp. `TestAFailureAndItsMarkersMayComeApart` has the second fix.

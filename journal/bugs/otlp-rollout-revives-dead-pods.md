@@ -12,4 +12,4 @@
 
 **Open.** The only silent target keeps its one chance in 150 for each newcomer, since a reboot sends the same bytes. The old bug came with every reboot whose collector was back first.
 
-**Tests.** `TestARolloutGivesNoFailureToARetiredPod`, `TestKnownTheOnlySilentTargetTakesAFailureWithItsPhase`, `TestKnownHostsThatRebootTogetherLeaveAnUpOfZero`.
+**Tests.** `TestARolloutGivesNoFailureToARetiredPod`, `TestKnownTheOnlySilentTargetTakesAFailureWithItsPhase`, `TestKnownAHostThatIsDownAfterARebootCanHaveTwoUps`.

@@ -12,4 +12,5 @@
 
 **Cost.** Two SDKs under one id that start within a millisecond share a series for as long as they count alike.
 
-**Still open.** A start that wobbles by more: `TestKnownAStartThatWobblesByOverAMillisecondSplitsItsCount`. Two processes that start within a second and count alike send the same, and are the likelier sender.
+**Still open, with no fix possible.** A start that wobbles by more. One process sends the counts 0, 1, 2 and 3 with the starts 5, 6, 5 and 6 s. Or two began at 5 and 6 s, and send 0 and 2, and 1 and 3.
+The requests are equal, and the sum is 3 or 5. Replicas that start together are the likelier sender. `TestKnownAStartThatWobblesPassesForASecondWriter` has them.

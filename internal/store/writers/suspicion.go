@@ -1,6 +1,7 @@
 package writers
 
 import (
+	"math"
 	"slices"
 
 	"harborline.example/tidemark/internal/batch"
@@ -41,8 +42,9 @@ func noSigns() signs {
 // watchStored records a sample that has been stored, and reports whether it is a sign of a second writer.
 func (s *Series) watchStored(c *batch.Claim, p Point, st Store) bool {
 	own := s.lifeOf(c)
-	suspect := own == nil && p.T < s.horizon && misfitsThePast(c, p, st)
-	if c.Has(batch.Monotonic) && s.signs.watchCount(p, own) {
+	isForgotten := p.T < s.horizon || (c.Mended && st.IsOld())
+	suspect := own == nil && isForgotten && misfitsThePast(c, p, st)
+	if c.Has(batch.Monotonic) && s.signs.watchCount(p, own, s.signs.peakLasts(c, p)) {
 		suspect = true
 	}
 	if c.Has(batch.Report) && s.signs.watchBeat(p.T) {
@@ -135,25 +137,25 @@ func (s *signs) clash() bool {
 }
 
 // watchCount reports whether a count behaves like several. own is nil for the first point of a writer.
-func (s *signs) watchCount(p Point, own *life) bool {
+func (s *signs) watchCount(p Point, own *life, peakLasts int64) bool {
 	switch {
 	case p.T <= s.newest.T: // If another start has the newest sample, a restart explains a fall.
-		return own.spans(s.newest.T) && s.watchLateCount(p)
+		return own.spans(s.newest.T) && s.watchLateCount(p, peakLasts)
 	case own == nil:
 		s.zigzag = zigzag{peak: p}
 		return false
 	}
-	return s.zigzag.add(p)
+	return s.zigzag.add(p, peakLasts)
 }
 
 // watchLateCount is for a point that the newest has overtaken. One of two writers may always come late, and workers that
 // export within milliseconds of each other come in any order.
-func (s *signs) watchLateCount(p Point) bool {
+func (s *signs) watchLateCount(p Point, peakLasts int64) bool {
 	if misfits(s.previous, p, s.newest) && s.clash() {
 		return true
 	}
 	falls := contradicts(s.previous, p) || contradicts(p, s.newest)
-	return falls && s.zigzag.add(p)
+	return falls && s.zigzag.add(p, peakLasts)
 }
 
 func (s *signs) watchBeat(t int64) bool {
@@ -167,9 +169,17 @@ const (
 	// A rebound scores higherScore if it passes the peak, and 1 if it only reaches it, as a gauge that is declared a
 	// counter often does. So four rebounds of a rising count are suspect, or twelve of an idle one.
 	higherScore, suspectScore = 3, 12
-	// peakLasts is how many milliseconds a fallen count has to rebound, before the fall is taken for a restart.
-	peakLasts = 6 * 60_000
+	// peakGaps is how many gaps between samples a peak lasts, and usualGap the least that one counts for.
+	peakGaps, usualGap = 6, 60_000
 )
+
+// peakLasts returns how many milliseconds a fallen count has to rebound, before the fall is taken for a restart.
+func (s *signs) peakLasts(c *batch.Claim, p Point) int64 {
+	if !c.Mended || s.previous.T == None {
+		return peakGaps * usualGap
+	}
+	return peakGaps * max(usualGap, p.T-s.newest.T, s.newest.T-s.previous.T)
+}
 
 // zigzag follows the highest of the counts that share a series. That one passes its own peak once each interval, and the
 // others fall below it in between, as in 900, 20, 905, 40, 910.
@@ -181,7 +191,7 @@ type zigzag struct {
 }
 
 // add takes a sample, and reports whether it is a suspect rebound.
-func (z *zigzag) add(p Point) bool {
+func (z *zigzag) add(p Point, peakLasts int64) bool {
 	since := p.T - z.peak.T
 	peakHasGone := z.score == suspectScore && since > 3*int64(z.period)
 	if since > peakLasts || peakHasGone {
@@ -211,7 +221,7 @@ func (z *zigzag) add(p Point) bool {
 	if keepsBeat {
 		score += z.score
 	}
-	*z = zigzag{peak: p, period: int32(since), score: min(score, suspectScore)}
+	*z = zigzag{peak: p, period: int32(min(since, math.MaxInt32)), score: min(score, suspectScore)}
 	return z.score == suspectScore
 }
 
@@ -237,6 +247,15 @@ func (b *beat) add(t int64) bool {
 	b[0] = t
 	slices.Sort(b[:])
 	return true
+}
+
+// resumesAt reports whether a scrape may be missing just before one of the newest times.
+func (b *beat) resumesAt(t int64) bool {
+	i := slices.Index(b[:], t)
+	if i < 2 {
+		return false
+	}
+	return b[i-2] == None || !alike(b[i-1]-b[i-2], t-b[i-1])
 }
 
 // isBroken reports whether no single scrape loop explains the times. One loop gives equal gaps, or multiples of its

@@ -43,6 +43,8 @@ type Store interface {
 	Apart() (exists, hasTime bool)
 	// Neighbours returns the floats that the series has shortly before and after the sample. A missing one has time None.
 	Neighbours() (before, after Point)
+	// IsOld reports whether the samples of that time may be only in the bucket, so that their writers are forgotten.
+	IsOld() bool
 }
 
 // Series is what a shard knows of one live series' writers.
@@ -66,8 +68,11 @@ func Inherited(newest, start int64, hasRivals bool) *Series {
 	return s
 }
 
+// Knows reports whether the claim's process has a record here.
+func (s *Series) Knows(c *batch.Claim) bool { return s.lifeOf(c) != nil }
+
 // Offer stores a sample, or answers batch.Beside or batch.Apart. Where it suspects a second writer, it answers batch.Suspected in place
-// of 0, and batch.Contested in place of batch.Conflict.
+// of 0, and batch.Contested in place of batch.Conflict. A report of a scrape that follows a gap gets batch.Found.
 func (s *Series) Offer(c *batch.Claim, p Point, st Store) batch.Cause {
 	if c.MaySetApart() {
 		own := s.lifeOf(c)
@@ -88,6 +93,8 @@ func (s *Series) Offer(c *batch.Claim, p Point, st Store) batch.Cause {
 	case p.isMarker(): // A collector gives a marker any start, so it says nothing of its writer.
 	case cause == 0 && s.watchStored(c, p, st):
 		return batch.Suspected
+	case cause == 0 && c.Mended && c.Has(batch.Report|batch.Located) && s.signs.beat.resumesAt(p.T):
+		return batch.Found
 	case cause == batch.Conflict && s.watchConflict(c, p):
 		return batch.Contested
 	}

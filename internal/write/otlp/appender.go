@@ -261,7 +261,7 @@ func (a *appender) Claim(token uint32) *batch.Claim {
 	case it.point == nil:
 		return nil
 	case it.follows:
-		return &it.resource.bareClaim
+		return &it.point.bareClaim
 	default:
 		return &it.point.claim
 	}

@@ -14,6 +14,7 @@ import (
 type target struct {
 	location pcommon.Map
 	ups      beat
+	infos    beat // the samples of its target_info
 }
 
 // targets is by instance.
@@ -64,6 +65,33 @@ func (ts targets) ownerOf(s scrape) (owner *target) {
 	return owner
 }
 
+// maySplit reports whether a failure can be the first of a target with another name. Only its markers show whose that is.
+// If its own name was scraped along with that target the time before, it is a twin's.
+func (ts targets) maySplit(s scrape) bool {
+	s.hasMarkers = true
+	own := cmp.Or(ts[instanceOf(s.attributes)], new(target))
+	for _, t := range ts {
+		before, _ := t.ups.search(s.t)
+		if _, fits := t.ups[:before].fit(s, false); fits && !own.ups.hasPhaseOf(t.ups[before-1].T) {
+			return true
+		}
+	}
+	return false
+}
+
+// describedAt returns the instance that has a target_info at the very time of a failure, and no success then. It may return "".
+func (ts targets) describedAt(failure scrapeID) string {
+	for _, instance := range slices.Sorted(maps.Keys(ts)) {
+		t := ts[instance]
+		_, isDescribed := t.infos.search(failure.t)
+		i, hasUp := t.ups.search(failure.t)
+		if isDescribed && (!hasUp || t.ups[i].F == 0) {
+			return instance
+		}
+	}
+	return ""
+}
+
 // silentAt counts the targets whose last scrape before t has succeeded, and that have missed one since.
 func (ts targets) silentAt(t int64) (silent int) {
 	for _, target := range ts {
@@ -91,6 +119,14 @@ type beat []promql.FPoint
 
 func (b beat) search(t int64) (int, bool) {
 	return slices.BinarySearchFunc(b, t, func(p promql.FPoint, t int64) int { return cmp.Compare(p.T, t) })
+}
+
+// samePhase is by how many milliseconds two scrapes with one phase may differ.
+const samePhase = 50
+
+func (b beat) hasPhaseOf(t int64) bool {
+	i, _ := b.search(t - samePhase)
+	return i < len(b) && b[i].T <= t+samePhase
 }
 
 // near returns the few samples on each side of t that tell the interval there.
@@ -131,10 +167,10 @@ func scrapesIn(gap, interval int64) (scrapes, off int64, onBeat bool) {
 // The exception is a collector that has restarted. It has missed a scrape, and derives the same phase from its host's name.
 // Among many silent targets, as in a rollout, some have that phase by chance. So it must be the only one.
 func (b beat) fit(s scrape, oneIsSilent bool) (misfit [2]int64, fits bool) {
-	const samePhase = 50 // milliseconds
 	next, found := b.search(s.t)
 	if found { // a retry, or another part of that scrape
-		return misfit, b[next].F == 0
+		areStrayMarkers := s.hasMarkers && !s.hasUp && (next == 0 || b[next-1].F != 1)
+		return misfit, b[next].F == 0 && !areStrayMarkers
 	}
 	if next == 0 || (s.hasMarkers && b[next-1].F != 1) {
 		return misfit, false
@@ -150,14 +186,21 @@ func (b beat) fit(s scrape, oneIsSilent bool) (misfit [2]int64, fits bool) {
 	return [2]int64{scrapes, off}, onBeat && !isTaken && (!lacksMarkers || (oneIsSilent && scrapes > 1 && off <= samePhase))
 }
 
-// endsWithFailureBefore reports whether the last scrape has failed, and the next one may be that at t.
-func (b beat) endsWithFailureBefore(t int64) bool {
+// endsWithFailureBefore reports whether the last scrape has failed, and the next one may be that which another beat has at t.
+func (b beat) endsWithFailureBefore(t int64, other beat) bool {
 	if len(b) == 0 || b[len(b)-1].F != 0 || b[len(b)-1].T >= t {
 		return false
 	}
-	if len(b) == 1 {
-		return true
+	failed := b[len(b)-1].T
+	before, _ := other.search(t)
+	if before > 1 { // Several targets' failures may share b, which then tells no interval.
+		interval := other[:before].interval()
+		_, _, onBeat := scrapesIn(t-failed, interval)
+		return onBeat && failed-other[before-1].T > interval/2
 	}
-	_, _, onBeat := scrapesIn(t-b[len(b)-1].T, b.near(t).interval())
+	if len(b) == 1 {
+		return before == 0 || other[0].T < failed
+	}
+	_, _, onBeat := scrapesIn(t-failed, b.near(t).interval())
 	return onBeat
 }

@@ -28,6 +28,8 @@ type scrapeFinder struct {
 	history History // may be nil
 	// last is the latest read of each metric, which the next scrapes of a backlog need too.
 	last map[string]pastRead
+	// parts are the failures that may have another part under another name, with the attributes that they were sent with.
+	parts []scrape
 }
 
 type pastRead struct {
@@ -49,14 +51,23 @@ func (f *scrapeFinder) read(ctx context.Context, metric string, t int64, equal .
 		selector = append(selector, &labels.Matcher{Name: l.Name, Value: l.Value})
 	}
 	series, err := f.history(ctx, selector, from, from+5*period)
-	if kind := fault.KindOf(err); err != nil && kind != fault.KindInvalid && kind != fault.KindLimit {
-		return nil, fault.Refused("reading the earlier scrapes of a loopback target: %w", err)
+	if err != nil && !isLasting(err) {
+		return nil, fault.Refused("reading a sender's earlier samples: %w", err)
 	}
 	if f.last == nil {
 		f.last = map[string]pastRead{}
 	}
 	f.last[metric] = pastRead{what, series}
 	return series, nil
+}
+
+func isLasting(err error) bool {
+	kind := fault.KindOf(err)
+	return kind == fault.KindInvalid || kind == fault.KindLimit
+}
+
+func targetLabels(job, instance string) []labels.Label {
+	return []labels.Label{{Name: model.JobLabel, Value: job}, {Name: model.InstanceLabel, Value: instance}}
 }
 
 // locateFailures gives each failed scrape of a loopback target the location that the target's other scrapes have.
@@ -91,6 +102,10 @@ func (f *scrapeFinder) locateFailures(ctx context.Context, all pmetric.Metrics) 
 			return err
 		}
 		known.merge(sent[s.address()], s.t)
+		isWhole := s.hasMarkers && s.reports >= len(reports)
+		if !isWhole && known.maySplit(s) {
+			f.parts = append(f.parts, s.clone())
+		}
 		if owner := known.ownerOf(s); owner != nil {
 			for name, value := range owner.location.All() {
 				s.attributes.PutStr(name, value.Str())
@@ -119,7 +134,8 @@ func (f *scrapeFinder) targetsLike(ctx context.Context, s scrape) (targets, erro
 		if instance == own {
 			found[instance] = &target{location: locationOf(s.attribute)}
 		} else if instance == loopbackInstance(s.attribute(serviceInstance), location) {
-			found[instance] = &target{location: location}
+			found[instance] = cmp.Or(found[instance], &target{location: location})
+			found[instance].infos = found[instance].infos.with(beat(info.Floats).near(s.t)...)
 		}
 	}
 	if len(found) == 0 || (len(found) == 1 && found[own] != nil) {
@@ -138,27 +154,44 @@ func (f *scrapeFinder) targetsLike(ctx context.Context, s scrape) (targets, erro
 func (f *scrapeFinder) endUnlocated(ctx context.Context, a *appender) error {
 	for token, isNew := range a.req.Resolved() {
 		it := &a.items[token]
-		if f.history == nil || !isNew || !it.isLocatedSuccess() {
+		if f.history == nil || !isNew || !it.isLocatedUp() || it.v != 1 {
 			continue
 		}
-		job := labels.Label{Name: model.JobLabel, Value: it.resource.Job}
-		ups, err := f.read(ctx, "up", it.t, job, labels.Label{Name: model.InstanceLabel, Value: it.resource.loopback})
+		ends, err := f.unlocatedBefore(ctx, it)
 		if err != nil {
 			return err
 		}
-		for _, up := range ups {
-			if beat(up.Floats).endsWithFailureBefore(it.t) {
-				a.req.End(up.Metric, it.t)
-			}
+		for _, e := range ends {
+			a.req.End(e.lset, e.t, e.point)
 		}
 	}
 	return nil
 }
 
-// isLocatedSuccess reports whether the sample is an up of 1, from a loopback target with a location.
-func (it *item) isLocatedSuccess() bool {
-	isSuccess := it.point != nil && it.point.reportsScrape && it.point.isUp && it.v == 1
-	return isSuccess && it.resource.loopback != "" && it.resource.loopback != it.resource.Instance
+// unlocatedBefore returns an end for each up with no location whose last failure can be the scrape before a located one.
+func (f *scrapeFinder) unlocatedBefore(ctx context.Context, up *item) (ends []seriesEnd, _ error) {
+	r := up.resource
+	unlocated, err := f.read(ctx, "up", up.t, targetLabels(r.Job, r.loopback)...)
+	if err != nil || len(unlocated) == 0 {
+		return nil, err
+	}
+	located, err := f.read(ctx, "up", up.t, targetLabels(r.Job, r.Instance)...)
+	var own beat
+	for _, series := range located {
+		own = own.with(beat(series.Floats).near(up.t)...)
+	}
+	for _, series := range unlocated {
+		if beat(series.Floats).endsWithFailureBefore(up.t, own) {
+			ends = append(ends, seriesEnd{lset: series.Metric, t: up.t})
+		}
+	}
+	return ends, err
+}
+
+// isLocatedUp reports whether the sample is the up of a loopback target with a location.
+func (it *item) isLocatedUp() bool {
+	isUp := it.point != nil && it.point.reportsScrape && it.point.isUp
+	return isUp && it.resource.loopback != "" && it.resource.loopback != it.resource.Instance
 }
 
 // scrape is a resource of a collector's Prometheus receiver. A collector that splits batches may send part of a scrape in each.
@@ -166,11 +199,19 @@ type scrape struct {
 	attributes pcommon.Map
 	t          int64 // 0 unless it has a report or a stale marker
 	hasUp      bool
+	reports    int // how many such gauges it has
 	hasMarkers bool
 	succeeded  bool // It has an up of 1, or a value from the target.
 }
 
 func (s scrape) attribute(name string) string { return text(s.attributes, name) }
+
+func (s scrape) clone() scrape {
+	attributes := pcommon.NewMap()
+	s.attributes.CopyTo(attributes)
+	s.attributes = attributes
+	return s
+}
 
 func (s scrape) address() [2]string {
 	return [2]string{jobOf(s.attributes), s.attribute(serviceInstance)}
@@ -218,6 +259,9 @@ func addPoints[P dataPoint](s *scrape, gauge string, points iter.Seq2[int, P]) {
 		case !isReport(gauge):
 			s.succeeded = true
 			return
+		}
+		if isReport(gauge) {
+			s.reports++
 		}
 		s.t = p.Timestamp().AsTime().UnixMilli()
 	}

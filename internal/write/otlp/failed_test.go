@@ -167,37 +167,76 @@ func TestKnownTheOnlySilentTargetTakesAFailureWithItsPhase(t *testing.T) {
 	knownbug.Open(t, "otlp-rollout-revives-dead-pods", broken)
 }
 
-func TestKnownHostsThatRebootTogetherLeaveAnUpOfZero(t *testing.T) {
-	r := newReadingRig(t)
-	for _, s := range []sidecar{{target: "host.name=a"}, {target: "host.name=b", offset: 1}} {
+// afterReboot returns two hosts' new collectors. The old ones have made four scrapes.
+func afterReboot(r *rig) []sidecar {
+	hosts := []sidecar{{target: "host.name=a"}, {target: "host.name=b", offset: 1}}
+	for _, s := range hosts {
 		for i := range 4 {
 			r.send(s.scrape(i, true)...)
 		}
 	}
-	after := sidecar{target: "host.name=a"}
-	r.send(after.scrape(6, false)...)
-	r.send(after.scrape(7, true)...)
+	return hosts
+}
+
+func TestHostsThatRebootTogetherLeaveNoUpOfZero(t *testing.T) {
+	for _, missed := range []int{0, 2} {
+		for _, failures := range []int{1, 3} {
+			r := newReadingRig(t)
+			hosts := afterReboot(r)
+			for i := range failures + 1 {
+				r.send(hosts[0].scrape(4+missed+i, i == failures)...)
+				r.send(hosts[1].scrape(4+missed+i, i == failures)...)
+			}
+			require.Equal(t, []float64{1, 1}, r.latest("up"), "%d scrapes missed, %d failed", missed, failures)
+		}
+	}
+}
+
+// Up to the failure, a rollout sends the same.
+func TestKnownAHostThatIsDownAfterARebootCanHaveTwoUps(t *testing.T) {
+	r := newReadingRig(t)
+	r.send(afterReboot(r)[0].scrape(6, false)...)
 	var broken error
-	if ups := r.latest("up"); slices.Contains(ups, 0) {
-		broken = fmt.Errorf("up reads %v", ups)
+	if ups := r.latest("up"); len(ups) != 2 {
+		broken = fmt.Errorf("two targets' up reads %v", ups)
 	}
 	knownbug.Open(t, "otlp-reboot-leaves-up-0", broken)
 }
 
-// A twin that starts with the same beat, and was never up, sends the same.
-func TestKnownAFailureThatComesBeforeItsMarkersMissesItsTarget(t *testing.T) {
-	r := newReadingRig(t)
-	s := sidecar{target: "host.name=a"}
-	for i := range 4 {
-		for _, point := range s.scrape(i, i < 3) {
-			r.send(point)
+func TestAFailureAndItsMarkersMayComeApart(t *testing.T) {
+	for _, order := range [][]int{{0, 1, 2}, {1, 0, 2}, {2, 0, 1}, {2, 1, 0}, {1, 2, 0}, {0, 2, 1}} {
+		r := newReadingRig(t)
+		s := sidecar{target: "host.name=a"}
+		for i := range 3 {
+			r.send(s.scrape(i, true)...)
+		}
+		parts := append(s.scrape(3, false), reading{with(received), receiver, "scrape_samples_scraped", isGauge, nil, 0, 1030, 0})
+		for range 2 {
+			for _, i := range order {
+				r.send(parts[i])
+			}
+			require.Equal(t, []float64{0}, r.latest("up"), order)
+			require.Equal(t, []float64{0}, r.latest("scrape_samples_scraped"), order)
+			require.Equal(t, [][]float64{{1030}}, r.times("scrape_samples_scraped", `instance="a-`), order)
+			require.Empty(t, r.latest("m"), order)
+		}
+		for i, up := range []float64{0, 1} {
+			r.send(s.scrape(4+i, up == 1)...)
+			require.Equal(t, []float64{up}, r.latest("up"), order)
 		}
 	}
-	var broken error
-	if ups := r.latest("up"); len(ups) != 1 {
-		broken = fmt.Errorf("one target's up reads %v", ups)
+}
+
+func TestATwinsFailureTakesNoPlaceInASuccessOfTheSameMillisecond(t *testing.T) {
+	r := newReadingRig(t)
+	healthy, neverUp := sidecar{target: "host.name=a"}, sidecar{target: "host.name=b"}
+	for i := range 6 {
+		parts := healthy.scrape(i, true)
+		r.send(parts[1])
+		r.send(neverUp.scrape(i, false)...)
+		r.send(parts[0])
+		require.Equal(t, []float64{0, 1}, r.latest("up"), i)
 	}
-	knownbug.Open(t, "otlp-failed-scrape-renames", broken)
 }
 
 func TestAFailedScrapeIsSentAgainWhileItsTargetCannotBeRead(t *testing.T) {

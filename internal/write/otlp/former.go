@@ -75,8 +75,8 @@ func formerScopeOf(s pcommon.InstrumentationScope, attributesDigest string) form
 }
 
 // endFormer ends each series that an earlier release could have put a sample in.
-func (a *appender) endFormer(it *item) {
-	b := &a.formerLabels
+func (a *appender) endFormer(token uint32) {
+	it, b := &a.items[token], &a.formerLabels
 	for _, instance := range it.resource.formerInstances {
 		b.Reset(it.lset)
 		if instance.name != it.resource.Instance {
@@ -91,16 +91,27 @@ func (a *appender) endFormer(it *item) {
 			traits &^= batch.NameInUse // The labels of target_info name its resource.
 		}
 		if plain := b.Labels(); !labels.Equal(plain, it.lset) {
-			a.req.EndFormer(plain, traits, it.t, it.fingerprint())
+			a.req.EndFormer(token, plain, traits, it.t, it.fingerprint())
 		}
+		a.endFormerOfReplica(token, b)
 		if it.point != nil && traits != batch.Ownerless {
-			a.endFormerApart(b, it)
+			a.endFormerApart(token, b)
 		}
 	}
 }
 
+// endFormerOfReplica is for 0.2.0 and earlier, which took an attribute such as prometheus_replica for a pair's label.
+func (a *appender) endFormerOfReplica(token uint32, former *labels.Builder) {
+	if slices.ContainsFunc(batch.ReplicaLabels[:], func(name string) bool { return former.Get(name) != "" }) {
+		it := &a.items[token]
+		lset := labels.NewBuilder(former.Labels()).Del(batch.ReplicaLabels[:]...).Labels()
+		a.req.EndFormer(token, lset, batch.Ownerless, it.t, it.fingerprint())
+	}
+}
+
 // endFormerApart adds to a former series' labels those of the two series to which a point could have been set apart.
-func (a *appender) endFormerApart(b *labels.Builder, it *item) {
+func (a *appender) endFormerApart(token uint32, b *labels.Builder) {
+	it := &a.items[token]
 	p := it.point
 	for name, value := range p.former.attributes.All() {
 		b.Set(model.EscapeName(scopePrefix+name, model.UnderscoreEscaping), value.AsString())
@@ -111,7 +122,7 @@ func (a *appender) endFormerApart(b *labels.Builder, it *item) {
 	ofProcess := ofStream ^ uint64(p.claim.Start)*golden
 	for _, hash := range slices.Compact([]uint64{ofStream, ofProcess}) {
 		b.Set(placement.ProcessLabel, fmt.Sprintf("%016x", hash))
-		a.req.EndFormer(b.Labels(), 0, it.t, it.fingerprint())
+		a.req.EndFormer(token, b.Labels(), 0, it.t, it.fingerprint())
 	}
 }
 

@@ -1,7 +1,6 @@
 package otlp
 
 import (
-	"fmt"
 	"runtime"
 	"slices"
 	"strings"
@@ -13,7 +12,6 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
@@ -200,16 +198,19 @@ func TestAnUpgradeEndsASeriesThatHadNoDerivedInstance(t *testing.T) {
 	}
 }
 
-func TestKnownAnExportThatIsOvertakenAcrossAnUpgradeCountsTwice(t *testing.T) {
-	r := newRig(t)
+func TestAnExportThatIsOvertakenAcrossAnUpgradeCountsOnce(t *testing.T) {
+	r := newReadingRig(t)
+	r.cluster.Map().Upgraded = 35_000
 	r.released(batch.Sender{Replica: formerSender}, formerCounter(), 10)
 	r.released(batch.Sender{Replica: formerSender}, formerCounter(), 30)
-	r.send(reading{with(withID), "a", "m", isSum, nil, 1, 20, 1})
-	var broken error
-	if got := r.latest("m_total"); len(got) != 1 {
-		broken = fmt.Errorf("one counter reads %v", got)
+	for _, at := range []float64{20, 20, 40, 50} {
+		r.send(reading{with(withID), "a", "m", isSum, nil, 1, at, 1})
+		require.Len(t, r.latest("m_total"), 1)
 	}
-	knownbug.Open(t, "upgrade-late-export-doubles", broken)
+	require.Equal(t, map[string][]sample{
+		formerCounter().String(): {{10, 1}, {20, ended}, {30, 1}, {40, ended}},
+		`{__name__="m_total", instance="i", job="api", otel_scope_name="a"}`: {{20, 1}, {30, ended}, {40, 1}, {50, 1}},
+	}, r.stored())
 }
 
 func TestTwoWritersBacklogsWarnInEitherOrder(t *testing.T) {
@@ -255,19 +256,24 @@ func offloaded(t *testing.T) (*rig, reading) {
 	second := reading{with("service.name=api"), "", "m", isSum, nil, 2, 110, 1}
 	r.send(reading{with("service.name=api"), "", "m", isSum, nil, 1, 100, 900})
 	r.send(second)
-	r = r.restored()
 	require.Len(t, r.stored(), 2)
+	return r.inBucket(200_000), second
+}
+
+// inBucket returns a restored cluster whose samples before some time are only in its bucket.
+func (r *rig) inBucket(before int64) *rig {
+	r = r.restored()
 	bucket := new(storetest.Bucket)
 	bucket.Attach(r.store)
 	r.each(func(sh *storetest.Shard) {
 		sh.RetireAll()
-		sh.Offload(bucket, 200_000)
+		sh.Offload(bucket, before)
 	})
 	r.cluster.Apply = func(id cluster.ShardID, entry []byte) batch.Result {
 		evidence, _ := r.shard(id).Evidence(entry)
 		return r.shard(id).Entry(batch.AppendEvidence(slices.Clone(entry), evidence))
 	}
-	return r, second
+	return r
 }
 
 func TestAProcessStaysApartAtTimesThatOnlyTheBucketHas(t *testing.T) {
@@ -281,13 +287,21 @@ func TestAProcessStaysApartAtTimesThatOnlyTheBucketHas(t *testing.T) {
 	require.Equal(t, [][]float64{{100}, {110, 120}}, r.times())
 }
 
-func TestKnownAProcessThatOutwaitsTheLocalRetentionJoinsAnother(t *testing.T) {
+func TestAProcessThatOutwaitsTheLocalRetentionStaysApart(t *testing.T) {
 	r, next := offloaded(t)
-	next.at = 210
+	next.at = 90_000
 	r.send(next)
-	var broken error
-	if got := r.times(); slices.Contains(got[0], 210) {
-		broken = fmt.Errorf("the second process's point is in the first one's series: %v", got)
+	r.send(reading{with("service.name=api"), "", "m", isSum, nil, 1, 90_010, 901})
+	require.Equal(t, [][]float64{{100, 90_010}, {110, 90_000}}, r.times())
+}
+
+func TestABacklogAmongSamplesThatOnlyTheBucketHasIsSuspected(t *testing.T) {
+	for late, isAnothers := range map[float64]bool{1: false, 1e6: true} {
+		r := newRig(t)
+		r.send(reading{with("service.name=api"), "", "m", isSum, nil, 1, 100, 1})
+		r.send(reading{with("service.name=api"), "", "m", isSum, nil, 1, 200, 2})
+		r = r.inBucket(300_000)
+		r.send(reading{with("service.name=api"), "", "m", isSum, nil, 2, 150, late})
+		require.Equal(t, isAnothers, r.warns("m_total"))
 	}
-	knownbug.Open(t, "old-otlp-writers-merge", broken)
 }

@@ -49,8 +49,6 @@ type resource struct {
 	number int // of its Sender within the request
 	// These are the earliest start times of its points, and of those that are no gauges, in Unix nanoseconds. 0 is none.
 	start, countStart int64
-	// bareClaim is that of a point's series other than its lead.
-	bareClaim batch.Claim
 }
 
 // identify describes a resource, and gives its attributes the instance id that the translator is to use. The result is a

@@ -5,10 +5,8 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/knownbug"
 )
 
@@ -22,19 +20,6 @@ func TestKnownTwinsWithOnlyGaugesAreMergedInSilence(t *testing.T) {
 	var broken error
 	if len(r.times()) == 1 && !r.warns("m") {
 		broken = errors.New("two processes have one series, and no answer says so")
-	}
-	knownbug.Open(t, "k6-otlp-merges-streams", broken)
-}
-
-func TestKnownTwinsWithOneStartThatSeldomExportAreMergedInSilence(t *testing.T) {
-	r := newRig(t)
-	for at := 600.0; at < 12_000; at += 600 {
-		r.send(reading{with(withID), "", "m", isSum, nil, 1, at, 9 * at})
-		r.send(reading{with(withID), "", "m", isSum, nil, 1, at + 200, at})
-	}
-	var broken error
-	if !r.warns("m_total") {
-		broken = errors.New("two counts take turns in one series, and no answer says so")
 	}
 	knownbug.Open(t, "k6-otlp-merges-streams", broken)
 }
@@ -86,35 +71,4 @@ func TestKnownARestoreLosesTheWarning(t *testing.T) {
 		broken = errors.New("the restored series has two writers' samples, and no warning")
 	}
 	knownbug.Open(t, "otlp-restore-loses-warning", broken)
-}
-
-func TestKnownALibrarysOldVersionCanOutlastItsProcess(t *testing.T) {
-	for name, points := range map[string][]reading{
-		"the old process exports after the new one has begun": {{scope: "lib@1", start: 1, at: 22}, {scope: "lib@2", start: 21, at: 30}},
-		"a process with only gauges is rolled back": {
-			{scope: "lib@1", start: 1, at: 10}, {scope: "lib@2", start: 11, at: 20}, {scope: "lib@1", start: 21, at: 30},
-		},
-	} {
-		r := newRig(t)
-		for _, x := range points {
-			r.send(reading{with(withID), x.scope, "m", isGauge, nil, x.start, x.at, 1})
-		}
-		var broken error
-		if got := r.latest("m"); len(got) != 1 {
-			broken = fmt.Errorf("%s: one gauge reads %v", name, got)
-		}
-		knownbug.Open(t, "otlp-old-version-lingers", broken)
-	}
-}
-
-// 0.2.0 took that label off.
-func TestKnownAReplicasLabelThatTheUpgradeKeepsCountsTwice(t *testing.T) {
-	r := newRig(t)
-	r.released(batch.Sender{Replica: 3}, labels.FromStrings("__name__", "m", "instance", "i", "job", "api"), 10)
-	require.NoError(t, writeAll(t, r.gateways[0], Format{JSON: true}, request("service.name=api service.instance.id=i", gauge("", at(20, "prometheus_replica=a")))))
-	var broken error
-	if got := r.latest("m"); len(got) != 1 {
-		broken = fmt.Errorf("one gauge reads %v", got)
-	}
-	knownbug.Open(t, "otlp-upgrade-renames-targets", broken)
 }

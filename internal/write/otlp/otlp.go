@@ -66,10 +66,13 @@ type Receiver struct {
 
 	writer   *route.Writer
 	suspects *Suspects
+	overlaps overlaps
 }
 
 // NewReceiver returns a Receiver that writes through w.
-func NewReceiver(w *route.Writer) *Receiver { return &Receiver{writer: w, suspects: newSuspects()} }
+func NewReceiver(w *route.Writer) *Receiver {
+	return &Receiver{writer: w, suspects: newSuspects(), overlaps: newOverlaps()}
+}
 
 // Suspects returns the senders that seem to be several.
 func (r *Receiver) Suspects() *Suspects { return r.suspects }
@@ -77,7 +80,17 @@ func (r *Receiver) Suspects() *Suspects { return r.suspects }
 // Write stores the request that src holds. Its errors are those of route, but
 // rejected data points are an error only if no other is stored.
 func (r *Receiver) Write(ctx context.Context, f Format, src io.Reader) (Partial, error) {
-	req, err := r.writer.Begin(ctx, 0)
+	next := followUp{Receiver: r, arrived: r.writer.Arrived()}
+	p, err := r.store(ctx, f, src, &next)
+	if err != nil {
+		return Partial{}, err
+	}
+	return p, next.run(ctx)
+}
+
+// store is Write, but it leaves to next what needs the request's samples stored.
+func (r *Receiver) store(ctx context.Context, f Format, src io.Reader, next *followUp) (Partial, error) {
+	req, err := r.writer.BeginSince(ctx, 0, next.arrived)
 	if err != nil {
 		return Partial{}, err
 	}
@@ -104,7 +117,7 @@ func (r *Receiver) Write(ctx context.Context, f Format, src io.Reader) (Partial,
 	if err := scrapes.endUnlocated(ctx, app); err != nil {
 		return Partial{}, err
 	}
-	if err := app.endRenamed(); err != nil {
+	if err := app.endRenamed(r.overlaps); err != nil {
 		return Partial{}, err
 	}
 	r.suspects.presume(req, app.senders)
@@ -113,6 +126,10 @@ func (r *Receiver) Write(ctx context.Context, f Format, src io.Reader) (Partial,
 		return Partial{}, err
 	}
 	r.suspects.learn(req, app.senders)
+	r.overlaps.learn(app)
+	if req.Mended() && r.History != nil {
+		next.plan(app, scrapes.parts)
+	}
 	if err = errors.Join(untranslated, err, req.DroppedExemplars()); err == nil {
 		return Partial{}, nil
 	}

@@ -30,6 +30,8 @@ type scope struct {
 	hasVersion bool   // or a schema, among its labels
 	hash       uint64 // of its name and attributes
 	former     formerScope
+	// bareClaim is that of a point's series other than its lead.
+	bareClaim batch.Claim
 }
 
 // describeScope takes its name from a collector's own scope, so that the translator gives it no labels.

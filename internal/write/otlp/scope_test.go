@@ -56,11 +56,7 @@ func TestALibrarysUpgradeEndsTheOldVersionsSeries(t *testing.T) {
 		isGauge: "m", isSum: "m_total", isHistogram: "m_bucket", pmetric.MetricTypeExponentialHistogram: "m",
 	} {
 		r := newRig(t)
-		versions := []string{"1", "2"}
-		if kind != isGauge {
-			versions = append(versions, "1")
-		}
-		for run, version := range versions {
+		for run, version := range []string{"1", "2", "1"} {
 			start := float64(100 + 50*run)
 			for at := start + 10; at < start+50; at += 10 {
 				r.send(reading{with(withID), "lib@" + version, "m", kind, nil, start, at, at})
@@ -110,6 +106,28 @@ func TestARestartWithTwoVersionsOfALibraryLosesNoPoint(t *testing.T) {
 					require.Equal(t, []float64{at, at}, r.latest("m_bucket"))
 				}
 			})
+		}
+	}
+}
+
+func TestAnOldVersionThatOverlapsTheNewOneEndsWhenItMissesAnExport(t *testing.T) {
+	for _, kind := range []pmetric.MetricType{isGauge, isSum, isHistogram} {
+		for _, stops := range []float64{130, 160, 700} {
+			r := newRig(t)
+			var want []sample
+			for at := 100.0; at <= stops+30; at += 10 {
+				if at <= stops {
+					r.send(reading{with(withID), "lib@1", "m", kind, nil, 1, at, 1})
+					want = append(want, sample{at, 1})
+				}
+				if at >= 130 {
+					r.send(reading{with(withID), "lib@2", "m", kind, nil, 123, at + 3, 1})
+				}
+				if at <= stops {
+					require.Equal(t, want, r.versions("m")["1"], kind)
+				}
+			}
+			require.Equal(t, append(want, sample{stops + 15, ended}), r.versions("m")["1"], kind)
 		}
 	}
 }

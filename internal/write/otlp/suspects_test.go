@@ -192,3 +192,14 @@ func TestAGatewayNamesASuspectForAWhile(t *testing.T) {
 		require.Empty(t, s.Notices())
 	})
 }
+
+func TestTwinsWithOneStartAreSuspectedAtAnyInterval(t *testing.T) {
+	for _, interval := range []float64{60, 600, 3600} {
+		r := newRig(t)
+		for at := interval; at < 8*interval; at += interval {
+			r.send(reading{with(withID), "", "m", isSum, nil, 1, at, 9 * at})
+			r.send(reading{with(withID), "", "m", isSum, nil, 1, at + 20, at})
+		}
+		require.True(t, r.warns("m_total"), interval)
+	}
+}

@@ -161,3 +161,14 @@ func TestTheUpgradeEndsABucketThatWasNotSetApart(t *testing.T) {
 	r.send(reading{with("service.name=api"), "b", "m", isHistogram, []float64{0.9}, 1, 20, 1})
 	require.Equal(t, []sample{{10, 1}, {20, ended}}, r.stored()[bucket.String()])
 }
+
+// 0.2.0 took that label off. A pair's remote write may have the series that is left.
+func TestTheUpgradeEndsASeriesThatLackedAReplicasLabel(t *testing.T) {
+	for upgraded, want := range map[int64]int{15_000: 1, 5000: 2} {
+		r := newRig(t)
+		r.cluster.Map().Upgraded = upgraded
+		r.released(batch.Sender{Replica: 3}, labels.FromStrings("__name__", "m", "instance", "i", "job", "api"), 10)
+		require.NoError(t, writeAll(t, r.gateways[0], Format{JSON: true}, request("service.name=api service.instance.id=i", gauge("", at(20, "prometheus_replica=a")))))
+		require.Len(t, r.latest("m"), want)
+	}
+}

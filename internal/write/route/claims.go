@@ -32,6 +32,7 @@ type claims struct {
 	presumed   map[int]int64            // by sender, until when an earlier request has made it suspect
 	ends       []*seriesEnd             // for each shard that one goes to in the next round
 	doubt      *batch.Claim             // the claim of every sample in the last round, if there are suspects
+	findings   Findings
 }
 
 type leadRejection struct {
@@ -113,14 +114,16 @@ func (r *Request) settleClaims() (ends int, again []*seriesEnd) {
 	for _, x := range r.rejects {
 		s := r.seriesOf(x)
 		switch {
-		case s.isEnd && x.Cause == batch.Found:
-			r.w.foundFormer.Store(true)
+		case s.isEnd && (x.Cause == batch.Found || x.Cause == batch.Taken):
+			r.noteFound(r.claims.ends[s.token], x.Cause)
 		case s.isEnd && (x.Cause == batch.Moving || x.Cause == batch.Moved):
 			if e := r.claims.ends[s.token]; !e.turnedAway {
 				e.turnedAway = true
 				again = append(again, e)
 			}
 		case s.isEnd:
+		case x.Cause == batch.Found:
+			r.claims.findings.Resumed = append(r.claims.findings.Resumed, s.token)
 		case x.Cause == batch.Suspected:
 			r.claims.suspect(s)
 		case x.Cause == batch.Beside:

@@ -33,6 +33,9 @@ func (r *Request) Resolved() iter.Seq2[uint32, bool] {
 // Mended reports, after Resolve, whether the request's claims may be batch.Claim.Mended.
 func (r *Request) Mended() bool { return r.layout.Level() >= level.Mended }
 
+// Upgraded returns cluster.Levels.Upgraded.
+func (r *Request) Upgraded() int64 { return r.layout.Upgraded }
+
 // MayFollowRelease reports whether a query at t could find a sample that an earlier release stored in a series' place.
 // No such release runs beside this gateway, so that ends soon after its start. Only new series need to ask, until one
 // has shown that the start was an upgrade.
@@ -41,8 +44,8 @@ func (r *Request) MayFollowRelease(t int64, isNew bool) bool {
 }
 
 // EndFormer ends, at t, the series that an earlier release gave some labels. traits is batch.NameInUse, batch.Ownerless or 0.
-// point is the batch.Fingerprint of the sample that takes its place.
-func (r *Request) EndFormer(former labels.Labels, traits batch.Traits, t int64, point uint32) {
+// point is the batch.Fingerprint of the sample that takes its place, which has the token.
+func (r *Request) EndFormer(token uint32, former labels.Labels, traits batch.Traits, t int64, point uint32) {
 	// Earlier releases had only the default tenant.
 	if r.scope != tenant.Default.Scope() || tenant.OfSeries(former) != tenant.Default {
 		return
@@ -54,34 +57,61 @@ func (r *Request) EndFormer(former labels.Labels, traits batch.Traits, t int64, 
 	if r.Mended() {
 		claim.Variant, claim.Since = point, r.layout.Upgraded
 	}
-	r.routeEnd(&seriesEnd{claim: claim, series: former, t: t, v: v})
+	r.routeEnd(&seriesEnd{claim: claim, series: former, token: token, t: t, v: v})
 }
 
-// End ends one of the tenant's series at t.
-func (r *Request) End(lset labels.Labels, t int64) {
+// End ends one of the tenant's series at t. If the series has a sample there whose batch.Fingerprint is point, the end takes its place.
+func (r *Request) End(lset labels.Labels, t int64, point uint32) {
 	lset, err := r.scope.Store(lset)
 	if err != nil {
 		return
 	}
 	claim, v := batch.EndOfFormer(lset, 0)
+	claim.Variant = point
 	r.routeEnd(&seriesEnd{claim: claim, series: lset, t: t, v: v})
 }
 
 // EndOtherVersions ends, at t, the series that other versions of lset's scope wrote before a process began. start is in
 // Unix nanoseconds.
-func (r *Request) EndOtherVersions(lset labels.Labels, start, t int64) {
+func (r *Request) EndOtherVersions(token uint32, lset labels.Labels, start, t int64) {
 	lset, err := r.scope.Store(lset)
 	if err != nil {
 		return
 	}
 	claim := &batch.Claim{Act: batch.EndOtherVersions, Start: start, Labels: lset}
-	r.routeEnd(&seriesEnd{claim: claim, series: lset, t: t})
+	r.routeEnd(&seriesEnd{claim: claim, series: lset, token: token, t: t})
+}
+
+// Findings is what shards have noticed about the samples of a request with Mended claims, by token.
+type Findings struct {
+	// Resumed are reports of a scrape that follow a gap.
+	Resumed []uint32
+	// Beside have a series of another scope version with a recent sample.
+	Beside []uint32
+	// Overtaken have later samples under the labels that an earlier release gave them.
+	Overtaken map[uint32]labels.Labels
+}
+
+// Findings follows Commit.
+func (r *Request) Findings() Findings { return r.claims.findings }
+
+func (r *Request) noteFound(e *seriesEnd, cause batch.Cause) {
+	f := &r.claims.findings
+	if e.claim.Act == batch.EndOtherVersions {
+		f.Beside = append(f.Beside, e.token)
+		return
+	}
+	r.w.foundFormer.Store(true)
+	if cause == batch.Taken {
+		f.Overtaken = withEntry(f.Overtaken, e.token, e.series)
+	}
 }
 
 // A seriesEnd is one call of End, EndFormer or EndOtherVersions.
 type seriesEnd struct {
 	claim      *batch.Claim
 	series     labels.Labels
+	token      uint32 // of the sample that has caused it
 	t          int64
 	v          float64
 	turnedAway bool // in the last round, by a shard whose metric was moving
