@@ -11,7 +11,7 @@ One machine could move each: see [wrong-machine-clock](bugs/wrong-machine-clock.
 | A median with one vote for each machine | With one of three down, the two that answer tie, and a median must pick one. |
 | A monotonic clock that moves only as far as most voters ask | Chosen. A tie leaves it running. |
 
-**The rule.** The present is `clock.Clock`, for the leader and for each gateway. Zones vote, and each goes by its machines. A step that cannot be undone takes `Map.Clock`.
+**The rule.** The present is `clock.Clock`, for the leader and for each gateway. Zones have equal votes, which their machines share, and a move takes over half of all. [A vote in two tiers failed](bugs/clock-vote-lets-a-minority-win.md). A step that cannot be undone takes `Map.Clock`.
 `DueHorizon` takes the map and no time, so a local clock cannot be passed to it. No test yet looks for other such steps.
 
 **A start in a tie.** A gateway that starts while one of three machines is wrong and another is down cannot tell the time. At first it kept its guess, and [that was wrong](bugs/gateway-serves-by-guessed-clock.md).

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/clock"
 )
@@ -17,9 +18,8 @@ var noon = time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
 
 type fleet struct{ zones, machines, nodesEach int }
 
-// readings asks a random panel. shows gives each machine's clock.
-func (f fleet) readings(r *rand.Rand, shows func(machine int) time.Time) (readings []clock.Reading) {
-	var nodes []cluster.Member
+// nodes returns them in a random order, each with its machine's number as its PID.
+func (f fleet) nodes(r *rand.Rand) (nodes []cluster.Member) {
 	for _, i := range r.Perm(f.machines * f.nodesEach) {
 		machine := i % f.machines
 		node := cluster.Member{ID: cluster.ID(fmt.Sprint(i)), PID: machine, Address: fmt.Sprintf("10.0.0.%d:%d", machine, 9000+i)}
@@ -28,7 +28,12 @@ func (f fleet) readings(r *rand.Rand, shows func(machine int) time.Time) (readin
 		}
 		nodes = append(nodes, node)
 	}
-	for _, node := range clock.Panel(nodes) {
+	return nodes
+}
+
+// readings asks a random panel. shows gives each machine's clock.
+func (f fleet) readings(r *rand.Rand, shows func(machine int) time.Time) (readings []clock.Reading) {
+	for _, node := range clock.Panel(f.nodes(r)) {
 		readings = append(readings, clock.Reading{Node: node, Time: shows(node.PID)})
 	}
 	return readings
@@ -94,7 +99,7 @@ func TestTheClockFollowsOnceTheOthersAreSetRight(t *testing.T) {
 
 func TestAMinorityDoesNotSetTheClock(t *testing.T) {
 	readings := fleet{3, 3, 5}.readings(rand.New(rand.NewPCG(1, 2)), func(machine int) time.Time { return []time.Time{noon, {}, {}}[machine] })
-	require.False(t, clock.Clock{}.Follow(noon, noon, readings).IsSet())
+	require.False(t, clock.Clock{}.Follow(noon, noon, readings).IsAgreed())
 }
 
 func TestAGuessThatATieLeavesIsNotAgreed(t *testing.T) {
@@ -112,10 +117,80 @@ func TestAGuessThatATieLeavesIsNotAgreed(t *testing.T) {
 
 func TestAKeeperDoesNotKnowTheTimeInATie(t *testing.T) {
 	off := []time.Duration{-48 * time.Hour, 0}
-	k := &clock.Keeper{Guess: time.Now, Ask: func(context.Context) []clock.Reading {
+	k := &clock.Keeper{Guess: time.Now, Ask: func(context.Context, bool) []clock.Reading {
 		return fleet{0, 2, 1}.readings(rand.New(rand.NewPCG(1, 2)), func(machine int) time.Time { return time.Now().Add(off[machine]) })
 	}}
 	require.False(t, k.Known(t.Context()))
 	off[0] = 0
 	require.True(t, k.Known(t.Context()))
+}
+
+// showing returns the readings of all nodes, whose machines are off by so much. Those past the list are silent.
+func (f fleet) showing(off ...time.Duration) (readings []clock.Reading) {
+	for _, node := range f.nodes(rand.New(rand.NewPCG(1, 2))) {
+		reading := clock.Reading{Node: node}
+		if node.PID < len(off) {
+			reading.Time = noon.Add(off[node.PID])
+		}
+		readings = append(readings, reading)
+	}
+	return readings
+}
+
+func TestAMachineThatAnswersAloneMovesNoClock(t *testing.T) {
+	for _, f := range []fleet{{0, 2, 1}, {2, 3, 1}, {2, 4, 1}} {
+		c := clock.Clock{}.Follow(noon, noon, f.showing(0, 0, 0, 0))
+		require.Equal(t, noon, c.Follow(noon, noon, f.showing(time.Hour)).At(noon), "%+v", f)
+	}
+}
+
+func TestOneWrongMachineIsOutvotedInAnyZones(t *testing.T) {
+	for machines := 3; machines <= 8; machines++ {
+		for zones := range 5 {
+			for wrong := range machines {
+				f, off := fleet{zones, machines, 2}, make([]time.Duration, machines)
+				off[wrong] = time.Hour
+				for _, guess := range []time.Time{noon, noon.Add(time.Hour)} {
+					c := clock.Clock{}.Follow(noon, guess, f.showing(off...))
+					require.True(t, c.IsAgreed(), "%+v %v", f, off)
+					require.Equal(t, noon, c.At(noon), "%+v %v", f, off)
+				}
+			}
+		}
+	}
+}
+
+func TestHalfOfTheVoteConfirmsAGuessIfLessDisputesIt(t *testing.T) {
+	f := fleet{0, 4, 1}
+	require.True(t, clock.Clock{}.Follow(noon, noon, f.showing(0, 0)).IsAgreed())
+	require.True(t, clock.Clock{}.Follow(noon, noon, f.showing(0, 0, time.Hour)).IsAgreed())
+	require.False(t, clock.Clock{}.Follow(noon, noon.Add(time.Hour), f.showing(0, 0, time.Hour)).IsAgreed())
+	require.False(t, clock.Clock{}.Follow(noon, noon, f.showing(0, 0, time.Hour, time.Hour)).IsAgreed())
+}
+
+func TestAMinorityThatFillsThePanelMovesNoKeeper(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r, off := rand.New(rand.NewPCG(1, 2)), []time.Duration{time.Hour, time.Hour, 0, 0, 0}
+		thirdGoesWrong := time.Now().Add(time.Hour)
+		k := &clock.Keeper{Guess: time.Now, Ask: func(_ context.Context, all bool) (readings []clock.Reading) {
+			nodes := fleet{1, 5, 1}.nodes(r)
+			if !all {
+				nodes = clock.Panel(nodes)
+			}
+			if time.Now().After(thirdGoesWrong) {
+				off[2] = time.Hour
+			}
+			for _, node := range nodes {
+				readings = append(readings, clock.Reading{Node: node, Time: time.Now().Add(off[node.PID])})
+			}
+			return readings
+		}}
+		require.True(t, k.Known(t.Context()))
+		go k.Run(t.Context())
+		for ; time.Now().Before(thirdGoesWrong); time.Sleep(7 * time.Second) {
+			require.Zero(t, time.Until(k.Now()))
+		}
+		time.Sleep(10 * time.Minute)
+		require.Equal(t, time.Hour, time.Until(k.Now()))
+	})
 }

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"harborline.example/tidemark/internal/pulse"
 )
 
@@ -14,10 +16,11 @@ const askEvery = 10 * time.Second
 type Keeper struct {
 	// Guess is the time until enough nodes have answered.
 	Guess func() time.Time
-	// Ask returns the readings of a Panel.
-	Ask func(context.Context) []Reading
+	// Ask returns the readings of a random Panel, or of all nodes.
+	Ask func(ctx context.Context, all bool) []Reading
 
-	clock atomic.Pointer[Clock] // nil until it is set
+	clock  atomic.Pointer[Clock] // nil until it is agreed
+	asking singleflight.Group
 }
 
 // Now returns the present time.
@@ -31,16 +34,16 @@ func (k *Keeper) Now() time.Time {
 // Known reports whether Now is more than a guess. If it is not yet, the nodes are asked first.
 func (k *Keeper) Known(ctx context.Context) bool {
 	if !k.IsAgreed() {
-		k.follow(ctx)
+		select {
+		case <-k.asking.DoChan("", func() (any, error) { k.follow(context.WithoutCancel(ctx)); return nil, nil }):
+		case <-ctx.Done():
+		}
 	}
 	return k.IsAgreed()
 }
 
 // IsAgreed is that of the present Clock.
-func (k *Keeper) IsAgreed() bool {
-	c := k.clock.Load()
-	return c != nil && c.IsAgreed()
-}
+func (k *Keeper) IsAgreed() bool { return k.clock.Load() != nil }
 
 // Run follows the nodes until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
@@ -49,13 +52,18 @@ func (k *Keeper) Run(ctx context.Context) {
 	}
 }
 
+// follow lets only a vote of all nodes set or move the Clock. A Panel tells whether one is needed.
 func (k *Keeper) follow(ctx context.Context) {
-	readings := k.Ask(ctx)
 	var c Clock
 	if last := k.clock.Load(); last != nil {
 		c = *last
+		readings := k.Ask(ctx, false)
+		if now := time.Now(); c.Follow(now, now, readings).At(now).Equal(c.At(now)) {
+			return
+		}
 	}
-	if c = c.Follow(time.Now(), k.Guess(), readings); c.IsSet() {
+	readings := k.Ask(ctx, true)
+	if c = c.Follow(time.Now(), k.Guess(), readings); c.IsAgreed() {
 		k.clock.Store(&c)
 	}
 }

@@ -21,17 +21,19 @@ const readingTimeout = time.Second
 func newClock(agent *member.Agent, pool *rpc.Pool) *clock.Keeper {
 	return &clock.Keeper{
 		Guess: func() time.Time { return time.Now().Add(agent.Skew()) },
-		Ask:   func(ctx context.Context) []clock.Reading { return readClocks(ctx, agent.Map(), pool) },
+		Ask:   func(ctx context.Context, all bool) []clock.Reading { return readClocks(ctx, agent.Map(), pool, all) },
 	}
 }
 
-func readClocks(ctx context.Context, m *cluster.Map, pool *rpc.Pool) []clock.Reading {
+func readClocks(ctx context.Context, m *cluster.Map, pool *rpc.Pool, all bool) []clock.Reading {
 	if m == nil {
 		return nil
 	}
 	nodes := m.WithRole(cluster.Node)
-	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	nodes = clock.Panel(nodes)
+	if !all {
+		rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+		nodes = clock.Panel(nodes)
+	}
 	ctx, cancel := context.WithTimeout(ctx, readingTimeout)
 	defer cancel()
 	began := time.Now()

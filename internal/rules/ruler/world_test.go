@@ -370,7 +370,7 @@ func (w *world) Level() (l level.Level) {
 	return l
 }
 
-func (g *gateway) askClocks(context.Context) []clock.Reading {
+func (g *gateway) askClocks(context.Context, bool) []clock.Reading {
 	if g.call(func(faults) error { return nil }) != nil {
 		return nil
 	}

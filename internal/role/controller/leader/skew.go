@@ -31,7 +31,7 @@ func (l *Leader) readNodesClock(now time.Time) {
 
 // skew returns how far it is ahead of a clock that showed reading at a time, or 0 if they about agree.
 func (c nodesClock) skew(reading int64, at time.Time) time.Duration {
-	if d := c.At(at).Sub(time.UnixMilli(reading)); c.IsSet() && d.Abs() >= leastSkew {
+	if d := c.At(at).Sub(time.UnixMilli(reading)); c.IsAgreed() && d.Abs() >= leastSkew {
 		return d
 	}
 	return 0
