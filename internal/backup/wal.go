@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -93,17 +94,11 @@ func checkSegment(path string, mayBeTorn bool) error {
 		return err
 	}
 	defer file.Close()
+	if !mayBeTorn {
+		return checkClosedSegment(file)
+	}
 	if err := refuseZeroedPages(file); err != nil {
 		return err
-	}
-	if !mayBeTorn {
-		records := wlog.NewReader(file)
-		for records.Next() {
-			if err := checkRecord(records.Record()); err != nil {
-				return err
-			}
-		}
-		return records.Err()
 	}
 	var whole int64
 	records := wlog.NewLiveReader(slog.New(slog.DiscardHandler), wlog.NewLiveReaderMetrics(nil), file)
@@ -124,6 +119,28 @@ func checkSegment(path string, mayBeTorn bool) error {
 		return errors.New("a record near the end has a wrong header")
 	}
 	return os.Truncate(path, whole)
+}
+
+// checkClosedSegment reads a segment as Prometheus does, with zeros up to the end of its last page. A repair that finds
+// no whole record leaves one page of zeros.
+func checkClosedSegment(file *os.File) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	padding := make([]byte, (logPage-info.Size()%logPage)%logPage)
+	records := wlog.NewReader(io.MultiReader(file, bytes.NewReader(padding)))
+	isEmpty := true
+	for records.Next() {
+		isEmpty = false
+		if err := checkRecord(records.Record()); err != nil {
+			return err
+		}
+	}
+	if err := records.Err(); err != nil || (isEmpty && info.Size() == logPage) {
+		return err
+	}
+	return refuseZeroedPages(file)
 }
 
 // checkRecord fails for a record that the library would pass over. No checksum covers the flag that says that one is compressed.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/record"
 	"github.com/prometheus/prometheus/tsdb/wlog"
 	"github.com/prometheus/prometheus/util/compression"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -114,5 +116,29 @@ func TestZerosThatFillNoPageAreNotTakenForPadding(t *testing.T) {
 			_, err = copyLogs(t.TempDir(), dir)
 			require.ErrorContains(t, err, path+" is damaged", "%d bytes are left, last segment: %t", kept, isLast)
 		}
+	}
+}
+
+func TestALogThatPrometheusHasGoneOnWithIsSound(t *testing.T) {
+	one := new(record.Encoder).Samples([]record.RefSample{{Ref: 1, T: 1, V: 1}}, nil)
+	for _, left := range []int{20, fragmentHeader + len(one) - 5} { // The value ends with zeros, which its reader puts back.
+		dir := t.TempDir()
+		open := func() *wlog.WL {
+			log, err := wlog.New(nil, nil, filepath.Join(dir, "wal"), compression.None)
+			require.NoError(t, err)
+			return log
+		}
+		log := open()
+		require.NoError(t, errors.Join(log.Log(one), log.Close(), os.Truncate(wlog.SegmentName(log.Dir(), 0), int64(left))))
+
+		log = open()
+		segments, err := wlog.NewSegmentsReader(log.Dir())
+		require.NoError(t, err)
+		if records := wlog.NewReader(segments); !records.Next() {
+			require.NoError(t, log.Repair(records.Err()))
+		}
+		require.NoError(t, errors.Join(segments.Close(), log.Log(one), log.Close()))
+		_, err = copyLogs(t.TempDir(), dir)
+		assert.NoError(t, err, "%d bytes were left", left)
 	}
 }
