@@ -2,10 +2,7 @@ package bucket
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
-	"io"
 	"io/fs"
 	"slices"
 	"strings"
@@ -69,20 +66,12 @@ func Check(ctx context.Context, url string) (cluster.Origin, error) {
 
 // flawOf returns "missing", "damaged" or "".
 func flawOf(ctx context.Context, s object.Store, id cluster.ShardID, ref chain.Ref) (string, error) {
-	r, err := s.Get(ctx, ref.Key(id), 0, object.ToEnd)
-	if errors.Is(err, fs.ErrNotExist) {
+	err := chain.New(s, id).Verify(ctx, ref)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return "missing", nil
-	}
-	if err != nil {
-		return "", err
-	}
-	defer r.Close()
-	hash := sha256.New()
-	if _, err := io.Copy(hash, r); err != nil {
-		return "", err
-	}
-	if hex.EncodeToString(hash.Sum(nil)) != ref.Name {
+	case errors.Is(err, chain.ErrDamaged):
 		return "damaged", nil
 	}
-	return "", nil
+	return "", err
 }

@@ -308,19 +308,3 @@ func TestACatalogsDuplicateHasTheSameBytesEachTime(t *testing.T) {
 		}
 	}
 }
-
-func TestKnownNothingLooksForDamageInRemoteSamples(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		a := newArchive(t, 1, store.Options{})
-		a.bucket.Bytes(a.bucket.Latest.Remote()[0])[100]++
-		for range 30 {
-			time.Sleep(24 * time.Hour)
-			a.bucket.Lead(t, a.Shard.Shard)
-		}
-		var broken error
-		if a.Store.DamagedObject() == nil {
-			broken = errors.New("after a month the damage has not been found")
-		}
-		knownbug.Open(t, "remote-samples-are-not-scrubbed", broken)
-	})
-}

@@ -28,9 +28,14 @@ func (sh *Shard) LostObjects() (names []string) {
 func (sh *Shard) NeedsObject(name string) bool { return sh.remoteFile(name) != nil }
 
 // NoteMissing tells the shard of an object that a listing of the bucket lacks.
-func (sh *Shard) NoteMissing(name string) {
+func (sh *Shard) NoteMissing(name string) { sh.noteLost(name, fs.ErrNotExist) }
+
+// NoteDamaged tells the shard of an object that has the wrong bytes.
+func (sh *Shard) NoteDamaged(name string) { sh.noteLost(name, ErrDamagedObject) }
+
+func (sh *Shard) noteLost(name string, cause error) {
 	if f := sh.remoteFile(name); f != nil {
-		sh.noteDamagedObject(f.samplesObject().unreadable(fs.ErrNotExist))
+		sh.noteDamagedObject(f.samplesObject().unreadable(cause))
 	}
 }
 

@@ -30,6 +30,9 @@ func (u *Uploader) serveSaving(ctx context.Context, ask controlapi.AskSaving, _ 
 			return controlapi.Saving{}, nil, err
 		}
 	}
+	if isSync(ask) {
+		pulse.Wake(u.recheck)
+	}
 	defer pulse.Wake(u.wake)
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -92,6 +95,8 @@ func (s *shard) problem() (text string, lasting bool) {
 		return s.err.Error(), isForeign || errors.Is(s.err, chain.ErrNotLoaded) || errors.Is(s.err, errForgotten)
 	case len(s.lost) > 0:
 		return fmt.Sprintf("the object %s is missing or has the wrong size", s.lost[0].Key(s.id)), false
+	case len(s.flaws) > 0:
+		return fmt.Sprintf("the object %s cannot be read back: %v", s.flaws[0].ref.Key(s.id), s.flaws[0].err), false
 	}
 	return "", false
 }

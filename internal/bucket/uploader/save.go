@@ -101,6 +101,7 @@ func (j job) save(ctx context.Context) error {
 		return err
 	}
 	j.collect(ctx, head)
+	j.noteDamage()
 	j.prepareOffload(ctx, previous)
 	snapshot, err := j.snapshot(previous)
 	if err != nil || snapshot == nil {
@@ -141,7 +142,7 @@ func (j job) noteHead(m *chain.Manifest) {
 func (j job) snapshot(previous *store.Inventory) (*store.Snapshot, error) {
 	p := j.progress()
 	goal, urgent := j.goal(&p)
-	if urgent || len(p.lost) > 0 {
+	if urgent || len(p.unusable()) > 0 {
 		if err := j.u.host.CheckpointThrough(j.shard.id, goal.Position); err != nil {
 			return nil, err
 		}
@@ -153,7 +154,7 @@ func (j job) snapshot(previous *store.Inventory) (*store.Snapshot, error) {
 	if errors.Is(err, store.ErrOutdated) {
 		return nil, nil
 	}
-	if err == nil && len(p.lost) > 0 { // What was lost may be a former primary's file.
+	if err == nil && len(p.unusable()) > 0 { // What was lost may be a former primary's file.
 		previous = nil
 		snapshot, err = j.copy.Snapshot(nil)
 	}
@@ -165,7 +166,7 @@ func (j job) snapshot(previous *store.Inventory) (*store.Snapshot, error) {
 
 func (j job) draft(s *store.Snapshot) chain.Draft {
 	p := j.progress()
-	d := chain.Draft{Cluster: j.m.Cluster, Lost: p.lost}
+	d := chain.Draft{Cluster: j.m.Cluster, Lost: p.unusable()}
 	d.Checkpoint = chain.Checkpoint{
 		Position: s.Position, Ballot: j.u.cfg.Control.Map().Ballot, Through: p.through(s.Position), Samples: s.Samples(), Inventory: s.Append(nil),
 		Grids: s.Moves().Grids(), ReadyFor: s.Moves().ReadyFor(), Settings: j.m.Settings(), Lineage: lineageOf(j.m),

@@ -39,7 +39,8 @@ type progress struct {
 
 	head   *chain.Manifest // this cluster's last, or nil if that is not known
 	folder string          // the identity of the one that has head
-	lost   []chain.Ref     // of head's objects
+	lost   []chain.Ref     // those of head's objects that a listing lacks
+	flaws  []flaw          // of head's objects
 	err    error           // of the last save
 }
 
@@ -102,7 +103,8 @@ func (p *progress) needsCheckpoint(durable cluster.Position) bool {
 func (p *progress) setHead(m *chain.Manifest, folder string) {
 	p.folder = folder
 	p.head = m
-	p.lost = slices.DeleteFunc(slices.Clone(p.lost), func(ref chain.Ref) bool { return m == nil || !slices.Contains(m.Objects, ref) })
+	p.lost = slices.DeleteFunc(slices.Clone(p.lost), func(ref chain.Ref) bool { return !slices.Contains(p.objects(), ref) })
+	p.flaws = slices.DeleteFunc(slices.Clone(p.flaws), func(f flaw) bool { return !slices.Contains(p.objects(), f.ref) })
 }
 
 // backoff spaces attempts out ever further. The zero value is due.

@@ -59,6 +59,7 @@ type Uploader struct {
 	host    *host.Host
 	metrics *metrics
 	wake    chan struct{}
+	recheck chan struct{}
 	warn    rate.Sometimes
 	running sync.WaitGroup
 	// hasHeard says that a leading controller has answered this process, so its map is not one from before a stop.
@@ -78,7 +79,7 @@ type Uploader struct {
 func New(cfg Config) *Uploader {
 	cfg.KeepFor = cmp.Or(cfg.KeepFor, defaultKeepFor)
 	u := &Uploader{
-		cfg: cfg, wake: make(chan struct{}, 1), warn: rate.Sometimes{Interval: time.Minute},
+		cfg: cfg, wake: make(chan struct{}, 1), recheck: make(chan struct{}, 1), warn: rate.Sometimes{Interval: time.Minute},
 		saves: make(turns, savesAtOnce), largeSaves: make(turns, largeSavesAtOnce), offloads: make(turns, offloadsAtOnce),
 		places: map[string]*place{}, shards: map[cluster.ShardID]*shard{}, loads: map[cluster.ShardID]load{}, loans: map[cluster.ShardID]loan{},
 	}
@@ -146,6 +147,8 @@ func (u *Uploader) useBucket(ctx context.Context, b cluster.Bucket) {
 	if p != nil {
 		u.running.Go(func() { u.runTicks(ctx, p) })
 		u.running.Go(func() { u.runBeats(ctx, p) })
+		u.running.Go(func() { u.runScrubs(ctx, p, u.host.CheckpointEvery()) })
+		u.running.Go(func() { u.runRechecks(ctx, p, u.host.CheckpointEvery()) })
 	}
 	for changed := u.cfg.Control.Changed(); u.bucket() == b; changed = u.cfg.Control.Changed() {
 		select {
