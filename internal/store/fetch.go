@@ -42,7 +42,11 @@ func (im *Import) fetch(ctx context.Context, listing []byte, peer Peer) error {
 	if err != nil {
 		return err
 	}
+	had := slices.Clone(im.files)
 	im.aim(&st)
+	if err := im.keepOutdated(had, theirs.files); err != nil {
+		return err
+	}
 	if err := im.yieldToRemote(theirs.files); err != nil {
 		return err
 	}
@@ -141,7 +145,7 @@ func (im *Import) yieldToRemote(theirs []holding) (err error) {
 		isTheirs := slices.ContainsFunc(theirs, func(h holding) bool { return h.same(f) })
 		yields := !isTheirs && (f.Remote() || slices.ContainsFunc(theirs, mayRepeat))
 		if yields {
-			err = errors.Join(err, im.keep(f))
+			err = errors.Join(err, im.keep(f, im.through))
 		}
 		return yields
 	})

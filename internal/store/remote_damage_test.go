@@ -119,19 +119,6 @@ func TestAReplicaThatMissedASampleRebuildsNothing(t *testing.T) {
 	require.ErrorIs(t, err, store.ErrBucket, "never a partial answer")
 }
 
-func TestKnownAReturningReplicaThatMissedADeletionDropsTheLastCopy(t *testing.T) {
-	peer, away := twins(t, store.Options{})
-	deleteInstance(peer)
-	logHorizon(peer)
-	peer.bucket.Lead(t, peer.Shard.Shard)
-	peer.loseObject()
-	require.False(t, peer.rebuildFrom(away), "deleted samples must not come back")
-	away.copyFrom(peer)
-	require.NoError(t, away.Follow(t.Context(), peer.bucket.Latest, false))
-	_, _, err := away.sum()
-	knownbug.Open(t, "outdated-last-copy-is-not-used", err)
-}
-
 func TestALostObjectIsSavedAgainFromAReplica(t *testing.T) {
 	primary, backup := twins(t, store.Options{})
 	logHorizon(primary, backup)

@@ -11,16 +11,15 @@ import (
 	"slices"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/store/segment"
 )
 
 // A copy from a peer does not wait for the bucket, so it takes the peer's stubs unread. The files that those replace may be the
 // last copy of their samples. They are kept beside the checkpoint until Follow has read the objects back, or has rebuilt the lost
 // ones from them.
 
-// keptName has the position of the copy, up to which no deletion has touched the file, and the file's checksum.
+// keptName has a position up to which no deletion has touched the file, which is zero if one may have, and the file's checksum.
 const keptName, keptPattern = "%d-%d-%x.kept", "*.kept"
-
-var errKeptTooFew = errors.New("the files that this node has kept lack some samples of a lost object")
 
 func keptIn(dir string) []string {
 	names, _ := fs.Glob(os.DirFS(dir), keptPattern) // fails only for a bad pattern
@@ -28,8 +27,19 @@ func keptIn(dir string) []string {
 }
 
 // keep gives a file that is about to be given up a second name.
-func (im *Import) keep(f *file) error {
-	return linkOnce(im.path(f), filepath.Join(im.dir, fmt.Sprintf(keptName, im.through.Epoch, im.through.Index, f.Checksum)))
+func (im *Import) keep(f *file, through cluster.Position) error {
+	return linkOnce(im.path(f), filepath.Join(im.dir, fmt.Sprintf(keptName, through.Epoch, through.Index, f.Checksum)))
+}
+
+// keepOutdated keeps those of some files that aim has given up, if they may have samples of a peer's remote files.
+func (im *Import) keepOutdated(had []*file, theirs []holding) (err error) {
+	for _, f := range had {
+		mayReplace := func(h holding) bool { return h.remote && h.Samples.Overlaps(f.MinT, f.MaxT) }
+		if !slices.Contains(im.files, f) && slices.ContainsFunc(theirs, mayReplace) {
+			err = errors.Join(err, im.keep(f, cluster.Position{}))
+		}
+	}
+	return err
 }
 
 // moveKept puts the kept files in a shard's folder.
@@ -49,7 +59,7 @@ func linkOnce(from, to string) error {
 	return nil
 }
 
-// openKept returns nil for a file that is of no more use, since it is damaged or may have samples that the shard must not.
+// openKept returns nil for a damaged file. One that may have samples which the shard must not gets the index 0.
 func (sh *Shard) openKept(cp *pinned, name string) (*file, error) {
 	var position cluster.Position
 	if _, err := fmt.Sscanf(name, keptName, &position.Epoch, &position.Index, new(uint32)); err != nil {
@@ -64,7 +74,7 @@ func (sh *Shard) openKept(cp *pinned, name string) (*file, error) {
 	}
 	f := &file{Segment: seg, index: position.Index}
 	if !cp.history.Holds(position) || cp.outdates(savedFile{holding: f.holding()}, position.Index) {
-		return nil, nil
+		f.index = 0
 	}
 	return f, nil
 }
@@ -99,7 +109,28 @@ func (sh *Shard) releaseKept(ctx context.Context) error {
 		sh.hasKept.Store(false)
 		return nil
 	}
-	return sh.rebuild(cp, lost, func(r *rebuilding) error { return r.takeKept(ctx, donors) })
+	return sh.rebuildFromKept(ctx, cp, lost, donors)
+}
+
+func (sh *Shard) rebuildFromKept(ctx context.Context, cp *pinned, lost, kept []*file) (err error) {
+	if undigested := slices.DeleteFunc(slices.Clone(lost), (*file).HasDigests); len(undigested) > 0 {
+		current := slices.DeleteFunc(slices.Clone(kept), func(f *file) bool { return f.index == 0 })
+		err = sh.rebuild(cp, undigested, func(r *rebuilding) error { return r.takeKept(ctx, current) })
+	}
+	var donors []*segment.Segment
+	for _, f := range kept {
+		if whole, failed := sh.wholeSegment(ctx, f); failed == nil {
+			donors = append(donors, whole)
+		} else if !isLasting(failed) { // It may be a stub of the very object that is lost.
+			return errors.Join(err, errors.New(failed.Error())) // Damage to a kept file is not the shard's.
+		}
+	}
+	for _, f := range lost {
+		if f.HasDigests() {
+			err = errors.Join(err, sh.recoverFile(ctx, f, donors))
+		}
+	}
+	return err
 }
 
 // lostAround reads back the remote files that may have replaced a kept one, which may be nil. It returns those whose objects are lost.
@@ -125,7 +156,7 @@ func (sh *Shard) lostAround(ctx context.Context, cp *pinned, kept *file) (lost [
 	return lost, nil
 }
 
-// takeKept fails unless the kept files have all the lost samples. The node may have missed entries, so only a count can tell.
+// takeKept is for stubs with no digests. It fails unless the kept files have all the lost samples, which only a count can tell.
 func (r *rebuilding) takeKept(ctx context.Context, donors []*file) error {
 	for _, kept := range donors {
 		whole, err := r.sh.wholeSegment(ctx, kept)
@@ -133,7 +164,7 @@ func (r *rebuilding) takeKept(ctx context.Context, donors []*file) error {
 			err = r.take(ctx, kept.holding().stretch, whole)
 		}
 		if err != nil {
-			return fmt.Errorf("%w: %s", errKeptTooFew, err.Error()) // Damage to a kept file is not the shard's.
+			return fmt.Errorf("%w: %s", ErrTooFew, err.Error()) // Damage to a kept file is not the shard's.
 		}
 	}
 	lacking := -r.samples
@@ -141,7 +172,7 @@ func (r *rebuilding) takeKept(ctx context.Context, donors []*file) error {
 		lacking += f.Samples
 	}
 	if lacking != 0 {
-		return errKeptTooFew
+		return ErrTooFew
 	}
 	return nil
 }

@@ -24,6 +24,15 @@ func (sh *Shard) LostObjects() (names []string) {
 	return names
 }
 
+// RemoteObjects returns the names of all remote files' objects.
+func (sh *Shard) RemoteObjects() (names []string) {
+	files, _, _ := sh.view()
+	for _, f := range remoteOf(files) {
+		names = append(names, f.samplesObject().Name())
+	}
+	return names
+}
+
 // NeedsObject reports whether a remote file has its samples in the named object.
 func (sh *Shard) NeedsObject(name string) bool { return sh.remoteFile(name) != nil }
 

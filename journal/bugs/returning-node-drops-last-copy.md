@@ -10,6 +10,15 @@
 
 **Not chosen.** Reading the objects during the copy. No node could then catch up while the bucket is down.
 
-**Still open.** A copy that has missed a deletion or a late sample of those times is not used, since it could give a wrong answer.
+**A copy that had missed a deletion** was still dropped, since it could give a wrong answer. Now it is kept too, and each stub has a digest of each series.
+A file is rebuilt only if every series matches, after leaving out some subset of the deletions' ranges. So the donor's history no longer matters.
 
-**Test.** `TestAReturningReplicaKeepsTheLastCopy` and `TestAReplicaThatMissedASampleRebuildsNothing`.
+**Options that lost.** A count cannot tell a deleted and rewritten sample from the old one. Remembering each deletion's selectors would keep deleted label values in the bucket.
+One digest for the whole file cannot say which series a deletion took.
+
+**Cost.** 8 bytes for each series of a stub, and the primary decodes each object once when it makes it.
+
+**What cannot be mended.** A late sample that only the lost object had is gone. The node keeps its files and names such a series, and rebuilds the rest once that is deleted.
+A series also fails to match if the donor has applied a deletion of a part of it that the object predates. Stubs from 0.4.0 get digests when they next merge.
+
+**Test.** `TestAReturningReplicaThatMissedADeletionKeepsTheLastCopy`, `TestALastCopyThatLacksASeriesServesOnceThatIsDeleted`, `TestRecoveredFilesMatchTheModel`, `TestAReturningReplicaKeepsTheLastCopy` and `TestAReplicaThatMissedASampleRebuildsNothing`.

@@ -50,6 +50,38 @@ func (j job) hasForgotten(saved *chain.Manifest) bool {
 	return !isGivenUp && (isShorter || j.copy.Refutes(saved.Position))
 }
 
+// recoverDropped is for a shard that has gone back. The future that it has lost may have merged the objects of its remote files
+// into others, and deleted them. Their samples are then in that future's head.
+func (j job) recoverDropped(ctx context.Context, head *chain.Manifest) {
+	attempt := recovery{head.Number, j.copy.LastRemoval()}
+	if j.copy.RemoteUsage().Files == 0 || j.shard.hopeless == attempt {
+		return
+	}
+	j.inOffloadTurn(ctx, func() error {
+		inv, err := store.DecodeInventory(head.Inventory)
+		if err != nil {
+			return err
+		}
+		stored, err := j.place.list(ctx, j.shard.id)
+		if err != nil {
+			return err
+		}
+		for _, name := range j.copy.RemoteObjects() {
+			if _, found := stored[name]; !found {
+				j.copy.NoteMissing(name)
+			}
+		}
+		err = j.copy.Recover(ctx, inv)
+		if errors.Is(err, store.ErrTooFew) && !errors.Is(err, store.ErrBucket) {
+			j.shard.hopeless = attempt
+		}
+		return err
+	})
+}
+
+// recovery is what the outcome of recoverDropped depends on.
+type recovery struct{ manifest, lastRemoval uint64 }
+
 func lineageOf(m *cluster.Map) string { return cmp.Or(m.Restore.Origin.Lineage, m.Cluster) }
 
 // isOwn reports whether a manifest, which may be nil, is of the shard that the cluster has.

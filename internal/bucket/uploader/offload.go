@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"harborline.example/tidemark/internal/bucket/chain"
 	"harborline.example/tidemark/internal/store"
 )
 
@@ -57,8 +58,9 @@ func (u *Uploader) bucketMayMove() bool {
 func (j job) followPrimary(ctx context.Context) {
 	j.delayOffload()
 	var inv *store.Inventory
-	err := j.u.saves.do(ctx, func() error {
-		head, err := j.head(ctx)
+	var head chain.Head
+	err := j.u.saves.do(ctx, func() (err error) {
+		head, err = j.head(ctx)
 		if err == nil && !head.Damaged() {
 			inv, err = j.inventoryOf(head.Manifest)
 		}
@@ -67,6 +69,8 @@ func (j job) followPrimary(ctx context.Context) {
 	j.warnOfOffload(ctx, err)
 	if err == nil && inv != nil {
 		j.followInventory(ctx, inv, false)
+	} else if isOwn(head.Manifest, j.m) && j.hasForgotten(head.Manifest) {
+		j.recoverDropped(ctx, head.Manifest)
 	}
 }
 

@@ -93,6 +93,9 @@ func (j job) save(ctx context.Context) error {
 		head, overwrite, err = j.readHead(ctx)
 		return err
 	})
+	if overwrite || errors.Is(err, errForgotten) {
+		j.recoverDropped(ctx, head.Manifest)
+	}
 	if err != nil {
 		return err
 	}

@@ -24,6 +24,7 @@ type shard struct {
 	// collectAt is when garbage is next collected. The backoffs space out failed saves, and rounds for remote files.
 	collectAt      time.Time
 	retry, offload backoff
+	hopeless       recovery // is not tried again, since each try downloads its donors
 
 	progress // under Uploader.mu
 }

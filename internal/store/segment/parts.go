@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"io"
 
+	"harborline.example/tidemark/internal/store/block"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -69,10 +70,14 @@ func MergeForBucket(ctx context.Context, out io.Writer, inputs []*Segment, floor
 // WriteStub writes the stub of the samples that MergeForBucket wrote. Segment.Object gives object back.
 func (d *Draft) WriteStub(ctx context.Context, out io.Writer, samples *Segment, object []byte) error {
 	w := newStubWriter(out, samples)
+	scratch := block.Samples{Memo: new(block.Memo)}
 	err := samples.eachEntry(ctx, func(i int) error {
-		span := NoTimes()
-		err := samples.Span(samples.records.key(i), &span)
-		w.add(&samples.records, i, holding{kept: lives{span}})
+		k, d := samples.records.key(i), digest{Range: NoTimes()}
+		if err := samples.Span(k, &d.Range); err != nil {
+			return err
+		}
+		err := eachHash(loaderOf(k, samples), d.Range, &scratch, func(_ int64, hash uint64) { d.sum += hash })
+		w.add(&samples.records, i, holding{kept: lives{d.Range}}, &d)
 		return err
 	})
 	if err != nil {

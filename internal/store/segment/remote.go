@@ -26,6 +26,7 @@ type remote struct {
 	parts, holdings table
 	filter          filter
 	source          Source
+	digests         []byte // in the order of the record table
 }
 
 // Part is a range of a remote file's object.

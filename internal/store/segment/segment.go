@@ -150,6 +150,11 @@ func (s *Segment) readSections(sections []byte) error {
 			if err := s.openRemote(r.Rest()); err != nil {
 				return err
 			}
+		case digestsField:
+			if s.remote == nil {
+				return block.ErrCorrupt
+			}
+			s.remote.digests = r.Rest()
 		case fencesField:
 			if !s.records.openFences(s.data, r.Uvarint()) {
 				return block.ErrCorrupt

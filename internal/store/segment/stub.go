@@ -18,6 +18,7 @@ type stubWriter struct {
 	*Writer
 	holdings []byte // the entries of their table
 	group    []byte // the holdings that are in no body yet
+	digests  []byte
 	masked   bool
 }
 
@@ -28,8 +29,8 @@ func newStubWriter(out io.Writer, like *Segment) *stubWriter {
 	return w
 }
 
-// add takes over entry i of a record table, unless its series keeps nothing.
-func (w *stubWriter) add(records *table, i int, h holding) {
+// add takes over entry i of a record table, unless its series keeps nothing. All entries have a digest, or none.
+func (w *stubWriter) add(records *table, i int, h holding, d *digest) {
 	w.masked = w.masked || h.cut
 	if len(h.kept) == 0 {
 		return
@@ -37,6 +38,9 @@ func (w *stubWriter) add(records *table, i int, h holding) {
 	w.span.widen(h.kept[0].MinT, h.kept[len(h.kept)-1].MaxT)
 	w.records = w.appendOffset(records.key(i).append(w.records), int64(records.offset(i)))
 	w.group = h.append(w.group)
+	if d != nil {
+		w.digests = d.append(w.digests, h)
+	}
 	if len(w.records)/entrySize%holdingsPerGroup == 0 {
 		w.endGroup()
 	}
@@ -64,6 +68,9 @@ func (w *stubWriter) finish(object, parts []byte, retired []Entry) error {
 	section = binary.LittleEndian.AppendUint32(section, uint32(len(filter)))
 	w.buf = append(w.buf, filter...)
 	w.sections = remoteField.AppendBytes(nil, append(section, object...))
+	if len(w.digests) > 0 {
+		w.sections = digestsField.AppendBytes(w.sections, w.digests)
+	}
 	return w.Finish(retired)
 }
 
@@ -84,12 +91,17 @@ func (s *Segment) eachEntry(ctx context.Context, visit func(i int) error) (err e
 // stubWithout is Without for a stub. The samples stay in the bucket, and the new stub masks them.
 func (s *Segment) stubWithout(ctx context.Context, out io.Writer, r *Removal, retired []Entry) error {
 	w := newStubWriter(out, s)
+	digests := block.NewInput(s.remote.digests)
 	err := s.eachEntry(ctx, func(i int) error {
 		h, err := s.holding(i, nil)
+		var d *digest
+		if s.HasDigests() {
+			d = new(readDigest(&digests, h))
+		}
 		if r.Has(s.records.key(i)) {
 			h = h.without(r.Range)
 		}
-		w.add(&s.records, i, h)
+		w.add(&s.records, i, h, d)
 		return err
 	})
 	parts := &s.remote.parts

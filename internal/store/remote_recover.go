@@ -1,0 +1,106 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"harborline.example/tidemark/internal/store/segment"
+)
+
+// A stub's digests let any file be a donor for its lost object: one that has missed deletions, or one of a log that the shard has
+// lost. A file is recovered only if each of its series matches, so no answer differs from what the object would have given.
+
+// ErrTooFew means that what is left of a lost object is not all of it.
+var ErrTooFew = errors.New("the files that are left lack some samples of a lost object")
+
+// recoverFile replaces a remote file that has digests by a local one. The caller holds offloading.
+func (sh *Shard) recoverFile(ctx context.Context, lost *file, donors []*segment.Segment) error {
+	cp, err := sh.pin()
+	if err != nil {
+		return err
+	}
+	release, fits := sh.store.reserve([]*file{lost})
+	if !fits {
+		return errNoRoom
+	}
+	defer release()
+	x := &exchange{sh: sh, cp: cp, old: []*file{lost}}
+	defer x.discard()
+	var lacking []segment.Key
+	err = x.spool(&file{level: lost.level, after: lost.after, index: lost.index}, func(out io.Writer) (err error) {
+		lacking, err = lost.Recover(ctx, out, cp.recoveryOf(lost, donors))
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("cannot recover object %s: %s", lost.samplesObject().Name(), err.Error()) // Damage to a donor is not the shard's.
+	}
+	if len(lacking) > 0 {
+		return sh.errLacking(lost, lacking)
+	}
+	return x.commit()
+}
+
+func (cp *pinned) recoveryOf(lost *file, donors []*segment.Segment) segment.Recovery {
+	r := segment.Recovery{Donors: donors, Floor: cp.floor}
+	for _, f := range cp.files {
+		if f != lost && f.recentDamage() == nil {
+			r.Others = append(r.Others, f.Segment)
+		}
+	}
+	for _, d := range slices.Backward(cp.deletions) {
+		isNew := d.Overlaps(lost.MinT, lost.MaxT) && !slices.Contains(r.Deleted, d.Range)
+		coversAll := d.MinT <= lost.MinT && lost.MaxT <= d.MaxT // The stub has no series that it took.
+		if isNew && !coversAll && len(r.Deleted) < segment.MostDoubts {
+			r.Deleted = append(r.Deleted, d.Range)
+		}
+	}
+	return r
+}
+
+// errLacking names one of the series that keep a file from being recovered.
+func (sh *Shard) errLacking(lost *file, lacking []segment.Key) error {
+	streams := segment.Removal{Keys: lacking}
+	var example string
+	_, err := keysWhere(sh.Selection(nil, lost.MinT, lost.MaxT), func(s *Series) bool {
+		if example == "" && len(streams.Variants(s.key)) > 0 {
+			example = s.Labels().String()
+		}
+		return false
+	})
+	const text = "%w, %s, in %d series such as %s; the rest is recovered once those series are deleted"
+	return errors.Join(fmt.Errorf(text, ErrTooFew, lost.samplesObject().Name(), len(lacking), example), err)
+}
+
+// Recover makes local files of those with lost objects, from an inventory that need not be of the shard's log.
+func (sh *Shard) Recover(ctx context.Context, donor *Inventory) error {
+	sh.offloading.Lock()
+	defer sh.offloading.Unlock()
+	files, _, err := sh.view()
+	for _, f := range files {
+		if f.recentDamage() != nil && f.HasDigests() {
+			err = errors.Join(err, sh.recoverFromSaved(ctx, f, donor))
+		}
+	}
+	return sh.wrap(err)
+}
+
+func (sh *Shard) recoverFromSaved(ctx context.Context, lost *file, donor *Inventory) error {
+	var donors []*segment.Segment
+	for _, saved := range donor.files {
+		if !saved.Samples.Overlaps(lost.MinT, lost.MaxT) {
+			continue
+		}
+		if saved.object.Size+2*saved.samplesObject.Size > sh.store.spareBytes() {
+			return errNoRoom
+		}
+		whole, err := sh.store.downloadWhole(ctx, sh.objects(), saved)
+		if err != nil {
+			return err
+		}
+		donors = append(donors, whole)
+	}
+	return sh.recoverFile(ctx, lost, donors)
+}
