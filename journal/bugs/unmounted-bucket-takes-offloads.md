@@ -14,4 +14,9 @@
 
 **Cost.** The first save in a folder needs a leading controller. A replaced disk needs `sync --overwrite`. Each save makes one more `stat`.
 
-**What is left.** A mount that all nodes lack when the URL is first used cannot be noticed. Level 1 has no such record. `TestKnownABareMountPointCanPassForTheBucket` shows both.
+**While the map names no folder,** there was still nothing to compare with: at the URL's first use, and at level 1. Now a node gives no identity to a folder under a point that `/etc/fstab` lists and that is not mounted.
+At level 1 with a local retention, it also gives none to a folder with no owner, since 0.4.0 has claimed the real one. A new bucket then needs `sync --overwrite` once.
+The tests are `TestAListedMountPointIsNotTakenForTheBucketWhileItIsBare` and `TestABareMountPointIsNotTakenForTheBucketBeforeAnUpgradeIsFinalized`.
+
+**What is left.** A mount that no table lists, and that all nodes lack at the first use, leaves exactly what a user of a plain local folder has. No rule can refuse one and take the other.
+Refusing a folder on the node's own file system would refuse that ordinary use. The samples stay under the mount, and the node stops saving once it is there. `TestKnownAnUnlistedMountPointCanPassForTheBucket` shows it.

@@ -32,11 +32,12 @@ var (
 	errOtherFolder   = errors.New("the other nodes see another folder; mount the same file system on every node")
 	errStrangeFolder = errors.New("it is not the folder in which the cluster has saved, as when its file system is not mounted; mount it, " +
 		"or go on in this folder with `tidemark bucket sync --overwrite`, which gives up any writes that this cluster has lost")
+	errUnmounted   = errors.New("that file system is not mounted; mount it, or go on in this folder with `tidemark bucket sync --overwrite`")
 	errUnconfirmed = errors.New("the other nodes have not confirmed that they see the same folder; if this lasts, check their mounts")
 )
 
 func isWrongFolder(err error) bool {
-	return errors.Is(err, errOtherFolder) || errors.Is(err, errStrangeFolder)
+	return errors.Is(err, errOtherFolder) || errors.Is(err, errStrangeFolder) || errors.Is(err, errUnmounted)
 }
 
 // head returns the shard's head. It fails if the node lacks the bucket's mount.
@@ -62,12 +63,17 @@ func (u *Uploader) ownFolder(ctx context.Context, p *place, overwrite bool) (str
 		return "", nil
 	}
 	m := u.cfg.Control.Map()
-	if m.Level() < level.Mended {
-		return p.ensureIdentity(ctx)
-	}
 	identity, err := p.readIdentity(ctx)
 	if err != nil {
 		return "", err
+	}
+	if identity == "" && m.BucketFolder == "" && !overwrite {
+		if err := u.requireMount(ctx, p, m); err != nil {
+			return "", fmt.Errorf("%s does not use its %s: %w", u.cfg.ID, p.url, err)
+		}
+	}
+	if m.Level() < level.Mended {
+		return p.ensureIdentity(ctx)
 	}
 	device, err := object.Device(p.url)
 	if err != nil {
@@ -84,6 +90,22 @@ func (u *Uploader) ownFolder(ctx context.Context, p *place, overwrite bool) (str
 	}
 	p.noteDevice(ctx, device, identity)
 	return identity, nil
+}
+
+// requireMount judges a folder with no identity, while the map names none to compare it with.
+func (u *Uploader) requireMount(ctx context.Context, p *place, m *cluster.Map) error {
+	if point := object.Unmounted(u.root, p.url); point != "" {
+		return fmt.Errorf("/etc/fstab lists %s, but %w", point, errUnmounted)
+	}
+	if m.Level() >= level.Mended || !m.Bucket.Needed {
+		return nil
+	}
+	// An earlier release has founded the cluster, and claimed its bucket.
+	err := requireClaimed(ctx, p, m)
+	if errors.Is(err, errEmptyBucket) {
+		return errStrangeFolder
+	}
+	return err
 }
 
 // noteDevice reads the identity again, since the mount may have gone just before the device was looked up.

@@ -5,8 +5,10 @@ package uploader
 import (
 	"cmp"
 	"context"
+	"io/fs"
 	"log/slog"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -57,6 +59,7 @@ type Config struct {
 type Uploader struct {
 	cfg     Config
 	host    *host.Host
+	root    fs.FS // of the machine
 	metrics *metrics
 	wake    chan struct{}
 	recheck chan struct{}
@@ -79,7 +82,7 @@ type Uploader struct {
 func New(cfg Config) *Uploader {
 	cfg.KeepFor = cmp.Or(cfg.KeepFor, defaultKeepFor)
 	u := &Uploader{
-		cfg: cfg, wake: make(chan struct{}, 1), recheck: make(chan struct{}, 1), warn: rate.Sometimes{Interval: time.Minute},
+		cfg: cfg, root: os.DirFS("/"), wake: make(chan struct{}, 1), recheck: make(chan struct{}, 1), warn: rate.Sometimes{Interval: time.Minute},
 		saves: make(turns, savesAtOnce), largeSaves: make(turns, largeSavesAtOnce), offloads: make(turns, offloadsAtOnce),
 		places: map[string]*place{}, shards: map[cluster.ShardID]*shard{}, loads: map[cluster.ShardID]load{}, loans: map[cluster.ShardID]loan{},
 	}
