@@ -103,7 +103,6 @@ func TestAStoppingNodeWaitsWhileItsShardsNeedIt(t *testing.T) {
 	c.Check(rig.Query{Expr: `sum(count_over_time(kept[1h]))`})
 }
 
-// The last node is needed only if the controller has restarted too.
 func TestNodesThatWereStoppedInTurnStartAgain(t *testing.T) {
 	for name, endTheWait := range map[string]func(*rig.Cluster){
 		"ByStoppingTheController": func(c *rig.Cluster) { c.Controllers[0].Signal(syscall.SIGTERM) },

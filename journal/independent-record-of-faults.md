@@ -14,7 +14,7 @@ These cases were forced in `internal/write/sim`, with no gateway as a witness. I
 | The same with a sealed copy (13 of 20 seeds), or with a known third node whose disk is then emptied (11 of 20). | no, but 0.3.0 waited | The rule was removed: none of 20. |
 
 To those who are up, the last case looks just like a clean stop with one node missing. Asking the third holder does not help: it has its own folder, and was cut off while the shard went on.
-So that start waits again, which is a known issue.
+So that start waited again, until views got [arbiters](arbiters.md).
 
 ## The warning with no controller
 

@@ -31,7 +31,7 @@ leaves a view of two, and a restarted replica cannot tell its disk from an older
 
 A seal proves nothing in a view of three, where peers can confirm a later process under the old token (`TestASealProvesNothingInAViewOfThree`).
 Nor does it before the view of two has opened. A new leader must also rule out that the missing node went on with a third under a view that the controllers have lost.
-Hearing every other node [turned out not to do that](independent-record-of-faults.md#seals), so a seal helps only while the leader stays, and the script's stop of everything is open again. The simulation mixes such stops with old disks and lost controllers' logs.
+Hearing every other node [turned out not to do that](independent-record-of-faults.md#seals), so a seal helped only while the leader stayed, until views got [arbiters](arbiters.md). The simulation mixes such stops with old disks and lost controllers' logs.
 
 ## A stop that waits
 

@@ -64,7 +64,8 @@ func (v *View) equal(o *View) bool {
 	sameLog := sameStart && v.Base == o.Base && v.Resumed == o.Resumed
 	sameTwins := sameList(v.Twins, o.Twins) && v.Parting == o.Parting
 	sameZones := (v.Zones == nil) == (o.Zones == nil) && slices.EqualFunc(v.Zones, o.Zones, slices.Equal)
-	return sameLog && sameTwins && sameZones && v.Unknown == o.Unknown
+	sameQuorums := sameTwins && sameZones && (v.Tiebreak == o.Tiebreak || reflect.DeepEqual(v.Tiebreak, o.Tiebreak))
+	return sameLog && sameQuorums && v.Unknown == o.Unknown
 }
 
 // sameList tells nil from empty. A cloned map shares its lists, so most need no look at their items.

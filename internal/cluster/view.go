@@ -44,6 +44,9 @@ type View struct {
 	// Parting, they do once this view has opened.
 	Twins   IDs  `json:"twins,omitempty"`
 	Parting bool `json:"parting,omitempty"`
+	// Tiebreak is that of a view of two. Its successors keep it until one has committed, or has dropped one of the two.
+	// Only the controller reads or sets it.
+	Tiebreak *Tiebreak `json:"tiebreak!,omitempty"`
 	// Ballot is the count of the ballot that accepted it. Only the controller reads or sets it.
 	Ballot uint32 `json:"reign,omitempty"`
 }
@@ -131,6 +134,9 @@ type Proposal struct {
 func (v *View) RaiseBase(committed Position) {
 	if len(v.InSync) > 1 && v.LastFresh < committed.Epoch && committed.Epoch <= v.Epoch && committed.Compare(v.Base) > 0 {
 		v.Base = committed
+	}
+	if v.Tiebreak != nil && v.Tiebreak.Outlived(v.Base) {
+		v.Tiebreak = nil
 	}
 }
 

@@ -148,6 +148,8 @@ type Beat struct {
 	Fetching     bool   `json:"fetching,omitempty"`      // so the reply needs no update
 	FetchingPlan bool   `json:"fetching_plan,omitempty"` // so it needs only the map
 
+	// SavedMap is the version of the map on the member's disk, or 0 if that has another ballot than Have.
+	SavedMap uint64 `json:"saved_map,omitempty"`
 	// Fences has each Member.Fenced of the map that the member acts on.
 	Fences []uint32 `json:"shuns,omitempty"`
 	// Controllers are those of the member's map, sent while it looks for the leader.

@@ -9,7 +9,8 @@
 //     changes a view of an earlier ballot only once a majority of its members are fenced: then no
 //     successor that the log lacks has done anything, or ever will. If the view may never have opened, it could be a lost
 //     one itself, and the same goes for the members of the last view that did. The two members beside
-//     a pair of twins count as a majority, since the twins cannot go on without them.
+//     a pair of twins count as a majority, since the twins cannot go on without them. So does one member of two with the
+//     other's arbiters: see arbiters.go.
 //  3. An epoch rises by Leap for each ballot that has begun since the view before. So of two rivals the later ballot's
 //     has the higher epoch, and replaces the other wherever they meet.
 //
@@ -29,21 +30,28 @@ const Leap = 1000
 type Term struct {
 	ballot  cluster.Ballot
 	founded bool // this term made the cluster, so nothing came before it
-	fenced  map[cluster.ID]bool
+	fenced  map[cluster.ID]holding
+	sighted map[cluster.ShardID]sighting
+}
+
+// holding is the version of a member's saved map, and the folder that it is in.
+type holding struct {
+	version uint64
+	folder  int64
 }
 
 // Claim starts a ballot in the unpublished map m, unless m has this term's. A map adopted from a member can end that.
 func (t *Term) Claim(m *cluster.Map, founding bool, random uint64) {
 	if t.ballot == 0 || m.Ballot != t.ballot {
 		m.Ballot = m.Ballot.Next(random)
-		*t = Term{m.Ballot, founding, map[cluster.ID]bool{}}
+		*t = Term{m.Ballot, founding, map[cluster.ID]holding{}, map[cluster.ShardID]sighting{}}
 	}
 }
 
-// Heard notes the ballot of a member's map.
-func (t *Term) Heard(id cluster.ID, ballot cluster.Ballot) {
+// Heard notes the ballot of a member's map, and the latest version of that ballot which is on its disk.
+func (t *Term) Heard(mb cluster.Member, ballot cluster.Ballot, version uint64) {
 	if t.ballot != 0 && ballot == t.ballot {
-		t.fenced[id] = true
+		t.fenced[mb.ID] = holding{version, mb.Folder}
 	}
 }
 
@@ -62,13 +70,27 @@ func (t *Term) Accept(m *cluster.Map, p cluster.Proposal) bool {
 	p.View.Epoch += Leap * (count - max(s.View.Ballot, 1))
 	p.View.Ballot = count
 	p.View.RaiseBase(s.View.Base)
+	if !t.mayPart(m, p.Shard, &p.View) {
+		return false
+	}
+	p.View.Tiebreak = nextTiebreak(m, s, &p.View)
 	s.View = p.View
 	return true
 }
 
 // fences reports whether enough of some members of a view are fenced, or gone.
 func (t *Term) fences(m *cluster.Map, v *cluster.View, members []cluster.ID) bool {
-	return v.Quorate(members, func(id cluster.ID) bool {
-		return t.fenced[id] || m.Members[id].WrittenOff || (!m.Live(id) && slices.Contains(m.Departed, id))
-	})
+	present := func(id cluster.ID) bool {
+		_, fenced := t.fenced[id]
+		return fenced || isGone(m, id)
+	}
+	remembers := func(a cluster.Arbiter) bool {
+		h, fenced := t.fenced[a.ID]
+		return fenced && h.folder == a.Folder
+	}
+	return v.Quorate(members, present) || v.Tiebreak.Decides(members, present, remembers)
+}
+
+func isGone(m *cluster.Map, id cluster.ID) bool {
+	return m.Members[id].WrittenOff || (!m.Live(id) && slices.Contains(m.Departed, id))
 }

@@ -137,6 +137,9 @@ func (a *Agent) beat(h *heart, to way) (controlapi.BeatReply, error) {
 	a.mu.Lock()
 	b.From, b.Applied, b.Witnessed = a.fromState(a.head.state), a.appliedVersion(), a.head.facts.Newest()
 	b.CatchingUp = a.Plan() == nil
+	if saved := a.saved.state.Stamp(); saved.Ballot == b.Have.Ballot {
+		b.SavedMap = saved.Map.Version
+	}
 	b.Joined, b.Diverged, b.Forked, b.Clock = a.joined, a.diverged, a.forked, a.cfg.Now().UnixMilli()
 	a.mu.Unlock()
 	b.Fences = a.Map().Fenced()

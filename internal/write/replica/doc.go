@@ -33,5 +33,5 @@
 //  7. No write is logged under a view that is Fresh, and no empty log leads from one that is not. Only an operator
 //     who accepts a loss makes a shard Fresh again.
 //  8. If every member has restarted, the best of two intact logs leads, or the best of all. In a view of two, one log does if
-//     it has the view's opening entry, and reaches the Seal of the very process that the view names.
+//     it has an entry from since the view shrank, and reaches the Seal of the very process that the view names.
 package replica

@@ -33,9 +33,11 @@ func (n *Node) Seals() map[cluster.ShardID]Seal {
 //
 // It holds only in a view of two. In a larger one a later process may have been confirmed by its peers, and may have
 // acknowledged writes while the view still named the sealed token. The view of two must also have opened in our log,
-// since the larger view before it can go on until then.
+// since the larger view before it can go on until then. An earlier view of the same two will do, if no larger one came between.
 func (n *Node) sealed(s *shard) bool {
 	isNamed := s.seal.Token != 0 && s.seal.Token == s.view.Token(n.id)
 	isComplete := s.intact() && s.log.last.Compare(s.seal.End) >= 0
-	return len(s.view.InSync) == 2 && s.opened() && isNamed && isComplete
+	tie := s.view.Tiebreak
+	hasOpened := s.opened() || (tie.Covers(s.view.InSync) && s.log.last.Epoch >= tie.Since)
+	return len(s.view.InSync) == 2 && hasOpened && isNamed && isComplete
 }

@@ -47,7 +47,7 @@ func (w *world) claim(m *cluster.Map) {
 	w.past.term.Claim(m, false, w.rng.Uint64())
 	for _, n := range w.nodes {
 		if w.bugs.skipFence {
-			w.past.term.Heard(n.id, m.Ballot)
+			w.past.term.Heard(n.member(), m.Ballot, m.Version)
 		}
 	}
 }
@@ -111,7 +111,7 @@ func (p *process) beat() {
 }
 
 func (w *world) hear(id cluster.ID, theirs *cluster.Map) {
-	w.past.term.Heard(id, theirs.Ballot)
+	w.past.term.Heard(w.node(id).member(), theirs.Ballot, theirs.Version)
 	if ours := w.current(); theirs != ours && !ours.Follows(theirs) {
 		w.note("adoption", id, theirs.Tag)
 		w.publish(func(m *cluster.Map) {
@@ -141,6 +141,9 @@ func (w *world) decideFenced(from *node, proposals []cluster.Proposal) {
 		v := &draft.Shards[p.Shard].View
 		if w.bugs.skipPrior {
 			p.View.Prior = v.InSync
+		}
+		if w.bugs.skipArbiters && v.Tiebreak != nil && !cluster.IDs(p.View.InSync).HasAll(v.Tiebreak.Members) {
+			v.Tiebreak = nil
 		}
 		if !w.past.term.Accept(draft, p) {
 			return true

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/knownbug"
+	"harborline.example/tidemark/internal/level"
 )
 
 // seal ends the process as a clean stop does. What it has not synced may still be lost.
@@ -203,9 +202,12 @@ func TestASealProvesNothingInAViewOfTwoThatNeverOpened(t *testing.T) {
 }
 
 // logForgetsANode has b go on with the new node d, while a is away and c is cut off. Then the log goes back to before d joined,
-// and only a and c hear it. Of the nodes that the log knows, all but b are fenced.
-func logForgetsANode(t *testing.T, seed uint64, stopsCleanly bool) scene {
+// and only a and c hear it. Of the nodes that the log knows, all but b are fenced. With arbiters, b does not get that far.
+func logForgetsANode(t *testing.T, seed uint64, at level.Level, stopsCleanly bool) scene {
 	s := sceneWithAPast(t, seed, bugs{})
+	for _, m := range s.maps {
+		m.Reached = at
+	}
 	s.d.kill(true)
 	s.publish(func(m *cluster.Map) { delete(m.Members, "d") })
 	s.pair()
@@ -219,7 +221,11 @@ func logForgetsANode(t *testing.T, seed uint64, stopsCleanly bool) scene {
 	s.publish(func(m *cluster.Map) { m.Members["d"] = s.d.member() })
 	s.d.start()
 	s.want("b", "d")
-	s.commit()
+	if at < level.Mended {
+		s.commit()
+	} else {
+		s.refuses("b waits for a, or for c, its only arbiter")
+	}
 	s.a.start()
 	s.comeBack(old, s.a, s.c)
 	return s
@@ -227,26 +233,9 @@ func logForgetsANode(t *testing.T, seed uint64, stopsCleanly bool) scene {
 
 func TestACopyWaitsThoughAllKnownNodesButOneAreFenced(t *testing.T) {
 	for seed := range uint64(20) {
-		require.NoError(t, logForgetsANode(t, seed, false).err, "seed %d, running", seed)
-		require.NoError(t, logForgetsANode(t, seed, true).err, "seed %d, sealed", seed)
+		for _, at := range []level.Level{level.Tagged, level.Mended} {
+			require.NoError(t, logForgetsANode(t, seed, at, false).err, "seed %d at level %d, running", seed, at)
+			require.NoError(t, logForgetsANode(t, seed, at, true).err, "seed %d at level %d, sealed", seed, at)
+		}
 	}
-}
-
-// A new leader cannot tell this from logForgetsANode.
-func TestKnownAClusterThatWasStoppedNodeByNodeNeedsBothLastCopies(t *testing.T) {
-	s := sceneWithAPast(t, 1, bugs{})
-	s.stop(s.c)
-	s.commit()
-	s.stop(s.a)
-	s.stop(s.b)
-	s.elect(nil)
-	s.a.start()
-	s.c.start()
-	var broken error
-	if !s.write(0, 20*time.Second) {
-		broken = errors.New("the shard waits for b")
-	}
-	s.heal()
-	require.NoError(t, s.err)
-	knownbug.Open(t, "clean-stop-needs-every-node", broken)
 }

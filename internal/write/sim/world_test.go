@@ -29,6 +29,8 @@ type bugs struct {
 	skipFence bool // a term takes every node for fenced
 	skipLeap  bool // epochs do not rise with the ballot
 	skipPrior bool // a view that may never have opened is taken at its word
+
+	skipArbiters bool // a member of a view of two goes on alone with no arbiter
 }
 
 // world is a cluster and everything around it.

@@ -103,7 +103,13 @@ func (l *Leader) heardEnough(now time.Time, m *cluster.Map) bool {
 // all that the map needs, so a lost zone holds up no failover even if it had most of the nodes.
 func (l *Leader) heardEveryShard(now time.Time, m *cluster.Map) bool {
 	h := &l.hearing
-	if !l.heardQuorums(m) {
+	heard := func(id cluster.ID) bool { return l.sessions[id] != nil }
+	heardArbiter := func(a cluster.Arbiter) bool { return heard(a.ID) }
+	mayHaveGoneOn := func(s cluster.Shard) bool {
+		v := &s.View
+		return v.Epoch == 0 || (!v.Quorate(v.InSync, heard) && !v.Tiebreak.Decides(v.InSync, heard, heardArbiter))
+	}
+	if slices.ContainsFunc(m.Shards, mayHaveGoneOn) {
 		h.quorate = time.Time{}
 		return false
 	}

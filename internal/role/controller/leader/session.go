@@ -166,7 +166,7 @@ func (l *Leader) Beat(now time.Time, b controlapi.Beat) (hold bool) {
 	s.witnessed = b.Witnessed
 	s.diverged = b.Diverged
 	s.unversioned = b.CatchingUp
-	l.term.Heard(b.ID, b.Have.Ballot)
+	l.term.Heard(b.Member, b.Have.Ballot, b.SavedMap)
 	if r := b.Report; r != nil && s.reports.accept(r.Number, r.Full) {
 		s.allWarm = r.AllWarm
 		s.takenOver = r.TakenOver

@@ -48,9 +48,10 @@ func (l *Leader) Status(now time.Time) controlapi.ClusterStatus {
 		if k := l.knocks[mb.ID]; l.knocking(mb.ID) && k.refusal != nil {
 			mb.Troubles = append(mb.Troubles, "a new process has asked to take its place: "+k.refusal.Error())
 		}
+		mapStands := stuck > stall || (l.state.Map != nil && !l.hearing.settled)
 		if stuck > stall && mb.ID == st.Leader {
 			mb.Troubles = []string{fmt.Sprintf("it leads, but has been waiting for %s to commit; check the controllers' disks", stuck.Round(time.Second))}
-		} else if stuck > stall && l.silence(now, mb.ID) >= timeout {
+		} else if mapStands && l.silence(now, mb.ID) >= timeout {
 			mb.State = cluster.Down
 		}
 		if trouble != "" && mb.ID == st.Leader {
