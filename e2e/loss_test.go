@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -93,7 +94,7 @@ func TestAClusterGoesOnAfterEveryCopyHasBeenWrittenOff(t *testing.T) {
 }
 
 // loseDeletion returns a cluster whose only copy missed a deletion, and whose shards wait for the second gateway, which took that.
-func loseDeletion(t *testing.T) (*rig.Cluster, rig.Query) {
+func loseDeletion(t *testing.T, beforeTheLoss ...func(*rig.Cluster)) (*rig.Cluster, rig.Query) {
 	c := rig.Start(t, rig.Options{Gateways: 2})
 	away, lost, deleter, end := c.Nodes[0], c.Nodes[1:], c.Gateways[1], rig.Now(1)
 	remove := func(name string) {
@@ -107,6 +108,9 @@ func loseDeletion(t *testing.T) (*rig.Cluster, rig.Query) {
 	c.AwaitWhole()
 	away.Kill()
 	remove("secret")
+	for _, do := range beforeTheLoss {
+		do(c)
+	}
 	for _, p := range append([]*fleet.Process{deleter}, lost...) {
 		p.Kill()
 	}
@@ -132,15 +136,46 @@ func TestAnAcceptedLossBringsNoDeletedSampleBack(t *testing.T) {
 	c.Check(both)
 }
 
-func TestKnownALossUndoesADeletionThatNoGatewayRemembers(t *testing.T) {
-	rig.Parallel(t)
-	c, both := loseDeletion(t)
+// goOnWithoutTheDeleter returns what is wrong with a query's answer once the second gateway has been given up.
+func goOnWithoutTheDeleter(c *rig.Cluster, both rig.Query) error {
 	var a rig.Answer
-	rig.Until(t, "the shards go on without the gateway", func() bool {
+	rig.Until(c.T, "the shards go on without the gateway", func() bool {
 		c.Post("/api/v1/admin/decommission", url.Values{"id": {c.Gateways[1].ID}})
 		c.Run("accept-loss", "--yes")
 		a = c.Ask(both)
 		return a.Code == http.StatusOK
 	})
-	knownbug.Limit(t, "accept-loss-undoes-delete", c.Acked.Verify(a))
+	return c.Acked.Verify(a)
+}
+
+// emptyFirstGateway restarts it without its record of deletions.
+func emptyFirstGateway(c *rig.Cluster) {
+	g := c.Gateways[0]
+	g.Kill()
+	require.NoError(c.T, os.RemoveAll(filepath.Join(g.Dir, "deletions")))
+	require.NoError(c.T, g.Start())
+}
+
+func TestADeletionOutlastsALossAndItsGateway(t *testing.T) {
+	rig.Parallel(t)
+	require.NoError(t, goOnWithoutTheDeleter(loseDeletion(t)))
+}
+
+func TestADeletionOutlastsGatewaysThatAreReplacedInTurn(t *testing.T) {
+	rig.Parallel(t)
+	require.NoError(t, goOnWithoutTheDeleter(loseDeletion(t, func(c *rig.Cluster) {
+		emptyFirstGateway(c)
+		count := func(g *fleet.Process) int {
+			files, _ := filepath.Glob(filepath.Join(g.Dir, "deletions", "*.deletion"))
+			return len(files)
+		}
+		rig.Until(t, "it has the other's record", func() bool { return count(c.Gateways[0]) == count(c.Gateways[1]) })
+	})))
+}
+
+func TestKnownALossUndoesADeletionThatNoGatewayRemembers(t *testing.T) {
+	rig.Parallel(t)
+	c, both := loseDeletion(t)
+	emptyFirstGateway(c)
+	knownbug.Limit(t, "accept-loss-undoes-delete", goOnWithoutTheDeleter(c, both))
 }

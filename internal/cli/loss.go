@@ -9,7 +9,7 @@ import (
 	"harborline.example/tidemark/internal/fault"
 )
 
-const lostDeletions = "Samples that were deleted under 0.2.0, or through a gateway whose disk was full or that has since lost its folder or left the cluster, can come back"
+const lostDeletions = "Samples that were deleted under 0.2.0, or whose deletion no remaining gateway has on record, can come back"
 
 type acceptLossCmd struct {
 	remote

@@ -10,8 +10,12 @@ The script gets 0 samples back.
 
 **Not tried.** Keeping deletions in the map: each would need a controller, and a position for every shard would go to every member. Having the command send them again: queries would see the samples meanwhile, and new writes would be deleted.
 
-**What is left.** A receipt is on one gateway. If that loses its folder, leaves the map, or restarts after its disk refused the receipt, nothing tells this history from one without the deletion. Nor does 0.2.0 keep receipts.
-The command says so before and after it acts. Copies on several gateways would narrow this.
+**A second fix.** A receipt was on one gateway, whose folder may well be on one of the lost machines. From level 2 a deletion gives its receipt to every gateway that is up before it is answered.
+Each gateway also offers all that it has to any peer process that it has not served yet, so the record outlasts gateways that are replaced in turn. A peer that hangs holds a deletion up until it is marked down, or for 5 s.
+`TestADeletionOutlastsALossAndItsGateway` and `TestADeletionOutlastsGatewaysThatAreReplacedInTurn`.
+
+**What is left.** If all gateways lose the record together, as well as the shard's newer copies, nothing tells this history from one without the deletion. Nor does 0.2.0 keep receipts.
+The command says so before and after it acts.
 
 **Tests.** `TestAnAcceptedLossBringsNoDeletedSampleBack` and `TestKnownALossUndoesADeletionThatNoGatewayRemembers` in e2e, `TestAGatewayNamesTheDeletionsThatALogLacks` in internal/write/route, and a check of every read and write
 in `TestRandomFaultsWithAcceptedLosses` in internal/write/sim.

@@ -1,9 +1,11 @@
 package host
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"harborline.example/tidemark/internal/batch"
@@ -38,7 +40,7 @@ func (h *Host) runRedos() {
 	}
 }
 
-// deletionsAfter needs the answer of every gateway that is not written off, since each knows only of its own.
+// deletionsAfter needs the answer of every gateway that is not written off, since it may not have passed its own deletions on.
 func (h *Host) deletionsAfter(m *cluster.Map, ends map[cluster.ShardID]cluster.Repair) (map[cluster.ShardID][][]byte, error) {
 	if len(ends) == 0 {
 		return nil, nil
@@ -85,6 +87,10 @@ func (h *Host) deletionsAfter(m *cluster.Map, ends map[cluster.ShardID]cluster.R
 				return nil, err
 			}
 		}
+	}
+	for id, entries := range deletions { // Gateways have copies of each other's.
+		slices.SortFunc(entries, bytes.Compare)
+		deletions[id] = slices.CompactFunc(entries, bytes.Equal)
 	}
 	return deletions, nil
 }

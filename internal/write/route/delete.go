@@ -60,6 +60,7 @@ func (w *Writer) Delete(ctx context.Context, d batch.Deletion) error {
 	since, _ := w.sinceWhen()
 	e := erasure{directory: mapAt(m, since).Directory(), entries: map[cluster.ShardID]*batch.Entry{}, began: since.at}
 	e.receipt = w.openReceipt(m, d)
+	defer w.shareReceipts()
 	defer w.closeReceipt(e.receipt)
 	defer w.witness.keep()
 	for {
@@ -289,6 +290,11 @@ func (w *Writer) callNode(ctx context.Context, to cluster.Member, method rpc.Met
 	if f != nil {
 		req = f.Append(nil)
 	}
+	return w.callWhile(ctx, to, method, req, func(m *cluster.Map) bool { return method != batch.PrepareMethod || servesSome(m, to.ID, f) })
+}
+
+// callWhile calls a member, and waits for as long as the map shows that it is of use.
+func (w *Writer) callWhile(ctx context.Context, to cluster.Member, method rpc.Method, req []byte, useful func(*cluster.Map) bool) ([]byte, error) {
 	type result struct {
 		reply []byte
 		err   error
@@ -297,8 +303,8 @@ func (w *Writer) callNode(ctx context.Context, to cluster.Member, method rpc.Met
 	defer w.cfg.Pool.Start(to.Address, method, req, nil, func(reply []byte, err error) { done <- result{slices.Clone(reply), err} })()
 	for {
 		changed := w.cfg.Source.Changed()
-		if method == batch.PrepareMethod && !servesSome(w.cfg.Source.Map(), to.ID, f) {
-			return nil, fmt.Errorf("node %s is down or out of sync", to.ID)
+		if !useful(w.cfg.Source.Map()) {
+			return nil, fmt.Errorf("%s is down or out of sync", to.ID)
 		}
 		select {
 		case r := <-done:

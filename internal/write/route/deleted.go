@@ -17,14 +17,16 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/wire"
 )
 
-// A shard that goes on from an old copy after a loss would have deleted samples again. So a gateway keeps a receipt for each of its
-// deletions until those samples have expired. See docs/internals/formats/member-state.md.
+// A shard that goes on from an old copy after a loss would have deleted samples again. So a gateway keeps a receipt for each
+// deletion until those samples have expired. See docs/internals/formats/member-state.md.
 const (
 	receiptMagic, receiptVersion, receiptSuffix = "TMDEL", 1, ".deletion"
 	// receiptTimeout is how long a deletion waits for a disk that hangs.
@@ -37,6 +39,7 @@ const (
 type receipt struct {
 	Cluster string         `json:"cluster"`
 	Pieces  []receiptPiece `json:"pieces"`
+	name    string         // of its file, on every gateway
 	until   int64          // no sample that it has deleted is later
 }
 
@@ -45,18 +48,46 @@ type receiptPiece struct {
 	At    map[cluster.ShardID]cluster.Position `json:"at"`
 }
 
-// receipts holds those that are in no file: their deletions are under way, or the disk has failed.
 type receipts struct {
+	reading *semaphore.Weighted
+
 	mu      sync.Mutex
-	unsaved []*receipt
+	unsaved []*receipt                      // in no file: their deletions are under way, or the disk has failed
+	closed  map[string]int64                // by name, the until of each that no longer changes, saved or not
+	shared  map[peerProcess]map[string]bool // the names that other gateways are known to have
+}
+
+// open notes the names of the receipts that are in files. A folder that cannot be read fails listMissed.
+func (rs *receipts) open(dir string) {
+	rs.reading = semaphore.NewWeighted(1)
+	rs.closed = map[string]int64{}
+	rs.shared = map[peerProcess]map[string]bool{}
+	files, _ := os.ReadDir(dir)
+	for _, f := range files {
+		if until, ok := receiptUntil(f.Name()); ok && receiptName.MatchString(f.Name()) {
+			rs.closed[f.Name()] = until
+		}
+	}
+}
+
+func receiptUntil(name string) (until int64, ok bool) {
+	prefix, _, _ := strings.Cut(name, "_")
+	until, err := strconv.ParseInt(prefix, 10, 64)
+	return until, err == nil
 }
 
 func (w *Writer) openReceipt(m *cluster.Map, d batch.Deletion) *receipt {
 	r := &receipt{Cluster: m.Cluster, until: min(d.MaxT, max(w.cfg.Now().UnixMilli(), m.Clock)+receiptSlack.Milliseconds())}
-	w.receipts.mu.Lock()
-	defer w.receipts.mu.Unlock()
-	w.receipts.unsaved = append(slices.DeleteFunc(w.receipts.unsaved, func(old *receipt) bool { return old.until < m.Floor }), r)
+	r.name = fmt.Sprint(r.until, "_", rand.Text(), receiptSuffix)
+	w.receipts.hold(r, m.Floor)
 	return r
+}
+
+// hold keeps a receipt in memory until it is saved, and drops those that have expired there.
+func (rs *receipts) hold(r *receipt, floor int64) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	rs.unsaved = append(slices.DeleteFunc(rs.unsaved, func(old *receipt) bool { return old.until < floor }), r)
 }
 
 func (rs *receipts) note(r *receipt, e batch.Entry, pos cluster.Position) {
@@ -75,6 +106,11 @@ func (rs *receipts) note(r *receipt, e batch.Entry, pos cluster.Position) {
 
 // closeReceipt moves a receipt to the disk. A deletion succeeds without that, since it may be what frees the disk.
 func (w *Writer) closeReceipt(r *receipt) {
+	if len(r.Pieces) > 0 {
+		w.receipts.mu.Lock()
+		w.receipts.closed[r.name] = r.until
+		w.receipts.mu.Unlock()
+	}
 	if w.cfg.DeletionsDir == "" {
 		return
 	}
@@ -106,12 +142,20 @@ func saveReceipt(dir string, r *receipt, floor int64) error {
 	}
 	files, _ := os.ReadDir(dir) // If this fails, or a removal, the next deletion tries again.
 	for _, f := range files {
-		prefix, _, _ := strings.Cut(f.Name(), "_")
-		if until, err := strconv.ParseInt(prefix, 10, 64); err == nil && until < floor {
+		if until, ok := receiptUntil(f.Name()); ok && until < floor {
 			_ = os.Remove(filepath.Join(dir, f.Name()))
 		}
 	}
-	return wire.WriteFile(filepath.Join(dir, fmt.Sprint(r.until, "_", rand.Text(), receiptSuffix)), receiptMagic, receiptVersion, payload)
+	return wire.WriteFile(filepath.Join(dir, r.name), receiptMagic, receiptVersion, payload)
+}
+
+func readReceipt(dir, name string) (*receipt, error) {
+	payload, err := wire.ReadFile(filepath.Join(dir, name), receiptMagic, receiptVersion)
+	if err != nil {
+		return nil, err
+	}
+	r := new(receipt)
+	return r, wire.DecodeJSON(payload, r)
 }
 
 // eachSavedReceipt fails on a file that is damaged.
@@ -124,15 +168,12 @@ func eachSavedReceipt(dir string, visit func(*receipt)) error {
 		if !strings.HasSuffix(f.Name(), receiptSuffix) {
 			continue
 		}
-		var r receipt
-		payload, err := wire.ReadFile(filepath.Join(dir, f.Name()), receiptMagic, receiptVersion)
+		r, err := readReceipt(dir, f.Name())
 		if err == nil {
-			err = wire.DecodeJSON(payload, &r)
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			visit(r)
+		} else if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		visit(&r)
 	}
 	return nil
 }

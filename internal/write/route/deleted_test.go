@@ -125,3 +125,20 @@ func TestAGatewayNamesTheDeletionsOfMetricsThatHaveMoved(t *testing.T) {
 	require.NoError(t, json.Unmarshal(reply, &missed))
 	require.Equal(t, []batch.Missed{{Entry: pinned.Append(nil)}}, missed)
 }
+
+func FuzzReceiptOffer(f *testing.F) {
+	f.Add(`{"names":["5_A.deletion"],"receipts":{"5_A.deletion":{"cluster":"c","pieces":[{"entry":"YQ==","at":{"3":{"epoch":1,"index":2}}}]}}}`)
+	f.Add(`{"receipts":{"5_/../../A.deletion":{"pieces":[{}]}}}`)
+	f.Add(`{"receipts":{"5_A.deletion":null}}`)
+	f.Fuzz(func(t *testing.T, offer string) {
+		folder := t.TempDir()
+		w := New(Config{Source: fixedMap{&cluster.Map{Cluster: "c"}}, DeletionsDir: filepath.Join(folder, "deletions")})
+		defer w.Close()
+		_, _ = w.takeReceipts(t.Context(), []byte(offer))
+		strays, err := filepath.Glob(filepath.Join(folder, "*"+receiptSuffix))
+		require.NoError(t, err)
+		require.Empty(t, strays)
+		_, err = w.listMissed(t.Context(), []byte(`{"cluster":"c"}`))
+		require.NoError(t, err)
+	})
+}

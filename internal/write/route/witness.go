@@ -61,10 +61,11 @@ func (w *witness) markLocked(from, to int) {
 	w.to = max(w.to, to)
 }
 
-// Register makes srv answer batch.AckedMethod and batch.MissedMethod.
+// Register makes srv answer batch.AckedMethod, batch.MissedMethod and the other gateways.
 func (w *Writer) Register(srv *rpc.Server) {
 	srv.Handle(batch.AckedMethod, w.testify)
 	srv.Handle(batch.MissedMethod, w.listMissed)
+	srv.Handle(receiptsMethod, w.takeReceipts)
 }
 
 func (w *Writer) testify(_ context.Context, req []byte) ([]byte, error) {

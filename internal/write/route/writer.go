@@ -67,6 +67,8 @@ type Config struct {
 	AckedFile string
 	// DeletionsDir keeps where deletions have committed, likewise.
 	DeletionsDir string
+	// Self is this gateway. If it is set, the others get copies of what DeletionsDir keeps.
+	Self cluster.ID
 	// ScratchDir is where a request may keep a file while it lasts; the system's folder for that by default.
 	ScratchDir string
 	// Now is the clock against which samples are too far ahead.
@@ -136,6 +138,10 @@ func New(cfg Config) *Writer {
 	w.ctx, w.stop = context.WithCancel(context.Background())
 	w.running.Go(w.forgetIdle)
 	w.running.Go(w.noticePauses)
+	w.receipts.open(cfg.DeletionsDir)
+	if cfg.Self != "" {
+		w.running.Go(w.keepSharingReceipts)
+	}
 	if cfg.AckedFile != "" {
 		w.witness.open(w.ctx, cfg.AckedFile, cfg.Logger)
 	}
