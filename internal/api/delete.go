@@ -54,7 +54,7 @@ func (s *Server) deleteSeries(w http.ResponseWriter, r *http.Request) int {
 	default:
 		defer intake.From(r.Context()).Probe()() // A deletion that outlives its client would take what is written afterwards.
 		s.cfg.Logger.Warn("deleting series", "match", r.Form["match[]"], "start", r.Form.Get("start"), "end", r.Form.Get("end"), "from", r.RemoteAddr)
-		err = s.cfg.Writer.Delete(r.Context(), batch.Deletion{Selectors: l.Matchers, MinT: l.Start, MaxT: l.End})
+		err = s.cfg.Writer.DeleteAfterNotice(r.Context(), batch.Deletion{Selectors: l.Matchers, MinT: l.Start, MaxT: l.End})
 	}
 	if err != nil {
 		return sendFailure(w, classify(err))

@@ -9,4 +9,4 @@ Otherwise it gets 503. Watching for the sender's hang-up lost to this, since a c
 
 **Test.** `TestAWriteThatIsHeldUpBringsNoDeletedSampleBack` in internal/write/host.
 
-**Cost.** A sender that gives up, writes elsewhere and has the series deleted, all within a second, is not covered.
+**Cost.** A sender that gives up, writes elsewhere and has the series deleted, all within a second, was [not covered at first](abandoned-write-undoes-quick-delete.md).

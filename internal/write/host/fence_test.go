@@ -257,10 +257,26 @@ func TestAWriteThatIsHeldUpBringsNoDeletedSampleBack(t *testing.T) {
 	}
 }
 
-func (g *gateway) deleteJob(job string) error {
-	m := labels.MustNewMatcher(labels.MatchEqual, "job", job)
-	return g.Delete(context.Background(), batch.Deletion{Selectors: [][]*labels.Matcher{{m}}, MinT: math.MinInt64, MaxT: math.MaxInt64})
+// The sender gives up at once, and its hang-up never arrives.
+func TestAWriteThatIsGivenUpUnnoticedPassesNoLaterDeletion(t *testing.T) {
+	t.Parallel()
+	r := newGatewayRig(t, 3)
+	healthy := r.gateway(time.Minute)
+	held := route.New(route.Config{Source: r.control, Pool: &heldAt{Pool: r.pool, method: batch.WriteMethod, do: func() {
+		assert.NoError(t, healthy.write("a", 1))
+		assert.Eventually(t, func() bool { return healthy.DeleteAfterNotice(t.Context(), ofJob("a")) == nil }, time.Minute, time.Millisecond)
+	}}})
+	defer held.Close()
+	require.Error(t, (&gateway{Writer: held}).write("a", 1))
+	r.requireOnAll(map[string][]int64{})
 }
+
+func ofJob(job string) batch.Deletion {
+	m := labels.MustNewMatcher(labels.MatchEqual, "job", job)
+	return batch.Deletion{Selectors: [][]*labels.Matcher{{m}}, MinT: math.MinInt64, MaxT: math.MaxInt64}
+}
+
+func (g *gateway) deleteJob(job string) error { return g.Delete(context.Background(), ofJob(job)) }
 
 // distant is a gateway's pool on whose way to the nodes something else always comes first.
 type distant struct {

@@ -40,6 +40,24 @@ type erasure struct {
 	openUntil time.Time
 }
 
+// deletionNotice is the longest that a write can have been at a gateway and still pass a deletion of its series: through a pause
+// that is too short to be noticed, and then for senderWaits. The gateway's clock may run slower.
+const deletionNotice = 2 * senderWaits * 21 / 20
+
+// DeleteAfterNotice is Delete for a client's request. It first waits, so that the deletion bars every write that had reached a gateway
+// before it was asked for. The sender of such a write may have given it up unnoticed, and have written elsewhere.
+// The wait also lets the client's own hang-up arrive, if a proxy has held that back with the request.
+func (w *Writer) DeleteAfterNotice(ctx context.Context, d batch.Deletion) error {
+	since, paused := w.sinceWhen()
+	if !paused && !pulse.Sleep(ctx, deletionNotice) {
+		return fault.Refused("the deletion has not begun: %w", ctx.Err())
+	}
+	if paused || w.pausedAfter(since.at) {
+		return ErrPaused
+	}
+	return w.Delete(ctx, d)
+}
+
 // Delete returns nil once a deletion has committed on every shard that it concerns. Nothing that was sent to them for a
 // request that had ended by then can still take effect. After an error it may have committed on some, and must be
 // repeated. It then spares whatever is written after Delete has returned, or batch.TicketTerm later if ctx has ended.
