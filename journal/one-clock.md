@@ -12,7 +12,8 @@ One machine could move each: see [wrong-machine-clock](bugs/wrong-machine-clock.
 | A monotonic clock that moves only as far as most voters ask | Chosen. A tie leaves it running. |
 
 **The rule.** The present is `clock.Clock`, for the leader and for each gateway. Zones have equal votes, which their machines share, and a move takes over half of all. [A vote in two tiers failed](bugs/clock-vote-lets-a-minority-win.md). A step that cannot be undone takes `Map.Clock`.
-`DueHorizon` takes the map and no time, so a local clock cannot be passed to it. No test yet looks for other such steps.
+`DueHorizon` takes the map and no time, so a local clock cannot be passed to it. `TestNoLocalClockDatesAStepThatCannotBeUndone` lists every function that makes a date in the packages that hold data, each with its reason, and fails on a new one.
+It does not follow a date from one function to the next. Writing the list found one step: the leader's own clock dated an upgrade from 0.3.0 for good. The nodes' does now (`TestAnUpgradeIsDatedByTheNodes`).
 
 **A start in a tie.** A gateway that starts while one of three machines is wrong and another is down cannot tell the time. At first it kept its guess, and [that was wrong](bugs/gateway-serves-by-guessed-clock.md).
 Now it runs no rules until the tie ends, and tenants' retention goes by `Map.Clock`.

@@ -38,6 +38,8 @@ type Readings struct {
 	Elapsed time.Duration
 	// Expiring says that samples have expired, or are about to.
 	Expiring bool
+	// SendersLag is the most that any sender's timestamps are behind the machines. It may have the only right clock.
+	SendersLag time.Duration
 }
 
 // Lag is how far m's clock is behind every machine's, as after downtime.
@@ -70,7 +72,7 @@ func rewind(m *cluster.Map, now int64) {
 
 // MoveFloor starts m's clock at the earliest reading, and then moves it toward the agreed time by what has elapsed. A
 // jump looks like time that passed while the cluster was off, so the clock makes up for lost time only as far as every
-// machine vouches for it, and at twice the rate. A retention of zero keeps everything.
+// machine and every sender vouches for it, and at twice the rate. A retention of zero keeps everything.
 func (k *Timekeeper) MoveFloor(m *cluster.Map, r Readings, retention time.Duration) {
 	earliest := slices.Min(r.Machines)
 	latest := slices.Max(r.Machines)
@@ -107,7 +109,8 @@ func (k *Timekeeper) MoveFloor(m *cluster.Map, r Readings, retention time.Durati
 			m.Lowering.Due += jump
 		}
 	case k.steady >= steadyFor, len(r.Machines) > 1 && lag <= ShortLag.Milliseconds():
-		m.Clock += min(lag, elapsed)
+		vouched := max(lag-r.SendersLag.Milliseconds(), 0)
+		m.Clock += min(vouched, elapsed)
 	}
 	if retention > 0 {
 		m.Floor = max(m.Floor, m.Clock-retention.Milliseconds())

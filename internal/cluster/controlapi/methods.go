@@ -197,6 +197,8 @@ type Report struct {
 	CaughtUp int64 `json:"caught_up,omitempty"`
 	// Expiring says that the retention floor has come near one of the node's samples.
 	Expiring bool `json:"expiring,omitempty"`
+	// SendersLag is the most that the timestamps of a gateway's recent writes were behind its clock.
+	SendersLag time.Duration `json:"senders_lag,omitempty"`
 }
 
 // BeatReply answers a beat.

@@ -76,6 +76,8 @@ type Hooks struct {
 	CaughtUp func() int64
 	// Expiring returns controlapi.Report.Expiring.
 	Expiring func() bool
+	// SendersLag returns controlapi.Report.SendersLag.
+	SendersLag func() time.Duration
 	// Troubles returns what an operator should act on, one sentence each. The cluster's status shows them.
 	Troubles func() []string
 	// Notices and Waits return those of controlapi.Report.

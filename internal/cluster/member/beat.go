@@ -263,6 +263,9 @@ func (a *Agent) report(h *heart) *controlapi.Report {
 		r.CaughtUp = hooks.CaughtUp()
 	}
 	r.Expiring = hooks.Expiring != nil && hooks.Expiring()
+	if hooks.SendersLag != nil {
+		r.SendersLag = hooks.SendersLag()
+	}
 	h.reports++
 	return r
 }

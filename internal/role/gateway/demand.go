@@ -28,9 +28,9 @@ const (
 	copyTimeout            = 5 * time.Second
 )
 
-// reportDemand sends the leader notices and a table's digests. It keeps the latest digest on disk for the next process and on two nodes,
+// reportDemand sends the leader what hooks return, and a table's digests. It keeps the latest digest on disk for the next process and on two nodes,
 // so that a count of misses outlasts the end of both this gateway and the leading controller.
-func reportDemand(p *process.Process, agent *member.Agent, table *demand.Table, notices func() []string) (stop func()) {
+func reportDemand(p *process.Process, agent *member.Agent, table *demand.Table, hooks member.Hooks) (stop func()) {
 	path := filepath.Join(p.Dir, demandFile)
 	saved, err := wire.ReadFile(path, demandMagic, demandVersion)
 	if err == nil {
@@ -40,7 +40,7 @@ func reportDemand(p *process.Process, agent *member.Agent, table *demand.Table, 
 		p.Logger.Warn("ignoring the misses that the last process saved", "err", err)
 	}
 	telemetry.ServeFigures(p.Server, string(p.Self.ID), func() telemetry.Report { return telemetry.Report{Demand: demand.Digest{Hits: table.Totals()}} })
-	agent.SetHooks(member.Hooks{Notices: notices, Telemetry: func(full bool, question []byte) []byte {
+	hooks.Telemetry = func(full bool, question []byte) []byte {
 		table.Answer(question)
 		if full {
 			table.Recap()
@@ -50,7 +50,8 @@ func reportDemand(p *process.Process, agent *member.Agent, table *demand.Table, 
 			return telemetry.Report{Demand: d}.Encode()
 		}
 		return nil
-	}})
+	}
+	agent.SetHooks(hooks)
 	failing := false
 	save := func(b []byte) {
 		err := wire.WriteFile(path, demandMagic, demandVersion, b)

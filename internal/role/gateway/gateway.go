@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/backup/export"
 	"harborline.example/tidemark/internal/bucket"
+	"harborline.example/tidemark/internal/cluster/member"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/inspect/running"
 	"harborline.example/tidemark/internal/level"
@@ -74,7 +75,7 @@ func Run(ctx context.Context, cfg Config) error {
 	ctx, stop := context.WithCancel(ctx)
 	inService := reach.newReadiness(ctx, writer)
 	handler := p.API(api.Config{Running: listed, Writer: writer, MayWrite: limits.mayWrite, Engine: reader, Ready: inService.ready})
-	defer reportDemand(p, agent, table, handler.Notices)()
+	defer reportDemand(p, agent, table, member.Hooks{Notices: handler.Notices, SendersLag: writer.SendersLag})()
 	var measuring sync.WaitGroup
 	defer measuring.Wait()
 	defer stop()

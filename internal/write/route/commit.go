@@ -25,6 +25,7 @@ func (r *Request) Commit() (Written, error) {
 	if r.w.shares.bytes.Shared() {
 		defer func(began time.Time) { r.w.shares.slow.Store(time.Since(began) > slowWrite) }(time.Now())
 	}
+	r.noteLag()
 	r.holdFollowers()
 	for {
 		if err := r.exchange(); err != nil {

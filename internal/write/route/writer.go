@@ -99,6 +99,7 @@ type Writer struct {
 	pauses      pauses
 	witness     witness
 	receipts    receipts
+	senderLag   senderLag
 
 	pacer pacer
 

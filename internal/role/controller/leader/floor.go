@@ -67,6 +67,7 @@ func (l *Leader) readings(m *cluster.Map, machines map[string]int64, elapsed tim
 	}
 	for _, s := range l.sessions {
 		r.Expiring = r.Expiring || s.expiring
+		r.SendersLag = max(r.SendersLag, s.sendersLag)
 	}
 	return r
 }

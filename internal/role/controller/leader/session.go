@@ -24,6 +24,7 @@ type session struct {
 	have        feed.Stamp
 	fences      []uint32
 	expiring    bool
+	sendersLag  time.Duration
 	clock       int64 // its wall clock, at heard
 	applied     uint64
 	witnessed   uint64
@@ -193,6 +194,7 @@ func (l *Leader) Beat(now time.Time, b controlapi.Beat) (hold bool) {
 			s.advanced = true
 		}
 		s.expiring = r.Expiring
+		s.sendersLag = r.SendersLag
 		l.noteLoads(r.Loads)
 		l.commits.note(r.Commits)
 	}

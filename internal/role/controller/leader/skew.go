@@ -36,3 +36,6 @@ func (c nodesClock) skew(reading int64, at time.Time) time.Duration {
 	}
 	return 0
 }
+
+// correct returns the nodes' time when this controller's clock shows now.
+func (c nodesClock) correct(now time.Time) time.Time { return now.Add(c.skew(now.UnixMilli(), now)) }
