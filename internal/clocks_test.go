@@ -50,7 +50,7 @@ func datings() map[string][]string {
 		"the map's clock overrules one that is behind, and one that is ahead only keeps more": {
 			"write/route begin", "write/route openReceipt",
 		},
-		"it decides whether a shard is asked, and the shard goes by the map": {
+		"it decides only whether a shard is asked to look for an earlier name": {
 			"write/route MayFollowRelease",
 		},
 	}

@@ -70,6 +70,7 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 	case b.Registers != nil:
 		sh.putRegisters(b.Registers, res)
 	case b.Upkeep != nil:
+		sh.noteExpiryLocked(b.Upkeep.Floor)
 		sh.upkeep(b.Upkeep)
 		if b.Horizon.Index > 0 {
 			sh.raiseHorizon(b.Horizon)

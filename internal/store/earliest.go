@@ -6,6 +6,10 @@ import "math"
 func (sh *Shard) Earliest() int64 {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
+	return sh.earliestLocked()
+}
+
+func (sh *Shard) earliestLocked() int64 {
 	earliest := int64(math.MaxInt64)
 	for _, f := range sh.files {
 		earliest = min(earliest, f.MinT)
@@ -22,3 +26,13 @@ func (sh *Shard) Earliest() int64 {
 	}
 	return earliest
 }
+
+// noteExpiryLocked is called before the floor moves.
+func (sh *Shard) noteExpiryLocked(floor int64) {
+	if floor > sh.floor && !sh.store.HasExpired() && sh.earliestLocked() < floor {
+		sh.store.expired.Store(true)
+	}
+}
+
+// HasExpired reports whether a shard's floor has passed a sample since the store was opened.
+func (s *Store) HasExpired() bool { return s.expired.Load() }

@@ -61,6 +61,7 @@ type Store struct {
 	syncDir  func(string) error
 	spare    func() int64
 	merging  atomic.Int64  // bytes of the files that are being merged
+	expired  atomic.Bool   // see HasExpired
 	mapped   *atomic.Int64 // see MappedBytes
 	encoder  *zstd.Encoder
 	decoder  *zstd.Decoder

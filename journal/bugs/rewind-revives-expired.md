@@ -10,7 +10,8 @@
 
 The next tester found, as rewind-barred-by-longer-retention, that raising the retention made a new cluster count as old, since its age was read off the floor. It is now the time since the founding (`TestALongerRetentionLeavesAClusterYoung`).
 
-**What is left.** A sample that is written and swept between two looks is not noticed.
+**A second fix.** A sample that was written and swept between two looks was not noticed. Now each replica also looks as it applies a higher floor, under the same lock, until it has found one such sample.
+That adds a walk over a shard's series to each such entry. `TestANodeTellsOfASampleThatExpiredBetweenTwoLooks`.
 
 **Cost.** A walk over the series in memory for each look. Not timed.
 

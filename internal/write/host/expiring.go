@@ -25,5 +25,5 @@ func (h *Host) Expiring() bool {
 			}
 		}
 	}
-	return e.near
+	return e.near || h.cfg.Store.HasExpired() // A sample can come and go between two looks.
 }
