@@ -14,6 +14,7 @@ One machine could move each: see [wrong-machine-clock](bugs/wrong-machine-clock.
 **The rule.** The present is `clock.Clock`, for the leader and for each gateway. Zones have equal votes, which their machines share, and a move takes over half of all. [A vote in two tiers failed](bugs/clock-vote-lets-a-minority-win.md). A step that cannot be undone takes `Map.Clock`.
 `DueHorizon` takes the map and no time, so a local clock cannot be passed to it. `TestNoLocalClockDatesAStepThatCannotBeUndone` lists every function that makes a date in the packages that hold data, each with its reason, and fails on a new one.
 It does not follow a date from one function to the next. Writing the list found one step: the leader's own clock dated an upgrade from 0.3.0 for good. The nodes' does now (`TestAnUpgradeIsDatedByTheNodes`).
+The quotas were also the one register whose version took the gateway's own clock. No harm of that was shown.
 
 **A start in a tie.** A gateway that starts while one of three machines is wrong and another is down cannot tell the time. At first it kept its guess, and [that was wrong](bugs/gateway-serves-by-guessed-clock.md).
 Now it runs no rules until the tie ends, and tenants' retention goes by `Map.Clock`.

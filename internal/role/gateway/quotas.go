@@ -140,12 +140,13 @@ func (q *quotas) store(ctx context.Context, id tenant.ID, change func(*limit.Quo
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	for err = mirror.ErrLost; errors.Is(err, mirror.ErrLost); {
-		quota, err = tryEdit(ctx, q.mirror.Load(), id, change)
+		quota, err = q.tryEdit(ctx, id, change)
 	}
 	return quota, err
 }
 
-func tryEdit(ctx context.Context, m *mirror.Mirror, id tenant.ID, change func(*limit.Quota)) (quota limit.Quota, _ error) {
+func (q *quotas) tryEdit(ctx context.Context, id tenant.ID, change func(*limit.Quota)) (quota limit.Quota, _ error) {
+	m := q.mirror.Load()
 	if err := m.Sync(ctx); err != nil {
 		return quota, err
 	}
@@ -162,7 +163,7 @@ func tryEdit(ctx context.Context, m *mirror.Mirror, id tenant.ID, change func(*l
 	}
 	value, err := json.Marshal(all)
 	if err == nil {
-		_, err = m.Put(ctx, quotasKey, reg.Version, value, time.Now())
+		_, err = m.Put(ctx, quotasKey, reg.Version, value, q.clock.Now())
 	}
 	return quota, err
 }
