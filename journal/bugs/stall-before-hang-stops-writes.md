@@ -8,6 +8,7 @@
 
 **Fix.** It takes two slow writes in a row.
 
-**What is left.** A disk that is slow for longer before it hangs still gets up to 20 s. To go by the other members' disks would need a new message.
+**A second fix.** A disk that was slow for longer before it hung still got up to 20 s. That patience is for groups whose disks are all slow. Followers greet the leader every second,
+and now say there whether their own writes are quick. If a majority's are, the leader steps aside after 2 s whatever came before. 0.4.0 skips the field, and counts as slow.
 
-**Test.** `TestOnlyALastingSlownessBuysALeaderPatience`. `TestKnownALeaderWhoseDiskSlowsBeforeItHangsStaysForLong` shows what is left.
+**Tests.** `TestOnlyALastingSlownessBuysALeaderPatience` and `TestALeaderIsPatientWithItsSlowDiskOnlyWhileTheOthersAreSlowToo`.

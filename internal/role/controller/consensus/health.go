@@ -71,9 +71,14 @@ func (d *guardedDisk) waited() time.Duration {
 }
 
 // Stalled reports whether this member waits for its disk while another could lead. Raft cannot say so, or step down, since
-// its main loop is what waits. A disk that has lately been slow gets longer, or a group of slow disks would never keep a leader.
+// its main loop is what waits. A disk that has lately been slow gets longer unless the others' are prompt, or a group of slow disks
+// would never keep a leader.
 func (g *Group) Stalled() bool {
-	return g.guard.waited() > g.disk.patience() && g.othersAreMajority()
+	waited := g.guard.waited()
+	if waited <= stalledAfter || !g.othersAreMajority() {
+		return false
+	}
+	return waited > g.disk.patience() || g.othersArePrompt()
 }
 
 // probeDisk keeps a leader writing. Otherwise it would find its disk hung only when it must commit, as when the node on

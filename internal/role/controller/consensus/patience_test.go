@@ -1,13 +1,10 @@
 package consensus
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"harborline.example/tidemark/internal/knownbug"
 )
 
 func TestOnlyALastingSlownessBuysALeaderPatience(t *testing.T) {
@@ -18,14 +15,23 @@ func TestOnlyALastingSlownessBuysALeaderPatience(t *testing.T) {
 	require.Equal(t, 2*maxElectionTimeout, d.patience())
 }
 
-func TestKnownALeaderWhoseDiskSlowsBeforeItHangsStaysForLong(t *testing.T) {
-	d := &timedDisk{written: make(chan struct{}, 1)}
-	for range 5 {
-		d.note(time.Now().Add(-1800 * time.Millisecond))
+func TestALeaderIsPatientWithItsSlowDiskOnlyWhileTheOthersAreSlowToo(t *testing.T) {
+	t.Parallel()
+	leader, followers := startThree(t)
+	for _, g := range append(followers, leader) { // No real write changes what the test sets.
+		g.guard.turn.Lock()
+		defer g.guard.turn.Unlock()
 	}
-	var broken error
-	if patience := d.patience(); patience > 5*time.Second {
-		broken = fmt.Errorf("the leader waits %s for its hung disk", patience)
+	leader.disk.lasting.Store(int64(1800 * time.Millisecond))
+	stallsBeside := func(first, second time.Duration) bool {
+		for i, slowest := range []time.Duration{first, second} {
+			followers[i].disk.slowest.Store(int64(slowest))
+			followers[i].greet(t.Context(), []string{leader.cfg.Self.Address}, followers[i].hello())
+		}
+		leader.guard.writing.Store(new(time.Now().Add(-2 * stalledAfter)))
+		defer leader.guard.writing.Store(nil)
+		return leader.Stalled()
 	}
-	knownbug.Open(t, "stall-before-hang-stops-writes", broken)
+	require.Eventually(t, func() bool { return stallsBeside(time.Millisecond, time.Millisecond) }, time.Minute, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return !stallsBeside(time.Millisecond, time.Second) }, time.Minute, 10*time.Millisecond)
 }
