@@ -8,7 +8,6 @@
 
 **Fix.** It takes two slow writes in a row.
 
-**A second fix.** A disk that was slow for longer before it hung still got up to 20 s. That patience is for groups whose disks are all slow. Followers greet the leader every second,
-and now say there whether their own writes are quick. If a majority's are, the leader steps aside after 2 s whatever came before. 0.4.0 skips the field, and counts as slow.
+That left a disk that was slow for longer before it hung with its 20 s. The patience now [comes from the followers' disks](slow-controller-disks-depose-leaders.md), so a leader's own slowness buys it none.
 
-**Tests.** `TestOnlyALastingSlownessBuysALeaderPatience` and `TestALeaderIsPatientWithItsSlowDiskOnlyWhileTheOthersAreSlowToo`.
+**Test.** `TestALeadersOwnSlownessBuysItNoPatience`.

@@ -75,7 +75,8 @@ type Group struct {
 	name      atomic.Pointer[string]    // of the cluster, as the disk has it
 	refusal   atomic.Pointer[error]     // why another controller last turned this one away
 	rumour    atomic.Pointer[time.Time] // when there was last word of an existing group
-	promptAt  sync.Map                  // by raft.ServerID, the time.Time of its last hello, if that had PromptDisk
+	reported  longest                   // of the writes that hellos tell of
+	stalledAt atomic.Pointer[time.Time] // the last guard.writing that was Stalled
 	ctx       context.Context
 	stop      context.CancelCauseFunc
 	running   sync.WaitGroup

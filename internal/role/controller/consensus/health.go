@@ -23,7 +23,7 @@ const (
 	spareBytes = 1 << 20
 	// hungAfter is how long a write may take before the disk counts as failed.
 	hungAfter = 2 * maxElectionTimeout
-	// stalledAfter is how long a write to a disk that has been prompt may take before another member should lead.
+	// stalledAfter is how long a write may take before a member with a prompt disk should lead.
 	stalledAfter = 2 * time.Second
 
 	probeEvery = time.Second
@@ -70,22 +70,11 @@ func (d *guardedDisk) waited() time.Duration {
 	return 0
 }
 
-// Stalled reports whether this member waits for its disk while another could lead. Raft cannot say so, or step down, since
-// its main loop is what waits. A disk that has lately been slow gets longer unless the others' are prompt, or a group of slow disks
-// would never keep a leader.
-func (g *Group) Stalled() bool {
-	waited := g.guard.waited()
-	if waited <= stalledAfter || !g.othersAreMajority() {
-		return false
-	}
-	return waited > g.disk.patience() || g.othersArePrompt()
-}
-
 // probeDisk keeps a leader writing. Otherwise it would find its disk hung only when it must commit, as when the node on
-// that disk is to be dropped, and writes would wait for both in turn.
+// that disk is to be dropped, and writes would wait for both in turn. If the others' disks are slow too, it would only delay commits.
 func (g *Group) probeDisk() {
 	for pulse.Sleep(g.ctx, probeEvery) {
-		if g.State() != raft.Leader || !g.othersAreMajority() {
+		if g.State() != raft.Leader || !g.othersAreMajority() || g.patience() > stalledAfter {
 			continue
 		}
 		_ = g.guard.try(0, func() error {

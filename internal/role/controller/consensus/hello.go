@@ -41,8 +41,8 @@ type Hello struct {
 	Sought   bool          `json:"sought,omitempty"` // a node has lately looked for the leader at this controller
 	Troubles []string      `json:"troubles,omitempty"`
 	Joining  bool          `json:"joining"` // asks the leader for a seat; set until the process has had one
-	// PromptDisk says that its latest writes were quick.
-	PromptDisk bool `json:"prompt_disk,omitempty"`
+	// LongestWrite is the longest that a write to its disk has lately taken.
+	LongestWrite time.Duration `json:"longest_write,omitempty"`
 	// Dismissed, in a reply, says why the caller must not run.
 	Dismissed string `json:"dismissed,omitempty"`
 }
@@ -55,7 +55,7 @@ func (g *Group) hello() Hello {
 	return Hello{
 		Member: self, Boot: g.boot, Cluster: g.Cluster(), Plan: version, Sought: g.cfg.Sought(), Troubles: g.Troubles(),
 		Term: g.CurrentTerm(), End: end, Servers: g.Servers(), Leads: g.State() == raft.Leader && g.guard.trouble() == nil, Voting: g.Voting(),
-		PromptDisk: g.diskIsPrompt(),
+		LongestWrite: g.longestWrite(),
 	}
 }
 
@@ -64,7 +64,9 @@ func (g *Group) serveHello() {
 		if err := g.checkCluster(h.Cluster); err != nil {
 			return Hello{}, nil, err
 		}
-		g.notePromptness(h)
+		if h.Boot != g.boot {
+			g.othersLongestWrite(h.LongestWrite)
+		}
 		if _, listed := seat(h.Servers, g.cfg.Self.ID); listed && h.Member.ID != g.cfg.Self.ID {
 			if err := g.claimed(); err != nil {
 				return Hello{}, nil, err

@@ -5,33 +5,67 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/bubble"
 )
 
-func TestOnlyALastingSlownessBuysALeaderPatience(t *testing.T) {
-	d := &timedDisk{written: make(chan struct{}, 1)}
-	d.note(time.Now().Add(-1800 * time.Millisecond))
-	require.Equal(t, stalledAfter, d.patience())
-	d.note(time.Now().Add(-1800 * time.Millisecond))
-	require.Equal(t, 2*maxElectionTimeout, d.patience())
+func TestALeadersOwnSlownessBuysItNoPatience(t *testing.T) {
+	g := &Group{disk: &timedDisk{written: make(chan struct{}, 1)}}
+	for range 5 {
+		g.disk.note(time.Now().Add(-1800 * time.Millisecond))
+		require.Equal(t, stalledAfter, g.patience())
+	}
 }
 
-func TestALeaderIsPatientWithItsSlowDiskOnlyWhileTheOthersAreSlowToo(t *testing.T) {
+func TestAFollowersStallCountsForMinutesAmongPromptWrites(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		leader := new(Group)
+		follower := &Group{disk: &timedDisk{written: make(chan struct{}, 1)}, guard: new(guardedDisk)}
+		follower.disk.note(time.Now().Add(-3 * time.Second))
+		patienceAfter := func(d time.Duration) time.Duration {
+			for range d / time.Second {
+				time.Sleep(time.Second)
+				follower.disk.note(time.Now())
+				leader.othersLongestWrite(follower.longestWrite())
+			}
+			return leader.patience()
+		}
+		require.Equal(t, 9*time.Second, patienceAfter(stallMemory))
+		require.Equal(t, stalledAfter, patienceAfter(2*stallMemory))
+		follower.disk.note(time.Now().Add(-time.Minute))
+		require.Equal(t, hungAfter, patienceAfter(time.Second))
+	})
+}
+
+// holdDisks keeps real writes from changing what a test sets.
+func holdDisks(t *testing.T, groups ...*Group) {
+	for _, g := range groups {
+		g.guard.turn.Lock()
+		t.Cleanup(g.guard.turn.Unlock)
+	}
+}
+
+func TestALeaderStaysThroughAStallIfAFollowerHasThemToo(t *testing.T) {
 	t.Parallel()
 	leader, followers := startThree(t)
-	for _, g := range append(followers, leader) { // No real write changes what the test sets.
-		g.guard.turn.Lock()
-		defer g.guard.turn.Unlock()
-	}
-	leader.disk.lasting.Store(int64(1800 * time.Millisecond))
-	stallsBeside := func(first, second time.Duration) bool {
-		for i, slowest := range []time.Duration{first, second} {
-			followers[i].disk.slowest.Store(int64(slowest))
-			followers[i].greet(t.Context(), []string{leader.cfg.Self.Address}, followers[i].hello())
-		}
+	holdDisks(t, leader)
+	followers[0].disk.note(time.Now().Add(-time.Minute))
+	require.Eventually(t, func() bool { // The hello may time out on a busy machine.
+		followers[0].greet(t.Context(), []string{leader.cfg.Self.Address}, followers[0].hello())
 		leader.guard.writing.Store(new(time.Now().Add(-2 * stalledAfter)))
 		defer leader.guard.writing.Store(nil)
-		return leader.Stalled()
-	}
-	require.Eventually(t, func() bool { return stallsBeside(time.Millisecond, time.Millisecond) }, time.Minute, 10*time.Millisecond)
-	require.Eventually(t, func() bool { return !stallsBeside(time.Millisecond, time.Second) }, time.Minute, 10*time.Millisecond)
+		return !leader.Stalled()
+	}, 30*time.Second, 10*time.Millisecond)
+}
+
+func TestALeaderThatHasSteppedAsideStaysSoUntilItsWriteEnds(t *testing.T) {
+	t.Parallel()
+	leader, _ := startThree(t)
+	holdDisks(t, leader)
+	leader.guard.writing.Store(new(time.Now().Add(-stalledAfter)))
+	require.Eventually(t, leader.Stalled, time.Minute, 10*time.Millisecond)
+	leader.othersLongestWrite(time.Minute)
+	require.True(t, leader.Stalled())
+	leader.guard.writing.Store(nil)
+	require.False(t, leader.Stalled())
 }

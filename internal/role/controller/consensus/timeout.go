@@ -27,15 +27,14 @@ type disk interface {
 type timedDisk struct {
 	disk
 	slowest atomic.Int64 // of the recent writes: each halves what the earlier ones count for
-	// lasting is like slowest, but counts a write for no more than the one before it took. So one stall does not raise it.
-	lasting, last atomic.Int64
-	written       chan struct{}
+	longest longest
+	written chan struct{}
 }
 
 func (d *timedDisk) note(began time.Time) {
 	took := int64(time.Since(began))
 	d.slowest.Store(max(took, d.slowest.Load()/2))
-	d.lasting.Store(max(min(took, d.last.Swap(took)), d.lasting.Load()/2))
+	d.longest.with(time.Duration(took), stallMemory)
 	pulse.Wake(d.written)
 }
 
@@ -57,11 +56,6 @@ func (d *timedDisk) StoreLogs(logs []*raft.Log) error {
 // electionTimeout is how long a candidate waits for votes, on the assumption that the voters' disks are like its own.
 func (d *timedDisk) electionTimeout() time.Duration {
 	return min(max(electionTimeout, writesPerElection*time.Duration(d.slowest.Load())), maxElectionTimeout)
-}
-
-// patience is how long a leader's write may take before another member should lead.
-func (d *timedDisk) patience() time.Duration {
-	return max(stalledAfter, 2*min(writesPerElection*time.Duration(d.lasting.Load()), maxElectionTimeout))
 }
 
 // followDisk keeps the election timeout in step with the disk.

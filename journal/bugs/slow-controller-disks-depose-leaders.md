@@ -1,0 +1,17 @@
+# If all controllers' disks stalled now and then, each leader deposed itself
+
+**Found by** the model that tested the core. [An earlier fix](leaders-disk-hang-stops-writes.md) caused it.
+
+**How it showed.** Every third `fdatasync` of each controller took 3 s. A node's kill then stopped writes for up to 69 s, with 5 to 7 terms. Under 0.4.0 it was 17 s, with one.
+
+**Cause.** A leader guessed at the others' disks from its own history. Lone stalls bought it no patience, so it made way for disks that were no better. Lasting slowness bought it 20 s, [beside prompt ones too](stall-before-hang-stops-writes.md).
+
+**Fix.** Each hello names the longest write of its sender's last two to four minutes. A leader waits for three times the longest that it is told of, from 2 to 20 s. It also stops probing its disk
+while the others are slow, since commits queued behind the probes. 0.4.0 names no time, and counts as prompt.
+
+**A first attempt** had hellos say whether the latest writes were quick, for 3 s. Lone stalls would have passed for prompt. And followers stop greeting a leader that they have replaced, so a hung one would have come back when their word lapsed.
+A leader that has stepped aside now stays so until its write ends.
+
+**Cost.** If one controller's disk stalls, and the leader's hangs within minutes, the leader stays for up to 20 s.
+
+**Tests.** `TestALeaderStaysThroughAStallIfAFollowerHasThemToo`, `TestAFollowersStallCountsForMinutesAmongPromptWrites` and `TestALeaderThatHasSteppedAsideStaysSoUntilItsWriteEnds`.
