@@ -27,7 +27,7 @@ Now labels are a function of the point, one rule with state may move a sample, a
 | | **its start time, left out of placement** | chosen: the shard looks for itself |
 | where suspicions live | in gateways | lost at a restart, and unknown to the other gateways |
 | | as samples | would dirty summaries and caches |
-| | **a small table in each shard's state** | chosen. A refresh already asks each shard about its whole range. Backups lack it |
+| | **a small table in each shard's state** | chosen. A refresh already asks each shard about its whole range. Backups [lacked it](bugs/otlp-restore-loses-warning.md) |
 
 Only the old and the chosen designs were built. The product did not get shorter: the signs, the table and the stale markers outweigh the deleted guesses, and the old rule stays to replay releases' logs.
 

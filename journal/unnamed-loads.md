@@ -43,5 +43,5 @@ Two Prometheus scraped a node exporter and one of themselves each second, 45 tim
 
 None warned. The model of an import now plays two unnamed replicas too. It passes with 8 seeds of 200 series, and one Prometheus still loses nothing.
 
-A backup of 0.3.0 still forgets the replica of its imported samples. That is the opposite question, whether a named import is the same sender as
+A restore of 0.3.0's backup [forgot the replica](bugs/restore-drops-sources.md) of its imported samples. That is the opposite question, whether a named import is the same sender as
 unnamed samples, and timestamps do not answer it.

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
-	"harborline.example/tidemark/internal/knownbug"
 )
 
 // What a fixture has besides samples. Each series has a label with the time at which it was written, so that one of them
@@ -82,32 +81,22 @@ func countOf(c rig.Client, metric string, at int64, everyReplica bool) []float64
 	return c.Ask(rig.Query{Expr: "sum(count_over_time(" + stamped(metric, at, "") + "[1h]))", End: at, EveryReplica: everyReplica}).Values()
 }
 
-// checkRestoredImport follows checkRecords in a cluster that has restored a fixture's backup.
-func checkRestoredImport(c rig.Client, fixture string) {
-	for _, at := range []int64{fixtureTail, fixtureEnd} {
-		require.Equal(c.T, []float64{81}, countOf(c, "named", at, true))
-		var err error
-		if shown := countOf(c, "named", at, false)[0]; shown != 81 {
-			err = fmt.Errorf("%g of 81 samples are shown", shown)
-		}
-		if fixture == "v3.zip" {
-			knownbug.Open(c.T.(*testing.T), "restore-drops-sources", err)
-		} else {
-			require.NoError(c.T, err)
-		}
-	}
-}
-
-// checkStates looks for what only a cluster has: an import has joined its replica's earlier one, and the pair's second 0 can still give way.
-func checkStates(c rig.Client, fixture string) {
-	t := c.T.(*testing.T)
+// checkJoinedImport follows checkRecords, whose import must have joined its replica's earlier one.
+func checkJoinedImport(c rig.Client, fixture string) {
 	stored := 81.0
 	if fixture == "v3.zip" { // The import is both in its own stream and in the unnamed one.
 		stored += 41
 	}
 	for _, at := range []int64{fixtureTail, fixtureEnd} {
-		require.Equal(t, []float64{81}, countOf(c, "named", at, false))
-		require.Equal(t, []float64{stored}, countOf(c, "named", at, true))
+		require.Equal(c.T, []float64{81}, countOf(c, "named", at, false))
+		require.Equal(c.T, []float64{stored}, countOf(c, "named", at, true))
+	}
+}
+
+// checkStates looks for what only a cluster has: the pair's second 0 can still give way.
+func checkStates(c rig.Client) {
+	t := c.T.(*testing.T)
+	for _, at := range []int64{fixtureTail, fixtureEnd} {
 		start := at - 20*minute
 		require.Equal(t, []float64{0}, leastUp(c, at))
 		r := c.TryWrite(rig.Series(stamped("up", at, `,__replica__="b"`), start+348*second, start+468*second, 15*second, one))

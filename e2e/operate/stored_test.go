@@ -68,7 +68,8 @@ func TestStoredFolders(t *testing.T) {
 			facts.check(c.Client)
 			if facts.Records {
 				checkRecords(c.Client)
-				checkStates(c.Client, filepath.Base(path))
+				checkJoinedImport(c.Client, filepath.Base(path))
+				checkStates(c.Client)
 			}
 		})
 		t.Run(filepath.Base(path)+"/backup", func(t *testing.T) {
@@ -79,7 +80,7 @@ func TestStoredFolders(t *testing.T) {
 			facts.check(c.Client)
 			if facts.Records {
 				checkRecords(c.Client)
-				checkRestoredImport(c.Client, filepath.Base(path))
+				checkJoinedImport(c.Client, filepath.Base(path))
 			}
 		})
 	}

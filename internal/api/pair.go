@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"unicode/utf8"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/write/route"
 )
@@ -19,6 +20,15 @@ func originOf(r *http.Request) (route.Origin, error) {
 	o := route.Origin{Pair: query.Get("pair"), Replica: query.Get("replica"), KeepLabel: query.Has("replica_label"), History: query.Get("history") == "true"}
 	if o.KeepLabel && query.Get("replica_label") != "keep" {
 		return o, fault.Invalid("the only value of the parameter replica_label is keep")
+	}
+	switch notes := query.Get("notes"); {
+	case notes == "" || !o.History:
+	case notes == "doubts":
+		o.Notes = &batch.Claim{Act: batch.Doubt, Mended: true}
+	case notes == "sources":
+		o.Notes = &batch.Claim{Act: batch.NoteSource}
+	default:
+		return o, fault.Invalid("the parameter notes is doubts or sources")
 	}
 	if !query.Has("pair") && !query.Has("replica") {
 		return o, nil

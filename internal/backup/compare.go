@@ -114,7 +114,7 @@ func (*prober) Describe(frame.Metadata) error { return nil }
 func (p *prober) Add(s *frame.Series) error {
 	stream, isUnnamed := streamOf(s.Labels)
 	from, to := p.span.within(s.T)
-	if !isUnnamed || from == to {
+	if !isUnnamed || from == to || s.Kind != frame.Samples {
 		return nil
 	}
 	p.seen[stream] = true

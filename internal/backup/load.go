@@ -93,6 +93,7 @@ type loader struct {
 	cluster export.Description // when the load began
 	// isOwnBackup says that it restores a backup of this very cluster.
 	isOwnBackup bool
+	isUncounted bool // in Progress
 
 	mu     sync.Mutex
 	result Loaded
@@ -110,6 +111,9 @@ func (l *loader) run(ctx context.Context, fill filler) error {
 			if err := w.sendSamples(); err != nil {
 				return err
 			}
+			if err := w.sendNotes(); err != nil {
+				return err
+			}
 			return w.sendMetadata()
 		})
 	}
@@ -118,8 +122,10 @@ func (l *loader) run(ctx context.Context, fill filler) error {
 
 // note adds to the result, and returns the highest floor that any lane has seen.
 func (l *loader) note(more Loaded) int64 {
-	l.Progress.Samples.Add(more.Stored)
-	l.Progress.Done.Add(more.samples())
+	if !l.isUncounted {
+		l.Progress.Samples.Add(more.Stored)
+		l.Progress.Done.Add(more.samples())
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.result.add(more)
@@ -137,8 +143,9 @@ type lane struct {
 	times    []int64 // of their samples
 	marks    []mark  // where each series begins
 	metadata []prompb.MetricMetadata
+	notes    []frame.Series // that wait for their samples to be stored
 
-	weight, metadataWeight int
+	weight, metadataWeight, notesWeight int
 
 	refs         []uint32
 	one, scratch []byte
@@ -160,11 +167,18 @@ func appendField(b []byte, field protowire.Number, value []byte) []byte {
 
 // Add implements frame.Sink.
 func (w *lane) Add(s *frame.Series) error {
+	if s.Kind.IsNote() {
+		return w.holdNotes(s)
+	}
 	first, end := w.span.within(s.T)
 	from, _ := slices.BinarySearch(s.T[:end], w.floor)
 	from = max(from, first)
 	if end-from < len(s.T) {
 		w.note(Loaded{Skipped: int64(len(s.T) - (end - first)), Expired: int64(from - first), Floor: w.floor})
+	}
+	if s.Kind == frame.StandIns && w.takesNotes() { // Their guesses are stored instead.
+		w.note(Loaded{Stored: int64(end - from), Floor: w.floor})
+		return nil
 	}
 	for from < end {
 		to := min(s.Run(from), end)

@@ -50,6 +50,7 @@ func (j *Job) Restore(ctx context.Context, dir string, span Span) (Loaded, error
 	var r *reading
 	err = l.load(ctx, func(read func(filler) error) error {
 		r = newReading(dir, m, &o)
+		r.withNotes = l.takesNotes()
 		return read(func(ctx context.Context, lane int, sink frame.Sink) error {
 			if !m.Listed {
 				sink = unpadder{sink}
@@ -91,11 +92,12 @@ func Read(ctx context.Context, dir string, m *Manifest, sink frame.Sink) error {
 
 // reading deals out the parts of a backup.
 type reading struct {
-	dir     string
-	m       *Manifest
-	owners  *owners // nil to read all, under the names that it has
-	taken   atomic.Int64
-	damaged []error // by part
+	dir       string
+	m         *Manifest
+	owners    *owners // nil to read all, under the names that it has
+	withNotes bool
+	taken     atomic.Int64
+	damaged   []error // by part
 }
 
 func newReading(dir string, m *Manifest, o *owners) *reading {
@@ -108,6 +110,7 @@ func (r *reading) fill(ctx context.Context, _ int, sink frame.Sink) error {
 		sink = renamer{sink, r.owners}
 	}
 	decoder := frame.NewDecoder()
+	decoder.WithNotes = r.withNotes
 	decode := func(f frame.Frame) error { return decoder.Decode(f, sink) }
 	for i := int(r.taken.Add(1) - 1); i < len(r.m.Parts); i = int(r.taken.Add(1) - 1) {
 		path := partPath(r.dir, i)

@@ -166,7 +166,8 @@ type mover struct {
 func (m mover) Add(s *frame.Series) error {
 	own, isUnnamed := streamOf(s.Labels)
 	to, isChosen := m.moves[own]
-	if !isUnnamed || !isChosen || to == own.stream {
+	isMoved := isUnnamed && isChosen && to != own.stream
+	if !isMoved || s.Kind == frame.Doubts { // Those are about a whole series.
 		return m.Sink.Add(s)
 	}
 	moved := *s

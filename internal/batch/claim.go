@@ -44,6 +44,9 @@ const (
 	EndOtherVersions
 
 	acts // is added to that of a Mended claim, when it is encoded
+
+	// NoteSource records the float as the source that 0.3.0 gave the stored sample at its time. It is from level.Mended on, and is never Mended.
+	NoteSource Act = 120
 )
 
 // Traits is a set of facts about a point and its sender.
@@ -133,8 +136,12 @@ func (c *Claim) append(dst []byte) []byte {
 
 // readClaim returns a claim that lasts until b is decoded again. If b is nil, it only checks the bytes.
 func readClaim(r *wire.Reader, b *Batch) *Claim {
-	c := Claim{Act: wire.Enum(r, 2*acts-1), Traits: Traits(r.Byte()), Variant: uint32(r.Uvarint()), Start: r.Varint()}
-	if c.Act >= acts {
+	act := Act(r.Byte())
+	if act >= 2*acts && act != NoteSource {
+		r.Fail(wire.Unsupported("a claim's act (%d)", act))
+	}
+	c := Claim{Act: act, Traits: Traits(r.Byte()), Variant: uint32(r.Uvarint()), Start: r.Varint()}
+	if act >= acts && act != NoteSource {
 		c.Act -= acts
 		c.Mended = true
 		c.Since = r.Varint() + c.Start/int64(time.Millisecond)

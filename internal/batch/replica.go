@@ -81,3 +81,10 @@ func StreamsAs(ms []*labels.Matcher) string {
 	}
 	return ""
 }
+
+// These values of StreamLabel are kept for guessed stale markers. Package store/dedup says what each means.
+const (
+	EndedStream   = "~ended"
+	RenamedStream = "~renamed"
+	RefutedStream = "~refuted"
+)

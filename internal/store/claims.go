@@ -56,6 +56,7 @@ type claimant struct {
 	apart        map[segment.Key]*apartSeries
 	versions     map[metricOfInstance][]scopeVersion
 	beforeGuess  map[guess][]int64
+	unsourced    unsourced
 	dense        map[uint32]*denseSamples // by slot
 	denseSamples int                      // that have been read into it
 
@@ -83,7 +84,11 @@ func (c *claimant) apply(claim *batch.Claim, ref batch.Ref, t int64, v float64, 
 	case batch.Doubt:
 		if sh.live.byRef(ref) != nil {
 			sh.suspects.Add(sh.live.labels(ref.Slot()), t)
+		} else if claim.Mended {
+			return batch.UnknownRef
 		}
+	case batch.NoteSource:
+		return c.noteSource()
 	case batch.EndFormer:
 		return c.endFormer()
 	case batch.EndOtherVersions:

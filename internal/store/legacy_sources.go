@@ -2,7 +2,9 @@ package store
 
 import (
 	"cmp"
+	"iter"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -38,23 +40,69 @@ func (sh *Shard) joinLegacyImports(x *scratch, res *batch.Result) {
 	}
 }
 
-// writtenSpans returns the times of an entry's samples, by ref.
+// unclaimedSamples visits the ref and the time of each sample of an entry that has no claim.
+func unclaimedSamples(b *batch.Batch) iter.Seq2[*batch.Ref, int64] {
+	return func(yield func(*batch.Ref, int64) bool) {
+		var done batch.Run
+		for _, run := range b.Runs {
+			for i := done.Floats; run.Claim == nil && i < run.Floats; i++ {
+				if !yield(&b.Floats[i].Ref, b.Floats[i].T) {
+					return
+				}
+			}
+			for i := done.Histograms; run.Claim == nil && i < run.Histograms; i++ {
+				if !yield(&b.Histograms[i].Ref, b.Histograms[i].T) {
+					return
+				}
+			}
+			done = run
+		}
+	}
+}
+
+// writtenSpans returns the times of an entry's unclaimedSamples, by ref.
 func writtenSpans(b *batch.Batch) map[batch.Ref]segment.Range {
 	written := map[batch.Ref]segment.Range{}
-	note := func(ref batch.Ref, t int64) {
-		span, ok := written[ref]
+	for ref, t := range unclaimedSamples(b) {
+		span, ok := written[*ref]
 		if !ok {
 			span = segment.NoTimes()
 		}
-		written[ref] = hull(span, segment.Range{MinT: t, MaxT: t})
-	}
-	for _, f := range b.Floats {
-		note(f.Ref, f.T)
-	}
-	for _, h := range b.Histograms {
-		note(h.Ref, h.T)
+		written[*ref] = hull(span, segment.Range{MinT: t, MaxT: t})
 	}
 	return written
+}
+
+// noteSource carries out batch.NoteSource. A time that has no sample gets no source, and one that has a source keeps it.
+func (c *claimant) noteSource() batch.Cause {
+	sh := c.sh
+	s := sh.live.byRef(c.ref)
+	if s == nil {
+		return batch.UnknownRef
+	}
+	u := &c.unsourced
+	if u.key != s.key || !u.read.Overlaps(c.t, c.t) { // A restore sends each series in order of time.
+		*u = unsourced{key: s.key, read: segment.Range{MinT: c.t, MaxT: c.t + 12*sourceReach}, times: map[int64]bool{}}
+		for _, t := range sh.readUnderLock(s, s.key, u.read.MinT, u.read.MaxT).T {
+			u.times[t] = true
+		}
+		for _, noted := range sh.readRecord(sourcesOf(s.key), u.read.MinT, u.read.MaxT) {
+			delete(u.times, noted.T)
+		}
+	}
+	isSource := 1 <= c.v && c.v <= math.MaxUint32
+	if isSource && u.times[c.t] && !s.is(aStream) {
+		delete(u.times, c.t)
+		sh.record(sourcesOf(s.key), c.t, c.v)
+	}
+	return 0
+}
+
+// unsourced is the times, within a range, of a series' samples that have no source.
+type unsourced struct {
+	key   segment.Key
+	read  segment.Range
+	times map[int64]bool
 }
 
 // joinLegacyImport copies a stream's samples in a range to the unnamed stream, where that is the same replica's.

@@ -21,15 +21,9 @@ func (sh *Shard) divertWithdrawn(b *batch.Batch, res *batch.Result) {
 			withdrawn[ref] = sh.readRecord(withdrawalsOf(s.key), in.MinT, in.MaxT)
 		}
 	}
-	divert := func(ref *batch.Ref, t int64) {
+	for ref, t := range unclaimedSamples(b) {
 		if _, found := slices.BinarySearchFunc(withdrawn[*ref], t, atTime); found {
 			*ref = sh.admitStream(resolve(*ref, res).Slot(), withdrawnStream, b.Stamp.Salt, t)
 		}
-	}
-	for i := range b.Floats {
-		divert(&b.Floats[i].Ref, b.Floats[i].T)
-	}
-	for i := range b.Histograms {
-		divert(&b.Histograms[i].Ref, b.Histograms[i].T)
 	}
 }

@@ -57,6 +57,10 @@ func restoreOldBackup(t *testing.T, widenAt int) {
 			for _, at := range backup {
 				b.Float(ref, at, 1)
 			}
+			if round == 1 { // A gateway has merged an OTLP request into the entry.
+				b.From(batch.Sender{Claim: &batch.Claim{Act: batch.Doubt, Mended: true}})
+				b.Float(ref, 0, 0)
+			}
 		}).Rejects)
 		require.Equal(t, upgraded, storedOf(t, sh, "m").T)
 		sh.RetireAll()

@@ -343,21 +343,12 @@ func (sh *Shard) readLiveState(key segment.Key, moved *movedSeries) {
 }
 
 func (c *copier) recordIn(key segment.Key, in segment.Range) (moved movedRecord, err error) {
-	var files []*file
 	found := &c.samples
-	found.Reset()
-	c.sh.reading(func() {
-		files = c.sh.files
-		in.MinT = max(in.MinT, c.sh.floor)
-		err = errors.Join(c.sh.frozen[key].Load(in.MinT, in.MaxT, found), c.sh.extras[key].Load(in.MinT, in.MaxT, found))
-	})
-	if err == nil {
-		err = loadFiles(files, key, in.MinT, in.MaxT, found)
-	}
+	err = c.sh.loadRecord(key, in, found)
 	for i, t := range found.T {
 		moved = append(moved, recordedValue{t, found.V[i]})
 	}
-	return moved, c.sh.wrap(err)
+	return moved, err
 }
 
 func (c *copier) copyExemplars(s exemplar.Series) error {

@@ -86,7 +86,11 @@ func (sh *Shard) writeRuns(x *scratch, res *batch.Result) {
 		done = run
 	}
 	if b.HasClaims() {
+		sh.divertWithdrawn(b, res) // A gateway merges a load's samples with other requests'.
 		sh.writeClaims(b, &x.stored, res)
+		if slices.ContainsFunc(b.Runs, func(run batch.Run) bool { return run.Claim != nil && run.Claim.Mended }) {
+			sh.joinLegacyImports(x, res)
+		}
 	} else {
 		sh.replayLegacy(b, &x.stored, res)
 	}

@@ -129,6 +129,27 @@ func (t *Table) Find(dst []Finding, selector []*labels.Matcher, from, to int64) 
 	return dst
 }
 
+// Times returns the ascending times for which Add would make a series as suspect between two times as it is in t.
+func (t *Table) Times(lset labels.Labels, from, to int64) (times []int64) {
+	reach := Hindsight.Milliseconds()
+	first, end := t.rangeOf(lset.Get(model.MetricNameLabel))
+	for _, r := range t.records[first:end] {
+		if !r.Series.has(lset) {
+			continue
+		}
+		for _, s := range r.spans {
+			if s.to < from || s.from > to {
+				continue
+			}
+			for covered := max(s.from, from-1); covered < min(s.to, to+1); covered += reach {
+				times = append(times, min(covered+reach, s.to))
+			}
+		}
+	}
+	slices.Sort(times)
+	return slices.Compact(times)
+}
+
 // Expire forgets the suspicions that ended before the retention floor.
 func (t *Table) Expire(floor int64) {
 	for i := range t.records {

@@ -6,7 +6,10 @@
 
 **Cause.** To 0.4.0, `~ended` and `~refuted` are replicas that sent stale markers.
 
-**Not changed.** The way back is the backup from before the upgrade, and the manual now says so. A new version of the frame would make 0.4.0 refuse
-a later backup, and so cost whoever needs one all its samples.
+The model that tested upgrades reported the same of a backup at level 1. OTLP makes no guess at that level, but a restore stored a later backup's streams there.
 
-**Test.** None, since the reader is a released program.
+**Fix.** Those streams go in frames that 0.4.0 skips. Beside them are plain stale markers for the ends that queries show. A restore takes the streams at level 2, and otherwise the markers.
+
+**Wrong guess.** This was first left open, since a new version of the frame would make 0.4.0 refuse the whole backup. But it already skips one version.
+
+**Tests.** `TestARestoreKeepsGuessedEnds`. The program 4c8455b0 also restored such a backup, and counted a replaced version and a canary as the source did at all 21 steps.

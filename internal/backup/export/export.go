@@ -193,6 +193,14 @@ func (fetch fetcher) selecting(ms []*labels.Matcher) fetcher {
 			return all, err
 		}
 		var bytes int64
+		appendShown := func(dst, stored []shardapi.Series) []shardapi.Series {
+			for _, s := range stored {
+				s.Labels = naming.Show(s.Labels)
+				bytes += sizeOf(s)
+				dst = append(dst, s)
+			}
+			return dst
+		}
 		for _, req.Matchers = range selectors {
 			if req.MaxBytes > 0 && bytes > req.MaxBytes {
 				return all, errPageFull
@@ -201,11 +209,9 @@ func (fetch fetcher) selecting(ms []*labels.Matcher) fetcher {
 			if err != nil {
 				return all, err
 			}
-			for _, s := range raw.Series {
-				s.Labels = naming.Show(s.Labels)
-				bytes += sizeOf(s)
-				all.Series = append(all.Series, s)
-			}
+			all.Series = appendShown(all.Series, raw.Series)
+			all.Doubts = appendShown(all.Doubts, raw.Doubts)
+			all.Sources = appendShown(all.Sources, raw.Sources)
 		}
 		return all, nil
 	}
@@ -343,7 +349,7 @@ func (s *Server) samples(ctx context.Context, fetch fetcher, at span, enc *frame
 	// A span that reaches the horizon is the last, and has no end, so that a slow clock here loses nothing.
 	horizon := max(s.cfg.Now().UnixMilli(), at.start) + time.Hour.Milliseconds()
 	// Repeat is the class that an overloaded node sheds first.
-	req := shardapi.SamplesRequest{Class: sched.Fresh, Start: at.start, MaxBytes: s.pageBytes}
+	req := shardapi.SamplesRequest{Class: sched.Fresh, Start: at.start, MaxBytes: s.pageBytes, Notes: s.cfg.Map().Level() >= level.Mended}
 	for {
 		req.End = at.start + at.width - 1
 		req.Share = at.share
@@ -362,7 +368,7 @@ func (s *Server) samples(ctx context.Context, fetch fetcher, at span, enc *frame
 		} else if err != nil {
 			return "", err
 		}
-		bytes := encode(raw.Series, enc)
+		bytes := encode(raw, enc)
 		if req.End == math.MaxInt64 {
 			return Done, nil
 		} else if bytes < s.pageBytes/3 {
@@ -370,16 +376,6 @@ func (s *Server) samples(ctx context.Context, fetch fetcher, at span, enc *frame
 		}
 		return at.next(1).cursor(), nil
 	}
-}
-
-// encode returns about how large the node took the series to be.
-func encode(all []shardapi.Series, enc *frame.Encoder) (bytes int64) {
-	slices.SortFunc(all, func(a, b shardapi.Series) int { return labels.Compare(a.Labels, b.Labels) })
-	for _, s := range all {
-		enc.Add(&frame.Series{Labels: s.Labels, T: s.T, V: s.V, H: s.H})
-		bytes += sizeOf(s)
-	}
-	return bytes
 }
 
 func sizeOf(s shardapi.Series) int64 {

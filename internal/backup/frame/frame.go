@@ -24,8 +24,8 @@ import (
 const (
 	// Version is that of a frame of samples and metadata.
 	Version = 1
-	// sourcesVersion is that of a frame in which 0.3.0 noted where imported samples came from. It is checked, and not decoded.
-	sourcesVersion = 2
+	// notesVersion is that of a frame whose floats are no samples. 0.3.0 wrote Sources in it, and 0.4.0 skips it.
+	notesVersion = 2
 	// streamsVersion is Version for a frame that has a replica's stream. Earlier releases would store that as another series.
 	streamsVersion = 3
 	// MaxSamples is the most that one frame holds.
@@ -38,12 +38,32 @@ const (
 	runLength, histogramRunLength, histogramRunBytes = 4096, 16, 1 << 20
 )
 
+// Kind says what the floats of a Series are. A frame holds one kind.
+type Kind uint8
+
+const (
+	// Samples are what senders wrote.
+	Samples Kind = iota
+	// StandIns are plain stale markers, for a cluster that cannot store Guesses.
+	StandIns
+	// Sources say where 0.3.0 imported the samples at their times from. They and all later kinds are notes.
+	Sources
+	// Guesses are the streams that say where OTLP series seem to have ended.
+	Guesses
+	// Doubts are the times at which a series seemed to have a second OTLP writer.
+	Doubts
+)
+
+// IsNote reports whether the kind is left out of every count of samples.
+func (k Kind) IsNote() bool { return k >= Sources }
+
 // Series is samples of one series in time order. H is empty, or parallel to T with nil for floats.
 type Series struct {
 	Labels labels.Labels
 	T      []int64
 	V      []float64
 	H      []*histogram.FloatHistogram
+	Kind   Kind
 }
 
 // Histogram returns sample i if it is a histogram, or else nil.
@@ -84,6 +104,8 @@ const (
 	itemFloats
 	itemHistograms
 	itemMetadata
+	// itemKind begins a frame of notes other than Sources. Empty labels begin one of StandIns, since 0.4.0 must read that.
+	itemKind = 120
 )
 
 // Encoder turns series into frames. It is for one goroutine.
@@ -95,6 +117,7 @@ type Encoder struct {
 	items, times, integers, bits []byte
 	samples                      int
 	hasStreams                   bool
+	kind                         Kind
 
 	previous []number // of the histogram before
 	body     []byte
@@ -111,11 +134,15 @@ func NewEncoder() *Encoder {
 
 // Add encodes a series, or with batch.StreamLabel one replica's stream of it.
 func (e *Encoder) Add(s *Series) {
+	e.hold(s.Kind)
 	for from, named := 0, false; from < len(s.T); {
 		to := s.Run(from)
 		if e.full(to - from) {
 			e.flush()
 			named = false
+		}
+		if len(e.items) == 0 {
+			e.begin()
 		}
 		if !named {
 			e.items = wire.AppendLabels(append(e.items, itemLabels), s.Labels)
@@ -133,8 +160,26 @@ func (e *Encoder) Add(s *Series) {
 	}
 }
 
+// hold ends the open frame if it is of another kind.
+func (e *Encoder) hold(kind Kind) {
+	if kind != e.kind {
+		e.flush()
+		e.kind = kind
+	}
+}
+
+// begin states the kind of a new frame.
+func (e *Encoder) begin() {
+	if e.kind == StandIns {
+		e.items = wire.AppendLabels(append(e.items, itemLabels), labels.EmptyLabels())
+	} else if e.kind > Sources {
+		e.items = append(e.items, itemKind, byte(e.kind))
+	}
+}
+
 // Describe encodes metadata.
 func (e *Encoder) Describe(m Metadata) {
+	e.hold(Samples)
 	if e.full(0) {
 		e.flush()
 	}
@@ -168,7 +213,9 @@ func (e *Encoder) flush() {
 	}
 	frame := e.out[start:]
 	frame[0] = Version
-	if e.hasStreams {
+	if e.kind.IsNote() {
+		frame[0] = notesVersion
+	} else if e.hasStreams {
 		frame[0] = streamsVersion
 	}
 	binary.LittleEndian.PutUint32(frame[1:], uint32(e.samples))
@@ -181,11 +228,11 @@ func (e *Encoder) flush() {
 // Frame is a whole frame whose checksum is right.
 type Frame []byte
 
-func (f Frame) holdsSources() bool { return f[0] == sourcesVersion }
+func (f Frame) holdsNotes() bool { return f[0] == notesVersion }
 
 // Samples is how many the frame holds.
 func (f Frame) Samples() int {
-	if f.holdsSources() {
+	if f.holdsNotes() {
 		return 0
 	}
 	return f.values()
@@ -229,6 +276,9 @@ type Sink interface {
 
 // Decoder reads frames. It is for one goroutine.
 type Decoder struct {
+	// WithNotes hands notes to the sink too.
+	WithNotes bool
+
 	zstd    *zstd.Decoder
 	columns [4][]byte
 
@@ -249,7 +299,7 @@ func NewDecoder() *Decoder {
 
 // Decode hands the contents of f to sink.
 func (d *Decoder) Decode(f Frame, sink Sink) (err error) {
-	if f.holdsSources() {
+	if f.holdsNotes() && !d.WithNotes {
 		return nil
 	}
 	body := wire.NewReader(f[headerBytes : len(f)-4])
@@ -260,11 +310,20 @@ func (d *Decoder) Decode(f Frame, sink Sink) (err error) {
 		*column = wire.NewReader(d.columns[i])
 	}
 	d.series.Labels = labels.EmptyLabels()
+	d.series.Kind = Samples
+	if f.holdsNotes() {
+		d.series.Kind = Sources
+	}
 	left := f.values()
 	for d.items.Len() > 0 && d.err() == nil && err == nil {
 		switch kind := d.items.Byte(); kind {
 		case itemLabels:
 			d.series.Labels = d.items.Labels()
+			if d.series.Labels.IsEmpty() && !f.holdsNotes() {
+				d.series.Kind = StandIns
+			}
+		case itemKind:
+			d.series.Kind = wire.Enum(d.items, Doubts)
 		case itemFloats, itemHistograms:
 			d.run(kind, &left)
 			if d.err() == nil {

@@ -138,7 +138,7 @@ func TestOnlyAFrameWithAReplicasStreamIsRefusedByEarlierReleases(t *testing.T) {
 func TestAFrameOfSourcesHoldsNoSamples(t *testing.T) {
 	samples, want := example(1, 5)
 	sources := bytes.Clone(samples[:len(samples)-4])
-	sources[0] = sourcesVersion
+	sources[0] = notesVersion
 	sources = binary.LittleEndian.AppendUint32(sources, wire.Checksum(sources))
 	require.Zero(t, Frame(sources).Samples())
 	got, err := decode(append(sources, samples...))

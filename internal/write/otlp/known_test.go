@@ -59,16 +59,3 @@ func TestKnownTheMetricsOfAProcessThatIsSetApartDoNotMatch(t *testing.T) {
 	}
 	knownbug.Open(t, "otlp-set-apart-metrics-do-not-match", broken)
 }
-
-func TestKnownARestoreLosesTheWarning(t *testing.T) {
-	r := newRig(t)
-	for i := range 4 {
-		r.send(reading{with(withID), "", "m", isSum, nil, float64(1 + i%2), float64(10 + i), 1})
-	}
-	require.True(t, r.warns("m_total"))
-	var broken error
-	if !r.restored().warns("m_total") {
-		broken = errors.New("the restored series has two writers' samples, and no warning")
-	}
-	knownbug.Open(t, "otlp-restore-loses-warning", broken)
-}

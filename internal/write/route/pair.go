@@ -19,17 +19,23 @@ type Origin struct {
 	KeepLabel bool
 	// History marks a restore or an import, as in batch.History.
 	History bool
+	// Notes is the claim of each float of a restore, if those are no samples.
+	Notes *batch.Claim
 }
 
 // From names the request's sender. It must come before Resolve.
 func (r *Request) From(o Origin) {
 	r.keepLabel = o.KeepLabel
 	r.history = o.History
+	r.notes = o.Notes
 	r.replicaName = batch.JoinNames(o.Pair, o.Replica)
 }
 
 // sender returns who sent a series, which may be nil if the request has no claims.
 func (r *Request) sender(s *series) batch.Sender {
+	if r.notes != nil {
+		return batch.Sender{Claim: r.notes}
+	}
 	if r.history && r.Mended() && !r.layout.Layout.BySource { // A release up to 0.3.0 created the cluster.
 		return batch.Sender{Replica: batch.History, Source: batch.OwnBackup}
 	}

@@ -88,6 +88,7 @@ type Request struct {
 	replicaName string       // from the URL
 	keepLabel   bool
 	history     bool
+	notes       *batch.Claim
 	// redirected says that a move has turned it away. It then needs up to four more rounds, which must not each wait for a tick.
 	redirected bool
 

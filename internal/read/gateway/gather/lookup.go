@@ -20,7 +20,9 @@ type Raw struct {
 	Applied  uint64            // the oldest plan version among the replies
 	Floor    int64             // the highest retention floor
 	Suspects suspect.List
-	Shards   int // that were asked
+	// Doubts and Sources are as in shardapi.SamplesResponse.
+	Doubts, Sources []shardapi.Series
+	Shards          int // that were asked
 }
 
 // Samples fetches the raw samples of a selector, wherever they are. The caller has waited for Cluster. charge is as in Query.
@@ -52,6 +54,8 @@ func (g *Gatherer) SamplesOn(ctx context.Context, m *cluster.Map, req shardapi.S
 			err := resp.Decode(b)
 			return answer{attests: resp.Shards, grids: resp.Grids, accept: func() error {
 				raw.Series = append(raw.Series, resp.Series...)
+				raw.Doubts = append(raw.Doubts, resp.Doubts...)
+				raw.Sources = append(raw.Sources, resp.Sources...)
 				raw.Applied = min(raw.Applied, resp.PlanVersion)
 				raw.Suspects = raw.Suspects.With(resp.Suspects...)
 				for _, a := range resp.Shards {

@@ -3,9 +3,11 @@ package serve
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/store"
@@ -25,7 +27,8 @@ func (q *query) samples(req *shardapi.SamplesRequest) (_ *shardapi.SamplesRespon
 	resp := &shardapi.SamplesResponse{PlanVersion: q.plan.Version}
 	route := routingOf(req.Pins, req.Matchers)
 	var replyBytes atomic.Int64
-	resp.Series, resp.Shards, err = collect(q, asksOf(req.Shards), route, func() *job {
+	var all []loadedSeries
+	all, resp.Shards, err = collect(q, asksOf(req.Shards), route, func() *job {
 		replyBytes.Store(0)
 		return &job{
 			selectFrom: func(src *source) selection {
@@ -33,7 +36,7 @@ func (q *query) samples(req *shardapi.SamplesRequest) (_ *shardapi.SamplesRespon
 			},
 			afterRead: func(sources []source) { resp.Suspects = suspectsOf(sources, req.Matchers, req.Start, req.End) },
 		}
-	}, func(_ context.Context, dst []shardapi.Series, src *source, series []store.Series) ([]shardapi.Series, error) {
+	}, func(_ context.Context, dst []loadedSeries, src *source, series []store.Series) ([]loadedSeries, error) {
 		return q.load(dst, src, series, req, &replyBytes)
 	})
 	if err != nil {
@@ -41,15 +44,23 @@ func (q *query) samples(req *shardapi.SamplesRequest) (_ *shardapi.SamplesRespon
 	}
 	resp.Grids = route.newer
 	var samples int64
-	for _, s := range resp.Series {
+	resp.Series = slices.Grow(resp.Series, len(all))
+	for _, s := range all {
 		samples += int64(len(s.T))
+		resp.Series = append(resp.Series, s.Series)
+		if s.doubts != nil {
+			resp.Doubts = append(resp.Doubts, *s.doubts)
+		}
+		if s.sources != nil {
+			resp.Sources = append(resp.Sources, *s.sources)
+		}
 	}
 	q.metrics.samples.observe(time.Since(began), samples)
 	return resp, nil
 }
 
 // load holds only the reply to MaxBytes. The rest of the query's memory, such as a shard's list of series, is no smaller for a narrower request.
-func (q *query) load(dst []shardapi.Series, src *source, series []store.Series, req *shardapi.SamplesRequest, replyBytes *atomic.Int64) ([]shardapi.Series, error) {
+func (q *query) load(dst []loadedSeries, src *source, series []store.Series, req *shardapi.SamplesRequest, replyBytes *atomic.Int64) ([]loadedSeries, error) {
 	for _, s := range series {
 		if req.Share.Count > 0 && !req.Share.Has(src.Labels(s)) {
 			continue
@@ -72,12 +83,44 @@ func (q *query) load(dst []shardapi.Series, src *source, series []store.Series, 
 			continue
 		}
 		lset := src.Labels(s)
-		if !charge(len(got.T)*bytesPerSample + int(lset.ByteSize())) {
+		one := loadedSeries{Series: shardapi.Series{Labels: lset, T: got.T, V: got.V, H: got.H}}
+		if req.Notes && !lset.Has(batch.StreamLabel) {
+			if err := one.loadNotes(src); err != nil {
+				return nil, err
+			}
+		}
+		if !charge(floatBytes(&one.Series) + floatBytes(one.doubts) + floatBytes(one.sources)) {
 			return nil, refused
 		}
-		dst = append(dst, shardapi.Series{Labels: lset, T: got.T, V: got.V, H: got.H})
+		dst = append(dst, one)
 	}
 	return dst, nil
+}
+
+func floatBytes(s *shardapi.Series) int {
+	if s == nil {
+		return 0
+	}
+	return len(s.T)*bytesPerSample + int(s.Labels.ByteSize())
+}
+
+// loadedSeries is a series with the notes that a backup has of it, which may be nil.
+type loadedSeries struct {
+	shardapi.Series
+	doubts, sources *shardapi.Series
+}
+
+func (s *loadedSeries) loadNotes(src *source) error {
+	first, last := s.T[0], s.T[len(s.T)-1]
+	if times := src.Doubts(s.Labels, first, last); len(times) > 0 {
+		s.doubts = &shardapi.Series{Labels: s.Labels, T: times, V: make([]float64, len(times))}
+	}
+	var got store.Samples
+	err := src.Sources(s.Labels, first, last, &got)
+	if len(got.T) > 0 {
+		s.sources = &shardapi.Series{Labels: s.Labels, T: got.T, V: got.V}
+	}
+	return err
 }
 
 // collect runs a job on the exact path whose result is a list, in no particular order.

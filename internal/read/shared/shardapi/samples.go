@@ -23,6 +23,7 @@ type SamplesRequest struct {
 	Pins       Pins
 	MaxBytes   int64 // if positive, a reply that takes more memory fails with fault.KindLimit
 	Share      Share
+	Notes      bool // asks for Doubts and Sources
 }
 
 // Shares is how many parts a Share can tell apart.
@@ -42,8 +43,10 @@ type SamplesResponse struct {
 	PlanVersion uint64
 	Shards      []Attest // in the request's order
 	Series      []Series
-	Suspects    suspect.List    // as in Answer
-	Grids       []*cluster.Grid // as in Answer
+	// Doubts and Sources are the floats of the claims that restore those records: batch.Doubt and batch.NoteSource.
+	Doubts, Sources []Series
+	Suspects        suspect.List    // as in Answer
+	Grids           []*cluster.Grid // as in Answer
 }
 
 // Series is one series' samples in time order, stale markers included.
@@ -65,6 +68,7 @@ const (
 	samplesShareFirst wire.Field = 7
 	samplesShareCount wire.Field = 8
 	samplesPin        wire.Field = 9 // repeated
+	samplesNotes      wire.Field = 120
 )
 
 // Append encodes the request onto b.
@@ -77,6 +81,7 @@ func (r *SamplesRequest) Append(b []byte) []byte {
 	b = samplesMaxBytes.AppendInt(b, r.MaxBytes)
 	b = samplesShareFirst.AppendUint(b, r.Share.First)
 	b = r.Pins.append(b, samplesPin)
+	b = samplesNotes.AppendBool(b, r.Notes)
 	return samplesShareCount.AppendUint(b, r.Share.Count)
 }
 
@@ -98,6 +103,8 @@ func (r *SamplesRequest) Decode(b []byte) error {
 			r.Shards = list(d, d.shard)
 		case samplesPin:
 			r.Pins = append(r.Pins, d.pin())
+		case samplesNotes:
+			r.Notes = d.Bool()
 		case samplesMaxBytes:
 			r.MaxBytes = d.Varint()
 		case samplesShareFirst:
@@ -117,7 +124,9 @@ const (
 	sampledShards      wire.Field = 2
 	sampledSeries      wire.Field = 3
 	sampledSuspects    wire.Field = 4
-	sampledGrid        wire.Field = 5 // repeated
+	sampledGrid        wire.Field = 5   // repeated
+	sampledDoubts      wire.Field = 120 // repeated
+	sampledSources     wire.Field = 121 // repeated
 )
 
 // Append encodes the response onto b.
@@ -125,12 +134,18 @@ func (r *SamplesResponse) Append(b []byte) []byte {
 	b = sampledPlanVersion.AppendUint(b, r.PlanVersion)
 	b = sampledSuspects.AppendBytes(b, r.Suspects.Append(nil))
 	b = sampledShards.Append(b, func(b []byte) []byte { return appendAttests(b, r.Shards) })
-	for i := range r.Series {
-		const usualSample = 11 // bytes
-		s := &r.Series[i]
-		b = sampledSeries.AppendLarge(b, usualSample*len(s.T), s.append)
-	}
+	b = appendSeries(b, sampledSeries, r.Series)
+	b = appendSeries(b, sampledDoubts, r.Doubts)
+	b = appendSeries(b, sampledSources, r.Sources)
 	return appendGrids(b, sampledGrid, r.Grids)
+}
+
+func appendSeries(b []byte, f wire.Field, all []Series) []byte {
+	const usualSample = 11 // bytes
+	for i := range all {
+		b = f.AppendLarge(b, usualSample*len(all[i].T), all[i].append)
+	}
+	return b
 }
 
 // Decode replaces r with the response in b.
@@ -147,6 +162,10 @@ func (r *SamplesResponse) Decode(b []byte) error {
 			r.Suspects = suspect.ReadList(d.Reader)
 		case sampledGrid:
 			r.Grids = append(r.Grids, cluster.ReadGrid(d.Reader))
+		case sampledDoubts:
+			r.Doubts = append(r.Doubts, d.series())
+		case sampledSources:
+			r.Sources = append(r.Sources, d.series())
 		case sampledSeries:
 			r.Series = append(r.Series, d.series())
 		default:
