@@ -34,8 +34,8 @@ const (
 	Beside
 	// Unsure answers the exclusive Sender of a Legacy entry.
 	Unsure
-	// Found answers EndFormer if the series is live. Of Mended claims, it also answers EndOtherVersions if another version has
-	// a recent sample, and the Offer of a scrape's report that is stored after a gap.
+	// Found answers EndFormer if the series is live. Of Mended claims, it also answers EndOtherVersions if another version is
+	// live, and the Offer of a scrape's report that is stored after a gap.
 	Found
 	_
 	// Crowded is SeriesLimit where room will come as other series of a backlog, or of a load of history, retire.

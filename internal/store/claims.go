@@ -318,26 +318,32 @@ const longestExport = 1000
 
 // endOtherVersions carries out batch.EndOtherVersions.
 func (c *claimant) endOtherVersions() (cause batch.Cause) {
-	live, lset := &c.sh.live, c.claim.Labels
-	own := scopeVersion{lset.Get(batch.ScopeVersionLabel), lset.Get(batch.ScopeSchemaLabel)}
 	began := time.Unix(0, c.claim.Start).UnixMilli()
+	for _, slot := range c.otherVersions(c.claim.Labels) {
+		if c.claim.Mended {
+			if cause = c.guessVersionsEnd(slot, began); cause == batch.Unchecked {
+				break
+			}
+		} else if newest := c.sh.live.at(slot).newest; newest < began {
+			c.end(slot, max(c.t-longestExport, newest+1))
+		}
+	}
+	return cause
+}
+
+// otherVersions returns the slots of the live series that differ from lset only in their scopeVersion.
+func (c *claimant) otherVersions(lset labels.Labels) (slots []uint32) {
+	own := scopeVersion{lset.Get(batch.ScopeVersionLabel), lset.Get(batch.ScopeSchemaLabel)}
 	for _, v := range c.versionsOf(lset) {
 		if v == own {
 			continue
 		}
 		other := labels.NewBuilder(lset).Set(batch.ScopeVersionLabel, v.version).Set(batch.ScopeSchemaLabel, v.schema)
-		slot, found := live.find(segment.KeyOf(other.Labels()))
-		switch {
-		case !found:
-		case c.claim.Mended:
-			if c.guessVersionsEnd(slot, began) {
-				cause = batch.Found
-			}
-		case live.at(slot).newest < began:
-			c.end(slot, max(c.t-longestExport, live.at(slot).newest+1))
+		if slot, found := c.sh.live.find(segment.KeyOf(other.Labels())); found {
+			slots = append(slots, slot)
 		}
 	}
-	return cause
+	return slots
 }
 
 // versionsOf returns the few scope versions that were written last, among the live series with the name, job and instance of lset.

@@ -39,30 +39,34 @@ func (c *claimant) guessEnd(slot uint32, t int64) {
 }
 
 // guessVersionsEnd ends the series of a scope's other version if it has been silent since the claim's process began, or has
-// missed an export. It reports whether the series has a recent sample, and so may need another guess.
-func (c *claimant) guessVersionsEnd(slot uint32, began int64) (isRecent bool) {
-	s := c.sh.live.at(slot)
-	times := c.sh.readUnderLock(s, s.key, c.t-3*maxSilence.Milliseconds(), c.t+maxSilence.Milliseconds()).T
-	if len(times) == 0 {
-		return false
+// missed an export. In the first case no query need find it yet, since its last exports may be on their way.
+func (c *claimant) guessVersionsEnd(slot uint32, began int64) batch.Cause {
+	if c.IsOld() {
+		return c.guessOldVersionsEnd(slot, began)
 	}
-	last := times[len(times)-1]
-	overdue := last + exportInterval(times)*3/2
+	s := c.sh.live.at(slot)
+	from := c.t - 3*maxSilence.Milliseconds()
+	times := c.sh.readUnderLock(s, s.key, from, c.t+maxSilence.Milliseconds()).T
+	last := from
+	if len(times) > 0 {
+		last = times[len(times)-1]
+	}
+	overdue := max(last, began) + exportInterval(times)*3/2
 	switch {
 	case last >= c.t || len(c.sh.standingGuesses(s.key, last+1, c.t)) > 0:
 	case last < began:
-		c.guessEnd(slot, c.t)
+		c.putGuess(slot, dedup.Ended, min(c.t, overdue))
 	case overdue <= c.t:
 		c.guessEnd(slot, overdue)
 	}
-	return last > c.t-maxSilence.Milliseconds()
+	return batch.Found
 }
 
 // exportInterval returns the longer of the last two gaps, since a process exports once more as it stops.
 func exportInterval(times []int64) int64 {
 	n := len(times)
 	switch n {
-	case 1:
+	case 0, 1:
 		return usualExportInterval
 	case 2:
 		return times[1] - times[0]
@@ -75,6 +79,9 @@ func (c *claimant) refuteGuesses() {
 	s := c.sh.live.byRef(c.ref)
 	if !s.is(replicated) || c.claim.Has(batch.Scraped) || value.IsStaleNaN(c.v) {
 		return
+	}
+	if c.IsOld() {
+		c.refuteOldGuess()
 	}
 	for _, t := range c.sh.standingGuesses(s.key, max(c.claim.Since, c.t-longestExportInterval), c.t+longestExport-1) {
 		if c.refutes(guess{c.ref.Slot(), t}) {
@@ -128,7 +135,7 @@ func (c *claimant) timesBefore(g guess) []int64 {
 // standingGuesses returns the times of a series' guessed markers in [mint, maxt] that have not been refuted.
 func (sh *Shard) standingGuesses(series segment.Key, mint, maxt int64) []int64 {
 	read := func(role dedup.Role) []int64 {
-		key := streamKey(series, replicaOf(role.Name()))
+		key := guessesOf(series, role)
 		return sh.readUnderLock(sh.inMemory(key), key, mint, maxt).T
 	}
 	guesses := slices.Concat(read(dedup.Ended), read(dedup.Renamed))

@@ -42,10 +42,10 @@ func (c *claimant) Neighbours() (before, after writers.Point) {
 		return before, after
 	}
 	earlier, later := c.stored.evidence.around(c.sh.live.at(c.ref.Slot()).key, c.t)
-	if earlier != nil && earlier.t > before.T {
+	if earlier != nil && !earlier.isHistogram && earlier.t > before.T {
 		before = writers.Point{T: earlier.t, Level: earlier.v}
 	}
-	if later != nil && (after.T == writers.None || later.t < after.T) {
+	if later != nil && !later.isHistogram && (after.T == writers.None || later.t < after.T) {
 		after = writers.Point{T: later.t, Level: later.v}
 	}
 	return before, after

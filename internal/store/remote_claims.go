@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/segment"
 )
 
@@ -35,35 +36,102 @@ func (sh *Shard) forgottenProcesses(b *batch.Batch, before int64) (keys []segmen
 	}
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	note := func(ref batch.Ref, c *batch.Claim) {
+	eachMended(b, func(c *batch.Claim, ref batch.Ref, _ int64) {
 		switch slot := ref.Slot(); {
+		case !c.MaySetApart() || time.Unix(0, c.Start).UnixMilli() >= before:
 		case ref.Provisional():
 			keys = append(keys, apartKey(b.Defines[slot], c.Start))
 		case sh.live.byRef(ref) == nil, sh.writers.has(slot) && sh.writers[slot].Knows(c):
 		default:
 			keys = append(keys, apartKey(sh.live.labels(slot), c.Start))
 		}
-	}
+	})
+	return keys, sh.floor
+}
+
+// eachMended visits the samples of a batch that have a Mended claim.
+func eachMended(b *batch.Batch, visit func(c *batch.Claim, ref batch.Ref, t int64)) {
 	var done batch.Run
 	for _, run := range b.Runs {
-		if c := run.Claim; c != nil && c.Mended && c.MaySetApart() && time.Unix(0, c.Start).UnixMilli() < before {
+		if c := run.Claim; c != nil && c.Mended {
 			for _, f := range b.Floats[done.Floats:run.Floats] {
-				note(f.Ref, c)
+				visit(c, f.Ref, f.T)
 			}
 			for _, h := range b.Histograms[done.Histograms:run.Histograms] {
-				note(h.Ref, c)
+				visit(c, h.Ref, h.T)
 			}
 		}
 		done = run
 	}
-	return keys, sh.floor
 }
 
-// around returns the floats that e has of a series shortly before and after t. Either may be nil.
+func guessesOf(series segment.Key, role dedup.Role) segment.Key {
+	return streamKey(series, replicaOf(role.Name()))
+}
+
+// seekGuesses adds to old what a batch needs to guess or refute an end before some time.
+func (sh *Shard) seekGuesses(b *batch.Batch, before int64, old map[segment.Key]sought) {
+	if !b.HasClaims() {
+		return
+	}
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	seek := func(series segment.Key, t int64) {
+		for _, key := range []segment.Key{series, guessesOf(series, dedup.Ended), guessesOf(series, dedup.Refuted)} {
+			old[key] = sought{append(old[key].times, t), old[key].apart, true}
+		}
+	}
+	finder := &claimant{sh: sh}
+	eachMended(b, func(c *batch.Claim, ref batch.Ref, t int64) {
+		switch {
+		case t >= before:
+		case c.Act == batch.EndOtherVersions:
+			for _, slot := range finder.otherVersions(c.Labels) {
+				seek(sh.live.at(slot).key, t)
+			}
+		case c.Act == batch.Offer && ref.Provisional():
+			seek(keyOf(b.Defines[ref.Slot()]), t)
+		case c.Act == batch.Offer:
+			if s := sh.live.byRef(ref); s != nil && s.is(replicated) {
+				seek(s.key, t)
+			}
+		}
+	})
+}
+
+// guessOldVersionsEnd is guessVersionsEnd before the horizon, where the series' interval is not known.
+func (c *claimant) guessOldVersionsEnd(slot uint32, began int64) batch.Cause {
+	key, e := c.sh.live.at(slot).key, &c.stored.evidence
+	if !c.sh.hasEvidence(e, key, c.t) || !c.sh.hasEvidence(e, guessesOf(key, dedup.Ended), c.t) {
+		return batch.Unchecked
+	}
+	last, next := e.around(key, c.t)
+	_, hasTime := e.find(key, c.t)
+	if last == nil || next != nil || hasTime {
+		return batch.Found
+	}
+	guess, _ := e.around(guessesOf(key, dedup.Ended), c.t)
+	hasEnded := last.t < began || last.t+usualExportInterval*3/2 <= c.t
+	if hasEnded && (guess == nil || guess.t <= last.t) {
+		c.putGuess(slot, dedup.Ended, c.t)
+	}
+	return batch.Found
+}
+
+// refuteOldGuess is refuteGuesses before the horizon.
+func (c *claimant) refuteOldGuess() {
+	slot := c.ref.Slot()
+	guess, _ := c.stored.evidence.around(guessesOf(c.sh.live.at(slot).key, dedup.Ended), c.t)
+	if guess != nil && c.claim.Since != 0 && c.claim.Since <= guess.t {
+		c.putGuess(slot, dedup.Refuted, guess.t)
+	}
+}
+
+// around returns the samples that e has of a series shortly before and after t. Either may be nil.
 func (e *evidence) around(key segment.Key, t int64) (before, after *storedSample) {
 	stored := e.series[key]
 	near := func(i int) *storedSample {
-		if i < 0 || i == len(stored) || stored[i].isHistogram || max(t-stored[i].t, stored[i].t-t) > minReach {
+		if i < 0 || i == len(stored) || max(t-stored[i].t, stored[i].t-t) > minReach {
 			return nil
 		}
 		return &stored[i]

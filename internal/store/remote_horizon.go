@@ -131,6 +131,7 @@ func (sh *Shard) Evidence(entry []byte) (evidence []byte, complete bool) {
 		return nil, true
 	}
 	position, before, old := sh.oldSamples(&x.batch)
+	sh.seekGuesses(&x.batch, before, old)
 	apart := sh.filedApart(&x.batch, before)
 	if len(old)+len(apart) == 0 {
 		return nil, true

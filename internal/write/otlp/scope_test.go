@@ -3,6 +3,7 @@ package otlp
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -128,6 +129,55 @@ func TestAnOldVersionThatOverlapsTheNewOneEndsWhenItMissesAnExport(t *testing.T)
 				}
 			}
 			require.Equal(t, append(want, sample{stops + 15, ended}), r.versions("m")["1"], kind)
+		}
+	}
+}
+
+// upgrade returns a minute's export of a process, and from the fifth on those of its successor.
+func upgrade(minute int) reading {
+	version := 1 + minute/5
+	return reading{with(withID), fmt.Sprint("lib@", min(version, 2)), "m", isSum, nil, float64(695 + 300*min(version, 2)), float64(1000 + 60*minute), 1}
+}
+
+// shownAt returns the versions that a query at some second finds.
+func (r *rig) shownAt(metric string, at float64) (versions []string) {
+	for version, samples := range r.versions(metric) {
+		samples = slices.DeleteFunc(samples, func(s sample) bool { return s.at > at || s.at <= at-lookback.Seconds() })
+		if len(samples) > 0 && samples[len(samples)-1].value != ended {
+			versions = append(versions, version)
+		}
+	}
+	return versions
+}
+
+func TestAnUpgradeCountsOnceIfItsFirstExportsAreOvertaken(t *testing.T) {
+	for seed := range uint64(20) {
+		r := newRig(t)
+		r.send(upgrade(0))
+		for _, i := range rand.New(rand.NewPCG(seed, 5)).Perm(14) {
+			r.send(upgrade(1 + i))
+		}
+		for minute := range 15 {
+			require.Len(t, r.shownAt("m", upgrade(minute).at), 1, "seed %d, minute %d", seed, minute)
+		}
+	}
+}
+
+func TestAnUpgradeCountsOnceAtTimesThatOnlyTheBucketHas(t *testing.T) {
+	for _, isCanary := range []bool{false, true} {
+		r := newRig(t)
+		r.send(reading{with(withID), "lib@0", "m", isSum, nil, 9000, 9010, 1})
+		r = r.inBucket(10_000_000)
+		for minute := range 10 {
+			x, want := upgrade(minute), 1
+			r.send(x)
+			if isCanary && minute >= 5 {
+				old := upgrade(0)
+				old.at = x.at + 1
+				r.send(old)
+				want = 2
+			}
+			require.Len(t, r.shownAt("m", x.at), want, minute)
 		}
 	}
 }

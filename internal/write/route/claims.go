@@ -105,7 +105,7 @@ func (r *Request) setApart(s *series) {
 }
 
 // settleClaims follows a round. It takes the answers that only claims get out of r.rejects, and returns how many of the
-// round's floats were ends, and the ends that a move has turned away.
+// round's floats were ends, and the ends that a shard has turned away.
 func (r *Request) settleClaims() (ends int, again []*seriesEnd) {
 	if r.claims.body == nil {
 		return 0, nil
@@ -116,7 +116,7 @@ func (r *Request) settleClaims() (ends int, again []*seriesEnd) {
 		switch {
 		case s.isEnd && (x.Cause == batch.Found || x.Cause == batch.Taken):
 			r.noteFound(r.claims.ends[s.token], x.Cause)
-		case s.isEnd && (x.Cause == batch.Moving || x.Cause == batch.Moved):
+		case s.isEnd && slices.Contains([]batch.Cause{batch.Moving, batch.Moved, batch.Unchecked}, x.Cause):
 			if e := r.claims.ends[s.token]; !e.turnedAway {
 				e.turnedAway = true
 				again = append(again, e)

@@ -86,7 +86,7 @@ func (r *Request) EndOtherVersions(token uint32, lset labels.Labels, start, t in
 type Findings struct {
 	// Resumed are reports of a scrape that follow a gap.
 	Resumed []uint32
-	// Beside have a series of another scope version with a recent sample.
+	// Beside have a live series of another scope version.
 	Beside []uint32
 	// Overtaken have later samples under the labels that an earlier release gave them.
 	Overtaken map[uint32]labels.Labels
@@ -114,7 +114,7 @@ type seriesEnd struct {
 	token      uint32 // of the sample that has caused it
 	t          int64
 	v          float64
-	turnedAway bool // in the last round, by a shard whose metric was moving
+	turnedAway bool // in the last round, by a shard whose metric was moving, or that lacked evidence
 	counted    bool // in the request's size
 }
 
