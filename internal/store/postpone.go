@@ -96,23 +96,28 @@ func (sh *Shard) forgetChoice(f *family, w familyWrites) {
 		if m.live() && len(w.to(m.choice)) > 0 {
 			sh.findDelayedMarker(m, affected)
 		}
-		if !m.life.Overlaps(affected.MinT, affected.MaxT) {
-			continue
-		}
-		sh.noteNewTurns(m)
-		changed := segment.Range{MinT: max(affected.MinT, m.life.MinT), MaxT: min(affected.MaxT, m.life.MaxT)}
-		if !m.live() {
-			sh.tellRetired(m, sh.live.at(w.list[0].choice.slot).metric, changed)
-			continue
-		}
-		c := m.choice
-		c.turns = m.revise(affected, turn.Always(turn.Unknown), sh.floor).Trim(maxTurns)
-		c.findLead()
-		sh.tellChanges(c, changed, shownEnd{affected, changed.MaxT, noSamples})
-		if affected.Overlaps(c.newest, c.newest) {
-			c.gap = 0
-			c.withdrawn = true
-		}
+		sh.leaveToReads(m, sh.live.at(w.list[0].choice.slot).metric, affected)
+	}
+}
+
+// leaveToReads makes a series' turns Unknown in a range, and tells readers that all of it may have changed.
+func (sh *Shard) leaveToReads(m *member, metric uint32, in segment.Range) {
+	if !m.life.Overlaps(in.MinT, in.MaxT) {
+		return
+	}
+	sh.noteNewTurns(m)
+	changed := segment.Range{MinT: max(in.MinT, m.life.MinT), MaxT: min(in.MaxT, m.life.MaxT)}
+	if !m.live() {
+		sh.tellRetired(m, metric, changed)
+		return
+	}
+	c := m.choice
+	c.turns = m.revise(in, turn.Always(turn.Unknown), sh.floor).Trim(maxTurns)
+	c.findLead()
+	sh.tellChanges(c, changed, shownEnd{in, changed.MaxT, noSamples})
+	if in.Overlaps(c.newest, c.newest) {
+		c.gap = 0
+		c.withdrawn = true
 	}
 }
 

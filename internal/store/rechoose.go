@@ -233,8 +233,9 @@ func (m *member) revise(in segment.Range, chosen turn.List, floor int64) turn.Li
 func (f *family) changes(i int, turns turn.List, affected segment.Range, writes []unchosen) segment.Range {
 	m := &f.members[i]
 	changed := segment.NoTimes()
+	old := f.sh.unexpired(m.turns, affected.MinT)
 	for now := range turns.Within(affected.MinT, affected.MaxT) {
-		for before := range m.turns.Within(now.MinT, now.MaxT) {
+		for before := range old.Within(now.MinT, now.MaxT) {
 			if before.Replica != now.Replica {
 				changed = hull(changed, f.timesIn(i, before))
 				changed = hull(changed, f.timesIn(i, turn.Piece{MinT: before.MinT, MaxT: before.MaxT, Replica: now.Replica}))

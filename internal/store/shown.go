@@ -48,12 +48,17 @@ func (sh *Shard) locate(h *Series, mint, maxt int64) location {
 	} else if !onlyFiles {
 		at.series = sh.inMemory(h.key)
 	}
+	mint, maxt = h.life.clip(mint, maxt)
+	oldest := mint
+	if at.series != nil {
+		oldest = max(mint, at.series.oldest)
+	}
 	switch {
 	case h.ref == asStored, at.series != nil && !at.series.is(replicated):
 		return at
 	case live:
 		c := sh.replicas.choices[h.ref.Slot()]
-		if c.lead != noSlot && c.leadFrom <= mint {
+		if c.lead != noSlot && c.leadFrom <= mint && sh.turnsHoldFrom() <= oldest {
 			lead := sh.live.at(c.lead)
 			return location{newest: c.newest, key: lead.key, series: lead}
 		}
@@ -69,7 +74,8 @@ func (sh *Shard) locate(h *Series, mint, maxt int64) location {
 		at.unsure = !onlyFiles && len(sh.replicas.names) > 0
 		return at
 	}
-	if r, ok := at.turns.Only(h.life.clip(mint, maxt)); ok {
+	at.turns = sh.unexpired(at.turns, oldest)
+	if r, ok := at.turns.Only(mint, maxt); ok {
 		at.key = streamKey(h.key, r)
 		at.turns = nil
 		if at.series != nil { // No stream stays in memory without its series.
@@ -130,6 +136,9 @@ func (sh *Shard) filedTurns(files []*file, key segment.Key, in segment.Range) (t
 	var outdated turn.List
 	sh.reading(func() { outdated = sh.replicas.outdated[key.Metric()] })
 	m, err := filedMember(files, key, in, outdated)
+	if m.turns != nil {
+		sh.reading(func() { m.turns = sh.unexpired(m.turns, max(in.MinT, m.life.MinT)) })
+	}
 	return m.turns, err
 }
 

@@ -130,7 +130,10 @@ func (sh *Shard) upkeep(u *batch.Upkeep) {
 		sh.floor = u.Floor
 		sh.arena.SetTails(nil) // The files may have lost some of those samples.
 	}
-	sh.floor = max(sh.floor, u.Floor)
+	if u.Floor > sh.floor {
+		sh.floor = u.Floor
+		sh.noteHigherFloor()
+	}
 	sh.nameless.indexes = nil
 	sh.listing = max(sh.listing, u.Listing)
 	sh.releaseHeld(u.Releases)

@@ -78,7 +78,7 @@ type Tail struct {
 
 	// Changed is no later than the first step that the writes since the entry's positions can touch.
 	Changed int64
-	// NearFloor is set if the range, with HeadSteps more, reads anything before a shard's retention floor.
+	// NearFloor is set if the range, with HeadSteps more, reads anything that a shard's retention floor can change.
 	NearFloor bool
 }
 

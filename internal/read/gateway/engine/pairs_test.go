@@ -16,6 +16,8 @@ import (
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/read/oracle"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
+	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/storetest"
 )
 
@@ -176,4 +178,25 @@ func TestSummariesAndCachesFollowTheChoiceAmongReplicas(t *testing.T) {
 			require.Positive(t, w.cached.count("cache_requests", "hit"))
 		})
 	}
+}
+
+// The pair scrapes every hour. Until it expires, a's sample hides b's, and the range begins long after it.
+func TestACachedAnswerGainsTheStandbysSampleThatAnExpiredOneHid(t *testing.T) {
+	lset := labels.FromStrings("__name__", "hourly", "instance", "0")
+	pair := []storetest.Sample{{Labels: lset, Replica: "a", T: noon - 50*minute, V: 1}, {Labels: lset, Replica: "b", T: noon - 25*minute, V: 2}}
+	sc := storetest.Scrapes{Start: noon, Interval: minute, Count: 1}
+	w := newPairWorld(t, nil, sc, []storetest.Request{{Arrives: noon, Samples: pair}})
+	w.advance(0)
+	sh := w.shardOf(lset)
+	sh.RetireAll()
+	p := panel{query: `sum(hourly)`, span: 30 * minute, step: 15 * second}
+	req := p.request(noon)
+	w.cached.check(req)
+	sh.Sweep(pair[0].T + 1)
+	w.believe(storetest.Shown(pair[1:]))
+	w.cached.check(req)
+}
+
+func TestAGatewayKnowsHowFarTheChoiceReaches(t *testing.T) {
+	require.Equal(t, dedup.Reach, shardapi.FloorReach)
 }

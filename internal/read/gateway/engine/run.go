@@ -19,6 +19,7 @@ import (
 	"harborline.example/tidemark/internal/read/gateway/notes"
 	"harborline.example/tidemark/internal/read/gateway/timing"
 	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/read/shared/split"
 	"harborline.example/tidemark/internal/sched"
 )
@@ -397,7 +398,7 @@ func (r *run) describe(p *pass) {
 		// A sample touches no step before its own time plus the leaf's offsets.
 		p.Changed = min(p.Changed, min(max(a.Oldest, -4*maxTime), 4*maxTime)+part.Delay()-int64(r.overlap())*r.want.Step)
 		head, _ := part.Grids(r.want.Slice(-cache.HeadSteps, r.want.N))
-		p.NearFloor = p.NearFloor || head.Start-part.Leaf.Reach < a.Floor
+		p.NearFloor = p.NearFloor || head.Start-part.Leaf.Reach < a.Floor+shardapi.FloorReach
 	}
 }
 

@@ -132,7 +132,8 @@ func (r *Runner) tallyWindow(p *Panes, ps *panedSeries, s store.Series, t int64)
 	if ps.panes == nil || ps.seen < start {
 		return false, nil
 	}
-	from, to := p.paneOf(start-1)+1, p.paneOf(min(t, ps.seen)+1)
+	uncut := max(start, p.shard.Floor()+p.shard.FloorReach())
+	from, to := p.paneOf(uncut-1)+1, p.paneOf(min(t, ps.seen)+1)
 	if from >= to {
 		return false, nil
 	}

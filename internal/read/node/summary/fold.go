@@ -144,7 +144,8 @@ func (f *folder) foldConstants(places []int32, g leaf.Grid) []int32 {
 	if g.N == 0 {
 		return nil
 	}
-	floor, steps := f.sc.store.Floor(), &f.sc.cutSteps
+	floor := f.sc.store.Floor() + f.sc.store.FloorReach()
+	steps := &f.sc.cutSteps
 	return slices.DeleteFunc(places, func(i int32) bool {
 		r := &f.retired.list[i]
 		if !r.constantOn(g, f.summary, floor) {

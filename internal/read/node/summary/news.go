@@ -76,21 +76,25 @@ func (f *feed) followLocked() bool {
 // comparison, and if it has retired then no group stands for it.
 func (f *feed) tellCutLocked(floor int64) error {
 	f.revision.Add(1)
+	until := f.cutUntil(floor)
 	var reach int64
 	for _, s := range f.family.summaries {
-		if s.reads(floor) {
+		if s.reads(until) {
 			reach = max(reach, s.leaf.Reach)
 		}
 	}
 	if reach == 0 {
 		return nil
 	}
-	series, err := f.shard.store.Select(nil, selector(f.metric), floor, floor+reach)
+	series, err := f.shard.store.Select(nil, selector(f.metric), floor, until+reach)
 	for _, s := range series {
-		f.tellLocked(&news{store.Event{Kind: cut, Series: s, Time: f.floor}, floor})
+		f.tellLocked(&news{store.Event{Kind: cut, Series: s, Time: f.floor}, until})
 	}
 	return err
 }
+
+// cutUntil returns the time before which a new floor may have changed the samples that the shard shows.
+func (f *feed) cutUntil(floor int64) int64 { return floor + f.shard.store.FloorReach() }
 
 // reads reports whether the oldest step of s needs samples from before t.
 func (s *summary) reads(t int64) bool { return t+s.leaf.Reach > s.start() }
@@ -201,8 +205,9 @@ func (p *part) absorbLocked(sc *scratch) {
 	}
 	admit()
 	if floor > p.floor {
-		for g := 0; g < len(p.groups) && floor+reach > p.lo; g++ {
-			p.soilLocked(int32(g), p.floor, floor+reach)
+		until := p.feed.cutUntil(floor) + reach
+		for g := 0; g < len(p.groups) && until > p.lo; g++ {
+			p.soilLocked(int32(g), p.floor, until)
 		}
 		p.floor = floor
 	}
@@ -265,7 +270,7 @@ func (p *part) reviseRetireeLocked(n *news) {
 
 // staleLocked reports whether absorbLocked has anything to do.
 func (p *part) staleLocked(floor int64) bool {
-	return p.hasNews.Load() || (floor > p.floor && floor+p.summary.leaf.Reach > p.lo)
+	return p.hasNews.Load() || (floor > p.floor && p.feed.cutUntil(floor)+p.summary.leaf.Reach > p.lo)
 }
 
 // absorb is absorbLocked for upkeep. If many series are new, it makes the part due, since reads must evaluate their histories

@@ -24,7 +24,7 @@ func TestSummariesFollowWhatAPairShows(t *testing.T) {
 			t.Parallel()
 			const targets = 4
 			w, r := newWorld(t, 1, Config{}), rand.New(rand.NewPCG(seed, 0))
-			sh, l := w.shards[0], overTime([]string{"_", "sum_over_time", "rate"}[seed%3], lookback, leaf.Sum)
+			sh, l := w.shards[0], overTime([]string{"_", "sum_over_time(_[5m])", "rate(_[5m])"}[seed%3], lookback, leaf.Sum)
 			id := w.add(l, plan.Window{Step: 15 * second, Span: 20 * minute})
 			type sample struct {
 				target int

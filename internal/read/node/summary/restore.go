@@ -87,7 +87,7 @@ func (k *Keeper) mayRestore(p *part, oldest int64, sc *scratch) *offer {
 // no group for may have values.
 func (p *part) uncutLocked(sv *saving) int64 {
 	if p.floor > sv.floor {
-		return p.floor + p.summary.leaf.Reach
+		return p.feed.cutUntil(p.floor) + p.summary.leaf.Reach
 	}
 	return never
 }

@@ -51,6 +51,9 @@ func (s Status) String() string {
 	return [...]string{"unavailable", "ok", "no summary", "not covered", "over budget", "moved"}[s]
 }
 
+// FloorReach is how far above a shard's floor, in milliseconds, the choice among a pair's replicas can change as samples expire.
+const FloorReach = 3610_000
+
 // Attest is one shard's statement about a read.
 type Attest struct {
 	ID     cluster.ShardID
