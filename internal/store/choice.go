@@ -49,14 +49,17 @@ type choice struct {
 	othersUntil int64
 	histogram   *histogramState // nil unless the series is a bucket
 	debt        *debt           // nil unless the family has had a backlog
-	place       int32           // among the histogram's buckets
-	live        int32           // how many streams have a slot
-	changes     uint32          // rises whenever what the turns stand for may change
+	kin         kinship
+	place       int32  // among the histogram's buckets
+	live        int32  // how many streams have a slot
+	changes     uint32 // rises whenever what the turns stand for may change
 }
 
 type stream struct {
 	replica turn.Replica
 	slot    uint32 // or noSlot
+	// mayHaveEnded is false if the last sample is known to be no stale marker.
+	mayHaveEnded bool
 }
 
 // histogramState joins the buckets of a classic histogram, which are chosen together. Those without replicas have no part in that.
@@ -176,10 +179,13 @@ func (st *state) addChoice(slot uint32, c *choice) {
 	c.dropExpired(st.replicas.names)
 	c.zeroFails = dedup.ZeroFails(st.live.Value(slot, segment.NameLabel))
 	c.findLead()
-	if st.live.Value(slot, model.BucketLabel) == "" {
+	lset := st.live.labels(slot)
+	c.kin = kinship{key: kinKey(lset), changedUntil: s.newest, markedUntil: s.newest}
+	st.replicas.joinKin(c, s.newest)
+	if !lset.Has(model.BucketLabel) {
 		return
 	}
-	key := bucketsKey(st.live.labels(slot))
+	key := bucketsKey(lset)
 	if st.replicas.histograms == nil {
 		st.replicas.histograms = map[segment.Key]*histogramState{}
 	}
@@ -209,6 +215,7 @@ func (st *state) addStream(slot uint32) bool {
 		c.streams = slices.Insert(c.streams, rank, stream{replica: replica})
 	}
 	c.streams[rank].slot = slot
+	c.streams[rank].mayHaveEnded = true
 	c.live++
 	if replica == c.turns.Last().Replica {
 		c.lead = slot
@@ -260,6 +267,7 @@ func (sh *Shard) endStream(slot uint32) {
 func (sh *Shard) endChoice(slot uint32) *choice {
 	c := sh.replicas.choices[slot]
 	sh.replicas.choices[slot] = nil
+	sh.replicas.leaveKin(c)
 	if h := c.histogram; h != nil {
 		last := len(h.buckets) - 1
 		h.buckets[c.place] = h.buckets[last]
@@ -320,18 +328,21 @@ func (sh *Shard) noteStreamSample(slot uint32, t int64, v float64, h *histogram.
 		v = h.Count
 	}
 	failed := value.IsStaleNaN(v) || (c.zeroFails && v == 0)
-	if c.settled && appended && !failed {
-		ahead := t - c.newest
-		if slot == c.lead && c.takeGap(ahead) {
-			c.newest = t
-			c.gap = int32(ahead)
-			sh.tellAppend(s, c.slot, t)
-			return
-		}
-		covered := c.hiddenFrom <= t && ahead <= c.patience()
-		if covered && c.rank(slot) > c.rank(c.lead) {
-			return
-		}
+	isRoutine := c.settled && appended && !failed
+	ahead := t - c.newest
+	if isRoutine && slot == c.lead && c.takeGap(ahead) {
+		c.newest = t
+		c.gap = int32(ahead)
+		sh.tellAppend(s, c.slot, t)
+		return
+	}
+	rank := c.rank(slot)
+	if rank >= 0 && c.kin.key != 0 {
+		sh.noteBeginning(c, &c.streams[rank], t, v, appended)
+	}
+	covered := c.hiddenFrom <= t && ahead <= c.patience()
+	if isRoutine && covered && rank > c.rank(c.lead) {
+		return
 	}
 	sh.noteUnchosen(unchosen{
 		Range: segment.Range{MinT: t, MaxT: t}, choice: c, replica: sh.replicaIn(slot),
@@ -372,7 +383,9 @@ func (sh *Shard) forgetDeleted(d *batch.Deletion, r *segment.Removal, shardNewes
 	zones = slices.DeleteFunc(zones, func(z segment.Range) bool { return z.MinT >= z.MaxT })
 	sh.revision++
 	done := map[uint32]bool{}
+	sources := map[uint64]bool{}
 	for _, key := range r.Keys {
+		sources[key.Source()] = true
 		if hasStreams := len(r.Variants(key)) > 1; hasStreams && !done[key.Metric()] {
 			done[key.Metric()] = true
 			for _, z := range zones {
@@ -382,8 +395,10 @@ func (sh *Shard) forgetDeleted(d *batch.Deletion, r *segment.Removal, shardNewes
 		if c := sh.choiceInMemory(key); c != nil { // A deletion empties limbo first, so the series is live.
 			c.newest = min(c.newest, sh.live.at(c.slot).newest)
 			sh.forgetTurns(c, zones)
+			sh.replicas.noteChange(c, around.MaxT)
 		}
 	}
+	sh.forgetKin(sources, d.MinT, zones)
 }
 
 // forgetTurns makes the turns of a live family Unknown in some ranges. It tells no reader.

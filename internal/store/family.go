@@ -24,6 +24,8 @@ type family struct {
 	locked  bool // the caller holds the shard's mu
 	members []member
 	work    int // of loading, as postpone.go counts it
+	// kinLabels is those of any member. A caller that does not hold mu sets it for choose.
+	kinLabels labels.Labels
 
 	// choose sets these.
 	replicas []turn.Replica   // by rank
@@ -316,9 +318,16 @@ func (f *family) loadStream(key segment.Key, in segment.Range, dst *Samples) (er
 }
 
 // choose applies the function to what has been loaded, from a time on.
-func (f *family) choose(zeroFails bool, from int64) {
+func (f *family) choose(zeroFails bool, from int64) (err error) {
 	f.from = from
+	f.chooser.Replaced = func(i int, e dedup.Ending) (replaced bool) {
+		if err == nil {
+			replaced, err = f.isReplaced(i, e)
+		}
+		return replaced
+	}
 	f.runs = f.chooser.ChooseFrom(f.streams, zeroFails, from)
+	return err
 }
 
 // turnsOf returns what choose has found for member i. It is valid until the next call.

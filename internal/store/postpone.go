@@ -129,9 +129,8 @@ func (sh *Shard) findDelayedMarker(m *member, affected segment.Range) {
 	}
 	f := sh.newFamily(true)
 	defer f.release()
-	f.members = append(f.members, *m)
 	var end int64
-	switch err := f.load(*m, widened(segment.Range{MinT: m.life.MaxT, MaxT: m.life.MaxT}, dedup.DelayedReach)); {
+	switch err := f.loadAlone(*m, widened(segment.Range{MinT: m.life.MaxT, MaxT: m.life.MaxT}, dedup.DelayedReach)); {
 	case errors.Is(err, errRemote):
 		last := max(sh.namedSpan(m.key, m.choice).MaxT, m.choice.othersUntil)
 		end = min(last+dedup.LongestDelay, affected.MaxT)

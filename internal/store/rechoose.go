@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"errors"
 	"math"
 	"slices"
 
@@ -112,7 +111,7 @@ func (sh *Shard) namedSpan(key segment.Key, c *choice) segment.Range {
 // rechoose ends an entry. It chooses again around the unchosen samples, and tells readers what that has changed.
 func (sh *Shard) rechoose() {
 	list := sh.unchosen
-	if len(list) == 0 {
+	if len(list) == 0 && len(sh.beginnings) == 0 {
 		return
 	}
 	sh.unchosen = nil
@@ -130,6 +129,7 @@ func (sh *Shard) rechoose() {
 		sh.err = sh.rechooseFamily(joinWrites(list[:n]))
 		list = list[n:]
 	}
+	sh.reviewKin()
 }
 
 // rechooseFamily chooses again around some writes, or leaves that to reads.
@@ -156,7 +156,10 @@ func (sh *Shard) rechooseFamily(written familyWrites) error {
 		return sh.err
 	}
 	affected, err := f.loadAround(due.Range, int64(c.gap))
-	if errors.Is(err, errRemote) {
+	if err == nil {
+		err = f.choose(c.zeroFails, affected.MinT)
+	}
+	if isLeftToReads(err) {
 		sh.forgetChoice(f, written)
 		return sh.err
 	}
@@ -172,7 +175,6 @@ func (sh *Shard) rechooseFamily(written familyWrites) error {
 // reviseTurns chooses among what f has loaded, and tells readers what has changed.
 func (sh *Shard) reviseTurns(f *family, written familyWrites, affected segment.Range) {
 	c := written.list[0].choice
-	f.choose(c.zeroFails, affected.MinT)
 	for i := range f.members {
 		m := &f.members[i]
 		end := f.lastShown(i, affected)

@@ -28,12 +28,14 @@ import (
 //     unless its choice is postponed (postpone.go).
 //
 // choice.go keeps the turns of live series, rechoose.go changes them, and shown.go reads by them.
+// kin.go follows the series that replace each other.
 
 // replicaState is what a shard knows of replicas.
 type replicaState struct {
 	names      replicaNames
 	choices    []*choice                       // by the slot of a series or of any of its streams
 	histograms map[segment.Key]*histogramState // by bucketsKey
+	kin        map[uint64]*choice              // the head of each list, by kinKey
 	// outdated is Unknown where the turns of a metric's retired series may no longer hold. It is replaced, never changed.
 	outdated map[uint32]turn.List
 	weight   int64 // of the live streams beyond freeStreams

@@ -88,6 +88,10 @@ type Shard struct {
 	chosen      chosenParts
 	unchosen    []unchosen
 
+	beginnings   []beginnings
+	replacements replacements
+	kinWork      int // of the entry being applied
+
 	returned []uint32 // the slots that the entry being applied is the first to write since they came back
 }
 

@@ -323,7 +323,10 @@ func (sh *Shard) choosePart(m member, lset labels.Labels, in segment.Range, revi
 	if err := f.load(m, around); err != nil {
 		return nil, err
 	}
-	f.choose(dedup.ZeroFails(lset.Get(segment.NameLabel)), around.MinT)
+	f.kinLabels = lset
+	if err := f.choose(dedup.ZeroFails(lset.Get(segment.NameLabel)), around.MinT); err != nil {
+		return nil, err
+	}
 	var own turn.List
 	for i := range f.members {
 		turns := slices.Clone(f.turnsOf(i))

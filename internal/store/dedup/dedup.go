@@ -8,6 +8,7 @@
 //     the whole (histogram.go).
 //   - A sample yields to a stream that has missed no scrape there, or beside which it would count a scrape twice or
 //     make a counter fall (yield.go). A gap that the stream's jitter explains is no missed scrape (pace.go).
+//   - A series that another has replaced, as when a label changes, is not shown beside that one (kin.go).
 //
 // The stale markers that Tidemark guesses have streams of their own, and are added last (guess.go).
 //
@@ -19,8 +20,8 @@
 //
 // The store's caches rely on these properties, which properties_test.go checks on random input:
 //
-//  0. If only one rank has samples, all are shown.
-//  1. Whether a sample at t is shown depends only on the family's samples in [t-Reach, t+Reach], and
+//  0. If only one rank has samples, all are shown, unless one has been replaced.
+//  1. Whether a sample at t is shown depends only on the samples of the family and its kin in [t-Reach, t+Reach], and
 //     mostly on far fewer: see Affected (window.go).
 //  2. Most appends to a settled family have a known effect: see Lead (lead.go).
 package dedup
@@ -35,7 +36,7 @@ import (
 // Times and durations are in milliseconds.
 const (
 	// Version rises with every change to what is shown.
-	Version = 10
+	Version = 11
 	// Settled is how many gaps on each side of a sample tell its interval. So that many Steady ones settle what came before.
 	Settled = 10
 
@@ -58,6 +59,7 @@ type Stream struct {
 type Run struct {
 	Stream, From, To int
 	// Delay is 0, unless the run is one stale marker that is shown so long after its time. No stream has a sample there.
+	// A marker with a negative Delay is shown in place of the value before it.
 	Delay int64
 }
 
@@ -83,6 +85,9 @@ func ZeroFails(metric string) bool { return slices.Contains(ZeroFailing(), tenan
 
 // Chooser holds the memory that Choose reuses. The zero value is ready. It is not safe for concurrent use.
 type Chooser struct {
+	// Replaced, if set, reports whether any kin of the family's series i Replaces it at an Ending.
+	Replaced func(i int, e Ending) bool
+
 	family  []series
 	runs    [][]Run
 	from    int64     // the runs say nothing of earlier times
@@ -115,6 +120,7 @@ func (c *Chooser) ChooseFrom(family [][]Stream, zeroFails bool, from int64) [][]
 			c.markShown(s, rank, from)
 		}
 		c.runs[i] = s.insertDelayed(c.appendRuns(c.runs[i][:0], s), from)
+		c.runs[i] = c.endReplaced(c.runs[i], i, family[i])
 		c.runs[i] = insertGuesses(c.runs[i], family[i], from)
 	}
 	return c.runs

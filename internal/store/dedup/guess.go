@@ -43,7 +43,7 @@ func insertGuesses(runs []Run, streams []Stream, from int64) []Run {
 			if t < from || isRefuted(streams, t) {
 				continue
 			}
-			runs = insertGuess(runs, streams, Run{Stream: rank, From: i, To: i + 1})
+			runs = insertMarker(runs, streams, Run{Stream: rank, From: i, To: i + 1}, s.Role == Renamed)
 		}
 	}
 	return runs
@@ -56,15 +56,16 @@ func isRefuted(streams []Stream, t int64) bool {
 	})
 }
 
-func insertGuess(runs []Run, streams []Stream, guess Run) []Run {
-	t := streams[guess.Stream].T[guess.From]
+// insertMarker adds a run of one stale marker. If a sample is shown at its time, it takes that one's place or is left out.
+func insertMarker(runs []Run, streams []Stream, added Run, takesPlace bool) []Run {
+	t := streams[added.Stream].T[added.From] + added.Delay
 	at := sort.Search(len(runs), func(i int) bool { return streams[runs[i].Stream].T[runs[i].From]+runs[i].Delay > t })
 	if at == 0 {
-		return slices.Insert(runs, 0, guess)
+		return slices.Insert(runs, 0, added)
 	}
 	before, after := runs[at-1], runs[at-1]
 	earlier, isTaken := slices.BinarySearch(streams[before.Stream].T[before.From:before.To], t-before.Delay)
-	if isTaken && streams[guess.Stream].Role != Renamed {
+	if isTaken && !takesPlace {
 		return runs
 	}
 	before.To = before.From + earlier
@@ -72,6 +73,6 @@ func insertGuess(runs []Run, streams []Stream, guess Run) []Run {
 	if isTaken {
 		after.From++
 	}
-	parts := slices.DeleteFunc([]Run{before, guess, after}, func(r Run) bool { return r.From == r.To })
+	parts := slices.DeleteFunc([]Run{before, added, after}, func(r Run) bool { return r.From == r.To })
 	return slices.Replace(runs, at-1, at, parts...)
 }

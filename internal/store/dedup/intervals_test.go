@@ -2,7 +2,6 @@ package dedup_test
 
 import (
 	"errors"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -89,15 +88,4 @@ func TestKnownASlowScrapeLetsTheStandbysFailureShow(t *testing.T) {
 		broken = errors.New("up reads 0 although the preferred replica has missed no scrape")
 	}
 	knownbug.Open(t, "slow-scrape-shows-false-down", broken)
-}
-
-// a's scrape at 315 s has a series with a new label in place of the old, and b has yet to scrape.
-func TestKnownAChangedLabelShowsBothSeries(t *testing.T) {
-	old := shownOf(false, slices.Concat(counter(0, 300, 15), markerAt(315)), counter(7, 307, 15))
-	renamed := shownOf(false, counter(315, 315, 15), nil)
-	var broken error
-	if len(renamed) == 1 && !slices.Contains(timesOf(old), 315) {
-		broken = errors.New("a query at 315 s finds the old series and the new one")
-	}
-	knownbug.Open(t, "pair-label-change-breaks-joins", broken)
 }

@@ -17,21 +17,25 @@ type hostile struct {
 	zeroFails bool
 	every     int64
 	uneven    bool // scribble gives most gaps much jitter
+	replaces  bool // other series replace many of its Endings
 }
 
-const unevenSeed = 1 << 63
+const unevenSeed, replacedSeed = 1 << 63, 1 << 62
 
-// evenAndUnevenSeeds adds to seeds a quarter as many that are uneven.
+// evenAndUnevenSeeds adds to seeds a quarter as many that are uneven, and as many with Endings that are replaced.
 func evenAndUnevenSeeds(yield func(uint64) bool) {
 	for seed := range seeds {
 		if !yield(seed) || (seed%4 == 0 && !yield(seed|unevenSeed)) {
+			return
+		}
+		if seed%4 == 0 && !yield(seed|replacedSeed) {
 			return
 		}
 	}
 }
 
 func newHostile(seed uint64) *hostile {
-	h := &hostile{Rand: rand.New(rand.NewPCG(seed, 5)), uneven: seed >= unevenSeed}
+	h := &hostile{Rand: rand.New(rand.NewPCG(seed, 5)), uneven: seed >= unevenSeed, replaces: seed&replacedSeed != 0}
 	h.every = oneOf[int64](h, 200, 1000, 4000, 15_000, 60_000, 110_000, 300_000)
 	h.zeroFails = h.IntN(3) == 0
 	h.family = make([][]Stream, oneOf(h, 1, 1, 2, 3))
@@ -81,7 +85,8 @@ type pick struct {
 // shown returns the picks of each series within a span, and requires that they ascend strictly.
 func (h *hostile) shown(t *testing.T, family [][]Stream, within span) [][]pick {
 	picks := make([][]pick, len(family))
-	for i, runs := range new(Chooser).Choose(family, h.zeroFails) {
+	c := Chooser{Replaced: func(_ int, e Ending) bool { return h.replaces && (e.Since+e.T)%7 < 4 }}
+	for i, runs := range c.Choose(family, h.zeroFails) {
 		last := int64(-never)
 		for _, run := range runs {
 			for _, at := range family[i][run.Stream].T[run.From:run.To] {

@@ -84,6 +84,7 @@ func Affected(family [][]Stream, t int64) (from, needed int64) {
 	if from <= t-sampleReach { // A stream has so few samples that one may be lone.
 		from = earliest
 	}
+	from = max(earliest, earliestDelayed(family, from)) // A marker may be waiting together with a later one.
 	needed = sampleExtent().back(family, earliestDelayed(family, from))
 	if needed <= from-sampleReach {
 		return from, from - Reach

@@ -188,33 +188,56 @@ func Shown(samples []Sample) map[string][]Sample {
 		families[family][series][s.Replica] = append(families[family][series][s.Replica], s)
 		named[s.Replica] = true
 	}
+	replicas := slices.Sorted(maps.Keys(named))
+	kin := map[string][][]dedup.Stream{}
+	for _, family := range families {
+		for _, series := range family {
+			streams, lset := streamsOf(series, replicas)
+			if replicas[0] == "" {
+				streams[0] = dedup.Stream{}
+			}
+			if shared, ok := dedup.KinOf(lset); ok {
+				kin[shared.String()] = append(kin[shared.String()], streams)
+			}
+		}
+	}
 	shown := map[string][]Sample{}
 	for _, family := range families {
-		chooseFamily(shown, family, slices.Sorted(maps.Keys(named)))
+		chooseFamily(shown, family, replicas, kin)
 	}
 	return shown
 }
 
-func chooseFamily(shown map[string][]Sample, family map[string]map[string][]Sample, replicas []string) {
+// streamsOf sorts each replica's samples of a series, and drops repeats.
+func streamsOf(series map[string][]Sample, replicas []string) (streams []dedup.Stream, lset labels.Labels) {
+	for _, replica := range replicas {
+		list := series[replica]
+		slices.SortFunc(list, func(a, b Sample) int { return cmp.Compare(a.T, b.T) })
+		list = slices.CompactFunc(list, func(a, b Sample) bool { return a.T == b.T })
+		series[replica] = list
+		stream := dedup.Stream{Role: dedup.RoleOf(replica)}
+		for _, s := range list {
+			stream.T = append(stream.T, s.T)
+			stream.V = append(stream.V, s.V)
+			lset = s.Labels
+		}
+		streams = append(streams, stream)
+	}
+	return streams, lset
+}
+
+func chooseFamily(shown map[string][]Sample, family map[string]map[string][]Sample, replicas []string, kin map[string][][]dedup.Stream) {
 	names := slices.Sorted(maps.Keys(family))
 	streams := make([][]dedup.Stream, len(names))
-	var metric string
+	var lset labels.Labels
 	for i, name := range names {
-		for _, replica := range replicas {
-			list := family[name][replica]
-			slices.SortFunc(list, func(a, b Sample) int { return cmp.Compare(a.T, b.T) })
-			list = slices.CompactFunc(list, func(a, b Sample) bool { return a.T == b.T })
-			family[name][replica] = list
-			stream := dedup.Stream{Role: dedup.RoleOf(replica)}
-			for _, s := range list {
-				stream.T = append(stream.T, s.T)
-				stream.V = append(stream.V, s.V)
-				metric = s.Labels.Get("__name__")
-			}
-			streams[i] = append(streams[i], stream)
-		}
+		streams[i], lset = streamsOf(family[name], replicas)
 	}
-	for i, runs := range new(dedup.Chooser).Choose(streams, dedup.ZeroFails(metric)) {
+	shared, _ := dedup.KinOf(lset)
+	chooser := dedup.Chooser{Replaced: func(_ int, e dedup.Ending) bool {
+		return slices.ContainsFunc(kin[shared.String()], func(other []dedup.Stream) bool { return dedup.Replaces(other, e) })
+	}}
+	for i, runs := range chooser.Choose(streams, dedup.ZeroFails(lset.Get("__name__"))) {
 		for _, run := range runs {
 			for _, s := range family[names[i]][replicas[run.Stream]][run.From:run.To] {
 				s.T += run.Delay

@@ -22,7 +22,7 @@ const (
 	Nobody
 	// Unknown has the turn where the choice must be made again.
 	Unknown
-	// Ended has the turn for each millisecond at which a delayed stale marker is shown. No stream holds that.
+	// Ended has the turn for each millisecond at which a stale marker of another time is shown. No stream holds that.
 	Ended
 	// FirstNamed is the least hash of a name.
 	FirstNamed
@@ -51,6 +51,9 @@ func (l List) index(t int64) int {
 	}
 	return i
 }
+
+// At returns who has the turn at t.
+func (l List) At(t int64) Replica { return l[l.index(t)].Replica }
 
 // Only returns the replica whose turn includes all of [mint, maxt], if there is one and it has a stream.
 func (l List) Only(mint, maxt int64) (Replica, bool) {
@@ -129,10 +132,11 @@ func (l List) Forget(mask List) List {
 }
 
 // ForgetEnds returns l with Unknown for Ended. Any other turn shows nothing once its samples are deleted, but that one would.
+// So it does for the time in which the marker was waiting, since what is shown there depends on other series.
 func (l List) ForgetEnds() List {
 	for p := range l.Within(math.MinInt64, math.MaxInt64) {
 		if p.Replica == Ended {
-			l = l.Replace(p.MinT, p.MaxT, Always(Unknown))
+			l = l.Replace(max(p.MinT, math.MinInt64+dedup.LongestDelay)-dedup.LongestDelay, p.MaxT, Always(Unknown))
 		}
 	}
 	return l
@@ -158,7 +162,7 @@ func FromRuns(scratch List, runs []dedup.Run, streams []dedup.Stream, replicas [
 	l := append(scratch[:0], Turn{math.MinInt64, first})
 	for i, run := range runs {
 		times := streams[run.Stream].T
-		if run.Delay > 0 {
+		if run.Delay != 0 {
 			at := times[run.From] + run.Delay
 			l = l.then(at, Ended).then(at+1, Nobody)
 			continue

@@ -1,0 +1,145 @@
+package dedup
+
+import (
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+)
+
+// When a label changes, one scrape ends a series and begins another. The old series alone cannot tell that from a failed scrape, so
+// the Chooser asks its caller about the series' kin. Two things then keep the old series from showing beside the new one:
+//
+//   - A stale marker that is waiting for another replica is shown at its own time too.
+//   - A series that lasted for one scrape of a standby, between two of a better replica, has a stale marker in place of its sample.
+
+// KinReach is how long before a value an earlier one keeps it from being a beginning.
+const KinReach = sampleReach
+
+// KinLabels lists the labels that a series shares with its kin. Placement keeps kin on one shard, unless it divides a source by all labels.
+func KinLabels() []string {
+	return []string{model.MetricNameLabel, model.InstanceLabel, model.JobLabel, "pod"}
+}
+
+// KinOf returns a series' KinLabels. One with neither an instance nor a pod has no kin.
+func KinOf(lset labels.Labels) (kin labels.Labels, ok bool) {
+	if !lset.Has(model.InstanceLabel) && !lset.Has("pod") {
+		return labels.EmptyLabels(), false
+	}
+	return labels.NewBuilder(lset).Keep(KinLabels()...).Labels(), true
+}
+
+// An Ending is a replica's stale marker at T. What is shown at Since depends on whether a series of the kin Replaces it.
+// Since is T, or else the time of the only value before the marker.
+type Ending struct {
+	Rank     int
+	Since, T int64
+}
+
+// Replaces reports whether a series begins in the scrape of an Ending. If the Ending is about a value, a better replica must have
+// begun the series after that value too. streams has only named replicas, and e.Rank is an index into it.
+func Replaces(streams []Stream, e Ending) bool {
+	if !streams[e.Rank].beginsWithin(span{e.T, e.T}) {
+		return false
+	}
+	beganSince := func(better Stream) bool { return better.beginsWithin(span{e.Since + 1, e.T}) }
+	return e.Since == e.T || slices.ContainsFunc(streams[:e.Rank], beganSince)
+}
+
+func (s Stream) beginsWithin(times span) bool {
+	i, _ := slices.BinarySearch(s.T, times.from)
+	for ; i < len(s.T) && s.T[i] <= times.to; i++ {
+		if s.begins(i) {
+			return true
+		}
+	}
+	return false
+}
+
+// begins reports whether sample i is a value that does not follow another within KinReach.
+func (s Stream) begins(i int) bool {
+	if value.IsStaleNaN(s.V[i]) {
+		return false
+	}
+	return i == 0 || value.IsStaleNaN(s.V[i-1]) || s.T[i]-s.T[i-1] > KinReach
+}
+
+// Endings returns all that Choose may ask Replaced about a series. Each depends only on the samples within DelayedReach.
+func (c *Chooser) Endings(streams []Stream, zeroFails bool) []Ending {
+	c.load([][]Stream{streams}, zeroFails)
+	return c.family[0].endings(allTimes().from)
+}
+
+// endings returns those whose Since is from a time on.
+func (s series) endings(from int64) (list []Ending) {
+	for rank := range s {
+		own := &s[rank]
+		for _, i := range own.markers {
+			if own.T[i] < from {
+				continue
+			}
+			if s.isBrief(rank, i-1) && own.T[i-1] >= from {
+				list = append(list, Ending{rank, own.T[i-1], own.T[i]})
+			}
+		}
+	}
+	for _, delayed := range s.insertDelayed(nil, from) {
+		t := s[delayed.Stream].T[delayed.From]
+		waiting := span{max(from, t+delayed.Delay-LongestDelay), t}
+		for rank := range s { // With three replicas, an earlier marker may be waiting too.
+			if last := s[rank].after(t) - 1; s[rank].is(last, marker, waiting) && !s.hasValueIn(span{s[rank].T[last], t}) {
+				list = append(list, Ending{rank, s[rank].T[last], s[rank].T[last]})
+			}
+		}
+	}
+	return list
+}
+
+// isBrief reports whether sample i, which a stale marker follows, is the only value of an appearance that no better stream has.
+// No other stream may have the series on both sides of it.
+func (s series) isBrief(rank, i int) bool {
+	own := &s[rank]
+	if i < 0 || !own.begins(i) || own.gapBefore(i+1) > LongestDelay {
+		return false
+	}
+	window := s.windowOf(rank, i)
+	for k := range s {
+		other := &s[k]
+		next := other.after(own.T[i])
+		if k < rank && (other.isValue(next-1, window) || other.isValue(next, span{own.T[i], own.T[i+1]})) {
+			return false
+		}
+		if other.isValue(next-1, window) && other.isValue(next, window) {
+			return false
+		}
+	}
+	return true
+}
+
+func (tr *track) isValue(i int, window span) bool { return tr.has(i, window) && tr.kinds[i] != marker }
+
+func (s series) hasValueIn(times span) bool {
+	for rank := range s {
+		for i := s[rank].after(times.from - 1); s[rank].has(i, times); i++ {
+			if s[rank].kinds[i] != marker {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// endReplaced gives series i a stale marker at the Since of each of its Endings that has been replaced.
+func (c *Chooser) endReplaced(runs []Run, i int, streams []Stream) []Run {
+	if c.Replaced == nil {
+		return runs
+	}
+	for _, e := range c.family[i].endings(c.from) {
+		if c.Replaced(i, e) {
+			at := c.family[i][e.Rank].after(e.T) - 1
+			runs = insertMarker(runs, streams, Run{Stream: e.Rank, From: at, To: at + 1, Delay: e.Since - e.T}, true)
+		}
+	}
+	return runs
+}

@@ -1,0 +1,189 @@
+package store_test
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/knownbug"
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/storetest"
+)
+
+// versions returns a replica's scrapes, 15 s apart from a second on, of a target that has one series at a time.
+// Each character is the series' version in one scrape, "!" is a scrape that fails, and " " one that is missed.
+func versions(replica string, from int64, seen string) (list []storetest.Sample) {
+	had := '!'
+	for i, version := range seen {
+		add := func(version rune, v float64) {
+			if version != '!' {
+				lset := labels.FromStrings("__name__", "info", "instance", "0", "version", string(version))
+				list = append(list, storetest.Sample{Labels: lset, Replica: replica, T: 1e9 + (from+15*int64(i))*1000, V: v})
+			}
+		}
+		if version == ' ' {
+			continue
+		}
+		if version != had {
+			add(had, staleMarker)
+		}
+		add(version, 1)
+		had = version
+	}
+	return list
+}
+
+func byTime(lists ...[]storetest.Sample) []storetest.Sample {
+	return slices.SortedStableFunc(slices.Values(slices.Concat(lists...)), func(a, b storetest.Sample) int { return cmp.Compare(a.T, b.T) })
+}
+
+// checkOneSeries checks that an instant selector finds exactly one series at each second of a range.
+func checkOneSeries(t *testing.T, sh *storetest.Shard, from, to int64) error {
+	found, err := sh.Select(nil, nil, math.MinInt64, math.MaxInt64)
+	require.NoError(t, err)
+	counts := map[int64]int{}
+	for _, s := range found {
+		var got store.Samples
+		require.NoError(t, sh.Load(s, math.MinInt64, to, &got))
+		for at := from; at <= to; at += 1000 {
+			if next, _ := slices.BinarySearch(got.T, at+1); next > 0 && !math.IsNaN(got.V[next-1]) {
+				counts[at]++
+			}
+		}
+	}
+	for at := from; at <= to; at += 1000 {
+		if counts[at] != 1 {
+			return fmt.Errorf("at %d s, a query about %d s finds %d series", (to-1e9)/1000, (at-1e9)/1000, counts[at])
+		}
+	}
+	return nil
+}
+
+// playScrapes sends each sample in an entry of its own, and calls checkOneSeries after each scrape.
+func playScrapes(t *testing.T, sh *storetest.Shard, sent []storetest.Sample) (err error) {
+	for i, s := range sent {
+		sh.Send(storetest.Request{Samples: []storetest.Sample{s}})
+		if i+1 < len(sent) && sent[i+1].T > s.T {
+			err = cmp.Or(err, checkOneSeries(t, sh, 1e9+15_000, sent[i+1].T-1))
+		}
+	}
+	return err
+}
+
+func TestAChangedLabelNeverShowsBothSeries(t *testing.T) {
+	const old = "111111111111"
+	for name, sent := range map[string][]storetest.Sample{
+		"a is first":       byTime(versions("a", 0, old+"222"), versions("b", 7, old+"222")),
+		"b is first":       byTime(versions("a", 0, old+"122"), versions("b", 7, old+"222")),
+		"in step":          byTime(versions("a", 0, old+"222"), versions("b", 0, old+"222")),
+		"and back":         byTime(versions("a", 0, old+"1222112222"), versions("b", 7, old+"2222122222")),
+		"a has just died":  byTime(versions("a", 0, old+"1"), versions("b", 7, old+"22222")),
+		"b has just died":  byTime(versions("a", 0, old+"22222"), versions("b", 7, old)),
+		"three replicas":   byTime(versions("a", 0, old+"122"), versions("b", 4, old+"222"), versions("c", 9, old+"222")),
+		"a's scrape fails": byTime(versions("a", 0, old+"!11"), versions("b", 7, old+"111")),
+		"b's scrape fails": byTime(versions("a", 0, old+"111"), versions("b", 7, old+"!11")),
+	} {
+		require.NoError(t, playScrapes(t, storetest.New(t), sent), "%s, markers first", name)
+		slices.Reverse(sent)
+		require.NoError(t, playScrapes(t, storetest.New(t), byTime(sent)), "%s, markers last", name)
+	}
+}
+
+func TestAValueThatOnlyTheStandbySawIsNotShownBesideTheNext(t *testing.T) {
+	for _, before := range []string{"111", "!!!"} {
+		sh := storetest.New(t)
+		sh.Send(storetest.Request{Samples: byTime(versions("a", 0, before+"333"), versions("b", 7, before[1:]+"2333"))})
+		require.NoError(t, checkOneSeries(t, sh, 1e9+45_000, 1e9+80_000))
+	}
+}
+
+func TestKnownALabelThatChangesTwiceInAnIntervalShowsTwoSeries(t *testing.T) {
+	for _, seen := range [][2]string{{"11133", "11233"}, {"11111", "11211"}, {"11211", "11111"}} {
+		knownbug.Open(t, "pair-label-change-breaks-joins", playScrapes(t, storetest.New(t), byTime(versions("a", 0, seen[0]), versions("b", 7, seen[1]))))
+	}
+}
+
+func TestKnownAChangedLabelWithNoInstanceShowsBothSeries(t *testing.T) {
+	sent := byTime(versions("a", 0, "11122"), versions("b", 7, "11122"))
+	for i := range sent {
+		sent[i].Labels = labels.NewBuilder(sent[i].Labels).Del("instance").Labels()
+	}
+	knownbug.Open(t, "pair-label-change-breaks-joins", playScrapes(t, storetest.New(t), sent))
+}
+
+// A label changes often, and replicas fail and stay away. Samples come in nearly any order, and versions are deleted.
+func TestSeriesThatReplaceEachOtherShowWhatTheFunctionChooses(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		m := newPairModel(t, seed)
+		if seed%3 == 0 {
+			m.bucket = new(storetest.Bucket)
+			m.bucket.Attach(m.peer)
+			m.bucket.Attach(m.Store)
+		}
+		sc := storetest.Scrapes{Replicas: [][]string{{"a", "b"}, {"a", "b"}, {"a", "b", "c"}, {"", "a", "b"}}[seed%4], Interval: 15_000, Start: 1e9, Count: 40}
+		sent := m.changingVersions(sc)
+		for range m.rng.IntN(3) * m.rng.IntN(40) {
+			i := m.rng.IntN(len(sent))
+			j := min(i+m.rng.IntN(2<<m.rng.IntN(7)), len(sent)-1)
+			sent[i], sent[j] = sent[j], sent[i]
+		}
+		for len(sent) > 0 {
+			n := min(1+m.rng.IntN(2), len(sent))
+			m.sendAndCheckNews(storetest.Request{Samples: sent[:n]})
+			sent = sent[n:]
+			m.disturb(sc)
+			if m.rng.IntN(60) == 0 {
+				m.deleteAVersion(sc)
+			}
+			m.checkReads(sc)
+		}
+	})
+}
+
+func (m *pairModel) changingVersions(sc storetest.Scrapes) (sent []storetest.Sample) {
+	n := len(sc.Replicas)
+	seen, awayUntil := make([]string, n), make([]int, n)
+	version, rarity := "0", 2<<m.rng.IntN(4)
+	for i := range n * sc.Count {
+		if m.rng.IntN(rarity) == 0 {
+			version = strconv.Itoa(m.rng.IntN(8))
+		}
+		switch fault := m.rng.IntN(30); {
+		case i < awayUntil[i%n]:
+			seen[i%n] += " "
+		case fault == 0:
+			seen[i%n] += "!"
+		case fault == 1:
+			awayUntil[i%n] = i + 2<<m.rng.IntN(6)
+			fallthrough
+		default:
+			seen[i%n] += version
+		}
+	}
+	for i, replica := range sc.Replicas {
+		sent = byTime(sent, versions(replica, int64(i)*4, seen[i]))
+	}
+	return sent
+}
+
+// deleteAVersion spares the one that was sent last.
+func (m *pairModel) deleteAVersion(sc storetest.Scrapes) {
+	version := m.sent[m.rng.IntN(len(m.sent))].Labels.Get("version")
+	if version == m.sent[len(m.sent)-1].Labels.Get("version") {
+		return
+	}
+	mint, maxt := m.randomRange(sc)
+	selector := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "version", version)}
+	m.Entry((&batch.Deletion{MinT: mint, MaxT: maxt, Selectors: [][]*labels.Matcher{selector}}).Append(nil))
+	m.sent = slices.DeleteFunc(m.sent, func(s storetest.Sample) bool {
+		return mint <= s.T && s.T <= maxt && s.Labels.Get("version") == version
+	})
+	m.choose()
+}
