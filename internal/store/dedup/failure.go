@@ -8,7 +8,7 @@ import (
 
 const (
 	// LongestDelay is how long after its own time a stale marker can be shown.
-	LongestDelay = histogramReach
+	LongestDelay = 2*longestBeat + 2*batchDelay
 	// longestScrape is Prometheus' default timeout. A success can be sent that much later than a failure with the same timestamp.
 	longestScrape = 10_000
 )
@@ -23,11 +23,32 @@ func (s series) stands(rank, i int, window span) bool {
 		return false
 	}
 	for other := range s {
-		if other != rank && s[other].succeededAt(own.T[i], own.interval(i, window), window) {
+		if other == rank {
+			continue
+		}
+		if s[other].succeededAt(own.T[i], own.interval(i, window), window) {
+			return false
+		}
+		if own.kinds[i] == marker && s[other].goesOnInTime(own.T[i], window) {
 			return false
 		}
 	}
 	return s.clock(window) >= s.due(rank, i, window)
+}
+
+// goesOnInTime reports whether the stream has a success on each side of a stale marker at t, and the second came before the marker
+// was due. If recent gaps are off the scraper's grid it may come later, since those are a target's own timestamps.
+func (tr *track) goesOnInTime(t int64, window span) bool {
+	next := tr.after(t)
+	if !tr.is(next-1, success, window) || !tr.is(next, success, window) || !tr.has(next-2, window) {
+		return false
+	}
+	gap, interval := tr.gapBefore(next), tr.interval(next-1, window)
+	isOffGrid := func(gap int64) bool { return !isMultiple(gap, interval) }
+	if interval == 0 || !slices.ContainsFunc(tr.appendGaps(make([]int64, 0, Settled), next, -1, window), isOffGrid) {
+		return gap <= Patience(interval)+longestScrape
+	}
+	return gap <= interval+2*oldestMeasurement
 }
 
 // due returns when a failure is believed: once the next sample is overdue of every replica that did better in its last.
@@ -48,12 +69,27 @@ func (s series) due(rank, i int, window span) int64 {
 		}
 		interval := cmp.Or(other.interval(last, window), own.interval(i, window))
 		patience := max(Patience(interval), other.paceAt(last, window).Allowance)
-		due = max(due, other.T[last]+patience+longestScrape)
+		scrape := int64(longestScrape)
+		if own.keepsFailingBeside(i, other.T[last], window) {
+			scrape = max(scrape, min(interval, longestInterval))
+		}
+		due = max(due, other.T[last]+patience+scrape)
 	}
 	if own.kinds[i] == marker {
 		return min(due, t+LongestDelay)
 	}
 	return due
+}
+
+// keepsFailingBeside reports whether sample i is a 0, as the stream's have been since before another replica's last success.
+// Such a 0 says nothing new about the target, so it waits for as long as the other's scrape can take: a whole interval.
+func (tr *track) keepsFailingBeside(i int, succeeded int64, window span) bool {
+	for ; tr.is(i, zero, window); i-- {
+		if tr.T[i] <= succeeded {
+			return true
+		}
+	}
+	return false
 }
 
 // clock returns the time of the series' newest sample that is not beyond the window.

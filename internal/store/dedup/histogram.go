@@ -144,29 +144,33 @@ func (c *Chooser) hasMoreBuckets(rank int, sc scrape, buckets []series) bool {
 		if found && own.kinds[i] == success && !otherHas() {
 			return false
 		}
-		if !found && !more && other.has(other.after(sc.t)-1, window) {
+		last := other.after(sc.t) - 1
+		exists := other.isValue(last, window) || (other.has(last, window) && own.isValue(i-1, window))
+		if !found && !more && exists {
 			more = own.hasMissed(i, other, window) && otherHas()
 		}
 	}
 	return more
 }
 
-// scrapedAt reports whether the stream succeeded at t, or did so within half an interval before t and then lost the series.
+// scrapedAt reports whether the stream succeeded at t, or within half an interval of it.
 func (tr *track) scrapedAt(t, interval int64, window span) bool {
 	last := tr.after(t) - 1
 	if tr.is(last, success, window) && tr.is(last+1, marker, window) {
 		return t-tr.T[last] < tr.T[last+1]-t
 	}
-	return tr.succeededAt(t, interval, window)
+	near := window.within(spanAround(t, interval/2))
+	return tr.is(last, success, near) || tr.is(last+1, success, near) || tr.succeededAt(t, interval, window)
 }
 
-// hasMissed reports whether a scrape that the stream lacks just before sample i will not come. Either the stream has gone on
+// hasMissed reports whether a scrape that the stream lacks just before sample i will not come. Either the stream has begun later, or gone on
 // after a gap that is out of step, or it has ended and the other no longer waits for it.
 func (tr *track) hasMissed(i int, other *track, window span) bool {
 	hasGap := func(i int) bool { return tr.has(i-1, window) && tr.has(i, window) }
 	keepsStep := func(i int) bool { return hasGap(i-1) && hasGap(i) && Steady(tr.gapBefore(i-1), tr.gapBefore(i)) }
 	if tr.has(i, window) {
-		return hasGap(i) && !keepsStep(i) && !keepsStep(i+1)
+		beginsInStep := !hasGap(i-1) && keepsStep(i+1)
+		return !keepsStep(i) && !beginsInStep
 	}
 	if hasGap(i - 1) {
 		return !other.waitsFor(tr.T[i-1], tr.gapBefore(i-1), window)

@@ -10,14 +10,15 @@ func (tr *track) interval(i int, window span) int64 {
 	if tr.keepsStepFrom(i, window) {
 		return tr.gapBefore(i)
 	}
-	before := tr.appendGaps(make([]int64, 0, Settled), i, -1, window)
+	before := tr.appendGaps(make([]int64, 0, Settled+1), i, -1, window)
 	after := tr.appendGaps(make([]int64, 0, Settled), i+1, +1, window)
 	// One gap alone may be a hole.
 	switch {
 	case len(before) < 2 && len(after) < 2:
 		return typicalGap(append(before, after...))
 	case len(before) < 2:
-		return intervalAtStart(append(before, after[0])[0], after)
+		inOrder := append(before, after...)
+		return intervalAtStart(inOrder, typicalGap(after))
 	case len(after) < 2:
 		return typicalGap(before)
 	}
@@ -40,13 +41,16 @@ func (tr *track) keepsStepFrom(i int, window span) bool {
 	return true
 }
 
-// intervalAtStart lets a stream's first gap stand for the side that is missing, unless it looks like missed scrapes.
-func intervalAtStart(first int64, after []int64) int64 {
-	typical := typicalGap(after)
-	if isMultiple(first, typical) {
-		return typical
+// intervalAtStart lets a stream's first gap stand for the side that is missing, unless it looks like missed scrapes. Those leave
+// all gaps on the grid of the interval, and seldom repeat a gap of over two.
+func intervalAtStart(gaps []int64, typical int64) int64 {
+	first := gaps[0]
+	repeats := isMultiple(first, gaps[1]) && isMultiple(gaps[1], first)
+	offGrid := slices.ContainsFunc(gaps, func(gap int64) bool { return !isMultiple(gap, typical) })
+	if offGrid || (repeats && 2*first > 5*typical) {
+		return max(first, typical)
 	}
-	return max(first, typical)
+	return typical
 }
 
 // appendGaps appends the gaps that end at up to Settled samples, from sample i on in the direction of step.

@@ -2,6 +2,7 @@ package dedup_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -80,12 +81,37 @@ func TestKnownScrapesOverAnHourApartCanCountTwice(t *testing.T) {
 	knownbug.Open(t, "pair-half-hourly-doubled", broken)
 }
 
-// a's scrape of 600 s takes 40 s, and is yet to be sent.
-func TestKnownASlowScrapeLetsTheStandbysFailureShow(t *testing.T) {
-	shown := shownOf(true, valued(1, counter(0, 540, 60)), valued(0, counter(20, 620, 60)))
-	var broken error
-	if shown[len(shown)-1].v == 0 {
-		broken = errors.New("up reads 0 although the preferred replica has missed no scrape")
+// a's scrapes take up to a whole interval and a batch's delay. b cannot reach the target, and its 0s come at once.
+func TestASlowScrapeHidesTheStandbysLastingFailure(t *testing.T) {
+	for _, every := range []float64{15, 60, 300} {
+		for offset := 1.0; offset < every; offset += every / 15 {
+			now := 11*every + 4.9
+			shown := shownOf(true, valued(1, counter(0, 9*every, every)), valued(0, counter(offset, now, every)))
+			require.Equal(t, valued(1, counter(0, 9*every, every)), shown, "every %g s, %g s apart", every, offset)
+		}
 	}
-	knownbug.Open(t, "slow-scrape-shows-false-down", broken)
+}
+
+// b's first scrape that is not also a's last one is in answers once b has made two more.
+func TestAFailingStandbyTakesOverWithinTwoIntervals(t *testing.T) {
+	for _, every := range []float64{15, 60, 300, 900} {
+		for offset := every / 2; offset < every*3/2; offset += every / 15 {
+			first := 9*every + offset + 0.1
+			b := valued(0, counter(offset+0.1, first+2*every+1, every))
+			shown := shownOf(true, valued(1, counter(0, 9*every, every)), b)
+			require.Contains(t, shown, b[9], "every %g s, %g s apart", every, offset)
+		}
+	}
+}
+
+// a misses one scrape, and jitter moves each of the four samples around the hole.
+func TestAStandbyHalfAnIntervalAwayFillsAHole(t *testing.T) {
+	for jitter := range 256 {
+		a := slices.Delete(counter(0, 450, 15), 15, 16)
+		b := counter(7.5, 450, 15)
+		for k, p := range []*point{&a[14], &b[14], &b[15], &a[15]} {
+			p.t += float64(jitter>>(2*k)&3) / 500
+		}
+		require.Greater(t, len(shownOf(false, a, b)), len(a), "jitter %08b", jitter)
+	}
 }

@@ -103,7 +103,7 @@ func (s series) isBrief(rank, i int) bool {
 	if i < 0 || !own.begins(i) || own.gapBefore(i+1) > LongestDelay {
 		return false
 	}
-	window := s.windowOf(rank, i)
+	window := s.windowOf(rank, i).within(spanAround(own.T[i], sampleReach))
 	for k := range s {
 		other := &s[k]
 		next := other.after(own.T[i])

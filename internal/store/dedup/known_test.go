@@ -1,27 +1,30 @@
 package dedup
 
 import (
-	"cmp"
 	"errors"
 	"testing"
 
 	"harborline.example/tidemark/internal/knownbug"
 )
 
-// A replica restarts between two requests, and within two scrapes it also loses the target, misses a scrape or changes its interval.
-func TestKnownATornScrapeBesideASecondTroubleIsShown(t *testing.T) {
-	for _, seed := range []uint64{4843, 5878, 8084, 11443, 14646} {
+// tornWorlds lists those of the first 4,000 in which a deletion leaves part of a replica's first scrape, and no other has the
+// missing buckets just before it. That cannot be told from a histogram that gains buckets.
+func tornWorlds() []uint64 { return []uint64{254, 637, 1918, 3102, 3189} }
+
+func TestKnownATornFirstScrapePassesForFewerBuckets(t *testing.T) {
+	for _, seed := range tornWorlds() {
 		w := worldOf(seed)
 		knownbug.Open(t, "pair-torn-histogram", w.checkWhole(w.shown(never, 1, 2, 3)))
 	}
 }
 
-// In the first world the interval falls from 30 to 5 s. In the second, both replicas miss every other scrape for a while.
+// misjudgedWorlds lists those of the first 4,000 in which a new interval cannot be told from missed scrapes. In the first two
+// it falls just after a series' first scrape. In the others, all replicas miss every other scrape for a while.
+func misjudgedWorlds() []uint64 { return []uint64{764, 2222, 678, 739, 806, 1010, 1054, 1903, 2158} }
+
 func TestKnownANewIntervalAndMissedScrapesCanBeMistaken(t *testing.T) {
-	for _, seed := range []uint64{2201, 1054} {
-		w := worldOf(seed)
-		shown := w.shown(never, 1)[0]
-		knownbug.Open(t, "pair-interval-misjudged", cmp.Or(w.checkOnce(shown), w.checkNoLoss(shown, 1)))
+	for _, seed := range misjudgedWorlds() {
+		knownbug.Open(t, "pair-interval-misjudged", worldOf(seed).checkScrapes())
 	}
 }
 
@@ -36,8 +39,23 @@ func TestKnownTheLastScrapeOfAPairThatHasStoppedCanStayHidden(t *testing.T) {
 	knownbug.Open(t, "pair-last-scrape-hidden", err)
 }
 
-// a's last 0 is refuted, and each of b's 1s beside it is within half an interval of another sample of a.
-func TestKnownAScrapeHalfAnIntervalFromARefutedFailureStaysHidden(t *testing.T) {
-	w := outages(18100, 0)
-	knownbug.Open(t, "pair-half-interval-hidden", w.checkOutages(w.shown(never, 0)[0]))
+// The interval is 15 s. With one of a minute, these would be one scrape.
+func TestKnownTwoReplicasOnlySamplesPassForOneScrape(t *testing.T) {
+	a, b := Stream{T: []int64{0}, V: []float64{1}}, Stream{T: []int64{40_000}, V: []float64{1}}
+	var err error
+	if runs := new(Chooser).Choose([][]Stream{{a, b}}, false)[0]; len(runs) == 1 {
+		err = errors.New("the scrape at 40 s is not shown")
+	}
+	knownbug.Open(t, "pair-histories-alike", err)
+}
+
+// b has died, and then the target. With b alive and its scrape of 16 s on the way, the 0 would be false.
+func TestKnownATrueZeroWaitsForAReplicaThatHasJustDied(t *testing.T) {
+	a := Stream{T: []int64{-15_000, 0, 15_000}, V: []float64{1, 1, 0}}
+	b := Stream{T: []int64{-14_000, 1000}, V: []float64{1, 1}}
+	var err error
+	if runs := new(Chooser).Choose([][]Stream{{a, b}}, true)[0]; runs[0].To < len(a.T) {
+		err = errors.New("up reads 1 although the only replica's scrape has failed")
+	}
+	knownbug.Open(t, "pair-histories-alike", err)
 }

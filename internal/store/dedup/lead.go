@@ -44,7 +44,7 @@ func (c *Chooser) unevenLead(rank int) (Lead, bool) {
 		first--
 	}
 	since := max(c.from, own.T[first])
-	if s[:rank].clock(allTimes()) >= since-sampleReach { // Uneven gaps change the interval by which the stream yields to better ones.
+	if s[:rank].clock(allTimes()) >= since-sparseReach { // Uneven gaps change the interval by which the stream yields to better ones.
 		return Lead{}, false
 	}
 	pace := own.paceAt(last, allTimes())

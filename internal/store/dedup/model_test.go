@@ -134,24 +134,43 @@ func (w *world) checkFailures(shown []sent, series int) error {
 	return nil
 }
 
-// A new interval cannot always be told from missed scrapes, so a few worlds have a scrape doubled or hidden.
+// checkScrapes is checkOnce and checkNoLoss for each series.
+func (w *world) checkScrapes() (err error) {
+	for series := range targetSeries {
+		shown := w.shown(never, series)[0]
+		err = cmp.Or(err, w.checkOnce(shown), w.checkNoLoss(shown, series))
+	}
+	return err
+}
+
 func TestRealSenders(t *testing.T) {
 	t.Parallel()
-	misjudged := uint64(0)
 	for seed := range seeds {
 		w := worldOf(seed)
-		var err error
 		for series := range targetSeries {
 			shown := w.shown(never, series)[0]
 			assert.NoError(t, cmp.Or(w.checkRises(shown), w.checkFailures(shown, series)), "seed %d", seed)
-			err = cmp.Or(err, w.checkOnce(shown), w.checkNoLoss(shown, series))
 		}
-		if err != nil {
-			misjudged++
-			t.Logf("seed %d, troubles %016b, every %d then %d ms: %v", seed, w.has, w.first, w.second, err)
+		if !slices.Contains(misjudgedWorlds(), seed) {
+			assert.NoError(t, w.checkScrapes(), "seed %d, troubles %016b, every %d then %d ms", seed, w.has, w.first, w.second)
 		}
 	}
-	assert.Less(t, misjudged*4000, *worlds*24, "%d worlds of %d", misjudged, *worlds)
+}
+
+// A longer interval looks like missed scrapes until some have come, so those worlds are left to TestRealSenders.
+func TestNoScrapeCountsTwiceWhileSamplesArrive(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds {
+		w := worldOf(seed)
+		if w.has&intervalChanges != 0 {
+			continue
+		}
+		r := rand.New(rand.NewPCG(seed, 10))
+		for range 8 {
+			now := 20*w.first + 30_000 + r.Int64N(14*w.first+50_000)
+			assert.NoError(t, w.checkOnce(w.shown(now, r.IntN(2))[0]), "seed %d at %d", seed, now)
+		}
+	}
 }
 
 // Series 1 to 3 are the buckets of one histogram, and a replica that dies has sent some of them.
@@ -159,14 +178,21 @@ func TestAHistogramsBucketsAreFromOneScrape(t *testing.T) {
 	t.Parallel()
 	for seed := range seeds {
 		w := worldOf(seed)
-		if max(w.first, w.second) > histogramReach || w.has&deleted != 0 {
-			continue
-		}
 		buckets := w.shown(never, 1, 2, 3)
 		for _, shown := range buckets {
 			assert.NoError(t, w.checkRises(shown), "seed %d", seed)
 		}
-		assert.NoError(t, w.checkWhole(buckets), "seed %d, troubles %016b", seed, w.has)
+		if !slices.Contains(tornWorlds(), seed) {
+			assert.NoError(t, w.checkWhole(buckets), "seed %d, troubles %016b", seed, w.has)
+		}
+	}
+}
+
+// A replica restarts between two requests, and within two scrapes one also loses the target, misses a scrape or changes its interval.
+func TestATornScrapeBesideASecondTroubleIsNotShown(t *testing.T) {
+	for _, seed := range []uint64{4843, 5878, 8084, 11443, 14646, 19447, 22819} {
+		w := worldOf(seed)
+		assert.NoError(t, w.checkWhole(w.shown(never, 1, 2, 3)), "seed %d", seed)
 	}
 }
 
@@ -202,7 +228,12 @@ func (w *world) checkWhole(buckets [][]sent) error {
 
 func TestAHealthyStandbyNeverShowsOnceBothHaveBegun(t *testing.T) {
 	t.Parallel()
-	for seed := range *worlds / 20 {
+	const inStepAtFiveMinutes = 762
+	for n := range *worlds/20 + 1 {
+		seed := n - 1
+		if n == 0 {
+			seed = inStepAtFiveMinutes
+		}
 		r := rand.New(rand.NewPCG(seed, 6))
 		w := newWorld(r, trouble(r.Uint64())&(slowScrapes|counterResets|manyReplicas))
 		preferred := slices.Index(w.names, slices.Min(w.names))
@@ -255,12 +286,6 @@ func (w *world) checkOutages(shown []sent) error {
 	all := w.byTime(0)
 	for i := 1; i < len(shown); i++ {
 		a, b := shown[i-1], shown[i]
-		// If the replicas are half an interval apart, jitter can put both of the other's samples just too near.
-		tooNear := func(s sent) bool { return 2*min(s.t-a.t, b.t-s.t) <= w.first }
-		others := slices.DeleteFunc(slices.Clone(between(all, a.t+1, b.t-1)), func(s sent) bool { return s.replica == a.replica })
-		if len(others) == 2 && tooNear(others[0]) && tooNear(others[1]) {
-			continue
-		}
 		if b.t-a.t > 2*w.first-10 {
 			return fmt.Errorf("nothing is shown between %v and %v", a, b)
 		}
@@ -286,6 +311,12 @@ func TestUpShowsEveryTrueOutageAndNoFalseOne(t *testing.T) {
 			assert.NoError(t, cmp.Or(w.checkOnce(shown), w.checkFailures(shown, 0), w.checkOutages(shown)), "seed %d", seed)
 		}
 	}
+}
+
+// a's last 0 is refuted, and each of b's 1s beside it is within half an interval of another sample of a.
+func TestAScrapeHalfAnIntervalFromARefutedFailureIsShown(t *testing.T) {
+	w := outages(18100, 0)
+	require.NoError(t, w.checkOutages(w.shown(never, 0)[0]))
 }
 
 // checkEnded requires that a series is in no answer once both replicas have been without it for an interval.

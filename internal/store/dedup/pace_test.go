@@ -97,21 +97,26 @@ func TestUnevenTimestampsRefuteAStaleMarker(t *testing.T) {
 	require.Zero(t, countShownMarkers([]Stream{a, b}))
 }
 
-// As for the standby's samples, the longest gaps cannot be told from a missed scrape.
-func TestOneReplicasFailureSeldomBlanksUnevenTimestamps(t *testing.T) {
-	const trials = 1000
-	for _, every := range []int64{10_000, 15_000, 30_000, 60_000} {
-		shown := 0
-		for seed := range uint64(trials) {
-			streams := cadvisor(seed, every, period{1800_000, 1800_001})
-			at, found := slices.BinarySearch(streams[0].T, 1800_000)
-			if !found {
-				streams[0].T = slices.Insert(streams[0].T, at, 1800_000)
-				streams[0].V = slices.Insert(streams[0].V, at, staleMarker)
-			}
-			shown += countShownMarkers(streams)
+// blanks returns in how many of 4,000 hours a stale marker is shown, if a's first scrape from a time on fails.
+func blanks(every, from int64) (shown int) {
+	failed := (from + every - 1) / every * every
+	for seed := range uint64(4000) {
+		streams := cadvisor(seed, every, period{failed, failed + 1})
+		at, found := slices.BinarySearch(streams[0].T, failed)
+		if !found {
+			streams[0].T = slices.Insert(streams[0].T, at, failed)
+			streams[0].V = slices.Insert(streams[0].V, at, staleMarker)
 		}
-		assert.Less(t, shown, trials/200, "every %d ms", every)
+		shown += countShownMarkers(streams)
+	}
+	return shown
+}
+
+func TestOneReplicasFailureDoesNotBlankUnevenTimestamps(t *testing.T) {
+	t.Parallel()
+	for _, every := range []int64{10_000, 15_000, 30_000, 60_000} {
+		assert.Zero(t, blanks(every, 1800_000), "every %d ms", every)
+		assert.Zero(t, blanks(every, 120_000), "every %d ms, in a young series", every)
 	}
 }
 

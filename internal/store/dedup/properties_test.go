@@ -344,3 +344,26 @@ func (h *hostile) appendHidden(worse *Stream, leader Stream, lead Lead, v float6
 func without(list, others []pick) []pick {
 	return slices.DeleteFunc(slices.Clone(list), func(p pick) bool { return slices.Contains(others, p) })
 }
+
+// A copy of a shard that lacks older samples must find the same end of a series as the others. That is why the store's agreedFrom
+// needs a margin of DelayedReach, and not of Reach.
+func TestNothingBeyondDelayedReachMovesASeriesEnd(t *testing.T) {
+	t.Parallel()
+	var c Chooser
+	delayed := uint64(0)
+	for seed := range evenAndUnevenSeeds {
+		h := scribbled(seed)
+		end := (20 + h.Int64N(40)) * h.every
+		family := clip(h.family[:1], span{-never, end - 1})
+		family[0][h.IntN(2)].add(end, staleMarker)
+		picks := h.shown(t, family, span{end + 1, never})[0]
+		near := clip(family, spanAround(end, DelayedReach))[0]
+		if last := c.LastDelayed(near, h.zeroFails, end+1); len(picks) > 0 {
+			require.Equal(t, picks[len(picks)-1].t, last, "seed %d", seed)
+			delayed++
+		} else {
+			require.Less(t, last, end, "seed %d", seed)
+		}
+	}
+	require.Greater(t, delayed, *worlds/10)
+}

@@ -34,6 +34,8 @@ type span struct{ from, to int64 }
 
 func spanAround(t, reach int64) span { return span{t - reach, t + reach} }
 
+func (s span) within(other span) span { return span{max(s.from, other.from), min(s.to, other.to)} }
+
 func (tr *track) load(stream Stream, zeroFails bool) {
 	tr.Stream = stream
 	tr.shown = resize(tr.shown, len(tr.T))

@@ -9,15 +9,18 @@ import (
 // Times and durations are in milliseconds.
 const (
 	// Reach is how far from a sample another can lie and still affect whether it is shown. It holds a gap of an hour.
-	// Only a lone sample needs more than sampleReach and histogramReach together.
+	// Only a lone sample needs more than sparseReach and histogramReach together.
 	// Torn scrapes have no bearing on a delayed marker, so LongestDelay adds nothing.
 	Reach = 3610_000
 	// DelayedReach is Reach for LastDelayed.
 	DelayedReach = sampleReach + LongestDelay
-	// sampleReach is the part of Reach for one series. It holds three gaps of five minutes, or one of fifteen.
+	// sampleReach holds three gaps of five minutes, or one of fifteen. A stale marker's window ends there: when a delayed
+	// marker is shown decides when its series retires, so all releases must agree on it.
 	sampleReach = 910_000
-	// histogramReach is the part of Reach for finding torn scrapes of a histogram. It holds two gaps of a beat.
-	histogramReach = 2*longestBeat + 2*batchDelay
+	// sparseReach is the part of Reach for one series. It holds nine gaps of five minutes.
+	sparseReach = Reach - histogramReach
+	// histogramReach is the part of Reach for finding torn scrapes of a histogram.
+	histogramReach = sampleReach
 	// leastReach lets every wait for another replica end within a window, however short the interval.
 	leastReach = 20_000
 )
@@ -29,7 +32,7 @@ type extent struct {
 }
 
 // sampleExtent is that of the window in which a sample is judged.
-func sampleExtent() extent { return extent{Settled, sampleReach} }
+func sampleExtent() extent { return extent{Settled, sparseReach} }
 
 // histogramExtent is that of the window in which one bucket is compared with another replica's.
 func histogramExtent() extent { return extent{3, histogramReach} }
@@ -55,6 +58,9 @@ func (e extent) around(times []int64, t int64) span {
 func (s series) windowOf(rank, i int) span {
 	t := s[rank].T[i]
 	window := sampleExtent().around(s[rank].T, t)
+	if s[rank].kinds[i] == marker {
+		window = window.within(spanAround(t, sampleReach))
+	}
 	rivals := s[:rank]
 	if s[rank].kinds[i] >= zero {
 		rivals = s
@@ -80,7 +86,7 @@ func Affected(family [][]Stream, t int64) (from, needed int64) {
 		t = histogramExtent().back(family, t)
 	}
 	// The extra samples let a caller see, from the affected ones alone, that the family is settled.
-	from = extent{Settled + 3, sampleReach}.back(family, t)
+	from = extent{Settled + 3, sparseReach}.back(family, t)
 	if from <= t-sampleReach { // A stream has so few samples that one may be lone.
 		from = earliest
 	}

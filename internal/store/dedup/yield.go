@@ -155,7 +155,8 @@ func (x *candidate) yieldsTo(rank int) bool {
 	}
 	// One replica is always the first to scrape a new series. The other has not missed a scrape for that.
 	beginsInTurn := !hasSeries && after >= 0 && better.kinds[after] != marker && better.T[after]-x.t <= x.interval
-	if begins && beginsInTurn {
+	mayHaveHole := better.is(next-1, success, x.window) || x.isTooSparse()
+	if begins && beginsInTurn && !mayHaveHole {
 		return true
 	}
 	if x.awaits(rank) {
@@ -168,10 +169,17 @@ func (x *candidate) yieldsTo(rank int) bool {
 	return x.clashes(rank, before) || x.clashes(rank, after)
 }
 
+// isTooSparse reports whether one missed scrape leaves a side of the window empty. A stream then only seems to begin or end.
+func (x *candidate) isTooSparse() bool { return 2*x.interval > sparseReach }
+
 // neighbour returns the first sample of a stream that is shown, from sample i on in the direction of step.
 // It returns -1 if none is near enough to matter.
 func (x *candidate) neighbour(rank, i, step int) int {
-	near := spanAround(x.t, max(x.interval*3/2, clockSkew))
+	return x.neighbourWithin(max(x.interval*3/2, clockSkew), rank, i, step)
+}
+
+func (x *candidate) neighbourWithin(reach int64, rank, i, step int) int {
+	near := spanAround(x.t, reach)
 	for ; x.series[rank].has(i, near) && x.series[rank].has(i, x.window); i += step {
 		if x.showsNeighbour(rank, i) {
 			return i
@@ -185,6 +193,9 @@ func (x *candidate) awaits(rank int) bool {
 	better := &x.series[rank]
 	last := better.newest(x.window)
 	if !better.has(last, x.window) || better.T[last] > x.t || better.kinds[last] == marker {
+		return false
+	}
+	if x.isTooSparse() {
 		return false
 	}
 	for better.kinds[last] == torn && better.has(last-1, x.window) {
@@ -214,7 +225,8 @@ func (x *candidate) clashes(rank, i int) bool {
 	}
 	// Of two samples that lie exactly half an interval inside a hole's ends, only the earlier one fits.
 	ahead := better.T[i] - x.t
-	if -x.interval < 2*ahead && 2*ahead <= x.interval {
+	isTooNear := -x.interval < 2*ahead && 2*ahead <= x.interval
+	if isTooNear && !x.fitsBestHalfway(rank, i) {
 		return true
 	}
 	if max(ahead, -ahead) > max(x.interval, clockSkew) {
@@ -226,6 +238,31 @@ func (x *candidate) clashes(rank, i int) bool {
 		}
 	}
 	return false
+}
+
+// fitsBestHalfway is for replicas that scrape half an interval apart. Jitter can then put both of the standby's samples in a hole
+// of one scrape just too near its ends. It reports whether the candidate is one of those, beside sample i of the better stream,
+// and has more room than the other.
+func (x *candidate) fitsBestHalfway(rank, i int) bool {
+	const jitter = 100 // parts of an interval
+	better := &x.series[rank]
+	room, step := x.t-better.T[i], +1
+	if room < 0 {
+		room, step = -room, -1
+	}
+	other := x.index + step
+	if 2*room < x.interval-x.interval/jitter || !x.own.is(other, x.own.kinds[x.index], x.window) {
+		return false
+	}
+	end := x.neighbourWithin(2*x.interval, rank, i+step, step)
+	if end < 0 || better.kinds[end] == marker {
+		return false
+	}
+	otherRoom := (better.T[end] - x.own.T[other]) * int64(step)
+	if 2*otherRoom < x.interval-x.interval/jitter {
+		return false
+	}
+	return room > otherRoom || (room == otherRoom && step > 0)
 }
 
 // fallsFalsely reports whether the later of two replicas' samples is the lower, although own has only risen until then.
