@@ -1,6 +1,7 @@
 package exemplar
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -14,6 +15,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/wire"
 )
 
@@ -134,6 +136,18 @@ func TestAPairDoublesNothing(t *testing.T) {
 		}
 		require.Equal(t, test.want, table.Len(), name)
 	}
+}
+
+// The target has given both times. Had it given none, these would be two scrapes of one exemplar.
+func TestKnownTwoEqualExemplarsOfAPairCountAsOne(t *testing.T) {
+	var table Table
+	table.Add(fact{"m", 10_000, "x"}.from("a"))
+	table.Add(fact{"m", 17_000, "x"}.from("b"))
+	var broken error
+	if table.Len() != 2 {
+		broken = errors.New("the second event is not stored")
+	}
+	knownbug.Open(t, "pair-histories-alike", broken)
 }
 
 func TestShare(t *testing.T) {

@@ -180,7 +180,7 @@ func (st *state) addChoice(slot uint32, c *choice) {
 	c.zeroFails = dedup.ZeroFails(st.live.Value(slot, segment.NameLabel))
 	c.findLead()
 	lset := st.live.labels(slot)
-	c.kin = kinship{key: kinKey(lset), changedUntil: s.newest, markedUntil: s.newest}
+	c.kin = kinship{key: kinKey(lset), changedUntil: s.newest, markedUntil: s.newest, unlistedUntil: s.newest}
 	st.replicas.joinKin(c, s.newest)
 	if !lset.Has(model.BucketLabel) {
 		return
@@ -409,6 +409,7 @@ func (sh *Shard) forgetTurns(c *choice, zones []segment.Range) {
 			member.turns = member.turns.Replace(z.MinT, z.MaxT, turn.Always(turn.Unknown)).Trim(maxTurns)
 			member.newest = max(member.newest, min(z.MaxT, sh.live.at(member.slot).newest))
 		}
+		member.kin.forgetEndings()
 		member.changes++
 		member.gap = 0
 		member.settled = false

@@ -32,6 +32,7 @@ type family struct {
 	roles    []dedup.Role     // likewise
 	streams  [][]dedup.Stream // by member and rank
 	runs     [][]dedup.Run    // by member
+	endings  map[int][]ending // likewise
 	from     int64            // the runs say nothing of earlier times
 
 	chooser dedup.Chooser
@@ -53,7 +54,7 @@ type member struct {
 
 func (m *member) live() bool { return m.lset.IsEmpty() }
 
-var spareFamilies = sync.Pool{New: func() any { return new(family) }}
+var spareFamilies = sync.Pool{New: func() any { return &family{endings: map[int][]ending{}} }}
 
 func (sh *Shard) newFamily(locked bool) *family {
 	f := spareFamilies.Get().(*family)
@@ -320,11 +321,15 @@ func (f *family) loadStream(key segment.Key, in segment.Range, dst *Samples) (er
 // choose applies the function to what has been loaded, from a time on.
 func (f *family) choose(zeroFails bool, from int64) (err error) {
 	f.from = from
-	f.chooser.Replaced = func(i int, e dedup.Ending) (replaced bool) {
-		if err == nil {
-			replaced, err = f.isReplaced(i, e)
+	clear(f.endings)
+	f.chooser.Replaced = func(i int, e dedup.Ending) bool {
+		if err != nil {
+			return false
 		}
-		return replaced
+		var found ending
+		found, err = f.judgeMember(i, e)
+		f.endings[i] = append(f.endings[i], found)
+		return found.replaced
 	}
 	f.runs = f.chooser.ChooseFrom(f.streams, zeroFails, from)
 	return err

@@ -1,14 +1,12 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"math"
 	"slices"
 	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/value"
 
 	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/segment"
@@ -16,7 +14,7 @@ import (
 )
 
 // What a series shows at a dedup.Ending depends on where the streams of its kin begin. Those may be written before it or after.
-// So a choice looks for the beginnings (family.isReplaced), and an entry that may have changed one looks for the endings (reviewKin).
+// So a choice looks for the beginnings (family.isReplaced), and an entry that may have changed one looks for the endings (kin_review.go).
 
 // kinWorkPerEntry bounds the looking for beginnings under the shard's lock. It is in the unit of postpone.go.
 const kinWorkPerEntry = 1 << 20
@@ -33,6 +31,37 @@ type kinship struct {
 	previous, next *choice
 	changedUntil   int64 // no stream has a later beginning or stale marker
 	markedUntil    int64 // nor a later stale marker
+	// endings has every dedup.Ending after unlistedUntil. Checking them loads no sample of the series.
+	endings       []ending
+	unlistedUntil int64
+}
+
+// ending is a dedup.Ending, and what the last choice or review has found for it.
+type ending struct {
+	replica  turn.Replica
+	since, t int64
+	replaced bool
+}
+
+// listEndings takes in those that a choice has found, which holds within a range.
+func (k *kinship) listEndings(found []ending, within segment.Range) {
+	const most = 4
+	k.endings = slices.DeleteFunc(k.endings, func(e ending) bool { return within.Overlaps(e.since, e.since) })
+	for _, e := range found {
+		if within.Overlaps(e.since, e.since) {
+			k.endings = append(k.endings, e)
+		}
+	}
+	for ; len(k.endings) > most; k.endings = k.endings[1:] {
+		k.unlistedUntil = max(k.unlistedUntil, k.endings[0].t)
+	}
+	k.endings = append([]ending(nil), k.endings...)
+}
+
+// forgetEndings follows a change of the series' samples for which there is no choice.
+func (k *kinship) forgetEndings() {
+	k.endings = nil
+	k.unlistedUntil = k.markedUntil
 }
 
 func kinKey(lset labels.Labels) uint64 {
@@ -83,143 +112,6 @@ func (st *replicaState) noteChange(c *choice, until int64) {
 		st.leaveKin(c)
 		st.joinKin(c, until)
 	}
-}
-
-// beginnings is a range in which the entry being applied may have added or removed a beginning of some series of one kin.
-type beginnings struct {
-	segment.Range
-	choice *choice      // of one of the series
-	best   turn.Replica // none of them has a better stream there
-}
-
-// noteBeginning follows each sample of a named stream, except the steady appends of a settled lead.
-func (sh *Shard) noteBeginning(c *choice, own *stream, t int64, v float64, appended bool) {
-	s := sh.live.at(own.slot)
-	isMarker := value.IsStaleNaN(v)
-	goesOn := !own.mayHaveEnded && 0 < s.gap && s.gap <= dedup.KinReach
-	if appended {
-		own.mayHaveEnded = isMarker
-	}
-	if isMarker {
-		c.kin.markedUntil = max(c.kin.markedUntil, t)
-		sh.replicas.noteChange(c, t)
-	}
-	b := beginnings{Range: segment.Range{MinT: t, MaxT: t}, choice: c, best: c.streams[0].replica}
-	switch {
-	case !appended: // It decides whether the next sample is a beginning.
-		b.MaxT = min(widened(b.Range, dedup.KinReach).MaxT, s.newest)
-	case isMarker, goesOn && t-int64(s.gap) >= sh.floor:
-		return
-	}
-	if c.othersUntil >= widened(b.Range, dedup.LongestDelay).MinT {
-		b.best = turn.Unnamed
-	}
-	sh.replicas.noteChange(c, b.MaxT)
-	sh.replacements.changes[uint8(c.kin.key)]++
-	sh.beginnings = sh.appendBeginnings(sh.beginnings, b)
-}
-
-// appendBeginnings joins b to the last of the list, if that is of the same kin and near it.
-func (sh *Shard) appendBeginnings(list []beginnings, b beginnings) []beginnings {
-	if len(list) == 0 {
-		return append(list, b)
-	}
-	last := &list[len(list)-1]
-	if last.choice.kin.key != b.choice.kin.key || !widened(last.Range, dedup.KinReach).Overlaps(b.MinT, b.MaxT) {
-		return append(list, b)
-	}
-	last.Range = hull(last.Range, b.Range)
-	if b.best != last.best && sh.replicas.names.compare(b.best, last.best) < 0 {
-		last.best = b.best
-	}
-	return list
-}
-
-// reviewKin follows an entry's choices. It finds the series whose turns its beginnings have made wrong.
-func (sh *Shard) reviewKin() {
-	list := sh.beginnings
-	sh.beginnings = nil
-	slices.SortFunc(list, func(a, b beginnings) int {
-		return cmp.Or(cmp.Compare(a.choice.kin.key, b.choice.kin.key), cmp.Compare(a.MinT, b.MinT))
-	})
-	joined := list[:0]
-	for _, b := range list {
-		joined = sh.appendBeginnings(joined, b)
-	}
-	for i := 0; i < len(joined) && sh.err == nil; i++ {
-		sh.err = sh.reviewEndings(joined[i])
-	}
-	sh.kinWork = 0
-}
-
-func (sh *Shard) reviewEndings(b beginnings) error {
-	f := sh.newFamily(true)
-	defer f.release()
-	near := widened(b.Range, dedup.LongestDelay)
-	lset := func() labels.Labels { return sh.live.labels(b.choice.slot) }
-	hasMarker := func(c *choice) bool { return c.kin.markedUntil >= b.MinT }
-	kin, err := f.findKin(b.choice.kin.key, lset, segment.Range{MinT: b.MinT, MaxT: near.MaxT}, hasMarker)
-	if err != nil {
-		return err
-	}
-	for i := range kin {
-		m := &kin[i]
-		if !sh.mayHaveEnding(sh.unexpired(m.turns, near.MinT), near, b.best) {
-			continue
-		}
-		wrong, err := f.wrongEndings(*m, b)
-		if isLeftToReads(err) {
-			wrong = near
-		} else if err != nil {
-			return err
-		}
-		if wrong.MinT > wrong.MaxT {
-			continue
-		}
-		sh.revision++
-		if m.live() {
-			m.choice.unsettleNear(wrong.MaxT)
-		}
-		sh.leaveToReads(m, sh.live.at(b.choice.slot).metric, wrong)
-	}
-	return nil
-}
-
-// mayHaveEnding reports whether turns allow for an Ending in a range that a series can replace, given its best replica.
-func (sh *Shard) mayHaveEnding(turns turn.List, in segment.Range, best turn.Replica) bool {
-	for p := range turns.Within(in.MinT, in.MaxT) {
-		hasStream := p.Replica == turn.Unnamed || p.Replica >= turn.FirstNamed
-		if !hasStream || sh.replicas.names.compare(p.Replica, best) > 0 {
-			return true
-		}
-	}
-	return false
-}
-
-// wrongEndings returns the span of a series' Endings at which some beginnings may have changed what is shown.
-func (f *family) wrongEndings(m member, b beginnings) (segment.Range, error) {
-	wrong := segment.NoTimes()
-	if err := f.loadAlone(m, widened(b.Range, dedup.LongestDelay+dedup.DelayedReach)); err != nil {
-		return wrong, err
-	}
-	for _, e := range f.chooser.Endings(f.streams[0], b.choice.zeroFails) {
-		if !b.Overlaps(e.Since, e.T) {
-			continue
-		}
-		ifReplaced := turn.Ended
-		if e.Since == e.T {
-			ifReplaced = f.replicas[e.Rank]
-		}
-		replaced, err := f.isReplaced(0, e)
-		if err != nil && !isLeftToReads(err) {
-			return wrong, err
-		}
-		has := f.sh.unexpired(m.turns, e.Since).At(e.Since)
-		if err != nil || has == turn.Unknown || replaced != (has == ifReplaced) {
-			wrong = hull(wrong, segment.Range{MinT: e.Since, MaxT: e.Since})
-		}
-	}
-	return wrong, nil
 }
 
 // loadAlone makes f one series, and reads its streams in a range.
@@ -297,17 +189,26 @@ func (f *family) findKin(key uint64, lset func() labels.Labels, in segment.Range
 	return kin, nil
 }
 
-// isReplaced reports whether a series of its kin replaces member i at an Ending.
-func (f *family) isReplaced(i int, e dedup.Ending) (bool, error) {
-	sh, m := f.sh, &f.members[i]
+// judgeMember is judge for an Ending of member i.
+func (f *family) judgeMember(i int, e dedup.Ending) (ending, error) {
 	lset := f.kinLabels
 	if f.locked {
-		lset = sh.labelsOf(*m)
+		lset = f.sh.labelsOf(f.members[i])
 	}
-	q := replacement{kin: kinKey(lset), replica: f.replicas[e.Rank], since: e.Since, t: e.T}
-	if q.kin == 0 || q.replica == turn.Unnamed {
-		return false, nil
+	return f.judge(lset, ending{replica: f.replicas[e.Rank], since: e.Since, t: e.T})
+}
+
+// judge returns an ending of a series with what is true of it now.
+func (f *family) judge(lset labels.Labels, e ending) (_ ending, err error) {
+	if kin := kinKey(lset); kin != 0 && e.replica != turn.Unnamed {
+		e.replaced, err = f.isReplaced(replacement{kin: kin, replica: e.replica, since: e.since, t: e.t}, lset)
 	}
+	return e, err
+}
+
+// isReplaced answers a question about the kin of a series.
+func (f *family) isReplaced(q replacement, lset labels.Labels) (bool, error) {
+	sh := f.sh
 	f.inMemory(func() {
 		q.changes = sh.replacements.changes[uint8(q.kin)]
 		q.generation = sh.generation
@@ -386,14 +287,4 @@ func (r *replacements) put(q replacement, replaced bool) {
 		r.answers = map[replacement]bool{}
 	}
 	r.answers[q] = replaced
-}
-
-// forgetKin drops the turns that a deletion from a time on may have changed in the live kin of some sources' series.
-func (sh *Shard) forgetKin(sources map[uint64]bool, from int64, zones []segment.Range) {
-	for slot, c := range sh.replicas.choices {
-		isSeries := c != nil && c.slot == uint32(slot)
-		if isSeries && c.kin.markedUntil >= from && sources[sh.live.at(c.slot).key.Source()] {
-			sh.forgetTurns(c, zones)
-		}
-	}
 }

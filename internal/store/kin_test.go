@@ -187,3 +187,24 @@ func (m *pairModel) deleteAVersion(sc storetest.Scrapes) {
 	})
 	m.choose()
 }
+
+// Each marker has its own time, so each takes a search of the whole kin. Every tenth series is replaced.
+func TestAnEntryLeavesTooManySearchesOfKinToReads(t *testing.T) {
+	m := newPairModel(t, 0)
+	var r storetest.Request
+	add := func(version int64, replica string, at int64, v float64) {
+		lset := labels.FromStrings("__name__", "info", "instance", "0", "version", strconv.FormatInt(version, 10))
+		r.Samples = append(r.Samples, storetest.Sample{Labels: lset, Replica: replica, T: 1e9 + at, V: v})
+	}
+	for i := range int64(250) {
+		add(i, "a", 0, 1)
+		add(i, "b", 7000, 1)
+		add(i, "a", 15_000+i, staleMarker)
+		if i%10 == 0 {
+			add(1000+i, "a", 15_000+i, 1)
+		}
+	}
+	m.sendAndCheckNews(r)
+	require.True(t, m.LeavesChoiceToReads())
+	m.checkReads(storetest.Scrapes{Interval: 15_000, Start: 1e9, Count: 3})
+}

@@ -94,6 +94,7 @@ func (sh *Shard) forgetChoice(f *family, w familyWrites) {
 	for i := range f.members {
 		m := &f.members[i]
 		if m.live() && len(w.to(m.choice)) > 0 {
+			m.choice.kin.forgetEndings()
 			sh.findDelayedMarker(m, affected)
 		}
 		sh.leaveToReads(m, sh.live.at(w.list[0].choice.slot).metric, affected)

@@ -193,6 +193,7 @@ func (sh *Shard) reviseTurns(f *family, written familyWrites, affected segment.R
 		if m.live() {
 			m.choice.turns = turns.Trim(maxTurns)
 			m.choice.findLead()
+			m.choice.kin.listEndings(f.endings[i], affected)
 			sh.tellChanges(m.choice, changed, end)
 		} else if changed.MinT <= changed.MaxT {
 			sh.tellRetired(m, sh.live.at(c.slot).metric, changed)

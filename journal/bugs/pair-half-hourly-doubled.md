@@ -11,6 +11,6 @@
 **Cost.** The choice now depends on the samples within 30 minutes, not 20. No shorter reach can do: at an interval of an hour, a standby's sample that is 30 minutes from the preferred one's
 has the same 20 minutes around it as one whose preferred replica is dead. Only sparse streams load more. A backlog's writes count as rewriting a wider range.
 
-**Open.** At intervals over an hour, the same holds for any fixed reach.
+**Open.** At intervals over an hour, [the same holds for any fixed reach](pair-histories-alike.md#the-reach).
 
 **Tests.** `TestScrapesUpToAnHourApartCountOnce`, `TestAStandbyTakesOverHourlyScrapes`, `TestKnownScrapesOverAnHourApartCanCountTwice`.

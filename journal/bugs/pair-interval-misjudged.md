@@ -24,3 +24,23 @@ Remote write carries no interval, so for any number of gaps that a rule waits fo
 the other replica's whole backlog, which [memory](pair-writer-stop-fills-nodes.md) forbids.
 
 **Cost.** Tentative samples for up to twelve samples after such a hole. An old sample in a hole takes up to 13 more reads, unless it keeps the present interval.
+
+## Since replicas are chosen when reading
+
+The model passed with any 23 wrong worlds of 4,000, and looked for doubled scrapes only once all had arrived (J54). It now names each world that is wrong, and `TestNoScrapeCountsTwiceWhileSamplesArrive` looks earlier.
+Tracing the 17 wrong worlds gave three causes that could be mended:
+
+| cause | fix |
+|---|---|
+| At five minutes, a window of 910 s often held one gap, which was a hole. | A value's window reaches 2,700 s. A marker's stays, since its delay must be that of 0.4.0. |
+| A series' first gaps passed for missed scrapes if the interval then fell. | They do not if they repeat, or if a later gap is off their grid. |
+| A standby's first sample after a failure yielded as if the series were new, although the preferred replica had a hole there. | It fills the hole. |
+
+| of 24,000 worlds | before | after |
+|---|---|---|
+| a scrape counts twice | 40 | 15 |
+| a scrape is hidden | 53 | 34 |
+
+A few worlds at five minutes are newly among the hidden, such as 739 and 2158: the wider window now sees a run of alternate misses, as it always has at shorter intervals.
+The wider window first broke intervals of 40 minutes, where one missed scrape empties a side of it, and a wait never ended. Such a stream does not wait.
+The rest is `TestKnownANewIntervalAndMissedScrapesCanBeMistaken`.

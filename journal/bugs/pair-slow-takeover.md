@@ -14,4 +14,4 @@
 
 **Cost.** That of the release.
 
-**Open again** since replicas are [chosen when reading](../replica-streams.md#slow-targets), by a function that has no clock.
+**Open again** since replicas are [chosen when reading](../replica-streams.md#slow-targets), by a function that has no clock. [No such function can keep the bound](pair-histories-alike.md).

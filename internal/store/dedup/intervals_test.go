@@ -92,6 +92,16 @@ func TestASlowScrapeHidesTheStandbysLastingFailure(t *testing.T) {
 	}
 }
 
+// a's scrape of 600 s takes 40 s, and is yet to be sent.
+func TestKnownAStandbysFirstFailureShowsBesideASlowScrape(t *testing.T) {
+	shown := shownOf(true, valued(1, counter(0, 540, 60)), append(valued(1, counter(20, 560, 60)), point{620, 0}))
+	var broken error
+	if shown[len(shown)-1].v == 0 {
+		broken = errors.New("up reads 0 although the preferred replica has missed no scrape")
+	}
+	knownbug.Open(t, "slow-scrape-shows-false-down", broken)
+}
+
 // b's first scrape that is not also a's last one is in answers once b has made two more.
 func TestAFailingStandbyTakesOverWithinTwoIntervals(t *testing.T) {
 	for _, every := range []float64{15, 60, 300, 900} {

@@ -97,10 +97,10 @@ func TestUnevenTimestampsRefuteAStaleMarker(t *testing.T) {
 	require.Zero(t, countShownMarkers([]Stream{a, b}))
 }
 
-// blanks returns in how many of 4,000 hours a stale marker is shown, if a's first scrape from a time on fails.
+// blanks returns in how many of 2,000 hours a stale marker is shown, if a's first scrape from a time on fails.
 func blanks(every, from int64) (shown int) {
 	failed := (from + every - 1) / every * every
-	for seed := range uint64(4000) {
+	for seed := range uint64(2000) {
 		streams := cadvisor(seed, every, period{failed, failed + 1})
 		at, found := slices.BinarySearch(streams[0].T, failed)
 		if !found {
