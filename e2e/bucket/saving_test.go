@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
-	"harborline.example/tidemark/internal/knownbug"
 )
 
 // quick makes checkpoints, compactions and the collection of garbage happen within a test.
@@ -198,35 +197,4 @@ func TestAClusterThatGoesBackDoesNotTakeItsBucketAlong(t *testing.T) {
 	third := rig.Start(t, rig.Options{Nodes: 1})
 	restore(third, b.url(), c.Acked)
 	checkMetric(third.Client, "m", end-hour, end)
-}
-
-func TestALossDoesNotUndoAMetricThatWasSavedBeforeItMoved(t *testing.T) {
-	rig.Parallel(t)
-	b := newFolder(t)
-	c := rig.Start(t, rig.Options{Shards: 8, Spread: 2, Flags: saving(b.url())})
-	shards := string(b) + "/shards"
-	end := rig.Now(minute)
-	c.Write(gauges("m", end-hour, end)...)
-	syncBucket(c.Client)
-	require.NoError(t, os.Rename(shards, shards+".away"))
-	require.NoError(t, os.WriteFile(shards, nil, 0o600))
-	succeed(c.Client, "widen", "m")
-	for _, node := range c.Nodes {
-		node.Kill()
-	}
-	require.NoError(t, os.Remove(shards))
-	require.NoError(t, os.Rename(shards+".away", shards))
-	for _, node := range c.Nodes {
-		require.NoError(t, os.RemoveAll(node.Dir))
-		require.NoError(t, node.Start())
-	}
-	rig.Until(t, "the shards go on, or the status points to a restore", func() bool {
-		c.Run("accept-loss", "--yes")
-		st := c.Run("status")
-		return st.Code == 0 || strings.Contains(st.Out, "m has moved since the last save")
-	})
-	knownbug.Open(t, "loss-waits-for-unsaved-move", refusalOf(t, c.Ask(rig.Query{Expr: "count(m)", End: end})))
-	other := rig.Start(t, rig.Options{Nodes: 1, Shards: 8, Spread: 2})
-	restore(other, b.url(), c.Acked)
-	checkMetric(other.Client, "m", end-hour, end)
 }

@@ -14,15 +14,20 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
-// remoteObjects returns the paths at which the head of shard 0 has the samples of remote files.
-func (f folder) remoteObjects(t *testing.T) (paths []string) {
+// head returns that of shard 0.
+func (f folder) head(t *testing.T) (head chain.Head) {
 	s, err := object.Open(t.Context(), f.url())
 	require.NoError(t, err)
-	var head chain.Head
 	rig.Until(t, "a head is read before it is collected", func() bool {
 		head, err = chain.New(s, 0).Head(t.Context())
 		return err == nil
 	})
+	return head
+}
+
+// remoteObjects returns the paths at which that head has the samples of remote files.
+func (f folder) remoteObjects(t *testing.T) (paths []string) {
+	head := f.head(t)
 	inv, err := store.DecodeInventory(head.Inventory)
 	require.NoError(t, err)
 	for _, ref := range head.Objects {

@@ -18,6 +18,6 @@ Short histories were copied before that mattered. The test of a salvage that can
 
 **Cost.** Queries and deletions that allow the metric wait for the copy. After a metric's second move, they also wait for every shard to be available. `widen --cancel` ends the wait.
 
-**What is left.** With a bucket whose last save is from before the move, the new shards still wait, as before. If all copies of an old shard go back and nothing notices, it repeats no deletions, so samples that were deleted after the move can return.
+**What is left.** If only the bucket has the old shards' series, the new shards [still wait](loss-waits-for-unsaved-move.md). If all copies of an old shard go back and nothing notices, it repeats no deletions, so samples that were deleted after the move can return.
 
 **Test.** `TestAMetricIsSalvagedFromTheShardsThatItHasLeft` puts real stores back to random steps of up to three moves, and passed 1,500 seeds. `TestAnAcceptedLossKeepsHistoryFromBeforeTwoMoves` and `TestASalvageThatCannotGoOnWaitsForTheOperator` run clusters. `TestAnAcceptedLossBringsNoReleasedMetricBack` had expected the loss, and now demands the history.

@@ -19,7 +19,10 @@ func (m *Manifest) HasCopyFor(g *cluster.Grid) bool {
 	supersedes := func(own *cluster.Grid) bool {
 		return own.Metric == g.Metric && own.Version.Generation > g.Version.Generation
 	}
-	return m != nil && (hasGrid(m.Grids, g) || hasGrid(m.ReadyFor, g) || slices.ContainsFunc(m.Grids, supersedes))
+	if m == nil || hasGrid(m.Gathering, g) {
+		return false
+	}
+	return hasGrid(m.Grids, g) || hasGrid(m.ReadyFor, g) || slices.ContainsFunc(m.Grids, supersedes)
 }
 
 func hasGrid(grids []*cluster.Grid, g *cluster.Grid) bool {

@@ -29,6 +29,8 @@ type Checkpoint struct {
 	// Grids are those to which the shard has released a metric, or under which it has opened. It is about to open under ReadyFor.
 	Grids    []*cluster.Grid `json:"grids,omitempty"`
 	ReadyFor []*cluster.Grid `json:"ready_for,omitempty"`
+	// Gathering are the grids under which the shard has only a part of its series yet, after a loss.
+	Gathering []*cluster.Grid `json:"gathering!,omitempty"`
 
 	Settings cluster.Settings `json:"settings"`
 	// Lineage names the cluster in which the shard began. It changes when an empty cluster is restored into.

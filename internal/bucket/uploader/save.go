@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"time"
 
 	"harborline.example/tidemark/internal/bucket/chain"
@@ -66,8 +65,7 @@ func (j job) goal(p *progress) (_ controlapi.Mark, urgent bool) {
 	}
 	overdueAfter := j.u.host.CheckpointEvery() * 6 / 5
 	overdue := (time.Duration(now.Time-p.head.Through) * time.Millisecond).Abs() >= overdueAfter
-	// Other shards' manifests may await a new grid here.
-	hasMoved := slices.ContainsFunc(j.copy.Moves().Grids(), cluster.NewDirectory(j.m.Layout).Learn(p.head.Grids).Lacks)
+	hasMoved := hasMovedSince(p.head, j.copy.Moves(), j.m)
 	return now, overdue || hasMoved || p.needsCheckpoint(j.copy.Durable())
 }
 
@@ -169,11 +167,14 @@ func (j job) snapshot(previous *store.Inventory) (*store.Snapshot, error) {
 
 func (j job) draft(s *store.Snapshot) chain.Draft {
 	p := j.progress()
-	d := chain.Draft{Cluster: j.m.Cluster, Lost: p.unusable()}
-	d.Checkpoint = chain.Checkpoint{
-		Position: s.Position, Ballot: j.u.cfg.Control.Map().Ballot, Through: p.through(s.Position), Samples: s.Samples(), Inventory: s.Append(nil),
-		Grids: s.Moves().Grids(), ReadyFor: s.Moves().ReadyFor(), Settings: j.m.Settings(), Lineage: lineageOf(j.m),
-	}
+	d := chain.Draft{Checkpoint: movesOf(s.Moves()).Checkpoint, Cluster: j.m.Cluster, Lost: p.unusable()}
+	d.Position = s.Position
+	d.Ballot = j.u.cfg.Control.Map().Ballot
+	d.Through = p.through(s.Position)
+	d.Samples = s.Samples()
+	d.Inventory = s.Append(nil)
+	d.Settings = j.m.Settings()
+	d.Lineage = lineageOf(j.m)
 	d.Duplicates = len(s.Duplicates())
 	objects := map[string]store.Object{}
 	for _, o := range s.Objects() {

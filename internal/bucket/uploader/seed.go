@@ -83,9 +83,8 @@ func (u *Uploader) recover(ctx context.Context, req host.Seeding) *controlapi.Lo
 	if !isOwn(head.Manifest, req.Map) || req.Map.NeverHad(head.Ballot) {
 		return nil
 	}
-	if metric := unsavedMove(head.Manifest, req); metric != "" {
-		const text = "%s has moved since the last save, so to go on would lose all of it; restore the bucket into a new cluster, or give this one another --bucket"
-		return &controlapi.LoadFailure{Shard: req.Shard, Text: fmt.Sprintf(text, metric)}
+	if err := u.requireMovedMetrics(ctx, p, head.Manifest, req); err != nil {
+		return &controlapi.LoadFailure{Shard: req.Shard, Text: err.Error()}
 	}
 	if head.Position.Compare(req.Own) <= 0 {
 		return nil
@@ -116,18 +115,6 @@ func (u *Uploader) acceptEmptyBucket(ctx context.Context, m *cluster.Map) error 
 	}
 	_, err := chain.Claim(ctx, u.placeAt(m.Bucket.URL), m.Cluster)
 	return err
-}
-
-// unsavedMove returns a metric that has moved to the shard, and that neither its head nor its own copy has. The bucket still has
-// that metric on its former shards.
-func unsavedMove(head *chain.Manifest, req host.Seeding) string {
-	own := &chain.Manifest{Checkpoint: chain.Checkpoint{Grids: req.Moves.Grids(), ReadyFor: req.Moves.ReadyFor()}}
-	for _, g := range req.Map.Grids {
-		if slices.Contains(g.Shards, req.Shard) && !head.HasCopyFor(g) && !own.HasCopyFor(g) {
-			return g.Metric
-		}
-	}
-	return ""
 }
 
 // requireStored looks for the objects that a restore leaves in the bucket unread.

@@ -99,6 +99,7 @@ func (u *Uploader) Start(h *host.Host, server *rpc.Server) (stop func() error) {
 	controlapi.Handle(server, controlapi.FolderMethod, u.serveFolder)
 	controlapi.Handle(server, controlapi.LendMethod, u.serveLend)
 	controlapi.Handle(server, controlapi.ReadLentMethod, u.serveLent)
+	controlapi.Handle(server, controlapi.KeepingMethod, u.serveKeeping)
 	ctx, cancel := context.WithCancel(context.Background())
 	u.running.Go(func() { u.run(ctx) })
 	return func() error {

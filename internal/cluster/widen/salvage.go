@@ -48,6 +48,19 @@ func (s State) Salvaging() (names []string) {
 	return names
 }
 
+// Gathering returns the grids under which the shard has yet to gather its cell.
+func (s State) Gathering() (grids []*Grid) {
+	for _, m := range s.metrics {
+		if m.stage == gathering {
+			grids = append(grids, m.grid)
+		}
+	}
+	return grids
+}
+
+// Keeps reports whether the shard is a keeper of a metric.
+func (s State) Keeps(metric string) bool { return s.get(metric).keeps }
+
 // Predates reports whether the shard has series that were all written before any request with a pin.
 func (s State) Predates(shard cluster.ShardID, d cluster.Directory, pin Pin) bool {
 	if isUndone(d, pin) {

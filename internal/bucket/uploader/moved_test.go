@@ -1,0 +1,55 @@
+package uploader
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/bucket/chain"
+	"harborline.example/tidemark/internal/bucket/object"
+	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/widen"
+)
+
+// Both shards are keepers and members. Each drops the other's cell once that has gathered it.
+func TestHalfASalvageIsNoBackup(t *testing.T) {
+	bucket, err := object.Open(t.Context(), "file://"+t.TempDir())
+	require.NoError(t, err)
+	m := new(cluster.Map)
+	m.Layout.Shards = 2
+	g := &cluster.Grid{Metric: "m", Version: cluster.GridVersion{Generation: 2}, Shards: []cluster.ShardID{0, 1}}
+	g.Shape.Bands, g.Shape.Rows = 1, 2
+	var (
+		states [2]widen.State
+		index  uint64
+	)
+	apply := func(id cluster.ShardID, step widen.Step) {
+		index++
+		entry := widen.Entry{Step: step, Metric: "m", Version: g.Version, Grid: g, Member: true, InLayout: true}
+		states[id], _, _ = states[id].Apply(cluster.Position{Epoch: 1, Index: index}, entry)
+	}
+	save := func(id cluster.ShardID) *chain.Manifest {
+		c, d := chain.New(bucket, id), chain.Draft{Cluster: "c", Checkpoint: movesOf(states[id]).Checkpoint}
+		d.Position, d.Settings = cluster.Position{Epoch: 1, Index: index}, m.Settings()
+		head, err := c.Head(t.Context())
+		require.NoError(t, err)
+		saved, err := c.Append(t.Context(), head, d)
+		require.NoError(t, err)
+		return saved
+	}
+	apply(0, widen.Salvage)
+	half := save(0)
+	apply(0, widen.Gathered)
+	for _, step := range []widen.Step{widen.Salvage, widen.Gathered, widen.Discard} {
+		apply(1, step)
+	}
+	require.NotEmpty(t, save(1).Awaits)
+	_, err = chain.ReadCut(t.Context(), bucket, false)
+	require.ErrorContains(t, err, "no whole backup")
+
+	require.True(t, hasMovedSince(half, states[0], m))
+	require.False(t, hasMovedSince(save(0), states[0], m))
+	require.Empty(t, save(1).Awaits)
+	_, err = chain.ReadCut(t.Context(), bucket, false)
+	require.NoError(t, err)
+}
