@@ -16,4 +16,4 @@ The controller replaces its dead replicas at once, and makes a view that is `Fre
 `TestALossIsAcceptedOnlyOnceEveryCopyIsWrittenOff`; `TestAClusterGoesOnAfterEveryCopyHasBeenWrittenOff` in e2e.
 With no shard ever counted as hopeless, all four fail, and so does `TestSnapshotsFromDifferentMinutesMayBePutBack`. That test also fails if the recovery does not make its log the base.
 
-**Left as it is.** A shard at two copies that loses one and then meets a restart must wait: see "A lost node and two restarts" in [fencing](../fencing.md). A shard whose every copy is unreadable is not helped by the command.
+**Left as it is.** A shard at two copies that loses one and then meets a restart must wait: see "A lost node and two restarts" in [fencing](../fencing.md).

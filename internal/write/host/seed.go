@@ -39,14 +39,15 @@ func (h *Host) seedShard(id cluster.ShardID) {
 	defer s.arriving.Store(0)
 
 	var (
-		view             cluster.View
-		needed, replaced bool
-		pos              cluster.Position
+		view                     cluster.View
+		needed, broken, replaced bool
+		pos                      cluster.Position
 	)
 	req := Seeding{Shard: id}
 	h.step(func(n *replica.Node) {
 		req.Map = h.m
 		view, req.Own, needed = n.Seeding(id)
+		broken = n.Broken(id)
 	})
 	req.Seed = view.Seed
 	if sh := s.held.Load(); sh != nil {
@@ -69,13 +70,34 @@ func (h *Host) seedShard(id cluster.ShardID) {
 		replaced = err == nil
 		return err
 	}
-	done := needed && h.cfg.Seed(h.ctx, req) == nil
+	done := needed
+	if done && (req.Seed != nil || req.Map.Bucket.URL != "") {
+		done = h.cfg.Seed(h.ctx, req) == nil
+	}
+	if done && broken && !replaced {
+		pos, replaced = h.reopenBroken(s, view.Epoch)
+		done = replaced
+	}
 	h.step(func(n *replica.Node) {
 		if done {
 			n.Seeded(id, view.Epoch)
 		}
 		n.Copied(id, pos, replaced)
 	})
+}
+
+// reopenBroken goes back to the shard's checkpoint, or to nothing if that is what cannot be read.
+func (h *Host) reopenBroken(s *slot, epoch uint32) (_ cluster.Position, ok bool) {
+	s.files.Lock()
+	defer s.files.Unlock()
+	sh, err := h.cfg.Store.OpenOrSetAside(s.id, epoch)
+	if err != nil {
+		h.cfg.Logger.Warn("cannot give up an unusable copy of a shard; will try again", "shard", s.id, "err", err)
+		return cluster.Position{}, false
+	}
+	h.log.Forget(s.id)
+	s.holdLocked(sh)
+	return sh.Position(), true
 }
 
 func (h *Host) commitSeed(s *slot, im *store.Import, view cluster.View, grids cluster.Directory) (cluster.Position, error) {
