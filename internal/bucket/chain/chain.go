@@ -128,6 +128,15 @@ func highest(listed []object.Info) uint64 {
 // shardsAtOnce hides the latency of requests about all shards.
 const shardsAtOnce = 64
 
+// Heads returns the head of each of so many shards.
+func Heads(ctx context.Context, s object.Store, shards int) ([]Head, error) {
+	heads := make([]Head, shards)
+	return heads, eachShard(ctx, shards, func(ctx context.Context, id cluster.ShardID) (err error) {
+		heads[id], err = New(s, id).Head(ctx)
+		return err
+	})
+}
+
 func eachShard(ctx context.Context, shards int, f func(context.Context, cluster.ShardID) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(shardsAtOnce)

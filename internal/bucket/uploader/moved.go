@@ -34,7 +34,11 @@ var errOnlyInBucket = errors.New("to go on would lose its history; restore the b
 
 // requireMovedMetrics fails if the shard may not go on from a head or its own copy.
 func (u *Uploader) requireMovedMetrics(ctx context.Context, p *place, head *chain.Manifest, req host.Seeding) error {
-	for _, g := range req.Map.Grids {
+	saved, err := p.savedGrids(ctx, req.Map)
+	if err != nil {
+		return err
+	}
+	for _, g := range req.Map.Directory().Learn(saved).Grids() {
 		if !slices.Contains(g.Shards, req.Shard) || head.HasCopyFor(g) || movesOf(req.Moves).HasCopyFor(g) {
 			continue
 		}
@@ -44,6 +48,43 @@ func (u *Uploader) requireMovedMetrics(ctx context.Context, p *place, head *chai
 		}
 	}
 	return nil
+}
+
+// gridsSeen is what savedGrids has found under a map.
+type gridsSeen struct {
+	m     *cluster.Map
+	grids []*cluster.Grid
+}
+
+// savedGrids returns those of all heads. A metric can switch while no controller leads, so after a loss they may be in no other place.
+// One look is enough for each loss.
+func (p *place) savedGrids(ctx context.Context, m *cluster.Map) ([]*cluster.Grid, error) {
+	p.surveying.Lock()
+	defer p.surveying.Unlock()
+	if p.seen.m != nil && !givesUpMore(m, p.seen.m) {
+		return p.seen.grids, nil
+	}
+	heads, err := chain.Heads(ctx, p, len(m.Shards))
+	if err != nil {
+		return nil, err
+	}
+	p.seen = gridsSeen{m: m}
+	for _, head := range heads {
+		if isOwn(head.Manifest, m) && !m.NeverHad(head.Ballot) {
+			p.seen.grids = append(p.seen.grids, head.Grids...)
+		}
+	}
+	return p.seen.grids, nil
+}
+
+// givesUpMore reports whether a map has a view that GivesUp which an earlier one lacks.
+func givesUpMore(m, earlier *cluster.Map) bool {
+	for id := range m.Shards {
+		if v := &m.Shards[id].View; v.GivesUp() && v.Epoch != earlier.Shards[id].View.Epoch {
+			return true
+		}
+	}
+	return false
 }
 
 func (u *Uploader) requireKeepers(ctx context.Context, p *place, m *cluster.Map, g *cluster.Grid) error {

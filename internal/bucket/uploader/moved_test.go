@@ -9,6 +9,8 @@ import (
 	"harborline.example/tidemark/internal/bucket/object"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/widen"
+	"harborline.example/tidemark/internal/level"
+	"harborline.example/tidemark/internal/write/host"
 )
 
 // Both shards are keepers and members. Each drops the other's cell once that has gathered it.
@@ -52,4 +54,33 @@ func TestHalfASalvageIsNoBackup(t *testing.T) {
 	require.Empty(t, save(1).Awaits)
 	_, err = chain.ReadCut(t.Context(), bucket, false)
 	require.NoError(t, err)
+}
+
+func TestALostShardWaitsForAMoveThatOnlyAnotherShardsHeadKnowsOf(t *testing.T) {
+	u, dir := startAlone(t, level.Mended)
+	m := u.cfg.Control.Map()
+	m.Cluster, m.Bucket.URL = "c", "file://"+dir
+	m.Layout.Shards, m.Layout.Spread = 2, 1
+	m.Shards = make([]cluster.Shard, 2)
+	source := m.Directory().Route(cluster.Whole("m")).Shards[0]
+	target := 1 - source
+	g := &cluster.Grid{Metric: "m", Version: cluster.GridVersion{Generation: 1}, Shards: []cluster.ShardID{target}}
+	g.Shape.Bands, g.Shape.Rows = 1, 1
+	save := func(id cluster.ShardID, grids ...*cluster.Grid) {
+		c := chain.New(u.placeAt(m.Bucket.URL), id)
+		head, err := c.Head(t.Context())
+		require.NoError(t, err)
+		_, err = c.Append(t.Context(), head, chain.Draft{Cluster: "c", Checkpoint: chain.Checkpoint{Lineage: "c", Grids: grids}})
+		require.NoError(t, err)
+	}
+	lose := func(epoch uint32) error {
+		next := m.Clone()
+		next.Shards[target].View = cluster.View{Epoch: epoch, Fresh: true}
+		return u.Seed(t.Context(), host.Seeding{Shard: target, Map: next})
+	}
+	save(0)
+	save(1)
+	require.NoError(t, lose(2))
+	save(source, g)
+	require.ErrorContains(t, lose(5), "m has moved since the last save")
 }

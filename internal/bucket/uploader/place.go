@@ -29,6 +29,9 @@ type place struct {
 	polls    singleflight.Group
 	device   atomic.Pointer[uint64] // on which this process last saw the cluster's folder
 
+	surveying sync.Mutex
+	seen      gridsSeen
+
 	mu   sync.Mutex
 	refs map[cluster.ShardID]map[string]chain.Ref // by name; a cache
 }
