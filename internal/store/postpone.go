@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"math"
 
 	"github.com/prometheus/prometheus/model/value"
 
@@ -128,23 +129,26 @@ func (sh *Shard) findDelayedMarker(m *member, affected segment.Range) {
 	if m.life.MaxT >= affected.MaxT || sh.endsWithValue(m) {
 		return
 	}
-	f := sh.newFamily(true)
-	defer f.release()
-	var end int64
-	switch err := f.loadAlone(*m, widened(segment.Range{MinT: m.life.MaxT, MaxT: m.life.MaxT}, dedup.DelayedReach)); {
-	case errors.Is(err, errRemote):
-		last := max(sh.namedSpan(m.key, m.choice).MaxT, m.choice.othersUntil)
-		end = min(last+dedup.LongestDelay, affected.MaxT)
-	case err != nil:
-		sh.err = err
-		return
-	default:
-		end = f.chooser.LastDelayed(f.streams[0], m.choice.zeroFails, m.life.MaxT)
-	}
-	if end > m.life.MaxT && affected.Overlaps(end, end) {
+	if end := sh.delayedEnd(m, affected.MaxT); end > m.life.MaxT && affected.Overlaps(end, end) {
 		m.life.MaxT = end
 		sh.live.at(m.choice.slot).setNewest(end)
 	}
+}
+
+// delayedEnd returns the time of a delayed marker at or beyond the end of a live member's life, or else math.MinInt64.
+// If only the bucket could tell, it returns a bound that is at most latest.
+func (sh *Shard) delayedEnd(m *member, latest int64) int64 {
+	f := sh.newFamily(true)
+	defer f.release()
+	switch err := f.loadAlone(*m, widened(segment.Range{MinT: m.life.MaxT, MaxT: m.life.MaxT}, dedup.DelayedReach)); {
+	case errors.Is(err, errRemote):
+		last := max(sh.namedSpan(m.key, m.choice).MaxT, m.choice.othersUntil)
+		return min(last+dedup.LongestDelay, latest)
+	case err != nil:
+		sh.err = err
+		return math.MinInt64
+	}
+	return f.chooser.LastDelayed(f.streams[0], m.choice.zeroFails, m.life.MaxT)
 }
 
 // endsWithValue reports whether a live stream has a sample other than a stale marker at the end of a live member's life.

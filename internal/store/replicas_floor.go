@@ -10,6 +10,7 @@ import (
 
 // The choice among replicas is over the samples at or above the floor, since a move or a restore gets no others. Turns may have been
 // chosen under a lower floor. So none is believed within dedup.Reach of it, and reads choose there themselves.
+// With fewer samples a delayed marker can be due later. A series' life does not follow that, so reads look beyond its end.
 
 // FloorReach returns how far above the floor a rise of the floor can change what reads give.
 func (sh *Shard) FloorReach() int64 {
@@ -52,6 +53,14 @@ func (sh *Shard) noteHigherFloor() {
 		c.findLead()
 		c.withdrawn = true
 		m := sh.liveMember(c)
+		if m.life.MaxT >= sh.floor && !sh.endsWithValue(&m) {
+			m.life.MaxT = max(m.life.MaxT, sh.delayedEnd(&m, math.MaxInt64))
+		}
 		sh.leaveToReads(&m, sh.live.at(c.slot).metric, segment.Range{MinT: max(c.newest+1, sh.floor), MaxT: sh.turnsHoldFrom()})
 	}
+}
+
+// withDelayedEnd returns the life of a series with replicas, and the time after it in which a delayed marker may be shown.
+func withDelayedEnd(life segment.Range) segment.Range {
+	return segment.Range{MinT: life.MinT, MaxT: widened(life, dedup.LongestDelay).MaxT}
 }

@@ -25,6 +25,15 @@ func TestAnExpiredSampleHidesNoneOfTheStandbys(t *testing.T) {
 			offer(target, "m", scrapes('b', 302, last, 15)...)
 			require.Equal(t, storedOf(t, target, "m").T, storedOf(t, source, "m").T, "%s, until %d s", name, last)
 		}
+
+		// Without its first gaps, a seems to scrape every 45 s, so b's marker waits for longer.
+		source, target := storetest.New(t), storetest.New(t)
+		last := inTimeOrder(scrapes('a', 345, 390, 45), scrapes('b', 382, 382, 15), []scraped{{'b', 397_000, staleMarker}})
+		offer(source, "m", append(scrapes('a', 0, 300, 15), last...)...)
+		age(source)
+		source.Sweep(301_000)
+		offer(target, "m", last...)
+		require.Equal(t, storedOf(t, target, "m").T, storedOf(t, source, "m").T, "%s, with a delayed marker", name)
 	}
 }
 

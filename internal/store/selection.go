@@ -249,6 +249,9 @@ func (sel *Selection) listLimbo() {
 		}
 		if e := r.entry(); e.Overlaps(sel.mint, sel.maxt) {
 			view.Classes(&hits[k], &classes)
+			if r.choice != nil {
+				e.Range = withDelayedEnd(e.Range)
+			}
 			sel.add(Series{ID: ID{key: r.key}, lset: r.lset, class: classes[0]}, e.Range, e.Place, sel.listedUntil)
 		}
 	}
@@ -300,6 +303,7 @@ func (sel *Selection) readPage() error {
 				s.filed = false
 			} else if note := p.Note(row); note != "" && sel.oneRead {
 				s.turns = sel.turnsOf(note)
+				life = withDelayedEnd(life)
 			}
 			if classed {
 				s.class, s.lset = sel.classes.of(p, row)

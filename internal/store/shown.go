@@ -291,7 +291,7 @@ func (sh *Shard) chooseUnknown(key segment.Key, turns turn.List, in segment.Rang
 		lset = m.lset
 	}
 	// The buckets of a histogram mostly have one life, and so ask for the same parts.
-	last := min(in.MaxT, m.life.MaxT)
+	last := min(in.MaxT, withDelayedEnd(m.life).MaxT)
 	for from := max(in.MinT, m.life.MinT); from <= last; {
 		part := segment.Range{MinT: from, MaxT: from + int64(min(uint64(last-from), chosenAtOnce))}
 		chosen := sh.chosen.get(m.part(revision, part))

@@ -18,6 +18,7 @@ Summaries, the panes of a long quantile and a gateway's cache treat that stretch
 
 **Wrong guesses.** The first version told readers of changes outside an entry's writes, and the second left a returned series' slot in the list for the next entry.
 Both passed the default seeds of the store's model, and panicked within 600.
+The third lost a series' last stale marker: with fewer samples it was due later, beyond the life that the series had. Reads now look there, and 1,200 seeds pass.
 
 **Cost.** A read within an hour of the floor runs the function for each series with replicas. With a retention under about two hours, that is most reads of a pair.
 A cached result that begins within an hour of the floor is dropped at each sweep.

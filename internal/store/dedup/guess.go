@@ -3,6 +3,8 @@ package dedup
 import (
 	"slices"
 	"sort"
+
+	"harborline.example/tidemark/internal/batch"
 )
 
 // A Role says what a stream's samples stand for. All but Sent are Tidemark's own guesses, of which only the times count.
@@ -21,7 +23,9 @@ const (
 )
 
 // Name returns the replica's name that a stream with the role has.
-func (r Role) Name() string { return [...]string{"", "~ended", "~renamed", "~refuted"}[r] }
+func (r Role) Name() string {
+	return [...]string{"", batch.EndedStream, batch.RenamedStream, batch.RefutedStream}[r]
+}
 
 // RoleOf returns the role of a replica's streams.
 func RoleOf(name string) Role {
