@@ -69,9 +69,12 @@ func MarkNoticed(alerts []Alert, now int64) {
 
 // AnnouncedUntil returns the earliest time at which to send the resolution of an alert. One that fired and ended during a failure
 // is announced late, for as long as it had fired, up to a minute. Alertmanager would pass over a resolution alone.
-func (a Alert) AnnouncedUntil() int64 {
+func (a Alert) AnnouncedUntil() int64 { return max(a.FiresUntil(), a.LapsesAt) }
+
+// FiresUntil is AnnouncedUntil without the time for which a cleared alert stays.
+func (a Alert) FiresUntil() int64 {
 	const longest = 60_000 // twice Alertmanager's default group_wait
-	return max(a.NoticedAt+min(a.ResolvedAt-a.FiredAt, longest), a.LapsesAt)
+	return a.NoticedAt + min(a.ResolvedAt-a.FiredAt, longest)
 }
 
 // State returns Pending or Firing, for an alert that is not resolved.

@@ -81,6 +81,9 @@ func (s *State) alertBytes() map[uint64]int64 {
 	for _, n := range s.Resolved {
 		held[n.Rule] += n.Bytes()
 	}
+	for _, e := range s.Earlier {
+		held[e.Rule] += e.Bytes()
+	}
 	return held
 }
 

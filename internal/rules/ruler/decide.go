@@ -115,6 +115,7 @@ func (s *State) clone() *State {
 	c := *s
 	c.Rules = maps.Clone(s.Rules)
 	c.Resolved = slices.Clone(s.Resolved)
+	c.Earlier = slices.Clone(s.Earlier)
 	c.Removed = slices.Clone(s.Removed)
 	return &c
 }

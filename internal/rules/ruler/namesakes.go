@@ -68,6 +68,11 @@ func (s *State) moved(moves map[uint64]uint64) *State {
 			next.Resolved[i].Rule = to
 		}
 	}
+	for i, e := range next.Earlier {
+		if to, ok := moves[e.Rule]; ok {
+			next.Earlier[i].Rule = to
+		}
+	}
 	return next
 }
 

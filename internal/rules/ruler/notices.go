@@ -90,15 +90,14 @@ func (r *Ruler) endings(p *published) (notices []Notice) {
 		asOf = p.began
 	}
 	justSaved := synced && !p.unsaved && now.Sub(p.at) < retryPause
-	for _, n := range p.state.Resolved {
+	for _, n := range p.state.inTurn(now.UnixMilli()) {
 		state, exists := p.state.Rules[n.Rule]
 		reachable := asOf.UnixMilli()
 		if limit, ok := p.barred[n.Rule]; ok && justSaved {
 			reachable = limit
 		}
 		switch {
-		case now.UnixMilli() < n.AnnouncedUntil():
-			n.ResolvedAt = 0
+		case n.ResolvedAt == 0:
 		case !exists && !synced, exists && p.group.Grid.After(state.Done) <= reachable:
 			continue
 		}

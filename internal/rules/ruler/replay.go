@@ -1,7 +1,9 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -19,12 +21,62 @@ const replayTimeout = 10 * time.Second
 type Replay struct {
 	Done   int64         `json:"done"`
 	Alerts []alert.Alert `json:"alerts,omitempty"` // as of Done
+	// Sent is the firings that the first evaluation has ended, and that the second has not passed. A gateway of level.Tagged drops it.
+	Sent []firing `json:"sent,omitempty"`
+}
+
+// firing is when an alert fired.
+type firing struct {
+	Labels uint64 `json:"labels"` // their hash
+	From   int64  `json:"from"`
+	To     int64  `json:"to"`
+}
+
+func firingOf(a alert.Alert) firing {
+	return firing{a.Labels.Hash(), a.FiredAt, cmp.Or(a.ResolvedAt, math.MaxInt64)}
+}
+
+// withSent returns a copy that knows of some more firings.
+func (r *Replay) withSent(resolved []alert.Alert) *Replay {
+	next := *r
+	next.Sent = slices.Clip(r.Sent)
+	for _, a := range resolved {
+		next.Sent = append(next.Sent, firingOf(a))
+	}
+	next.Sent = next.Sent[max(len(next.Sent)-eval.MaxAlerts, 0):] // The rest may be sent twice.
+	return &next
+}
+
+// unsent returns the replayed firings that overlap none that was sent.
+func unsent(replayed []alert.Alert, sent []firing) []alert.Alert {
+	const usualLag = 15_000 // by which the first evaluation may have seen a firing late
+	byLabels := map[uint64][]firing{}
+	for _, f := range sent {
+		byLabels[f.Labels] = append(byLabels[f.Labels], f)
+	}
+	return slices.DeleteFunc(replayed, func(a alert.Alert) bool {
+		return slices.ContainsFunc(byLabels[a.Labels.Hash()], func(f firing) bool { return a.FiredAt <= f.To && f.From <= a.ResolvedAt+usualLag })
+	})
+}
+
+// after returns the Replay once it is done up to some time.
+func (r *Replay) after(done int64, active []alert.Alert) *Replay {
+	firedAt := make(map[uint64]int64, len(active))
+	for _, a := range active {
+		firedAt[a.Labels.Hash()] = a.FiredAt
+	}
+	isPassed := func(f firing) bool { return f.To < cmp.Or(firedAt[f.Labels], done) }
+	return &Replay{Done: done, Alerts: active, Sent: slices.DeleteFunc(slices.Clone(r.Sent), isPassed)}
 }
 
 // replay takes the Replay of an evaluated task one step further. After an error the rule's next task tries again.
 func (r *round) replay(ctx context.Context, t *task) {
 	state := &t.result.State
-	if state.Replay == nil || r.uptime.Down(r.now) {
+	if state.Replay == nil {
+		return
+	}
+	state.Replay = state.Replay.withSent(t.result.Resolved)
+	if r.uptime.Down(r.now) {
 		return
 	}
 	pace := &t.memory.replayPace
@@ -49,8 +101,8 @@ func (r *round) replay(ctx context.Context, t *task) {
 	}
 	span.N = res.Steps
 	pace.Succeeded(span, 0)
-	t.result.Replayed = res.Resolved
-	state.Replay = &Replay{Done: span.Last(), Alerts: res.Active}
+	t.result.Replayed = unsent(res.Resolved, state.Replay.Sent)
+	state.Replay = state.Replay.after(span.Last(), res.Active)
 	if span.Last() == t.Span.Last() && covers(state.Alerts, res.Active) {
 		state.Replay = nil
 	}
@@ -68,15 +120,20 @@ func covers(live, replayed []alert.Alert) bool {
 	})
 }
 
-// announceMissed adds the firings that a Replay has found, unless Alertmanagers have heard of that firing or a later one.
+// announceMissed adds the firings that a Replay has found, but for those that Alertmanagers are being told of.
 func (s *State) announceMissed(id uint64, replayed []alert.Alert, now int64) {
-	firedUntil := map[uint64]int64{}
+	var sent []firing
 	for _, n := range s.Resolved {
 		if n.Rule == id {
-			firedUntil[n.Labels.Hash()] = n.ResolvedAt
+			sent = append(sent, firingOf(n.Alert))
 		}
 	}
-	missed := slices.DeleteFunc(replayed, func(a alert.Alert) bool { return a.FiredAt <= firedUntil[a.Labels.Hash()] })
+	for _, a := range s.Rules[id].Alerts {
+		if a.State() == alert.Firing {
+			sent = append(sent, firingOf(a))
+		}
+	}
+	missed := unsent(replayed, sent)
 	for i := range missed {
 		missed[i].NoticedAt = now
 	}

@@ -36,6 +36,9 @@ func (s *State) alertCounts() map[uint64]int {
 	for _, n := range s.Resolved {
 		counts[n.Rule]++
 	}
+	for _, e := range s.Earlier {
+		counts[e.Rule]++
+	}
 	return counts
 }
 
@@ -63,5 +66,6 @@ func (s *State) shed(counts map[uint64]int, share float64) *State {
 		}
 	}
 	next.Resolved = slices.DeleteFunc(next.Resolved, func(n Notice) bool { return dropped[n.Rule] })
+	next.Earlier = slices.DeleteFunc(next.Earlier, func(e earlierFiring) bool { return dropped[e.Rule] })
 	return next
 }

@@ -48,6 +48,8 @@ type State struct {
 	Resolved []Notice             `json:"resolved,omitempty"`
 	Removed  []removedSeries      `json:"removed,omitempty"`
 	Timing
+	// Earlier is dropped by a gateway of level.Tagged, which sends only the latest firing of each alert.
+	Earlier []earlierFiring `json:"earlier,omitempty"`
 	// Parts is set only in an outline. It needs level.Mended.
 	Parts []part `json:"parts,omitempty"`
 }
@@ -155,6 +157,7 @@ func (s *State) fittedTo(g *ruleset.Group, now int64) (next *State, changed bool
 	next.Resolved = slices.DeleteFunc(slices.Clone(s.Resolved), func(r Notice) bool {
 		return now-r.Since > term.Milliseconds() && s.Rules[r.Rule].Replay == nil // A Replay must know what has been sent.
 	})
+	next.Earlier = slices.DeleteFunc(slices.Clone(s.Earlier), func(e earlierFiring) bool { return e.hasTurn() && now >= e.Until })
 	// Other groups' rules lay the new times on the saved progress, so they would wait for evaluations that are never made.
 	hasNewTimes := next.Offset != s.Offset || (next.Interval != s.Interval && len(s.Rules) > 0)
 	changed = hasNewTimes || len(next.Resolved) != len(s.Resolved)
@@ -203,7 +206,7 @@ func (s *State) refit(r *ruleset.Rule, state RuleState, now int64) RuleState {
 	state.Done += shift
 	state.Alerts = alert.Postponed(state.Alerts, shift)
 	if state.Replay != nil {
-		state.Replay = &Replay{Done: state.Replay.Done + shift, Alerts: alert.Postponed(state.Replay.Alerts, shift)}
+		state.Replay = &Replay{Done: state.Replay.Done + shift, Alerts: alert.Postponed(state.Replay.Alerts, shift), Sent: state.Replay.Sent}
 	}
 	return state
 }
@@ -240,6 +243,7 @@ func (s *State) remove(id uint64, rule RuleState, interval, now int64) {
 }
 
 // resolve adds the resolutions of one rule. It keeps the latest for each label set, and none for an alert that fires again.
+// The others become earlier firings, unless they have been sent.
 func (s *State) resolve(id uint64, resolved []alert.Alert, now int64) {
 	for _, a := range resolved {
 		s.Resolved = append(s.Resolved, Notice{a, id, now})
@@ -252,14 +256,20 @@ func (s *State) resolve(id uint64, resolved []alert.Alert, now int64) {
 		superseded[a.Labels.Hash()] = a.State() == alert.Firing
 	}
 	var kept []Notice
+	var earlier []earlierFiring
 	for _, r := range slices.Backward(s.Resolved) {
 		if r.Rule != id {
 			kept = append(kept, r)
 		} else if hash := r.Labels.Hash(); !superseded[hash] {
 			superseded[hash] = true
 			kept = append(kept, r)
+		} else if r.isOwed(now) && len(earlier) < maxEarlier {
+			earlier = append(earlier, earlierFiring{Notice: r})
 		}
 	}
+	slices.Reverse(earlier)
+	s.Earlier = append(s.Earlier, earlier...)
+	s.Earlier = s.Earlier[max(len(s.Earlier)-maxEarlier, 0):]
 	slices.Reverse(kept)
 	s.Resolved = kept
 }

@@ -179,6 +179,9 @@ func (w *worker) conclude(ctx context.Context, r *round) time.Duration {
 	} else {
 		w.refusals = 0
 	}
+	if r.next.takeTurns(r.now, w.Now().UnixMilli()) {
+		r.changed = true
+	}
 	if !r.changed && !w.unsaved {
 		return r.pause()
 	}

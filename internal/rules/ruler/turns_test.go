@@ -1,0 +1,134 @@
+package ruler
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/bubble"
+	"harborline.example/tidemark/internal/pulse"
+)
+
+// sendMinutes lets errors have each value for a minute, from some distance on, and the last for an hour.
+func (w *world) sendMinutes(from time.Duration, values ...float64) {
+	for _, v := range values {
+		w.send("errors", v, from, from+time.Minute)
+		from += time.Minute
+	}
+	w.send("errors", values[len(values)-1], from, from+time.Hour)
+}
+
+// requireEachFiring compares an alert's notices with Prometheus' firings. It returns whether each change that Alertmanager saw was a resolution.
+func (g *gateway) requireEachFiring(name string) (resolved []bool) {
+	rule, state := g.rule(name)
+	_, firings := g.undisturbed(rule, state.Done)
+	checkNotices(g.t, g.notices(name), firings)
+	for _, n := range g.notices(name) {
+		resolved = append(resolved, n.resolved())
+	}
+	return slices.Compact(resolved)
+}
+
+func TestEachFiringOfAnOutageIsSent(t *testing.T) {
+	for name, c := range map[string]struct {
+		values   []float64
+		resolved []bool
+	}{
+		"two that have ended": {[]float64{0, 2, 0, 2, 0}, []bool{false, true, false, true}},
+		"one from before":     {[]float64{2, 0, 2, 0}, []bool{false, true, false, true}},
+		"one that goes on":    {[]float64{0, 2, 0, 2}, []bool{false}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, `{alert: High, expr: errors > 1}`, func(t *testing.T, g *gateway) {
+				g.sendMinutes(0, c.values...)
+				time.Sleep(30 * time.Second)
+				g.inflict(faults{nodesDown: true}, 5*time.Minute)
+				g.heal(150 * time.Second)
+				g.kill()
+				g = g.start("b", 0, nil)
+				time.Sleep(3 * time.Minute)
+				require.Equal(t, c.resolved, g.requireEachFiring("High"))
+			})
+		})
+	}
+}
+
+func TestTheManyFiringsOfALongOutageAreSentWithinMinutes(t *testing.T) {
+	scenario(t, "", func(t *testing.T, g *gateway) {
+		g.load(groupOf("g", fmt.Sprintf(`{alert: Flaps, expr: "(vector(time()) < %d) %% 20 < 10"}`, time.Now().Add(30*time.Minute).Unix())))
+		time.Sleep(time.Minute)
+		g.inflict(faults{nodesDown: true}, 30*time.Minute)
+		g.heal(7 * time.Minute)
+		resolved := g.requireEachFiring("Flaps")
+		require.True(t, resolved[len(resolved)-1])
+	})
+}
+
+func TestAFiringThatWasMissedIsSentAfterALaterOne(t *testing.T) {
+	scenario(t, `{alert: High, expr: errors > 1 or spike > 1}`, func(t *testing.T, g *gateway) {
+		g.send("spike", 2, 9*time.Minute, 10*time.Minute)
+		g.send("spike", 0, 10*time.Minute, 11*time.Minute)
+		g.send("spike", 2, 11*time.Minute, 12*time.Minute)
+		g.send("spike", 0, 12*time.Minute, time.Hour)
+		g.holdUpErrors(12 * time.Minute)
+		sent := len(g.notices("High"))
+		missed := time.Now().Add(-6 * time.Minute)
+		g.sendMinutes(-12*time.Minute, 1, 1, 1, 1, 1, 1, 2, 1)
+		g.heal(5 * time.Minute)
+		later := g.notices("High")[sent:]
+		require.True(t, later[len(later)-1].resolved())
+		firing := slices.DeleteFunc(later, sentAlert.resolved)
+		require.NotEmpty(t, firing)
+		for _, n := range firing {
+			require.WithinDuration(t, missed, n.StartsAt, 10*time.Second)
+		}
+	})
+}
+
+// sendInOrder is a sender of errors that stops while some shard is down, and then catches up at several times its usual rate.
+// The value is 2 for 20 s of each minute, until some time.
+func (w *world) sendInOrder(speed time.Duration, calmFrom time.Time) {
+	w.send("errors", 0, -time.Minute, 0)
+	next := time.Now()
+	for pulse.Sleep(w.t.Context(), max(time.Until(next), 5*time.Second/speed)) {
+		var f faults
+		w.locked(func() { f = w.faults })
+		if f.nodesDown || f.otherShardDown {
+			continue
+		}
+		value := 0.0
+		if next.Second() < 20 && next.Before(calmFrom) {
+			value = 2
+		}
+		w.send("errors", value, time.Until(next), time.Until(next)+1)
+		next = next.Add(5 * time.Second)
+	}
+}
+
+func TestRandomOutagesCostNoFiringAndLeaveNoDip(t *testing.T) {
+	for range 4 {
+		seed := rand.Uint64()
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			bubble.Test(t, func(t *testing.T) {
+				r := rand.New(rand.NewPCG(seed, 0))
+				g := newWorld(t, "b").start("a", 0, nil)
+				calmFrom := time.Now().Add(20 * time.Minute)
+				go g.sendInOrder(time.Duration(2+r.IntN(4)), calmFrom)
+				g.loadWithOffset(steadyRules + `, {alert: High, expr: errors > 1}`)
+				for time.Until(calmFrom) > 0 {
+					g.heal(10*time.Second + time.Duration(r.Int64N(int64(6*time.Minute))))
+					all := r.IntN(2) == 0
+					g.inflict(faults{nodesDown: all, otherShardDown: !all}, time.Duration(r.Int64N(int64(4*time.Minute))))
+				}
+				g.heal(20 * time.Minute)
+				require.NoError(t, g.dip())
+				g.requireEachFiring("High")
+			})
+		})
+	}
+}
