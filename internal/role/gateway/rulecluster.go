@@ -101,6 +101,11 @@ func (c ruleCluster) ProbeAllShards(deadline time.Time) error {
 
 func (c ruleCluster) HoldsSenders() bool { return c.writer.HoldsSenders() }
 
+func (c ruleCluster) Senders() ruler.SenderReport {
+	recent, waited := c.writer.Senders()
+	return ruler.SenderReport{Any: recent, Waited: waited}
+}
+
 func (c ruleCluster) Level() level.Level {
 	if m := c.agent.Map(); m != nil {
 		return m.Level()

@@ -1,8 +1,10 @@
 package eval
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -13,9 +15,23 @@ import (
 	"harborline.example/tidemark/internal/rules/schedule"
 )
 
+const (
+	// looksToGain is how many counts a backlog may take to gain ground. A sender at 1.1 times its usual rate gains a step in five.
+	// One that is always late gains none, and must not stop a rule for good.
+	looksToGain = 6
+	// lookSlack is how late a count may come, in milliseconds, since a rule that waits pauses between its attempts.
+	lookSlack = 10_000
+)
+
 // Backlog is what one rule remembers of its senders after an outage. The zero value knows nothing.
 type Backlog struct {
-	Closing Closing               // The caller keeps it for the rule's next owner.
+	// The caller keeps these three for the rule's next owner.
+	Closing Closing
+	// MostClosing is that of the first evaluation of an alerting rule, which goes by most series.
+	MostClosing Closing
+	// AwaitedUntil is how long the rule waits at least, since a backlog has been gaining ground.
+	AwaitedUntil int64
+
 	counted map[int64]sampleCount // by the start of the outage
 }
 
@@ -24,26 +40,57 @@ type Closing struct {
 	After int64 `json:"after"` // the end of the outage
 	Lag   int64 `json:"lag"`   // the most that a sender may lack
 	Until int64 `json:"until"` // As with the outage, senders get twice the stretch that they may lack.
+	// Floor is the time up to which all series had come. One that ends before it is not waited for.
+	Floor int64 `json:"floor,omitempty"`
+	// Least is the least that they have lacked since. Each time that it falls, they get as long again.
+	Least int64 `json:"least,omitempty"`
 }
 
-// noteRecent begins the closing, unless late samples have already stopped coming.
-func (b *Backlog) noteRecent(p senderProbe, selectors []ruleset.Selector) {
-	counted := b.counted[p.outage.Start]
-	hasStopped := counted.outage == p.outage && counted.stopped
-	if p.outage.End == 0 || hasStopped || b.Closing.After == p.outage.End {
+// noteRecent begins the closing. If late samples have stopped coming, a sender may still lack those that were too new to count.
+func (b *Backlog) noteRecent(ctx context.Context, p senderProbe, selectors []ruleset.Selector) {
+	var uncounted int64
+	if counted := b.counted[p.outage.Start]; counted.outage == p.outage && counted.stopped {
+		uncounted = 3 * p.countStep()
+		justBehind := func(s ruleset.Selector) string {
+			return fmt.Sprintf("count(%s and %s)", p.silent(s), ruleset.ByName(sampledWithin(s, uncounted)))
+		}
+		if b.Closing.After == p.outage.End || p.check(ctx, justBehind) == nil {
+			return
+		}
+	}
+	b.Closing.begin(p, selectors, uncounted)
+}
+
+// begin does so once for each outage that has ended. A sender may lack at least lag.
+func (c *Closing) begin(p senderProbe, selectors []ruleset.Selector, lag int64) {
+	if p.outage.End != 0 && c.After == p.outage.End {
 		return
 	}
-	var lag int64
 	for _, s := range selectors {
 		lag = max(lag, recentFor(s, p.outage, p.present))
 	}
-	b.Closing = Closing{After: p.outage.End, Lag: lag, Until: p.Now + 2*lag}
+	*c = Closing{After: p.outage.End, Lag: lag, Until: p.Now + 2*lag, Floor: p.present - lag, Least: lag}
 }
 
-// trim returns the first times of a task that every series has reached, while the closing lasts.
-func (c Closing) trim(ctx context.Context, e *Evaluator, task Task, s Senders) (schedule.Span, error) {
+// noteDoubt begins or prolongs a closing while a silent gateway may have held up some senders.
+func (b *Backlog) noteDoubt(task Task, s Senders) {
+	if s.DoubtUntil <= max(s.Now, b.Closing.Until) {
+		return
+	}
+	if s.Now >= b.Closing.Until {
+		b.Closing = Closing{After: b.Closing.After, Floor: task.Span.First - task.Rule.Group.Offset - maxScrapeInterval}
+	}
+	b.Closing.Until = s.DoubtUntil
+	b.Closing.Floor = max(b.Closing.Floor, s.Now-task.Rule.Group.Offset-2*maxScrapeInterval) // One doubt may follow another.
+}
+
+// The share of a selector's series that may be behind.
+const ofAll, ofMost = 0, 0.5
+
+// trim returns the first times of a task that all but a share of the series have reached, while the closing lasts.
+func (c *Closing) trim(ctx context.Context, e *Evaluator, task Task, s Senders, share float64) (schedule.Span, error) {
 	g := task.Rule.Group
-	if s.Now >= c.Until || task.Span.Last() <= s.Now-c.Lag {
+	if s.Now >= c.Until || task.Span.Last()-g.Offset <= c.Floor {
 		return task.Span, nil
 	}
 	reached := s.Now - g.Offset
@@ -53,18 +100,21 @@ func (c Closing) trim(ctx context.Context, e *Evaluator, task Task, s Senders) (
 		if Transient(err) {
 			return schedule.Span{}, probeError(err)
 		}
-		for _, at := range sent {
-			if at > s.Now-g.Offset-c.Lag {
-				reached = min(reached, at)
-			}
+		times := slices.DeleteFunc(slices.Sorted(maps.Values(sent)), func(at int64) bool { return at <= c.Floor })
+		if len(times) > 0 {
+			reached = min(reached, times[int(share*float64(len(times)))])
 		}
 	}
 	for _, selector := range unrecorded {
-		at, err := c.reached(ctx, e, g, selector, s.Now-g.Offset)
+		at, err := c.reached(ctx, e, g, selector, s.Now-g.Offset, share)
 		if err != nil {
 			return schedule.Span{}, err
 		}
 		reached = min(reached, at)
+	}
+	if lacking := s.Now - g.Offset - reached; lacking+schedule.BeatEvery <= c.Least {
+		c.Least = lacking
+		c.Until = max(c.Until, s.Now+2*c.Lag)
 	}
 	span := g.Grid.Span(task.Span.At(-1), reached+g.Offset, task.Span.N)
 	if span.N == 0 {
@@ -73,15 +123,19 @@ func (c Closing) trim(ctx context.Context, e *Evaluator, task Task, s Senders) (
 	return span, nil
 }
 
-// reached returns the oldest of the latest samples of a selector's series. It passes over those that lack more than the lag.
-func (c Closing) reached(ctx context.Context, e *Evaluator, g *ruleset.Group, s ruleset.Selector, present int64) (int64, error) {
-	earliest := present - c.Lag
-	oldest, err := e.Vector(ctx, Instant(g, fmt.Sprintf("min(timestamp(%s) > %.3f)", s, float64(earliest)/1000), present))
+// reached returns the oldest of the latest samples of a selector's series, but for a share. It passes over those that end before the floor.
+func (c *Closing) reached(ctx context.Context, e *Evaluator, g *ruleset.Group, s ruleset.Selector, present int64, share float64) (int64, error) {
+	latest := fmt.Sprintf("timestamp(%s) > %.3f", s, float64(c.Floor)/1000)
+	text := fmt.Sprintf("min(%s)", latest)
+	if share > 0 {
+		text = fmt.Sprintf("quantile(%g, %s)", share, latest)
+	}
+	oldest, err := e.Vector(ctx, Instant(g, text, present))
 	switch {
 	case Transient(err):
 		return 0, probeError(err)
 	case err != nil: // as when series differ only in the metric's name
-		return earliest, nil
+		return present - cmp.Or(c.Lag, maxScrapeInterval), nil
 	case len(oldest) == 0:
 		return present, nil
 	}
@@ -93,9 +147,10 @@ func (c Closing) reached(ctx context.Context, e *Evaluator, g *ruleset.Group, s 
 type sampleCount struct {
 	outage    schedule.Outage
 	countedAt int64
-	until     int64 // the end of the stretch that was counted, which begins with the outage
-	count     float64
-	stopped   bool // a second count of that stretch found nothing new
+	until     int64             // the end of the stretch that was counted, which begins with the outage
+	counts    map[int64]float64 // of the series that have a sample in each step
+	leastLag  int64             // the least age that the oldest new samples have had
+	stopped   bool              // a second count of that stretch found nothing new
 }
 
 // hasStopped reports whether no late sample has come for a whole schedule.Outage.Grace. The outage must be over.
@@ -105,30 +160,64 @@ func (b *Backlog) hasStopped(ctx context.Context, p senderProbe) (bool, error) {
 	if counted && (last.stopped || p.Now < last.countedAt+p.outage.Grace()) {
 		return last.stopped, nil
 	}
-	step := p.outage.Grace() / 2
-	next := sampleCount{outage: p.outage, countedAt: p.Now, until: p.present - step}
-	start := max(p.outage.Start, p.outage.End-schedule.MaxBacklog)
-	var recount float64
-	for _, selector := range slices.Concat(p.selectors, p.recorded) {
-		text := fmt.Sprintf("count(last_over_time(%s[%dms]))", selector, step)
-		value, err := p.Query(ctx, Query{Group: p.group.Key, Text: text, Start: start, End: max(start, next.until), Step: step})
-		if err != nil {
-			return false, probeError(err)
-		}
-		matrix, _ := value.(promql.Matrix)
-		for _, series := range matrix {
-			for _, point := range series.Floats {
-				next.count += point.F
-				if point.T <= last.until {
-					recount += point.F
-				}
-			}
-		}
+	next, err := p.countSamples(ctx)
+	if err != nil {
+		return false, err
 	}
-	next.stopped = counted && recount == last.count
+	oldest := next.oldestChange(last)
+	switch {
+	case !counted: // The second count will tell.
+		b.AwaitedUntil = max(b.AwaitedUntil, p.Now+p.outage.Grace()+lookSlack)
+	case oldest == math.MaxInt64:
+		next.stopped = true
+		b.AwaitedUntil = 0
+	case next.until-oldest < last.leastLag:
+		next.leastLag = next.until - oldest
+		b.AwaitedUntil = max(b.AwaitedUntil, p.Now+looksToGain*p.outage.Grace()+lookSlack)
+	default:
+		next.leastLag = last.leastLag
+	}
 	if b.counted == nil {
 		b.counted = map[int64]sampleCount{}
 	}
 	b.counted[p.outage.Start] = next
 	return next.stopped, nil
+}
+
+// countStep is the length of the steps whose samples are counted, and of the newest stretch, which is not, since senders lag anyway.
+func (p senderProbe) countStep() int64 {
+	const usualLag, mostSteps = 15_000, 2000
+	length := min(p.outage.End-p.outage.Start, schedule.MaxBacklog)
+	return max(min(p.outage.Grace()/2, usualLag), length/mostSteps)
+}
+
+func (p senderProbe) countSamples(ctx context.Context) (sampleCount, error) {
+	step := p.countStep()
+	c := sampleCount{outage: p.outage, countedAt: p.Now, until: p.present - step, counts: map[int64]float64{}, leastLag: math.MaxInt64}
+	start := max(p.outage.Start, p.outage.End-schedule.MaxBacklog)
+	for _, selector := range slices.Concat(p.selectors, p.recorded) {
+		text := fmt.Sprintf("count(last_over_time(%s[%dms]))", selector, step)
+		value, err := p.Query(ctx, Query{Group: p.group.Key, Text: text, Start: start, End: max(start, c.until), Step: step})
+		if err != nil {
+			return c, probeError(err)
+		}
+		matrix, _ := value.(promql.Matrix)
+		for _, series := range matrix {
+			for _, point := range series.Floats {
+				c.counts[point.T] += point.F
+			}
+		}
+	}
+	return c, nil
+}
+
+// oldestChange returns the first step of an earlier count that has got more samples, or math.MaxInt64.
+func (c sampleCount) oldestChange(earlier sampleCount) int64 {
+	oldest := int64(math.MaxInt64)
+	for at, count := range c.counts {
+		if at <= earlier.until && count != earlier.counts[at] {
+			oldest = min(oldest, at)
+		}
+	}
+	return oldest
 }

@@ -28,6 +28,8 @@ type Senders struct {
 	Now       int64
 	HasAlerts bool     // the rule has pending or firing ones
 	Backlog   *Backlog // the rule's own
+	// DoubtUntil is when the senders of a gateway that has been silent must have caught up.
+	DoubtUntil int64
 }
 
 // senderProbe asks which of a rule's series an outage has held up. Senders go in order, so a recent sample means that the
@@ -45,10 +47,15 @@ type senderProbe struct {
 }
 
 // probesFor returns a probe for each outage that can have held up a task's samples, oldest first.
-func (e *Evaluator) probesFor(task Task, s Senders) (probes []senderProbe) {
+func (e *Evaluator) probesFor(task Task, s Senders, closing Closing, stillComing bool) (probes []senderProbe) {
 	g := task.Rule.Group
-	for _, hold := range s.Uptime.Unsettled(task.Span.At(-1)-g.Offset, s.Now) {
-		if len(task.Rule.Selectors) == 0 || task.Span.Last()-g.Offset <= hold.Start-min(schedule.NoticeTime, g.Offset) {
+	unnoticed := schedule.NoticeTime
+	if task.Rule.Alerting { // It has evaluated those times at once, but for its query_offset.
+		unnoticed = min(unnoticed, g.Offset)
+	}
+	for _, hold := range s.Uptime.Unsettled(task.Span.At(-1)-g.Offset, s.Now, stillComing) {
+		wasBehind := len(probes) > 0 || hold.Start < closing.Until
+		if len(task.Rule.Selectors) == 0 || (!wasBehind && task.Span.Last()-g.Offset <= hold.Start-unnoticed) {
 			break
 		}
 		p := senderProbe{Evaluator: e, Senders: s, group: g, outage: hold.Outage, firstEnd: hold.FirstEnd, before: hold.Start}
@@ -72,26 +79,27 @@ func (e *Evaluator) probesFor(task Task, s Senders) (probes []senderProbe) {
 // For example, one dead shard makes a Prometheus retry the same request until the shard is back. `rate(requests[1m])` on the
 // other shards then lacks its series, and recording that would leave a dip for good.
 func (e *Evaluator) Final(ctx context.Context, task Task, s Senders) (schedule.Span, error) {
-	probes := e.probesFor(task, s)
+	probes := e.probesFor(task, s, s.Backlog.Closing, s.Now < s.Backlog.AwaitedUntil)
 	for _, p := range probes {
 		if err := p.checkAll(ctx); err != nil {
-			s.Backlog.Closing = Closing{}
+			s.Backlog.Closing.After = 0 // It begins again.
 			return schedule.Span{}, err
 		}
 	}
 	if len(probes) > 0 {
-		s.Backlog.noteRecent(probes[0], task.Rule.Selectors)
+		s.Backlog.noteRecent(ctx, probes[0], task.Rule.Selectors)
 	} else {
 		s.Backlog.counted = nil
 	}
-	return s.Backlog.Closing.trim(ctx, e, task, s)
+	s.Backlog.noteDoubt(task, s)
+	return s.Backlog.Closing.trim(ctx, e, task, s, ofAll)
 }
 
-// CheckAlert returns a Transient error if a task of an alerting rule must wait. It waits only while most series of a selector are
-// silent, and for a limited time. If its result is provisional, the caller must evaluate those times again once they are Final.
-func (e *Evaluator) CheckAlert(ctx context.Context, task Task, s Senders) (provisional bool, _ error) {
-	probes := e.probesFor(task, s)
-	for _, p := range probes {
+// CheckAlert is Final for an alerting rule. It waits only while most series of a selector are
+// behind, and for a limited time. If its result is provisional, the caller must evaluate those times again once they are Final.
+func (e *Evaluator) CheckAlert(ctx context.Context, task Task, s Senders) (_ schedule.Span, provisional bool, _ error) {
+	probes := e.probesFor(task, s, s.Backlog.MostClosing, false)
+	for i, p := range probes {
 		ongoing := p.outage.End == 0
 		alertsAreDue := s.Now-cmp.Or(p.firstEnd, p.outage.Start) > AlertsWait
 		// While the outage lasts, ExcuseOutages keeps a rule's alerts. A long backlog outlasts that excuse.
@@ -99,10 +107,15 @@ func (e *Evaluator) CheckAlert(ctx context.Context, task Task, s Senders) (provi
 			break
 		}
 		if err := p.checkMost(ctx); err != nil {
-			return true, err
+			s.Backlog.MostClosing.After = 0
+			return schedule.Span{}, true, err
+		}
+		if !ongoing && i == 0 {
+			s.Backlog.MostClosing.begin(p, task.Rule.Selectors, 0)
 		}
 	}
-	return len(probes) > 0, nil
+	span, err := s.Backlog.MostClosing.trim(ctx, e, task, s, ofMost)
+	return span, len(probes) > 0, err
 }
 
 // checkMost fails while most series of some selector are silent. It only counts, which shards do without sending any series.
@@ -122,18 +135,20 @@ func (p senderProbe) checkMost(ctx context.Context) error {
 
 // checkAll also fails for a single silent series, until late samples have stopped coming.
 func (p senderProbe) checkAll(ctx context.Context) error {
-	if waiting := p.checkMost(ctx); waiting != nil {
-		return waiting
+	most := p.checkMost(ctx)
+	waiting := most
+	if waiting == nil {
+		waiting = p.check(ctx, func(s ruleset.Selector) string { return fmt.Sprintf("count(%s)", p.silent(s)) })
 	}
-	waiting := p.check(ctx, func(s ruleset.Selector) string { return fmt.Sprintf("count(%s)", p.silent(s)) })
 	if waiting == nil {
 		waiting = p.checkShared(ctx, 0)
 	}
 	if waiting == nil || p.outage.End == 0 {
 		return waiting
 	}
-	if stopped, err := p.Backlog.hasStopped(ctx, p); stopped || err != nil {
-		return err
+	stopped, err := p.Backlog.hasStopped(ctx, p)
+	if stopped || err != nil {
+		return cmp.Or(most, err)
 	}
 	return waiting
 }

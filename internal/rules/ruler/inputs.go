@@ -120,10 +120,17 @@ func (r *round) isHeldUp(rule *ruleset.Rule, state RuleState) bool {
 // unsureAfter returns the latest time that a rule may evaluate. While writes are stuck, it takes seconds to know whether that is
 // an outage. A recording rule waits those out, since its senders may already be held up.
 func (r *round) unsureAfter(rule *ruleset.Rule) int64 {
-	if rule.Alerting || r.uptime.Down(r.now) || !r.anyStuck() {
+	if rule.Alerting || r.uptime.Down(r.now) {
 		return math.MaxInt64
 	}
-	return r.uptime.LastBeat + max(r.group.Offset-schedule.NoticeTime, 0)
+	limit := int64(math.MaxInt64)
+	if r.storedUntil < r.now {
+		limit = r.storedUntil + r.group.Offset
+	}
+	if r.anyStuck() {
+		limit = min(limit, r.uptime.LastBeat+r.group.Offset-schedule.NoticeTime)
+	}
+	return limit
 }
 
 func (r *round) stateOf(rule *ruleset.Rule) RuleState {

@@ -9,8 +9,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
-
-	"harborline.example/tidemark/internal/knownbug"
 )
 
 func TestRulesWaitForSendersThatAnotherShardHoldsUp(t *testing.T) {
@@ -159,16 +157,6 @@ func TestRulesStopRecordingOnceWritesAreStuck(t *testing.T) {
 	})
 }
 
-func TestKnownTheFirstSecondsOfAnOutageLeaveADip(t *testing.T) {
-	scenario(t, "", func(t *testing.T, g *gateway) {
-		g.load(`groups: [{name: g, interval: 1s, rules: [{record: n, expr: "sum(count_over_time(errors[10s]))"}]}]`)
-		g.holdUpErrors(time.Minute)
-		g.send("errors", 1, -time.Minute, 5*time.Minute)
-		g.heal(time.Minute)
-		knownbug.Open(t, "a dip before the outage is noticed", g.dip())
-	})
-}
-
 func TestASenderThatIsOnlyALittleBehindLeavesNoDip(t *testing.T) {
 	scenario(t, `{record: n, expr: "sum(count_over_time(errors[1m])) / 6"}`, func(t *testing.T, g *gateway) {
 		g.holdUpErrors(time.Minute)
@@ -191,14 +179,32 @@ func TestARuleTrailsTheLastSecondsOfABacklog(t *testing.T) {
 	})
 }
 
-func TestKnownASenderThatNeedsOverTwiceTheOutageLeavesADip(t *testing.T) {
+func TestASenderThatNeedsOverTwiceTheOutageLeavesNoDip(t *testing.T) {
 	scenario(t, countOfBoth, func(t *testing.T, g *gateway) {
 		g.holdUpErrors(4 * time.Minute)
 		for lag := 4 * time.Minute; lag > 0; lag -= 20 * time.Second { // It sends at 4/3 of its usual rate.
 			g.heal(time.Minute)
 			g.send("errors", 1, -lag-time.Minute, -lag+20*time.Second)
+			if lag == time.Minute {
+				go g.kill()
+				g = g.start("b", 0, nil)
+			}
 		}
-		knownbug.Open(t, "a dip from a very slow sender", g.dip())
+		g.send("errors", 1, 0, time.Hour)
+		time.Sleep(time.Minute)
+		require.NoError(t, g.dip())
+		require.Len(t, g.samples("n{}"), 18*6)
+	})
+}
+
+func TestASenderThatNeverCatchesUpStopsNoRuleForGood(t *testing.T) {
+	scenario(t, countOfBoth, func(t *testing.T, g *gateway) {
+		g.holdUpErrors(time.Minute)
+		for range 8 * 12 {
+			g.heal(5 * time.Second)
+			g.send("errors", 1, -65*time.Second, -time.Minute)
+		}
+		require.WithinDuration(t, time.Now(), time.UnixMilli(g.state("n").Done), 11*time.Second)
 	})
 }
 

@@ -31,6 +31,8 @@ type PeerReply struct {
 	Holding bool `json:"holding,omitempty"`
 	// AlertBytes is the memory of its groups' alerts.
 	AlertBytes int64 `json:"alert_bytes,omitempty"`
+	// Senders is empty from a gateway of level.Tagged, which also skips it.
+	Senders SenderReport `json:"senders,omitzero"`
 }
 
 // Answer serves another gateway.
@@ -38,6 +40,7 @@ func (r *Ruler) Answer(req PeerRequest) PeerReply {
 	reply := PeerReply{Gateway: r.cfg.Self, Standing: r.standing(), Reach: r.reach()}
 	reply.Stuck = r.stuck()
 	reply.Holding = reply.Stuck && r.cfg.Cluster.HoldsSenders()
+	reply.Senders = r.cfg.Cluster.Senders()
 	reply.AlertBytes = r.alerts.own()
 	if !req.States {
 		return reply
@@ -81,6 +84,7 @@ func (r *Ruler) keepComparing(ctx context.Context) {
 // keepTicking does nothing that could block, since a late tick counts as a pause.
 func (r *Ruler) keepTicking(ctx context.Context) {
 	for running := true; running; running = pulse.Sleep(ctx, pulse.Until(schedule.Tick)) {
+		r.held.heard(r.elapsed(), r.cfg.Self, r.cfg.Cluster.Senders())
 		members := r.cfg.Cluster.Membership()
 		r.mu.Lock()
 		r.fleet.Tick(r.elapsed(), members.LiveGateways, members.Controller)
@@ -104,6 +108,7 @@ func (r *Ruler) keepGreeting(ctx context.Context) {
 		rounds.Go(func() {
 			r.askPeers(ctx, PeerRequest{}, func(id string, reply PeerReply) {
 				r.noteStuck(reply)
+				r.held.heard(r.elapsed(), id, reply.Senders)
 				r.alerts.heard(r.elapsed(), id, reply.AlertBytes)
 				r.mu.Lock()
 				defer r.mu.Unlock()

@@ -36,6 +36,8 @@ type round struct {
 	next   *State
 	// stateIsOut says that an outage has taken the shard of the registers, which stops every recording rule.
 	stateIsOut bool
+	// Gateways have stored what senders had brought by storedUntil. Until doubtUntil, some may lag because of a silent gateway.
+	storedUntil, doubtUntil int64
 
 	prefixes prefixLimits
 	barred   map[uint64]int64 // as in published
@@ -52,6 +54,7 @@ func (w *worker) newRound(c *catalog, g *ruleset.Group) *round {
 	r := &round{worker: w, rules: c, group: g, barred: map[uint64]int64{}, now: w.Now().UnixMilli()}
 	r.uptime, _ = w.savedUptime()
 	r.stateIsOut = r.uptime.Down(r.now) && w.standing() == schedule.Unsynced
+	r.noteHeldSenders()
 	renumbered := w.state.renumbered(g)
 	r.next, r.changed = renumbered.fittedTo(g, r.now)
 	if renumbered != w.state {
@@ -124,7 +127,7 @@ func (r *round) memoryOf(rule *ruleset.Rule) *ruleMemory {
 	memory := r.memory[rule.ID]
 	if memory == nil {
 		state := r.next.Rules[rule.ID]
-		memory = &ruleMemory{series: eval.SetOf(state.Series), backlog: eval.Backlog{Closing: state.Closing}}
+		memory = &ruleMemory{series: eval.SetOf(state.Series), backlog: eval.Backlog{Closing: state.Closing, MostClosing: state.MostClosing, AwaitedUntil: state.AwaitedUntil}}
 		if state.SampledAt != 0 {
 			memory.repeatsUntil = r.now
 		}
@@ -148,6 +151,9 @@ func (r *round) stall(rule *ruleset.Rule, held bool, why error) {
 	}
 	state.Stalled = true
 	state.Held = held
+	if memory := r.memory[rule.ID]; memory != nil {
+		state.AwaitedUntil = memory.backlog.AwaitedUntil
+	}
 	state.Error = errorText(why)
 	state.LastEvaluation = r.now
 	r.next.Rules[rule.ID] = state

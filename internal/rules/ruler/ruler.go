@@ -55,6 +55,8 @@ type Cluster interface {
 	ProbeAllShards(deadline time.Time) error
 	// HoldsSenders reports whether some sender may be waiting for a write that a shard has held up on this gateway.
 	HoldsSenders() bool
+	// Senders returns what the gateway knows of its own senders.
+	Senders() SenderReport
 	// Level returns the cluster's feature level.
 	Level() level.Level
 }
@@ -104,6 +106,7 @@ type Ruler struct {
 	greeted       atomic.Bool // the other gateways have been asked at least once
 	syncNow       chan struct{}
 	writes        writeHealth
+	held          heldSenders
 	pairs         pairWatch
 	decidedSeries int // maxDecidedSeries, but for tests
 	partBytes     int // maxPartBytes, likewise
@@ -128,6 +131,7 @@ func New(cfg Config) *Ruler {
 		logs:    rate.NewLimiter(1, 20),
 		syncNow: make(chan struct{}, 1), fleet: schedule.NewFleet(cfg.Self), workers: map[ruleset.Key]*worker{},
 	}
+	r.held.reports = map[string]heardReport{}
 	guard := contain.NewGuard()
 	guard.Register(cfg.Registerer, "rules")
 	r.contain = guard.With(cfg.Logger)

@@ -86,8 +86,11 @@ type RuleState struct {
 	// A gateway of level.Tagged drops the rest, and does as it always did. The fields above must hold without them.
 	Text ruleText `json:"text,omitzero"`
 	// Decided is the result of the evaluations after Done, if its samples may not all be stored yet.
-	Decided *Result      `json:"decided,omitempty"`
-	Closing eval.Closing `json:"closing,omitzero"`
+	Decided     *Result      `json:"decided,omitempty"`
+	Closing     eval.Closing `json:"closing,omitzero"`
+	MostClosing eval.Closing `json:"most_closing,omitzero"`
+	// AwaitedUntil is that of a Stalled rule's eval.Backlog.
+	AwaitedUntil int64 `json:"awaited_until,omitempty"`
 }
 
 // savedSeries is an eval.SeriesSet as a State holds it.

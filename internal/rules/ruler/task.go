@@ -71,6 +71,9 @@ func (r *round) evaluate(ctx context.Context, t *task) {
 	if closing := t.memory.backlog.Closing; r.now < closing.Until {
 		state.Closing = closing
 	}
+	if closing := t.memory.backlog.MostClosing; r.now < closing.Until {
+		state.MostClosing = closing
+	}
 }
 
 // endStrays ends what an earlier attempt at a task's times may have stored. An alert does not wait for the shards of ALERTS.
@@ -92,7 +95,7 @@ func (r *round) endStrays(ctx context.Context, t *task) {
 }
 
 func (r *round) senders(t *task) eval.Senders {
-	return eval.Senders{Index: r.index(), Uptime: r.uptime, Now: r.now, HasAlerts: len(t.state.Alerts) > 0, Backlog: &t.memory.backlog}
+	return eval.Senders{Index: r.index(), Uptime: r.uptime, Now: r.now, HasAlerts: len(t.state.Alerts) > 0, Backlog: &t.memory.backlog, DoubtUntil: r.doubtUntil}
 }
 
 func (r *round) evaluateRecording(ctx context.Context, t *task) {
@@ -121,11 +124,13 @@ func (t *task) lastRecording() eval.Recording {
 }
 
 func (r *round) evaluateAlerts(ctx context.Context, t *task) {
-	provisional, err := r.cfg.CheckAlert(ctx, t.first, r.senders(t))
+	span, provisional, err := r.cfg.CheckAlert(ctx, t.first, r.senders(t))
 	if err != nil {
 		t.err = err
 		return
 	}
+	t.Span = span
+	t.first.Span = span
 	t.first.Reserve = func(bytes int64) bool { return r.alerts.reserve(r.account, t.Rule.ID, bytes) }
 	t.first.Lingering = t.state.Lingering
 	t.first.EndsCleared = r.cfg.Cluster.Level() < level.Mended

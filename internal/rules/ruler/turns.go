@@ -34,6 +34,9 @@ func (n Notice) isOwed(began int64) bool { return n.Since >= began || began < n.
 
 func (e earlierFiring) hasTurn() bool { return e.From != 0 }
 
+// isJoined reports whether a later firing is sent in the same turn.
+func (e earlierFiring) isJoined() bool { return e.hasTurn() && e.Ends == e.Until }
+
 // takeTurns gives each earlier firing its turn. A round that began at some time calls it last. It reports whether any lacked one.
 func (s *State) takeTurns(began, now int64) (changed bool) {
 	if len(s.Earlier) == 0 {
@@ -41,6 +44,9 @@ func (s *State) takeTurns(began, now int64) (changed bool) {
 	}
 	queues := map[alertID][]*earlierFiring{}
 	for i, e := range s.Earlier {
+		if e.isJoined() {
+			continue
+		}
 		queues[e.id()] = append(queues[e.id()], &s.Earlier[i])
 		changed = changed || !e.hasTurn()
 	}

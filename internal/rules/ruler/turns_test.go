@@ -109,8 +109,9 @@ func (w *world) sendInOrder(speed time.Duration, calmFrom time.Time) {
 	}
 }
 
-func TestRandomOutagesCostNoFiringAndLeaveNoDip(t *testing.T) {
-	for range 4 {
+// underRandomOutages runs a check after some outages of up to 4 minutes. calm gives the least time after one of some length.
+func underRandomOutages(t *testing.T, calm func(outage time.Duration) time.Duration, check func(g *gateway)) {
+	for range 2 {
 		seed := rand.Uint64()
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
@@ -120,15 +121,33 @@ func TestRandomOutagesCostNoFiringAndLeaveNoDip(t *testing.T) {
 				calmFrom := time.Now().Add(20 * time.Minute)
 				go g.sendInOrder(time.Duration(2+r.IntN(4)), calmFrom)
 				g.loadWithOffset(steadyRules + `, {alert: High, expr: errors > 1}`)
+				var outage time.Duration
 				for time.Until(calmFrom) > 0 {
-					g.heal(10*time.Second + time.Duration(r.Int64N(int64(6*time.Minute))))
+					g.heal(calm(outage) + time.Duration(r.Int64N(int64(4*time.Minute))))
 					all := r.IntN(2) == 0
-					g.inflict(faults{nodesDown: all, otherShardDown: !all}, time.Duration(r.Int64N(int64(4*time.Minute))))
+					outage = time.Duration(r.Int64N(int64(4 * time.Minute)))
+					g.inflict(faults{nodesDown: all, otherShardDown: !all}, outage)
 				}
-				g.heal(20 * time.Minute)
+				g.heal(25 * time.Minute)
+				rule, state := g.rule("n")
+				require.WithinDuration(t, time.Now(), time.UnixMilli(state.Done), 11*time.Second)
+				require.GreaterOrEqual(t, len(g.samples("n{}")), rule.Group.Grid.Span(rule.Group.Since, state.Done, 1e6).N)
 				require.NoError(t, g.dip())
-				g.requireEachFiring("High")
+				check(g)
 			})
 		})
 	}
+}
+
+func TestRandomOutagesCostNoFiringAndLeaveNoDip(t *testing.T) {
+	toCatchUp := func(outage time.Duration) time.Duration { return outage + 10*time.Second }
+	underRandomOutages(t, toCatchUp, func(g *gateway) { g.requireEachFiring("High") })
+}
+
+// Alerts stop waiting after 5 minutes, so only the recorded samples are exact.
+func TestRandomOutagesWithinABacklogLeaveNoDip(t *testing.T) {
+	underRandomOutages(t, func(time.Duration) time.Duration { return 10 * time.Second }, func(g *gateway) {
+		notices := g.notices("High")
+		require.True(g.t, notices[len(notices)-1].resolved())
+	})
 }

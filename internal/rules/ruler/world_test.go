@@ -57,6 +57,8 @@ type faults struct {
 	otherShardDown                                        bool   // one that holds nothing of the rules
 	refused, slow                                         string // queries with this text are refused, or take 40 s a step
 	tooLarge                                              string // queries with this text fail for good
+
+	writeWaitsSince time.Time // a sender's, which no probe has noticed yet
 }
 
 type sentAlert struct {
@@ -363,6 +365,16 @@ func (g *gateway) Hampered(context.Context) (blind bool) {
 func (g *gateway) HoldsSenders() (holding bool) {
 	g.locked(func() { holding = g.holding })
 	return holding
+}
+
+func (g *gateway) Senders() (report SenderReport) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	report.Any = g.holding
+	if !g.writeWaitsSince.IsZero() && g.ruler.cfg.Self == "a" {
+		report.Waited = time.Since(g.writeWaitsSince)
+	}
+	return report
 }
 
 func (w *world) Level() (l level.Level) {

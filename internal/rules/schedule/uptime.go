@@ -81,10 +81,12 @@ type Hold struct {
 func (o Outage) due() int64 { return o.End + min(2*(o.End-o.Start), MaxBuffered) }
 
 // Unsettled returns a Hold for each outage whose samples may still come, if a rule that is done up to some time has not got past it.
-func (u Uptime) Unsettled(done, now int64) (holds []Hold) {
+// stillComing says that some are known to, so that senders are not yet due.
+func (u Uptime) Unsettled(done, now int64, stillComing bool) (holds []Hold) {
 	outages := u.upTo(now)
 	for i, first := range outages {
-		if first.End != 0 && (done > first.End+2*BeatEvery || now >= first.End+MaxBuffered) {
+		isLost := now >= first.End+MaxBuffered && !stillComing
+		if first.End != 0 && (done > first.End+2*BeatEvery || isLost) {
 			continue
 		}
 		h := Hold{first, first.End}
@@ -93,7 +95,7 @@ func (u Uptime) Unsettled(done, now int64) (holds []Hold) {
 				h.End = next.End
 			}
 		}
-		if h.End == 0 || now < h.due() {
+		if h.End == 0 || now < h.due() || stillComing {
 			holds = append(holds, h)
 		}
 	}

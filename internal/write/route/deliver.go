@@ -92,7 +92,13 @@ func (w *Writer) deliver(r *writeBatch, phased bool) {
 	tick := time.NewTicker(checkPeriod)
 	defer tick.Stop()
 
-	suspectAt := time.Now().Add(suspectAfter)
+	began := time.Now()
+	hasSender := r.hasSender()
+	if hasSender {
+		w.heldSenders.lastWrite.Store(&began)
+		defer w.heldSenders.wait(r, time.Time{})
+	}
+	suspectAt := began.Add(suspectAfter)
 	changed := d.send(phased)
 	for ; r.left > 0; r.giveBack(time.Now()) {
 		select {
@@ -107,6 +113,9 @@ func (w *Writer) deliver(r *writeBatch, phased bool) {
 		case now := <-tick.C:
 			d.receiveAll(true)
 			r.skipDescriptions(w.cfg.Source.Map(), now, w.cfg.Timeout/2)
+			if hasSender {
+				w.heldSenders.wait(r, began)
+			}
 			if now.After(suspectAt) {
 				suspectAt = now.Add(suspectAfter)
 				w.cfg.Source.Refresh()

@@ -56,3 +56,24 @@ func TestOnlyASendersWriteCountsAsHeldAndOnlyWhileItMayBeRepeated(t *testing.T) 
 		require.False(t, w.HoldsSenders())
 	})
 }
+
+func TestAGatewayKnowsHowLongASenderHasWaited(t *testing.T) {
+	simulate(t, func(t *testing.T, c *routetest.Cluster, w *route.Writer) {
+		requireSenders := func(wantRecent bool, wantWaited time.Duration) {
+			recent, waited := w.Senders()
+			require.Equal(t, wantRecent, recent)
+			require.InDelta(t, wantWaited, waited, float64(100*time.Millisecond))
+		}
+		requireSenders(false, 0)
+		c.Before = pause("n1")
+		failed := make(chan error)
+		go func() { failed <- write(w, 1, span(0, 40)) }()
+		time.Sleep(500 * time.Millisecond)
+		requireSenders(true, 500*time.Millisecond)
+		require.Error(t, <-failed)
+		time.Sleep(time.Second)
+		requireSenders(true, 0)
+		time.Sleep(2 * time.Minute)
+		requireSenders(false, 0)
+	})
+}
