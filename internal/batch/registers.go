@@ -9,3 +9,6 @@ const kindRegisters = 15
 func Registers(puts []register.Put) []byte {
 	return register.AppendPuts([]byte{version, kindRegisters}, puts)
 }
+
+// IsRegisters reports whether an entry that has no stamp holds puts.
+func IsRegisters(entry []byte) bool { return len(entry) >= 2 && entry[1] == kindRegisters }

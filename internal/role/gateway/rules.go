@@ -58,7 +58,8 @@ func runRules(cfg RulesConfig, memory int64, tenantFloor func(tenant.ID) int64, 
 	past := history.New(history.Config{
 		Evaluator: evaluator, Writer: c, Floor: floor, Now: r.Now, Contain: r.Contain, Memory: memory, StreamLabel: batch.StreamLabel,
 	})
-	ruleapi.Routes{Ruler: r, Past: past, Memory: memory, CheckFresh: c.checkFresh}.Mount(handler)
+	reserved := func() [2]string { return c.agent.Map().ReservedTenants() }
+	ruleapi.Routes{Ruler: r, Past: past, Memory: memory, CheckFresh: c.checkFresh, ReservedTenants: reserved}.Mount(handler)
 
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

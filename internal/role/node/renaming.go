@@ -44,7 +44,7 @@ func hasTenant(sh *store.Shard, name string) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	prefix := ruleset.RegisterPrefix + ruleset.Namespace{Tenant: name}.String()
+	prefix := ruleset.RegistersOf(name)
 	if slices.ContainsFunc(all.Registers, func(r register.Register) bool { return len(r.Value) > 0 && strings.HasPrefix(r.Key, prefix) }) {
 		return true, nil
 	}

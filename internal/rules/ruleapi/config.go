@@ -172,7 +172,11 @@ func (x Routes) edit(w http.ResponseWriter, r *http.Request, change func(specs) 
 		if err := x.CheckFresh(); err != nil {
 			return nil, err
 		}
-		return change(groups)
+		groups, err := change(groups)
+		if err == nil && len(groups) > 0 {
+			err = x.checkTenantsName(ns)
+		}
+		return groups, err
 	})
 	if err != nil {
 		return err

@@ -16,8 +16,10 @@ type Routes struct {
 	Ruler *ruler.Ruler
 	// CheckFresh fails if the request may have waited through a pause of the gateway. An old edit could undo a later one.
 	CheckFresh func() error
-	Past       *history.Past
-	Memory     int64 // the gateway's
+	// ReservedTenants returns the names that are the default tenant's, or may be about to be.
+	ReservedTenants func() [2]string
+	Past            *history.Past
+	Memory          int64 // the gateway's
 
 	server *api.Server
 	budget budget

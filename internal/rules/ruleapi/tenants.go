@@ -2,6 +2,7 @@ package ruleapi
 
 import (
 	"context"
+	"slices"
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/rules/ruler"
@@ -24,6 +25,14 @@ func namespaceOf(ctx context.Context, name string) (ruleset.Namespace, error) {
 	}
 	id, name := tenant.Split(stored)
 	return ruleset.Namespace{Tenant: string(id), Name: name}, nil
+}
+
+// checkTenantsName refuses rules that nobody could name later. The shard would too, but with all puts that share their entry.
+func (x Routes) checkTenantsName(ns ruleset.Namespace) error {
+	if reserved := x.ReservedTenants(); ns.Tenant != "" && slices.Contains(reserved[:], ns.Tenant) {
+		return fault.Refused("--default-tenant is giving the name %s to the default tenant; retry shortly", ns.Tenant)
+	}
+	return nil
 }
 
 // namespaces returns the groups of the request's tenants, by the names that they have in a backup.

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/tenant"
 )
 
@@ -38,8 +40,31 @@ func vetTenants(entry []byte, reserved [2]string) ([]byte, *batch.Cut) {
 	return b.Without(refused)
 }
 
-// vetDefines returns an entry without the new series that may not begin.
+// loadsRules reports whether an entry of puts gives rules to a reserved tenant.
+func loadsRules(entry []byte, reserved [2]string) bool {
+	var b batch.Batch
+	if err := b.Decode(entry); err != nil {
+		panic(fmt.Sprintf("an entry passed Check but not Decode: %v", err))
+	}
+	for _, put := range b.Registers {
+		for _, name := range reserved {
+			if name != "" && len(put.Value) > 0 && strings.HasPrefix(put.Key, ruleset.RegistersOf(name)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// vetDefines returns an entry without the new series that may not begin. It refuses one with rules that may not.
 func (h *Host) vetDefines(e batch.Entry, w *pending, outline batch.Outline) (data []byte) {
+	if batch.IsRegisters(e.Data) {
+		w.reserved = new(h.cfg.Control.Map().ReservedTenants())
+		if loadsRules(e.Data, *w.reserved) {
+			w.cause = causeRenamed
+			return nil
+		}
+	}
 	if outline.Defines > 0 {
 		w.reserved = new(h.cfg.Control.Map().ReservedTenants())
 		data, w.cut = vetTenants(e.Data, *w.reserved)

@@ -8,6 +8,8 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/register"
+	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/tenant"
 )
 
@@ -23,5 +25,9 @@ func TestNothingIsStoredUnderAReservedTenantsName(t *testing.T) {
 		isStored, err := r.host(0).Held(0).HasSeriesOf(id)
 		require.NoError(t, err)
 		require.Equal(t, isFree, isStored, id)
+
+		rules := register.Register{Key: ruleset.RegistersOf(string(id)) + "alerts", Version: 1, Value: []byte("groups")}
+		outcome = r.send(batch.Frame{{Data: batch.Registers([]register.Put{{Register: rules}})}})[0]
+		require.Equal(t, isFree, outcome.Status == batch.Committed, id)
 	}
 }
