@@ -8,6 +8,6 @@
 
 **Fix.** `%%` ends a verb, and a `*` is charged the largest integer among the operands.
 
-**What is left,** by reading: a `continue` in an inner loop's `else` skips the count of depth, so 200 of them fail the text.
+**Also found,** by reading: a `continue` in an inner loop's `else` skipped the count of depth, so 200 of them failed the text. It now counts the loops that it leaves.
 
-**Test.** The table of texts in `internal/rules/eval/meter_test.go` that must expand as in Prometheus. `TestKnownAContinueInAnInnerLoopsElseCountsAsNesting` shows what is left.
+**Test.** The table of texts in `internal/rules/eval/meter_test.go` that must expand as in Prometheus. Also `TestAContinueInAnInnerLoopsElseIsNoNesting`.

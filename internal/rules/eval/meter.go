@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"text/template"
@@ -67,23 +68,30 @@ func (m *meter) Write(piece []byte) (int, error) {
 
 // countSteps begins each block with an empty text, so that the meter also hears of a loop or a recursion that prints nothing.
 // It also puts the two nodes of depthActions around each loop and call.
-func countSteps(block *parse.ListNode, enter, leave parse.Node) {
+//
+// A continue in a loop's else goes on with the loop around that one. skipped is how many loops one in this block would leave so.
+func countSteps(block *parse.ListNode, enter, leave parse.Node, skipped int) {
 	if block == nil {
 		return
 	}
 	nodes := []parse.Node{&parse.TextNode{NodeType: parse.NodeText}}
 	for _, node := range block.Nodes {
 		var branch parse.BranchNode
+		inBody, inElse := skipped, skipped
 		switch n := node.(type) {
+		case *parse.ContinueNode:
+			nodes = append(nodes, slices.Repeat([]parse.Node{leave}, skipped)...)
 		case *parse.IfNode:
 			branch = n.BranchNode
 		case *parse.RangeNode:
 			branch = n.BranchNode
+			inBody = 0
+			inElse++
 		case *parse.WithNode:
 			branch = n.BranchNode
 		}
-		countSteps(branch.List, enter, leave)
-		countSteps(branch.ElseList, enter, leave)
+		countSteps(branch.List, enter, leave, inBody)
+		countSteps(branch.ElseList, enter, leave, inElse)
 		if node.Type() == parse.NodeRange || node.Type() == parse.NodeTemplate {
 			nodes = append(nodes, enter, node, leave)
 		} else {
@@ -100,7 +108,7 @@ func (m *meter) watch(t *template.Template) {
 	functions := template.FuncMap{"_descend": m.descend}
 	actions := template.Must(template.New(t.Name()).Funcs(functions).Parse(depthActions)).Root.Nodes
 	for _, defined := range t.Funcs(functions).Templates() {
-		countSteps(defined.Root, actions[0], actions[1])
+		countSteps(defined.Root, actions[0], actions[1], 0)
 	}
 }
 

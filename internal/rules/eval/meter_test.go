@@ -2,7 +2,6 @@ package eval
 
 import (
 	"context"
-	"errors"
 	"strings"
 	"testing"
 
@@ -12,7 +11,6 @@ import (
 	"github.com/prometheus/prometheus/template"
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/rules/ruleset"
 )
 
@@ -92,15 +90,11 @@ func TestAWidthCountsForEachSeriesThatItPads(t *testing.T) {
 	require.Contains(t, got[max(len(got)-200, 0):], errValuesTooLarge.Error())
 }
 
-func TestKnownAContinueInAnInnerLoopsElseCountsAsNesting(t *testing.T) {
+func TestAContinueInAnInnerLoopsElseIsNoNesting(t *testing.T) {
 	const text = `{{ range 200 }}{{ range 0 }}{{ else }}{{ continue }}{{ end }}{{ end }}done`
 	x, samples := expanderOf(t, 1)
 	want, err := template.NewTemplateExpander(t.Context(), text, "__alert_", nil, model.Time(0), x.query, x.ExternalURL, nil).Expand()
 	require.NoError(t, err)
-	var broken error
-	if got, _ := x.expand(text, samples[0]); got != want {
-		require.Contains(t, got, errTooDeep.Error())
-		broken = errors.New(got)
-	}
-	knownbug.Open(t, "printf-refuses-plain-formats", broken)
+	got, _ := x.expand(text, samples[0])
+	require.Equal(t, want, got)
 }
