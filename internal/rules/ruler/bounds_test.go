@@ -142,18 +142,42 @@ func TestAPanicInARoundFailsOnlyThatRound(t *testing.T) {
 
 func TestAPanicInCompilingStopsOnlyItsNamespaceUntilThatIsLoadedAgain(t *testing.T) {
 	scenario(t, "", func(t *testing.T, g *gateway) {
-		g.ruler.compiling.Lock()
+		g.ruler.compiling <- struct{}{}
 		g.ruler.compileGroup = func(ns ruleset.Namespace, spec ruleset.GroupSpec, since int64) *ruleset.Group {
 			if spec.Name == "poison" {
 				panic("a bug")
 			}
 			return ruleset.Compile(ns, spec, since)
 		}
-		g.ruler.compiling.Unlock()
+		<-g.ruler.compiling
 		g.load(groupOf("poison", `{record: one, expr: vector(1)}`))
 		time.Sleep(time.Minute)
 		g.load(groupOf("g", `{record: one, expr: vector(1)}`))
 		time.Sleep(time.Minute)
 		require.Len(t, g.samples("one{}"), 6)
+	})
+}
+
+func TestOtherRulesGoOnWhileANamespaceIsCompiled(t *testing.T) {
+	scenario(t, `{record: one, expr: vector(1)}`, func(t *testing.T, g *gateway) {
+		slow := g.start("b", 0, nil)
+		time.Sleep(time.Minute)
+		for i, each := range []*gateway{g, slow} {
+			each.ruler.compiling <- struct{}{}
+			each.ruler.compileGroup = func(ns ruleset.Namespace, spec ruleset.GroupSpec, since int64) *ruleset.Group {
+				time.Sleep(time.Duration(1+i) * time.Minute)
+				return ruleset.Compile(ns, spec, since)
+			}
+			<-each.ruler.compiling
+		}
+		huge, err := ruleset.ParseFile([]byte(groupOf("h", `{alert: New, expr: vector(1)}`)))
+		require.NoError(t, err)
+		require.NoError(t, g.ruler.Edit(g.alive, ruleset.Namespace{Name: "huge"}, func([]ruleset.GroupSpec) ([]ruleset.GroupSpec, error) { return huge, nil }))
+		for samples := 7; samples <= 24; samples++ {
+			time.Sleep(10 * time.Second)
+			require.Len(t, g.samples("one{}"), samples)
+		}
+		require.NotEmpty(t, g.notices("New"))
+		require.False(t, g.hasResolved("New"))
 	})
 }

@@ -48,14 +48,38 @@ type tenantRules struct {
 	alerts map[string][]*ruleset.Rule // by name
 }
 
-// catalog returns the rules that the mirror has.
-func (r *Ruler) catalog() *catalog {
-	r.compiling.Lock()
-	defer r.compiling.Unlock()
-	if r.edited.Swap(false) || r.compiled == nil {
-		r.compiled = r.compile(cmp.Or(r.compiled, &catalog{}))
+// catalog returns the rules that have been compiled. It never waits, since a huge namespace can take many seconds.
+func (r *Ruler) catalog() *catalog { return r.compiled.Load() }
+
+// freshCatalog returns the rules that the mirror has.
+func (r *Ruler) freshCatalog() *catalog {
+	r.compiling <- struct{}{}
+	defer func() { <-r.compiling }()
+	if r.edited.Swap(false) {
+		r.compiled.Store(r.compile(r.catalog()))
 	}
-	return r.compiled
+	return r.catalog()
+}
+
+// catalogFor returns a catalog that has one namespace as the mirror does. A group's State may be of rules that an older one lacks.
+func (r *Ruler) catalogFor(ns ruleset.Namespace) *catalog {
+	c, reg := r.catalog(), r.mirror.Get(namespacePrefix+ns.String())
+	compiled, exists := c.namespaces[namespacePrefix+ns.String()]
+	if compiled.version == reg.Version || (!exists && len(reg.Value) == 0) {
+		return c
+	}
+	return r.freshCatalog()
+}
+
+func (r *Ruler) keepCompiling(ctx context.Context) {
+	for {
+		select {
+		case <-r.compileNow:
+			r.freshCatalog()
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 func (r *Ruler) compile(old *catalog) *catalog {
@@ -125,7 +149,7 @@ func (r *Ruler) Namespaces(ctx context.Context, tenants tenant.Scope) (map[rules
 		return nil, err
 	}
 	found := map[ruleset.Namespace][]ruleset.GroupSpec{}
-	for _, compiled := range r.catalog().namespaces {
+	for _, compiled := range r.freshCatalog().namespaces {
 		for _, g := range compiled.groups {
 			if ns := g.Key.Namespace; tenants.Has(tenant.ID(ns.Tenant)) {
 				found[ns] = append(found[ns], g.Spec)

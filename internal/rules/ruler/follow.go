@@ -30,6 +30,10 @@ func (r *Ruler) sync(ctx context.Context) error {
 	if !r.cfg.Clock.Known(ctx) {
 		return fault.Refused("too few nodes have told this gateway the time")
 	}
+	if !r.hasCompiled.Load() { // Until then the other gateways keep the groups.
+		r.freshCatalog()
+		r.hasCompiled.Store(true)
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.fleet.Read(began)

@@ -3,15 +3,10 @@ package ruler
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"harborline.example/tidemark/internal/knownbug"
-	"harborline.example/tidemark/internal/register"
-	"harborline.example/tidemark/internal/rules/ruleset"
 )
 
 func TestKnownASenderThatLagsWithNoOutageLeavesADip(t *testing.T) {
@@ -57,34 +52,4 @@ func TestKnownAPairWithNoUpIsNotWatchedBesideOneThatHasIt(t *testing.T) {
 		}
 		knownbug.Open(t, "a takeover goes unnoticed", early)
 	})
-}
-
-// Every step of a group needs the catalog. This runs on the real clock, since a wait for a mutex stops that of synctest.
-func TestKnownOtherRulesWaitWhileANamespaceIsCompiled(t *testing.T) {
-	t.Parallel()
-	g := &gateway{world: newWorld(t), alive: t.Context()}
-	r := New(Config{Cluster: g, Logger: slog.New(slog.DiscardHandler)})
-	load := func(name string) {
-		key := namespacePrefix + ruleset.Namespace{Name: name}.String()
-		groups := encodeGroups(nil, []ruleset.GroupSpec{{Name: "g", Rules: []ruleset.RuleSpec{{Record: name, Expr: "vector(1)"}}}}, 1)
-		require.True(t, g.registers.Apply(register.Put{Register: register.Register{Key: key, Version: 1, Value: groups}}))
-		require.NoError(t, r.mirror.Sync(t.Context()))
-	}
-	load("running")
-	require.Len(t, r.catalog().groups, 1)
-
-	var broken error
-	r.compileGroup = func(ns ruleset.Namespace, spec ruleset.GroupSpec, since int64) *ruleset.Group {
-		forOthers := make(chan *catalog, 1)
-		go func() { forOthers <- r.catalog() }()
-		select {
-		case <-forOthers:
-		case <-time.After(time.Second):
-			broken = errors.New("the running group waits for as long as the new one takes to compile")
-		}
-		return ruleset.Compile(ns, spec, since)
-	}
-	load("huge")
-	require.Len(t, r.catalog().groups, 2)
-	knownbug.Open(t, "rule-regexps-kill-gateways", broken)
 }

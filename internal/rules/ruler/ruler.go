@@ -114,8 +114,10 @@ type Ruler struct {
 	anyRefused atomic.Bool
 
 	edited       atomic.Bool // a namespace has changed since compiled was made
-	compiling    sync.Mutex
-	compiled     *catalog
+	compileNow   chan struct{}
+	compiling    chan struct{} // held while compiled is made
+	compiled     atomic.Pointer[catalog]
+	hasCompiled  atomic.Bool // what it first read from the shard
 	compileGroup func(ruleset.Namespace, ruleset.GroupSpec, int64) *ruleset.Group
 
 	mu      sync.Mutex
@@ -128,16 +130,19 @@ func New(cfg Config) *Ruler {
 	r := &Ruler{
 		cfg: cfg, started: time.Now(), backlog: semaphore.NewWeighted(backlogPoints),
 		alerts: newAlertBudget(cfg.Memory), compileGroup: ruleset.Compile, decidedSeries: maxDecidedSeries, partBytes: maxPartBytes,
+		compileNow: make(chan struct{}, 1), compiling: make(chan struct{}, 1),
 		logs:    rate.NewLimiter(1, 20),
 		syncNow: make(chan struct{}, 1), fleet: schedule.NewFleet(cfg.Self), workers: map[ruleset.Key]*worker{},
 	}
 	r.held.reports = map[string]heardReport{}
+	r.compiled.Store(&catalog{})
 	guard := contain.NewGuard()
 	guard.Register(cfg.Registerer, "rules")
 	r.contain = guard.With(cfg.Logger)
 	r.mirror = mirror.New(cfg.Cluster, func(key string) {
 		if strings.HasPrefix(key, namespacePrefix) {
 			r.edited.Store(true)
+			pulse.Wake(r.compileNow)
 		}
 	})
 	r.notifier = notify.New(notify.Config{URLs: cfg.Alertmanagers, Batches: r.batches, Client: cfg.Client, Logger: cfg.Logger, Registerer: cfg.Registerer})
@@ -161,7 +166,8 @@ func (r *Ruler) Alertmanagers() []string { return r.notifier.URLs() }
 func (r *Ruler) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	for _, loop := range []func(context.Context){
-		r.mirror.Run, r.notifier.Run, r.keepTicking, r.keepSynced, r.keepProbing, r.keepBeating, r.keepGreeting, r.keepComparing, r.keepWorkers,
+		r.mirror.Run, r.notifier.Run, r.keepTicking, r.keepSynced, r.keepProbing, r.keepBeating, r.keepGreeting, r.keepComparing,
+		r.keepCompiling, r.keepWorkers,
 	} {
 		loops.Go(func() { loop(ctx) })
 	}

@@ -25,7 +25,7 @@ func (r *Ruler) Status(ctx context.Context, tenants tenant.Scope) (groups []Grou
 		}
 	}
 	var all []*ruleset.Group
-	byTenant := r.catalog().tenants
+	byTenant := r.freshCatalog().tenants
 	for _, id := range slices.Sorted(maps.Keys(byTenant)) {
 		if tenants.Has(tenant.ID(id)) {
 			all = append(all, byTenant[id].groups...)

@@ -88,10 +88,10 @@ func (w *worker) run(ctx context.Context) {
 	defer w.retire()
 	_ = w.syncBriefly(ctx) // for the last owner's final save
 	for {
-		if !w.awaitOwnership(ctx, w.catalog().groupOrEmpty(w.key)) {
+		if !w.awaitOwnership(ctx, w.catalogFor(w.key.Namespace).groupOrEmpty(w.key)) {
 			return
 		}
-		c := w.catalog()
+		c := w.catalogFor(w.key.Namespace)
 		g := c.groupOrEmpty(w.key)
 		if w.followSaved() {
 			w.alerts.settle(w.account, w.state)
