@@ -30,13 +30,11 @@ type Pairs struct {
 	// senderLabels tell one replica's scrapes of a job from those of a namesake elsewhere, as a list for `by`.
 	senderLabels string
 	jobs         map[scrapeTimes][]string // as patterns
+	found        []string                 // likewise, with those that are too slow to watch
 }
 
 // scrapeTimes are a job's interval, and how long its quickest scrape takes.
 type scrapeTimes struct{ interval, duration int64 }
-
-// Found reports whether there is something to watch.
-func (p Pairs) Found() bool { return len(p.jobs) > 0 }
 
 // pairedSeries selects the series of a metric that have a replica's name. more is further matchers.
 func pairedSeries(metric, more string) string {
@@ -45,6 +43,10 @@ func pairedSeries(metric, more string) string {
 
 // FindPairs looks at one metric of a group's tenant, such as `up`. It leaves out the jobs that are scraped less than once a minute.
 func (e *Evaluator) FindPairs(ctx context.Context, g *ruleset.Group, metric string, now int64) (Pairs, error) {
+	return e.findPairs(ctx, g, metric, "", now)
+}
+
+func (e *Evaluator) findPairs(ctx context.Context, g *ruleset.Group, metric, matchers string, now int64) (Pairs, error) {
 	const scrapesIn, durationUnit = `max by (job) (count_over_time(%s[%dms]))`, 2000
 	var err error
 	byJob := func(text string) map[string]int64 {
@@ -58,7 +60,7 @@ func (e *Evaluator) FindPairs(ctx context.Context, g *ruleset.Group, metric stri
 		}
 		return values
 	}
-	series := pairedSeries(metric, "")
+	series := pairedSeries(metric, matchers)
 	long := byJob(fmt.Sprintf(scrapesIn, series, lookback))
 	if len(long) == 0 {
 		return Pairs{}, err
@@ -70,6 +72,7 @@ func (e *Evaluator) FindPairs(ctx context.Context, g *ruleset.Group, metric stri
 	}
 	p := Pairs{metric: metric, jobs: map[scrapeTimes][]string{}}
 	for job, scrapes := range long {
+		p.found = append(p.found, regexp.QuoteMeta(job))
 		interval := lookback / scrapes
 		if gaps := short[job] - 1; gaps > 0 { // A new job has not filled the long window.
 			interval = min(interval, maxScrapeInterval/gaps)
@@ -107,8 +110,16 @@ func senderLabelsOf(series promql.Vector) string {
 	return strings.Join(names, ", ")
 }
 
-// FindPairsWithoutUp is FindPairs for the smallest of the paired metrics that the rules read in short windows.
-func (e *Evaluator) FindPairsWithoutUp(ctx context.Context, g *ruleset.Group, index ruleset.Index, now int64) (Pairs, error) {
+// otherJobs returns a matcher for the jobs that were not found, or nothing if that is all of them.
+func (p Pairs) otherJobs() string {
+	if len(p.found) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("job!~%q", strings.Join(p.found, "|"))
+}
+
+// FindPairsWithoutUp is FindPairs for the jobs that byUp lacks, by the smallest of their metrics that the rules read in short windows.
+func (e *Evaluator) FindPairsWithoutUp(ctx context.Context, g *ruleset.Group, index ruleset.Index, byUp Pairs, now int64) (Pairs, error) {
 	metrics := index.MetricsInWindows(emptiedWindow, maxProbed)
 	if len(metrics) == 0 {
 		return Pairs{}, nil
@@ -116,12 +127,12 @@ func (e *Evaluator) FindPairsWithoutUp(ctx context.Context, g *ruleset.Group, in
 	for i, name := range metrics {
 		metrics[i] = regexp.QuoteMeta(name)
 	}
-	text := fmt.Sprintf(`bottomk(1, count by (__name__) ({__name__=~%q, __replica__!=""}))`, strings.Join(metrics, "|"))
+	text := fmt.Sprintf(`bottomk(1, count by (__name__) ({__name__=~%q, __replica__!="", %s}))`, strings.Join(metrics, "|"), byUp.otherJobs())
 	smallest, err := e.everyReplica(ctx, g, text, now)
 	if len(smallest) == 0 {
 		return Pairs{}, err
 	}
-	return e.FindPairs(ctx, g, smallest[0].Metric.Get(model.MetricNameLabel), now)
+	return e.findPairs(ctx, g, smallest[0].Metric.Get(model.MetricNameLabel), byUp.otherJobs(), now)
 }
 
 // FirstMissingScrape returns when the earliest scrape ends that some replica has yet to bring, or math.MaxInt64 if there is none.

@@ -39,17 +39,20 @@ func TestKnownManyAlertsThatCannotWaitForTheRegistersCanHaveTwoResults(t *testin
 	})
 }
 
-func TestKnownAPairWithNoUpIsNotWatchedBesideOneThatHasIt(t *testing.T) {
+func TestKnownAPairThatScrapesLessThanOnceAMinuteIsNotWatched(t *testing.T) {
 	scenario(t, "", func(t *testing.T, g *gateway) {
-		g.scrapePair(-10*time.Minute, time.Hour, "__name__", "up", "job", "other")
-		g.scrapePair(-10*time.Minute, time.Second, "__name__", "errors", "job", "api")
-		g.scrape(4*time.Second, time.Hour, "__name__", "errors", "job", "api", "__replica__", "b")
-		g.load(eachSecond)
-		time.Sleep(45 * time.Second)
+		for at := -10 * time.Minute; at < 10*time.Minute; at += 2 * time.Minute {
+			g.scrape(at+time.Second, at+2*time.Second, "__name__", "up", "job", "api", "__replica__", "b")
+			if at <= 0 {
+				g.scrape(at, at+time.Second, "__name__", "up", "job", "api", "__replica__", "a")
+			}
+		}
+		g.load(groupOf("g", `{alert: High, expr: "rate(errors[5m]) > 1"}`))
+		time.Sleep(200 * time.Second)
 		var early error
-		if time.Since(time.UnixMilli(g.state("High").Done)) < 10*time.Second {
+		if time.Since(time.UnixMilli(g.state("High").Done)) < 20*time.Second {
 			early = errors.New("the rule has not waited")
 		}
-		knownbug.Open(t, "a takeover goes unnoticed", early)
+		knownbug.Open(t, "pair-takeover-resolves-alerts", early)
 	})
 }

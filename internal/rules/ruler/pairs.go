@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"sync"
@@ -76,14 +77,14 @@ func (r *round) refreshPairs(ctx context.Context, view pairView) pairView {
 			view.jobsUntil = elapsed + pairedJobsFor
 			view = r.findPairs(ctx, view, now)
 		}
-		watched := view.byUp
-		if !watched.Found() {
-			watched = view.withoutUp
+		for _, watched := range []eval.Pairs{view.byUp, view.withoutUp} {
+			missing, failure := r.cfg.FirstMissingScrape(ctx, r.group, watched, now)
+			view.missing = min(view.missing, missing)
+			err = cmp.Or(err, failure)
 		}
-		view.missing, err = r.cfg.FirstMissingScrape(ctx, r.group, watched, now)
 	})
 	view.missingUntil = r.elapsed().Milliseconds() + missingScrapeFor
-	if err != nil || panicked != nil {
+	if view.missing == math.MaxInt64 && (err != nil || panicked != nil) {
 		view.missingUntil = max(view.missingUntil, view.jobsUntil)
 	}
 	return view
@@ -97,12 +98,12 @@ func (r *round) findPairs(ctx context.Context, view pairView, now int64) pairVie
 		view.searchPause = pairedJobsFor / 2
 	}
 	elapsed := r.elapsed().Milliseconds()
-	if view.byUp.Found() || elapsed < view.searchAt {
+	if elapsed < view.searchAt {
 		return view
 	}
 	view.searchAt = elapsed + view.searchPause
 	view.searchPause = min(view.searchPause*3/2, maxSearchPause)
-	if found, err := r.cfg.FindPairsWithoutUp(ctx, r.group, r.index(), now); err == nil {
+	if found, err := r.cfg.FindPairsWithoutUp(ctx, r.group, r.index(), view.byUp, now); err == nil {
 		view.withoutUp = found
 	}
 	return view

@@ -122,3 +122,16 @@ func TestAGroupThatIsRenamedWhileItWaitsLeavesNoHole(t *testing.T) {
 		g.locked(func() { require.Len(t, g.series["n{}"].Floats, len(recorded), "it has a stale marker") })
 	})
 }
+
+func TestAPairWithNoUpIsWatchedBesideOneThatHasIt(t *testing.T) {
+	scenario(t, "", func(t *testing.T, g *gateway) {
+		g.scrapePair(-10*time.Minute, time.Hour, "__name__", "up", "job", "other")
+		g.scrapePair(-10*time.Minute, time.Second, "__name__", "errors", "job", "api")
+		g.scrape(4*time.Second, time.Hour, "__name__", "errors", "job", "api", "__replica__", "b")
+		g.load(eachSecond)
+		time.Sleep(45 * time.Second)
+		require.Greater(t, time.Since(time.UnixMilli(g.state("High").Done)), 10*time.Second)
+		time.Sleep(15 * time.Second)
+		g.requireOnTime("High", 10*time.Second)
+	})
+}
