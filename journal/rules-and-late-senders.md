@@ -77,7 +77,6 @@ The first attempt showed dips in both programs, because a fault in its senders k
 
 ## What stays open
 
-- A sender that needs over twice the outage. Waiting until late samples stop is no cure. After a short outage, ordinary lag looks like late samples, so one ended series would hold a rule for 2 hours.
-- A gateway that takes a group over in those last 2 minutes does not trail, if the rule is already past the outage.
+- A sender's own lag. The first seconds, slow senders and silent gateways [were mended later](bugs/j17-dips-from-held-senders.md).
 - An inlined query takes the exact path, and its cost at full load is not measured.
 - The check of each series reads them all, and its cost at full load is not measured. It runs only in or after an outage, when most series are recent.

@@ -7,3 +7,5 @@
 **Fix.** If a tenant has no paired `up`, gateways watch the smallest paired metric among the first 32 that its rules read in short windows. The cost: one count of those metrics after each load, and then more and more rarely, down to four an hour, also where there are no pairs.
 
 **Tests.** `TestATakeoverIsNoticed` in internal/rules/ruler.
+
+**Later.** The jobs that send no `up` are also watched beside those that do: `TestAPairWithNoUpIsWatchedBesideOneThatHasIt`. A pair that scrapes less than once a minute is still not watched, and no fix was tried. The wait is for the whole tenant, so one slow job would hold up all of its alerts for minutes.

@@ -1,0 +1,25 @@
+# Recording rules store dips while senders are held up
+
+**Found by** the model that tested rules under faults: a sender that waited 2 s for a paused gateway made a rate of 50 read 44. The model that wrote the wait for senders listed the next two rows. [A new random test](j39-earlier-firings-unsent.md) found the last three.
+
+**The rule now.** A rule waits for the senders that Tidemark has held up, for as long as they gain ground.
+
+| dip | cause | fix |
+|---|---|---|
+| a paused or dead gateway | Its silence was taken for health. | If it had senders, recording rules go only as far as their series have come, for up to a minute. |
+| an outage's first seconds | Gateways took 3 s to call themselves stuck, and the times before the last beat were never checked. | Each says how long its oldest write has waited, and recording stops there. The news takes up to 0.35 s, which is within a sender's usual lag. |
+| a slow backlog | The wait ended at twice the outage. | It goes on while the oldest new samples get younger. The next owner knows that. |
+| a second outage within a backlog | A sample of half the joined outage ago counted as recent. | A rule trails its series during an outage too, and checks earlier times if it was still behind. |
+| the end of a slow backlog | A series was passed over once it lacked more than half a window, and counts in steps of a minute missed the last three. | The floor stays where the trailing began, which lasts while senders gain. Steps are 15 s. |
+| false firings at a backlog's end | An alerting rule jumped to the present once its samples were under a minute old. | It trails the median of its series. |
+
+Of 60 seeds of that test, 16 failed once the first three rows were fixed. In a last run with outages closer together, one seed of 80 had a dip, which did not repeat; the fifth row is its likely cause.
+
+**Failed: trailing always.** That is the only cure for a sender's own lag, since until its samples come it cannot be told from series that have ended. It removed the dip of `TestKnownASenderThatLagsWithNoOutageLeavesADip`, and failed 23 other tests. In the seven that were examined, results came late.
+Every recorded series, and every alert that reads one, is then a scrape interval behind, and up to 2 minutes whenever a series ends with no marker. Each evaluation also reads all of its series by the exact path, whatever summaries it has. So that dip stays open.
+
+**Failed: trailing after late samples have stopped.** It kept a replay open behind a dead sender. It now begins only if some series is just behind.
+
+**Cost.** Each round of writes takes one more lock. Recording trails by the time that the slowest write takes, beyond 0.1 s. For a minute after the loss of a gateway that had senders, it trails by a scrape interval, and asks one exact query for each selector and attempt. That is not measured at full load.
+
+**Tests.** internal/rules/ruler/held_test.go and turns_test.go, `TestASenderThatNeedsOverTwiceTheOutageLeavesNoDip` and `TestASenderThatNeverCatchesUpStopsNoRuleForGood`.
