@@ -37,9 +37,10 @@ type file struct {
 	after, index uint64
 
 	strips  stripIndex
-	tenancy atomic.Uint32          // see hasOnlyDefault
-	object  atomic.Pointer[Object] // nil until a snapshot has hashed the file
-	catalog atomic.Pointer[Object] // likewise, the duplicate of its catalog
+	tenancy atomic.Uint32                 // see hasOnlyDefault
+	object  atomic.Pointer[Object]        // nil until a snapshot has hashed the file
+	catalog atomic.Pointer[Object]        // likewise, the duplicate of its catalog
+	slivers atomic.Pointer[[]segment.Key] // see sliversOf
 
 	// These are for a remote file.
 	source  *partSource

@@ -124,8 +124,15 @@ func (l *Listing) addIndex(m *index.Metric, src index.Source, ms []*labels.Match
 
 // List adds to l the labels of the series that Select would give.
 func (sh *Shard) List(l *Listing, ms []*labels.Matcher, mint, maxt int64) error {
-	if _, rest := sh.divide(ms); len(rest) > 0 {
-		return sh.listEach(l, ms, mint, maxt)
+	slivers, err := sh.slivers(segment.Range{MinT: mint, MaxT: maxt})
+	if err != nil {
+		return sh.wrap(err)
+	}
+	if l.allLive { // Such a list may be too long, and must not need the bucket.
+		slivers = nil
+	}
+	if _, rest := sh.divide(ms); len(rest) > 0 || len(slivers) > 0 {
+		return sh.listEach(l, ms, mint, maxt, slivers)
 	}
 	if err := l.pause(); err != nil {
 		return err

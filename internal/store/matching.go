@@ -201,7 +201,8 @@ func (sel *Selection) NextWith(dst []Series, most int, between func() error) (_ 
 }
 
 // listEach is List for a selector that is not all quick.
-func (sh *Shard) listEach(l *Listing, ms []*labels.Matcher, mint, maxt int64) error {
+func (sh *Shard) listEach(l *Listing, ms []*labels.Matcher, mint, maxt int64, slivers map[segment.Key]bool) error {
+	scratch := WithoutBuckets()
 	sel := sh.Selection(ms, mint, maxt)
 	sel.allLive = l.allLive
 	var some []Series
@@ -214,6 +215,15 @@ func (sh *Shard) listEach(l *Listing, ms []*labels.Matcher, mint, maxt int64) er
 			return err
 		}
 		for i := range some {
+			if slivers[some[i].key] {
+				scratch.Reset()
+				if err := sh.Load(some[i], mint, maxt, &scratch); err != nil {
+					return err
+				}
+				if len(scratch.T) == 0 {
+					continue
+				}
+			}
 			some[i].lset.Range(l.addLabel)
 		}
 	}
