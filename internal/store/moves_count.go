@@ -3,9 +3,12 @@ package store
 import (
 	"context"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/widen"
+	"harborline.example/tidemark/internal/native"
 )
 
 // Count tallies the samples that every stream of a metric has between two times. It selects them as a query does, and not as the copy that it checks.
@@ -16,9 +19,10 @@ func (sh *Shard) Count(ctx context.Context, metric string, from, until int64) (w
 	}
 	sel := sh.Selection(append(cluster.Whole(metric), batch.EveryStream()), from, until).ForOneRead(nil)
 	var some []Series
-	var scratch Samples
+	var series uint64
+	scratch := Samples{Reduce: native.Digest}
 	add := func(samples *Samples) error {
-		tally.Add(samples.T)
+		tally.Add(series, samples.T, samples.V)
 		return ctx.Err()
 	}
 	for {
@@ -28,6 +32,7 @@ func (sh *Shard) Count(ctx context.Context, metric string, from, until int64) (w
 			return tally, err
 		}
 		for _, s := range some {
+			series = labels.StableHash(s.Labels())
 			load := Loader(func(mint, maxt int64, dst *Samples) error { return sh.Load(s, mint, maxt, dst) })
 			if err := load.InSlices(from, until, &scratch, add); err != nil {
 				return tally, err

@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"sync"
@@ -29,7 +30,7 @@ type countRequest struct {
 }
 
 const (
-	// auditTries allows for a round of copies that a failover has cut short.
+	// auditTries allows for a round of copies that a failover has cut short, or a sample that replaces a marker between two counts.
 	auditTries = 3
 	// auditMargin leaves out the samples that may expire during an audit.
 	auditMargin = time.Hour
@@ -37,7 +38,7 @@ const (
 	countTimeout = 12 * time.Hour
 )
 
-// An audit counts a metric's samples on the sources and then on the targets of its move, which switches only if none is missing.
+// An audit counts a metric's samples on the sources and then on the targets of its move, which switches only if none is missing or changed.
 // It runs beside the rounds in which the targets warm up, and catch up.
 type audit struct {
 	cancel context.CancelFunc
@@ -71,13 +72,12 @@ func (a *audit) poll(ctx context.Context) widen.Result {
 	return widen.Result{OK: true, Pending: true}
 }
 
-func (h *Host) compareCounts(ctx context.Context, move *widen.Move, req countRequest, rounds <-chan struct{}) error {
-	sources, err := h.countOn(ctx, move.Sources, req)
-	if err != nil {
-		return err
-	}
-	var missing int64
+func (h *Host) compareCounts(ctx context.Context, move *widen.Move, req countRequest, rounds <-chan struct{}) (flaw error) {
 	for range auditTries {
+		sources, err := h.countOn(ctx, move.Sources, req)
+		if err != nil {
+			return err
+		}
 		for range 3 { // The first round may have begun before the count ended. The second has ended when the third begins.
 			select {
 			case <-rounds:
@@ -89,14 +89,17 @@ func (h *Host) compareCounts(ctx context.Context, move *widen.Move, req countReq
 		if err != nil {
 			return err
 		}
-		missing = targets.Lacks(sources)
-		if missing == 0 {
+		switch missing := targets.Lacks(sources); {
+		case missing > 0:
+			flaw = fmt.Errorf("its copy lacks at least %d samples", missing)
+		case targets.Differs(sources):
+			flaw = errors.New("its copy has other samples than its shards")
+		default:
 			return nil
 		}
 	}
-	err = fmt.Errorf("its copy lacks at least %d samples", missing)
-	h.giveUpCall(req.Metric, err)
-	return err
+	h.giveUpCall(req.Metric, flaw)
+	return flaw
 }
 
 func (h *Host) countOn(ctx context.Context, shards []cluster.ShardID, req countRequest) (*widen.Tally, error) {
