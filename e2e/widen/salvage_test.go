@@ -97,6 +97,7 @@ func TestASalvageThatCannotGoOnWaitsForTheOperator(t *testing.T) {
 				c.Run("accept-loss", "--yes")
 				return strings.Contains(c.Run("status").Out, "near its limit of series")
 			})
+			require.NotZero(t, c.Run("widen", moving, "--cancel").Code, "history is given up only with --yes")
 
 			if !givesUp {
 				for _, p := range c.Nodes {
@@ -107,7 +108,7 @@ func TestASalvageThatCannotGoOnWaitsForTheOperator(t *testing.T) {
 			rig.Until(t, "the salvage has ended", func() bool {
 				c.Run("accept-loss", "--yes")
 				if givesUp {
-					c.Run("widen", moving, "--cancel")
+					c.Run("widen", moving, "--cancel", "--yes")
 				}
 				return c.Run("status").Code == 0 && c.Run("query", "count("+moving+")").Code == 0
 			})

@@ -31,6 +31,7 @@ type widenCmd struct {
 	Shards count  `env:"-" placeholder:"N" help:"How many shards it gets. By default at least twice as many as now, and enough for its size. Queries ask more nodes with more."`
 	NoWait bool   `help:"Return once the move has begun. It goes on without this command in any case."`
 	Cancel bool   `env:"-" help:"Call off the metric's move, unless it is already switching."`
+	Yes    bool   `env:"-" help:"With --cancel, give up for good the history that the metric's shards still wait for after accept-loss."`
 }
 
 func (cmd widenCmd) Run(c console) error {
@@ -58,6 +59,7 @@ func (cmd widenCmd) Run(c console) error {
 
 func (cmd widenCmd) begin(c console) (move controlapi.MetricMove, err error) {
 	form := url.Values{"metric": {cmd.Metric}, "shards": {strconv.Itoa(int(cmd.Shards))}, "cancel": {strconv.FormatBool(cmd.Cancel)}}
+	form.Set("confirm", strconv.FormatBool(cmd.Yes))
 	var st controlapi.ClusterStatus
 	if _, err := cmd.fetch(c, http.MethodGet, clusterPath, nil, &st); err != nil {
 		return move, err

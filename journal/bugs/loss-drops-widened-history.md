@@ -16,7 +16,7 @@ Deletions since the move went only to the new shards. So while a shard repeats i
 **What went wrong.** The first version passed the stores' test and two tests of clusters, and still lost nearly everything in the original case. A reply that was pending but not OK was left off the wire, so keepers took every member for done.
 Short histories were copied before that mattered. The test of a salvage that cannot go on now holds one up.
 
-**Cost.** Queries and deletions that allow the metric wait for the copy. After a metric's second move, they also wait for every shard to be available. `widen --cancel` ends the wait.
+**Cost.** Queries and deletions that allow the metric wait for the copy. After a metric's second move, they also wait for every shard to be available. `widen --cancel --yes` ends the wait. It first needed no `--yes`, until the model that tested the operator's tools saw that a harmless command could so give up history.
 
 **What is left.** If only the bucket has the old shards' series, the new shards [still wait](loss-waits-for-unsaved-move.md). If all copies of an old shard go back and nothing notices, it repeats no deletions, so samples that were deleted after the move can return.
 

@@ -18,6 +18,8 @@ type Widen struct {
 	Metric string `json:"metric"`
 	Shards int    `json:"shards,omitempty"` // how many, or 0 to leave that to the controller
 	Cancel bool   `json:"cancel,omitempty"` // calls off the metric's move instead
+	// Confirm lets Cancel end a salvage too, which gives up history.
+	Confirm bool `json:"confirm,omitempty"`
 }
 
 // WantCensus asks for the sources of a metric on some of a node's shards.

@@ -46,7 +46,7 @@ func (t *term) keepWidening() {
 // widen serves an operator's command. It returns once the move has begun.
 func (t *term) widen(ctx context.Context, req controlapi.Widen, _ []byte) (move controlapi.MetricMove, _ []byte, err error) {
 	if req.Cancel {
-		move, err = t.cancelMove(ctx, req.Metric)
+		move, err = t.cancelMove(ctx, req.Metric, req.Confirm)
 		return move, nil, err
 	}
 	var fleet *policy.Fleet
@@ -90,9 +90,9 @@ func (t *term) startMove(ctx context.Context, fleet *policy.Fleet, need policy.N
 	return move, err
 }
 
-func (t *term) cancelMove(ctx context.Context, metric string) (move controlapi.MetricMove, err error) {
+func (t *term) cancelMove(ctx context.Context, metric string, orSalvage bool) (move controlapi.MetricMove, err error) {
 	t.do(func(l *leader.Leader, now time.Time) { move, err = l.MoveOf(now, metric) })
-	if fault.KindOf(err) == fault.KindInvalid {
+	if orSalvage && fault.KindOf(err) == fault.KindInvalid {
 		return t.cancelSalvage(ctx, metric, err)
 	}
 	if err != nil {

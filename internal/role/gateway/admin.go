@@ -208,7 +208,7 @@ func (a admin) retention(w http.ResponseWriter, r *http.Request) (any, error) {
 }
 
 func (a admin) widen(_ http.ResponseWriter, r *http.Request) (any, error) {
-	req := controlapi.Widen{Metric: r.FormValue("metric"), Cancel: r.FormValue("cancel") == "true"}
+	req := controlapi.Widen{Metric: r.FormValue("metric"), Cancel: r.FormValue("cancel") == "true", Confirm: r.FormValue("confirm") == "true"}
 	if !model.UTF8Validation.IsValidMetricName(req.Metric) {
 		return nil, fault.Invalid("metric must be the name of a metric")
 	}

@@ -34,7 +34,7 @@ func (h *Host) salvageWaits() (waits []string) {
 	for _, metric := range slices.Compact(metrics) {
 		text := fmt.Sprintf("after a loss, queries of %s wait while its history is copied from shards that it has left", metric)
 		if cause := h.MoveWaits(metric); cause != "" {
-			text += fmt.Sprintf(" (%s); mend that, or give the rest of that history up with `tidemark widen %s --cancel`", cause, metric)
+			text += fmt.Sprintf(" (%s); mend that, or give the rest of that history up with `tidemark widen %s --cancel --yes`", cause, metric)
 		}
 		waits = append(waits, text)
 	}
