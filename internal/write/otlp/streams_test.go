@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
@@ -205,5 +206,23 @@ func TestARetryFromAForgottenTimeIsStoredOnce(t *testing.T) {
 	for range 2 {
 		r.send(point(1500, 1600), point(1500, 2500))
 		require.Len(t, slices.Concat(r.times()...), 21)
+	}
+}
+
+// The Go SDK gives each instrument its own start, and leaves one out until it has counted. A collector may split any export.
+func TestAProcessKeepsItsSeriesWhicheverInstrumentsARequestHas(t *testing.T) {
+	for processes := 1; processes <= 2; processes++ {
+		r := newRig(t)
+		for at := 100.0; at < 160; at += 10 {
+			for p := range processes {
+				start := float64(1 + p)
+				export := []reading{{with("service.name=api"), "a", "requests", isSum, nil, start + 0.001, at + start, at}}
+				if at == 120 || at == 140 {
+					export = append(export, reading{with("service.name=api"), "a", "errors", isSum, nil, start, at + start, 1})
+				}
+				r.send(export...)
+			}
+		}
+		assert.Len(t, r.times("requests_total"), processes)
 	}
 }
