@@ -21,11 +21,14 @@ import (
 
 	"harborline.example/tidemark/internal/backup/frame"
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // Every series of a source is looked up in the cluster's index. Series with equal timestamps, such as a target's, are of the
 // same scrapes. So of those, only one that overlaps a stream of the cluster is read and compared with it.
 const (
+	// sampledProbes is how many series besides up a lane compares for each tenant and part, if it takes only a sample.
+	sampledProbes = 16
 	// heldTimes is how many timestamps a lane gathers before it compares them, and askedTimes how many one query is for.
 	heldTimes, askedTimes = 1 << 20, 1 << 13
 	// probeMargin, in milliseconds, is read on both sides of a probe. It holds steadyGaps and one more of five minutes.
@@ -53,7 +56,8 @@ type finding struct {
 // comparison is how a source's samples with no replica's name lie among the cluster's.
 type comparison struct {
 	*loader
-	metrics []string // that the cluster has, sorted
+	metrics  []string // that the cluster has, sorted
+	isSample bool
 
 	mu         sync.Mutex
 	streams    map[tenantStream]bool // of the source
@@ -63,8 +67,8 @@ type comparison struct {
 	failure    error // why the cluster will not answer for some series
 }
 
-func (l *loader) compare(ctx context.Context, from source) (_ *comparison, err error) {
-	c := &comparison{loader: l, streams: map[tenantStream]bool{}, found: map[meeting]finding{}, compared: map[overlap]bool{}}
+func (l *loader) compare(ctx context.Context, from source, isSample bool) (_ *comparison, err error) {
+	c := &comparison{loader: l, isSample: isSample, streams: map[tenantStream]bool{}, found: map[meeting]finding{}, compared: map[overlap]bool{}}
 	c.metrics, err = l.metricNames(ctx)
 	if err != nil || len(c.metrics) == 0 {
 		return c, err
@@ -74,7 +78,7 @@ func (l *loader) compare(ctx context.Context, from source) (_ *comparison, err e
 		group, ctx := errgroup.WithContext(ctx)
 		for lane := range lanes {
 			group.Go(func() error {
-				p := &prober{comparison: c, ctx: ctx, seen: map[tenantStream]bool{}, probes: map[uint64]*probe{}}
+				p := &prober{comparison: c, ctx: ctx, seen: map[tenantStream]bool{}, probes: map[uint64]*probe{}, sampled: map[tenant.ID]int{}}
 				if err := fill(ctx, lane, p); err != nil {
 					return err
 				}
@@ -103,10 +107,11 @@ func (p *probe) scrapes() uint64 {
 // prober is a frame.Sink that gathers one lane's probes, and compares them.
 type prober struct {
 	*comparison
-	ctx    context.Context
-	seen   map[tenantStream]bool
-	probes map[uint64]*probe // by the hash of their labels
-	held   int
+	ctx     context.Context
+	seen    map[tenantStream]bool
+	probes  map[uint64]*probe // by the hash of their labels
+	sampled map[tenant.ID]int
+	held    int
 }
 
 func (*prober) Describe(frame.Metadata) error { return nil }
@@ -147,6 +152,12 @@ func (p *prober) probeFor(lset labels.Labels, stream tenantStream) *probe {
 	hash := lset.Hash()
 	if known := p.probes[hash]; known != nil {
 		return known
+	}
+	if _, name := tenant.Split(metric); p.isSample && name != targetMetric {
+		if p.sampled[stream.tenant] == sampledProbes {
+			return nil
+		}
+		p.sampled[stream.tenant]++
 	}
 	p.held += int(lset.ByteSize())
 	p.probes[hash] = &probe{series: labels.NewBuilder(lset).Del(batch.StreamLabel).Labels(), stream: stream}

@@ -86,7 +86,7 @@ func (l *loader) load(ctx context.Context, from source) error {
 }
 
 func (l *loader) chooseAndLoad(ctx context.Context, from source) error {
-	before, err := l.compare(ctx, from)
+	before, err := l.compare(ctx, from, false)
 	if err != nil {
 		return err
 	}
@@ -101,8 +101,8 @@ func (l *loader) chooseAndLoad(ctx context.Context, from source) error {
 		return err
 	}
 
-	// Remote write takes no lease, nor does an earlier release's command.
-	after, err := l.compare(ctx, from)
+	// Remote write takes no lease, nor does an earlier release's command. This only reports them, so a sample will do.
+	after, err := l.compare(ctx, from, true)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@
 
 **Wrong guess.** One verdict for each set of timestamps seemed enough. On a second run the first series is then found only in `~unnamed-2`, and the plain stream passes for free. So each stream needs its own.
 
-**Cost.** One look-up for 50 series, before and after the load, for the metrics that the cluster has.
+**Cost.** One look-up for 50 series, for the metrics that the cluster has. A series with timestamps of its own takes a query, if the cluster has it near those times.
+The check after the load at first did the same. With 240,000 such series it had not ended after 90 s, so it takes a sample again.
 
 **Test.** `TestAnUnnamedImportFindsAnotherReplicaInAnyOfItsSeries`.
