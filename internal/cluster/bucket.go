@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"harborline.example/tidemark/internal/level"
 )
 
 // Bucket is the object storage into which a cluster saves itself.
@@ -45,6 +47,7 @@ func (m *Map) SettleBucket() {
 	}
 	if b.URL != former {
 		m.BucketFolder = ""
+		m.rememberBuckets(former)
 	}
 	local := agreedFlag(m, func(mb Member) int64 { return mb.LocalRetentionFlag })
 	if local != 0 && b.URL != "" {
@@ -57,6 +60,22 @@ func (m *Map) SettleBucket() {
 	if m.Restore.Closed() && m.Clock > m.Restore.ClosedUntil {
 		m.Restore = Restore{}
 	}
+}
+
+const keptBuckets = 16
+
+// rememberBuckets adds to FormerBuckets, and takes the present one out.
+func (m *Map) rememberBuckets(urls ...string) {
+	if !m.Bucket.Needed || m.Level() < level.Mended {
+		return
+	}
+	var all []string
+	for _, url := range slices.Concat(m.FormerBuckets, urls) {
+		if url != "" && url != m.Bucket.URL && !slices.Contains(all, url) {
+			all = append(all, url)
+		}
+	}
+	m.FormerBuckets = all[max(0, len(all)-keptBuckets):]
 }
 
 // BucketMayMove reports whether a controller names another bucket than the one in use. The cluster may then be about to move to

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/level"
 )
 
 func TestTheBucketFollowsFlagsThatAgreeAndStaysOnceItIsNeeded(t *testing.T) {
@@ -38,4 +40,20 @@ func TestAClusterThatWasClosedForARestoreOpensByItself(t *testing.T) {
 	m.Clock++
 	m.SettleBucket()
 	require.False(t, m.Restore.Closed())
+}
+
+func TestAMapRemembersTheBucketsThatItMayNeed(t *testing.T) {
+	use := func(m *Map, local int64, urls ...string) *Map {
+		m = m.Clone()
+		for _, url := range urls {
+			m.Members = map[ID]Member{"a": {ID: "a", Role: Controller, BucketFlag: url, LocalRetentionFlag: local}}
+			m.SettleBucket()
+		}
+		return m
+	}
+	mended := &Map{Levels: Levels{Reached: level.Mended}}
+	require.Equal(t, []string{"b", "c"}, use(mended, 1, "a", "b", "c", "a").FormerBuckets)
+	require.Empty(t, use(mended, 0, "a", "b").FormerBuckets, "no sample has left the nodes")
+	require.Empty(t, use(&Map{}, 1, "a", "b").FormerBuckets, "the last release does not know the field")
+	require.Equal(t, []string{"a", "c", "d"}, Merge(use(mended, 1, "a", "b"), use(mended, 1, "c", "d")).FormerBuckets)
 }

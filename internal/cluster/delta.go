@@ -175,6 +175,8 @@ func Merge(a, b *Map) *Map {
 		m.Restore = b.Restore
 	}
 	m.Levels = laterLevels(a.Levels, b.Levels)
+	m.rememberBuckets(b.FormerBuckets...)
+	m.rememberBuckets(b.Bucket.URL)
 	m.Keeping, m.Led, m.Copies = laterKeeping(a.Keeping, b.Keeping), max(a.Led, b.Led), max(a.Copies, b.Copies)
 	for _, pair := range [...][2]*Map{{a, b}, {b, a}} {
 		if later := pair[0]; later.Rewinds > pair[1].Rewinds {

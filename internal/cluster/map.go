@@ -84,8 +84,10 @@ type Map struct {
 	Renaming      Renaming `json:"renaming,omitzero"`
 	Bucket        Bucket   `json:"bucket,omitzero"`
 	// BucketFolder is the identity of the folder in which a file:// bucket is kept, from level.Mended on.
-	BucketFolder string  `json:"bucket_folder,omitempty"`
-	Restore      Restore `json:"restore,omitzero"`
+	BucketFolder string `json:"bucket_folder,omitempty"`
+	// FormerBuckets are the URLs that the cluster has left while Bucket.Needed, oldest first, from level.Mended on.
+	FormerBuckets []string `json:"former_buckets,omitempty"`
+	Restore       Restore  `json:"restore,omitzero"`
 	Levels
 	// Leaving lists the members being decommissioned, up or not. Departed lists the latest of those that are gone,
 	// so that one which is started again on its old data folder does not rejoin.

@@ -12,13 +12,14 @@ import (
 // checkedReader withholds an object's last bytes unless all of them have its hash. A file may have been damaged since it was hashed.
 type checkedReader struct {
 	from   io.Reader
+	whose  string // such as "the local"
 	object store.Object
 	hash   hash.Hash
 	left   int64
 }
 
-func newCheckedReader(r io.ReaderAt, o store.Object) io.Reader {
-	return &checkedReader{io.NewSectionReader(r, 0, o.Size), o, sha256.New(), o.Size}
+func newCheckedReader(r io.Reader, o store.Object, whose string) io.Reader {
+	return &checkedReader{r, whose, o, sha256.New(), o.Size}
 }
 
 func (c *checkedReader) Read(p []byte) (int, error) {
@@ -27,7 +28,7 @@ func (c *checkedReader) Read(p []byte) (int, error) {
 	c.left -= int64(n)
 	ended := c.left == 0 || err != nil
 	if ended && [sha256.Size]byte(c.hash.Sum(nil)) != c.object.Hash {
-		return 0, fmt.Errorf("the local copy of object %s is damaged", c.object.Name())
+		return 0, fmt.Errorf("%s copy of object %s is damaged or unreadable", c.whose, c.object.Name())
 	}
 	return n, err
 }

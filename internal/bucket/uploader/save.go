@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
+	"sync"
 	"time"
 
 	"harborline.example/tidemark/internal/bucket/chain"
@@ -85,6 +87,8 @@ func (j job) runSave(ctx context.Context) {
 }
 
 func (j job) save(ctx context.Context) error {
+	downloads, endDownloads := context.WithCancel(ctx)
+	defer endDownloads()
 	var head chain.Head
 	var overwrite bool
 	err := j.u.saves.do(ctx, func() (err error) {
@@ -108,7 +112,7 @@ func (j job) save(ctx context.Context) error {
 	if err != nil || snapshot == nil {
 		return err
 	}
-	draft := j.draft(snapshot)
+	draft := j.draft(downloads, snapshot)
 	draft.Overwrite = overwrite
 	if !head.Damaged() && draft.Repeats(head.Manifest) {
 		return nil
@@ -165,7 +169,7 @@ func (j job) snapshot(previous *store.Inventory) (*store.Snapshot, error) {
 	return snapshot, err
 }
 
-func (j job) draft(s *store.Snapshot) chain.Draft {
+func (j job) draft(ctx context.Context, s *store.Snapshot) chain.Draft {
 	p := j.progress()
 	d := chain.Draft{Checkpoint: movesOf(s.Moves()).Checkpoint, Cluster: j.m.Cluster, Lost: p.unusable()}
 	d.Position = s.Position
@@ -181,12 +185,18 @@ func (j job) draft(s *store.Snapshot) chain.Draft {
 		objects[o.Name()] = o
 		d.Objects = append(d.Objects, chain.Ref{Name: o.Name(), Size: o.Size})
 	}
+	former := sync.OnceValue(func() map[string]*place { return j.u.listFormer(ctx, j.shard.id) })
 	d.Content = func(ref chain.Ref) io.Reader {
-		r, ok := s.Reader(objects[ref.Name])
-		if !ok {
+		o := objects[ref.Name]
+		if r, ok := s.Reader(o); ok {
+			return newCheckedReader(io.NewSectionReader(r, 0, o.Size), o, "the local")
+		}
+		// The former copy of a lost object may have the same damage, which would fail every save.
+		isLost := slices.ContainsFunc(d.Lost, func(lost chain.Ref) bool { return lost.Name == ref.Name })
+		if isLost || former()[ref.Name] == nil {
 			return nil
 		}
-		return newCheckedReader(r, objects[ref.Name])
+		return former()[ref.Name].content(ctx, j.shard.id, o)
 	}
 	return d
 }

@@ -142,7 +142,7 @@ func (u *Uploader) useBucket(ctx context.Context, b cluster.Bucket) {
 	var p *place
 	if b.URL != "" {
 		p = u.placeAt(b.URL)
-		u.cfg.Store.UseBucket(p, time.Duration(b.LocalRetention)*time.Millisecond)
+		u.cfg.Store.UseBucket(ownObjects{u, p}, time.Duration(b.LocalRetention)*time.Millisecond)
 	}
 	u.locked(func() {
 		u.current = p
