@@ -12,4 +12,4 @@
 
 **Attempts and guesses.** A bound from the text alone must assume 16 KiB for every stored value, and would refuse ordinary chains. A hook around the operand, as for `count_values`, would change the order in which the engine meets series.
 
-**Cost.** A pass over the leaves' labels for each label that such a call reads. A slow expression inside `label_replace` still cannot be interrupted when Prometheus' engine evaluates it.
+**Cost.** A pass over the leaves' labels for each label that such a call reads. Slow expressions have [an entry of their own](slow-label-replace-outlasts-timeout.md).

@@ -1,13 +1,15 @@
 package column
 
 import (
-	"regexp"
+	"context"
 	"slices"
 	"strings"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"harborline.example/tidemark/internal/pattern"
 )
 
 // relabel is label_replace and label_join.
@@ -22,7 +24,7 @@ func (ev *evaluator) relabel(n *parser.Call) (vector, bool) {
 	}
 	valueOf := joiner(args[1], args[2:])
 	if n.Func.Name == "label_replace" {
-		valueOf = replacer(args[1], args[2], args[3])
+		valueOf = replacer(ev.ctx, args[1], args[2], args[3])
 	}
 	if valueOf == nil || invalidName(args[0]) {
 		return nil, false
@@ -33,10 +35,11 @@ func (ev *evaluator) relabel(n *parser.Call) (vector, bool) {
 	}
 	b := labels.NewBuilder(labels.EmptyLabels())
 	for i, s := range vec {
+		value, set := valueOf(s.labels)
 		if ev.ctx.Err() != nil { // An expression may be slow.
 			return nil, false
 		}
-		if value, set := valueOf(s.labels); set {
+		if set {
 			b.Reset(s.labels)
 			vec[i].labels = b.Set(args[0], value).Labels()
 		}
@@ -62,17 +65,10 @@ func joiner(separator string, names []string) labeller {
 	}
 }
 
-func replacer(template, name, pattern string) labeller {
-	re, err := regexp.Compile("^(?s:" + pattern + ")$")
+func replacer(ctx context.Context, template, name, expr string) labeller {
+	r, err := pattern.NewReplacer(expr, template)
 	if err != nil {
 		return nil
 	}
-	return func(ls labels.Labels) (string, bool) {
-		text := ls.Get(name)
-		match := re.FindStringSubmatchIndex(text)
-		if match == nil {
-			return "", false
-		}
-		return string(re.ExpandString(nil, template, text, match)), true
-	}
+	return func(ls labels.Labels) (string, bool) { return r.Replace(ctx, ls.Get(name)) }
 }

@@ -237,7 +237,7 @@ func (r *run) prometheus(ctx context.Context, p *pass) *promql.Result {
 	if awkward(p.histograms) {
 		summing(stmt.Expr)
 	}
-	stmt.Expr = withLeanRanks(stmt.Expr)
+	stmt.Expr = withLeanRanks(withStoppableReplacing(ctx, stmt.Expr))
 	stmt.End, stmt.Interval = time.UnixMilli(end), time.Duration(r.req.Step)*time.Millisecond
 	return query.Exec(ctx)
 }

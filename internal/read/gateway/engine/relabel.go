@@ -39,7 +39,7 @@ type shape struct {
 }
 
 // relabelling bounds the labels that label_replace, label_join, joins and the like will make of a pass's leaves. Each call can multiply a label's length,
-// and neither evaluator can be stopped inside one, so this comes before them.
+// and neither evaluator charges for that, so this comes before them.
 type relabelling struct {
 	q       *split.Query
 	leaves  []promql.Matrix
