@@ -24,4 +24,4 @@ Nobody else has checked that change of the script. [An independent check](check-
 
 - They have not been timed beside Prometheus.
 - The remote write compliance suite does not pass whole. It expects samples out of order to be rejected, and the rules of the `stateless` modes to be enforced.
-  It also asks for 400 on an empty series or on metadata outside the symbols, 415 on an unknown parameter, and `Accept` headers with a 415.
+  It also asks for 400 on an empty series or on metadata outside the symbols, and 415 on an unknown parameter. [Those would cost samples](bugs/remote-write-compliance.md).

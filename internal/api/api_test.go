@@ -290,6 +290,8 @@ func TestWriteStatuses(t *testing.T) {
 	require.Equal(t, "400 ", outcome(post(s, "application/x-protobuf", "snappy", first)))
 	require.Equal(t, "415 ", outcome(post(s, v2, "zstd", first)))
 	require.Equal(t, "415 ", outcome(post(s, v2+"3", "snappy", first)))
+	require.Contains(t, post(s, v2+"3", "snappy", first).Header().Get("Accept"), "application/x-protobuf;proto=io.prometheus.write.v2.Request")
+	require.Equal(t, "snappy", post(s, v2, "zstd", first).Header().Get("Accept-Encoding"))
 	require.Equal(t, 400, do(s, http.MethodPost, "/api/v1/write", "\xff\xff\xff\x7f").Code)
 
 	const otlp = "/api/v1/otlp/v1/metrics"

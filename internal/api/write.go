@@ -58,6 +58,8 @@ func (b remoteBody) SetReadDeadline(t time.Time) {
 func (s *Server) remoteWrite(w http.ResponseWriter, r *http.Request) int {
 	version, err := remotewrite.Negotiate(r.Header.Get("Content-Type"), r.Header.Get("Content-Encoding"))
 	if err != nil {
+		w.Header().Set("Accept", remotewrite.ContentTypes)
+		w.Header().Set("Accept-Encoding", "snappy")
 		return failure{status: http.StatusUnsupportedMediaType}.send(w, plainText, []byte(err.Error()+"\n"))
 	}
 	var written route.Written

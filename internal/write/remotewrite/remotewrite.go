@@ -44,6 +44,9 @@ const (
 	V2 Version = 2
 )
 
+// ContentTypes lists what Negotiate takes, as an Accept header does.
+const ContentTypes = "application/x-protobuf;proto=io.prometheus.write.v2.Request, application/x-protobuf;proto=prometheus.WriteRequest"
+
 // Negotiate returns the version that a request's Content-Type and
 // Content-Encoding select. An error calls for status 415. Like Prometheus, it
 // takes missing headers to mean 1.0 and snappy.
