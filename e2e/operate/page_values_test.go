@@ -45,6 +45,9 @@ func TestThePageShowsValuesAsTheyAre(t *testing.T) {
 	b.open(script[string](b, "location.href"))
 	b.await("#answer", "as of")
 	require.Empty(t, b.text("#end"), "after a reload, the next query still runs until now")
+
+	graph("young[20s]", 0)
+	b.await("#answer", "samples of young")
 }
 
 func TestThePageSaysWhoseARuleIsAndAsksAsThatTenant(t *testing.T) {

@@ -12,7 +12,7 @@
 | S6 | Tenants' alerts, summaries and queries looked alike. | The page ignored the field, and alerts had none. | Fixed, also in `rules list`. |
 | S7 | A young metric gave "No series" over 7 days. | The end was rounded down to the step. | Fixed: it is rounded to 15 s. A long range may so miss a summary of longer steps, and take the exact path. |
 | S8 | 0.9996 read 1, and axes lost digits. | One format of three digits served everywhere. | Fixed. |
-| S9 | Only NaN gave a blank graph. A reload fixed "until". The repeated autumn hour moved the time. A long error squeezed names. | Each had its own. | Fixed. The leaf of `up[20s]` still reads `up[30s]`, which was not looked into. |
+| S9 | Only NaN gave a blank graph. A reload fixed "until". The repeated autumn hour moved the time. A long error squeezed names. | Each had its own. | Fixed. The leaf of `up[20s]` read `up[30s]`, which is the name of its summary: samples are kept in steps of 30 s for any window. The page says "samples of `up`". The API keeps the name, by which clients find the summary in the plan. |
 
 **Tests.** `TestThePageShowsValuesAsTheyAre`, `TestThePageSaysWhoseARuleIsAndAsksAsThatTenant` and `TestKnownATenantsBytesLackWhatIsOnlyInTheLog`.
 None covers two reasons at once, the histogram's legend, the autumn hour or the columns' width.

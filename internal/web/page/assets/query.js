@@ -42,6 +42,15 @@ function result(data, range) {
   return el("div", "scroll", table(["Series", "Value"], series.map((s) => [code(nameOf(s)), code(valueOf(s))]), "No series."));
 }
 
+/**
+ * A leaf of raw samples ends in the step by which they are kept, such as `[30s]`, whatever the query's own window is.
+ * @param {Leaf} leaf
+ */
+function leafName({ expr }) {
+  const selector = expr.replace(/\[\w+\]$/, "");
+  return selector === expr ? code(expr) : el("span", "", "samples of ", code(selector));
+}
+
 /** @param {Leaf} leaf */
 function explanation({ expr, summary, coverage, reason = "", cached_steps }) {
   const covers = coverage ? `, which covers ${coverage.from > 0 ? moment(coverage.from) : "all"} to ${coverage.to > Date.now() ? "now" : moment(coverage.to)}` : "";
@@ -58,7 +67,7 @@ function show({ data, tidemark, warnings = [], infos = [] }, range, took) {
     ...[...warnings, ...infos].map((note) => el("p", "notice", note === truncated ? cut : note)),
     result(data, range),
     table(["Leaf", "Path", "Why", "Shards", "Series", "Samples read"],
-      tidemark.leaves.map((l) => [code(l.expr), tag(l.path), explanation(l), String(l.shards), tight(compact(l.series)), tight(compact(l.samples))]),
+      tidemark.leaves.map((l) => [leafName(l), tag(l.path), explanation(l), String(l.shards), tight(compact(l.series)), tight(compact(l.samples))]),
       "The query reads no series."));
 }
 
