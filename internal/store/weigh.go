@@ -3,6 +3,7 @@ package store
 import (
 	"iter"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -32,8 +33,9 @@ type MetricSize struct {
 
 // Metrics yields the live metrics of one tenant or of tenant.All, with those of a tenant together.
 //
-// Unless since is 0, Active counts the series that were active at that time, or have begun later and still are.
-func (s Scale) Metrics(scope tenant.Scope, since int64, now time.Time) iter.Seq[MetricSize] {
+// The counts are those that the shard would have had at a time, had all samples come on time. 0 is the present, and
+// math.MinInt64 counts every series as live.
+func (s Scale) Metrics(scope tenant.Scope, at int64, now time.Time) iter.Seq[MetricSize] {
 	l := &s.sh.live
 	var bytes float64
 	for _, f := range s.sh.files {
@@ -42,7 +44,7 @@ func (s Scale) Metrics(scope tenant.Scope, since int64, now time.Time) iter.Seq[
 	perSeries := bytes / float64(max(len(l.series)-l.streams, 1))
 	return func(yield func(MetricSize) bool) {
 		for m := range l.metricsIn(scope) {
-			size := s.count(m, since, now)
+			size := s.count(m, at, now)
 			size.Bytes = int64(perSeries * float64(len(m.Slots)))
 			if !yield(size) {
 				return
@@ -51,29 +53,39 @@ func (s Scale) Metrics(scope tenant.Scope, since int64, now time.Time) iter.Seq[
 	}
 }
 
-func (s Scale) count(m *metric, since int64, now time.Time) MetricSize {
+func (s Scale) count(m *metric, at int64, now time.Time) MetricSize {
 	size := MetricSize{Name: m.name}
 	for _, slot := range m.Slots {
 		v := s.sh.recalledTimesOf(slot)
-		if v.Loaded {
+		live, active := v.countsAt(at, now)
+		if v.Loaded || !live {
 			continue
 		}
 		size.Live++
-		if v.isActive(since, now) {
+		if active {
 			size.Active++
 		}
 	}
 	return size
 }
 
-func (v Vitals) isActive(since int64, now time.Time) bool {
+// countsAt reports whether the series was live at a time as in Metrics, and whether it is known to have been active.
+func (v Vitals) countsAt(at int64, now time.Time) (live, active bool) {
+	retiresAt := v.Newest + (retireAfter * MaxSweepEvery).Milliseconds()
 	switch {
-	case since == 0 || since < v.Oldest:
-		return !v.Ended(now) || v.Behind(now)
+	case at == math.MinInt64:
+		return true, false
+	case at == 0: // A sender that is further behind may yet bring the series' end.
+		isComing := v.Behind(now) && v.Newest >= now.Add(-maxSilence).UnixMilli()
+		return now.UnixMilli() <= retiresAt, !v.Ended(now) || isComing
+	case at < v.Oldest || at > retiresAt:
+		return false, false
 	case v.Stale:
-		return since < v.Newest
+		return true, at < v.Newest
+	case v.Gap > 0: // A sample that is overdue may be a stale marker in a request that was overtaken.
+		return true, at <= min(v.Newest+int64(v.Gap)*11/10, v.EndsAt())
 	}
-	return since <= v.EndsAt()
+	return true, at <= v.EndsAt()
 }
 
 // metricsIn yields the metrics of one tenant or of tenant.All, with those of a tenant together.

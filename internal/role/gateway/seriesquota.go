@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -59,12 +58,11 @@ func (q *quotas) isMended() bool {
 func (q *quotas) SeriesQuota(id tenant.ID) int64 { return q.all()[id].Series }
 
 // Refuse looks for each series on its present shard. A shard that a series has left tells of the move, and it then asks again.
-func (q *quotas) Refuse(id tenant.ID, quota int64, series []route.Newcomer) (refused []bool, forNow bool) {
+func (q *quotas) Refuse(id tenant.ID, quota int64, series []route.Newcomer, canWait bool) (refused []bool, forNow bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), admitTimeout)
 	defer cancel()
 	for keys := q.keysOf(series); ; {
-		backlogAt := func(some []limit.Key) int64 { return q.backlogTime(series, among(keys, some)) }
-		verdict := q.series.Refuse(ctx, limit.Claim{Tenant: id, Quota: quota, Keys: keys}, backlogAt)
+		verdict := q.series.Refuse(ctx, limit.Claim{Tenant: id, Quota: quota, Computed: !canWait, Keys: keys}, q.lateTimes(series, keys))
 		if len(verdict.Refused) == 0 {
 			return nil, false
 		}
@@ -118,21 +116,18 @@ func among(keys, some []limit.Key) []bool {
 	return found
 }
 
-// backlogTime returns the time of the chosen series' first sample, or 0 if that is recent.
-func (q *quotas) backlogTime(series []route.Newcomer, chosen []bool) int64 {
-	first := int64(math.MaxInt64)
+// lateTimes returns the time of the first sample of each series that has no recent one.
+func (q *quotas) lateTimes(series []route.Newcomer, keys []limit.Key) map[limit.Key]int64 {
+	recent, late := q.clock.Now().Add(-backlogAge).UnixMilli(), map[limit.Key]int64{}
 	for i, s := range series {
-		if chosen[i] {
-			first = min(first, s.First)
+		if s.First <= s.Last && s.Last < recent {
+			late[keys[i]] = s.First
 		}
 	}
-	if first > q.clock.Now().Add(-backlogAge).UnixMilli() {
-		return 0
-	}
-	return first
+	return late
 }
 
-// homeOf picks among the live gateways by rendezvous hash. term is a hash of them all.
+// homeOf picks among the live gateways by rendezvous hash. term changes with them, and with the quotas.
 func (q *quotas) homeOf(id tenant.ID) (home cluster.Member, term uint64) {
 	home = q.process.Self
 	m := q.agent.Map()
@@ -140,6 +135,7 @@ func (q *quotas) homeOf(id tenant.ID) (home cluster.Member, term uint64) {
 		return home, 0
 	}
 	var best uint64
+	term = uint64(q.mirror.Load().Get(quotasKey).Version) // Nobody counts while a quota is lifted.
 	for _, g := range m.WithRole(cluster.Gateway) {
 		if !m.Live(g.ID) {
 			continue
@@ -168,6 +164,12 @@ func (q *quotas) AskHome(ctx context.Context, c limit.Claim) limit.Verdict {
 }
 
 func (q *quotas) callHome(ctx context.Context, home cluster.Member, c limit.Claim) (limit.Verdict, error) {
+	if !q.isMended() { // A home of 0.4.0 judges only the present.
+		if c.At != 0 {
+			return limit.Verdict{}, errUndecided
+		}
+		c.Computed = false
+	}
 	ctx, cancel := context.WithTimeout(ctx, homeTimeout)
 	defer cancel()
 	request := controlapi.Encode(c, shardapi.AppendKeys(nil, c.Keys))
@@ -180,17 +182,16 @@ func (q *quotas) callHome(ctx context.Context, home cluster.Member, c limit.Clai
 	return verdict, in.Done()
 }
 
-func (q *quotas) Count(ctx context.Context, id tenant.ID, keys []limit.Key) (shardapi.Size, []limit.Key, error) {
-	sizes, live, err := q.weigh(ctx, id.Scope(), shardapi.LookupRequest{Kind: shardapi.LookupTenantSizes, Keys: keys})
+func (q *quotas) Count(ctx context.Context, id tenant.ID, at int64, keys []limit.Key) (limit.Count, []limit.Key, error) {
+	sizes, live, err := q.weigh(ctx, id.Scope(), shardapi.LookupRequest{Kind: shardapi.LookupTenantSizes, Start: at, Keys: keys})
+	var resident []shardapi.Size
+	if err == nil {
+		resident, _, err = q.weigh(ctx, id.Scope(), shardapi.LookupRequest{Kind: shardapi.LookupTenantSizes, Start: shardapi.AnyTime})
+	}
 	if err != nil {
 		q.process.Logger.Warn("cannot count a tenant's series, so new ones may have to wait", "tenant", id.Name(q.defaultName()), "err", err)
 	}
-	return totalOf(sizes), live, err
-}
-
-func (q *quotas) CountRivals(ctx context.Context, id tenant.ID, at int64) (int64, error) {
-	sizes, _, err := q.weigh(ctx, id.Scope(), shardapi.LookupRequest{Kind: shardapi.LookupTenantSizes, Start: at})
-	return totalOf(sizes).Active, err
+	return limit.Count{Size: totalOf(sizes), Resident: totalOf(resident).Live}, live, err
 }
 
 func totalOf(sizes []shardapi.Size) (total shardapi.Size) {

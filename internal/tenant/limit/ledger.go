@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/pulse"
-	"harborline.example/tidemark/internal/read/shared/shardapi"
-	"harborline.example/tidemark/internal/tenant"
 )
 
 const (
@@ -20,28 +18,34 @@ const (
 	restPerCount, maxRest = 4, 200 * time.Millisecond
 	// A count fails after countTimeout. No claim then waits for another for retryAfter.
 	countTimeout, retryAfter = 3 * time.Second, 2 * time.Second
+	// A backlog's requests overtake each other. So those that find no room wait, for overtakenFor from the first, for the ends of
+	// other series. After backlogsApart with no such request, the next begins a new backlog.
+	overtakenFor, backlogsApart = 10 * time.Second, time.Minute
 )
 
-// A ledger is the series of one tenant: counted and uncounted. That is too high only by series that have ended since the count,
-// whose writes have failed, or that were admitted without being known to be new. So an old count may admit, but never refuse for good.
+// A ledger is the series of one tenant: counted and uncounted. Any resident series may be active again, or have been at another time.
+// So a count that is old or of another time admits only what fits beside them all, and never refuses for good.
 type ledger struct {
 	turn chan struct{} // held by one claim
 
 	term      uint64 // for which it counted
-	counted   shardapi.Size
+	counted   Count
+	of        int64     // the time for which it counted, as in Claim.At
 	countedAt time.Time // when that count began
 	restUntil time.Time
 	failedAt  time.Time
 	uncounted map[Key]time.Time // when each was admitted
 	// landed is the admitted series that a recent count has found. A claim may have looked for them just before they were live.
 	landed map[Key]time.Time
+	// When the latest backlog first found no room, and when last.
+	firstLate, lastLate time.Time
 }
 
 // Judge admits what fits of a claim. It refuses the rest for good only by a count that began after the claim had arrived, which
 // the claims that wait together share. term must change whenever another gateway may have been the home.
 func (s *Series) Judge(ctx context.Context, c Claim, term uint64) Verdict {
 	arrived := time.Now()
-	stored, _ := s.ledgers.LoadOrStore(c.Tenant, &ledger{turn: make(chan struct{}, 1)})
+	stored, _ := s.ledgers.LoadOrStore(c.Tenant, &ledger{turn: make(chan struct{}, 1), uncounted: map[Key]time.Time{}})
 	l := stored.(*ledger)
 	select {
 	case l.turn <- struct{}{}:
@@ -49,18 +53,31 @@ func (s *Series) Judge(ctx context.Context, c Claim, term uint64) Verdict {
 	case <-ctx.Done():
 		return Verdict{Refused: c.Keys, ForNow: true}
 	}
-	fresh := l.countedAt.After(arrived)
+	fresh := l.countedAt.After(arrived) && l.of == c.At
 	if l.isOutdated(term) || (!fresh && l.wouldRefuse(c)) {
-		fresh = l.count(ctx, s.Cluster, c.Tenant, term)
+		fresh = l.count(ctx, s.Cluster, c, term)
 	}
-	if l.countedAt.IsZero() || ctx.Err() != nil {
+	if ctx.Err() != nil {
 		return Verdict{Refused: c.Keys, ForNow: true}
 	}
 	refused := l.admit(c)
 	if len(refused) == 0 {
 		return Verdict{}
 	}
-	return Verdict{Refused: refused, ForNow: !c.New || !fresh || l.fitsWithoutOthers(c)}
+	return Verdict{Refused: refused, ForNow: !c.New || !fresh || l.fitsWithoutOthers(c) || l.mayHaveOvertaken(c)}
+}
+
+// mayHaveOvertaken notes a claim that has found no room.
+func (l *ledger) mayHaveOvertaken(c Claim) bool {
+	if c.At == 0 || c.Computed {
+		return false
+	}
+	now := time.Now()
+	if now.Sub(l.lastLate) > backlogsApart {
+		l.firstLate = now
+	}
+	l.lastLate = now
+	return now.Sub(l.firstLate) < overtakenFor
 }
 
 // unknown returns the keys that the ledger has not admitted lately.
@@ -74,15 +91,26 @@ func (l *ledger) has(k Key) bool {
 	return isUncounted || hasLanded
 }
 
-// countedRoom returns how many series fitted at the last count.
+// countedRoom returns how many series fitted at the time of the last count.
 func (l *ledger) countedRoom(quota int64) int64 {
 	return min(quota-l.counted.Active, livePerActive*quota-l.counted.Live)
 }
 
-func (l *ledger) room(quota int64) int64 { return l.countedRoom(quota) - int64(len(l.uncounted)) }
+func (l *ledger) room(c Claim) int64 {
+	room := l.countedRoom(c.Quota)
+	isCurrent := l.of == c.At && time.Since(l.countedAt) < minCountAge
+	isBestKnown := l.failedAt.After(l.countedAt)
+	switch {
+	case !c.New || (!isCurrent && !isBestKnown):
+		room = c.Quota - l.counted.Resident
+	case c.At != 0 && !c.Computed: // A backlog brings series faster than their predecessors retire, and waits for that.
+		room = min(room, livePerActive*c.Quota-l.counted.Resident)
+	}
+	return room - int64(len(l.uncounted))
+}
 
 func (l *ledger) wouldRefuse(c Claim) bool {
-	return c.New && int64(len(l.unknown(c.Keys))) > l.room(c.Quota)
+	return c.New && int64(len(l.unknown(c.Keys))) > l.room(c)
 }
 
 // fitsWithoutOthers reports whether more of a claim would fit but for other claims' series, which may never arrive.
@@ -102,7 +130,7 @@ func (l *ledger) isOutdated(term uint64) bool {
 }
 
 // count reports whether it has succeeded. It outlasts its claim, since others wait for it.
-func (l *ledger) count(ctx context.Context, cluster Cluster, id tenant.ID, term uint64) bool {
+func (l *ledger) count(ctx context.Context, cluster Cluster, c Claim, term uint64) bool {
 	if time.Since(l.failedAt) < retryAfter {
 		return false
 	}
@@ -112,13 +140,14 @@ func (l *ledger) count(ctx context.Context, cluster Cluster, id tenant.ID, term 
 		pulse.Sleep(ctx, rest)
 	}
 	began := time.Now()
-	counted, live, err := cluster.Count(ctx, id, slices.Collect(maps.Keys(l.uncounted)))
+	counted, live, err := cluster.Count(ctx, c.Tenant, c.At, slices.Collect(maps.Keys(l.uncounted)))
 	if err != nil {
 		l.failedAt = time.Now()
 		return false
 	}
 	l.term = term
 	l.counted = counted
+	l.of = c.At
 	l.countedAt = began
 	l.restUntil = time.Now().Add(min(restPerCount*time.Since(began), maxRest))
 	l.settle(SetOf(live))
@@ -149,12 +178,12 @@ func (l *ledger) settle(isLive map[Key]bool) {
 func (l *ledger) admit(c Claim) (refused []Key) {
 	keys := l.unknown(c.Keys)
 	// The last eighth is only for series that are known to be new, so that a tenant near its quota needs few counts.
-	if !c.New && int64(len(keys)) > l.room(c.Quota)-c.Quota/8 {
+	if !c.New && int64(len(keys)) > l.room(c)-c.Quota/8 {
 		return keys
 	}
 	now := time.Now()
 	for _, k := range keys {
-		if l.has(k) || l.room(c.Quota) > 0 {
+		if l.has(k) || l.room(c) > 0 {
 			l.uncounted[k] = now
 		} else {
 			refused = append(refused, k)

@@ -2,6 +2,7 @@ package limit
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -47,9 +48,47 @@ func TestABacklogWaitsOnlyIfItFittedInItsOwnTime(t *testing.T) {
 		c := newShards()
 		for generation := range 3 {
 			require.Zero(t, c.try(t, 10, 10*generation, 10, 1))
+			require.Equal(t, Verdict{Refused: []Key{{Lo: 99}}, ForNow: generation == 0}, c.try(t, 10, 99, 1, 1))
+			time.Sleep(overtakenFor)
 			require.Equal(t, Verdict{Refused: []Key{{Lo: 99}}}, c.try(t, 10, 99, 1, 1))
 			c.ended += 10
 		}
 		require.True(t, c.try(t, 10, 30, 10, 1).ForNow)
+	})
+}
+
+func TestAnOldCountLeavesRoomForSeriesThatMayHaveResumed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newShards()
+		require.Zero(t, c.write(t, 100, 0, 100))
+		c.ended = 100
+		require.Zero(t, c.write(t, 100, 100, 1))
+		c.ended = 0
+		time.Sleep(minCountAge)
+		require.Equal(t, 50, c.write(t, 100, 101, 50))
+	})
+}
+
+func TestAHomeThatCouldNeverCountAdmitsUpToTheQuota(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newShards()
+		c.down = true
+		require.Zero(t, c.AskHome(t.Context(), claimOf(1, 0)))
+		require.True(t, c.AskHome(t.Context(), claimOf(1, 1)).ForNow)
+	})
+}
+
+func TestARequestOfManyTimesOverTheQuotaIsJudgedInFewCounts(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newShards()
+		require.Zero(t, c.write(t, 10, 0, 10))
+		claim, lateAt := Claim{Quota: 10, Computed: true}, map[Key]int64{}
+		for i := range 2000 {
+			claim.Keys = append(claim.Keys, Key{Lo: uint64(100 + i)})
+			lateAt[claim.Keys[i]] = int64(1+i) * time.Minute.Milliseconds()
+		}
+		before := c.counts
+		require.Equal(t, Verdict{Refused: claim.Keys}, c.home.Refuse(t.Context(), claim, lateAt))
+		require.Less(t, c.counts-before, 25)
 	})
 }

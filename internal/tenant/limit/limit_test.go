@@ -20,12 +20,15 @@ import (
 
 // shards is a Cluster whose calls take random times.
 type shards struct {
-	home *Series
-	mu   sync.Mutex
-	live map[Key]bool
-	down bool
+	home   *Series
+	mu     sync.Mutex
+	live   map[Key]bool
+	down   bool
+	counts int
 	// ended is how many of the live series have.
 	ended int64
+	// endedLately says that those were still live in a backlog's own time.
+	endedLately bool
 }
 
 func newShards() *shards {
@@ -36,26 +39,25 @@ func newShards() *shards {
 
 func travel() { time.Sleep(rand.N(20 * time.Millisecond)) }
 
-func (c *shards) Count(_ context.Context, _ tenant.ID, keys []Key) (shardapi.Size, []Key, error) {
+func (c *shards) Count(_ context.Context, _ tenant.ID, at int64, keys []Key) (Count, []Key, error) {
 	travel()
 	defer travel()
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.counts++
 	if c.down {
-		return shardapi.Size{}, nil, errors.New("down")
+		return Count{}, nil, errors.New("down")
 	}
 	size := shardapi.Size{Active: int64(len(c.live)) - c.ended, Live: int64(len(c.live))}
-	return size, slices.DeleteFunc(slices.Clone(keys), func(k Key) bool { return !c.live[k] }), nil
+	if at != 0 && !c.endedLately {
+		size.Live = size.Active
+	}
+	return Count{size, int64(len(c.live))}, slices.DeleteFunc(slices.Clone(keys), func(k Key) bool { return !c.live[k] }), nil
 }
 
 func (c *shards) Live(ctx context.Context, id tenant.ID, keys []Key) ([]Key, error) {
-	_, live, err := c.Count(ctx, id, keys)
+	_, live, err := c.Count(ctx, id, 0, keys)
 	return live, err
-}
-
-func (c *shards) CountRivals(ctx context.Context, id tenant.ID, _ int64) (int64, error) {
-	size, _, err := c.Count(ctx, id, nil)
-	return size.Active, err
 }
 
 func (c *shards) AskHome(ctx context.Context, claim Claim) Verdict {
@@ -75,11 +77,13 @@ func (c *shards) write(t *testing.T, quota int64, first, n int) int {
 // try is one request. No live series may be refused.
 func (c *shards) try(t *testing.T, quota int64, first, n int, backlogAt int64) Verdict {
 	var keys []Key
+	lateAt := map[Key]int64{}
 	for i := range n {
 		keys = append(keys, Key{Lo: uint64(first + i)})
+		lateAt[keys[i]] = backlogAt
 	}
 	wasLive, _ := c.Live(t.Context(), "", keys)
-	verdict := (&Series{Cluster: c}).Refuse(t.Context(), Claim{Quota: quota, Keys: keys}, func([]Key) int64 { return backlogAt })
+	verdict := (&Series{Cluster: c}).Refuse(t.Context(), Claim{Quota: quota, Keys: keys}, lateAt)
 	refused := SetOf(verdict.Refused)
 	if slices.ContainsFunc(wasLive, func(k Key) bool { return refused[k] }) {
 		t.Error("a live series was refused")

@@ -1,9 +1,13 @@
 package limit
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"slices"
+	"sort"
 	"sync"
+	"time"
 
 	"harborline.example/tidemark/internal/read/shared/shardapi"
 	"harborline.example/tidemark/internal/tenant"
@@ -24,8 +28,19 @@ type Claim struct {
 	Tenant tenant.ID `json:"tenant"`
 	Quota  int64     `json:"quota"`
 	// New says that the series are known not to be live. Otherwise they get in only if there is ample room for all.
-	New  bool  `json:"new"`
-	Keys []Key `json:"-"`
+	New bool `json:"new"`
+	// At is the time of the series' first samples if those are late, and otherwise 0.
+	At int64 `json:"at,omitempty"`
+	// Computed series, as of a backfill, have no sender that could wait for others to retire.
+	Computed bool  `json:"computed,omitempty"`
+	Keys     []Key `json:"-"`
+}
+
+// A Count is a tenant's size as it was at one time.
+type Count struct {
+	shardapi.Size
+	// Resident is how many series are live now, whatever the times of their samples.
+	Resident int64
 }
 
 // A Verdict lists the series of a claim that do not get in.
@@ -37,12 +52,10 @@ type Verdict struct {
 
 // Cluster is what Series needs.
 type Cluster interface {
-	// Count returns a tenant's size, and which of some keys are among its live series.
-	Count(ctx context.Context, id tenant.ID, keys []Key) (_ shardapi.Size, live []Key, _ error)
+	// Count returns a tenant's size at a time as in Claim.At, and which of some keys are among its live series.
+	Count(ctx context.Context, id tenant.ID, at int64, keys []Key) (_ Count, live []Key, _ error)
 	// Live is Count without the first result.
 	Live(ctx context.Context, id tenant.ID, keys []Key) ([]Key, error)
-	// CountRivals counts the series that were active at a time in the past, or have begun since and still are.
-	CountRivals(ctx context.Context, id tenant.ID, at int64) (int64, error)
 	// AskHome passes a claim to Series.Judge of the tenant's home gateway.
 	AskHome(context.Context, Claim) Verdict
 }
@@ -54,9 +67,9 @@ type Series struct {
 	ledgers sync.Map // *ledger by tenant.ID
 }
 
-// Refuse returns those of a claim's series that are not live, and for which the quota has no room.
-// backlogAt returns the time of the first sample of some series if their sender is behind, and otherwise 0.
-func (s *Series) Refuse(ctx context.Context, c Claim, backlogAt func([]Key) int64) Verdict {
+// Refuse returns those of a claim's series that are not live, and for which the quota has no room. Each is judged at its own
+// time, so a backlog loses only what it would have lost on time. lateAt has that time, as in Claim.At, for those that are late.
+func (s *Series) Refuse(ctx context.Context, c Claim, lateAt map[Key]int64) (verdict Verdict) {
 	doubtful := s.Cluster.AskHome(ctx, c).Refused
 	if len(doubtful) == 0 {
 		return Verdict{}
@@ -66,19 +79,23 @@ func (s *Series) Refuse(ctx context.Context, c Claim, backlogAt func([]Key) int6
 		return Verdict{Refused: doubtful, ForNow: true}
 	}
 	isLive := SetOf(live)
-	c.Keys = slices.DeleteFunc(slices.Clone(doubtful), func(k Key) bool { return isLive[k] })
-	c.New = true
-	if len(c.Keys) == 0 {
-		return Verdict{}
-	}
-	verdict := s.Cluster.AskHome(ctx, c)
-	if len(verdict.Refused) == 0 || verdict.ForNow {
-		return verdict
-	}
-	// A backlog brings series faster than their predecessors fall silent and retire. If it fitted in its own time, it will again.
-	if at := backlogAt(verdict.Refused); at != 0 {
-		rivals, err := s.Cluster.CountRivals(ctx, c.Tenant, at)
-		verdict.ForNow = err != nil || rivals < c.Quota
+	rest := slices.DeleteFunc(slices.Clone(doubtful), func(k Key) bool { return isLive[k] })
+	timeOf := func(k Key) int64 { return cmp.Or(lateAt[k], math.MaxInt64) }
+	slices.SortStableFunc(rest, func(a, b Key) int { return cmp.Compare(timeOf(a), timeOf(b)) })
+	// Each time takes a count. So while the tenant proves to be over its quota, ever longer spans are judged as one.
+	for span := int64(0); len(rest) > 0; {
+		n := sort.Search(len(rest), func(i int) bool { return timeOf(rest[i])-span > timeOf(rest[0]) })
+		c.New, c.At, c.Keys, rest = true, lateAt[rest[0]], rest[:n], rest[n:]
+		part := s.Cluster.AskHome(ctx, c)
+		verdict.Refused = append(verdict.Refused, part.Refused...)
+		if part.ForNow {
+			return Verdict{Refused: append(verdict.Refused, rest...), ForNow: true}
+		}
+		if len(part.Refused) > 0 {
+			span = max(2*span, time.Second.Milliseconds())
+		} else {
+			span = 0
+		}
 	}
 	return verdict
 }

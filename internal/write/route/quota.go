@@ -20,13 +20,13 @@ type Quotas interface {
 	SeriesQuota(tenant.ID) int64
 	// Refuse reports for each series whether it is new and does not fit in a quota. It returns nil if all fit.
 	// forNow says that they may fit later.
-	Refuse(id tenant.ID, quota int64, series []Newcomer) (refused []bool, forNow bool)
+	Refuse(id tenant.ID, quota int64, series []Newcomer, canWait bool) (refused []bool, forNow bool)
 }
 
 // A Newcomer is a series for which the gateway has no ref.
 type Newcomer struct {
-	Labels labels.Labels // as stored
-	First  int64         // the time of its oldest sample in the request
+	Labels      labels.Labels // as stored
+	First, Last int64         // the times of its oldest and newest samples in the request
 }
 
 var (
@@ -37,9 +37,13 @@ var (
 
 func (r *Request) spend() {
 	if id, err := r.scope.One(); err == nil && r.w.cfg.Quotas != nil {
-		_, isComputed := r.body.(computed)
-		r.w.cfg.Quotas.Spend(id, len(r.floats)+len(r.histograms), !isComputed)
+		r.w.cfg.Quotas.Spend(id, len(r.floats)+len(r.histograms), r.canWait())
 	}
+}
+
+func (r *Request) canWait() bool {
+	_, isComputed := r.body.(computed)
+	return !isComputed
 }
 
 // keepToQuota takes out those defines, from an index on, for which the tenant has no room.
@@ -54,7 +58,7 @@ func (r *Request) keepToQuota(from int) {
 	if quota == 0 {
 		return
 	}
-	refused, forNow := quotas.Refuse(id, quota, r.newcomers(defines))
+	refused, forNow := quotas.Refuse(id, quota, r.newcomers(defines), r.canWait())
 	if refused == nil {
 		return
 	}
@@ -82,15 +86,16 @@ func (r *Request) keepToQuota(from int) {
 
 func (r *Request) newcomers(defines []define) []Newcomer {
 	first := slices.Repeat([]int64{math.MaxInt64}, len(r.series))
+	last := slices.Repeat([]int64{math.MinInt64}, len(r.series))
 	for _, s := range r.floats {
-		first[s.series] = min(first[s.series], s.t)
+		first[s.series], last[s.series] = min(first[s.series], s.t), max(last[s.series], s.t)
 	}
 	for _, s := range r.histograms {
-		first[s.series] = min(first[s.series], s.t)
+		first[s.series], last[s.series] = min(first[s.series], s.t), max(last[s.series], s.t)
 	}
 	list := make([]Newcomer, len(defines))
 	for i, d := range defines {
-		list[i] = Newcomer{d.lset, first[d.series]}
+		list[i] = Newcomer{d.lset, first[d.series], last[d.series]}
 	}
 	return list
 }

@@ -27,7 +27,7 @@ func (q *query) weigh(req *shardapi.LookupRequest, route *routing, resp *shardap
 	}
 	all, attests, err := collect(q, asksOf(req.Shards), route, func() *job { return &job{} },
 		func(ctx context.Context, dst []ofShard, src *source, _ []store.Series) ([]ofShard, error) {
-			if req.Kind != shardapi.LookupKeys {
+			if req.Kind != shardapi.LookupKeys && req.Start != shardapi.AnyTime {
 				if err := src.RecallEndings(ctx, scopeOf(req), time.UnixMilli(cmp.Or(req.Start, req.End))); err != nil {
 					return dst, err
 				}

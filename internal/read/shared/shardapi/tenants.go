@@ -3,6 +3,7 @@ package shardapi
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sort"
 
@@ -55,6 +56,9 @@ func (r *LookupRequest) keysOnItsShards() (keys []SeriesKey) {
 	}
 	return keys
 }
+
+// AnyTime, as the Start of a look-up of sizes, counts all live series. Another Start counts those of that time, and 0 those of the present.
+const AnyTime = math.MinInt64
 
 // Size is what a tenant, or one of its metrics, has on some shards.
 type Size struct {
