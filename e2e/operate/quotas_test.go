@@ -44,7 +44,7 @@ func TestQuotasHoldOnEveryGateway(t *testing.T) {
 	c.Of("billing").Write(some(0, 1500)...)
 	c.Restart(c.Gateways...)
 	first.Write(some(0, 1000)...)
-	require.Equal(t, http.StatusBadRequest, second.TryWrite(some(2000, 2001)...).Code)
+	require.Equal(t, http.StatusBadRequest, finalReply(second, some(2000, 2001)).Code)
 	set("shop", "--series", "1001")
 	second.Write(some(2000, 2001)...)
 

@@ -34,7 +34,7 @@ type MetricSize struct {
 // Metrics yields the live metrics of one tenant or of tenant.All, with those of a tenant together.
 //
 // The counts are those that the shard would have had at a time, had all samples come on time. 0 is the present, and
-// math.MinInt64 counts every series as live.
+// math.MinInt64 counts every series as live, and as active those that are Behind.
 func (s Scale) Metrics(scope tenant.Scope, at int64, now time.Time) iter.Seq[MetricSize] {
 	l := &s.sh.live
 	var bytes float64
@@ -74,7 +74,7 @@ func (v Vitals) countsAt(at int64, now time.Time) (live, active bool) {
 	retiresAt := v.Newest + (retireAfter * MaxSweepEvery).Milliseconds()
 	switch {
 	case at == math.MinInt64:
-		return true, false
+		return true, v.Behind(now)
 	case at == 0: // A sender that is further behind may yet bring the series' end.
 		isComing := v.Behind(now) && v.Newest >= now.Add(-maxSilence).UnixMilli()
 		return now.UnixMilli() <= retiresAt, !v.Ended(now) || isComing

@@ -10,6 +10,6 @@ The earlier fix, for [one sender in order](backlog-loses-series-under-quota.md),
 **Fix.** A new series is judged among the series of its own time. `Vitals.countsAt` says which those are, for the present too. The second look is gone.
 What a backlog holds in memory is bounded apart from that, at three times the quota, and only with 503.
 
-**Cost.** A count takes two look-ups, and a backlog near the quota a count for each time at which series begin. The quota now errs towards keeping samples: a sender that stays over five minutes behind does not count against the present.
+**Cost.** A count takes two look-ups, and a backlog near the quota a count for each time at which series begin, until it has proved to be over it. The quota now errs towards keeping samples: a sender that stays over five minutes behind does not count against the present.
 
 **Test.** `TestASeriesMeetsTheQuotaOfItsOwnTime`.

@@ -191,7 +191,8 @@ func (q *quotas) Count(ctx context.Context, id tenant.ID, at int64, keys []limit
 	if err != nil {
 		q.process.Logger.Warn("cannot count a tenant's series, so new ones may have to wait", "tenant", id.Name(q.defaultName()), "err", err)
 	}
-	return limit.Count{Size: totalOf(sizes), Resident: totalOf(resident).Live}, live, err
+	all := totalOf(resident)
+	return limit.Count{Size: totalOf(sizes), Resident: all.Live, HasBacklog: all.Active > 0}, live, err
 }
 
 func totalOf(sizes []shardapi.Size) (total shardapi.Size) {

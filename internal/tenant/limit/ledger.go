@@ -53,7 +53,7 @@ func (s *Series) Judge(ctx context.Context, c Claim, term uint64) Verdict {
 	case <-ctx.Done():
 		return Verdict{Refused: c.Keys, ForNow: true}
 	}
-	fresh := l.countedAt.After(arrived) && l.of == c.At
+	fresh := l.countedAt.After(arrived) && l.suits(c)
 	if l.isOutdated(term) || (!fresh && l.wouldRefuse(c)) {
 		fresh = l.count(ctx, s.Cluster, c, term)
 	}
@@ -67,9 +67,16 @@ func (s *Series) Judge(ctx context.Context, c Claim, term uint64) Verdict {
 	return Verdict{Refused: refused, ForNow: !c.New || !fresh || l.fitsWithoutOthers(c) || l.mayHaveOvertaken(c)}
 }
 
+// suits reports whether the last count is of a claim's time. The claims of a backlog that has proved to be over the quota share
+// any count, or each of its requests would need one, and it might never catch up.
+func (l *ledger) suits(c Claim) bool {
+	isOver := l.lastLate.Sub(l.firstLate) >= overtakenFor && time.Since(l.lastLate) < minCountAge
+	return l.of == c.At || (c.At != 0 && isOver)
+}
+
 // mayHaveOvertaken notes a claim that has found no room.
 func (l *ledger) mayHaveOvertaken(c Claim) bool {
-	if c.At == 0 || c.Computed {
+	if c.Computed || (c.At == 0 && !l.counted.HasBacklog) {
 		return false
 	}
 	now := time.Now()
@@ -98,7 +105,7 @@ func (l *ledger) countedRoom(quota int64) int64 {
 
 func (l *ledger) room(c Claim) int64 {
 	room := l.countedRoom(c.Quota)
-	isCurrent := l.of == c.At && time.Since(l.countedAt) < minCountAge
+	isCurrent := l.suits(c) && time.Since(l.countedAt) < minCountAge
 	isBestKnown := l.failedAt.After(l.countedAt)
 	switch {
 	case !c.New || (!isCurrent && !isBestKnown):

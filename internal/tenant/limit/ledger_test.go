@@ -1,6 +1,7 @@
 package limit
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -90,5 +91,32 @@ func TestARequestOfManyTimesOverTheQuotaIsJudgedInFewCounts(t *testing.T) {
 		before := c.counts
 		require.Equal(t, Verdict{Refused: claim.Keys}, c.home.Refuse(t.Context(), claim, lateAt))
 		require.Less(t, c.counts-before, 25)
+	})
+}
+
+func TestRecentSeriesWaitForTheEndsInABacklogToo(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newShards()
+		require.Zero(t, c.write(t, 10, 0, 10))
+		c.hasBacklog = true
+		require.True(t, c.try(t, 10, 10, 1, 0).ForNow)
+		require.Equal(t, 1, c.write(t, 10, 10, 1))
+	})
+}
+
+func TestABacklogThatIsOverTheQuotaSharesItsCounts(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newShards()
+		require.Zero(t, c.write(t, 10, 0, 10))
+		for c.try(t, 10, 10, 1, 1).ForNow {
+			time.Sleep(time.Second)
+		}
+		before := c.counts
+		var requests sync.WaitGroup
+		for at := range int64(100) {
+			requests.Go(func() { c.AskHome(t.Context(), Claim{Quota: 10, New: true, At: 2 + at, Keys: []Key{{Lo: 10}}}) })
+		}
+		requests.Wait()
+		require.LessOrEqual(t, c.counts-before, 2)
 	})
 }

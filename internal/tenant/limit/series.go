@@ -41,6 +41,8 @@ type Count struct {
 	shardapi.Size
 	// Resident is how many series are live now, whatever the times of their samples.
 	Resident int64
+	// HasBacklog says that some of them are getting late samples.
+	HasBacklog bool
 }
 
 // A Verdict lists the series of a claim that do not get in.

@@ -57,7 +57,8 @@ func (r *LookupRequest) keysOnItsShards() (keys []SeriesKey) {
 	return keys
 }
 
-// AnyTime, as the Start of a look-up of sizes, counts all live series. Another Start counts those of that time, and 0 those of the present.
+// AnyTime, as the Start of a look-up of sizes, counts all live series, and as active those that get late samples.
+// Another Start counts those of that time, and 0 those of the present.
 const AnyTime = math.MinInt64
 
 // Size is what a tenant, or one of its metrics, has on some shards.
