@@ -6,6 +6,6 @@
 
 **Cause.** The controller searches the shards for the name, and then waits out a lease. Primaries barred only new series meanwhile.
 
-**Fix.** A primary also refuses to give rules to a reserved name, and checks again when the entry commits. The gateway refuses first, with 503, so that other puts do not wait.
+**Fix.** A primary also refuses to give rules to a reserved name, and checks again when the entry commits. A gateway holds such an edit until the name is settled. After 8 s it answers 503 itself, so that other puts do not wait.
 
-**Test.** `TestNothingIsStoredUnderAReservedTenantsName` in internal/write/host.
+**Test.** `TestNothingIsStoredUnderAReservedTenantsName` in internal/write/host, and `TestAnEditWaitsForARenamingOfTheDefaultTenant` in internal/rules/ruleapi.

@@ -168,6 +168,7 @@ func (x Routes) edit(w http.ResponseWriter, r *http.Request, change func(specs) 
 	if err := ruleset.CheckName(ns.Name); err != nil {
 		return fmt.Errorf("the namespace: %w", err)
 	}
+	ns = x.afterRenaming(r.Context(), ns)
 	err = x.Ruler.Edit(r.Context(), ns, func(groups specs) (specs, error) {
 		if err := x.CheckFresh(); err != nil {
 			return nil, err

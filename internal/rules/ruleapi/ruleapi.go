@@ -16,7 +16,7 @@ type Routes struct {
 	Ruler *ruler.Ruler
 	// CheckFresh fails if the request may have waited through a pause of the gateway. An old edit could undo a later one.
 	CheckFresh func() error
-	// ReservedTenants returns the names that are the default tenant's, or may be about to be.
+	// ReservedTenants returns the default tenant's name, and any that it may be about to get.
 	ReservedTenants func() [2]string
 	Past            *history.Past
 	Memory          int64 // the gateway's

@@ -3,8 +3,10 @@ package ruleapi
 import (
 	"context"
 	"slices"
+	"time"
 
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rules/ruler"
 	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/tenant"
@@ -25,6 +27,26 @@ func namespaceOf(ctx context.Context, name string) (ruleset.Namespace, error) {
 	}
 	id, name := tenant.Split(stored)
 	return ruleset.Namespace{Tenant: string(id), Name: name}, nil
+}
+
+// afterRenaming waits a few seconds while the default tenant is getting the name of a request's tenant. It returns the namespace
+// that the request means by then.
+func (x Routes) afterRenaming(ctx context.Context, ns ruleset.Namespace) ruleset.Namespace {
+	const longest, pause = 8 * time.Second, 100 * time.Millisecond
+	if scope, _ := tenant.Of(ctx); ns.Tenant == "" || scope == tenant.All {
+		return ns
+	}
+	ctx, cancel := context.WithTimeout(ctx, longest)
+	defer cancel()
+	for {
+		names := x.ReservedTenants()
+		if names[0] == ns.Tenant {
+			return ruleset.Namespace{Name: ns.Name}
+		}
+		if names[1] != ns.Tenant || !pulse.Sleep(ctx, pause) {
+			return ns
+		}
+	}
 }
 
 // checkTenantsName refuses rules that nobody could name later. The shard would too, but with all puts that share their entry.
