@@ -11,7 +11,8 @@ import (
 	"harborline.example/tidemark/internal/rules/schedule"
 )
 
-const whyForeign = "something else has evaluated it there; to replace that history, delete its series first"
+const whyForeign = "something else has evaluated it there; to replace that history, delete its series first, " +
+	"or if they are those of a rule with other labels, load that rule too"
 
 // fillGaps fills a stretch, but for the parts that something else may have evaluated.
 //

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/knownbug"
+	"harborline.example/tidemark/internal/rules/alert"
+	"harborline.example/tidemark/internal/rules/eval"
 )
 
 func TestKnownASenderThatLagsWithNoOutageLeavesADip(t *testing.T) {
@@ -55,4 +57,12 @@ func TestKnownAPairThatScrapesLessThanOnceAMinuteIsNotWatched(t *testing.T) {
 		}
 		knownbug.Open(t, "pair-takeover-resolves-alerts", early)
 	})
+}
+
+func TestKnownASmallGatewayHoldsFewerAlertsThanARuleMayHave(t *testing.T) {
+	var broken error
+	if !newAlertBudget(256<<20).reserve(alertAccount{}, 1, eval.MaxAlerts*alert.Alert{}.Bytes()) {
+		broken = errors.New("100,000 alerts do not fit")
+	}
+	knownbug.Open(t, "alert-storm-kills-gateways", broken)
 }
