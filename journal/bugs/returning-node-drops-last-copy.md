@@ -16,7 +16,7 @@ A file is rebuilt only if every series matches, after leaving out some subset of
 **Options that lost.** A count cannot tell a deleted and rewritten sample from the old one. Remembering each deletion's selectors would keep deleted label values in the bucket.
 One digest for the whole file cannot say which series a deletion took.
 
-**Cost.** 8 bytes for each series of a stub, and the primary decodes each object once when it makes it.
+**Cost.** 8 bytes for each series of a stub, and the primary decodes each object once when it makes it. In one run on a busy machine, that took 0.16 s for 4 million floats, beside 0.35 s for their merge.
 
 **What cannot be mended.** A late sample that only the lost object had is gone. The node keeps its files and names such a series, and rebuilds the rest once that is deleted.
 A series also fails to match if the donor has applied a deletion of a part of it that the object predates. Stubs from 0.4.0 get digests when they next merge.
