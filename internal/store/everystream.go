@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/segment"
 	"harborline.example/tidemark/internal/store/turn"
 )
@@ -40,11 +41,15 @@ func (sel *Selection) streamsOf(series []Series, label string) ([]Series, error)
 		}
 		sh.reading(func() {
 			for _, r := range slices.Insert(replicas, 0, turn.Unnamed) {
+				name := sh.replicas.names[r].name
+				if label != batch.StreamLabel && dedup.RoleOf(name) != dedup.Sent { // Backups and moves need guesses, but no sender wrote them.
+					continue
+				}
 				stream := s.stream(r)
 				if state := sh.inMemory(stream.key); state != nil && !state.overlaps(sel.mint, sel.maxt) {
 					continue
 				}
-				stream.lset = withReplica(s.lset, label, sh.replicas.names[r].name)
+				stream.lset = withReplica(s.lset, label, name)
 				stream.life, stream.place = s.life, s.place
 				streams = append(streams, stream)
 			}
