@@ -13,8 +13,9 @@ import (
 
 // haltFlags make a controller die in the middle of a push.
 type haltFlags struct {
-	TestHaltAt    []string `hidden:"" help:"For tests of a half push: die while pushing a version with one of these changes, such as delete or add:METRIC."`
-	TestHaltNodes int      `hidden:"" default:"1" help:"How many nodes get that version first."`
+	TestHaltAt      []string          `hidden:"" help:"For tests of a half push: die while pushing a version with one of these changes, such as delete or add:METRIC."`
+	TestHaltNodes   int               `hidden:"" default:"1" help:"How many nodes get that version first."`
+	TestHaltDivides map[string]string `hidden:"" help:"For each kind of change, a metric of which one shard goes without that version, as in add=METRIC."`
 }
 
 func (f haltFlags) halt(logger *slog.Logger) *controller.Halt {
@@ -30,6 +31,9 @@ func (f haltFlags) halt(logger *slog.Logger) *controller.Halt {
 	return &controller.Halt{
 		Nodes: f.TestHaltNodes,
 		At:    func(d plan.Delta) bool { return slices.ContainsFunc(d.Changes, chosen) },
+		Divides: func(d plan.Delta) string {
+			return f.TestHaltDivides[d.Changes[slices.IndexFunc(d.Changes, chosen)].Kind.String()]
+		},
 		Reached: func(version uint64) {
 			logger.Warn("dying in the middle of a push", "version", version, "nodes", f.TestHaltNodes)
 			_ = syscall.Kill(os.Getpid(), syscall.SIGKILL) // it does not return

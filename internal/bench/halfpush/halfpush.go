@@ -1,6 +1,7 @@
 // Package halfpush is the scenario in which the controller dies after a plan version has reached some of the nodes:
 // first a version that adds a summary, then one that deletes a summary. It starts its own cluster, writes and queries
 // throughout, and fails on any refusal or partial answer, and on any answer that an older summary should have given.
+// It also fails unless each push has left some of its metric's shards with the version, and some without.
 package halfpush
 
 import (
@@ -44,6 +45,9 @@ type Push struct {
 	Held    int `json:"nodes_after_hold"`
 	// Listed counts those that /api/v1/cluster showed up and with it, just after Reached was counted.
 	Listed int `json:"nodes_listed"`
+	// ShardsReached and ShardsBehind count the metric's shards that had the version on a warm replica, and on none, along with Reached.
+	ShardsReached int `json:"shards_reached"`
+	ShardsBehind  int `json:"shards_behind"`
 	// Answers counts those given during the hold, by metric, path and plan version.
 	Answers map[string]int `json:"answers"`
 	// Finished runs from the controller's restart until every node has the version.
@@ -73,6 +77,7 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 		Flags: map[string][]string{"": {"--memory", "1GiB"}, "controller": {
 			"--shards", strconv.Itoa(cfg.Shards), "--spread", strconv.Itoa(cfg.Spread),
 			"--test-halt-at", "add:" + added + ",delete", "--test-halt-nodes", strconv.Itoa(cfg.Reach),
+			"--test-halt-divides", "add=" + added + ";delete=" + deleted,
 		}},
 		Env: []string{"GOMAXPROCS=2"},
 	})
@@ -125,7 +130,7 @@ func (s *scenario) conduct(ctx context.Context) (pushes []Push, err error) {
 		if err := await(ctx, op, func() error { return s.steer(ctx, op, step.metric) }); err != nil {
 			return pushes, err
 		}
-		push, err := s.interrupt(ctx)
+		push, err := s.interrupt(ctx, step.metric)
 		if err == nil {
 			err = s.awaitPath(ctx, step.metric, step.path)
 		}
@@ -141,7 +146,7 @@ func (s *scenario) conduct(ctx context.Context) (pushes []Push, err error) {
 }
 
 // interrupt waits for a controller's death, holds, and restarts it.
-func (s *scenario) interrupt(ctx context.Context) (push Push, err error) {
+func (s *scenario) interrupt(ctx context.Context, metric string) (push Push, err error) {
 	var dead *fleet.Process
 	if err = await(ctx, "a controller dies", func() error {
 		i := slices.IndexFunc(s.fleet.Controllers, (*fleet.Process).Exited)
@@ -159,12 +164,19 @@ func (s *scenario) interrupt(ctx context.Context) (push Push, err error) {
 	}
 	push.Version, _ = strconv.ParseUint(last[1], 10, 64)
 	s.probe.takeCounts()
-	push.Reached = s.nodesAt(ctx, push.Version)
+	reached := s.nodesAt(ctx, push.Version)
+	push.Reached = len(reached)
 	if push.Listed, err = s.listedAt(ctx, push.Version); err != nil {
 		return push, err
 	}
+	if push.ShardsReached, push.ShardsBehind, err = s.countShards(ctx, metric, reached); err != nil {
+		return push, err
+	}
 	client.SleepUntil(ctx, time.Now().Add(s.Hold))
-	push.Held, push.Answers = s.nodesAt(ctx, push.Version), s.probe.takeCounts()
+	push.Held, push.Answers = len(s.nodesAt(ctx, push.Version)), s.probe.takeCounts()
+	if err := s.checkDivided(push, metric); err != nil {
+		return push, err
+	}
 	if push.Listed < push.Reached || push.Listed > push.Held {
 		return push, fmt.Errorf("the API lists %d nodes with version %d, but %d had it before and %d after", push.Listed, push.Version, push.Reached, push.Held)
 	}
@@ -174,7 +186,7 @@ func (s *scenario) interrupt(ctx context.Context) (push Push, err error) {
 		return push, err
 	}
 	err = await(ctx, "the push is finished", func() error {
-		if n := s.nodesAt(ctx, push.Version); n < s.Nodes {
+		if n := len(s.nodesAt(ctx, push.Version)); n < s.Nodes {
 			return fmt.Errorf("%d nodes have version %d", n, push.Version)
 		}
 		return nil
@@ -183,18 +195,18 @@ func (s *scenario) interrupt(ctx context.Context) (push Push, err error) {
 	return push, err
 }
 
-// nodesAt asks the nodes themselves how many use a version, or a later one.
-func (s *scenario) nodesAt(ctx context.Context, version uint64) (n int) {
+// nodesAt asks the nodes themselves which of them use a version, or a later one.
+func (s *scenario) nodesAt(ctx context.Context, version uint64) (ids []string) {
 	for _, p := range s.fleet.Nodes {
 		text, _ := get(ctx, p, "/metrics") // one that does not answer does not count
 		if m, _ := client.ParseMetrics(text); m["tidemark_member_plan_version"] >= float64(version) {
-			n++
+			ids = append(ids, p.ID)
 		}
 	}
-	return n
+	return ids
 }
 
-// listedAt is nodesAt by the gateway's word.
+// listedAt counts those nodes by the gateway's word.
 func (s *scenario) listedAt(ctx context.Context, version uint64) (n int, err error) {
 	members, err := s.probe.Members(ctx)
 	for _, m := range members {

@@ -88,8 +88,13 @@ func (p *probe) ask(ctx context.Context, metric string) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.answers++
-	p.counts[fmt.Sprintf("%s/%s/v%d", metric, a.Path, a.PlanVersion)]++
+	p.counts[answerKind(metric, a.Path, a.PlanVersion)]++
 	return nil
+}
+
+// answerKind is a key of Push.Answers.
+func answerKind(metric, path string, version uint64) string {
+	return fmt.Sprintf("%s/%s/v%d", metric, path, version)
 }
 
 func (p *probe) takeCounts() map[string]int {

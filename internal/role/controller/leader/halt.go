@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
@@ -17,12 +18,15 @@ type Halt struct {
 	// At chooses the version, just before it is committed.
 	At    func(plan.Delta) bool
 	Nodes int
+	// Divides, if set, names a metric. The warm replicas of its first shard are not among those nodes.
+	Divides func(plan.Delta) string
 	// Reached is called once, in a goroutine of its own, when those nodes have applied the version and all have the map.
 	Reached func(version uint64)
 }
 
 type haltedPush struct {
 	version uint64
+	metric  string      // that it divides, or ""
 	state   *feed.State // the first with that version that a member was given, or nil
 	nodes   map[cluster.ID]bool
 	reached bool
@@ -32,6 +36,9 @@ type haltedPush struct {
 func (l *Leader) Publishing(d plan.Delta) {
 	if h := l.cfg.Halt; h != nil && h.At(d) {
 		l.halted = &haltedPush{version: d.Version, nodes: map[cluster.ID]bool{}}
+		if h.Divides != nil {
+			l.halted.metric = h.Divides(d)
+		}
 	}
 }
 
@@ -53,7 +60,9 @@ func (l *Leader) offered(s *session) uint64 {
 	if h == nil || version != h.version || s.member.Role != cluster.Node {
 		return version
 	}
-	if len(h.nodes) < l.cfg.Halt.Nodes {
+	m := l.pushed().Map
+	isSpared := h.metric != "" && slices.Contains(m.Shards[m.HomeOf(h.metric)].Warm, s.member.ID)
+	if len(h.nodes) < l.cfg.Halt.Nodes && !isSpared {
 		h.nodes[s.member.ID] = true
 	}
 	if h.nodes[s.member.ID] {
