@@ -57,6 +57,12 @@ func setBucket(c *rig.Cluster, url string) {
 }
 
 func TestAnOutdatedCopyOfTheBucketCostsNoSample(t *testing.T) {
+	t.Parallel()
+	t.Run("WithTheFormerInReach", func(t *testing.T) { useAnOutdatedCopy(t, true) })
+	t.Run("WithoutTheFormer", func(t *testing.T) { useAnOutdatedCopy(t, false) })
+}
+
+func useAnOutdatedCopy(t *testing.T, reachesFormer bool) {
 	rig.Parallel(t)
 	b, outdated := newFolder(t), newFolder(t)
 	flags := offloading(b.url(), "2d")
@@ -71,17 +77,28 @@ func TestAnOutdatedCopyOfTheBucketCostsNoSample(t *testing.T) {
 	c.Write(old[len(old)/2:]...)
 	awaitRemote(c, samples)
 
-	setBucket(c, outdated.url())
-	rig.Until(t, "a missing object is named", func() bool { return strings.Contains(c.Run("bucket").Out, "the bucket lacks") })
-	now := rig.Now(minute)
+	now, unmounted := rig.Now(minute), newFolder(t)
+	all := rig.Query{Expr: "sum(count_over_time(old_total[30d]))", End: now, Exact: true}
+	if reachesFormer {
+		setBucket(c, outdated.url())
+		c.Check(all)
+		syncBucket(c.Client)
+	} else {
+		require.NoError(t, os.Rename(string(b), string(unmounted)))
+		setBucket(c, outdated.url())
+		rig.Until(t, "a missing object is named", func() bool { return strings.Contains(c.Run("bucket").Out, "the bucket lacks") })
+	}
 	for start := now - hour; start < now; start += 5 * minute { // Meanwhile every replica meets the older manifest.
 		c.Write(gauges("recent", start, start+5*minute)...)
 		checkMetric(c.Client, "recent", now-hour, now)
 		time.Sleep(500 * time.Millisecond)
 	}
+	if !reachesFormer {
+		mountOver(t, unmounted, b)
+	}
 	setBucket(c, b.url())
 	syncBucket(c.Client)
-	c.Check(rig.Query{Expr: "sum(count_over_time(old_total[30d]))", End: now, Exact: true})
+	c.Check(all)
 	require.Zero(t, sumOverNodes(c, "tidemark_store_damaged_shards_total"))
 }
 

@@ -13,3 +13,5 @@
 **Cost.** A read of a missing object lists each former bucket, for up to 5 s. The first save after a change copies every remote object that the new bucket lacks. At level 1 nothing is remembered, and the operator must copy the objects, as `status` says.
 
 **Tests.** `TestOldSamplesFollowAWrongBucketAndItsCorrection` and `TestAMapRemembersTheBucketsThatItMayNeed`.
+
+**What went wrong.** `TestAnOutdatedCopyOfTheBucketCostsNoSample` failed with the fix, since it waits for `bucket` to name a missing object. It now unmounts the former bucket for that, and has a second case with the former in reach.
