@@ -31,6 +31,10 @@ func TestASeriesMeetsTheQuotaOfItsOwnTime(t *testing.T) {
 		reply := finalReply(client, series)
 		require.Equal(t, code, reply.Code, reply.Body)
 	}
+	// A backlog of a tenant that is known to be over its quota gets 400 without a wait.
+	exceed := func(t *testing.T, name string) {
+		send(t, name, http.StatusBadRequest, scrapeOfPods([]int{8, 9}, rig.Now(second), 1))
+	}
 
 	t.Run("its predecessor's end was overtaken", func(t *testing.T) {
 		allow(t, "a", 1)
@@ -38,6 +42,7 @@ func TestASeriesMeetsTheQuotaOfItsOwnTime(t *testing.T) {
 		send(t, "a", http.StatusNoContent, pod(0, then+10*second, 1))
 		send(t, "a", http.StatusNoContent, pod(2, then+60*second, 1))
 		send(t, "a", http.StatusNoContent, pod(1, then+30*second, 1))
+		exceed(t, "a")
 		send(t, "a", http.StatusBadRequest, pod(3, then+20*second, 1))
 	})
 	t.Run("a backlog and the present do not share room", func(t *testing.T) {
@@ -54,6 +59,7 @@ func TestASeriesMeetsTheQuotaOfItsOwnTime(t *testing.T) {
 			send(t, "c", http.StatusNoContent, pod(i, at, 1))
 			send(t, "c", http.StatusNoContent, pod(i, at+second, stale))
 		}
+		exceed(t, "c")
 		send(t, "c", http.StatusBadRequest, pod(3, then+6*second, 1))
 	})
 	t.Run("what came while the quota was lifted counts", func(t *testing.T) {

@@ -44,9 +44,12 @@ func TestQuotasHoldOnEveryGateway(t *testing.T) {
 	c.Of("billing").Write(some(0, 1500)...)
 	c.Restart(c.Gateways...)
 	first.Write(some(0, 1000)...)
-	require.Equal(t, http.StatusBadRequest, finalReply(second, some(2000, 2001)).Code)
+	began := now
+	now = rig.Now(rig.Second) // An old sample would be a backlog's, which waits.
+	require.Equal(t, http.StatusBadRequest, second.TryWrite(some(2000, 2001)...).Code)
 	set("shop", "--series", "1001")
 	second.Write(some(2000, 2001)...)
+	now = began
 
 	set("shop", "--samples-per-second", "1")
 	first.Write(some(0, 500)...)

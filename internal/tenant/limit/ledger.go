@@ -18,9 +18,9 @@ const (
 	restPerCount, maxRest = 4, 200 * time.Millisecond
 	// A count fails after countTimeout. No claim then waits for another for retryAfter.
 	countTimeout, retryAfter = 3 * time.Second, 2 * time.Second
-	// A backlog's requests overtake each other. So those that find no room wait, for overtakenFor from the first, for the ends of
-	// other series. After backlogsApart with no such request, the next begins a new backlog.
-	overtakenFor, backlogsApart = 10 * time.Second, time.Minute
+	// A backlog's requests overtake each other, by up to the minute for which vmagent backs off. So a tenant that reaches its quota
+	// during one waits overtakenFor, for the ends of other series. It then counts as over until it has lacked no room for staysOver.
+	overtakenFor, staysOver = 70 * time.Second, 5 * time.Minute
 )
 
 // A ledger is the series of one tenant: counted and uncounted. Any resident series may be active again, or have been at another time.
@@ -37,8 +37,8 @@ type ledger struct {
 	uncounted map[Key]time.Time // when each was admitted
 	// landed is the admitted series that a recent count has found. A claim may have looked for them just before they were live.
 	landed map[Key]time.Time
-	// When the latest backlog first found no room, and when last.
-	firstLate, lastLate time.Time
+	// When a claim first found no room, and when last.
+	fullSince, lastFull time.Time
 }
 
 // Judge admits what fits of a claim. It refuses the rest for good only by a count that began after the claim had arrived, which
@@ -70,21 +70,23 @@ func (s *Series) Judge(ctx context.Context, c Claim, term uint64) Verdict {
 // suits reports whether the last count is of a claim's time. The claims of a backlog that has proved to be over the quota share
 // any count, or each of its requests would need one, and it might never catch up.
 func (l *ledger) suits(c Claim) bool {
-	isOver := l.lastLate.Sub(l.firstLate) >= overtakenFor && time.Since(l.lastLate) < minCountAge
+	isOver := l.lastFull.Sub(l.fullSince) >= overtakenFor && time.Since(l.lastFull) < minCountAge
 	return l.of == c.At || (c.At != 0 && isOver)
 }
 
 // mayHaveOvertaken notes a claim that has found no room.
 func (l *ledger) mayHaveOvertaken(c Claim) bool {
-	if c.Computed || (c.At == 0 && !l.counted.HasBacklog) {
-		return false
-	}
 	now := time.Now()
-	if now.Sub(l.lastLate) > backlogsApart {
-		l.firstLate = now
+	switch {
+	case c.At == 0 && !l.counted.HasBacklog:
+		l.fullSince = now.Add(-overtakenFor)
+	case c.Computed:
+		return false
+	case now.Sub(l.lastFull) > staysOver:
+		l.fullSince = now
 	}
-	l.lastLate = now
-	return now.Sub(l.firstLate) < overtakenFor
+	l.lastFull = now
+	return now.Sub(l.fullSince) < overtakenFor
 }
 
 // unknown returns the keys that the ledger has not admitted lately.
