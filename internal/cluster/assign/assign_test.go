@@ -50,6 +50,21 @@ func TestGrowAndShrinkUnderSkewedLoad(t *testing.T) {
 	}
 }
 
+// With no widening, the largest shard bounds the balance. Otherwise it must be as good as that of the released layout.
+func TestTheDefaultLayoutGrowsEvenlyWithNoWidening(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, placement.Default(), 3, 0)
+	w.fill()
+	w.expect("three nodes", 1.01, 2)
+	w.add(1)
+	w.expect("one added", 1.08, 3)
+	w.add(26)
+	w.expect("grown", 1.1, 16)
+	w.add(270)
+	largestShard := float64(slices.Max(w.r.Loads)+emptyWeight) / float64(survey(w.m, w.r).mean)
+	w.expect("grown again", max(largestShard+0.01, 1.25), 24)
+}
+
 func TestFullLoad(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 3, placement.Default(), 400, 100)

@@ -139,6 +139,7 @@ func crossAll(t *testing.T, play func(*testing.T, uint64) *crossing, paths ...st
 			require.Positive(t, seen[path], "never seen: %s", path)
 		}
 		require.Less(t, seen["unstable"]+seen["judged in stages"]+seen["refused"], seen["answers"]/50, "too many answers were not judged whole")
+		require.Less(t, seen["unstable"]+seen["judged in stages"], seen["answers"]/150, "too many answers needed an excuse")
 	})
 }
 
