@@ -15,6 +15,7 @@ shows the limit, and says whether any sample was left out. If a piece fails, the
 Its first test failed, because klauspost's encoder copies from any distance. Prometheus' and vmagent's keeps to 64 KiB, and the window is at least 4 MiB.
 
 Two new series of good targets that went missing near the series limit in the same runs were not reproduced. The ledger's mistakes in [restart-forgets-steady-metrics](restart-forgets-steady-metrics.md) and [slow-series-refused-at-limit](slow-series-refused-at-limit.md) are of that kind, but nothing ties them to it.
+A later attempt kept three nodes of 64 MiB at the limit for seven minutes, and killed each once. 300 good series were replaced at three a request, mixed with a runaway's new ones, and 358 of 394 requests got 400. All 118,200 samples of the 1,479 good series were stored.
 
 **Tests.** `TestOneTargetsHugeLabelsCostNoOtherItsSamples`, `TestAWriteInPiecesThatFailsIsToBeSentAgain` and `FuzzUnsnapper` in internal/write/remotewrite.
 
