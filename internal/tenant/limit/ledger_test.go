@@ -114,7 +114,7 @@ func TestABacklogThatIsOverTheQuotaSharesItsCounts(t *testing.T) {
 		before := c.counts
 		var requests sync.WaitGroup
 		for at := range int64(100) {
-			requests.Go(func() { c.AskHome(t.Context(), Claim{Quota: 10, New: true, At: 2 + at, Keys: []Key{{Lo: 10}}}) })
+			requests.Go(func() { c.home.Judge(t.Context(), Claim{Quota: 10, New: true, At: 2 + at, Keys: []Key{{Lo: 10}}}, 1) })
 		}
 		requests.Wait()
 		require.LessOrEqual(t, c.counts-before, 2)
