@@ -6,8 +6,14 @@
 
 **Fix.** Each node's time is a resource, as its memory is. A census keeps each holding that takes 1/1,024 of its node's budget or more, and the rest is spread over the summary's shards. A shape remembers those holdings after an eviction. Otherwise its cost would seem to lie evenly on all nodes, and it would come back at once.
 
-**What failed.** With only that, upkeep still took 79% in the fourth minute, although the planner was evicting by then. Nodes had one minute of accounting for all summaries, so a new one's first figure was too low. Each summary now has its own period, and a first figure after 30 s. A period ends only with some work, or an idle summary's rare upkeep would look like an overload. Two runs then gave 59% and 91%. Costs are remembered by window, and a sliding client comes back with another. Remembering them by leaf gave 41% in one run. That is not in the code, since its test showed a summary being added twice, for a reason not yet found.
+**What failed.** With only that, upkeep still took 79% in the fourth minute, although the planner was evicting by then. Nodes had one minute of accounting for all summaries, so a new one's first figure was too low. Each summary now has its own period, and a first figure after 30 s. A period ends only with some work, or an idle summary's rare upkeep would look like an overload. Two runs then gave 59% and 91%. Costs are remembered by window, and a sliding client comes back with another. Remembering them by leaf gave 41% in one run.
 
-**Test.** `TestEachNodeHasItsOwnBudgetForUpkeep` in internal/plan/planner, and `TestUpkeepIsARateOverTheTimeThatItCovers` in internal/read/node/summary.
+**Three more causes.** With all three mended, one run gave 29% and 25%. They were not measured apart.
+
+- A client that slides by whole seconds asks for one grid after another, and each was admitted on the same low estimate. A leaf's measured upkeep is now scaled to the steps of its next window.
+- A period could end long after its last work, so early figures were too low and freed room that was not there. It now ends with work. Until a summary has a figure, its estimate counts.
+- An idle replica saved up four minutes of steps, which at a step of 1 s took its core for most of a minute. It now saves up at most 24 steps, or 30 s. Idle summaries with steps under 10 s pay the fixed cost of upkeep more often.
+
+**Test.** `TestEachNodeHasItsOwnBudgetForUpkeep` and `TestALeafThatWasTooCostlyIsNotTriedOnAFinerGrid` in internal/plan/planner, and `TestUpkeepIsARateOverTheTimeThatItCovers`, `TestTheFirstFiguresOfUpkeepAreRightOnAnyBeat` and `TestAnIdlePartSavesUpFewSteps` in internal/read/node/summary.
 
 **Still open.** New summaries can overdraw a node until they have been measured and evicted, which takes minutes on a saturated node: `TestKnownNewSummariesOverdrawANodesCoresUntilTheyAreMeasured`. Next, have the node itself bound its upkeep. A new leader does not know what evicted shapes cost, and tries them once more.

@@ -149,10 +149,25 @@ func gcd(a, b int64) int64 {
 	return a
 }
 
+// SamePhase reports whether a range with some step can get from one phase to another as it slides by whole seconds. At a step of
+// 1.05 s it reaches every multiple of 50 ms. Finer grids are left out, since a client's milliseconds would meet them by chance.
+func SamePhase(a, b, step int64) bool {
+	const finest = 50
+	unit := gcd(step, second)
+	if unit < finest {
+		unit = second
+	}
+	return (a-b)%unit == 0
+}
+
 // shapeKey identifies the requests that count as repeats of each other. Sliding ranges whose starts differ by whole
 // seconds share a key, and Refine finds their grid.
 func shapeKey(l *leaf.Leaf, w plan.Window) string {
-	if w.Until == 0 {
+	switch {
+	case w.Until != 0:
+	case SamePhase(w.Phase, 0, w.Step):
+		w.Phase = 0
+	default:
 		w.Phase %= second
 	}
 	return string(w.Append(append(make([]byte, 0, len(l.Key())+32), l.Key()...)))

@@ -181,6 +181,10 @@ func (r *planRound) bids() (bids []*bid) {
 		b.cost.Bytes = max(b.cost.Bytes, past.cost.Bytes)
 		b.cost.Upkeep = max(b.cost.Upkeep, past.cost.Upkeep)
 		b.removals, b.loads = past.removals, past.loads
+		if upkeep, loads := r.stepCostOf(w.leaf).at(b.window); past.cost.Upkeep == 0 && upkeep > b.cost.Upkeep {
+			b.cost.Upkeep = upkeep
+			b.loads = loads
+		}
 		b.worth = math.Ldexp(r.worth(w.work.perSecond(r.now, r.now.Sub(w.first)+max(w.gap(), Interval)), b.cost), -b.removals)
 		bids = append(bids, b)
 	}
@@ -197,7 +201,7 @@ func (r *planRound) gridFor(w *want) plan.Window {
 	for s := range r.plan.Serving(w.leaf) {
 		o := s.Window
 		if s.Leaf.Key() == w.leaf.Key() && o.Step > 0 && o.Until == 0 && window.Until == 0 && o.Lag == window.Lag &&
-			o.Span == window.Span && w.askedStep()%o.Step == 0 && (o.Phase-window.Phase)%1000 == 0 {
+			o.Span == window.Span && w.askedStep()%o.Step == 0 && demand.SamePhase(o.Phase, window.Phase, w.askedStep()) {
 			window = demand.Refine(window, o)
 		}
 	}

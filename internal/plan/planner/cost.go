@@ -12,11 +12,11 @@ import (
 	"harborline.example/tidemark/internal/plan/telemetry"
 )
 
-// cost is measured once the summary serves, and at least the estimate until then.
+// cost is measured once the summary serves, and at least the estimate until then. Upkeep is measured later than bytes.
 func (u *usage) cost() telemetry.Budget {
 	t := u.total()
 	if u.measured() {
-		return telemetry.Budget{Bytes: t.Bytes, Upkeep: t.Upkeep}
+		return telemetry.Budget{Bytes: t.Bytes, Upkeep: cmp.Or(t.Upkeep, u.estimate.Upkeep)}
 	}
 	return telemetry.Budget{Bytes: max(t.Bytes, cmp.Or(u.known, u.estimate.Bytes)), Upkeep: max(t.Upkeep, u.estimate.Upkeep)}
 }

@@ -18,12 +18,11 @@ func askedWindow(n *demand.Need) plan.Window {
 
 // oddFraction returns the milliseconds of a sliding need's phase, or 0 if they are among the few that whole seconds give at its step.
 func oddFraction(n *demand.Need) int16 {
-	const second, finest = 1000, 50
 	w := askedWindow(n)
 	if w.Until != 0 || w.Step == 0 {
 		return 0
 	}
-	if unit := demand.Refine(plan.Window{Step: w.Step}, plan.Window{Step: second}).Step; unit >= finest && w.Phase%unit == 0 {
+	if demand.SamePhase(w.Phase, 0, w.Step) {
 		return 0
 	}
 	return int16(w.Phase)

@@ -57,17 +57,18 @@ type Config struct {
 type Planner struct {
 	cfg Config
 
-	mu       sync.Mutex
-	wants    *wants
-	usage    map[plan.ID]*usage
-	accounts map[cluster.ID]account
-	upkeepOf map[cluster.ID]time.Duration // as the last round began
-	census   censusTaker
-	removed  *simplelru.LRU[string, memory] // by shape
-	commands []Command
-	made     plan.Delta // its latest version
-	backlog  backlog
-	wentOn   time.Time // when the last round made its latest version
+	mu        sync.Mutex
+	wants     *wants
+	usage     map[plan.ID]*usage
+	accounts  map[cluster.ID]account
+	upkeepOf  map[cluster.ID]time.Duration // as the last round began
+	census    censusTaker
+	removed   *simplelru.LRU[string, memory]   // by shape
+	stepCosts *simplelru.LRU[string, stepCost] // by leaf, of summaries that have been removed
+	commands  []Command
+	made      plan.Delta // its latest version
+	backlog   backlog
+	wentOn    time.Time // when the last round made its latest version
 	// The next round of demand is at due, or once a shape has ripened and Interval has passed since such a round published.
 	due, published time.Time
 	began, asked   time.Time // when it was first and last asked for one
@@ -85,6 +86,7 @@ type memory struct {
 // New returns a planner that knows only its notes.
 func New(cfg Config) *Planner {
 	pl := &Planner{cfg: cfg, wants: newWants(cfg.Memory / 16), usage: map[plan.ID]*usage{}, accounts: map[cluster.ID]account{}, removed: newLRU[string, memory](MaxSummaries)}
+	pl.stepCosts = newLRU[string, stepCost](MaxSummaries)
 	if cfg.Notes != nil {
 		if err := pl.readNotes(cfg.Notes); err != nil {
 			cfg.Logger.Warn("ignoring the last leader's notes", "err", err)

@@ -132,6 +132,7 @@ func (r *planRound) drain(s *plan.Summary, reason string) {
 		past.idleSince = u.used
 	}
 	r.removed.Add(shapeOf(s.Leaf, s.Window), past)
+	r.rememberStepCost(s)
 }
 
 // evict drains a summary whose room is needed.

@@ -5,6 +5,8 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/plan"
+	"harborline.example/tidemark/internal/plan/bounded"
+	"harborline.example/tidemark/internal/plan/leaf"
 )
 
 // load is the upkeep of one holding, if that is 1/largeShares of its node's budget or more. A selector does not tell where its
@@ -20,6 +22,54 @@ func unplaced(upkeep time.Duration, loads []load) int64 {
 		upkeep -= l.upkeep
 	}
 	return int64(max(upkeep, 0))
+}
+
+// A stepCost is the measured upkeep of a leaf on a sliding grid. An estimate knows only series and steps, and a function over a
+// long window can cost a hundred times as much. The zero value is that of a leaf which has not been measured.
+type stepCost struct {
+	step   int64
+	upkeep time.Duration
+	loads  []load
+}
+
+// at scales c to the steps of another window.
+func (c stepCost) at(w plan.Window) (upkeep time.Duration, loads []load) {
+	if w.Step == 0 || w.Until != 0 {
+		return 0, nil
+	}
+	scale := float64(c.step) / float64(w.Step)
+	for _, l := range c.loads {
+		loads = append(loads, load{l.node, time.Duration(float64(l.upkeep) * scale)})
+	}
+	return time.Duration(float64(c.upkeep) * scale), loads
+}
+
+func (r *planRound) measuredStepCost(s *plan.Summary) (_ stepCost, ok bool) {
+	u := r.usage[s.ID]
+	if u == nil || u.total().Upkeep == 0 {
+		return stepCost{}, false
+	}
+	return stepCost{s.Window.Step, u.total().Upkeep, u.loads}, s.Window.Step > 0 && s.Window.Until == 0
+}
+
+func (r *planRound) rememberStepCost(s *plan.Summary) {
+	if c, ok := r.measuredStepCost(s); ok {
+		r.stepCosts.Add(bounded.Key(s.Leaf.Key()), c)
+	}
+}
+
+// stepCostOf goes by the leaf's finest grid, in which fixed costs weigh least. A client that slides by whole seconds asks for one grid after another.
+func (r *planRound) stepCostOf(l *leaf.Leaf) stepCost {
+	finest, _ := r.stepCosts.Peek(bounded.Key(l.Key()))
+	for s := range r.plan.Serving(l) {
+		if s.Leaf.Key() != l.Key() {
+			continue
+		}
+		if c, ok := r.measuredStepCost(s); ok && (finest.step == 0 || c.step <= finest.step) {
+			finest = c
+		}
+	}
+	return finest
 }
 
 // coresOf returns the resource for a node's upkeep, given that for its memory.

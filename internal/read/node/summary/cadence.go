@@ -11,6 +11,9 @@ const (
 	idleEvery = 4 * lazyEvery
 	// wideIdleEvery is for such a part with eagerSeries, whose series are most of those that are evaluated.
 	wideIdleEvery = 2 * idleEvery
+	// An idle part saves up no more than mostIdleSteps. More would save little of the fixed cost, and would take a core for
+	// long stretches before the planner has heard what they cost.
+	mostIdleSteps = 24
 	// attentiveFor is how long after a read of manySeries a part is not idle.
 	attentiveFor = 120_000
 	manySeries   = 64
@@ -70,6 +73,9 @@ func (p *part) nextUpkeepLocked(now int64, waiting int) int64 {
 		beat = idleEvery
 	case w.Until == 0 && w.Step > lazyEvery:
 		earliest = max(earliest, now+untilStep)
+	}
+	for w.Until == 0 && w.Step > 0 && beat > max(lazyEvery, mostIdleSteps*w.Step) {
+		beat /= 2
 	}
 	return earliest + leaf.Mod(p.feed.phase-earliest, beat)
 }

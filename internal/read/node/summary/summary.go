@@ -76,6 +76,7 @@ type summary struct {
 	upkeep                atomic.Int64 // nanoseconds a minute, at the last account
 
 	// Only the keeper's tick uses these.
+	lastBusy  int64 // busy at the last tick
 	accounted int64 // when the present period of busy began
 	seasoned  bool  // one has ended
 

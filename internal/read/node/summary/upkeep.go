@@ -165,18 +165,22 @@ func (k *Keeper) check(p *part, err error) {
 }
 
 // accountUpkeep turns the time spent on each summary into a rate, about once a minute. A period ends with some work, so that
-// an idle summary's rare upkeep counts for all the time that it covers. A new summary has a first figure in half that time.
+// this counts for just the time that it covers. A new summary has a first figure in a quarter of that time.
 func (st *state) accountUpkeep() {
 	const minute = 60_000
 	now := st.clock.Load()
 	for _, s := range st.summaries {
 		s.accounted = cmp.Or(s.accounted, now)
+		busy := s.busy.Load()
+		worked := busy != s.lastBusy
+		s.lastBusy = busy
 		switch elapsed := now - s.accounted; {
-		case elapsed >= minute && (s.busy.Load() > 0 || elapsed > 2*wideIdleEvery):
+		case elapsed >= minute && (worked || elapsed > 2*wideIdleEvery):
 			s.upkeep.Store(s.busy.Swap(0) * minute / elapsed)
 			s.accounted, s.seasoned = now, true
-		case elapsed >= lazyEvery && !s.seasoned:
-			s.upkeep.Store(max(s.upkeep.Load(), s.busy.Load()*minute/elapsed))
+			s.lastBusy = 0
+		case elapsed >= minute/4 && worked && !s.seasoned:
+			s.upkeep.Store(busy * minute / elapsed)
 		}
 	}
 }
