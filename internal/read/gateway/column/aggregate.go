@@ -6,7 +6,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
-	"github.com/prometheus/prometheus/util/kahansum"
 
 	"harborline.example/tidemark/internal/read/shared/fan"
 	"harborline.example/tidemark/internal/read/shared/partial"
@@ -20,16 +19,16 @@ const maxRanked = 128
 const maxNanosAStep = 30_000
 
 func (ev *evaluator) aggregate(n *parser.AggregateExpr) (vector, bool) {
-	var fold func(group vector, sums []total) ([]float64, bool)
+	var fold func(group vector, sums []partial.Total) []float64
 	switch n.Op {
 	case parser.TOPK, parser.BOTTOMK:
 		return ev.rank(n)
 	case parser.COUNT_VALUES:
 		return ev.countValues(n)
 	case parser.SUM, parser.AVG, parser.COUNT, parser.GROUP:
-		fold = func(group vector, sums []total) ([]float64, bool) { return add(n.Op, group, sums) }
+		fold = func(group vector, sums []partial.Total) []float64 { return add(n.Op, group, sums) }
 	case parser.MIN, parser.MAX:
-		fold = func(group vector, _ []total) ([]float64, bool) { return extreme(group, n.Op == parser.MAX), true }
+		fold = func(group vector, _ []partial.Total) []float64 { return extreme(group, n.Op == parser.MAX) }
 	default:
 		return nil, false
 	}
@@ -39,53 +38,42 @@ func (ev *evaluator) aggregate(n *parser.AggregateExpr) (vector, bool) {
 	}
 	groups := newGrouping(n.Grouping, n.Without).sort(vec)
 	out := make(vector, groups.len())
-	return out, fan.All(len(out), ev.nanosEach(groups, 3), func(lo, hi int) bool {
-		sums, b, ok := make([]total, ev.grid.N), labels.NewScratchBuilder(8), true
-		for i := lo; ok && i < hi; i++ {
+	fan.Each(len(out), ev.nanosEach(groups, 3), func(lo, hi int) {
+		sums, b := make([]partial.Total, ev.grid.N), labels.NewScratchBuilder(8)
+		for i := lo; i < hi; i++ {
 			out[i].labels = groups.labels(&b, groups.at(i)[0].labels)
-			out[i].v, ok = fold(groups.at(i), sums)
+			out[i].v = fold(groups.at(i), sums)
 		}
-		return ok
 	})
+	return out, true
 }
 
-type total struct{ sum, lost, count float64 }
-
-// add folds a group into its first member's column. It declines an average whose sum is infinite, because that may be
-// an overflow, which the engine steps around.
-func add(op parser.ItemType, group vector, sums []total) ([]float64, bool) {
+// add folds a group into its first member's column.
+func add(op parser.ItemType, group vector, sums []partial.Total) []float64 {
 	clear(sums)
 	for column := range group.warmly {
 		for j, v := range column {
-			if !has(v) {
-				continue
-			}
-			t := &sums[j]
-			t.count++
-			if t.count == 1 {
-				t.sum = v
-			} else {
-				t.sum, t.lost = kahansum.Inc(v, t.sum, t.lost)
+			if has(v) {
+				sums[j].Add(v)
 			}
 		}
 	}
 	out := group[0].v
 	for j, t := range sums {
+		term := func(i int) float64 { return group[i].v[j] }
 		switch {
-		case t.count == 0:
+		case t.Count == 0:
 		case op == parser.SUM:
-			out[j] = t.sum + t.lost
+			out[j] = t.Sum(len(group), term)
 		case op == parser.COUNT:
-			out[j] = t.count
+			out[j] = t.Count
 		case op == parser.GROUP:
 			out[j] = 1
-		case math.IsInf(t.sum, 0) || math.IsNaN(t.sum):
-			return nil, false
 		default:
-			out[j] = partial.Mean(t.sum, t.lost, t.count)
+			out[j] = t.Mean(len(group), term)
 		}
 	}
-	return out, true
+	return out
 }
 
 // beats reports whether a ranks before b. Any number ranks before NaN.

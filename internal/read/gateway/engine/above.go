@@ -234,7 +234,7 @@ func (r *run) prometheus(ctx context.Context, p *pass) *promql.Result {
 		guardCollisions(sum)
 	}
 	stmt.Expr = countingValues(bound, p.madeLabels, r.memory.charge)
-	if awkward(p.histograms) {
+	if r.finishesSums() || awkward(p.histograms) {
 		summing(stmt.Expr)
 	}
 	stmt.Expr = withLeanRanks(withStoppableReplacing(ctx, stmt.Expr))

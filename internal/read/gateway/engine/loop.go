@@ -95,10 +95,10 @@ func (r *run) revise(ctx context.Context, cause error) (err error) {
 	case errors.Is(cause, gather.ErrMoved): // Nothing that was read under the old map holds.
 	case errors.Is(cause, overtaken):
 		r.e.overtaken.Inc()
-	case errors.Is(cause, wrongSplit) && r.q.mode != split.Cautious:
+	case errors.Is(cause, wrongSplit) && r.q.mode != split.Termwise:
 		r.q.refuted.Store(r.e.cfg.Now().UnixMilli())
 		r.marks = nil // They are by the sites of this split.
-		if r.q, err = r.e.split(r.req, min(r.q.mode+1, split.Cautious)); err != nil {
+		if r.q, err = r.e.split(r.req, r.q.mode.Next()); err != nil {
 			return err
 		}
 		if err = r.q.check(r.req); err != nil {

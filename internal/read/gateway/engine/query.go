@@ -41,7 +41,7 @@ func (e *Engine) prepare(req Request) (*query, Request, error) {
 	}
 	q, err := e.split(req, split.Bold)
 	for err == nil && q.refuted.Load() != 0 && e.cfg.Now().UnixMilli()-q.refuted.Load() < cautiousFor.Milliseconds() {
-		q, err = e.split(req, q.mode+1)
+		q, err = e.split(req, q.mode.Next())
 	}
 	if err != nil {
 		return nil, req, err

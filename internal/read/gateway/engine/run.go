@@ -151,6 +151,7 @@ func (r *run) begin(ctx context.Context) (err error) {
 			rd.Leaf = part.Leaf.Exact()
 		}
 		rd.Use = part.Use
+		rd.Rests = part.Rests
 		rd.Cover, _ = part.Grids(r.want)
 		rd.Floor = r.floorFor(rd)
 		if r.req.Exact || rd.Floor != 0 {
@@ -361,6 +362,9 @@ func (r *run) evaluateOn(ctx context.Context, g leaf.Grid, old *cache.Entry) (*p
 			return nil, wrongSplit
 		}
 		return nil, err
+	}
+	if r.unsure(p) {
+		return nil, wrongSplit
 	}
 	p.Matrix, _ = p.value.(promql.Matrix)
 	if err := r.judgeRaw(p); err != nil {

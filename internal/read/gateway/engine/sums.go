@@ -12,7 +12,9 @@ import (
 
 	"harborline.example/tidemark/internal/native"
 	"harborline.example/tidemark/internal/plan/leaf"
+	"harborline.example/tidemark/internal/read/gateway/gather"
 	"harborline.example/tidemark/internal/read/shared/partial"
+	"harborline.example/tidemark/internal/read/shared/split"
 )
 
 // summedName is of a function that returns its operand with some groups summed up. The parser does not know it.
@@ -20,7 +22,7 @@ const summedName = "tidemark_summed"
 
 // A summer takes from a sum or avg the groups of native histograms whose result in Prometheus' engine depends on the order
 // of their series, which is that of a map. It gives the engine one histogram for each, the one that a leaf would have,
-// and reports the faults that a leaf would.
+// and reports the faults that a leaf would. It also sums up groups of floats, which the engine may round more than once.
 // It lies past the end of a call's arguments, as a hook does.
 type summer struct {
 	parser.NumberLiteral
@@ -49,6 +51,16 @@ func (p *pass) histograms(yield func(*histogram.FloatHistogram) bool) {
 			}
 		}
 	}
+}
+
+// unsure reports whether a leaf's sum must be made again from its terms. It follows the evaluation, which reads the windows.
+func (r *run) unsure(p *pass) bool {
+	return slices.ContainsFunc(p.answers, func(a gather.Answer) bool { return a.Result.Unsure() })
+}
+
+// finishesSums reports whether the gateway does some of the adding that shards usually do.
+func (r *run) finishesSums() bool {
+	return r.q.mode == split.Termwise || slices.ContainsFunc(r.q.Parts, func(p *split.Part) bool { return p.Rests })
 }
 
 // summing prepares an expression that is this evaluation's own.
@@ -118,10 +130,26 @@ func (s *summer) sum(out, operand promql.Vector, at posrange.PositionRange) (_ p
 		}
 		if exponential > 0 {
 			group = s.total(group)
+		} else if floats > 0 {
+			group = s.totalOfFloats(group)
 		}
 		out = append(out, group...)
 	}
 	return out, faults
+}
+
+func (s *summer) totalOfFloats(group promql.Vector) promql.Vector {
+	var total partial.Total
+	for _, sample := range group {
+		total.Add(sample.F)
+	}
+	term := func(i int) float64 { return group[i].F }
+	if s.of.Op == leaf.Avg {
+		group[0].F = total.Mean(len(group), term)
+	} else {
+		group[0].F = total.Sum(len(group), term)
+	}
+	return group[:1]
 }
 
 // total sums up a group of exponential histograms, unless the engine can.

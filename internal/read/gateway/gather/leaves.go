@@ -66,10 +66,11 @@ type Read struct {
 	Kept       *partial.Kept      // if set, the result may be a partial.Window
 	Window     *partial.Window    // that Kept tells of, or nil
 	Use        leaf.Use           // all that the query does with the result
+	Rests      bool               // as in split.Part
 	Remember   bool               // a quantile's result should have Bands
 	Bands      *partial.Bands     // of an earlier result, or nil
 	Join       *partial.Join      // for the shards to apply, or nil
-	Floor      int64              // as in shardapi.Read; never with Candidates
+	Floor      int64              // as in shardapi.Read
 }
 
 // Answer is one leaf, merged over all its shards.
@@ -291,17 +292,18 @@ func (l *leaves) start(i int) *job {
 	state.unconfirmed = nil
 	state.teaches = false
 	state.bundles = (bundles{})
-	if a.Summary != nil && l.q.Share && !state.alone && rd.Kept == nil && rd.Join == nil {
+	isPlain := rd.Kept == nil && rd.Join == nil && rd.Floor == 0
+	if a.Summary != nil && l.q.Share && !state.alone && isPlain {
 		state.ticket = l.g.join(l.m, a.Summary, rd)
 	}
 	switch {
 	case rd.Grid.N == 0 || l.q.AttestOnly:
 	case state.ticket != nil || l.forView:
-		state.table = partial.New(state.leaf, rd.Grid)
+		state.table = partial.New(state.leaf, rd.Grid).WithRests(rd.Rests)
 	case state.kept != nil:
-		state.replies = partial.NewReplies(state.leaf, rd.Grid).Keep(rd.Window)
+		state.replies = partial.NewReplies(state.leaf, rd.Grid).WithRests(rd.Rests).Keep(rd.Window)
 	default:
-		state.replies = partial.NewReplies(state.leaf, rd.Grid).Sift(state.sieve).Remember(rd.Remember)
+		state.replies = partial.NewReplies(state.leaf, rd.Grid).WithRests(rd.Rests).Sift(state.sieve).Remember(rd.Remember)
 	}
 	if state.ticket != nil {
 		return nil

@@ -24,6 +24,7 @@ type lanes struct {
 	whole, again pass // the first pass, which a source's strips mostly share, and the latest of the others
 	redos        []redo
 	overflows    lane.Mask // the lanes in which some pass has met a sum that is not finite
+	cancelled    lane.Mask // likewise one that has cancelled, and must be added up in order
 
 	// Scratch.
 	redone, firsts, between []lane.Row
@@ -76,6 +77,7 @@ func (e *lanes) eval(out []lane.Row, in *store.StripReader, p *Program, g leaf.G
 	e.window = &p.window
 	e.reach = p.reach
 	e.overflows = 0
+	e.cancelled = 0
 	e.redos = e.redos[:0]
 	if err := e.run(out, &e.whole, g, redo{0, g.N, in.Mask}); err != nil {
 		return err

@@ -47,25 +47,46 @@ func mergeSums(x, y pair) pair {
 	return pair{sum, x.b + y.b + shed}
 }
 
-func sumOverTime(f *frame) bool {
-	return slideSums(f, func(_ int, s pair) float64 { return partial.Settle(s.a, s.b) })
-}
+func sumOverTime(f *frame) bool { return slideSums(f, false) }
+func avgOverTime(f *frame) bool { return slideSums(f, true) }
 
-func avgOverTime(f *frame) bool {
-	return slideSums(f, func(i int, s pair) float64 {
-		return partial.Mean(s.a, s.b, float64(f.hi[i]-f.lo[i]))
-	})
-}
-
-func slideSums(f *frame, value func(step int, s pair) float64) bool {
+func slideSums(f *frame, mean bool) bool {
 	f.prepare()
 	f.fillAbsent()
+	var all extremes
+	for _, x := range f.v {
+		all.least = lesser(all.least, x)
+		all.most = greater(all.most, x)
+	}
 	slide(f.lo, f.hi, &f.pairs, slider[pair]{
 		reduce: func(s *pair, lo, hi int32) { *s = sumOf(f.v[lo:hi]) },
 		extend: func(s, next *pair) { *s = mergeSums(*s, *next) },
-		emit:   func(step int, s *pair) { f.out[step] = value(step, *s) },
+		emit: func(step int, s *pair) {
+			v := f.v[f.lo[step]:f.hi[step]]
+			sum := *s
+			if all.mayShow(sum.a+sum.b, len(v)) {
+				sum = sumOf(v) // in Prometheus' order, whatever the other steps are
+			}
+			if mean {
+				f.out[step] = partial.Mean(sum.a, sum.b, float64(len(v)))
+			} else {
+				f.out[step] = partial.Settle(sum.a, sum.b)
+			}
+		},
 	})
 	return !f.mayHaveOverflowed()
+}
+
+// extremes bound some samples.
+type extremes struct{ least, most float64 }
+
+// mayShow reports whether what a pair drops may show in a sum of n of the samples. That takes an overflow, or large values of both
+// signs that cancel.
+func (e extremes) mayShow(sum float64, n int) bool {
+	if sum*0 != 0 {
+		return max(e.most, -e.least)*float64(n) > math.MaxFloat64/2
+	}
+	return math.Abs(sum) < min(e.most, -e.least)*0x1p-21*float64(n)
 }
 
 // mayHaveOverflowed reports whether a result that is not finite may owe that to finite samples.

@@ -73,6 +73,11 @@ func (x sumOfRows) values(e *lanes, ps *pass, out []lane.Row, m lane.Mask) error
 	if err != nil {
 		return err
 	}
+	var least, most lane.Row
+	if len(rows) > 0 {
+		extremeOfRows{}.fold(&least, &rows[0], len(rows), m)
+		extremeOfRows{greatest: true}.fold(&most, &rows[0], len(rows), m)
+	}
 	slide(ps.lo, ps.hi, &e.sums, slider[rowSums]{
 		reduce: func(s *rowSums, lo, hi int32) {
 			*s = rowSums{}
@@ -94,6 +99,8 @@ func (x sumOfRows) values(e *lanes, ps *pass, out []lane.Row, m lane.Mask) error
 				}
 				if math.IsNaN(s.b[l]) { // The sum is not finite.
 					e.overflows |= lane.Only(l)
+				} else if (extremes{least[l], most[l]}).mayShow(s.a[l]+s.b[l], int(count)) {
+					e.cancelled |= lane.Only(l)
 				}
 			}
 		},

@@ -36,6 +36,9 @@ func (r *Runner) evalStats(sh *store.Shard, s store.Series, g leaf.Grid) error {
 		if r.stats, ok, err = sh.StatsWith(p.window.wants, s, r.retained(end-p.reach+1), end); err != nil {
 			return err
 		}
+		if ok && p.window.wants == store.WantSum {
+			ok = !extremes{r.stats.Min, r.stats.Max}.mayShow(r.stats.Sum, r.stats.Count)
+		}
 		r.steps.V[i] = partial.Absent()
 		if ok && r.stats.Count > 0 {
 			r.steps.V[i] = p.window.fromStats(&r.stats, end-p.reach, end)

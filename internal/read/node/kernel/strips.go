@@ -101,7 +101,7 @@ func (r *Runner) evalOpen(g leaf.Grid) (declined lane.Mask, err error) {
 		}
 	}
 	err = r.lanes.eval(r.out, in, r.program, g)
-	return r.lanes.overflowed(r.out), err
+	return r.lanes.overflowed(r.out) | r.lanes.cancelled, err
 }
 
 func (r *Runner) rowsThatMayFall() (n int32, err error) {

@@ -12,12 +12,8 @@ const (
 
 func addAvg(rows, v []float64) {
 	for i, x := range v {
-		row := (*[avgWidth]float64)(rows[i*avgWidth:])
-		// Absent is a NaN, so a finite sum clears both the row and the value.
-		if sum, shed := TwoSum(row[0], x); sum*0 == 0 && row[2] > 0 {
-			row[0], row[1], row[2] = sum, row[1]+shed, row[2]+1
-		} else if !IsAbsent(x) {
-			avgInto(row, x, 0, 1)
+		if !IsAbsent(x) {
+			avgInto((*[avgWidth]float64)(rows[i*avgWidth:]), x, 0, 1)
 		}
 	}
 }
@@ -30,26 +26,46 @@ func mergeAvg(rows, src []float64) {
 	}
 }
 
-func avgInto(row *[avgWidth]float64, x, err, n float64) {
+func avgInto(row *[avgWidth]float64, x, tail, n float64) {
 	if IsAbsent(row[0]) {
-		row[0], row[1], row[2] = x, err, n
+		row[0], row[1], row[2] = x, tail, n
 		return
 	}
-	sum, shed := TwoSum(row[0], x)
-	if n < 0 || row[2] < 0 || math.IsInf(sum, 0) {
-		if row[2] > 0 {
-			row[0], row[1], row[2] = row[0]/overflowScale, row[1]/overflowScale, -row[2]
+	if n > 0 && row[2] > 0 {
+		sum := [sumWidth]float64{row[0], row[1]}
+		sumInto(&sum, x, tail)
+		if lossOf(sum[1]) != overflowed {
+			row[0], row[1], row[2] = sum[0], sum[1], row[2]+n
+			return
 		}
-		if n > 0 {
-			x, err, n = x/overflowScale, err/overflowScale, -n
-		}
-		sum, shed = TwoSum(row[0], x)
 	}
-	row[0], row[1], row[2] = sum, row[1]+err+shed, row[2]+n
+	if row[2] > 0 {
+		row[0], row[1] = scaleDown(row[0], row[1])
+		row[2] = -row[2]
+	}
+	if n > 0 {
+		x, tail = scaleDown(x, tail)
+		n = -n
+	}
+	sumInto((*[sumWidth]float64)(row[:]), x, tail)
+	row[2] += n
+}
+
+// scaleDown divides a row of sum by overflowScale.
+func scaleDown(sum, tail float64) (scaledSum, scaledTail float64) {
+	const scaleAsLoss = 64 / 8
+	lost := lossOf(tail)
+	scaledSum = sum / overflowScale
+	err := errorOf(errorOf(tail) / overflowScale)
+	underflows := scaledSum*overflowScale != sum || err*overflowScale != errorOf(tail)
+	if lost != noLoss || underflows {
+		lost = max(lost, scaleAsLoss+1) - scaleAsLoss
+	}
+	return scaledSum, withLoss(err, lost)
 }
 
 func avgValue(row []float64) float64 {
-	return Mean(row[0], row[1], math.Abs(row[2])) * scaleOf(row[2])
+	return Mean(row[0], errorOf(row[1]), math.Abs(row[2])) * scaleOf(row[2])
 }
 
 // Mean returns the mean of n values whose sum shed err. It rounds once, so the order of the values does not show, and
@@ -69,7 +85,11 @@ func mergeAvgIntoSum(rows, src []float64) {
 	for i := range len(src) / avgWidth {
 		if row := src[i*avgWidth:]; !IsAbsent(row[0]) {
 			scale := scaleOf(row[2])
-			sumInto((*[sumWidth]float64)(rows[i*sumWidth:]), row[0]*scale, row[1]*scale)
+			tail := row[1]
+			if scale != 1 {
+				tail = withLoss(errorOf(tail)*scale, overflowed)
+			}
+			sumInto((*[sumWidth]float64)(rows[i*sumWidth:]), row[0]*scale, tail)
 		}
 	}
 }

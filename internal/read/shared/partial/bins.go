@@ -42,7 +42,9 @@ func (b *Bins) Add(groups []int32, v []float64) {
 			end = b.open(group, size)
 		}
 		row := b.rows[end-size : end]
-		if !sumsOneStep || !addToSum((*[sumWidth]float64)(row), v[i]) {
+		if sumsOneStep {
+			addToSum((*[sumWidth]float64)(row), v[i])
+		} else {
 			b.op.add(row, v[i*n:][:n])
 		}
 	}

@@ -42,14 +42,16 @@ type Result struct {
 	MayCollide bool
 
 	groups int // that the nodes had, if they left some out
+	rests  int // the series of Matrix that are no groups
+	traits sumTraits
 }
 
-// Len returns about how many series r has, or would have if the nodes had left none out.
+// Len returns about how many groups r has, or would have if the nodes had left none out.
 func (r *Result) Len() int {
 	if r.Window != nil {
-		return r.Window.Len()
+		return r.Window.groups
 	}
-	return max(len(r.Matrix), r.groups)
+	return max(len(r.Matrix)-r.rests, r.groups)
 }
 
 // Annotations returns r's Notes.
@@ -72,6 +74,8 @@ func (r *Result) Floats(without []string, ones bool) bool {
 func (r *Result) Spread() promql.Matrix {
 	if r.Window != nil {
 		r.Matrix = r.Window.Matrix(r.Window.Grid.Start)
+		r.rests = max(len(r.Matrix)-r.Window.groups, 0)
+		r.traits |= sumTraits(r.Window.traits.Load())
 		r.Window = nil
 	}
 	return r.Matrix
@@ -79,7 +83,7 @@ func (r *Result) Spread() promql.Matrix {
 
 // Finish computes the result, and leaves the table as it is.
 func (t *Table) Finish() (Result, error) {
-	f := finisher{leaf: t.leaf, grid: t.grid}
+	f := finisher{leaf: t.leaf, grid: t.grid, withRests: t.hasRests()}
 	f.Matrix = make(promql.Matrix, 0, len(t.groups))
 	if err := f.checkParam(); err != nil {
 		return Result{}, err
@@ -116,8 +120,9 @@ func ranks(l *leaf.Leaf) bool { return l.Op == leaf.TopK || l.Op == leaf.BottomK
 
 type finisher struct {
 	Result
-	leaf *leaf.Leaf
-	grid leaf.Grid
+	leaf      *leaf.Leaf
+	grid      leaf.Grid
+	withRests bool
 
 	ranked  Table // numbers the series of topk as Matrix does
 	entries []entry
@@ -187,10 +192,14 @@ func (f *finisher) cells(lset labels.Labels, c *cells) error {
 		s.Metric = lset
 	default:
 		s.Floats = f.rows(c)
+		f.traits |= traitsOf(f.leaf.Op, c.rows.v, f.withRests)
 		s.Histograms, err = f.histograms(c)
 	}
 	if len(s.Floats)+len(s.Histograms) > 0 {
 		f.Matrix = append(f.Matrix, s)
+	}
+	if err == nil && f.withRests {
+		return f.appendRests(lset, c)
 	}
 	return err
 }

@@ -80,7 +80,9 @@ func (t *Table) AddRows(groups *[lane.Count]int32, series *[lane.Count]labels.La
 		switch {
 		case rows == nil:
 			t.addLane(int(groups[l]), series, r, l)
-		case !sumsOneStep || !addToSum((*[sumWidth]float64)(rows), values[0]):
+		case sumsOneStep:
+			addToSum((*[sumWidth]float64)(rows), values[0])
+		default:
 			op.add(rows, values)
 		}
 	}

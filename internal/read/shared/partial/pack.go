@@ -126,8 +126,10 @@ func (c *cells) appendRows(b []byte, head int, l *leaf.Leaf) []byte {
 // normalize moves into a row's sum all of its error that fits. Without the rest, the last digit of a total would depend
 // on how its terms were split.
 func normalize(row []float64) {
-	sum := widen(row[0], row[1])
-	row[0], row[1] = sum.hi, sum.lo
+	sum := widen(row[0], errorOf(row[1]))
+	if errorOf(sum.lo) == sum.lo {
+		row[0], row[1] = sum.hi, withLoss(sum.lo, lossOf(row[1]))
+	}
 }
 
 func (c *cells) appendObjects(b []byte) []byte {

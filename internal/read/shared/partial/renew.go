@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -39,7 +40,7 @@ func (r *Replies) AddPieces(pieces []Piece) (bytes int) {
 
 // finishPieces returns a result that is a Window, or else makes r as if it had been given the tables.
 func (r *Replies) finishPieces(charge func(bytes int) error) (res Result, done bool, err error) {
-	w := &Window{Grid: r.head.grid, dir: &directory{leaf: r.head.leaf}}
+	w := &Window{Grid: r.head.grid, dir: &directory{leaf: r.head.leaf}, withRests: r.head.hasRests(), traits: new(atomic.Uint32)}
 	w.patched = slices.ContainsFunc(r.pieces, func(p Piece) bool { return p.Patch.From > w.Grid.Start })
 	if w.patched && r.old == nil {
 		return res, true, errMalformed

@@ -130,6 +130,7 @@ func (r *Replies) Finish(anyOrder bool, charge func(bytes int) error) (Result, e
 	all.Matrix, all.Bands = capacity[:0], r.newBands()
 	for _, c := range fan.Map(len(groups), r.nanosEach(), func(lo, hi int) chunk {
 		f := finisher{Result: Result{Matrix: capacity[lo:lo:hi], Bands: r.newBands()}, leaf: all.leaf, grid: all.grid, sieve: r.sieve, charge: chargeInTurn}
+		f.withRests = r.head.hasRests()
 		err := f.encoded(r, groups[lo:hi])
 		return chunk{f.Result, err}
 	}) {
@@ -137,6 +138,8 @@ func (r *Replies) Finish(anyOrder bool, charge func(bytes int) error) (Result, e
 			return Result{}, c.err
 		}
 		all.Matrix = append(all.Matrix, c.Matrix...)
+		all.rests += c.rests
+		all.traits |= c.traits
 		all.ErrorBound = max(all.ErrorBound, c.ErrorBound)
 		if c.Bands != nil {
 			all.Bands.merge(c.Bands)

@@ -5,7 +5,7 @@ import (
 	"unsafe"
 )
 
-// A row of sum is the running sum, and the rounding error that it has shed.
+// A row of sum is the running sum, and a tail with the rounding error that it has shed.
 const sumWidth = 2
 
 // TwoSum returns a+b and the exact error of that addition (Knuth). It has no branch, unlike
@@ -30,48 +30,75 @@ func pairsOf(rows []float64) [][sumWidth]float64 {
 
 func addSum(rows, v []float64) {
 	if n := vectorLen(len(v)); n > 0 {
-		addSumVector(&rows[:n*sumWidth][0], &v[0], n)
+		n -= addSumVector(&rows[:n*sumWidth][0], &v[0], n)
 		rows, v = rows[n*sumWidth:], v[n:]
 	}
 	pairs := pairsOf(rows)[:len(v)]
 	for i, x := range v {
-		if row := &pairs[i]; !addToSum(row, x) && !IsAbsent(x) {
-			sumInto(row, x, 0)
-		}
+		addToSum(&pairs[i], x)
 	}
 }
 
-// addToSum adds a number to a row that has one, and otherwise returns false. Absent is a NaN, so one test clears both.
-func addToSum(row *[sumWidth]float64, x float64) bool {
-	sum, shed := TwoSum(row[0], x)
-	if math.IsNaN(sum) {
-		return false
+func addToSum(row *[sumWidth]float64, x float64) {
+	if !IsAbsent(x) {
+		sumInto(row, x, 0)
 	}
-	row[0] = sum
-	row[1] += shed
-	return true
 }
 
 func mergeSum(rows, src []float64) {
 	from := pairsOf(src)
 	pairs := pairsOf(rows)[:len(from)]
 	for i := range from {
-		row, x, err := &pairs[i], from[i][0], from[i][1]
-		if sum, shed := TwoSum(row[0], x); !math.IsNaN(sum) {
-			row[0], row[1] = sum, err+(row[1]+shed)
-		} else if !IsAbsent(x) {
-			sumInto(row, x, err)
+		if !IsAbsent(from[i][0]) {
+			sumInto(&pairs[i], from[i][0], from[i][1])
 		}
 	}
 }
 
-func sumInto(row *[sumWidth]float64, x, err float64) {
-	if !IsAbsent(row[0]) {
-		var shed float64
-		x, shed = TwoSum(row[0], x)
-		err += row[1] + shed
+// sumInto adds another row's two numbers to a row, which may be empty.
+func sumInto(row *[sumWidth]float64, x, tail float64) {
+	if IsAbsent(row[0]) {
+		row[0], row[1] = x, tail
+		return
 	}
-	row[0], row[1] = x, err
+	sum, shed := TwoSum(row[0], x)
+	tails := row[1] + tail
+	err := tails + shed
+	exact := isExact(tails, row[1], tail) && isExact(err, tails, shed)
+	if exact && lossOf(row[1])|lossOf(tail)|lossOf(err) == noLoss {
+		row[0], row[1] = sum, err
+		return
+	}
+	sumWithLoss(row, x, tail)
 }
 
-func sumValue(row []float64) float64 { return Settle(row[0], row[1]) }
+// isExact reports whether a+b gave sum with no rounding. Taking away the larger of the two is always exact.
+func isExact(sum, a, b float64) bool { return sum-a == b && sum-b == a }
+
+// sumWithLoss is sumInto where two floats may not be enough.
+func sumWithLoss(row *[sumWidth]float64, x, tail float64) {
+	lost := max(lossOf(row[1]), lossOf(tail))
+	if !isFinite(row[0]) || !isFinite(x) {
+		row[0], row[1] = row[0]+x, withLoss(0, lost)
+		return
+	}
+	sum, shed := TwoSum(row[0], x)
+	err, first := TwoSum(errorOf(row[1]), errorOf(tail))
+	err, second := TwoSum(err, shed)
+	sum, err = TwoSum(sum, err)
+	if !isFinite(err) {
+		row[0], row[1] = row[0]+x, withLoss(0, overflowed)
+		return
+	}
+	// The error is now below the sum's last digit, which may have made room for what it shed.
+	small, third := TwoSum(first, second)
+	err, fourth := TwoSum(err, small)
+	if third != 0 || fourth != 0 || errorOf(err) != err {
+		lost = max(lost, lossBelow(err), lossBelow(small))
+	}
+	row[0], row[1] = sum, withLoss(err, lost)
+}
+
+func isFinite(x float64) bool { return x*0 == 0 }
+
+func sumValue(row []float64) float64 { return Settle(row[0], errorOf(row[1])) }

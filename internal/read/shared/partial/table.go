@@ -35,6 +35,7 @@ type extra struct {
 	sieve  *Sieve
 	patch  *patching
 	arena  *arena
+	rests  bool
 	next   int // the group after the last that was asked for
 }
 

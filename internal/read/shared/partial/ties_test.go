@@ -1,17 +1,12 @@
 package partial
 
 import (
-	"errors"
-	"fmt"
-	"math"
 	"math/big"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"harborline.example/tidemark/internal/knownbug"
 )
 
 // The variance of a few large integers often lies exactly between two floats.
@@ -67,21 +62,4 @@ func TestTheVarianceOfLargeCloseValuesIsRoundedOnceInAnyOrder(t *testing.T) {
 			require.Equal(t, want, variance(all), "round %d", round)
 		}
 	}
-}
-
-func TestKnownASumOfHugeValuesThatCancelDependsOnTheirOrder(t *testing.T) {
-	sum := func(values ...float64) float64 {
-		row := []float64{Absent(), 0}
-		for _, v := range values {
-			addSum(row, []float64{v})
-		}
-		return sumValue(row)
-	}
-	var broken error
-	for _, most := range []float64{math.MaxFloat32, math.MaxFloat64} {
-		if a, b := sum(most, -most, most, -most, 0.1, 0.2, 0.3), sum(most, most, 0.1, 0.2, 0.3, -most, -most); a != b {
-			broken = errors.Join(broken, fmt.Errorf("%v in one order and %v in another", a, b))
-		}
-	}
-	knownbug.Open(t, "sum-of-extremes-varies", broken)
 }

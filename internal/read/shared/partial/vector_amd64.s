@@ -1,5 +1,6 @@
 #include "textflag.h"
 
+#define EQUAL $0
 #define LESS $0x11
 #define UNORDERED $3
 
@@ -21,26 +22,36 @@
 	VZEROUPPER;    \
 	RET
 
-// func addSumVector(rows, v *float64, n int)
-TEXT ·addSumVector(SB), NOSPLIT, $0-24
+// func addSumVector(rows, v *float64, n int) (left int)
+TEXT ·addSumVector(SB), NOSPLIT, $0-32
 	START
+	MOVQ  $0, left+24(FP)
+	VPXOR Y14, Y14, Y14
 
 loop:
 	VMOVUPD   (DI), Y0
 	VUNPCKHPD 32(DI), Y0, Y1  // errors of steps 0, 2, 1 and 3
 	VUNPCKLPD 32(DI), Y0, Y0  // sums
 	VPERMPD   $0xd8, (SI), Y2 // values, in that order
-	VADDPD    Y2, Y0, Y3      // TwoSum, into Y3 and Y4
+	VADDPD    Y2, Y0, Y3      // TwoSum, into Y3 and Y5
 	VSUBPD    Y0, Y3, Y4
 	VSUBPD    Y4, Y3, Y5
 	VSUBPD    Y4, Y2, Y4
 	VSUBPD    Y5, Y0, Y5
-	VADDPD    Y4, Y5, Y4
-	VADDPD    Y4, Y1, Y4
-	VCMPPD    UNORDERED, Y3, Y3, Y5
-	VMOVMSKPD Y5, AX
-	TESTL     AX, AX
-	JNZ       absent
+	VADDPD    Y4, Y5, Y5
+	VADDPD    Y5, Y1, Y4
+	VSUBPD    Y1, Y4, Y6      // isExact, into Y6. It fails for an Absent too.
+	VSUBPD    Y5, Y4, Y7
+	VCMPPD    EQUAL, Y5, Y6, Y6
+	VCMPPD    EQUAL, Y1, Y7, Y7
+	VANDPD    Y7, Y6, Y6
+	VORPD     Y1, Y4, Y7      // Neither the old tail nor the new may show a loss.
+	VPSLLQ    $56, Y7, Y7
+	VPCMPEQQ  Y14, Y7, Y7
+	VANDPD    Y7, Y6, Y6
+	VMOVMSKPD Y6, AX
+	CMPL      AX, $15
+	JNE       absent
 
 store:
 	VUNPCKLPD Y4, Y3, Y0
@@ -53,10 +64,17 @@ absent:
 	VPCMPEQQ  Y15, Y0, Y5 // An empty row takes the value.
 	VBLENDVPD Y5, Y2, Y3, Y3
 	VANDNPD   Y4, Y5, Y4
+	VORPD     Y5, Y6, Y6
 	VPCMPEQQ  Y15, Y2, Y5 // An absent value leaves the row alone.
 	VBLENDVPD Y5, Y0, Y3, Y3
 	VBLENDVPD Y5, Y1, Y4, Y4
-	JMP       store
+	VORPD     Y5, Y6, Y6
+	VMOVMSKPD Y6, AX
+	CMPL      AX, $15
+	JEQ       store
+	MOVQ      CX, left+24(FP)
+	VZEROUPPER
+	RET
 
 // func addCountVector(rows, v *float64, n int)
 TEXT ·addCountVector(SB), NOSPLIT, $0-24

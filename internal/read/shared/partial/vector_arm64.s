@@ -19,29 +19,49 @@
 	CBNZ R2, loop; \
 	RET
 
-// func addSumVector(rows, v *float64, n int)
-TEXT ·addSumVector(SB), NOSPLIT, $0-24
+// func addSumVector(rows, v *float64, n int) (left int)
+TEXT ·addSumVector(SB), NOSPLIT, $0-32
 	START
+	MOVD ZR, left+24(FP)
 	VEOR V30.B16, V30.B16, V30.B16
 
 loop:
 	VLD2   (R0), [V0.D2, V1.D2] // sums and errors
 	VLD1.P 16(R1), [V2.D2]
-	FADD2(2, 0, 3)              // TwoSum, into V3 and V4
+	FADD2(2, 0, 3)              // TwoSum, into V3 and V5
 	FSUB2(0, 3, 4)
 	FSUB2(4, 3, 5)
 	FSUB2(4, 2, 4)
 	FSUB2(5, 0, 5)
-	FADD2(4, 5, 4)
-	FADD2(4, 1, 4)
+	FADD2(4, 5, 5)
+	FADD2(5, 1, 4)
+	FSUB2(1, 4, 6)              // isExact, into V6
+	FSUB2(5, 4, 7)
+	FCMEQ2(5, 6, 6)
+	FCMEQ2(1, 7, 7)
+	VAND   V7.B16, V6.B16, V6.B16
+	VORR   V1.B16, V4.B16, V7.B16 // Neither the old tail nor the new may show a loss.
+	VSHL   $56, V7.D2, V7.D2
+	VCMEQ  V30.D2, V7.D2, V7.D2
+	VAND   V7.B16, V6.B16, V6.B16
 	VCMEQ  V31.D2, V0.D2, V5.D2 // An empty row takes the value.
 	VBIT   V5.B16, V2.B16, V3.B16
 	VBIT   V5.B16, V30.B16, V4.B16
+	VORR   V5.B16, V6.B16, V6.B16
 	VCMEQ  V31.D2, V2.D2, V5.D2 // An absent value leaves the row alone.
 	VBIT   V5.B16, V0.B16, V3.B16
 	VBIT   V5.B16, V1.B16, V4.B16
+	VORR   V5.B16, V6.B16, V6.B16
+	VMOV   V6.D[0], R4
+	VMOV   V6.D[1], R5
+	AND    R5, R4
+	CBZ    R4, stop
 	VST2.P [V3.D2, V4.D2], 32(R0)
 	NEXT
+
+stop:
+	MOVD R2, left+24(FP)
+	RET
 
 // func addCountVector(rows, v *float64, n int)
 TEXT ·addCountVector(SB), NOSPLIT, $0-24

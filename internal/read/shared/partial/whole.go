@@ -38,6 +38,9 @@ func AppendWhole(tables []*Table, use leaf.Use) (table, spans []byte) {
 			spans = appendRange(binary.LittleEndian.AppendUint64(spans, unit(g.labels)), lo, hi)
 		}
 	}
+	if t.unsure() { // The reader must get to see that.
+		use.By = leaf.ByAnything
+	}
 	switch use.By {
 	case leaf.ByTopK, leaf.ByBottomK:
 		t.keepOnly(t.ranked(use))

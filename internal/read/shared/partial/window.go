@@ -3,6 +3,7 @@ package partial
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -23,6 +24,9 @@ type Window struct {
 	bytes   int
 	patched bool
 	crowded bool // its directory has mostly grown since it was made, and so has many groups that are gone
+
+	withRests bool           // after the groups come as many series with their rests
+	traits    *atomic.Uint32 // the sumTraits of what has been read
 }
 
 // A keptPiece has a row for each group in its roster.
@@ -117,16 +121,21 @@ func (w *Window) Without(millis int64) *Window {
 // Patched reports whether any of w's values are from the Window before it. w may be nil.
 func (w *Window) Patched() bool { return w != nil && w.patched }
 
-// Len returns the number of groups, some of which may have no value.
-func (w *Window) Len() int { return w.groups }
+// Len returns the number of series, some of which may have no value.
+func (w *Window) Len() int {
+	if w.withRests {
+		return 2 * w.groups
+	}
+	return w.groups
+}
 
-// Names returns a series with no points for each group.
+// Names returns a series with no points for each group, and again for its rests.
 func (w *Window) Names() promql.Matrix {
 	w.dir.mu.RLock()
 	defer w.dir.mu.RUnlock()
-	m := make(promql.Matrix, w.groups)
+	m := make(promql.Matrix, w.Len())
 	for i := range m {
-		m[i].Metric = w.dir.labels[i]
+		m[i].Metric = w.dir.labels[i%w.groups]
 	}
 	return m
 }
@@ -142,7 +151,7 @@ func (w *Window) Bytes() int {
 // GroupNanos is about what Read takes for a group.
 func (w *Window) GroupNanos() int { return 20 + w.bytes/max(w.groups, 1)/4 }
 
-// Read finishes the groups in [lo, hi). It writes each one's value at every step, or Absent, to what room returns, and then
+// Read finishes the series in [lo, hi). It writes each one's value at every step, or Absent, to what room returns, and then
 // calls f if there is any. room must return Grid.N floats.
 func (w *Window) Read(lo, hi int, capacity func() []float64, f func(lset labels.Labels, v []float64)) {
 	d, op := w.dir, rowOpOf(w.dir.leaf.Op)
@@ -151,7 +160,9 @@ func (w *Window) Read(lo, hi int, capacity func() []float64, f func(lset labels.
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	var v []float64
-	for g := lo; g < hi; g++ {
+	var traits sumTraits
+	for i := lo; i < hi; i++ {
+		g := i % w.groups
 		if v == nil {
 			v = capacity()
 		}
@@ -166,12 +177,19 @@ func (w *Window) Read(lo, hi int, capacity func() []float64, f func(lset labels.
 				op.merge(rows, more)
 			}
 		}
-		if found {
+		switch {
+		case !found:
+		case i < w.groups:
+			traits |= traitsOf(d.leaf.Op, rows, w.withRests)
 			finishRows(d.leaf.Op, v, rows)
 			f(d.labels[g], v)
 			v = nil
+		case finishRests(v, rows):
+			f(restLabels(d.labels[g]), v)
+			v = nil
 		}
 	}
+	w.traits.Or(uint32(traits))
 }
 
 // finishRows sets v to the values of rows. If those are one wide, they are v.
@@ -182,7 +200,7 @@ func finishRows(of leaf.Op, v, rows []float64) {
 		for j, row := range pairsOf(rows)[:len(v)] {
 			v[j] = row[0]
 			if !IsAbsent(row[0]) {
-				v[j] = Settle(row[0], row[1])
+				v[j] = sumValue(row[:])
 			}
 		}
 	default:
@@ -238,7 +256,7 @@ func (w *Window) gather(l link, width int, dst []float64) bool {
 
 // All reports whether f holds for every group that has a value. Several goroutines may call it at once.
 func (w *Window) All(f func(lset labels.Labels, v []float64) bool) bool {
-	return fan.All(w.groups, w.GroupNanos(), func(lo, hi int) bool {
+	return fan.All(w.Len(), w.GroupNanos(), func(lo, hi int) bool {
 		v, ok := make([]float64, w.Grid.N), true
 		w.Read(lo, hi, func() []float64 { return v }, func(lset labels.Labels, v []float64) { ok = ok && f(lset, v) })
 		return ok
@@ -247,7 +265,7 @@ func (w *Window) All(f func(lset labels.Labels, v []float64) bool) bool {
 
 // Matrix returns the groups that have a value, in no order, as if the first step were at start. The caller may change it.
 func (w *Window) Matrix(start int64) promql.Matrix {
-	return fan.Concat(w.groups, w.GroupNanos()+4*w.Grid.N, func(lo, hi int) promql.Matrix {
+	return fan.Concat(w.Len(), w.GroupNanos()+4*w.Grid.N, func(lo, hi int) promql.Matrix {
 		v, points, m := make([]float64, w.Grid.N), make([]promql.FPoint, 0, (hi-lo)*w.Grid.N), make(promql.Matrix, 0, hi-lo)
 		w.Read(lo, hi, func() []float64 { return v }, func(lset labels.Labels, v []float64) {
 			points = appendPoints(points, start, w.Grid.Step, v, 1, firstNumber)

@@ -16,6 +16,7 @@ import (
 // A chain is a leaf in the making: a selector, perhaps under a window function, then pointwise operations.
 type chain struct {
 	leaf.Leaf
+	rests  bool // as in Part
 	offset int64
 	at     *int64
 
@@ -87,10 +88,10 @@ func (s *splitter) selector(vs *parser.VectorSelector, in *scope) (chain, bool) 
 		Leaf:     leaf.Leaf{Matchers: vs.LabelMatchers, Series: leaf.Placeholder, Reach: s.lookback},
 		offset:   vs.OriginalOffset.Milliseconds(),
 		at:       vs.Timestamp,
-		cautious: s.mode == Cautious,
+		cautious: s.mode.isCautious(),
 		marked:   s.marked[vs] && s.mode != Unmarked,
 	}
-	if ch.marked && s.mode == Cautious {
+	if ch.marked && s.mode.isCautious() {
 		s.q.ForResets = true
 		return ch, false
 	}
@@ -192,7 +193,7 @@ func (s *splitter) window(n *parser.Call, in *scope) (chain, bool) {
 		}
 	case "rate", "increase", "irate":
 		ch.countsOnly = ms.VectorSelector.(*parser.VectorSelector).SkipHistogramBuckets
-		ok = ok && (!ch.countsOnly || s.mode != Cautious)
+		ok = ok && (!ch.countsOnly || !s.mode.isCautious())
 	}
 	ch.Reach = ms.Range.Milliseconds()
 	ch.Series = callText(name, params, i, operand)

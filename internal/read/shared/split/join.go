@@ -7,6 +7,8 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/schema"
 	"github.com/prometheus/prometheus/util/annotations"
+
+	"harborline.example/tidemark/internal/plan/leaf"
 )
 
 // An assumption is what a Bold split assumes of a leaf, and only the data can tell: that it is floats and raises nothing.
@@ -75,6 +77,7 @@ func (s *splitter) push(e *parser.Expr, p pushed, in *scope) bool {
 		return false
 	}
 	ch.Sketch = false
+	ch.rests = ch.Op == leaf.Sum
 	vs := s.standIn(&p.inner, ch, in)
 	*e, s.q.assumptions = vs, append(s.q.assumptions, assumption{part: s.q.standIns[vs], lacks: p.lacks})
 	return true

@@ -123,7 +123,8 @@ func (s *splitter) leafAt(e parser.Expr, in *scope) (chain, bool) {
 
 func (s *splitter) aggregate(n *parser.AggregateExpr, in *scope) (chain, bool) {
 	op, param, ok := aggregation(n)
-	if !ok {
+	adds := op == leaf.Sum || op == leaf.Avg
+	if !ok || (adds && s.mode == Termwise) {
 		return chain{}, false
 	}
 	ch, ok := s.perSeries(n.Expr, in)
@@ -194,7 +195,7 @@ func (s *splitter) distinct(n *parser.AggregateExpr, in *scope) (chain, bool) {
 
 // standIn records a leaf and returns the selector that takes its place.
 func (s *splitter) standIn(e parser.Expr, ch chain, in *scope) *parser.VectorSelector {
-	i := s.addPart(&Part{Leaf: leaf.New(ch.Leaf), Expr: e, scope: in, offset: ch.offset, at: ch.at})
+	i := s.addPart(&Part{Leaf: leaf.New(ch.Leaf), Expr: e, Rests: ch.rests, scope: in, offset: ch.offset, at: ch.at})
 	vs := &parser.VectorSelector{Name: "leaf" + strconv.Itoa(i), PosRange: e.PositionRange()}
 	s.q.standIns[vs], s.replaced[vs] = i, e
 	if ch.marked {
@@ -218,6 +219,9 @@ func (s *splitter) addPart(part *Part) int {
 	key := part.Leaf.Key() + part.scope.String() + " " + strconv.FormatInt(part.offset, 10) + pinText(part.at)
 	if part.margins != nil {
 		key += fmt.Sprint(*part.margins)
+	}
+	if part.Rests {
+		key += " rests"
 	}
 	i, ok := s.known[key]
 	if !ok {

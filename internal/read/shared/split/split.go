@@ -95,10 +95,22 @@ const (
 	// Cautious ends a leaf where it drops those labels, so that series which collide without them are found. It
 	// leaves such a rate to the gateway, and a sum of counter histograms there too.
 	Cautious
+	// Termwise also leaves every sum and avg to the gateway, for values that cancel beyond the digits that shards keep.
+	Termwise
 	// Unmarked is no step on that way. It is Plain with leaves that may hide counter histograms, as release 0.2.0 had them. The warning
 	// about their resets must be looked for apart.
 	Unmarked
 )
+
+// Next returns the mode to try where m does not hold. There is none after Termwise.
+func (m Mode) Next() Mode {
+	if m == Unmarked {
+		return Cautious
+	}
+	return m + 1
+}
+
+func (m Mode) isCautious() bool { return m == Cautious || m == Termwise }
 
 // New parses a query and splits it for the default tenant, in the Plain mode. Its errors are of fault.KindInvalid or fault.KindLimit.
 func New(p parser.Parser, text string, t Times) (*Query, error) { return Plain.Split(p, text, t) }
@@ -289,6 +301,8 @@ type Part struct {
 	Expr parser.Expr
 	// Use is set if the leaf's groups are by source, and the query needs little of each.
 	Use leaf.Use
+	// Rests is set for a sum whose groups are only added up further. Read it as partial.Table.WithRests describes, or it is rounded twice.
+	Rests bool
 
 	scope   *scope
 	offset  int64
