@@ -94,7 +94,7 @@ func (e *Engine) answerAcrossFloor(ctx context.Context, asked, req Request) (*Re
 	asked.TakesView = false
 	asked.Streamed = false
 	q, asked, err := e.prepare(asked)
-	if err != nil || asked.Exact || !q.Stepwise() || q.HasSubquery {
+	if err != nil || asked.Exact || !q.Stepwise() {
 		return nil, err
 	}
 	g := gridOf(asked)
@@ -107,6 +107,9 @@ func (e *Engine) answerAcrossFloor(ctx context.Context, asked, req Request) (*Re
 		return nil, nil
 	}
 	head.End = g.At(cut - 1)
+	if q.HasSubquery { // It also runs between the windows of two steps, where it can fail or warn.
+		head.End = g.At(cut)
+	}
 	head.Exact = true
 	tail.Start = g.At(cut)
 	tail.whole = cmp.Or(asked.whole, g)
@@ -118,6 +121,7 @@ func (e *Engine) answerAcrossFloor(ctx context.Context, asked, req Request) (*Re
 		}
 		pieces = append(pieces, res)
 	}
+	pieces[0] = pieces[0].before(tail.Start)
 	res := joined(pieces, nil)
 	if res == nil || !notesAddUp(q, pieces) {
 		return nil, nil
@@ -128,6 +132,20 @@ func (e *Engine) answerAcrossFloor(ctx context.Context, asked, req Request) (*Re
 	}
 	res.Class = pieces[1].Class
 	return res, e.holdAnswer(ctx, req, res)
+}
+
+// before returns a range's result with only the steps before t. It leaves res as it is, since requests may share that.
+func (res *Result) before(t int64) *Result {
+	m := promql.Matrix{}
+	for _, s := range res.Value.(promql.Matrix) {
+		if s = within(s, -4*maxTime, t-1); len(s.Floats)+len(s.Histograms) > 0 {
+			s.Floats, s.Histograms = slices.Clip(s.Floats), slices.Clip(s.Histograms)
+			m = append(m, s)
+		}
+	}
+	out := *res
+	out.Value = m
+	return &out
 }
 
 // mergedLeaves counts the first steps among each leaf's raw samples. It returns nil if a summary has covered only the other steps.
@@ -172,6 +190,9 @@ func (r *run) floorFor(rd *gather.Read) int64 {
 	}
 	return 0
 }
+
+// needsStepsAboveFloor reports whether no summary can answer a read, since stored steps have the hidden samples too. An instant needs none.
+func needsStepsAboveFloor(rd *gather.Read) bool { return rd.Floor != 0 && rd.Cover.N > 1 }
 
 // dropExpired takes the samples before the floor out of a leaf of samples, and tells any leaf's answer of the floor.
 func (r *run) dropExpired(part int, a *gather.Answer) error {

@@ -98,7 +98,7 @@ func pathOf(summaries, leaves int) string {
 // whyExact says why no summary answered leaf i, and after a semicolon what would change that.
 func (r *run) whyExact(i int, a *gather.Answer) string {
 	switch rd := &r.reads[i]; {
-	case rd.Floor != 0 || r.req.onlySamples:
+	case needsStepsAboveFloor(rd) || r.req.onlySamples:
 		return "the range reaches past the tenant's retention; a summary may answer one that begins later"
 	case r.req.Exact:
 		return "the request asks for the exact path; without exact=true a summary may answer"

@@ -154,7 +154,7 @@ func (r *run) begin(ctx context.Context) (err error) {
 		rd.Rests = part.Rests
 		rd.Cover, _ = part.Grids(r.want)
 		rd.Floor = r.floorFor(rd)
-		if r.req.Exact || rd.Floor != 0 {
+		if r.req.Exact || needsStepsAboveFloor(rd) {
 			continue
 		}
 		rd.Candidates = r.p.Candidates(rd.Leaf, rd.Cover, r.e.onNodes(r.now))

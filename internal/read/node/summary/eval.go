@@ -25,7 +25,7 @@ func (sc *scratch) evalSeries(p *part, series []store.Series, g leaf.Grid, v ker
 			v.Rows(places, rows)
 		}
 	}
-	if p.sketches == nil {
+	if p.sketches == nil || sc.floor != 0 { // They have the samples before it too.
 		return r.EvalSeries(sc.store, series, g, counting)
 	}
 	for i := range series {

@@ -144,6 +144,9 @@ func (f *folder) foldConstants(places []int32, g leaf.Grid) []int32 {
 	if g.N == 0 {
 		return nil
 	}
+	if f.sc.floor != 0 {
+		return places
+	}
 	floor := f.sc.store.Floor() + f.sc.store.FloorReach()
 	steps := &f.sc.cutSteps
 	return slices.DeleteFunc(places, func(i int32) bool {

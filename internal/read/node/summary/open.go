@@ -122,6 +122,7 @@ func (v *visit) openRetireesLocked(stored bool) []int32 {
 
 // take evaluates batches of some work until there are none left.
 func (v *visit) take(work *openWork) (err error) {
+	v.sc.floor = v.floor
 	f := folder{part: v.part, sc: v.sc, sink: v, leaf: v.leaf}
 	taskBatches := (len(work.tasks) + work.batch - 1) / work.batch
 	for err == nil {

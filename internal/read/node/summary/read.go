@@ -25,6 +25,7 @@ type reader struct {
 	grid       leaf.Grid
 	need       span // that must be covered
 	onGrid     bool
+	floor      int64 // as in shardapi.Read. Stored steps have the samples before it too, so only the open window answers.
 	now        int64
 	helpers    *helpers
 	keeper     *Keeper
@@ -53,7 +54,8 @@ func (k *Keeper) Reader(rd *shardapi.Read) func(ctx context.Context, t *partial.
 	r := &reader{
 		summary: s, family: st.families[s.leaf.Metric()], leaf: rd.Leaf, regroups: rd.Leaf.Key() != s.leaf.Key(),
 		filter: filter, conditions: conditionsOf(filter), grid: rd.Grid,
-		need: span{math.MaxInt64, math.MinInt64}, onGrid: s.window.Step > 0, now: now, helpers: &k.helpers, keeper: k,
+		need: span{math.MaxInt64, math.MinInt64}, onGrid: s.window.Step > 0 && rd.Floor == 0, floor: rd.Floor,
+		now: now, helpers: &k.helpers, keeper: k,
 	}
 	for _, g := range []leaf.Grid{rd.Grid, rd.Cover} {
 		if g.N > 0 {

@@ -21,6 +21,7 @@ type scratch struct {
 	store *store.Shard
 	now   int64
 	read  int64 // raw samples
+	floor int64 // of a read, as in shardapi.Read
 	// of is the summary that the work at hand is for, or nil. A panic is blamed on it.
 	of *summary
 
@@ -92,6 +93,7 @@ func (sc *scratch) releaseRunner() {
 func (sc *scratch) release() {
 	sc.releaseRunner()
 	sc.store = nil
+	sc.floor = 0
 	sc.worker = nil
 	sc.ctx = nil
 	sc.of = nil
@@ -124,6 +126,7 @@ func (sc *scratch) runnerOf(s *summary) *kernel.Runner {
 		sc.runner.Trim = true
 		sc.runner.Charge(s.limitRunner())
 	}
+	sc.runner.Floor = sc.floor
 	return sc.runner
 }
 

@@ -32,7 +32,7 @@ type Read struct {
 	Use     leaf.Use       // if set, groups are hoped to lie whole here; never with the last three
 	// ByNews says that the asker holds the epoch of each position against the news, so peers need not confirm the read.
 	ByNews bool
-	// Floor, unless it is 0, is the time before which samples are past the tenant's retention. It needs the exact path, and level.Mended.
+	// Floor, unless it is 0, is the time before which samples are past the tenant's retention. It needs level.Mended. A summary then answers only an instant.
 	Floor int64
 }
 

@@ -138,8 +138,6 @@ func (rd *Read) decode(d decoder, leafOf func([]byte) (*leaf.Leaf, error)) {
 		}
 	}
 	switch {
-	case rd.Floor != 0 && rd.Summary != 0:
-		d.Failf("a read of a summary has a floor")
 	case rd.Kept != nil && rd.Join != nil:
 		d.Failf("a read in pieces has a join")
 	case rd.Use.By != leaf.ByAnything && (rd.Kept != nil || rd.Join != nil || rd.Sieve != nil):
