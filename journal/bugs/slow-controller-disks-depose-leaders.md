@@ -14,4 +14,7 @@ A leader that has stepped aside now stays so until its write ends.
 
 **Cost.** If one controller's disk stalls, and the leader's hangs within minutes, the leader stays for up to 20 s.
 
+**Open.** The very first stall still costs an election, which took 20 to 24 s on those disks. There was no further one in four runs. A kill during that election stopped writes for 17 to 30 s, and three later kills for 11 to 15 s.
+At 2 s that stall cannot be told from a hang, and a longer wait would take a hung disk's 4.3 s past the target of 5. `TestKnownTheFirstStallOfASharedDiskCostsAnElection`.
+
 **Tests.** `TestALeaderStaysThroughAStallIfAFollowerHasThemToo`, `TestAFollowersStallCountsForMinutesAmongPromptWrites` and `TestALeaderThatHasSteppedAsideStaysSoUntilItsWriteEnds`.

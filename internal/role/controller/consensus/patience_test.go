@@ -1,12 +1,14 @@
 package consensus
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/bubble"
+	"harborline.example/tidemark/internal/knownbug"
 )
 
 func TestALeadersOwnSlownessBuysItNoPatience(t *testing.T) {
@@ -68,4 +70,16 @@ func TestALeaderThatHasSteppedAsideStaysSoUntilItsWriteEnds(t *testing.T) {
 	require.True(t, leader.Stalled())
 	leader.guard.writing.Store(nil)
 	require.False(t, leader.Stalled())
+}
+
+// No follower has stalled yet, so the leader's stall looks like the beginning of a hang.
+func TestKnownTheFirstStallOfASharedDiskCostsAnElection(t *testing.T) {
+	const stall = 3 * time.Second
+	leader := new(Group)
+	leader.othersLongestWrite(time.Millisecond)
+	var broken error
+	if leader.patience() < stall {
+		broken = errors.New("the leader steps aside")
+	}
+	knownbug.Open(t, "slow-controller-disks-depose-leaders", broken)
 }
