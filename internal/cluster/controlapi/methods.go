@@ -75,11 +75,14 @@ type WantPlan struct {
 // FitnessMethod is what a stopping node asks of its peers, and a probing gateway of all nodes: AskFitness; Fitness.
 var FitnessMethod = rpc.Method{Name: "node.fitness", Lane: rpc.Control}
 
+// UnreadMethod is what a stopping node asks of the gateways, from level.Mended on: nothing; the ids, in order, of the summaries that have never answered there.
+var UnreadMethod = rpc.Method{Name: "gateway.unread", Lane: rpc.Control}
+
 // AskFitness is the request of FitnessMethod.
 type AskFitness struct {
 	// ForStatus says that the caller is not about to stop, so the node need neither list its summaries nor hurry them.
 	ForStatus bool `json:"for_status,omitempty"`
-	// Lacks has, by shard and in order, the summaries that the caller does not stay for, since it lacks them itself.
+	// Lacks has, by shard and in order, the summaries that the caller does not stay for, since it lacks them itself or nobody reads them.
 	// A release that skips it only makes the caller wait for those too.
 	Lacks map[cluster.ShardID][]plan.ID `json:"lacks,omitempty"`
 }

@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -89,6 +90,8 @@ type Table struct {
 	hits    map[plan.ID]*Hit
 	totals  map[plan.ID]*total
 	sweepAt int // so many totals
+
+	watchedFrom atomic.Uint64 // the plan.ID from which on totals has all use, or 0
 }
 
 type pendingNeed struct {
@@ -346,6 +349,7 @@ func (t *Table) Misses(l *leaf.Leaf) int {
 
 // Digest removes and returns as much of the counted demand as one digest holds, longest waiting first.
 func (t *Table) Digest() Digest {
+	t.noteFirstPlan()
 	now := t.cfg.Now().UnixMilli()
 	t.mu.Lock()
 	defer t.mu.Unlock()

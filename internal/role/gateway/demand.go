@@ -12,7 +12,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/cluster/member"
+	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/demand"
 	"harborline.example/tidemark/internal/plan/telemetry"
 	"harborline.example/tidemark/internal/pulse"
@@ -40,6 +42,9 @@ func reportDemand(p *process.Process, agent *member.Agent, table *demand.Table, 
 		p.Logger.Warn("ignoring the misses that the last process saved", "err", err)
 	}
 	telemetry.ServeFigures(p.Server, string(p.Self.ID), func() telemetry.Report { return telemetry.Report{Demand: demand.Digest{Hits: table.Totals()}} })
+	controlapi.Handle(p.Server, controlapi.UnreadMethod, func(context.Context, struct{}, []byte) ([]plan.ID, []byte, error) {
+		return table.Unread(), nil, nil
+	})
 	hooks.Telemetry = func(full bool, question []byte) []byte {
 		table.Answer(question)
 		if full {

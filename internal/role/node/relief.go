@@ -103,15 +103,15 @@ func (r *relief) await(ctx context.Context, agent *member.Agent, shards *host.Ho
 	ctx, cancel := context.WithTimeout(ctx, reliefTimeout)
 	defer cancel()
 	defer r.stay.Store(nil)
+	var question controlapi.AskFitness
+	if keeper := r.keeper.Load(); keeper != nil { // What it warms from now on must not prolong its stay.
+		question.Lacks = keeper.Lacks(r.unread(ctx, agent.Map()))
+	}
+	encoded := controlapi.Encode(question, nil)
 	began := time.Now()
 	ledAt := began
 	var logged time.Time
 	peers := map[cluster.ID]heard{}
-	var question controlapi.AskFitness
-	if keeper := r.keeper.Load(); keeper != nil { // What it warms from now on must not prolong its stay.
-		question.Lacks = keeper.Lacks()
-	}
-	encoded := controlapi.Encode(question, nil)
 	for {
 		m := agent.Map()
 		r.ask(ctx, m, encoded, peers, began)

@@ -3,7 +3,6 @@ package summary
 import (
 	"errors"
 	"testing"
-	"time"
 
 	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
@@ -22,20 +21,4 @@ func TestKnownASummaryInUseMissesWhileItsUpkeepIsStarved(t *testing.T) {
 		broken = errors.New("it does not cover the present")
 	}
 	knownbug.Open(t, "starved-upkeep-misses", broken)
-}
-
-// After a flood a node has many such summaries, and a peer that has just restarted needs minutes for them.
-func TestKnownAStoppingNodeWaitsForASummaryThatNobodyReads(t *testing.T) {
-	stopping := newWorld(t, 1, Config{})
-	restarted := newWorld(t, 1, Config{BackfillLimit: func() time.Duration { return 0 }})
-	for _, w := range []*world{stopping, restarted} {
-		w.fleet(2, 10*minute)
-		w.add(sumOf(true), anHour())
-		w.pass(3*minute, minute, nil)
-	}
-	var broken error
-	if len(restarted.Relieve(stopping.Lacks())) == 0 {
-		broken = errors.New("it must stay")
-	}
-	knownbug.Open(t, "roll-waits-for-floods-summaries", broken)
 }

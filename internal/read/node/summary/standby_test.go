@@ -91,8 +91,8 @@ func TestAStoppingPeerWaitsOnlyForWhatItHas(t *testing.T) {
 			}
 			staying, cold, warm := node(0), node(0), node(time.Hour)
 			warm.pass(standbyBeat, minute, nil)
-			require.Equal(t, []cluster.ShardID{0}, staying.Relieve(cold.Lacks()))
-			require.Empty(t, staying.Relieve(warm.Lacks()))
+			require.Equal(t, []cluster.ShardID{0}, staying.Relieve(cold.Lacks(nil)))
+			require.Empty(t, staying.Relieve(warm.Lacks(nil)))
 		})
 	}
 }
@@ -106,4 +106,18 @@ func TestAStoppingPeerHurriesOnlyItsOwnShards(t *testing.T) {
 	w.settle()
 	w.Relieve(Lacks{1: nil})
 	require.True(t, w.parts()[0].putsOff())
+}
+
+// After a flood a node has many such summaries, and a peer that has just restarted needs minutes for them.
+func TestAStoppingNodeWaitsForNoSummaryThatNobodyReads(t *testing.T) {
+	stopping := newWorld(t, 1, Config{})
+	restarted := newWorld(t, 1, Config{BackfillLimit: func() time.Duration { return 0 }})
+	var id plan.ID
+	for _, w := range []*world{stopping, restarted} {
+		w.fleet(2, 10*minute)
+		id = w.add(sumOf(true), anHour())
+		w.pass(3*minute, minute, nil)
+	}
+	require.NotEmpty(t, restarted.Relieve(stopping.Lacks(map[plan.ID]bool{id: true})))
+	require.Empty(t, restarted.Relieve(stopping.Lacks(nil)))
 }
