@@ -12,4 +12,8 @@
 
 **Cost.** Each question carries the list, of about 50,000 ids at most.
 
-**Still open.** On a crowded machine the case then restarted one node of three in 120 s. By reading, the next node still waits for the flood's summaries that it has warmed: `TestKnownAStoppingNodeWaitsForASummaryThatNobodyReads`. A standby sees no reads, so only the planner can tell which are unused.
+**A second fix.** On a crowded machine the case then restarted one node of three in 120 s, since the next waited for the flood's summaries that it had warmed. A standby sees no reads, so it cannot tell which are unused.
+From level 2 it asks the gateways. Each names the summaries that were made in its lifetime, are not pinned, and have never answered there. The node stays for none that all of them name.
+The case now restarts all three nodes in 9 s. `TestAStoppingNodeWaitsForNoSummaryThatNobodyReads` and `TestASummaryIsUnreadOnlyIfTheGatewayHasSeenAllOfItsLife`.
+
+With many nodes on few cores, [a roll is still slow](floods-summaries-delay-recovery.md).
