@@ -65,7 +65,7 @@ func (p *params) request(start, end, step int64) engine.Request {
 	return engine.Request{
 		Query: p.query(), Start: start, End: end, Step: step,
 		Lookback: p.lookback(), Exact: p.flag("exact"), EveryReplica: p.everyReplica(),
-		Streamed: true, Dashboard: dashboardOf(p.r.Header), Rule: isRule(p.r.Header),
+		Streamed: true, Dashboard: dashboardOf(p.r.Header), Rule: isRule(p.r.Header), OfClient: isRule(p.r.Header),
 	}
 }
 

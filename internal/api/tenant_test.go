@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/tenant"
 )
 
@@ -86,21 +84,4 @@ func TestATenantsNameWaitsForTheCluster(t *testing.T) {
 		s.ServeHTTP(w, r)
 		require.Equal(t, want, w.Code)
 	}
-}
-
-func TestKnownAnyTenantCanClaimThePriorityOfRules(t *testing.T) {
-	keys, err := ParseTokens("read shop shop")
-	require.NoError(t, err)
-	s, e := newServer(Config{Grants: keys.Grants, DefaultTenant: func(context.Context) (string, error) { return "ops", nil }})
-	r := httptest.NewRequest(http.MethodGet, "/api/v1/query?query=up", nil)
-	r.Header.Set("Authorization", "Bearer shop")
-	r.Header.Set("FromAlert", "true")
-	w := httptest.NewRecorder()
-	s.ServeHTTP(w, r)
-	require.Equal(t, http.StatusOK, w.Code)
-	var broken error
-	if e.request.Rule {
-		broken = errors.New("a header has put a tenant's query in the class of rules")
-	}
-	knownbug.Open(t, "any-tenant-claims-rule-priority", broken)
 }

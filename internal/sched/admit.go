@@ -60,6 +60,7 @@ type Query struct {
 	Shape     uint64   // equal for queries that should cost about the same
 	Dashboard string
 	Rule      bool // its sender says so
+	OfClient  bool // its sender is not Tidemark itself
 	Instant   bool
 	Light     bool // it counts as cheap unless its shape is known to be costly
 	Displaced bool // a plan change or a restart has taken its summary, so it is never refused
@@ -88,7 +89,8 @@ type Admission struct {
 	calmAt      atomic.Int64          // when there was last no backlog anywhere
 	open        [Queries]atomic.Int64 // queries
 	openWork    tenant.Shares         // their costs
-	onLastFiles atomic.Int64          // those of them that were admitted on LastFiles
+	claims      claims
+	onLastFiles atomic.Int64 // those of them that were admitted on LastFiles
 	floodUntil  [Queries]atomic.Int64
 	// The latest flood that had established queries to harm came after floodCalm, and last refused one at floodRefused.
 	floodCalm, floodRefused atomic.Int64
@@ -150,7 +152,8 @@ func (a *Admission) Admit(ctx context.Context, q Query) (Ticket, error) {
 		known = append(known, a.dashboard(q.Dashboard))
 	}
 	a.establish(q, known, now)
-	t.Class = a.classOf(q, known)
+	a.claims.meet(q.Tenant, now)
+	t.Class, t.claimed = a.classOf(q, known)
 	cost := cmp.Or(t.text.cost.Load(), t.shape.Load())
 	if cost == 0 && !q.Light {
 		cost = a.usualCost.Load()
@@ -174,7 +177,7 @@ func (a *Admission) Admit(ctx context.Context, q Query) (Ticket, error) {
 		liftTimeout(ctx)
 	}
 	a.open[t.Class].Add(1)
-	a.openWork.Add(t.owner, int64(t.Cost))
+	t.count(t.Cost)
 	t.worker = a.cores.BeginFor(t.owner, t.Class)
 	t.worker.leased = true
 	err := t.begin(ctx)
@@ -202,17 +205,21 @@ func (a *Admission) Screen(owner tenant.Scope, text, dashboard string) error {
 var ErrCrowded = fault.Refused("this gateway is overloaded with connections, and writes go first")
 
 // classOf takes an instant that keeps coming from no dashboard for a rule, since vmalert does not say who it is.
-func (a *Admission) classOf(q Query, known []*History) Class {
+// claimed means that the class rests on a client's word alone.
+func (a *Admission) classOf(q Query, known []*History) (_ Class, claimed bool) {
 	established := q.History.established.Load() || (!q.History.stranger && known[len(known)-1].established.Load())
+	fresh := !established || a.OfStorm(q.History)
 	switch {
-	case q.Rule:
-		return Rule
-	case !established || a.OfStorm(q.History):
-		return Fresh
+	case q.Rule && (!fresh || !q.OfClient):
+		return Rule, false
+	case q.Rule && a.Believes(q.Tenant):
+		return Rule, true
+	case fresh:
+		return Fresh, false
 	case q.Instant && q.Dashboard == "":
-		return Rule
+		return Rule, false
 	}
-	return Established
+	return Established, false
 }
 
 // establish marks a text or dashboard once there has been room for more, settle after its first sight: everywhere, or now where
@@ -266,7 +273,8 @@ func (a *Admission) judge(q Query, class Class, cost, here, there, now time.Dura
 	if isPressed && q.LastFiles == 0 && a.spares(q.Tenant) {
 		return nil
 	}
-	if !spared && ((q.Crowded && !q.Rule) || q.LastFiles > 0) {
+	isRule := q.Rule && class == Rule
+	if !spared && ((q.Crowded && !isRule) || q.LastFiles > 0) {
 		return ErrCrowded
 	}
 	open := a.open[Fresh].Load()

@@ -15,6 +15,7 @@ type Ticket struct {
 	Cost      time.Duration // a guess at the work on its busiest node: its text's last, or its shape's, or the usual
 	owner     tenant.Scope
 	displaced bool
+	claimed   bool // as classOf says
 	lastFile  bool
 	a         *Admission
 	text      *History
@@ -85,7 +86,7 @@ func (t Ticket) Rest() {
 func (t Ticket) Done(cost time.Duration) {
 	t.Rest()
 	t.a.open[t.Class].Add(-1)
-	t.a.openWork.Add(t.owner, -int64(t.Cost))
+	t.count(-t.Cost)
 	if t.lastFile {
 		t.a.onLastFiles.Add(-1)
 	}
@@ -93,5 +94,13 @@ func (t Ticket) Done(cost time.Duration) {
 		t.shape.Store(int64(cost))
 		t.a.usualCost.CompareAndSwap(0, int64(cost))
 		t.a.usualCost.Add((int64(cost) - t.a.usualCost.Load()) / 16)
+	}
+}
+
+// count adds to the tenant's open work.
+func (t Ticket) count(work time.Duration) {
+	t.a.openWork.Add(t.owner, int64(work))
+	if t.claimed {
+		t.a.claims.work.Add(t.owner, int64(work))
 	}
 }

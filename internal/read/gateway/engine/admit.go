@@ -36,7 +36,8 @@ func (r *run) admit(ctx context.Context) (sched.Ticket, error) {
 	}
 	return r.e.admit(ctx, sched.Query{
 		Tenant: r.req.scope, History: r.q.history, Shape: r.q.shape*31 + uint64(bits.Len64(uint64(r.req.End-r.req.Start))), Dashboard: scoped(r.req.scope, r.dashboard),
-		Rule: r.req.Rule, Instant: r.req.Step == 0, Displaced: displaced, Bereft: bereft, Crowded: r.req.Crowded, LastFiles: r.req.LastFiles,
+		Rule: r.req.Rule, OfClient: r.req.OfClient, Instant: r.req.Step == 0,
+		Displaced: displaced, Bereft: bereft, Crowded: r.req.Crowded, LastFiles: r.req.LastFiles,
 		Delay: func(class sched.Class, work time.Duration) time.Duration {
 			bytes := cmp.Or(r.q.fetched.Load(), work.Nanoseconds()) // At a guess, a node makes a byte in a nanosecond.
 			delay := max(r.e.gatherer.Delay(r.shards, class, work), r.e.gatherer.LinkDelay(class, bytes))

@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/gateway/cache"
 	"harborline.example/tidemark/internal/read/gateway/timing"
+	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/wire"
 )
@@ -41,7 +42,8 @@ func (r *run) worthDelegating(e *cache.Entry) bool {
 
 // delegate has the query's home evaluate it, as if the client had asked there. It returns nil if that has not answered.
 func (r *run) delegate(ctx context.Context, key cache.Key, old *cache.Entry) *outcome {
-	req := binary.AppendUvarint(wire.AppendString(wire.AppendBool(key.Append(nil), r.req.Rule), r.dashboard), r.p.Version)
+	isRule := r.req.Rule && r.ticket.Class == sched.Rule
+	req := binary.AppendUvarint(wire.AppendString(wire.AppendBool(key.Append(nil), isRule), r.dashboard), r.p.Version)
 	req = binary.AppendVarint(binary.AppendVarint(req, r.req.Start), r.req.End)
 	asked := time.Now()
 	reply := r.e.exchange.Delegate(ctx, r.m, key, req, func(waited time.Duration) bool {

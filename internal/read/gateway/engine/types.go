@@ -37,6 +37,8 @@ type Request struct {
 	LastFiles int64
 	// Streamed says that the answer goes to the context's outlet.Client, and counts as memory in use until that ends.
 	Streamed bool
+	// OfClient says that Rule is only a client's word.
+	OfClient bool
 	// Visible, if set, changes the samples that the query reads. It implies Exact.
 	Visible View
 
