@@ -188,6 +188,9 @@ func (s *Server) mount(pattern string, scope Scope, serves audience, h http.Hand
 		if closes {
 			w.Header().Set("Connection", "close")
 		}
+		if scope == Write { // The guard may wait for the default tenant's name.
+			r = r.WithContext(context.WithValue(r.Context(), arrivedKey{}, time.Now()))
+		}
 		r, refused := s.guard.admit(r, scope, serves)
 		if refused != nil {
 			deny(w, r, *refused)

@@ -37,10 +37,15 @@ func (s *Server) mountWrites() {
 // Notices says what senders do wrong, for the cluster's status. The Server must have a Writer.
 func (s *Server) Notices() []string { return s.otlp.Suspects().Notices() }
 
-// mayWrite comes before a body is read.
-func (s *Server) mayWrite(ctx context.Context) error {
-	scope, err := tenant.Of(ctx)
-	return cmp.Or(err, s.cfg.MayWrite(ctx), s.cfg.Writer.CheckShare(scope))
+// arrivedKey has the time at which a write's headers had come.
+type arrivedKey struct{}
+
+// mayWrite comes before a body is read. The write must go on with the context that it returns.
+func (s *Server) mayWrite(ctx context.Context) (context.Context, error) {
+	return s.cfg.Writer.Admit(ctx, ctx.Value(arrivedKey{}).(time.Time), func(ctx context.Context) error {
+		scope, err := tenant.Of(ctx)
+		return cmp.Or(err, s.cfg.MayWrite(ctx), s.cfg.Writer.CheckShare(scope))
+	})
 }
 
 // remoteBody is a route.Remote.
@@ -63,12 +68,13 @@ func (s *Server) remoteWrite(w http.ResponseWriter, r *http.Request) int {
 		return failure{status: http.StatusUnsupportedMediaType}.send(w, plainText, []byte(err.Error()+"\n"))
 	}
 	var written route.Written
+	ctx := r.Context()
 	from, err := originOf(r)
 	if err == nil {
-		err = s.mayWrite(r.Context())
+		ctx, err = s.mayWrite(ctx)
 	}
 	if err == nil {
-		written, err = s.receiver.WriteFrom(r.Context(), version, remoteBody{r.Body, w}, from)
+		written, err = s.receiver.WriteFrom(ctx, version, remoteBody{r.Body, w}, from)
 	}
 	if version == remotewrite.V2 {
 		w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(written.Floats))
@@ -89,8 +95,9 @@ func (s *Server) otlpWrite(w http.ResponseWriter, r *http.Request) int {
 		return sendOTLPFailure(w, r, failure{status: http.StatusUnsupportedMediaType, message: err.Error()})
 	}
 	var partial otlp.Partial
-	if err = s.mayWrite(r.Context()); err == nil {
-		partial, err = s.otlp.Write(r.Context(), format, remoteBody{r.Body, w})
+	ctx, err := s.mayWrite(r.Context())
+	if err == nil {
+		partial, err = s.otlp.Write(ctx, format, remoteBody{r.Body, w})
 	}
 	if err != nil {
 		return sendOTLPFailure(w, r, s.writeFailure(r, err, http.StatusRequestEntityTooLarge))

@@ -172,6 +172,17 @@ var (
 	errClosed   = fault.Refused("this gateway is shutting down")
 )
 
+type waitedKey struct{}
+
+// Admit runs the checks that come before a write begins. All the time since the write arrived counts against its timeout:
+// check gets what is left, and a request that begins with the returned context gets the rest.
+func (w *Writer) Admit(ctx context.Context, arrived time.Time, check func(context.Context) error) (context.Context, error) {
+	checking, cancel := context.WithDeadline(ctx, arrived.Add(w.cfg.Timeout))
+	defer cancel()
+	err := check(checking)
+	return context.WithValue(ctx, waitedKey{}, time.Since(arrived)), err
+}
+
 // Begin waits until a request that will hold about size bytes fits in memory.
 // The caller must Release the request.
 func (w *Writer) Begin(ctx context.Context, size int64) (*Request, error) {
@@ -184,7 +195,8 @@ func (w *Writer) BeginSince(ctx context.Context, size int64, since Moment) (*Req
 	if err != nil {
 		return nil, err
 	}
-	deadline := time.Now().Add(w.cfg.Timeout)
+	waited, _ := ctx.Value(waitedKey{}).(time.Duration)
+	deadline := time.Now().Add(w.cfg.Timeout - waited)
 	size = min(size, w.cfg.Memory, MaxRequestBytes)
 	m := w.knownMap()
 	fits := usable(m) && w.memory.TryAcquire(size)
