@@ -165,17 +165,18 @@ func (r *Ruler) Edit(ctx context.Context, ns ruleset.Namespace, change func([]ru
 	ctx, cancel := context.WithTimeout(ctx, editTimeout)
 	defer cancel()
 	for {
-		err := r.tryEdit(ctx, namespacePrefix+ns.String(), change)
+		err := r.tryEdit(ctx, ns, change)
 		if !errors.Is(err, mirror.ErrLost) {
 			return err
 		}
 	}
 }
 
-func (r *Ruler) tryEdit(ctx context.Context, key string, change func([]ruleset.GroupSpec) ([]ruleset.GroupSpec, error)) error {
+func (r *Ruler) tryEdit(ctx context.Context, ns ruleset.Namespace, change func([]ruleset.GroupSpec) ([]ruleset.GroupSpec, error)) error {
 	if err := r.sync(ctx); err != nil {
 		return err
 	}
+	key := namespacePrefix + ns.String()
 	reg := r.mirror.Get(key)
 	var old []storedGroup
 	err := decode(reg.Value, &old)
@@ -195,6 +196,11 @@ func (r *Ruler) tryEdit(ctx context.Context, key string, change func([]ruleset.G
 	if err := ruleset.CheckSize(specs); err != nil {
 		return err
 	}
+	release, err := r.reserve(ns, sizeOf(specsOf(old)), sizeOf(specs))
+	if err != nil {
+		return err
+	}
+	defer release()
 	now := r.Now()
 	// An edit that changes nothing is written too, since what the mirror has read may not have committed.
 	_, err = r.mirror.Put(ctx, key, reg.Version, encodeGroups(old, specs, now.UnixMilli()), now)

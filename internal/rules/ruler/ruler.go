@@ -107,6 +107,7 @@ type Ruler struct {
 	syncNow       chan struct{}
 	writes        writeHealth
 	held          heldSenders
+	allowance     allowance
 	pairs         pairWatch
 	decidedSeries int // maxDecidedSeries, but for tests
 	partBytes     int // maxPartBytes, likewise
