@@ -28,7 +28,7 @@ type MetricSize struct {
 	Name   string
 	Active int64 // live series whose samples are still coming
 	Live   int64 // without those whose newest sample a restore or an import has brought
-	Bytes  int64 // its share of the shard's files, by live series
+	Bytes  int64 // its share of the shard's files and of the samples that are in none yet, by live series
 }
 
 // Metrics yields the live metrics of one tenant or of tenant.All, with those of a tenant together.
@@ -37,7 +37,7 @@ type MetricSize struct {
 // math.MinInt64 counts every series as live, and as active those that are Behind.
 func (s Scale) Metrics(scope tenant.Scope, at int64, now time.Time) iter.Seq[MetricSize] {
 	l := &s.sh.live
-	var bytes float64
+	bytes := float64(s.sh.unflushed)
 	for _, f := range s.sh.files {
 		bytes += float64(f.Size())
 	}
