@@ -38,7 +38,7 @@ func (sh *Shard) Apply(pos cluster.Position, entry []byte, res *batch.Result) er
 	res.Reset()
 	b := &x.batch
 	if b.Deletion != nil || sh.recent.Load() == nil {
-		defer sh.noteFence(entry)
+		defer sh.noteFence(entry, b.Deletion)
 	}
 	if fence := sh.Fence(); b.Stamped && b.Step == nil && b.Stamp.Fence != fence {
 		res.Fenced, res.Fence, res.FenceAge = true, fence, time.Since(sh.fencedAt)

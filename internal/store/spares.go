@@ -7,10 +7,14 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // maxRecentBytes of entries hold the deletions of a round trip to a distant gateway, however fast they come.
 const maxRecentBytes = 8 << 10
+
+// Of maxRecent deletions a copy knows at least whose they were, however long their selectors.
+const maxRecent = 1024
 
 // recent is the latest deletions that this copy has applied. It is replaced, never changed, and no checkpoint has it.
 type recent struct {
@@ -22,24 +26,29 @@ type recent struct {
 type recentDeletion struct {
 	before   uint64 // the fence that it replaced
 	beforeAt time.Time
-	entry    []byte
+	entry    []byte // nil once it and the later ones take over maxRecentBytes
+	owner    tenant.ID
+	hasOwner bool // it selects only owner's series
 }
 
-// noteFence must follow the first entry, and each deletion, which it takes.
-func (sh *Shard) noteFence(deletion []byte) {
+// noteFence must follow the first entry, and each deletion. d is the entry's, if it has one.
+func (sh *Shard) noteFence(entry []byte, d *batch.Deletion) {
 	old := sh.recent.Load()
 	next := &recent{fence: sh.Fence(), at: time.Now()}
 	if old != nil && old.fence == next.fence {
 		return
 	}
 	if old != nil {
-		next.deletions = append(slices.Clone(old.deletions), recentDeletion{old.fence, old.at, slices.Clone(deletion)})
+		latest := recentDeletion{before: old.fence, beforeAt: old.at, entry: slices.Clone(entry)}
+		latest.owner, latest.hasOwner = tenantOf(d)
+		kept := old.deletions[max(len(old.deletions)+1-maxRecent, 0):]
+		next.deletions = slices.Concat(kept, []recentDeletion{latest})
 	}
-	for i, bytes := len(next.deletions)-1, 0; i >= 0; i-- {
-		bytes += len(next.deletions[i].entry) + 32
+	bytes := 0
+	for i, d := range slices.Backward(next.deletions) {
+		bytes += len(d.entry) + 32
 		if bytes > maxRecentBytes {
-			next.deletions = slices.Clone(next.deletions[i+1:])
-			break
+			next.deletions[i].entry = nil
 		}
 	}
 	sh.recent.Store(next)
@@ -58,31 +67,42 @@ func (sh *Shard) Spares(entry []byte, since uint64) (fence uint64, ok bool) {
 		return since, false
 	}
 	series, ok := sh.seriesOf(&b)
-	bars := func(d *batch.Deletion) bool {
-		if b.Deletion != nil {
-			return !ofDifferentTenants(d, b.Deletion)
-		}
-		return slices.ContainsFunc(d.Selectors, func(ms []*labels.Matcher) bool { return selectsAny(ms, series) })
+	bars := func(d recentDeletion) bool { return d.maySelect(series) }
+	if b.Deletion != nil {
+		owner, hasOwner := tenantOf(b.Deletion)
+		bars = func(d recentDeletion) bool { return !hasOwner || d.mayConcern(owner) }
 	}
-	for _, d := range r.deletions[first:] {
-		var old batch.Batch
-		if !ok || old.Decode(d.entry) != nil || bars(old.Deletion) {
-			return since, false
-		}
+	if !ok || slices.ContainsFunc(r.deletions[first:], bars) {
+		return since, false
 	}
 	return r.fence, true
 }
 
-// OldestFence returns the first fence from which Spares can judge, and a time by which that had been applied.
-func (sh *Shard) OldestFence() (fence uint64, by time.Time) {
-	switch r := sh.recent.Load(); {
-	case r == nil:
-		return 0, time.Now()
-	case len(r.deletions) == 0:
-		return r.fence, r.at
-	default:
-		return r.deletions[0].before, r.deletions[0].beforeAt
+func (d recentDeletion) mayConcern(id tenant.ID) bool { return !d.hasOwner || d.owner == id }
+
+func (d recentDeletion) maySelect(series []labels.Labels) bool {
+	if d.entry == nil {
+		return slices.ContainsFunc(series, func(lset labels.Labels) bool { return d.mayConcern(tenant.OfMetric(lset.Get("__name__"))) })
 	}
+	var b batch.Batch
+	if b.Decode(d.entry) != nil {
+		return true
+	}
+	return slices.ContainsFunc(b.Deletion.Selectors, func(ms []*labels.Matcher) bool { return selectsAny(ms, series) })
+}
+
+// OldestFence returns the first fence from which Spares can judge any write, and a time by which that had been applied.
+func (sh *Shard) OldestFence() (fence uint64, by time.Time) {
+	r := sh.recent.Load()
+	if r == nil {
+		return 0, time.Now()
+	}
+	for _, d := range r.deletions {
+		if d.entry != nil {
+			return d.before, d.beforeAt
+		}
+	}
+	return r.fence, r.at
 }
 
 // seriesOf returns the labels of an entry's series, unless it has a ref that names none.

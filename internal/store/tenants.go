@@ -151,12 +151,6 @@ func tenantOf(d *batch.Deletion) (tenant.ID, bool) {
 	return ids[0], true
 }
 
-func ofDifferentTenants(a, b *batch.Deletion) bool {
-	first, hasFirst := tenantOf(a)
-	second, hasSecond := tenantOf(b)
-	return hasFirst && hasSecond && first != second
-}
-
 // noteDeleter comes just before a deletion is recorded. The caller holds mu.
 func (sh *Shard) noteDeleter(pos cluster.Position, d *batch.Deletion) {
 	id, isOfOne := tenantOf(d)

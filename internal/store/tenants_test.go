@@ -1,7 +1,6 @@
 package store_test
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -15,7 +14,6 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
 	"harborline.example/tidemark/internal/tenant"
@@ -111,26 +109,30 @@ func TestADeletionPassesOnlyThoseOfOtherTenants(t *testing.T) {
 	}
 }
 
-func TestKnownAnotherTenantsLongSelectorsBarADeletion(t *testing.T) {
+func TestLongSelectorsBarOnlyTheirOwnTenant(t *testing.T) {
 	deletionOf := func(id tenant.ID, pod string) []byte {
 		selector := []*labels.Matcher{id.Boundary(), labels.MustNewMatcher(labels.MatchEqual, "pod", pod)}
 		return (&batch.Deletion{Selectors: [][]*labels.Matcher{selector}, MaxT: 5}).Append(nil)
 	}
-	passesAfter := func(selectorBytes int) bool {
+	for selectorBytes, deletions := range map[int]int{100: 200, 5000: 2, 100_000: 3} {
 		sh := storetest.New(t)
 		sh.Append(ofTenant(t, "a", "__name__", "g"), 1, 1)
-		for range 2 {
-			sh.Entry(batch.Stamp{Fence: sh.Fence()}.Append(nil, deletionOf("b", strings.Repeat("x", selectorBytes))))
+		passes := func(id tenant.ID) bool {
+			_, ok := sh.Spares(deletionOf(id, ""), 0)
+			return ok
 		}
-		_, passes := sh.Spares(deletionOf("a", ""), 0)
-		return passes
+		long := strings.Repeat("x", selectorBytes)
+		for range deletions {
+			sh.Entry(batch.Stamp{Fence: sh.Fence()}.Append(nil, deletionOf("b", long)))
+		}
+		require.True(t, passes("a"), selectorBytes)
+		require.True(t, passes(tenant.Default), selectorBytes)
+		require.False(t, passes("b"), selectorBytes)
+
+		ofAll := batch.Deletion{Selectors: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "pod", long)}}, MaxT: 5}
+		sh.Entry(batch.Stamp{Fence: sh.Fence()}.Append(nil, ofAll.Append(nil)))
+		require.False(t, passes("a"), selectorBytes)
 	}
-	require.True(t, passesAfter(100))
-	var broken error
-	if !passesAfter(5000) {
-		broken = errors.New("two deletions by tenant b bar one by tenant a")
-	}
-	knownbug.Open(t, "long-selectors-bar-a-deletion", broken)
 }
 
 func TestASeriesThatHasEndedCountsAgainstNoQuotaAfterARestart(t *testing.T) {
@@ -145,4 +147,22 @@ func TestASeriesThatHasEndedCountsAgainstNoQuotaAfterARestart(t *testing.T) {
 	require.Len(t, sizes, 1)
 	require.EqualValues(t, 2, sizes[0].Live)
 	require.EqualValues(t, 1, sizes[0].Active)
+}
+
+func TestATenantsBytesCountWhatIsInNoFileYet(t *testing.T) {
+	sh := storetest.New(t)
+	for i := range 1000 {
+		sh.Append(ofTenant(t, "shop", "__name__", "m"), int64(i)*15_000, math.Sin(float64(i)))
+	}
+	bytes := func() (total int64) {
+		sh.Weigh(func(s store.Scale) {
+			for size := range s.Metrics("shop", 0, time.UnixMilli(1000)) {
+				total += size.Bytes
+			}
+		})
+		return total
+	}
+	before := bytes()
+	sh.Flush()
+	require.InEpsilon(t, bytes(), before, 0.5)
 }
