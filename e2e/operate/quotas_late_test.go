@@ -20,8 +20,8 @@ func TestASeriesMeetsTheQuotaOfItsOwnTime(t *testing.T) {
 	c := rig.Start(t, rig.Options{Nodes: 1})
 	then, stale := rig.Now(rig.Minute)-2*hour, math.Float64frombits(value.StaleNaN)
 	pod := func(n int, at int64, v float64) []promql.Series { return scrapeOfPods([]int{n}, at, v) }
-	allow := func(t *testing.T, name string, pods int) {
-		out := c.Run("tenants", "set", name, "--series", strconv.Itoa(pods*seriesPerPod))
+	allow := func(t *testing.T, name string, series int) {
+		out := c.Run("tenants", "set", name, "--series", strconv.Itoa(series))
 		require.Zero(t, out.Code, out.Err)
 	}
 	send := func(t *testing.T, name string, code int, series []promql.Series) {
@@ -31,43 +31,43 @@ func TestASeriesMeetsTheQuotaOfItsOwnTime(t *testing.T) {
 		reply := finalReply(client, series)
 		require.Equal(t, code, reply.Code, reply.Body)
 	}
-	// A backlog of a tenant that is known to be over its quota gets 400 without a wait.
-	exceed := func(t *testing.T, name string) {
-		send(t, name, http.StatusBadRequest, scrapeOfPods([]int{8, 9}, rig.Now(second), 1))
+	// The tenant first passes a quota of one series. A backlog then gets its 400 without a wait.
+	allowOnePod := func(t *testing.T, name string) {
+		allow(t, name, 1)
+		send(t, name, http.StatusBadRequest, pod(9, rig.Now(second), 1))
+		allow(t, name, 1+seriesPerPod)
 	}
 
 	t.Run("its predecessor's end was overtaken", func(t *testing.T) {
-		allow(t, "a", 1)
+		allowOnePod(t, "a")
 		send(t, "a", http.StatusNoContent, pod(0, then, 1))
 		send(t, "a", http.StatusNoContent, pod(0, then+10*second, 1))
 		send(t, "a", http.StatusNoContent, pod(2, then+60*second, 1))
 		send(t, "a", http.StatusNoContent, pod(1, then+30*second, 1))
-		exceed(t, "a")
 		send(t, "a", http.StatusBadRequest, pod(3, then+20*second, 1))
 	})
 	t.Run("a backlog and the present do not share room", func(t *testing.T) {
-		allow(t, "b", 1)
+		allowOnePod(t, "b")
 		send(t, "b", http.StatusNoContent, pod(0, then, 1))
 		send(t, "b", http.StatusNoContent, pod(1, rig.Now(second), 1))
 		send(t, "b", http.StatusNoContent, pod(2, then+hour, 1))
 		send(t, "b", http.StatusBadRequest, pod(3, rig.Now(second), 1))
 	})
 	t.Run("churn that is too fast holds up no backlog", func(t *testing.T) {
-		allow(t, "c", 1)
+		allowOnePod(t, "c")
 		for i := range 3 {
 			at := then + int64(2*i)*second
 			send(t, "c", http.StatusNoContent, pod(i, at, 1))
 			send(t, "c", http.StatusNoContent, pod(i, at+second, stale))
 		}
-		exceed(t, "c")
 		send(t, "c", http.StatusBadRequest, pod(3, then+6*second, 1))
 	})
 	t.Run("what came while the quota was lifted counts", func(t *testing.T) {
 		for i, pods := range []int{3, 0, 0} {
-			allow(t, "d", pods)
+			allow(t, "d", pods*seriesPerPod)
 			send(t, "d", http.StatusNoContent, pod(i, rig.Now(second), 1))
 		}
-		allow(t, "d", 3)
+		allow(t, "d", 3*seriesPerPod)
 		send(t, "d", http.StatusBadRequest, pod(3, rig.Now(second), 1))
 	})
 	t.Run("a backfill over many generations leaves the present its room", func(t *testing.T) {
@@ -77,7 +77,7 @@ func TestASeriesMeetsTheQuotaOfItsOwnTime(t *testing.T) {
 			send(t, "e", http.StatusNoContent, pod(i, at, 1))
 			send(t, "e", http.StatusNoContent, pod(i, at+4*rig.Minute, stale))
 		}
-		allow(t, "e", 2)
+		allow(t, "e", 2*seriesPerPod)
 		file := filepath.Join(t.TempDir(), "rules.yml")
 		require.NoError(t, os.WriteFile(file, []byte("groups: [{name: g, interval: 1m, rules: [{record: copy, expr: work}]}]"), 0o600))
 		require.Zero(t, c.Run("rules", "load", file, "--tenant", "e").Code)
