@@ -6,6 +6,6 @@
 
 **Cause.** The refusal came from the bound on live series, but the check whether the series had fitted in its own time looked only at active ones. So the sender had to wait for room for all of its churn.
 
-**Fix.** [Both bounds are taken at the series' own time](backlog-meets-the-quota-of-the-present.md).
+**Fix.** [Both bounds are taken at the series' own time](backlog-meets-the-quota-of-the-present.md). And a backlog does not wait for series to retire while its tenant is over the quota, since a sender that is on time would take each place.
 
 **Test.** `TestASeriesMeetsTheQuotaOfItsOwnTime`.

@@ -70,8 +70,7 @@ func (s *Series) Judge(ctx context.Context, c Claim, term uint64) Verdict {
 // suits reports whether the last count is of a claim's time. The claims of a backlog that has proved to be over the quota share
 // any count, or each of its requests would need one, and it might never catch up.
 func (l *ledger) suits(c Claim) bool {
-	isOver := l.lastFull.Sub(l.fullSince) >= overtakenFor && time.Since(l.lastFull) < minCountAge
-	return l.of == c.At || (c.At != 0 && isOver)
+	return l.of == c.At || (c.At != 0 && l.wasOverWithin(minCountAge))
 }
 
 // mayHaveOvertaken notes a claim that has found no room.
@@ -105,6 +104,11 @@ func (l *ledger) countedRoom(quota int64) int64 {
 	return min(quota-l.counted.Active, livePerActive*quota-l.counted.Live)
 }
 
+func (l *ledger) residentRoom(quota int64) int64 { return livePerActive*quota - l.counted.Resident }
+
+// waitsForRetirement is true of a backlog, which brings series faster than their predecessors retire.
+func (c Claim) waitsForRetirement() bool { return c.At != 0 && !c.Computed }
+
 func (l *ledger) room(c Claim) int64 {
 	room := l.countedRoom(c.Quota)
 	isCurrent := l.suits(c) && time.Since(l.countedAt) < minCountAge
@@ -112,8 +116,8 @@ func (l *ledger) room(c Claim) int64 {
 	switch {
 	case !c.New || (!isCurrent && !isBestKnown):
 		room = c.Quota - l.counted.Resident
-	case c.At != 0 && !c.Computed: // A backlog brings series faster than their predecessors retire, and waits for that.
-		room = min(room, livePerActive*c.Quota-l.counted.Resident)
+	case c.waitsForRetirement():
+		room = min(room, l.residentRoom(c.Quota))
 	}
 	return room - int64(len(l.uncounted))
 }
@@ -130,7 +134,15 @@ func (l *ledger) fitsWithoutOthers(c Claim) bool {
 			own++
 		}
 	}
-	return own < l.countedRoom(c.Quota)
+	room := l.countedRoom(c.Quota)
+	if c.waitsForRetirement() && l.wasOverWithin(time.Minute) { // Its other senders would take each place that comes free.
+		room = min(room, l.residentRoom(c.Quota))
+	}
+	return own < room
+}
+
+func (l *ledger) wasOverWithin(d time.Duration) bool {
+	return l.lastFull.Sub(l.fullSince) >= overtakenFor && time.Since(l.lastFull) < d
 }
 
 func (l *ledger) isOutdated(term uint64) bool {

@@ -54,7 +54,11 @@ func TestABacklogWaitsOnlyIfItFittedInItsOwnTime(t *testing.T) {
 			require.Equal(t, Verdict{Refused: []Key{{Lo: 99}}}, c.try(t, 10, 99, 1, 1))
 			c.ended += 10
 		}
+		time.Sleep(time.Minute)
 		require.True(t, c.try(t, 10, 30, 10, 1).ForNow)
+		// It does not wait behind a sender that is on time, and churns past the quota.
+		require.Equal(t, 1, c.write(t, 10, 50, 1))
+		require.Equal(t, Verdict{Refused: []Key{{Lo: 30}}}, c.try(t, 10, 30, 1, 1))
 	})
 }
 
