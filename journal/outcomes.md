@@ -27,7 +27,7 @@ An outcome is **fixed**, **not reproduced** in a stated attempt, **no fix** by a
 | J15 | A large query counts samples past a tenant's retention | [Fixed](bugs/small-query-counts-expired.md). |
 | J16 | Two reads of a pair differ near the retention floor | [Fixed](bugs/pair-near-floor-changes.md). |
 | J17 | Rules record a dip when a sender lags | [Fixed](bugs/j17-dips-from-held-senders.md) where the cluster holds the sender up. Open for its own lag, after a failed attempt. |
-| J18 | A rule's new owner does not wait for late senders | [Fixed](bugs/takeover-skips-last-wait.md), as are [an outage's first seconds](bugs/j17-dips-from-held-senders.md). |
+| J18 | A rule's new owner does not wait for late senders | [Fixed](bugs/takeover-skips-last-wait.md), as are [an outage's first seconds](bugs/j17-dips-from-held-senders.md). A run that read 49.6 of 50, probably for those, was not repeated. |
 | J19 | One failed scrape blanks a pair's series with uneven timestamps | [Fixed](bugs/pair-uneven-timestamps.md). |
 | J20 | A healthy standby's bucket shows while a scrape arrives | [Fixed](bugs/pair-torn-histogram.md). |
 | J21 | A pair's two lone samples show as one, and a true 0 shows late | [No fix](bugs/pair-histories-alike.md) from the series' own samples. The first is open, since `up` could tell. |
@@ -35,8 +35,8 @@ An outcome is **fixed**, **not reproduced** in a stated attempt, **no fix** by a
 | J23 | Two writers of old OTLP points merge with no warning | [Fixed](bugs/old-otlp-writers-merge.md). |
 | J24 | A deleted remote series stays listed | [Fixed](bugs/deleted-remote-series-stays-listed.md). |
 | J25 | A young cluster's floor goes back over an expired sample | [Fixed](bugs/rewind-revives-expired.md). |
-| J26 | A sum over a join is rounded twice | [Open](bugs/joined-sum-rounded-twice.md). |
-| J27 | A huge sum lacks the warning about resets, or times out for it | The timeout is [open](bugs/reset-warning-times-sum-out.md). The warning is [open](bugs/large-sum-lacks-reset-warning.md) where its search passes the query's memory or time, which the answer says. Unlisted. |
+| J26 | A sum over a join is rounded twice | [Fixed](bugs/joined-sum-rounded-twice.md). |
+| J27 | A huge sum lacks the warning about resets, or times out for it | The timeout is [fixed](bugs/reset-warning-times-sum-out.md). The warning is [open](bugs/large-sum-lacks-reset-warning.md) where its search passes the query's memory or time, which the answer says. |
 | | **Crashes and hangs** | |
 | J28 | A shard with two copies waits for both | [Fixed](bugs/clean-stop-needs-every-node.md) for a change of leader. [No fix](bugs/crash-after-pause-needs-both.md) after a crash. |
 | J29 | A shard with only unreadable copies stays down | [Fixed](bugs/unreadable-shard-stays-down.md). |
@@ -64,6 +64,7 @@ An outcome is **fixed**, **not reproduced** in a stated attempt, **no fix** by a
 | J50 | Upkeep starves on saturated nodes | [Open](bugs/starved-upkeep-misses.md). |
 | J51 | `retention --now` needs the date confirmed after downtime | [No fix](bugs/retention-after-downtime.md). |
 | J52 | The remote write compliance suite does not pass whole | [Fixed](bugs/remote-write-compliance.md) for the headers of a 415. The rest would break what the manual promises. |
+| J53 | 0.3.0's backup command fails if a metric moves meanwhile | Open: not tried. This release's command works. Unlisted. |
 | | **Tests** | |
 | J54 | The model of pairs allows any 23 wrong worlds | Fixed: it names each wrong world, and [torn histograms](bugs/pair-torn-histogram.md) are checked in all. |
 | J55 | The checker of rules accepts lost firings and dips | [Fixed](bugs/j39-earlier-firings-unsent.md). |
@@ -93,7 +94,7 @@ An outcome is **fixed**, **not reproduced** in a stated attempt, **no fix** by a
 | D15 | A hung mount never counts as an outage | Not reproduced by a model that tested 0.4.0. |
 | D16 | One forbidden object fails other reads | [Fixed](bugs/forbidden-object-fails-other-reads.md). |
 | D17 | An unrelated deletion cancels a move | Not reproduced by a model that tested 0.4.0. |
-| D18 | A panic in stored work would end each successor | [Fixed](bugs/panic-in-rules-kills-gateways.md) for rules, and for a move's reads. Open for the uploader, whose jobs change stored files and so must not go on after one. No input that panics is known. Unlisted. |
+| D18 | A panic in stored work would end each successor | [Fixed](bugs/panic-in-rules-kills-gateways.md) for rules, and for a move's reads. The uploader's jobs change stored files, so a panic there still ends the process. Not reproduced in 9,580 runs of `FuzzFollowingAnInventory`. |
 | | **The status page** | |
 | S1 | Digits and infinities are misread | [Fixed](bugs/status-page-misleads.md). |
 | S2 | A tenant's query runs as the default tenant's | Fixed. |
@@ -105,9 +106,9 @@ An outcome is **fixed**, **not reproduced** in a stated attempt, **no fix** by a
 | S8 | Rounding and clipping mislead | Fixed. |
 | S9 | Blank graphs, a fixed "until", and `up[20s]` shown as `up[30s]` | Fixed. |
 | | **Seen on a build that was never released** | |
-| R1 | Moves do not end on 1,000 nodes | Open: not run at that size. [One such cause](bugs/slow-disk-move-never-ends.md) is fixed. Unlisted. |
-| R2 | A zone's loss at peak fails queries for minutes | Open: it needs separate machines. Unlisted. |
-| R3 | A roll of 400 nodes after an overload is slow, and fails queries | Open: it needs separate machines. See [a small case](bugs/roll-waits-for-floods-summaries.md). Unlisted. |
+| R1 | Moves do not end on 1,000 nodes | [Open](bugs/floods-summaries-delay-recovery.md): the like showed on 36 nodes after a flood. |
+| R2 | A zone's loss at peak fails queries for minutes | [Not reproduced](bugs/floods-summaries-delay-recovery.md) on 36 nodes. |
+| R3 | A roll of 400 nodes after an overload is slow, and fails queries | [Open](bugs/floods-summaries-delay-recovery.md): on 36 nodes it was slow, and failed no query. |
 | R4 | One replica of two restored its saved steps | [Fixed](bugs/late-sample-spends-saved-steps.md). |
 | R5 | A query that skips shards missed a new series | Not reproduced in 15 runs each of `TestAPodsPanelSkipsShardsAndMissesNoSeries` and its twin, on crowded cores. |
 | | **Promises that the manual had weakened** | |

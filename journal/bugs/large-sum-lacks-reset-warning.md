@@ -23,3 +23,4 @@ Where many reset and none collide, that is all of them, in turn. Not timed.
 Where the search cannot decide, all the selector's raw samples pass through the gateway. What happens if they do not fit has [its own entry](histogram-sum-refused-after-one-reset.md).
 
 **Where the search is given up,** for memory or time, the answer was silent about it. It now has a line in `infos`: `TestASumOfVeryManySumsSaysThatResetsAreUnchecked`.
+The missing warning stays open: `TestKnownASumOfVeryManySumsIsNotCheckedForResets`. At the timeout the only other choice is to fail a query whose values are whole, which [was reported as a bug](reset-warning-times-sum-out.md).

@@ -10,6 +10,9 @@
 
 **Test.** `TestASumIsEvaluatedAgainForItsWarningOnlyIfThereIsTime`. The tester's script exits 0: five of six such requests got 200. The one 503 was not explained; the machine was crowded, and the values alone took 5.8 to 8.3 s against a timeout of 8.
 
-**Attempts and guesses.** To keep the first values and fall back on them would need no estimate, but holds two evaluations' memory in a query that already does not fit. It was not built.
+**A second fix.** A second evaluation that was much slower than the first, or was refused, still failed the query. The first answer is now kept, and stands if the second fails or takes three quarters of the time left.
+`TestASumKeepsItsValuesIfItsSecondEvaluationHangs` got a refusal before.
 
-**Cost.** A query that has used a third of its time, waits included, lacks this warning. A second evaluation that is over twice as slow as the first can still time out.
+**A wrong guess** was that this would hold two evaluations' memory. Only the first one's result stays, and it is charged.
+
+**Cost.** A query that has used a third of its time, waits included, lacks this warning.

@@ -21,12 +21,12 @@ const cautiousFor = 10 * time.Minute
 const planFor = 100 * time.Millisecond
 
 // A revision is why an attempt at a query has stopped, to be made again in another way. Each leaves the query fewer ways, so
-// the loop in attempts ends.
+// the loop in answerRevising ends.
 type revision string
 
 const (
 	wrongSplit revision = "the series of a leaf are not as its split assumed"
-	newSources revision = "a summary, a join, cached steps or unmarked leaves cannot be used after all" // Whoever returns it has ruled one out.
+	newSources revision = "a summary, a join or cached steps cannot be used after all" // Whoever returns it has ruled one out.
 	tooWide    revision = "the range must be evaluated in slices"
 	overtaken  revision = "summaries now cover the query"
 )
@@ -73,10 +73,22 @@ func (r *run) attempts(ctx context.Context) (*outcome, error) {
 	r.marksHeld.e = r.e
 	defer r.marksHeld.release()
 	defer func() { r.q.fetched.Store(r.fetched + 1) }()
+	out, err := r.answerRevising(ctx, attempt)
+	if err != nil {
+		return nil, err
+	}
+	if r.marksUnused {
+		out = r.answerWithMarks(ctx, out)
+	}
+	return out, r.e.holdAnswer(ctx, r.req, &out.Result)
+}
+
+// answerRevising makes its attempts under the second context, until summaries overtake that.
+func (r *run) answerRevising(ctx, attempt context.Context) (*outcome, error) {
 	for {
 		out, err := r.answerOnce(attempt)
 		if err == nil {
-			return out, r.e.holdAnswer(ctx, r.req, &out.Result)
+			return out, nil
 		}
 		if errors.Is(context.Cause(attempt), overtaken) {
 			attempt, err = ctx, overtaken
@@ -114,9 +126,6 @@ func (r *run) revise(ctx context.Context, cause error) (err error) {
 			r.narrow(r.tried)
 		}
 		return r.queue(ctx)
-	case fault.KindOf(cause) == fault.KindLimit && r.marks != nil: // It did fit before its leaves were marked.
-		r.giveUpMarks()
-		r.unjoined = false
 	default:
 		return cause
 	}

@@ -51,7 +51,7 @@ func (r *run) report(p *pass, cachedSteps int) *outcome {
 	if floor != math.MinInt64 {
 		out.Warnings = append(out.Warnings, r.retentionWarning(floor))
 	}
-	if r.unmarked {
+	if r.unmarked || r.marksUnused {
 		out.Infos = append(out.Infos, resetsUnchecked)
 	}
 	if len(suspects) > 0 {

@@ -27,8 +27,8 @@ import (
 // says "reset" to one that says "none". So if a sum's raw samples do not fit, the shards say which series reset at all,
 // and the engine is given those one at a time, with others of their groups, until two marks collide.
 
-// findCollisions adds the warnings about conflicting counter resets to a pass over the whole range. It returns newSources if they
-// can arise above the leaves, once those can be given their marks.
+// findCollisions adds the warnings about conflicting counter resets to a pass over the whole range. It sets r.marksUnused if they
+// can arise above the leaves, and there seems to be time for answerWithMarks.
 func (r *run) findCollisions(ctx context.Context, p *pass) error {
 	var found []*marker
 	if r.marks == nil && !r.unmarked {
@@ -38,11 +38,10 @@ func (r *run) findCollisions(ctx context.Context, p *pass) error {
 			return err
 		}
 		if slices.ContainsFunc(r.marks, func(t *markTable) bool { return t.Opaque }) {
-			if valuesTook <= sched.TimeLeft(ctx)/2 { // or else the warning could cost the query the values that it has
-				r.unjoined = true
-				return newSources
+			r.marksUnused = valuesTook <= sched.TimeLeft(ctx)/2
+			if !r.marksUnused {
+				r.giveUpMarks()
 			}
-			r.giveUpMarks()
 		}
 	}
 	for _, t := range r.marks {
@@ -56,6 +55,22 @@ func (r *run) findCollisions(ctx context.Context, p *pass) error {
 	}
 	r.annotate(p)
 	return nil
+}
+
+// answerWithMarks evaluates the query again for the sake of its warning. If that fails or takes too long, the first outcome stands.
+func (r *run) answerWithMarks(ctx context.Context, first *outcome) *outcome {
+	if r.marksHeld.charge(valueBytes(first.Value)) != nil {
+		return first
+	}
+	ctx, cancel := context.WithTimeout(ctx, sched.TimeLeft(ctx)/4*3)
+	defer cancel()
+	r.marksUnused = false
+	r.unjoined = true
+	second, err := r.answerRevising(ctx, ctx)
+	if err != nil {
+		return first
+	}
+	return second
 }
 
 // searchOrTabulate returns what the search has found, or else fills r.marks. The values are right without either, so it does

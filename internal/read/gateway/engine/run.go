@@ -49,9 +49,10 @@ type run struct {
 	unjoined bool        // no join is sent to the shards
 	reuse    *cacheReuse // for the next attempt, if the last took too much from the cache
 
-	marks     []*markTable // if lenient, and single series do not tell whether marks collide
-	marksHeld account
-	unmarked  bool // The marks took too much memory or time, so the answer may lack that warning.
+	marks       []*markTable // if lenient, and single series do not tell whether marks collide
+	marksHeld   account
+	marksUnused bool // They can collide above the leaves, which only another evaluation shows.
+	unmarked    bool // The marks took too much memory or time, so the answer may lack that warning.
 
 	// These are for a range that is evaluated in slices. The maps are by leaf.
 	turn    *sched.Worker
