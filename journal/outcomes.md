@@ -64,7 +64,7 @@ An outcome is **fixed**, **not reproduced** in a stated attempt, **no fix** by a
 | J50 | Upkeep starves on saturated nodes | [Open](bugs/starved-upkeep-misses.md). |
 | J51 | `retention --now` needs the date confirmed after downtime | [No fix](bugs/retention-after-downtime.md). |
 | J52 | The remote write compliance suite does not pass whole | [Fixed](bugs/remote-write-compliance.md) for the headers of a 415. The rest would break what the manual promises. |
-| J53 | 0.3.0's backup command fails if a metric moves meanwhile | Open: not tried. This release's command works. Unlisted. |
+| J53 | 0.3.0's backup command fails if a metric moves meanwhile | [No fix](widening-policy.md) in the released command, which cannot know of a move. Later ones read the metric again. |
 | | **Tests** | |
 | J54 | The model of pairs allows any 23 wrong worlds | Fixed: it names each wrong world, and [torn histograms](bugs/pair-torn-histogram.md) are checked in all. |
 | J55 | The checker of rules accepts lost firings and dips | [Fixed](bugs/j39-earlier-firings-unsent.md). |
@@ -99,7 +99,7 @@ An outcome is **fixed**, **not reproduced** in a stated attempt, **no fix** by a
 | S1 | Digits and infinities are misread | [Fixed](bugs/status-page-misleads.md). |
 | S2 | A tenant's query runs as the default tenant's | Fixed. |
 | S3 | A tenant sees "0 B of 0 B" | Fixed. |
-| S4 | A tenant's bytes jump, or are 0 | Open. |
+| S4 | A tenant's bytes jump, or are 0 | Fixed for the 0. It stays an estimate, which moves when a file is written. |
 | S5 | The bar gives one part's reason for all | Fixed. |
 | S6 | Tenants' alerts and summaries look alike | Fixed. |
 | S7 | A long range hides a young metric | Fixed. |
