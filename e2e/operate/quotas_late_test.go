@@ -53,6 +53,13 @@ func TestASeriesMeetsTheQuotaOfItsOwnTime(t *testing.T) {
 		send(t, "b", http.StatusNoContent, pod(2, then+hour, 1))
 		send(t, "b", http.StatusBadRequest, pod(3, rig.Now(second), 1))
 	})
+	t.Run("a series that was away then takes no room", func(t *testing.T) {
+		allowOnePod(t, "f")
+		for i, v := range []float64{1, stale, 1, stale} {
+			send(t, "f", http.StatusNoContent, pod(0, then+int64(i)*rig.Minute, v))
+		}
+		send(t, "f", http.StatusNoContent, pod(1, then+90*second, 1))
+	})
 	t.Run("churn that is too fast holds up no backlog", func(t *testing.T) {
 		allowOnePod(t, "c")
 		for i := range 3 {

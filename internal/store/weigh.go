@@ -80,8 +80,8 @@ func (v Vitals) countsAt(at int64, now time.Time) (live, active bool) {
 		return now.UnixMilli() <= retiresAt, !v.Ended(now) || isComing
 	case at < v.Oldest || at > retiresAt:
 		return false, false
-	case v.Stale:
-		return true, at < v.Newest
+	case v.Stale, at < v.Newest: // It may have been away then, so it takes room only if it takes some now.
+		return true, !v.Ended(now) || v.Behind(now)
 	case v.Gap > 0: // A sample that is overdue may be a stale marker in a request that was overtaken.
 		return true, at <= min(v.Newest+int64(v.Gap)*11/10, v.EndsAt())
 	}

@@ -39,6 +39,9 @@ func (q *quotas) serveClaim(ctx context.Context, c limit.Claim, body []byte) (li
 	if err := in.Done(); err != nil {
 		return limit.Verdict{}, nil, err
 	}
+	if q.mirror.Load() == nil { // It is still starting.
+		return limit.Verdict{}, nil, errUndecided
+	}
 	_, term := q.homeOf(c.Tenant)
 	verdict := q.series.Judge(ctx, c, term)
 	if verdict.ForNow && !q.isMended() { // An asker of 0.4.0 would refuse new series for good.
