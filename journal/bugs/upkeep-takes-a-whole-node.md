@@ -8,11 +8,16 @@
 
 **What failed.** With only that, upkeep still took 79% in the fourth minute, although the planner was evicting by then. Nodes had one minute of accounting for all summaries, so a new one's first figure was too low. Each summary now has its own period, and a first figure after 30 s. A period ends only with some work, or an idle summary's rare upkeep would look like an overload. Two runs then gave 59% and 91%. Costs are remembered by window, and a sliding client comes back with another. Remembering them by leaf gave 41% in one run.
 
-**Three more causes.** With all three mended, one run gave 29% and 25%. They were not measured apart.
+**Three more causes.** With all three mended, one run gave 29%, and a second on crowded cores 59%. They were not measured apart.
 
 - A client that slides by whole seconds asks for one grid after another, and each was admitted on the same low estimate. A leaf's measured upkeep is now scaled to the steps of its next window.
 - A period could end long after its last work, so early figures were too low and freed room that was not there. It now ends with work. Until a summary has a figure, its estimate counts.
 - An idle replica saved up four minutes of steps, which at a step of 1 s took its core for most of a minute. It now saves up at most 24 steps, or 30 s. Idle summaries with steps under 10 s pay the fixed cost of upkeep more often.
+
+**And two that the second run led to.** With these too, a run gave 20%.
+
+- A visit to an overdrawn feed lasts for several plan versions, and it went on with the summaries that those had deleted. It now passes over them (`TestAVisitPassesOverSummariesThatWereDeletedSinceItsTickBegan`).
+- Once one replica had a figure, the other's load counted as 0 until it had its own. It is now charged like its peer (`TestANodeWithNoFigureYetIsChargedLikeItsPeer`).
 
 **Test.** `TestEachNodeHasItsOwnBudgetForUpkeep` and `TestALeafThatWasTooCostlyIsNotTriedOnAFinerGrid` in internal/plan/planner, and `TestUpkeepIsARateOverTheTimeThatItCovers`, `TestTheFirstFiguresOfUpkeepAreRightOnAnyBeat` and `TestAnIdlePartSavesUpFewSteps` in internal/read/node/summary.
 

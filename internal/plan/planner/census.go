@@ -44,6 +44,9 @@ type count struct {
 	keptBy   cluster.Affinity
 	shards   []cluster.ShardID // on which nodes keep the summary
 	unserved []cluster.ShardID // that can have its series, and for which no warm replica has answered that it serves
+
+	pending        []pendingLoad
+	measuredSeries int64 // of the other holdings
 }
 
 func newCensus(m *cluster.Map) *census {
@@ -86,9 +89,7 @@ func (c *census) enter(node cluster.ID, rep telemetry.Report) {
 			return answersFor(shard) && !slices.Contains(c.fleet.Shards[shard].Cold, node)
 		}
 		n.add(node, rep.Budget.Bytes, h, !h.Serving && slices.ContainsFunc(n.shards, askedFirst))
-		if h.Upkeep > rep.Budget.Upkeep/largeShares {
-			n.loads = append(n.loads, load{node, h.Upkeep})
-		}
+		n.addLoad(node, h, rep.Budget.Upkeep/largeShares)
 		if h.Serving {
 			n.unserved = slices.DeleteFunc(n.unserved, answersFor)
 		}
@@ -103,6 +104,7 @@ func (c *census) close(now time.Time) {
 		if n.sum.Upkeep == 0 && n.into.sum.Upkeep == 0 {
 			n.loads = n.into.loads
 		}
+		n.guessPendingLoads()
 		n.into.tally = n.tally
 	}
 }

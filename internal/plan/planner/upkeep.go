@@ -16,6 +16,39 @@ type load struct {
 	upkeep time.Duration
 }
 
+// A pendingLoad is a holding that has series, and no figure for their upkeep yet.
+type pendingLoad struct {
+	node   cluster.ID
+	series int64
+	least  time.Duration // that counts as a load there
+}
+
+func (n *count) addLoad(node cluster.ID, h plan.Holding, least time.Duration) {
+	if h.Upkeep > 0 {
+		n.measuredSeries += h.Series
+	} else if h.Series > 0 {
+		n.pending = append(n.pending, pendingLoad{node, h.Series, least})
+	}
+	if h.Upkeep > least {
+		n.loads = append(n.loads, load{node, h.Upkeep})
+	}
+}
+
+// guessPendingLoads goes by what a series costs the other nodes. The busiest node is the last to have a figure, and must not seem idle.
+func (n *count) guessPendingLoads() {
+	if n.measuredSeries == 0 {
+		return
+	}
+	perSeries := n.sum.Upkeep / time.Duration(n.measuredSeries)
+	for _, p := range n.pending {
+		series := min(p.series, n.measuredSeries) // A few series have mostly fixed costs.
+		if guess := perSeries * time.Duration(series); guess > p.least {
+			n.loads = append(n.loads, load{p.node, guess})
+			n.sum.Upkeep += guess
+		}
+	}
+}
+
 // unplaced returns the part of a summary's upkeep that is in none of its loads. It is taken to lie evenly on its shards.
 func unplaced(upkeep time.Duration, loads []load) int64 {
 	for _, l := range loads {

@@ -104,6 +104,9 @@ func (k *Keeper) sealAll(due []*part, sc *scratch) {
 		}
 		began := sc.worker.Worked()
 		for i, p := range due[:n] {
+			if !k.cfg.Control.Plan().Has(p.summary.id) { // On an overdrawn node, a visit outlasts the versions that shed its work.
+				continue
+			}
 			sc.of = p.summary
 			k.upkeep(p, sc, m, first.shares && i < n-1)
 			sc.of = nil

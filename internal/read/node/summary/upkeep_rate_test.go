@@ -34,3 +34,19 @@ func TestAnIdlePartSavesUpFewSteps(t *testing.T) {
 		require.Equal(t, hour+want, p.nextUpkeepLocked(hour, 0), step)
 	}
 }
+
+func TestAVisitPassesOverSummariesThatWereDeletedSinceItsTickBegan(t *testing.T) {
+	w := newWorld(t, 1, Config{})
+	w.fleet(2, 10*minute)
+	kept, deleted := w.add(sumOf(true), anHour()), w.add(sumOf(false), anHour())
+	w.settle()
+	w.clock.Add(wideIdleEvery)
+	st := w.reconcile()
+	w.remove(deleted)
+	w.visitDue(t.Context(), st)
+	tended := map[plan.ID]bool{}
+	for _, p := range w.parts() {
+		tended[p.summary.id] = p.tended == w.now()
+	}
+	require.Equal(t, map[plan.ID]bool{kept: true, deleted: false}, tended)
+}
