@@ -14,7 +14,7 @@
 - A period could end long after its last work, so early figures were too low and freed room that was not there. It now ends with work. Until a summary has a figure, its estimate counts.
 - An idle replica saved up four minutes of steps, which at a step of 1 s took its core for most of a minute. It now saves up at most 24 steps, or 30 s. Idle summaries with steps under 10 s pay the fixed cost of upkeep more often.
 
-**And two that the second run led to.** With these too, a run gave 20%.
+**And two that the second run led to.** With these too, three runs gave 20%, 26% and 32%, the last two at once on four cores. The script allows 35%, and the promise is 25%.
 
 - A visit to an overdrawn feed lasts for several plan versions, and it went on with the summaries that those had deleted. It now passes over them (`TestAVisitPassesOverSummariesThatWereDeletedSinceItsTickBegan`).
 - Once one replica had a figure, the other's load counted as 0 until it had its own. It is now charged like its peer (`TestANodeWithNoFigureYetIsChargedLikeItsPeer`).
