@@ -396,6 +396,9 @@ func (sh *Shard) forgetDeleted(d *batch.Deletion, r *segment.Removal, shardNewes
 			c.newest = min(c.newest, sh.live.at(c.slot).newest)
 			sh.forgetTurns(c, zones)
 			sh.replicas.noteChange(c, around.MaxT)
+			for i := range c.streams {
+				c.streams[i].mayHaveEnded = true
+			}
 		}
 	}
 	sh.forgetKin(sources, d.MinT, zones)

@@ -322,14 +322,14 @@ func (f *family) loadStream(key segment.Key, in segment.Range, dst *Samples) (er
 func (f *family) choose(zeroFails bool, from int64) (err error) {
 	f.from = from
 	clear(f.endings)
-	f.chooser.Replaced = func(i int, e dedup.Ending) bool {
+	f.chooser.Replaced = func(i int, e dedup.Ending) (int64, bool) {
 		if err != nil {
-			return false
+			return 0, false
 		}
 		var found ending
 		found, err = f.judgeMember(i, e)
 		f.endings[i] = append(f.endings[i], found)
-		return found.replaced
+		return found.at, found.replaced
 	}
 	f.runs = f.chooser.ChooseFrom(f.streams, zeroFails, from)
 	return err

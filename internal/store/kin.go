@@ -38,22 +38,33 @@ type kinship struct {
 
 // ending is a dedup.Ending, and what the last choice or review has found for it.
 type ending struct {
-	replica  turn.Replica
-	since, t int64
+	question
+	succession
+}
+
+// question is a dedup.Ending with a replica in place of its Rank, which differs among kin.
+type question struct {
+	replica turn.Replica
+	dedup.Ending
+}
+
+// succession says whether an ending has been replaced, and when.
+type succession struct {
 	replaced bool
+	at       int64
 }
 
 // listEndings takes in those that a choice has found, which holds within a range.
 func (k *kinship) listEndings(found []ending, within segment.Range) {
 	const most = 4
-	k.endings = slices.DeleteFunc(k.endings, func(e ending) bool { return within.Overlaps(e.since, e.since) })
+	k.endings = slices.DeleteFunc(k.endings, func(e ending) bool { return within.Overlaps(e.Since, e.Last) })
 	for _, e := range found {
-		if within.Overlaps(e.since, e.since) {
+		if within.Overlaps(e.Since, e.Last) {
 			k.endings = append(k.endings, e)
 		}
 	}
 	for ; len(k.endings) > most; k.endings = k.endings[1:] {
-		k.unlistedUntil = max(k.unlistedUntil, k.endings[0].t)
+		k.unlistedUntil = max(k.unlistedUntil, k.endings[0].T)
 	}
 	k.endings = append([]ending(nil), k.endings...)
 }
@@ -181,6 +192,9 @@ func (f *family) findKin(key uint64, lset func() labels.Labels, in segment.Range
 			return nil, file.wrap(err)
 		}
 	}
+	for _, m := range kin { // What is in memory has a series' later samples too.
+		delete(filed, m.key)
+	}
 	for _, m := range filed {
 		if !f.locked || sh.inMemory(m.key) == nil { // A listing's turns are out of date once its series has returned.
 			kin = append(kin, m)
@@ -195,19 +209,21 @@ func (f *family) judgeMember(i int, e dedup.Ending) (ending, error) {
 	if f.locked {
 		lset = f.sh.labelsOf(f.members[i])
 	}
-	return f.judge(lset, ending{replica: f.replicas[e.Rank], since: e.Since, t: e.T})
+	q := question{f.replicas[e.Rank], e}
+	q.Rank = 0
+	return f.judge(lset, ending{question: q})
 }
 
 // judge returns an ending of a series with what is true of it now.
 func (f *family) judge(lset labels.Labels, e ending) (_ ending, err error) {
 	if kin := kinKey(lset); kin != 0 && e.replica != turn.Unnamed {
-		e.replaced, err = f.isReplaced(replacement{kin: kin, replica: e.replica, since: e.since, t: e.t}, lset)
+		e.succession, err = f.isReplaced(replacement{kin: kin, question: e.question}, lset)
 	}
 	return e, err
 }
 
 // isReplaced answers a question about the kin of a series.
-func (f *family) isReplaced(q replacement, lset labels.Labels) (bool, error) {
+func (f *family) isReplaced(q replacement, lset labels.Labels) (succession, error) {
 	sh := f.sh
 	f.inMemory(func() {
 		q.changes = sh.replacements.changes[uint8(q.kin)]
@@ -218,7 +234,7 @@ func (f *family) isReplaced(q replacement, lset labels.Labels) (bool, error) {
 		return replaced, nil
 	}
 	if f.locked && sh.kinWork > kinWorkPerEntry {
-		return false, errKinWork
+		return succession{}, errKinWork
 	}
 	search := sh.newFamily(f.locked)
 	defer search.release()
@@ -232,31 +248,37 @@ func (f *family) isReplaced(q replacement, lset labels.Labels) (bool, error) {
 	return replaced, err
 }
 
-func (f *family) findReplacement(q replacement, lset labels.Labels) (bool, error) {
+func (f *family) findReplacement(q replacement, lset labels.Labels) (first succession, _ error) {
 	anyLive := func(*choice) bool { return true }
-	kin, err := f.findKin(q.kin, func() labels.Labels { return lset }, segment.Range{MinT: q.t, MaxT: q.t}, anyLive)
+	kin, err := f.findKin(q.kin, func() labels.Labels { return lset }, segment.Range{MinT: q.T, MaxT: q.T}, anyLive)
 	if err != nil {
-		return false, err
+		return succession{}, err
 	}
-	needed := segment.Range{MinT: widened(segment.Range{MinT: q.since}, dedup.KinReach).MinT, MaxT: q.t}
+	needed := segment.Range{MinT: widened(segment.Range{MinT: q.Since}, dedup.KinReach).MinT, MaxT: q.Until}
 	for _, m := range kin {
 		if err := f.loadAlone(m, needed); err != nil {
-			return false, err
+			return succession{}, err
 		}
 		firstNamed := slices.Index(f.replicas, turn.Unnamed) + 1
-		rank := slices.Index(f.replicas[firstNamed:], q.replica)
-		if rank >= 0 && dedup.Replaces(f.streams[0][firstNamed:], dedup.Ending{Rank: rank, Since: q.since, T: q.t}) {
-			return true, nil
+		q.Rank = slices.Index(f.replicas[firstNamed:], q.replica)
+		if q.Rank < 0 {
+			continue
+		}
+		at, ok := dedup.Replaces(f.streams[0][firstNamed:], q.Ending)
+		if ok && (!first.replaced || at < first.at) {
+			first = succession{replaced: true, at: at}
+		}
+		if ok && at == q.Since {
+			break
 		}
 	}
-	return false, nil
+	return first, nil
 }
 
 // replacement is the question that isReplaced asks of a kin, with all that its answer depends on.
 type replacement struct {
-	kin      uint64
-	replica  turn.Replica
-	since, t int64
+	kin uint64
+	question
 
 	changes    uint32
 	generation uint64
@@ -269,22 +291,22 @@ type replacements struct {
 	changes [256]uint32
 
 	mu      sync.Mutex
-	answers map[replacement]bool
+	answers map[replacement]succession
 }
 
-func (r *replacements) get(q replacement) (replaced, known bool) {
+func (r *replacements) get(q replacement) (replaced succession, known bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	replaced, known = r.answers[q]
 	return replaced, known
 }
 
-func (r *replacements) put(q replacement, replaced bool) {
+func (r *replacements) put(q replacement, replaced succession) {
 	const most = 32
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.answers == nil || len(r.answers) >= most {
-		r.answers = map[replacement]bool{}
+		r.answers = map[replacement]succession{}
 	}
 	r.answers[q] = replaced
 }

@@ -86,15 +86,15 @@ func (sh *Shard) reviewEndings(b beginnings) error {
 	lset := func() labels.Labels { return sh.live.labels(b.choice.slot) }
 	var listed []*choice
 	mustLoad := func(c *choice) bool {
-		if c.kin.unlistedUntil >= b.MinT || near.MinT < sh.turnsHoldFrom() {
-			return c.kin.markedUntil >= b.MinT
+		if c.kin.unlistedUntil >= near.MinT || near.MinT < sh.turnsHoldFrom() {
+			return c.kin.markedUntil >= near.MinT
 		}
 		if len(c.kin.endings) > 0 {
 			listed = append(listed, c)
 		}
 		return false
 	}
-	kin, err := f.findKin(b.choice.kin.key, lset, segment.Range{MinT: b.MinT, MaxT: near.MaxT}, mustLoad)
+	kin, err := f.findKin(b.choice.kin.key, lset, near, mustLoad)
 	if err != nil {
 		return err
 	}
@@ -125,10 +125,10 @@ func (f *family) reviewListed(listed []*choice, b beginnings) error {
 	)
 	for _, c := range listed {
 		for i, e := range c.kin.endings {
-			if !b.Overlaps(e.since, e.t) {
+			if !b.Overlaps(e.Since, e.Until) {
 				continue
 			}
-			if e.replica != now.replica || e.since != now.since || e.t != now.t {
+			if e.question != now.question {
 				now, err = f.judge(f.sh.live.labels(c.slot), e)
 			}
 			if err != nil && !isLeftToReads(err) {
@@ -142,7 +142,7 @@ func (f *family) reviewListed(listed []*choice, b beginnings) error {
 				c.kin.unlistedUntil = c.kin.markedUntil
 			}
 			m := f.sh.liveMember(c)
-			f.sh.forgetWrong(&m, b, segment.Range{MinT: e.since, MaxT: e.since})
+			f.sh.forgetWrong(&m, b, segment.Range{MinT: e.Since, MaxT: e.Last})
 		}
 	}
 	return nil
@@ -178,27 +178,44 @@ func (f *family) wrongEndings(m member, b beginnings) (segment.Range, error) {
 		return wrong, err
 	}
 	for _, e := range f.chooser.Endings(f.streams[0], b.choice.zeroFails) {
-		if !b.Overlaps(e.Since, e.T) {
+		if !b.Overlaps(e.Since, e.Until) {
 			continue
-		}
-		ifReplaced := turn.Ended
-		if e.Since == e.T {
-			ifReplaced = f.replicas[e.Rank]
 		}
 		now, err := f.judgeMember(0, e)
 		if err != nil && !isLeftToReads(err) {
 			return wrong, err
 		}
-		has := f.sh.unexpired(m.turns, e.Since).At(e.Since)
-		if err != nil || has == turn.Unknown || now.replaced != (has == ifReplaced) {
-			wrong = hull(wrong, segment.Range{MinT: e.Since, MaxT: e.Since})
+		if err != nil || !now.isShownBy(f.sh.unexpired(m.turns, e.Since)) {
+			wrong = hull(wrong, segment.Range{MinT: e.Since, MaxT: e.Last})
 		}
 	}
 	return wrong, nil
 }
 
+// isShownBy reports whether a series' turns are known to agree with the succession.
+func (e ending) isShownBy(turns turn.List) bool {
+	atOnce := turn.Ended
+	if e.Since == e.T {
+		atOnce = e.replica
+	}
+	var shown succession
+	if turns.At(e.Since) == atOnce {
+		shown = succession{replaced: true, at: e.Since}
+	}
+	for p := range turns.Within(e.Since, e.Last) {
+		if p.Replica == turn.Unknown || (p.Replica == turn.Ended && p.MinT != e.at) {
+			return false
+		}
+		if p.Replica == turn.Ended && !shown.replaced {
+			shown = succession{replaced: true, at: p.MinT}
+		}
+	}
+	return shown == e.succession
+}
+
 // forgetKin drops the turns that a deletion from a time on may have changed in the live kin of some sources' series.
 func (sh *Shard) forgetKin(sources map[uint64]bool, from int64, zones []segment.Range) {
+	from = widened(segment.Range{MinT: from}, dedup.LongestDelay).MinT
 	for slot, c := range sh.replicas.choices {
 		isSeries := c != nil && c.slot == uint32(slot)
 		if isSeries && c.kin.markedUntil >= from && sources[sh.live.at(c.slot).key.Source()] {

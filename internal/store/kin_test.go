@@ -19,6 +19,7 @@ import (
 
 // versions returns a replica's scrapes, 15 s apart from a second on, of a target that has one series at a time.
 // Each character is the series' version in one scrape, "!" is a scrape that fails, and " " one that is missed.
+// "R" is missed for a restart, after which no stale marker ends the series of before.
 func versions(replica string, from int64, seen string) (list []storetest.Sample) {
 	had := '!'
 	for i, version := range seen {
@@ -28,7 +29,10 @@ func versions(replica string, from int64, seen string) (list []storetest.Sample)
 				list = append(list, storetest.Sample{Labels: lset, Replica: replica, T: 1e9 + (from+15*int64(i))*1000, V: v})
 			}
 		}
-		if version == ' ' {
+		if version == 'R' {
+			had = '!'
+		}
+		if version == ' ' || version == 'R' {
 			continue
 		}
 		if version != had {
@@ -87,6 +91,11 @@ func TestAChangedLabelNeverShowsBothSeries(t *testing.T) {
 		"a has just died":  byTime(versions("a", 0, old+"1"), versions("b", 7, old+"22222")),
 		"b has just died":  byTime(versions("a", 0, old+"22222"), versions("b", 7, old)),
 		"three replicas":   byTime(versions("a", 0, old+"122"), versions("b", 4, old+"222"), versions("c", 9, old+"222")),
+		"a restarts":       byTime(versions("a", 0, old+"R222"), versions("b", 2, old+"2222")),
+		"a is back soon":   byTime(versions("a", 0, old+"1"), versions("a", 195, "222"), versions("b", 7, old+"2222")),
+		"a is back late":   byTime(versions("a", 0, old+"RR22"), versions("b", 2, old+"2222")),
+		"a of three":       byTime(versions("a", 0, old+"R22"), versions("b", 4, old+"222"), versions("c", 9, old+"222")),
+		"b restarts":       byTime(versions("a", 0, old+"2222"), versions("b", 2, old+"R222")),
 		"a's scrape fails": byTime(versions("a", 0, old+"!11"), versions("b", 7, old+"111")),
 		"b's scrape fails": byTime(versions("a", 0, old+"111"), versions("b", 7, old+"!11")),
 	} {
@@ -118,8 +127,26 @@ func TestKnownAChangedLabelWithNoInstanceShowsBothSeries(t *testing.T) {
 	knownbug.Open(t, "pair-label-change-breaks-joins", playScrapes(t, storetest.New(t), sent))
 }
 
+// The scrapes are a minute apart.
+func TestKnownARestartOverAChangedLabelLeavesAHoleAtLongIntervals(t *testing.T) {
+	sent := byTime(versions("a", 0, "1111R22"), versions("b", 2, "1111222"))
+	for i := range sent {
+		sent[i].T = 1e9 + 4*(sent[i].T-1e9)
+	}
+	knownbug.Open(t, "pair-label-change-leaves-hole", playScrapes(t, storetest.New(t), sent))
+}
+
 // A label changes often, and replicas fail and stay away. Samples come in nearly any order, and versions are deleted.
 func TestSeriesThatReplaceEachOtherShowWhatTheFunctionChooses(t *testing.T) {
+	checkChangingVersions(t, " ")
+}
+
+func TestSeriesThatReplaceEachOtherOverRestartsShowWhatTheFunctionChooses(t *testing.T) {
+	checkChangingVersions(t, "R")
+}
+
+// checkChangingVersions takes the character that stands for a scrape of a replica that is away.
+func checkChangingVersions(t *testing.T, away string) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		m := newPairModel(t, seed)
 		if seed%3 == 0 {
@@ -128,7 +155,7 @@ func TestSeriesThatReplaceEachOtherShowWhatTheFunctionChooses(t *testing.T) {
 			m.bucket.Attach(m.Store)
 		}
 		sc := storetest.Scrapes{Replicas: [][]string{{"a", "b"}, {"a", "b"}, {"a", "b", "c"}, {"", "a", "b"}}[seed%4], Interval: 15_000, Start: 1e9, Count: 40}
-		sent := m.changingVersions(sc)
+		sent := m.changingVersions(sc, away)
 		for range m.rng.IntN(3) * m.rng.IntN(40) {
 			i := m.rng.IntN(len(sent))
 			j := min(i+m.rng.IntN(2<<m.rng.IntN(7)), len(sent)-1)
@@ -147,7 +174,7 @@ func TestSeriesThatReplaceEachOtherShowWhatTheFunctionChooses(t *testing.T) {
 	})
 }
 
-func (m *pairModel) changingVersions(sc storetest.Scrapes) (sent []storetest.Sample) {
+func (m *pairModel) changingVersions(sc storetest.Scrapes, away string) (sent []storetest.Sample) {
 	n := len(sc.Replicas)
 	seen, awayUntil := make([]string, n), make([]int, n)
 	version, rarity := "0", 2<<m.rng.IntN(4)
@@ -157,7 +184,7 @@ func (m *pairModel) changingVersions(sc storetest.Scrapes) (sent []storetest.Sam
 		}
 		switch fault := m.rng.IntN(30); {
 		case i < awayUntil[i%n]:
-			seen[i%n] += " "
+			seen[i%n] += away
 		case fault == 0:
 			seen[i%n] += "!"
 		case fault == 1:

@@ -36,7 +36,7 @@ import (
 // Times and durations are in milliseconds.
 const (
 	// Version rises with every change to what is shown.
-	Version = 11
+	Version = 12
 	// Settled is how many gaps on each side of a sample tell its interval. So that many Steady ones settle what came before.
 	Settled = 10
 
@@ -85,8 +85,8 @@ func ZeroFails(metric string) bool { return slices.Contains(ZeroFailing(), tenan
 
 // Chooser holds the memory that Choose reuses. The zero value is ready. It is not safe for concurrent use.
 type Chooser struct {
-	// Replaced, if set, reports whether any kin of the family's series i Replaces it at an Ending.
-	Replaced func(i int, e Ending) bool
+	// Replaced, if set, reports whether any kin of the family's series i Replaces it at an Ending, and when the first does.
+	Replaced func(i int, e Ending) (at int64, ok bool)
 
 	family  []series
 	runs    [][]Run

@@ -11,7 +11,7 @@ import (
 // When a label changes, one scrape ends a series and begins another. The old series alone cannot tell that from a failed scrape, so
 // the Chooser asks its caller about the series' kin. Two things then keep the old series from showing beside the new one:
 //
-//   - A stale marker that is waiting for another replica is shown at its own time too.
+//   - A stale marker that is waiting for another replica is also shown where the new series is first shown.
 //   - A series that lasted for one scrape of a standby, between two of a better replica, has a stale marker in place of its sample.
 
 // KinReach is how long before a value an earlier one keeps it from being a beginning.
@@ -30,31 +30,43 @@ func KinOf(lset labels.Labels) (kin labels.Labels, ok bool) {
 	return labels.NewBuilder(lset).Keep(KinLabels()...).Labels(), true
 }
 
-// An Ending is a replica's stale marker at T. What is shown at Since depends on whether a series of the kin Replaces it.
-// Since is T, or else the time of the only value before the marker.
+// An Ending is a replica's stale marker at T. What is shown in [Since, Last] depends on whether a series of the kin Replaces it.
+// Since is T if the marker is waiting. Otherwise Since and Last are the time of the only value before the marker.
 type Ending struct {
-	Rank     int
-	Since, T int64
+	Rank           int
+	Since, T, Last int64
+	// Until is the last time at which a beginning bears on the Ending. It is at most LongestDelay after Since.
+	Until int64
 }
 
-// Replaces reports whether a series begins in the scrape of an Ending. If the Ending is about a value, a better replica must have
-// begun the series after that value too. streams has only named replicas, and e.Rank is an index into it.
-func Replaces(streams []Stream, e Ending) bool {
-	if !streams[e.Rank].beginsWithin(span{e.T, e.T}) {
-		return false
+// Replaces reports whether a series begins in the scrape of an Ending, and when it takes the old one's place.
+// If the Ending is about a value, a better replica must have begun the series after that value too.
+// streams has only named replicas, and e.Rank is an index into it.
+func Replaces(streams []Stream, e Ending) (at int64, ok bool) {
+	if _, begins := streams[e.Rank].beginningIn(span{e.T, e.T}); !begins {
+		return 0, false
 	}
-	beganSince := func(better Stream) bool { return better.beginsWithin(span{e.Since + 1, e.T}) }
-	return e.Since == e.T || slices.ContainsFunc(streams[:e.Rank], beganSince)
+	isWaiting := e.Since == e.T
+	for _, better := range streams[:e.Rank] {
+		began, begins := better.beginningIn(span{e.Since + 1, e.Until})
+		if begins && isWaiting { // The sample at T yields to this one.
+			return began, began <= e.Last
+		}
+		if begins {
+			return e.Since, true
+		}
+	}
+	return e.Since, isWaiting
 }
 
-func (s Stream) beginsWithin(times span) bool {
+func (s Stream) beginningIn(times span) (t int64, found bool) {
 	i, _ := slices.BinarySearch(s.T, times.from)
 	for ; i < len(s.T) && s.T[i] <= times.to; i++ {
 		if s.begins(i) {
-			return true
+			return s.T[i], true
 		}
 	}
-	return false
+	return 0, false
 }
 
 // begins reports whether sample i is a value that does not follow another within KinReach.
@@ -71,7 +83,7 @@ func (c *Chooser) Endings(streams []Stream, zeroFails bool) []Ending {
 	return c.family[0].endings(allTimes().from)
 }
 
-// endings returns those whose Since is from a time on.
+// endings returns those whose Last is from a time on.
 func (s series) endings(from int64) (list []Ending) {
 	for rank := range s {
 		own := &s[rank]
@@ -80,16 +92,23 @@ func (s series) endings(from int64) (list []Ending) {
 				continue
 			}
 			if s.isBrief(rank, i-1) && own.T[i-1] >= from {
-				list = append(list, Ending{rank, own.T[i-1], own.T[i]})
+				list = append(list, Ending{Rank: rank, Since: own.T[i-1], T: own.T[i], Last: own.T[i-1], Until: own.T[i]})
 			}
 		}
 	}
 	for _, delayed := range s.insertDelayed(nil, from) {
 		t := s[delayed.Stream].T[delayed.From]
-		waiting := span{max(from, t+delayed.Delay-LongestDelay), t}
+		due := t + delayed.Delay
+		waiting := span{due - LongestDelay, t}
 		for rank := range s { // With three replicas, an earlier marker may be waiting too.
-			if last := s[rank].after(t) - 1; s[rank].is(last, marker, waiting) && !s.hasValueIn(span{s[rank].T[last], t}) {
-				list = append(list, Ending{rank, s[rank].T[last], s[rank].T[last]})
+			own := &s[rank]
+			i := own.after(t) - 1
+			if !own.is(i, marker, waiting) || s.hasValueIn(span{own.T[i], t}) {
+				continue
+			}
+			until := own.T[i] + min(own.interval(i, s.windowOf(rank, i)), LongestDelay)
+			if last := min(until, due-1); last >= from {
+				list = append(list, Ending{Rank: rank, Since: own.T[i], T: own.T[i], Last: last, Until: until})
 			}
 		}
 	}
@@ -130,15 +149,15 @@ func (s series) hasValueIn(times span) bool {
 	return false
 }
 
-// endReplaced gives series i a stale marker at the Since of each of its Endings that has been replaced.
+// endReplaced gives series i a stale marker wherever one of its Endings has been replaced.
 func (c *Chooser) endReplaced(runs []Run, i int, streams []Stream) []Run {
 	if c.Replaced == nil {
 		return runs
 	}
 	for _, e := range c.family[i].endings(c.from) {
-		if c.Replaced(i, e) {
+		if t, replaced := c.Replaced(i, e); replaced && t >= c.from {
 			at := c.family[i][e.Rank].after(e.T) - 1
-			runs = insertMarker(runs, streams, Run{Stream: e.Rank, From: at, To: at + 1, Delay: e.Since - e.T}, true)
+			runs = insertMarker(runs, streams, Run{Stream: e.Rank, From: at, To: at + 1, Delay: t - e.T}, true)
 		}
 	}
 	return runs

@@ -85,7 +85,13 @@ type pick struct {
 // shown returns the picks of each series within a span, and requires that they ascend strictly.
 func (h *hostile) shown(t *testing.T, family [][]Stream, within span) [][]pick {
 	picks := make([][]pick, len(family))
-	c := Chooser{Replaced: func(_ int, e Ending) bool { return h.replaces && (e.Since+e.T)%7 < 4 }}
+	c := Chooser{Replaced: func(_ int, e Ending) (int64, bool) {
+		at := e.Since
+		if e.T%3 == 0 {
+			at = (e.Since + e.Last) / 2
+		}
+		return at, h.replaces && (e.Since+e.T)%7 < 4
+	}}
 	for i, runs := range c.Choose(family, h.zeroFails) {
 		last := int64(-never)
 		for _, run := range runs {

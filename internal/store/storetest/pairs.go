@@ -234,8 +234,13 @@ func chooseFamily(shown map[string][]Sample, family map[string]map[string][]Samp
 		streams[i], lset = streamsOf(family[name], replicas)
 	}
 	shared, _ := dedup.KinOf(lset)
-	chooser := dedup.Chooser{Replaced: func(_ int, e dedup.Ending) bool {
-		return slices.ContainsFunc(kin[shared.String()], func(other []dedup.Stream) bool { return dedup.Replaces(other, e) })
+	chooser := dedup.Chooser{Replaced: func(_ int, e dedup.Ending) (first int64, replaced bool) {
+		for _, other := range kin[shared.String()] {
+			if at, ok := dedup.Replaces(other, e); ok && (!replaced || at < first) {
+				first, replaced = at, true
+			}
+		}
+		return first, replaced
 	}}
 	for i, runs := range chooser.Choose(streams, dedup.ZeroFails(lset.Get("__name__"))) {
 		for _, run := range runs {
