@@ -39,34 +39,62 @@ func (c *claimant) guessEnd(slot uint32, t int64) {
 }
 
 // guessVersionsEnd ends the series of a scope's other version if it has been silent since the claim's process began, or has
-// missed an export. In the first case no query need find it yet, since its last exports may be on their way.
+// missed an export. If that version is the later one, it ends the claim's own series.
 func (c *claimant) guessVersionsEnd(slot uint32, began int64) batch.Cause {
 	if c.IsOld() {
 		return c.guessOldVersionsEnd(slot, began)
 	}
-	s := c.sh.live.at(slot)
-	from := c.t - 3*maxSilence.Milliseconds()
-	times := c.sh.readUnderLock(s, s.key, from, c.t+maxSilence.Milliseconds()).T
-	last := from
-	if len(times) > 0 {
-		last = times[len(times)-1]
+	times := c.timesOf(slot, c.t-3*maxSilence.Milliseconds(), c.t+maxSilence.Milliseconds())
+	if len(times) == 0 {
+		return batch.Found // Its exports may be on their way.
 	}
+	last := times[len(times)-1]
 	overdue := max(last, began) + exportInterval(times)*3/2
 	switch {
-	case last >= c.t || len(c.sh.standingGuesses(s.key, last+1, c.t)) > 0:
+	case times[0] > c.t+longestExport:
+		c.guessOwnEnd(slot)
+	case last >= c.t || len(c.sh.standingGuesses(c.sh.live.at(slot).key, last+1, c.t)) > 0:
 	case last < began:
-		c.putGuess(slot, dedup.Ended, min(c.t, overdue))
+		c.guessEnd(slot, c.firstExport(began, min(c.t, overdue)))
 	case overdue <= c.t:
 		c.guessEnd(slot, overdue)
 	}
 	return batch.Found
 }
 
+// guessOwnEnd ends the claim's series at the first sample of another version, if it has been silent since that one's process began.
+func (c *claimant) guessOwnEnd(successor uint32) {
+	own, isLive := c.sh.live.find(segment.KeyOf(c.claim.Labels))
+	if !isLive || !c.sh.writers.has(successor) {
+		return
+	}
+	began, first, found := c.sh.writers[successor].FirstAfter(c.t)
+	if found && len(c.timesOf(own, began, first+maxSilence.Milliseconds())) == 0 {
+		c.guessEnd(own, first)
+	}
+}
+
+// firstExport returns the time of the first sample in [mint, maxt] of the claim's series, or else maxt.
+func (c *claimant) firstExport(mint, maxt int64) int64 {
+	if own, isLive := c.sh.live.find(segment.KeyOf(c.claim.Labels)); isLive {
+		if times := c.timesOf(own, mint, maxt); len(times) > 0 {
+			return times[0]
+		}
+	}
+	return maxt
+}
+
+// timesOf returns the times of a live series' samples in [mint, maxt].
+func (c *claimant) timesOf(slot uint32, mint, maxt int64) []int64 {
+	s := c.sh.live.at(slot)
+	return c.sh.readUnderLock(s, s.key, mint, maxt).T
+}
+
 // exportInterval returns the longer of the last two gaps, since a process exports once more as it stops.
 func exportInterval(times []int64) int64 {
 	n := len(times)
 	switch n {
-	case 0, 1:
+	case 1:
 		return usualExportInterval
 	case 2:
 		return times[1] - times[0]
@@ -121,8 +149,7 @@ func (c *claimant) refutes(g guess) bool {
 func (c *claimant) timesBefore(g guess) []int64 {
 	times, known := c.beforeGuess[g]
 	if !known {
-		s := c.sh.live.at(g.slot)
-		times = c.sh.readUnderLock(s, s.key, g.t-longestExportInterval, g.t).T
+		times = c.timesOf(g.slot, g.t-longestExportInterval, g.t)
 		times = slices.Clone(times[max(len(times)-2, 0):])
 		if c.beforeGuess == nil {
 			c.beforeGuess = map[guess][]int64{}

@@ -73,6 +73,17 @@ func (s *Series) lifeOf(c *batch.Claim) *life {
 	return nil
 }
 
+// FirstAfter returns when the earliest process that began after t did so, and the time of its first sample.
+func (s *Series) FirstAfter(t int64) (began, first int64, found bool) {
+	for _, l := range s.lives {
+		isAfter := millis(l.start) > t && l.first > t
+		if isAfter && (!found || l.first < first) {
+			began, first, found = millis(l.start), l.first, true
+		}
+	}
+	return began, first, found
+}
+
 // extend records a sample that has been stored, and returns its writer's life. own is nil for a new writer.
 func (s *Series) extend(own *life, c *batch.Claim, p Point) *life {
 	if own == nil {

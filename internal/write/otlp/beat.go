@@ -198,9 +198,10 @@ func (b beat) endsWithFailureBefore(t int64, other beat) bool {
 		_, _, onBeat := scrapesIn(t-failed, interval)
 		return onBeat && failed-other[before-1].T > interval/2
 	}
-	if len(b) == 1 {
-		return before == 0 || other[0].T < failed
+	if len(b) == 1 { // After a success, the target's own failure would have come with stale markers, and so have its name.
+		return before == 0
 	}
-	_, _, onBeat := scrapesIn(t-failed, b.near(t).interval())
-	return onBeat
+	interval := b.near(t).interval()
+	_, _, onBeat := scrapesIn(t-failed, interval)
+	return onBeat && (before == 0 || failed-other[0].T > interval/2)
 }

@@ -125,6 +125,19 @@ func TestATargetThatStartsAfterItsCollectorHasOneUp(t *testing.T) {
 	}
 }
 
+func TestANewTargetsSecondScrapeEndsNoOthersFailure(t *testing.T) {
+	for _, offset := range []float64{1, 5, 8} {
+		r := newReadingRig(t)
+		healthy, down := sidecar{target: "host.name=a"}, sidecar{target: "host.name=b", offset: offset}
+		r.send(healthy.scrape(0, true)...)
+		for i := range 5 {
+			r.send(down.scrape(i, false)...)
+			r.send(healthy.scrape(i+1, true)...)
+			require.Equal(t, []float64{0, 1}, r.latest("up"), "offset %v, scrape %d", offset, i)
+		}
+	}
+}
+
 func TestATargetKeepsItsUpThroughAReboot(t *testing.T) {
 	for _, missed := range []int{1, 12, 85} {
 		r := newReadingRig(t)

@@ -3,13 +3,18 @@ package otlp
 import (
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/pmetric"
+
+	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/store/storetest"
 )
 
 const withID = "service.name=api service.instance.id=i telemetry.sdk.name=go"
@@ -161,6 +166,41 @@ func TestAnUpgradeCountsOnceIfItsFirstExportsAreOvertaken(t *testing.T) {
 			require.Len(t, r.shownAt("m", upgrade(minute).at), 1, "seed %d, minute %d", seed, minute)
 		}
 	}
+}
+
+func TestAnUpgradeCountsOnceIfAllOldExportsComeLate(t *testing.T) {
+	for seed := range uint64(20) {
+		r, rng := newRig(t), rand.New(rand.NewPCG(seed, 5))
+		newer := 1 + rng.IntN(8)
+		for _, i := range rng.Perm(newer) {
+			r.send(upgrade(5 + i))
+		}
+		for _, minute := range rng.Perm(5) {
+			r.send(upgrade(minute))
+		}
+		for at := upgrade(0).at; at <= upgrade(4+newer).at; at += 10 {
+			require.Len(t, r.shownAt("m", at), 1, "seed %d, second %v", seed, at)
+		}
+	}
+}
+
+func TestAGuessBringsNoDeletedVersionBack(t *testing.T) {
+	r := newRig(t)
+	for minute := range 7 {
+		r.send(upgrade(minute))
+	}
+	old := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, batch.ScopeVersionLabel, "1")}
+	deletion := batch.Deletion{MinT: math.MinInt64, MaxT: math.MaxInt64, Selectors: [][]*labels.Matcher{old}}
+	r.each(func(sh *storetest.Shard) { sh.Entry(deletion.Append(nil)) })
+	r.send(upgrade(7))
+	require.NotContains(t, r.versions("m"), "1")
+}
+
+func TestAVersionThatHasLeftAnswersGetsNoGuess(t *testing.T) {
+	r := newRig(t)
+	r.send(upgrade(0))
+	r.send(upgrade(14))
+	require.Len(t, r.versions("m")["1"], 1)
 }
 
 func TestAnUpgradeCountsOnceAtTimesThatOnlyTheBucketHas(t *testing.T) {
