@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -96,15 +97,17 @@ func asDiskError(err error) error {
 
 func (sh *Shard) removalOf(d *batch.Deletion) (*segment.Removal, error) {
 	r := &segment.Removal{Range: segment.Range{MinT: d.MinT, MaxT: d.MaxT}}
-	var all []segment.Key
 	isKept := sh.keptForOthers(sh.Moves())
-	picks := func(s *Series) bool { return !d.OnlyKept || isKept(s.Labels()) }
+	found, paired := map[segment.Key]bool{}, map[segment.Key]bool{} // Hundreds of selectors may overlap.
+	picks := func(s *Series) bool { return !found[s.key] && (!d.OnlyKept || isKept(s.Labels())) }
 	for _, ms := range d.Selectors {
 		stored, err := keysWhere(sh.Selection(ms, d.MinT, d.MaxT), picks)
 		if err != nil {
 			return nil, err
 		}
-		all = append(all, stored...)
+		for _, k := range stored {
+			found[k] = true
+		}
 		if d.OnlyKept { // No such series is live.
 			continue
 		}
@@ -112,9 +115,12 @@ func (sh *Shard) removalOf(d *batch.Deletion) (*segment.Removal, error) {
 		if err != nil {
 			return nil, err
 		}
-		r.Keys = append(r.Keys, held...)
+		for _, k := range held {
+			paired[k] = true
+		}
 	}
-	return r, sh.addSeries(r, all)
+	r.Keys = slices.Collect(maps.Keys(paired))
+	return r, sh.addSeries(r, slices.Collect(maps.Keys(found)))
 }
 
 // addSeries completes a removal with all the keys of some series.
