@@ -3,9 +3,11 @@ package operate
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
@@ -61,4 +63,11 @@ func errorIf(broken bool, text string) error {
 		return errors.New(text)
 	}
 	return nil
+}
+
+func TestKnownATenantsOwnLoadsOfHistoryPassItsQuota(t *testing.T) {
+	rig.Parallel(t)
+	shop := shopWithQuota(t, "--series", "10")
+	reply := shop.Send(http.MethodPost, "/api/v1/write?history=true", teamScrape(0, time.Now()), "Content-Type", "application/x-protobuf", "Content-Encoding", "snappy")
+	knownbug.Open(t, "history-passes-the-quota", errorIf(reply.Code == http.StatusNoContent, "2,000 present series got in under a quota of 10"))
 }

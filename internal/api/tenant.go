@@ -66,6 +66,15 @@ func (g *guard) admit(r *http.Request, scope Scope, serves audience) (*http.Requ
 	return r, nil
 }
 
+// isAdminOfItsTenants takes a write that admit has passed.
+func (g *guard) isAdminOfItsTenants(r *http.Request) bool {
+	names, _ := namedTenants(r.Header)
+	if names == nil {
+		names, _ = g.authorize(r, Write)
+	}
+	return g.isAdminOf(r, names)
+}
+
 // isAdminOf takes no names for a request that is bound to none.
 func (g *guard) isAdminOf(r *http.Request, names []string) bool {
 	boundTo, refused := g.authorize(r, Admin)

@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/tenant"
+	"harborline.example/tidemark/internal/write/route"
+	"harborline.example/tidemark/internal/write/routetest"
 )
 
 func TestWhichTenantARequestGets(t *testing.T) {
@@ -83,5 +85,25 @@ func TestATenantsNameWaitsForTheCluster(t *testing.T) {
 		w := httptest.NewRecorder()
 		s.ServeHTTP(w, r)
 		require.Equal(t, want, w.Code)
+	}
+}
+
+func TestOnlyAnAdminsWriteMayBeHistory(t *testing.T) {
+	keys, err := ParseTokens("write sender shop\nwrite anyones\nadmin team shop\nadmin operator\nwrite mixed shop\nadmin mixed billing")
+	require.NoError(t, err)
+	s, _ := newServer(Config{
+		Writer: routetest.New(3).Writer(t, route.Config{}), Grants: keys.Grants,
+		DefaultTenant: func(context.Context) (string, error) { return "ops", nil },
+	})
+	write := func(token, query string) int {
+		r, w := httptest.NewRequest(http.MethodPost, "/api/v1/write"+query, strings.NewReader("\x00")), httptest.NewRecorder()
+		r.Header.Set("Authorization", "Bearer "+token)
+		r.Header.Set(TenantHeader, "shop")
+		s.ServeHTTP(w, r)
+		return w.Code
+	}
+	for token, want := range map[string]int{"sender": 403, "anyones": 403, "mixed": 403, "team": 204, "operator": 204} {
+		require.Equal(t, http.StatusNoContent, write(token, ""), token)
+		require.Equal(t, want, write(token, "?history=true"), token)
 	}
 }
