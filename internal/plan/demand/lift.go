@@ -72,10 +72,11 @@ func (t *Table) template(o Observation, w plan.Window, now int64) *template {
 		}
 	}
 	w.Phase = 0
-	key := string(w.Append([]byte(o.Leaf.Lift(names).Key())))
+	text := w.Append([]byte(o.Leaf.Lift(names).Key()))
 	for _, name := range o.Leaf.Grouping { // lifting hides which labels the query itself groups by
-		key += "\x00" + name
+		text = append(append(text, 0), name...)
 	}
+	key := string(text)
 	tm, ok := t.templates.Get(key)
 	if !ok || now-tm.born > templateLife || (tm.lifted != nil && t.forbids(tm.lifted)) {
 		tm = &template{first: o.Leaf, window: w, born: now, variants: map[uint64]struct{}{}}
