@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -179,4 +180,16 @@ func TestKnownASeriesThatIsBackCountsThroughItsGap(t *testing.T) {
 		broken = fmt.Errorf("%d series count at a time that had none", n)
 	}
 	knownbug.Open(t, "series-count-through-their-gaps", broken)
+}
+
+func TestKnownALateSeriesIgnoresThoseThatBeganSince(t *testing.T) {
+	sh, now := storetest.New(t), time.Now()
+	sh.AppendAll(ofTenant(t, "a", "__name__", "g"), []int64{now.UnixMilli()}, []float64{1})
+	var sizes []store.MetricSize
+	sh.Weigh(func(s store.Scale) { sizes = slices.Collect(s.Metrics("a", now.UnixMilli()-32_000, now)) })
+	var broken error
+	if sizes[0].Active == 0 {
+		broken = errors.New("a running series leaves its room to one that is 32 s late")
+	}
+	knownbug.Open(t, "late-series-pass-the-quota", broken)
 }

@@ -19,7 +19,7 @@ const (
 	// A count fails after countTimeout. No claim then waits for another for retryAfter.
 	countTimeout, retryAfter = 3 * time.Second, 2 * time.Second
 	// A backlog's requests overtake each other, by up to the minute for which vmagent backs off. So a tenant that reaches its quota
-	// during one waits overtakenFor, for the ends of other series. It then counts as over until it has lacked no room for staysOver.
+	// during one waits overtakenFor, for the ends of other series. It then counts as over until nothing has been refused for staysOver.
 	overtakenFor, staysOver = 70 * time.Second, 5 * time.Minute
 )
 
@@ -37,8 +37,10 @@ type ledger struct {
 	uncounted map[Key]time.Time // when each was admitted
 	// landed is the admitted series that a recent count has found. A claim may have looked for them just before they were live.
 	landed map[Key]time.Time
-	// When a claim first found no room, and when last.
-	fullSince, lastFull time.Time
+
+	overAt     time.Time // of the last refusal for good
+	waiting    Key       // began the wait for overtaken requests, which ends when it gets in
+	waitsSince time.Time
 }
 
 // Judge admits what fits of a claim. It refuses the rest for good only by a count that began after the claim had arrived, which
@@ -64,7 +66,11 @@ func (s *Series) Judge(ctx context.Context, c Claim, term uint64) Verdict {
 	if len(refused) == 0 {
 		return Verdict{}
 	}
-	return Verdict{Refused: refused, ForNow: !c.New || !fresh || l.fitsWithoutOthers(c) || l.mayHaveOvertaken(c)}
+	forNow := !c.New || c.Trial || !fresh || l.fitsWithoutOthers(c) || l.awaitsOvertaken(c, refused[0])
+	if !forNow {
+		l.overAt = time.Now()
+	}
+	return Verdict{Refused: refused, ForNow: forNow}
 }
 
 // suits reports whether the last count is of a claim's time. The claims of a backlog that has proved to be over the quota share
@@ -73,19 +79,15 @@ func (l *ledger) suits(c Claim) bool {
 	return l.of == c.At || (c.At != 0 && l.wasOverWithin(minCountAge))
 }
 
-// mayHaveOvertaken notes a claim that has found no room.
-func (l *ledger) mayHaveOvertaken(c Claim) bool {
-	now := time.Now()
-	switch {
-	case c.At == 0 && !l.counted.HasBacklog:
-		l.fullSince = now.Add(-overtakenFor)
-	case c.Computed:
+// awaitsOvertaken takes a claim that has found no room for a series, and begins a wait if none is under way.
+func (l *ledger) awaitsOvertaken(c Claim, refused Key) bool {
+	if c.Computed || (c.At == 0 && !l.counted.HasBacklog) || l.wasOverWithin(staysOver) {
 		return false
-	case now.Sub(l.lastFull) > staysOver:
-		l.fullSince = now
 	}
-	l.lastFull = now
-	return now.Sub(l.fullSince) < overtakenFor
+	if time.Since(l.waitsSince) > staysOver {
+		l.waiting, l.waitsSince = refused, time.Now()
+	}
+	return time.Since(l.waitsSince) < overtakenFor
 }
 
 // unknown returns the keys that the ledger has not admitted lately.
@@ -141,9 +143,7 @@ func (l *ledger) fitsWithoutOthers(c Claim) bool {
 	return own < room
 }
 
-func (l *ledger) wasOverWithin(d time.Duration) bool {
-	return l.lastFull.Sub(l.fullSince) >= overtakenFor && time.Since(l.lastFull) < d
-}
+func (l *ledger) wasOverWithin(d time.Duration) bool { return time.Since(l.overAt) < d }
 
 func (l *ledger) isOutdated(term uint64) bool {
 	age := time.Since(l.countedAt)
@@ -206,6 +206,9 @@ func (l *ledger) admit(c Claim) (refused []Key) {
 	for _, k := range keys {
 		if l.has(k) || l.room(c) > 0 {
 			l.uncounted[k] = now
+			if k == l.waiting {
+				l.waitsSince = time.Time{}
+			}
 		} else {
 			refused = append(refused, k)
 		}

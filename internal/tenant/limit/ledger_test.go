@@ -124,3 +124,32 @@ func TestABacklogThatIsOverTheQuotaSharesItsCounts(t *testing.T) {
 		require.LessOrEqual(t, c.counts-before, 2)
 	})
 }
+
+func TestEachRolloutOfABacklogHasItsOwnWait(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newShards()
+		require.Zero(t, c.write(t, 10, 0, 10))
+		for i := range 5 {
+			require.True(t, c.try(t, 10, 10+i, 1, 1).ForNow)
+			time.Sleep(overtakenFor / 2)
+			c.ended++
+			require.Zero(t, c.try(t, 10, 10+i, 1, 1))
+		}
+	})
+}
+
+func TestARequestOfManyTimesThatFitsIsJudgedInFewCounts(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newShards()
+		require.Zero(t, c.write(t, 1000, 0, 1000))
+		c.ended = 1000
+		claim, lateAt := Claim{Quota: 1000}, map[Key]int64{}
+		for i := range 500 {
+			claim.Keys = append(claim.Keys, Key{Lo: uint64(1000 + i)})
+			lateAt[claim.Keys[i]] = int64(1 + i)
+		}
+		before := c.counts
+		require.Zero(t, c.home.Refuse(t.Context(), claim, lateAt))
+		require.Less(t, c.counts-before, 5)
+	})
+}

@@ -31,6 +31,8 @@ type Claim struct {
 	New bool `json:"new"`
 	// At is the time of the series' first samples if those are late, and otherwise 0.
 	At int64 `json:"at,omitempty"`
+	// A Trial also has series of later times. It takes what room there is, and nothing is refused for good.
+	Trial bool `json:"trial,omitempty"`
 	// Computed series, as of a backfill, have no sender that could wait for others to retire.
 	Computed bool  `json:"computed,omitempty"`
 	Keys     []Key `json:"-"`
@@ -84,7 +86,13 @@ func (s *Series) Refuse(ctx context.Context, c Claim, lateAt map[Key]int64) (ver
 	rest := slices.DeleteFunc(slices.Clone(doubtful), func(k Key) bool { return isLive[k] })
 	timeOf := func(k Key) int64 { return cmp.Or(lateAt[k], math.MaxInt64) }
 	slices.SortStableFunc(rest, func(a, b Key) int { return cmp.Compare(timeOf(a), timeOf(b)) })
-	// Each time takes a count. So while the tenant proves to be over its quota, ever longer spans are judged as one.
+	// Each time takes a count. So all that are late first try the earliest.
+	if n := sort.Search(len(rest), func(i int) bool { return lateAt[rest[i]] == 0 }); n > 0 && lateAt[rest[0]] != lateAt[rest[n-1]] {
+		trial := c
+		trial.New, trial.Trial, trial.At, trial.Keys = true, true, lateAt[rest[0]], rest[:n]
+		rest = slices.Concat(s.Cluster.AskHome(ctx, trial).Refused, rest[n:])
+	}
+	// And while the tenant proves to be over its quota, ever longer spans are judged as one.
 	for span := int64(0); len(rest) > 0; {
 		n := sort.Search(len(rest), func(i int) bool { return timeOf(rest[i])-span > timeOf(rest[0]) })
 		c.New, c.At, c.Keys, rest = true, lateAt[rest[0]], rest[:n], rest[n:]
