@@ -24,12 +24,24 @@ const (
 // casts its shadow and some series that the alert depends on lack their samples.
 //
 // For example, after two minutes with no writes `rate(errors[1m]) > 5` is empty. That says nothing about the errors.
-func (e *Evaluator) ExcuseOutages(ctx context.Context, r *ruleset.Rule, index ruleset.Index, uptime schedule.Uptime, now int64) Excuse {
+//
+// A probe that is refused excuses every alert, so that a rule goes on without the shards that only the probe needs. confirm fails if
+// the rule's own query is refused too by then. The task must then be repeated, as if that fault had come a moment sooner.
+func (e *Evaluator) ExcuseOutages(ctx context.Context, r *ruleset.Rule, index ruleset.Index, uptime schedule.Uptime, now int64) (_ Excuse, confirm func() error) {
 	var (
 		probedAt int64
 		lacking  *lackingSeries
 		err      error
 	)
+	confirm = func() error {
+		if !Transient(err) {
+			return nil
+		}
+		if _, own := e.Query(ctx, Instant(r.Group, r.Query, probedAt-r.Group.Offset)); Transient(own) {
+			return own
+		}
+		return nil
+	}
 	return func(a alert.Alert, at int64) bool {
 		queried := at - r.Group.Offset
 		outage, ok := uptime.Shadow(queried, now)
@@ -41,7 +53,7 @@ func (e *Evaluator) ExcuseOutages(ctx context.Context, r *ruleset.Rule, index ru
 			lacking, err = e.findLacking(ctx, r, index, outage, queried)
 		}
 		return err != nil || lacking.bearOn(a)
-	}
+	}, confirm
 }
 
 // lackingSeries are the series that lack samples at one time of a rule.

@@ -78,6 +78,26 @@ func TestRandomFaultsLeaveTheSameIfStatesAreSavedInParts(t *testing.T) {
 	})
 }
 
+// The alert's condition ends at 150 s, in the shadow of the first outage.
+func TestAnOutageThatBeginsWithinAnEvaluationProlongsNoAlert(t *testing.T) {
+	scenario(t, "", func(t *testing.T, g *gateway) {
+		g.load("groups:" + fmt.Sprintf(wavyGroup, 0))
+		time.Sleep(115 * time.Second)
+		g.inflict(faults{nodesDown: true}, 18*time.Second)
+		g.heal(15 * time.Second)
+		g.inflict(faults{downFrom: " unless "}, 10*time.Second)
+		f, _ := g.awake()
+		require.True(t, f.nodesDown)
+		g.heal(time.Minute)
+		rule, state := g.rule("Wave0")
+		want, firings := g.undisturbed(rule, state.Done)
+		for series, points := range want {
+			require.Equal(t, points, g.samples(series), series)
+		}
+		checkNotices(t, g.notices(rule.Name), firings)
+	})
+}
+
 func runFaults(w *world, r *rand.Rand) {
 	t := w.t
 	const groups = 4

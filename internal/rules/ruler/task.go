@@ -134,8 +134,11 @@ func (r *round) evaluateAlerts(ctx context.Context, t *task) {
 	t.first.Reserve = func(bytes int64) bool { return r.alerts.reserve(r.account, t.Rule.ID, bytes) }
 	t.first.Lingering = t.state.Lingering
 	t.first.EndsCleared = r.cfg.Cluster.Level() < level.Mended
-	excuse := r.cfg.ExcuseOutages(ctx, t.first.Rule, r.index(), r.uptime, r.now)
+	excuse, confirm := r.cfg.ExcuseOutages(ctx, t.first.Rule, r.index(), r.uptime, r.now)
 	res, err := r.cfg.Alert(ctx, t.first, t.state.Alerts, excuse)
+	if err == nil {
+		err = confirm()
+	}
 	t.err = err
 	t.tally = res.Tally
 	t.output = outputOf(t.state.Unwritten)

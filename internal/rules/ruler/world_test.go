@@ -57,6 +57,7 @@ type faults struct {
 	otherShardDown                                        bool   // one that holds nothing of the rules
 	refused, slow                                         string // queries with this text are refused, or take 40 s a step
 	tooLarge                                              string // queries with this text fail for good
+	downFrom                                              string // the nodes go down just before a query with this text
 
 	writeWaitsSince time.Time // a sender's, which no probe has noticed yet
 }
@@ -296,6 +297,7 @@ func (g *gateway) ProbeAllShards(time.Time) error {
 
 func (g *gateway) query(ctx context.Context, q eval.Query) (result parser.Value, _ error) {
 	grid := leaf.Grid{Start: q.Start, Step: q.Step, N: int((q.End-q.Start)/max(q.Step, 1)) + 1}
+	g.locked(func() { g.nodesDown = g.nodesDown || (g.downFrom != "" && strings.Contains(q.Text, g.downFrom)) })
 	err := g.call(func(f faults) (err error) {
 		if g.Hampered(ctx) || (f.refused != "" && strings.Contains(q.Text, f.refused)) {
 			return errDown
