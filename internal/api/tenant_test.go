@@ -107,3 +107,12 @@ func TestOnlyAnAdminsWriteMayBeHistory(t *testing.T) {
 		require.Equal(t, want, write(token, "?history=true"), token)
 	}
 }
+
+func TestAHeadersClaimToBeARuleIsOnlyAClientsWord(t *testing.T) {
+	s, e := newServer(Config{})
+	r := httptest.NewRequest(http.MethodGet, "/api/v1/query?query=up", nil)
+	r.Header.Set("FromAlert", "true")
+	s.ServeHTTP(httptest.NewRecorder(), r)
+	require.True(t, e.request.Rule)
+	require.True(t, e.request.OfClient)
+}

@@ -195,11 +195,13 @@ func TestAGatewayNamesASuspectForAWhile(t *testing.T) {
 
 func TestTwinsWithOneStartAreSuspectedAtAnyInterval(t *testing.T) {
 	for _, interval := range []float64{60, 600, 3600} {
-		r := newRig(t)
-		for at := interval; at < 8*interval; at += interval {
-			r.send(reading{with(withID), "", "m", isSum, nil, 1, at, 9 * at})
-			r.send(reading{with(withID), "", "m", isSum, nil, 1, at + 20, at})
+		for _, apart := range []float64{20, interval / 3} {
+			r := newRig(t)
+			for at := interval; at < 8*interval; at += interval {
+				r.send(reading{with(withID), "", "m", isSum, nil, 1, at, 9 * at})
+				r.send(reading{with(withID), "", "m", isSum, nil, 1, at + apart, at})
+			}
+			require.True(t, r.warns("m_total"), "every %g s, %g s apart", interval, apart)
 		}
-		require.True(t, r.warns("m_total"), interval)
 	}
 }
