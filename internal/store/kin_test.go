@@ -113,6 +113,27 @@ func TestAValueThatOnlyTheStandbySawIsNotShownBesideTheNext(t *testing.T) {
 	}
 }
 
+// changeAfter returns a pair's scrapes in which a is the first to see a change, just after a fault.
+func changeAfter(fault string) []storetest.Sample {
+	return byTime(versions("a", 0, "111111111"+fault+"222"), versions("b", 9, "1111111111222"))
+}
+
+func TestAChangeJustAfterAFaultLeavesOneSeriesInHistory(t *testing.T) {
+	for _, fault := range []string{"!", "R"} {
+		sh := storetest.New(t)
+		for _, s := range changeAfter(fault) {
+			sh.Send(storetest.Request{Samples: []storetest.Sample{s}})
+		}
+		require.NoError(t, checkOneSeries(t, sh, 1e9, 1e9+190_000), fault)
+	}
+}
+
+func TestKnownAChangeJustAfterAFaultShowsBothSeriesUntilTheOthersScrape(t *testing.T) {
+	for _, fault := range []string{"!", "R"} {
+		knownbug.Open(t, "pair-failure-then-change-shows-both", playScrapes(t, storetest.New(t), changeAfter(fault)))
+	}
+}
+
 func TestKnownALabelThatChangesTwiceInAnIntervalShowsTwoSeries(t *testing.T) {
 	for _, seen := range [][2]string{{"11133", "11233"}, {"11111", "11211"}, {"11211", "11111"}} {
 		knownbug.Open(t, "pair-label-change-breaks-joins", playScrapes(t, storetest.New(t), byTime(versions("a", 0, seen[0]), versions("b", 7, seen[1]))))

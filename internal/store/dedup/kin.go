@@ -9,10 +9,11 @@ import (
 )
 
 // When a label changes, one scrape ends a series and begins another. The old series alone cannot tell that from a failed scrape, so
-// the Chooser asks its caller about the series' kin. Two things then keep the old series from showing beside the new one:
+// the Chooser asks its caller about the series' kin. Three things then keep the old series from showing beside the new one:
 //
 //   - A stale marker that is waiting for another replica is also shown where the new series is first shown.
 //   - A series that lasted for one scrape of a standby, between two of a better replica, has a stale marker in place of its sample.
+//   - If a better replica begins the new series with no marker, as after a failed scrape, the standby's marker is shown there too.
 
 // KinReach is how long before a value an earlier one keeps it from being a beginning.
 const KinReach = sampleReach
@@ -31,7 +32,7 @@ func KinOf(lset labels.Labels) (kin labels.Labels, ok bool) {
 }
 
 // An Ending is a replica's stale marker at T. What is shown in [Since, Last] depends on whether a series of the kin Replaces it.
-// Since is T if the marker is waiting. Otherwise Since and Last are the time of the only value before the marker.
+// Since is T if the marker is waiting. Otherwise that range is the gap before the marker, or the time of the only value before it.
 type Ending struct {
 	Rank           int
 	Since, T, Last int64
@@ -40,7 +41,7 @@ type Ending struct {
 }
 
 // Replaces reports whether a series begins in the scrape of an Ending, and when it takes the old one's place.
-// If the Ending is about a value, a better replica must have begun the series after that value too.
+// Unless the marker is waiting, a better replica must have begun the series after Since too.
 // streams has only named replicas, and e.Rank is an index into it.
 func Replaces(streams []Stream, e Ending) (at int64, ok bool) {
 	if _, begins := streams[e.Rank].beginningIn(span{e.T, e.T}); !begins {
@@ -53,7 +54,7 @@ func Replaces(streams []Stream, e Ending) (at int64, ok bool) {
 			return began, began <= e.Last
 		}
 		if begins {
-			return e.Since, true
+			return min(began, e.Last), true
 		}
 	}
 	return e.Since, isWaiting
@@ -91,8 +92,12 @@ func (s series) endings(from int64) (list []Ending) {
 			if own.T[i] < from {
 				continue
 			}
-			if s.isBrief(rank, i-1) && own.T[i-1] >= from {
+			isBrief := s.isBrief(rank, i-1)
+			switch {
+			case isBrief && own.T[i-1] >= from:
 				list = append(list, Ending{Rank: rank, Since: own.T[i-1], T: own.T[i], Last: own.T[i-1], Until: own.T[i]})
+			case !isBrief && own.T[i] > from && s.endsAlone(rank, i):
+				list = append(list, Ending{Rank: rank, Since: own.T[i-1] + 1, T: own.T[i], Last: own.T[i] - 1, Until: own.T[i]})
 			}
 		}
 	}
@@ -134,6 +139,17 @@ func (s series) isBrief(rank, i int) bool {
 		}
 	}
 	return true
+}
+
+// endsAlone reports whether the stale marker i follows a value, and the better streams have had the series only before that.
+func (s series) endsAlone(rank, i int) bool {
+	own := &s[rank]
+	recent := span{own.T[i] - LongestDelay, own.T[i]}.within(s.windowOf(rank, i))
+	if !own.isValue(i-1, recent) || own.gapBefore(i) == 1 {
+		return false
+	}
+	last := s[:rank].clock(recent)
+	return recent.from <= last && last <= own.T[i-1]
 }
 
 func (tr *track) isValue(i int, window span) bool { return tr.has(i, window) && tr.kinds[i] != marker }
