@@ -29,13 +29,16 @@ func isTorn(rest []byte, offset int) bool {
 	return true
 }
 
-// hasPadding reports whether a zero stands in the place of a header, in the beginning of a page.
-func hasPadding(page []byte) bool {
+// paddingOf returns how many bytes the beginning of a page has from where a zero stands in the place of a header.
+func paddingOf(page []byte) int {
 	for len(page) > fragmentHeader && page[0] != 0 {
 		size := fragmentHeader + int(binary.BigEndian.Uint16(page[1:]))
 		page = page[min(size, len(page)):]
 	}
-	return len(page) > 0 && page[0] == 0
+	if len(page) > 0 && page[0] != 0 {
+		return 0
+	}
+	return len(page)
 }
 
 // isWhole reports whether a fragment's checksum fits some other length than its own.

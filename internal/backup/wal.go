@@ -31,8 +31,7 @@ func copyLogs(scratch, dir string) (found bool, _ error) {
 			return false, err
 		}
 		if segment, err := checkLog(scratch, name); err != nil {
-			return false, fmt.Errorf("%s is damaged: %w. Starting Prometheus on a copy of the folder cuts the log off there, and the rest can be imported",
-				filepath.Join(dir, segment), err)
+			return false, fmt.Errorf("%s is damaged: %w. %s, and the rest can be imported", filepath.Join(dir, segment), err, remedyFor(err))
 		}
 		found = true
 		if name == "wbl" {
@@ -45,6 +44,18 @@ func copyLogs(scratch, dir string) (found bool, _ error) {
 		return false, nil
 	}
 	return true, copyChunks(scratch, dir)
+}
+
+// zeroedEndError is zeros from an offset on, where records may have been. Prometheus takes them for padding, and repairs nothing.
+type zeroedEndError struct{ offset int64 }
+
+func (zeroedEndError) Error() string { return "its end has been zeroed" }
+
+func remedyFor(damage error) string {
+	if zeroed, ok := errors.AsType[zeroedEndError](damage); ok {
+		return fmt.Sprintf("In a copy of the folder, truncate the file to %d bytes", zeroed.offset)
+	}
+	return "Starting Prometheus on a copy of the folder cuts the log off there"
 }
 
 // checkLog returns the first damaged segment of a log under root. The library would cut the log off there, and say nothing.
@@ -77,8 +88,8 @@ func refuseZeroedPages(segment io.ReaderAt) error {
 		switch {
 		case err != nil && !errors.Is(err, io.EOF):
 			return err
-		case n < logPage && hasPadding(page[:n]):
-			return errors.New("its end has been zeroed")
+		case n < logPage && paddingOf(page[:n]) > 0:
+			return zeroedEndError{offset + int64(n-paddingOf(page[:n]))}
 		case n < logPage:
 			return nil
 		case page[0] == 0:
