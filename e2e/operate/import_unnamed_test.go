@@ -8,13 +8,17 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"path/filepath"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/backup/lease"
 	"harborline.example/tidemark/internal/knownbug"
 )
 
@@ -88,7 +92,7 @@ func watched(c rig.Client, before func(*http.Request), after func(*http.Response
 	require.NoError(c.T, err)
 	proxy := httptest.NewServer(&httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) {
-			before(r.In)
+			before(r.Out)
 			r.SetURL(gateway)
 		},
 		ModifyResponse: func(r *http.Response) error {
@@ -133,6 +137,55 @@ func TestReplicasLoadedAtOnceWithNoNameCountOnce(t *testing.T) {
 	load(first, 0, "import", unnamedBlock(t, end, second))
 	require.Zero(t, <-code)
 	requireCounts(c.Client, end, 10, 10, 10)
+}
+
+// losingItsLease returns a client whose first write is on its way while another import takes the lease and ends.
+// That write then calls arrives.
+func losingItsLease(c rig.Client, block string, arrives func(*http.Request), after func(*http.Response)) rig.Client {
+	var (
+		holder atomic.Value
+		once   sync.Once
+	)
+	return watched(c, func(r *http.Request) {
+		switch r.URL.Path {
+		case lease.Path + "/take":
+			holder.Store(r.URL.RawQuery)
+		case "/api/v1/write":
+			once.Do(func() {
+				reply, err := http.Post(fmt.Sprint(c.URL, lease.Path, "/release?", holder.Load()), "text/plain", nil)
+				if assert.NoError(c.T, err) {
+					assert.NoError(c.T, reply.Body.Close())
+				}
+				assert.Zero(c.T, c.Run("import", block).Code)
+				arrives(r)
+			})
+		}
+	}, after)
+}
+
+func TestAWriteThatOutlastsItsLeaseIsRefused(t *testing.T) {
+	rig.Parallel(t)
+	c, end := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute)
+	first := losingItsLease(c.Client, unnamedBlock(t, end, 8*second), func(*http.Request) {}, func(*http.Response) {})
+	load(first, 0, "import", unnamedBlock(t, end, second))
+	requireCounts(c.Client, end, 10, 10, 10)
+}
+
+// A write with no holder stands for one whose gateway has stalled after checking the lease. The command gets no reply to it.
+func TestKnownAGatewayThatStallsLetsAWriteOutlastItsLease(t *testing.T) {
+	rig.Parallel(t)
+	c, end := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute)
+	first := losingItsLease(c.Client, unnamedBlock(t, end, 8*second), func(r *http.Request) {
+		r.URL.RawQuery = strings.Replace(r.URL.RawQuery, "holder=", "checked=", 1) + "&stalls"
+	}, func(r *http.Response) {
+		if r.Request.URL.Query().Has("stalls") {
+			<-r.Request.Context().Done()
+		}
+	})
+	out := first.Run("import", unnamedBlock(t, end, second))
+	require.Equal(t, 1, out.Code, out.Err)
+	require.Contains(t, out.Err, "so both now count")
+	knownbug.Open(t, "lost-lease-doubles-in-silence", doubling(c.Client, end))
 }
 
 // The other replica's remote write arrives after the import has chosen its stream.

@@ -59,6 +59,8 @@ type Config struct {
 	Engine Engine
 	// MayWrite refuses the writes of a tenant that is over its rate, before their bodies are read. It may be nil.
 	MayWrite func(context.Context) error
+	// ConfirmLease refuses the write of a load that has lost its lease, after its body is read. It may be nil.
+	ConfirmLease func(ctx context.Context, holder string) error
 	// Running is where queries are listed while they run. By default nobody can see it.
 	Running *running.Table
 	// Ready decides /-/ready. If it is nil, that always passes.

@@ -78,7 +78,7 @@ func (s *Server) remoteWrite(w http.ResponseWriter, r *http.Request) int {
 		ctx, err = s.mayWrite(ctx)
 	}
 	if err == nil {
-		written, err = s.receiver.WriteFrom(ctx, version, remoteBody{r.Body, w}, from)
+		written, err = s.receiver.WriteFrom(ctx, version, remoteBody{s.bodyOf(r, from), w}, from)
 	}
 	if version == remotewrite.V2 {
 		w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(written.Floats))

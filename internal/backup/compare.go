@@ -51,6 +51,8 @@ type overlap struct {
 type finding struct {
 	evidence
 	rival, doubt string
+	// mixed is a series that has rivals, and some of the source's own samples too.
+	mixed string
 }
 
 // comparison is how a source's samples with no replica's name lie among the cluster's.
@@ -236,6 +238,9 @@ func (c *comparison) record(at overlap, series labels.Labels, more evidence, isS
 	f.evidence = f.plus(more)
 	if more.rivals > 0 {
 		f.rival = cmp.Or(f.rival, series.String())
+	}
+	if more.rivals > 0 && isShared {
+		f.mixed = cmp.Or(f.mixed, series.String())
 	}
 	if more.doubts > 0 {
 		f.doubt = cmp.Or(f.doubt, series.String())

@@ -18,7 +18,7 @@ const leasePoll = 250 * time.Millisecond
 var errLeaseTaken = errors.New("another restore or import is running, and this one must be compared with its samples")
 
 // underLease waits for the lease of the job's tenants, and calls do. If an outage lets another load take the lease, it
-// ends that call and begins again.
+// ends that call and begins again. Gateways refuse the writes that were on their way.
 func (l *loader) underLease(ctx context.Context, do func(context.Context) error) error {
 	if l.cluster.Level < level.Mended {
 		return do(ctx)
@@ -39,6 +39,7 @@ func (l *loader) tryUnderLease(ctx context.Context, holder string, do func(conte
 	if err := askForLease(ctx, l.call, lease.Take, holder); err != nil {
 		return err
 	}
+	l.holder = holder
 	held, end := context.WithCancelCause(ctx)
 	var renewing sync.WaitGroup
 	renewing.Go(func() {

@@ -90,6 +90,7 @@ type loader struct {
 	*Job
 	span    Span
 	path    string             // of its writes
+	holder  string             // of its lease, if it has one
 	cluster export.Description // when the load began
 	// isOwnBackup says that it restores a backup of this very cluster.
 	isOwnBackup bool
@@ -254,7 +255,7 @@ func (w *lane) send(marks []mark) error {
 	}
 	w.one = append(w.one, w.encoded[from.encoded:to.encoded]...)
 	divide := func(err error) bool { return len(marks) > 2 && errors.Is(err, route.ErrSeriesLimit) }
-	r, err := w.callUnless(w.ctx, divide, w.path, writeV2, s2.EncodeSnappy(nil, w.one))
+	r, err := w.callUnless(w.ctx, divide, w.path+"&holder="+w.holder, writeV2, s2.EncodeSnappy(nil, w.one))
 	if divide(err) {
 		if err := w.send(marks[:len(marks)/2+1]); err != nil {
 			return err

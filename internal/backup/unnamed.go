@@ -77,15 +77,17 @@ type source func(read func(filler) error) error
 // load stores all that a source has. No other load of its tenants runs between the choice of streams and the last write.
 func (l *loader) load(ctx context.Context, from source) error {
 	began, done, stored := l.result, l.Progress.Done.Load(), l.Progress.Samples.Load()
+	attempts := 0
 	return l.underLease(ctx, func(ctx context.Context) error {
+		attempts++
 		l.result = began
 		l.Progress.Done.Store(done)
 		l.Progress.Samples.Store(stored)
-		return l.chooseAndLoad(ctx, from)
+		return l.chooseAndLoad(ctx, from, attempts > 1)
 	})
 }
 
-func (l *loader) chooseAndLoad(ctx context.Context, from source) error {
+func (l *loader) chooseAndLoad(ctx context.Context, from source, hasLostLease bool) error {
 	before, err := l.compare(ctx, from, false)
 	if err != nil {
 		return err
@@ -112,7 +114,17 @@ func (l *loader) chooseAndLoad(ctx context.Context, from source) error {
 			l.result.Doubled = cmp.Or(l.result.Doubled, found.rival)
 		}
 	}
+	if hasLostLease { // An earlier attempt may have written to another stream.
+		l.result.Doubled = cmp.Or(l.result.Doubled, before.anyMixed(), after.anyMixed())
+	}
 	return nil
+}
+
+func (c *comparison) anyMixed() (series string) {
+	for _, found := range c.found {
+		series = max(series, found.mixed)
+	}
+	return series
 }
 
 // chooseStreams returns the cluster's stream for each of the source's. No two of a tenant get the same.

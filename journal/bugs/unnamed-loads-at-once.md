@@ -13,6 +13,6 @@ A load whose lease another has taken, as after an outage, begins again.
 
 **Open.** Remote write with no name takes no lease and compares nothing, so its backlog can still join the other replica's import. A shard sees one such sample at a time, and
 "a late sample of the imported Prometheus" and "the other replica's scrape" are then the same bytes. The first must be shown. Moving samples later, once their beat shows, would need an entry that takes acknowledged samples out of a stream. That was not built.
-A load that has lost its lease also writes on until its next renewal. The comparison after the load reports both.
+The comparison after the load reports it. [Writes that outlast their lease](lost-lease-doubles-in-silence.md) were mended later.
 
 **Tests.** `TestReplicasLoadedAtOnceWithNoNameCountOnce`, `TestOneLoadHoldsATenant`, `TestKnownAnUnnamedBacklogJoinsAnImportOfTheOtherReplica`.

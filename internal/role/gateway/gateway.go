@@ -74,7 +74,9 @@ func Run(ctx context.Context, cfg Config) error {
 	listed.Ended = limits.meter.Asked
 	ctx, stop := context.WithCancel(ctx)
 	inService := reach.newReadiness(ctx, writer)
-	handler := p.API(api.Config{Running: listed, Writer: writer, MayWrite: limits.mayWrite, Engine: reader, Ready: inService.ready})
+	var leases loadLeases // set before the handler serves
+	confirm := func(ctx context.Context, holder string) error { return leases.confirm(ctx, holder) }
+	handler := p.API(api.Config{Running: listed, Writer: writer, MayWrite: limits.mayWrite, ConfirmLease: confirm, Engine: reader, Ready: inService.ready})
 	defer reportDemand(p, agent, table, member.Hooks{Notices: handler.Notices, SendersLag: writer.SendersLag})()
 	var measuring sync.WaitGroup
 	defer measuring.Wait()
@@ -97,7 +99,8 @@ func Run(ctx context.Context, cfg Config) error {
 	registers, stopRules := runRules(cfg.Rules, cfg.Memory, limits.floor, ruleCluster{p, agent, writer, reader, shards, listed, inService, present}, handler)
 	defer stopRules()
 	limits.mirror.Store(registers)
-	loadLeases{registers, present.Now}.mount(handler)
+	leases = loadLeases{registers, present.Now}
+	leases.mount(handler)
 	measuring.Go(func() { limits.keepKnown(ctx) })
 	measuring.Go(func() { limits.keepFresh(ctx) })
 	handler.MountForTenant("GET /{$}", api.Read, web.Handler())

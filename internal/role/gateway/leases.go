@@ -5,11 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/backup/lease"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/register"
 	"harborline.example/tidemark/internal/rules/mirror"
 	"harborline.example/tidemark/internal/tenant"
 )
@@ -51,22 +53,47 @@ func (l loadLeases) serve(r *http.Request, step lease.Step) (granted bool, err e
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), commandTimeout)
 	defer cancel()
+	return l.apply(ctx, step, own)
+}
+
+// confirm refuses a write whose load has lost its lease. Otherwise the write has at least half a lease.Term in which to be stored.
+func (l loadLeases) confirm(ctx context.Context, holder string) error {
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	defer cancel()
+	table, _, err := l.read(ctx)
+	i := slices.IndexFunc(table, func(own lease.Lease) bool { return own.Holder == holder })
+	isHeld := i >= 0
+	if isHeld && l.now().Sub(table[i].Renewed) > lease.Term/2 {
+		isHeld, err = l.apply(ctx, lease.Renew, table[i])
+	}
+	if err == nil && !isHeld {
+		return fault.Refused("the load has lost its lease")
+	}
+	return err
+}
+
+func (l loadLeases) apply(ctx context.Context, step lease.Step, own lease.Lease) (granted bool, err error) {
 	for err = mirror.ErrLost; errors.Is(err, mirror.ErrLost); {
 		granted, err = l.try(ctx, step, own)
 	}
 	return granted, err
 }
 
-func (l loadLeases) try(ctx context.Context, step lease.Step, own lease.Lease) (granted bool, _ error) {
+func (l loadLeases) read(ctx context.Context) (table lease.Table, version register.Version, err error) {
 	if err := l.registers.Sync(ctx); err != nil {
-		return false, err
+		return nil, 0, err
 	}
-	var table lease.Table
 	reg := l.registers.Get(leasesKey)
 	if len(reg.Value) > 0 {
-		if err := json.Unmarshal(reg.Value, &table); err != nil {
-			return false, err
-		}
+		err = json.Unmarshal(reg.Value, &table)
+	}
+	return table, reg.Version, err
+}
+
+func (l loadLeases) try(ctx context.Context, step lease.Step, own lease.Lease) (granted bool, _ error) {
+	table, version, err := l.read(ctx)
+	if err != nil {
+		return false, err
 	}
 	own.Renewed = l.now()
 	table, granted = table.Apply(step, own)
@@ -75,7 +102,7 @@ func (l loadLeases) try(ctx context.Context, step lease.Step, own lease.Lease) (
 	}
 	value, err := json.Marshal(table)
 	if err == nil {
-		_, err = l.registers.Put(ctx, leasesKey, reg.Version, value, own.Renewed)
+		_, err = l.registers.Put(ctx, leasesKey, version, value, own.Renewed)
 	}
 	return true, err
 }
