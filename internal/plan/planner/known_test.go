@@ -2,8 +2,11 @@ package planner_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/plan"
@@ -72,5 +75,22 @@ func TestKnownNewSummariesOverdrawANodesCoresUntilTheyAreMeasured(t *testing.T) 
 			broken = errors.New("the node was given more than it has time for")
 		}
 		knownbug.Open(w, "upkeep-takes-a-whole-node", broken)
+	})
+}
+
+// With no controller, a gateway answers from the plan alone.
+func TestKnownThePlanAloneListsFewerOfAVersionsChanges(t *testing.T) {
+	run(t, 1, func(w *world) {
+		const shapes = 20
+		w.pass(3*time.Second, func(int) { w.askAll("m", shapes) })
+		added := w.plan.Version
+		w.pass(planner.MinLife+2*time.Minute, nil)
+		changes, err := planner.DescribeChanges(w.plan, added, planner.Selection{})
+		require.NoError(w, err)
+		var broken error
+		if changes.Known < shapes {
+			broken = fmt.Errorf("it lists %d of %d changes", changes.Known, shapes)
+		}
+		knownbug.Open(w, "c15-plan-changes", broken)
 	})
 }
