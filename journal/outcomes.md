@@ -47,20 +47,20 @@ An outcome is **fixed**, **not reproduced** in a stated attempt, **no fix** by a
 | J34 | All disks are lost after a move that the bucket lacks | [Fixed](bugs/loss-waits-for-unsaved-move.md). Open if the old shards survive, or after two such moves. |
 | J35 | A test of remote files hung once | Not reproduced in one run of e2e/bucket on crowded cores. [A likely cause](remote-files.md) and [a flaw of the test](bugs/test-of-stubs-replays-log.md) are fixed. |
 | J36 | A plan of 400,000 summaries may exhaust the leader | Open: not run. Unlisted. |
-| J37 | 30,000 rules over 600,000 series fall into a storm of retries | Open: since [the back-off](rules.md) they have run only over 240,000. Unlisted. |
+| J37 | 30,000 rules over 600,000 series fall into a storm of retries | Open: since [the back-off](rules.md) they have run only over 240,000. |
 | | **Other promises** | |
 | J38 | Remote read and `/federate` are not served | Open, as features that the contract puts off. |
-| J39 | Only an outage's latest firing is sent | [Fixed](bugs/j39-earlier-firings-unsent.md). Open for `ALERTS`, which lacks the firings that are found afterwards. Unlisted. |
-| J40 | 17 queries were refused while a node was paused | Open: [seen once](tiles-checked.md), on a crowded machine, and not run again. Unlisted. |
-| J41 | A write gets 503 beside a deletion, during a fault | Open. That keeps it from [undoing the deletion](bugs/abandoned-write-undoes-delete.md). Unlisted. |
+| J39 | Only an outage's latest firing is sent | [Fixed](bugs/j39-earlier-firings-unsent.md). Open for `ALERTS`, which lacks the firings that are found afterwards. |
+| J40 | 17 queries were refused while a node was paused | Open: [seen once](tiles-checked.md), on a crowded machine, and not run again. |
+| J41 | A write gets 503 beside a deletion, during a fault | Open. That keeps it from [undoing the deletion](bugs/abandoned-write-undoes-delete.md). |
 | J42 | Frequent deletions starve their tenant's slower ones | [Open](bugs/own-deletions-bar-a-slow-one.md). |
 | J43 | `status` passes just after a node has lost its disk | [Fixed](bugs/status-passes-with-empty-node.md). |
-| J44 | With no controller, a stop is not held back, and `/-/ready` passes while writes fail | [No fix](bugs/ready-while-writes-fail.md) for the second. The first is [open](outages.md). Unlisted. |
-| J45 | No restarted gateway is ready while a shard is down | Open. The contract asks for 200 only once writes and queries work. Unlisted. |
+| J44 | With no controller, a stop is not held back, and `/-/ready` passes while writes fail | [No fix](bugs/ready-while-writes-fail.md) for the second. The first is [open](outages.md). |
+| J45 | No restarted gateway is ready while a shard is down | Open. The contract asks for 200 only once writes and queries work. |
 | J46 | A plan version goes back, or waits for witnesses | [No fix](bugs/k24-older-plan-version.md). |
-| J47 | 250,000 new panels wait over a minute for summaries | [Open](opening.md). Unlisted. |
-| J48 | A flooded gateway's refusals do not count as misses | [Open](bugs/saturated-gateway.md). Unlisted. |
-| J49 | One error from the bucket costs a summary its coverage | [Open](remote-files.md). Unlisted. |
+| J47 | 250,000 new panels wait over a minute for summaries | [Open](opening.md). |
+| J48 | A flooded gateway's refusals do not count as misses | [Open](bugs/saturated-gateway.md). |
+| J49 | One error from the bucket costs a summary its coverage | [Open](remote-files.md). |
 | J50 | Upkeep starves on saturated nodes | [Open](bugs/starved-upkeep-misses.md). |
 | J51 | `retention --now` needs the date confirmed after downtime | [No fix](bugs/retention-after-downtime.md). |
 | J52 | The remote write compliance suite does not pass whole | [Fixed](bugs/remote-write-compliance.md) for the headers of a 415. The rest would break what the manual promises. |
@@ -124,7 +124,7 @@ An outcome is **fixed**, **not reproduced** in a stated attempt, **no fix** by a
 | W10 | `decommission` needs room, or `--gone` | No fix, [likewise](capacity.md). The contract names the flag. |
 | W11 | A controller with a full disk steps aside only once its log fails | Kept so, since stepping aside at once [cost the leader](bugs/full-controller-disk-loses-leader.md). |
 | W12 | A miss may not count, or waits for a round | Open, as J47 and J48. |
-| W13 | An instant that slides out of its window misses again | Open. Unlisted. |
+| W13 | An instant that slides out of its window misses again | Open. |
 | W14 | A cold start may keep over 512 queries a core open | Kept so: memory still bounds them, and the bound by cores would refuse more of a [cold start](bugs/k26-flood-becomes-established.md). |
 | W15 | A pair's takeover can be slower | [No fix](bugs/pair-histories-alike.md) for slow targets. Open for uneven timestamps. |
 | W16 | A hole may stay unfilled by the standby | [No fix](bugs/pair-histories-alike.md) for the last scrape. Open for uneven timestamps. |
@@ -149,7 +149,7 @@ An outcome is **fixed**, **not reproduced** in a stated attempt, **no fix** by a
 | W35 | A query misses although it has earned a summary | Open, for [starved upkeep](bugs/starved-upkeep-misses.md), [a killed gateway and a new parameter](bugs/k23-repeats-miss-again.md). |
 | W36 | A summary drains early in a full budget | Kept so: the contract lets the most useful win there. |
 | W37 | A forbid spares a summary that another query has pinned | Kept so, since a command takes back [only its own query's pins](bugs/pin-shared.md). |
-| W38 | The list of a version's changes can fall short | [Open](bugs/c15-plan-changes.md). Unlisted. |
+| W38 | The list of a version's changes can fall short | [Open](bugs/c15-plan-changes.md). |
 | W39 | Some queries are refused, and 0.2.0's histograms differ by replica | Open: [the first](bugs/limits-refuse-what-prometheus-answers.md), [the second](bugs/released-padding-differs-by-replica.md). |
 | W40 | The series limit's allowances can be missed | Open, for [full shards](bugs/restart-forgets-steady-metrics.md), [bursts](bugs/quota-lets-jobs-past-a-quarter.md) and [loads](bugs/restore-frees-runaway-job.md). |
 | W41 | Queries fail after a restart on full disks | [Open](bugs/full-disks-stop-queries-after-restart.md). |
