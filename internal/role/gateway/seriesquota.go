@@ -27,6 +27,8 @@ const (
 	admitTimeout, homeTimeout = 5 * time.Second, 1500 * time.Millisecond
 	// backlogAge is the age from which a sample's sender counts as behind.
 	backlogAge = 30 * time.Second
+	// delayedAge is more than senders wait to fill a request.
+	delayedAge = 10 * time.Second
 )
 
 var claimMethod = rpc.Method{Name: "gateway.claim", Lane: rpc.Bulk} // limit.Claim and its keys; limit.Verdict and its keys
@@ -64,8 +66,10 @@ func (q *quotas) SeriesQuota(id tenant.ID) int64 { return q.all()[id].Series }
 func (q *quotas) Refuse(id tenant.ID, quota int64, series []route.Newcomer, canWait bool) (refused []bool, forNow bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), admitTimeout)
 	defer cancel()
+	since := q.clock.Now().Add(-delayedAge).UnixMilli()
+	delayed := slices.ContainsFunc(series, func(s route.Newcomer) bool { return s.First < since })
 	for keys := q.keysOf(series); ; {
-		verdict := q.series.Refuse(ctx, limit.Claim{Tenant: id, Quota: quota, Computed: !canWait, Keys: keys}, q.lateTimes(series, keys))
+		verdict := q.series.Refuse(ctx, limit.Claim{Tenant: id, Quota: quota, Delayed: delayed, Computed: !canWait, Keys: keys}, q.lateTimes(series, keys))
 		if len(verdict.Refused) == 0 {
 			return nil, false
 		}
@@ -171,7 +175,7 @@ func (q *quotas) callHome(ctx context.Context, home cluster.Member, c limit.Clai
 		if c.At != 0 {
 			return limit.Verdict{}, errUndecided
 		}
-		c.Computed = false
+		c.Delayed, c.Computed = false, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, homeTimeout)
 	defer cancel()
@@ -195,7 +199,7 @@ func (q *quotas) Count(ctx context.Context, id tenant.ID, at int64, keys []limit
 		q.process.Logger.Warn("cannot count a tenant's series, so new ones may have to wait", "tenant", id.Name(q.defaultName()), "err", err)
 	}
 	all := totalOf(resident)
-	return limit.Count{Size: totalOf(sizes), Resident: all.Live, HasBacklog: all.Active > 0}, live, err
+	return limit.Count{Size: totalOf(sizes), Resident: all.Live, Behind: all.Active}, live, err
 }
 
 func totalOf(sizes []shardapi.Size) (total shardapi.Size) {

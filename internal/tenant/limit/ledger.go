@@ -38,6 +38,7 @@ type ledger struct {
 	// landed is the admitted series that a recent count has found. A claim may have looked for them just before they were live.
 	landed map[Key]time.Time
 
+	delayedAt  time.Time // of the last claim that was Delayed
 	overAt     time.Time // of the last refusal for good
 	waiting    Key       // began the wait for overtaken requests, which ends when it gets in
 	waitsSince time.Time
@@ -55,6 +56,9 @@ func (s *Series) Judge(ctx context.Context, c Claim, term uint64) Verdict {
 	case <-ctx.Done():
 		return Verdict{Refused: c.Keys, ForNow: true}
 	}
+	if c.Delayed {
+		l.delayedAt = arrived
+	}
 	fresh := l.countedAt.After(arrived) && l.suits(c)
 	if l.isOutdated(term) || (!fresh && l.wouldRefuse(c)) {
 		fresh = l.count(ctx, s.Cluster, c, term)
@@ -66,7 +70,7 @@ func (s *Series) Judge(ctx context.Context, c Claim, term uint64) Verdict {
 	if len(refused) == 0 {
 		return Verdict{}
 	}
-	forNow := !c.New || c.Trial || !fresh || l.fitsWithoutOthers(c) || l.awaitsOvertaken(c, refused[0])
+	forNow := !c.New || c.Trial || !fresh || l.fitsWithoutOthers(c) || l.awaitsOvertaken(c, refused)
 	if !forNow {
 		l.overAt = time.Now()
 	}
@@ -79,13 +83,14 @@ func (l *ledger) suits(c Claim) bool {
 	return l.of == c.At || (c.At != 0 && l.wasOverWithin(minCountAge))
 }
 
-// awaitsOvertaken takes a claim that has found no room for a series, and begins a wait if none is under way.
-func (l *ledger) awaitsOvertaken(c Claim, refused Key) bool {
-	if c.Computed || (c.At == 0 && !l.counted.HasBacklog) || l.wasOverWithin(staysOver) {
+// awaitsOvertaken takes a claim that has found no room for some series. A few series that always lag are no backlog.
+func (l *ledger) awaitsOvertaken(c Claim, refused []Key) bool {
+	hasBacklog := l.counted.Behind >= int64(len(refused)) || (l.counted.Behind > 0 && time.Since(l.delayedAt) < overtakenFor)
+	if c.Computed || (c.At == 0 && !hasBacklog) || l.wasOverWithin(staysOver) {
 		return false
 	}
 	if time.Since(l.waitsSince) > staysOver {
-		l.waiting, l.waitsSince = refused, time.Now()
+		l.waiting, l.waitsSince = refused[0], time.Now()
 	}
 	return time.Since(l.waitsSince) < overtakenFor
 }

@@ -102,7 +102,7 @@ func TestRecentSeriesWaitForTheEndsInABacklogToo(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := newShards()
 		require.Zero(t, c.write(t, 10, 0, 10))
-		c.hasBacklog = true
+		c.behind = 1
 		require.True(t, c.try(t, 10, 10, 1, 0).ForNow)
 		require.Equal(t, 1, c.write(t, 10, 10, 1))
 	})
@@ -151,5 +151,19 @@ func TestARequestOfManyTimesThatFitsIsJudgedInFewCounts(t *testing.T) {
 		before := c.counts
 		require.Zero(t, c.home.Refuse(t.Context(), claim, lateAt))
 		require.Less(t, c.counts-before, 5)
+	})
+}
+
+func TestOneLateSeriesHoldsUpNoLargerExcess(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newShards()
+		require.Zero(t, c.write(t, 10, 0, 10))
+		c.behind = 1
+		verdict := c.try(t, 10, 10, 8, 0)
+		require.Len(t, verdict.Refused, 8)
+		require.False(t, verdict.ForNow)
+		time.Sleep(staysOver)
+		c.AskHome(t.Context(), Claim{Quota: 10, Delayed: true})
+		require.True(t, c.try(t, 10, 10, 8, 0).ForNow, "beside requests that were held up, it does")
 	})
 }

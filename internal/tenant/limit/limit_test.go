@@ -29,7 +29,7 @@ type shards struct {
 	ended int64
 	// endedLately says that those were still live in a backlog's own time.
 	endedLately bool
-	hasBacklog  bool
+	behind      int64
 }
 
 func newShards() *shards {
@@ -53,7 +53,7 @@ func (c *shards) Count(_ context.Context, _ tenant.ID, at int64, keys []Key) (Co
 	if at != 0 && !c.endedLately {
 		size.Live = size.Active
 	}
-	return Count{size, int64(len(c.live)), c.hasBacklog}, slices.DeleteFunc(slices.Clone(keys), func(k Key) bool { return !c.live[k] }), nil
+	return Count{size, int64(len(c.live)), c.behind}, slices.DeleteFunc(slices.Clone(keys), func(k Key) bool { return !c.live[k] }), nil
 }
 
 func (c *shards) Live(ctx context.Context, id tenant.ID, keys []Key) ([]Key, error) {

@@ -31,6 +31,8 @@ type Claim struct {
 	New bool `json:"new"`
 	// At is the time of the series' first samples if those are late, and otherwise 0.
 	At int64 `json:"at,omitempty"`
+	// Delayed says that the request has been held up, if only for seconds.
+	Delayed bool `json:"delayed,omitempty"`
 	// A Trial also has series of later times. It takes what room there is, and nothing is refused for good.
 	Trial bool `json:"trial,omitempty"`
 	// Computed series, as of a backfill, have no sender that could wait for others to retire.
@@ -43,8 +45,8 @@ type Count struct {
 	shardapi.Size
 	// Resident is how many series are live now, whatever the times of their samples.
 	Resident int64
-	// HasBacklog says that some of them are getting late samples.
-	HasBacklog bool
+	// Behind is how many of them are getting late samples.
+	Behind int64
 }
 
 // A Verdict lists the series of a claim that do not get in.

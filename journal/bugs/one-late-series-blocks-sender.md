@@ -1,0 +1,11 @@
+# One late series held up a sender that passed its quota
+
+**Found by** the model that tried to break the changes to the quota. With no fault, a Prometheus fell 77 s behind. Its series then seemed to have ended, and all 180 got in under a quota of 100.
+
+**Cause.** Any series with late samples began [the wait for overtaken markers](parallel-backlog-loses-under-quota.md).
+
+**Failed attempt.** Waiting only if there are enough late series for their ends to make the room. 1 of 32 tenants lost samples of a parallel backlog again.
+
+**Fix.** Fewer late series do too, if the tenant has lately asked for room for samples over 10 s old. A series that always lags asks only once.
+
+**Test.** `TestOneLateSeriesHoldsUpNoLargerExcess`.
