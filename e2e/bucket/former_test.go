@@ -45,3 +45,32 @@ func TestOldSamplesFollowAWrongBucketAndItsCorrection(t *testing.T) {
 	restore(other, former.url(), c.Acked)
 	other.Check(all)
 }
+
+func TestAnObjectThatTheBucketsCopyLacksIsBroughtOver(t *testing.T) {
+	rig.Parallel(t)
+	former, next := newFolder(t), newFolder(t)
+	flags := offloading(former.url(), "2d")
+	flags["node"] = []string{"--test-checkpoint-every", "2s"}
+	c := rig.Start(t, rig.Options{Shards: 1, Spread: 1, Flags: flags})
+	old, samples := history(1)
+	c.Write(old...)
+	awaitRemote(c, samples)
+	syncBucket(c.Client)
+	c.Close()
+	require.NoError(t, os.CopyFS(string(next), os.DirFS(string(former))))
+	missed := next.remoteObjects(t)
+	require.NotEmpty(t, missed)
+	for _, path := range missed {
+		require.NoError(t, os.Remove(path))
+	}
+
+	args := c.Controllers[0].Args
+	args[slices.Index(args, "--bucket")+1] = next.url()
+	c.Restart(c.All()...)
+	rig.Until(t, "the bucket changes", func() bool { return status(c.Client).URL == next.url() })
+	require.Equal(t, next.url(), syncBucket(c.Client).URL)
+	c.Close()
+	require.NoError(t, os.RemoveAll(string(former)))
+	c.Restart(c.All()...)
+	c.Check(rig.Query{Expr: "sum(sum_over_time(old_total[30d]))", End: rig.Now(minute), Exact: true})
+}

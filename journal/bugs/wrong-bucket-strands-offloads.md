@@ -15,3 +15,13 @@
 **Tests.** `TestOldSamplesFollowAWrongBucketAndItsCorrection` and `TestAMapRemembersTheBucketsThatItMayNeed`.
 
 **What went wrong.** `TestAnOutdatedCopyOfTheBucketCostsNoSample` failed with the fix, since it waits for `bucket` to name a missing object. It now unmounts the former bucket for that, and has a second case with the former in reach.
+
+## An object that a copy had missed
+
+**Found by** the model that tested this fix. A bucket was copied but for one object. Queries read it from the former bucket, but `bucket sync` never succeeded.
+
+**Cause.** A save passed over the former copy of every lost object, lest a damaged one fail each save. Lost objects include the missing ones.
+
+**Fix.** It reads that copy through, and takes it if the hash is right. So such an object is downloaded twice, and a damaged former copy once for each save.
+
+**Test.** `TestAnObjectThatTheBucketsCopyLacksIsBroughtOver`.

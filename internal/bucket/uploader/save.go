@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
@@ -186,14 +185,20 @@ func (j job) draft(ctx context.Context, s *store.Snapshot) chain.Draft {
 		d.Objects = append(d.Objects, chain.Ref{Name: o.Name(), Size: o.Size})
 	}
 	former := sync.OnceValue(func() map[string]*place { return j.u.listFormer(ctx, j.shard.id) })
+	// The former copy of a lost object may be damaged too, which would fail every save. So it is read through first.
+	isSound := map[string]func() bool{}
+	for _, ref := range d.Lost {
+		isSound[ref.Name] = sync.OnceValue(func() bool {
+			n, err := io.Copy(io.Discard, former()[ref.Name].content(ctx, j.shard.id, objects[ref.Name]))
+			return err == nil && n == ref.Size
+		})
+	}
 	d.Content = func(ref chain.Ref) io.Reader {
 		o := objects[ref.Name]
 		if r, ok := s.Reader(o); ok {
 			return newCheckedReader(io.NewSectionReader(r, 0, o.Size), o, "the local")
 		}
-		// The former copy of a lost object may have the same damage, which would fail every save.
-		isLost := slices.ContainsFunc(d.Lost, func(lost chain.Ref) bool { return lost.Name == ref.Name })
-		if isLost || former()[ref.Name] == nil {
+		if check, isLost := isSound[ref.Name]; former()[ref.Name] == nil || (isLost && !check()) {
 			return nil
 		}
 		return former()[ref.Name].content(ctx, j.shard.id, o)
