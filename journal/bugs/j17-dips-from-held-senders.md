@@ -23,3 +23,18 @@ Every recorded series, and every alert that reads one, is then a scrape interval
 **Cost.** Each round of writes takes one more lock. Recording trails by the time that the slowest write takes, beyond 0.1 s. For a minute after the loss of a gateway that had senders, it trails by a scrape interval, and asks one exact query for each selector and attempt. That is not measured at full load.
 
 **Tests.** internal/rules/ruler/held_test.go and turns_test.go, `TestASenderThatNeedsOverTwiceTheOutageLeavesNoDip` and `TestASenderThatNeverCatchesUpStopsNoRuleForGood`.
+
+## A gateway that comes back
+
+**Found by** the model that tested these fixes. A gateway with a real Prometheus was killed for 25 s, and 4 of 16 groups then recorded the whole stop as a dip. With vmagent and 36 s, all 16 dipped.
+
+| cause | fix |
+|---|---|
+| The new process took its groups back, and knew nothing of its own silence. | Gateways tell each other for how long they doubt senders. Only a doubt of their own is told, since each hop would prolong it. This alone mended the run with Prometheus. |
+| The doubt ended 10 s after the return, but vmagent backs off for as long as it has failed. | After a restart it lasts as long as the silence did, and 10 s more. |
+
+**Not chosen.** Saving the doubt in each stalled rule's state, since that is saved only once in an interval.
+
+**Cost.** Recording trails by a scrape interval for up to 70 s after the restart of a gateway that had senders, where it did for 10 s.
+
+**Test.** `TestAGatewayThatComesBackWaitsForItsSenders`.

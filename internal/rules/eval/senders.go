@@ -115,7 +115,7 @@ func (e *Evaluator) CheckAlert(ctx context.Context, task Task, s Senders) (_ sch
 		}
 	}
 	span, err := s.Backlog.MostClosing.trim(ctx, e, task, s, ofMost)
-	return span, len(probes) > 0, err
+	return span, len(probes) > 0 || s.Now < s.DoubtUntil, err
 }
 
 // checkMost fails while most series of some selector are silent. It only counts, which shards do without sending any series.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/knownbug"
 )
 
 func TestTheFirstSecondsOfAnOutageLeaveNoDip(t *testing.T) {
@@ -69,6 +71,80 @@ func TestOneSenderThatBarelyGainsGroundLeavesNoDip(t *testing.T) {
 				time.Sleep(time.Minute)
 				require.NoError(t, g.dip())
 				require.Len(t, g.samples("n{}"), 12+int(outage/time.Second))
+			})
+		})
+	}
+}
+
+// restartSendersGateway kills a gateway that has the sender of errors, which tries again some time after the gateway is back.
+func (g *gateway) restartSendersGateway(id string, down, backOff time.Duration) {
+	g.start("b", 0, nil)
+	killed := g.gateways[id]
+	g.locked(func() { killed.holding = true })
+	g.load(`groups: [{name: g, interval: 1s, query_offset: 2s, rules: [{record: n, expr: "sum(count_over_time(errors[10s]))"}]}]`)
+	g.send("errors", 1, -time.Minute, time.Minute)
+	time.Sleep(59 * time.Second)
+	go killed.kill()
+	time.Sleep(down)
+	g.start(id, 0, nil)
+	time.Sleep(backOff)
+	g.send("errors", 1, time.Second-down-backOff, 5*time.Minute)
+	time.Sleep(45 * time.Second)
+}
+
+func TestAGatewayThatComesBackWaitsForItsSenders(t *testing.T) {
+	for _, id := range []string{"a", "b"} {
+		for _, backOff := range []time.Duration{5 * time.Second, 26 * time.Second} { // as Prometheus, and as vmagent
+			t.Run(fmt.Sprint(id, backOff), func(t *testing.T) {
+				scenario(t, "", func(t *testing.T, g *gateway) {
+					g.restartSendersGateway(id, 36*time.Second, backOff)
+					require.NoError(t, g.dip())
+					require.Greater(t, len(g.samples("n{}")), 140)
+					g.gateways[id].requireOnTime("n", 10*time.Second)
+				})
+			})
+		}
+	}
+}
+
+func TestKnownABacklogThatComesOutOfOrderAfterARestartLeavesADip(t *testing.T) {
+	scenario(t, "", func(t *testing.T, g *gateway) {
+		// One queue brings the newest samples 5 s after the gateway is back, and another the older ones 15 s later.
+		time.AfterFunc(100*time.Second, func() { g.send("errors", 1, -5*time.Second, time.Second) })
+		g.restartSendersGateway("b", 36*time.Second, 20*time.Second)
+		var dip error
+		for _, p := range g.samples("n{}") {
+			if p.F < 2 {
+				dip = fmt.Errorf("it recorded %v for 2", p.F)
+			}
+		}
+		knownbug.Open(t, "a dip from a backlog that is out of order", dip)
+	})
+}
+
+func TestAFiringBehindASilentGatewayIsSent(t *testing.T) {
+	for _, id := range []string{"a", "b"} {
+		t.Run(id, func(t *testing.T) {
+			scenario(t, "", func(t *testing.T, g *gateway) {
+				g.start("b", 0, nil)
+				paused := g.gateways[id]
+				g.locked(func() { paused.holding = true })
+				g.load(`groups: [{name: g, interval: 1s, rules: [{alert: High, expr: errors > 1}, {alert: Higher, expr: errors > 2}]}]`)
+				g.send("errors", 1, -time.Minute, time.Minute)
+				time.Sleep(59 * time.Second)
+				resume := make(chan struct{})
+				g.locked(func() { paused.resume = resume })
+				time.Sleep(28 * time.Second)
+				g.locked(func() { paused.resume = nil })
+				close(resume)
+				time.Sleep(3 * time.Second)
+				g.send("errors", 1, -30*time.Second, -25*time.Second)
+				g.send("errors", 2, -25*time.Second, -15*time.Second)
+				g.send("errors", 1, -15*time.Second, 5*time.Minute)
+				time.Sleep(20 * time.Second)
+				require.NotEmpty(t, g.notices("High"))
+				require.Empty(t, g.notices("Higher"))
+				require.Nil(t, g.state("High").Replay)
 			})
 		})
 	}

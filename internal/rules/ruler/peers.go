@@ -33,6 +33,8 @@ type PeerReply struct {
 	AlertBytes int64 `json:"alert_bytes,omitempty"`
 	// Senders is empty from a gateway of level.Tagged, which also skips it.
 	Senders SenderReport `json:"senders,omitzero"`
+	// Doubt is for how much longer it doubts the senders of gateways that it has found silent. A gateway of level.Tagged skips it.
+	Doubt time.Duration `json:"doubt,omitempty"`
 }
 
 // Answer serves another gateway.
@@ -41,6 +43,8 @@ func (r *Ruler) Answer(req PeerRequest) PeerReply {
 	reply.Stuck = r.stuck()
 	reply.Holding = reply.Stuck && r.cfg.Cluster.HoldsSenders()
 	reply.Senders = r.cfg.Cluster.Senders()
+	reply.Senders.Running = r.elapsed()
+	_, reply.Doubt = r.held.look(r.elapsed())
 	reply.AlertBytes = r.alerts.own()
 	if !req.States {
 		return reply
@@ -109,6 +113,7 @@ func (r *Ruler) keepGreeting(ctx context.Context) {
 			r.askPeers(ctx, PeerRequest{}, func(id string, reply PeerReply) {
 				r.noteStuck(reply)
 				r.held.heard(r.elapsed(), id, reply.Senders)
+				r.held.told(r.elapsed(), reply.Doubt)
 				r.alerts.heard(r.elapsed(), id, reply.AlertBytes)
 				r.mu.Lock()
 				defer r.mu.Unlock()
