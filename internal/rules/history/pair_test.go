@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -14,6 +15,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/store/storetest"
 )
 
@@ -129,4 +131,26 @@ func TestABackfillHidesNothingOfAPairWhoseReplicasHaveRestarted(t *testing.T) {
 			require.Len(t, w.series[key].Floats, len(after))
 		})
 	}
+}
+
+func TestKnownABackfillCanHideAPairsLastSample(t *testing.T) {
+	const file, key = `groups: [{name: g, interval: 1m, rules: [{record: r, expr: x * 1}]}]`, `{__name__="r"}`
+	var hidden error
+	for phase := int64(1000); phase < minute; phase += 10_000 {
+		w := newWorld(t, file)
+		w.send("x", now-60*minute, now, steady(100))
+		recorded := promql.Series{Metric: labels.FromStrings("__name__", "r")}
+		for at := now - 50*minute; at < now-30*minute; at += minute {
+			recorded.Floats = append(recorded.Floats, promql.FPoint{T: at + phase, F: 100})
+		}
+		last := promql.FPoint{T: now - 30*minute + phase, F: 101}
+		recorded.Floats = append(recorded.Floats, last)
+		w.recordAsPair([]promql.Series{recorded}, []promql.Series{recorded})
+		require.Contains(t, w.series[key].Floats, last)
+		require.Positive(t, w.backfill(40 * minute)["r"].Samples)
+		if !slices.Contains(w.series[key].Floats, last) {
+			hidden = errors.New("the pair's last sample no longer shows")
+		}
+	}
+	knownbug.Open(t, "a backfill hides a pair's last sample", hidden)
 }
