@@ -38,3 +38,5 @@ Every recorded series, and every alert that reads one, is then a scrape interval
 **Cost.** Recording trails by a scrape interval for up to 70 s after the restart of a gateway that had senders, where it did for 10 s.
 
 **Test.** `TestAGatewayThatComesBackWaitsForItsSenders`.
+
+**Open.** With both fixes, vmagent's run still has 5 wrong results in each group, where it had 7 or 8. A rule takes a series' newest sample to show how far it has come, so it does not wait for older ones that come later: `TestKnownABacklogThatComesOutOfOrderAfterARestartLeavesADip`.
