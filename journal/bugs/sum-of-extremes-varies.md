@@ -18,7 +18,7 @@
 | compute again whenever a sum cancels | So would 0.1 + 0.2 - 0.3, which two floats hold exactly. |
 | one bit for "dropped" | After 1e38 + 0.1 + 0.2 - 0.3 - 1e38 + 5, nothing shows that the sum has been large. |
 
-These were reasoned, not built. **What failed:** heeding the byte only at level 2. The error has eight bits fewer now, so at level 1 a mean of 19.902 came as 19.901999999996914. The layout is unchanged, so gateways always heed it. From a node of 0.4.0 it is 0 unless the sum needs over 98 bits, and at worst it then causes a needless second read. A gateway of 0.4.0 takes it for the error's last bits.
+These were reasoned, not built. **What failed:** heeding the byte only at level 2. The error has eight bits fewer now, so at level 1 a mean of 19.902 came as 19.901999999996914. Heeding it always [was wrong too](loss-byte-reaches-last-release.md), so level 1 keeps the old arithmetic, and this bug.
 
 **Cost.** About ten more vector instructions for each four values of every `sum`, a check for each value of `avg`, and a pass for the extremes in `sum_over_time` and `avg_over_time`. A series that meets a loss or a NaN goes on in portable code. None of this was timed. An unsure query reads its leaves up to four times, and then every series for ten minutes, within the gateway's memory limit.
 

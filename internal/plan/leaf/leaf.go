@@ -76,6 +76,7 @@ type Leaf struct {
 	bytes       int
 	slow        []*labels.Matcher // those that take too long for a filter
 	tooLarge    bool
+	plainSums   bool
 }
 
 // New returns l in canonical form. It leaves l's slices alone.

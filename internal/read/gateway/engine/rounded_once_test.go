@@ -62,6 +62,7 @@ func TestASumOverAJoinIsRoundedOnce(t *testing.T) {
 func TestHugeValuesThatCancelLeaveTheSumOfTheOthers(t *testing.T) {
 	for _, most := range []float64{1e9, math.MaxInt64, math.MaxFloat32, math.MaxFloat64} {
 		w, r := newWorld(t, small), rand.New(rand.NewPCG(1, 2))
+		w.finalize()
 		w.now.Store(noon)
 		values, exact := []float64{most, most, most, -most, -most, -most}, new(big.Rat)
 		for range 94 {

@@ -283,6 +283,7 @@ func (l *leaves) start(i int) *job {
 	} else {
 		state.leaf = rd.Leaf.Exact()
 	}
+	state.leaf = state.leaf.At(l.m.Level())
 	state.replies = nil
 	state.table = nil
 	state.tableBytes = 0

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/read/gateway/timing"
 )
@@ -47,6 +48,7 @@ type sharedRead struct {
 type viewKey struct {
 	summary plan.ID
 	route   cluster.RouteStamp
+	level   level.Level // decides how its sums are kept
 }
 
 type viewRound struct {
@@ -69,7 +71,7 @@ type ticket struct {
 
 // join puts a read of a summary into its view's next round. It returns nil if the read should go alone.
 func (g *Gatherer) join(m *cluster.Map, s *plan.Summary, rd *Read) *ticket {
-	view := viewKey{summary: s.ID}
+	view := viewKey{summary: s.ID, level: m.Level()}
 	if len(m.Grids) > 0 {
 		view.route = m.Directory().StampOf(s.Leaf.Equalities())
 	}

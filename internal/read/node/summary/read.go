@@ -47,7 +47,7 @@ func (k *Keeper) Reader(rd *shardapi.Read) func(ctx context.Context, t *partial.
 		return nil
 	}
 	filter, ok := s.leaf.Serves(rd.Leaf)
-	if !ok {
+	if !ok || !s.leaf.AddsLike(rd.Leaf) {
 		return nil
 	}
 	now := k.cfg.Now().UnixMilli()

@@ -44,7 +44,11 @@ func (k *Keeper) identityOf(p *part) string {
 	b = p.summary.leaf.Append(b)
 	b = p.summary.window.Append(b)
 	b = binary.AppendVarint(b, pane.Start)
-	return string(binary.AppendVarint(b, pane.End()))
+	b = binary.AppendVarint(b, pane.End())
+	if p.summary.leaf.RecordsLoss() {
+		b = wire.AppendBool(b, true)
+	}
+	return string(b)
 }
 
 // extents returns all the space that a saving needs.

@@ -73,7 +73,7 @@ func (k *Keeper) reconcile() *state {
 	holders := holdersAmong(shards)
 	moved := !holders.equal(old.holders)
 	shardsStay := slices.Equal(shards, old.shards) && !moved
-	if p == old.plan && shardsStay && !budgetActed && !lost {
+	if p == old.plan && shardsStay && !budgetActed && !lost && m.Level() == old.clusterMap.Level() {
 		return old
 	}
 	st := &state{clock: old.clock, plan: p, clusterMap: m, shards: shards, own: old.own, holders: holders}
@@ -214,8 +214,9 @@ func (k *Keeper) summariesOf(st, old *state, defs []*plan.Summary) (list []*summ
 			continue
 		}
 		s := old.summaries[def.ID]
+		l := def.Leaf.At(st.clusterMap.Level())
 		// An ID is never reused, but the price of being wrong about that would be a wrong answer.
-		if s == nil || s.leaf.Key() != def.Leaf.Key() || s.window != def.Window {
+		if s == nil || s.leaf.Key() != l.Key() || !s.leaf.AddsLike(l) || s.window != def.Window {
 			program, err := kernel.Compile(def.Leaf)
 			if err != nil {
 				if _, known := old.refused[def.ID]; !known {
@@ -226,6 +227,7 @@ func (k *Keeper) summariesOf(st, old *state, defs []*plan.Summary) (list []*summ
 			}
 			k.seq++
 			s = newSummary(def, program)
+			s.leaf = l
 			s.runBytes = runBytesOf(k.cfg.Budget)
 			s.seq = k.seq
 			s.batch = k.batch

@@ -17,7 +17,7 @@ func (t *Table) Add(group int, series labels.Labels, s *Steps) {
 		return
 	}
 	c := t.open(group)
-	if c.addInPlace(t.leaf.Op, o, s) {
+	if c.addInPlace(t.leaf, o, s) {
 		return
 	}
 	t.held -= c.bytes()
@@ -27,11 +27,11 @@ func (t *Table) Add(group int, series labels.Labels, s *Steps) {
 
 // addInPlace is add for plain floats whose rows exist, as they do for all but a group's first series. It reports whether
 // that was the case.
-func (c *cells) addInPlace(op leaf.Op, o overlap, s *Steps) bool {
-	if op == leaf.None || len(s.H) > 0 || len(s.notes) > 0 || !o.isRun() {
+func (c *cells) addInPlace(l *leaf.Leaf, o overlap, s *Steps) bool {
+	if l.Op == leaf.None || len(s.H) > 0 || len(s.notes) > 0 || !o.isRun() {
 		return false
 	}
-	rows, first := rowOpOf(op), o.dst-c.rows.lo
+	rows, first := rowOpOf(l), o.dst-c.rows.lo
 	if rows.width == 0 || first < 0 || (first+o.n)*rows.width > len(c.rows.v) {
 		return false
 	}
@@ -79,7 +79,7 @@ func (c *cells) addFloats(l *leaf.Leaf, o overlap, series labels.Labels, v span[
 		c.noteCollisions(o, v)
 		fallthrough
 	default:
-		op := rowOpOf(l.Op)
+		op := rowOpOf(l)
 		c.combine(op.width, o, v, 1, op.add)
 	}
 }
@@ -138,7 +138,7 @@ func (t *Table) foldGroup(group int, o overlap, src *Table, from int) {
 
 func (t *Table) fold(group int, o overlap, src source) {
 	c := t.open(group)
-	if c.foldInPlace(t.leaf.Op, o, src) {
+	if c.foldInPlace(t.leaf, o, src) {
 		return
 	}
 	t.held -= c.bytes()
@@ -151,11 +151,11 @@ func (t *Table) fold(group int, o overlap, src source) {
 
 // foldInPlace is fold for a source of the same aggregation that has only rows, which c has the memory for. It reports
 // whether that was the case.
-func (c *cells) foldInPlace(op leaf.Op, o overlap, src source) bool {
-	if op != src.leaf.Op || len(src.rows.v) == 0 || len(src.notes)+len(src.objects.v) > 0 || !o.isRun() {
+func (c *cells) foldInPlace(l *leaf.Leaf, o overlap, src source) bool {
+	if l.Op != src.leaf.Op || len(src.rows.v) == 0 || len(src.notes)+len(src.objects.v) > 0 || !o.isRun() {
 		return false
 	}
-	rows := rowOpOf(op)
+	rows := rowOpOf(l)
 	o = o.trim(src.rows, rows.width)
 	if o.n == 0 {
 		return true
@@ -164,7 +164,7 @@ func (c *cells) foldInPlace(op leaf.Op, o overlap, src source) bool {
 	switch first := (o.dst - c.rows.lo) * rows.width; {
 	case len(c.rows.v)+len(c.objects.v) == 0 && len(from) <= cap(c.rows.v):
 		c.rows = span[float64]{o.dst, append(c.rows.v, from...)}
-	case op != leaf.None && first >= 0 && first+len(from) <= cap(c.rows.v) && len(c.rows.v) > 0:
+	case l.Op != leaf.None && first >= 0 && first+len(from) <= cap(c.rows.v) && len(c.rows.v) > 0:
 		rows.merge(c.rows.cover(o.dst, o.dst+o.n, rows.width, Absent()), from)
 	default:
 		return false
@@ -197,9 +197,12 @@ func (c *cells) fold(l *leaf.Leaf, o overlap, src source) {
 		c.copyRows(sumWidth, o, src.rows)
 		c.mergeObjects(l, o, src)
 	case from == l.Op, isMoments(from) && isMoments(l.Op):
-		if op := rowOpOf(l.Op); op.width > 0 {
+		if op := rowOpOf(l); op.width > 0 {
 			c.combine(op.width, o, src.rows, op.width, op.merge)
 		}
+		c.mergeObjects(l, o, src)
+	case from == leaf.Avg && l.Op == leaf.Sum && l.PlainSums():
+		c.combine(sumWidth, o, src.rows, avgWidth, mergePlainAvgIntoSum)
 		c.mergeObjects(l, o, src)
 	case from == leaf.Avg && l.Op == leaf.Sum:
 		c.combine(sumWidth, o, src.rows, avgWidth, mergeAvgIntoSum)

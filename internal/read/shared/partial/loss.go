@@ -55,11 +55,11 @@ const (
 )
 
 // traitsOf looks at the rows of any aggregation. further says that their values will be added up.
-func traitsOf(op leaf.Op, rows []float64, further bool) (all sumTraits) {
-	if op != leaf.Sum && op != leaf.Avg {
+func traitsOf(l *leaf.Leaf, rows []float64, further bool) (all sumTraits) {
+	if !l.RecordsLoss() {
 		return 0
 	}
-	for w := rowWidth(op); len(rows) >= w; rows = rows[w:] {
+	for w := rowWidth(l.Op); len(rows) >= w; rows = rows[w:] {
 		if lossOf(rows[1]) != noLoss && !IsAbsent(rows[0]) {
 			if unsure(rows) {
 				return someUnsure
@@ -92,7 +92,7 @@ func (r *Result) Unsure() bool {
 // unsure is Result.Unsure for a table whose groups are all open.
 func (t *Table) unsure() bool {
 	for _, g := range t.groups {
-		if traitsOf(t.leaf.Op, g.open.rows.v, false).unsure() {
+		if traitsOf(t.leaf, g.open.rows.v, false).unsure() {
 			return true
 		}
 	}

@@ -102,7 +102,6 @@ func (c *cells) appendRows(b []byte, head int, l *leaf.Leaf) []byte {
 	defer scratch.release()
 	rows := append(scratch.rows.v, c.rows.v[lo*w:hi*w]...)
 	scratch.rows.v = rows
-	isSum := l.Op == leaf.Sum || l.Op == leaf.Avg
 	bitmap := len(b)
 	b = append(b, make([]byte, ceilDiv(hi-lo, 8))...)
 	for i := range hi - lo {
@@ -110,8 +109,10 @@ func (c *cells) appendRows(b []byte, head int, l *leaf.Leaf) []byte {
 			fill(row, Absent())
 			b[bitmap+i/8] |= 1 << (i % 8)
 			b[head] |= partGaps
-		} else if isSum {
+		} else if l.RecordsLoss() {
 			normalize(row)
+		} else if l.PlainSums() {
+			normalizePlain(row)
 		}
 	}
 	if b[head]&partGaps == 0 {

@@ -63,7 +63,7 @@ func (p *Packer) AddPacked(src *Packing, lset labels.Labels, packed []byte) {
 }
 
 func (p *Packer) fold(o overlap, src source) {
-	if !p.cells.foldInPlace(p.Leaf.Op, o, src) {
+	if !p.cells.foldInPlace(p.Leaf, o, src) {
 		p.cells.fold(p.Leaf, o, src)
 	}
 }

@@ -20,7 +20,7 @@ func (t *Table) finished(v []float64, c *cells) {
 	if w == 1 {
 		copy(v, c.rows.v)
 	}
-	finishRows(t.leaf.Op, v, c.rows.v)
+	finishRows(t.leaf, v, c.rows.v)
 }
 
 // ranked says which groups are among the best at any step. Of equal values the lesser labels win, as on the gateway.

@@ -118,6 +118,9 @@ func (w *Window) Without(millis int64) *Window {
 	return &short
 }
 
+// Leaf returns what w is of.
+func (w *Window) Leaf() *leaf.Leaf { return w.dir.leaf }
+
 // Patched reports whether any of w's values are from the Window before it. w may be nil.
 func (w *Window) Patched() bool { return w != nil && w.patched }
 
@@ -154,7 +157,7 @@ func (w *Window) GroupNanos() int { return 20 + w.bytes/max(w.groups, 1)/4 }
 // Read finishes the series in [lo, hi). It writes each one's value at every step, or Absent, to what room returns, and then
 // calls f if there is any. room must return Grid.N floats.
 func (w *Window) Read(lo, hi int, capacity func() []float64, f func(lset labels.Labels, v []float64)) {
-	d, op := w.dir, rowOpOf(w.dir.leaf.Op)
+	d, op := w.dir, rowOpOf(w.dir.leaf)
 	scratch := make([]float64, 2*op.width*w.Grid.N)
 	sum, more := scratch[:len(scratch)/2], scratch[len(scratch)/2:]
 	d.mu.RLock()
@@ -180,11 +183,11 @@ func (w *Window) Read(lo, hi int, capacity func() []float64, f func(lset labels.
 		switch {
 		case !found:
 		case i < w.groups:
-			traits |= traitsOf(d.leaf.Op, rows, w.withRests)
-			finishRows(d.leaf.Op, v, rows)
+			traits |= traitsOf(d.leaf, rows, w.withRests)
+			finishRows(d.leaf, v, rows)
 			f(d.labels[g], v)
 			v = nil
-		case finishRests(v, rows):
+		case finishRests(d.leaf, v, rows):
 			f(restLabels(d.labels[g]), v)
 			v = nil
 		}
@@ -193,10 +196,10 @@ func (w *Window) Read(lo, hi int, capacity func() []float64, f func(lset labels.
 }
 
 // finishRows sets v to the values of rows. If those are one wide, they are v.
-func finishRows(of leaf.Op, v, rows []float64) {
+func finishRows(of *leaf.Leaf, v, rows []float64) {
 	switch op := rowOpOf(of); {
 	case op.width == 1:
-	case of == leaf.Sum:
+	case of.Op == leaf.Sum && !of.PlainSums():
 		for j, row := range pairsOf(rows)[:len(v)] {
 			v[j] = row[0]
 			if !IsAbsent(row[0]) {

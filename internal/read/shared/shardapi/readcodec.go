@@ -7,6 +7,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/shared/partial"
@@ -28,6 +29,7 @@ const (
 	readPin     wire.Field = 6 // repeated
 	readByNews  wire.Field = 7
 	readFloor   wire.Field = 45
+	readLoss    wire.Field = 145
 )
 
 // The fields of a Response, and of an Answer in it.
@@ -104,7 +106,8 @@ func (rd *Read) append(b []byte) []byte {
 	}
 	b = rd.Pins.append(b, readPin)
 	b = readByNews.AppendBool(b, rd.ByNews)
-	return readFloor.AppendInt(b, rd.Floor)
+	b = readFloor.AppendInt(b, rd.Floor)
+	return readLoss.AppendBool(b, rd.Leaf.RecordsLoss())
 }
 
 func (rd *Read) decode(d decoder, leafOf func([]byte) (*leaf.Leaf, error)) {
@@ -115,6 +118,7 @@ func (rd *Read) decode(d decoder, leafOf func([]byte) (*leaf.Leaf, error)) {
 	rd.Cover = leaf.ReadGrid(d.Reader)
 	rd.Shards = list(d, func() Ask { return Ask{ID: d.shard(), Since: cluster.ReadPosition(d.Reader)} })
 	rd.Age = d.microseconds()
+	addsAt := level.Mended - 1
 	for f := range d.Fields() {
 		switch f {
 		case readSummary:
@@ -129,6 +133,10 @@ func (rd *Read) decode(d decoder, leafOf func([]byte) (*leaf.Leaf, error)) {
 			rd.Pins = append(rd.Pins, d.pin())
 		case readFloor:
 			rd.Floor = d.Varint()
+		case readLoss:
+			if d.Bool() {
+				addsAt = level.Mended
+			}
 		case readByNews:
 			rd.ByNews = d.Bool()
 		case readUse:
@@ -136,6 +144,9 @@ func (rd *Read) decode(d decoder, leafOf func([]byte) (*leaf.Leaf, error)) {
 		default:
 			d.Skip(f)
 		}
+	}
+	if rd.Leaf != nil {
+		rd.Leaf = rd.Leaf.At(addsAt)
 	}
 	switch {
 	case rd.Kept != nil && rd.Join != nil:

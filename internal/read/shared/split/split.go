@@ -95,17 +95,21 @@ const (
 	// Cautious ends a leaf where it drops those labels, so that series which collide without them are found. It
 	// leaves such a rate to the gateway, and a sum of counter histograms there too.
 	Cautious
-	// Termwise also leaves every sum and avg to the gateway, for values that cancel beyond the digits that shards keep.
-	Termwise
 	// Unmarked is no step on that way. It is Plain with leaves that may hide counter histograms, as release 0.2.0 had them. The warning
 	// about their resets must be looked for apart.
 	Unmarked
+	// Termwise follows Cautious. It also leaves every sum and avg to the gateway, for values that cancel beyond the digits that shards keep.
+	// Gateways send each other these numbers, so a new one comes last.
+	Termwise
 )
 
 // Next returns the mode to try where m does not hold. There is none after Termwise.
 func (m Mode) Next() Mode {
-	if m == Unmarked {
+	switch m {
+	case Unmarked:
 		return Cautious
+	case Cautious:
+		return Termwise
 	}
 	return m + 1
 }

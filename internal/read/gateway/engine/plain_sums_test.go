@@ -1,0 +1,88 @@
+package engine_test
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/knownbug"
+	"harborline.example/tidemark/internal/read/gateway/engine"
+)
+
+// Release 0.4.0 has this sum exactly and from one read, since 0.1 fills all bits of the rounding error.
+func TestSumsAreThoseOfTheLastReleaseUntilAnUpgradeIsFinalized(t *testing.T) {
+	for query, want := range map[string]float64{`sum(m)`: 0.1, `avg(m)`: 0.1 / 4} {
+		w := newWorld(t, small)
+		w.now.Store(noon)
+		terms := []float64{math.MaxFloat32, 0.1, -math.MaxFloat32, 0}
+		for i := range terms {
+			for step := range 8 { // in every rotation
+				w.write(labels.FromStrings("__name__", "m", "instance", fmt.Sprint(i)), promql.FPoint{T: noon - 4*minute + int64(step)*15*second, F: terms[(i+step)%4]})
+			}
+		}
+		req := engine.Request{Query: query, Start: noon - 4*minute, End: noon, Step: 15 * second}
+		check := func(req engine.Request, path string) {
+			t.Helper()
+			res, err := w.gateway(engine.Config{}).Query(t.Context(), req)
+			require.NoError(t, err)
+			require.Equal(t, path, res.Trace.Path, query)
+			for _, p := range res.Value.(promql.Matrix)[0].Floats {
+				require.Equal(t, want, p.F, query)
+			}
+		}
+		w.warmEverywhere(req)
+		check(req, engine.PathSummary)
+		exact := req
+		exact.Exact = true
+		check(exact, engine.PathExact)
+
+		w.finalize()
+		check(req, engine.PathExact) // The record of loss now sends the gateway to the terms.
+	}
+}
+
+// writeTinyBesideUsual gives each pod a sum that two floats cannot hold.
+func (w *world) writeTinyBesideUsual(usual ...float64) {
+	w.now.Store(noon)
+	for pod, v := range usual {
+		w.load(noon-4*minute, fmt.Sprintf(`info{pod="%d",node="n"} 1`, pod))
+		for i, term := range []float64{v, 1e-20 / 3, 1e-60} {
+			w.write(labels.FromStrings("__name__", "m", "pod", fmt.Sprint(pod), "i", fmt.Sprint(i)), promql.FPoint{T: noon - 4*minute, F: term})
+		}
+	}
+}
+
+func TestSummariesOfSumsAnswerAgainAfterAnUpgradeIsFinalized(t *testing.T) {
+	w := newWorld(t, small)
+	w.writeTinyBesideUsual(5, -2)
+	g, req := w.gateway(engine.Config{}), engine.Request{Query: `sum(m)`, Start: noon - 3*minute, End: noon, Step: 15 * second}
+	g.PatchAll()
+	w.warmEverywhere(req)
+	for _, change := range []func(){func() {}, func() {}, w.finalize, func() { g.awaitSummary(req) }} {
+		change()
+		for _, p := range g.onlyFloats(t, req) {
+			require.Equal(t, 3.0, p.F)
+		}
+	}
+}
+
+func TestKnownAJoinedSumOfBothSignsAndTinyValuesLosesItsSummary(t *testing.T) {
+	w := newWorld(t, small)
+	w.finalize()
+	w.writeTinyBesideUsual(5, -2)
+	req := engine.Request{Query: `sum by (node) (m * on (pod) group_left (node) info)`, Start: noon - 3*minute, End: noon, Step: 15 * second}
+	res, err := w.gateway(engine.Config{}).Query(t.Context(), req)
+	require.NoError(t, err)
+	require.Equal(t, 3.0, res.Value.(promql.Matrix)[0].Floats[0].F)
+	var broken error
+	if !strings.HasPrefix(res.Trace.Leaves[0].Expr, "sum") {
+		broken = errors.New("the gateway reads every series")
+	}
+	knownbug.Open(t, "joined-sum-loses-summary", broken)
+}

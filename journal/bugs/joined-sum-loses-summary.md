@@ -1,0 +1,11 @@
+# A sum over a join can lose its summary with no need
+
+**Found by** the model that checked [the fix to sums](sum-of-extremes-varies.md). It is new at feature level 2, and open.
+
+**How it shows.** In `sum by (node) (m * on (pod) group_left (node) info)`, one pod's series are 5, 3e-21 and 1e-60, and another pod's sum is negative. The gateway reads every series, although nothing cancels. The answer is right.
+
+**Cause.** A leaf does not know which of its groups the join will add up, or with what factors. So any loss counts as unsure once the groups have both signs (`sumTraits.unsure`).
+
+**A fix** would carry each group's bound through the join, as its rest is carried, and judge the final sum. It has not been tried.
+
+**Test.** `TestKnownAJoinedSumOfBothSignsAndTinyValuesLosesItsSummary`.
