@@ -51,7 +51,7 @@ func TestSumsAreThoseOfTheLastReleaseUntilAnUpgradeIsFinalized(t *testing.T) {
 func (w *world) writeTinyBesideUsual(usual ...float64) {
 	w.now.Store(noon)
 	for pod, v := range usual {
-		w.load(noon-4*minute, fmt.Sprintf(`info{pod="%d",node="n"} 1`, pod))
+		w.load(noon-4*minute, fmt.Sprintf(`info{pod="%d",node="%[1]d"} 1`, pod))
 		for i, term := range []float64{v, 1e-20 / 3, 1e-60} {
 			w.write(labels.FromStrings("__name__", "m", "pod", fmt.Sprint(pod), "i", fmt.Sprint(i)), promql.FPoint{T: noon - 4*minute, F: term})
 		}
@@ -79,7 +79,7 @@ func TestKnownAJoinedSumOfBothSignsAndTinyValuesLosesItsSummary(t *testing.T) {
 	req := engine.Request{Query: `sum by (node) (m * on (pod) group_left (node) info)`, Start: noon - 3*minute, End: noon, Step: 15 * second}
 	res, err := w.gateway(engine.Config{}).Query(t.Context(), req)
 	require.NoError(t, err)
-	require.Equal(t, 3.0, res.Value.(promql.Matrix)[0].Floats[0].F)
+	require.Equal(t, 5.0, res.Value.(promql.Matrix)[0].Floats[0].F)
 	var broken error
 	if !strings.HasPrefix(res.Trace.Leaves[0].Expr, "sum") {
 		broken = errors.New("the gateway reads every series")
