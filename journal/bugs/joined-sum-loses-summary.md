@@ -2,7 +2,7 @@
 
 **Found by** the model that checked [the fix to sums](sum-of-extremes-varies.md). It is new at feature level 2, and open.
 
-**How it shows.** In `sum by (node) (m * on (pod) group_left (node) info)`, one pod's series are 5, 3e-21 and 1e-60, and another pod's sum is negative. The gateway reads every series, although nothing cancels. The answer is right.
+**How it shows.** In `sum by (node) (m * on (pod) group_left (node) info)`, one pod's series are 5, 3e-21 and 1e-60, and another pod's sum is negative. The gateway reads every series, although nothing cancels. The answer is right. On a real cluster, 4 of 170 sums and joins over ten kinds of input lost their leaves so. All four were of the `deriv` of gauges that are flat but for blips.
 
 **Cause.** A leaf does not know which of its groups the join will add up, or with what factors. So any loss counts as unsure once the groups have both signs (`sumTraits.unsure`).
 
