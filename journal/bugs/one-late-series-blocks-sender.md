@@ -8,4 +8,7 @@
 
 **Fix.** Fewer late series do too, if the tenant has lately asked for room for samples over 10 s old. A series that always lags asks only once.
 
-**Test.** `TestOneLateSeriesHoldsUpNoLargerExcess`.
+**Still open** for the 70 s after that one request, so the finder's script still fails: `up` was 84 s old, with 95 series.
+Asking for as many delayed series as lack room passed that script, but 3 of 64 tenants lost samples of a parallel backlog, against 0 of 96. The wait is the lesser harm. Why those three did not wait was not traced.
+
+**Tests.** `TestOneLateSeriesHoldsUpNoLargerExcess`, `TestKnownOneNewLateSeriesHoldsUpALargerExcess`.

@@ -1,6 +1,7 @@
 package limit
 
 import (
+	"errors"
 	"sync"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/bubble"
+	"harborline.example/tidemark/internal/knownbug"
 )
 
 func claimOf(quota int64, series uint64) Claim {
@@ -166,4 +168,18 @@ func TestOneLateSeriesHoldsUpNoLargerExcess(t *testing.T) {
 		c.AskHome(t.Context(), Claim{Quota: 10, Delayed: true})
 		require.True(t, c.try(t, 10, 10, 8, 0).ForNow, "beside requests that were held up, it does")
 	})
+}
+
+func TestKnownOneNewLateSeriesHoldsUpALargerExcess(t *testing.T) {
+	var broken error
+	bubble.Test(t, func(t *testing.T) {
+		c := newShards()
+		require.Zero(t, c.write(t, 10, 0, 10))
+		c.behind = 1
+		c.AskHome(t.Context(), Claim{Quota: 10, Delayed: true, Keys: []Key{{}}})
+		if c.try(t, 10, 10, 8, 0).ForNow {
+			broken = errors.New("eight series wait for the end of one")
+		}
+	})
+	knownbug.Open(t, "one-late-series-blocks-sender", broken)
 }
