@@ -13,3 +13,5 @@
 **Cost.** A long match cannot use the faster ways of Go's matcher. Over a range, a slow call's series come in another order, which can change who wins a tie in `topk`. In Prometheus' engine an expression of up to 256 steps a byte still runs to its end, bounded only by the memory that its labels may take.
 
 **Tests.** `TestASlowLabelReplaceCanBeStopped`, `TestALongMatchEndsWithItsContext` and `TestASlowLabelReplaceHasPrometheusResults`.
+
+The fix first [lost a name that the call had set](slow-label-replace-loses-name.md).

@@ -21,8 +21,14 @@ type replacing struct {
 	ctx         context.Context
 	replacer    *pattern.Replacer
 	source, set string
-	results     map[string]labels.Labels // by the bytes of a series' labels, since it comes again at every step
+	results     map[string]replaced // by the bytes of a series' labels, since it comes again at every step
 	buf         []byte
+}
+
+// replaced is what label_replace makes of one series.
+type replaced struct {
+	series labels.Labels
+	named  bool // The call has set the name, which then stays though an earlier operation was to drop it.
 }
 
 // withStoppableReplacing prepares an expression that is this evaluation's own, and returns it.
@@ -39,7 +45,7 @@ func withStoppableReplacing(ctx context.Context, expr parser.Expr) parser.Expr {
 	if err != nil || !model.UTF8Validation.IsValidLabelName(set) {
 		return expr // The engine has the words for that.
 	}
-	state := &replacing{ctx: ctx, replacer: replacer, source: textOf(call.Args[3]), set: set, results: map[string]labels.Labels{}}
+	state := &replacing{ctx: ctx, replacer: replacer, source: textOf(call.Args[3]), set: set, results: map[string]replaced{}}
 	own := ownCall(replacedName, state, call.Args[0])
 	own.PosRange = call.PosRange
 	return own
@@ -49,14 +55,16 @@ func init() {
 	promql.FunctionCalls[replacedName] = func(v []promql.Vector, _ promql.Matrix, args parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
 		r := args[:2][1].(*replacing)
 		for _, s := range v[0] {
-			s.Metric = r.apply(s.Metric)
+			result := r.apply(s.Metric)
+			s.Metric = result.series
+			s.DropName = s.DropName && !result.named
 			h.Out = append(h.Out, s)
 		}
 		return h.Out, nil
 	}
 }
 
-func (r *replacing) apply(series labels.Labels) labels.Labels {
+func (r *replacing) apply(series labels.Labels) replaced {
 	r.buf = series.Bytes(r.buf)
 	if result, known := r.results[string(r.buf)]; known {
 		return result
@@ -68,6 +76,7 @@ func (r *replacing) apply(series labels.Labels) labels.Labels {
 	if matches {
 		series = labels.NewBuilder(series).Set(r.set, value).Labels()
 	}
-	r.results[string(r.buf)] = series
-	return series
+	result := replaced{series: series, named: matches && r.set == model.MetricNameLabel}
+	r.results[string(r.buf)] = result
+	return result
 }

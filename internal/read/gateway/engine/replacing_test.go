@@ -29,6 +29,8 @@ func TestASlowLabelReplaceHasPrometheusResults(t *testing.T) {
 		`label_replace(g == 100, "i", "", "i", "[0-3]%s")`, // unites series that take turns
 		`label_replace(g, "i", "", "i", "[0-3]%s")`,        // fails for those that do not
 		`label_replace(g, "", "", "i", "%s")`,
+		`label_replace(g * 2, "__name__", "m$1", "i", "([0-3])%s")`,
+		`label_replace(rate(g[5m]), "__name__", "m$1", "i", "([0-3])%s")`,
 		`label_replace(` + long + `, "a", "$2$1", "a", "(.)(x)%s")`,
 	} {
 		for _, form := range byEitherEvaluator {
