@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"net/url"
 	"unicode/utf8"
 
 	"harborline.example/tidemark/internal/batch"
@@ -17,7 +18,7 @@ func originOf(r *http.Request) (route.Origin, error) {
 		return route.Origin{}, nil
 	}
 	query := r.URL.Query()
-	o := route.Origin{Pair: query.Get("pair"), Replica: query.Get("replica"), KeepLabel: query.Has("replica_label"), History: query.Get("history") == "true"}
+	o := route.Origin{Pair: query.Get("pair"), Replica: query.Get("replica"), KeepLabel: query.Has("replica_label"), History: isHistory(query)}
 	if o.KeepLabel && query.Get("replica_label") != "keep" {
 		return o, fault.Invalid("the only value of the parameter replica_label is keep")
 	}
@@ -40,3 +41,6 @@ func originOf(r *http.Request) (route.Origin, error) {
 	}
 	return o, nil
 }
+
+// isHistory reports whether a write is part of a restore or an import.
+func isHistory(query url.Values) bool { return query.Get("history") == "true" }

@@ -30,6 +30,9 @@ const (
 
 // admit returns the request as the handler is to see it, or why it is refused.
 func (g *guard) admit(r *http.Request, scope Scope, serves audience) (*http.Request, *failure) {
+	if scope == Write && isHistory(r.URL.Query()) { // History takes no room in a quota of series.
+		scope = Admin
+	}
 	boundTo, refused := g.authorize(r, scope)
 	if refused != nil || scope == Public {
 		return r, refused
@@ -64,15 +67,6 @@ func (g *guard) admit(r *http.Request, scope Scope, serves audience) (*http.Requ
 		return r, forbidden("this route is about the whole cluster, so X-Scope-OrgID may name only the default tenant")
 	}
 	return r, nil
-}
-
-// isAdminOfItsTenants takes a write that admit has passed.
-func (g *guard) isAdminOfItsTenants(r *http.Request) bool {
-	names, _ := namedTenants(r.Header)
-	if names == nil {
-		names, _ = g.authorize(r, Write)
-	}
-	return g.isAdminOf(r, names)
 }
 
 // isAdminOf takes no names for a request that is bound to none.

@@ -70,10 +70,6 @@ func (s *Server) remoteWrite(w http.ResponseWriter, r *http.Request) int {
 	var written route.Written
 	ctx := r.Context()
 	from, err := originOf(r)
-	if from.History && !s.guard.isAdminOfItsTenants(r) { // History takes no room in a quota of series.
-		f := forbidden("a restore or an import needs the admin token")
-		return f.send(w, plainText, []byte(f.message+"\n"))
-	}
 	if err == nil {
 		ctx, err = s.mayWrite(ctx)
 	}
