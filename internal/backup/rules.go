@@ -61,35 +61,37 @@ func readRules(dir string, m *Manifest) (all namespaces, _ error) {
 }
 
 // restoreRules follows the samples, so that no rule runs on half of them. A namespace that the cluster has already stays as it is.
+// One that the gateway rejects is named in the error, and keeps no other out.
 func (l *loader) restoreRules(ctx context.Context, dir string, m *Manifest, o owners) error {
 	all, err := readRules(dir, m)
 	if err != nil {
 		return err
 	}
+	var rejected error
 	for _, saved := range slices.Sorted(maps.Keys(all)) {
 		name, isLoaded, err := o.rename(saved)
 		if err != nil {
-			return err
+			rejected = errors.Join(rejected, err)
 		}
 		if !isLoaded {
 			continue
 		}
 		file, err := ruleset.Format(namespaces{"groups": all[saved]})
 		if err != nil {
-			return err
+			return errors.Join(rejected, err)
 		}
 		r, err := l.call(ctx, ruleapi.RestorePath+"/"+url.PathEscape(name), "application/yaml", file)
-		if err == nil {
-			err = r.err()
-		}
 		if err != nil {
-			return fmt.Errorf("restoring the rules of %s: %w", name, err)
+			return errors.Join(rejected, fmt.Errorf("restoring the rules of %s and all later namespaces: %w", name, err))
 		}
-		if r.status == http.StatusAccepted {
+		switch {
+		case r.err() != nil:
+			rejected = errors.Join(rejected, fmt.Errorf("restoring the rules of %s: %w", name, r.err()))
+		case r.status == http.StatusAccepted:
 			l.result.Namespaces++
-		} else {
+		default:
 			l.result.KeptNamespaces++
 		}
 	}
-	return nil
+	return rejected
 }

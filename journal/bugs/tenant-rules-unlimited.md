@@ -8,4 +8,4 @@ It was among the README's known issues. A namespace had a limit, but a tenant co
 
 **Tests.** `TestATenantsRulesAreLimitedAcrossItsNamespaces`, `TestRulesFromBeforeTheLimitCanStillBeEdited`
 
-**Cost.** A backup with more rules than the limit needs a gateway with more `--memory` for its restore.
+**Cost.** A backup with more rules than the limit needs a gateway with more `--memory` for a tenant's own restore. An operator's [is exempt](rule-limit-stops-restore.md).

@@ -1,6 +1,7 @@
 package ruleapi
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 
 	"harborline.example/tidemark/internal/api"
 	"harborline.example/tidemark/internal/rules/ruleset"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 const (
@@ -109,7 +111,11 @@ func (x Routes) putNamespace(w http.ResponseWriter, r *http.Request, groups spec
 
 // restoreNamespace is putNamespace, but leaves a namespace that exists alone, and answers 204 then.
 func (x Routes) restoreNamespace(w http.ResponseWriter, r *http.Request, groups specs) error {
-	err := x.edit(w, r, func(old specs) (specs, error) {
+	store := x.Ruler.Edit
+	if tenants, _ := tenant.Of(r.Context()); tenants == tenant.All { // Neither a token nor a proxy confines the client.
+		store = x.Ruler.Restore
+	}
+	err := x.editBy(store, w, r, func(old specs) (specs, error) {
 		if len(old) > 0 {
 			return nil, errExists
 		}
@@ -161,6 +167,12 @@ func (x Routes) deleteGroup(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (x Routes) edit(w http.ResponseWriter, r *http.Request, change func(specs) (specs, error)) error {
+	return x.editBy(x.Ruler.Edit, w, r, change)
+}
+
+type editor func(context.Context, ruleset.Namespace, func(specs) (specs, error)) error
+
+func (x Routes) editBy(store editor, w http.ResponseWriter, r *http.Request, change func(specs) (specs, error)) error {
 	ns, err := namespaceOf(r.Context(), r.PathValue("namespace"))
 	if err != nil {
 		return err
@@ -169,7 +181,7 @@ func (x Routes) edit(w http.ResponseWriter, r *http.Request, change func(specs) 
 		return fmt.Errorf("the namespace: %w", err)
 	}
 	ns = x.afterRenaming(r.Context(), ns)
-	err = x.Ruler.Edit(r.Context(), ns, func(groups specs) (specs, error) {
+	err = store(r.Context(), ns, func(groups specs) (specs, error) {
 		if err := x.CheckFresh(); err != nil {
 			return nil, err
 		}

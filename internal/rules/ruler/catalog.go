@@ -162,17 +162,30 @@ func (r *Ruler) Namespaces(ctx context.Context, tenants tenant.Scope) (map[rules
 // Edit replaces a namespace's groups with what change makes of them, and returns once that is durable. No groups delete the
 // namespace. If another edit comes between, change is called again.
 func (r *Ruler) Edit(ctx context.Context, ns ruleset.Namespace, change func([]ruleset.GroupSpec) ([]ruleset.GroupSpec, error)) error {
+	return r.edit(ctx, ns, change, r.reserve)
+}
+
+// Restore is Edit for an operator's restore, which may pass the tenant's limit: the backup's cluster may have had none.
+func (r *Ruler) Restore(ctx context.Context, ns ruleset.Namespace, change func([]ruleset.GroupSpec) ([]ruleset.GroupSpec, error)) error {
+	return r.edit(ctx, ns, change, func(ns ruleset.Namespace, _, after rulesSize) (func(), error) {
+		return r.reserve(ns, after, after) // as rules that the tenant had already
+	})
+}
+
+type reserver func(ns ruleset.Namespace, before, after rulesSize) (release func(), _ error)
+
+func (r *Ruler) edit(ctx context.Context, ns ruleset.Namespace, change func([]ruleset.GroupSpec) ([]ruleset.GroupSpec, error), reserve reserver) error {
 	ctx, cancel := context.WithTimeout(ctx, editTimeout)
 	defer cancel()
 	for {
-		err := r.tryEdit(ctx, ns, change)
+		err := r.tryEdit(ctx, ns, change, reserve)
 		if !errors.Is(err, mirror.ErrLost) {
 			return err
 		}
 	}
 }
 
-func (r *Ruler) tryEdit(ctx context.Context, ns ruleset.Namespace, change func([]ruleset.GroupSpec) ([]ruleset.GroupSpec, error)) error {
+func (r *Ruler) tryEdit(ctx context.Context, ns ruleset.Namespace, change func([]ruleset.GroupSpec) ([]ruleset.GroupSpec, error), reserve reserver) error {
 	if err := r.sync(ctx); err != nil {
 		return err
 	}
@@ -196,7 +209,7 @@ func (r *Ruler) tryEdit(ctx context.Context, ns ruleset.Namespace, change func([
 	if err := ruleset.CheckSize(specs); err != nil {
 		return err
 	}
-	release, err := r.reserve(ns, sizeOf(specsOf(old)), sizeOf(specs))
+	release, err := reserve(ns, sizeOf(specsOf(old)), sizeOf(specs))
 	if err != nil {
 		return err
 	}
