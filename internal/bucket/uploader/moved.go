@@ -123,6 +123,9 @@ func (u *Uploader) requireKeeper(ctx context.Context, c *chain.Chain, m *cluster
 		return errOnlyInBucket
 	}
 	view := &m.Shards[head.Shard].View
+	if view.LastFresh < settled.Position.Epoch { // With no loss accepted since that save, it has repeated no deletions.
+		return errOnlyInBucket
+	}
 	held, err := u.askKeeping(ctx, m, view.InSync, controlapi.AskKeeping{Shard: head.Shard, Grid: g})
 	loadsSeries := view.GivesUp() && cluster.NewDirectory(m.Layout).Learn(head.Grids).Lacks(g)
 	if err == nil && (held.GaveUp || (!held.Keeps && !loadsSeries)) {
