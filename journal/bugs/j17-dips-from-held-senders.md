@@ -40,3 +40,4 @@ Every recorded series, and every alert that reads one, is then a scrape interval
 **Test.** `TestAGatewayThatComesBackWaitsForItsSenders`.
 
 **Open.** With both fixes, vmagent's run still has 5 wrong results in each group, where it had 7 or 8. A rule takes a series' newest sample to show how far it has come, so it does not wait for older ones that come later: `TestKnownABacklogThatComesOutOfOrderAfterARestartLeavesADip`.
+With `-remoteWrite.queues=1` it has none, and 33 or 34 with the first fix alone.
