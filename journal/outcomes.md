@@ -26,7 +26,7 @@ An outcome is **fixed**, **not reproduced** in a stated attempt, **no fix** by a
 | J14 | An abandoned write undoes a quick deletion | [Fixed](bugs/abandoned-write-undoes-quick-delete.md). |
 | J15 | A large query counts samples past a tenant's retention | [Fixed](bugs/small-query-counts-expired.md). |
 | J16 | Two reads of a pair differ near the retention floor | [Fixed](bugs/pair-near-floor-changes.md). |
-| J17 | Rules record a dip when a sender lags | [Fixed](bugs/j17-dips-from-held-senders.md) where the cluster holds the sender up. Open for its own lag, after a failed attempt. |
+| J17 | Rules record a dip when a sender lags | [Fixed](bugs/j17-dips-from-held-senders.md) where the cluster holds the sender up. Open for its own lag, after a failed attempt, and for a backlog that comes out of order. |
 | J18 | A rule's new owner does not wait for late senders | [Fixed](bugs/takeover-skips-last-wait.md), as are [an outage's first seconds](bugs/j17-dips-from-held-senders.md). A run that read 49.6 of 50, probably for those, was not repeated. |
 | J19 | One failed scrape blanks a pair's series with uneven timestamps | [Fixed](bugs/pair-uneven-timestamps.md). |
 | J20 | A healthy standby's bucket shows while a scrape arrives | [Fixed](bugs/pair-torn-histogram.md). |
@@ -44,7 +44,7 @@ An outcome is **fixed**, **not reproduced** in a stated attempt, **no fix** by a
 | J31 | A query that has lost its summary has no time limit | [No fix](bugs/displaced-query-has-no-time-limit.md) that keeps the fourth promise. A gateway's stop still cuts it after 130 s. |
 | J32 | A slow `label_replace` cannot be stopped | [Fixed](bugs/slow-label-replace-outlasts-timeout.md). |
 | J33 | Two nodes with new disks wait for the operator | [No fix](bugs/two-nodes-wait-for-each-other.md). |
-| J34 | All disks are lost after a move that the bucket lacks | [Fixed](bugs/loss-waits-for-unsaved-move.md). Open if the old shards survive, or after two such moves. |
+| J34 | All disks are lost after a move that the bucket lacks | [Fixed](bugs/loss-waits-for-unsaved-move.md). Open if the old shards survive or go back unnoticed, or after two such moves. |
 | J35 | A test of remote files hung once | Not reproduced in one run of e2e/bucket on crowded cores. [A likely cause](remote-files.md) and [a flaw of the test](bugs/test-of-stubs-replays-log.md) are fixed. |
 | J36 | A plan of 400,000 summaries may exhaust the leader | Open: not run. Unlisted. |
 | J37 | 30,000 rules over 600,000 series fall into a storm of retries | Open: since [the back-off](rules.md) they have run only over 240,000. |
