@@ -42,3 +42,11 @@ func TestKnownNestingCostsMoreThanItsShare(t *testing.T) {
 	}
 	knownbug.Open(t, "nesting-costs-more", broken)
 }
+
+func TestALongChainOfSelectorsIsFormatted(t *testing.T) {
+	s, _ := newServer(Config{})
+	text := strings.Repeat(`m{a="`+strings.Repeat("x", 500)+`"} or `, 210) + "m"
+	w := httptest.NewRecorder()
+	s.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/api/v1/format_query?query="+url.QueryEscape(text), nil))
+	require.Equal(t, http.StatusOK, w.Code)
+}

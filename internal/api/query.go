@@ -213,7 +213,7 @@ func (s *Server) explain(ctx context.Context, w http.ResponseWriter, p *params) 
 }
 
 // Prometheus' formatter copies a text once for each pair of levels above it, and cannot be stopped. maxFormatWork bounds that product.
-const maxFormatWork = 1 << 32
+const maxFormatWork = 1 << 34
 
 func (s *Server) format(_ context.Context, w http.ResponseWriter, p *params) error {
 	text := p.query()

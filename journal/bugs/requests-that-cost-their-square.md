@@ -5,7 +5,7 @@ The tests that grow each route's and each kind of entry's input tenfold found th
 | how it showed | cause | outcome |
 |---|---|---|
 | `sum by` of 4,000 labels allocated 159 MB. | The table of demand built a key by adding to a string. | Fixed. |
-| `format_query` of 200 KB in 490 levels allocated 26 GB in 4 s, and could not be stopped. Resident memory stayed at 278 MB. | Prometheus' formatter prints each subtree again at each level. | It gets 422 if its bytes times the square of its levels pass 2³². |
+| `format_query` of 200 KB in 490 levels allocated 26 GB in 4 s, and could not be stopped. Resident memory stayed at 278 MB. | Prometheus' formatter prints each subtree again at each level. | It gets 422 if its bytes times the square of its levels pass [2³⁴](format-refuses-long-or.md). |
 | 400 levels of `abs` allocate 297 MB to format, and 62 MB to evaluate. | The same, and a leaf's text is built again at each level. | **Open.** No fix was tried. The limit of 500 levels bounds it. |
 | An entry that evicts descriptions of 20,000 tenants took 3.2 s of CPU, and of 2,000 tenants 47 ms. For exemplars it was 1.2 s and 16 ms. | Each eviction looks for the largest tenant among all. | **Open.** No fix was tried. |
 
