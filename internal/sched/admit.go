@@ -159,13 +159,18 @@ func (a *Admission) Admit(ctx context.Context, q Query) (Ticket, error) {
 		cost = a.usualCost.Load()
 	}
 	t.Cost = max(time.Duration(cost), t.Class.Turn())
-	here := a.cores.PressureOf(t.Class).Delay(max(t.Cost, 2*t.Class.Turn()))
-	there := q.Delay(t.Class, t.Cost)
-	// No query has ended yet, so this one is likely to be as large as those that wait. But one must get in for a cost to be learned.
-	if cost == 0 && !q.Light && a.open[t.Class].Load() > 0 {
-		there = q.Delay(t.Class, hopeless)
+	t.demoted = q.Rule && t.Class == Fresh && a.hasRoomForDemoted(q.Tenant)
+	judgedAs := t.Class
+	if t.demoted {
+		judgedAs = Rule
 	}
-	if err := a.judge(q, t.Class, t.Cost, here, there, now); err != nil {
+	here := a.cores.PressureOf(judgedAs).Delay(max(t.Cost, 2*judgedAs.Turn()))
+	there := q.Delay(judgedAs, t.Cost)
+	// No query has ended yet, so this one is likely to be as large as those that wait. But one must get in for a cost to be learned.
+	if cost == 0 && !q.Light && a.open[judgedAs].Load() > 0 {
+		there = q.Delay(judgedAs, hopeless)
+	}
+	if err := a.judge(q, judgedAs, t.Cost, here, there, now); err != nil {
 		return t, err
 	}
 	t.lastFile = q.LastFiles > 0
@@ -177,7 +182,7 @@ func (a *Admission) Admit(ctx context.Context, q Query) (Ticket, error) {
 		liftTimeout(ctx)
 	}
 	a.open[t.Class].Add(1)
-	t.count(t.Cost)
+	t.count(1)
 	t.worker = a.cores.BeginFor(t.owner, t.Class)
 	t.worker.leased = true
 	err := t.begin(ctx)
@@ -212,7 +217,7 @@ func (a *Admission) classOf(q Query, known []*History) (_ Class, claimed bool) {
 	switch {
 	case q.Rule && (!fresh || !q.OfClient):
 		return Rule, false
-	case q.Rule && a.Believes(q.Tenant):
+	case q.Rule && a.believes(q.Tenant):
 		return Rule, true
 	case fresh:
 		return Fresh, false

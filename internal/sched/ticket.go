@@ -16,6 +16,7 @@ type Ticket struct {
 	owner     tenant.Scope
 	displaced bool
 	claimed   bool // as classOf says
+	demoted   bool // it runs as a fresh query, but is refused only as a rule would be
 	lastFile  bool
 	a         *Admission
 	text      *History
@@ -29,7 +30,7 @@ var ErrOverdue = fault.Refused("the cluster is too overloaded to finish this que
 // Watch returns a context that ends with ErrOverdue if a flood holds the query up for nearly all of its client's time. Its class may
 // have lost most of its pace since it was admitted. Otherwise that context ends with ctx.
 func (t Ticket) Watch(ctx context.Context) (_ context.Context, stop func() bool) {
-	if t.Class != Fresh || t.displaced {
+	if t.Class != Fresh || t.displaced || t.demoted {
 		return ctx, func() bool { return false }
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -86,7 +87,7 @@ func (t Ticket) Rest() {
 func (t Ticket) Done(cost time.Duration) {
 	t.Rest()
 	t.a.open[t.Class].Add(-1)
-	t.count(-t.Cost)
+	t.count(-1)
 	if t.lastFile {
 		t.a.onLastFiles.Add(-1)
 	}
@@ -97,10 +98,15 @@ func (t Ticket) Done(cost time.Duration) {
 	}
 }
 
-// count adds to the tenant's open work.
-func (t Ticket) count(work time.Duration) {
-	t.a.openWork.Add(t.owner, int64(work))
+// count adds the query to the tenant's open work, or with a sign of -1 removes it.
+func (t Ticket) count(sign int64) {
+	work := sign * int64(t.Cost)
+	t.a.openWork.Add(t.owner, work)
 	if t.claimed {
-		t.a.claims.work.Add(t.owner, int64(work))
+		t.a.claims.work.Add(t.owner, work)
+	}
+	if t.demoted {
+		t.a.claims.demotedWork.Add(t.owner, work)
+		t.a.claims.demoted.Add(sign)
 	}
 }

@@ -10,4 +10,4 @@ It was among the README's known issues. With `FromAlert: true`, any number of on
 
 **Test.** `TestATenantCannotPutAFloodAheadOfOthersByCallingItRules`
 
-**Cost.** A hash and an atomic load for each query, and two atomic stores if the last was another tenant's. Beyond the credit, a tenant's new Grafana rules are fresh until they are established.
+**Cost.** A hash and an atomic load for each query, and two atomic stores if the last was another tenant's. Beyond the credit, a tenant's new Grafana rules are fresh until they are established. That first [had them refused in a flood](grafana-alerts-refused-in-flood.md).

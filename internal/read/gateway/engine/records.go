@@ -107,7 +107,7 @@ func (e *Engine) split(req Request, mode split.Mode) (*query, error) {
 // screen may refuse a client's query before it is parsed, unless this gateway has answered it before. known may be nil.
 func (e *Engine) screen(req Request, mode split.Mode, known *record) error {
 	hasRun := mode != split.Bold || (known != nil && known.fetched.Load() != 0)
-	if hasRun || !req.Streamed || (req.Rule && e.admission.Believes(req.scope)) {
+	if hasRun || !req.Streamed || (req.Rule && e.admission.JudgesAsRule(req.scope)) {
 		return nil
 	}
 	err := e.admission.Screen(req.scope, req.Query, scoped(req.scope, req.Dashboard))
