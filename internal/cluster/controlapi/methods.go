@@ -182,7 +182,7 @@ type Report struct {
 	Capacity *cluster.Capacity `json:"capacity,omitempty"`
 	// Parts comes with Loads. It has the node's largest and hottest.
 	Parts []policy.Part `json:"parts,omitempty"`
-	// Grids are those of the node's shards that its map lacks, and Moves those in which the shards have a part now.
+	// Grids are those of a node's shards or a gateway's redirects that its map lacks. Moves are those in which the shards have a part now.
 	Grids []*cluster.Grid `json:"grids,omitempty"`
 	Moves []MetricMove    `json:"moves,omitempty"`
 	// Notices are as in MemberStatus, and Waits as in ClusterStatus. A report has all that the member has now.

@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidemark/internal/backup/export"
 	"harborline.example/tidemark/internal/bucket"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/cluster/member"
 	"harborline.example/tidemark/internal/inspect/running"
 	"harborline.example/tidemark/internal/level"
@@ -77,7 +78,10 @@ func Run(ctx context.Context, cfg Config) error {
 	var leases loadLeases // set before the handler serves
 	confirm := func(ctx context.Context, holder string) error { return leases.confirm(ctx, holder) }
 	handler := p.API(api.Config{Running: listed, Writer: writer, MayWrite: limits.mayWrite, ConfirmLease: confirm, Engine: reader, Ready: inService.ready})
-	defer reportDemand(p, agent, table, member.Hooks{Notices: handler.Notices, SendersLag: writer.SendersLag})()
+	moves := func() ([]*cluster.Grid, []controlapi.MetricMove) {
+		return unpublishedGrids(agent.Map(), writer, reader, shards), nil
+	}
+	defer reportDemand(p, agent, table, member.Hooks{Notices: handler.Notices, SendersLag: writer.SendersLag, Moves: moves})()
 	var measuring sync.WaitGroup
 	defer measuring.Wait()
 	defer stop()

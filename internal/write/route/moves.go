@@ -39,6 +39,9 @@ func (rd *redirects) add(grids []*cluster.Grid) {
 // knownMap returns the source's map, with the grids of all redirects so far.
 func (w *Writer) knownMap() *cluster.Map { return w.atlas.Map(w.cfg.Source.Map()) }
 
+// Grids returns those of the map and of all redirects so far. The map must be known.
+func (w *Writer) Grids() []*cluster.Grid { return w.knownMap().Grids }
+
 // mapAt returns m with the grids of a moment.
 func mapAt(m *cluster.Map, at Moment) *cluster.Map {
 	if sameGrids(m.Grids, at.grids) {

@@ -50,3 +50,6 @@ func (e *Engine) isInDoubt(selector []*labels.Matcher) bool {
 		return found
 	})
 }
+
+// Grids returns those by which queries are routed. The map must be known.
+func (e *Engine) Grids() []*cluster.Grid { return e.gatherer.Grids() }

@@ -18,6 +18,9 @@ var ErrMoved = errors.New("a metric has moved to other shards")
 // knownMap returns the source's map, with the grids of all redirects so far.
 func (g *Gatherer) knownMap() *cluster.Map { return g.atlas.Map(g.cfg.Source.Map()) }
 
+// Grids returns those of the map and of all redirects so far. The map must be known.
+func (g *Gatherer) Grids() []*cluster.Grid { return g.knownMap().Grids }
+
 // ShardOf returns the shard of a series, as far as the map and all redirects so far tell. The map must be known.
 func (g *Gatherer) ShardOf(lset labels.Labels) cluster.ShardID { return g.knownMap().ShardOf(lset) }
 
