@@ -1,18 +1,39 @@
 package widen
 
 import (
+	"errors"
 	"net/http"
 	"net/url"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/knownbug"
 )
 
-func TestAMoveThatOnlyAGatewayRemembersOutlastsALoss(t *testing.T) {
+func TestALossUndoesNoDeletionAfterAMoveThatOnlyAGatewayRemembers(t *testing.T) {
 	rig.Parallel(t)
+	c, all := loseUnpublishedMove(t, false)
+	c.Check(all)
+}
+
+func TestKnownALossUndoesADeletionAfterAMoveThatNobodyRemembers(t *testing.T) {
+	rig.Parallel(t)
+	c, all := loseUnpublishedMove(t, true)
+	out := c.Run("query", "count by (job) ("+all.Expr+")")
+	require.Contains(t, out.Out, "stays", out.Err)
+	var revived error
+	if strings.Contains(out.Out, "deleted") {
+		revived = errors.New(out.Out)
+	}
+	knownbug.Open(t, "loss-leaves-metric-unreadable", revived)
+}
+
+// loseUnpublishedMove has the nodes lose a switch that the controller missed, and a deletion after it.
+func loseUnpublishedMove(t *testing.T, restartsGateway bool) (*rig.Cluster, rig.Query) {
 	b := startWithBreakpoints(t, rig.Options{Shards: 8, Spread: 2})
 	end := rig.Now(1) - rig.Minute
 	b.Write(ofJob("stays", 60, end)...)
@@ -32,11 +53,43 @@ func TestAMoveThatOnlyAGatewayRemembersOutlastsALoss(t *testing.T) {
 	for _, p := range b.Nodes {
 		p.Kill()
 	}
+	if restartsGateway {
+		b.Gateways[0].Kill()
+		require.NoError(t, b.Gateways[0].Start())
+	}
 	require.NoError(t, b.Controllers[0].Start())
 	putBack()
 	rig.Until(t, "the shards go on", func() bool {
 		b.Run("accept-loss", "--yes")
 		return b.Run("status").Code == 0 && b.Run("query", all.Expr).Code == 0
 	})
-	b.Check(all)
+	return b.Cluster, all
+}
+
+func TestAGatewayReadsAMetricWhoseMoveOnlyItRemembers(t *testing.T) {
+	rig.Parallel(t)
+	b := startWithBreakpoints(t, rig.Options{Shards: 8, Spread: 2})
+	c, end := b.Cluster, rig.Now(1)
+	c.Write(ofJob("stays", 40, end)...)
+	putBack := copyNodes(c)
+	node := b.moveUntil("sending-begin", 4)
+	c.Controllers[0].Kill()
+	node.Signal(syscall.SIGCONT)
+	rig.Until(t, "the metric has moved", func() bool { return total(c, "tidemark_widen_pause_seconds_count") == 1 })
+	all := rig.Query{Expr: "count(" + moving + ")", End: end}
+	c.Check(all)
+	rig.NewClient(t, c.URL).Write(ofJob("lost", 40, end)...)
+	for _, p := range c.Nodes {
+		p.Kill()
+	}
+	require.NoError(t, c.Controllers[0].Start())
+	putBack()
+	rig.Until(t, "the shards go on", func() bool {
+		c.Run("accept-loss", "--yes")
+		return c.Run("status").Code == 0
+	})
+
+	c.Check(all)
+	c.Restart(c.Gateways...)
+	c.Check(all)
 }

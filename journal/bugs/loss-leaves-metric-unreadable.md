@@ -1,9 +1,19 @@
-# After `accept-loss`, a gateway cannot read a metric whose move only it remembers
+# After `accept-loss`, a gateway could not read a metric whose move only it remembered
 
-Open. **Found by** the model that tested losses after a move. 0.4.0 has it too.
+**Found by** the model that tested losses after a move. 0.4.0 has it too.
 
-**How it shows.** A metric switches while the controller is down, the nodes go back to before the move, and the loss is accepted. Its queries get 503 until the gateway restarts, while `status` passes.
+**How it showed.** A metric switched while the controller was down, the nodes went back to before the move, and the loss was accepted. Its queries got 503 until the gateway restarted, while `status` passed.
+The restart looked like a cure, but the answer then had 2,400 samples for 1,740: those deleted after the move were back.
 
-**Cause.** Not traced, and no fix was tried. The gateway probably routes by a grid that neither the map nor any shard has.
+**Cause.** Only nodes reported grids to the controller. The gateway kept routing by a grid that neither the map nor any shard had. And the old shards took the move for undone, so they repeated no deletion that pinned it.
 
-**Test.** `TestKnownAGatewayCannotReadAMetricWhoseMoveOnlyItRemembers`. A first version put the controller back with the nodes, and did not show it.
+**Fix.** From level 2, a gateway reports every grid that it routes by and its map lacks. The usual [salvage](loss-drops-widened-history.md) follows. At level 1 that would make the old shards drop the metric, so it reports none.
+
+**An option that lost.** The gateway could forget the grid. That does what the restart did, and turns a refusal into a wrong answer.
+
+**Cost.** A look at the grids for each report.
+
+**Test.** `TestAGatewayReadsAMetricWhoseMoveOnlyItRemembers` and `TestALossUndoesNoDeletionAfterAMoveThatOnlyAGatewayRemembers`. A first version put the controller back with the nodes, and did not show it.
+
+**What is left.** Gateways keep such a grid only in memory. If they too restart before the controller is back, the samples that were deleted after the move return: `TestKnownALossUndoesADeletionAfterAMoveThatNobodyRemembers`.
+The deletion's record has only the grid's version. Repeating it regardless could remove later writes at a second loss, so a fix would save the grid with the record. That was not tried.
