@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rules/ruleset"
 	"harborline.example/tidemark/internal/rules/schedule"
@@ -31,9 +32,9 @@ type PeerReply struct {
 	Holding bool `json:"holding,omitempty"`
 	// AlertBytes is the memory of its groups' alerts.
 	AlertBytes int64 `json:"alert_bytes,omitempty"`
-	// Senders is empty from a gateway of level.Tagged, which also skips it.
+	// Senders needs level.Mended. An empty one makes no rule wait.
 	Senders SenderReport `json:"senders,omitzero"`
-	// Doubt is for how much longer it doubts the senders of gateways that it has found silent. A gateway of level.Tagged skips it.
+	// Doubt is for how much longer it doubts the senders of gateways that it has found silent. It needs level.Mended.
 	Doubt time.Duration `json:"doubt,omitempty"`
 }
 
@@ -42,9 +43,11 @@ func (r *Ruler) Answer(req PeerRequest) PeerReply {
 	reply := PeerReply{Gateway: r.cfg.Self, Standing: r.standing(), Reach: r.reach()}
 	reply.Stuck = r.stuck()
 	reply.Holding = reply.Stuck && r.cfg.Cluster.HoldsSenders()
-	reply.Senders = r.cfg.Cluster.Senders()
-	reply.Senders.Running = r.elapsed()
-	_, reply.Doubt = r.held.look(r.elapsed())
+	if r.cfg.Cluster.Level() >= level.Mended {
+		reply.Senders = r.cfg.Cluster.Senders()
+		reply.Senders.Running = r.elapsed()
+		_, reply.Doubt = r.held.look(r.elapsed())
+	}
 	reply.AlertBytes = r.alerts.own()
 	if !req.States {
 		return reply
