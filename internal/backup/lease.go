@@ -40,6 +40,7 @@ func (l *loader) tryUnderLease(ctx context.Context, holder string, do func(conte
 		return err
 	}
 	l.holder = holder
+	defer func() { l.holder = "" }()
 	held, end := context.WithCancelCause(ctx)
 	var renewing sync.WaitGroup
 	renewing.Go(func() {
