@@ -13,5 +13,7 @@
 **Not chosen.** Demanding a view that gives up. The keeper may have gone on before the new shard looks.
 
 **What is left.** The check guards only series that the bucket has on the old shard, so with no bucket there is none. A whole fix has every keeper repeat its deletions, which was not built.
+`TestKnownALossUndoesADeletionIfTheOldShardsGoBackUnnoticed` shows it on real processes. The controller goes back with the nodes while the gateway stays up, so only the four new shards wait, and all 10 deleted series return.
+With the nodes alone put back, all eight shards waited and nothing returned, in 2 of 2 runs.
 
 **Test.** `TestAKeeperCountsOnlyIfItRepeatsItsDeletions`.

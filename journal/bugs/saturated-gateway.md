@@ -11,3 +11,4 @@ While the gateway's own cores are flooded, a new text is judged before it is par
 **Tests.** `TestFreshQueriesWaitForTheCoreThatAnEstablishedOneHas`, in which 50 of 50 fresh queries began before, and `TestAFloodedGatewayRefusesNewTextsBeforeItParsesThem`.
 
 **Still open.** On real processes [the p99 is no better](../many-gateways.md#a-saturated-gateway). Requests are read and refused outside the scheduler, and a collection leaves too little for that.
+A text that is refused before it is parsed counts as no miss: `TestKnownAQueryThatIsRefusedUnparsedCountsAsNoMiss`.

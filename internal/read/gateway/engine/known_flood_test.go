@@ -1,0 +1,94 @@
+package engine_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/knownbug"
+	"harborline.example/tidemark/internal/read/gateway/engine"
+	"harborline.example/tidemark/internal/sched"
+	"harborline.example/tidemark/internal/tenant"
+)
+
+// The world's clock stands still, so nothing leaves the cache for its age.
+func TestKnownOneTenantCanPushAnothersOnlyResultOutOfTheCache(t *testing.T) {
+	w, _ := tenantWorld(t, rand.New(rand.NewPCG(1, 2)))
+	g := w.gateway(engine.Config{Tenants: tenant.Of, Memory: 4 << 20})
+	isCached := func(id tenant.ID, query string) bool {
+		res, err := g.Query(tenant.With(t.Context(), id.Scope()), lastHour(query, noon))
+		require.NoError(t, err)
+		return res.Trace.Leaves[0].CachedSteps > 0
+	}
+	const panel = `sum(g)`
+	require.False(t, isCached("b.c", panel))
+	require.True(t, isCached("b.c", panel))
+
+	for i := range 200 {
+		query := fmt.Sprintf(`g + %d`, i)
+		require.False(t, isCached("a", query))
+		require.True(t, isCached("a", query))
+	}
+	var broken error
+	if !isCached("b.c", panel) {
+		broken = errors.New("another tenant's results have taken the place of its only one")
+	}
+	knownbug.Open(t, "tenant-crowds-out-queries", broken)
+}
+
+// floodedCore returns a core with hours of fresh work, until relieve is called.
+func floodedCore(t *testing.T) (_ *sched.Cores, relieve func()) {
+	const jobs = 20_000 // One turn for each takes longer than a query may wait.
+	core := sched.New(1)
+	ctx, cancel := context.WithCancel(t.Context())
+	var flood sync.WaitGroup
+	t.Cleanup(flood.Wait)
+	for range jobs {
+		flood.Go(func() {
+			worker := core.Begin(sched.Fresh)
+			defer worker.End()
+			worker.Expect(time.Second)
+			_ = worker.Wait(ctx)
+			<-ctx.Done()
+		})
+	}
+	require.Eventually(t, func() bool { return core.PressureOf(sched.Fresh).Stretch == jobs }, time.Minute, time.Millisecond)
+	return core, func() {
+		cancel()
+		flood.Wait()
+	}
+}
+
+func TestKnownAQueryThatIsRefusedUnparsedCountsAsNoMiss(t *testing.T) {
+	w := newWorld(t, small)
+	w.now.Store(noon)
+	w.load(noon-60*minute, `g 1+1x240`)
+	core, relieve := floodedCore(t)
+	g := w.gateway(engine.Config{Cores: core})
+	panel := lastHour(`max(g)`, noon)
+	panel.Streamed = true // as a client's is
+	const refusals = 5
+	for range refusals {
+		_, err := g.Query(t.Context(), panel)
+		require.ErrorContains(t, err, "this gateway is overloaded")
+	}
+	relieve()
+	_, err := g.Query(t.Context(), panel)
+	require.NoError(t, err)
+
+	f, err := g.Footprint(t.Context(), panel)
+	require.NoError(t, err)
+	misses := g.demand.Misses(f.Shapes[0].Leaf)
+	require.Positive(t, misses, "the answered query counts")
+	var broken error
+	if misses <= refusals {
+		broken = fmt.Errorf("%d of %d requests have counted as misses", misses, refusals+1)
+	}
+	knownbug.Open(t, "saturated-gateway", broken)
+}
