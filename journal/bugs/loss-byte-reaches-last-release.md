@@ -13,6 +13,6 @@
 | clear the byte in replies at level 1 | The eight bits are already gone. |
 | keep level 1's summaries after `finalize` | What their steps have lost is not known. |
 
-**Cost.** At `finalize`, every summary of a `sum` or `avg` warms up again, on all nodes at once. Level 1 adds without vector instructions. Neither was timed.
+**Cost.** At `finalize`, every summary of a `sum` or `avg` warms up again, on all nodes at once. [The old ones answer meanwhile](finalize-cools-sums.md), by way of a conversion. Level 1 adds without vector instructions. Neither was timed.
 
 **Tests.** `TestSumsAreThoseOfTheLastReleaseUntilAnUpgradeIsFinalized`, `TestSummariesOfSumsAnswerAgainAfterAnUpgradeIsFinalized` and `TestModesKeepTheirReleasedNumbers`. A cluster of three nodes and two gateways also went from 0.4.0 through three mixes, back, forth and through `finalize`. No stage had a wrong point among its 42,000. That check allows a last digit in sums with no huge values, and 1e-9 over a join, which 0.4.0 rounds twice.

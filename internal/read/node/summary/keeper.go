@@ -155,8 +155,10 @@ func (k *Keeper) openFile() {
 // Close stops the background work and waits for it.
 func (k *Keeper) Close() {
 	k.stop()
-	for _, s := range k.state.Load().summaries {
-		s.gone.Store(true) // ends running backfills
+	for _, fam := range k.state.Load().families {
+		for _, s := range fam.summaries {
+			s.gone.Store(true) // ends running backfills
+		}
 	}
 	k.running.Wait()
 	_ = k.spillFile.close() // It is a cache.

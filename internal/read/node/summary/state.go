@@ -30,6 +30,7 @@ type state struct {
 	own        *plan.Subset         // of the summaries that can have series on the warm shards; only a tick may use it
 	defs       []*plan.Summary      // what own makes of plan
 	summaries  map[plan.ID]*summary // those with a warm shard here, unless refused
+	former     map[plan.ID]*summary // what some of those have replaced; see former.go
 	refused    map[plan.ID]refusal
 	families   map[string]*family // by metric; for every metric of defs
 	shards     []*shard           // the warm ones, in order
@@ -67,7 +68,8 @@ func (k *Keeper) reconcile() *state {
 	}
 	k.replaying = false
 	shards := k.warmShards(old, m)
-	budgetActed := k.enforceBudget(old)
+	former := k.formerToKeep(old)
+	budgetActed := len(former) < len(old.former) || k.enforceBudget(old) // The former make room first.
 	k.dropSpoiled(old)
 	lost := slices.ContainsFunc(old.feeds, func(f *feed) bool { return f.lost.Load() })
 	holders := holdersAmong(shards)
@@ -82,7 +84,7 @@ func (k *Keeper) reconcile() *state {
 		st.own.Inherit(old.own)
 	}
 	st.defs = st.own.Of(p)
-	k.fill(st, old)
+	k.fill(st, old, former)
 	st.noteCopies(k.seq)
 	for _, sh := range shards {
 		if old.shard(sh.id) != sh {
@@ -158,12 +160,13 @@ func (st *state) subset() *plan.Subset {
 }
 
 // fill gives st its summaries, families and feeds. Whatever it can take from old keeps its coverage.
-func (k *Keeper) fill(st, old *state) {
+func (k *Keeper) fill(st, old *state, former map[plan.ID]*summary) {
 	byMetric := map[string][]*plan.Summary{}
 	for _, def := range st.defs {
 		byMetric[def.Leaf.Metric()] = append(byMetric[def.Leaf.Metric()], def)
 	}
 	st.summaries = make(map[plan.ID]*summary, len(old.summaries))
+	st.former = map[plan.ID]*summary{}
 	st.refused = map[plan.ID]refusal{}
 	st.families = make(map[string]*family, len(byMetric))
 	for metric, defs := range byMetric {
@@ -178,7 +181,7 @@ func (k *Keeper) fill(st, old *state) {
 		feeds := st.feedsOf(was, shards)
 		var summaries []*summary
 		if len(feeds) > 0 {
-			summaries = k.summariesOf(st, old, defs)
+			summaries = k.summariesOf(st, old, former, defs)
 		}
 		if slices.Equal(summaries, was.summaries) && slices.Equal(feeds, was.feeds) && slices.Equal(shards, was.shards) {
 			st.families[metric] = was
@@ -207,7 +210,7 @@ func (st *state) feedsOf(was *family, shards []cluster.ShardID) (feeds []*feed) 
 }
 
 // summariesOf returns the summaries to keep for defs, by seq, and enters them in st.
-func (k *Keeper) summariesOf(st, old *state, defs []*plan.Summary) (list []*summary) {
+func (k *Keeper) summariesOf(st, old *state, former map[plan.ID]*summary, defs []*plan.Summary) (list []*summary) {
 	for _, def := range defs {
 		if e := k.evictions[def.ID]; e.out {
 			st.refused[def.ID] = refusal{overBudget: !e.broken, bytes: e.bytes}
@@ -216,7 +219,13 @@ func (k *Keeper) summariesOf(st, old *state, defs []*plan.Summary) (list []*summ
 		s := old.summaries[def.ID]
 		l := def.Leaf.At(st.clusterMap.Level())
 		// An ID is never reused, but the price of being wrong about that would be a wrong answer.
-		if s == nil || s.leaf.Key() != l.Key() || !s.leaf.AddsLike(l) || s.window != def.Window {
+		same := s != nil && s.leaf.Key() == l.Key() && s.window == def.Window
+		was := former[def.ID]
+		if same && s.leaf.PlainSums() && l.RecordsLoss() {
+			was = s
+			was.replaced.Store(st.clock.Load())
+		}
+		if !same || !s.leaf.AddsLike(l) {
 			program, err := kernel.Compile(def.Leaf)
 			if err != nil {
 				if _, known := old.refused[def.ID]; !known {
@@ -238,6 +247,9 @@ func (k *Keeper) summariesOf(st, old *state, defs []*plan.Summary) (list []*summ
 			s.slow = &k.slowTime
 		}
 		st.summaries[def.ID], list = s, append(list, s)
+		if same && was != nil {
+			st.former[def.ID], list = was, append(list, was)
+		}
 	}
 	slices.SortFunc(list, func(a, b *summary) int { return cmp.Compare(a.seq, b.seq) })
 	return list
@@ -246,9 +258,11 @@ func (k *Keeper) summariesOf(st, old *state, defs []*plan.Summary) (list []*summ
 // publish makes st current, lets go of what only old held, and queues the warm-up of what is new.
 func (k *Keeper) publish(old, st *state) {
 	k.state.Store(st)
-	for id, s := range old.summaries {
-		if st.summaries[id] != s {
-			s.gone.Store(true)
+	for _, fam := range old.families {
+		for _, s := range fam.summaries {
+			if st.summaries[s.id] != s && st.former[s.id] != s {
+				s.gone.Store(true)
+			}
 		}
 	}
 	k.warmer.forgetGone()

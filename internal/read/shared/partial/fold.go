@@ -137,6 +137,9 @@ func (t *Table) foldGroup(group int, o overlap, src *Table, from int) {
 }
 
 func (t *Table) fold(group int, o overlap, src source) {
+	if src.leaf.PlainSums() && t.leaf.RecordsLoss() {
+		src.cells = src.withRecordOfLoss()
+	}
 	c := t.open(group)
 	if c.foldInPlace(t.leaf, o, src) {
 		return

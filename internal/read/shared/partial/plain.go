@@ -1,6 +1,9 @@
 package partial
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // The rows of a leaf with PlainSums have no loss: all of the second float is the rounding error. Release 0.4.0 adds,
 // sends and stores them so. This file can go with feature level 1.
@@ -73,6 +76,22 @@ func plainAvgInto(row []float64, x, err, n float64) {
 
 func plainAvgValue(row []float64) float64 {
 	return Mean(row[0], row[1], math.Abs(row[2])) * scaleOf(row[2])
+}
+
+// withRecordOfLoss returns a copy of plain sums in which the digits that make room for the record count as lost.
+// What they had lost before is not known.
+func (src source) withRecordOfLoss() *cells {
+	rows := slices.Clone(src.rows.v)
+	for row := range slices.Chunk(rows, rowWidth(src.leaf.Op)) {
+		if IsAbsent(row[0]) {
+			continue
+		}
+		normalizePlain(row)
+		if errorOf(row[1]) != row[1] {
+			row[1] = withLoss(row[1], lossBelow(row[1]))
+		}
+	}
+	return &cells{rows: span[float64]{src.rows.lo, rows}, objects: src.objects, notes: src.notes}
 }
 
 func normalizePlain(row []float64) {
