@@ -13,3 +13,4 @@ Models that tested the fixes left these. None has a test yet.
 | A backfill may fill three times a tenant's quota, and so hold up a backlog until its series retire. | Read. |
 | The wait for room in a quota has its own 5 s, so a write may pass its 15 s. | Read, at `quotas.Refuse`. |
 | A run of the tests of internal/read/node/summary failed, and its kept output names no test. | One of five. 36 later runs passed. |
+| `plan pin` can refuse a sum whose huge values cancel. | Seen on two new clusters, and not on eight upgraded ones. |

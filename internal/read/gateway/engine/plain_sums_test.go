@@ -86,3 +86,31 @@ func TestKnownAJoinedSumOfBothSignsAndTinyValuesLosesItsSummary(t *testing.T) {
 	}
 	knownbug.Open(t, "joined-sum-loses-summary", broken)
 }
+
+func TestKnownAWrongSumOutlastsItsFeatureLevel(t *testing.T) {
+	w := newWorld(t, small)
+	w.now.Store(noon)
+	terms := []float64{0x1p127, 0x1p64, 5, 7, -0x1p64, -0x1p127}
+	for i := range terms {
+		for step := range 12 {
+			v := 2.0 // The steps that a refresh reads again are ordinary.
+			if step < len(terms) {
+				v = terms[(i+step)%len(terms)]
+			}
+			w.write(labels.FromStrings("__name__", "m", "instance", fmt.Sprint(i)), promql.FPoint{T: noon - 4*minute + int64(step)*15*second, F: v})
+		}
+	}
+	g, req := w.gateway(engine.Config{}), engine.Request{Query: `sum(m)`, Start: noon - 4*minute, End: noon, Step: 15 * second}
+	w.warmEverywhere(req)
+	for range 3 {
+		g.onlyFloats(t, req)
+	}
+	w.finalize()
+	var broken error
+	for _, p := range g.onlyFloats(t, req) {
+		if p.F != 12 {
+			broken = fmt.Errorf("a sum of 12 is %v", p.F)
+		}
+	}
+	knownbug.Open(t, "cache-keeps-level-1-sums", broken)
+}
