@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -87,7 +89,7 @@ func TestKnownAJoinedSumOfBothSignsAndTinyValuesLosesItsSummary(t *testing.T) {
 	knownbug.Open(t, "joined-sum-loses-summary", broken)
 }
 
-func TestKnownAWrongSumOutlastsItsFeatureLevel(t *testing.T) {
+func cacheAWrongSum(t *testing.T) (*world, *gateway, engine.Request) {
 	w := newWorld(t, small)
 	w.now.Store(noon)
 	terms := []float64{0x1p127, 0x1p64, 5, 7, -0x1p64, -0x1p127}
@@ -105,12 +107,43 @@ func TestKnownAWrongSumOutlastsItsFeatureLevel(t *testing.T) {
 	for range 3 {
 		g.onlyFloats(t, req)
 	}
-	w.finalize()
-	var broken error
-	for _, p := range g.onlyFloats(t, req) {
-		if p.F != 12 {
-			broken = fmt.Errorf("a sum of 12 is %v", p.F)
+	require.False(t, g.sumsTo(t, req, 12))
+	return w, g, req
+}
+
+func TestNoSumOfLevel1StaysCachedOnceItsSummaryIsReplaced(t *testing.T) {
+	for _, asksMeanwhile := range []bool{false, true} {
+		w, g, req := cacheAWrongSum(t)
+		w.young.Store(true)
+		w.finalize()
+		for i := 0; asksMeanwhile && i < 3; i++ {
+			res, err := g.Query(t.Context(), req)
+			require.NoError(t, err)
+			require.Equal(t, engine.PathSummary, res.Trace.Path)
+			require.Equal(t, i > 0, res.Trace.Leaves[0].CachedSteps > 0)
 		}
+		w.young.Store(false)
+		w.awaitSuccessors(t, req)
+		require.True(t, g.sumsTo(t, req, 12), "asks meanwhile: %v", asksMeanwhile)
 	}
-	knownbug.Open(t, "cache-keeps-level-1-sums", broken)
+}
+
+// awaitSuccessors returns once no node answers req from a summary of level 1.
+func (w *world) awaitSuccessors(t *testing.T, req engine.Request) {
+	for _, n := range w.nodes {
+		n.noLease.Store(-1)
+		for deadline := time.Now().Add(time.Minute); ; time.Sleep(2 * time.Millisecond) {
+			pool := &tap{world: w}
+			w.gateway(engine.Config{Pool: pool}).onlyFloats(t, req)
+			if !pool.formerSums.Load() {
+				break
+			}
+			require.False(t, time.Now().After(deadline), "no successor answers")
+		}
+		n.noLease.Store(0)
+	}
+}
+
+func (g *gateway) sumsTo(t *testing.T, req engine.Request, want float64) bool {
+	return !slices.ContainsFunc(g.onlyFloats(t, req), func(p promql.FPoint) bool { return p.F != want })
 }

@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -82,8 +83,9 @@ func TestASketchOfALongWindowInAnOldPlanAnswersExactly(t *testing.T) {
 // tap is a gateway's pool, which shows each read before it is sent and counts the bytes of the replies.
 type tap struct {
 	*world
-	sending func(*shardapi.Read)
-	bytes   atomic.Int64
+	sending    func(*shardapi.Read)
+	bytes      atomic.Int64
+	formerSums atomic.Bool // in any reply
 }
 
 func (p *tap) Start(addr string, m rpc.Method, req []byte, offered func(rpc.Offer), done func([]byte, error)) func() {
@@ -94,6 +96,10 @@ func (p *tap) Start(addr string, m rpc.Method, req []byte, offered func(rpc.Offe
 	}
 	return p.world.Start(addr, m, req, offered, func(reply []byte, err error) {
 		p.bytes.Add(int64(len(reply)))
+		var resp shardapi.Response
+		if resp.Decode(reply) == nil && slices.ContainsFunc(resp.Answers, func(a shardapi.Answer) bool { return a.FormerSums }) {
+			p.formerSums.Store(true)
+		}
 		done(reply, err)
 	})
 }

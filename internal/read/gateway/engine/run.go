@@ -12,6 +12,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/plan"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/gateway/cache"
@@ -106,6 +107,9 @@ func (r *run) key() cache.Key {
 	key.Mode = uint8(r.q.mode)
 	for _, part := range r.q.Parts {
 		key.Route = key.Route.With(r.m.Directory().StampOf(part.Leaf.Matchers))
+		if part.Leaf.Op.Adds() && r.m.Level() >= level.Mended { // Level 1 adds in another way.
+			key.Route = key.Route.With(cluster.RouteStamp(level.Mended))
+		}
 	}
 	return key
 }

@@ -240,6 +240,7 @@ func (l *leaves) takeShare(i int, t *ticket) error {
 	a.Positions = all.Positions
 	a.Floor = all.Floor
 	a.FloorSum = all.FloorSum
+	a.FormerSums = all.FormerSums
 	a.Suspects = all.Suspects.Matching(l.q.Reads[i].Leaf.Matchers)
 	a.Mark = t.round.mark
 	t.view.mu.Lock()

@@ -111,6 +111,7 @@ func (r *reader) read(ctx context.Context, t *partial.Table, sh *store.Shard, a 
 	if a.Status == shardapi.OK && f.spoiled.Load() { // This read may have seen what the panic left.
 		return cost, errSpoiled
 	}
+	a.FormerSums = a.Status == shardapi.OK && r.summary.leaf.PlainSums() && r.leaf.RecordsLoss()
 	if s, now := r.summary, r.summary.clock.Load(); a.Status == shardapi.OK && s.answered.Load() != now { // Many cores read it at once.
 		s.answered.Store(now)
 	}

@@ -69,4 +69,5 @@ type Answer struct {
 	Suspects        suspect.List    // among the series of the shards whose status is OK, in the read's Cover
 	Grids           []*cluster.Grid // from the shards whose status is Moved
 	Uptime          Uptime          // if the Oldest of a shard, or a piece, relies on the read's positions
+	FormerSums      bool            // The read asked for a record of loss, and some sums were made with none.
 }

@@ -47,6 +47,7 @@ const (
 	answerPiece    wire.Field = 6 // repeated
 	answerSuspects wire.Field = 7
 	answerGrid     wire.Field = 8 // repeated
+	answerFormer   wire.Field = 185
 	answerUptime   wire.Field = wire.Optional + 25
 )
 
@@ -259,6 +260,7 @@ func (a *Answer) append(b []byte) []byte {
 		piece := &a.Pieces[i]
 		b = answerPiece.AppendLarge(b, len(piece.Known)+len(piece.Table), piece.Append)
 	}
+	b = answerFormer.AppendBool(b, a.FormerSums)
 	b = a.Uptime.append(b, answerUptime)
 	return appendGrids(b, answerGrid, a.Grids)
 }
@@ -281,6 +283,8 @@ func (a *Answer) decode(d decoder) {
 			a.Grids = append(a.Grids, cluster.ReadGrid(d.Reader))
 		case answerUptime:
 			a.Uptime = Uptime(d.Uvarint())
+		case answerFormer:
+			a.FormerSums = d.Bool()
 		case answerSpans:
 			a.Spans = d.Rest()
 		case answerPiece:
