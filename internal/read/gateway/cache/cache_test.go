@@ -19,6 +19,7 @@ import (
 	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/gateway/cache"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 const step = 15_000
@@ -109,7 +110,7 @@ func TestCheck(t *testing.T) {
 }
 
 func TestLRUIsBoundedInBytesAndTime(t *testing.T) {
-	c, now := cache.NewLRU[int, int](800), time.Unix(0, 0)
+	c, now := cache.NewLRU[int, int](800, oneTenant), time.Unix(0, 0)
 	for i := 1; i <= 20; i++ {
 		c.Put(i, i, 100, now)
 		c.Get(1, now)
@@ -128,7 +129,7 @@ func TestLRUIsBoundedInBytesAndTime(t *testing.T) {
 }
 
 func TestItemsThatAreUsedOnceDisplaceNothingAndGoSoon(t *testing.T) {
-	c, now := cache.NewLRU[int, int](16_000), time.Unix(0, 0)
+	c, now := cache.NewLRU[int, int](16_000, oneTenant), time.Unix(0, 0)
 	for i := 1; i <= 1000; i++ {
 		c.Put(i, i, 100, now)
 		if i <= 10 {
@@ -242,3 +243,5 @@ func wideTail(g leaf.Grid, series int) *cache.Tail {
 	}
 	return t
 }
+
+func oneTenant(int) tenant.Scope { return tenant.Default.Scope() }

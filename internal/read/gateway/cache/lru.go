@@ -1,9 +1,12 @@
 package cache
 
 import (
+	"container/heap"
 	"container/list"
 	"sync"
 	"time"
+
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // An unused item stays for minIdle. Dashboards refresh more often, and one-off queries should not hold memory. Behind a
@@ -13,42 +16,22 @@ const (
 	idlePerGateway   = 3 * time.Minute
 )
 
-// A tier says how much an item is worth. A full LRU takes from the lowest tier that has more than its share.
-type tier int
-
-// An item is new until it is used again. Most new items are of queries that never repeat.
-const (
-	plainNew tier = iota
-	preferredNew
-	plainUsed
-	preferredUsed
-	tiers
-)
-
-// sixteenths are the tiers' shares of the limit.
-var sixteenths = [tiers]int64{plainNew: 1, preferredNew: 3, plainUsed: 4}
-
-func tierOf(preferred, used bool) (t tier) {
-	if preferred {
-		t += preferredNew
-	}
-	if used {
-		t += plainUsed
-	}
-	return t
-}
-
-// LRU is a map bounded in bytes, which also lets go of idle items. It is safe for concurrent use.
+// LRU is a map bounded in bytes, which also lets go of idle items. When it is full, only the tenant that holds the most loses any.
+// It is safe for concurrent use.
 type LRU[K comparable, V any] struct {
 	limit, largest int64
+	ownerOf        func(K) tenant.Scope
 
-	mu     sync.Mutex
-	items  map[K]*item[K, V]
-	queues [tiers]list.List // of items, longest unused first
-	bytes  [tiers]int64
-	total  int64
-	idle   time.Duration
+	mu      sync.Mutex
+	items   map[K]*item[K, V]
+	shelves map[tenant.Scope]*shelf
+	bySize  shelfHeap
+	total   int64
+	idle    time.Duration
+	swept   time.Time // when all shelves were last rid of idle items
 }
+
+const sweepEvery = 10 * time.Second
 
 type item[K comparable, V any] struct {
 	key       K
@@ -56,18 +39,19 @@ type item[K comparable, V any] struct {
 	bytes     int64
 	usedAt    time.Time
 	preferred bool
+	shelf     *shelf
 	tier      tier
 	place     *list.Element // in its tier's queue; nil until it has one
 }
 
 // NewLRU returns an empty map that holds at most limit bytes.
-func NewLRU[K comparable, V any](limit int64) *LRU[K, V] {
-	return NewBriefLRU[K, V](limit, minIdle)
+func NewLRU[K comparable, V any](limit int64, ownerOf func(K) tenant.Scope) *LRU[K, V] {
+	return NewBriefLRU[K, V](limit, minIdle, ownerOf)
 }
 
 // NewBriefLRU is NewLRU for items that are not worth keeping after a shorter idle time.
-func NewBriefLRU[K comparable, V any](limit int64, idle time.Duration) *LRU[K, V] {
-	return &LRU[K, V]{limit: limit, largest: limit / 8, idle: idle, items: map[K]*item[K, V]{}}
+func NewBriefLRU[K comparable, V any](limit int64, idle time.Duration, ownerOf func(K) tenant.Scope) *LRU[K, V] {
+	return &LRU[K, V]{limit: limit, largest: limit / 8, ownerOf: ownerOf, idle: idle, items: map[K]*item[K, V]{}, shelves: map[tenant.Scope]*shelf{}}
 }
 
 // ShareLoad says among how many gateways the requests are spread.
@@ -102,34 +86,50 @@ func (c *LRU[K, V]) put(key K, value V, bytes int64, preferred bool, now time.Ti
 	defer c.mu.Unlock()
 	it := c.items[key]
 	if it == nil {
-		it = &item[K, V]{key: key}
+		it = &item[K, V]{key: key, shelf: c.shelfLocked(c.ownerOf(key))}
 		c.items[key] = it
 	}
 	it.value = value
 	it.preferred = preferred
 	c.placeLocked(it, bytes, now)
-	c.evictLocked(now)
+	c.evictLocked(it.shelf, now)
+}
+
+func (c *LRU[K, V]) shelfLocked(owner tenant.Scope) *shelf {
+	s := c.shelves[owner]
+	if s == nil {
+		s = &shelf{owner: owner}
+		c.shelves[owner] = s
+		heap.Push(&c.bySize, s)
+	}
+	return s
 }
 
 // placeLocked counts a use of an item, which has so many bytes now. It allocates nothing unless the tier changes: a goroutine that
 // allocates may be made to help the collector, with the lock held.
 func (c *LRU[K, V]) placeLocked(it *item[K, V], bytes int64, now time.Time) {
-	to := tierOf(it.preferred, it.place != nil)
+	queues, to := &it.shelf.queues, tierOf(it.preferred, it.place != nil)
 	switch {
 	case it.place == nil:
-		it.place = c.queues[to].PushBack(it)
+		it.place = queues[to].PushBack(it)
 	case it.tier == to:
-		c.queues[to].MoveToBack(it.place)
+		queues[to].MoveToBack(it.place)
 	default:
-		c.queues[it.tier].Remove(it.place)
-		it.place = c.queues[to].PushBack(it)
+		queues[it.tier].Remove(it.place)
+		it.place = queues[to].PushBack(it)
 	}
-	c.bytes[it.tier] -= it.bytes
-	c.bytes[to] += bytes
-	c.total += bytes - it.bytes
-	it.tier = to
-	it.bytes = bytes
+	c.resizeLocked(it, to, bytes)
 	it.usedAt = now
+}
+
+func (c *LRU[K, V]) resizeLocked(it *item[K, V], to tier, bytes int64) {
+	s, more := it.shelf, bytes-it.bytes
+	s.bytes[it.tier] -= it.bytes
+	s.bytes[to] += bytes
+	s.total += more
+	c.total += more
+	it.tier, it.bytes = to, bytes
+	heap.Fix(&c.bySize, s.index)
 }
 
 // Remove drops the value of key.
@@ -139,49 +139,61 @@ func (c *LRU[K, V]) Remove(key K, now time.Time) {
 	if it := c.items[key]; it != nil {
 		c.dropLocked(it)
 	}
-	c.evictLocked(now)
+	c.evictLocked(c.shelves[c.ownerOf(key)], now)
 }
 
 func (c *LRU[K, V]) dropLocked(it *item[K, V]) {
+	s := it.shelf
 	delete(c.items, it.key)
-	c.queues[it.tier].Remove(it.place)
-	c.bytes[it.tier] -= it.bytes
-	c.total -= it.bytes
+	s.queues[it.tier].Remove(it.place)
+	c.resizeLocked(it, it.tier, 0)
+	if s.lowest() == tiers {
+		delete(c.shelves, s.owner)
+		heap.Remove(&c.bySize, s.index)
+	}
 }
 
 // oldestLocked returns the item of a tier that has gone unused for longest, or nil.
-func (c *LRU[K, V]) oldestLocked(t tier) *item[K, V] {
-	if first := c.queues[t].Front(); first != nil {
+func (c *LRU[K, V]) oldestLocked(s *shelf, t tier) *item[K, V] {
+	if first := s.queues[t].Front(); first != nil {
 		return first.Value.(*item[K, V])
 	}
 	return nil
 }
 
-func (c *LRU[K, V]) overShareLocked(t tier) bool { return c.bytes[t] > c.limit/16*sixteenths[t] }
-
 // mayIdleLocked returns for how long the items of a tier may go unused.
-func (c *LRU[K, V]) mayIdleLocked(t tier) time.Duration {
+func (c *LRU[K, V]) mayIdleLocked(s *shelf, t tier) time.Duration {
 	idle := c.idle
-	if c.total > c.limit {
+	if c.total > c.limit && s.index == 0 {
 		idle = min(idle, minIdle)
 	}
-	if t < plainUsed && c.bytes[t] > c.limit/16 {
+	if t < plainUsed && s.bytes[t] > c.limit/16 {
 		idle /= 3
 	}
 	return idle
 }
 
-func (c *LRU[K, V]) evictLocked(now time.Time) {
+func (c *LRU[K, V]) dropIdleLocked(s *shelf, now time.Time) {
 	for t := range tiers {
-		for it := c.oldestLocked(t); it != nil && now.Sub(it.usedAt) > c.mayIdleLocked(t); it = c.oldestLocked(t) {
+		for it := c.oldestLocked(s, t); it != nil && now.Sub(it.usedAt) > c.mayIdleLocked(s, t); it = c.oldestLocked(s, t) {
 			c.dropLocked(it)
 		}
 	}
-	// A tier keeps its last item, so that one larger than the share gets its chance. Those and the shares fit in the limit.
-	for t := range tiers {
-		for c.total > c.limit && c.overShareLocked(t) && c.queues[t].Len() > 1 {
-			c.dropLocked(c.oldestLocked(t))
+}
+
+// evictLocked follows a change of a shelf, which may be nil.
+func (c *LRU[K, V]) evictLocked(changed *shelf, now time.Time) {
+	if now.Sub(c.swept).Abs() >= sweepEvery {
+		c.swept = now
+		for _, s := range c.shelves {
+			c.dropIdleLocked(s, now)
 		}
+	} else if changed != nil {
+		c.dropIdleLocked(changed, now)
+	}
+	for c.total > c.limit {
+		s := c.bySize[0]
+		c.dropLocked(c.oldestLocked(s, s.toTakeFrom(s.total-(c.total-c.limit))))
 	}
 }
 

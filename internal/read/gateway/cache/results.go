@@ -1,6 +1,10 @@
 package cache
 
-import "time"
+import (
+	"time"
+
+	"harborline.example/tidemark/internal/tenant"
+)
 
 // Results holds a gateway's entries. Their windows and bands are large, and of no use after a few minutes, so an entry that has
 // them is kept for longer without. It is safe for concurrent use.
@@ -8,7 +12,8 @@ type Results struct{ plain, warm *LRU[Key, *Entry] }
 
 // NewResults returns Results that hold at most limit bytes.
 func NewResults(limit int64) *Results {
-	c := &Results{NewLRU[Key, *Entry](limit / 3 * 2), NewLRU[Key, *Entry](limit / 3)}
+	ownerOf := func(k Key) tenant.Scope { return k.Tenants }
+	c := &Results{NewLRU[Key, *Entry](limit/3*2, ownerOf), NewLRU[Key, *Entry](limit/3, ownerOf)}
 	c.plain.largest, c.warm.largest = limit/8, limit/6
 	return c
 }

@@ -36,7 +36,7 @@ func TestCopiesDoNotPushOutTheEntriesOfTheirHome(t *testing.T) {
 }
 
 func TestItemsThatNobodyUsesAnyMoreMakeRoomForNewOnes(t *testing.T) {
-	c, now := cache.NewLRU[int, int](16_000), time.Unix(0, 0)
+	c, now := cache.NewLRU[int, int](16_000, oneTenant), time.Unix(0, 0)
 	c.ShareLoad(16)
 	for i := 1; i <= 150; i++ {
 		c.Put(-i, i, 100, now)

@@ -2,9 +2,7 @@ package engine_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"testing"
 	"time"
@@ -14,33 +12,9 @@ import (
 	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/sched"
-	"harborline.example/tidemark/internal/tenant"
 )
 
 // The world's clock stands still, so nothing leaves the cache for its age.
-func TestKnownOneTenantCanPushAnothersOnlyResultOutOfTheCache(t *testing.T) {
-	w, _ := tenantWorld(t, rand.New(rand.NewPCG(1, 2)))
-	g := w.gateway(engine.Config{Tenants: tenant.Of, Memory: 4 << 20})
-	isCached := func(id tenant.ID, query string) bool {
-		res, err := g.Query(tenant.With(t.Context(), id.Scope()), lastHour(query, noon))
-		require.NoError(t, err)
-		return res.Trace.Leaves[0].CachedSteps > 0
-	}
-	const panel = `sum(g)`
-	require.False(t, isCached("b.c", panel))
-	require.True(t, isCached("b.c", panel))
-
-	for i := range 200 {
-		query := fmt.Sprintf(`g + %d`, i)
-		require.False(t, isCached("a", query))
-		require.True(t, isCached("a", query))
-	}
-	var broken error
-	if !isCached("b.c", panel) {
-		broken = errors.New("another tenant's results have taken the place of its only one")
-	}
-	knownbug.Open(t, "tenant-crowds-out-queries", broken)
-}
 
 // floodedCore returns a core with hours of fresh work, until relieve is called.
 func floodedCore(t *testing.T) (_ *sched.Cores, relieve func()) {

@@ -34,6 +34,7 @@ type splitKey struct {
 
 // A record is what this gateway has learned about one way to split a text. It outlasts the split itself.
 type record struct {
+	scope     tenant.Scope
 	leaves    []leafRecord
 	history   *sched.History
 	lastAsked atomic.Int64  // in milliseconds, and not with Exact
@@ -140,7 +141,7 @@ func (e *Engine) parse(req Request, mode split.Mode, times split.Times) (*query,
 }
 
 func (e *Engine) newRecord(req Request, mode split.Mode, s *split.Query) *record {
-	r := &record{mode: mode, leaves: make([]leafRecord, len(s.Parts))}
+	r := &record{scope: req.scope, mode: mode, leaves: make([]leafRecord, len(s.Parts))}
 	if s.ByStep {
 		r.onlyStep = req.Step
 	}

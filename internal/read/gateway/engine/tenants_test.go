@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -194,4 +195,25 @@ func TestATenantsRetentionHidesItsOlderSamples(t *testing.T) {
 		}
 		require.Equal(t, names[0] == "a", warned)
 	}
+}
+
+func TestATenantsManyResultsLeaveAnothersOnlyOneCached(t *testing.T) {
+	w, _ := tenantWorld(t, rand.New(rand.NewPCG(1, 2)))
+	g := w.gateway(engine.Config{Tenants: tenant.Of, Memory: 4 << 20})
+	isCached := func(id tenant.ID, query string) bool {
+		res, err := g.Query(tenant.With(t.Context(), id.Scope()), lastHour(query, noon))
+		require.NoError(t, err)
+		return res.Trace.Leaves[0].CachedSteps > 0
+	}
+	const panel = `sum(g)`
+	require.False(t, isCached("b.c", panel))
+	require.True(t, isCached("b.c", panel))
+
+	for i := range 200 {
+		query := fmt.Sprintf(`g + %d`, i)
+		require.False(t, isCached("a", query))
+		require.True(t, isCached("a", query))
+	}
+	require.True(t, isCached("b.c", panel))
+	require.False(t, isCached("a", `g + 0`), "the cache was never full")
 }

@@ -3,12 +3,14 @@ package serve
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/sched"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // errNodeFull means that a read would fit if others were not running.
@@ -19,24 +21,48 @@ var errTooLarge = errors.New("select fewer series, or use a shorter range or a l
 
 // memory accounts for what reads hold, from their selections to their replies. A read that finds it full gives back what it
 // has, and starts again in a place that reads take one at a time, where others cannot stop it. So none is refused, and all
-// together hold at most the limit, a quarter for small and summary reads, a half for that place and a quarter for replies.
+// together hold at most the limit, a quarter for small and summary reads, an eighth for tenants that hold little, a half for
+// that place and a quarter for replies.
 type memory struct {
 	limit  int64 // one query may have half
 	used   atomic.Int64
 	place  *sched.Cores
 	unsent *semaphore.Weighted // bytes of large replies that gateways have yet to fetch
+
+	mu       sync.Mutex
+	holdings map[tenant.Scope]*holding
+}
+
+// A holding is what one tenant's reads hold.
+type holding struct {
+	owner tenant.Scope
+	reads int // guarded by memory.mu
+	used  atomic.Int64
 }
 
 func newMemory(limit int64) *memory {
-	return &memory{limit: limit, place: sched.New(1), unsent: semaphore.NewWeighted(limit / 4)}
+	return &memory{limit: limit, place: sched.New(1), unsent: semaphore.NewWeighted(limit / 4), holdings: map[tenant.Scope]*holding{}}
 }
 
 // allowance is what one query holds. Its workers share it.
 type allowance struct {
 	memory *memory
+	tenant *holding // set by open
 	used   atomic.Int64
 	urgent bool          // it is reading a summary, which the exact path must not push out
 	place  *sched.Worker // set once it has that
+}
+
+// open says whose the query is. It comes before any grow.
+func (a *allowance) open(owner tenant.Scope) {
+	m := a.memory
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.holdings[owner] == nil {
+		m.holdings[owner] = &holding{owner: owner}
+	}
+	a.tenant = m.holdings[owner]
+	a.tenant.reads++
 }
 
 // grow records n more bytes, and fails if that passes a limit.
@@ -44,8 +70,12 @@ func (a *allowance) grow(n int64) error {
 	limit := a.memory.limit
 	own := a.used.Add(n)
 	all := a.memory.used.Add(n)
+	tenants := a.tenant.used.Add(n)
 	if own > limit/2 {
 		return fault.Limit("the query needs more than %d MiB on one node; %w", limit>>21, errTooLarge)
+	}
+	if free := limit + limit*3/8 - all; tenants <= free { // It holds no more than it leaves.
+		return nil
 	}
 	if a.urgent || own <= limit/256 {
 		limit += limit / 4
@@ -57,12 +87,26 @@ func (a *allowance) grow(n int64) error {
 }
 
 // shrink gives back all but keep bytes.
-func (a *allowance) shrink(keep int64) { a.memory.used.Add(keep - a.used.Swap(keep)) }
+func (a *allowance) shrink(keep int64) {
+	change := keep - a.used.Swap(keep)
+	a.memory.used.Add(change)
+	a.tenant.used.Add(change)
+}
 
 func (a *allowance) release() {
+	if a.tenant == nil {
+		return
+	}
 	a.shrink(0)
 	if a.place != nil {
 		a.place.End()
+	}
+	m := a.memory
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	a.tenant.reads--
+	if a.tenant.reads == 0 {
+		delete(m.holdings, a.tenant.owner)
 	}
 }
 

@@ -218,6 +218,7 @@ func (q *query) begin(class sched.Class, owner tenant.ID) error {
 	}
 	q.class = class
 	q.owner = owner.Scope()
+	q.held.open(q.owner)
 	q.worker = q.cfg.Cores.BeginFor(q.owner, class)
 	if class == sched.Fresh {
 		return q.worker.Wait(q.ctx)

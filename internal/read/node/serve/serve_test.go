@@ -32,6 +32,7 @@ import (
 	"harborline.example/tidemark/internal/sched"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/wire/wiretest"
 )
 
@@ -281,6 +282,7 @@ func TestAFullNodeTakesLargeExactReadsOneAtATime(t *testing.T) {
 	n, rd := newNode(t, 5, Config{Memory: 1 << 20}), readOf(rateBy(leaf.Sum))
 	others := []*allowance{{memory: n.memory}, {memory: n.memory}}
 	for _, a := range others {
+		a.open(tenant.Default.Scope())
 		require.NoError(t, a.grow(1<<19))
 		defer a.release()
 	}

@@ -1,0 +1,47 @@
+package serve
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/sched"
+	"harborline.example/tidemark/internal/tenant"
+)
+
+func TestATenantThatFillsANodesMemoryLeavesRoomForOthers(t *testing.T) {
+	const memory = 1 << 20
+	for _, size := range []int64{memory / 16, memory / 256} { // Small reads may go further.
+		n := newNode(t, 0, Config{Memory: memory})
+		var running []*query
+		hold := func(owner tenant.ID, bytes int64) bool {
+			q := n.newQuery(t.Context())
+			require.NoError(t, q.begin(sched.Fresh, owner))
+			defer q.worker.End()
+			if err := q.held.grow(bytes); err != nil {
+				require.ErrorIs(t, err, errNodeFull)
+				q.held.release()
+				return false
+			}
+			running = append(running, q)
+			return true
+		}
+		fill := func(owner tenant.ID) (bytes int64) {
+			for hold(owner, size) {
+				bytes += size
+			}
+			return bytes
+		}
+		require.GreaterOrEqual(t, fill("busy"), int64(memory))
+		require.True(t, hold("quiet", memory/16))
+		for _, owner := range []tenant.ID{"quiet", "c", "d"} {
+			fill(owner)
+		}
+		require.True(t, hold("last", memory/256))
+		require.LessOrEqual(t, n.memory.used.Load(), int64(memory*11/8))
+		for _, q := range running {
+			q.held.release()
+		}
+		require.Empty(t, n.memory.holdings)
+	}
+}
