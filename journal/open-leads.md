@@ -10,7 +10,5 @@ Models that tested the fixes left these. None has a test yet.
 | At feature level 1, a pair's answers depend on which release's node serves them. | Up to 86 points differed. |
 | `restore` does not repeat a first request whose connection is reset. | Seen once. |
 | One sender that always lags may keep the cluster's clock from making up downtime. | Read, at `SendersLag`. |
-| A backfill may fill three times a tenant's quota, and so hold up a backlog until its series retire. | Read. |
-| The wait for room in a quota has its own 5 s, so a write may pass its 15 s. | Read, at `quotas.Refuse`. |
 | A run of the tests of internal/read/node/summary failed, and its kept output names no test. | One of five. 36 later runs passed. |
 | `plan pin` can refuse a sum whose huge values cancel. | Seen on two new clusters, and not on eight upgraded ones. |

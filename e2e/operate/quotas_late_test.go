@@ -94,3 +94,24 @@ func TestASeriesMeetsTheQuotaOfItsOwnTime(t *testing.T) {
 		send(t, "e", http.StatusNoContent, pod(generations, rig.Now(second), 1))
 	})
 }
+
+func TestLateSeriesThatGoOnAreHeldToTheQuota(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{Nodes: 1, Gateways: 2})
+	require.Zero(t, c.Run("tenants", "set", "shop", "--series", strconv.Itoa(seriesPerPod+5)).Code)
+	shop, now := c.Of("shop"), rig.Now(second)
+	for _, at := range []int64{now, now + 2*rig.Minute} {
+		require.Equal(t, http.StatusNoContent, finalReply(shop, scrapeOfPods([]int{0}, at, 1)).Code)
+	}
+	require.Equal(t, http.StatusNoContent, finalReply(shop, scrapeOfPods([]int{1}, now-rig.Minute, 1)).Code)
+	goesOn := scrapeOfPods([]int{1}, now+rig.Minute, 1)
+	for _, gateway := range c.Gateways {
+		var reply rig.Reply
+		rig.Until(t, "the excess is refused", func() bool {
+			reply = shop.At(gateway.HTTP).TryWrite(goesOn...)
+			return reply.Code == http.StatusBadRequest
+		})
+		require.Contains(t, reply.Body, "samples rejected: 15;")
+	}
+	require.Equal(t, http.StatusNoContent, finalReply(shop, scrapeOfPods([]int{0}, now+4*rig.Minute, 1)).Code)
+}

@@ -53,18 +53,16 @@ func (sh *Shard) forgottenEndings(scope tenant.Scope, since time.Time) (ids []ID
 }
 
 func (sh *Shard) recallEnding(id ID, samples *Samples) error {
-	var handle Series
 	found := recollection{newest: noSamples}
 	sh.reading(func() {
 		if s := sh.live.byRef(id.ref); s != nil {
-			handle = id.With(sh.live.labels(id.ref.Slot()))
 			found.newest = s.newest
 		}
 	})
 	if found.newest == noSamples {
 		return nil
 	}
-	if err := sh.Load(handle, found.newest-maxSilence.Milliseconds(), found.newest, samples); err != nil {
+	if err := sh.loadLive(id, found.newest-maxSilence.Milliseconds(), found.newest, samples); err != nil {
 		return err
 	}
 	n := len(samples.T)
@@ -74,6 +72,23 @@ func (sh *Shard) recallEnding(id ID, samples *Samples) error {
 	}
 	sh.recalled.Store(id.ref, found)
 	return nil
+}
+
+// loadLive reads no samples of a series that has retired meanwhile.
+func (sh *Shard) loadLive(id ID, mint, maxt int64, dst *Samples) error {
+	var handle Series
+	isLive := false
+	sh.reading(func() {
+		isLive = sh.live.byRef(id.ref) != nil
+		if isLive {
+			handle = id.With(sh.live.labels(id.ref.Slot()))
+		}
+	})
+	if !isLive {
+		dst.Reset()
+		return nil
+	}
+	return sh.Load(handle, mint, maxt, dst)
 }
 
 // recollectionOf takes a live slot. The caller holds mu.

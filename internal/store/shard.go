@@ -78,7 +78,8 @@ type Shard struct {
 	nextEvent    *loggedEvent
 	loggedEvents uint64
 	arrivals     arrivals
-	recalled     sync.Map // recollection by batch.Ref, until the next sweep
+	recalled     sync.Map                   // recollection by batch.Ref, until the next sweep
+	provedRuns   atomic.Pointer[provedRuns] // likewise, or nil
 	news         news
 	taps         map[string]*tap // by metric
 	remains      remains

@@ -158,6 +158,7 @@ func (sh *Shard) upkeep(u *batch.Upkeep) {
 func (sh *Shard) sweep() {
 	sh.sweeps++
 	sh.recalled.Clear()
+	sh.provedRuns.Store(nil)
 	sh.settlePairs()
 	var slots []uint32
 	for slot, s := range sh.live.all {

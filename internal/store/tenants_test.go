@@ -1,7 +1,6 @@
 package store_test
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -15,7 +14,6 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
 	"harborline.example/tidemark/internal/tenant"
@@ -167,29 +165,4 @@ func TestATenantsBytesCountWhatIsInNoFileYet(t *testing.T) {
 	before := bytes()
 	sh.Flush()
 	require.InEpsilon(t, bytes(), before, 0.5)
-}
-
-func TestKnownASeriesThatIsBackCountsThroughItsGap(t *testing.T) {
-	sh, now := storetest.New(t), time.Now()
-	ago := func(minutes int64) int64 { return now.UnixMilli() - minutes*60_000 }
-	sh.AppendAll(ofTenant(t, "a", "__name__", "g"), []int64{ago(9), ago(8), ago(0)}, []float64{1, math.Float64frombits(value.StaleNaN), 1})
-	var sizes []store.MetricSize
-	sh.Weigh(func(s store.Scale) { sizes = slices.Collect(s.Metrics("a", ago(4), now)) })
-	var broken error
-	if n := sizes[0].Active; n > 0 {
-		broken = fmt.Errorf("%d series count at a time that had none", n)
-	}
-	knownbug.Open(t, "series-count-through-their-gaps", broken)
-}
-
-func TestKnownALateSeriesIgnoresThoseThatBeganSince(t *testing.T) {
-	sh, now := storetest.New(t), time.Now()
-	sh.AppendAll(ofTenant(t, "a", "__name__", "g"), []int64{now.UnixMilli()}, []float64{1})
-	var sizes []store.MetricSize
-	sh.Weigh(func(s store.Scale) { sizes = slices.Collect(s.Metrics("a", now.UnixMilli()-32_000, now)) })
-	var broken error
-	if sizes[0].Active == 0 {
-		broken = errors.New("a running series leaves its room to one that is 32 s late")
-	}
-	knownbug.Open(t, "late-series-pass-the-quota", broken)
 }

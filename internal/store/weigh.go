@@ -12,14 +12,27 @@ import (
 )
 
 // A Scale reads a shard's live series at one moment.
-type Scale struct{ sh *Shard }
+type Scale struct {
+	sh     *Shard
+	past   Past
+	audits bool
+}
 
 // Weigh calls read with the shard's lock held. The Scale must not be used afterwards.
-func (sh *Shard) Weigh(read func(Scale)) { sh.reading(func() { read(Scale{sh}) }) }
+func (sh *Shard) Weigh(read func(Scale)) { sh.reading(func() { read(Scale{sh: sh}) }) }
 
-// IsLive reports whether a series is among those of MetricSize.Live.
+// Knowing returns a Scale that leaves out the series that were away at the time of a Past, which must be that of its Metrics.
+func (s Scale) Knowing(past Past) Scale { return Scale{sh: s.sh, past: past} }
+
+// Auditing is Knowing with stricter counts: the series that would be active count as live, and as active those that are proved to be.
+func (s Scale) Auditing(past Past) Scale { return Scale{sh: s.sh, past: past, audits: true} }
+
+// IsLive reports whether a series is among those of MetricSize.Live, or in an audit of MetricSize.Active.
 func (s Scale) IsLive(key segment.Key) bool {
 	slot, live := s.sh.live.find(key)
+	if s.audits {
+		return live && s.past.of(slot) == proved
+	}
 	return live && !s.sh.timesOf(slot).Loaded
 }
 
@@ -58,6 +71,10 @@ func (s Scale) count(m *metric, at int64, now time.Time) MetricSize {
 	for _, slot := range m.Slots {
 		v := s.sh.recalledTimesOf(slot)
 		live, active := v.countsAt(at, now)
+		active = active && s.past.of(slot) != away
+		if s.audits {
+			live, active = active, s.past.of(slot) == proved
+		}
 		if v.Loaded || !live {
 			continue
 		}
@@ -69,7 +86,7 @@ func (s Scale) count(m *metric, at int64, now time.Time) MetricSize {
 	return size
 }
 
-// countsAt reports whether the series was live at a time as in Metrics, and whether it is known to have been active.
+// countsAt reports whether the series was live at a time as in Metrics, and whether it may have been active.
 func (v Vitals) countsAt(at int64, now time.Time) (live, active bool) {
 	retiresAt := v.Newest + (retireAfter * MaxSweepEvery).Milliseconds()
 	switch {
@@ -80,12 +97,18 @@ func (v Vitals) countsAt(at int64, now time.Time) (live, active bool) {
 		return now.UnixMilli() <= retiresAt, !v.Ended(now) || isComing
 	case at < v.Oldest || at > retiresAt:
 		return false, false
-	case v.Stale, at < v.Newest: // It may have been away then, so it takes room only if it takes some now.
+	case v.Stale, at < v.Newest: // It takes room only if it takes some now.
 		return true, !v.Ended(now) || v.Behind(now)
-	case v.Gap > 0: // A sample that is overdue may be a stale marker in a request that was overtaken.
-		return true, at <= min(v.Newest+int64(v.Gap)*11/10, v.EndsAt())
 	}
-	return true, at <= v.EndsAt()
+	return true, at <= v.dueBy()
+}
+
+// dueBy is when the next sample is overdue. It may then be a stale marker in a request that was overtaken.
+func (v Vitals) dueBy() int64 {
+	if v.Gap > 0 {
+		return min(v.Newest+int64(v.Gap)*11/10, v.EndsAt())
+	}
+	return v.EndsAt()
 }
 
 // metricsIn yields the metrics of one tenant or of tenant.All, with those of a tenant together.

@@ -1,13 +1,20 @@
 # Late series take a tenant past its quota
 
-**Open.** **Found by** the model that tried to break the changes to the quota.
+**Found by** the model that tried to break the changes to the quota.
 
 **How it shows.** Under a quota of 100, three senders whose first requests were 0, 32 and 34 s old kept 300 series. [The count at a series' own time](backlog-meets-the-quota-of-the-present.md) caused that.
 And after an outage of 75 s, 100 series that had been refused got in beside the 100 that seemed to have ended. That is older.
-At feature level 1 each gateway judges late series by itself, and two let in 172.
 
 **Cause.** A late series may have ended since, or may go on. It is let in on the first guess, and a live series is never judged again.
 
-**Why it stays.** Counting the series that began since is what lost samples below the quota, which is worse. The fix to try is to judge a series again when it reaches the present. That needs a way to refuse a live one.
+**Options that lost, on reasoning.** Counting the series that began since is what lost samples below the quota. Judging each request of a late series again takes a count for each, so a backlog might never end.
+Judging every live series that a gateway does not know would cut established ones after an outage.
 
-**Test.** `TestKnownALateSeriesIgnoresThoseThatBeganSince`.
+**Fix.** A series that gets in late is on probation at its tenant's home gateway, and no gateway keeps its ref. While the tenant seems to be over its quota, the home looks for a time at which stored samples prove that.
+Exactly that excess of such series then loses its place, and must ask for room as a new series does. A tenant that stays below its quota gives no such proof.
+
+**Cost.** Those series travel with their labels, and each of their writes asks the home, for ten minutes after they were last five minutes behind. A review reads every series of the tenant, so the nodes rest for twenty times as long.
+
+**What stays, as a limit.** Probations are in the home's memory. If it restarts, changes or does not answer, its series keep their places. They had room when they were new, so no promise is broken, and the bound of three times the quota holds, as for series that end and return.
+
+**Tests.** `TestLateSeriesThatGoOnAreHeldToTheQuota`, `TestOnlyTheExcessOfLateSeriesLosesItsPlace`, `TestAProbationEndsIfNoExcessIsProved`, `TestABacklogThatHadAmpleRoomIsJudgedWhenItCatchesUp`.

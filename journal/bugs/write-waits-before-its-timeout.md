@@ -9,3 +9,8 @@ A model that tested the cluster saw two writes take over 19 s at a gateway that 
 **Test.** `TestTheWaitsBeforeAWriteBeginsCountAgainstItsTimeout`
 
 **Cost.** A timer and a few small allocations for each write request.
+
+## The wait for room in a quota
+
+A model that tested the fixes read that this had 5 s of its own. A count could add 3 s more. Both now end at the write's deadline, and the count goes on for the others that wait for it.
+See `TestTheWaitForRoomInAQuotaIsPartOfTheTimeout` and `TestAClaimDoesNotWaitForACountPastItsDeadline`.

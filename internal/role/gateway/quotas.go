@@ -57,9 +57,10 @@ type quotas struct {
 	editing  sync.Mutex
 	hearing  sync.Mutex // so that totals are heard in order
 
-	rates   limit.Rates
-	series  limit.Series
-	refused *prometheus.CounterVec
+	rates     limit.Rates
+	series    limit.Series
+	delayedAt sync.Map // time.Time by tenant.ID, below level.Mended
+	refused   *prometheus.CounterVec
 }
 
 type decodedQuotas struct {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -27,8 +28,6 @@ const (
 	admitTimeout, homeTimeout = 5 * time.Second, 1500 * time.Millisecond
 	// backlogAge is the age from which a sample's sender counts as behind.
 	backlogAge = 30 * time.Second
-	// delayedAge is more than senders wait to fill a request.
-	delayedAge = 10 * time.Second
 )
 
 var claimMethod = rpc.Method{Name: "gateway.claim", Lane: rpc.Bulk} // limit.Claim and its keys; limit.Verdict and its keys
@@ -52,7 +51,11 @@ func (q *quotas) serveClaim(ctx context.Context, c limit.Claim, body []byte) (li
 		}
 		verdict.ForNow = false
 	}
-	return verdict, shardapi.AppendKeys(nil, verdict.Refused), nil
+	body = shardapi.AppendKeys(nil, verdict.Refused)
+	if len(verdict.Watched) > 0 && q.isMended() {
+		body = shardapi.AppendKeys(body, verdict.Watched)
+	}
+	return verdict, body, nil
 }
 
 func (q *quotas) isMended() bool {
@@ -63,15 +66,20 @@ func (q *quotas) isMended() bool {
 func (q *quotas) SeriesQuota(id tenant.ID) int64 { return q.all()[id].Series }
 
 // Refuse looks for each series on its present shard. A shard that a series has left tells of the move, and it then asks again.
-func (q *quotas) Refuse(id tenant.ID, quota int64, series []route.Newcomer, canWait bool) (refused []bool, forNow bool) {
-	ctx, cancel := context.WithTimeout(context.Background(), admitTimeout)
+func (q *quotas) Refuse(ctx context.Context, id tenant.ID, quota int64, series []route.Newcomer, canWait bool) route.Admission {
+	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
 	defer cancel()
-	since := q.clock.Now().Add(-delayedAge).UnixMilli()
-	delayed := slices.ContainsFunc(series, func(s route.Newcomer) bool { return s.First < since })
+	claim := limit.Claim{Tenant: id, Quota: quota, Computed: !canWait}
+	if oldest, newest := timesOf(series); oldest <= newest {
+		claim.Age = q.clock.Now().Sub(time.UnixMilli(oldest))
+		claim.Newest = newest
+		q.NoteSample(id, oldest)
+	}
 	for keys := q.keysOf(series); ; {
-		verdict := q.series.Refuse(ctx, limit.Claim{Tenant: id, Quota: quota, Delayed: delayed, Computed: !canWait, Keys: keys}, q.lateTimes(series, keys))
+		claim.Keys = keys
+		verdict := q.series.Refuse(ctx, claim, q.lateTimes(series, keys))
 		if len(verdict.Refused) == 0 {
-			return nil, false
+			return route.Admission{AskAgain: among(keys, verdict.Watched)}
 		}
 		asked := keys
 		if keys = q.keysOf(series); !slices.Equal(keys, asked) {
@@ -80,16 +88,26 @@ func (q *quotas) Refuse(id tenant.ID, quota int64, series []route.Newcomer, canW
 		// The sender will drop what is refused for good, so that takes a quota which was read after its request came.
 		verdict.ForNow = verdict.ForNow || !q.readCommitted(ctx)
 		if latest := q.SeriesQuota(id); latest == 0 {
-			return nil, false
-		} else if latest != quota {
-			quota = latest
+			return route.Admission{}
+		} else if latest != claim.Quota {
+			claim.Quota = latest
 			continue
 		}
 		if !verdict.ForNow {
 			q.refused.WithLabelValues(id.Name(q.defaultName()), "series").Add(float64(len(verdict.Refused)))
 		}
-		return among(keys, verdict.Refused), verdict.ForNow
+		return route.Admission{Refused: among(keys, verdict.Refused), ForNow: verdict.ForNow, AskAgain: among(keys, verdict.Watched)}
 	}
+}
+
+// timesOf returns an oldest time above the newest if the series have no samples.
+func timesOf(series []route.Newcomer) (oldest, newest int64) {
+	oldest, newest = math.MaxInt64, math.MinInt64
+	for _, s := range series {
+		oldest = min(oldest, s.First)
+		newest = max(newest, s.Last)
+	}
+	return oldest, newest
 }
 
 // readCommitted reads the quotas anew, and reports whether they are known to have committed.
@@ -113,8 +131,11 @@ func (q *quotas) keysOf(series []route.Newcomer) []limit.Key {
 	return keys
 }
 
-// among reports for each key whether it is one of some.
+// among reports for each key whether it is one of some. It returns nil if there are none.
 func among(keys, some []limit.Key) []bool {
+	if len(some) == 0 {
+		return nil
+	}
 	set := limit.SetOf(some)
 	found := make([]bool, len(keys))
 	for i, k := range keys {
@@ -172,10 +193,10 @@ func (q *quotas) AskHome(ctx context.Context, c limit.Claim) limit.Verdict {
 
 func (q *quotas) callHome(ctx context.Context, home cluster.Member, c limit.Claim) (limit.Verdict, error) {
 	if !q.isMended() { // A home of 0.4.0 judges only the present.
-		if c.At != 0 {
+		if c.At != 0 || q.hasSeenBacklog(c.Tenant) {
 			return limit.Verdict{}, errUndecided
 		}
-		c.Delayed, c.Computed = false, false
+		c = limit.Claim{Tenant: c.Tenant, Quota: c.Quota, New: c.New, Keys: c.Keys}
 	}
 	ctx, cancel := context.WithTimeout(ctx, homeTimeout)
 	defer cancel()
@@ -186,20 +207,41 @@ func (q *quotas) callHome(ctx context.Context, home cluster.Member, c limit.Clai
 	}
 	in := wire.NewReader(body)
 	verdict.Refused = shardapi.ReadKeys(in)
+	if in.Len() > 0 {
+		verdict.Watched = shardapi.ReadKeys(in)
+	}
 	return verdict, in.Done()
 }
 
 func (q *quotas) Count(ctx context.Context, id tenant.ID, at int64, keys []limit.Key) (limit.Count, []limit.Key, error) {
-	sizes, live, err := q.weigh(ctx, id.Scope(), shardapi.LookupRequest{Kind: shardapi.LookupTenantSizes, Start: at, Keys: keys})
-	var resident []shardapi.Size
-	if err == nil {
-		resident, _, err = q.weigh(ctx, id.Scope(), shardapi.LookupRequest{Kind: shardapi.LookupTenantSizes, Start: shardapi.AnyTime})
-	}
+	count, live, err := q.count(ctx, id, at, keys)
 	if err != nil {
 		q.process.Logger.Warn("cannot count a tenant's series, so new ones may have to wait", "tenant", id.Name(q.defaultName()), "err", err)
 	}
+	return count, live, err
+}
+
+func (q *quotas) count(ctx context.Context, id tenant.ID, at int64, keys []limit.Key) (limit.Count, []limit.Key, error) {
+	if !q.isMended() {
+		sizes, live, err := q.weigh(ctx, id.Scope(), shardapi.LookupRequest{Kind: shardapi.LookupTenantSizes, Keys: keys})
+		return q.untimedCount(id, at, totalOf(sizes)), live, err
+	}
+	sizes, live, err := q.weigh(ctx, id.Scope(), shardapi.LookupRequest{Kind: shardapi.LookupTenantSizes, Start: at, Keys: keys})
+	if err != nil {
+		return limit.Count{}, nil, err
+	}
+	resident, _, err := q.weigh(ctx, id.Scope(), shardapi.LookupRequest{Kind: shardapi.LookupTenantSizes, Start: shardapi.AnyTime})
 	all := totalOf(resident)
 	return limit.Count{Size: totalOf(sizes), Resident: all.Live, Behind: all.Active}, live, err
+}
+
+func (q *quotas) Audit(ctx context.Context, id tenant.ID, at int64, keys []limit.Key) (limit.Audit, error) {
+	if !q.isMended() {
+		return limit.Audit{}, errUndecided
+	}
+	sizes, proved, err := q.weigh(ctx, id.Scope(), shardapi.LookupRequest{Kind: shardapi.LookupTenantSizes, Start: at, Keys: keys, Audit: true})
+	total := totalOf(sizes)
+	return limit.Audit{Proved: total.Active, Likely: total.Live, Keys: proved}, err
 }
 
 func totalOf(sizes []shardapi.Size) (total shardapi.Size) {

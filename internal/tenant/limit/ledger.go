@@ -12,15 +12,14 @@ import (
 const (
 	// inFlight is the longest that an admitted series takes to reach its shard.
 	inFlight = 20 * time.Second
+	// retiresWithin is how long a series that gets no samples can stay live.
+	retiresWithin = 20 * time.Minute
 	// A ledger counts again after maxCountAge, or once it has admitted maxUncounted series and minCountAge has passed.
 	minCountAge, maxCountAge, maxUncounted = 5 * time.Second, 5 * time.Minute, 100_000
 	// After a count the nodes rest for restPerCount times as long as it took, but at most for maxRest.
 	restPerCount, maxRest = 4, 200 * time.Millisecond
 	// A count fails after countTimeout. No claim then waits for another for retryAfter.
 	countTimeout, retryAfter = 3 * time.Second, 2 * time.Second
-	// A backlog's requests overtake each other, by up to the minute for which vmagent backs off. So a tenant that reaches its quota
-	// during one waits overtakenFor, for the ends of other series. It then counts as over until nothing has been refused for staysOver.
-	overtakenFor, staysOver = 70 * time.Second, 5 * time.Minute
 )
 
 // A ledger is the series of one tenant: counted and uncounted. Any resident series may be active again, or have been at another time.
@@ -37,40 +36,76 @@ type ledger struct {
 	uncounted map[Key]time.Time // when each was admitted
 	// landed is the admitted series that a recent count has found. A claim may have looked for them just before they were live.
 	landed map[Key]time.Time
+	// backfilled is the admitted series of backfills, until they have retired.
+	backfilled map[Key]time.Time
 
-	delayedAt  time.Time // of the last claim that was Delayed
-	overAt     time.Time // of the last refusal for good
-	waiting    Key       // began the wait for overtaken requests, which ends when it gets in
-	waitsSince time.Time
+	delayedAt time.Time // of the last claim that was older than DelayedAge
+	overAt    time.Time // of the last refusal for good
+	wait      wait
+
+	probation probation // needs no turn
 }
 
 // Judge admits what fits of a claim. It refuses the rest for good only by a count that began after the claim had arrived, which
 // the claims that wait together share. term must change whenever another gateway may have been the home.
 func (s *Series) Judge(ctx context.Context, c Claim, term uint64) Verdict {
+	stored, _ := s.ledgers.LoadOrStore(c.Tenant, newLedger())
+	l, keys := stored.(*ledger), c.Keys
+	c.Keys = l.probation.pass(c)
+	if len(c.Keys) < len(keys) {
+		l.probation.startReview(ctx, s.Cluster, c)
+	}
+	var verdict Verdict
+	if len(c.Keys) > 0 {
+		judged := make(chan Verdict, 1)
+		go func() { judged <- l.judge(ctx, s.Cluster, c, term) }() // A count outlasts its claim, since others wait for it.
+		select {
+		case verdict = <-judged:
+		case <-ctx.Done():
+			verdict = Verdict{Refused: c.Keys, ForNow: true}
+		}
+	}
+	verdict.Watched = l.probation.watched(keys)
+	return verdict
+}
+
+func newLedger() *ledger {
+	return &ledger{
+		turn:       make(chan struct{}, 1),
+		uncounted:  map[Key]time.Time{},
+		backfilled: map[Key]time.Time{},
+		probation:  probation{series: map[Key]standing{}},
+	}
+}
+
+func (l *ledger) judge(ctx context.Context, cluster Cluster, c Claim, term uint64) Verdict {
 	arrived := time.Now()
-	stored, _ := s.ledgers.LoadOrStore(c.Tenant, &ledger{turn: make(chan struct{}, 1), uncounted: map[Key]time.Time{}})
-	l := stored.(*ledger)
 	select {
 	case l.turn <- struct{}{}:
 		defer func() { <-l.turn }()
 	case <-ctx.Done():
 		return Verdict{Refused: c.Keys, ForNow: true}
 	}
-	if c.Delayed {
+	if c.Age > DelayedAge {
 		l.delayedAt = arrived
+	}
+	for _, k := range l.probation.evicted(c.Keys) {
+		delete(l.uncounted, k)
+		delete(l.landed, k)
 	}
 	fresh := l.countedAt.After(arrived) && l.suits(c)
 	if l.isOutdated(term) || (!fresh && l.wouldRefuse(c)) {
-		fresh = l.count(ctx, s.Cluster, c, term)
+		fresh = l.count(ctx, cluster, c, term)
 	}
 	if ctx.Err() != nil {
 		return Verdict{Refused: c.Keys, ForNow: true}
 	}
 	refused := l.admit(c)
+	l.probation.noteAdmitted(c, without(c.Keys, refused))
 	if len(refused) == 0 {
 		return Verdict{}
 	}
-	forNow := !c.New || c.Trial || !fresh || l.fitsWithoutOthers(c) || l.awaitsOvertaken(c, refused)
+	forNow := !c.New || c.Trial || !fresh || l.fitsWithoutOthers(c) || l.awaitsOvertaken(ctx, cluster, c, refused)
 	if !forNow {
 		l.overAt = time.Now()
 	}
@@ -78,21 +113,9 @@ func (s *Series) Judge(ctx context.Context, c Claim, term uint64) Verdict {
 }
 
 // suits reports whether the last count is of a claim's time. The claims of a backlog that has proved to be over the quota share
-// any count, or each of its requests would need one, and it might never catch up.
+// any count of the past, or each of its requests would need one, and it might never catch up.
 func (l *ledger) suits(c Claim) bool {
-	return l.of == c.At || (c.At != 0 && l.wasOverWithin(minCountAge))
-}
-
-// awaitsOvertaken takes a claim that has found no room for some series. A few series that always lag are no backlog.
-func (l *ledger) awaitsOvertaken(c Claim, refused []Key) bool {
-	hasBacklog := l.counted.Behind >= int64(len(refused)) || (l.counted.Behind > 0 && time.Since(l.delayedAt) < overtakenFor)
-	if c.Computed || (c.At == 0 && !hasBacklog) || l.wasOverWithin(staysOver) {
-		return false
-	}
-	if time.Since(l.waitsSince) > staysOver {
-		l.waiting, l.waitsSince = refused[0], time.Now()
-	}
-	return time.Since(l.waitsSince) < overtakenFor
+	return l.of == c.At || (c.At != 0 && l.of != 0 && l.wasOverWithin(minCountAge))
 }
 
 // unknown returns the keys that the ledger has not admitted lately.
@@ -111,10 +134,13 @@ func (l *ledger) countedRoom(quota int64) int64 {
 	return min(quota-l.counted.Active, livePerActive*quota-l.counted.Live)
 }
 
-func (l *ledger) residentRoom(quota int64) int64 { return livePerActive*quota - l.counted.Resident }
+// residentRoom leaves out a backfill's series. They wait for no room, so they would keep a backlog out until they retire.
+func (l *ledger) residentRoom(quota int64) int64 {
+	return livePerActive*quota - max(l.counted.Resident-int64(len(l.backfilled)), 0)
+}
 
-// waitsForRetirement is true of a backlog, which brings series faster than their predecessors retire.
-func (c Claim) waitsForRetirement() bool { return c.At != 0 && !c.Computed }
+// isOfBacklog is true of a sender's late series. A backlog brings them faster than their predecessors retire, so it may have to wait.
+func (c Claim) isOfBacklog() bool { return c.At != 0 && !c.Computed }
 
 func (l *ledger) room(c Claim) int64 {
 	room := l.countedRoom(c.Quota)
@@ -123,7 +149,7 @@ func (l *ledger) room(c Claim) int64 {
 	switch {
 	case !c.New || (!isCurrent && !isBestKnown):
 		room = c.Quota - l.counted.Resident
-	case c.waitsForRetirement():
+	case c.isOfBacklog():
 		room = min(room, l.residentRoom(c.Quota))
 	}
 	return room - int64(len(l.uncounted))
@@ -142,20 +168,22 @@ func (l *ledger) fitsWithoutOthers(c Claim) bool {
 		}
 	}
 	room := l.countedRoom(c.Quota)
-	if c.waitsForRetirement() && l.wasOverWithin(time.Minute) { // Its other senders would take each place that comes free.
+	if c.isOfBacklog() && l.wasOverWithin(time.Minute) { // Its other senders would take each place that comes free.
 		room = min(room, l.residentRoom(c.Quota))
 	}
 	return own < room
 }
 
-func (l *ledger) wasOverWithin(d time.Duration) bool { return time.Since(l.overAt) < d }
+func (l *ledger) wasOverWithin(d time.Duration) bool {
+	return time.Since(l.overAt) < d || l.probation.hasEvictedWithin(d)
+}
 
 func (l *ledger) isOutdated(term uint64) bool {
 	age := time.Since(l.countedAt)
 	return l.term != term || age > maxCountAge || (len(l.uncounted) > maxUncounted && age > minCountAge)
 }
 
-// count reports whether it has succeeded. It outlasts its claim, since others wait for it.
+// count reports whether it has succeeded.
 func (l *ledger) count(ctx context.Context, cluster Cluster, c Claim, term uint64) bool {
 	if time.Since(l.failedAt) < retryAfter {
 		return false
@@ -199,6 +227,7 @@ func (l *ledger) settle(isLive map[Key]bool) {
 	}
 	l.uncounted = uncounted
 	l.landed = landed
+	maps.DeleteFunc(l.backfilled, func(_ Key, at time.Time) bool { return l.countedAt.Sub(at) > retiresWithin })
 }
 
 func (l *ledger) admit(c Claim) (refused []Key) {
@@ -207,12 +236,18 @@ func (l *ledger) admit(c Claim) (refused []Key) {
 	if !c.New && int64(len(keys)) > l.room(c)-c.Quota/8 {
 		return keys
 	}
+	if !c.New && !c.Computed && c.Age > farBehind { // Others may take their room, so the new ones need a probation.
+		return keys
+	}
 	now := time.Now()
 	for _, k := range keys {
 		if l.has(k) || l.room(c) > 0 {
 			l.uncounted[k] = now
-			if k == l.waiting {
-				l.waitsSince = time.Time{}
+			if c.Computed && c.Age > farBehind {
+				l.backfilled[k] = now
+			}
+			if k == l.wait.series {
+				l.wait = wait{}
 			}
 		} else {
 			refused = append(refused, k)

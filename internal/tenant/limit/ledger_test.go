@@ -1,7 +1,7 @@
 package limit
 
 import (
-	"errors"
+	"context"
 	"sync"
 	"testing"
 	"time"
@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/bubble"
-	"harborline.example/tidemark/internal/knownbug"
 )
 
 func claimOf(quota int64, series uint64) Claim {
@@ -50,7 +49,7 @@ func TestABacklogWaitsOnlyIfItFittedInItsOwnTime(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := newShards()
 		for generation := range 3 {
-			require.Zero(t, c.try(t, 10, 10*generation, 10, 1))
+			require.Equal(t, Verdict{Watched: keysFrom(10*generation, 10)}, c.try(t, 10, 10*generation, 10, 1))
 			require.Equal(t, Verdict{Refused: []Key{{Lo: 99}}, ForNow: generation == 0}, c.try(t, 10, 99, 1, 1))
 			time.Sleep(overtakenFor)
 			require.Equal(t, Verdict{Refused: []Key{{Lo: 99}}}, c.try(t, 10, 99, 1, 1))
@@ -135,7 +134,7 @@ func TestEachRolloutOfABacklogHasItsOwnWait(t *testing.T) {
 			require.True(t, c.try(t, 10, 10+i, 1, 1).ForNow)
 			time.Sleep(overtakenFor / 2)
 			c.ended++
-			require.Zero(t, c.try(t, 10, 10+i, 1, 1))
+			require.Equal(t, Verdict{Watched: keysFrom(10+i, 1)}, c.try(t, 10, 10+i, 1, 1))
 		}
 	})
 }
@@ -151,7 +150,7 @@ func TestARequestOfManyTimesThatFitsIsJudgedInFewCounts(t *testing.T) {
 			lateAt[claim.Keys[i]] = int64(1 + i)
 		}
 		before := c.counts
-		require.Zero(t, c.home.Refuse(t.Context(), claim, lateAt))
+		require.Equal(t, Verdict{Watched: claim.Keys}, c.home.Refuse(t.Context(), claim, lateAt))
 		require.Less(t, c.counts-before, 5)
 	})
 }
@@ -165,21 +164,80 @@ func TestOneLateSeriesHoldsUpNoLargerExcess(t *testing.T) {
 		require.Len(t, verdict.Refused, 8)
 		require.False(t, verdict.ForNow)
 		time.Sleep(staysOver)
-		c.AskHome(t.Context(), Claim{Quota: 10, Delayed: true})
+		c.AskHome(t.Context(), Claim{Quota: 10, Age: time.Minute, Keys: []Key{{}}})
 		require.True(t, c.try(t, 10, 10, 8, 0).ForNow, "beside requests that were held up, it does")
 	})
 }
 
-func TestKnownOneNewLateSeriesHoldsUpALargerExcess(t *testing.T) {
-	var broken error
+// heldFor repeats a claim for eight series beside one that has just begun late, and returns how long it waits for its refusal.
+func heldFor(t *testing.T, age time.Duration, overdue int64) (held time.Duration) {
 	bubble.Test(t, func(t *testing.T) {
 		c := newShards()
 		require.Zero(t, c.write(t, 10, 0, 10))
-		c.behind = 1
-		c.AskHome(t.Context(), Claim{Quota: 10, Delayed: true, Keys: []Key{{}}})
-		if c.try(t, 10, 10, 8, 0).ForNow {
-			broken = errors.New("eight series wait for the end of one")
+		c.behind, c.overdue = 1, overdue
+		c.AskHome(t.Context(), Claim{Quota: 10, Age: time.Minute, Keys: []Key{{}}})
+		began := time.Now()
+		for c.AskHome(t.Context(), Claim{Quota: 10, New: true, Age: age + time.Since(began), Keys: keysFrom(10, 8)}).ForNow {
+			time.Sleep(100 * time.Millisecond)
 		}
+		held = time.Since(began).Truncate(time.Second)
 	})
-	knownbug.Open(t, "one-late-series-blocks-sender", broken)
+	return held
+}
+
+func keysFrom(first, n int) (keys []Key) {
+	for i := range n {
+		keys = append(keys, Key{Lo: uint64(first + i)})
+	}
+	return keys
+}
+
+func TestOneNewLateSeriesHoldsUpNoLargerExcess(t *testing.T) {
+	require.Equal(t, crossedFor, heldFor(t, 9*time.Second, 1))
+	require.Equal(t, overtakenFor, heldFor(t, time.Second, 8), "the markers of overdue series would make room")
+	require.Equal(t, overtakenFor, heldFor(t, 11*time.Second, 0), "the sender itself was held up")
+}
+
+func TestABackfillHoldsUpNoBacklog(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newShards()
+		for generation := range 5 {
+			keys := keysFrom(10*generation, 10)
+			require.Zero(t, c.AskHome(t.Context(), Claim{Quota: 10, New: true, Computed: true, At: int64(1 + generation), Age: time.Hour, Keys: keys}))
+			for _, k := range keys {
+				c.live[k] = true
+			}
+			c.ended += 10
+		}
+		require.Empty(t, c.try(t, 10, 50, 10, 9).Refused)
+	})
+}
+
+func TestAClaimDoesNotWaitForACountPastItsDeadline(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newShards()
+		c.slow = countTimeout
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		began := time.Now()
+		require.True(t, c.home.Judge(ctx, claimOf(10, 0), 1).ForNow)
+		require.Equal(t, time.Second, time.Since(began))
+		time.Sleep(countTimeout)
+	})
+}
+
+func TestAnExcessOfThePresentCostsABacklogNothing(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newShards()
+		require.Zero(t, c.write(t, 10, 0, 10))
+		c.younger = 10
+		c.slow = time.Second
+		var claims sync.WaitGroup
+		for range 2 { // The count for the second begins after the backlog's claim has arrived.
+			claims.Go(func() { c.home.Judge(t.Context(), claimOf(10, 98), 1) })
+			time.Sleep(time.Millisecond)
+		}
+		require.Empty(t, c.home.Judge(t.Context(), Claim{Quota: 10, New: true, At: 1, Keys: keysFrom(99, 1)}, 1).Refused)
+		claims.Wait()
+	})
 }

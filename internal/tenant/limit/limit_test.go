@@ -30,6 +30,12 @@ type shards struct {
 	// endedLately says that those were still live in a backlog's own time.
 	endedLately bool
 	behind      int64
+	// overdue is how many of the active series have missed a sample.
+	overdue int64
+	// younger is how many series have begun since the time of a backlog.
+	younger int64
+	// slow is how long a count takes, besides its travel.
+	slow time.Duration
 }
 
 func newShards() *shards {
@@ -43,6 +49,7 @@ func travel() { time.Sleep(rand.N(20 * time.Millisecond)) }
 func (c *shards) Count(_ context.Context, _ tenant.ID, at int64, keys []Key) (Count, []Key, error) {
 	travel()
 	defer travel()
+	time.Sleep(c.slow)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.counts++
@@ -53,12 +60,20 @@ func (c *shards) Count(_ context.Context, _ tenant.ID, at int64, keys []Key) (Co
 	if at != 0 && !c.endedLately {
 		size.Live = size.Active
 	}
+	if at != 0 {
+		size.Active -= c.younger
+	}
 	return Count{size, int64(len(c.live)), c.behind}, slices.DeleteFunc(slices.Clone(keys), func(k Key) bool { return !c.live[k] }), nil
 }
 
 func (c *shards) Live(ctx context.Context, id tenant.ID, keys []Key) ([]Key, error) {
 	_, live, err := c.Count(ctx, id, 0, keys)
 	return live, err
+}
+
+func (c *shards) Audit(ctx context.Context, id tenant.ID, at int64, keys []Key) (Audit, error) {
+	count, live, err := c.Count(ctx, id, at, keys)
+	return Audit{Proved: count.Active - c.overdue, Likely: count.Active - c.overdue, Keys: live}, err
 }
 
 func (c *shards) AskHome(ctx context.Context, claim Claim) Verdict {

@@ -31,8 +31,9 @@ type Claim struct {
 	New bool `json:"new"`
 	// At is the time of the series' first samples if those are late, and otherwise 0.
 	At int64 `json:"at,omitempty"`
-	// Delayed says that the request has been held up, if only for seconds.
-	Delayed bool `json:"delayed,omitempty"`
+	// Age is that of the oldest sample of the request's series, and Newest the time of their newest.
+	Age    time.Duration `json:"age,omitempty"`
+	Newest int64         `json:"newest,omitempty"`
 	// A Trial also has series of later times. It takes what room there is, and nothing is refused for good.
 	Trial bool `json:"trial,omitempty"`
 	// Computed series, as of a backfill, have no sender that could wait for others to retire.
@@ -49,11 +50,21 @@ type Count struct {
 	Behind int64
 }
 
+// An Audit tells from their samples how many of a tenant's series were active at one time.
+type Audit struct {
+	// Proved is how many surely were. Likely also has those whose next sample was not yet due.
+	Proved, Likely int64
+	// Keys are those among the proved ones that were asked about.
+	Keys []Key
+}
+
 // A Verdict lists the series of a claim that do not get in.
 type Verdict struct {
 	Refused []Key `json:"-"`
 	// ForNow says that they are not known to be over the quota, so their sender must try again.
 	ForNow bool `json:"for_now,omitempty"`
+	// Watched are the series that have no lasting place even if they are live. Each of their writes must ask again.
+	Watched []Key `json:"-"`
 }
 
 // Cluster is what Series needs.
@@ -62,6 +73,8 @@ type Cluster interface {
 	Count(ctx context.Context, id tenant.ID, at int64, keys []Key) (_ Count, live []Key, _ error)
 	// Live is Count without the first result.
 	Live(ctx context.Context, id tenant.ID, keys []Key) ([]Key, error)
+	// Audit costs a read of every series.
+	Audit(ctx context.Context, id tenant.ID, at int64, keys []Key) (Audit, error)
 	// AskHome passes a claim to Series.Judge of the tenant's home gateway.
 	AskHome(context.Context, Claim) Verdict
 }
@@ -76,23 +89,26 @@ type Series struct {
 // Refuse returns those of a claim's series that are not live, and for which the quota has no room. Each is judged at its own
 // time, so a backlog loses only what it would have lost on time. lateAt has that time, as in Claim.At, for those that are late.
 func (s *Series) Refuse(ctx context.Context, c Claim, lateAt map[Key]int64) (verdict Verdict) {
-	doubtful := s.Cluster.AskHome(ctx, c).Refused
-	if len(doubtful) == 0 {
-		return Verdict{}
+	first := s.Cluster.AskHome(ctx, c)
+	if len(first.Refused) == 0 {
+		return first
 	}
-	live, err := s.Cluster.Live(ctx, c.Tenant, doubtful)
+	live, err := s.Cluster.Live(ctx, c.Tenant, first.Refused)
 	if err != nil {
-		return Verdict{Refused: doubtful, ForNow: true}
+		first.ForNow = true
+		return first
 	}
-	isLive := SetOf(live)
-	rest := slices.DeleteFunc(slices.Clone(doubtful), func(k Key) bool { return isLive[k] })
+	verdict.Watched = first.Watched
+	rest := without(first.Refused, without(live, first.Watched))
 	timeOf := func(k Key) int64 { return cmp.Or(lateAt[k], math.MaxInt64) }
 	slices.SortStableFunc(rest, func(a, b Key) int { return cmp.Compare(timeOf(a), timeOf(b)) })
 	// Each time takes a count. So all that are late first try the earliest.
 	if n := sort.Search(len(rest), func(i int) bool { return lateAt[rest[i]] == 0 }); n > 0 && lateAt[rest[0]] != lateAt[rest[n-1]] {
 		trial := c
 		trial.New, trial.Trial, trial.At, trial.Keys = true, true, lateAt[rest[0]], rest[:n]
-		rest = slices.Concat(s.Cluster.AskHome(ctx, trial).Refused, rest[n:])
+		part := s.Cluster.AskHome(ctx, trial)
+		verdict.Watched = append(verdict.Watched, part.Watched...)
+		rest = slices.Concat(part.Refused, rest[n:])
 	}
 	// And while the tenant proves to be over its quota, ever longer spans are judged as one.
 	for span := int64(0); len(rest) > 0; {
@@ -100,8 +116,9 @@ func (s *Series) Refuse(ctx context.Context, c Claim, lateAt map[Key]int64) (ver
 		c.New, c.At, c.Keys, rest = true, lateAt[rest[0]], rest[:n], rest[n:]
 		part := s.Cluster.AskHome(ctx, c)
 		verdict.Refused = append(verdict.Refused, part.Refused...)
+		verdict.Watched = append(verdict.Watched, part.Watched...)
 		if part.ForNow {
-			return Verdict{Refused: append(verdict.Refused, rest...), ForNow: true}
+			return Verdict{Refused: append(verdict.Refused, rest...), ForNow: true, Watched: verdict.Watched}
 		}
 		if len(part.Refused) > 0 {
 			span = max(2*span, time.Second.Milliseconds())
@@ -110,6 +127,11 @@ func (s *Series) Refuse(ctx context.Context, c Claim, lateAt map[Key]int64) (ver
 		}
 	}
 	return verdict
+}
+
+func without(keys, some []Key) []Key {
+	set := SetOf(some)
+	return slices.DeleteFunc(slices.Clone(keys), func(k Key) bool { return set[k] })
 }
 
 // SetOf turns a list into a set.

@@ -132,7 +132,7 @@ func (r *Request) remember() {
 		defined := make([]series, 0, len(some))
 		for _, d := range some {
 			r.size -= defineBytes(d.lset)
-			if s := r.series[d.series]; !s.ref.Provisional() {
+			if s := r.series[d.series]; !s.ref.Provisional() && !s.asksAgain {
 				defined = append(defined, s)
 			}
 		}

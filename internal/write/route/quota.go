@@ -1,6 +1,7 @@
 package route
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -18,9 +19,19 @@ type Quotas interface {
 	Spend(id tenant.ID, samples int, canWait bool)
 	// SeriesQuota returns 0 if a tenant has none.
 	SeriesQuota(tenant.ID) int64
-	// Refuse reports for each series whether it is new and does not fit in a quota. It returns nil if all fit.
-	// forNow says that they may fit later.
-	Refuse(id tenant.ID, quota int64, series []Newcomer, canWait bool) (refused []bool, forNow bool)
+	// NoteSample takes the time of a sample that has just come, if its tenant has a quota of series.
+	NoteSample(id tenant.ID, t int64)
+	// Refuse finds the series that are new and do not fit in a quota.
+	Refuse(ctx context.Context, id tenant.ID, quota int64, series []Newcomer, canWait bool) Admission
+}
+
+// An Admission has lists with an item for each Newcomer. A list is nil if all would be false.
+type Admission struct {
+	Refused []bool
+	// ForNow says that the refused series may fit later.
+	ForNow bool
+	// AskAgain says that a series gets in only this time, so its ref must not be kept.
+	AskAgain []bool
 }
 
 // A Newcomer is a series for which the gateway has no ref.
@@ -36,8 +47,15 @@ var (
 )
 
 func (r *Request) spend() {
-	if id, err := r.scope.One(); err == nil && r.w.cfg.Quotas != nil {
-		r.w.cfg.Quotas.Spend(id, len(r.floats)+len(r.histograms), r.canWait())
+	quotas, samples := r.w.cfg.Quotas, len(r.floats)+len(r.histograms)
+	id, err := r.scope.One()
+	if err != nil || quotas == nil {
+		return
+	}
+	quotas.Spend(id, samples, r.canWait())
+	if samples > 0 && r.canWait() && quotas.SeriesQuota(id) > 0 {
+		newest, _ := r.scrapeTimes()
+		quotas.NoteSample(id, newest)
 	}
 }
 
@@ -58,13 +76,18 @@ func (r *Request) keepToQuota(from int) {
 	if quota == 0 {
 		return
 	}
-	refused, forNow := quotas.Refuse(id, quota, r.newcomers(defines), r.canWait())
-	if refused == nil {
+	ctx, cancel := context.WithDeadline(r.w.ctx, r.deadline)
+	defer cancel()
+	admission := quotas.Refuse(ctx, id, quota, r.newcomers(defines), r.canWait())
+	for i, again := range admission.AskAgain {
+		r.series[defines[i].series].asksAgain = again
+	}
+	if admission.Refused == nil {
 		return
 	}
 	isRefused := make([]bool, len(r.series))
 	for i, d := range defines {
-		if refused[i] {
+		if admission.Refused[i] {
 			isRefused[d.series] = true
 			r.size -= defineBytes(d.lset)
 		}
@@ -77,7 +100,7 @@ func (r *Request) keepToQuota(from int) {
 	for i := range r.series {
 		r.series[i].bad = r.series[i].bad || isRefused[i]
 	}
-	if forNow {
+	if admission.ForNow {
 		r.rejectBad("crowded", fmt.Errorf("%w of %d series", errQuotaForNow, quota))
 	} else {
 		r.rejectBad("series_quota", fmt.Errorf("%w of %d series", errSeriesQuota, quota))

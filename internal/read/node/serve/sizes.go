@@ -27,13 +27,17 @@ func (q *query) weigh(req *shardapi.LookupRequest, route *routing, resp *shardap
 	}
 	all, attests, err := collect(q, asksOf(req.Shards), route, func() *job { return &job{} },
 		func(ctx context.Context, dst []ofShard, src *source, _ []store.Series) ([]ofShard, error) {
-			if req.Kind != shardapi.LookupKeys && req.Start != shardapi.AnyTime {
-				if err := src.RecallEndings(ctx, scopeOf(req), time.UnixMilli(cmp.Or(req.Start, req.End))); err != nil {
-					return dst, err
-				}
+			past, err := recall(ctx, src, req)
+			if err != nil {
+				return dst, err
 			}
 			var found ofShard
 			src.Weigh(func(scale store.Scale) {
+				if req.Audit {
+					scale = scale.Auditing(past)
+				} else {
+					scale = scale.Knowing(past)
+				}
 				for _, k := range req.KeysOn(src.attest.ID) {
 					if scale.IsLive(segment.Key{Hi: k.Hi, Lo: k.Lo}) {
 						found.keys = append(found.keys, k)
@@ -52,6 +56,18 @@ func (q *query) weigh(req *shardapi.LookupRequest, route *routing, resp *shardap
 	resp.Sizes = shardapi.SumSizes(resp.Sizes)
 	resp.Shards = attests
 	return err
+}
+
+// recall reads the samples that a count needs.
+func recall(ctx context.Context, src *source, req *shardapi.LookupRequest) (store.Past, error) {
+	if req.Kind == shardapi.LookupKeys || req.Start == shardapi.AnyTime {
+		return nil, nil
+	}
+	err := src.RecallEndings(ctx, scopeOf(req), time.UnixMilli(cmp.Or(req.Start, req.End)))
+	if err != nil || req.Start == 0 {
+		return nil, err
+	}
+	return src.ReadPast(ctx, scopeOf(req), req.Start, time.UnixMilli(req.End), req.Audit)
 }
 
 func sizesOn(src *source, scale store.Scale, req *shardapi.LookupRequest) (sizes []shardapi.Size) {

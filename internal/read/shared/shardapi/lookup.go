@@ -38,7 +38,7 @@ const (
 	// LookupKeys tells which of Keys are live.
 	LookupKeys
 	// LookupTenantSizes does that too, and at the same moment takes the Size of each tenant as of End. It needs no selector, or a tenant's boundary.
-	// Unless Start is 0, it counts as active the series that were so at Start, or have begun since and still are.
+	// Start is as for AnyTime, and must be 0 below level.Mended.
 	LookupTenantSizes
 	// LookupMetricSizes is LookupTenantSizes by metric.
 	LookupMetricSizes
@@ -54,6 +54,9 @@ type LookupRequest struct {
 	Shards     []cluster.ShardID
 	Pins       Pins        // for all the selectors. Metadata needs none, since it does not move.
 	Keys       []SeriesKey // in the order of their shards. Only those on Shards are sent.
+	// Audit makes a look-up of sizes count as live the series that were probably active at Start, and as active those whose
+	// samples prove it. Only the latter are found among Keys. It needs level.Mended.
+	Audit bool
 }
 
 // LookupResponse holds the results from the shards whose status is OK, sorted
@@ -89,6 +92,7 @@ const (
 	lookupShards   wire.Field = 7
 	lookupPin      wire.Field = 8 // repeated
 	lookupKeys     wire.Field = 9
+	lookupAudit    wire.Field = 180
 )
 
 // Append encodes the request onto b.
@@ -103,6 +107,7 @@ func (r *LookupRequest) Append(b []byte) []byte {
 	b = lookupLimit.AppendInt(b, int64(r.Limit))
 	b = r.Pins.append(b, lookupPin)
 	b = appendKeys(b, lookupKeys, r.keysOnItsShards())
+	b = lookupAudit.AppendBool(b, r.Audit)
 	return lookupShards.Append(b, func(b []byte) []byte { return cluster.AppendShards(b, r.Shards) })
 }
 
@@ -129,6 +134,8 @@ func (r *LookupRequest) Decode(b []byte) error {
 		case lookupKeys:
 			r.Keys = ReadKeys(d.Reader)
 			slices.SortStableFunc(r.Keys, func(a, b SeriesKey) int { return cmp.Compare(a.Shard, b.Shard) })
+		case lookupAudit:
+			r.Audit = d.Bool()
 		case lookupShards:
 			r.Shards = list(d, d.shard)
 		default:

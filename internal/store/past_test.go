@@ -1,0 +1,62 @@
+package store_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/store"
+	"harborline.example/tidemark/internal/store/storetest"
+	"harborline.example/tidemark/internal/tenant"
+)
+
+// activeAt returns how many series of the tenant's only metric count at a time, and how many of those an audit proves.
+func activeAt(t *testing.T, sh *storetest.Shard, at int64, now time.Time) (counts [2]int64) {
+	for i, view := range []func(store.Scale, store.Past) store.Scale{store.Scale.Knowing, store.Scale.Auditing} {
+		past, err := sh.ReadPast(t.Context(), "a", at, now, i == 1)
+		require.NoError(t, err)
+		sh.Weigh(func(s store.Scale) { counts[i] = slices.Collect(view(s, past).Metrics("a", at, now))[0].Active })
+	}
+	return counts
+}
+
+func TestASeriesThatIsBackDoesNotCountThroughItsGap(t *testing.T) {
+	const steps, interval = 200, 15_000
+	sh, now, rng := storetest.New(t), time.Now(), rand.New(rand.NewPCG(1, 0))
+	timeOf := func(step int) int64 { return now.UnixMilli() - int64(steps-step)*interval }
+	var scraped [steps + 1]int64
+	for i := range 20 {
+		lset := ofTenant(t, "a", "__name__", "g", "i", strconv.Itoa(i))
+		for step, run := 0, 0; step <= steps; step++ {
+			sh.Append(lset, timeOf(step), 1)
+			scraped[step]++
+			run++
+			if run < 5 || step > steps-40 || rng.IntN(10) > 0 {
+				continue
+			}
+			if rng.IntN(2) == 0 {
+				sh.Append(lset, timeOf(step+1), math.Float64frombits(value.StaleNaN))
+			}
+			step += 3 + rng.IntN(30)
+			run = 0
+		}
+	}
+	for _, age := range []func(){func() {}, sh.Flush, sh.Reopen} {
+		age()
+		for _, step := range rng.Perm(steps) {
+			require.Equal(t, scraped[step], activeAt(t, sh, timeOf(step)+interval/2, now)[0], "counted after step %d", step)
+			require.Equal(t, scraped[step], activeAt(t, sh, timeOf(step), now)[1], "proved at step %d", step)
+		}
+	}
+	require.Equal(t, [2]int64{20, 20}, activeAt(t, sh, timeOf(3), now))
+	sh.Entry((&batch.Deletion{Selectors: [][]*labels.Matcher{{tenant.ID("a").Boundary()}}, MinT: timeOf(2), MaxT: timeOf(100)}).Append(nil))
+	require.Zero(t, activeAt(t, sh, timeOf(3), now))
+}

@@ -1,0 +1,167 @@
+package limit
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+)
+
+// A late series gets in if it fitted at its own time, since it may have ended before others began. If it goes on beside them
+// instead, the tenant is over its quota. So it is on probation for a while: gateways ask about it with every write, and it loses
+// its place if stored samples prove an excess. It must then find room as a new series does, although it is live.
+
+const (
+	// A probation lasts for onProbationFor after its series was last more than farBehind, where no count of the present has it.
+	onProbationFor, farBehind = 10 * time.Minute, 5 * time.Minute
+	// After a review the nodes rest for restPerReview times as long as it took, and at least for minReviewRest.
+	restPerReview, minReviewRest = 20, 2 * time.Second
+	reviewTimeout                = 20 * time.Second
+)
+
+// probation is safe for concurrent use.
+type probation struct {
+	mu         sync.Mutex
+	series     map[Key]standing
+	reviewing  bool
+	nextReview time.Time
+	evictedAt  time.Time
+	prunedAt   time.Time
+}
+
+type standing struct {
+	until time.Time
+	// paidUpTo is the time of samples up to which an eviction has made up for the series, or stillEvicted.
+	paidUpTo int64
+}
+
+const stillEvicted = math.MaxInt64
+
+// pass lets in the series of a claim that are on probation, and returns the others.
+func (p *probation) pass(c Claim) (others []Key) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	for _, k := range c.Keys {
+		s := p.series[k]
+		switch {
+		case !now.Before(s.until), s.paidUpTo == stillEvicted:
+			others = append(others, k)
+		case c.Age > farBehind:
+			s.until = now.Add(onProbationFor)
+			p.series[k] = s
+		}
+	}
+	return others
+}
+
+// watched returns the keys that are on probation or evicted.
+func (p *probation) watched(keys []Key) []Key {
+	return p.find(keys, func(standing) bool { return true })
+}
+
+func (p *probation) evicted(keys []Key) []Key {
+	return p.find(keys, func(s standing) bool { return s.paidUpTo == stillEvicted })
+}
+
+func (p *probation) find(keys []Key, matches func(standing) bool) (found []Key) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	for _, k := range keys {
+		if s := p.series[k]; now.Before(s.until) && matches(s) {
+			found = append(found, k)
+		}
+	}
+	return found
+}
+
+// noteAdmitted takes those series of a claim that have found room.
+func (p *probation) noteAdmitted(c Claim, admitted []Key) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	for _, k := range admitted {
+		switch {
+		case p.series[k].paidUpTo == stillEvicted:
+			p.series[k] = standing{until: now.Add(onProbationFor), paidUpTo: c.Newest}
+		case c.isOfBacklog():
+			p.series[k] = standing{until: now.Add(onProbationFor)}
+		}
+	}
+	if now.Sub(p.prunedAt) > time.Minute {
+		p.prunedAt = now
+		maps.DeleteFunc(p.series, func(_ Key, s standing) bool { return !now.Before(s.until) })
+	}
+}
+
+func (p *probation) keys() []Key {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Collect(maps.Keys(p.series))
+}
+
+// startReview takes a claim that has series on probation. No claim waits for a review.
+func (p *probation) startReview(ctx context.Context, cluster Cluster, c Claim) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	began := time.Now()
+	if p.reviewing || began.Before(p.nextReview) {
+		return
+	}
+	p.reviewing = true
+	go func() {
+		p.review(context.WithoutCancel(ctx), cluster, c)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.reviewing = false
+		p.nextReview = time.Now().Add(max(restPerReview*time.Since(began), minReviewRest))
+	}()
+}
+
+// review looks ever further back from a claim's samples, since a series proves to be active only with its next sample.
+// If it fails, the series go on until the next.
+func (p *probation) review(ctx context.Context, cluster Cluster, c Claim) {
+	ctx, cancel := context.WithTimeout(ctx, reviewTimeout)
+	defer cancel()
+	count, _, err := cluster.Count(ctx, c.Tenant, 0, nil)
+	most := count.Active
+	if c.Age > farBehind {
+		most = count.Resident
+	}
+	if err != nil || most <= c.Quota {
+		return
+	}
+	watched := p.watched(p.keys())
+	for hindsight := time.Second; hindsight < farBehind; hindsight *= 4 {
+		at := c.Newest - hindsight.Milliseconds()
+		audit, err := cluster.Audit(ctx, c.Tenant, at, watched)
+		if err != nil {
+			return
+		}
+		if audit.Proved > c.Quota {
+			p.evict(audit.Keys, audit.Proved-c.Quota, at)
+			return
+		}
+	}
+}
+
+// evict makes up for an excess at some time, from among the watched series that were active then.
+func (p *probation) evict(active []Key, excess, at int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	unpaid := slices.DeleteFunc(slices.Clone(active), func(k Key) bool { return p.series[k].paidUpTo >= at })
+	excess -= int64(len(active) - len(unpaid))
+	for _, k := range unpaid[:min(max(excess, 0), int64(len(unpaid)))] {
+		p.evictedAt = time.Now()
+		p.series[k] = standing{until: p.evictedAt.Add(retiresWithin), paidUpTo: stillEvicted}
+	}
+}
+
+func (p *probation) hasEvictedWithin(d time.Duration) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Since(p.evictedAt) < d
+}
