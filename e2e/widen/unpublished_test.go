@@ -1,17 +1,14 @@
 package widen
 
 import (
-	"errors"
 	"net/http"
 	"net/url"
-	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
-	"harborline.example/tidemark/internal/knownbug"
 )
 
 func TestALossUndoesNoDeletionAfterAMoveThatOnlyAGatewayRemembers(t *testing.T) {
@@ -20,16 +17,10 @@ func TestALossUndoesNoDeletionAfterAMoveThatOnlyAGatewayRemembers(t *testing.T) 
 	c.Check(all)
 }
 
-func TestKnownALossUndoesADeletionAfterAMoveThatNobodyRemembers(t *testing.T) {
+func TestALossUndoesNoDeletionAfterAMoveThatNobodyRemembers(t *testing.T) {
 	rig.Parallel(t)
 	c, all := loseUnpublishedMove(t, true)
-	out := c.Run("query", "count by (job) ("+all.Expr+")")
-	require.Contains(t, out.Out, "stays", out.Err)
-	var revived error
-	if strings.Contains(out.Out, "deleted") {
-		revived = errors.New(out.Out)
-	}
-	knownbug.Open(t, "loss-leaves-metric-unreadable", revived)
+	c.Check(all)
 }
 
 // loseUnpublishedMove has the nodes lose a switch that the controller missed, and a deletion after it.

@@ -51,11 +51,18 @@ type Deletion struct {
 	Pins []widen.Pin
 	// OnlyKept spares all but the series that the shard keeps for other shards in a salvage. It needs level.Mended.
 	OnlyKept bool
+	// AlsoFormer reaches the series that other shards answer for by the Pins, but that this one has yet to give up: a source's before
+	// its Release, and a keeper's. It needs level.Mended.
+	AlsoFormer bool
 }
 
-const sectionOnlyKept wire.Field = 80
+const (
+	sectionOnlyKept   wire.Field = 80
+	sectionAlsoFormer wire.Field = 175
+)
 
 // Predated returns the entries that repeat d on a shard that has gone back in a loss, for the series that had left it by the time of d.
+// That is for the deletions of 0.4.0, which went only to a metric's present shards.
 func (d *Deletion) Predated(shard cluster.ShardID, moves widen.State, dir cluster.Directory) (entries [][]byte) {
 	for _, pin := range d.Pins {
 		part := Deletion{MinT: d.MinT, MaxT: d.MaxT, OnlyKept: !moves.Predates(shard, dir, pin)}
@@ -80,6 +87,9 @@ func (d *Deletion) Append(dst []byte) []byte {
 	}
 	if d.OnlyKept {
 		dst = sectionOnlyKept.AppendBool(dst, true)
+	}
+	if d.AlsoFormer {
+		dst = sectionAlsoFormer.AppendBool(dst, true)
 	}
 	return dst
 }

@@ -77,6 +77,11 @@ func readSections(r *wire.Reader, b *Batch) (hasExemplars bool) {
 			if b != nil && b.Deletion != nil {
 				b.Deletion.OnlyKept = onlyKept
 			}
+		case f == sectionAlsoFormer:
+			alsoFormer := r.Bool()
+			if b != nil && b.Deletion != nil {
+				b.Deletion.AlsoFormer = alsoFormer
+			}
 		case f != sectionExemplars:
 			r.Skip(f)
 		case b == nil:

@@ -125,6 +125,9 @@ func (sh *Shard) admitDeletion(d *batch.Deletion) (all widen.Admission) {
 	state := sh.Moves()
 	for i, ms := range d.Selectors {
 		a := state.AdmitDeletion(ms, d.Pins)
+		if d.AlsoFormer {
+			a.Hidden = slices.DeleteFunc(a.Hidden, state.MayKeep)
+		}
 		all.Add(a)
 		d.Selectors[i] = Hiding(ms, a.Hidden)
 	}

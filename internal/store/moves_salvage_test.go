@@ -181,3 +181,37 @@ func TestKeepersRepeatDeletionsOnlyOnTheSeriesOfOtherCells(t *testing.T) {
 	c.salvage(rand.New(rand.NewPCG(1, 1)), func() {})
 	c.requireSame()
 }
+
+// The old shards are keepers when the deletion comes, and the members lose their copies only afterwards.
+func TestAKeeperGivesOutNothingThatWasDeletedWhileItKeptIt(t *testing.T) {
+	const metric = "size"
+	c, at := newMoving(t), hoursAgo(1)
+	for instance := range 20 {
+		c.append(ofInstance(metric, instance), at-1)
+		c.append(ofInstance(metric, instance), at)
+	}
+	old := map[cluster.ShardID]*storetest.Shard{}
+	for _, sh := range c.shards {
+		old[sh.ID] = copyOf(t, sh)
+	}
+	move := c.plan(metric)
+	require.True(t, c.drive(move))
+	for _, id := range move.Sources {
+		c.shards[id] = old[id]
+		c.adopt(id)
+	}
+
+	d := batch.Deletion{Selectors: [][]*labels.Matcher{cluster.Whole(metric)}, MinT: at, MaxT: at, AlsoFormer: true}
+	c.twin.Entry(d.Append(nil))
+	route := widen.RouteOfDeletion(c.directory, d.Selectors)
+	for _, id := range route.Shards {
+		d.Pins = route.Pins(id)
+		stamped := batch.Stamp{Fence: c.shards[id].Fence()}.Append(nil, d.Append(nil))
+		require.Equal(t, widen.Proceed, c.shards[id].Entry(stamped).Verdict)
+	}
+	for _, id := range move.To.Shards {
+		c.shards[id] = old[id]
+	}
+	c.salvage(rand.New(rand.NewPCG(1, 1)), func() {})
+	c.requireSame()
+}

@@ -15,5 +15,7 @@ The restart looked like a cure, but the answer then had 2,400 samples for 1,740:
 
 **Test.** `TestAGatewayReadsAMetricWhoseMoveOnlyItRemembers` and `TestALossUndoesNoDeletionAfterAMoveThatOnlyAGatewayRemembers`. A first version put the controller back with the nodes, and did not show it.
 
-**What is left.** Gateways keep such a grid only in memory. If they too restart before the controller is back, the samples that were deleted after the move return: `TestKnownALossUndoesADeletionAfterAMoveThatNobodyRemembers`.
-The deletion's record has only the grid's version. Repeating it regardless could remove later writes at a second loss, so a fix would save the grid with the record. That was not tried.
+**A second fix.** Gateways keep such a grid only in memory. If they too restarted before the controller was back, the samples that were deleted after the move returned.
+A deletion now [goes to the old shards too](salvage-revives-deleted.md), so they repeat it by its position, with no grid. `TestALossUndoesNoDeletionAfterAMoveThatNobodyRemembers` shows it.
+
+**An option that lost,** unbuilt. The grid could be saved with the deletion's record. A gateway that returned much later would then revive a move that the cluster had long gone on without.

@@ -12,8 +12,16 @@
 
 **Not chosen.** Demanding a view that gives up. The keeper may have gone on before the new shard looks.
 
-**What is left.** The check guards only series that the bucket has on the old shard, so with no bucket there is none. A whole fix has every keeper repeat its deletions, which was not built.
-`TestKnownALossUndoesADeletionIfTheOldShardsGoBackUnnoticed` shows it on real processes. The controller goes back with the nodes while the gateway stays up, so only the four new shards wait, and all 10 deleted series return.
-With the nodes alone put back, all eight shards waited and nothing returned, in 2 of 2 runs.
+**What that left.** With no bucket there was no check. If the controller went back with the nodes, only the four new shards waited, and all 10 deleted series returned.
 
-**Test.** `TestAKeeperCountsOnlyIfItRepeatsItsDeletions`.
+**The second fix.** The root was that a deletion left no trace on the old shards, so nothing could tell that they lacked it. It now goes to every shard that may have had the series.
+The gateway is then a witness for those, its receipt has their positions, and they wait and repeat it like any other shard. No grid need be remembered.
+Two gaps needed more. A source that has yet to release, or a keeper, would have passed over its hidden series, so a new section makes it delete them. And a gateway that is given a receipt now witnesses its positions, since an old shard may take no other entry.
+
+**An option that lost,** unbuilt. Every keeper could repeat all pinned deletions before it gives out series. But one that went back unnoticed may have taken writes since, and those would go.
+
+**Cost.** Such a deletion needs the old shards to be up, and after a second move all shards.
+
+**What is left.** A deletion that 0.4.0 made has no position on the old shards. If they go back unnoticed, a sample there may be from before it or after, and nothing says which.
+
+**Tests.** `TestALossUndoesNoDeletionIfTheOldShardsGoBackWithTheController` on real processes, `TestAKeeperGivesOutNothingThatWasDeletedWhileItKeptIt` and `TestAGatewayWitnessesTheDeletionsOfOthers`.

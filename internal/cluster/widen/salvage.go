@@ -3,7 +3,10 @@ package widen
 import (
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/cluster/placement"
 )
 
 // After accept-loss, the only copy of a metric's history may be on shards that the metric has left. A salvage brings it to the
@@ -18,9 +21,40 @@ import (
 // A shard can be both. Its Discard then spares its own cell, and it answers reads only after that.
 //
 //  1. No old series is dropped while a member may need it, since a member has logged Salvage before it replies to one.
-//  2. A keeper's series no longer change, so one pass copies them all.
-//  3. Nothing that was deleted comes back. After each loss a keeper repeats the deletions that its old series predate, and a
-//     member takes no deletion while it gathers.
+//  2. A keeper's series take no writes, so one pass copies them all.
+//  3. Nothing that was deleted comes back. A deletion is also logged by the Former shards, so one of those that goes back to
+//     before it waits for accept-loss and repeats it, like any other shard. A member takes no deletion while it gathers.
+
+// Former returns the shards that may have had series of a selector before a grid. After a loss, any of them can be a keeper.
+func Former(l placement.Layout, g *Grid, ms []*labels.Matcher) []cluster.ShardID {
+	byLayout := cluster.NewDirectory(l)
+	if g.Version.Generation > 1 {
+		return byLayout.Route(nil).Shards // No directory has the grids in between.
+	}
+	return byLayout.Route(slices.Concat(cluster.Whole(g.Metric), ms)).Shards
+}
+
+// RouteOfDeletion is the route of some selectors, with the Former shards of their widened metrics.
+func RouteOfDeletion(d cluster.Directory, selectors [][]*labels.Matcher) cluster.Route {
+	route := d.RouteAll(selectors)
+	for _, g := range route.Grids {
+		for _, ms := range selectors {
+			if len(route.Shards) == d.Layout().Shards || !cluster.AllowsMetric(ms, g.Metric) {
+				continue
+			}
+			route.Shards = append(route.Shards, Former(d.Layout(), g, ms)...)
+			slices.Sort(route.Shards)
+			route.Shards = slices.Compact(route.Shards)
+		}
+	}
+	return route
+}
+
+// MayKeep reports whether a salvage could use the series that the shard has of a metric.
+func (s State) MayKeep(metric string) bool {
+	m := s.get(metric)
+	return m.hasOwnSeries(true)
+}
 
 // Salvages is Adoptions that gives up no series. It needs level.Mended.
 func (s State) Salvages(shard cluster.ShardID, d cluster.Directory) []Entry {
@@ -224,11 +258,7 @@ func (r *run) salvageCalls() (calls []Call) {
 	s, grid := r.salvage, r.move.To
 	switch r.phase {
 	case findingKeepers:
-		byLayout := cluster.NewDirectory(s.dir.Layout())
-		if grid.Version.Generation == 1 {
-			return s.askOthers(grid, byLayout.Route(cluster.Whole(grid.Metric)).Shards)
-		}
-		return s.askOthers(grid, byLayout.Route(nil).Shards) // No directory has the grids in between.
+		return s.askOthers(grid, Former(s.dir.Layout(), grid, nil))
 	case copyingKept:
 		for i, keeper := range r.move.Sources {
 			req := CopyRequest{Move: r.move, Source: i}

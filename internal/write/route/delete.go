@@ -16,6 +16,7 @@ import (
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/pulse"
 	"harborline.example/tidemark/internal/rpc"
 )
@@ -34,6 +35,7 @@ type erasure struct {
 	light     map[cluster.ShardID]bool         // where it will probably find nothing
 	began     time.Time
 	overtaken bool
+	mended    bool // the cluster has reached level.Mended
 	listed    bool // a shard has committed it whose metrics a gateway may have listed
 	receipt   *receipt
 	// openUntil is when no frame that went unanswered can be taken any more.
@@ -77,6 +79,7 @@ func (w *Writer) Delete(ctx context.Context, d batch.Deletion) error {
 	}
 	since, _ := w.sinceWhen()
 	e := erasure{directory: mapAt(m, since).Directory(), entries: map[cluster.ShardID]*batch.Entry{}, began: since.at}
+	e.mended = m.Level() >= level.Mended
 	e.receipt = w.openReceipt(m, d)
 	defer w.shareReceipts()
 	defer w.closeReceipt(e.receipt)
@@ -100,7 +103,7 @@ var errMoved = errors.New("a metric has moved to other shards")
 
 // routeAll gives every shard of the selectors' route an entry.
 func (e *erasure) routeAll(d batch.Deletion, fences fenceList) {
-	e.route = e.directory.RouteAll(d.Selectors)
+	e.route = widen.RouteOfDeletion(e.directory, d.Selectors)
 	e.moved = false
 	e.left = map[cluster.ShardID]*batch.Entry{}
 	e.light = map[cluster.ShardID]bool{}
@@ -119,6 +122,7 @@ func (e *erasure) routeAll(d batch.Deletion, fences fenceList) {
 
 func (e *erasure) encode(d batch.Deletion, shard cluster.ShardID) []byte {
 	d.Pins = e.route.Pins(shard)
+	d.AlsoFormer = e.mended && len(d.Pins) > 0
 	return d.Append(nil)
 }
 

@@ -126,6 +126,29 @@ func TestAGatewayNamesTheDeletionsOfMetricsThatHaveMoved(t *testing.T) {
 	require.Equal(t, []batch.Missed{{Entry: pinned.Append(nil)}}, missed)
 }
 
+func TestAGatewayWitnessesTheDeletionsOfOthers(t *testing.T) {
+	m := &cluster.Map{Cluster: "c", Shards: make([]cluster.Shard, 3)}
+	w := New(Config{Source: fixedMap{m}, DeletionsDir: t.TempDir()})
+	defer w.Close()
+	logged := cluster.Position{Epoch: 1, Index: 10}
+	of := func(name string, id cluster.ShardID, at cluster.Position) *receipt {
+		return &receipt{Cluster: name, Pieces: []receiptPiece{{At: map[cluster.ShardID]cluster.Position{id: at}}}}
+	}
+	offer, err := json.Marshal(receiptOffer{Receipts: map[string]*receipt{
+		"5_A.deletion": of("c", 0, logged),
+		"5_B.deletion": of("another", 1, logged),
+		"5_C.deletion": of("c", 2, cluster.Repair{Epoch: 3}.Done()),
+	}})
+	require.NoError(t, err)
+	_, err = w.takeReceipts(t.Context(), offer)
+	require.NoError(t, err)
+	reply, err := w.testify(t.Context(), batch.Inquiry{0, 1, 2}.Append(nil))
+	require.NoError(t, err)
+	var acked batch.Acked
+	require.NoError(t, acked.Decode(reply))
+	require.Equal(t, []cluster.Position{logged, {}, {}}, acked.Positions)
+}
+
 func FuzzReceiptOffer(f *testing.F) {
 	f.Add(`{"names":["5_A.deletion"],"receipts":{"5_A.deletion":{"cluster":"c","pieces":[{"entry":"YQ==","at":{"3":{"epoch":1,"index":2}}}]}}}`)
 	f.Add(`{"receipts":{"5_/../../A.deletion":{"pieces":[{}]}}}`)

@@ -214,6 +214,11 @@ func TestADeletionIsRoutedAgainAfterAMove(t *testing.T) {
 	simulateMoves(t, func(t *testing.T, c *mover, w *route.Writer) {
 		c.move(300*time.Millisecond, 5, 6, 7)
 		require.NoError(t, w.Delete(context.Background(), batch.Deletion{Selectors: [][]*labels.Matcher{cluster.Whole("m")}}))
-		require.Equal(t, c.grid.Shards, slices.Sorted(slices.Values(c.deletedOn)))
+		former := cluster.NewDirectory(placement.Default()).Route(cluster.Whole("m")).Shards
+		require.ElementsMatch(t, slices.Concat(c.grid.Shards, former), c.deletedOn)
+
+		c.move(0, 8, 9)
+		require.NoError(t, w.Delete(context.Background(), batch.Deletion{Selectors: [][]*labels.Matcher{cluster.Whole("m")}}))
+		require.Len(t, c.deletedOn, placement.Default().Shards, "no directory has the grid in between")
 	})
 }

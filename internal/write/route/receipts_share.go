@@ -192,6 +192,8 @@ func (w *Writer) takeReceipts(_ context.Context, body []byte) ([]byte, error) {
 		r.name = name
 		r.until = until
 		if w.receipts.lacks(name) {
+			w.witness.noteReceipt(w.cfg.Source.Map(), r)
+			w.witness.keep()
 			w.receipts.hold(r, w.cfg.Source.Map().Floor)
 			w.closeReceipt(r)
 		}

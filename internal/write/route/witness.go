@@ -42,16 +42,40 @@ func (w *witness) note(m *cluster.Map, shard func(i int) cluster.ShardID, reply 
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for i := range reply {
-		if id, pos := shard(i), reply[i].Position; pos.Compare(w.getLocked(salt, id)) > 0 {
-			at := int(id) * slotBytes
-			w.slots = append(w.slots, make([]byte, max(0, at+slotBytes-len(w.slots)))...)
-			slot := w.slots[at:]
-			binary.LittleEndian.PutUint32(slot, pos.Epoch)
-			binary.LittleEndian.PutUint64(slot[4:], pos.Index)
-			binary.LittleEndian.PutUint32(slot[12:], wire.Checksum(slot[:12])^salt^uint32(id))
-			w.markLocked(at, at+slotBytes)
+		w.raiseLocked(salt, shard(i), reply[i].Position)
+	}
+}
+
+// noteReceipt takes what another gateway has seen of a deletion. On a shard that a metric has left, that may be the only entry
+// for a long time.
+func (w *witness) noteReceipt(m *cluster.Map, r *receipt) {
+	if r.Cluster != m.Cluster {
+		return
+	}
+	salt := saltOf(m)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, p := range r.Pieces {
+		for id, pos := range p.At {
+			isRepeat := pos == cluster.Repair{Epoch: pos.Epoch}.Done() // No log has that position.
+			if int(id) < len(m.Shards) && !isRepeat {
+				w.raiseLocked(salt, id, pos)
+			}
 		}
 	}
+}
+
+func (w *witness) raiseLocked(salt uint32, id cluster.ShardID, pos cluster.Position) {
+	if pos.Compare(w.getLocked(salt, id)) <= 0 {
+		return
+	}
+	at := int(id) * slotBytes
+	w.slots = append(w.slots, make([]byte, max(0, at+slotBytes-len(w.slots)))...)
+	slot := w.slots[at:]
+	binary.LittleEndian.PutUint32(slot, pos.Epoch)
+	binary.LittleEndian.PutUint64(slot[4:], pos.Index)
+	binary.LittleEndian.PutUint32(slot[12:], wire.Checksum(slot[:12])^salt^uint32(id))
+	w.markLocked(at, at+slotBytes)
 }
 
 func (w *witness) markLocked(from, to int) {
