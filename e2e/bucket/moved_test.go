@@ -3,7 +3,6 @@ package bucket
 import (
 	"fmt"
 	"os"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,11 +11,10 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/cluster/widen"
-	"harborline.example/tidemark/internal/knownbug"
 )
 
 // loseAfterUnsavedMove widens m while the bucket is down, and accepts what lose does to each node's folder.
-func loseAfterUnsavedMove(t *testing.T, end int64, lose func(dir string, layout placement.Layout)) (*rig.Cluster, folder) {
+func loseAfterUnsavedMove(t *testing.T, end int64, moves int, lose func(dir string, layout placement.Layout)) (*rig.Cluster, folder) {
 	b := newFolder(t)
 	c := rig.Start(t, rig.Options{Shards: 8, Spread: 2, Flags: saving(b.url())})
 	shards := string(b) + "/shards"
@@ -26,6 +24,9 @@ func loseAfterUnsavedMove(t *testing.T, end int64, lose func(dir string, layout 
 	require.NoError(t, os.Rename(shards, shards+".away"))
 	require.NoError(t, os.WriteFile(shards, nil, 0o600))
 	succeed(c.Client, "widen", "m")
+	for range moves - 1 {
+		succeed(c.Client, "widen", "m", "--shards", "2")
+	}
 	succeed(c.Client, "delete", `m{job="secret"}`, "--yes")
 	c.Close()
 	require.NoError(t, os.Remove(shards))
@@ -39,7 +40,14 @@ func loseAfterUnsavedMove(t *testing.T, end int64, lose func(dir string, layout 
 	return c, b
 }
 
-func requireRestorable(t *testing.T, c *rig.Cluster, b folder, end int64) {
+// requireWholeAfterLoss accepts the loss, and checks both the cluster and a restore of its bucket.
+func requireWholeAfterLoss(t *testing.T, c *rig.Cluster, b folder, end int64) {
+	rig.Until(t, "the shards go on", func() bool {
+		c.Run("accept-loss", "--yes")
+		return c.Run("status").Code == 0 && c.Run("query", "count(m)").Code == 0
+	})
+	checkMetric(c.Client, "m", end-hour, end)
+	syncBucket(c.Client)
 	other := rig.Start(t, rig.Options{Nodes: 1, Shards: 8, Spread: 2})
 	restore(other, b.url(), c.Acked)
 	checkMetric(other.Client, `m{job!="secret"}`, end-hour, end)
@@ -48,20 +56,15 @@ func requireRestorable(t *testing.T, c *rig.Cluster, b folder, end int64) {
 func TestALossDoesNotUndoAMetricThatWasSavedBeforeItMoved(t *testing.T) {
 	rig.Parallel(t)
 	end := rig.Now(minute)
-	c, b := loseAfterUnsavedMove(t, end, func(dir string, _ placement.Layout) { require.NoError(t, os.RemoveAll(dir)) })
-	rig.Until(t, "the shards go on", func() bool {
-		c.Run("accept-loss", "--yes")
-		return c.Run("status").Code == 0 && c.Run("query", "count(m)").Code == 0
-	})
-	checkMetric(c.Client, "m", end-hour, end)
-	syncBucket(c.Client)
-	requireRestorable(t, c, b, end)
+	c, b := loseAfterUnsavedMove(t, end, 1, func(dir string, _ placement.Layout) { require.NoError(t, os.RemoveAll(dir)) })
+	requireWholeAfterLoss(t, c, b, end)
 }
 
-func TestKnownAMovedMetricThatOnlyTheBucketHasKeepsItsShardsDown(t *testing.T) {
+// The old shards survive, and have dropped the metric.
+func TestAMovedMetricThatOnlyTheBucketHasComesBackWithoutWhatWasDeleted(t *testing.T) {
 	rig.Parallel(t)
 	end := rig.Now(minute)
-	c, b := loseAfterUnsavedMove(t, end, func(dir string, layout placement.Layout) {
+	c, b := loseAfterUnsavedMove(t, end, 1, func(dir string, layout placement.Layout) {
 		require.NoError(t, os.RemoveAll(dir+"/log"))
 		for id := range cluster.ShardID(8) {
 			if !widen.InLayout(layout, "m", id) {
@@ -69,11 +72,12 @@ func TestKnownAMovedMetricThatOnlyTheBucketHasKeepsItsShardsDown(t *testing.T) {
 			}
 		}
 	})
-	rig.Until(t, "the shards go on, or the status points to a restore", func() bool {
-		c.Run("accept-loss", "--yes")
-		st := c.Run("status")
-		return st.Code == 0 || strings.Contains(st.Out, "m has moved since the last save, and to go on would lose")
-	})
-	knownbug.Open(t, "loss-waits-for-unsaved-move", refusalOf(t, c.Ask(rig.Query{Expr: "count(m)", End: end})))
-	requireRestorable(t, c, b, end)
+	requireWholeAfterLoss(t, c, b, end)
+}
+
+func TestALossDoesNotUndoAMetricThatWasSavedBeforeTwoMoves(t *testing.T) {
+	rig.Parallel(t)
+	end := rig.Now(minute)
+	c, b := loseAfterUnsavedMove(t, end, 2, func(dir string, _ placement.Layout) { require.NoError(t, os.RemoveAll(dir)) })
+	requireWholeAfterLoss(t, c, b, end)
 }

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/store/segment"
 )
 
@@ -25,6 +26,35 @@ func (im *Import) Restore(ctx context.Context, inv *Inventory, objects Objects, 
 		return fmt.Errorf("restore shard %d: %w", im.id, err)
 	}
 	return nil
+}
+
+// WithSaved calls use with a private copy of a saved shard, which is deleted afterwards. The shard of that id here is not touched.
+func (s *Store) WithSaved(ctx context.Context, id cluster.ShardID, inv *Inventory, objects Objects, use func(*Shard) error) error {
+	dir, err := os.MkdirTemp(s.tmpDir(), "saved")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir) // or the next start will
+	const cacheBytes = 256 << 20
+	private, err := Open(dir, Options{Spare: s.spare, CacheBytes: cacheBytes})
+	if err != nil {
+		return err
+	}
+	defer private.Close()
+	private.UseBucket(objects, 0)
+	im, err := private.Import(id, false)
+	if err != nil {
+		return err
+	}
+	defer im.Close()
+	if err := im.Restore(ctx, inv, objects, false); err != nil {
+		return err
+	}
+	sh, err := im.Commit()
+	if err != nil {
+		return err
+	}
+	return use(sh)
 }
 
 func (im *Import) restore(ctx context.Context, inv *Inventory, from shardObjects, allLocal bool) error {

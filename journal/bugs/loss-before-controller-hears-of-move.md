@@ -13,3 +13,5 @@
 **Cost.** After a loss, each node that loads a shard first reads all heads once.
 
 **Test.** `TestALostShardWaitsForAMoveThatOnlyAnotherShardsHeadKnowsOf`.
+
+**Later.** The shards now report that grid, and [gather from the bucket](loss-waits-for-unsaved-move.md) instead of waiting.

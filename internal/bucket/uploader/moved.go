@@ -1,6 +1,7 @@
 package uploader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,14 +11,14 @@ import (
 
 	"harborline.example/tidemark/internal/bucket/chain"
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/level"
+	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/write/host"
 )
 
 // After a loss, a shard may lack a metric that has moved to it since the last save. If it went on and saved itself, the bucket would
-// drop the former shards' copy. So it goes on only if all of those will keep their series for a salvage.
+// drop the former shards' copy. So it goes on only once the map has the grid, which makes it gather its cell, from the bucket too.
 
 // movesOf returns a manifest with only what it says of moves.
 func movesOf(s widen.State) *chain.Manifest {
@@ -32,19 +33,20 @@ func hasMovedSince(head *chain.Manifest, s widen.State, m *cluster.Map) bool {
 
 var errOnlyInBucket = errors.New("to go on would lose its history; restore the bucket into a new cluster, or give this one another --bucket")
 
-// requireMovedMetrics fails if the shard may not go on from a head or its own copy.
+// requireMovedMetrics fails if the shard would go on without gathering a metric that has moved to it.
 func (u *Uploader) requireMovedMetrics(ctx context.Context, p *place, head *chain.Manifest, req host.Seeding) error {
 	saved, err := p.savedGrids(ctx, req.Map)
 	if err != nil {
 		return err
 	}
 	for _, g := range req.Map.Directory().Learn(saved).Grids() {
-		if !slices.Contains(g.Shards, req.Shard) || head.HasCopyFor(g) || movesOf(req.Moves).HasCopyFor(g) {
-			continue
-		}
-		_, err, _ := p.polls.Do(fmt.Sprint("keepers ", g.Version, g.Metric), func() (any, error) { return nil, u.requireKeepers(ctx, p, req.Map, g) })
-		if err != nil {
-			return fmt.Errorf("%s has moved since the last save, and %w", g.Metric, err)
+		switch {
+		case !slices.Contains(g.Shards, req.Shard), head.HasCopyFor(g), movesOf(req.Moves).HasCopyFor(g):
+		case req.Map.Level() < level.Mended:
+			return fmt.Errorf("%s has moved since the last save, and %w", g.Metric, errOnlyInBucket)
+		case req.Map.Directory().Lacks(g):
+			u.savedGrids.Store(&saved)
+			return fmt.Errorf("%s has moved since the last save, and the controller has yet to hear of that", g.Metric)
 		}
 	}
 	return nil
@@ -87,76 +89,65 @@ func givesUpMore(m, earlier *cluster.Map) bool {
 	return false
 }
 
-func (u *Uploader) requireKeepers(ctx context.Context, p *place, m *cluster.Map, g *cluster.Grid) error {
-	if m.Level() < level.Mended {
-		return errOnlyInBucket
+// SavedGrids returns those that a loss has found in the bucket, for the node's reports.
+func (u *Uploader) SavedGrids() []*cluster.Grid {
+	if grids := u.savedGrids.Load(); grids != nil {
+		return *grids
 	}
-	checks, ctx := errgroup.WithContext(ctx)
-	checks.SetLimit(savesAtOnce)
-	for id := range cluster.ShardID(len(m.Shards)) {
-		if g.Version.Generation > 1 || widen.InLayout(m.Layout, g.Metric, id) {
-			checks.Go(func() error { return u.requireKeeper(ctx, chain.New(p, id), m, g) })
-		}
-	}
-	return checks.Wait()
+	return nil
 }
 
-// requireKeeper fails if a chain has series from before a grid, unless its shard is sure to have them too.
-func (u *Uploader) requireKeeper(ctx context.Context, c *chain.Chain, m *cluster.Map, g *cluster.Grid) error {
-	head, err := c.Head(ctx)
-	if err != nil || !isOwn(head.Manifest, m) || head.Settled.Number == 0 {
-		return err
-	}
-	settled, err := c.Read(ctx, head.Settled.Number)
+// SavedCopies is host.Config.SavedCopies.
+func (u *Uploader) SavedCopies(ctx context.Context, m *cluster.Map, g *cluster.Grid) ([]host.SavedCopy, error) {
+	p, err := u.ownPlace(ctx, m)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	former := cluster.NewDirectory(m.Layout).Learn(settled.Grids)
-	if !former.Lacks(g) || !slices.Contains(former.Route(cluster.Whole(g.Metric)).Shards, head.Shard) {
-		return nil
+	former := widen.Former(m.Layout, g, nil)
+	byShard := make([][]host.SavedCopy, len(former))
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(savesAtOnce)
+	for i, id := range former {
+		reads.Go(func() (err error) {
+			byShard[i], err = p.savedCopies(ctx, m, id, g)
+			return err
+		})
 	}
-	moves := g.Version.Generation
-	if last := former.GridOf(g.Metric); last != nil {
-		moves -= last.Version.Generation
+	if err := reads.Wait(); err != nil {
+		return nil, err
 	}
-	if moves > 1 { // A keeper might have only its cell of a grid in between.
-		return errOnlyInBucket
-	}
-	view := &m.Shards[head.Shard].View
-	if view.LastFresh < settled.Position.Epoch { // With no loss accepted since that save, it has repeated no deletions.
-		return errOnlyInBucket
-	}
-	held, err := u.askKeeping(ctx, m, view.InSync, controlapi.AskKeeping{Shard: head.Shard, Grid: g})
-	loadsSeries := view.GivesUp() && cluster.NewDirectory(m.Layout).Learn(head.Grids).Lacks(g)
-	if err == nil && (held.GaveUp || (!held.Keeps && !loadsSeries)) {
-		return errOnlyInBucket
-	}
-	return err
+	copies := slices.Concat(byShard...)
+	slices.SortStableFunc(copies, func(a, b host.SavedCopy) int { return cmp.Compare(b.Generation, a.Generation) })
+	return copies, nil
 }
 
-// askKeeping returns what any of some nodes says.
-func (u *Uploader) askKeeping(ctx context.Context, m *cluster.Map, nodes []cluster.ID, ask controlapi.AskKeeping) (held controlapi.Keeping, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
-	defer cancel()
-	for _, node := range nodes {
-		reply, _, err := controlapi.Call[controlapi.Keeping](ctx, u.cfg.Pool, m.Members[node].Address, controlapi.KeepingMethod, controlapi.Encode(ask, nil))
+// savedCopies returns a shard's last manifest under each earlier placement of a metric, back to where a cut could go.
+func (p *place) savedCopies(ctx context.Context, m *cluster.Map, id cluster.ShardID, g *cluster.Grid) (copies []host.SavedCopy, _ error) {
+	head, err := p.ownHead(ctx, m, id)
+	if head == nil {
+		return nil, err
+	}
+	before := g.Version.Generation
+	for number := head.Number; number >= max(head.Settled.Number, 1); number-- {
+		manifest, err := chain.New(p, id).Read(ctx, number)
 		if err != nil {
-			return held, fmt.Errorf("%s does not say whether it has the history: %w", node, err)
+			return nil, err
 		}
-		held.Keeps = held.Keeps || reply.Keeps
-		held.GaveUp = held.GaveUp || reply.GaveUp
+		then := cluster.NewDirectory(m.Layout).Learn(manifest.Grids)
+		var generation uint64
+		if own := then.GridOf(g.Metric); own != nil {
+			generation = own.Version.Generation
+		}
+		isMember := slices.Contains(then.Route(cluster.Whole(g.Metric)).Shards, id)
+		if generation >= before || !isMember || !isOwn(manifest, m) {
+			continue
+		}
+		inv, err := store.DecodeInventory(manifest.Inventory)
+		if err != nil {
+			return nil, fmt.Errorf("the manifest of shard %d: %w", id, err)
+		}
+		copies = append(copies, host.SavedCopy{Shard: id, Generation: generation, Inventory: inv, Objects: p})
+		before = generation
 	}
-	return held, nil
-}
-
-func (u *Uploader) serveKeeping(_ context.Context, ask controlapi.AskKeeping, _ []byte) (reply controlapi.Keeping, _ []byte, _ error) {
-	sh := u.host.Held(ask.Shard)
-	if sh == nil || ask.Grid == nil {
-		return reply, nil, nil
-	}
-	moves := sh.Moves()
-	own := moves.GridOf(ask.Grid.Metric)
-	reply.Keeps = moves.Keeps(ask.Grid.Metric)
-	reply.GaveUp = !reply.Keeps && own != nil && own.Version.Generation >= ask.Grid.Version.Generation
-	return reply, nil, nil
+	return copies, nil
 }

@@ -1,7 +1,6 @@
 package uploader
 
 import (
-	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,10 +8,8 @@ import (
 	"harborline.example/tidemark/internal/bucket/chain"
 	"harborline.example/tidemark/internal/bucket/object"
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/level"
-	"harborline.example/tidemark/internal/rpc"
 	"harborline.example/tidemark/internal/write/host"
 )
 
@@ -86,33 +83,8 @@ func TestALostShardWaitsForAMoveThatOnlyAnotherShardsHeadKnowsOf(t *testing.T) {
 	require.NoError(t, lose(2))
 	save(source, g)
 	require.ErrorContains(t, lose(5), "m has moved since the last save")
-}
 
-func TestAKeeperCountsOnlyIfItRepeatsItsDeletions(t *testing.T) {
-	u, dir := startAlone(t, level.Mended)
-	keeper, err := rpc.Listen("127.0.0.1:0", nil)
-	require.NoError(t, err)
-	defer keeper.Close()
-	controlapi.Handle(keeper, controlapi.KeepingMethod, func(context.Context, controlapi.AskKeeping, []byte) (controlapi.Keeping, []byte, error) {
-		return controlapi.Keeping{Keeps: true}, nil, nil
-	})
-	m := u.cfg.Control.Map()
-	m.Cluster, m.Members["b"] = "c", cluster.Member{Address: keeper.Addr()}
-	m.Layout.Shards, m.Layout.Spread = 1, 1
-	c := chain.New(u.placeAt("file://"+dir), 0)
-	head, err := c.Head(t.Context())
-	require.NoError(t, err)
-	_, err = c.Append(t.Context(), head, chain.Draft{Cluster: "c", Checkpoint: chain.Checkpoint{Lineage: "c", Position: cluster.Position{Epoch: 3, Index: 9}}})
-	require.NoError(t, err)
-	g := &cluster.Grid{Metric: "m", Version: cluster.GridVersion{Generation: 1}, Shards: []cluster.ShardID{0}}
-	g.Shape.Bands, g.Shape.Rows = 1, 1
-	check := func(v cluster.View) error {
-		v.InSync = []cluster.ID{"b"}
-		m.Shards = []cluster.Shard{{View: v}}
-		return u.requireKeeper(t.Context(), c, m, g)
-	}
-	require.ErrorIs(t, check(cluster.View{Epoch: 3, LastFresh: 1}), errOnlyInBucket, "it has gone back unnoticed")
-	givenUp := m.GiveUp(0).View
-	require.NoError(t, check(givenUp))
-	require.NoError(t, check(cluster.View{Epoch: 7, LastFresh: givenUp.LastFresh}), "it has gone on since")
+	m.Grids = u.SavedGrids()
+	require.NoError(t, lose(5))
+	require.Len(t, m.Grids, 1)
 }

@@ -67,29 +67,43 @@ func (u *Uploader) restore(ctx context.Context, req host.Seeding) *controlapi.Lo
 // recover loads the cluster's last manifest after a loss, if that is later than the node's own log. The operator has accepted a loss,
 // but replicas must not differ, so a damaged object makes the shard wait.
 func (u *Uploader) recover(ctx context.Context, req host.Seeding) *controlapi.LoadFailure {
-	p := u.placeAt(req.Map.Bucket.URL)
-	if req.Map.BucketFolder != "" {
-		if _, err := u.ownFolder(ctx, p, false); err != nil {
-			return &controlapi.LoadFailure{Shard: req.Shard, Text: err.Error()}
-		}
+	p, err := u.ownPlace(ctx, req.Map)
+	if err != nil {
+		return &controlapi.LoadFailure{Shard: req.Shard, Text: err.Error()}
 	}
-	head, err := chain.New(p, req.Shard).Head(ctx)
-	if err == nil && head.Manifest == nil {
-		err = requireClaimed(ctx, p, req.Map)
+	head, err := p.ownHead(ctx, req.Map, req.Shard)
+	if err == nil {
+		err = u.requireMovedMetrics(ctx, p, head, req)
 	}
 	if err != nil {
 		return &controlapi.LoadFailure{Shard: req.Shard, Text: err.Error()}
 	}
-	if !isOwn(head.Manifest, req.Map) || req.Map.NeverHad(head.Ballot) {
+	if head == nil || head.Position.Compare(req.Own) <= 0 {
 		return nil
 	}
-	if err := u.requireMovedMetrics(ctx, p, head.Manifest, req); err != nil {
-		return &controlapi.LoadFailure{Shard: req.Shard, Text: err.Error()}
+	return loadManifest(ctx, p, head, nil, req, false)
+}
+
+// ownPlace returns the cluster's bucket. It fails if another folder stands in for that.
+func (u *Uploader) ownPlace(ctx context.Context, m *cluster.Map) (*place, error) {
+	p := u.placeAt(m.Bucket.URL)
+	if m.BucketFolder == "" {
+		return p, nil
 	}
-	if head.Position.Compare(req.Own) <= 0 {
-		return nil
+	_, err := u.ownFolder(ctx, p, false)
+	return p, err
+}
+
+// ownHead returns a shard's last manifest, or nil if this cluster has saved none.
+func (p *place) ownHead(ctx context.Context, m *cluster.Map, id cluster.ShardID) (*chain.Manifest, error) {
+	head, err := chain.New(p, id).Head(ctx)
+	if err == nil && head.Manifest == nil {
+		err = requireClaimed(ctx, p, m)
 	}
-	return loadManifest(ctx, p, head.Manifest, nil, req, false)
+	if err != nil || !isOwn(head.Manifest, m) || m.NeverHad(head.Ballot) {
+		return nil, err
+	}
+	return head.Manifest, nil
 }
 
 var errEmptyBucket = errors.New("the bucket is empty, as when its file system is not mounted; " +

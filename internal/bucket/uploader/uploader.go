@@ -67,6 +67,8 @@ type Uploader struct {
 	running sync.WaitGroup
 	// hasHeard says that a leading controller has answered this process, so its map is not one from before a stop.
 	hasHeard atomic.Bool
+	// savedGrids is what SavedGrids returns.
+	savedGrids atomic.Pointer[[]*cluster.Grid]
 
 	saves, largeSaves, offloads turns
 
@@ -99,7 +101,6 @@ func (u *Uploader) Start(h *host.Host, server *rpc.Server) (stop func() error) {
 	controlapi.Handle(server, controlapi.FolderMethod, u.serveFolder)
 	controlapi.Handle(server, controlapi.LendMethod, u.serveLend)
 	controlapi.Handle(server, controlapi.ReadLentMethod, u.serveLent)
-	controlapi.Handle(server, controlapi.KeepingMethod, u.serveKeeping)
 	ctx, cancel := context.WithCancel(context.Background())
 	u.running.Go(func() { u.run(ctx) })
 	return func() error {

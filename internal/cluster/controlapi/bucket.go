@@ -17,7 +17,6 @@ var (
 	FolderMethod    = rpc.Method{Name: "bucket.folder", Lane: rpc.Bulk}  // AskFolder; Folder
 	LendMethod      = rpc.Method{Name: "bucket.lend", Lane: rpc.Bulk}    // AskLoan; an inventory as the body, or none
 	ReadLentMethod  = rpc.Method{Name: "bucket.lent", Lane: rpc.Bulk}    // AskLent; some bytes as the body
-	KeepingMethod   = rpc.Method{Name: "bucket.keeping", Lane: rpc.Bulk} // AskKeeping; Keeping
 )
 
 // A Mark says that a shard's log up to a position has every write that was acknowledged before a time.
@@ -150,16 +149,4 @@ type Restore struct {
 	Attempt string                           `json:"attempt,omitempty"`
 	Survey  Survey                           `json:"survey,omitzero"`
 	Seeds   map[cluster.ShardID]cluster.Seed `json:"seeds,omitempty"`
-}
-
-// AskKeeping asks a node what its copy of a shard has done with the series that it had before a grid.
-type AskKeeping struct {
-	Shard cluster.ShardID `json:"shard"`
-	Grid  *cluster.Grid   `json:"grid"`
-}
-
-// Keeping answers AskKeeping. It says neither if the node has no copy, or one from before the grid.
-type Keeping struct {
-	Keeps  bool `json:"keeps,omitempty"` // for a salvage
-	GaveUp bool `json:"gave_up,omitempty"`
 }

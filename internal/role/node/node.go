@@ -98,7 +98,7 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 		Logger: p.Logger, Registerer: p.Registry,
 	}).Register(p.Server)
 	serveMetricNames(p.Server, agent.Map, shards)
-	widening := wideningReporter{shards, effort, agent.Map}
+	widening := wideningReporter{shards, effort, agent.Map, bucket.SavedGrids}
 	widening.serveCensus(p.Server)
 	serveTenantSearch(p.Server, shards)
 	warmth := warmthReporter{keeper, shards, agent.Map}
@@ -162,7 +162,7 @@ func openShards(p *process.Process, agent *member.Agent, cfg Config) (*host.Host
 		LedgerFile: filepath.Join(p.Dir, "series-limit"), SealFile: filepath.Join(p.Dir, "seals"),
 		MaxLogBytes: p.Memory, MaxUnflushedBytes: p.Memory / 8,
 		MaxSeries: p.Memory / cluster.MemoryPerSeries, CheckpointEvery: cfg.CheckpointEvery, Logger: p.Logger, Registerer: p.Registry,
-		Seed: bucket.Seed, Breakpoint: breakpointIn(cfg.Breakpoints, p.Self.ID),
+		Seed: bucket.Seed, SavedCopies: bucket.SavedCopies, Breakpoint: breakpointIn(cfg.Breakpoints, p.Self.ID),
 	})
 	if err != nil {
 		return nil, nil, nil, err

@@ -21,6 +21,7 @@ type wideningReporter struct {
 	shards     *host.Host
 	effort     *effortMeter
 	currentMap func() *cluster.Map
+	savedGrids func() []*cluster.Grid
 }
 
 // parts returns the largest parts of the shards that the node leads, and the hottest of those that it holds.
@@ -61,7 +62,7 @@ func (w wideningReporter) moves() (news []*cluster.Grid, moves []controlapi.Metr
 		}
 	}
 	known := m.Directory()
-	grids = slices.DeleteFunc(grids, func(g *cluster.Grid) bool { return !known.Lacks(g) })
+	grids = slices.DeleteFunc(slices.Concat(grids, w.savedGrids()), func(g *cluster.Grid) bool { return !known.Lacks(g) })
 	return cluster.NewDirectory(m.Layout).Learn(grids).Grids(), moves
 }
 

@@ -72,6 +72,8 @@ type Config struct {
 	LogClock func() time.Time                // by which the log ages, for tests
 	// Seed loads a shard from a bucket. It is called only under a map that names one.
 	Seed func(context.Context, Seeding) error
+	// SavedCopies returns what the bucket has of a metric from before a grid, newest first. It too needs a map that names one.
+	SavedCopies func(context.Context, *cluster.Map, *cluster.Grid) ([]SavedCopy, error)
 	// Breakpoint, for tests, is called at moments of a move such as "sending-freeze" and "committed-last-load".
 	Breakpoint func(moment string)
 

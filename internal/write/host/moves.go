@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/widen"
@@ -19,7 +21,8 @@ import (
 
 // The moves*.go files run package widen. This one keeps a driver for each shard that the node leads and that has a part in
 // a move. moves_calls.go carries out the drivers' calls, moves_copy.go is a source's side of a copy, and moves_vet.go a primary's
-// checks of a step. moves_retry.go says when to give up, moves_audit.go checks a copy, and moves_salvage.go is for after a loss.
+// checks of a step. moves_retry.go says when to give up, moves_audit.go checks a copy, and moves_salvage.go and moves_saved.go
+// are for after a loss.
 
 const (
 	// moveTick is how often drivers look at the clock while there are any.
@@ -40,6 +43,8 @@ type mover struct {
 	guard   *contain.Guard // for a source's reads
 	waits   sync.Map       // by metric: its last moveWait
 
+	downloading *semaphore.Weighted // lets the disk hold one SavedCopy at a time
+
 	// Only the loop uses these.
 	drivers map[cluster.ShardID]*driver
 	shedAt  time.Duration // when the next Shed is due, or 0 while there is nothing to shed
@@ -48,7 +53,7 @@ type mover struct {
 func newMover() mover {
 	return mover{
 		stepped: make(chan struct{}, 1), results: make(chan func()), copying: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)),
-		guard: contain.NewGuard(), drivers: map[cluster.ShardID]*driver{},
+		guard: contain.NewGuard(), drivers: map[cluster.ShardID]*driver{}, downloading: semaphore.NewWeighted(1),
 	}
 }
 

@@ -52,6 +52,9 @@ func (h *Host) carryOut(ctx context.Context, calls []widen.Call, warmingSince ti
 		}
 		return slices.Repeat([]widen.Result{result}, len(calls))
 	}
+	if c := calls[0]; c.Entry.Step == widen.Gathered && !h.gatherSaved(ctx, c.Move, c.Shard) {
+		return nil
+	}
 	frame := make(batch.Frame, len(calls))
 	for i, c := range calls {
 		frame[i] = batch.Entry{Shard: c.Shard, Data: batch.Step(c.Entry)}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -96,6 +97,7 @@ type metricCopy struct {
 	ctx     context.Context
 	req     widen.CopyRequest
 	source  *store.Shard
+	isSaved bool // the source is a SavedCopy, all of which has committed
 	targets []*widen.Progress
 }
 
@@ -171,7 +173,7 @@ func (c *metricCopy) send(samples [][]byte, to widen.Cursor, isHistory bool) err
 		sent = append(sent, p)
 		size += len(samples[i])
 	}
-	if !c.h.pollCommit(c.req.Shard(), c.source.Position(), firstCommitPoll) {
+	if !c.isSaved && !c.h.pollCommit(c.req.Shard(), c.source.Position(), firstCommitPoll) {
 		return errUncommitted
 	}
 	method := batch.WriteMethod
@@ -183,12 +185,16 @@ func (c *metricCopy) send(samples [][]byte, to widen.Cursor, isHistory bool) err
 			return err
 		}
 	}
-	results, _ := c.h.logSteps(c.ctx, method, frame) // A target that was given up counts as Failed.
+	results, cause := c.h.logSteps(c.ctx, method, frame) // A target that was given up counts as Failed.
 	if err := c.ctx.Err(); err != nil {
 		return err
 	}
 	c.h.metrics.movedBytes.Add(float64(size))
-	return noteResults(sent, results, to)
+	err := noteResults(sent, results, to)
+	if err != nil && cause != nil {
+		return fmt.Errorf("%w: %w", err, cause)
+	}
+	return err
 }
 
 // pace lets history take what live writes leave, together with the copies of shards.

@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/widen"
 	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/store"
 )
 
 // salvagePause comes before a salvage repeats a call. It may wait for hours, and each call is a log entry.
@@ -42,13 +43,15 @@ func (h *Host) salvageWaits() (waits []string) {
 }
 
 // appendPredated adds the deletions that shards lack because a metric had left them by then. entry was sent to that metric's later shards.
-func (h *Host) appendPredated(deletions map[cluster.ShardID][][]byte, m *cluster.Map, ends map[cluster.ShardID]cluster.Repair, entry []byte) error {
+func appendPredated(deletions map[cluster.ShardID][][]byte, m *cluster.Map, ends map[cluster.ShardID]cluster.Repair,
+	held func(cluster.ShardID) *store.Shard, entry []byte,
+) error {
 	var b batch.Batch
 	if err := b.Decode(entry); err != nil || len(b.Deletion.Pins) == 0 {
 		return err
 	}
 	for id, repair := range ends {
-		sh := h.Held(id)
+		sh := held(id)
 		if sh == nil || sh.Position().Index < repair.End.Index {
 			return fmt.Errorf("shard %d has yet to apply its log", id)
 		}

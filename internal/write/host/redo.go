@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/wire"
 	"harborline.example/tidemark/internal/write/replica"
 )
@@ -27,7 +28,7 @@ func (h *Host) runRedos() {
 			ends map[cluster.ShardID]cluster.Repair
 		)
 		h.step(func(n *replica.Node) { m, ends = h.m, n.Redos() })
-		deletions, err := h.deletionsAfter(m, ends)
+		deletions, err := h.deletionsAfter(m, ends, h.Held)
 		h.redoFailure.Store(&err)
 		if err != nil || len(ends) == 0 {
 			continue
@@ -41,7 +42,8 @@ func (h *Host) runRedos() {
 }
 
 // deletionsAfter needs the answer of every gateway that is not written off, since it may not have passed its own deletions on.
-func (h *Host) deletionsAfter(m *cluster.Map, ends map[cluster.ShardID]cluster.Repair) (map[cluster.ShardID][][]byte, error) {
+// held returns the copy whose log has one of the ends.
+func (h *Host) deletionsAfter(m *cluster.Map, ends map[cluster.ShardID]cluster.Repair, held func(cluster.ShardID) *store.Shard) (map[cluster.ShardID][][]byte, error) {
 	if len(ends) == 0 {
 		return nil, nil
 	}
@@ -83,7 +85,7 @@ func (h *Host) deletionsAfter(m *cluster.Map, ends map[cluster.ShardID]cluster.R
 			if !salvages {
 				continue
 			}
-			if err := h.appendPredated(deletions, m, ends, d.Entry); err != nil {
+			if err := appendPredated(deletions, m, ends, held, d.Entry); err != nil {
 				return nil, err
 			}
 		}
