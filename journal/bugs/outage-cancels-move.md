@@ -8,6 +8,6 @@
 
 **Fix.** It begins anew for as long as the map shows a shard that waits for a node.
 
-**What is left.** With no controller the map shows no outage, so one of over a minute still cancels the move. No sample is lost by that.
+With no controller the map shows no outage, so the limit also begins anew while none answers. It is there to free the slot for other moves, and those need a controller.
 
-**Test.** `TestAnOutageDoesNotUseUpAMovesRetries`. `TestKnownAnOutageWithNoControllerCancelsAMove` shows what is left.
+**Tests.** `TestAnOutageDoesNotUseUpAMovesRetries` and `TestAnOutageWithNoControllerCancelsNoMove`.

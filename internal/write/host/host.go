@@ -38,7 +38,8 @@ type Control interface {
 	Map() *cluster.Map
 	Copies() int // of the newest map, even before Map returns one; 0 without any
 	Changed() <-chan struct{}
-	Refresh() // does not block
+	Refresh()        // does not block
+	Connected() bool // a leading controller has answered lately
 	Propose(ctx context.Context, proposals []cluster.Proposal) error
 }
 

@@ -41,7 +41,8 @@ type retry struct {
 
 // tryAgain notes a failure, and waits. It returns false if the call has failed for too long, or ctx has ended.
 func (h *Host) tryAgain(ctx context.Context, r *retry, cause error) bool {
-	if r.since.IsZero() || hasShardDown(h.cfg.Control.Map()) {
+	// With no controller the map shows no outage. Nor does any other move wait for the slot.
+	if r.since.IsZero() || !h.cfg.Control.Connected() || hasShardDown(h.cfg.Control.Map()) {
 		r.since = time.Now()
 	}
 	switch failing := time.Since(r.since); {

@@ -10,17 +10,19 @@ import (
 
 	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
-	"harborline.example/tidemark/internal/knownbug"
 )
 
 type onlyMap struct {
 	Control
-	m *cluster.Map
+	m          *cluster.Map
+	leaderless bool
 }
 
 func (c onlyMap) Map() *cluster.Map { return c.m }
 
 func (onlyMap) Refresh() {}
+
+func (c onlyMap) Connected() bool { return !c.leaderless }
 
 func TestAnOutageDoesNotUseUpAMovesRetries(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
@@ -43,20 +45,20 @@ func TestAnOutageDoesNotUseUpAMovesRetries(t *testing.T) {
 }
 
 // With no controller, the map goes on showing a dead node as up.
-func TestKnownAnOutageWithNoControllerCancelsAMove(t *testing.T) {
+func TestAnOutageWithNoControllerCancelsNoMove(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		m := &cluster.Map{
 			Members: map[cluster.ID]cluster.Member{"a": {State: cluster.Up}},
 			Shards:  []cluster.Shard{{View: cluster.View{InSync: []cluster.ID{"a"}}}},
 		}
-		h := &Host{cfg: Config{Control: onlyMap{m: m}, Logger: slog.New(slog.DiscardHandler)}}
+		h := &Host{cfg: Config{Control: onlyMap{m: m, leaderless: true}, Logger: slog.New(slog.DiscardHandler)}}
 		tries, silence := retry{metric: "m", limit: copyRetryLimit}, errors.New("no answer")
 		require.True(t, h.tryAgain(t.Context(), &tries, silence))
 		time.Sleep(80 * time.Second)
-		var broken error
-		if !h.tryAgain(t.Context(), &tries, silence) {
-			broken = errors.New("the move is given up after an outage of 80 s")
-		}
-		knownbug.Open(t, "outage-cancels-move", broken)
+		require.True(t, h.tryAgain(t.Context(), &tries, silence))
+		h.cfg.Control = onlyMap{m: m}
+		require.True(t, h.tryAgain(t.Context(), &tries, silence))
+		time.Sleep(copyRetryLimit)
+		require.False(t, h.tryAgain(t.Context(), &tries, silence))
 	})
 }

@@ -50,6 +50,8 @@ func (c *control) Changed() <-chan struct{} {
 
 func (c *control) Refresh() {}
 
+func (c *control) Connected() bool { return !c.down.Load() }
+
 func (c *control) Propose(_ context.Context, proposals []cluster.Proposal) error {
 	if c.down.Load() {
 		return errors.New("no controller")
