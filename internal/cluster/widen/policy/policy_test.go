@@ -15,7 +15,6 @@ import (
 	"harborline.example/tidemark/internal/cluster/placement"
 	"harborline.example/tidemark/internal/cluster/widen/policy"
 	"harborline.example/tidemark/internal/fault"
-	"harborline.example/tidemark/internal/knownbug"
 )
 
 // layouts are today's, and those of clusters that earlier releases made.
@@ -333,7 +332,7 @@ func TestPodsWithNoInstanceAreNotTakenForOne(t *testing.T) {
 }
 
 // TestOnlyLastingHeatWidensAMetric shows that about three minutes of heat suffice.
-func TestKnownAShortHeatWidensAMetricForGood(t *testing.T) {
+func TestAMetricStaysWideAfterItsHeat(t *testing.T) {
 	w := newWorld(t, placement.Default(), 100)
 	w.addFleet(100_000, 0)
 	withCPU := func(ofEachPart int64) *policy.Fleet {
@@ -356,10 +355,7 @@ func TestKnownAShortHeatWidensAMetricForGood(t *testing.T) {
 		return len(w.partsOf("m0"))
 	}
 	before := shardsAfter(withCPU(0))
-	require.Greater(t, shardsAfter(withCPU(2_000_000)), before)
-	var broken error
-	if after := shardsAfter(withCPU(0)); after > before {
-		broken = fmt.Errorf("with no queries the metric stays on %d shards, where it had %d", after, before)
-	}
-	knownbug.Open(t, "heat-widens-for-good", broken)
+	wide := shardsAfter(withCPU(2_000_000))
+	require.Greater(t, wide, before)
+	require.Equal(t, wide, shardsAfter(withCPU(0)))
 }
