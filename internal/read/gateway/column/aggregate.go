@@ -26,7 +26,7 @@ func (ev *evaluator) aggregate(n *parser.AggregateExpr) (vector, bool) {
 	case parser.COUNT_VALUES:
 		return ev.countValues(n)
 	case parser.SUM, parser.AVG, parser.COUNT, parser.GROUP:
-		fold = func(group vector, sums []partial.Total) []float64 { return add(n.Op, group, sums) }
+		fold = func(group vector, sums []partial.Total) []float64 { return ev.add(n.Op, group, sums) }
 	case parser.MIN, parser.MAX:
 		fold = func(group vector, _ []partial.Total) []float64 { return extreme(group, n.Op == parser.MAX) }
 	default:
@@ -49,7 +49,7 @@ func (ev *evaluator) aggregate(n *parser.AggregateExpr) (vector, bool) {
 }
 
 // add folds a group into its first member's column.
-func add(op parser.ItemType, group vector, sums []partial.Total) []float64 {
+func (ev *evaluator) add(op parser.ItemType, group vector, sums []partial.Total) []float64 {
 	clear(sums)
 	for column := range group.warmly {
 		for j, v := range column {
@@ -64,7 +64,7 @@ func add(op parser.ItemType, group vector, sums []partial.Total) []float64 {
 		switch {
 		case t.Count == 0:
 		case op == parser.SUM:
-			out[j] = t.Sum(len(group), term)
+			out[j] = ev.watch.Sum(&t, len(group), term)
 		case op == parser.COUNT:
 			out[j] = t.Count
 		case op == parser.GROUP:

@@ -65,6 +65,7 @@ type evaluator struct {
 	leaves []Leaf
 	cells  int
 	limit  int // of cells
+	watch  *partial.Cancellation
 	out    Result
 	slabs  slabs
 }
@@ -72,25 +73,25 @@ type evaluator struct {
 // Eval evaluates q.Above on grid, given the results of q.Parts, which it does not modify. It returns false to decline,
 // as it does once ctx has ended.
 func Eval(ctx context.Context, q *split.Query, grid leaf.Grid, leaves []Leaf) (Result, bool) {
-	return EvalWithin(ctx, q, grid, leaves, MaxCells)
+	return EvalWithin(ctx, q, grid, leaves, MaxCells, nil)
 }
 
-// EvalWithin is Eval with another limit on the cells of a window.
-func EvalWithin(ctx context.Context, q *split.Query, grid leaf.Grid, leaves []Leaf, limit int) (Result, bool) {
+// EvalWithin is Eval with another limit on the cells of a window. It shows its sums to watch, which may be nil.
+func EvalWithin(ctx context.Context, q *split.Query, grid leaf.Grid, leaves []Leaf, limit int, watch *partial.Cancellation) (Result, bool) {
 	if q.Above.Type() != parser.ValueTypeVector {
 		return Result{}, false
 	}
 	if grid.N >= 2*windowSteps {
-		return evalInWindows(ctx, q, grid, leaves, grid.N/windowSteps, limit)
+		return evalInWindows(ctx, q, grid, leaves, grid.N/windowSteps, limit, watch)
 	}
-	res, ok, tooLarge := evalWindow(ctx, q, grid, leaves, limit)
+	res, ok, tooLarge := evalWindow(ctx, q, grid, leaves, limit, watch)
 	if tooLarge && grid.N >= 2*leastSteps {
-		return evalInWindows(ctx, q, grid, leaves, 2, limit)
+		return evalInWindows(ctx, q, grid, leaves, 2, limit, watch)
 	}
 	return res, ok
 }
 
-func evalWindow(ctx context.Context, q *split.Query, grid leaf.Grid, leaves []Leaf, limit int) (_ Result, ok, tooLarge bool) {
+func evalWindow(ctx context.Context, q *split.Query, grid leaf.Grid, leaves []Leaf, limit int, watch *partial.Cancellation) (_ Result, ok, tooLarge bool) {
 	count := 0
 	for _, l := range leaves {
 		count += l.len()
@@ -98,7 +99,7 @@ func evalWindow(ctx context.Context, q *split.Query, grid leaf.Grid, leaves []Le
 	if count*grid.N > limit {
 		return Result{}, false, true
 	}
-	ev := evaluator{ctx: ctx, q: q, grid: grid, leaves: leaves, limit: limit, out: Result{TimedFrom: math.MaxInt64}}
+	ev := evaluator{ctx: ctx, q: q, grid: grid, leaves: leaves, limit: limit, watch: watch, out: Result{TimedFrom: math.MaxInt64}}
 	defer ev.slabs.release()
 	vec, ok := ev.vector(q.Above)
 	if !ok {

@@ -58,7 +58,7 @@ func TestNarrowedWindowsEqualTheEngine(t *testing.T) {
 		for _, l := range leaves {
 			series += len(l.Matrix)
 		}
-		return column.EvalWithin(ctx, q, g, leaves, 30*series)
+		return column.EvalWithin(ctx, q, g, leaves, 30*series, nil)
 	}
 	compareWithEngine(t, narrowed, 6, 150, func(r *rand.Rand) leaf.Grid {
 		return oracle.Pick(r, leaf.Between(0, 900_000, 7000), leaf.Between(-1_800_000, 1_000_000, 5000))

@@ -10,6 +10,7 @@ import (
 
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/shared/fan"
+	"harborline.example/tidemark/internal/read/shared/partial"
 	"harborline.example/tidemark/internal/read/shared/split"
 )
 
@@ -22,7 +23,7 @@ const windowSteps = 250
 const leastSteps = 8
 
 // evalInWindows halves the remaining windows whenever one has more than limit cells.
-func evalInWindows(ctx context.Context, q *split.Query, grid leaf.Grid, leaves []Leaf, windows, limit int) (Result, bool) {
+func evalInWindows(ctx context.Context, q *split.Query, grid leaf.Grid, leaves []Leaf, windows, limit int, watch *partial.Cancellation) (Result, bool) {
 	all, whole := Result{TimedFrom: math.MaxInt64}, make([]promql.Matrix, len(leaves))
 	for k, l := range leaves {
 		whole[k] = l.Matrix
@@ -36,7 +37,7 @@ func evalInWindows(ctx context.Context, q *split.Query, grid leaf.Grid, leaves [
 		for k, m := range whole {
 			cut[k].Matrix = fan.Concat(len(m), labelNanos, func(lo, hi int) promql.Matrix { return within(m[lo:hi], g) })
 		}
-		res, ok, tooLarge := evalWindow(ctx, q, g, cut, limit)
+		res, ok, tooLarge := evalWindow(ctx, q, g, cut, limit, watch)
 		if tooLarge && grid.N/windows >= 2*leastSteps {
 			i, windows = 2*i, 2*windows
 			continue

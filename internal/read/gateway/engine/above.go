@@ -33,6 +33,9 @@ func (r *run) above(ctx context.Context, p *pass) error {
 	if err := r.chargeRelabelling(p); err != nil {
 		return err
 	}
+	if r.finishesSums() {
+		p.cancellation = new(partial.Cancellation)
+	}
 	evaluator, timedFrom := "none", int64(math.MinInt64)
 	if i, ok := r.q.PartOf(r.q.Above); ok {
 		m, err := r.matrixOf(p, i)
@@ -71,7 +74,7 @@ func (r *run) columns(ctx context.Context, p *pass) (column.Result, bool) {
 		res := &p.answers[i].Result
 		leaves[i] = column.Leaf{Matrix: res.Matrix, Window: res.Window}
 	}
-	return column.EvalWithin(ctx, r.q.Query, p.Grid, leaves, int(min(r.memory.limit()/8, column.MaxCells)))
+	return column.EvalWithin(ctx, r.q.Query, p.Grid, leaves, int(min(r.memory.limit()/8, column.MaxCells)), p.cancellation)
 }
 
 // placeLeaves moves each leaf's points to the times at which the expression above expects them, and charges for evaluating that.
@@ -243,7 +246,7 @@ func (r *run) prometheus(ctx context.Context, p *pass) *promql.Result {
 	}
 	stmt.Expr = countingValues(bound, p.madeLabels, r.memory.charge)
 	if r.finishesSums() || awkward(p.histograms) {
-		summing(stmt.Expr)
+		summing(stmt.Expr, p.cancellation)
 	}
 	stmt.Expr = withLeanRanks(withStoppableReplacing(ctx, stmt.Expr))
 	stmt.End, stmt.Interval = time.UnixMilli(end), time.Duration(r.req.Step)*time.Millisecond

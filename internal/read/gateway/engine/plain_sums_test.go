@@ -1,7 +1,6 @@
 package engine_test
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -13,7 +12,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/read/gateway/engine"
 )
 
@@ -74,19 +72,22 @@ func TestSummariesOfSumsAnswerAgainAfterAnUpgradeIsFinalized(t *testing.T) {
 	}
 }
 
-func TestKnownAJoinedSumOfBothSignsAndTinyValuesLosesItsSummary(t *testing.T) {
-	w := newWorld(t, small)
-	w.finalize()
-	w.writeTinyBesideUsual(5, -2)
-	req := engine.Request{Query: `sum by (node) (m * on (pod) group_left (node) info)`, Start: noon - 3*minute, End: noon, Step: 15 * second}
-	res, err := w.gateway(engine.Config{}).Query(t.Context(), req)
-	require.NoError(t, err)
-	require.Equal(t, 5.0, res.Value.(promql.Matrix)[0].Floats[0].F)
-	var broken error
-	if !strings.HasPrefix(res.Trace.Leaves[0].Expr, "sum") {
-		broken = errors.New("the gateway reads every series")
+func TestAJoinedSumOfBothSignsNeedsItsTermsOnlyIfItCancels(t *testing.T) {
+	for query, want := range map[string]float64{
+		`sum by (node) (m * on (pod) group_left (node) info)`: 5,
+		`sum(m * on (pod) group_left (node) info)`:            2e-20 / 3,
+	} {
+		for _, form := range []string{"%s", "quantile without () (1, %s)"} { // one for each evaluator
+			w := newWorld(t, small)
+			w.finalize()
+			w.writeTinyBesideUsual(5, -5)
+			req := engine.Request{Query: fmt.Sprintf(form, query), Start: noon - 3*minute, End: noon, Step: 15 * second}
+			res, err := w.gateway(engine.Config{}).Query(t.Context(), req)
+			require.NoError(t, err)
+			require.InEpsilon(t, want, res.Value.(promql.Matrix)[0].Floats[0].F, 1e-15, req.Query)
+			require.Equal(t, want == 5, strings.HasPrefix(res.Trace.Leaves[0].Expr, "sum"), req.Query)
+		}
 	}
-	knownbug.Open(t, "joined-sum-loses-summary", broken)
 }
 
 func cacheAWrongSum(t *testing.T) (*world, *gateway, engine.Request) {

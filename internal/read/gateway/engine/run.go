@@ -84,6 +84,8 @@ type pass struct {
 	keys    map[int]int // by leaf, the series of its join's info side, if the shards did that join
 	raw     *rawStorage
 
+	cancellation *partial.Cancellation // of the sums above the leaves; nil if it cannot matter
+
 	madeLabels int // the most bytes of labels that the query makes for one series of a count_values
 
 	windows []*partial.Window // by leaf; nil for one that has none

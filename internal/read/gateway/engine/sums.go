@@ -26,7 +26,8 @@ const summedName = "tidemark_summed"
 // It lies past the end of a call's arguments, as a hook does.
 type summer struct {
 	parser.NumberLiteral
-	of leaf.Leaf // only its Op and its grouping
+	of    leaf.Leaf // only its Op and its grouping
+	watch *partial.Cancellation
 }
 
 // awkward reports whether the order of some histograms can matter to their sum, or to its annotations.
@@ -55,7 +56,7 @@ func (p *pass) histograms(yield func(*histogram.FloatHistogram) bool) {
 
 // unsure reports whether a leaf's sum must be made again from its terms. It follows the evaluation, which reads the windows.
 func (r *run) unsure(p *pass) bool {
-	return slices.ContainsFunc(p.answers, func(a gather.Answer) bool { return a.Result.Unsure() })
+	return slices.ContainsFunc(p.answers, func(a gather.Answer) bool { return a.Result.Unsure(p.cancellation) })
 }
 
 // finishesSums reports whether the gateway does some of the adding that shards usually do.
@@ -64,10 +65,10 @@ func (r *run) finishesSums() bool {
 }
 
 // summing prepares an expression that is this evaluation's own.
-func summing(expr parser.Expr) {
+func summing(expr parser.Expr, watch *partial.Cancellation) {
 	parser.Inspect(expr, func(n parser.Node, _ []parser.Node) error {
 		if agg, ok := n.(*parser.AggregateExpr); ok && (agg.Op == parser.SUM || agg.Op == parser.AVG) {
-			s := &summer{of: leaf.Leaf{Op: leaf.Sum, Grouping: slices.Sorted(slices.Values(agg.Grouping)), Without: agg.Without}}
+			s := &summer{watch: watch, of: leaf.Leaf{Op: leaf.Sum, Grouping: slices.Sorted(slices.Values(agg.Grouping)), Without: agg.Without}}
 			if agg.Op == parser.AVG {
 				s.of.Op = leaf.Avg
 			}
@@ -147,7 +148,7 @@ func (s *summer) totalOfFloats(group promql.Vector) promql.Vector {
 	if s.of.Op == leaf.Avg {
 		group[0].F = total.Mean(len(group), term)
 	} else {
-		group[0].F = total.Sum(len(group), term)
+		group[0].F = s.watch.Sum(&total, len(group), term)
 	}
 	return group[:1]
 }

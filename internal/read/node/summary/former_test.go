@@ -82,5 +82,5 @@ func TestAFormerSummaryOwnsUpToTheDigitsThatItsRecordTakes(t *testing.T) {
 	require.True(t, a.whole())
 	res, err := a.table.Finish()
 	require.NoError(t, err)
-	require.True(t, res.Unsure())
+	require.True(t, res.Unsure(nil))
 }

@@ -20,6 +20,7 @@ const (
 	// safeMargin is how far a loss must lie below a sum, in steps of eight bits. Each addition has then dropped
 	// less than 2^-68 of that sum.
 	safeMargin = 4
+	maxSlack   = 15
 )
 
 func lossOf(tail float64) loss { return loss(math.Float64bits(tail)) }
@@ -39,8 +40,12 @@ func unsure(row []float64) bool {
 	if l == noLoss || l == overflowed {
 		return l == overflowed
 	}
-	value := sumValue(row)
-	return isFinite(value) && int(l)+safeMargin > int(lossBelow(value))
+	return isFinite(sumValue(row)) && slackOf(row) < 0
+}
+
+// slackOf returns by how many steps of eight bits a row that has a loss may yet cancel.
+func slackOf(row []float64) int {
+	return min(int(lossBelow(sumValue(row)))-int(lossOf(row[1]))-safeMargin, maxSlack)
 }
 
 // sumTraits is what some rows of sum or avg have among them.
@@ -49,9 +54,11 @@ type sumTraits uint32
 const (
 	someUnsure sumTraits = 1 << iota
 	// These are noted only of sums that are added up further.
-	someLoss
 	somePositive
 	someNegative
+	someLoss // is shifted by the row's slack
+
+	bothSigns = somePositive | someNegative
 )
 
 // traitsOf looks at the rows of any aggregation. further says that their values will be added up.
@@ -64,7 +71,7 @@ func traitsOf(l *leaf.Leaf, rows []float64, further bool) (all sumTraits) {
 			if unsure(rows) {
 				return someUnsure
 			}
-			all |= someLoss
+			all |= someLoss << max(slackOf(rows), 0)
 		}
 		if further && rows[0] > 0 {
 			all |= somePositive
@@ -75,24 +82,21 @@ func traitsOf(l *leaf.Leaf, rows []float64, further bool) (all sumTraits) {
 	return all
 }
 
-func (t sumTraits) unsure() bool {
-	return t&someUnsure != 0 || t == someLoss|somePositive|someNegative
-}
-
 // Unsure reports whether a sum or a mean in r has cancelled or overflowed after it lost digits. Ask for its terms, and
-// give those to Total. Of a Window it knows only the groups that have been read.
-func (r *Result) Unsure() bool {
+// give those to Total. Of a Window it knows only the groups that have been read. If they were added up further,
+// above must have seen those sums.
+func (r *Result) Unsure(above *Cancellation) bool {
 	all := r.traits
 	if r.Window != nil {
 		all |= sumTraits(r.Window.traits.Load())
 	}
-	return all.unsure()
+	return all&someUnsure != 0 || (all&bothSigns == bothSigns && all&above.shows() != 0)
 }
 
 // unsure is Result.Unsure for a table whose groups are all open.
 func (t *Table) unsure() bool {
 	for _, g := range t.groups {
-		if traitsOf(t.leaf, g.open.rows.v, false).unsure() {
+		if traitsOf(t.leaf, g.open.rows.v, false)&someUnsure != 0 {
 			return true
 		}
 	}

@@ -1,18 +1,24 @@
 package partial
 
 import (
+	"math"
 	"math/big"
+	"sync/atomic"
 )
 
 // Total is a sum of floats for a caller that can go over them again. The zero value is empty.
 type Total struct {
-	row   [sumWidth]float64
-	Count float64
+	row     [sumWidth]float64
+	largest float64 // of the terms, without its sign
+	Count   float64
 }
 
 // Add takes a term, which must not be Absent.
 func (t *Total) Add(x float64) {
 	sumInto(&t.row, x, 0)
+	if size := math.Abs(x); size > t.largest {
+		t.largest = size
+	}
 	t.Count++
 }
 
@@ -31,6 +37,32 @@ func (t *Total) Mean(n int, term func(i int) float64) float64 {
 		return exactQuotient(n, term, t.Count)
 	}
 	return Mean(t.row[0], errorOf(t.row[1]), t.Count)
+}
+
+// A Cancellation notes how far any of some sums lies below its largest term. It is safe for concurrent use.
+type Cancellation struct{ traits atomic.Uint32 } // the losses that would show
+
+// Sum is t.Sum. c may be nil.
+func (c *Cancellation) Sum(t *Total, n int, term func(i int) float64) float64 {
+	sum := t.Sum(n, term)
+	if c == nil {
+		return sum
+	}
+	var shown sumTraits
+	for slack, bound := 0, math.Abs(sum); slack <= maxSlack && t.largest > bound; slack, bound = slack+1, bound*256 {
+		shown |= someLoss << slack
+	}
+	if shown&^c.shows() != 0 {
+		c.traits.Or(uint32(shown))
+	}
+	return sum
+}
+
+func (c *Cancellation) shows() sumTraits {
+	if c == nil {
+		return 0
+	}
+	return sumTraits(c.traits.Load())
 }
 
 // exactQuotient returns the nearest float to the sum of some terms over a divisor.
