@@ -28,8 +28,9 @@ func (ev *evaluator) countValues(n *parser.AggregateExpr) (vector, bool) {
 	}
 	groups := newGrouping(names, n.Without).sort(vec)
 	scratch := labels.NewScratchBuilder(8)
-	const labelCells = 16 // take as much memory as a series' labels
+	const seriesCells = 16 // take as much memory as a series with no labels
 	var out vector
+	cells := 0
 	for i := range groups.len() {
 		group := groups.at(i)
 		b, columns := labels.NewBuilder(groups.labels(&scratch, group[0].labels)), map[uint64][]float64{}
@@ -43,12 +44,13 @@ func (ev *evaluator) countValues(n *parser.AggregateExpr) (vector, bool) {
 				}
 				counts := columns[math.Float64bits(v)]
 				if counts == nil {
-					if len(out)*(ev.grid.N+labelCells) > min(maxValueCells, ev.limit/2) {
+					if cells > min(maxValueCells, ev.limit/2) {
 						return nil, false
 					}
 					counts = ev.filled(none())
 					columns[math.Float64bits(v)] = counts
 					out = append(out, series{b.Set(name.Val, strconv.FormatFloat(v, 'f', -1, 64)).Labels(), counts})
+					cells += ev.grid.N + seriesCells + int(out[len(out)-1].labels.ByteSize())/8
 				}
 				counts[j]++
 				if math.IsNaN(counts[j]) {

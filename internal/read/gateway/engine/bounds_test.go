@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/fault"
@@ -192,4 +193,32 @@ func TestTheEnginesOwnPointsAreCharged(t *testing.T) {
 	require.Equal(t, 1, g.total("engine_queued_queries"))
 	g.check(lastHour("g"+strings.Repeat(" + g", 100), noon))
 	require.Equal(t, 2, g.total("engine_queued_queries"))
+}
+
+func TestTheNamesOfMadeLabelsAreCharged(t *testing.T) {
+	w, g := anHour(t, engine.Config{Memory: 32 << 20})
+	for i := range 1000 {
+		w.write(labels.FromStrings("__name__", "x", "i", fmt.Sprint(i)), promql.FPoint{T: noon, F: float64(i)})
+	}
+	info, stored := map[string]string{"__name__": "wide"}, []string(nil)
+	for i := range 60 {
+		stored = append(stored, fmt.Sprint(strings.Repeat("z", 1000), i))
+		info[stored[i]] = "1"
+	}
+	w.write(labels.FromMap(info), promql.FPoint{T: noon - 4*minute, F: 1})
+	name := strings.Repeat("z", 100_000)
+	for _, large := range []string{
+		`label_replace(x, "` + name + `", "y", "", "")`,
+		`label_join(x, "` + name + `", "", "i")`,
+		`count_values("` + name + `", x)`,
+		`x + on () group_left (` + strings.Join(stored, ",") + `) wide`,
+	} {
+		for _, query := range []string{large, "last_over_time((" + large + ")[1m:1m])"} { // by columns, and by the engine
+			_, err := g.Query(t.Context(), engine.Request{Query: query, End: noon})
+			assert.Equal(t, fault.KindLimit, fault.KindOf(err), "%.40s: %v", query, err)
+		}
+	}
+	// Each value makes a series with all of its group's labels.
+	_, err := g.Query(t.Context(), engine.Request{Query: `count_values without () ("v", wide * time())`, Start: noon - 100*second, End: noon, Step: 100})
+	require.Equal(t, fault.KindLimit, fault.KindOf(err), "%v", err)
 }

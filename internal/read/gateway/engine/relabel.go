@@ -65,9 +65,14 @@ func (r *run) chargeRelabelling(p *pass) error {
 	}
 	mayFill := int64(series)*maxStoredLabel > r.memory.limit()/8 // if a join copies one stored value to every series
 	parser.Inspect(r.q.Above, func(n parser.Node, _ []parser.Node) error {
-		c, ok := n.(*parser.Call)
-		b, _ := n.(*parser.BinaryExpr)
-		found = found || (ok && (relabels(c) || isAbsent(c))) || (mayFill && b != nil && b.VectorMatching != nil && len(b.VectorMatching.Include) > 0)
+		switch n := n.(type) {
+		case *parser.Call:
+			found = found || relabels(n) || isAbsent(n)
+		case *parser.BinaryExpr:
+			found = found || (mayFill && n.VectorMatching != nil && len(n.VectorMatching.Include) > 0)
+		case *parser.AggregateExpr:
+			found = found || n.Op == parser.COUNT_VALUES
+		}
 		return nil
 	})
 	if !found {
@@ -142,9 +147,9 @@ func (rl *relabelling) shapeOf(node parser.Node) shape {
 		}
 	}
 	var bytes, widest float64
-	for e := range maps.Values(s.made) {
-		bytes = bytes + e.sum
-		widest = widest + e.longest
+	for name, e := range s.made {
+		bytes += e.sum + float64(len(name))*s.series
+		widest += e.longest + float64(len(name))
 		rl.longest = max(rl.longest, e.longest)
 	}
 	rl.bytes, rl.widest = max(rl.bytes, 2*bytes), max(rl.widest, 2*widest) // with its operand's
