@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/prometheus/rules"
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/rules/ruleset"
 )
@@ -59,22 +58,15 @@ func (w *world) strike(r *rand.Rand, id string) (cure func()) {
 }
 
 func TestRandomFaultsLeaveWhatAnUndisturbedPrometheusWould(t *testing.T) {
-	for _, seed := range []uint64{11956106171751498386, 17952129153581464656, rand.Uint64(), rand.Uint64()} {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			bubble.Test(t, func(t *testing.T) { runFaults(newWorld(t), rand.New(rand.NewPCG(seed, 0))) })
-		})
-	}
+	forSeeds(t, []uint64{11956106171751498386, 17952129153581464656, 1, 2}, func(t *testing.T, r *rand.Rand) { runFaults(newWorld(t), r) })
 }
 
 func TestRandomFaultsLeaveTheSameIfStatesAreSavedInParts(t *testing.T) {
 	t.Parallel()
-	seed := rand.Uint64()
-	t.Log("seed", seed)
-	bubble.Test(t, func(t *testing.T) {
+	forSeeds(t, []uint64{3}, func(t *testing.T, r *rand.Rand) {
 		w := newWorld(t)
 		w.resultsAreLarge = true
-		runFaults(w, rand.New(rand.NewPCG(seed, 0)))
+		runFaults(w, r)
 	})
 }
 

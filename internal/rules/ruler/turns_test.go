@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/pulse"
 )
 
@@ -111,32 +110,25 @@ func (w *world) sendInOrder(speed time.Duration, calmFrom time.Time) {
 
 // underRandomOutages runs a check after some outages of up to 4 minutes. calm gives the least time after one of some length.
 func underRandomOutages(t *testing.T, calm func(outage time.Duration) time.Duration, check func(g *gateway)) {
-	for range 2 {
-		seed := rand.Uint64()
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			bubble.Test(t, func(t *testing.T) {
-				r := rand.New(rand.NewPCG(seed, 0))
-				g := newWorld(t, "b").start("a", 0, nil)
-				calmFrom := time.Now().Add(20 * time.Minute)
-				go g.sendInOrder(time.Duration(2+r.IntN(4)), calmFrom)
-				g.loadWithOffset(steadyRules + `, {alert: High, expr: errors > 1}`)
-				var outage time.Duration
-				for time.Until(calmFrom) > 0 {
-					g.heal(calm(outage) + time.Duration(r.Int64N(int64(4*time.Minute))))
-					all := r.IntN(2) == 0
-					outage = time.Duration(r.Int64N(int64(4 * time.Minute)))
-					g.inflict(faults{nodesDown: all, otherShardDown: !all}, outage)
-				}
-				g.heal(25 * time.Minute)
-				rule, state := g.rule("n")
-				require.WithinDuration(t, time.Now(), time.UnixMilli(state.Done), 11*time.Second)
-				require.GreaterOrEqual(t, len(g.samples("n{}")), rule.Group.Grid.Span(rule.Group.Since, state.Done, 1e6).N)
-				require.NoError(t, g.dip())
-				check(g)
-			})
-		})
-	}
+	forSeeds(t, []uint64{1, 2}, func(t *testing.T, r *rand.Rand) {
+		g := newWorld(t, "b").start("a", 0, nil)
+		calmFrom := time.Now().Add(20 * time.Minute)
+		go g.sendInOrder(time.Duration(2+r.IntN(4)), calmFrom)
+		g.loadWithOffset(steadyRules + `, {alert: High, expr: errors > 1}`)
+		var outage time.Duration
+		for time.Until(calmFrom) > 0 {
+			g.heal(calm(outage) + time.Duration(r.Int64N(int64(4*time.Minute))))
+			all := r.IntN(2) == 0
+			outage = time.Duration(r.Int64N(int64(4 * time.Minute)))
+			g.inflict(faults{nodesDown: all, otherShardDown: !all}, outage)
+		}
+		g.heal(25 * time.Minute)
+		rule, state := g.rule("n")
+		require.WithinDuration(t, time.Now(), time.UnixMilli(state.Done), 11*time.Second)
+		require.GreaterOrEqual(t, len(g.samples("n{}")), rule.Group.Grid.Span(rule.Group.Since, state.Done, 1e6).N)
+		require.NoError(t, g.dip())
+		check(g)
+	})
 }
 
 func TestRandomOutagesCostNoFiringAndLeaveNoDip(t *testing.T) {
@@ -149,5 +141,16 @@ func TestRandomOutagesWithinABacklogLeaveNoDip(t *testing.T) {
 	underRandomOutages(t, func(time.Duration) time.Duration { return 10 * time.Second }, func(g *gateway) {
 		notices := g.notices("High")
 		require.True(g.t, notices[len(notices)-1].resolved())
+	})
+}
+
+func TestAFiringThatIsFoundAfterwardsGivesItsTimesNoSecondResult(t *testing.T) {
+	scenario(t, `{alert: High, expr: errors > 1}`, func(t *testing.T, g *gateway) {
+		g.holdUpErrors(12 * time.Minute)
+		require.Empty(t, g.notices("High"))
+		g.sendMinutes(-12*time.Minute, 1, 1, 1, 1, 1, 1, 2, 1)
+		g.heal(5 * time.Minute)
+		require.NotEmpty(t, g.notices("High"))
+		require.False(t, g.isLive(`count_over_time(ALERTS{alertname="High"}[1h])`))
 	})
 }
