@@ -75,6 +75,21 @@ A query that needs a shard without a majority is refused. So the first and last 
 No run had a gap or a false resolution. The 49.6 is probably from the first seconds; its time was not recorded.
 The first attempt showed dips in both programs, because a fault in its senders kept some of them from ever catching up.
 
+## What no wait can mend
+
+A series has its last sample at 12:00, and no stale marker. No shard has failed. Its gateway either answers and has had no request, or has been silent since.
+
+| history | the right result for 12:01 |
+|---|---|
+| Its sender has died, or was an OTLP process that exited. | without it, and soon, since dashboards and alerts read the recorded series |
+| Its sender brings those samples an hour later. | with it |
+
+Until that hour is over, every member has received the same bytes in both. So any bounded wait records a dip in the second, and an unbounded one stops the rule for good in the first.
+A silent gateway gets a minute, in which a sender that has another gateway has moved on.
+
+Only taking the result back would serve both, and each time has exactly one. It would take a deletion for each rule and all that read it. A deletion refuses the writes that it overtakes, and cancels a widening, so it stays the operator's decision.
+An alert needs nothing taken back, so [its firing is sent when the samples come](bugs/long-silence-loses-firing.md).
+
 ## What stays open
 
 - A sender's own lag. The first seconds, slow senders and silent gateways [were mended later](bugs/j17-dips-from-held-senders.md).

@@ -11,3 +11,5 @@
 **Cost.** A rule's 100,000 alerts need about 1 GiB of `--memory`. More gateways do not hold more alerts.
 
 **Tests.** `TestAStormKeepsToItsMemoryAndEveryRuleStillFires` and `TestMakingUpForAnOutageInWhichManySeriesBeganTakesSmallSteps` in internal/rules/ruler.
+
+**A limit, and no bug.** 100,000 alerts and 32 MiB are the most that a rule and a file may have. A gateway with too little memory for them says so, and the manual gives the sizes. The other choice is to pass `--memory`. `TestAGatewayNeedsAGibibyteForAllTheAlertsThatARuleMayHave` keeps the figure true.

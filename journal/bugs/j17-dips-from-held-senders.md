@@ -39,5 +39,23 @@ Every recorded series, and every alert that reads one, is then a scrape interval
 
 **Test.** `TestAGatewayThatComesBackWaitsForItsSenders`.
 
-**Open.** With both fixes, vmagent's run still has 5 wrong results in each group, where it had 7 or 8. A rule takes a series' newest sample to show how far it has come, so it does not wait for older ones that come later: `TestKnownABacklogThatComesOutOfOrderAfterARestartLeavesADip`.
-With `-remoteWrite.queues=1` it has none, and 33 or 34 with the first fix alone.
+With both fixes, vmagent's run still had 5 wrong results in each group, where it had 7 or 8. With `-remoteWrite.queues=1` it had none, and 33 or 34 with the first fix alone.
+
+## A backlog that is out of order
+
+**Cause.** A rule took a series' newest sample to show how far it had come. But each of vmagent's queues backs off with its own failed request, and the first that wakes brings the rest. The same held after an outage.
+
+**Fix.** While senders may be backing off, a rule stops at the first hole. One range query for each selector gives each job's oldest latest sample, twice a second. An age that is two fifths above any of the minute before is a hole.
+vmagent's run has no wrong result in any of 16 groups. The earlier build had 4 or 5 in each, side by side.
+
+Two more were found by reading, and shown in the simulation. The wait for a silent gateway's senders did not go on while they gained ground. And nobody saw the quick restart of an only gateway; a process now doubts the senders for 15 s in each group that its predecessor owned.
+
+| not chosen | why |
+|---|---|
+| pausing all recording for the whole back-off | Behind a load balancer nothing is missing, and chained alerts would wait for over a minute at each restart. |
+| comparing each series' count of samples with its own earlier pace | It takes joins of five vectors on the gateway. The price of going by jobs is that one slowly scraped series hides short holes in its job's others. |
+| doubting senders at every start of a gateway | Built. A new gateway then trailed in groups that it had only taken over, and `TestALargeRuleHasASmallStateAndStillEndsItsSeries` failed. |
+
+**Cost.** One exact range query for each selector and evaluation, from a gateway's silence or an outage's end until the back-off is over. A true hole or a series that ends unmarked holds recording for that long: at most 70 s after the fault.
+
+**Tests.** `TestABacklogThatComesOutOfOrderAfterARestartLeavesNoDip`, `TestOneScrapeThatComesAfterTheRestOfAnOutagesBacklogLeavesNoDip`, `TestASlowBacklogBehindASilentGatewayLeavesNoDip` and `TestAQuickRestartOfTheOnlyGatewayLeavesNoDip`.

@@ -14,3 +14,5 @@ A replay keeps the times of the firings that were sent, and announces each that 
 **Cost.** After an outage, an alert that has flapped may go on flapping for 5 minutes.
 
 **Tests.** internal/rules/ruler/turns_test.go.
+
+**A limit.** `ALERTS` lacks a firing that a replay finds, as the manual has always said. Those times have a result already, and a second would put `pending` beside `firing`, or two series into a `topk(1, …)`. `TestAFiringThatIsFoundAfterwardsGivesItsTimesNoSecondResult` keeps that true.

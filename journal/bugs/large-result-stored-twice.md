@@ -12,6 +12,8 @@
 
 **Cost.** Each large result passes through shard 0's log, compressed. Such rules now also wait while that shard is down.
 
-**What is left.** While shard 0 is down nothing can be decided. `ALERTS` waits for 10,000 samples of a rule, and is then written undecided. The alternatives are to drop those samples, or to keep any number in memory.
+**While shard 0 is down** nothing can be decided. `ALERTS` waited for 10,000 samples of a rule, and was then written undecided. With full disks the older ones were dropped.
+The wrong guess was that waiting takes memory for each sample. An alert's samples are all equal, so from level 2 they wait as runs, and none is written undecided.
+Letting the next owner keep what it finds stored lost on reasoning: it cannot tell a whole result from half of a write.
 
-**Tests.** `TestATimeHasOneResultHoweverLargeItIs`, `TestAlertsThatAreSavedInPartsGoOnAndLeaveNoPart` and `TestRandomFaultsLeaveTheSameIfStatesAreSavedInParts`. `TestKnownManyAlertsThatCannotWaitForTheRegistersCanHaveTwoResults` shows the rest.
+**Tests.** `TestATimeHasOneResultHoweverLargeItIs`, `TestAlertsThatAreSavedInPartsGoOnAndLeaveNoPart` and `TestRandomFaultsLeaveTheSameIfStatesAreSavedInParts`. internal/rules/ruler/unwritten_test.go has those of the runs.

@@ -8,4 +8,7 @@
 
 **Tests.** `TestATakeoverIsNoticed` in internal/rules/ruler.
 
-**Later.** The jobs that send no `up` are also watched beside those that do: `TestAPairWithNoUpIsWatchedBesideOneThatHasIt`. A pair that scrapes less than once a minute is still not watched, and no fix was tried. The wait is for the whole tenant, so one slow job would hold up all of its alerts for minutes.
+**Later.** The jobs that send no `up` are also watched beside those that do: `TestAPairWithNoUpIsWatchedBesideOneThatHasIt`.
+
+**Rare scrapes.** Jobs that are scraped less than once a minute were left out, since their takeover would pause all of a tenant's rules for minutes. They are now watched, and pause only the rules whose selectors have series of those jobs.
+That costs each rule one count for each selector when such a scrape is overdue. `TestOnlyItsReadersWaitForTheTakeoverOfAJobThatIsScrapedLessThanOnceAMinute` shows it.

@@ -7,3 +7,5 @@
 **Fix.** Until the upgrade is finalized, those series get their stale markers at once, as in 0.4.0.
 
 **Tests.** `TestBeforeAnUpgradeIsFinalizedALimitLeavesNoSeriesOpen` and `TestAStateHoldsWithoutItsSavedResult` in internal/rules/ruler. Two real gateways were also killed and restarted as 0.4.0 and as this build in turn, eight times: none of 1,060 samples was wrong, and no alert was resolved.
+
+**Between gateways.** A model that read the changes found that replies had `holding` and `alert_bytes` at level 1 too. They now need level 2, so until then each gateway budgets only its own alerts. `TestAGatewayTellsOfSendersOnlyOnceTheUpgradeIsFinalized` shows it.

@@ -44,6 +44,8 @@ type Closing struct {
 	Floor int64 `json:"floor,omitempty"`
 	// Least is the least that they have lacked since. Each time that it falls, they get as long again.
 	Least int64 `json:"least,omitempty"`
+	// Reached is how far they had come at this owner's last look.
+	Reached int64 `json:"-"`
 }
 
 // noteRecent begins the closing. If late samples have stopped coming, a sender may still lack those that were too new to count.
@@ -72,16 +74,17 @@ func (c *Closing) begin(p senderProbe, selectors []ruleset.Selector, lag int64) 
 	*c = Closing{After: p.outage.End, Lag: lag, Until: p.Now + 2*lag, Floor: p.present - lag, Least: lag}
 }
 
-// noteDoubt begins or prolongs a closing while a silent gateway may have held up some senders.
-func (b *Backlog) noteDoubt(task Task, s Senders) {
-	if s.DoubtUntil <= max(s.Now, b.Closing.Until) {
+// noteSilence begins or prolongs a closing while a silent gateway may have held up some senders.
+func (b *Backlog) noteSilence(task Task, s Senders) {
+	silence, ok := schedule.Lasting(s.Silences, s.Now)
+	if !ok || silence.Until <= b.Closing.Until {
 		return
 	}
 	if s.Now >= b.Closing.Until {
-		b.Closing = Closing{After: b.Closing.After, Floor: task.Span.First - task.Rule.Group.Offset - maxScrapeInterval}
+		b.Closing = Closing{After: b.Closing.After}
 	}
-	b.Closing.Until = s.DoubtUntil
-	b.Closing.Floor = max(b.Closing.Floor, s.Now-task.Rule.Group.Offset-2*maxScrapeInterval) // One doubt may follow another.
+	b.Closing.Until = silence.Until
+	b.Closing.Floor = floorOf(silence.Since) - task.Rule.Group.Offset
 }
 
 // The share of a selector's series that may be behind.
@@ -112,15 +115,26 @@ func (c *Closing) trim(ctx context.Context, e *Evaluator, task Task, s Senders, 
 		}
 		reached = min(reached, at)
 	}
-	if lacking := s.Now - g.Offset - reached; lacking+schedule.BeatEvery <= c.Least {
-		c.Least = lacking
-		c.Until = max(c.Until, s.Now+2*c.Lag)
-	}
+	c.noteProgress(reached, s.Now-g.Offset-reached, s.Now)
 	span := g.Grid.Span(task.Span.At(-1), reached+g.Offset, task.Span.N)
 	if span.N == 0 {
 		return span, fault.Refused("waiting for the last samples that %w", ErrHeld)
 	}
 	return span, nil
+}
+
+// noteProgress prolongs a closing while its senders gain ground.
+func (c *Closing) noteProgress(reached, lacking, now int64) {
+	hasMoved := c.Reached != 0 && reached > c.Reached
+	c.Reached = reached
+	if c.Lag == 0 && hasMoved && lacking > schedule.SenderBackOff { // The backlog of a silence has begun to come.
+		c.Lag = UsualLag
+		c.Least = math.MaxInt64
+	}
+	if lacking+schedule.BeatEvery <= c.Least {
+		c.Least = lacking
+		c.Until = max(c.Until, now+2*c.Lag)
+	}
 }
 
 // reached returns the oldest of the latest samples of a selector's series, but for a share. It passes over those that end before the floor.
@@ -186,9 +200,9 @@ func (b *Backlog) hasStopped(ctx context.Context, p senderProbe) (bool, error) {
 
 // countStep is the length of the steps whose samples are counted, and of the newest stretch, which is not, since senders lag anyway.
 func (p senderProbe) countStep() int64 {
-	const usualLag, mostSteps = 15_000, 2000
+	const mostSteps = 2000
 	length := min(p.outage.End-p.outage.Start, schedule.MaxBacklog)
-	return max(min(p.outage.Grace()/2, usualLag), length/mostSteps)
+	return max(min(p.outage.Grace()/2, UsualLag), length/mostSteps)
 }
 
 func (p senderProbe) countSamples(ctx context.Context) (sampleCount, error) {

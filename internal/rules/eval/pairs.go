@@ -41,7 +41,7 @@ func pairedSeries(metric, more string) string {
 	return fmt.Sprintf(`{__name__=%q, __replica__!="", %s}`, metric, more)
 }
 
-// FindPairs looks at one metric of a group's tenant, such as `up`. It leaves out the jobs that are scraped less than once a minute.
+// FindPairs looks at one metric of a group's tenant, such as `up`. It leaves out the jobs that are scraped less than once in 5 minutes.
 func (e *Evaluator) FindPairs(ctx context.Context, g *ruleset.Group, metric string, now int64) (Pairs, error) {
 	return e.findPairs(ctx, g, metric, "", now)
 }
@@ -67,6 +67,10 @@ func (e *Evaluator) findPairs(ctx context.Context, g *ruleset.Group, metric, mat
 	}
 	short := byJob(fmt.Sprintf(scrapesIn, series, maxScrapeInterval))
 	durations := byJob(`1000 * min by (job) (scrape_duration_seconds{__replica__!=""})`)
+	var meanIntervals map[string]int64 // A count of so few scrapes would be too rough.
+	if slices.Min(slices.Collect(maps.Values(long))) < lookback/maxScrapeInterval {
+		meanIntervals = byJob(fmt.Sprintf(`1000 * min by (job) ((timestamp(%[1]s) - timestamp(%[1]s offset 5m)) / count_over_time(%[1]s[5m]))`, series))
+	}
 	if err != nil {
 		return Pairs{}, err
 	}
@@ -77,7 +81,10 @@ func (e *Evaluator) findPairs(ctx context.Context, g *ruleset.Group, metric, mat
 		if gaps := short[job] - 1; gaps > 0 { // A new job has not filled the long window.
 			interval = min(interval, maxScrapeInterval/gaps)
 		}
-		if interval <= maxScrapeInterval {
+		if interval > maxScrapeInterval {
+			interval = (meanIntervals[job] + 500) / 1000 * 1000
+		}
+		if interval > 0 {
 			times := scrapeTimes{interval, min(max(durations[job], 0), interval) / durationUnit * durationUnit}
 			p.jobs[times] = append(p.jobs[times], regexp.QuoteMeta(job))
 		}
@@ -135,25 +142,52 @@ func (e *Evaluator) FindPairsWithoutUp(ctx context.Context, g *ruleset.Group, in
 	return e.findPairs(ctx, g, smallest[0].Metric.Get(model.MetricNameLabel), byUp.otherJobs(), now)
 }
 
-// FirstMissingScrape returns when the earliest scrape ends that some replica has yet to bring, or math.MaxInt64 if there is none.
+// MissingScrape is the earliest scrape of some jobs that a replica has yet to bring.
+type MissingScrape struct {
+	At int64 // when it ends
+	// RareJobs is a pattern for those jobs, if they are scraped less than once a minute. A takeover then takes minutes.
+	RareJobs string
+}
+
+// MissingScrapes returns one for each set of jobs with equal times.
 // It passes over a replica that has been silent for so long that queries show the other's samples. It also passes over a scrape
 // if the replica has brought a later one of that job: the replica runs then, and the target is slow or has been removed.
-func (e *Evaluator) FirstMissingScrape(ctx context.Context, g *ruleset.Group, p Pairs, now int64) (int64, error) {
-	first := int64(math.MaxInt64)
+func (e *Evaluator) MissingScrapes(ctx context.Context, g *ruleset.Group, p Pairs, now int64) (found []MissingScrape, _ error) {
 	for times, names := range p.jobs {
+		jobs := strings.Join(slices.Sorted(slices.Values(names)), "|")
 		takenOver := now - 2*times.interval - times.duration - takeoverSlack
-		latest := fmt.Sprintf("timestamp(%s)", pairedSeries(p.metric, fmt.Sprintf("job=~%q", strings.Join(names, "|"))))
+		series := pairedSeries(p.metric, fmt.Sprintf("job=~%q", jobs))
+		latest := fmt.Sprintf("timestamp(%s)", series)
+		if takenOver < now-lookback {
+			latest = fmt.Sprintf("(timestamp(%[1]s) or (timestamp(%[1]s offset 5m) unless last_over_time(%[1]s[5m])))", series)
+		}
 		text := fmt.Sprintf(`min((%[1]s > %.3[2]f) > on (%[3]s) group_left () (max by (%[3]s) (%[1]s) - %.3[4]f))`,
 			latest, float64(takenOver)/1000, p.senderLabels, float64(times.interval)/1000)
 		oldest, err := e.everyReplica(ctx, g, text, now)
 		if err != nil {
-			return math.MaxInt64, err
+			return nil, err
 		}
-		if len(oldest) > 0 {
-			first = min(first, int64(math.Round(oldest[0].F*1000))+times.interval+times.duration)
+		for _, sample := range oldest {
+			missing := MissingScrape{At: int64(math.Round(sample.F*1000)) + times.interval + times.duration}
+			if times.interval > maxScrapeInterval {
+				missing.RareJobs = jobs
+			}
+			found = append(found, missing)
 		}
 	}
-	return first, nil
+	return found, nil
+}
+
+// ReadsJobs reports whether a rule's selectors have had series of some jobs lately.
+func (e *Evaluator) ReadsJobs(ctx context.Context, r *ruleset.Rule, jobs string, now int64) (bool, error) {
+	for _, s := range r.Selectors {
+		s.Matchers = append(slices.Clip(s.Matchers), labels.MustNewMatcher(labels.MatchRegexp, "job", jobs))
+		found, err := e.Vector(ctx, Instant(r.Group, fmt.Sprintf("count(%s)", sampledWithin(s, 2*lookback)), now))
+		if err != nil || len(found) > 0 {
+			return len(found) > 0, err
+		}
+	}
+	return false, nil
 }
 
 func (e *Evaluator) everyReplica(ctx context.Context, g *ruleset.Group, text string, at int64) (promql.Vector, error) {

@@ -26,14 +26,13 @@ type Senders struct {
 	Index     ruleset.Index
 	Uptime    schedule.Uptime
 	Now       int64
-	HasAlerts bool     // the rule has pending or firing ones
-	Backlog   *Backlog // the rule's own
-	// DoubtUntil is when the senders of a gateway that has been silent must have caught up.
-	DoubtUntil int64
+	HasAlerts bool               // the rule has pending or firing ones
+	Backlog   *Backlog           // the rule's own
+	Silences  []schedule.Silence // of gateways that had senders
 }
 
-// senderProbe asks which of a rule's series an outage has held up. Senders go in order, so a recent sample means that the
-// backlog of its series has come, or never will.
+// senderProbe asks which of a rule's series an outage has held up. A recent sample means that the backlog of its series has
+// come, but for the holes that trimAtHole finds.
 type senderProbe struct {
 	*Evaluator
 	Senders
@@ -91,8 +90,12 @@ func (e *Evaluator) Final(ctx context.Context, task Task, s Senders) (schedule.S
 	} else {
 		s.Backlog.counted = nil
 	}
-	s.Backlog.noteDoubt(task, s)
-	return s.Backlog.Closing.trim(ctx, e, task, s, ofAll)
+	s.Backlog.noteSilence(task, s)
+	var err error
+	if task.Span, err = s.Backlog.Closing.trim(ctx, e, task, s, ofAll); err != nil {
+		return schedule.Span{}, err
+	}
+	return e.trimAtHole(ctx, task, s)
 }
 
 // CheckAlert is Final for an alerting rule. It waits only while most series of a selector are
@@ -115,7 +118,8 @@ func (e *Evaluator) CheckAlert(ctx context.Context, task Task, s Senders) (_ sch
 		}
 	}
 	span, err := s.Backlog.MostClosing.trim(ctx, e, task, s, ofMost)
-	return span, len(probes) > 0 || s.Now < s.DoubtUntil, err
+	_, wasSilent := schedule.Lasting(s.Silences, task.Span.At(-1))
+	return span, len(probes) > 0 || wasSilent, err
 }
 
 // checkMost fails while most series of some selector are silent. It only counts, which shards do without sending any series.

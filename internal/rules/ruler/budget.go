@@ -71,6 +71,11 @@ func (s *State) alertBytes() map[uint64]int64 {
 		for _, a := range rule.Alerts {
 			held[id] += a.Bytes()
 		}
+		for _, b := range rule.Bookmarks {
+			for _, a := range b.From.Alerts {
+				held[id] += a.Bytes()
+			}
+		}
 		if rule.Replay == nil {
 			continue
 		}

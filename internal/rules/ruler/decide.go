@@ -65,7 +65,7 @@ func (r *round) decide(ctx context.Context, tasks []*task) bool {
 		t.decided = true
 		r.next.Rules[t.Rule.ID] = deciding.Rules[t.Rule.ID]
 		r.changed = true
-		canWait := !t.Rule.Alerting || t.output.Len() <= maxUnwritten
+		canWait := !t.Rule.Alerting || t.output.Len() <= maxUnwritten || r.cfg.Cluster.Level() >= level.Mended
 		if err != nil && canWait {
 			t.unwritten = errUndecided
 		}

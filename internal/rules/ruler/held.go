@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,10 +12,10 @@ import (
 const (
 	// reportFor is how long a gateway's word about its senders counts. After that it is silent.
 	reportFor = 4 * schedule.Tick
-	// senderBackOff is how long a sender may wait before it repeats a write that has failed.
-	senderBackOff = 10 * time.Second
 	// maxSilence is how long a silent gateway may hold up a sender that has another. Prometheus gives a request up after 30 s.
 	maxSilence = time.Minute
+	// maxSilences is how many a gateway remembers, for rules that have not run since.
+	maxSilences = 8
 )
 
 // SenderReport is what a gateway knows of its own senders.
@@ -27,14 +28,15 @@ type SenderReport struct {
 }
 
 // heldSenders knows when gateways may be holding up senders, before that counts as an outage, or without one.
-// A gateway that is silent says nothing of its senders, so they are in doubt. Times are readings of Ruler.elapsed.
+// A gateway that is silent says nothing of its senders, so they are in doubt. Times are readings of Ruler.elapsed, which
+// a schedule.Silence has in milliseconds.
 type heldSenders struct {
-	mu         sync.Mutex
-	reports    map[string]heardReport // by gateway, with this one
-	doubtUntil time.Duration          // because of gateways that are heard again
-	// toldUntil is the doubt of other gateways, which may have seen this one silent before it started. It is not passed on,
+	mu      sync.Mutex
+	reports map[string]heardReport // by gateway, with this one
+	ended   []schedule.Silence     // of gateways that are heard again, or given up
+	// told is what other gateways have seen, which includes this one's silence before it started. It is not passed on,
 	// since each hop would prolong it.
-	toldUntil time.Duration
+	told map[string][]schedule.Silence
 }
 
 type heardReport struct {
@@ -42,69 +44,98 @@ type heardReport struct {
 	at time.Duration
 }
 
-// doubtUntil returns when the senders of a gateway that has been silent until now will have tried again, or 0.
-func (r heardReport) doubtUntil(now time.Duration) time.Duration {
-	if !r.Any || now-r.at <= reportFor {
-		return 0
-	}
-	return min(now+senderBackOff, r.at+maxSilence)
+// silence returns that of a gateway which has not been heard again until now.
+func (r heardReport) silence(now time.Duration) (_ schedule.Silence, ok bool) {
+	until := min(now.Milliseconds()+schedule.SenderBackOff, (r.at + maxSilence).Milliseconds())
+	return schedule.Silence{Since: r.at.Milliseconds(), Until: until}, r.Any && now-r.at > reportFor
 }
 
 func (h *heldSenders) heard(now time.Duration, gateway string, report SenderReport) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	last := h.reports[gateway]
-	until := last.doubtUntil(now)
-	// A restart has failed their writes, and vmagent backs off for about as long as it has been failing.
-	if silence := now - last.at; until > now && 0 < report.Running && report.Running < silence {
-		until = now + silence + senderBackOff
-	}
-	h.doubtUntil = max(h.doubtUntil, until)
 	h.reports[gateway] = heardReport{report, now}
-}
-
-// told takes in for how much longer another gateway doubts some senders.
-func (h *heldSenders) told(now, doubt time.Duration) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if doubt > 0 {
-		h.toldUntil = max(h.toldUntil, now+doubt)
+	silence, ok := last.silence(now)
+	hasRestarted := last.Any && 0 < report.Running && report.Running < now-last.at
+	switch {
+	case !ok && !hasRestarted:
+		return
+	case now-last.at > maxSilence: // It has been given up.
+	case hasRestarted:
+		silence = schedule.FailedWrites(silence.Since, now.Milliseconds())
+	default:
+		silence.Until = now.Milliseconds() + schedule.SenderBackOff
 	}
+	h.endLocked(silence)
 }
 
-// doubtOfOthers returns what is left of that.
-func (h *heldSenders) doubtOfOthers(now time.Duration) time.Duration {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return max(h.toldUntil-now, 0)
+func (h *heldSenders) endLocked(silence schedule.Silence) {
+	if i := slices.IndexFunc(h.ended, silence.Resembles); i >= 0 {
+		h.ended[i].Until = max(h.ended[i].Until, silence.Until)
+		return
+	}
+	h.ended = append(h.ended[max(len(h.ended)+1-maxSilences, 0):], silence)
 }
 
-// look returns for how long the oldest write of a sender has been waiting, and for how much longer some senders are in doubt.
-func (h *heldSenders) look(now time.Duration) (waited, doubt time.Duration) {
+// tell takes in what another gateway has seen.
+func (h *heldSenders) tell(gateway string, silences []schedule.Silence) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	until := h.doubtUntil
+	h.told[gateway] = silences
+}
+
+func (h *heldSenders) seenByOthers() (silences []schedule.Silence) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, told := range h.told {
+		silences = append(silences, told...)
+	}
+	return silences
+}
+
+// look returns for how long the oldest write of a sender has been waiting, and the silences that this gateway has seen.
+func (h *heldSenders) look(now time.Duration) (waited time.Duration, silences []schedule.Silence) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	for gateway, r := range h.reports {
-		until = max(until, r.doubtUntil(now))
+		silence, isSilent := r.silence(now)
 		switch age := now - r.at; {
 		case age > maxSilence:
 			delete(h.reports, gateway)
+			if isSilent {
+				h.endLocked(silence)
+			}
+		case isSilent:
+			silences = append(silences, silence)
 		case age <= reportFor && r.Waited > 0:
 			waited = max(waited, r.Waited+age)
 		}
 	}
-	return waited, max(until-now, 0)
+	h.ended = slices.DeleteFunc(h.ended, func(s schedule.Silence) bool { return now.Milliseconds()-s.Since > schedule.MaxBuffered })
+	return waited, append(silences, h.ended...)
+}
+
+func shifted(silences []schedule.Silence, by int64) (moved []schedule.Silence) {
+	for _, s := range silences {
+		moved = append(moved, s.Shift(by))
+	}
+	return moved
 }
 
 // noteHeldSenders sets what a round knows of them.
 func (r *round) noteHeldSenders() {
-	waited, doubt := r.held.look(r.elapsed())
-	doubt = max(doubt, r.held.doubtOfOthers(r.elapsed()))
+	elapsed := r.elapsed()
+	waited, seen := r.held.look(elapsed)
 	r.storedUntil = math.MaxInt64
 	if waited > 0 {
 		r.storedUntil = r.now - waited.Milliseconds() - 1
 	}
-	if doubt > 0 {
-		r.doubtUntil = r.now + doubt.Milliseconds()
+	startedAt := r.now - elapsed.Milliseconds()
+	r.silences = shifted(append(seen, r.held.seenByOthers()...), startedAt)
+	if r.state.Gateway == r.cfg.Self && r.group.Since < startedAt && r.state.LastEvaluation < startedAt {
+		r.followsRestart = true
+	}
+	if r.followsRestart { // There may be no other gateway to see that, and it may have been too quick for an outage.
+		r.silences = append(r.silences, schedule.FailedWrites(startedAt-schedule.MinOutage, startedAt))
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/level"
 )
 
@@ -109,18 +108,94 @@ func TestAGatewayThatComesBackWaitsForItsSenders(t *testing.T) {
 	}
 }
 
-func TestKnownABacklogThatComesOutOfOrderAfterARestartLeavesADip(t *testing.T) {
+func TestABacklogThatComesOutOfOrderAfterARestartLeavesNoDip(t *testing.T) {
+	for _, id := range []string{"a", "b"} {
+		t.Run(id, func(t *testing.T) {
+			scenario(t, "", func(t *testing.T, g *gateway) {
+				// One queue brings the newest samples 5 s after the gateway is back, and another the older ones 15 s later.
+				time.AfterFunc(100*time.Second, func() { g.send("errors", 1, -5*time.Second, time.Second) })
+				g.restartSendersGateway(id, 36*time.Second, 20*time.Second)
+				for _, p := range g.samples("n{}") {
+					require.GreaterOrEqual(t, p.F, 2.0)
+				}
+				require.Greater(t, len(g.samples("n{}")), 155)
+			})
+		})
+	}
+}
+
+func TestOneScrapeThatComesAfterTheRestOfAnOutagesBacklogLeavesNoDip(t *testing.T) {
+	scenario(t, "", func(_ *testing.T, g *gateway) {
+		g.loadWithOffset(steadyRules)
+		g.holdUpErrors(40 * time.Second)
+		g.send("errors", 1, -35*time.Second, time.Hour)
+		g.heal(40 * time.Second)
+		g.send("errors", 1, -80*time.Second, -79*time.Second)
+		time.Sleep(10 * time.Second)
+		g.requireNoGap()
+	})
+}
+
+func TestAHoleThatIsNeverFilledHoldsARuleOnlyWhileSendersBackOff(t *testing.T) {
+	scenario(t, "", func(_ *testing.T, g *gateway) {
+		g.load(countEachSecond)
+		g.holdUpErrors(40 * time.Second)
+		g.send("errors", 1, -35*time.Second, time.Hour)
+		g.heal(50 * time.Second)
+		g.requireOnTime("n", 10*time.Second)
+	})
+}
+
+const countEachSecond = `groups: [{name: g, interval: 1s, rules: [{record: n, expr: "sum(count_over_time(errors[10s]))"}]}]`
+
+// pause stops a gateway for a while.
+func (g *gateway) pause(length time.Duration) {
+	resume := make(chan struct{})
+	g.locked(func() { g.resume = resume })
+	time.Sleep(length)
+	g.locked(func() { g.resume = nil })
+	close(resume)
+}
+
+func TestASlowBacklogBehindASilentGatewayLeavesNoDip(t *testing.T) {
+	for _, id := range []string{"a", "b"} {
+		t.Run(id, func(t *testing.T) {
+			scenario(t, "", func(t *testing.T, g *gateway) {
+				g.load(countEachSecond)
+				g.sendThrough(id).pause(51 * time.Second)
+				g.catchUp(50 * time.Second)
+				require.NoError(t, g.dip())
+				g.requireOnTime("n", 10*time.Second)
+			})
+		})
+	}
+}
+
+// sendThrough starts a second gateway, and gives one of the two a sender of errors. It returns that one, just before the samples end.
+func (g *gateway) sendThrough(id string) *gateway {
+	g.start("b", 0, nil)
+	used := g.gateways[id]
+	g.locked(func() { used.holding = true })
+	g.send("errors", 1, -time.Minute, time.Minute)
+	time.Sleep(59 * time.Second)
+	return used
+}
+
+func TestAQuickRestartOfTheOnlyGatewayLeavesNoDip(t *testing.T) {
 	scenario(t, "", func(t *testing.T, g *gateway) {
-		// One queue brings the newest samples 5 s after the gateway is back, and another the older ones 15 s later.
-		time.AfterFunc(100*time.Second, func() { g.send("errors", 1, -5*time.Second, time.Second) })
-		g.restartSendersGateway("b", 36*time.Second, 20*time.Second)
-		var dip error
-		for _, p := range g.samples("n{}") {
-			if p.F < 2 {
-				dip = fmt.Errorf("it recorded %v for 2", p.F)
-			}
-		}
-		knownbug.Open(t, "a dip from a backlog that is out of order", dip)
+		g.load(countEachSecond)
+		g.send("errors", 1, -time.Minute, time.Minute)
+		time.Sleep(59 * time.Second)
+		g.kill()
+		time.Sleep(2 * time.Second)
+		g = g.start("a", 0, nil)
+		time.Sleep(4 * time.Second)
+		g.send("errors", 1, time.Until(time.Now().Truncate(time.Minute)), time.Hour)
+		time.Sleep(15 * time.Second)
+		uptime, _ := g.ruler.savedUptime()
+		require.Empty(t, uptime.Outages)
+		require.NoError(t, g.dip())
+		g.requireOnTime("n", 10*time.Second)
 	})
 }
 
@@ -153,8 +228,12 @@ func TestAFiringBehindASilentGatewayIsSent(t *testing.T) {
 }
 
 func TestAGatewayTellsOfSendersOnlyOnceTheUpgradeIsFinalized(t *testing.T) {
-	scenario(t, "", func(t *testing.T, g *gateway) {
-		g.locked(func() { g.holding = true })
+	scenario(t, `{alert: Always, expr: vector(1)}`, func(t *testing.T, g *gateway) {
+		time.Sleep(20 * time.Second)
+		g.locked(func() {
+			g.holding = true
+			g.blind = true
+		})
 		g.ruler.held.heard(g.ruler.elapsed(), "silent", SenderReport{Any: true})
 		time.Sleep(2 * reportFor)
 		replyAt := func(l level.Level) string {
@@ -164,7 +243,7 @@ func TestAGatewayTellsOfSendersOnlyOnceTheUpgradeIsFinalized(t *testing.T) {
 			return string(reply)
 		}
 		before, after := replyAt(level.Tagged), replyAt(level.Mended)
-		for _, field := range []string{`"senders"`, `"doubt"`, `"running"`} {
+		for _, field := range []string{`"senders"`, `"silences"`, `"running"`, `"holding"`, `"alert_bytes"`} {
 			require.NotContains(t, before, field)
 			require.Contains(t, after, field)
 		}

@@ -3,6 +3,7 @@ package ruler
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"sync"
 	"time"
@@ -34,7 +35,7 @@ type pairWatch struct {
 // pairView is what is known of one tenant's pairs.
 type pairView struct {
 	byUp, withoutUp         eval.Pairs
-	missing                 int64 // as eval.FirstMissingScrape returns it
+	missing                 []eval.MissingScrape
 	jobsUntil, missingUntil int64
 
 	// The search for pairs that send no `up` reads larger metrics, so it gets rarer for as long as the rules stay the same.
@@ -54,11 +55,31 @@ func (r *round) takeoverAfter(ctx context.Context, rule *ruleset.Rule) int64 {
 		r.pairs.tenants.Store(tenant, view)
 		return view, nil
 	})
-	missing := view.(pairView).missing
-	if missing == math.MaxInt64 {
-		return missing
+	limit := int64(math.MaxInt64)
+	for _, missing := range view.(pairView).missing {
+		overdue := missing.At + max(overdueAfter, r.group.Offset)
+		if missing.RareJobs == "" || (overdue < r.now && r.reads(ctx, rule, missing)) {
+			limit = min(limit, overdue)
+		}
 	}
-	return missing + max(overdueAfter, r.group.Offset)
+	return limit
+}
+
+// reads reports whether a rule reads the jobs of a missing scrape. It asks once for each, and takes an error for a yes.
+func (r *round) reads(ctx context.Context, rule *ruleset.Rule, missing eval.MissingScrape) bool {
+	known := r.memoryOf(rule).readsJobs
+	if reads, ok := known[missing]; ok {
+		return reads
+	}
+	ctx, cancel := context.WithTimeout(ctx, pairsTimeout)
+	defer cancel()
+	reads, err := r.cfg.ReadsJobs(ctx, rule, missing.RareJobs, r.now)
+	if err != nil {
+		return true
+	}
+	maps.DeleteFunc(known, func(old eval.MissingScrape, _ bool) bool { return r.now-old.At > maxSearchPause })
+	known[missing] = reads
+	return reads
 }
 
 // refreshPairs takes a tenant whose `up` cannot be read for one that has no pairs.
@@ -70,7 +91,7 @@ func (r *round) refreshPairs(ctx context.Context, view pairView) pairView {
 	ctx, cancel := context.WithTimeout(ctx, pairsTimeout)
 	defer cancel()
 	now := r.Now().UnixMilli()
-	view.missing = math.MaxInt64
+	view.missing = nil
 	var err error
 	panicked := r.contain(func() {
 		if elapsed >= view.jobsUntil {
@@ -78,13 +99,13 @@ func (r *round) refreshPairs(ctx context.Context, view pairView) pairView {
 			view = r.findPairs(ctx, view, now)
 		}
 		for _, watched := range []eval.Pairs{view.byUp, view.withoutUp} {
-			missing, failure := r.cfg.FirstMissingScrape(ctx, r.group, watched, now)
-			view.missing = min(view.missing, missing)
+			missing, failure := r.cfg.MissingScrapes(ctx, r.group, watched, now)
+			view.missing = append(view.missing, missing...)
 			err = cmp.Or(err, failure)
 		}
 	})
 	view.missingUntil = r.elapsed().Milliseconds() + missingScrapeFor
-	if view.missing == math.MaxInt64 && (err != nil || panicked != nil) {
+	if len(view.missing) == 0 && (err != nil || panicked != nil) {
 		view.missingUntil = max(view.missingUntil, view.jobsUntil)
 	}
 	return view

@@ -135,3 +135,29 @@ func TestAPairWithNoUpIsWatchedBesideOneThatHasIt(t *testing.T) {
 		g.requireOnTime("High", 10*time.Second)
 	})
 }
+
+func TestOnlyItsReadersWaitForTheTakeoverOfAJobThatIsScrapedLessThanOnceAMinute(t *testing.T) {
+	for _, interval := range []time.Duration{90 * time.Second, 2 * time.Minute, 4 * time.Minute} {
+		t.Run(interval.String(), func(t *testing.T) {
+			scenario(t, "", func(t *testing.T, g *gateway) {
+				scrapes := func(from, to time.Duration, lset ...string) {
+					for at := from; at <= to; at += interval {
+						g.scrape(at, at+1, append(lset, "job", "api")...)
+					}
+				}
+				scrapes(-8*interval, interval, "__name__", "up", "__replica__", "a")
+				scrapes(time.Second-8*interval, time.Hour, "__name__", "up", "__replica__", "b")
+				scrapes(-8*interval, interval, "__name__", "errors")
+				g.send("load", 1, 0, time.Hour)
+				g.load(`groups: [{name: g, interval: 1s, rules: [{alert: Steady, expr: "rate(errors[` + (5 * interval / 2).String() + `])"}, {alert: Other, expr: load}]}]`)
+				g.requireOnTime("Steady", 2*interval)
+				g.requireOnTime("Other", interval+5*time.Second)
+				scrapes(-interval-4*time.Second, time.Hour, "__name__", "errors") // The store now shows the samples of b.
+				time.Sleep(15 * time.Second)
+				g.requireOnTime("Steady", 10*time.Second)
+				require.NotEmpty(t, g.notices("Steady"))
+				require.False(t, g.hasResolved("Steady"))
+			})
+		})
+	}
+}

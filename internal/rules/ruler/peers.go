@@ -28,27 +28,31 @@ type PeerReply struct {
 	Reach    schedule.Reach    `json:"reach"`
 	Stuck    bool              `json:"stuck,omitempty"`  // some shard takes no writes from it
 	States   map[string][]byte `json:"states,omitempty"` // encoded, by ruleset.Key
+
+	// The rest needs level.Mended.
+
 	// Holding says that it is Stuck, and that senders wait for it.
 	Holding bool `json:"holding,omitempty"`
 	// AlertBytes is the memory of its groups' alerts.
 	AlertBytes int64 `json:"alert_bytes,omitempty"`
-	// Senders needs level.Mended. An empty one makes no rule wait.
+	// Senders makes no rule wait if it is empty.
 	Senders SenderReport `json:"senders,omitzero"`
-	// Doubt is for how much longer it doubts the senders of gateways that it has found silent. It needs level.Mended.
-	Doubt time.Duration `json:"doubt,omitempty"`
+	// Silences is when it has found gateways with senders silent. Their times count from the reply.
+	Silences []schedule.Silence `json:"silences,omitempty"`
 }
 
 // Answer serves another gateway.
 func (r *Ruler) Answer(req PeerRequest) PeerReply {
 	reply := PeerReply{Gateway: r.cfg.Self, Standing: r.standing(), Reach: r.reach()}
 	reply.Stuck = r.stuck()
-	reply.Holding = reply.Stuck && r.cfg.Cluster.HoldsSenders()
 	if r.cfg.Cluster.Level() >= level.Mended {
+		reply.Holding = reply.Stuck && r.cfg.Cluster.HoldsSenders()
+		reply.AlertBytes = r.alerts.own()
 		reply.Senders = r.cfg.Cluster.Senders()
 		reply.Senders.Running = r.elapsed()
-		_, reply.Doubt = r.held.look(r.elapsed())
+		_, seen := r.held.look(reply.Senders.Running)
+		reply.Silences = shifted(seen, -reply.Senders.Running.Milliseconds())
 	}
-	reply.AlertBytes = r.alerts.own()
 	if !req.States {
 		return reply
 	}
@@ -116,7 +120,7 @@ func (r *Ruler) keepGreeting(ctx context.Context) {
 			r.askPeers(ctx, PeerRequest{}, func(id string, reply PeerReply) {
 				r.noteStuck(reply)
 				r.held.heard(r.elapsed(), id, reply.Senders)
-				r.held.told(r.elapsed(), reply.Doubt)
+				r.held.tell(id, shifted(reply.Silences, r.elapsed().Milliseconds()))
 				r.alerts.heard(r.elapsed(), id, reply.AlertBytes)
 				r.mu.Lock()
 				defer r.mu.Unlock()

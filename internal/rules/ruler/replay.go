@@ -23,6 +23,12 @@ type Replay struct {
 	Alerts []alert.Alert `json:"alerts,omitempty"` // as of Done
 	// Sent is the firings that the first evaluation has ended, and that the second has not passed. A gateway of level.Tagged drops it.
 	Sent []firing `json:"sent,omitempty"`
+	// Held is set if it began at a Bookmark. It is the outage that those senders have had, up to when their samples were found.
+	Held schedule.Outage `json:"held,omitzero"`
+}
+
+func (r *Replay) postponed(by int64) *Replay {
+	return &Replay{Done: r.Done + by, Alerts: alert.Postponed(r.Alerts, by), Sent: r.Sent, Held: r.Held}
 }
 
 // firing is when an alert fired.
@@ -47,15 +53,14 @@ func (r *Replay) withSent(resolved []alert.Alert) *Replay {
 	return &next
 }
 
-// unsent returns the replayed firings that overlap none that was sent.
+// unsent returns the replayed firings that overlap none that was sent. The first evaluation may have seen a firing a little late.
 func unsent(replayed []alert.Alert, sent []firing) []alert.Alert {
-	const usualLag = 15_000 // by which the first evaluation may have seen a firing late
 	byLabels := map[uint64][]firing{}
 	for _, f := range sent {
 		byLabels[f.Labels] = append(byLabels[f.Labels], f)
 	}
 	return slices.DeleteFunc(replayed, func(a alert.Alert) bool {
-		return slices.ContainsFunc(byLabels[a.Labels.Hash()], func(f firing) bool { return a.FiredAt <= f.To && f.From <= a.ResolvedAt+usualLag })
+		return slices.ContainsFunc(byLabels[a.Labels.Hash()], func(f firing) bool { return a.FiredAt <= f.To && f.From <= a.ResolvedAt+eval.UsualLag })
 	})
 }
 
@@ -66,17 +71,22 @@ func (r *Replay) after(done int64, active []alert.Alert) *Replay {
 		firedAt[a.Labels.Hash()] = a.FiredAt
 	}
 	isPassed := func(f firing) bool { return f.To < cmp.Or(firedAt[f.Labels], done) }
-	return &Replay{Done: done, Alerts: active, Sent: slices.DeleteFunc(slices.Clone(r.Sent), isPassed)}
+	return &Replay{Done: done, Alerts: active, Sent: slices.DeleteFunc(slices.Clone(r.Sent), isPassed), Held: r.Held}
 }
 
 // replay takes the Replay of an evaluated task one step further. After an error the rule's next task tries again.
 func (r *round) replay(ctx context.Context, t *task) {
 	state := &t.result.State
-	if state.Replay == nil {
+	if state.Replay == nil && len(t.state.Bookmarks) == 0 {
 		return
 	}
-	state.Replay = state.Replay.withSent(t.result.Resolved)
-	if r.uptime.Down(r.now) {
+	if state.Replay != nil {
+		state.Replay = state.Replay.withSent(t.result.Resolved)
+	}
+	ctx, cancel := context.WithTimeout(ctx, replayTimeout)
+	defer cancel()
+	r.keepBookmarks(ctx, t)
+	if state.Replay == nil || r.uptime.Down(r.now) {
 		return
 	}
 	pace := &t.memory.replayPace
@@ -87,13 +97,16 @@ func (r *round) replay(ctx context.Context, t *task) {
 	if span.N == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, replayTimeout)
-	defer cancel()
-	span, err := r.cfg.Final(ctx, eval.Task{Rule: t.Rule, Span: span}, r.senders(t))
+	rule, senders := t.Rule.InHindsight(), r.senders(t)
+	if held := state.Replay.Held; held.End != 0 {
+		rule = r.withoutRecorded(rule, held.Start)
+		senders.Uptime = senders.Uptime.With(held)
+	}
+	span, err := r.cfg.Final(ctx, eval.Task{Rule: rule, Span: span}, senders)
 	if err != nil {
 		return
 	}
-	again := eval.Task{Rule: t.Rule.InHindsight(), Span: span, Reserve: t.first.Reserve, MaxSamples: taskPoints}
+	again := eval.Task{Rule: rule, Span: span, Reserve: t.first.Reserve, MaxSamples: taskPoints}
 	res, err := r.cfg.Alert(ctx, again, state.Replay.Alerts, nil)
 	if err != nil {
 		pace.Refused()
@@ -103,7 +116,14 @@ func (r *round) replay(ctx context.Context, t *task) {
 	pace.Succeeded(span, 0)
 	t.result.Replayed = unsent(res.Resolved, state.Replay.Sent)
 	state.Replay = state.Replay.after(span.Last(), res.Active)
-	if span.Last() == t.Span.Last() && covers(state.Alerts, res.Active) {
+	for i, b := range state.Bookmarks {
+		state.Bookmarks[i].From = b.From.withSent(t.result.Replayed)
+	}
+	if span.Last() < t.Span.Last() {
+		return
+	}
+	state.Replay.Held = schedule.Outage{}
+	if covers(state.Alerts, res.Active) {
 		state.Replay = nil
 	}
 }

@@ -36,8 +36,9 @@ type round struct {
 	next   *State
 	// stateIsOut says that an outage has taken the shard of the registers, which stops every recording rule.
 	stateIsOut bool
-	// Gateways have stored what senders had brought by storedUntil. Until doubtUntil, some may lag because of a silent gateway.
-	storedUntil, doubtUntil int64
+	// Gateways have stored what senders had brought by storedUntil.
+	storedUntil int64
+	silences    []schedule.Silence // of gateways
 
 	prefixes prefixLimits
 	barred   map[uint64]int64 // as in published
@@ -112,6 +113,7 @@ func (r *round) tasksOf(ctx context.Context, stage []*ruleset.Rule) (tasks []*ta
 			live := r.now-span.First < liveAge && span.Step <= liveInterval
 			t := &task{Task: eval.Task{Rule: rule, Span: span, Live: live, MaxSamples: taskPoints}, state: state, memory: memory, missed: missed, inputsUntil: ready.stored}
 			t.first = t.Task
+			t.earlierSamples = r.earlierSamples()
 			if t.isAhead() {
 				t.first = r.ahead(t.Task)
 			}
@@ -128,6 +130,7 @@ func (r *round) memoryOf(rule *ruleset.Rule) *ruleMemory {
 	if memory == nil {
 		state := r.next.Rules[rule.ID]
 		memory = &ruleMemory{series: eval.SetOf(state.Series), backlog: eval.Backlog{Closing: state.Closing, MostClosing: state.MostClosing, AwaitedUntil: state.AwaitedUntil}}
+		memory.readsJobs = map[eval.MissingScrape]bool{}
 		if state.SampledAt != 0 {
 			memory.repeatsUntil = r.now
 		}

@@ -136,6 +136,7 @@ func New(cfg Config) *Ruler {
 		syncNow: make(chan struct{}, 1), fleet: schedule.NewFleet(cfg.Self), workers: map[ruleset.Key]*worker{},
 	}
 	r.held.reports = map[string]heardReport{}
+	r.held.told = map[string][]schedule.Silence{}
 	r.compiled.Store(&catalog{})
 	guard := contain.NewGuard()
 	guard.Register(cfg.Registerer, "rules")

@@ -4,13 +4,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/klauspost/compress/s2"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql"
 
 	"harborline.example/tidemark/internal/rules/alert"
 	"harborline.example/tidemark/internal/rules/eval"
@@ -32,9 +30,7 @@ const (
 	// A resolution is repeated for as long as an Alertmanager that has missed it holds the alert. If a group has more than
 	// manyResolved, that is cut to Prometheus' term.
 	resolvedFor, manyResolved, brieflyResolvedFor = validFor, 1000, 15 * time.Minute
-	// maxUnwritten bounds the samples of ALERTS that one rule keeps while writes fail. The oldest go first.
-	maxUnwritten = 10_000
-	maxListed    = 1000
+	maxListed                                     = 1000
 )
 
 // State is all that a group's next owner needs. Times are Unix milliseconds. A State that has been shared is never changed.
@@ -78,10 +74,12 @@ type RuleState struct {
 	Alerts []alert.Alert `json:"alerts,omitempty"`
 	Replay *Replay       `json:"replay,omitempty"`
 	// Unwritten lets an alerting rule go on while the cluster takes no samples, as when its disks are full.
-	Unwritten []sample `json:"unwritten,omitempty"`
+	Unwritten []sampleRun `json:"unwritten,omitempty"`
 
 	// Lingering is the series of alerts that a limit has cleared. The next result ends them. It needs level.Mended.
 	Lingering []labels.Labels `json:"lingering,omitempty"`
+	// Bookmarks needs level.Mended too.
+	Bookmarks []Bookmark `json:"bookmarks,omitempty"`
 
 	// A gateway of level.Tagged drops the rest, and does as it always did. The fields above must hold without them.
 	Text ruleText `json:"text,omitzero"`
@@ -123,12 +121,6 @@ type removedSeries struct {
 	SampledAt int64 `json:"sampled_at"`
 	EndAt     int64 `json:"end_at"`
 	CheckAt   int64 `json:"check_at"`
-}
-
-type sample struct {
-	Labels labels.Labels `json:"labels"`
-	Time   int64         `json:"time"`
-	Bits   uint64        `json:"bits"`
 }
 
 // Of returns the state of a rule. One that has none yet begins after its group was loaded.
@@ -209,7 +201,11 @@ func (s *State) refit(r *ruleset.Rule, state RuleState, now int64) RuleState {
 	state.Done += shift
 	state.Alerts = alert.Postponed(state.Alerts, shift)
 	if state.Replay != nil {
-		state.Replay = &Replay{Done: state.Replay.Done + shift, Alerts: alert.Postponed(state.Replay.Alerts, shift), Sent: state.Replay.Sent}
+		state.Replay = state.Replay.postponed(shift)
+	}
+	state.Bookmarks = slices.Clone(state.Bookmarks)
+	for i, b := range state.Bookmarks {
+		state.Bookmarks[i].From = b.From.postponed(shift)
 	}
 	return state
 }
@@ -275,24 +271,6 @@ func (s *State) resolve(id uint64, resolved []alert.Alert, now int64) {
 	s.Earlier = s.Earlier[max(len(s.Earlier)-maxEarlier, 0):]
 	slices.Reverse(kept)
 	s.Resolved = kept
-}
-
-// unwrittenOf returns the newest samples of an alerting rule's output, oldest first.
-func unwrittenOf(out eval.Output) (all []sample) {
-	for _, s := range slices.Concat(out.Samples, out.Stale) {
-		for _, p := range s.Floats {
-			all = append(all, sample{s.Metric, p.T, math.Float64bits(p.F)})
-		}
-	}
-	slices.SortStableFunc(all, func(a, b sample) int { return int(a.Time - b.Time) })
-	return all[max(0, len(all)-maxUnwritten):]
-}
-
-func outputOf(unwritten []sample) (out eval.Output) {
-	for _, s := range unwritten {
-		out.Samples = append(out.Samples, promql.Series{Metric: s.Labels, Floats: []promql.FPoint{{T: s.Time, F: math.Float64frombits(s.Bits)}}})
-	}
-	return out
 }
 
 func encode(v any) []byte {

@@ -25,6 +25,8 @@ type task struct {
 
 	inputsUntil int64     // the latest time for which the rules that it reads have stored their results
 	first       eval.Task // what an alerting rule evaluates now. It is Task, unless that is ahead of its inputs.
+	// earlierSamples is how many of RuleState.Unwritten it tries to write.
+	earlierSamples int
 
 	done    chan struct{} // is closed once evaluate has set the next fields
 	err     error         // If set, the task must be repeated.
@@ -95,7 +97,7 @@ func (r *round) endStrays(ctx context.Context, t *task) {
 }
 
 func (r *round) senders(t *task) eval.Senders {
-	return eval.Senders{Index: r.index(), Uptime: r.uptime, Now: r.now, HasAlerts: len(t.state.Alerts) > 0, Backlog: &t.memory.backlog, DoubtUntil: r.doubtUntil}
+	return eval.Senders{Index: r.index(), Uptime: r.uptime, Now: r.now, HasAlerts: len(t.state.Alerts) > 0, Backlog: &t.memory.backlog, Silences: r.silences}
 }
 
 func (r *round) evaluateRecording(ctx context.Context, t *task) {
@@ -141,14 +143,15 @@ func (r *round) evaluateAlerts(ctx context.Context, t *task) {
 	}
 	t.err = err
 	t.tally = res.Tally
-	t.output = outputOf(t.state.Unwritten)
+	var waiting []sampleRun
+	t.output, waiting = takeSamples(t.state.Unwritten, t.earlierSamples)
 	t.output.Add(res.Output)
 	if err != nil {
 		return
 	}
 	t.Span.N = res.Steps
 	t.result.Resolved = res.Resolved
-	t.result.State = RuleState{SampledAt: t.Span.Last() - r.group.Offset, Alerts: res.Active, Lingering: res.Lingering, Replay: t.state.Replay}
+	t.result.State = RuleState{SampledAt: t.Span.Last() - r.group.Offset, Alerts: res.Active, Lingering: res.Lingering, Replay: t.state.Replay, Unwritten: waiting}
 	if (provisional || t.isAhead()) && t.state.Replay == nil {
 		t.result.State.Replay = &Replay{Done: t.Span.At(-1), Alerts: t.state.Alerts}
 	}
@@ -223,7 +226,7 @@ func (r *round) settle(t *task) {
 	alert.MarkNoticed(state.Alerts, now)
 	alert.MarkNoticed(resolved, now)
 	if t.unwritten != nil {
-		state.Unwritten = unwrittenOf(t.output)
+		state.Unwritten = r.unwrittenAfter(t)
 		state.Error = errorText(fmt.Errorf("writing ALERTS: %w", t.unwritten))
 	}
 	r.next.Rules[t.Rule.ID] = state

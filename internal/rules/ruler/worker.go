@@ -46,6 +46,8 @@ type worker struct {
 	undisturbed int
 	refusals    int // rounds in a row in which some rule was refused
 	memory      map[uint64]*ruleMemory
+	// followsRestart says that the group's last owner was this gateway's previous process.
+	followsRestart bool
 
 	named      []part // by the State that it has saved last, or by a later one that may yet take effect
 	hasNoParts bool   // the mirror had none of the group at the last save, so the next need not look
@@ -63,6 +65,7 @@ type ruleMemory struct {
 
 	backlog    eval.Backlog
 	replayPace schedule.Pace
+	readsJobs  map[eval.MissingScrape]bool
 }
 
 // published is a worker's state as other goroutines see it. It is immutable.

@@ -15,8 +15,8 @@ const (
 	NoticeTime = 4 * second
 	// MaxBuffered is how much of a backlog Prometheus keeps.
 	MaxBuffered = 120 * minute
-	// minOutage is the shortest gap between beats that counts. A node's failover is shorter.
-	minOutage  = 5 * second
+	// MinOutage is the shortest gap between beats that counts. A node's failover is shorter.
+	MinOutage  = 5 * second
 	maxOutages = 32
 )
 
@@ -58,7 +58,7 @@ func (u Uptime) Beat(now int64) Uptime {
 }
 
 // Down reports whether an outage is under way.
-func (u Uptime) Down(now int64) bool { return now-u.LastBeat > minOutage }
+func (u Uptime) Down(now int64) bool { return now-u.LastBeat > MinOutage }
 
 // Horizon returns the latest time that rules may evaluate. That is now, except while senders bring the backlog of an outage.
 func (u Uptime) Horizon(now int64) int64 {

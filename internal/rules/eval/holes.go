@@ -1,0 +1,95 @@
+package eval
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/promql"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/rules/ruleset"
+	"harborline.example/tidemark/internal/rules/schedule"
+)
+
+const (
+	// UsualLag is how long after its time a sample may come when nothing is wrong, in milliseconds.
+	UsualLag = 15_000
+	// holeStep is fine enough to show one missing scrape of a job that has one each second.
+	holeStep = 500
+)
+
+// floorOf returns the time after which each series has a sample, if it was live when some senders were held up.
+func floorOf(heldSince int64) int64 { return heldSince - UsualLag - maxScrapeInterval }
+
+// trimAtHole returns the first times of a task that lie before any hole which a sender may yet fill.
+//
+// A series' newest sample does not show that the older ones have come. Each of vmagent's queues backs off by itself with the request
+// that has failed, and the first to try again brings all the rest of the backlog.
+func (e *Evaluator) trimAtHole(ctx context.Context, task Task, s Senders) (schedule.Span, error) {
+	g := task.Rule.Group
+	last := task.Span.Last() - g.Offset
+	silence, ok := schedule.Lasting(slices.Concat(s.Silences, s.Uptime.Silences()), s.Now)
+	// After so long an outage, the pause of all rules has outlasted any back-off.
+	isLong := silence.Until-silence.Since > lookback
+	if !ok || isLong || last <= silence.Since-UsualLag {
+		return task.Span, nil
+	}
+	floor := floorOf(silence.Since)
+	whole := last
+	for _, selector := range s.Index.Unrecorded(task.Rule) {
+		text := fmt.Sprintf("min by (job) (timestamp(%s) > %.3f)", selector, float64(floor)/1000)
+		value, err := e.Query(ctx, Query{Group: g.Key, Text: text, Start: floor, End: min(last+maxScrapeInterval, s.Now), Step: holeStep})
+		if Transient(err) {
+			return schedule.Span{}, probeError(err)
+		}
+		jobs, _ := value.(promql.Matrix)
+		for _, job := range jobs {
+			whole = min(whole, firstHole(job.Floats, silence.Since-UsualLag))
+		}
+	}
+	span := g.Grid.Span(task.Span.At(-1), whole+g.Offset, task.Span.N)
+	if span.N == 0 {
+		return span, fault.Refused("waiting for the last samples that %w", ErrHeld)
+	}
+	return span, nil
+}
+
+// firstHole returns the time of the sample after which some series of a job first goes without one for much longer than any did
+// up to usualUntil. It is math.MaxInt64 if none does. Each point has the oldest of those series' latest times, in seconds.
+func firstHole(oldest []promql.FPoint, usualUntil int64) int64 {
+	usual := int64(-1)
+	for _, p := range oldest {
+		sampledAt := int64(math.Round(p.F * 1000))
+		switch age := p.T - sampledAt; {
+		case p.T <= usualUntil:
+			usual = max(usual, age)
+		case usual >= 0 && age > usual*7/5+holeStep:
+			return sampledAt
+		}
+	}
+	return math.MaxInt64
+}
+
+// CountStopped returns how many series of some selectors have no stale marker, and no sample since about the start of a silence.
+func (e *Evaluator) CountStopped(ctx context.Context, g *ruleset.Group, selectors []ruleset.Selector, since, now int64) (int, error) {
+	floor, stoppedBy := floorOf(since), since+UsualLag
+	at := min(now, floor+lookback)
+	count := 0
+	for _, s := range selectors {
+		text := fmt.Sprintf("count(timestamp(%s) > %.3f <= %.3f)", s, float64(floor)/1000, float64(stoppedBy)/1000)
+		stopped, err := e.Vector(ctx, Instant(g, text, at))
+		if err != nil && !Transient(err) { // Some series differ only in the metric's name. This also counts those with a marker.
+			text = fmt.Sprintf("count(%s) - (count(%s) or vector(0))", sampledWithin(s, at-floor), sampledWithin(s, at-stoppedBy))
+			stopped, err = e.Vector(ctx, Instant(g, text, at))
+		}
+		if err != nil {
+			return 0, err
+		}
+		for _, sample := range stopped {
+			count += int(sample.F)
+		}
+	}
+	return count, nil
+}

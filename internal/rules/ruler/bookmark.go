@@ -1,0 +1,90 @@
+package ruler
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"harborline.example/tidemark/internal/level"
+	"harborline.example/tidemark/internal/rules/alert"
+	"harborline.example/tidemark/internal/rules/eval"
+	"harborline.example/tidemark/internal/rules/ruleset"
+	"harborline.example/tidemark/internal/rules/schedule"
+)
+
+// Bookmark is where a Replay has given up on series that stopped with a gateway. Nothing tells whether they have ended, or
+// wait for that gateway. If their samples come after all, through any gateway, the rule replays those times once more.
+type Bookmark struct {
+	Silence schedule.Silence `json:"silence"`
+	From    *Replay          `json:"from"`  // with only the pending alerts, since the others have been sent
+	Query   uint32           `json:"query"` // as in ruleText. An edited rule did not exist at those times.
+	// Stopped is how many series lacked the samples of the silence at the last look.
+	Stopped int   `json:"stopped"`
+	LookAt  int64 `json:"look_at"`
+}
+
+// keepBookmarks carries a rule's bookmarks through a task, before its Replay moves. It begins a Replay at one whose samples have come.
+func (r *round) keepBookmarks(ctx context.Context, t *task) {
+	state := &t.result.State
+	for _, b := range t.state.Bookmarks {
+		if b.Query != t.state.Text.Query || r.now-b.Silence.Since > schedule.MaxBuffered {
+			continue
+		}
+		b.From = b.From.withSent(t.result.Resolved)
+		if state.Replay == nil && r.now >= b.LookAt && r.look(ctx, t, &b) {
+			again := *b.From
+			again.Held = schedule.Outage{Start: b.Silence.Since, End: r.now}
+			state.Replay = &again
+		}
+		if b.Stopped > 0 {
+			state.Bookmarks = append(state.Bookmarks, b)
+		}
+	}
+	if state.Replay != nil && r.cfg.Cluster.Level() >= level.Mended {
+		r.addBookmarks(ctx, t)
+	}
+}
+
+// addBookmarks does so for the silences that have run out since the rule's last evaluation.
+func (r *round) addBookmarks(ctx context.Context, t *task) {
+	state := &t.result.State
+	var looked []schedule.Silence
+	for _, b := range state.Bookmarks {
+		looked = append(looked, b.Silence)
+	}
+	for _, s := range r.silences {
+		hasRunOut := t.state.Done < s.Until && s.Until <= r.now
+		isShort := s.Until-s.Since < maxSilence.Milliseconds() // Its gateway is back, and its senders have had their time.
+		if !hasRunOut || isShort || slices.ContainsFunc(looked, s.Resembles) {
+			continue
+		}
+		looked = append(looked, s)
+		pending := slices.DeleteFunc(slices.Clone(state.Replay.Alerts), func(a alert.Alert) bool { return a.State() != alert.Pending })
+		from := &Replay{Done: state.Replay.Done, Alerts: pending, Sent: state.Replay.Sent}
+		b := Bookmark{Silence: s, From: from, Query: t.state.Text.Query, Stopped: math.MaxInt32}
+		r.look(ctx, t, &b)
+		if b.Stopped > 0 {
+			state.Bookmarks = append(state.Bookmarks, b)
+		}
+	}
+	state.Bookmarks = state.Bookmarks[max(len(state.Bookmarks)-maxSilences, 0):]
+}
+
+// look reports whether some of a bookmark's series have got their samples. Looks get rarer as it ages.
+func (r *round) look(ctx context.Context, t *task, b *Bookmark) bool {
+	b.LookAt = r.now + max(eval.UsualLag, (r.now-b.Silence.Since)/20)
+	selectors := r.index().Unrecorded(r.withoutRecorded(t.Rule, b.Silence.Since))
+	stopped, err := r.cfg.CountStopped(ctx, r.group, selectors, b.Silence.Since, r.now)
+	if err != nil {
+		return false
+	}
+	hasFallen := stopped < b.Stopped
+	b.Stopped = stopped
+	return hasFallen
+}
+
+// withoutRecorded returns a rule that evaluates the recording rules which it reads, from the start of a silence on.
+// They have given its series up too, so what they have stored lacks them.
+func (r *round) withoutRecorded(rule *ruleset.Rule, since int64) *ruleset.Rule {
+	return r.index().Inline(rule, r.now, func(*ruleset.Rule) (int64, bool) { return since - eval.UsualLag, true })
+}
