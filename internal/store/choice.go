@@ -180,8 +180,7 @@ func (st *state) addChoice(slot uint32, c *choice) {
 	c.zeroFails = dedup.ZeroFails(st.live.Value(slot, segment.NameLabel))
 	c.findLead()
 	lset := st.live.labels(slot)
-	c.kin = kinship{key: kinKey(lset), changedUntil: s.newest, markedUntil: s.newest, unlistedUntil: s.newest}
-	st.replicas.joinKin(c, s.newest)
+	st.replicas.joinKin(c, kinKey(lset), s.newest)
 	if !lset.Has(model.BucketLabel) {
 		return
 	}
@@ -334,11 +333,18 @@ func (sh *Shard) noteStreamSample(slot uint32, t int64, v float64, h *histogram.
 		c.newest = t
 		c.gap = int32(ahead)
 		sh.tellAppend(s, c.slot, t)
+		if c.kin.list != nil {
+			sh.noteKinSample(c, nil, t, v, appended)
+		}
 		return
 	}
 	rank := c.rank(slot)
-	if rank >= 0 && c.kin.key != 0 {
-		sh.noteBeginning(c, &c.streams[rank], t, v, appended)
+	if c.kin.list != nil {
+		var own *stream
+		if rank >= 0 {
+			own = &c.streams[rank]
+		}
+		sh.noteKinSample(c, own, t, v, appended)
 	}
 	covered := c.hiddenFrom <= t && ahead <= c.patience()
 	if isRoutine && covered && rank > c.rank(c.lead) {
@@ -395,7 +401,9 @@ func (sh *Shard) forgetDeleted(d *batch.Deletion, r *segment.Removal, shardNewes
 		if c := sh.choiceInMemory(key); c != nil { // A deletion empties limbo first, so the series is live.
 			c.newest = min(c.newest, sh.live.at(c.slot).newest)
 			sh.forgetTurns(c, zones)
-			sh.replicas.noteChange(c, around.MaxT)
+			if c.kin.list != nil {
+				sh.replicas.doubtEvents(c, around.MaxT)
+			}
 			for i := range c.streams {
 				c.streams[i].mayHaveEnded = true
 			}
@@ -412,7 +420,6 @@ func (sh *Shard) forgetTurns(c *choice, zones []segment.Range) {
 			member.turns = member.turns.Replace(z.MinT, z.MaxT, turn.Always(turn.Unknown)).Trim(maxTurns)
 			member.newest = max(member.newest, min(z.MaxT, sh.live.at(member.slot).newest))
 		}
-		member.kin.forgetEndings()
 		member.changes++
 		member.gap = 0
 		member.settled = false

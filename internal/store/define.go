@@ -123,6 +123,7 @@ func (sh *Shard) enliven(r *retiree, seriesSlot, salt uint32) (slot uint32) {
 		c := newChoice(&r.series, r.choice.turns.Forget(sh.replicas.outdated[r.key.Metric()]))
 		c.streams = slices.Clone(r.choice.streams)
 		sh.addChoice(slot, c)
+		sh.reachMovedMarkers(c)
 	}
 	return slot
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/value"
 
 	"harborline.example/tidemark/internal/store/dedup"
 	"harborline.example/tidemark/internal/store/index"
@@ -32,7 +31,7 @@ type family struct {
 	roles    []dedup.Role     // likewise
 	streams  [][]dedup.Stream // by member and rank
 	runs     [][]dedup.Run    // by member
-	endings  map[int][]ending // likewise
+	ends     []int64          // likewise: the time of the last sample, before kin have moved any
 	from     int64            // the runs say nothing of earlier times
 
 	chooser dedup.Chooser
@@ -54,7 +53,16 @@ type member struct {
 
 func (m *member) live() bool { return m.lset.IsEmpty() }
 
-var spareFamilies = sync.Pool{New: func() any { return &family{endings: map[int][]ending{}} }}
+// shownUntil returns a time after which the series shows nothing. A stale marker that kin have moved can lie beyond its life.
+// The caller holds mu.
+func (m *member) shownUntil() int64 {
+	if m.live() {
+		return max(m.life.MaxT, m.choice.newest)
+	}
+	return withDelayedEnd(m.life).MaxT
+}
+
+var spareFamilies = sync.Pool{New: func() any { return new(family) }}
 
 func (sh *Shard) newFamily(locked bool) *family {
 	f := spareFamilies.Get().(*family)
@@ -113,9 +121,10 @@ func (m *member) addListing(e segment.Entry, outdated turn.List) {
 	}
 }
 
-// filedMember looks in the catalogs for a series whose life overlaps a range. Its turns are nil if it has no replicas.
+// filedMember looks in the catalogs for a series that may show a sample in a range. Its turns are nil if it has no replicas.
 func filedMember(files []*file, key segment.Key, in segment.Range, outdated turn.List) (m member, err error) {
 	wanted := func(k segment.Key) bool { return k == key }
+	in.MinT = widened(in, dedup.LongestDelay).MinT
 	for _, f := range files {
 		if err := f.Siblings(key, nil, in, wanted, func(e segment.Entry) { m.addListing(e, outdated) }); err != nil {
 			return m, f.wrap(err)
@@ -293,7 +302,7 @@ func (f *family) loadFrom(from int64, in segment.Range) error {
 				return err
 			}
 			f.work += streamWork + len(dst.T)
-			f.streams[i] = append(f.streams[i], dedup.Stream{T: dst.T, V: dst.V, Role: f.roles[rank]})
+			f.streams[i] = append(f.streams[i], dedup.Stream{T: dst.T, V: dst.V, Role: f.roles[rank], Replica: uint32(replica)})
 		}
 	}
 	return nil
@@ -318,21 +327,15 @@ func (f *family) loadStream(key segment.Key, in segment.Range, dst *Samples) (er
 	return loadFiles(files, key, in.MinT, in.MaxT, dst)
 }
 
-// choose applies the function to what has been loaded, from a time on.
-func (f *family) choose(zeroFails bool, from int64) (err error) {
-	f.from = from
-	clear(f.endings)
-	f.chooser.Replaced = func(i int, e dedup.Ending) (int64, bool) {
-		if err != nil {
-			return 0, false
-		}
-		var found ending
-		found, err = f.judgeMember(i, e)
-		f.endings[i] = append(f.endings[i], found)
-		return found.at, found.replaced
+// choose applies the function to what has been loaded, for a range.
+func (f *family) choose(zeroFails bool, in segment.Range) error {
+	f.from = in.MinT
+	f.runs = f.chooser.ChooseFrom(f.streams, zeroFails, in.MinT)
+	f.ends = f.ends[:0]
+	for i := range f.members {
+		f.ends = append(f.ends, f.lastShown(i, in).last)
 	}
-	f.runs = f.chooser.ChooseFrom(f.streams, zeroFails, from)
-	return err
+	return f.moveMarkers(withDelayedEnd(in))
 }
 
 // turnsOf returns what choose has found for member i. It is valid until the next call.
@@ -348,7 +351,7 @@ func (f *family) timesIn(i int, p turn.Piece) segment.Range {
 	}
 	span := segment.NoTimes()
 	if p.Replica == turn.Unknown {
-		span = f.delaysIn(i, p)
+		span = f.markersIn(i, p)
 	}
 	for rank, replica := range f.replicas {
 		if p.Replica != replica && p.Replica != turn.Unknown {
@@ -361,15 +364,12 @@ func (f *family) timesIn(i int, p turn.Piece) segment.Range {
 	return span
 }
 
-// delaysIn returns the part of a piece in which member i may show a delayed marker.
-func (f *family) delaysIn(i int, p turn.Piece) segment.Range {
-	span := segment.NoTimes()
-	for _, s := range f.streams[i] {
-		for k, t := range s.T {
-			if value.IsStaleNaN(s.V[k]) && t < p.MaxT && t+dedup.LongestDelay >= p.MinT {
-				span = hull(span, segment.Range{MinT: max(t, p.MinT), MaxT: min(t+dedup.LongestDelay, p.MaxT)})
-			}
-		}
+// markersIn returns the part of a piece in which member i may show a stale marker that no stream has there.
+func (f *family) markersIn(i int, p turn.Piece) segment.Range {
+	m := &f.members[i]
+	span := segment.Range{MinT: max(p.MinT, m.life.MinT), MaxT: min(p.MaxT, m.shownUntil())}
+	if span.MinT > span.MaxT {
+		return segment.NoTimes()
 	}
 	return span
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
 	"harborline.example/tidemark/internal/store/dedup"
@@ -12,214 +11,255 @@ import (
 	"harborline.example/tidemark/internal/store/turn"
 )
 
-// beginnings is a range in which the entry being applied may have added or removed a beginning of some series of one kin.
-type beginnings struct {
+// kinWrite is a range in which the entry being applied has written a series that may be in a handover nearby.
+type kinWrite struct {
 	segment.Range
-	choice *choice      // of one of the series
-	best   turn.Replica // none of them has a better stream there
+	choice *choice
+	late   bool // Some sample was no append, and so may have undone an event.
 }
 
-// noteBeginning follows each sample of a named stream, except the steady appends of a settled lead.
-func (sh *Shard) noteBeginning(c *choice, own *stream, t int64, v float64, appended bool) {
-	s := sh.live.at(own.slot)
-	isMarker := value.IsStaleNaN(v)
-	goesOn := !own.mayHaveEnded && 0 < s.gap && s.gap <= dedup.KinReach
-	if appended {
-		own.mayHaveEnded = isMarker
+// kinReview says where an entry may have moved the stale markers of a kin.
+type kinReview struct {
+	writes []kinWrite    // each with the range of the events that it has changed
+	news   segment.Range // of the events that tell the other series something new; it may be empty
+	late   bool
+}
+
+// noteKinSample follows each sample of a series with kin. own is its stream, unless it is known to be no dedup.Event.
+func (sh *Shard) noteKinSample(c *choice, own *stream, t int64, v float64, appended bool) {
+	w := kinWrite{Range: instant(t), choice: c}
+	mayBeEvent := false
+	if own != nil {
+		s := sh.live.at(own.slot)
+		isMarker := value.IsStaleNaN(v)
+		goesOn := !own.mayHaveEnded && 0 < s.gap && s.gap <= dedup.KinReach
+		if appended {
+			own.mayHaveEnded = isMarker
+		} else { // It decides whether the next sample is an event.
+			w.MaxT = min(widened(w.Range, dedup.KinReach).MaxT, s.newest)
+			w.late = true
+		}
+		mayBeEvent = w.late || isMarker || !goesOn
+		if mayBeEvent {
+			c.kin.list.noteChange(c, w.Range, isMarker, w.late || !isMarker)
+		}
 	}
-	if isMarker {
-		c.kin.markedUntil = max(c.kin.markedUntil, t)
-		sh.replicas.noteChange(c, t)
-	}
-	b := beginnings{Range: segment.Range{MinT: t, MaxT: t}, choice: c, best: c.streams[0].replica}
+	near := widened(w.Range, dedup.KinReach)
+	near.MinT = max(near.MinT, sh.live.at(c.slot).oldest)
 	switch {
-	case !appended: // It decides whether the next sample is a beginning.
-		b.MaxT = min(widened(b.Range, dedup.KinReach).MaxT, s.newest)
-	case isMarker, goesOn && t-int64(s.gap) >= sh.floor:
-		return
+	case !mayBeEvent && sh.listsEvents(c, near) && !slices.ContainsFunc(eventsWithin(c.kin.events, near), w.reaches):
+		if n := len(c.kin.events); n > 0 && c.kin.events[n-1].T < near.MinT { // They are seldom needed again.
+			sh.replicas.listEvents(c, nil, segment.Range{MinT: near.MinT, MaxT: c.kin.listed.MaxT})
+		}
+	case !sh.mayHandOver(c.kin.list, near.MinT):
+		sh.replicas.forgetEvents(c)
+	default:
+		sh.kinWrites = appendKinWrite(sh.kinWrites, w)
 	}
-	if c.othersUntil >= widened(b.Range, dedup.LongestDelay).MinT {
-		b.best = turn.Unnamed
-	}
-	sh.replicas.noteChange(c, b.MaxT)
-	sh.replacements.changes[uint8(c.kin.key)]++
-	sh.beginnings = sh.appendBeginnings(sh.beginnings, b)
 }
 
-// appendBeginnings joins b to the last of the list, if that is of the same kin and near it.
-func (sh *Shard) appendBeginnings(list []beginnings, b beginnings) []beginnings {
-	if len(list) == 0 {
-		return append(list, b)
+func (w kinWrite) reaches(e dedup.Event) bool { return widened(w.Range, e.Reach()).Overlaps(e.T, e.T) }
+
+// appendKinWrite joins w to the last of the list, if that is of the same series.
+func appendKinWrite(list []kinWrite, w kinWrite) []kinWrite {
+	if len(list) == 0 || list[len(list)-1].choice != w.choice {
+		return append(list, w)
 	}
 	last := &list[len(list)-1]
-	if last.choice.kin.key != b.choice.kin.key || !widened(last.Range, dedup.KinReach).Overlaps(b.MinT, b.MaxT) {
-		return append(list, b)
-	}
-	last.Range = hull(last.Range, b.Range)
-	if b.best != last.best && sh.replicas.names.compare(b.best, last.best) < 0 {
-		last.best = b.best
-	}
+	last.Range = hull(last.Range, w.Range)
+	last.late = last.late || w.late
 	return list
 }
 
-// reviewKin follows an entry's choices. It finds the series whose turns its beginnings have made wrong.
-func (sh *Shard) reviewKin() {
-	list := sh.beginnings
-	sh.beginnings = nil
-	slices.SortFunc(list, func(a, b beginnings) int {
-		return cmp.Or(cmp.Compare(a.choice.kin.key, b.choice.kin.key), cmp.Compare(a.MinT, b.MinT))
+// relistKin precedes an entry's choices. It brings up to date the events of the series that were written.
+func (sh *Shard) relistKin() (reviews []kinReview) {
+	list := sh.kinWrites
+	sh.kinWrites = nil
+	slices.SortFunc(list, func(a, b kinWrite) int {
+		return cmp.Or(cmp.Compare(a.choice.kin.list.key, b.choice.kin.list.key), cmp.Compare(a.choice.slot, b.choice.slot))
 	})
 	joined := list[:0]
-	for _, b := range list {
-		joined = sh.appendBeginnings(joined, b)
+	for _, w := range list {
+		joined = appendKinWrite(joined, w)
 	}
-	for i := 0; i < len(joined) && sh.err == nil; i++ {
-		sh.err = sh.reviewEndings(joined[i])
-	}
-	sh.kinWork = 0
-}
-
-func (sh *Shard) reviewEndings(b beginnings) error {
-	f := sh.newFamily(true)
-	defer f.release()
-	near := widened(b.Range, dedup.LongestDelay)
-	lset := func() labels.Labels { return sh.live.labels(b.choice.slot) }
-	var listed []*choice
-	mustLoad := func(c *choice) bool {
-		if c.kin.unlistedUntil >= near.MinT || near.MinT < sh.turnsHoldFrom() {
-			return c.kin.markedUntil >= near.MinT
-		}
-		if len(c.kin.endings) > 0 {
-			listed = append(listed, c)
-		}
-		return false
-	}
-	kin, err := f.findKin(b.choice.kin.key, lset, near, mustLoad)
-	if err != nil {
-		return err
-	}
-	for i := range kin {
-		m := &kin[i]
-		if m.live() {
-			m.choice.kin.forgetEndings()
-		}
-		if !sh.mayHaveEnding(sh.unexpired(m.turns, near.MinT), near, b.best) {
+	for _, w := range joined {
+		changed, news := sh.relistWritten(w)
+		if changed.MinT > changed.MaxT {
 			continue
 		}
-		wrong, err := f.wrongEndings(*m, b)
-		if isLeftToReads(err) {
-			wrong = near
-		} else if err != nil {
+		if n := len(reviews); n == 0 || reviews[n-1].writes[0].choice.kin.list != w.choice.kin.list {
+			reviews = append(reviews, kinReview{news: segment.NoTimes()})
+		}
+		r := &reviews[len(reviews)-1]
+		w.Range = changed
+		r.writes = append(r.writes, w)
+		r.news = hull(r.news, news)
+		r.late = r.late || w.late
+	}
+	for _, r := range reviews {
+		if r.news.MinT <= r.news.MaxT {
+			sh.handovers.forget(r.writes[0].choice.kin.list.key, r.news)
+		}
+	}
+	return reviews
+}
+
+// relistWritten returns the times of the events that a write may have changed, and of those among them that are news to the kin.
+func (sh *Shard) relistWritten(w kinWrite) (changed, news segment.Range) {
+	c := w.choice
+	m := sh.liveMember(c)
+	near := widened(w.Range, dedup.KinReach)
+	near.MinT = max(near.MinT, m.life.MinT)
+	old, wasListed := c.kin.events, sh.listsEvents(c, near)
+	holding := slices.DeleteFunc(slices.Clone(old), func(e dedup.Event) bool { return w.reaches(e) || sh.mayBeginAtFloor(e.T) })
+
+	search := sh.searchKin(true, c.kin.list.key, sh.labelsOf(m))
+	defer search.release()
+	news, err := search.relist(m, near, holding)
+	sh.replicas.work += search.work
+	if err != nil {
+		if !isLeftToReads(err) {
+			sh.err = err
+		}
+		sh.replicas.forgetEvents(c)
+		return near, near
+	}
+	changed = segment.NoTimes()
+	for _, e := range slices.Concat(old, c.kin.events) {
+		if w.reaches(e) {
+			changed = hull(changed, instant(e.T))
+		}
+	}
+	if wasListed {
+		return changed, segment.Range{MinT: max(news.MinT, changed.MinT), MaxT: min(news.MaxT, changed.MaxT)}
+	}
+	if w.late {
+		changed = hull(changed, w.Range)
+	}
+	return changed, changed
+}
+
+// reviewKin follows an entry's choices. It chooses again for the series whose turns no longer show the right stale markers.
+func (sh *Shard) reviewKin(r kinReview) error {
+	first := r.writes[0].choice
+	search := sh.searchKin(true, first.kin.list.key, sh.live.labels(first.slot))
+	defer search.release()
+	review := func(m member, events segment.Range) error {
+		wrong, err := search.wrongTurns(m, widened(events, 2*dedup.LongestDelay), r.late)
+		if err != nil || wrong.MinT > wrong.MaxT {
 			return err
 		}
-		sh.forgetWrong(m, b, wrong)
+		return sh.correctTurns(m, sh.live.at(first.slot).metric, wrong)
 	}
-	return f.reviewListed(listed, b)
-}
-
-// reviewListed is reviewEndings for live series that list theirs. Many in a row mostly have the same.
-func (f *family) reviewListed(listed []*choice, b beginnings) error {
-	var (
-		now ending
-		err error
-	)
-	for _, c := range listed {
-		for i, e := range c.kin.endings {
-			if !b.Overlaps(e.Since, e.Until) {
-				continue
-			}
-			if e.question != now.question {
-				now, err = f.judge(f.sh.live.labels(c.slot), e)
-			}
-			if err != nil && !isLeftToReads(err) {
-				return err
-			}
-			if err == nil && now == e {
-				continue
-			}
-			c.kin.endings[i] = now
-			if err != nil {
-				c.kin.unlistedUntil = c.kin.markedUntil
-			}
-			m := f.sh.liveMember(c)
-			f.sh.forgetWrong(&m, b, segment.Range{MinT: e.Since, MaxT: e.Last})
-		}
-	}
-	return nil
-}
-
-// forgetWrong leaves to reads a range in which some beginnings have made a series' turns wrong. It may be empty.
-func (sh *Shard) forgetWrong(m *member, b beginnings, wrong segment.Range) {
-	if wrong.MinT > wrong.MaxT {
-		return
-	}
-	sh.revision++
-	if m.live() {
-		m.choice.unsettleNear(wrong.MaxT)
-	}
-	sh.leaveToReads(m, sh.live.at(b.choice.slot).metric, wrong)
-}
-
-// mayHaveEnding reports whether turns allow for an Ending in a range that a series can replace, given its best replica.
-func (sh *Shard) mayHaveEnding(turns turn.List, in segment.Range, best turn.Replica) bool {
-	for p := range turns.Within(in.MinT, in.MaxT) {
-		hasStream := p.Replica == turn.Unnamed || p.Replica >= turn.FirstNamed
-		if !hasStream || sh.replicas.names.compare(p.Replica, best) > 0 {
-			return true
-		}
-	}
-	return false
-}
-
-// wrongEndings returns the span of a series' Endings at which some beginnings may have changed what is shown.
-func (f *family) wrongEndings(m member, b beginnings) (segment.Range, error) {
-	wrong := segment.NoTimes()
-	if err := f.loadAlone(m, widened(b.Range, dedup.LongestDelay+dedup.DelayedReach)); err != nil {
-		return wrong, err
-	}
-	for _, e := range f.chooser.Endings(f.streams[0], b.choice.zeroFails) {
-		if !b.Overlaps(e.Since, e.Until) {
+	for _, w := range r.writes {
+		if hull(r.news, w.Range) == r.news {
 			continue
 		}
-		now, err := f.judgeMember(0, e)
-		if err != nil && !isLeftToReads(err) {
-			return wrong, err
+		if err := review(sh.liveMember(w.choice), w.Range); err != nil {
+			return err
 		}
-		if err != nil || !now.isShownBy(f.sh.unexpired(m.turns, e.Since)) {
-			wrong = hull(wrong, segment.Range{MinT: e.Since, MaxT: e.Last})
+	}
+	if r.news.MinT > r.news.MaxT {
+		return nil
+	}
+	kin, err := search.findKin(widened(r.news, dedup.LongestDelay))
+	for i := 0; i < len(kin) && err == nil; i++ {
+		m := kin[i]
+		if m.live() { // Its turns may have changed with another bucket's.
+			m = sh.liveMember(m.choice)
+		}
+		err = review(m, r.news)
+	}
+	return err
+}
+
+// wrongTurns returns the part of a range in which a series' turns may not show its markers. Unless a late sample may have undone
+// a handover, a series that is in none has nothing wrong.
+func (k kinSearch) wrongTurns(m member, in segment.Range, late bool) (segment.Range, error) {
+	in = segment.Range{MinT: max(in.MinT, m.life.MinT), MaxT: min(in.MaxT, withDelayedEnd(m.life).MaxT)}
+	wrong := segment.NoTimes()
+	markers, moves, err := k.markersOf(m, in)
+	if isLeftToReads(err) {
+		return in, nil
+	}
+	if !moves && !late {
+		return wrong, err
+	}
+	turns := k.sh.unexpired(m.turns, in.MinT)
+	for _, marker := range markers {
+		if !showsAsFated(turns.At(marker.T), marker) {
+			wrong = hull(wrong, instant(marker.T))
+		}
+	}
+	for p := range turns.Within(in.MinT, min(in.MaxT, m.shownUntil())) {
+		isKnown := p.MinT == p.MaxT && slices.ContainsFunc(markers, func(marker dedup.Marker) bool { return marker.T == p.MinT })
+		if p.Replica == turn.Unknown || (p.Replica == turn.Ended && !isKnown) {
+			wrong = hull(wrong, segment.Range{MinT: p.MinT, MaxT: p.MaxT})
 		}
 	}
 	return wrong, nil
 }
 
-// isShownBy reports whether a series' turns are known to agree with the succession.
-func (e ending) isShownBy(turns turn.List) bool {
-	atOnce := turn.Ended
-	if e.Since == e.T {
-		atOnce = e.replica
+// showsAsFated reports whether the turn at a marker's time is right.
+func showsAsFated(has turn.Replica, m dedup.Marker) bool {
+	switch {
+	case m.Fate == dedup.Hidden:
+		return has != turn.Ended && (!m.Stored || has != turn.Replica(m.Replica))
+	case m.Stored:
+		return has == turn.Replica(m.Replica)
 	}
-	var shown succession
-	if turns.At(e.Since) == atOnce {
-		shown = succession{replaced: true, at: e.Since}
-	}
-	for p := range turns.Within(e.Since, e.Last) {
-		if p.Replica == turn.Unknown || (p.Replica == turn.Ended && p.MinT != e.at) {
-			return false
+	return has == turn.Ended
+}
+
+// correctTurns chooses again for a series in a range, or leaves that to reads.
+func (sh *Shard) correctTurns(m member, metric uint32, wrong segment.Range) error {
+	if m.live() && m.choice.first().debt == nil && sh.kinWork <= kinWorkPerEntry {
+		f := sh.newFamily(true)
+		defer f.release()
+		m.choice.unsettleNear(wrong.MaxT)
+		affected, err := f.chooseAround(m.choice, wrong)
+		sh.kinWork += f.work
+		if err == nil {
+			sh.reviseTurns(f, m.choice, familyWrites{}, affected)
 		}
-		if p.Replica == turn.Ended && !shown.replaced {
-			shown = succession{replaced: true, at: p.MinT}
+		if !isLeftToReads(err) {
+			return err
 		}
 	}
-	return shown == e.succession
+	if m.live() {
+		m.choice.unsettleNear(wrong.MaxT)
+	}
+	m.life.MaxT = max(m.life.MaxT, wrong.MaxT)
+	sh.leaveToReads(&m, metric, wrong)
+	return nil
 }
 
 // forgetKin drops the turns that a deletion from a time on may have changed in the live kin of some sources' series.
 func (sh *Shard) forgetKin(sources map[uint64]bool, from int64, zones []segment.Range) {
-	from = widened(segment.Range{MinT: from}, dedup.LongestDelay).MinT
+	from = widened(instant(from), dedup.KinReach+dedup.LongestDelay).MinT
 	for slot, c := range sh.replicas.choices {
-		isSeries := c != nil && c.slot == uint32(slot)
-		if isSeries && c.kin.markedUntil >= from && sources[sh.live.at(c.slot).key.Source()] {
+		hasKin := c != nil && c.slot == uint32(slot) && c.kin.list != nil
+		if !hasKin || !sources[sh.live.at(c.slot).key.Source()] {
+			continue
+		}
+		if c.kin.changedUntil >= from || sh.mayBeginAtFloor(from) {
 			sh.forgetTurns(c, zones)
+			sh.reachMovedMarkers(c)
+		}
+	}
+}
+
+// reachMovedMarkers lets the reads of a live series go as far as its turns may show a marker that kin have moved. It tells no reader.
+func (st *state) reachMovedMarkers(c *choice) {
+	isSent := func(s stream) bool { return dedup.RoleOf(st.replicas.names[s.replica].name) == dedup.Sent }
+	newest := st.live.at(c.slot).newest
+	hasEvents := len(c.streams) == 0 || slices.ContainsFunc(c.streams, isSent)
+	if c.kin.list == nil || newest == noSamples || !hasEvents {
+		return
+	}
+	for p := range c.turns.Within(newest, min(c.kin.changedUntil, newest)+dedup.LongestDelay) {
+		if p.Replica == turn.Ended || p.Replica == turn.Unknown {
+			c.newest = max(c.newest, p.MaxT)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -134,9 +135,9 @@ func TestKnownAChangeJustAfterAFaultShowsBothSeriesUntilTheOthersScrape(t *testi
 	}
 }
 
-func TestKnownALabelThatChangesTwiceInAnIntervalShowsTwoSeries(t *testing.T) {
+func TestALabelThatChangesTwiceInAnIntervalShowsOneSeries(t *testing.T) {
 	for _, seen := range [][2]string{{"11133", "11233"}, {"11111", "11211"}, {"11211", "11111"}} {
-		knownbug.Open(t, "pair-label-change-breaks-joins", playScrapes(t, storetest.New(t), byTime(versions("a", 0, seen[0]), versions("b", 7, seen[1]))))
+		require.NoError(t, playScrapes(t, storetest.New(t), byTime(versions("a", 0, seen[0]), versions("b", 7, seen[1]))), seen)
 	}
 }
 
@@ -149,12 +150,39 @@ func TestKnownAChangedLabelWithNoInstanceShowsBothSeries(t *testing.T) {
 }
 
 // The scrapes are a minute apart.
-func TestKnownARestartOverAChangedLabelLeavesAHoleAtLongIntervals(t *testing.T) {
+func TestARestartOverAChangedLabelLeavesNoHoleAtLongIntervals(t *testing.T) {
 	sent := byTime(versions("a", 0, "1111R22"), versions("b", 2, "1111222"))
 	for i := range sent {
 		sent[i].T = 1e9 + 4*(sent[i].T-1e9)
 	}
-	knownbug.Open(t, "pair-label-change-leaves-hole", playScrapes(t, storetest.New(t), sent))
+	require.NoError(t, playScrapes(t, storetest.New(t), sent))
+}
+
+// checkPairsHistory sends all scrapes of a pair, given as to versions, and only then calls checkOneSeries.
+func checkPairsHistory(t *testing.T, preferred, standby string) {
+	sent := byTime(versions("a", 0, preferred), versions("b", 7, standby))
+	for _, perEntry := range []int{1, len(sent)} {
+		sh := storetest.New(t)
+		for samples := range slices.Chunk(sent, perEntry) {
+			sh.Send(storetest.Request{Samples: samples})
+		}
+		require.NoError(t, checkOneSeries(t, sh, sent[0].T, sent[len(sent)-1].T), preferred)
+		require.False(t, sh.LeavesChoiceToReads(), preferred)
+	}
+}
+
+func TestAChangeThatTheStandbySeesDuringAFaultLeavesNoHole(t *testing.T) {
+	old := strings.Repeat("1", 24)
+	for _, preferred := range []string{old + " 222", old + "!222", "1111" + strings.Repeat("R", 21) + "222"} {
+		checkPairsHistory(t, preferred, old+"2222")
+	}
+}
+
+func TestAChangeBesideAReturnOrAFailureLeavesOneSeriesInHistory(t *testing.T) {
+	old := strings.Repeat("1", 24)
+	for _, preferred := range []string{"1111" + strings.Repeat("R", 20) + "2222", old + "1!22"} {
+		checkPairsHistory(t, preferred, old+"2222")
+	}
 }
 
 // A label changes often, and replicas fail and stay away. Samples come in nearly any order, and versions are deleted.
@@ -221,6 +249,44 @@ func (m *pairModel) changingVersions(sc storetest.Scrapes, away string) (sent []
 	return sent
 }
 
+// Several labels of one kin change, at any interval and in histograms too. One replica's samples come late, and the floor may rise.
+func TestHandoversOfSeveralSeriesShowWhatTheFunctionChooses(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		m := newPairModel(t, seed)
+		sc := storetest.Scrapes{Replicas: []string{"a", "b"}, Interval: []int64{3000, 15_000, 60_000, 240_000}[m.rng.IntN(4)], Start: 1e9, Count: 40}
+		var sent []storetest.Sample
+		for part := range 2 {
+			buckets := [][]string{{""}, {""}, {"1", "2"}}[m.rng.IntN(3)]
+			for _, s := range m.changingVersions(sc, "R") {
+				s.T = sc.Start + (s.T-sc.Start)*sc.Interval/15_000
+				for _, le := range buckets {
+					s.Labels = labels.NewBuilder(s.Labels).Set("part", strconv.Itoa(part)).Set("le", le).Labels()
+					sent = append(sent, s)
+				}
+			}
+		}
+		lag := map[string]int64{sc.Replicas[m.rng.IntN(2)]: m.rng.Int64N(2) * m.rng.Int64N(30*sc.Interval)}
+		slices.SortStableFunc(sent, func(a, b storetest.Sample) int { return cmp.Compare(a.T+lag[a.Replica], b.T+lag[b.Replica]) })
+		isExpired := func(s storetest.Sample) bool { return s.T < m.Floor() }
+		for samples := range slices.Chunk(sent, 1+m.rng.IntN(4)) {
+			if samples = slices.DeleteFunc(samples, isExpired); len(samples) == 0 {
+				continue
+			}
+			m.sendAndCheckNews(storetest.Request{Samples: samples})
+			if seed%2 == 1 && m.rng.IntN(10) == 0 {
+				m.Sweep(samples[len(samples)-1].T - (2+m.rng.Int64N(30))*sc.Interval)
+				m.sent = slices.DeleteFunc(m.sent, isExpired)
+				m.choose()
+			}
+			m.disturb(sc)
+			if m.rng.IntN(60) == 0 {
+				m.deleteAVersion(sc)
+			}
+			m.checkReads(sc)
+		}
+	})
+}
+
 // deleteAVersion spares the one that was sent last.
 func (m *pairModel) deleteAVersion(sc storetest.Scrapes) {
 	version := m.sent[m.rng.IntN(len(m.sent))].Labels.Get("version")
@@ -236,23 +302,28 @@ func (m *pairModel) deleteAVersion(sc storetest.Scrapes) {
 	m.choose()
 }
 
-// Each marker has its own time, so each takes a search of the whole kin. Every tenth series is replaced.
-func TestAnEntryLeavesTooManySearchesOfKinToReads(t *testing.T) {
-	m := newPairModel(t, 0)
-	var r storetest.Request
-	add := func(version int64, replica string, at int64, v float64) {
+// endingsOfMany returns a pair's first scrapes of a kin with a marker for each series, at its own time. Every tenth has a successor.
+func endingsOfMany(series int64) (ended, successors []storetest.Sample) {
+	sample := func(version int64, replica string, at int64, v float64) storetest.Sample {
 		lset := labels.FromStrings("__name__", "info", "instance", "0", "version", strconv.FormatInt(version, 10))
-		r.Samples = append(r.Samples, storetest.Sample{Labels: lset, Replica: replica, T: 1e9 + at, V: v})
+		return storetest.Sample{Labels: lset, Replica: replica, T: 1e9 + at, V: v}
 	}
-	for i := range int64(250) {
-		add(i, "a", 0, 1)
-		add(i, "b", 7000, 1)
-		add(i, "a", 15_000+i, staleMarker)
+	for i := range series {
+		ended = append(ended, sample(i, "a", 0, 1), sample(i, "b", 7000, 1), sample(i, "a", 15_000+i, staleMarker))
 		if i%10 == 0 {
-			add(1000+i, "a", 15_000+i, 1)
+			successors = append(successors, sample(series+i, "a", 15_000+i, 1))
 		}
 	}
-	m.sendAndCheckNews(r)
+	return ended, successors
+}
+
+func TestAnEntryLeavesTooManySearchesOfKinToReads(t *testing.T) {
+	m := newPairModel(t, 0)
+	ended, successors := endingsOfMany(4000)
+	m.sent = ended
+	m.Send(storetest.Request{Samples: ended})
+	m.choose()
+	m.sendAndCheckNews(storetest.Request{Samples: successors})
 	require.True(t, m.LeavesChoiceToReads())
 	m.checkReads(storetest.Scrapes{Interval: 15_000, Start: 1e9, Count: 3})
 }

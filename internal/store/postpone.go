@@ -95,7 +95,6 @@ func (sh *Shard) forgetChoice(f *family, w familyWrites) {
 	for i := range f.members {
 		m := &f.members[i]
 		if m.live() && len(w.to(m.choice)) > 0 {
-			m.choice.kin.forgetEndings()
 			sh.findDelayedMarker(m, affected)
 		}
 		sh.leaveToReads(m, sh.live.at(w.list[0].choice.slot).metric, affected)
@@ -104,11 +103,11 @@ func (sh *Shard) forgetChoice(f *family, w familyWrites) {
 
 // leaveToReads makes a series' turns Unknown in a range, and tells readers that all of it may have changed.
 func (sh *Shard) leaveToReads(m *member, metric uint32, in segment.Range) {
-	if !m.life.Overlaps(in.MinT, in.MaxT) {
+	changed := segment.Range{MinT: max(in.MinT, m.life.MinT), MaxT: min(in.MaxT, m.shownUntil())}
+	if changed.MinT > changed.MaxT {
 		return
 	}
 	sh.noteNewTurns(m)
-	changed := segment.Range{MinT: max(in.MinT, m.life.MinT), MaxT: min(in.MaxT, m.life.MaxT)}
 	if !m.live() {
 		sh.tellRetired(m, metric, changed)
 		return

@@ -111,11 +111,12 @@ func (sh *Shard) namedSpan(key segment.Key, c *choice) segment.Range {
 // rechoose ends an entry. It chooses again around the unchosen samples, and tells readers what that has changed.
 func (sh *Shard) rechoose() {
 	list := sh.unchosen
-	if len(list) == 0 && len(sh.beginnings) == 0 {
+	if len(list) == 0 && len(sh.kinWrites) == 0 {
 		return
 	}
 	sh.unchosen = nil
 	sh.revision++
+	reviews := sh.relistKin()
 	slices.SortFunc(list, func(a, b unchosen) int {
 		return cmp.Or(cmp.Compare(a.familySlot(), b.familySlot()), cmp.Compare(a.MinT, b.MinT))
 	})
@@ -129,7 +130,10 @@ func (sh *Shard) rechoose() {
 		sh.err = sh.rechooseFamily(joinWrites(list[:n]))
 		list = list[n:]
 	}
-	sh.reviewKin()
+	for i := 0; i < len(reviews) && sh.err == nil; i++ {
+		sh.err = sh.reviewKin(reviews[i])
+	}
+	sh.kinWork = 0
 }
 
 // rechooseFamily chooses again around some writes, or leaves that to reads.
@@ -140,25 +144,14 @@ func (sh *Shard) rechooseFamily(written familyWrites) error {
 	due.reachLead(sh.replicas.names)
 	f := sh.newFamily(true)
 	defer f.release()
-	around := widened(due.Range, 2*dedup.Reach)
-	if err := f.addLive(c, around.MinT); err != nil {
-		return err
-	}
 	if postponed {
+		if err := f.addLive(c, widened(due.Range, 2*dedup.Reach).MinT); err != nil {
+			return err
+		}
 		sh.forgetChoice(f, written)
 		return sh.err
 	}
-	if err := f.findReplicas(around); err != nil {
-		return err
-	}
-	if f.isTooLarge() {
-		sh.forgetChoice(f, written)
-		return sh.err
-	}
-	affected, err := f.loadAround(due.Range, int64(c.gap))
-	if err == nil {
-		err = f.choose(c.zeroFails, affected.MinT)
-	}
+	affected, err := f.chooseAround(c, due.Range)
 	if isLeftToReads(err) {
 		sh.forgetChoice(f, written)
 		return sh.err
@@ -168,21 +161,41 @@ func (sh *Shard) rechooseFamily(written familyWrites) error {
 	}
 	sh.replicas.work += f.work
 	c.first().charge(due, f.work)
-	sh.reviseTurns(f, written, affected)
+	for i := range f.members {
+		if m := &f.members[i]; m.live() && f.ends[i] > m.life.MaxT { // a delayed marker
+			m.life.MaxT = f.ends[i]
+			sh.live.at(m.choice.slot).setNewest(f.ends[i])
+		}
+	}
+	sh.reviseTurns(f, c, written, affected)
 	return nil
 }
 
-// reviseTurns chooses among what f has loaded, and tells readers what has changed.
-func (sh *Shard) reviseTurns(f *family, written familyWrites, affected segment.Range) {
-	c := written.list[0].choice
+// chooseAround makes f the family of a live series, and chooses wherever samples in a range can have a bearing. It returns those times.
+func (f *family) chooseAround(c *choice, in segment.Range) (affected segment.Range, _ error) {
+	around := widened(in, 2*dedup.Reach)
+	if err := f.addLive(c, around.MinT); err != nil {
+		return affected, err
+	}
+	if err := f.findReplicas(around); err != nil {
+		return affected, err
+	}
+	if f.isTooLarge() {
+		return affected, errTooMuchWork
+	}
+	affected, err := f.loadAround(in, int64(c.gap))
+	if err != nil {
+		return affected, err
+	}
+	return affected, f.choose(c.zeroFails, affected)
+}
+
+// reviseTurns takes in what f has chosen for the family of c, and tells readers what has changed.
+func (sh *Shard) reviseTurns(f *family, c *choice, written familyWrites, affected segment.Range) {
 	for i := range f.members {
 		m := &f.members[i]
 		end := f.lastShown(i, affected)
-		if m.live() && end.last > m.life.MaxT { // a delayed marker
-			m.life.MaxT = end.last
-			sh.live.at(m.choice.slot).setNewest(end.last)
-		}
-		if m.life.MaxT < affected.MinT {
+		if m.life.MaxT < affected.MinT && (!m.live() || m.choice.newest < affected.MinT) {
 			continue
 		}
 		turns := m.revise(affected, f.turnsOf(i), sh.floor)
@@ -193,7 +206,6 @@ func (sh *Shard) reviseTurns(f *family, written familyWrites, affected segment.R
 		if m.live() {
 			m.choice.turns = turns.Trim(maxTurns)
 			m.choice.findLead()
-			m.choice.kin.listEndings(f.endings[i], affected)
 			sh.tellChanges(m.choice, changed, end)
 		} else if changed.MinT <= changed.MaxT {
 			sh.tellRetired(m, sh.live.at(c.slot).metric, changed)

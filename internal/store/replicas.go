@@ -35,7 +35,8 @@ type replicaState struct {
 	names      replicaNames
 	choices    []*choice                       // by the slot of a series or of any of its streams
 	histograms map[segment.Key]*histogramState // by bucketsKey
-	kin        map[uint64]*choice              // the head of each list, by kinKey
+	kin        map[uint64]*kinList             // by kinKey
+	witnesses  map[testimony]int               // counts the events that live series list
 	// outdated is Unknown where the turns of a metric's retired series may no longer hold. It is replaced, never changed.
 	outdated map[uint32]turn.List
 	weight   int64 // of the live streams beyond freeStreams
@@ -233,6 +234,7 @@ func (st *state) readReplicas(r *wire.Reader) {
 		metric := uint32(r.Uvarint())
 		st.replicas.outdated[metric] = turn.Read(r)
 	}
+	var unsettled []*choice
 	for r.Len() > 0 && r.Err() == nil {
 		c := readChoice(r)
 		s := st.live.inSlot(c.slot)
@@ -241,7 +243,10 @@ func (st *state) readReplicas(r *wire.Reader) {
 			return
 		}
 		if c.turns.Last().Replica == turn.Unknown { // as after a change of dedup.Version
-			c.newest = s.newest
+			if !c.settled {
+				unsettled = append(unsettled, c)
+			}
+			c.newest = max(c.newest, s.newest)
 			c.settled = false
 			c.withdrawn = true
 		}
@@ -252,5 +257,8 @@ func (st *state) readReplicas(r *wire.Reader) {
 			r.Failf("the stream in slot %d has no series", slot)
 			return
 		}
+	}
+	for _, c := range unsettled {
+		st.reachMovedMarkers(c)
 	}
 }

@@ -89,9 +89,9 @@ type Shard struct {
 	chosen      chosenParts
 	unchosen    []unchosen
 
-	beginnings   []beginnings
-	replacements replacements
-	kinWork      int // of the entry being applied
+	kinWrites []kinWrite
+	handovers handoverCache
+	kinWork   int // of the entry being applied
 
 	returned []uint32 // the slots that the entry being applied is the first to write since they came back
 }

@@ -324,7 +324,7 @@ func (sh *Shard) choosePart(m member, lset labels.Labels, in segment.Range, revi
 		return nil, err
 	}
 	f.kinLabels = lset
-	if err := f.choose(dedup.ZeroFails(lset.Get(segment.NameLabel)), around.MinT); err != nil {
+	if err := f.choose(dedup.ZeroFails(lset.Get(segment.NameLabel)), in); err != nil {
 		return nil, err
 	}
 	var own turn.List

@@ -1,6 +1,6 @@
 # A pair shows neither series if the standby sees a label change during the other's fault
 
-**Found by** the model that tested [the fix for restarts](pair-label-change-leaves-hole.md). It is open, and 0.4.0 gives the same answers.
+**Found by** the model that tested [the fix for restarts](pair-label-change-leaves-hole.md). 0.4.0 gives the same answers.
 
 **To repeat it.** Write `info{job="j",instance="i",version="1"}` every 15 s, as replica a from 0 s and as b from 7 s. At 367 s, b sends its stale marker and begins `version="2"`. a has that from 375 s.
 Once all is written, ask for `count(info)` at each second.
@@ -16,6 +16,6 @@ Every scrape of b has succeeded, so its samples should fill the hole. It stays i
 
 **Cause**, inferred from the code. b's first sample of the new series yields to a's. `dedup.Replaces` puts the old series' end off until then only if b's marker is waiting for a. Here a marker shows at its own time, since a has ended the series too, or has long been silent.
 
-**Fix.** None was tried.
+**Fix.** [One rule for handovers](../pair-handovers.md), which has the cost.
 
-**Test.** `TestKnownAChangeThatTheStandbySeesDuringAFaultLeavesAHole`.
+**Test.** `TestAChangeThatTheStandbySeesDuringAFaultLeavesNoHole`.

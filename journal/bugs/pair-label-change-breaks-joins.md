@@ -42,9 +42,10 @@ a series that one of them replaces is blank until the other's next scrape.
 
 **Tests.** `TestAChangedLabelNeverShowsBothSeries` and `TestAValueThatOnlyTheStandbySawIsNotShownBesideTheNext` fail without the fix. `TestSeriesThatReplaceEachOtherShowWhatTheFunctionChooses` is the model.
 
+**Replaced** by [one rule for handovers](../pair-handovers.md). That also mends a value which lasts less than an interval: `TestALabelThatChangesTwiceInAnIntervalShowsOneSeries`.
+
 **Still open.**
 
 | case | why | test |
 |---|---|---|
-| A value lasts less than an interval, so only one replica sees it. Two series show until that replica's next scrape, or for good if the old value returns. | At first these are the samples of a series that only one replica has. In the second case the other replica's successes refute the marker, as promised. Mending that would make every refuted marker ask its kin, which has not been tried. | `TestKnownALabelThatChangesTwiceInAnIntervalShowsTwoSeries` |
 | The two series are on different shards: they have neither `instance` nor `pod`, or a widening or the layout of 0.3.0 divides their source by all labels. | A shard's summaries and cached turns hear only of its own log. No choice across shards has been tried. | `TestKnownAChangedLabelWithNoInstanceShowsBothSeries` |

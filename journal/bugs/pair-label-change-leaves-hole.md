@@ -13,7 +13,7 @@ And a read searched both a kin series in memory and its outdated listing in a fi
 
 **Cost.** Not measured. A new series walks the kin that changed in the last 260 s, and a search stops early only at a successor that shows at once.
 
-**Still open.** A waiting marker is due an interval and 15 s after the silent replica's last sample. At intervals over 15 s that can be before the better replica's beginning, and the hole between them remains, as in 0.4.0: 45 s at an interval of a minute.
-The marker cannot be put off, since its time decides when the series retires, and 0.4.0 must agree on that. Showing b's first sample instead needs the new series to ask its kin for waiting markers, and every marker to review beginnings. There was no time to try that.
+**What that left.** A waiting marker is due an interval and 15 s after the silent replica's last sample. At intervals over 15 s that can be before the better replica's beginning, and the hole between them remains, as in 0.4.0: 45 s at an interval of a minute.
+The marker cannot be put off, since its time decides when the series retires, and 0.4.0 must agree on that. Showing b's first sample instead needs the new series to ask its kin for waiting markers, and every marker to review beginnings. [The rule for handovers](../pair-handovers.md) puts the marker off after all.
 
-**Tests.** The restarts in `TestAChangedLabelNeverShowsBothSeries`, `TestSeriesThatReplaceEachOtherOverRestartsShowWhatTheFunctionChooses`, `TestKnownARestartOverAChangedLabelLeavesAHoleAtLongIntervals`.
+**Tests.** The restarts in `TestAChangedLabelNeverShowsBothSeries`, `TestSeriesThatReplaceEachOtherOverRestartsShowWhatTheFunctionChooses`, `TestARestartOverAChangedLabelLeavesNoHoleAtLongIntervals`.

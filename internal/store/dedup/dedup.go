@@ -8,9 +8,10 @@
 //     the whole (histogram.go).
 //   - A sample yields to a stream that has missed no scrape there, or beside which it would count a scrape twice or
 //     make a counter fall (yield.go). A gap that the stream's jitter explains is no missed scrape (pace.go).
-//   - A series that another has replaced, as when a label changes, is not shown beside that one (kin.go).
 //
 // The stale markers that Tidemark guesses have streams of their own, and are added last (guess.go).
+//
+// Where a label changes, the caller then moves the markers of the old series and the new, so that one shows at a time (kin.go).
 //
 // For example, with scrapes every 15 s, where a misses two:
 //
@@ -20,7 +21,7 @@
 //
 // The store's caches rely on these properties, which properties_test.go checks on random input:
 //
-//  0. If only one rank has samples, all are shown, unless one has been replaced.
+//  0. If only one rank has samples, all are shown.
 //  1. Whether a sample at t is shown depends only on the samples of the family and its kin in [t-Reach, t+Reach], and
 //     mostly on far fewer: see Affected (window.go).
 //  2. Most appends to a settled family have a known effect: see Lead (lead.go).
@@ -36,7 +37,7 @@ import (
 // Times and durations are in milliseconds.
 const (
 	// Version rises with every change to what is shown.
-	Version = 12
+	Version = 13
 	// Settled is how many gaps on each side of a sample tell its interval. So that many Steady ones settle what came before.
 	Settled = 10
 
@@ -53,13 +54,14 @@ type Stream struct {
 	T    []int64
 	V    []float64
 	Role Role
+	// Replica is the same in all series, unlike a rank. It is 0 for a sender with no name. Only Events need it.
+	Replica uint32
 }
 
 // Run says that samples [From, To) of the stream with rank Stream are shown.
 type Run struct {
 	Stream, From, To int
-	// Delay is 0, unless the run is one stale marker that is shown so long after its time. No stream has a sample there.
-	// A marker with a negative Delay is shown in place of the value before it.
+	// Delay is 0, unless the run is one stale marker, which is shown so long after sample From in place of that.
 	Delay int64
 }
 
@@ -85,9 +87,6 @@ func ZeroFails(metric string) bool { return slices.Contains(ZeroFailing(), tenan
 
 // Chooser holds the memory that Choose reuses. The zero value is ready. It is not safe for concurrent use.
 type Chooser struct {
-	// Replaced, if set, reports whether any kin of the family's series i Replaces it at an Ending, and when the first does.
-	Replaced func(i int, e Ending) (at int64, ok bool)
-
 	family  []series
 	runs    [][]Run
 	from    int64     // the runs say nothing of earlier times
@@ -120,7 +119,6 @@ func (c *Chooser) ChooseFrom(family [][]Stream, zeroFails bool, from int64) [][]
 			c.markShown(s, rank, from)
 		}
 		c.runs[i] = s.insertDelayed(c.appendRuns(c.runs[i][:0], s), from)
-		c.runs[i] = c.endReplaced(c.runs[i], i, family[i])
 		c.runs[i] = insertGuesses(c.runs[i], family[i], from)
 	}
 	return c.runs

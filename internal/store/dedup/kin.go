@@ -1,6 +1,8 @@
 package dedup
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/prometheus/common/model"
@@ -8,15 +10,15 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 )
 
-// When a label changes, one scrape ends a series and begins another. The old series alone cannot tell that from a failed scrape, so
-// the Chooser asks its caller about the series' kin. Three things then keep the old series from showing beside the new one:
+// When a label changes, one scrape ends a series and begins another of its kin. That scrape is a handover. Choose sees one series at
+// a time, so it may take the old one from one replica and the new one from another. The stale markers of the series in a handover are
+// therefore moved, so that the replica whose value was shown last answers for which of them exist:
 //
-//   - A stale marker that is waiting for another replica is also shown where the new series is first shown.
-//   - A series that lasted for one scrape of a standby, between two of a better replica, has a stale marker in place of its sample.
-//   - If a better replica begins the new series with no marker, as after a failed scrape, the standby's marker is shown there too.
-
-// KinReach is how long before a value an earlier one keeps it from being a beginning.
-const KinReach = sampleReach
+//   - Never both. A series ends where a rival is shown. That is a value from a replica that lacks the series, of kin that
+//     the series' last shown scrape lacked.
+//   - Never neither. A series that is handed over lasts until a successor is shown.
+//
+// Kin bear on no value, so they change no function over a range.
 
 // KinLabels lists the labels that a series shares with its kin. Placement keeps kin on one shard, unless it divides a source by all labels.
 func KinLabels() []string {
@@ -31,150 +33,215 @@ func KinOf(lset labels.Labels) (kin labels.Labels, ok bool) {
 	return labels.NewBuilder(lset).Keep(KinLabels()...).Labels(), true
 }
 
-// An Ending is a replica's stale marker at T. What is shown in [Since, Last] depends on whether a series of the kin Replaces it.
-// Since is T if the marker is waiting. Otherwise that range is the gap before the marker, or the time of the only value before it.
-type Ending struct {
-	Rank           int
-	Since, T, Last int64
-	// Until is the last time at which a beginning bears on the Ending. It is at most LongestDelay after Since.
-	Until int64
+// Handovers is those of one kin, ascending in time.
+type Handovers []*handover
+
+type handover struct {
+	Scrape
+	// The successors take over from first to last. If none does, first is above last.
+	first, last int64
+	// sightings has one for each scrape. It lists the scrapes that had all of the series which are sighted in that one.
+	sightings []sighting
 }
 
-// Replaces reports whether a series begins in the scrape of an Ending, and when it takes the old one's place.
-// Unless the marker is waiting, a better replica must have begun the series after Since too.
-// streams has only named replicas, and e.Rank is an index into it.
-func Replaces(streams []Stream, e Ending) (at int64, ok bool) {
-	if _, begins := streams[e.Rank].beginningIn(span{e.T, e.T}); !begins {
-		return 0, false
-	}
-	isWaiting := e.Since == e.T
-	for _, better := range streams[:e.Rank] {
-		began, begins := better.beginningIn(span{e.Since + 1, e.Until})
-		if begins && isWaiting { // The sample at T yields to this one.
-			return began, began <= e.Last
-		}
-		if begins {
-			return min(began, e.Last), true
+// FindHandovers takes the Events of all of a kin in some range.
+func FindHandovers(events []Event) Handovers {
+	ending := map[Scrape]*handover{}
+	for _, e := range events {
+		if !e.Begins {
+			ending[e.Scrape] = nil
 		}
 	}
-	return e.Since, isWaiting
-}
-
-func (s Stream) beginningIn(times span) (t int64, found bool) {
-	i, _ := slices.BinarySearch(s.T, times.from)
-	for ; i < len(s.T) && s.T[i] <= times.to; i++ {
-		if s.begins(i) {
-			return s.T[i], true
+	var found Handovers
+	for _, e := range events {
+		if h, ends := ending[e.Scrape]; e.Begins && ends && h == nil {
+			ending[e.Scrape] = &handover{Scrape: e.Scrape, first: math.MaxInt64, last: math.MinInt64}
+			found = append(found, ending[e.Scrape])
 		}
 	}
-	return 0, false
-}
-
-// begins reports whether sample i is a value that does not follow another within KinReach.
-func (s Stream) begins(i int) bool {
-	if value.IsStaleNaN(s.V[i]) {
-		return false
+	for _, e := range events {
+		if h := ending[e.Scrape]; h != nil {
+			h.add(e)
+		}
 	}
-	return i == 0 || value.IsStaleNaN(s.V[i-1]) || s.T[i]-s.T[i-1] > KinReach
+	slices.SortFunc(found, func(a, b *handover) int { return cmp.Compare(a.T, b.T) })
+	return found
 }
 
-// Endings returns all that Choose may ask Replaced about a series. Each depends only on the samples within DelayedReach.
-func (c *Chooser) Endings(streams []Stream, zeroFails bool) []Ending {
-	c.load([][]Stream{streams}, zeroFails)
-	return c.family[0].endings(allTimes().from)
+func (h *handover) add(e Event) {
+	if e.takeover < math.MaxInt64 {
+		h.first = min(h.first, e.takeover)
+		h.last = max(h.last, e.takeover)
+	}
+	for _, s := range e.sightings {
+		i := slices.IndexFunc(h.sightings, func(known sighting) bool { return known.Scrape == s.Scrape })
+		if i < 0 {
+			h.sightings = append(h.sightings, sighting{Scrape: s.Scrape, had: slices.Clone(s.had)})
+			continue
+		}
+		h.sightings[i].had = slices.DeleteFunc(h.sightings[i].had, func(sc Scrape) bool { return !slices.Contains(s.had, sc) })
+	}
 }
 
-// endings returns those whose Last is from a time on.
-func (s series) endings(from int64) (list []Ending) {
-	for rank := range s {
-		own := &s[rank]
-		for _, i := range own.markers {
-			if own.T[i] < from {
-				continue
+func (hs Handovers) within(times span) Handovers {
+	byTime := func(h *handover, t int64) int { return cmp.Compare(h.T, t) }
+	from, _ := slices.BinarySearchFunc(hs, times.from, byTime)
+	to, _ := slices.BinarySearchFunc(hs, times.to+1, byTime)
+	return hs[from:to]
+}
+
+// Include reports whether an Event is in one of the handovers.
+func (hs Handovers) Include(e Event) bool { return hs.of(e) != nil }
+
+func (hs Handovers) of(e Event) *handover {
+	for _, h := range hs.within(span{e.T, e.T}) {
+		if h.Scrape == e.Scrape {
+			return h
+		}
+	}
+	return nil
+}
+
+// A Fate is what kin do to a stale marker. Of two for one time, the later in this list holds.
+type Fate uint8
+
+const (
+	// Kept is a marker that Choose shows.
+	Kept Fate = iota
+	// Hidden is one that would end the series too early.
+	Hidden
+	// Added is one that stands for no stored sample. It is left out if a value is shown at its time.
+	Added
+)
+
+// A Marker is a stale marker near a handover.
+type Marker struct {
+	Scrape
+	Fate Fate
+	// Stored says that the replica's stream has it at that time.
+	Stored bool
+}
+
+// AppendMarkers appends those of a series around one of its Events, unless that is in no handover. They lie within e.Near of it.
+// hs must be complete that far.
+func (hs Handovers) AppendMarkers(dst []Marker, e Event) []Marker {
+	own := hs.of(e)
+	if own == nil {
+		return dst
+	}
+	near := hs.within(spanAround(e.T, e.Near()))
+	takeover := own.first
+	early := e.tooEarlyFor(own)
+	var (
+		last   Scrape // of the last value that is shown
+		isLive bool
+	)
+	endBefore := func(limit int64) {
+		if !isLive {
+			return
+		}
+		if t := near.firstRival(e, last); t < min(limit, e.T+e.Near()+1) {
+			dst = append(dst, Marker{Scrape: Scrape{T: t}, Fate: Added})
+		}
+	}
+	for _, s := range e.samples {
+		switch {
+		case s.isMarker && early.from <= s.T && s.T <= early.to: // Samples beyond the Event's reach may make Choose show any of them.
+			endBefore(takeover)
+			dst = append(dst, Marker{s.Scrape, Hidden, !s.delayed}, Marker{Scrape: Scrape{T: takeover}, Fate: Added})
+			isLive = false
+		case !s.shown:
+		case !s.isMarker:
+			endBefore(s.T)
+			last = s.Scrape
+			isLive = true
+		default:
+			endBefore(s.T)
+			dst = append(dst, Marker{s.Scrape, Kept, !s.delayed})
+			isLive = false
+		}
+	}
+	endBefore(math.MaxInt64)
+	return dst
+}
+
+// tooEarlyFor returns the times at which a marker would end the series before a successor is shown. If only some are shown at
+// a marker's time, it is moved to that same time. The store can then tell that deleting those would change it.
+func (e Event) tooEarlyFor(h *handover) span {
+	early := span{math.MaxInt64, min(h.first, h.last-1)}
+	if e.Begins || h.first > e.T+e.Near() {
+		return early
+	}
+	for _, s := range e.samples {
+		if s.shown && !s.isMarker && s.T <= h.first {
+			early.from = s.T + 1
+		}
+	}
+	early.from = max(early.from, e.T-e.gap+1, h.first-2*e.interval())
+	return early
+}
+
+// firstRival returns when a rival is first shown after a scrape of the Event's series, or else math.MaxInt64.
+func (hs Handovers) firstRival(e Event, last Scrape) int64 {
+	first := int64(math.MaxInt64)
+	for _, h := range hs {
+		for _, s := range h.sightings {
+			isEarlier := last.T < s.T && s.T < first
+			if isEarlier && !slices.Contains(s.had, last) && e.isLackedBy(s.Scrape) {
+				first = s.T
 			}
-			isBrief := s.isBrief(rank, i-1)
-			switch {
-			case isBrief && own.T[i-1] >= from:
-				list = append(list, Ending{Rank: rank, Since: own.T[i-1], T: own.T[i], Last: own.T[i-1], Until: own.T[i]})
-			case !isBrief && own.T[i] > from && s.endsAlone(rank, i):
-				list = append(list, Ending{Rank: rank, Since: own.T[i-1] + 1, T: own.T[i], Last: own.T[i] - 1, Until: own.T[i]})
-			}
 		}
 	}
-	for _, delayed := range s.insertDelayed(nil, from) {
-		t := s[delayed.Stream].T[delayed.From]
-		due := t + delayed.Delay
-		waiting := span{due - LongestDelay, t}
-		for rank := range s { // With three replicas, an earlier marker may be waiting too.
-			own := &s[rank]
-			i := own.after(t) - 1
-			if !own.is(i, marker, waiting) || s.hasValueIn(span{own.T[i], t}) {
-				continue
-			}
-			until := own.T[i] + min(own.interval(i, s.windowOf(rank, i)), LongestDelay)
-			if last := min(until, due-1); last >= from {
-				list = append(list, Ending{Rank: rank, Since: own.T[i], T: own.T[i], Last: last, Until: until})
-			}
-		}
-	}
-	return list
+	return first
 }
 
-// isBrief reports whether sample i, which a stale marker follows, is the only value of an appearance that no better stream has.
-// No other stream may have the series on both sides of it.
-func (s series) isBrief(rank, i int) bool {
-	own := &s[rank]
-	if i < 0 || !own.begins(i) || own.gapBefore(i+1) > LongestDelay {
-		return false
-	}
-	window := s.windowOf(rank, i).within(spanAround(own.T[i], sampleReach))
-	for k := range s {
-		other := &s[k]
-		next := other.after(own.T[i])
-		if k < rank && (other.isValue(next-1, window) || other.isValue(next, span{own.T[i], own.T[i+1]})) {
-			return false
+// isLackedBy reports whether a scrape lacks the Event's series. If its replica has had that and sent no marker, the sample may be
+// in a later request. So that counts only if the Event is another replica's word that the series has ended.
+func (e Event) isLackedBy(sc Scrape) bool {
+	for _, s := range slices.Backward(e.samples) {
+		if s.Replica != sc.Replica || s.T > sc.T || s.delayed {
+			continue
 		}
-		if other.isValue(next-1, window) && other.isValue(next, window) {
-			return false
-		}
+		isEndedByOther := !e.Begins && e.Replica != sc.Replica
+		return s.isMarker || (s.T < sc.T && isEndedByOther)
 	}
-	return true
+	return e.Replica != sc.Replica
 }
 
-// endsAlone reports whether the stale marker i follows a value, and the better streams have had the series only before that.
-func (s series) endsAlone(rank, i int) bool {
-	own := &s[rank]
-	recent := span{own.T[i] - LongestDelay, own.T[i]}.within(s.windowOf(rank, i))
-	if !own.isValue(i-1, recent) || own.gapBefore(i) == 1 {
-		return false
-	}
-	last := s[:rank].clock(recent)
-	return recent.from <= last && last <= own.T[i-1]
+// SortMarkers leaves one for each time.
+func SortMarkers(markers []Marker) []Marker {
+	slices.SortStableFunc(markers, func(a, b Marker) int { return cmp.Or(cmp.Compare(a.T, b.T), cmp.Compare(b.Fate, a.Fate)) })
+	return slices.CompactFunc(markers, func(a, b Marker) bool { return a.T == b.T })
 }
 
-func (tr *track) isValue(i int, window span) bool { return tr.has(i, window) && tr.kinds[i] != marker }
-
-func (s series) hasValueIn(times span) bool {
-	for rank := range s {
-		for i := s[rank].after(times.from - 1); s[rank].has(i, times); i++ {
-			if s[rank].kinds[i] != marker {
-				return true
-			}
+// MoveMarkers changes the runs that Choose has returned for a series.
+func MoveMarkers(runs []Run, streams []Stream, sorted []Marker) []Run {
+	for _, m := range sorted {
+		if m.Fate != Kept {
+			runs = removeMarker(runs, streams, m.T)
 		}
-	}
-	return false
-}
-
-// endReplaced gives series i a stale marker wherever one of its Endings has been replaced.
-func (c *Chooser) endReplaced(runs []Run, i int, streams []Stream) []Run {
-	if c.Replaced == nil {
-		return runs
-	}
-	for _, e := range c.family[i].endings(c.from) {
-		if t, replaced := c.Replaced(i, e); replaced && t >= c.from {
-			at := c.family[i][e.Rank].after(e.T) - 1
-			runs = insertMarker(runs, streams, Run{Stream: e.Rank, From: at, To: at + 1, Delay: t - e.T}, true)
+		if m.Fate != Added {
+			continue
+		}
+		if rank := slices.IndexFunc(streams, func(s Stream) bool { return len(s.T) > 0 && s.T[0] < m.T }); rank >= 0 {
+			runs = insertMarker(runs, streams, Run{Stream: rank, To: 1, Delay: m.T - streams[rank].T[0]}, false)
 		}
 	}
 	return runs
+}
+
+// removeMarker takes out the sample that is shown at t, unless it is a value.
+func removeMarker(runs []Run, streams []Stream, t int64) []Run {
+	at, _ := slices.BinarySearchFunc(runs, t, func(r Run, t int64) int { return cmp.Compare(streams[r.Stream].T[r.To-1]+r.Delay, t) })
+	if at == len(runs) {
+		return runs
+	}
+	before, after := runs[at], runs[at]
+	earlier, found := slices.BinarySearch(streams[before.Stream].T[before.From:before.To], t-before.Delay)
+	before.To = before.From + earlier
+	after.From = before.To + 1
+	if !found || (before.Delay == 0 && !value.IsStaleNaN(streams[before.Stream].V[before.To])) {
+		return runs
+	}
+	return slices.Replace(runs, at, at+1, slices.DeleteFunc([]Run{before, after}, func(r Run) bool { return r.From == r.To })...)
 }

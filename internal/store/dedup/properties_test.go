@@ -17,12 +17,12 @@ type hostile struct {
 	zeroFails bool
 	every     int64
 	uneven    bool // scribble gives most gaps much jitter
-	replaces  bool // other series replace many of its Endings
+	replaces  bool // its series are kin, and move each other's markers
 }
 
 const unevenSeed, replacedSeed = 1 << 63, 1 << 62
 
-// evenAndUnevenSeeds adds to seeds a quarter as many that are uneven, and as many with Endings that are replaced.
+// evenAndUnevenSeeds adds to seeds a quarter as many that are uneven, and as many whose series replace each other.
 func evenAndUnevenSeeds(yield func(uint64) bool) {
 	for seed := range seeds {
 		if !yield(seed) || (seed%4 == 0 && !yield(seed|unevenSeed)) {
@@ -85,14 +85,13 @@ type pick struct {
 // shown returns the picks of each series within a span, and requires that they ascend strictly.
 func (h *hostile) shown(t *testing.T, family [][]Stream, within span) [][]pick {
 	picks := make([][]pick, len(family))
-	c := Chooser{Replaced: func(_ int, e Ending) (int64, bool) {
-		at := e.Since
-		if e.T%3 == 0 {
-			at = (e.Since + e.Last) / 2
-		}
-		return at, h.replaces && (e.Since+e.T)%7 < 4
-	}}
+	var c Chooser
+	markers := make([][]Marker, len(family))
+	if h.replaces {
+		markers = markersOfKin(family, h.zeroFails)
+	}
 	for i, runs := range c.Choose(family, h.zeroFails) {
+		runs = MoveMarkers(runs, family[i], markers[i])
 		last := int64(-never)
 		for _, run := range runs {
 			for _, at := range family[i][run.Stream].T[run.From:run.To] {
@@ -287,6 +286,7 @@ func TestAStandbysAppendLeavesASettledHistogramAlone(t *testing.T) {
 // appendToSettled draws a family. If that is settled, it checks what a dozen appends change.
 func appendToSettled(t *testing.T, seed uint64, uneven bool) (settled bool, _ error) {
 	h := newHostile(seed)
+	h.replaces = false // Lead says nothing of kin. The store looks for Events near every append.
 	h.settle(h.IntN(2), uneven)
 	var c Chooser
 	c.Choose(h.family, h.zeroFails)

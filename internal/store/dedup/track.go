@@ -112,6 +112,8 @@ func (tr *track) has(i int, window span) bool {
 // is reports whether sample i exists, lies in the window and is of that kind.
 func (tr *track) is(i int, k kind, window span) bool { return tr.has(i, window) && tr.kinds[i] == k }
 
+func (tr *track) isValue(i int, window span) bool { return tr.has(i, window) && tr.kinds[i] != marker }
+
 func (tr *track) gapBefore(i int) int64 { return tr.T[i] - tr.T[i-1] }
 
 // newestGap returns 0 if there is none.

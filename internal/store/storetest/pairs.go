@@ -189,17 +189,18 @@ func Shown(samples []Sample) map[string][]Sample {
 		named[s.Replica] = true
 	}
 	replicas := slices.Sorted(maps.Keys(named))
-	kin := map[string][][]dedup.Stream{}
+	events := map[string][]dedup.Event{}
 	for _, family := range families {
 		for _, series := range family {
 			streams, lset := streamsOf(series, replicas)
-			if replicas[0] == "" {
-				streams[0] = dedup.Stream{}
-			}
 			if shared, ok := dedup.KinOf(lset); ok {
-				kin[shared.String()] = append(kin[shared.String()], streams)
+				events[shared.String()] = append(events[shared.String()], eventsOf(streams, lset)...)
 			}
 		}
+	}
+	kin := map[string]dedup.Handovers{}
+	for shared, list := range events {
+		kin[shared] = dedup.FindHandovers(list)
 	}
 	shown := map[string][]Sample{}
 	for _, family := range families {
@@ -208,14 +209,21 @@ func Shown(samples []Sample) map[string][]Sample {
 	return shown
 }
 
+func eventsOf(streams []dedup.Stream, lset labels.Labels) []dedup.Event {
+	return new(dedup.Chooser).Events(streams, dedup.ZeroFails(lset.Get("__name__")), math.MinInt64, math.MaxInt64, nil)
+}
+
 // streamsOf sorts each replica's samples of a series, and drops repeats.
 func streamsOf(series map[string][]Sample, replicas []string) (streams []dedup.Stream, lset labels.Labels) {
-	for _, replica := range replicas {
+	for rank, replica := range replicas {
 		list := series[replica]
 		slices.SortFunc(list, func(a, b Sample) int { return cmp.Compare(a.T, b.T) })
 		list = slices.CompactFunc(list, func(a, b Sample) bool { return a.T == b.T })
 		series[replica] = list
 		stream := dedup.Stream{Role: dedup.RoleOf(replica)}
+		if replica != "" {
+			stream.Replica = uint32(rank + 1)
+		}
 		for _, s := range list {
 			stream.T = append(stream.T, s.T)
 			stream.V = append(stream.V, s.V)
@@ -226,7 +234,7 @@ func streamsOf(series map[string][]Sample, replicas []string) (streams []dedup.S
 	return streams, lset
 }
 
-func chooseFamily(shown map[string][]Sample, family map[string]map[string][]Sample, replicas []string, kin map[string][][]dedup.Stream) {
+func chooseFamily(shown map[string][]Sample, family map[string]map[string][]Sample, replicas []string, kin map[string]dedup.Handovers) {
 	names := slices.Sorted(maps.Keys(family))
 	streams := make([][]dedup.Stream, len(names))
 	var lset labels.Labels
@@ -234,18 +242,18 @@ func chooseFamily(shown map[string][]Sample, family map[string]map[string][]Samp
 		streams[i], lset = streamsOf(family[name], replicas)
 	}
 	shared, _ := dedup.KinOf(lset)
-	chooser := dedup.Chooser{Replaced: func(_ int, e dedup.Ending) (first int64, replaced bool) {
-		for _, other := range kin[shared.String()] {
-			if at, ok := dedup.Replaces(other, e); ok && (!replaced || at < first) {
-				first, replaced = at, true
+	for i, runs := range new(dedup.Chooser).Choose(streams, dedup.ZeroFails(lset.Get("__name__"))) {
+		var markers []dedup.Marker
+		if handovers := kin[shared.String()]; len(handovers) > 0 {
+			for _, e := range eventsOf(streams[i], lset) {
+				markers = handovers.AppendMarkers(markers, e)
 			}
 		}
-		return first, replaced
-	}}
-	for i, runs := range chooser.Choose(streams, dedup.ZeroFails(lset.Get("__name__"))) {
-		for _, run := range runs {
+		for _, run := range dedup.MoveMarkers(runs, streams[i], dedup.SortMarkers(markers)) {
 			for _, s := range family[names[i]][replicas[run.Stream]][run.From:run.To] {
-				s.T += run.Delay
+				if run.Delay != 0 {
+					s = Sample{Labels: s.Labels, Replica: s.Replica, T: s.T + run.Delay, V: math.Float64frombits(value.StaleNaN)}
+				}
 				shown[names[i]] = append(shown[names[i]], s)
 			}
 		}

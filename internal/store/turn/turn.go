@@ -132,11 +132,12 @@ func (l List) Forget(mask List) List {
 }
 
 // ForgetEnds returns l with Unknown for Ended. Any other turn shows nothing once its samples are deleted, but that one would.
-// So it does for the time in which the marker was waiting, since what is shown there depends on other series.
+// So it does for the times to which other series can have the marker moved.
 func (l List) ForgetEnds() List {
+	const near = 2 * dedup.LongestDelay
 	for p := range l.Within(math.MinInt64, math.MaxInt64) {
 		if p.Replica == Ended {
-			l = l.Replace(max(p.MinT, math.MinInt64+dedup.LongestDelay)-dedup.LongestDelay, p.MaxT, Always(Unknown))
+			l = l.Replace(max(p.MinT, math.MinInt64+near)-near, min(p.MaxT, math.MaxInt64-near)+near, Always(Unknown))
 		}
 	}
 	return l

@@ -1,0 +1,219 @@
+package dedup
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/prometheus/model/value"
+)
+
+const (
+	// KinReach is how far from an Event a sample of its series can bear on it.
+	KinReach = sampleReach
+	// These bound the work for an Event: the streams around it, and each one's samples on a side.
+	mostEventStreams, mostEventSamples = 32, 40
+)
+
+// A Scrape is one replica's samples of a kin at one time.
+type Scrape struct {
+	Replica uint32
+	T       int64
+}
+
+// An Event is a sample with which a named replica begins or ends a series, and what Choose shows of the samples around it. It is immutable.
+type Event struct {
+	Scrape
+	Begins bool
+	// Digest is equal for Events that tell their kin the same.
+	Digest uint64
+
+	gap       int64 // to the replica's last value, or from its first to the next sample
+	samples   []nearSample
+	sightings []sighting
+	// takeover is when a series that Begins is first shown, or math.MaxInt64. It is KinReach earlier if that was over an interval ago.
+	takeover int64
+}
+
+type nearSample struct {
+	Scrape
+	isMarker, shown, delayed bool
+}
+
+// A sighting is one of the last two values that are shown before an Event, or of the first two from it on.
+type sighting struct {
+	Scrape
+	had []Scrape // the earlier scrapes near the Event that had the series
+}
+
+// Reach returns how far from the Event a sample that is appended to any stream can change it.
+func (e Event) Reach() int64 { return min(5*e.gap+2*(batchDelay+longestScrape), KinReach) }
+
+// Near returns how far from the Event its Markers and sightings can lie.
+func (e Event) Near() int64 { return min(e.Reach()/2, LongestDelay) }
+
+// interval returns the Event's gap, or the typical one around it if that is shorter.
+func (e Event) interval() int64 {
+	gaps := []int64{e.gap}
+	last := map[uint32]int64{}
+	for _, s := range e.samples {
+		if s.delayed {
+			continue
+		}
+		if t, ok := last[s.Replica]; ok {
+			gaps = append(gaps, s.T-t)
+		}
+		last[s.Replica] = s.T
+	}
+	return min(e.gap, typicalGap(gaps))
+}
+
+// Events returns those of a series in [from, to], ascending in time. It takes over any that are among some which still hold.
+func (c *Chooser) Events(streams []Stream, zeroFails bool, from, to int64, holding []Event) (events []Event) {
+	for _, s := range streams {
+		if !s.HasEvents() {
+			continue
+		}
+		first, _ := slices.BinarySearch(s.T, from)
+		for i := first; i < len(s.T) && s.T[i] <= to; i++ {
+			e, ok := s.eventAt(i)
+			if !ok {
+				continue
+			}
+			if k, holds := slices.BinarySearchFunc(holding, e, compareEvents); holds {
+				events = append(events, holding[k])
+			} else if c.describe(&e, streams, zeroFails) {
+				events = append(events, e)
+			}
+		}
+	}
+	slices.SortFunc(events, compareEvents)
+	return events
+}
+
+// HasEvents reports whether the stream is a named replica's.
+func (s Stream) HasEvents() bool { return s.Role == Sent && s.Replica != 0 }
+
+func compareEvents(a, b Event) int {
+	return cmp.Or(cmp.Compare(a.T, b.T), cmp.Compare(a.Replica, b.Replica))
+}
+
+// eventAt reports whether sample i is a stale marker that follows a value within KinReach, or a value that follows none.
+func (s Stream) eventAt(i int) (e Event, ok bool) {
+	followsValue := i > 0 && !value.IsStaleNaN(s.V[i-1]) && s.T[i]-s.T[i-1] <= KinReach
+	if followsValue != value.IsStaleNaN(s.V[i]) {
+		return e, false
+	}
+	e = Event{Scrape: Scrape{s.Replica, s.T[i]}, Begins: !followsValue, gap: KinReach}
+	if followsValue {
+		e.gap = s.T[i] - s.T[i-1]
+	} else if i+1 < len(s.T) {
+		e.gap = min(s.T[i+1]-s.T[i], KinReach)
+	}
+	return e, true
+}
+
+// describe chooses among the samples within the Event's reach. It returns false if too many replicas have some.
+func (c *Chooser) describe(e *Event, streams []Stream, zeroFails bool) bool {
+	var around []Stream
+	for _, s := range streams {
+		if part := s.around(e.T, e.Reach()); s.Role == Sent && len(part.T) > 0 {
+			around = append(around, part)
+		}
+		if len(around) > mostEventStreams {
+			return false
+		}
+	}
+	add := func(s nearSample) {
+		if max(s.T-e.T, e.T-s.T) <= e.Near() {
+			e.samples = append(e.samples, s)
+		}
+	}
+	for _, run := range c.Choose([][]Stream{around}, zeroFails)[0] {
+		if s := around[run.Stream]; run.Delay != 0 {
+			add(nearSample{Scrape{s.Replica, s.T[run.From] + run.Delay}, true, true, true})
+		}
+	}
+	for _, tr := range c.family[0] {
+		for i, t := range tr.T {
+			add(nearSample{Scrape: Scrape{tr.Replica, t}, isMarker: tr.kinds[i] == marker, shown: tr.shown[i]})
+		}
+	}
+	slices.SortStableFunc(e.samples, func(a, b nearSample) int { return cmp.Compare(a.T, b.T) })
+	e.findSightings()
+	e.takeover = e.findTakeover()
+	e.Digest = e.digest()
+	return true
+}
+
+func (s Stream) around(t, reach int64) Stream {
+	from, _ := slices.BinarySearch(s.T, t-reach)
+	at, _ := slices.BinarySearch(s.T, t)
+	to, _ := slices.BinarySearch(s.T, t+reach+1)
+	from = max(from, at-mostEventSamples)
+	to = min(to, at+mostEventSamples)
+	s.T = s.T[from:to]
+	s.V = s.V[from:to]
+	return s
+}
+
+func (e *Event) findTakeover() int64 {
+	since := int64(math.MaxInt64)
+	for _, s := range e.samples {
+		endsIt := s.shown || s.Replica == e.Replica // A rival may have ended the series at a marker that is not shown.
+		if s.isMarker && endsIt && s.T <= e.T {
+			since = math.MaxInt64
+		} else if s.shown && !s.isMarker && e.Begins {
+			since = min(since, s.T)
+		}
+	}
+	if since < e.T-e.gap {
+		return e.T - KinReach
+	}
+	return since
+}
+
+func (e *Event) findSightings() {
+	const eachSide = 2
+	var shown []int
+	earlier := 0
+	for i, s := range e.samples {
+		if s.shown && !s.isMarker {
+			shown = append(shown, i)
+		}
+		if s.T < e.T {
+			earlier = len(shown)
+		}
+	}
+	for _, i := range shown[max(earlier-eachSide, 0):min(earlier+eachSide, len(shown))] {
+		e.sight(i)
+	}
+}
+
+func (e *Event) sight(i int) {
+	seen := sighting{Scrape: e.samples[i].Scrape}
+	for _, s := range e.samples[:i] {
+		if !s.isMarker {
+			seen.had = append(seen.had, s.Scrape)
+		}
+	}
+	e.sightings = append(e.sightings, seen)
+}
+
+func (e *Event) digest() uint64 {
+	b := make([]byte, 0, 256)
+	add := func(sc Scrape) { b = binary.AppendVarint(binary.AppendUvarint(b, uint64(sc.Replica)), sc.T) }
+	add(e.Scrape)
+	b = binary.AppendVarint(strconv.AppendBool(b, e.Begins), e.takeover)
+	for _, s := range e.sightings {
+		add(s.Scrape)
+		b = binary.AppendUvarint(b, uint64(len(s.had)))
+		for _, sc := range s.had {
+			add(sc)
+		}
+	}
+	return xxhash.Sum64(b)
+}

@@ -1,0 +1,297 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/store/dedup"
+	"harborline.example/tidemark/internal/store/segment"
+)
+
+// kinWorkPerEntry bounds the work under the shard's lock on series that an entry has not written. It is in the unit of postpone.go.
+const kinWorkPerEntry = 1 << 20
+
+// errTooMuchWork means that an entry must leave a choice to reads, as when it has used up kinWorkPerEntry.
+var errTooMuchWork = errors.New("too much work for one entry")
+
+func isLeftToReads(err error) bool {
+	return errors.Is(err, errRemote) || errors.Is(err, errTooMuchWork)
+}
+
+// kinSearch finds the events and handovers of one kin.
+type kinSearch struct {
+	*family
+	key  uint64
+	lset labels.Labels // of any of its series
+}
+
+// searchKin returns a search that the caller must release.
+func (sh *Shard) searchKin(locked bool, key uint64, lset labels.Labels) kinSearch {
+	return kinSearch{sh.newFamily(locked), key, lset}
+}
+
+// testimony is what events tell a kin.
+type testimony struct{ kin, digest uint64 }
+
+// listEvents replaces those that a live series lists. It returns the times at which the listed events of its kin now tell something else.
+func (st *replicaState) listEvents(c *choice, events []dedup.Event, listed segment.Range) segment.Range {
+	news := segment.NoTimes()
+	if st.witnesses == nil && len(events) > 0 {
+		st.witnesses = map[testimony]int{}
+	}
+	for _, e := range events {
+		told := testimony{c.kin.list.key, e.Digest}
+		st.witnesses[told]++
+		if st.witnesses[told] == 1 {
+			news = hull(news, instant(e.T))
+		}
+	}
+	for _, e := range c.kin.events {
+		told := testimony{c.kin.list.key, e.Digest}
+		st.witnesses[told]--
+		if st.witnesses[told] == 0 {
+			delete(st.witnesses, told)
+			news = hull(news, instant(e.T))
+		}
+	}
+	c.kin.events = events
+	c.kin.listed = listed
+	return news
+}
+
+func (st *replicaState) forgetEvents(c *choice) {
+	st.listEvents(c, nil, segment.Range{MinT: c.kin.changedUntil + 1, MaxT: math.MaxInt64})
+}
+
+func instant(t int64) segment.Range { return segment.Range{MinT: t, MaxT: t} }
+
+// listsEvents reports whether a series lists all its events in a range. The caller holds mu.
+func (sh *Shard) listsEvents(c *choice, in segment.Range) bool {
+	return c.kin.listed.MinT <= in.MinT && in.MaxT <= c.kin.listed.MaxT && !sh.mayBeginAtFloor(in.MinT)
+}
+
+func eventsWithin(events []dedup.Event, in segment.Range) []dedup.Event {
+	from, _ := slices.BinarySearchFunc(events, in.MinT, func(e dedup.Event, t int64) int { return cmp.Compare(e.T, t) })
+	to := from
+	for to < len(events) && events[to].T <= in.MaxT {
+		to++
+	}
+	return events[from:to]
+}
+
+// eventsOf returns those of a series in a range.
+func (k kinSearch) eventsOf(m member, in segment.Range) (events []dedup.Event, err error) {
+	isListed := false
+	if m.live() {
+		k.inMemory(func() { events, isListed = m.choice.kin.events, k.sh.listsEvents(m.choice, in) })
+	}
+	switch {
+	case isListed:
+	case !k.locked:
+		return k.loadEvents(m, in, nil)
+	case k.sh.kinWork > kinWorkPerEntry:
+		return nil, errTooMuchWork
+	default:
+		before := k.work
+		if m.live() {
+			_, err = k.relist(m, in, nil)
+			events = m.choice.kin.events
+		} else {
+			events, err = k.loadEvents(m, in, nil)
+		}
+		k.sh.kinWork += k.work - before
+	}
+	return eventsWithin(events, in), err
+}
+
+// relist makes a live series list its events in a range, and around it for the next writes. It returns what listEvents does.
+func (k kinSearch) relist(m member, in segment.Range, holding []dedup.Event) (news segment.Range, _ error) {
+	in = segment.Range{MinT: widened(in, dedup.KinReach).MinT, MaxT: widened(in, dedup.Reach).MaxT}
+	events, err := k.loadEvents(m, in, holding)
+	if err != nil {
+		return segment.NoTimes(), err
+	}
+	if in.MaxT >= m.life.MaxT {
+		in.MaxT = math.MaxInt64
+	}
+	return k.sh.replicas.listEvents(m.choice, events, in), nil
+}
+
+func (k kinSearch) loadEvents(m member, in segment.Range, holding []dedup.Event) ([]dedup.Event, error) {
+	const eventWork = 100
+	needed := widened(in, dedup.KinReach)
+	k.members = append(k.members[:0], m)
+	if err := k.findReplicas(needed); err != nil {
+		return nil, err
+	}
+	if k.locked && k.isTooLarge() {
+		return nil, errTooMuchWork
+	}
+	if err := k.loadFrom(needed.MinT, needed); err != nil {
+		return nil, err
+	}
+	events := k.chooser.Events(k.streams[0], dedup.ZeroFails(k.lset.Get(segment.NameLabel)), in.MinT, in.MaxT, holding)
+	k.work += eventWork * len(events)
+	return events, nil
+}
+
+// markersOf returns the stale markers in a range that a series has near its handovers. moves is false if it has no handover there.
+func (k kinSearch) markersOf(m member, in segment.Range) (markers []dedup.Marker, moves bool, _ error) {
+	events, err := k.eventsOf(m, widened(in, dedup.LongestDelay))
+	if err != nil {
+		return nil, false, err
+	}
+	for _, e := range events {
+		if !widened(in, e.Near()).Overlaps(e.T, e.T) {
+			continue
+		}
+		handovers, err := k.handoversAround(e.T)
+		if err != nil {
+			return nil, false, err
+		}
+		moves = moves || handovers.Include(e)
+		markers = handovers.AppendMarkers(markers, e)
+	}
+	return slices.DeleteFunc(dedup.SortMarkers(markers), func(m dedup.Marker) bool { return !in.Overlaps(m.T, m.T) }), moves, nil
+}
+
+// moveMarkers applies to what choose has found in a range the handovers of the family's kin.
+func (f *family) moveMarkers(in segment.Range) error {
+	var key uint64
+	if !f.locked {
+		key = kinKey(f.kinLabels)
+	} else if l := f.members[0].choice.kin.list; l != nil {
+		key = l.key
+	}
+	mayMove := false
+	f.inMemory(func() { mayMove = f.sh.mayHandOver(f.sh.replicas.kin[key], widened(in, dedup.LongestDelay).MinT) })
+	if key == 0 || !mayMove || !slices.ContainsFunc(f.streams[0], dedup.Stream.HasEvents) {
+		return nil
+	}
+	if f.locked {
+		f.kinLabels = f.sh.labelsOf(f.members[0])
+	}
+	search := f.sh.searchKin(f.locked, key, f.kinLabels)
+	defer search.release()
+	for i, m := range f.members {
+		markers, _, err := search.markersOf(m, in)
+		if err != nil {
+			return err
+		}
+		f.runs[i] = dedup.MoveMarkers(f.runs[i], f.streams[i], markers)
+	}
+	return nil
+}
+
+// handoversAround returns at least those within dedup.LongestDelay of a time.
+func (k kinSearch) handoversAround(t int64) (dedup.Handovers, error) {
+	// A period is 4 minutes for an entry, which mostly asks about one scrape, and 70 for a read.
+	last := int64(1<<22 - 1)
+	if k.locked {
+		last = 1<<18 - 1
+	}
+	p := kinPeriod{k.locked, widened(segment.Range{MinT: t &^ last, MaxT: t | last}, dedup.LongestDelay)}
+	var found *foundHandovers
+	k.inMemory(func() { found = k.sh.handovers.entry(k.key, p, k.sh.generation, k.sh.floor) })
+	found.once.Do(func() {
+		found.list, found.err = k.findHandovers(p.Range)
+		k.sh.handovers.weigh(len(found.list))
+		if found.err != nil {
+			k.sh.handovers.forget(k.key, p.Range)
+		}
+	})
+	return found.list, found.err
+}
+
+func (k kinSearch) findHandovers(in segment.Range) (dedup.Handovers, error) {
+	if k.locked && k.sh.kinWork > kinWorkPerEntry {
+		return nil, errTooMuchWork
+	}
+	kin, err := k.findKin(in)
+	if err != nil || len(kin) < 2 {
+		return nil, err
+	}
+	var all []dedup.Event
+	told := map[uint64]bool{}
+	for _, m := range kin {
+		events, err := k.eventsOf(m, in)
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range events {
+			if !told[e.Digest] {
+				told[e.Digest] = true
+				all = append(all, e)
+			}
+		}
+	}
+	if k.locked {
+		k.sh.kinWork += len(kin) + len(all)
+	}
+	return dedup.FindHandovers(all), nil
+}
+
+// handoverCache keeps what searches have found, since all of a kin ask the same. The zero value is empty.
+type handoverCache struct {
+	mu    sync.Mutex
+	byKin map[uint64]map[kinPeriod]*foundHandovers
+	// weight counts the periods and handovers that have been added.
+	weight     int
+	generation uint64
+	floor      int64
+}
+
+// kinPeriod is the range of a search. One under the shard's lock cannot wait for a read's.
+type kinPeriod struct {
+	locked bool
+	segment.Range
+}
+
+type foundHandovers struct {
+	once sync.Once
+	list dedup.Handovers
+	err  error
+}
+
+// entry adds one if need be, before the search. So a write during that search removes it.
+func (c *handoverCache) entry(kin uint64, p kinPeriod, generation uint64, floor int64) *foundHandovers {
+	const most = 1 << 13
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	isCurrent := c.byKin != nil && c.generation == generation && c.floor == floor
+	if found := c.byKin[kin][p]; found != nil && isCurrent {
+		return found
+	}
+	if !isCurrent || c.weight > most {
+		c.byKin = map[uint64]map[kinPeriod]*foundHandovers{}
+		c.weight = 0
+		c.generation = generation
+		c.floor = floor
+	}
+	if c.byKin[kin] == nil {
+		c.byKin[kin] = map[kinPeriod]*foundHandovers{}
+		c.weight += 32
+	}
+	c.weight++
+	c.byKin[kin][p] = new(foundHandovers)
+	return c.byKin[kin][p]
+}
+
+func (c *handoverCache) weigh(handovers int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.weight += handovers
+}
+
+// forget follows a change of a kin's events in a range.
+func (c *handoverCache) forget(kin uint64, in segment.Range) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.byKin[kin], func(p kinPeriod, _ *foundHandovers) bool { return p.Overlaps(in.MinT, in.MaxT) })
+}
