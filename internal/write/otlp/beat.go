@@ -186,22 +186,26 @@ func (b beat) fit(s scrape, oneIsSilent bool) (misfit [2]int64, fits bool) {
 	return [2]int64{scrapes, off}, onBeat && !isTaken && (!lacksMarkers || (oneIsSilent && scrapes > 1 && off <= samePhase))
 }
 
-// endsWithFailureBefore reports whether the last scrape has failed, and the next one may be that which another beat has at t.
+// endsWithFailureBefore reports whether the last scrape has failed, and is one of the target that has another beat and succeeds at t.
+// Several targets' failures may share b, so its gaps tell no interval.
 func (b beat) endsWithFailureBefore(t int64, other beat) bool {
 	if len(b) == 0 || b[len(b)-1].F != 0 || b[len(b)-1].T >= t {
 		return false
 	}
-	failed := b[len(b)-1].T
+	failed, earlier := b[len(b)-1].T, b[:len(b)-1]
+	failedBefore := failed - (t - failed)
 	before, _ := other.search(t)
-	if before > 1 { // Several targets' failures may share b, which then tells no interval.
+	switch {
+	case before == 0:
+		return len(earlier) == 0 || earlier.hasPhaseOf(failedBefore)
+	case before > 1:
 		interval := other[:before].interval()
 		_, _, onBeat := scrapesIn(t-failed, interval)
 		return onBeat && failed-other[before-1].T > interval/2
+	case failed < other[0].T: // The first success could not tell, and no target has failed since.
+		_, _, onBeat := scrapesIn(t-failed, t-other[0].T)
+		return onBeat
 	}
-	if len(b) == 1 { // After a success, the target's own failure would have come with stale markers, and so have its name.
-		return before == 0
-	}
-	interval := b.near(t).interval()
-	_, _, onBeat := scrapesIn(t-failed, interval)
-	return onBeat && (before == 0 || failed-other[0].T > interval/2)
+	// One failure after a success would have come with stale markers, and so have the target's name.
+	return failedBefore > other[0].T+samePhase && earlier.hasPhaseOf(failedBefore)
 }

@@ -138,6 +138,45 @@ func TestANewTargetsSecondScrapeEndsNoOthersFailure(t *testing.T) {
 	}
 }
 
+func TestATargetThatComesUpHidesNoOtherThatHasNeverBeenUp(t *testing.T) {
+	for _, failures := range []int{1, 2, 8} {
+		for _, offset := range []float64{0.2, 1, 2.5, 3.33, 4.9, 5.1, 8, 9.8} {
+			r := newReadingRig(t)
+			slow, down := sidecar{target: "host.name=a"}, sidecar{target: "host.name=b", offset: offset}
+			for i := range failures + 3 {
+				r.send(slow.scrape(i, i >= failures)...)
+				require.Contains(t, r.latest("up"), 0.0, "%d failures, offset %v, scrape %d", failures, offset, i)
+				r.send(down.scrape(i, false)...)
+				require.Contains(t, r.latest("up"), 0.0)
+			}
+			r.send(down.scrape(failures+3, true)...)
+			require.Equal(t, []float64{1, 1}, r.latest("up"))
+		}
+	}
+}
+
+func TestASecondSuccessEndsFailuresThatWereOffTheBeat(t *testing.T) {
+	r := newReadingRig(t)
+	s := sidecar{target: "host.name=a"}
+	for i, late := range []float64{0, 0.2, 0, 0.1, 0} {
+		s.offset = late
+		r.send(s.scrape(i, i > 2)...)
+	}
+	require.Equal(t, []float64{1}, r.latest("up"))
+}
+
+// One target that fails once, and succeeds 5 s later, sends the same.
+func TestKnownAFirstSuccessEndsAnothersOnlyFailure(t *testing.T) {
+	r := newReadingRig(t)
+	r.send((&sidecar{target: "host.name=b"}).scrape(0, false)...)
+	r.send((&sidecar{target: "host.name=a", offset: 5}).scrape(0, true)...)
+	var broken error
+	if !slices.Contains(r.latest("up"), 0) {
+		broken = errors.New("b is down, but no up is 0")
+	}
+	knownbug.Open(t, "otlp-slow-start-hides-down-target", broken)
+}
+
 func TestATargetKeepsItsUpThroughAReboot(t *testing.T) {
 	for _, missed := range []int{1, 12, 85} {
 		r := newReadingRig(t)
