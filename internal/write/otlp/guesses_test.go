@@ -99,6 +99,17 @@ func TestAPointWithNoStartRefutesAnEndOnlyIfItMissedNoExport(t *testing.T) {
 	}
 }
 
+func TestAnOldVersionEndsThoughNoPointHasAStart(t *testing.T) {
+	r := newRig(t)
+	for i, version := range "111222111" {
+		r.send(reading{with(withID), "lib@" + string(version), "g", isGauge, nil, 0, float64(100 + 10*i), 1})
+	}
+	require.Equal(t, map[string][]sample{
+		"1": {{100, 1}, {110, 1}, {120, 1}, {135, ended}, {160, 1}, {170, 1}, {180, 1}},
+		"2": {{130, 1}, {140, 1}, {150, 1}, {165, ended}},
+	}, r.versions("g"))
+}
+
 func TestAPointJustBeforeAnEndRefutesItOnlyIfItsProcessIsNew(t *testing.T) {
 	for start, want := range map[float64][]sample{1: {{120, 1}, {180, 1}, {180.8, ended}}, 179: {{120, 1}, {180, 1}}} {
 		r := newRig(t)

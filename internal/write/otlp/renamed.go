@@ -13,7 +13,7 @@ const lookback = 5 * time.Minute
 
 // mayHaveOtherVersions is false for a scraped target, whose series a collector ends by itself.
 func (s *scope) mayHaveOtherVersions() bool {
-	return s.hasVersion && s.start != 0 && s.Job != "" && s.traits&batch.Scraped == 0
+	return s.hasVersion && s.Job != "" && s.traits&batch.Scraped == 0
 }
 
 // mayBeUpgraded reports whether a query at t could still find what another version of the scope wrote before the start
