@@ -335,7 +335,31 @@ func (f *family) choose(zeroFails bool, in segment.Range) error {
 	for i := range f.members {
 		f.ends = append(f.ends, f.lastShown(i, in).last)
 	}
-	return f.moveMarkers(withDelayedEnd(in))
+	if err := f.moveMarkers(withDelayedEnd(in)); err != nil {
+		return err
+	}
+	total := f.findTotal()
+	for i := 0; i < len(f.members) && total >= 0; i++ {
+		f.runs[i] = dedup.FollowTotal(f.runs[i], f.streams[i], f.runs[total], f.streams[total], in.MinT)
+	}
+	return nil
+}
+
+// findTotal returns which of several members is the bucket +Inf, or -1.
+func (f *family) findTotal() int {
+	if len(f.members) < 2 {
+		return -1
+	}
+	key := segment.KeyOf(labels.NewBuilder(f.anyLabels()).Set(model.BucketLabel, dedup.TotalBound).Labels())
+	return slices.IndexFunc(f.members, func(m member) bool { return m.key == key })
+}
+
+// anyLabels returns those of some member.
+func (f *family) anyLabels() labels.Labels {
+	if f.locked {
+		return f.sh.labelsOf(f.members[0])
+	}
+	return f.kinLabels
 }
 
 // turnsOf returns what choose has found for member i. It is valid until the next call.

@@ -174,10 +174,7 @@ func (f *family) moveMarkers(in segment.Range) error {
 	if key == 0 || !mayMove || !slices.ContainsFunc(f.streams[0], dedup.Stream.HasEvents) {
 		return nil
 	}
-	if f.locked {
-		f.kinLabels = f.sh.labelsOf(f.members[0])
-	}
-	search := f.sh.searchKin(f.locked, key, f.kinLabels)
+	search := f.sh.searchKin(f.locked, key, f.anyLabels())
 	defer search.release()
 	for i, m := range f.members {
 		markers, _, err := search.markersOf(m, in)

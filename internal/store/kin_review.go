@@ -249,15 +249,22 @@ func (sh *Shard) forgetKin(sources map[uint64]bool, from int64, zones []segment.
 	}
 }
 
-// reachMovedMarkers lets the reads of a live series go as far as its turns may show a marker that kin have moved. It tells no reader.
+// mayMoveMarkers reports whether other series can have one of this one's stale markers put off.
+func (c *choice) mayMoveMarkers() bool { return c.kin.list != nil || c.histogram != nil }
+
+// reachMovedMarkers lets the reads of a live series go as far as its turns may show a marker that has been put off. It tells no reader.
 func (st *state) reachMovedMarkers(c *choice) {
 	isSent := func(s stream) bool { return dedup.RoleOf(st.replicas.names[s.replica].name) == dedup.Sent }
 	newest := st.live.at(c.slot).newest
 	hasEvents := len(c.streams) == 0 || slices.ContainsFunc(c.streams, isSent)
-	if c.kin.list == nil || newest == noSamples || !hasEvents {
+	if !c.mayMoveMarkers() || newest == noSamples || !hasEvents {
 		return
 	}
-	for p := range c.turns.Within(newest, min(c.kin.changedUntil, newest)+dedup.LongestDelay) {
+	lastEvent := newest
+	if c.kin.list != nil {
+		lastEvent = min(c.kin.changedUntil, newest)
+	}
+	for p := range c.turns.Within(newest, lastEvent+dedup.LongestDelay) {
 		if p.Replica == turn.Ended || p.Replica == turn.Unknown {
 			c.newest = max(c.newest, p.MaxT)
 		}

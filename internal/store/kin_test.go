@@ -249,21 +249,72 @@ func (m *pairModel) changingVersions(sc storetest.Scrapes, away string) (sent []
 	return sent
 }
 
-// Several labels of one kin change, at any interval and in histograms too. One replica's samples come late, and the floor may rise.
+// Several labels of one kin change, in histograms too.
 func TestHandoversOfSeveralSeriesShowWhatTheFunctionChooses(t *testing.T) {
-	eachSeed(t, func(t *testing.T, seed uint64) {
-		m := newPairModel(t, seed)
-		sc := storetest.Scrapes{Replicas: []string{"a", "b"}, Interval: []int64{3000, 15_000, 60_000, 240_000}[m.rng.IntN(4)], Start: 1e9, Count: 40}
-		var sent []storetest.Sample
+	playChanges(t, func(m *pairModel, sc storetest.Scrapes) (sent []storetest.Sample) {
 		for part := range 2 {
-			buckets := [][]string{{""}, {""}, {"1", "2"}}[m.rng.IntN(3)]
+			buckets := [][]string{{""}, {""}, {"1", "+Inf"}}[m.rng.IntN(3)]
 			for _, s := range m.changingVersions(sc, "R") {
-				s.T = sc.Start + (s.T-sc.Start)*sc.Interval/15_000
 				for _, le := range buckets {
 					s.Labels = labels.NewBuilder(s.Labels).Set("part", strconv.Itoa(part)).Set("le", le).Labels()
 					sent = append(sent, s)
 				}
 			}
+		}
+		return sent
+	})
+}
+
+// asLayouts makes each version a bucket of one histogram, except that 0 has only +Inf.
+func asLayouts(sent []storetest.Sample, instance string) (buckets []storetest.Sample) {
+	for _, s := range sent {
+		add := func(le string) {
+			bucket := s
+			bucket.Labels = labels.FromStrings("__name__", "m_bucket", "instance", instance, "le", le).WithoutEmpty()
+			buckets = append(buckets, bucket)
+		}
+		succeeded := slices.ContainsFunc(sent, func(o storetest.Sample) bool { return o.T == s.T && o.Replica == s.Replica && o.V == 1 })
+		if s.V == 1 || !succeeded {
+			add("+Inf")
+		}
+		if version := s.Labels.Get("version"); version != "0" {
+			add(version)
+		}
+	}
+	return buckets
+}
+
+func TestAHistogramShowsTheLayoutOfTheScrapeThatItsTotalIsFrom(t *testing.T) {
+	sh := storetest.New(t)
+	timesOf := func(le string) []int64 {
+		found, err := sh.Select(nil, []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "le", le)}, math.MinInt64, math.MaxInt64)
+		require.NoError(t, err)
+		var got store.Samples
+		require.NoError(t, sh.Load(found[0], 1e9+60_000, math.MaxInt64, &got))
+		return got.T
+	}
+	sh.Send(storetest.Request{Samples: asLayouts(byTime(versions("a", 0, "11111"), versions("b", 7, "11112")), "0")})
+	require.Equal(t, []int64{1e9 + 60_000}, timesOf("+Inf"))
+	require.Equal(t, timesOf("+Inf"), timesOf("1"))
+	require.Empty(t, timesOf("2"))
+}
+
+func TestChangingLayoutsShowWhatTheFunctionChooses(t *testing.T) {
+	playChanges(t, func(m *pairModel, sc storetest.Scrapes) []storetest.Sample {
+		sent := asLayouts(m.changingVersions(sc, "R"), []string{"", "0"}[m.rng.IntN(2)])
+		m.rng.Shuffle(len(sent), func(i, j int) { sent[i], sent[j] = sent[j], sent[i] })
+		return sent
+	})
+}
+
+// playChanges plays a pair's scrapes at any interval. One replica's come late, and the floor may rise.
+func playChanges(t *testing.T, scrapes func(*pairModel, storetest.Scrapes) []storetest.Sample) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		m := newPairModel(t, seed)
+		sc := storetest.Scrapes{Replicas: []string{"a", "b"}, Interval: []int64{3000, 15_000, 60_000, 240_000}[m.rng.IntN(4)], Start: 1e9, Count: 40}
+		sent := scrapes(m, sc)
+		for i := range sent {
+			sent[i].T = sc.Start + (sent[i].T-sc.Start)*sc.Interval/15_000
 		}
 		lag := map[string]int64{sc.Replicas[m.rng.IntN(2)]: m.rng.Int64N(2) * m.rng.Int64N(30*sc.Interval)}
 		slices.SortStableFunc(sent, func(a, b storetest.Sample) int { return cmp.Compare(a.T+lag[a.Replica], b.T+lag[b.Replica]) })

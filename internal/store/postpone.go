@@ -97,6 +97,9 @@ func (sh *Shard) forgetChoice(f *family, w familyWrites) {
 		if m.live() && len(w.to(m.choice)) > 0 {
 			sh.findDelayedMarker(m, affected)
 		}
+		if m.live() && len(f.members) > 1 && !sh.endsWithValue(m) { // dedup.FollowTotal may put off its marker.
+			m.life = withDelayedEnd(m.life)
+		}
 		sh.leaveToReads(m, sh.live.at(w.list[0].choice.slot).metric, affected)
 	}
 }

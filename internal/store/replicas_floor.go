@@ -56,7 +56,7 @@ func (sh *Shard) noteHigherFloor() {
 		if m.life.MaxT >= sh.floor && !sh.endsWithValue(&m) {
 			m.life.MaxT = max(m.life.MaxT, sh.delayedEnd(&m, math.MaxInt64))
 		}
-		if m.life.MaxT >= sh.floor && c.kin.list != nil {
+		if m.life.MaxT >= sh.floor && c.mayMoveMarkers() {
 			m.life.MaxT = max(m.life.MaxT, sh.live.at(c.slot).newest+dedup.LongestDelay)
 		}
 		sh.leaveToReads(&m, sh.live.at(c.slot).metric, segment.Range{MinT: max(c.newest+1, sh.floor), MaxT: sh.turnsHoldFrom()})

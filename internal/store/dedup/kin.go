@@ -220,14 +220,21 @@ func MoveMarkers(runs []Run, streams []Stream, sorted []Marker) []Run {
 		if m.Fate != Kept {
 			runs = removeMarker(runs, streams, m.T)
 		}
-		if m.Fate != Added {
-			continue
-		}
-		if rank := slices.IndexFunc(streams, func(s Stream) bool { return len(s.T) > 0 && s.T[0] < m.T }); rank >= 0 {
-			runs = insertMarker(runs, streams, Run{Stream: rank, To: 1, Delay: m.T - streams[rank].T[0]}, false)
+		if added, ok := markerAt(streams, m.T); ok && m.Fate == Added {
+			runs = insertMarker(runs, streams, added, false)
 		}
 	}
 	return runs
+}
+
+// markerAt returns a run of one stale marker, unless the series has no earlier sample.
+func markerAt(streams []Stream, t int64) (Run, bool) {
+	for rank, s := range streams {
+		if len(s.T) > 0 && s.T[0] < t {
+			return Run{Stream: rank, To: 1, Delay: t - s.T[0]}, true
+		}
+	}
+	return Run{}, false
 }
 
 // removeMarker takes out the sample that is shown at t, unless it is a value.

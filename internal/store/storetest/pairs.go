@@ -242,14 +242,22 @@ func chooseFamily(shown map[string][]Sample, family map[string]map[string][]Samp
 		streams[i], lset = streamsOf(family[name], replicas)
 	}
 	shared, _ := dedup.KinOf(lset)
-	for i, runs := range new(dedup.Chooser).Choose(streams, dedup.ZeroFails(lset.Get("__name__"))) {
+	runs := new(dedup.Chooser).Choose(streams, dedup.ZeroFails(lset.Get("__name__")))
+	for i := range runs {
 		var markers []dedup.Marker
 		if handovers := kin[shared.String()]; len(handovers) > 0 {
 			for _, e := range eventsOf(streams[i], lset) {
 				markers = handovers.AppendMarkers(markers, e)
 			}
 		}
-		for _, run := range dedup.MoveMarkers(runs, streams[i], dedup.SortMarkers(markers)) {
+		runs[i] = dedup.MoveMarkers(runs[i], streams[i], dedup.SortMarkers(markers))
+	}
+	total := slices.Index(names, labels.NewBuilder(lset).Set("le", dedup.TotalBound).Labels().String())
+	for i := range runs {
+		if total >= 0 {
+			runs[i] = dedup.FollowTotal(runs[i], streams[i], runs[total], streams[total], math.MinInt64)
+		}
+		for _, run := range runs[i] {
 			for _, s := range family[names[i]][replicas[run.Stream]][run.From:run.To] {
 				if run.Delay != 0 {
 					s = Sample{Labels: s.Labels, Replica: s.Replica, T: s.T + run.Delay, V: math.Float64frombits(value.StaleNaN)}

@@ -1,0 +1,109 @@
+package dedup
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// layoutsOf returns the buckets of a histogram before and after a change. The last, f, stands for +Inf.
+func layoutsOf(seed uint64) map[rune]string {
+	after := []string{"abcf", "af", "acf", "cdef", "abf"}[seed%5]
+	return map[rune]string{'1': "abf", '2': after}
+}
+
+// bucketsBy returns the streams of each bucket, with the scrapes up to a time.
+func (w changing) bucketsBy(now int64, layouts map[rune]string) [][]Stream {
+	family := make([][]Stream, len("abcdef"))
+	for i := range family {
+		family[i] = make([]Stream, len(w.seen))
+		for rank, seen := range w.seen {
+			had := false
+			for k, version := range seen {
+				t := w.offsets[rank] + int64(k)*w.every
+				had = had && version != 'R'
+				if version == 'R' || version == ' ' || t > now {
+					continue
+				}
+				has := strings.ContainsRune(layouts[version], rune('a'+i))
+				if has {
+					family[i][rank].add(t, float64(t))
+				} else if had {
+					family[i][rank].add(t, staleMarker)
+				}
+				had = has
+			}
+		}
+	}
+	return family
+}
+
+// checkOneLayout requires that a query finds all buckets of one scrape and no others, from the second scrape until now.
+func (w changing) checkOneLayout(now int64, layouts map[rune]string) error {
+	family := w.bucketsBy(now, layouts)
+	markers := markersOfKin(family, false)
+	const ended = -1
+	shown := map[int64]map[rune]int{} // the rank, by time and bucket
+	for i, runs := range shownLayout(family, markers) {
+		for _, run := range runs {
+			for k := run.From; k < run.To; k++ {
+				t, rank := family[i][run.Stream].T[k]+run.Delay, run.Stream
+				if run.Delay != 0 || math.IsNaN(family[i][run.Stream].V[k]) {
+					rank = ended
+				}
+				if shown[t] == nil {
+					shown[t] = map[rune]int{}
+				}
+				shown[t][rune('a'+i)] = rank
+			}
+		}
+	}
+	live := map[rune]scrape{}
+	for _, t := range slices.Sorted(maps.Keys(shown)) {
+		for bucket, rank := range shown[t] {
+			live[bucket] = scrape{rank, t}
+		}
+		maps.DeleteFunc(live, func(_ rune, sc scrape) bool { return sc.rank == ended })
+		last, want := live['f'], map[rune]scrape{}
+		for _, bucket := range layouts[rune(w.seen[last.rank][last.t/w.every])] {
+			want[bucket] = last
+		}
+		if !maps.Equal(live, want) && w.every <= t && t <= now {
+			return fmt.Errorf("buckets at scrape %.2f are %v: to %s, every %d, offsets %v, %q", float64(t)/float64(w.every), live, layouts['2'], w.every, w.offsets, w.seen)
+		}
+	}
+	return nil
+}
+
+func shownLayout(family [][]Stream, markers [][]Marker) [][]Run {
+	all := new(Chooser).Choose(family, false)
+	for i := range all {
+		all[i] = MoveMarkers(all[i], family[i], markers[i])
+	}
+	total := len(all) - 1
+	for i := range total {
+		all[i] = FollowTotal(all[i], family[i], all[total], family[total], math.MinInt64)
+	}
+	return all
+}
+
+func TestAHistogramShowsOneLayoutAtATimeWhateverFaultsOneReplicaHas(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds {
+		assert.NoError(t, newChanging(seed, 1, 1).checkOneLayout(never, layoutsOf(seed)), "seed %d", seed)
+	}
+}
+
+func TestHealthyReplicasShowOneLayoutAtEveryMoment(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds {
+		w := newChanging(seed, 1, 0)
+		changed := int64(strings.IndexByte(w.seen[0], '2')) * w.every
+		assert.NoError(t, w.checkOneLayout(changed+int64(seed)*7919%(2*w.every), layoutsOf(seed)), "seed %d", seed)
+	}
+}
