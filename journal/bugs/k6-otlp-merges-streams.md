@@ -22,3 +22,6 @@
 
 **No fix exists for gauges with no start.** Two processes send 1 and 9, each every 10 s and 5 s apart. Or one process sends every 5 s, and its gauge goes between 1 and 9. The requests are equal, and only the first deserves a warning.
 `TestKnownTwinsWithOnlyGaugesAreMergedInSilence` has them.
+
+**Nor for a start that wobbles.** A count reads 0, 1, 2 and 3, with the starts 5, 6, 5 and 6 s. That is one process whose start is worked out anew each time, or two with similar counts that take turns.
+`TestKnownAStartThatWobblesPassesForASecondWriter` has them.

@@ -15,6 +15,9 @@ We keep the answer for the healthy pair, which is the common one.
 | The target's own times. a: 0, 14, 43. b: 0, 14, 31, 43. | a scraped at 15, 30 and 45. | a scraped at 17 and 47, and missed 32. | `TestKnownATargetsOwnTimestampsPassForMissedScrapes` |
 | a: 0, 4, 8. b: 2, 6, 10. | The interval is 4 s. | It is 2 s, and each misses every other scrape. | `TestKnownANewIntervalAndMissedScrapesCanBeMistaken` |
 | One exemplar of a at 10, and an equal one of b at 17. | One event, to which its target gave no time. | Two events of one trace. | `TestKnownTwoEqualExemplarsOfAPairCountAsOne` |
+| `up` of a: 1 every minute up to 540. Of b: 1 up to 560, and 0 at 620. | a's scrape of 600 takes 40 s, and the 0 is false. | a has died with the target, and the 0 is true. | `TestKnownAStandbysFirstFailureShowsBesideASlowScrape` |
+| a: X up to 120, a failure or a restart at 135, and Y at 150. b: X up to 144. | The target has gained Y, and a's X of 150 is in a later request. | Y has replaced X. | `TestKnownAChangeJustAfterAFaultShowsBothSeriesUntilTheOthersScrape` |
+| a's first scrape has two buckets, and b's, a moment later, three. | The histogram has gained one. | a's scrape is torn. | `TestKnownATornFirstScrapePassesForFewerBuckets` |
 
 The target's `up` would tell the interval in the fourth row, and the missed scrape in the fifth. It is mostly on another shard, and reading it from there has not been tried.
 In the other rows `up` is alike too.

@@ -48,4 +48,4 @@ a series that one of them replaces is blank until the other's next scrape.
 
 | case | why | test |
 |---|---|---|
-| The two series are on different shards: they have neither `instance` nor `pod`, or a widening or the layout of 0.3.0 divides their source by all labels. | A shard's summaries and cached turns hear only of its own log. No choice across shards has been tried. | `TestKnownAChangedLabelWithNoInstanceShowsBothSeries` |
+| The two series are on different shards: they have neither `instance` nor `pod`, or a widening or the layout of 0.3.0 divides their source by all labels. | A shard's summaries and cached turns hear only of its own log. [Two attempts](pair-change-across-shards.md) failed. | `TestKnownAChangedLabelWithNoInstanceShowsBothSeries` |

@@ -59,3 +59,16 @@ func TestKnownTheMetricsOfAProcessThatIsSetApartDoNotMatch(t *testing.T) {
 	}
 	knownbug.Open(t, "otlp-set-apart-metrics-do-not-match", broken)
 }
+
+// A canary beside the old process sends the same.
+func TestKnownAnOldVersionCountsUntilItMissesAnExport(t *testing.T) {
+	r := newRig(t)
+	for i, version := range "1112" {
+		r.send(reading{with(withID), "lib@" + string(version), "g", isGauge, nil, 0, float64(100 + 10*i), 1})
+	}
+	var broken error
+	if len(r.latest("g")) == 2 {
+		broken = errors.New("one process has two series")
+	}
+	knownbug.Open(t, "otlp-gauges-without-start-keep-old-version", broken)
+}
