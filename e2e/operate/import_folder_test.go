@@ -208,6 +208,32 @@ func TestImportStopsAtADamagedLog(t *testing.T) {
 	require.EqualValues(t, samples, loaded.Stored)
 }
 
+// A power cut leaves such zeros, and Prometheus goes on with that log in a new segment.
+func TestImportStoresAllOfALogThatEndsInZeros(t *testing.T) {
+	rig.Parallel(t)
+	c, now := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(minute)
+	for _, zeros := range []int{300, 70_000} {
+		name, f := fmt.Sprint("m", zeros), newFolder(t)
+		f.scrape(name, now-hour, now, 1)
+		path := filepath.Join(f.Dir(), "wal", "00000000")
+		unpadded, err := os.ReadFile(path)
+		require.NoError(t, err)
+		samples := f.close(c.Client)
+		require.NoError(t, os.WriteFile(path, append(unpadded, make([]byte, zeros)...), 0o600))
+		report := fmt.Sprintf("%s is damaged: its last %d bytes are zeros", path, zeros)
+
+		out := c.Run("import", f.Dir())
+		require.Equal(t, 1, out.Code, out.Out)
+		require.Equal(t, []float64{float64(samples)}, c.Ask(rig.Query{Expr: "count_over_time(" + name + "[2h])", End: now}).Values())
+		require.Contains(t, out.Err, report)
+
+		require.NoError(t, os.WriteFile(filepath.Join(f.Dir(), "wal", "00000001"), nil, 0o600))
+		out = c.Run("import", f.Dir())
+		require.Zero(t, out.Code, out.Err)
+		require.Contains(t, out.Err, report)
+	}
+}
+
 func TestOnePrometheusBlocksImportedOneByOneLoseNothing(t *testing.T) {
 	rig.Parallel(t)
 	c, end := rig.Up(t, t.TempDir(), "--nodes", "1", "--shards", "4"), rig.Now(2*hour)-minute

@@ -39,15 +39,16 @@ type Block struct {
 
 // findBlocks returns, oldest first, the blocks that each of paths is or directly holds. What a data folder has only in
 // its write-ahead log becomes blocks under scratch.
-func findBlocks(ctx context.Context, scratch string, paths []string) (blocks []Block, err error) {
+func findBlocks(ctx context.Context, scratch string, paths []string) (blocks []Block, zeroed []zeroedEnd, err error) {
 	for i, path := range paths {
-		found, err := folderBlocks(ctx, filepath.Join(scratch, strconv.Itoa(i)), path)
+		found, ends, err := folderBlocks(ctx, filepath.Join(scratch, strconv.Itoa(i)), path)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if len(found) == 0 {
-			return nil, fault.Invalid("%s holds no Prometheus block", path)
+			return nil, nil, errors.Join(fault.Invalid("%s holds no Prometheus block", path), new(Loaded).noteZeroed(ends))
 		}
+		zeroed = append(zeroed, ends...)
 		for i := range found {
 			found[i].folder = filepath.Clean(path)
 			if found[i].Dir == path {
@@ -57,27 +58,28 @@ func findBlocks(ctx context.Context, scratch string, paths []string) (blocks []B
 		blocks = append(blocks, found...)
 	}
 	slices.SortFunc(blocks, func(a, b Block) int { return cmp.Compare(a.MinTime, b.MinTime) })
-	return rawOnly(withoutReplaced(blocks))
+	blocks, err = rawOnly(withoutReplaced(blocks))
+	return blocks, zeroed, err
 }
 
 // folderBlocks copies the logs first, so that what a running Prometheus moves from them into a block meanwhile is in one of the two.
-func folderBlocks(ctx context.Context, scratch, path string) ([]Block, error) {
+func folderBlocks(ctx context.Context, scratch, path string) ([]Block, []zeroedEnd, error) {
 	if _, err := os.ReadDir(path); err != nil {
-		return nil, fault.Invalid("%w", err)
+		return nil, nil, fault.Invalid("%w", err)
 	}
-	hasLogs, err := copyLogs(scratch, path)
+	copied, err := copyLogs(scratch, path)
 	if err != nil {
-		return nil, fmt.Errorf("nothing was written: %w", err)
+		return nil, nil, fmt.Errorf("nothing was written: %w", err)
 	}
 	found, err := blocksIn(path)
-	if err != nil || !hasLogs {
-		return found, err
+	if err != nil || !copied.exist {
+		return found, nil, err
 	}
 	logged, err := logBlocks(ctx, scratch, found)
 	if err != nil {
-		return nil, fmt.Errorf("the write-ahead log of %s: %w", path, err)
+		return nil, nil, fmt.Errorf("the write-ahead log of %s: %w", path, err)
 	}
-	return append(found, logged...), nil
+	return append(found, logged...), copied.zeroed, nil
 }
 
 // mostListings is far more than a Prometheus that merges its blocks can spoil.
@@ -163,7 +165,7 @@ func (j *Job) Import(ctx context.Context, paths []string, given map[string]strin
 		return Loaded{}, err
 	}
 	defer os.RemoveAll(scratch)
-	blocks, err := findBlocks(ctx, scratch, paths)
+	blocks, zeroed, err := findBlocks(ctx, scratch, paths)
 	if err != nil {
 		return Loaded{}, err
 	}
@@ -209,7 +211,8 @@ func (j *Job) Import(ctx context.Context, paths []string, given map[string]strin
 			return l.result, fmt.Errorf("the import is unfinished, and safe to run again: %w", err)
 		}
 	}
-	return l.result, nil
+	err = l.result.noteZeroed(zeroed)
+	return l.result, err
 }
 
 // bySource returns the blocks of each Prometheus, in their order.

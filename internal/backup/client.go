@@ -12,11 +12,13 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"harborline.example/tidemark/internal/api"
@@ -38,7 +40,7 @@ type Job struct {
 	Client     *http.Client // with a timeout
 	// Tenant is what Client names in every request, if anything.
 	Tenant string
-	// Timeout is for how long one request is tried again. The very first is not, so that a wrong URL fails at once.
+	// Timeout is for how long one request is tried again. The very first goes by IsPassingDrop, so that a wrong URL fails at once.
 	Timeout time.Duration
 
 	// Progress may be read while the job runs.
@@ -48,6 +50,8 @@ type Job struct {
 	allTenants bool
 	// tenant narrows the requests to one of several tenants that the token or Client names.
 	tenant string
+	// hasReached says that a gateway has answered, so URL is right.
+	hasReached bool
 }
 
 // Progress is how far a Job has come.
@@ -144,7 +148,28 @@ func (j *Job) callUnless(ctx context.Context, dealsWith func(error) bool, path, 
 	}
 }
 
-// describe asks what the cluster holds, by once or call.
+// open is call for a request that may be the job's first.
+func (j *Job) open(ctx context.Context, path, contentType string, body []byte) (reply, error) {
+	tries := 0
+	givesUp := func(err error) bool {
+		tries++
+		return !j.hasReached && !IsPassingDrop(err, tries)
+	}
+	r, err := j.callUnless(ctx, givesUp, path, contentType, body)
+	j.hasReached = j.hasReached || err == nil
+	return r, err
+}
+
+// IsPassingDrop reports whether a command's first request is worth repeating after so many tries: its connection was made, and
+// then dropped. A gateway that restarts does that once, and a port that speaks no HTTP every time.
+func IsPassingDrop(err error, tries int) bool {
+	const mostTries = 4
+	isReset := errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+	isClosed := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+	return (isReset || isClosed) && tries < mostTries
+}
+
+// describe asks what the cluster holds, by open or call.
 func describe(ctx context.Context, by caller) (export.Description, error) {
 	return describeAt(ctx, by, export.Path)
 }

@@ -66,6 +66,8 @@ type Loaded struct {
 	Uncompared string `json:"uncompared,omitempty"`
 	// Doubled is a series whose stream got another replica's scrapes during the load.
 	Doubled string `json:"doubled,omitempty"`
+	// Zeroed describes the segments of a log that end in zeros, and that Prometheus has gone on from.
+	Zeroed []string `json:"zeroed,omitempty"`
 }
 
 func (l *Loaded) samples() int64 { return l.Stored + l.Skipped + l.Expired + l.Rejected }

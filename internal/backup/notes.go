@@ -34,7 +34,7 @@ func (w *lane) holdNotes(s *frame.Series) error {
 // sendNotes follows sendSamples. Notes are written as samples are, but by a loader of their own, whose counts are not reported.
 func (w *lane) sendNotes() error {
 	for kind, parameter := range map[frame.Kind]string{frame.Sources: "&notes=sources", frame.Guesses: "", frame.Doubts: "&notes=doubts"} {
-		l := &loader{Job: w.Job, span: w.span, path: w.path + parameter, isUncounted: true, result: Loaded{Floor: w.floor}}
+		l := &loader{Job: w.Job, span: w.span, path: w.path + parameter, holder: w.holder, isUncounted: true, result: Loaded{Floor: w.floor}}
 		own := &lane{loader: l, ctx: w.ctx, symbols: writev2.NewSymbolTable(), floor: w.floor}
 		for _, s := range w.notes {
 			if s.Kind != kind {

@@ -20,47 +20,57 @@ import (
 	"github.com/prometheus/prometheus/util/compression"
 )
 
+// logs is what copyLogs has found.
+type logs struct {
+	exist  bool
+	zeroed []zeroedEnd
+}
+
 // copyLogs copies the write-ahead logs of the data folder dir to scratch, since Prometheus' library changes those that it
-// reads. It reports whether dir has any, and fails if one is damaged.
-func copyLogs(scratch, dir string) (found bool, _ error) {
+// reads. It fails if one is damaged, unless that is only a zeroedEnd.
+func copyLogs(scratch, dir string) (found logs, _ error) {
 	for _, name := range []string{"wal", "wbl"} {
 		if _, err := os.Stat(filepath.Join(dir, name)); errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
 		if err := os.CopyFS(filepath.Join(scratch, name), os.DirFS(filepath.Join(dir, name))); err != nil {
-			return false, err
+			return found, err
 		}
-		if segment, err := checkLog(scratch, name); err != nil {
-			return false, fmt.Errorf("%s is damaged: %w. %s, and the rest can be imported", filepath.Join(dir, segment), err, remedyFor(err))
+		failed, err := eachSegment(scratch, name, func(segment string, isLast bool) error {
+			zeros, err := cutZeroedEnd(filepath.Join(scratch, segment))
+			if err != nil {
+				return err
+			}
+			if zeros > 0 {
+				found.zeroed = append(found.zeroed, zeroedEnd{filepath.Join(dir, segment), zeros, isLast})
+			}
+			return checkSegment(filepath.Join(scratch, segment), isLast)
+		})
+		if err != nil {
+			return found, fmt.Errorf("%s is damaged: %w. %s, and the rest can be imported", filepath.Join(dir, failed), err, remedyFor(err))
 		}
-		found = true
+		found.exist = true
 		if name == "wbl" {
 			if err := dropMarkers(filepath.Join(scratch, name)); err != nil {
-				return false, err
+				return found, err
 			}
 		}
 	}
-	if !found {
-		return false, nil
+	if !found.exist {
+		return found, nil
 	}
-	return true, copyChunks(scratch, dir)
+	return found, copyChunks(scratch, dir)
 }
 
-// zeroedEndError is zeros from an offset on, where records may have been. Prometheus takes them for padding, and repairs nothing.
-type zeroedEndError struct{ offset int64 }
-
-func (zeroedEndError) Error() string { return "its end has been zeroed" }
-
 func remedyFor(damage error) string {
-	if zeroed, ok := errors.AsType[zeroedEndError](damage); ok {
+	if zeroed, ok := errors.AsType[zeroedPageError](damage); ok {
 		return fmt.Sprintf("In a copy of the folder, truncate the file to %d bytes", zeroed.offset)
 	}
 	return "Starting Prometheus on a copy of the folder cuts the log off there"
 }
 
-// checkLog returns the first damaged segment of a log under root. The library would cut the log off there, and say nothing.
-// Only the last segment may end within a record, as that of a running or crashed Prometheus does.
-func checkLog(root, name string) (segment string, err error) {
+// eachSegment visits the segments of a log under root, and returns the first that fails.
+func eachSegment(root, name string, visit func(segment string, isLast bool) error) (segment string, err error) {
 	_, last, err := wlog.Segments(filepath.Join(root, name))
 	if err != nil {
 		return name, err
@@ -74,31 +84,14 @@ func checkLog(root, name string) (segment string, err error) {
 		} else if _, err := strconv.Atoi(entry.Name()); err != nil || entry.IsDir() {
 			return nil
 		}
-		return checkSegment(filepath.Join(root, path), path == wlog.SegmentName(name, last))
+		return visit(path, path == wlog.SegmentName(name, last))
 	})
 	return segment, err
 }
 
-// refuseZeroedPages fails for zeros that Prometheus' readers pass over, and that it never writes: its padding follows a record,
-// and reaches the end of that record's page.
-func refuseZeroedPages(segment io.ReaderAt) error {
-	page := make([]byte, logPage)
-	for offset := int64(0); ; offset += logPage {
-		n, err := segment.ReadAt(page, offset)
-		switch {
-		case err != nil && !errors.Is(err, io.EOF):
-			return err
-		case n < logPage && paddingOf(page[:n]) > 0:
-			return zeroedEndError{offset + int64(n-paddingOf(page[:n]))}
-		case n < logPage:
-			return nil
-		case page[0] == 0:
-			return fmt.Errorf("the page at byte %d has been zeroed", offset)
-		}
-	}
-}
-
-// checkSegment also cuts off a torn record, after which the library would not go on to the log of late samples.
+// checkSegment fails for damage at which the library would cut the log off, and say nothing. Only the last segment may end
+// within a record, as that of a running or crashed Prometheus does. It cuts that record off, or the library would not go on to
+// the log of late samples.
 func checkSegment(path string, mayBeTorn bool) error {
 	file, err := os.Open(path)
 	if err != nil {

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,8 +12,6 @@ import (
 	"github.com/prometheus/prometheus/util/compression"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"harborline.example/tidemark/internal/knownbug"
 )
 
 func TestARecordThatLostItsCompressionFlagIsDamage(t *testing.T) {
@@ -95,31 +92,6 @@ func TestPagesOfZerosAreNotTakenForPadding(t *testing.T) {
 	require.ErrorContains(t, err, path+" is damaged", "before another segment")
 }
 
-// A power cut can leave such zeros, and Prometheus goes on with that log.
-func TestKnownZerosAfterTheLastRecordMustBeCutOff(t *testing.T) {
-	dir := t.TempDir()
-	log, err := wlog.New(nil, nil, filepath.Join(dir, "wal"), compression.None)
-	require.NoError(t, err)
-	require.NoError(t, log.Log(new(record.Encoder).Samples(make([]record.RefSample, 5000), nil)))
-	path := wlog.SegmentName(log.Dir(), 0)
-	whole, err := os.ReadFile(path)
-	require.NoError(t, err)
-	require.NoError(t, log.Close())
-
-	for _, isLast := range []bool{true, false} {
-		if !isLast {
-			require.NoError(t, os.WriteFile(wlog.SegmentName(log.Dir(), 1), nil, 0o600))
-		}
-		require.NoError(t, os.WriteFile(path, slices.Concat(whole, make([]byte, 300)), 0o600))
-		_, err = copyLogs(t.TempDir(), dir)
-		knownbug.Open(t, "import-refuses-trailing-zeros", err)
-		require.ErrorContains(t, err, fmt.Sprintf("truncate the file to %d bytes", len(whole)))
-		require.NoError(t, os.Truncate(path, int64(len(whole))))
-		_, err = copyLogs(t.TempDir(), dir)
-		require.NoError(t, err)
-	}
-}
-
 // The log of a Prometheus that runs or has crashed ends within a page, and padding always reaches the page's end.
 func TestZerosThatFillNoPageAreNotTakenForPadding(t *testing.T) {
 	dir := t.TempDir()
@@ -141,7 +113,12 @@ func TestZerosThatFillNoPageAreNotTakenForPadding(t *testing.T) {
 		require.NoError(t, err)
 		for kept := range whole {
 			require.NoError(t, os.WriteFile(path, slices.Concat(whole[:kept], make([]byte, len(whole)-kept)), 0o600))
-			_, err = copyLogs(t.TempDir(), dir)
+			found, err := copyLogs(t.TempDir(), dir)
+			if kept%(fragmentHeader+len(one)) == 0 {
+				require.NoError(t, err)
+				require.Equal(t, []zeroedEnd{{path, int64(len(whole) - kept), isLast}}, found.zeroed)
+				continue
+			}
 			require.ErrorContains(t, err, path+" is damaged", "%d bytes are left, last segment: %t", kept, isLast)
 		}
 	}

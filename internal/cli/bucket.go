@@ -12,6 +12,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"harborline.example/tidemark/internal/backup"
 	"harborline.example/tidemark/internal/bucket"
 	"harborline.example/tidemark/internal/bucket/object"
 	"harborline.example/tidemark/internal/cluster"
@@ -141,14 +142,14 @@ func (r remote) restoreBucket(c console, source string, skipDamaged bool) error 
 		skipped             []string
 		answeredAt, shownAt time.Time
 	)
-	for began := time.Now(); !p.Done && !p.Stuck; {
-		if !answeredAt.IsZero() && !pulse.Sleep(c, max(restorePoll, min(time.Since(began)/50, progressPeriod))) {
+	for began, tries := time.Now(), 1; !p.Done && !p.Stuck; tries++ {
+		if tries > 1 && !pulse.Sleep(c, max(restorePoll, min(time.Since(began)/50, progressPeriod))) {
 			return errors.New("interrupted; the nodes go on, and the same command waits for them again")
 		}
 		p = bucket.Progress{}
 		_, err := r.fetch(c, http.MethodPost, "/api/v1/admin/bucket/restore", form, &p)
 		mayPass := fault.KindOf(err) != fault.KindInvalid && time.Since(answeredAt) < transferTimeout
-		if err != nil && !mayPass {
+		if err != nil && !mayPass && !backup.IsPassingDrop(err, tries) {
 			return err
 		}
 		if err == nil {

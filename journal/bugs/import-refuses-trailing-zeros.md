@@ -1,4 +1,4 @@
-# A log with zeros after its last record could not be imported by following the error's advice
+# A log with zeros after its last record could not be imported
 
 **Found by** the model that tested the changes to imports.
 
@@ -6,9 +6,18 @@
 
 **Cause.** [Such zeros count as damage](import-passes-zeroed-end.md), and all damage had one advice.
 
-**Fix.** The error names the length to truncate the file to.
+**A fix that fell short.** The error named the length to truncate the file to. The import still stored nothing of the whole folder.
 
-**Still open, with no fix possible.** The import stops at first. A file with the record A and 300 zeros may have lost a record B of 300 bytes, or never have had one.
-Taking it, as 0.4.0 did with a last segment, leaves B out in silence. A later segment proves nothing, since Prometheus goes on in both cases.
+**Fix.** Zeros from a record's end to the end of a file that ends within a page are cut off in the import's copy. All else is stored, and the command names the file.
+A file with the record A and 300 zeros may have lost a record B to the power cut or to later damage, so the report cannot go.
 
-**Test.** `TestKnownZerosAfterTheLastRecordMustBeCutOff`, which also follows the advice.
+| the segment | exit code | why |
+|---|---|---|
+| is the last | 1 | Nobody has heard of this loss yet. A restore does the same for a damaged part. |
+| has a successor | 0, with a warning | Prometheus has restarted and gone on, as after one of its repairs, which pass too. |
+
+**Cost.** If later damage zeroes exactly the last whole records of a segment in which Prometheus once crashed, that is now a warning, where it was an error.
+
+**Not chosen.** Taking the zeros in silence, as 0.4.0 did with a last segment.
+
+**Tests.** `TestImportStoresAllOfALogThatEndsInZeros`, `TestZerosThatFillNoPageAreNotTakenForPadding`.
