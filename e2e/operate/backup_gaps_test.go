@@ -7,12 +7,14 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
+	"harborline.example/tidemark/internal/api"
 )
 
 func TestABackupThatCannotReachTheRulesIsNotWhole(t *testing.T) {
@@ -63,5 +65,46 @@ func TestARestoreChoosesAStreamForEachTenant(t *testing.T) {
 		ups.EveryReplica = true
 		require.Equal(t, []float64{10, 10}, to.Of("shop").Ask(ups).Values())
 		requireCounts(to.Of("billing"), end, 11, 11)
+	}
+}
+
+// The proxy stands for a token that is bound anew, or a default tenant that is renamed, after the command has begun.
+func TestACommandStopsWhenItsTenantChanges(t *testing.T) {
+	rig.Parallel(t)
+	c, end, saved := startWithDefault(t, "payroll"), rig.Now(minute), filepath.Join(t.TempDir(), "backup")
+	c.Of("shop").Write(unnamedScrapes(end, second))
+	failsAt := func(route, command string) {
+		out := watched(c.Client, func(r *http.Request) {
+			if strings.Contains(r.URL.Path, route) {
+				r.Header.Set(api.TenantHeader, "billing")
+			}
+		}, func(*http.Response) {}).Run(command, saved, "--tenant", "shop")
+		require.NotZero(t, out.Code, route)
+		require.Contains(t, out.Err, "other tenants than when it began")
+	}
+	failsAt("/backup/", "backup")
+	failsAt("/rules", "backup")
+	mustRun(c.Client, "backup", saved, "--tenant", "shop")
+	failsAt("/write", "restore")
+	require.Empty(t, c.Of("billing").Ask(rig.Query{Expr: "m", End: end}).Values())
+	mustRun(c.Client, "restore", saved, "--tenant", "copy")
+	requireCounts(c.Of("copy"), end, 10, 10)
+}
+
+func TestACorrectedSeriesKeepsNoOtherFromBeingRestored(t *testing.T) {
+	rig.Parallel(t)
+	c, end, saved := startWithDefault(t, "payroll"), rig.Now(minute), filepath.Join(t.TempDir(), "backup")
+	late := end - 5*minute + 20*second
+	c.Write(unnamedScrapes(end, second), rig.Series("corrected", end-10*minute+second, end, minute, one))
+	c.Write(rig.Series("m", late, late, minute, one))
+	mustRun(c.Client, "backup", saved)
+	mustRun(c.Client, "delete", "corrected", "--yes")
+	mustRun(c.Client, "delete", "m", "--start", fmt.Sprint(late/second), "--end", fmt.Sprint(late/second), "--yes")
+	c.Write(rig.Series("corrected", end-10*minute+5*second, end, minute, one))
+	requireCounts(c.Client, end, 10, 10)
+	for range 2 {
+		mustRun(c.Client, "restore", saved)
+		requireCounts(c.Client, end, 11, 11)
+		require.Equal(t, []float64{10}, c.Ask(rig.Query{Expr: "count_over_time(corrected[1h])", End: end}).Values())
 	}
 }

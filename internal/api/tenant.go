@@ -4,7 +4,10 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/tenant"
@@ -17,7 +20,15 @@ const (
 	AllTenants = "all_tenants=true"
 	// WithExpired, in the URL of a read with an admin token, also asks for the samples that a tenant's retention hides.
 	WithExpired = "with_expired=true"
+
+	pinParameter = "pinned_tenants="
 )
+
+// PinTenants returns a parameter for the URLs of a command's requests. A gateway refuses one that is for any other scope, as when
+// the token has been bound anew or the default tenant renamed.
+func PinTenants(scope tenant.Scope) string {
+	return pinParameter + strconv.FormatUint(xxhash.Sum64String(string(scope)), 16)
+}
 
 // An audience is whom a route serves.
 type audience int
@@ -57,6 +68,10 @@ func (g *guard) admit(r *http.Request, scope Scope, serves audience) (*http.Requ
 		return r, new(classify(err))
 	}
 	if serves != wholeCluster {
+		if isPinnedElsewhere(r.URL, tenants) {
+			return r, forbidden("the command is now for other tenants than when it began, since its token or the default tenant has changed. " +
+				"Name the right ones with --tenant")
+		}
 		ctx := tenant.With(r.Context(), tenants)
 		if hasParameter(r.URL, WithExpired) && g.isAdminOf(r, names) {
 			ctx = tenant.WithExpired(ctx)
@@ -76,6 +91,15 @@ func (g *guard) isAdminOf(r *http.Request, names []string) bool {
 		return refused == nil
 	}
 	return names != nil && !slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(boundTo, name) })
+}
+
+func isPinnedElsewhere(u *url.URL, scope tenant.Scope) bool {
+	for parameter := range strings.SplitSeq(u.RawQuery, "&") {
+		if strings.HasPrefix(parameter, pinParameter) {
+			return parameter != PinTenants(scope)
+		}
+	}
+	return false
 }
 
 func hasParameter(u *url.URL, wanted string) bool {

@@ -52,6 +52,8 @@ type Job struct {
 	tenant string
 	// hasReached says that a gateway has answered, so URL is right.
 	hasReached bool
+	// pin holds the requests to the tenants that begin was told of.
+	pin string
 }
 
 // Progress is how far a Job has come.
@@ -108,6 +110,9 @@ func (j *Job) once(ctx context.Context, path, contentType string, body []byte) (
 	if j.allTenants {
 		req.URL.RawQuery = strings.TrimPrefix(req.URL.RawQuery+"&"+api.AllTenants, "&")
 	}
+	if j.pin != "" {
+		req.URL.RawQuery = strings.TrimPrefix(req.URL.RawQuery+"&"+j.pin, "&")
+	}
 	if j.Token != "" {
 		req.Header.Set("Authorization", "Bearer "+j.Token)
 	}
@@ -146,6 +151,16 @@ func (j *Job) callUnless(ctx context.Context, dealsWith func(error) bool, path, 
 			j.Progress.Waiting.Store(new(err.Error()))
 		}
 	}
+}
+
+// begin asks for the description on which a backup or a load relies. All later requests are for its tenants, or fail.
+func (j *Job) begin(ctx context.Context, ask func(context.Context, caller) (export.Description, error)) (export.Description, error) {
+	j.pin = ""
+	d, err := ask(ctx, j.open)
+	if err == nil && d.Tenants.Known() {
+		j.pin = api.PinTenants(d.Tenants.Scope)
+	}
+	return d, err
 }
 
 // open is call for a request that may be the job's first.

@@ -55,22 +55,36 @@ type finding struct {
 	mixed string
 }
 
+// depth is which series of a source are compared.
+type depth int
+
+const (
+	someSeries  depth = iota // see sampledProbes
+	everyScrape              // one of those with equal timestamps
+	everySeries
+)
+
 // comparison is how a source's samples with no replica's name lie among the cluster's.
 type comparison struct {
 	*loader
-	metrics  []string // that the cluster has, sorted
-	isSample bool
+	metrics []string // that the cluster has, sorted
+	depth   depth
 
 	mu         sync.Mutex
 	streams    map[tenantStream]bool // of the source
 	lastStream unnamedStream         // of the cluster
 	found      map[meeting]finding
 	compared   map[overlap]bool
-	failure    error // why the cluster will not answer for some series
+	// contested has the hashes of the series with any evidence in their own stream, at the depth everySeries.
+	contested map[uint64]bool
+	failure   error // why the cluster will not answer for some series
 }
 
-func (l *loader) compare(ctx context.Context, from source, isSample bool) (_ *comparison, err error) {
-	c := &comparison{loader: l, isSample: isSample, streams: map[tenantStream]bool{}, found: map[meeting]finding{}, compared: map[overlap]bool{}}
+func (l *loader) compare(ctx context.Context, from source, d depth) (_ *comparison, err error) {
+	c := &comparison{
+		loader: l, depth: d, streams: map[tenantStream]bool{}, found: map[meeting]finding{},
+		compared: map[overlap]bool{}, contested: map[uint64]bool{},
+	}
 	c.metrics, err = l.metricNames(ctx)
 	if err != nil || len(c.metrics) == 0 {
 		return c, err
@@ -155,7 +169,7 @@ func (p *prober) probeFor(lset labels.Labels, stream tenantStream) *probe {
 	if known := p.probes[hash]; known != nil {
 		return known
 	}
-	if _, name := tenant.Split(metric); p.isSample && name != targetMetric {
+	if _, name := tenant.Split(metric); p.depth == someSeries && name != targetMetric {
 		if p.sampled[stream.tenant] == sampledProbes {
 			return nil
 		}
@@ -228,11 +242,14 @@ func (c *comparison) record(at overlap, series labels.Labels, more evidence, isS
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	m := at.meeting
-	if isShared || more.rivals > 0 {
+	if c.depth != everySeries && (isShared || more.rivals > 0) {
 		c.compared[at] = true
 	}
 	if isShared && c.isOwnBackup && m.own.stream == m.stored { // The stream's other samples have joined these since the backup.
 		more.doubts = 0
+	}
+	if c.depth == everySeries && m.own.stream == m.stored && more != (evidence{}) {
+		c.contested[series.Hash()] = true
 	}
 	f := c.found[m]
 	f.evidence = f.plus(more)

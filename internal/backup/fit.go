@@ -77,7 +77,7 @@ func (l *loader) refuse(e excess) error {
 
 // newLoader waits until the cluster knows where its retention ends, which a new one does not.
 func (j *Job) newLoader(ctx context.Context, span Span, samples int64) (*loader, error) {
-	d, err := describe(ctx, j.open)
+	d, err := j.begin(ctx, describe)
 	for deadline := time.Now().Add(j.Timeout); err == nil && d.Floor == 0; d, err = describe(ctx, j.call) {
 		why := "the cluster has not yet agreed on the time"
 		if time.Now().After(deadline) {

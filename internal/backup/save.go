@@ -28,7 +28,7 @@ const lockFile, lostAndFound = "lock", "lost+found"
 // Save makes a backup in dir, which must be new, empty, or an unfinished backup of the same cluster and tenants.
 func (j *Job) Save(ctx context.Context, dir string) (*Manifest, error) {
 	j.allTenants = true
-	d, err := describeGrids(ctx, j.open)
+	d, err := j.begin(ctx, describeGrids)
 	if err != nil {
 		return nil, err
 	}

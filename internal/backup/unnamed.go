@@ -21,6 +21,8 @@ import (
 // several streams: the plain one, and spare ones. All that one source has of a tenant with no name goes to one of them, the first that
 // holds no other replica's scrapes. A source is a backup, or the blocks of one Prometheus.
 //
+// A cluster's own backup has come from its streams, so only the series that have been replaced there since go elsewhere.
+//
 // The verdict ignores the source's own samples (see interleave), so a load that is run again goes to the same stream.
 
 // unnamedStream numbers the streams of samples with no replica's name.
@@ -88,15 +90,19 @@ func (l *loader) load(ctx context.Context, from source) error {
 }
 
 func (l *loader) chooseAndLoad(ctx context.Context, from source, hasLostLease bool) error {
-	before, err := l.compare(ctx, from, false)
+	before, err := l.compare(ctx, from, everyScrape)
 	if err != nil {
 		return err
 	}
 	moves := before.chooseStreams()
 	l.report(before, moves)
+	isMovable, err := l.movable(ctx, from, moves)
+	if err != nil {
+		return err
+	}
 	err = from(func(fill filler) error {
 		return l.run(ctx, func(ctx context.Context, lane int, sink frame.Sink) error {
-			return fill(ctx, lane, mover{sink, moves})
+			return fill(ctx, lane, mover{sink, moves, isMovable})
 		})
 	})
 	if err != nil {
@@ -104,7 +110,7 @@ func (l *loader) chooseAndLoad(ctx context.Context, from source, hasLostLease bo
 	}
 
 	// Remote write takes no lease, nor does an earlier release's command. This only reports them, so a sample will do.
-	after, err := l.compare(ctx, from, true)
+	after, err := l.compare(ctx, from, someSeries)
 	if err != nil {
 		return err
 	}
@@ -118,6 +124,22 @@ func (l *loader) chooseAndLoad(ctx context.Context, from source, hasLostLease bo
 		l.result.Doubled = cmp.Or(l.result.Doubled, before.anyMixed(), after.anyMixed())
 	}
 	return nil
+}
+
+// movable returns a test of whether a series follows its stream's move.
+func (l *loader) movable(ctx context.Context, from source, moves map[tenantStream]unnamedStream) (func(labels.Labels) bool, error) {
+	all := func(labels.Labels) bool { return true }
+	isMoved := func(own tenantStream) bool { return moves[own] != own.stream }
+	if !l.isOwnBackup || !slices.ContainsFunc(slices.Collect(maps.Keys(moves)), isMoved) {
+		return all, nil
+	}
+	c, err := l.compare(ctx, from, everySeries)
+	if c.failure != nil {
+		l.result.Uncompared = fmt.Sprint(c.failure)
+	}
+	return func(stream labels.Labels) bool {
+		return c.contested[labels.NewBuilder(stream).Del(batch.StreamLabel).Labels().Hash()]
+	}, err
 }
 
 func (c *comparison) anyMixed() (series string) {
@@ -172,14 +194,15 @@ func (l *loader) report(c *comparison, moves map[tenantStream]unnamedStream) {
 // mover is a frame.Sink that passes samples on in the streams that chooseStreams gave them.
 type mover struct {
 	frame.Sink
-	moves map[tenantStream]unnamedStream
+	moves     map[tenantStream]unnamedStream
+	isMovable func(labels.Labels) bool
 }
 
 func (m mover) Add(s *frame.Series) error {
 	own, isUnnamed := streamOf(s.Labels)
 	to, isChosen := m.moves[own]
 	isMoved := isUnnamed && isChosen && to != own.stream
-	if !isMoved || s.Kind == frame.Doubts { // Those are about a whole series.
+	if !isMoved || !m.isMovable(s.Labels) || s.Kind == frame.Doubts { // Doubts are about a whole series.
 		return m.Sink.Add(s)
 	}
 	moved := *s

@@ -6,6 +6,6 @@
 
 **Cause.** One series that alternated with the cluster's sent all tenants' unnamed samples to a spare stream, which only fills holes.
 
-**Fix.** The stream is chosen for each tenant. Within a tenant it is still one choice, since only some series are compared.
+**Fix.** The stream is chosen for each tenant. Within a tenant it is still one choice, but for [a cluster's own backup](restore-hides-own-tenants-samples.md).
 
 **Test.** `TestARestoreChoosesAStreamForEachTenant`.
