@@ -10,8 +10,6 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/prometheus/prometheus/tsdb/chunks"
 	"github.com/prometheus/prometheus/tsdb/record"
-	"github.com/prometheus/prometheus/tsdb/wlog"
-	"github.com/prometheus/prometheus/util/compression"
 )
 
 // Prometheus moves full chunks from its head to chunksDir, and a replay of its logs counts on finding them there. Those
@@ -20,59 +18,44 @@ import (
 const chunksDir = "chunks_head"
 
 // dropMarkers rewrites a log of late samples without the records that make a replay leave a series' samples to chunksDir.
-func dropMarkers(dir string) (err error) {
-	marked := dir + ".marked"
-	if err := os.Rename(dir, marked); err != nil {
-		return err
-	}
-	defer os.RemoveAll(marked)
-	segments, err := wlog.NewSegmentsReader(marked)
-	if err != nil {
-		return err
-	}
-	defer segments.Close()
-	log, err := wlog.New(nil, nil, dir, compression.Snappy)
-	if err != nil {
-		return err
-	}
-	records := wlog.NewReader(segments)
-	for err == nil && records.Next() {
-		if new(record.Decoder).Type(records.Record()) != record.MmapMarkers {
-			err = log.Log(records.Record())
+func dropMarkers(dir string) error {
+	return rewriteLog(dir, func(data []byte) ([]byte, error) {
+		if new(record.Decoder).Type(data) == record.MmapMarkers {
+			return nil, nil
 		}
-	}
-	return errors.Join(err, records.Err(), log.Close())
+		return data, nil
+	})
 }
 
 // copyChunks copies the chunks of the samples that came in order from the data folder dir to scratch. A replay alone
 // drops the histograms of a request that had a stale marker among them. As Prometheus does, it leaves to the log all that follows damage.
-func copyChunks(scratch, dir string) error {
+func copyChunks(scratch, dir string) (isWhole bool, _ error) {
 	if _, err := os.Stat(filepath.Join(dir, chunksDir)); errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return false, nil
 	}
 	all := filepath.Join(scratch, chunksDir+".all")
 	defer os.RemoveAll(all)
 	if err := os.CopyFS(all, os.DirFS(filepath.Join(dir, chunksDir))); err != nil {
-		return err
+		return false, err
 	}
 	open := func(dir string) (*chunks.ChunkDiskMapper, error) {
 		return chunks.NewChunkDiskMapper(nil, dir, chunkenc.NewPool(), chunks.DefaultWriteBufferSize, 0)
 	}
 	from, damage := open(all)
 	if damage != nil {
-		return nil
+		return false, nil
 	}
 	defer from.Close()
 	to, err := open(filepath.Join(scratch, chunksDir))
 	if err != nil {
-		return err
+		return false, err
 	}
-	_ = from.IterateAllChunks(func(series chunks.HeadSeriesRef, ref chunks.ChunkDiskMapperRef, mint, maxt int64, _ uint16, _ chunkenc.Encoding, late bool) error {
+	damage = from.IterateAllChunks(func(series chunks.HeadSeriesRef, ref chunks.ChunkDiskMapperRef, mint, maxt int64, _ uint16, _ chunkenc.Encoding, late bool) error {
 		chunk, damage := from.Chunk(ref)
 		if damage == nil && !late {
 			to.WriteChunk(series, mint, maxt, chunk, false, func(failed error) { err = failed })
 		}
 		return cmp.Or(damage, err)
 	})
-	return errors.Join(err, to.Close())
+	return damage == nil, errors.Join(err, to.Close())
 }

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"errors"
 	"log/slog"
 	"slices"
 
@@ -74,30 +73,16 @@ func (o *overtaken) noteHistogram(ref chunks.HeadSeriesRef, t int64) bool {
 
 // keepOvertaken adds the overtaken histograms of wal, from the time since on, to the log of late samples.
 func keepOvertaken(wal, late *wlog.WL, since int64) error {
-	parts := []wlog.SegmentRange{{Dir: wal.Dir(), First: -1, Last: -1}}
-	if dir, last, err := wlog.LastCheckpoint(wal.Dir()); err == nil {
-		parts = []wlog.SegmentRange{{Dir: dir, First: -1, Last: -1}, {Dir: wal.Dir(), First: last + 1, Last: -1}}
-	} else if !errors.Is(err, record.ErrNotFound) {
-		return err
-	}
-	segments, err := wlog.NewSegmentsRangeReader(parts...)
-	if err != nil {
-		return err
-	}
-	defer segments.Close()
 	o := overtaken{record.NewDecoder(nil, slog.New(slog.DiscardHandler)), map[chunks.HeadSeriesRef]logged{}}
 	encoder := record.Encoder{EnableSTStorage: true} // Its one record takes all schemas.
-	records := wlog.NewReader(segments)
-	for records.Next() {
-		found, err := o.in(records.Record())
+	_, err := eachReplayed(wal.Dir(), -1, func(logged []byte) error {
+		found, err := o.in(logged)
 		found = slices.DeleteFunc(found, func(s record.RefFloatHistogramSample) bool { return s.T < since })
-		if err == nil && len(found) > 0 {
-			data, _ := encoder.FloatHistogramSamples(found, nil)
-			err = late.Log(data)
-		}
-		if err != nil {
+		if err != nil || len(found) == 0 {
 			return err
 		}
-	}
-	return records.Err()
+		data, _ := encoder.FloatHistogramSamples(found, nil)
+		return late.Log(data)
+	})
+	return err
 }

@@ -59,7 +59,11 @@ func copyLogs(scratch, dir string) (found logs, _ error) {
 	if !found.exist {
 		return found, nil
 	}
-	return found, copyChunks(scratch, dir)
+	hasChunks, err := copyChunks(scratch, dir)
+	if err != nil {
+		return found, err
+	}
+	return found, copySnapshot(scratch, dir, hasChunks)
 }
 
 func remedyFor(damage error) string {
@@ -207,6 +211,8 @@ func replayLogs(scratch string, since int64) (*tsdb.Head, error) {
 	}
 	options := tsdb.DefaultHeadOptions()
 	options.ChunkDirRoot = scratch
+	options.EnableMemorySnapshotOnShutdown = true                     // It reads the one that copySnapshot may have left.
+	defer func() { options.EnableMemorySnapshotOnShutdown = false }() // Closing need not write another.
 	options.OutOfOrderTimeWindow.Store(math.MaxInt64 / 4)
 	head, err := tsdb.NewHead(nil, nil, logs[0], logs[1], options, nil)
 	if err != nil {
