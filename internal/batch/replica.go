@@ -88,3 +88,7 @@ const (
 	RenamedStream = "~renamed"
 	RefutedStream = "~refuted"
 )
+
+// FilledStream is the value of StreamLabel under which a backfill of rules writes near the samples that replicas have recorded.
+// It sorts last, since 0.4.0 takes it for a replica's name.
+const FilledStream = "~~backfill"

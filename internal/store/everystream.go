@@ -42,7 +42,7 @@ func (sel *Selection) streamsOf(series []Series, label string) ([]Series, error)
 		sh.reading(func() {
 			for _, r := range slices.Insert(replicas, 0, turn.Unnamed) {
 				name := sh.replicas.names[r].name
-				if label != batch.StreamLabel && dedup.RoleOf(name) != dedup.Sent { // Backups and moves need guesses, but no sender wrote them.
+				if label != batch.StreamLabel && dedup.RoleOf(name).IsGuess() { // Backups and moves need guesses, but no sender wrote them.
 					continue
 				}
 				stream := s.stream(r)

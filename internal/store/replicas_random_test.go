@@ -176,6 +176,30 @@ func TestGuessesAndLoneSamplesShowWhatTheFunctionChooses(t *testing.T) {
 	})
 }
 
+// A backfill writes anywhere: into holes, under a backlog that is yet to come, and just after the newest sample.
+func TestFilledSamplesShowWhatTheFunctionChooses(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		m := &pairModel{Shard: storetest.Open(t, storetest.NewStore(t), 7), peer: storetest.NewStore(t), t: t, rng: rand.New(rand.NewPCG(seed, 3))}
+		sc := storetest.Scrapes{
+			Replicas: [][]string{{"a"}, {"a", "b"}, {"", "b"}}[seed%3], Interval: []int64{15_000, 60_000, 180_000}[m.rng.IntN(3)],
+			FaultOneIn: []int{15, 150}[m.rng.IntN(2)], Targets: 1, Start: 1e9, Count: 60,
+		}
+		filled := map[string]bool{}
+		for _, r := range storetest.RandomReplicas(m.rng, sc) {
+			m.sendAndCheckNews(r)
+			s := r.Samples[0]
+			s.Replica = dedup.Filled.Name()
+			s.T += (3 - m.rng.Int64N(4<<m.rng.IntN(4))) * sc.Interval / 2
+			if key := fmt.Sprint(s.Labels, s.T); !filled[key] && m.rng.IntN(4) == 0 {
+				filled[key] = true
+				m.sendAndCheckNews(storetest.Request{Samples: []storetest.Sample{s}})
+			}
+			m.disturb(sc)
+			m.checkReads(sc)
+		}
+	})
+}
+
 func (m *pairModel) sendAndCheckNews(r storetest.Request) {
 	position, before := m.Position(), m.shown
 	newestBefore := map[string]int64{}

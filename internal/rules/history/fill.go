@@ -287,11 +287,7 @@ func (f *filler) tryWrite(ctx context.Context, times Stretch, w *writes) (confli
 	if w.Len() == 0 {
 		return nil, nil
 	}
-	all := slices.Concat(w.Samples, w.Stale)
-	if times.From <= f.pairedUntil {
-		f.nameReplica(all)
-	}
-	rejected, err := f.Writer.Write(ctx, f.tenant(), all)
+	rejected, err := f.store(ctx, slices.Concat(w.Samples, w.Stale))
 	if err != nil && fault.KindOf(err) != fault.KindInvalid {
 		return nil, err
 	}

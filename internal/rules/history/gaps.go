@@ -156,35 +156,27 @@ func (f *filler) takeOver(ctx context.Context, first int64) (open eval.SeriesSet
 }
 
 // handOver ends the open series that the foreign history from firstForeign on does not carry on. next is their next own time.
-//
-// A pair's series ends only once each of its replicas has ended it. So lastReplica ends the others too, at the time of
-// a recorded sample, which hides the marker.
 func (f *filler) handOver(ctx context.Context, open eval.SeriesSet, next, firstForeign, pace int64) error {
 	if len(open) == 0 || !f.writes {
 		return nil
 	}
-	times := Stretch{From: next - f.grid.Interval, To: next}
 	return f.once(ctx, next, func(b *batch) error {
 		end := next
-		carriedAt := map[uint64]int64{}
+		var carried eval.SeriesSet
 		if firstForeign-next < pace {
 			stored, err := f.output.samples(ctx, b, Stretch{From: firstForeign, To: firstForeign + pace})
 			if err != nil {
 				return err
 			}
 			end = firstForeign
-			for _, s := range stored {
-				carriedAt[s.Metric.Hash()] = samplesOf(s)[0].T
-			}
+			carried = setOf(stored)
 		}
 		var w writes
 		for hash, series := range open {
-			if at, isCarried := carriedAt[hash]; !isCarried {
+			if carried[hash].IsEmpty() {
 				w.MarkStale(series, end)
-			} else if times.From <= f.pairedUntil {
-				w.MarkStale(series, at)
 			}
 		}
-		return f.write(ctx, times, &w)
+		return f.write(ctx, b.times(), &w)
 	})
 }

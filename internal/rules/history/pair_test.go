@@ -2,7 +2,6 @@ package history
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -15,7 +14,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/store/storetest"
 )
 
@@ -133,24 +131,42 @@ func TestABackfillHidesNothingOfAPairWhoseReplicasHaveRestarted(t *testing.T) {
 	}
 }
 
-func TestKnownABackfillCanHideAPairsLastSample(t *testing.T) {
+func TestABackfillHidesNoSampleAtTheEndOfAPairsHistory(t *testing.T) {
 	const file, key = `groups: [{name: g, interval: 1m, rules: [{record: r, expr: x * 1}]}]`, `{__name__="r"}`
-	var hidden error
 	for phase := int64(1000); phase < minute; phase += 10_000 {
-		w := newWorld(t, file)
-		w.send("x", now-60*minute, now, steady(100))
-		recorded := promql.Series{Metric: labels.FromStrings("__name__", "r")}
-		for at := now - 50*minute; at < now-30*minute; at += minute {
-			recorded.Floats = append(recorded.Floats, promql.FPoint{T: at + phase, F: 100})
-		}
-		last := promql.FPoint{T: now - 30*minute + phase, F: 101}
-		recorded.Floats = append(recorded.Floats, last)
-		w.recordAsPair([]promql.Series{recorded}, []promql.Series{recorded})
-		require.Contains(t, w.series[key].Floats, last)
-		require.Positive(t, w.backfill(40 * minute)["r"].Samples)
-		if !slices.Contains(w.series[key].Floats, last) {
-			hidden = errors.New("the pair's last sample no longer shows")
+		for fall := now - 30*minute; fall < now-10*minute; fall += minute {
+			w := newWorld(t, file)
+			w.send("x", now-60*minute, fall, steady(100))
+			w.send("x", fall, now, steady(99))
+			recorded := promql.Series{Metric: labels.FromStrings("__name__", "r")}
+			for at := now - 50*minute; at < now-30*minute; at += minute {
+				recorded.Floats = append(recorded.Floats, promql.FPoint{T: at + phase, F: 100})
+			}
+			recorded.Floats = append(recorded.Floats, promql.FPoint{T: now - 30*minute + phase, F: 101})
+			w.recordAsPair([]promql.Series{recorded}, []promql.Series{recorded})
+			added := w.backfill(40 * minute)["r"].Samples
+			require.GreaterOrEqual(t, added, 28)
+			require.Subset(t, w.series[key].Floats, recorded.Floats)
+			require.Len(t, w.series[key].Floats, len(recorded.Floats)+added)
 		}
 	}
-	knownbug.Open(t, "a backfill hides a pair's last sample", hidden)
+}
+
+func TestABackfillFillsAReplicasSingleMissedEvaluations(t *testing.T) {
+	const key = `{__name__="r"}`
+	for phase := int64(3000); phase < minute; phase += 10_000 {
+		w := newWorld(t, `groups: [{name: g, interval: 1m, rules: [{record: r, expr: x * 1}]}]`)
+		w.send("x", now-2*hour, now, steady(4))
+		recorded := promql.Series{Metric: labels.FromStrings("__name__", "r")}
+		for i := range int64(120) {
+			if i%20 != 0 {
+				recorded.Floats = append(recorded.Floats, promql.FPoint{T: now - 2*hour + i*minute + phase, F: 5})
+			}
+		}
+		w.recordAsPair([]promql.Series{recorded}, nil)
+		require.Equal(t, 5, w.backfill(110 * minute)["r"].Samples)
+		require.Subset(t, w.series[key].Floats, recorded.Floats)
+		require.Len(t, w.series[key].Floats, 119)
+		require.Zero(t, w.backfill(110 * minute)["r"].Samples)
+	}
 }

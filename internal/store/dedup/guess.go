@@ -7,7 +7,7 @@ import (
 	"harborline.example/tidemark/internal/batch"
 )
 
-// A Role says what a stream's samples stand for. All but Sent are Tidemark's own guesses, of which only the times count.
+// A Role says what a stream's samples stand for. All but Sent are Tidemark's own.
 // They bear on no other time, and take no part in the choice among replicas.
 type Role uint8
 
@@ -20,16 +20,21 @@ const (
 	Renamed
 	// Refuted takes back the markers of the other two at its times.
 	Refuted
+	// Filled is the results of a backfill. Each is shown unless a sender has a value at its time, or has missed no sample there.
+	Filled
 )
+
+// IsGuess reports whether only the times of the role's samples count.
+func (r Role) IsGuess() bool { return r != Sent && r != Filled }
 
 // Name returns the replica's name that a stream with the role has.
 func (r Role) Name() string {
-	return [...]string{"", batch.EndedStream, batch.RenamedStream, batch.RefutedStream}[r]
+	return [...]string{"", batch.EndedStream, batch.RenamedStream, batch.RefutedStream, batch.FilledStream}[r]
 }
 
 // RoleOf returns the role of a replica's streams.
 func RoleOf(name string) Role {
-	for r := Ended; r <= Refuted; r++ {
+	for r := Ended; r <= Filled; r++ {
 		if name == r.Name() {
 			return r
 		}
