@@ -114,7 +114,7 @@ func (f *filler) run(ctx context.Context, index ruleset.Index) error {
 		return nil
 	}
 	expired := f.expired(f.Floor(f.tenant()))
-	f.blocked = append(stretches{expired}, f.unfed()...).sorted(f.grid)
+	f.blocked = slices.Concat(stretches{expired}, f.unfed(), f.split()).sorted(f.grid)
 	for _, s := range f.blocked {
 		f.leftOut.add(s, 0)
 		f.lacking.add(s, 0)

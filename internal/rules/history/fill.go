@@ -177,6 +177,11 @@ func (f *filler) fill(ctx context.Context, s Stretch, followsForeign bool) (open
 			return err
 		}
 		waiting = stillWaiting
+		for _, done := range steps[1:] {
+			if len(done.computed) > 0 {
+				f.labelled.own.add(Stretch{From: done.at, To: done.at}, b.Step)
+			}
+		}
 		for i := range next {
 			f.fills[i].count(b.Span, next[i].Tally)
 			next[i].Output = eval.Output{}

@@ -25,9 +25,13 @@ func (f *filler) checkForeign(ctx context.Context, s Stretch, pace int64) error 
 		for i, res := range results {
 			near := Stretch{From: b.At(i) - pace, To: b.At(i) + pace}
 			for _, sample := range res {
-				if !recorded.has(sample.Metric, near) {
+				found := recorded.within(sample.Metric, near)
+				if len(found) == 0 {
 					f.lacking.add(near, b.Step)
 					break
+				}
+				if slices.ContainsFunc(found, func(s labels.Labels) bool { return s.Len() > sample.Metric.Len() }) {
+					f.labelled.further.add(near, b.Step)
 				}
 			}
 		}
@@ -41,7 +45,7 @@ type counterparts struct {
 	byNames map[string]map[uint64]promql.Matrix // and then by the hash of those labels
 }
 
-func (c counterparts) has(series labels.Labels, within Stretch) bool {
+func (c counterparts) within(series labels.Labels, times Stretch) (found []labels.Labels) {
 	var names []string
 	series.Range(func(l labels.Label) { names = append(names, l.Name) })
 	key := strings.Join(names, "\xff")
@@ -53,8 +57,10 @@ func (c counterparts) has(series labels.Labels, within Stretch) bool {
 		}
 	}
 	hash, _ := series.HashForLabels(nil, names...)
-	return slices.ContainsFunc(c.byNames[key][hash], func(s promql.Series) bool {
-		part := partOf(s, within)
-		return len(part.Floats)+len(part.Histograms) > 0
-	})
+	for _, s := range c.byNames[key][hash] {
+		if part := partOf(s, times); len(part.Floats)+len(part.Histograms) > 0 {
+			found = append(found, s.Metric)
+		}
+	}
+	return found
 }

@@ -44,3 +44,25 @@ func TestABackfillDoesNotDoubleARuleThatHasGainedALabel(t *testing.T) {
 	require.Len(t, w.backfill(5 * hour)["r"].LeftOut, 1)
 	require.EqualValues(t, 100, w.sum("max_over_time(sum(r)[4h:1m])", now))
 }
+
+// kube-prometheus computes a month's requests this way. Its Prometheus has an external label, which the sum drops.
+func TestAWindowIsNotFilledWhereItsInputHasTwoSetsOfLabels(t *testing.T) {
+	const input, reader = `{record: r, expr: "sum(x)"}`, `{record: mean, expr: "sum(avg_over_time(r[30m]))"}`
+	for _, fixed := range []string{"", "cluster: eu1"} {
+		w := newWorld(t, "groups: [{name: g, labels: {"+fixed+"}, rules: ["+input+", "+reader+", {record: last, expr: sum(r)}]}]")
+		w.send("x", now-6*hour, now, steady(100))
+		w.recordElsewhere(groupOf(input), "eu1", now-3*hour, now-hour)
+		for range 2 {
+			fills := w.backfill(4 * hour)
+			require.EqualValues(t, 100, w.sum("max_over_time(mean[4h])", now))
+			require.EqualValues(t, 100, w.sum("last", now-178*minute), "an instant has only one of the two")
+			for _, whole := range []int64{now - 200*minute, now - 2*hour, now - 10*minute} {
+				require.EqualValues(t, 100, w.sum("mean", whole))
+			}
+			for _, seam := range []int64{now - 165*minute, now - 45*minute} {
+				require.Equal(t, fixed == "", stretches(fills["mean"].LeftOut).has(seam))
+				require.Equal(t, fixed == "", len(w.at("mean", seam)) == 0)
+			}
+		}
+	}
+}

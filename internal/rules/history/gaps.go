@@ -23,6 +23,7 @@ func (f *filler) fillGaps(ctx context.Context, within Stretch) error {
 	if err != nil {
 		return err
 	}
+	f.labelled.own = s.own
 	for _, own := range s.own {
 		f.beforeOwn.add(Stretch{From: own.From - f.lag(), To: own.To}, 0)
 	}

@@ -30,8 +30,9 @@ type unit struct {
 	refusal error // why it cannot be evaluated in the past
 
 	wanted    Stretch
-	lacking   stretches     // where its results are not all stored
-	displaced stretches     // where some are stored after a stale marker
+	lacking   stretches // where its results are not all stored
+	displaced stretches // where some are stored after a stale marker
+	labelled  labelled
 	finished  chan struct{} // is closed once those are final
 }
 

@@ -18,6 +18,7 @@ type Window struct {
 	Matchers   []*labels.Matcher
 	Start, End int64
 	Pinned     bool
+	IsRange    bool // as a range selector is, or any within a subquery
 }
 
 // Windows returns the window of each of the rule's selectors.
@@ -44,6 +45,7 @@ func windowOf(s *parser.VectorSelector, path []parser.Node) Window {
 	if len(path) > 0 {
 		if matrix, ok := path[len(path)-1].(*parser.MatrixSelector); ok {
 			length = matrix.Range
+			w.IsRange = true
 		}
 	}
 	anchored := false // An @ makes the subqueries around it irrelevant.
@@ -61,6 +63,7 @@ func windowOf(s *parser.VectorSelector, path []parser.Node) Window {
 	for _, node := range slices.Backward(path) {
 		if sub, ok := node.(*parser.SubqueryExpr); ok && !anchored {
 			extend(sub.Range, sub.OriginalOffset, sub.Timestamp, sub.StartOrEnd)
+			w.IsRange = true
 		}
 	}
 	return w
