@@ -347,7 +347,7 @@ func (sh *Shard) noteStreamSample(slot uint32, t int64, v float64, h *histogram.
 		sh.noteKinSample(c, own, t, v, appended)
 	}
 	covered := c.hiddenFrom <= t && ahead <= c.patience()
-	if isRoutine && covered && rank > c.rank(c.lead) {
+	if isRoutine && covered && rank > c.rank(c.lead) && c.streams[rank].replica != replicaOf(batch.FilledStream) {
 		return
 	}
 	sh.noteUnchosen(unchosen{

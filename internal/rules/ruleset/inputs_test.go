@@ -42,11 +42,11 @@ func TestRulesRunTogetherOnlyWhereOrderCannotMatter(t *testing.T) {
 func TestAWindowCoversAllThatItsSelectorReads(t *testing.T) {
 	for expr, want := range map[string]Window{
 		"x":                         {Start: -Lookback},
-		"rate(x[2 * 2s] offset 1s)": {Start: -5000, End: -1000},
-		"rate(x[2s] offset -1s)":    {Start: -1000, End: 1000},
-		"rate(x[2s] @ 10)":          {Start: 8000, End: 10_000, Pinned: true},
-		"max_over_time(rate(x[2s] @ end())[1h:])":     {Start: -2000},
-		"max_over_time(rate(x[2s])[1m:1s] offset 3s)": {Start: -65_000, End: -3000},
+		"rate(x[2 * 2s] offset 1s)": {Start: -5000, End: -1000, IsRange: true},
+		"rate(x[2s] offset -1s)":    {Start: -1000, End: 1000, IsRange: true},
+		"rate(x[2s] @ 10)":          {Start: 8000, End: 10_000, Pinned: true, IsRange: true},
+		"max_over_time(rate(x[2s] @ end())[1h:])":     {Start: -2000, IsRange: true},
+		"max_over_time(rate(x[2s])[1m:1s] offset 3s)": {Start: -65_000, End: -3000, IsRange: true},
 	} {
 		got := compile(t, "{record: a, expr: '"+expr+"'}").Rules[0].Windows()[0]
 		got.Matchers = nil

@@ -9,7 +9,7 @@
 //   - A sample yields to a stream that has missed no scrape there, or beside which it would count a scrape twice or
 //     make a counter fall (yield.go). A gap that the stream's jitter explains is no missed scrape (pace.go).
 //
-// The stale markers that Tidemark guesses have streams of their own, and are added last (guess.go).
+// The stale markers that Tidemark guesses have streams of their own, and are added last (guess.go). So are a backfill's results (filled.go).
 //
 // Where a label changes, the caller then moves the markers of the old series and the new, so that one shows at a time (kin.go).
 //
@@ -37,7 +37,7 @@ import (
 // Times and durations are in milliseconds.
 const (
 	// Version rises with every change to what is shown.
-	Version = 13
+	Version = 14
 	// Settled is how many gaps on each side of a sample tell its interval. So that many Steady ones settle what came before.
 	Settled = 10
 
@@ -119,6 +119,7 @@ func (c *Chooser) ChooseFrom(family [][]Stream, zeroFails bool, from int64) [][]
 			c.markShown(s, rank, from)
 		}
 		c.runs[i] = s.insertDelayed(c.appendRuns(c.runs[i][:0], s), from)
+		c.runs[i] = s.insertFilled(c.runs[i], family[i], from)
 		c.runs[i] = insertGuesses(c.runs[i], family[i], from)
 	}
 	return c.runs
