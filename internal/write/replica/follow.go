@@ -82,6 +82,7 @@ func (n *Node) Copied(id cluster.ShardID, pos cluster.Position, ok bool) {
 		// A checkpoint may be older than the log that it replaces.
 		s.doubtful = s.doubtful || s.broken || pos.Compare(s.log.last) < 0
 		n.replaceLog(s, pos)
+		s.copied = true
 	}
 	n.touch(s)
 	n.reviewDirty()
@@ -94,6 +95,8 @@ func (n *Node) onAnswer(l *link, m *Message) {
 	}
 	n.touch(s)
 	switch {
+	case m.Kind == KindStream && s.beginsWithCopy(m.Pos):
+		s.pull.needsCopy = true
 	case m.Kind == KindStream:
 		s.pull.streaming = true
 		s.pull.target = m.Pos.Index
@@ -112,6 +115,15 @@ func (n *Node) onAnswer(l *link, m *Message) {
 		s.pull.streaming = false
 		s.pull.needsCopy = true
 	}
+}
+
+// fewEntries are not worth a checkpoint and a copy. A shard that has hardly been written has no more.
+const fewEntries = 16
+
+// beginsWithCopy reports whether a new holder takes a checkpoint, although it could follow a log that ends at a position.
+// Its room was counted for the shard's files, and the log is several times as large.
+func (s *shard) beginsWithCopy(end cluster.Position) bool {
+	return !s.member && !s.copied && s.log.last.Index == 0 && end.Index > fewEntries
 }
 
 // cut removes the entries that cannot be in a log whose floor for our last position is hint.

@@ -43,6 +43,7 @@ type shard struct {
 	broken   bool   // the whole store is unreadable
 	seeded   uint32 // the last epoch in which we have looked in the bucket
 	copying  bool
+	copied   bool          // the log begins at a copy, even if that was empty
 	copyAt   time.Duration // no copy starts before this
 	seal     Seal          // of an earlier process, or zero
 
@@ -336,5 +337,6 @@ func (n *Node) replaceLog(s *shard, pos cluster.Position) {
 	s.damaged = false
 	s.broken = false
 	s.forked = false
+	s.copied = false
 	s.edition++
 }
