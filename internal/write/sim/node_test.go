@@ -25,6 +25,7 @@ type node struct {
 	perEntry               time.Duration // that applying takes, beyond the usual
 	perWork                time.Duration // that a sync takes, likewise
 	hungUntil, lateUntil   time.Duration
+	fullUntil              time.Duration
 	perCopied              time.Duration // that a copy takes for each entry that the node lacks
 	keptRecords            int           // that trimming spares, for peers
 }
@@ -106,7 +107,7 @@ func (n *node) kill(power bool) {
 		return
 	}
 	n.w.note("kill", n.id, "power", power)
-	if power && len(n.disk.unsynced) > 0 && n.w.chance(0.8) {
+	if len(n.disk.unsynced) > 0 && (n.isFull() || (power && n.w.chance(0.8))) {
 		n.w.note("unsynced writes lost", n.id)
 	} else {
 		n.disk.records = append(n.disk.records, n.disk.unsynced...)
@@ -179,7 +180,7 @@ func (p *process) setMap(m *cluster.Map) {
 	if m.Follows(p.m) {
 		p.m = m
 		p.core.SetMap(m)
-		if p.w.past != nil || p.w.chance(0.7) {
+		if !p.isFull() && (p.w.past != nil || p.w.chance(0.7)) {
 			p.disk.mapVersion = m.Tag
 		}
 	}
@@ -228,6 +229,9 @@ func (p *process) startWork() {
 		syncTime = w.between(0, p.slowUntil-w.now)
 	}
 	syncTime += p.perWork + max(0, p.hungUntil-w.now)
+	if len(records) > 0 {
+		syncTime += max(0, p.fullUntil-w.now)
+	}
 	finished := p.startLate(work.Tasks)
 	p.after(applyTime, func() { p.applyTasks(work.Tasks) })
 	if w.bugs.ackBeforeSync {
@@ -311,6 +315,10 @@ func (p *process) fetch(fetches []replica.Fetch) {
 func (p *process) checkpoint(id cluster.ShardID) {
 	s := p.stores[id]
 	p.after(p.w.between(0, 500*ms), func() {
+		if p.isFull() {
+			p.w.note("no room for a checkpoint", p.id, id)
+			return
+		}
 		done, _ := p.core.Committed(id, s.position())
 		if (done || p.w.bugs.eagerCheckpoint) && p.open[id] && p.stores[id].holds(s) && s.holds(p.disk.checkpoints[id]) {
 			p.disk.checkpoints[id] = s
@@ -385,6 +393,11 @@ func (p *process) Copy(id cluster.ShardID, from cluster.ID) {
 		s := source.disk.checkpoints[id]
 		lacking := s.position().Index - min(s.position().Index, p.stores[id].position().Index)
 		p.after(w.between(ms, time.Second)+time.Duration(lacking)*p.perCopied, func() {
+			if p.isFull() {
+				w.note("no room for a copy", p.id, id)
+				p.core.Copied(id, cluster.Position{}, false)
+				return
+			}
 			w.note("copy", p.id, id, s.position())
 			p.disk.checkpoints[id], p.stores[id], p.open[id], p.logs[id] = s, s, true, nil
 			p.damaged[id], p.forfeited[id] = false, false

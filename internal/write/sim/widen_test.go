@@ -19,6 +19,7 @@ const wideningShards = 8
 // widening is a world in which metrics move again and again, so that each shard is by turns a source and a target.
 type widening struct {
 	*world
+	kinds       func(*world) []func(*node) // if set, the only faults of nodes
 	bug         wideningBug
 	clientsOnly bool    // only what clients get back is checked
 	stragglers  float64 // the share of messages that come again much later, and of requests that follow an old map
@@ -147,6 +148,9 @@ func (x *widening) endureFaults(until time.Duration) {
 		faults = x.logFaults()
 	}
 	faults = append(faults, x.loseTail, x.loseTail, x.loseTail)
+	if x.kinds != nil {
+		faults = x.kinds(x.world)
+	}
 	faults = slices.DeleteFunc(faults, func(func(*node)) bool { return x.chance(0.4) })
 	faults = append(faults, x.staleGateway, x.staleController)
 	gap := pick(x.world, []time.Duration{500 * ms, 2 * time.Second, 4 * time.Second})
@@ -197,7 +201,7 @@ func (x *widening) simulate() *world {
 	switch {
 	case x.aim != nil:
 		x.endureAimedFaults(until, *x.aim)
-	case x.chance(0.3):
+	case x.kinds == nil && x.chance(0.3):
 		x.endureAimedFaults(until, x.anyMoment())
 	default:
 		x.endureFaults(until)
