@@ -1,4 +1,4 @@
-# After `accept-loss`, shards stay down while the disk with the best copy is full (open)
+# After `accept-loss`, shards stayed down while the disk with the best copy was full
 
 **Found by** the model that tested the core.
 
@@ -6,7 +6,8 @@
 
 **Cause,** by reading. Only the holder of the best log may resume the shard, and it must log an opening entry before it feeds the others.
 
-**No fix was tried.** Going on from a worse log would lose samples that are still there. A primary that feeds others without writing is a change to the protocol, and there was no time left to test one.
-It is close to [full-disks-stop-queries-after-restart](full-disks-stop-queries-after-restart.md).
+**Fix.** That node frees some of its [ballast](full-disks-stop-queries-after-restart.md) for the entries that it must log. It feeds the others, and is then dropped as any full node is.
 
-**Test.** `TestKnownALossIsNotRepairedFromACopyOnAFullDisk` in internal/write/host. With room on that disk, its shard answers.
+**Options that lost,** unbuilt. Going on from a worse log would lose samples that are still there. A primary that feeds others without writing is a change to the protocol.
+
+**Test.** `TestALossIsRepairedFromACopyOnAFullDisk` in internal/write/host.

@@ -159,7 +159,7 @@ func openShards(p *process.Process, agent *member.Agent, cfg Config) (*host.Host
 	})
 	h, err := host.Start(host.Config{
 		ID: p.Self.ID, Self: p.Self, Dir: filepath.Join(p.Dir, logDir), Store: st, Control: agent, Server: p.Server, Pool: p.Pool,
-		LedgerFile: filepath.Join(p.Dir, "series-limit"), SealFile: filepath.Join(p.Dir, "seals"),
+		LedgerFile: filepath.Join(p.Dir, "series-limit"), SealFile: filepath.Join(p.Dir, "seals"), BallastFile: filepath.Join(p.Dir, "ballast"),
 		MaxLogBytes: p.Memory, MaxUnflushedBytes: p.Memory / 8,
 		MaxSeries: p.Memory / cluster.MemoryPerSeries, CheckpointEvery: cfg.CheckpointEvery, Logger: p.Logger, Registerer: p.Registry,
 		Seed: bucket.Seed, SavedCopies: bucket.SavedCopies, Breakpoint: breakpointIn(cfg.Breakpoints, p.Self.ID),

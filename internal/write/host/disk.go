@@ -113,7 +113,7 @@ func (h *Host) workers(tasks []replica.Task, weight int) int {
 // and the protocol soon asks its peers to go on without this node.
 func (h *Host) persist(f func() error) {
 	for failures := 0; ; failures++ {
-		err := f()
+		err := h.withBallast(f)
 		if err == nil {
 			if failures > 0 {
 				h.cfg.Logger.Info("the disk works again")

@@ -48,16 +48,17 @@ const DefaultMaxLogBytes = 512 << 20
 
 // Config configures a Host.
 type Config struct {
-	ID         cluster.ID
-	Self       cluster.Member // if set, the host is silent while the map has another process in its place
-	Dir        string         // for the write-ahead log alone
-	LedgerFile string         // for what the series limit has learned; empty for none
-	SealFile   string         // for Seal
-	Store      *store.Store
-	Control    Control
-	Server     *rpc.Server
-	Pool       *rpc.Pool
-	MaxSeries  int64 // the limit of package quota; 0 for none
+	ID          cluster.ID
+	Self        cluster.Member // if set, the host is silent while the map has another process in its place
+	Dir         string         // for the write-ahead log alone
+	LedgerFile  string         // for what the series limit has learned; empty for none
+	SealFile    string         // for Seal
+	BallastFile string         // see ballast; empty for none
+	Store       *store.Store
+	Control     Control
+	Server      *rpc.Server
+	Pool        *rpc.Pool
+	MaxSeries   int64 // the limit of package quota; 0 for none
 
 	// A shard is checkpointed this often, and before its oldest entry is this far from the end of the log (see logLimit).
 	// The defaults are 10 minutes and 512 MiB. If checkpoints fall so far behind that the log is three times that size,
@@ -91,6 +92,7 @@ type Host struct {
 	metrics    *metrics
 	limit      logLimit
 	capacity   capacity
+	ballast    ballast
 	series     seriesLimit
 	ledger     ledgerFile
 	slots      slots
@@ -157,6 +159,7 @@ func Start(cfg Config) (*Host, error) {
 		removing: make(chan struct{}, opensAtOnce),
 	}
 	h.limit.Store(cfg.MaxLogBytes)
+	h.ballast.path = cfg.BallastFile
 	h.checkpointLog.Interval = checkpointRetry
 	found, err := h.recover()
 	if err != nil {

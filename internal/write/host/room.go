@@ -125,6 +125,7 @@ func (h *Host) followRoom() {
 	} else if disk.Size > 0 { // Some file systems give no size.
 		spare := disk.spare()
 		most = min(most, max((spare+size)/4, h.segmentBytes()))
+		_ = h.ballast.refill(disk.Size, spare-size) // If the disk is failing, the log says so.
 		if spare < size {
 			h.capacity.noteShort(h.cfg.ID, h.now())
 			h.metrics.diskErrors.Inc() // so that the alert for a full disk fires
