@@ -1,6 +1,6 @@
 # A new copy of a young shard took several times its size
 
-**Found** while the capacity of nodes was tested, and listed as a known issue since.
+It was a known issue, whose finder is not on record.
 
 **How it showed.** In a cluster's first minutes, a node with less free than its peers' log could fill when it was given shards.
 

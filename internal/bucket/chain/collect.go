@@ -2,18 +2,23 @@ package chain
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"harborline.example/tidemark/internal/bucket/object"
 )
 
+// ErrUnlisted means that Collect has not found out which objects are missing.
+var ErrUnlisted = errors.New("cannot list the objects")
+
 // Collect deletes the manifests that had been replaced a delay before a head was written, and the objects that only those name.
 // head must come from Head or Append. Collect returns those of its objects that are missing or have the wrong size.
 func (c *Chain) Collect(ctx context.Context, head *Manifest, delay time.Duration) (lost []Ref, _ error) {
 	objects, err := c.store.List(ctx, objectsOf(c.id))
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", ErrUnlisted, err)
 	}
 	sizes := map[string]int64{}
 	for _, info := range objects {

@@ -31,6 +31,8 @@ type Checkpoint struct {
 	ReadyFor []*cluster.Grid `json:"ready_for,omitempty"`
 	// Gathering are the grids under which the shard has only a part of its series yet, after a loss.
 	Gathering []*cluster.Grid `json:"gathering!,omitempty"`
+	// ReadBackFrom is the URL of the bucket in which the objects have been read back since it was copied. It needs level.Mended.
+	ReadBackFrom string `json:"read_back_from,omitempty"`
 
 	Settings cluster.Settings `json:"settings"`
 	// Lineage names the cluster in which the shard began. It changes when an empty cluster is restored into.

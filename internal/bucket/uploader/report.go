@@ -50,6 +50,9 @@ func (u *Uploader) serveSaving(ctx context.Context, ask controlapi.AskSaving, _ 
 			s.wanted = ask.Wanted[id]
 		}
 		saving := controlapi.ShardSaving{Saved: s.saved(), Now: marks[id]}
+		if isSync(ask) { // A manifest is no proof that its objects are there.
+			saving.Saved.Time = min(saving.Saved.Time, s.checked.Time)
+		}
 		s.overwrite = s.overwrite || ask.Overwrite
 		s.remounted = s.remounted || (isSync(ask) && folderErr == nil && isWrongFolder(s.err))
 		if folderErr != nil {

@@ -52,6 +52,9 @@ func (j job) saveDue() bool {
 	if len(p.marks) == 0 {
 		return false
 	}
+	if p.checked != p.wanted {
+		return true
+	}
 	if _, urgent := j.goal(&p); urgent || p.err != nil || len(p.head.Awaits) > 0 {
 		return true
 	}
@@ -71,9 +74,12 @@ func (j job) goal(p *progress) (_ controlapi.Mark, urgent bool) {
 }
 
 func (j job) runSave(ctx context.Context) {
-	err := j.save(ctx)
+	err := j.saveAndCheck(ctx)
 	j.u.locked(func() { j.shard.err, j.shard.remounted = err, false })
-	if p := j.progress(); err == nil && p.hasHead() && len(p.head.Awaits) == 0 {
+	p := j.progress()
+	isSettled := p.hasHead() && len(p.head.Awaits) == 0
+	isStuck := p.checked != p.wanted && len(p.unusable()) > 0
+	if err == nil && isSettled && !isStuck {
 		j.shard.retry = backoff{}
 		return
 	}
@@ -85,7 +91,28 @@ func (j job) runSave(ctx context.Context) {
 	}
 }
 
-func (j job) save(ctx context.Context) error {
+// saveAndCheck saves the shard, and does what else a sync waits for.
+func (j job) saveAndCheck(ctx context.Context) error {
+	p := j.progress()
+	isAsked := p.checked != p.wanted
+	var listed bool
+	var unlisted error
+	err := j.save(ctx, func(head chain.Head) { listed, unlisted = j.collect(ctx, head, isAsked) })
+	if err != nil || !isAsked {
+		return err
+	}
+	if !listed {
+		return unlisted
+	}
+	sound, err := j.readBackCopy(ctx)
+	if sound {
+		j.u.locked(func() { j.shard.checked = p.wanted })
+	}
+	return err
+}
+
+// save calls review with the head that it is about to follow.
+func (j job) save(ctx context.Context, review func(chain.Head)) error {
 	downloads, endDownloads := context.WithCancel(ctx)
 	defer endDownloads()
 	var head chain.Head
@@ -104,7 +131,7 @@ func (j job) save(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	j.collect(ctx, head)
+	review(head)
 	j.noteDamage()
 	j.prepareOffload(ctx, previous)
 	snapshot, err := j.snapshot(previous)
@@ -178,6 +205,9 @@ func (j job) draft(ctx context.Context, s *store.Snapshot) chain.Draft {
 	d.Inventory = s.Append(nil)
 	d.Settings = j.m.Settings()
 	d.Lineage = lineageOf(j.m)
+	if p.isReadBack(j.place.url) {
+		d.ReadBackFrom = j.place.url
+	}
 	d.Duplicates = len(s.Duplicates())
 	objects := map[string]store.Object{}
 	for _, o := range s.Objects() {
@@ -207,12 +237,11 @@ func (j job) draft(ctx context.Context, s *store.Snapshot) chain.Draft {
 }
 
 // collect deletes garbage if that is due, and notes which objects the bucket has lost. A failure must not hold up the save.
-func (j job) collect(ctx context.Context, head chain.Head) {
-	p := j.progress()
-	isAsked := !p.saved().Reaches(p.wanted)
+// It returns only that of the listing.
+func (j job) collect(ctx context.Context, head chain.Head, isAsked bool) (listed bool, _ error) {
 	isDue := isAsked || time.Now().After(j.shard.collectAt)
 	if !isDue || !isOwn(head.Manifest, j.m) {
-		return
+		return false, nil
 	}
 	keepFor := j.u.cfg.KeepFor
 	j.shard.collectAt = time.Now().Add(keepFor / collectionsPerKeep)
@@ -231,4 +260,8 @@ func (j job) collect(ctx context.Context, head chain.Head) {
 			j.u.cfg.Logger.Warn("cannot delete the bucket's unused objects", "shard", j.shard.id, "err", err)
 		})
 	}
+	if errors.Is(err, chain.ErrUnlisted) {
+		return false, err
+	}
+	return true, nil
 }

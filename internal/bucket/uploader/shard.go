@@ -24,7 +24,8 @@ type shard struct {
 	// collectAt is when garbage is next collected. The backoffs space out failed saves, and rounds for remote files.
 	collectAt      time.Time
 	retry, offload backoff
-	hopeless       recovery // is not tried again, since each try downloads its donors
+	hopeless       recovery           // is not tried again, since each try downloads its donors
+	sound          map[chain.Ref]bool // what readBackCopy has read so far
 
 	progress // under Uploader.mu
 }
@@ -36,7 +37,9 @@ type progress struct {
 	marks     []controlapi.Mark
 	overwrite bool // the next head that is read may be replaced, even if the shard has lost it
 	wanted    controlapi.Mark
-	remounted bool // the folder that the last save lacked is there, so the next need not wait
+	checked   controlapi.Mark // was wanted before the head's objects were last looked for
+	readBack  bool            // readBackCopy has found them all sound
+	remounted bool            // the folder that the last save lacked is there, so the next need not wait
 
 	head   *chain.Manifest // this cluster's last, or nil if that is not known
 	folder string          // the identity of the one that has head

@@ -70,7 +70,7 @@ type Uploader struct {
 	// savedGrids is what SavedGrids returns.
 	savedGrids atomic.Pointer[[]*cluster.Grid]
 
-	saves, largeSaves, offloads turns
+	saves, largeSaves, offloads, readBacks turns
 
 	mu      sync.Mutex
 	places  map[string]*place // by URL
@@ -86,7 +86,8 @@ func New(cfg Config) *Uploader {
 	u := &Uploader{
 		cfg: cfg, root: os.DirFS("/"), wake: make(chan struct{}, 1), recheck: make(chan struct{}, 1), warn: rate.Sometimes{Interval: time.Minute},
 		saves: make(turns, savesAtOnce), largeSaves: make(turns, largeSavesAtOnce), offloads: make(turns, offloadsAtOnce),
-		places: map[string]*place{}, shards: map[cluster.ShardID]*shard{}, loads: map[cluster.ShardID]load{}, loans: map[cluster.ShardID]loan{},
+		readBacks: make(turns, largeSavesAtOnce),
+		places:    map[string]*place{}, shards: map[cluster.ShardID]*shard{}, loads: map[cluster.ShardID]load{}, loans: map[cluster.ShardID]loan{},
 	}
 	u.metrics = newMetrics(u)
 	return u
