@@ -70,7 +70,10 @@ type world struct {
 	heads    [modelShards][]formerHead // every manifest that has been the head, within the delay
 	reported [modelShards]int64        // by the first cluster, or by the second once there is one
 
-	deleted, steppedBack, forks int
+	spoiled   map[string]bool // the keys that mishaps have hit; nil in a world with none
+	fullUntil int64
+
+	deleted, steppedBack, forks, refused int
 }
 
 type formerHead struct {
@@ -122,6 +125,7 @@ func (w *world) addCluster(c *modelCluster) {
 func (w *world) addPrimary(c *modelCluster, id int) {
 	p := w.addProcess()
 	chain := New(p, cluster.ShardID(id))
+	var unusable []Ref // A node remembers those from one save to the next.
 	p.next = func() func() {
 		if p.crashed {
 			chain = New(p, cluster.ShardID(id))
@@ -135,8 +139,12 @@ func (w *world) addPrimary(c *modelCluster, id int) {
 				return
 			}
 			if collects && head.Manifest != nil && head.Owner.Cluster == c.name {
-				_, _ = chain.Collect(w.t.Context(), head.Manifest, simDelay)
+				lost, _ := chain.Collect(w.t.Context(), head.Manifest, simDelay)
+				if w.hasMishaps() {
+					unusable = slices.Concat(unusable, lost, w.scrub(chain, head.Manifest))
+				}
 			}
+			draft.Lost = unusable
 			if m, err := chain.Append(w.t.Context(), head, draft); err == nil {
 				w.reported[id] = max(w.reported[id], m.Settled.Through)
 			}
@@ -179,7 +187,7 @@ func (w *world) run(withHeir bool) {
 	}
 	w.faulty = false
 	calmAt := w.now
-	for slices.Min(w.reported[:]) <= calmAt || (withHeir && len(w.clusters) == 1) {
+	for slices.Min(w.reported[:]) <= calmAt || (withHeir && len(w.clusters) == 1) || !w.headsAreWhole() {
 		require.Less(w.t, w.now, calmAt+simSteps, "the bucket does not catch up")
 		w.step()
 	}
@@ -196,6 +204,9 @@ func (w *world) step() {
 	}
 	if w.faulty && w.rand.IntN(12) == 0 {
 		c.move(modelMetrics[w.rand.IntN(len(modelMetrics))])
+	}
+	if w.faulty && w.hasMishaps() && w.rand.IntN(60) == 0 {
+		w.causeMishap()
 	}
 	for _, p := range w.processes {
 		p.start()
@@ -298,7 +309,7 @@ func (w *world) checkChain(id int) {
 	require.NoError(w.t, err)
 	for _, h := range w.heads[id] {
 		for _, ref := range h.Objects {
-			if !slices.Contains(stored, ref) {
+			if !slices.Contains(stored, ref) && !w.spoiled[ref.Key(h.Shard)] {
 				w.t.Fatalf("manifest %d has lost %s", h.Number, ref.Key(h.Shard))
 			}
 		}
@@ -327,6 +338,9 @@ func (w *world) checkCut() {
 			w.steppedBack++
 		}
 		for _, ref := range m.Objects {
+			if w.spoiled[ref.Key(m.Shard)] {
+				continue
+			}
 			content, err := object.Read(w.t.Context(), w.bucket, ref.Key(m.Shard))
 			require.NoError(w.t, err)
 			require.Equal(w.t, ref.Name, string(content))
@@ -389,11 +403,19 @@ func (p *process) List(ctx context.Context, folder string) ([]object.Info, error
 
 func (p *process) Put(ctx context.Context, key string, r io.Reader) error {
 	content, _ := io.ReadAll(r)
-	return p.ask("W put "+key, func() error { return p.w.bucket.Put(ctx, key, bytes.NewReader(content)) })
+	return p.ask("W put "+key, func() error {
+		if p.w.refuses() {
+			return errFault
+		}
+		return p.w.bucket.Put(ctx, key, bytes.NewReader(content))
+	})
 }
 
 func (p *process) Create(ctx context.Context, key string, content []byte) error {
 	return p.ask("W create "+key, func() error {
+		if p.w.refuses() {
+			return errFault
+		}
 		err := p.w.bucket.Create(ctx, key, content)
 		if listed, _ := listNumbered(ctx, p.w.bucket, path.Dir(key)+"/"); err == nil && numberOf(object.Info{Key: key}) < highest(listed) {
 			p.w.forks++
