@@ -60,7 +60,7 @@ func (v *View) equal(o *View) bool {
 	if !sameLead || !sameMembers || !sameDrops {
 		return false
 	}
-	sameStart := v.Fresh == o.Fresh && v.LastFresh == o.LastFresh && v.Seed.Equal(o.Seed)
+	sameStart := v.Fresh == o.Fresh && v.LastFresh == o.LastFresh && v.Seed.Equal(o.Seed) && v.Fallback.Equal(o.Fallback)
 	sameLog := sameStart && v.Base == o.Base && v.Resumed == o.Resumed
 	sameTwins := sameList(v.Twins, o.Twins) && v.Parting == o.Parting
 	sameZones := (v.Zones == nil) == (o.Zones == nil) && slices.EqualFunc(v.Zones, o.Zones, slices.Equal)

@@ -95,6 +95,23 @@ type Seed struct {
 	Manifest uint64 `json:"manifest"`
 	// Skipped are the damaged objects that an operator has given up.
 	Skipped []string `json:"skipped,omitempty"`
+	// At is the manifest's position, in a View.Fallback that skips objects.
+	At Position `json:"at!,omitzero"`
+}
+
+// SetFallback makes a view that GivesUp start from less than the bucket's head. Manifest 0 stands for nothing.
+// A copy that lacks objects must not pass for one that has them. So each member ends it with an entry of the epoch LastFresh,
+// which no other log has, and deletions are repeated from the manifest's own position.
+func (v *View) SetFallback(seed Seed) {
+	v.Fallback = &seed
+	if len(seed.Skipped) == 0 {
+		return
+	}
+	v.LastFresh = max(v.Epoch, seed.At.Epoch) + 1
+	v.Epoch = v.LastFresh + 1
+	if !v.Redoing() || seed.At.Compare(v.Resumed) < 0 {
+		v.Resumed = seed.At
+	}
 }
 
 // SetSeed makes a view that GivesUp start from a saved log, which ends in an epoch. Each member ends its copy with entries of

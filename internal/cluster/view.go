@@ -38,6 +38,8 @@ type View struct {
 	Resumed Position `json:"resumed,omitzero"`
 	// Seed is set only in the first view of a restore.
 	Seed *Seed `json:"seed,omitempty"`
+	// Fallback is what the members of a view that GivesUp load instead of the bucket's head, which is damaged. It needs level.Mended.
+	Fallback *Seed `json:"fallback!,omitempty"`
 	// Prior is the members of the last view that the proposer knew to have opened, unless they are those of InSync.
 	Prior []ID `json:"prior,omitempty"`
 	// Twins are two members of one zone that have not granted each other leases since one of them joined. If they are

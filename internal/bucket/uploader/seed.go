@@ -23,8 +23,8 @@ import (
 // load is a shard that is being taken from a bucket.
 type load struct {
 	busy    bool
-	seed    *cluster.Seed
-	failure *controlapi.LoadFailure // of the last attempt at that seed, or nil
+	epoch   uint32
+	failure *controlapi.LoadFailure // of the last attempt under that view, or nil
 }
 
 // Seed is host.Config.Seed.
@@ -40,7 +40,7 @@ func (u *Uploader) Seed(ctx context.Context, req host.Seeding) error {
 	} else {
 		failure = u.recover(ctx, req)
 	}
-	u.locked(func() { u.loads[req.Shard] = load{seed: req.Seed, failure: failure} })
+	u.locked(func() { u.loads[req.Shard] = load{epoch: req.Map.Shards[req.Shard].View.Epoch, failure: failure} })
 	if failure == nil {
 		return nil
 	}
@@ -65,13 +65,20 @@ func (u *Uploader) restore(ctx context.Context, req host.Seeding) *controlapi.Lo
 }
 
 // recover loads the cluster's last manifest after a loss, if that is later than the node's own log. The operator has accepted a loss,
-// but replicas must not differ, so a damaged object makes the shard wait.
+// but replicas must not differ, so a damaged object makes the shard wait until a view gives that up too.
 func (u *Uploader) recover(ctx context.Context, req host.Seeding) *controlapi.LoadFailure {
 	p, err := u.ownPlace(ctx, req.Map)
 	if err != nil {
 		return &controlapi.LoadFailure{Shard: req.Shard, Text: err.Error()}
 	}
 	head, err := p.ownHead(ctx, req.Map, req.Shard)
+	var skipped []string
+	if fallback := req.Map.Shards[req.Shard].View.Fallback; head != nil && fallback != nil {
+		head, skipped = nil, fallback.Skipped
+		if fallback.Manifest > 0 {
+			head, err = chain.New(p, req.Shard).Read(ctx, fallback.Manifest)
+		}
+	}
 	if err == nil {
 		err = u.requireMovedMetrics(ctx, p, head, req)
 	}
@@ -81,7 +88,7 @@ func (u *Uploader) recover(ctx context.Context, req host.Seeding) *controlapi.Lo
 	if head == nil || head.Position.Compare(req.Own) <= 0 {
 		return nil
 	}
-	return loadManifest(ctx, p, head, nil, req, false)
+	return loadManifest(ctx, p, head, skipped, req, false)
 }
 
 // ownPlace returns the cluster's bucket. It fails if another folder stands in for that.
@@ -189,16 +196,46 @@ func loadManifest(ctx context.Context, p *place, manifest *chain.Manifest, skipp
 	if errors.Is(err, fs.ErrNotExist) {
 		failure.Text = refs[bad.Object.Name()].Key(req.Shard) + " is missing"
 	}
-	if _, isFile := without(inv, bad.Object); isFile {
+	_, isFile := without(inv, bad.Object)
+	switch {
+	case isFile:
 		if inv.IsLastCatalog(bad.Object) {
 			failure.Text += " (the series that retired into it are lost with it, in all files)"
 		}
 		failure.Remedy = &cluster.Seed{Manifest: manifest.Number, Skipped: append(slices.Clip(skipped), bad.Object.Name())}
-	} else if manifest.Number > 1 { // No file is of use without the state.
+		if req.Seed == nil && req.Map.Level() >= level.Mended {
+			failure.Remedy.At = manifest.Position
+		}
+	case req.Seed == nil: // No file is of use without the state.
+		offerEarlierSave(ctx, p, manifest, req.Map, failure)
+	case manifest.Number > 1:
 		failure.Remedy = &cluster.Seed{Manifest: manifest.Number - 1, Skipped: skipped}
 		failure.Text += fmt.Sprintf(" (without it the shard goes back to %s, which undoes later writes and deletions)", savedBefore(ctx, p, manifest))
 	}
 	return failure
+}
+
+// offerEarlierSave sets the remedy of a failure after a loss, unless the bucket cannot be read just now.
+func offerEarlierSave(ctx context.Context, p *place, broken *chain.Manifest, m *cluster.Map, failure *controlapi.LoadFailure) {
+	for number := broken.Number - 1; number > 0; number-- {
+		earlier, err := chain.New(p, broken.Shard).Read(ctx, number)
+		if errors.Is(err, wire.ErrMalformed) {
+			continue
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return
+		}
+		if !isOwn(earlier, m) {
+			break
+		}
+		if earlier.Position != broken.Position { // or it has the same state
+			failure.Remedy = &cluster.Seed{Manifest: number}
+			failure.Text += fmt.Sprintf(" (without it the shard goes back to %s)", time.UnixMilli(earlier.Through).UTC().Format(time.RFC3339))
+			return
+		}
+	}
+	failure.Remedy = new(cluster.Seed)
+	failure.Text += " (without it the bucket has nothing of use to the shard)"
 }
 
 // savedBefore describes the time of the manifest before one.
@@ -243,7 +280,7 @@ func (u *Uploader) loading(m *cluster.Map) (reply controlapi.Loading) {
 		if l.busy {
 			reply.Busy++
 		}
-		if v := &m.Shards[id].View; l.failure != nil && v.GivesUp() && v.Seed.Equal(l.seed) {
+		if v := &m.Shards[id].View; l.failure != nil && v.GivesUp() && v.Epoch == l.epoch {
 			reply.Failures = append(reply.Failures, *l.failure)
 		}
 	}

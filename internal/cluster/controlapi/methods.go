@@ -280,6 +280,8 @@ type AcceptLoss struct {
 type Loss struct {
 	Shards   []cluster.ShardID `json:"shards"`
 	Accepted bool              `json:"accepted"`
+	// Damage has an object of the bucket for each shard, if that is what they wait for. It needs level.Mended.
+	Damage []string `json:"damage,omitempty"`
 }
 
 // Claim tells a witness that the caller has a plan version on disk.

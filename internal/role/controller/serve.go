@@ -265,17 +265,6 @@ func (t *term) retain(ctx context.Context, req controlapi.Retain, _ []byte) (non
 	return none, nil, nil
 }
 
-func (t *term) acceptLoss(ctx context.Context, req controlapi.AcceptLoss, _ []byte) (controlapi.Loss, []byte, error) {
-	loss := controlapi.Loss{Shards: []cluster.ShardID{}}
-	t.do(func(l *leader.Leader, now time.Time) { loss.Shards = append(loss.Shards, l.Hopeless(now)...) })
-	loss.Accepted = req.Confirm && len(loss.Shards) > 0
-	if !loss.Accepted {
-		return loss, nil, nil
-	}
-	t.cfg.Logger.Warn("an operator gives up the samples that some shards wait for", "shards", loss.Shards, "gateway", req.ID)
-	return loss, nil, t.command(ctx, leader.AcceptLoss(time.Now(), loss.Shards))
-}
-
 func (t *term) useFolder(ctx context.Context, req controlapi.UseFolder, _ []byte) (none struct{}, _ []byte, _ error) {
 	return none, nil, t.command(ctx, leader.UseFolder(req))
 }

@@ -104,8 +104,12 @@ func (h *Host) commitSeed(s *slot, im *store.Import, view cluster.View, grids cl
 	s.files.Lock()
 	defer s.files.Unlock()
 	sh, err := im.Commit()
-	if err == nil && view.Seed != nil {
-		err = naturalize(sh, s.id, view.Base.Epoch, grids)
+	switch {
+	case err != nil:
+	case view.Seed != nil:
+		err = naturalize(sh, view.Base.Epoch, func() []widen.Entry { return sh.Moves().Endings(s.id, grids) })
+	case view.Fallback != nil && len(view.Fallback.Skipped) > 0:
+		err = naturalize(sh, view.LastFresh, func() []widen.Entry { return nil }) // Other shards still have their parts in its moves.
 	}
 	if err != nil {
 		s.holdLocked(nil) // Commit may have closed it.
@@ -119,9 +123,9 @@ func (h *Host) commitSeed(s *slot, im *store.Import, view cluster.View, grids cl
 // mostEndings bounds the rounds in which a restored shard ends its moves. It needs at most three.
 const mostEndings = 8
 
-// naturalize ends another cluster's log with entries of a new epoch, alike on every replica. After a crash before their
+// naturalize ends another cluster's log, or one that has lost objects, with entries of a new epoch, alike on every replica. After a crash before their
 // checkpoint, the shard is loaded again.
-func naturalize(sh *store.Shard, id cluster.ShardID, epoch uint32, grids cluster.Directory) error {
+func naturalize(sh *store.Shard, epoch uint32, endings func() []widen.Entry) error {
 	entries := [][]byte{new(batch.Builder).Append(nil)}
 	for round := 0; len(entries) > 0; round++ {
 		if round > mostEndings {
@@ -133,7 +137,7 @@ func naturalize(sh *store.Shard, id cluster.ShardID, epoch uint32, grids cluster
 			}
 		}
 		entries = nil
-		for _, step := range sh.Moves().Endings(id, grids) {
+		for _, step := range endings() {
 			entries = append(entries, batch.Step(step))
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/assign"
+	"harborline.example/tidemark/internal/cluster/controlapi"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/level"
 )
@@ -46,6 +47,57 @@ func AcceptLoss(now time.Time, shards []cluster.ShardID) Edit {
 		for _, id := range shards {
 			if !l.hopeless(now, m, id) || !l.term.Accept(next, m.GiveUp(id, slices.Concat(next.Shards[id].Replicas, spares[id])...)) {
 				return fault.Refused("nothing was given up, because shard %d is changing; try again in a few seconds", id)
+			}
+		}
+		m.Shards = next.Shards
+		return nil
+	}
+}
+
+// Damage is a lost object of the bucket, for which all members of a view that GivesUp wait.
+type Damage struct {
+	controlapi.LoadFailure
+	Epoch uint32 // of that view
+}
+
+// DamageOf takes the nodes' reports. A shard counts only if no member can go on, since one may have a better log than what is left in the bucket.
+func DamageOf(m *cluster.Map, reports map[cluster.ID]controlapi.Loading) map[cluster.ShardID]Damage {
+	damage := map[cluster.ShardID]Damage{}
+	for id := range cluster.ShardID(len(m.Shards)) {
+		v := &m.Shards[id].View
+		if !v.GivesUp() || v.Seed != nil {
+			continue
+		}
+		var first controlapi.LoadFailure
+		mayGoOn := func(n cluster.ID) bool {
+			if mb, listed := m.Members[n]; !listed || mb.WrittenOff {
+				return false
+			}
+			failures := reports[n].Failures
+			i := slices.IndexFunc(failures, func(f controlapi.LoadFailure) bool { return f.Shard == id && f.Remedy != nil })
+			if i >= 0 && first.Remedy == nil {
+				first = failures[i]
+			}
+			return i < 0
+		}
+		if !slices.ContainsFunc(v.InSync, mayGoOn) && first.Remedy != nil {
+			damage[id] = Damage{first, v.Epoch}
+		}
+	}
+	return damage
+}
+
+// AcceptDamage has some shards go on without the objects that they wait for: all, or after an error none.
+func AcceptDamage(damage map[cluster.ShardID]Damage) Edit {
+	return func(l *Leader, m *cluster.Map) error {
+		next := m.Clone()
+		for id, d := range damage {
+			old, p := &m.Shards[id].View, m.GiveUp(id)
+			if old.Epoch != d.Epoch || !l.term.Accept(next, p) {
+				return fault.Refused("nothing was given up, because shard %d is changing; try again in a few seconds", id)
+			}
+			if cluster.IDs(old.InSync).HasAll(p.View.InSync) { // A new member first tries the head, or its own log.
+				next.Shards[id].View.SetFallback(*d.Remedy)
 			}
 		}
 		m.Shards = next.Shards

@@ -124,3 +124,19 @@ func TestALossWaitsForTheLevelThatKeepsAWidenedMetric(t *testing.T) {
 	require.ErrorContains(t, acceptAt(level.Tagged, new(cluster.Grid)), "upgrade finalize")
 	require.NoError(t, acceptAt(level.Mended, new(cluster.Grid)))
 }
+
+func TestDamageCountsOnlyOnceNoMemberCanGoOn(t *testing.T) {
+	m := &cluster.Map{
+		Members: map[cluster.ID]cluster.Member{"a": {}, "b": {}, "c": {WrittenOff: true}},
+		Shards:  []cluster.Shard{{View: cluster.View{Epoch: 4, Fresh: true, InSync: []cluster.ID{"a", "b", "c"}}}},
+	}
+	failure := controlapi.LoadFailure{Damaged: true, Remedy: &cluster.Seed{Manifest: 2}}
+	reports := map[cluster.ID]controlapi.Loading{"a": {Failures: []controlapi.LoadFailure{failure}}}
+	require.Empty(t, leader.DamageOf(m, reports), "b may have a better log")
+	reports["b"] = controlapi.Loading{Failures: []controlapi.LoadFailure{{Text: "the bucket is down"}}}
+	require.Empty(t, leader.DamageOf(m, reports))
+	reports["b"] = reports["a"]
+	require.Equal(t, map[cluster.ShardID]leader.Damage{0: {LoadFailure: failure, Epoch: 4}}, leader.DamageOf(m, reports))
+	m.Shards[0].View.Seed = new(cluster.Seed)
+	require.Empty(t, leader.DamageOf(m, reports), "a restore has its own flag")
+}
