@@ -17,17 +17,19 @@ func startOnCopy(t *testing.T, spoil func(moved folder)) (c *rig.Cluster, former
 	former, moved = newFolder(t), newFolder(t)
 	flags := offloading(former.url(), "2d")
 	flags["node"] = []string{"--test-checkpoint-every", "2s"}
-	c = rig.Start(t, rig.Options{Nodes: 1, Shards: 1, Spread: 1, Flags: flags})
+	c = rig.Start(t, rig.Options{Shards: 1, Spread: 1, Flags: flags})
 	old, samples := history(1)
 	c.Write(old...)
-	rig.Until(t, "the samples are remote", func() bool { return sumOverNodes(c, "tidemark_store_remote_samples") == float64(samples) })
+	rig.Until(t, "the samples are remote", func() bool { return sumOverNodes(c, "tidemark_store_remote_samples") == float64(3*samples) })
 	syncBucket(c.Client)
 	c.Close()
 	require.NoError(t, os.CopyFS(string(moved), os.DirFS(string(former))))
 	spoil(moved)
-	controller, node := c.Controllers[0], c.Nodes[0]
+	controller := c.Controllers[0]
 	controller.Args[slices.Index(controller.Args, "--bucket")+1] = moved.url()
-	node.Args[slices.Index(node.Args, "--test-checkpoint-every")+1] = "10m" // so that no scrub comes first
+	for _, node := range c.Nodes {
+		node.Args[slices.Index(node.Args, "--test-checkpoint-every")+1] = "10m" // so that no scrub comes first
+	}
 	c.Restart(c.All()...)
 	rig.Until(t, "the cluster uses the copy", func() bool { return status(c.Client).URL == moved.url() })
 	return c, former, moved
@@ -46,7 +48,11 @@ func TestASyncMendsTheDamageOfACopiedBucket(t *testing.T) {
 	require.Equal(t, moved.url(), moved.head(t).ReadBackFrom, "or each restart would read it all again")
 	out := rig.Run(t, "restore", "--check", moved.url())
 	require.Zero(t, out.Code, out.Err)
-	c.Check(rig.Query{Expr: "sum(sum_over_time(old_total[30d]))", End: rig.Now(minute), Exact: true})
+	all := rig.Query{Expr: "sum(sum_over_time(old_total[30d]))", End: rig.Now(minute), Exact: true}
+	for range 20 { // A backup may still know the damaged copy's key.
+		require.NoError(t, refusalOf(t, c.Ask(all)))
+	}
+	c.Check(all)
 }
 
 // A link to itself cannot be listed. An idle shard's save needs no listing, and adds no object.

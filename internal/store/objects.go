@@ -113,3 +113,15 @@ func (b shardObjects) copyRange(ctx context.Context, o Object, offset, length in
 	}
 	return nil
 }
+
+// A KeyCache is Objects that remember where each object lies. A damaged one may since have been saved again under another key.
+type KeyCache interface{ ForgetKeys(cluster.ShardID) }
+
+// forgetKeys reports whether the next read may find another copy of an object.
+func (b shardObjects) forgetKeys() bool {
+	cache, ok := b.objects.(KeyCache)
+	if ok {
+		cache.ForgetKeys(b.shard)
+	}
+	return ok
+}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -107,6 +108,13 @@ func (r *request) part(p segment.Part) ([]byte, error) {
 	return r.data[from:to:to], nil
 }
 
+func (r *request) isDamaged() bool {
+	return slices.ContainsFunc(r.parts, func(p segment.Part) bool {
+		_, err := r.part(p)
+		return errors.Is(err, ErrDamagedObject)
+	})
+}
+
 func newFetcher(s *Store, opts Options) *fetcher {
 	with := promauto.With(opts.Registerer)
 	counter := func(name, help string) prometheus.Counter {
@@ -201,6 +209,9 @@ func (x *fetcher) run(r *request) {
 		r.err = r.src.object.unreadable(outage)
 	} else {
 		x.download(r)
+		if r.isDamaged() && r.src.sh.objects().forgetKeys() {
+			x.download(r)
+		}
 	}
 	close(r.done)
 	x.keep(r)

@@ -9,6 +9,8 @@
 **Fix.** A shard counts for a sync only once a listing that began after the request has succeeded. If the cluster has former buckets, every object of the head must also have been read back from this one.
 A damaged one is saved again from the former bucket, and read back in turn. Manifests record the URL, so a restart does not repeat it.
 
+**What went wrong.** The first version passed a test with one node, and the original case still got 503. Backups had the damaged copy's key in memory. A read that meets damage now lists the keys again, and tries once more.
+
 **Cost.** The first sync after a move reads the whole bucket once. A sync fails if listings do for 45 s.
 
 **Tests.** `TestASyncWaitsUntilTheObjectsHaveBeenListed` and `TestASyncMendsTheDamageOfACopiedBucket`.

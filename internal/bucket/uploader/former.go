@@ -41,6 +41,9 @@ func (b ownObjects) Open(ctx context.Context, id cluster.ShardID, o store.Object
 	return nil, err
 }
 
+// ForgetKeys implements store.KeyCache.
+func (b ownObjects) ForgetKeys(id cluster.ShardID) { b.present.learn(id, nil) }
+
 // listFormer returns which former bucket has each object of a shard. One that fails is passed over, since it may be gone for good.
 func (u *Uploader) listFormer(ctx context.Context, id cluster.ShardID) map[string]*place {
 	ctx, cancel := context.WithTimeout(ctx, formerTimeout)
