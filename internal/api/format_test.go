@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -9,9 +10,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 
-	"harborline.example/tidemark/internal/knownbug"
+	"harborline.example/tidemark/internal/read/shared/split"
 )
 
 func formatNested(depth, valueBytes int) (status int) {
@@ -22,25 +24,57 @@ func formatNested(depth, valueBytes int) (status int) {
 	return w.Code
 }
 
-func TestAQueryIsFormattedUnlessItIsBothLongAndDeep(t *testing.T) {
+func TestAQueryIsFormattedHoweverLongAndDeep(t *testing.T) {
 	require.Equal(t, http.StatusOK, formatNested(20, 200_000))
 	require.Equal(t, http.StatusOK, formatNested(300, 100))
-	require.Equal(t, http.StatusUnprocessableEntity, formatNested(300, 200_000))
+	require.Equal(t, http.StatusOK, formatNested(300, 200_000))
 }
 
-func TestKnownNestingCostsMoreThanItsShare(t *testing.T) {
-	allocated := func(depth int) uint64 {
+func TestNestingCostsNoMoreThanItsShare(t *testing.T) {
+	allocated := func(f func()) uint64 {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		require.Equal(t, http.StatusOK, formatNested(depth, 1))
+		f()
 		runtime.ReadMemStats(&after)
 		return after.TotalAlloc - before.TotalAlloc
 	}
-	var broken error
-	if bytes := allocated(400); bytes > 100<<20 {
-		broken = fmt.Errorf("formatting 2 KB has allocated %d MiB", bytes>>20)
+	const most = uint64(25 << 20)
+	for _, valueBytes := range []int{1, 200_000} {
+		require.Less(t, allocated(func() { require.Equal(t, http.StatusOK, formatNested(400, valueBytes)) }), most)
 	}
-	knownbug.Open(t, "nesting-costs-more", broken)
+	for _, form := range []string{"%s", "quantile(scalar(q), %s)"} {
+		text := fmt.Sprintf(form, strings.Repeat("abs(", 400)+`m{a="`+strings.Repeat("x", 2000)+`"}`+strings.Repeat(")", 400))
+		require.Less(t, allocated(func() {
+			_, err := split.Mode(0).Split(parser.NewParser(parser.Options{}), text, split.Times{Lookback: 1})
+			require.NoError(t, err)
+		}), most, form)
+	}
+}
+
+func TestAQueryIsFormattedAsByPrometheus(t *testing.T) {
+	forms := []string{
+		"abs(X)", "-X", "+X", "(X)", "X + X", "(X) > bool on (a) group_left (b) (X)", "sum by (a, b) (X)", "topk(scalar(X), X)", "X * 2",
+		"max_over_time((X)[5m:1m] offset 1h)", `label_replace(X, "a", "\x00", "b", "")`, `count_values without ("\x00") ("v", X)`,
+	}
+	leaves := []string{"m", "rate(m[5m] @ 5)", "vector(time())", `{a="` + strings.Repeat("é", 30) + `"}`, `m{a="` + strings.Repeat("x", 150) + `"}`}
+	rng := rand.New(rand.NewPCG(1, 0))
+	var random func(depth int) string
+	random = func(depth int) string {
+		if depth == 0 {
+			return leaves[rng.IntN(len(leaves))]
+		}
+		text := forms[rng.IntN(len(forms))]
+		for strings.Contains(text, "X") {
+			text = strings.Replace(text, "X", random(depth-1), 1)
+		}
+		return text
+	}
+	for i := range 3000 {
+		expr, err := parser.NewParser(parser.Options{}).ParseExpr(random(i % 8))
+		require.NoError(t, err)
+		want := expr.Pretty(0)
+		require.Equal(t, want, prettify(expr))
+	}
 }
 
 func TestALongChainOfSelectorsIsFormatted(t *testing.T) {

@@ -20,7 +20,6 @@ import (
 	"harborline.example/tidemark/internal/read/gateway/engine"
 	"harborline.example/tidemark/internal/read/gateway/timing"
 	"harborline.example/tidemark/internal/read/shared/fan"
-	"harborline.example/tidemark/internal/read/shared/split"
 )
 
 const truncated = "results truncated due to limit"
@@ -210,27 +209,4 @@ func (s *Server) explain(ctx context.Context, w http.ResponseWriter, p *params) 
 	}
 	setTraceHeaders(w.Header(), engine.Trace{PlanVersion: e.PlanVersion, Path: e.Path})
 	return s.sendData(w, p.r, e)
-}
-
-// Prometheus' formatter copies a text once for each pair of levels above it, and cannot be stopped. maxFormatWork bounds that product.
-const maxFormatWork = 1 << 34
-
-func (s *Server) format(_ context.Context, w http.ResponseWriter, p *params) error {
-	text := p.query()
-	if p.err != nil {
-		return p.err
-	}
-	expr, err := split.Parse(s.parser, text)
-	if err != nil {
-		return blameQuery(err)
-	}
-	depth := 0
-	parser.Inspect(expr, func(_ parser.Node, path []parser.Node) error {
-		depth = max(depth, len(path))
-		return nil
-	})
-	if depth*depth*len(text) > maxFormatWork {
-		return fault.Limit("a query of %d bytes with %d levels of nesting is too large to format", len(text), depth)
-	}
-	return s.sendData(w, p.r, expr.Pretty(0))
 }

@@ -6,7 +6,7 @@
 
 **Cause.** Each `or` is a level of nesting, and the [new bound](requests-that-cost-their-square.md) of 2³² lay below such lists.
 
-**Fix.** The bound is 2³⁴, so any query of up to 64 KiB passes, even with 500 levels.
+**Fix.** The bound is 2³⁴, so any query of up to 64 KiB passes, even with 500 levels. It was removed once formatting had become cheap.
 
 **Cost.** The worst request that passes does four times the work.
 

@@ -53,6 +53,14 @@ func (c *chain) operand() string {
 
 // perSeries returns e as a chain, if each of its output series comes from one stored series alone.
 func (s *splitter) perSeries(e parser.Expr, in *scope) (chain, bool) {
+	ch, ok := s.chainOf(e, in)
+	if !ok || !ch.mayBeLeaf() {
+		s.noLeaf[e] = in
+	}
+	return ch, ok
+}
+
+func (s *splitter) chainOf(e parser.Expr, in *scope) (chain, bool) {
 	switch n := e.(type) {
 	case *parser.VectorSelector:
 		return s.selector(n, in)

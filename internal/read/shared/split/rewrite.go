@@ -24,6 +24,8 @@ type splitter struct {
 	replaced   map[parser.Expr]parser.Expr // by stand-in
 	bucketless map[parser.Node]bool
 	marked     map[*parser.VectorSelector]bool
+	// noLeaf has the expressions that perSeries has ruled out, so that a deep chain is not built again from each of its levels.
+	noLeaf map[parser.Expr]*scope
 }
 
 // rewrite replaces the leaves in e, which it may modify, with stand-ins. rough says that a relative error in e's values
@@ -110,16 +112,22 @@ func (s *splitter) presence(arg parser.Expr, in *scope) (ch chain, ok bool) {
 // leafAt returns the leaf that e is as a whole, if it is worth being one.
 func (s *splitter) leafAt(e parser.Expr, in *scope) (chain, bool) {
 	if agg, ok := e.(*parser.AggregateExpr); ok {
+		defer clear(s.noLeaf) // What is below may yet be changed.
 		if ch, ok := s.distinct(agg, in); ok {
 			return ch, true
 		}
 		return s.aggregate(agg, in)
 	}
-	// With no aggregation, arithmetic stays above the leaf, so that x*8 and x/1024 share a summary. A filter goes
-	// below, because it can shrink the answer from a whole fleet to nothing.
+	if tried, ok := s.noLeaf[e]; ok && tried == in {
+		return chain{}, false
+	}
 	ch, ok := s.perSeries(e, in)
-	return ch, ok && (!ch.pointwise || ch.filtered)
+	return ch, ok && ch.mayBeLeaf()
 }
+
+// mayBeLeaf is for a chain with no aggregation. Arithmetic stays above the leaf, so that x*8 and x/1024 share a summary.
+// A filter goes below, because it can shrink the answer from a whole fleet to nothing.
+func (ch chain) mayBeLeaf() bool { return !ch.pointwise || ch.filtered }
 
 func (s *splitter) aggregate(n *parser.AggregateExpr, in *scope) (chain, bool) {
 	op, param, ok := aggregation(n)

@@ -145,7 +145,7 @@ func (m Mode) SplitFor(tenants tenant.Scope, p parser.Parser, text string, t Tim
 	}
 	q.HasSubquery, q.FromStart = subqueryUse(expr)
 	q.FromStart, q.Ordered = q.FromStart || freezesParameter(expr), usesOrder(expr)
-	s := splitter{q: q, lookback: t.Lookback, mode: m, known: map[string]int{}}
+	s := splitter{q: q, lookback: t.Lookback, mode: m, known: map[string]int{}, noLeaf: map[parser.Expr]*scope{}}
 	s.replaced, s.bucketless, s.marked = map[parser.Expr]parser.Expr{}, map[parser.Node]bool{}, map[*parser.VectorSelector]bool{}
 	s.findBucketless(expr)
 	q.Above = s.rewrite(expr, nil, t.Step > 0) // Rules and alerts send instants, and store or act on what they get.
