@@ -108,8 +108,12 @@ func (t *Table) grow(s *series, bytes int64) {
 	s.part.bytes += bytes
 }
 
+func (t *Table) findPart(id tenant.ID) (at int, found bool) {
+	return slices.BinarySearchFunc(t.parts, id, func(p *part, id tenant.ID) int { return cmp.Compare(p.tenant, id) })
+}
+
 func (t *Table) partOf(id tenant.ID) *part {
-	at, found := slices.BinarySearchFunc(t.parts, id, func(p *part, id tenant.ID) int { return cmp.Compare(p.tenant, id) })
+	at, found := t.findPart(id)
 	if !found {
 		t.parts = slices.Insert(t.parts, at, &part{tenant: id})
 	}
@@ -162,7 +166,8 @@ func (t *Table) remove(s *series) {
 	}
 	heap.Remove(&s.part.byAge, s.place)
 	if len(s.part.byAge) == 0 {
-		t.parts = slices.DeleteFunc(t.parts, func(p *part) bool { return p == s.part })
+		at, _ := t.findPart(s.part.tenant)
+		t.parts = slices.Delete(t.parts, at, at+1)
 	}
 	t.grow(s, -s.overhead())
 }
@@ -177,9 +182,29 @@ func (t *Table) TrimByTenant(capacity int64) (dropped int) {
 	return t.trim(capacity, func(a, b *part) int { return cmp.Compare(b.bytes, a.bytes) })
 }
 
+// fewDrops each take a pass over the tenants, since that costs less than ranking those.
+const fewDrops = 64
+
 func (t *Table) trim(capacity int64, order func(a, b *part) int) (dropped int) {
-	for ; t.count > 0 && t.bytes > capacity; dropped++ {
+	isOver := func() bool { return t.count > 0 && t.bytes > capacity }
+	for ; isOver() && (dropped < fewDrops || len(t.parts) == 1); dropped++ {
 		t.dropOldest(slices.MinFunc(t.parts, order))
+	}
+	if !isOver() {
+		return dropped
+	}
+	parts := make(map[tenant.ID]*part, len(t.parts))
+	for _, p := range t.parts {
+		parts[p.tenant] = p
+	}
+	ranking := tenant.Rank(slices.Collect(maps.Keys(parts)), func(a, b tenant.ID) int { return order(parts[a], parts[b]) })
+	for ; isOver(); dropped++ {
+		id, _ := ranking.First()
+		ranking.Remove(id)
+		t.dropOldest(parts[id])
+		if len(parts[id].byAge) > 0 {
+			ranking.Update(id)
+		}
 	}
 	return dropped
 }

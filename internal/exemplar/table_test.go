@@ -218,3 +218,23 @@ func TestTheTenantWithTheMostLosesItsExemplars(t *testing.T) {
 	table.Expire(1009)
 	require.Equal(t, []fact{{"__tenant__/noisy/m", 1009, "new"}}, facts(&table, 0, 2000))
 }
+
+func TestManyTenantsAreTrimmedInFewComparisons(t *testing.T) {
+	const tenants = 1000
+	var atOnce, oneByOne Table
+	for i := range 3 * tenants {
+		f := fact{fmt.Sprintf("__tenant__/t%d/m", i*i%(2*tenants+3)), int64(i), fmt.Sprint(i)}
+		atOnce.Add(f.from(""))
+		oneByOne.Add(f.from(""))
+	}
+	capacity, comparisons := atOnce.Bytes()/4, 0
+	dropped := atOnce.trim(capacity, func(a, b *part) int {
+		comparisons++
+		return int(b.bytes - a.bytes)
+	})
+	require.Less(t, comparisons, 100*dropped)
+	for oneByOne.Bytes() > capacity {
+		oneByOne.TrimByTenant(oneByOne.Bytes() - 1)
+	}
+	require.Equal(t, facts(&oneByOne, 0, math.MaxInt64), facts(&atOnce, 0, math.MaxInt64))
+}

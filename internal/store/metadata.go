@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -67,55 +66,27 @@ func (sh *Shard) applyMetadata(b *batch.Batch) {
 	if !b.Stamped {
 		capacity = sh.store.MetadataCapacity()
 	}
-	var held map[tenant.ID]int64 // counted only once the shard is full
+	var owners *familyOwners // only once the shard is full
 	for _, m := range b.Metadata {
-		owner := tenant.OfMetric(m.Name)
-		before := sh.families.bytes(m.Name)
-		for !sh.describe(m.Name, m.Metadata, capacity, b.Released) && b.ExemplarRoom.ByTenant {
-			if held == nil {
-				held = sh.families.bytesByTenant()
+		for {
+			before := sh.families.bytes(m.Name)
+			kept := sh.describe(m.Name, m.Metadata, capacity, b.Released)
+			if owners != nil {
+				owners.resize(m.Name, before, sh.families.bytes(m.Name))
 			}
-			if !sh.evictDescriptions(held, held[owner]+descriptionBytes(m.Name, m.Metadata)) {
+			if kept || !b.ExemplarRoom.ByTenant {
 				break
 			}
-			held = nil
-		}
-		if held != nil {
-			held[owner] += sh.families.bytes(m.Name) - before
-		}
-	}
-}
-
-func (fs families) bytesByTenant() map[tenant.ID]int64 {
-	held := map[tenant.ID]int64{}
-	for name := range fs {
-		held[tenant.OfMetric(name)] += fs.bytes(name)
-	}
-	return held
-}
-
-// evictDescriptions takes a sixteenth from the tenant with the most, if that has clearly more than another wants to have.
-// The families that were mentioned longest ago go first.
-func (sh *Shard) evictDescriptions(held map[tenant.ID]int64, wanted int64) bool {
-	var largest tenant.ID
-	var most int64
-	for id, bytes := range held {
-		if bytes > most || (bytes == most && id < largest) {
-			largest = id
-			most = bytes
+			if owners == nil || owners.total != sh.described { // describe may have cut other families
+				owners = ownersOf(sh.families)
+			}
+			freed := owners.evict(sh.families, owners.bytes[tenant.OfMetric(m.Name)]+descriptionBytes(m.Name, m.Metadata))
+			if freed == 0 {
+				break
+			}
+			sh.described -= freed
 		}
 	}
-	if most <= wanted+wanted/8 {
-		return false
-	}
-	names := slices.DeleteFunc(slices.Collect(maps.Keys(sh.families)), func(name string) bool { return tenant.OfMetric(name) != largest })
-	mentioned := func(name string) uint64 { return sh.families[name][len(sh.families[name])-1].sweep }
-	slices.SortFunc(names, func(a, b string) int { return cmp.Or(cmp.Compare(mentioned(a), mentioned(b)), cmp.Compare(a, b)) })
-	for goal := sh.described - most/16; sh.described > goal && len(names) > 0; names = names[1:] {
-		sh.described -= sh.families.bytes(names[0])
-		delete(sh.families, names[0])
-	}
-	return true
 }
 
 // describe keeps a description, unless it is new and would take the shard's descriptions beyond room bytes. In an entry that

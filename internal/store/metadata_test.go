@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -51,4 +52,26 @@ func TestTheTenantWithTheMostDescriptionsMakesRoom(t *testing.T) {
 	require.InDelta(t, 140, describe("__tenant__/c/", 500), 10)
 	require.InDelta(t, 140, describe("__tenant__/a/", 500), 10)
 	require.Equal(t, 20, describe("__tenant__/b/", 0))
+}
+
+func TestEvictingFromManyTenantsCostsInProportion(t *testing.T) {
+	allocated := func(tenants int) uint64 {
+		sh := storetest.New(t)
+		entryOf := func(prefix string, helpBytes int) []byte {
+			var b batch.Builder
+			for i := range tenants {
+				b.Metadata(fmt.Sprintf("__tenant__/%s%d/m", prefix, i), metadata.Metadata{Help: strings.Repeat("x", helpBytes)})
+			}
+			return batch.ExemplarRoom{ByTenant: true}.Append(batch.Stamp{MetadataCapacity: int64(tenants) * 230}.Append(nil, b.Append(nil)))
+		}
+		sh.Entry(entryOf("old", 100))
+		entry := entryOf("new", 1)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		sh.Entry(entry)
+		runtime.ReadMemStats(&after)
+		require.Len(t, sh.MetadataWhere("", func(name string) bool { return strings.HasPrefix(name, "__tenant__/new") }), tenants)
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	require.Less(t, allocated(3000), 30*allocated(300))
 }
