@@ -55,7 +55,7 @@ func (sh *Shard) noteFence(entry []byte, d *batch.Deletion) {
 }
 
 // Spares returns the present fence, if no deletion since an earlier one selects any series of an entry. That may then be
-// stamped with it. A deletion passes only those of other tenants. Copies can differ in what they can tell.
+// stamped with it. A deletion passes only those that cannot have a series in common with it. Copies can differ in what they can tell.
 func (sh *Shard) Spares(entry []byte, since uint64) (fence uint64, ok bool) {
 	r := sh.recent.Load()
 	if r == nil || r.fence == since {
@@ -70,7 +70,12 @@ func (sh *Shard) Spares(entry []byte, since uint64) (fence uint64, ok bool) {
 	bars := func(d recentDeletion) bool { return d.maySelect(series) }
 	if b.Deletion != nil {
 		owner, hasOwner := tenantOf(b.Deletion)
-		bars = func(d recentDeletion) bool { return !hasOwner || d.mayConcern(owner) }
+		bars = func(d recentDeletion) bool {
+			if hasOwner && !d.mayConcern(owner) {
+				return false
+			}
+			return len(entry) > maxRecentBytes || d.mayOverlap(b.Deletion) // Comparing takes the product of their sizes.
+		}
 	}
 	if !ok || slices.ContainsFunc(r.deletions[first:], bars) {
 		return since, false
@@ -79,6 +84,32 @@ func (sh *Shard) Spares(entry []byte, since uint64) (fence uint64, ok bool) {
 }
 
 func (d recentDeletion) mayConcern(id tenant.ID) bool { return !d.hasOwner || d.owner == id }
+
+func (d recentDeletion) mayOverlap(other *batch.Deletion) bool {
+	var b batch.Batch
+	if d.entry == nil || b.Decode(d.entry) != nil {
+		return true
+	}
+	for _, own := range b.Deletion.Selectors {
+		for _, ms := range other.Selectors {
+			if !rulesOut(own, ms) && !rulesOut(ms, own) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// rulesOut reports whether one selector asks for a label's value that another does not match.
+func rulesOut(one, other []*labels.Matcher) bool {
+	for _, asked := range one {
+		rejects := func(m *labels.Matcher) bool { return m.Name == asked.Name && !m.Matches(asked.Value) }
+		if asked.Type == labels.MatchEqual && slices.ContainsFunc(other, rejects) {
+			return true
+		}
+	}
+	return false
+}
 
 func (d recentDeletion) maySelect(series []labels.Labels) bool {
 	if d.entry == nil {

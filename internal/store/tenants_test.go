@@ -118,7 +118,8 @@ func TestLongSelectorsBarOnlyTheirOwnTenant(t *testing.T) {
 		sh := storetest.New(t)
 		sh.Append(ofTenant(t, "a", "__name__", "g"), 1, 1)
 		passes := func(id tenant.ID) bool {
-			_, ok := sh.Spares(deletionOf(id, ""), 0)
+			whole := batch.Deletion{Selectors: [][]*labels.Matcher{{id.Boundary()}}, MaxT: 5}
+			_, ok := sh.Spares(whole.Append(nil), 0)
 			return ok
 		}
 		long := strings.Repeat("x", selectorBytes)
