@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -13,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/e2e/rig"
-	"harborline.example/tidemark/internal/knownbug"
 )
 
 const queuedRequests = 10
@@ -101,7 +101,7 @@ func TestAGatewayThatMissedAnEditGoesByTheNewQuota(t *testing.T) {
 	}
 }
 
-func TestKnownAGatewayWithNobodyToAskKeepsAnOldRetention(t *testing.T) {
+func TestAGatewayWithNobodyToAskUsesNoOldRetention(t *testing.T) {
 	rig.Parallel(t)
 	c, then := rig.Start(t, rig.Options{Nodes: 6, Spread: 1, Gateways: 2}), rig.Now(second)-3*hour
 	stale := c.At(c.Gateways[1].HTTP).Of("shop")
@@ -124,11 +124,13 @@ func TestKnownAGatewayWithNobodyToAskKeepsAnOldRetention(t *testing.T) {
 	for i := range metrics {
 		go func() { answers <- stale.Ask(rig.Query{Expr: fmt.Sprint("g", i), End: then}) }()
 	}
+	noticed := false
 	for range metrics {
-		if a := <-answers; a.Code == http.StatusOK {
-			knownbug.Open(t, "lone-gateway-keeps-old-retention", errorIf(len(a.Values()) == 0, "a sample within the retention is hidden"))
-			return
+		a := <-answers
+		if a.Code == http.StatusOK { // A reply that had waited through its pause has brought the edit.
+			require.Equal(t, []float64{1}, a.Values(), a.Body)
 		}
+		noticed = noticed || a.Code == http.StatusOK || strings.Contains(a.Body, "may have missed a change")
 	}
-	t.Fatal("no query was answered without the controller and shard 0")
+	require.True(t, noticed, "no query has read its shard")
 }

@@ -10,4 +10,12 @@ Found by a model that tested the fixes of tenants. After a pause, new series got
 
 **Cost.** While a gateway is down, each edit takes 4 s, also those of a restore. Writes that are over the quota share one more read of shard 0. When shard 0, the controller and the other gateway were paused, the slowest query of another shard took 0.29 s, against 0.06 s before.
 
-**Still open.** A gateway that has missed the edit, and then reaches neither shard 0 nor another gateway, cannot tell that there was one. Refusing would stop its queries whenever shard 0 is down. See `TestKnownAGatewayWithNobodyToAskKeepsAnOldRetention`.
+## A gateway with nobody to ask
+
+One that had missed the edit, and then reached neither shard 0 nor another gateway, could not tell that there was one. Refusing would stop its queries whenever shard 0 is down.
+
+**Fix.** From feature level 2, an edit that a gateway has missed leaves its version on every other shard. While shard 0 is silent, a look reads one of those. If it finds a newer version, queries get 503 until the gateway has it.
+
+**Cost.** Such an edit logs an entry on every shard, and gets 503 if one is down, though it is stored. While shard 0 is down, each gateway asks 32 shards a second.
+
+**Test.** `TestAGatewayWithNobodyToAskUsesNoOldRetention`, which was the test of the open bug.

@@ -57,6 +57,7 @@ func Run(ctx context.Context, cfg Config) error {
 		Source: agent, Pool: p.Pool, Memory: cfg.Memory / 8, AckedFile: filepath.Join(p.Dir, "acked"), ScratchDir: p.Dir,
 		Self: p.Self.ID, Tenants: tenant.Of, Quotas: limits, DeletionsDir: filepath.Join(p.Dir, "deletions"), Logger: p.Logger, Registerer: p.Registry,
 	})
+	limits.writer = writer
 	p.Defer(writer.Close)
 	writer.Register(p.Server)
 

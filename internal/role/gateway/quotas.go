@@ -27,6 +27,7 @@ import (
 	"harborline.example/tidemark/internal/tenant"
 	"harborline.example/tidemark/internal/tenant/limit"
 	"harborline.example/tidemark/internal/tenant/usage"
+	"harborline.example/tidemark/internal/write/route"
 )
 
 const (
@@ -49,6 +50,7 @@ type quotas struct {
 	shards  *gather.Gatherer
 	clock   *clock.Keeper
 	meter   *usage.Meter
+	writer  *route.Writer
 
 	mirror   atomic.Pointer[mirror.Mirror] // nil until the rules have started
 	decoded  atomic.Pointer[decodedQuotas]
@@ -121,40 +123,43 @@ func decodeQuotas(reg register.Register) (map[tenant.ID]limit.Quota, error) {
 
 // edit returns once the change is durable, and every gateway either has it or must look before it serves.
 func (q *quotas) edit(ctx context.Context, id tenant.ID, change func(*limit.Quota)) (limit.Quota, error) {
-	quota, err := q.store(ctx, id, change)
+	quota, version, err := q.store(ctx, id, change)
 	if err != nil {
 		return quota, err
 	}
-	leasesEnd := time.Now().Add(quotasLease)
 	peers := peersOf(q.process, q.agent)
 	told := controlapi.CallAll[map[tenant.ID]int64](ctx, q.process.Pool, peers, totalsMethod, totalsRequest{Reread: true}, peerTimeout)
 	q.hear(ctx)
-	if len(told) < len(peers) && !pulse.Sleep(ctx, time.Until(leasesEnd)) {
-		return quota, ctx.Err()
+	if len(told) == len(peers) {
+		return quota, nil
 	}
-	return quota, nil
+	if err := q.postNotice(version); err != nil {
+		return quota, err
+	}
+	pulse.Sleep(ctx, quotasLease)
+	return quota, ctx.Err()
 }
 
-func (q *quotas) store(ctx context.Context, id tenant.ID, change func(*limit.Quota)) (quota limit.Quota, err error) {
+func (q *quotas) store(ctx context.Context, id tenant.ID, change func(*limit.Quota)) (quota limit.Quota, version register.Version, err error) {
 	q.editing.Lock()
 	defer q.editing.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	for err = mirror.ErrLost; errors.Is(err, mirror.ErrLost); {
-		quota, err = q.tryEdit(ctx, id, change)
+		quota, version, err = q.tryEdit(ctx, id, change)
 	}
-	return quota, err
+	return quota, version, err
 }
 
-func (q *quotas) tryEdit(ctx context.Context, id tenant.ID, change func(*limit.Quota)) (quota limit.Quota, _ error) {
+func (q *quotas) tryEdit(ctx context.Context, id tenant.ID, change func(*limit.Quota)) (quota limit.Quota, version register.Version, _ error) {
 	m := q.mirror.Load()
 	if err := m.Sync(ctx); err != nil {
-		return quota, err
+		return quota, version, err
 	}
 	reg := m.Get(quotasKey)
 	all, err := decodeQuotas(reg)
 	if err != nil {
-		return quota, err
+		return quota, version, err
 	}
 	quota = all[id]
 	change(&quota)
@@ -164,9 +169,9 @@ func (q *quotas) tryEdit(ctx context.Context, id tenant.ID, change func(*limit.Q
 	}
 	value, err := json.Marshal(all)
 	if err == nil {
-		_, err = m.Put(ctx, quotasKey, reg.Version, value, q.clock.Now())
+		version, err = m.Put(ctx, quotasKey, reg.Version, value, q.clock.Now())
 	}
-	return quota, err
+	return quota, version, err
 }
 
 // retainedAt is the time from which a retention counts back. It is never ahead on a mere guess, since that would hide a tenant's samples.

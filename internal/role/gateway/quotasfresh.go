@@ -5,13 +5,15 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/register"
 )
 
 // A gateway goes by its copy of the quotas only for quotasLease after it has looked for a newer one, and an edit that some gateway
-// has missed waits for as long. While their shard is silent, it is enough to have asked it and the other gateways. But a look by a
-// gateway that reaches no shard at all counts for nothing.
+// has missed waits for as long. While their shard is silent, it is enough to have asked it and the other gateways, and to have found
+// no notice of a newer copy on another shard. A look by a gateway that reaches no shard at all counts for nothing.
 
 const (
 	// quotasLease outlasts lookEvery and a look at which nobody answers, so no request waits because the shard is down.
@@ -28,15 +30,23 @@ type looks struct {
 
 	mu             sync.Mutex
 	ended, counted time.Time
+	noticed        register.Version // the newest in any notice
 }
 
-func (l *looks) note(began time.Time, counts bool) {
+func (l *looks) noteVersion(v register.Version) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.noticed = max(l.noticed, v)
+}
+
+// note takes a look that has left the gateway with the version own.
+func (l *looks) note(began time.Time, inTouch bool, own register.Version) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if began.After(l.ended) {
 		l.ended = began
 	}
-	if counts && began.After(l.counted) {
+	if inTouch && own >= l.noticed && began.After(l.counted) {
 		l.counted = began
 	}
 }
@@ -61,14 +71,19 @@ func (q *quotas) keepFresh(ctx context.Context) {
 		if m := q.agent.Map(); q.areKnown(m) && time.Since(q.mirror.Load().SyncedAt()) > quotasTimeout {
 			began := time.Now()
 			looking.Go(func() {
-				inTouch := q.agent.HearNodes()
-				if inTouch {
-					q.fetch(ctx, m)
-				}
-				q.looks.note(began, inTouch)
+				inTouch := q.agent.HearNodes() && q.look(ctx, m)
+				q.looks.note(began, inTouch, q.mirror.Load().Get(quotasKey).Version)
 			})
 		}
 	}
+}
+
+// look reports whether it has reached a shard.
+func (q *quotas) look(ctx context.Context, m *cluster.Map) bool {
+	var fetching sync.WaitGroup
+	defer fetching.Wait()
+	fetching.Go(func() { q.fetch(ctx, m) })
+	return q.readNotices(ctx)
 }
 
 // freshen reports whether the quotas, which must be known, are within their lease. It waits for at most one new look.
