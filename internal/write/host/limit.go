@@ -19,6 +19,8 @@ import (
 const (
 	// Once live series fill half of the limit, they are counted whenever they have changed by this part of it.
 	countPart = 32
+	// But while this part of the limit is free, no count can lead to a refusal, and a burst of new series must not wait for one after another.
+	freePart = 8
 	// Weighing the store waits for every shard, so between ticks it is done only once new series come to this part of the limit.
 	weighPart = 4 * countPart
 	// They are also counted after this many times as long as the last count took: as a matter of course, and before a refusal.
@@ -112,7 +114,14 @@ func (l *seriesLimit) save() []byte {
 }
 
 func (l *seriesLimit) outdatedLocked(weight int64) bool {
-	return l.ledger == nil || max(weight-l.weight, l.weight-weight) > l.max/countPart || time.Since(l.countedAt) > routineCost*l.took
+	if l.ledger == nil {
+		return true
+	}
+	age := time.Since(l.countedAt)
+	if max(weight, l.weight) < l.max-l.max/freePart && age < refusalCost*l.took {
+		return false
+	}
+	return max(weight-l.weight, l.weight-weight) > l.max/countPart || age > routineCost*l.took
 }
 
 // census takes seconds for ten million series.

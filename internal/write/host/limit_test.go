@@ -199,3 +199,21 @@ func TestEndedSeriesAreLookedForMoreOftenAsTheyFillANode(t *testing.T) {
 		require.EqualValues(t, want, l.cullEvery.Load(), "%d series", written)
 	}
 }
+
+func TestABurstOfNewSeriesIsCountedOftenOnlyNearTheLimit(t *testing.T) {
+	t.Parallel()
+	const limit = 6400
+	weight, counts := int64(limit/2), 0
+	l := &seriesLimit{max: limit, weigh: func() int64 { return weight }, held: func() []*store.Shard { counts++; return nil }}
+	growTo := func(size int64) {
+		for weight < size {
+			weight++
+			l.tick()
+			l.took = time.Hour
+		}
+	}
+	growTo(limit - limit/freePart - 1)
+	require.Equal(t, 1, counts)
+	growTo(limit)
+	require.Equal(t, 1+countPart/freePart, counts)
+}
