@@ -124,3 +124,31 @@ func TestATenantsOwnRestoreAsksForNoRoom(t *testing.T) {
 	require.Equal(t, http.StatusNoContent, reply.Code, reply.Body)
 	require.Equal(t, http.StatusBadRequest, finalReply(shop, scrapeOfPods([]int{0}, now, 1)).Code)
 }
+
+func TestALabelChangeWhoseMarkersComeLastLosesNothing(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Start(t, rig.Options{Nodes: 1})
+	for name, start := range map[string]int64{"recent": rig.Now(second) + 5*rig.Minute, "backlog": rig.Now(second) - hour} {
+		require.Zero(t, c.Run("tenants", "set", name, "--series", strconv.Itoa(3*seriesPerPod+5)).Code)
+		send := func(minutes int64, v float64, pods ...int) int {
+			return finalReply(c.Of(name), scrapeOfPods(pods, start+minutes*rig.Minute, v)).Code
+		}
+		codes := []int{send(0, 1, 0, 1, 2), send(1, 1, 0, 1, 2), send(2, 1, 3), send(2, 1, 4), send(2, 1, 5)}
+		codes = append(codes, send(2, math.Float64frombits(value.StaleNaN), 0, 1, 2), send(3, 1, 3, 4, 5))
+		require.Equal(t, slices.Repeat([]int{http.StatusNoContent}, len(codes)), codes, name)
+		if name == "recent" {
+			require.Equal(t, http.StatusBadRequest, send(4, 1, 6, 3, 4, 5), "growth beside the others is refused at once")
+		}
+	}
+}
+
+func TestTheMarkersOfRefusedSeriesTakeNoRoom(t *testing.T) {
+	rig.Parallel(t)
+	shop, now := shopWithQuota(t, "--series", strconv.Itoa(seriesPerPod)), rig.Now(second)+5*rig.Minute
+	require.Equal(t, http.StatusNoContent, finalReply(shop, scrapeOfPods([]int{0}, now, 1)).Code)
+	require.Equal(t, http.StatusBadRequest, finalReply(shop, scrapeOfPods([]int{1, 2, 3}, now, 1)).Code)
+	for pod := range 4 {
+		finalReply(shop, scrapeOfPods([]int{pod}, now+second, math.Float64frombits(value.StaleNaN)))
+	}
+	require.Equal(t, http.StatusNoContent, finalReply(shop, scrapeOfPods([]int{4}, now+2*second, 1)).Code)
+}

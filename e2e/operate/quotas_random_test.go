@@ -43,8 +43,12 @@ func takeTurns(rng *rand.Rand, start int64) (senders []turnSender, samples int) 
 	}
 	for place := range quotaPlaces {
 		for minute, turn := 0, place; minute <= turnMinutes; turn += 1 + rng.IntN(podsPerPlace-1) {
-			pod := place*podsPerPlace + turn%podsPerPlace
-			for end := min(minute+2+rng.IntN(15), turnMinutes+1); minute < end; minute++ {
+			pod, end := place*podsPerPlace+turn%podsPerPlace, minute+2+rng.IntN(10)
+			if end > turnMinutes-10 { // The first sender's pod has the last turn.
+				pod, end = place*podsPerPlace, turnMinutes+1
+				minute++ // It may have a stale marker in this one.
+			}
+			for ; minute < end; minute++ {
 				add(pod, minute, float64(minute))
 				samples += seriesPerPod
 			}
@@ -76,7 +80,8 @@ func TestAQuotaThatIsNeverPassedChangesNothing(t *testing.T) {
 		got := gateway.Of("shop").TryWrite(series...)
 		s.refused = got.Code < http.StatusOK || got.Code >= http.StatusInternalServerError
 		if !s.refused {
-			require.Equal(t, finalReply(gateway.Of("free"), series).Code, got.Code, got.Body)
+			require.Equal(t, http.StatusNoContent, finalReply(gateway.Of("free"), series).Code)
+			require.Equal(t, http.StatusNoContent, got.Code, got.Body)
 			s.queue = s.queue[minutes:]
 		}
 	}
@@ -104,9 +109,9 @@ func TestAQuotaThatIsNeverPassedChangesNothing(t *testing.T) {
 			must(c.Run("restore", folder))
 		},
 	}
-	advance(&senders[0], turnMinutes+1) // It is on time, so its pods are back before the others tell of their gaps.
-	for _, event := range rng.Perm(len(events)) {
-		for range 3 {
+	advance(&senders[0], turnMinutes+1)                                    // It is on time, so its pods are back before the others tell of their gaps.
+	for _, event := range append(rng.Perm(len(events)-1), len(events)-1) { // Restored series take no room, so that comes last.
+		for range 6 {
 			advance(&senders[1+rng.IntN(turnSenders-1)], 1+rng.IntN(6))
 		}
 		events[event]()

@@ -22,7 +22,8 @@ type presence uint8
 const (
 	unread   presence = iota
 	away              // it had ended, or its next sample was overdue
-	expected          // its next sample was not yet due, and may be a stale marker that is still on its way
+	due               // its next sample was due just then, and may be a stale marker that is still on its way
+	expected          // its next sample was not yet due
 	proved            // it has a sample at that time, or one on each side with no end between them
 )
 
@@ -36,7 +37,8 @@ func (p Past) of(slot uint32) presence {
 	return p[slot]
 }
 
-// ReadPast takes one tenant or tenant.All. Only if thorough does it also read the series that have no sample after the time at.
+// ReadPast takes one tenant or tenant.All. It reads a series that has no sample after the time at only if thorough,
+// which is for when samples may have come out of order, so that its last gap is no interval.
 func (sh *Shard) ReadPast(ctx context.Context, scope tenant.Scope, at int64, now time.Time, thorough bool) (Past, error) {
 	past, doubtful, runs := sh.guessPast(scope, at, now, thorough)
 	var samples Samples
@@ -74,11 +76,11 @@ func (sh *Shard) guessPast(scope tenant.Scope, at int64, now time.Time, thorough
 			switch {
 			case v.Loaded || !mayBeActive:
 				past[slot] = away
-			case thorough || at < v.Newest:
+			case at < v.Newest, thorough && v.presenceSinceNewest(at) == expected:
 				s := sh.live.at(slot)
 				doubtful = append(doubtful, ID{s.key, batch.MakeRef(slot, s.gen)})
 			default:
-				past[slot] = expected
+				past[slot] = v.presenceSinceNewest(at)
 			}
 		}
 	}
@@ -106,13 +108,24 @@ func presenceAt(at int64, s *Samples) (presence, segment.Range) {
 	if value.IsStaleNaN(s.V[to]) {
 		run.MaxT--
 	}
-	switch {
-	case at <= run.MaxT:
+	if at <= run.MaxT {
 		return proved, run
-	case at <= Vitals{Newest: s.T[last], Gap: gap}.dueBy():
-		return expected, segment.Range{}
 	}
-	return away, segment.Range{}
+	return Vitals{Newest: s.T[last], Gap: gap}.presenceSinceNewest(at), segment.Range{}
+}
+
+// presenceSinceNewest takes a time from Newest on. An overdue sample may be a stale marker in a request that was overtaken.
+func (v Vitals) presenceSinceNewest(at int64) presence {
+	silent, gap := at-v.Newest, int64(v.Gap)
+	switch {
+	case silent == 0:
+		return proved
+	case at > v.EndsAt(), gap > 0 && silent > gap*11/10:
+		return away
+	case gap > 0 && silent >= gap*9/10:
+		return due
+	}
+	return expected
 }
 
 // usualGap returns the lower median of the gaps between some times, or 0 if there is only one.

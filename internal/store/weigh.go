@@ -24,7 +24,7 @@ func (sh *Shard) Weigh(read func(Scale)) { sh.reading(func() { read(Scale{sh: sh
 // Knowing returns a Scale that leaves out the series that were away at the time of a Past, which must be that of its Metrics.
 func (s Scale) Knowing(past Past) Scale { return Scale{sh: s.sh, past: past} }
 
-// Auditing is Knowing with stricter counts: the series that would be active count as live, and as active those that are proved to be.
+// Auditing is Knowing with stricter counts: the active series count as live unless a sample was due, and as active only if proved.
 func (s Scale) Auditing(past Past) Scale { return Scale{sh: s.sh, past: past, audits: true} }
 
 // IsLive reports whether a series is among those of MetricSize.Live, or in an audit of MetricSize.Active.
@@ -73,7 +73,8 @@ func (s Scale) count(m *metric, at int64, now time.Time) MetricSize {
 		live, active := v.countsAt(at, now)
 		active = active && s.past.of(slot) != away
 		if s.audits {
-			live, active = active, s.past.of(slot) == proved
+			live = active && s.past.of(slot) != due
+			active = s.past.of(slot) == proved
 		}
 		if v.Loaded || !live {
 			continue
@@ -100,15 +101,7 @@ func (v Vitals) countsAt(at int64, now time.Time) (live, active bool) {
 	case v.Stale, at < v.Newest: // It takes room only if it takes some now.
 		return true, !v.Ended(now) || v.Behind(now)
 	}
-	return true, at <= v.dueBy()
-}
-
-// dueBy is when the next sample is overdue. It may then be a stale marker in a request that was overtaken.
-func (v Vitals) dueBy() int64 {
-	if v.Gap > 0 {
-		return min(v.Newest+int64(v.Gap)*11/10, v.EndsAt())
-	}
-	return v.EndsAt()
+	return true, v.presenceSinceNewest(at) != away
 }
 
 // metricsIn yields the metrics of one tenant or of tenant.All, with those of a tenant together.

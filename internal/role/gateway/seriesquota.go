@@ -66,10 +66,10 @@ func (q *quotas) isMended() bool {
 func (q *quotas) SeriesQuota(id tenant.ID) int64 { return q.all()[id].Series }
 
 // Refuse looks for each series on its present shard. A shard that a series has left tells of the move, and it then asks again.
-func (q *quotas) Refuse(ctx context.Context, id tenant.ID, quota int64, series []route.Newcomer, canWait bool) route.Admission {
+func (q *quotas) Refuse(ctx context.Context, id tenant.ID, quota int64, series []route.Newcomer, how route.Asking) route.Admission {
 	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
 	defer cancel()
-	claim := limit.Claim{Tenant: id, Quota: quota, Computed: !canWait}
+	claim := limit.Claim{Tenant: id, Quota: quota, Computed: !how.CanWait, Early: how.Early}
 	if oldest, newest := timesOf(series); oldest <= newest {
 		claim.Age = q.clock.Now().Sub(time.UnixMilli(oldest))
 		claim.Newest = newest
@@ -77,6 +77,7 @@ func (q *quotas) Refuse(ctx context.Context, id tenant.ID, quota int64, series [
 	}
 	for keys := q.keysOf(series); ; {
 		claim.Keys = keys
+		claim.Markers = onlyMarkers(series, keys)
 		verdict := q.series.Refuse(ctx, claim, q.lateTimes(series, keys))
 		if len(verdict.Refused) == 0 {
 			return route.Admission{AskAgain: among(keys, verdict.Watched)}
@@ -144,6 +145,15 @@ func among(keys, some []limit.Key) []bool {
 	return found
 }
 
+func onlyMarkers(series []route.Newcomer, keys []limit.Key) (found []limit.Key) {
+	for i, s := range series {
+		if !s.HasValue {
+			found = append(found, keys[i])
+		}
+	}
+	return found
+}
+
 // lateTimes returns the time of the first sample of each series that has no recent one.
 func (q *quotas) lateTimes(series []route.Newcomer, keys []limit.Key) map[limit.Key]int64 {
 	recent, late := q.clock.Now().Add(-backlogAge).UnixMilli(), map[limit.Key]int64{}
@@ -193,7 +203,7 @@ func (q *quotas) AskHome(ctx context.Context, c limit.Claim) limit.Verdict {
 
 func (q *quotas) callHome(ctx context.Context, home cluster.Member, c limit.Claim) (limit.Verdict, error) {
 	if !q.isMended() { // A home of 0.4.0 judges only the present.
-		if c.At != 0 || q.hasSeenBacklog(c.Tenant) {
+		if c.At != 0 || c.OfMarkers || q.hasSeenBacklog(c.Tenant) {
 			return limit.Verdict{}, errUndecided
 		}
 		c = limit.Claim{Tenant: c.Tenant, Quota: c.Quota, New: c.New, Keys: c.Keys}
@@ -235,11 +245,12 @@ func (q *quotas) count(ctx context.Context, id tenant.ID, at int64, keys []limit
 	return limit.Count{Size: totalOf(sizes), Resident: all.Live, Behind: all.Active}, live, err
 }
 
-func (q *quotas) Audit(ctx context.Context, id tenant.ID, at int64, keys []limit.Key) (limit.Audit, error) {
+func (q *quotas) Audit(ctx context.Context, id tenant.ID, at int64, keys []limit.Key, thorough bool) (limit.Audit, error) {
 	if !q.isMended() {
-		return limit.Audit{}, errUndecided
+		return limit.Audit{Likely: math.MaxInt32}, nil // It proves nothing, and gives no room.
 	}
-	sizes, proved, err := q.weigh(ctx, id.Scope(), shardapi.LookupRequest{Kind: shardapi.LookupTenantSizes, Start: at, Keys: keys, Audit: true})
+	req := shardapi.LookupRequest{Kind: shardapi.LookupTenantSizes, Start: at, Keys: keys, Audit: true, Thorough: thorough}
+	sizes, proved, err := q.weigh(ctx, id.Scope(), req)
 	total := totalOf(sizes)
 	return limit.Audit{Proved: total.Active, Likely: total.Live, Keys: proved}, err
 }

@@ -41,6 +41,7 @@ type ledger struct {
 
 	delayedAt time.Time // of the last claim that was older than DelayedAge
 	overAt    time.Time // of the last refusal for good
+	overSince time.Time // of the first in a row of those
 	wait      wait
 
 	probation probation // needs no turn
@@ -86,6 +87,9 @@ func (l *ledger) judge(ctx context.Context, cluster Cluster, c Claim, term uint6
 	case <-ctx.Done():
 		return Verdict{Refused: c.Keys, ForNow: true}
 	}
+	if c.OfMarkers {
+		return l.judgeMarkers(c.Keys)
+	}
 	if c.Age > DelayedAge {
 		l.delayedAt = arrived
 	}
@@ -101,15 +105,32 @@ func (l *ledger) judge(ctx context.Context, cluster Cluster, c Claim, term uint6
 		return Verdict{Refused: c.Keys, ForNow: true}
 	}
 	refused := l.admit(c)
-	l.probation.noteAdmitted(c, without(c.Keys, refused))
+	l.probation.noteAdmitted(c, without(c.Keys, refused), c.isOfBacklog())
 	if len(refused) == 0 {
 		return Verdict{}
 	}
-	forNow := !c.New || c.Trial || !fresh || l.fitsWithoutOthers(c) || l.awaitsOvertaken(ctx, cluster, c, refused)
-	if !forNow {
-		l.overAt = time.Now()
+	if !c.New || c.Trial || !fresh || l.fitsWithoutOthers(c) {
+		return Verdict{Refused: refused, ForNow: true}
 	}
-	return Verdict{Refused: refused, ForNow: forNow}
+	if l.mayBeInDoubt(c) {
+		if verdict, isInDoubt := l.giveBenefitOfDoubt(ctx, cluster, c, refused); isInDoubt {
+			return verdict
+		}
+	}
+	if !l.wasOverWithin(staysOver) {
+		l.overSince = time.Now()
+	}
+	l.overAt = time.Now()
+	return Verdict{Refused: refused}
+}
+
+// judgeMarkers refuses the stale markers of unknown series if the tenant has lost series lately. They are those series' ends,
+// and each would take the place of a live series until it retires. Otherwise a marker may have overtaken its samples.
+func (l *ledger) judgeMarkers(keys []Key) Verdict {
+	if !l.wasOverWithin(staysOver) {
+		return Verdict{}
+	}
+	return Verdict{Refused: l.unknown(keys)}
 }
 
 // suits reports whether the last count is of a claim's time. The claims of a backlog that has proved to be over the quota share
@@ -159,19 +180,22 @@ func (l *ledger) wouldRefuse(c Claim) bool {
 	return c.New && int64(len(l.unknown(c.Keys))) > l.room(c)
 }
 
-// fitsWithoutOthers reports whether more of a claim would fit but for other claims' series, which may never arrive.
-func (l *ledger) fitsWithoutOthers(c Claim) bool {
-	var own int64
+func (l *ledger) uncountedOf(c Claim) (own int64) {
 	for k := range SetOf(c.Keys) {
 		if _, isUncounted := l.uncounted[k]; isUncounted {
 			own++
 		}
 	}
+	return own
+}
+
+// fitsWithoutOthers reports whether more of a claim would fit but for other claims' series, which may never arrive.
+func (l *ledger) fitsWithoutOthers(c Claim) bool {
 	room := l.countedRoom(c.Quota)
 	if c.isOfBacklog() && l.wasOverWithin(time.Minute) { // Its other senders would take each place that comes free.
 		room = min(room, l.residentRoom(c.Quota))
 	}
-	return own < room
+	return l.uncountedOf(c) < room
 }
 
 func (l *ledger) wasOverWithin(d time.Duration) bool {
@@ -242,16 +266,20 @@ func (l *ledger) admit(c Claim) (refused []Key) {
 	now := time.Now()
 	for _, k := range keys {
 		if l.has(k) || l.room(c) > 0 {
-			l.uncounted[k] = now
-			if c.Computed && c.Age > farBehind {
-				l.backfilled[k] = now
-			}
-			if k == l.wait.series {
-				l.wait = wait{}
-			}
+			l.letIn(c, k, now)
 		} else {
 			refused = append(refused, k)
 		}
 	}
 	return refused
+}
+
+func (l *ledger) letIn(c Claim, k Key, now time.Time) {
+	l.uncounted[k] = now
+	if c.Computed && c.Age > farBehind {
+		l.backfilled[k] = now
+	}
+	if k == l.wait.series {
+		l.wait = wait{}
+	}
 }

@@ -170,11 +170,11 @@ func TestOneLateSeriesHoldsUpNoLargerExcess(t *testing.T) {
 }
 
 // heldFor repeats a claim for eight series beside one that has just begun late, and returns how long it waits for its refusal.
-func heldFor(t *testing.T, age time.Duration, overdue int64) (held time.Duration) {
+func heldFor(t *testing.T, age time.Duration) (held time.Duration) {
 	bubble.Test(t, func(t *testing.T) {
 		c := newShards()
 		require.Zero(t, c.write(t, 10, 0, 10))
-		c.behind, c.overdue = 1, overdue
+		c.behind, c.overdue = 1, 1
 		c.AskHome(t.Context(), Claim{Quota: 10, Age: time.Minute, Keys: []Key{{}}})
 		began := time.Now()
 		for c.AskHome(t.Context(), Claim{Quota: 10, New: true, Age: age + time.Since(began), Keys: keysFrom(10, 8)}).ForNow {
@@ -193,9 +193,8 @@ func keysFrom(first, n int) (keys []Key) {
 }
 
 func TestOneNewLateSeriesHoldsUpNoLargerExcess(t *testing.T) {
-	require.Equal(t, crossedFor, heldFor(t, 9*time.Second, 1))
-	require.Equal(t, overtakenFor, heldFor(t, time.Second, 8), "the markers of overdue series would make room")
-	require.Equal(t, overtakenFor, heldFor(t, 11*time.Second, 0), "the sender itself was held up")
+	require.Equal(t, crossedFor, heldFor(t, 9*time.Second))
+	require.Equal(t, overtakenFor, heldFor(t, 11*time.Second), "the sender itself was held up")
 }
 
 func TestABackfillHoldsUpNoBacklog(t *testing.T) {

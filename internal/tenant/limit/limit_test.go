@@ -71,7 +71,7 @@ func (c *shards) Live(ctx context.Context, id tenant.ID, keys []Key) ([]Key, err
 	return live, err
 }
 
-func (c *shards) Audit(ctx context.Context, id tenant.ID, at int64, keys []Key) (Audit, error) {
+func (c *shards) Audit(ctx context.Context, id tenant.ID, at int64, keys []Key, _ bool) (Audit, error) {
 	count, live, err := c.Count(ctx, id, at, keys)
 	return Audit{Proved: count.Active - c.overdue, Likely: count.Active - c.overdue, Keys: live}, err
 }

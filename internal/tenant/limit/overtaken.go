@@ -1,18 +1,22 @@
 package limit
 
 import (
+	"cmp"
 	"context"
 	"time"
 )
 
-// A backlog's requests overtake each other, so a series can arrive before the stale marker that has made room for it.
-// A tenant that reaches its quota during a backlog therefore waits before anything is refused for good.
+// A series can arrive before the stale marker that has made room for it: senders put a scrape's markers last, and a backlog's requests
+// overtake each other. A sender that is made to wait would never bring the former. So new series get in on probation if they fit
+// without those whose next sample was due. Failing that, a tenant with a backlog waits before anything is refused for good.
 
 const (
 	// overtakenFor outlasts the minute for which vmagent backs off, and crossedFor requests that are under way together.
 	overtakenFor, crossedFor = 70 * time.Second, 2 * time.Second
-	// A tenant counts as over its quota, and does not wait, until nothing has been refused for staysOver.
+	// A tenant counts as over its quota until nothing has been refused for staysOver.
 	staysOver = 5 * time.Minute
+	// A target and its replacement overlap for up to an interval, and the markers come two intervals late. overlapsFor outlasts that.
+	overlapsFor = 3 * time.Minute
 	// DelayedAge is more than senders wait to fill a request.
 	DelayedAge = 10 * time.Second
 )
@@ -25,12 +29,48 @@ type wait struct {
 	ofBacklog bool
 }
 
-// awaitsOvertaken takes a claim that has found no room for some series.
-func (l *ledger) awaitsOvertaken(ctx context.Context, cluster Cluster, c Claim, refused []Key) bool {
+// mayBeInDoubt is false once the tenant's excess is known to last.
+func (l *ledger) mayBeInDoubt(c Claim) bool {
+	if !l.wasOverWithin(staysOver) {
+		return true
+	}
+	return c.At == 0 && time.Since(l.overSince) < overlapsFor && !l.probation.hasEvictedWithin(staysOver)
+}
+
+// giveBenefitOfDoubt takes a claim for some of whose series a fresh count has no room. It returns false if they are over the quota.
+func (l *ledger) giveBenefitOfDoubt(ctx context.Context, cluster Cluster, c Claim, refused []Key) (_ Verdict, isInDoubt bool) {
+	later := Verdict{Refused: refused, ForNow: true}
+	audit, err := cluster.Audit(ctx, c.Tenant, cmp.Or(c.At, c.Newest), nil, l.mayHaveBacklog())
+	if err != nil {
+		return later, true
+	}
+	room := min(c.Quota-audit.Likely, livePerActive*c.Quota-l.counted.Live)
 	excess := int64(len(refused))
-	hasBacklog := c.At != 0 || l.counted.Behind >= excess
-	mayHaveBacklog := l.counted.Behind > 0 && time.Since(l.delayedAt) < overtakenFor
-	if c.Computed || l.wasOverWithin(staysOver) || (!hasBacklog && !mayHaveBacklog) {
+	if excess+l.uncountedOf(c) > room {
+		return later, l.awaitsOvertaken(c, refused)
+	}
+	if c.isOfBacklog() {
+		room = min(room, l.residentRoom(c.Quota))
+	}
+	if c.Early || excess+int64(len(l.uncounted)) > room {
+		return later, true
+	}
+	now := time.Now()
+	for _, k := range refused {
+		l.letIn(c, k, now)
+	}
+	l.probation.noteAdmitted(c, refused, true)
+	return Verdict{}, true
+}
+
+// mayHaveBacklog may also be true of a few series that always lag, but only just after they have begun.
+func (l *ledger) mayHaveBacklog() bool {
+	return l.counted.Behind > 0 && time.Since(l.delayedAt) < overtakenFor
+}
+
+func (l *ledger) awaitsOvertaken(c Claim, refused []Key) bool {
+	hasBacklog := c.At != 0 || l.counted.Behind >= int64(len(refused))
+	if c.Computed || l.wasOverWithin(staysOver) || (!hasBacklog && !l.mayHaveBacklog()) {
 		return false
 	}
 	if time.Since(l.wait.since) > staysOver {
@@ -40,13 +80,5 @@ func (l *ledger) awaitsOvertaken(ctx context.Context, cluster Cluster, c Claim, 
 	if hasBacklog || c.Age-waited > DelayedAge { // The wait itself is no sign of a backlog.
 		l.wait.ofBacklog = true
 	}
-	switch {
-	case waited >= overtakenFor:
-		return false
-	case l.wait.ofBacklog, waited < crossedFor:
-		return true
-	}
-	// The late series may be a few that always lag. This sender is on time, so it waits only if enough others are overdue.
-	audit, err := cluster.Audit(ctx, c.Tenant, c.Newest, nil)
-	return err != nil || audit.Likely+excess <= c.Quota
+	return waited < crossedFor || (l.wait.ofBacklog && waited < overtakenFor)
 }

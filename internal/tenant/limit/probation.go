@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// A late series gets in if it fitted at its own time, since it may have ended before others began. If it goes on beside them
+// A series may get in on a guess: that it has ended before others began, or that those have ended before it. If all go on
 // instead, the tenant is over its quota. So it is on probation for a while: gateways ask about it with every write, and it loses
 // its place if stored samples prove an excess. It must then find room as a new series does, although it is live.
 
@@ -29,6 +29,7 @@ type probation struct {
 	nextReview time.Time
 	evictedAt  time.Time
 	prunedAt   time.Time
+	guessedFor int64 // the Claim.Newest of the last series that got in on a guess
 }
 
 type standing struct {
@@ -79,7 +80,7 @@ func (p *probation) find(keys []Key, matches func(standing) bool) (found []Key) 
 }
 
 // noteAdmitted takes those series of a claim that have found room.
-func (p *probation) noteAdmitted(c Claim, admitted []Key) {
+func (p *probation) noteAdmitted(c Claim, admitted []Key, onGuess bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
@@ -87,7 +88,8 @@ func (p *probation) noteAdmitted(c Claim, admitted []Key) {
 		switch {
 		case p.series[k].paidUpTo == stillEvicted:
 			p.series[k] = standing{until: now.Add(onProbationFor), paidUpTo: c.Newest}
-		case c.isOfBacklog():
+		case onGuess:
+			p.guessedFor = c.Newest
 			p.series[k] = standing{until: now.Add(onProbationFor)}
 		}
 	}
@@ -112,8 +114,12 @@ func (p *probation) startReview(ctx context.Context, cluster Cluster, c Claim) {
 		return
 	}
 	p.reviewing = true
+	times := []int64{p.guessedFor}
+	for hindsight := time.Second; hindsight < farBehind; hindsight *= 4 { // A series proves to be active only with its next sample.
+		times = append(times, c.Newest-hindsight.Milliseconds())
+	}
 	go func() {
-		p.review(context.WithoutCancel(ctx), cluster, c)
+		p.review(context.WithoutCancel(ctx), cluster, c, times)
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.reviewing = false
@@ -121,9 +127,8 @@ func (p *probation) startReview(ctx context.Context, cluster Cluster, c Claim) {
 	}()
 }
 
-// review looks ever further back from a claim's samples, since a series proves to be active only with its next sample.
-// If it fails, the series go on until the next.
-func (p *probation) review(ctx context.Context, cluster Cluster, c Claim) {
+// review looks for an excess at some times. If it fails, the series go on until the next.
+func (p *probation) review(ctx context.Context, cluster Cluster, c Claim, times []int64) {
 	ctx, cancel := context.WithTimeout(ctx, reviewTimeout)
 	defer cancel()
 	count, _, err := cluster.Count(ctx, c.Tenant, 0, nil)
@@ -135,16 +140,12 @@ func (p *probation) review(ctx context.Context, cluster Cluster, c Claim) {
 		return
 	}
 	watched := p.watched(p.keys())
-	for hindsight := time.Second; hindsight < farBehind; hindsight *= 4 {
-		at := c.Newest - hindsight.Milliseconds()
-		audit, err := cluster.Audit(ctx, c.Tenant, at, watched)
+	for _, at := range times {
+		audit, err := cluster.Audit(ctx, c.Tenant, at, watched, false)
 		if err != nil {
 			return
 		}
-		if audit.Proved > c.Quota {
-			p.evict(audit.Keys, audit.Proved-c.Quota, at)
-			return
-		}
+		p.evict(audit.Keys, audit.Proved-c.Quota, at)
 	}
 }
 

@@ -65,3 +65,36 @@ func TestABacklogThatHadAmpleRoomIsJudgedWhenItCatchesUp(t *testing.T) {
 		require.Equal(t, late, c.goOn(t, late, 0, time.Minute).Refused)
 	})
 }
+
+func TestSuccessorsGetInBeforeTheMarkersOfSeriesThatAreDue(t *testing.T) {
+	for _, theyGoOn := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			c, successors := newShards(), keysFrom(7, 7)
+			require.Zero(t, c.write(t, 10, 0, 7))
+			c.overdue = 7
+			require.True(t, c.AskHome(t.Context(), Claim{Quota: 10, New: true, Early: true, Keys: successors}).ForNow)
+			require.Zero(t, c.write(t, 10, 7, 7))
+			c.overdue = 0
+			if theyGoOn {
+				require.Len(t, c.goOn(t, successors, 0, time.Minute).Refused, 4)
+				return
+			}
+			c.ended = 7
+			require.Empty(t, c.goOn(t, successors, 0, time.Minute).Refused)
+		})
+	}
+}
+
+func TestOnlyAnExcessThatLastsEndsTheBenefitOfDoubt(t *testing.T) {
+	for lasts, refused := range map[time.Duration]int{time.Minute: 0, 2 * overlapsFor: 4} {
+		bubble.Test(t, func(t *testing.T) {
+			c := newShards()
+			require.Zero(t, c.write(t, 10, 0, 7))
+			for began := time.Now(); time.Since(began) < lasts; time.Sleep(time.Minute) {
+				require.Equal(t, 4, c.write(t, 10, 7, 7))
+			}
+			c.overdue = 7
+			require.Equal(t, refused, c.write(t, 10, 7, 7))
+		})
+	}
+}

@@ -37,8 +37,14 @@ type Claim struct {
 	// A Trial also has series of later times. It takes what room there is, and nothing is refused for good.
 	Trial bool `json:"trial,omitempty"`
 	// Computed series, as of a backfill, have no sender that could wait for others to retire.
-	Computed bool  `json:"computed,omitempty"`
-	Keys     []Key `json:"-"`
+	Computed bool `json:"computed,omitempty"`
+	// Early says that the request's other samples are not stored yet, and that it will ask again once they are.
+	Early bool `json:"early,omitempty"`
+	// OfMarkers only asks which of the series, which have nothing but stale markers, must not claim room.
+	OfMarkers bool  `json:"of_markers,omitempty"`
+	Keys      []Key `json:"-"`
+	// Markers are those of Keys that have nothing but stale markers. Only Series.Refuse uses them.
+	Markers []Key `json:"-"`
 }
 
 // A Count is a tenant's size as it was at one time.
@@ -73,8 +79,8 @@ type Cluster interface {
 	Count(ctx context.Context, id tenant.ID, at int64, keys []Key) (_ Count, live []Key, _ error)
 	// Live is Count without the first result.
 	Live(ctx context.Context, id tenant.ID, keys []Key) ([]Key, error)
-	// Audit costs a read of every series.
-	Audit(ctx context.Context, id tenant.ID, at int64, keys []Key) (Audit, error)
+	// Audit reads the series that have samples after a time. If thorough it reads all, since theirs may have come out of order.
+	Audit(ctx context.Context, id tenant.ID, at int64, keys []Key, thorough bool) (Audit, error)
 	// AskHome passes a claim to Series.Judge of the tenant's home gateway.
 	AskHome(context.Context, Claim) Verdict
 }
@@ -99,7 +105,15 @@ func (s *Series) Refuse(ctx context.Context, c Claim, lateAt map[Key]int64) (ver
 		return first
 	}
 	verdict.Watched = first.Watched
-	rest := without(first.Refused, without(live, first.Watched))
+	rest := without(first.Refused, without(live, without(first.Watched, c.Markers))) // An evicted series may end.
+	if markers := without(rest, without(rest, c.Markers)); len(markers) > 0 {
+		part := s.Cluster.AskHome(ctx, Claim{Tenant: c.Tenant, Quota: c.Quota, OfMarkers: true, Keys: markers})
+		if part.ForNow {
+			return Verdict{Refused: rest, ForNow: true, Watched: first.Watched}
+		}
+		verdict.Refused = part.Refused
+		rest = without(rest, part.Refused)
+	}
 	timeOf := func(k Key) int64 { return cmp.Or(lateAt[k], math.MaxInt64) }
 	slices.SortStableFunc(rest, func(a, b Key) int { return cmp.Compare(timeOf(a), timeOf(b)) })
 	// Each time takes a count. So all that are late first try the earliest.

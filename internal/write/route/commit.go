@@ -87,8 +87,14 @@ func (r *Request) exchange() error {
 	if len(r.floats)+len(r.histograms)+len(r.descriptions)+len(r.exemplars.ready) == 0 {
 		return nil
 	}
+	var err error
+	r.ticket, err = r.enterWindow()
+	if err != nil {
+		return err
+	}
+	defer r.ticket.leave()
 	r.locate()
-	err := r.w.pacer.exchange(r, r.w.cfg.Source.Map(), r.w.cfg.Now())
+	err = r.w.pacer.exchange(r, r.w.cfg.Source.Map(), r.w.cfg.Now())
 	if errors.Is(err, errBarredTogether) {
 		err = r.exchangeAlone()
 	}

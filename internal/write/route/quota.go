@@ -22,7 +22,14 @@ type Quotas interface {
 	// NoteSample takes the time of a sample that has just come, if its tenant has a quota of series.
 	NoteSample(id tenant.ID, t int64)
 	// Refuse finds the series that are new and do not fit in a quota.
-	Refuse(ctx context.Context, id tenant.ID, quota int64, series []Newcomer, canWait bool) Admission
+	Refuse(ctx context.Context, id tenant.ID, quota int64, series []Newcomer, how Asking) Admission
+}
+
+// Asking describes the request that asks for room.
+type Asking struct {
+	CanWait bool
+	// Early says that nothing of it is stored yet. It will store the rest and ask again for the series that may fit later.
+	Early bool
 }
 
 // An Admission has lists with an item for each Newcomer. A list is nil if all would be false.
@@ -38,6 +45,7 @@ type Admission struct {
 type Newcomer struct {
 	Labels      labels.Labels // as stored
 	First, Last int64         // the times of its oldest and newest samples in the request
+	HasValue    bool          // some of them is no stale marker
 }
 
 var (
@@ -78,7 +86,9 @@ func (r *Request) keepToQuota(from int) {
 	}
 	ctx, cancel := context.WithDeadline(r.w.ctx, r.deadline)
 	defer cancel()
-	admission := quotas.Refuse(ctx, id, quota, r.newcomers(defines), r.canWait())
+	how := Asking{CanWait: r.canWait(), Early: !r.askedForRoom}
+	r.askedForRoom = true
+	admission := quotas.Refuse(ctx, id, quota, r.newcomers(defines), how)
 	for i, again := range admission.AskAgain {
 		r.series[defines[i].series].asksAgain = again
 	}
@@ -93,7 +103,7 @@ func (r *Request) keepToQuota(from int) {
 		}
 	}
 	r.defines = slices.DeleteFunc(r.defines, func(d define) bool { return isRefused[d.series] })
-	if r.endsOthers(isRefused) { // That makes room, so they ask again once it is stored.
+	if (how.Early && admission.ForNow) || r.endsOthers(isRefused) { // They ask again once the rest is stored.
 		r.postpone(func(series uint32) bool { return isRefused[series] })
 		return
 	}
@@ -110,15 +120,18 @@ func (r *Request) keepToQuota(from int) {
 func (r *Request) newcomers(defines []define) []Newcomer {
 	first := slices.Repeat([]int64{math.MaxInt64}, len(r.series))
 	last := slices.Repeat([]int64{math.MinInt64}, len(r.series))
+	hasValue := make([]bool, len(r.series))
 	for _, s := range r.floats {
 		first[s.series], last[s.series] = min(first[s.series], s.t), max(last[s.series], s.t)
+		hasValue[s.series] = hasValue[s.series] || !value.IsStaleNaN(s.v)
 	}
 	for _, s := range r.histograms {
 		first[s.series], last[s.series] = min(first[s.series], s.t), max(last[s.series], s.t)
+		hasValue[s.series] = hasValue[s.series] || !s.isStale()
 	}
 	list := make([]Newcomer, len(defines))
 	for i, d := range defines {
-		list[i] = Newcomer{d.lset, first[d.series], last[d.series]}
+		list[i] = Newcomer{d.lset, first[d.series], last[d.series], hasValue[d.series]}
 	}
 	return list
 }

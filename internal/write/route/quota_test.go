@@ -22,7 +22,7 @@ func (undecided) Spend(tenant.ID, int, bool)  {}
 func (undecided) NoteSample(tenant.ID, int64) {}
 func (undecided) SeriesQuota(tenant.ID) int64 { return 1 }
 
-func (undecided) Refuse(ctx context.Context, _ tenant.ID, _ int64, _ []route.Newcomer, _ bool) route.Admission {
+func (undecided) Refuse(ctx context.Context, _ tenant.ID, _ int64, _ []route.Newcomer, _ route.Asking) route.Admission {
 	pulse.Sleep(ctx, 5*time.Second)
 	return route.Admission{Refused: []bool{true}, ForNow: true}
 }

@@ -84,11 +84,12 @@ type Request struct {
 	held        int64 // what the decoder keeps
 	full        error // why it may hold no more
 
-	scope       tenant.Scope // of one tenant, or tenant.All
-	replicaName string       // from the URL
-	keepLabel   bool
-	history     bool
-	notes       *batch.Claim
+	scope        tenant.Scope // of one tenant, or tenant.All
+	replicaName  string       // from the URL
+	keepLabel    bool
+	history      bool
+	askedForRoom bool // in its tenant's quota
+	notes        *batch.Claim
 	// redirected says that a move has turned it away. It then needs up to four more rounds, which must not each wait for a tick.
 	redirected bool
 
@@ -102,6 +103,7 @@ type Request struct {
 	decoded      int   // how many floats there were at first
 	histograms   []histogramSample
 	defines      []define
+	ticket       *ticket // for the defines, during an exchange
 	announced    []announcement
 	descriptions []description
 	lastUsed     bool // whether the last series has a sample

@@ -67,7 +67,7 @@ func recall(ctx context.Context, src *source, req *shardapi.LookupRequest) (stor
 	if err != nil || req.Start == 0 {
 		return nil, err
 	}
-	return src.ReadPast(ctx, scopeOf(req), req.Start, time.UnixMilli(req.End), req.Audit)
+	return src.ReadPast(ctx, scopeOf(req), req.Start, time.UnixMilli(req.End), req.Thorough)
 }
 
 func sizesOn(src *source, scale store.Scale, req *shardapi.LookupRequest) (sizes []shardapi.Size) {

@@ -54,9 +54,11 @@ type LookupRequest struct {
 	Shards     []cluster.ShardID
 	Pins       Pins        // for all the selectors. Metadata needs none, since it does not move.
 	Keys       []SeriesKey // in the order of their shards. Only those on Shards are sent.
-	// Audit makes a look-up of sizes count as live the series that were probably active at Start, and as active those whose
+	// Audit makes a look-up of sizes count as live the series that were active at Start with no sample due, and as active those whose
 	// samples prove it. Only the latter are found among Keys. It needs level.Mended.
 	Audit bool
+	// Thorough makes an audit find each interval from many samples.
+	Thorough bool
 }
 
 // LookupResponse holds the results from the shards whose status is OK, sorted
@@ -93,6 +95,7 @@ const (
 	lookupPin      wire.Field = 8 // repeated
 	lookupKeys     wire.Field = 9
 	lookupAudit    wire.Field = 180
+	lookupThorough wire.Field = 181
 )
 
 // Append encodes the request onto b.
@@ -108,6 +111,7 @@ func (r *LookupRequest) Append(b []byte) []byte {
 	b = r.Pins.append(b, lookupPin)
 	b = appendKeys(b, lookupKeys, r.keysOnItsShards())
 	b = lookupAudit.AppendBool(b, r.Audit)
+	b = lookupThorough.AppendBool(b, r.Thorough)
 	return lookupShards.Append(b, func(b []byte) []byte { return cluster.AppendShards(b, r.Shards) })
 }
 
@@ -136,6 +140,8 @@ func (r *LookupRequest) Decode(b []byte) error {
 			slices.SortStableFunc(r.Keys, func(a, b SeriesKey) int { return cmp.Compare(a.Shard, b.Shard) })
 		case lookupAudit:
 			r.Audit = d.Bool()
+		case lookupThorough:
+			r.Thorough = d.Bool()
 		case lookupShards:
 			r.Shards = list(d, d.shard)
 		default:

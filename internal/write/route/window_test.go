@@ -1,0 +1,62 @@
+package route_test
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/write/route"
+	"harborline.example/tidemark/internal/write/routetest"
+)
+
+// The window of three members has room for three such requests.
+const burstSeries = 30_000
+
+func TestNewSeriesWaitAtTheGatewayWhileTheNodesAreBusyWithOthers(t *testing.T) {
+	simulate(t, func(t *testing.T, c *routetest.Cluster, w *route.Writer) {
+		c.Discard = true
+		busyUntil := time.Now().Add(11 * time.Second)
+		c.Before = func(context.Context, string) error {
+			time.Sleep(time.Until(busyUntil))
+			return nil
+		}
+		var stored atomic.Int64
+		var writes sync.WaitGroup
+		for i := range 8 {
+			writes.Go(func() {
+				if err := write(w, 1, span(i*burstSeries, burstSeries)); err != nil {
+					assert.ErrorContains(t, err, "busy with other series")
+					return
+				}
+				stored.Add(burstSeries)
+			})
+		}
+		time.Sleep(time.Second)
+		require.NoError(t, write(w, 1, ids{-1}), "ordinary churn does not wait")
+		writes.Wait()
+		require.EqualValues(t, 6*burstSeries, stored.Load(), "three more began after half of the timeout")
+		require.Equal(t, 6*burstSeries+1, c.Counts().Defines, "what is refused costs the nodes nothing")
+	})
+}
+
+func TestNewSeriesOfAShardThatIsDownKeepNoOthersOut(t *testing.T) {
+	simulate(t, func(t *testing.T, c *routetest.Cluster, w *route.Writer) {
+		c.Discard = true
+		c.Before = pause("n1")
+		m := c.Map()
+		var stuck sync.WaitGroup
+		defer stuck.Wait()
+		for i := range 4 {
+			stuck.Go(func() { assert.ErrorContains(t, write(w, 1, span(i*burstSeries, burstSeries)), "n1, has not answered") })
+		}
+		time.Sleep(time.Second)
+		healthy := slices.DeleteFunc(span(-burstSeries, burstSeries), func(id int) bool { return m.Shards[m.ShardOf(lset(id))].View.Primary == "n1" })
+		require.Less(t, took(func() { require.NoError(t, write(w, 1, healthy)) }), time.Second)
+	})
+}
