@@ -59,3 +59,13 @@ Two more were found by reading, and shown in the simulation. The wait for a sile
 **Cost.** One exact range query for each selector and evaluation, from a gateway's silence or an outage's end until the back-off is over. A true hole or a series that ends unmarked holds recording for that long: at most 70 s after the fault.
 
 **Tests.** `TestABacklogThatComesOutOfOrderAfterARestartLeavesNoDip`, `TestOneScrapeThatComesAfterTheRestOfAnOutagesBacklogLeavesNoDip`, `TestASlowBacklogBehindASilentGatewayLeavesNoDip` and `TestAQuickRestartOfTheOnlyGatewayLeavesNoDip`.
+
+## Senders that are slow to come back
+
+**Found by** the model that tested clients. It showed the slow backlog behind a paused gateway with a real Prometheus. And after 72 s with every process down, vmagent's backlog began 57 s later, so rules recorded 24 wrong rates and paged falsely.
+
+**Cause and fix.** A backlog was given up if it had not begun after half the outage. Outages and silences now allow the same back-off, from one function.
+
+**Cost.** After an outage of under 140 s, an alert about a sender that has really died comes up to 40 s later.
+
+**Test.** `TestRulesWaitForASenderThatBacksOffForAMinuteAfterAnOutage`.

@@ -47,6 +47,7 @@ func runRules(cfg RulesConfig, memory int64, tenantFloor func(tenant.ID) int64, 
 		own.Scheme = "https"
 	}
 	evaluator := eval.Evaluator{Query: c.query, ExternalLabels: cfg.ExternalLabels, ExternalURL: cmp.Or(cfg.ExternalURL, own)}
+	evaluator.MaxResultBytes = ruler.ResultsShare(memory)
 	r := ruler.New(ruler.Config{
 		Self: string(p.Self.ID), Cluster: c, Memory: memory, Evaluator: evaluator, Alertmanagers: cfg.Alertmanagers,
 		Client: &http.Client{CheckRedirect: redirect.Repeat}, Clock: c.clock, Logger: p.Logger, Registerer: p.Registry,

@@ -32,7 +32,8 @@ type Backlog struct {
 	// AwaitedUntil is how long the rule waits at least, since a backlog has been gaining ground.
 	AwaitedUntil int64
 
-	counted map[int64]sampleCount // by the start of the outage
+	counted  map[int64]sampleCount // by the start of the outage
+	wasEmpty map[string]bool       // as standIns takes it
 }
 
 // Closing is the time after all series have had recent samples again. A sender may then still lack the present.
@@ -93,7 +94,7 @@ const ofAll, ofMost = 0, 0.5
 // trim returns the first times of a task that all but a share of the series have reached, while the closing lasts.
 func (c *Closing) trim(ctx context.Context, e *Evaluator, task Task, s Senders, share float64) (schedule.Span, error) {
 	g := task.Rule.Group
-	if s.Now >= c.Until || task.Span.Last()-g.Offset <= c.Floor {
+	if !c.isOpen(s.Now) || task.Span.Last()-g.Offset <= c.Floor {
 		return task.Span, nil
 	}
 	reached := s.Now - g.Offset
@@ -116,11 +117,20 @@ func (c *Closing) trim(ctx context.Context, e *Evaluator, task Task, s Senders, 
 		reached = min(reached, at)
 	}
 	c.noteProgress(reached, s.Now-g.Offset-reached, s.Now)
+	if s.Now >= c.Until {
+		c.Reached = 0
+		return task.Span, nil
+	}
 	span := g.Grid.Span(task.Span.At(-1), reached+g.Offset, task.Span.N)
 	if span.N == 0 {
 		return span, fault.Refused("waiting for the last samples that %w", ErrHeld)
 	}
 	return span, nil
+}
+
+// isOpen allows one look after the end, since senders may have gained ground after the last.
+func (c *Closing) isOpen(now int64) bool {
+	return now < c.Until || (c.Reached != 0 && now < c.Until+lookSlack)
 }
 
 // noteProgress prolongs a closing while its senders gain ground.

@@ -30,7 +30,7 @@ func floorOf(heldSince int64) int64 { return heldSince - UsualLag - maxScrapeInt
 func (e *Evaluator) trimAtHole(ctx context.Context, task Task, s Senders) (schedule.Span, error) {
 	g := task.Rule.Group
 	last := task.Span.Last() - g.Offset
-	silence, ok := schedule.Lasting(slices.Concat(s.Silences, s.Uptime.Silences()), s.Now)
+	silence, ok := s.backingOff()
 	// After so long an outage, the pause of all rules has outlasted any back-off.
 	isLong := silence.Until-silence.Since > lookback
 	if !ok || isLong || last <= silence.Since-UsualLag {
@@ -76,8 +76,12 @@ func firstHole(oldest []promql.FPoint, usualUntil int64) int64 {
 func (e *Evaluator) CountStopped(ctx context.Context, g *ruleset.Group, selectors []ruleset.Selector, since, now int64) (int, error) {
 	floor, stoppedBy := floorOf(since), since+UsualLag
 	at := min(now, floor+lookback)
+	more, err := e.standIns(ctx, g, selectors, since-UsualLag, map[string]bool{})
+	if err != nil {
+		return 0, err
+	}
 	count := 0
-	for _, s := range selectors {
+	for _, s := range slices.Concat(selectors, more) {
 		text := fmt.Sprintf("count(timestamp(%s) > %.3f <= %.3f)", s, float64(floor)/1000, float64(stoppedBy)/1000)
 		stopped, err := e.Vector(ctx, Instant(g, text, at))
 		if err != nil && !Transient(err) { // Some series differ only in the metric's name. This also counts those with a marker.

@@ -45,6 +45,8 @@ type Evaluator struct {
 	Query          func(context.Context, Query) (parser.Value, error)
 	ExternalLabels map[string]string
 	ExternalURL    *url.URL
+	// MaxResultBytes, if set, is the most memory that the series of one evaluation of a recording rule may take.
+	MaxResultBytes int64
 }
 
 // Task asks for some evaluations of a rule.
@@ -60,6 +62,10 @@ type Task struct {
 	Reserve func(bytes int64) bool
 	// MaxSamples, if set, ends the task early, after the time at which its output reaches that size.
 	MaxSamples int
+	// Afford, if set, is asked for the memory of a recording rule's series before they are made. Its errors must be Transient.
+	Afford func(bytes int64) error
+
+	admit func(results []labels.Labels) error // if set, may fail a query after it has run
 }
 
 // Tally counts the outcomes of a task's evaluations.
@@ -134,11 +140,17 @@ func (e *Evaluator) eachStep(ctx context.Context, task Task, out *appender, visi
 func (e *Evaluator) eachTable(ctx context.Context, task Task, visit func(table) error) error {
 	if task.Span.N == 1 || task.Rule.Stepwise {
 		value, err := e.Query(ctx, task.query())
-		if Transient(err) {
+		t := task.tableOf(value, err)
+		if err == nil && task.admit != nil {
+			if err = task.admit(t.series); err != nil {
+				t = task.tableOf(nil, err)
+			}
+		}
+		if Transient(err) || errors.Is(err, errEnough) {
 			return err
 		}
 		if err == nil || task.Span.N == 1 {
-			return visit(task.tableOf(value, err))
+			return visit(t)
 		}
 	}
 	early, late := task, task

@@ -12,6 +12,9 @@ import (
 	"harborline.example/tidemark/internal/rules/ruleset"
 )
 
+// resultBytes is what a recorded series takes beside its labels, until it is written.
+const resultBytes = 200
+
 var errDuplicateSeries = errors.New("vector contains metrics with the same labelset after applying rule labels")
 
 // Recording is what a recording rule carries from one evaluation to the next.
@@ -59,6 +62,7 @@ func (e *Evaluator) Record(ctx context.Context, task Task, before Recording) (Re
 	out := newAppender(known.Series)
 	var series []labels.Labels
 	var hashes []uint64
+	task.admit = e.admitSeries(task)
 	err = e.eachStep(ctx, task, out, func(t table, i int) {
 		if i == 0 {
 			res.Series = max(res.Series, len(t.series))
@@ -85,6 +89,30 @@ func (e *Evaluator) Record(ctx context.Context, task Task, before Recording) (Re
 	res.Output = out.out
 	res.After.Series = out.live
 	return res, err
+}
+
+// admitSeries returns a Task.admit that charges for each result as it will be with the rule's name and labels.
+func (e *Evaluator) admitSeries(task Task) func([]labels.Labels) error {
+	var charged int64
+	return func(results []labels.Labels) error {
+		bytes := int64(len(results)) * int64(resultBytes+len(task.Rule.Name)+int(task.Rule.Labels.ByteSize()))
+		for _, series := range results {
+			bytes += int64(series.ByteSize())
+		}
+		if e.MaxResultBytes > 0 && bytes > e.MaxResultBytes {
+			return fmt.Errorf("its %d series would take %d MiB with their labels, which is over the %d that the gateway's --memory allows",
+				len(results), bytes>>20, e.MaxResultBytes>>20)
+		}
+		if task.Afford == nil {
+			return nil
+		}
+		err := task.Afford(bytes)
+		if err != nil && charged > 0 { // It may be in its own way.
+			return errEnough
+		}
+		charged += bytes
+		return err
+	}
 }
 
 // markUnnamed looks up the labels of the ended series that are known only by hash.

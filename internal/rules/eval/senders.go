@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"harborline.example/tidemark/internal/fault"
 	"harborline.example/tidemark/internal/rules/ruleset"
@@ -78,7 +79,17 @@ func (e *Evaluator) probesFor(task Task, s Senders, closing Closing, stillComing
 // For example, one dead shard makes a Prometheus retry the same request until the shard is back. `rate(requests[1m])` on the
 // other shards then lacks its series, and recording that would leave a dip for good.
 func (e *Evaluator) Final(ctx context.Context, task Task, s Senders) (schedule.Span, error) {
-	probes := e.probesFor(task, s, s.Backlog.Closing, s.Now < s.Backlog.AwaitedUntil)
+	heldAt, isHeld := e.heldAt(task, s)
+	if !isHeld {
+		s.Backlog.counted = nil
+		s.Backlog.wasEmpty = nil
+		return task.Span, nil
+	}
+	var err error
+	if task.Rule, err = e.watched(ctx, task.Rule, s, heldAt); err != nil {
+		return schedule.Span{}, err
+	}
+	probes := e.finalProbes(task, s)
 	for _, p := range probes {
 		if err := p.checkAll(ctx); err != nil {
 			s.Backlog.Closing.After = 0 // It begins again.
@@ -91,11 +102,30 @@ func (e *Evaluator) Final(ctx context.Context, task Task, s Senders) (schedule.S
 		s.Backlog.counted = nil
 	}
 	s.Backlog.noteSilence(task, s)
-	var err error
 	if task.Span, err = s.Backlog.Closing.trim(ctx, e, task, s, ofAll); err != nil {
 		return schedule.Span{}, err
 	}
 	return e.trimAtHole(ctx, task, s)
+}
+
+func (e *Evaluator) finalProbes(task Task, s Senders) []senderProbe {
+	return e.probesFor(task, s, s.Backlog.Closing, s.Now < s.Backlog.AwaitedUntil)
+}
+
+// heldAt returns a time just before a task's senders were held up, if they may still be behind.
+func (e *Evaluator) heldAt(task Task, s Senders) (_ int64, ok bool) {
+	if probes := e.finalProbes(task, s); len(probes) > 0 {
+		return probes[0].before, true
+	}
+	if silence, ok := s.backingOff(); ok {
+		return silence.Since, true
+	}
+	return s.Backlog.Closing.Floor, s.Backlog.Closing.isOpen(s.Now)
+}
+
+// backingOff joins the silences and the ended outages after which senders may not have tried again yet.
+func (s Senders) backingOff() (_ schedule.Silence, ok bool) {
+	return schedule.Lasting(slices.Concat(s.Silences, s.Uptime.Silences()), s.Now)
 }
 
 // CheckAlert is Final for an alerting rule. It waits only while most series of a selector are

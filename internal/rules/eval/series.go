@@ -62,6 +62,15 @@ func (s SeriesSet) Hashes() []byte {
 	return b
 }
 
+// Bytes estimates the set's memory.
+func (s SeriesSet) Bytes() (total int64) {
+	const entryBytes = 48
+	for _, series := range s {
+		total += entryBytes + int64(series.ByteSize())
+	}
+	return total
+}
+
 // With adds some series to the set, and returns it.
 func (s SeriesSet) With(more []labels.Labels) SeriesSet {
 	for _, series := range more {

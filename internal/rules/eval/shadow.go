@@ -21,16 +21,16 @@ const (
 )
 
 // ExcuseOutages returns the Excuse for one task of a rule. It excuses an alert that was active before an outage, while the outage
-// casts its shadow and some series that the alert depends on lack their samples.
+// casts its shadow and some series that the alert depends on lack their samples. A gateway's silence counts as an outage.
 //
 // For example, after two minutes with no writes `rate(errors[1m]) > 5` is empty. That says nothing about the errors.
 //
 // A probe that is refused excuses every alert, so that a rule goes on without the shards that only the probe needs. confirm fails if
 // the rule's own query is refused too by then. The task must then be repeated, as if that fault had come a moment sooner.
-func (e *Evaluator) ExcuseOutages(ctx context.Context, r *ruleset.Rule, index ruleset.Index, uptime schedule.Uptime, now int64) (_ Excuse, confirm func() error) {
+func (e *Evaluator) ExcuseOutages(ctx context.Context, r *ruleset.Rule, s Senders) (_ Excuse, confirm func() error) {
 	var (
 		probedAt int64
-		lacking  *lackingSeries
+		lacking  = map[int64]*lackingSeries{} // at that time, by the start of the outage
 		err      error
 	)
 	confirm = func() error {
@@ -44,16 +44,41 @@ func (e *Evaluator) ExcuseOutages(ctx context.Context, r *ruleset.Rule, index ru
 	}
 	return func(a alert.Alert, at int64) bool {
 		queried := at - r.Group.Offset
-		outage, ok := uptime.Shadow(queried, now)
-		if !ok || a.ActiveAt-r.Group.Offset > outage.Start+2*schedule.BeatEvery {
-			return false
-		}
-		if at != probedAt && !Transient(err) {
-			probedAt = at
-			lacking, err = e.findLacking(ctx, r, index, outage, queried)
-		}
-		return err != nil || lacking.bearOn(a)
+		return slices.ContainsFunc(s.shadows(queried), func(outage schedule.Outage) bool {
+			if a.ActiveAt-r.Group.Offset > outage.Start+2*schedule.BeatEvery {
+				return false
+			}
+			if Transient(err) {
+				return true
+			}
+			if at != probedAt {
+				probedAt = at
+				clear(lacking)
+			}
+			if lacking[outage.Start] == nil {
+				if lacking[outage.Start], err = e.findLacking(ctx, r, s.Index, outage, queried); err != nil {
+					lacking[outage.Start] = &lackingSeries{untraced: true}
+				}
+			}
+			return lacking[outage.Start].bearOn(a)
+		})
 	}, confirm
+}
+
+// shadows returns the outages that may have left a time short of samples. Silences are not joined, since each has its own senders.
+func (s Senders) shadows(t int64) (found []schedule.Outage) {
+	if outage, ok := s.Uptime.Shadow(t, s.Now); ok {
+		found = append(found, outage)
+	}
+	var counted []schedule.Silence
+	for _, silence := range s.Silences {
+		outage := schedule.Outage{Start: silence.Since, End: silence.Until}
+		if outage.Start < t && t <= outage.ShadowEnd() && !slices.ContainsFunc(counted, silence.Resembles) {
+			counted = append(counted, silence)
+			found = append(found, outage)
+		}
+	}
+	return found
 }
 
 // lackingSeries are the series that lack samples at one time of a rule.

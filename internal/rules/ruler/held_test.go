@@ -3,9 +3,11 @@ package ruler
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/level"
@@ -271,4 +273,69 @@ func TestNoRuleWaitsForAGatewayThatHasNotToldOfSenders(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASilentGatewayEndsNoAlertOfItsSenders(t *testing.T) {
+	const rules = `{alert: Firing, expr: "last_over_time(errors[20s])"}, {alert: Pending, expr: "last_over_time(errors[20s])", for: 1h}, {alert: Cured, expr: load > 1}`
+	for _, id := range []string{"a", "b"} {
+		for _, down := range []time.Duration{45 * time.Second, 2 * time.Minute} {
+			t.Run(fmt.Sprint(id, down), func(t *testing.T) {
+				scenario(t, rules, func(t *testing.T, g *gateway) {
+					g.send("load", 2, 0, 80*time.Second)
+					g.send("load", 1, 80*time.Second, time.Hour)
+					killed := g.sendThrough(id)
+					pending := g.state("Pending").Alerts
+					go killed.kill()
+					time.Sleep(down)
+					require.True(t, g.hasResolved("Cured"))
+					g = g.start(id, 0, nil)
+					time.Sleep(11 * time.Second)
+					g.send("errors", 1, -down-10*time.Second, time.Hour)
+					time.Sleep(5 * time.Minute)
+					require.False(t, g.hasResolved("Firing"))
+					require.Equal(t, pending, g.state("Pending").Alerts)
+				})
+			})
+		}
+	}
+}
+
+func TestARuleWhoseSelectorWasEmptyWaitsForTheBacklogOfUp(t *testing.T) {
+	const rules = `{record: n, expr: "sum(last_over_time(crashes[5s])) or vector(0)"}, {alert: Crashing, expr: "last_over_time(crashes[5s])"},
+		{record: other, expr: 'sum(crashes{job="other"}) or vector(0)'}`
+	for name, hold := range map[string]func(*gateway){
+		"an outage":        func(g *gateway) { g.holdUpErrors(50 * time.Second) },
+		"a silent gateway": func(g *gateway) { g.sendThrough("b").pause(51 * time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, rules, func(t *testing.T, g *gateway) {
+				g.send("up", 1, -time.Minute, time.Minute)
+				hold(g)
+				require.WithinDuration(t, time.Now(), time.UnixMilli(g.state("other").Done), 11*time.Second)
+				for lag := 50 * time.Second; lag > 0; lag -= 5 * time.Second {
+					g.heal(5 * time.Second)
+					g.send("up", 1, -lag-5*time.Second, -lag+5*time.Second)
+					if lag == 45*time.Second || lag == 20*time.Second {
+						g.send("crashes", 1, -lag-5*time.Second, -lag+5*time.Second)
+						g.send("crashes", math.Float64frombits(value.StaleNaN), time.Second-lag, 2*time.Second-lag)
+					}
+				}
+				g.send("up", 1, 0, time.Hour)
+				time.Sleep(3 * time.Minute)
+				require.True(t, g.isLive("sum_over_time(n[1h]) == 2"))
+				require.Equal(t, 2, g.firings("Crashing"))
+			})
+		})
+	}
+}
+
+func TestRulesWaitForASenderThatBacksOffForAMinuteAfterAnOutage(t *testing.T) {
+	scenario(t, "", func(_ *testing.T, g *gateway) {
+		g.loadWithOffset(steadyRules)
+		g.holdUpErrors(70 * time.Second)
+		g.heal(time.Minute)
+		g.send("errors", 1, -130*time.Second, time.Hour)
+		time.Sleep(30 * time.Second)
+		g.requireNoGap()
+	})
 }

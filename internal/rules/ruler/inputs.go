@@ -88,6 +88,9 @@ func (r *round) limitsOfInput(rule *ruleset.Rule, in ruleset.Input) inputLimits 
 // limitsOfSource lets an alerting rule go ahead of a recording rule that an outage has held up for eval.AlertsWait.
 func (r *round) limitsOfSource(rule, source *ruleset.Rule, kind ruleset.InputKind) inputLimits {
 	limits := noInputLimits()
+	if r.hasEnded(source) {
+		return limits
+	}
 	state := r.stateOf(source)
 	done := state.stored(source)
 	if kind == ruleset.Reader {
@@ -95,6 +98,9 @@ func (r *round) limitsOfSource(rule, source *ruleset.Rule, kind ruleset.InputKin
 			return limits
 		}
 		done = state.Done
+	}
+	if kind == ruleset.Foreign {
+		done = min(done, r.storedByPredecessors(source))
 	}
 	limits.stored = kind.Allows(source, done, foreignSlack)
 	if rule.Alerting && r.isHeldUp(source, state) && (r.stateIsOut || r.now-done > eval.AlertsWait) {

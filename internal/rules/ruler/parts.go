@@ -123,7 +123,7 @@ func (s *State) outline(parts []part) *State {
 	o := &State{Writer: s.Writer, Gateway: s.Gateway, Interval: s.Interval, Offset: s.Offset, Timing: s.Timing, Parts: parts}
 	o.Rules = make(map[uint64]RuleState, len(s.Rules))
 	for id, rule := range s.Rules {
-		series := savedSeries{Unlisted: max(rule.Unlisted, len(rule.Series)/8)}
+		series := savedSeries{Unlisted: rule.count()}
 		o.Rules[id] = RuleState{Done: rule.Done, SampledAt: rule.SampledAt, Metric: rule.Metric, savedSeries: series, Text: rule.Text}
 	}
 	return o

@@ -90,14 +90,16 @@ func (r *round) replay(ctx context.Context, t *task) {
 		return
 	}
 	pace := &t.memory.replayPace
+	rule, editedAt := r.editions.ruleAt(t.Rule, r.group.Grid.After(state.Replay.Done))
 	span, _ := pace.Next(schedule.Situation{
-		Grid: r.group.Grid, Done: state.Replay.Done, Inputs: min(t.Span.Last(), t.inputsUntil),
+		Grid: r.group.Grid, Done: state.Replay.Done, Inputs: min(t.Span.Last(), t.inputsUntil, editedAt),
 		Series: max(len(state.Replay.Alerts), len(state.Alerts)), Now: r.now, Uptime: r.uptime,
 	})
 	if span.N == 0 {
 		return
 	}
-	rule, senders := t.Rule.InHindsight(), r.senders(t)
+	rule = rule.InHindsight()
+	senders := r.senders(t)
 	if held := state.Replay.Held; held.End != 0 {
 		rule = r.withoutRecorded(rule, held.Start)
 		senders.Uptime = senders.Uptime.With(held)

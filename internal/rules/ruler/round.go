@@ -62,6 +62,8 @@ func (w *worker) newRound(c *catalog, g *ruleset.Group) *round {
 		r.changed = true
 		clear(w.memory)
 	}
+	r.next.Editions = w.editionsToSave()
+	r.changed = r.changed || len(r.next.Editions) != len(w.state.Editions)
 	r.next.Writer = w.id
 	r.next.Gateway = w.cfg.Self
 	for id := range w.memory {
@@ -100,12 +102,19 @@ func (r *round) tasksOf(ctx context.Context, stage []*ruleset.Rule) (tasks []*ta
 		}
 		memory := r.memoryOf(rule)
 		ready := r.readinessOf(rule, memory.inputs, due)
-		series := max(len(memory.series), state.Unlisted, len(state.Alerts))
+		if state.Replay != nil && r.hasEnded(rule) {
+			tasks = append(tasks, r.replayTask(rule, ready.stored))
+			continue
+		}
+		series := max(state.count(), len(state.Alerts))
 		common := min(ready.foreign, r.takeoverAfter(ctx, rule))
 		if common < r.now {
 			r.barred[rule.ID] = common
 		}
 		allowed := min(ready.allowed, r.unsureAfter(rule), common)
+		if until, isEarlier := r.editions.until[rule]; isEarlier {
+			allowed = min(allowed, until)
+		}
 		span, missed := memory.pace.Next(schedule.Situation{
 			Grid: r.group.Grid, Done: state.Done, Inputs: allowed, Series: series, Now: r.now, Uptime: r.uptime,
 		})
@@ -129,14 +138,15 @@ func (r *round) memoryOf(rule *ruleset.Rule) *ruleMemory {
 	memory := r.memory[rule.ID]
 	if memory == nil {
 		state := r.next.Rules[rule.ID]
-		memory = &ruleMemory{series: eval.SetOf(state.Series), backlog: eval.Backlog{Closing: state.Closing, MostClosing: state.MostClosing, AwaitedUntil: state.AwaitedUntil}}
+		memory = &ruleMemory{backlog: eval.Backlog{Closing: state.Closing, MostClosing: state.MostClosing, AwaitedUntil: state.AwaitedUntil}}
 		memory.readsJobs = map[eval.MissingScrape]bool{}
 		if state.SampledAt != 0 {
 			memory.repeatsUntil = r.now
 		}
 		r.memory[rule.ID] = memory
 	}
-	if memory.catalog != r.rules {
+	if memory.catalog != r.rules || memory.rule != rule {
+		memory.rule = rule
 		memory.catalog = r.rules
 		memory.inputs = r.index().Inputs(rule)
 	}
@@ -192,6 +202,9 @@ func (r *round) runStage(ctx context.Context, tasks []*task) bool {
 		for t := range begun {
 			<-t.done
 		}
+		for _, t := range tasks {
+			r.dropResult(t)
+		}
 	}()
 
 	owned := true
@@ -213,7 +226,7 @@ func (r *round) runStage(ctx context.Context, tasks []*task) bool {
 // backlogOf estimates the samples of the tasks that make up for lost time. It is 0 if they are too few to matter.
 func backlogOf(tasks []*task) (points int64) {
 	for _, t := range tasks {
-		points += int64(t.Span.N-1) * int64(max(len(t.memory.series), t.state.Unlisted))
+		points += int64(t.Span.N-1) * int64(t.state.count())
 	}
 	if points < backlogPoints/256 {
 		return 0
@@ -228,7 +241,7 @@ func (r *round) finish(ctx context.Context, tasks []*task) bool {
 		return false
 	}
 	horizon := r.horizon(ctx)
-	if slices.ContainsFunc(tasks, func(t *task) bool { return !t.decided && t.Span.Last() > horizon }) {
+	if slices.ContainsFunc(tasks, func(t *task) bool { return !t.decided && t.Span.N > 0 && t.Span.Last() > horizon }) {
 		return false
 	}
 	if !r.decide(ctx, tasks) {
@@ -237,7 +250,7 @@ func (r *round) finish(ctx context.Context, tasks []*task) bool {
 	r.write(ctx, tasks)
 	for _, t := range tasks {
 		r.settle(t)
-		t.output = eval.Output{}
+		r.dropResult(t)
 	}
 	return true
 }

@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -98,6 +99,9 @@ type Ruler struct {
 	metrics       metrics
 	backlog       *semaphore.Weighted
 	alerts        *alertBudget
+	results       seriesBudget                     // those that are not written yet
+	lastResults   seriesBudget                     // as ruleMemory keeps them
+	deleted       atomic.Pointer[[]*ruleset.Group] // those of deletedGroups whose rules still owe evaluations
 	contain       func(func()) error
 	logs          *rate.Limiter // of failing rules
 	states        sync.Map      // of *decodedState, by ruleset.Key
@@ -137,6 +141,9 @@ func New(cfg Config) *Ruler {
 	}
 	r.held.reports = map[string]heardReport{}
 	r.held.told = map[string][]schedule.Silence{}
+	r.results.limit = ResultsShare(cfg.Memory)
+	r.lastResults.limit = cfg.Memory / 16
+	r.deleted.Store(new([]*ruleset.Group))
 	r.compiled.Store(&catalog{})
 	guard := contain.NewGuard()
 	guard.Register(cfg.Registerer, "rules")
@@ -192,6 +199,8 @@ func (r *Ruler) keepWorkers(ctx context.Context) {
 		if edited || tick%ticksPerSweep == 0 {
 			deleted = r.deletedGroups(c)
 		}
+		owing := slices.DeleteFunc(slices.Clone(deleted), func(g *ruleset.Group) bool { return len(r.savedState(g.Key).Rules) == 0 })
+		r.deleted.Store(&owing)
 		r.wanted.Store(len(c.groups)+len(deleted) > 0)
 		attend := func(g *ruleset.Group) {
 			if w := r.workerToStart(g, edited); w != nil {

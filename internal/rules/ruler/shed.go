@@ -62,6 +62,7 @@ func (s *State) shed(counts map[uint64]int, share float64) *State {
 			rule.Error = fmt.Sprintf("its %d active and resolved alerts are too many to save: they are sent, but are not listed, and start afresh on another gateway", counts[id])
 			rule.Alerts = nil
 			rule.Replay = nil
+			rule.Bookmarks = nil
 			next.Rules[id] = rule
 		}
 	}

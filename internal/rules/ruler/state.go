@@ -48,6 +48,8 @@ type State struct {
 	Earlier []earlierFiring `json:"earlier,omitempty"`
 	// Parts is set only in an outline. It needs level.Mended.
 	Parts []part `json:"parts,omitempty"`
+	// Editions needs level.Mended too. Until then only the owner that saw an edit knows them.
+	Editions []Edition `json:"editions,omitempty"`
 }
 
 // Timing is when something was last evaluated, and how many seconds that took.
@@ -97,6 +99,8 @@ type savedSeries struct {
 	// Unlisted is their number, if they are too many to save at every evaluation. The next owner then reads them from the store.
 	Unlisted int `json:"unlisted,omitempty"`
 }
+
+func (s savedSeries) count() int { return max(s.Unlisted, len(s.Series)/8) }
 
 // saveSeries lists any number of series if the store could not tell them from those of a twin.
 func saveSeries(set eval.SeriesSet, hasTwin bool) savedSeries {

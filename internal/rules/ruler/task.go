@@ -34,6 +34,7 @@ type task struct {
 	output  eval.Output
 	took    time.Duration
 	series  eval.SeriesSet // of a recording rule's last result
+	charged int64          // to Ruler.results
 	result  Result
 	decided bool // result is in the State
 
@@ -51,6 +52,10 @@ func (r *round) evaluate(ctx context.Context, t *task) {
 	}
 	began := time.Now()
 	panicked := r.contain(func() {
+		if t.Span.N == 0 {
+			r.evaluateOnlyReplay(ctx, t)
+			return
+		}
 		if t.Rule.Alerting {
 			r.evaluateAlerts(ctx, t)
 		} else {
@@ -63,7 +68,7 @@ func (r *round) evaluate(ctx context.Context, t *task) {
 	t.err = cmp.Or(panicked, t.err)
 	t.took = time.Since(began)
 	if t.err != nil {
-		t.output = eval.Output{}
+		r.dropResult(t)
 		return
 	}
 	state := &t.result.State
@@ -80,7 +85,7 @@ func (r *round) evaluate(ctx context.Context, t *task) {
 
 // endStrays ends what an earlier attempt at a task's times may have stored. An alert does not wait for the shards of ALERTS.
 func (r *round) endStrays(ctx context.Context, t *task) {
-	before := t.memory.series
+	before := t.lastSeries()
 	if t.Rule.Alerting {
 		var cancel func()
 		ctx, cancel = context.WithTimeout(ctx, saveTimeout)
@@ -107,6 +112,7 @@ func (r *round) evaluateRecording(ctx context.Context, t *task) {
 		return
 	}
 	t.Span = final
+	t.Afford = func(bytes int64) error { return r.affordResult(t, bytes) }
 	res, err := r.cfg.Record(ctx, t.Task, t.lastRecording())
 	t.err = err
 	t.tally = res.Tally
@@ -122,7 +128,7 @@ func (t *task) lastRecording() eval.Recording {
 	if g := t.Rule.Group; t.state.SampledAt == 0 && !t.Rule.HasTwin {
 		return eval.Recording{At: g.Grid.Latest(t.state.Done) - g.Offset, Unlisted: g.Grid.Interval < ruleset.Lookback}
 	}
-	return eval.Recording{Series: t.memory.series, At: t.state.SampledAt, Unlisted: t.state.Unlisted > 0 && len(t.memory.series) == 0}
+	return eval.Recording{Series: t.lastSeries(), At: t.state.SampledAt, Unlisted: t.state.Unlisted > 0 && len(t.memory.series) == 0}
 }
 
 func (r *round) evaluateAlerts(ctx context.Context, t *task) {
@@ -136,7 +142,7 @@ func (r *round) evaluateAlerts(ctx context.Context, t *task) {
 	t.first.Reserve = func(bytes int64) bool { return r.alerts.reserve(r.account, t.Rule.ID, bytes) }
 	t.first.Lingering = t.state.Lingering
 	t.first.EndsCleared = r.cfg.Cluster.Level() < level.Mended
-	excuse, confirm := r.cfg.ExcuseOutages(ctx, t.first.Rule, r.index(), r.uptime, r.now)
+	excuse, confirm := r.cfg.ExcuseOutages(ctx, t.first.Rule, r.senders(t))
 	res, err := r.cfg.Alert(ctx, t.first, t.state.Alerts, excuse)
 	if err == nil {
 		err = confirm()
@@ -216,7 +222,7 @@ func (r *round) settle(t *task) {
 		return
 	}
 	t.memory.pace.Succeeded(t.Span, t.took.Milliseconds())
-	t.memory.series = t.series
+	r.keepSeries(t.memory, t.series)
 	state := t.result.State
 	state.Text = t.state.Text
 	state.Error = cmp.Or(state.Error, errorText(t.rejected))

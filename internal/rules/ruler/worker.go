@@ -46,6 +46,8 @@ type worker struct {
 	undisturbed int
 	refusals    int // rounds in a row in which some rule was refused
 	memory      map[uint64]*ruleMemory
+	keptBytes   int64 // charged to Ruler.lastResults
+	editions    editions
 	// followsRestart says that the group's last owner was this gateway's previous process.
 	followsRestart bool
 
@@ -55,10 +57,12 @@ type worker struct {
 
 // ruleMemory is what a worker keeps of a rule besides its saved state.
 type ruleMemory struct {
-	pace    schedule.Pace
-	series  eval.SeriesSet // RuleState.Series, with labels
-	inputs  []ruleset.Input
-	catalog *catalog // that inputs come from
+	pace        schedule.Pace
+	series      eval.SeriesSet // RuleState.Series, with labels, or nil
+	seriesBytes int64
+	inputs      []ruleset.Input
+	catalog     *catalog      // that inputs come from
+	rule        *ruleset.Rule // likewise
 
 	// repeatsUntil is the latest time of which an attempt that left no Result may have stored samples.
 	repeatsUntil int64
@@ -95,8 +99,9 @@ func (w *worker) run(ctx context.Context) {
 			return
 		}
 		c := w.catalogFor(w.key.Namespace)
-		g := c.groupOrEmpty(w.key)
-		if w.followSaved() {
+		isNew := w.followSaved()
+		g := w.groupToRun(c)
+		if isNew {
 			w.alerts.settle(w.account, w.state)
 			w.publish(g, w.Now(), nil)
 		}
@@ -108,6 +113,7 @@ func (w *worker) run(ctx context.Context) {
 		pause := retryPause
 		if !tooNew {
 			pause = w.containedStep(ctx, c, g)
+			w.releaseForgotten()
 			w.alerts.settle(w.account, w.state)
 		}
 		select {
@@ -120,6 +126,7 @@ func (w *worker) run(ctx context.Context) {
 
 func (w *worker) retire() {
 	w.alerts.settle(w.account, &State{})
+	w.lastResults.release(w.keptBytes)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	delete(w.workers, w.key)
@@ -134,6 +141,7 @@ func (w *worker) followSaved() bool {
 	w.base = saved.version
 	if saved.Writer != w.id {
 		w.state = saved.State
+		w.editions.adopt(w.key, saved.Editions)
 		w.unsaved = false
 		w.hasNoParts = false
 		w.undisturbed = 0

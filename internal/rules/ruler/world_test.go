@@ -97,7 +97,7 @@ func (w *world) start(id string, clockError time.Duration, disk []byte) *gateway
 	g := &gateway{world: w}
 	keeper := &clock.Keeper{Guess: func() time.Time { return time.Now().Add(clockError) }, Ask: g.askClocks}
 	g.ruler = New(Config{
-		Self: id, Cluster: g, Memory: cmp.Or(w.memory, 8<<30), Evaluator: eval.Evaluator{Query: g.query, ExternalURL: &url.URL{}, ExternalLabels: w.externalLabels},
+		Self: id, Cluster: g, Memory: cmp.Or(w.memory, 8<<30), Evaluator: eval.Evaluator{Query: g.query, ExternalURL: &url.URL{}, ExternalLabels: w.externalLabels, MaxResultBytes: ResultsShare(w.memory)},
 		Alertmanagers: []*url.URL{{Scheme: "http", Host: "alertmanager.invalid"}}, Client: &http.Client{Transport: g},
 		Clock: keeper, Logger: slog.New(slog.DiscardHandler),
 	})

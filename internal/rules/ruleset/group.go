@@ -63,6 +63,7 @@ type Rule struct {
 	Group *Group
 	// ID tells the rule from the others of its group. As in Prometheus, it outlasts any edit but of the name or the labels.
 	ID                  uint64
+	Identity            uint64 // the ID of the first rule with its name and labels
 	Name                string
 	Alerting            bool
 	Query               string
@@ -101,6 +102,7 @@ func Compile(ns Namespace, spec GroupSpec, since int64) *Group {
 		r := compileRule(g, s)
 		r.position = i
 		identity := xxhash.Sum64String(fmt.Sprintf("%t %q %s", r.Alerting, r.Name, r.Labels))
+		r.Identity = identity
 		r.ID = identity + namesakes[identity]
 		namesakes[identity]++
 		g.Rules = append(g.Rules, r)

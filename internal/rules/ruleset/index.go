@@ -16,11 +16,11 @@ const baseChecks, checksEach = 4096, 16
 
 // Index lists the rules of one tenant by the metrics that they write. It is safe for concurrent use.
 type Index struct {
-	rules    []*Rule        // group by group
-	starts   map[*Group]int // in rules
-	byMetric map[string][]*Rule
-	fixed    map[string]bool // the names of the labels that some rule sets
-	cache    *selectionCache
+	rules        []*Rule     // group by group
+	starts, ends map[Key]int // of each group, in rules
+	byMetric     map[string][]*Rule
+	fixed        map[string]bool // the names of the labels that some rule sets
+	cache        *selectionCache
 }
 
 // selection is the rules whose series a selector may read, in the order of the Index.
@@ -35,12 +35,13 @@ type selectionCache struct {
 // NewIndex returns the index of some groups.
 func NewIndex(groups []*Group) Index {
 	x := Index{
-		starts: map[*Group]int{}, byMetric: map[string][]*Rule{},
+		starts: map[Key]int{}, ends: map[Key]int{}, byMetric: map[string][]*Rule{},
 		fixed: map[string]bool{model.MetricNameLabel: true, labels.AlertName: true},
 		cache: &selectionCache{byMatchers: map[string]*selection{}, checksLeft: baseChecks},
 	}
 	for _, g := range groups {
-		x.starts[g] = len(x.rules)
+		x.starts[g.Key] = len(x.rules)
+		x.ends[g.Key] = len(x.rules) + len(g.Rules)
 		x.rules = append(x.rules, g.Rules...)
 	}
 	for _, r := range x.rules {
@@ -67,7 +68,7 @@ func (x Index) Alerting() []*Rule {
 	return slices.DeleteFunc(slices.Clone(x.byMetric[AlertsMetric]), func(r *Rule) bool { return !r.Alerting })
 }
 
-func (x Index) positionOf(r *Rule) int { return x.starts[r.Group] + r.position }
+func (x Index) positionOf(r *Rule) int { return x.starts[r.Group.Key] + r.position }
 
 // before returns the rules of an ordered list that stand before a position.
 func (x Index) before(rules []*Rule, position int) []*Rule {
@@ -82,10 +83,10 @@ func (x Index) from(s *selection, position int) []*Rule {
 // Inputs returns the rules that r waits for.
 func (x Index) Inputs(r *Rule) []Input {
 	inputs := slices.Clip(r.local)
-	start := x.starts[r.Group]
+	start, end := x.starts[r.Group.Key], x.ends[r.Group.Key]
 	for _, s := range x.selections(r, false) {
 		inputs = appendInput(inputs, x.before(s.rules, start), Foreign)
-		inputs = appendInput(inputs, x.from(s, start+len(r.Group.Rules)), Foreign)
+		inputs = appendInput(inputs, x.from(s, end), Foreign)
 	}
 	return inputs
 }

@@ -39,8 +39,14 @@ type Outage struct {
 // Grace is how long senders may back off after an outage: half of its length, but at least 5 s and at most 2 minutes.
 func (o Outage) Grace() int64 { return min(max((o.End-o.Start)/2, 5*second), 2*minute) }
 
-// Overdue reports whether senders have had half of the outage's length since its end, so that their backlog should have begun to come.
-func (o Outage) Overdue(now int64) bool { return o.End != 0 && now >= o.End+(o.End-o.Start)/2 }
+// Overdue reports whether senders have had their back-off and half of the outage's length since its end, so that their backlog
+// should have begun to come.
+func (o Outage) Overdue(now int64) bool {
+	return o.End != 0 && now >= max(o.End+(o.End-o.Start)/2, FailedWrites(o.Start, o.End).Until)
+}
+
+// ShadowEnd returns the last time in the Shadow of an outage that has ended.
+func (o Outage) ShadowEnd() int64 { return o.End + min(2*(o.End-o.Start), 5*minute) }
 
 // Beat returns the record after a write at the time now.
 func (u Uptime) Beat(now int64) Uptime {
@@ -121,7 +127,7 @@ func (u Uptime) Shadow(t, now int64) (_ Outage, ok bool) {
 			joined.Start = o.Start
 		}
 		joined.End = o.End
-		until = max(until, o.End+min(2*(o.End-o.Start), 5*minute))
+		until = max(until, o.ShadowEnd())
 		if t > joined.Start && (o.End == 0 || t <= until) {
 			return joined, true
 		}

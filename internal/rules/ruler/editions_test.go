@@ -1,0 +1,116 @@
+package ruler
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborline.example/tidemark/internal/level"
+)
+
+// editedFile returns the nth form of some rules. Only the first fires for errors of 2, and only the others' Lowered would.
+func editedFile(n int) string {
+	return fmt.Sprintf(`groups:
+- {name: g, interval: 10s, rules: [
+   {record: edited, expr: "count(errors) * %[1]d"},
+   {record: relabelled, expr: count(errors), labels: {form: "%[1]d"}},
+   {alert: Raised, expr: errors > %[1]d},
+   {alert: Lowered, expr: errors * %[1]d > 3},
+   {alert: Relabelled, expr: errors > 1, labels: {form: "%[1]d"}}]}
+- {name: renamed%[1]d, interval: 10s, rules: [{record: moved, expr: max(errors)}]}
+- {name: reader, interval: 10s, rules: [{record: read, expr: "max_over_time(moved[20s])"}]}`, n)
+}
+
+// requireForms checks that each time of editedFile has the result of the form that was loaded then.
+func (g *gateway) requireForms(edits ...time.Time) {
+	rule, state := g.rule("edited")
+	edited := g.samples("edited{}")
+	require.WithinDuration(g.t, time.Now(), time.UnixMilli(state.Done), 11*time.Second)
+	require.Len(g.t, edited, rule.Group.Grid.Span(edited[0].T-1, state.Done, 1e6).N)
+	counts := map[int]int{}
+	for _, p := range edited {
+		form := 1
+		for _, at := range edits {
+			if p.T > at.UnixMilli() {
+				form++
+			}
+		}
+		counts[form]++
+		require.EqualValues(g.t, form, p.F, "at %s", time.UnixMilli(p.T))
+	}
+	for form, count := range counts {
+		require.Len(g.t, g.samples(fmt.Sprintf(`relabelled{form="%d"}`, form)), count)
+	}
+	require.True(g.t, g.isLive("count(relabelled) == 1"))
+	require.InDelta(g.t, len(edited), len(g.samples("moved{}")), float64(len(edits)))
+	require.InDelta(g.t, len(edited), len(g.samples("read{}")), 1)
+}
+
+func TestAnEditLeavesTheTimesThatRulesOweToTheirEarlierForm(t *testing.T) {
+	for name, between := range map[string]func(*gateway) *gateway{
+		"with one owner": func(g *gateway) *gateway { return g },
+		"before an upgrade is finalized": func(g *gateway) *gateway {
+			g.locked(func() { g.level = level.Tagged })
+			time.Sleep(10 * time.Second)
+			rule, _ := g.rule("edited")
+			require.Empty(g.t, g.ruler.savedState(rule.Group.Key).Editions)
+			return g
+		},
+		"with a new owner": func(g *gateway) *gateway {
+			g.kill()
+			return g.start("b", 0, nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, "", func(t *testing.T, g *gateway) {
+				g.load(editedFile(1))
+				g.send("errors", 1, -time.Minute, time.Minute)
+				time.Sleep(time.Minute)
+				g.inflict(faults{nodesDown: true}, 3*time.Minute)
+				g.sendMinutes(-3*time.Minute, 1, 2, 1)
+				g.heal(5 * time.Second)
+				g.load(editedFile(2))
+				editedAt := time.Now()
+				time.Sleep(5 * time.Second)
+				g = between(g)
+				time.Sleep(5 * time.Minute)
+
+				g.requireForms(editedAt)
+				require.Equal(t, 1, g.firings("Raised"))
+				require.Equal(t, 1, g.firings("Relabelled"))
+				require.Empty(t, g.notices("Lowered"))
+				require.Len(t, g.ruler.mirror.List(statePrefix), 3)
+			})
+		})
+	}
+}
+
+func TestEachOfTwoEditsInAnOutageHasItsOwnTimes(t *testing.T) {
+	scenario(t, "", func(t *testing.T, g *gateway) {
+		g.load(editedFile(1))
+		g.holdUpErrors(8 * time.Minute) // The alerting rules have gone on, and owe a replay.
+		var edits []time.Time
+		for form := 2; form <= 3; form++ {
+			g.load(editedFile(form))
+			edits = append(edits, time.Now())
+			time.Sleep(time.Minute)
+		}
+		g.sendMinutes(-10*time.Minute, 1, 2, 1)
+		g.heal(8 * time.Minute)
+		g.requireForms(edits...)
+		require.Equal(t, 1, g.firings("Raised"))
+		require.Equal(t, 1, g.firings("Relabelled"))
+		require.Empty(t, g.notices("Lowered"))
+	})
+}
+
+func TestAnEditCuresARuleThatIsStuckAtOnce(t *testing.T) {
+	scenario(t, `{record: n, expr: errors}`, func(t *testing.T, g *gateway) {
+		g.inflict(faults{refused: "errors"}, time.Minute)
+		g.load(groupOf("g", `{record: n, expr: vector(1)}`))
+		time.Sleep(10 * time.Second)
+		require.True(t, g.isLive("last_over_time(n[11s])"))
+	})
+}

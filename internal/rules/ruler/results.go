@@ -1,0 +1,90 @@
+package ruler
+
+import (
+	"sync"
+
+	"harborline.example/tidemark/internal/fault"
+	"harborline.example/tidemark/internal/rules/eval"
+)
+
+var errNoRoomForResult = fault.Refused("other rules' results have taken their share of the gateway's --memory")
+
+// ResultsShare returns how much of a gateway's memory the results of recording rules may take. Saving one makes several copies.
+func ResultsShare(memory int64) int64 { return memory / 8 }
+
+// seriesBudget bounds the memory of some series of recording rules. Nobody waits for it, since a round that holds a part may
+// need more before it can write.
+type seriesBudget struct {
+	limit int64
+
+	mu   sync.Mutex
+	used int64
+}
+
+// take lets a small rule pass the limit by a quarter, so that large ones cannot crowd it out.
+func (b *seriesBudget) take(bytes int64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	limit := b.limit
+	if bytes <= smallRuleBytes {
+		limit += limit / 4
+	}
+	if b.used+bytes > limit {
+		return false
+	}
+	b.used += bytes
+	return true
+}
+
+func (b *seriesBudget) release(bytes int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.used -= bytes
+}
+
+// affordResult charges a task for its series, until dropResult.
+func (r *round) affordResult(t *task, bytes int64) error {
+	if !r.results.take(bytes) {
+		return errNoRoomForResult
+	}
+	t.charged += bytes
+	return nil
+}
+
+func (r *round) dropResult(t *task) {
+	r.results.release(t.charged)
+	t.charged = 0
+	t.output = eval.Output{}
+	t.series = nil
+}
+
+// keepSeries keeps the labels of a rule's last result if they fit. Otherwise its next task does as a new owner's.
+func (w *worker) keepSeries(memory *ruleMemory, series eval.SeriesSet) {
+	w.lastResults.release(memory.seriesBytes)
+	w.keptBytes -= memory.seriesBytes
+	memory.series = nil
+	memory.seriesBytes = 0
+	if bytes := series.Bytes(); w.lastResults.take(bytes) {
+		memory.series = series
+		memory.seriesBytes = bytes
+		w.keptBytes += bytes
+	}
+}
+
+// releaseForgotten gives back the series of the rules that the worker no longer remembers.
+func (w *worker) releaseForgotten() {
+	var kept int64
+	for _, memory := range w.memory {
+		kept += memory.seriesBytes
+	}
+	w.lastResults.release(w.keptBytes - kept)
+	w.keptBytes = kept
+}
+
+// lastSeries returns those of a recording rule's last result, unless they are RuleState.Unlisted and were not kept.
+func (t *task) lastSeries() eval.SeriesSet {
+	if t.memory.series != nil {
+		return t.memory.series
+	}
+	return eval.SetOf(t.state.Series)
+}
