@@ -330,7 +330,9 @@ func (f *family) loadStream(key segment.Key, in segment.Range, dst *Samples) (er
 // choose applies the function to what has been loaded, for a range.
 func (f *family) choose(zeroFails bool, in segment.Range) error {
 	f.from = in.MinT
-	f.runs = f.chooser.ChooseFrom(f.streams, zeroFails, in.MinT)
+	if err := f.withinBudget(func() { f.runs = f.chooser.ChooseFrom(f.streams, zeroFails, in.MinT) }); err != nil {
+		return err
+	}
 	f.ends = f.ends[:0]
 	for i := range f.members {
 		f.ends = append(f.ends, f.lastShown(i, in).last)
@@ -341,6 +343,32 @@ func (f *family) choose(zeroFails bool, in segment.Range) error {
 	total := f.findTotal()
 	for i := 0; i < len(f.members) && total >= 0; i++ {
 		f.runs[i] = dedup.FollowTotal(f.runs[i], f.streams[i], f.runs[total], f.streams[total], in.MinT)
+	}
+	return nil
+}
+
+// withinBudget runs the chooser over what has been loaded. Under the shard's lock it may judge each sample a few times.
+// Any more comes out of extraWorkPerEntry.
+func (f *family) withinBudget(choose func()) error {
+	const leastFree, freePerSample, workPerJudgement = 4096, 6, 2
+	c := &f.chooser
+	c.Spent = 0
+	c.Budget = 0
+	if !f.locked {
+		choose()
+		return nil
+	}
+	free := leastFree
+	for _, streams := range f.streams {
+		for _, s := range streams {
+			free += freePerSample * len(s.T)
+		}
+	}
+	c.Budget = free + max(extraWorkPerEntry-f.sh.kinWork, 0)/workPerJudgement
+	choose()
+	f.sh.kinWork += max(c.Spent-free, 0) * workPerJudgement
+	if c.IsOverBudget() {
+		return errTooMuchWork
 	}
 	return nil
 }

@@ -14,10 +14,10 @@ import (
 	"harborline.example/tidemark/internal/store/segment"
 )
 
-// kinWorkPerEntry bounds the work under the shard's lock on series that an entry has not written. It is in the unit of postpone.go.
-const kinWorkPerEntry = 1 << 20
+// extraWorkPerEntry bounds the work under the shard's lock that is out of proportion to an entry's samples. It is in the unit of postpone.go.
+const extraWorkPerEntry = 1 << 20
 
-// errTooMuchWork means that an entry must leave a choice to reads, as when it has used up kinWorkPerEntry.
+// errTooMuchWork means that an entry must leave a choice to reads, as when it has used up extraWorkPerEntry.
 var errTooMuchWork = errors.New("too much work for one entry")
 
 func isLeftToReads(err error) bool {
@@ -95,7 +95,7 @@ func (k kinSearch) eventsOf(m member, in segment.Range) (events []dedup.Event, e
 	case isListed:
 	case !k.locked:
 		return k.loadEvents(m, in, nil)
-	case k.sh.kinWork > kinWorkPerEntry:
+	case k.sh.kinWork > extraWorkPerEntry:
 		return nil, errTooMuchWork
 	default:
 		before := k.work
@@ -136,9 +136,12 @@ func (k kinSearch) loadEvents(m member, in segment.Range, holding []dedup.Event)
 	if err := k.loadFrom(needed.MinT, needed); err != nil {
 		return nil, err
 	}
-	events := k.chooser.Events(k.streams[0], dedup.ZeroFails(k.lset.Get(segment.NameLabel)), in.MinT, in.MaxT, holding)
+	var events []dedup.Event
+	err := k.withinBudget(func() {
+		events = k.chooser.Events(k.streams[0], dedup.ZeroFails(k.lset.Get(segment.NameLabel)), in.MinT, in.MaxT, holding)
+	})
 	k.work += eventWork * len(events)
-	return events, nil
+	return events, err
 }
 
 // markersOf returns the stale markers in a range that a series has near its handovers. moves is false if it has no handover there.
@@ -207,7 +210,7 @@ func (k kinSearch) handoversAround(t int64) (dedup.Handovers, error) {
 }
 
 func (k kinSearch) findHandovers(in segment.Range) (dedup.Handovers, error) {
-	if k.locked && k.sh.kinWork > kinWorkPerEntry {
+	if k.locked && k.sh.kinWork > extraWorkPerEntry {
 		return nil, errTooMuchWork
 	}
 	kin, err := k.findKin(in)

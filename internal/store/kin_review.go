@@ -213,7 +213,7 @@ func showsAsFated(has turn.Replica, m dedup.Marker) bool {
 
 // correctTurns chooses again for a series in a range, or leaves that to reads.
 func (sh *Shard) correctTurns(m member, metric uint32, wrong segment.Range) error {
-	if m.live() && m.choice.first().debt == nil && sh.kinWork <= kinWorkPerEntry {
+	if m.live() && m.choice.first().debt == nil && sh.kinWork <= extraWorkPerEntry {
 		f := sh.newFamily(true)
 		defer f.release()
 		m.choice.unsettleNear(wrong.MaxT)

@@ -142,3 +142,25 @@ func TestAHugeFamilyCostsInProportionToItsSamples(t *testing.T) {
 		}
 	}
 }
+
+// Eight replicas keep no beat, so each sample is judged against many others. In the second case, every other sample is an event.
+func TestAnEntryLeavesACostlyChoiceToReads(t *testing.T) {
+	for pairs, second := range map[int64]float64{400: 1, 40: staleMarker} {
+		m := newPairModel(t, 0)
+		var r storetest.Request
+		lset := labels.FromStrings("__name__", "m", "instance", "0")
+		for replica := range int64(8) {
+			for i := range pairs {
+				first := storetest.Sample{Labels: lset, Replica: strconv.FormatInt(replica, 10), T: 1e9 + replica + 48*i, V: 1}
+				r.Samples = append(r.Samples, first, storetest.Sample{Labels: lset, Replica: first.Replica, T: first.T + 8, V: second})
+			}
+		}
+		m.Send(r)
+		require.True(t, m.LeavesChoiceToReads())
+		m.sent = r.Samples
+		m.choose()
+		var got store.Samples
+		require.NoError(t, m.Load(m.selectAll()[0], math.MinInt64, math.MaxInt64, &got))
+		require.Equal(t, m.shown[lset.String()], pointsOf(&got))
+	}
+}

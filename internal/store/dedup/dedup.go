@@ -37,7 +37,7 @@ import (
 // Times and durations are in milliseconds.
 const (
 	// Version rises with every change to what is shown.
-	Version = 14
+	Version = 15
 	// Settled is how many gaps on each side of a sample tell its interval. So that many Steady ones settle what came before.
 	Settled = 10
 
@@ -87,6 +87,9 @@ func ZeroFails(metric string) bool { return slices.Contains(ZeroFailing(), tenan
 
 // Chooser holds the memory that Choose reuses. The zero value is ready. It is not safe for concurrent use.
 type Chooser struct {
+	// Spent rises each time that a sample is judged. Budget limits it, unless it is 0.
+	Spent, Budget int
+
 	family  []series
 	runs    [][]Run
 	from    int64     // the runs say nothing of earlier times

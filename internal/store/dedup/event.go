@@ -14,8 +14,8 @@ import (
 const (
 	// KinReach is how far from an Event a sample of its series can bear on it.
 	KinReach = sampleReach
-	// These bound the work for an Event: the streams around it, and each one's samples on a side.
-	mostEventStreams, mostEventSamples = 32, 40
+	// These bound the work for an Event: the streams around it, and their samples on each side.
+	mostEventStreams, mostEventSamples = 16, 64
 )
 
 // A Scrape is one replica's samples of a kin at one time.
@@ -78,7 +78,7 @@ func (c *Chooser) Events(streams []Stream, zeroFails bool, from, to int64, holdi
 			continue
 		}
 		first, _ := slices.BinarySearch(s.T, from)
-		for i := first; i < len(s.T) && s.T[i] <= to; i++ {
+		for i := first; i < len(s.T) && s.T[i] <= to && !c.IsOverBudget(); i++ {
 			e, ok := s.eventAt(i)
 			if !ok {
 				continue
@@ -120,12 +120,15 @@ func (s Stream) eventAt(i int) (e Event, ok bool) {
 func (c *Chooser) describe(e *Event, streams []Stream, zeroFails bool) bool {
 	var around []Stream
 	for _, s := range streams {
-		if part := s.around(e.T, e.Reach()); s.Role == Sent && len(part.T) > 0 {
+		if part := s.around(e.T, e.Reach(), mostEventSamples); s.Role == Sent && len(part.T) > 0 {
 			around = append(around, part)
 		}
 		if len(around) > mostEventStreams {
 			return false
 		}
+	}
+	for i, s := range around {
+		around[i] = s.around(e.T, e.Reach(), mostEventSamples/len(around))
 	}
 	add := func(s nearSample) {
 		if max(s.T-e.T, e.T-s.T) <= e.Near() {
@@ -138,6 +141,7 @@ func (c *Chooser) describe(e *Event, streams []Stream, zeroFails bool) bool {
 		}
 	}
 	for _, tr := range c.family[0] {
+		c.Spent += len(tr.T)
 		for i, t := range tr.T {
 			add(nearSample{Scrape: Scrape{tr.Replica, t}, isMarker: tr.kinds[i] == marker, shown: tr.shown[i]})
 		}
@@ -149,12 +153,12 @@ func (c *Chooser) describe(e *Event, streams []Stream, zeroFails bool) bool {
 	return true
 }
 
-func (s Stream) around(t, reach int64) Stream {
+func (s Stream) around(t, reach int64, eachSide int) Stream {
 	from, _ := slices.BinarySearch(s.T, t-reach)
 	at, _ := slices.BinarySearch(s.T, t)
 	to, _ := slices.BinarySearch(s.T, t+reach+1)
-	from = max(from, at-mostEventSamples)
-	to = min(to, at+mostEventSamples)
+	from = max(from, at-eachSide)
+	to = min(to, at+eachSide)
 	s.T = s.T[from:to]
 	s.V = s.V[from:to]
 	return s

@@ -7,6 +7,8 @@ const (
 	clockSkew = 10_000
 	// longestInterval in common use is Prometheus' lookback. A lone sample is taken to have it.
 	longestInterval = 300_000
+	// mostHidden bounds the search for a neighbour that is shown. At an interval of a second, that still covers clockSkew.
+	mostHidden = 12
 )
 
 // candidate is a sample that is being judged. Nothing outside its window is looked at.
@@ -26,6 +28,9 @@ type sampleID struct{ rank, index int }
 
 // shows reports whether sample i of a stream is shown. The better streams have been marked.
 func (c *Chooser) shows(s series, rank, i int) bool {
+	if c.IsOverBudget() {
+		return false
+	}
 	for better := range rank {
 		if twin, found := slices.BinarySearch(s[better].T, s[rank].T[i]); found && s[better].shown[twin] {
 			return false
@@ -34,6 +39,9 @@ func (c *Chooser) shows(s series, rank, i int) bool {
 	clear(c.judged)
 	return !s.repeatsLoneScrape(rank, i) && c.showsWithin(s, rank, i, s.windowOf(rank, i))
 }
+
+// IsOverBudget reports whether the Chooser has given up. What it has returned then means nothing.
+func (c *Chooser) IsOverBudget() bool { return c.Budget > 0 && c.Spent > c.Budget }
 
 // repeatsLoneScrape reports whether sample i of a stream is lone, and a better stream's lone samples that are no worse news
 // stand for it: one within half an interval, or two with no hole between them.
@@ -79,6 +87,7 @@ func (tr *track) loneInterval(i int, window span) int64 {
 // showsWithin reports whether a sample would be shown if the series had only the samples in a window.
 // A candidate's neighbours are judged in the candidate's window, so that a chain of replicas cannot lengthen the reach.
 func (c *Chooser) showsWithin(s series, rank, i int, window span) bool {
+	c.Spent++
 	if !s.stands(rank, i, window) {
 		return false
 	}
@@ -97,6 +106,7 @@ func (c *Chooser) showsWithin(s series, rank, i int, window span) bool {
 
 // showsNeighbour is showsWithin for a sample of a better stream. It remembers the answer, which many replicas may ask for.
 func (x *candidate) showsNeighbour(rank, i int) bool {
+	x.chooser.Spent++
 	if rank == 0 {
 		return x.series.stands(rank, i, x.window)
 	}
@@ -179,8 +189,8 @@ func (x *candidate) neighbour(rank, i, step int) int {
 }
 
 func (x *candidate) neighbourWithin(reach int64, rank, i, step int) int {
-	near := spanAround(x.t, reach)
-	for ; x.series[rank].has(i, near) && x.series[rank].has(i, x.window); i += step {
+	near := spanAround(x.t, reach).within(x.window)
+	for end := i + mostHidden*step; i != end && x.series[rank].has(i, near); i += step {
 		if x.showsNeighbour(rank, i) {
 			return i
 		}
