@@ -48,7 +48,7 @@ func datings() map[string][]string {
 			"write/route expire", "write/route submit",
 		},
 		"the map's clock overrules one that is behind, and one that is ahead only keeps more": {
-			"write/route begin", "write/route openReceipt",
+			"write/route begin", "write/route latestPresent",
 		},
 		"it decides only whether a shard is asked to look for an earlier name": {
 			"write/route MayFollowRelease",

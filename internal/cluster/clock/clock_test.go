@@ -194,3 +194,26 @@ func TestAMinorityThatFillsThePanelMovesNoKeeper(t *testing.T) {
 		require.Equal(t, time.Hour, time.Until(k.Now()))
 	})
 }
+
+func TestAKeeperCorrectsOnlyAClockThatTheNodesContradict(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var own, nodes time.Duration
+		asked := 0
+		k := &clock.Keeper{Guess: time.Now, Ask: func(context.Context, bool) []clock.Reading {
+			asked++
+			return fleet{0, 3, 1}.readings(rand.New(rand.NewPCG(1, 2)), func(int) time.Time { return time.Now().Add(nodes) })
+		}}
+		require.True(t, k.Known(t.Context()))
+		shown := func() time.Duration { return time.Until(k.Correct(func() time.Time { return time.Now().Add(own) })) }
+		own = time.Second
+		require.Equal(t, own, shown())
+		for _, own = range []time.Duration{-time.Hour, time.Hour, 0} {
+			require.Zero(t, shown())
+			before := asked
+			require.Zero(t, shown())
+			require.Equal(t, before, asked, "one step of the clock is asked about once")
+		}
+		own, nodes = time.Hour, time.Hour // The machine has been suspended.
+		require.Equal(t, time.Hour, shown())
+	})
+}

@@ -10,7 +10,11 @@ import (
 	"harborline.example/tidemark/internal/pulse"
 )
 
-const askEvery = 10 * time.Second
+const (
+	askEvery = 10 * time.Second
+	// A machine's own clock is wrong if it is leastError from the agreed one, which is far more than that one's own error.
+	leastError = 10 * time.Second
+)
 
 // A Keeper keeps a process's Clock. It is safe for concurrent use.
 type Keeper struct {
@@ -19,8 +23,9 @@ type Keeper struct {
 	// Ask returns the readings of a random Panel, or of all nodes.
 	Ask func(ctx context.Context, all bool) []Reading
 
-	clock  atomic.Pointer[Clock] // nil until it is agreed
-	asking singleflight.Group
+	clock    atomic.Pointer[Clock] // nil until it is agreed
+	asking   singleflight.Group
+	ownError atomic.Int64 // by how much Correct last found the machine's clock ahead
 }
 
 // Now returns the present time.
@@ -34,12 +39,31 @@ func (k *Keeper) Now() time.Time {
 // Known reports whether Now is more than a guess. If it is not yet, the nodes are asked first.
 func (k *Keeper) Known(ctx context.Context) bool {
 	if !k.IsAgreed() {
-		select {
-		case <-k.asking.DoChan("", func() (any, error) { k.follow(context.WithoutCancel(ctx)); return nil, nil }):
-		case <-ctx.Done():
-		}
+		k.askNow(ctx)
 	}
 	return k.IsAgreed()
+}
+
+func (k *Keeper) askNow(ctx context.Context) {
+	select {
+	case <-k.asking.DoChan("", func() (any, error) { k.follow(context.WithoutCancel(ctx)); return nil, nil }):
+	case <-ctx.Done():
+	}
+}
+
+// Correct returns what the machine's own clock shows, which is the more precise, or Now if that is wrong.
+// When the two part, the nodes are asked first: after the machine has been suspended it is Now that is behind.
+func (k *Keeper) Correct(own func() time.Time) time.Time {
+	ahead := own().Sub(k.Now())
+	if (ahead - time.Duration(k.ownError.Load())).Abs() >= leastError {
+		k.askNow(context.Background())
+		ahead = own().Sub(k.Now())
+		k.ownError.Store(int64(ahead))
+	}
+	if ahead.Abs() < leastError {
+		return own()
+	}
+	return k.Now()
 }
 
 // IsAgreed is that of the present Clock.

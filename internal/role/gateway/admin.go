@@ -35,6 +35,7 @@ type admin struct {
 	engine  *engine.Engine
 	members *surveyor
 	health  *health
+	now     func() time.Time
 }
 
 func (a admin) mount(s *api.Server, writer *route.Writer) {
@@ -119,7 +120,7 @@ func (a admin) selectionOf(r *http.Request) (sel planner.Selection, err error) {
 	}
 	look, cancel := context.WithTimeout(r.Context(), 0) // The status page repeats its search, so that reads no data.
 	defer cancel()
-	q, _ := a.queryOf(look, engine.Request{Query: sel.Search, End: time.Now().UnixMilli()}) // It need not be a query.
+	q, _ := a.queryOf(look, engine.Request{Query: sel.Search, End: a.now().UnixMilli()}) // It need not be a query.
 	sel.FindServing(cmp.Or(a.agent.Plan(), plan.Empty()), slices.Concat(q.Shapes, q.Others))
 	return sel, sel.Check()
 }

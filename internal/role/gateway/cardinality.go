@@ -27,6 +27,7 @@ const (
 // cardinalityReader serves the count of live series. It reads one replica of each shard, as a query does.
 type cardinalityReader struct {
 	reader *gather.Gatherer
+	now    func() time.Time
 	counts singleflight.Group
 	kept   sync.Map // cardinality.Report by tenant.Scope
 }
@@ -60,7 +61,7 @@ func (c *cardinalityReader) count(ctx context.Context, scope tenant.Scope) (rep 
 	if _, _, err := c.reader.Cluster(ctx); err != nil {
 		return rep, err
 	}
-	req := shardapi.LookupRequest{Kind: shardapi.LookupCardinality, End: time.Now().UnixMilli()}
+	req := shardapi.LookupRequest{Kind: shardapi.LookupCardinality, End: c.now().UnixMilli()}
 	if scope != tenant.All {
 		id, err := scope.One()
 		if err != nil {

@@ -35,6 +35,7 @@ const (
 type costs struct {
 	*tenants
 	engine *engine.Engine
+	now    func() time.Time
 }
 
 func (c costs) mount(s *api.Server) {
@@ -110,7 +111,7 @@ func (s *costSearch) findMetrics(ctx context.Context) (read []shardapi.Size, _ e
 }
 
 func (s *costSearch) findLabels(ctx context.Context, metrics []shardapi.Size) error {
-	now := time.Now().UnixMilli()
+	now := s.now().UnixMilli()
 	var uses []usage.Use
 	sizes := map[string]shardapi.Size{}
 	for _, size := range metrics {

@@ -51,11 +51,12 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	shards := gather.New(gather.Config{Source: agent, Pool: p.Pool})
 	present := newClock(agent, p.Pool)
+	now := func() time.Time { return present.Correct(time.Now) }
 	limits := newQuotas(p, agent, shards, present)
 	reads := loadReads(p)
 	writer := route.New(route.Config{
 		Source: agent, Pool: p.Pool, Memory: cfg.Memory / 8, AckedFile: filepath.Join(p.Dir, "acked"), ScratchDir: p.Dir,
-		Self: p.Self.ID, Tenants: tenant.Of, Quotas: limits, DeletionsDir: filepath.Join(p.Dir, "deletions"), Logger: p.Logger, Registerer: p.Registry,
+		Self: p.Self.ID, AgreedNow: present.Now, Tenants: tenant.Of, Quotas: limits, DeletionsDir: filepath.Join(p.Dir, "deletions"), Logger: p.Logger, Registerer: p.Registry,
 	})
 	limits.writer = writer
 	p.Defer(writer.Close)
@@ -78,7 +79,7 @@ func Run(ctx context.Context, cfg Config) error {
 	inService := reach.newReadiness(ctx, writer)
 	var leases loadLeases // set before the handler serves
 	confirm := func(ctx context.Context, holder string) error { return leases.confirm(ctx, holder) }
-	handler := p.API(api.Config{Running: listed, Writer: writer, MayWrite: limits.mayWrite, ConfirmLease: confirm, Engine: reader, Ready: inService.ready})
+	handler := p.API(api.Config{Now: now, Running: listed, Writer: writer, MayWrite: limits.mayWrite, ConfirmLease: confirm, Engine: reader, Ready: inService.ready})
 	moves := func() ([]*cluster.Grid, []controlapi.MetricMove) {
 		return unpublishedGrids(agent.Map(), writer, reader, shards), nil
 	}
@@ -92,15 +93,15 @@ func Run(ctx context.Context, cfg Config) error {
 	measuring.Go(func() { limits.keepHearing(ctx) })
 	measuring.Go(func() { keepReads(ctx, p, reads) })
 
-	operator := admin{agent, reader, &surveyor{process: p, agent: agent}, reach}
+	operator := admin{agent, reader, &surveyor{process: p, agent: agent}, reach, now}
 	operator.mount(handler, writer)
 	mountBucket(handler, bucket.Cluster{Control: agent, Pool: p.Pool})
 	queries{operator, p, listed}.mount(handler)
 	accounts := &tenants{quotas: limits, reads: reads}
 	accounts.mount(handler)
-	costs{accounts, reader}.mount(handler)
-	(&cardinalityReader{reader: shards}).mount(handler)
-	export.Mount(handler, export.Config{Map: agent.Map, Reader: shards, Memory: cfg.Memory / 8, Now: time.Now, Quotas: limits.inForce})
+	costs{accounts, reader, now}.mount(handler)
+	(&cardinalityReader{reader: shards, now: now}).mount(handler)
+	export.Mount(handler, export.Config{Map: agent.Map, Reader: shards, Memory: cfg.Memory / 8, Now: now, Quotas: limits.inForce})
 	registers, stopRules := runRules(cfg.Rules, cfg.Memory, limits.floor, ruleCluster{p, agent, writer, reader, shards, listed, inService, present}, handler)
 	defer stopRules()
 	limits.mirror.Store(registers)

@@ -72,7 +72,7 @@ func (a admin) steer(w http.ResponseWriter, r *http.Request) (any, error) {
 
 // queriesOf returns a request's queries, with the summaries that they would get by repeating.
 func (a admin) queriesOf(w http.ResponseWriter, r *http.Request, timeout time.Duration) (all []planner.Query, _ error) {
-	req, err := api.ReadQuery(w, r, time.Now())
+	req, err := api.ReadQuery(w, r, a.now())
 	if err != nil {
 		return nil, err
 	}

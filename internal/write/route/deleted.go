@@ -77,7 +77,7 @@ func receiptUntil(name string) (until int64, ok bool) {
 }
 
 func (w *Writer) openReceipt(m *cluster.Map, d batch.Deletion) *receipt {
-	r := &receipt{Cluster: m.Cluster, until: min(d.MaxT, max(w.cfg.Now().UnixMilli(), m.Clock)+receiptSlack.Milliseconds())}
+	r := &receipt{Cluster: m.Cluster, until: min(d.MaxT, w.latestPresent(m)+receiptSlack.Milliseconds())}
 	r.name = fmt.Sprint(r.until, "_", rand.Text(), receiptSuffix)
 	w.receipts.hold(r, m.Floor)
 	return r

@@ -44,6 +44,24 @@ func TestGatewayWithASlowClockDropsNoSample(t *testing.T) {
 	require.Equal(t, fault.KindRefused, fault.KindOf(write(w, now.Add(time.Hour).UnixMilli(), ids{1})))
 }
 
+func TestOneRightClockOfTheGatewaysAndTheNodesDropsNoSample(t *testing.T) {
+	now := time.Now()
+	off := func(by time.Duration) func() time.Time { return func() time.Time { return now.Add(by) } }
+	const days = 72 * time.Hour
+	for _, cfg := range []route.Config{{Now: off(-days), AgreedNow: off(0)}, {Now: off(0), AgreedNow: off(-days)}} {
+		c := routetest.New(3)
+		c.Map().Clock = now.Add(-days).UnixMilli() // as after downtime
+		w := c.Writer(t, cfg)
+		require.NoError(t, write(w, now.UnixMilli(), ids{1}))
+		require.Equal(t, fault.KindInvalid, fault.KindOf(write(w, now.Add(time.Hour).UnixMilli(), ids{1})))
+	}
+	for _, cfg := range []route.Config{{Now: off(days), AgreedNow: off(0)}, {Now: off(0), AgreedNow: off(days)}} {
+		c := routetest.New(3)
+		c.Map().Clock, c.Map().Floor = now.Add(days).UnixMilli(), now.Add(days/2).UnixMilli()
+		require.Equal(t, fault.KindRefused, fault.KindOf(write(c.Writer(t, cfg), now.UnixMilli(), ids{1})))
+	}
+}
+
 func TestAFloorInTheFutureDropsNoSample(t *testing.T) {
 	c, now := routetest.New(3), time.Now()
 	c.Map().Clock, c.Map().Floor = now.Add(72*time.Hour).UnixMilli(), now.Add(48*time.Hour).UnixMilli()

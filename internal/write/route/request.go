@@ -200,10 +200,9 @@ func (r *Request) begin(w *Writer, m *cluster.Map, reserved int64, since Moment,
 	r.deadline = deadline
 	r.fences = since.fences
 	r.began = since.at
-	// The map's clock never runs ahead of the machines', so it corrects a gateway whose own is behind.
 	now := w.cfg.Now().UnixMilli()
-	r.newest, r.behind = max(now, m.Clock)+MaxAhead.Milliseconds(), now < m.Clock-time.Minute.Milliseconds()
-	r.beforeFloor = now < m.Floor
+	r.newest, r.behind = w.latestPresent(m)+MaxAhead.Milliseconds(), now < m.Clock-time.Minute.Milliseconds()
+	r.beforeFloor = min(now, w.cfg.AgreedNow().UnixMilli()) < m.Floor
 	// A floor of 0 is one that was never set. Differences of times must not overflow.
 	r.oldest = m.Floor
 	if m.Floor <= 0 {
@@ -212,6 +211,11 @@ func (r *Request) begin(w *Writer, m *cluster.Map, reserved int64, since Moment,
 	if r.done == nil {
 		r.done = make(chan error, 1)
 	}
+}
+
+// latestPresent returns the latest time that any of the clocks shows.
+func (w *Writer) latestPresent(m *cluster.Map) int64 {
+	return max(w.cfg.Now().UnixMilli(), w.cfg.AgreedNow().UnixMilli(), m.Clock)
 }
 
 // Release returns the request's memory. It must not be used again.

@@ -71,10 +71,10 @@ type Config struct {
 	Self cluster.ID
 	// ScratchDir is where a request may keep a file while it lasts; the system's folder for that by default.
 	ScratchDir string
-	// Now is the clock against which samples are too far ahead.
-	Now        func() time.Time
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	// Now is the machine's clock, and AgreedNow the nodes'. Either may be wrong, so a sample's time is refused for good only by both.
+	Now, AgreedNow func() time.Time
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
 }
 
 // Writer is safe for concurrent use.
@@ -125,6 +125,9 @@ func New(cfg Config) *Writer {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	if cfg.Now == nil {
 		cfg.Now = time.Now
+	}
+	if cfg.AgreedNow == nil {
+		cfg.AgreedNow = cfg.Now
 	}
 	keys := int(2 * cfg.Memory / keyBytes)
 	cfg.Memory = min(cfg.Memory, usefulMemory)
