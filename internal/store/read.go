@@ -131,7 +131,7 @@ func loadFiles(files []*file, key segment.Key, mint, maxt int64, dst *Samples) e
 }
 
 // Stats describes the samples that Load would give, from block headers where it can. It returns false if they include a
-// histogram, a NaN other than the stale marker, or an infinity, or if their sum overflows.
+// histogram, a NaN other than the stale marker, or an infinity, or if their sum overflows. It may if they are many, and some are late.
 func (sh *Shard) Stats(s Series, mint, maxt int64) (Stats, bool, error) {
 	return sh.StatsWith(0, s, mint, maxt)
 }
@@ -172,7 +172,11 @@ func (sh *Shard) StatsWith(want Want, s Series, mint, maxt int64) (Stats, bool, 
 
 // loadStats is StatsWith by way of every sample.
 func (sh *Shard) loadStats(want Want, s Series, mint, maxt int64, buf *Samples) (Stats, bool, error) {
-	if err := sh.Load(s, mint, maxt, buf); err != nil {
+	const most = 1 << 18 // Nobody is charged for them.
+	tooMany := false
+	buf.AdmitLen = func(samples int) bool { tooMany = tooMany || samples > most; return !tooMany }
+	defer func() { buf.AdmitLen = nil }()
+	if err := sh.Load(s, mint, maxt, buf); err != nil || tooMany {
 		return Stats{}, false, err
 	}
 	st, ok := buf.Stats(want)

@@ -213,14 +213,17 @@ func (sh *Shard) loadShown(h *Series, rd *reading, dst *Samples) error {
 		s := &loaded[k]
 		if s.maxt < p.MaxT {
 			s.maxt = endOfNearbyTurns(pieces[i:])
-			s.Reduce, s.Admit, s.Spare = dst.Reduce, dst.Admit, dst.Spare
+			s.Reduce, s.Admit, s.AdmitLen, s.Spare = dst.Reduce, dst.Admit, dst.AdmitLen, dst.Spare
 			err = sh.Load(h.stream(p.Replica), p.MinT, s.maxt, s.Samples)
 		}
 		dst.TakeWithin(s.Samples, p.MinT, p.MaxT)
+		if !dst.MayGrow(0) {
+			break
+		}
 	}
 	for _, s := range loaded {
 		clear(s.H)
-		s.Reduce, s.Admit, s.Spare = nil, nil, nil
+		s.Reduce, s.Admit, s.AdmitLen, s.Spare = nil, nil, nil, nil
 		sh.store.samples.Put(s.Samples)
 	}
 	return err

@@ -250,7 +250,7 @@ func (f *fileRead) addRecord(tl *block.Timeline, l int) error {
 }
 
 // admit returns the section of a timeline's first span, or what will be that, for some lanes that have been found. If the
-// strip has too many timelines already, it closes those lanes and returns false.
+// strip has too many timelines already, or could get too many rows, it closes those lanes and returns false.
 func (f *fileRead) admit(tl *block.Timeline, found lane.Mask) (first int, ok bool) {
 	f.rest &^= found
 	for i := f.firstSection; i < len(f.sections); i++ {
@@ -259,7 +259,7 @@ func (f *fileRead) admit(tl *block.Timeline, found lane.Mask) (first int, ok boo
 		}
 	}
 	f.timelines++
-	if f.timelines > maxTimelines {
+	if f.timelines > maxTimelines || len(f.T)+tl.Len()*block.MaxSamples > maxStripRows {
 		f.Mask &^= found
 		return 0, false
 	}

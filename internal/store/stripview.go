@@ -17,6 +17,9 @@ const viewStrips = 32
 // longer for all lanes, so the lanes of any more are quicker to read alone.
 const maxTimelines = 3
 
+// maxStripRows bounds what a StripReader holds, for which nobody is charged. Longer series are read alone.
+const maxStripRows = 1 << 19
+
 // stripView is what a StripReader has noted of one strip under the lock.
 type stripView struct {
 	mask  lane.Mask // the lanes that it can read
@@ -158,6 +161,9 @@ func (sh *Shard) viewLanes(r *StripReader, view int, strip uint32, lanes lane.Ma
 		rest := lanes &^ covered
 		for n := 0; rest != 0 && n < maxTimelines; n++ {
 			t, some := tableOf(&sh.arena, strip, rest)
+			if t.Len() > maxStripRows {
+				break
+			}
 			covered |= r.copyTable(t, some)
 			rest &^= some
 		}

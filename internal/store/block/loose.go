@@ -26,6 +26,9 @@ func (l *Loose) Add(t int64, h *histogram.FloatHistogram) (v float64, standIn *h
 
 // Merge is dst.Merge for a run whose histograms are l's.
 func (l *Loose) Merge(run *Samples, mint, maxt int64, dst *Samples) error {
+	if from, to := Within(run.T, mint, maxt); !dst.MayGrow(to - from) {
+		return nil
+	}
 	if len(run.H) == 0 {
 		dst.Merge(run, mint, maxt)
 		return nil

@@ -114,7 +114,7 @@ func (r *Record) Floats() (bool, error) {
 // Load merges the samples in [mint, maxt] into dst. It uses up the cursor.
 func (r *Record) Load(mint, maxt int64, dst *Samples) error {
 	split := len(dst.T)
-	for r.next() && r.block.MinT <= maxt {
+	for r.next() && r.block.MinT <= maxt && dst.MayGrow(0) {
 		if r.block.MaxT >= mint {
 			if err := r.block.load(mint, maxt, dst); err != nil {
 				return err

@@ -35,9 +35,18 @@ type Samples struct {
 	// Admit, if set, is asked for the bytes of each histogram that is decoded, and now and then for none. It may be
 	// called under a lock. After a refusal samples are missing, and no error says so.
 	Admit func(bytes int) bool
+	// AdmitLen, if set, is told about how many samples there will be before more are loaded, once they are many. A refusal acts as Admit's.
+	AdmitLen func(samples int) bool
 
 	decoder *Decoder
 	moved   *Samples // scratch
+}
+
+// MayGrow reports whether s may take so many more samples, and a block.
+func (s *Samples) MayGrow(more int) bool {
+	const many = 8192
+	n := len(s.T) + more
+	return n < many || s.AdmitLen == nil || s.AdmitLen(n)
 }
 
 // Reset empties s and keeps its memory.

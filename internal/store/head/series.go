@@ -45,7 +45,7 @@ func (t *Table) appendLane(dst *block.Samples, i int, mint, maxt int64) {
 		from = t.After(mint - 1)
 	}
 	to = min(to, t.After(maxt))
-	if from >= to {
+	if from >= to || !dst.MayGrow(to-from) {
 		return
 	}
 	n := len(dst.T)

@@ -78,6 +78,9 @@ func (r *laneReader) load(dst *block.Samples) error {
 			return err
 		}
 		dst.MergeFloats(ts, vs, r.tile.Rises.Has(r.lane) && !r.tile.Holed.Has(r.lane))
+		if !dst.MayGrow(0) {
+			break
+		}
 	}
 	return nil
 }

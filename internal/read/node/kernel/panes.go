@@ -160,7 +160,7 @@ func (r *Runner) tallyWindow(p *Panes, ps *panedSeries, s store.Series, t int64)
 
 // tallySamples adds the samples in [mint, maxt] to r.tally, if all are floats.
 func (r *Runner) tallySamples(sh *store.Shard, s store.Series, b partial.Band, mint, maxt int64) (bool, error) {
-	if err := r.read(sh, s, mint, maxt, false); err != nil || len(r.samples.H) > 0 {
+	if err := r.read(sh, s, mint, maxt, false, false); err != nil || len(r.samples.H) > 0 {
 		return false, err
 	}
 	r.SamplesRead += int64(len(r.samples.V))

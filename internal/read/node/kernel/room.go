@@ -11,20 +11,21 @@ import (
 	"harborline.example/tidemark/internal/store"
 )
 
-// capacity accounts for the native histograms that a Runner holds for one series, each of which may take megabytes.
+// capacity accounts for what a Runner holds of one series: native histograms, each of which may take megabytes, and long runs of floats.
 type capacity struct {
 	charge  func(more int64) error // or nil
 	charged int64
 
 	loaded, steps, besides int64 // bytes of the last load, of the results, and of the caller
-	divisible              bool  // the load may be given up for smaller ones
+	samples                int   // of the last load, that are in loaded
+	halves, thins          bool  // how the load may be given up for smaller ones
 	err                    error // stops the load or the evaluation at hand
 }
 
-// errDivide says that a load has more histograms than are worth holding at once.
+// errDivide says that a load has more samples than are worth holding at once.
 var errDivide = errors.New("the load must be divided")
 
-// Charge makes r ask for the memory of native histograms as it needs it, and fail with the error of a refusal. r never
+// Charge makes r ask for the memory of native histograms and of many samples as it needs it, and fail with the error of a refusal. r never
 // gives any back, and reuses it from series to series. charge must not block.
 func (r *Runner) Charge(charge func(more int64) error) { r.capacity = capacity{charge: charge} }
 
@@ -49,10 +50,27 @@ func (m *capacity) add(to *int64, bytes int) bool {
 
 // admit is a Samples.Admit.
 func (m *capacity) admit(bytes int) bool {
-	if m.err == nil && m.divisible && m.loaded > store.SliceBytes {
+	if m.err == nil && (m.halves || m.thins) && m.loaded-int64(m.samples)*floatBytes > store.SliceBytes {
 		m.err = errDivide
 	}
 	return m.add(&m.loaded, bytes)
+}
+
+const (
+	// floatBytes allow for the growth of a load's slices, and for a function's scratch.
+	floatBytes = 32
+	// mostFloatsAtOnce are loaded for a grid that can be divided.
+	mostFloatsAtOnce = 1 << 18
+)
+
+// admitLen is a Samples.AdmitLen.
+func (m *capacity) admitLen(samples int) bool {
+	if m.err == nil && m.halves && samples > mostFloatsAtOnce {
+		m.err = errDivide
+	}
+	more := max(samples-m.samples, 0)
+	m.samples += more
+	return m.add(&m.loaded, more*floatBytes)
 }
 
 // addStep counts a histogram in the results twice, since a stage or the caller's table will copy it.
@@ -69,11 +87,11 @@ func (r *Runner) beginSeries(g leaf.Grid) {
 	r.capacity.err = nil
 }
 
-// read replaces r.samples with those in [mint, maxt]. If divisible, it may fail with errDivide.
-func (r *Runner) read(sh *store.Shard, s store.Series, mint, maxt int64, divisible bool) error {
+// read replaces r.samples with those in [mint, maxt]. It may fail with errDivide if the caller can halve its grid, or thin histograms.
+func (r *Runner) read(sh *store.Shard, s store.Series, mint, maxt int64, halves, thins bool) error {
 	m := &r.capacity
-	m.loaded = 0
-	m.divisible = divisible
+	m.loaded, m.samples = 0, 0
+	m.halves, m.thins = halves, thins
 	return m.takeErr(sh.Load(s, r.retained(mint), maxt, &r.samples))
 }
 
@@ -93,14 +111,16 @@ func (r *Runner) loadThinned(sh *store.Shard, s store.Series, g leaf.Grid) error
 	const sampleBytes = 48 // in r.samples and in r.stock
 	m, all, reach := &r.capacity, &r.samples, r.program.reach
 	all.Reset()
-	m.loaded = 0
+	m.loaded, m.samples = 0, 0
 	rose := func(h *histogram.FloatHistogram) bool {
 		return h != nil && h.CounterResetHint == histogram.NotCounterReset
 	}
 	// endsIn reports whether a window begins or ends after one sample, and before another.
 	endsIn := func(from, to int64) bool { return g.Within(from, to-1).N+g.Within(from+reach, to-1+reach).N > 0 }
-	load := store.Loader(func(mint, maxt int64, dst *store.Samples) error { return sh.Load(s, r.retained(mint), maxt, dst) })
-	return load.InSlices(g.Start-reach+1, g.End(), new(store.Samples), func(some *store.Samples) error {
+	load := store.Loader(func(mint, maxt int64, dst *store.Samples) error {
+		return m.takeErr(sh.Load(s, r.retained(mint), maxt, dst))
+	})
+	return load.InSlices(g.Start-reach+1, g.End(), &store.Samples{AdmitLen: m.admitLen}, func(some *store.Samples) error {
 		n := len(some.T)
 		r.SamplesRead = r.SamplesRead + int64(n)
 		all.T, all.V, all.H = append(all.T, some.T...), append(all.V, some.V...), slices.Grow(all.H, n)

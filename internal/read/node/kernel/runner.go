@@ -50,7 +50,7 @@ var runners = sync.Pool{New: func() any {
 	r := new(Runner)
 	r.samples.Memo = &r.memo
 	r.samples.Spare = &r.spare
-	r.samples.Admit = r.capacity.admit
+	r.samples.Admit, r.samples.AdmitLen = r.capacity.admit, r.capacity.admitLen
 	return r
 }}
 
@@ -153,7 +153,7 @@ func (r *Runner) evalWindows(sh *store.Shard, s store.Series, g leaf.Grid) error
 func (r *Runner) evalSteps(sh *store.Shard, s store.Series, g leaf.Grid, first int) error {
 	p := r.program
 	halves := g.End()-g.Start > p.reach
-	err := r.load(sh, s, g, halves || p.window.thins())
+	err := r.load(sh, s, g, halves)
 	if errors.Is(err, errDivide) && halves {
 		if err := r.evalSteps(sh, s, g.Slice(0, g.N/2), first); err != nil {
 			return err
@@ -199,14 +199,14 @@ func (r *Runner) runWindow(sh *store.Shard, s store.Series, g leaf.Grid, first i
 	return r.capacity.takeErr(f.err)
 }
 
-func (r *Runner) load(sh *store.Shard, s store.Series, g leaf.Grid, divisible bool) error {
+func (r *Runner) load(sh *store.Shard, s store.Series, g leaf.Grid, halves bool) error {
 	p := r.program
 	reach := p.reach
 	if p.window.tail > 0 && g.End()-g.Start < p.reach { // a long grid is not worth loading twice
 		reach = min(reach, tailReach*int64(p.window.tail))
 	}
 	for ; ; reach = min(p.reach, reach*tailGrowth) {
-		if err := r.read(sh, s, g.Start-reach+1, g.End(), divisible); err != nil {
+		if err := r.read(sh, s, g.Start-reach+1, g.End(), halves, p.window.thins()); err != nil {
 			return err
 		}
 		newest := r.samples.Newest

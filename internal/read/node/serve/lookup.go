@@ -128,6 +128,7 @@ func (q *query) listSeries(req *shardapi.LookupRequest, route *routing) ([]label
 		}}
 	}, func(_ context.Context, dst []labels.Labels, src *source, series []store.Series) ([]labels.Labels, error) {
 		scratch := store.WithoutBuckets()
+		scratch.AdmitLen = func(int) bool { return len(scratch.T) == 0 } // One sample is enough.
 		ids := make([]store.ID, len(series))
 		for i := range series {
 			ids[i] = series[i].ID

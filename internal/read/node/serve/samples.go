@@ -76,6 +76,12 @@ func (q *query) load(dst []loadedSeries, src *source, series []store.Series, req
 			return refused == nil
 		}
 		got := store.Samples{Admit: func(bytes int) bool { return charge(2 * bytes) }} // A histogram is held, and encoded.
+		paid := 0
+		got.AdmitLen = func(samples int) bool {
+			more := max(samples*bytesPerSample-paid, 0)
+			paid += more
+			return charge(more)
+		}
 		if err := src.Load(s, req.Start, req.End, &got); err != nil || refused != nil {
 			return nil, cmp.Or(err, refused)
 		}
@@ -89,7 +95,7 @@ func (q *query) load(dst []loadedSeries, src *source, series []store.Series, req
 				return nil, err
 			}
 		}
-		if !charge(floatBytes(&one.Series) + floatBytes(one.doubts) + floatBytes(one.sources)) {
+		if !charge(floatBytes(&one.Series) + floatBytes(one.doubts) + floatBytes(one.sources) - paid) {
 			return nil, refused
 		}
 		dst = append(dst, one)
