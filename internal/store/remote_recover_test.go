@@ -137,15 +137,37 @@ func TestRecoveredFilesMatchTheModel(t *testing.T) {
 	})
 }
 
-func TestKnownALateSampleKeepsAMergedObjectFromServingAnOldSnapshot(t *testing.T) {
+// recoverBesideLate recovers a series' samples at 10, 20 and 30 from an object that has some late ones too, and returns its times.
+func recoverBesideLate(t *testing.T, late ...int64) ([]int64, error) {
+	own := []int64{10, 20, 30}
 	old, later := newArchive(t, 0, store.Options{}), newArchive(t, 0, store.Options{})
-	for a, times := range map[*archive][]int64{old: {1, 3}, later: {1, 3, 2}} {
+	for a, times := range map[*archive][]int64{old: own, later: append(own, late...)} {
 		for _, at := range times {
 			a.Write(func(b *batch.Builder) { b.Float(b.Define(archivePod(0, 0)), at, 1) })
 		}
-		a.Offload(a.bucket, 4)
+		a.Offload(a.bucket, 40)
 	}
 	later.bucket.Attach(old.Store)
 	old.NoteMissing(old.RemoteObjects()[0])
-	knownbug.Open(t, "snapshot-outlives-objects", old.Recover(t.Context(), later.bucket.Latest))
+	if err := old.Recover(t.Context(), later.bucket.Latest); err != nil {
+		return nil, err
+	}
+	found, err := old.Select(nil, nil, 0, 40)
+	require.NoError(t, err)
+	var samples store.Samples
+	require.NoError(t, old.Load(found[0], 0, 40, &samples))
+	return samples.T, nil
+}
+
+func TestAnOldSnapshotTellsItsSamplesFromALaterBacklog(t *testing.T) {
+	for _, late := range [][]int64{{11}, {29}, {12, 14, 16}, {5, 21, 22, 35}} {
+		times, err := recoverBesideLate(t, late...)
+		require.NoError(t, err, late)
+		require.Equal(t, []int64{10, 20, 30}, times, late)
+	}
+}
+
+func TestKnownScatteredLateSamplesKeepAMergedObjectFromServingAnOldSnapshot(t *testing.T) {
+	_, err := recoverBesideLate(t, 15, 25)
+	knownbug.Open(t, "snapshot-outlives-objects", err)
 }

@@ -11,6 +11,9 @@ If the lost log deleted a series, its samples are nowhere. The node names it, an
 
 **Options that lost.** Keeping replaced objects for longer only moves the limit, and keeps deleted samples. Taking the head's samples unchecked would let replicas and cached results differ.
 
-**What is left.** If the lost log merged late samples into a series, nothing tells them from the others. `TestKnownALateSampleKeepsAMergedObjectFromServingAnOldSnapshot` shows that. A restore of the bucket loses nothing.
+**Late samples.** The lost log may have merged some into a series. A digest is a sum of hashes, so one pass finds them if they are consecutive, as where a backlog has filled a hole: `TestAnOldSnapshotTellsItsSamplesFromALaterBacklog`.
+
+**What is left.** Late samples in two or more holes of a series, or beside a deletion that spared it. Finding them is a subset sum, and a search over that many subsets would soon match 64 bits by chance.
+`TestKnownScatteredLateSamplesKeepAMergedObjectFromServingAnOldSnapshot` shows that. A restore of the bucket loses nothing.
 
 **Test.** `TestAnOldSnapshotFindsItsSamplesInMergedObjects` and `TestAnOldSnapshotWaitsUntilALostDeletionIsRepeated`.

@@ -136,6 +136,7 @@ type sieve struct {
 	Recovery
 	others, scratch block.Samples
 	valid           doubts // the object has just the samples with none of these
+	late            Range  // and none in here
 }
 
 func (s *sieve) doubtsAt(t int64) (d doubts) {
@@ -152,6 +153,7 @@ func (s *sieve) doubtsAt(t int64) (d doubts) {
 
 // fit looks for the doubts that leave a digest's samples.
 func (s *sieve) fit(k Key, want digest) (found bool, _ error) {
+	s.late = NoTimes()
 	s.others.Reset()
 	if err := loaderOf(k, s.Others...)(want.MinT, want.MaxT, &s.others); err != nil {
 		return false, err
@@ -173,18 +175,41 @@ func (s *sieve) fit(k Key, want digest) (found bool, _ error) {
 				sum += part
 			}
 		}
-		if sum == want.sum || s.valid == all {
-			return sum == want.sum, nil
+		if sum == want.sum {
+			return true, nil
+		}
+		if s.valid == all {
+			return s.fitLate(k, want, sum-want.sum)
 		}
 	}
 }
+
+// fitLate looks for consecutive samples whose hashes add up to a surplus. A backlog leaves those where it has filled a hole.
+func (s *sieve) fitLate(k Key, want digest, surplus uint64) (found bool, _ error) {
+	var sum uint64
+	after := map[uint64]int64{} // each sample's time, by the sum of those before it
+	err := eachHash(loaderOf(k, s.Donors...), want.Range, &s.scratch, func(t int64, hash uint64) {
+		if found || !s.keeps(t) {
+			return
+		}
+		after[sum] = t
+		sum += hash
+		if first, ok := after[sum-surplus]; ok {
+			s.late = Range{MinT: first, MaxT: t}
+			found = true
+		}
+	})
+	return found, err
+}
+
+func (s *sieve) keeps(t int64) bool { return s.doubtsAt(t)&s.valid == 0 && !s.late.Overlaps(t, t) }
 
 // write adds the samples that fit has found, unless the stub masks them.
 func (s *sieve) write(w *Writer, k Key, h holding) error {
 	defer w.endRecord(k)
 	for _, kept := range h.kept {
 		err := loaderOf(k, s.Donors...).InSlices(kept.MinT, kept.MaxT, &w.slice, func(samples *block.Samples) error {
-			subtract(samples, slices.DeleteFunc(slices.Clone(samples.T), func(t int64) bool { return s.doubtsAt(t)&s.valid == 0 }))
+			subtract(samples, slices.DeleteFunc(slices.Clone(samples.T), s.keeps))
 			doubtHints(samples)
 			w.record.Add(samples)
 			return nil
