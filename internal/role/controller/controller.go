@@ -181,9 +181,9 @@ func (c *Controller) Err() error { return c.group.Err() }
 // Leads reports whether this controller is the leader.
 func (c *Controller) Leads() bool { return c.workingTerm() != nil }
 
-// workingTerm returns nil unless this controller leads, and its disk lets it commit. Members follow no other.
+// workingTerm returns nil unless this controller leads, and its disk and its links let it work. Members follow no other.
 func (c *Controller) workingTerm() *term {
-	if c.group.Stalled() {
+	if c.group.StandsAside() {
 		return nil
 	}
 	return c.term.Load()

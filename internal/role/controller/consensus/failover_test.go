@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/rpc"
 )
 
@@ -36,6 +37,25 @@ func (d *freezableDisk) SetUint64(key []byte, value uint64) error {
 	return d.disk.SetUint64(key, value)
 }
 
+// startMember keeps the log in memory. Leaders allow for their followers' stalls, so only the test may cause one.
+func startMember(t *testing.T, id cluster.ID, s *rpc.Server, peers []string) *Group {
+	levels, err := level.Open(t.TempDir())
+	require.NoError(t, err)
+	require.NoError(t, levels.Follow(level.Newest, level.Newest))
+	g, err := start(Config{
+		Self: cluster.Member{ID: id, Address: s.Addr()}, Dir: t.TempDir(), Peers: peers,
+		Server: s, Pool: rpc.NewPool(nil), Logger: slog.New(slog.DiscardHandler), Machine: &raft.MockFSM{}, Level: levels,
+		Progress: func() (string, uint64) { return "", 0 }, Sought: func() bool { return false }, OnHello: func(Hello) {},
+	}, func(disk) disk { return &freezableDisk{disk: raft.NewInmemStore()} })
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		g.cfg.Pool.Close()
+		s.Close()
+		require.NoError(t, g.Close())
+	})
+	return g
+}
+
 func startThree(t *testing.T) (leader *Group, followers []*Group) {
 	var (
 		servers []*rpc.Server
@@ -48,18 +68,7 @@ func startThree(t *testing.T) (leader *Group, followers []*Group) {
 		servers, peers = append(servers, s), append(peers, s.Addr())
 	}
 	for i, s := range servers {
-		g, err := start(Config{
-			Self: cluster.Member{ID: cluster.ID(fmt.Sprint("c", i)), Address: s.Addr()}, Dir: t.TempDir(), Peers: peers,
-			Server: s, Pool: rpc.NewPool(nil), Logger: slog.New(slog.DiscardHandler), Machine: &raft.MockFSM{},
-			Progress: func() (string, uint64) { return "", 0 }, Sought: func() bool { return false }, OnHello: func(Hello) {},
-		}, func(d disk) disk { return &freezableDisk{disk: d} })
-		require.NoError(t, err)
-		t.Cleanup(func() {
-			g.cfg.Pool.Close()
-			s.Close()
-			require.NoError(t, g.Close())
-		})
-		groups = append(groups, g)
+		groups = append(groups, startMember(t, cluster.ID(fmt.Sprint("c", i)), s, peers))
 	}
 	for _, g := range groups {
 		require.Eventually(t, g.Voting, time.Minute, 10*time.Millisecond)

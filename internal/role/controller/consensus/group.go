@@ -81,6 +81,8 @@ type Group struct {
 	stop      context.CancelCauseFunc
 	running   sync.WaitGroup
 
+	resignedAt atomic.Pointer[time.Time] // see keepProving
+
 	retiming, moving sync.Mutex
 }
 
@@ -123,10 +125,14 @@ func start(cfg Config, wrap func(disk) disk) (*Group, error) {
 	}
 	g.net.serve(cfg.Server)
 	g.serveHello()
+	g.serveLinks()
 	g.running.Go(func() { g.run(ctx) })
 	g.running.Go(func() { g.followDisk(ctx) })
 	g.running.Go(g.guard.retest)
 	g.running.Go(g.probeDisk)
+	g.running.Go(func() { g.keepProving("a large message", g.awaitEcho, echoLateAfter) })
+	commits := &commitWatch{group: g}
+	g.running.Go(func() { g.keepProving("a commit", commits.await, commitLateAfter) })
 	g.running.Go(func() { keepReserve(ctx, filepath.Join(cfg.Dir, logFile)) })
 	return g, nil
 }

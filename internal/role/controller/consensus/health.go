@@ -84,14 +84,15 @@ func (g *Group) probeDisk() {
 	}
 }
 
-func (g *Group) othersAreMajority() bool {
-	voters := 0
+func (g *Group) othersAreMajority() bool { return len(g.voters()) >= 3 }
+
+func (g *Group) voters() (voters []raft.Server) {
 	for _, s := range g.Servers() {
 		if s.Suffrage == raft.Voter {
-			voters++
+			voters = append(voters, s)
 		}
 	}
-	return voters >= 3
+	return voters
 }
 
 func (d *guardedDisk) try(bytes int, write func() error) error {

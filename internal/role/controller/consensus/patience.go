@@ -59,3 +59,6 @@ func (g *Group) Stalled() bool {
 	}
 	return write != nil && g.stalledAt.Load() == write
 }
+
+// StandsAside reports whether this member must not act as the leader, because of its disk or its links.
+func (g *Group) StandsAside() bool { return g.Stalled() || g.resigned() }

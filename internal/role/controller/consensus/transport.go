@@ -26,6 +26,8 @@ var (
 	snapshotMethod  = rpc.Method{Name: "raft.snapshot", Lane: rpc.Bulk}
 )
 
+var errStandsAside = fault.Refused("this controller makes way for another")
+
 // envelope keeps a request from acting on another cluster, or on another member that has taken over an address.
 type envelope[T any] struct {
 	Cluster string        `json:"cluster"`
@@ -40,7 +42,8 @@ type transport struct {
 	inbox     chan raft.RPC
 	gate      atomic.Pointer[gate] // nil until this member may vote
 	heartbeat atomic.Pointer[func(raft.RPC)]
-	addresses sync.Map // raft.ServerID to the address at which it last answered, in case all have moved at once
+	sending   atomic.Int64 // the bytes of the requests that have no reply yet
+	addresses sync.Map     // raft.ServerID to the address at which it last answered, in case all have moved at once
 }
 
 func newTransport(ctx context.Context, g *Group) *transport {
@@ -64,6 +67,8 @@ func send[Request, Reply any](t *transport, id raft.ServerID, addr raft.ServerAd
 	ctx, cancel := context.WithTimeout(t.ctx, timeout)
 	defer cancel()
 	msg := controlapi.Encode(envelope[Request]{t.group.Cluster(), id, req}, body)
+	t.sending.Add(int64(len(msg)))
+	defer t.sending.Add(-int64(len(msg)))
 	var err error
 	*reply, _, err = controlapi.Call[Reply](ctx, t.group.cfg.Pool, t.resolve(id, addr), m, msg)
 	return err
@@ -142,6 +147,9 @@ func (t *transport) RequestVote(id raft.ServerID, addr raft.ServerAddress, r *ra
 		reply.Term = term
 		return nil
 	}
+	if t.group.resigned() {
+		return errStandsAside
+	}
 	return send(t, id, addr, voteMethod, r, nil, reply)
 }
 
@@ -150,6 +158,9 @@ func (t *transport) RequestPreVote(id raft.ServerID, addr raft.ServerAddress, r 
 		reply.Term = term
 		return nil
 	}
+	if t.group.resigned() {
+		return errStandsAside
+	}
 	return send(t, id, addr, preVoteMethod, r, nil, reply)
 }
 
@@ -157,8 +168,8 @@ func (t *transport) AppendEntries(id raft.ServerID, addr raft.ServerAddress, r *
 	if err := t.group.guard.trouble(); err != nil {
 		return err
 	}
-	if t.group.Stalled() { // Raft's heartbeats would go on beside a write that hangs
-		return fault.Refused("the leader waits for its disk")
+	if t.group.StandsAside() { // Raft's heartbeats would go on beside a write that hangs, or entries that never arrive
+		return errStandsAside
 	}
 	if r.PrevLogEntry == 0 && len(r.Entries) == 0 && r.LeaderCommitIndex == 0 {
 		return send(t, id, addr, heartbeatMethod, r, nil, reply)
