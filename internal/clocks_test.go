@@ -53,6 +53,9 @@ func datings() map[string][]string {
 		"it decides only whether a shard is asked to look for an earlier name": {
 			"write/route MayFollowRelease",
 		},
+		"it decides only how computed samples count against a rate": {
+			"write/route isRecorded",
+		},
 	}
 }
 

@@ -223,6 +223,13 @@ func (q *quotas) Spend(id tenant.ID, samples int, canWait bool) {
 	}
 }
 
+func (q *quotas) SpendRecorded(id tenant.ID, samples int) {
+	q.meter.Wrote(id, samples)
+	if rate := q.all()[id].SamplesPerSecond; rate > 0 {
+		q.rates.SpendRecorded(id, rate, int64(samples), time.Now())
+	}
+}
+
 // keepHearing runs until ctx ends.
 func (q *quotas) keepHearing(ctx context.Context) {
 	for pulse.Sleep(ctx, pulse.Until(hearEvery)) {

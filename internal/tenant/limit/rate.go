@@ -2,6 +2,7 @@ package limit
 
 import (
 	"cmp"
+	"math"
 	"sync"
 	"time"
 
@@ -10,6 +11,9 @@ import (
 
 // burst is how much of its rate a tenant may save up, since senders' batches come unevenly.
 const burst = 10 * time.Second
+
+// recordedSpread is about how long a rule's samples take to be counted. All at once, they would stop the senders at each evaluation.
+const recordedSpread = time.Minute
 
 // Rates has a token bucket for each tenant with a quota of samples. A request gets in while its bucket is not in debt, and pays
 // once its samples are counted. So a batch of any size gets in at some time. The zero value is ready, and it is safe for concurrent use.
@@ -22,10 +26,11 @@ type Rates struct {
 }
 
 type bucket struct {
-	rate    float64
-	balance float64
-	at      time.Time
-	own     int64 // samples that this gateway has taken
+	rate     float64
+	balance  float64
+	at       time.Time
+	own      int64   // samples that this gateway has taken
+	recorded float64 // samples of its rules that are not in balance and own yet
 }
 
 func (r *Rates) refillLocked(id tenant.ID, rate int64, now time.Time) *bucket {
@@ -43,10 +48,23 @@ func (r *Rates) refillLocked(id tenant.ID, rate int64, now time.Time) *bucket {
 		b.balance = most
 	}
 	if now.After(b.at) {
-		b.balance = min(b.balance+b.rate*now.Sub(b.at).Seconds(), most)
+		elapsed := now.Sub(b.at).Seconds()
+		paid := b.payRecorded(elapsed, 1+len(r.heard))
+		b.balance = min(b.balance+b.rate*elapsed-paid, most)
 		b.at = now
 	}
 	return b
+}
+
+// payRecorded returns how many recorded samples are due after some seconds. All gateways together pay at most half of the rate.
+func (b *bucket) payRecorded(seconds float64, gateways int) float64 {
+	most := b.rate / 2 / float64(gateways) // each second
+	b.recorded = min(b.recorded, 2*most*recordedSpread.Seconds())
+	left := max(b.recorded*math.Exp(-seconds/recordedSpread.Seconds()), b.recorded-most*seconds)
+	paid := math.Floor(b.recorded) - math.Floor(left)
+	b.recorded = left
+	b.own += int64(paid)
+	return paid
 }
 
 // Wait returns how long a tenant with a positive rate must wait before it may write, or 0.
@@ -66,7 +84,14 @@ func (r *Rates) Spend(id tenant.ID, rate, samples int64, now time.Time) {
 	b.own += samples
 }
 
-// SpendSavings is Spend for samples that cannot be made to wait, such as a rule's. They leave half of the burst to the senders,
+// SpendRecorded is Spend for the samples that rules record as time passes. They slow the bucket's refill, and never make a debt.
+func (r *Rates) SpendRecorded(id tenant.ID, rate, samples int64, now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.refillLocked(id, rate, now).recorded += float64(samples)
+}
+
+// SpendSavings is Spend for a backfill's samples, which cannot be made to wait. They leave half of the burst to the senders,
 // so they never run up a debt that those would have to wait for.
 func (r *Rates) SpendSavings(id tenant.ID, rate, samples int64, now time.Time) {
 	r.mu.Lock()
@@ -110,4 +135,9 @@ func (r *Rates) Hear(totals map[string]map[tenant.ID]int64, quotas map[tenant.ID
 		}
 	}
 	r.heard = totals
+	for id, b := range r.buckets { // The others must hear of recorded samples evenly, even if no sender uses this gateway.
+		if rate := quotas[id].SamplesPerSecond; rate > 0 && b.recorded >= 1 {
+			r.refillLocked(id, rate, now)
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
@@ -17,6 +18,8 @@ import (
 type Quotas interface {
 	// Spend counts the samples of a request. Those that the gateway has computed cannot be made to wait.
 	Spend(id tenant.ID, samples int, canWait bool)
+	// SpendRecorded is Spend for computed samples of about the present.
+	SpendRecorded(id tenant.ID, samples int)
 	// SeriesQuota returns 0 if a tenant has none.
 	SeriesQuota(tenant.ID) int64
 	// NoteSample takes the time of a sample that has just come, if its tenant has a quota of series.
@@ -60,11 +63,24 @@ func (r *Request) spend() {
 	if err != nil || quotas == nil {
 		return
 	}
+	if samples > 0 && r.isRecorded() {
+		quotas.SpendRecorded(id, samples)
+		return
+	}
 	quotas.Spend(id, samples, r.canWait())
 	if samples > 0 && r.canWait() && quotas.SeriesQuota(id) > 0 {
 		newest, _ := r.scrapeTimes()
 		quotas.NoteSample(id, newest)
 	}
+}
+
+// isRecorded tells the results of live rules from a backfill's.
+func (r *Request) isRecorded() bool {
+	if r.canWait() {
+		return false
+	}
+	newest, _ := r.scrapeTimes()
+	return newest > r.w.cfg.Now().Add(-time.Hour).UnixMilli()
 }
 
 func (r *Request) canWait() bool {

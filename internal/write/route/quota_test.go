@@ -18,9 +18,10 @@ import (
 // undecided takes 5 s to say that one series must wait.
 type undecided struct{}
 
-func (undecided) Spend(tenant.ID, int, bool)  {}
-func (undecided) NoteSample(tenant.ID, int64) {}
-func (undecided) SeriesQuota(tenant.ID) int64 { return 1 }
+func (undecided) SpendRecorded(tenant.ID, int) {}
+func (undecided) Spend(tenant.ID, int, bool)   {}
+func (undecided) NoteSample(tenant.ID, int64)  {}
+func (undecided) SeriesQuota(tenant.ID) int64  { return 1 }
 
 func (undecided) Refuse(ctx context.Context, _ tenant.ID, _ int64, _ []route.Newcomer, _ route.Asking) route.Admission {
 	pulse.Sleep(ctx, 5*time.Second)
