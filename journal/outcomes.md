@@ -47,7 +47,7 @@ An outcome is **fixed**, **not reproduced** in a stated attempt, **no fix** by a
 | J34 | All disks are lost after a move that the bucket lacks | [Fixed](bugs/loss-waits-for-unsaved-move.md). Open if the old shards survive or go back unnoticed, or after two such moves. |
 | J35 | A test of remote files hung once | Not reproduced in one run of e2e/bucket on crowded cores. [A likely cause](remote-files.md) and [a flaw of the test](bugs/test-of-stubs-replays-log.md) are fixed. |
 | J36 | A plan of 400,000 summaries may exhaust the leader | Open: not run. Unlisted. |
-| J37 | 30,000 rules over 600,000 series fall into a storm of retries | Open: since [the back-off](rules.md) they have run only over 240,000. |
+| J37 | 30,000 rules over 600,000 series fall into a storm of retries | Gone: they have since [run with no retry](rules.md#later-runs). |
 | | **Other promises** | |
 | J38 | Remote read and `/federate` are not served | Open, as features that the contract puts off. |
 | J39 | Only an outage's latest firing is sent | [Fixed](bugs/j39-earlier-firings-unsent.md). Open for `ALERTS`, which lacks the firings that are found afterwards. |

@@ -33,7 +33,7 @@ Its notifier drops a failed batch and delivers a queue however old. Ours asks be
 - **A gateway may go on from its disk's copy.** That could send an old resolution. The copy now only refills a shard that has lost everything.
 - **Hashes of a rule's last series are small.** At a million series they are 8 MB for each evaluation. Above 1,000 the next owner reads them from the store.
 - **Retrying each second is harmless.** 30,000 rules over 600,000 series filled four cores, with up to 23,000 retries in 30 s, and 4% done within a second.
-  Encoding and decoding states took an eighth of the gateway. Retries now back off to 8 s, and a stalled rule is saved once an interval. That size was not run again.
+  Encoding and decoding states took an eighth of the gateway. Retries now back off to 8 s, and a stalled rule is saved once an interval. [That size now runs](#later-runs).
 - **Summaries make rules cheap.** See below.
 
 ## Cost
@@ -68,3 +68,20 @@ Both sides got `query_offset: 10s`, and Prometheus' file names were chosen so th
 - All of Prometheus' 2,757 samples, of 577 series and 49 metrics, were ours too, at the same times and within 10⁻⁹. We had 12 more. The eight that were printed are `ALERTS` and `ALERTS_FOR_STATE` of the first two minutes, when Prometheus writes none.
 - The health and state of all 239 rules, the six active alerts and the three in Alertmanager were the same.
 - There was no kubelet, kube-state-metrics or Operator, so their rules were compared on empty input.
+
+## Later runs
+
+The benchmark's 30,000 rules ran on three nodes and two gateways of 1 GiB. They shared four cores with the benchmark and with other tests. Each row is one run, with a look every 30 s. No evaluation failed or was missed.
+
+| series | event | retries | oldest unfinished evaluation |
+|---|---|---|---|
+| 240,000 | none, for 90 s | 0 | under 1 s |
+| 600,000 | none, for 90 s | 0 | 2 s |
+| 240,000 | a gateway with a sender is down for 8 s, before [the wait for holes](bugs/j17-dips-from-held-senders.md#a-backlog-that-is-out-of-order) | 4,800 | 38 s; on time within 90 s |
+| 240,000 | the same, with that wait and the one for slow backlogs | 42,000 | 91 s; on time within 120 s |
+
+So those waits make a gateway's restart much dearer where cores are short. Their parts were not measured alone. One suspect is that series with a scrape every 15 s pass for a backlog that gains ground, which prolongs the wait.
+
+kube-prometheus' 239 rules ran on three gateways, over a real Prometheus' scrapes of itself and of an Alertmanager. The sender's gateway was stopped for 30 s, and later for 100 s. All rules were healthy after each, none failed or missed an evaluation, and only `Watchdog` fired. Most had no input.
+
+The ruler's four random tests passed 1,000 runs with new seeds before those fixes, 2,250 in between, and at least 750 after them.
