@@ -7,9 +7,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
@@ -351,6 +353,27 @@ func (m *pairModel) deleteAVersion(sc storetest.Scrapes) {
 		return mint <= s.T && s.T <= maxt && s.Labels.Get("version") == version
 	})
 	m.choose()
+}
+
+// Near the floor every read searches the kin itself, and keeps what it finds for the next.
+func TestAReadDuringAWriteKeepsNoOutdatedHandovers(t *testing.T) {
+	m := newPairModel(t, 0)
+	sc := storetest.Scrapes{Replicas: []string{"a", "b"}, Interval: 15_000, Start: 1e9, Count: 60}
+	for i, s := range m.changingVersions(sc, "R") {
+		var readers sync.WaitGroup
+		for _, series := range m.selectAll() {
+			readers.Go(func() { assert.NoError(t, m.Load(series, math.MinInt64, math.MaxInt64, new(store.Samples))) })
+		}
+		m.Send(storetest.Request{Samples: []storetest.Sample{s}})
+		readers.Wait()
+		if i == 0 {
+			m.Sweep(sc.Start - 1800_000)
+		}
+		m.sent = append(m.sent, s)
+		m.choose()
+		m.checkReads(sc)
+	}
+	require.Equal(t, sc.Start-1800_000, m.Floor())
 }
 
 // endingsOfMany returns a pair's first scrapes of a kin with a marker for each series, at its own time. Every tenth has a successor.
