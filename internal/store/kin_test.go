@@ -301,6 +301,13 @@ func TestAHistogramShowsTheLayoutOfTheScrapeThatItsTotalIsFrom(t *testing.T) {
 	require.Empty(t, timesOf("2"))
 }
 
+// Such a bucket has no replicas, so the store shows it whole.
+func TestABucketThatOnlyASenderWithNoNameHasFollowsNothing(t *testing.T) {
+	m := newPairModel(t, 0)
+	m.sendAndCheckNews(storetest.Request{Samples: asLayouts(byTime(versions("", 0, "11000"), versions("b", 7, "00000")), "0")})
+	m.checkReads(storetest.Scrapes{Interval: 15_000, Start: 1e9, Count: 5})
+}
+
 func TestChangingLayoutsShowWhatTheFunctionChooses(t *testing.T) {
 	playChanges(t, func(m *pairModel, sc storetest.Scrapes) []storetest.Sample {
 		sent := asLayouts(m.changingVersions(sc, "R"), []string{"", "0"}[m.rng.IntN(2)])

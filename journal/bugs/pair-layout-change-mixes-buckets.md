@@ -12,4 +12,6 @@ With no fault, 300 of 4,000 did so at a random moment of the next two intervals:
 **Cost.** Each choice for a histogram compares every bucket's times with those of `+Inf`. A settled histogram makes no choice. It was not measured.
 If only the standby ever gains a bucket, its first five samples are hidden. A histogram with no `+Inf` is chosen as before.
 
+**Wrong guess.** We first let a sender with no name change the layout too. A bucket that only such a sender has is in no family, so the store and the function differed. Only a named replica does now.
+
 **Tests.** `TestAHistogramShowsOneLayoutAtATimeWhateverFaultsOneReplicaHas` and `TestHealthyReplicasShowOneLayoutAtEveryMoment` fail without the fix. `TestChangingLayoutsShowWhatTheFunctionChooses` is the store's model.

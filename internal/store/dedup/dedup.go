@@ -54,7 +54,7 @@ type Stream struct {
 	T    []int64
 	V    []float64
 	Role Role
-	// Replica is the same in all series, unlike a rank. It is 0 for a sender with no name. Only Events need it.
+	// Replica is the same in all series, unlike a rank. It is 0 for a sender with no name. Choose does not need it.
 	Replica uint32
 }
 

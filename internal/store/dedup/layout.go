@@ -75,7 +75,7 @@ type layoutChangeList []layoutChange
 func layoutChanges(bucket, total []Stream) (changes layoutChangeList) {
 	for rank, all := range total {
 		own := bucket[rank]
-		if all.Role != Sent {
+		if !all.HasEvents() {
 			continue
 		}
 		next, had := 0, false
