@@ -84,4 +84,4 @@ So those waits make a gateway's restart much dearer where cores are short. Their
 
 kube-prometheus' 239 rules ran on three gateways, over a real Prometheus' scrapes of itself and of an Alertmanager. The sender's gateway was stopped for 30 s, and later for 100 s. All rules were healthy after each, none failed or missed an evaluation, and only `Watchdog` fired. Most had no input.
 
-The ruler's four random tests passed 1,000 runs with new seeds before those fixes, 2,250 in between, and at least 750 after them.
+The ruler's four random tests passed 1,000 runs with new seeds before those fixes, 2,250 in between, and 1,000 after them.
