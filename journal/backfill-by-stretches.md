@@ -28,7 +28,7 @@ The added values were compared with a backfill of the scraped samples alone.
 | the pair, imported with no external label | now | 7,591 | 0 | 0 | 0 |
 
 - It showed [a doubling](bugs/backfill-doubles-across-labels.md), and [hidden samples](bugs/backfill-hides-at-pairs-end.md). Both are fixed.
-- The sample that is still hidden is its series' only recorded one. The likely cause, which was not traced, is the first live result: [two replicas' only samples](../README.md#pairs) pass for one scrape.
+- The sample that is still hidden is its series' only recorded one. The first live result hides it, until the second comes: two replicas' only samples pass for one scrape if they are within half an hour. Those times gave that in `dedup.Choose`, and a later run, over half an hour after the sample, hid none.
 - All added values were equal but those of rules that read other rules' recorded history, which has other times. Such a reader is filled if its input has a sample within an interval, so it can go by a value that is one evaluation old.
 - A restart's hole of under five minutes stays, and is listed, if Prometheus left series open that the rule does not give. With an external label that is so for every rule that drops it.
 - With the label on each group, `cluster:node_cpu:ratio` is empty, since one side of its division lacks it. So the manual advises it only for the rules that others read through a range.
