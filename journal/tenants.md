@@ -32,7 +32,7 @@ BenchmarkTenants, on four cores of a crowded machine: 1,000 tenants of 2,000 ser
 | three clusters on those cores | 4498 / 2676, 3965 / 2717, 3589 / 2656 | 0.496 / 0.381, 0.485 / 0.375, 0.469 / 0.373 | 6,190, 644, 0 |
 | two cores | 16,400 / 3074 | 1.33 | 26,114 |
 
-The collapse on two cores came in the first scrape and is not fixed. Its profile shows the ordinary cost of defining series. A guess is that writes time out and define them again.
+The collapse on two cores came in the first scrape, and was [fixed later](bugs/first-scrapes-collapse.md). Its profile shows the ordinary cost of defining series. A guess is that writes time out and define them again.
 Three rounds on two cores with `--memory 3GiB` had 1,200 failures, and the members took 5.8 GB in all. In the first scrape a node spent 35% of its time on defining series and 18% on counting them for its limit. The nodes stayed saturated in the next two rounds, which were not profiled.
 
 One tenant, before / after isolation and quotas: 2769 / 2676, 2642 / 2717, 2785 / 2656 MB, and 0.398 / 0.381, 0.373 / 0.375, 0.380 / 0.373 cores.

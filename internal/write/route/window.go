@@ -17,7 +17,7 @@ import (
 
 const (
 	// windowPerMember is how many series the window has for each member of the cluster.
-	windowPerMember = 32 << 10
+	windowPerMember = 8 << 10
 	// A request with up to fewDefines, as from ordinary churn, does not wait.
 	fewDefines = 64
 )

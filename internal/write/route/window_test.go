@@ -16,7 +16,7 @@ import (
 )
 
 // The window of three members has room for three such requests.
-const burstSeries = 30_000
+const burstSeries = 7500
 
 func TestNewSeriesWaitAtTheGatewayWhileTheNodesAreBusyWithOthers(t *testing.T) {
 	simulate(t, func(t *testing.T, c *routetest.Cluster, w *route.Writer) {
