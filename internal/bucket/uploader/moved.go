@@ -25,6 +25,25 @@ func movesOf(s widen.State) *chain.Manifest {
 	return &chain.Manifest{Checkpoint: chain.Checkpoint{Grids: s.Grids(), ReadyFor: s.ReadyFor(), Gathering: s.Gathering()}}
 }
 
+// latestGrids returns a shard's grids for its manifest. For a metric that has left the shard, the map's later grid takes the place of its own.
+// After a loss, the members of a grid in between may never have its copies again, and the manifest would await those for ever.
+func latestGrids(own []*cluster.Grid, id cluster.ShardID, m *cluster.Map) []*cluster.Grid {
+	if m.Level() < level.Mended {
+		return own
+	}
+	grids := slices.Clone(own)
+	for i, g := range grids {
+		latest := m.Directory().GridOf(g.Metric)
+		if latest == nil || latest.Version.Generation <= g.Version.Generation {
+			continue
+		}
+		if !slices.Contains(g.Shards, id) && !slices.Contains(latest.Shards, id) {
+			grids[i] = latest
+		}
+	}
+	return grids
+}
+
 // hasMovedSince reports whether a shard has a grid or a copy that its head lacks. Other shards' manifests may await that.
 func hasMovedSince(head *chain.Manifest, s widen.State, m *cluster.Map) bool {
 	now, saved := movesOf(s), cluster.NewDirectory(m.Layout).Learn(head.Grids)

@@ -88,3 +88,34 @@ func TestALostShardWaitsForAMoveThatOnlyAnotherShardsHeadKnowsOf(t *testing.T) {
 	require.NoError(t, lose(5))
 	require.Len(t, m.Grids, 1)
 }
+
+// The metric went from shard 0 to shard 1, and on to shard 2. In a loss, shard 1 has forgotten that it ever had it.
+func TestAManifestAwaitsNoGridThatItsMembersHaveLost(t *testing.T) {
+	u, dir := startAlone(t, level.Mended)
+	m, bucket := u.cfg.Control.Map(), u.placeAt("file://"+dir)
+	m.Layout.Shards = 3
+	on := func(id cluster.ShardID) []*cluster.Grid {
+		g := &cluster.Grid{Metric: "m", Version: cluster.GridVersion{Generation: uint64(id)}, Shards: []cluster.ShardID{id}}
+		g.Shape.Bands, g.Shape.Rows = 1, 1
+		return []*cluster.Grid{g}
+	}
+	save := func(id cluster.ShardID, own []*cluster.Grid) *chain.Manifest {
+		c := chain.New(bucket, id)
+		head, err := c.Head(t.Context())
+		require.NoError(t, err)
+		saved, err := c.Append(t.Context(), head, chain.Draft{Cluster: "c", Checkpoint: chain.Checkpoint{Grids: latestGrids(own, id, m), Settings: m.Settings()}})
+		require.NoError(t, err)
+		return saved
+	}
+	m.Grids = on(2)
+	require.NotEmpty(t, save(0, on(1)).Awaits, "no copy is saved yet")
+	save(1, nil)
+	save(2, on(2))
+	last := save(0, on(1))
+	require.Empty(t, last.Awaits)
+	cut, err := chain.ReadCut(t.Context(), bucket, false)
+	require.NoError(t, err)
+	require.Equal(t, last.Number, cut.Manifests[0].Number)
+	require.Equal(t, on(1), latestGrids(on(1), 2, m), "a member would claim a copy that it lacks")
+	require.Equal(t, on(1), latestGrids(on(1), 1, m), "it still has its series")
+}

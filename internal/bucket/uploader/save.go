@@ -198,6 +198,7 @@ func (j job) snapshot(previous *store.Inventory) (*store.Snapshot, error) {
 func (j job) draft(ctx context.Context, s *store.Snapshot) chain.Draft {
 	p := j.progress()
 	d := chain.Draft{Checkpoint: movesOf(s.Moves()).Checkpoint, Cluster: j.m.Cluster, Lost: p.unusable()}
+	d.Grids = latestGrids(d.Grids, j.shard.id, j.m)
 	d.Position = s.Position
 	d.Ballot = j.u.cfg.Control.Map().Ballot
 	d.Through = p.through(s.Position)
