@@ -46,8 +46,9 @@ func (c costs) mount(s *api.Server) {
 // A costSearch makes one report.
 type costSearch struct {
 	costs
-	id    tenant.ID
-	lines int
+	id     tenant.ID
+	lines  int
+	charge func(bytes int) error // to the memory of the gateway's queries
 	usage.Costs
 }
 
@@ -62,7 +63,9 @@ func (c costs) report(_ http.ResponseWriter, r *http.Request) (any, error) {
 	}
 	ctx, cancel := context.WithTimeout(engine.Unnoted(r.Context()), countTimeout)
 	defer cancel()
-	s := costSearch{costs: c, id: id, lines: lines, Costs: usage.Costs{Metrics: []usage.UnreadMetric{}, Labels: []usage.UnreadLabel{}}}
+	charge, release := c.engine.Account()
+	defer release()
+	s := costSearch{costs: c, id: id, lines: lines, charge: charge, Costs: usage.Costs{Metrics: []usage.UnreadMetric{}, Labels: []usage.UnreadLabel{}}}
 	read, err := s.findMetrics(ctx)
 	if err == nil {
 		err = s.findLabels(ctx, read[:min(len(read), lines)])
@@ -71,7 +74,14 @@ func (c costs) report(_ http.ResponseWriter, r *http.Request) (any, error) {
 }
 
 // wereRead asks every gateway, and notes what else they say.
-func (s *costSearch) wereRead(ctx context.Context, uses []usage.Use) []bool {
+func (s *costSearch) wereRead(ctx context.Context, uses []usage.Use) ([]bool, error) {
+	bytes := 0
+	for _, use := range uses {
+		bytes += len(use.Metric) + len(use.Label)
+	}
+	if err := s.charge(bytes); err != nil { // for the request
+		return nil, err
+	}
 	replies, silent := s.askAll(ctx, usageRequest{Tenants: s.id.Scope(), Costs: true, Uses: uses})
 	read := make([]bool, len(uses))
 	var dashboards []usage.Dashboard
@@ -86,12 +96,12 @@ func (s *costSearch) wereRead(ctx context.Context, uses []usage.Use) []bool {
 	slices.Sort(silent)
 	s.Silent = slices.Compact(silent)
 	s.Dashboards = usage.Costliest(dashboards, s.lines)
-	return read
+	return read, nil
 }
 
 // findMetrics lists those that are unread, and returns the others, the largest first.
 func (s *costSearch) findMetrics(ctx context.Context) (read []shardapi.Size, _ error) {
-	sizes, _, err := s.weigh(ctx, s.id.Scope(), shardapi.LookupRequest{Kind: shardapi.LookupMetricSizes})
+	sizes, _, err := s.weighCharging(ctx, s.id.Scope(), shardapi.LookupRequest{Kind: shardapi.LookupMetricSizes}, s.charge)
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +110,11 @@ func (s *costSearch) findMetrics(ctx context.Context) (read []shardapi.Size, _ e
 	for i, size := range sizes {
 		uses[i].Metric = size.Name
 	}
-	for i, wasRead := range s.wereRead(ctx, uses) {
+	wereRead, err := s.wereRead(ctx, uses)
+	if err != nil {
+		return nil, err
+	}
+	for i, wasRead := range wereRead {
 		if size := sizes[i]; wasRead {
 			read = append(read, size)
 		} else if len(s.Metrics) < s.lines {
@@ -127,7 +141,11 @@ func (s *costSearch) findLabels(ctx context.Context, metrics []shardapi.Size) er
 		}
 		sizes[size.Name] = size
 	}
-	for i, wasRead := range s.wereRead(ctx, uses) {
+	wereRead, err := s.wereRead(ctx, uses)
+	if err != nil {
+		return err
+	}
+	for i, wasRead := range wereRead {
 		if wasRead {
 			continue
 		}

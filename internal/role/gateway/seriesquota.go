@@ -268,7 +268,13 @@ func (q *quotas) Live(ctx context.Context, id tenant.ID, keys []limit.Key) ([]li
 }
 
 // weigh asks the shards about one tenant, or about tenant.All.
-func (q *quotas) weigh(ctx context.Context, scope tenant.Scope, req shardapi.LookupRequest) (sizes []shardapi.Size, live []limit.Key, _ error) {
+func (q *quotas) weigh(ctx context.Context, scope tenant.Scope, req shardapi.LookupRequest) ([]shardapi.Size, []limit.Key, error) {
+	return q.weighCharging(ctx, scope, req, func(int) error { return nil }) // The replies have a size for each tenant, and some of the request's keys.
+}
+
+// weighCharging is weigh for replies that may be large.
+func (q *quotas) weighCharging(ctx context.Context, scope tenant.Scope, req shardapi.LookupRequest, charge func(bytes int) error,
+) (sizes []shardapi.Size, live []limit.Key, _ error) {
 	if _, _, err := q.shards.Cluster(ctx); err != nil {
 		return nil, nil, err
 	}
@@ -284,7 +290,7 @@ func (q *quotas) weigh(ctx context.Context, scope tenant.Scope, req shardapi.Loo
 		}
 		req.Shards = slices.Compact(req.Shards)
 	}
-	replies, err := q.shards.Lookup(ctx, req, func(int) error { return nil }) // Each node bounds its own.
+	replies, err := q.shards.Lookup(ctx, req, charge)
 	for _, reply := range replies {
 		sizes = append(sizes, reply.Sizes...)
 		live = append(live, reply.Keys...)

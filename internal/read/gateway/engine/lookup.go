@@ -102,6 +102,12 @@ func (e *Engine) lookupStored(ctx context.Context, asker tenant.Scope, kind shar
 	return replies, nil
 }
 
+// Account lets other work take memory as a look-up does, until release is called. charge is for one goroutine at a time.
+func (e *Engine) Account() (charge func(bytes int) error, release func()) {
+	memory := &account{e: e}
+	return memory.charge, memory.release
+}
+
 // mergeSorted unites the lists of the replies, and keeps one more than limit. Nodes mostly repeat each other, so merging in pairs
 // halves the work at each level.
 func mergeSorted[T any](replies []*shardapi.LookupResponse, limit int, compare func(a, b T) int, items func(*shardapi.LookupResponse) []T) []T {

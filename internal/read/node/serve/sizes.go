@@ -47,7 +47,11 @@ func (q *query) weigh(req *shardapi.LookupRequest, route *routing, resp *shardap
 					found.sizes = sizesOn(src, scale, req)
 				}
 			})
-			return append(dst, found), q.held.grow(int64(len(found.sizes)) * 2 * bytesPerResult)
+			bytes := 0
+			for _, size := range found.sizes {
+				bytes += 2 * (bytesPerResult + len(size.Name))
+			}
+			return append(dst, found), q.held.grow(int64(bytes))
 		})
 	for _, found := range all {
 		resp.Keys = append(resp.Keys, found.keys...)
