@@ -225,19 +225,20 @@ func (t *Table) dropOldest(p *part) {
 	t.review(s)
 }
 
-// Delete drops the exemplars from mint to maxt, both inclusive, of the series that match any selector.
-func (t *Table) Delete(selectors [][]*labels.Matcher, mint, maxt int64) {
-	t.deleteOf(matching(t.candidates(selectors), selectors), mint, maxt)
+// Candidates returns the series that Delete would ask about: all that match a selector, and maybe others.
+func (t *Table) Candidates(selectors [][]*labels.Matcher) (all []labels.Labels) {
+	for _, s := range t.candidates(selectors) {
+		all = append(all, s.labels)
+	}
+	return all
 }
 
-// DeleteSeries is Delete for some of the series that match.
-func (t *Table) DeleteSeries(selectors [][]*labels.Matcher, mint, maxt int64, picks func(labels.Labels) bool) {
-	found := matching(t.candidates(selectors), selectors)
-	t.deleteOf(slices.DeleteFunc(found, func(s *series) bool { return !picks(s.labels) }), mint, maxt)
-}
-
-func (t *Table) deleteOf(some []*series, mint, maxt int64) {
-	for _, s := range some {
+// Delete removes the exemplars from mint to maxt, both inclusive, of those Candidates that are picked.
+func (t *Table) Delete(selectors [][]*labels.Matcher, mint, maxt int64, picks func(labels.Labels) bool) {
+	for _, s := range t.candidates(selectors) {
+		if !picks(s.labels) {
+			continue
+		}
 		var kept list
 		for r := range s.list.all {
 			if r.time() < mint || r.time() > maxt {

@@ -80,7 +80,7 @@ func TestATableAgreesWithASet(t *testing.T) {
 		maxt := mint + rng.Int64N(100)
 		switch rng.IntN(10) {
 		case 0:
-			table.Delete(named(labels.MatchEqual, "m1"), mint, maxt)
+			table.Delete(named(labels.MatchEqual, "m1"), mint, maxt, func(labels.Labels) bool { return true })
 			maps.DeleteFunc(set, func(f fact, _ bool) bool { return f.metric == "m1" && mint <= f.t && f.t <= maxt })
 		case 1:
 			table.Expire(mint)

@@ -52,11 +52,16 @@ func OfMatcher(m *labels.Matcher) Cost {
 
 // Of returns the cost of an expression. That of an invalid one is left to its compiler to find.
 func Of(expr string) Cost {
-	switch {
-	case isList(expr):
-		return Cost{Steps: len(expr)}
-	case len(expr) <= shortText && !expands(expr):
+	if len(expr) <= shortText && !expands(expr) && !isList(expr) {
 		return Cost{len(expr), len(expr), len(expr)}
+	}
+	return Parsed(expr)
+}
+
+// Parsed is Of, but slower and closer for a short expression.
+func Parsed(expr string) Cost {
+	if isList(expr) {
+		return Cost{Steps: len(expr)}
 	}
 	re, err := syntax.Parse(expr, syntax.Perl|syntax.DotNL)
 	if err != nil {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -64,20 +65,20 @@ func (sh *Shard) PrepareDeletion(ctx context.Context, entry []byte) (found bool,
 	if !proceeds(b.Deletion) {
 		return true, nil
 	}
-	r, err := sh.removalOf(b.Deletion)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(sh.ctx, cancel)()
+	r, err := sh.matchAhead(ctx, b.Deletion)
 	if !proceeds(&asSent) {
 		return true, nil
 	}
 	if err != nil || len(r.Keys) == 0 {
 		return sh.Deleting(), err // a deletion that has not committed can be undone
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(sh.ctx, cancel)()
 	sh.compacting.Lock()
 	defer sh.compacting.Unlock()
 	if _, err = sh.Checkpoint(); err == nil {
-		r, err = sh.removalOf(b.Deletion) // with the series that were born meanwhile
+		r, err = sh.matchAhead(ctx, b.Deletion) // with the series that were born meanwhile
 	}
 	if err == nil {
 		err = sh.rewriteFiles(ctx, *b.Deletion, r)
@@ -96,12 +97,16 @@ func asDiskError(err error) error {
 }
 
 func (sh *Shard) removalOf(d *batch.Deletion) (*segment.Removal, error) {
+	return sh.removalBy(sh.store.findings.begin(context.Background()), d) // An entry cannot be given up.
+}
+
+func (sh *Shard) removalBy(t *trial, d *batch.Deletion) (*segment.Removal, error) {
 	r := &segment.Removal{Range: segment.Range{MinT: d.MinT, MaxT: d.MaxT}}
 	isKept := sh.keptForOthers(sh.Moves())
 	found, paired := map[segment.Key]bool{}, map[segment.Key]bool{} // Hundreds of selectors may overlap.
 	picks := func(s *Series) bool { return !found[s.key] && (!d.OnlyKept || isKept(s.Labels())) }
 	for _, ms := range d.Selectors {
-		stored, err := keysWhere(sh.Selection(ms, d.MinT, d.MaxT), picks)
+		stored, err := keysWhere(sh.Selection(ms, d.MinT, d.MaxT).in(t), picks)
 		if err != nil {
 			return nil, err
 		}
@@ -111,7 +116,7 @@ func (sh *Shard) removalOf(d *batch.Deletion) (*segment.Removal, error) {
 		if d.OnlyKept { // No such series is live.
 			continue
 		}
-		held, err := sh.keysPaired(ms, d)
+		held, err := sh.keysPaired(t, ms, d)
 		if err != nil {
 			return nil, err
 		}
@@ -147,7 +152,8 @@ func keysOf(sel *Selection) ([]segment.Key, error) {
 func keysWhere(sel *Selection, picks func(*Series) bool) (keys []segment.Key, err error) {
 	var some []Series
 	for more := true; more && err == nil; more = len(some) > 0 {
-		some, err = sel.Next(some[:0], 1024)
+		some, err = sel.NextWith(some[:0], 1024, sel.trial.err)
+		err = cmp.Or(err, sel.trial.err())
 		for i := range some {
 			if picks(&some[i]) {
 				keys = append(keys, some[i].key)
@@ -325,12 +331,7 @@ func (sh *Shard) applyDeletion(pos cluster.Position, b *batch.Batch, res *batch.
 
 // deleteBesideSamples applies a deletion to exemplars and to the copies of moves. The caller holds mu.
 func (sh *Shard) deleteBesideSamples(d *batch.Deletion) {
-	if d.OnlyKept {
-		sh.exemplars.DeleteSeries(d.Selectors, d.MinT, d.MaxT, sh.keptForOthers(sh.moves.State))
-		sh.weighExemplars()
-	} else {
-		sh.deleteExemplars(d)
-	}
+	sh.deleteExemplars(d)
 	sh.tapDeletion(d)
 }
 

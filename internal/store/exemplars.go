@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"iter"
 	"sync"
 	"sync/atomic"
@@ -82,7 +83,10 @@ func (sh *Shard) expireExemplars() {
 }
 
 func (sh *Shard) deleteExemplars(d *batch.Deletion) {
-	sh.exemplars.Delete(d.Selectors, d.MinT, d.MaxT)
+	t, isKept := sh.store.findings.begin(context.Background()), sh.keptForOthers(sh.moves.State)
+	sh.exemplars.Delete(d.Selectors, d.MinT, d.MaxT, func(lset labels.Labels) bool {
+		return t.selects(d.Selectors, lset) && (!d.OnlyKept || isKept(lset))
+	})
 	sh.weighExemplars()
 }
 

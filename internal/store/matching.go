@@ -95,6 +95,7 @@ func (sh *Shard) valuesOf(label string, ms []*labels.Matcher) (values, bytes int
 // A sieve tries the matchers that do not run under the lock.
 type sieve struct {
 	ms       []*labels.Matcher
+	matches  func(*labels.Matcher, string) bool
 	verdicts map[verdict]bool
 	waiting  []Series // that have yet to be tried
 	buffer   []Series
@@ -110,7 +111,7 @@ func (s *sieve) passes(lset labels.Labels) bool {
 		key := verdict{i, lset.Get(m.Name)}
 		ok, known := s.verdicts[key]
 		if !known {
-			ok = m.Matches(key.value)
+			ok = s.matches(m, key.value)
 			if len(s.verdicts) < maxVerdicts {
 				s.verdicts[key] = ok
 			}
@@ -134,10 +135,15 @@ func (sel *Selection) prepare() {
 		return
 	}
 	sel.prepared = true
-	var rest []*labels.Matcher
+	var rest, intricate []*labels.Matcher
+	matches := (*labels.Matcher).Matches
+	if sel.trial != nil {
+		sel.ms, intricate = sel.trial.divide(sel.ms)
+		matches = sel.trial.matches
+	}
 	sel.ms, rest = sel.sh.divide(sel.ms)
-	if len(rest) > 0 { // They need all the labels.
-		sel.sieve = &sieve{ms: rest, verdicts: map[verdict]bool{}}
+	if rest = slices.Concat(rest, intricate); len(rest) > 0 { // They need all the labels.
+		sel.sieve = &sieve{ms: rest, matches: matches, verdicts: map[verdict]bool{}}
 		sel.names = nil
 	}
 }

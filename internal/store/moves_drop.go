@@ -352,7 +352,7 @@ func (sh *Shard) prune(pos cluster.Position, step *widen.Entry, res *batch.Resul
 		sh.moves.State, res.Step, _ = sh.moves.Apply(pos, *step)
 		sh.deletions = sh.deletions.with(deletion{index: pos.Index, Range: allTimes()}, sh.floor)
 		sh.remains.noteRemoval(step.Metric)
-		sh.exemplars.DeleteSeries(d.Selectors, d.MinT, d.MaxT, isKept)
+		sh.exemplars.Delete(d.Selectors, d.MinT, d.MaxT, isKept)
 		sh.weighExemplars()
 	})
 }

@@ -30,6 +30,7 @@ type Selection struct {
 	classes                       classes
 
 	sieve      *sieve // nil if all the matchers are quick
+	trial      *trial // nil unless it is for a deletion
 	inSlices   bool
 	sliceBegan time.Time
 

@@ -78,6 +78,7 @@ type Store struct {
 	maxMetadata, maxMappings int64
 	shards                   atomic.Int64 // len(open)
 	exemplarShare            exemplarShare
+	findings                 findings
 
 	bucket      atomic.Pointer[bucket] // or nil
 	fetcher     *fetcher
