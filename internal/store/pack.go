@@ -14,6 +14,9 @@ import (
 	"harborline.example/tidemark/internal/yield"
 )
 
+// mostRowsAtOnce of a table are unpacked together, which takes 4 MiB. The series of a longer one are written alone, in slices.
+const mostRowsAtOnce = 1 << 15
+
 // packer writes the samples of a capture.
 type packer struct {
 	*capture
@@ -109,7 +112,7 @@ func (c *capture) catalog() (retired []segment.Entry) {
 func (p *packer) addSiblings(siblings []written) error {
 	var plain lane.Mask
 	for _, s := range siblings {
-		if len(siblings) > 1 && s.place.Strip != 0 && p.extras[s.key] == nil {
+		if len(siblings) > 1 && s.place.Strip != 0 && p.isPlain(s) {
 			plain |= lane.Only(int(s.place.Lane))
 			p.rows.Keys[s.place.Lane] = s.key
 		} else if err := p.addAlone(s); err != nil {
@@ -129,17 +132,24 @@ func (p *packer) addSiblings(siblings []written) error {
 	return nil
 }
 
+// isPlain reports whether all of a series' samples are in a table that can be unpacked at once.
+func (p *packer) isPlain(s written) bool {
+	return p.extras[s.key] == nil && p.frozen.Rows(s.place) <= mostRowsAtOnce
+}
+
 // addAlone writes a series as a record, with any late samples and native histograms.
 func (p *packer) addAlone(s written) error {
-	p.samples.Reset()
-	p.frozen.Load(s.place, &p.samples)
-	extra := p.extras[s.key]
-	if extra == nil {
+	if p.isPlain(s) {
+		p.samples.Reset()
+		p.frozen.Load(s.place, math.MinInt64, math.MaxInt64, &p.samples)
 		p.w.Add(s.key, &p.samples)
 		return nil
 	}
 	return p.w.AddFrom(s.key, math.MinInt64, math.MaxInt64, func(mint, maxt int64, dst *Samples) error {
-		dst.Merge(&p.samples, mint, maxt)
-		return extra.Load(mint, maxt, dst)
+		p.frozen.Load(s.place, mint, maxt, dst)
+		if extra := p.extras[s.key]; extra != nil {
+			return extra.Load(mint, maxt, dst)
+		}
+		return nil
 	})
 }

@@ -120,10 +120,11 @@ func (w *Writer) share(timeline []byte, at int64) {
 
 // packTimes returns the column of the next block's times. It packs them only if the series before had others there.
 func (w *Writer) packTimes(ts []int64) *packedTimes {
-	if w.blockCount >= len(w.packed) {
-		w.packed = append(w.packed, make([]packedTimes, w.blockCount+1-len(w.packed))...)
+	i := min(w.blockCount, SliceLen/MaxSamples) // Later blocks share a place, or all of a long series' times would be kept.
+	if i >= len(w.packed) {
+		w.packed = append(w.packed, make([]packedTimes, i+1-len(w.packed))...)
 	}
-	last := &w.packed[w.blockCount]
+	last := &w.packed[i]
 	if !slices.Equal(last.times, ts) {
 		last.times, last.column = append(last.times[:0], ts...), w.values.appendTimes(last.column[:0], ts)
 		last.checksum = wire.Checksum(last.column)

@@ -22,10 +22,16 @@ func (a *Arena) Load(b *Buffer, mint, maxt int64, dst *block.Samples) (covered b
 	return covered
 }
 
-// Load appends the samples that a place has in f.
-func (f *Frozen) Load(p Place, dst *block.Samples) {
+// Load appends the samples that a place has in f within [mint, maxt].
+func (f *Frozen) Load(p Place, mint, maxt int64, dst *block.Samples) {
 	t, _ := f.Table(p.Strip, p.mask())
-	t.appendAll(dst, int(p.Lane))
+	t.appendLane(dst, int(p.Lane), mint, maxt)
+}
+
+// Rows returns the length of the table that a place has in f.
+func (f *Frozen) Rows(p Place) int {
+	t, _ := f.Table(p.Strip, p.mask())
+	return t.Len()
 }
 
 // reachesBackTo reports whether a lane has a sample at a time or before it.

@@ -34,6 +34,9 @@ var sparePieces [bits.UintSize * classesPerDoubling]sync.Pool
 
 const classesPerDoubling = 16
 
+// largestSpare keeps a table that grows alone from leaving a piece of every size behind.
+const largestSpare = 16 * usualPiece
+
 // slabClass rounds a size up by less than a sixteenth, and numbers the result.
 func slabClass(size int) (class, rounded int) {
 	shift := max(bits.Len(uint(size))-bits.Len(classesPerDoubling), 0)
@@ -56,8 +59,9 @@ func (s *slab) addPiece(size int) []byte {
 
 func (s *slab) release() {
 	for _, piece := range s.pieces {
-		class, _ := slabClass(len(*piece))
-		sparePieces[class].Put(piece)
+		if class, size := slabClass(len(*piece)); size <= largestSpare {
+			sparePieces[class].Put(piece)
+		}
 	}
 }
 

@@ -82,11 +82,13 @@ func (s *Segment) SpanWithout(k Key, r *Removal, within Range, span *Range, scra
 		return nil
 	}
 	scratch.Reduce = block.Ignore
-	err := s.loadWithout(k, r, within.MinT, within.MaxT, scratch)
-	if n := len(scratch.T); n > 0 {
-		span.widen(scratch.T[0], scratch.T[n-1])
-	}
-	return err
+	load := block.Loader(func(mint, maxt int64, dst *block.Samples) error { return s.loadWithout(k, r, mint, maxt, dst) })
+	return load.InSlices(max(within.MinT, all.MinT), min(within.MaxT, all.MaxT), scratch, func(some *block.Samples) error {
+		if n := len(some.T); n > 0 {
+			span.widen(some.T[0], some.T[n-1])
+		}
+		return nil
+	})
 }
 
 func (s *Segment) loadWithout(k Key, r *Removal, mint, maxt int64, dst *block.Samples) (err error) {
