@@ -23,6 +23,8 @@ type family struct {
 	locked  bool // the caller holds the shard's mu
 	members []member
 	work    int // of loading, as postpone.go counts it
+	// A load that is budgeted gives up on histograms that are tooWide.
+	budgeted, tooWide bool
 	// kinLabels is those of any member. A caller that does not hold mu sets it for choose.
 	kinLabels labels.Labels
 
@@ -265,6 +267,16 @@ func (f *family) findReplicas(in segment.Range) (err error) {
 
 func histogramCount(h *histogram.FloatHistogram) float64 { return h.Count }
 
+// reduce is histogramCount. In a budgeted load, decoding an unusually wide histogram comes out of extraWorkPerEntry.
+func (f *family) reduce(h *histogram.FloatHistogram) float64 {
+	const freeBuckets, bucketsPerWork = 1024, 4
+	if excess := len(h.PositiveBuckets) + len(h.NegativeBuckets) - freeBuckets; f.budgeted && excess > 0 {
+		f.sh.kinWork += excess / bucketsPerWork
+		f.tooWide = f.sh.kinWork > extraWorkPerEntry
+	}
+	return histogramCount(h)
+}
+
 // load reads every stream's samples in a range. If the family is too large, it keeps only one member.
 func (f *family) load(wanted member, in segment.Range) error {
 	f.replicas = f.replicas[:0]
@@ -280,14 +292,21 @@ func (f *family) load(wanted member, in segment.Range) error {
 	if err != nil {
 		return err
 	}
-	return f.loadFrom(in.MinT, in)
+	return f.loadStreams(in.MinT, in, false)
 }
 
 // loadFrom reads the samples in a range from a time on. Of a stream that has none of those, it reads the whole range.
+// Under the shard's lock it may fail with errTooMuchWork, which load never does.
 func (f *family) loadFrom(from int64, in segment.Range) error {
+	return f.loadStreams(from, in, f.locked)
+}
+
+func (f *family) loadStreams(from int64, in segment.Range, budgeted bool) error {
 	for len(f.buffers) < len(f.members)*len(f.replicas) {
-		f.buffers = append(f.buffers, Samples{Reduce: histogramCount})
+		f.buffers = append(f.buffers, Samples{Reduce: f.reduce, Admit: func(int) bool { return !f.tooWide }})
 	}
+	f.budgeted = budgeted
+	f.tooWide = false
 	f.streams = slices.Grow(f.streams[:0], len(f.members))[:len(f.members)]
 	for i := range f.members {
 		f.streams[i] = f.streams[i][:0]
@@ -300,6 +319,9 @@ func (f *family) loadFrom(from int64, in segment.Range) error {
 			}
 			if err != nil {
 				return err
+			}
+			if f.tooWide {
+				return errTooMuchWork
 			}
 			f.work += streamWork + len(dst.T)
 			f.streams[i] = append(f.streams[i], dedup.Stream{T: dst.T, V: dst.V, Role: f.roles[rank], Replica: uint32(replica)})
