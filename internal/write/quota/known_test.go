@@ -2,7 +2,9 @@ package quota
 
 import (
 	"fmt"
+	"maps"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -43,4 +45,31 @@ func TestKnownJobsThatSeveralPrimariesAdmitPassTheReserve(t *testing.T) {
 		broken = fmt.Errorf("%d new series get in beside %d, with a limit of %d", admitted, counted, limit)
 	}
 	knownbug.Open(t, "quota-lets-jobs-past-a-quarter", broken)
+}
+
+func TestKnownANodeThatGetsFullShardsLetsNoLargeMetricDouble(t *testing.T) {
+	n, web := newNode(), of("web", "x")
+	const size = limit * 6 / 10
+	for range 3 {
+		n.scrape(web, 0, size)
+	}
+	for range 3 {
+		n.now = n.now.Add(time.Minute)
+		n.scrape(web, 0, size)
+		n.scrape(of("rest", "y"), 0, limit-size)
+	}
+	heir := &node{New(limit), n.now, maps.Clone(n.live)}
+	require.Zero(t, n.scrape(web, 0, 2*size), "the node that saw it hold steady")
+
+	c := NewCensus(heir.now)
+	c.shards = 1
+	for _, v := range heir.live {
+		c.Add(v)
+	}
+	heir.ledger.Update(c)
+	var broken error
+	if refused := heir.scrape(web, 0, 2*size); refused > 0 {
+		broken = fmt.Errorf("%d of a rollout's %d series are refused", refused, size)
+	}
+	knownbug.Open(t, "full-shards-stop-a-large-rollout", broken)
 }
