@@ -17,7 +17,7 @@ kept up to date. [docs/](../docs/architecture.md) describes the product as it is
 | speed | [the figures of 0.1.0](figures-0.1.0.md), [the workload](workload.md), [the baseline](baseline.md), [comparing with peers](peers.md), [what each layer earns](layers.md), [going wide](survey.md), [refreshes](refresh.md), [wide panels](wide-panels.md), [giant panels](giant-panels.md), [gzip](gzip.md), [the highest query rate](query-rate.md), [memory](memory.md), [a node's footprint](footprint.md) | [the roofline of a query](roofline.md), [every run on separate machines](roofline-runs.md), [one machine](one-machine.md), [the collector and the compiler's profile](collector.md), [what the fixes cost](cost-of-the-fixes.md), [what streams and tags cost](cost-of-streams-and-tags.md), [what a gateway costs](gateway-cost.md), [full load on tiles](full-load-on-tiles.md), [headroom on separate machines](headroom-runs.md), [what the fixes after 0.4.0 cost](cost-of-fixes.md) |
 | the code | [a review of the design](design-review.md) | [one step a line](style-pass.md) |
 
-[bugs/](bugs) has one entry for each bug that testers found in 0.2.0 or later. [Outcomes](outcomes.md) says what became of each suspicion about 0.4.0.
+[bugs/](bugs) has one entry for each bug that testers found in 0.2.0 or later. [Outcomes](outcomes.md) says what became of each suspicion about 0.4.0, and [Caveats](caveats-since-0.2.md) of seven that the manual has gained.
 
 Older entries use names that the code has dropped. An *outlook* was the part of a series' window that was kept ready for instant queries. A *convoy* was a group of summaries
 that backfilled together, and a *wager* what a split assumes of the data. A *past* was the start of a window, read ahead from the files. The *brake* and the *gates* came before the scheduler.

@@ -8,7 +8,7 @@
 And a table that grew alone left a piece of each size in the pools (1.3 GB). Compaction was a wrong guess: it merges block by block.
 
 **Fix.** A slice has at most about 262,144 samples, wherever a series is rewritten, copied or counted. A checkpoint writes the series of a table with over 32,768 rows alone, in slices. The writer keeps one slice's times, and no piece over 1 MiB is pooled.
-The nodes then peaked at 212 and 220 MiB, in one run each. The parts were not measured apart.
+In one run each, the nodes then peaked at 212 MiB in the deletion, 214 in a widening and 260 in the writes. The parts were not measured apart.
 
 **Cost.** Siblings with over 32,768 samples between two checkpoints are records, and no strip, in that file. A long series' first slice is decoded in vain. Not timed.
 
