@@ -11,7 +11,7 @@ import (
 )
 
 // The node takes the missing controller for a stop of the whole cluster.
-func TestKnownAStopIsNotHeldBackWithNoController(t *testing.T) {
+func TestAStopIsNotHeldBackWithNoController(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Start(t, rig.Options{})
 	c.Controllers[0].Kill()
@@ -25,5 +25,5 @@ func TestKnownAStopIsNotHeldBackWithNoController(t *testing.T) {
 	if stopping.Exited() {
 		broken = errors.New("it has left its shards with one copy")
 	}
-	knownbug.Open(t, "stop-with-no-controller", broken)
+	knownbug.Limit(t, "stop-with-no-controller", broken)
 }

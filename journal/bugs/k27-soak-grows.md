@@ -68,4 +68,6 @@ So I see no leak over this span. The pacer was left alone, since a fixed room wo
 The last three periods are not steady. In the sixth, another program filled the machine's disk, the harness stopped reading the logs, and five nodes died of SIGPIPE at their next line.
 Members now ignore that signal (`TestAMemberOutlivesTheReaderOfItsLog`). The soak failed on those deaths and the refusals that followed, with no sample lost and no wrong answer. It was not repeated.
 
-**Tests.** `TestAShortRetentionKeepsLittleExpiredData` for the disk. `TestKnownResidentMemoryRisesWithoutTheLiveHeap` shows the pacer's part, with costs that I chose.
+**Tests.** `TestAShortRetentionKeepsLittleExpiredData` for the disk. `TestResidentMemoryRisesWithoutTheLiveHeap` shows the pacer's part, with costs that I chose.
+
+The rise in memory is now stated as [a limit](../failure-limits.md).

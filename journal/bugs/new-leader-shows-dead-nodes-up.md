@@ -6,5 +6,5 @@
 
 **Fix.** Until then `status` goes by each member's silence, as it already did while the leader could not commit. `TestANewLeaderNamesDeadNodesWhileItWaitsForThem`.
 
-**Open.** Commands still get 503 in those 30 s (`TestKnownANewLeaderThatMissesMostNodesTakesNoCommand`). The leader's log may be an old one. A map that it writes gets a later ballot, and
+**A [limit](../failure-limits.md).** Commands still get 503 in those 30 s (`TestANewLeaderThatMissesMostNodesTakesNoCommand`). The leader's log may be an old one. A map that it writes gets a later ballot, and
 its members then win in `Merge` over those of a newer map that a slow node brings. The wait makes that rare, so I left it.

@@ -14,7 +14,10 @@ A leader that has stepped aside now stays so until its write ends.
 
 **Cost.** If one controller's disk stalls, and the leader's hangs within minutes, the leader stays for up to 20 s.
 
-**Open.** The very first stall still costs an election, which took 20 to 24 s on those disks. There was no further one in four runs. A kill during that election stopped writes for 17 to 30 s, and three later kills for 11 to 15 s.
-At 2 s that stall cannot be told from a hang, and a longer wait would take a hung disk's 4.3 s past the target of 5. `TestKnownTheFirstStallOfASharedDiskCostsAnElection`.
+**A second fix,** for storage that all share. A follower writes only what the leader has written, so none could tell of the first stall. From level 2, a leader whose write is half a second old has the others make one too.
+It stays until enough of them to hold an election have done so, for up to 20 s. `TestALeaderStaysThroughTheFirstStallOfASharedDisk`. It was not tried on real disks.
+
+**Open,** for disks that stall one at a time. The very first stall still costs an election, which took 20 to 24 s on those disks. There was no further one in four runs. A kill during that election stopped writes for 17 to 30 s, and three later kills for 11 to 15 s.
+In one history the write ends after 3 s, and in the other never. At 2 s every member has seen the same in both, and a longer wait would take a hung disk's 4.3 s past the target of 5. `TestKnownALeadersLoneStallCostsAnElection`.
 
 **Tests.** `TestALeaderStaysThroughAStallIfAFollowerHasThemToo`, `TestAFollowersStallCountsForMinutesAmongPromptWrites` and `TestALeaderThatHasSteppedAsideStaysSoUntilItsWriteEnds`.

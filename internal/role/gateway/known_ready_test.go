@@ -10,12 +10,12 @@ import (
 	"harborline.example/tidemark/internal/knownbug"
 )
 
-func TestKnownNoRestartedGatewayIsReadyWhileAShardIsDown(t *testing.T) {
+func TestNoRestartedGatewayIsReadyWhileAShardIsDown(t *testing.T) {
 	s := surroundings{unreadable: 1, others: []controlapi.Reach{{Unreadable: 1}}}
-	knownbug.Open(t, "restarted-gateways-stay-unready", s.readiness().ready(t.Context()))
+	knownbug.Limit(t, "restarted-gateways-stay-unready", s.readiness().ready(t.Context()))
 }
 
-func TestKnownAGatewayStaysReadyWhileItsWritesFail(t *testing.T) {
+func TestAGatewayStaysReadyWhileItsWritesFail(t *testing.T) {
 	var s surroundings
 	r := s.readiness()
 	require.NoError(t, r.ready(t.Context()))
@@ -24,5 +24,5 @@ func TestKnownAGatewayStaysReadyWhileItsWritesFail(t *testing.T) {
 	if r.ready(t.Context()) == nil {
 		broken = errors.New("it is still ready")
 	}
-	knownbug.Open(t, "ready-while-writes-fail", broken)
+	knownbug.Limit(t, "ready-while-writes-fail", broken)
 }

@@ -73,7 +73,7 @@ func TestOneBurstWinsLittleRoom(t *testing.T) {
 }
 
 // A collection's cost is measured by the clock, so it rises when others take the cores.
-func TestKnownResidentMemoryRisesWithoutTheLiveHeap(t *testing.T) {
+func TestResidentMemoryRisesWithoutTheLiveHeap(t *testing.T) {
 	h := heap{now: reading{at: time.Now()}}
 	before, _ := h.run(10*riseSpan, 75*mib, 9*mib, 25*time.Millisecond)
 	after, _ := h.run(10*riseSpan, 75*mib, 9*mib, 50*time.Millisecond)
@@ -81,5 +81,5 @@ func TestKnownResidentMemoryRisesWithoutTheLiveHeap(t *testing.T) {
 	if after > before*1.1 {
 		broken = fmt.Errorf("under the same load, the room between collections goes from %.0f to %.0f MiB", before/mib, after/mib)
 	}
-	knownbug.Open(t, "k27-soak-grows", broken)
+	knownbug.Limit(t, "k27-soak-grows", broken)
 }

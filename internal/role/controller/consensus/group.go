@@ -82,6 +82,7 @@ type Group struct {
 	running   sync.WaitGroup
 
 	resignedAt atomic.Pointer[time.Time] // see keepProving
+	comparing  atomic.Pointer[time.Time] // the guard.writing during which the others are trying their disks
 
 	retiming, moving sync.Mutex
 }
@@ -126,10 +127,12 @@ func start(cfg Config, wrap func(disk) disk) (*Group, error) {
 	g.net.serve(cfg.Server)
 	g.serveHello()
 	g.serveLinks()
+	g.serveDiskTrial()
 	g.running.Go(func() { g.run(ctx) })
 	g.running.Go(func() { g.followDisk(ctx) })
 	g.running.Go(g.guard.retest)
 	g.running.Go(g.probeDisk)
+	g.running.Go(g.compareDisks)
 	g.running.Go(func() { g.keepProving("a large message", g.awaitEcho, echoLateAfter) })
 	commits := &commitWatch{group: g}
 	g.running.Go(func() { g.keepProving("a commit", commits.await, commitLateAfter) })

@@ -77,11 +77,15 @@ func (g *Group) probeDisk() {
 		if g.State() != raft.Leader || !g.othersAreMajority() || g.patience() > stalledAfter {
 			continue
 		}
-		_ = g.guard.try(0, func() error {
-			_ = g.disk.SetUint64([]byte(probeKey), 0) // Only the time counts. The next entry finds a disk that is full.
-			return nil
-		})
+		g.writeProbe()
 	}
+}
+
+func (g *Group) writeProbe() {
+	_ = g.guard.try(0, func() error {
+		_ = g.disk.SetUint64([]byte(probeKey), 0) // Only the time counts. The next entry finds a disk that is full.
+		return nil
+	})
 }
 
 func (g *Group) othersAreMajority() bool { return len(g.voters()) >= 3 }

@@ -38,12 +38,12 @@ var (
 	trialMethod = rpc.Method{Name: "raft.trial", Lane: rpc.Control} // on that of the heartbeats, which works or the term would end
 )
 
-// linkRequest is the request of both methods.
+// linkRequest asks for an echo or a trial.
 type linkRequest struct {
 	From raft.ServerID `json:"from"`
 }
 
-// trialReply says how long a member took to exchange an echo with a majority that lacks the caller.
+// trialReply says how long a member took to exchange an echo with a majority that lacks the caller, or to make a write.
 type trialReply struct {
 	Took time.Duration `json:"took"`
 }

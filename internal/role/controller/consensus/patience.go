@@ -1,15 +1,29 @@
 package consensus
 
 import (
+	"context"
 	"sync"
 	"time"
+
+	"github.com/hashicorp/raft"
+
+	"harborline.example/tidemark/internal/cluster/controlapi"
+	"harborline.example/tidemark/internal/level"
+	"harborline.example/tidemark/internal/pulse"
+	"harborline.example/tidemark/internal/rpc"
 )
 
 // A leader that waits for its disk should make way only for a better one. So each follower says in its hello how long its writes
 // have lately taken, and the leader's patience follows from that. Its own earlier writes do not count.
 
-// stallMemory is the least time for which a slow write is remembered.
-const stallMemory = 2 * time.Minute
+const (
+	// stallMemory is the least time for which a slow write is remembered.
+	stallMemory = 2 * time.Minute
+	// compareAfter is the age of a leader's write at which it has the others try their disks, and how often it looks.
+	compareAfter = stalledAfter / 4
+)
+
+var diskTrialMethod = rpc.Method{Name: "raft.disk", Lane: rpc.Control}
 
 // longest is the greatest of some recent durations. The zero value has seen none.
 type longest struct {
@@ -47,7 +61,55 @@ func (g *Group) othersLongestWrite(reported time.Duration) time.Duration {
 
 // patience is how long a leader's write may take before another member should lead.
 func (g *Group) patience() time.Duration {
+	if write := g.comparing.Load(); write != nil && g.guard.writing.Load() == write {
+		return hungAfter
+	}
 	return min(max(stalledAfter, 3*g.othersLongestWrite(0)), hungAfter)
+}
+
+// compareDisks keeps a leader through a stall of storage that all members share. A follower writes only what the leader has
+// written, so its hello would not tell of the first such stall.
+func (g *Group) compareDisks() {
+	var compared *time.Time
+	for pulse.Sleep(g.ctx, pulse.Until(compareAfter)) {
+		write := g.guard.writing.Load()
+		if write == nil || write == compared || time.Since(*write) < compareAfter {
+			continue
+		}
+		if g.State() == raft.Leader && g.othersAreMajority() && g.cfg.Level.Cluster() >= level.Mended {
+			compared = write
+			g.awaitOthersDisks(write)
+		}
+	}
+}
+
+// awaitOthersDisks returns once enough of the others to hold an election have made a write, or the leader's has ended.
+func (g *Group) awaitOthersDisks(write *time.Time) {
+	g.comparing.Store(write)
+	defer g.comparing.Store(nil)
+	ctx, cancel := context.WithCancel(g.ctx)
+	defer cancel()
+	g.running.Go(func() {
+		for pulse.Sleep(ctx, pollEvery) {
+			if g.guard.writing.Load() != write {
+				cancel()
+			}
+		}
+	})
+	for _, reply := range callVoters[trialReply](ctx, g, diskTrialMethod, nil, "", len(g.voters())/2+1) {
+		g.othersLongestWrite(reply.Took)
+	}
+}
+
+func (g *Group) serveDiskTrial() {
+	controlapi.Handle(g.cfg.Server, diskTrialMethod, func(context.Context, linkRequest, []byte) (trialReply, []byte, error) {
+		if err := g.guard.trouble(); err != nil {
+			return trialReply{}, nil, err
+		}
+		began := time.Now()
+		g.writeProbe()
+		return trialReply{Took: time.Since(began)}, nil, nil
+	})
 }
 
 // Stalled reports whether this member waits for its disk while another could lead. Raft cannot say so, or step down, since

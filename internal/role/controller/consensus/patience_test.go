@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
@@ -72,8 +73,35 @@ func TestALeaderThatHasSteppedAsideStaysSoUntilItsWriteEnds(t *testing.T) {
 	require.False(t, leader.Stalled())
 }
 
+// The test starts the comparison itself, since a crowded machine can cost the leader its term at any moment.
+func TestALeaderStaysThroughTheFirstStallOfASharedDisk(t *testing.T) {
+	t.Parallel()
+	leader, followers := startThree(t)
+	holdDisks(t, leader)
+	var thaws []func()
+	for _, g := range followers {
+		g.guard.turn.Lock() // No write begins, so no hello tells of a stall.
+		thaw := sync.OnceFunc(g.guard.turn.Unlock)
+		t.Cleanup(thaw)
+		thaws = append(thaws, thaw)
+	}
+	write := new(time.Now().Add(-stalledAfter))
+	leader.guard.writing.Store(write)
+	compared := make(chan struct{})
+	go func() {
+		leader.awaitOthersDisks(write)
+		close(compared)
+	}()
+	require.Eventually(t, func() bool { return leader.patience() == hungAfter }, time.Minute, 10*time.Millisecond)
+	thaws[0]()
+	require.Never(t, func() bool { return leader.patience() < hungAfter }, time.Second, 10*time.Millisecond, "one follower can elect nobody")
+	thaws[1]()
+	<-compared
+	require.Eventually(t, func() bool { return leader.patience() == stalledAfter }, time.Minute, 10*time.Millisecond, "its disk now hangs alone")
+}
+
 // No follower has stalled yet, so the leader's stall looks like the beginning of a hang.
-func TestKnownTheFirstStallOfASharedDiskCostsAnElection(t *testing.T) {
+func TestKnownALeadersLoneStallCostsAnElection(t *testing.T) {
 	const stall = 3 * time.Second
 	leader := new(Group)
 	leader.othersLongestWrite(time.Millisecond)

@@ -21,7 +21,7 @@ func TestANewLeaderNamesDeadNodesWhileItWaitsForThem(t *testing.T) {
 	}
 }
 
-func TestKnownANewLeaderThatMissesMostNodesTakesNoCommand(t *testing.T) {
+func TestANewLeaderThatMissesMostNodesTakesNoCommand(t *testing.T) {
 	w := newWorld(t, 3)
 	w.down = map[cluster.ID]bool{"n0001": true, "n0002": true}
 	command := func() error { return w.round(func(*leader.Leader, *cluster.Map) error { return nil })[0] }
@@ -31,5 +31,5 @@ func TestKnownANewLeaderThatMissesMostNodesTakesNoCommand(t *testing.T) {
 	broken := command()
 	w.pass(15 * time.Second)
 	require.NoError(t, command())
-	knownbug.Open(t, "new-leader-shows-dead-nodes-up", broken)
+	knownbug.Limit(t, "new-leader-shows-dead-nodes-up", broken)
 }
