@@ -6,5 +6,4 @@ Models that tested the fixes left these. None has a test yet.
 |---|---|
 | At feature level 1, a pair's answers depend on which release's node serves them. | Up to 86 points differed. |
 | A run of the tests of internal/read/node/summary failed, and its kept output names no test. | One of five. 36 later runs passed. |
-| `plan pin` can refuse a sum whose huge values cancel. | Seen on two new clusters, and not on eight upgraded ones. |
 | The store and the function can choose differently for a histogram that a replica shares with a sender that has no name, if its buckets come and go. | One of 20 seeds of the store's model with such buckets added, also with no handovers and no following of `+Inf`. |

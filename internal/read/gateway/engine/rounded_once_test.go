@@ -131,3 +131,25 @@ func TestHugeSamplesThatCancelAreAddedInOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestASumWhoseHugeValuesCancelCanBePinned(t *testing.T) {
+	w := newWorld(t, small)
+	w.finalize()
+	w.now.Store(noon)
+	terms := []float64{0x1p127, 0x1p64, 5, 7, -0x1p64, -0x1p127}
+	for i := range terms {
+		for order := range terms {
+			series := labels.FromStrings("__name__", "m", "instance", fmt.Sprint(i), "order", fmt.Sprint(order))
+			w.write(series, promql.FPoint{T: noon - 4*minute, F: terms[(i+order)%len(terms)]})
+		}
+	}
+	req := engine.Request{Query: `sum by (order) (m)`, Start: noon - 3*minute, End: noon, Step: 15 * second}
+	g := w.gateway(engine.Config{})
+	f, err := g.Footprint(t.Context(), req)
+	require.NoError(t, err)
+	res, err := g.Query(t.Context(), req)
+	require.NoError(t, err)
+	require.Equal(t, "m", res.Trace.Leaves[0].Expr, "it reads the terms")
+	require.Len(t, f.Shapes, 1)
+	require.Equal(t, "m", f.Shapes[0].Leaf.Expr())
+}

@@ -60,7 +60,7 @@ func (e *Engine) addShapes(look context.Context, f *Footprint, req Request) erro
 			mode = out.q.mode
 		}
 	}
-	for m := split.Bold; m <= split.Unmarked; m++ {
+	for m := split.Bold; m <= max(split.Unmarked, mode); m++ { // Unless it reads a sum's terms, their leaf is that of another query.
 		switch other, err := e.split(req, m); {
 		case m != mode && err != nil:
 		case err != nil:
