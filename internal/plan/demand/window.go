@@ -58,6 +58,18 @@ func followsClock(request leaf.Grid, c leaf.Course, now int64) bool {
 	return !c.Pinned && request.N > 0 && still >= -liveInstant && still <= request.Step+liveInstant
 }
 
+// Habit is the same for the times of requests that repeat each other: verbatim, as instants at now, or sliding by whole seconds.
+func Habit(request leaf.Grid, now int64) leaf.Grid {
+	switch {
+	case !followsClock(request, leaf.Course{}, now):
+	case request.N == 1:
+		request.Start = 0
+	default:
+		request.Start = leaf.Mod(request.Start, second)
+	}
+	return request
+}
+
 func aligned(g leaf.Grid) bool { return g.Step > 0 && leaf.Mod(g.Start, g.Step) == 0 }
 
 // isInstant reports whether a window of instants suits g. A subquery that has one step now may have two next time, and

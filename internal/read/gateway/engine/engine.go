@@ -100,6 +100,7 @@ type Engine struct {
 	rounds         [64]cache.Rounds[Request, *outcome] // by the hash of the text, so that few queries share a lock
 	admission      *sched.Admission
 	sightings      sightings
+	unparsed       *unparsed
 	looks          *rate.Limiter               // of slow queries for their summaries
 	counted        atomic.Pointer[cluster.Map] // the last map whose gateways the caches were told of
 	inUse          atomic.Int64                // bytes charged to running queries
@@ -145,6 +146,7 @@ func New(cfg Config) *Engine {
 		results:        cache.NewResults(cfg.Memory / 4),
 		drift:          cache.NewLRU[driftKey, *drift](cfg.Memory/256, func(k driftKey) tenant.Scope { return k.scope }),
 		owners:         cache.NewLRU[ownerKey, plan.Owner](cfg.Memory/256, func(k ownerKey) tenant.Scope { return k.scope }),
+		unparsed:       newUnparsed(),
 		lateness:       cache.NewLateness(),
 		leastDelegated: leastDelegated,
 		leastPatched:   leastPatched,
@@ -276,6 +278,7 @@ func (e *Engine) countGateways(m *cluster.Map) {
 
 func (e *Engine) recordDemand(q *query, req Request, out *outcome, dashboard string, tooLarge bool) {
 	root := cmp.Or(req.whole, gridOf(req))
+	requests := 1 + e.unparsed.take(req, e.onNodes(e.cfg.Now()))
 	for i, part := range q.Parts {
 		if out == nil && part.Leaf.Slow() { // Its summary would match the same series again and again, while others wait to warm.
 			continue
@@ -298,6 +301,8 @@ func (e *Engine) recordDemand(q *query, req Request, out *outcome, dashboard str
 			o.Groups = s.Groups
 			o.Samples = out.Trace.Leaves[i].Samples
 		}
-		e.record(req, o)
+		for range requests {
+			e.record(req, o)
+		}
 	}
 }

@@ -112,9 +112,13 @@ func (e *Engine) screen(req Request, mode split.Mode, known *record) error {
 		return nil
 	}
 	err := e.admission.Screen(req.scope, req.Query, scoped(req.scope, req.Dashboard))
-	if err != nil {
-		e.shed.WithLabelValues(sched.Fresh.String()).Inc()
+	if err == nil {
+		return nil
 	}
+	if !req.Exact && !e.unparsed.add(req, e.onNodes(e.cfg.Now())) {
+		return nil // Its admission may still refuse it.
+	}
+	e.shed.WithLabelValues(sched.Fresh.String()).Inc()
 	return err
 }
 
