@@ -59,8 +59,8 @@ An outcome is **fixed**, **not reproduced** in a stated attempt, **no fix** by a
 | J45 | No restarted gateway is ready while a shard is down | Open. The contract asks for 200 only once writes and queries work. |
 | J46 | A plan version goes back, or waits for witnesses | [No fix](bugs/k24-older-plan-version.md). |
 | J47 | 250,000 new panels wait over a minute for summaries | [Open](opening.md). |
-| J48 | A flooded gateway's refusals do not count as misses | [Open](bugs/saturated-gateway.md). |
-| J49 | One error from the bucket costs a summary its coverage | [Open](remote-files.md). |
+| J48 | A flooded gateway's refusals do not count as misses | [Fixed](bugs/saturated-gateway.md) on one gateway. Open for refusals that are spread over several. |
+| J49 | One error from the bucket costs a summary its coverage | [Fixed](bugs/bucket-error-costs-coverage.md). |
 | J50 | Upkeep starves on saturated nodes | [Open](bugs/starved-upkeep-misses.md). |
 | J51 | `retention --now` needs the date confirmed after downtime | [No fix](bugs/retention-after-downtime.md). |
 | J52 | The remote write compliance suite does not pass whole | [Fixed](bugs/remote-write-compliance.md) for the headers of a 415. The rest would break what the manual promises. |

@@ -63,6 +63,5 @@ A part holds whole strips, so a panel with sparse windows still fetches all of a
 
 ## Left open
 
-- An error from the bucket costs a long summary its coverage of the shard, and it is computed again in full.
 - Nothing reads remote objects to look for damage. A query or a merge finds it.
 - A metric that moves takes its whole history through its targets' disks.

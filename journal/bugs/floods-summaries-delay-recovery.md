@@ -21,4 +21,4 @@ and stopping nodes for their peers. The panel's own summary also [fell behind](s
 **What failed.** A move that does not wait for summaries which [nobody has read](roll-waits-for-floods-summaries.md). It still had not ended after 120 s, so that was not kept.
 Likely the one summary that is read waits behind the others, or shares their passes. Not tried: warming such summaries only once one of their queries comes again.
 
-**Tests.** None of the whole, since it depends on load. `TestKnownNewSummariesOverdrawANodesCoresUntilTheyAreMeasured` and `TestKnownASummaryInUseMissesWhileItsUpkeepIsStarved` show two of its parts.
+**Tests.** None of the whole, since it depends on load. [the entry on upkeep](upkeep-takes-a-whole-node.md) and `TestKnownASummaryInUseMissesWhileItsUpkeepIsStarved` show two of its parts.

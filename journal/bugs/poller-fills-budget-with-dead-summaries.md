@@ -9,3 +9,4 @@
 **Test.** `TestARangeThatSlidesByMillisecondsEarnsNoSummary` in internal/plan/planner. Without the fix it made 225 summaries in place of one.
 
 **Still open.** Whole-second times with a step such as 1.637 s have a new phase each time too. They no longer waste summaries, but only a grid of 1 ms would serve them: `TestKnownWholeSecondsWithAnOddStepAreNotServed`.
+1,637 and 1,000 have no common factor, so two such requests share no evaluation time unless they are a multiple of 1,637 s apart. The grid would compute 1,000 steps a second, where a ten-minute range that is asked for every 7 s needs 52.

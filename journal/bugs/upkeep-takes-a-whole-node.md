@@ -21,4 +21,26 @@
 
 **Test.** `TestEachNodeHasItsOwnBudgetForUpkeep` and `TestALeafThatWasTooCostlyIsNotTriedOnAFinerGrid` in internal/plan/planner, and `TestUpkeepIsARateOverTheTimeThatItCovers`, `TestTheFirstFiguresOfUpkeepAreRightOnAnyBeat` and `TestAnIdlePartSavesUpFewSteps` in internal/read/node/summary.
 
-**Still open.** New summaries can overdraw a node until they have been measured and evicted, which takes minutes on a saturated node: `TestKnownNewSummariesOverdrawANodesCoresUntilTheyAreMeasured`. Next, have the node itself bound its upkeep. A new leader does not know what evicted shapes cost, and tries them once more.
+## The node keeps to its share
+
+New summaries still overdrew a node until they had been measured and evicted, which took minutes.
+
+**Fix.** A node always tends the summaries whose figures fit its quarter, pinned and then older ones first. The others get only the time that is left. With none left, a new summary gets a trial of 5 ms on each shard, from which its first figure is extrapolated.
+One that is held back stops covering the present after 45 s, keeps its figure, and starts again after ten minutes.
+
+These are the busiest node's shares in each of the script's four minutes. Each row is one run, on four cores that other clusters shared, so times in the scheduler's turns were inflated, and not equally.
+
+| | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| before | 15% | 81% | 63% | 37% |
+| the share, with a minute's worth saved up | 13% | 65% | 27% | 26% |
+| only 15 s saved up, and a held part's backlog takes only spare time | 5% | 46% | 38% | 14% |
+| **and the first period begins with the first series**, not while the start is queued | 15% | 36% | 21% | 11% |
+
+**Put aside, unbuilt.** To drop summaries, as for memory: turns are timed by the clock, so one pause of the process could drop them all. To predict upkeep from warm-up: its first run ends later than the first upkeep.
+
+**Tests.** share_test.go in internal/read/node/summary. `TestANewSummaryBeyondTheNodesShareIsMeasuredAndThenHeldBack` and `TestSummariesThatFitAreTendedWhileANewerOneIsHeldBack` fail without the share.
+
+**Cost.** Two looks at the clock for each part's upkeep, and a pass over the summaries at each tick. Pinned summaries, and those of a frozen plan, now take the exact path as far as they pass the share.
+
+**Still open.** A summary whose figure is too low is tended in full until the next: `TestKnownASummaryWithTooLowAFigureIsTendedBeyondTheShare`. Warm-up is outside the share. A new leader does not know what evicted shapes cost, and tries them once more.

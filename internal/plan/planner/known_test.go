@@ -61,23 +61,6 @@ func TestKnownWholeSecondsWithAnOddStepAreNotServed(t *testing.T) {
 	})
 }
 
-// The estimate of upkeep knows only series and steps, and a function over a long window can cost a hundred times as much.
-func TestKnownNewSummariesOverdrawANodesCoresUntilTheyAreMeasured(t *testing.T) {
-	run(t, 1, func(w *world) {
-		w.upkeep = time.Hour / 10
-		most := 0
-		w.pass(time.Minute, func(int) {
-			w.askAll("m", 20)
-			most = max(most, len(w.plan.All()))
-		})
-		var broken error
-		if most > 10 {
-			broken = errors.New("the node was given more than it has time for")
-		}
-		knownbug.Open(w, "upkeep-takes-a-whole-node", broken)
-	})
-}
-
 // With no controller, a gateway answers from the plan alone.
 func TestKnownThePlanAloneListsFewerOfAVersionsChanges(t *testing.T) {
 	run(t, 1, func(w *world) {

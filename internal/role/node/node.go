@@ -85,7 +85,7 @@ func live(ctx context.Context, p *process.Process, cfg Config) error {
 	_ = os.Remove(filepath.Join(p.Dir, "summaries")) // Releases up to 0.3.0 saved them there.
 	budget := telemetry.Budget{Bytes: cfg.Memory / 4, Upkeep: time.Duration(runtime.GOMAXPROCS(0)) * time.Minute / 4}
 	keeper := summary.New(summary.Config{
-		Self: p.Self.ID, Control: agent, Shards: shards, Budget: budget.Bytes, BackfillLimit: cfg.BackfillLimit,
+		Self: p.Self.ID, Control: agent, Shards: shards, Budget: budget.Bytes, Upkeep: budget.Upkeep, BackfillLimit: cfg.BackfillLimit,
 		Spare:     func() int64 { return spareMemory(cfg.Memory, st.Stats().Weight) },
 		SpillFile: filepath.Join(p.Dir, "steps"), SpillBytes: 4 * cfg.Memory,
 		Logger: p.Logger, Registerer: p.Registry,

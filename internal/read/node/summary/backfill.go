@@ -40,7 +40,7 @@ func (k *Keeper) backfill(p *part, oldest int64, sc *scratch) {
 		}
 	}
 	for _, r := range runs {
-		k.check(r.part, r.err)
+		k.checkRun(r.part, r.err)
 		if r != first {
 			r.part.warming.Unlock()
 			k.queuePart(r.part)

@@ -28,9 +28,9 @@
 //	following the plan   keeper, state, family, summary, former, moves, budget, holdings, spoil, metrics
 //	a part's series      feed, news, slow, part, start, retired, groups, intern, index, and package members
 //	evaluating           eval, fold, scratch, and package memo
-//	upkeep               upkeep, cadence, seal, standby
+//	upkeep               upkeep, share, cadence, seal, standby
 //	reads                read, visit, filter, open
-//	backfill and repair  warmer, missed, backfill, repair, run, runroom, pass
+//	backfill and repair  warmer, missed, backfill, repair, run, runroom, pass, remote
 //	stored steps         panes, slab, tidy, spill
 //	saved steps          meaning, root, saving, save, restore
 //

@@ -42,6 +42,7 @@ type Config struct {
 	Control Control
 	Shards  Shards
 	Budget  int64            // bytes for all summaries; 0 is no limit
+	Upkeep  time.Duration    // the time in each minute that upkeep may take, on all cores together; 0 is no limit
 	Spare   func() int64     // further bytes that they may use for now; asked at each tick, and may be nil
 	Now     func() time.Time // the default is time.Now
 	Cores   *sched.Cores     // by default the process'
@@ -68,6 +69,7 @@ type Keeper struct {
 	warmer     warmer
 	slowWarmer warmer
 	slowTime   allowance
+	share      timeShare
 	runs       *semaphore.Weighted // bytes of the runs of backfill that are under way
 	savings    savings
 	saver      saver
@@ -122,6 +124,7 @@ func newKeeper(cfg Config) *Keeper {
 	}
 	k := &Keeper{cfg: cfg, batch: batchSize, evictions: map[plan.ID]eviction{}, reported: &state{}}
 	k.guard = contain.NewGuard()
+	k.share.perMinute = cfg.Upkeep
 	k.saver.leavesOut = recent
 	k.helpers.cores = cfg.Cores
 	k.helpers.each = stripsPerHelper

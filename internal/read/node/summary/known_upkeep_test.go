@@ -3,6 +3,7 @@ package summary
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/read/shared/shardapi"
@@ -21,4 +22,19 @@ func TestKnownASummaryInUseMissesWhileItsUpkeepIsStarved(t *testing.T) {
 		broken = errors.New("it does not cover the present")
 	}
 	knownbug.Open(t, "starved-upkeep-misses", broken)
+}
+
+func TestKnownASummaryWithTooLowAFigureIsTendedBeyondTheShare(t *testing.T) {
+	w := newWorld(t, 1, Config{Upkeep: time.Nanosecond})
+	w.fleet(40, 10*minute)
+	id := w.add(sumOf(true), anHour())
+	w.settle()
+	w.state.Load().summaries[id].upkeep.Store(1)
+	w.clock.Add(minute)
+	w.tick(t.Context())
+	var broken error
+	if w.parts()[0].tended == w.now() && w.share.left.Load() < 0 {
+		broken = errors.New("its upkeep has overdrawn the node")
+	}
+	knownbug.Open(t, "upkeep-takes-a-whole-node", broken)
 }

@@ -46,6 +46,7 @@ type part struct {
 	calls    atomic.Int32 // reads in a row, up to lastCall
 	lastCall atomic.Int64
 	fillAt   atomic.Int64 // until then it may put its backfill off
+	retryAt  atomic.Int64 // until then it has no backfill or repair, since the bucket has failed one
 	misses   misses
 	postings atomic.Pointer[postings]
 

@@ -1,9 +1,12 @@
 package summary
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
+
+	"harborline.example/tidemark/internal/store"
 )
 
 const (
@@ -40,7 +43,7 @@ func (p *part) repairEffortLocked(group int32, from int64) int64 {
 }
 
 // repairLocked recomputes some groups' dirty steps from the time given on, which must not be before p.from. Groups that are
-// dirty at about the same times share a run. After an error the part has failed.
+// dirty at about the same times share a run. After any error but the bucket's, which changes nothing, the part has failed.
 func (p *part) repairLocked(groups []int32, from int64, sc *scratch) error {
 	dirt := func(g int32) span { return span{max(p.dirty[g].from, from), p.dirty[g].to} }
 	for len(groups) > 0 {
@@ -56,7 +59,9 @@ func (p *part) repairLocked(groups []int32, from int64, sc *scratch) error {
 			}
 		}
 		if err := p.recomputeLocked(alike, all, sc); err != nil {
-			p.failLocked()
+			if !errors.Is(err, store.ErrBucket) {
+				p.failLocked()
+			}
 			return err
 		}
 		groups = rest

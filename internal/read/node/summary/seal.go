@@ -1,6 +1,8 @@
 package summary
 
 import (
+	"time"
+
 	"harborline.example/tidemark/internal/lane"
 	"harborline.example/tidemark/internal/plan/leaf"
 	"harborline.example/tidemark/internal/read/node/summary/members"
@@ -16,23 +18,36 @@ type sealer struct {
 	folder
 	waiting int // the series that only the newest step is not final for
 	arrears arrears
+	limit   time.Duration // after which it breaks off
+	owed    time.Duration // how long the rest would have taken then
 }
 
 // seal does the part's upkeep. m may be nil. keep says that other parts will want the same values from it.
 func (p *part) seal(sc *scratch, m *memo.Memo, keep bool) error {
+	_, err := p.sealWithin(sc, m, keep, unlimited)
+	return err
+}
+
+// sealWithin is seal with a limit. If it breaks off there, the part stays due, and it returns how long the rest would take.
+func (p *part) sealWithin(sc *scratch, m *memo.Memo, keep bool, limit time.Duration) (owed time.Duration, _ error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.usableLocked() {
-		return nil
+		return 0, nil
 	}
 	p.absorbLocked(sc)
 	s, now := p.summary, sc.now
 	if err := p.measureRetireesLocked(sc); err != nil || !p.usableLocked() {
-		return err
+		return 0, err
 	}
 	sl := p.newSealerLocked(sc, m, keep)
+	sl.limit = limit
 	if err := sl.sealAll(); err != nil || !p.usableLocked() {
-		return err
+		return 0, err
+	}
+	if sl.owed > 0 {
+		p.accountLocked()
+		return sl.owed, nil
 	}
 	p.tended = s.edge()
 	if now-p.reviewed >= idleEvery-lazyEvery/2 {
@@ -40,7 +55,7 @@ func (p *part) seal(sc *scratch, m *memo.Memo, keep bool) error {
 		p.reviewLocked()
 	}
 	if err := p.tidyPanesLocked(p.idle(now), sc); err != nil || !p.usableLocked() {
-		return err
+		return 0, err
 	}
 	p.dozes.Store(p.idle(now))
 	p.due.Store(p.nextUpkeepLocked(now, sl.waiting))
@@ -48,7 +63,7 @@ func (p *part) seal(sc *scratch, m *memo.Memo, keep bool) error {
 		p.releaseLocked()
 	}
 	p.accountLocked()
-	return nil
+	return 0, nil
 }
 
 // lastSealable returns the last stored step that has come, or never if the window has no steps.
@@ -66,7 +81,7 @@ func (p *part) newSealerLocked(sc *scratch, m *memo.Memo, keep bool) *sealer {
 	if p.stage == ready && p.eagerLocked(sc.now) {
 		p.sealed = max(p.sealed, s.lastStep(s.edge()+lead))
 	}
-	return &sealer{folder: folder{part: p, sc: sc, sink: &paneSink{part: p}, leaf: s.leaf, memo: m, keep: keep}}
+	return &sealer{folder: folder{part: p, sc: sc, sink: &paneSink{part: p}, leaf: s.leaf, memo: m, keep: keep}, limit: unlimited}
 }
 
 // sealAll lets go of the lock now and then. If the members change meanwhile, it may pass over some, which the next upkeep takes.
@@ -75,10 +90,15 @@ func (sl *sealer) sealAll() (err error) {
 	if sl.summary.window.Step == 0 {
 		return nil
 	}
-	for at := 0; at < len(sl.members.List) && err == nil && sl.makeWay(); {
+	goesOn := func() bool { return err == nil && sl.owed == 0 && sl.makeWay() }
+	began := sl.worked()
+	for at := 0; at < len(sl.members.List) && goesOn(); {
 		at, err = sl.sealMembers(at)
+		if worked := sl.worked() - began; worked > sl.limit && at > 0 {
+			sl.owed = worked * time.Duration(len(sl.members.List)-at) / time.Duration(at)
+		}
 	}
-	for at := 0; at < len(sl.retired.list) && err == nil && sl.makeWay(); {
+	for at := 0; at < len(sl.retired.list) && goesOn(); {
 		at, err = sl.sealRetirees(at)
 	}
 	sl.flush()
@@ -86,6 +106,14 @@ func (sl *sealer) sealAll() (err error) {
 		sl.failLocked()
 	}
 	return err
+}
+
+// worked reads the worker's clock, if there is a limit.
+func (sl *sealer) worked() time.Duration {
+	if sl.limit == unlimited {
+		return 0
+	}
+	return sl.sc.worker.Worked()
 }
 
 // makeWay lets the reads that wait for the part go first, and those that wait for a core. It reports whether the part
@@ -113,7 +141,11 @@ func (sl *sealer) sealMembers(from int) (next int, err error) {
 	to := min(from, len(list))
 	from = to
 	behind := sc.behind[:0]
-	for most := s.stripsAtOnce(s.steps(sl.sealed, sl.sealed)); to < len(list); to++ {
+	most := s.stripsAtOnce(s.steps(sl.sealed, sl.sealed))
+	if sl.limit < time.Second { // A whole batch of a costly function can take that long.
+		most = 1
+	}
+	for ; to < len(list); to++ {
 		if len(behind) >= most && list[to].Strip != list[to-1].Strip {
 			break
 		}

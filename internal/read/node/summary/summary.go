@@ -75,8 +75,13 @@ type summary struct {
 	cold                  atomic.Int64 // parts that do not cover the whole window
 	busy                  atomic.Int64 // nanoseconds of upkeep since the last account
 	upkeep                atomic.Int64 // nanoseconds a minute, at the last account
+	owed                  atomic.Int64 // nanoseconds of upkeep that this tick has broken off, by estimate
+
+	heldAt atomic.Int64 // when a part's upkeep was last held back, or 0
+	lapsed atomic.Bool  // some upkeep of the present period will never be done
 
 	// Only the keeper's tick uses these.
+	fits      bool  // its upkeep is known to be within the node's share
 	lastBusy  int64 // busy at the last tick
 	accounted int64 // when the present period of busy began
 	seasoned  bool  // one has ended

@@ -26,6 +26,8 @@ const (
 // It gives way to a new plan version, which may be the one that sheds the work, and the next tick goes on from there.
 func (k *Keeper) visitDue(ctx context.Context, st *state) {
 	now := st.clock.Load()
+	k.share.earn(now)
+	k.share.allot(st)
 	var next atomic.Int64
 	work := func(between func()) {
 		w := k.cfg.Cores.Begin(sched.Upkeep)
@@ -103,16 +105,23 @@ func (k *Keeper) sealAll(due []*part, sc *scratch) {
 			n++
 		}
 		began := sc.worker.Worked()
+		tended := due[:0]
 		for i, p := range due[:n] {
 			if !k.cfg.Control.Plan().Has(p.summary.id) { // On an overdrawn node, a visit outlasts the versions that shed its work.
 				continue
 			}
+			limit := k.timeFor(p, sc.now)
+			if limit == 0 {
+				p.holdBack(sc.now, 0)
+				continue
+			}
+			tended = append(tended, p)
 			sc.of = p.summary
-			k.upkeep(p, sc, m, first.shares && i < n-1)
+			k.upkeep(p, sc, m, first.shares && i < n-1, limit)
 			sc.of = nil
 			sc.pause()
 		}
-		chargeByMembers(due[:n], sc.worker.Worked()-began)
+		chargeByMembers(tended, sc.worker.Worked()-began)
 		due = due[n:]
 		if m != nil {
 			m.ForgetValues()
@@ -132,7 +141,9 @@ func chargeByMembers(parts []*part, worked time.Duration) {
 	}
 }
 
-func (k *Keeper) upkeep(p *part, sc *scratch, m *memo.Memo, keep bool) {
+func (k *Keeper) upkeep(p *part, sc *scratch, m *memo.Memo, keep bool, limit time.Duration) {
+	began := sc.worker.Worked()
+	defer func() { k.share.left.Add(int64(began - sc.worker.Worked())) }()
 	if p.failed() {
 		p = p.feed.replace(p)
 		if p != nil {
@@ -140,10 +151,14 @@ func (k *Keeper) upkeep(p *part, sc *scratch, m *memo.Memo, keep bool) {
 		}
 		return
 	}
-	if err := p.lookFurther(sc); err != nil {
-		k.check(p, err)
-	} else {
-		k.check(p, p.seal(sc, m, keep))
+	var owed time.Duration
+	err := p.lookFurther(sc)
+	if err == nil {
+		owed, err = p.sealWithin(sc, m, keep, limit)
+	}
+	k.check(p, err)
+	if owed > 0 {
+		p.holdBack(sc.now, owed)
 	}
 	k.queuePart(p)
 }
@@ -177,12 +192,20 @@ func (st *state) accountUpkeep() {
 		busy := s.busy.Load()
 		worked := busy != s.lastBusy
 		s.lastBusy = busy
+		owed := s.owed.Swap(0)
 		switch elapsed := now - s.accounted; {
+		case s.lapsed.Swap(false):
+			s.accounted = now
+			s.busy.Store(0)
+			s.lastBusy = 0
+		case elapsed < firstFigureAfter:
+		case now-s.heldAt.Load() < pollEvery: // Its work does not cover the period, so that goes on.
+			s.upkeep.Store(max(s.upkeep.Load(), (busy+owed)/elapsed*minute))
 		case elapsed >= minute && (worked || elapsed > 2*wideIdleEvery):
 			s.upkeep.Store(s.busy.Swap(0) * minute / elapsed)
 			s.accounted, s.seasoned = now, true
 			s.lastBusy = 0
-		case elapsed >= minute/4 && worked && !s.seasoned:
+		case worked && !s.seasoned:
 			s.upkeep.Store(busy * minute / elapsed)
 		}
 	}

@@ -218,6 +218,9 @@ func (k *Keeper) startPart(p *part, sc *scratch) {
 		return
 	}
 	k.check(p, p.start(sc))
+	if s, size := p.summary, int64(p.size.Load()); size > 0 && size == s.series.Load() {
+		s.lapsed.Store(true) // It had no series to tend while it waited for this start.
+	}
 	k.queuePart(p)
 }
 
@@ -243,7 +246,7 @@ func (k *Keeper) warmerOf(p *part) *warmer {
 func (k *Keeper) nextJob(p *part) (j job, oldest int64, ok bool) {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
-	if !p.usableLocked() {
+	if !p.usableLocked() || p.awaitsBucket() {
 		return j, 0, false
 	}
 	j = job{urgency: backfillRecent, missed: p.missed(p.summary.clock.Load()), size: bits.Len(uint(p.series)) / 3, seq: p.seq, feed: p.feed, part: p}
@@ -273,7 +276,7 @@ func (k *Keeper) warmPart(p *part, sc *scratch) {
 	switch j, oldest, ok := k.nextJob(p); {
 	case !ok:
 	case j.urgency == repairDirty:
-		k.check(p, p.repair(sc))
+		k.checkRun(p, p.repair(sc))
 		p.summary.busy.Add(int64(sc.worker.Worked()))
 	case !k.restore(p, oldest, sc):
 		k.backfill(p, k.aim(p, oldest), sc)
