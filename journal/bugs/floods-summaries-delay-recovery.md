@@ -21,4 +21,9 @@ and stopping nodes for their peers. The panel's own summary also [fell behind](s
 **What failed.** A move that does not wait for summaries which [nobody has read](roll-waits-for-floods-summaries.md). It still had not ended after 120 s, so that was not kept.
 Likely the one summary that is read waits behind the others, or shares their passes. Not tried: warming such summaries only once one of their queries comes again.
 
+**A second attempt** tested that guess. The move left out the unread summaries, and the others' backfills went ahead in the queue, as for a stopping peer.
+On three nodes with backfill turned off, such a move ended. On 36 nodes after the flood and a zone's loss, with no writes going on, it had not after 60 s in one run and 70 s in another. So that was not kept either.
+What it then waited for was not traced. A running backfill is never interrupted, and a move also waits for catch-up copies of under 100 ms, or for 20 slower ones.
+Without the change, the roll's first wave took 38 s, and 22 of 36 nodes had restarted after 80 s. No panel failed.
+
 **Tests.** None of the whole, since it depends on load. [the entry on upkeep](upkeep-takes-a-whole-node.md) and `TestKnownASummaryInUseMissesWhileItsUpkeepIsStarved` show two of its parts.
