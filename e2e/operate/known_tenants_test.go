@@ -64,11 +64,11 @@ func errorIf(broken bool, text string) error {
 	return nil
 }
 
-func TestATenantsOwnLoadsOfHistoryPassItsQuota(t *testing.T) {
+func TestKnownATenantsOwnLoadsOfHistoryPassItsQuota(t *testing.T) {
 	rig.Parallel(t)
 	shop := shopWithQuota(t, "--series", "10")
 	reply := shop.Send(http.MethodPost, "/api/v1/write?history=true", teamScrape(0, time.Now()), "Content-Type", "application/x-protobuf", "Content-Encoding", "snappy")
-	require.Equal(t, http.StatusNoContent, reply.Code, reply.Body)
+	knownbug.Open(t, "history-passes-the-quota", errorIf(reply.Code == http.StatusNoContent, "2,000 present series got in under a quota of 10"))
 }
 
 func TestKnownLateSeriesPassTheQuotaUntilTheUpgradeIsFinal(t *testing.T) {
@@ -81,4 +81,16 @@ func TestKnownLateSeriesPassTheQuotaUntilTheUpgradeIsFinal(t *testing.T) {
 	require.Equal(t, http.StatusNoContent, finalReply(shop, scrapeOfPods([]int{2}, now-rig.Minute, 1)).Code, "it fitted at its own time")
 	reply := finalReply(shop, scrapeOfPods([]int{3}, now-rig.Minute, 1))
 	knownbug.Open(t, "quota-sends-times-at-level-1", errorIf(reply.Code == http.StatusNoContent, "40 series of one time got in under a quota of 20"))
+}
+
+// Pod 0 has had its last scrape. Prometheus sends its stale markers two intervals later.
+func TestKnownAReplacedTargetsFirstScrapeNeedsRoomForBoth(t *testing.T) {
+	rig.Parallel(t)
+	shop, start := shopWithQuota(t, "--series", fmt.Sprint(seriesPerPod+5)), rig.Now(second)+5*rig.Minute
+	for _, at := range []int64{start, start + rig.Minute} {
+		require.Equal(t, http.StatusNoContent, finalReply(shop, scrapeOfPods([]int{0}, at, 1)).Code)
+	}
+	reply := finalReply(shop, scrapeOfPods([]int{1}, start+90*second, 1))
+	require.Equal(t, http.StatusNoContent, finalReply(shop, scrapeOfPods([]int{1}, start+150*second, 1)).Code)
+	knownbug.Open(t, "label-change-loses-under-quota", errorIf(reply.Code == http.StatusBadRequest, reply.Body))
 }

@@ -1,9 +1,11 @@
 package controller_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/knownbug"
@@ -33,4 +35,24 @@ func TestAMemberWhoseWitnessesGoBackWithItKeepsItsPlanVersion(t *testing.T) {
 		broken = fmt.Errorf("the gateway went from version 2 to %d", version)
 	}
 	knownbug.Limit(t, "k24-older-plan-version", broken)
+}
+
+func TestKnownARestartWithNoControllerWaitsForWitnessesThatAreDown(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 6)
+	f.awaitPlan(1)
+	restarted, away := f.members[0], f.members[4:]
+	f.kill(f.controllers[0])
+	f.kill(away...)
+	f.kill(restarted)
+	f.start(restarted)
+	time.Sleep(4 * time.Second)
+	var broken error
+	if restarted.Plan() == nil {
+		broken = errors.New("a node with a sound disk has no plan")
+	}
+	f.start(away...)
+	f.start(f.controllers[0])
+	f.awaitPlan(1)
+	knownbug.Open(t, "k24-older-plan-version", broken)
 }

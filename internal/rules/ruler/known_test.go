@@ -2,10 +2,15 @@ package ruler
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"harborline.example/tidemark/internal/knownbug"
+	"harborline.example/tidemark/internal/rules/alert"
+	"harborline.example/tidemark/internal/rules/eval"
 )
 
 func TestKnownASenderThatLagsWithNoOutageLeavesADip(t *testing.T) {
@@ -55,4 +60,35 @@ func TestKnownAnEditBetweenTwoOwnersRewritesWhatIsOwed(t *testing.T) {
 		}
 		knownbug.Open(t, "edit-rewrites-missed-evaluations", rewritten)
 	})
+}
+
+func TestKnownASmallGatewayHoldsFewerAlertsThanARuleMayHave(t *testing.T) {
+	var broken error
+	if !newAlertBudget(256<<20).reserve(alertAccount{}, 1, eval.MaxAlerts*alert.Alert{}.Bytes()) {
+		broken = errors.New("100,000 alerts do not fit")
+	}
+	knownbug.Open(t, "alert-storm-kills-gateways", broken)
+}
+
+func TestKnownAlertsThatFlapWhileTheyCannotBeWrittenLoseSamples(t *testing.T) {
+	for _, down := range []bool{false, true} {
+		t.Run(fmt.Sprint("registers down: ", down), func(t *testing.T) {
+			scenario(t, "", func(t *testing.T, g *gateway) {
+				g.load(`groups: [{name: g, interval: 1s, rules: [{alert: Flaps, expr: "last_over_time(many[70s]) and on () vector(time()) % 2 < 1"}]}]`)
+				time.Sleep(5 * time.Second)
+				g.sendMany(100)
+				g.inflict(faults{registersDown: down}, 90*time.Second)
+				g.heal(time.Minute)
+				var lost error
+				if !g.isLive(`sum(count_over_time(ALERTS{i!=""}[1h])) == 3500`) {
+					lost = errors.New("ALERTS lacks the oldest samples")
+				}
+				if down {
+					knownbug.Open(t, "large-result-stored-twice", lost)
+				} else {
+					require.NoError(t, lost)
+				}
+			})
+		})
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/knownbug"
 )
 
@@ -45,4 +47,38 @@ func TestKnownAShardThatRestartsWithNoRoomForADeletionDoesNotAnswer(t *testing.T
 	require.Equal(t, batch.Refused, r.send(batch.Frame{{Data: all.Append(nil)}})[0].Status)
 	clear(r.acked)
 	knownbug.Open(t, "full-disks-stop-queries-after-restart", r.restartFull(fill, func() { require.NoError(t, os.Remove(tmp)) }))
+}
+
+// This rig's nodes have no ballast, like one that has used it up or never had room for it.
+func TestKnownAShardThatRestartsWithNoRoomForItsLogDoesNotAnswer(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, nil)
+	r.write()
+	fail := &r.nodes[0].syncErr
+	knownbug.Open(t, "full-disks-stop-queries-after-restart", r.restartFull(func() { fail.Store(new(error(syscall.ENOSPC))) }, func() { fail.Store(nil) }))
+}
+
+func TestKnownALossIsNotRepairedFromACopyOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, 1, nil)
+	r.write()
+	r.heal()
+	r.nodes[0].syncErr.Store(new(error(syscall.ENOSPC)))
+	r.write()
+	for i := 1; i < 3; i++ {
+		r.kill(i)
+		require.NoError(t, os.RemoveAll(r.nodes[i].dir))
+	}
+	r.start(1)
+	r.start(2)
+	r.acked[0] = r.acked[0][:1]
+	r.control.edit(func(m *cluster.Map) { m.Shards[0].View = m.GiveUp(0).View })
+	var broken error
+	time.Sleep(8 * time.Second)
+	if !r.read(1, 0) && !r.read(2, 0) {
+		broken = errors.New("the shard does not answer, although two of its nodes have room")
+	}
+	r.nodes[0].syncErr.Store(nil)
+	r.heal()
+	knownbug.Open(t, "loss-waits-for-full-survivor", broken)
 }

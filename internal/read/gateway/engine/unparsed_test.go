@@ -14,8 +14,6 @@ import (
 	"harborline.example/tidemark/internal/sched"
 )
 
-// The world's clock stands still, so nothing leaves the cache for its age.
-
 // floodedCore returns a core with hours of fresh work, until relieve is called.
 func floodedCore(t *testing.T) (_ *sched.Cores, relieve func()) {
 	const jobs = 20_000 // One turn for each takes longer than a query may wait.

@@ -38,10 +38,10 @@ func (d *freezableDisk) SetUint64(key []byte, value uint64) error {
 }
 
 // startMember keeps the log in memory. Leaders allow for their followers' stalls, so only the test may cause one.
-func startMember(t *testing.T, id cluster.ID, s *rpc.Server, peers []string) *Group {
+func startMember(t *testing.T, id cluster.ID, s *rpc.Server, peers []string, l level.Level) *Group {
 	levels, err := level.Open(t.TempDir())
 	require.NoError(t, err)
-	require.NoError(t, levels.Follow(level.Newest, level.Newest))
+	require.NoError(t, levels.Follow(l, l))
 	g, err := start(Config{
 		Self: cluster.Member{ID: id, Address: s.Addr()}, Dir: t.TempDir(), Peers: peers,
 		Server: s, Pool: rpc.NewPool(nil), Logger: slog.New(slog.DiscardHandler), Machine: &raft.MockFSM{}, Level: levels,
@@ -56,7 +56,21 @@ func startMember(t *testing.T, id cluster.ID, s *rpc.Server, peers []string) *Gr
 	return g
 }
 
+func atEachLevel(t *testing.T, test func(t *testing.T, leader *Group, followers []*Group)) {
+	for l := level.Tagged; l <= level.Newest; l++ {
+		t.Run(fmt.Sprint("level ", l), func(t *testing.T) {
+			t.Parallel()
+			leader, followers := startThreeAt(t, l)
+			test(t, leader, followers)
+		})
+	}
+}
+
 func startThree(t *testing.T) (leader *Group, followers []*Group) {
+	return startThreeAt(t, level.Newest)
+}
+
+func startThreeAt(t *testing.T, l level.Level) (leader *Group, followers []*Group) {
 	var (
 		servers []*rpc.Server
 		peers   []string
@@ -68,7 +82,7 @@ func startThree(t *testing.T) (leader *Group, followers []*Group) {
 		servers, peers = append(servers, s), append(peers, s.Addr())
 	}
 	for i, s := range servers {
-		groups = append(groups, startMember(t, cluster.ID(fmt.Sprint("c", i)), s, peers))
+		groups = append(groups, startMember(t, cluster.ID(fmt.Sprint("c", i)), s, peers, l))
 	}
 	for _, g := range groups {
 		require.Eventually(t, g.Voting, time.Minute, 10*time.Millisecond)
@@ -88,43 +102,46 @@ func awaitLeader(t *testing.T, groups []*Group) *Group {
 
 func TestALeaderWhoseDiskHangsStepsAside(t *testing.T) {
 	t.Parallel()
-	leader, followers := startThree(t)
-	frozen := leader.disk.disk.(*freezableDisk)
-	frozen.Lock()
-	thaw := sync.OnceFunc(frozen.Unlock)
-	defer thaw()
-	leader.Apply([]byte("stuck"), 0)
-	next := awaitLeader(t, followers)
-	require.Eventually(t, leader.Stalled, time.Minute, 10*time.Millisecond)
+	atEachLevel(t, func(t *testing.T, leader *Group, followers []*Group) {
+		frozen := leader.disk.disk.(*freezableDisk)
+		frozen.Lock()
+		thaw := sync.OnceFunc(frozen.Unlock)
+		defer thaw()
+		leader.Apply([]byte("stuck"), 0)
+		next := awaitLeader(t, followers)
+		require.Eventually(t, leader.Stalled, time.Minute, 10*time.Millisecond)
 
-	thaw()
-	require.Eventually(t, func() bool { return !leader.Stalled() && leader.AppliedIndex() == next.LastIndex() }, time.Minute, 10*time.Millisecond)
+		thaw()
+		require.Eventually(t, func() bool { return !leader.Stalled() && leader.AppliedIndex() == next.LastIndex() }, time.Minute, 10*time.Millisecond)
+	})
 }
 
 func TestALeaderWithNothingToCommitFindsThatItsDiskHangs(t *testing.T) {
 	t.Parallel()
-	leader, followers := startThree(t)
-	require.NoError(t, leader.Barrier(0).Error())
-	frozen := leader.disk.disk.(*freezableDisk)
-	frozen.Lock()
-	defer frozen.Unlock()
-	awaitLeader(t, followers)
+	atEachLevel(t, func(t *testing.T, leader *Group, followers []*Group) {
+		require.NoError(t, leader.Barrier(0).Error())
+		frozen := leader.disk.disk.(*freezableDisk)
+		frozen.Lock()
+		defer frozen.Unlock()
+		awaitLeader(t, followers)
+	})
 }
 
 func TestTwoMembersElectALeaderWhenTheLongestLogThatTheySawIsGone(t *testing.T) {
 	t.Parallel()
-	leader, followers := startThree(t)
-	end := leader.logEnd()
-	for _, g := range followers { // One whose disk is still empty is no part of a majority.
-		require.Eventually(t, func() bool { return g.logEnd() != logEnd{} }, time.Minute, 10*time.Millisecond)
-	}
-	end.Index++ // an entry that never left the leader
-	for _, g := range followers {
-		g.net.gate.Store(&gate{term: end.Term, end: end})
-	}
-	leader.cfg.Pool.Close()
-	leader.cfg.Server.Close()
-	awaitLeader(t, followers)
+	atEachLevel(t, func(t *testing.T, leader *Group, followers []*Group) {
+		end := leader.logEnd()
+		for _, g := range followers { // One whose disk is still empty is no part of a majority.
+			require.Eventually(t, func() bool { return g.logEnd() != logEnd{} }, time.Minute, 10*time.Millisecond)
+		}
+		end.Index++ // an entry that never left the leader
+		for _, g := range followers {
+			g.net.gate.Store(&gate{term: end.Term, end: end})
+		}
+		leader.cfg.Pool.Close()
+		leader.cfg.Server.Close()
+		awaitLeader(t, followers)
+	})
 }
 
 func TestAFlippedBitInTheListOfFreePagesIsFoundAtTheStart(t *testing.T) {
