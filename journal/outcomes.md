@@ -3,7 +3,7 @@
 Models that had written none of 0.4.0 read its journal, manual, tests and code, and listed what might be wrong. One also compared the manual with earlier promises.
 The numbers are theirs. Bugs that they showed with a script have their own files in [bugs/](bugs).
 
-An outcome is **fixed**, **not reproduced** in a stated attempt, **no fix** by a stated argument, or **open**. A weaker promise is **kept so** where the stronger one does harm. Most rows rest on the linked entry and the tests that it names, and were not run again for this page.
+An outcome is **fixed**, **not reproduced** in a stated attempt, **no fix** by a stated argument, or **open**. A **limit** breaks no promise, and the manual states it. A weaker promise is **kept so** where the stronger one does harm. Most rows rest on the linked entry and the tests that it names, and were not run again for this page.
 "Unlisted" marks what is open and has no row in the README's known issues.
 
 | | subject | outcome |
@@ -16,17 +16,17 @@ An outcome is **fixed**, **not reproduced** in a stated attempt, **no fix** by a
 | J5 | Every copy goes back by seconds, and no gateway remembers | [No fix](bugs/all-disks-go-back-a-little.md). |
 | J6 | One node's disk goes back with the controllers' | [No fix](bugs/k3-controllers-and-a-node-go-back.md) for a block snapshot that no gateway can refute. |
 | J7 | Every machine's clock is ahead, so samples expire early | [Fixed](bugs/clock-moves-floor.md) while a sender's clock is right. No fix otherwise. |
-| J8 | An import passes a log's zeroed end | [Fixed](bugs/import-passes-zeroed-end.md). No fix for zeros that equal a sound log's padding. |
+| J8 | An import passes a log's zeroed end | [Fixed](bugs/import-passes-zeroed-end.md). No fix for zeros that equal a sound log's padding. Those that equal a power cut's [only warn](bugs/import-refuses-trailing-zeros.md) once Prometheus has gone on. |
 | J9 | Good targets' new series go missing at the series limit | [Not reproduced](bugs/k5-large-write-refused-whole.md) with 1,479 such series. |
 | J10 | A move's copy is never compared with its source | [Fixed](bugs/move-is-never-checked.md). |
 | | **Wrong answers** | |
 | J11 | Nodes that are written off, but only cut off, answer on | [No fix](bugs/decommission-of-cut-off-nodes.md). |
 | J12 | A snapshot of a running node is admitted | [No fix](bugs/replaced-node-keeps-granting-leases.md). |
-| J13 | A loss undoes a deletion whose gateway has gone | [Fixed](bugs/accept-loss-undoes-delete.md). No fix if every gateway loses the record. |
+| J13 | A loss undoes a deletion whose gateway has gone | [Fixed](bugs/accept-loss-undoes-delete.md), also [after a move](bugs/salvage-revives-deleted.md), except for what 0.4.0 deleted. No fix if every gateway loses the record. |
 | J14 | An abandoned write undoes a quick deletion | [Fixed](bugs/abandoned-write-undoes-quick-delete.md). |
 | J15 | A large query counts samples past a tenant's retention | [Fixed](bugs/small-query-counts-expired.md). |
 | J16 | Two reads of a pair differ near the retention floor | [Fixed](bugs/pair-near-floor-changes.md). |
-| J17 | Rules record a dip when a sender lags | [Fixed](bugs/j17-dips-from-held-senders.md) where the cluster holds the sender up. Open for its own lag, after a failed attempt, and for a backlog that comes out of order. |
+| J17 | Rules record a dip when a sender lags | [Fixed](bugs/j17-dips-from-held-senders.md) where the cluster holds the sender up, also for a backlog out of order. [No fix](rules-and-late-senders.md#what-no-wait-can-mend) for its own lag or its gateway's long silence. Open for [its first series of a selector](bugs/rules-ignore-series-born-in-outage.md). |
 | J18 | A rule's new owner does not wait for late senders | [Fixed](bugs/takeover-skips-last-wait.md), as are [an outage's first seconds](bugs/j17-dips-from-held-senders.md). A run that read 49.6 of 50, probably for those, was not repeated. |
 | J19 | One failed scrape blanks a pair's series with uneven timestamps | [Fixed](bugs/pair-uneven-timestamps.md). |
 | J20 | A healthy standby's bucket shows while a scrape arrives | [Fixed](bugs/pair-torn-histogram.md). |
@@ -44,19 +44,19 @@ An outcome is **fixed**, **not reproduced** in a stated attempt, **no fix** by a
 | J31 | A query that has lost its summary has no time limit | [No fix](bugs/displaced-query-has-no-time-limit.md) that keeps the fourth promise. A gateway's stop still cuts it after 130 s. |
 | J32 | A slow `label_replace` cannot be stopped | [Fixed](bugs/slow-label-replace-outlasts-timeout.md). |
 | J33 | Two nodes with new disks wait for the operator | [No fix](bugs/two-nodes-wait-for-each-other.md). |
-| J34 | All disks are lost after a move that the bucket lacks | [Fixed](bugs/loss-waits-for-unsaved-move.md). Open if the old shards survive or go back unnoticed, or after two such moves. |
+| J34 | All disks are lost after a move that the bucket lacks | [Fixed](bugs/loss-waits-for-unsaved-move.md), also if the old shards survive, and after two such moves. |
 | J35 | A test of remote files hung once | Not reproduced in one run of e2e/bucket on crowded cores. [A likely cause](remote-files.md) and [a flaw of the test](bugs/test-of-stubs-replays-log.md) are fixed. |
 | J36 | A plan of 400,000 summaries may exhaust the leader | Open: not run. Unlisted. |
 | J37 | 30,000 rules over 600,000 series fall into a storm of retries | Gone: they have since [run with no retry](rules.md#later-runs). |
 | | **Other promises** | |
 | J38 | Remote read and `/federate` are not served | Open, as features that the contract puts off. |
-| J39 | Only an outage's latest firing is sent | [Fixed](bugs/j39-earlier-firings-unsent.md). Open for `ALERTS`, which lacks the firings that are found afterwards. |
+| J39 | Only an outage's latest firing is sent | [Fixed](bugs/j39-earlier-firings-unsent.md). That `ALERTS` lacks the firings that are found afterwards is a limit. |
 | J40 | 17 queries were refused while a node was paused | Open: [seen once](tiles-checked.md), on a crowded machine, and not run again. |
-| J41 | A write gets 503 beside a deletion, during a fault | Open. That keeps it from [undoing the deletion](bugs/abandoned-write-undoes-delete.md). |
-| J42 | Frequent deletions starve their tenant's slower ones | [Open](bugs/own-deletions-bar-a-slow-one.md). |
+| J41 | A write gets 503 beside a deletion, during a fault | [No fix](bugs/write-refused-beside-deletion.md). |
+| J42 | Frequent deletions starve their tenant's slower ones | [Fixed](bugs/own-deletions-bar-a-slow-one.md) for those that can share no series. For the others it is a limit. |
 | J43 | `status` passes just after a node has lost its disk | [Fixed](bugs/status-passes-with-empty-node.md). |
-| J44 | With no controller, a stop is not held back, and `/-/ready` passes while writes fail | [No fix](bugs/ready-while-writes-fail.md) for the second. The first is [open](outages.md). |
-| J45 | No restarted gateway is ready while a shard is down | Open. The contract asks for 200 only once writes and queries work. |
+| J44 | With no controller, a stop is not held back, and `/-/ready` passes while writes fail | Both are [limits](failure-limits.md). |
+| J45 | No restarted gateway is ready while a shard is down | [A limit](failure-limits.md). The contract asks for 200 only once writes and queries work. |
 | J46 | A plan version goes back, or waits for witnesses | [No fix](bugs/k24-older-plan-version.md). |
 | J47 | 250,000 new panels wait over a minute for summaries | [Open](opening.md). |
 | J48 | A flooded gateway's refusals do not count as misses | [Fixed](bugs/saturated-gateway.md) on one gateway. Open for refusals that are spread over several. |
@@ -116,14 +116,14 @@ An outcome is **fixed**, **not reproduced** in a stated attempt, **no fix** by a
 | W2 | A second OTLP writer gets no warning | Fixed for [restores](bugs/otlp-restore-loses-warning.md) and rare exports. [No fix](bugs/k6-otlp-merges-streams.md) for gauges with no start. |
 | W3 | `a.b` and `a_b` share a series | [No fix](otlp-from-the-point.md#promises-that-cannot-all-hold). |
 | W4 | A ratio lacks a process that is set apart | [Open](bugs/otlp-set-apart-metrics-do-not-match.md), after a failed attempt. |
-| W5 | A library's upgrade starts new series, and both count | The doubling is [fixed](bugs/otlp-old-version-lingers.md), from the old version's first missed export on. [No fix](otlp-from-the-point.md#promises-that-cannot-all-hold) for the new series. |
+| W5 | A library's upgrade starts new series, and both count | The doubling is [fixed](bugs/otlp-old-version-lingers.md) from the old version's first missed export on, and has [no fix](bugs/otlp-gauges-without-start-keep-old-version.md) before. [No fix](otlp-from-the-point.md#promises-that-cannot-all-hold) for the new series. |
 | W6 | A zone no longer stops within seconds | [Fixed](bugs/clean-stop-needs-every-node.md): it does, and the manual says so again. A node stays for a silent peer, or a restart would become an outage. |
 | W7 | A start after a slow stop needs every node | [Fixed](bugs/clean-stop-needs-every-node.md). |
-| W8 | Shards are rebuilt only where there is room | No fix: [without that rule every write failed](capacity.md). Open for a young shard's copy, which can fill a node. |
+| W8 | Shards are rebuilt only where there is room | No fix: [without that rule every write failed](capacity.md). [Fixed](bugs/young-shard-outgrows-its-promise.md) for a young shard's copy, which could fill a node. |
 | W9 | Two copies can share a zone | No fix while [the third zone has no room](capacity.md), but to keep one copy fewer. |
 | W10 | `decommission` needs room, or `--gone` | No fix, [likewise](capacity.md). The contract names the flag. |
 | W11 | A controller with a full disk steps aside only once its log fails | Kept so, since stepping aside at once [cost the leader](bugs/full-controller-disk-loses-leader.md). |
-| W12 | A miss may not count, or waits for a round | Open, as J47 and J48. |
+| W12 | A miss may not count, or waits for a round | As J47 and J48. |
 | W13 | An instant that slides out of its window misses again | Open. |
 | W14 | A cold start may keep over 512 queries a core open | Kept so: memory still bounds them, and the bound by cores would refuse more of a [cold start](bugs/k26-flood-becomes-established.md). |
 | W15 | A pair's takeover can be slower | [No fix](bugs/pair-histories-alike.md) for slow targets. Open for uneven timestamps. |
@@ -135,13 +135,13 @@ An outcome is **fixed**, **not reproduced** in a stated attempt, **no fix** by a
 | W21 | A node's fault can miss the target for the panels' p99 | [Open](bugs/k28-missed-targets.md). |
 | W22 | A backlog after a restart starves queries | [Open](outages.md#a-backlog-after-a-restart-of-everything). |
 | W23 | A saturated gateway slows established dashboards | [Open](bugs/saturated-gateway.md). |
-| W24 | A new leader names no dead node, and takes no command | [Fixed](bugs/new-leader-shows-dead-nodes-up.md) for the names. Open for commands. |
+| W24 | A new leader names no dead node, and takes no command | [Fixed](bugs/new-leader-shows-dead-nodes-up.md) for the names. The wait of commands is [a limit](failure-limits.md). |
 | W25 | More writes need one of the two shards of news | Kept so, since it prevents [a stale read](headroom-checked.md). |
 | W26 | 1,000 nodes and 400,000 queries a minute are not held | [Open](../docs/scale.md). |
 | W27 | A read can pass two minutes, and a joined sum's last digit can differ | As J31 and J26. |
 | W28 | A plan version can fall | [No fix](bugs/k24-older-plan-version.md). |
 | W29 | A write can be lost unnoticed, and a deletion undone | As J5, J6 and J13. |
-| W30 | A write's 15 s leave out its upload | Kept so, since a slow sender [could otherwise never write](bugs/slow-body-always-503.md). |
+| W30 | A write's 15 s leave out its upload | Kept so, since a slow sender [could otherwise never write](bugs/slow-body-always-503.md). Its [other waits](bugs/write-waits-before-its-timeout.md) count. |
 | W31 | A write waits "about" 250 ms, not "up to" | Open: not measured again. Unlisted. |
 | W32 | Samples past the series limit or too far ahead get 400 | Kept so, since a 503 would hold up all of their sender's other samples. |
 | W33 | A gateway with a full disk refuses huge writes | [Open](bugs/oversized-write-needs-a-disk.md). |
@@ -151,8 +151,8 @@ An outcome is **fixed**, **not reproduced** in a stated attempt, **no fix** by a
 | W37 | A forbid spares a summary that another query has pinned | Kept so, since a command takes back [only its own query's pins](bugs/pin-shared.md). |
 | W38 | The list of a version's changes can fall short | [Open](bugs/c15-plan-changes.md). |
 | W39 | Some queries are refused, and 0.2.0's histograms differ by replica | Open: [the first](bugs/limits-refuse-what-prometheus-answers.md), [the second](bugs/released-padding-differs-by-replica.md). |
-| W40 | The series limit's allowances can be missed | Open, for [full shards](bugs/restart-forgets-steady-metrics.md), [bursts](bugs/quota-lets-jobs-past-a-quarter.md) and [loads](bugs/restore-frees-runaway-job.md). |
-| W41 | Queries fail after a restart on full disks | [Open](bugs/full-disks-stop-queries-after-restart.md). |
+| W40 | The series limit's allowances can be missed | Open, for [full shards](bugs/full-shards-stop-a-large-rollout.md), [bursts](bugs/quota-lets-jobs-past-a-quarter.md) and [loads](bugs/restore-frees-runaway-job.md). |
+| W41 | Queries fail after a restart on full disks | [Fixed](bugs/full-disks-stop-queries-after-restart.md) while the nodes have ballast. Open with none left, or for a deletion that needs more. |
 | W42 | A restart with no controller waits for witnesses | [No fix](bugs/k24-older-plan-version.md) that keeps the third promise. |
 | W43 | An emptied node can need `--replaced` | [No fix](bugs/two-nodes-wait-for-each-other.md). |
 | W44 | `retention --now` can be refused | [No fix](bugs/retention-after-downtime.md). |
@@ -166,7 +166,7 @@ An outcome is **fixed**, **not reproduced** in a stated attempt, **no fix** by a
 | C5 | What a pair's choice depends on | [Fixed](bugs/pair-near-floor-changes.md) in the code. |
 | C6 | Whether the order of loads matters | Fixed: not where replicas are named. |
 | C7 | Whether a deploy doubles an OTLP target | Fixed: 0.4.0's changelog gives its exceptions. |
-| C8 | How full a copy may make a node | Fixed: 85%, with two exceptions. |
+| C8 | How full a copy may make a node | Fixed: 85%, except for a shard's last copy. |
 | C9 | Whether a zone counts as one node | Fixed: while the zones have room. |
 | C10 | Whether a query that has lost its summary is refused | Fixed: for descriptors. |
 | C11 | When rules are refused | Fixed: for descriptors too. |

@@ -12,4 +12,4 @@
 
 **Tests.** `TestAStormKeepsToItsMemoryAndEveryRuleStillFires` and `TestMakingUpForAnOutageInWhichManySeriesBeganTakesSmallSteps` in internal/rules/ruler.
 
-**A limit, and no bug.** 100,000 alerts and 32 MiB are the most that a rule and a file may have. A gateway with too little memory for them says so, and the manual gives the sizes. The other choice is to pass `--memory`. `TestAGatewayNeedsAGibibyteForAllTheAlertsThatARuleMayHave` keeps the figure true.
+**Open.** 100,000 alerts a rule and 32 MiB a file are promised for any gateway: `TestKnownASmallGatewayHoldsFewerAlertsThanARuleMayHave`. A gateway with too little memory for them says so, and the manual gives the sizes. The other choice is to pass `--memory`. `TestAGatewayNeedsAGibibyteForAllTheAlertsThatARuleMayHave` keeps the figure true.

@@ -23,4 +23,4 @@ So samples and failovers on a full disk use none of it.
 
 **What is left.** A deletion whose rewritten files are larger than the ballast. The ballast is also finite: on real disks of 64 MiB with 16 shards, each restart took 64 KiB of its 1 MiB.
 
-**Tests.** `TestShardsThatRestartWithNoRoomForTheirLogsAnswer` and `TestANodeWhoseShardsAnswerKeepsItsBallast`. `TestKnownAShardThatRestartsWithNoRoomForADeletionDoesNotAnswer` shows what is left.
+**Tests.** `TestShardsThatRestartWithNoRoomForTheirLogsAnswer` and `TestANodeWhoseShardsAnswerKeepsItsBallast`. `TestKnownAShardThatRestartsWithNoRoomForADeletionDoesNotAnswer` and `TestKnownAShardThatRestartsWithNoRoomForItsLogDoesNotAnswer` show what is left.

@@ -6,6 +6,7 @@ It was among the README's known issues, as the cost of [letting a restore ask fo
 
 **Fix.** The parameter needs an admin token of the write's tenant, as `restore` and `import` are documented to. A write token gets 403.
 
-A team's own admin token can still load any number of series, which is [a stated limit](what-a-quota-leaves-out.md).
+**Open.** A team's own admin token can still load any number of series, though a team is promised no way to raise its quota.
+Counting them [cost live samples](restore-takes-tenants-quota.md), and asking for room [stalled restores](tenant-restore-stalls-at-quota.md). A sender that carries such a series on must find room.
 
-**Tests.** `TestOnlyAnAdminsWriteMayBeHistory`, `TestATenantsOwnLoadsOfHistoryPassItsQuota`
+**Tests.** `TestOnlyAnAdminsWriteMayBeHistory`, `TestKnownATenantsOwnLoadsOfHistoryPassItsQuota`

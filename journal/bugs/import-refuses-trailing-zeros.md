@@ -16,7 +16,8 @@ A file with the record A and 300 zeros may have lost a record B to the power cut
 | is the last | 1 | Nobody has heard of this loss yet. A restore does the same for a damaged part. |
 | has a successor | 0, with a warning | Prometheus has restarted and gone on, as after one of its repairs, which pass too. |
 
-**Cost.** If later damage zeroes exactly the last whole records of a segment in which Prometheus once crashed, that is now a warning, where it was an error.
+**Open.** If later damage zeroes exactly the last whole records of a segment in which Prometheus once crashed, that is now a warning, where it was an error.
+A damaged log is promised to stop the import, but this file equals one that a power cut left with nothing lost. `TestKnownZeroedLastRecordsBeforeARestartFailNoImport` shows it.
 
 **Not chosen.** Taking the zeros in silence, as 0.4.0 did with a last segment.
 

@@ -14,6 +14,8 @@ The request's other samples are stored first, so growth within one request is st
 **A replaced target.** The finder's `--rollout` lost 7,015 samples in two scrapes, also with the first form of the fix, in which any 400 ended the benefit. Hence the three minutes.
 The new target's first scrape still gets 400 if it comes before the old one's next was due. Both then have series at that time, in Prometheus too, so the tenant is over its quota.
 Letting in all that is not proved to be over would save that scrape. But then almost any excess would get in for an interval or two, so it was not done.
+That stays open, since the old target's samples have stopped, and only series whose samples come are promised to count. Until its next scrape is due, a target that has gone looks like one that stays.
+`TestKnownAReplacedTargetsFirstScrapeNeedsRoomForBoth` shows it.
 
 **Cost.** Real growth can pass the quota for a scrape or two. A refusal takes one more look-up in those three minutes. The fix needs feature level 2.
 

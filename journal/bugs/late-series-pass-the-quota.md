@@ -15,6 +15,6 @@ Exactly that excess of such series then loses its place, and must ask for room a
 
 **Cost.** Those series travel with their labels, and each of their writes asks the home, for ten minutes after they were last five minutes behind. A review reads every series of the tenant, so the nodes rest for twenty times as long.
 
-**What stays, as a limit.** Probations are in the home's memory. If it restarts, changes or does not answer, its series keep their places. They had room when they were new, so no promise is broken, and the bound of three times the quota holds, as for series that end and return.
+**Open.** Probations are in the home's memory. If it restarts, changes or does not answer, its series keep their places. The tenant then stays over its quota, up to three times: `TestKnownAGatewaysRestartLetsLateSeriesStayPastTheQuota`.
 
 **Tests.** `TestLateSeriesThatGoOnAreHeldToTheQuota`, `TestOnlyTheExcessOfLateSeriesLosesItsPlace`, `TestAProbationEndsIfNoExcessIsProved`, `TestABacklogThatHadAmpleRoomIsJudgedWhenItCatchesUp`.

@@ -10,4 +10,6 @@
 
 **Options that lost,** unbuilt. Going on from a worse log would lose samples that are still there. A primary that feeds others without writing is a change to the protocol.
 
+**Open** for a node with no ballast left: `TestKnownALossIsNotRepairedFromACopyOnAFullDisk`.
+
 **Test.** `TestALossIsRepairedFromACopyOnAFullDisk` in internal/write/host.

@@ -1,4 +1,4 @@
-# Three things that a quota leaves out are limits
+# Two things that a quota leaves out are limits
 
 They were among the README's known issues. None loses data, gives a wrong answer or breaks a promise, so [the manual](../../docs/tenants.md#quotas) states them.
 
@@ -6,4 +6,3 @@ They were among the README's known issues. None loses data, gives a wrong answer
 |---|---|---|
 | A series counts once, however many replicas send it. | That is what the quota promises. A replica that returns under a new name would otherwise get 400. The nodes' series limit counts those beyond two. | `TestAnyNumberOfReplicasCountOnceAgainstAQuota` |
 | A tenant's retention frees no disk. | Raising it is promised to bring the samples back, so they must stay, in backups too. | `TestATenantsRetentionOnlyHidesSamples` |
-| Restored and imported series do not count. | Counting them [cost live samples](restore-takes-tenants-quota.md), and asking for room [stalled restores](tenant-restore-stalls-at-quota.md). Loading needs an admin token, and a sender that carries such a series on must find room. | `TestATenantsOwnLoadsOfHistoryPassItsQuota` |
