@@ -131,7 +131,7 @@ func loadFiles(files []*file, key segment.Key, mint, maxt int64, dst *Samples) e
 }
 
 // Stats describes the samples that Load would give, from block headers where it can. It returns false if they include a
-// histogram, a NaN other than the stale marker, or an infinity, or if their sum overflows. It may if they are many, and some are late.
+// histogram, a NaN other than the stale marker, or an infinity, or if their sum overflows. It may if many are late or not yet in a file.
 func (sh *Shard) Stats(s Series, mint, maxt int64) (Stats, bool, error) {
 	return sh.StatsWith(0, s, mint, maxt)
 }
@@ -140,8 +140,9 @@ func (sh *Shard) Stats(s Series, mint, maxt int64) (Stats, bool, error) {
 func (sh *Shard) StatsWith(want Want, s Series, mint, maxt int64) (Stats, bool, error) {
 	buf := sh.store.samples.Get().(*Samples)
 	buf.Reduce = block.Ignore
+	tooMany := limitToSlice(buf)
 	defer func() {
-		buf.Reduce = nil
+		buf.Reduce, buf.AdmitLen = nil, nil
 		sh.store.samples.Put(buf)
 	}()
 	mint, maxt = s.life.clip(mint, maxt)
@@ -152,7 +153,7 @@ func (sh *Shard) StatsWith(want Want, s Series, mint, maxt int64) (Stats, bool, 
 	}
 	mint = rd.MinT
 	recent, ok := buf.Stats(want)
-	if err != nil || !ok {
+	if err != nil || !ok || *tooMany {
 		return Stats{}, false, sh.wrap(err)
 	}
 	var st Stats
@@ -170,13 +171,17 @@ func (sh *Shard) StatsWith(want Want, s Series, mint, maxt int64) (Stats, bool, 
 	return sh.loadStats(want, s, mint, maxt, buf)
 }
 
+// limitToSlice is for samples that nobody is charged for. Its result says whether any have been left out since.
+func limitToSlice(buf *Samples) (tooMany *bool) {
+	tooMany = new(bool)
+	buf.AdmitLen = func(samples int) bool { *tooMany = *tooMany || samples > block.SliceLen; return !*tooMany }
+	return tooMany
+}
+
 // loadStats is StatsWith by way of every sample.
 func (sh *Shard) loadStats(want Want, s Series, mint, maxt int64, buf *Samples) (Stats, bool, error) {
-	const most = 1 << 18 // Nobody is charged for them.
-	tooMany := false
-	buf.AdmitLen = func(samples int) bool { tooMany = tooMany || samples > most; return !tooMany }
-	defer func() { buf.AdmitLen = nil }()
-	if err := sh.Load(s, mint, maxt, buf); err != nil || tooMany {
+	tooMany := limitToSlice(buf)
+	if err := sh.Load(s, mint, maxt, buf); err != nil || *tooMany {
 		return Stats{}, false, err
 	}
 	st, ok := buf.Stats(want)

@@ -16,4 +16,7 @@ And on a gateway whose clock was an hour off, `up == 0` with no `time` was empty
 
 **Cost.** Requests that come just after a clock's step wait for the nodes' readings, for at most 2 s.
 
+**Open, and caused by this fix.** If most nodes' clocks are wrong alike, a right gateway answers for their time. The model that tested the fix found that. The members read the same as when the gateway and the other nodes are wrong alike, so the vote cannot tell. The senders' timestamps could, and that is untried.
+The fix stays, since the old bug took only one machine. `TestKnownMostNodesWrongClocksOverruleARightGateway`.
+
 **Tests.** `TestOneRightClockOfTheGatewaysAndTheNodesDropsNoSample` and `TestAKeeperCorrectsOnlyAClockThatTheNodesContradict`.

@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidemark/internal/bubble"
 	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/cluster/clock"
+	"harborline.example/tidemark/internal/knownbug"
 )
 
 var noon = time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
@@ -215,5 +216,20 @@ func TestAKeeperCorrectsOnlyAClockThatTheNodesContradict(t *testing.T) {
 		}
 		own, nodes = time.Hour, time.Hour // The machine has been suspended.
 		require.Equal(t, time.Hour, shown())
+	})
+}
+
+func TestKnownMostNodesWrongClocksOverruleARightGateway(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		off := []time.Duration{-time.Hour, -time.Hour, 0}
+		k := &clock.Keeper{Guess: time.Now, Ask: func(context.Context, bool) []clock.Reading {
+			return fleet{0, 3, 1}.readings(rand.New(rand.NewPCG(1, 2)), func(machine int) time.Time { return time.Now().Add(off[machine]) })
+		}}
+		require.True(t, k.Known(t.Context()))
+		var broken error
+		if behind := time.Since(k.Correct(time.Now)); behind != 0 {
+			broken = fmt.Errorf("the present is %v behind", behind)
+		}
+		knownbug.Open(t, "gateway-goes-by-its-own-clock", broken)
 	})
 }

@@ -3,6 +3,7 @@ package serve
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -128,7 +129,6 @@ func (q *query) listSeries(req *shardapi.LookupRequest, route *routing) ([]label
 		}}
 	}, func(_ context.Context, dst []labels.Labels, src *source, series []store.Series) ([]labels.Labels, error) {
 		scratch := store.WithoutBuckets()
-		scratch.AdmitLen = func(int) bool { return len(scratch.T) == 0 } // One sample is enough.
 		ids := make([]store.ID, len(series))
 		for i := range series {
 			ids[i] = series[i].ID
@@ -194,9 +194,20 @@ func hasSample(sh *store.Shard, s store.Series, pulse store.Pulse, mint, maxt in
 	if stats, ok, err := sh.Stats(s, mint, maxt); err != nil || (ok && stats.Count > 0) {
 		return err == nil, err
 	}
-	err := sh.Load(s, mint, maxt, scratch)
-	return len(scratch.T) > 0, err
+	load := store.Loader(func(mint, maxt int64, dst *store.Samples) error { return sh.Load(s, mint, maxt, dst) })
+	err := load.InSlices(mint, maxt, scratch, func(some *store.Samples) error {
+		if len(some.T) > 0 {
+			return errFound
+		}
+		return nil
+	})
+	if errors.Is(err, errFound) {
+		return true, nil
+	}
+	return false, err
 }
+
+var errFound = errors.New("the series has a sample")
 
 func (q *query) listExemplars(req *shardapi.LookupRequest, route *routing) ([]exemplar.Series, []shardapi.Attest, error) {
 	all, attests, err := collect(q, asksOf(req.Shards), route, func() *job { return &job{} },
