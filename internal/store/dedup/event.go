@@ -32,6 +32,7 @@ type Event struct {
 	Digest uint64
 
 	gap       int64 // to the replica's last value, or from its first to the next sample
+	interval  int64
 	samples   []nearSample
 	sightings []sighting
 	// takeover is when a series that Begins is first shown, or math.MaxInt64. It is KinReach earlier if that was over an interval ago.
@@ -55,18 +56,20 @@ func (e Event) Reach() int64 { return min(5*e.gap+2*(batchDelay+longestScrape), 
 // Near returns how far from the Event its Markers and sightings can lie.
 func (e Event) Near() int64 { return min(e.Reach()/2, LongestDelay) }
 
-// interval returns the Event's gap, or the typical one around it if that is shorter.
-func (e Event) interval() int64 {
+// findInterval returns the Event's gap, or the typical one near it if that is shorter. After missed scrapes, little but their
+// hole is near. So a stream's earlier gaps make up the number.
+func (e *Event) findInterval(streams []Stream) int64 {
+	const leastGaps = 3
 	gaps := []int64{e.gap}
-	last := map[uint32]int64{}
-	for _, s := range e.samples {
-		if s.delayed {
+	for _, s := range streams {
+		from, _ := slices.BinarySearch(s.T, e.T-e.Near())
+		to, _ := slices.BinarySearch(s.T, e.T+e.Near()+1)
+		if from == to {
 			continue
 		}
-		if t, ok := last[s.Replica]; ok {
-			gaps = append(gaps, s.T-t)
+		for i := max(min(from+1, to-leastGaps), 1); i < to; i++ {
+			gaps = append(gaps, s.T[i]-s.T[i-1])
 		}
-		last[s.Replica] = s.T
 	}
 	return min(e.gap, typicalGap(gaps))
 }
@@ -147,6 +150,7 @@ func (c *Chooser) describe(e *Event, streams []Stream, zeroFails bool) bool {
 		}
 	}
 	slices.SortStableFunc(e.samples, func(a, b nearSample) int { return cmp.Compare(a.T, b.T) })
+	e.interval = e.findInterval(around)
 	e.findSightings()
 	e.takeover = e.findTakeover()
 	e.Digest = e.digest()

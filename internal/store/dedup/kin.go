@@ -177,7 +177,7 @@ func (e Event) tooEarlyFor(h *handover) span {
 			early.from = s.T + 1
 		}
 	}
-	early.from = max(early.from, e.T-e.gap+1, h.first-2*e.interval())
+	early.from = max(early.from, e.T-e.gap+1, h.first-2*e.interval)
 	return early
 }
 

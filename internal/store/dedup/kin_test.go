@@ -170,3 +170,26 @@ func TestQuickChangesAmongFaultsLeaveOneSeriesAtATime(t *testing.T) {
 		}
 	}
 }
+
+// b ends X at 617 s and begins Y at 797 s. a is paused from 583 s, and then does both in one scrape.
+func TestAPausedReplicasHandoverLeavesAnEarlierEndAlone(t *testing.T) {
+	for _, back := range []int64{823_000, 831_500, 870_000} {
+		x, y := make([]Stream, 2), make([]Stream, 2)
+		for at := int64(0); at < 600_000; at += 60_000 {
+			x[0].add(at+43_000, 1)
+			x[1].add(at+17_000, 1)
+			y[0].add(at+back, 1)
+			y[1].add(at+797_000, 1)
+		}
+		x[0].add(back, staleMarker)
+		x[1].add(617_000, staleMarker)
+		markers := markersOfKin([][]Stream{x, y}, false)[0]
+		end := int64(math.MaxInt64)
+		for _, one := range splitRuns(MoveMarkers(new(Chooser).Choose([][]Stream{x}, false)[0], x, markers)) {
+			if one.Delay != 0 || math.IsNaN(x[one.Stream].V[one.From]) {
+				end = min(end, one.timeIn(x))
+			}
+		}
+		assert.LessOrEqual(t, end, int64(658_000), "a is back at %d", back)
+	}
+}

@@ -14,7 +14,8 @@ import (
 // TotalBound is the le of that bucket.
 const TotalBound = "+Inf"
 
-// layoutSamples is for how many scrapes on each side of the change.
+// layoutSamples is for how many scrapes on each side of the change. After a gain it is Settled, since until then the bucket
+// has fewer gaps than +Inf to tell its interval by.
 const layoutSamples = 4
 
 // layoutChange is the times around a scrape that has gained or lost a bucket.
@@ -87,9 +88,9 @@ func layoutChanges(bucket, total []Stream) (changes layoutChangeList) {
 			has := isSent && !value.IsStaleNaN(own.V[next])
 			bothSucceeded := i > 0 && !value.IsStaleNaN(all.V[i-1]) && !value.IsStaleNaN(all.V[i])
 			if bothSucceeded && isSent && has != had && t-all.T[i-1] <= sampleReach {
-				change := layoutChange{aroundChange(total, t), all.T[i-1]}
+				change := layoutChange{aroundChange(total, t, layoutSamples), all.T[i-1]}
 				if has {
-					change.lostAfter = math.MaxInt64
+					change = layoutChange{aroundChange(total, t, Settled), math.MaxInt64}
 				}
 				changes = append(changes, change)
 			}
@@ -97,18 +98,21 @@ func layoutChanges(bucket, total []Stream) (changes layoutChangeList) {
 		}
 	}
 	slices.SortFunc(changes, func(a, b layoutChange) int { return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.to, b.to)) })
+	for i := 1; i < len(changes); i++ {
+		changes[i].to = max(changes[i].to, changes[i-1].to)
+	}
 	return changes
 }
 
-func aroundChange(total []Stream, t int64) span {
+func aroundChange(total []Stream, t int64, after int) span {
 	around := spanAround(t, LongestDelay)
 	for _, s := range total {
 		at, _ := slices.BinarySearch(s.T, t)
 		if s.Role == Sent && at >= layoutSamples {
 			around.from = max(around.from, s.T[at-layoutSamples])
 		}
-		if s.Role == Sent && at+layoutSamples < len(s.T) {
-			around.to = min(around.to, s.T[at+layoutSamples])
+		if s.Role == Sent && at+after < len(s.T) {
+			around.to = min(around.to, s.T[at+after])
 		}
 	}
 	return around

@@ -107,3 +107,34 @@ func TestHealthyReplicasShowOneLayoutAtEveryMoment(t *testing.T) {
 		assert.NoError(t, w.checkOneLayout(changed+int64(seed)*7919%(2*w.every), layoutsOf(seed)), "seed %d", seed)
 	}
 }
+
+// The times are those of a real pair at 3 s that was paused now and then. a has a hole after its fifth scrape with the bucket.
+func TestANewBucketFollowsTheTotalUntilItsIntervalIsSettled(t *testing.T) {
+	bucket, total := make([]Stream, 2), make([]Stream, 2)
+	for rank, times := range [][]int64{{
+		50858, 53858, 56858, 60605, 62858, 65858, 69091, 71858, 75519, 77950, 80858, 84431, 86858, 89858, 93521, 95858,
+		98858, 101858, 105037, 107858, 110858, 116294, 116858, 119864, 124004, 126678, 129386,
+	}, {
+		52500, 55937, 58503, 61500, 64815, 67500, 70500, 73500, 76500, 80113, 82500, 85500, 88796, 91500, 94500,
+		98399, 100632, 103500, 106500, 109756, 112500, 116305, 118910, 121500, 124500, 127502,
+	}} {
+		for i, at := range times {
+			total[rank].add(at, 1)
+			if i == 0 || at > 98_000 {
+				bucket[rank].add(at, 1)
+			} else if i == 1 {
+				bucket[rank].add(at, staleMarker)
+			}
+		}
+	}
+	family := [][]Stream{bucket, total}
+	var shown [2][]int64
+	for i, runs := range shownLayout(family, markersOfKin(family, false)) {
+		for _, one := range splitRuns(runs) {
+			if at := one.timeIn(family[i]); at > 98_000 {
+				shown[i] = append(shown[i], at)
+			}
+		}
+	}
+	assert.Equal(t, shown[1], shown[0])
+}
