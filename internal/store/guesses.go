@@ -56,10 +56,16 @@ func (c *claimant) guessVersionsEnd(slot uint32, began int64) batch.Cause {
 	case last >= c.t || len(c.sh.standingGuesses(c.sh.live.at(slot).key, last+1, c.t)) > 0:
 	case last < began:
 		c.guessEnd(slot, c.firstExport(began, min(c.t, overdue)))
-	case overdue <= c.t:
+	case overdue <= c.t && !c.sharedExport(last):
 		c.guessEnd(slot, overdue)
 	}
 	return batch.Found
+}
+
+// sharedExport reports whether the claim's series was in the export that had another version's sample at t. With no start time,
+// that is the only sign that one process has both versions.
+func (c *claimant) sharedExport(t int64) bool {
+	return c.claim.Start == 0 && c.firstExport(t-longestExport+1, t+longestExport) < t+longestExport
 }
 
 // guessOwnEnd ends the claim's series at the first sample of another version, if it has been silent since that one's process began.

@@ -100,6 +100,7 @@ func (sh *Shard) seekGuesses(b *batch.Batch, before int64, old map[segment.Key]s
 }
 
 // guessOldVersionsEnd is guessVersionsEnd before the horizon, where the series' interval is not known.
+// Nor is sharedExport, so a claim with no start time ends nothing.
 func (c *claimant) guessOldVersionsEnd(slot uint32, began int64) batch.Cause {
 	key, e := c.sh.live.at(slot).key, &c.stored.evidence
 	if !c.sh.hasEvidence(e, key, c.t) || !c.sh.hasEvidence(e, guessesOf(key, dedup.Ended), c.t) {
@@ -111,7 +112,7 @@ func (c *claimant) guessOldVersionsEnd(slot uint32, began int64) batch.Cause {
 		return batch.Found
 	}
 	guess, _ := e.around(guessesOf(key, dedup.Ended), c.t)
-	hasEnded := last.t < began || last.t+usualExportInterval*3/2 <= c.t
+	hasEnded := last.t < began || (c.claim.Start != 0 && last.t+usualExportInterval*3/2 <= c.t)
 	if hasEnded && (guess == nil || guess.t <= last.t) {
 		c.putGuess(slot, dedup.Ended, c.t)
 	}

@@ -1,6 +1,7 @@
 package otlp
 
 import (
+	"errors"
 	"runtime"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"harborline.example/tidemark/internal/batch"
 	"harborline.example/tidemark/internal/cluster"
+	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/level"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
@@ -315,4 +317,64 @@ func TestABacklogAmongSamplesThatOnlyTheBucketHasIsSuspected(t *testing.T) {
 		r.send(reading{with("service.name=api"), "", "m", isSum, nil, 2, 150, late})
 		require.Equal(t, isAnothers, r.warns("m_total"))
 	}
+}
+
+func TestVersionsWithNoStartThatAreExportedTogetherDoNotEndEachOther(t *testing.T) {
+	r := newRig(t)
+	want := map[string][]sample{}
+	for i := range 30 {
+		at := float64(100 + 10*i)
+		export := []reading{{with(withID), "lib@2", "g", isGauge, nil, 0, at, 1}}
+		want["2"] = append(want["2"], sample{at, 1})
+		if i%20 < 4 {
+			export = append(export, reading{with(withID), "lib@1", "g", isGauge, nil, 0, at + 0.25, 1})
+			want["1"] = append(want["1"], sample{at + 0.25, 1})
+		}
+		r.send(export...)
+	}
+	require.Equal(t, want, r.versions("g"))
+}
+
+func TestKnownAnOldVersionThatExportedInStepWithTheNewLingers(t *testing.T) {
+	r := newRig(t)
+	for i, versions := range []string{"1", "1", "12", "2", "2", "2"} {
+		for _, version := range versions {
+			r.send(reading{with(withID), "lib@" + string(version), "g", isGauge, nil, 0, float64(100 + 10*i), 1})
+		}
+	}
+	var broken error
+	if len(r.latest("g")) == 2 {
+		broken = errors.New("one process has two series")
+	}
+	knownbug.Open(t, "otlp-second-version-blanks-gauge", broken)
+}
+
+// backlogOfVersions sends exports of gauges with no start, a minute apart, at times that only the bucket has.
+// It returns the versions that show at the last.
+func backlogOfVersions(t *testing.T, exports ...string) []string {
+	r := newRig(t)
+	r.send(reading{with(withID), "lib@0", "g", isGauge, nil, 0, 9010, 1})
+	r = r.inBucket(10_000_000)
+	at := 1000.0
+	for _, versions := range exports {
+		at += 60
+		var export []reading
+		for _, version := range versions {
+			export = append(export, reading{with(withID), "lib@" + string(version), "g", isGauge, nil, 0, at, 1})
+		}
+		r.send(export...)
+	}
+	return r.shownAt("g", at)
+}
+
+func TestABacklogWithNoStartEndsNoLiveVersion(t *testing.T) {
+	require.Len(t, backlogOfVersions(t, "12", "12", "2", "2", "2"), 2)
+}
+
+func TestKnownABacklogWithNoStartKeepsTheOldVersion(t *testing.T) {
+	var broken error
+	if len(backlogOfVersions(t, "1", "1", "2", "2", "2")) == 2 {
+		broken = errors.New("one process has two series")
+	}
+	knownbug.Open(t, "otlp-second-version-blanks-gauge", broken)
 }
