@@ -24,7 +24,7 @@ Three nodes, a gateway, a controller and the clients shared the cores, with `--m
 
 The small window won because it also recovers on one core, within a minute. With `--memory 16GiB` the old program had 912 failures in one run and none in another.
 
-**Cost.** A burst that the nodes cannot take still gets 503. Writes that are stuck on a shard that is down keep their part for 7.5 s, so others with over 64 new series can wait or get 503.
+**Cost.** A burst that the nodes cannot take still gets 503. Until [the map shows that a shard is down](down-shard-fills-window.md), writes that are stuck on it keep their part for 7.5 s, so others with over 64 new series can wait or get 503.
 The window is fixed, so nodes that cannot take it in that time could still fall behind. The rate of new series on fast machines was not measured.
 
 **Tests.** `TestNewSeriesWaitAtTheGatewayWhileTheNodesAreBusyWithOthers`, `TestNewSeriesOfAShardThatIsDownKeepNoOthersOut`, `TestABurstOfNewSeriesIsCountedOftenOnlyNearTheLimit`.

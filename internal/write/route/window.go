@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/fault"
 )
 
@@ -39,7 +40,11 @@ func (r *Request) enterWindow() (*ticket, error) {
 	if len(r.defines) <= fewDefines || !r.canWait() {
 		return nil, nil
 	}
-	t := &ticket{window: r.w.window, members: max(len(r.layout.Members), 1), pending: len(r.defines)}
+	pending := r.definesForSoundShards()
+	if pending <= fewDefines {
+		return nil, nil
+	}
+	t := &ticket{window: r.w.window, members: max(len(r.layout.Members), 1), pending: pending}
 	if !t.window.TryAcquire(t.weight()) {
 		ctx, cancel := context.WithDeadline(r.w.ctx, r.deadline.Add(-r.w.cfg.Timeout/3))
 		defer cancel()
@@ -47,9 +52,23 @@ func (r *Request) enterWindow() (*ticket, error) {
 			return nil, errWindowFull
 		}
 	}
-	// Series that take longer wait for a shard that is down, which must not hold up the others.
+	// Series that take longer wait for a shard that the map does not yet show to be down.
 	t.expiry = time.AfterFunc(r.w.cfg.Timeout/2, t.releaseAll)
 	return t, nil
+}
+
+// definesForSoundShards leaves out the shards that wait for a node that is down. Their senders would fill the window with retries.
+func (r *Request) definesForSoundShards() (n int) {
+	byShard := make([]int, len(r.layout.Shards))
+	for _, d := range r.defines {
+		byShard[r.series[d.series].shard]++
+	}
+	for id, defines := range byShard {
+		if defines > 0 && r.layout.LiveCopies(cluster.ShardID(id)) == len(r.layout.Shards[id].View.InSync) {
+			n += defines
+		}
+	}
+	return n
 }
 
 func (t *ticket) weight() int64 {

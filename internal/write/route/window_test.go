@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"harborline.example/tidemark/internal/bubble"
+	"harborline.example/tidemark/internal/cluster"
 	"harborline.example/tidemark/internal/write/route"
 	"harborline.example/tidemark/internal/write/routetest"
 )
@@ -58,5 +60,33 @@ func TestNewSeriesOfAShardThatIsDownKeepNoOthersOut(t *testing.T) {
 		time.Sleep(time.Second)
 		healthy := slices.DeleteFunc(span(-burstSeries, burstSeries), func(id int) bool { return m.Shards[m.ShardOf(lset(id))].View.Primary == "n1" })
 		require.Less(t, took(func() { require.NoError(t, write(w, 1, healthy)) }), time.Second)
+	})
+}
+
+func TestRetriesForAShardThatIsDownTakeNoRoomOfSoundShards(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := routetest.New(3)
+		t.Cleanup(c.Wait)
+		c.Discard = true
+		c.Before = pause("n1")
+		m := c.Map()
+		dead := m.Members["n1"]
+		dead.State = cluster.Down
+		m.Members["n1"] = dead
+		w := c.Writer(t, route.Config{})
+		var stuck sync.WaitGroup
+		defer stuck.Wait()
+		for i := range 12 {
+			stuck.Go(func() {
+				for range 2 {
+					assert.ErrorContains(t, write(w, 1, span(i*burstSeries, burstSeries)), "n1, has not answered")
+				}
+			})
+		}
+		for i := range 5 {
+			time.Sleep(4 * time.Second)
+			sound := slices.DeleteFunc(span(-(i+1)*1000, 1000), func(id int) bool { return m.Shards[m.ShardOf(lset(id))].View.Has("n1") })
+			require.Less(t, took(func() { require.NoError(t, write(w, 1, sound)) }), time.Second)
+		}
 	})
 }
