@@ -76,6 +76,8 @@ func (sh *Shard) guessPast(scope tenant.Scope, at int64, now time.Time, thorough
 			switch {
 			case v.Loaded || !mayBeActive:
 				past[slot] = away
+			case at > v.Newest && v.presenceSinceNewest(at) == expected && sh.hasStreamDue(slot, at):
+				past[slot] = due
 			case at < v.Newest, thorough && v.presenceSinceNewest(at) == expected:
 				s := sh.live.at(slot)
 				doubtful = append(doubtful, ID{s.key, batch.MakeRef(slot, s.gen)})
@@ -85,6 +87,18 @@ func (sh *Shard) guessPast(scope tenant.Scope, at int64, now time.Time, thorough
 		}
 	}
 	return past, doubtful, sh.currentRuns()
+}
+
+// hasStreamDue reports whether some replica's next sample of a series was due at a time. Its stale marker would end the series.
+func (sh *Shard) hasStreamDue(slot uint32, at int64) bool {
+	return sh.live.at(slot).is(replicated) && slices.ContainsFunc(sh.replicas.choices[slot].streams, func(s stream) bool {
+		if s.slot == noSlot {
+			return false
+		}
+		v := Vitals{Newest: sh.live.at(s.slot).newest}
+		v.Stale, v.Gap = sh.ending(s.slot)
+		return v.presenceSinceNewest(at) == due
+	})
 }
 
 // presenceAt takes the samples around a time. With proved it returns all the times around that one which are proved too.

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/batch"
+	"harborline.example/tidemark/internal/knownbug"
 	"harborline.example/tidemark/internal/store"
 	"harborline.example/tidemark/internal/store/storetest"
 	"harborline.example/tidemark/internal/tenant"
@@ -59,4 +61,38 @@ func TestASeriesThatIsBackDoesNotCountThroughItsGap(t *testing.T) {
 	require.Equal(t, [2]int64{20, 20}, activeAt(t, sh, timeOf(3), now))
 	sh.Entry((&batch.Deletion{Selectors: [][]*labels.Matcher{{tenant.ID("a").Boundary()}}, MinT: timeOf(2), MaxT: timeOf(100)}).Append(nil))
 	require.Zero(t, activeAt(t, sh, timeOf(3), now))
+}
+
+func TestAPairsSeriesIsDueWhenEitherReplicasSampleIs(t *testing.T) {
+	const interval, phase = 15_000, 6_000
+	sh, now := storetest.New(t), time.Now()
+	next := now.UnixMilli()
+	for at := next - 5*interval; at < next; at += interval {
+		for i, replica := range []string{"a", "b"} {
+			sh.Send(storetest.Request{Samples: []storetest.Sample{{Labels: ofTenant(t, "a", "__name__", "g"), Replica: replica, T: at + int64(i)*phase, V: 1}}})
+		}
+	}
+	for at, likely := range map[int64]int64{next - phase/2: 1, next: 0, next + phase: 0} {
+		for _, thorough := range []bool{false, true} {
+			past, err := sh.ReadPast(t.Context(), "a", at, now, thorough)
+			require.NoError(t, err)
+			sh.Weigh(func(s store.Scale) {
+				require.Equal(t, likely, slices.Collect(s.Auditing(past).Metrics("a", at, now))[0].Live, "at %d", at-next)
+			})
+		}
+	}
+}
+
+func TestKnownASeriesWithOneSampleIsNeverDue(t *testing.T) {
+	sh, now := storetest.New(t), time.Now()
+	sh.Append(ofTenant(t, "a", "__name__", "g"), now.UnixMilli()-15_000, 1)
+	past, err := sh.ReadPast(t.Context(), "a", now.UnixMilli(), now, false)
+	require.NoError(t, err)
+	var broken error
+	sh.Weigh(func(s store.Scale) {
+		if slices.Collect(s.Auditing(past).Metrics("a", now.UnixMilli(), now))[0].Live > 0 {
+			broken = errors.New("it leaves no room for a successor at its second scrape")
+		}
+	})
+	knownbug.Open(t, "label-change-after-runaway-loses", broken)
 }

@@ -21,3 +21,16 @@ func TestKnownAGatewaysRestartLetsLateSeriesStayPastTheQuota(t *testing.T) {
 		knownbug.Open(t, "late-series-pass-the-quota", broken)
 	})
 }
+
+// TestTheBenefitOfDoubtReturnsOnceAfterARunaway is the same with a pause.
+func TestKnownALabelChangeJustAfterARunawayLosesSamples(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := withEndedRunaway(t)
+		c.change(func() { c.overdue = 7 })
+		var broken error
+		if c.write(t, 10, 13, 7) > 0 {
+			broken = errors.New("some of 7 series that replace 7 are refused under a quota of 10")
+		}
+		knownbug.Open(t, "label-change-after-runaway-loses", broken)
+	})
+}

@@ -39,10 +39,11 @@ type ledger struct {
 	// backfilled is the admitted series of backfills, until they have retired.
 	backfilled map[Key]time.Time
 
-	delayedAt time.Time // of the last claim that was older than DelayedAge
-	overAt    time.Time // of the last refusal for good
-	overSince time.Time // of the first in a row of those
-	wait      wait
+	delayedAt  time.Time // of the last claim that was older than DelayedAge
+	overAt     time.Time // of the last refusal for good
+	overSince  time.Time // of the first in a row of those
+	relievedAt time.Time // when an excess last seemed to have ended
+	wait       wait
 
 	probation probation // needs no turn
 }
@@ -103,6 +104,9 @@ func (l *ledger) judge(ctx context.Context, cluster Cluster, c Claim, term uint6
 	}
 	if ctx.Err() != nil {
 		return Verdict{Refused: c.Keys, ForNow: true}
+	}
+	if fresh {
+		l.noteRelief(c)
 	}
 	refused := l.admit(c)
 	l.probation.noteAdmitted(c, without(c.Keys, refused), c.isOfBacklog())

@@ -17,6 +17,8 @@ const (
 	staysOver = 5 * time.Minute
 	// A target and its replacement overlap for up to an interval, and the markers come two intervals late. overlapsFor outlasts that.
 	overlapsFor = 3 * time.Minute
+	// An excess seems to have ended if there is ample room, and nothing has been refused for calmFor.
+	calmFor = 30 * time.Second
 	// DelayedAge is more than senders wait to fill a request.
 	DelayedAge = 10 * time.Second
 )
@@ -29,9 +31,17 @@ type wait struct {
 	ofBacklog bool
 }
 
+// noteRelief follows a fresh count. An excess that comes and goes is believed to have ended only once while its series are live.
+func (l *ledger) noteRelief(c Claim) {
+	hasCalmed := l.wasOverWithin(staysOver) && !l.wasOverWithin(calmFor)
+	if c.At == 0 && hasCalmed && l.countedRoom(c.Quota) > c.Quota/8 && time.Since(l.relievedAt) > retiresWithin {
+		l.relievedAt = time.Now()
+	}
+}
+
 // mayBeInDoubt is false once the tenant's excess is known to last.
 func (l *ledger) mayBeInDoubt(c Claim) bool {
-	if !l.wasOverWithin(staysOver) {
+	if !l.wasOverWithin(min(staysOver, time.Since(l.relievedAt.Add(-calmFor)))) {
 		return true
 	}
 	return c.At == 0 && time.Since(l.overSince) < overlapsFor && !l.probation.hasEvictedWithin(staysOver)

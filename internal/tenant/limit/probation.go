@@ -1,6 +1,7 @@
 package limit
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -30,12 +31,15 @@ type probation struct {
 	evictedAt  time.Time
 	prunedAt   time.Time
 	guessedFor int64 // the Claim.Newest of the last series that got in on a guess
+	admissions int64 // how many probations have begun
 }
 
 type standing struct {
 	until time.Time
 	// paidUpTo is the time of samples up to which an eviction has made up for the series, or stillEvicted.
 	paidUpTo int64
+	number   int64 // among the admissions
+	quota    int64 // under which it got in
 }
 
 const stillEvicted = math.MaxInt64
@@ -84,13 +88,17 @@ func (p *probation) noteAdmitted(c Claim, admitted []Key, onGuess bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
+	begin := func(k Key, paidUpTo int64) {
+		p.admissions++
+		p.series[k] = standing{until: now.Add(onProbationFor), paidUpTo: paidUpTo, number: p.admissions, quota: c.Quota}
+	}
 	for _, k := range admitted {
 		switch {
 		case p.series[k].paidUpTo == stillEvicted:
-			p.series[k] = standing{until: now.Add(onProbationFor), paidUpTo: c.Newest}
+			begin(k, c.Newest)
 		case onGuess:
 			p.guessedFor = c.Newest
-			p.series[k] = standing{until: now.Add(onProbationFor)}
+			begin(k, 0)
 		}
 	}
 	if now.Sub(p.prunedAt) > time.Minute {
@@ -99,10 +107,10 @@ func (p *probation) noteAdmitted(c Claim, admitted []Key, onGuess bool) {
 	}
 }
 
-func (p *probation) keys() []Key {
+func (p *probation) keys() (_ []Key, admissions int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return slices.Collect(maps.Keys(p.series))
+	return slices.Collect(maps.Keys(p.series)), p.admissions
 }
 
 // startReview takes a claim that has series on probation. No claim waits for a review.
@@ -139,23 +147,33 @@ func (p *probation) review(ctx context.Context, cluster Cluster, c Claim, times 
 	if err != nil || most <= c.Quota {
 		return
 	}
-	watched := p.watched(p.keys())
+	keys, admissions := p.keys()
+	watched := p.watched(keys)
 	for _, at := range times {
 		audit, err := cluster.Audit(ctx, c.Tenant, at, watched, false)
 		if err != nil {
 			return
 		}
-		p.evict(audit.Keys, audit.Proved-c.Quota, at)
+		p.evict(audit, c.Quota, at, admissions)
 	}
 }
 
-// evict makes up for an excess at some time, from among the watched series that were active then.
-func (p *probation) evict(active []Key, excess, at int64) {
+// evict makes up for an excess at some time, from among the watched series that were active then. The last to get in go first.
+// The audit has asked about none that began after so many admissions, so their share is left to the next review.
+func (p *probation) evict(audit Audit, quota, at, admissions int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	unpaid := slices.DeleteFunc(slices.Clone(active), func(k Key) bool { return p.series[k].paidUpTo >= at })
-	excess -= int64(len(active) - len(unpaid))
-	for _, k := range unpaid[:min(max(excess, 0), int64(len(unpaid)))] {
+	unpaid := slices.DeleteFunc(slices.Clone(audit.Keys), func(k Key) bool { return p.series[k].paidUpTo >= at })
+	active := audit.Proved - int64(len(audit.Keys)-len(unpaid)) - (p.admissions - admissions)
+	if active <= quota {
+		return
+	}
+	slices.SortFunc(unpaid, func(a, b Key) int { return cmp.Compare(p.series[b].number, p.series[a].number) })
+	for _, k := range unpaid {
+		if active <= max(quota, p.series[k].quota) {
+			continue
+		}
+		active--
 		p.evictedAt = time.Now()
 		p.series[k] = standing{until: p.evictedAt.Add(retiresWithin), paidUpTo: stillEvicted}
 	}

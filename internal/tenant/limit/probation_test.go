@@ -1,12 +1,15 @@
 package limit
 
 import (
+	"context"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborline.example/tidemark/internal/bubble"
+	"harborline.example/tidemark/internal/tenant"
 )
 
 // withLateSeries has six series on time under a quota of ten, and then eight that began before those.
@@ -97,4 +100,96 @@ func TestOnlyAnExcessThatLastsEndsTheBenefitOfDoubt(t *testing.T) {
 			require.Equal(t, refused, c.write(t, 10, 7, 7))
 		})
 	}
+}
+
+// withChangedLabel has seven series under a quota of ten, of which four got in before their predecessors had ended.
+func withChangedLabel(t *testing.T) (c *shards, established []Key) {
+	c = newShards()
+	require.Zero(t, c.write(t, 10, 0, 7))
+	c.overdue = 7
+	require.Zero(t, c.write(t, 10, 7, 7))
+	c.overdue, c.ended = 0, 7
+	time.Sleep(time.Minute)
+	return c, keysFrom(7, 7)
+}
+
+func TestARunawayTakesNoPlaceOfAnEarlierSeries(t *testing.T) {
+	for range 10 {
+		bubble.Test(t, func(t *testing.T) {
+			c, established := withChangedLabel(t)
+			c.overdue = 7
+			require.Zero(t, c.write(t, 10, 14, 6))
+			c.overdue = 0
+			require.ElementsMatch(t, keysFrom(17, 3), c.goOn(t, append(established, keysFrom(14, 6)...), 0, time.Minute).Refused)
+		})
+	}
+}
+
+// overtakenAudits calls before ahead of each audit.
+type overtakenAudits struct {
+	*shards
+	before func()
+}
+
+func (c overtakenAudits) Audit(ctx context.Context, id tenant.ID, at int64, keys []Key, thorough bool) (Audit, error) {
+	c.before()
+	return c.shards.Audit(ctx, id, at, keys, thorough)
+}
+
+func TestARunawayThatGrowsDuringAReviewTakesNoPlaceEither(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, established := withChangedLabel(t)
+		grow := func(first, n int) {
+			c.overdue = 7
+			require.Zero(t, c.write(t, 10, first, n))
+			c.overdue = 0
+		}
+		grow(14, 4)
+		runaway := sync.OnceFunc(func() { grow(18, 2) })
+		l, _ := c.home.ledgers.Load(tenant.ID(""))
+		l.(*ledger).probation.review(t.Context(), overtakenAudits{c, runaway}, Claim{Quota: 10}, []int64{1})
+		require.Empty(t, c.goOn(t, established, 0, time.Minute).Refused)
+	})
+}
+
+func TestALoweredQuotaEvictsNoSeriesThatFittedTheOldOne(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, established := withChangedLabel(t)
+		for range 4 {
+			require.Empty(t, c.home.Refuse(t.Context(), Claim{Quota: 5, Newest: time.Now().UnixMilli(), Keys: established}, nil).Refused)
+			time.Sleep(15 * time.Second)
+		}
+	})
+}
+
+// withEndedRunaway has seven series under a quota of ten, just after the end of six more, of which three were evicted.
+func withEndedRunaway(t *testing.T) *shards {
+	c := newShards()
+	require.Zero(t, c.write(t, 10, 0, 7))
+	c.overdue = 7
+	require.Zero(t, c.write(t, 10, 7, 6))
+	c.overdue = 0
+	require.Len(t, c.goOn(t, keysFrom(7, 6), 0, time.Minute).Refused, 3)
+	c.change(func() {
+		c.ended = 3
+		for _, k := range keysFrom(10, 3) { // Audit would take them for proved.
+			delete(c.live, k)
+		}
+	})
+	return c
+}
+
+func TestTheBenefitOfDoubtReturnsOnceAfterARunaway(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := withEndedRunaway(t)
+		time.Sleep(30 * time.Second)
+		c.change(func() { c.overdue = 7 })
+		require.Zero(t, c.write(t, 10, 13, 7))
+
+		c.change(func() { c.overdue = 0 })
+		require.Len(t, c.goOn(t, keysFrom(13, 7), 0, time.Minute).Refused, 4, "it was another runaway")
+		time.Sleep(30 * time.Second)
+		c.change(func() { c.overdue, c.ended = 7, 10 })
+		require.Equal(t, 4, c.write(t, 10, 20, 7))
+	})
 }
