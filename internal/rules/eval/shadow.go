@@ -30,7 +30,7 @@ const (
 func (e *Evaluator) ExcuseOutages(ctx context.Context, r *ruleset.Rule, s Senders) (_ Excuse, confirm func() error) {
 	var (
 		probedAt int64
-		lacking  = map[int64]*lackingSeries{} // at that time, by the start of the outage
+		lacking  = map[shadow]*lackingSeries{} // at that time
 		err      error
 	)
 	confirm = func() error {
@@ -44,7 +44,7 @@ func (e *Evaluator) ExcuseOutages(ctx context.Context, r *ruleset.Rule, s Sender
 	}
 	return func(a alert.Alert, at int64) bool {
 		queried := at - r.Group.Offset
-		return slices.ContainsFunc(s.shadows(queried), func(outage schedule.Outage) bool {
+		return slices.ContainsFunc(s.shadows(queried), func(outage shadow) bool {
 			if a.ActiveAt-r.Group.Offset > outage.Start+2*schedule.BeatEvery {
 				return false
 			}
@@ -55,27 +55,35 @@ func (e *Evaluator) ExcuseOutages(ctx context.Context, r *ruleset.Rule, s Sender
 				probedAt = at
 				clear(lacking)
 			}
-			if lacking[outage.Start] == nil {
-				if lacking[outage.Start], err = e.findLacking(ctx, r, s.Index, outage, queried); err != nil {
-					lacking[outage.Start] = &lackingSeries{untraced: true}
+			if lacking[outage] == nil {
+				if lacking[outage], err = e.findLacking(ctx, r, s.Index, outage, queried); err != nil {
+					lacking[outage] = &lackingSeries{untraced: true}
 				}
 			}
-			return lacking[outage.Start].bearOn(a)
+			return lacking[outage].bearOn(a)
 		})
 	}, confirm
 }
 
+// shadow is an outage or a silence, as it bears on one time.
+type shadow struct {
+	schedule.Outage
+	// retried says that a silent gateway is back, and that its senders have had their time to try again.
+	// A series that has had no sample since the silence began has then ended.
+	retried bool
+}
+
 // shadows returns the outages that may have left a time short of samples. Silences are not joined, since each has its own senders.
-func (s Senders) shadows(t int64) (found []schedule.Outage) {
+func (s Senders) shadows(t int64) (found []shadow) {
 	if outage, ok := s.Uptime.Shadow(t, s.Now); ok {
-		found = append(found, outage)
+		found = append(found, shadow{Outage: outage})
 	}
 	var counted []schedule.Silence
 	for _, silence := range s.Silences {
 		outage := schedule.Outage{Start: silence.Since, End: silence.Until}
 		if outage.Start < t && t <= outage.ShadowEnd() && !slices.ContainsFunc(counted, silence.Resembles) {
 			counted = append(counted, silence)
-			found = append(found, outage)
+			found = append(found, shadow{Outage: outage, retried: t > silence.Until && !silence.MayBeGivenUp()})
 		}
 	}
 	return found
@@ -91,7 +99,7 @@ type lackingSeries struct {
 }
 
 // findLacking finds the series that were live before an outage, have not ended, and lack samples at an end of a window that r reads at a time.
-func (e *Evaluator) findLacking(ctx context.Context, r *ruleset.Rule, index ruleset.Index, outage schedule.Outage, at int64) (*lackingSeries, error) {
+func (e *Evaluator) findLacking(ctx context.Context, r *ruleset.Rule, index ruleset.Index, outage shadow, at int64) (*lackingSeries, error) {
 	found := &lackingSeries{rule: r, hashes: map[string]map[uint64]bool{}}
 	selectors, ok := index.Upstream(r, maxProbed)
 	if !ok {
@@ -106,6 +114,9 @@ func (e *Evaluator) findLacking(ctx context.Context, r *ruleset.Rule, index rule
 		}
 		for _, edge := range edges {
 			text := lackingAt(s, edge-outage.Start)
+			if outage.retried {
+				text += " and " + ruleset.ByName(fmt.Sprintf("last_over_time(%s[%dms] @ %.3f)", s, at-outage.Start, float64(at)/1000))
+			}
 			if !traceable {
 				text = fmt.Sprintf("count(%s)", text)
 			}

@@ -13,7 +13,8 @@ import (
 )
 
 // sentSamples returns the time of the latest sample of each series that a sender, and no rule, has written. They are those of
-// a selector that are live at some time, by the hash of their labels. A rule's samples are known by their times.
+// a selector that are live at some time, by the hash of their labels. A rule's samples are known by their times alone,
+// since an edit may have changed its labels.
 func (e *Evaluator) sentSamples(ctx context.Context, g *ruleset.Group, index ruleset.Index, s ruleset.Selector, at int64) (map[uint64]int64, error) {
 	metrics, err := e.Vector(ctx, Instant(g, fmt.Sprintf("count by (__name__) (%s)", s), at))
 	if err != nil {
@@ -31,7 +32,7 @@ func (e *Evaluator) sentSamples(ctx context.Context, g *ruleset.Group, index rul
 		for _, sample := range latest {
 			series := labels.NewBuilder(sample.Metric).Set(model.MetricNameLabel, name).Labels()
 			sampledAt := int64(math.Round(sample.F * 1000))
-			if !slices.ContainsFunc(writers, func(r *ruleset.Rule) bool { return mayHaveWritten(r, series, sampledAt) }) {
+			if !slices.ContainsFunc(writers, func(r *ruleset.Rule) bool { return isSampleTime(r.Group, sampledAt) }) {
 				sent[series.Hash()] = sampledAt
 			}
 		}

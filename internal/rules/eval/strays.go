@@ -69,8 +69,13 @@ func mayHaveWritten(r *ruleset.Rule, series labels.Labels, at int64) bool {
 	if r.Alerting && r.Name != series.Get(labels.AlertName) {
 		return false
 	}
-	at += r.Group.Offset
-	return r.Group.Grid.Latest(at) == at && r.MayWrite(series)
+	return isSampleTime(r.Group, at) && r.MayWrite(series)
+}
+
+// isSampleTime reports whether a group dates samples at a time.
+func isSampleTime(g *ruleset.Group, at int64) bool {
+	at += g.Offset
+	return g.Grid.Latest(at) == at
 }
 
 type sampleID struct {

@@ -114,3 +114,18 @@ func TestAnEditCuresARuleThatIsStuckAtOnce(t *testing.T) {
 		require.True(t, g.isLive("last_over_time(n[11s])"))
 	})
 }
+
+func TestAnAlertDoesNotWaitForWhatARuleRecordedBeforeItWasRelabelled(t *testing.T) {
+	const rules = `{record: n, expr: errors, labels: {form: "%[1]d"}}, {alert: Form%[1]d, expr: n > 0}`
+	scenario(t, fmt.Sprintf(rules, 1), func(t *testing.T, g *gateway) {
+		g.send("errors", 1, -time.Minute, time.Minute)
+		time.Sleep(time.Minute)
+		g.inflict(faults{nodesDown: true}, 32*time.Second)
+		g.send("errors", 1, -32*time.Second, time.Hour)
+		g.heal(4 * time.Second)
+		g.load(groupOf("g", fmt.Sprintf(rules, 2)))
+		time.Sleep(40 * time.Second)
+		require.Equal(t, 1, g.firings("Form2"))
+		require.WithinDuration(t, time.Now(), time.UnixMilli(g.state("Form2").Done), 16*time.Second)
+	})
+}

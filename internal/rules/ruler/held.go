@@ -12,8 +12,8 @@ import (
 const (
 	// reportFor is how long a gateway's word about its senders counts. After that it is silent.
 	reportFor = 4 * schedule.Tick
-	// maxSilence is how long a silent gateway may hold up a sender that has another. Prometheus gives a request up after 30 s.
-	maxSilence = time.Minute
+	// maxSilence is when a silent gateway is given up.
+	maxSilence = time.Duration(schedule.MaxSilence) * time.Millisecond
 	// maxSilences is how many a gateway remembers, for rules that have not run since.
 	maxSilences = 8
 )

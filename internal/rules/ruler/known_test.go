@@ -92,3 +92,61 @@ func TestKnownAlertsThatFlapWhileTheyCannotBeWrittenLoseSamples(t *testing.T) {
 		})
 	}
 }
+
+func (g *gateway) falsePage(alert string) error {
+	if g.firings(alert) > 0 {
+		return fmt.Errorf("%s has fired, though its condition never held for long enough", alert)
+	}
+	return nil
+}
+
+func TestKnownAnEndedSeriesBridgesAShortLullDuringARestart(t *testing.T) {
+	scenario(t, queueRules, func(t *testing.T, g *gateway) {
+		g.restartBesideAnEndedSeries(10 * time.Second)
+		knownbug.Open(t, "restart-bridges-pending-alert", g.falsePage("ForLong"))
+	})
+}
+
+func TestKnownAPendingAlertFiresOnTheLastSampleBeforeASilence(t *testing.T) {
+	scenario(t, `{alert: High, expr: errors > 0, for: 80s}`, func(t *testing.T, g *gateway) {
+		go g.sendThrough("b").kill()
+		time.Sleep(46 * time.Second)
+		g.start("b", 0, nil)
+		g.send("errors", 0, -45*time.Second, time.Hour)
+		time.Sleep(2 * time.Minute)
+		knownbug.Open(t, "silent-gateway-fires-pending-alert", g.falsePage("High"))
+	})
+}
+
+func TestKnownAnEditOfTheIntervalDropsWhatIsOwed(t *testing.T) {
+	scenario(t, `{record: n, expr: vector(1)}`, func(t *testing.T, g *gateway) {
+		time.Sleep(time.Minute)
+		g.inflict(faults{nodesDown: true}, time.Minute)
+		g.heal(5 * time.Second)
+		g.load(`groups: [{name: g, interval: 1m, rules: [{record: n, expr: vector(1)}]}]`)
+		time.Sleep(175 * time.Second)
+		var dropped error
+		if !g.isLive("count_over_time(n[1m] offset 3m) == 6") {
+			dropped = errors.New("the outage lacks samples of the earlier interval")
+		}
+		knownbug.Open(t, "edit-of-interval-drops-owed", dropped)
+	})
+}
+
+func TestKnownAnEditThatIsUndoneWhileBehindIsIgnored(t *testing.T) {
+	const rule = `{record: n, expr: vector(%d)}`
+	scenario(t, fmt.Sprintf(rule, 1), func(t *testing.T, g *gateway) {
+		time.Sleep(time.Minute)
+		g.inflict(faults{nodesDown: true}, 2*time.Minute)
+		g.heal(5 * time.Second)
+		g.load(groupOf("g", fmt.Sprintf(rule, 2)))
+		time.Sleep(20 * time.Second)
+		g.load(groupOf("g", fmt.Sprintf(rule, 1)))
+		time.Sleep(2 * time.Minute)
+		var ignored error
+		if !g.isLive("max_over_time(n[1h]) == 2") {
+			ignored = errors.New("no time has the result of the edit")
+		}
+		knownbug.Open(t, "edit-of-interval-drops-owed", ignored)
+	})
+}

@@ -10,6 +10,8 @@ const (
 	SenderBackOff = 10 * second
 	// maxBackOff is how much longer vmagent may wait. It backs off for about as long as it has been failing.
 	maxBackOff = minute
+	// MaxSilence is how long a silent gateway may hold up a sender that has another. Prometheus gives a request up after 30 s.
+	MaxSilence = minute
 )
 
 // Silence is a stretch in which Tidemark may not have heard some senders. It lasts until they have had their time to try again.
@@ -30,6 +32,9 @@ func (s Silence) Shift(by int64) Silence { return Silence{s.Since + by, s.Until 
 func (s Silence) Resembles(other Silence) bool {
 	return max(s.Since-other.Since, other.Since-s.Since) <= 2*second
 }
+
+// MayBeGivenUp reports whether its length is that of a gateway which was not heard again in time.
+func (s Silence) MayBeGivenUp() bool { return s.Resembles(Silence{Since: s.Until - MaxSilence}) }
 
 // Lasting joins the silences that last at some time.
 func Lasting(silences []Silence, at int64) (joined Silence, ok bool) {
