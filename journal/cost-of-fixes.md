@@ -1,6 +1,7 @@
 # What the fixes after 0.4.0 cost
 
-**At full load, three runs each show no cost of the fixes up to 115203b7.** They were timed together against 0.4.0 (4c8455b0). With later fixes, [up to 9e2c2e3a](#up-to-9e2c2e3a), there may be a small one.
+**At full load, the fixes [up to 2d82a9b0](#up-to-2d82a9b0) slow the slowest writes: the median run's acknowledgement p99 is 18% higher, and its p99.9 four times as high.** Three runs each show no cost in cores, or in the overall panel, alert or ad hoc p99.
+They were timed together against 0.4.0 (4c8455b0). Earlier runs showed no cost up to 115203b7, and perhaps a small one [up to 9e2c2e3a](#up-to-9e2c2e3a).
 [An earlier entry](cost-of-the-fixes.md) has the fixes after 0.2.0.
 
 Each build ran this with its own `tidemark-bench`, on a new cluster each time. The builds alternated, 0.4.0 first, with no untimed run before them.
@@ -64,7 +65,45 @@ Each run took 3.0 million samples a second. No timed query or write failed, and 
 
 0.4.0's range is wide because of its first run, from which the host withheld the most CPU. Its other two beat every run of 9e2c2e3a on cores and on those four p99s.
 The slowest panel and the ad hoc p99.9 were worse in every run of 9e2c2e3a than in any of 0.4.0, though each rests on a few queries.
-The whole run's median CPU was 2% lower. No run was profiled, so no difference is traced to a fix. Fixes after 9e2c2e3a are not timed.
+The whole run's median CPU was 2% lower. No run was profiled, so no difference is traced to a fix.
+
+## Up to 2d82a9b0
+
+**The write acknowledgement's p99, p99.9 and maximum were worse in every run of 2d82a9b0 than in any of 0.4.0.** The median p99 rose from 76 to 90 ms, and the p99.9 from 122 to 516 ms.
+The median panel p99 was 36.2 ms under both. The method and the kind of machine were the same, and 0.4.0 ran again.
+
+| every run, in order | 0.4.0 | 2d82a9b0 |
+|---|---|---|
+| panel p50, ms | 6.0 / 5.6 / 5.6 | 5.6 / 5.6 / 5.7 |
+| panel p99, ms | 34.1 / 36.2 / 37.7 | 36.2 / 33.8 / 42.1 |
+| p99 of the 623 panels over all hosts, ms | 46.5 / 57.3 / 51.3 | 76.4 / 61.4 / 65.2 |
+| slowest panel, ms | 858 / 875 / 808 | 824 / 710 / 717 |
+| whole dashboard p99, ms | 195 / 191 / 176 | 182 / 180 / 187 |
+| first load p99, ms | 240 / 231 / 268 | 175 / 226 / 205 |
+| alert p99, ms | 35.5 / 36.2 / 35.9 | 36.2 / 32.2 / 36.2 |
+| ad hoc p99, ms | 68.5 / 71.3 / 72.7 | 63.9 / 63.9 / 69.9 |
+| ad hoc p99.9, ms | 178 / 160 / 143 | 161 / 147 / 158 |
+| slowest of 54 label lookups, ms | 24.1 / 17.2 / 30.0 | 16.3 / 18.4 / 38.5 |
+| write acknowledgement p50, ms | 42.9 / 41.2 / 40.0 | 41.2 / 40.8 / 41.2 |
+| write acknowledgement p99, ms | 75.7 / 73.4 / 75.7 | 89.6 / 83.6 / 152 |
+| write acknowledgement p99.9, ms | 99.0 / 122 / 137 | 423 / 516 / 849 |
+| slowest write acknowledgement, ms | 121 / 187 / 260 | 491 / 605 / 947 |
+| cores | 8.91 / 8.41 / 8.55 | 8.40 / 8.40 / 8.60 |
+| peak resident GB, mapped files included | 43.3 / 43.0 / 44.0 | 41.7 / 41.8 / 44.5 |
+| disk bytes a sample, all copies and logs | 11.72 / 11.58 / 11.69 | 11.75 / 12.29 / 11.96 |
+| loading the history, s | 211 / 174 / 191 | 123 / 110 / 132 |
+| samples in the history, billions | 3.32 / 3.20 / 3.26 | 3.05 / 3.01 / 3.08 |
+| the benchmark's own send delay p99, ms | 6.0 / 6.0 / 6.4 | 6.5 / 7.6 / 8.3 |
+| CPU used in the whole run, history and benchmark included, s | 6,879 / 6,283 / 6,457 | 5,950 / 5,995 / 6,174 |
+| CPU that the host withheld in the whole run, s | 224 / 12 / 22 | 111 / 16 / 7 |
+
+Each run took 3.0 million samples a second. No timed query or write failed, and none of 1,499 checked answers differed.
+
+Withheld CPU does not explain the slow writes: the worst run lost the least. Panels over all hosts also had a worse p99 in every run, though it rests on about six queries, and a sample took more disk.
+The history loaded in about a third less time. So 2d82a9b0 was timed on a cluster about a minute younger, with fewer samples, and the figures for the disk and the whole run's CPU are not of equal work.
+That may also change which background work falls in the timed part.
+
+The 4% more cores of 9e2c2e3a did not show again. No run was profiled, so no difference is traced to a fix. Fixes after 2d82a9b0 are not timed.
 
 ## Rules
 
