@@ -147,5 +147,44 @@ func copySnapshot(scratch, dir string, hasChunks bool) error {
 			return err
 		}
 	}
+	if err := renameChunks(scratch, l.aliases()); err != nil {
+		return err
+	}
 	return os.CopyFS(filepath.Join(scratch, filepath.Base(snapshot)), os.DirFS(snapshot))
+}
+
+// aliases maps each reference that only the log before the snapshot defines to the snapshot's for the same series.
+// A series that returns to the head gets a second reference. A replay goes back to the first, but its chunks keep the second.
+func (l *lineage) aliases() map[chunks.HeadSeriesRef]chunks.HeadSeriesRef {
+	saved := map[uint64]chunks.HeadSeriesRef{}
+	for ref, hash := range l.saved.defined {
+		saved[hash] = ref
+	}
+	aliases := map[chunks.HeadSeriesRef]chunks.HeadSeriesRef{}
+	for ref, hash := range l.whole.defined {
+		if to, ok := saved[hash]; ok && !l.saved.defines(ref) && !l.later.defines(ref) {
+			aliases[ref] = to
+		}
+	}
+	return aliases
+}
+
+// renameChunks changes the references of the chunks that have been copied to scratch.
+func renameChunks(scratch string, renamed map[chunks.HeadSeriesRef]chunks.HeadSeriesRef) error {
+	if len(renamed) == 0 {
+		return nil
+	}
+	old, err := os.MkdirTemp(scratch, "renamed")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(old)
+	if err := os.Rename(filepath.Join(scratch, chunksDir), filepath.Join(old, chunksDir)); err != nil {
+		return err
+	}
+	isWhole, err := copyChunks(scratch, old, renamed)
+	if err == nil && !isWhole {
+		return fmt.Errorf("the copy of %s in %s is damaged", chunksDir, scratch)
+	}
+	return err
 }

@@ -82,9 +82,18 @@ func (s *server) addSamples(found map[string]float64, q storage.Querier, err err
 
 // requireImportable compares the blocks that an import finds in the running server's folder with its querier.
 func (s *server) requireImportable() {
-	want, got := map[string]float64{}, map[string]float64{}
+	require.Equal(s.t, s.queried(), s.imported())
+}
+
+func (s *server) queried() map[string]float64 {
+	found := map[string]float64{}
 	q, err := s.Querier(math.MinInt64, math.MaxInt64)
-	s.addSamples(want, q, err)
+	s.addSamples(found, q, err)
+	return found
+}
+
+func (s *server) imported() map[string]float64 {
+	got := map[string]float64{}
 	blocks, _, err := findBlocks(s.t.Context(), s.t.TempDir(), []string{s.Dir()})
 	require.NoError(s.t, err)
 	for _, b := range blocks {
@@ -94,7 +103,7 @@ func (s *server) requireImportable() {
 		s.addSamples(got, q, err)
 		require.NoError(s.t, block.Close())
 	}
-	require.Equal(s.t, want, got)
+	return got
 }
 
 // pauseAndKill leaves samples of pod 2 under a reference that only the snapshot defines.
@@ -171,4 +180,18 @@ func TestASnapshotThatIsNeededAndCannotBeUsedIsDamage(t *testing.T) {
 		_, err = copyLogs(t.TempDir(), dir)
 		require.ErrorContains(t, err, filepath.Dir(damaged)+" is damaged")
 	}
+}
+
+func TestASnapshotKeepsTheChunksOfASeriesSecondReference(t *testing.T) {
+	t.Parallel()
+	s := &server{t: t}
+	s.open(t.TempDir(), false)
+	s.scrape(30, 1, 2)
+	s.scrape(170, 1)
+	s.scrape(80, 1, 2)
+	s.restart(true)
+	s.scrape(10, 1, 2)
+	want := s.queried()
+	require.NoError(t, s.Close())
+	require.Equal(t, want, s.imported())
 }

@@ -59,7 +59,7 @@ func copyLogs(scratch, dir string) (found logs, _ error) {
 	if !found.exist {
 		return found, nil
 	}
-	hasChunks, err := copyChunks(scratch, dir)
+	hasChunks, err := copyChunks(scratch, dir, nil)
 	if err != nil {
 		return found, err
 	}
