@@ -1,7 +1,9 @@
 package history
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"strings"
 
@@ -12,7 +14,9 @@ import (
 // checkForeign notes as lacking the times at which foreign history has no sample for a series that the unit gives.
 // So its readers are filled only where that history is whole.
 func (f *filler) checkForeign(ctx context.Context, s Stretch, pace int64) error {
-	return f.sweep(ctx, f.grid, s, func(b *batch) error {
+	given := map[uint64]bool{}
+	wider := map[uint64]stretches{} // where a stored series has a result's labels and more
+	err := f.sweep(ctx, f.grid, s, func(b *batch) error {
 		results, _, err := f.evaluate(ctx, b)
 		if err != nil {
 			return err
@@ -24,19 +28,35 @@ func (f *filler) checkForeign(ctx context.Context, s Stretch, pace int64) error 
 		recorded := counterparts{stored: stored, byNames: map[string]map[uint64]promql.Matrix{}}
 		for i, res := range results {
 			near := Stretch{From: b.At(i) - pace, To: b.At(i) + pace}
+			for hash := range res {
+				given[hash] = true
+			}
 			for _, sample := range res {
 				found := recorded.within(sample.Metric, near)
 				if len(found) == 0 {
 					f.lacking.add(near, b.Step)
 					break
 				}
-				if slices.ContainsFunc(found, func(s labels.Labels) bool { return s.Len() > sample.Metric.Len() }) {
-					f.labelled.further.add(near, b.Step)
+				for _, series := range found {
+					if series.Len() > sample.Metric.Len() {
+						hash := series.Hash()
+						times := wider[hash]
+						times.add(near, b.Step)
+						wider[hash] = times
+					}
 				}
 			}
 		}
 		return nil
 	})
+	// A series that the unit gives too only has a label that is optional.
+	maps.DeleteFunc(wider, func(hash uint64, _ stretches) bool { return given[hash] })
+	further := slices.Concat(slices.Collect(maps.Values(wider))...)
+	slices.SortFunc(further, func(a, b Stretch) int { return cmp.Compare(a.From, b.From) })
+	for _, times := range further {
+		f.labelled.further.add(times, f.grid.Interval)
+	}
+	return err
 }
 
 // counterparts finds the stored series that have all the labels of a result. They may have more, such as external ones.

@@ -66,3 +66,15 @@ func TestAWindowIsNotFilledWhereItsInputHasTwoSetsOfLabels(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOptionalLabelIsNoExternalOne(t *testing.T) {
+	const input = `{record: q, expr: "sum by (job, zone) (y)"}`
+	w := newWorld(t, "groups: [{name: g, rules: ["+input+`, {record: mean, expr: "sum(avg_over_time(q[30m]))"}]}]`)
+	w.send(`y{job="a"}`, now-6*hour, now, steady(50))
+	w.send(`y{job="a", zone="1"}`, now-6*hour, now, steady(50))
+	w.recordElsewhere(groupOf(input), "", now-3*hour, now-hour)
+	require.Empty(t, w.backfill(4 * hour)["mean"].LeftOut)
+	for _, seam := range []int64{now - 165*minute, now - 45*minute} {
+		require.EqualValues(t, 100, w.sum("mean", seam))
+	}
+}
