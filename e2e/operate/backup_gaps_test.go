@@ -108,3 +108,22 @@ func TestACorrectedSeriesKeepsNoOtherFromBeingRestored(t *testing.T) {
 		require.Equal(t, []float64{10}, c.Ask(rig.Query{Expr: "count_over_time(corrected[1h])", End: end}).Values())
 	}
 }
+
+func TestSeriesWithOneReplacedScrapeFollowTheirStream(t *testing.T) {
+	rig.Parallel(t)
+	c, end, saved := startWithDefault(t, "payroll"), rig.Now(minute), filepath.Join(t.TempDir(), "backup")
+	first, at := end-12*minute+second, end-5*minute+second
+	c.Write(unnamedScrapes(end, second), rig.Series("short", at, at, minute, one), rig.Series("long", first, end, minute, one))
+	mustRun(c.Client, "backup", saved)
+	mustRun(c.Client, "delete", `{__name__=~"m|short"}`, "--yes")
+	mustRun(c.Client, "delete", "long", "--start", fmt.Sprint(at/second), "--end", fmt.Sprint(at/second), "--yes")
+	at += 4 * second
+	c.Write(unnamedScrapes(end, 5*second), rig.Series("short", at, at, minute, one), rig.Series("long", at, at, minute, one))
+	for range 2 {
+		mustRun(c.Client, "restore", saved)
+		for metric, want := range map[string]float64{"m": 10, "short": 1, "long": 12} {
+			require.Equal(t, []float64{want}, c.Ask(rig.Query{Expr: "count_over_time(" + metric + "[1h])", End: end}).Values(),
+				"%s has the streams %v", metric, c.Ask(rig.Query{Expr: "count_over_time(" + metric + "[1h])", End: end, EveryReplica: true}).Values())
+		}
+	}
+}

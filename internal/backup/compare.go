@@ -75,7 +75,7 @@ type comparison struct {
 	lastStream unnamedStream         // of the cluster
 	found      map[meeting]finding
 	compared   map[overlap]bool
-	// contested has the hashes of the series with any evidence in their own stream, at the depth everySeries.
+	// contested has the hashes of the series with any evidence or a replaced sample in their own stream, at the depth everySeries.
 	contested map[uint64]bool
 	failure   error // why the cluster will not answer for some series
 }
@@ -225,6 +225,11 @@ func (p *prober) compareWith(one *probe, streams []unnamedStream) error {
 		}
 		for stream, theirs := range stored {
 			p.record(overlap{meeting{one.stream, stream}, scrapes}, one.series, interleave(times, theirs), sharesAny(times, theirs))
+			if p.depth == everySeries && stream == one.stream.stream && isReplaced(times, theirs) {
+				p.mu.Lock()
+				p.contested[one.series.Hash()] = true
+				p.mu.Unlock()
+			}
 		}
 	}
 	return nil

@@ -1,6 +1,9 @@
 package backup
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 const (
 	// steadyGaps is how many equal gaps in a row show a scrape interval.
@@ -84,3 +87,28 @@ func intervalAt(times []int64, i int) int64 {
 }
 
 func equalGaps(a, b int64) bool { return max(a-b, b-a) <= a/gapTolerance }
+
+// isReplaced reports whether a stream lacks one of a load's times, and has another less than an interval from it. Both ascend.
+func isReplaced(load, stream []int64) bool {
+	for i, t := range load {
+		next, isStored := slices.BinarySearch(stream, t)
+		if isStored {
+			continue
+		}
+		own := int64(probeMargin)
+		if i > 0 {
+			own = min(own, t-load[i-1])
+		}
+		if i+1 < len(load) {
+			own = min(own, load[i+1]-t)
+		}
+		for k := max(next-1, 0); k <= next && k < len(stream); k++ {
+			_, isShared := slices.BinarySearch(load, stream[k])
+			gap := min(own, cmp.Or(intervalAt(stream, k), own))
+			if !isShared && max(t-stream[k], stream[k]-t) < gap-gap/gapTolerance {
+				return true
+			}
+		}
+	}
+	return false
+}
