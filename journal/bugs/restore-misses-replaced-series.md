@@ -1,6 +1,6 @@
 # An intact series hides a replaced one from a restore
 
-Open. **Found by** the model that fixed [a like bug](restore-doubles-short-series.md).
+Open. **Found by** the model that fixed [a like bug](restore-doubles-short-series.md). 0.4.0 has it too.
 
 **How it shows.** After a backup, one series is replaced by another replica's scrapes, and others with the same timestamps stay. The restore exits with 0, and 10 scrapes show as 20 samples.
 
