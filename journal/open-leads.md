@@ -15,3 +15,6 @@ Models that tested the fixes left these. None has a test yet.
 | One silent gateway delays a healthy sender's alerts on a shared recording rule. | By up to about 55 s. |
 | A leader on starved cores may resign with no need. | A test lost its leader once in 20 runs, beside a flood of 36 nodes. |
 | A read of dense replicas cannot be cancelled while it chooses among them. | Read. |
+| A controller that has just joined can be dropped from the map, and may then lack its vote. | `TestControllerIsReplaced` failed so once, on a loaded machine. The leader logged "member removed" for it two seconds after it had caught up. |
+| `TestDeletionsOfOtherSeriesHoldUpNoWrite` can fail under load. | Once, one of its deletions got "another deletion came first". |
+| The recorder's scenario `flood-storm` reports violations. | 6, with 5 failed queries, in one run on a loaded machine. |
