@@ -189,8 +189,8 @@ func (c *Controller) workingTerm() *term {
 	return c.term.Load()
 }
 
-// Ready reports whether this controller has caught up and knows of a leader.
-func (c *Controller) Ready() bool { return c.group.Voting() && c.group.LeaderAddress() != "" }
+// Ready reports whether this controller has caught up, has a vote and knows of a leader.
+func (c *Controller) Ready() bool { return c.group.Ready() }
 
 // Fit returns why the next controller of a rolling restart or an ordered start should wait for this one, or nil.
 func (c *Controller) Fit() error {

@@ -236,8 +236,8 @@ func (t *term) remove(ctx context.Context, req controlapi.Remove, _ []byte) (non
 		}
 		return none, nil, t.command(ctx, leader.Decommission(time.Now(), req))
 	}
-	seats := t.group.Seats()
-	t.do(func(l *leader.Leader, now time.Time) { err = l.MayUnseat(now, seats, req.Member) })
+	seats, voters := t.group.Seats(), t.group.Voters()
+	t.do(func(l *leader.Leader, now time.Time) { err = l.MayUnseat(now, seats, voters, req.Member) })
 	if err != nil {
 		return none, nil, err
 	}

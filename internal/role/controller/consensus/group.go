@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -84,7 +85,8 @@ type Group struct {
 	resignedAt atomic.Pointer[time.Time] // see keepProving
 	comparing  atomic.Pointer[time.Time] // the guard.writing during which the others are trying their disks
 
-	retiming, moving sync.Mutex
+	retiming sync.Mutex
+	seating  sync.Mutex // held for each change of the seats
 }
 
 // Start opens the member's disk and starts to look for the others.
@@ -207,6 +209,11 @@ func (g *Group) Close() error {
 // Voting reports whether this member has caught up since it started.
 func (g *Group) Voting() bool { return g.net.gate.Load() != nil }
 
+// Ready reports whether this member has caught up, counts towards a majority and knows of a leader.
+func (g *Group) Ready() bool {
+	return g.Voting() && slices.Contains(g.Voters(), g.cfg.Self.ID) && g.LeaderAddress() != ""
+}
+
 // LeaderAddress returns where the leader is, or "" if none is known.
 func (g *Group) LeaderAddress() string {
 	addr, _ := g.LeaderWithID() // the leader's own word, whatever its seat says
@@ -217,8 +224,13 @@ func (g *Group) LeaderAddress() string {
 func (g *Group) Servers() []raft.Server { return g.GetConfiguration().Configuration().Servers }
 
 // Seats returns the ids of Servers.
-func (g *Group) Seats() (ids []cluster.ID) {
-	for _, s := range g.Servers() {
+func (g *Group) Seats() []cluster.ID { return idsOf(g.Servers()) }
+
+// Voters returns those of Seats that count towards a majority.
+func (g *Group) Voters() []cluster.ID { return idsOf(g.voters()) }
+
+func idsOf(servers []raft.Server) (ids []cluster.ID) {
+	for _, s := range servers {
 		ids = append(ids, cluster.ID(s.ID))
 	}
 	return ids
@@ -234,14 +246,6 @@ func (g *Group) Troubles() []string {
 
 // AwaitsPeers reports whether this member, since its start, has found no leader while some of the others do not answer.
 func (g *Group) AwaitsPeers() bool { return g.lonely.Load() }
-
-// Remove takes a member out of the group. Only the leader can.
-func (g *Group) Remove(id cluster.ID) error {
-	if err := g.RemoveServer(raft.ServerID(id), 0, changeTimeout).Error(); err != nil {
-		return fault.Refused("removing controller %s: %w", id, err)
-	}
-	return nil
-}
 
 // Cluster returns the name of the cluster that this member belongs to, or "" if it has none yet.
 func (g *Group) Cluster() string {

@@ -197,7 +197,7 @@ func (g *Group) arrive(ctx context.Context, a *arrival) bool {
 	self.Joining = true
 	if self.Leads {
 		s, _ := seat(self.Servers, self.Member.ID)
-		return string(s.Address) == self.Member.Address || g.move(s.ID, raft.ServerAddress(self.Member.Address)) == nil
+		return string(s.Address) == self.Member.Address || g.move(s, raft.ServerAddress(self.Member.Address)) == nil
 	}
 	a.learn(self)
 	delete(a.addresses, self.Member.Address)

@@ -36,12 +36,13 @@ func (g *Group) welcome(ctx context.Context, h Hello) (dismissed string, err err
 			return cluster.Decommissioned(h.Member.ID) + "; to use it again, empty its data folder", nil
 		}
 	}
-	if h.Joining {
+	inPlace := seated && string(s.Address) == h.Member.Address
+	if h.Joining || (inPlace && s.Suffrage != raft.Voter) { // The entry that gave it a vote may have been lost with its leader.
 		if err := g.admit(ctx, h, s, seated); err != nil {
 			return "", err
 		}
 	}
-	if seated && string(s.Address) == h.Member.Address {
+	if inPlace {
 		g.cfg.OnHello(h)
 	}
 	return "", nil
@@ -68,36 +69,66 @@ func (g *Group) admit(ctx context.Context, h Hello, s raft.Server, seated bool) 
 			return fault.Invalid("controller %s is already running at %s", id, s.Address)
 		}
 		g.net.addresses.Store(id, h.Member.Address)
-		return g.move(id, addr)
+		return g.move(s, addr)
 	}
+	switch {
+	case !seated:
+		return g.changeSeat(h.Member.ID, s, func() error { return g.add(id, addr) })
+	case h.Voting && s.Suffrage != raft.Voter:
+		return g.changeSeat(h.Member.ID, s, func() error { return g.AddVoter(id, addr, 0, changeTimeout).Error() })
+	}
+	return nil
+}
+
+// changeSeat makes a change only if a member's seat, or its lack of one, is still what the change was decided on.
+// A member repeats a hello that is slow, so the leader can have several in hand.
+func (g *Group) changeSeat(id cluster.ID, was raft.Server, change func() error) error {
+	g.seating.Lock()
+	defer g.seating.Unlock()
+	if s, _ := seat(g.Servers(), id); s != was {
+		return fault.Refused("the seat of controller %s has just changed", id)
+	}
+	return change()
+}
+
+// add gives a new member a seat without a vote.
+func (g *Group) add(id raft.ServerID, addr raft.ServerAddress) error {
 	for _, old := range g.Servers() {
-		if !seated && old.Address == addr && old.ID != raft.ServerID(g.cfg.Self.ID) { // replaced under a new id
-			if err := g.Remove(cluster.ID(old.ID)); err != nil {
+		if old.Address == addr && old.ID != raft.ServerID(g.cfg.Self.ID) { // replaced under a new id
+			if err := g.unseat(cluster.ID(old.ID)); err != nil {
 				return err
 			}
 		}
 	}
-	switch {
-	case !seated:
-		g.net.addresses.Delete(id)
-		return g.AddNonvoter(id, addr, 0, changeTimeout).Error()
-	case h.Voting && s.Suffrage != raft.Voter:
-		return g.AddVoter(id, addr, 0, changeTimeout).Error()
+	g.net.addresses.Delete(id)
+	return g.AddNonvoter(id, addr, 0, changeTimeout).Error()
+}
+
+// Remove takes a member out of the group. Only the leader can.
+func (g *Group) Remove(id cluster.ID) error {
+	g.seating.Lock()
+	defer g.seating.Unlock()
+	return g.unseat(id)
+}
+
+func (g *Group) unseat(id cluster.ID) error {
+	if err := g.RemoveServer(raft.ServerID(id), 0, changeTimeout).Error(); err != nil {
+		return fault.Refused("removing controller %s: %w", id, err)
 	}
 	return nil
 }
 
 // move gives a seat another address, and a voter stays a voter. Raft lets no two seats share one, so a seat that has it gives
 // it up first: two members may have swapped theirs.
-func (g *Group) move(id raft.ServerID, to raft.ServerAddress) error {
-	g.moving.Lock()
-	defer g.moving.Unlock()
-	for _, s := range g.Servers() {
-		if s.Address == to && s.ID != id {
-			if err := g.AddNonvoter(s.ID, raft.ServerAddress(nowhere+s.ID), 0, changeTimeout).Error(); err != nil {
-				return err
+func (g *Group) move(moved raft.Server, to raft.ServerAddress) error {
+	return g.changeSeat(cluster.ID(moved.ID), moved, func() error {
+		for _, s := range g.Servers() {
+			if s.Address == to && s.ID != moved.ID {
+				if err := g.AddNonvoter(s.ID, raft.ServerAddress(nowhere+s.ID), 0, changeTimeout).Error(); err != nil {
+					return err
+				}
 			}
 		}
-	}
-	return g.AddNonvoter(id, to, 0, changeTimeout).Error()
+		return g.AddNonvoter(moved.ID, to, 0, changeTimeout).Error()
+	})
 }

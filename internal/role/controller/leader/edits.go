@@ -55,18 +55,18 @@ func Retain(now time.Time, req controlapi.Retain) Edit {
 }
 
 // MayUnseat refuses to take a controller out if that would leave the group without a live majority, which nothing could undo.
-func (l *Leader) MayUnseat(now time.Time, seats []cluster.ID, id cluster.ID) error {
-	live := 0
-	for _, other := range seats {
-		if other != id && l.sessions[other].fresh(now) {
+func (l *Leader) MayUnseat(now time.Time, seats, voters []cluster.ID, id cluster.ID) error {
+	live, left := 0, without(voters, id)
+	for _, other := range left {
+		if l.sessions[other].fresh(now) {
 			live++
 		}
 	}
 	switch {
 	case !slices.Contains(seats, id):
 		return fault.Invalid("there is no controller %q", id)
-	case 2*live <= len(seats)-1:
-		return fault.Invalid("without %s, only %d of %d controllers would be up; start another first", id, live, len(seats)-1)
+	case 2*live <= len(left):
+		return fault.Invalid("without %s, only %d of %d controllers would be up; start another first", id, live, len(left))
 	}
 	return nil
 }
