@@ -116,14 +116,31 @@ func TestALeaderWhoseDiskHangsStepsAside(t *testing.T) {
 	})
 }
 
+// hangLeader freezes the leader's disk, and returns once it has reacted while it still leads. Raft ends a term when the
+// process stands still for 700 ms. Such a term shows nothing, so the next leader takes its place.
+func hangLeader(t *testing.T, all []*Group, reacted func(*Group) bool) (leader *Group, followers []*Group) {
+	for range 5 {
+		leader = awaitLeader(t, all)
+		frozen := leader.disk.disk.(*freezableDisk)
+		frozen.Lock()
+		thaw := sync.OnceFunc(frozen.Unlock)
+		t.Cleanup(thaw)
+		require.Eventually(t, func() bool { return reacted(leader) || leader.State() != raft.Leader }, time.Minute, 10*time.Millisecond)
+		if leader.State() == raft.Leader {
+			return leader, slices.DeleteFunc(slices.Clone(all), func(g *Group) bool { return g == leader })
+		}
+		thaw()
+	}
+	require.FailNow(t, "every leader lost its term before it had reacted")
+	return nil, nil
+}
+
 func TestALeaderWithNothingToCommitFindsThatItsDiskHangs(t *testing.T) {
 	t.Parallel()
 	atEachLevel(t, func(t *testing.T, leader *Group, followers []*Group) {
-		require.NoError(t, leader.Barrier(0).Error())
-		frozen := leader.disk.disk.(*freezableDisk)
-		frozen.Lock()
-		defer frozen.Unlock()
+		leader, followers = hangLeader(t, append(followers, leader), func(g *Group) bool { return g.guard.waited() > 0 })
 		awaitLeader(t, followers)
+		require.Eventually(t, leader.Stalled, time.Minute, 10*time.Millisecond)
 	})
 }
 

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"testing"
@@ -100,6 +101,20 @@ func TestALeaderStaysThroughTheFirstStallOfASharedDisk(t *testing.T) {
 	thaws[1]()
 	<-compared
 	require.Eventually(t, func() bool { return leader.patience() == stalledAfter }, time.Minute, 10*time.Millisecond, "its disk now hangs alone")
+}
+
+func TestALeaderWhoseWriteIsLateWaitsForTheOthersToTryTheirDisks(t *testing.T) {
+	t.Parallel()
+	leader, followers := startThree(t)
+	all := append([]*Group{leader}, followers...)
+	for _, g := range all {
+		g.cfg.Server.Handle(diskTrialMethod, func(ctx context.Context, _ []byte) ([]byte, error) {
+			<-ctx.Done() // as if its disk stalled too
+			return nil, ctx.Err()
+		})
+	}
+	leader, _ = hangLeader(t, all, func(g *Group) bool { return g.comparing.Load() != nil })
+	require.Equal(t, hungAfter, leader.patience())
 }
 
 // No follower has stalled yet, so the leader's stall looks like the beginning of a hang.
