@@ -151,7 +151,7 @@ type Outcome struct {
 	// series. Barred says that it knew of one which may.
 	Fence  uint64
 	Barred bool
-	// Oldest is then the first fence from which it knows what each deletion selects. That is at least OldestAge old.
+	// Oldest is then the first fence from which it would have moved the entry. That is at least OldestAge old.
 	Oldest    uint64
 	OldestAge time.Duration
 	Cause     string // if Refused; shown to the sender

@@ -62,25 +62,35 @@ func (sh *Shard) Spares(entry []byte, since uint64) (fence uint64, ok bool) {
 		return since, r != nil
 	}
 	first := slices.IndexFunc(r.deletions, func(d recentDeletion) bool { return d.before == since })
-	var b batch.Batch
-	if first < 0 || b.Decode(entry) != nil {
+	if first < 0 {
 		return since, false
 	}
-	series, ok := sh.seriesOf(&b)
-	bars := func(d recentDeletion) bool { return d.maySelect(series) }
-	if b.Deletion != nil {
-		owner, hasOwner := tenantOf(b.Deletion)
-		bars = func(d recentDeletion) bool {
-			if hasOwner && !d.mayConcern(owner) {
-				return false
-			}
-			return len(entry) > maxRecentBytes || d.mayOverlap(b.Deletion) // Comparing takes the product of their sizes.
-		}
-	}
-	if !ok || slices.ContainsFunc(r.deletions[first:], bars) {
+	if bars := sh.barsOf(entry); bars == nil || slices.ContainsFunc(r.deletions[first:], bars) {
 		return since, false
 	}
 	return r.fence, true
+}
+
+// barsOf returns the test of whether a deletion bars an entry, or nil if the entry's series are not known.
+func (sh *Shard) barsOf(entry []byte) func(recentDeletion) bool {
+	var b batch.Batch
+	if b.Decode(entry) != nil {
+		return nil
+	}
+	series, ok := sh.seriesOf(&b)
+	if !ok {
+		return nil
+	}
+	if b.Deletion == nil {
+		return func(d recentDeletion) bool { return d.maySelect(series) }
+	}
+	owner, hasOwner := tenantOf(b.Deletion)
+	return func(d recentDeletion) bool {
+		if hasOwner && !d.mayConcern(owner) {
+			return false
+		}
+		return len(entry) > maxRecentBytes || d.mayOverlap(b.Deletion) // Comparing takes the product of their sizes.
+	}
 }
 
 func (d recentDeletion) mayConcern(id tenant.ID) bool { return !d.hasOwner || d.owner == id }
@@ -122,18 +132,24 @@ func (d recentDeletion) maySelect(series []labels.Labels) bool {
 	return slices.ContainsFunc(b.Deletion.Selectors, func(ms []*labels.Matcher) bool { return selectsAny(ms, series) })
 }
 
-// OldestFence returns the first fence from which Spares can judge any write, and a time by which that had been applied.
-func (sh *Shard) OldestFence() (fence uint64, by time.Time) {
+// OldestFence returns the first fence from which Spares passes an entry, and a time by which that had been applied.
+func (sh *Shard) OldestFence(entry []byte) (fence uint64, by time.Time) {
 	r := sh.recent.Load()
 	if r == nil {
 		return 0, time.Now()
 	}
-	for _, d := range r.deletions {
-		if d.entry != nil {
-			return d.before, d.beforeAt
-		}
+	bars := sh.barsOf(entry)
+	if bars == nil {
+		return r.fence, r.at
 	}
-	return r.fence, r.at
+	fence, by = r.fence, r.at
+	for _, d := range slices.Backward(r.deletions) {
+		if bars(d) {
+			break
+		}
+		fence, by = d.before, d.beforeAt
+	}
+	return fence, by
 }
 
 // seriesOf returns the labels of an entry's series, unless it has a ref that names none.

@@ -229,6 +229,25 @@ func TestADeletionThatIsHeldUpSparesWhatFollowsItsSecondRun(t *testing.T) {
 	r.requireOnAll(map[string][]int64{`{__name__="m", job="a"}`: {2}})
 }
 
+func TestASlowDeletionGivesWayOnlyToOneThatMayShareItsSeries(t *testing.T) {
+	t.Parallel()
+	r := newGatewayRig(t, 3)
+	quick := r.gateway(time.Minute)
+	overtakenBy := func(metric string) error {
+		d := ofJob("a")
+		d.Selectors[0] = append(d.Selectors[0], labels.MustNewMatcher(labels.MatchEqual, "__name__", metric))
+		return r.deleteBeside(batch.PrepareMethod, func() {
+			time.Sleep(500 * time.Millisecond) // so that the two do not count as having come together
+			assert.NoError(t, quick.Delete(t.Context(), d))
+		})
+	}
+	require.NoError(t, quick.write("b", 1))
+	require.ErrorContains(t, overtakenBy("m"), "send it again")
+	r.requireOnAll(map[string][]int64{`{__name__="m", job="b"}`: {1}})
+	require.NoError(t, overtakenBy("other")) // Its gateway is new, and has not heard of the earlier deletion either.
+	r.requireOnAll(map[string][]int64{})
+}
+
 func TestADeletionRemovesWhatNoReplicaHadWhenItPrepared(t *testing.T) {
 	t.Parallel()
 	r := newGatewayRig(t, 3)
@@ -293,7 +312,12 @@ func TestDeletionsOfOtherSeriesHoldUpNoWrite(t *testing.T) {
 	t.Parallel()
 	r := newGatewayRig(t, 3)
 	operator := r.gateway(time.Minute)
-	far := route.New(route.Config{Source: r.control, Pool: distant{r.pool, func() { assert.NoError(t, operator.deleteJob("other")) }}})
+	var inARow sync.Mutex // A gateway probes a slow link beside its write, and of two such deletions at once the earlier may fail.
+	far := route.New(route.Config{Source: r.control, Pool: distant{r.pool, func() {
+		inARow.Lock()
+		defer inARow.Unlock()
+		assert.NoError(t, operator.deleteJob("other"))
+	}}})
 	defer far.Close()
 	for at := range int64(3) {
 		require.NoError(t, (&gateway{Writer: far}).write("a", at))
@@ -361,6 +385,20 @@ func TestAWaitingWritePassesTheDeletionsThatItsShardHasForgotten(t *testing.T) {
 	_, err = other.Commit()
 	require.NoError(t, err)
 	r.requireOnAll(map[string][]int64{`{__name__="m", job="b"}`: {1}})
+}
+
+func TestAWaitingWritePassesAnEarlierDeletionOfItsSeriesAndALaterOneOfOthers(t *testing.T) {
+	t.Parallel()
+	r := newGatewayRig(t, 3)
+	operator := r.gateway(time.Minute)
+	require.NoError(t, operator.deleteJob("a"))
+	held := route.New(route.Config{Source: r.control, Timeout: time.Minute, Pool: &heldAt{Pool: r.pool, method: batch.WriteMethod, do: func() {
+		time.Sleep(1500 * time.Millisecond) // until a sender may have given up
+		assert.NoError(t, operator.deleteJob("other"))
+	}}})
+	defer held.Close()
+	require.NoError(t, (&gateway{Writer: held}).write("a", 1))
+	r.requireOnAll(map[string][]int64{`{__name__="m", job="a"}`: {1}})
 }
 
 // A slow reply makes an earlier deletion look like a later one, so a gateway must not be fenced by its own.

@@ -90,7 +90,7 @@ func (h *Host) admit(c *call, size int) {
 				w.fence = e.Fence
 				w.barred = !spared
 				if w.barred {
-					w.oldest, w.oldestAt = sh.OldestFence()
+					w.oldest, w.oldestAt = sh.OldestFence(data)
 				}
 			}
 			start := len(stamped)
