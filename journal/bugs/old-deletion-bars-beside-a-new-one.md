@@ -15,3 +15,5 @@
 **The failure that led here** had another cause. `TestDeletionsOfOtherSeriesHoldUpNoWrite` runs a deletion before each call of a gateway. A slow write makes the gateway probe its link, so two equal deletions ran at once, and the earlier got 503 in 33 of 83 runs under load.
 Users can get that too, [by design](abandoned-delete-strikes-later.md), and the manual says so. The test now runs its deletions in a row.
 To answer the earlier one with success, its gateway would have to be sure that the other took effect after it began. A slow reply makes an earlier deletion look the same.
+
+That left one failure in 53 runs: the machine's disk stalled, a shard failed over, and a lone deletion got the same 503. It had probably met its own first try, which is a [known cost](abandoned-delete-strikes-later.md). The test's nodes now do not sync their logs.

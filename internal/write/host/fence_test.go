@@ -35,8 +35,15 @@ type gateway struct {
 	frames  []func() // each sends one of its frames once more
 }
 
-func newGatewayRig(t *testing.T, nodes int) *rig {
-	r := newRig(t, nodes, 2, nil)
+func newGatewayRig(t *testing.T, nodes int) *rig { return newRig(t, nodes, 2, nil).forGateways() }
+
+// newSteadyGatewayRig does not sync its logs, so that a stall of the machine's disk causes no failover. In one, a
+// deletion may fail and a replica may lag.
+func newSteadyGatewayRig(t *testing.T) *rig {
+	return newRig(t, 3, 2, func(c *Config) { c.Sync = func(*os.File) error { return nil } }).forGateways()
+}
+
+func (r *rig) forGateways() *rig {
 	r.control.edit(func(m *cluster.Map) { m.Layout = placement.Layout{Shards: 2, Spread: 1} })
 	r.heal()
 	return r
@@ -231,7 +238,7 @@ func TestADeletionThatIsHeldUpSparesWhatFollowsItsSecondRun(t *testing.T) {
 
 func TestASlowDeletionGivesWayOnlyToOneThatMayShareItsSeries(t *testing.T) {
 	t.Parallel()
-	r := newGatewayRig(t, 3)
+	r := newSteadyGatewayRig(t)
 	quick := r.gateway(time.Minute)
 	overtakenBy := func(metric string) error {
 		d := ofJob("a")
@@ -310,7 +317,7 @@ func (p distant) Start(addr string, m rpc.Method, req []byte, offered func(rpc.O
 
 func TestDeletionsOfOtherSeriesHoldUpNoWrite(t *testing.T) {
 	t.Parallel()
-	r := newGatewayRig(t, 3)
+	r := newSteadyGatewayRig(t)
 	operator := r.gateway(time.Minute)
 	var inARow sync.Mutex // A gateway probes a slow link beside its write, and of two such deletions at once the earlier may fail.
 	far := route.New(route.Config{Source: r.control, Pool: distant{r.pool, func() {
@@ -389,7 +396,7 @@ func TestAWaitingWritePassesTheDeletionsThatItsShardHasForgotten(t *testing.T) {
 
 func TestAWaitingWritePassesAnEarlierDeletionOfItsSeriesAndALaterOneOfOthers(t *testing.T) {
 	t.Parallel()
-	r := newGatewayRig(t, 3)
+	r := newSteadyGatewayRig(t)
 	operator := r.gateway(time.Minute)
 	require.NoError(t, operator.deleteJob("a"))
 	held := route.New(route.Config{Source: r.control, Timeout: time.Minute, Pool: &heldAt{Pool: r.pool, method: batch.WriteMethod, do: func() {
