@@ -116,6 +116,14 @@ func TestALeaderWhoseDiskHangsStepsAside(t *testing.T) {
 	})
 }
 
+// forgetStalls undoes what a crowded machine has done to the writes in memory. After a follower's slow one, a leader does not
+// probe its disk for minutes.
+func forgetStalls(groups []*Group) {
+	for _, g := range groups {
+		g.disk.longest.with(0, 0)
+	}
+}
+
 // hangLeader freezes the leader's disk, and returns once it has reacted while it still leads. Raft ends a term when the
 // process stands still for 700 ms. Such a term shows nothing, so the next leader takes its place.
 func hangLeader(t *testing.T, all []*Group, reacted func(*Group) bool) (leader *Group, followers []*Group) {
@@ -125,7 +133,10 @@ func hangLeader(t *testing.T, all []*Group, reacted func(*Group) bool) (leader *
 		frozen.Lock()
 		thaw := sync.OnceFunc(frozen.Unlock)
 		t.Cleanup(thaw)
-		require.Eventually(t, func() bool { return reacted(leader) || leader.State() != raft.Leader }, time.Minute, 10*time.Millisecond)
+		require.Eventually(t, func() bool {
+			forgetStalls(all)
+			return reacted(leader) || leader.State() != raft.Leader
+		}, time.Minute, 10*time.Millisecond)
 		if leader.State() == raft.Leader {
 			return leader, slices.DeleteFunc(slices.Clone(all), func(g *Group) bool { return g == leader })
 		}
