@@ -13,8 +13,6 @@ Models that tested the fixes left these. None has a test yet.
 | With truncated head manifests, the first `accept-loss` goes on from an earlier save with no second confirmation. | 8,400 of 9,600 samples, seen once. |
 | A gateway's restart under 30,000 rules has become dearer. | 42,000 retries and 91 s of lag, against 4,800 and 38 s at ab904ff9. One run each, on shared cores. |
 | One silent gateway delays a healthy sender's alerts on a shared recording rule. | By up to about 55 s. |
-| A leader on starved cores may resign with no need. | A test lost its leader once in 20 runs, beside a flood of 36 nodes. |
 | A read of dense replicas cannot be cancelled while it chooses among them. | Read. |
-| A controller that has just joined can be dropped from the map, and may then lack its vote. | `TestControllerIsReplaced` failed so once, on a loaded machine. The leader logged "member removed" for it two seconds after it had caught up. |
-| `TestDeletionsOfOtherSeriesHoldUpNoWrite` can fail under load. | Once, one of its deletions got "another deletion came first". |
+| A lone deletion can get 503, "another deletion came first", if a shard fails over meanwhile. | Seen once in a test. It probably met its own first try. |
 | The recorder's scenario `flood-storm` reports violations. | 6, with 5 failed queries, in one run on a loaded machine. |
