@@ -58,6 +58,22 @@ func Postponed(alerts []Alert, jump int64) []Alert {
 	return moved
 }
 
+// OnlyPending returns a copy of some alerts without those that fire.
+func OnlyPending(alerts []Alert) (pending []Alert) {
+	for _, a := range alerts {
+		if a.State() == Pending {
+			pending = append(pending, a)
+		}
+	}
+	return pending
+}
+
+// Fires reports whether some alerts, which are ordered by labels, have a firing one with these labels.
+func Fires(alerts []Alert, lset labels.Labels) bool {
+	i, found := slices.BinarySearchFunc(alerts, lset, func(a Alert, l labels.Labels) int { return labels.Compare(a.Labels, l) })
+	return found && alerts[i].State() == Firing
+}
+
 // MarkNoticed sets NoticedAt in the alerts that have just been found to fire.
 func MarkNoticed(alerts []Alert, now int64) {
 	for i, a := range alerts {
@@ -93,6 +109,8 @@ type Evaluation struct {
 	Present map[uint64]Alert
 	// Excused, if set, reports whether an alert may be absent only for lack of samples. That alert stays as it is.
 	Excused func(Alert) bool
+	// Doubted, if set, reports whether a pending alert may have lasted for For only for lack of samples. That alert stays pending.
+	Doubted func(Alert) bool
 }
 
 // Apply returns the alerts that are active after an evaluation, ordered by labels, and those that have stopped firing.
@@ -129,7 +147,11 @@ func (e Evaluation) advance(a Alert, hash uint64) (_ Alert, stays bool) {
 		a.Value = now.Value
 		a.Annotations = now.Annotations
 		a.KeepFiringSince = 0
-		return e.judge(a), true
+		judged := e.judge(a)
+		if a.State() == Pending && judged.State() == Firing && e.Doubted != nil && e.Doubted(a) {
+			return a, true
+		}
+		return judged, true
 	}
 	if a.KeepFiringSince == 0 {
 		if e.Excused != nil && e.Excused(a) {

@@ -30,13 +30,10 @@ type Alerted struct {
 	Lingering []labels.Labels
 }
 
-// Excuse reports whether an alert may be absent at a time only for lack of samples.
-type Excuse func(a alert.Alert, at int64) bool
-
 // Alert evaluates an alerting rule. Its errors are Transient. A failed evaluation changes no alert, except that passing the
-// group's limit clears them all, as in Prometheus. excuse may be nil.
-func (e *Evaluator) Alert(ctx context.Context, task Task, before []alert.Alert, excuse Excuse) (Alerted, error) {
-	a := alerter{expander: expander{Evaluator: e, ctx: ctx, rule: task.Rule}, excuse: excuse, out: newAppender(SeriesOf(before).With(task.Lingering))}
+// group's limit clears them all, as in Prometheus. doubts may be nil.
+func (e *Evaluator) Alert(ctx context.Context, task Task, before []alert.Alert, doubts *Doubts) (Alerted, error) {
+	a := alerter{expander: expander{Evaluator: e, ctx: ctx, rule: task.Rule}, doubts: doubts, out: newAppender(SeriesOf(before).With(task.Lingering))}
 	a.endsCleared = task.EndsCleared
 	if err := a.run(task, before); err != nil {
 		return Alerted{}, err
@@ -60,7 +57,7 @@ func (e *Evaluator) Replay(ctx context.Context, task Task, before []alert.Alert)
 type alerter struct {
 	Alerted
 	expander
-	excuse    Excuse
+	doubts    *Doubts
 	admission admission
 	out       *appender // nil in a backtest, which needs neither samples nor annotations
 	// latest has the last sample of each alert. Annotations are expanded from that alone, since templates are costly.
@@ -122,8 +119,9 @@ func (a *alerter) step(t table, i int, cached []labels.Labels) error {
 
 func (a *alerter) apply(at int64, present map[uint64]alert.Alert, leftOut int) error {
 	evaluation := alert.Evaluation{Time: at, For: a.rule.For, KeepFiringFor: a.rule.KeepFiringFor, Present: present}
-	if a.excuse != nil {
-		evaluation.Excused = func(x alert.Alert) bool { return a.excuse(x, at) }
+	if a.doubts != nil {
+		evaluation.Excused = func(x alert.Alert) bool { return a.doubts.excuses(a.ctx, x, at) }
+		evaluation.Doubted = func(x alert.Alert) bool { return a.doubts.holdsBack(a.ctx, x, at) }
 	}
 	active, resolved := evaluation.Apply(a.Active)
 	a.annotate(resolved)

@@ -135,7 +135,7 @@ func (e *Evaluator) CheckAlert(ctx context.Context, task Task, s Senders) (_ sch
 	for i, p := range probes {
 		ongoing := p.outage.End == 0
 		alertsAreDue := s.Now-cmp.Or(p.firstEnd, p.outage.Start) > AlertsWait
-		// While the outage lasts, ExcuseOutages keeps a rule's alerts. A long backlog outlasts that excuse.
+		// While the outage lasts, an excuse keeps a rule's alerts. A long backlog outlasts that excuse.
 		if alertsAreDue && (ongoing || !s.HasAlerts) {
 			break
 		}

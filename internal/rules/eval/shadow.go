@@ -20,57 +20,55 @@ const (
 	maxScrapeInterval = 60_000
 )
 
-// ExcuseOutages returns the Excuse for one task of a rule. It excuses an alert that was active before an outage, while the outage
-// casts its shadow and some series that the alert depends on lack their samples. A gateway's silence counts as an outage.
+// gapProbe finds the alerts of a rule whose series lack samples while an outage casts its shadow. A gateway's silence counts as an outage.
+// It remembers one time, so it is best asked in the order of times.
+//
+// Once a query is refused, every alert counts as lacking samples. So a rule goes on without the shards that only the probe needs.
+type gapProbe struct {
+	*Evaluator
+	Senders
+	rule    *ruleset.Rule
+	isFinal bool // the times are Final
+
+	probedAt int64
+	lacking  map[shadow]*lackingSeries // at that time
+	err      error
+}
+
+// excuses reports whether an alert from before an outage may be absent only for lack of samples.
 //
 // For example, after two minutes with no writes `rate(errors[1m]) > 5` is empty. That says nothing about the errors.
-//
-// A probe that is refused excuses every alert, so that a rule goes on without the shards that only the probe needs. confirm fails if
-// the rule's own query is refused too by then. The task must then be repeated, as if that fault had come a moment sooner.
-func (e *Evaluator) ExcuseOutages(ctx context.Context, r *ruleset.Rule, s Senders) (_ Excuse, confirm func() error) {
-	var (
-		probedAt int64
-		lacking  = map[shadow]*lackingSeries{} // at that time
-		err      error
-	)
-	confirm = func() error {
-		if !Transient(err) {
-			return nil
-		}
-		if _, own := e.Query(ctx, Instant(r.Group, r.Query, probedAt-r.Group.Offset)); Transient(own) {
-			return own
-		}
-		return nil
+func (p *gapProbe) excuses(ctx context.Context, a alert.Alert, at int64) bool {
+	offset := p.rule.Group.Offset
+	return slices.ContainsFunc(p.shadows(at-offset), func(outage shadow) bool {
+		return a.ActiveAt-offset <= outage.Start+2*schedule.BeatEvery && p.lacks(ctx, a, outage, at-offset)
+	})
+}
+
+// lacks reports whether an outage has left some series of an alert short of samples at a time.
+func (p *gapProbe) lacks(ctx context.Context, a alert.Alert, outage shadow, at int64) bool {
+	if Transient(p.err) {
+		return true
 	}
-	return func(a alert.Alert, at int64) bool {
-		queried := at - r.Group.Offset
-		return slices.ContainsFunc(s.shadows(queried), func(outage shadow) bool {
-			if a.ActiveAt-r.Group.Offset > outage.Start+2*schedule.BeatEvery {
-				return false
-			}
-			if Transient(err) {
-				return true
-			}
-			if at != probedAt {
-				probedAt = at
-				clear(lacking)
-			}
-			if lacking[outage] == nil {
-				if lacking[outage], err = e.findLacking(ctx, r, s.Index, outage, queried); err != nil {
-					lacking[outage] = &lackingSeries{untraced: true}
-				}
-			}
-			return lacking[outage].bearOn(a)
-		})
-	}, confirm
+	if at != p.probedAt {
+		p.probedAt = at
+		p.lacking = map[shadow]*lackingSeries{}
+	}
+	if p.lacking[outage] == nil {
+		if p.lacking[outage], p.err = p.findLacking(ctx, outage, at); p.err != nil {
+			p.lacking[outage] = &lackingSeries{untraced: true}
+		}
+	}
+	return p.lacking[outage].bearOn(a)
 }
 
 // shadow is an outage or a silence, as it bears on one time.
 type shadow struct {
 	schedule.Outage
 	// retried says that a silent gateway is back, and that its senders have had their time to try again.
-	// A series that has had no sample since the silence began has then ended.
 	retried bool
+	// mayBeGivenUp says that a silent gateway may still be down.
+	mayBeGivenUp bool
 }
 
 // shadows returns the outages that may have left a time short of samples. Silences are not joined, since each has its own senders.
@@ -80,13 +78,25 @@ func (s Senders) shadows(t int64) (found []shadow) {
 	}
 	var counted []schedule.Silence
 	for _, silence := range s.Silences {
-		outage := schedule.Outage{Start: silence.Since, End: silence.Until}
+		outage := silence.Outage()
 		if outage.Start < t && t <= outage.ShadowEnd() && !slices.ContainsFunc(counted, silence.Resembles) {
 			counted = append(counted, silence)
-			found = append(found, shadow{Outage: outage, retried: t > silence.Until && !silence.MayBeGivenUp()})
+			givenUp := silence.MayBeGivenUp()
+			found = append(found, shadow{Outage: outage, retried: t > silence.Until && !givenUp, mayBeGivenUp: givenUp})
 		}
 	}
 	return found
+}
+
+// signOfLife returns the stretch in which a series that lacks samples at an edge must have one, or else it has ended.
+func (p *gapProbe) signOfLife(outage shadow, edge, at int64) (after, until int64, isNeeded bool) {
+	switch {
+	case !p.isFinal:
+		return outage.Start, at, outage.retried
+	case outage.mayBeGivenUp:
+		return floorOf(outage.Start), p.Now, true
+	}
+	return edge - 1, p.Now, true
 }
 
 // lackingSeries are the series that lack samples at one time of a rule.
@@ -98,10 +108,11 @@ type lackingSeries struct {
 	hashes   map[string]map[uint64]bool // of series, over some of their labels, by the names of those
 }
 
-// findLacking finds the series that were live before an outage, have not ended, and lack samples at an end of a window that r reads at a time.
-func (e *Evaluator) findLacking(ctx context.Context, r *ruleset.Rule, index ruleset.Index, outage shadow, at int64) (*lackingSeries, error) {
+// findLacking finds the series that were live before an outage, have not ended, and lack samples at an end of a window that the rule reads at a time.
+func (p *gapProbe) findLacking(ctx context.Context, outage shadow, at int64) (*lackingSeries, error) {
+	r := p.rule
 	found := &lackingSeries{rule: r, hashes: map[string]map[uint64]bool{}}
-	selectors, ok := index.Upstream(r, maxProbed)
+	selectors, ok := p.Index.Upstream(r, maxProbed)
 	if !ok {
 		found.untraced = true
 		return found, nil
@@ -114,13 +125,13 @@ func (e *Evaluator) findLacking(ctx context.Context, r *ruleset.Rule, index rule
 		}
 		for _, edge := range edges {
 			text := lackingAt(s, edge-outage.Start)
-			if outage.retried {
-				text += " and " + ruleset.ByName(fmt.Sprintf("last_over_time(%s[%dms] @ %.3f)", s, at-outage.Start, float64(at)/1000))
+			if after, until, isNeeded := p.signOfLife(outage, edge, at); isNeeded {
+				text += " and " + ruleset.ByName(fmt.Sprintf("last_over_time(%s[%dms] @ %.3f)", s, until-after, float64(until)/1000))
 			}
 			if !traceable {
 				text = fmt.Sprintf("count(%s)", text)
 			}
-			silent, err := e.Vector(ctx, Instant(r.Group, text, edge))
+			silent, err := p.Vector(ctx, Instant(r.Group, text, edge))
 			if err != nil {
 				return nil, err
 			}

@@ -59,8 +59,7 @@ func (r *round) addBookmarks(ctx context.Context, t *task) {
 			continue
 		}
 		looked = append(looked, s)
-		pending := slices.DeleteFunc(slices.Clone(state.Replay.Alerts), func(a alert.Alert) bool { return a.State() != alert.Pending })
-		from := &Replay{Done: state.Replay.Done, Alerts: pending, Sent: state.Replay.Sent}
+		from := &Replay{Done: state.Replay.Done, Alerts: alert.OnlyPending(state.Replay.Alerts), Sent: state.Replay.Sent}
 		b := Bookmark{Silence: s, From: from, Query: t.state.Text.Query, Stopped: math.MaxInt32}
 		r.look(ctx, t, &b)
 		if b.Stopped > 0 {

@@ -342,23 +342,28 @@ func TestRulesWaitForASenderThatBacksOffForAMinuteAfterAnOutage(t *testing.T) {
 
 const queueRules = `{alert: ForLong, expr: sum(load) > 50, for: 50s}, {alert: AtOnce, expr: sum(load) > 50}`
 
-// restartBesideAnEndedSeries stops a gateway for 8 s, 25 s after a series of load has ended unmarked. Another, which is never held up,
+// sendBesideAnEndedSeries ends a series of load unmarked, 25 s before restartBriefly stops a gateway. Another, which is never held up,
 // is high for 25 s, low from then for some time, and high for 25 s.
-func (g *gateway) restartBesideAnEndedSeries(low time.Duration) {
+func (g *gateway) sendBesideAnEndedSeries(low time.Duration) {
 	g.sendLoad("batch", 0, 20*time.Second, 36*time.Second)
 	g.sendLoad("steady", 100, 40*time.Second, 65*time.Second)
 	g.sendLoad("steady", 0, 65*time.Second, 65*time.Second+low)
 	g.sendLoad("steady", 100, 65*time.Second+low, 90*time.Second+low)
 	g.sendLoad("steady", 0, 90*time.Second+low, time.Hour)
+}
+
+// restartBriefly stops a gateway that has senders for 8 s.
+func (g *gateway) restartBriefly() {
 	go g.sendThrough("b").kill()
 	time.Sleep(8 * time.Second)
 	g.start("b", 0, nil)
-	time.Sleep(3 * time.Minute)
 }
 
 func TestASeriesThatDoesNotComeBackWithAGatewayKeepsNoAlert(t *testing.T) {
 	scenario(t, queueRules, func(t *testing.T, g *gateway) {
-		g.restartBesideAnEndedSeries(40 * time.Second)
+		g.sendBesideAnEndedSeries(40 * time.Second)
+		g.restartBriefly()
+		time.Sleep(3 * time.Minute)
 		require.Zero(t, g.firings("ForLong"))
 		require.Equal(t, 2, g.firings("AtOnce"))
 	})

@@ -93,31 +93,6 @@ func TestKnownAlertsThatFlapWhileTheyCannotBeWrittenLoseSamples(t *testing.T) {
 	}
 }
 
-func (g *gateway) falsePage(alert string) error {
-	if g.firings(alert) > 0 {
-		return fmt.Errorf("%s has fired, though its condition never held for long enough", alert)
-	}
-	return nil
-}
-
-func TestKnownAnEndedSeriesBridgesAShortLullDuringARestart(t *testing.T) {
-	scenario(t, queueRules, func(t *testing.T, g *gateway) {
-		g.restartBesideAnEndedSeries(10 * time.Second)
-		knownbug.Open(t, "restart-bridges-pending-alert", g.falsePage("ForLong"))
-	})
-}
-
-func TestKnownAPendingAlertFiresOnTheLastSampleBeforeASilence(t *testing.T) {
-	scenario(t, `{alert: High, expr: errors > 0, for: 80s}`, func(t *testing.T, g *gateway) {
-		go g.sendThrough("b").kill()
-		time.Sleep(46 * time.Second)
-		g.start("b", 0, nil)
-		g.send("errors", 0, -45*time.Second, time.Hour)
-		time.Sleep(2 * time.Minute)
-		knownbug.Open(t, "silent-gateway-fires-pending-alert", g.falsePage("High"))
-	})
-}
-
 func TestKnownAnEditOfTheIntervalDropsWhatIsOwed(t *testing.T) {
 	scenario(t, `{record: n, expr: vector(1)}`, func(t *testing.T, g *gateway) {
 		time.Sleep(time.Minute)

@@ -3,7 +3,6 @@ package ruler
 import (
 	"encoding/binary"
 	"net/url"
-	"slices"
 	"strings"
 	"time"
 
@@ -143,9 +142,7 @@ func (p *published) validity(rule *ruleset.Rule, n Notice) time.Duration {
 	if p.saved == p.state {
 		return validFor
 	}
-	saved := p.saved.Rules[n.Rule].Alerts
-	i, found := slices.BinarySearchFunc(saved, n.Labels, func(a alert.Alert, l labels.Labels) int { return labels.Compare(a.Labels, l) })
-	if found && saved[i].State() == alert.Firing {
+	if alert.Fires(p.saved.Rules[n.Rule].Alerts, n.Labels) {
 		return validFor
 	}
 	return brieflyValidFor

@@ -16,8 +16,8 @@ import (
 const replayTimeout = 10 * time.Second
 
 // Replay is a second evaluation of an alerting rule that may have run ahead of its senders, or of the rules that it reads.
-// It waits for both as a recording rule does, and announces the firings that the first evaluation missed. It changes no active alert,
-// and writes no samples.
+// It waits for both as a recording rule does, and announces the firings that the first evaluation missed. It restarts `for`
+// where it finds a lull. It changes no firing alert, and writes no samples.
 type Replay struct {
 	Done   int64         `json:"done"`
 	Alerts []alert.Alert `json:"alerts,omitempty"` // as of Done
@@ -74,6 +74,20 @@ func (r *Replay) after(done int64, active []alert.Alert) *Replay {
 	return &Replay{Done: done, Alerts: active, Sent: slices.DeleteFunc(slices.Clone(r.Sent), isPassed), Held: r.Held}
 }
 
+// unconfirmed returns what a task's rule has yet to evaluate again. provisional is that of the task's own times.
+func (t *task) unconfirmed(provisional bool) eval.Unconfirmed {
+	u := eval.Unconfirmed{After: math.MaxInt64}
+	if replay := t.state.Replay; replay != nil {
+		u = eval.Unconfirmed{After: replay.Done, Replayed: replay.Alerts}
+	} else if provisional {
+		u.After = t.Span.At(-1)
+	}
+	for _, b := range t.state.Bookmarks {
+		u.GivenUp = append(u.GivenUp, b.Silence)
+	}
+	return u
+}
+
 // replay takes the Replay of an evaluated task one step further. After an error the rule's next task tries again.
 func (r *round) replay(ctx context.Context, t *task) {
 	state := &t.result.State
@@ -115,6 +129,12 @@ func (r *round) replay(ctx context.Context, t *task) {
 		return
 	}
 	span.N = res.Steps
+	alerts, err := r.cfg.RestartAtLulls(ctx, eval.Task{Rule: rule, Span: span}, senders, state.Alerts)
+	if err != nil {
+		pace.Refused()
+		return
+	}
+	state.Alerts = alerts
 	pace.Succeeded(span, 0)
 	t.result.Replayed = unsent(res.Resolved, state.Replay.Sent)
 	state.Replay = state.Replay.after(span.Last(), res.Active)
@@ -138,7 +158,7 @@ func covers(live, replayed []alert.Alert) bool {
 	}
 	return !slices.ContainsFunc(replayed, func(a alert.Alert) bool {
 		twin, ok := byLabels[a.Labels.Hash()]
-		return !ok || (twin.State() == alert.Pending && twin.ActiveAt > a.ActiveAt)
+		return !ok || (twin.State() == alert.Pending && (twin.ActiveAt > a.ActiveAt || a.State() == alert.Firing))
 	})
 }
 

@@ -142,10 +142,10 @@ func (r *round) evaluateAlerts(ctx context.Context, t *task) {
 	t.first.Reserve = func(bytes int64) bool { return r.alerts.reserve(r.account, t.Rule.ID, bytes) }
 	t.first.Lingering = t.state.Lingering
 	t.first.EndsCleared = r.cfg.Cluster.Level() < level.Mended
-	excuse, confirm := r.cfg.ExcuseOutages(ctx, t.first.Rule, r.senders(t))
-	res, err := r.cfg.Alert(ctx, t.first, t.state.Alerts, excuse)
+	doubts := r.cfg.Doubts(t.first, r.senders(t), t.state.Alerts, t.unconfirmed(provisional))
+	res, err := r.cfg.Alert(ctx, t.first, t.state.Alerts, doubts)
 	if err == nil {
-		err = confirm()
+		err = doubts.Confirm(ctx)
 	}
 	t.err = err
 	t.tally = res.Tally
@@ -158,7 +158,7 @@ func (r *round) evaluateAlerts(ctx context.Context, t *task) {
 	t.Span.N = res.Steps
 	t.result.Resolved = res.Resolved
 	t.result.State = RuleState{SampledAt: t.Span.Last() - r.group.Offset, Alerts: res.Active, Lingering: res.Lingering, Replay: t.state.Replay, Unwritten: waiting}
-	if (provisional || t.isAhead()) && t.state.Replay == nil {
+	if (provisional || t.isAhead() || doubts.KeptPending) && t.state.Replay == nil {
 		t.result.State.Replay = &Replay{Done: t.Span.At(-1), Alerts: t.state.Alerts}
 	}
 	r.replay(ctx, t)

@@ -9,8 +9,8 @@ const (
 	// MaxBacklog is how far back missed evaluations are made up.
 	MaxBacklog = 24 * 60 * minute
 
-	// One query makes up at most maxBatch evaluations, and should return at most batchPoints values.
-	maxBatch    = 1000
+	// MaxBatch is the most evaluations that one query makes up. It should return at most batchPoints values.
+	MaxBatch    = 1000
 	batchPoints = 200_000
 	// refusedBatch evaluations cost little more than one, so an overloaded cluster gains ground with each query that it admits.
 	refusedBatch = 4
@@ -43,7 +43,7 @@ func (p *Pace) Next(s Situation) (span Span, missed int) {
 	if p.slow >= slowQueries && until-s.Done > slowBacklog {
 		after = max(after, until-s.Grid.Interval)
 	}
-	span = s.Grid.Span(after, until, BatchFor(s.Series, cmp.Or(p.limit, maxBatch)))
+	span = s.Grid.Span(after, until, BatchFor(s.Series, cmp.Or(p.limit, MaxBatch)))
 	if span.N == 0 {
 		return span, 0
 	}

@@ -57,7 +57,7 @@ func TestOnlyADayIsMadeUp(t *testing.T) {
 	const now = MaxBacklog + 60*minute
 	span, missed := new(Pace).Next(Situation{Grid: Grid{Interval: minute}, Inputs: now, Now: now})
 	require.Equal(t, 60, missed)
-	require.Equal(t, Span{First: 61 * minute, Step: minute, N: maxBatch}, span)
+	require.Equal(t, Span{First: 61 * minute, Step: minute, N: MaxBatch}, span)
 }
 
 func TestSlowWritesDoNotHoldRulesBackForEver(t *testing.T) {

@@ -28,6 +28,9 @@ func FailedWrites(from, to int64) Silence {
 // Shift moves a Silence to another clock.
 func (s Silence) Shift(by int64) Silence { return Silence{s.Since + by, s.Until + by} }
 
+// Outage returns the one that its senders have had.
+func (s Silence) Outage() Outage { return Outage{Start: s.Since, End: s.Until} }
+
 // Resembles reports whether two may be the same, as different gateways have seen it.
 func (s Silence) Resembles(other Silence) bool {
 	return max(s.Since-other.Since, other.Since-s.Since) <= 2*second
