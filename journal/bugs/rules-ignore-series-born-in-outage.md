@@ -4,12 +4,14 @@
 
 **Cause.** A rule knew its senders only by the series that it read before the outage.
 
-**Fix.** For such a selector it watches `up`, with the selector's matchers of `job` and `instance`.
+**Fix.** It also watches `up`, with each selector's matchers of `job` and `instance`.
 
-**Not chosen.** All rules watching all of `up`. The tenant's slowest sender would then stop all of its recording.
+**A first version** did so only for a selector that had been empty, so that the tenant's slowest sender would not stop all of its recording. It missed a first series that joined those of quicker senders. A wait is made up and a wrong sample is not, so that exception is gone.
 
-**What is left.** A sender with no `up`, or one whose first series joins a selector that has only quicker senders' so far.
+**What is left.** A sender with no `up` that matches. Nothing that is stored says that it could have such a series, so a rule would have to watch every series of the tenant.
 
-**Cost.** One count for each selector when senders are held up. A recording rule with an empty selector and no `job` waits for all of the tenant's targets.
+**Cost.** While senders are held up, each rule's checks also read `up`; that load is not measured. A recording rule with no matcher of `job` or `instance` waits for all of the tenant's targets. So do the alerts that read it, for up to 5 minutes. It also waits while a shard of `up` is down. After an outage, a rule with short windows trails its series for up to 2 minutes, as one with an instant selector does.
 
-**Tests.** `TestARuleWhoseSelectorWasEmptyWaitsForTheBacklogOfUp`, and `TestKnownASendersFirstSeriesOfASelectorIsNotWaitedFor`. The first also showed that a rule's pause between attempts could outlast its wait, so that it never saw a backlog begin. It now looks once more.
+**A mistake on the way.** Watching `up` without asking whether it has series gave that trail to rules with no targets too, and existing tests failed.
+
+**Tests.** `TestARuleWhoseSelectorWasEmptyWaitsForTheBacklogOfUp`, `TestRulesWaitForASendersFirstSeriesOfASelector`, and `TestKnownTheFirstSeriesOfASenderWithoutUpIsNotWaitedFor`. The first also showed that a rule's pause between attempts could outlast its wait, so that it never saw a backlog begin. It now looks once more.

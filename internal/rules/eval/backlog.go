@@ -32,8 +32,8 @@ type Backlog struct {
 	// AwaitedUntil is how long the rule waits at least, since a backlog has been gaining ground.
 	AwaitedUntil int64
 
-	counted  map[int64]sampleCount // by the start of the outage
-	wasEmpty map[string]bool       // as standIns takes it
+	counted map[int64]sampleCount // by the start of the outage
+	wasLive map[string]bool       // as standIns takes it
 }
 
 // Closing is the time after all series have had recent samples again. A sender may then still lack the present.

@@ -82,7 +82,7 @@ func (e *Evaluator) Final(ctx context.Context, task Task, s Senders) (schedule.S
 	heldAt, isHeld := e.heldAt(task, s)
 	if !isHeld {
 		s.Backlog.counted = nil
-		s.Backlog.wasEmpty = nil
+		s.Backlog.wasLive = nil
 		return task.Span, nil
 	}
 	var err error

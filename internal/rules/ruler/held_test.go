@@ -329,6 +329,27 @@ func TestARuleWhoseSelectorWasEmptyWaitsForTheBacklogOfUp(t *testing.T) {
 	}
 }
 
+func TestRulesWaitForASendersFirstSeriesOfASelector(t *testing.T) {
+	for name, hold := range map[string]func(*gateway){
+		"an outage":        func(g *gateway) { g.holdUpErrors(50 * time.Second) },
+		"a silent gateway": func(g *gateway) { g.sendThrough("b").pause(51 * time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, `{record: n, expr: max(load)}, {alert: High, expr: load > 1}`, func(t *testing.T, g *gateway) {
+				g.sendLoad("steady", 1, -time.Minute, time.Hour)
+				g.send("up", 1, -time.Minute, time.Minute)
+				hold(g)
+				g.send("up", 1, -50*time.Second, time.Hour)
+				g.sendLoad("held", 2, -40*time.Second, -20*time.Second)
+				g.sendLoad("held", 1, -20*time.Second, time.Hour)
+				g.heal(2 * time.Minute)
+				require.True(t, g.isLive("sum_over_time(n[1h]) - count_over_time(n[1h]) == 2"))
+				require.Equal(t, 1, g.firings("High"))
+			})
+		})
+	}
+}
+
 func TestRulesWaitForASenderThatBacksOffForAMinuteAfterAnOutage(t *testing.T) {
 	scenario(t, "", func(_ *testing.T, g *gateway) {
 		g.loadWithOffset(steadyRules)

@@ -32,11 +32,22 @@ func TestKnownASenderWhoseGatewayIsSilentForOverAMinuteLeavesADip(t *testing.T) 
 	})
 }
 
-func TestKnownASendersFirstSeriesOfASelectorIsNotWaitedFor(t *testing.T) {
+func TestKnownAPendingAlertFiresOnTheLastSampleBeforeALongSilence(t *testing.T) {
+	scenario(t, highForLong, func(t *testing.T, g *gateway) {
+		g.sendThrough("b").pause(91 * time.Second)
+		g.send("errors", 0, -90*time.Second, time.Hour)
+		time.Sleep(time.Minute)
+		var falsePage error
+		if g.firings("High") > 0 {
+			falsePage = errors.New("it has fired, though its condition never held for long enough")
+		}
+		knownbug.Open(t, "silent-gateway-fires-pending-alert", falsePage)
+	})
+}
+
+func TestKnownTheFirstSeriesOfASenderWithoutUpIsNotWaitedFor(t *testing.T) {
 	scenario(t, `{record: n, expr: max(load)}`, func(t *testing.T, g *gateway) {
-		g.send("up", 1, -time.Minute, time.Minute)
 		g.holdUpErrors(time.Minute)
-		g.send("up", 1, -time.Minute, time.Hour)
 		g.sendLoad("held", 2, -40*time.Second, time.Hour)
 		g.heal(time.Minute)
 		var missed error
