@@ -10,5 +10,6 @@
 
 **Fix,** in the test alone. It freezes the next leader if a term ends before the leader has begun a write. It now also demands that write, where any election used to pass it.
 
-**A second cause** showed in 5 of 58 such runs of this test and a new one like it: the leader made no write for a minute. It does not probe its disk for minutes after a follower's slow write, and starved cores make even one in memory slow.
-A real leader also logs its clock every 5 s, so it still finds a hang. The test now has the members forget stalls that it did not cause.
+**A second way to fail.** In 5 of 58 such runs of this test and a new one like it, the leader had not reacted after a minute. A leader does not probe its disk for minutes after a follower's slow write, and starved cores can make even one in memory slow.
+A real leader also logs its clock every 5 s, so it still finds a hang. The test now has the members forget stalls that it did not cause. With a forced stall it failed so before, and passes now.
+That this caused the five is not shown. 120 later runs passed, but none of them had such a stall, and the five processes may have had almost no CPU for that minute.
