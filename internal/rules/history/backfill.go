@@ -113,6 +113,7 @@ func (f *filler) run(ctx context.Context, index ruleset.Index) error {
 		f.lacking.add(Stretch{From: earliest, To: f.group.Since}, 0)
 		return nil
 	}
+	f.inherit()
 	expired := f.expired(f.Floor(f.tenant()))
 	f.blocked = slices.Concat(stretches{expired}, f.unfed(), f.split()).sorted(f.grid)
 	for _, s := range f.blocked {

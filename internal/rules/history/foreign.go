@@ -16,6 +16,7 @@ import (
 func (f *filler) checkForeign(ctx context.Context, s Stretch, pace int64) error {
 	given := map[uint64]bool{}
 	wider := map[uint64]stretches{} // where a stored series has a result's labels and more
+	more := map[uint64][]string{}   // the names of those
 	err := f.sweep(ctx, f.grid, s, func(b *batch) error {
 		results, _, err := f.evaluate(ctx, b)
 		if err != nil {
@@ -43,6 +44,7 @@ func (f *filler) checkForeign(ctx context.Context, s Stretch, pace int64) error 
 						times := wider[hash]
 						times.add(near, b.Step)
 						wider[hash] = times
+						more[hash] = appendFurther(more[hash], series, sample.Metric)
 					}
 				}
 			}
@@ -51,12 +53,25 @@ func (f *filler) checkForeign(ctx context.Context, s Stretch, pace int64) error 
 	})
 	// A series that the unit gives too only has a label that is optional.
 	maps.DeleteFunc(wider, func(hash uint64, _ stretches) bool { return given[hash] })
+	for hash := range wider {
+		f.labelled.addNames(more[hash]...)
+	}
 	further := slices.Concat(slices.Collect(maps.Values(wider))...)
 	slices.SortFunc(further, func(a, b Stretch) int { return cmp.Compare(a.From, b.From) })
 	for _, times := range further {
 		f.labelled.further.add(times, f.grid.Interval)
 	}
 	return err
+}
+
+// appendFurther adds the names of the labels that a stored series has and a result lacks, unless they are listed.
+func appendFurther(names []string, stored, result labels.Labels) []string {
+	stored.Range(func(l labels.Label) {
+		if !result.Has(l.Name) && !slices.Contains(names, l.Name) {
+			names = append(names, l.Name)
+		}
+	})
+	return names
 }
 
 // counterparts finds the stored series that have all the labels of a result. They may have more, such as external ones.

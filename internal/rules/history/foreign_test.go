@@ -78,3 +78,41 @@ func TestAnOptionalLabelIsNoExternalOne(t *testing.T) {
 		require.EqualValues(t, 100, w.sum("mean", seam))
 	}
 }
+
+func TestFurtherLabelsAreFollowedThroughOtherRules(t *testing.T) {
+	const input, reader = `{record: r, expr: "sum(x)"}`, `{record: mean, expr: "sum(avg_over_time(between[30m]))"}`
+	for name, c := range map[string]struct {
+		between          string
+		isRecorded, kept bool
+		offset           int64
+	}{
+		"kept":         {between: `{record: between, expr: r / 100}`, kept: true},
+		"recorded too": {between: `{record: between, expr: r / 100}`, kept: true, isRecorded: true},
+		"by two rules": {between: `{record: first, expr: r / 10}, {record: between, expr: first / 10}`, kept: true},
+		"later":        {between: `{record: between, expr: r offset 40m / 100}`, kept: true, offset: 40 * minute},
+		"renamed":      {between: `{record: between, expr: 'sum by (site) (label_replace(r, "site", "$1", "cluster", "(.*)")) / 100'}`, kept: true},
+		"summed away":  {between: `{record: between, expr: sum(r) / 100}`},
+		"by a second":  {between: `{record: first, expr: r / 100}, {record: between, expr: sum(first)}`},
+		"overwritten":  {between: `{record: between, expr: r / 100, labels: {cluster: all}}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, groupOf(input+", "+c.between+", "+reader))
+			w.send("x", now-8*hour, now, steady(100))
+			recorded := input
+			if c.isRecorded {
+				recorded += ", " + c.between
+			}
+			w.recordElsewhere(groupOf(recorded), "eu1", now-4*hour, now-2*hour)
+			for range 2 {
+				leftOut := stretches(w.backfill(5 * hour)["mean"].LeftOut)
+				require.EqualValues(t, 1, w.sum("max_over_time(mean[5h])", now))
+				for _, whole := range []int64{now - 260*minute, now - 3*hour, now - hour} {
+					require.EqualValues(t, 1, w.sum("mean", whole+c.offset))
+				}
+				seam := now - 225*minute + c.offset // At the other one r has a gap, which leaves any reader out.
+				require.Equal(t, c.kept, leftOut.has(seam), "%v", leftOut)
+				require.Equal(t, c.kept, len(w.at("mean", seam)) == 0)
+			}
+		})
+	}
+}

@@ -33,13 +33,16 @@ type unit struct {
 	lacking   stretches // where its results are not all stored
 	displaced stretches // where some are stored after a stale marker
 	labelled  labelled
+	inherited []labelled    // from the units that it reads, directly or not
 	finished  chan struct{} // is closed once those are final
 }
 
 // read is one selector of a unit.
 type read struct {
 	ruleset.Window
-	sources []*unit
+	rule     *ruleset.Rule
+	selector int // among the rule's
+	sources  []*unit
 }
 
 type unitKey struct {
@@ -112,6 +115,7 @@ func (p *plan) unitOf(rule *ruleset.Rule) *unit {
 	}
 	u := &unit{rules: []*ruleset.Rule{rule}, group: rule.Group, grid: gridOf(rule.Group), views: map[*ruleset.Rule]*view{}}
 	u.wanted = Stretch{From: latest, To: latest}
+	u.labelled.origin = u
 	if rule.HasTwin {
 		u.rules = p.twins[unitKey{rule.Group, rule.Name, rule.Stage}]
 	}
@@ -137,7 +141,7 @@ func (p *plan) unitOf(rule *ruleset.Rule) *unit {
 func (p *plan) addReads(u *unit, rule *ruleset.Rule) {
 	v := &view{rule: rule, unit: u}
 	u.views[rule] = v
-	for _, w := range rule.Windows() {
+	for i, w := range rule.Windows() {
 		if p.examined > maxExamined {
 			return
 		}
@@ -145,7 +149,7 @@ func (p *plan) addReads(u *unit, rule *ruleset.Rule) {
 		p.examined += examined
 		v.add(w, sources)
 		w.Matchers = nil // Their regular expressions can be large.
-		rd := read{Window: w}
+		rd := read{Window: w, rule: rule, selector: i}
 		for _, source := range sources {
 			rd.sources = append(rd.sources, p.unitOf(source))
 		}
