@@ -127,3 +127,26 @@ func TestSeriesWithOneReplacedScrapeFollowTheirStream(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIntactSeriesHidesNoReplacedOneFromARestore(t *testing.T) {
+	rig.Parallel(t)
+	own, other := rig.Start(t, rig.Options{Shards: 1, Spread: 1}), rig.Start(t, rig.Options{Shards: 1, Spread: 1})
+	end, saved := rig.Now(minute), filepath.Join(t.TempDir(), "backup")
+	all := []promql.Series{unnamedScrapes(end, second)}
+	for i := range 200 { // so that every lane compares one of these before m
+		all = append(all, rig.Series(fmt.Sprintf(`intact{i="%d"}`, i), end-10*minute+second, end, minute, one))
+	}
+	own.Write(all...)
+	other.Write(all...)
+	mustRun(own.Client, "backup", saved)
+	for _, c := range []*rig.Cluster{own, other} {
+		mustRun(c.Client, "delete", "m", "--yes")
+		c.Write(unnamedScrapes(end, 5*second))
+		for range 2 {
+			mustRun(c.Client, "restore", saved)
+			for metric, want := range map[string]float64{"m": 10, "intact": 2000} {
+				require.Equal(t, []float64{want}, c.Ask(rig.Query{Expr: "sum(count_over_time(" + metric + "[1h]))", End: end}).Values())
+			}
+		}
+	}
+}

@@ -24,8 +24,9 @@ import (
 	"harborline.example/tidemark/internal/tenant"
 )
 
-// Every series of a source is looked up in the cluster's index. Series with equal timestamps, such as a target's, are of the
-// same scrapes. So of those, only one that overlaps a stream of the cluster is read and compared with it.
+// Every series of a source is looked up in the cluster's index, and each that overlaps a stream of the cluster is read and compared
+// with it. Once one has shown rivals there, those with equal timestamps, such as its target's, are passed over. An intact one
+// speaks for no other, since any may have been replaced.
 const (
 	// sampledProbes is how many series besides up a lane compares for each tenant and part, if it takes only a sample.
 	sampledProbes = 16
@@ -60,7 +61,7 @@ type depth int
 
 const (
 	someSeries  depth = iota // see sampledProbes
-	everyScrape              // one of those with equal timestamps
+	everyScrape              // those with equal timestamps, until one has rivals
 	everySeries
 )
 
@@ -209,7 +210,7 @@ func (p *prober) flush() error {
 	return nil
 }
 
-// compareWith compares a probe with the cluster, unless its scrapes have been compared with all those streams.
+// compareWith compares a probe with the cluster, unless its scrapes have met rivals in all those streams.
 func (p *prober) compareWith(one *probe, streams []unnamedStream) error {
 	scrapes := one.scrapes()
 	p.mu.Lock()
@@ -247,7 +248,7 @@ func (c *comparison) record(at overlap, series labels.Labels, more evidence, isS
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	m := at.meeting
-	if c.depth != everySeries && (isShared || more.rivals > 0) {
+	if c.depth != everySeries && more.rivals > 0 {
 		c.compared[at] = true
 	}
 	if isShared && c.isOwnBackup && m.own.stream == m.stored { // The stream's other samples have joined these since the backup.
