@@ -61,7 +61,7 @@ func (u *Uploader) restore(ctx context.Context, req host.Seeding) *controlapi.Lo
 	if err != nil {
 		return &controlapi.LoadFailure{Shard: req.Shard, Text: err.Error(), Damaged: wire.IsDamage(err)}
 	}
-	return loadManifest(ctx, p, manifest, req.Seed.Skipped, req, !origin.TakenOver)
+	return u.loadManifest(ctx, p, manifest, req.Seed.Skipped, req, !origin.TakenOver)
 }
 
 // recover loads the cluster's last manifest after a loss, if that is later than the node's own log. The operator has accepted a loss,
@@ -88,7 +88,7 @@ func (u *Uploader) recover(ctx context.Context, req host.Seeding) *controlapi.Lo
 	if head == nil || head.Position.Compare(req.Own) <= 0 {
 		return nil
 	}
-	return loadManifest(ctx, p, head, skipped, req, false)
+	return u.loadManifest(ctx, p, head, skipped, req, false)
 }
 
 // ownPlace returns the cluster's bucket. It fails if another folder stands in for that.
@@ -138,7 +138,7 @@ func (u *Uploader) acceptEmptyBucket(ctx context.Context, m *cluster.Map) error 
 	return err
 }
 
-// requireStored looks for the objects that a restore leaves in the bucket unread.
+// requireStored looks for the objects that a load leaves in the bucket unread.
 func requireStored(ctx context.Context, p *place, id cluster.ShardID, objects []store.Object) error {
 	if len(objects) == 0 {
 		return nil
@@ -159,7 +159,9 @@ func requireStored(ctx context.Context, p *place, id cluster.ShardID, objects []
 	return nil
 }
 
-func loadManifest(ctx context.Context, p *place, manifest *chain.Manifest, skipped []string, req host.Seeding, allLocal bool) *controlapi.LoadFailure {
+func (u *Uploader) loadManifest(ctx context.Context, p *place, manifest *chain.Manifest, skipped []string, req host.Seeding,
+	allLocal bool,
+) *controlapi.LoadFailure {
 	inv, err := store.DecodeInventory(manifest.Inventory)
 	if err != nil {
 		return &controlapi.LoadFailure{Shard: req.Shard, Text: fmt.Sprintf("the manifest of shard %d: %v", req.Shard, err)}
@@ -177,8 +179,13 @@ func loadManifest(ctx context.Context, p *place, manifest *chain.Manifest, skipp
 		}
 	}
 	refs := p.learn(req.Shard, manifest.Objects)
-	if req.Seed != nil && !allLocal {
+	switch {
+	case allLocal:
+	case req.Seed != nil:
 		err = requireStored(ctx, p, req.Shard, inv.Remote())
+	case req.Map.Level() >= level.Mended: // An object is given up only once every member has missed it.
+		former := u.listFormer(ctx, req.Shard)
+		err = requireStored(ctx, p, req.Shard, slices.DeleteFunc(inv.Remote(), func(o store.Object) bool { return former[o.Name()] != nil }))
 	}
 	if err == nil {
 		err = req.Load(inv, countedObjects{p, req.Progress}, allLocal)
