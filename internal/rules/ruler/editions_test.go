@@ -106,6 +106,21 @@ func TestEachOfTwoEditsInAnOutageHasItsOwnTimes(t *testing.T) {
 	})
 }
 
+func TestAnEditThatIsUndoneWhileBehindHasItsOwnTimes(t *testing.T) {
+	const rule = `{record: n, expr: vector(%d)}`
+	scenario(t, fmt.Sprintf(rule, 1), func(t *testing.T, g *gateway) {
+		time.Sleep(time.Minute)
+		g.inflict(faults{nodesDown: true}, 2*time.Minute)
+		g.heal(5 * time.Second)
+		g.load(groupOf("g", fmt.Sprintf(rule, 2)))
+		time.Sleep(20 * time.Second)
+		g.load(groupOf("g", fmt.Sprintf(rule, 1)))
+		time.Sleep(2 * time.Minute)
+		require.True(t, g.isLive("sum_over_time(n[20s] offset 2m) == 4"))
+		require.True(t, g.isLive("count_over_time(n[1h]) == 33 and sum_over_time(n[1h]) == 35"))
+	})
+}
+
 func TestAnEditCuresARuleThatIsStuckAtOnce(t *testing.T) {
 	scenario(t, `{record: n, expr: errors}`, func(t *testing.T, g *gateway) {
 		g.inflict(faults{refused: "errors"}, time.Minute)

@@ -118,21 +118,3 @@ func TestKnownAnEditOfTheIntervalDropsWhatIsOwed(t *testing.T) {
 		knownbug.Open(t, "edit-of-interval-drops-owed", dropped)
 	})
 }
-
-func TestKnownAnEditThatIsUndoneWhileBehindIsIgnored(t *testing.T) {
-	const rule = `{record: n, expr: vector(%d)}`
-	scenario(t, fmt.Sprintf(rule, 1), func(t *testing.T, g *gateway) {
-		time.Sleep(time.Minute)
-		g.inflict(faults{nodesDown: true}, 2*time.Minute)
-		g.heal(5 * time.Second)
-		g.load(groupOf("g", fmt.Sprintf(rule, 2)))
-		time.Sleep(20 * time.Second)
-		g.load(groupOf("g", fmt.Sprintf(rule, 1)))
-		time.Sleep(2 * time.Minute)
-		var ignored error
-		if !g.isLive("max_over_time(n[1h]) == 2") {
-			ignored = errors.New("no time has the result of the edit")
-		}
-		knownbug.Open(t, "edit-of-interval-drops-owed", ignored)
-	})
-}

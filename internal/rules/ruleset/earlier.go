@@ -12,7 +12,8 @@ type behaviour struct {
 func (r *Rule) behaviour() behaviour { return behaviour{r.Identity, r.Query, r.For, r.KeepFiringFor} }
 
 // WithEarlier returns a copy of a group that has some rules from before its edits. Each takes the place of its successor, or else
-// follows the rule that it used to follow. One that has not changed is left out. origins has the group that each of the others is from.
+// follows the rule that it used to follow. That holds for one that is like its successor too, since an edit may lie between them.
+// origins has the group that each is from.
 func (g *Group) WithEarlier(earlier []*Rule) (_ *Group, origins map[*Rule]*Group) {
 	kept := slices.Clone(g.Rules)
 	inserted := make([][]*Rule, len(kept)+1) // before each of kept
@@ -21,10 +22,9 @@ func (g *Group) WithEarlier(earlier []*Rule) (_ *Group, origins map[*Rule]*Group
 		if matches[old.Group] == nil {
 			matches[old.Group] = g.match(old.Group)
 		}
-		switch m := matches[old.Group][old.position]; {
-		case m.successor == nil:
+		if m := matches[old.Group][old.position]; m.successor == nil {
 			inserted[m.place] = append(inserted[m.place], old)
-		case m.successor.behaviour() != old.behaviour():
+		} else {
 			kept[m.successor.position] = old
 		}
 	}
