@@ -19,6 +19,10 @@ A file with the record A and 300 zeros may have lost a record B to the power cut
 **Open.** If later damage zeroes exactly the last whole records of a segment in which Prometheus once crashed, that is now a warning, where it was an error.
 A damaged log is promised to stop the import, but this file equals one that a power cut left with nothing lost. `TestKnownZeroedLastRecordsBeforeARestartFailNoImport` shows it.
 
+**What else the folder could tell,** by reasoning alone. If the lost records held only samples that are in no full chunk yet, nothing: no file records a segment's length.
+If one defined a series that was scraped after the restart, later samples use a reference that nothing defines, where after a power cut Prometheus would have defined it again.
+That case could fail the import, but was not built. Sound logs have such references too, so it must pass over samples that blocks cover and series that a memory snapshot defines.
+
 **Not chosen.** Taking the zeros in silence, as 0.4.0 did with a last segment.
 
 **Tests.** `TestImportStoresAllOfALogThatEndsInZeros`, `TestZerosThatFillNoPageAreNotTakenForPadding`.

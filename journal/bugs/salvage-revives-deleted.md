@@ -24,4 +24,13 @@ Two gaps needed more. A source that has yet to release, or a keeper, would have 
 
 **What is left.** A deletion that 0.4.0 made has no position on the old shards. If they go back unnoticed, a sample there may be from before it or after, and nothing says which.
 
+These two histories, which are reasoned and were not run, leave the same sample at the same position of the old shard, and the same receipt. The controller goes back with the nodes, and the gateways restart.
+
+| history | the sample must |
+|---|---|
+| write, snapshot, move, deletion, back to the snapshot | go |
+| snapshot, move, deletion, back to the snapshot, write | stay |
+
+**Left to try.** That covers a cluster that goes back before its upgrade is finalized. For a later loss, a gateway could log an entry on the old shards for each of 0.4.0's receipts, and witness it, so that they do not go back unnoticed.
+
 **Tests.** `TestALossUndoesNoDeletionIfTheOldShardsGoBackWithTheController` on real processes, `TestAKeeperGivesOutNothingThatWasDeletedWhileItKeptIt` and `TestAGatewayWitnessesTheDeletionsOfOthers`.
